@@ -1,0 +1,8 @@
+//go:build !crashpoints
+
+// Package crashpoint names the steps of commit and failover at which tests
+// kill a node. Without the build tag "crashpoints" it compiles to nothing.
+package crashpoint
+
+// Reach marks a named step.
+func Reach(string) {}

@@ -1,0 +1,227 @@
+// Package link carries many streams of messages between two nodes over one
+// authenticated connection.
+//
+// Sending never blocks: frames are appended to a buffer, and one goroutine
+// writes out whatever has gathered, so a busy link coalesces without timers.
+// Protocols that send much must therefore bring their own credits. Handlers
+// run on the link's reading goroutine and must not block.
+//
+// Only the dialling side opens streams. A link with open streams that stays
+// silent for SilenceLimit is closed; an idle link sends nothing.
+package link
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// MaxPayload is the largest message that a link carries.
+	MaxPayload = 512 << 20
+	// SilenceLimit is how long a peer may stay silent while streams are open.
+	SilenceLimit = 3 * time.Second
+
+	maxUnsent    = 2 * MaxPayload
+	keptBuffer   = 1 << 20
+	readBuffer   = 64 << 10
+	pingInterval = 500 * time.Millisecond
+
+	// A frame is: payload length (4), stream (4), kind (1), flags (1), payload.
+	headerSize = 10
+	flagFirst  = 1
+	flagLast   = 2
+)
+
+// ErrBroken is wrapped by every error that reports the loss of a link.
+var ErrBroken = errors.New("link broken")
+
+// Conn is one link.
+type Conn struct {
+	socket net.Conn
+	mux    *Mux // nil on the dialling side
+	wake   chan struct{}
+	done   chan struct{}
+	heard  atomic.Bool
+
+	mu      sync.Mutex
+	unsent  []byte
+	streams map[uint32]*Stream
+	lastID  uint32
+	err     error
+}
+
+func start(socket net.Conn, mux *Mux) *Conn {
+	c := &Conn{
+		socket: socket, mux: mux, streams: map[uint32]*Stream{},
+		wake: make(chan struct{}, 1), done: make(chan struct{}),
+	}
+	go c.readLoop()
+	go c.writeLoop()
+	go c.watch()
+	return c
+}
+
+// Done is closed once the link is broken.
+func (c *Conn) Done() <-chan struct{} { return c.done }
+
+// Err returns why the link broke, or nil.
+func (c *Conn) Err() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.err
+}
+
+// Close breaks the link. The handlers of its open streams are told.
+func (c *Conn) Close() { c.fail(net.ErrClosed) }
+
+func (c *Conn) fail(cause error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.failLocked(cause)
+}
+
+func (c *Conn) failLocked(cause error) {
+	if c.err != nil {
+		return
+	}
+	c.err = fmt.Errorf("%w: %s: %w", ErrBroken, c.socket.RemoteAddr(), cause)
+	c.unsent = nil
+	close(c.done)
+	go c.socket.Close() //nolint:errcheck // closing TLS may block, and the link is lost either way
+}
+
+// appendFrame needs c.mu. A nil message makes an empty frame.
+func (c *Conn) appendFrame(id uint32, flags byte, m Message) {
+	if c.err != nil {
+		return
+	}
+	at := len(c.unsent)
+	b := append(c.unsent, make([]byte, headerSize)...)
+	if m != nil {
+		b = m.Append(b)
+		b[at+8] = byte(m.Kind())
+	}
+	binary.BigEndian.PutUint32(b[at:], uint32(len(b)-at-headerSize))
+	binary.BigEndian.PutUint32(b[at+4:], id)
+	b[at+9] = flags
+	c.unsent = b
+	if len(b) > maxUnsent {
+		c.failLocked(errors.New("the peer does not keep up"))
+	} else if at == 0 {
+		select {
+		case c.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (c *Conn) writeLoop() {
+	var spare []byte
+	for {
+		select {
+		case <-c.wake:
+		case <-c.done:
+			return
+		}
+		// Goroutines that are ready to run may have frames for this write too.
+		runtime.Gosched()
+		c.mu.Lock()
+		out := c.unsent
+		c.unsent = spare
+		c.mu.Unlock()
+		if _, err := c.socket.Write(out); err != nil {
+			c.fail(err)
+			return
+		}
+		if spare = out[:0]; cap(spare) > keptBuffer {
+			spare = nil
+		}
+	}
+}
+
+func (c *Conn) readLoop() {
+	r := bufio.NewReaderSize(c, readBuffer)
+	var large []byte
+	var err error
+	for err == nil {
+		large, err = c.readFrame(r, large)
+	}
+	c.mu.Lock()
+	c.failLocked(err)
+	streams := c.streams
+	c.streams, err = nil, c.err
+	c.mu.Unlock()
+	for _, s := range streams {
+		s.handler.Closed(err)
+	}
+}
+
+// Read lets a frame that takes long to arrive count as a sign of life.
+func (c *Conn) Read(p []byte) (int, error) {
+	n, err := c.socket.Read(p)
+	c.heard.Store(true)
+	return n, err
+}
+
+// readFrame delivers one frame, using large for a payload that r cannot hold.
+func (c *Conn) readFrame(r *bufio.Reader, large []byte) ([]byte, error) {
+	header, err := r.Peek(headerSize)
+	if err != nil {
+		return nil, err
+	}
+	size, id := int(binary.BigEndian.Uint32(header)), binary.BigEndian.Uint32(header[4:])
+	kind, flags := Kind(header[8]), header[9]
+	_, _ = r.Discard(headerSize)
+	var payload []byte
+	switch {
+	case size > MaxPayload:
+		err = fmt.Errorf("frame of %d bytes", size)
+	case size <= readBuffer:
+		payload, err = r.Peek(size)
+		_, _ = r.Discard(len(payload))
+	default:
+		if payload = large; cap(payload) < size {
+			payload = make([]byte, size)
+		}
+		if payload = payload[:size]; size <= keptBuffer {
+			large = payload
+		}
+		_, err = io.ReadFull(r, payload)
+	}
+	if err == nil {
+		c.deliver(id, kind, flags, payload)
+	}
+	return large, err
+}
+
+// watch counts silence in its own wake-ups, so a process that was paused does
+// not blame its peers for the time it missed.
+func (c *Conn) watch() {
+	ticker := time.NewTicker(pingInterval)
+	defer ticker.Stop()
+	var silence time.Duration
+	for {
+		select {
+		case <-ticker.C:
+		case <-c.done:
+			return
+		}
+		c.mu.Lock()
+		if c.heard.Swap(false) || len(c.streams) == 0 {
+			silence = 0
+		} else if silence += pingInterval; silence >= SilenceLimit {
+			c.failLocked(errors.New("the peer is silent"))
+		} else {
+			c.appendFrame(0, flagFirst, nil)
+		}
+		c.mu.Unlock()
+	}
+}

@@ -1,0 +1,148 @@
+package link
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/big"
+	"net"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/secret"
+)
+
+// Version is the format of everything sent over links. Nodes that differ in it refuse each other.
+const Version = 1
+
+const (
+	magic            = "sluice"
+	nonceSize        = 16
+	handshakeTimeout = 5 * time.Second
+)
+
+// Dial opens a link to addr.
+func Dial(ctx context.Context, addr string, key secret.Secret) (*Conn, error) {
+	socket, err := (&net.Dialer{Timeout: handshakeTimeout}).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrBroken, err)
+	}
+	return establish(ctx, socket, key, nil)
+}
+
+// Serve accepts links until ctx ends, then closes the listener and the links.
+func Serve(ctx context.Context, listener net.Listener, key secret.Secret, mux *Mux) error {
+	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
+	for {
+		socket, err := listener.Accept()
+		if ctx.Err() != nil {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		go func() {
+			c, err := establish(ctx, socket, key, mux)
+			if err != nil {
+				if !errors.Is(err, io.EOF) {
+					slog.Warn("link refused", "error", err)
+				}
+				return
+			}
+			defer context.AfterFunc(ctx, c.Close)()
+			<-c.Done()
+		}()
+	}
+}
+
+func establish(ctx context.Context, raw net.Conn, key secret.Secret, mux *Mux) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
+	socket, err := encrypt(raw, key, mux != nil)
+	if err == nil {
+		err = authenticate(socket, key, mux != nil)
+	}
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		_ = raw.Close()
+		return nil, fmt.Errorf("%w: %s: %w", ErrBroken, raw.RemoteAddr(), err)
+	}
+	return start(socket, mux), nil
+}
+
+// encrypt adds TLS off loopback. Both ends hold the same key pair, derived from
+// the secret, and accept no other, so neither names nor clocks matter.
+func encrypt(raw net.Conn, key secret.Secret, listening bool) (net.Conn, error) {
+	if peer, ok := raw.RemoteAddr().(*net.TCPAddr); ok && peer.IP.IsLoopback() {
+		return raw, nil
+	}
+	private := ed25519.NewKeyFromSeed(key.Derive("link"))
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
+	if err != nil {
+		return nil, err
+	}
+	config := &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		Certificates:           []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: private}},
+		ClientAuth:             tls.RequireAnyClientCert,
+		SessionTicketsDisabled: true,
+		InsecureSkipVerify:     true, //nolint:gosec // VerifyConnection pins the key
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if !private.Public().(ed25519.PublicKey).Equal(state.PeerCertificates[0].PublicKey) {
+				return errWrongSecret
+			}
+			return nil
+		},
+	}
+	if listening {
+		return tls.Server(raw, config), nil
+	}
+	return tls.Client(raw, config), nil
+}
+
+var errWrongSecret = errors.New("the peer has another cluster secret")
+
+// authenticate has each side prove that it knows the secret.
+func authenticate(socket net.Conn, key secret.Secret, listening bool) error {
+	ours := append([]byte(magic), Version)
+	ours = append(ours, rand.Text()[:nonceSize]...)
+	theirs, err := exchange(socket, ours, listening)
+	switch {
+	case err != nil:
+		return err
+	case string(theirs[:len(magic)]) != magic:
+		return errors.New("the peer is not a Sluice node")
+	case theirs[len(magic)] != Version:
+		return fmt.Errorf("the peer speaks link version %d, this node version %d", theirs[len(magic)], Version)
+	}
+	proof, err := exchange(socket, key.Derive(fmt.Sprint("link proof ", listening, ours, theirs)), listening)
+	if err == nil && !hmac.Equal(proof, key.Derive(fmt.Sprint("link proof ", !listening, theirs, ours))) {
+		return errWrongSecret
+	}
+	return err
+}
+
+// exchange swaps two messages of one size. The dialling side speaks first.
+func exchange(socket net.Conn, ours []byte, listening bool) ([]byte, error) {
+	if !listening {
+		if _, err := socket.Write(ours); err != nil {
+			return nil, err
+		}
+	}
+	theirs := make([]byte, len(ours))
+	_, err := io.ReadFull(socket, theirs)
+	if err == nil && listening {
+		_, err = socket.Write(ours)
+	}
+	return theirs, err
+}

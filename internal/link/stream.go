@@ -1,0 +1,115 @@
+package link
+
+// Kind tells messages apart. Zero is no message and 1 is Call's. The shard
+// protocol uses 16 to 63, the oracle 64 to 79, and elections 80 to 95.
+type Kind byte
+
+// Message is something that a stream can carry.
+type Message interface {
+	Kind() Kind
+	// Append appends the encoded message. It runs under the link's lock.
+	Append(b []byte) []byte
+}
+
+// Handler receives one stream's messages, in order, on the link's reading goroutine.
+type Handler interface {
+	// Receive must not block, and must copy what it keeps of payload.
+	Receive(kind Kind, payload []byte)
+	// Closed comes last: with nil if the peer ended the stream, else with an
+	// ErrBroken. It need not come once this side has ended the stream.
+	Closed(err error)
+}
+
+// Stream is an ordered exchange of messages that either side may end.
+// Its methods are safe for concurrent use, and do nothing once it has ended.
+type Stream struct {
+	conn    *Conn
+	handler Handler
+	id      uint32
+	known   bool // the peer has been told of the stream
+	ended   bool
+}
+
+// Open starts a stream, which the peer learns of with its first message.
+// If the link is already broken, nothing can have been sent.
+func (c *Conn) Open(h Handler) (*Stream, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.err != nil {
+		return nil, c.err
+	}
+	for c.lastID++; c.lastID == 0 || c.streams[c.lastID] != nil; {
+		c.lastID++
+	}
+	s := &Stream{conn: c, handler: h, id: c.lastID}
+	c.streams[s.id] = s
+	return s, nil
+}
+
+// Conn returns the link that carries s.
+func (s *Stream) Conn() *Conn { return s.conn }
+
+// Send queues m. The caller may reuse m as soon as Send returns.
+func (s *Stream) Send(m Message) { s.send(m, 0) }
+
+// SendLast queues m and ends the stream.
+func (s *Stream) SendLast(m Message) { s.send(m, flagLast) }
+
+// Close ends the stream.
+func (s *Stream) Close() { s.send(nil, flagLast) }
+
+func (s *Stream) send(m Message, flags byte) {
+	c := s.conn
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s.ended {
+		return
+	}
+	if flags&flagLast != 0 {
+		s.ended = true
+		delete(c.streams, s.id)
+	}
+	if !s.known {
+		if m == nil {
+			return
+		}
+		s.known = true
+		flags |= flagFirst
+	}
+	c.appendFrame(s.id, flags, m)
+}
+
+func (c *Conn) deliver(id uint32, kind Kind, flags byte, payload []byte) {
+	first, last := flags&flagFirst != 0, flags&flagLast != 0
+	c.mu.Lock()
+	s := c.streams[id]
+	switch {
+	case id == 0 && first: // a ping
+		c.appendFrame(0, 0, nil)
+	case s == nil && first && c.mux != nil:
+		s = &Stream{conn: c, id: id, known: true}
+		c.streams[id] = s
+	}
+	if s != nil && last {
+		s.ended = true
+		delete(c.streams, id)
+	}
+	c.mu.Unlock()
+	if s == nil {
+		return
+	}
+	if s.handler == nil {
+		accept := c.mux.streams[kind]
+		if accept == nil {
+			s.Close()
+			return
+		}
+		s.handler = accept(s)
+	}
+	if kind != 0 {
+		s.handler.Receive(kind, payload)
+	}
+	if last {
+		s.handler.Closed(nil)
+	}
+}

@@ -1,0 +1,51 @@
+// Package secret holds the one secret that a cluster's nodes share. Every key,
+// certificate and internal password derives from it.
+package secret
+
+import (
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"os"
+	"strings"
+)
+
+// Secret is a cluster's root secret.
+type Secret [32]byte
+
+// Generate returns a new random secret.
+func Generate() Secret {
+	var s Secret
+	_, _ = rand.Read(s[:]) // documented never to fail
+	return s
+}
+
+// Load reads a secret from a file that holds its Text.
+func Load(path string) (Secret, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return Secret{}, fmt.Errorf("read the cluster secret: %w", err)
+	}
+	raw, err := hex.DecodeString(strings.TrimSpace(string(text)))
+	if err != nil || len(raw) != len(Secret{}) {
+		return Secret{}, fmt.Errorf("%s is not a cluster secret: want 64 hexadecimal digits", path)
+	}
+	return Secret(raw), nil
+}
+
+// Text returns the secret as it is stored in a file.
+func (s Secret) Text() string { return hex.EncodeToString(s[:]) + "\n" }
+
+// Derive returns 32 bytes that depend on the secret and on purpose.
+func (s Secret) Derive(purpose string) []byte {
+	mac := hmac.New(sha256.New, s[:])
+	mac.Write([]byte(purpose))
+	return mac.Sum(nil)
+}
+
+// Password returns a printable password for purpose.
+func (s Secret) Password(purpose string) string {
+	return hex.EncodeToString(s.Derive("password " + purpose)[:16])
+}

@@ -1,0 +1,66 @@
+package shardwire
+
+import (
+	"github.com/sluicedb/sluice/internal/timestamp"
+	"github.com/sluicedb/sluice/internal/txid"
+)
+
+// The methods that a serving primary answers through link.Call. After any
+// error the caller finds the primary again and repeats the call.
+const (
+	MethodResolve = "shard.resolve"
+	MethodLookup  = "shard.lookup"
+)
+
+// Resolve asks a home what became of an attempt.
+type Resolve struct {
+	Attempt txid.Attempt
+	// Term is the home's term when the attempt ran. No earlier primary answers.
+	Term uint64
+	// Clock raises the home's clock, so that an attempt not yet committing commits later than this.
+	Clock timestamp.Timestamp
+	// Force aborts the attempt, and earlier ones, unless it is committing. The answer is never Undecided.
+	Force bool
+}
+
+// Fate is what a home knows of an attempt.
+type Fate byte
+
+// The fates. Committed and Aborted are final.
+const (
+	Undecided Fate = iota
+	Committed
+	Aborted
+)
+
+// Resolution answers Resolve.
+type Resolution struct {
+	Fate Fate
+	// At is the commit timestamp or, while Undecided, a lower bound for it.
+	At timestamp.Timestamp
+}
+
+// MaxLookup is the most ids in one Lookup.
+const MaxLookup = 4096
+
+// Lookup asks a shard for outcome rows. A transaction has expired if any shard
+// says so, else committed if any says so, and aborted once all say FoundFence.
+type Lookup struct {
+	IDs []txid.ID
+	// Fence durably stops each id without a row from committing on this shard.
+	Fence bool
+}
+
+// Finding is what one shard has for one id.
+type Finding byte
+
+// The findings. FoundNothing comes only without Fence.
+const (
+	FoundNothing Finding = iota
+	FoundCommit
+	FoundFence
+	FoundExpired
+)
+
+// Findings answers Lookup, in the order of its ids.
+type Findings []Finding
