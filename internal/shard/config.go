@@ -1,0 +1,43 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/sluicedb/sluice/internal/secret"
+)
+
+// Config describes one shard node.
+type Config struct {
+	// Shard is the shard's number, from 0.
+	Shard int
+	// Name identifies the member within its shard, such as "shard-0-a". A node
+	// that starts under a known name on a new address replaces that member.
+	Name string
+	// Dir holds the node's files. It is created if it is missing.
+	Dir string
+	// Addr is the host:port at which other nodes reach this one.
+	Addr string
+	// PostgresAddr is the host:port at which the shard's other members reach this one's PostgreSQL.
+	PostgresAddr string
+	// ListenHost is the interface to listen on, if not the host of Addr and PostgresAddr.
+	ListenHost string
+	// Meta lists the meta nodes' addresses.
+	Meta []string
+	// Secret is the cluster's secret.
+	Secret secret.Secret
+
+	// PostgresBin is the directory of PostgreSQL's programs. If empty, postgres.Find chooses.
+	PostgresBin string
+	// SharedBuffers is PostgreSQL's shared_buffers, such as "4GB". The default is 128MB.
+	SharedBuffers string
+	// MaxWALMB is PostgreSQL's max_wal_size in MiB, and also the most WAL that is
+	// kept for a member that is away. The default is 1024.
+	MaxWALMB int
+	// Settings are further PostgreSQL settings, each "name=value". Those that
+	// could weaken durability or failover are refused.
+	Settings []string
+	// MaxBackends bounds the backends that serve clients. The default is 128.
+	MaxBackends int
+	// Retention is how long transaction outcomes are kept. Zero means the default.
+	Retention time.Duration
+}
