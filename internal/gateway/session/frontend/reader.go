@@ -1,0 +1,143 @@
+// Package frontend reads and decodes the messages that a client sends.
+//
+// A Reader belongs to one session. While it waits for a client it holds only
+// its small inline buffer. Decoded messages point into the Reader's buffer and
+// are valid until its next call.
+package frontend
+
+import (
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+
+	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+const (
+	inlineSize = 2 << 10
+	pooledSize = 64 << 10
+)
+
+var pool = sync.Pool{New: func() any { return new([pooledSize]byte) }}
+
+// ErrFraming means that the stream can no longer be split into messages.
+var ErrFraming = errors.New("invalid message length")
+
+// Limits bound the memory that all of a gateway's Readers use for long messages.
+type Limits struct {
+	// Message is the size of the longest message.
+	Message int
+	// Total is the most that messages longer than a pooled buffer take together.
+	Total int64
+
+	used atomic.Int64
+}
+
+// Refused reports a message that was read to its end and dropped. The stream can go on.
+type Refused struct {
+	Type   byte
+	Reason *sqlerr.Error
+}
+
+func (r *Refused) Error() string { return r.Reason.Error() }
+
+// Reader splits a client's stream into messages.
+type Reader struct {
+	source  io.Reader
+	limits  *Limits
+	buf     []byte // inline, pooled or made for one long message
+	r, w    int
+	charged int64
+	inline  [inlineSize]byte
+}
+
+// Init makes r read from source.
+func (r *Reader) Init(source io.Reader, limits *Limits) {
+	r.source, r.limits, r.buf = source, limits, r.inline[:]
+}
+
+// Buffered reports whether Next can return without reading.
+func (r *Reader) Buffered() bool {
+	m, _ := pgwire.Cut(r.buf[r.r:r.w])
+	return m != nil
+}
+
+// Next returns the next message. After a timeout of the source it may be called again.
+func (r *Reader) Next() (pgwire.Message, error) {
+	for {
+		unread := r.buf[r.r:r.w]
+		size := pgwire.HeaderSize
+		if len(unread) >= size {
+			if size = pgwire.Size(unread); size < pgwire.HeaderSize || size > 1<<31 {
+				return nil, ErrFraming
+			}
+			if size <= len(unread) {
+				r.r += size
+				return pgwire.Message(unread[:size:size]), nil
+			}
+		}
+		if reason := r.makeRoom(size); reason != nil {
+			return nil, r.drop(size, reason)
+		}
+		n, err := r.source.Read(r.buf[r.w:])
+		r.w += n
+		if n == 0 && err != nil {
+			return nil, err
+		}
+	}
+}
+
+// makeRoom moves the start of a message of the given size to the front of a buffer with space behind it.
+func (r *Reader) makeRoom(size int) *sqlerr.Error {
+	have, filled := r.w-r.r, r.w == len(r.buf)
+	switch {
+	case size > r.limits.Message:
+		return sqlerr.New(sqlerr.CodeLimit, "message of %d bytes is over the limit of %d", size, r.limits.Message)
+	case have == 0:
+		r.Release()
+	case size > pooledSize && have == len(r.buf) && have >= pooledSize:
+		// The buffer grows with what has arrived, so a false length costs little.
+		grown := int64(min(size, 4*have))
+		if r.limits.used.Add(grown) > r.limits.Total {
+			r.limits.used.Add(-grown)
+			return sqlerr.New("53200", "the gateway has no memory left for long messages")
+		}
+		r.moveTo(make([]byte, grown))
+		r.charged = grown
+	case len(r.buf) == inlineSize && (filled || size > inlineSize):
+		r.moveTo(pool.Get().(*[pooledSize]byte)[:])
+	case r.r > 0:
+		r.r, r.w = 0, copy(r.buf, r.buf[r.r:r.w])
+	}
+	return nil
+}
+
+func (r *Reader) moveTo(buf []byte) {
+	n := copy(buf, r.buf[r.r:r.w])
+	r.Release()
+	r.buf, r.w = buf, n
+}
+
+// drop reads past the message at the front of the buffer.
+func (r *Reader) drop(size int, reason *sqlerr.Error) error {
+	refused := &Refused{Type: r.buf[r.r], Reason: reason}
+	missing := size - (r.w - r.r)
+	r.Release()
+	if _, err := io.CopyN(io.Discard, r.source, int64(missing)); err != nil {
+		return errors.Join(ErrFraming, errors.New(err.Error())) // not a timeout: the place in the stream is lost
+	}
+	return refused
+}
+
+// Release forgets unread input and gives back any borrowed buffer.
+func (r *Reader) Release() {
+	if r.charged > 0 {
+		r.limits.used.Add(-r.charged)
+		r.charged = 0
+	} else if len(r.buf) == pooledSize {
+		pool.Put((*[pooledSize]byte)(r.buf))
+	}
+	r.buf, r.r, r.w = r.inline[:], 0, 0
+}
