@@ -1,0 +1,106 @@
+package settings
+
+import (
+	"regexp"
+	"strings"
+	"sync"
+	"unicode/utf8"
+
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+const (
+	// maxBytes bounds one session's settings, which travel with each of its requests.
+	maxBytes = 256 << 10
+	// The cache holds at most maxCached values of at most maxCachedBytes each.
+	maxCached, maxCachedBytes = 16 << 10, 1 << 10
+)
+
+var customName = regexp.MustCompile(`^[a-z_\x{80}-\x{10ffff}][a-z0-9_$\x{80}-\x{10ffff}]*(\.[a-z_\x{80}-\x{10ffff}][a-z0-9_$\x{80}-\x{10ffff}]*)+$`)
+
+// Change is a session's wish to change a setting.
+type Change struct {
+	// Login is the role that logged in, and Schema the schema version: rights and valid values depend on both.
+	Login  string
+	Schema uint64
+	// Name is in lower case.
+	Name, Value string
+	// Reset asks only whether the setting exists and may be changed.
+	Reset bool
+}
+
+// Backend tries a change on a real backend that has the given settings, and returns the value that it shows.
+type Backend func(Change, *Values) (string, error)
+
+type cacheKey struct {
+	Change
+	role, dateStyle string
+}
+
+// Checker admits values for all of a gateway's sessions. Its zero value is ready.
+type Checker struct {
+	mu    sync.RWMutex
+	known map[cacheKey]string
+}
+
+// Check returns the canonical form of the value that a session with the current settings asks for.
+func (c *Checker) Check(change Change, current *Values, backend Backend) (string, error) {
+	name, value := change.Name, change.Value
+	rule, ours := own[name]
+	switch {
+	case ours && change.Reset:
+		return rule.initial, nil
+	case ours:
+		return rule.check(name, value)
+	case strings.ContainsRune(name+value, 0) || !utf8.ValidString(name) || !utf8.ValidString(value):
+		return "", sqlerr.New("22021", `invalid byte sequence for encoding "UTF8"`)
+	case len(current.Backend)+len(name)+len(value) > maxBytes && !change.Reset:
+		return "", sqlerr.New(sqlerr.CodeLimit, "a session's settings may take at most %d bytes", maxBytes)
+	case strings.HasPrefix(name, "sluice."):
+		return "", Unrecognized(name)
+	case name == "seed":
+		return "", sqlerr.Unsupported("Draw the numbers in the application.", "the random seed cannot be set, because backends are shared")
+	case name == "application_name":
+		return printable(value), nil
+	case customName.MatchString(name) && !strings.HasPrefix(name, "plpgsql."):
+		// Applications keep ids in these, too many to cache and with nothing to check.
+		return value, nil
+	}
+
+	key := cacheKey{Change: change, role: current.Role}
+	if name == "datestyle" { // a value may name only half of the style
+		key.dateStyle, _ = current.Get(name)
+	}
+	c.mu.RLock()
+	canonical, ok := c.known[key]
+	c.mu.RUnlock()
+	if ok {
+		return canonical, nil
+	}
+	canonical, err := backend(change, current)
+	if err == nil && len(value) <= maxCachedBytes {
+		c.mu.Lock()
+		if c.known == nil || len(c.known) >= maxCached {
+			c.known = map[cacheKey]string{}
+		}
+		c.known[key] = canonical
+		c.mu.Unlock()
+	}
+	return canonical, err
+}
+
+// Unrecognized is the error for a setting that does not exist.
+func Unrecognized(name string) error {
+	return sqlerr.New("42704", `unrecognized configuration parameter "%s"`, name)
+}
+
+// printable cuts a name to PostgreSQL's length and replaces what is not printable ASCII.
+func printable(name string) string {
+	b := []byte(name[:min(len(name), 63)])
+	for i, c := range b {
+		if c < ' ' || c > '~' {
+			b[i] = '?'
+		}
+	}
+	return string(b)
+}

@@ -1,0 +1,156 @@
+// Package settings keeps a session's run-time parameters.
+//
+// Backends are shared, so the gateway owns each session's settings and sends
+// them with every request. Only a Checker admits a value: what it returns is in
+// PostgreSQL's canonical form and cannot weaken durability or change how the
+// gateway must read a statement. Values are immutable and may be shared.
+package settings
+
+import (
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+type entry struct{ name, value string }
+
+// Values is a set of settings by lower-case name. The exported fields are derived from it.
+type Values struct {
+	entries []entry // in ascending order of name
+
+	// Backend is what shards apply: everything that the gateway does not enforce itself.
+	Backend shardwire.Settings
+	// SearchPath is empty unless HasSearchPath. Role is empty unless SET ROLE is in force.
+	SearchPath, Role string
+	HasSearchPath    bool
+
+	ReadCommitted, ReadOnly, HasLockTimeout bool
+	// A timeout of zero is none, except that a RetryTimeout of zero forbids silent retries.
+	StatementTimeout, TransactionTimeout, IdleInTransactionTimeout, IdleTimeout, RetryTimeout time.Duration
+	ResultBuffer                                                                              int
+}
+
+// Defaults has nothing set.
+var Defaults = build(nil)
+
+func build(entries []entry) *Values {
+	v := &Values{entries: entries}
+	var backend []byte
+	for _, e := range entries {
+		if _, ours := own[e.name]; !ours {
+			backend = append(append(append(append(backend, e.name...), 0), e.value...), 0)
+		}
+	}
+	v.Backend = shardwire.Settings(backend)
+	v.SearchPath, v.HasSearchPath = v.Get("search_path")
+	if role, _ := v.Get("role"); role != "none" {
+		v.Role = role
+	}
+	text := func(name string) string { value, _ := v.Get(name); return value }
+	duration := func(name string) time.Duration {
+		ms, _ := milliseconds.parse(text(name))
+		return time.Duration(ms) * time.Millisecond
+	}
+	v.ReadCommitted = strings.HasPrefix(text("default_transaction_isolation"), "read ")
+	v.ReadOnly = text("default_transaction_read_only") == "on"
+	v.HasLockTimeout = duration("lock_timeout") > 0
+	v.StatementTimeout = duration("statement_timeout")
+	v.TransactionTimeout = duration("transaction_timeout")
+	v.IdleInTransactionTimeout = duration("idle_in_transaction_session_timeout")
+	v.IdleTimeout = duration("idle_session_timeout")
+	v.RetryTimeout = duration("sluice.retry_timeout")
+	size, _ := byteSizes.parse(text("sluice.result_buffer"))
+	v.ResultBuffer = int(size)
+	return v
+}
+
+func (v *Values) find(name string) (int, bool) {
+	return slices.BinarySearchFunc(v.entries, name, func(e entry, name string) int { return strings.Compare(e.name, name) })
+}
+
+// Get returns a setting's value, unless only a backend knows it.
+func (v *Values) Get(name string) (string, bool) {
+	if i, ok := v.find(name); ok {
+		return v.entries[i].value, true
+	}
+	rule, ok := own[name]
+	return rule.initial, ok
+}
+
+// All yields the settings that have been set.
+func (v *Values) All() iter.Seq2[string, string] {
+	return func(yield func(string, string) bool) {
+		for _, e := range v.entries {
+			if !yield(e.name, e.value) {
+				return
+			}
+		}
+	}
+}
+
+// With returns v with one setting changed to a value that a Checker returned.
+func (v *Values) With(name, value string) *Values {
+	i, found := v.find(name)
+	switch {
+	case !found:
+		return build(slices.Insert(slices.Clone(v.entries), i, entry{name, value}))
+	case v.entries[i].value != value:
+		return build(slices.Replace(slices.Clone(v.entries), i, i+1, entry{name, value}))
+	}
+	return v
+}
+
+// As returns v with one setting as it is in other.
+func (v *Values) As(name string, other *Values) *Values {
+	if i, found := other.find(name); found {
+		return v.With(name, other.entries[i].value)
+	}
+	if i, found := v.find(name); found {
+		return build(slices.Delete(slices.Clone(v.entries), i, i+1))
+	}
+	return v
+}
+
+// State is a session's settings at one moment. Copying it saves it, so a rollback is an assignment.
+type State struct {
+	// Current is in force now.
+	Current *Values
+	// session is in force after a commit, and initial is what RESET returns to.
+	session, initial *Values
+}
+
+// NewState returns the state of a session that logged in with the given values.
+func NewState(initial *Values) State { return State{initial, initial, initial} }
+
+// Set changes a setting, until the end of the transaction if local.
+func (s *State) Set(name, value string, local bool) {
+	s.change(local, func(v *Values) *Values { return v.With(name, value) })
+}
+
+// Reset returns a setting to its value at login.
+func (s *State) Reset(name string, local bool) {
+	s.change(local, func(v *Values) *Values { return v.As(name, s.initial) })
+}
+
+// ResetAll resets everything but the role, as RESET ALL does.
+func (s *State) ResetAll() {
+	s.change(false, func(v *Values) *Values { return s.initial.As("role", v) })
+}
+
+func (s *State) change(local bool, f func(*Values) *Values) {
+	same := s.Current == s.session
+	s.Current = f(s.Current)
+	switch {
+	case local:
+	case same:
+		s.session = s.Current
+	default:
+		s.session = f(s.session)
+	}
+}
+
+// Commit ends the transaction's local settings.
+func (s *State) Commit() { s.Current = s.session }
