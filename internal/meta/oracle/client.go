@@ -1,0 +1,232 @@
+package oracle
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/link"
+	"github.com/sluicedb/sluice/internal/timestamp"
+)
+
+const (
+	// beat is how often a gateway reports, and how long an ask waits before it goes to every meta node.
+	beat = 100 * time.Millisecond
+	// refreshBeats is how often a client that does not report refreshes Last.
+	refreshBeats = 5
+)
+
+// Client gets ticks. It has one ask on the way at a time; all callers who come
+// meanwhile share the next. It needs Run.
+type Client struct {
+	dialer *link.Dialer
+	last   atomic.Uint64
+	oldest atomic.Pointer[func() timestamp.Timestamp]
+
+	mu      sync.Mutex
+	nodes   []*node
+	holder  *node   // answered last; nil if its stream has ended since
+	ask     ask     // the latest sent
+	sent    *Ticket // waits for the answer to ask
+	waiting *Ticket // goes out when sent is answered
+}
+
+// NewClient returns a client of the meta nodes at the given link addresses.
+func NewClient(metaAddrs []string, dialer *link.Dialer) *Client {
+	c := &Client{dialer: dialer}
+	for _, addr := range metaAddrs {
+		c.nodes = append(c.nodes, &node{client: c, addr: addr})
+	}
+	return c
+}
+
+// Ticket is a tick that has been asked for. It may be dropped, shared or waited for repeatedly.
+type Ticket struct {
+	done          chan struct{}
+	tick, horizon uint64
+}
+
+// Done is closed once Wait would not block.
+func (t *Ticket) Done() <-chan struct{} { return t.done }
+
+// Wait returns the tick, waiting through any failover until ctx ends.
+func (t *Ticket) Wait(ctx context.Context) (timestamp.Timestamp, error) {
+	select {
+	case <-t.done:
+		return timestamp.Timestamp{Tick: t.tick}, nil
+	case <-ctx.Done():
+		return timestamp.Timestamp{}, fmt.Errorf("wait for the timestamp oracle: %w", ctx.Err())
+	}
+}
+
+// Ask asks for a tick greater than every tick that anyone had received before the call. It does not block.
+func (c *Client) Ask() *Ticket {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.waiting == nil {
+		c.waiting = &Ticket{done: make(chan struct{})}
+	}
+	ticket := c.waiting
+	if c.sent == nil {
+		c.sendWaiting()
+	}
+	return ticket
+}
+
+// Tick is Ask and Wait.
+func (c *Client) Tick(ctx context.Context) (timestamp.Timestamp, error) { return c.Ask().Wait(ctx) }
+
+// Last returns the highest tick seen, which Run keeps under a second old while
+// the oracle serves. It is zero before the first.
+func (c *Client) Last() timestamp.Timestamp { return timestamp.Timestamp{Tick: c.last.Load()} }
+
+// ReportOldest makes this client hold back Horizon. Run calls oldest ten times
+// a second for the oldest snapshot that may still reach a shard, zero for none.
+// Ticks received within the last 100 ms are covered whatever it returns.
+func (c *Client) ReportOldest(oldest func() timestamp.Timestamp) { c.oldest.Store(&oldest) }
+
+// Horizon returns the oldest snapshot that a live gateway may still bring to a
+// shard; with none open, a tick about 200 ms old. A gateway that was silent for
+// some seconds is not counted, so a shard must still refuse older snapshots.
+// It costs as much as Tick, and blocks for a moment after a failover.
+func (c *Client) Horizon(ctx context.Context) (timestamp.Timestamp, error) {
+	for {
+		ticket := c.Ask()
+		if _, err := ticket.Wait(ctx); err != nil {
+			return timestamp.Timestamp{}, err
+		}
+		if ticket.horizon != 0 {
+			return timestamp.Timestamp{Tick: ticket.horizon}, nil
+		}
+		time.Sleep(beat)
+	}
+}
+
+// Run finds the holder after a failover, reports and refreshes until ctx ends, and returns nil.
+func (c *Client) Run(ctx context.Context) error {
+	ticker := time.NewTicker(beat)
+	defer ticker.Stop()
+	var earlier uint64 // Last, a beat ago
+	var pending *Ticket
+	for beats := 0; ctx.Err() == nil; beats++ {
+		var floor uint64
+		if oldest := c.oldest.Load(); oldest != nil {
+			floor = max(earlier, 1)
+			if t := (*oldest)(); !t.IsZero() {
+				floor = min(floor, t.Tick)
+			}
+		}
+		earlier = c.last.Load()
+
+		c.mu.Lock()
+		c.ask.oldest = floor
+		if c.sent != nil && c.sent == pending {
+			c.askAll()
+		}
+		c.mu.Unlock()
+		if floor != 0 || beats%refreshBeats == 0 {
+			c.Ask()
+		}
+		c.mu.Lock()
+		pending = c.sent
+		c.mu.Unlock()
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+// sendWaiting and the methods below need c.mu.
+func (c *Client) sendWaiting() {
+	c.sent, c.waiting = c.waiting, nil
+	c.ask.round++
+	if c.holder != nil {
+		c.holder.stream.Send(&c.ask)
+	} else {
+		c.askAll()
+	}
+}
+
+func (c *Client) askAll() {
+	for _, n := range c.nodes {
+		if n.stream != nil {
+			n.stream.Send(&c.ask)
+		} else if !n.dialing {
+			n.dialing = true
+			go n.dial()
+		}
+	}
+}
+
+func (c *Client) answered(from *node, a *answer) {
+	if c.sent == nil || a.round != c.ask.round || from.stream == nil || a.tick <= c.last.Load() {
+		return
+	}
+	c.holder = from
+	for _, n := range c.nodes {
+		if n != from && n.stream != nil { // an open stream costs pings
+			n.stream.Close()
+			n.stream = nil
+		}
+	}
+	c.last.Store(a.tick)
+	c.sent.tick, c.sent.horizon = a.tick, a.horizon
+	close(c.sent.done)
+	if c.sent = nil; c.waiting != nil {
+		c.sendWaiting()
+	}
+}
+
+// node is one meta node as a client sees it. The client's lock guards it.
+type node struct {
+	client  *Client
+	addr    string
+	dialing bool
+	stream  *link.Stream
+}
+
+func (n *node) dial() {
+	c := n.client
+	conn, err := c.dialer.Conn(context.Background(), n.addr) // the handshake has its own limit
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if n.dialing = false; err != nil || c.sent == nil {
+		return
+	}
+	h := &answers{node: n}
+	if h.stream, err = conn.Open(h); err == nil {
+		n.stream = h.stream
+		n.stream.Send(&c.ask)
+	}
+}
+
+// answers handles one stream, which may have been replaced since.
+type answers struct {
+	*node
+	stream *link.Stream
+}
+
+func (h *answers) Receive(kind link.Kind, payload []byte) {
+	var a answer
+	if kind == kindAnswer && a.decode(payload) {
+		h.client.mu.Lock()
+		h.client.answered(h.node, &a)
+		h.client.mu.Unlock()
+	}
+}
+
+func (h *answers) Closed(error) {
+	c := h.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if h.node.stream != h.stream {
+		return
+	}
+	if h.node.stream = nil; c.holder == h.node {
+		c.holder = nil
+	}
+}

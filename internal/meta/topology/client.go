@@ -1,0 +1,184 @@
+package topology
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	mathrand "math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/link"
+)
+
+const (
+	// hedgeDelay is how long a call waits for one meta node before it asks the next as well.
+	hedgeDelay = 250 * time.Millisecond
+	retryDelay = 50 * time.Millisecond
+	// watchPause gathers a burst of changes into one answer.
+	watchPause = 10 * time.Millisecond
+)
+
+// Client reads and changes the topology. Its calls try all meta nodes until
+// one answers or the context ends. Only the watched copy needs Run.
+type Client struct {
+	addrs     []string
+	dialer    *link.Dialer
+	preferred atomic.Int64 // the meta node that answered last
+	watched   atomic.Pointer[version]
+}
+
+type version struct {
+	*Map
+	replaced chan struct{}
+}
+
+// NewClient returns a client of the meta nodes at the given link addresses.
+func NewClient(metaAddrs []string, dialer *link.Dialer) *Client {
+	c := &Client{addrs: metaAddrs, dialer: dialer}
+	c.preferred.Store(int64(mathrand.Int32()))
+	c.watched.Store(&version{&Map{}, make(chan struct{})})
+	return c
+}
+
+// Run keeps the watched copy current until ctx ends, and returns nil.
+func (c *Client) Run(ctx context.Context) error {
+	for at := int(c.preferred.Load()); ctx.Err() == nil; {
+		pause := watchPause
+		if c.watch(ctx, c.addrs[at%len(c.addrs)]) != nil {
+			at++
+			pause = retryDelay
+		}
+		time.Sleep(pause)
+	}
+	return nil
+}
+
+func (c *Client) watch(ctx context.Context, addr string) error {
+	ctx, cancel := context.WithTimeout(ctx, watchLimit+2*hedgeDelay)
+	defer cancel()
+	old := c.watched.Load()
+	var news reply[changes]
+	if err := c.dialer.Call(ctx, addr, callWatch, old.Revision, &news); err != nil {
+		return err
+	}
+	if news.Value.Revision > old.Revision {
+		c.watched.Store(&version{old.with(news.Value), make(chan struct{})})
+		close(old.replaced)
+	}
+	return nil
+}
+
+// Current returns the watched copy, never nil. It costs one atomic load.
+func (c *Client) Current() *Map { return c.watched.Load().Map }
+
+// Changed returns a channel that is closed at the next change. To miss none, call it before Current.
+func (c *Client) Changed() <-chan struct{} { return c.watched.Load().replaced }
+
+// Await returns the watched copy once a meta node has answered.
+func (c *Client) Await(ctx context.Context) (*Map, error) {
+	if v := c.watched.Load(); v.Revision == 0 {
+		select {
+		case <-v.replaced:
+		case <-ctx.Done():
+			return nil, fmt.Errorf("wait for the meta nodes: %w", ctx.Err())
+		}
+	}
+	return c.Current(), nil
+}
+
+// Primary is Current().Primary.
+func (c *Client) Primary(shard int) (addr string, term uint64, ok bool) {
+	return c.Current().Primary(shard)
+}
+
+// Fetch returns one meta node's copy of the topology, without Run.
+func (c *Client) Fetch(ctx context.Context) (*Map, error) {
+	all, err := call[changes](ctx, c, callWatch, 0)
+	return new(Map).with(all), err
+}
+
+// Read returns a shard's record as it was at some moment during the call.
+func (c *Client) Read(ctx context.Context, shard int) (Shard, error) {
+	return call[Shard](ctx, c, callRead, shard)
+}
+
+// Swap stores next as the shard's record if that is still at next.Revision,
+// and returns the record as it now stands. Swapped is never true for another
+// caller's write. It may be false for a write that was made and already
+// overwritten, and after an error the write may yet happen.
+func (c *Client) Swap(ctx context.Context, shard int, next Shard) (current Shard, swapped bool, err error) {
+	r, err := call[swapReply](ctx, c, callSwap, swapRequest{shard, next, rand.Text()})
+	return r.Current, r.Swapped, err
+}
+
+// Register adds a member to a shard, if it is not there yet, and returns the
+// record. The error is a Refusal if the shard does not exist, is full, or has
+// a member of this name at another address.
+func (c *Client) Register(ctx context.Context, shard int, member Member) (Shard, error) {
+	return call[Shard](ctx, c, callRegister, registerRequest{shard, member})
+}
+
+// RegisterGateway lists a gateway, in place of any with the same name.
+func (c *Client) RegisterGateway(ctx context.Context, gateway Gateway) error {
+	_, err := call[struct{}](ctx, c, callGateway, gateway)
+	return err
+}
+
+// ForgetGateway takes a gateway off the list.
+func (c *Client) ForgetGateway(ctx context.Context, name string) error {
+	_, err := call[struct{}](ctx, c, callForgetGateway, name)
+	return err
+}
+
+// PublishWatermark raises a shard's watermark to issued, and returns a value
+// no higher than any shard's: zero while one has never published. A call that
+// raises the watermark is a durable write on the meta nodes.
+func (c *Client) PublishWatermark(ctx context.Context, shard int, issued uint32) (lowest uint32, err error) {
+	return call[uint32](ctx, c, callWatermark, watermarkRequest{shard, issued})
+}
+
+// call asks the preferred meta node, and the others too if it fails or is slow.
+func call[T any](ctx context.Context, c *Client, method string, request any) (T, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type outcome struct {
+		reply[T]
+		node int
+		err  error
+	}
+	outcomes := make(chan outcome, len(c.addrs))
+	asking := make([]bool, len(c.addrs))
+	next := time.NewTimer(0)
+	defer next.Stop()
+	lastErr := fmt.Errorf("no answer from %v", c.addrs)
+	for turn := int(c.preferred.Load()); ; {
+		select {
+		case <-next.C:
+			if node := turn % len(c.addrs); !asking[node] {
+				asking[node] = true
+				go func() {
+					o := outcome{node: node}
+					o.err = c.dialer.Call(ctx, c.addrs[node], method, request, &o.reply)
+					outcomes <- o
+				}()
+			}
+			turn++
+			next.Reset(hedgeDelay)
+		case o := <-outcomes:
+			switch {
+			case o.err != nil:
+				asking[o.node], lastErr = false, o.err
+				next.Reset(retryDelay)
+			case o.Refusal != "":
+				return o.Value, o.Refusal
+			default:
+				c.preferred.Store(int64(o.node))
+				return o.Value, nil
+			}
+		case <-ctx.Done():
+			var none T
+			return none, fmt.Errorf("the meta nodes are unavailable (%w): %w", lastErr, ctx.Err())
+		}
+	}
+}

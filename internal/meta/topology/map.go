@@ -1,0 +1,98 @@
+// Package topology says which nodes make up the cluster and which member of
+// each shard is its primary.
+//
+// The meta nodes own the records. Every other node keeps a watched copy, which
+// may lag but never goes back, and is good for routing only. Whatever safety
+// rests on goes through Read and Swap, which are linearizable. A watcher talks
+// to one meta node and receives only the records that changed.
+package topology
+
+// Map is one version of the topology. Neither it nor its slices may be changed.
+type Map struct {
+	// Revision rises with each change. It is zero, and the map empty, until a meta node has answered.
+	Revision int64
+	// Replicas is the number of members that each shard should have.
+	Replicas int
+	// Shards has an entry for every shard, also for one that no member has joined.
+	Shards   []Shard
+	Gateways []Gateway
+}
+
+// Shard is the record of one shard.
+type Shard struct {
+	// Term is zero before the first election.
+	Term uint64 `json:"term"`
+	// Candidate names the member that took Term.
+	Candidate string `json:"candidate,omitempty"`
+	// Primary names the member that serves Term. It is empty during an election.
+	Primary string `json:"primary,omitempty"`
+	// Members are sorted by name. There are fewer than Replicas until all have registered.
+	Members []Member `json:"members"`
+	// Revision identifies this version of the record, for Swap.
+	Revision int64 `json:"revision,omitempty"`
+}
+
+// Member is one shard node and its PostgreSQL.
+type Member struct {
+	Name string `json:"name"`
+	// Addr takes links.
+	Addr string `json:"addr"`
+	// PostgresAddr takes replication connections.
+	PostgresAddr string `json:"postgres_addr"`
+}
+
+// Gateway is a gateway that has registered. It may have stopped since.
+type Gateway struct {
+	Name string `json:"name"`
+	// Addr takes clients.
+	Addr string `json:"addr"`
+	// LinkAddr takes links, if the gateway listens for any.
+	LinkAddr string `json:"link_addr,omitempty"`
+}
+
+// Member returns the member with the given name.
+func (s Shard) Member(name string) (Member, bool) {
+	for _, m := range s.Members {
+		if m.Name == name {
+			return m, true
+		}
+	}
+	return Member{}, false
+}
+
+// Primary returns the link address of a shard's primary, if it has one, and the shard's term.
+func (m *Map) Primary(shard int) (addr string, term uint64, ok bool) {
+	if shard < 0 || shard >= len(m.Shards) {
+		return "", 0, false
+	}
+	s := &m.Shards[shard]
+	primary, ok := s.Member(s.Primary)
+	return primary.Addr, s.Term, ok
+}
+
+// changes is what a watcher lacks to be at Revision.
+type changes struct {
+	Revision int64         `json:"revision"`
+	Layout   Layout        `json:"layout"`
+	Shards   map[int]Shard `json:"shards,omitempty"`
+	// Gateways is null if none changed, and else all of them.
+	Gateways []Gateway `json:"gateways"`
+}
+
+// Layout is the size of a cluster, fixed when it first starts.
+type Layout struct {
+	Shards   int `json:"shards"`
+	Replicas int `json:"replicas"`
+}
+
+func (m *Map) with(c changes) *Map {
+	next := &Map{Revision: c.Revision, Replicas: c.Layout.Replicas, Shards: make([]Shard, c.Layout.Shards), Gateways: m.Gateways}
+	copy(next.Shards, m.Shards)
+	for i, s := range c.Shards {
+		next.Shards[i] = s
+	}
+	if c.Gateways != nil {
+		next.Gateways = c.Gateways
+	}
+	return next
+}
