@@ -1,0 +1,142 @@
+package boundary
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// Config sizes a Budget. Zero values take the defaults.
+type Config struct {
+	// Memory is the most bytes held in chunks and stream windows: 64 MiB by default.
+	Memory int64
+	// Spill is the most bytes on disk: 32 GiB by default.
+	Spill int64
+	// Dir holds the spill file, which has no name: the system's temporary directory by default.
+	Dir string
+}
+
+const (
+	// Most results fit a small chunk, so thousands of waiting sessions cost little.
+	smallChunk = 1 << 10
+	largeChunk = 32 << 10
+)
+
+var (
+	smallChunks = sync.Pool{New: func() any { return new([smallChunk]byte) }}
+	largeChunks = sync.Pool{New: func() any { return new([largeChunk]byte) }}
+)
+
+// Budget is one gateway's memory and disk for buffered results and kept input.
+type Budget struct {
+	config       Config
+	memory       atomic.Int64
+	spilled      atomic.Int64
+	everSpilled  atomic.Int64
+	earlyFlushes atomic.Int64
+	file         *os.File
+
+	mu   sync.Mutex
+	end  int64   // of the file's blocks
+	free []int64 // offsets of unused blocks below end
+}
+
+// NewBudget returns an unused Budget.
+func NewBudget(c Config) (*Budget, error) {
+	c.Memory, c.Spill = cmp.Or(c.Memory, 64<<20), cmp.Or(c.Spill, 32<<30)
+	file, err := os.CreateTemp(c.Dir, "sluice-spill-")
+	if err == nil {
+		err = os.Remove(file.Name())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("create the spill file: %w", err)
+	}
+	return &Budget{config: c, file: file}, nil
+}
+
+// Close frees the spill file.
+func (b *Budget) Close() error { return b.file.Close() }
+
+// Usage is a Budget's state.
+type Usage struct {
+	// Memory and Spilled are the bytes held now, and EverSpilled all that were written to disk.
+	Memory, Spilled, EverSpilled int64
+	// EarlyFlushes counts the times that results left for none of the boundary's reasons.
+	EarlyFlushes int64
+}
+
+// Usage returns the current state.
+func (b *Budget) Usage() Usage {
+	return Usage{b.memory.Load(), b.spilled.Load(), b.everSpilled.Load(), b.earlyFlushes.Load()}
+}
+
+// Scarce reports whether what is left should be kept for transactions already begun.
+func (b *Budget) Scarce() bool { return b.spilled.Load() > b.config.Spill/4*3 }
+
+// Reserve takes n bytes of memory for a large transfer, if that leaves a quarter for small ones.
+func (b *Budget) Reserve(n int) bool { return b.reserve(n, b.config.Memory/4*3) }
+
+// Return gives back reserved memory.
+func (b *Budget) Return(n int) { b.memory.Add(int64(-n)) }
+
+func (b *Budget) reserve(n int, limit int64) bool {
+	if b.memory.Add(int64(n)) > limit {
+		b.Return(n)
+		return false
+	}
+	return true
+}
+
+// chunk returns an empty chunk, or nil if memory is used up.
+func (b *Budget) chunk(small bool) []byte {
+	switch {
+	case !small && b.Reserve(largeChunk):
+		return largeChunks.Get().(*[largeChunk]byte)[:0]
+	case small && b.reserve(smallChunk, b.config.Memory):
+		return smallChunks.Get().(*[smallChunk]byte)[:0]
+	}
+	return nil
+}
+
+func (b *Budget) freeChunk(c []byte) {
+	b.Return(cap(c))
+	if cap(c) == smallChunk {
+		smallChunks.Put((*[smallChunk]byte)(c[:smallChunk]))
+	} else {
+		largeChunks.Put((*[largeChunk]byte)(c[:largeChunk]))
+	}
+}
+
+// block returns the offset of largeChunk unused bytes in the spill file.
+func (b *Budget) block() (offset int64, err error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	switch n := len(b.free); {
+	case n > 0:
+		offset, b.free = b.free[n-1], b.free[:n-1]
+	case b.end+largeChunk > b.config.Spill:
+		return 0, sqlerr.New("53400", "the gateway's %d MiB of disk for buffered results is used up", b.config.Spill>>20)
+	default:
+		offset, b.end = b.end, b.end+largeChunk
+	}
+	b.spilled.Add(largeChunk)
+	return offset, nil
+}
+
+func (b *Budget) freeBlock(offset int64) {
+	const keptFile = 16 << 20
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.free = append(b.free, offset)
+	if b.spilled.Add(-largeChunk) == 0 && b.end > keptFile && b.file.Truncate(0) == nil {
+		b.end, b.free = 0, nil
+	}
+}
+
+func diskError(err error) error {
+	return sqlerr.New("58030", "the gateway cannot buffer results on disk: %v", err)
+}

@@ -1,0 +1,179 @@
+package boundary
+
+import (
+	"io"
+	"net"
+	"sort"
+)
+
+// Queue holds bytes, first in and first out, in memory while its Budget has some and else on
+// disk. An empty Queue holds nothing. It is not safe for concurrent use.
+type Queue struct {
+	budget   *Budget
+	segments []segment
+	// head and tail are the positions of the first byte and past the last.
+	head, tail int64
+}
+
+// segment is a chunk of memory or, if chunk is nil, a block of the spill file.
+type segment struct {
+	chunk    []byte
+	block    int64
+	from, to int64 // positions in the queue
+}
+
+// NewQueue returns an empty Queue.
+func (b *Budget) NewQueue() Queue { return Queue{budget: b} }
+
+// Len returns how many bytes q holds.
+func (q *Queue) Len() int64 { return q.tail - q.head }
+
+// Append adds all of p or, if the disk is full or broken, none of it.
+func (q *Queue) Append(p []byte) error {
+	before := q.Len()
+	for len(p) > 0 {
+		n, err := q.appendSome(p)
+		if err != nil {
+			q.Truncate(before)
+			return err
+		}
+		p = p[n:]
+	}
+	return nil
+}
+
+func (q *Queue) appendSome(p []byte) (int, error) {
+	if n := len(q.segments); n == 0 || q.segments[n-1].room() == 0 {
+		s := segment{chunk: q.budget.chunk(n == 0 && len(p) <= smallChunk), from: q.tail, to: q.tail}
+		if s.chunk == nil {
+			var err error
+			if s.block, err = q.budget.block(); err != nil {
+				return 0, err
+			}
+		}
+		q.segments = append(q.segments, s)
+	}
+	s := &q.segments[len(q.segments)-1]
+	p = p[:min(len(p), s.room())]
+	if s.chunk != nil {
+		copy(s.chunk[s.to-s.from:cap(s.chunk)], p)
+	} else {
+		if _, err := q.budget.file.WriteAt(p, s.block+s.to-s.from); err != nil {
+			return 0, diskError(err)
+		}
+		q.budget.everSpilled.Add(int64(len(p)))
+	}
+	s.to += int64(len(p))
+	q.tail = s.to
+	return len(p), nil
+}
+
+func (s *segment) room() int {
+	if s.chunk == nil {
+		return largeChunk - int(s.to-s.from)
+	}
+	return cap(s.chunk) - int(s.to-s.from)
+}
+
+// ReadAt copies bytes without removing them, as io.ReaderAt does.
+func (q *Queue) ReadAt(p []byte, offset int64) (n int, err error) {
+	at := q.head + offset
+	first := sort.Search(len(q.segments), func(i int) bool { return q.segments[i].to > at })
+	for _, s := range q.segments[first:] {
+		part := p[n:min(len(p), n+int(s.to-at))]
+		if s.chunk != nil {
+			copy(part, s.chunk[at-s.from:s.to-s.from])
+		} else if _, err := q.budget.file.ReadAt(part, s.block+at-s.from); err != nil {
+			return n, diskError(err)
+		}
+		if n, at = n+len(part), s.to; n == len(p) {
+			break
+		}
+	}
+	if n < len(p) {
+		return n, io.EOF
+	}
+	return n, nil
+}
+
+// Discard removes the first n bytes.
+func (q *Queue) Discard(n int64) {
+	if q.head += n; q.head == q.tail {
+		q.Truncate(0)
+		return
+	}
+	for q.segments[0].to <= q.head {
+		q.free(&q.segments[0])
+		q.segments = q.segments[1:]
+	}
+}
+
+// Truncate keeps only the first n bytes.
+func (q *Queue) Truncate(n int64) {
+	q.tail = q.head + n
+	for i := len(q.segments) - 1; i >= 0; i-- {
+		if s := &q.segments[i]; n > 0 && s.from < q.tail {
+			s.to = q.tail
+			return
+		}
+		q.free(&q.segments[i])
+		q.segments = q.segments[:i]
+	}
+	if cap(q.segments) > 4 {
+		q.segments = nil
+	}
+}
+
+func (q *Queue) free(s *segment) {
+	if s.chunk != nil {
+		q.budget.freeChunk(s.chunk)
+	} else {
+		q.budget.freeBlock(s.block)
+	}
+	*s = segment{}
+}
+
+// sendSome writes bytes from the front to w and removes them.
+func (q *Queue) sendSome(w io.Writer) error {
+	first := &q.segments[0]
+	if first.chunk == nil {
+		return q.sendSpilled(w)
+	}
+	front := first.chunk[q.head-first.from : first.to-first.from]
+	if len(q.segments) == 1 {
+		n, err := w.Write(front)
+		q.Discard(int64(n))
+		return err
+	}
+	buffers := append(make(net.Buffers, 0, len(q.segments)), front)
+	for _, s := range q.segments[1:] {
+		if s.chunk == nil {
+			break
+		}
+		buffers = append(buffers, s.chunk[:s.to-s.from])
+	}
+	n, err := buffers.WriteTo(w)
+	q.Discard(n)
+	return err
+}
+
+// sendSpilled pins little memory when it is short, since the write may block for long.
+func (q *Queue) sendSpilled(w io.Writer) error {
+	buffer := q.budget.chunk(false)
+	if buffer != nil {
+		defer q.budget.freeChunk(buffer)
+	} else {
+		buffer = make([]byte, 0, 4<<10)
+	}
+	for q.Len() > 0 && q.segments[0].chunk == nil {
+		part := buffer[:min(q.Len(), int64(cap(buffer)))]
+		if _, err := q.ReadAt(part, 0); err != nil {
+			return err
+		}
+		if _, err := w.Write(part); err != nil {
+			return err
+		}
+		q.Discard(int64(len(part)))
+	}
+	return nil
+}

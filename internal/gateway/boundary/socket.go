@@ -1,0 +1,70 @@
+package boundary
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"time"
+)
+
+const (
+	// stallAfter is how long a write may block before the reader counts as stalled.
+	stallAfter = 10 * time.Millisecond
+	// StallLimit is how long one write may block before the connection is closed.
+	StallLimit = 10 * time.Minute
+)
+
+// ErrClientGone is wrapped by every error of writing to the client. The session must end.
+var ErrClientGone = errors.New("the client's connection is lost")
+
+// socket writes to a client and notices when it has stopped reading.
+type socket struct {
+	conn    net.Conn
+	err     error
+	onStall func(resumed <-chan struct{})
+	timer   *time.Timer
+	resumed chan struct{}
+	handed  chan struct{}
+}
+
+// OnStall has f called, on another goroutine, when a write blocks. The write does not return
+// before f does, so f may use what the session's goroutine owns, apart from the Output.
+// It must return soon after it has received from resumed, and not before.
+func (o *Output) OnStall(f func(resumed <-chan struct{})) { o.socket.onStall = f }
+
+func (s *socket) send(q *Queue) error {
+	if s.err == nil && q.Len() > 0 {
+		s.watch()
+		for s.err == nil && q.Len() > 0 {
+			if err := q.sendSome(s.conn); err != nil {
+				s.err = fmt.Errorf("%w: %w", ErrClientGone, err)
+			}
+		}
+		if !s.timer.Stop() {
+			s.resumed <- struct{}{}
+			<-s.handed
+		}
+	}
+	q.Truncate(0)
+	return s.err
+}
+
+func (s *socket) watch() {
+	if s.timer != nil {
+		s.timer.Reset(stallAfter)
+		return
+	}
+	s.resumed, s.handed = make(chan struct{}), make(chan struct{})
+	s.timer = time.AfterFunc(stallAfter, s.stalled)
+}
+
+func (s *socket) stalled() {
+	limit := time.AfterFunc(StallLimit, func() { _ = s.conn.Close() })
+	if s.onStall != nil {
+		s.onStall(s.resumed)
+	} else {
+		<-s.resumed
+	}
+	limit.Stop()
+	s.handed <- struct{}{}
+}
