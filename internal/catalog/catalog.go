@@ -1,0 +1,156 @@
+// Package catalog describes a cluster's schema to its gateways.
+//
+// Every object exists on every shard, because all DDL runs on all of them. Only
+// rows differ: a distributed table's are spread by key, a reference table's are
+// copied, and a plain table is an empty shell everywhere but on shard 0.
+//
+// A Catalog is immutable, and so is all that it points to. OIDs are shard 0's.
+// The SQL that Install returns keeps a description of each object in the table
+// sluice.objects, in the transaction that changes the object. A Catalog is built
+// from those rows, so loading one waits for no lock on a user's table.
+package catalog
+
+import (
+	"slices"
+	"strings"
+)
+
+// Name is the name of an object within a schema.
+type Name struct{ Schema, Name string }
+
+// String returns the name as SQL, qualified and quoted.
+func (n Name) String() string { return Quote(n.Schema) + "." + Quote(n.Name) }
+
+// Quote returns an identifier as SQL.
+func Quote(identifier string) string { return `"` + strings.ReplaceAll(identifier, `"`, `""`) + `"` }
+
+// Contents is what a Catalog is built from. Tests may fill in only what they need.
+type Contents struct {
+	Relations []*Relation
+	Functions []*Function
+	Types     []*Type
+	Roles     []*Role
+}
+
+// Catalog is the schema at one version.
+type Catalog struct {
+	// Version is the committed schema version, as shardwire.Request.Schema wants it.
+	Version uint64
+	// Private marks a catalog that also holds one transaction's uncommitted DDL.
+	// Nothing derived from it may be cached by Version.
+	Private bool
+	Shards  int
+	// Deferrable says that some constraint is deferrable.
+	Deferrable bool
+	// Interleaved says that some sequence is; see Relation.Interleaved.
+	Interleaved bool
+
+	relations     []*Relation
+	relationNamed map[Name]*Relation
+	relationByOID map[uint32]*Relation
+	functions     []*Function
+	functionNamed map[string][]*Function
+	functionByOID map[uint32]*Function
+	types         []*Type
+	typeNamed     map[Name]*Type
+	typeByOID     map[uint32]*Type
+	roles         map[string]*Role
+	// objects are the decoded rows of sluice.objects, which later versions share.
+	objects map[string]any
+}
+
+// New builds a catalog from copies of the contents, and derives the fields that depend on other objects.
+func New(version uint64, shards int, contents Contents) *Catalog {
+	c := &Catalog{
+		Version: version, Shards: shards,
+		relationNamed: make(map[Name]*Relation, len(contents.Relations)),
+		relationByOID: make(map[uint32]*Relation, len(contents.Relations)),
+		functionNamed: map[string][]*Function{}, functionByOID: map[uint32]*Function{},
+		types: contents.Types, typeNamed: map[Name]*Type{}, typeByOID: map[uint32]*Type{},
+		roles: map[string]*Role{},
+	}
+	for _, given := range contents.Relations {
+		r := new(*given)
+		c.relations = append(c.relations, r)
+		c.relationNamed[Name{r.Schema, r.Name}], c.relationByOID[r.OID] = r, r
+		c.Deferrable = c.Deferrable || r.Deferrable
+		c.Interleaved = c.Interleaved || r.Interleaved
+	}
+	for _, given := range contents.Functions {
+		f := new(*given)
+		c.functions = append(c.functions, f)
+		c.functionNamed[f.Name], c.functionByOID[f.OID] = append(c.functionNamed[f.Name], f), f
+	}
+	for _, t := range contents.Types {
+		c.typeNamed[Name{t.Schema, t.Name}], c.typeByOID[t.OID] = t, t
+	}
+	for _, r := range contents.Roles {
+		c.roles[r.Name] = r
+	}
+	c.derive()
+	return c
+}
+
+// Relations returns all of the users' relations. The caller must not change the slice.
+func (c *Catalog) Relations() []*Relation { return c.relations }
+
+// RelationByOID returns a relation, or nil.
+func (c *Catalog) RelationByOID(oid uint32) *Relation { return c.relationByOID[oid] }
+
+// Relation finds a user's relation; schema is empty for an unqualified name. It returns nil for
+// a system catalog, an index or a name that does not exist, which are all matters for shard 0.
+func (c *Catalog) Relation(path Path, schema, name string) *Relation {
+	return find(c.relationNamed, path, schema, name)
+}
+
+// Type finds a user's type, or returns nil.
+func (c *Catalog) Type(path Path, schema, name string) *Type {
+	return find(c.typeNamed, path, schema, name)
+}
+
+// TypeByOID returns a user's type, or nil for a built-in one, whose OID is the same on every shard.
+func (c *Catalog) TypeByOID(oid uint32) *Type { return c.typeByOID[oid] }
+
+// TypeOn returns the OID that a shard has for the type that shard 0 knows as oid.
+func (c *Catalog) TypeOn(shard int, oid uint32) uint32 {
+	if oid < FirstUserOID {
+		return oid
+	}
+	if t := c.typeByOID[oid]; t != nil && shard < len(t.OIDs) {
+		return t.OIDs[shard]
+	}
+	return oid
+}
+
+// Functions returns every function that a call by this name might resolve to, built-in ones
+// included, or none if there is no such function. Overloads of a built-in come as one.
+func (c *Catalog) Functions(path Path, schema, name string) []*Function {
+	var found []*Function
+	if f := builtins()[name]; f != nil && (schema == "" || schema == f.Schema) {
+		found = append(found, f)
+	}
+	for _, f := range c.functionNamed[name] {
+		if f.Schema == schema || schema == "" && slices.Contains(path, f.Schema) {
+			found = append(found, f)
+		}
+	}
+	return found
+}
+
+// FunctionByOID returns a user's function, or nil.
+func (c *Catalog) FunctionByOID(oid uint32) *Function { return c.functionByOID[oid] }
+
+// Role returns a role, or nil. The nodes' own superuser is not among them.
+func (c *Catalog) Role(name string) *Role { return c.roles[name] }
+
+func find[T any](named map[Name]*T, path Path, schema, name string) *T {
+	if schema != "" {
+		return named[Name{schema, name}]
+	}
+	for _, schema := range path {
+		if object := named[Name{schema, name}]; object != nil {
+			return object
+		}
+	}
+	return nil
+}

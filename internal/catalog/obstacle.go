@@ -1,0 +1,244 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/sluicedb/sluice/internal/shardkey"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// Obstacle is something about a table that shards cannot do right, and so stops some writes to it.
+type Obstacle struct {
+	On Write
+	// Columns, if set, are the only ones whose update is stopped.
+	Columns []string
+	// Passing says that distributing another table can remove the obstacle. Schemas go
+	// through such states when their tables are distributed one at a time.
+	Passing bool
+	// Reads says that reading the table is stopped as well.
+	Reads        bool
+	Reason, Hint string
+}
+
+// Obstacles returns what stops writes to the table.
+func (r *Relation) Obstacles() []Obstacle { return r.obstacles }
+
+// CheckWrite refuses a write that would fire a trigger, or rely on a constraint, that shards cannot
+// run correctly. Updated lists the columns that an Update sets. Every write must be checked.
+func (r *Relation) CheckWrite(w Write, updated []string) error {
+	for _, o := range r.obstacles {
+		hit := o.On & w
+		if hit == Update && o.Columns != nil && !overlap(o.Columns, updated) || hit == 0 {
+			continue
+		}
+		return sqlerr.Unsupported(o.Hint, "cannot write %s: %s", r.Name, o.Reason)
+	}
+	return nil
+}
+
+func overlap(a, b []string) bool {
+	return slices.ContainsFunc(a, func(s string) bool { return slices.Contains(b, s) })
+}
+
+func (r *Relation) obstruct(o Obstacle) bool {
+	if slices.ContainsFunc(r.obstacles, func(p Obstacle) bool { return p.Reason == o.Reason && p.On&o.On == o.On }) {
+		return false
+	}
+	r.obstacles = append(r.obstacles, o)
+	return true
+}
+
+func (c *Catalog) derive() {
+	c.deriveReach()
+	for _, r := range c.relations {
+		r.RunsCode = r.RunsCode || len(r.Triggers)+len(r.Calls)+len(r.Computes) > 0
+		c.checkTriggers(r)
+		c.checkExpressions(r)
+		if r.Kind == Distributed {
+			checkUnique(r)
+		}
+		for _, k := range r.ForeignKeys {
+			if parent := c.relationByOID[k.Parent]; parent != nil {
+				checkForeignKey(r, parent, k)
+			}
+		}
+	}
+	for c.propagate() {
+	}
+}
+
+func checkUnique(r *Relation) {
+	key := r.KeyColumn().Name
+	for _, u := range r.Unique {
+		if !slices.Contains(u.Columns, key) {
+			r.obstruct(Obstacle{
+				On:     Insert | Update,
+				Reason: fmt.Sprintf("%s does not compare the shard key %s for equality, so no shard can enforce it", u.Name, key),
+				Hint:   fmt.Sprintf("Add %s to the constraint or index, or use a reference table.", key),
+			})
+		}
+	}
+}
+
+// placed reports whether every row's parent lies on the row's own shard.
+func placed(child, parent *Relation, k ForeignKey) bool {
+	if parent.Kind == Reference || parent.Kind == Plain && child.Kind == Plain {
+		return true
+	}
+	if child.Kind != Distributed || parent.Kind != Distributed {
+		return false
+	}
+	a, b := child.KeyColumn(), parent.KeyColumn()
+	for i, column := range k.Columns {
+		if column == a.Name && k.ParentColumns[i] == b.Name && a.Base.Family() == b.Base.Family() && a.Base.Family() != shardkey.None {
+			return true
+		}
+	}
+	return false
+}
+
+// hasLooseKey reports whether r is at either end of a foreign key that no shard can check.
+func (c *Catalog) hasLooseKey(r *Relation) bool {
+	for _, child := range c.relations {
+		for _, k := range child.ForeignKeys {
+			if parent := c.relationByOID[k.Parent]; parent != nil && (child == r || parent == r) && !placed(child, parent, k) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func checkForeignKey(child, parent *Relation, k ForeignKey) {
+	if !placed(child, parent, k) {
+		o := Obstacle{
+			Passing: child.Kind == Plain || parent.Kind == Plain,
+			Reason:  fmt.Sprintf("no shard can check the foreign key %s from the %s %s to the %s %s", k.Name, child.Kind, child.Name, parent.Kind, parent.Name),
+			Hint:    "Distribute both tables by columns that the foreign key pairs, make the referenced table a reference table, or drop the foreign key.",
+		}
+		o.On, o.Columns = Insert|Update, k.Columns
+		child.obstruct(o)
+		o.On, o.Columns = Delete|Update, k.ParentColumns
+		parent.obstruct(o)
+		return
+	}
+	if child.Kind == Plain {
+		return
+	}
+	o := Obstacle{Hint: "Use NO ACTION, RESTRICT or ON DELETE CASCADE, or list the columns that SET NULL changes."}
+	if k.OnDelete == "d" || k.OnUpdate == "d" {
+		o.On, o.Columns, o.Reason = Delete|Update, k.ParentColumns, "shards might give different values for SET DEFAULT in the foreign key "+k.Name
+		parent.obstruct(o)
+	}
+	if child.Kind != Distributed || !slices.Contains(k.Columns, child.KeyColumn().Name) {
+		return
+	}
+	o.Reason = fmt.Sprintf("the foreign key %s would change the shard key of %s", k.Name, child.Name)
+	if k.OnDelete == "n" && (k.Sets == nil || slices.Contains(k.Sets, child.KeyColumn().Name)) {
+		o.On = Delete
+		parent.obstruct(o)
+	}
+	if k.OnUpdate == "n" || k.OnUpdate == "c" && parent.Kind == Reference {
+		o.On, o.Columns, o.Passing = Update, k.ParentColumns, k.OnUpdate == "c"
+		parent.obstruct(o)
+	}
+}
+
+const declareHint = "If the function only uses rows with the same shard key, declare that first with create_distributed_function."
+
+// misfit says why f cannot run beside the rows of r, or returns "".
+func misfit(r *Relation, f *Function) string {
+	switch {
+	case f.Reach == Unknown:
+		return f.why
+	case r.Kind == Reference && (f.Reach != Anywhere || f.Varies):
+		return "might give each copy of the table a different result"
+	case r.Kind == Distributed && f.Reach == ShardZero:
+		return "uses tables or sequences that are on shard 0 alone"
+	case r.Kind != Distributed && f.Reach == OneKey:
+		return "is declared to stay on one key's shard, but this table has no shard key"
+	}
+	return ""
+}
+
+func (c *Catalog) checkTriggers(r *Relation) {
+	for _, t := range r.Triggers {
+		f := c.functionByOID[t.Function]
+		if f == nil {
+			continue
+		}
+		if why := misfit(r, f); why != "" {
+			r.obstruct(Obstacle{On: t.On, Passing: r.Kind == Plain, Hint: declareHint, Reason: fmt.Sprintf("the function %s of trigger %s %s", f.Name, t.Name, why)})
+		} else if r.Kind == Distributed && !t.Row {
+			r.obstruct(Obstacle{On: t.On, Hint: "Use a row-level trigger.", Reason: fmt.Sprintf("the statement-level trigger %s would fire once on each shard", t.Name)})
+		}
+	}
+	if r.Rules && c.dynamicReach() == Unknown {
+		r.obstruct(Obstacle{On: anyWrite, Hint: "Use a trigger.", Reason: "the rules of " + r.Name + " may use rows of any shard"})
+	}
+}
+
+// checkExpressions covers the code that PostgreSQL adds to a statement unseen: constraints and policies.
+func (c *Catalog) checkExpressions(r *Relation) {
+	if r.Kind == View || r.Materialized {
+		return
+	}
+	for _, oid := range slices.Concat(r.Calls, r.Computes) {
+		if f := c.functionByOID[oid]; f != nil && misfit(r, f) != "" {
+			r.obstruct(Obstacle{
+				On: anyWrite, Reads: slices.Contains(r.Calls, oid), Hint: declareHint,
+				Reason: fmt.Sprintf("the function %s, in a constraint, index or policy of %s, %s", f.Name, r.Name, misfit(r, f)),
+			})
+		}
+	}
+	for _, oid := range r.Reads {
+		var u Usage
+		if read := c.relationByOID[oid]; read != nil {
+			c.useRelation(&u, read, false, 0)
+			if u.Reach == Unknown || u.Reach == ShardZero && r.Kind != Plain {
+				r.obstruct(Obstacle{
+					On: anyWrite, Reads: true, Hint: "Read it in a function that is declared with create_distributed_function, or make it a reference table.",
+					Reason: fmt.Sprintf("a policy of %s reads %s, whose rows may be on another shard", r.Name, read.Name),
+				})
+			}
+		}
+	}
+}
+
+// propagate passes obstacles on to the tables whose writes reach the obstructed one,
+// through partitions and cascading foreign keys. It reports whether anything changed.
+func (c *Catalog) propagate() (changed bool) {
+	pass := func(from, to *Relation, fired, by Write, columns []string) {
+		changed = changed || from.RunsCode && !to.RunsCode
+		to.RunsCode = to.RunsCode || from.RunsCode
+		for _, o := range from.obstacles {
+			if o.On&fired != 0 {
+				if by != 0 {
+					o.On, o.Columns = by, columns
+				}
+				changed = to.obstruct(o) || changed
+			}
+		}
+	}
+	for _, r := range c.relations {
+		if parent := c.relationByOID[r.Parent]; parent != nil {
+			pass(r, parent, anyWrite, 0, nil)
+		}
+		for _, k := range r.ForeignKeys {
+			parent := c.relationByOID[k.Parent]
+			if parent == nil {
+				continue
+			}
+			if k.OnDelete == "c" {
+				pass(r, parent, Delete, Delete, nil)
+			} else if k.OnDelete == "n" || k.OnDelete == "d" {
+				pass(r, parent, Update, Delete, nil)
+			}
+			if k.OnUpdate == "c" || k.OnUpdate == "n" || k.OnUpdate == "d" {
+				pass(r, parent, Update, Update, k.ParentColumns)
+			}
+		}
+	}
+	return changed
+}

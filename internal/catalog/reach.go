@@ -1,0 +1,216 @@
+package catalog
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// Usage is what a piece of code may do, going by the names in it and in the functions that it calls.
+type Usage struct {
+	Reach Reach
+	// Why completes "the function ..." if Reach is Unknown.
+	Why            string
+	Writes, Varies bool
+	// Rows says that the code uses the rows of users' tables or sequences, and DDL that it holds DDL.
+	Rows, DDL bool
+}
+
+func (u *Usage) widen(reach Reach, why string) {
+	if reach > u.Reach {
+		u.Reach, u.Why = reach, why
+	}
+}
+
+// Analyze tells what SQL or PL/pgSQL code may do.
+func (c *Catalog) Analyze(source string) Usage { return c.usage(scanCode(source), c.byBareName()) }
+
+// Refusal is the error for calling a function whose Reach is Unknown.
+func (f *Function) Refusal() *sqlerr.Error {
+	return sqlerr.Unsupported("If it only uses rows with one shard key, declare that with create_distributed_function. Otherwise run its statements from the client.",
+		"function %s cannot run on one shard: it %s", f.Name, f.why)
+}
+
+// byBareName indexes relations without their schemas, since a function's search path is only known at run time.
+func (c *Catalog) byBareName() map[string][]*Relation {
+	named := make(map[string][]*Relation, len(c.relations))
+	for _, r := range c.relations {
+		named[r.Name] = append(named[r.Name], r)
+	}
+	return named
+}
+
+// deriveReach repeats until nothing widens, since functions may call each other in cycles.
+func (c *Catalog) deriveReach() {
+	if len(c.functions) == 0 {
+		return
+	}
+	named := c.byBareName()
+	for changed := true; changed; {
+		changed = false
+		for _, f := range c.functions {
+			u := c.functionUsage(f, named)
+			if u.Reach > f.Reach || u.Writes && !f.Writes || u.Varies && !f.Varies {
+				f.Reach, f.why = max(f.Reach, u.Reach), u.Why
+				f.Writes, f.Varies, changed = f.Writes || u.Writes, f.Varies || u.Varies, true
+			}
+		}
+	}
+}
+
+// sqlRunners are the functions of trusted extensions that run the SQL that they are given.
+var sqlRunners = []string{"crosstab", "crosstab2", "crosstab3", "crosstab4", "connectby"}
+
+func (c *Catalog) functionUsage(f *Function, named map[string][]*Relation) Usage {
+	if f.Source == "" {
+		u := Usage{Varies: f.Volatility == Volatile}
+		if slices.Contains(sqlRunners, f.Name) {
+			u.widen(c.dynamicReach(), "runs SQL that is only known at run time")
+		}
+		return u
+	}
+	if f.code == nil {
+		f.code = scanCode(f.Source)
+	}
+	u := c.usage(f.code, named)
+	if f.Language != "sql" && f.Language != "plpgsql" && f.Language != "" {
+		u = Usage{Reach: c.dynamicReach(), Why: "is written in " + f.Language, Writes: true, Varies: true}
+	}
+	if !f.Declared {
+		return u
+	}
+	if why := c.breaksDeclaration(f.code, named); why != "" {
+		u.Reach, u.Why = Unknown, why
+	} else if u.Reach != Anywhere || f.KeyArgument > 0 {
+		u.Reach = OneKey
+	}
+	return u
+}
+
+// dynamicReach is the reach of code that may use any table.
+func (c *Catalog) dynamicReach() Reach {
+	if slices.ContainsFunc(c.relations, (*Relation).spread) {
+		return Unknown
+	}
+	return ShardZero
+}
+
+func (r *Relation) spread() bool { return r.Kind == Distributed || r.Kind == Reference }
+
+func (c *Catalog) usage(code *code, named map[string][]*Relation) Usage {
+	u := Usage{Writes: code.writes || code.dynamic, Varies: code.clock || code.dynamic, DDL: code.ddl}
+	if code.dynamic {
+		u.widen(c.dynamicReach(), "runs SQL that is only known at run time")
+	}
+	for _, m := range code.mentions {
+		if m.table {
+			if strings.HasPrefix(m.Name.Name, "pg_") || m.Schema == "information_schema" {
+				u.widen(ShardZero, "")
+			}
+			for _, r := range named[m.Name.Name] {
+				if m.Schema == "" || m.Schema == r.Schema {
+					c.useRelation(&u, r, m.written, 0)
+				}
+			}
+		}
+		if m.called {
+			for _, f := range c.calledAs(m.Name) {
+				u.call(f)
+			}
+		}
+	}
+	return u
+}
+
+func (c *Catalog) calledAs(n Name) []*Function {
+	found := c.Functions(nil, n.Schema, n.Name)
+	if n.Schema == "" {
+		found = append(found, c.functionNamed[n.Name]...)
+	}
+	return found
+}
+
+func (u *Usage) call(f *Function) {
+	u.Writes, u.Varies = u.Writes || f.Writes, u.Varies || f.Varies
+	u.Rows = u.Rows || f.Writes || f.Reach != Anywhere && !f.Builtin()
+	if f.Reach >= OneKey {
+		u.widen(Unknown, "calls "+f.Name+", which may use rows of any shard")
+	} else {
+		u.widen(f.Reach, "")
+	}
+}
+
+// maxViewDepth ends the walk through views that refer to each other.
+const maxViewDepth = 32
+
+func (c *Catalog) useRelation(u *Usage, r *Relation, written bool, depth int) {
+	u.Rows = true
+	switch {
+	case r.Kind == Distributed:
+		u.widen(Unknown, "uses the distributed table "+r.Name)
+	case r.Kind == Reference && written:
+		u.widen(Unknown, "writes the reference table "+r.Name)
+	case r.Kind == Plain || r.Kind == Sequence:
+		u.widen(ShardZero, "")
+	}
+	if r.Materialized || depth == maxViewDepth {
+		return
+	}
+	for _, oid := range r.Reads {
+		if read := c.relationByOID[oid]; read != nil {
+			c.useRelation(u, read, written && r.Kind == View, depth+1)
+		}
+	}
+	calls := r.Calls
+	if written {
+		calls = slices.Concat(calls, r.Computes)
+		for _, t := range r.Triggers {
+			calls = append(calls, t.Function)
+		}
+		if c.hasLooseKey(r) {
+			u.widen(Unknown, "writes "+r.Name+", whose foreign keys no shard can check")
+		}
+	}
+	for _, oid := range calls {
+		if f := c.functionByOID[oid]; f != nil {
+			u.call(f)
+		}
+	}
+}
+
+// breaksDeclaration says why code visibly cannot stay on one key's shard, or returns "".
+func (c *Catalog) breaksDeclaration(code *code, named map[string][]*Relation) (why string) {
+	for _, m := range code.mentions {
+		for _, r := range named[m.Name.Name] {
+			switch {
+			case !m.table || m.Schema != "" && m.Schema != r.Schema:
+			case r.Kind == Plain:
+				return "uses " + r.Name + ", which is on shard 0 alone"
+			case r.Kind == Reference && m.written:
+				return "writes the reference table " + r.Name
+			case m.written && c.hasLooseKey(r):
+				return "writes " + r.Name + ", whose foreign keys no shard can check"
+			}
+		}
+		for _, f := range c.calledAs(m.Name) {
+			if m.called && !f.Builtin() && (f.Reach == ShardZero || f.Reach == Unknown) {
+				return "calls " + f.Name + ", which is not declared to stay on one key's shard"
+			}
+		}
+	}
+	return ""
+}
+
+// WrittenOnOneKey returns the distributed tables that declared functions may write.
+func (c *Catalog) WrittenOnOneKey() []*Relation {
+	var written []*Relation
+	for _, r := range c.relations {
+		if r.Kind == Distributed && slices.ContainsFunc(c.functions, func(f *Function) bool {
+			return f.Declared && f.code != nil && f.code.mayWrite(r.Name)
+		}) {
+			written = append(written, r)
+		}
+	}
+	return written
+}

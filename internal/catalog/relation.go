@@ -1,0 +1,177 @@
+package catalog
+
+import "github.com/sluicedb/sluice/internal/shardkey"
+
+// FirstUserOID is the lowest OID that can differ between shards.
+const FirstUserOID = 16384
+
+// Kind says where a relation's rows are.
+type Kind byte
+
+const (
+	// Plain rows are all on shard 0. Materialized views are plain.
+	Plain Kind = iota
+	// Distributed rows are spread by the hash of a key column. Partitions share their parent's kind.
+	Distributed
+	// Reference rows are copied to every shard.
+	Reference
+	// View has no rows, and stands for its Definition.
+	View
+	// Sequence gives its values on shard 0 alone, unless it is Interleaved.
+	Sequence
+)
+
+func (k Kind) String() string {
+	return [...]string{"plain table", "distributed table", "reference table", "view", "sequence"}[k]
+}
+
+// Relation is a table, view or sequence.
+type Relation struct {
+	OID          uint32
+	Schema, Name string
+	Kind         Kind
+	// Columns are those of SELECT *, in order.
+	Columns []Column
+	// Key is the index in Columns of a distributed table's shard key.
+	Key int
+	// Unique lists unique indexes and exclusion constraints, the primary key first.
+	Unique      []Unique
+	ForeignKeys []ForeignKey
+	// Triggers are the users' own, where enabled.
+	Triggers []Trigger
+	// Definition is the query of a view or materialized view, with all but pg_catalog's names qualified.
+	Definition   string
+	Materialized bool
+	Partitioned  bool
+	// Parent is the table that this one is a partition of or inherits from, or zero.
+	Parent uint32
+	// RowSecurity says that policies apply, Deferrable that a constraint is deferrable,
+	// and Rules that the relation has rules other than a view's own.
+	RowSecurity, Deferrable, Rules bool
+	// Interleaved marks a sequence that fills a distributed table's column other than the key.
+	// Every shard then gives values of its own, and no two give the same.
+	Interleaved bool
+	// Reads and Calls are the OIDs of the relations and users' functions that a view's query
+	// or a table's policies use. Computes are the functions in constraints, indexes and generated columns.
+	Reads, Calls, Computes []uint32
+	// Fingerprint changes with the definition, the indexes, the placement and the storage files.
+	Fingerprint uint64
+
+	// RunsCode, which New derives, says that a write may run users' functions, here or through a foreign key.
+	RunsCode bool `json:"-"`
+
+	obstacles []Obstacle
+}
+
+// QualifiedName returns the relation's name as SQL.
+func (r *Relation) QualifiedName() string { return Name{r.Schema, r.Name}.String() }
+
+// ColumnIndex returns the index in Columns of the column with this name, or -1.
+func (r *Relation) ColumnIndex(name string) int {
+	for i := range r.Columns {
+		if r.Columns[i].Name == name {
+			return i
+		}
+	}
+	return -1
+}
+
+// KeyColumn returns a distributed table's shard key.
+func (r *Relation) KeyColumn() *Column { return &r.Columns[r.Key] }
+
+// Column is a column of a relation.
+type Column struct {
+	Name string
+	// Type is the declared type's OID, and TypeName that type as SQL, with its modifier.
+	Type     uint32
+	TypeName string
+	// Base is the type with domains resolved, as hashing needs it.
+	Base shardkey.Type
+	// Collation is the collation as SQL, or empty for the database's default or none.
+	Collation string
+	// Nondeterministic says that the collation lets different strings be equal.
+	Nondeterministic bool
+	NotNull          bool
+	// Default is the SQL for the value that the column gets when none is given, or empty for NULL.
+	// It covers a domain's default, and is a call of nextval for an identity column.
+	Default string
+	// Identity is "a" for GENERATED ALWAYS AS IDENTITY, "d" for BY DEFAULT, and else empty.
+	Identity string
+	// Generated marks a column computed from others. It has no Default.
+	Generated bool
+	// Sequence is the OID of the sequence that Default draws on, or zero.
+	Sequence uint32
+}
+
+// Unique is a unique index or an exclusion constraint.
+type Unique struct {
+	Name string
+	// Columns are the plain columns that it compares by their type's ordinary equality.
+	Columns []string
+	Primary bool
+	// Exact says that equal Columns always mean the same row: it has no predicate,
+	// expression or other operator, and is valid and not deferrable.
+	Exact bool
+}
+
+// ForeignKey is a foreign key, seen from the table that has it.
+type ForeignKey struct {
+	Name          string
+	Columns       []string
+	Parent        uint32
+	ParentColumns []string
+	// OnUpdate and OnDelete are PostgreSQL's codes: a no action, r restrict, c cascade, n set null, d set default.
+	OnUpdate, OnDelete string
+	// Sets lists the columns that ON DELETE SET changes, if not all.
+	Sets []string
+}
+
+// Trigger is a user's trigger.
+type Trigger struct {
+	Name     string
+	Function uint32
+	// On is the set of writes that fire it.
+	On          Write
+	Row, Before bool
+	// Always says that it fires even while rows are being moved.
+	Always bool
+}
+
+// Write is a set of the ways to change a table. The values are those of pg_trigger.tgtype.
+type Write byte
+
+// The ways to change a table. COPY is Insert, and ON CONFLICT DO UPDATE is Insert|Update.
+const (
+	Insert Write = 4 << iota
+	Delete
+	Update
+	Truncate
+	anyWrite = Insert | Delete | Update | Truncate
+)
+
+// TypeKind says how a type is made.
+type TypeKind byte
+
+// The kinds of type. A table's row type is Composite.
+const (
+	Scalar TypeKind = iota
+	Enum
+	Array
+	Composite
+	Domain
+	Range
+	Multirange
+)
+
+// Type is a type made by a user or an extension.
+type Type struct {
+	OID          uint32
+	Schema, Name string
+	Kind         TypeKind
+	// Element is an array's element, a domain's base, a range's subtype or a multirange's range.
+	Element uint32
+	// Fields are the types of a composite's fields.
+	Fields []uint32
+	// OIDs holds the type's OID on each shard.
+	OIDs []uint32
+}

@@ -1,0 +1,61 @@
+package catalog
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Role is a PostgreSQL role.
+type Role struct {
+	Name string
+	// CanLogin says that the role has LOGIN and may connect to the database.
+	CanLogin bool
+	// Verifier is "SCRAM-SHA-256$iterations:salt$storedkey:serverkey", or empty if there is no usable password.
+	Verifier string
+	// ValidUntil is when the password expires, or zero.
+	ValidUntil time.Time
+	// Settings are the defaults from ALTER ROLE SET, by lower-case name. The
+	// gateway applies them; backends do not.
+	Settings map[string]string
+	// Closed lists the schemas that the role may not use, which PostgreSQL leaves out of its search path.
+	Closed []string
+}
+
+// Path is the list of schemas in which unqualified names are sought.
+type Path []string
+
+// DefaultSearchPath is the server's default for search_path.
+const DefaultSearchPath = `"$user", public`
+
+var pathElement = regexp.MustCompile(`"(?:[^"]|"")*"|[^\s,]+`)
+
+// Path resolves a value of search_path for a role.
+func (c *Catalog) Path(role, searchPath string) Path {
+	var path Path
+	for _, schema := range pathElement.FindAllString(searchPath, -1) {
+		if len(schema) > 1 && schema[0] == '"' {
+			schema = strings.ReplaceAll(schema[1:len(schema)-1], `""`, `"`)
+		} else {
+			schema = foldCase(schema)
+		}
+		if schema == "$user" {
+			schema = role
+		}
+		if r := c.roles[role]; r == nil || !slices.Contains(r.Closed, schema) {
+			path = append(path, schema)
+		}
+	}
+	return path
+}
+
+// foldCase lowers an unquoted identifier as PostgreSQL does, in ASCII only.
+func foldCase(identifier string) string {
+	return strings.Map(func(r rune) rune {
+		if 'A' <= r && r <= 'Z' {
+			return r + 'a' - 'A'
+		}
+		return r
+	}, identifier)
+}
