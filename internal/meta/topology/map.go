@@ -26,6 +26,8 @@ type Shard struct {
 	Candidate string `json:"candidate,omitempty"`
 	// Primary names the member that serves Term. It is empty during an election.
 	Primary string `json:"primary,omitempty"`
+	// Served is the last term that had a primary. The shard's data is on that timeline or a later one.
+	Served uint64 `json:"served,omitempty"`
 	// Members are sorted by name. There are fewer than Replicas until all have registered.
 	Members []Member `json:"members"`
 	// Revision identifies this version of the record, for Swap.
@@ -39,6 +41,8 @@ type Member struct {
 	Addr string `json:"addr"`
 	// PostgresAddr takes replication connections.
 	PostgresAddr string `json:"postgres_addr"`
+	// Incarnation rises each time a node starts under this name. Earlier ones no longer count.
+	Incarnation uint64 `json:"incarnation,omitempty"`
 }
 
 // Gateway is a gateway that has registered. It may have stopped since.
