@@ -56,7 +56,8 @@ type Catalog struct {
 	typeByOID     map[uint32]*Type
 	roles         map[string]*Role
 	// objects are the decoded rows of sluice.objects, which later versions share.
-	objects map[string]any
+	objects  map[string]any
+	revision uint64
 }
 
 // New builds a catalog from copies of the contents, and derives the fields that depend on other objects.

@@ -1,0 +1,104 @@
+package catalog
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// format is the version of the descriptions in sluice.objects.
+const format = 1
+
+// ChangesSQL reads, in one snapshot, what changed after the revision given as $1. Its
+// one value is the input of Catalog.Apply. It needs the node's superuser.
+const ChangesSQL = `SELECT sluice.changes($1::pg_catalog.int8)`
+
+// changes is the result of the SQL function sluice.changes.
+type changes struct {
+	Format   int
+	Revision uint64
+	Shards   int
+	// Keys lists all objects, and Changed describes those that are new or different.
+	Keys    []string
+	Changed map[string]json.RawMessage
+}
+
+// Revision returns the schema version that the catalog's contents belong to. It is
+// above Version in a Private catalog, and zero for a nil one.
+func (c *Catalog) Revision() uint64 {
+	if c == nil {
+		return 0
+	}
+	return max(c.revision, c.Version)
+}
+
+// Apply returns the catalog that follows c, which may be nil, given the changes since
+// c.Revision. Private says that they include the reading transaction's own DDL.
+func (c *Catalog) Apply(encoded []byte, private bool) (*Catalog, error) {
+	var in changes
+	if err := json.Unmarshal(encoded, &in); err != nil {
+		return nil, fmt.Errorf("read the catalog: %w", err)
+	}
+	if in.Format != format {
+		return nil, fmt.Errorf("the catalog has format %d, and this release reads format %d", in.Format, format)
+	}
+	if c != nil && in.Revision <= c.Revision() {
+		return c, nil
+	}
+	objects := make(map[string]any, len(in.Keys))
+	for _, key := range in.Keys {
+		var err error
+		if text, ok := in.Changed[key]; ok {
+			objects[key], err = decodeObject(key, text)
+		} else if c != nil {
+			objects[key] = c.objects[key]
+		}
+		if err != nil || objects[key] == nil {
+			return nil, fmt.Errorf("read object %s of the catalog: %w", key, err)
+		}
+	}
+	next := New(in.Revision, in.Shards, contentsOf(objects))
+	next.objects, next.revision = objects, in.Revision
+	if private {
+		next.Version, next.Private = c.Version, true
+	}
+	return next, nil
+}
+
+// decodeObject reads one description. A key's first letter says of what.
+func decodeObject(key string, text []byte) (any, error) {
+	switch key[0] {
+	case 'r':
+		r := new(Relation)
+		return r, json.Unmarshal(text, r)
+	case 'f':
+		f := new(Function)
+		err := json.Unmarshal(text, f)
+		f.code = scanCode(f.Source)
+		return f, err
+	case 't':
+		t := new(Type)
+		return t, json.Unmarshal(text, t)
+	case 'u':
+		r := new(Role)
+		return r, json.Unmarshal(text, r)
+	}
+	return nil, fmt.Errorf("unknown kind %q", key[0])
+}
+
+func contentsOf(objects map[string]any) (contents Contents) {
+	for _, key := range slices.Sorted(maps.Keys(objects)) {
+		switch object := objects[key].(type) {
+		case *Relation:
+			contents.Relations = append(contents.Relations, object)
+		case *Function:
+			contents.Functions = append(contents.Functions, object)
+		case *Type:
+			contents.Types = append(contents.Types, object)
+		case *Role:
+			contents.Roles = append(contents.Roles, object)
+		}
+	}
+	return contents
+}

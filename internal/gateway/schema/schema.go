@@ -1,0 +1,107 @@
+// Package schema keeps a gateway's copy of the committed catalog.
+//
+// The copy only moves forward. It may lag, which is safe because every request
+// names the version that it was planned for and a shard refuses another one.
+// A transaction that has run DDL has a catalog of its own; see package ddl.
+package schema
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"sync/atomic"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+// Reader reads a shard's latest state as the node's superuser. *shards.Cluster is one.
+type Reader interface {
+	Read(ctx context.Context, shard int, r shardwire.Request) (shardwire.Rows, uint64, error)
+}
+
+// Cache holds the newest catalog that the gateway has read. It is safe for concurrent use.
+type Cache struct {
+	shards  Reader
+	current atomic.Pointer[catalog.Catalog]
+	// reading is held during a read. Reads are numbered as they start, so a caller can tell
+	// whether one that finished while it waited began after the call.
+	reading  chan struct{}
+	started  atomic.Uint64
+	finished uint64
+}
+
+// New returns a Cache that is empty until the first Refresh.
+func New(shards Reader) *Cache { return &Cache{shards: shards, reading: make(chan struct{}, 1)} }
+
+// Current returns the cached catalog, at the cost of one atomic load. It is nil before the first Refresh.
+func (c *Cache) Current() *catalog.Catalog { return c.current.Load() }
+
+// Refresh returns a catalog with all DDL that was committed before the call. It costs one small
+// read on shard 0, which concurrent callers share. If nothing changed, the pointer stays the same.
+func (c *Cache) Refresh(ctx context.Context) (*catalog.Catalog, error) {
+	before := c.started.Load()
+	select {
+	case c.reading <- struct{}{}:
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	defer func() { <-c.reading }()
+	if c.finished > before {
+		return c.Current(), nil
+	}
+	number := c.started.Add(1)
+	next, err := c.read(ctx)
+	if err != nil {
+		return nil, err
+	}
+	c.current.Store(next)
+	c.finished = number
+	return next, nil
+}
+
+func (c *Cache) read(ctx context.Context) (*catalog.Catalog, error) {
+	known := c.Current()
+	// With all keys, the read waits for DDL whose commit has reached other shards already.
+	query := shardwire.Statement{
+		SQL: catalog.ChangesSQL, Bind: TextBind(strconv.FormatUint(known.Revision(), 10)), Keys: shardwire.Keys{All: true},
+	}
+	messages, _, err := c.shards.Read(ctx, 0, shardwire.Request{Statements: []shardwire.Statement{query}})
+	if err != nil {
+		return nil, err
+	}
+	rows, err := TextRows(messages)
+	if err != nil || len(rows) != 1 {
+		return nil, fmt.Errorf("read the catalog: %d rows: %w", len(rows), err)
+	}
+	return known.Apply(rows[0][0], false)
+}
+
+// TextBind returns a shardwire.Statement's Bind for parameters and results in text.
+func TextBind(params ...string) []byte {
+	bind := pgproto3.Bind{}
+	for _, p := range params {
+		bind.Parameters = append(bind.Parameters, append([]byte{}, p...))
+	}
+	message, _ := bind.Encode(nil) // fails only past limits that no caller comes near
+	return message[pgwire.HeaderSize+2:]
+}
+
+// TextRows returns the values of the DataRows among messages, which they point into.
+func TextRows(messages []byte) ([][][]byte, error) {
+	var rows [][][]byte
+	for m, rest := pgwire.Cut(messages); m != nil; m, rest = pgwire.Cut(rest) {
+		if m.Type() != 'D' {
+			continue
+		}
+		var row pgproto3.DataRow
+		if err := row.Decode(m.Body()); err != nil {
+			return nil, err
+		}
+		rows = append(rows, row.Values)
+	}
+	return rows, nil
+}
