@@ -42,11 +42,13 @@ func (t Type) number(buf []byte, v Value) ([]byte, bool) {
 	if t.OID != pgtype.NumericOID {
 		d = d.round(0)
 	} else if t.Modifier >= 4 {
-		// The scale is the low 11 bits of the modifier, signed.
-		d = d.round(int((t.Modifier-4)&0x7ff^1024) - 1024)
+		d = d.round(t.scale())
 	}
 	return d.append(buf), true
 }
+
+// scale returns a numeric's declared scale, which is the low 11 bits of its modifier, signed.
+func (t Type) scale() int { return int((t.Modifier-4)&0x7ff^1024) - 1024 }
 
 func isCanonicalInteger(s []byte) bool {
 	_, rest := cutDigits(s)

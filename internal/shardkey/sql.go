@@ -3,6 +3,8 @@ package shardkey
 import (
 	"fmt"
 	"strings"
+
+	"github.com/jackc/pgx/v5/pgtype"
 )
 
 // canonicalSQL gives each type's canonical text as an expression in v. JSON's
@@ -49,5 +51,37 @@ CREATE FUNCTION sluice.shard_of(v %[2]s) RETURNS integer %[1]s RETURN sluice.sha
 CREATE FUNCTION sluice.key_hash(v anyenum) RETURNS bigint %[1]s AS 'SELECT sluice.key_hash(v::pg_catalog.text)';
 CREATE FUNCTION sluice.shard_of(v anyenum) RETURNS integer %[1]s AS 'SELECT sluice.shard_of(v::pg_catalog.text)';
 `, traits)
+	b.WriteString(`CREATE FUNCTION sluice.try_input(input bytea, encoding name, sample anyelement) RETURNS anyelement
+  LANGUAGE plpgsql STABLE AS 'BEGIN RETURN pg_catalog.convert_from(input, encoding);
+  EXCEPTION WHEN data_exception THEN RETURN NULL; END';
+`)
 	return b.String()
+}
+
+var typeNames = map[uint32]string{
+	pgtype.Int2OID: "int2", pgtype.Int4OID: "int4", pgtype.Int8OID: "int8", pgtype.NumericOID: "numeric",
+	pgtype.UUIDOID: "uuid", pgtype.BoolOID: "bool", pgtype.ByteaOID: "bytea",
+	pgtype.DateOID: "date", pgtype.TimestampOID: "timestamp", pgtype.TimestamptzOID: "timestamptz",
+}
+
+// HashQuery returns a query for the values that Hash declines. Its parameter is an array in binary
+// format, whose element type is returned too: the values themselves if they are binary, else their text
+// as bytea, in the encoding that a second parameter names. Each row has a hash and the key in a
+// spelling that no setting affects. Text that is not valid gives NullHash and NULL.
+func (t Type) HashQuery(binary bool) (sql string, element uint32) {
+	name, element := "pg_catalog.text", uint32(pgtype.TextOID)
+	if known, ok := typeNames[t.OID]; ok && !t.Enum {
+		name, element = `pg_catalog."`+known+`"`, t.OID
+	}
+	array, value := name, "input"
+	if !binary {
+		array, element, value = "pg_catalog.bytea", pgtype.ByteaOID, "sluice.try_input(input, $2, NULL::"+name+")"
+	}
+	if t.OID == pgtype.NumericOID && t.Modifier >= 4 {
+		value = fmt.Sprintf("pg_catalog.round(%s, %d)", value, t.scale())
+	} else if (t.Family() == LocalTime || t.Family() == Instant) && t.Modifier >= 0 {
+		value = fmt.Sprintf("%s::%s(%d)", value, name, t.Modifier)
+	}
+	return `SELECT sluice.key_hash(v), pg_catalog.to_json(v) #>> '{}' FROM (SELECT ` + value +
+		` AS v FROM pg_catalog.unnest($1::` + array + `[]) input OFFSET 0) keys`, element
 }

@@ -1,0 +1,132 @@
+package copyin
+
+import (
+	"bytes"
+	"encoding/binary"
+)
+
+// A round that waits for PostgreSQL's help takes at most this many bytes and rows.
+const (
+	maxHeldBytes = 8 << 20
+	maxHeldRows  = 50_000
+)
+
+// need is what PostgreSQL must compute before a row can be sent.
+type need byte
+
+const (
+	needsNothing need = iota
+	needsKey
+	needsDefaults
+)
+
+// heldRows are the first row that needs something and all after it, since a shard must get its rows in order.
+type heldRows struct {
+	data []byte
+	rows []heldRow
+}
+
+type heldRow struct {
+	row
+	need need
+	hash uint64
+	key  field
+	line int64
+}
+
+func (r *Router) hold(data []byte, h heldRow) error {
+	h.line = r.line
+	if h.need == needsKey {
+		h.key.value = bytes.Clone(h.key.value)
+	} else {
+		h.key.value = nil
+	}
+	r.held.data, r.held.rows = append(r.held.data, data...), append(r.held.rows, h)
+	if len(r.held.data) < maxHeldBytes && len(r.held.rows) < maxHeldRows {
+		return nil
+	}
+	return r.release()
+}
+
+// release has PostgreSQL compute what the held rows need, and sends them.
+func (r *Router) release() error {
+	data, rows := r.held.data, r.held.rows
+	r.held.data, r.held.rows = data[:0], rows[:0]
+	computed, err := r.compute(rows)
+	if err != nil {
+		return err
+	}
+	var changed []byte
+	for _, h := range rows {
+		out := data[:h.size]
+		data = data[h.size:]
+		if h.need != needsNothing {
+			c := computed[h.need][0]
+			computed[h.need], h.hash = computed[h.need][1:], c.Hash
+			if len(c.Values) > 0 {
+				if changed, err = r.fill(changed[:0], out, h.key, c.Values); err != nil {
+					return err
+				}
+				out = changed
+			}
+		}
+		if err := r.send(h.hash, out, h.row, h.line); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// compute returns, for each kind of need, the answers in the order of the rows.
+func (r *Router) compute(rows []heldRow) (computed [needsDefaults + 1][]Computed, err error) {
+	var keys [][]byte
+	defaults := 0
+	for _, h := range rows {
+		switch h.need {
+		case needsKey:
+			keys = append(keys, h.key.value)
+		case needsDefaults:
+			defaults++
+		}
+	}
+	if r.open && len(keys)+defaults > 0 {
+		err = r.endRound()
+	}
+	if err == nil && len(keys) > 0 {
+		computed[needsKey], err = r.target.Keys(keys)
+	}
+	if err == nil && defaults > 0 {
+		computed[needsDefaults], err = r.target.Defaults(defaults)
+	}
+	return computed, err
+}
+
+// fill appends a row to b, with values before its own fields or, if no columns are Filled, in place of its key.
+func (r *Router) fill(b, data []byte, key field, values [][]byte) ([]byte, error) {
+	format := &r.config.Format
+	for _, v := range values {
+		if err := r.checkWritable(v); err != nil {
+			return nil, err
+		}
+	}
+	if len(r.config.Filled) == 0 {
+		return append(r.fields.appendField(append(b, data[:key.start]...), values[0]), data[key.end:]...), nil
+	}
+	if format.Kind == Binary {
+		b, data = binary.BigEndian.AppendUint16(b, uint16(r.config.Columns+len(values))), data[2:]
+	}
+	for _, v := range values {
+		if b = r.fields.appendField(b, v); format.Kind != Binary {
+			b = append(b, format.Delimiter)
+		}
+	}
+	return append(b, data...), nil
+}
+
+// checkWritable refuses a value that would have to be converted to the input's encoding. Text format has escapes for that.
+func (r *Router) checkWritable(value []byte) error {
+	if r.config.Format.Kind == CSV && r.scanner.charset != utf8 && !isASCII(value) {
+		return unconvertible("a default")
+	}
+	return nil
+}

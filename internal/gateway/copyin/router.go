@@ -1,0 +1,340 @@
+// Package copyin splits the input of COPY FROM among shards.
+//
+// It finds rows and keys as PostgreSQL's own reader does, and passes each row on
+// unchanged, to a COPY with the client's own options. So PostgreSQL reads every
+// value and words nearly every error: a row that cannot be valid goes to shard 0.
+// A row changes only to carry a value that must be computed exactly once, such as a default key.
+//
+// Rows go out in rounds, each one COPY statement on each of its shards. Most
+// input takes one round. A round ends early when PostgreSQL has to compute
+// something, because the transaction's backend cannot do that in mid-COPY.
+//
+// The package does no I/O. Atomicity comes from the transaction behind the Target.
+package copyin
+
+import (
+	"bytes"
+	"fmt"
+	"regexp"
+	"strconv"
+
+	"github.com/sluicedb/sluice/internal/shardkey"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+const (
+	// MaxRow is the size of the largest row.
+	MaxRow = 256 << 20
+	// chunkSize is how much gathers for a shard before it is sent.
+	chunkSize = 64 << 10
+	// smallInput is how much is kept back at first, so that a small COPY involves only the shards that get rows.
+	smallInput = 1 << 20
+)
+
+// Target runs COPY statements, and computes what only PostgreSQL can.
+type Target interface {
+	// Open starts a round on these shards, and Close ends it.
+	Open(shards []int) error
+	// Write must not keep data.
+	Write(shard int, data []byte) error
+	Close() error
+	// Keys reads key fields in the input's format and encoding. It is called only between rounds.
+	Keys(fields [][]byte) ([]Computed, error)
+	// Defaults computes the Filled columns, or else the key's default, for so many rows. It is called only between rounds.
+	Defaults(rows int) ([]Computed, error)
+}
+
+// Computed is what PostgreSQL has worked out for one row.
+type Computed struct {
+	// Hash is the key's hash, or shardkey.NullHash for a key that is not valid.
+	Hash uint64
+	// Values go into the row, in its format. From Keys there is one only if the field must be replaced.
+	Values [][]byte
+}
+
+// Config describes one COPY statement.
+type Config struct {
+	Format Format
+	// Table is the table's name, for errors.
+	Table  string
+	Shards int
+	// Columns counts the input's fields. KeyField is the key's index among them, unless Filled is set.
+	Columns, KeyField int
+	Key               shardkey.Type
+	// Filled names columns that the input lacks, and that the Target's COPY expects before the input's own.
+	Filled []string
+}
+
+// Router takes the input of one COPY, in pieces of any size. After an error it must not be used, except for Locate.
+type Router struct {
+	config  Config
+	target  Target
+	scanner lineScanner
+	fields  fieldReader
+
+	// partial is input that does not yet make a row. It is scanned again once it reaches rescanAt bytes.
+	partial  []byte
+	rescanAt int
+	line     int64
+	// header starts each shard's input in every round.
+	header      []byte
+	headerLines int
+	wantsHeader bool
+	ended       bool
+
+	held heldRows
+
+	lanes []lane
+	// unsent counts the bytes in all lanes while no round is open.
+	unsent       int
+	open, copied bool
+}
+
+// lane is one shard's share of the current round.
+type lane struct {
+	data    []byte
+	started bool
+	lines   lineMap
+}
+
+// NewRouter returns a Router that sends rows to target.
+func NewRouter(config Config, target Target) (*Router, error) {
+	r := &Router{config: config, target: target, lanes: make([]lane, config.Shards)}
+	format := &r.config.Format
+	r.wantsHeader = format.Header || format.Kind == Binary
+	charset, err := charsetOf(format.Encoding)
+	if format.Kind == Binary {
+		charset, err = utf8, nil
+	}
+	if charset != utf8 && (!isASCII([]byte(format.Null)) || format.Default != nil && !isASCII([]byte(*format.Default))) {
+		err = unconvertible("a NULL or DEFAULT marker")
+	}
+	r.scanner, r.fields = lineScanner{format: format, charset: charset}, fieldReader{format: format, charset: charset}
+	return r, err
+}
+
+func unconvertible(what string) error {
+	return sqlerr.Unsupported("Convert the input to UTF8.", "COPY across shards in this encoding cannot take %s that is not ASCII", what)
+}
+
+// Write takes the next piece of input.
+func (r *Router) Write(data []byte) error {
+	if len(r.partial) > 0 {
+		if r.partial = append(r.partial, data...); len(r.partial) < r.rescanAt {
+			return nil
+		}
+		data = r.partial
+	}
+	rest, err := r.scan(data, false)
+	if len(rest) > MaxRow {
+		return r.reject(sqlerr.New(sqlerr.CodeLimit, "a row of COPY input is longer than %d bytes", MaxRow), r.line+1)
+	}
+	// Waiting for twice as much keeps the work on a long row linear.
+	r.partial, r.rescanAt = append(r.partial[:0], rest...), min(2*len(rest), MaxRow)
+	return err
+}
+
+// Close ends the input and the last round.
+func (r *Router) Close() error {
+	if _, err := r.scan(r.partial, true); err != nil {
+		return err
+	}
+	return r.finish()
+}
+
+func (r *Router) finish() error {
+	if err := r.release(); err != nil {
+		return err
+	}
+	if !r.open && !r.copied && r.unsent == 0 {
+		// PostgreSQL still has to check the options, the header and the role's rights.
+		r.start(&r.lanes[0])
+	}
+	return r.endRound()
+}
+
+// scan routes the whole rows in b, and returns the rest.
+func (r *Router) scan(b []byte, eof bool) (rest []byte, err error) {
+	for len(b) > 0 && !r.ended {
+		style := r.scanner.style
+		found, err := r.nextRow(b, eof)
+		if err != nil {
+			return nil, r.reject(err, r.line+int64(found.lines(style)))
+		}
+		if found.size == 0 {
+			return b, nil
+		}
+		data := b[:found.size]
+		b, r.ended = b[found.size:], found.final
+		if r.wantsHeader {
+			err = r.takeHeader(data, found)
+		} else {
+			r.line += int64(found.lines(style))
+			err = r.route(data, found)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
+}
+
+func (r *Router) nextRow(b []byte, eof bool) (row, error) {
+	switch {
+	case r.config.Format.Kind != Binary:
+		return r.scanner.next(b, eof)
+	case r.wantsHeader:
+		return binaryHeader(b, eof), nil
+	}
+	return binaryRow(b, r.config.Columns, eof)
+}
+
+func (r *Router) takeHeader(data []byte, found row) error {
+	r.wantsHeader = false
+	if r.config.Format.Kind != Binary {
+		r.headerLines = found.lines(undecided)
+		r.line = int64(r.headerLines)
+		for _, name := range r.config.Filled {
+			if err := r.checkWritable([]byte(name)); err != nil {
+				return err
+			}
+			r.header = append(r.fields.appendField(r.header, []byte(name)), r.config.Format.Delimiter)
+		}
+	}
+	r.header = append(r.header, data...)
+	return nil
+}
+
+// reject reports an error found here, unless a shard finds one in an earlier row.
+func (r *Router) reject(cause error, line int64) error {
+	if !r.wantsHeader {
+		if err := r.finish(); err != nil {
+			return err
+		}
+	}
+	e := sqlerr.From(cause)
+	e.Where = fmt.Sprintf("COPY %s, line %d", r.config.Table, line)
+	return e
+}
+
+func (r *Router) route(data []byte, found row) error {
+	if found.final && found.body == 0 {
+		if r.config.Format.Kind != Binary || bytes.HasPrefix(data, []byte{0xff, 0xff}) {
+			return nil
+		}
+		return r.hold(data, heldRow{row: found, need: needsNothing})
+	}
+	if len(r.config.Filled) > 0 {
+		return r.hold(data, heldRow{row: found, need: needsDefaults})
+	}
+	key, ok := r.fields.read(data[:found.body], r.config.KeyField)
+	hash, need := shardkey.NullHash, needsNothing
+	switch {
+	case !ok:
+	case key.isDefault:
+		need = needsDefaults
+	case r.scanner.charset != utf8 && !isASCII(data[key.start:key.end]):
+		if r.config.Format.Kind == Text && hasHighEscape(data[key.start:key.end]) {
+			return r.reject(unconvertible("an escape within a shard key"), r.line)
+		}
+		need = needsKey
+	default:
+		if hash, ok = r.config.Key.Hash(shardkey.Value{Data: key.value, Binary: r.config.Format.Kind == Binary}); !ok {
+			need = needsKey
+		}
+	}
+	if need != needsNothing || len(r.held.rows) > 0 {
+		return r.hold(data, heldRow{row: found, need: need, hash: hash, key: key})
+	}
+	return r.send(hash, data, found, r.line)
+}
+
+func (r *Router) start(l *lane) {
+	l.started, l.lines, l.data = true, lineMap{}, append(l.data[:0], r.header...)
+	if r.headerLines > 0 {
+		l.lines.add(int64(r.headerLines), r.headerLines, len(r.header))
+	}
+}
+
+// send gives a row, which ends on this line of the input, to the shard of its hash.
+func (r *Router) send(hash uint64, data []byte, found row, line int64) error {
+	shard := shardkey.Shard(hash, len(r.lanes))
+	l := &r.lanes[shard]
+	if !l.started {
+		r.start(l)
+	}
+	style := r.scanner.style
+	if l.lines.local == 0 {
+		style = undecided
+	}
+	l.lines.add(line, found.lines(style), len(data))
+	l.data = append(l.data, data...)
+	if !r.open {
+		if r.unsent += len(data); r.unsent < smallInput {
+			return nil
+		}
+		return r.openRound(true)
+	}
+	if len(l.data) < chunkSize {
+		return nil
+	}
+	return r.flush(shard)
+}
+
+func (r *Router) flush(shard int) error {
+	l := &r.lanes[shard]
+	data := l.data
+	if l.data = l.data[:0]; len(data) == 0 {
+		return nil
+	}
+	return r.target.Write(shard, data)
+}
+
+func (r *Router) openRound(everywhere bool) error {
+	var shards []int
+	for i := range r.lanes {
+		if everywhere && !r.lanes[i].started {
+			r.start(&r.lanes[i])
+		}
+		if r.lanes[i].started {
+			shards = append(shards, i)
+		}
+	}
+	if len(shards) == 0 {
+		return nil
+	}
+	r.open, r.copied, r.unsent = true, true, 0
+	return r.target.Open(shards)
+}
+
+func (r *Router) endRound() error {
+	if !r.open {
+		if err := r.openRound(false); err != nil || !r.open {
+			return err
+		}
+	}
+	for i := range r.lanes {
+		if err := r.flush(i); err != nil {
+			return err
+		}
+		r.lanes[i].started = false
+	}
+	r.open = false
+	return r.target.Close()
+}
+
+var contextLine = regexp.MustCompile(`(?m)^COPY .*?, line (\d+)`)
+
+// Locate changes the line number in a shard's error to the input's.
+func (r *Router) Locate(shard int, e *sqlerr.Error) {
+	at := contextLine.FindStringSubmatchIndex(e.Where)
+	if at == nil {
+		return
+	}
+	local, _ := strconv.ParseInt(e.Where[at[2]:at[3]], 10, 64)
+	number := "unknown"
+	if line, ok := r.lanes[shard].lines.find(local); ok {
+		number = strconv.FormatInt(line, 10)
+	}
+	e.Where = e.Where[:at[2]] + number + e.Where[at[3]:]
+}
