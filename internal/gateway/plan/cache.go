@@ -1,0 +1,91 @@
+package plan
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+)
+
+const (
+	// generationBytes bounds the weight of each of a Cache's two generations.
+	generationBytes = 16 << 20
+	// maxCachedText is the longest statement whose plan is kept.
+	maxCachedText = 256 << 10
+	// maxPaths is how many search paths one statement keeps plans for.
+	maxPaths = 256
+)
+
+// Cache holds recent plans. When the young generation is full it replaces the old one, so
+// a plan stays for as long as it is used. The zero value is ready for concurrent use.
+type Cache struct {
+	young, old atomic.Pointer[generation]
+}
+
+type generation struct {
+	plans  sync.Map // from the statement's text to []cached
+	weight atomic.Int64
+}
+
+type cached struct {
+	catalog *catalog.Catalog
+	path    catalog.Path
+	plan    *Plan
+}
+
+// Plan is New through the cache. It keeps no reference to sql. Errors are not cached.
+func (c *Cache) Plan(cat *catalog.Catalog, path catalog.Path, sql string) (*Plan, error) {
+	if p := c.young.Load().find(cat, path, sql); p != nil {
+		return p, nil
+	}
+	p := c.old.Load().find(cat, path, sql)
+	if p == nil {
+		var err error
+		if p, err = New(cat, path, strings.Clone(sql)); err != nil {
+			return nil, err
+		}
+	}
+	if len(sql) <= maxCachedText && !cat.Private {
+		c.keep(cached{cat, slices.Clone(path), p})
+	}
+	return p, nil
+}
+
+func (g *generation) entries(sql string) []cached {
+	if g == nil {
+		return nil
+	}
+	value, _ := g.plans.Load(sql)
+	entries, _ := value.([]cached)
+	return entries
+}
+
+func (g *generation) find(cat *catalog.Catalog, path catalog.Path, sql string) *Plan {
+	for _, e := range g.entries(sql) {
+		if e.catalog == cat && slices.Equal(e.path, path) {
+			return e.plan
+		}
+	}
+	return nil
+}
+
+// keep may lose an entry to a concurrent call, which only costs planning it again.
+func (c *Cache) keep(e cached) {
+	g := c.young.Load()
+	if g == nil || g.weight.Load() > generationBytes {
+		if c.young.CompareAndSwap(g, new(generation)) {
+			c.old.Store(g)
+		}
+		g = c.young.Load()
+	}
+	entries := []cached{e}
+	for _, other := range g.entries(e.plan.SQL) {
+		if other.catalog == e.catalog && len(entries) < maxPaths {
+			entries = append(entries, other)
+		}
+	}
+	g.plans.Store(e.plan.SQL, entries)
+	g.weight.Add(int64(1024 + 4*len(e.plan.SQL)))
+}

@@ -1,0 +1,126 @@
+package plan
+
+import (
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/sqltext"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// New plans one statement. Its errors are *sqlerr.Error.
+func New(cat *catalog.Catalog, path catalog.Path, sql string) (*Plan, error) {
+	statements, err := sqltext.Parse(sql)
+	if err != nil {
+		return nil, err
+	}
+	if len(statements) == 0 {
+		return &Plan{SQL: sql, Statement: &Empty{}}, nil
+	}
+	if len(statements) > 1 {
+		return nil, sqlerr.New("42601", "cannot insert multiple commands into a prepared statement")
+	}
+	s := source{catalog: cat, path: path, sql: sql, params: sqltext.Params(sql)}
+	statement, err := s.classify(statements[0].Stmt)
+	if err != nil {
+		return nil, err
+	}
+	switch statement.(type) {
+	case *Prepare, *DDL:
+		s.params = 0 // any $n in them belongs to what they define
+	}
+	return &Plan{SQL: sql, Params: s.params, Statement: statement}, nil
+}
+
+// source is a statement's text, and all else that its plan depends on.
+type source struct {
+	catalog *catalog.Catalog
+	path    catalog.Path
+	sql     string
+	params  int
+}
+
+func (s source) classify(node *pg.Node) (Statement, error) {
+	switch n := node.Node.(type) {
+	case *pg.Node_SelectStmt:
+		if statement, err := s.specialSelect(node); statement != nil || err != nil {
+			return statement, err
+		}
+		return s.query(node)
+	case *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_MergeStmt, *pg.Node_CallStmt:
+		return s.query(node)
+	case *pg.Node_CopyStmt:
+		return s.copy(n.CopyStmt)
+	case *pg.Node_ExplainStmt:
+		return s.explain(n.ExplainStmt)
+	case *pg.Node_ConstraintsSetStmt:
+		return s.utility("SET CONSTRAINTS", Route{All: true}, shardwire.Writes), nil
+	case *pg.Node_TransactionStmt:
+		return transaction(n.TransactionStmt)
+	case *pg.Node_VariableSetStmt:
+		return set(n.VariableSetStmt)
+	case *pg.Node_VariableShowStmt:
+		return &Show{strings.ToLower(n.VariableShowStmt.Name), s.utility("SHOW", Route{First: true}, shardwire.Reads)}, nil
+	case *pg.Node_DiscardStmt:
+		return &Discard{strings.TrimPrefix(n.DiscardStmt.Target.String(), "DISCARD_")}, nil
+	case *pg.Node_PrepareStmt:
+		return s.prepare(n.PrepareStmt)
+	case *pg.Node_ExecuteStmt:
+		return s.execute(n.ExecuteStmt), nil
+	case *pg.Node_DeallocateStmt:
+		return &Deallocate{n.DeallocateStmt.Name}, nil
+	case *pg.Node_DeclareCursorStmt:
+		return s.declare(n.DeclareCursorStmt), nil
+	case *pg.Node_FetchStmt:
+		f := n.FetchStmt
+		return &Fetch{f.Portalname, Direction(f.Direction - pg.FetchDirection_FETCH_FORWARD), f.HowMany, f.Ismove}, nil
+	case *pg.Node_ClosePortalStmt:
+		return &Close{n.ClosePortalStmt.Portalname}, nil
+	case *pg.Node_UnlistenStmt:
+		return &Noop{"UNLISTEN"}, nil
+	case *pg.Node_ListenStmt, *pg.Node_NotifyStmt:
+		return nil, errNotify
+	}
+	return &DDL{Tree: node}, nil
+}
+
+var errNotify = sqlerr.Unsupported("Poll a table, for example with FOR UPDATE SKIP LOCKED.",
+	"LISTEN and NOTIFY are not supported, because sessions share backends")
+
+func (s source) utility(command string, route Route, effect shardwire.Effect) *Query {
+	step := &Step{SQL: s.sql, Verbatim: true, Route: route, Effect: effect, Copies: route.All}
+	q := &Query{Describe: s.sql, Command: command, Effect: effect, Whole: step}
+	q.spread.program.Store(&Program{Steps: []*Step{step}})
+	return q
+}
+
+func (s source) explain(e *pg.ExplainStmt) (Statement, error) {
+	// The statement starts after the options, which are in parentheses or are bare words.
+	t := s.next(s.first())
+	if inner := s.next(t); s.is(t, "(") && len(e.Options) > 0 && !s.is(inner, "(") {
+		t = s.next(s.closing(t))
+	}
+	for s.is(t, "analyze") || s.is(t, "analyse") || s.is(t, "verbose") {
+		t = s.next(t)
+	}
+	inner, err := New(s.catalog, s.path, s.sql[t.Start:])
+	if err != nil {
+		return nil, err
+	}
+	if _, ok := inner.Statement.(*Query); !ok {
+		return nil, sqlerr.Unsupported("Explain the query itself.", "EXPLAIN takes only SELECT, INSERT, UPDATE, DELETE and MERGE on tables")
+	}
+	x := &Explain{Prefix: s.sql[:t.Start] + " ", Format: "text", Plan: inner}
+	for _, option := range e.Options {
+		switch o := option.GetDefElem(); o.Defname {
+		case "analyze":
+			x.Analyze = optionIsOn(o)
+		case "format":
+			x.Format = optionText(o)
+		}
+	}
+	return x, nil
+}

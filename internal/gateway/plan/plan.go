@@ -1,0 +1,122 @@
+// Package plan decides what each statement is and where it runs.
+//
+// A Plan depends only on a statement's text, the catalog and the search path. It is immutable,
+// and sessions share it through a Cache. The package does no I/O of its own.
+//
+// Queries and writes have up to three ways to run, tried in this order:
+//
+//  1. Whole: if its Route comes to one shard, the statement runs there as written.
+//  2. Split: an INSERT whose keys are all known goes to each shard with that shard's rows.
+//  3. Spread: a Program of steps, in which the rows of one step are parameters of later ones.
+//
+// Each way gives the answer of one PostgreSQL that holds all the rows, or refuses with
+// SQLSTATE 0A000. Every expression is evaluated by PostgreSQL, never by the gateway.
+package plan
+
+import (
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/shardkey"
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+// Plan is one classified statement.
+type Plan struct {
+	// SQL is the text that was planned.
+	SQL string
+	// Params is the highest parameter number in SQL.
+	Params int
+	// Statement is a pointer to one of this package's statement types.
+	Statement Statement
+}
+
+// Statement is implemented by *Query, *CopyIn, *Explain and *DDL, which run on shards,
+// and by the types in session.go, which the session answers itself.
+type Statement interface{ statement() }
+
+// Query is SELECT, INSERT, UPDATE, DELETE, MERGE, COPY TO, CALL, DO, LOCK or SET CONSTRAINTS.
+type Query struct {
+	// Describe is what to describe on shard 0, for the client and for the types of its
+	// parameters. It is Plan.SQL, unless that uses the gateway's own views or functions.
+	Describe string
+	// Command is the tag without its counts: "SELECT", "INSERT", "COPY", "LOCK TABLE" and so on.
+	Command string
+	// Effect is the strongest effect of any way to run the statement.
+	Effect shardwire.Effect
+	// Modifies says that this is a writing statement, whose commit is recorded even if it matches no row.
+	Modifies bool
+	// Relations are the OIDs, on shard 0, of the tables and views used.
+	Relations []uint32
+
+	// Whole is the statement for one shard. If it is nil, or its Route
+	// comes to several shards or cannot be resolved, use Split or Spread.
+	Whole *Step
+	// Turn, if not nil, names the one row that Whole locks.
+	Turn *Turn
+	// Split is set for an INSERT of several rows whose keys are constants or parameters.
+	Split *Split
+
+	spread spreader
+}
+
+// Turn names a row by the values of a unique key.
+type Turn struct {
+	// Seed stands for the table and the unique key. Hash the values into it.
+	Seed   uint64
+	Values []Key
+}
+
+// CopyIn is COPY FROM STDIN. Each shard gets SQL with its share of the rows.
+type CopyIn struct {
+	// SQL is the statement without its HEADER option.
+	SQL string
+	// Table is the table's name, unqualified, and Relation its OID on shard 0.
+	Table    string
+	Relation uint32
+	// Columns names the input's fields.
+	Columns []string
+	// KeyField is the index in Columns of the shard key, whose type Key gives. It is
+	// negative if all rows go to shard 0 or, with Copies, to every shard.
+	KeyField int
+	Key      shardkey.Type
+	Copies   bool
+	Effect   shardwire.Effect
+	Format   CopyFormat
+}
+
+// CopyFormat holds COPY's options, with PostgreSQL's defaults filled in.
+type CopyFormat struct {
+	CSV, Binary bool
+	// Header is set for HEADER and HEADER MATCH, and MatchHeader for the latter.
+	Header, MatchHeader      bool
+	Delimiter, Quote, Escape byte
+	Null                     string
+	// Encoding is empty for the client's encoding.
+	Encoding string
+	// ForceNull and ForceNotNull say whether those options cover the shard key.
+	ForceNull, ForceNotNull bool
+}
+
+// Explain is EXPLAIN of a Query. Its rows come from running Prefix + a step's SQL.
+type Explain struct {
+	// Prefix is "EXPLAIN (options) ".
+	Prefix  string
+	Analyze bool
+	// Format is "text", "json", "xml" or "yaml".
+	Format string
+	// Plan holds a *Query.
+	Plan *Plan
+}
+
+// DDL is a statement that changes or maintains the schema, or any other that this package leaves to the ddl package.
+type DDL struct {
+	// Tree is shared, and must not be changed.
+	Tree *pg.Node
+	// Call is set if the statement is a SELECT of one distribution function, such as create_distributed_table.
+	Call *pg.FuncCall
+}
+
+func (*Query) statement()   {}
+func (*CopyIn) statement()  {}
+func (*Explain) statement() {}
+func (*DDL) statement()     {}

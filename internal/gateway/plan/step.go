@@ -1,0 +1,159 @@
+package plan
+
+import (
+	"context"
+
+	"github.com/sluicedb/sluice/internal/shardkey"
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+// Program runs a statement that spans shards. Its steps run in order, on one snapshot. The last
+// gives the client's rows and count. The others' rows are kept, in text format and
+// up to the gather limit, for the Args of later steps.
+type Program struct {
+	Steps []*Step
+}
+
+// Step is one SQL statement and the shards that run it. Their rows
+// are concatenated and their counts added, unless a field says otherwise.
+type Step struct {
+	SQL string
+	// Verbatim says that SQL is Plan.SQL and takes the client's parameters as they are.
+	// Otherwise it takes Args, and the positions in its errors mean nothing to the client.
+	Verbatim bool
+	Args     []Arg
+	Route    Route
+	Effect   shardwire.Effect
+
+	// Copies says that every shard does the same to its own copy.
+	// Shard 0 goes first, and only its rows and count are used.
+	Copies bool
+	// Deal, if set, takes the place of Route.
+	Deal *Deal
+
+	// The remaining fields are set only in a Program's last step.
+
+	// Order, if set, merges the shards' sorted rows.
+	Order []SortKey
+	// Hidden is how many columns at the end of each row exist only for
+	// Order. Ask for them in binary format, and keep them from the client.
+	Hidden int
+	// Offset and Limit, if set, apply to the combined rows. They are integers, and NULL means none.
+	Offset, Limit *Value
+	// CopyOut is set if SQL is a COPY TO STDOUT, whose header and trailer the client must get only once.
+	CopyOut *CopyFormat
+	// Encode is set if SQL is a SELECT whose rows the client must get as COPY data. Ask
+	// for binary columns if the format is Binary, and else for text.
+	Encode *CopyEncoding
+}
+
+// CopyEncoding says how to write rows as COPY data.
+type CopyEncoding struct {
+	CopyFormat
+	// Names are the columns' names, and ForceQuote says which are always quoted.
+	Names      []string
+	ForceQuote []bool
+}
+
+// Route is the set of shards that hold what a step needs: the union of what its fields name.
+// If that is empty, as when every key is NULL, any one shard will do. If
+// a key cannot be hashed for certain, every shard is needed.
+type Route struct {
+	// All is every shard, and First is shard 0. With either, shardwire.Keys is All.
+	All, First bool
+	Keys       []Key
+}
+
+// Value is a constant or one of the client's parameters.
+type Value struct {
+	// Param counts from 1. If it is 0, the value is NULL or the constant Text.
+	Param int
+	Null  bool
+	Text  string
+	// Type is the constant's type. It is 0 for a quoted literal without a cast.
+	Type uint32
+	// Cast, if not 0, is the type to which the parameter is cast. The value is known
+	// only if the parameter has that type already, or both are integers.
+	Cast uint32
+}
+
+// Key is a value that is compared with, or stored in, a column.
+type Key struct {
+	Value
+	// Array says that the value is an array, each element of which is a key, as in "= ANY($1)".
+	Array  bool
+	Column shardkey.Type
+}
+
+// Source says where an Arg's value comes from.
+type Source byte
+
+const (
+	// FromClient is the client's parameter number Index+1, with the type that describing Plan.SQL gave it.
+	FromClient Source = iota
+	// FromStep is column Index of step Step's rows, as a text[]. Such statements are best planned for each run.
+	FromStep
+	// FromView is the rows of the gateway's view named View, as a JSON array of objects.
+	FromView
+	// TransactionTime is when the transaction began, as a timestamptz.
+	TransactionTime
+	// StatementTime is when the statement arrived, as a timestamptz.
+	StatementTime
+	// TransactionID is the transaction's id as text. Using it makes the commit recorded.
+	TransactionID
+	// BackendPID is the process id that the client was given, as an integer.
+	BackendPID
+)
+
+// Arg is one parameter of a Step. All but FromClient are cast in the SQL, so their types can be left open.
+type Arg struct {
+	Source Source
+	Index  int
+	Step   int
+	View   string
+}
+
+// Deal sends each row of an earlier step to the shard of its key: there, the Args from
+// that step hold only that shard's rows. Shards without rows are left out, but one always runs.
+// The rows of RETURNING are put back in the order of the dealt rows, as for Split.
+type Deal struct {
+	Step, Column int
+	// Type is the key's type. The column's values are exactly what is stored.
+	Type shardkey.Type
+}
+
+// SortKey is a column to merge by. A hidden one is int2, int4, int8, float4, float8, numeric, bool, date, time,
+// timestamp, timestamptz, uuid, bytea, or text to be compared bytewise. A visible one is int2, int4 or int8.
+type SortKey struct {
+	Column                 int
+	Type                   uint32
+	Descending, NullsFirst bool
+}
+
+// Split is an INSERT whose rows can be sent to their shards separately. A shard returns
+// its rows in the order given, so taking one from each row's shard in turn gives the order
+// of VALUES. ON CONFLICT may leave a shard with fewer.
+type Split struct {
+	// Keys has each row's shard key.
+	Keys []Key
+
+	head, tail template
+	rows       []template
+}
+
+// Describer describes a statement on shard 0, without running it.
+type Describer interface {
+	Describe(ctx context.Context, sql string, paramTypes []uint32) (Description, error)
+}
+
+// Description holds the type OIDs of a statement's parameters, and its columns.
+type Description struct {
+	Params  []uint32
+	Columns []Column
+}
+
+// Column is one column of a result.
+type Column struct {
+	Name string
+	Type uint32
+}

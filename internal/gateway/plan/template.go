@@ -1,0 +1,62 @@
+package plan
+
+import (
+	"strconv"
+
+	"github.com/sluicedb/sluice/internal/gateway/sqltext"
+)
+
+// template is SQL text cut at its parameters, so that they can be numbered afresh.
+type template struct {
+	text   []string // one more than params
+	params []Arg
+}
+
+// newTemplate cuts sql, in which $n stands for arg(n).
+func newTemplate(sql string, arg func(n int) Arg) template {
+	var t template
+	copied := 0
+	for tok := sqltext.Scan(sql, 0); tok.Kind != sqltext.End; tok = sqltext.Scan(sql, tok.End) {
+		if tok.Kind == sqltext.Param {
+			t.text, t.params = append(t.text, sql[copied:tok.Start]), append(t.params, arg(tok.ParamNumber(sql)))
+			copied = tok.End
+		}
+	}
+	t.text = append(t.text, sql[copied:])
+	return t
+}
+
+// statementBuilder joins templates, and numbers their parameters in order of first use.
+type statementBuilder struct {
+	sql     []byte
+	args    []Arg
+	numbers map[Arg]int
+}
+
+func (b *statementBuilder) add(t template) {
+	for i, arg := range t.params {
+		if b.numbers[arg] == 0 {
+			if b.numbers == nil {
+				b.numbers = map[Arg]int{}
+			}
+			b.args = append(b.args, arg)
+			b.numbers[arg] = len(b.args)
+		}
+		b.sql = strconv.AppendInt(append(append(b.sql, t.text[i]...), '$'), int64(b.numbers[arg]), 10)
+	}
+	b.sql = append(b.sql, t.text[len(t.params)]...)
+}
+
+// Statement returns the INSERT of the given rows alone, of which there must be one or more, and its parameters.
+func (s *Split) Statement(rows []int) (sql string, args []Arg) {
+	var b statementBuilder
+	b.add(s.head)
+	for i, row := range rows {
+		if i > 0 {
+			b.sql = append(b.sql, ',')
+		}
+		b.add(s.rows[row])
+	}
+	b.add(s.tail)
+	return string(b.sql), b.args
+}

@@ -1,0 +1,141 @@
+package sqltext
+
+import pg "github.com/pganalyze/pg_query_go/v6"
+
+// role says whether a parameter can stand for a constant.
+type role byte
+
+const (
+	fixed role = iota
+	free
+	// negative is free, together with the minus sign before it.
+	negative
+)
+
+// places collects the offsets of the constants for which a parameter is known to mean the same.
+// It descends only where it is sure, and so stays out of GROUP BY, ORDER BY, type
+// modifiers, ON CONFLICT targets, and expressions that must match one of those.
+type places map[int]bool
+
+func findRoles(text string, constants []constant) []role {
+	roles := make([]role, len(constants))
+	statements, err := Parse(text)
+	if err != nil || len(statements) != 1 {
+		return roles
+	}
+	p := places{}
+	p.statement(statements[0].Stmt)
+	for i, c := range constants {
+		if p[c.start] {
+			roles[i] = free
+		} else if p[c.start-1] && text[c.start-1] == '-' && !isWordByte(at(text, c.start-2)) {
+			roles[i] = negative
+		}
+	}
+	return roles
+}
+
+func (p places) statement(n *pg.Node) {
+	switch n := n.GetNode().(type) {
+	case *pg.Node_SelectStmt:
+		p.query(n.SelectStmt)
+	case *pg.Node_InsertStmt:
+		s := n.InsertStmt
+		p.with(s.WithClause)
+		p.statement(s.SelectStmt)
+		if values := s.SelectStmt.GetSelectStmt(); values != nil && values.SortClause == nil && values.LimitCount == nil &&
+			values.LimitOffset == nil && values.WithClause == nil {
+			p.each(values.ValuesLists, true)
+		}
+		p.each(s.OnConflictClause.GetTargetList(), true)
+	case *pg.Node_UpdateStmt:
+		s := n.UpdateStmt
+		p.with(s.WithClause)
+		p.each(s.TargetList, true)
+		p.each(s.FromClause, false)
+		p.expr(s.WhereClause, false)
+	case *pg.Node_DeleteStmt:
+		s := n.DeleteStmt
+		p.with(s.WithClause)
+		p.each(s.UsingClause, false)
+		p.expr(s.WhereClause, false)
+	}
+}
+
+func (p places) with(w *pg.WithClause) {
+	for _, cte := range w.GetCtes() {
+		p.statement(cte.GetCommonTableExpr().Ctequery)
+	}
+}
+
+func (p places) query(s *pg.SelectStmt) {
+	if s == nil || s.IntoClause != nil {
+		return
+	}
+	p.with(s.WithClause)
+	p.query(s.Larg)
+	p.query(s.Rarg)
+	p.each(s.FromClause, false)
+	p.expr(s.WhereClause, false)
+	if s.GroupClause == nil && s.DistinctClause == nil && s.SortClause == nil {
+		p.each(s.TargetList, false)
+	}
+	p.expr(s.LimitOffset, false)
+	p.expr(s.LimitCount, false)
+}
+
+func (p places) each(nodes []*pg.Node, typed bool) {
+	for _, n := range nodes {
+		p.expr(n, typed)
+	}
+}
+
+// expr visits an expression. typed says that its place gives a quoted literal a type, as it does a parameter.
+func (p places) expr(node *pg.Node, typed bool) {
+	switch n := node.GetNode().(type) {
+	case *pg.Node_AConst:
+		if typed || n.AConst.GetSval() == nil {
+			p[int(n.AConst.Location)] = true
+		}
+	case *pg.Node_ResTarget:
+		p.expr(n.ResTarget.Val, typed)
+	case *pg.Node_List:
+		p.each(n.List.Items, typed)
+	case *pg.Node_BoolExpr:
+		p.each(n.BoolExpr.Args, false)
+	case *pg.Node_AExpr:
+		p.operator(n.AExpr)
+	case *pg.Node_TypeCast:
+		// In "date '2020-01-01'" the grammar needs a literal.
+		c := n.TypeCast
+		if constant := c.Arg.GetAConst(); c.TypeName.Typmods == nil && c.TypeName.Location > constant.GetLocation() {
+			p.expr(c.Arg, true)
+		}
+	case *pg.Node_AArrayExpr:
+		p.each(n.AArrayExpr.Elements, true)
+	case *pg.Node_CoalesceExpr:
+		p.each(n.CoalesceExpr.Args, true)
+	case *pg.Node_FuncCall:
+		if f := n.FuncCall; f.AggOrder == nil && f.Funcformat == pg.CoercionForm_COERCE_EXPLICIT_CALL {
+			p.each(f.Args, false)
+		}
+	case *pg.Node_SubLink:
+		p.statement(n.SubLink.Subselect)
+	case *pg.Node_RangeSubselect:
+		p.statement(n.RangeSubselect.Subquery)
+	case *pg.Node_JoinExpr:
+		p.each([]*pg.Node{n.JoinExpr.Larg, n.JoinExpr.Rarg, n.JoinExpr.Quals}, false)
+	}
+}
+
+func (p places) operator(e *pg.A_Expr) {
+	switch e.Kind {
+	case pg.A_Expr_Kind_AEXPR_OP, pg.A_Expr_Kind_AEXPR_OP_ANY, pg.A_Expr_Kind_AEXPR_OP_ALL,
+		pg.A_Expr_Kind_AEXPR_LIKE, pg.A_Expr_Kind_AEXPR_ILIKE:
+		p.expr(e.Lexpr, true)
+		p.expr(e.Rexpr, true)
+	case pg.A_Expr_Kind_AEXPR_IN, pg.A_Expr_Kind_AEXPR_BETWEEN, pg.A_Expr_Kind_AEXPR_NOT_BETWEEN:
+		// The left side is read once for each item, perhaps with a different type each time.
+		p.expr(e.Rexpr, true)
+	}
+}

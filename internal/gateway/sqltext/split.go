@@ -1,0 +1,73 @@
+package sqltext
+
+import (
+	"strconv"
+	"strings"
+)
+
+// Statement is one statement of a query, without its semicolon.
+type Statement struct {
+	Text string
+	// Offset is where Text starts in the query, in bytes.
+	Offset int
+}
+
+// Split appends the query's statements to into, leaving out empty ones.
+func Split(into []Statement, query string) []Statement {
+	if semicolon := strings.IndexByte(query, ';'); semicolon < 0 {
+		if start := skipSpace(query, 0); start < len(query) {
+			into = append(into, Statement{query[start:], start})
+		}
+		return into
+	}
+	for t := Scan(query, 0); t.Kind != End; {
+		end := endOfStatement(query, t)
+		if end.Start > t.Start {
+			into = append(into, Statement{query[t.Start:end.Start], t.Start})
+		}
+		t = Scan(query, end.End)
+	}
+	return into
+}
+
+// endOfStatement finds the first semicolon outside parentheses (CREATE RULE) and BEGIN ATOMIC.
+func endOfStatement(s string, t Token) Token {
+	creates, atomic, parens := t.Is(s, "create"), false, 0
+	var previous Token
+	for ; t.Kind != End; previous, t = t, Scan(s, t.End) {
+		switch c := s[t.Start]; {
+		case c == '(':
+			parens++
+		case c == ')':
+			parens--
+		case c == ';' && parens <= 0 && !atomic:
+			return t
+		case !creates || parens > 0:
+		case t.Is(s, "atomic") && previous.Is(s, "begin"):
+			atomic = true
+		case t.Is(s, "end") && (previous.Is(s, ";") || previous.Is(s, "atomic")):
+			atomic = false
+		}
+	}
+	return t
+}
+
+// ParamNumber returns the n of a Param token's $n, or 0 if it is out of range.
+func (t Token) ParamNumber(s string) int {
+	n, err := strconv.ParseUint(s[t.Start+1:t.End], 10, 16)
+	if err != nil {
+		return 0
+	}
+	return int(n)
+}
+
+// Params returns the highest parameter number in a statement.
+func Params(s string) int {
+	highest := 0
+	for t := Scan(s, 0); t.Kind != End; t = Scan(s, t.End) {
+		if t.Kind == Param {
+			highest = max(highest, t.ParamNumber(s))
+		}
+	}
+	return highest
+}
