@@ -3,6 +3,8 @@ package oracle
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,9 +38,7 @@ type Client struct {
 // NewClient returns a client of the meta nodes at the given link addresses.
 func NewClient(metaAddrs []string, dialer *link.Dialer) *Client {
 	c := &Client{dialer: dialer}
-	for _, addr := range metaAddrs {
-		c.nodes = append(c.nodes, &node{client: c, addr: addr})
-	}
+	c.learn(metaAddrs)
 	return c
 }
 
@@ -151,6 +151,15 @@ func (c *Client) sendWaiting() {
 	}
 }
 
+// learn forgets no address: one that was replaced only costs a dial at each failover.
+func (c *Client) learn(addrs []string) {
+	for _, addr := range addrs {
+		if !slices.ContainsFunc(c.nodes, func(n *node) bool { return n.addr == addr }) {
+			c.nodes = append(c.nodes, &node{client: c, addr: addr})
+		}
+	}
+}
+
 func (c *Client) askAll() {
 	for _, n := range c.nodes {
 		if n.stream != nil {
@@ -211,11 +220,14 @@ type answers struct {
 }
 
 func (h *answers) Receive(kind link.Kind, payload []byte) {
+	c := h.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	var a answer
 	if kind == kindAnswer && a.decode(payload) {
-		h.client.mu.Lock()
-		h.client.answered(h.node, &a)
-		h.client.mu.Unlock()
+		c.answered(h.node, &a)
+	} else if kind == kindNodes {
+		c.learn(strings.Split(string(payload), ","))
 	}
 }
 

@@ -16,6 +16,7 @@ package oracle
 
 import (
 	"encoding/binary"
+	"strings"
 
 	"github.com/sluicedb/sluice/internal/link"
 )
@@ -23,6 +24,7 @@ import (
 const (
 	kindAsk    link.Kind = 64
 	kindAnswer link.Kind = 65
+	kindNodes  link.Kind = 66
 )
 
 // ask requests a tick. A node that is not the holder keeps a stream's latest
@@ -50,6 +52,13 @@ func (*answer) Kind() link.Kind { return kindAnswer }
 func (a *answer) Append(b []byte) []byte { return appendWords(b, a.round, a.tick, a.horizon) }
 
 func (a *answer) decode(b []byte) bool { return decodeWords(b, &a.round, &a.tick, &a.horizon) }
+
+// nodeList opens each stream, so that a client follows the replacement of a meta node.
+type nodeList []string
+
+func (nodeList) Kind() link.Kind { return kindNodes }
+
+func (l nodeList) Append(b []byte) []byte { return append(b, strings.Join(l, ",")...) }
 
 func appendWords(b []byte, words ...uint64) []byte {
 	for _, w := range words {

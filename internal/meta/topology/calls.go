@@ -4,13 +4,12 @@ import "time"
 
 // Every call may be repeated, on any meta node, with the effect of making it once.
 const (
-	callWatch         = "topology.watch"
-	callRead          = "topology.read"
-	callSwap          = "topology.swap"
-	callRegister      = "topology.register"
-	callGateway       = "topology.gateway"
-	callForgetGateway = "topology.forget-gateway"
-	callWatermark     = "topology.watermark"
+	callWatch     = "topology.watch"
+	callRead      = "topology.read"
+	callSwap      = "topology.swap"
+	callRegister  = "topology.register"
+	callGateway   = "topology.gateway"
+	callWatermark = "topology.watermark"
 )
 
 // watchLimit is how long a meta node holds a watch while nothing changes. It

@@ -22,7 +22,7 @@ const (
 // Client reads and changes the topology. Its calls try all meta nodes until
 // one answers or the context ends. Only the watched copy needs Run.
 type Client struct {
-	addrs     []string
+	addrs     atomic.Pointer[[]string]
 	dialer    *link.Dialer
 	preferred atomic.Int64 // the meta node that answered last
 	watched   atomic.Pointer[version]
@@ -35,7 +35,8 @@ type version struct {
 
 // NewClient returns a client of the meta nodes at the given link addresses.
 func NewClient(metaAddrs []string, dialer *link.Dialer) *Client {
-	c := &Client{addrs: metaAddrs, dialer: dialer}
+	c := &Client{dialer: dialer}
+	c.addrs.Store(&metaAddrs)
 	c.preferred.Store(int64(mathrand.Int32()))
 	c.watched.Store(&version{&Map{}, make(chan struct{})})
 	return c
@@ -45,7 +46,7 @@ func NewClient(metaAddrs []string, dialer *link.Dialer) *Client {
 func (c *Client) Run(ctx context.Context) error {
 	for at := int(c.preferred.Load()); ctx.Err() == nil; {
 		pause := watchPause
-		if c.watch(ctx, c.addrs[at%len(c.addrs)]) != nil {
+		if addrs := c.Metas(); c.watch(ctx, addrs[at%len(addrs)]) != nil {
 			at++
 			pause = retryDelay
 		}
@@ -62,12 +63,16 @@ func (c *Client) watch(ctx context.Context, addr string) error {
 	if err := c.dialer.Call(ctx, addr, callWatch, old.Revision, &news); err != nil {
 		return err
 	}
+	c.addrs.Store(&news.Value.Metas)
 	if news.Value.Revision > old.Revision {
 		c.watched.Store(&version{old.with(news.Value), make(chan struct{})})
 		close(old.replaced)
 	}
 	return nil
 }
+
+// Metas returns the link addresses of the meta nodes, as last heard.
+func (c *Client) Metas() []string { return *c.addrs.Load() }
 
 // Current returns the watched copy, never nil. It costs one atomic load.
 func (c *Client) Current() *Map { return c.watched.Load().Map }
@@ -95,7 +100,11 @@ func (c *Client) Primary(shard int) (addr string, term uint64, ok bool) {
 // Fetch returns one meta node's copy of the topology, without Run.
 func (c *Client) Fetch(ctx context.Context) (*Map, error) {
 	all, err := call[changes](ctx, c, callWatch, 0)
-	return new(Map).with(all), err
+	if err != nil {
+		return nil, err
+	}
+	c.addrs.Store(&all.Metas)
+	return new(Map).with(all), nil
 }
 
 // Read returns a shard's record as it was at some moment during the call.
@@ -112,9 +121,8 @@ func (c *Client) Swap(ctx context.Context, shard int, next Shard) (current Shard
 	return r.Current, r.Swapped, err
 }
 
-// Register adds a member to a shard, if it is not there yet, and returns the
-// record. The error is a Refusal if the shard does not exist, is full, or has
-// a member of this name at another address.
+// Register adds a member to a shard, unless it has one of that name, and returns
+// the record. The error is a Refusal if the shard does not exist or is full.
 func (c *Client) Register(ctx context.Context, shard int, member Member) (Shard, error) {
 	return call[Shard](ctx, c, callRegister, registerRequest{shard, member})
 }
@@ -127,8 +135,7 @@ func (c *Client) RegisterGateway(ctx context.Context, gateway Gateway) error {
 
 // ForgetGateway takes a gateway off the list.
 func (c *Client) ForgetGateway(ctx context.Context, name string) error {
-	_, err := call[struct{}](ctx, c, callForgetGateway, name)
-	return err
+	return c.RegisterGateway(ctx, Gateway{Name: name})
 }
 
 // PublishWatermark raises a shard's watermark to issued, and returns a value
@@ -147,19 +154,20 @@ func call[T any](ctx context.Context, c *Client, method string, request any) (T,
 		node int
 		err  error
 	}
-	outcomes := make(chan outcome, len(c.addrs))
-	asking := make([]bool, len(c.addrs))
+	addrs := c.Metas()
+	outcomes := make(chan outcome, len(addrs))
+	asking := make([]bool, len(addrs))
 	next := time.NewTimer(0)
 	defer next.Stop()
-	lastErr := fmt.Errorf("no answer from %v", c.addrs)
+	lastErr := fmt.Errorf("no answer from %v", addrs)
 	for turn := int(c.preferred.Load()); ; {
 		select {
 		case <-next.C:
-			if node := turn % len(c.addrs); !asking[node] {
+			if node := turn % len(addrs); !asking[node] {
 				asking[node] = true
 				go func() {
 					o := outcome{node: node}
-					o.err = c.dialer.Call(ctx, c.addrs[node], method, request, &o.reply)
+					o.err = c.dialer.Call(ctx, addrs[node], method, request, &o.reply)
 					outcomes <- o
 				}()
 			}

@@ -81,6 +81,8 @@ type changes struct {
 	Shards   map[int]Shard `json:"shards,omitempty"`
 	// Gateways is null if none changed, and else all of them.
 	Gateways []Gateway `json:"gateways"`
+	// Metas lets a client follow the replacement of a meta node.
+	Metas []string `json:"metas"`
 }
 
 // Layout is the size of a cluster, fixed when it first starts.

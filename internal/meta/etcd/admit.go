@@ -1,0 +1,65 @@
+package etcd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+)
+
+type admitRequest struct {
+	Addr string `json:"addr"`
+	// Nodes are all meta nodes as the newcomer knows them. It replaces a member that is not among them.
+	Nodes []string `json:"nodes"`
+}
+
+// admit makes the caller a new member with an empty log, and returns the other members.
+//
+// The newcomer votes at once. That is safe, since a new member has promised
+// nothing. It costs no availability either: two of three is a quorum that the
+// two old members still form, and a founder must wait for a second disk anyway.
+func (n *Node) admit(ctx context.Context, r admitRequest) (others []string, err error) {
+	m := n.member.Load()
+	if m == nil || !m.caughtUp.Load() {
+		return nil, errUnavailable
+	}
+	if len(r.Nodes) != len(n.Addrs()) || !slices.Contains(r.Nodes, n.addr) || r.Addr == n.addr {
+		return nil, fmt.Errorf("the meta nodes are %v, not %v", n.Addrs(), r.Nodes)
+	}
+	m.admitMu.Lock()
+	defer m.admitMu.Unlock()
+	if _, err := m.get(ctx, "any"); err != nil { // brings the list of members up to date
+		return nil, err
+	}
+	ctx, cancel := m.untilLeaderChanges(ctx)
+	defer cancel()
+
+	var leaving []*membership.Member
+	for _, peer := range m.Server.Cluster().Members() {
+		addr := linkAddr(peer)
+		switch {
+		case addr != r.Addr && slices.Contains(r.Nodes, addr):
+			others = append(others, addr)
+		case addr != r.Addr && n.answers(ctx, addr):
+			return nil, fmt.Errorf("the meta node at %s is running; stop it before you replace it", addr)
+		default:
+			leaving = append(leaving, peer)
+		}
+	}
+	for _, peer := range leaving {
+		if len(others) <= len(r.Nodes)/2 {
+			return nil, errors.New("too few members would remain")
+		}
+		if _, err := m.Server.RemoveMember(ctx, uint64(peer.ID)); err != nil {
+			return nil, err
+		}
+	}
+	newcomer := membership.NewMember("", types.URLs{peerURL(r.Addr)}, "", nil)
+	newcomer.ID = types.ID(rand.Uint64()) // etcd's own would repeat within a second, or after a clock jump
+	_, err = m.Server.AddMember(ctx, *newcomer)
+	return others, err
+}

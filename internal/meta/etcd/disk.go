@@ -1,0 +1,111 @@
+package etcd
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+)
+
+// Each member that a node starts gets a directory of its own, with this prefix.
+const memberPrefix = "etcd-"
+
+// newestLog returns the member directory under root whose log is newest; none on an empty disk.
+func newestLog(root string) (dir string, end position, err error) {
+	entries, err := os.ReadDir(root)
+	for _, entry := range entries {
+		candidate := filepath.Join(root, entry.Name())
+		if !strings.HasPrefix(entry.Name(), memberPrefix) || !wal.Exist(datadir.ToWALDir(candidate)) {
+			continue
+		}
+		log, _, p, err := openLog(candidate)
+		if err != nil {
+			return "", position{}, fmt.Errorf("%s is damaged (%w); empty %s, and the node copies its state from the others", candidate, err, root)
+		}
+		_ = log.Close()
+		if p.compare(end) > 0 {
+			dir, end = candidate, p
+		}
+	}
+	return dir, end, err
+}
+
+// commitLog marks a whole log as committed, as a newly elected leader would.
+// etcd syncs the commit index lazily, and drops what lies beyond it when it is
+// forced to make a new cluster, acknowledged writes included.
+func commitLog(dir string) error {
+	log, hard, end, err := openLog(dir)
+	if err != nil {
+		return err
+	}
+	hard.Commit, hard.Term = &end.Index, new(max(hard.GetTerm(), end.Term))
+	return errors.Join(log.Save(hard, nil), log.Close())
+}
+
+func openLog(dir string) (*wal.WAL, *raftpb.HardState, position, error) {
+	walDir, quiet := datadir.ToWALDir(dir), zap.NewNop()
+	snapshots, err := wal.ValidSnapshotEntries(quiet, walDir)
+	if err != nil || len(snapshots) == 0 {
+		return nil, nil, position{}, errors.Join(errors.New("its log has no start"), err)
+	}
+	start := snapshots[len(snapshots)-1]
+	for repaired := false; ; repaired = true {
+		log, err := wal.Open(quiet, walDir, start)
+		if err != nil {
+			return nil, nil, position{}, err
+		}
+		_, hard, entries, err := log.ReadAll()
+		if err == nil {
+			end := position{start.GetTerm(), start.GetIndex()}
+			if n := len(entries); n > 0 {
+				end = position{entries[n-1].GetTerm(), entries[n-1].GetIndex()}
+			}
+			return log, hard, end, nil
+		}
+		_ = log.Close()
+		// A crash may tear the last record, which was then never acknowledged.
+		if repaired || !errors.Is(err, io.ErrUnexpectedEOF) || !wal.Repair(quiet, walDir) {
+			return nil, nil, position{}, err
+		}
+	}
+}
+
+// discardLogs removes every member directory under root but keep. It renames
+// each first, so that a crash leaves no half of a log to be mistaken for one.
+func discardLogs(root, keep string) error {
+	trash := filepath.Join(root, "discarded")
+	entries, err := os.ReadDir(root)
+	for _, entry := range entries {
+		if dir := filepath.Join(root, entry.Name()); dir != keep && strings.HasPrefix(entry.Name(), memberPrefix) {
+			err = errors.Join(err, os.RemoveAll(trash), os.Rename(dir, trash), syncPath(root))
+		}
+	}
+	return errors.Join(err, os.RemoveAll(trash))
+}
+
+// syncTree makes the names of dir and everything in it durable. etcd syncs its
+// files' contents, but not every directory that it creates.
+func syncTree(dir string) error {
+	return errors.Join(syncPath(filepath.Dir(dir)), filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() {
+			err = syncPath(path)
+		}
+		return err
+	}))
+}
+
+func syncPath(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}

@@ -1,0 +1,120 @@
+package etcd
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/url"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+
+	"github.com/sluicedb/sluice/internal/secret"
+)
+
+// member is one run of etcd.
+type member struct {
+	*embed.Etcd
+	dir      string
+	caughtUp atomic.Bool
+	admitMu  sync.Mutex // Raft drops a change of members while another is under way
+}
+
+// PeerAddr returns where the meta node with the given link address takes etcd's traffic: the next port.
+func PeerAddr(linkAddr string) string { return shiftPort(linkAddr, 1) }
+
+func peerURL(linkAddr string) url.URL { return url.URL{Scheme: "https", Host: PeerAddr(linkAddr)} }
+
+func linkAddr(m *membership.Member) string {
+	return shiftPort(strings.TrimPrefix(m.PeerURLs[0], "https://"), -1)
+}
+
+func shiftPort(addr string, by int) string {
+	host, port, _ := net.SplitHostPort(addr) // the meta node has checked its addresses
+	number, _ := strconv.Atoi(port)
+	return net.JoinHostPort(host, strconv.Itoa(number+by))
+}
+
+// startMember starts etcd in dir. With others it joins them. Without, it makes
+// a cluster of itself, from the log in dir if there is one.
+func (n *Node) startMember(dir string, others []string) (*member, error) {
+	c := embed.NewConfig()
+	c.Name, c.Dir = n.addr, dir
+	c.AdvertisePeerUrls = []url.URL{peerURL(n.addr)}
+	host, _, _ := net.SplitHostPort(n.boundAddr)
+	_, port, _ := net.SplitHostPort(PeerAddr(n.addr))
+	c.ListenPeerUrls = []url.URL{{Scheme: "https", Host: net.JoinHostPort(host, port)}}
+	c.ListenClientUrls, c.AdvertiseClientUrls = nil, nil
+	c.PeerTLSInfo = transport.TLSInfo{
+		CertFile: n.certs.Certificate, KeyFile: n.certs.Key, TrustedCAFile: n.certs.Authority,
+		ClientCertAuth: true, SkipClientSANVerify: true, ServerName: secret.CertificateName,
+	}
+	var cluster []string
+	for _, addr := range append(slices.Clone(others), n.addr) {
+		u := peerURL(addr)
+		cluster = append(cluster, addr+"="+u.String())
+	}
+	c.InitialCluster = strings.Join(cluster, ",")
+	if c.ForceNewCluster = len(others) == 0; !c.ForceNewCluster {
+		c.ClusterState = embed.ClusterStateFlagExisting
+	}
+	// The check refuses changes for five seconds after any restart. admit has its own.
+	c.StrictReconfigCheck = false
+	c.TickMs, c.ElectionMs = 50, 500
+	c.AutoCompactionMode, c.AutoCompactionRetention = embed.CompactorModeRevision, "1000"
+	c.MaxWalFiles, c.MaxSnapFiles = 2, 2
+	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(zapcore.NewCore(
+		zapcore.NewConsoleEncoder(zap.NewDevelopmentEncoderConfig()), zapcore.Lock(os.Stderr), zap.ErrorLevel)).Named("etcd"))
+
+	e, err := embed.StartEtcd(c)
+	if err != nil {
+		return nil, fmt.Errorf("start etcd: %w", err)
+	}
+	return &member{Etcd: e, dir: dir}, nil
+}
+
+// stop skips etcd's handover of leadership, which can wait seconds for a peer that is gone.
+func (m *member) stop() {
+	m.Server.HardStop()
+	m.Close()
+}
+
+func (m *member) hasLeader() bool { return m.Server.Lead() != 0 }
+
+func (m *member) addrs() (addrs []string) {
+	for _, peer := range m.Server.Cluster().Members() {
+		addrs = append(addrs, linkAddr(peer))
+	}
+	slices.Sort(addrs)
+	return addrs
+}
+
+// catchUp returns once the member holds every committed write, and is known at addr.
+func (m *member) catchUp(ctx context.Context, addr string) error {
+	select {
+	case <-m.Server.ReadyNotify():
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if _, err := m.get(ctx, "any"); err != nil {
+		return err
+	}
+	// A founder's log may date from another address.
+	if self := m.Server.Cluster().Member(m.Server.MemberID()); self != nil && linkAddr(self) != addr {
+		u := peerURL(addr)
+		self.PeerURLs = []string{u.String()}
+		if _, err := m.Server.UpdateMember(ctx, *self); err != nil {
+			return err
+		}
+	}
+	return syncTree(m.dir)
+}

@@ -1,0 +1,192 @@
+package oracle
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/meta/store"
+)
+
+const (
+	key       = "oracle"
+	callLease = "oracle.lease"
+
+	renewInterval = 100 * time.Millisecond
+	raiseInterval = time.Second
+	pollInterval  = 20 * time.Millisecond
+)
+
+var errDeposed = errors.New("another node is the oracle")
+
+// record is the oracle's state in etcd.
+type record struct {
+	Epoch uint64 `json:"epoch"`
+	// Ceiling is no lower than any tick handed out.
+	Ceiling uint64 `json:"ceiling"`
+	// Claim tells a node whether a write whose answer it missed was its own.
+	Claim string `json:"claim"`
+}
+
+// leaseRequest asks for a lease for Epoch. With Epoch zero it only asks whether the post is vacant.
+type leaseRequest struct {
+	Epoch uint64 `json:"epoch"`
+}
+
+type leaseReply struct {
+	Yes      bool   `json:"yes"`
+	Promised uint64 `json:"promised"`
+}
+
+func (s *Server) answerLease(_ context.Context, r leaseRequest) (leaseReply, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if r.Epoch == 0 {
+		return leaseReply{Yes: s.grantor.vacant(clock())}, nil
+	}
+	yes := s.grantor.grant(r.Epoch, clock())
+	return leaseReply{yes, s.grantor.promised}, nil
+}
+
+// Run takes the oracle's post whenever it is vacant, until ctx ends, and returns nil.
+func (s *Server) Run(ctx context.Context) error {
+	for ; ctx.Err() == nil; time.Sleep(pollInterval) {
+		s.mu.Lock()
+		g := s.grantor
+		s.mu.Unlock()
+		if g.informed && !g.vacant(clock()) {
+			continue
+		}
+		if t := s.claim(ctx); t != nil {
+			s.hold(ctx, t)
+		}
+	}
+	return nil
+}
+
+// claim takes the next epoch if a majority has not heard from the holder. One
+// node's opinion is not enough: it may itself have been starved or cut off.
+func (s *Server) claim(ctx context.Context) *tenure {
+	stored, err := s.store.Get(ctx, key)
+	if err != nil {
+		return nil
+	}
+	old, err := store.Decode[record](stored)
+	if err != nil {
+		slog.Error("unreadable oracle record", "error", err)
+		return nil
+	}
+	s.mu.Lock()
+	s.grantor.learn(old.Epoch, clock())
+	vacant := s.grantor.vacant(clock())
+	s.mu.Unlock()
+	if !vacant || !s.majorityVacant(ctx) {
+		return nil
+	}
+	next := record{old.Epoch + 1, old.Ceiling + uint64(reserve.Microseconds()), rand.Text()}
+	if stored, _, err = s.store.Swap(ctx, stored.With(next)); err != nil {
+		stored, _ = s.store.Get(ctx, key)
+	}
+	if current, _ := store.Decode[record](stored); current != next {
+		return nil
+	}
+	return newTenure(next.Epoch, old.Ceiling, next.Ceiling, clock())
+}
+
+func (s *Server) majorityVacant(ctx context.Context) bool {
+	nodes := s.nodes()
+	votes := make(chan bool, len(nodes))
+	for _, node := range nodes {
+		go func() { votes <- s.askLease(ctx, node, 0, renewInterval*2).Yes }()
+	}
+	yes := 0
+	for range nodes {
+		if <-votes {
+			if yes++; yes > len(nodes)/2 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// askLease counts no answer as a no.
+func (s *Server) askLease(ctx context.Context, node string, epoch uint64, limit time.Duration) (reply leaseReply) {
+	if node == s.addr {
+		reply, _ = s.answerLease(ctx, leaseRequest{epoch})
+		return reply
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	_ = s.dialer.Call(ctx, node, callLease, leaseRequest{epoch}, &reply)
+	return reply
+}
+
+// hold renews the lease until the tenure is over. Renewals touch no disk, so a slow one cannot depose the holder.
+func (s *Server) hold(ctx context.Context, t *tenure) {
+	ctx, resign := context.WithCancel(ctx)
+	defer resign()
+	s.setTenure(t)
+	defer s.setTenure(nil)
+	epochsTotal.Inc()
+	slog.Info("this node is the oracle", "epoch", t.epoch)
+	defer slog.Info("this node is no longer the oracle", "epoch", t.epoch)
+
+	go s.raiseCeiling(ctx, t, resign)
+	for ; ctx.Err() == nil; time.Sleep(renewInterval) {
+		s.mu.Lock()
+		asked := clock()
+		spent := t.spent(asked)
+		s.mu.Unlock()
+		nodes := s.nodes()
+		if spent || !slices.Contains(nodes, s.addr) {
+			return
+		}
+		for _, node := range nodes {
+			go func() {
+				reply := s.askLease(ctx, node, t.epoch, leaseUse)
+				s.mu.Lock()
+				defer s.mu.Unlock()
+				if reply.Yes {
+					t.granted(node, asked, nodes)
+					s.serveParked()
+				} else if reply.Promised > t.epoch {
+					resign()
+				}
+			}()
+		}
+	}
+}
+
+func (s *Server) setTenure(t *tenure) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.tenure, s.settled = t, 0
+}
+
+func (s *Server) raiseCeiling(ctx context.Context, t *tenure, resign func()) {
+	for pause := raiseInterval; ctx.Err() == nil; {
+		time.Sleep(pause)
+		s.mu.Lock()
+		ceiling := t.reading(clock()) + uint64(reserve.Microseconds())
+		s.mu.Unlock()
+		_, err := store.Update(ctx, s.store, key, func(r *record, _ int64) (bool, error) {
+			if r.Epoch != t.epoch {
+				return false, errDeposed
+			}
+			r.Ceiling = max(r.Ceiling, ceiling)
+			return true, nil
+		})
+		switch pause = renewInterval; {
+		case errors.Is(err, errDeposed):
+			resign()
+		case err == nil:
+			s.mu.Lock()
+			t.ceiling, pause = ceiling, raiseInterval
+			s.mu.Unlock()
+		}
+	}
+}

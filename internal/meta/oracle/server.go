@@ -1,0 +1,149 @@
+package oracle
+
+import (
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sys/unix"
+
+	"github.com/sluicedb/sluice/internal/link"
+	"github.com/sluicedb/sluice/internal/meta/store"
+)
+
+const (
+	// reportLife is how long a gateway's report holds back the horizon.
+	reportLife = 3 * time.Second
+	// reportWait is how long a new holder gives the gateways to report.
+	reportWait = 5 * beat
+	// horizonAge is how often the horizon is worked out again.
+	horizonAge = beat / 4
+)
+
+var (
+	ticksTotal  = promauto.NewCounter(prometheus.CounterOpts{Name: "sluice_oracle_ticks_total", Help: "Ticks handed out by this node."})
+	epochsTotal = promauto.NewCounter(prometheus.CounterOpts{Name: "sluice_oracle_takeovers_total", Help: "Times that this node became the oracle."})
+)
+
+// Server is the oracle's part of a meta node.
+type Server struct {
+	addr   string
+	nodes  func() []string
+	store  store.Store
+	dialer *link.Dialer
+
+	mu        sync.Mutex
+	grantor   grantor
+	tenure    *tenure // nil unless this node is the holder
+	parked    map[*asker]struct{}
+	reporters map[*asker]struct{}
+	settled   time.Duration // when the reports are complete; zero before the tenure's first tick
+	horizon   uint64
+	horizonAt time.Duration
+}
+
+// NewServer returns the Server of the meta node at addr, and adds its streams
+// and calls to mux. nodes returns the addresses of all meta nodes.
+func NewServer(addr string, nodes func() []string, records store.Store, dialer *link.Dialer, mux *link.Mux) *Server {
+	s := &Server{
+		addr: addr, nodes: nodes, store: records, dialer: dialer, grantor: newGrantor(clock()),
+		parked: map[*asker]struct{}{}, reporters: map[*asker]struct{}{},
+	}
+	mux.Handle(kindAsk, func(stream *link.Stream) link.Handler {
+		stream.Send(nodeList(nodes()))
+		return &asker{server: s, stream: stream}
+	})
+	link.HandleCall(mux, callLease, s.answerLease)
+	return s
+}
+
+// Holds reports whether this node hands out ticks.
+func (s *Server) Holds() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.tenure != nil && clock() < s.tenure.until
+}
+
+// clock goes on while the machine is suspended, which Go's own monotonic clock does not.
+func clock() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // fails only for an unknown clock
+	return time.Duration(now.Nano())
+}
+
+// asker is one client's stream. The server's lock guards it.
+type asker struct {
+	server *Server
+	stream *link.Stream
+	ask    ask
+	heard  time.Duration
+	answer answer
+}
+
+func (a *asker) Receive(kind link.Kind, payload []byte) {
+	s := a.server
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if kind != kindAsk || !a.ask.decode(payload) {
+		a.stream.Close()
+		return
+	}
+	if a.heard = clock(); a.ask.oldest != 0 {
+		s.reporters[a] = struct{}{}
+	}
+	if !s.serve(a, a.heard) {
+		s.parked[a] = struct{}{}
+	}
+}
+
+// Closed keeps the report, since the gateway may only be reconnecting.
+func (a *asker) Closed(error) {
+	a.server.mu.Lock()
+	defer a.server.mu.Unlock()
+	delete(a.server.parked, a)
+}
+
+// serve and the methods below need s.mu.
+func (s *Server) serve(a *asker, now time.Duration) bool {
+	if s.tenure == nil {
+		return false
+	}
+	tick, ok := s.tenure.tick(now)
+	if !ok {
+		return false
+	}
+	if s.settled == 0 {
+		s.settled, s.horizon = now+reportWait, 0
+	}
+	if now >= s.settled && now >= s.horizonAt+horizonAge {
+		s.horizon, s.horizonAt = s.oldestReport(tick, now), now
+	}
+	a.answer = answer{round: a.ask.round, tick: tick, horizon: s.horizon}
+	a.stream.Send(&a.answer)
+	ticksTotal.Inc()
+	return true
+}
+
+func (s *Server) serveParked() {
+	now := clock()
+	for a := range s.parked {
+		if !s.serve(a, now) {
+			return
+		}
+		delete(s.parked, a)
+	}
+}
+
+// oldestReport stays a beat behind tick, for a gateway that has yet to make its first report.
+func (s *Server) oldestReport(tick uint64, now time.Duration) uint64 {
+	oldest := tick - min(tick-1, uint64(beat.Microseconds()))
+	for a := range s.reporters {
+		if now > a.heard+reportLife || a.ask.oldest == 0 {
+			delete(s.reporters, a)
+		} else {
+			oldest = min(oldest, a.ask.oldest)
+		}
+	}
+	return oldest
+}
