@@ -100,7 +100,7 @@ func (o *Output) Reply(messages []byte) error {
 		t.made.add(messages)
 	}
 	if o.unsent.Len() > 4*o.limit && o.batch == 0 {
-		return o.send() // replies alone, which expose nothing
+		return o.sendEarly() // replies alone, which expose nothing
 	}
 	return nil
 }
@@ -124,7 +124,7 @@ func (o *Output) Result(messages []byte) error {
 	o.stmt += int64(len(messages))
 	o.batch += int64(len(messages))
 	if t.exposed && o.unsent.Len() >= streamBytes || !t.exposed && o.full() {
-		return o.sendIf(true)
+		return o.sendEarly()
 	}
 	return nil
 }
@@ -152,11 +152,13 @@ func (o *Output) Due() time.Time {
 }
 
 // SendDue sends the waiting rows of a transaction that has only read, once Due has passed.
-func (o *Output) SendDue() error { return o.sendIf(!time.Now().Before(o.Due())) }
+func (o *Output) SendDue() error { return o.sendEarly() }
 
-func (o *Output) sendIf(due bool) error {
-	if !due {
-		return nil
+// sendEarly sends before the batch is done. Whoever calls it, it counts the times that this
+// exposes a transaction without one of the boundary's reasons.
+func (o *Output) sendEarly() error {
+	if t := &o.current; !t.exposed && !t.waiting.IsZero() && !o.full() && time.Now().Before(o.Due()) {
+		o.unsent.budget.earlyFlushes.Add(1)
 	}
 	return o.send()
 }

@@ -1,51 +1,203 @@
 // Package shards connects a gateway to the shards' primaries.
+//
+// Links open on demand, and bulk transfers get links of their own. A link
+// belongs to one term of one shard and is broken as soon as the topology moves
+// on, so no work waits for a deposed primary to answer. The package also keeps
+// the highest clock that any shard has shown this gateway, and makes the calls
+// that belong to no transaction: lookups, resolution and side reads.
 package shards
 
 import (
 	"context"
 	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
 
+	"golang.org/x/sync/singleflight"
+
+	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/secret"
-	"github.com/sluicedb/sluice/internal/shardwire"
-	"github.com/sluicedb/sluice/internal/txid"
+	"github.com/sluicedb/sluice/internal/timestamp"
 )
 
-// Cluster is a gateway's view of the shards.
-type Cluster struct{}
+// redialPause is the wait before trying a primary again, unless the topology changes first.
+const redialPause = 50 * time.Millisecond
 
-// New returns a Cluster with no links yet. The topology must have loaded.
-func New(t *topology.Client, key secret.Secret) *Cluster { return nil }
+// Lane picks one of a primary's links.
+type Lane byte
 
-// Run follows the topology and serves lookups until ctx ends.
-func (c *Cluster) Run(ctx context.Context) {}
-
-// Count returns the number of shards.
-func (c *Cluster) Count() int { return 0 }
-
-// SchemaSeen returns the highest schema version that any shard has reported.
-func (c *Cluster) SchemaSeen() uint64 { return 0 }
-
-// Outcome is the answer of sluice.transaction_outcome.
-type Outcome string
-
-// The outcomes.
+// The lanes. Bulk keeps an export's frames from queueing ahead of short transactions.
 const (
-	Committed Outcome = "committed"
-	Aborted   Outcome = "aborted"
-	Expired   Outcome = "expired"
+	Short Lane = iota
+	Bulk
+	lanes
 )
 
-// Outcome looks a transaction up, and stops it from committing if it has not. It fails with 08007 after 30 s.
-func (c *Cluster) Outcome(ctx context.Context, id txid.ID) (Outcome, error) { return "", nil }
-
-// Read runs statements on one shard's latest state, outside any client's transaction, rolls
-// back, and returns all their messages and the shard's schema version. It repeats them through
-// a failover until ctx ends. The caller sets Statements and perhaps Role (empty is the
-// node's superuser), Settings and Schema; ErrStaleSchema reports another version than Schema.
-func (c *Cluster) Read(ctx context.Context, shard int, r shardwire.Request) (shardwire.Rows, uint64, error) {
-	return nil, 0, nil
+// Link is a link to the primary of one term.
+type Link struct {
+	*link.Conn
+	Term uint64
+	addr string
 }
 
-// ErrStaleSchema says that a shard has another schema version, and ran nothing.
-var ErrStaleSchema = errors.New("the schema has changed")
+// Cluster is a gateway's view of the shards.
+type Cluster struct {
+	topology *topology.Client
+	key      secret.Secret
+	links    [][lanes]atomic.Pointer[Link]
+	dialing  singleflight.Group
+	schema   atomic.Uint64
+	lookups  chan *question
+
+	mu    sync.Mutex
+	clock timestamp.Timestamp
+}
+
+// New returns a Cluster with no links yet. The topology must have loaded.
+func New(t *topology.Client, key secret.Secret) *Cluster {
+	return &Cluster{
+		topology: t, key: key, lookups: make(chan *question),
+		links: make([][lanes]atomic.Pointer[Link], len(t.Current().Shards)),
+	}
+}
+
+// Run follows the topology and serves lookups until ctx ends.
+func (c *Cluster) Run(ctx context.Context) {
+	go c.serveLookups(ctx)
+	for ctx.Err() == nil {
+		changed := c.topology.Changed()
+		c.closeLinks(c.deposed)
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	c.closeLinks(func(int, *Link) bool { return true })
+}
+
+func (c *Cluster) closeLinks(unwanted func(shard int, l *Link) bool) {
+	for shard := range c.links {
+		for lane := range lanes {
+			if l := c.links[shard][lane].Load(); l != nil && unwanted(shard, l) {
+				l.Close()
+			}
+		}
+	}
+}
+
+func (c *Cluster) deposed(shard int, l *Link) bool {
+	addr, term, ok := c.topology.Primary(shard)
+	return !ok || term != l.Term || addr != l.addr
+}
+
+// Count returns the number of shards.
+func (c *Cluster) Count() int { return len(c.links) }
+
+// Linked returns the link to a shard's primary, or nil if none is open.
+func (c *Cluster) Linked(shard int, lane Lane) *Link {
+	l := c.links[shard][lane].Load()
+	if l == nil {
+		return nil
+	}
+	select {
+	case <-l.Done():
+		return nil
+	default:
+		return l
+	}
+}
+
+// Link returns the link to a shard's primary, waiting through a failover until ctx ends.
+func (c *Cluster) Link(ctx context.Context, shard int, lane Lane) (*Link, error) {
+	for {
+		changed := c.topology.Changed()
+		if l := c.Linked(shard, lane); l != nil {
+			return l, nil
+		}
+		err := errors.New("no primary is elected")
+		if addr, term, ok := c.topology.Primary(shard); ok {
+			select {
+			case dialed := <-c.dial(shard, lane, addr, term):
+				if err = dialed.Err; err == nil {
+					continue
+				}
+			case <-changed:
+				continue
+			case <-ctx.Done():
+				err = errors.New("its primary does not answer")
+			}
+		}
+		if !pause(ctx, changed) {
+			return nil, fmt.Errorf("shard %d is unavailable: %w", shard, err)
+		}
+	}
+}
+
+func (c *Cluster) dial(shard int, lane Lane, addr string, term uint64) <-chan singleflight.Result {
+	return c.dialing.DoChan(fmt.Sprint(shard, lane, term), func() (any, error) {
+		slot := &c.links[shard][lane]
+		old := slot.Load()
+		if old != nil && old.Term >= term && old.Err() == nil {
+			return nil, nil
+		}
+		conn, err := link.Dial(context.Background(), addr, c.key)
+		if err != nil {
+			return nil, err
+		}
+		if old != nil {
+			old.Close()
+		}
+		// Checking after the store leaves no gap in which Run could miss the link.
+		if l := (&Link{Conn: conn, Term: term, addr: addr}); !slot.CompareAndSwap(old, l) || c.deposed(shard, l) {
+			conn.Close()
+		}
+		return nil, nil
+	})
+}
+
+// pause waits a moment or until changed closes, and reports whether ctx is still alive.
+func pause(ctx context.Context, changed <-chan struct{}) bool {
+	select {
+	case <-changed:
+	case <-time.After(redialPause):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// persist repeats f on a shard's current primary until it succeeds or ctx ends.
+func (c *Cluster) persist(ctx context.Context, shard int, f func(*Link) error) error {
+	for {
+		changed := c.topology.Changed()
+		l, err := c.Link(ctx, shard, Short)
+		if err != nil {
+			return err
+		}
+		if err = f(l); err == nil || !pause(ctx, changed) {
+			return err
+		}
+	}
+}
+
+// Clock returns the highest timestamp that Observe has seen.
+func (c *Cluster) Clock() timestamp.Timestamp {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.clock
+}
+
+// Observe notes a clock and a schema version that a shard has reported.
+func (c *Cluster) Observe(clock timestamp.Timestamp, schema uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.clock = timestamp.Max(c.clock, clock)
+	if schema > c.schema.Load() {
+		c.schema.Store(schema)
+	}
+}
+
+// SchemaSeen returns the highest schema version that any shard has reported.
+func (c *Cluster) SchemaSeen() uint64 { return c.schema.Load() }

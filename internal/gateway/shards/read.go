@@ -1,0 +1,98 @@
+package shards
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/sluicedb/sluice/internal/link"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// maxRead bounds the result of a Read, which is held in memory.
+const maxRead = 256 << 20
+
+// ErrStaleSchema says that a shard has another schema version, and ran nothing.
+var ErrStaleSchema = errors.New("the schema has changed")
+
+// Read runs statements on one shard's latest state, outside any client's transaction, rolls
+// back, and returns all their messages and the shard's schema version. It repeats them through
+// a failover until ctx ends. The caller sets Statements and perhaps Role (empty is the
+// node's superuser), Settings and Schema; ErrStaleSchema reports another version than Schema.
+func (c *Cluster) Read(ctx context.Context, shard int, r shardwire.Request) (shardwire.Rows, uint64, error) {
+	r.Then, r.Attempt.Session = shardwire.Release, rand.Uint64()
+	var done shardwire.Done
+	err := c.persist(ctx, shard, func(l *Link) (err error) {
+		r.Term, r.Clock = l.Term, c.Clock()
+		if done, err = readOnce(ctx, l, &r); err == nil && done.Failure > shardwire.StaleSchema {
+			err = fmt.Errorf("shard %d is unavailable: %s", shard, sqlerr.Decode(done.Error).Message)
+		}
+		return err
+	})
+	if cause, ok := errors.AsType[*sqlerr.Error](context.Cause(ctx)); ok && err != nil {
+		return nil, 0, cause
+	} else if err != nil {
+		return nil, 0, sqlerr.Restart(err.Error())
+	}
+	c.Observe(done.Clock, done.Schema)
+	switch done.Failure {
+	case shardwire.Failed:
+		return nil, done.Schema, sqlerr.Decode(done.Error)
+	case shardwire.StaleSchema:
+		return nil, done.Schema, ErrStaleSchema
+	}
+	return done.Rows, done.Schema, nil
+}
+
+func readOnce(ctx context.Context, l *Link, r *shardwire.Request) (shardwire.Done, error) {
+	rd := &reader{ended: make(chan error, 1)}
+	s, err := l.Open(rd)
+	if err != nil {
+		return shardwire.Done{}, err
+	}
+	defer s.Close()
+	s.Send(r)
+	s.Send(shardwire.Credit(maxRead))
+	select {
+	case err := <-rd.ended:
+		return rd.done, err
+	case <-ctx.Done():
+		return shardwire.Done{}, ctx.Err()
+	}
+}
+
+// reader gathers the whole answer to one Request.
+type reader struct {
+	rows  []byte
+	done  shardwire.Done
+	over  bool
+	ended chan error
+}
+
+func (r *reader) Receive(kind link.Kind, payload []byte) {
+	switch {
+	case r.over:
+	case kind == shardwire.KindRows:
+		if r.rows = append(r.rows, payload...); len(r.rows) > maxRead {
+			tooLarge := sqlerr.New(sqlerr.CodeLimit, "an internal read returned over %d MiB", maxRead>>20)
+			r.done = shardwire.Done{Failure: shardwire.Failed, Error: sqlerr.Append(nil, tooLarge)[5:]}
+			r.end(nil)
+		}
+	case kind == shardwire.KindDone:
+		err := r.done.Decode(payload)
+		r.done.Rows, r.done.Error = append(r.rows, r.done.Rows...), append([]byte(nil), r.done.Error...)
+		r.end(err)
+	}
+}
+
+func (r *reader) Closed(err error) { r.end(cmp.Or(err, link.ErrBroken)) }
+
+func (r *reader) end(err error) {
+	if !r.over {
+		r.over = true
+		r.ended <- err
+	}
+}

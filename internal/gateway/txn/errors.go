@@ -1,0 +1,99 @@
+package txn
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/sluicedb/sluice/internal/gateway/shards"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// ErrStaleSchema says that the SQL statement being read, and later ones in its Batch, had no
+// effect and gave no rows. The transaction is unharmed: close the Run, refresh the catalog,
+// plan them again and Send.
+var ErrStaleSchema = shards.ErrStaleSchema
+
+var (
+	errEnded  = sqlerr.New("25P01", "the transaction has ended")
+	errFailed = sqlerr.New("25P02", "current transaction is aborted, commands ignored until end of transaction block")
+	errClosed = sqlerr.New("34000", "the statement's result has been closed")
+)
+
+// restartError is the only kind of error after which an attempt is replayed.
+type restartError struct {
+	err   *sqlerr.Error
+	cause cause
+	shard int // the one to wait for, after an outage
+}
+
+type cause byte
+
+const (
+	// transient causes, such as a schema change, are gone by the next attempt.
+	transient cause = iota
+	contention
+	outage
+	// permanent causes would meet any attempt with this id, or have used up its time.
+	permanent
+)
+
+func (e *restartError) Error() string { return e.err.Error() }
+func (e *restartError) Unwrap() error { return e.err }
+
+// Restart returns an error that Retry replays if it can, and else reports as 40001.
+func Restart(reason string) error { return &restartError{err: sqlerr.Restart(reason)} }
+
+func finalRestart(reason string) error {
+	return &restartError{err: sqlerr.Restart(reason), cause: permanent}
+}
+
+func shardLost(shard int, why any) error {
+	return &restartError{err: sqlerr.Restart(fmt.Sprintf("shard %d is unavailable: %v", shard, why)), cause: outage, shard: shard}
+}
+
+// IsRestart reports whether err is such an error.
+func IsRestart(err error) bool {
+	_, ok := errors.AsType[*restartError](err)
+	return ok
+}
+
+// explain turns a call's failure into an error. A commit's Unknown has been settled by now.
+func (c *call) explain() error {
+	shard, m := c.stream.shard, c.stream.txn.manager
+	switch {
+	case c.done.Failure == shardwire.None:
+		return nil
+	case c.done.Failure == shardwire.StaleSchema:
+		return ErrStaleSchema
+	case c.lost != nil:
+		return shardLost(shard, c.lost)
+	}
+	e := sqlerr.Decode(c.done.Error)
+	restart := &restartError{err: sqlerr.Restart(e.Message)}
+	restart.err.Detail = e.Detail
+	switch c.done.Failure {
+	case shardwire.Failed:
+		if !c.victim || e.Code != sqlerr.CodeCanceled {
+			return e
+		}
+		restart.err, restart.cause = sqlerr.Restart("deadlock detected"), contention
+		m.deadlocks.Add(1)
+	case shardwire.Conflict:
+		restart.cause = contention
+	case shardwire.Overloaded:
+		return m.countRefusal(sqlerr.New(sqlerr.CodeOverloaded, "shard %d is overloaded, and the transaction was not started", shard))
+	case shardwire.NotPrimary, shardwire.Unavailable, shardwire.Unknown:
+		return shardLost(shard, e.Message)
+	case shardwire.Fenced:
+		restart.cause = permanent
+	}
+	return restart
+}
+
+func (m *Manager) countRefusal(err error) error {
+	if sqlerr.From(err).Code == sqlerr.CodeOverloaded {
+		m.refused.Add(1)
+	}
+	return err
+}

@@ -1,0 +1,96 @@
+package txn
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/sluicedb/sluice/internal/gateway/admit"
+	"github.com/sluicedb/sluice/internal/gateway/boundary"
+	"github.com/sluicedb/sluice/internal/gateway/shards"
+	"github.com/sluicedb/sluice/internal/meta/oracle"
+	"github.com/sluicedb/sluice/internal/timestamp"
+)
+
+// Config is what a gateway's transactions share.
+type Config struct {
+	Shards *shards.Cluster
+	Oracle *oracle.Client
+	Budget *boundary.Budget
+	Gate   *admit.Gate
+}
+
+// Manager is the gateway-wide part. It reports the oldest snapshot to the oracle.
+type Manager struct {
+	config  Config
+	hot     hotTurns
+	retries retryBudget
+
+	commits, multiShardCommits, unknownCommits atomic.Int64
+	silentRetries, restartsSent, refused       atomic.Int64
+	deadlocks, orderedAttempts                 atomic.Int64
+
+	mu   sync.Mutex
+	txns map[*Txn]struct{}
+}
+
+// NewManager returns a Manager.
+func NewManager(c Config) *Manager {
+	m := &Manager{config: c, txns: map[*Txn]struct{}{}}
+	c.Oracle.ReportOldest(m.oldest)
+	return m
+}
+
+// NewTxn returns the Txn for one session, which reuses it for each of its transactions
+// and must Close it. out and in are nil for the gateway's own work, which is always replayable.
+func (m *Manager) NewTxn(out *boundary.Output, in *boundary.Input) *Txn {
+	t := &Txn{manager: m, out: out, in: in, wake: make(chan struct{}, 1)}
+	if out != nil {
+		out.OnStall(t.drainWhileStalled)
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.txns[t] = struct{}{}
+	return t
+}
+
+func (m *Manager) forget(t *Txn) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	delete(m.txns, t)
+}
+
+func (m *Manager) oldest() (oldest timestamp.Timestamp) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for t := range m.txns {
+		if tick := t.pinned.Load(); tick != 0 && (oldest.Tick == 0 || tick < oldest.Tick) {
+			oldest.Tick = tick
+		}
+	}
+	return oldest
+}
+
+// Stat is one row of sluice.stats.
+type Stat struct {
+	Name  string
+	Value int64
+}
+
+// Stats returns the gateway's counters.
+func (m *Manager) Stats() []Stat {
+	usage := m.config.Budget.Usage()
+	return []Stat{
+		{"silent_retries", m.silentRetries.Load()},
+		{"restarts_sent", m.restartsSent.Load()},
+		{"refused", m.refused.Load()},
+		{"buffer_bytes", usage.Memory},
+		{"spilled_bytes", usage.Spilled},
+		{"spilled_bytes_total", usage.EverSpilled},
+		{"early_flushes", usage.EarlyFlushes},
+		{"commits", m.commits.Load()},
+		{"multi_shard_commits", m.multiShardCommits.Load()},
+		{"unknown_commits", m.unknownCommits.Load()},
+		{"deadlocks", m.deadlocks.Load()},
+		{"ordered_attempts", m.orderedAttempts.Load()},
+	}
+}

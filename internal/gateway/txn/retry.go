@@ -1,0 +1,98 @@
+package txn
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/gateway/boundary"
+	"github.com/sluicedb/sluice/internal/gateway/shards"
+	"github.com/sluicedb/sluice/internal/txid"
+)
+
+const (
+	firstBackoff = time.Millisecond
+	maxBackoff   = 100 * time.Millisecond
+)
+
+// Retry takes any error that a statement or Commit gave. If it returns nil, the attempt is
+// rolled back, the Output is rewound, and a new attempt has begun with Begin's Options: the
+// caller must run the transaction's input again. Otherwise it returns the error for the
+// client, and the transaction is failed, awaiting Rollback or RollbackTo.
+func (t *Txn) Retry(cause error) error {
+	if errors.Is(cause, boundary.ErrDiverged) || errors.Is(cause, ErrStaleSchema) {
+		cause = Restart(cause.Error())
+	}
+	cause = t.fail(cause)
+	restart, ok := errors.AsType[*restartError](cause)
+	if !ok {
+		return cause
+	}
+	if t.retryUntil.IsZero() {
+		t.retryUntil = time.Now().Add(t.options.RetryTimeout)
+	}
+	if restart.cause != permanent && t.replayable() && time.Now().Before(t.retryUntil) {
+		if err := t.backOff(restart); err != nil && !IsRestart(err) {
+			return err
+		} else if err == nil && (t.out == nil || t.out.Rewind()) {
+			t.manager.silentRetries.Add(1)
+			t.beginAttempt(txid.Attempt{ID: t.id.ID, N: t.id.N + 1})
+			return nil
+		}
+	}
+	t.manager.restartsSent.Add(1)
+	t.restarted = t.Started()
+	return cause
+}
+
+func (t *Txn) replayable() bool {
+	return (t.out == nil || !t.out.Exposed()) && (t.in == nil || t.in.Complete())
+}
+
+// backOff waits until another attempt is worth making.
+func (t *Txn) backOff(restart *restartError) error {
+	// An early retry goes at once while the budget lasts. One with turns needs no budget, since it queues.
+	queues := restart.cause == contention && len(t.turns) > 0 && t.id.N == 0
+	if queues || restart.cause != outage && t.id.N < 2 && t.manager.retries.spend() {
+		return t.interrupted()
+	}
+	return t.block(time.Until(t.retryUntil), func(ctx context.Context) error {
+		ceiling := min(firstBackoff<<min(t.id.N, 10), maxBackoff)
+		select {
+		case <-time.After(ceiling/2 + rand.N(ceiling)):
+		case <-ctx.Done():
+			return restart
+		}
+		if restart.cause == outage {
+			if _, err := t.manager.config.Shards.Link(ctx, restart.shard, shards.Short); err != nil {
+				return cmp.Or(t.interrupted(), error(restart))
+			}
+		}
+		return nil
+	})
+}
+
+// retryBudget ties immediate retries to successes. Without budget a retry is delayed, never refused.
+type retryBudget struct{ debt atomic.Int64 }
+
+const (
+	retryCost = 5 // commits that pay for one retry
+	maxDebt   = 100 * retryCost
+)
+
+func (b *retryBudget) earn() {
+	if b.debt.Load() > 0 {
+		b.debt.Add(-1)
+	}
+}
+
+func (b *retryBudget) spend() bool {
+	if b.debt.Load() >= maxDebt {
+		return false
+	}
+	b.debt.Add(retryCost)
+	return true
+}

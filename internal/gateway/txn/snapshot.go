@@ -1,0 +1,187 @@
+package txn
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/timestamp"
+)
+
+// mode says how a wave's statements come to see one state of the cluster.
+type mode byte
+
+const (
+	// native needs no agreement: each statement sees its shard's latest state.
+	native mode = iota
+	// shared is the transaction's one snapshot.
+	shared
+	// imported is a snapshot for one READ COMMITTED statement that only reads.
+	imported
+	// held has the shards take their own snapshots while commits are held back on all of them.
+	held
+)
+
+// wave is the statements of a batch that run at once.
+type wave struct {
+	from, to int
+	mode     mode
+}
+
+var errNoStatementSnapshot = sqlerr.Unsupported(
+	"Run the transaction at REPEATABLE READ, or split the statement.",
+	"at READ COMMITTED, a statement that takes several steps across shards can neither write nor read shards that its transaction has written")
+
+// chooseLevel settles Autocommit: one shard's own snapshot where that is enough, else one for all.
+func (t *Txn) chooseLevel(b *Batch) {
+	if t.options.Level != Autocommit {
+		return
+	}
+	t.single, t.options.Level = true, ReadCommitted
+	if b.More || len(b.Statements) > 1 && slices.ContainsFunc(b.Statements, func(s Statement) bool { return !s.blind() }) {
+		t.options.Level = RepeatableRead
+	}
+}
+
+// unstart takes back a first batch that ran nowhere, so that the snapshot follows the next catalog.
+func (t *Txn) unstart() {
+	t.snapshot, t.startedAt, t.readNatively = timestamp.Timestamp{}, time.Time{}, false
+	if t.single {
+		t.options.Level = Autocommit
+	}
+}
+
+// cutWave returns the next wave. At READ COMMITTED a statement must see all that the one before
+// it saw, so only statements for the same shard go together, and that shard runs them in order.
+func (r *Run) cutWave() wave {
+	w, all := wave{from: r.sent, to: len(r.results)}, r.batch.Statements
+	if r.txn.options.Level != ReadCommitted {
+		return w
+	}
+	w.to = w.from + 1
+	if r.standsAlone(w.from) {
+		for w.to < len(all) && r.standsAlone(w.to) && all[w.to].Shard == all[w.from].Shard {
+			w.to++
+		}
+	}
+	for w.to < len(all) && all[w.to].Joined {
+		w.to++
+	}
+	return w
+}
+
+// standsAlone reports whether statement i is a whole SQL statement.
+func (r *Run) standsAlone(i int) bool {
+	all := r.batch.Statements
+	if i == len(all)-1 {
+		return !all[i].Joined && !r.batch.More
+	}
+	return !all[i].Joined && !all[i+1].Joined
+}
+
+func (r *Run) chooseSnapshot(w *wave) error {
+	t, parts := r.txn, r.batch.Statements[w.from:w.to]
+	if t.options.Level == RepeatableRead {
+		w.mode = shared
+	}
+	if t.options.Level != ReadCommitted {
+		return nil
+	}
+	if !parts[0].Joined {
+		t.snapshot, t.readNatively = timestamp.Timestamp{}, false
+	}
+	if r.standsAlone(w.from) {
+		return nil
+	}
+	var seeing []int // the shard of each part that needs the snapshot
+	importable := !t.readNatively
+	for i := range parts {
+		if s := &parts[i]; !s.blind() {
+			seeing = append(seeing, s.Shard)
+			branch := t.branchOn(s.Shard)
+			importable = importable && s.Effect == shardwire.Reads && (branch == nil || !branch.holds && branch.idle())
+		}
+	}
+	first, goesOn := t.snapshot.IsZero() && !t.readNatively, w.to == len(r.results) && r.batch.More
+	slices.Sort(seeing)
+	switch n := len(seeing); {
+	case n == 0:
+	case importable && (n > 1 || goesOn || !first):
+		w.mode = imported
+	case !first || len(slices.Compact(seeing)) < n:
+		return errNoStatementSnapshot
+	case n == 1:
+		t.readNatively = true
+	default:
+		w.mode, t.readNatively = held, true
+	}
+	return nil
+}
+
+// stamp gets the timestamps that a wave needs, and puts them in its Requests.
+// One tick serves both the snapshot and the commit, since the whole batch came before it.
+func (r *Run) stamp(w *wave, last bool) (err error) {
+	t := r.txn
+	if w.mode == held {
+		return r.hold()
+	}
+	fresh := t.snapshot.IsZero() && (w.mode == imported || w.mode == shared && t.Started())
+	carries := r.calls[0].request.Then == shardwire.Commit
+	if fresh || carries {
+		tick, err := t.tick()
+		if err != nil {
+			return err
+		}
+		if fresh {
+			t.snapshot = tick
+			t.pinned.Store(tick.Tick)
+		}
+		if r.batch.Commit {
+			t.commitTick = tick
+		}
+	}
+	for _, c := range r.calls {
+		switch {
+		case t.options.Level == Bare:
+			c.request.Isolation = shardwire.Bare
+		case c.sealed && fresh && w.mode == shared && len(r.calls) == 1 && (last || !r.batch.Pauses):
+			c.request.Isolation, c.request.Snapshot, t.floating = shardwire.FromSnapshot, t.snapshot, c
+		case c.sealed:
+			c.request.Isolation, c.request.Snapshot = shardwire.AtSnapshot, t.snapshot
+		}
+	}
+	if carries {
+		t.carried, r.calls[0].request.Clock = r.calls[0], t.commitTick
+	}
+	return nil
+}
+
+// hold stops conflicting commits on all of a wave's shards, and gives its Requests a timestamp
+// that covers every commit that any of them has shown.
+func (r *Run) hold() error {
+	t := r.txn
+	if err := t.sendSavepoints(r.calls); err != nil {
+		return err
+	}
+	ticket := t.manager.config.Oracle.Ask()
+	holds := make([]*call, len(r.calls))
+	for i, c := range r.calls {
+		keys := make([]shardwire.Statement, len(c.request.Statements))
+		for j, s := range c.request.Statements {
+			keys[j] = shardwire.Statement{Keys: s.Keys, Effect: s.Effect}
+		}
+		holds[i] = c.stream.ask(shardwire.Request{Flags: c.request.Flags | shardwire.Hold, Statements: keys})
+	}
+	if err := completeAll(holds); err != nil {
+		return err
+	}
+	at, err := t.awaitTick(ticket)
+	for _, h := range holds {
+		at = timestamp.Max(at, h.done.Clock)
+	}
+	for _, c := range r.calls {
+		c.request.Snapshot = at
+	}
+	return err
+}
