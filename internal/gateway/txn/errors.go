@@ -58,6 +58,23 @@ func IsRestart(err error) bool {
 	return ok
 }
 
+// shardError is PostgreSQL's own error on one shard.
+type shardError struct {
+	err   *sqlerr.Error
+	shard int
+}
+
+func (e *shardError) Error() string { return e.err.Error() }
+func (e *shardError) Unwrap() error { return e.err }
+
+// FailedShard returns the shard whose PostgreSQL raised err, if one did.
+func FailedShard(err error) (shard int, ok bool) {
+	if e, ok := errors.AsType[*shardError](err); ok {
+		return e.shard, true
+	}
+	return 0, false
+}
+
 // explain turns a call's failure into an error. A commit's Unknown has been settled by now.
 func (c *call) explain() error {
 	shard, m := c.stream.shard, c.stream.txn.manager
@@ -75,7 +92,7 @@ func (c *call) explain() error {
 	switch c.done.Failure {
 	case shardwire.Failed:
 		if !c.victim || e.Code != sqlerr.CodeCanceled {
-			return e
+			return &shardError{e, shard}
 		}
 		restart.err, restart.cause = sqlerr.Restart("deadlock detected"), contention
 		m.deadlocks.Add(1)

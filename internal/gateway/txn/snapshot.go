@@ -145,7 +145,7 @@ func (r *Run) stamp(w *wave, last bool) (err error) {
 		switch {
 		case t.options.Level == Bare:
 			c.request.Isolation = shardwire.Bare
-		case c.sealed && fresh && w.mode == shared && len(r.calls) == 1 && (last || !r.batch.Pauses):
+		case c.sealed && fresh && w.mode == shared && len(r.calls) == 1 && len(t.savepoints) == 0 && (last || !r.batch.Pauses):
 			c.request.Isolation, c.request.Snapshot, t.floating = shardwire.FromSnapshot, t.snapshot, c
 		case c.sealed:
 			c.request.Isolation, c.request.Snapshot = shardwire.AtSnapshot, t.snapshot

@@ -169,11 +169,12 @@ func (t *Txn) SetRetryTimeout(d time.Duration) { t.options.RetryTimeout = max(d,
 func (t *Txn) Record() { t.flags |= shardwire.Record }
 
 // Rollback ends the transaction, and does nothing if it has ended. It fails, with 08007,
-// only if a Batch that said Commit has or may have committed.
+// only if a Batch that said Commit has or may have committed, and no error has said so yet.
 func (t *Txn) Rollback() error {
-	err := t.abandon(errEnded)
-	t.carried = nil
-	return err
+	if t.doomed {
+		return nil
+	}
+	return t.abandon(errEnded)
 }
 
 // Close rolls back and frees the Txn.

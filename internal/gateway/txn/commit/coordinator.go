@@ -56,7 +56,6 @@ type phase byte
 const (
 	settling phase = iota
 	preparing
-	aborting // waiting for running prepares, so that each can be told
 	committing
 	resolving
 	ended
@@ -111,10 +110,7 @@ func (c *Coordinator) Answered(branch int, failure shardwire.Failure, at timesta
 		return c.decide(shardwire.Decision{Committed: failure == shardwire.None, At: at})
 	case failure != shardwire.None:
 		c.branches[branch] = open
-		if c.phase == settling {
-			return c.Interrupt()
-		}
-		c.phase = aborting
+		return c.Interrupt()
 	case c.phase == settling:
 		c.branches[branch] = open
 	default:
@@ -152,8 +148,6 @@ func (c *Coordinator) advance() []Action {
 		}
 	}
 	switch {
-	case c.phase == aborting:
-		return c.decide(shardwire.Decision{})
 	case c.phase == settling && len(c.branches) > 1:
 		c.phase = preparing
 		return c.ask(Home+1, shardwire.Prepare)
@@ -182,7 +176,7 @@ func (c *Coordinator) decide(d shardwire.Decision) []Action {
 func (c *Coordinator) end(outcome Outcome, d *shardwire.Decision) []Action {
 	actions := make([]Action, 0, len(c.branches))
 	for i, s := range c.branches {
-		if s == prepared && d != nil {
+		if d != nil && (s == prepared || s == asked && c.phase == preparing) {
 			actions = append(actions, Action{Verb: Decide, Branch: i, Decision: *d})
 		} else if s != gone {
 			actions = append(actions, Action{Verb: HangUp, Branch: i})
