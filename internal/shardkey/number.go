@@ -158,3 +158,11 @@ func appendZeros(buf []byte, n int) []byte {
 	}
 	return buf
 }
+
+// Integer returns what assigning v, which is not NULL, to a bigint would give, if Hash could read it.
+func Integer(v Value) (n int64, ok bool) {
+	var buf [32]byte
+	text, ok := Type{OID: pgtype.Int8OID}.canonical(buf[:0], v)
+	n, err := strconv.ParseInt(string(text), 10, 64)
+	return n, ok && err == nil
+}

@@ -1,0 +1,302 @@
+package execute
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/copyin"
+	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shardkey"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// copyIn runs COPY FROM STDIN. It is the result of the statement, and the Target of its Router.
+type copyIn struct {
+	execution
+	plan     *plan.CopyIn
+	relation *catalog.Relation
+	sql      string
+	// router is nil if the input needs no reading: it all goes to shard 0, or to every copy.
+	router *copyin.Router
+	copies bool
+	// defaulted are the columns whose defaults the Router may ask for.
+	defaulted []*catalog.Column
+
+	// partOf maps a shard to its part in the open round.
+	partOf    []int
+	count     int64
+	announced bool
+	finished  bool
+}
+
+func (r *Run) addCopyIn(j *job, p *plan.CopyIn) error {
+	if err := r.checkUnchanged(p.Relation); err != nil {
+		return err
+	}
+	c := &copyIn{execution: execution{run: r}, plan: p, sql: j.statement.Plan.SQL, partOf: make([]int, r.env.Catalog.Shards)}
+	// Once input has been read, the statement cannot be planned again. So first make sure that
+	// the catalog is current; this also reports an unknown table before the client sends anything.
+	if c.relation = r.env.Catalog.RelationByOID(p.Relation); c.relation != nil {
+		columns := make([]string, len(p.Columns))
+		for i, name := range p.Columns {
+			columns[i] = catalog.Quote(name)
+		}
+		probe := "SELECT " + strings.Join(columns, ", ") + " FROM " + c.relation.QualifiedName()
+		if _, err := r.x.describe(&r.env, probe, nil); err != nil {
+			return withoutPosition(err)
+		}
+	}
+	r.env.Txn.Record()
+	j.result, j.continues, j.changed = c, true, true
+	if c.relation == nil || r.env.Catalog.Shards == 1 {
+		return nil
+	}
+	return c.planRouting(j)
+}
+
+func (c *copyIn) planRouting(j *job) (err error) {
+	f, relation := &c.plan.Format, c.relation
+	config := copyin.Config{Table: relation.Name, Shards: 1, Columns: len(c.plan.Columns), Format: copyin.Format{
+		Delimiter: f.Delimiter, Quote: f.Quote, Escape: f.Escape, Null: f.Null, Header: f.Header,
+		ForceNull: f.ForceNull, ForceNotNull: f.ForceNotNull, Encoding: f.Encoding,
+	}}
+	if f.CSV {
+		version, err := c.run.x.serverVersion(&c.run.env)
+		if err != nil {
+			return err
+		}
+		config.Format.Kind, config.Format.CSVEndMarker = copyin.CSV, version < 180000
+	} else if f.Binary {
+		config.Format.Kind = copyin.Binary
+	}
+	switch relation.Kind {
+	case catalog.Distributed:
+		key := relation.KeyColumn()
+		c.defaulted = []*catalog.Column{key}
+		config.Shards, config.Key, config.KeyField = len(c.partOf), key.Base, slices.Index(c.plan.Columns, key.Name)
+		if config.KeyField < 0 {
+			config.Filled = []string{key.Name}
+		}
+	case catalog.Reference:
+		if c.copies = true; config.Format.Default != nil {
+			return sqlerr.Unsupported("Leave the column out of the column list.", "COPY into a reference table cannot take the DEFAULT option")
+		}
+		for i := range relation.Columns {
+			if column := &relation.Columns[i]; column.Default != "" && !slices.Contains(c.plan.Columns, column.Name) {
+				c.defaulted, config.Filled = append(c.defaulted, column), append(config.Filled, column.Name)
+			}
+		}
+	}
+	if len(c.defaulted) == 0 {
+		return nil
+	}
+	if j.rewritten = len(config.Filled) > 0; j.rewritten {
+		if c.sql, err = withLeadingColumns(c.sql, config.Filled); err != nil {
+			return err
+		}
+	}
+	c.router, err = copyin.NewRouter(config, c)
+	return err
+}
+
+// serverVersion returns the shards' server_version_num.
+func (x *Executor) serverVersion(env *Env) (int64, error) {
+	if version := x.version.Load(); version != 0 {
+		return version, nil
+	}
+	rows, _, err := x.cluster.Read(env.Context, 0, shardwire.Request{Statements: []shardwire.Statement{{SQL: "SHOW server_version_num"}}})
+	if err != nil {
+		return 0, err
+	}
+	row, _ := pgwire.Cut(rows)
+	value, _, _ := cutValue(row.Body()[2:])
+	version, err := strconv.ParseInt(string(value), 10, 64)
+	x.version.Store(version)
+	return version, err
+}
+
+// withLeadingColumns puts names at the front of a COPY statement's column list.
+func withLeadingColumns(sql string, names []string) (string, error) {
+	tree, err := pg.Parse(sql)
+	if err != nil {
+		return "", err
+	}
+	statement := tree.Stmts[0].Stmt.GetCopyStmt()
+	for i, name := range names {
+		statement.Attlist = slices.Insert(statement.Attlist, i, pg.MakeStrNode(name))
+	}
+	return pg.Deparse(tree)
+}
+
+func (c *copyIn) next() ([]byte, error) {
+	switch {
+	case !c.announced:
+		c.announced = true
+		return appendCopyResponse(nil, copyInResponse, c.plan.Format.Binary, len(c.plan.Columns)), nil
+	case c.finished:
+		return nil, nil
+	}
+	c.finished = true
+	if c.router != nil {
+		err := c.pump(c.router.Write, c.router.Close)
+		return c.notices, err
+	}
+	if err := c.Open([]int{0}); err != nil {
+		return nil, err
+	}
+	err := c.pump(func(data []byte) error { return c.Write(0, data) }, c.Close)
+	return c.notices, err
+}
+
+// pump passes the client's input to write, and then calls end.
+func (c *copyIn) pump(write func([]byte) error, end func() error) error {
+	for {
+		data, err := c.run.env.Host.CopyData()
+		if errors.Is(err, io.EOF) {
+			return end()
+		}
+		if err == nil && len(data) > 0 {
+			err = write(data)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (c *copyIn) appendTag(b []byte) []byte { return appendTag(b, "COPY", c.count) }
+
+// Open implements copyin.Target.
+func (c *copyIn) Open(shards []int) error {
+	r := c.run
+	if c.copies {
+		for shard := 1; shard < len(c.partOf); shard++ {
+			shards = append(shards, shard)
+		}
+	}
+	s := txn.Statement{Blind: true, Statement: shardwire.Statement{SQL: c.sql, Effect: c.plan.Effect, Options: shardwire.CopiesIn | shardwire.Once}}
+	for i, shard := range shards {
+		c.partOf[shard] = i
+		r.parts = append(r.parts, c.part(s, target{shard, shardwire.Keys{All: true}}))
+	}
+	return r.send(txn.Batch{More: true})
+}
+
+// Write implements copyin.Target.
+func (c *copyIn) Write(shard int, data []byte) (err error) {
+	from, to := c.partOf[shard], c.partOf[shard]+1
+	if c.copies {
+		to = len(c.partOf)
+	}
+	for i := from; i < to && err == nil; i++ {
+		err = c.run.batch.CopyData(i, data)
+	}
+	return c.locate(err)
+}
+
+// Close implements copyin.Target.
+func (c *copyIn) Close() error {
+	r := c.run
+	for i := range r.parts {
+		if err := r.batch.CopyEnd(i); err != nil {
+			return c.locate(err)
+		}
+	}
+	for i := range r.parts {
+		part, notices := &partSet{run: r, from: i, to: i + 1}, len(c.notices)
+		if err := c.each(part.rows(true), func([][]byte) {}); err != nil {
+			return c.locate(err)
+		}
+		if c.copies && i > 0 {
+			c.notices = c.notices[:notices]
+		} else {
+			c.count += part.count
+		}
+	}
+	c.notices = nonEmpty(c.notices)
+	return r.endBatch()
+}
+
+// locate puts the input's line number into a shard's error.
+func (c *copyIn) locate(err error) error {
+	if failed, ok := errors.AsType[interface {
+		error
+		Shard() int
+	}](err); ok && c.router != nil {
+		shard := failed.Shard()
+		if c.copies {
+			shard = 0
+		}
+		c.router.Locate(shard, sqlerr.From(err))
+	}
+	return err
+}
+
+// Keys implements copyin.Target.
+func (c *copyIn) Keys(fields [][]byte) (computed []copyin.Computed, err error) {
+	defer c.release(c.run.gathered)
+	format, key := &c.plan.Format, c.relation.KeyColumn().Base
+	err = c.evaluateKeys(key, fields, format.Binary, cmp.Or(format.Encoding, "UTF8"), func(hash uint64, spelling []byte) {
+		result := copyin.Computed{Hash: hash}
+		// Another shard would read "now" or "today" at another time.
+		if isTime(key) && !format.Binary && spelling != nil {
+			result.Values = [][]byte{bytes.Clone(spelling)}
+		}
+		computed = append(computed, result)
+	})
+	return computed, err
+}
+
+func isTime(t shardkey.Type) bool {
+	return t.Family() == shardkey.LocalTime || t.Family() == shardkey.Instant
+}
+
+// Defaults implements copyin.Target.
+func (c *copyIn) Defaults(rows int) (computed []copyin.Computed, err error) {
+	defer c.release(c.run.gathered)
+	isBinary := c.plan.Format.Binary
+	results, hash := appendFormat(nil, false), "0"
+	var inner, outer []string
+	for i, column := range c.defaulted {
+		name := "c" + strconv.Itoa(i)
+		inner = append(inner, fmt.Sprintf("(%s)::%s AS %s", cmp.Or(column.Default, "NULL"), column.TypeName, name))
+		if isTime(column.Base) && !isBinary {
+			// Under some DateStyles a time zone's abbreviation reads back as another zone.
+			name = "pg_catalog.to_json(" + name + ") #>> '{}'"
+		}
+		outer, results = append(outer, name), appendFormat(results, isBinary)
+	}
+	if !c.copies {
+		if hash = "sluice.key_hash(c0)"; c.defaulted[0].Base.Enum {
+			hash = "sluice.key_hash(c0::pg_catalog.text)"
+		}
+	}
+	sql := fmt.Sprintf("SELECT %s, %s FROM (SELECT %s FROM pg_catalog.generate_series(1, $1::pg_catalog.int4) OFFSET 0) defaults",
+		hash, strings.Join(outer, ", "), strings.Join(inner, ", "))
+	err = c.ask(sql, []argument{{value: strconv.AppendInt(nil, int64(rows), 10)}}, results, c.plan.Effect, func(row [][]byte) {
+		result := copyin.Computed{Hash: parseHash(row[0])}
+		for _, value := range row[1:] {
+			result.Values = append(result.Values, bytes.Clone(value))
+		}
+		computed = append(computed, result)
+	})
+	return computed, err
+}
+
+// release stops counting what was gathered beyond size. The Router bounds each round's share itself.
+func (c *copyIn) release(size int64) {
+	c.run.x.gathered.Add(size - c.run.gathered)
+	c.run.gathered = size
+}

@@ -1,0 +1,91 @@
+// Package execute runs planned statements in a transaction, and yields their results on demand.
+//
+// It binds keys from parameters, sends consecutive statements to their shards
+// together, and combines the shards' rows: concatenated, merged, or gathered as
+// the parameters of a later step. It evaluates no expression itself.
+//
+// Rows stay raw PostgreSQL messages throughout, and none costs an allocation.
+// Only gathered rows are kept whole, within MaxGather. Clients see shard 0's OIDs alone.
+//
+// An Executor is shared. An Env and its Runs belong to one session's goroutine,
+// which also commits, replays, and plans again after txn.ErrStaleSchema.
+package execute
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/shards"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+// Executor holds what a gateway's sessions share.
+type Executor struct {
+	cluster *shards.Cluster
+	shapes  shapeCache
+	// gathered counts the bytes that all running statements have gathered.
+	gathered atomic.Int64
+	// version is the shards' server_version_num, once it has been needed.
+	version atomic.Int64
+	runs    sync.Pool
+}
+
+// New returns an Executor.
+func New(cluster *shards.Cluster) *Executor { return &Executor{cluster: cluster} }
+
+// Env is a session as statements see it. Keep one for the session's life, and update its fields.
+type Env struct {
+	Txn *txn.Txn
+	// Catalog is the one that the statements were planned with.
+	Catalog *catalog.Catalog
+	// First, if not nil, is the catalog that a REPEATABLE READ transaction began with, or its own
+	// DDL last gave. A statement restarts the transaction if it uses a relation that has changed since.
+	First *catalog.Catalog
+	// Role, Settings and Context serve for describing statements before the transaction has started.
+	Role     string
+	Settings shardwire.Settings
+	Context  context.Context
+	Host     Host
+
+	// near is one more than the shard last used alone, or zero.
+	near int
+}
+
+// anyShard picks a shard for work that any can do: the last one used, where the transaction may already be.
+func (e *Env) anyShard() int {
+	if e.near == 0 {
+		e.near = rand.IntN(e.Catalog.Shards) + 1
+	}
+	return e.near - 1
+}
+
+// Host is what only the session knows.
+type Host interface {
+	// CopyData returns the client's next piece of COPY input, valid until the next call, or io.EOF after the last.
+	CopyData() ([]byte, error)
+	// View returns the rows of one of the gateway's views, in text format with nil for NULL.
+	View(name string) ([][][]byte, error)
+	TransactionID() string
+	TransactionTime() time.Time
+	StatementTime() time.Time
+}
+
+// Statement is a plan with its parameters.
+type Statement struct {
+	// Plan holds a *plan.Query, *plan.Show, *plan.Explain or *plan.CopyIn.
+	Plan *plan.Plan
+	// ParamTypes are the types that the client declared. Zero, or a short list, leaves a type to PostgreSQL.
+	ParamTypes []uint32
+	// Bind is the body of a Bind message after its two names. Empty means no parameters and text results.
+	Bind []byte
+	// RowDescription starts the result with one, if it has rows, as the simple protocol does.
+	RowDescription bool
+	// Pauses says that the result may stay open while other statements run, as a cursor's does.
+	Pauses bool
+}

@@ -1,0 +1,216 @@
+package execute
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// explained is one step, as EXPLAIN shows it.
+type explained struct {
+	Action string `json:"Action"`
+	Shards []int  `json:"Shards"`
+	SQL    string `json:"SQL,omitempty"`
+	Actual string `json:"Actual,omitempty"`
+	// lines are the plan on the first of the shards.
+	lines []string
+}
+
+// fixed is a result that is known whole.
+type fixed struct {
+	messages []byte
+	tag      string
+}
+
+func (f *fixed) next() (messages []byte, _ error) {
+	messages, f.messages = f.messages, nil
+	return messages, nil
+}
+
+func (f *fixed) appendTag(b []byte) []byte {
+	return pgwire.Append(b, commandComplete, pgwire.AppendString(nil, f.tag))
+}
+
+func (r *Run) addExplain(j *job, explain *plan.Explain) error {
+	query, ok := explain.Plan.Statement.(*plan.Query)
+	if !ok {
+		return sqlerr.Unsupported("Explain a query, INSERT, UPDATE, DELETE or MERGE.", "this statement cannot be explained")
+	}
+	if _, err := r.bind(j, true); err != nil {
+		return err
+	}
+	if _, err := r.needShape(j, true); err != nil {
+		return err
+	}
+	if err := r.checkUnchanged(query.Relations...); err != nil {
+		return err
+	}
+	inner, err := r.x.shape(&r.env, explain.Plan, j.shape.ParamTypes)
+	if err != nil {
+		return err
+	}
+	outer := j.shape
+	j.shape = inner
+	e, err := r.choose(j, explain.Plan, query, true)
+	if err != nil {
+		return err
+	}
+	if explain.Analyze {
+		r.record(query)
+	}
+	r.params.resultFormats = nil
+	steps, err := e.explain(explain)
+	if err != nil {
+		return err
+	}
+	lines, err := render(steps, explain.Format, r.env.Catalog.Shards)
+	result := &fixed{messages: e.notices, tag: "EXPLAIN"}
+	for _, line := range lines {
+		result.messages = pgwire.Append(result.messages, dataRow, appendValue([]byte{0, 1}, []byte(line)))
+	}
+	j.shape, j.result, j.continues = outer, result, true
+	return err
+}
+
+// explain asks for each step's plan. With ANALYZE the earlier steps then run plainly,
+// since their rows are needed, and the last runs under EXPLAIN on all its shards.
+func (e *execution) explain(explain *plan.Explain) ([]explained, error) {
+	if e.hashes != nil {
+		e.prefix = explain.Prefix
+		parts, err := e.addSplit()
+		shown, err := e.show(explained{Action: "Split rows"}, parts, explain.Analyze, err)
+		return []explained{shown}, err
+	}
+	var steps []explained
+	for i, step := range e.steps {
+		last := i == len(e.steps)-1
+		if e.prefix = explain.Prefix; explain.Analyze && !last {
+			e.prefix = "EXPLAIN (FORMAT " + explain.Format + ") "
+		}
+		shown := explained{Action: action(step, last)}
+		if !step.Verbatim {
+			shown.SQL = step.SQL
+		}
+		parts, err := e.addStep(step, nil)
+		if shown, err = e.show(shown, parts, explain.Analyze && last, err); err != nil {
+			return nil, err
+		}
+		if e.prefix = ""; !explain.Analyze || last {
+			e.tables = append(e.tables, new(table))
+		} else {
+			start := time.Now()
+			if err := e.gather(step); err != nil {
+				return nil, err
+			}
+			shown.Actual = fmt.Sprintf("rows=%d time=%.3f ms", e.tables[i].rows, time.Since(start).Seconds()*1000)
+		}
+		steps = append(steps, shown)
+	}
+	return steps, nil
+}
+
+// show sends the parts that were just added, or only the first unless they execute, and keeps the first one's plan.
+func (e *execution) show(shown explained, parts *partSet, executes bool, err error) (explained, error) {
+	if err != nil {
+		return shown, err
+	}
+	r := e.run
+	r.parts, parts.rest = append(r.parts, parts.rest...), nil
+	for _, part := range r.parts {
+		shown.Shards = append(shown.Shards, part.Shard)
+	}
+	if !executes {
+		r.parts = r.parts[:1]
+		r.parts[0].Effect, r.parts[0].Turn = min(r.parts[0].Effect, shardwire.Writes), 0
+	}
+	err = r.send(txn.Batch{More: true})
+	for i := 0; i < len(r.parts) && err == nil; i++ {
+		err = e.each((&partSet{run: r, from: i, to: i + 1}).rows(true), func(row [][]byte) {
+			if i == 0 {
+				shown.lines = append(shown.lines, string(row[0]))
+			}
+		})
+	}
+	if err != nil {
+		return shown, err
+	}
+	return shown, r.endBatch()
+}
+
+func action(step *plan.Step, last bool) string {
+	name := "Run"
+	switch {
+	case step.Copies:
+		name = "Write every copy"
+	case step.Deal != nil:
+		name = fmt.Sprintf("Deal out the rows of step %d by key", step.Deal.Step+1)
+	case !last:
+		name = "Gather"
+	case len(step.Order) > 0:
+		name = "Merge"
+	}
+	if step.Limit != nil || step.Offset != nil {
+		name += " and limit"
+	}
+	return name
+}
+
+// render returns the rows of the result.
+func render(steps []explained, format string, shards int) ([]string, error) {
+	switch {
+	case format == "json":
+		return renderJSON(steps)
+	case format != "text" && len(steps) == 1:
+		return steps[0].lines, nil
+	case format != "text":
+		return nil, sqlerr.Unsupported("Use FORMAT TEXT or JSON.", "a statement with several steps cannot be explained as %s", format)
+	}
+	var lines []string
+	for i, step := range steps {
+		title := "Sluice: "
+		if len(steps) > 1 {
+			title = fmt.Sprintf("Sluice step %d: ", i+1)
+		}
+		if title += step.Action + " on " + shardList(step.Shards, shards); step.Actual != "" {
+			title += " (actual " + step.Actual + ")"
+		}
+		if lines = append(lines, title); step.SQL != "" {
+			lines = append(lines, "  SQL: "+step.SQL)
+		}
+		for _, line := range step.lines {
+			lines = append(lines, "  "+line)
+		}
+	}
+	return lines, nil
+}
+
+func shardList(list []int, shards int) string {
+	switch len(list) {
+	case 1:
+		return fmt.Sprintf("shard %d", list[0])
+	case shards:
+		return fmt.Sprintf("all %d shards", shards)
+	}
+	return "shards " + strings.ReplaceAll(strings.Trim(fmt.Sprint(list), "[]"), " ", ", ")
+}
+
+// renderJSON keeps PostgreSQL's layout, which tools read: an object for each step, with one more key.
+func renderJSON(steps []explained) ([]string, error) {
+	var objects []string
+	for _, step := range steps {
+		own, err := json.Marshal(step)
+		if err != nil {
+			return nil, err
+		}
+		_, members, _ := strings.Cut(strings.TrimSuffix(strings.Join(step.lines, "\n"), "\n]"), "{")
+		objects = append(objects, "  {\n    \"Sluice\": "+string(own)+","+members)
+	}
+	return []string{"[\n" + strings.Join(objects, ",\n") + "\n]"}, nil
+}

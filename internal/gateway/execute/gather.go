@@ -1,0 +1,174 @@
+package execute
+
+import (
+	"strconv"
+
+	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shardkey"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+const (
+	// MaxGather is how many bytes of rows one statement may gather for its later steps.
+	MaxGather = 64 << 20
+	// MaxGatherTotal is the same for all of a gateway's statements together.
+	MaxGatherTotal = 256 << 20
+	// plannedRows is how many gathered rows justify planning a step for them.
+	plannedRows = 500
+)
+
+// table holds gathered rows in text format, as an array for each column.
+type table struct {
+	columns []array
+	rows    int
+}
+
+func (t *table) column(i int) *array {
+	for len(t.columns) <= i {
+		t.columns = append(t.columns, array{})
+	}
+	return &t.columns[i]
+}
+
+func (t *table) add(row [][]byte) {
+	for i, value := range row {
+		t.column(i).add(value)
+	}
+	t.rows++
+}
+
+// divide returns each shard's rows, given each row's shard.
+func (t *table) divide(owners []int, shards int) []table {
+	shares := make([]table, shards)
+	for i := range t.columns {
+		rest := t.columns[i].elements()
+		for _, shard := range owners {
+			var value []byte
+			value, rest, _ = cutValue(rest)
+			shares[shard].column(i).add(value)
+		}
+	}
+	for _, shard := range owners {
+		shares[shard].rows++
+	}
+	return shares
+}
+
+// gather runs a step in a batch of its own, and keeps its rows.
+func (e *execution) gather(step *plan.Step) error {
+	r, gathered := e.run, new(table)
+	parts, err := e.addStep(step, nil)
+	if err == nil {
+		parts.more = true
+		err = r.send(txn.Batch{More: true})
+	}
+	if err == nil {
+		// The shards' order makes a final step's result the same from run to run.
+		err = e.each(parts.rows(true), gathered.add)
+	}
+	if err != nil {
+		return err
+	}
+	e.job.changed = e.job.changed || step.Effect != shardwire.Reads
+	e.tables = append(e.tables, gathered)
+	return r.endBatch()
+}
+
+// each reads rows to their end, counts them against the limits, and keeps their notices for the client.
+func (e *execution) each(rows stream, use func(row [][]byte)) error {
+	var row [][]byte
+	for {
+		messages, err := rows.next()
+		if messages == nil || err != nil {
+			return err
+		}
+		if err := e.run.reserve(len(messages)); err != nil {
+			return err
+		}
+		for m, rest := pgwire.Cut(messages); m != nil; m, rest = pgwire.Cut(rest) {
+			if m.Type() != dataRow {
+				e.notices = append(e.notices, m...)
+				continue
+			}
+			row, _, _ = cutValues(row[:0], m.Body())
+			use(row)
+		}
+	}
+}
+
+// reserve counts gathered bytes until the statement ends.
+func (r *Run) reserve(size int) error {
+	r.gathered += int64(size)
+	total := r.x.gathered.Add(int64(size))
+	switch {
+	case r.gathered > MaxGather:
+		e := sqlerr.New(sqlerr.CodeLimit, "the statement would gather more than %d MiB of rows from the shards", MaxGather>>20)
+		e.Hint = "Filter earlier, or join and group by the shard key."
+		return e
+	case total > MaxGatherTotal:
+		e := sqlerr.New("53200", "this gateway's statements have gathered %d MiB of rows", MaxGatherTotal>>20)
+		e.Hint = "Try again when fewer statements that span shards are running."
+		return e
+	}
+	return nil
+}
+
+// ask runs a helping query on shard 0, as part of the statement.
+func (e *execution) ask(sql string, args []argument, results formats, effect shardwire.Effect, use func(row [][]byte)) error {
+	r, parts := e.run, e.newParts(nil)
+	s := txn.Statement{Blind: effect == shardwire.Reads, Statement: shardwire.Statement{SQL: sql, Effect: effect}}
+	s.Bind, s.ParamTypes = encodeBind(args, results)
+	e.addPart(parts, s, target{})
+	if err := r.send(txn.Batch{More: true}); err != nil {
+		return err
+	}
+	if err := e.each(parts.rows(true), use); err != nil {
+		return withoutPosition(err)
+	}
+	return r.endBatch()
+}
+
+// evaluateKeys has PostgreSQL read keys. For each it calls use with the hash and a fixed spelling, or nil if it is not valid.
+func (e *execution) evaluateKeys(t shardkey.Type, keys [][]byte, binary bool, encoding string, use func(uint64, []byte)) error {
+	var list array
+	for _, key := range keys {
+		list.add(key)
+	}
+	sql, element := t.HashQuery(binary)
+	args := []argument{list.argument(element)}
+	if !binary {
+		args = append(args, argument{value: []byte(encoding)})
+	}
+	return e.ask(sql, args, nil, shardwire.Reads, func(row [][]byte) { use(parseHash(row[0]), row[1]) })
+}
+
+// parseHash reads what sluice.key_hash returns.
+func parseHash(text []byte) uint64 {
+	n, _ := strconv.ParseInt(string(text), 10, 64)
+	return uint64(n)
+}
+
+// hashColumn returns the hash of each gathered key.
+func (e *execution) hashColumn(column *array, t shardkey.Type) ([]uint64, error) {
+	hashes := make([]uint64, column.count)
+	var unread []int
+	var keys [][]byte
+	rest := column.elements()
+	for i := range hashes {
+		var key []byte
+		var ok bool
+		key, rest, _ = cutValue(rest)
+		if hashes[i], ok = t.Hash(shardkey.Value{Data: key}); !ok {
+			unread, keys = append(unread, i), append(keys, key)
+		}
+	}
+	if len(keys) == 0 {
+		return hashes, nil
+	}
+	return hashes, e.evaluateKeys(t, keys, false, "UTF8", func(hash uint64, _ []byte) {
+		hashes[unread[0]], unread = hash, unread[1:]
+	})
+}

@@ -1,0 +1,242 @@
+package execute
+
+import (
+	"bytes"
+	"errors"
+	"strconv"
+
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/pgwire"
+)
+
+// The types of message that results hold.
+const (
+	dataRow         = 'D'
+	commandComplete = 'C'
+	copyInResponse  = 'G'
+	copyOutResponse = 'H'
+	copyData        = 'd'
+	copyDone        = 'c'
+)
+
+// chunkSize is how much a stream that copies rows collects before it hands them on.
+const chunkSize = 32 << 10
+
+// stream gives whole messages, valid until the next call, and nil after the last. The caller may change them.
+type stream interface {
+	next() ([]byte, error)
+}
+
+// partSet is the parts of one step in the running batch.
+type partSet struct {
+	run      *Run
+	from, to int
+	// owners, if set, is the shard of each row that was sent out.
+	owners []int
+	// rest are the other copies of a write to a reference table, which wait for shard 0's locks to be taken.
+	rest []txn.Statement
+	// more says that further steps come after rest.
+	more bool
+	oids *oidFixer
+
+	// tag is the first tag seen, and count the sum of all.
+	tag   []byte
+	count int64
+}
+
+// read returns the next messages of part i.
+func (p *partSet) read(i int) ([]byte, error) {
+	messages, err := p.run.batch.Next(i)
+	switch {
+	case err != nil:
+	case messages == nil:
+		tag := p.run.batch.Tag(i)
+		if p.tag == nil {
+			p.tag = bytes.Clone(tag)
+		}
+		n, _ := tagCount(tag)
+		p.count += n
+	case p.oids != nil:
+		p.oids.fix(messages, p.run.parts[i].Shard)
+	}
+	return messages, err
+}
+
+// any returns messages of whichever part has some, and that part.
+func (p *partSet) any() (messages []byte, part int, err error) {
+	for messages == nil && err == nil {
+		if part, err = p.run.batch.Ready(p.from, p.to); part < 0 || err != nil {
+			break
+		}
+		messages, err = p.read(part)
+	}
+	return messages, part, err
+}
+
+// rows returns all the parts' messages. Unless ordered, they come as they arrive.
+func (p *partSet) rows(ordered bool) stream {
+	switch {
+	case p.rest != nil:
+		return &copies{first: inOrder{p, p.from}}
+	case p.owners != nil && p.to-p.from > 1:
+		return newInterleave(p)
+	case ordered || p.to-p.from == 1:
+		return &inOrder{p, p.from}
+	}
+	return asArriving{p}
+}
+
+// tagCount returns the number that ends a CommandComplete.
+func tagCount(tag pgwire.Message) (n int64, ok bool) {
+	if len(tag) <= pgwire.HeaderSize {
+		return 0, false
+	}
+	n, err := strconv.ParseInt(string(tag[bytes.LastIndexByte(tag, ' ')+1:len(tag)-1]), 10, 64)
+	return n, err == nil
+}
+
+func appendTag(b []byte, command string, count int64) []byte {
+	b, start := pgwire.Begin(b, commandComplete)
+	if b = append(append(b, command...), ' '); command == "INSERT" {
+		b = append(b, "0 "...)
+	}
+	return pgwire.End(append(strconv.AppendInt(b, count, 10), 0), start)
+}
+
+// combined is the result of a last step.
+type combined struct {
+	parts   *partSet
+	rows    stream
+	window  *window
+	command string
+	notices []byte
+}
+
+func (c *combined) next() ([]byte, error) {
+	if notices := c.notices; notices != nil {
+		c.notices = nil
+		return notices, nil
+	}
+	return c.rows.next()
+}
+
+func (c *combined) appendTag(b []byte) []byte {
+	if c.window != nil {
+		return appendTag(b, c.command, c.window.given)
+	}
+	if _, ok := tagCount(c.parts.tag); !ok {
+		return append(b, c.parts.tag...)
+	}
+	return appendTag(b, c.command, c.parts.count)
+}
+
+type asArriving struct{ parts *partSet }
+
+func (s asArriving) next() ([]byte, error) {
+	messages, _, err := s.parts.any()
+	return messages, err
+}
+
+type inOrder struct {
+	parts *partSet
+	at    int
+}
+
+func (s *inOrder) next() ([]byte, error) {
+	for ; s.at < s.parts.to; s.at++ {
+		if messages, err := s.parts.read(s.at); messages != nil || err != nil {
+			return messages, err
+		}
+	}
+	return nil, nil
+}
+
+// copies gives shard 0's rows, and then repeats the write on the other shards.
+type copies struct{ first inOrder }
+
+func (c *copies) next() ([]byte, error) {
+	p := c.first.parts
+	if messages, err := c.first.next(); messages != nil || err != nil || p.rest == nil {
+		return messages, err
+	}
+	r := p.run
+	if err := r.endBatch(); err != nil {
+		return nil, err
+	}
+	r.parts, p.rest = append(r.parts, p.rest...), nil
+	others := &partSet{run: r, to: len(r.parts)}
+	err := r.send(txn.Batch{More: p.more})
+	for part := 0; err == nil && part >= 0; {
+		_, part, err = others.any()
+	}
+	if errors.Is(err, txn.ErrStaleSchema) {
+		return nil, txn.Restart("the schema changed during the statement")
+	}
+	for i := 0; err == nil && i < others.to; i++ {
+		// Under READ COMMITTED a concurrent writer can make the copies match different rows.
+		if !bytes.Equal(r.batch.Tag(i), p.tag) {
+			err = txn.Restart("a reference table changed during the statement")
+		}
+	}
+	return nil, err
+}
+
+// interleave puts the rows of RETURNING in the order in which their inputs were dealt out.
+type interleave struct {
+	parts *partSet
+	// byShard holds each shard's part and its unread messages.
+	byShard map[int]*cursor
+	// leftover is the part to drain once the owners are used up.
+	leftover int
+	out      []byte
+}
+
+type cursor struct {
+	part   int
+	unread []byte
+	ended  bool
+}
+
+func newInterleave(p *partSet) *interleave {
+	s := &interleave{parts: p, byShard: make(map[int]*cursor, p.to-p.from), leftover: p.from}
+	for i := p.from; i < p.to; i++ {
+		s.byShard[p.run.parts[i].Shard] = &cursor{part: i}
+	}
+	return s
+}
+
+func (s *interleave) next() ([]byte, error) {
+	p := s.parts
+	for s.out = s.out[:0]; len(s.out) < chunkSize && s.leftover < p.to; {
+		shard := p.run.parts[s.leftover].Shard
+		if len(p.owners) > 0 {
+			shard = p.owners[0]
+		}
+		m, err := s.message(s.byShard[shard])
+		switch s.out = append(s.out, m...); {
+		case err != nil:
+			return nil, err
+		case len(p.owners) > 0 && (m == nil || m.Type() == dataRow):
+			p.owners = p.owners[1:]
+		case m == nil:
+			s.leftover++
+		}
+	}
+	return nonEmpty(s.out), nil
+}
+
+func (s *interleave) message(c *cursor) (m pgwire.Message, err error) {
+	if len(c.unread) == 0 && !c.ended {
+		c.unread, err = s.parts.read(c.part)
+		c.ended = c.unread == nil
+	}
+	m, c.unread = pgwire.Cut(c.unread)
+	return m, err
+}
+
+func nonEmpty(b []byte) []byte {
+	if len(b) == 0 {
+		return nil
+	}
+	return b
+}

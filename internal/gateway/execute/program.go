@@ -1,0 +1,259 @@
+package execute
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+// execution runs a statement that cannot simply be relayed: a split INSERT, or steps.
+type execution struct {
+	run *Run
+	// job is valid only until start returns.
+	job   *job
+	query *plan.Query
+	// hashes has each row's key for a split INSERT, which has no steps.
+	hashes []uint64
+	steps  []*plan.Step
+	turn   uint64
+	// prefix goes before the SQL of each part, for EXPLAIN.
+	prefix string
+
+	// tables holds the rows of the steps that have run.
+	tables []*table
+	views  map[string]*table
+	// notices are those of the steps that have run.
+	notices []byte
+	// joined says that the statement has parts already.
+	joined bool
+}
+
+// start runs all steps but the last, and appends that one's parts to the batch.
+func (e *execution) start() (result, error) {
+	if e.hashes != nil {
+		parts, err := e.addSplit()
+		return e.finish(&plan.Step{}, parts, err)
+	}
+	last := len(e.steps) - 1
+	for _, step := range e.steps[:last] {
+		if err := e.gather(step); err != nil {
+			return nil, err
+		}
+	}
+	step := e.steps[last]
+	parts, err := e.addStep(step, e.resultFormats(step))
+	if parts != nil && parts.rest != nil {
+		// The other copies come in a batch of their own.
+		e.job.continues = true
+	}
+	return e.finish(step, parts, err)
+}
+
+// resultFormats returns the formats to ask of the last step.
+func (e *execution) resultFormats(step *plan.Step) formats {
+	asked := e.run.params.resultFormats
+	if step.Encode != nil {
+		asked = appendFormat(nil, step.Encode.Binary)
+	}
+	if step.Hidden == 0 {
+		return asked
+	}
+	var all formats
+	visible := e.visibleColumns(step)
+	for i := range visible + step.Hidden {
+		all = appendFormat(all, i >= visible || asked.binary(i))
+	}
+	return all
+}
+
+func (e *execution) visibleColumns(step *plan.Step) int {
+	if step.Encode != nil {
+		return len(step.Encode.Names)
+	}
+	return len(e.job.shape.Columns)
+}
+
+// finish puts together what turns the parts' rows into the client's.
+func (e *execution) finish(step *plan.Step, parts *partSet, err error) (result, error) {
+	if err != nil {
+		return nil, err
+	}
+	r, c := e.run, &combined{parts: parts, command: e.query.Command, notices: e.notices}
+	if shape := e.job.shape; shape.embedsOIDs && len(r.params.resultFormats) > 0 {
+		parts.oids = &oidFixer{catalog: r.env.Catalog, columns: shape.Columns, formats: r.params.resultFormats}
+	}
+	switch {
+	case step.CopyOut != nil:
+		c.rows = newCopyOut(parts, step.CopyOut)
+	case len(step.Order) > 0:
+		c.rows, err = newMerge(parts, step.Order, e.resultFormats(step), e.visibleColumns(step), step.Hidden)
+	default:
+		// Pages of an unordered result should at least not overlap while nothing changes.
+		c.rows = parts.rows(step.Offset != nil)
+	}
+	if err == nil && (step.Limit != nil || step.Offset != nil) {
+		c.window, err = newWindow(c.rows, &r.params, step.Offset, step.Limit)
+		c.rows = c.window
+	}
+	if step.Encode != nil {
+		c.rows = newCopyEncoder(c.rows, step.Encode)
+	}
+	return c, err
+}
+
+func (e *execution) addSplit() (*partSet, error) {
+	r, split := e.run, e.query.Split
+	owners, targets := deal(e.hashes, r.env.Catalog.Shards)
+	rows := make([][]int, r.env.Catalog.Shards)
+	for i, shard := range owners {
+		rows[shard] = append(rows[shard], i)
+	}
+	parts := e.newParts(owners)
+	for _, t := range targets {
+		step := plan.Step{Effect: e.query.Effect}
+		step.SQL, step.Args = split.Statement(rows[t.shard])
+		s, err := e.statement(&step, e.tables, r.params.resultFormats)
+		if err != nil {
+			return nil, err
+		}
+		// Large shares are unlikely to recur.
+		if len(rows[t.shard]) > 16 {
+			s.Options |= shardwire.Once
+		}
+		e.addPart(parts, s, t)
+	}
+	return parts, nil
+}
+
+func (e *execution) newParts(owners []int) *partSet {
+	return &partSet{run: e.run, from: len(e.run.parts), to: len(e.run.parts), owners: owners}
+}
+
+// addStep appends a step's parts to the batch.
+func (e *execution) addStep(step *plan.Step, results formats) (*partSet, error) {
+	if step.Deal != nil {
+		return e.addDealt(step, results)
+	}
+	s, err := e.statement(step, e.tables, results)
+	if err != nil {
+		return nil, err
+	}
+	parts := e.newParts(nil)
+	for i, t := range e.run.resolve(&step.Route) {
+		if i > 0 && step.Copies {
+			parts.rest = append(parts.rest, e.part(s, t))
+		} else {
+			e.addPart(parts, s, t)
+		}
+	}
+	return parts, nil
+}
+
+// addDealt gives each shard the rows whose keys it owns.
+func (e *execution) addDealt(step *plan.Step, results formats) (*partSet, error) {
+	source, shards := e.tables[step.Deal.Step], e.run.env.Catalog.Shards
+	hashes, err := e.hashColumn(source.column(step.Deal.Column), step.Deal.Type)
+	if err != nil {
+		return nil, err
+	}
+	owners, targets := deal(hashes, shards)
+	if len(targets) == 0 {
+		targets = []target{{shard: e.run.env.anyShard()}}
+	}
+	parts, shares, tables := e.newParts(owners), source.divide(owners, shards), slices.Clone(e.tables)
+	for _, t := range targets {
+		tables[step.Deal.Step] = &shares[t.shard]
+		s, err := e.statement(step, tables, results)
+		if err != nil {
+			return nil, err
+		}
+		e.addPart(parts, s, t)
+	}
+	return parts, nil
+}
+
+func (e *execution) addPart(parts *partSet, s txn.Statement, t target) {
+	e.run.parts = append(e.run.parts, e.part(s, t))
+	parts.to++
+}
+
+func (e *execution) part(s txn.Statement, t target) txn.Statement {
+	s.Shard, s.Keys, s.Joined, e.joined = t.shard, t.keys, e.joined, true
+	s.ParamTypes = typesOn(e.run.env.Catalog, t.shard, s.ParamTypes)
+	return s
+}
+
+// statement returns a step with its parameters, for any shard.
+func (e *execution) statement(step *plan.Step, tables []*table, results formats) (txn.Statement, error) {
+	s := txn.Statement{Statement: shardwire.Statement{SQL: e.prefix + step.SQL, Effect: step.Effect, Turn: e.turn}}
+	e.job.rewritten = e.job.rewritten || !step.Verbatim || e.prefix != ""
+	var args []argument
+	if step.Verbatim {
+		for i := range e.run.params.values {
+			args = append(args, e.clientArgument(i))
+		}
+	}
+	for _, arg := range step.Args {
+		a, err := e.argument(arg, tables)
+		if err != nil {
+			return s, err
+		}
+		// A cached plan would assume ten rows.
+		if arg.Source == plan.FromStep && tables[arg.Step].rows > plannedRows {
+			s.Options |= shardwire.Once
+		}
+		args = append(args, a)
+	}
+	s.Bind, s.ParamTypes = encodeBind(args, results)
+	return s, nil
+}
+
+func (e *execution) clientArgument(i int) argument {
+	p := &e.run.params
+	return argument{value: p.values[i], oid: p.typeOf(i), binary: p.valueFormats.binary(i)}
+}
+
+func (e *execution) argument(arg plan.Arg, tables []*table) (argument, error) {
+	env := &e.run.env
+	switch arg.Source {
+	case plan.FromStep:
+		return tables[arg.Step].column(arg.Index).argument(pgtype.TextOID), nil
+	case plan.FromView:
+		rows, err := e.view(arg.View)
+		return rows.column(arg.Index).argument(pgtype.TextOID), err
+	case plan.TransactionTime:
+		return timeArgument(env.Host.TransactionTime()), nil
+	case plan.StatementTime:
+		return timeArgument(env.Host.StatementTime()), nil
+	case plan.TransactionID:
+		env.Txn.Record()
+		return argument{value: []byte(env.Host.TransactionID())}, nil
+	}
+	return e.clientArgument(arg.Index), nil
+}
+
+// view reads a view once for the statement, so that its columns agree.
+func (e *execution) view(name string) (*table, error) {
+	if t := e.views[name]; t != nil {
+		return t, nil
+	}
+	t := new(table)
+	rows, err := e.run.env.Host.View(name)
+	for _, row := range rows {
+		t.add(row)
+	}
+	if e.views == nil {
+		e.views = map[string]*table{}
+	}
+	e.views[name] = t
+	return t, err
+}
+
+func timeArgument(t time.Time) argument {
+	return argument{value: t.UTC().AppendFormat(nil, "2006-01-02 15:04:05.999999+00")}
+}

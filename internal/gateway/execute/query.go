@@ -1,0 +1,121 @@
+package execute
+
+import (
+	"slices"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/shardkey"
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+// addQuery appends a query's parts in the first way that fits: whole, split or spread.
+func (r *Run) addQuery(j *job, p *plan.Plan, q *plan.Query, first bool) (added bool, err error) {
+	if j.shape != nil && j.shape.bulky.Load() {
+		r.flags |= shardwire.Bulk
+	}
+	if targets := r.whole(q); targets != nil && r.relays(j, q.Whole) {
+		r.record(q)
+		t, s := targets[0], j.statement
+		r.parts = append(r.parts, txn.Statement{Shard: t.shard, Statement: shardwire.Statement{
+			SQL: q.Whole.SQL, ParamTypes: typesOn(r.env.Catalog, t.shard, s.ParamTypes), Bind: s.Bind,
+			Effect: q.Whole.Effect, Keys: t.keys, Turn: r.turn(q.Turn),
+		}})
+		return true, nil
+	}
+	if ready, err := r.needShape(j, first); !ready || err != nil {
+		return false, err
+	}
+	e, err := r.choose(j, p, q, first)
+	if e == nil || err != nil {
+		return false, err
+	}
+	r.record(q)
+	j.result, err = e.start()
+	return true, err
+}
+
+func (r *Run) record(q *plan.Query) {
+	if q.Modifies {
+		r.env.Txn.Record()
+	}
+}
+
+// whole returns the one shard that can run q by itself, or nil.
+func (r *Run) whole(q *plan.Query) []target {
+	if q.Whole != nil {
+		if targets := r.resolve(&q.Whole.Route); len(targets) == 1 {
+			return targets
+		}
+	}
+	return nil
+}
+
+// relays reports whether a step on one shard takes the client's messages, and gives its own, unchanged.
+func (r *Run) relays(j *job, step *plan.Step) bool {
+	return step.Verbatim && (j.shape == nil || !j.shape.embedsOIDs || len(r.params.resultFormats) == 0)
+}
+
+// choose returns the way to run q. It returns nil if that takes round trips, and the statement is not the first of its batch.
+func (r *Run) choose(j *job, p *plan.Plan, q *plan.Query, first bool) (*execution, error) {
+	e := &execution{run: r, job: j, query: q}
+	if r.whole(q) != nil {
+		e.steps, e.turn = []*plan.Step{q.Whole}, r.turn(q.Turn)
+		return e, nil
+	}
+	if e.hashes = r.splitHashes(q.Split); e.hashes != nil {
+		return e, nil
+	}
+	program := j.shape.program.Load()
+	if program == nil {
+		if !first {
+			return nil, nil
+		}
+		var err error
+		if program, err = q.Spread(r.env.Context, describer{r.x, &r.env, p, j.shape}, j.shape.ParamTypes); err != nil {
+			return nil, err
+		}
+		j.shape.program.Store(program)
+	}
+	if e.steps = program.Steps; !first && (len(e.steps) > 1 || e.steps[0].Copies) {
+		return nil, nil
+	}
+	return e, nil
+}
+
+// splitHashes returns the hash of each row's key, or nil if PostgreSQL must evaluate one.
+func (r *Run) splitHashes(split *plan.Split) []uint64 {
+	if split == nil {
+		return nil
+	}
+	hashes := make([]uint64, 0, len(split.Keys))
+	for i := range split.Keys {
+		var ok bool
+		if hashes, ok = r.params.appendHashes(hashes, &split.Keys[i]); !ok || len(hashes) != i+1 {
+			return nil
+		}
+	}
+	return hashes
+}
+
+// deal returns the shard of each hash, and the shards that have any.
+func deal(hashes []uint64, shards int) (owners []int, targets []target) {
+	owners = make([]int, len(hashes))
+	for i, hash := range hashes {
+		owners[i] = shardkey.Shard(hash, shards)
+	}
+	return owners, appendTargets(nil, slices.Clone(hashes), shards)
+}
+
+// typesOn returns the OIDs that a shard has for shard 0's types.
+func typesOn(cat *catalog.Catalog, shard int, types []uint32) []uint32 {
+	if shard == 0 || !slices.ContainsFunc(types, func(oid uint32) bool { return oid >= catalog.FirstUserOID }) {
+		return types
+	}
+	local := make([]uint32, len(types))
+	for i, oid := range types {
+		local[i] = cat.TypeOn(shard, oid)
+	}
+	return local
+}

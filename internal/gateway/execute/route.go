@@ -1,0 +1,136 @@
+package execute
+
+import (
+	"cmp"
+	"slices"
+	"unsafe"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/shardkey"
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+// target is a shard that runs a step, and the keys that the step touches there.
+type target struct {
+	shard int
+	keys  shardwire.Keys
+}
+
+// value returns a constant or parameter, before any cast.
+func (p *params) value(v *plan.Value) shardkey.Value {
+	switch {
+	case v.Param > 0:
+		i := v.Param - 1
+		return shardkey.Value{Data: p.values[i], Binary: p.valueFormats.binary(i), OID: p.typeOf(i)}
+	case v.Null:
+		return shardkey.Value{}
+	case v.Text == "":
+		return shardkey.Value{Data: []byte{}, OID: v.Type}
+	}
+	// Nothing writes to a Value, and a copy would be the hot path's only allocation.
+	return shardkey.Value{Data: unsafe.Slice(unsafe.StringData(v.Text), len(v.Text)), OID: v.Type}
+}
+
+// cast returns a value that a column would store as it stores v::to, if there is a simple one.
+func cast(v shardkey.Value, to, column uint32) (_ shardkey.Value, ok bool) {
+	from := shardkey.FamilyOf(v.OID)
+	switch {
+	case to == 0 || to == v.OID || v.Data == nil:
+		return v, true
+	case v.OID == 0 || v.OID == pgtype.UnknownOID:
+		v.OID = to
+		return v, true
+	case from == shardkey.String:
+		// Such a cast reads the string, whose binary form is its text.
+		return shardkey.Value{Data: v.Data, OID: to}, true
+	case from == shardkey.Number && v.OID != pgtype.NumericOID:
+		return v, shardkey.FamilyOf(to) == shardkey.Number
+	}
+	return v, to == column
+}
+
+// appendHashes appends the hash of a key, or of each in an array.
+func (p *params) appendHashes(hashes []uint64, key *plan.Key) (_ []uint64, ok bool) {
+	t, v := key.Column, p.value(&key.Value)
+	if key.Array {
+		if v.OID == 0 || v.OID == pgtype.UnknownOID {
+			v.OID = key.Cast
+		}
+		if key.Cast != 0 && key.Cast != v.OID {
+			return hashes, false
+		}
+		return t.AppendHashes(hashes, v)
+	}
+	if v, ok = cast(v, key.Cast, t.OID); !ok {
+		return hashes, false
+	}
+	hash, ok := t.Hash(v)
+	return append(hashes, hash), ok
+}
+
+// resolve returns the shards of a route in ascending order. They are valid until the next call.
+func (r *Run) resolve(route *plan.Route) []target {
+	shards, start := r.env.Catalog.Shards, len(r.hashes)
+	r.targets = r.targets[:0]
+	everywhere := route.All
+	for i := 0; i < len(route.Keys) && !everywhere; i++ {
+		var ok bool
+		r.hashes, ok = r.params.appendHashes(r.hashes, &route.Keys[i])
+		everywhere = !ok
+	}
+	if everywhere {
+		for shard := range shards {
+			r.targets = append(r.targets, target{shard, shardwire.Keys{All: true}})
+		}
+		return r.targets
+	}
+	r.targets = appendTargets(r.targets, r.hashes[start:], shards)
+	switch {
+	case route.First:
+		if len(r.targets) == 0 || r.targets[0].shard != 0 {
+			r.targets = slices.Insert(r.targets, 0, target{})
+		}
+		r.targets[0].keys = shardwire.Keys{All: true}
+	case len(r.targets) == 0:
+		r.targets = append(r.targets, target{shard: r.env.anyShard()})
+	case len(r.targets) == 1:
+		r.env.near = r.targets[0].shard + 1
+	}
+	return r.targets
+}
+
+// appendTargets sorts hashes, and appends the shards that own them.
+func appendTargets(targets []target, hashes []uint64, shards int) []target {
+	slices.Sort(hashes)
+	for hashes = slices.Compact(hashes); len(hashes) > 0; {
+		t, n := target{shard: shardkey.Shard(hashes[0], shards)}, 1
+		for n < len(hashes) && shardkey.Shard(hashes[n], shards) == t.shard {
+			n++
+		}
+		if t.keys.All = n > shardwire.MaxKeys; !t.keys.All {
+			t.keys.Hashes = hashes[:n:n]
+		}
+		targets, hashes = append(targets, t), hashes[n:]
+	}
+	return targets
+}
+
+// turn returns the turn of the row that t names, or zero if a value cannot be read here.
+func (r *Run) turn(t *plan.Turn) uint64 {
+	if t == nil {
+		return 0
+	}
+	turn := t.Seed
+	for i := range t.Values {
+		var buf [1]uint64
+		hashes, ok := r.params.appendHashes(buf[:0], &t.Values[i])
+		if !ok || len(hashes) != 1 {
+			return 0
+		}
+		// An odd multiplier keeps (a, b) apart from (b, a).
+		turn = turn*0x9e3779b97f4a7c15 + hashes[0]
+	}
+	return cmp.Or(turn, 1)
+}

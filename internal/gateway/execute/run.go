@@ -1,0 +1,325 @@
+package execute
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+const (
+	// maxBatchParts ends a batch, so that a long pipeline's early results need not wait for its late statements.
+	maxBatchParts = 1024
+	// bulkResult is the size from which a result counts as an export.
+	bulkResult = 4 << 20
+)
+
+// Run gives the results of consecutive statements, in order.
+//
+// Statements go out in batches. A batch ends before a statement that needs an
+// answer first, such as its description, and after one that takes several steps.
+type Run struct {
+	x          *Executor
+	session    *Env
+	env        Env
+	statements []Statement
+	commit     bool
+	// unsent is the index of the first statement that is in no batch yet.
+	unsent int
+	err    error
+
+	batch *txn.Run
+	parts []txn.Statement
+	flags shardwire.Flags
+	jobs  []job
+	// current is the index in jobs of the one being read.
+	current int
+	// gathered is this Run's share of Executor.gathered.
+	gathered int64
+
+	// The rest is scratch space. Parts point into hashes.
+	params  params
+	hashes  []uint64
+	targets []target
+	out     []byte
+}
+
+// job is one statement of the batch.
+type job struct {
+	statement *Statement
+	// shape is nil if the statement needed no description.
+	shape *shape
+	// from and to bound the statement's parts.
+	from, to int
+	// result combines the parts. It is nil if there is one, whose messages pass as they are.
+	result result
+	// rewritten says that the shards do not run the client's text.
+	rewritten bool
+	// changed says that an earlier step has had an effect, so the statement cannot just be planned again.
+	changed bool
+	// continues says that result sends further batches.
+	continues bool
+	// describes says that the RowDescription is still to be given.
+	describes bool
+	// first holds the first messages while the RowDescription goes before them.
+	first []byte
+	ended bool
+	size  int
+}
+
+// result is a statement's messages.
+type result interface {
+	// next returns whole messages, valid until the next call, or nil after the last.
+	next() ([]byte, error)
+	// appendTag appends the CommandComplete, once next has returned nil.
+	appendTag(b []byte) []byte
+}
+
+// Start sends the first statements. With commit, the caller must call Txn.Commit if they all
+// succeed, and the commit may travel with them. The statements must not change until Close.
+func (x *Executor) Start(env *Env, statements []Statement, commit bool) *Run {
+	r, _ := x.runs.Get().(*Run)
+	if r == nil {
+		r = &Run{x: x}
+	}
+	r.session, r.env, r.statements, r.commit, r.unsent = env, *env, statements, commit, 0
+	r.err = r.nextBatch()
+	return r
+}
+
+// Err returns the error that Next would, if it is known already.
+func (r *Run) Err() error { return r.err }
+
+// Next returns whole messages of the current statement, valid until the next call or Close.
+// If last, they are its CommandComplete alone, and Next goes on to the next statement.
+// An error belongs to the current statement, and ends the Run.
+func (r *Run) Next() (messages []byte, last bool, err error) {
+	if r.err == nil && r.current == len(r.jobs) {
+		r.err = r.nextBatch()
+	}
+	if r.err != nil {
+		return nil, false, r.err
+	}
+	j := &r.jobs[r.current]
+	if messages, r.err = r.read(j); r.err != nil {
+		r.err = j.explain(r.err)
+		return nil, false, r.err
+	}
+	if messages != nil {
+		return messages, false, nil
+	}
+	r.current++
+	if j.shape != nil && j.shape.bulky.Load() != (j.size >= bulkResult) {
+		j.shape.bulky.Store(j.size >= bulkResult)
+	}
+	if j.result == nil {
+		return r.batch.Tag(j.from), true, nil
+	}
+	r.out = j.result.appendTag(r.out[:0])
+	return r.out, true, nil
+}
+
+func (r *Run) read(j *job) (messages []byte, err error) {
+	switch {
+	case j.first != nil || j.ended:
+		messages, j.first = j.first, nil
+		return messages, nil
+	case j.result == nil:
+		messages, err = r.batch.Next(j.from)
+	default:
+		messages, err = j.result.next()
+	}
+	j.size, j.ended = j.size+len(messages), messages == nil
+	// The description waits for the first answer, which may say that it is stale.
+	if j.describes && err == nil {
+		j.first, j.describes = messages, false
+		err = r.params.parse(j.statement.Bind)
+		r.out = j.shape.appendRowDescription(r.out[:0], &r.params)
+		return r.out, err
+	}
+	return messages, err
+}
+
+// explain fits an error to the statement that the client sent.
+func (j *job) explain(err error) error {
+	if j.changed && errors.Is(err, txn.ErrStaleSchema) {
+		return txn.Restart("the schema changed during the statement")
+	}
+	if j.rewritten {
+		return withoutPosition(err)
+	}
+	return err
+}
+
+func withoutPosition(err error) error {
+	if e, ok := errors.AsType[*sqlerr.Error](err); ok && e.Position != 0 {
+		e.Position = 0
+	}
+	return err
+}
+
+// nextBatch sends as many statements as can go together.
+func (r *Run) nextBatch() error {
+	if r.unsent == len(r.statements) {
+		return errors.New("read past the last statement")
+	}
+	if err := r.endBatch(); err != nil {
+		return err
+	}
+	r.clear()
+	pauses, continues := false, false
+	for r.unsent < len(r.statements) && len(r.parts) < maxBatchParts && !continues && !pauses {
+		j := job{statement: &r.statements[r.unsent], from: len(r.parts)}
+		added, err := r.add(&j)
+		if err != nil && len(r.jobs) == 0 {
+			return j.explain(err)
+		}
+		// A later statement's error will come again, after the results before it.
+		if err != nil || !added {
+			r.parts = r.parts[:j.from]
+			break
+		}
+		j.to = len(r.parts)
+		r.jobs, r.unsent = append(r.jobs, j), r.unsent+1
+		pauses, continues = j.statement.Pauses, j.continues
+	}
+	if len(r.parts) == 0 {
+		return nil
+	}
+	return r.jobs[0].explain(r.send(txn.Batch{More: continues, Pauses: pauses, Commit: r.commitsNext() && !continues && !pauses}))
+}
+
+// commitsNext reports whether the commit follows the statements sent so far.
+func (r *Run) commitsNext() bool { return r.commit && r.unsent == len(r.statements) }
+
+// send sends r.parts as a batch with b's options.
+func (r *Run) send(b txn.Batch) (err error) {
+	b.Statements, b.Schema, b.Flags = r.parts, r.env.Catalog.Version, r.flags
+	if r.env.Catalog.Deferrable {
+		b.Flags |= shardwire.Deferrable
+	}
+	r.session.near = r.env.near
+	r.batch, err = r.env.Txn.Send(b)
+	return err
+}
+
+// endBatch closes the batch, which frees r.parts for the next.
+func (r *Run) endBatch() (err error) {
+	if r.batch != nil {
+		err = r.batch.Close()
+	}
+	clear(r.parts)
+	r.batch, r.parts, r.flags = nil, r.parts[:0], 0
+	return err
+}
+
+func (r *Run) clear() {
+	clear(r.jobs)
+	r.jobs, r.current, r.hashes = r.jobs[:0], 0, r.hashes[:0]
+	if r.gathered != 0 {
+		r.x.gathered.Add(-r.gathered)
+		r.gathered = 0
+	}
+}
+
+// add appends a statement's parts to the batch. It returns false if the statement must start a batch of its own.
+func (r *Run) add(j *job) (added bool, err error) {
+	s, first := j.statement, len(r.jobs) == 0
+	var query *plan.Query
+	switch statement := s.Plan.Statement.(type) {
+	case *plan.Query:
+		query = statement
+	case *plan.Show:
+		query = statement.Query
+	case *plan.Explain:
+		if !first {
+			return false, nil
+		}
+		return true, r.addExplain(j, statement)
+	case *plan.CopyIn:
+		if !first {
+			return false, nil
+		}
+		return true, r.addCopyIn(j, statement)
+	default:
+		return false, sqlerr.New(sqlerr.CodeInternal, "%T does not run on shards", statement)
+	}
+	if ready, err := r.bind(j, first); !ready || err != nil {
+		return false, err
+	}
+	if err := r.checkUnchanged(query.Relations...); err != nil {
+		return false, err
+	}
+	return r.addQuery(j, s.Plan, query, first)
+}
+
+// bind reads a statement's parameters into r.params. It returns false if it
+// needs a description, and the statement is not the first of its batch.
+func (r *Run) bind(j *job, first bool) (ready bool, err error) {
+	s := j.statement
+	if err := r.params.parse(s.Bind); err != nil {
+		return false, err
+	}
+	if len(r.params.values) < s.Plan.Params {
+		return false, sqlerr.New("42P02", "there is no parameter $%d", s.Plan.Params)
+	}
+	r.params.types = s.ParamTypes
+	if j.shape = r.x.shapes.find(s.Plan, r.env.Catalog, s.ParamTypes); j.shape == nil {
+		// An untyped parameter takes its type from its first use, which need not be the key.
+		untyped := len(s.ParamTypes) < s.Plan.Params || slices.Contains(s.ParamTypes, 0)
+		if !untyped && !s.RowDescription && len(r.params.resultFormats) == 0 {
+			return true, nil
+		}
+	}
+	return r.needShape(j, first)
+}
+
+func (r *Run) needShape(j *job, first bool) (ready bool, err error) {
+	if j.shape == nil {
+		if !first {
+			return false, nil
+		}
+		if j.shape, err = r.x.shape(&r.env, j.statement.Plan, j.statement.ParamTypes); err != nil {
+			return false, err
+		}
+	}
+	r.params.types = j.shape.ParamTypes
+	j.describes = j.statement.RowDescription && j.shape.Row != nil
+	return true, nil
+}
+
+// checkUnchanged restarts the transaction if its snapshot may be older than a relation's definition or storage.
+func (r *Run) checkUnchanged(relations ...uint32) error {
+	if r.env.First == nil || r.env.First == r.env.Catalog {
+		return nil
+	}
+	for _, oid := range relations {
+		then, now := r.env.First.RelationByOID(oid), r.env.Catalog.RelationByOID(oid)
+		if now != nil && (then == nil || then.Fingerprint != now.Fingerprint) {
+			return txn.Restart(now.QualifiedName() + " has changed since the transaction began")
+		}
+	}
+	return nil
+}
+
+// Buffer fetches the current statement's whole result, so that it stays readable after the commit.
+func (r *Run) Buffer() error {
+	if r.err == nil && r.batch != nil {
+		r.err = r.batch.Buffer()
+	}
+	return r.err
+}
+
+// Close discards what is unread, and ends the use of r. It returns the error of an unread statement that writes.
+func (r *Run) Close() error {
+	err := r.endBatch()
+	r.clear()
+	clear(r.params.values[:cap(r.params.values)])
+	r.params = params{values: r.params.values[:0]}
+	r.session, r.env, r.statements = nil, Env{}, nil
+	r.x.runs.Put(r)
+	return err
+}
