@@ -1,0 +1,81 @@
+package drive
+
+import (
+	"context"
+	"fmt"
+	"math/bits"
+	"strconv"
+
+	"github.com/sluicedb/sluice/internal/shardkey"
+	"github.com/sluicedb/sluice/internal/tools/client"
+)
+
+// The kinds of server.
+const (
+	Sluice     = "sluice"
+	Citus      = "citus"
+	PostgreSQL = "postgresql"
+)
+
+// plainShards is how many shards one PostgreSQL is taken to have, so that it gets the same transactions.
+const plainShards = 8
+
+// Layout says which keys share a shard, so that a scenario can touch a chosen number of shards.
+type Layout struct {
+	System string `json:"system"`
+	Shards int    `json:"shards"`
+}
+
+// ShardOf returns the shard of a bigint key, which must not be negative.
+func (l *Layout) ShardOf(key int64) int {
+	if l.System == Citus {
+		return min(int((hashInt8(key)^1<<31)/uint32(min(1<<32/uint64(l.Shards), 1<<32-1))), l.Shards-1)
+	}
+	var text [20]byte
+	return shardkey.Shard(shardkey.Sum(strconv.AppendInt(text[:0], key, 10)), l.Shards)
+}
+
+// hashInt8 is PostgreSQL's hashint8: the last round of Bob Jenkins's lookup3 on one word.
+func hashInt8(key int64) uint32 {
+	const start = 0x9e3779b9 + 4 + 3923095
+	v := [3]uint32{start + (uint32(key) ^ uint32(key>>32)), start, start}
+	for i, rotation := range [...]int{14, 11, 25, 16, 4, 14, 24} {
+		from, to := v[(i+1)%3], &v[(i+2)%3]
+		*to = (*to ^ from) - bits.RotateLeft32(from, rotation)
+	}
+	return v[2]
+}
+
+// discover finds out what the servers are, and checks ShardOf against them.
+func discover(ctx context.Context, servers client.Servers) (*Layout, error) {
+	conn, err := servers.Connect(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	if len(conn.TransactionID()) > 0 {
+		// The highest of this many keys is on the last shard, even among thousands of shards.
+		result, err := conn.Query("SELECT max(sluice.shard_of(g)) + 1 FROM generate_series(1, 20000) g")
+		if err != nil {
+			return nil, fmt.Errorf("counting the shards: %w", err)
+		}
+		layout := &Layout{Sluice, int(result.Int())}
+		return layout, layout.compare(conn, "sluice.shard_of(g)", func(key int64) int64 { return int64(layout.ShardOf(key)) })
+	}
+	result, err := conn.Query("SELECT current_setting('citus.shard_count') FROM pg_extension WHERE extname = 'citus'")
+	if err != nil || len(result.Rows) == 0 {
+		return &Layout{PostgreSQL, plainShards}, err
+	}
+	layout := &Layout{Citus, int(result.Int())}
+	return layout, layout.compare(conn, "hashint8(g)", func(key int64) int64 { return int64(int32(hashInt8(key))) })
+}
+
+func (l *Layout) compare(conn *client.Conn, expression string, ours func(int64) int64) error {
+	result, err := conn.Query("SELECT g, " + expression + " FROM generate_series(1::bigint, 50) g")
+	for _, row := range result.Rows {
+		if key := row.Int(0); row.Int(1) != ours(key) {
+			return fmt.Errorf("%s places key %d elsewhere than this program expects", l.System, key)
+		}
+	}
+	return err
+}
