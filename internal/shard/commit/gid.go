@@ -1,0 +1,36 @@
+package commit
+
+import (
+	"fmt"
+	"strconv"
+
+	"github.com/sluicedb/sluice/internal/txid"
+)
+
+// GID is the name of a prepared transaction. It holds all that a later term needs to finish it.
+type GID struct {
+	Attempt       txid.Attempt
+	Home          uint32
+	HomeTerm      uint64
+	ChangesSchema bool
+}
+
+// String holds only letters, digits, '-' and ':', so it needs no escaping in SQL.
+func (g GID) String() string {
+	b := g.Attempt.ID.Append(append(make([]byte, 0, 80), "sluice1:"...))
+	for _, n := range []uint64{uint64(g.Attempt.N), uint64(g.Home), g.HomeTerm} {
+		b = strconv.AppendUint(append(b, ':'), n, 10)
+	}
+	return string(strconv.AppendBool(append(b, ':'), g.ChangesSchema))
+}
+
+// ParseGID reads what String wrote.
+func ParseGID(s string) (GID, error) {
+	var g GID
+	a := &g.Attempt
+	_, err := fmt.Sscanf(s, "sluice1:%x-%x-%d:%d:%d:%d:%t", &a.Issued, &a.Session, &a.Seq, &a.N, &g.Home, &g.HomeTerm, &g.ChangesSchema)
+	if err != nil || g.String() != s {
+		return GID{}, fmt.Errorf("prepared transaction %q is not one of Sluice's", s)
+	}
+	return g, nil
+}

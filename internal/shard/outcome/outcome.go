@@ -1,0 +1,142 @@
+// Package outcome keeps the durable record of which transactions committed.
+//
+// A commit inserts its row in the same PostgreSQL transaction as its writes. A
+// lookup that finds none inserts a fence under the same unique key, so exactly
+// one of the two succeeds. Rows are purged only below the lowest watermark of
+// all shards, and no shard's watermark passes a transaction prepared there.
+package outcome
+
+import (
+	"context"
+	"crypto/sha256"
+	_ "embed"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/sluicedb/sluice/internal/shard/commit"
+	"github.com/sluicedb/sluice/internal/shard/pool"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/timestamp"
+	"github.com/sluicedb/sluice/internal/txid"
+)
+
+// format is the version of the tables in schema.sql.
+const format = 1
+
+// purgePages is how much of the table one DELETE covers, to keep its transaction short.
+const purgePages = 1024
+
+//go:embed schema.sql
+var schema string
+
+// InstallSQL creates schema sluice, with functions that only a holder of token can use.
+func InstallSQL(token []byte) string {
+	return strings.ReplaceAll(schema, "@TOKEN_HASH@", fmt.Sprintf("%x", sha256.Sum256(token)))
+}
+
+// QueueRecord queues the outcome row on the backend that is about to commit.
+// It fails with a unique violation if the id is fenced.
+func QueueRecord(b *pool.Backend, token []byte, a txid.Attempt, at timestamp.Timestamp) {
+	var v [40]byte
+	for i, n := range [...]uint64{a.Session, a.Seq, at.Tick, at.Counter, uint64(a.Issued)<<32 | uint64(a.N)} {
+		binary.BigEndian.PutUint64(v[8*i:], n)
+	}
+	b.QueueOwn(`SELECT sluice.record_commit($1::pg_catalog.bytea, $2::bigint, $3::bigint, $4::bigint, $5::bigint, $6::integer, $7::integer)`,
+		token, v[:8], v[8:16], v[16:24], v[24:32], v[32:36], v[36:])
+}
+
+// Store reads and maintains the outcome table on the node's own connections.
+// Its context must last as long as the term: cancelling a commit could show it unreplicated.
+type Store struct {
+	ctx context.Context
+	db  *pgxpool.Pool
+}
+
+// Open returns the store and its watermark.
+func Open(ctx context.Context, db *pgxpool.Pool) (*Store, uint32, error) {
+	var found int
+	var watermark uint32
+	if err := db.QueryRow(ctx, `SELECT format, watermark FROM sluice.retention`).Scan(&found, &watermark); err != nil {
+		return nil, 0, err
+	}
+	if found != format {
+		return nil, 0, fmt.Errorf("the outcome table has format %d, and this release reads format %d", found, format)
+	}
+	return &Store{ctx, db}, watermark, nil
+}
+
+// Read returns a transaction's row, or nil if it surely has none.
+func (s *Store) Read(id txid.ID) (*commit.Outcome, error) {
+	var row commit.Outcome
+	var found, purged bool
+	err := s.db.QueryRow(s.ctx, `
+		SELECT o.seq IS NOT NULL, $3::bigint < r.purged, o.attempt IS NULL,
+		       coalesce(o.attempt, 0), coalesce(o.tick, 0), coalesce(o.counter, 0)
+		FROM sluice.retention r LEFT JOIN sluice.outcomes o ON o.session = $1 AND o.seq = $2`,
+		int64(id.Session), int64(id.Seq), id.Issued,
+	).Scan(&found, &purged, &row.Fence, &row.N, &row.At.Tick, &row.At.Counter)
+	switch {
+	case err != nil:
+		return nil, err
+	case found:
+		return &row, nil
+	case purged:
+		return nil, commit.ErrExpired
+	}
+	return nil, nil
+}
+
+// Lookup answers for each id, after fencing those without a row if asked to.
+func (s *Store) Lookup(q shardwire.Lookup) (shardwire.Findings, error) {
+	if len(q.IDs) > shardwire.MaxLookup {
+		return nil, errors.New("too many ids in one lookup")
+	}
+	var sessions, seqs, issued []int64
+	for _, id := range q.IDs {
+		sessions, seqs, issued = append(sessions, int64(id.Session)), append(seqs, int64(id.Seq)), append(issued, int64(id.Issued))
+	}
+	const ids = `unnest($1::bigint[], $2::bigint[], $3::bigint[]) WITH ORDINALITY AS id(session, seq, issued, n)`
+	if q.Fence {
+		// A fence must outlive every spelling of its id that was told "aborted".
+		// Inserting in key order keeps concurrent lookups from deadlocking.
+		_, err := s.db.Exec(s.ctx, `
+			INSERT INTO sluice.outcomes AS o (session, seq, issued)
+			SELECT session, seq, least(max(issued), 2147483647) FROM `+ids+` GROUP BY 1, 2 ORDER BY 1, 2
+			ON CONFLICT (session, seq) DO UPDATE SET issued = excluded.issued
+			WHERE o.attempt IS NULL AND o.issued < excluded.issued`, sessions, seqs, issued)
+		if err != nil {
+			return nil, err
+		}
+	}
+	rows, _ := s.db.Query(s.ctx, `
+		SELECT CASE WHEN id.issued < (SELECT watermark FROM sluice.retention) THEN $4::integer
+		            ELSE coalesce((SELECT CASE WHEN o.attempt IS NULL THEN $5::integer ELSE $6::integer END
+		                           FROM sluice.outcomes o WHERE o.session = id.session AND o.seq = id.seq), $7::integer) END
+		FROM `+ids+` ORDER BY n`, sessions, seqs, issued,
+		shardwire.FoundExpired, shardwire.FoundFence, shardwire.FoundCommit, shardwire.FoundNothing)
+	return pgx.CollectRows(rows, pgx.RowTo[shardwire.Finding])
+}
+
+// SetWatermark makes the watermark durable. Its commit also replicates every earlier COMMIT PREPARED.
+func (s *Store) SetWatermark(watermark uint32) error {
+	_, err := s.db.Exec(s.ctx, `UPDATE sluice.retention SET watermark = greatest(watermark, $1)`, watermark)
+	return err
+}
+
+// Purge deletes the rows issued before lowest, the lowest durable watermark of all shards.
+func (s *Store) Purge(lowest uint32) error {
+	var pages int64
+	err := s.db.QueryRow(s.ctx, `
+		UPDATE sluice.retention SET purged = greatest(purged, $1)
+		RETURNING pg_relation_size('sluice.outcomes') / current_setting('block_size')::bigint`, lowest).Scan(&pages)
+	for page := int64(0); err == nil && page < pages; page += purgePages {
+		_, err = s.db.Exec(s.ctx, `DELETE FROM sluice.outcomes WHERE ctid >= $1::text::tid AND ctid < $2::text::tid AND issued < $3`,
+			fmt.Sprintf("(%d,0)", page), fmt.Sprintf("(%d,0)", page+purgePages), lowest)
+	}
+	return err
+}

@@ -1,0 +1,287 @@
+// Package pool owns a shard's connections to PostgreSQL and speaks its
+// extended protocol on raw bytes.
+//
+// A Backend belongs to one goroutine between Get and Put. It returns to the
+// pool only outside a transaction, and no session's state survives for the next.
+//
+// Users' functions run on these backends and can replace any prepared statement
+// whose name they know. Names are therefore random, and ordinary roles cannot list them.
+package pool
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/sluicedb/sluice/internal/link"
+	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+const (
+	// MaxMessage is the largest row that can be relayed.
+	MaxMessage = link.MaxPayload - 1<<20
+
+	smallBuffer = 16 << 10
+	bulkBuffer  = 256 << 10
+	// inlineWrite fits a socket's buffer. A larger write could block while
+	// PostgreSQL waits for its own output to be read.
+	inlineWrite = 64 << 10
+)
+
+// ErrTooLarge reports a message above MaxMessage.
+var ErrTooLarge = errors.New("a row is larger than the 511 MiB that Sluice relays")
+
+// Server is one run of PostgreSQL.
+type Server struct {
+	Dial     func(context.Context) (net.Conn, error)
+	DataDir  string
+	Database string
+}
+
+// Backend is one connection to PostgreSQL.
+type Backend struct {
+	conn   net.Conn
+	server *Server
+	role   string
+	pid    int
+
+	in         []byte
+	start, end int // the unread part of in
+	out        []byte
+	status     byte // from the last ReadyForQuery
+	broken     bool
+
+	statements statements
+	session    session
+
+	importFile *os.File
+	importSQL  string
+
+	// These belong to the pool.
+	class     Class
+	epoch     uint64
+	idleSince time.Time
+}
+
+// Connect logs in as role. Settings given here outrank the role's own defaults and survive RESET ALL.
+func (s *Server) Connect(ctx context.Context, role string, settings map[string]string) (*Backend, error) {
+	conn, err := s.Dial(ctx)
+	if err != nil {
+		return nil, err
+	}
+	b := &Backend{conn: conn, server: s, role: role, in: make([]byte, smallBuffer)}
+	b.statements.reset()
+	startup := pgproto3.StartupMessage{
+		ProtocolVersion: pgproto3.ProtocolVersionNumber,
+		Parameters:      map[string]string{"user": role, "database": s.Database},
+	}
+	maps.Copy(startup.Parameters, settings)
+	if b.out, err = startup.Encode(nil); err == nil {
+		defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+		b.Send()
+		_, err = b.Await()
+	}
+	if err != nil {
+		b.Close()
+		return nil, err
+	}
+	return b, nil
+}
+
+// Close ends the connection, which rolls back its transaction.
+func (b *Backend) Close() {
+	b.broken = true
+	_ = b.conn.Close()
+	if b.importFile != nil {
+		_ = b.importFile.Close()
+		_ = os.Remove(b.importFile.Name())
+		b.importFile = nil
+	}
+}
+
+// PID returns the backend's process id.
+func (b *Backend) PID() int { return b.pid }
+
+// InTransaction reports whether the last ReadyForQuery left a transaction block open.
+func (b *Backend) InTransaction() bool { return b.status != 'I' }
+
+// CanCommit reports whether the last ReadyForQuery left a transaction that has not failed.
+func (b *Backend) CanCommit() bool { return b.status == 'T' }
+
+// Broken reports whether the connection is lost.
+func (b *Backend) Broken() bool { return b.broken }
+
+// Interrupt cancels the running statement, if there is one. Any goroutine may
+// call it. The signal is pending when it returns, and PostgreSQL drops it on
+// reading its next message, so it cannot hit anything sent later.
+func (b *Backend) Interrupt() { _ = syscall.Kill(b.pid, syscall.SIGINT) }
+
+// QueueImport queues the import of a snapshot file with the given content.
+func (b *Backend) QueueImport(content []byte) error {
+	if b.importFile == nil {
+		var random [12]byte
+		_, _ = rand.Read(random[:]) // documented never to fail
+		name := fmt.Sprintf("%X", random)
+		f, err := os.Create(filepath.Join(b.server.DataDir, "pg_snapshots", name))
+		if err != nil {
+			return err
+		}
+		b.importFile, b.importSQL = f, "SET TRANSACTION SNAPSHOT '"+name+"'"
+		// PostgreSQL may run as another user. The data directory keeps everyone else out.
+		if err := f.Chmod(0o644); err != nil {
+			return err
+		}
+	}
+	// PostgreSQL stops reading at the last field, so what a longer snapshot left behind is harmless.
+	if _, err := b.importFile.WriteAt(content, 0); err != nil {
+		return err
+	}
+	b.QueueOwn(b.importSQL)
+	return nil
+}
+
+// QueueSync ends a pipeline.
+func (b *Backend) QueueSync() { b.out = pgwire.Append(b.out, 'S', nil) }
+
+// QueueFlush asks for the replies so far.
+func (b *Backend) QueueFlush() { b.out = pgwire.Append(b.out, 'H', nil) }
+
+// Detach returns what is queued, for the caller to Write.
+func (b *Backend) Detach() []byte {
+	out := b.out
+	b.out = nil
+	return out
+}
+
+// Write sends raw messages. Another goroutine may be reading. A failure shows up in Next.
+func (b *Backend) Write(messages []byte) {
+	if _, err := b.conn.Write(messages); err != nil {
+		_ = b.conn.Close()
+	}
+}
+
+// Send writes what is queued.
+func (b *Backend) Send() {
+	if len(b.out) > inlineWrite {
+		go b.Write(b.Detach())
+		return
+	}
+	b.Write(b.out)
+	b.out = b.out[:0]
+}
+
+// Buffered reports whether Next can return without reading.
+func (b *Backend) Buffered() bool {
+	return b.end-b.start >= pgwire.HeaderSize && b.end-b.start >= pgwire.Size(b.in[b.start:])
+}
+
+// Next returns the next message, which is valid until the next call.
+func (b *Backend) Next() (pgwire.Message, error) {
+	for !b.Buffered() {
+		if err := b.fill(); err != nil {
+			b.Close()
+			return nil, err
+		}
+	}
+	size := pgwire.Size(b.in[b.start:])
+	m := pgwire.Message(b.in[b.start : b.start+size])
+	b.start += size
+	switch m.Type() {
+	case '1':
+		b.statements.parsed()
+	case 'K':
+		b.pid = int(binary.BigEndian.Uint32(m.Body()))
+	case 'Z':
+		b.status = m.Body()[0]
+		b.statements.synced()
+	}
+	return m, nil
+}
+
+func (b *Backend) fill() error {
+	unread := b.in[b.start:b.end]
+	need := smallBuffer
+	if b.end == len(b.in) {
+		need = bulkBuffer
+	}
+	if len(unread) >= pgwire.HeaderSize {
+		need = max(need, pgwire.Size(unread))
+	}
+	switch {
+	case need > MaxMessage:
+		return ErrTooLarge
+	case need > len(b.in) || len(b.in) > bulkBuffer && len(unread) == 0:
+		b.in = append(make([]byte, 0, need), unread...)[:need]
+	case b.start > 0:
+		copy(b.in, unread)
+	}
+	n, err := b.conn.Read(b.in[len(unread):])
+	b.start, b.end = 0, len(unread)+n
+	if errors.Is(err, io.EOF) {
+		return io.ErrUnexpectedEOF
+	}
+	return err
+}
+
+// Reply sums up the answers to a pipeline of the node's own statements.
+type Reply struct {
+	// Completed counts the statements that ran to their end.
+	Completed int
+	// Value is the first column of the last row, or nil.
+	Value []byte
+	// Warnings holds the text of notices.
+	Warnings []string
+}
+
+// Run ends the queued pipeline, sends it and awaits it.
+func (b *Backend) Run() (Reply, error) {
+	b.QueueSync()
+	b.Send()
+	return b.Await()
+}
+
+// Await reads up to ReadyForQuery. PostgreSQL's errors come as *sqlerr.Error.
+func (b *Backend) Await() (Reply, error) {
+	var reply Reply
+	var failure error
+	for {
+		m, err := b.Next()
+		if err != nil {
+			return reply, errors.Join(failure, err)
+		}
+		switch m.Type() {
+		case 'C':
+			reply.Completed++
+		case 'D':
+			reply.Value = append(reply.Value[:0], FirstColumn(m)...)
+		case 'N':
+			reply.Warnings = append(reply.Warnings, sqlerr.Decode(m.Body()).Message)
+		case 'E':
+			failure = sqlerr.Decode(m.Body())
+		case 'Z':
+			return reply, failure
+		}
+	}
+}
+
+// FirstColumn returns the first value of a DataRow, or nil for NULL.
+func FirstColumn(row pgwire.Message) []byte {
+	body := row.Body()
+	size := int32(binary.BigEndian.Uint32(body[2:]))
+	if size < 0 {
+		return nil
+	}
+	return body[6 : 6+size]
+}

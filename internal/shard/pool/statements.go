@@ -1,0 +1,137 @@
+package pool
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"slices"
+	"strings"
+
+	"github.com/sluicedb/sluice/internal/pgwire"
+)
+
+const (
+	// maxStatements and maxStatementBytes bound what one backend keeps prepared.
+	maxStatements     = 512
+	maxStatementBytes = 1 << 20
+)
+
+// statements tracks what a backend has prepared.
+type statements struct {
+	// own holds the node's statements, whose meaning no setting or schema changes.
+	own cache
+	// users holds a cache for each set of settings, since those affect parsing.
+	users        map[string]cache
+	count, bytes int
+	// schema is the version under which the users' statements were prepared.
+	schema uint64
+	// parsing lists the Parse messages not yet answered.
+	parsing []parse
+}
+
+// cache maps SQL text to its prepared forms, one for each list of parameter types.
+type cache map[string][]prepared
+
+type prepared struct {
+	name  string
+	types []uint32
+}
+
+type parse struct {
+	cache cache // nil for the unnamed statement
+	sql   string
+}
+
+func (s *statements) reset() { *s = statements{own: cache{}, users: map[string]cache{}} }
+
+func (s *statements) full() bool { return s.count >= maxStatements || s.bytes >= maxStatementBytes }
+
+func (s *statements) parsed() { s.parsing = slices.Delete(s.parsing, 0, 1) }
+
+// synced forgets the statements whose Parse failed or was skipped.
+func (s *statements) synced() {
+	for _, p := range s.parsing {
+		delete(p.cache, p.sql)
+	}
+	s.parsing = s.parsing[:0]
+}
+
+// queueParse returns the name under which sql is prepared, queueing a Parse if needed.
+func (b *Backend) queueParse(c cache, sql string, types []uint32) string {
+	for _, p := range c[sql] {
+		if slices.Equal(p.types, types) {
+			return p.name
+		}
+	}
+	s, name := &b.statements, ""
+	if c != nil && !s.full() {
+		// The caller's text may point into a much larger request.
+		name, sql = rand.Text(), strings.Clone(sql)
+		c[sql] = append(c[sql], prepared{name, slices.Clone(types)})
+		s.count, s.bytes = s.count+1, s.bytes+len(sql)
+		s.parsing = append(s.parsing, parse{c, sql})
+	} else {
+		s.parsing = append(s.parsing, parse{})
+	}
+	out, start := pgwire.Begin(b.out, 'P')
+	out = pgwire.AppendString(pgwire.AppendString(out, name), sql)
+	out = binary.BigEndian.AppendUint16(out, uint16(len(types)))
+	for _, oid := range types {
+		out = binary.BigEndian.AppendUint32(out, oid)
+	}
+	b.out = pgwire.End(out, start)
+	return name
+}
+
+var noParameters = []byte{0, 0, 0, 0, 0, 0}
+
+// QueueBind queues a user's statement up to its Bind. It stays prepared if it
+// was planned for the schema version given to Adopt; pass zero to run it once.
+func (b *Backend) QueueBind(sql string, types []uint32, bind []byte, schema uint64) {
+	var c cache
+	if s := &b.statements; schema != 0 && schema == s.schema {
+		if c = s.users[b.session.parsing]; c == nil {
+			c = cache{}
+			s.users[b.session.parsing] = c
+		}
+	}
+	name := b.queueParse(c, sql, types)
+	if len(bind) == 0 {
+		bind = noParameters
+	}
+	out, start := pgwire.Begin(b.out, 'B')
+	b.out = pgwire.End(append(pgwire.AppendString(append(out, 0), name), bind...), start)
+}
+
+// QueueDescribePortal asks for the RowDescription of the statement just bound.
+func (b *Backend) QueueDescribePortal() { b.out = pgwire.Append(b.out, 'D', []byte{'P', 0}) }
+
+// QueueExecute runs the statement just bound.
+func (b *Backend) QueueExecute() { b.out = pgwire.Append(b.out, 'E', []byte{0, 0, 0, 0, 0}) }
+
+// QueueDescribe asks for a statement's parameter and result types.
+func (b *Backend) QueueDescribe(sql string, types []uint32) {
+	b.queueParse(nil, sql, types)
+	b.out = pgwire.Append(b.out, 'D', []byte{'S', 0})
+}
+
+// QueueOwn queues one of the node's own statements. Parameters and results are binary; nil is NULL.
+func (b *Backend) QueueOwn(sql string, params ...[]byte) { b.queueOwn(b.statements.own, sql, params) }
+
+// QueueOnce is QueueOwn for text that will not come again.
+func (b *Backend) QueueOnce(sql string) { b.queueOwn(nil, sql, nil) }
+
+func (b *Backend) queueOwn(c cache, sql string, params [][]byte) {
+	name := b.queueParse(c, sql, nil)
+	out, start := pgwire.Begin(b.out, 'B')
+	out = append(pgwire.AppendString(append(out, 0), name), 0, 1, 0, 1)
+	out = binary.BigEndian.AppendUint16(out, uint16(len(params)))
+	for _, p := range params {
+		size := uint32(len(p))
+		if p == nil {
+			size = ^uint32(0)
+		}
+		out = append(binary.BigEndian.AppendUint32(out, size), p...)
+	}
+	b.out = pgwire.End(append(out, 0, 1, 0, 1), start)
+	b.QueueExecute()
+}

@@ -1,0 +1,74 @@
+package primary
+
+import (
+	"time"
+
+	"github.com/sluicedb/sluice/internal/shard/commit"
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+// holdLimit is the longest that one statement may hold commits back.
+const holdLimit = time.Second
+
+// hold is a branch's part in giving a READ COMMITTED statement one snapshot on several shards.
+type hold struct {
+	state holdState
+	gate  *commit.Gate
+	since time.Time
+}
+
+type holdState byte
+
+const (
+	notHolding holdState = iota
+	// holding has closed its gate.
+	holding
+	// holdingBound has seen the statement's BindComplete. From here on, a
+	// backend with an xmin has taken the statement's snapshot.
+	holdingBound
+	// holdLapsed had to open its gate before the snapshot was known to be taken.
+	holdLapsed
+)
+
+func (b *branch) closeGate(r *shardwire.Request) {
+	b.t.mu.Lock()
+	defer b.t.mu.Unlock()
+	b.openGate()
+	b.hold = hold{holding, b.t.ledger.Hold(keysOf(r)), time.Now()}
+}
+
+// openGate ends the hold, if there is one. It and the functions below need t.mu.
+func (b *branch) openGate() {
+	if b.hold.gate != nil && b.t.ledger.Open(b.hold.gate) {
+		b.t.wakeDecided()
+	}
+	b.hold = hold{}
+}
+
+// awaitHeld brings the shard to exactly the state at the request's snapshot, on the given keys.
+func (b *branch) awaitHeld(r *shardwire.Request, keys shardwire.Keys) *failure {
+	if b.hold.state == holdLapsed {
+		return b.endHold()
+	}
+	b.t.ledger.Admit(b.hold.gate, r.Snapshot)
+	b.t.wakeDecided()
+	return b.followAll(func() *commit.Entry { return b.t.ledger.Blocker(r.Snapshot, keys) })
+}
+
+// endHold is for when the statement has surely taken its snapshot. It fails if that may have been too late.
+func (b *branch) endHold() *failure {
+	lapsed := b.hold.state == holdLapsed
+	b.openGate()
+	if lapsed {
+		return fail(shardwire.Conflict, "the statement could not take one snapshot on all its shards in time")
+	}
+	return nil
+}
+
+func (t *term) wakeDecided() {
+	for e, b := range t.committing {
+		if e.State == commit.Decided {
+			b.signal()
+		}
+	}
+}

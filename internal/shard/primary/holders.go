@@ -1,0 +1,166 @@
+package primary
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/shard/pool"
+	"github.com/sluicedb/sluice/internal/shard/snapshot"
+	"github.com/sluicedb/sluice/internal/timestamp"
+)
+
+const (
+	// Holders keep vacuum back, which slows hot rows, so they are replaced often.
+	rotation = 250 * time.Millisecond
+	// idleRotations is how many rotations are skipped while nothing commits.
+	idleRotations = 3
+	maxHolders    = 6
+	// maxHistory is the most commits kept for snapshots that have yet to reach this shard.
+	maxHistory = 1 << 20
+
+	selectMark = "SELECT pg_catalog.pg_current_snapshot()"
+)
+
+// holder is an open transaction that keeps the row versions of the snapshots from a timestamp on.
+type holder struct {
+	backend *pool.Backend
+	source  snapshot.Source
+	mark    *snapshot.Mark
+	from    timestamp.Timestamp
+	// importing counts the imports under way, and users the branches that have imported.
+	importing, users int
+	// awaited says that CREATE INDEX CONCURRENTLY may be waiting for this holder.
+	// It does not wait for later importers, so the holder must stand in for them.
+	awaited bool
+}
+
+func (h *holder) needed() bool { return h.importing > 0 || h.awaited && h.users > 0 }
+
+// takeMark ends the queued pipeline with a real snapshot.
+func takeMark(b *pool.Backend) (*snapshot.Mark, error) {
+	b.QueueOwn(selectMark)
+	reply, err := b.Run()
+	if err != nil {
+		return nil, err
+	}
+	return snapshot.DecodeMark(reply.Value)
+}
+
+func (t *term) openHolder() (h *holder, err error) {
+	b, err := t.holding.Wait(superuser, "")
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			t.holding.Put(b)
+		}
+	}()
+	b.QueueOwn(beginImportedReadOnly)
+	b.QueueOwn("SELECT pg_catalog.pg_export_snapshot()")
+	reply, err := b.Run()
+	if err != nil {
+		return nil, err
+	}
+	exported, err := os.ReadFile(filepath.Join(t.DataDir, "pg_snapshots", string(reply.Value)))
+	if err != nil {
+		return nil, err
+	}
+	h = &holder{backend: b}
+	if h.source, err = snapshot.SourceOf(exported); err == nil {
+		h.mark, err = takeMark(b)
+	}
+	return h, err
+}
+
+// holderFor returns the newest holder that has kept what view needs, or nil. It needs t.mu.
+func (t *term) holderFor(view *snapshot.View) *holder {
+	xmin := view.Xmin()
+	for _, h := range slices.Backward(t.holders) {
+		if h.mark.Xmin() <= xmin {
+			return h
+		}
+	}
+	return nil
+}
+
+func (t *term) rotateHolders() {
+	defer func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		for _, h := range t.holders {
+			h.backend.Close()
+		}
+	}()
+	skipped, seen := 0, 0
+	for t.sleep(rotation) {
+		t.mu.Lock()
+		idle, room := t.ledger.HistoryLen() == seen && t.bare == 0, len(t.holders) <= maxHolders
+		t.mu.Unlock()
+		if skipped++; idle && skipped <= idleRotations {
+			continue
+		}
+		if room {
+			if err := t.addHolder(); err != nil {
+				t.end(fmt.Errorf("open a snapshot holder: %w", err))
+				return
+			}
+		}
+		ctx, cancel := context.WithTimeout(t.ctx, rotation)
+		// Without an answer the horizon is zero, which keeps every snapshot.
+		horizon, _ := t.config.Oracle.Horizon(ctx)
+		cancel()
+		t.mu.Lock()
+		dropped := t.dropHolders(horizon)
+		skipped, seen = 0, t.ledger.HistoryLen()
+		t.mu.Unlock()
+		for _, h := range dropped {
+			t.holding.Put(h.backend)
+		}
+		for _, p := range []*pool.Pool{t.clients, t.internal, t.finishing, t.holding} {
+			p.Shrink()
+		}
+	}
+}
+
+func (t *term) addHolder() error {
+	h, err := t.openHolder()
+	if err != nil {
+		return err
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	h.from, h.awaited = t.ledger.AddMark(h.mark), t.bare > 0
+	t.holders = append(t.holders, h)
+	return nil
+}
+
+// dropHolders takes out the holders that no snapshot from horizon on needs. It needs t.mu.
+func (t *term) dropHolders(horizon timestamp.Timestamp) (dropped []*holder) {
+	for b := range t.branches {
+		if b.holder == nil && !b.snapshot.IsZero() && b.snapshot.Less(horizon) {
+			horizon = b.snapshot
+		}
+	}
+	drop := func(i int) {
+		dropped = append(dropped, t.holders[i])
+		t.holders = slices.Delete(t.holders, i, i+1)
+	}
+	// The last but one stays too: a commit that is still landing may be older than the last.
+	for len(t.holders) > 2 && !t.holders[0].needed() &&
+		(!horizon.Less(t.holders[1].from) || t.ledger.HistoryLen() > maxHistory) {
+		drop(0)
+		t.ledger.Trim(t.holders[0].from)
+	}
+	// An older holder serves a later one's snapshots as well.
+	for i := len(t.holders) - 2; i > 0 && len(t.holders) >= maxHolders; i-- {
+		if !t.holders[i].needed() {
+			drop(i)
+		}
+	}
+	return dropped
+}

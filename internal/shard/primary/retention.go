@@ -1,0 +1,42 @@
+package primary
+
+import (
+	"log/slog"
+	"time"
+)
+
+const (
+	// purgesPerRetention bounds the outcome table to that fraction above what retention needs.
+	purgesPerRetention = 24
+	// An id is announced some time before its transaction runs, so it lasts a little longer than promised.
+	retentionSlack = 16
+)
+
+// expireOutcomes raises this shard's watermark and purges below the lowest of all.
+func (t *term) expireOutcomes() {
+	interval := max(t.config.Retention/purgesPerRetention, time.Second)
+	for pause := min(interval, time.Minute); t.sleep(pause); pause = interval {
+		if err := t.expire(); err != nil && t.ctx.Err() == nil {
+			slog.Warn("outcomes were not purged", "error", err)
+		}
+	}
+}
+
+func (t *term) expire() error {
+	now, err := t.config.Oracle.Tick(t.ctx)
+	before := now.Elapsed() - t.config.Retention - t.config.Retention/retentionSlack
+	if err != nil || before < time.Second {
+		return err
+	}
+	t.mu.Lock()
+	watermark := t.ledger.RaiseWatermark(uint32(before / time.Second))
+	t.mu.Unlock()
+	if err := t.outcomes.SetWatermark(watermark); err != nil {
+		return err
+	}
+	lowest, err := t.config.Topology.PublishWatermark(t.ctx, t.config.Shard, watermark)
+	if err != nil {
+		return err
+	}
+	return t.outcomes.Purge(lowest)
+}

@@ -1,0 +1,214 @@
+package primary
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/shard/commit"
+	"github.com/sluicedb/sluice/internal/shard/outcome"
+	"github.com/sluicedb/sluice/internal/shard/pool"
+	"github.com/sluicedb/sluice/internal/shard/snapshot"
+	"github.com/sluicedb/sluice/internal/shard/turns"
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+const (
+	superuser = "postgres"
+	database  = "sluice"
+
+	internalBackends  = 8
+	finishingBackends = 32
+	dbBackends        = 8
+)
+
+// clientDefaults outrank whatever a role has made its own default. Outside the
+// transactions that the node begins, a backend cannot write, so no commit escapes the ledger.
+var clientDefaults = map[string]string{
+	"synchronous_commit":                  "on",
+	"default_transaction_read_only":       "on",
+	"default_transaction_isolation":       "read committed",
+	"statement_timeout":                   "0",
+	"idle_session_timeout":                "0",
+	"idle_in_transaction_session_timeout": "0",
+	"client_encoding":                     "UTF8",
+	"search_path":                         `"$user", public`,
+	"role":                                "none",
+}
+
+// finishingDefaults skip the wait for a standby: a decision that is lost can be asked for again.
+var finishingDefaults = map[string]string{"synchronous_commit": "local"}
+
+func (t *term) start() error {
+	server := &pool.Server{Dial: t.Dial, DataDir: t.DataDir, Database: database}
+	t.token = t.config.Secret.Derive("shard token")
+	t.clients = pool.New(t.ctx, server, t.config.MaxBackends, clientDefaults)
+	t.internal = pool.New(t.ctx, server, internalBackends, clientDefaults)
+	t.finishing = pool.New(t.ctx, server, finishingBackends, finishingDefaults)
+	t.holding = pool.New(t.ctx, server, maxHolders+1, nil)
+	t.committing, t.branches = map[*commit.Entry]*branch{}, map[*branch]struct{}{}
+	t.turns = turns.NewTable((*branch).older)
+	t.lanes = lanes{byKey: map[laneKey]*lane{}, quickness: map[string]*int{}, batches: map[*batch]struct{}{}}
+	t.rouse = make(chan struct{}, 1)
+
+	for _, step := range []struct {
+		name string
+		run  func() error
+	}{
+		{"remove old snapshot files", t.removeSnapshotFiles},
+		{"create the database", t.createDatabase},
+		{"install schema sluice", t.install},
+		{"read the schema version", t.readSchema},
+		{"start the ledger", t.startLedger},
+		{"check that PostgreSQL imports built snapshots", t.checkImport},
+		{"recover prepared transactions", t.recoverPrepared},
+	} {
+		if err := step.run(); err != nil {
+			return fmt.Errorf("%s: %w", step.name, err)
+		}
+	}
+	go t.watch()
+	go t.rotateHolders()
+	go t.expireOutcomes()
+	return nil
+}
+
+func (t *term) removeSnapshotFiles() error {
+	dir := filepath.Join(t.DataDir, "pg_snapshots")
+	files, err := os.ReadDir(dir)
+	for i := 0; err == nil && i < len(files); i++ {
+		err = os.RemoveAll(filepath.Join(dir, files[i].Name()))
+	}
+	return err
+}
+
+func (t *term) createDatabase() error {
+	config, err := pgxpool.ParseConfig("host=127.0.0.1 sslmode=disable user=" + superuser)
+	if err != nil {
+		return err
+	}
+	config.MaxConns, config.MaxConnIdleTime = dbBackends, time.Minute
+	config.ConnConfig.RuntimeParams = map[string]string{"search_path": "pg_catalog"}
+	config.ConnConfig.DialFunc = func(context.Context, string, string) (net.Conn, error) { return t.Dial(t.ctx) }
+	config.ConnConfig.Database = "postgres"
+	conn, err := pgx.ConnectConfig(t.ctx, config.ConnConfig)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(t.ctx)
+	var exists bool
+	err = conn.QueryRow(t.ctx, `SELECT EXISTS (SELECT FROM pg_database WHERE datname = $1),
+		current_setting('max_connections')::int + current_setting('max_prepared_transactions')::int`, database).Scan(&exists, &t.maxView)
+	if err == nil && !exists {
+		_, err = conn.Exec(t.ctx, "CREATE DATABASE "+database)
+	}
+	if err != nil {
+		return err
+	}
+	config.ConnConfig.Database = database
+	if t.db, err = pgxpool.NewWithConfig(t.ctx, config); err == nil {
+		context.AfterFunc(t.ctx, t.db.Close)
+	}
+	return err
+}
+
+func (t *term) install() error {
+	var installed bool
+	if err := t.db.QueryRow(t.ctx, `SELECT to_regnamespace('sluice') IS NOT NULL`).Scan(&installed); err != nil || installed {
+		return err
+	}
+	cluster, err := t.config.Topology.Await(t.ctx)
+	if err != nil {
+		return err
+	}
+	// One simple query is one transaction.
+	_, err = t.db.Exec(t.ctx, "SET LOCAL search_path = public;\n"+outcome.InstallSQL(t.token)+
+		catalog.Install(t.config.Shard, len(cluster.Shards), t.config.Secret.Password("sluice")))
+	return err
+}
+
+func (t *term) startLedger() error {
+	store, watermark, err := outcome.Open(t.ctx, t.db)
+	if err != nil {
+		return err
+	}
+	// A fresh tick lies above every timestamp that an earlier primary answered with.
+	start, err := t.config.Oracle.Tick(t.ctx)
+	if err != nil {
+		return err
+	}
+	h, err := t.openHolder()
+	if err != nil {
+		return err
+	}
+	h.from = start
+	t.outcomes, t.ledger, t.holders = store, commit.NewLedger(start, h.mark, watermark), []*holder{h}
+	return nil
+}
+
+// checkImport proves that this PostgreSQL reads a built snapshot as it was
+// meant. The file's format is internal, and any release may change it.
+func (t *term) checkImport() error {
+	b, err := t.internal.Wait(superuser, "")
+	if err != nil {
+		return err
+	}
+	defer t.internal.Put(b)
+	var xid uint64
+	if err := t.db.QueryRow(t.ctx, `SELECT pg_current_xact_id()::text::bigint`).Scan(&xid); err != nil {
+		return err
+	}
+	mark, err := takeMark(b)
+	if err != nil {
+		return err
+	}
+	view, _ := snapshot.NewHistory(t.ledger.Clock(), mark).At(t.ledger.Clock())
+	view.Hide(xid)
+	b.QueueOwn(beginImportedReadOnly)
+	if err := b.QueueImport(view.AppendFile(nil, t.holders[0].source)); err != nil {
+		return err
+	}
+	imported, err := takeMark(b)
+	if err == nil && (!mark.Finished(xid) || !view.Equal(imported)) {
+		err = fmt.Errorf("built %+v, and PostgreSQL read %+v", view, *imported)
+	}
+	return err
+}
+
+// recoverPrepared enters what earlier terms left prepared, and has each home decide it.
+func (t *term) recoverPrepared() error {
+	type prepared struct {
+		GID string
+		Xid uint32
+	}
+	rows, _ := t.db.Query(t.ctx, `SELECT gid, transaction FROM pg_prepared_xacts`)
+	found, err := pgx.CollectRows(rows, pgx.RowToStructByPos[prepared])
+	if err != nil {
+		return err
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, p := range found {
+		gid, err := commit.ParseGID(p.GID)
+		if err != nil {
+			return err
+		}
+		b := &branch{t: t, gid: gid, request: &shardwire.Request{}, closed: true, changesSchema: gid.ChangesSchema}
+		b.register()
+		if entry, err := t.ledger.Recover(gid.Attempt, t.holders[0].mark.Widen(p.Xid)); err == nil {
+			b.enter(entry)
+		}
+		go func() {
+			b.conclude()
+			b.release()
+		}()
+	}
+	return nil
+}

@@ -1,0 +1,119 @@
+package primary
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/sluicedb/sluice/internal/shard/commit"
+	"github.com/sluicedb/sluice/internal/shard/outcome"
+	"github.com/sluicedb/sluice/internal/shard/pool"
+	"github.com/sluicedb/sluice/internal/shard/turns"
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+const leasePoll = 2 * time.Millisecond
+
+// term is everything that a primary knows during one term.
+type term struct {
+	Term
+	config *Config
+	ctx    context.Context
+	end    context.CancelCauseFunc
+	token  []byte
+
+	// Commits, resolution and lookups have connections of their own, so clients cannot starve them.
+	clients   *pool.Pool
+	internal  *pool.Pool // gateways' statements as the superuser
+	finishing *pool.Pool // COMMIT PREPARED and ROLLBACK PREPARED
+	holding   *pool.Pool
+	db        *pgxpool.Pool
+	outcomes  *outcome.Store
+
+	// maxView is the longest in-progress list that PostgreSQL imports.
+	maxView int
+
+	// schema is the schema version, or zero while a commit that changes it is landing.
+	schema       atomic.Uint64
+	schemaChange sync.Mutex
+	roleDefaults string
+
+	mu         sync.Mutex
+	ledger     *commit.Ledger
+	committing map[*commit.Entry]*branch
+	turns      *turns.Table[*branch]
+	branches   map[*branch]struct{}
+	holders    []*holder // oldest first
+	bare       int       // statements running outside a transaction block
+	lanes      lanes
+	dozing     bool // the watchdog waits for rouse
+	rouse      chan struct{}
+}
+
+// confirm waits for the lease, and reports false if the term ends first. An
+// answer is current only if the lease still holds after it was read.
+func (t *term) confirm() bool {
+	for !t.Leased() {
+		if !t.sleep(leasePoll) {
+			return false
+		}
+	}
+	return t.ctx.Err() == nil
+}
+
+// sleep reports whether the term is still going after d.
+func (t *term) sleep(d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-t.ctx.Done():
+		return false
+	}
+}
+
+// dropBranches wakes everything that waits, once the term has ended.
+func (t *term) dropBranches() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for b := range t.branches {
+		b.signal()
+	}
+}
+
+// plannedFor reports whether r's statements fit the schema as it is now.
+func (t *term) plannedFor(r *shardwire.Request) bool {
+	return r.Schema == 0 || r.Schema == t.schema.Load()
+}
+
+// changeSchema runs a commit that raises the schema version. No statement
+// passes the version check from before it is visible until the version is read again.
+func (t *term) changeSchema(run func()) {
+	t.schemaChange.Lock()
+	defer t.schemaChange.Unlock()
+	t.schema.Store(0)
+	run()
+	if err := t.readSchema(); err != nil {
+		t.end(err)
+	}
+}
+
+func (t *term) readSchema() error {
+	var version uint64
+	var defaults string
+	err := t.db.QueryRow(t.ctx, `
+		SELECT version, (SELECT coalesce(string_agg(s::text, '' ORDER BY s::text), '') FROM pg_db_role_setting s)
+		FROM sluice.schema_version`).Scan(&version, &defaults)
+	if err != nil {
+		return err
+	}
+	// A backend keeps the defaults that its role had when it started.
+	if defaults != t.roleDefaults {
+		t.roleDefaults = defaults
+		t.clients.Retire()
+	}
+	t.schema.Store(version)
+	return nil
+}

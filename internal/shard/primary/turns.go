@@ -1,0 +1,100 @@
+package primary
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+// takeTurns takes the request's own turns in their global order, then the
+// statements' in the order in which PostgreSQL would lock the rows. It returns
+// those taken for exactly one statement. All functions in this file need t.mu.
+func (b *branch) takeTurns(r *shardwire.Request) (single []uint64, f *failure) {
+	slices.Sort(r.Turns)
+	for _, turn := range r.Turns {
+		if f := b.takeTurn(r, turn); f != nil {
+			return nil, f
+		}
+	}
+	for i := range r.Statements {
+		switch turn := r.Statements[i].Turn; {
+		case turn == 0 || r.Statements[i].Options&shardwire.Describe != 0:
+		case b.t.turns.Holder(turn) == b:
+			single = slices.DeleteFunc(single, func(other uint64) bool { return other == turn })
+		default:
+			if f := b.takeTurn(r, turn); f != nil {
+				return nil, f
+			}
+			single = append(single, turn)
+		}
+	}
+	return single, nil
+}
+
+func (b *branch) takeTurn(r *shardwire.Request, turn uint64) *failure {
+	table := b.t.turns
+	switch holder := table.Holder(turn); {
+	case holder == b:
+		return nil
+	case holder != nil && r.Flags&shardwire.NoWait != 0 && !b.mayAwait(holder):
+		f := fail(shardwire.Conflict, "a row is being changed by a concurrent transaction")
+		f.turn = turn
+		return f
+	}
+	if !table.Take(turn, b) {
+		turnWaits.Inc()
+		b.waits.turn = turn
+		defer func() { b.waits.turn = 0 }()
+		for table.Holder(turn) != b {
+			if f := b.stopped(); f != nil {
+				table.Leave(turn, b)
+				return f
+			}
+			b.pause()
+		}
+		b.waits.since = time.Now()
+	}
+	b.turns = append(b.turns, turn)
+	return nil
+}
+
+// mayAwait reports whether even NoWait should wait for holder: it is letting
+// go, or its commit belongs in the snapshot, so there is no conflict to avoid.
+func (b *branch) mayAwait(holder *branch) bool {
+	if e := holder.entry; e != nil {
+		return !b.request.Snapshot.Less(e.At)
+	}
+	return holder.closed
+}
+
+func (b *branch) leaveTurn(turn uint64) {
+	if next, passed := b.t.turns.Leave(turn, b); passed {
+		next.waits.since = time.Now()
+		next.signal()
+	}
+}
+
+func (b *branch) leaveTurns() {
+	for _, turn := range b.turns {
+		b.leaveTurn(turn)
+	}
+	b.turns = b.turns[:0]
+}
+
+// returnTurn gives back a turn whose statement locked no row.
+func (b *branch) returnTurn(turn uint64) {
+	if i := slices.Index(b.turns, turn); i >= 0 {
+		b.turns = slices.Delete(b.turns, i, i+1)
+		b.leaveTurn(turn)
+	}
+}
+
+func statementFor(r *shardwire.Request, turn uint64) string {
+	for i := range r.Statements {
+		if r.Statements[i].Turn == turn {
+			return r.Statements[i].SQL
+		}
+	}
+	return ""
+}

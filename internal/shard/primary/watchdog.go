@@ -1,0 +1,187 @@
+package primary
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/shard/commit"
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+const (
+	watchInterval = 10 * time.Millisecond
+	// A wait is searched for a deadlock once it is watchInterval old, and again at this interval.
+	probeInterval = 40 * time.Millisecond
+)
+
+// waits is what is known of the running request's waits.
+type waits struct {
+	// since is when the request arrived or last got a turn.
+	since  time.Time
+	probed time.Time
+	// turn is the turn awaited, or zero.
+	turn uint64
+	// blockers hold the locks that the backend waited for at the last look.
+	blockers []*branch
+
+	pump        bell
+	pumpStopped bool
+}
+
+// rouseWatchdog needs t.mu.
+func (t *term) rouseWatchdog() {
+	if t.dozing {
+		t.dozing = false
+		bell(t.rouse).signal()
+	}
+}
+
+// watch does everything that depends on time passing, and sleeps while the shard is idle.
+func (t *term) watch() {
+	looking := make(chan struct{}, 1)
+	for t.sleep(watchInterval) {
+		now := time.Now()
+		t.mu.Lock()
+		var slow []slowRequest
+		for b := range t.branches {
+			if b.inspect(now) {
+				slow = append(slow, slowRequest{b, b.request, b.pid, b.hold.state == holdingBound})
+			}
+		}
+		t.inspectLanes(now)
+		dozing := len(t.branches) == 0 && len(t.lanes.byKey) == 0
+		t.dozing = dozing
+		t.mu.Unlock()
+		if len(slow) > 0 && len(looking) == 0 {
+			looking <- struct{}{}
+			go func() {
+				t.lookAt(slow)
+				<-looking
+			}()
+		}
+		if dozing {
+			select {
+			case <-t.rouse:
+			case <-t.ctx.Done():
+			}
+		}
+	}
+}
+
+// inspect reports whether PostgreSQL should be asked about the branch's backend. It needs t.mu.
+func (b *branch) inspect(now time.Time) bool {
+	if !b.deadline.IsZero() && now.After(b.deadline) {
+		b.signal()
+	}
+	if b.hold.gate != nil && now.Sub(b.hold.since) > holdLimit {
+		b.openGate()
+		b.hold.state = holdLapsed
+	}
+	if e := b.entry; e != nil {
+		if e.State == commit.Proposed && len(b.followers) > 0 && !b.asking && now.Sub(b.entered) > watchInterval {
+			b.push()
+		}
+		return false
+	}
+	if b.canceled || b.closed {
+		b.interrupt() // PostgreSQL ignores a signal that comes between two messages
+		return false
+	}
+	w := &b.waits
+	due := b.running && now.Sub(w.since) > watchInterval && now.Sub(w.probed) > probeInterval
+	if due && w.turn != 0 {
+		b.probeTurn(now)
+	}
+	return b.executing != nil && (due || b.hold.state == holdingBound)
+}
+
+// probeTurn searches from a wait for a turn, unless the queue is moving or the branch can hold nothing.
+func (b *branch) probeTurn(now time.Time) {
+	holder := b.t.turns.Holder(b.waits.turn)
+	alone := b.flags&shardwire.Starting != 0 && b.request.Then == shardwire.Commit && b.pid == 0 && len(b.turns) == 0
+	if !alone && holder.entry == nil && now.Sub(holder.waits.since) > watchInterval {
+		b.probe(now)
+	}
+}
+
+// probe starts a search for a cycle through this branch's wait.
+func (b *branch) probe(now time.Time) {
+	b.waits.probed = now
+	b.forward(shardwire.Probe{Origin: b.request.Attempt, Age: b.request.Age, Round: rand.Uint64()})
+}
+
+// forward passes a probe to the gateways of the branches that b waits for. It needs t.mu.
+func (b *branch) forward(p shardwire.Probe) {
+	blockers := b.waits.blockers
+	if b.waits.turn != 0 {
+		blockers = []*branch{b.t.turns.Holder(b.waits.turn)}
+	}
+	for _, other := range blockers {
+		// A branch that has begun to commit waits for no lock, and a younger one runs its own search.
+		r := other.request
+		if other != b && other.entry == nil && !shardwire.Older(p.Age, p.Origin.Key, r.Age, r.Attempt.Key) {
+			other.stream.Send(p)
+		}
+	}
+}
+
+type slowRequest struct {
+	branch  *branch
+	request *shardwire.Request
+	pid     int
+	held    bool
+}
+
+// lookAt asks PostgreSQL whom some backends wait for, and whether they have taken a snapshot.
+func (t *term) lookAt(slow []slowRequest) {
+	pids := make([]int, len(slow))
+	for i, s := range slow {
+		pids[i] = s.pid
+	}
+	type state struct {
+		hasSnapshot bool
+		blockers    []int
+	}
+	states := map[int]state{}
+	rows, _ := t.db.Query(t.ctx, `
+		SELECT pid, backend_xmin IS NOT NULL, CASE WHEN wait_event_type = 'Lock' THEN pg_blocking_pids(pid) END
+		FROM pg_stat_get_activity(NULL) WHERE pid = ANY ($1)`, pids)
+	defer rows.Close()
+	for rows.Next() {
+		var pid int
+		var s state
+		if rows.Scan(&pid, &s.hasSnapshot, &s.blockers) == nil {
+			states[pid] = s
+		}
+	}
+
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	byPID := map[int]*branch{}
+	for b := range t.branches {
+		if b.pid != 0 {
+			byPID[b.pid] = b
+		}
+	}
+	now := time.Now()
+	for _, s := range slow {
+		b := s.branch
+		if b.request != s.request || b.executing == nil {
+			continue
+		}
+		if s.held && states[s.pid].hasSnapshot && b.hold.state == holdingBound {
+			b.openGate()
+		}
+		b.waits.blockers = nil
+		for _, pid := range states[s.pid].blockers {
+			if other := byPID[pid]; other != nil {
+				b.waits.blockers = append(b.waits.blockers, other)
+			}
+		}
+	}
+	for _, s := range slow {
+		if s.branch.request == s.request && s.branch.executing != nil {
+			s.branch.probe(now)
+		}
+	}
+}
