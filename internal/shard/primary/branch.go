@@ -44,6 +44,7 @@ type branch struct {
 	flags         shardwire.Flags // of the first request
 	pool          *pool.Pool
 	backend       *pool.Backend
+	holding       bool // the last request said Hold
 	imported      bool
 	importing     bool
 	skipped       []*commit.Entry

@@ -29,6 +29,11 @@ func (b *branch) commit(r *shardwire.Request) *failure {
 			return f
 		}
 	}
+	if len(b.rows) > 0 {
+		// If this node dies once the commit is durable, the gateway still needs the statements' results.
+		b.stream.Send((*shardwire.Rows)(&b.rows))
+		b.recycleRows()
+	}
 	crashpoint.Reach("home.before-decide")
 	if f := b.decide(); f != nil {
 		return f

@@ -34,7 +34,15 @@ func (b *branch) closeGate(r *shardwire.Request) {
 	b.t.mu.Lock()
 	defer b.t.mu.Unlock()
 	b.openGate()
-	b.hold = hold{holding, b.t.ledger.Hold(keysOf(r)), time.Now()}
+	b.hold, b.holding = hold{holding, b.t.ledger.Hold(keysOf(r)), time.Now()}, true
+}
+
+// dropHold follows the request for which commits were held, however that went.
+func (b *branch) dropHold() {
+	b.t.mu.Lock()
+	defer b.t.mu.Unlock()
+	b.openGate()
+	b.holding = false
 }
 
 // openGate ends the hold, if there is one. It and the functions below need t.mu.

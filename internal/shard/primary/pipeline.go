@@ -44,7 +44,7 @@ func (b *branch) run(r *shardwire.Request, taken []uint64) *failure {
 			b.backend.Close()
 			return f
 		}
-		if last && b.isHolding() && s.Options&(shardwire.CopiesIn|shardwire.Describe) == 0 {
+		if last && b.holding && s.Options&(shardwire.CopiesIn|shardwire.Describe) == 0 {
 			b.backend.QueueFlush()
 			p.held, head = len(p.steps), b.backend.Detach()
 		}
@@ -73,12 +73,6 @@ func (b *branch) run(r *shardwire.Request, taken []uint64) *failure {
 		b.t.learnSpeed(r, time.Since(started), len(b.rows), p.streamed)
 	}
 	return f
-}
-
-func (b *branch) isHolding() bool {
-	b.t.mu.Lock()
-	defer b.t.mu.Unlock()
-	return b.hold.state != notHolding
 }
 
 // queueStart queues what must precede r's statements.

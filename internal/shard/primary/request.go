@@ -27,6 +27,9 @@ func (b *branch) handle(r *shardwire.Request) *failure {
 	}
 	b.changesSchema = b.changesSchema || r.Flags&shardwire.ChangesSchema != 0
 	taken, f := b.admit(r)
+	if b.holding {
+		defer b.dropHold()
+	}
 	if f == nil && len(r.Statements) > 0 && b.backend == nil {
 		f = b.getBackend(r)
 	}
