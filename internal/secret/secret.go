@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -48,4 +49,14 @@ func (s Secret) Derive(purpose string) []byte {
 // Password returns a printable password for purpose.
 func (s Secret) Password(purpose string) string {
 	return hex.EncodeToString(s.Derive("password " + purpose)[:16])
+}
+
+// Save writes the secret to a new file that only its owner can read.
+func (s Secret) Save(path string) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return fmt.Errorf("write the cluster secret: %w", err)
+	}
+	_, err = f.WriteString(s.Text())
+	return errors.Join(err, f.Sync(), f.Close())
 }

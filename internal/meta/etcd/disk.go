@@ -9,10 +9,12 @@ import (
 	"path/filepath"
 	"strings"
 
-	"go.etcd.io/etcd/server/v3/storage/datadir"
+	etcddir "go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
+
+	"github.com/sluicedb/sluice/internal/datadir"
 )
 
 // Each member that a node starts gets a directory of its own, with this prefix.
@@ -23,7 +25,7 @@ func newestLog(root string) (dir string, end position, err error) {
 	entries, err := os.ReadDir(root)
 	for _, entry := range entries {
 		candidate := filepath.Join(root, entry.Name())
-		if !strings.HasPrefix(entry.Name(), memberPrefix) || !wal.Exist(datadir.ToWALDir(candidate)) {
+		if !strings.HasPrefix(entry.Name(), memberPrefix) || !wal.Exist(etcddir.ToWALDir(candidate)) {
 			continue
 		}
 		log, _, p, err := openLog(candidate)
@@ -51,7 +53,7 @@ func commitLog(dir string) error {
 }
 
 func openLog(dir string) (*wal.WAL, *raftpb.HardState, position, error) {
-	walDir, quiet := datadir.ToWALDir(dir), zap.NewNop()
+	walDir, quiet := etcddir.ToWALDir(dir), zap.NewNop()
 	snapshots, err := wal.ValidSnapshotEntries(quiet, walDir)
 	if err != nil || len(snapshots) == 0 {
 		return nil, nil, position{}, errors.Join(errors.New("its log has no start"), err)
@@ -85,7 +87,7 @@ func discardLogs(root, keep string) error {
 	entries, err := os.ReadDir(root)
 	for _, entry := range entries {
 		if dir := filepath.Join(root, entry.Name()); dir != keep && strings.HasPrefix(entry.Name(), memberPrefix) {
-			err = errors.Join(err, os.RemoveAll(trash), os.Rename(dir, trash), syncPath(root))
+			err = errors.Join(err, os.RemoveAll(trash), os.Rename(dir, trash), datadir.Sync(root))
 		}
 	}
 	return errors.Join(err, os.RemoveAll(trash))
@@ -94,18 +96,10 @@ func discardLogs(root, keep string) error {
 // syncTree makes the names of dir and everything in it durable. etcd syncs its
 // files' contents, but not every directory that it creates.
 func syncTree(dir string) error {
-	return errors.Join(syncPath(filepath.Dir(dir)), filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+	return errors.Join(datadir.Sync(filepath.Dir(dir)), filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.IsDir() {
-			err = syncPath(path)
+			err = datadir.Sync(path)
 		}
 		return err
 	}))
-}
-
-func syncPath(path string) error {
-	f, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/datadir"
 	"github.com/sluicedb/sluice/internal/link"
 )
 
@@ -42,11 +43,7 @@ func (n *Node) followMembers(m *member) error {
 	}
 	n.addrs.Store(&addrs)
 	text, _ := json.Marshal(savedNodes{n.configured, addrs})
-	path := filepath.Join(n.root, nodesFile)
-	if err := os.WriteFile(path, text, 0o600); err != nil {
-		return err
-	}
-	return syncPath(path)
+	return datadir.WriteFile(filepath.Join(n.root, nodesFile), text, 0o600)
 }
 
 // Addrs returns the link addresses of all meta nodes, sorted.

@@ -1,0 +1,147 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sluicedb/sluice/internal/link"
+	"github.com/sluicedb/sluice/internal/meta/topology"
+	"github.com/sluicedb/sluice/internal/secret"
+	"github.com/sluicedb/sluice/internal/shard"
+	"github.com/sluicedb/sluice/internal/tools/health"
+	"github.com/sluicedb/sluice/internal/tools/local"
+)
+
+const operationLimit = 30 * time.Second
+
+// target is the cluster that an operator's command acts on.
+type target struct {
+	local     *local.Cluster // nil for a remote cluster
+	metaAddrs []string
+	secret    secret.Secret
+}
+
+// onTarget gives cmd the flags that name a cluster, and has it call run.
+func onTarget(cmd *cobra.Command, run func(ctx context.Context, t target, args []string) error) *cobra.Command {
+	var t target
+	dir := dirFlag(cmd)
+	cmd.Flags().StringSliceVar(&t.metaAddrs, "meta", nil, "the `addresses` of a cluster's meta nodes, in place of --dir")
+	secretFile := cmd.Flags().String("secret-file", "", "the `file` with that cluster's secret")
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		switch {
+		case len(t.metaAddrs) == 0 || cmd.Flags().Changed("dir"):
+			if t.local, err = local.Open(*dir); err == nil {
+				t.metaAddrs, t.secret = t.local.MetaAddrs(), t.local.Secret
+			}
+		case *secretFile == "":
+			err = errors.New("--meta needs --secret-file")
+		default:
+			if err = checkAddrs(t.metaAddrs...); err == nil {
+				t.secret, err = secret.Load(*secretFile)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(cmd.Context(), operationLimit)
+		defer cancel()
+		return run(ctx, t, args)
+	}
+	return configurable(cmd)
+}
+
+func (t target) status(ctx context.Context) (health.Report, error) {
+	if t.local != nil {
+		return t.local.Status(ctx), nil
+	}
+	return health.Remote(ctx, t.metaAddrs, t.secret)
+}
+
+// find looks a node up in the topology.
+func (t target) find(ctx context.Context, role health.Role, name string) (health.Node, error) {
+	report, err := health.Remote(ctx, t.metaAddrs, t.secret)
+	n, ok := report.Node(name)
+	if err == nil && (!ok || n.Role != role) {
+		err = fmt.Errorf("the cluster has no %s node %q; see `sluice status`", role, name)
+	}
+	return n, err
+}
+
+func statusCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show every node, its role and its health",
+		Example: `  sluice status --json
+  sluice status --meta m1:7000,m2:7000,m3:7000 --secret-file /etc/sluice/secret`,
+		Args: cobra.NoArgs,
+	}
+	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	return onTarget(cmd, func(ctx context.Context, t target, _ []string) error {
+		report, err := t.status(ctx)
+		if !*asJSON {
+			return errors.Join(err, report.Print(cmd.OutOrStdout()))
+		}
+		encoder := json.NewEncoder(cmd.OutOrStdout())
+		encoder.SetIndent("", "  ")
+		return errors.Join(err, encoder.Encode(report))
+	})
+}
+
+func switchCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "switch MEMBER",
+		Short:   "Make a member its shard's primary",
+		Long:    "Make a member its shard's primary, and return once it serves. The member must have caught up.",
+		Example: "  sluice switch shard-0-b",
+		Args:    cobra.ExactArgs(1),
+	}
+	return onTarget(cmd, func(ctx context.Context, t target, args []string) error {
+		member, err := t.find(ctx, health.Shard, args[0])
+		if err != nil {
+			return err
+		}
+		if !member.Primary {
+			if err := shard.Switch(ctx, link.NewDialer(t.secret), member.Addr); err != nil {
+				return err
+			}
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "%s is the primary of shard %d.\n", member.Name, member.Shard)
+		return nil
+	})
+}
+
+func forgetCommand() *cobra.Command {
+	return onTarget(&cobra.Command{
+		Use:     "forget GATEWAY",
+		Short:   "Take a gateway that is gone for good off the cluster's list",
+		Example: "  sluice forget gateway-7 --config /etc/sluice/sluice.yaml",
+		Args:    cobra.ExactArgs(1),
+	}, func(ctx context.Context, t target, args []string) error {
+		n, err := t.find(ctx, health.Gateway, args[0])
+		if err != nil {
+			return err
+		}
+		if n.Healthy {
+			return fmt.Errorf("%s still serves at %s; stop it first", n.Name, n.Addr)
+		}
+		return topology.NewClient(t.metaAddrs, link.NewDialer(t.secret)).ForgetGateway(ctx, n.Name)
+	})
+}
+
+func secretCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "secret FILE",
+		Short: "Write a new cluster secret",
+		Long: `Write a new cluster secret to FILE, which must not exist. Copy it to every
+machine. Nodes derive their keys and certificates from it, and so the first
+password of the role "sluice", which ` + "`sluice status`" + ` shows.`,
+		Example: "  sluice secret /etc/sluice/secret",
+		Args:    cobra.ExactArgs(1),
+		RunE:    func(_ *cobra.Command, args []string) error { return secret.Generate().Save(args[0]) },
+	}
+}

@@ -1,0 +1,142 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/sluicedb/sluice/internal/datadir"
+	"github.com/sluicedb/sluice/internal/gateway"
+	"github.com/sluicedb/sluice/internal/meta"
+	"github.com/sluicedb/sluice/internal/shard"
+	"github.com/sluicedb/sluice/internal/tools/health"
+)
+
+// runStateful runs a node that owns a data directory.
+func (n *node) runStateful(role health.Role, owner string, run func() error) error {
+	release, err := datadir.Claim(n.dir, owner)
+	if err != nil {
+		return err
+	}
+	defer release()
+	if err := n.serveHTTP(role, n.probe(role)); err != nil {
+		return err
+	}
+	return run()
+}
+
+func metaCommand() *cobra.Command {
+	var n node
+	var c meta.Config
+	cmd := n.command(&cobra.Command{
+		Use:   "meta",
+		Short: "Run a meta node: the topology and the timestamp oracle",
+		Long: `Run a meta node in the foreground. A cluster has three. Each also uses the
+port after that of its --addr, for etcd.`,
+		Example: `  sluice meta --addr m1:7000 --meta m1:7000,m2:7000,m3:7000 --shards 8 \
+      --data-dir /var/lib/sluice/meta --secret-file /etc/sluice/secret`,
+	}, func(ctx context.Context) error {
+		c.Name, c.Addr, c.MetaAddrs, c.Dir, c.Secret = n.name, n.addr, n.metaAddrs, n.dir, n.secret
+		return n.runStateful(health.Meta, "a meta node", func() error { return meta.Run(ctx, c) })
+	})
+	cmd.Flags().IntVar(&c.Layout.Shards, "shards", 0, "the number of shards, fixed when the cluster first starts")
+	cmd.Flags().IntVar(&c.Layout.Replicas, "replicas", 3, "the members of each shard: 3, or 1 for no redundancy")
+	require(cmd, "data-dir", "shards")
+	return cmd
+}
+
+func shardCommand() *cobra.Command {
+	var n node
+	var c shard.Config
+	cmd := n.command(&cobra.Command{
+		Use:   "shard",
+		Short: "Run a shard node and its PostgreSQL",
+		Long: `Run one member of a shard in the foreground. It creates, starts and stops its
+own PostgreSQL. To replace a lost member, start a node under that member's name.`,
+		Example: `  sluice shard --shard 0 --name shard-0-a --addr s1:7100 --pg-addr s1:7101 \
+      --meta m1:7000,m2:7000,m3:7000 \
+      --data-dir /var/lib/sluice/shard-0-a --secret-file /etc/sluice/secret`,
+	}, func(ctx context.Context) error {
+		if err := checkAddrs(c.PostgresAddr); err != nil {
+			return err
+		}
+		c.Name, c.Addr, c.Meta, c.Dir, c.Secret = n.name, n.addr, n.metaAddrs, n.dir, n.secret
+		return n.runStateful(health.Shard, fmt.Sprint("shard ", c.Shard), func() error { return shard.Run(ctx, c) })
+	})
+	flags := cmd.Flags()
+	flags.IntVar(&c.Shard, "shard", 0, "the shard's `number`, from 0")
+	flags.StringVar(&c.PostgresAddr, "pg-addr", "", "the `host:port` at which the shard's other members reach this one's PostgreSQL")
+	flags.StringVar(&c.ListenHost, "listen-host", "", "listen on this `host`, if not that of --addr")
+	postgresBinFlag(flags, &c.PostgresBin)
+	flags.AddFlagSet(shardTuning(&c))
+	require(cmd, "data-dir", "shard", "pg-addr")
+	return cmd
+}
+
+func postgresBinFlag(flags *pflag.FlagSet, bin *string) {
+	flags.StringVar(bin, "pg-bin", "", "the `directory` of PostgreSQL's programs (default: on the PATH, else the newest installed)")
+}
+
+// shardTuning has the flags that `sluice up` passes on to shard nodes.
+func shardTuning(c *shard.Config) *pflag.FlagSet {
+	flags := pflag.NewFlagSet("shard", pflag.ContinueOnError)
+	flags.StringVar(&c.SharedBuffers, "shared-buffers", "", "PostgreSQL's shared_buffers, a `size` such as 4GB (default 128MB)")
+	flags.IntVar(&c.MaxWALMB, "max-wal-mb", 0, "PostgreSQL's max_wal_size in MiB, and the most WAL kept for an absent member (default 1024)")
+	flags.StringArrayVar(&c.Settings, "pg-setting", nil, "a further PostgreSQL setting, as `name=value`; may be repeated")
+	flags.IntVar(&c.MaxBackends, "max-backends", 0, "the most PostgreSQL backends that serve clients on a shard (default 128)")
+	retentionFlag(flags, &c.Retention)
+	return flags
+}
+
+func retentionFlag(flags *pflag.FlagSet, retention *time.Duration) {
+	flags.DurationVar(retention, "retention", 0, "how long transaction outcomes are kept; the same on all nodes (default 24h)")
+}
+
+func gatewayCommand() *cobra.Command {
+	var n node
+	var c gateway.Config
+	cmd := n.command(&cobra.Command{
+		Use:   "gateway",
+		Short: "Run a gateway, which clients connect to",
+		Long: `Run a gateway in the foreground. Gateways keep no state, so start as many as
+you need. On SIGTERM a gateway takes no new clients and lets open transactions finish.`,
+		Example: `  sluice gateway --addr g1:6543 --meta m1:7000,m2:7000,m3:7000 --secret-file /etc/sluice/secret`,
+	}, func(ctx context.Context) error {
+		var serving atomic.Bool
+		c.Name, c.Advertise, c.MetaAddrs, c.Dir, c.Secret = n.name, n.addr, n.metaAddrs, n.dir, n.secret
+		c.Listen, c.Ready = cmp.Or(c.Listen, n.addr), func() { serving.Store(true) }
+		if err := n.serveHTTP(health.Gateway, func(context.Context) error {
+			if !serving.Load() || ctx.Err() != nil {
+				return errors.New("starting or draining")
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+		return gateway.Run(ctx, c)
+	})
+	cmd.Flag("data-dir").Usage = "the `directory` for results that spill to disk (default: the temporary directory)"
+	cmd.Flags().StringVar(&c.Listen, "listen", "", "listen at this `host:port`, if not at --addr")
+	cmd.Flags().AddFlagSet(gatewayTuning(&c))
+	return cmd
+}
+
+// gatewayTuning has the flags that `sluice up` passes on to gateways.
+func gatewayTuning(c *gateway.Config) *pflag.FlagSet {
+	flags := pflag.NewFlagSet("gateway", pflag.ContinueOnError)
+	flags.Var((*filePath)(&c.TLSCert), "tls-cert", "the PEM certificate that clients see (default: a self-signed one)")
+	flags.Var((*filePath)(&c.TLSKey), "tls-key", "the PEM key of --tls-cert")
+	flags.BoolVar(&c.RequireTLS, "require-tls", false, "refuse clients that do not encrypt")
+	flags.IntVar(&c.MaxSessions, "max-sessions", 0, "the most clients of one gateway (default 50000)")
+	flags.Var((*byteSize)(&c.BufferBytes), "buffer-size", "a gateway's memory for unsent results and kept input (default 256MiB)")
+	flags.Var((*byteSize)(&c.SpillBytes), "spill-size", "a gateway's disk space for the same (default 32GiB)")
+	flags.DurationVar(&c.DrainTimeout, "drain-timeout", 0, "how long open transactions may go on once a gateway is told to stop (default 5s)")
+	retentionFlag(flags, &c.Retention)
+	return flags
+}

@@ -1,0 +1,196 @@
+// Package health finds out how each node of a cluster is doing. It only asks,
+// and never waits long for a node that does not answer.
+package health
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"strconv"
+	"sync"
+	"text/tabwriter"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/sluicedb/sluice/internal/link"
+	"github.com/sluicedb/sluice/internal/meta"
+	"github.com/sluicedb/sluice/internal/shard"
+)
+
+// Role is a kind of node.
+type Role string
+
+// The three kinds of node.
+const (
+	Gateway Role = "gateway"
+	Shard   Role = "shard"
+	Meta    Role = "meta"
+)
+
+// States that a node cannot report itself.
+const (
+	Down        = "down"
+	Frozen      = "frozen"
+	Unreachable = "unreachable"
+)
+
+const probeLimit = 2 * time.Second
+
+// Report is the output of `sluice status --json`.
+type Report struct {
+	DSNs []string `json:"dsns"`
+	// InDoubt counts transactions that have been prepared for over a second.
+	InDoubt int    `json:"in_doubt"`
+	Nodes   []Node `json:"nodes"`
+}
+
+// Node is one node's part of a Report.
+type Node struct {
+	Name string `json:"name"`
+	Role Role   `json:"role"`
+	// PID is zero for a node that is down, or whose process is not known.
+	PID      int    `json:"pid"`
+	Addr     string `json:"addr"`
+	HTTPAddr string `json:"http_addr,omitempty"`
+	Dir      string `json:"dir,omitempty"`
+	// State is a word for people to read, and Healthy says that the node does its part.
+	State   string `json:"state"`
+	Healthy bool   `json:"healthy"`
+	Problem string `json:"problem,omitempty"`
+	Oracle  bool   `json:"oracle,omitempty"`
+	// Member is nil unless Role is Shard.
+	*Member
+}
+
+// Member is what only a shard node has.
+type Member struct {
+	Shard        int    `json:"shard"`
+	Primary      bool   `json:"primary"`
+	CaughtUp     bool   `json:"caught_up"`
+	Term         uint64 `json:"term"`
+	PostgresPID  int    `json:"postgres_pid"`
+	PostgresAddr string `json:"postgres_addr"`
+	InDoubt      int    `json:"in_doubt"`
+}
+
+// Probe asks all nodes whose State is still empty, at once, and fills in their answers.
+func (r *Report) Probe(ctx context.Context, dialer *link.Dialer) {
+	var probing sync.WaitGroup
+	for i := range r.Nodes {
+		if r.Nodes[i].State == "" {
+			probing.Go(func() { r.Nodes[i].Probe(ctx, dialer) })
+		}
+	}
+	probing.Wait()
+	for _, n := range r.Nodes {
+		if n.Member != nil {
+			r.InDoubt += n.InDoubt
+		}
+	}
+}
+
+// Probe asks the node at n.Addr, and fills in its answer.
+func (n *Node) Probe(ctx context.Context, dialer *link.Dialer) {
+	ctx, cancel := context.WithTimeout(ctx, probeLimit)
+	defer cancel()
+	var err error
+	switch n.Role {
+	case Gateway:
+		err = greet(ctx, n.Addr)
+		n.State, n.Healthy = "serving", err == nil
+	case Shard:
+		var s shard.Status
+		if s, err = shard.AskStatus(ctx, dialer, n.Addr); err == nil {
+			n.PID, n.State, n.Healthy, n.Problem = s.PID, s.State, s.Primary || s.CaughtUp, s.Problem
+			n.Member = &Member{s.Shard, s.Primary, s.CaughtUp, s.Term, s.PostgresPID, n.PostgresAddr, s.InDoubt}
+		}
+	case Meta:
+		var s meta.Status
+		if s, err = meta.AskStatus(ctx, dialer, n.Addr); err == nil {
+			n.Name, n.Healthy, n.Oracle, n.State = s.Name, s.Ready, s.Oracle, metaState(s)
+		}
+	}
+	if err != nil {
+		n.State, n.Problem = Unreachable, err.Error()
+	}
+}
+
+func metaState(s meta.Status) string {
+	switch {
+	case !s.Ready:
+		return "waiting for a quorum"
+	case s.Oracle:
+		return "oracle"
+	}
+	return "serving"
+}
+
+// greet sends the one request that a gateway answers without a login or a handshake.
+func greet(ctx context.Context, addr string) error {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	request, _ := new(pgproto3.GSSEncRequest).Encode(nil)
+	if _, err = conn.Write(request); err == nil {
+		_, err = conn.Read(request[:1])
+	}
+	if ctx.Err() != nil {
+		return errors.New("no answer")
+	}
+	return err
+}
+
+// Node returns the node with the given name.
+func (r Report) Node(name string) (Node, bool) {
+	return r.find(func(n Node) bool { return n.Name == name })
+}
+
+// Primary returns the member that serves a shard.
+func (r Report) Primary(shard int) (Node, bool) {
+	return r.find(func(n Node) bool { return n.Member != nil && n.Shard == shard && n.Primary })
+}
+
+// Oracle returns the meta node that hands out timestamps.
+func (r Report) Oracle() (Node, bool) { return r.find(func(n Node) bool { return n.Oracle }) }
+
+func (r Report) find(match func(Node) bool) (Node, bool) {
+	for _, n := range r.Nodes {
+		if match(n) {
+			return n, true
+		}
+	}
+	return Node{}, false
+}
+
+// Print writes the report for people to read.
+func (r Report) Print(w io.Writer) error {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NODE\tROLE\tADDRESS\tPID\tHEALTHY\tSTATE")
+	for _, n := range r.Nodes {
+		pid, healthy, state := "-", "no", n.State
+		if n.PID != 0 {
+			pid = strconv.Itoa(n.PID)
+		}
+		if n.Healthy {
+			healthy = "yes"
+		}
+		if n.Member != nil && n.Term != 0 {
+			state += fmt.Sprintf(", term %d", n.Term)
+		}
+		if n.Problem != "" {
+			state += ": " + n.Problem
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", n.Name, n.Role, n.Addr, pid, healthy, state)
+	}
+	fmt.Fprintf(table, "\nTransactions in doubt: %d\n", r.InDoubt)
+	for _, dsn := range r.DSNs {
+		fmt.Fprintln(table, dsn)
+	}
+	return table.Flush()
+}

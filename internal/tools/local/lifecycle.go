@@ -1,0 +1,185 @@
+package local
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/link"
+	"github.com/sluicedb/sluice/internal/tools/health"
+)
+
+const (
+	// serveLimit is how long Up waits for the cluster to serve.
+	serveLimit = 5 * time.Minute
+	// settleLimit is how much longer it waits for standbys, which may have much to copy.
+	settleLimit    = 30 * time.Second
+	statusInterval = 100 * time.Millisecond
+)
+
+// Up starts the nodes that are down, and returns once the cluster serves.
+// Frozen nodes are left alone. If a cluster that was all down fails to start, Up stops it again.
+func (c *Cluster) Up(ctx context.Context) error {
+	unlock, err := c.lock()
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	var down []Node
+	for _, n := range c.nodes {
+		if !c.process(n.Name).alive {
+			down = append(down, n)
+		}
+	}
+	if err = c.clear(down...); err != nil {
+		return err
+	}
+	for i := len(down) - 1; i >= 0 && err == nil; i-- { // meta nodes first
+		err = c.spawn(down[i], nil)
+	}
+	if err == nil {
+		err = c.await(ctx, serveLimit, c.serving)
+	}
+	if err == nil {
+		if err = c.await(ctx, settleLimit, settled); errors.Is(err, context.DeadlineExceeded) {
+			return nil
+		}
+	}
+	if err != nil && len(down) == len(c.nodes) {
+		return errors.Join(err, c.stopAll())
+	}
+	return err
+}
+
+// AwaitHealthy returns once the cluster serves and every node that is not frozen is healthy.
+func (c *Cluster) AwaitHealthy(ctx context.Context) error {
+	return c.await(ctx, serveLimit, func(r health.Report) error { return errors.Join(c.serving(r), settled(r)) })
+}
+
+// Down stops every node. The data stays.
+func (c *Cluster) Down() error {
+	unlock, err := c.lock()
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	return c.stopAll()
+}
+
+// stopAll goes from the clients inward, so that open transactions can finish.
+func (c *Cluster) stopAll() (err error) {
+	for _, role := range []health.Role{health.Gateway, health.Shard, health.Meta} {
+		err = errors.Join(err, c.end(syscall.SIGTERM, c.withRole(role)))
+	}
+	return err
+}
+
+// lock makes concurrent runs of up and down take turns.
+func (c *Cluster) lock() (unlock func(), err error) {
+	dir, err := os.Open(c.root)
+	if err != nil {
+		return nil, err
+	}
+	return func() { _ = dir.Close() }, syscall.Flock(int(dir.Fd()), syscall.LOCK_EX)
+}
+
+// Status reports on every node.
+func (c *Cluster) Status(ctx context.Context) health.Report {
+	dialer := link.NewDialer(c.Secret)
+	defer dialer.Close()
+	return c.status(ctx, dialer)
+}
+
+func (c *Cluster) status(ctx context.Context, dialer *link.Dialer) health.Report {
+	report := health.Report{DSNs: c.DSNs()}
+	for _, n := range c.nodes {
+		p := c.process(n.Name)
+		node := health.Node{Name: n.Name, Role: n.Role, PID: p.pid, Addr: n.Addr, HTTPAddr: n.HTTPAddr, Dir: filepath.Join(c.dir, n.Name)}
+		if n.Role == health.Shard {
+			node.Member = &health.Member{Shard: n.Shard, PostgresAddr: n.PeerAddr}
+		}
+		switch {
+		case !p.alive:
+			node.State = health.Down
+		case p.frozen:
+			if node.State = health.Frozen; node.Member != nil {
+				node.PostgresPID = c.postmaster(n.Name, p.pid)
+			}
+		}
+		report.Nodes = append(report.Nodes, node)
+	}
+	report.Probe(ctx, dialer)
+	return report
+}
+
+func (c *Cluster) postmaster(name string, parent int) int {
+	for _, p := range postgresUnder(c.NodeDir(name)) {
+		if p.parent == parent {
+			return p.pid
+		}
+	}
+	return 0
+}
+
+// await polls until lacking finds nothing. It gives up at once if a node has exited.
+func (c *Cluster) await(ctx context.Context, limit time.Duration, lacking func(health.Report) error) error {
+	dialer := link.NewDialer(c.Secret)
+	defer dialer.Close()
+	for deadline := time.Now().Add(limit); ; time.Sleep(statusInterval + time.Duration(len(c.nodes))*time.Millisecond) {
+		report := c.status(ctx, dialer)
+		for _, n := range report.Nodes {
+			if n.State == health.Down {
+				return fmt.Errorf("%s has stopped: %s (see %s)", n.Name, lastLine(c.LogFile(n.Name)), c.LogFile(n.Name))
+			}
+		}
+		switch lack := lacking(report); {
+		case lack == nil:
+			return nil
+		case ctx.Err() != nil:
+			return fmt.Errorf("%w: %w", ctx.Err(), lack)
+		case time.Now().After(deadline):
+			return fmt.Errorf("%w: %w (see %s)", context.DeadlineExceeded, lack, c.path("logs"))
+		}
+	}
+}
+
+func (c *Cluster) serving(r health.Report) error {
+	if _, ok := r.Oracle(); !ok {
+		return errors.New("the meta nodes have no quorum")
+	}
+	for shard := range c.Spec.Shards {
+		if _, ok := r.Primary(shard); !ok {
+			return fmt.Errorf("shard %d has no primary", shard)
+		}
+	}
+	return settled(health.Report{Nodes: r.Nodes[:c.Spec.Gateways]})
+}
+
+func settled(r health.Report) error {
+	for _, n := range r.Nodes {
+		if !n.Healthy && n.State != health.Frozen {
+			return errors.New(strings.TrimSpace(fmt.Sprintf("%s is %s %s", n.Name, n.State, n.Problem)))
+		}
+	}
+	return nil
+}
+
+func lastLine(path string) string {
+	f, err := os.Open(path)
+	if err != nil {
+		return err.Error()
+	}
+	defer f.Close()
+	tail := make([]byte, 2048)
+	size, _ := f.Seek(0, io.SeekEnd)
+	n, _ := f.ReadAt(tail, max(0, size-int64(len(tail))))
+	tail = bytes.TrimSpace(tail[:n])
+	return strings.TrimPrefix(string(tail[bytes.LastIndexByte(tail, '\n')+1:]), "sluice: ")
+}

@@ -1,0 +1,102 @@
+package local
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const pollInterval = 10 * time.Millisecond
+
+// process identifies one process for good: ids are reused, but not with the same start time and boot.
+type process struct {
+	pid   int
+	birth string
+}
+
+var bootID = sync.OnceValue(func() string {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return strings.TrimSpace(string(id))
+})
+
+type processInfo struct {
+	process
+	command       string
+	parent        int
+	alive, frozen bool
+}
+
+func inspect(pid int) (info processInfo) {
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	open, end := bytes.IndexByte(stat, '('), bytes.LastIndexByte(stat, ')')
+	fields := strings.Fields(string(stat[end+1:]))
+	const state, parent, threads, started = 0, 1, 17, 19 // of the fields after the command, in proc(5)
+	if open < 0 || len(fields) <= started {
+		return info
+	}
+	info.process, info.command = process{pid, bootID() + "/" + fields[started]}, string(stat[open+1:end])
+	info.parent, _ = strconv.Atoi(fields[parent])
+	// A zombie's files and ports stay open until its last thread has gone.
+	info.alive = fields[state] != "Z" && fields[state] != "X" || fields[threads] != "1" && fields[threads] != "0"
+	info.frozen = fields[state] == "T"
+	return info
+}
+
+func (p process) alive() bool {
+	info := inspect(p.pid)
+	return info.alive && info.process == p
+}
+
+func (p process) signal(signal syscall.Signal) {
+	if p.alive() {
+		_ = syscall.Kill(p.pid, signal) // the caller waits for the effect
+	}
+}
+
+// awaitExit reports whether all processes ended in time.
+func awaitExit(limit time.Duration, processes ...process) bool {
+	deadline := time.Now().Add(limit)
+	for _, p := range processes {
+		for ; p.alive(); time.Sleep(pollInterval) {
+			if time.Now().After(deadline) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// postgresUnder finds PostgreSQL's processes by their working directory, since
+// each has a session of its own and they can outlive their parent.
+func postgresUnder(dirs ...string) (found []processInfo) {
+	var prefixes []string
+	for _, dir := range dirs {
+		if resolved, err := filepath.EvalSymlinks(dir); err == nil {
+			dir = resolved
+		}
+		prefixes = append(prefixes, dir+"/")
+	}
+	entries, _ := os.ReadDir("/proc")
+	for _, entry := range entries {
+		pid, err := strconv.Atoi(entry.Name())
+		if err != nil {
+			continue
+		}
+		cwd, _ := os.Readlink("/proc/" + entry.Name() + "/cwd")
+		for _, prefix := range prefixes {
+			if !strings.HasPrefix(cwd+"/", prefix) {
+				continue
+			}
+			if info := inspect(pid); info.alive && info.command == "postgres" {
+				found = append(found, info)
+			}
+		}
+	}
+	return found
+}

@@ -1,0 +1,42 @@
+package testcluster
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+)
+
+// Program builds the sluice program into the checkout's bin/test directory and
+// returns its path. Test processes take turns, so all but the first find it up to date.
+func Program(crashPoints bool) (string, error) {
+	goMod, err := exec.Command("go", "env", "GOMOD").Output()
+	if err != nil {
+		return "", fmt.Errorf("find the checkout: %w", err)
+	}
+	root, tags := filepath.Dir(strings.TrimSpace(string(goMod))), ""
+	if crashPoints {
+		tags = "crashpoints"
+	}
+	dir := filepath.Join(root, "bin", "test", tags)
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return "", err
+	}
+	lock, err := os.Open(dir)
+	if err != nil {
+		return "", err
+	}
+	defer lock.Close()
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
+		return "", err
+	}
+	program := filepath.Join(dir, "sluice")
+	build := exec.Command("go", "build", "-buildvcs=false", "-tags", tags, "-o", program, "./cmd/sluice")
+	build.Dir = root
+	if output, err := build.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build sluice: %w\n%s", err, output)
+	}
+	return program, nil
+}

@@ -1,0 +1,209 @@
+// Package testcluster starts clusters of real processes for end-to-end tests.
+//
+// A package's tests should share one:
+//
+//	var cluster *testcluster.Cluster
+//
+//	func TestMain(m *testing.M) { testcluster.Main(m, &cluster, testcluster.Options{}) }
+//
+// A test that kills nodes calls Heal when it ends. A cluster's directory is
+// kept if a test fails. If the test process dies, its clusters are stopped.
+package testcluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/sluicedb/sluice/internal/tools/health"
+	"github.com/sluicedb/sluice/internal/tools/local"
+	"github.com/sluicedb/sluice/test/ports"
+)
+
+const startLimit = 2 * time.Minute
+
+// Options describes a cluster. The zero value is 3 shards of 1 member, and 2 gateways.
+type Options struct {
+	Shards, Replicas, Gateways int
+	// ShardFlags and GatewayFlags are further flags, each "--name=value".
+	ShardFlags, GatewayFlags []string
+	// CrashPoints builds the nodes with crash points, for CrashAt.
+	CrashPoints bool
+}
+
+// Cluster is a local cluster that serves.
+type Cluster struct {
+	*local.Cluster
+	// Dir is the cluster's directory.
+	Dir string
+
+	releasePorts func()
+	janitor      *exec.Cmd
+	lifeline     io.Closer
+}
+
+// Main starts a cluster, stores it in *cluster, runs the tests and stops it. With -short it runs nothing.
+func Main(m *testing.M, cluster **Cluster, options Options) {
+	if flag.Parse(); testing.Short() {
+		return
+	}
+	c, err := Prepare(options)
+	if err == nil {
+		*cluster = c
+		err = c.up()
+	}
+	code := 1
+	if err == nil {
+		code = m.Run()
+	}
+	if c != nil {
+		err = errors.Join(err, c.Close(code != 0))
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "test cluster:", err)
+		code = 1
+	}
+	os.Exit(code)
+}
+
+// Start starts a cluster for one test, which -short skips.
+func Start(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	c := New(t, options)
+	c.Heal(t)
+	return c
+}
+
+// New is Start without starting any node.
+func New(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("needs a cluster")
+	}
+	c, err := Prepare(options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := c.Close(t.Failed()); err != nil {
+			t.Error(err)
+		}
+	})
+	return c
+}
+
+// Prepare makes a cluster's directory. The caller must Close it.
+func Prepare(options Options) (*Cluster, error) {
+	program, err := Program(options.CrashPoints)
+	if err != nil {
+		return nil, err
+	}
+	spec := local.Spec{
+		Shards: cmp.Or(options.Shards, 3), Replicas: cmp.Or(options.Replicas, 1), Gateways: cmp.Or(options.Gateways, 2),
+		ShardFlags:   append([]string{"--shared-buffers=32MB", "--max-wal-mb=128"}, options.ShardFlags...),
+		GatewayFlags: options.GatewayFlags,
+	}
+	c := &Cluster{}
+	if spec.Port, c.releasePorts, err = ports.Reserve(spec.Ports()); err != nil {
+		return nil, err
+	}
+	if c.Dir, err = os.MkdirTemp("", "sluice-test-"); err != nil {
+		return nil, err
+	}
+	if err = errors.Join(os.Chmod(c.Dir, 0o755), os.Mkdir(c.crashDir(), 0o755)); err != nil {
+		return nil, err
+	}
+	if c.Cluster, err = local.Create(c.Dir, spec); err != nil {
+		return nil, errors.Join(err, os.RemoveAll(c.Dir))
+	}
+	c.Program, c.Env = program, []string{"SLUICE_CRASH_DIR=" + c.crashDir()}
+
+	// The janitor's input ends when this process does, however it dies.
+	c.janitor = exec.Command("sh", "-c", `read -r _; exec "$0" down --dir "$1"`, program, c.Dir)
+	c.janitor.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	if c.lifeline, err = c.janitor.StdinPipe(); err != nil {
+		return nil, err
+	}
+	return c, c.janitor.Start()
+}
+
+// Close stops the cluster, and deletes it unless keep is set.
+func (c *Cluster) Close(keep bool) error {
+	defer c.releasePorts()
+	err := errors.Join(c.Down(), c.lifeline.Close(), c.janitor.Wait())
+	if keep {
+		fmt.Fprintln(os.Stderr, "the cluster's logs and data are in", c.Dir)
+		return err
+	}
+	return errors.Join(err, os.RemoveAll(c.Dir))
+}
+
+func (c *Cluster) up() error {
+	ctx, cancel := context.WithTimeout(context.Background(), startLimit)
+	defer cancel()
+	if err := c.Up(ctx); err != nil {
+		return err
+	}
+	return c.AwaitHealthy(ctx)
+}
+
+// Heal wakes frozen nodes, starts those that are down, and waits until all are healthy.
+func (c *Cluster) Heal(t testing.TB) {
+	t.Helper()
+	for _, n := range c.Nodes() {
+		_ = c.Signal(n.Name, syscall.SIGCONT) // fails for a node that is down
+	}
+	if err := c.up(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Connect opens a session on a gateway, which is closed when the test ends.
+func (c *Cluster) Connect(t testing.TB, gateway int) *pgx.Conn {
+	t.Helper()
+	conn, err := pgx.Connect(t.Context(), c.DSNs()[gateway])
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = conn.Close(context.Background()) })
+	return conn
+}
+
+// Primary returns a shard's primary, waiting until it has one.
+func (c *Cluster) Primary(t testing.TB, shard int) health.Node {
+	t.Helper()
+	for deadline := time.Now().Add(startLimit); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+		if n, ok := c.Status(t.Context()).Primary(shard); ok {
+			return n
+		}
+	}
+	t.Fatalf("shard %d has no primary", shard)
+	return health.Node{}
+}
+
+// CrashAt has the next node that reaches a crash point kill itself, and returns a way to ask whether one has.
+func (c *Cluster) CrashAt(t testing.TB, point string) (crashed func() bool) {
+	t.Helper()
+	path := filepath.Join(c.crashDir(), point)
+	if err := os.WriteFile(path, nil, 0o644); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = os.Remove(path) })
+	return func() bool {
+		_, err := os.Stat(path)
+		return err != nil
+	}
+}
+
+func (c *Cluster) crashDir() string { return filepath.Join(c.Dir, "crash") }
