@@ -1,0 +1,253 @@
+package txn
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net"
+	"testing"
+
+	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+func TestRequests(t *testing.T) {
+	for name, c := range map[string]struct {
+		level   Level
+		batches []Batch
+		want    []string
+	}{
+		"autocommit read":    {Autocommit, []Batch{final(read(0))}, []string{"latest [read] release"}},
+		"autocommit write":   {Autocommit, []Batch{final(write(0))}, []string{"latest [write] commit"}},
+		"autocommit scatter": {Autocommit, []Batch{final(read(0), joined(read(1)))}, []string{"at nowait [read] release", "at nowait [read] release"}},
+		"shards joined late": {RepeatableRead, []Batch{batch(read(0)), batch(write(1)), batch(read(0)), final(read(1))},
+			[]string{"from [read] release; at [read] release", "at [write] keep; at [read] commit"}},
+		"two-phase commit": {RepeatableRead, []Batch{final(write(0), write(1), write(0))},
+			[]string{"at nowait [write] [write] keep; commit", "at nowait [write] keep; prepare; committed=true"}},
+		"read committed imports only off its branches": {ReadCommitted,
+			[]Batch{batch(read(0), joined(read(1))), batch(write(0)), batch(read(0), joined(read(1)))},
+			[]string{"at nowait [read] release; latest [write] keep; hold; latest [read] keep", "at nowait [read] release; hold; latest [read] keep"}},
+		"read committed keeps its order": {ReadCommitted, []Batch{batch(write(0)), batch(read(0), read(1), read(0), read(0))},
+			[]string{"latest [write] keep; latest [read] keep; latest [read] [read] keep", "latest [read] release"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t, c.level, nil)
+			for _, b := range c.batches {
+				s.want("", s.run(b))
+			}
+			s.saw(c.want...)
+		})
+	}
+}
+
+func TestMovedSnapshotReachesLaterShards(t *testing.T) {
+	s := newStage(t, RepeatableRead, nil)
+	s.answer(func(p *peer, r *shardwire.Request) bool {
+		if p.shard == 0 {
+			r.Snapshot.Counter = 7
+		} else if r.Snapshot.Counter != 7 {
+			t.Errorf("the second shard was asked for %v", r.Snapshot)
+		}
+		return false
+	})
+	unread := must(s.Send(batch(read(0))))
+	defer unread.Close()
+	s.want("", s.run(batch(read(1))))
+	if rows, err := all(unread, 0); err != nil || len(rows) == 0 {
+		t.Errorf("the first result became %q, %v", rows, err)
+	}
+}
+
+func TestLostCommitIsSettledWithTheHome(t *testing.T) {
+	for name, c := range map[string]struct {
+		batch    Batch
+		rowsCame bool
+		fate     shardwire.Fate
+		code     string
+		want     []string
+	}{
+		"committed": {final(write(0), write(1)), false, shardwire.Committed, "",
+			[]string{"at nowait [write] keep; commit; resolve", "at nowait [write] keep; prepare; committed=true"}},
+		"aborted": {final(write(0), write(1)), false, shardwire.Aborted, "40001",
+			[]string{"at nowait [write] keep; commit; resolve", "at nowait [write] keep; prepare; committed=false"}},
+		"no answer": {final(write(0), write(1)), false, shardwire.Undecided, "08007",
+			[]string{"at nowait [write] keep; commit; resolve", "at nowait [write] keep; prepare"}},
+		"carried, committed":          {final(write(0)), true, shardwire.Committed, "", nil},
+		"carried, its rows lost":      {final(write(0)), false, shardwire.Committed, "08007", nil},
+		"carried, aborted":            {final(write(0)), true, shardwire.Aborted, "40001", nil},
+		"carried, aborted, no rows":   {final(write(0)), false, shardwire.Aborted, "40001", nil},
+		"carried, rows but no answer": {final(write(0)), true, shardwire.Undecided, "08007", nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t, RepeatableRead, nil)
+			s.fate = c.fate
+			s.answer(func(p *peer, r *shardwire.Request) bool {
+				if r.Then != shardwire.Commit {
+					return false
+				}
+				if c.rowsCame {
+					p.Send(shardwire.Rows(rowsOf(r)))
+				}
+				p.Close()
+				return true
+			})
+			err := s.run(c.batch)
+			s.want(c.code, err)
+			s.saw(c.want...)
+			if err != nil && (s.Retry(err) == nil) != (c.code == "40001") {
+				t.Errorf("Retry of %v went the wrong way", err)
+			}
+		})
+	}
+}
+
+func TestNoReplayAfterACarriedCommit(t *testing.T) {
+	s := newStage(t, Autocommit, nil)
+	defer must(s.Send(final(write(0)))).Close()
+	s.want("08007", s.Retry(Restart("the caller's own trouble")))
+}
+
+func TestResultEndsWellOnlyWithDone(t *testing.T) {
+	s := newStage(t, Autocommit, nil)
+	s.answer(func(p *peer, r *shardwire.Request) bool {
+		p.SendLast(shardwire.Rows(rowsOf(r)))
+		return true
+	})
+	s.want("40001", s.run(final(read(0))))
+}
+
+func TestLostBranchStopsTheCommit(t *testing.T) {
+	s := newStage(t, RepeatableRead, nil)
+	s.want("", s.run(batch(write(0), write(1))))
+	s.answer(func(p *peer, _ *shardwire.Request) bool { return p.die() })
+	s.want("40001", s.Commit())
+	s.saw("at nowait [write] keep")
+}
+
+func TestErrorsComeInStatementOrder(t *testing.T) {
+	s, second := newStage(t, RepeatableRead, nil), make(chan struct{})
+	s.answer(func(p *peer, _ *shardwire.Request) bool {
+		if p.shard == 1 {
+			defer close(second)
+			return p.fail(shardwire.Failed, "23505", nil)
+		}
+		<-second
+		return p.fail(shardwire.Failed, "22012", nil)
+	})
+	s.want("22012", s.run(final(write(0), write(1))))
+	s.want("25P02", s.Commit())
+}
+
+func TestRetryTakesTurnsInOrder(t *testing.T) {
+	s, first, second := newStage(t, RepeatableRead, nil), write(1), write(0)
+	first.Turn, second.Turn = lastSession<<20+5, lastSession<<20+9
+	s.answer(func(p *peer, r *shardwire.Request) bool {
+		return r.Attempt.N == 0 && p.shard == 1 && p.fail(shardwire.Conflict, "40001", nil)
+	})
+	s.want("", s.Retry(s.run(final(first, second))))
+	s.want("", s.run(final(first, second)))
+	script.Lock()
+	defer script.Unlock()
+	if a, b := s.log[0][1], s.log[1][1]; a != describe(&shardwire.Request{Turns: []uint64{second.Turn}}) ||
+		b != describe(&shardwire.Request{Turns: []uint64{first.Turn}}) || s.log[0][2] != "at [write] keep" {
+		t.Errorf("the shards saw %q", s.log)
+	}
+}
+
+func TestOwnProbeMakesAVictim(t *testing.T) {
+	s := newStage(t, RepeatableRead, nil)
+	s.answer(func(p *peer, r *shardwire.Request) bool {
+		p.Send(shardwire.Probe{Origin: r.Attempt, Age: r.Age, Round: 1})
+		<-p.events
+		return p.fail(shardwire.Failed, sqlerr.CodeCanceled, nil)
+	})
+	err := s.run(final(write(0)))
+	s.want("40001", err)
+	s.want("", s.Retry(err))
+}
+
+func TestSavepointsReachBranchesLazily(t *testing.T) {
+	s := newStage(t, ReadCommitted, nil)
+	s.want("", s.run(batch(write(0))))
+	s.want("", errors.Join(s.Savepoint("a"), s.Savepoint("b"), s.Release("b")))
+	s.answer(func(p *peer, r *shardwire.Request) bool {
+		r.Statements = r.Statements[:1]
+		return p.fail(shardwire.Failed, "23505", rowsOf(r))
+	})
+	s.want("23505", s.run(batch(write(1))))
+	s.want("25P02", s.run(batch(read(0))))
+	s.answer(nil)
+	s.want("3B001", s.RollbackTo("b"))
+	s.want("", errors.Join(s.RollbackTo("a"), s.Release("a"), s.Savepoint("c"), s.run(batch(read(1))), s.Commit()))
+	s.saw("latest [write] keep; commit",
+		"latest [SAVEPOINT s0] [write] keep; latest [ROLLBACK TO s0] keep; latest [RELEASE s0] [SAVEPOINT s0] [read] keep")
+}
+
+func TestStaleSchema(t *testing.T) {
+	for name, c := range map[string]struct {
+		batch   Batch
+		restart bool
+	}{
+		"nothing ran":               {final(write(0)), false},
+		"only a read ran":           {final(write(0), read(1)), false},
+		"another shard has written": {batch(write(0), joined(write(1))), true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t, RepeatableRead, nil)
+			s.answer(func(p *peer, _ *shardwire.Request) bool {
+				return p.shard == 0 && p.fail(shardwire.StaleSchema, "", nil)
+			})
+			if err := s.run(c.batch); IsRestart(err) != c.restart || errors.Is(err, ErrStaleSchema) == c.restart {
+				t.Fatalf("got %v", err)
+			}
+			if s.answer(nil); !c.restart {
+				s.want("", s.run(c.batch))
+			}
+		})
+	}
+}
+
+// pour sends numbered rows as credit allows, and returns them.
+func pour(size int) (rows []byte, on func(*peer, *shardwire.Request) bool, poured chan struct{}) {
+	const row = 4096
+	for n := range size / row {
+		rows = pgwire.Append(rows, 'D', bytes.Repeat([]byte{byte(n)}, row-pgwire.HeaderSize))
+	}
+	poured = make(chan struct{})
+	return rows, func(p *peer, _ *shardwire.Request) bool {
+		defer close(poured)
+		for credit, rest := shardwire.Window, rows; len(rest) > 0; credit, rest = credit-row, rest[row:] {
+			for credit <= 0 {
+				credit += int((<-p.events).(shardwire.Credit))
+			}
+			p.Send(shardwire.Rows(rest[:row]))
+		}
+		p.Send(&shardwire.Done{Rows: pgwire.Append(nil, 'C', []byte("OK\x00"))})
+		return true
+	}, poured
+}
+
+func TestStalledReaderFreesItsShard(t *testing.T) {
+	server, client := net.Pipe()
+	out := manager.config.Budget.NewOutput(server)
+	s := newStage(t, Autocommit, out)
+	want, on, poured := pour(10 << 20)
+	s.answer(on)
+	got := make(chan []byte)
+	go func() {
+		<-poured // the client reads nothing until the shard has sent everything
+		got <- must(io.ReadAll(client))
+	}()
+	r := must(s.Send(final(read(0))))
+	for rows := must(r.Next(0)); rows != nil; rows = must(r.Next(0)) {
+		s.want("", out.Result(rows))
+	}
+	s.want("", errors.Join(r.Close(), out.Flush(), server.Close()))
+	if !bytes.Equal(<-got, want) {
+		t.Error("the client got other rows than the shard sent")
+	}
+	if s.Retry(Restart("too late")) == nil {
+		t.Error("an exposed transaction was replayed")
+	}
+}
