@@ -2,13 +2,22 @@ package shard
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
 
 	"github.com/sluicedb/sluice/internal/link"
+	"github.com/sluicedb/sluice/internal/shard/election"
 )
 
 const (
 	methodStatus = "member.status"
 	methodSwitch = "member.switch"
+	methodYield  = "member.yield"
+
+	// switchTime bounds a planned switch, the old primary's checkpoint included.
+	switchTime = 5 * time.Minute
 )
 
 // Status is what a shard node says of itself.
@@ -43,4 +52,68 @@ func AskStatus(ctx context.Context, dialer *link.Dialer, addr string) (Status, e
 // serves. It fails, leaving the primary alone, if the member has not caught up.
 func Switch(ctx context.Context, dialer *link.Dialer, addr string) error {
 	return dialer.Call(ctx, addr, methodSwitch, struct{}{}, &struct{}{})
+}
+
+func (n *node) mux() *link.Mux {
+	mux := link.NewMux()
+	mux.Handle(kindElection, n.acceptPeer)
+	link.HandleCall(mux, methodStatus, n.answerStatus)
+	link.HandleCall(mux, methodSwitch, n.takeOver)
+	link.HandleCall(mux, methodYield, n.yield)
+	n.service.Register(mux)
+	return mux
+}
+
+func (n *node) answerStatus(context.Context, struct{}) (Status, error) {
+	status := Status{Name: n.Name, Shard: n.Shard, PID: os.Getpid(), State: "starting", InDoubt: n.service.Stats().InDoubt}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.member == nil {
+		return status, nil
+	}
+	status.PostgresPID, status.Problem = n.postgres.PID(), n.problem
+	status.Term, status.State = n.status.Term, n.status.Task.String()
+	status.Primary, status.CaughtUp = n.status.Serving, n.status.CaughtUp
+	if n.status.DataLost {
+		status.Problem = "no member has the shard's data: put a member's latest directory back"
+	}
+	return status, nil
+}
+
+// takeOver asks the primary to hand over to this member.
+func (n *node) takeOver(ctx context.Context, _ struct{}) (none struct{}, err error) {
+	ctx, cancel := context.WithTimeout(ctx, switchTime)
+	defer cancel()
+	before, _ := n.current()
+	switch {
+	case before.Serving:
+		return none, nil
+	case !before.CaughtUp || before.Leader == election.ID{}:
+		return none, fmt.Errorf("%s has not caught up with a primary", n.Name)
+	}
+	if err := n.dialer.Call(ctx, n.peer(before.Leader.Index).Addr, methodYield, n.id.Index, &none); err != nil {
+		return none, err
+	}
+	after, err := n.await(ctx, func(s election.Status) bool { return s.Serving || s.Term > before.Term && s.Leader != election.ID{} })
+	if err == nil && !after.Serving {
+		err = fmt.Errorf("%s was further ahead, and became the primary instead", n.peer(after.Leader.Index).Name)
+	}
+	return none, err
+}
+
+func (n *node) yield(ctx context.Context, to int) (none struct{}, err error) {
+	if status, _ := n.current(); !status.Serving {
+		return none, errors.New("the shard is between primaries")
+	}
+	// The second checkpoint writes what was changed during the first.
+	for range 2 {
+		if err := n.postgres.Checkpoint(ctx); err != nil {
+			return none, err
+		}
+	}
+	n.handle(election.Yield{To: to})
+	if status, _ := n.current(); status.Serving {
+		return none, errors.New("the member has not caught up")
+	}
+	return none, nil
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"net"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/secret"
@@ -13,7 +14,7 @@ type Config struct {
 	// Name identifies the member within its shard, such as "shard-0-a". A node
 	// that starts under a known name on a new address replaces that member.
 	Name string
-	// Dir holds the node's files. It is created if it is missing.
+	// Dir holds the node's files. It is created if it is missing. The caller keeps other nodes out of it.
 	Dir string
 	// Addr is the host:port at which other nodes reach this one.
 	Addr string
@@ -40,4 +41,12 @@ type Config struct {
 	MaxBackends int
 	// Retention is how long transaction outcomes are kept. Zero means the default.
 	Retention time.Duration
+}
+
+// listenAddr returns where to listen in order to be reached at addr.
+func (c *Config) listenAddr(addr string) string {
+	if _, port, err := net.SplitHostPort(addr); err == nil && c.ListenHost != "" {
+		return net.JoinHostPort(c.ListenHost, port)
+	}
+	return addr
 }

@@ -1,14 +1,231 @@
-// Package shard runs one shard node.
+// Package shard runs one shard node: one member of one shard, beside its PostgreSQL.
+//
+// The package holds no protocol of its own. It gives an election.Member the
+// clock, the meta nodes, links to the other members and PostgreSQL, and runs
+// the primary's service for as long as the member leads. The Member is only
+// ever called under one lock, and nothing that can block happens under it, so a
+// slow disk or meta node never delays a heartbeat.
 package shard
 
 import (
+	"cmp"
 	"context"
-	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/sluicedb/sluice/internal/link"
+	"github.com/sluicedb/sluice/internal/meta/topology"
+	"github.com/sluicedb/sluice/internal/shard/election"
+	"github.com/sluicedb/sluice/internal/shard/postgres"
+	"github.com/sluicedb/sluice/internal/shard/primary"
 )
+
+const (
+	// ownBackends are the connections that the node needs beside those that serve clients.
+	ownBackends = 64
+	// stopTime is how long each step of a node's shutdown may take before it is cut short.
+	stopTime = 3 * time.Second
+)
+
+type node struct {
+	Config
+	// ctx outlives the caller's, since a primary hands over before it stops.
+	ctx      context.Context
+	dialer   *link.Dialer
+	topology *topology.Client
+	postgres *postgres.Server
+	service  service
+	id       election.ID
+	size     int
+	peers    peers
+	// leasedUntil is on the clock of now.
+	leasedUntil atomic.Int64
+
+	mu      sync.Mutex
+	member  *election.Member // nil until all members have registered
+	timer   *time.Timer
+	status  election.Status
+	changed chan struct{} // closed when status changes
+	cancel  context.CancelCauseFunc
+	problem string
+}
 
 // Run runs a shard node until ctx ends, and stops its PostgreSQL before it
 // returns. It waits for the meta nodes if they are not up yet, and registers
 // its own name and addresses with them.
-func Run(ctx context.Context, config Config) error {
-	return errors.New("shard nodes are not built yet")
+func Run(ctx context.Context, config Config) error { return run(ctx, config, newPrimary) }
+
+func run(ctx context.Context, config Config, newService func(*node) service) error {
+	config.MaxBackends = cmp.Or(config.MaxBackends, primary.DefaultMaxBackends)
+	install, err := postgres.Find(config.PostgresBin)
+	if err != nil {
+		return err
+	}
+	home, err := openHome(config)
+	if err != nil {
+		return err
+	}
+	defer home.close()
+	listener, err := net.Listen("tcp", config.listenAddr(config.Addr))
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+
+	background, stop := context.WithCancel(context.WithoutCancel(ctx))
+	group, background := errgroup.WithContext(background)
+	n := &node{Config: config, ctx: background, dialer: link.NewDialer(config.Secret), changed: make(chan struct{})}
+	defer n.dialer.Close()
+	n.topology = topology.NewClient(config.Meta, n.dialer)
+	n.service = newService(n)
+	group.Go(func() error { return n.topology.Run(background) })
+	group.Go(func() error { return link.Serve(background, listener, config.Secret, n.mux()) })
+	group.Go(func() error {
+		defer stop()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(background, cancel)()
+		if err := n.live(ctx, install, home); ctx.Err() == nil {
+			return err
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// live takes part in the shard until ctx ends or another node replaces this one.
+func (n *node) live(ctx context.Context, install postgres.Install, home *home) error {
+	layout, err := n.topology.Await(ctx)
+	if err != nil {
+		return err
+	}
+	server, err := postgres.Open(ctx, postgres.Options{
+		Install: install, Dir: filepath.Join(n.Dir, "postgres"), Secret: n.Secret,
+		Listen: n.listenAddr(n.PostgresAddr), Encrypt: !postgres.IsLoopback(n.PostgresAddr), Replicated: layout.Replicas > 1,
+		SharedBuffers: n.SharedBuffers, MaxWALMB: n.MaxWALMB, MaxConnections: n.MaxBackends + ownBackends, Settings: n.Settings,
+	})
+	if err != nil {
+		return err
+	}
+	defer server.Close()
+	id, record, err := n.enrol(ctx, home, layout.Replicas)
+	if err != nil {
+		return err
+	}
+	slog.Info("member started", "incarnation", id.Incarnation, "term", record.Term, "postgres", install.Version)
+
+	n.mu.Lock()
+	n.postgres, n.id, n.size = server, id, layout.Replicas
+	n.member = election.New((*env)(n), id, n.size, record, now())
+	n.timer = time.AfterFunc(0, func() { n.handle(election.Tick{}) })
+	n.mu.Unlock()
+	defer n.leave()
+	for i := id.Index + 1; i < n.size; i++ {
+		go n.keepLink(i)
+	}
+	go n.observe()
+	if _, err = n.await(ctx, func(s election.Status) bool { return s.Replaced }); err != nil {
+		return err
+	}
+	return fmt.Errorf("another node has started as %s, and replaces this one", n.Name)
+}
+
+// leave hands over if this member leads, and stops PostgreSQL cleanly if that is quick.
+func (n *node) leave() {
+	if status, _ := n.current(); status.Serving {
+		ctx, cancel := context.WithTimeout(n.ctx, stopTime)
+		defer cancel()
+		_ = n.postgres.Checkpoint(ctx) // it only shortens the handover
+	}
+	n.handle(election.Leave{})
+	_, _ = n.await(context.Background(), func(s election.Status) bool { return s.Task == 0 })
+	n.postgres.Stop(stopTime)
+	time.Sleep(10 * time.Millisecond) // for the links to send the resignation; without it the others wait out a lease
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.timer.Stop()
+	n.member = nil
+}
+
+// observe tells the member of changes to the shard's record, and to the disk.
+func (n *node) observe() {
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	var seen int64
+	for full := false; ; {
+		changed := n.topology.Changed()
+		if shard := n.record(); shard.Revision != seen && len(shard.Members) == n.size {
+			seen = shard.Revision
+			n.handle(electionRecord(shard))
+		}
+		select {
+		case <-changed:
+		case <-ticker.C:
+			if n.postgres.Full() != full {
+				full = !full
+				slog.Warn("disk space changed", "nearly_full", full)
+				n.handle(election.DiskFull(full))
+			}
+		case <-n.ctx.Done():
+			return
+		}
+	}
+}
+
+// now counts the time that the machine spends suspended, as leases must.
+func now() time.Duration {
+	var t unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &t); err != nil {
+		panic(err)
+	}
+	return time.Duration(t.Nano())
+}
+
+func (n *node) handle(event election.Event) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.member == nil {
+		return
+	}
+	at := now()
+	n.member.Handle(at, event)
+	n.timer.Reset(n.member.Wake() - at)
+	if status := n.member.Status(); status != n.status {
+		if status.Serving || status.CaughtUp && status.Task == election.Follow {
+			n.problem = ""
+		}
+		n.status = status
+		observeStatus(status)
+		close(n.changed)
+		n.changed = make(chan struct{})
+	}
+}
+
+func (n *node) current() (election.Status, <-chan struct{}) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.status, n.changed
+}
+
+// await returns the member's status once it satisfies done.
+func (n *node) await(ctx context.Context, done func(election.Status) bool) (election.Status, error) {
+	for {
+		status, changed := n.current()
+		if done(status) {
+			return status, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return status, ctx.Err()
+		}
+	}
 }

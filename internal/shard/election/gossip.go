@@ -1,0 +1,127 @@
+package election
+
+func (msg Message) apply(m *Member) {
+	if msg.From < 0 || msg.From >= m.size || msg.From == m.id.Index {
+		return
+	}
+	m.meet(msg.Roster)
+	from, p := ID{msg.From, msg.Roster[msg.From]}, &m.peers[msg.From]
+	if from.Incarnation != m.roster[msg.From] || msg.Sequence <= p.sequence {
+		return
+	}
+	m.promise(msg.Term)
+	p.State, p.sequence, p.staleAt = msg.State, msg.Sequence, m.now+freshTime
+	if from == m.grant.holder && (msg.Term > m.grant.term || msg.Role == Resigned) {
+		m.grant.until = 0 // its holder has given the lease up, so nobody need wait for it
+	}
+	if msg.Term < m.term {
+		return
+	}
+	if msg.Winner == m.id {
+		m.accept()
+	}
+	switch {
+	case m.role == Leader:
+		if msg.Granted > 0 {
+			p.lease = max(p.lease, msg.Granted+LeaseTime)
+		}
+	case msg.Role == Leader:
+		m.hearLeader(from, msg)
+	case msg.Role == Resigned:
+		m.hearResignation(msg.Successor)
+	case msg.Role == Candidate && m.leader == ID{}:
+		m.suspectAt = m.now + Patience
+	}
+}
+
+func (m *Member) hearLeader(from ID, msg Message) {
+	m.leader, m.chosen = from, false
+	m.grant = grant{from, m.term, m.now + grantTime}
+	m.granted = msg.Asked
+	// A leader that can send but not hear has no lease, and is no sign of life.
+	if msg.Leased {
+		m.suspectAt = m.now + Patience
+	}
+	if msg.Serving {
+		m.fruitless = 0
+	}
+	if msg.History != nil {
+		m.history = msg.History
+	}
+	// Joins are numbered within an incarnation, so the answer must be meant for this one.
+	if msg.Roster[m.id.Index] == m.id.Incarnation && msg.Admission.Number == m.join.Number {
+		m.admission = msg.Admission
+	}
+}
+
+func (m *Member) hearResignation(successor ID) {
+	if m.suspects() && m.leader == (ID{}) {
+		return
+	}
+	m.loseLeader()
+	m.chosen = successor == m.id
+	if successor != (ID{}) && !m.chosen {
+		m.campaignAt = max(m.campaignAt, m.now+freshTime)
+	}
+}
+
+func (m *Member) loseLeader() {
+	m.leader, m.history, m.attached = ID{}, nil, false
+	m.suspectAt = m.now
+}
+
+func (c Connected) apply(m *Member) { m.peers[c.Index].sent = State{} }
+
+// A broken link is only a hint: an election still needs a second member's
+// suspicion, and the leader's next heartbeat clears this one.
+func (u Unreachable) apply(m *Member) {
+	m.peers[u.Index].staleAt = 0
+	if m.leader != (ID{}) && m.leader.Index == u.Index {
+		m.suspectAt = m.now
+	}
+}
+
+func (m *Member) suspects() bool { return m.role != Leader && m.now >= m.suspectAt }
+
+// beats reports whether this member sends on a timer. A content standby only answers its leader.
+func (m *Member) beats() bool { return m.size > 1 && (m.leader == ID{} || m.suspects()) }
+
+// state returns what this member tells everyone.
+func (m *Member) state() State {
+	s := State{
+		Roster: m.roster, Term: m.term, Role: m.role, Winner: m.winner, Successor: m.successor,
+		Trusted: m.trusted, Suspects: m.suspects(), Unable: m.unable || m.leaving, Full: m.full,
+	}
+	if m.role == Leader {
+		s.Serving = m.serving
+		s.Leased = m.now < max(m.lease(), m.appointedAt+LeaseTime)
+	} else if m.fenced != nil && m.now >= m.grant.until && !m.leaving {
+		s.Reported, s.Position = true, *m.fenced
+	}
+	return s
+}
+
+// gossip sends the state to those for whom it has changed, and to all on a heartbeat.
+func (m *Member) gossip() {
+	beat := m.beats() && m.now >= m.beatAt
+	if beat {
+		m.beatAt = m.now + Heartbeat
+	}
+	common := m.state()
+	for i, p := range m.others {
+		msg := Message{From: m.id.Index, State: common}
+		if m.role == Leader {
+			msg.Asked, msg.Admission = m.now, p.admission
+			if p.Term < m.term || p.Join.Number == 0 {
+				msg.History = m.history
+			}
+		} else if m.leader == (ID{i, m.roster[i]}) {
+			msg.Granted, msg.Join, msg.Attached = m.granted, m.join, m.attached
+		}
+		if beat || msg.State != p.sent {
+			m.sequence++
+			msg.Sequence, p.sent = m.sequence, msg.State
+			m.env.Send(i, msg)
+		}
+	}
+}

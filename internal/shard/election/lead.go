@@ -1,0 +1,90 @@
+package election
+
+import "time"
+
+// lead keeps the lease current and admits standbys.
+func (m *Member) lead() {
+	if m.role == Leader && m.leaving {
+		m.resigning = true
+	}
+	for i, p := range m.others {
+		if m.full && !p.Full && m.CanYield(i) {
+			Yield{i}.apply(m)
+		}
+		if m.role == Leader && m.history != nil && m.current(p) && !p.admitting && p.Join.Number > p.admission.Number {
+			p.admitting = true
+			m.env.Admit(m.term, ID{i, m.roster[i]}, p.Join)
+		}
+	}
+	m.env.Lease(m.lease())
+}
+
+// lease returns until when no other member can be appointed without this one's report.
+func (m *Member) lease() time.Duration {
+	if m.role != Leader || m.resigning {
+		return 0
+	}
+	if m.size == 1 {
+		return forever
+	}
+	var until time.Duration
+	for _, p := range m.others {
+		until = max(until, p.lease)
+	}
+	return until
+}
+
+// CanYield reports whether this member serves, and the one at index has caught up.
+func (m *Member) CanYield(index int) bool {
+	if !m.Status().Serving || index == m.id.Index || index < 0 || index >= m.size {
+		return false
+	}
+	p := &m.peers[index]
+	return m.current(p) && p.Trusted && p.Attached && !p.Unable
+}
+
+func (y Yield) apply(m *Member) {
+	if m.CanYield(y.To) {
+		m.resigning, m.successor = true, ID{y.To, m.roster[y.To]}
+	}
+}
+
+func (p Promoted) apply(m *Member) {
+	if m.task.Term == m.term {
+		m.history, m.beatAt = &p.History, m.now
+	}
+}
+
+func (Serving) apply(m *Member) {
+	if m.task.Term == m.term {
+		m.serving, m.fruitless = true, 0
+	}
+}
+
+func (a Admitted) apply(m *Member) {
+	if a.Term != m.term || a.Peer.Incarnation != m.roster[a.Peer.Index] {
+		return
+	}
+	// Two members must not each discard their data because the other holds it.
+	for i, third := range m.others {
+		if i != a.Peer.Index && (!m.current(third) || !third.Trusted || third.Join.Discard) {
+			a.Admission.Covered = false
+		}
+	}
+	p := &m.peers[a.Peer.Index]
+	p.admitting = false
+	if a.Admission.Number == 0 {
+		p.staleAt = 0 // try again at its next message, not at once
+		return
+	}
+	p.admission = a.Admission
+}
+
+// resign ends this member's term. Nothing that it led is running any more.
+func (m *Member) resign() {
+	m.role, m.serving, m.history = Resigned, false, nil
+	m.suspectAt = m.now
+	if m.successor != (ID{}) && m.successor != m.id {
+		m.campaignAt = max(m.campaignAt, m.now+freshTime)
+	}
+}

@@ -1,0 +1,231 @@
+package election
+
+import (
+	"time"
+
+	"github.com/sluicedb/sluice/internal/shard/wal"
+)
+
+const (
+	// Heartbeat is how often a leader asks for its lease, and a member without one repeats its state.
+	Heartbeat = 200 * time.Millisecond
+	// LeaseTime runs from the leader's request. A lapse only delays answers.
+	LeaseTime = 700 * time.Millisecond
+	// Patience is how long a standby waits for a sign of life before it suspects the leader.
+	Patience = 1100 * time.Millisecond
+
+	// grantTime runs from the request's arrival, and allows for clocks whose rates differ by 5%.
+	grantTime = LeaseTime + LeaseTime/20
+	// freshTime is how long a peer's state counts as current.
+	freshTime = 3 * Heartbeat
+	// stallTime is a gap between steps that only a pause of this process explains.
+	stallTime  = 2 * Heartbeat
+	maxBackoff = 5 * time.Second
+	forever    = time.Duration(1<<63 - 1)
+)
+
+// Member is one run of one member of a shard.
+type Member struct {
+	env    Env
+	id     ID
+	size   int
+	now    time.Duration
+	roster Roster
+	peers  [MaxMembers]peer
+
+	term uint64
+	termState
+
+	// trusted means that the disk holds all that this member ever acknowledged.
+	trusted bool
+	// floor is a position that the disk is known to have reached.
+	floor wal.Position
+	grant grant
+
+	suspectAt  time.Duration
+	campaignAt time.Duration
+	taking     bool // a TakeTerm is under way
+	// fruitless counts the terms since one was seen to serve.
+	fruitless int
+	// chosen means that the last leader named this member as its successor.
+	chosen bool
+
+	work
+	full, leaving bool
+	sequence      uint64
+	beatAt        time.Duration
+}
+
+// termState is forgotten with each new term.
+type termState struct {
+	role Role
+	// fenced is PostgreSQL's position while it is known to receive nothing.
+	fenced *wal.Position
+	// history is the leader's, be that this member or another.
+	history *wal.History
+
+	// As the candidate:
+	served uint64
+	winner ID
+	// lost means that a quorum has reported and none of it has the shard's data.
+	lost bool
+
+	// As the leader:
+	appointedAt time.Duration
+	serving     bool
+	resigning   bool
+	successor   ID
+
+	// As a standby:
+	leader    ID
+	granted   time.Duration
+	join      Join
+	admission Admission
+	attached  bool
+}
+
+type peer struct {
+	State
+	sequence uint64
+	// staleAt is when State stops counting as current.
+	staleAt time.Duration
+	sent    State
+
+	// What a leader holds for this peer, in this term:
+	lease     time.Duration
+	admitting bool
+	admission Admission
+}
+
+// grant is the last lease that this member gave.
+type grant struct {
+	holder ID
+	term   uint64
+	until  time.Duration
+}
+
+// New starts a member of a shard of the given size. The record must be one in
+// which the meta nodes had just stored id. Times must be positive, and count suspension.
+func New(env Env, id ID, size int, record Record, now time.Duration) *Member {
+	m := &Member{env: env, id: id, size: size, now: now, term: record.Term, roster: record.Roster}
+	if size > 1 && record.Term > 0 {
+		m.grant.until = now + grantTime // an earlier incarnation may just have granted one
+	}
+	return m
+}
+
+// Handle takes one event. Call it with Tick after New, and whenever Wake has come.
+func (m *Member) Handle(now time.Duration, e Event) {
+	// A member that was paused does not blame the leader for the time it missed.
+	if gap := now - m.now; gap > stallTime && !m.suspects() {
+		m.suspectAt += gap - Heartbeat
+	}
+	m.now = now
+	e.apply(m)
+	m.elect()
+	m.lead()
+	m.drive()
+	m.gossip()
+}
+
+// Wake returns when the member next needs a Tick.
+func (m *Member) Wake() time.Duration {
+	wake := m.now + Heartbeat + Heartbeat/2
+	if m.beats() {
+		wake = min(wake, m.beatAt)
+	}
+	for _, at := range [...]time.Duration{m.suspectAt, m.campaignAt, m.retryAt} {
+		if at > m.now {
+			wake = min(wake, at)
+		}
+	}
+	if m.leader == (ID{}) && m.grant.until > m.now {
+		wake = min(wake, m.grant.until)
+	}
+	return wake
+}
+
+// Status is a member's view of itself.
+type Status struct {
+	Term    uint64
+	Task    TaskKind
+	Serving bool
+	// Leader is the member that this one follows, or the zero ID.
+	Leader ID
+	// CaughtUp means that the member is trusted, and attached if there is a leader.
+	CaughtUp bool
+	// DataLost means that this member's election found no copy of the shard's data.
+	DataLost bool
+	// Replaced means that a later incarnation has started, so this one should stop.
+	Replaced bool
+}
+
+// Status returns the member's view of itself.
+func (m *Member) Status() Status {
+	return Status{
+		Term: m.term, Task: m.task.Kind, Leader: m.leader, DataLost: m.lost,
+		Serving:  m.role == Leader && m.serving && !m.resigning,
+		CaughtUp: m.trusted && (m.leader == ID{} || m.attached),
+		Replaced: m.roster[m.id.Index] > m.id.Incarnation,
+	}
+}
+
+func (Tick) apply(*Member)         {}
+func (f DiskFull) apply(m *Member) { m.full = bool(f) }
+func (Leave) apply(m *Member)      { m.leaving = true }
+
+func (r Record) apply(m *Member) {
+	m.meet(r.Roster)
+	m.promise(r.Term)
+}
+
+// meet learns of new incarnations, and stops counting on the ones they replace.
+func (m *Member) meet(roster Roster) {
+	for i := range m.size {
+		if roster[i] <= m.roster[i] {
+			continue
+		}
+		m.roster[i] = roster[i]
+		m.peers[i] = peer{}
+		if i == m.id.Index {
+			m.leaving = true
+		}
+		if m.leader != (ID{}) && m.leader.Index == i {
+			m.loseLeader()
+		}
+	}
+}
+
+// promise moves to a later term. The steps that follow each event stop the work of the earlier one.
+func (m *Member) promise(term uint64) {
+	if term <= m.term {
+		return
+	}
+	m.term, m.termState = term, termState{}
+	for i := range m.peers {
+		p := &m.peers[i]
+		p.lease, p.admitting, p.admission = 0, false, Admission{}
+	}
+	m.suspectAt = m.now + Patience
+	// Each skipped term leaves a file on every member, so failing elections slow down.
+	m.fruitless++
+	m.campaignAt = m.now + backoff(m.fruitless-2)
+}
+
+func backoff(failures int) time.Duration {
+	if failures <= 0 {
+		return 0
+	}
+	return min(50*time.Millisecond<<min(failures, 10), maxBackoff)
+}
+
+func (m *Member) others(yield func(int, *peer) bool) {
+	for i := range m.size {
+		if i != m.id.Index && !yield(i, &m.peers[i]) {
+			return
+		}
+	}
+}
+
+// current reports whether p's state is recent and of this term.
+func (m *Member) current(p *peer) bool { return p.Term == m.term && m.now < p.staleAt }

@@ -1,0 +1,94 @@
+package shard
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+const (
+	homeFormat   = 1
+	identityFile = "member.json"
+)
+
+// identity says whose directory this is. Safety rests on nothing in it: it only catches mistakes.
+type identity struct {
+	Format  int    `json:"format"`
+	Cluster string `json:"cluster"`
+	Shard   int    `json:"shard"`
+	Name    string `json:"name"`
+	// Incarnation is that of the last node that ran here.
+	Incarnation uint64 `json:"incarnation"`
+}
+
+// home is a node's directory.
+type home struct {
+	dir *os.File
+	identity
+}
+
+func openHome(config Config) (*home, error) {
+	if config.Dir == "" || config.Name == "" || len(config.Meta) == 0 {
+		return nil, errors.New("a shard node needs a name, a directory and the meta nodes' addresses")
+	}
+	if err := os.MkdirAll(config.Dir, 0o700); err != nil {
+		return nil, err
+	}
+	dir, err := os.Open(config.Dir)
+	if err != nil {
+		return nil, err
+	}
+	cluster := hex.EncodeToString(config.Secret.Derive("cluster id")[:8])
+	h := &home{dir, identity{Format: homeFormat, Cluster: cluster, Shard: config.Shard, Name: config.Name}}
+	if err := h.load(); err != nil {
+		h.close()
+		return nil, fmt.Errorf("directory %s: %w", config.Dir, err)
+	}
+	return h, nil
+}
+
+func (h *home) close() { _ = h.dir.Close() }
+
+func (h *home) load() error {
+	text, err := os.ReadFile(filepath.Join(h.dir.Name(), identityFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	var found identity
+	if err == nil {
+		err = json.Unmarshal(text, &found)
+	}
+	switch {
+	case err != nil:
+		return fmt.Errorf("%s: %w", identityFile, err)
+	case found.Format != homeFormat:
+		return fmt.Errorf("it has format %d, and this release reads format %d", found.Format, homeFormat)
+	case found.Cluster != h.Cluster:
+		return errors.New("it belongs to a cluster with another secret")
+	case found.Shard != h.Shard || found.Name != h.Name:
+		return fmt.Errorf("it belongs to member %q of shard %d", found.Name, found.Shard)
+	}
+	h.Incarnation = found.Incarnation
+	return nil
+}
+
+func (h *home) save() error {
+	text, err := json.Marshal(h.identity)
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(h.dir.Name(), identityFile)
+	file, err := os.Create(path + ".tmp")
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(append(text, '\n'))
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(path+".tmp", path), h.dir.Sync())
+}

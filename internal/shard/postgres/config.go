@@ -1,0 +1,222 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"net"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+const (
+	defaultSharedBuffers = "128MB"
+	defaultMaxWALMB      = 1024
+	maxPrepared          = 1024
+	// segmentMB is small because a promotion copies, and a standby fetches again, one whole segment.
+	segmentMB = 4
+)
+
+// tuned are defaults that operators may change.
+var tuned = map[string]string{
+	"jit":                        "off",
+	"update_process_title":       "off",
+	"random_page_cost":           "1.1",
+	"work_mem":                   "16MB",
+	"wal_buffers":                "8MB",
+	"checkpoint_timeout":         "15min",
+	"autovacuum_naptime":         "30s",
+	"wal_sender_timeout":         "10s",
+	"wal_receiver_timeout":       "10s",
+	"log_checkpoints":            "off",
+	"log_error_verbosity":        "terse", // details and statements hold users' data
+	"log_min_error_statement":    "panic",
+	"log_timezone":               "UTC",
+	"timezone":                   "UTC",
+	"default_text_search_config": "pg_catalog.english",
+	// A standby refuses to start with less of these than its primary had.
+	"max_locks_per_transaction": "64",
+	"max_worker_processes":      "8",
+}
+
+// fixed are settings that durability, failover or the node's reading of the log rest on.
+var fixed = map[string]string{
+	"fsync":                        "on",
+	"full_page_writes":             "on",
+	"synchronous_commit":           "on",
+	"wal_sync_method":              "fdatasync",
+	"data_sync_retry":              "off",
+	"restart_after_crash":          "off",
+	"wal_level":                    "replica",
+	"hot_standby":                  "on",
+	"hot_standby_feedback":         "off",
+	"recovery_target_timeline":     "latest",
+	"max_wal_senders":              "10",
+	"max_replication_slots":        "10",
+	"wal_receiver_status_interval": "1s",
+	"wal_retrieve_retry_interval":  "50ms",
+	"hba_file":                     inherited + accessFile,
+	"unix_socket_directories":      inherited + runDir,
+	"unix_socket_permissions":      "0700",
+	"lc_messages":                  "C",
+	"log_destination":              "stderr",
+	"logging_collector":            "off",
+	"log_min_messages":             "warning",
+	"log_line_prefix":              "%p|%b|",
+}
+
+// reserved matches the other settings that operators may not touch: those that
+// the node computes, and those that hide damage or change what a snapshot sees.
+var reserved = regexp.MustCompile(`^(include.*|primary_.*|synchronous_.*|recovery_(target.*|end_command|min_apply_delay)|` +
+	`restore_command|promote_trigger_file|ssl.*|unix_socket_.*|(config|ident|external_pid)_file|data_directory|` +
+	`listen_addresses|port|max_connections|max_prepared_transactions|wal_log_hints|wal_receiver_create_temp_slot|` +
+	`zero_damaged_pages|ignore_.*|allow_.*|old_snapshot_threshold|session_replication_role|log_error_verbosity|` +
+	`default_transaction_.*|(statement|transaction|lock|idle_.*)_timeout)$`)
+
+var settingForm = regexp.MustCompile(`^\s*([A-Za-z_][A-Za-z0-9_.]*)\s*=([^\x00\r\n]*)$`)
+
+// ParseSettings reads an operator's "name=value" settings, and refuses those that Sluice must control.
+func ParseSettings(settings []string) (map[string]string, error) {
+	parsed := map[string]string{}
+	for _, setting := range settings {
+		match := settingForm.FindStringSubmatch(setting)
+		if match == nil {
+			return nil, fmt.Errorf("PostgreSQL setting %q is not of the form name=value", setting)
+		}
+		name := strings.ToLower(match[1])
+		if _, isFixed := fixed[name]; isFixed || reserved.MatchString(name) {
+			return nil, fmt.Errorf("PostgreSQL setting %s cannot be changed: Sluice's guarantees depend on it", name)
+		}
+		parsed[name] = strings.TrimSpace(match[2])
+	}
+	return parsed, nil
+}
+
+// Upstream is a primary, and the way in which a standby may stream from it.
+type Upstream struct {
+	Addr string
+	Slot Slot
+}
+
+// Slot names the replication slot of one incarnation of one member in one term.
+// A standby whose node lags behind events finds its slot gone, and so cannot
+// stream from a primary whose history it has not checked.
+type Slot struct {
+	Member            int
+	Term, Incarnation uint64
+}
+
+func (s Slot) String() string { return fmt.Sprintf("%s%d_%d", s.family(), s.Term, s.Incarnation) }
+func (s Slot) family() string { return fmt.Sprintf("member%d_", s.Member) }
+
+// standbyName is the application_name of the standbys whose acknowledgements count in a term.
+func standbyName(term uint64) string { return fmt.Sprint("term", term) }
+
+// IsLoopback reports whether host:port is reachable only from its own machine.
+func IsLoopback(addr string) bool {
+	host, _, _ := net.SplitHostPort(addr)
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
+}
+
+func (s *Server) password() string { return s.Secret.Password("replication") }
+
+// endpoint says how to reach another member's PostgreSQL. It has no password, since it shows on command lines and in the log.
+func endpoint(addr string) string {
+	host, port, _ := net.SplitHostPort(addr)
+	// Binding SCRAM to the TLS channel proves to each end that the other knows the secret.
+	security := "sslmode=require channel_binding=require"
+	if IsLoopback(addr) {
+		security = "sslmode=disable"
+	}
+	return fmt.Sprintf("host=%s port=%s user=postgres dbname=postgres connect_timeout=5 %s", host, port, security)
+}
+
+// conninfo is endpoint for PostgreSQL's own programs, which then notice within seconds that the peer is gone.
+func conninfo(addr, application string) string {
+	return endpoint(addr) + " gssencmode=disable keepalives_idle=5 keepalives_interval=2 keepalives_count=5" +
+		" passfile=" + inherited + passFile + " application_name=" + application
+}
+
+// streaming returns the settings of a standby of upstream.
+func (s *Server) streaming(upstream Upstream, application string) map[string]string {
+	return map[string]string{
+		"primary_conninfo":  conninfo(upstream.Addr, application),
+		"primary_slot_name": upstream.Slot.String(),
+	}
+}
+
+// configure writes the configuration file. PostgreSQL reads it at its next start or reload.
+func (s *Server) configure(layers ...map[string]string) error {
+	all := s.base()
+	for _, layer := range layers {
+		maps.Copy(all, layer)
+	}
+	var text strings.Builder
+	text.WriteString("# Written by Sluice, which overwrites any change.\n")
+	quote := strings.NewReplacer(`'`, `''`, `\`, `\\`)
+	for _, name := range slices.Sorted(maps.Keys(all)) {
+		fmt.Fprintf(&text, "%s = '%s'\n", name, quote.Replace(all[name]))
+	}
+	return s.write(configFile, text.String(), false)
+}
+
+func (s *Server) base() map[string]string {
+	maxWAL := cmp.Or(s.MaxWALMB, defaultMaxWALMB)
+	all := maps.Clone(tuned)
+	all["shared_buffers"] = cmp.Or(s.SharedBuffers, defaultSharedBuffers)
+	all["max_wal_size"] = fmt.Sprint(maxWAL, "MB")
+	all["max_connections"] = strconv.Itoa(s.MaxConnections)
+	all["max_prepared_transactions"] = strconv.Itoa(maxPrepared)
+	all["port"], all["listen_addresses"] = s.port, ""
+	if s.Install.Version >= 18 {
+		all["io_method"] = "sync" // three processes fewer, and point reads gain nothing from them
+	}
+	if s.Replicated {
+		all["listen_addresses"] = cmp.Or(s.host, "*")
+		all["wal_log_hints"] = "on" // for pg_rewind
+		// Never empty, so that no commit can slip through before a reload has taken effect.
+		all["synchronous_standby_names"] = "ANY 1 (nobody)"
+		all["wal_keep_size"] = fmt.Sprint(maxWAL/4, "MB")
+		all["max_slot_wal_keep_size"] = fmt.Sprint(maxWAL, "MB")
+	}
+	if s.Encrypt {
+		all["ssl"], all["ssl_min_protocol_version"] = "on", "TLSv1.3"
+		all["ssl_cert_file"], all["ssl_key_file"] = inherited+"node.crt", inherited+"node.key"
+	}
+	maps.Copy(all, s.settings)
+	maps.Copy(all, fixed)
+	return all
+}
+
+const accessRules = `# Written by Sluice, which overwrites any change.
+local   all                  all                    trust
+local   replication          postgres               trust
+host    replication,postgres postgres 127.0.0.0/8   scram-sha-256
+host    replication,postgres postgres ::1/128       scram-sha-256
+`
+
+// writeAccess writes the rules for others' logins here, and the password for this member's elsewhere.
+func (s *Server) writeAccess() error {
+	rules := accessRules
+	if s.Encrypt {
+		rules += "hostssl replication,postgres postgres all           scram-sha-256\n"
+	}
+	return cmp.Or(s.write(accessFile, rules, false), s.write(passFile, "*:*:*:postgres:"+s.password()+"\n", false))
+}
+
+// checkSettings has PostgreSQL read the configuration, so that a mistake in it is not taken for a crash.
+func (s *Server) checkSettings(ctx context.Context) error {
+	if s.MaxWALMB != 0 && s.MaxWALMB < 8*segmentMB {
+		return fmt.Errorf("the WAL limit must be at least %d MiB", 8*segmentMB)
+	}
+	if err := s.configure(); err != nil {
+		return err
+	}
+	if _, err := s.run(ctx, "postgres", "-C", "port", "-D", inherited, "--config-file="+inherited+configFile); err != nil {
+		return fmt.Errorf("checking PostgreSQL's settings: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,51 @@
+package postgres
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path"
+)
+
+// exists errs on the side of yes, so that a disk that cannot be read is never taken for an empty one.
+func (s *Server) exists(name string) bool {
+	_, err := s.root.Lstat(name)
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// write replaces a file in one step. If durable, it also survives a loss of power.
+func (s *Server) write(name, text string, durable bool) error {
+	temporary := name + ".tmp"
+	file, err := s.root.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	if _, err = file.WriteString(text); err == nil && durable {
+		err = file.Sync()
+	}
+	if err := errors.Join(err, file.Close(), s.give(temporary)); err != nil {
+		return err
+	}
+	if durable {
+		return s.rename(temporary, name)
+	}
+	return s.root.Rename(temporary, name)
+}
+
+// rename is durable.
+func (s *Server) rename(from, to string) error {
+	if err := s.root.Rename(from, to); err != nil {
+		return err
+	}
+	return s.syncDir(path.Dir(to))
+}
+
+func (s *Server) syncDir(name string) error {
+	dir, err := s.root.Open(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+func (s *Server) list(dir string) ([]fs.DirEntry, error) { return fs.ReadDir(s.root.FS(), dir) }

@@ -1,0 +1,224 @@
+package postgres
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+)
+
+// The failures that only a new copy of the data mends.
+var (
+	ErrStranded = errors.New("the primary no longer has the WAL that this member needs")
+	ErrDamaged  = errors.New("the data directory is damaged")
+)
+
+// progress is what PostgreSQL's log has said so far. The log is the only place
+// where a server that does not take connections yet tells how far it is.
+type progress struct {
+	startupPID int
+	consistent bool
+	readable   bool // takes connections as a standby
+	writable   bool
+	paused     bool // replay has stopped until a restart
+	// marks counts the node's own marks in the log, and waits the times since
+	// the last one that recovery ran out of WAL with no receiver running.
+	marks, waits int
+	// trouble is why streaming cannot go on as it is configured, since the last mark.
+	trouble error
+	// fatal is the first error that a process vital to the server died of.
+	fatal string
+}
+
+var errPaused = errors.New("the primary has higher limits, which this standby takes on when it restarts")
+
+func (p progress) pause() error {
+	if p.paused {
+		return errPaused
+	}
+	return nil
+}
+
+// logReader follows one postmaster's log, and passes it on to the node's.
+type logReader struct {
+	input *os.File
+	ended chan struct{}
+
+	mu       sync.Mutex
+	progress progress
+	changed  chan struct{}
+}
+
+const markLine = "sluice mark"
+
+func newLogReader() (*logReader, error) {
+	output, input, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	r := &logReader{input: input, ended: make(chan struct{}), changed: make(chan struct{})}
+	go func() {
+		defer close(r.ended)
+		defer output.Close()
+		lines, relay := bufio.NewReader(output), relay{}
+		for continued := false; ; {
+			line, more, err := lines.ReadLine()
+			if err != nil {
+				return
+			}
+			if !continued {
+				r.read(string(line), &relay)
+			}
+			continued = more // the rest of an overlong line is dropped
+		}
+	}()
+	return r, nil
+}
+
+func (r *logReader) read(line string, relay *relay) {
+	pid, source, text := 0, "postmaster", line
+	// A client's text cannot pass for a line of its own: PostgreSQL indents what follows a line break.
+	if fields := strings.SplitN(line, "|", 3); len(fields) == 3 && line[0] != '\t' {
+		pid, _ = strconv.Atoi(fields[0])
+		source, text = fields[1], fields[2]
+	}
+	r.mu.Lock()
+	before := r.progress
+	if line == markLine {
+		r.progress.marks++
+		r.progress.waits, r.progress.trouble = 0, nil
+	} else {
+		r.progress.note(pid, source, text)
+	}
+	if r.progress != before {
+		close(r.changed)
+		r.changed = make(chan struct{})
+	}
+	r.mu.Unlock()
+	if line != markLine && !strings.HasPrefix(text, waitingForWAL) {
+		relay.pass(source, text)
+	}
+}
+
+const waitingForWAL = "LOG:  waiting for WAL to become available"
+
+func (p *progress) note(pid int, source, text string) {
+	has := func(part string) bool { return strings.Contains(text, part) }
+	switch source {
+	case "startup":
+		p.startupPID = pid
+		switch {
+		case strings.HasPrefix(text, waitingForWAL):
+			p.waits++
+		case has("consistent recovery state reached"):
+			p.consistent = true
+		case has("insufficient parameter settings"):
+			p.paused = true
+		}
+	case "walreceiver":
+		if has("has already been removed") {
+			p.trouble = ErrStranded
+		} else if has("could not start WAL streaming") && p.trouble == nil {
+			p.trouble = errors.New(text)
+		}
+		return
+	case "postmaster":
+		p.readable = p.readable || has("ready to accept read-only connections")
+		p.writable = p.writable || has("ready to accept connections")
+	default:
+		if !strings.HasPrefix(text, "PANIC:") {
+			return
+		}
+	}
+	if p.fatal == "" && (strings.HasPrefix(text, "FATAL:") || strings.HasPrefix(text, "PANIC:")) {
+		p.fatal = source + ": " + text
+	}
+}
+
+func (r *logReader) current() (progress, <-chan struct{}) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.progress, r.changed
+}
+
+// await returns the progress once it satisfies done.
+func (r *logReader) await(ctx context.Context, done func(progress) bool) (progress, error) {
+	for {
+		p, changed := r.current()
+		if done(p) {
+			return p, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return p, context.Cause(ctx)
+		}
+	}
+}
+
+// mark writes a line into the log and waits to read it. What is counted from then on happened after the call began.
+func (r *logReader) mark(ctx context.Context) error {
+	before, _ := r.current()
+	if _, err := r.input.WriteString("\n" + markLine + "\n"); err != nil {
+		return r.exitReason()
+	}
+	_, err := r.await(ctx, func(p progress) bool { return p.marks > before.marks })
+	return err
+}
+
+// damage matches errors that lie in the files, and not in the machine or the settings.
+var damage = regexp.MustCompile(`^startup: |control file|not a valid data directory|incompatible with server`)
+var hardship = regexp.MustCompile(`No space left|quota exceeded|memory|Too many open|Permission denied|Read-only|insufficient parameter|postmaster exit`)
+
+// exitReason says why the postmaster has gone.
+func (r *logReader) exitReason() error {
+	select {
+	case <-r.ended:
+	case <-time.After(20 * time.Millisecond): // a backend may still hold the log open
+	}
+	p, _ := r.current()
+	if damage.MatchString(p.fatal) && !hardship.MatchString(p.fatal) {
+		return fmt.Errorf("%w: %s", ErrDamaged, p.fatal)
+	}
+	return fmt.Errorf("PostgreSQL exited: %s", cmp.Or(p.fatal, "it was stopped or killed"))
+}
+
+// routine matches what PostgreSQL says at every start, reload and end of its WAL.
+var routine = regexp.MustCompile(`^(\t|WARNING:  specified neither|LOG:  (parameter "|received SIGHUP|listening on|` +
+	`invalid (record length|magic number)|unexpected pageaddr|entering standby|fetching timeline))`)
+
+// relay copies lines to the node's log. In each period it passes a text once,
+// and only so many: a standby retries twenty times a second, and clients can cause any number of errors.
+type relay struct {
+	since   time.Time
+	seen    map[string]bool
+	dropped int
+}
+
+func (r *relay) pass(source, text string) {
+	const period, limit = 10 * time.Second, 100
+	if time.Since(r.since) > period {
+		if r.dropped > 0 {
+			slog.Warn("postgres: too many lines to log", "dropped", r.dropped)
+		}
+		*r = relay{since: time.Now(), seen: map[string]bool{}}
+	}
+	switch {
+	case text == "" || r.seen[text]:
+	case routine.MatchString(text):
+		slog.Debug("postgres", "process", source, "text", text)
+	case len(r.seen) >= limit && !strings.HasPrefix(text, "PANIC:") && source != "postmaster":
+		r.dropped++
+	default:
+		r.seen[text] = true
+		slog.Info("postgres", "process", source, "text", text)
+	}
+}

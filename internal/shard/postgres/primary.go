@@ -1,0 +1,171 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/crashpoint"
+	"github.com/sluicedb/sluice/internal/shard/wal"
+)
+
+// Watch returns a context that also ends, with the reason as its cause, when the running PostgreSQL exits or freezes.
+func (s *Server) Watch(ctx context.Context) (context.Context, context.CancelCauseFunc) {
+	return s.running.Load().watch(ctx)
+}
+
+// Promote makes the standby that is fenced at the given position the primary of a new timeline, numbered term.
+func (s *Server) Promote(ctx context.Context, at wal.Position, term uint64) (wal.History, error) {
+	if term <= at.Timeline {
+		return wal.History{}, fmt.Errorf("term %d is not beyond the data's timeline %d", term, at.Timeline)
+	}
+	p := s.running.Load()
+	p.promoted = true
+	settings := map[string]string{}
+	if s.Replicated {
+		settings["synchronous_standby_names"] = "ANY 1 (" + standbyName(term) + ")"
+	}
+	if err := cmp.Or(s.fillHistory(at, term), s.reload(ctx, p, settings)); err != nil {
+		return wal.History{}, err
+	}
+	crashpoint.Reach("history-written")
+	if err := s.write(dataDir+"/promote", "", false); err != nil {
+		return wal.History{}, err
+	}
+	if err := p.Signal(syscall.SIGUSR1); err != nil {
+		return wal.History{}, err
+	}
+	if _, err := p.log.await(ctx, func(state progress) bool { return state.writable }); err != nil {
+		return wal.History{}, err
+	}
+	history, err := s.readHistory(at.System, term)
+	if err == nil && (!history.Contains(at) || s.exists(historyFile(term+1))) {
+		err = fmt.Errorf("promotion from %s did not lead to timeline %d", at, term)
+	}
+	return history, err
+}
+
+// Barrier commits a row through a standby. From then on all that this primary
+// shows is on two members, and on a timeline that wins any later election.
+func (s *Server) Barrier(ctx context.Context, term uint64) error {
+	if !s.Replicated {
+		return nil
+	}
+	conn, err := s.connect(ctx, "")
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	if err := awaitRow(ctx, conn, "SELECT 1 FROM pg_stat_replication WHERE state = 'streaming' AND sync_priority > 0"); err != nil {
+		return err
+	}
+	// A commit that races with its standby's attaching can miss its
+	// acknowledgement. Any later WAL brings another.
+	nudging, stop := context.WithCancel(ctx)
+	defer stop()
+	defer time.AfterFunc(50*time.Millisecond, func() { s.nudge(nudging) }).Stop()
+	row, err := query(ctx, conn, fmt.Sprintf(`
+		CREATE TABLE IF NOT EXISTS public.barrier (one boolean PRIMARY KEY, term bigint NOT NULL);
+		INSERT INTO public.barrier VALUES (true, %d) ON CONFLICT (one) DO UPDATE SET term = excluded.term
+		RETURNING pg_current_wal_insert_lsn()`, term))
+	if err != nil {
+		return err
+	}
+	// A commit also returns when its wait is cancelled, so ask the standbys.
+	return awaitRow(ctx, conn, fmt.Sprintf("SELECT 1 FROM pg_stat_replication WHERE sync_priority > 0 AND flush_lsn > '%s'", row[0]))
+}
+
+func (s *Server) nudge(ctx context.Context) {
+	conn, err := s.connect(ctx, "")
+	if err != nil {
+		return
+	}
+	defer conn.Close(ctx)
+	_ = poll(ctx, func() (bool, error) {
+		_, err := query(ctx, conn, "SET synchronous_commit = local; SELECT pg_logical_emit_message(true, 'sluice', '')")
+		return false, err
+	})
+}
+
+// Admit makes slot the only one of its member, shutting out whoever streamed
+// through another, and then returns the end of the log. A new slot holds on to the WAL that the old one did.
+func (s *Server) Admit(ctx context.Context, slot Slot) (wal.LSN, error) {
+	s.slots.Lock()
+	defer s.slots.Unlock()
+	if last := s.admitted[slot.Member]; slot.Incarnation < last.Incarnation {
+		return 0, fmt.Errorf("%s has been replaced by %s", slot, last)
+	}
+	s.admitted[slot.Member] = slot
+	return s.onSlots(ctx, slot, `
+		LOOP
+			PERFORM pg_terminate_backend(active_pid) FROM pg_replication_slots WHERE starts_with(slot_name, family) AND active;
+			BEGIN
+				PERFORM pg_drop_replication_slot(slot_name) FROM pg_replication_slots
+					WHERE starts_with(slot_name, family) AND (wal_status = 'lost' OR restart_lsn IS NULL);
+				IF NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = wanted) THEN
+					PERFORM pg_copy_physical_replication_slot(slot_name, wanted)
+						FROM (SELECT slot_name FROM pg_replication_slots WHERE starts_with(slot_name, family) LIMIT 1) old;
+					IF NOT FOUND THEN
+						PERFORM pg_create_physical_replication_slot(wanted, true);
+					END IF;
+				END IF;
+				PERFORM pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE starts_with(slot_name, family) AND slot_name <> wanted;
+				EXIT;
+			EXCEPTION WHEN object_in_use THEN
+				PERFORM pg_sleep(0.005);
+			END;
+		END LOOP;`)
+}
+
+// Reserve keeps WAL for a member that has not asked for a slot yet.
+func (s *Server) Reserve(ctx context.Context, member int, term uint64) error {
+	s.slots.Lock()
+	defer s.slots.Unlock()
+	_, err := s.onSlots(ctx, Slot{Member: member, Term: term}, `
+		IF NOT EXISTS (SELECT FROM pg_replication_slots WHERE starts_with(slot_name, family)) THEN
+			PERFORM pg_create_physical_replication_slot(wanted, true);
+		END IF;`)
+	return err
+}
+
+// onSlots runs PL/pgSQL about one member's slots, provided that PostgreSQL is the primary of the slot's term.
+func (s *Server) onSlots(ctx context.Context, slot Slot, body string) (wal.LSN, error) {
+	conn, err := s.connect(ctx, "")
+	if err != nil {
+		return 0, err
+	}
+	defer conn.Close(ctx)
+	row, err := query(ctx, conn, fmt.Sprintf(`DO $$ DECLARE family text = '%s'; wanted name = '%s'; BEGIN
+		IF left(pg_walfile_name(pg_current_wal_lsn()), 8) <> '%08X' THEN RAISE 'the term is over'; END IF;
+		%s END $$; SELECT pg_current_wal_flush_lsn()`, slot.family(), slot, slot.Term, body))
+	if err != nil {
+		return 0, err
+	}
+	return wal.ParseLSN(row[0])
+}
+
+// Covered reports whether a standby other than slot's member has the log up to target on its disk, or soon does.
+func (s *Server) Covered(ctx context.Context, slot Slot, target wal.LSN) bool {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	conn, err := s.connect(ctx, "")
+	if err != nil {
+		return false
+	}
+	defer conn.Close(ctx)
+	return nil == awaitRow(ctx, conn, fmt.Sprintf(`SELECT 1 FROM pg_stat_replication JOIN pg_replication_slots ON pid = active_pid
+		WHERE application_name = '%s' AND NOT starts_with(slot_name, '%s') AND flush_lsn >= '%s'`, standbyName(slot.Term), slot.family(), target))
+}
+
+// Checkpoint writes out PostgreSQL's dirty pages, so that a clean shutdown soon after is quick.
+func (s *Server) Checkpoint(ctx context.Context) error {
+	conn, err := s.connect(ctx, "")
+	if err != nil {
+		return err
+	}
+	_, err = query(ctx, conn, "CHECKPOINT")
+	return errors.Join(err, conn.Close(ctx))
+}

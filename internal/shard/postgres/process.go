@@ -1,0 +1,206 @@
+package postgres
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// command prepares one of PostgreSQL's programs, to run as its user and get the signal if this process dies.
+func (s *Server) command(ctx context.Context, orphaned syscall.Signal, program string, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, filepath.Join(s.Install.Bin, program), args...)
+	cmd.Dir, cmd.ExtraFiles = "/", []*os.File{s.dir}
+	cmd.Env = []string{"PATH=/usr/bin:/bin", "LC_ALL=C", "TZ=UTC", "HOME=" + inherited}
+	if libraries, ok := os.LookupEnv("LD_LIBRARY_PATH"); ok {
+		cmd.Env = append(cmd.Env, "LD_LIBRARY_PATH="+libraries)
+	}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: s.owner, Pdeathsig: orphaned, Setpgid: true}
+	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
+	return cmd
+}
+
+// run runs a program to its end, and returns its output.
+func (s *Server) run(ctx context.Context, program string, args ...string) (string, error) {
+	// The kernel sends Pdeathsig when the thread that started the program ends.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	cmd := s.command(ctx, syscall.SIGKILL, program, args...)
+	out, err := cmd.CombinedOutput()
+	if err != nil {
+		const tail = 1000
+		return "", fmt.Errorf("%s: %w: %s", program, err, bytes.TrimSpace(out[max(0, len(out)-tail):]))
+	}
+	return string(out), nil
+}
+
+// process is one run of the postmaster.
+type process struct {
+	*os.Process
+	log *logReader
+	// exited is closed once the postmaster has gone.
+	exited chan struct{}
+	// promoted means that it may no longer be a standby.
+	promoted bool
+	// limits are the settings that had to be raised for it to start.
+	limits map[string]string
+}
+
+// launch starts the postmaster on the configuration as written.
+func (s *Server) launch(limits map[string]string) (*process, error) {
+	log, err := newLogReader()
+	if err != nil {
+		return nil, err
+	}
+	cmd := s.command(context.Background(), syscall.SIGQUIT, "postgres", "-D", inherited+dataDir, "--config-file="+inherited+configFile)
+	cmd.Stderr = log.input
+	p := &process{log: log, exited: make(chan struct{}), limits: limits}
+	started := make(chan error)
+	go func() {
+		runtime.LockOSThread() // for Pdeathsig
+		defer runtime.UnlockOSThread()
+		defer log.input.Close()
+		err := cmd.Start()
+		p.Process = cmd.Process
+		if started <- err; err == nil {
+			_ = cmd.Wait()
+			close(p.exited)
+		}
+	}()
+	if err := <-started; err != nil {
+		return nil, err
+	}
+	s.running.Store(p)
+	return p, nil
+}
+
+func (p *process) alive() bool {
+	select {
+	case <-p.exited:
+		return false
+	default:
+		return true
+	}
+}
+
+// PID returns the postmaster's process id, or 0.
+func (s *Server) PID() int {
+	if p := s.running.Load(); p != nil && p.alive() {
+		return p.Pid
+	}
+	return 0
+}
+
+// frozen reports whether a signal or a debugger has stopped the postmaster.
+func (p *process) frozen() bool {
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", p.Pid))
+	return bytes.Contains(stat, []byte(") T "))
+}
+
+// Stop returns once no process of PostgreSQL is left. It allows a clean
+// shutdown as much time as patience, and then ends it as a crash would.
+func (s *Server) Stop(patience time.Duration) {
+	p := s.running.Load()
+	if p == nil {
+		return
+	}
+	for _, step := range []struct {
+		signal syscall.Signal
+		wait   time.Duration
+	}{{syscall.SIGINT, patience}, {syscall.SIGQUIT, time.Second}} {
+		if step.wait > 0 && !p.frozen() && p.Signal(step.signal) == nil {
+			select {
+			case <-p.exited:
+			case <-time.After(step.wait):
+			}
+		}
+	}
+	_ = p.Kill()
+	<-p.exited
+	s.running.Store(nil)
+	_ = s.endLeftovers(context.Background()) // the next start tries again, and reports
+}
+
+// endLeftovers kills the backends of a postmaster that died without them, or a
+// frozen postmaster that outlived its node. All have the data directory as their working directory.
+func (s *Server) endLeftovers(ctx context.Context) error {
+	const lockFile = dataDir + "/postmaster.pid"
+	data, err := s.root.Stat(dataDir)
+	if err != nil || !s.exists(lockFile) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	err = poll(ctx, func() (bool, error) {
+		entries, err := os.ReadDir("/proc")
+		none := true
+		for _, entry := range entries {
+			pid, err := strconv.Atoi(entry.Name())
+			if err != nil {
+				continue
+			}
+			if cwd, err := os.Stat("/proc/" + entry.Name() + "/cwd"); err != nil || !os.SameFile(cwd, data) {
+				continue
+			}
+			if name, _ := os.ReadFile("/proc/" + entry.Name() + "/comm"); strings.TrimSpace(string(name)) == "postgres" {
+				none = false
+				_ = syscall.Kill(pid, syscall.SIGKILL)
+			}
+		}
+		return none, err
+	})
+	if err != nil {
+		return fmt.Errorf("ending an earlier PostgreSQL: %w", err)
+	}
+	// The process id in the file may by now be somebody else's.
+	return s.root.RemoveAll(lockFile)
+}
+
+var errFrozen = errors.New("PostgreSQL is frozen")
+
+// watch returns a context that also ends, with the reason as its cause, when PostgreSQL exits or freezes.
+func (p *process) watch(ctx context.Context) (context.Context, context.CancelCauseFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		ticker := time.NewTicker(400 * time.Millisecond)
+		defer ticker.Stop()
+		for was := false; ; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-p.exited:
+				cancel(p.log.exitReason())
+				return
+			case <-ticker.C:
+			}
+			is := p.frozen()
+			if was && is {
+				cancel(errFrozen)
+			}
+			was = is
+		}
+	}()
+	return ctx, cancel
+}
+
+// poll calls done, at growing intervals, until it says yes or fails.
+func poll(ctx context.Context, done func() (bool, error)) error {
+	for pause := time.Millisecond; ; pause = min(pause+pause/4, 200*time.Millisecond) {
+		if ok, err := done(); ok || err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(pause):
+		}
+	}
+}

@@ -1,0 +1,235 @@
+// Package postgres runs one member's PostgreSQL: it makes, starts, fences,
+// promotes, rewinds and copies it. It decides nothing; the election says what to do.
+//
+// PostgreSQL always starts as a standby with no upstream, never restarts itself
+// after a crash, and dies with this process. Only this process and PostgreSQL's
+// user can reach its local socket. A data directory that is being rewound, made
+// or removed never passes for a whole one.
+//
+// One goroutine at a time may call a Server's methods, except for PID, Dial,
+// DataDir, Full, Admit, Reserve, Covered and Checkpoint. The package needs Linux.
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"os/user"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"golang.org/x/sys/unix"
+
+	"github.com/sluicedb/sluice/internal/secret"
+)
+
+// Entries of the server's directory.
+const (
+	dataDir     = "data"
+	partialDir  = "data.partial" // being made or removed
+	completeDir = "data.new"     // whole, and about to replace dataDir
+	rewindMark  = "rewinding"    // while this exists, dataDir counts as empty
+	runDir      = "run"
+	configFile  = "postgresql.conf"
+	accessFile  = "pg_hba.conf"
+	passFile    = "pgpass"
+)
+
+// inherited is how PostgreSQL's programs name the server's directory, which they
+// get as an open file. The real path may be too long for a socket, or lead
+// through directories that are closed to PostgreSQL's user.
+const inherited = "/proc/self/fd/3/"
+
+// Options describe a Server.
+type Options struct {
+	Install Install
+	// Dir is created if it is missing. The caller keeps other nodes out of it.
+	Dir string
+	// Listen is the host:port for replication, and Encrypt says whether that needs TLS.
+	Listen  string
+	Encrypt bool
+	// Replicated is false in a shard of one member.
+	Replicated     bool
+	Secret         secret.Secret
+	SharedBuffers  string
+	MaxWALMB       int
+	MaxConnections int
+	// Settings are the operator's, each "name=value".
+	Settings []string
+}
+
+// Server is one PostgreSQL and its files.
+type Server struct {
+	Options
+	root       *os.Root
+	dir        *os.File
+	owner      *syscall.Credential // nil unless this process is root
+	host, port string
+	settings   map[string]string
+	running    atomic.Pointer[process]
+
+	slots sync.Mutex
+	// admitted is the latest slot of each member.
+	admitted map[int]Slot
+}
+
+// Open prepares a server's directory, ends what an earlier node left running
+// there, and reports the mistakes that waiting would not mend.
+func Open(ctx context.Context, options Options) (*Server, error) {
+	s := &Server{Options: options, admitted: map[int]Slot{}}
+	var err error
+	if s.host, s.port, err = net.SplitHostPort(s.Listen); err != nil {
+		return nil, fmt.Errorf("PostgreSQL's address: %w", err)
+	}
+	if s.settings, err = ParseSettings(s.Settings); err != nil {
+		return nil, err
+	}
+	if s.Dir, err = filepath.Abs(s.Dir); err != nil {
+		return nil, err
+	}
+	if s.owner, err = unprivileged(); err != nil {
+		return nil, err
+	}
+	if err = os.MkdirAll(filepath.Join(s.Dir, runDir), 0o700); err != nil {
+		return nil, err
+	}
+	if s.root, err = os.OpenRoot(s.Dir); err != nil {
+		return nil, err
+	}
+	if s.dir, err = s.root.Open("."); err != nil {
+		return nil, errors.Join(err, s.root.Close())
+	}
+	for _, step := range []func(context.Context) error{s.endLeftovers, s.claim, s.checkVersion, s.checkPort, s.checkSettings} {
+		if err := step(ctx); err != nil {
+			s.Close()
+			return nil, err
+		}
+	}
+	return s, nil
+}
+
+// Close stops PostgreSQL at once and releases the directory.
+func (s *Server) Close() {
+	s.Stop(0)
+	_, _ = s.dir.Close(), s.root.Close()
+}
+
+// unprivileged returns the user that PostgreSQL runs as under root, which it refuses to be.
+func unprivileged() (*syscall.Credential, error) {
+	if os.Geteuid() != 0 {
+		return nil, nil
+	}
+	account, err := user.Lookup("postgres")
+	if err != nil {
+		if account, err = user.Lookup("nobody"); err != nil {
+			return nil, errors.New("PostgreSQL cannot run as root, and there is no user postgres or nobody")
+		}
+	}
+	uid, err1 := strconv.ParseUint(account.Uid, 10, 32)
+	gid, err2 := strconv.ParseUint(account.Gid, 10, 32)
+	return &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}, errors.Join(err1, err2)
+}
+
+// claim gives the directory to PostgreSQL's user alone. A restored copy may have lost owners and modes.
+func (s *Server) claim(context.Context) error {
+	if s.Encrypt {
+		if _, err := s.Secret.WriteCertificates(s.Dir, "replication"); err != nil {
+			return err
+		}
+	}
+	if err := s.root.Chmod(dataDir, 0o700); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := s.root.Chmod(".", 0o700); err != nil || s.owner == nil {
+		return err
+	}
+	return fs.WalkDir(s.root.FS(), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		info, err := entry.Info()
+		if err != nil {
+			return err
+		}
+		if info.Sys().(*syscall.Stat_t).Uid != s.owner.Uid {
+			return s.give(name)
+		}
+		if name == dataDir {
+			return fs.SkipDir
+		}
+		return nil
+	})
+}
+
+func (s *Server) give(name string) error {
+	if s.owner == nil {
+		return nil
+	}
+	return s.root.Lchown(name, int(s.owner.Uid), int(s.owner.Gid))
+}
+
+func (s *Server) checkVersion(context.Context) error {
+	version, err := s.root.ReadFile(dataDir + "/PG_VERSION")
+	if err == nil && len(version) > 0 && string(version) != fmt.Sprintln(s.Install.Version) {
+		return fmt.Errorf("%s holds data of PostgreSQL %.2s, but %s is PostgreSQL %d: set SLUICE_PG_BIN", s.DataDir(), version, s.Install.Bin, s.Install.Version)
+	}
+	return nil
+}
+
+func (s *Server) checkPort(context.Context) error {
+	if !s.Replicated {
+		return nil
+	}
+	listener, err := net.Listen("tcp", s.Listen)
+	if err != nil {
+		return fmt.Errorf("PostgreSQL's address: %w", err)
+	}
+	return listener.Close()
+}
+
+// DataDir returns the absolute path of the data directory.
+func (s *Server) DataDir() string { return filepath.Join(s.Dir, dataDir) }
+
+// Full reports whether the disk has too little room left to go on writing.
+func (s *Server) Full() bool {
+	const reserve = 32 << 20
+	var disk unix.Statfs_t
+	return unix.Fstatfs(int(s.dir.Fd()), &disk) == nil && disk.Bavail*uint64(disk.Bsize) < reserve
+}
+
+// Dial reaches PostgreSQL's local socket, where any role logs in without a password.
+func (s *Server) Dial(ctx context.Context) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "unix", fmt.Sprintf("/proc/self/fd/%d/%s/.s.PGSQL.%s", s.dir.Fd(), runDir, s.port))
+}
+
+// connect logs in to the local PostgreSQL as its superuser, whatever the environment says.
+func (s *Server) connect(ctx context.Context, replication string) (*pgconn.PgConn, error) {
+	config, err := pgconn.ParseConfig("host=/local port=5432 user=postgres dbname=postgres sslmode=disable target_session_attrs=any")
+	if err != nil {
+		return nil, err
+	}
+	config.RuntimeParams = map[string]string{"application_name": "sluice election", "replication": cmp.Or(replication, "off")}
+	config.DialFunc = func(ctx context.Context, _, _ string) (net.Conn, error) { return s.Dial(ctx) }
+	return pgconn.ConnectConfig(ctx, config)
+}
+
+// query runs SQL, and returns the first row of its last result as text, or nil.
+func query(ctx context.Context, conn *pgconn.PgConn, sql string) ([]string, error) {
+	results, err := conn.Exec(ctx, sql).ReadAll()
+	if err != nil || len(results) == 0 || len(results[len(results)-1].Rows) == 0 {
+		return nil, err
+	}
+	var row []string
+	for _, value := range results[len(results)-1].Rows[0] {
+		row = append(row, string(value))
+	}
+	return row, nil
+}

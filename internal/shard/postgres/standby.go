@@ -1,0 +1,288 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/sluicedb/sluice/internal/crashpoint"
+	"github.com/sluicedb/sluice/internal/shard/wal"
+)
+
+// cleanStop is how long a standby may take to shut down when something depends on its doing so cleanly.
+const cleanStop = 10 * time.Minute
+
+// Fence leaves PostgreSQL running as a standby that receives nothing and has
+// replayed all the WAL it holds, and returns its position. Without data, it
+// returns the zero position. After an error PostgreSQL is stopped.
+func (s *Server) Fence(ctx context.Context) (wal.Position, error) {
+	at, err := s.fence(ctx)
+	if err != nil && ctx.Err() == nil {
+		s.Stop(0)
+	}
+	return at, err
+}
+
+func (s *Server) fence(ctx context.Context) (wal.Position, error) {
+	p := s.running.Load()
+	if p != nil && (p.promoted || s.detach(ctx, p) != nil) {
+		if ctx.Err() != nil {
+			return wal.Position{}, ctx.Err()
+		}
+		s.Stop(0)
+		p = nil
+	}
+	if p == nil {
+		if err := s.tidy(); err != nil || !s.exists(dataDir) {
+			return wal.Position{}, err
+		}
+		if err := s.recover(ctx); err != nil {
+			return wal.Position{}, err
+		}
+	}
+	at, err := s.position(ctx)
+	if err != nil {
+		return at, err
+	}
+	files, err := s.listWAL()
+	if err != nil {
+		return at, err
+	}
+	if files.newest > at.Timeline {
+		s.Stop(cleanStop)
+		if err := s.forget(files, at.Timeline); err != nil {
+			return at, err
+		}
+		return s.fence(ctx)
+	}
+	return at, s.fillHistory(at, at.Timeline)
+}
+
+// reload gives a running standby new settings. Recovery has the signal before the call returns.
+func (s *Server) reload(ctx context.Context, p *process, settings map[string]string) error {
+	if err := s.configure(p.limits, settings); err != nil {
+		return err
+	}
+	if err := p.Signal(syscall.SIGHUP); err != nil {
+		return p.log.exitReason()
+	}
+	p.wakeRecovery()
+	return p.log.mark(ctx)
+}
+
+func (p *process) wakeRecovery() {
+	if state, _ := p.log.current(); state.startupPID > 0 && p.alive() {
+		_ = syscall.Kill(state.startupPID, syscall.SIGHUP)
+	}
+}
+
+// detach takes a standby's upstream away. Recovery's first wait after the
+// reload shows that the receiver has gone for good, but may come before it has
+// read what the receiver wrote last. The second follows a pass over all of it.
+func (s *Server) detach(ctx context.Context, p *process) error {
+	ctx, cancel := p.watch(ctx)
+	defer cancel(nil)
+	if err := s.reload(ctx, p, nil); err != nil {
+		return err
+	}
+	for waits := 1; waits <= 2; waits++ {
+		p.wakeRecovery()
+		state, err := p.log.await(ctx, func(state progress) bool { return state.waits >= waits || state.paused })
+		if err != nil || state.paused {
+			return cmp.Or(err, state.pause())
+		}
+	}
+	return nil
+}
+
+// start launches a stopped server as a standby.
+func (s *Server) start(ctx context.Context, settings map[string]string) (*process, error) {
+	if err := s.endLeftovers(ctx); err != nil {
+		return nil, err
+	}
+	c, err := s.readControl(ctx)
+	if err != nil {
+		return nil, err
+	}
+	limits := c.limits(s.base())
+	err = errors.Join(
+		s.write(dataDir+"/standby.signal", "", false),
+		s.configure(limits, settings),
+		s.writeAccess(),
+		s.write(dataDir+"/postgresql.auto.conf", "", false),
+		s.root.RemoveAll(runDir+"/.s.PGSQL."+s.port+".lock"),
+		s.dropSlotFiles(),
+	)
+	if err != nil {
+		return nil, err
+	}
+	return s.launch(limits)
+}
+
+// dropSlotFiles removes the slots of an earlier term, which would hold WAL back and admit its standbys.
+func (s *Server) dropSlotFiles() error {
+	const slotDir = dataDir + "/pg_replslot"
+	entries, err := s.list(slotDir)
+	for _, entry := range entries {
+		err = errors.Join(err, s.root.RemoveAll(slotDir+"/"+entry.Name()))
+	}
+	return err
+}
+
+// recover starts a stopped server with no upstream, and waits until it has replayed all its WAL.
+func (s *Server) recover(ctx context.Context) error {
+	files, err := s.listWAL()
+	if err != nil && !s.exists(walDir) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	if err = cmp.Or(err, s.forget(files, files.written)); err != nil {
+		return err
+	}
+	p, err := s.start(ctx, nil)
+	if err != nil {
+		return err
+	}
+	watched, cancel := p.watch(ctx)
+	defer cancel(nil)
+	state, err := p.log.await(watched, func(state progress) bool { return state.waits > 0 || state.paused })
+	if err != nil || state.paused || state.consistent {
+		return cmp.Or(err, state.pause())
+	}
+	s.Stop(0)
+	// A crash can leave a new timeline's first segment shorter than the old
+	// one's that it hides. If the files need nothing of that timeline, drop it.
+	c, err := s.readControl(ctx)
+	if err != nil {
+		return err
+	}
+	needed, err := c.recovered()
+	if err != nil || needed.Empty() || needed.Timeline >= files.written {
+		return fmt.Errorf("%w: its WAL ends before its files are consistent", ErrDamaged)
+	}
+	if files, err = s.listWAL(); err != nil {
+		return err
+	}
+	if err := s.forget(files, files.written-1); err != nil {
+		return err
+	}
+	return s.recover(ctx)
+}
+
+// position returns where a fenced standby stands.
+func (s *Server) position(ctx context.Context) (wal.Position, error) {
+	p := s.running.Load()
+	watched, cancel := p.watch(ctx)
+	defer cancel(nil)
+	const waitsUntilOpen = 20
+	state, err := p.log.await(watched, func(state progress) bool { return state.readable || state.waits > waitsUntilOpen })
+	if err != nil {
+		return wal.Position{}, err
+	}
+	if !state.readable {
+		// A standby takes no connections while its log ends within a
+		// transaction that had over 64 subtransactions at the last checkpoint.
+		at, err := s.settle(ctx)
+		if err != nil {
+			return at, err
+		}
+		return at, s.recover(ctx)
+	}
+	conn, err := s.connect(watched, "database")
+	if err != nil {
+		return wal.Position{}, err
+	}
+	defer conn.Close(ctx)
+	system, err := query(watched, conn, "IDENTIFY_SYSTEM")
+	if err != nil {
+		return wal.Position{}, err
+	}
+	replayed, err := query(watched, conn, "SELECT pg_last_wal_replay_lsn()")
+	if err != nil {
+		return wal.Position{}, err
+	}
+	return parsePosition(system[0], system[1], replayed[0])
+}
+
+// settle stops a fenced standby so that its control file holds its exact
+// position, which only a clean shutdown that finds no new checkpoint writes there.
+func (s *Server) settle(ctx context.Context) (wal.Position, error) {
+	for {
+		before, err := s.readControl(ctx)
+		if err != nil {
+			return wal.Position{}, err
+		}
+		s.Stop(cleanStop)
+		after, err := s.readControl(ctx)
+		if err != nil {
+			return wal.Position{}, err
+		}
+		if state := after["Database cluster state"]; state != "shut down in recovery" {
+			return wal.Position{}, fmt.Errorf("PostgreSQL did not shut down cleanly: it is %s", state)
+		}
+		if after.checkpoint() == before.checkpoint() {
+			return after.recovered()
+		}
+		if err := s.recover(ctx); err != nil {
+			return wal.Position{}, err
+		}
+	}
+}
+
+// Follow attaches a fenced standby to upstream, calls caughtUp once it has
+// replayed target, and returns when it cannot go on. PostgreSQL stays attached until the next Fence.
+func (s *Server) Follow(ctx context.Context, upstream Upstream, target wal.LSN, caughtUp func()) error {
+	p := s.running.Load()
+	if err := s.reload(ctx, p, s.streaming(upstream, standbyName(upstream.Slot.Term))); err != nil {
+		return err
+	}
+	crashpoint.Reach("standby-attached")
+	ctx, cancel := p.streams(ctx)
+	defer cancel(nil)
+	if err := s.awaitReplay(ctx, p, target); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	caughtUp()
+	<-ctx.Done()
+	return context.Cause(ctx)
+}
+
+// streams returns a context that also ends, with the reason as its cause, when the standby cannot go on.
+func (p *process) streams(ctx context.Context) (context.Context, context.CancelCauseFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		state, err := p.log.await(ctx, func(state progress) bool { return state.trouble != nil || state.paused })
+		cancel(cmp.Or(err, state.trouble, state.pause()))
+	}()
+	go func() {
+		select {
+		case <-p.exited:
+			cancel(p.log.exitReason())
+		case <-ctx.Done():
+		}
+	}()
+	return ctx, cancel
+}
+
+func (s *Server) awaitReplay(ctx context.Context, p *process, target wal.LSN) error {
+	if _, err := p.log.await(ctx, func(state progress) bool { return state.readable }); err != nil {
+		return err
+	}
+	conn, err := s.connect(ctx, "")
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	return awaitRow(ctx, conn, fmt.Sprintf("SELECT 1 WHERE pg_last_wal_replay_lsn() >= '%s'", target))
+}
+
+func awaitRow(ctx context.Context, conn *pgconn.PgConn, sql string) error {
+	return poll(ctx, func() (bool, error) {
+		row, err := query(ctx, conn, sql)
+		return row != nil, err
+	})
+}

@@ -1,0 +1,135 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"github.com/sluicedb/sluice/internal/meta/topology"
+	"github.com/sluicedb/sluice/internal/shard/election"
+)
+
+var errTermOver = errors.New("a later term has begun")
+
+// record returns the watched copy of the shard's record.
+func (n *node) record() topology.Shard { return n.topology.Current().Shards[n.Shard] }
+
+func electionRecord(shard topology.Shard) election.Record {
+	record := election.Record{Term: shard.Term, Served: shard.Served}
+	for i, member := range shard.Members {
+		record.Roster[i] = member.Incarnation
+	}
+	return record
+}
+
+// update changes the shard's record, starting from a copy that may be stale, and returns it as written.
+func (n *node) update(ctx context.Context, shard topology.Shard, change func(*topology.Shard) error) (topology.Shard, error) {
+	for {
+		next := shard
+		next.Members = slices.Clone(shard.Members)
+		if err := change(&next); err != nil {
+			return shard, err
+		}
+		current, swapped, err := n.topology.Swap(ctx, n.Shard, next)
+		if swapped || err != nil {
+			return next, err
+		}
+		shard = current
+	}
+}
+
+// enrol gives this node the member's next incarnation, and waits until the shard has all its members.
+func (n *node) enrol(ctx context.Context, home *home, size int) (election.ID, election.Record, error) {
+	self := topology.Member{Name: n.Name, Addr: n.Addr, PostgresAddr: n.PostgresAddr}
+	isSelf := func(m topology.Member) bool { return m.Name == n.Name }
+	shard, err := n.topology.Read(ctx, n.Shard)
+	if err == nil && !slices.ContainsFunc(shard.Members, isSelf) {
+		shard, err = n.topology.Register(ctx, n.Shard, self)
+	}
+	if err == nil {
+		shard, err = n.update(ctx, shard, func(shard *topology.Shard) error {
+			last := &shard.Members[slices.IndexFunc(shard.Members, isSelf)]
+			// Otherwise a replaced node that is restarted would push its replacement out again.
+			if last.Addr != n.Addr && home.Incarnation != 0 && home.Incarnation < last.Incarnation {
+				return fmt.Errorf("%s has moved to %s: to move it here, start it on an empty directory", n.Name, last.Addr)
+			}
+			self.Incarnation = last.Incarnation + 1
+			*last = self
+			if shard.Primary == n.Name {
+				shard.Primary = ""
+			}
+			return nil
+		})
+	}
+	if err != nil {
+		return election.ID{}, election.Record{}, err
+	}
+	home.Incarnation = self.Incarnation
+	if err := home.save(); err != nil {
+		slog.Warn("cannot write "+identityFile, "error", err) // a member with a full disk must still start
+	}
+	// A member's index is its place among all the names. No term is taken before they are known.
+	for len(shard.Members) < size {
+		changed := n.topology.Changed()
+		if watched := n.record(); len(watched.Members) == size {
+			shard = watched
+			continue
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return election.ID{}, election.Record{}, ctx.Err()
+		}
+	}
+	id, record := election.ID{Index: slices.IndexFunc(shard.Members, isSelf), Incarnation: self.Incarnation}, electionRecord(shard)
+	record.Roster[id.Index] = max(record.Roster[id.Index], id.Incarnation)
+	return id, record, nil
+}
+
+// takeTerm moves the shard from the given term to the next, unless another member does.
+func (n *node) takeTerm(ctx context.Context, from uint64) election.TookTerm {
+	shard, err := n.record(), error(nil)
+	if shard.Term < from || len(shard.Members) < n.size {
+		shard, err = n.topology.Read(ctx, n.Shard)
+	}
+	if err == nil {
+		shard, err = n.update(ctx, shard, func(shard *topology.Shard) error {
+			if shard.Term != from {
+				return errTermOver
+			}
+			shard.Term, shard.Candidate, shard.Primary = from+1, n.Name, ""
+			return nil
+		})
+	}
+	if err != nil && !errors.Is(err, errTermOver) {
+		slog.Warn("cannot take a term", "error", err)
+		return election.TookTerm{}
+	}
+	return election.TookTerm{Won: err == nil, Record: electionRecord(shard)}
+}
+
+// publish names this member as the primary of term, for gateways to find.
+func (n *node) publish(ctx context.Context, term uint64) error {
+	shard, err := n.topology.Read(ctx, n.Shard)
+	if err != nil {
+		return err
+	}
+	_, err = n.update(ctx, shard, func(shard *topology.Shard) error {
+		if shard.Term != term || shard.Members[n.id.Index].Incarnation != n.id.Incarnation {
+			return errTermOver
+		}
+		shard.Primary, shard.Served = n.Name, term
+		return nil
+	})
+	return err
+}
+
+// peer returns the addresses of the member at index, which are empty until the watched copy has all members.
+func (n *node) peer(index int) topology.Member {
+	if members := n.record().Members; len(members) == n.size {
+		return members[index]
+	}
+	return topology.Member{}
+}

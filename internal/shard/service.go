@@ -1,0 +1,40 @@
+package shard
+
+import (
+	"context"
+	"sync"
+
+	"github.com/sluicedb/sluice/internal/link"
+	"github.com/sluicedb/sluice/internal/meta/oracle"
+	"github.com/sluicedb/sluice/internal/shard/primary"
+)
+
+// service is what a node does for gateways while it leads.
+type service interface {
+	Register(*link.Mux)
+	Serve(context.Context, primary.Term) error
+	Stats() primary.Stats
+}
+
+type primaryService struct {
+	*primary.Service
+	oracle *oracle.Client
+}
+
+func newPrimary(n *node) service {
+	ticks := oracle.NewClient(n.Meta, n.dialer)
+	return primaryService{oracle: ticks, Service: primary.New(primary.Config{
+		Shard: n.Shard, Topology: n.topology, Oracle: ticks, Dialer: n.dialer, Secret: n.Secret,
+		Retention: n.Retention, MaxBackends: n.MaxBackends,
+	})}
+}
+
+// Serve runs the oracle's client only during a term, so that standbys cost the oracle nothing.
+func (s primaryService) Serve(ctx context.Context, term primary.Term) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var ticking sync.WaitGroup
+	defer ticking.Wait()
+	defer cancel()
+	ticking.Go(func() { _ = s.oracle.Run(ctx) })
+	return s.Service.Serve(ctx, term)
+}

@@ -1,0 +1,200 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sluicedb/sluice/internal/crashpoint"
+	"github.com/sluicedb/sluice/internal/shard/election"
+	"github.com/sluicedb/sluice/internal/shard/postgres"
+	"github.com/sluicedb/sluice/internal/shard/primary"
+	"github.com/sluicedb/sluice/internal/shard/wal"
+)
+
+// handoverTime is how long a primary that resigns may take to shut down cleanly, which spares it a rewind.
+const handoverTime = 200 * time.Millisecond
+
+var errHandover = errors.New("handing over")
+
+// env is the node as its election.Member sees it. The methods run under the node's lock.
+type env node
+
+func (e *env) Send(to int, m election.Message) {
+	if stream := e.peers[to].Load(); stream != nil {
+		stream.Send(envelope{e.Shard, m})
+	}
+}
+
+func (e *env) Lease(until time.Duration) { e.leasedUntil.Store(int64(until)) }
+
+func (e *env) TakeTerm(from uint64) {
+	n := (*node)(e)
+	go func() {
+		ctx, cancel := context.WithTimeout(n.ctx, 5*time.Second)
+		defer cancel()
+		took := n.takeTerm(ctx, from)
+		if took.Won {
+			slog.Info("term taken", "term", took.Record.Term)
+			crashpoint.Reach("term-taken")
+		}
+		n.handle(took)
+	}()
+}
+
+func (e *env) Admit(term uint64, peer election.ID, join election.Join) {
+	n := (*node)(e)
+	go func() {
+		admitted := election.Admitted{Term: term, Peer: peer}
+		slot := postgres.Slot{Member: peer.Index, Term: term, Incarnation: peer.Incarnation}
+		if target, err := n.postgres.Admit(n.ctx, slot); err != nil {
+			slog.Warn("cannot admit a standby", "member", n.peer(peer.Index).Name, "error", err)
+		} else {
+			crashpoint.Reach("standby-admitted")
+			covered := join.Discard && n.postgres.Covered(n.ctx, slot, target)
+			admitted.Admission = election.Admission{Number: join.Number, Target: target, Covered: covered}
+		}
+		n.handle(admitted)
+	}()
+}
+
+func (e *env) Start(task election.Task) {
+	n := (*node)(e)
+	ctx, cancel := context.WithCancelCause(n.ctx)
+	n.cancel = cancel
+	go func() {
+		defer cancel(nil)
+		began := time.Now()
+		at, err := n.perform(ctx, task)
+		if err != nil && ctx.Err() == nil {
+			slog.Warn(task.Kind.String()+" failed", "term", task.Term, "error", err)
+			taskFailures.WithLabelValues(task.Kind.String()).Inc()
+			n.mu.Lock()
+			n.problem = err.Error()
+			n.mu.Unlock()
+		} else {
+			slog.Info(task.Kind.String()+" ended", "term", task.Term, "position", cmp.Or(at, task.Position).String(), "took", time.Since(began))
+		}
+		stale := errors.Is(err, postgres.ErrStranded) || errors.Is(err, postgres.ErrDamaged)
+		n.handle(election.Finished{Position: at, Failed: err != nil, Stale: stale})
+	}()
+}
+
+func (e *env) Cancel(gently bool) {
+	if gently {
+		e.cancel(errHandover)
+	}
+	e.cancel(nil)
+}
+
+func (n *node) perform(ctx context.Context, task election.Task) (at wal.Position, err error) {
+	upstream := postgres.Upstream{
+		Addr: n.peer(task.Leader.Index).PostgresAddr,
+		Slot: postgres.Slot{Member: n.id.Index, Term: task.Term, Incarnation: n.id.Incarnation},
+	}
+	if task.Leader.Incarnation > n.peer(task.Leader.Index).Incarnation {
+		shard, err := n.topology.Read(ctx, n.Shard)
+		if err != nil {
+			return at, err
+		}
+		upstream.Addr = shard.Members[task.Leader.Index].PostgresAddr
+	}
+	switch task.Kind {
+	case election.Fence:
+		at, err = n.postgres.Fence(ctx)
+		crashpoint.Reach("fenced")
+	case election.Found:
+		err = n.postgres.Init(ctx)
+	case election.Lead:
+		err = n.lead(ctx, task)
+	case election.Follow:
+		err = n.postgres.Follow(ctx, upstream, task.Target, func() { n.handle(election.CaughtUp{}) })
+	case election.Rejoin:
+		err = n.rejoin(ctx, upstream, task.Diverged)
+	case election.Copy:
+		err = n.postgres.Copy(ctx, upstream)
+	}
+	return at, err
+}
+
+func (n *node) rejoin(ctx context.Context, upstream postgres.Upstream, diverged bool) error {
+	if diverged {
+		err := n.postgres.Rewind(ctx, upstream)
+		if err == nil || ctx.Err() != nil {
+			return err
+		}
+		slog.Warn("cannot rewind, so taking a new copy", "error", err)
+	}
+	if err := n.postgres.Discard(); err != nil {
+		return err
+	}
+	return n.postgres.Copy(ctx, upstream)
+}
+
+// lead is one term as the primary. PostgreSQL never outlives it: a restart reuses transaction ids.
+func (n *node) lead(ctx context.Context, task election.Task) error {
+	var over atomic.Bool
+	watched, cancel := n.postgres.Watch(ctx)
+	defer cancel(nil)
+	group, term := errgroup.WithContext(watched)
+	group.Go(func() error {
+		leased := func() bool { return int64(now()) < n.leasedUntil.Load() && !over.Load() }
+		err := n.serve(term, group, task, leased)
+		return cmp.Or(context.Cause(term), err, errors.New("the primary's service ended"))
+	})
+	<-term.Done()
+	// Stopping PostgreSQL ends the wait of commits that no standby has yet, and so shows them.
+	over.Store(true)
+	if errors.Is(context.Cause(ctx), errHandover) {
+		n.postgres.Stop(handoverTime)
+		crashpoint.Reach("handed-over")
+	}
+	n.postgres.Stop(0)
+	return group.Wait()
+}
+
+func (n *node) serve(ctx context.Context, group *errgroup.Group, task election.Task, leased func() bool) error {
+	began := time.Now()
+	crashpoint.Reach("appointed")
+	history, err := n.postgres.Promote(ctx, task.Position, task.Term)
+	if err != nil {
+		return err
+	}
+	crashpoint.Reach("promoted")
+	n.handle(election.Promoted{History: history})
+	promoted := time.Since(began)
+	if err := n.postgres.Barrier(ctx, task.Term); err != nil {
+		return err
+	}
+	crashpoint.Reach("barrier-committed")
+	barrier := time.Since(began) - promoted
+	ready := func() {
+		group.Go(func() error {
+			if err := n.publish(ctx, task.Term); err != nil {
+				return err
+			}
+			crashpoint.Reach("published")
+			n.handle(election.Serving{})
+			slog.Info("serving", "term", task.Term, "promotion", promoted, "barrier", barrier, "start", time.Since(began)-promoted-barrier)
+			n.reserveWAL(ctx, task.Term)
+			return nil
+		})
+	}
+	return n.service.Serve(ctx, primary.Term{Number: task.Term, DataDir: n.postgres.DataDir(), Dial: n.postgres.Dial, Leased: leased, Ready: ready})
+}
+
+func (n *node) reserveWAL(ctx context.Context, term uint64) {
+	for i := range n.size {
+		if i == n.id.Index {
+			continue
+		}
+		if err := n.postgres.Reserve(ctx, i, term); err != nil && ctx.Err() == nil {
+			slog.Warn("cannot keep WAL for a member", "member", n.peer(i).Name, "error", err)
+		}
+	}
+}
