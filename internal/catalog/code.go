@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
@@ -18,10 +19,6 @@ type code struct {
 type mention struct {
 	Name
 	table, written, called bool
-}
-
-func (c *code) mayWrite(table string) bool {
-	return c.dynamic || slices.ContainsFunc(c.mentions, func(m mention) bool { return m.written && m.Name.Name == table })
 }
 
 type word struct {
@@ -55,77 +52,123 @@ func scanWords(source string) ([]word, bool) {
 
 var (
 	ddlWords   = []string{"create", "alter", "drop", "grant", "revoke", "comment", "refresh", "reindex", "cluster", "security", "reassign"}
-	clockWords = []string{"current_timestamp", "current_date", "current_time", "localtime", "localtimestamp"}
+	clockWords = []string{"current_timestamp", "current_date", "current_time", "localtime", "localtimestamp", "'now'", "'today'"}
 	// A statement starts after one of these.
-	statementOpeners = []string{"", ";", "begin", "then", "else", "loop", "atomic"}
-	stateWords       = []string{"set", "reset", "lock", "notify", "listen", "unlisten", "prepare", "deallocate", "discard", "open", "declare", "call", "load"}
+	statementOpeners = []string{";", "begin", "then", "else", "loop", "atomic"}
+	stateWords       = []string{"set", "reset", "lock", "notify", "listen", "unlisten", "prepare", "deallocate", "discard", "open", "call", "load"}
 	// A table's name follows one of the openers, or a comma or parenthesis in the list that one of them began.
 	tableOpeners = []string{"from", "join", "using", "table", "only", "lock", "update", "truncate", "copy"}
 	listClosers  = []string{"select", "where", "set", "values", "returning", "perform", ";", "loop"}
 )
 
-func scanCode(source string) *code {
-	words, ok := scanWords(source)
-	c := &code{dynamic: !ok}
-	at := func(i int) string {
-		if i < 0 || i >= len(words) || !words[i].keyword {
-			return ""
-		}
-		return words[i].text
-	}
+// scanner walks through the words of a body.
+type scanner struct {
+	code
+	words []word
 	// listing says, for each open parenthesis, whether a list of tables is under way.
-	listing := []bool{false}
-	verb := ""
-	for i, w := range words {
-		top := len(listing) - 1
-		switch text := at(i); {
-		case text == "(":
-			listing = append(listing, listing[top] && (at(i-1) == "," || at(i-1) == "(" || slices.Contains(tableOpeners, at(i-1))))
-		case text == ")" && top > 0:
-			listing = listing[:top]
-		case slices.Contains(listClosers, text):
-			listing[top] = false
-		case slices.Contains(tableOpeners, text):
-			listing[top] = true
-		}
-		if slices.Contains(statementOpeners, at(i-1)) && at(i+1) != ":=" && at(i+1) != "=" {
-			c.noteStatement(at(i))
-		}
-		switch at(i) {
-		case "insert", "update", "delete", "merge", "truncate", "copy", "share":
-			c.writes, verb = true, at(i)
-		case "execute":
-			c.dynamic = c.dynamic || at(i+1) != "function" && at(i+1) != "procedure" && at(i+1) != "on"
-		case ";":
-			verb = ""
-		}
-		c.clock = c.clock || slices.Contains(clockWords, at(i))
-		if !w.name || at(i+1) == "." {
-			continue
-		}
-		m, start := mention{Name: Name{Name: w.text}, called: at(i+1) == "("}, i
-		if at(i-1) == "." && i >= 2 {
-			m.Schema = words[i-2].text
-		}
-		for at(start-1) == "." {
-			start -= 2
-		}
-		before := start - 1
-		for at(before) == "only" || at(before) == "(" && at(before-1) == "only" {
-			before--
-		}
-		m.written = at(before) == "into" && (at(before-1) == "insert" || at(before-1) == "merge") ||
-			at(before) == "from" && at(before-1) == "delete" || at(before) == "update" || verb == "truncate" || verb == "copy"
-		m.table = m.written || slices.Contains(tableOpeners, at(before)) || listing[len(listing)-1] && (at(before) == "," || at(before) == "(")
-		if m.table || m.called {
-			c.mentions = append(c.mentions, m)
-		}
-	}
-	return c
+	listing []bool
+	// statement is the first word of the current statement.
+	statement string
 }
 
-func (c *code) noteStatement(first string) {
-	c.ddl = c.ddl || slices.Contains(ddlWords, first)
-	c.dynamic = c.dynamic || first == "do"
-	c.writes = c.writes || c.ddl || slices.Contains(stateWords, first) && first != "declare"
+// at returns word i if it can be a keyword or punctuation.
+func (s *scanner) at(i int) string {
+	if i < 0 || i >= len(s.words) || !s.words[i].keyword {
+		return ""
+	}
+	return s.words[i].text
+}
+
+func scanCode(source string) *code {
+	words, ok := scanWords(source)
+	s := scanner{code: code{dynamic: !ok}, words: words, listing: []bool{false}}
+	for i, w := range words {
+		s.trackStatement(i)
+		// The names in DDL are those of objects, not of rows that it uses.
+		if slices.Contains(ddlWords, s.statement) {
+			continue
+		}
+		s.trackLists(i)
+		s.noteKeyword(i)
+		if w.name && s.at(i+1) != "." {
+			s.noteName(i)
+		}
+	}
+	return &s.code
+}
+
+func (s *scanner) trackStatement(i int) {
+	if s.at(i) == ";" {
+		s.statement = ""
+	}
+	opens := i == 0 || slices.Contains(statementOpeners, s.at(i-1))
+	if !opens || slices.Contains(ddlWords, s.statement) || !s.words[i].name {
+		return
+	}
+	// In CASE ... THEN comment END, or in an assignment, the word is a name. DDL goes on with a keyword.
+	first, next := s.at(i), s.at(i+1)
+	if slices.Contains(ddlWords, first) && (next == "" || !s.words[i+1].name || slices.Contains([]string{"end", "else", "when", "is"}, next)) {
+		return
+	}
+	s.statement = first
+	s.ddl = s.ddl || slices.Contains(ddlWords, first)
+	s.dynamic = s.dynamic || first == "do"
+	s.writes = s.writes || s.ddl || slices.Contains(stateWords, first)
+}
+
+func (s *scanner) trackLists(i int) {
+	top := len(s.listing) - 1
+	switch text, before := s.at(i), s.at(i-1); {
+	case text == "(":
+		s.listing = append(s.listing, s.listing[top] && (before == "," || before == "(" || slices.Contains(tableOpeners, before)))
+	case text == ")" && top > 0:
+		s.listing = s.listing[:top]
+	case slices.Contains(listClosers, text):
+		s.listing[top] = false
+	case slices.Contains(tableOpeners, text):
+		s.listing[top] = true
+	}
+}
+
+// ddlLiteral matches the start of a string that holds DDL.
+var ddlLiteral = regexp.MustCompile(`(?i)^(e?'|\$\w*\$)\s*(alter|create|drop|grant|revoke|comment)\s[^;]*;?\s*('|\$\w*\$)$`)
+
+func (s *scanner) noteKeyword(i int) {
+	switch text := s.at(i); text {
+	case "insert", "update", "delete", "merge", "truncate", "copy", "share":
+		s.writes = true
+	case "execute":
+		if s.at(i+1) == "format" && s.at(i+2) == "(" {
+			i += 2
+		}
+		if ddlLiteral.MatchString(s.at(i + 1)) {
+			s.ddl, s.writes = true, true
+		} else {
+			s.dynamic = true
+		}
+	default:
+		// A literal such as 'now' is read as the time of the shard that runs it.
+		s.clock = s.clock || slices.Contains(clockWords, strings.ToLower(text))
+	}
+}
+
+func (s *scanner) noteName(i int) {
+	m, start := mention{Name: Name{Name: s.words[i].text}, called: s.at(i+1) == "("}, i
+	if s.at(i-1) == "." && i >= 2 {
+		m.Schema = s.words[i-2].text
+	}
+	for s.at(start-1) == "." {
+		start -= 2
+	}
+	before := start - 1
+	for s.at(before) == "only" || s.at(before) == "(" && s.at(before-1) == "only" {
+		before--
+	}
+	opener, verb := s.at(before), s.at(before-1)
+	m.written = opener == "into" && (verb == "insert" || verb == "merge") || opener == "from" && verb == "delete" ||
+		opener == "update" || s.statement == "truncate" || s.statement == "copy"
+	m.table = m.written || slices.Contains(tableOpeners, opener) || s.listing[len(s.listing)-1] && (opener == "," || opener == "(")
+	if m.table || m.called {
+		s.mentions = append(s.mentions, m)
+	}
 }

@@ -15,6 +15,8 @@ type Usage struct {
 	Writes, Varies bool
 	// Rows says that the code uses the rows of users' tables or sequences, and DDL that it holds DDL.
 	Rows, DDL bool
+	// Dynamic says that it runs SQL other than DDL that is only known at run time.
+	Dynamic bool
 }
 
 func (u *Usage) widen(reach Reach, why string) {
@@ -59,6 +61,9 @@ func (c *Catalog) deriveReach() {
 	}
 }
 
+// DistributionFunctions are the functions that declare placement. A statement that calls one is DDL.
+var DistributionFunctions = []string{"create_distributed_table", "create_reference_table", "create_distributed_function"}
+
 // sqlRunners are the functions of trusted extensions that run the SQL that they are given.
 var sqlRunners = []string{"crosstab", "crosstab2", "crosstab3", "crosstab4", "connectby"}
 
@@ -76,6 +81,10 @@ func (c *Catalog) functionUsage(f *Function, named map[string][]*Relation) Usage
 	u := c.usage(f.code, named)
 	if f.Language != "sql" && f.Language != "plpgsql" && f.Language != "" {
 		u = Usage{Reach: c.dynamicReach(), Why: "is written in " + f.Language, Writes: true, Varies: true}
+	}
+	if u.DDL {
+		u.Reach, u.Why = Unknown, "holds DDL, which would change one shard alone"
+		return u
 	}
 	if !f.Declared {
 		return u
@@ -99,11 +108,12 @@ func (c *Catalog) dynamicReach() Reach {
 func (r *Relation) spread() bool { return r.Kind == Distributed || r.Kind == Reference }
 
 func (c *Catalog) usage(code *code, named map[string][]*Relation) Usage {
-	u := Usage{Writes: code.writes || code.dynamic, Varies: code.clock || code.dynamic, DDL: code.ddl}
+	u := Usage{Writes: code.writes || code.dynamic, Varies: code.clock || code.dynamic, DDL: code.ddl, Dynamic: code.dynamic}
 	if code.dynamic {
 		u.widen(c.dynamicReach(), "runs SQL that is only known at run time")
 	}
 	for _, m := range code.mentions {
+		u.DDL = u.DDL || m.called && slices.Contains(DistributionFunctions, m.Name.Name)
 		if m.table {
 			if strings.HasPrefix(m.Name.Name, "pg_") || m.Schema == "information_schema" {
 				u.widen(ShardZero, "")
@@ -133,7 +143,7 @@ func (c *Catalog) calledAs(n Name) []*Function {
 
 func (u *Usage) call(f *Function) {
 	u.Writes, u.Varies = u.Writes || f.Writes, u.Varies || f.Varies
-	u.Rows = u.Rows || f.Writes || f.Reach != Anywhere && !f.Builtin()
+	u.Rows = u.Rows || f.Writes || !f.Builtin() && f.Reach != Anywhere
 	if f.Reach >= OneKey {
 		u.widen(Unknown, "calls "+f.Name+", which may use rows of any shard")
 	} else {
@@ -194,23 +204,13 @@ func (c *Catalog) breaksDeclaration(code *code, named map[string][]*Relation) (w
 			}
 		}
 		for _, f := range c.calledAs(m.Name) {
+			if m.called && f.Builtin() && f.Reach == ShardZero && f.Writes && !strings.Contains(f.Name, "advisory") {
+				return "calls " + f.Name + ", which must run on shard 0"
+			}
 			if m.called && !f.Builtin() && (f.Reach == ShardZero || f.Reach == Unknown) {
 				return "calls " + f.Name + ", which is not declared to stay on one key's shard"
 			}
 		}
 	}
 	return ""
-}
-
-// WrittenOnOneKey returns the distributed tables that declared functions may write.
-func (c *Catalog) WrittenOnOneKey() []*Relation {
-	var written []*Relation
-	for _, r := range c.relations {
-		if r.Kind == Distributed && slices.ContainsFunc(c.functions, func(f *Function) bool {
-			return f.Declared && f.code != nil && f.code.mayWrite(r.Name)
-		}) {
-			written = append(written, r)
-		}
-	}
-	return written
 }

@@ -44,7 +44,9 @@ type Relation struct {
 	Materialized bool
 	Partitioned  bool
 	// Parent is the table that this one is a partition of or inherits from, or zero.
-	Parent uint32
+	// OtherParents are any further ones that it inherits from.
+	Parent       uint32
+	OtherParents []uint32
 	// RowSecurity says that policies apply, Deferrable that a constraint is deferrable,
 	// and Rules that the relation has rules other than a view's own.
 	RowSecurity, Deferrable, Rules bool
@@ -56,6 +58,8 @@ type Relation struct {
 	Reads, Calls, Computes []uint32
 	// Fingerprint changes with the definition, the indexes, the placement and the storage files.
 	Fingerprint uint64
+	// Storage changes when the relation is truncated or rewritten.
+	Storage uint32
 
 	// RunsCode, which New derives, says that a write may run users' functions, here or through a foreign key.
 	RunsCode bool `json:"-"`
@@ -172,6 +176,8 @@ type Type struct {
 	Element uint32
 	// Fields are the types of a composite's fields.
 	Fields []uint32
+	// Labels are an enum's values.
+	Labels []string
 	// OIDs holds the type's OID on each shard.
 	OIDs []uint32
 }

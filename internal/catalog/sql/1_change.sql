@@ -1,0 +1,97 @@
+-- The schema version, and the bracket that the gateway puts around each DDL statement.
+
+CREATE TABLE sluice.schema_version (
+  version bigint NOT NULL,
+  -- Set only inside the bracket, so only the changing transaction sees it: statement, block or roles.
+  changing text
+);
+INSERT INTO sluice.schema_version VALUES (1, NULL);
+
+CREATE FUNCTION sluice.refuse(message text, hint text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  RAISE feature_not_supported USING MESSAGE = message, HINT = hint;
+END $$;
+
+-- The role whose rights count, as seen from inside a SECURITY DEFINER function.
+CREATE FUNCTION sluice.actor() RETURNS name LANGUAGE sql STABLE
+  RETURN coalesce(nullif(current_setting('role'), 'none')::name, session_user);
+
+-- Takes the cluster's DDL lock, and returns what others committed after the given version.
+CREATE FUNCTION sluice.lock_schema(since bigint, token bytea) RETURNS json LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  PERFORM FROM sluice.schema_version FOR UPDATE;
+  RETURN sluice.changes(since);
+END $$;
+
+CREATE FUNCTION sluice.begin_change(kind text, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  UPDATE sluice.schema_version SET version = version + 1, changing = kind;
+  IF kind <> 'statement' THEN
+    -- A block runs users' code, which could use CREATEROLE before reconcile checks what it did.
+    PERFORM sluice.lend_role_rights(kind = 'roles');
+  END IF;
+END $$;
+
+-- Follows the user's statement on each shard. It refuses what no shard can support, and keeps Sluice's own objects in step.
+CREATE FUNCTION sluice.reconcile(token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  PERFORM sluice.refuse(format('%I would be unlogged or temporary, which is not supported', relname),
+      'Use an ordinary table or sequence. Unlogged data would be lost at each failover, and sessions share backends.')
+    FROM pg_class WHERE oid >= 16384 AND relpersistence <> 'p' AND relkind NOT IN ('i', 't');
+  PERFORM sluice.refuse('temporary objects are not supported', 'Create it in an ordinary schema. Sessions share backends.')
+    FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND refobjid = pg_my_temp_schema();
+  -- Such a trigger runs during COMMIT, where it could turn replication off for that commit.
+  PERFORM sluice.refuse(format('trigger %I is deferrable, which is not supported', tgname), 'Make it NOT DEFERRABLE.')
+    FROM pg_trigger t WHERE tgdeferrable AND tgfoid >= 16384;
+  IF (SELECT changing FROM sluice.schema_version) <> 'statement' THEN
+    PERFORM sluice.collect_role_rights();
+  END IF;
+  PERFORM sluice.inherit_placement(), sluice.mark_interleaved(), sluice.guard_placement();
+END $$;
+
+CREATE FUNCTION sluice.end_change(token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  UPDATE sluice.schema_version SET changing = NULL;
+END $$;
+
+-- DDL outside the bracket comes from a function, and would change this shard alone.
+CREATE FUNCTION sluice.guard_ddl() RETURNS event_trigger LANGUAGE plpgsql :PRIVILEGED AS $$
+DECLARE
+  changing text := (SELECT changing FROM sluice.schema_version);
+  stack text;
+BEGIN
+  GET DIAGNOSTICS stack = PG_CONTEXT;
+  IF changing = 'block' AND tg_tag IN ('CREATE TABLE AS', 'SELECT INTO', 'CREATE MATERIALIZED VIEW', 'REFRESH MATERIALIZED VIEW') THEN
+    PERFORM sluice.refuse(tg_tag || ' is not supported in a DO block', 'Run it as a statement of its own.');
+  END IF;
+  -- Concurrent index builds cannot be bracketed. Only the gateway can send a statement that no function called.
+  IF changing IS NULL AND strpos(stack, E'\n') + (tg_tag NOT IN ('CREATE INDEX', 'DROP INDEX', 'REINDEX'))::int > 0
+    AND NOT (SELECT rolsuper FROM pg_roles WHERE rolname = session_user) THEN
+    PERFORM sluice.refuse(tg_tag || ' inside a function would change one shard alone', 'Run it as a statement of its own, or in a DO block.');
+  END IF;
+END $$;
+
+-- A summary of the schema by names, which is equal on all shards unless a DO block took different paths.
+CREATE FUNCTION sluice.digest(token bytea) RETURNS numeric LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  RETURN (SELECT coalesce(sum(hashtextextended(line, 0)), 0) FROM (
+    SELECT concat_ws(' ', oid::regclass, relkind, relacl, relowner::regrole, relrowsecurity) FROM pg_class
+      WHERE oid >= 16384 AND relnamespace <> 'pg_toast'::regnamespace
+    UNION ALL SELECT concat_ws(' ', attrelid::regclass, attname, format_type(atttypid, atttypmod), attnotnull, atthasdef)
+      FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
+      WHERE attrelid >= 16384 AND attnum > 0 AND NOT attisdropped AND relkind IN ('r', 'p', 'v', 'm', 'c')
+    UNION ALL SELECT concat_ws(' ', conrelid::regclass, conname, contype) FROM pg_constraint WHERE oid >= 16384
+    UNION ALL SELECT concat_ws(' ', tgrelid::regclass, tgname, tgenabled) FROM pg_trigger WHERE NOT tgisinternal
+    UNION ALL SELECT concat_ws(' ', polrelid::regclass, polname) FROM pg_policy
+    UNION ALL SELECT concat_ws(' ', oid::regprocedure, prosrc) FROM pg_proc WHERE oid >= 16384
+    UNION ALL SELECT oid::regtype::text FROM pg_type WHERE oid >= 16384
+    UNION ALL SELECT concat_ws(' ', enumtypid::regtype, enumlabel) FROM pg_enum
+    UNION ALL SELECT nspname::text FROM pg_namespace WHERE nspname !~ '^pg_'
+    UNION ALL SELECT concat_ws(' ', (pg_identify_object(classoid, objoid, objsubid)).identity, label) FROM pg_seclabel
+  ) AS lines (line));
+END $$;

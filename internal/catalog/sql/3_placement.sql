@@ -1,0 +1,180 @@
+-- Placement is stored as security labels of the provider sluice. PostgreSQL drops a label with its
+-- object and keeps it through renames, and pg_dump writes it out right after the object's definition.
+--
+--   column     shard key
+--   table      reference
+--   function   one key | one key in argument N
+--   sequence   interleaved STEP x SHARDS
+
+CREATE VIEW sluice.labels AS SELECT objoid, classoid, objsubid, label FROM pg_seclabel WHERE provider = 'sluice';
+
+CREATE VIEW sluice.shard_keys AS
+SELECT attrelid AS relation, attnum, attname, atttypid FROM sluice.labels
+JOIN pg_attribute ON attrelid = objoid AND attnum = objsubid WHERE label = 'shard key';
+
+CREATE FUNCTION sluice.put_label(class regclass, object oid, part integer, label text) RETURNS void LANGUAGE sql AS $$
+  DELETE FROM pg_seclabel WHERE (objoid, classoid, objsubid, provider) = (object, class::oid, part, 'sluice');
+  INSERT INTO pg_seclabel VALUES (object, class, part, 'sluice', label);
+$$;
+
+CREATE FUNCTION sluice.check_declaration(owner oid, object text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF (SELECT changing FROM sluice.schema_version) IS NULL THEN
+    PERFORM sluice.refuse('distribution cannot be changed from inside a function or a query', 'Call it from the client, or in a DO block.');
+  END IF;
+  IF owner IS NULL OR NOT pg_has_role(sluice.actor(), owner, 'USAGE') THEN
+    RAISE insufficient_privilege USING MESSAGE = 'must be owner of ' || object;
+  END IF;
+END $$;
+
+-- Makes a plain table distributed by key or, without one, a reference table. The gateway then moves its rows.
+CREATE FUNCTION sluice.place_table(target regclass, key text) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+DECLARE
+  relation pg_class := (SELECT c FROM pg_class c WHERE oid = target);
+  part integer := 0;
+BEGIN
+  PERFORM sluice.check_declaration(relation.relowner, 'table ' || target);
+  IF relation.relkind NOT IN ('r', 'p') THEN
+    RAISE wrong_object_type USING MESSAGE = format('"%s" is not a table', relation.relname);
+  END IF;
+  EXECUTE format('LOCK TABLE %s', target);
+  IF key IS NOT NULL THEN
+    SELECT attnum INTO part FROM pg_attribute WHERE attrelid = target AND attnum > 0 AND NOT attisdropped
+      AND (attname = key OR quote_ident(attname) = key OR attname = lower(key)) ORDER BY attname <> key LIMIT 1;
+    IF NOT FOUND THEN
+      RAISE undefined_column USING MESSAGE = format('column "%s" of relation "%s" does not exist', key, relation.relname);
+    END IF;
+  END IF;
+  IF EXISTS (SELECT FROM sluice.labels WHERE objoid = target AND classoid = 'pg_class'::regclass) THEN
+    RAISE invalid_table_definition USING MESSAGE = format('table "%s" is already distributed', relation.relname);
+  END IF;
+  PERFORM sluice.put_label('pg_class', target, part, CASE WHEN key IS NULL THEN 'reference' ELSE 'shard key' END);
+END $$;
+
+CREATE FUNCTION sluice.place_function(target regprocedure, key text) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+DECLARE
+  routine pg_proc := (SELECT p FROM pg_proc p WHERE oid = target);
+  argument integer := substring(key FROM '^\$(\d{1,3})$');
+BEGIN
+  PERFORM sluice.check_declaration(routine.proowner, 'function ' || target);
+  argument := coalesce(argument, array_position(sluice.input_names(routine.proargnames, routine.proargmodes), key));
+  IF key IS NOT NULL AND (argument BETWEEN 1 AND routine.pronargs) IS NOT TRUE THEN
+    RAISE invalid_parameter_value USING MESSAGE = format('function %s has no argument "%s"', target, key);
+  END IF;
+  PERFORM sluice.put_label('pg_proc', target, 0, 'one key' || coalesce(' in argument ' || argument, ''));
+END $$;
+
+CREATE FUNCTION sluice.input_names(names text[], modes "char"[]) RETURNS text[] LANGUAGE sql IMMUTABLE
+  RETURN ARRAY(SELECT name FROM unnest(names, modes) AS a (name, mode) WHERE coalesce(mode, 'i') IN ('i', 'b', 'v'));
+
+-- In pg_catalog these are on every search path. All tables are colocated and there is one range a
+-- shard, so Citus's further arguments change nothing.
+CREATE FUNCTION pg_catalog.create_distributed_table(table_name regclass, distribution_column text,
+  distribution_type text DEFAULT 'hash', colocate_with text DEFAULT 'default', shard_count integer DEFAULT NULL)
+RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  IF distribution_type IS DISTINCT FROM 'hash' OR distribution_column IS NULL THEN
+    PERFORM sluice.refuse('tables can only be distributed by the hash of a column', 'Name a column, and leave distribution_type out.');
+  END IF;
+  PERFORM sluice.place_table(table_name, distribution_column);
+END $$;
+
+CREATE FUNCTION pg_catalog.create_reference_table(table_name regclass) RETURNS void LANGUAGE sql
+  RETURN sluice.place_table(table_name, NULL);
+
+CREATE FUNCTION pg_catalog.create_distributed_function(function_name regprocedure, distribution_arg_name text DEFAULT NULL,
+  colocate_with text DEFAULT 'default', force_delegation boolean DEFAULT NULL) RETURNS void LANGUAGE sql
+  RETURN sluice.place_function(function_name, distribution_arg_name);
+
+-- Partitions and children get their parent's placement, and keep it when detached.
+CREATE FUNCTION sluice.inherit_placement() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  LOOP
+    PERFORM sluice.put_label('pg_class', inhrelid, coalesce(own.attnum, 0), l.label)
+    FROM pg_inherits JOIN sluice.labels l ON l.objoid = inhparent AND l.classoid = 'pg_class'::regclass
+    LEFT JOIN pg_attribute key ON key.attrelid = inhparent AND key.attnum = l.objsubid
+    LEFT JOIN pg_attribute own ON own.attrelid = inhrelid AND own.attname = key.attname
+    WHERE NOT EXISTS (SELECT FROM sluice.labels WHERE objoid = inhrelid AND classoid = 'pg_class'::regclass);
+    EXIT WHEN NOT FOUND;
+  END LOOP;
+END $$;
+
+CREATE FUNCTION sluice.misplaced() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM sluice.refuse(pg_catalog.format('a function or trigger gave a row of %I a shard key that belongs on another shard', tg_table_name),
+    'A function may only write rows with the key that it runs for. Set keys in the statement itself.');
+  RETURN NULL;
+END $$;
+
+-- The SQL for the shard of a key. A domain over an enum matches no overload of shard_of.
+CREATE FUNCTION sluice.shard_expression(key text, type oid) RETURNS text LANGUAGE sql STABLE AS $$
+  SELECT format('sluice.shard_of(%s::%s)', key, format_type(b.base, -1)) FROM sluice.base_type(type, -1) b
+$$;
+
+CREATE FUNCTION sluice.base_type(type oid, modifier integer, OUT base oid, OUT base_modifier integer, OUT is_enum boolean)
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  t record;
+BEGIN
+  base := type;
+  base_modifier := modifier;
+  LOOP
+    SELECT typtype, typbasetype, typtypmod INTO t FROM pg_catalog.pg_type WHERE oid = base;
+    is_enum := t.typtype = 'e';
+    EXIT WHEN t.typtype IS DISTINCT FROM 'd';
+    base := t.typbasetype;
+    base_modifier := greatest(base_modifier, t.typtypmod);
+  END LOOP;
+END $$;
+
+-- Rows that the gateway routes need no check. So only a table whose keys users' code can set gets a
+-- hidden trigger that checks each row's shard. It is named after the key's type, and replaced when that changes.
+CREATE FUNCTION sluice.guard_placement() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  g record;
+  guard oid;
+BEGIN
+  FOR g IN
+    WITH code AS MATERIALIZED (
+      SELECT lower(coalesce(pg_get_function_sqlbody(oid), prosrc)) AS source FROM pg_proc
+      JOIN sluice.labels ON objoid = oid AND classoid = 'pg_proc'::regclass
+    ), wanted AS (
+      SELECT relation, ('sluice_placement_' || atttypid)::name AS tgname, attname, atttypid
+      FROM sluice.shard_keys JOIN pg_class c ON c.oid = relation AND relkind = 'r'
+      WHERE EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgtype & 3 = 3 AND tgtype & 20 <> 0)
+        OR EXISTS (SELECT FROM code WHERE strpos(source, lower(relname)) > 0 OR source ~ '\mexecute\M')
+    ), present AS (SELECT tgrelid AS relation, tgname, oid FROM pg_trigger WHERE tgfoid = 'sluice.misplaced'::regproc)
+    SELECT relation::regclass, tgname, attname, atttypid, oid FROM wanted FULL JOIN present USING (relation, tgname)
+    WHERE attname IS NULL OR oid IS NULL
+  LOOP
+    IF g.oid IS NOT NULL THEN
+      EXECUTE format('DROP TRIGGER %I ON %s', g.tgname, g.relation);
+      CONTINUE;
+    END IF;
+    EXECUTE format('CREATE TRIGGER %I AFTER INSERT OR UPDATE ON %s FOR EACH ROW WHEN (%s <> :SHARD) EXECUTE FUNCTION sluice.misplaced()',
+      g.tgname, g.relation, sluice.shard_expression(format('NEW.%I', g.attname), g.atttypid));
+    UPDATE pg_trigger SET tgisinternal = true WHERE tgrelid = g.relation AND tgname = g.tgname RETURNING oid INTO guard;
+    -- The guard must not stand in the way of ALTER COLUMN.
+    DELETE FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid = guard AND deptype = 'n';
+  END LOOP;
+END $$;
+
+-- Between these two calls rows can be copied exactly, and without firing triggers or checking foreign keys.
+-- The copying itself runs as the user, since it evaluates the table's constraints and indexes.
+-- A SET clause would undo the settings on return, so these qualify their names.
+CREATE FUNCTION sluice.begin_move(token bytea) RETURNS void LANGUAGE sql SECURITY DEFINER BEGIN ATOMIC
+  SELECT sluice.authorize(token);
+  SELECT set_config('sluice_move.' || name, current_setting(name), true), set_config(name, value, true)
+  FROM (VALUES ('datestyle', 'ISO'), ('intervalstyle', 'postgres'), ('extra_float_digits', '3'), ('row_security', 'off'),
+    ('array_nulls', 'on'), ('xmloption', 'content'), ('session_replication_role', 'replica')) AS s (name, value);
+END;
+
+CREATE FUNCTION sluice.end_move(token bytea) RETURNS void LANGUAGE sql SECURITY DEFINER BEGIN ATOMIC
+  SELECT sluice.authorize(token);
+  SELECT set_config(name, current_setting('sluice_move.' || name), true)
+  FROM unnest(ARRAY['datestyle', 'intervalstyle', 'extra_float_digits', 'row_security', 'array_nulls', 'xmloption']) AS name;
+  SELECT set_config('session_replication_role', 'origin', true);
+END;
+
+-- Changing a table's access method rewrites it from its latest rows, whatever the transaction's snapshot.
+CREATE ACCESS METHOD sluice_moving TYPE TABLE HANDLER heap_tableam_handler;

@@ -1,0 +1,232 @@
+-- Shard 0 keeps a description of every user's object, with the field names of this package's Go types.
+-- A key is a letter (r relation, f function, t type, u role) and an OID.
+
+CREATE TABLE sluice.objects (
+  key text PRIMARY KEY,
+  -- Changes whenever a catalog row of the object does, so that only those are described again.
+  stamp bigint NOT NULL,
+  -- The schema version at which the description last changed.
+  version bigint NOT NULL,
+  description jsonb NOT NULL
+);
+
+CREATE FUNCTION sluice.changes(since bigint) RETURNS json LANGUAGE sql STABLE BEGIN ATOMIC
+  SELECT json_build_object('Format', :FORMAT, 'Shards', :SHARDS, 'Revision', v.version,
+    'Keys', (SELECT json_agg(key) FROM sluice.objects WHERE v.version > since),
+    'Changed', (SELECT json_object_agg(key, description) FROM sluice.objects o WHERE v.version > since AND o.version > since))
+  FROM sluice.schema_version v;
+END;
+
+CREATE VIEW sluice.user_schemas AS
+SELECT oid, nspname FROM pg_namespace WHERE nspname !~ '^pg_' AND nspname NOT IN ('sluice', 'information_schema');
+
+CREATE FUNCTION sluice.is_implicit(target oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM pg_depend WHERE refclassid = 'pg_proc'::regclass AND refobjid = target AND CASE classid
+    WHEN 'pg_proc'::regclass THEN EXISTS (SELECT FROM pg_aggregate WHERE aggfnoid = objid)
+    WHEN 'pg_constraint'::regclass THEN EXISTS (SELECT FROM pg_constraint WHERE oid = objid AND contypid <> 0)
+    ELSE classid IN ('pg_operator'::regclass, 'pg_cast'::regclass) END);
+END $$;
+
+CREATE VIEW sluice.stamps AS
+SELECT 'r' AS kind, c.oid, s.stamp FROM pg_class c JOIN (
+  SELECT relation, sum(hashtid(ctid)::bigint + xmin::text::bigint)::bigint AS stamp FROM (
+    SELECT oid, ctid, xmin FROM pg_class WHERE oid >= 16384
+    UNION ALL SELECT attrelid, ctid, xmin FROM pg_attribute WHERE attrelid >= 16384 AND attnum > 0
+    UNION ALL SELECT adrelid, ctid, xmin FROM pg_attrdef
+    UNION ALL SELECT indrelid, ctid, xmin FROM pg_index WHERE indrelid >= 16384
+    UNION ALL SELECT indrelid, i.ctid, i.xmin FROM pg_index JOIN pg_class i ON i.oid = indexrelid WHERE indrelid >= 16384 AND i.oid >= 16384
+    UNION ALL SELECT conrelid, ctid, xmin FROM pg_constraint WHERE conrelid >= 16384
+    UNION ALL SELECT tgrelid, ctid, xmin FROM pg_trigger
+    UNION ALL SELECT ev_class, ctid, xmin FROM pg_rewrite WHERE ev_class >= 16384
+    UNION ALL SELECT polrelid, ctid, xmin FROM pg_policy
+    UNION ALL SELECT inhrelid, ctid, xmin FROM pg_inherits
+    UNION ALL SELECT objoid, ctid, xmin FROM pg_seclabel
+  ) AS rows (relation, ctid, xmin) GROUP BY relation
+) s ON relation = c.oid
+WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm', 'S', 'f') AND relnamespace IN (SELECT oid FROM sluice.user_schemas)
+UNION ALL
+SELECT 'f', p.oid, hashtid(p.ctid)::bigint + p.xmin::text::bigint + coalesce(hashtext(label), 0) 
+  + (probin IS NULL AND sluice.is_implicit(p.oid))::int
+FROM pg_proc p LEFT JOIN sluice.labels ON objoid = p.oid AND classoid = 'pg_proc'::regclass
+WHERE p.oid >= 16384 AND pronamespace IN (SELECT oid FROM sluice.user_schemas)
+UNION ALL
+SELECT 't', t.oid, hashtid(t.ctid)::bigint + t.xmin::text::bigint + CASE
+  WHEN typtype = 'e' THEN (SELECT coalesce(sum(hashtext(enumlabel)), 0) FROM pg_enum WHERE enumtypid = t.oid)
+  WHEN typtype = 'c' THEN (SELECT coalesce(sum(atttypid::bigint * attnum), 0)::bigint FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0)
+  ELSE 0 END
+FROM pg_type t WHERE t.oid >= 16384 AND typnamespace IN (SELECT oid FROM sluice.user_schemas);
+
+CREATE FUNCTION sluice.column_names(relation oid, numbers smallint[]) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT array_agg(attname ORDER BY n) FROM unnest(numbers) WITH ORDINALITY AS k (number, n)
+    JOIN pg_attribute ON attrelid = relation AND attnum = number);
+END $$;
+
+CREATE FUNCTION sluice.describe_columns(target oid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT jsonb_agg(jsonb_build_object(
+    'Name', attname, 'Type', atttypid::bigint, 'TypeName', format_type(atttypid, atttypmod),
+    'Base', CASE WHEN typtype IN ('d', 'e')
+      THEN (SELECT jsonb_build_object('OID', base::bigint, 'Modifier', base_modifier, 'Enum', is_enum) FROM sluice.base_type(atttypid, atttypmod))
+      ELSE jsonb_build_object('OID', atttypid::bigint, 'Modifier', atttypmod) END,
+    'Collation', CASE WHEN attcollation NOT IN (0, 100) THEN attcollation::regcollation::text END,
+    'Nondeterministic', (SELECT true FROM pg_collation WHERE oid = attcollation AND NOT collisdeterministic),
+    'NotNull', attnotnull, 'Identity', nullif(attidentity::text, ''), 'Generated', nullif(attgenerated <> '', false),
+    'Default', CASE WHEN attgenerated <> '' THEN NULL
+      WHEN attidentity <> '' THEN format('nextval(%L::regclass)', s.sequence::regclass)
+      WHEN atthasdef THEN (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = target AND adnum = a.attnum)
+      ELSE pg_get_expr(typdefaultbin, 0) END,
+    'Sequence', s.sequence::bigint) ORDER BY a.attnum)
+  FROM pg_attribute a JOIN pg_type t ON t.oid = atttypid
+  LEFT JOIN LATERAL (
+    SELECT sequence FROM sluice.column_sequences s WHERE (atthasdef OR attidentity <> '')
+      AND (relation, s.attnum) = (target, a.attnum)
+    -- A partition's identity column has its parent's sequence.
+    UNION ALL SELECT sequence FROM sluice.column_sequences s JOIN pg_attribute root ON (root.attrelid, root.attnum) = (relation, s.attnum)
+      WHERE a.attidentity <> '' AND relation = pg_partition_root(target) AND root.attname = a.attname
+    LIMIT 1) s ON true
+  WHERE attrelid = target AND a.attnum > 0 AND NOT attisdropped);
+END $$;
+
+CREATE FUNCTION sluice.describe_unique(target oid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT jsonb_agg(jsonb_build_object('Name', relname, 'Primary', indisprimary, 'Columns', columns,
+      'Exact', NOT indisexclusion AND indisvalid AND indimmediate AND indpred IS NULL AND cardinality(columns) = indnkeyatts)
+    ORDER BY NOT indisprimary, relname)
+  FROM pg_index JOIN pg_class i ON i.oid = indexrelid, LATERAL (
+    SELECT array_agg(attname ORDER BY n) AS columns FROM generate_series(0, indnkeyatts - 1) n
+    JOIN pg_attribute ON attrelid = target AND attnum = indkey[n]
+    WHERE (indcollation[n] IN (0, attcollation) OR (SELECT collisdeterministic FROM pg_collation WHERE oid = indcollation[n]))
+      AND (NOT indisexclusion OR EXISTS (SELECT FROM pg_constraint JOIN pg_operator o ON o.oid = conexclop[n + 1]
+        WHERE conrelid = target AND conindid = indexrelid AND oprname = '=' AND o.oid < 16384))) k
+  WHERE indrelid = target AND (indisunique OR indisexclusion));
+END $$;
+
+-- The users' relations or functions that the given objects depend on.
+CREATE FUNCTION sluice.used_by(class regclass, objects oid[], used regclass) RETURNS bigint[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN CASE WHEN objects <> '{}' THEN ARRAY(SELECT DISTINCT refobjid::bigint FROM pg_depend
+    WHERE classid = class AND objid = ANY (objects) AND refclassid = used AND refobjid >= 16384 ORDER BY 1) END;
+END $$;
+
+CREATE FUNCTION sluice.describe_relation(target oid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  c pg_class := (SELECT r FROM pg_class r WHERE oid = target);
+  placement record;
+  query oid[] := ARRAY(SELECT oid FROM pg_rewrite WHERE ev_class = target AND ev_type = '1');
+  policies oid[] := ARRAY(SELECT oid FROM pg_policy WHERE polrelid = target);
+  indexes oid[] := ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = target ORDER BY 1);
+  d jsonb;
+BEGIN
+  SELECT label, objsubid INTO placement FROM sluice.labels WHERE objoid = target AND classoid = 'pg_class'::regclass;
+  d := jsonb_strip_nulls(jsonb_build_object(
+    'OID', target::bigint, 'Schema', (SELECT nspname FROM pg_namespace WHERE oid = c.relnamespace), 'Name', c.relname,
+    'Kind', CASE WHEN c.relkind = 'S' THEN 4 WHEN c.relkind = 'v' THEN 3
+      WHEN placement.label = 'reference' THEN 2 WHEN placement.label = 'shard key' THEN 1 ELSE 0 END,
+    'Columns', sluice.describe_columns(target),
+    'Key', (SELECT count(*) FROM pg_attribute WHERE attrelid = target AND attnum BETWEEN 1 AND placement.objsubid - 1 AND NOT attisdropped),
+    'Unique', sluice.describe_unique(target),
+    'ForeignKeys', (SELECT jsonb_agg(jsonb_build_object('Name', conname, 'Columns', sluice.column_names(target, conkey),
+        'Parent', confrelid::bigint, 'ParentColumns', sluice.column_names(confrelid, confkey), 'OnUpdate', confupdtype,
+        'OnDelete', confdeltype, 'Sets', sluice.column_names(target, confdelsetcols)) ORDER BY conname)
+      FROM pg_constraint WHERE conrelid = target AND contype = 'f'),
+    'Triggers', (SELECT jsonb_agg(jsonb_build_object('Name', tgname, 'Function', tgfoid::bigint, 'On', tgtype & 60,
+        'Row', tgtype & 1 = 1, 'Before', tgtype & 2 = 2, 'Always', tgenabled <> 'O') ORDER BY tgname)
+      FROM pg_trigger WHERE tgrelid = target AND NOT tgisinternal AND tgenabled <> 'D'),
+    'Definition', CASE WHEN c.relkind IN ('v', 'm') THEN rtrim(pg_get_viewdef(target), ';') END,
+    'Materialized', c.relkind = 'm', 'Partitioned', c.relkind = 'p', 'RowSecurity', c.relrowsecurity,
+    'Parent', (SELECT inhparent::bigint FROM pg_inherits WHERE inhrelid = target ORDER BY inhseqno LIMIT 1),
+    'OtherParents', (SELECT array_agg(inhparent::bigint ORDER BY inhseqno) FROM pg_inherits WHERE inhrelid = target AND inhseqno > 1),
+    'Deferrable', EXISTS (SELECT FROM pg_constraint WHERE conrelid = target AND condeferrable),
+    'Rules', EXISTS (SELECT FROM pg_rewrite WHERE ev_class = target AND ev_type <> '1'),
+    'Interleaved', placement.label LIKE 'interleaved%',
+    'Reads', array_remove(sluice.used_by('pg_rewrite', query, 'pg_class') || sluice.used_by('pg_policy', policies, 'pg_class'), target::bigint),
+    'Calls', sluice.used_by('pg_rewrite', query, 'pg_proc') || sluice.used_by('pg_policy', policies, 'pg_proc'),
+    'Computes', sluice.used_by('pg_class', indexes || target, 'pg_proc')
+      || sluice.used_by('pg_constraint', ARRAY(SELECT oid FROM pg_constraint WHERE conrelid = target), 'pg_proc')
+      || sluice.used_by('pg_attrdef', ARRAY(SELECT d.oid FROM pg_attrdef d JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
+        WHERE adrelid = target AND attgenerated <> ''), 'pg_proc')
+      || sluice.used_by('pg_trigger', ARRAY(SELECT oid FROM pg_trigger WHERE tgrelid = target AND tgqual IS NOT NULL AND NOT tgisinternal), 'pg_proc'),
+    'Storage', c.relfilenode::bigint));
+  RETURN d || jsonb_build_object('Fingerprint', hashtextextended(concat(d, ARRAY(
+    SELECT (relfilenode, indisvalid) FROM pg_index JOIN pg_class i ON i.oid = indexrelid WHERE indrelid = target ORDER BY i.oid)), 0) & 9223372036854775807);
+END $$;
+
+CREATE FUNCTION sluice.describe_function(target oid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT jsonb_strip_nulls(jsonb_build_object(
+    'OID', target::bigint, 'Schema', nspname, 'Name', proname, 'Volatility', strpos('isv', provolatile::text) - 1,
+    'Aggregate', prokind = 'a', 'Window', prokind = 'w', 'ReturnsSet', proretset,
+    'Arguments', (SELECT jsonb_agg(jsonb_build_object('Name', name, 'Type', type::bigint, 'TypeName', format_type(type, -1)) ORDER BY n)
+      FROM unnest(proargtypes::oid[], sluice.input_names(proargnames, proargmodes)) WITH ORDINALITY AS a (type, name, n)),
+    'Declared', label IS NOT NULL, 'KeyArgument', substring(label FROM '\d+')::int, 'Implicit', sluice.is_implicit(target),
+    'Language', lanname, 'Source', CASE WHEN lanname NOT IN ('c', 'internal')
+      THEN concat_ws(E'\n; SELECT ', coalesce(pg_get_function_sqlbody(target), prosrc), pg_get_expr(proargdefaults, 0)) END))
+  FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace JOIN pg_language l ON l.oid = prolang
+  LEFT JOIN sluice.labels ON objoid = target AND classoid = 'pg_proc'::regclass WHERE p.oid = target);
+END $$;
+
+CREATE FUNCTION sluice.describe_type(target oid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT jsonb_strip_nulls(jsonb_build_object(
+    'OID', target::bigint, 'Schema', nspname, 'Name', typname,
+    'Kind', CASE WHEN typtype = 'b' AND typsubscript = 'array_subscript_handler'::regproc THEN 2 ELSE strpos('e-cdrm', typtype::text) END,
+    'Element', CASE typtype WHEN 'd' THEN typbasetype WHEN 'r' THEN (SELECT rngsubtype FROM pg_range WHERE rngtypid = target)
+      WHEN 'm' THEN (SELECT rngtypid FROM pg_range WHERE rngmultitypid = target) ELSE typelem END::bigint,
+    'Fields', (SELECT array_agg(atttypid::bigint ORDER BY attnum) FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped),
+    'Labels', (SELECT array_agg(enumlabel ORDER BY enumsortorder) FROM pg_enum WHERE enumtypid = target),
+    'OIDs', (SELECT description -> 'OIDs' FROM sluice.objects WHERE key = 't' || target)))
+  FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE t.oid = target);
+END $$;
+
+-- Describes the objects that changed, or all after a change that can show in others' descriptions, such as a rename.
+CREATE FUNCTION sluice.describe(everything boolean) RETURNS void LANGUAGE plpgsql
+  SET datestyle = 'ISO' SET intervalstyle = 'postgres' SET timezone = 'UTC' SET extra_float_digits = 3 SET bytea_output = 'hex'
+  SET standard_conforming_strings = on SET quote_all_identifiers = off SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+  WITH present AS MATERIALIZED (
+    SELECT kind || oid AS key, kind, oid, stamp, NULL::jsonb AS description FROM sluice.stamps
+    UNION ALL SELECT key, 'u', 0, hashtext(description::text), description FROM sluice.role_descriptions
+  ), differing AS MATERIALIZED (
+    SELECT key, p.kind, p.oid, p.stamp, p.description FROM present p FULL JOIN sluice.objects o USING (key)
+    WHERE everything OR p.stamp IS DISTINCT FROM o.stamp
+  ), dropped AS (
+    DELETE FROM sluice.objects WHERE key = ANY (ARRAY(SELECT key FROM differing WHERE kind IS NULL))
+  )
+  INSERT INTO sluice.objects AS o
+  SELECT key, stamp, (SELECT version FROM sluice.schema_version), CASE kind WHEN 'r' THEN sluice.describe_relation(oid)
+    WHEN 'f' THEN sluice.describe_function(oid) WHEN 't' THEN sluice.describe_type(oid) ELSE description END
+  FROM differing WHERE kind IS NOT NULL
+  ON CONFLICT (key) DO UPDATE SET stamp = excluded.stamp, description = excluded.description,
+    version = CASE WHEN o.description = excluded.description THEN o.version ELSE excluded.version END
+  WHERE (o.stamp, o.description) <> (excluded.stamp, excluded.description);
+END $$;
+
+CREATE FUNCTION sluice.describe_changes(since bigint, everything boolean, token bytea) RETURNS json LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token), sluice.describe(everything);
+  RETURN sluice.changes(since);
+END $$;
+
+-- This shard's OIDs for a JSON array of types, each with Schema and Name.
+CREATE FUNCTION sluice.type_oids(types jsonb, token bytea) RETURNS jsonb LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  RETURN (SELECT jsonb_agg((SELECT t.oid::bigint FROM pg_type t JOIN pg_namespace s ON s.oid = typnamespace
+      WHERE typname = (type ->> 'Name')::name AND nspname = (type ->> 'Schema')::name) ORDER BY n)
+    FROM jsonb_array_elements(types) WITH ORDINALITY AS a (type, n));
+END $$;
+
+-- Stores types' OIDs, given as a JSON array that has for each type the array of its OIDs by shard.
+CREATE FUNCTION sluice.store_type_oids(since bigint, types jsonb, token bytea) RETURNS json LANGUAGE plpgsql :PRIVILEGED AS $$
+DECLARE
+  oids jsonb;
+BEGIN
+  PERFORM sluice.authorize(token);
+  FOR oids IN SELECT jsonb_array_elements(types) LOOP
+    UPDATE sluice.objects SET description = description || jsonb_build_object('OIDs', oids), version = (SELECT version FROM sluice.schema_version)
+    WHERE key = 't' || (oids ->> 0);
+  END LOOP;
+  RETURN sluice.changes(since);
+END $$;

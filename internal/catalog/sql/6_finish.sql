@@ -1,0 +1,25 @@
+-- The default role may create schemas, trusted extensions and roles. It does not own the database, whose owner
+-- could change its settings on one shard. "$user" would name Sluice's own schema, so its search path leaves that out.
+CREATE ROLE sluice LOGIN CREATEROLE PASSWORD :PASSWORD;
+ALTER ROLE sluice SET search_path = public;
+GRANT ALL ON DATABASE sluice TO sluice WITH GRANT OPTION;
+ALTER SCHEMA public OWNER TO sluice;
+SELECT sluice.collect_role_rights();
+SELECT sluice.describe(true);
+
+CREATE EVENT TRIGGER sluice_guard_ddl ON ddl_command_start EXECUTE FUNCTION sluice.guard_ddl();
+
+-- pg_dump leaves out the members of an extension, and plpgsql is the one that every database has.
+ALTER EXTENSION plpgsql ADD EVENT TRIGGER sluice_guard_ddl;
+ALTER EXTENSION plpgsql ADD ACCESS METHOD sluice_moving;
+ALTER EXTENSION plpgsql ADD SCHEMA sluice;
+DO $$
+DECLARE
+  o record;
+BEGIN
+  FOR o IN SELECT i.type, i.identity FROM pg_depend, pg_identify_object(classid, objid, 0) i
+    WHERE refclassid = 'pg_namespace'::regclass AND refobjid = 'sluice'::regnamespace
+  LOOP
+    EXECUTE format('ALTER EXTENSION plpgsql ADD %s %s', o.type, o.identity);
+  END LOOP;
+END $$;
