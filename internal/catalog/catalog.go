@@ -95,6 +95,12 @@ func New(version uint64, shards int, contents Contents) *Catalog {
 // Relations returns all of the users' relations. The caller must not change the slice.
 func (c *Catalog) Relations() []*Relation { return c.relations }
 
+// UserFunctions returns all of the users' functions. The caller must not change the slice.
+func (c *Catalog) UserFunctions() []*Function { return c.functions }
+
+// Types returns all of the users' types. The caller must not change the slice.
+func (c *Catalog) Types() []*Type { return c.types }
+
 // RelationByOID returns a relation, or nil.
 func (c *Catalog) RelationByOID(oid uint32) *Relation { return c.relationByOID[oid] }
 

@@ -43,7 +43,7 @@ func (c *Catalog) Apply(encoded []byte, private bool) (*Catalog, error) {
 	if in.Format != format {
 		return nil, fmt.Errorf("the catalog has format %d, and this release reads format %d", in.Format, format)
 	}
-	if c != nil && in.Revision <= c.Revision() {
+	if c != nil && !private && in.Revision <= c.Revision() {
 		return c, nil
 	}
 	objects := make(map[string]any, len(in.Keys))
@@ -54,8 +54,11 @@ func (c *Catalog) Apply(encoded []byte, private bool) (*Catalog, error) {
 		} else if c != nil {
 			objects[key] = c.objects[key]
 		}
-		if err != nil || objects[key] == nil {
+		if err != nil {
 			return nil, fmt.Errorf("read object %s of the catalog: %w", key, err)
+		}
+		if objects[key] == nil {
+			return nil, fmt.Errorf("object %s of the catalog has no description", key)
 		}
 	}
 	next := New(in.Revision, in.Shards, contentsOf(objects))

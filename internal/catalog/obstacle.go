@@ -14,10 +14,8 @@ type Obstacle struct {
 	// Columns, if set, are the only ones whose update is stopped.
 	Columns []string
 	// Passing says that distributing another table can remove the obstacle. Schemas go
-	// through such states when their tables are distributed one at a time.
-	Passing bool
-	// Reads says that reading the table is stopped as well.
-	Reads        bool
+	// through such states when their tables are distributed one at a time. DDL refuses to make any other kind.
+	Passing      bool
 	Reason, Hint string
 }
 
@@ -169,7 +167,7 @@ func (c *Catalog) checkTriggers(r *Relation) {
 			continue
 		}
 		if why := misfit(r, f); why != "" {
-			r.obstruct(Obstacle{On: t.On, Passing: r.Kind == Plain, Hint: declareHint, Reason: fmt.Sprintf("the function %s of trigger %s %s", f.Name, t.Name, why)})
+			r.obstruct(Obstacle{On: t.On, Passing: !r.Spread(), Hint: declareHint, Reason: fmt.Sprintf("the function %s of trigger %s %s", f.Name, t.Name, why)})
 		} else if r.Kind == Distributed && !t.Row {
 			r.obstruct(Obstacle{On: t.On, Hint: "Use a row-level trigger.", Reason: fmt.Sprintf("the statement-level trigger %s would fire once on each shard", t.Name)})
 		}
@@ -187,7 +185,7 @@ func (c *Catalog) checkExpressions(r *Relation) {
 	for _, oid := range slices.Concat(r.Calls, r.Computes) {
 		if f := c.functionByOID[oid]; f != nil && misfit(r, f) != "" {
 			r.obstruct(Obstacle{
-				On: anyWrite, Reads: slices.Contains(r.Calls, oid), Hint: declareHint,
+				On: anyWrite, Hint: declareHint,
 				Reason: fmt.Sprintf("the function %s, in a constraint, index or policy of %s, %s", f.Name, r.Name, misfit(r, f)),
 			})
 		}
@@ -198,7 +196,7 @@ func (c *Catalog) checkExpressions(r *Relation) {
 			c.useRelation(&u, read, false, 0)
 			if u.Reach == Unknown || u.Reach == ShardZero && r.Kind != Plain {
 				r.obstruct(Obstacle{
-					On: anyWrite, Reads: true, Hint: "Read it in a function that is declared with create_distributed_function, or make it a reference table.",
+					On: anyWrite, Hint: "Read it in a function that is declared with create_distributed_function, or make it a reference table.",
 					Reason: fmt.Sprintf("a policy of %s reads %s, whose rows may be on another shard", r.Name, read.Name),
 				})
 			}

@@ -28,6 +28,13 @@ func (u *Usage) widen(reach Reach, why string) {
 // Analyze tells what SQL or PL/pgSQL code may do.
 func (c *Catalog) Analyze(source string) Usage { return c.usage(scanCode(source), c.byBareName()) }
 
+// AnalyzeQuery tells what the query of a view or materialized view may do.
+func (c *Catalog) AnalyzeQuery(view *Relation) Usage {
+	var u Usage
+	c.useRelation(&u, &Relation{Kind: View, Reads: view.Reads, Calls: view.Calls}, false, 0)
+	return u
+}
+
 // Refusal is the error for calling a function whose Reach is Unknown.
 func (f *Function) Refusal() *sqlerr.Error {
 	return sqlerr.Unsupported("If it only uses rows with one shard key, declare that with create_distributed_function. Otherwise run its statements from the client.",
@@ -99,13 +106,11 @@ func (c *Catalog) functionUsage(f *Function, named map[string][]*Relation) Usage
 
 // dynamicReach is the reach of code that may use any table.
 func (c *Catalog) dynamicReach() Reach {
-	if slices.ContainsFunc(c.relations, (*Relation).spread) {
+	if slices.ContainsFunc(c.relations, (*Relation).Spread) {
 		return Unknown
 	}
 	return ShardZero
 }
-
-func (r *Relation) spread() bool { return r.Kind == Distributed || r.Kind == Reference }
 
 func (c *Catalog) usage(code *code, named map[string][]*Relation) Usage {
 	u := Usage{Writes: code.writes || code.dynamic, Varies: code.clock || code.dynamic, DDL: code.ddl, Dynamic: code.dynamic}

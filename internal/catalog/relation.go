@@ -70,6 +70,9 @@ type Relation struct {
 // QualifiedName returns the relation's name as SQL.
 func (r *Relation) QualifiedName() string { return Name{r.Schema, r.Name}.String() }
 
+// Spread reports whether shards other than 0 hold rows of the relation.
+func (r *Relation) Spread() bool { return r.Kind == Distributed || r.Kind == Reference }
+
 // ColumnIndex returns the index in Columns of the column with this name, or -1.
 func (r *Relation) ColumnIndex(name string) int {
 	for i := range r.Columns {

@@ -101,15 +101,10 @@ END $$;
 
 CREATE FUNCTION sluice.misplaced() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
-  PERFORM sluice.refuse(pg_catalog.format('a function or trigger gave a row of %I a shard key that belongs on another shard', tg_table_name),
-    'A function may only write rows with the key that it runs for. Set keys in the statement itself.');
-  RETURN NULL;
+  RAISE feature_not_supported USING
+    MESSAGE = pg_catalog.format('a function or trigger gave a row of %I a shard key that belongs on another shard', tg_table_name),
+    HINT = 'A function may only write rows with the key that it runs for. Set keys in the statement itself.';
 END $$;
-
--- The SQL for the shard of a key. A domain over an enum matches no overload of shard_of.
-CREATE FUNCTION sluice.shard_expression(key text, type oid) RETURNS text LANGUAGE sql STABLE AS $$
-  SELECT format('sluice.shard_of(%s::%s)', key, format_type(b.base, -1)) FROM sluice.base_type(type, -1) b
-$$;
 
 CREATE FUNCTION sluice.base_type(type oid, modifier integer, OUT base oid, OUT base_modifier integer, OUT is_enum boolean)
 LANGUAGE plpgsql STABLE AS $$
@@ -151,8 +146,8 @@ BEGIN
       EXECUTE format('DROP TRIGGER %I ON %s', g.tgname, g.relation);
       CONTINUE;
     END IF;
-    EXECUTE format('CREATE TRIGGER %I AFTER INSERT OR UPDATE ON %s FOR EACH ROW WHEN (%s <> :SHARD) EXECUTE FUNCTION sluice.misplaced()',
-      g.tgname, g.relation, sluice.shard_expression(format('NEW.%I', g.attname), g.atttypid));
+    EXECUTE format('CREATE TRIGGER %I AFTER INSERT OR UPDATE ON %s FOR EACH ROW WHEN (sluice.shard_of(NEW.%I::%s) <> :SHARD) EXECUTE FUNCTION sluice.misplaced()',
+      g.tgname, g.relation, g.attname, format_type((sluice.base_type(g.atttypid, -1)).base, -1));
     UPDATE pg_trigger SET tgisinternal = true WHERE tgrelid = g.relation AND tgname = g.tgname RETURNING oid INTO guard;
     -- The guard must not stand in the way of ALTER COLUMN.
     DELETE FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid = guard AND deptype = 'n';

@@ -3,6 +3,7 @@
 CREATE ROLE sluice LOGIN CREATEROLE PASSWORD :PASSWORD;
 ALTER ROLE sluice SET search_path = public;
 GRANT ALL ON DATABASE sluice TO sluice WITH GRANT OPTION;
+GRANT SET ON PARAMETER sluice.result_buffer, sluice.retry_timeout TO PUBLIC;
 ALTER SCHEMA public OWNER TO sluice;
 SELECT sluice.collect_role_rights();
 SELECT sluice.describe(true);

@@ -1,4 +1,16 @@
 // Package ddl changes the schema on all shards at once.
+//
+// A statement runs in the client's own transaction, so it commits or rolls back with the
+// rest. The transaction first locks the schema version on shard 0, which puts all DDL in
+// one order. Each statement then goes through the same steps:
+//
+//  1. Shard 0 runs it, and describes the schema that results.
+//  2. The gateway compares that with the schema before, and refuses what shards cannot do right.
+//  3. The other shards run it.
+//  4. The gateway repairs what the difference calls for: it moves rows and aligns sequences.
+//
+// Going by the difference, not by the statement's text, covers DO blocks, CASCADE and
+// partitions alike. An error at any step fails the transaction, so nothing was changed.
 package ddl
 
 import (
@@ -45,10 +57,55 @@ func NewRunner(txns *txn.Manager) *Runner { return &Runner{txns: txns} }
 
 // Level returns the level for a statement that is a transaction by itself. It is
 // txn.Bare for those that cannot run in a transaction block, which Run refuses at any other level.
-func Level(tree *pg.Node) txn.Level { return txn.ReadCommitted }
+func Level(tree *pg.Node) txn.Level {
+	if bareCommand(tree) != "" {
+		return txn.Bare
+	}
+	return txn.ReadCommitted
+}
 
 // Run runs a statement. Its errors are those of package txn: after txn.ErrStaleSchema
 // the caller refreshes the catalog and runs it again, and others go to Txn.Retry.
 func (r *Runner) Run(s Statement) (Result, error) {
-	return Result{}, sqlerr.Unsupported("", "DDL is not built yet")
+	if err := admit(s.Tree); err != nil {
+		return Result{}, err
+	}
+	c := &change{Statement: s, runner: r, before: s.Catalog, after: s.Catalog}
+	if err := c.run(); err != nil {
+		return Result{}, err
+	}
+	return Result{Messages: append(c.messages, c.tag...), Catalog: c.after}, nil
+}
+
+func (c *change) run() error {
+	if command := bareCommand(c.Tree); command != "" {
+		if c.Options.Level != txn.Bare {
+			return sqlerr.New("25001", "%s cannot run inside a transaction block", command)
+		}
+		return c.runBare()
+	}
+	switch n := c.Tree.Node.(type) {
+	case *pg.Node_LockStmt:
+		return c.lockTables(n.LockStmt)
+	case *pg.Node_VacuumStmt:
+		return c.runOn(c.all())
+	case *pg.Node_DoStmt:
+		return c.runBlock(n.DoStmt)
+	case *pg.Node_TruncateStmt:
+		return c.truncate(n.TruncateStmt)
+	case *pg.Node_CreateTableAsStmt:
+		return c.createAs(n.CreateTableAsStmt)
+	case *pg.Node_RefreshMatViewStmt:
+		return c.apply(single, []shardwire.Statement{c.own()}, nil)
+	case *pg.Node_SecLabelStmt:
+		return c.label(n.SecLabelStmt)
+	case *pg.Node_SelectStmt:
+		return c.runSelect(n.SelectStmt)
+	case *pg.Node_CreateRoleStmt, *pg.Node_AlterRoleStmt, *pg.Node_AlterRoleSetStmt, *pg.Node_DropRoleStmt, *pg.Node_GrantRoleStmt:
+		return c.everywhere(roles)
+	}
+	if c.Tree.GetRenameStmt().GetRenameType() == pg.ObjectType_OBJECT_ROLE || c.Tree.GetCommentStmt().GetObjtype() == pg.ObjectType_OBJECT_ROLE {
+		return c.everywhere(roles)
+	}
+	return c.explainForeignKey(c.everywhere(single))
 }

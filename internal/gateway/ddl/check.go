@@ -1,0 +1,175 @@
+package ddl
+
+import (
+	"errors"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/shardkey"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// check refuses a schema that shards cannot serve, and warns of tables that
+// cannot be written until others have been distributed too.
+func (c *change) check() error {
+	placed := slices.ContainsFunc(c.after.Relations(), c.newlySpread)
+	warned := map[string]bool{}
+	for _, r := range c.after.Relations() {
+		old := c.before.RelationByOID(r.OID)
+		if err := errors.Join(c.checkPlacement(old, r), c.checkContents(old, r)); err != nil {
+			return sqlerr.From(err)
+		}
+		grew := old == nil || len(r.Obstacles()) > len(old.Obstacles())
+		for _, o := range r.Obstacles() {
+			if !o.Passing || grew && !placed && r.Spread() && o.On&catalog.Insert != 0 && !hasObstacle(old, o) {
+				return sqlerr.Unsupported(o.Hint, "%s", o.Reason)
+			}
+			if grew && !warned[o.Reason] && !hasObstacle(old, o) {
+				warned[o.Reason] = true
+				c.warn(o.Hint, "some writes will be refused while %s", o.Reason)
+			}
+		}
+	}
+	if !slices.ContainsFunc(c.after.Relations(), (*catalog.Relation).Spread) {
+		return nil
+	}
+	for _, f := range c.after.UserFunctions() {
+		if f.Implicit && f.Reach != catalog.Anywhere {
+			return sqlerr.Unsupported("Let it read reference tables only.",
+				"function %s is called by an operator, cast, aggregate or domain, and so must be able to run on any shard", f.Name)
+		}
+	}
+	return nil
+}
+
+func hasObstacle(r *catalog.Relation, o catalog.Obstacle) bool {
+	return r != nil && slices.ContainsFunc(r.Obstacles(), func(p catalog.Obstacle) bool { return p.Reason == o.Reason })
+}
+
+// newlySpread reports whether r was a plain table before the statement, and no longer is.
+func (c *change) newlySpread(r *catalog.Relation) bool {
+	old := c.before.RelationByOID(r.OID)
+	return old != nil && !old.Spread() && r.Spread()
+}
+
+func (c *change) checkPlacement(old, r *catalog.Relation) error {
+	if old != nil && old.Spread() && r.Kind != old.Kind {
+		return sqlerr.Unsupported("Create a new table and copy the rows.", "cannot drop the shard key of %s", r.Name)
+	}
+	for _, oid := range append([]uint32{r.Parent}, r.OtherParents...) {
+		parent := c.after.RelationByOID(oid)
+		if parent != nil && (parent.Kind != r.Kind || r.Kind == catalog.Distributed && parent.KeyColumn().Name != r.KeyColumn().Name) {
+			return sqlerr.Unsupported("Distribute the parent table; its partitions and children follow.",
+				"%s must be placed in the same way as its parent %s", r.Name, parent.Name)
+		}
+	}
+	if r.Kind != catalog.Distributed {
+		return nil
+	}
+	switch key := r.KeyColumn(); {
+	case key.Base.Family() == shardkey.None:
+		return sqlerr.Unsupported("Use an integer, numeric, text, uuid, enum, date, timestamp, boolean or bytea column.",
+			"column %s cannot be a shard key, because its type is %s", key.Name, key.TypeName)
+	case key.Nondeterministic:
+		return sqlerr.Unsupported("Use a deterministic collation.", "column %s cannot be a shard key, because its collation lets different strings be equal", key.Name)
+	case key.Generated:
+		return sqlerr.Unsupported("Use a column that statements set.", "column %s cannot be a shard key, because it is generated", key.Name)
+	case key.Base.Enum:
+		was, is := c.before.TypeByOID(key.Base.OID), c.after.TypeByOID(key.Base.OID)
+		if was != nil && is != nil && slices.ContainsFunc(was.Labels, func(l string) bool { return !slices.Contains(is.Labels, l) }) {
+			return sqlerr.Unsupported("Add a new value instead.", "cannot rename a value of %s, because it decides where the rows of %s are", is.Name, r.Name)
+		}
+	}
+	return nil
+}
+
+// checkContents covers the rows and values that the statement itself computed.
+func (c *change) checkContents(old, r *catalog.Relation) error {
+	if r.Materialized && (old == nil || c.Tree.GetRefreshMatViewStmt() != nil && c.relation(c.Tree.GetRefreshMatViewStmt().Relation) == old) {
+		if u := c.after.AnalyzeQuery(r); u.Reach > catalog.ShardZero {
+			return sqlerr.Unsupported("Use a table, and fill it with INSERT ... SELECT.", "materialized view %s cannot be computed on one shard: it %s", r.Name, u.Why)
+		}
+	}
+	if old == nil || old.Fingerprint == r.Fingerprint {
+		return nil
+	}
+	if c.Tree.GetTruncateStmt() != nil && old.Storage != r.Storage {
+		return r.CheckWrite(catalog.Truncate, nil)
+	}
+	for _, expression := range c.computed(old, r) {
+		u := c.after.Analyze(expression)
+		if u.Reach > catalog.ShardZero || u.Reach == catalog.ShardZero && r.Kind == catalog.Distributed {
+			return sqlerr.Unsupported("Add the column without a default, and fill it with UPDATE.", "the shards of %s cannot compute %s", r.Name, expression)
+		}
+	}
+	return nil
+}
+
+// computed returns the expressions, other than sequences, from which the statement computed values for r's rows.
+func (c *change) computed(old, r *catalog.Relation) (expressions []string) {
+	for _, column := range c.added(old, r) {
+		if column.Default != "" && column.Sequence == 0 {
+			expressions = append(expressions, column.Default)
+		}
+	}
+	for _, cmd := range c.commands(pg.AlterTableType_AT_AlterColumnType) {
+		if using := cmd.Def.GetColumnDef().GetRawDefault(); using != nil {
+			if text, err := selectOf(using); err == nil {
+				expressions = append(expressions, text)
+			}
+		}
+	}
+	return expressions
+}
+
+// commands returns the statement's ALTER TABLE subcommands of one kind.
+func (c *change) commands(kind pg.AlterTableType) (found []*pg.AlterTableCmd) {
+	for _, n := range c.Tree.GetAlterTableStmt().GetCmds() {
+		if cmd := n.GetAlterTableCmd(); cmd.GetSubtype() == kind {
+			found = append(found, cmd)
+		}
+	}
+	return found
+}
+
+// added returns the columns that the statement added to r.
+func (c *change) added(old, r *catalog.Relation) (columns []catalog.Column) {
+	if c.Tree.GetRenameStmt() != nil {
+		return nil
+	}
+	dropped := c.commands(pg.AlterTableType_AT_DropColumn)
+	for _, column := range r.Columns {
+		if old.ColumnIndex(column.Name) < 0 || slices.ContainsFunc(dropped, func(cmd *pg.AlterTableCmd) bool { return cmd.Name == column.Name }) {
+			columns = append(columns, column)
+		}
+	}
+	return columns
+}
+
+// relation finds a relation that the statement names, as it was before, or returns nil.
+func (c *change) relation(name *pg.RangeVar) *catalog.Relation {
+	return c.before.Relation(c.Path, name.GetSchemaname(), name.GetRelname())
+}
+
+// explainForeignKey replaces the violation that shard 0 reports for a new foreign key whose referenced rows are on other shards.
+func (c *change) explainForeignKey(err error) error {
+	if e, ok := errors.AsType[*sqlerr.Error](err); !ok || e.Code != "23503" {
+		return err
+	}
+	child := c.relation(c.Tree.GetAlterTableStmt().GetRelation())
+	for _, cmd := range c.commands(pg.AlterTableType_AT_AddConstraint) {
+		key := cmd.Def.GetConstraint()
+		if parent := c.relation(key.GetPktable()); child != nil && parent != nil && parent.Kind == catalog.Distributed && !mentionsKey(child, key) {
+			return sqlerr.Unsupported("Distribute both tables by columns that the foreign key pairs, and add it then.",
+				"no shard can check a foreign key from the %s %s to the %s %s", child.Kind, child.Name, parent.Kind, parent.Name)
+		}
+	}
+	return err
+}
+
+func mentionsKey(child *catalog.Relation, key *pg.Constraint) bool {
+	return child.Kind == catalog.Distributed &&
+		slices.ContainsFunc(key.FkAttrs, func(n *pg.Node) bool { return n.GetString_().GetSval() == child.KeyColumn().Name })
+}

@@ -1,0 +1,154 @@
+package ddl
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// moveChunk is how many bytes of rows are collected for a shard before they are sent.
+const moveChunk = 32 << 10
+
+// shardOf returns the SQL for the shard of a row of r.
+func shardOf(r *catalog.Relation) string {
+	key := catalog.Quote(r.KeyColumn().Name)
+	if r.KeyColumn().Base.Enum {
+		key += "::pg_catalog.text"
+	}
+	return "sluice.shard_of(" + key + ")"
+}
+
+// move puts shard 0's rows of r where they belong. Holders are the shards that have rows
+// now; those on any but shard 0 are replaced. The table is locked on all shards.
+func (c *change) move(r *catalog.Relation, holders []int) error {
+	table := r.QualifiedName()
+	size, err := c.ask(sql("SELECT pg_catalog.pg_relation_size($1::pg_catalog.regclass)", table))
+	if err != nil || size.value() == "0" || c.after.Shards == 1 {
+		return err
+	}
+	if i := slices.IndexFunc(r.Triggers, func(t catalog.Trigger) bool { return t.Always }); i >= 0 {
+		return sqlerr.Unsupported("Disable the trigger for now.", "cannot move the rows of %s, because trigger %s would fire", r.Name, r.Triggers[i].Name)
+	}
+	// A snapshot from before the lock lacks the rows committed since. A rewrite reads
+	// the latest rows whatever the snapshot, and makes them this transaction's own.
+	rewrite := func(method string) error {
+		if c.Options.Level != txn.RepeatableRead {
+			return nil
+		}
+		return c.do(holders, sql("ALTER TABLE ONLY "+table+" SET ACCESS METHOD "+method))
+	}
+	if err := rewrite("sluice_moving"); err != nil {
+		return err
+	}
+	if err := c.do(holders[1:], sql("DELETE FROM ONLY "+table)); err != nil {
+		return err
+	}
+	if err := c.copyOut(r); err != nil {
+		return err
+	}
+	if r.Kind == catalog.Distributed {
+		if err := c.do(first, sql(fmt.Sprintf("DELETE FROM ONLY %s WHERE %s OPERATOR(pg_catalog.<>) 0", table, shardOf(r)))); err != nil {
+			return err
+		}
+	}
+	return rewrite("heap")
+}
+
+// copyOut streams r's rows from shard 0 to the other shards. Each row comes with its shard, or -1 for all.
+func (c *change) copyOut(r *catalog.Relation) error {
+	var columns []string
+	for _, column := range r.Columns {
+		if !column.Generated {
+			columns = append(columns, catalog.Quote(column.Name))
+		}
+	}
+	list, target := strings.Join(columns, ", "), "-1"
+	if r.Kind == catalog.Distributed {
+		target = shardOf(r)
+	}
+	parts := []txn.Statement{c.part(sql(fmt.Sprintf("COPY (SELECT %s, %s FROM ONLY %s) TO STDOUT (ENCODING 'UTF8')", target, list, r.QualifiedName())), 0, false)}
+	in := shardwire.Statement{SQL: fmt.Sprintf("COPY %s (%s) FROM STDIN (ENCODING 'UTF8')", r.QualifiedName(), list), Options: shardwire.CopiesIn}
+	for _, shard := range c.others() {
+		parts = append(parts, c.part(in, shard, true))
+	}
+	run, err := c.start(parts)
+	if err != nil {
+		return err
+	}
+	defer run.Close()
+	if err := relay(run, c.after.Shards); err != nil {
+		return tidy(err, false)
+	}
+	for _, shard := range c.others() {
+		if _, err := read(run, shard); err != nil {
+			return tidy(err, false)
+		}
+	}
+	return run.Close()
+}
+
+// relay passes the rows of a run's first statement to its others, whose indexes are their shards.
+func relay(run *txn.Run, shards int) error {
+	pending := make([][]byte, shards)
+	flush := func(least int) error {
+		for shard, rows := range pending {
+			if len(rows) >= least {
+				if err := run.CopyData(shard, rows); err != nil {
+					return err
+				}
+				pending[shard] = rows[:0]
+			}
+		}
+		return nil
+	}
+	for {
+		messages, err := run.Next(0)
+		if err != nil {
+			return err
+		}
+		if messages == nil {
+			break
+		}
+		if err := sortRows(messages, pending); err != nil {
+			return err
+		}
+		if err := flush(moveChunk); err != nil {
+			return err
+		}
+	}
+	err := flush(1)
+	for shard := 1; shard < shards && err == nil; shard++ {
+		err = run.CopyEnd(shard)
+	}
+	return err
+}
+
+// sortRows appends each row among messages to what is pending for its shards, shard 0 aside.
+func sortRows(messages []byte, pending [][]byte) error {
+	for m, rest := pgwire.Cut(messages); m != nil; m, rest = pgwire.Cut(rest) {
+		if m.Type() != 'd' {
+			continue
+		}
+		number, row, _ := bytes.Cut(m.Body(), []byte{'\t'})
+		target, err := strconv.Atoi(string(number))
+		switch {
+		case err != nil || target >= len(pending):
+			return fmt.Errorf("a row to move has the shard %q", number)
+		case target > 0:
+			pending[target] = append(pending[target], row...)
+		case target < 0:
+			for shard := 1; shard < len(pending); shard++ {
+				pending[shard] = append(pending[shard], row...)
+			}
+		}
+	}
+	return nil
+}

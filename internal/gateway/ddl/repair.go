@@ -1,0 +1,86 @@
+package ddl
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// repair does what running the same statement on every shard leaves undone.
+func (c *change) repair() error {
+	var sequences, tables []func() error
+	for _, r := range c.after.Relations() {
+		old := c.before.RelationByOID(r.OID)
+		switch {
+		case r.Interleaved && (old == nil || !old.Interleaved || old.Storage != r.Storage):
+			sequences = append(sequences, func() error { return c.align(r) })
+		case old != nil && old.Fingerprint != r.Fingerprint && r.Spread() && !r.Partitioned:
+			tables = append(tables, c.tableRepairs(old, r)...)
+		}
+	}
+	if len(sequences)+len(tables) == 0 {
+		return nil
+	}
+	steps := sequences
+	if len(tables) > 0 {
+		steps = append(steps, func() error { return c.do(c.all(), privileged("begin_move")) })
+		steps = append(append(steps, tables...), func() error { return c.do(c.all(), privileged("end_move")) })
+	}
+	for _, step := range steps {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	changes, err := c.ask(c.describe())
+	if err != nil {
+		return err
+	}
+	return c.learn(changes)
+}
+
+func (c *change) tableRepairs(old, r *catalog.Relation) (steps []func() error) {
+	inBlock := c.Tree.GetDoStmt() != nil
+	retyped := old.Storage != r.Storage && (inBlock || len(c.commands(pg.AlterTableType_AT_AlterColumnType)) > 0)
+	added := c.added(old, r)
+	if !old.Spread() {
+		return append(steps, func() error { return c.move(r, first) })
+	}
+	if r.Kind == catalog.Reference {
+		// Each shard computed the new values by itself, so shard 0's replace the others'.
+		varies := func(column catalog.Column) bool { return inBlock || c.after.Analyze(column.Default).Varies }
+		if retyped || slices.ContainsFunc(added, varies) {
+			steps = append(steps, func() error { return c.move(r, c.all()) })
+		}
+		return steps
+	}
+	for _, column := range added {
+		// Each shard numbered its rows from 1, unless the sequence was interleaved already.
+		if was := c.before.RelationByOID(column.Sequence); column.Sequence != 0 && (was == nil || !was.Interleaved) {
+			renumber := sql(fmt.Sprintf("UPDATE ONLY %s SET %s = DEFAULT", r.QualifiedName(), catalog.Quote(column.Name)))
+			steps = append(steps, func() error { return c.do(c.all(), renumber) })
+		}
+	}
+	if retyped {
+		steps = append(steps, func() error { return c.verifyPlacement(r) })
+	}
+	return steps
+}
+
+// verifyPlacement refuses a change of type that gave a row a key of another shard.
+func (c *change) verifyPlacement(r *catalog.Relation) error {
+	replies, err := c.send(c.all(), sql(fmt.Sprintf("SELECT pg_catalog.array_agg(DISTINCT %s) FROM ONLY %s", shardOf(r), r.QualifiedName())))
+	if err != nil {
+		return err
+	}
+	for shard, found := range replies[0] {
+		if shards := found.value(); shards != "" && shards != "{"+strconv.Itoa(shard)+"}" {
+			return sqlerr.Unsupported("Create a new table and copy the rows.", "the change would move rows of %s to other shards", r.Name)
+		}
+	}
+	return nil
+}

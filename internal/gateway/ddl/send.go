@@ -1,0 +1,170 @@
+package ddl
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/sluicedb/sluice/internal/gateway/schema"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+var first = []int{0}
+
+func (c *change) all() []int {
+	shards := make([]int, c.before.Shards)
+	for i := range shards {
+		shards[i] = i
+	}
+	return shards
+}
+
+func (c *change) others() []int { return c.all()[1:] }
+
+// reply is what one statement gave on one shard.
+type reply struct{ messages, tag []byte }
+
+// row returns the values of the reply's first row, with NULL as the empty string, or nil if it has none.
+func (r reply) row() []string {
+	rows, err := schema.TextRows(r.messages)
+	if err != nil || len(rows) == 0 {
+		return nil
+	}
+	values := make([]string, len(rows[0]))
+	for i, v := range rows[0] {
+		values[i] = string(v)
+	}
+	return values
+}
+
+// value returns the first value of the reply's first row, or the empty string.
+func (r reply) value() string { return append(r.row(), "")[0] }
+
+// sql is a statement of the gateway's own, which runs with the user's rights.
+func sql(text string, params ...string) shardwire.Statement {
+	return shardwire.Statement{SQL: text, Bind: schema.TextBind(params...)}
+}
+
+// privileged calls one of the catalog's functions that need the node's token.
+func privileged(function string, args ...string) shardwire.Statement {
+	params := make([]string, len(args)+1)
+	for i := range params {
+		params[i] = fmt.Sprintf("$%d", i+1)
+	}
+	s := sql(fmt.Sprintf("SELECT * FROM sluice.%s(%s)", function, strings.Join(params, ", ")), args...)
+	s.ParamTypes, s.Options = make([]uint32, len(args)), shardwire.Privileged
+	return s
+}
+
+// part prepares a statement for one shard. DDL conflicts with every key, and the
+// schema lock and table locks order it, so it needs no snapshot across shards.
+func (c *change) part(s shardwire.Statement, shard int, joined bool) txn.Statement {
+	s.Effect, s.Keys, s.Options = shardwire.RunsCode, shardwire.Keys{All: true}, s.Options|shardwire.Once
+	if shard != 0 && len(s.ParamTypes) > 0 {
+		types := make([]uint32, len(s.ParamTypes))
+		for i, oid := range s.ParamTypes {
+			types[i] = c.before.TypeOn(shard, oid)
+		}
+		s.ParamTypes = types
+	}
+	return txn.Statement{Statement: s, Shard: shard, Joined: joined, Blind: true}
+}
+
+// start sends a batch. Only a statement's first has its schema version checked, since
+// txn.ErrStaleSchema promises that the statement had no effect, and none once the schema is locked.
+func (c *change) start(parts []txn.Statement) (*txn.Run, error) {
+	batch := txn.Batch{Statements: parts}
+	if c.locked {
+		batch.Flags = shardwire.ChangesSchema
+	} else if !c.unchecked {
+		batch.Schema, c.unchecked = c.before.Version, true
+	}
+	if c.before.Deferrable || c.after.Deferrable {
+		batch.Flags |= shardwire.Deferrable
+	}
+	return c.Txn.Send(batch)
+}
+
+// send runs the statements in order on each of the shards, all shards at once.
+// It returns the replies by statement and then by position in shards.
+func (c *change) send(shards []int, statements ...shardwire.Statement) ([][]reply, error) {
+	replies := make([][]reply, len(statements))
+	if len(shards) == 0 {
+		return replies, nil
+	}
+	var parts []txn.Statement
+	for _, s := range statements {
+		for i, shard := range shards {
+			parts = append(parts, c.part(s, shard, i > 0))
+		}
+	}
+	run, err := c.start(parts)
+	if err != nil {
+		return nil, err
+	}
+	defer run.Close()
+	for i, part := range parts {
+		r, err := read(run, i)
+		if err != nil {
+			return nil, tidy(err, part.SQL == c.SQL)
+		}
+		replies[i/len(shards)] = append(replies[i/len(shards)], r)
+	}
+	return replies, run.Close()
+}
+
+// do is send for statements whose replies do not matter.
+func (c *change) do(shards []int, statements ...shardwire.Statement) error {
+	_, err := c.send(shards, statements...)
+	return err
+}
+
+// ask is send for one statement on shard 0.
+func (c *change) ask(s shardwire.Statement) (reply, error) {
+	replies, err := c.send(first, s)
+	if err != nil {
+		return reply{}, err
+	}
+	return replies[0][0], nil
+}
+
+func read(run *txn.Run, i int) (r reply, err error) {
+	for {
+		messages, err := run.Next(i)
+		if err != nil {
+			return r, err
+		}
+		if messages == nil {
+			r.tag = append(r.tag, run.Tag(i)...)
+			return r, nil
+		}
+		r.messages = append(r.messages, messages...)
+	}
+}
+
+// tidy removes from an error what points into text that the client did not send.
+func tidy(err error, own bool) error {
+	if e, ok := errors.AsType[*sqlerr.Error](err); ok {
+		if !own {
+			e.Position = 0
+		}
+		if !own || strings.Contains(e.Where, "function sluice.") {
+			e.Where, e.InternalQuery, e.InternalPosition = "", "", 0
+		}
+	}
+	return err
+}
+
+func (c *change) setTag(tag string) { c.tag = pgwire.Append(nil, 'C', pgwire.AppendString(nil, tag)) }
+
+// warn adds a warning for the client.
+func (c *change) warn(hint, format string, args ...any) {
+	w := sqlerr.New("01000", format, args...)
+	w.Severity, w.SeverityUnlocalized, w.Hint = "WARNING", "WARNING", hint
+	at := len(c.messages)
+	c.messages = sqlerr.Append(c.messages, w)
+	c.messages[at] = 'N' // a notice has an error's fields
+}

@@ -1,0 +1,162 @@
+package ddl
+
+import (
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// onlyPlain reports whether all the named relations have their rows on shard 0 alone.
+func (c *change) onlyPlain(names []*pg.Node) bool {
+	return !slices.ContainsFunc(names, func(n *pg.Node) bool {
+		r := c.relation(n.GetRangeVar())
+		return r != nil && r.Kind != catalog.Plain
+	})
+}
+
+func (c *change) lockTables(s *pg.LockStmt) error {
+	if c.onlyPlain(s.Relations) {
+		return c.runOn(first)
+	}
+	return c.runOn(c.all())
+}
+
+// truncate counts as DDL, because a snapshot from before it would find the table empty.
+func (c *change) truncate(s *pg.TruncateStmt) error {
+	if err := c.lock(); err != nil {
+		return err
+	}
+	if c.onlyPlain(s.Relations) && s.Behavior != pg.DropBehavior_DROP_CASCADE && (!s.RestartSeqs || !c.before.Interleaved) {
+		return c.apply(single, []shardwire.Statement{c.own()}, nil)
+	}
+	if err := c.everywhere(single); err != nil {
+		return err
+	}
+	for _, r := range c.after.Relations() {
+		fires := slices.ContainsFunc(r.Triggers, func(t catalog.Trigger) bool { return t.On&catalog.Truncate != 0 })
+		if old := c.before.RelationByOID(r.OID); fires && !r.Spread() && old != nil && old.Storage != r.Storage {
+			return sqlerr.Unsupported("Truncate it by itself, without CASCADE.", "the TRUNCATE trigger of %s would fire once on each shard", r.Name)
+		}
+	}
+	return nil
+}
+
+// runBlock runs a DO block on every shard if it holds DDL, and else on shard 0.
+func (c *change) runBlock(s *pg.DoStmt) error {
+	var source string
+	for _, arg := range s.Args {
+		if option := arg.GetDefElem(); option.GetDefname() == "as" {
+			source = option.Arg.GetString_().GetSval()
+		}
+	}
+	u := c.before.Analyze(source)
+	if u.DDL {
+		if err := c.lock(); err != nil {
+			return err
+		}
+		if u = c.before.Analyze(source); u.Rows || u.Dynamic {
+			return sqlerr.Unsupported("Keep DDL and statements on rows in separate blocks. EXECUTE may run a string that starts with the DDL's first word.",
+				"a DO block with DDL runs on every shard, so it cannot use the rows of tables")
+		}
+		return c.everywhere(block)
+	}
+	if u.Reach > catalog.ShardZero {
+		return sqlerr.Unsupported("Run its statements from the client, or put them in a function declared with create_distributed_function.",
+			"this DO block cannot run on one shard: it %s", u.Why)
+	}
+	c.Txn.Record()
+	part := c.part(c.own(), 0, false)
+	part.Blind = false
+	run, err := c.start([]txn.Statement{part})
+	if err != nil {
+		return err
+	}
+	defer run.Close()
+	r, err := read(run, 0)
+	c.messages, c.tag = r.messages, r.tag
+	return err
+}
+
+// runSelect runs the SELECTs that are DDL: SELECT INTO, and calls of setval or a distribution function.
+func (c *change) runSelect(s *pg.SelectStmt) error {
+	leftmost := func(s *pg.SelectStmt) *pg.SelectStmt {
+		for s.Larg != nil {
+			s = s.Larg
+		}
+		return s
+	}
+	if into := leftmost(s).IntoClause; into != nil {
+		s = tree.Clone(s)
+		leftmost(s).IntoClause = nil
+		return c.createAs(&pg.CreateTableAsStmt{Query: &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: s}}, Into: into, Objtype: pg.ObjectType_OBJECT_TABLE})
+	}
+	if !tree.Any(s, func(n *pg.Node) bool { return slices.Contains(catalog.DistributionFunctions, tree.Builtin(n)) }) {
+		return c.setval(s)
+	}
+	if err := c.lock(); err != nil {
+		return err
+	}
+	if c.before.Analyze(c.SQL).Rows {
+		return sqlerr.Unsupported("Call it in a statement of its own.", "a statement that distributes runs on every shard, so it cannot use the rows of tables")
+	}
+	if tree.Any(s, func(n *pg.Node) bool { return n.GetRangeVar() != nil }) {
+		return c.everywhere(block)
+	}
+	return c.everywhere(single)
+}
+
+// createAs creates a plain table, or a materialized view, whose shells on the other shards stay empty.
+func (c *change) createAs(s *pg.CreateTableAsStmt) error {
+	if s.Query.GetSelectStmt() == nil {
+		return sqlerr.Unsupported("Write the query itself after AS.", "CREATE TABLE AS EXECUTE is not supported")
+	}
+	shell := tree.Clone(s)
+	shell.Into.SkipData = true
+	empty := c.own()
+	var err error
+	if empty.SQL, err = deparse(&pg.Node{Node: &pg.Node_CreateTableAsStmt{CreateTableAsStmt: shell}}); err != nil {
+		return err
+	}
+	shells := []shardwire.Statement{empty}
+	if s.Objtype == pg.ObjectType_OBJECT_MATVIEW {
+		return c.apply(single, []shardwire.Statement{c.own()}, shells)
+	}
+	if err := c.apply(single, shells, shells); err != nil {
+		return err
+	}
+	created := slices.IndexFunc(c.after.Relations(), func(r *catalog.Relation) bool { return c.before.RelationByOID(r.OID) == nil })
+	if s.Into.SkipData || created < 0 {
+		return nil
+	}
+	return c.fill(c.after.Relations()[created], shell.Query)
+}
+
+// fill inserts a query's rows into a new table. It changes the query.
+func (c *change) fill(table *catalog.Relation, query *pg.Node) error {
+	tree.Walk(query, func(n *pg.Node) bool {
+		// The new table must not hide one of the same name further along the search path.
+		if name := n.GetRangeVar(); name != nil && name.Relname == table.Name && c.relation(name) != nil {
+			name.Schemaname = c.relation(name).Schema
+		}
+		return true
+	})
+	text, err := deparse(query)
+	if err != nil {
+		return err
+	}
+	messages, err := c.Query(c.after, "INSERT INTO "+table.QualifiedName()+" "+text)
+	for m, rest := pgwire.Cut(messages); m != nil; m, rest = pgwire.Cut(rest) {
+		if count, ok := strings.CutPrefix(string(m.Body()), "INSERT 0 "); ok && m.Type() == 'C' {
+			c.setTag("SELECT " + strings.TrimSuffix(count, "\x00"))
+		}
+	}
+	return tidy(err, false)
+}
