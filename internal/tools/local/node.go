@@ -46,7 +46,7 @@ func (c *Cluster) PostgresPIDs(name string) (pids []int) {
 }
 
 // Start starts a node unless it is running, and does not wait for it to serve.
-// Flags are added to its command line for this run, and override the usual ones.
+// Flags, each "--name=value", override its usual ones for this run.
 func (c *Cluster) Start(name string, flags ...string) error {
 	n, err := c.node(name)
 	if err != nil || c.process(name).alive {
@@ -100,7 +100,8 @@ func (c *Cluster) spawn(n Node, flags []string) error {
 		return err
 	}
 	defer log.Close()
-	cmd := exec.Command(c.Program, append(c.Args(n), flags...)...)
+	args := c.Args(n)
+	cmd := exec.Command(c.Program, append(args[:1], flagsOver(flags, args[1:])...)...)
 	cmd.Dir, cmd.Stdout, cmd.Stderr = "/", log, log
 	// Later entries win, so the user's own GOMAXPROCS does. A configuration file is for nodes started by hand.
 	cmd.Env = append(append([]string{fmt.Sprint("GOMAXPROCS=", c.Spec.threads(n.Role))}, os.Environ()...), "SLUICE_CONFIG=")

@@ -1,0 +1,206 @@
+// Package meta_test breaks real meta nodes, and checks that no tick goes back and no write is lost.
+package meta_test
+
+import (
+	"flag"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/tools/health"
+	"github.com/sluicedb/sluice/test/ports"
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+var (
+	faults = flag.Int("faults", 4, "the number of faults in TestRandomFaults")
+	seed   = flag.Uint64("seed", 1, "the seed of TestRandomFaults")
+)
+
+var all = []string{"meta-a", "meta-b", "meta-c"}
+
+// trio is three meta nodes under load, with no other nodes.
+type trio struct {
+	*testcluster.Cluster
+	*load
+}
+
+func startTrio(t *testing.T) trio {
+	t.Parallel()
+	cluster := testcluster.New(t, testcluster.Options{Shards: 1, Gateways: 1})
+	c := trio{cluster, startLoad(t, cluster.Secret, cluster.MetaAddrs())}
+	c.heal()
+	return c
+}
+
+func (c trio) check(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func (c trio) start(names ...string) {
+	for _, name := range names {
+		c.check(c.Start(name))
+	}
+}
+
+func (c trio) heal() {
+	c.t.Helper()
+	c.start(all...)
+	eventually(c.t, "all meta nodes are healthy", func() bool {
+		return !slices.ContainsFunc(c.Status(c.ctx).Nodes, func(n health.Node) bool { return n.Role == health.Meta && !n.Healthy })
+	})
+	c.awaitProgress()
+}
+
+func (c trio) oracle() (name string) {
+	eventually(c.t, "there is an oracle", func() bool {
+		n, ok := c.Status(c.ctx).Oracle()
+		name = n.Name
+		return ok
+	})
+	return name
+}
+
+// backUp copies the disk of a node that is down, and returns a way to put the copy back.
+func (c trio) backUp(name string) (restore func()) {
+	backup := filepath.Join(c.t.TempDir(), name)
+	c.check(os.Rename(c.NodeDir(name), backup))
+	c.check(os.CopyFS(c.NodeDir(name), os.DirFS(backup)))
+	return func() {
+		c.wipe(name)
+		c.check(os.Rename(backup, c.NodeDir(name)))
+	}
+}
+
+func (c trio) wipe(name string) { c.check(os.RemoveAll(c.NodeDir(name))) }
+
+// timed logs how long ticks paused after a fault.
+func (c trio) timed(what string) {
+	began, ticks := time.Now(), c.ticks.Load()
+	eventually(c.t, "ticks go on", func() bool { return c.ticks.Load() > ticks+8 })
+	c.t.Logf("ticks paused for %v after %s", time.Since(began).Round(time.Millisecond), what)
+	c.awaitProgress()
+}
+
+func (c trio) killOracle() {
+	c.check(c.Kill(c.oracle()))
+	c.timed("kill")
+}
+
+// freezeOracle wakes the old oracle with asks waiting in its sockets.
+func (c trio) freezeOracle() {
+	name := c.oracle()
+	c.check(c.Signal(name, syscall.SIGSTOP))
+	c.timed("freeze")
+	c.check(c.Signal(name, syscall.SIGCONT))
+}
+
+func (c trio) emptyDisk(name string, down ...string) {
+	c.check(c.Kill(down...))
+	c.wipe(name)
+}
+
+// oldDisk ends with the worst case: old has an outdated disk, lagging has
+// missed writes, and those two come back first. Only the third has everything.
+func (c trio) oldDisk(old, lagging string) {
+	c.check(c.Kill(old))
+	restore := c.backUp(old)
+	c.heal()
+	c.check(c.Kill(lagging))
+	c.awaitProgress()
+	c.check(c.Kill(all...))
+	restore()
+	c.start(old, lagging)
+	time.Sleep(1500 * time.Millisecond) // long enough for a wrong quorum to show itself to the load
+}
+
+func TestOracleFailsOver(t *testing.T) {
+	c := startTrio(t)
+	c.killOracle()
+	c.heal()
+	c.freezeOracle()
+	c.heal()
+}
+
+func TestEmptyDisk(t *testing.T) {
+	c := startTrio(t)
+	c.emptyDisk("meta-a", "meta-a")
+	c.heal()
+	c.emptyDisk("meta-b", "meta-b", "meta-c")
+	c.heal()
+	c.emptyDisk("meta-a", all...)
+	c.heal()
+}
+
+func TestOldDiskAndLaggingNodeFormNoQuorum(t *testing.T) {
+	c := startTrio(t)
+	c.oldDisk("meta-a", "meta-b")
+	c.heal()
+}
+
+func TestReplaceNodeOnNewAddress(t *testing.T) {
+	port := ports.For(t, 2)
+	c := startTrio(t)
+	addrs := c.MetaAddrs()
+	addrs[2] = ports.Addr(port)
+	c.emptyDisk("meta-c", "meta-c")
+	replacement := []string{"--addr=" + addrs[2], "--meta=" + strings.Join(addrs, ",")}
+	c.check(c.Start("meta-c", replacement...))
+	awaitAll := func() {
+		eventually(t, "the new list of nodes is healthy", func() bool {
+			report, _ := health.Remote(c.ctx, addrs[:1], c.Secret)
+			n, _ := report.Node("meta-c")
+			return n.Addr == addrs[2] && !slices.ContainsFunc(report.Nodes, func(n health.Node) bool { return n.Role == health.Meta && !n.Healthy })
+		})
+	}
+	awaitAll()
+
+	// Clients and the other nodes were never told the new address, and now depend on it.
+	c.check(c.Kill("meta-a"))
+	c.awaitProgress()
+	c.check(c.Kill(all...))
+	c.start("meta-a", "meta-b")
+	c.check(c.Start("meta-c", replacement...))
+	awaitAll()
+	c.awaitProgress()
+}
+
+func TestRandomFaults(t *testing.T) {
+	c := startTrio(t)
+	random := rand.New(rand.NewPCG(*seed, 0))
+	for i := range *faults {
+		names := slices.Clone(all)
+		random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+		some := names[:1+random.IntN(len(names))]
+		kind := random.IntN(6)
+		t.Logf("seed %d, fault %d: kind %d on %v", *seed, i, kind, some)
+		switch kind {
+		case 0:
+			c.killOracle()
+		case 1:
+			c.freezeOracle()
+		case 2:
+			c.check(c.Kill(some...))
+		case 3:
+			c.emptyDisk(names[0], some...)
+		case 4:
+			c.oldDisk(names[0], names[1])
+		case 5: // crash again in the middle of joining or founding
+			c.emptyDisk(names[0], some...)
+			for range 3 {
+				c.start(all...)
+				time.Sleep(time.Duration(random.IntN(600)) * time.Millisecond)
+				c.check(c.Kill(all[random.IntN(len(all))]))
+			}
+		}
+		c.heal()
+	}
+}
