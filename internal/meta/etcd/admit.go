@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
@@ -17,11 +18,10 @@ type admitRequest struct {
 	Nodes []string `json:"nodes"`
 }
 
-// admit makes the caller a new member with an empty log, and returns the other members.
-//
-// The newcomer votes at once. That is safe, since a new member has promised
-// nothing. It costs no availability either: two of three is a quorum that the
-// two old members still form, and a founder must wait for a second disk anyway.
+// learnerPatience is how long a newcomer waits for an earlier one, whose start fails if the members change under it.
+const learnerPatience = time.Second
+
+// admit makes the caller a learner in place of its old member, and returns the other members.
 func (n *Node) admit(ctx context.Context, r admitRequest) (others []string, err error) {
 	m := n.member.Load()
 	if m == nil || !m.caughtUp.Load() {
@@ -32,6 +32,10 @@ func (n *Node) admit(ctx context.Context, r admitRequest) (others []string, err 
 	}
 	m.admitMu.Lock()
 	defer m.admitMu.Unlock()
+	isOtherLearner := func(peer *membership.Member) bool { return peer.IsLearner && linkAddr(peer) != r.Addr }
+	for began := time.Now(); time.Since(began) < learnerPatience && slices.ContainsFunc(m.Server.Cluster().Members(), isOtherLearner); {
+		time.Sleep(pollInterval)
+	}
 	if _, err := m.get(ctx, "any"); err != nil { // brings the list of members up to date
 		return nil, err
 	}
@@ -51,14 +55,14 @@ func (n *Node) admit(ctx context.Context, r admitRequest) (others []string, err 
 		}
 	}
 	for _, peer := range leaving {
-		if len(others) <= len(r.Nodes)/2 {
+		if !peer.IsLearner && m.voters()-1 <= len(r.Nodes)/2 {
 			return nil, errors.New("too few members would remain")
 		}
 		if _, err := m.Server.RemoveMember(ctx, uint64(peer.ID)); err != nil {
 			return nil, err
 		}
 	}
-	newcomer := membership.NewMember("", types.URLs{peerURL(r.Addr)}, "", nil)
+	newcomer := membership.NewMemberAsLearner("", types.URLs{peerURL(r.Addr)}, "", nil)
 	newcomer.ID = types.ID(rand.Uint64()) // etcd's own would repeat within a second, or after a clock jump
 	_, err = m.Server.AddMember(ctx, *newcomer)
 	return others, err

@@ -7,10 +7,14 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/pkg/v3/pbutil"
 	etcddir "go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 
@@ -64,13 +68,9 @@ func openLog(dir string) (*wal.WAL, *raftpb.HardState, position, error) {
 		if err != nil {
 			return nil, nil, position{}, err
 		}
-		_, hard, entries, err := log.ReadAll()
+		metadata, hard, entries, err := log.ReadAll()
 		if err == nil {
-			end := position{start.GetTerm(), start.GetIndex()}
-			if n := len(entries); n > 0 {
-				end = position{entries[n-1].GetTerm(), entries[n-1].GetIndex()}
-			}
-			return log, hard, end, nil
+			return log, hard, logEnd(metadata, start, entries), nil
 		}
 		_ = log.Close()
 		// A crash may tear the last record, which was then never acknowledged.
@@ -78,6 +78,25 @@ func openLog(dir string) (*wal.WAL, *raftpb.HardState, position, error) {
 			return nil, nil, position{}, err
 		}
 	}
+}
+
+// logEnd counts a learner's log as empty. A learner cannot found a cluster, and
+// need not: its acknowledgements have never counted toward a commit.
+func logEnd(metadata []byte, start *walpb.Snapshot, entries []*raftpb.Entry) position {
+	var owner etcdserverpb.Metadata
+	pbutil.MustUnmarshalMessage(&owner, metadata) // the log's checksums have passed
+	end, votes := position{start.GetTerm(), start.GetIndex()}, slices.Contains(start.GetConfState().GetVoters(), owner.GetNodeID())
+	for _, entry := range entries {
+		if end = (position{entry.GetTerm(), entry.GetIndex()}); entry.GetType() == raftpb.EntryConfChange {
+			var change raftpb.ConfChange
+			pbutil.MustUnmarshalMessage(&change, entry.Data)
+			votes = votes || change.GetType() == raftpb.ConfChangeAddNode && change.GetNodeId() == owner.GetNodeID()
+		}
+	}
+	if !votes {
+		return position{}
+	}
+	return end
 }
 
 // discardLogs removes every member directory under root but keep. It renames

@@ -3,9 +3,9 @@ package etcd
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/url"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,7 +16,6 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.uber.org/zap"
-	"go.uber.org/zap/zapcore"
 
 	"github.com/sluicedb/sluice/internal/secret"
 )
@@ -69,11 +68,11 @@ func (n *Node) startMember(dir string, others []string) (*member, error) {
 	}
 	// The check refuses changes for five seconds after any restart. admit has its own.
 	c.StrictReconfigCheck = false
+	c.MaxLearners = 2
 	c.TickMs, c.ElectionMs = 50, 500
 	c.AutoCompactionMode, c.AutoCompactionRetention = embed.CompactorModeRevision, "1000"
 	c.MaxWalFiles, c.MaxSnapFiles = 2, 2
-	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(zapcore.NewCore(
-		zapcore.NewConsoleEncoder(zap.NewDevelopmentEncoderConfig()), zapcore.Lock(os.Stderr), zap.ErrorLevel)).Named("etcd"))
+	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(slogCore{slog.Default()}))
 
 	e, err := embed.StartEtcd(c)
 	if err != nil {
@@ -90,6 +89,15 @@ func (m *member) stop() {
 
 func (m *member) hasLeader() bool { return m.Server.Lead() != 0 }
 
+func (m *member) voters() (count int) {
+	for _, peer := range m.Server.Cluster().Members() {
+		if !peer.IsLearner {
+			count++
+		}
+	}
+	return count
+}
+
 func (m *member) addrs() (addrs []string) {
 	for _, peer := range m.Server.Cluster().Members() {
 		addrs = append(addrs, linkAddr(peer))
@@ -98,12 +106,22 @@ func (m *member) addrs() (addrs []string) {
 	return addrs
 }
 
-// catchUp returns once the member holds every committed write, and is known at addr.
+// catchUp succeeds once the member votes, holds every committed write, and is known at addr.
 func (m *member) catchUp(ctx context.Context, addr string) error {
 	select {
 	case <-m.Server.ReadyNotify():
 	case <-ctx.Done():
 		return ctx.Err()
+	}
+	if err := syncTree(m.dir); err != nil {
+		return err
+	}
+	if m.Server.IsLearner() {
+		ctx, cancel := context.WithTimeout(ctx, learnerPatience)
+		defer cancel()
+		if _, err := m.Server.PromoteMember(ctx, uint64(m.Server.MemberID())); err != nil {
+			return err
+		}
 	}
 	if _, err := m.get(ctx, "any"); err != nil {
 		return err
@@ -116,5 +134,5 @@ func (m *member) catchUp(ctx context.Context, addr string) error {
 			return err
 		}
 	}
-	return syncTree(m.dir)
+	return nil
 }

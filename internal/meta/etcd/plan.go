@@ -6,13 +6,13 @@
 // never restarts in place. It starts in one of two ways:
 //
 //   - Join. A cluster with a quorum removes the node's old member and adds a
-//     new one, which starts from an empty directory.
+//     learner, which starts from an empty directory and is then promoted.
 //   - Found. When no quorum is left and all nodes have stopped etcd, the one
 //     with the newest log makes a cluster of itself, and the others join it.
 //     Every acknowledged write was on two disks, so with one bad disk the
 //     newest log has them all.
 //
-// The store serves only once a majority of the nodes are members, and a node
+// The store serves only once a majority of the nodes vote, and a node
 // keeps its old log until its new member has caught up.
 package etcd
 

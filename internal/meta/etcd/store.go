@@ -19,7 +19,7 @@ var errUnavailable = errors.New("this meta node has no quorum")
 // serving returns the member if whatever it acknowledges is on a majority of the nodes' disks.
 func (n *Node) serving() (*member, error) {
 	m := n.member.Load()
-	if m == nil || !m.caughtUp.Load() || !m.hasLeader() || len(m.Server.Cluster().Members()) <= len(n.Addrs())/2 {
+	if m == nil || !m.caughtUp.Load() || !m.hasLeader() || m.voters() <= len(n.Addrs())/2 {
 		return nil, errUnavailable
 	}
 	return m, nil
