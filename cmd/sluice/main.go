@@ -15,6 +15,8 @@ import (
 
 	"github.com/sluicedb/sluice/internal/datadir"
 	"github.com/sluicedb/sluice/internal/link"
+	"github.com/sluicedb/sluice/internal/tools/bench"
+	"github.com/sluicedb/sluice/internal/tools/verify"
 )
 
 func main() {
@@ -51,6 +53,7 @@ func rootCommand() *cobra.Command {
 	group("A cluster on this machine:", upCommand(), downCommand())
 	group("One node of a cluster on many machines:", secretCommand(), metaCommand(), shardCommand(), gatewayCommand())
 	group("Any cluster:", statusCommand(), switchCommand(), forgetCommand())
+	group("Load and check:", bench.Command(), verify.Command())
 	return root
 }
 

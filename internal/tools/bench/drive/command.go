@@ -146,13 +146,13 @@ func (o *Options) open(ctx context.Context, log io.Writer) (env *Env, err error)
 		}
 	}
 	if o.Dir != "" || len(o.DSNs) == 0 {
-		if err := o.useLocalCluster(ctx); err != nil {
+		if err := o.useLocalCluster(); err != nil {
 			return nil, err
 		}
 	}
 	if env.Servers, err = client.ParseServers(o.DSNs); err != nil {
 		return nil, err
 	}
-	env.Layout, err = discover(ctx, env.Servers)
+	env.Layout, err = Discover(ctx, env.Servers)
 	return env, err
 }

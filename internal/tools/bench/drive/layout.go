@@ -46,8 +46,8 @@ func hashInt8(key int64) uint32 {
 	return v[2]
 }
 
-// discover finds out what the servers are, and checks ShardOf against them.
-func discover(ctx context.Context, servers client.Servers) (*Layout, error) {
+// Discover finds out what the servers are, and checks ShardOf against them.
+func Discover(ctx context.Context, servers client.Servers) (*Layout, error) {
 	conn, err := servers.Connect(ctx, 0)
 	if err != nil {
 		return nil, err

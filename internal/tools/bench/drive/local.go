@@ -2,41 +2,22 @@ package drive
 
 import (
 	"cmp"
-	"context"
-	"encoding/json"
-	"fmt"
-	"os"
-	"os/exec"
+
+	"github.com/sluicedb/sluice/internal/tools/local"
 )
 
-// useLocalCluster takes the processes to watch from `sluice status`, and the gateways too if none were given.
-func (o *Options) useLocalCluster(ctx context.Context) error {
-	program, err := os.Executable()
+// useLocalCluster watches a local cluster's processes, and connects to its gateways if no others were given.
+func (o *Options) useLocalCluster() error {
+	cluster, err := local.Open(cmp.Or(o.Dir, ".sluice"))
 	if err != nil {
-		return err
-	}
-	cmd := exec.CommandContext(ctx, program, "status", "--json", "--dir", cmp.Or(o.Dir, ".sluice"))
-	cmd.Stderr = os.Stderr
-	out, err := cmd.Output()
-	if err != nil {
-		return fmt.Errorf("no local cluster was found; give --dir or --dsn: %w", err)
-	}
-	var status struct {
-		DSNs  []string
-		Nodes []struct {
-			Role string
-			PID  int
-		}
-	}
-	if err := json.Unmarshal(out, &status); err != nil {
 		return err
 	}
 	if len(o.DSNs) == 0 {
-		o.DSNs = status.DSNs
+		o.DSNs = cluster.DSNs()
 	}
-	for _, node := range status.Nodes {
-		if node.PID != 0 {
-			o.roles[node.PID] = node.Role
+	for _, node := range cluster.Nodes() {
+		if pid := cluster.PID(node.Name); pid != 0 {
+			o.roles[pid] = string(node.Role)
 		}
 	}
 	return nil
