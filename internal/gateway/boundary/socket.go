@@ -1,17 +1,21 @@
 package boundary
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
 	// stallAfter is how long a write may block before the reader counts as stalled.
 	stallAfter = 10 * time.Millisecond
 	// StallLimit is how long one write may block before the connection is closed.
-	StallLimit = 10 * time.Minute
+	StallLimit   = 10 * time.Minute
+	kernelUnsent = 64 << 10
 )
 
 // ErrClientGone is wrapped by every error of writing to the client. The session must end.
@@ -31,6 +35,21 @@ type socket struct {
 // before f does, so f may use what the session's goroutine owns, apart from the Output.
 // It must return soon after it has received from resumed, and not before.
 func (o *Output) OnStall(f func(resumed <-chan struct{})) { o.socket.onStall = f }
+
+// limitUnsent keeps the kernel from holding megabytes for each stalled reader, outside any
+// budget. Bytes in flight are not limited, so a distant client is no slower for it.
+func limitUnsent(conn net.Conn) {
+	if secured, ok := conn.(*tls.Conn); ok {
+		conn = secured.NetConn()
+	}
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		if raw, err := tcp.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) {
+				_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, kernelUnsent)
+			})
+		}
+	}
+}
 
 func (s *socket) send(q *Queue) error {
 	if s.err == nil && q.Len() > 0 {

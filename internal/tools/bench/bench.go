@@ -12,6 +12,7 @@ import (
 	"github.com/sluicedb/sluice/internal/tools/bench/drive"
 	"github.com/sluicedb/sluice/internal/tools/bench/micro"
 	"github.com/sluicedb/sluice/internal/tools/bench/pellbrook"
+	"github.com/sluicedb/sluice/internal/tools/bench/pressure"
 )
 
 // Command returns `sluice bench`.
@@ -19,5 +20,6 @@ func Command() *cobra.Command {
 	cmd := &cobra.Command{Use: "bench", Short: "Run a checked benchmark against Sluice, Citus or PostgreSQL"}
 	cmd.AddCommand(pellbrook.Command(), drive.MergeCommand())
 	cmd.AddCommand(micro.Commands()...)
+	cmd.AddCommand(pressure.Commands()...)
 	return cmd
 }

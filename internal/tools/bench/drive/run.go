@@ -157,7 +157,11 @@ func (r *run) schedule(ctx context.Context, arrivals chan<- time.Duration, perSe
 	defer close(arrivals)
 	random := rand.New(rand.NewPCG(r.env.Seed, ^uint64(r.env.Process)))
 	for t := -r.options.Warmup.Seconds(); ctx.Err() == nil; {
-		if t += random.ExpFloat64() / perSecond; t >= r.options.Duration.Seconds() {
+		rate := perSecond
+		if r.work.Shape != nil {
+			rate *= r.work.Shape(time.Duration(t * float64(time.Second)))
+		}
+		if t += random.ExpFloat64() / rate; t >= r.options.Duration.Seconds() {
 			return
 		}
 		at := time.Duration(t * float64(time.Second))

@@ -34,6 +34,8 @@ type Workload struct {
 	Kinds []Kind
 	// MeanStatements for each transaction turns an offered rate into a schedule.
 	MeanStatements float64
+	// Shape, unless nil, multiplies the offered rate at a time since the start.
+	Shape func(time.Duration) float64
 	// Literal, unless nil, says which sessions send literal text instead of prepared statements.
 	Literal func(session int) bool
 	// Next makes a session's next transaction. Sessions call it concurrently. An error ends the run.
