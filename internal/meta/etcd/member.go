@@ -2,6 +2,7 @@ package etcd
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -19,6 +20,8 @@ import (
 
 	"github.com/sluicedb/sluice/internal/secret"
 )
+
+var errRemoved = errors.New("this member was removed")
 
 // member is one run of etcd.
 type member struct {
@@ -107,32 +110,32 @@ func (m *member) addrs() (addrs []string) {
 }
 
 // catchUp succeeds once the member votes, holds every committed write, and is known at addr.
+// It does not wait for etcd to call itself ready: that takes a proposal which a
+// learner replaying old changes of members often drops, and repeats only after six seconds.
 func (m *member) catchUp(ctx context.Context, addr string) error {
-	select {
-	case <-m.Server.ReadyNotify():
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	if err := syncTree(m.dir); err != nil {
-		return err
-	}
-	if m.Server.IsLearner() {
-		ctx, cancel := context.WithTimeout(ctx, learnerPatience)
-		defer cancel()
-		if _, err := m.Server.PromoteMember(ctx, uint64(m.Server.MemberID())); err != nil {
+	for {
+		if _, err := m.get(ctx, "any"); err != nil {
+			return err
+		}
+		if err := syncTree(m.dir); err != nil {
+			return err
+		}
+		var err error
+		switch self := m.Server.Cluster().Member(m.Server.MemberID()); {
+		case self == nil:
+			return errRemoved
+		case self.IsLearner:
+			ctx, cancel := context.WithTimeout(ctx, learnerPatience)
+			_, err = m.Server.PromoteMember(ctx, uint64(self.ID))
+			cancel()
+		case linkAddr(self) != addr: // a founder's log may date from another address
+			self.PeerURLs = []string{new(peerURL(addr)).String()}
+			_, err = m.Server.UpdateMember(ctx, *self)
+		default:
+			return nil
+		}
+		if err != nil {
 			return err
 		}
 	}
-	if _, err := m.get(ctx, "any"); err != nil {
-		return err
-	}
-	// A founder's log may date from another address.
-	if self := m.Server.Cluster().Member(m.Server.MemberID()); self != nil && linkAddr(self) != addr {
-		u := peerURL(addr)
-		self.PeerURLs = []string{u.String()}
-		if _, err := m.Server.UpdateMember(ctx, *self); err != nil {
-			return err
-		}
-	}
-	return nil
 }

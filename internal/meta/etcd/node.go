@@ -165,7 +165,7 @@ func (n *Node) supervise(ctx context.Context, m *member) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-m.Server.StopNotify():
-			return errors.New("this member was removed")
+			return errRemoved
 		case <-ready:
 			ready = nil
 			m.caughtUp.Store(true)
