@@ -5,10 +5,25 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
-	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"sync"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/gateway/admit"
+	"github.com/sluicedb/sluice/internal/gateway/boundary"
+	"github.com/sluicedb/sluice/internal/gateway/schema"
+	"github.com/sluicedb/sluice/internal/gateway/session"
+	"github.com/sluicedb/sluice/internal/gateway/session/login"
+	"github.com/sluicedb/sluice/internal/gateway/shards"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/link"
+	"github.com/sluicedb/sluice/internal/meta/oracle"
+	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/secret"
 )
 
@@ -32,7 +47,9 @@ type Config struct {
 
 	// MaxSessions defaults to 50,000.
 	MaxSessions int
-	// BufferBytes bounds the memory for unsent results and kept input. It defaults to 256 MiB.
+	// Limits are the other bounds on sessions.
+	Limits session.Limits
+	// BufferBytes bounds the memory for unsent results and kept input. It defaults to 64 MiB.
 	BufferBytes int64
 	// SpillBytes bounds the same on disk. It defaults to 32 GiB.
 	SpillBytes int64
@@ -48,5 +65,67 @@ type Config struct {
 // Run serves clients until ctx ends, then drains: it closes idle sessions at
 // once and the others when their transactions end.
 func Run(ctx context.Context, cfg Config) error {
-	return errors.New("the gateway does not serve yet")
+	gate, err := login.NewGate(cfg.TLSCert, cfg.TLSKey, cfg.RequireTLS, cfg.Secret)
+	if err != nil {
+		return err
+	}
+	if cfg.Dir != "" {
+		if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
+			return err
+		}
+	}
+	budget, err := boundary.NewBudget(boundary.Config{Memory: cfg.BufferBytes, Spill: cfg.SpillBytes, Dir: cfg.Dir})
+	if err != nil {
+		return err
+	}
+	defer budget.Close()
+	listener, err := net.Listen("tcp", cfg.Listen)
+	if err != nil {
+		return fmt.Errorf("listen for clients: %w", err)
+	}
+	defer listener.Close()
+
+	// The links outlive ctx, since draining sessions need them.
+	links, stopLinks := context.WithCancel(context.WithoutCancel(ctx))
+	var background sync.WaitGroup
+	dialer := link.NewDialer(cfg.Secret)
+	defer dialer.Close()
+	defer background.Wait()
+	defer stopLinks()
+
+	nodes, clock := topology.NewClient(cfg.MetaAddrs, dialer), oracle.NewClient(cfg.MetaAddrs, dialer)
+	background.Go(func() { _ = nodes.Run(links) }) // both return only nil
+	background.Go(func() { _ = clock.Run(links) })
+	slog.Info("waiting for the meta nodes and shard 0", "meta", cfg.MetaAddrs)
+	if _, err := nodes.Await(ctx); err != nil {
+		return unlessStopped(ctx, err)
+	}
+	cluster := shards.New(nodes, cfg.Secret)
+	background.Go(func() { cluster.Run(links) })
+
+	cfg.Limits.Sessions = cfg.MaxSessions
+	server, err := session.NewServer(ctx, session.Config{
+		Gate: gate, Shards: cluster, Oracle: clock, Schema: schema.New(cluster), Budget: budget,
+		Txns:   txn.NewManager(txn.Config{Shards: cluster, Oracle: clock, Budget: budget, Gate: admit.NewGate(budget)}),
+		Limits: cfg.Limits, Retention: cmp.Or(cfg.Retention, 24*time.Hour),
+	})
+	if err == nil {
+		err = nodes.RegisterGateway(ctx, topology.Gateway{Name: cfg.Name, Addr: cmp.Or(cfg.Advertise, cfg.Listen)})
+	}
+	if err != nil {
+		return unlessStopped(ctx, err)
+	}
+	slog.Info("serving clients", "addr", listener.Addr())
+	if cfg.Ready != nil {
+		cfg.Ready()
+	}
+	server.Serve(ctx, listener, cmp.Or(cfg.DrainTimeout, 5*time.Second))
+	return nil
+}
+
+func unlessStopped(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
 }

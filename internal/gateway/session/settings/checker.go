@@ -2,6 +2,7 @@ package settings
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"unicode/utf8"
@@ -39,8 +40,9 @@ type cacheKey struct {
 
 // Checker admits values for all of a gateway's sessions. Its zero value is ready.
 type Checker struct {
-	mu    sync.RWMutex
-	known map[cacheKey]string
+	mu     sync.RWMutex
+	known  map[cacheKey]string
+	recent [8]*Values
 }
 
 // Check returns the canonical form of the value that a session with the current settings asks for.
@@ -78,6 +80,9 @@ func (c *Checker) Check(change Change, current *Values, backend Backend) (string
 		return canonical, nil
 	}
 	canonical, err := backend(change, current)
+	if err == nil && name == "extra_float_digits" && (canonical == "0" || canonical[0] == '-') {
+		return "", sqlerr.Unsupported("Round with round() or to_char().", "extra_float_digits must be at least 1, because values pass between shards as text")
+	}
 	if err == nil && len(value) <= maxCachedBytes {
 		c.mu.Lock()
 		if c.known == nil || len(c.known) >= maxCached {
@@ -87,6 +92,20 @@ func (c *Checker) Check(change Change, current *Values, backend Backend) (string
 		c.mu.Unlock()
 	}
 	return canonical, err
+}
+
+// Share returns Values equal to v. Sessions that log in alike get the same ones.
+func (c *Checker) Share(v *Values) *Values {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, other := range c.recent {
+		if other != nil && slices.Equal(other.entries, v.entries) {
+			return other
+		}
+	}
+	copy(c.recent[1:], c.recent[:])
+	c.recent[0] = v
+	return v
 }
 
 // Unrecognized is the error for a setting that does not exist.

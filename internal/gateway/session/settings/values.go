@@ -27,7 +27,10 @@ type Values struct {
 	SearchPath, Role string
 	HasSearchPath    bool
 
-	ReadCommitted, ReadOnly, HasLockTimeout bool
+	ApplicationName string
+	// Isolation, ReadOnly and Deferrable are the defaults for transactions.
+	Isolation                            string
+	ReadOnly, Deferrable, HasLockTimeout bool
 	// A timeout of zero is none, except that a RetryTimeout of zero forbids silent retries.
 	StatementTimeout, TransactionTimeout, IdleInTransactionTimeout, IdleTimeout, RetryTimeout time.Duration
 	ResultBuffer                                                                              int
@@ -54,7 +57,9 @@ func build(entries []entry) *Values {
 		ms, _ := milliseconds.parse(text(name))
 		return time.Duration(ms) * time.Millisecond
 	}
-	v.ReadCommitted = strings.HasPrefix(text("default_transaction_isolation"), "read ")
+	v.ApplicationName = text("application_name")
+	v.Isolation = text("default_transaction_isolation")
+	v.Deferrable = text("default_transaction_deferrable") == "on"
 	v.ReadOnly = text("default_transaction_read_only") == "on"
 	v.HasLockTimeout = duration("lock_timeout") > 0
 	v.StatementTimeout = duration("statement_timeout")

@@ -1,0 +1,189 @@
+package session
+
+import (
+	"context"
+	"crypto/subtle"
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"maps"
+	"net"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/execute"
+	"github.com/sluicedb/sluice/internal/gateway/session/login"
+	"github.com/sluicedb/sluice/internal/gateway/session/settings"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+const (
+	database     = "sluice"
+	loginTimeout = time.Minute
+)
+
+// connect takes a new connection through login, and starts its session.
+func (srv *Server) connect(conn net.Conn) {
+	s := &session{server: srv, conn: conn, key: login.Key{Secret: uint32(random())}}
+	s.guard(func() error {
+		_ = conn.SetDeadline(time.Now().Add(loginTimeout))
+		err := s.login()
+		if e, refused := errors.AsType[*sqlerr.Error](err); refused {
+			loginFailures.Inc()
+			slog.Debug("login refused", "client", conn.RemoteAddr(), "role", s.user, "error", e.Message)
+			return fatal{e}
+		}
+		if err != nil {
+			return err
+		}
+		return errRest
+	})
+}
+
+// guard runs a part of the session's life, and ends the session unless that returns errRest.
+// A panic ends only this session.
+func (s *session) guard(part func() error) {
+	var err error
+	defer func() {
+		if p := recover(); p != nil {
+			panics.Inc()
+			slog.Error("session panicked", "transaction", s.id, "panic", p, "stack", string(debug.Stack()))
+			// No error is sent: a commit may be under way, and a lost connection is what tells the client to ask.
+			err = nil
+		}
+		if errors.Is(err, errRest) {
+			go s.guard(s.serve)
+		} else {
+			s.shutDown(err)
+		}
+	}()
+	err = part()
+}
+
+func (s *session) login() (err error) {
+	srv := s.server
+	var startup login.Startup
+	if s.conn, startup, err = srv.config.Gate.Greet(s.conn); err != nil {
+		return err
+	}
+	if key := startup.Cancel; key != nil {
+		if other := srv.session(key.PID); other != nil && subtle.ConstantTimeEq(int32(other.key.Secret), int32(key.Secret)) == 1 {
+			other.interrupt(errCanceled)
+		}
+		return fatal{}
+	}
+	s.user = startup.User
+	srv.confirmCatalog(context.Background()) // the password may just have changed
+	role, verifier := srv.config.Schema.Current().Role(s.user), ""
+	if role != nil && (role.ValidUntil.IsZero() || time.Now().Before(role.ValidUntil)) {
+		verifier = role.Verifier
+	}
+	accepted, err := srv.config.Gate.Authenticate(s.conn, s.user, verifier)
+	if err != nil {
+		return err
+	}
+	s.equip()
+	s.work.held = append(s.work.held, accepted...)
+	if err := s.welcome(startup, role); err != nil {
+		_ = s.flush() // drivers expect to hear first that the password was right
+		return err
+	}
+	s.reportStatuses()
+	s.reply('K', binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, s.key.PID), s.key.Secret)...)
+	return s.ready()
+}
+
+// equip gives the session what it needs to handle messages, and starts its first batch.
+func (s *session) equip() {
+	config := &s.server.config
+	s.out, s.replay.input = config.Budget.NewOutput(s.conn), config.Budget.NewInput(config.Limits.KeptInput)
+	s.txn = config.Txns.NewTxn(s.out, s.replay.input)
+	s.env = execute.Env{Txn: s.txn, Role: s.user, Host: host{s}}
+	s.env.Context, s.monitor.cancel = context.WithCancelCause(context.Background())
+	s.settings = settings.NewState(settings.Defaults)
+	s.reader.Init(s.conn, &s.server.reading)
+	s.monitor.connected = time.Now()
+	s.startBatch()
+	_ = s.conn.SetDeadline(time.Time{})
+}
+
+// welcome decides whether an authenticated client gets a session, and with which settings.
+func (s *session) welcome(startup login.Startup, role *catalog.Role) error {
+	switch {
+	case !role.CanLogin:
+		return sqlerr.New("28000", `role "%s" is not permitted to log in`, s.user)
+	case startup.Database != database:
+		return sqlerr.New("3D000", `database "%s" does not exist`, startup.Database)
+	case s.server.draining.Load():
+		return sqlerr.New("57P03", "the gateway is shutting down")
+	case !s.server.register(s):
+		return sqlerr.New(sqlerr.CodeOverloaded, "sorry, too many clients already: this gateway allows %d", s.server.config.Limits.Sessions)
+	}
+	for _, name := range slices.Sorted(maps.Keys(role.Settings)) {
+		// A default that is no longer valid must not lock the role out, unless it asks for a guarantee that it would not get.
+		if err := s.change(name, new(role.Settings[name]), false); err != nil {
+			e := sqlerr.From(err)
+			if e.Code == sqlerr.CodeRestart || e.Code == sqlerr.CodeOverloaded || name == "default_transaction_isolation" && !overrides(startup, name) {
+				return e
+			}
+			s.work.held = appendReport(s.work.held, 'N', "WARNING", e)
+		}
+	}
+	for _, setting := range startup.Settings {
+		if err := s.change(strings.ToLower(setting.Name), &setting.Value, false); err != nil {
+			return sqlerr.From(err)
+		}
+	}
+	s.settings = settings.NewState(s.server.checker.Share(s.settings.Current))
+	return nil
+}
+
+func overrides(startup login.Startup, name string) bool {
+	return slices.ContainsFunc(startup.Settings, func(s login.Setting) bool { return strings.EqualFold(s.Name, name) })
+}
+
+// shutDown frees all that the session holds, and tells the client why if cause has a reason.
+func (s *session) shutDown(cause error) {
+	defer func() {
+		if p := recover(); p != nil {
+			slog.Error("session panicked while closing", "transaction", s.id, "panic", p, "stack", string(debug.Stack()))
+		}
+		_ = s.conn.Close()
+		s.server.unregister(s)
+		s.server.connections.Add(-1)
+	}()
+	m := &s.monitor
+	m.mu.Lock()
+	m.closed = true
+	if m.alarm != nil {
+		m.alarm.Stop()
+	}
+	m.mu.Unlock()
+	_ = s.conn.SetWriteDeadline(time.Now().Add(lastWords))
+
+	var farewell []byte
+	if f, _ := errors.AsType[fatal](cause); f.reason != nil {
+		farewell = appendReport(nil, 'E', "FATAL", f.reason)
+	}
+	if s.out == nil { // not logged in, so there is no transaction and no boundary
+		_, _ = s.conn.Write(farewell)
+		return
+	}
+	defer s.out.Close()
+	s.txn.Interrupt(errCanceled) // so that closing a portal waits for nothing
+	for _, p := range s.portals {
+		_ = p.rows.close()
+	}
+	s.txn.Close()
+	s.portals = nil
+	s.freeStores()
+	s.replay.input.Reset()
+	s.reader.Release()
+	m.cancel(nil)
+	if farewell != nil && s.out.Result(farewell) == nil {
+		_ = s.out.Flush()
+	}
+}

@@ -1,0 +1,43 @@
+package session
+
+import (
+	"io"
+
+	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// CopyData returns the next piece of a COPY's input, or io.EOF. It is valid until the next call.
+func (h host) CopyData() ([]byte, error) {
+	s := h.session
+	if !s.copying {
+		// The client waits for CopyInResponse. That is no result, so the COPY can still be replayed.
+		if err := s.out.Flush(); err != nil {
+			return nil, err
+		}
+		s.copying = true
+		s.monitor.poked.Store(true) // an interruption may have come already
+	}
+	for {
+		m, err := s.nextMessage()
+		if err != nil {
+			return nil, err
+		}
+		switch m.Type() {
+		case 'd':
+			if len(m.Body()) > 0 {
+				return m.Body(), nil
+			}
+		case 'H', 'S': // sent by a driver that did not know that this is a COPY
+		case 'c':
+			return nil, io.EOF
+		case 'f':
+			reason, _ := frontend.DecodeText(m.Body())
+			return nil, sqlerr.New(sqlerr.CodeCanceled, "COPY from stdin failed: %s", reason)
+		case kindRefused:
+			return nil, sqlerr.Decode(m.Body()[1:])
+		default:
+			return nil, fatalf(frontend.CodeProtocol, "unexpected message type 0x%02X during COPY from stdin", m.Type())
+		}
+	}
+}

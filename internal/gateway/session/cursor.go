@@ -1,0 +1,187 @@
+package session
+
+import (
+	"errors"
+	"strconv"
+
+	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+var allBinary = frontend.Formats{0, 1}
+
+// cursorQuery returns the described query of a DECLARE.
+func (s *session) cursorQuery(d *plan.Declare, types []uint32) (*statement, error) {
+	st, err := s.newStatement(d.SQL, "", types, nil)
+	if err != nil {
+		return nil, err
+	}
+	if q, ok := st.plan.Statement.(*plan.Query); ok && q.Modifies {
+		return nil, sqlerr.New(sqlerr.CodeUnsupported, "DECLARE CURSOR must not contain data-modifying statements in WITH")
+	}
+	if err := s.describeFirst(st); err != nil {
+		return nil, err
+	}
+	return st, nil
+}
+
+func (s *session) declare(from *portal, d *plan.Declare) error {
+	if !d.Hold && !s.inBlock() {
+		return s.needBlock("DECLARE CURSOR")
+	}
+	st, err := s.cursorQuery(d, from.statement.types)
+	if err != nil {
+		return err
+	}
+	cursor := &portal{name: d.Name, statement: st, bind: from.bind, hold: d.Hold}
+	var formats frontend.Formats
+	if d.Binary {
+		formats = allBinary
+	}
+	cursor.setFormats(formats)
+	if err := s.addPortal(cursor); err != nil {
+		return err
+	}
+	if err := s.startCursor(cursor); err != nil {
+		return err
+	}
+	return s.result(appendTag(nil, "DECLARE CURSOR"))
+}
+
+func (p *portal) setFormats(formats frontend.Formats) {
+	args, _ := frontend.DecodeArguments(p.bind) // checked when it was bound
+	p.bind, p.formats = args.WithResultFormats(formats), formats
+}
+
+// startCursor starts a portal outside the queue.
+func (s *session) startCursor(p *portal) error {
+	switch p.statement.plan.Statement.(type) {
+	case *plan.Query, *plan.Explain:
+	default:
+		return sqlerr.Unsupported("Run the statement by itself.", "a cursor cannot be opened on this statement")
+	}
+	for tries := 0; ; tries++ {
+		if err := s.revalidate(p.statement); err != nil {
+			return err
+		}
+		s.join(s.level())
+		err := s.start(p, true, false)
+		if !errors.Is(err, txn.ErrStaleSchema) {
+			return err
+		}
+		if err := s.catchUp(tries); err != nil {
+			return err
+		}
+	}
+}
+
+// fetch runs FETCH or MOVE. simple says that it came in a Query message.
+func (s *session) fetch(from *portal, f *plan.Fetch, limit int, simple bool) error {
+	cursor, err := s.findPortal("cursor", []byte(f.Name))
+	if err != nil {
+		return err
+	}
+	skip, want, err := cursor.rows.span(f)
+	if err != nil {
+		return err
+	}
+	formats := from.formats
+	if simple || f.Move {
+		formats = cursor.formats
+	}
+	if err := s.prepareFetch(cursor, formats); err != nil {
+		return err
+	}
+	discard := func([]byte) error { return nil }
+	if _, err := cursor.rows.take(skip, discard); err != nil {
+		return err
+	}
+
+	tag, sink := "FETCH ", s.result
+	switch {
+	case f.Move:
+		tag, sink, limit = "MOVE ", discard, 0
+	case simple:
+		s.replyRow(cursor.statement.row, formats)
+	case limit > 0:
+		from.rows = rows{store: s.newStore()}
+		sink = from.rows.store.Append
+	}
+	convert := s.newConverter(cursor, formats, sink)
+	n, err := cursor.rows.take(want, convert.add)
+	if err == nil {
+		err = convert.flush()
+	}
+	if err != nil {
+		return err
+	}
+	last := appendTag(nil, tag+strconv.FormatInt(n, 10))
+	if limit == 0 {
+		return s.result(last)
+	}
+	if err := sink(last); err != nil {
+		return err
+	}
+	return s.resume(from, limit)
+}
+
+// prepareFetch has the cursor running and, where that is possible, yielding the wanted formats.
+func (s *session) prepareFetch(cursor *portal, formats frontend.Formats) error {
+	// Under one snapshot, and with no write in between, the query gives the same rows again.
+	again := cursor.started && !cursor.held && cursor.rows.taken == 0 && !sameFormats(cursor, formats) &&
+		s.level() == txn.RepeatableRead && cursor.writes == s.tx.writes && !mayWrite(cursor.statement.plan) &&
+		s.isCurrent(cursor.statement) && cursor.settings == s.settings.Current
+	switch {
+	case again:
+		if err := cursor.rows.close(); err != nil {
+			return err
+		}
+		cursor.setFormats(formats)
+		return s.startCursor(cursor)
+	case !cursor.started:
+		return s.startCursor(cursor)
+	case !cursor.rows.isOpen():
+		cursor.rows = rows{pending: appendTag(nil, "SELECT 0")}
+	}
+	return nil
+}
+
+// span returns how many rows a FETCH passes over, and how many it then takes.
+func (r *rows) span(f *plan.Fetch) (skip, want int64, err error) {
+	direction, count := f.Direction, f.Count
+	if direction == plan.Backward {
+		direction, count = plan.Forward, -count
+	}
+	switch {
+	case count == 0 && (r.taken == 0 || r.drained && direction != plan.Absolute):
+		return 0, 0, nil
+	case count > 0 && direction == plan.Forward:
+		return 0, count, nil
+	case count > 0 && direction == plan.Relative:
+		return count - 1, 1, nil
+	case count > r.taken && direction == plan.Absolute:
+		return count - r.taken - 1, 1, nil
+	}
+	return 0, 0, sqlerr.Unsupported("Keep the rows in the application, or declare the cursor again.", "a cursor can only move forward")
+}
+
+// closeCursor runs CLOSE. An empty name closes all but the running portal.
+func (s *session) closeCursor(from *portal, name string) error {
+	if name != "" {
+		p, err := s.findPortal("cursor", []byte(name))
+		if err != nil {
+			return err
+		}
+		return s.closePortal(p)
+	}
+	for i := len(s.portals) - 1; i >= 0; i-- {
+		if p := s.portals[i]; p != from {
+			if err := s.closePortal(p); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

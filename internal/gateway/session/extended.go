@@ -1,0 +1,194 @@
+package session
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
+	"github.com/sluicedb/sluice/internal/gateway/sqltext"
+	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+func (s *session) parse(body []byte) error {
+	m, err := frontend.DecodeParse(body)
+	if err != nil {
+		return err
+	}
+	if len(m.Name) == 0 {
+		s.setStatement("", nil)
+	}
+	text, before := string(m.SQL), ""
+	switch parts := sqltext.Split(s.single[:0], text); len(parts) {
+	case 0:
+		text = ""
+	case 1:
+		if parts[0].Offset > 0 {
+			before = text[:parts[0].Offset]
+		}
+		text = parts[0].Text
+	default:
+		if _, err := sqltext.Parse(text); err != nil {
+			return err
+		}
+		return sqlerr.New(codeSyntax, "cannot insert multiple commands into a prepared statement")
+	}
+	var shape *sqltext.Shape
+	if len(m.Name) == 0 && len(m.Types) == 0 && bytes.IndexByte(m.SQL, '$') < 0 {
+		shape = new(sqltext.Shape)
+	}
+	st, err := s.newStatement(text, before, m.Types, shape)
+	if err == nil {
+		err = s.addStatement(string(m.Name), st)
+	}
+	if err == nil {
+		s.reply('1')
+	}
+	return err
+}
+
+// clientParams returns the types of the parameters that the client knows of.
+func (st *statement) clientParams() []uint32 {
+	if st.shape != nil {
+		return nil
+	}
+	return st.params
+}
+
+func (s *session) bind(body []byte) error {
+	portalName, statementName, raw, err := frontend.DecodeBind(body)
+	if err != nil {
+		return err
+	}
+	st, err := s.findStatement(statementName)
+	if err != nil {
+		return err
+	}
+	args, err := frontend.DecodeArguments(raw)
+	switch want := len(st.clientParams()); {
+	case err != nil:
+		return err
+	case args.Count != want:
+		return sqlerr.New(frontend.CodeProtocol, `bind message supplies %d parameters, but prepared statement "%s" requires %d`, args.Count, string(statementName), want)
+	case s.tx.failed && !endsFailure(st.plan):
+		return errFailedBlock
+	}
+	if err := s.revalidate(st); err != nil {
+		return st.locate(err)
+	}
+	if n, row := args.ResultFormats.Len(), s.rowOf(st); n > 1 && row != nil && n != columnCount(row) {
+		return sqlerr.New(frontend.CodeProtocol, "bind message has %d result formats but query has %d columns", n, columnCount(row))
+	}
+	p := &portal{name: string(portalName), statement: st}
+	if st.shape != nil {
+		p.bind = textBind(st.shape.Values, args.ResultFormats)
+	} else {
+		p.bind = bytes.Clone(raw)
+	}
+	p.formats = p.bind[len(p.bind)-len(args.ResultFormats):]
+	if err := s.addPortal(p); err != nil {
+		return err
+	}
+	s.work.lastBound, s.work.boundAt = p, len(s.work.held)
+	s.reply('2')
+	return nil
+}
+
+func (s *session) describe(body []byte) error {
+	kind, name, err := frontend.DecodeTarget(body)
+	switch {
+	case err != nil:
+		return err
+	case kind == 'S':
+		return s.describeStatement(name)
+	case kind != 'P':
+		return sqlerr.New(frontend.CodeProtocol, "invalid DESCRIBE message subtype %d", kind)
+	}
+	p, err := s.findPortal("portal", name)
+	if err != nil {
+		return err
+	}
+	row := s.rowOf(p.statement)
+	if s.tx.failed && row != nil {
+		return errFailedBlock
+	}
+	s.replyRow(row, p.formats)
+	return nil
+}
+
+func (s *session) describeStatement(name []byte) error {
+	st, err := s.findStatement(name)
+	if err != nil {
+		return err
+	}
+	if s.tx.failed && s.rowOf(st) != nil {
+		return errFailedBlock
+	}
+	// Drivers keep this answer, so it must not come from a catalog that another gateway's DDL has outdated.
+	if _, isQuery := st.plan.Statement.(*plan.Query); isQuery && s.tx.private == nil {
+		s.confirmCatalog()
+	}
+	if err := s.revalidate(st); err != nil {
+		return st.locate(err)
+	}
+	params := st.clientParams()
+	b, start := pgwire.Begin(s.work.held, 't')
+	b = binary.BigEndian.AppendUint16(b, uint16(len(params)))
+	for _, oid := range params {
+		b = binary.BigEndian.AppendUint32(b, oid)
+	}
+	s.work.held = pgwire.End(b, start)
+	s.replyRow(s.rowOf(st), nil)
+	return nil
+}
+
+// confirmCatalog refreshes the catalog once in a batch, unless that would mean waiting for a failover.
+func (s *session) confirmCatalog() {
+	if !s.work.confirmed {
+		s.work.confirmed = true
+		s.server.confirmCatalog(s.env.Context)
+		s.adopt()
+	}
+}
+
+func (s *session) execute(body []byte) error {
+	name, limit, err := frontend.DecodeExecute(body)
+	if err != nil {
+		return err
+	}
+	p, err := s.findPortal("portal", name)
+	if err != nil {
+		s.spent = true
+		return err
+	}
+	if _, empty := p.statement.plan.Statement.(*plan.Empty); empty {
+		s.reply('I')
+		return nil
+	}
+	s.open()
+	switch {
+	case s.tx.failed && !endsFailure(p.statement.plan):
+		return errFailedBlock
+	case p.started:
+		return s.resume(p, limit)
+	}
+	return s.run(p, limit, false)
+}
+
+func (s *session) close(body []byte) error {
+	kind, name, err := frontend.DecodeTarget(body)
+	switch {
+	case err != nil:
+	case kind == 'S':
+		s.setStatement(string(name), nil)
+	case kind == 'P':
+		err = s.closePortal(s.portal(name))
+	default:
+		err = sqlerr.New(frontend.CodeProtocol, "invalid CLOSE message subtype %d", kind)
+	}
+	if err == nil {
+		s.reply('3')
+	}
+	return err
+}

@@ -1,0 +1,252 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/txid"
+)
+
+// lastWords is how long a session that must end may take to tell its client.
+const lastWords = time.Second
+
+var (
+	errCanceled         = sqlerr.New(sqlerr.CodeCanceled, "canceling statement due to user request")
+	errStatementTimeout = sqlerr.New(sqlerr.CodeCanceled, "canceling statement due to statement timeout")
+
+	errTerminated         error = fatalf("57P01", "terminating connection due to administrator command")
+	errIdleTimeout        error = fatalf("57P05", "terminating connection due to idle-session timeout")
+	errIdleInTransaction  error = fatalf("25P03", "terminating connection due to idle-in-transaction timeout")
+	errTransactionTimeout error = fatalf("25P04", "terminating connection due to transaction timeout")
+
+	// errRest has an idle session go on in a new goroutine, and so give back a grown stack.
+	errRest = errors.New("the session is resting")
+)
+
+// monitor is the part of a session that other goroutines watch and interrupt.
+type monitor struct {
+	// poked asks the session to attend before it reads.
+	poked atomic.Bool
+
+	mu sync.Mutex
+	activity
+	// cause is the pending interruption. A fatal one is never cleared.
+	cause  error
+	cancel context.CancelCauseFunc
+	// alarm interrupts with alarmCause at alarmAt, unless that is zero.
+	alarm      *time.Timer
+	alarmAt    time.Time
+	alarmCause error
+	// rested says that the session has changed goroutine since its last batch.
+	rested, closed bool
+}
+
+// activity is what a session is doing. Only the session writes it.
+type activity struct {
+	connected time.Time
+	// since is when active last changed, and began is when the open transaction did, or zero.
+	since, began       time.Time
+	active, failed     bool
+	id                 txid.ID
+	retries            int
+	isolation          string
+	application, query string
+}
+
+// interrupt fails the running statement with cause, or ends the session if that is fatal.
+func (s *session) interrupt(cause error) {
+	s.monitor.mu.Lock()
+	defer s.monitor.mu.Unlock()
+	s.interruptLocked(cause)
+}
+
+func (s *session) interruptLocked(cause error) {
+	m := &s.monitor
+	switch {
+	case m.closed || isFatal(m.cause):
+		return
+	case isFatal(cause):
+		_ = s.conn.SetWriteDeadline(time.Now().Add(lastWords))
+	case !m.active:
+		return
+	}
+	m.cause = cause
+	m.cancel(cause)
+	s.txn.Interrupt(cause)
+	s.pokeLocked()
+}
+
+// pokeLocked wakes the session if it is waiting for its client.
+func (s *session) pokeLocked() {
+	s.monitor.poked.Store(true)
+	_ = s.conn.SetReadDeadline(time.Unix(1, 0))
+}
+
+// attend does what a poke was for.
+func (s *session) attend() error {
+	m := &s.monitor
+	m.mu.Lock()
+	m.poked.Store(false)
+	_ = s.conn.SetReadDeadline(time.Time{})
+	cause, rest := m.cause, !m.active && !m.rested
+	m.rested = m.rested || rest
+	m.mu.Unlock()
+
+	idle := s.work == nil && !s.tx.open
+	switch {
+	case isFatal(cause) || cause != nil && s.copying:
+		return cause
+	case idle && s.server.draining.Load():
+		return errTerminated
+	case idle && s.server.aging(s.id):
+		s.id.Issued = s.server.now()
+		s.startBatch()
+		s.reportStatuses()
+		if err := s.flush(); err != nil {
+			return err
+		}
+		s.endBatch()
+	case rest:
+		return errRest
+	}
+	return nil
+}
+
+// clearInterrupt drops an interruption that has been reported or came too late.
+func (s *session) clearInterrupt() {
+	s.monitor.mu.Lock()
+	defer s.monitor.mu.Unlock()
+	s.clearInterruptLocked()
+}
+
+func (s *session) clearInterruptLocked() {
+	if m := &s.monitor; m.cause != nil && !isFatal(m.cause) {
+		m.cause = nil
+		s.env.Context, m.cancel = context.WithCancelCause(context.Background())
+		s.txn.ClearInterrupt()
+	}
+}
+
+// startBatch is called for the first message after ReadyForQuery.
+func (s *session) startBatch() {
+	s.work = workspaces.Get().(*workspace)
+	s.work.arrived = time.Now()
+	s.adopt()
+	m := &s.monitor
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.active, m.since, m.rested = true, s.work.arrived, false
+	s.setAlarmLocked(0, nil)
+}
+
+// startStatement shows the statement as running, and starts its timeout.
+func (s *session) startStatement(sql string) {
+	s.out.NextStatement()
+	m := &s.monitor
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.query = sql
+	s.showLocked()
+	s.setAlarmLocked(s.settings.Current.StatementTimeout, errStatementTimeout)
+}
+
+func (s *session) endBatch() {
+	s.work.release()
+	s.work = nil
+	m := &s.monitor
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.active, m.since = false, time.Now()
+	if len(m.query) > maxShownQuery {
+		m.query = shorten(m.query)
+	}
+	s.showLocked()
+	s.clearInterruptLocked()
+	if v := s.settings.Current; s.tx.open {
+		s.setAlarmLocked(v.IdleInTransactionTimeout, errIdleInTransaction)
+	} else {
+		s.setAlarmLocked(v.IdleTimeout, errIdleTimeout)
+	}
+	if !s.tx.open && s.server.draining.Load() {
+		m.poked.Store(true)
+	}
+}
+
+func (s *session) showLocked() {
+	m := &s.monitor
+	if m.id.Key != s.id.Key {
+		m.retries = 0
+	}
+	m.id, m.began, m.failed, m.isolation = s.id, s.tx.began, s.tx.failed, s.tx.isolation
+	m.application = s.settings.Current.ApplicationName
+}
+
+func (m *monitor) retried() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.retries++
+}
+
+// setAlarmLocked arranges an interruption after the timeout, if there is one, or at the transaction's own.
+func (s *session) setAlarmLocked(timeout time.Duration, cause error) {
+	m := &s.monitor
+	m.alarmAt = time.Time{}
+	if timeout > 0 {
+		m.alarmAt, m.alarmCause = time.Now().Add(timeout), cause
+	}
+	if limit := s.settings.Current.TransactionTimeout; limit > 0 && s.tx.open {
+		if at := s.tx.began.Add(limit); m.alarmAt.IsZero() || at.Before(m.alarmAt) {
+			m.alarmAt, m.alarmCause = at, errTransactionTimeout
+		}
+	}
+	switch {
+	case m.alarmAt.IsZero():
+	case m.alarm == nil:
+		m.alarm = time.AfterFunc(time.Until(m.alarmAt), s.ring)
+	default:
+		m.alarm.Reset(time.Until(m.alarmAt))
+	}
+}
+
+func (s *session) ring() {
+	m := &s.monitor
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !m.alarmAt.IsZero() && !time.Now().Before(m.alarmAt) {
+		s.interruptLocked(m.alarmCause)
+	}
+}
+
+// inspect enforces the gateway's own limits, and wakes an idle session that has housekeeping to do.
+func (s *session) inspect(now time.Time) {
+	m, limits := &s.monitor, &s.server.config.Limits
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	open := !m.began.IsZero()
+	switch {
+	case open && now.Sub(m.began) > limits.TransactionAge:
+		s.interruptLocked(fatalf("25P04", "terminating connection because its transaction is older than the gateway's limit of %v", limits.TransactionAge))
+	case m.active:
+	case open && now.Sub(m.since) > limits.IdleInTransaction:
+		s.interruptLocked(fatalf("25P03", "terminating connection because it was idle in a transaction for longer than the gateway's limit of %v", limits.IdleInTransaction))
+	case !m.rested && now.Sub(m.since) > restAfter, !open && (s.server.draining.Load() || s.server.aging(m.id)):
+		s.pokeLocked()
+	}
+}
+
+// wait returns the context for work outside the transaction that may have to wait for a shard.
+func (s *session) wait() (context.Context, context.CancelFunc) {
+	return context.WithTimeoutCause(s.env.Context, max(s.settings.Current.RetryTimeout, time.Second), sqlerr.Restart("a shard is unavailable"))
+}
+
+// why returns the reason that ctx ended, if err is due to that.
+func why(ctx context.Context, err error) error {
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}

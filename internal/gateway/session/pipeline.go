@@ -1,0 +1,279 @@
+package session
+
+import (
+	"errors"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/gateway/execute"
+	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/sqltext"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// The queue runs once it has this many steps, or they and the held replies have this many bytes.
+const maxSteps, maxQueuedBytes = 512, 256 << 10
+
+// A step is the execution of a portal, waiting in the queue.
+type step struct {
+	portal *portal
+	limit  int
+	// describe puts a RowDescription first, as a Query message wants.
+	describe bool
+	// held is where the replies before its results end, and bound is where its own BindComplete
+	// starts among them, or else held. changes is the length of the journal when it was queued.
+	held, bound, changes int
+}
+
+// workspace is what a session needs only during a batch.
+type workspace struct {
+	arrived time.Time
+	// confirmed says that the catalog has been refreshed in this batch.
+	confirmed bool
+	queue     []step
+	queued    int // bytes of the steps' text and parameters
+	// sealed says that later messages depend on the last step, and closed that it must be the last of its run.
+	sealed, closed bool
+	// held are replies not yet given to the boundary. The first emitted bytes have been, by now.
+	held    []byte
+	emitted int
+	// lastBound is the portal bound last since a step was queued, and boundAt is where its reply starts in held.
+	lastBound *portal
+	boundAt   int
+
+	batch []execute.Statement
+	// last is the step that runSteps left unfinished, and tag is its final message.
+	last step
+	tag  []byte
+	// shapes has one Shape for each statement of a Query that is in the queue, and perhaps spare ones.
+	shapes []*sqltext.Shape
+}
+
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+
+func (w *workspace) release() {
+	if cap(w.held) <= 64<<10 && len(w.shapes) <= 16 {
+		w.lastBound, w.last, w.confirmed = nil, step{}, false
+		workspaces.Put(w)
+	}
+}
+
+func (w *workspace) mustRun() bool {
+	return w.sealed || len(w.queue) >= maxSteps || w.queued+len(w.held) > maxQueuedBytes
+}
+
+func (w *workspace) clearQueue() {
+	clear(w.queue)
+	clear(w.batch)
+	w.queue, w.batch, w.queued, w.sealed, w.closed, w.lastBound = w.queue[:0], w.batch[:0], 0, false, false, nil
+}
+
+// enqueue has a portal that is for the shards run when its results are needed.
+func (s *session) enqueue(p *portal, limit int, describe bool) error {
+	w := s.work
+	_, isQuery := p.statement.plan.Statement.(*plan.Query)
+	if p.statement.row == nil {
+		limit = 0
+	}
+	if len(w.queue) > 0 && (w.closed || limit > 0 || !isQuery) {
+		if err := s.runQueue(); err != nil {
+			return err
+		}
+	}
+	next := step{portal: p, limit: limit, describe: describe, held: len(w.held), bound: len(w.held), changes: len(s.replay.journal)}
+	if w.lastBound == p {
+		next.bound = w.boundAt
+	}
+	w.queue, w.lastBound, p.started = append(w.queue, next), nil, true
+	w.queued += len(p.statement.sql) + len(p.bind)
+	w.sealed, w.closed = !isQuery, limit > 0
+	if _, copies := p.statement.plan.Statement.(*plan.CopyIn); copies && !describe {
+		return s.runQueue() // the client may wait for CopyInResponse before it sends anything more
+	}
+	return nil
+}
+
+// checkReadOnly refuses writes where the shards would not: they learn the mode only with the first statement.
+func (s *session) checkReadOnly(p *plan.Plan) error {
+	if !s.tx.readOnly || !s.tx.queried || s.begun.ReadOnly {
+		return nil
+	}
+	command := "this statement"
+	switch st := p.Statement.(type) {
+	case *plan.Query:
+		if st.Effect == shardwire.Reads {
+			return nil
+		}
+		command = st.Command
+	case *plan.Explain:
+		if !st.Analyze {
+			return nil
+		}
+		return s.checkReadOnly(st.Plan)
+	case *plan.Show:
+		return nil
+	case *plan.CopyIn:
+		command = "COPY FROM"
+	}
+	return sqlerr.New("25006", "cannot execute %s in a read-only transaction", command)
+}
+
+// runQueue runs the queued steps and gives their results to the boundary.
+func (s *session) runQueue() error {
+	last, err := s.runSteps(false)
+	if err != nil {
+		return err
+	}
+	return s.finishStep(last)
+}
+
+// runSteps empties the queue. It returns the last step, if there was any, for
+// finishStep or failStep: a commit may come between a step and its final message.
+func (s *session) runSteps(thenCommit bool) (*step, error) {
+	w := s.work
+	if len(w.queue) == 0 {
+		return nil, nil
+	}
+	defer w.clearQueue()
+	alone := thenCommit && !s.tx.block && !s.tx.queried && len(w.queue) == 1
+	for steps, tries := w.queue, 0; ; tries++ {
+		done, err := s.runSome(steps, alone, thenCommit)
+		if steps = steps[done:]; err == nil {
+			w.last = steps[0]
+			return &w.last, nil
+		}
+		if errors.Is(err, txn.ErrStaleSchema) {
+			if err = s.catchUp(tries); err == nil {
+				continue
+			}
+		}
+		s.failStep(&steps[0], err)
+		return nil, steps[0].portal.statement.locate(err)
+	}
+}
+
+// runSome runs steps, and returns how many have finished. The last is left unfinished.
+func (s *session) runSome(steps []step, alone, thenCommit bool) (done int, err error) {
+	first := &steps[0]
+	s.startStatement(first.portal.statement.text)
+	if err := s.revalidate(first.portal.statement); err != nil {
+		return 0, err
+	}
+	if d, ok := first.portal.statement.plan.Statement.(*plan.DDL); ok {
+		return 0, s.runDDL(first, d, alone)
+	}
+	if alone {
+		s.join(txn.Autocommit)
+	} else {
+		s.join(s.level())
+	}
+	if first.limit > 0 {
+		return 0, s.runLimited(first, thenCommit)
+	}
+
+	w := s.work
+	w.batch = w.batch[:0]
+	for i := range steps {
+		// A step that must be planned again, or is refused, has its turn after these.
+		if i > 0 && !s.isCurrent(steps[i].portal.statement) {
+			break
+		}
+		if err := s.admit(steps[i].portal.statement); err != nil {
+			if i == 0 {
+				return 0, err
+			}
+			break
+		}
+		w.batch = append(w.batch, steps[i].portal.work(steps[i].describe))
+	}
+	n := len(w.batch)
+	run := s.server.executor.Start(&s.env, w.batch, thenCommit && n == len(steps))
+	done, err = s.relay(run, steps[:n])
+	s.copying = false
+	if closeErr := run.Close(); err == nil {
+		err = closeErr
+	}
+	if err != nil || n == len(steps) {
+		return done, err
+	}
+	if err := s.stepResult(&steps[done], w.tag); err != nil {
+		return done, err
+	}
+	more, err := s.runSome(steps[n:], false, thenCommit)
+	return n + more, err
+}
+
+// relay passes on the steps' results, up to the final message of the last.
+func (s *session) relay(run *execute.Run, steps []step) (done int, err error) {
+	for {
+		current := &steps[done]
+		messages, last, err := run.Next()
+		switch {
+		case err != nil:
+		case !last:
+			err = s.stepResult(current, messages)
+		case done == len(steps)-1:
+			s.work.tag = append(s.work.tag[:0], messages...)
+			return done, nil
+		default:
+			if err = s.stepResult(current, messages); err == nil {
+				done++
+				s.startStatement(steps[done].portal.statement.text)
+			}
+		}
+		if err != nil {
+			return done, err
+		}
+	}
+}
+
+// stepResult gives messages of a step to the boundary, after the replies that precede them.
+func (s *session) stepResult(st *step, messages []byte) error {
+	if err := s.emitUpTo(st.held); err != nil {
+		return err
+	}
+	// Descriptions are not results. Being short, they come whole and first.
+	if m, rest := pgwire.Cut(messages); m != nil && (m.Type() == 'T' || m.Type() == 'G') {
+		if err := s.out.Reply(m); err != nil || len(rest) == 0 {
+			return err
+		}
+		messages = rest
+	}
+	return s.out.Result(messages)
+}
+
+// finishStep writes the final message of the last step of a run.
+func (s *session) finishStep(st *step) error {
+	if st == nil {
+		return nil
+	}
+	err := s.stepResult(st, s.work.tag)
+	if err != nil {
+		s.failStep(st, err)
+		return err
+	}
+	*st = step{}
+	return s.emit()
+}
+
+// failStep takes back what the session did for messages after a step that has failed.
+func (s *session) failStep(st *step, cause error) {
+	if st == nil {
+		return
+	}
+	w := s.work
+	end := st.held
+	// PostgreSQL would have found these when it bound the portal.
+	if e := sqlerr.From(cause); e.Routine == routineRevalidate || inParameter(e) {
+		end = st.bound
+	}
+	w.held = w.held[:max(end, w.emitted)]
+	s.undo(st.changes)
+}
+
+// inParameter reports whether an error arose in reading a parameter's value.
+func inParameter(e *sqlerr.Error) bool { return strings.Contains(e.Where, " parameter $") }

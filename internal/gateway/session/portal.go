@@ -1,0 +1,204 @@
+package session
+
+import (
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/sluicedb/sluice/internal/gateway/execute"
+	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
+	"github.com/sluicedb/sluice/internal/gateway/session/settings"
+	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// portal is a statement with its arguments and, once paused, the rest of its rows. A cursor is one too.
+type portal struct {
+	name      string
+	statement *statement
+	// bind is the arguments of a Bind message. formats are the result formats among them.
+	bind    []byte
+	formats frontend.Formats
+	serial  int
+	started bool
+	rows    rows
+	// hold is WITH HOLD, and held says that the portal has outlived its transaction.
+	hold, held bool
+	// writes and settings are the transaction's when the portal was started.
+	writes   int
+	settings *settings.Values
+}
+
+func (p *portal) busy() bool { return p.rows.run != nil }
+
+func (p *portal) work(describe bool) execute.Statement {
+	return execute.Statement{Plan: p.statement.plan, ParamTypes: p.statement.types, Bind: p.bind, RowDescription: describe}
+}
+
+func (s *session) portal(name []byte) *portal {
+	for _, p := range s.portals {
+		if p.name == string(name) {
+			return p
+		}
+	}
+	return nil
+}
+
+func (s *session) findPortal(noun string, name []byte) (*portal, error) {
+	if p := s.portal(name); p != nil {
+		return p, nil
+	}
+	return nil, sqlerr.New("34000", `%s "%s" does not exist`, noun, string(name))
+}
+
+func (s *session) addPortal(p *portal) error {
+	old := s.portal([]byte(p.name))
+	if old != nil && p.name != "" {
+		return sqlerr.New("42P03", `cursor "%s" already exists`, p.name)
+	}
+	if err := s.closePortal(old); err != nil {
+		return err
+	}
+	size, limits := len(p.name)+len(p.bind), &s.server.config.Limits
+	for _, other := range s.portals {
+		size += len(other.name) + len(other.bind)
+	}
+	if len(s.portals) >= limits.Portals || size > 2*limits.MessageBytes {
+		return sqlerr.New(sqlerr.CodeLimit, "a session may have at most %d open portals and cursors, with %d bytes of parameters", limits.Portals, 2*limits.MessageBytes)
+	}
+	p.serial = s.tx.serial
+	s.tx.serial++
+	s.portals = append(s.portals, p)
+	return nil
+}
+
+// closePortal closes p, which may be nil.
+func (s *session) closePortal(p *portal) error {
+	if p == nil {
+		return nil
+	}
+	// Rows cannot be brought back if a queued step fails, and a step with a limit has yet to leave its rows.
+	if p.rows.isOpen() || s.work.closed {
+		if err := s.runQueue(); err != nil {
+			return err
+		}
+	}
+	s.portals = slices.DeleteFunc(s.portals, func(other *portal) bool { return other == p })
+	return p.rows.close()
+}
+
+// dropPortals closes the transaction's portals from the given serial on, when their errors no longer matter.
+func (s *session) dropPortals(from int) {
+	s.portals = slices.DeleteFunc(s.portals, func(p *portal) bool {
+		if p.held || p.serial < from {
+			return false
+		}
+		_ = p.rows.close()
+		return true
+	})
+}
+
+// settlePortals ends all work on the shards before a commit.
+func (s *session) settlePortals() error {
+	for _, p := range s.portals {
+		var err error
+		switch {
+		case !p.busy():
+		case p.hold:
+			err = s.store(&p.rows)
+		default:
+			err = p.rows.close()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// start sends a portal's statement to the shards and waits for its first rows.
+// From then on it sees no later work of the transaction.
+func (s *session) start(p *portal, pauses, thenCommit bool) error {
+	work := p.work(false)
+	work.Pauses = pauses
+	if err := s.admit(p.statement); err != nil {
+		return err
+	}
+	p.started, p.writes, p.settings = true, s.tx.writes, s.settings.Current
+	p.rows = rows{run: s.server.executor.Start(&s.env, []execute.Statement{work}, thenCommit)}
+	err := p.rows.fill()
+	if err != nil {
+		_ = p.rows.close() // with the same error
+	}
+	return err
+}
+
+// runLimited runs the first Execute of a portal, with a row limit.
+func (s *session) runLimited(st *step, thenCommit bool) error {
+	p := st.portal
+	q, isQuery := p.statement.plan.Statement.(*plan.Query)
+	// Whatever the limit, a statement that writes runs to its end before it shows a row.
+	whole := !isQuery || q.Modifies
+	err := s.start(p, !whole && !thenCommit, whole && thenCommit)
+	if err == nil && whole {
+		err = s.store(&p.rows)
+	}
+	if err != nil {
+		return err
+	}
+	last, err := p.portion(st.limit, func(messages []byte) error { return s.stepResult(st, messages) })
+	s.work.tag = append(s.work.tag[:0], last...)
+	return err
+}
+
+// resume handles an Execute of a portal that has been started.
+func (s *session) resume(p *portal, limit int) error {
+	if err := s.runQueue(); err != nil {
+		return err
+	}
+	s.startStatement(p.statement.text)
+	if !p.rows.isOpen() {
+		if s.rowOf(p.statement) == nil {
+			return sqlerr.New("55000", `portal "%s" cannot be run`, p.name)
+		}
+		tag := "SELECT 0"
+		if q, ok := p.statement.plan.Statement.(*plan.Query); ok {
+			tag = strings.Replace(q.Command, "INSERT", "INSERT 0", 1) + " 0"
+		}
+		return s.result(appendTag(nil, tag))
+	}
+	last, err := p.portion(limit, s.result)
+	if err != nil {
+		return err
+	}
+	return s.result(last)
+}
+
+// portion gives sink the rows for one Execute, and returns the message that ends them.
+func (p *portal) portion(limit int, sink func([]byte) error) (last []byte, err error) {
+	want := int64(math.MaxInt64)
+	if limit > 0 {
+		want = int64(limit)
+	}
+	n, err := p.rows.take(want, sink)
+	switch {
+	case err != nil:
+		return nil, err
+	case n == want:
+		return pgwire.Append(nil, 's', nil), nil
+	}
+	// The tag counts the rows of this Execute alone.
+	tag := strings.TrimSuffix(string(p.rows.end().Body()), "\x00")
+	if command := strings.TrimRight(tag, "0123456789"); command != tag {
+		tag = command + strconv.FormatInt(n, 10)
+	}
+	return appendTag(nil, tag), nil
+}
+
+func mayWrite(p *plan.Plan) bool {
+	q, ok := p.Statement.(*plan.Query)
+	return !ok || q.Effect != shardwire.Reads
+}

@@ -1,0 +1,176 @@
+package session
+
+import (
+	"errors"
+	"os"
+	"slices"
+
+	"github.com/sluicedb/sluice/internal/gateway/boundary"
+	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
+	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// kindRefused stands in kept input for a message that was too long to read, so that a replay
+// fails there too. Its body is the message's type and the body of an ErrorResponse.
+const kindRefused = 0
+
+// replay is what it takes to run a transaction again.
+//
+// A checkpoint is taken when a transaction ends, and again after each batch that gave no result.
+// Such a batch has touched no shard, so what it did need not be done again. A replay thus repeats
+// a reply that the client has only where one leaves in mid-batch, as CopyInResponse does.
+type replay struct {
+	state   state
+	portals []portal
+	// journal undoes the changes to prepared statements since the checkpoint.
+	journal []change
+	// input holds the messages since the checkpoint. Those before next have been handled.
+	input *boundary.Input
+	next  int64
+	// furthest is how far an attempt has got: the client's idea of where the session is.
+	furthest struct {
+		next     int64
+		handling byte
+	}
+	// keeping is false once the transaction is exposed.
+	keeping bool
+	// epoch counts the checkpoints, taken or not.
+	epoch uint64
+}
+
+// change is the statement that a name had before, if any.
+type change struct {
+	name string
+	was  *statement
+}
+
+// checkpoint makes the present the point to which a replay returns. No replies may be held.
+func (s *session) checkpoint() {
+	s.forgetCheckpoint()
+	s.out.Begin()
+	r := &s.replay
+	r.state, r.keeping = s.state, true
+	for _, p := range s.portals {
+		r.portals = append(r.portals, *p)
+	}
+}
+
+// forgetCheckpoint frees what only a replay would have needed.
+func (s *session) forgetCheckpoint() {
+	r := &s.replay
+	if r.next < r.input.Len() {
+		r.input.Discard(r.next)
+	} else {
+		r.input.Reset()
+	}
+	clear(r.journal)
+	if cap(r.journal) > 8 {
+		r.journal = nil
+	}
+	*r = replay{journal: r.journal[:0], input: r.input, epoch: r.epoch + 1}
+	s.freeStores()
+}
+
+// restore returns to the checkpoint, once txn has begun a new attempt.
+func (s *session) restore() error {
+	r := &s.replay
+	if r.next >= r.furthest.next {
+		r.furthest.next, r.furthest.handling = r.next, s.handling
+	}
+	s.monitor.retried()
+	s.undo(0)
+	for _, p := range s.portals {
+		_ = p.rows.close() // the attempt is over
+	}
+	s.portals = nil
+	for _, p := range r.portals {
+		s.portals = append(s.portals, &p)
+	}
+	s.state, r.next, s.skipping = r.state, 0, false
+	s.work.held, s.work.emitted = s.work.held[:0], 0
+	s.adopt()
+	for _, sp := range s.tx.savepoints {
+		if err := s.txn.Savepoint(sp.name); err != nil {
+			return err
+		}
+	}
+	if len(s.script.rest) == 0 {
+		return nil
+	}
+	s.handling = 'Q'
+	return s.runScript()
+}
+
+// abandonReplay gives up a replay that could not repeat what the client has seen. The
+// error that it returns answers the message at which the client was left waiting.
+func (s *session) abandonReplay() *sqlerr.Error {
+	s.replay.next, s.handling = s.replay.furthest.next, s.replay.furthest.handling
+	s.work.held, s.work.emitted = s.work.held[:0], 0
+	return sqlerr.Restart("it could not be retried silently, because its statements were answered differently")
+}
+
+// setStatement gives a name to a prepared statement, or takes it away if st is nil.
+func (s *session) setStatement(name string, st *statement) {
+	s.replay.journal = append(s.replay.journal, change{name, s.statements.get(name)})
+	s.statements.put(name, st)
+}
+
+// undo takes back all but the first n changes in the journal.
+func (s *session) undo(n int) {
+	for _, c := range slices.Backward(s.replay.journal[n:]) {
+		s.statements.put(c.name, c.was)
+	}
+	s.replay.journal = slices.Delete(s.replay.journal, n, len(s.replay.journal))
+}
+
+// nextMessage returns the next message of a replay, or else from the client. It is valid until the next call.
+func (s *session) nextMessage() (pgwire.Message, error) {
+	r := &s.replay
+	if r.next < r.input.Len() {
+		return s.reread()
+	}
+	m, err := s.receive()
+	if err == nil && r.keeping && !s.out.Exposed() {
+		r.input.Keep(m)
+		r.next = r.input.Len()
+	}
+	return m, err
+}
+
+func (s *session) reread() (pgwire.Message, error) {
+	r := &s.replay
+	m, err := readMessages(r.input, r.next, 0)
+	if err != nil {
+		return nil, fatal{sqlerr.From(err)}
+	}
+	r.next += int64(len(m))
+	return m, nil
+}
+
+// receive returns the client's next message. Its errors are fatal, except for an interrupted COPY.
+func (s *session) receive() (pgwire.Message, error) {
+	for {
+		if s.monitor.poked.Load() {
+			if err := s.attend(); err != nil {
+				return nil, err
+			}
+		}
+		m, err := s.reader.Next()
+		if err == nil && m.Type() != kindRefused {
+			return m, nil
+		}
+		refused, isRefused := errors.AsType[*frontend.Refused](err)
+		switch {
+		case err == nil:
+			return nil, fatalf(frontend.CodeProtocol, "invalid frontend message type %d", m.Type())
+		case isRefused:
+			body := append([]byte{refused.Type}, sqlerr.Append(nil, refused.Reason)[pgwire.HeaderSize:]...)
+			return pgwire.Append(nil, kindRefused, body), nil
+		case errors.Is(err, frontend.ErrFraming):
+			return nil, fatalf(frontend.CodeProtocol, "%v", frontend.ErrFraming)
+		case !errors.Is(err, os.ErrDeadlineExceeded):
+			return nil, fatal{}
+		}
+	}
+}

@@ -1,0 +1,151 @@
+package session
+
+import (
+	"encoding/binary"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
+	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// reply holds a message that is not a result, behind the results of all queued steps.
+func (s *session) reply(kind byte, body ...byte) {
+	s.work.held = pgwire.Append(s.work.held, kind, body)
+}
+
+// complete answers a statement whose success cannot depend on data.
+func (s *session) complete(tag string) { s.work.held = appendTag(s.work.held, tag) }
+
+// emit gives all held replies to the boundary. The queue must be empty.
+func (s *session) emit() error {
+	w := s.work
+	err := s.emitUpTo(len(w.held))
+	w.held, w.emitted, w.lastBound = w.held[:0], 0, nil
+	return err
+}
+
+func (s *session) emitUpTo(end int) error {
+	w := s.work
+	if end <= w.emitted {
+		return nil
+	}
+	replies := w.held[w.emitted:end]
+	w.emitted = end
+	return s.out.Reply(replies)
+}
+
+// result gives the boundary messages that expose the transaction when they leave. The queue must be empty.
+func (s *session) result(messages []byte) error {
+	if err := s.emit(); err != nil {
+		return err
+	}
+	return s.out.Result(messages)
+}
+
+func (s *session) warn(code, message string) error {
+	return s.result(appendReport(nil, 'N', "WARNING", sqlerr.New(code, "%s", message)))
+}
+
+// appendReport appends an ErrorResponse or NoticeResponse with the given severity.
+func appendReport(b []byte, kind byte, severity string, e *sqlerr.Error) []byte {
+	report, start := *e, len(b)
+	report.Severity, report.SeverityUnlocalized = severity, severity
+	b = sqlerr.Append(b, &report)
+	b[start] = kind
+	return b
+}
+
+func appendTag(b []byte, tag string) []byte {
+	b, start := pgwire.Begin(b, 'C')
+	return pgwire.End(pgwire.AppendString(b, tag), start)
+}
+
+// appendRow appends a DataRow. A nil value is NULL.
+func appendRow(b []byte, values ...[]byte) []byte {
+	b, start := pgwire.Begin(b, 'D')
+	return pgwire.End(appendValues(b, values), start)
+}
+
+// appendValues appends a count and the values with their lengths, as in DataRow and Bind.
+func appendValues(b []byte, values [][]byte) []byte {
+	b = binary.BigEndian.AppendUint16(b, uint16(len(values)))
+	for _, v := range values {
+		size := len(v)
+		if v == nil {
+			size = -1
+		}
+		b = append(binary.BigEndian.AppendUint32(b, uint32(size)), v...)
+	}
+	return b
+}
+
+// textBind returns the arguments of a Bind whose parameters are all in text.
+func textBind(values [][]byte, results frontend.Formats) []byte {
+	size := 6 + len(results)
+	for _, v := range values {
+		size += 4 + len(v)
+	}
+	b := appendValues(make([]byte, 2, size), values)
+	return append(binary.BigEndian.AppendUint16(b, uint16(results.Len())), results...)
+}
+
+// oneColumn returns the RowDescription of a result with one column.
+func oneColumn(name string, oid uint32) pgwire.Message { return appendColumn(nil, name, oid) }
+
+// appendColumn adds a column of a type that the session makes to a RowDescription, which may be nil.
+func appendColumn(row pgwire.Message, name string, oid uint32) pgwire.Message {
+	if row == nil {
+		row = pgwire.Append(nil, 'T', []byte{0, 0})
+	}
+	size := -1
+	switch oid {
+	case pgtype.BoolOID:
+		size = 1
+	case pgtype.Int4OID:
+		size = 4
+	case pgtype.Int8OID, pgtype.TimestamptzOID:
+		size = 8
+	}
+	binary.BigEndian.PutUint16(row.Body(), uint16(columnCount(row)+1))
+	row = append(pgwire.AppendString(row, name), 0, 0, 0, 0, 0, 0)
+	row = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(row, oid), uint16(size))
+	return pgwire.End(append(row, 0xff, 0xff, 0xff, 0xff, 0, 0), 0)
+}
+
+func columnCount(row pgwire.Message) int {
+	if row == nil {
+		return 0
+	}
+	return int(binary.BigEndian.Uint16(row.Body()))
+}
+
+// columns decodes a RowDescription that a shard or the session made. It may be nil.
+func columns(row pgwire.Message) []pgproto3.FieldDescription {
+	var description pgproto3.RowDescription
+	if row == nil || description.Decode(row.Body()) != nil {
+		return nil
+	}
+	return description.Fields
+}
+
+// replyRow holds a RowDescription with the given formats, or NoData if row is nil.
+func (s *session) replyRow(row pgwire.Message, formats frontend.Formats) {
+	if row == nil {
+		s.reply('n')
+		return
+	}
+	const fixedPart = 18 // of a field, behind its name; the format comes last
+	w := s.work
+	at := len(w.held) + pgwire.HeaderSize + 2
+	w.held = append(w.held, row...)
+	for i := 0; formats.Len() > 0 && at < len(w.held); i++ {
+		for w.held[at] != 0 {
+			at++
+		}
+		at += 1 + fixedPart
+		w.held[at-1] = byte(formats.At(i))
+	}
+}

@@ -1,0 +1,142 @@
+package session
+
+import (
+	"bytes"
+	"io"
+	"slices"
+
+	"github.com/sluicedb/sluice/internal/gateway/boundary"
+	"github.com/sluicedb/sluice/internal/gateway/execute"
+	"github.com/sluicedb/sluice/internal/pgwire"
+)
+
+// storeReadSize is how much of a store is read at once.
+const storeReadSize = 16 << 10
+
+// rows is what is left of a result that is read in portions. Its CommandComplete is never
+// used up. Without a run it is a plain value: a copy keeps its place, as a checkpoint needs.
+type rows struct {
+	// pending are whole messages. Those of run or store come after them.
+	pending []byte
+	run     *execute.Run
+	store   *boundary.Queue
+	offset  int64 // in store
+	// taken counts the rows so far, and drained says that a take has met the end.
+	taken   int64
+	drained bool
+}
+
+func (r *rows) isOpen() bool { return len(r.pending) > 0 || r.run != nil || r.store != nil }
+
+// fill makes sure that a message is pending.
+func (r *rows) fill() (err error) {
+	for len(r.pending) == 0 && err == nil {
+		if r.run == nil {
+			r.pending, err = readMessages(r.store, r.offset, storeReadSize)
+			r.offset += int64(len(r.pending))
+			continue
+		}
+		var last bool
+		if r.pending, last, err = r.run.Next(); last && err == nil {
+			r.pending = bytes.Clone(r.pending)
+			err, r.run = r.run.Close(), nil
+		}
+	}
+	return err
+}
+
+// take gives sink up to want rows, and any notices among them. It returns how many there were.
+func (r *rows) take(want int64, sink func([]byte) error) (n int64, err error) {
+	for n < want && !r.drained && err == nil {
+		if err = r.fill(); err != nil {
+			break
+		}
+		size := 0
+		for size < len(r.pending) && n < want && !r.drained {
+			switch r.pending[size] {
+			case 'C':
+				r.drained = true
+				continue
+			case 'D':
+				n++
+			}
+			size += pgwire.Size(r.pending[size:])
+		}
+		if size > 0 {
+			err = sink(r.pending[:size])
+		}
+		r.pending = r.pending[size:]
+	}
+	r.taken += n
+	return n, err
+}
+
+// end returns the CommandComplete of drained rows.
+func (r *rows) end() pgwire.Message { return r.pending }
+
+func (r *rows) close() error {
+	run := r.run
+	*r = rows{}
+	if run == nil {
+		return nil
+	}
+	return run.Close()
+}
+
+// newStore returns a buffer, within the gateway's budget, that is freed when no portal can need it.
+func (s *session) newStore() *boundary.Queue {
+	q := s.server.config.Budget.NewQueue()
+	s.stores = append(s.stores, &q)
+	return &q
+}
+
+// store fetches all of r's rows from the shards.
+func (s *session) store(r *rows) error {
+	if r.run == nil {
+		return nil
+	}
+	q := s.newStore()
+	for {
+		if err := q.Append(r.pending); err != nil {
+			return err
+		}
+		if r.pending = nil; r.run == nil {
+			r.store = q
+			return nil
+		}
+		if err := r.fill(); err != nil {
+			return err
+		}
+	}
+}
+
+// freeStores frees the buffers that only a replay could have needed.
+func (s *session) freeStores() {
+	s.stores = slices.DeleteFunc(s.stores, func(q *boundary.Queue) bool {
+		if slices.ContainsFunc(s.portals, func(p *portal) bool { return p.rows.store == q }) {
+			return false
+		}
+		q.Truncate(0)
+		return true
+	})
+}
+
+// readMessages returns, in new memory, the whole messages that lie within size bytes of offset, and at least one.
+func readMessages(source io.ReaderAt, offset int64, size int) ([]byte, error) {
+	b := make([]byte, max(size, pgwire.HeaderSize))
+	n, err := source.ReadAt(b, offset)
+	if n < pgwire.HeaderSize {
+		return nil, err
+	}
+	if first := pgwire.Size(b); first > n {
+		b = make([]byte, first)
+		if n, err = source.ReadAt(b, offset); n < first {
+			return nil, err
+		}
+	}
+	rest := b[:n]
+	for m, after := pgwire.Cut(rest); m != nil; m, after = pgwire.Cut(rest) {
+		rest = after
+	}
+	return b[:n-len(rest)], nil
+}

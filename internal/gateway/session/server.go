@@ -1,0 +1,258 @@
+package session
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/sluicedb/sluice/internal/gateway/boundary"
+	"github.com/sluicedb/sluice/internal/gateway/ddl"
+	"github.com/sluicedb/sluice/internal/gateway/execute"
+	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/schema"
+	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
+	"github.com/sluicedb/sluice/internal/gateway/session/login"
+	"github.com/sluicedb/sluice/internal/gateway/session/settings"
+	"github.com/sluicedb/sluice/internal/gateway/shards"
+	"github.com/sluicedb/sluice/internal/gateway/sqltext"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/meta/oracle"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/txid"
+)
+
+const (
+	// inspectEvery is how often the gateway's own limits are checked.
+	inspectEvery = 500 * time.Millisecond
+	// restAfter is how long a session is idle before it gives back its stack.
+	restAfter = 2 * time.Second
+	// confirmTimeout is how long a login or a Describe waits for shard 0 before it trusts the cached catalog.
+	confirmTimeout = 250 * time.Millisecond
+)
+
+var (
+	sessionsGauge = promauto.NewGauge(prometheus.GaugeOpts{Name: "sluice_sessions", Help: "Client sessions that are logged in."})
+	loginFailures = promauto.NewCounter(prometheus.CounterOpts{Name: "sluice_login_failures_total", Help: "Connections that were refused before they became sessions."})
+	panics        = promauto.NewCounter(prometheus.CounterOpts{Name: "sluice_session_panics_total", Help: "Sessions ended by a bug in the gateway."})
+)
+
+// Limits bound what clients can make a gateway hold. A zero value takes the default.
+type Limits struct {
+	// Sessions defaults to 50,000.
+	Sessions int
+	// MessageBytes is the longest message: 256 MiB by default.
+	MessageBytes int
+	// KeptInput is how much of a transaction's input is kept for replays: 16 MiB by default.
+	KeptInput int64
+	// Each session may have 20,000 prepared Statements with 64 MiB of text, 1,000 Portals and 100,000 Savepoints by default.
+	Statements, StatementBytes, Portals, Savepoints int
+	// A session ends once it has been IdleInTransaction for an hour, or at a TransactionAge of 12 hours, by default.
+	IdleInTransaction, TransactionAge time.Duration
+}
+
+func (l Limits) withDefaults() Limits {
+	return Limits{
+		Sessions: cmp.Or(l.Sessions, 50_000), MessageBytes: cmp.Or(l.MessageBytes, 256<<20), KeptInput: cmp.Or(l.KeptInput, boundary.DefaultKeptInput),
+		Statements: cmp.Or(l.Statements, 20_000), StatementBytes: cmp.Or(l.StatementBytes, 64<<20),
+		Portals: cmp.Or(l.Portals, 1000), Savepoints: cmp.Or(l.Savepoints, 100_000),
+		IdleInTransaction: cmp.Or(l.IdleInTransaction, time.Hour), TransactionAge: cmp.Or(l.TransactionAge, 12*time.Hour),
+	}
+}
+
+// Config is what a Server is made of.
+type Config struct {
+	Gate   *login.Gate
+	Shards *shards.Cluster
+	Oracle *oracle.Client
+	Schema *schema.Cache
+	Txns   *txn.Manager
+	Budget *boundary.Budget
+	Limits Limits
+	// Retention is how long shards keep outcomes.
+	Retention time.Duration
+}
+
+// Server runs all of a gateway's sessions.
+type Server struct {
+	config   Config
+	executor *execute.Executor
+	ddl      *ddl.Runner
+	plans    plan.Cache
+	shaper   sqltext.Shaper
+	checker  settings.Checker
+	reading  frontend.Limits
+	// defaults are the backends' values of the statuses, by lower-case name.
+	defaults map[string]string
+
+	draining atomic.Bool
+	// connections counts sessions and logins under way, and refused those turned away for their number.
+	connections, refused atomic.Int64
+
+	mu       sync.Mutex
+	sessions map[uint32]*session // by pid
+	lastID   uint64
+}
+
+// NewServer returns a Server, once the oracle and shard 0 have answered.
+func NewServer(ctx context.Context, config Config) (*Server, error) {
+	config.Limits = config.Limits.withDefaults()
+	srv := &Server{
+		config: config, executor: execute.New(config.Shards), ddl: ddl.NewRunner(config.Txns),
+		reading:  frontend.Limits{Message: config.Limits.MessageBytes, Total: 4 * int64(config.Limits.MessageBytes)},
+		defaults: map[string]string{}, sessions: map[uint32]*session{}, lastID: random(),
+	}
+	if _, err := config.Oracle.Tick(ctx); err != nil {
+		return nil, fmt.Errorf("reach the oracle: %w", err)
+	}
+	if _, err := config.Schema.Refresh(ctx); err != nil {
+		return nil, fmt.Errorf("read the catalog: %w", err)
+	}
+	messages, _, err := config.Shards.Read(ctx, 0, shardwire.Request{Statements: []shardwire.Statement{{
+		SQL:  "SELECT lower(name), current_setting(name) FROM unnest(string_to_array($1, ' ')) name",
+		Bind: schema.TextBind(strings.Join(statuses[:], " ") + " server_version_num"),
+	}}})
+	if err != nil {
+		return nil, fmt.Errorf("read PostgreSQL's settings: %w", err)
+	}
+	values, err := schema.TextRows(messages)
+	for _, row := range values {
+		srv.defaults[string(row[0])] = string(row[1])
+	}
+	return srv, err
+}
+
+func random() uint64 {
+	var b [8]byte
+	_, _ = rand.Read(b[:]) // documented never to fail
+	return binary.BigEndian.Uint64(b[:])
+}
+
+// Serve accepts clients until ctx ends. Then it closes each session once that is
+// between transactions, and the rest after the given time. It closes the listener.
+func (srv *Server) Serve(ctx context.Context, listener net.Listener, drain time.Duration) {
+	var accepting sync.WaitGroup
+	accepting.Go(func() { srv.accept(listener) })
+	ticker := time.NewTicker(inspectEvery)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+			srv.draining.Store(true)
+		case <-ticker.C:
+		}
+		for _, s := range srv.all() {
+			s.inspect(time.Now())
+		}
+	}
+	srv.draining.Store(true)
+	_ = listener.Close()
+	accepting.Wait()
+
+	ticker.Reset(20 * time.Millisecond)
+	for start := time.Now(); len(srv.all()) > 0 && time.Since(start) < drain+2*lastWords; <-ticker.C {
+		for _, s := range srv.all() {
+			if s.inspect(time.Now()); time.Since(start) > drain {
+				s.interrupt(errTerminated)
+			}
+		}
+	}
+}
+
+func (srv *Server) accept(listener net.Listener) {
+	for {
+		conn, err := listener.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil: // most often the limit on open files, which passes
+			slog.Warn("cannot accept a client", "error", err)
+			time.Sleep(100 * time.Millisecond)
+		case srv.connections.Add(1) > 2*int64(srv.config.Limits.Sessions)+1000:
+			srv.connections.Add(-1) // too many even to be told so
+			_ = conn.Close()
+		default:
+			go srv.connect(conn)
+		}
+	}
+}
+
+// register gives a session its ids and lists it, unless there are too many.
+func (srv *Server) register(s *session) bool {
+	srv.mu.Lock()
+	defer srv.mu.Unlock()
+	if len(srv.sessions) >= srv.config.Limits.Sessions {
+		srv.refused.Add(1)
+		return false
+	}
+	for s.key.PID == 0 || srv.sessions[s.key.PID] != nil {
+		srv.lastID++
+		s.key.PID = uint32(srv.lastID) & math.MaxInt32
+	}
+	s.id = txid.ID{Key: txid.Key{Session: srv.lastID, Seq: 1}, Issued: srv.now()}
+	srv.sessions[s.key.PID] = s
+	sessionsGauge.Inc()
+	return true
+}
+
+func (srv *Server) unregister(s *session) {
+	srv.mu.Lock()
+	defer srv.mu.Unlock()
+	if srv.sessions[s.key.PID] == s {
+		delete(srv.sessions, s.key.PID)
+		sessionsGauge.Dec()
+	}
+}
+
+func (srv *Server) session(pid uint32) *session {
+	srv.mu.Lock()
+	defer srv.mu.Unlock()
+	return srv.sessions[pid]
+}
+
+func (srv *Server) all() []*session {
+	srv.mu.Lock()
+	defer srv.mu.Unlock()
+	return slices.AppendSeq(make([]*session, 0, len(srv.sessions)), maps.Values(srv.sessions))
+}
+
+func (srv *Server) stats() []txn.Stat {
+	stats := srv.config.Txns.Stats()
+	for i := range stats {
+		if stats[i].Name == "refused" {
+			stats[i].Value += srv.refused.Load()
+		}
+	}
+	srv.mu.Lock()
+	defer srv.mu.Unlock()
+	return append(stats, txn.Stat{Name: "sessions", Value: int64(len(srv.sessions))})
+}
+
+// now returns the cluster's running time in seconds, as ids hold it.
+func (srv *Server) now() uint32 { return uint32(srv.config.Oracle.Last().Elapsed() / time.Second) }
+
+// aging reports whether an unused id should be renewed, so that its outcome is kept for nearly the whole retention.
+func (srv *Server) aging(id txid.ID) bool {
+	return time.Duration(srv.now()-id.Issued)*time.Second > srv.config.Retention/24
+}
+
+// confirmCatalog brings the cached catalog up to date, if shard 0 answers promptly.
+func (srv *Server) confirmCatalog(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
+	defer cancel()
+	_, _ = srv.config.Schema.Refresh(ctx)
+}

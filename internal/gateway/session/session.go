@@ -1,0 +1,255 @@
+// Package session is everything that faces a client: the protocol's state
+// machine, transactions as the client sees them, and silent replay.
+//
+// One goroutine owns a session. Others touch only its monitor (see monitor.go).
+//
+// Statements for the shards are queued, not run, until something needs their
+// results (pipeline.go). So a pipeline travels as one batch, with its commit.
+// Meanwhile replies are held back and changes to prepared statements are
+// journaled, so that a failure leaves just what PostgreSQL would have done.
+//
+// Every byte for the client goes through a boundary.Output. A replay returns
+// to the last checkpoint, which never lies before a commit or after a
+// statement of the same transaction has reached a shard (replay.go).
+package session
+
+import (
+	"errors"
+	"net"
+
+	"github.com/sluicedb/sluice/internal/gateway/boundary"
+	"github.com/sluicedb/sluice/internal/gateway/execute"
+	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
+	"github.com/sluicedb/sluice/internal/gateway/session/login"
+	"github.com/sluicedb/sluice/internal/gateway/session/settings"
+	"github.com/sluicedb/sluice/internal/gateway/sqltext"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/txid"
+)
+
+type session struct {
+	server *Server
+	conn   net.Conn
+	key    login.Key
+	user   string
+
+	out *boundary.Output
+	txn *txn.Txn
+	env execute.Env
+	// work is nil while the session waits for its next batch.
+	work *workspace
+
+	state
+	statements statements
+	portals    []*portal
+	// stores are the buffers of rows that portals have had since the last checkpoint.
+	stores []*boundary.Queue
+	replay replay
+	path   searchPath
+
+	// id belongs to the current or next transaction. It is spent once that executes something.
+	id    txid.ID
+	spent bool
+	// begun is what txn was begun with, if inTxn. A replay keeps both.
+	begun txn.Options
+	inTxn bool
+	// reported is what the client's parameter statuses say.
+	reported   *settings.Values
+	reportedID txid.ID
+
+	// handling is the type of the message being handled.
+	handling byte
+	// skipping drops messages up to the next Sync, after an error in the extended protocol.
+	skipping bool
+	copying  bool
+
+	monitor monitor
+	single  [1]sqltext.Statement
+	reader  frontend.Reader
+}
+
+// state is the part of a session that a checkpoint saves by copying.
+type state struct {
+	settings settings.State
+	tx       transaction
+	script   script
+}
+
+// fatal is an error that ends the session. The client is told why if there is a reason.
+type fatal struct{ reason *sqlerr.Error }
+
+func (f fatal) Error() string { return "the session has ended" }
+
+func fatalf(code, format string, args ...any) fatal { return fatal{sqlerr.New(code, format, args...)} }
+
+func isFatal(err error) bool {
+	_, ok := errors.AsType[fatal](err)
+	return ok || errors.Is(err, boundary.ErrClientGone)
+}
+
+// serve handles messages until an error ends the session or its goroutine.
+func (s *session) serve() error {
+	for {
+		m, err := s.nextMessage()
+		if err != nil {
+			return err
+		}
+		for err = s.handle(m); err != nil; err = s.recover(err) {
+			if isFatal(err) {
+				return err
+			}
+		}
+	}
+}
+
+func (s *session) handle(m pgwire.Message) error {
+	if s.work == nil {
+		s.startBatch()
+	}
+	s.handling = m.Type()
+	if s.handling == kindRefused {
+		s.handling = m.Body()[0]
+	}
+	if s.skipping && s.handling != 'S' && s.handling != 'H' && s.handling != 'X' {
+		s.spent = s.spent || s.handling == 'E'
+		return nil
+	}
+	if s.handling != 'S' && s.work.mustRun() {
+		if err := s.runQueue(); err != nil {
+			return err
+		}
+	}
+	return s.dispatch(m)
+}
+
+func (s *session) dispatch(m pgwire.Message) error {
+	switch body := m.Body(); m.Type() {
+	case 'Q':
+		return s.query(body)
+	case 'P':
+		return s.parse(body)
+	case 'B':
+		return s.bind(body)
+	case 'D':
+		return s.describe(body)
+	case 'E':
+		return s.execute(body)
+	case 'C':
+		return s.close(body)
+	case 'S':
+		s.skipping = false
+		return s.sync()
+	case 'H':
+		if err := s.runQueue(); err != nil {
+			return err
+		}
+		return s.flush()
+	case 'd', 'c', 'f':
+		return nil // the rest of a COPY that has failed
+	case 'F':
+		return sqlerr.Unsupported("Call the function in a SELECT.", "the function call protocol is not supported")
+	case kindRefused:
+		if s.handling == 'd' {
+			return nil
+		}
+		s.spent = s.spent || s.handling == 'Q'
+		return sqlerr.Decode(body[1:])
+	case 'X':
+		return fatal{}
+	}
+	return fatalf(frontend.CodeProtocol, "invalid frontend message type %d", m.Type())
+}
+
+// recover deals with the failure of the current message, by a replay or by telling the client.
+// It returns what went wrong in doing so.
+func (s *session) recover(cause error) error {
+	// Statements that are still queued came first, and so does their error.
+	if err := s.runQueue(); err != nil {
+		return err
+	}
+	switch {
+	case errors.Is(cause, boundary.ErrDiverged):
+		cause = s.abandonReplay()
+	case s.inTxn:
+		if cause = s.txn.Retry(cause); cause == nil {
+			return s.restore()
+		}
+	}
+	if isFatal(cause) {
+		return cause
+	}
+	if err := s.abort(); err != nil {
+		cause = err
+	}
+	err := s.result(sqlerr.Append(nil, sqlerr.From(cause)))
+	if errors.Is(err, boundary.ErrDiverged) {
+		err = s.result(sqlerr.Append(nil, s.abandonReplay()))
+	}
+	if err != nil {
+		return fatal{sqlerr.From(err)}
+	}
+	s.script = script{}
+	switch s.handling {
+	case 'Q', 'S', 'F':
+		return s.ready()
+	case 'H':
+		s.skipping = true
+		return s.flush()
+	}
+	s.skipping = true
+	return nil
+}
+
+// sync ends a batch, and with it a transaction that is not a block.
+func (s *session) sync() error {
+	var err error
+	if s.tx.open && !s.tx.block {
+		err = s.commit()
+	} else {
+		err = s.runQueue()
+	}
+	if err != nil {
+		return err
+	}
+	return s.ready()
+}
+
+// ready tells the client that the session awaits the next batch.
+func (s *session) ready() error {
+	status := byte('T')
+	switch {
+	case s.tx.failed:
+		status = 'E'
+	case !s.tx.block:
+		status = 'I'
+		s.dropPortals(0)
+		s.nextID()
+	}
+	s.script, s.single[0] = script{}, sqltext.Statement{}
+	s.reportStatuses()
+	s.reply('Z', status)
+	if err := s.flush(); err != nil {
+		return err
+	}
+	s.endBatch()
+	return nil
+}
+
+// flush ends a batch as far as the retry boundary is concerned. The queue must be empty.
+func (s *session) flush() error {
+	err := s.emit()
+	if err == nil {
+		err = s.out.Flush()
+	}
+	if err != nil {
+		return fatal{sqlerr.From(err)}
+	}
+	if s.tx.open && s.out.Exposed() || s.tx.failed {
+		s.forgetCheckpoint()
+	} else {
+		s.checkpoint()
+	}
+	return nil
+}

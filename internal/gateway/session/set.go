@@ -1,0 +1,272 @@
+package session
+
+import (
+	"encoding/binary"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/schema"
+	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
+	"github.com/sluicedb/sluice/internal/gateway/session/settings"
+	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+const idStatus = "sluice.transaction_id"
+
+// statuses are the settings whose values clients are told, as PostgreSQL spells them.
+var statuses = [...]string{
+	"application_name", "client_encoding", "DateStyle", "default_transaction_read_only", "in_hot_standby",
+	"integer_datetimes", "IntervalStyle", "is_superuser", "server_encoding", "server_version",
+	"session_authorization", "standard_conforming_strings", "TimeZone",
+}
+
+func displayName(name string) string {
+	for _, status := range statuses {
+		if strings.EqualFold(name, status) {
+			return status
+		}
+	}
+	return name
+}
+
+// reportStatuses tells the client of those that have changed.
+func (s *session) reportStatuses() {
+	w := s.work
+	if old, now := s.reported, s.settings.Current; old != now {
+		for _, status := range statuses {
+			name := strings.ToLower(status)
+			value, _ := s.known(now, name)
+			if old != nil {
+				if was, _ := s.known(old, name); was == value {
+					continue
+				}
+			}
+			b, start := pgwire.Begin(w.held, 'S')
+			w.held = pgwire.End(pgwire.AppendString(pgwire.AppendString(b, status), value), start)
+		}
+		s.reported = now
+	}
+	if s.reportedID != s.id {
+		b, start := pgwire.Begin(w.held, 'S')
+		w.held = pgwire.End(append(s.id.Append(pgwire.AppendString(b, idStatus)), 0), start)
+		s.reportedID = s.id
+	}
+}
+
+// known returns a setting's value under v, unless only a backend has it.
+func (s *session) known(v *settings.Values, name string) (string, bool) {
+	switch name {
+	case "transaction_isolation":
+		return s.tx.isolation, true
+	case "transaction_read_only":
+		return onOff(s.tx.readOnly), true
+	case "transaction_deferrable":
+		return onOff(s.tx.deferrable), true
+	case "session_authorization":
+		return s.user, true
+	case "is_superuser", "in_hot_standby":
+		return "off", true
+	case idStatus:
+		return s.id.String(), true
+	}
+	if value, ok := v.Get(name); ok || name == "application_name" {
+		return value, true
+	}
+	value, ok := s.server.defaults[name]
+	return value, ok
+}
+
+func onOff(on bool) string {
+	if on {
+		return "on"
+	}
+	return "off"
+}
+
+func (s *session) show(name string) (string, error) {
+	if value, ok := s.known(s.settings.Current, name); ok {
+		return value, nil
+	}
+	return s.askValue(s.settings.Current, "SELECT pg_catalog.current_setting($1)", []byte(name))
+}
+
+// askValue returns the one value that a query gives on a backend with the given settings.
+func (s *session) askValue(v *settings.Values, sql string, params ...[]byte) (string, error) {
+	messages, err := s.ask(v, shardwire.Statement{SQL: sql, Bind: textBind(params, nil), Effect: shardwire.RunsCode})
+	if err != nil {
+		return "", err
+	}
+	values, err := schema.TextRows(messages)
+	if err != nil {
+		return "", err
+	}
+	return string(values[0][0]), nil
+}
+
+// check returns the canonical form of a value. A nil value asks only whether the setting may be reset.
+func (s *session) check(name string, value *string) (string, error) {
+	change := settings.Change{Login: s.user, Schema: s.env.Catalog.Version, Name: name, Reset: value == nil}
+	if value != nil {
+		change.Value = *value
+	}
+	return s.server.checker.Check(change, s.settings.Current, func(c settings.Change, v *settings.Values) (string, error) {
+		var value []byte
+		if !c.Reset {
+			value = append([]byte{}, c.Value...)
+		}
+		if c.Name == "role" {
+			v = v.As("role", settings.Defaults) // which may have been revoked since
+		}
+		return s.askValue(v, "SELECT pg_catalog.set_config($1, $2, true)", []byte(c.Name), value)
+	})
+}
+
+// change sets a setting, or resets it if value is nil, and returns its new value.
+func (s *session) change(name string, value *string, local bool) error {
+	switch name {
+	case "transaction_isolation", "transaction_read_only", "transaction_deferrable":
+		return s.changeMode(name, value)
+	case "session_authorization":
+		if value != nil && *value != s.user {
+			return sqlerr.New("42501", "permission denied to set session authorization")
+		}
+		name, value = "role", new("none")
+	}
+	canonical, err := s.check(name, value)
+	switch {
+	case err != nil:
+		return err
+	case value == nil:
+		s.settings.Reset(name, local)
+	default:
+		s.settings.Set(name, canonical, local)
+	}
+	s.adopt()
+	return nil
+}
+
+func (s *session) changeMode(name string, value *string) error {
+	if value == nil {
+		initial, _ := s.settings.Current.Get("default_" + name)
+		value = &initial
+	}
+	if name == "transaction_isolation" {
+		return s.setModes(plan.Modes{Isolation: *value})
+	}
+	canonical, err := settings.Boolean(name, *value)
+	switch on := canonical == "on"; {
+	case err != nil:
+		return err
+	case name == "transaction_read_only":
+		return s.setModes(plan.Modes{ReadOnly: &on})
+	default:
+		return s.setModes(plan.Modes{Deferrable: &on})
+	}
+}
+
+// set runs SET or RESET.
+func (s *session) set(set *plan.Set) error {
+	if set.Local && !s.inBlock() {
+		if err := s.warn("25P01", "SET LOCAL can only be used in transaction blocks"); err != nil {
+			return err
+		}
+	}
+	switch {
+	case set.Default:
+		return s.change(set.Name, nil, set.Local)
+	case set.Current:
+		value, err := s.show(set.Name)
+		if err != nil {
+			return err
+		}
+		return s.change(set.Name, &value, set.Local)
+	}
+	return s.change(set.Name, &set.Value, set.Local)
+}
+
+func (s *session) setTransaction(set *plan.SetTransaction) (err error) {
+	if !set.Session {
+		if !s.inBlock() {
+			err = s.warn("25P01", "SET TRANSACTION can only be used in transaction blocks")
+		}
+		if err != nil {
+			return err
+		}
+		return s.setModes(set.Modes)
+	}
+	if set.Isolation != "" {
+		err = s.change("default_transaction_isolation", &set.Isolation, false)
+	}
+	if set.ReadOnly != nil && err == nil {
+		err = s.change("default_transaction_read_only", new(onOff(*set.ReadOnly)), false)
+	}
+	if set.Deferrable != nil && err == nil {
+		err = s.change("default_transaction_deferrable", new(onOff(*set.Deferrable)), false)
+	}
+	return err
+}
+
+// setConfig runs a SELECT of calls of set_config, and returns its row.
+func (s *session) setConfig(p *portal, config *plan.SetConfig) (row []any, err error) {
+	for _, call := range config.Calls {
+		var args [3]*string
+		for i, v := range [...]plan.Value{call.Name, call.Value, call.Local} {
+			if args[i], err = p.argument(v); err != nil {
+				return nil, err
+			}
+		}
+		if args[0] == nil {
+			return nil, sqlerr.New("22004", "SET requires parameter name")
+		}
+		name, local := strings.ToLower(*args[0]), "off"
+		if args[2] != nil {
+			if local, err = settings.Boolean("is_local", strings.TrimSpace(*args[2])); err != nil {
+				return nil, err
+			}
+		}
+		if err := s.change(name, args[1], local == "on"); err != nil {
+			return nil, err
+		}
+		value, known := s.known(s.settings.Current, name)
+		if !known && !strings.Contains(name, ".") {
+			if value, err = s.show(name); err != nil {
+				return nil, err
+			}
+		}
+		row = append(row, value)
+	}
+	return row, nil
+}
+
+// argument returns a constant or parameter as text, or nil for NULL.
+func (p *portal) argument(v plan.Value) (*string, error) {
+	if v.Param == 0 {
+		if v.Null {
+			return nil, nil
+		}
+		return &v.Text, nil
+	}
+	args, err := frontend.DecodeArguments(p.bind)
+	if err != nil {
+		return nil, err
+	}
+	value, oid := args.Value(v.Param-1), p.statement.params[v.Param-1]
+	switch n := len(value); {
+	case value == nil:
+		return nil, nil
+	case args.ParamFormats.At(v.Param-1) == 0, oid == pgtype.TextOID, oid == pgtype.VarcharOID, oid == pgtype.NameOID:
+		return new(string(value)), nil
+	case oid == pgtype.BoolOID && n == 1:
+		return new(strconv.FormatBool(value[0] != 0)), nil
+	case oid == pgtype.Int2OID && n == 2, oid == pgtype.Int4OID && n == 4, oid == pgtype.Int8OID && n == 8:
+		var wide [8]byte
+		copy(wide[:], value)
+		return new(strconv.FormatInt(int64(binary.BigEndian.Uint64(wide[:]))>>(64-8*n), 10)), nil
+	}
+	return nil, sqlerr.Unsupported("Send it as text.", "parameter $%d of this statement cannot be read in binary format", v.Param)
+}

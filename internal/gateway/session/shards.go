@@ -1,0 +1,156 @@
+package session
+
+import (
+	"errors"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/ddl"
+	"github.com/sluicedb/sluice/internal/gateway/execute"
+	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
+	"github.com/sluicedb/sluice/internal/gateway/session/settings"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+// admit is called for each statement that is about to go to the shards, with its plan current.
+func (s *session) admit(st *statement) error {
+	tx, cat := &s.tx, s.env.Catalog
+	if err := s.checkReadOnly(st.plan); err != nil {
+		return err
+	}
+	if !tx.queried {
+		tx.queried, tx.first = true, cat
+	}
+	if mayWrite(st.plan) {
+		tx.writes++
+	}
+	if !cat.Private {
+		tx.committed = cat
+	}
+	if s.begun.Level != txn.RepeatableRead || tx.committed == nil || tx.committed == tx.first {
+		return nil
+	}
+	// The snapshot may be older than a table's files or indexes, and would then miss rows.
+	for _, oid := range relations(st.plan) {
+		was, now := tx.first.RelationByOID(oid), tx.committed.RelationByOID(oid)
+		if now != nil && (was == nil || was.Fingerprint != now.Fingerprint) {
+			return txn.Restart("relation " + now.Name + " has changed since the transaction began")
+		}
+	}
+	return nil
+}
+
+func relations(p *plan.Plan) []uint32 {
+	switch st := p.Statement.(type) {
+	case *plan.Query:
+		return st.Relations
+	case *plan.Explain:
+		return relations(st.Plan)
+	}
+	return nil
+}
+
+func (s *session) describeOnShard(st *statement) ([]uint32, pgwire.Message, error) {
+	if s.inTxn {
+		s.join(s.level())
+	}
+	d, err := s.server.executor.Describe(&s.env, st.plan, st.types)
+	if err != nil {
+		return nil, nil, err
+	}
+	return d.ParamTypes, d.Row, nil
+}
+
+// ask runs a statement on shard 0, outside the transaction, and rolls it back.
+func (s *session) ask(v *settings.Values, st shardwire.Statement) ([]byte, error) {
+	ctx, cancel := s.wait()
+	defer cancel()
+	messages, _, err := s.server.config.Shards.Read(ctx, 0, shardwire.Request{Role: s.user, Settings: v.Backend, Statements: []shardwire.Statement{st}})
+	return messages, why(ctx, err)
+}
+
+// collect runs a statement in the transaction, for the gateway's own use, and returns all its messages.
+func (s *session) collect(sql string, types []uint32, bind []byte) ([]byte, error) {
+	for tries := 0; ; tries++ {
+		st, err := s.newStatement(sql, "", types, nil)
+		if err != nil {
+			return nil, err
+		}
+		s.join(s.level())
+		if err := s.admit(st); err != nil {
+			return nil, err
+		}
+		run := s.server.executor.Start(&s.env, []execute.Statement{{Plan: st.plan, ParamTypes: types, Bind: bind}}, false)
+		var all, messages []byte
+		for last := false; !last && err == nil; {
+			messages, last, err = run.Next()
+			all = append(all, messages...)
+		}
+		if closeErr := run.Close(); err == nil {
+			err = closeErr
+		}
+		if !errors.Is(err, txn.ErrStaleSchema) {
+			return all, err
+		}
+		if err := s.catchUp(tries); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// runDDL runs a step that changes the schema. alone says that it is the whole transaction.
+func (s *session) runDDL(st *step, d *plan.DDL, alone bool) error {
+	p, level := st.portal, s.level()
+	// As in PostgreSQL, what cannot run in a block may start a pipeline, and is then committed at once.
+	if own := ddl.Level(d.Tree); alone && !s.script.several || own == txn.Bare && !s.inBlock() && !s.tx.queried {
+		level = own
+	}
+	s.join(level)
+	if err := s.admit(p.statement); err != nil {
+		return err
+	}
+	args, _ := frontend.DecodeArguments(p.bind) // checked when it was bound
+	statement := ddl.Statement{
+		Statement: shardwire.Statement{SQL: p.statement.sql, ParamTypes: p.statement.types, Bind: p.bind},
+		Tree:      d.Tree, Txn: s.txn, Options: s.begun, Catalog: s.env.Catalog, Path: s.path.schemas,
+		Query: func(cat *catalog.Catalog, sql string) ([]byte, error) {
+			s.useCatalog(cat)
+			return s.collect(sql, p.statement.types, args.WithResultFormats(nil))
+		},
+	}
+	if st.describe {
+		statement.Statement.Options = shardwire.WithRowDescription
+	}
+	before := s.tx.private
+	result, err := s.server.ddl.Run(statement)
+	if s.tx.private = before; err != nil {
+		s.adopt()
+		return err
+	}
+	s.useCatalog(result.Catalog)
+	if s.begun.Level == txn.Bare {
+		if err := s.txn.Commit(); err != nil {
+			return err
+		}
+		s.inTxn, s.tx.queried, s.replay.keeping = false, false, false
+		_, _ = s.refresh() // a shard would refuse the old catalog anyway
+	}
+	for m, rest := pgwire.Cut(result.Messages); m != nil && err == nil; m, rest = pgwire.Cut(rest) {
+		switch {
+		case len(rest) == 0:
+			s.work.tag = append(s.work.tag[:0], m...)
+		case m.Type() != 'n':
+			err = s.stepResult(st, m)
+		}
+	}
+	return err
+}
+
+func (s *session) useCatalog(cat *catalog.Catalog) {
+	if cat != nil && cat.Private {
+		s.tx.private = cat
+	}
+	s.adopt()
+}

@@ -1,0 +1,115 @@
+package session
+
+import (
+	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
+	"github.com/sluicedb/sluice/internal/gateway/sqltext"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// script is the Query message being run.
+type script struct {
+	text string
+	// rest are the statements not yet begun.
+	rest    []sqltext.Statement
+	several bool
+}
+
+// query handles a Query message.
+func (s *session) query(body []byte) error {
+	// If what is queued fails, this message is skipped like any other before the Sync.
+	s.handling = 'E'
+	if err := s.runQueue(); err != nil {
+		return err
+	}
+	s.handling = 'Q'
+	raw, err := frontend.DecodeText(body)
+	if err != nil {
+		return err
+	}
+	if s.statements.unnamed != nil {
+		s.setStatement("", nil)
+	}
+	if err := s.closePortal(s.portal(nil)); err != nil {
+		return err
+	}
+	text := string(raw)
+	statements := sqltext.Split(s.single[:0], text)
+	s.script = script{text, statements, len(statements) > 1}
+	if len(statements) == 0 {
+		s.reply('I')
+	}
+	if s.script.several {
+		if err := s.checkSyntax(); err != nil {
+			s.spent = true
+			return err
+		}
+	}
+	return s.runScript()
+}
+
+// checkSyntax lets no statement run unless all can be parsed.
+func (s *session) checkSyntax() error {
+	shape := s.work.nextShape()
+	for _, part := range s.script.rest {
+		s.server.shaper.Shape(part.Text, shape)
+		if _, err := s.server.plans.Plan(s.env.Catalog, s.path.schemas, shape.SQL); err == nil {
+			continue
+		}
+		if _, err := sqltext.Parse(part.Text); err != nil && sqlerr.From(err).Code == codeSyntax {
+			return (&statement{before: s.script.text[:part.Offset]}).locate(err)
+		}
+	}
+	return nil
+}
+
+func (s *session) runScript() error {
+	for len(s.script.rest) > 0 {
+		if s.work.mustRun() {
+			if err := s.runQueue(); err != nil {
+				return err
+			}
+		}
+		part := s.script.rest[0]
+		s.script.rest = s.script.rest[1:]
+		s.open()
+		st, err := s.newStatement(part.Text, s.script.text[:part.Offset], nil, s.work.nextShape())
+		if err != nil {
+			return err
+		}
+		p := &portal{statement: st}
+		if st.shape != nil {
+			p.bind = textBind(st.shape.Values, nil)
+		} else if err := checkNoParams(st); err != nil {
+			return err
+		}
+		if err := s.run(p, 0, true); err != nil {
+			return err
+		}
+	}
+	return s.sync()
+}
+
+// checkNoParams refuses a parameter where no value can be bound to it.
+func checkNoParams(st *statement) error {
+	switch st.plan.Statement.(type) {
+	case *plan.Prepare, *plan.DDL: // their parameters may belong to what they define
+		return nil
+	}
+	for t := (sqltext.Token{Kind: sqltext.Other}); st.plan.Params > 0 && t.Kind != sqltext.End; {
+		if t = sqltext.Scan(st.text, t.End); t.Kind == sqltext.Param {
+			e := sqlerr.New("42P02", "there is no parameter %s", st.text[t.Start:t.End])
+			e.Position = int32(len([]rune(st.text[:t.Start]))) + 1
+			return st.locate(e)
+		}
+	}
+	return nil
+}
+
+// nextShape returns a Shape that no queued step uses.
+func (w *workspace) nextShape() *sqltext.Shape {
+	for len(w.shapes) <= len(w.queue) {
+		w.shapes = append(w.shapes, new(sqltext.Shape))
+	}
+	return w.shapes[len(w.queue)]
+}

@@ -1,0 +1,293 @@
+package session
+
+import (
+	"errors"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/sqltext"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+const (
+	codeSyntax = "42601"
+	// routineRevalidate is how drivers recognize that they should prepare a statement again.
+	routineRevalidate = "RevalidateCachedQuery"
+	// maxCatchUps bounds the wait, to some seconds, for all shards to show a change of schema.
+	maxCatchUps = 100
+)
+
+// statement is one SQL statement with its plan: a prepared one, or one out of a Query message.
+type statement struct {
+	// text is what the client wrote, and before is what preceded it in its message.
+	text, before string
+	// sql is text with parameters in place of the constants in shape, if that is set.
+	sql   string
+	shape *sqltext.Shape
+	// types are the declared types of sql's parameters.
+	types []uint32
+	// typeNames are the same as SQL, for a statement made by PREPARE.
+	typeNames []string
+
+	plan    *plan.Plan
+	catalog *catalog.Catalog
+	path    catalog.Path
+
+	// described says that params and row are known, and may not change. row is nil if there are no rows.
+	described bool
+	params    []uint32
+	row       pgwire.Message
+	// epoch is the replay's epoch in which the statement was made.
+	epoch uint64
+}
+
+// statements holds a session's prepared statements by name.
+type statements struct {
+	unnamed *statement
+	named   map[string]*statement
+	bytes   int // of the named ones' text
+}
+
+func (ss *statements) get(name string) *statement {
+	if name == "" {
+		return ss.unnamed
+	}
+	return ss.named[name]
+}
+
+func (ss *statements) put(name string, st *statement) {
+	if name == "" {
+		ss.unnamed = st
+		return
+	}
+	if old := ss.named[name]; old != nil {
+		ss.bytes -= len(name) + len(old.text)
+		delete(ss.named, name)
+	}
+	if st != nil {
+		if ss.named == nil {
+			ss.named = map[string]*statement{}
+		}
+		ss.named[name] = st
+		ss.bytes += len(name) + len(st.text)
+	}
+}
+
+func (s *session) findStatement(name []byte) (*statement, error) {
+	if st := s.statements.named[string(name)]; st != nil {
+		return st, nil
+	}
+	switch {
+	case len(name) > 0:
+		return nil, sqlerr.New("26000", `prepared statement "%s" does not exist`, string(name))
+	case s.statements.unnamed == nil:
+		return nil, sqlerr.New("26000", "unnamed prepared statement does not exist")
+	}
+	return s.statements.unnamed, nil
+}
+
+// addStatement describes a planned statement and keeps it under a name.
+func (s *session) addStatement(name string, st *statement) error {
+	if err := s.describeFirst(st); err != nil {
+		return st.locate(err)
+	}
+	switch ss, limits := &s.statements, &s.server.config.Limits; {
+	case name == "":
+	case ss.named[name] != nil:
+		return sqlerr.New("42P05", `prepared statement "%s" already exists`, name)
+	case len(ss.named) >= limits.Statements || ss.bytes+len(name)+len(st.text) > limits.StatementBytes:
+		e := sqlerr.New(sqlerr.CodeLimit, "a session may have at most %d prepared statements, with %d bytes of text", limits.Statements, limits.StatementBytes)
+		e.Hint = "Close or DEALLOCATE those that are no longer needed."
+		return e
+	}
+	s.setStatement(name, st)
+	return nil
+}
+
+// searchPath is a value of search_path, resolved.
+type searchPath struct {
+	catalog    *catalog.Catalog
+	role, text string
+	schemas    catalog.Path
+}
+
+// adopt makes the newest catalog and the current settings the ones that statements use.
+func (s *session) adopt() {
+	v, cat := s.settings.Current, s.tx.private
+	if cat == nil {
+		cat = s.server.config.Schema.Current()
+	}
+	s.env.Catalog, s.env.Settings = cat, v.Backend
+	s.out.SetLimit(int64(v.ResultBuffer))
+
+	role, text := s.user, catalog.DefaultSearchPath
+	if v.Role != "" {
+		role = v.Role
+	}
+	if v.HasSearchPath {
+		text = v.SearchPath
+	}
+	if p := &s.path; p.catalog != cat || p.role != role || p.text != text {
+		*p = searchPath{cat, role, text, cat.Path(role, text)}
+	}
+}
+
+// refresh adopts a catalog with all committed DDL, and reports whether that is another one.
+func (s *session) refresh() (changed bool, err error) {
+	ctx, cancel := s.wait()
+	defer cancel()
+	_, err = s.server.config.Schema.Refresh(ctx)
+	old := s.env.Catalog
+	s.adopt()
+	return s.env.Catalog != old, why(ctx, err)
+}
+
+// catchUp is called, for the given time in a row, after a shard has refused the catalog's version.
+func (s *session) catchUp(tries int) error {
+	if s.tx.private != nil || tries >= maxCatchUps {
+		return txn.Restart("the schema is changing")
+	}
+	changed, err := s.refresh()
+	if err == nil && !changed {
+		time.Sleep(time.Duration(tries) * time.Millisecond)
+	}
+	return err
+}
+
+// newStatement plans a statement. If shape is given, it is used to share the plan with statements that differ in constants.
+func (s *session) newStatement(text, before string, types []uint32, shape *sqltext.Shape) (*statement, error) {
+	st := &statement{text: text, before: before, sql: text, types: types, epoch: s.replay.epoch}
+	if shape != nil {
+		if s.server.shaper.Shape(text, shape); len(shape.Values) > 0 {
+			st.sql, st.types, st.shape = shape.SQL, shape.Types, shape
+		}
+	}
+	err := s.planStatement(st)
+	if st.shape != nil && (err != nil || !takesConstants(st.plan)) {
+		return s.newStatement(text, before, types, nil)
+	}
+	switch {
+	case s.tx.failed && (err == nil && !endsFailure(st.plan) || err != nil && sqlerr.From(err).Code != codeSyntax):
+		return nil, errFailedBlock
+	case err != nil:
+		return nil, st.locate(err)
+	case st.shape == nil:
+		st.text, st.sql = st.plan.SQL, st.plan.SQL // one copy for all sessions
+	}
+	return st, nil
+}
+
+func takesConstants(p *plan.Plan) bool {
+	switch p.Statement.(type) {
+	case *plan.Query, *plan.SetConfig, *plan.Call:
+		return true
+	}
+	return false
+}
+
+// endsFailure reports whether a statement may run in a failed transaction block.
+func endsFailure(p *plan.Plan) bool {
+	switch p.Statement.(type) {
+	case *plan.Commit, *plan.Rollback, *plan.RollbackTo, *plan.Empty:
+		return true
+	}
+	return false
+}
+
+func (s *session) planStatement(st *statement) error {
+	p, err := s.server.plans.Plan(s.env.Catalog, s.path.schemas, st.sql)
+	if err != nil && s.tx.private == nil && !s.tx.failed && sqlerr.From(err).Code != codeSyntax {
+		// The refusal may rest on an old catalog.
+		if changed, _ := s.refresh(); changed {
+			p, err = s.server.plans.Plan(s.env.Catalog, s.path.schemas, st.sql)
+		}
+	}
+	if err == nil {
+		st.plan, st.catalog, st.path = p, s.env.Catalog, s.path.schemas
+	}
+	return err
+}
+
+func (s *session) isCurrent(st *statement) bool {
+	return st.catalog == s.env.Catalog && slices.Equal(st.path, s.path.schemas)
+}
+
+// describeFirst learns a new statement's parameters and columns.
+func (s *session) describeFirst(st *statement) error {
+	var err error
+	st.params, st.row, err = s.describeCurrent(st)
+	st.described = err == nil
+	return err
+}
+
+// describeCurrent describes a statement, planning it again for as long as the catalog proves to be old.
+func (s *session) describeCurrent(st *statement) (params []uint32, row pgwire.Message, err error) {
+	for tries := 0; ; tries++ {
+		if !s.isCurrent(st) {
+			if err := s.planStatement(st); err != nil {
+				return nil, nil, err
+			}
+		}
+		if params, row, err = s.description(st); !errors.Is(err, txn.ErrStaleSchema) {
+			return params, row, err
+		}
+		if err := s.catchUp(tries); err != nil {
+			return nil, nil, err
+		}
+	}
+}
+
+// revalidate plans a statement again if the catalog or search path has changed.
+func (s *session) revalidate(st *statement) error {
+	switch {
+	case s.isCurrent(st):
+		return nil
+	case !st.described:
+		return s.planStatement(st)
+	}
+	next := *st
+	next.types = st.params // the client encodes its values for these
+	_, row, err := s.describeCurrent(&next)
+	switch {
+	case err != nil:
+		return err
+	case slices.EqualFunc(columns(row), columns(st.row), sameType):
+		next.row = row
+		*st = next
+		return nil
+	case st.epoch == s.replay.epoch && s.tx.private == nil && st.catalog != next.catalog:
+		// It was parsed just now, with a catalog that was already old. A replay parses it again.
+		s.join(s.level())
+		return txn.Restart("the schema has changed")
+	}
+	e := sqlerr.New(sqlerr.CodeUnsupported, "cached plan must not change result type")
+	e.Routine = routineRevalidate
+	return e
+}
+
+func sameType(a, b pgproto3.FieldDescription) bool {
+	return string(a.Name) == string(b.Name) && a.DataTypeOID == b.DataTypeOID && a.TypeModifier == b.TypeModifier
+}
+
+// locate returns an error with its position counted in the client's own message.
+func (st *statement) locate(err error) error {
+	e, ok := errors.AsType[*sqlerr.Error](err)
+	if !ok || e.Position == 0 && (st.shape == nil || !inParameter(e)) {
+		return err
+	}
+	if st.shape != nil {
+		e = st.shape.Restore(e)
+	}
+	located := *e
+	if located.Position > 0 {
+		located.Position += int32(utf8.RuneCountInString(st.before))
+	}
+	return &located
+}

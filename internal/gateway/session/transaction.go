@@ -1,0 +1,340 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/session/settings"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+const repeatableRead = "repeatable read"
+
+var errFailedBlock = sqlerr.New("25P02", "current transaction is aborted, commands ignored until end of transaction block")
+
+// transaction is the session's transaction as its client sees it. Package txn hears of it only when a shard must.
+type transaction struct {
+	// open is set by the first statement, block by BEGIN, and failed by an error in a block.
+	open, block, failed bool
+	// queried says that a statement has been given to the shards, so the modes are fixed.
+	queried bool
+	// ending says that COMMIT has been reached, so an error ends the block.
+	ending bool
+	began  time.Time
+	modes
+	// before is what a rollback returns the settings to.
+	before settings.State
+	// private is the catalog with the transaction's own DDL, if it has run any.
+	private *catalog.Catalog
+	// first is the catalog of the first statement, and committed the latest without its own DDL.
+	first, committed *catalog.Catalog
+	// writes counts the statements that may have written.
+	writes     int
+	savepoints []savepoint // shared with a checkpoint, so never changed in place
+	// serial numbers the portals, in order of creation.
+	serial int
+}
+
+type modes struct {
+	isolation            string
+	readOnly, deferrable bool
+}
+
+type savepoint struct {
+	name     string
+	settings settings.State
+	readOnly bool
+	private  *catalog.Catalog
+	serial   int
+}
+
+// open starts an implicit transaction if there is none.
+func (s *session) open() {
+	s.spent = true
+	if v := s.settings.Current; !s.tx.open {
+		s.tx = transaction{open: true, began: s.work.arrived, before: s.settings, serial: s.tx.serial, modes: modes{v.Isolation, v.ReadOnly, v.Deferrable}}
+	}
+}
+
+// level returns the isolation that the client asked for.
+func (s *session) level() txn.Level {
+	if s.tx.isolation == repeatableRead {
+		return txn.RepeatableRead
+	}
+	return txn.ReadCommitted
+}
+
+// join readies txn for a statement. The level counts only if this is the first.
+func (s *session) join(level txn.Level) {
+	v := s.settings.Current
+	if !s.inTxn {
+		// To txn, a zero timeout means its default.
+		s.begun = txn.Options{ID: s.id, Level: level, ReadOnly: s.tx.readOnly, Role: s.user, Settings: v.Backend, RetryTimeout: max(v.RetryTimeout, 1)}
+		s.txn.Begin(s.begun)
+		s.inTxn = true
+		return
+	}
+	if !s.txn.Started() {
+		s.begun.Level, s.begun.ReadOnly = level, s.tx.readOnly
+		s.txn.SetMode(level, s.tx.readOnly)
+	}
+	s.begun.Settings = v.Backend
+	s.txn.SetSettings(v.Backend)
+}
+
+// nextID moves on to the next transaction's id if this one's is spent.
+func (s *session) nextID() {
+	if !s.spent {
+		return
+	}
+	s.id.Seq++
+	s.spent = false
+	if s.server.aging(s.id) {
+		s.id.Issued = s.server.now()
+	}
+}
+
+// commit runs what is queued and commits.
+func (s *session) commit() error {
+	// The commit may travel with the statements only if no portal has work left that could fail.
+	last, err := s.runSteps(!slices.ContainsFunc(s.portals, (*portal).busy))
+	if err != nil {
+		return err
+	}
+	if s.tx.block {
+		if err := s.finishStep(last); err != nil {
+			return err
+		}
+		last = nil
+	}
+	s.tx.ending = true
+	if err = s.settlePortals(); err == nil && s.inTxn {
+		err = s.txn.Commit()
+	}
+	if err != nil {
+		s.failStep(last, err)
+		return err
+	}
+
+	s.inTxn = false
+	if s.tx.private != nil {
+		_, _ = s.refresh() // a shard would refuse the old catalog anyway
+	}
+	for _, p := range s.portals {
+		p.held = p.hold
+	}
+	s.settings.Commit()
+	s.end()
+	// The client must not be told of an error now, so its connection is all that is left to lose.
+	if s.finishStep(last) != nil {
+		return fatal{}
+	}
+	return nil
+}
+
+// rollback undoes the whole transaction. It fails only if a commit that was under way may have happened.
+func (s *session) rollback() error {
+	s.dropPortals(0)
+	s.settings = s.tx.before
+	s.tx.private, s.tx.savepoints = nil, nil
+	s.adopt()
+	if !s.inTxn {
+		return nil
+	}
+	s.inTxn = false
+	return s.txn.Rollback()
+}
+
+func (s *session) end() {
+	s.dropPortals(0)
+	s.tx = transaction{}
+	s.adopt()
+}
+
+// abort does to the transaction what any error does.
+func (s *session) abort() error {
+	s.clearInterrupt()
+	tx := &s.tx
+	if !tx.open {
+		return nil
+	}
+	if n := len(tx.savepoints); n > 0 && !tx.ending {
+		s.settings, tx.failed = tx.savepoints[n-1].settings, true
+		s.adopt()
+		return nil
+	}
+	err := s.rollback()
+	// A block whose outcome is in doubt is over: a ROLLBACK would claim that nothing was committed.
+	if tx.failed = tx.block && !tx.ending && err == nil; !tx.failed {
+		s.end()
+	}
+	return err
+}
+
+func (s *session) begin(b *plan.Begin) error {
+	if s.tx.block {
+		if err := s.warn("25001", "there is already a transaction in progress"); err != nil {
+			return err
+		}
+	}
+	if err := s.setModes(b.Modes); err != nil {
+		return err
+	}
+	s.tx.block = true
+	s.complete(b.Tag)
+	return nil
+}
+
+// finish runs COMMIT or ROLLBACK.
+func (s *session) finish(commit, chain bool) error {
+	tag, kept := "ROLLBACK", s.tx.modes
+	if commit = commit && !s.tx.failed; commit {
+		tag = "COMMIT"
+	}
+	if !commit || !s.tx.block {
+		if err := s.runQueue(); err != nil {
+			return err
+		}
+	}
+	var err error
+	switch {
+	case !s.tx.block && chain:
+		err = s.needBlock(tag + " AND CHAIN")
+	case !s.tx.block:
+		err = s.warn("25P01", "there is no transaction in progress")
+	}
+	switch {
+	case err != nil:
+	case commit:
+		err = s.commit()
+	default:
+		err = s.rollback()
+		s.end()
+	}
+	if err != nil {
+		return err
+	}
+	s.complete(tag)
+	s.nextID()
+	if chain {
+		s.open()
+		s.tx.block, s.tx.modes = true, kept
+	}
+	return s.passCommit()
+}
+
+// passCommit puts a transaction's end, and its replies, out of any replay's reach.
+func (s *session) passCommit() error {
+	if s.emit() != nil {
+		return fatal{}
+	}
+	s.checkpoint()
+	return nil
+}
+
+func (s *session) setModes(m plan.Modes) error {
+	tx := &s.tx
+	refuse := func(message string) error { return sqlerr.New("25001", "%s", message) }
+	if m.Isolation != "" && m.Isolation != tx.isolation {
+		isolation, err := settings.Isolation("transaction_isolation", m.Isolation)
+		switch {
+		case err != nil:
+			return err
+		case isolation == tx.isolation:
+		case tx.queried:
+			return refuse("SET TRANSACTION ISOLATION LEVEL must be called before any query")
+		case len(tx.savepoints) > 0:
+			return refuse("SET TRANSACTION ISOLATION LEVEL must not be called in a subtransaction")
+		}
+		tx.isolation = isolation
+	}
+	if m.ReadOnly != nil {
+		switch {
+		case *m.ReadOnly || !tx.readOnly:
+		case len(tx.savepoints) > 0:
+			return refuse("cannot set transaction read-write mode inside a read-only transaction")
+		case tx.queried:
+			return refuse("transaction read-write mode must be set before any query")
+		}
+		tx.readOnly = *m.ReadOnly
+	}
+	if m.Deferrable != nil {
+		if tx.queried {
+			return refuse("SET TRANSACTION [NOT] DEFERRABLE must be called before any query")
+		}
+		tx.deferrable = *m.Deferrable
+	}
+	return nil
+}
+
+func (s *session) needBlock(command string) error {
+	if s.tx.block {
+		return nil
+	}
+	return sqlerr.New("25P01", "%s can only be used in transaction blocks", command)
+}
+
+// inBlock reports whether the statement runs after BEGIN, or as one of several in a Query.
+func (s *session) inBlock() bool { return s.tx.block || s.script.several }
+
+func (s *session) savepoint(name string) error {
+	if err := s.needBlock("SAVEPOINT"); err != nil {
+		return err
+	}
+	if len(s.tx.savepoints) >= s.server.config.Limits.Savepoints {
+		return sqlerr.New(sqlerr.CodeLimit, "a transaction may have at most %d savepoints at once", len(s.tx.savepoints))
+	}
+	s.join(s.level())
+	if err := s.txn.Savepoint(name); err != nil {
+		return err
+	}
+	s.tx.savepoints = append(s.tx.savepoints, savepoint{name, s.settings, s.tx.readOnly, s.tx.private, s.tx.serial})
+	s.complete("SAVEPOINT")
+	return nil
+}
+
+func (s *session) findSavepoint(command, name string) (int, error) {
+	if err := s.needBlock(command); err != nil {
+		return 0, err
+	}
+	for i, sp := range slices.Backward(s.tx.savepoints) {
+		if sp.name == name {
+			return i, nil
+		}
+	}
+	return 0, sqlerr.New("3B001", `savepoint "%s" does not exist`, name)
+}
+
+func (s *session) release(name string) error {
+	i, err := s.findSavepoint("RELEASE SAVEPOINT", name)
+	if err == nil {
+		err = s.txn.Release(name)
+	}
+	if err != nil {
+		return err
+	}
+	s.tx.readOnly = s.tx.savepoints[i].readOnly
+	s.tx.savepoints = s.tx.savepoints[:i:i]
+	s.complete("RELEASE")
+	return nil
+}
+
+func (s *session) rollbackTo(name string) error {
+	i, err := s.findSavepoint("ROLLBACK TO SAVEPOINT", name)
+	if err != nil {
+		return err
+	}
+	sp := s.tx.savepoints[i]
+	s.dropPortals(sp.serial)
+	if err := s.txn.RollbackTo(name); err != nil {
+		return err
+	}
+	s.settings, s.tx.readOnly, s.tx.private, s.tx.failed = sp.settings, sp.readOnly, sp.private, false
+	s.tx.savepoints = s.tx.savepoints[: i+1 : i+1]
+	s.adopt()
+	s.complete("ROLLBACK")
+	return nil
+}
