@@ -69,8 +69,9 @@ func (e *Env) anyShard() int {
 type Host interface {
 	// CopyData returns the client's next piece of COPY input, valid until the next call, or io.EOF after the last.
 	CopyData() ([]byte, error)
-	// View returns the rows of one of the gateway's views, in text format with nil for NULL.
-	View(name string) ([][][]byte, error)
+	// View returns the rows of one of the gateway's views, as a JSON array of objects.
+	View(name string) ([]byte, error)
+	BackendPID() string
 	TransactionID() string
 	TransactionTime() time.Time
 	StatementTime() time.Time

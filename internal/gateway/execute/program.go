@@ -26,7 +26,6 @@ type execution struct {
 
 	// tables holds the rows of the steps that have run.
 	tables []*table
-	views  map[string]*table
 	// notices are those of the steps that have run.
 	notices []byte
 	// joined says that the statement has parts already.
@@ -224,8 +223,10 @@ func (e *execution) argument(arg plan.Arg, tables []*table) (argument, error) {
 	case plan.FromStep:
 		return tables[arg.Step].column(arg.Index).argument(pgtype.TextOID), nil
 	case plan.FromView:
-		rows, err := e.view(arg.View)
-		return rows.column(arg.Index).argument(pgtype.TextOID), err
+		rows, err := env.Host.View(arg.View)
+		return argument{value: rows}, err
+	case plan.BackendPID:
+		return argument{value: []byte(env.Host.BackendPID())}, nil
 	case plan.TransactionTime:
 		return timeArgument(env.Host.TransactionTime()), nil
 	case plan.StatementTime:
@@ -235,23 +236,6 @@ func (e *execution) argument(arg plan.Arg, tables []*table) (argument, error) {
 		return argument{value: []byte(env.Host.TransactionID())}, nil
 	}
 	return e.clientArgument(arg.Index), nil
-}
-
-// view reads a view once for the statement, so that its columns agree.
-func (e *execution) view(name string) (*table, error) {
-	if t := e.views[name]; t != nil {
-		return t, nil
-	}
-	t := new(table)
-	rows, err := e.run.env.Host.View(name)
-	for _, row := range rows {
-		t.add(row)
-	}
-	if e.views == nil {
-		e.views = map[string]*table{}
-	}
-	e.views[name] = t
-	return t, err
 }
 
 func timeArgument(t time.Time) argument {

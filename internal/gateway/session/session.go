@@ -180,10 +180,7 @@ func (s *session) recover(cause error) error {
 	if isFatal(cause) {
 		return cause
 	}
-	if err := s.abort(); err != nil {
-		cause = err
-	}
-	err := s.result(sqlerr.Append(nil, sqlerr.From(cause)))
+	err := s.result(sqlerr.Append(nil, s.abort(cause)))
 	if errors.Is(err, boundary.ErrDiverged) {
 		err = s.result(sqlerr.Append(nil, s.abandonReplay()))
 	}
@@ -223,7 +220,7 @@ func (s *session) ready() error {
 	case s.tx.failed:
 		status = 'E'
 	case !s.tx.block:
-		status = 'I'
+		status, s.inTxn = 'I', false
 		s.dropPortals(0)
 		s.nextID()
 	}

@@ -29,25 +29,14 @@ func (s *session) admit(st *statement) error {
 	if !cat.Private {
 		tx.committed = cat
 	}
-	if s.begun.Level != txn.RepeatableRead || tx.committed == nil || tx.committed == tx.first {
-		return nil
-	}
-	// The snapshot may be older than a table's files or indexes, and would then miss rows.
-	for _, oid := range relations(st.plan) {
-		was, now := tx.first.RelationByOID(oid), tx.committed.RelationByOID(oid)
-		if now != nil && (was == nil || was.Fingerprint != now.Fingerprint) {
-			return txn.Restart("relation " + now.Name + " has changed since the transaction began")
-		}
-	}
-	return nil
-}
-
-func relations(p *plan.Plan) []uint32 {
-	switch st := p.Statement.(type) {
-	case *plan.Query:
-		return st.Relations
-	case *plan.Explain:
-		return relations(st.Plan)
+	// The transaction's own DDL is no reason to restart it, but must not hide that of others.
+	switch {
+	case s.begun.Level != txn.RepeatableRead:
+		s.env.First = nil
+	case tx.committed == tx.first:
+		s.env.First = cat
+	default:
+		s.env.First = tx.first
 	}
 	return nil
 }

@@ -21,9 +21,10 @@ type transaction struct {
 	open, block, failed bool
 	// queried says that a statement has been given to the shards, so the modes are fixed.
 	queried bool
-	// ending says that COMMIT has been reached, so an error ends the block.
-	ending bool
-	began  time.Time
+	// committing says that a COMMIT may have gone to the shards with the statements
+	// before it, and ending that those have succeeded, so that an error ends the block.
+	committing, ending bool
+	began              time.Time
 	modes
 	// before is what a rollback returns the settings to.
 	before settings.State
@@ -71,18 +72,17 @@ func (s *session) level() txn.Level {
 func (s *session) join(level txn.Level) {
 	v := s.settings.Current
 	if !s.inTxn {
-		// To txn, a zero timeout means its default.
-		s.begun = txn.Options{ID: s.id, Level: level, ReadOnly: s.tx.readOnly, Role: s.user, Settings: v.Backend, RetryTimeout: max(v.RetryTimeout, 1)}
+		s.begun = txn.Options{ID: s.id, Level: level, ReadOnly: s.tx.readOnly, Role: s.user, Settings: v.Backend}
 		s.txn.Begin(s.begun)
 		s.inTxn = true
-		return
 	}
 	if !s.txn.Started() {
 		s.begun.Level, s.begun.ReadOnly = level, s.tx.readOnly
 		s.txn.SetMode(level, s.tx.readOnly)
 	}
-	s.begun.Settings = v.Backend
+	s.begun.Settings, s.begun.RetryTimeout = v.Backend, v.RetryTimeout
 	s.txn.SetSettings(v.Backend)
+	s.txn.SetRetryTimeout(v.RetryTimeout)
 }
 
 // nextID moves on to the next transaction's id if this one's is spent.
@@ -100,6 +100,7 @@ func (s *session) nextID() {
 // commit runs what is queued and commits.
 func (s *session) commit() error {
 	// The commit may travel with the statements only if no portal has work left that could fail.
+	s.tx.committing = true
 	last, err := s.runSteps(!slices.ContainsFunc(s.portals, (*portal).busy))
 	if err != nil {
 		return err
@@ -154,24 +155,27 @@ func (s *session) end() {
 	s.adopt()
 }
 
-// abort does to the transaction what any error does.
-func (s *session) abort() error {
+// abort does to the transaction what any error does, and returns the error to report.
+func (s *session) abort(cause error) *sqlerr.Error {
 	s.clearInterrupt()
-	tx := &s.tx
+	tx, e := &s.tx, sqlerr.From(cause)
 	if !tx.open {
-		return nil
+		return e
 	}
-	if n := len(tx.savepoints); n > 0 && !tx.ending {
+	inDoubt := func() bool { return tx.committing && e.Code == sqlerr.CodeUnknown }
+	if n := len(tx.savepoints); n > 0 && !tx.ending && !inDoubt() {
 		s.settings, tx.failed = tx.savepoints[n-1].settings, true
 		s.adopt()
-		return nil
+		return e
 	}
-	err := s.rollback()
+	if err := s.rollback(); err != nil {
+		e = sqlerr.From(err)
+	}
 	// A block whose outcome is in doubt is over: a ROLLBACK would claim that nothing was committed.
-	if tx.failed = tx.block && !tx.ending && err == nil; !tx.failed {
+	if tx.failed = tx.block && !tx.ending && !inDoubt(); !tx.failed {
 		s.end()
 	}
-	return err
+	return e
 }
 
 func (s *session) begin(b *plan.Begin) error {

@@ -139,4 +139,4 @@ func (h host) View(name string) ([]byte, error) { return json.Marshal(h.view(nam
 func (h host) TransactionTime() time.Time       { return h.tx.began }
 func (h host) StatementTime() time.Time         { return h.work.arrived }
 func (h host) TransactionID() string            { return h.id.String() }
-func (h host) SessionID() uint32                { return h.key.PID }
+func (h host) BackendPID() string               { return strconv.Itoa(int(h.key.PID)) }

@@ -1,0 +1,17 @@
+package plan
+
+import "github.com/jackc/pgx/v5/pgtype"
+
+// Views has the columns of the gateway's views in schema sluice, whose rows the session supplies.
+var Views = map[string][]Column{
+	"stats": {{"name", pgtype.TextOID}, {"value", pgtype.Int8OID}},
+	"sessions": {
+		{"pid", pgtype.Int4OID}, {"role", pgtype.TextOID}, {"application_name", pgtype.TextOID}, {"client_addr", pgtype.TextOID},
+		{"connected", pgtype.TimestamptzOID}, {"state", pgtype.TextOID}, {"state_change", pgtype.TimestamptzOID},
+		{"transaction_id", pgtype.TextOID}, {"query", pgtype.TextOID},
+	},
+	"transactions": {
+		{"pid", pgtype.Int4OID}, {"transaction_id", pgtype.TextOID}, {"role", pgtype.TextOID}, {"isolation", pgtype.TextOID},
+		{"state", pgtype.TextOID}, {"started", pgtype.TimestamptzOID}, {"silent_retries", pgtype.Int4OID}, {"query", pgtype.TextOID},
+	},
+}
