@@ -119,7 +119,7 @@ func Create(dir string, spec Spec) (*Cluster, error) {
 // prepare checks the ports first, so that a failure leaves nothing that would pin them.
 func (c *Cluster) prepare() error {
 	for _, n := range c.nodes {
-		if err := n.checkPorts(); err != nil {
+		if err := n.checkPorts(); errors.Is(err, errTaken) {
 			return fmt.Errorf("%w; this cluster needs ports %d to %d, so choose another --port", err, c.Spec.Port, c.Spec.Port+c.Spec.Ports()-1)
 		}
 	}

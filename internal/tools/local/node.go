@@ -21,6 +21,8 @@ const (
 	portGrace = 2 * time.Second
 )
 
+var errTaken = errors.New("taken by another program")
+
 func (c *Cluster) pidFile(name string) string { return c.path("run", name+".pid") }
 
 // process returns the node's process, which is not alive if the node is down.
@@ -82,7 +84,7 @@ func (n Node) checkPorts() error {
 		}
 		listener, err := net.Listen("tcp", addr)
 		if errors.Is(err, syscall.EADDRINUSE) {
-			return fmt.Errorf("port %s is taken by another program", addr[strings.LastIndexByte(addr, ':')+1:])
+			return fmt.Errorf("port %s is %w", addr[strings.LastIndexByte(addr, ':')+1:], errTaken)
 		} else if err != nil {
 			return err
 		}

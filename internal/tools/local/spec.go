@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net"
 	"runtime"
 	"slices"
 	"strconv"
@@ -30,6 +31,8 @@ type Spec struct {
 	Gateways int `json:"gateways"`
 	// Port is the first of Ports consecutive ports. Gateway i listens on Port+i.
 	Port int `json:"port"`
+	// Hosts gives nodes, by name, other addresses of this machine than 127.0.0.1.
+	Hosts map[string]string `json:"hosts,omitempty"`
 	// PostgresBin is the directory of PostgreSQL's programs.
 	PostgresBin string `json:"postgres_bin"`
 	// ShardFlags and GatewayFlags, each "--name=value", go to `sluice shard` and
@@ -45,7 +48,11 @@ func (s Spec) Ports() int {
 }
 
 func (s Spec) over(base Spec) Spec {
+	if s.Hosts == nil {
+		s.Hosts = base.Hosts
+	}
 	return Spec{
+		Hosts:  s.Hosts,
 		Shards: cmp.Or(s.Shards, base.Shards), Replicas: cmp.Or(s.Replicas, base.Replicas),
 		Gateways: cmp.Or(s.Gateways, base.Gateways), Port: cmp.Or(s.Port, base.Port),
 		PostgresBin: cmp.Or(s.PostgresBin, base.PostgresBin),
@@ -97,23 +104,26 @@ type Node struct {
 // nodes lays the cluster out: gateways, shard nodes, meta nodes.
 func (s Spec) nodes() []Node {
 	port := s.Port
-	next := func() string {
+	next := func(name string) string {
 		port++
-		return "127.0.0.1:" + strconv.Itoa(port-1)
+		return net.JoinHostPort(cmp.Or(s.Hosts[name], "127.0.0.1"), strconv.Itoa(port-1))
 	}
 	var nodes, metas []Node
 	for i := range s.Gateways {
-		nodes = append(nodes, Node{Name: fmt.Sprint("gateway-", i), Role: health.Gateway, Addr: next()})
+		name := fmt.Sprint("gateway-", i)
+		nodes = append(nodes, Node{Name: name, Role: health.Gateway, Addr: next(name)})
 	}
 	for i := range nodes {
-		nodes[i].HTTPAddr = next()
+		nodes[i].HTTPAddr = next(nodes[i].Name)
 	}
 	for i := range metaNodes {
-		metas = append(metas, Node{fmt.Sprintf("meta-%c", 'a'+i), health.Meta, 0, next(), next(), next()})
+		name := fmt.Sprintf("meta-%c", 'a'+i)
+		metas = append(metas, Node{name, health.Meta, 0, next(name), next(name), next(name)})
 	}
 	for shard := range s.Shards {
 		for i := range s.Replicas {
-			nodes = append(nodes, Node{fmt.Sprintf("shard-%d-%c", shard, 'a'+i), health.Shard, shard, next(), next(), next()})
+			name := fmt.Sprintf("shard-%d-%c", shard, 'a'+i)
+			nodes = append(nodes, Node{name, health.Shard, shard, next(name), next(name), next(name)})
 		}
 	}
 	return append(nodes, metas...)
