@@ -38,9 +38,18 @@ func configurable(cmd *cobra.Command) *cobra.Command {
 				err = fmt.Errorf("%s: %w", source, err)
 			}
 		})
-		return err
+		return errors.Join(err, refuseNegative(cmd.Flags()))
 	}
 	return cmd
+}
+
+func refuseNegative(flags *pflag.FlagSet) (err error) {
+	flags.Visit(func(flag *pflag.Flag) {
+		if kind := flag.Value.Type(); (kind == "int" || kind == "duration") && strings.HasPrefix(flag.Value.String(), "-") {
+			err = fmt.Errorf("--%s must not be negative", flag.Name)
+		}
+	})
+	return err
 }
 
 func envName(flag string) string {

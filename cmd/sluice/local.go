@@ -46,6 +46,9 @@ Flags are remembered, and apply to each node from its next start.`,
 				return fmt.Errorf("--%s must be at least 1", name)
 			}
 		}
+		if err := refuseNegative(flags); err != nil {
+			return err
+		}
 		spec.ShardFlags, spec.GatewayFlags = given(flags, forShards), given(flags, forGateways)
 		cluster, err := local.Create(*dir, spec)
 		if err != nil {

@@ -201,6 +201,8 @@ func TestRandomFaults(t *testing.T) {
 				c.check(c.Kill(all[random.IntN(len(all))]))
 			}
 		}
+		began := time.Now()
 		c.heal()
+		t.Logf("healed in %v", time.Since(began).Round(time.Millisecond))
 	}
 }

@@ -24,7 +24,7 @@ const learnerPatience = time.Second
 // admit makes the caller a learner in place of its old member, and returns the other members.
 func (n *Node) admit(ctx context.Context, r admitRequest) (others []string, err error) {
 	m := n.member.Load()
-	if m == nil || !m.caughtUp.Load() {
+	if m == nil || !m.inQuorum() {
 		return nil, errUnavailable
 	}
 	if len(r.Nodes) != len(n.Addrs()) || !slices.Contains(r.Nodes, n.addr) || r.Addr == n.addr {

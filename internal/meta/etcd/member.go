@@ -27,6 +27,7 @@ var errRemoved = errors.New("this member was removed")
 type member struct {
 	*embed.Etcd
 	dir      string
+	founder  bool
 	caughtUp atomic.Bool
 	admitMu  sync.Mutex // Raft drops a change of members while another is under way
 }
@@ -81,7 +82,7 @@ func (n *Node) startMember(dir string, others []string) (*member, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start etcd: %w", err)
 	}
-	return &member{Etcd: e, dir: dir}, nil
+	return &member{Etcd: e, dir: dir, founder: c.ForceNewCluster}, nil
 }
 
 // stop skips etcd's handover of leadership, which can wait seconds for a peer that is gone.
@@ -91,6 +92,9 @@ func (m *member) stop() {
 }
 
 func (m *member) hasLeader() bool { return m.Server.Lead() != 0 }
+
+// inQuorum does not believe a learner, which never notices that its leader has gone.
+func (m *member) inQuorum() bool { return m.caughtUp.Load() && m.hasLeader() }
 
 func (m *member) voters() (count int) {
 	for _, peer := range m.Server.Cluster().Members() {

@@ -175,14 +175,14 @@ func (n *Node) supervise(ctx context.Context, m *member) error {
 			}
 		case <-ticker.C:
 		}
-		if m.hasLeader() {
+		switch without := time.Since(lastQuorum); {
+		case m.inQuorum():
 			lastQuorum = time.Now()
-			if ready == nil {
-				if err := n.followMembers(m); err != nil {
-					return err
-				}
+			if err := n.followMembers(m); err != nil {
+				return err
 			}
-		} else if without := time.Since(lastQuorum); without > stuckLimit {
+		case m.founder && !m.caughtUp.Load(): // it needs only time
+		case without > stuckLimit:
 			all := n.survey(ctx)
 			if _, led := all.leader(); all.stuck() || led && without > strayLimit {
 				return errors.New("this member has no quorum")

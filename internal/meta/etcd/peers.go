@@ -82,7 +82,8 @@ func (n *Node) answerState(context.Context, struct{}) (state, error) {
 	s := *n.state.Load()
 	s.Addr, s.Nodes = n.addr, strings.Join(n.Addrs(), ",")
 	if m := n.member.Load(); m != nil {
-		s.Quorum, s.Leader = m.hasLeader(), m.caughtUp.Load() && m.Server.Leader() == m.Server.MemberID()
+		s.Quorum = m.inQuorum()
+		s.Leader = s.Quorum && m.Server.Leader() == m.Server.MemberID()
 	}
 	return s, nil
 }

@@ -19,7 +19,7 @@ var errUnavailable = errors.New("this meta node has no quorum")
 // serving returns the member if whatever it acknowledges is on a majority of the nodes' disks.
 func (n *Node) serving() (*member, error) {
 	m := n.member.Load()
-	if m == nil || !m.caughtUp.Load() || !m.hasLeader() || m.voters() <= len(n.Addrs())/2 {
+	if m == nil || !m.inQuorum() || m.voters() <= len(n.Addrs())/2 {
 		return nil, errUnavailable
 	}
 	return m, nil
@@ -117,10 +117,16 @@ func (m *member) untilLeaderChanges(ctx context.Context) (context.Context, conte
 	ctx, cancel := context.WithTimeout(ctx, requestLimit)
 	changed := m.Server.LeaderChangedNotify()
 	go func() {
-		select {
-		case <-changed:
-			cancel()
-		case <-ctx.Done():
+		defer cancel()
+		for leaderless := false; !leaderless; {
+			select {
+			case <-changed:
+				return
+			case <-ctx.Done():
+				return
+			case <-time.After(2 * pollInterval): // etcd gives no notice when a leader only steps down
+				leaderless = !m.hasLeader()
+			}
 		}
 	}()
 	return ctx, cancel

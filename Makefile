@@ -1,0 +1,31 @@
+DEMO_DIR ?= .sluice
+DEMO_PORT ?= 6543
+
+.PHONY: build demo test lint dist clean
+
+build:
+	scripts/install-packages
+	go build -o bin/sluice ./cmd/sluice
+
+demo: build
+	bin/sluice up --dir "$(DEMO_DIR)" --port $(DEMO_PORT)
+	bin/sluice bench pellbrook --dir "$(DEMO_DIR)" --scale 0.001 --sessions 50 --rate 1000 --duration 10s --export-rate 20000
+	bin/sluice bench export --dir "$(DEMO_DIR)" --rows 200000 --duration 3s --warmup 0s
+	@printf '\nThe cluster is still running. Connect to it, or stop it:\n  psql %s\n  bin/sluice down --dir "%s"\n' \
+		"$$(bin/sluice status --dir "$(DEMO_DIR)" | tail -n 1)" "$(DEMO_DIR)"
+
+# The end-to-end tests build the program themselves, which Go's test cache cannot see.
+test:
+	scripts/install-packages iproute2
+	go test -count=1 -timeout 14m ./...
+
+lint:
+	go vet ./...
+	golangci-lint run --allow-parallel-runners
+
+dist:
+	scripts/install-packages
+	scripts/dist
+
+clean:
+	rm -rf bin dist

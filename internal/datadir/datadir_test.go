@@ -1,0 +1,32 @@
+package datadir
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestClaim(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "new")
+	refused := func(dir, role, want string) {
+		t.Helper()
+		if _, err := Claim(dir, role); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want an error with %q", err, want)
+		}
+	}
+	for range 2 {
+		release, err := Claim(dir, "shard 1")
+		if err != nil {
+			t.Fatal(err)
+		}
+		refused(dir, "shard 1", "another node is using")
+		release()
+	}
+	refused(dir, "shard 2", "belongs to shard 1")
+	refused(filepath.Dir(dir), "shard 1", "neither empty nor")
+	if err := os.WriteFile(filepath.Join(dir, labelFile), []byte(`{"format": 99, "role": "shard 1"}`), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	refused(dir, "shard 1", "has data format 99")
+}
