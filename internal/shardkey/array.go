@@ -48,7 +48,7 @@ func (t Type) AppendHashes(hashes []uint64, array Value) (_ []uint64, ok bool) {
 func cutElement(s []byte) (element, rest []byte, ok bool) {
 	if s = bytes.TrimLeft(s, " "); len(s) > 0 && s[0] == '"' {
 		element, rest, ok = bytes.Cut(s[1:], []byte{'"'})
-		if len(rest) == 0 {
+		if rest = bytes.TrimLeft(rest, " "); len(rest) == 0 {
 			return element, nil, ok
 		}
 		return element, rest[1:], rest[0] == ','

@@ -231,11 +231,7 @@ func (c *copyIn) Close() error {
 
 // locate puts the input's line number into a shard's error.
 func (c *copyIn) locate(err error) error {
-	if failed, ok := errors.AsType[interface {
-		error
-		Shard() int
-	}](err); ok && c.router != nil {
-		shard := failed.Shard()
+	if shard, ok := txn.FailedShard(err); ok && c.router != nil {
 		if c.copies {
 			shard = 0
 		}

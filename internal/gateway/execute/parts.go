@@ -33,8 +33,9 @@ type partSet struct {
 	from, to int
 	// owners, if set, is the shard of each row that was sent out.
 	owners []int
-	// rest are the other copies of a write to a reference table, which wait for shard 0's locks to be taken.
-	rest []txn.Statement
+	// copies says that the parts write a reference table. rest are those that wait until shard 0 has finished.
+	copies bool
+	rest   []txn.Statement
 	// more says that further steps come after rest.
 	more bool
 	oids *oidFixer
@@ -76,8 +77,8 @@ func (p *partSet) any() (messages []byte, part int, err error) {
 // rows returns all the parts' messages. Unless ordered, they come as they arrive.
 func (p *partSet) rows(ordered bool) stream {
 	switch {
-	case p.rest != nil:
-		return &copies{first: inOrder{p, p.from}}
+	case p.copies:
+		return &copies{parts: p}
 	case p.owners != nil && p.to-p.from > 1:
 		return newInterleave(p)
 	case ordered || p.to-p.from == 1:
@@ -151,31 +152,38 @@ func (s *inOrder) next() ([]byte, error) {
 	return nil, nil
 }
 
-// copies gives shard 0's rows, and then repeats the write on the other shards.
-type copies struct{ first inOrder }
+// copies gives shard 0's rows, and then sees the write through on the other shards.
+type copies struct {
+	parts *partSet
+	ended bool
+}
 
 func (c *copies) next() ([]byte, error) {
-	p := c.first.parts
-	if messages, err := c.first.next(); messages != nil || err != nil || p.rest == nil {
+	p := c.parts
+	if c.ended {
+		return nil, nil
+	}
+	if messages, err := p.read(p.from); messages != nil || err != nil {
 		return messages, err
 	}
-	r := p.run
-	if err := r.endBatch(); err != nil {
-		return nil, err
+	c.ended = true
+	r, others := p.run, partSet{run: p.run, from: p.from + 1, to: p.to}
+	var err error
+	if p.rest != nil {
+		if err = r.endBatch(); err == nil {
+			r.parts, others.from, others.to = append(r.parts, p.rest...), 0, len(p.rest)
+			err = r.send(txn.Batch{More: p.more})
+		}
 	}
-	r.parts, p.rest = append(r.parts, p.rest...), nil
-	others := &partSet{run: r, to: len(r.parts)}
-	err := r.send(txn.Batch{More: p.more})
 	for part := 0; err == nil && part >= 0; {
 		_, part, err = others.any()
 	}
 	if errors.Is(err, txn.ErrStaleSchema) {
-		return nil, txn.Restart("the schema changed during the statement")
+		return nil, errSchemaChanged()
 	}
-	for i := 0; err == nil && i < others.to; i++ {
-		// Under READ COMMITTED a concurrent writer can make the copies match different rows.
+	for i := others.from; err == nil && i < others.to; i++ {
 		if !bytes.Equal(r.batch.Tag(i), p.tag) {
-			err = txn.Restart("a reference table changed during the statement")
+			err = txn.Restart("the write matched different rows in the copies of a reference table")
 		}
 	}
 	return nil, err

@@ -143,8 +143,11 @@ func (e *execution) addStep(step *plan.Step, results formats) (*partSet, error) 
 		return nil, err
 	}
 	parts := e.newParts(nil)
+	parts.copies = step.Copies
 	for i, t := range e.run.resolve(&step.Route) {
-		if i > 0 && step.Copies {
+		// Writers of a reference table queue on shard 0, so that they do not deadlock across shards.
+		// At READ COMMITTED the copies share a snapshot only if they start together.
+		if i > 0 && step.Copies && !e.run.env.Txn.ReadsCommitted() {
 			parts.rest = append(parts.rest, e.part(s, t))
 		} else {
 			e.addPart(parts, s, t)

@@ -151,6 +151,9 @@ func (t *Txn) start() error {
 // Started reports whether a statement has been sent, after which the level cannot change.
 func (t *Txn) Started() bool { return !t.startedAt.IsZero() }
 
+// ReadsCommitted reports whether each statement has a snapshot of its own. For Autocommit that is not known until Started.
+func (t *Txn) ReadsCommitted() bool { return t.options.Level == ReadCommitted }
+
 // SetMode changes the level and read-only mode. It does nothing once Started.
 func (t *Txn) SetMode(level Level, readOnly bool) {
 	if !t.Started() {

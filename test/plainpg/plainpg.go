@@ -1,0 +1,87 @@
+// Package plainpg starts one ordinary PostgreSQL, which tests compare Sluice with.
+// It has a shard's version, encoding and locale, listens only on a socket of its own, and is not durable.
+package plainpg
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/user"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/sluicedb/sluice/internal/shard/postgres"
+)
+
+// Start starts a server until the test ends, and returns its superuser's connection string. -short skips the test.
+func Start(t testing.TB) (dsn string) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("needs PostgreSQL")
+	}
+	dir, err := os.MkdirTemp("", "sluice-plain-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = os.RemoveAll(dir) })
+	server, err := start(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		_ = server.Process.Signal(syscall.SIGQUIT)
+		_ = server.Wait()
+	})
+	dsn = "user=postgres dbname=postgres host=" + dir
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
+		conn, err := pgconn.Connect(t.Context(), dsn)
+		if err == nil {
+			_ = conn.Close(t.Context())
+			return dsn
+		}
+		if time.Now().After(deadline) {
+			t.Fatal(err)
+		}
+	}
+}
+
+func start(dir string) (*exec.Cmd, error) {
+	install, err := postgres.Find("")
+	if err != nil {
+		return nil, err
+	}
+	attributes := &syscall.SysProcAttr{Pdeathsig: syscall.SIGQUIT}
+	if os.Geteuid() == 0 {
+		if attributes.Credential, err = handOver(dir); err != nil {
+			return nil, err
+		}
+	}
+	command := func(program string, args ...string) *exec.Cmd {
+		cmd := exec.Command(filepath.Join(install.Bin, program), append(args, "-D", filepath.Join(dir, "data"))...)
+		cmd.Dir, cmd.SysProcAttr = dir, attributes
+		return cmd
+	}
+	initdb := command("initdb", "--username=postgres", "--auth=trust", "--no-sync", "--encoding=UTF8", "--locale=C", "--lc-ctype=C.UTF-8")
+	if out, err := initdb.CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("initdb: %w: %s", err, out)
+	}
+	server := command("postgres", "-k", dir, "--listen_addresses=", "--fsync=off", "--timezone=UTC", "--jit=off")
+	return server, server.Start()
+}
+
+// handOver gives dir to an account that PostgreSQL will run as, since it refuses root.
+func handOver(dir string) (*syscall.Credential, error) {
+	account, err := user.Lookup("nobody")
+	if err != nil {
+		return nil, err
+	}
+	uid, err1 := strconv.Atoi(account.Uid)
+	gid, err2 := strconv.Atoi(account.Gid)
+	return &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}, errors.Join(err1, err2, os.Chown(dir, uid, gid))
+}
