@@ -1,0 +1,123 @@
+package schema_test
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+)
+
+func TestDDLCommitsOrRollsBackWithItsTransaction(t *testing.T) {
+	a := begin(t)
+	b := open(t, 1)
+	a.ok("BEGIN", "CREATE TABLE t (k int PRIMARY KEY)", "SELECT create_distributed_table('t', 'k', colocate_with => 'none')",
+		"INSERT INTO t VALUES (1), (2), (3), (4), (5), (6)",
+		"SAVEPOINT s", "ALTER TABLE t ADD COLUMN gone int", "UPDATE t SET gone = 1", "ROLLBACK TO s",
+		"ALTER TABLE t ADD COLUMN v int NOT NULL DEFAULT 7")
+	a.want("SELECT sum(v) FROM t", "42")
+	b.fails("42P01", "SELECT * FROM t")
+	a.ok("COMMIT")
+	b.want("SELECT * FROM t WHERE k = 5", "5|7")
+
+	a.ok("BEGIN", "TRUNCATE t", "DROP TABLE t", "ROLLBACK")
+	b.placed("t", "k", 6)
+
+	// Only the shard that holds key 3 fails.
+	a.fails("23514", "ALTER TABLE t ADD COLUMN w int, ADD CHECK (k <> 3)")
+	for k := 1; k <= 6; k++ {
+		b.want(fmt.Sprintf("SELECT * FROM t WHERE k = %d", k), fmt.Sprintf("%d|7", k))
+	}
+	a.want("TRUNCATE t", "TRUNCATE TABLE")
+	b.want("SELECT count(*) FROM t", "0")
+}
+
+func TestConcurrentMigrations(t *testing.T) {
+	begin(t).ok("CREATE TABLE shared (k int)", "SELECT create_distributed_table('shared', 'k')")
+	var wg sync.WaitGroup
+	for i := range 4 {
+		s := open(t, i%2)
+		wg.Go(func() {
+			for j := range 3 {
+				if _, err := s.run(fmt.Sprintf(`ALTER TABLE shared ADD c%[1]d_%[2]d int; CREATE TABLE t%[1]d_%[2]d AS SELECT generate_series(1, 9) k;
+					SELECT create_distributed_table('t%[1]d_%[2]d', 'k')`, i, j)); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	wg.Wait()
+	s := open(t, 0)
+	s.want("SELECT count(*) FROM pg_attribute WHERE attrelid = 'shared'::regclass AND attnum > 0", "13")
+	for i := range 12 {
+		s.placed(fmt.Sprintf("t%d_%d", i%4, i/4), "k", 9)
+	}
+}
+
+func TestMigrationStatements(t *testing.T) {
+	s := begin(t)
+	s.ok("CREATE TYPE mood AS ENUM ('ok', 'sad')", "CREATE TYPE pair AS (a int, m mood)", "CREATE DOMAIN positive AS int CHECK (VALUE > 0)",
+		"CREATE TABLE t (k positive PRIMARY KEY, name varchar(10), m mood DEFAULT 'ok', p pair)", "SELECT create_distributed_table('t', 'k')",
+		"INSERT INTO t (k, name) VALUES (1, 'a'), (2, 'b'), (3, 'c'), (4, 'd')",
+		"ALTER TYPE mood ADD VALUE 'glad' BEFORE 'ok'", "ALTER TYPE mood RENAME VALUE 'sad' TO 'low'",
+		"ALTER TABLE t ALTER name TYPE text, ALTER name SET NOT NULL, ALTER k TYPE bigint", "ALTER TABLE t RENAME k TO id", "ALTER TABLE t RENAME TO u",
+		"CREATE INDEX ON u (lower(name))", "COMMENT ON TABLE u IS 'hello'", "ALTER TABLE u ADD CONSTRAINT c CHECK (id < 99) NOT VALID",
+		"ALTER TABLE u VALIDATE CONSTRAINT c", "CREATE EXTENSION pgcrypto", "CREATE VIEW v AS SELECT m, count(*) n FROM u GROUP BY m",
+		"VACUUM ANALYZE u", "VACUUM FULL u", "ANALYZE", "REINDEX TABLE u", "BEGIN; LOCK u; ANALYZE u; COMMIT",
+		"UPDATE u SET m = 'glad', p = (1, 'low') WHERE id > 1")
+	s.placed("u", "id", 4)
+	s.want("SELECT * FROM v ORDER BY m", "glad|3; ok|1")
+	s.want("SELECT count(digest(name, 'md5')) FROM u", "4")
+	s.want("CREATE TABLE copy AS SELECT * FROM v", "SELECT 2")
+	s.want("SELECT id INTO ids FROM u", "SELECT 4")
+	s.ok("CREATE MATERIALIZED VIEW total AS SELECT sum(id) FROM ids", "DELETE FROM ids WHERE id = 4")
+	s.want("TABLE total", "10")
+	s.ok("REFRESH MATERIALIZED VIEW total")
+	s.want("TABLE total", "6")
+	s.ok("BEGIN")
+	s.fails("25001", "VACUUM u")
+	s.ok("ROLLBACK")
+
+	s.refuses("CREATE MATERIALIZED VIEW partial AS SELECT * FROM v", "ALTER TABLE u DROP id CASCADE", "ALTER TABLE u ALTER id TYPE int USING id + 1",
+		"CREATE UNLOGGED TABLE x ()", "CREATE TEMP TABLE x ()", "ALTER TABLE u SET UNLOGGED", "CREATE DATABASE d", "ALTER SYSTEM SET fsync = off",
+		"CREATE PUBLICATION p", "CREATE RULE r AS ON DELETE TO u DO INSTEAD NOTHING")
+	s.placed("u", "id", 4)
+}
+
+func TestBlocks(t *testing.T) {
+	s := begin(t)
+	const migration = `DO $$ BEGIN
+		BEGIN CREATE TYPE e AS ENUM ('a'); EXCEPTION WHEN duplicate_object THEN NULL; END;
+		IF to_regclass('t') IS NULL THEN
+			CREATE TABLE t (k int, v e);
+			PERFORM create_distributed_table('t', 'k');
+			EXECUTE format('CREATE INDEX ON %I (v)', 't');
+		END IF; END $$`
+	s.ok(migration, migration, "INSERT INTO t VALUES (1, 'a'), (2, 'a'), (3, 'a'), (4, 'a')",
+		"CREATE TABLE plain (n int)", "DO $$ BEGIN INSERT INTO plain VALUES (1); END $$")
+	s.want("TABLE plain", "1")
+	s.refuses("DO $$ BEGIN DELETE FROM t; END $$", "DO $$ BEGIN EXECUTE 'DELETE FROM ' || 't'; END $$",
+		"DO $$ BEGIN IF EXISTS (SELECT FROM t) THEN DROP TABLE t; END IF; END $$",
+		"DO $$ BEGIN CREATE TABLE x AS SELECT * FROM t; END $$",
+		"DO $$ BEGIN EXECUTE format('CREATE TABLE %I ()', gen_random_uuid()); END $$")
+	s.ok("CREATE FUNCTION make() RETURNS void LANGUAGE plpgsql AS $$ BEGIN CREATE TABLE lone (); END $$",
+		"CREATE FUNCTION run(k int, q text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE q; END $$", "SELECT create_distributed_function('run(int, text)', 'k')")
+	s.refuses("SELECT make()", "SELECT run(1, 'CREATE TABLE lone ()')", "SELECT run(1, 'CREATE INDEX ON t (k)')",
+		"SELECT run(1, 'SELECT create_reference_table(''plain'')')")
+	s.placed("t", "k", 4)
+}
+
+func TestConcurrentIndex(t *testing.T) {
+	s := begin(t)
+	s.ok("CREATE TABLE t AS SELECT g k, g v FROM generate_series(1, 30) g", "SELECT create_distributed_table('t', 'k')", "INSERT INTO t VALUES (7, 0)")
+	const indexes = "SELECT string_agg(indexrelid::regclass || ' ' || indisvalid, ', ' ORDER BY indexrelid) FROM pg_index WHERE indrelid = 't'::regclass"
+	s.refuses("CREATE UNIQUE INDEX CONCURRENTLY ON t (v)")
+	s.fails("23505", "CREATE UNIQUE INDEX CONCURRENTLY one ON t (k)")
+	s.want(indexes, "")
+	s.ok("DELETE FROM t WHERE v = 0", "CREATE UNIQUE INDEX CONCURRENTLY one ON t (k)", "CREATE INDEX CONCURRENTLY ON t (v)",
+		"CREATE INDEX CONCURRENTLY IF NOT EXISTS one ON t (v)", "REINDEX INDEX CONCURRENTLY one")
+	s.want(indexes, "t_v_idx true, one true")
+	for k := 1; k <= 10; k++ {
+		s.fails("23505", fmt.Sprintf("INSERT INTO t VALUES (%d)", k))
+	}
+	s.ok("DROP INDEX CONCURRENTLY one", "INSERT INTO t SELECT k FROM t")
+	s.want("SELECT count(*) FROM t", "60")
+}

@@ -1,0 +1,176 @@
+package schema_test
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+func TestDistributeKeepsEveryValue(t *testing.T) {
+	s := begin(t)
+	s.ok(`CREATE TABLE t (dropped int, k int PRIMARY KEY, f float8, at timestamptz, note text, twice int GENERATED ALWAYS AS (k * 2) STORED, n int GENERATED ALWAYS AS IDENTITY)`,
+		"ALTER TABLE t DROP dropped", `INSERT INTO t SELECT g, 1.0 / g, now() + g * interval '1.5 s', repeat(E'\t\\\né', g % 50) FROM generate_series(1, 20000) g`)
+	const digest = "SELECT sum(hashtext(concat(k, ' ', float8send(f), extract(epoch FROM at), note, twice, ' ', n))) FROM t"
+	before := s.ok(digest)
+	s.ok("SET extra_float_digits = -5", "SELECT create_distributed_table('t', 'k')")
+	s.want(digest, before)
+	s.want("SELECT 1.0::float8 / 3", "0.3333333333")
+	s.placed("t", "k", 20000)
+	s.fails("42P16", "SELECT create_distributed_table('t', 'k')", "SELECT create_reference_table('t')")
+	s.ok("CREATE TABLE u (k int UNIQUE, v int, f float8)")
+	s.fails("42703", "SELECT create_distributed_table('u', 'nothing')")
+	s.fails("42P01", "SELECT create_distributed_table('nothing', 'k')")
+	s.refuses("SELECT create_distributed_table('u', 'v')", "SELECT create_distributed_table('u', 'f')", "SELECT create_distributed_table('u', 'k', 'range')")
+}
+
+func TestDistributeFromAnOlderSnapshot(t *testing.T) {
+	a := begin(t)
+	b := open(t, 1)
+	a.ok("CREATE TABLE t (k int, v int)", "CREATE TABLE other (n int)", "INSERT INTO t SELECT g, 0 FROM generate_series(1, 20) g",
+		"BEGIN ISOLATION LEVEL REPEATABLE READ", "INSERT INTO other VALUES (1)")
+	b.ok("INSERT INTO t SELECT g, 0 FROM generate_series(21, 41) g", "UPDATE t SET v = 1", "DELETE FROM t WHERE k = 41")
+	a.ok("SELECT create_distributed_table('t', 'k')", "COMMIT")
+	b.placed("t", "k", 40)
+	b.want("SELECT sum(v) FROM t", "40")
+}
+
+func TestDistributeUnderWriters(t *testing.T) {
+	s := begin(t)
+	s.ok("CREATE TABLE t (k int PRIMARY KEY)")
+	var next, stopAt atomic.Int64
+	var wg sync.WaitGroup
+	busy := make(chan struct{})
+	for i := range 6 {
+		w := open(t, i%2)
+		wg.Go(func() {
+			for stopAt.Load() == 0 || next.Load() < stopAt.Load() {
+				k := next.Add(1)
+				if k == 50 {
+					close(busy)
+				}
+				if _, err := w.run(fmt.Sprintf([]string{"INSERT INTO t VALUES (%d)", "BEGIN; INSERT INTO t VALUES (%d); COMMIT"}[i/3], k)); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	<-busy
+	_, err := s.run("SELECT create_distributed_table('t', 'k')")
+	stopAt.Store(next.Load() + 50)
+	wg.Wait()
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.want("SELECT count(*) FROM t", fmt.Sprint(next.Load()))
+	for k := range next.Load() {
+		s.want(fmt.Sprintf("SELECT count(*) FROM t WHERE k = %d", k+1), "1")
+	}
+}
+
+func TestReferenceCopiesStayEqual(t *testing.T) {
+	s := begin(t)
+	s.ok("CREATE TABLE r AS SELECT generate_series(1, 5) id", "SELECT create_reference_table('r')",
+		"CREATE TABLE d AS SELECT generate_series(1, 20) k", "SELECT create_distributed_table('d', 'k')",
+		"ALTER TABLE r ADD u uuid DEFAULT gen_random_uuid()", "ALTER TABLE r ADD at timestamptz DEFAULT now()",
+		"BEGIN; ALTER TABLE r ADD n serial, ADD f int; ALTER TABLE r ALTER f TYPE float8 USING random(); COMMIT",
+		"INSERT INTO r (id) VALUES (6)")
+	// The join with d makes each shard show its own copy.
+	s.want("SELECT count(*), count(DISTINCT r::text) FROM d, r", "120|6")
+	s.ok("CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.at = now(); RETURN NEW; END $$")
+	s.refuses("CREATE TRIGGER touch BEFORE UPDATE ON r FOR EACH ROW EXECUTE FUNCTION touch()")
+}
+
+func TestPartitions(t *testing.T) {
+	s := begin(t)
+	s.ok("CREATE TABLE t (day int, k int) PARTITION BY RANGE (day)", "CREATE TABLE t1 PARTITION OF t FOR VALUES FROM (1) TO (2)",
+		"INSERT INTO t SELECT 1, generate_series(1, 10)")
+	s.refuses("SELECT create_distributed_table('t1', 'k')")
+	s.ok("SELECT create_distributed_table('t', 'k')", "CREATE TABLE t2 PARTITION OF t FOR VALUES FROM (2) TO (3)",
+		"INSERT INTO t SELECT 2, generate_series(11, 20)",
+		"CREATE TABLE t3 AS SELECT generate_series(21, 30) k, 3 AS day", "ALTER TABLE t ATTACH PARTITION t3 FOR VALUES FROM (3) TO (4)")
+	s.placed("t", "k", 30)
+	s.ok("ALTER TABLE t DETACH PARTITION t1")
+	s.placed("t1", "k", 10)
+}
+
+func TestKeysAddedBeforeDistribution(t *testing.T) {
+	calls := []string{"SELECT create_reference_table('country')", "SELECT create_distributed_table('customer', 'id')", "SELECT create_distributed_table('orders', 'customer')"}
+	for _, order := range [][3]int{{0, 1, 2}, {2, 1, 0}, {1, 2, 0}} {
+		t.Run(fmt.Sprintf("%d%d%d", order[0], order[1], order[2]), func(t *testing.T) {
+			s := begin(t)
+			s.ok("CREATE TABLE country (id int PRIMARY KEY)", "CREATE TABLE customer (id int PRIMARY KEY, country int REFERENCES country)",
+				"CREATE TABLE orders (customer bigint REFERENCES customer ON DELETE CASCADE DEFERRABLE INITIALLY DEFERRED)",
+				"INSERT INTO country VALUES (1)", "INSERT INTO customer SELECT generate_series(1, 20), 1", "INSERT INTO orders SELECT id FROM customer",
+				calls[order[0]], calls[order[1]])
+			s.refuses("INSERT INTO customer VALUES (21, 1); INSERT INTO orders VALUES (21)")
+			s.ok(calls[order[2]])
+			s.placed("orders", "customer", 20)
+			s.fails("23503", "INSERT INTO orders VALUES (21)", "INSERT INTO customer VALUES (21, 2)", "DELETE FROM country")
+			s.ok("DELETE FROM customer WHERE id > 10")
+			s.placed("orders", "customer", 10)
+		})
+	}
+}
+
+func TestKeysThatNoShardCanEnforce(t *testing.T) {
+	s := begin(t)
+	s.ok("CREATE TABLE a (k int PRIMARY KEY, v int, span int4range)", "CREATE TABLE b (k int, a int)", "CREATE TABLE r (a int)", "CREATE TABLE plain (id int PRIMARY KEY)",
+		"SELECT create_distributed_table('a', 'k'), create_distributed_table('b', 'k'), create_reference_table('r')", "CREATE EXTENSION btree_gist",
+		"ALTER TABLE a ADD EXCLUDE USING gist (k WITH =, span WITH &&)", "CREATE UNIQUE INDEX ON a (v, k) WHERE v > 0",
+		"INSERT INTO a SELECT generate_series(1, 9)", "INSERT INTO plain SELECT generate_series(1, 9)")
+	s.refuses("ALTER TABLE a ADD UNIQUE (v)", "CREATE UNIQUE INDEX ON a (v) INCLUDE (k)", "CREATE UNIQUE INDEX ON a ((k / 2))",
+		"ALTER TABLE a ADD EXCLUDE USING gist (k WITH <>, span WITH &&)",
+		"ALTER TABLE b ADD FOREIGN KEY (a) REFERENCES a", "ALTER TABLE b ADD FOREIGN KEY (k) REFERENCES a ON DELETE SET NULL",
+		"ALTER TABLE b ADD FOREIGN KEY (a) REFERENCES plain", "ALTER TABLE r ADD FOREIGN KEY (a) REFERENCES a", "ALTER TABLE plain ADD FOREIGN KEY (id) REFERENCES a")
+}
+
+func TestSequences(t *testing.T) {
+	s := begin(t)
+	other := open(t, 1)
+	s.ok("CREATE TABLE t (k int, id serial, n bigint GENERATED BY DEFAULT AS IDENTITY (INCREMENT -2 START -1))",
+		"INSERT INTO t SELECT generate_series(1, 10)", "SELECT create_distributed_table('t', 'k')", "INSERT INTO t SELECT generate_series(11, 40)",
+		"ALTER TABLE t ADD late bigserial")
+	other.ok("INSERT INTO t VALUES (41), (42), (43), (44)")
+	s.want("SELECT count(DISTINCT id), count(DISTINCT n), count(DISTINCT late), max(n) FROM t", "44|44|44|-1")
+
+	s.ok("UPDATE t SET id = 1000 WHERE k = 7")
+	s.want("SELECT setval(pg_get_serial_sequence('t', 'id'), coalesce(max(id), 1), max(id) IS NOT NULL) FROM t", "1000")
+	other.ok("INSERT INTO t SELECT generate_series(101, 130)")
+	s.want("SELECT min(id), count(DISTINCT id) FROM t WHERE k > 100", "1001|30")
+	s.ok("ALTER SEQUENCE t_id_seq RESTART 5000 INCREMENT 10", "INSERT INTO t SELECT generate_series(201, 230)")
+	s.want("SELECT min(id), count(DISTINCT id), max(id % 10) FROM t WHERE k > 200", "5000|30|0")
+	s.ok("TRUNCATE t RESTART IDENTITY", "INSERT INTO t SELECT generate_series(1, 30)")
+	s.want("SELECT min(late), count(DISTINCT late) FROM t", "1|30")
+
+	s.ok("CREATE TABLE keyed (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, v int)", "SELECT create_distributed_table('keyed', 'id')")
+	s.want("INSERT INTO keyed (v) VALUES (1), (2), (3) RETURNING id", "1; 2; 3")
+	other.want("INSERT INTO keyed DEFAULT VALUES RETURNING id", "4")
+	s.placed("keyed", "id", 4)
+	s.want("SELECT setval('keyed_id_seq', 50)", "50")
+	other.want("INSERT INTO keyed DEFAULT VALUES RETURNING id", "51")
+}
+
+func TestFunctionsAndTriggers(t *testing.T) {
+	s := begin(t)
+	s.ok("CREATE TABLE account (k int PRIMARY KEY, balance int)", "CREATE TABLE audit (k int, id serial)",
+		"SELECT create_distributed_table('account', 'k'), create_distributed_table('audit', 'k')",
+		"CREATE FUNCTION log() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO audit VALUES (NEW.k); RETURN NEW; END $$",
+		"CREATE FUNCTION pay(amount int, who int) RETURNS int LANGUAGE sql AS 'UPDATE account SET balance = balance + amount WHERE k = who RETURNING balance'",
+		"INSERT INTO account SELECT generate_series(1, 10), 0")
+	const trigger = "CREATE TRIGGER log AFTER UPDATE ON account FOR EACH ROW EXECUTE FUNCTION log()"
+	s.refuses(trigger, "SELECT pay(5, 1)")
+	s.ok("SELECT create_distributed_function('log()'), create_distributed_function('pay(int, int)', 'who')", trigger)
+	for k := 1; k <= 10; k++ {
+		s.want(fmt.Sprintf("SELECT pay(5, %d)", k), "5")
+	}
+	s.placed("audit", "k", 10)
+
+	s.ok("CREATE OR REPLACE FUNCTION log() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO audit VALUES (1); RETURN NEW; END $$",
+		"CREATE FUNCTION shift() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.k = 1; RETURN NEW; END $$",
+		"CREATE TRIGGER shift BEFORE INSERT ON audit FOR EACH ROW EXECUTE FUNCTION shift()", "ALTER TABLE audit ALTER k TYPE bigint")
+	s.refuses("UPDATE account SET balance = 0", "INSERT INTO audit SELECT generate_series(1, 10)",
+		"CREATE TRIGGER whole AFTER DELETE ON account EXECUTE FUNCTION log()",
+		"CREATE CONSTRAINT TRIGGER late AFTER INSERT ON account DEFERRABLE FOR EACH ROW EXECUTE FUNCTION log()")
+	s.placed("audit", "k", 10)
+}
