@@ -13,9 +13,9 @@ func TestDistributeKeepsEveryValue(t *testing.T) {
 		"ALTER TABLE t DROP dropped", `INSERT INTO t SELECT g, 1.0 / g, now() + g * interval '1.5 s', repeat(E'\t\\\né', g % 50) FROM generate_series(1, 20000) g`)
 	const digest = "SELECT sum(hashtext(concat(k, ' ', float8send(f), extract(epoch FROM at), note, twice, ' ', n))) FROM t"
 	before := s.ok(digest)
-	s.ok("SET extra_float_digits = -5", "SELECT create_distributed_table('t', 'k')")
+	s.ok("SET intervalstyle = iso_8601", "SELECT create_distributed_table('t', 'k')")
 	s.want(digest, before)
-	s.want("SELECT 1.0::float8 / 3", "0.3333333333")
+	s.want("SELECT interval '1 day' FROM t WHERE k = 1", "P1D")
 	s.placed("t", "k", 20000)
 	s.fails("42P16", "SELECT create_distributed_table('t', 'k')", "SELECT create_reference_table('t')")
 	s.ok("CREATE TABLE u (k int UNIQUE, v int, f float8)")

@@ -3,9 +3,11 @@
 CREATE TABLE sluice.schema_version (
   version bigint NOT NULL,
   -- Set only inside the bracket, so only the changing transaction sees it: statement, block or roles.
-  changing text
+  changing text,
+  -- The schema's digest when the last block began.
+  digest numeric
 );
-INSERT INTO sluice.schema_version VALUES (1, NULL);
+INSERT INTO sluice.schema_version VALUES (1);
 
 CREATE FUNCTION sluice.refuse(message text, hint text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
@@ -27,7 +29,7 @@ END $$;
 CREATE FUNCTION sluice.begin_change(kind text, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
   PERFORM sluice.authorize(token);
-  UPDATE sluice.schema_version SET version = version + 1, changing = kind;
+  UPDATE sluice.schema_version SET version = version + 1, changing = kind, digest = CASE WHEN kind = 'block' THEN sluice.digest() END;
   IF kind <> 'statement' THEN
     -- A block runs users' code, which could use CREATEROLE before reconcile checks what it did.
     PERFORM sluice.lend_role_rights(kind = 'roles');
@@ -75,10 +77,16 @@ BEGIN
   END IF;
 END $$;
 
--- A summary of the schema by names, which is equal on all shards unless a DO block took different paths.
-CREATE FUNCTION sluice.digest(token bytea) RETURNS numeric LANGUAGE plpgsql :PRIVILEGED AS $$
+-- A summary of what the running block changed, which is equal on all shards unless it took different paths.
+CREATE FUNCTION sluice.block_digest(token bytea) RETURNS numeric LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
   PERFORM sluice.authorize(token);
+  RETURN (SELECT sluice.digest() - digest FROM sluice.schema_version);
+END $$;
+
+-- A sum over the schema by names, since OIDs differ between shards.
+CREATE FUNCTION sluice.digest() RETURNS numeric LANGUAGE plpgsql AS $$
+BEGIN
   RETURN (SELECT coalesce(sum(hashtextextended(line, 0)), 0) FROM (
     SELECT concat_ws(' ', oid::regclass, relkind, relacl, relowner::regrole, relrowsecurity) FROM pg_class
       WHERE oid >= 16384 AND relnamespace <> 'pg_toast'::regnamespace

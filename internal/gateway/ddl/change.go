@@ -127,7 +127,7 @@ func (c *change) learn(changes reply) error {
 }
 
 func (c *change) compareShards() error {
-	replies, err := c.send(c.all(), privileged("digest"))
+	replies, err := c.send(c.all(), privileged("block_digest"))
 	if err != nil {
 		return err
 	}
