@@ -29,33 +29,31 @@ BEGIN
 END $$;
 
 CREATE VIEW sluice.stamps AS
-SELECT 'r' AS kind, c.oid, s.stamp FROM pg_class c JOIN (
-  SELECT relation, sum(hashtid(ctid)::bigint + xmin::text::bigint)::bigint AS stamp FROM (
-    SELECT oid, ctid, xmin FROM pg_class WHERE oid >= 16384
-    UNION ALL SELECT attrelid, ctid, xmin FROM pg_attribute WHERE attrelid >= 16384 AND attnum > 0
-    UNION ALL SELECT adrelid, ctid, xmin FROM pg_attrdef
-    UNION ALL SELECT indrelid, ctid, xmin FROM pg_index WHERE indrelid >= 16384
-    UNION ALL SELECT indrelid, i.ctid, i.xmin FROM pg_index JOIN pg_class i ON i.oid = indexrelid WHERE indrelid >= 16384 AND i.oid >= 16384
-    UNION ALL SELECT conrelid, ctid, xmin FROM pg_constraint WHERE conrelid >= 16384
-    UNION ALL SELECT tgrelid, ctid, xmin FROM pg_trigger
-    UNION ALL SELECT ev_class, ctid, xmin FROM pg_rewrite WHERE ev_class >= 16384
-    UNION ALL SELECT polrelid, ctid, xmin FROM pg_policy
-    UNION ALL SELECT inhrelid, ctid, xmin FROM pg_inherits
-    UNION ALL SELECT objoid, ctid, xmin FROM pg_seclabel
-  ) AS rows (relation, ctid, xmin) GROUP BY relation
-) s ON relation = c.oid
-WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm', 'S', 'f') AND relnamespace IN (SELECT oid FROM sluice.user_schemas)
+SELECT 'r' AS kind, relation AS oid, sum(hashtid(ctid)::bigint + xmin::text::bigint)::bigint AS stamp FROM (
+  SELECT oid, ctid, xmin, relkind IN ('r', 'p', 'v', 'm', 'S', 'f') AND relnamespace = ANY (ARRAY(SELECT oid FROM sluice.user_schemas))
+    FROM pg_class WHERE oid >= 16384
+  UNION ALL SELECT attrelid, ctid, xmin, false FROM pg_attribute WHERE attrelid >= 16384 AND attnum > 0
+  UNION ALL SELECT adrelid, ctid, xmin, false FROM pg_attrdef
+  UNION ALL SELECT indrelid, ctid, xmin, false FROM pg_index WHERE indrelid >= 16384
+  UNION ALL SELECT indrelid, i.ctid, i.xmin, false FROM pg_index JOIN pg_class i ON i.oid = indexrelid WHERE indexrelid >= 16384 AND i.oid >= 16384
+  UNION ALL SELECT conrelid, ctid, xmin, false FROM pg_constraint WHERE conrelid >= 16384
+  UNION ALL SELECT tgrelid, ctid, xmin, false FROM pg_trigger WHERE NOT tgisinternal
+  UNION ALL SELECT ev_class, ctid, xmin, false FROM pg_rewrite WHERE ev_class >= 16384
+  UNION ALL SELECT polrelid, ctid, xmin, false FROM pg_policy
+  UNION ALL SELECT inhrelid, ctid, xmin, false FROM pg_inherits
+  UNION ALL SELECT objoid, ctid, xmin, false FROM pg_seclabel
+) AS rows (relation, ctid, xmin, wanted) GROUP BY relation HAVING bool_or(wanted)
 UNION ALL
 SELECT 'f', p.oid, hashtid(p.ctid)::bigint + p.xmin::text::bigint + coalesce(hashtext(label), 0) 
   + (probin IS NULL AND sluice.is_implicit(p.oid))::int
 FROM pg_proc p LEFT JOIN sluice.labels ON objoid = p.oid AND classoid = 'pg_proc'::regclass
-WHERE p.oid >= 16384 AND pronamespace IN (SELECT oid FROM sluice.user_schemas)
+WHERE p.oid >= 16384 AND pronamespace = ANY (ARRAY(SELECT oid FROM sluice.user_schemas))
 UNION ALL
 SELECT 't', t.oid, hashtid(t.ctid)::bigint + t.xmin::text::bigint + CASE
   WHEN typtype = 'e' THEN (SELECT coalesce(sum(hashtext(enumlabel)), 0) FROM pg_enum WHERE enumtypid = t.oid)
   WHEN typtype = 'c' THEN (SELECT coalesce(sum(atttypid::bigint * attnum), 0)::bigint FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0)
   ELSE 0 END
-FROM pg_type t WHERE t.oid >= 16384 AND typnamespace IN (SELECT oid FROM sluice.user_schemas);
+FROM pg_type t WHERE t.oid >= 16384 AND typnamespace = ANY (ARRAY(SELECT oid FROM sluice.user_schemas));
 
 CREATE FUNCTION sluice.column_names(relation oid, numbers smallint[]) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -180,17 +178,26 @@ BEGIN
   FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE t.oid = target);
 END $$;
 
--- Describes the objects that changed, or all after a change that can show in others' descriptions, such as a rename.
-CREATE FUNCTION sluice.describe(everything boolean) RETURNS void LANGUAGE plpgsql
+-- Describes the objects that changed. A new name can also show in others' descriptions: renamed is
+-- 'column' for one that only views and foreign keys can hold, 'any' for any other, and else empty.
+CREATE FUNCTION sluice.describe(renamed text) RETURNS void LANGUAGE plpgsql
   SET datestyle = 'ISO' SET intervalstyle = 'postgres' SET timezone = 'UTC' SET extra_float_digits = 3 SET bytea_output = 'hex'
-  SET standard_conforming_strings = on SET quote_all_identifiers = off SET plan_cache_mode = force_generic_plan AS $$
+  SET standard_conforming_strings = on SET quote_all_identifiers = off SET plan_cache_mode = force_generic_plan
+  -- Statistics on the catalogs lag far behind a migration, and a cached plan outlives them.
+  SET enable_seqscan = off SET enable_mergejoin = off AS $$
+DECLARE
+  holders oid[];
 BEGIN
+  IF renamed = 'column' THEN
+    holders := ARRAY(SELECT ev_class FROM pg_rewrite WHERE ev_class >= 16384 UNION SELECT conrelid FROM pg_constraint
+      WHERE confrelid = ANY (ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid())));
+  END IF;
   WITH present AS MATERIALIZED (
     SELECT kind || oid AS key, kind, oid, stamp, NULL::jsonb AS description FROM sluice.stamps
     UNION ALL SELECT key, 'u', 0, hashtext(description::text), description FROM sluice.role_descriptions
   ), differing AS MATERIALIZED (
     SELECT key, p.kind, p.oid, p.stamp, p.description FROM present p FULL JOIN sluice.objects o USING (key)
-    WHERE everything OR p.stamp IS DISTINCT FROM o.stamp
+    WHERE renamed = 'any' OR p.oid = ANY (holders) OR p.stamp IS DISTINCT FROM o.stamp
   ), dropped AS (
     DELETE FROM sluice.objects WHERE key = ANY (ARRAY(SELECT key FROM differing WHERE kind IS NULL))
   )
@@ -203,9 +210,9 @@ BEGIN
   WHERE (o.stamp, o.description) <> (excluded.stamp, excluded.description);
 END $$;
 
-CREATE FUNCTION sluice.describe_changes(since bigint, everything boolean, token bytea) RETURNS json LANGUAGE plpgsql :PRIVILEGED AS $$
+CREATE FUNCTION sluice.describe_changes(since bigint, renamed text, token bytea) RETURNS json LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
-  PERFORM sluice.authorize(token), sluice.describe(everything);
+  PERFORM sluice.authorize(token), sluice.describe(renamed);
   RETURN sluice.changes(since);
 END $$;
 

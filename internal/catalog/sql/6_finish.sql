@@ -6,7 +6,7 @@ GRANT ALL ON DATABASE sluice TO sluice WITH GRANT OPTION;
 GRANT SET ON PARAMETER sluice.result_buffer, sluice.retry_timeout TO PUBLIC;
 ALTER SCHEMA public OWNER TO sluice;
 SELECT sluice.collect_role_rights();
-SELECT sluice.describe(true);
+SELECT sluice.describe('any');
 
 CREATE EVENT TRIGGER sluice_guard_ddl ON ddl_command_start EXECUTE FUNCTION sluice.guard_ddl();
 

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
@@ -76,18 +77,40 @@ func hasOption(options []*pg.Node, name string) bool {
 	return slices.ContainsFunc(options, func(n *pg.Node) bool { return n.GetDefElem().GetDefname() == name })
 }
 
-// renames reports whether a statement can change a name that other objects' descriptions contain.
-func renames(tree *pg.Node) bool {
+var renaming = regexp.MustCompile(`(?i)\brename\b|\bset\s+schema\b|\balter\s+domain\b`)
+
+// renamed says what a statement may change that other objects' descriptions contain, as sluice.describe wants it.
+func renamed(tree *pg.Node) string {
 	switch n := tree.Node.(type) {
 	case *pg.Node_RenameStmt:
-		kind := n.RenameStmt.RenameType
-		return kind != pg.ObjectType_OBJECT_INDEX && kind != pg.ObjectType_OBJECT_TABCONSTRAINT
+		switch n.RenameStmt.RenameType {
+		case pg.ObjectType_OBJECT_INDEX, pg.ObjectType_OBJECT_TABCONSTRAINT:
+			return ""
+		case pg.ObjectType_OBJECT_COLUMN:
+			return "column"
+		}
 	case *pg.Node_AlterEnumStmt:
-		return n.AlterEnumStmt.OldVal != ""
-	case *pg.Node_AlterObjectSchemaStmt, *pg.Node_AlterDomainStmt, *pg.Node_DoStmt:
-		return true
+		if n.AlterEnumStmt.OldVal == "" {
+			return ""
+		}
+	case *pg.Node_DoStmt:
+		if !renaming.MatchString(blockSource(n.DoStmt)) {
+			return ""
+		}
+	case *pg.Node_AlterObjectSchemaStmt, *pg.Node_AlterDomainStmt:
+	default:
+		return ""
 	}
-	return false
+	return "any"
+}
+
+func blockSource(s *pg.DoStmt) string {
+	for _, arg := range s.Args {
+		if option := arg.GetDefElem(); option.GetDefname() == "as" {
+			return option.Arg.GetString_().GetSval()
+		}
+	}
+	return ""
 }
 
 func deparse(statement *pg.Node) (string, error) {

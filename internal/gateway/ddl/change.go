@@ -114,7 +114,7 @@ func (c *change) apply(k kind, onFirst, onOthers []shardwire.Statement) error {
 }
 
 func (c *change) describe() shardwire.Statement {
-	return privileged("describe_changes", c.since(), strconv.FormatBool(renames(c.Tree)))
+	return privileged("describe_changes", c.since(), renamed(c.Tree))
 }
 
 // learn reads the changes that shard 0 described.

@@ -51,12 +51,7 @@ func (c *change) truncate(s *pg.TruncateStmt) error {
 
 // runBlock runs a DO block on every shard if it holds DDL, and else on shard 0.
 func (c *change) runBlock(s *pg.DoStmt) error {
-	var source string
-	for _, arg := range s.Args {
-		if option := arg.GetDefElem(); option.GetDefname() == "as" {
-			source = option.Arg.GetString_().GetSval()
-		}
-	}
+	source := blockSource(s)
 	u := c.before.Analyze(source)
 	if u.DDL {
 		if err := c.lock(); err != nil {
