@@ -107,6 +107,9 @@ func (n *node) live(ctx context.Context, install postgres.Install, home *home) e
 	if err != nil {
 		return err
 	}
+	if n.Shard < 0 || n.Shard >= len(layout.Shards) {
+		return fmt.Errorf("there is no shard %d: the cluster has shards 0 to %d", n.Shard, len(layout.Shards)-1)
+	}
 	server, err := postgres.Open(ctx, postgres.Options{
 		Install: install, Dir: filepath.Join(n.Dir, "postgres"), Secret: n.Secret,
 		Listen: n.listenAddr(n.PostgresAddr), Encrypt: !postgres.IsLoopback(n.PostgresAddr), Replicated: layout.Replicas > 1,

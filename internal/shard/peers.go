@@ -47,12 +47,13 @@ func (n *node) acceptPeer(stream *link.Stream) link.Handler {
 func (p *peerLink) Receive(_ link.Kind, payload []byte) {
 	var e envelope
 	// A node of another shard may have taken over an address.
-	if json.Unmarshal(payload, &e) != nil || e.Shard != p.node.Shard || e.From < 0 || e.From >= election.MaxMembers {
+	if json.Unmarshal(payload, &e) != nil || e.Shard != p.node.Shard || e.From.Index < 0 || e.From.Index >= election.MaxMembers {
 		return
 	}
-	if p.stream != nil {
-		p.from = e.From
-		p.node.peers[e.From].Store(p.stream)
+	// A member that was replaced may still run, and must not take its successor's place.
+	if p.stream != nil && e.From.Incarnation >= p.node.peer(e.From.Index).Incarnation {
+		p.from = e.From.Index
+		p.node.peers[p.from].Store(p.stream)
 	}
 	p.node.handle(e.Message)
 }

@@ -128,7 +128,11 @@ func (n *node) publish(ctx context.Context, term uint64) error {
 
 // peer returns the addresses of the member at index, which are empty until the watched copy has all members.
 func (n *node) peer(index int) topology.Member {
-	if members := n.record().Members; len(members) == n.size {
+	layout := n.topology.Current()
+	if uint(n.Shard) >= uint(len(layout.Shards)) {
+		return topology.Member{}
+	}
+	if members := layout.Shards[n.Shard].Members; len(members) == layout.Replicas && index < len(members) {
 		return members[index]
 	}
 	return topology.Member{}

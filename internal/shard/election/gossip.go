@@ -1,12 +1,13 @@
 package election
 
 func (msg Message) apply(m *Member) {
-	if msg.From < 0 || msg.From >= m.size || msg.From == m.id.Index {
+	from := msg.From
+	if from.Index < 0 || from.Index >= m.size || from.Index == m.id.Index {
 		return
 	}
 	m.meet(msg.Roster)
-	from, p := ID{msg.From, msg.Roster[msg.From]}, &m.peers[msg.From]
-	if from.Incarnation != m.roster[msg.From] || msg.Sequence <= p.sequence {
+	p := &m.peers[from.Index]
+	if from.Incarnation != m.roster[from.Index] || msg.Sequence <= p.sequence {
 		return
 	}
 	m.promise(msg.Term)
@@ -109,7 +110,7 @@ func (m *Member) gossip() {
 	}
 	common := m.state()
 	for i, p := range m.others {
-		msg := Message{From: m.id.Index, State: common}
+		msg := Message{From: m.id, State: common}
 		if m.role == Leader {
 			msg.Asked, msg.Admission = m.now, p.admission
 			if p.Term < m.term || p.Join.Number == 0 {

@@ -74,7 +74,7 @@ type State struct {
 
 // Message carries a State.
 type Message struct {
-	From int
+	From ID
 	// Sequence orders one incarnation's messages.
 	Sequence uint64
 	State

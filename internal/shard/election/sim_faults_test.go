@@ -1,0 +1,171 @@
+package election
+
+import (
+	"slices"
+	"time"
+)
+
+// bug is a rule that the simulation takes out of the real code or the model, to prove its checks.
+type bug string
+
+const (
+	noBug            bug = ""
+	trustAnyDisk     bug = "a restarted member is trusted"
+	forgetPromises   bug = "a restarted member forgets the term"
+	ignoreLeases     bug = "members report while their lease runs"
+	leakyFence       bug = "a fenced standby goes on receiving"
+	attachBeyondFork bug = "a standby attaches beyond the fork"
+	skipBarrier      bug = "the primary serves before its barrier"
+	sharedSlots      bug = "a replaced member keeps its slot"
+	discardAnyTime   bug = "a member discards the only other copy"
+)
+
+var plantedBugs = []bug{trustAnyDisk, forgetPromises, ignoreLeases, leakyFence, attachBeyondFork, skipBarrier, sharedSlots, discardAnyTime}
+
+type faults struct {
+	// spoilt is the node that started on an old, empty or damaged disk. There is one at a time, until the shard is whole again.
+	spoilt  *node
+	backups [MaxMembers][]disk
+	// ambush is a fault that waits for a task of its kind to start, to strike in the middle of it.
+	ambush     func(*world, *node)
+	ambushKind TaskKind
+}
+
+var faultKinds = []func(*world, *node){
+	func(w *world, n *node) { w.kill(n) },
+	func(w *world, n *node) { w.restart(n, n.disk) },
+	func(w *world, _ *node) { w.restartDead() },
+	func(w *world, _ *node) { w.restartDead(); w.reconnect() },
+	func(w *world, _ *node) { w.reconnect() },
+	func(w *world, n *node) { w.pause(n, w.upTo(5*time.Second)) },
+	func(_ *world, n *node) { n.crashPostgres() },
+	func(w *world, n *node) { n.side = w.rand.IntN(3) },
+	func(w *world, n *node) { n.deaf, n.mute = w.chance(0.5), w.chance(0.5) },
+	func(w *world, _ *node) { w.metaDown = w.chance(0.5) },
+	func(w *world, n *node) { to := w.rand.IntN(w.size); n.later(0, func() { n.handle(Yield{to}) }) },
+	func(w *world, n *node) { full := w.chance(0.5); n.later(0, func() { n.handle(DiskFull(full)) }) },
+	func(_ *world, n *node) { n.later(0, func() { n.handle(Leave{}) }) },
+	func(_ *world, n *node) { n.disk.stranded = n.stream != nil },
+	(*world).spoilDisk,
+	(*world).replace,
+	func(w *world, _ *node) { // the power fails
+		for _, n := range slices.Clone(w.nodes) {
+			w.kill(n)
+		}
+		w.restartDead()
+	},
+}
+
+// runFaults runs one schedule: a while of faults, then calm.
+func runFaults(seed uint64, planted bug) *world {
+	size := MaxMembers
+	if seed%20 == 0 {
+		size = 1
+	}
+	w := newWorld(seed, size, planted)
+	if w.chance(0.9) {
+		w.settle()
+	}
+	// Each schedule has its own mix, so that rare combinations come up.
+	var kinds []func(*world, *node)
+	for len(kinds) < 8 {
+		kinds = append(kinds, faultKinds[w.rand.IntN(len(faultKinds))])
+	}
+	level := func(high float64) float64 { return high * float64(w.rand.IntN(3)) / 2 * w.rand.Float64() }
+	w.loss, w.lateness, w.slowness, w.taskFailure = level(0.3), level(0.2), level(0.1), level(0.05)
+	gap := 100*time.Millisecond + w.upTo(2*time.Second)
+	for i := 0; i < 30 && w.failure == nil; i++ {
+		w.strike(kinds[w.rand.IntN(len(kinds))])
+		w.ambush, w.ambushKind = kinds[w.rand.IntN(len(kinds))], Fence+TaskKind(w.rand.IntN(int(Copy)))
+		w.run(w.upTo(gap))
+	}
+	w.ambush = nil
+	w.run(100 * time.Millisecond)
+
+	w.loss, w.lateness, w.slowness, w.taskFailure = 0, 0, 0, 0
+	w.reconnect()
+	w.run(5 * time.Second)
+	for _, n := range slices.Clone(w.nodes) {
+		if n.disk.damaged { // the operator empties it
+			w.restart(n, &disk{})
+		} else if n.member.leaving {
+			w.kill(n)
+		}
+	}
+	w.restartDead()
+	w.settle()
+	return w
+}
+
+func (w *world) strike(fault func(*world, *node)) {
+	if w.spoilt != nil && w.healthy() {
+		w.spoilt = nil
+	}
+	if len(w.nodes) == 0 {
+		w.restartDead()
+	}
+	n := w.anyNode()
+	w.backups[n.id.Index] = append(w.backups[n.id.Index], disk{log: n.disk.log})
+	if leader := w.primary(); leader != nil && w.chance(0.3) {
+		n = leader
+	}
+	w.figures.Faults++
+	fault(w, n)
+}
+
+func (w *world) spring(kind TaskKind) {
+	if fault := w.ambush; fault != nil && kind == w.ambushKind {
+		w.ambush = nil
+		w.after(w.upTo(100*time.Millisecond), func() { w.strike(fault) })
+	}
+}
+
+func (w *world) restart(n *node, d *disk) {
+	if w.kill(n); n == w.current[n.id.Index] {
+		next := w.start(n.id.Index, d)
+		next.side = n.side * w.rand.IntN(2)
+	}
+}
+
+func (w *world) restartDead() {
+	for _, n := range w.current[:w.size] {
+		if n.dead && n.disk.damaged {
+			w.start(n.id.Index, &disk{})
+		} else if n.dead {
+			w.start(n.id.Index, n.disk)
+		}
+	}
+}
+
+func (w *world) reconnect() {
+	w.log("the network heals")
+	w.metaDown = false
+	for _, n := range w.nodes {
+		n.side, n.deaf, n.mute = 0, false, false
+	}
+	w.announce()
+}
+
+func (w *world) maySpoil(n *node) bool {
+	return w.size > 1 && w.spoilt == nil && n == w.current[n.id.Index]
+}
+
+func (w *world) spoilDisk(n *node) {
+	if !w.maySpoil(n) {
+		return
+	}
+	d := disk{log: n.disk.log, damaged: true}
+	if backups := append(w.backups[n.id.Index], disk{}); w.chance(0.9) {
+		d = backups[w.rand.IntN(len(backups))]
+	}
+	w.restart(n, &d)
+	w.spoilt = w.current[n.id.Index]
+}
+
+// replace starts a member on a new machine while the old one still runs, and may not hear of it.
+func (w *world) replace(n *node) {
+	if w.maySpoil(n) {
+		w.pause(n, w.upTo(20*time.Second))
+		w.spoilt = w.start(n.id.Index, &disk{})
+	}
+}

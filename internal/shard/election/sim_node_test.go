@@ -1,0 +1,145 @@
+package election
+
+import (
+	"slices"
+	"time"
+)
+
+// node is one run of a shard node. It is its Member's Env.
+type node struct {
+	*world
+	id     ID
+	member *Member
+	server
+
+	offset      time.Duration
+	rate        float64
+	wakeAt      time.Duration
+	leasedUntil time.Duration
+
+	dead, deaf, mute bool
+	side             int // of a partition; the meta nodes are on side 0
+	pausedUntil      time.Duration
+}
+
+// start runs a member's next incarnation on the given disk.
+func (w *world) start(index int, d *disk) *node {
+	if w.current[index] != nil {
+		w.record.Roster[index]++
+	}
+	n := &node{
+		world: w, id: ID{index, w.record.Roster[index]}, server: server{disk: d},
+		offset: w.upTo(time.Hour), rate: 0.98 + 0.04*w.rand.Float64(),
+	}
+	record := w.record
+	if w.bug == forgetPromises {
+		record.Term = 0
+	}
+	n.member = New(n, n.id, w.size, record, n.clock())
+	n.member.trusted = w.bug == trustAnyDisk
+	w.log("%v starts with %d entries", n.id, len(d.log))
+	w.announce()
+	w.nodes, w.current[index] = append(w.nodes, n), n
+	n.handle(Tick{})
+	return n
+}
+
+func (w *world) kill(n *node) {
+	if n.dead {
+		return
+	}
+	w.log("%v is killed", n.id)
+	n.dead, n.server = true, server{disk: n.disk}
+	w.nodes = slices.DeleteFunc(w.nodes, func(other *node) bool { return other == n })
+	for _, other := range w.nodes {
+		if n.reaches(other) && other.id.Index != n.id.Index {
+			other.later(2*time.Millisecond+w.delay(time.Millisecond), func() { other.handle(Unreachable{n.id.Index}) })
+		}
+	}
+}
+
+// pause stops a node, and leaves its PostgreSQL running.
+func (w *world) pause(n *node, d time.Duration) {
+	w.log("%v pauses for %v", n.id, d)
+	n.pausedUntil = max(n.pausedUntil, w.now+d)
+}
+
+func (n *node) clock() time.Duration { return n.offset + time.Duration(float64(n.now)*n.rate) }
+
+func (n *node) reaches(to *node) bool { return !n.mute && !to.deaf && n.side == to.side }
+
+// later does something in the node's process: not while that is paused, and never once it is dead.
+func (n *node) later(d time.Duration, do func()) {
+	n.after(d, func() {
+		switch {
+		case n.dead:
+		case n.now < n.pausedUntil:
+			n.later(n.pausedUntil-n.now+n.upTo(time.Millisecond), do)
+		default:
+			do()
+		}
+	})
+}
+
+func (n *node) handle(e Event) {
+	if *trace && e != Event(Tick{}) {
+		n.log("%v gets %T%+v", n.id, e, e)
+	}
+	if n.bug == ignoreLeases {
+		n.member.grant.until = 0
+	}
+	n.member.Handle(n.clock(), e)
+	wait := n.member.Wake() - n.clock()
+	if wait <= 0 {
+		n.fail("member %v would spin", n.id)
+	}
+	at := n.now + time.Duration(float64(wait)/n.rate) + time.Microsecond
+	if n.wakeAt > n.now && n.wakeAt <= at {
+		return
+	}
+	n.wakeAt = at
+	n.later(at-n.now, func() {
+		if n.wakeAt == at {
+			n.handle(Tick{})
+		}
+	})
+}
+
+func (n *node) Lease(until time.Duration) { n.leasedUntil = until }
+
+func (n *node) Send(index int, m Message) {
+	if n.bug == discardAnyTime {
+		m.Admission.Covered = true
+	}
+	for _, to := range n.nodes {
+		for again := to.id.Index == index && n.reaches(to); again; again = n.chance(n.lateness) {
+			delay := n.upTo(2 * time.Millisecond)
+			if n.chance(n.lateness) {
+				delay = n.upTo(4 * time.Second)
+			}
+			if !n.chance(n.loss) {
+				to.later(delay, func() { to.handle(m) })
+			}
+		}
+	}
+}
+
+func (n *node) reachesMeta() bool { return !n.metaDown && !n.mute && n.side == 0 }
+
+func (n *node) TakeTerm(from uint64) {
+	n.after(n.delay(10*time.Millisecond), func() {
+		var took TookTerm
+		if n.reachesMeta() {
+			if took.Won = n.record.Term == from; took.Won {
+				n.record.Term++
+				n.figures.Terms++
+				n.announce()
+			}
+			took.Record = n.record
+		}
+		if n.deaf || n.chance(n.loss) {
+			took = TookTerm{}
+		}
+		n.later(n.delay(10*time.Millisecond), func() { n.handle(took) })
+	})
+}
