@@ -66,7 +66,7 @@ func (s *session) addPortal(p *portal) error {
 	for _, other := range s.portals {
 		size += len(other.name) + len(other.bind)
 	}
-	if len(s.portals) >= limits.Portals || size > 2*limits.MessageBytes {
+	if len(s.portals) >= limits.Portals || int64(size) > 2*limits.MessageBytes {
 		return sqlerr.New(sqlerr.CodeLimit, "a session may have at most %d open portals and cursors, with %d bytes of parameters", limits.Portals, 2*limits.MessageBytes)
 	}
 	p.serial = s.tx.serial

@@ -56,7 +56,7 @@ type Limits struct {
 	// Sessions defaults to 50,000.
 	Sessions int
 	// MessageBytes is the longest message: 256 MiB by default.
-	MessageBytes int
+	MessageBytes int64
 	// KeptInput is how much of a transaction's input is kept for replays: 16 MiB by default.
 	KeptInput int64
 	// Each session may have 20,000 prepared Statements with 64 MiB of text, 1,000 Portals and 100,000 Savepoints by default.
@@ -113,7 +113,7 @@ func NewServer(ctx context.Context, config Config) (*Server, error) {
 	config.Limits = config.Limits.withDefaults()
 	srv := &Server{
 		config: config, executor: execute.New(config.Shards), ddl: ddl.NewRunner(config.Txns),
-		reading:  frontend.Limits{Message: config.Limits.MessageBytes, Total: 4 * int64(config.Limits.MessageBytes)},
+		reading:  frontend.Limits{Message: int(config.Limits.MessageBytes), Total: 4 * config.Limits.MessageBytes},
 		defaults: map[string]string{}, sessions: map[uint32]*session{}, lastID: random(),
 	}
 	if _, err := config.Oracle.Tick(ctx); err != nil {

@@ -44,6 +44,8 @@ func (s *session) admit(st *statement) error {
 func (s *session) describeOnShard(st *statement) ([]uint32, pgwire.Message, error) {
 	if s.inTxn {
 		s.join(s.level())
+	} else if s.txn.Started() {
+		s.txn.Begin(txn.Options{}) // or the executor would ask through the transaction that has ended
 	}
 	d, err := s.server.executor.Describe(&s.env, st.plan, st.types)
 	if err != nil {

@@ -1,0 +1,203 @@
+package session
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+// stage forces a conflict at a chosen statement. A rival holds row 1 until the victim waits for it, and
+// then commits, which fails the victim's first attempt at its first statement that writes that row.
+type stage struct {
+	*wire
+	rival, watcher    client
+	retries, restarts int
+}
+
+const (
+	contested = "update rivalry set n = n + 1 where k = 1 returning n"
+	restart   = "E 40001 ERROR: restart transaction:"
+)
+
+func newStage(t *testing.T) *stage {
+	s := &stage{wire: dial(t, cluster.DSNs()[0]), rival: connect(t, 1), watcher: connect(t, 0)}
+	s.watcher.run("delete from rivalry; insert into rivalry select k, 0 from generate_series(1, 9) k")
+	s.retries, s.restarts = s.watcher.stat("silent_retries"), s.watcher.stat("restarts_sent")
+	s.rival.run("begin; update rivalry set n = 100 where k = 1")
+	return s
+}
+
+// conflict lets the rival commit, once the victim has a snapshot and has come to the contested statement.
+func (s *stage) conflict() {
+	s.t.Helper()
+	s.watcher.await(contested, "select query from sluice.sessions where pid = %d and state = 'active'", s.pid)
+	s.rival.run("commit")
+}
+
+func (s *stage) wantCounts(retries, restarts int) {
+	s.t.Helper()
+	gotRetries, gotRestarts := s.watcher.stat("silent_retries")-s.retries, s.watcher.stat("restarts_sent")-s.restarts
+	if gotRetries != retries || gotRestarts != restarts {
+		s.t.Errorf("got %d silent retries and %d restarts, want %d and %d", gotRetries, gotRestarts, retries, restarts)
+	}
+	s.watcher.want("0", "select value from sluice.stats where name = 'early_flushes'")
+}
+
+// first reads on every shard, which fixes the snapshot, and writes, which rules out the 500 ms rule.
+const first = "update rivalry set n = n + 1 where k > 1"
+
+func successor(id string) string {
+	i := strings.LastIndex(id, "-") + 1
+	n, _ := strconv.Atoi(id[i:])
+	return id[:i] + strconv.Itoa(n+1)
+}
+
+func TestRetryBoundary(t *testing.T) {
+	c := connect(t, 0)
+	c.run("create table rivalry (k int primary key, n int); select create_distributed_table('rivalry', 'k')")
+	defer c.run("drop table rivalry")
+	for name, test := range boundaryCases {
+		t.Run(name, func(t *testing.T) { test(t, newStage(t)) })
+	}
+	for _, over := range []int{0, 1} {
+		t.Run(fmt.Sprintf("a result %d bytes over the buffer", over), func(t *testing.T) { atTheBuffer(newStage(t), 1, over) })
+		t.Run(fmt.Sprintf("a batch %d bytes over four buffers", over), func(t *testing.T) { atTheBuffer(newStage(t), 5, over) })
+	}
+}
+
+var boundaryCases = map[string]func(*testing.T, *stage){
+	"before any result": func(t *testing.T, s *stage) {
+		id := s.id
+		s.send("Q " + first + "; " + contested + "; select sluice.transaction_id()")
+		s.conflict()
+		s.expect("C UPDATE 8", "T", "D 101", "C UPDATE 1", "T", "D "+id, "C SELECT 1", "Z I")
+		s.wantCounts(1, 0)
+		s.watcher.want("109", "select sum(n) from rivalry")
+		s.rival.want("committed", "select sluice.transaction_outcome('%s')", id)
+		if s.id != successor(id) {
+			t.Errorf("id %s follows %s", s.id, id)
+		}
+	},
+	"after a row has left": func(_ *testing.T, s *stage) {
+		s.send("Q begin; select n from rivalry where k = 2")
+		s.expect("C BEGIN", "T", "D 0", "C SELECT 1", "Z T")
+		id := s.id
+		s.send("Q "+contested, "Q commit")
+		s.conflict()
+		s.expect(restart, "Z E", "C ROLLBACK", "Z I")
+		s.wantCounts(0, 1)
+		s.rival.want("aborted", "select sluice.transaction_outcome('%s')", id)
+	},
+	"after a row count has left by Flush": func(_ *testing.T, s *stage) {
+		s.send("X "+first, "H")
+		s.until("C UPDATE 8")
+		s.send("X "+contested, "S")
+		s.conflict()
+		s.expect("1", "2", "T", restart, "Z I")
+		s.wantCounts(0, 1)
+		s.watcher.want("100", "select sum(n) from rivalry")
+	},
+	"after a warning has left": func(_ *testing.T, s *stage) {
+		s.send("Q begin; begin")
+		s.until("Z")
+		s.send("Q " + first + "; " + contested)
+		s.conflict()
+		s.expect("C UPDATE 8", restart, "Z E")
+	},
+	"after only replies have left": func(_ *testing.T, s *stage) {
+		s.send("Q begin", "Q set local work_mem = '5MB'; savepoint a", "P first "+first, "DS first", "B portal first", "S")
+		s.expect("C BEGIN", "Z T", "C SET", "C SAVEPOINT", "Z T", "1", "t \x00\x00", "n", "2", "Z T")
+		s.send("E portal", "X "+contested, "X show work_mem", "X rollback to a", "X commit", "S")
+		s.conflict()
+		s.expect("C UPDATE 8", "1", "2", "T", "D 101", "C UPDATE 1", "1", "2", "T", "D 5MB", "C SHOW",
+			"1", "2", "n", "C ROLLBACK", "1", "2", "n", "C COMMIT", "Z I")
+		s.wantCounts(1, 0)
+		s.watcher.want("100", "select sum(n) from rivalry")
+	},
+	"in a pipeline after an earlier commit": func(t *testing.T, s *stage) {
+		id := s.id
+		s.send("X begin", "X update rivalry set n = n + 1000 where k = 2", "X commit", "X "+first, "X "+contested, "S")
+		s.conflict()
+		s.expect("1", "2", "n", "C BEGIN", "1", "2", "n", "C UPDATE 1", "1", "2", "n", "C COMMIT",
+			"1", "2", "n", "C UPDATE 8", "1", "2", "T", "D 101", "C UPDATE 1", "Z I")
+		s.wantCounts(1, 0)
+		s.watcher.want("1109", "select sum(n) from rivalry")
+		s.rival.want("committed", "select sluice.transaction_outcome('%s')", successor(id))
+	},
+	"in a query after an earlier commit, with batches behind it": func(_ *testing.T, s *stage) {
+		s.send("Q begin; update rivalry set n = n + 1000 where k = 2; commit; "+first+"; "+contested, "Q select sum(n) from rivalry")
+		s.conflict()
+		s.expect("C BEGIN", "C UPDATE 1", "C COMMIT", "C UPDATE 8", "T", "D 101", "C UPDATE 1", "Z I", "T", "D 1109", "C SELECT 1", "Z I")
+		s.wantCounts(1, 0)
+	},
+	"from the session's state at its start": func(_ *testing.T, s *stage) {
+		s.send("Q prepare old as select 1; declare held cursor with hold for select k from rivalry order by k")
+		s.until("Z")
+		s.send("Q show application_name; set application_name = later; deallocate old; prepare new as select 2; fetch held; close held; " + first + "; " + contested)
+		s.conflict()
+		s.expect("T", "D ", "C SHOW", "C SET", "C DEALLOCATE", "C PREPARE", "T", "D 1", "C FETCH 1", "C CLOSE CURSOR",
+			"C UPDATE 8", "T", "D 101", "C UPDATE 1", "S application_name\x00later\x00", "Z I")
+		s.wantCounts(1, 0)
+	},
+	"after a small COPY": func(_ *testing.T, s *stage) {
+		s.send("Q copy rivalry from stdin; " + first + "; " + contested)
+		s.until("G")
+		s.send("d 10\t5", "d 11\t5", "c")
+		s.conflict()
+		s.expect("C COPY 2", "C UPDATE 10", "T", "D 101", "C UPDATE 1", "Z I")
+		s.wantCounts(1, 0)
+		s.watcher.want("121", "select sum(n) from rivalry")
+	},
+	"after more input than is kept": func(_ *testing.T, s *stage) {
+		s.send("P - select length($1)", "B - - "+strings.Repeat("x", 17<<20), "E -", "X "+first, "X "+contested, "S")
+		s.conflict()
+		s.expect("1", "2", "D 17825792", "C SELECT 1", "1", "2", "n", "C UPDATE 8", "1", "2", "T", restart, "Z I")
+		s.wantCounts(0, 1)
+	},
+	"with no time for retries": func(_ *testing.T, s *stage) {
+		s.send("Q set sluice.retry_timeout = 0", "Q "+first+"; "+contested)
+		s.conflict()
+		s.expect("C SET", "Z I", "C UPDATE 8", restart, "Z I")
+		s.wantCounts(0, 1)
+	},
+	"after a reader's rows have waited": func(_ *testing.T, s *stage) {
+		s.send("Q select n from rivalry where k = 2; select pg_sleep(1.5) from rivalry where k = 2; " + contested)
+		s.until("D 0") // before the batch can end, since the rival still holds its row
+		s.conflict()
+		got := s.until("Z")
+		if !strings.HasPrefix(got[len(got)-2], restart) {
+			s.t.Fatalf("got %q", got)
+		}
+		s.wantCounts(0, 1)
+	},
+}
+
+// atTheBuffer has results reach a limit, or pass it, ahead of the conflict. With one
+// statement the limit is the buffer's size, and with more it is four times that.
+func atTheBuffer(s *stage, statements, over int) {
+	const buffer, framing = 64 << 10, len("D....nn....") + len("C....SELECT 1.")
+	total := buffer
+	if statements > 1 {
+		total = 4*buffer - len("C....UPDATE 8.")
+	}
+	sql := "Q " + first
+	for ; statements > 0; statements-- {
+		size := total / statements
+		if total -= size; statements == 1 {
+			size += over
+		}
+		sql += fmt.Sprintf("; select repeat('x', %d) from rivalry where k = 2", size-framing)
+	}
+	s.send("Q set sluice.result_buffer = '64kB'")
+	s.until("Z")
+	s.send(sql + "; " + contested)
+	s.conflict()
+	got := s.until("Z")
+	restarted := strings.HasPrefix(got[len(got)-2], restart)
+	if restarted != (over > 0) || slices.Contains(got, "D 101") == restarted || slices.Contains(got[1:], "C UPDATE 8") {
+		s.t.Fatalf("got %.40q", got)
+	}
+	s.wantCounts(1-over, over)
+}

@@ -1,0 +1,86 @@
+package session
+
+import (
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+// restartGateway runs gateway 1 with other flags for one test.
+func restartGateway(t *testing.T, flags ...string) (dsn string) {
+	const name = "gateway-1"
+	if err := cluster.Stop(name); err != nil {
+		t.Fatal(err)
+	}
+	if err := cluster.Start(name, flags...); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := cluster.Kill(name); err != nil {
+			t.Fatal(err)
+		}
+		cluster.Heal(t)
+	})
+	cluster.Heal(t)
+	return cluster.DSNs()[1]
+}
+
+func TestLimits(t *testing.T) {
+	dsn := restartGateway(t, "--max-sessions=3", "--max-prepared-statements=2", "--max-portals=2", "--max-message-size=1MiB",
+		"--max-idle-in-transaction=1s", "--max-transaction-age=3s", "--require-tls=true")
+	w, idle, old := dial(t, dsn), dial(t, dsn), dial(t, dsn)
+	wantRefusal(t, "53300", dsn)
+	wantRefusal(t, "28000", dsn+"?sslmode=disable")
+	idle.send("Q begin")
+	old.send("Q begin; select pg_sleep(100)")
+
+	w.send("P a select 1", "P b select 2", "P c select 3", "S", "CS a", "P c select 3", "S")
+	w.expect("1", "1", "E 54000", "Z I", "3", "1", "Z I")
+	w.send("B a b", "B b b", "B c b", "S")
+	w.expect("2", "2", "E 54000", "Z I")
+	long := "select '" + strings.Repeat("x", 1<<20) + "'"
+	w.send("Q "+long, "B - b", "E -", "X "+long, "X select 3", "S", "Q select 4")
+	w.expect("E 54000", "Z I", "2", "D 2", "C SELECT 1", "E 54000", "Z I", "T", "D 4", "C SELECT 1", "Z I")
+
+	idle.until("E 25P03 FATAL")
+	old.until("E 25P04 FATAL")
+}
+
+func TestDraining(t *testing.T) {
+	c := connect(t, 0)
+	c.run("create table drained (k int)")
+	defer c.run("drop table drained")
+	dsn := restartGateway(t, "--drain-timeout=2s")
+	idle, busy, slow := dial(t, dsn), dial(t, dsn), dial(t, dsn)
+	for i, w := range []*wire{busy, slow} {
+		w.send(fmt.Sprintf("Q begin; insert into drained values (%d)", i))
+		w.until("Z T")
+	}
+	if err := cluster.Signal("gateway-1", syscall.SIGTERM); err != nil {
+		t.Fatal(err)
+	}
+	idle.until("E 57P01 FATAL")
+	busy.send("Q commit")
+	busy.expect("C COMMIT", "Z I")
+	busy.until("E 57P01 FATAL")
+	slow.until("E 57P01 FATAL")
+	c.want("{0}", "select array_agg(k) from drained")
+}
+
+// An id that waits for longer than outcomes are kept must still be usable, and known beforehand.
+func TestIdleSessionsRenewTheirID(t *testing.T) {
+	short := testcluster.Start(t, testcluster.Options{Shards: 1, Gateways: 1, ShardFlags: []string{"--retention=5s"}, GatewayFlags: []string{"--retention=5s"}})
+	c := connectTo(t, short.DSNs()[0])
+	w := dial(t, short.DSNs()[0])
+	first := w.id
+	c.await("f", "select transaction_id = '%s' from sluice.sessions where pid = %d", first, w.pid)
+	w.send("Q select sluice.transaction_id()")
+	id := w.until("Z")[1][len("D "):]
+	if _, key, _ := strings.Cut(first, "-"); id == first || !strings.HasSuffix(id, key) {
+		t.Fatalf("%s was renewed as %s", first, id)
+	}
+	c.want("committed", "select sluice.transaction_outcome('%s')", first)
+}
