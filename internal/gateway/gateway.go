@@ -53,6 +53,8 @@ type Config struct {
 	BufferBytes int64
 	// SpillBytes bounds the same on disk. It defaults to 32 GiB.
 	SpillBytes int64
+	// AdmissionDelay is how long a new transaction may wait for a congested shard. It defaults to 100 ms.
+	AdmissionDelay time.Duration
 	// Retention is how long shards keep outcomes. It defaults to 24 hours.
 	Retention time.Duration
 	// DrainTimeout is how long open transactions may go on once ctx ends. It defaults to 5 seconds.
@@ -106,7 +108,7 @@ func Run(ctx context.Context, cfg Config) error {
 	cfg.Limits.Sessions = cfg.MaxSessions
 	server, err := session.NewServer(ctx, session.Config{
 		Gate: gate, Shards: cluster, Oracle: clock, Schema: schema.New(cluster), Budget: budget,
-		Txns:   txn.NewManager(txn.Config{Shards: cluster, Oracle: clock, Budget: budget, Gate: admit.NewGate(budget)}),
+		Txns:   txn.NewManager(txn.Config{Shards: cluster, Oracle: clock, Budget: budget, Gate: admit.NewGate(budget, cluster.Count(), cfg.AdmissionDelay)}),
 		Limits: cfg.Limits, Retention: cmp.Or(cfg.Retention, 24*time.Hour),
 	})
 	if err == nil {

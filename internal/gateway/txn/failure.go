@@ -113,6 +113,9 @@ func (r *Run) fail(err error) {
 func (r *Run) stop(why error) {
 	r.err = cmp.Or(r.err, why)
 	r.discardAll()
+	if r.unheard > 0 {
+		r.txn.leaveGate()
+	}
 	for _, c := range r.calls {
 		if c.stream != nil && !c.over && (r.txn.doomed || !c.stream.branch) {
 			c.retire()

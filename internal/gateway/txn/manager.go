@@ -78,7 +78,7 @@ type Stat struct {
 
 // Stats returns the gateway's counters.
 func (m *Manager) Stats() []Stat {
-	usage := m.config.Budget.Usage()
+	usage, gate := m.config.Budget.Usage(), m.config.Gate.State()
 	return []Stat{
 		{"silent_retries", m.silentRetries.Load()},
 		{"restarts_sent", m.restartsSent.Load()},
@@ -90,6 +90,8 @@ func (m *Manager) Stats() []Stat {
 		{"commits", m.commits.Load()},
 		{"multi_shard_commits", m.multiShardCommits.Load()},
 		{"unknown_commits", m.unknownCommits.Load()},
+		{"admission_limit", int64(gate.Limit)},
+		{"admission_waiting", int64(gate.Waiting)},
 		{"deadlocks", m.deadlocks.Load()},
 		{"ordered_attempts", m.orderedAttempts.Load()},
 	}

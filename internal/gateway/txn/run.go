@@ -164,10 +164,17 @@ func (c *call) onlyDoneLeft() bool {
 
 // hear notes that a call's shard has taken its snapshot.
 func (r *Run) hear(c *call) {
-	if !c.heard {
-		if c.heard, r.unheard = true, r.unheard-1; r.unheard == 0 && r.unpins && len(r.txn.active) == 1 {
-			r.txn.pinned.Store(0)
-		}
+	if c.heard {
+		return
+	}
+	if c.heard, r.unheard = true, r.unheard-1; r.unheard > 0 {
+		return
+	}
+	if r.unpins && len(r.txn.active) == 1 {
+		r.txn.pinned.Store(0)
+	}
+	if !r.batch.Commit {
+		r.txn.leaveGate()
 	}
 }
 

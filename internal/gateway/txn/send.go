@@ -44,6 +44,8 @@ type Batch struct {
 	More bool
 	// Pauses says that the results may stay open while other batches run, as a cursor's do.
 	Pauses bool
+	// TurnsFirst has a transaction's first batch take its turns before the snapshot, hot or not.
+	TurnsFirst bool
 	// Commit says that Txn.Commit comes next if all statements succeed. Where one shard
 	// decides, the commit then travels with them. The caller still calls Txn.Commit.
 	Commit bool
@@ -97,12 +99,6 @@ func (r *Run) begin() error {
 			return err
 		}
 	}
-	if r.opens {
-		if err := t.start(); err != nil {
-			return err
-		}
-		t.chooseLevel(&r.batch)
-	}
 	var missing []int
 	for i := range r.batch.Statements {
 		shard := r.batch.Statements[i].Shard
@@ -120,6 +116,12 @@ func (r *Run) begin() error {
 		if err := t.connect(r.batch.lane(), missing...); err != nil {
 			return err
 		}
+	}
+	if r.opens {
+		if err := t.start(&r.batch); err != nil {
+			return err
+		}
+		t.chooseLevel(&r.batch)
 	}
 	if err := r.planTurns(); err != nil {
 		return err

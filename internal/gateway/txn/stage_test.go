@@ -64,7 +64,7 @@ func TestMain(m *testing.M) {
 	}
 	budget, cluster := must(boundary.NewBudget(boundary.Config{Memory: 4 << 20, Dir: dir})), shards.New(topo, key)
 	go cluster.Run(ctx)
-	manager = NewManager(Config{Shards: cluster, Oracle: ticks, Budget: budget, Gate: admit.NewGate(budget)})
+	manager = NewManager(Config{Shards: cluster, Oracle: ticks, Budget: budget, Gate: admit.NewGate(budget, shardCount, 0)})
 	code := m.Run()
 	stop()
 	release()

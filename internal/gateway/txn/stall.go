@@ -21,6 +21,7 @@ var errStalled = sqlerr.New("53400", "the client stopped reading a result that i
 // drainWhileStalled moves results off the shards while the session's goroutine is blocked
 // in writing to the client. It stands in for that goroutine until resumed.
 func (t *Txn) drainWhileStalled(resumed <-chan struct{}) {
+	t.leaveGate()
 	for _, r := range t.active {
 		for i := range r.results {
 			r.results[i].lent = nil // left to the collector, since the caller may still be using it

@@ -61,7 +61,7 @@ func (t *Txn) noteConflict(c *call) {
 // one shard after another and before the snapshot. Then it can neither deadlock nor conflict over them.
 func (r *Run) planTurns() error {
 	t := r.txn
-	remembered, hot := len(t.turns), false
+	remembered, hot := len(t.turns), r.batch.TurnsFirst
 	for i := range r.batch.Statements {
 		if s := &r.batch.Statements[i]; s.Turn != 0 && !s.describes() && len(t.savepoints) == 0 && len(t.turns) < maxTurns {
 			t.turns = append(t.turns, turn{s.Shard, s.Turn})

@@ -21,6 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/gateway/admit"
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/timestamp"
@@ -74,6 +75,9 @@ type Txn struct {
 	turns []turn
 	// restarted says that the client was told to run this transaction again, so the next keeps its age.
 	restarted bool
+	// place is held, while atGate, until the first batch has been answered or has committed.
+	place  admit.Place
+	atGate bool
 	attempt
 
 	// mu guards what links touch. The session's goroutine, their only writer, reads id, age and streams without it.
@@ -129,25 +133,6 @@ func (t *Txn) beginAttempt(id txid.Attempt) {
 	t.id, t.probes = id, probeState{}
 }
 
-// start admits the transaction and gives it its age, as its first statement is sent.
-func (t *Txn) start() error {
-	if t.id.N == 0 {
-		if gate := t.manager.config.Gate; t.options.Role != "" && !gate.Open() {
-			if err := t.block(t.options.RetryTimeout, gate.Wait); err != nil {
-				return t.manager.countRefusal(err)
-			}
-		}
-		if age := t.manager.config.Oracle.Last().Tick; !t.restarted {
-			t.mu.Lock()
-			t.age = age
-			t.mu.Unlock()
-		}
-		t.restarted = false
-	}
-	t.startedAt = time.Now()
-	return nil
-}
-
 // Started reports whether a statement has been sent, after which the level cannot change.
 func (t *Txn) Started() bool { return !t.startedAt.IsZero() }
 
@@ -191,6 +176,7 @@ func (t *Txn) Close() {
 func (t *Txn) fail(cause error) error {
 	if len(t.savepoints) > 0 && !IsRestart(cause) {
 		t.failure = cmp.Or(t.failure, cause)
+		t.leaveGate()
 		return cause
 	}
 	return cmp.Or(t.abandon(cause), cause)
@@ -212,5 +198,6 @@ func (t *Txn) abandon(cause error) error {
 		t.streams[len(t.streams)-1].close()
 	}
 	t.pinned.Store(0)
+	t.leaveGate()
 	return err
 }

@@ -1,0 +1,116 @@
+package admit
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/gateway/boundary"
+)
+
+// shard is a model: a few workers behind a first-in, first-out queue. It runs on synctest's clock.
+type shard struct {
+	gate    *Gate
+	number  int
+	workers chan struct{}
+	service time.Duration
+	// silent leaves the queue unreported, as one for a lock is.
+	silent bool
+
+	mu      sync.Mutex
+	took    []time.Duration
+	refused int
+}
+
+func (s *shard) transact() {
+	var place Place
+	defer s.gate.Leave(&place)
+	began := time.Now()
+	verdict, err := s.gate.Enter(&place, []int{s.number})
+	if verdict != nil {
+		err = <-verdict
+	}
+	if err == nil {
+		queued := time.Now()
+		s.workers <- struct{}{}
+		delay := time.Since(queued)
+		time.Sleep(s.service)
+		<-s.workers
+		if !s.silent {
+			s.gate.Report(s.number, delay)
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err != nil {
+		s.refused++
+	} else {
+		s.took = append(s.took, time.Since(began))
+	}
+}
+
+// offer sends load times the shard's capacity for a while, and returns the share of capacity used and the p99.
+func (s *shard) offer(load float64, lasting time.Duration) (used float64, p99 time.Duration) {
+	s.took, s.refused = nil, 0
+	gap := time.Duration(float64(s.service) / float64(cap(s.workers)) / load)
+	began := time.Now()
+	var all sync.WaitGroup
+	for time.Since(began) < lasting {
+		all.Go(s.transact)
+		time.Sleep(gap)
+	}
+	all.Wait()
+	slices.Sort(s.took)
+	return float64(len(s.took)) * float64(s.service) / float64(cap(s.workers)) / float64(time.Since(began)), s.took[len(s.took)*99/100]
+}
+
+func withShards(t *testing.T, test func(t *testing.T, first, second *shard)) {
+	budget, err := boundary.NewBudget(boundary.Config{Dir: t.TempDir()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer budget.Close()
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate(budget, 2, 0)
+		model := func(n int) *shard {
+			return &shard{gate: gate, number: n, workers: make(chan struct{}, 16), service: 4 * time.Millisecond}
+		}
+		test(t, model(0), model(1))
+		time.Sleep(time.Minute)
+		if state := gate.State(); state.Starting != 0 || state.Waiting != 0 || gate.ticking {
+			t.Errorf("at rest: %+v, ticking %v", state, gate.ticking)
+		}
+	})
+}
+
+func TestOverloadKeepsGoodputAndLatency(t *testing.T) {
+	withShards(t, func(t *testing.T, s, other *shard) {
+		if s.offer(0.9, time.Second); s.refused > 0 {
+			t.Errorf("%d refused below capacity", s.refused)
+		}
+		var beside sync.WaitGroup
+		beside.Go(func() {
+			if _, p99 := other.offer(0.5, 3*time.Second); other.refused > 0 || p99 > 150*time.Millisecond {
+				t.Errorf("the other shard had %d refused, and a p99 of %v", other.refused, p99)
+			}
+		})
+		if used, p99 := s.offer(3, 3*time.Second); used < 0.95 || p99 > 250*time.Millisecond || s.refused == 0 {
+			t.Errorf("at three times its capacity: %.2f used, p99 %v, %d refused", used, p99, s.refused)
+		}
+		beside.Wait()
+		if s.offer(0.5, time.Second); s.refused > 0 {
+			t.Errorf("%d refused after the load fell", s.refused)
+		}
+	})
+}
+
+func TestWaitsForLocksRefuseNothing(t *testing.T) {
+	withShards(t, func(t *testing.T, s, _ *shard) {
+		s.silent = true
+		if s.offer(3, time.Second); s.refused > 0 {
+			t.Errorf("%d refused", s.refused)
+		}
+	})
+}
