@@ -47,16 +47,13 @@ func (r *Run) addCopyIn(j *job, p *plan.CopyIn) error {
 	}
 	c := &copyIn{execution: execution{run: r}, plan: p, sql: j.statement.Plan.SQL, partOf: make([]int, r.env.Catalog.Shards)}
 	// Once input has been read, the statement cannot be planned again. So first make sure that
-	// the catalog is current; this also reports an unknown table before the client sends anything.
+	// the catalog is current, and wait for any DDL that is changing the table.
+	probe := "SELECT"
 	if c.relation = r.env.Catalog.RelationByOID(p.Relation); c.relation != nil {
-		columns := make([]string, len(p.Columns))
-		for i, name := range p.Columns {
-			columns[i] = catalog.Quote(name)
-		}
-		probe := "SELECT " + strings.Join(columns, ", ") + " FROM " + c.relation.QualifiedName()
-		if _, err := r.x.describe(&r.env, probe, nil); err != nil {
-			return withoutPosition(err)
-		}
+		probe += " FROM " + c.relation.QualifiedName()
+	}
+	if _, err := r.x.describe(&r.env, probe, nil); err != nil {
+		return withoutPosition(err)
 	}
 	r.env.Txn.Record()
 	j.result, j.continues, j.changed = c, true, true
