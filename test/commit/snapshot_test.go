@@ -1,0 +1,69 @@
+package commit
+
+import (
+	"testing"
+	"time"
+
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+func TestSnapshots(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{Shards: 2, ShardFlags: []string{"--retention=3s"}})
+	reader, writer := cluster.Connect(t, 0), cluster.Connect(t, 1)
+
+	t.Run("a shard reached late is read as of the snapshot, through vacuums", func(t *testing.T) {
+		keys := createItems(t, writer, "late")
+		exec(t, writer, "INSERT INTO late VALUES (%d, 1), (%d, 1)", keys[0][0], keys[1][0])
+		// This writer begins before the snapshot and commits after it.
+		exec(t, writer, "BEGIN; UPDATE late SET n = 2 WHERE k = %d", keys[1][0])
+		exec(t, reader, "BEGIN; SELECT n FROM late WHERE k = %d", keys[0][0])
+		exec(t, writer, "COMMIT")
+		for end := time.Now().Add(2 * time.Second); time.Now().Before(end); {
+			exec(t, writer, "BEGIN; SAVEPOINT a; UPDATE late SET n = n + 1; RELEASE a; COMMIT")
+			exec(t, writer, "VACUUM late")
+		}
+		if n := value[int](t, reader, "SELECT n FROM late WHERE k = $1", keys[1][0]); n != 1 {
+			t.Errorf("read %d, want 1", n)
+		}
+		exec(t, reader, "ROLLBACK")
+	})
+
+	t.Run("a snapshot never reads through an index built after it", func(t *testing.T) {
+		keys := createItems(t, writer, "indexed")
+		exec(t, writer, "INSERT INTO indexed VALUES (%d, 1), (%d, 1)", keys[0][0], keys[1][0])
+		exec(t, reader, "BEGIN; SET LOCAL enable_seqscan = off; SELECT n FROM indexed WHERE k = %d", keys[0][0])
+		exec(t, writer, "UPDATE indexed SET n = 2")
+		exec(t, writer, "CREATE INDEX ON indexed (n)")
+		var n int
+		err := reader.QueryRow(t.Context(), "SELECT count(*) FROM indexed WHERE n = 1").Scan(&n)
+		if code(err) != "40001" && (err != nil || n != 2) {
+			t.Errorf("counted %d with error %v, want 2 or 40001", n, err)
+		}
+		exec(t, reader, "ROLLBACK")
+	})
+
+	t.Run("outcomes expire, and an expired id cannot commit", func(t *testing.T) {
+		keys := createItems(t, writer, "expiring")
+		sleeper := cluster.Connect(t, 0)
+		exec(t, sleeper, "BEGIN; INSERT INTO expiring VALUES (%d, 1)", keys[0][0])
+		id := nextID(writer)
+		exec(t, writer, "INSERT INTO expiring VALUES (%d, 2)", keys[1][0])
+		eventually(t, "the id has expired", func() bool {
+			got := outcome(t, cluster.Connect(t, 0), id)
+			if got == "aborted" {
+				t.Fatal("a committed transaction reads as aborted")
+			}
+			return got == "expired"
+		})
+		time.Sleep(2 * time.Second) // for the other shard's watermark, and the purge
+		if got := outcome(t, cluster.Connect(t, 0), id); got != "expired" {
+			t.Errorf("after the purge the outcome is %s", got)
+		}
+		if err := try(t, sleeper, "COMMIT"); code(err) != "40001" {
+			t.Errorf("committing an expired id: %v, want 40001", err)
+		}
+		if sum := value[int](t, cluster.Connect(t, 0), "SELECT sum(n) FROM expiring"); sum != 2 {
+			t.Errorf("the rows sum to %d, want 2", sum)
+		}
+	})
+}
