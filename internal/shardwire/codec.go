@@ -3,6 +3,7 @@ package shardwire
 import (
 	"encoding/binary"
 	"errors"
+	"time"
 	"unsafe"
 
 	"github.com/sluicedb/sluice/internal/link"
@@ -62,7 +63,7 @@ func (*Done) Kind() link.Kind { return KindDone }
 // Append implements link.Message.
 func (m *Done) Append(b []byte) []byte {
 	b = appendNumbers(b, uint64(m.Failure), m.Turn, m.Clock.Tick, m.Clock.Counter, m.Schema,
-		m.At.Tick, m.At.Counter, bit(m.HasXid), bit(m.Unsettled))
+		m.At.Tick, m.At.Counter, bit(m.HasXid), bit(m.Unsettled), uint64(m.Queued))
 	return appendText(appendText(b, m.Error), m.Rows)
 }
 
@@ -71,7 +72,7 @@ func (m *Done) Decode(payload []byte) error {
 	d := decoder{rest: payload}
 	*m = Done{
 		Failure: Failure(d.number()), Turn: d.number(), Clock: d.timestamp(), Schema: d.number(), At: d.timestamp(),
-		HasXid: d.number() != 0, Unsettled: d.number() != 0, Error: d.bytes(), Rows: d.bytes(),
+		HasXid: d.number() != 0, Unsettled: d.number() != 0, Queued: time.Duration(d.number()), Error: d.bytes(), Rows: d.bytes(),
 	}
 	return d.finish()
 }

@@ -28,7 +28,7 @@ func samples() []decodable {
 		},
 		&Done{
 			Rows: Rows("rows"), Failure: Conflict, Error: []byte("why"), Turn: 1, Clock: timestamp.Timestamp{Tick: 2, Counter: 3},
-			Schema: 4, At: timestamp.Timestamp{Tick: 5, Counter: 6}, HasXid: true, Unsettled: true,
+			Schema: 4, At: timestamp.Timestamp{Tick: 5, Counter: 6}, HasXid: true, Unsettled: true, Queued: 7,
 		},
 		new(Credit(1 << 20)),
 		&Decision{Committed: true, At: timestamp.Timestamp{Tick: 1, Counter: 2}},

@@ -2,6 +2,7 @@ package shardwire
 
 import (
 	"slices"
+	"time"
 
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/timestamp"
@@ -258,6 +259,9 @@ type Done struct {
 	HasXid bool
 	// Unsettled says that the branch has work for Settle.
 	Unsettled bool
+	// Queued is how long the oldest demand for a backend has been waiting, or the first read
+	// in this one's lane. Waits for turns and locks do not count: they are no sign of overload.
+	Queued time.Duration
 }
 
 // Credit lets the peer send that many more bytes for the running Request.

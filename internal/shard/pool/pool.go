@@ -149,6 +149,18 @@ func (p *Pool) Usage() (open, busy, waiting int) {
 	return p.open, busy, waiting
 }
 
+// Queued returns how long the oldest demand, long transfers aside, has been waiting.
+func (p *Pool) Queued() (longest time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, queue := range p.waiting[:Bulk] {
+		if len(queue) > 0 {
+			longest = max(longest, time.Since(queue[0].since))
+		}
+	}
+	return longest
+}
+
 func (p *Pool) admits(class Class) bool {
 	reserve := p.size / 4
 	inUse := p.busy[Begun] + p.busy[Starting] + p.busy[Bulk]

@@ -238,6 +238,7 @@ func (b *branch) answer(f *failure, last bool) {
 		failedAnswer.Inc()
 	}
 	done.Rows, done.HasXid, done.Unsettled, done.Schema = b.rows, b.work.Xid != 0, b.unsettled, t.schema.Load()
+	done.Queued = t.clients.Queued()
 	t.mu.Lock()
 	done.Clock, done.At = t.ledger.Clock(), b.snapshot
 	if b.entry != nil {

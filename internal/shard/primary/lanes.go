@@ -107,7 +107,7 @@ func (t *term) joinLane(b *branch) bool {
 		t.lanes.byKey[key] = l
 		t.rouseWatchdog()
 	}
-	l.queue = append(l.queue, b)
+	l.queue, b.waits.since = append(l.queue, b), time.Now()
 	if l.workers == 0 || len(l.queue) > queuePerWorker*l.workers && l.workers < maxLaneWorkers {
 		t.addWorker(l)
 	}
@@ -132,7 +132,7 @@ func (t *term) work(l *lane) {
 		if backend == nil {
 			backend = t.laneBackend(l.key)
 		}
-		if !t.runBatch(w, backend) && backend != nil {
+		if !t.runBatch(l, w, backend) && backend != nil {
 			t.clients.Put(backend)
 			backend = nil
 		}
@@ -171,7 +171,7 @@ func (t *term) laneBackend(key laneKey) *pool.Backend {
 }
 
 // runBatch answers the batch's reads or hands them on. It reports whether the backend can take another.
-func (t *term) runBatch(w *batch, backend *pool.Backend) bool {
+func (t *term) runBatch(l *lane, w *batch, backend *pool.Backend) bool {
 	t.mu.Lock()
 	if backend == nil || len(w.reads) == 0 {
 		t.handOn(w)
@@ -197,7 +197,10 @@ func (t *term) runBatch(w *batch, backend *pool.Backend) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	w.backend = nil
-	done := shardwire.Done{Clock: t.ledger.Clock(), Schema: t.schema.Load()}
+	done := shardwire.Done{Clock: t.ledger.Clock(), Schema: t.schema.Load(), Queued: t.clients.Queued()}
+	if len(l.queue) > 0 {
+		done.Queued = max(done.Queued, time.Since(l.queue[0].waits.since))
+	}
 	start := 0
 	for i, b := range w.reads {
 		if i >= len(w.ends) || !leased || done.Schema != b.request.Schema || !t.ledger.Undisturbed(b.arrival, b.request.Statements[0].Keys) {

@@ -39,7 +39,7 @@ type term struct {
 	// schema is the schema version, or zero while a commit that changes it is landing.
 	schema       atomic.Uint64
 	schemaChange sync.Mutex
-	roleDefaults string
+	roles        string
 
 	mu         sync.Mutex
 	ledger     *commit.Ledger
@@ -102,16 +102,17 @@ func (t *term) changeSchema(run func()) {
 
 func (t *term) readSchema() error {
 	var version uint64
-	var defaults string
+	var roles string
 	err := t.db.QueryRow(t.ctx, `
-		SELECT version, (SELECT coalesce(string_agg(s::text, '' ORDER BY s::text), '') FROM pg_db_role_setting s)
-		FROM sluice.schema_version`).Scan(&version, &defaults)
+		SELECT version, concat((SELECT array_agg(s::text ORDER BY s::text) FROM pg_db_role_setting s),
+		                       (SELECT array_agg((oid, rolname) ORDER BY oid) FROM pg_roles))
+		FROM sluice.schema_version`).Scan(&version, &roles)
 	if err != nil {
 		return err
 	}
-	// A backend keeps the defaults that its role had when it started.
-	if defaults != t.roleDefaults {
-		t.roleDefaults = defaults
+	// A backend keeps the role, and the defaults, that its name had when it started.
+	if roles != t.roles {
+		t.roles = roles
 		t.clients.Retire()
 	}
 	t.schema.Store(version)
