@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/sluicedb/sluice/internal/gateway/admit"
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
 	"github.com/sluicedb/sluice/internal/gateway/shards"
@@ -37,6 +39,7 @@ type Manager struct {
 func NewManager(c Config) *Manager {
 	m := &Manager{config: c, txns: map[*Txn]struct{}{}}
 	c.Oracle.ReportOldest(m.oldest)
+	_ = prometheus.Register(m) // it fails only for a process's second Manager
 	return m
 }
 
@@ -68,31 +71,4 @@ func (m *Manager) oldest() (oldest timestamp.Timestamp) {
 		}
 	}
 	return oldest
-}
-
-// Stat is one row of sluice.stats.
-type Stat struct {
-	Name  string
-	Value int64
-}
-
-// Stats returns the gateway's counters.
-func (m *Manager) Stats() []Stat {
-	usage, gate := m.config.Budget.Usage(), m.config.Gate.State()
-	return []Stat{
-		{"silent_retries", m.silentRetries.Load()},
-		{"restarts_sent", m.restartsSent.Load()},
-		{"refused", m.refused.Load()},
-		{"buffer_bytes", usage.Memory},
-		{"spilled_bytes", usage.Spilled},
-		{"spilled_bytes_total", usage.EverSpilled},
-		{"early_flushes", usage.EarlyFlushes},
-		{"commits", m.commits.Load()},
-		{"multi_shard_commits", m.multiShardCommits.Load()},
-		{"unknown_commits", m.unknownCommits.Load()},
-		{"admission_limit", int64(gate.Limit)},
-		{"admission_waiting", int64(gate.Waiting)},
-		{"deadlocks", m.deadlocks.Load()},
-		{"ordered_attempts", m.orderedAttempts.Load()},
-	}
 }
