@@ -55,11 +55,11 @@ func play(t *testing.T, dsn string, lines []string) (got []string) {
 // besidePostgres makes table t on Sluice and on a new plain PostgreSQL, and returns the latter's connection string.
 func besidePostgres(t *testing.T) string {
 	plain := plainpg.Start(t)
-	connectTo(t, plain).run("create role sluice login; alter role sluice set default_transaction_isolation = 'repeatable read'; " +
-		"alter role sluice set search_path = public; grant all on schema public to sluice")
+	c := connect(t, 0)
+	connectTo(t, plain).run("create role sluice login; alter role sluice set default_transaction_isolation = 'repeatable read'; "+
+		"alter role sluice set search_path = public; alter role sluice set work_mem = '%s'; grant all on schema public to sluice", c.run("show work_mem"))
 	plain += " user=sluice"
 	connectTo(t, plain).run(createT)
-	c := connect(t, 0)
 	c.run(createT + "; select create_distributed_table('t', 'k')")
 	t.Cleanup(func() { c.run("drop table t") })
 	return plain

@@ -73,11 +73,12 @@ func TestRolesStayApart(t *testing.T) {
 
 func TestSettingsNeitherLeakNorWeaken(t *testing.T) {
 	a, b := connect(t, 0), connect(t, 0)
+	initial := b.run("show work_mem")
 	a.run("set app.tenant = 'a'; set work_mem = '77MB'; set synchronous_commit = off")
 	const settings = "select concat_ws('/', coalesce(current_setting('app.tenant', true), ''), current_setting('work_mem'))"
 	for range 20 {
 		a.want("a/77MB", settings)
-		b.want("/4MB", settings)
+		b.want("/"+initial, settings)
 	}
 	a.want("on", "show synchronous_commit")
 	a.wantError("0A000", "begin isolation level serializable")

@@ -77,6 +77,22 @@ func (s *session) startCursor(p *portal) error {
 	}
 }
 
+// startBound starts the queries that were bound before a statement that may write, since they must not see its work.
+func (s *session) startBound(writer *portal) error {
+	for _, p := range s.portals {
+		if q, ok := p.statement.plan.Statement.(*plan.Query); !ok || p == writer || p.started || q.Command != "SELECT" || q.Modifies {
+			continue
+		}
+		if err := s.runQueue(); err != nil {
+			return err
+		}
+		if err := s.startCursor(p); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // fetch runs FETCH or MOVE. simple says that it came in a Query message.
 func (s *session) fetch(from *portal, f *plan.Fetch, limit int, simple bool) error {
 	cursor, err := s.findPortal("cursor", []byte(f.Name))

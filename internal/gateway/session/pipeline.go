@@ -84,6 +84,11 @@ func (s *session) enqueue(p *portal, limit int, describe bool) error {
 			return err
 		}
 	}
+	if mayWrite(p.statement.plan) {
+		if err := s.startBound(p); err != nil {
+			return err
+		}
+	}
 	next := step{portal: p, limit: limit, describe: describe, held: len(w.held), bound: len(w.held), changes: len(s.replay.journal)}
 	if w.lastBound == p {
 		next.bound = w.boundAt

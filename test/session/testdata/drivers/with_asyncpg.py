@@ -35,7 +35,7 @@ async def main() -> None:
 
     async with asyncpg.create_pool(sys.argv[1], min_size=1, max_size=1) as pool:  # which resets each session that it takes back
         await pool.execute("set work_mem = '9MB'")
-        assert await pool.fetchval("show work_mem") == "4MB"
+        assert await pool.fetchval("show work_mem") != "9MB"
 
 
 asyncio.run(main())
