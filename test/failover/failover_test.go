@@ -1,0 +1,191 @@
+package failover
+
+import (
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/sluicedb/sluice/test/ports"
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+var mount = flag.Bool("mount", false, "run the tests that mount a small file system, which needs root")
+
+func TestOutagesShowNoError(t *testing.T) {
+	for _, outage := range outages {
+		t.Run(outage.name, func(t *testing.T) {
+			s := newScene(t)
+			outage.fault(s)
+			s.awaitFailover()
+			if s.check(); len(s.errors) > 0 {
+				t.Errorf("a client got %v", s.errors[0])
+			}
+		})
+	}
+}
+
+func TestCrashPoints(t *testing.T) {
+	election := (*scene).killPrimary
+	// Only PostgreSQL dies here, so its node takes part in the election that follows.
+	quickElection := func(s *scene) { signal(syscall.SIGKILL, s.primary) }
+	handover := func(s *scene) { _ = s.switchTo(s.first) } // fails, or not, with the crash
+	rewind := func(s *scene) { s.diverge(); s.must(cluster.Start(s.primary.Name)) }
+	newCopy := func(s *scene) { s.empty(s.first); s.must(cluster.Start(s.first.Name)) }
+	for _, c := range []struct {
+		point string
+		cause func(*scene)
+	}{
+		{"term-taken", election}, {"fenced", quickElection}, {"appointed", quickElection}, {"history-written", quickElection},
+		{"promoted", election}, {"standby-admitted", quickElection}, {"standby-attached", quickElection},
+		{"barrier-committed", quickElection}, {"published", quickElection}, {"handed-over", handover},
+		{"rewind-marked", rewind}, {"rewind-copied", rewind},
+		{"data-discarded", newCopy}, {"data-made", newCopy}, {"data-complete", newCopy},
+	} {
+		t.Run(c.point, func(t *testing.T) {
+			s := newScene(t)
+			crashed := cluster.CrashAt(t, c.point)
+			c.cause(s)
+			await(t, "the crash", crashed)
+			time.Sleep(100 * time.Millisecond) // for the process to be gone
+			s.check()
+		})
+	}
+}
+
+func TestDivergedPrimaryIsRewound(t *testing.T) {
+	s := newScene(t)
+	log := s.log(s.primary)
+	s.diverge()
+	cluster.Heal(t)
+	if since := log(); !strings.Contains(since, "rejoining ended") || strings.Contains(since, "cannot rewind") {
+		t.Errorf("it was not rewound:\n%s", since)
+	}
+	s.must(s.switchTo(s.primary))
+	s.check()
+}
+
+// The writes are on the primary and on one standby. That standby then gets its
+// old disk back, so together with the other it would form a quorum without them.
+func TestOldDiskDoesNotCount(t *testing.T) {
+	s := newScene(t)
+	dir, old := cluster.NodeDir(s.first.Name), filepath.Join(t.TempDir(), "old")
+	s.must(cluster.Kill(s.first.Name))
+	s.must(os.RemoveAll(filepath.Join(dir, "postgres", "run"))) // a socket cannot be copied
+	s.must(os.CopyFS(old, os.DirFS(dir)))                       // which loses owners and modes
+	cluster.Heal(t)
+
+	signal(syscall.SIGSTOP, s.second)
+	s.awaitCommits()
+	s.must(cluster.Kill(s.primary.Name, s.first.Name))
+	signal(syscall.SIGKILL, s.second)
+	s.must(os.RemoveAll(dir))
+	s.must(os.Rename(old, dir))
+	s.must(cluster.Start(s.first.Name))
+	s.expectNoPrimary()
+	s.check()
+}
+
+func TestEverythingKilledAndThePrimarysDiskLost(t *testing.T) {
+	s := newScene(t)
+	s.must(cluster.Kill(s.primary.Name, s.first.Name, s.second.Name, "meta-a", "meta-b", "meta-c"))
+	s.empty(s.primary)
+	s.check()
+}
+
+func TestMemberFarBehindTakesANewCopy(t *testing.T) {
+	s := newScene(t)
+	s.must(cluster.Stop(s.first.Name))
+	conn := cluster.Connect(t, 0)
+	for range 8 {
+		_, err := conn.Exec(t.Context(), "INSERT INTO rows SELECT -i, repeat('x', 1000) FROM generate_series(1, 10000) i; DELETE FROM rows WHERE id < 0")
+		s.must(err)
+	}
+	since := s.log(s.first)
+	cluster.Heal(t)
+	if !strings.Contains(since(), "no longer has the WAL") {
+		t.Errorf("the primary kept more WAL than its limit:\n%s", since())
+	}
+	s.must(s.switchTo(s.first))
+	s.check()
+}
+
+func TestMemberIsReplacedOnANewAddress(t *testing.T) {
+	s := newScene(t)
+	var args []string
+	for _, n := range cluster.Nodes() {
+		if n.Name == s.first.Name {
+			args = cluster.Args(n)
+		}
+	}
+	port, dir := ports.For(t, 3), t.TempDir()
+	s.first.Addr = ports.Addr(port)
+	replacement := exec.Command(cluster.Program, append(args, "--data-dir="+dir,
+		"--addr="+s.first.Addr, "--pg-addr="+ports.Addr(port+1), "--http-addr="+ports.Addr(port+2))...)
+	replacement.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	s.must(replacement.Start())
+	defer func() { _, _ = replacement.Process.Kill(), replacement.Wait() }()
+
+	await(t, "the old node to stop", func() bool { return cluster.PID(s.first.Name) == 0 })
+	await(t, "a switch to the new node", func() bool { return s.switchTo(s.first) == nil })
+	s.awaitCommits()
+	out, _ := exec.CommandContext(t.Context(), cluster.Program, args...).CombinedOutput()
+	if !strings.Contains(string(out), "has moved to "+s.first.Addr) {
+		t.Errorf("the old node, started again, said:\n%s", out)
+	}
+	s.empty(s.first) // which moves it back
+	s.check()
+}
+
+func TestShardOfOneRestartsAndRefusesAnEmptyDisk(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Replicas: 1, Gateways: 1})
+	s := &scene{load: startLoad(t, c), primary: c.Primary(t, 0)}
+	s.must(syscall.Kill(s.primary.PostgresPID, syscall.SIGKILL))
+	s.awaitCommits()
+	s.must(c.Kill(s.primary.Name))
+	s.check()
+
+	s.must(c.Kill(s.primary.Name))
+	s.must(os.RemoveAll(c.NodeDir(s.primary.Name)))
+	s.must(c.Start(s.primary.Name))
+	await(t, "a report of the loss", func() bool {
+		n, _ := c.Status(t.Context()).Node(s.primary.Name)
+		return strings.Contains(n.Problem, "no member has the shard's data") && !n.Primary
+	})
+}
+
+func TestFullDisk(t *testing.T) {
+	if !*mount {
+		t.Skip("needs -mount")
+	}
+	s := newScene(t)
+	dir := cluster.NodeDir(s.first.Name)
+	s.must(cluster.Kill(s.first.Name))
+	s.must(syscall.Mount("tmpfs", dir, "tmpfs", 0, "size=300m"))
+	t.Cleanup(func() {
+		s.must(cluster.Kill(s.first.Name))
+		s.must(syscall.Unmount(dir, syscall.MNT_DETACH))
+	})
+	cluster.Heal(t)
+	s.must(s.switchTo(s.first))
+	s.recast()
+
+	filler := filepath.Join(dir, "filler")
+	if os.WriteFile(filler, make([]byte, 300<<20), 0o600) == nil {
+		t.Fatal("the disk is not full")
+	}
+	s.awaitFailover()
+	s.must(cluster.Kill(s.primary.Name))
+	s.must(cluster.Start(s.primary.Name))
+	time.Sleep(2 * time.Second)
+	s.awaitCommits()
+	s.must(os.Remove(filler))
+	s.awaitCaughtUp(s.primary)
+	s.must(s.switchTo(s.primary))
+	s.awaitCommits()
+	s.check("53100") // until the handover
+}

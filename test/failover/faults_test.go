@@ -1,0 +1,168 @@
+package failover
+
+import (
+	"os"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/link"
+	"github.com/sluicedb/sluice/internal/shard"
+	"github.com/sluicedb/sluice/internal/tools/health"
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+var cluster *testcluster.Cluster
+
+func TestMain(m *testing.M) {
+	testcluster.Main(m, &cluster, testcluster.Options{
+		Shards: 1, Replicas: 3, Gateways: 1, CrashPoints: true, ShardFlags: []string{"--max-wal-mb=32"},
+	})
+}
+
+// scene is a healthy shard under load, with its members named by their roles at the start.
+type scene struct {
+	*load
+	primary, first, second health.Node
+}
+
+func newScene(t testing.TB) *scene {
+	t.Helper()
+	cluster.Heal(t)
+	s := &scene{load: startLoad(t, cluster)}
+	s.recast()
+	return s
+}
+
+func (s *scene) recast() {
+	s.primary = cluster.Primary(s.t, 0)
+	standbys := slices.DeleteFunc(cluster.Status(s.t.Context()).Nodes, func(n health.Node) bool {
+		return n.Role != health.Shard || n.Name == s.primary.Name
+	})
+	s.first, s.second = standbys[0], standbys[1]
+}
+
+func (s *scene) must(err error) {
+	s.t.Helper()
+	if err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+func (s *scene) status(n health.Node) health.Node {
+	now, _ := cluster.Status(s.t.Context()).Node(n.Name)
+	return now
+}
+
+func (s *scene) awaitCaughtUp(n health.Node) {
+	s.t.Helper()
+	await(s.t, n.Name+" to catch up", func() bool { return s.status(n).CaughtUp })
+}
+
+// log returns a way to read what a member logs from now on.
+func (s *scene) log(n health.Node) func() string {
+	read := func() string {
+		text, err := os.ReadFile(cluster.LogFile(n.Name))
+		s.must(err)
+		return string(text)
+	}
+	before := len(read())
+	return func() string { return read()[before:] }
+}
+
+// signal sends a signal to all the processes of the members' PostgreSQL.
+func signal(sig syscall.Signal, members ...health.Node) {
+	for _, n := range members {
+		for _, pid := range cluster.PostgresPIDs(n.Name) {
+			_ = syscall.Kill(pid, sig) // it may have just ended
+		}
+	}
+}
+
+func (s *scene) killPrimary() { s.must(cluster.Kill(s.primary.Name)) }
+
+func (s *scene) switchTo(n health.Node) error {
+	dialer := link.NewDialer(cluster.Secret)
+	defer dialer.Close()
+	return shard.Switch(s.t.Context(), dialer, n.Addr)
+}
+
+// diverge kills the primary when it holds commits that no standby got, and returns once another serves.
+func (s *scene) diverge() {
+	signal(syscall.SIGSTOP, s.first, s.second)
+	time.Sleep(200 * time.Millisecond)
+	s.killPrimary()
+	signal(syscall.SIGKILL, s.first, s.second)
+	s.awaitCommits()
+}
+
+func (s *scene) empty(n health.Node) {
+	s.must(cluster.Kill(n.Name))
+	s.must(os.RemoveAll(cluster.NodeDir(n.Name)))
+}
+
+// expectNoPrimary checks that the shard commits nothing for longer than an election takes.
+func (s *scene) expectNoPrimary() {
+	s.t.Helper()
+	time.Sleep(2 * time.Second)
+	if n, ok := cluster.Status(s.t.Context()).Primary(0); ok {
+		s.t.Fatalf("%s serves", n.Name)
+	}
+}
+
+// outages are the faults that must cost one failover and no error.
+var outages = []struct {
+	name  string
+	fault func(*scene)
+}{
+	{"node killed", (*scene).killPrimary},
+	{"postmaster killed", func(s *scene) { s.must(syscall.Kill(s.primary.PostgresPID, syscall.SIGKILL)) }},
+	{"node paused", func(s *scene) { s.must(cluster.Signal(s.primary.Name, syscall.SIGSTOP)) }},
+	{"PostgreSQL paused", func(s *scene) { signal(syscall.SIGSTOP, s.primary) }},
+	{"node stopped", func(s *scene) { s.must(cluster.Stop(s.primary.Name)) }},
+	{"switch", func(s *scene) {
+		s.must(s.switchTo(s.second))
+		if !s.status(s.second).Primary {
+			s.t.Errorf("%s is not the primary", s.second.Name)
+		}
+	}},
+}
+
+func (s *scene) awaitFailover() {
+	s.t.Helper()
+	dialer := link.NewDialer(cluster.Secret)
+	defer dialer.Close()
+	await(s.t, "another primary", func() bool {
+		return slices.ContainsFunc([]health.Node{s.first, s.second}, func(n health.Node) bool {
+			status, _ := shard.AskStatus(s.t.Context(), dialer, n.Addr)
+			return status.Primary
+		})
+	})
+	s.awaitCommits()
+}
+
+// BenchmarkOutage measures the longest time between two commits. Run it with -benchtime=20x.
+func BenchmarkOutage(b *testing.B) {
+	for _, outage := range outages {
+		b.Run(outage.name, func(b *testing.B) {
+			s := newScene(b)
+			var gaps []time.Duration
+			for b.Loop() {
+				s.recast()
+				s.gap()
+				outage.fault(s)
+				s.awaitFailover()
+				gaps = append(gaps, s.gap())
+				cluster.Heal(b)
+				s.awaitCaughtUp(s.primary)
+				time.Sleep(time.Second + time.Duration(len(gaps))*37*time.Millisecond)
+			}
+			s.check()
+			slices.Sort(gaps)
+			b.ReportMetric(float64(gaps[len(gaps)/2].Milliseconds()), "median-ms")
+			b.ReportMetric(float64(gaps[len(gaps)-1].Milliseconds()), "worst-ms")
+			b.ReportMetric(0, "ns/op")
+		})
+	}
+}
