@@ -1,14 +1,155 @@
-// Package verify is `sluice verify`.
+// Package verify is `sluice verify`: it starts a cluster of its own, breaks it
+// under load, and checks what the clients saw against every promise.
+//
+// The three parts know nothing of each other: clients records, faults breaks,
+// and history judges.
 package verify
 
 import (
+	"context"
 	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/sluicedb/sluice/internal/tools/local"
+	"github.com/sluicedb/sluice/internal/tools/verify/faults"
 )
+
+type options struct {
+	spec               local.Spec
+	dir, json          string
+	dsns, faults       []string
+	duration           time.Duration
+	count              int
+	clients, exporters int
+	seed               uint64
+	keep, sandboxed    bool
+
+	kinds    []faults.Kind
+	out, log io.Writer
+}
 
 // Command returns `sluice verify`.
 func Command() *cobra.Command {
-	return &cobra.Command{Use: "verify", Short: "Check the promises while nodes fail",
-		RunE: func(*cobra.Command, []string) error { return errors.New("not built yet") }}
+	o := &options{}
+	var names []string
+	for _, kind := range faults.Kinds {
+		names = append(names, kind.Name)
+	}
+	cmd := &cobra.Command{
+		Use:   "verify",
+		Short: "Check every promise on a cluster of its own, while nodes fail",
+		Long: `Start a new cluster, record what clients send and get back while seeded faults
+strike it, and check the record against each promise.
+
+Partitions and full disks happen inside namespaces made for the run, and need root
+and iproute2. Without root they are left out.
+
+Faults: ` + strings.Join(names, ", ") + ".",
+		Example: `  sluice verify --duration 5m
+  sluice verify --faults kill-primary --count 20
+  sluice verify --dsn postgres://... --dsn postgres://...   # a running cluster; bring your own faults`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if o.count > 0 && !cmd.Flags().Changed("duration") {
+				o.duration = time.Duration(o.count) * 20 * time.Second
+			}
+			o.out, o.log = cmd.OutOrStdout(), cmd.ErrOrStderr()
+			return o.run(cmd.Context())
+		},
+	}
+	f := cmd.Flags()
+	f.DurationVar(&o.duration, "duration", time.Minute, "how long to go on injecting faults")
+	f.IntVar(&o.count, "count", 0, "stop after this many faults")
+	f.StringSliceVar(&o.faults, "faults", []string{"all"}, "the faults to inject: names, beginnings of names such as kill, all or none")
+	f.Uint64Var(&o.seed, "seed", 0, "seed of the faults and the load (default: a new one)")
+	f.IntVar(&o.clients, "clients", 24, "clients that run short transactions")
+	f.IntVar(&o.exporters, "exporters", 2, "clients that stream large results")
+	f.IntVar(&o.spec.Shards, "shards", 4, "the number of shards")
+	f.IntVar(&o.spec.Replicas, "replicas", 3, "the members of each shard: 3, or 1")
+	f.IntVar(&o.spec.Gateways, "gateways", 2, "the number of gateways")
+	f.IntVar(&o.spec.Port, "port", 17543, "the first of the cluster's ports")
+	f.StringVar(&o.spec.PostgresBin, "pg-bin", "", "the `directory` of PostgreSQL's programs")
+	f.StringArrayVar(&o.spec.ShardFlags, "shard-flag", []string{"--shared-buffers=32MB", "--max-wal-mb=256"}, "a flag for the shard nodes, as --name=value")
+	f.StringArrayVar(&o.spec.GatewayFlags, "gateway-flag", nil, "a flag for the gateways, as --name=value")
+	f.StringVar(&o.dir, "dir", "", "make the cluster's own directory inside this `directory` (default: the temporary one)")
+	f.BoolVar(&o.keep, "keep", false, "keep the logs and the record even if every check passes")
+	f.StringArrayVar(&o.dsns, "dsn", nil, "check a running database through this connection `string`, with no faults; may be repeated")
+	f.StringVar(&o.json, "json", "", "also write the report to this `file` as JSON")
+	f.BoolVar(&o.sandboxed, "sandboxed", false, "")
+	f.Lookup("sandboxed").Hidden = true
+	return cmd
+}
+
+func (o *options) run(ctx context.Context) error {
+	if o.clients < 1 || o.exporters < 0 || o.count < 0 || o.duration <= 0 || o.duration > 48*time.Hour {
+		return errors.New("--clients, --exporters, --count or --duration is out of range")
+	}
+	if o.seed == 0 {
+		o.seed = uint64(rand.Uint32())
+	}
+	if len(o.dsns) == 0 {
+		if err := o.chooseKinds(); err != nil {
+			return err
+		}
+	}
+	if !o.sandboxed && slices.ContainsFunc(o.kinds, func(k faults.Kind) bool { return k.Needs&faults.NeedsSandbox != 0 }) {
+		return o.restartInSandbox(ctx)
+	}
+	return o.verify(ctx)
+}
+
+func (o *options) chooseKinds() error {
+	var lacking faults.Needs
+	if o.spec.Replicas == 1 {
+		lacking |= faults.NeedsReplicas
+	}
+	if os.Geteuid() != 0 {
+		lacking |= faults.NeedsSandbox
+	}
+	var leftOut []string
+	for _, name := range o.faults {
+		before := len(o.kinds)
+		exact := slices.ContainsFunc(faults.Kinds, func(k faults.Kind) bool { return k.Name == name })
+		for _, kind := range faults.Kinds {
+			switch chosen := name == "all" || kind.Name == name || !exact && strings.HasPrefix(kind.Name, name); {
+			case chosen && kind.Needs&lacking == 0:
+				o.kinds = append(o.kinds, kind)
+			case chosen:
+				leftOut = append(leftOut, kind.Name)
+			}
+		}
+		if len(o.kinds) == before && name != "none" {
+			return fmt.Errorf("there is no fault %q, or it needs root or three replicas; see --help", name)
+		}
+	}
+	if len(leftOut) > 0 && !o.sandboxed {
+		fmt.Fprintln(o.log, "left out, for want of root or three replicas:", strings.Join(leftOut, ", "))
+	}
+	return nil
+}
+
+// restartInSandbox runs the same command again, in namespaces of its own.
+func (o *options) restartInSandbox(ctx context.Context) error {
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	cmd := exec.CommandContext(ctx, program, append(os.Args[1:], "--sandboxed")...)
+	cmd.Stdout, cmd.Stderr = o.out, o.log
+	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
+	faults.Isolate(cmd)
+	if err := cmd.Start(); err != nil {
+		return fmt.Errorf("partitions and full disks need namespaces, which could not be made; choose other --faults: %w", err)
+	}
+	return cmd.Wait()
 }

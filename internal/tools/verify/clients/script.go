@@ -1,0 +1,164 @@
+package clients
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/tools/client"
+	"github.com/sluicedb/sluice/internal/tools/verify/history"
+)
+
+const (
+	// malformed stands for a SQLSTATE where the replies made no sense.
+	malformed = "malformed"
+
+	cellColumns = "id, version, writer, balance"
+	update      = "UPDATE verify_cells SET version = version + 1, writer = $1, writers = writers || $1::bigint"
+)
+
+var (
+	writeCell  = client.NewStatement(update + ", balance = balance + $2 WHERE id = $3 RETURNING " + cellColumns)
+	writeThree = client.NewStatement(update + " WHERE id IN ($2, $3, $4) RETURNING " + cellColumns)
+	readCell   = client.NewStatement("SELECT " + cellColumns + " FROM verify_cells WHERE id = $1")
+	readRange  = client.NewStatement("SELECT " + cellColumns + " FROM verify_cells WHERE id >= $1 AND id < $2")
+	sumRange   = client.NewStatement("SELECT count(*), sum(balance) FROM verify_cells WHERE id >= $1 AND id < $2")
+)
+
+// step is one statement of a script, which is one transaction or a pipeline of two.
+type step struct {
+	txn       *history.Txn
+	statement *client.Statement
+	args      []int64
+	// wait ends a batch here, and pause is slept after its answer.
+	wait  bool
+	pause time.Duration
+	// ends marks the COMMIT, or an autocommit statement.
+	ends bool
+}
+
+// play runs a script and fills in its transactions.
+func (w *worker) play(conn *client.Conn, script []step) {
+	for len(script) > 0 {
+		n := len(script)
+		if i := slices.IndexFunc(script, func(s step) bool { return s.wait }); i >= 0 {
+			n = i + 1
+		}
+		batch := script[:n]
+		for _, s := range batch {
+			conn.Add(s.statement, s.args...)
+			if s.ends && len(s.txn.Keys) > 1 {
+				w.committing.Store(&s.txn.Keys)
+			}
+		}
+		sent := w.Now()
+		results, err := conn.Send()
+		answered := w.Now()
+		if err == nil && len(results) != len(batch) {
+			err = errors.New(strconv.Itoa(len(results)) + " results for " + strconv.Itoa(len(batch)) + " statements")
+		}
+		for i, s := range batch {
+			s.txn.LastSent, s.txn.End = sent, answered
+			if i < len(results) {
+				s.note(results[i], sent, answered)
+				// An autocommit statement commits at the Sync, after its own reply.
+				if s.ends && (err == nil || s.statement == client.Commit && results[i].Complete) {
+					s.txn.Outcome = history.Committed
+				}
+			}
+		}
+		if err != nil {
+			fail(script, n, err)
+			_ = conn.Rollback() // a failure loses the connection, which ends the transaction too
+			return
+		}
+		time.Sleep(batch[n-1].pause)
+		script = script[n:]
+	}
+}
+
+// fail ends the transactions that had not committed. The first sent steps have gone to the server.
+func fail(script []step, sent int, err error) {
+	first := true
+	for i, s := range script {
+		if !s.ends || s.txn.Outcome == history.Committed {
+			continue
+		}
+		s.txn.Outcome = history.Aborted
+		if first || errors.Is(err, client.ErrLost) {
+			describe(s.txn, err)
+			if i < sent && (s.txn.Code == history.LostConnection || s.txn.Code == sqlerr.CodeUnknown || s.txn.Code == malformed) {
+				s.txn.Outcome = history.Unknown
+			}
+		} else {
+			s.txn.ID = "" // the server skipped it, so the session's next transaction gets this id
+		}
+		first = false
+	}
+}
+
+func describe(t *history.Txn, err error) {
+	t.Code, t.Error = malformed, err.Error()
+	if e, ok := errors.AsType[*pgconn.PgError](err); errors.Is(err, client.ErrLost) {
+		t.Code = history.LostConnection
+	} else if ok {
+		t.Code, t.Error = e.Code, e.Message
+	}
+}
+
+func (s step) note(result client.Result, sent, answered history.Time) {
+	record := history.Statement{Sent: sent, Answered: answered, Complete: result.Complete, Expected: 1}
+	var asked func(key int64) bool
+	switch s.statement {
+	case readCell:
+		asked = func(key int64) bool { return key == s.args[0] }
+	case writeCell:
+		record.Write, asked = true, func(key int64) bool { return key == s.args[2] }
+	case writeThree:
+		record.Write, record.Expected, asked = true, 3, func(key int64) bool { return slices.Contains(s.args[1:], key) }
+	case readRange:
+		record.Expected, asked = s.args[1]-s.args[0], func(key int64) bool { return key >= s.args[0] && key < s.args[1] }
+	case sumRange:
+		record.Expected = s.args[1] - s.args[0]
+		for _, row := range result.Rows {
+			record.Rows, record.Sum = record.Rows+row.Int(0), row.Int(1)
+		}
+		s.txn.Statements = append(s.txn.Statements, record)
+		return
+	default:
+		return
+	}
+	for _, row := range result.Rows {
+		cell := cellOf(row)
+		record.Rows++
+		record.Sum += row.Int(3)
+		switch {
+		case !asked(cell.Key):
+			record.Misplaced++
+		case slices.ContainsFunc(record.Cells, func(c history.Cell) bool { return c.Key == cell.Key }):
+			record.Repeated++
+		default:
+			record.Cells = append(record.Cells, cell)
+		}
+	}
+	s.txn.Statements = append(s.txn.Statements, record)
+}
+
+func cellOf(row client.Row) history.Cell {
+	return history.Cell{Key: row.Int(0), Version: int32(row.Int(1)), Writer: int32(row.Int(2))}
+}
+
+// nextID predicts the id that a session gives to its transaction after this one.
+func nextID(id string) string {
+	at := strings.LastIndexByte(id, '-') + 1
+	n, err := strconv.ParseUint(id[at:], 10, 64)
+	if err != nil {
+		return ""
+	}
+	return id[:at] + strconv.FormatUint(n+1, 10)
+}

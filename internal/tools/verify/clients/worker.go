@@ -1,0 +1,223 @@
+package clients
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/tools/client"
+	"github.com/sluicedb/sluice/internal/tools/verify/history"
+)
+
+const (
+	maxSpan = 8
+	// homeEvery is how often a client goes back to its own gateway, so that one that was restarted gets load again.
+	homeEvery = 2 * time.Second
+)
+
+// worker is one client, with a second session on another gateway.
+type worker struct {
+	*Load
+	index       int
+	rand        *rand.Rand
+	home, other client.Session
+	// writing is its latest writing transaction, for the probers.
+	writing atomic.Pointer[named]
+
+	current int64     // the generation
+	byShard [][]int64 // its cells
+}
+
+// named is what a lookup needs to know of a transaction.
+type named struct {
+	n  int64
+	id string
+}
+
+func (l *Load) newWorker(index int) *worker {
+	return &worker{Load: l, index: index, rand: l.random(index), current: -1}
+}
+
+func (w *worker) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		w.home, w.other = w.session(w.index), w.session(w.index+1)
+		w.home.Literal = w.rand.IntN(5) == 0
+		for until := w.Now() + homeEvery; w.Now() < until && ctx.Err() == nil; {
+			w.followGeneration()
+			w.act(ctx)
+		}
+		w.home.Close()
+		w.other.Close()
+	}
+}
+
+func (w *worker) followGeneration() {
+	if generation := w.generation(); generation != w.current {
+		w.current, w.byShard = generation, make([][]int64, w.env.Layout.Shards)
+		for key := generation * w.width; key < (generation+1)*w.width; key++ {
+			shard := w.env.Layout.ShardOf(key)
+			w.byShard[shard] = append(w.byShard[shard], key)
+		}
+		w.byShard = slices.DeleteFunc(w.byShard, func(keys []int64) bool { return len(keys) == 0 })
+	}
+}
+
+func (w *worker) act(ctx context.Context) {
+	first, end := w.current*w.width, (w.current+1)*w.width
+	switch percent := w.rand.IntN(100); {
+	case percent < 35:
+		script := w.transfer(w.rand.IntN(2) == 0)
+		if w.submit(ctx, &w.home, script) && w.rand.IntN(2) == 0 {
+			keys := script[0].txn.Keys
+			w.submit(ctx, &w.other, w.alone("read on another gateway", readCell, keys[w.rand.IntN(len(keys))]))
+		}
+	case percent < 40:
+		earlier, later := w.transfer(true), w.transfer(true)
+		later[0].txn.Follows = earlier[0].txn.N
+		w.submit(ctx, &w.home, append(earlier, later...))
+	case percent < 52:
+		w.submit(ctx, &w.home, w.autocommitWrite(percent < 48))
+	case percent < 70:
+		w.submit(ctx, &w.home, w.visit())
+	case percent < 85:
+		for i, key := range w.targets() {
+			w.submit(ctx, []*client.Session{&w.home, &w.other}[i%2*(percent%2)], w.alone("autocommit read", readCell, key))
+		}
+	case percent < 96:
+		w.submit(ctx, &w.home, w.alone("sum", sumRange, first, end))
+	default:
+		w.submit(ctx, &w.home, w.alone("scan", readRange, first, end))
+	}
+}
+
+// submit plays a script and records it. It reports whether the first transaction committed.
+func (w *worker) submit(ctx context.Context, session *client.Session, script []step) bool {
+	conn, err := session.Conn(ctx)
+	if err != nil {
+		return false
+	}
+	var txns []*history.Txn
+	id, start := string(conn.TransactionID()), w.Now()
+	for _, s := range script {
+		if s.ends {
+			s.txn.ID, s.txn.Gateway, s.txn.Start = id, session.At, start
+			txns, id = append(txns, s.txn), nextID(id)
+		}
+	}
+	if first := txns[0]; len(first.Keys) > 0 {
+		w.writing.Store(&named{first.N, first.ID})
+	}
+	w.play(conn, script)
+	w.record(txns...)
+	for _, t := range txns {
+		if t.Outcome == history.Unknown && len(t.Keys) > 0 && t.ID != "" {
+			w.lookUp(ctx, session, named{t.N, t.ID})
+		}
+	}
+	if txns[0].Code != "" {
+		time.Sleep(time.Millisecond)
+	}
+	return txns[0].Outcome == history.Committed
+}
+
+func (w *worker) newTxn(kind string) *history.Txn {
+	return &history.Txn{N: w.numbers.Add(1), Kind: kind, Generation: w.current}
+}
+
+func (w *worker) alone(kind string, statement *client.Statement, args ...int64) []step {
+	return []step{{txn: w.newTxn(kind), statement: statement, args: args, ends: true}}
+}
+
+// cells picks so many cells, on different shards as far as there are shards.
+func (w *worker) cells(count int) (keys []int64) {
+	for shard := w.rand.IntN(len(w.byShard)); len(keys) < count; shard++ {
+		on := w.byShard[shard%len(w.byShard)]
+		if key := on[w.rand.IntN(len(on))]; !slices.Contains(keys, key) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// targets returns cells to read, in random order: those of a transfer that is committing, if there is one.
+func (w *worker) targets() []int64 {
+	keys := w.cells(3)
+	if latest := w.committing.Load(); latest != nil && (*latest)[0]/w.width == w.current {
+		keys = slices.Clone(*latest)
+	}
+	w.rand.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
+	return keys
+}
+
+// explicit wraps steps in BEGIN and COMMIT, one time in four at READ COMMITTED.
+func (w *worker) explicit(t *history.Txn, pipelined bool, steps []step) []step {
+	begin := client.BeginSnapshot
+	if t.PerStatement = w.rand.IntN(4) == 0; t.PerStatement {
+		begin, t.Kind = client.BeginReadCommitted, t.Kind+", read committed"
+	}
+	if pipelined {
+		t.Kind += ", pipelined"
+	}
+	steps = slices.Concat([]step{{statement: begin}}, steps, []step{{statement: client.Commit, ends: true}})
+	for i := range steps {
+		steps[i].txn, steps[i].wait = t, !pipelined
+	}
+	return steps
+}
+
+func (w *worker) transfer(pipelined bool) []step {
+	t := w.newTxn("transfer")
+	t.Keys = w.cells(2 + min(w.rand.IntN(maxSpan-1), w.rand.IntN(maxSpan-1)))
+	if w.rand.IntN(8) != 0 { // the rest invite deadlocks
+		slices.Sort(t.Keys)
+	}
+	var steps []step
+	if w.rand.IntN(4) == 0 {
+		steps = append(steps, step{statement: readCell, args: w.targets()[:1]})
+	}
+	var paid int64
+	for i, key := range t.Keys {
+		amount := 1 + w.rand.Int64N(1000)
+		if i == len(t.Keys)-1 {
+			amount = -paid
+		}
+		paid += amount
+		steps = append(steps, step{statement: writeCell, args: []int64{t.N, amount, key}})
+	}
+	switch w.rand.IntN(12) {
+	case 0:
+		steps = append(steps, step{statement: readCell, args: t.Keys[:1]})
+	case 1:
+		steps = append(steps, step{statement: readCell, args: w.targets()[:1]})
+	case 2:
+		steps = append(steps, step{statement: sumRange, args: []int64{w.current * w.width, (w.current + 1) * w.width}})
+	}
+	return w.explicit(t, pipelined, steps)
+}
+
+func (w *worker) autocommitWrite(single bool) []step {
+	t := w.newTxn("autocommit write")
+	if single {
+		t.Keys, t.PerStatement = w.cells(1), true
+		return []step{{txn: t, statement: writeCell, args: []int64{t.N, 0, t.Keys[0]}, ends: true}}
+	}
+	t.Kind, t.Keys = "multi-shard autocommit write", w.cells(3)
+	// On a cluster of one shard the statement waits for other writers, like any single-shard one.
+	t.PerStatement = len(w.byShard) == 1
+	return []step{{txn: t, statement: writeThree, args: append([]int64{t.N}, t.Keys...), ends: true}}
+}
+
+// visit reads cells one shard at a time. Now and then it pauses for longer than shards keep their snapshots unasked.
+func (w *worker) visit() []step {
+	var steps []step
+	for _, key := range append(w.targets(), w.cells(1)...) {
+		pause := time.Duration(w.rand.IntN(3)) * time.Millisecond
+		if w.rand.IntN(1500) == 0 {
+			pause = time.Duration(w.rand.IntN(2500)) * time.Millisecond
+		}
+		steps = append(steps, step{statement: readCell, args: []int64{key}, pause: pause})
+	}
+	return w.explicit(w.newTxn("visit"), w.rand.IntN(4) == 0, steps)
+}

@@ -1,0 +1,224 @@
+// Package faults breaks a local cluster in seeded ways, and mends it again.
+//
+// It stays within what the cluster promises to survive: each fault is undone,
+// and every node is healthy again, before the next begins. So a group of three
+// never has more than one lost or outdated disk.
+//
+// It signals only the cluster's own processes, and changes networks and mounts
+// only inside a Sandbox.
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/tools/client"
+	"github.com/sluicedb/sluice/internal/tools/health"
+	"github.com/sluicedb/sluice/internal/tools/local"
+	"github.com/sluicedb/sluice/internal/tools/verify/history"
+)
+
+const (
+	// recoveryLimit is how long a mended cluster may take to be healthy.
+	recoveryLimit = 90 * time.Second
+	// inDoubtLimit is how long prepared transactions may stay after that.
+	inDoubtLimit = 10 * time.Second
+)
+
+// Injector runs a cluster and its faults. It belongs to one goroutine.
+type Injector struct {
+	Cluster *local.Cluster
+	// Sandbox is nil where no chosen kind of fault needs one.
+	Sandbox *Sandbox
+	Kinds   []Kind
+	Rand    *rand.Rand
+	Log     io.Writer
+
+	// Faults, Crashes and Stuck are for the history.
+	Faults         []history.Fault
+	Crashes, Stuck []string
+
+	now        func() history.Time
+	fault      history.Fault   // the one under way
+	status     health.Report   // from just before it
+	stopped    map[string]bool // nodes that it gave a reason to stop
+	smallDisks []string
+}
+
+// Start starts every node, and waits until all are healthy.
+func (j *Injector) Start(ctx context.Context) error {
+	j.stopped = map[string]bool{}
+	for _, n := range j.Cluster.Nodes() {
+		j.stopped[n.Name] = true
+		if j.Sandbox != nil && (n.Role == health.Shard && n.Shard == 0 || n.Role == health.Meta) {
+			j.smallDisks = append(j.smallDisks, n.Name)
+			if err := j.Sandbox.mountDisk(j.Cluster.NodeDir(n.Name)); err != nil {
+				return err
+			}
+		}
+	}
+	return j.recover(ctx)
+}
+
+// Run injects faults until there have been so many, if count is not 0, or until
+// the time is up. It goes through the kinds in shuffled rounds, so each gets its turn.
+func (j *Injector) Run(ctx context.Context, now func() history.Time, until history.Time, count int) error {
+	j.now = now
+	var round []Kind
+	for j.hold(ctx, 500, 1500); len(j.Kinds) > 0 && ctx.Err() == nil && now() < until; j.hold(ctx, 300, 1000) {
+		if len(round) == 0 {
+			round = slices.Clone(j.Kinds)
+			j.Rand.Shuffle(len(round), func(a, b int) { round[a], round[b] = round[b], round[a] })
+		}
+		if err := j.inject(ctx, round[0]); err != nil {
+			return err
+		}
+		if round = round[1:]; len(j.Stuck) > 0 || len(j.Faults) == count {
+			return nil
+		}
+	}
+	client.Sleep(ctx, until-now())
+	return nil
+}
+
+func (j *Injector) inject(ctx context.Context, kind Kind) error {
+	if j.awaitHealthy(ctx); len(j.Stuck) > 0 || ctx.Err() != nil {
+		return nil
+	}
+	j.fault = history.Fault{Kind: kind.Name, Shard: -1, Start: j.now()}
+	if err := kind.inject(ctx, j); err != nil {
+		return fmt.Errorf("%s: %w", kind.Name, err)
+	}
+	j.awaitHealthy(ctx)
+	j.fault.End = j.now()
+	j.Faults = append(j.Faults, j.fault)
+	fmt.Fprintf(j.Log, "fault %d: %v\n", len(j.Faults), j.fault)
+	return nil
+}
+
+func (j *Injector) awaitHealthy(ctx context.Context) {
+	if err := j.recover(ctx); err != nil && ctx.Err() == nil {
+		j.Stuck = append(j.Stuck, fmt.Sprintf("the cluster did not recover from %s of %v: %v", j.fault.Kind, j.fault.Nodes, err))
+	}
+}
+
+// recover starts the nodes that are down, and notes those that nobody had stopped.
+func (j *Injector) recover(ctx context.Context) error {
+	const maxCrashes = 5
+	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
+	defer cancel()
+	for crashes := 0; ; crashes++ {
+		for _, n := range slices.Backward(j.Cluster.Nodes()) {
+			if j.Cluster.PID(n.Name) != 0 {
+				continue
+			}
+			if !j.stopped[n.Name] {
+				j.Crashes = append(j.Crashes, fmt.Sprintf("%s stopped by itself; see %s", n.Name, j.Cluster.LogFile(n.Name)))
+			}
+			if err := j.start(n.Name); err != nil {
+				return err
+			}
+		}
+		clear(j.stopped)
+		// AwaitHealthy gives up at once when a node stops.
+		if err := j.Cluster.AwaitHealthy(ctx); ctx.Err() != nil || crashes == maxCrashes && err != nil {
+			return err
+		} else if j.status = j.Cluster.Status(ctx); err == nil && j.whole() {
+			return nil
+		}
+	}
+}
+
+func (j *Injector) whole() bool {
+	return !slices.ContainsFunc(j.status.Nodes, func(n health.Node) bool { return !n.Healthy || n.Member != nil && !n.CaughtUp })
+}
+
+// Settle checks, once the load has stopped, that the cluster is whole and nothing is left prepared.
+func (j *Injector) Settle(ctx context.Context) {
+	if len(j.Stuck) == 0 {
+		j.awaitHealthy(ctx)
+	}
+	client.Sleep(ctx, 1200*time.Millisecond) // a transaction counts as in doubt after a second
+	for deadline := time.Now().Add(inDoubtLimit); client.Sleep(ctx, 100*time.Millisecond); {
+		if inDoubt := j.Cluster.Status(ctx).InDoubt; inDoubt == 0 {
+			return
+		} else if time.Now().After(deadline) {
+			j.Stuck = append(j.Stuck, fmt.Sprintf("%d transactions stayed prepared", inDoubt))
+			return
+		}
+	}
+}
+
+// hold waits for a random number of milliseconds.
+func (j *Injector) hold(ctx context.Context, least, most int) {
+	client.Sleep(ctx, time.Duration(least+j.Rand.IntN(most-least))*time.Millisecond)
+}
+
+// strike notes a node as a victim of the fault, and returns its name.
+func (j *Injector) strike(n health.Node) string {
+	j.fault.Nodes = append(j.fault.Nodes, n.Name)
+	if n.Role == health.Gateway {
+		j.fault.Gateways = append(j.fault.Gateways, slices.IndexFunc(j.status.Nodes, func(o health.Node) bool { return o.Name == n.Name }))
+	} else if n.Member != nil && n.Primary {
+		j.fault.Shard = n.Shard
+	}
+	return n.Name
+}
+
+// pick strikes one of the nodes that suit.
+func (j *Injector) pick(suits func(health.Node) bool) health.Node {
+	nodes := slices.DeleteFunc(slices.Clone(j.status.Nodes), func(n health.Node) bool { return !suits(n) })
+	n := nodes[j.Rand.IntN(len(nodes))]
+	j.strike(n)
+	return n
+}
+
+func (j *Injector) names(suits func(health.Node) bool) (names []string) {
+	for _, n := range j.status.Nodes {
+		if suits(n) {
+			names = append(names, n.Name)
+		}
+	}
+	return names
+}
+
+func (j *Injector) start(name string) error {
+	if j.Sandbox == nil {
+		return j.Cluster.Start(name)
+	}
+	return j.Sandbox.within(name, func() error { return j.Cluster.Start(name) })
+}
+
+func (j *Injector) kill(names ...string) error {
+	for _, name := range names {
+		j.stopped[name] = true
+	}
+	return j.Cluster.Kill(names...)
+}
+
+// signal sends a signal to processes, some of which may have just ended.
+func signal(sig syscall.Signal, pids ...int) (err error) {
+	for _, pid := range pids {
+		if pid > 0 {
+			if e := syscall.Kill(pid, sig); !errors.Is(e, syscall.ESRCH) {
+				err = errors.Join(err, e)
+			}
+		}
+	}
+	return err
+}
+
+// Stop stops the cluster, and frees the disks that are in memory.
+func (j *Injector) Stop() error {
+	err := j.Cluster.Down()
+	for _, name := range j.smallDisks {
+		err = errors.Join(err, syscall.Unmount(j.Cluster.NodeDir(name), syscall.MNT_DETACH))
+	}
+	return err
+}

@@ -1,0 +1,136 @@
+// Package history is the record of what clients sent and got back, and the
+// checks of that record. It does no I/O and knows nothing of Sluice's insides.
+//
+// The data is a table of cells. A write appends its transaction's number to a
+// cell's list, and a cell's version is the length of that list. The lists that
+// are read at the end therefore say which transactions took effect, how often
+// and in what order, whatever their clients were told. Each transaction stays
+// within one generation of cells, so lists stay short and generations are
+// checked one at a time.
+package history
+
+import (
+	"fmt"
+	"strings"
+	"time"
+)
+
+// Time is the time since the run began, on the one clock of the recording process.
+type Time = time.Duration
+
+// Outcome is what a transaction's own replies told its client.
+type Outcome string
+
+// The outcomes.
+const (
+	Committed Outcome = "committed"
+	Aborted   Outcome = "aborted"
+	Unknown   Outcome = "unknown"
+)
+
+// LostConnection stands in Txn.Code for a reply that never came.
+const LostConnection = "lost"
+
+// History is the record of a run.
+type History struct {
+	Txns    []*Txn   `json:"transactions"`
+	Lookups []Lookup `json:"lookups"`
+	Faults  []Fault  `json:"faults"`
+	// Final holds the list of each cell that was written.
+	Final map[int64][]int64 `json:"final"`
+	// OutsideFaults says that others may have injected faults that are not in Faults.
+	OutsideFaults bool `json:"outside_faults"`
+	// Crashes describes nodes that stopped unasked, and Stuck what did not recover after the faults ended.
+	Crashes []string `json:"crashes"`
+	Stuck   []string `json:"stuck"`
+}
+
+// Txn is one transaction. Clients never run one again, so it has at most one effect.
+type Txn struct {
+	// N is its number, from 1.
+	N          int64  `json:"n"`
+	ID         string `json:"id,omitempty"`
+	Kind       string `json:"kind"`
+	Gateway    int    `json:"gateway"`
+	Generation int64  `json:"generation"`
+	// PerStatement is READ COMMITTED, or a single-shard write in autocommit. Otherwise there is one snapshot.
+	PerStatement bool `json:"per_statement,omitempty"`
+	// Follows is the number of the transaction before it in one pipeline.
+	Follows int64 `json:"follows,omitempty"`
+	// Keys are the cells that it set out to write.
+	Keys []int64 `json:"keys,omitempty"`
+
+	Start Time `json:"start"`
+	// LastSent is when its last batch was sent, and End when that was answered or given up.
+	LastSent Time `json:"last_sent"`
+	End      Time `json:"end"`
+
+	Statements []Statement `json:"statements,omitempty"`
+	Outcome    Outcome     `json:"outcome"`
+	// Code is the SQLSTATE that ended it, or LostConnection, and Error the message.
+	Code  string `json:"code,omitempty"`
+	Error string `json:"error,omitempty"`
+}
+
+// Statement is a statement of which the client received some result.
+type Statement struct {
+	Sent     Time `json:"sent"`
+	Answered Time `json:"answered"`
+	// Write says that Cells are the versions that it made, not those that it read.
+	Write bool   `json:"write,omitempty"`
+	Cells []Cell `json:"cells,omitempty"`
+	// Rows is how many rows came or were counted, and Expected how many there are.
+	Rows     int64 `json:"rows"`
+	Expected int64 `json:"expected"`
+	// Repeated and Misplaced count rows that came again, and that were out of order or not asked for.
+	Repeated  int64 `json:"repeated,omitempty"`
+	Misplaced int64 `json:"misplaced,omitempty"`
+	// Sum is the total balance of whole generations. Every write leaves that at zero.
+	Sum int64 `json:"sum,omitempty"`
+	// Complete is false if an error cut the result short.
+	Complete bool `json:"complete"`
+}
+
+// Cell is one version of a cell, and the transaction that made it.
+type Cell struct {
+	Key     int64 `json:"key"`
+	Version int32 `json:"version"`
+	Writer  int32 `json:"writer"`
+}
+
+// Lookup is one answer of sluice.transaction_outcome.
+type Lookup struct {
+	Txn      int64  `json:"txn"`
+	Asked    Time   `json:"asked"`
+	Answered Time   `json:"answered"`
+	Answer   string `json:"answer"`
+	// Error is set instead of Answer if the call failed for good.
+	Error string `json:"error,omitempty"`
+}
+
+// Fault is one injected fault. It ends when the cluster is healthy again.
+type Fault struct {
+	Kind  string   `json:"kind"`
+	Nodes []string `json:"nodes"`
+	// Gateways lists the gateways that it struck.
+	Gateways []int `json:"gateways,omitempty"`
+	// Shard is the shard whose primary it struck, or -1.
+	Shard int  `json:"shard"`
+	Start Time `json:"start"`
+	End   Time `json:"end"`
+}
+
+func (t *Txn) String() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "T%d (%s, id %s, gateway %d, %s to %s, %s", t.N, t.Kind, t.ID, t.Gateway, seconds(t.Start), seconds(t.End), t.Outcome)
+	if t.Code != "" {
+		fmt.Fprintf(&b, ": %s %s", t.Code, t.Error)
+	}
+	return b.String() + ")"
+}
+
+func (f Fault) String() string {
+	return fmt.Sprintf("%s of %s, %s to %s", f.Kind, strings.Join(f.Nodes, " and "), seconds(f.Start), seconds(f.End))
+}
+
+func seconds(t Time) string { return fmt.Sprintf("%.6fs", t.Seconds()) }

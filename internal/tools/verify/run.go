@@ -1,0 +1,128 @@
+package verify
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/tools/client"
+	"github.com/sluicedb/sluice/internal/tools/local"
+	"github.com/sluicedb/sluice/internal/tools/verify/clients"
+	"github.com/sluicedb/sluice/internal/tools/verify/faults"
+)
+
+// verify makes one run. Its directory is removed unless there is something to look into.
+func (o *options) verify(ctx context.Context) (err error) {
+	dir, err := os.MkdirTemp(o.dir, "sluice-verify-")
+	if err != nil {
+		return err
+	}
+	var injector *faults.Injector
+	defer func() {
+		if injector != nil {
+			err = errors.Join(err, injector.Stop())
+		}
+		if o.keep || err != nil && ctx.Err() == nil {
+			fmt.Fprintln(o.log, "the logs and the record are in", dir)
+		} else {
+			err = errors.Join(err, os.RemoveAll(dir))
+		}
+	}()
+	fmt.Fprintf(o.log, "seed %d, in %s\n", o.seed, dir)
+	dsns := o.dsns
+	if len(dsns) == 0 {
+		if injector, err = o.newCluster(dir); err != nil {
+			return err
+		}
+		if err := injector.Start(ctx); err != nil {
+			return err
+		}
+		dsns = injector.Cluster.DSNs()
+	}
+	servers, err := client.ParseServers(dsns)
+	if err != nil {
+		return err
+	}
+	load, err := clients.Prepare(ctx, clients.Config{Servers: servers, Seed: o.seed, Clients: o.clients, Exporters: o.exporters, Duration: o.duration})
+	if err != nil {
+		return err
+	}
+	fmt.Fprintln(o.log, "times count from", load.Began().UTC().Format(time.RFC3339Nano))
+	if err := errors.Join(o.stress(ctx, load, injector), ctx.Err()); err != nil {
+		return err
+	}
+	return o.judge(ctx, dir, load, injector)
+}
+
+func (o *options) newCluster(dir string) (*faults.Injector, error) {
+	injector := &faults.Injector{Kinds: o.kinds, Rand: rand.New(rand.NewPCG(o.seed, 1<<63)), Log: o.log}
+	if err := os.Chmod(dir, 0o755); err != nil { // PostgreSQL may run as another user
+		return nil, err
+	}
+	cluster, err := local.Create(dir, o.spec)
+	if err == nil && o.sandboxed {
+		var hosts map[string]string
+		if injector.Sandbox, hosts, err = faults.NewSandbox(cluster.Nodes()); err == nil {
+			cluster, err = local.Create(dir, local.Spec{Hosts: hosts})
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	injector.Cluster = cluster
+	return injector, nil
+}
+
+// stress runs the load for as long as the faults last.
+func (o *options) stress(ctx context.Context, load *clients.Load, injector *faults.Injector) error {
+	loading, stop := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() { load.Run(loading) })
+	defer running.Wait()
+	defer stop()
+	if injector == nil {
+		client.Sleep(ctx, o.duration)
+		return nil
+	}
+	// Clients that wait on a frozen or broken cluster are let go by stopping it.
+	defer context.AfterFunc(ctx, func() { _ = injector.Cluster.Down() })()
+	return injector.Run(ctx, load.Now, o.duration, o.count)
+}
+
+func (o *options) judge(ctx context.Context, dir string, load *clients.Load, injector *faults.Injector) error {
+	fmt.Fprintf(o.log, "checking %d transactions\n", load.Count())
+	if injector != nil {
+		injector.Settle(ctx)
+		for _, problem := range injector.Stuck {
+			fmt.Fprintln(o.log, problem)
+		}
+	}
+	const finishLimit = 2 * time.Minute
+	finishing, cancel := context.WithTimeout(ctx, finishLimit)
+	defer cancel()
+	h, err := load.Finish(finishing)
+	if err != nil {
+		return err
+	}
+	if h.OutsideFaults = injector == nil; injector != nil {
+		h.Faults, h.Crashes, h.Stuck = injector.Faults, injector.Crashes, append(h.Stuck, injector.Stuck...)
+	}
+	report := newReport(o.seed, h, load.Outage)
+	report.print(o.out)
+	if o.json != "" {
+		err = writeJSON(o.json, report)
+	}
+	if len(report.Violations) > 0 {
+		err = errors.Join(err, errors.New("some promises were broken"))
+	} else if report.Commits == 0 {
+		err = errors.Join(err, errors.New("no write committed, so the run shows nothing"))
+	}
+	if o.keep || err != nil {
+		err = errors.Join(err, writeRecord(dir, h))
+	}
+	return err
+}
