@@ -93,8 +93,9 @@ func (m *market) basket(random *rand.Rand, event int64, items int) (listings []i
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.last > 0 && random.Float64() < contestShare {
-		s.contested.add(s.last - 1)
-		take(s.last-1, true)
+		if take(s.last-1, layout.Shards == 1); len(listings) > 0 {
+			s.contested.add(listings[0])
+		}
 	}
 	processes, process := int64(m.env.Processes), int64(m.env.Process)
 	share := listingsPerEvent / processes
