@@ -115,7 +115,7 @@ func (d data) dataset() *drive.Dataset {
 		Reset: []string{
 			"TRUNCATE holds",
 			fmt.Sprintf("DELETE FROM listings WHERE listing_id >= %d", listingsPerEvent),
-			"UPDATE listings SET status = 'open', sales = 0 WHERE status <> 'open'",
+			"UPDATE listings SET status = 'open', sales = 0 WHERE status <> 'open' OR sales > 0",
 			fmt.Sprintf("DELETE FROM orders WHERE order_id >= %d", firstNewOrder),
 			fmt.Sprintf("UPDATE accounts SET balance = %d, order_count = %d WHERE %s", openingBalance, ordersPerAccount, changedAccounts),
 		},
