@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,7 @@ import (
 // node holds what the three kinds of node have in common.
 type node struct {
 	name, addr, httpAddr, dir string
+	listenHost                string
 	metaAddrs                 []string
 	secretFile                string
 	logLevel, logFormat       string
@@ -37,6 +39,7 @@ func (n *node) command(cmd *cobra.Command, run func(context.Context) error) *cob
 	flags := cmd.Flags()
 	flags.StringVar(&n.name, "name", "", "the node's name, unique in the cluster (default: its address)")
 	flags.StringVar(&n.addr, "addr", "", "the `host:port` at which others reach this node")
+	flags.StringVar(&n.listenHost, "listen-host", "", "listen on this `host`, such as 0.0.0.0, if not on that of --addr")
 	flags.StringVar(&n.dir, "data-dir", "", "the node's own `directory`, created if it is missing")
 	flags.StringSliceVar(&n.metaAddrs, "meta", nil, "the `addresses` of all meta nodes, separated by commas")
 	flags.StringVar(&n.secretFile, "secret-file", "", "the `file` with the cluster's secret")
@@ -65,6 +68,11 @@ func (n *node) command(cmd *cobra.Command, run func(context.Context) error) *cob
 		return nil
 	}
 	return configurable(cmd)
+}
+
+func (n *node) listenAddr() string {
+	host, port, _ := net.SplitHostPort(n.addr)
+	return net.JoinHostPort(cmp.Or(n.listenHost, host), port)
 }
 
 func require(cmd *cobra.Command, flags ...string) {

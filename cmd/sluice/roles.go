@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,7 +41,7 @@ port after that of its --addr, for etcd.`,
 		Example: `  sluice meta --addr m1:7000 --meta m1:7000,m2:7000,m3:7000 --shards 8 \
       --data-dir /var/lib/sluice/meta --secret-file /etc/sluice/secret`,
 	}, func(ctx context.Context) error {
-		c.Name, c.Addr, c.MetaAddrs, c.Dir, c.Secret = n.name, n.addr, n.metaAddrs, n.dir, n.secret
+		c.Name, c.Addr, c.Listen, c.MetaAddrs, c.Dir, c.Secret = n.name, n.addr, n.listenAddr(), n.metaAddrs, n.dir, n.secret
 		return n.runStateful(health.Meta, "a meta node", func() error { return meta.Run(ctx, c) })
 	})
 	cmd.Flags().IntVar(&c.Layout.Shards, "shards", 0, "the number of shards, fixed when the cluster first starts")
@@ -66,13 +65,12 @@ own PostgreSQL. To replace a lost member, start a node under that member's name.
 		if err := checkAddrs(c.PostgresAddr); err != nil {
 			return err
 		}
-		c.Name, c.Addr, c.Meta, c.Dir, c.Secret = n.name, n.addr, n.metaAddrs, n.dir, n.secret
+		c.Name, c.Addr, c.ListenHost, c.Meta, c.Dir, c.Secret = n.name, n.addr, n.listenHost, n.metaAddrs, n.dir, n.secret
 		return n.runStateful(health.Shard, fmt.Sprint("shard ", c.Shard), func() error { return shard.Run(ctx, c) })
 	})
 	flags := cmd.Flags()
 	flags.IntVar(&c.Shard, "shard", 0, "the shard's `number`, from 0")
 	flags.StringVar(&c.PostgresAddr, "pg-addr", "", "the `host:port` at which the shard's other members reach this one's PostgreSQL")
-	flags.StringVar(&c.ListenHost, "listen-host", "", "listen on this `host`, if not that of --addr")
 	postgresBinFlag(flags, &c.PostgresBin)
 	flags.AddFlagSet(shardTuning(&c))
 	require(cmd, "data-dir", "shard", "pg-addr")
@@ -110,7 +108,7 @@ you need. On SIGTERM a gateway takes no new clients and lets open transactions f
 	}, func(ctx context.Context) error {
 		var serving atomic.Bool
 		c.Name, c.Advertise, c.MetaAddrs, c.Dir, c.Secret = n.name, n.addr, n.metaAddrs, n.dir, n.secret
-		c.Listen, c.Ready = cmp.Or(c.Listen, n.addr), func() { serving.Store(true) }
+		c.Listen, c.Ready = n.listenAddr(), func() { serving.Store(true) }
 		if err := n.serveHTTP(health.Gateway, func(context.Context) error {
 			if !serving.Load() || ctx.Err() != nil {
 				return errors.New("starting or draining")
@@ -122,7 +120,6 @@ you need. On SIGTERM a gateway takes no new clients and lets open transactions f
 		return gateway.Run(ctx, c)
 	})
 	cmd.Flag("data-dir").Usage = "the `directory` for results that spill to disk (default: the temporary directory)"
-	cmd.Flags().StringVar(&c.Listen, "listen", "", "listen at this `host:port`, if not at --addr")
 	cmd.Flags().AddFlagSet(gatewayTuning(&c))
 	return cmd
 }

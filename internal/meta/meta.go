@@ -4,6 +4,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +30,8 @@ type Config struct {
 	Name string
 	// Addr takes links, and the port after it etcd's traffic. It must be one of MetaAddrs.
 	Addr string
+	// Listen is where to listen, if not at Addr. Its port must be the same.
+	Listen string
 	// MetaAddrs lists all meta nodes: three, or one for no redundancy.
 	MetaAddrs []string
 	// Dir must exist, and belongs to the node.
@@ -77,7 +80,7 @@ func Run(ctx context.Context, c Config) error {
 	if err := c.check(); err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", c.Addr)
+	listener, err := net.Listen("tcp", cmp.Or(c.Listen, c.Addr))
 	if err != nil {
 		return err
 	}

@@ -2,13 +2,16 @@ package meta_test
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/link"
+	"github.com/sluicedb/sluice/internal/meta/etcd"
 	"github.com/sluicedb/sluice/internal/meta/metatest"
 	"github.com/sluicedb/sluice/internal/meta/oracle"
 	"github.com/sluicedb/sluice/internal/meta/topology"
@@ -76,6 +79,23 @@ func TestMetaNode(t *testing.T) {
 			addr, term, _ := m.Primary(1)
 			return addr == "b:1" && term == 7
 		})
+	})
+
+	t.Run("etcd's port needs a certificate from the cluster's secret", func(t *testing.T) {
+		for _, from := range []secret.Secret{key, secret.Generate()} {
+			files := must(from.WriteCertificates(t.TempDir(), "etcd"))
+			certificate := must(tls.LoadX509KeyPair(files.Certificate, files.Key))
+			client := http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{
+				Certificates: []tls.Certificate{certificate}, InsecureSkipVerify: true,
+			}}}
+			response, err := client.Get("https://" + etcd.PeerAddr(addrs[0]) + "/members")
+			if (err == nil) != (from == key) {
+				t.Errorf("with the right secret: %v, error: %v", from == key, err)
+			}
+			if err == nil {
+				response.Body.Close()
+			}
+		}
 	})
 
 	t.Run("gateways come and go", func(t *testing.T) {
