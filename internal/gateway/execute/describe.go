@@ -89,6 +89,14 @@ func (x *Executor) Describe(env *Env, p *plan.Plan, paramTypes []uint32) (*Descr
 	return &s.Description, nil
 }
 
+// Described is Describe without asking a shard. It returns nil if that would be needed.
+func (x *Executor) Described(env *Env, p *plan.Plan, paramTypes []uint32) *Description {
+	if s := x.shapes.find(p, env.Catalog, paramTypes); s != nil {
+		return &s.Description
+	}
+	return nil
+}
+
 func (x *Executor) shape(env *Env, p *plan.Plan, declared []uint32) (*shape, error) {
 	if s := x.shapes.find(p, env.Catalog, declared); s != nil {
 		return s, nil

@@ -96,7 +96,7 @@ func (s *session) attend() error {
 	m.rested = m.rested || rest
 	m.mu.Unlock()
 
-	idle := s.work == nil && !s.tx.open
+	idle := s.work == nil && !s.tx.open && !s.spent
 	switch {
 	case isFatal(cause) || cause != nil && s.copying:
 		return cause
@@ -104,12 +104,16 @@ func (s *session) attend() error {
 		return errTerminated
 	case idle && s.server.aging(s.id):
 		s.id.Issued = s.server.now()
-		s.startBatch()
-		s.reportStatuses()
-		if err := s.flush(); err != nil {
+		// This is no batch, and leaves the idle timeout running.
+		m.mu.Lock()
+		s.showLocked()
+		m.mu.Unlock()
+		if err := s.out.Reply(s.appendIDStatus(nil)); err != nil {
 			return err
 		}
-		s.endBatch()
+		err := s.out.Flush()
+		s.out.Begin()
+		return err
 	case rest:
 		return errRest
 	}
@@ -131,7 +135,7 @@ func (s *session) clearInterruptLocked() {
 	}
 }
 
-// startBatch is called for the first message after ReadyForQuery.
+// startBatch is called for the first message after a pause.
 func (s *session) startBatch() {
 	s.work = workspaces.Get().(*workspace)
 	s.work.arrived = time.Now()
@@ -154,7 +158,8 @@ func (s *session) startStatement(sql string) {
 	s.setAlarmLocked(s.settings.Current.StatementTimeout, errStatementTimeout)
 }
 
-func (s *session) endBatch() {
+// endBatch shows the session as idle. As in PostgreSQL, its idle timeouts run only once it is ready for a query.
+func (s *session) endBatch(ready bool) {
 	s.work.release()
 	s.work = nil
 	m := &s.monitor
@@ -166,9 +171,12 @@ func (s *session) endBatch() {
 	}
 	s.showLocked()
 	s.clearInterruptLocked()
-	if v := s.settings.Current; s.tx.open {
+	switch v := s.settings.Current; {
+	case !ready:
+		s.setAlarmLocked(0, nil)
+	case s.tx.open:
 		s.setAlarmLocked(v.IdleInTransactionTimeout, errIdleInTransaction)
-	} else {
+	default:
 		s.setAlarmLocked(v.IdleTimeout, errIdleTimeout)
 	}
 	if !s.tx.open && s.server.draining.Load() {

@@ -38,6 +38,7 @@ type workspace struct {
 	queued    int // bytes of the steps' text and parameters
 	// sealed says that later messages depend on the last step, and closed that it must be the last of its run.
 	sealed, closed bool
+	running        bool
 	// held are replies not yet given to the boundary. The first emitted bytes have been, by now.
 	held    []byte
 	emitted int
@@ -67,6 +68,7 @@ func (w *workspace) mustRun() bool {
 }
 
 func (w *workspace) clearQueue() {
+	w.running = false
 	clear(w.queue)
 	clear(w.batch)
 	w.queue, w.batch, w.queued, w.sealed, w.closed, w.lastBound = w.queue[:0], w.batch[:0], 0, false, false, nil
@@ -130,8 +132,11 @@ func (s *session) checkReadOnly(p *plan.Plan) error {
 // runQueue runs the queued steps and gives their results to the boundary.
 func (s *session) runQueue() error {
 	last, err := s.runSteps(false)
-	if err != nil {
+	switch {
+	case err != nil:
 		return err
+	case last == nil && len(s.work.held) > maxQueuedBytes:
+		return s.emit()
 	}
 	return s.finishStep(last)
 }
@@ -143,6 +148,7 @@ func (s *session) runSteps(thenCommit bool) (*step, error) {
 	if len(w.queue) == 0 {
 		return nil, nil
 	}
+	w.running = true
 	defer w.clearQueue()
 	alone := thenCommit && !s.tx.block && !s.tx.queried && len(w.queue) == 1
 	for steps, tries := w.queue, 0; ; tries++ {

@@ -75,6 +75,9 @@ func (s *session) forgetCheckpoint() {
 // restore returns to the checkpoint, once txn has begun a new attempt.
 func (s *session) restore() error {
 	r := &s.replay
+	if !r.keeping {
+		return fatalf(sqlerr.CodeInternal, "a replay was allowed without a checkpoint")
+	}
 	if r.next >= r.furthest.next {
 		r.furthest.next, r.furthest.handling = r.next, s.handling
 	}
@@ -105,6 +108,7 @@ func (s *session) restore() error {
 // abandonReplay gives up a replay that could not repeat what the client has seen. The
 // error that it returns answers the message at which the client was left waiting.
 func (s *session) abandonReplay() *sqlerr.Error {
+	_ = s.txn.Rollback() // no savepoint may bring half a replay back, and its commit was not reached
 	s.replay.next, s.handling = s.replay.furthest.next, s.replay.furthest.handling
 	s.work.held, s.work.emitted = s.work.held[:0], 0
 	return sqlerr.Restart("it could not be retried silently, because its statements were answered differently")
@@ -114,6 +118,14 @@ func (s *session) abandonReplay() *sqlerr.Error {
 func (s *session) setStatement(name string, st *statement) {
 	s.replay.journal = append(s.replay.journal, change{name, s.statements.get(name)})
 	s.statements.put(name, st)
+}
+
+// trimJournal bounds the journal of a batch that can no longer be replayed, and may never end.
+func (s *session) trimJournal() {
+	r := &s.replay
+	if len(r.journal) > maxSteps && len(s.work.queue) == 0 && (s.out.Exposed() || !r.input.Complete()) {
+		r.journal = nil
+	}
 }
 
 // undo takes back all but the first n changes in the journal.

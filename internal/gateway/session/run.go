@@ -15,8 +15,10 @@ import (
 // run executes a portal for the first time. simple says that it came in a Query message.
 func (s *session) run(p *portal, limit int, simple bool) error {
 	switch st := p.statement.plan.Statement.(type) {
-	case *plan.Query, *plan.Explain, *plan.CopyIn, *plan.DDL:
+	case *plan.Query, *plan.Explain, *plan.CopyIn:
 		return s.enqueue(p, limit, simple)
+	case *plan.DDL:
+		return s.enqueueDDL(p, st, simple)
 	case *plan.Show:
 		if st.Name == "all" {
 			return s.enqueue(p, limit, simple)

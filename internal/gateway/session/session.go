@@ -116,11 +116,15 @@ func (s *session) handle(m pgwire.Message) error {
 		s.spent = s.spent || s.handling == 'E'
 		return nil
 	}
-	if s.handling != 'S' && s.work.mustRun() {
+	if kind := s.handling; kind == 'Q' || kind == 'F' || kind != 'S' && kind != 'H' && s.work.mustRun() {
+		// If what is queued fails, this message is skipped like any other before the Sync.
+		s.handling = 'E'
 		if err := s.runQueue(); err != nil {
 			return err
 		}
+		s.handling = kind
 	}
+	s.trimJournal()
 	return s.dispatch(m)
 }
 
@@ -145,7 +149,7 @@ func (s *session) dispatch(m pgwire.Message) error {
 		if err := s.runQueue(); err != nil {
 			return err
 		}
-		return s.flush()
+		return s.pause(false)
 	case 'd', 'c', 'f':
 		return nil // the rest of a COPY that has failed
 	case 'F':
@@ -193,7 +197,7 @@ func (s *session) recover(cause error) error {
 		return s.ready()
 	case 'H':
 		s.skipping = true
-		return s.flush()
+		return s.pause(false)
 	}
 	s.skipping = true
 	return nil
@@ -227,10 +231,15 @@ func (s *session) ready() error {
 	s.script, s.single[0] = script{}, sqltext.Statement{}
 	s.reportStatuses()
 	s.reply('Z', status)
+	return s.pause(true)
+}
+
+// pause sends all output, after which the session waits for its client. The queue must be empty.
+func (s *session) pause(ready bool) error {
 	if err := s.flush(); err != nil {
 		return err
 	}
-	s.endBatch()
+	s.endBatch(ready)
 	return nil
 }
 

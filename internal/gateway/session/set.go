@@ -52,10 +52,14 @@ func (s *session) reportStatuses() {
 		s.reported = now
 	}
 	if s.reportedID != s.id {
-		b, start := pgwire.Begin(w.held, 'S')
-		w.held = pgwire.End(append(s.id.Append(pgwire.AppendString(b, idStatus)), 0), start)
-		s.reportedID = s.id
+		w.held = s.appendIDStatus(w.held)
 	}
+}
+
+func (s *session) appendIDStatus(b []byte) []byte {
+	s.reportedID = s.id
+	b, start := pgwire.Begin(b, 'S')
+	return pgwire.End(append(s.id.Append(pgwire.AppendString(b, idStatus)), 0), start)
 }
 
 // known returns a setting's value under v, unless only a backend has it.
@@ -92,12 +96,12 @@ func (s *session) show(name string) (string, error) {
 	if value, ok := s.known(s.settings.Current, name); ok {
 		return value, nil
 	}
-	return s.askValue(s.settings.Current, "SELECT pg_catalog.current_setting($1)", []byte(name))
+	return s.askValue(s.settings.Current, shardwire.Reads, "SELECT pg_catalog.current_setting($1)", []byte(name))
 }
 
 // askValue returns the one value that a query gives on a backend with the given settings.
-func (s *session) askValue(v *settings.Values, sql string, params ...[]byte) (string, error) {
-	messages, err := s.ask(v, shardwire.Statement{SQL: sql, Bind: textBind(params, nil), Effect: shardwire.RunsCode})
+func (s *session) askValue(v *settings.Values, effect shardwire.Effect, sql string, params ...[]byte) (string, error) {
+	messages, err := s.ask(v, shardwire.Statement{SQL: sql, Bind: textBind(params, nil), Effect: effect})
 	if err != nil {
 		return "", err
 	}
@@ -122,7 +126,7 @@ func (s *session) check(name string, value *string) (string, error) {
 		if c.Name == "role" {
 			v = v.As("role", settings.Defaults) // which may have been revoked since
 		}
-		return s.askValue(v, "SELECT pg_catalog.set_config($1, $2, true)", []byte(c.Name), value)
+		return s.askValue(v, shardwire.RunsCode, "SELECT pg_catalog.set_config($1, $2, true)", []byte(c.Name), value)
 	})
 }
 

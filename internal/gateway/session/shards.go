@@ -1,6 +1,7 @@
 package session
 
 import (
+	"context"
 	"errors"
 
 	"github.com/sluicedb/sluice/internal/catalog"
@@ -42,11 +43,27 @@ func (s *session) admit(st *statement) error {
 }
 
 func (s *session) describeOnShard(st *statement) ([]uint32, pgwire.Message, error) {
-	if s.inTxn {
-		s.join(s.level())
-	} else if s.txn.Started() {
-		s.txn.Begin(txn.Options{}) // or the executor would ask through the transaction that has ended
+	if d := s.server.executor.Described(&s.env, st.plan, st.types); d != nil {
+		return d.ParamTypes, d.Row, nil
 	}
+	if s.inTxn && s.txn.Started() {
+		// The question goes through the transaction, which it may fail, so it must keep its place.
+		if !s.work.running {
+			if err := s.runQueue(); err != nil {
+				return nil, nil, err
+			}
+		}
+		s.join(s.level())
+	} else {
+		if !s.inTxn {
+			s.txn.Begin(txn.Options{}) // or the executor would ask through the transaction that has ended
+		}
+		ctx, cancel := s.wait()
+		defer cancel()
+		defer func(own context.Context) { s.env.Context = own }(s.env.Context)
+		s.env.Context = ctx
+	}
+	s.startStatement(st.text)
 	d, err := s.server.executor.Describe(&s.env, st.plan, st.types)
 	if err != nil {
 		return nil, nil, err
@@ -91,12 +108,25 @@ func (s *session) collect(sql string, types []uint32, bind []byte) ([]byte, erro
 	}
 }
 
+// enqueueDDL queues a change of schema. As in PostgreSQL, one that cannot
+// run in a transaction block may start a pipeline, and is then committed at once.
+func (s *session) enqueueDDL(p *portal, d *plan.DDL, simple bool) error {
+	first := !s.inBlock() && !s.tx.queried && len(s.work.queue) == 0
+	if err := s.enqueue(p, 0, simple); err != nil || !first || simple || ddl.Level(d.Tree) != txn.Bare {
+		return err
+	}
+	if err := s.commit(); err != nil {
+		return err
+	}
+	s.nextID()
+	return s.passCommit()
+}
+
 // runDDL runs a step that changes the schema. alone says that it is the whole transaction.
 func (s *session) runDDL(st *step, d *plan.DDL, alone bool) error {
 	p, level := st.portal, s.level()
-	// As in PostgreSQL, what cannot run in a block may start a pipeline, and is then committed at once.
-	if own := ddl.Level(d.Tree); alone && !s.script.several || own == txn.Bare && !s.inBlock() && !s.tx.queried {
-		level = own
+	if alone && !s.script.several {
+		level = ddl.Level(d.Tree)
 	}
 	s.join(level)
 	if err := s.admit(p.statement); err != nil {
@@ -121,13 +151,6 @@ func (s *session) runDDL(st *step, d *plan.DDL, alone bool) error {
 		return err
 	}
 	s.useCatalog(result.Catalog)
-	if s.begun.Level == txn.Bare {
-		if err := s.txn.Commit(); err != nil {
-			return err
-		}
-		s.inTxn, s.tx.queried, s.replay.keeping = false, false, false
-		_, _ = s.refresh() // a shard would refuse the old catalog anyway
-	}
 	for m, rest := pgwire.Cut(result.Messages); m != nil && err == nil; m, rest = pgwire.Cut(rest) {
 		switch {
 		case len(rest) == 0:

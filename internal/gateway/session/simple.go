@@ -17,12 +17,6 @@ type script struct {
 
 // query handles a Query message.
 func (s *session) query(body []byte) error {
-	// If what is queued fails, this message is skipped like any other before the Sync.
-	s.handling = 'E'
-	if err := s.runQueue(); err != nil {
-		return err
-	}
-	s.handling = 'Q'
 	raw, err := frontend.DecodeText(body)
 	if err != nil {
 		return err

@@ -121,7 +121,7 @@ func (s *session) commit() error {
 	}
 
 	s.inTxn = false
-	if s.tx.private != nil {
+	if s.tx.private != nil || s.tx.queried && s.begun.Level == txn.Bare {
 		_, _ = s.refresh() // a shard would refuse the old catalog anyway
 	}
 	for _, p := range s.portals {
