@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"math"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -12,7 +13,8 @@ import (
 )
 
 // New plans one statement. Its errors are *sqlerr.Error.
-func New(cat *catalog.Catalog, path catalog.Path, sql string) (*Plan, error) {
+func New(cat *catalog.Catalog, path catalog.Path, sql string) (_ *Plan, err error) {
+	defer contain(&err)
 	statements, err := sqltext.Parse(sql)
 	if err != nil {
 		return nil, err
@@ -24,6 +26,9 @@ func New(cat *catalog.Catalog, path catalog.Path, sql string) (*Plan, error) {
 		return nil, sqlerr.New("42601", "cannot insert multiple commands into a prepared statement")
 	}
 	s := source{catalog: cat, path: path, sql: sql, params: sqltext.Params(sql)}
+	if s.params > math.MaxUint16 {
+		return nil, sqlerr.New("42P02", "there is no parameter $%d", s.params)
+	}
 	statement, err := s.classify(statements[0].Stmt)
 	if err != nil {
 		return nil, err
@@ -33,6 +38,14 @@ func New(cat *catalog.Catalog, path catalog.Path, sql string) (*Plan, error) {
 		s.params = 0 // any $n in them belongs to what they define
 	}
 	return &Plan{SQL: sql, Params: s.params, Statement: statement}, nil
+}
+
+// contain turns a panic into an error. The planner walks trees that PostgreSQL has
+// not checked yet, and an odd one must cost only its own statement.
+func contain(err *error) {
+	if cause := recover(); cause != nil {
+		*err = sqlerr.New(sqlerr.CodeInternal, "the planner failed: %v", cause)
+	}
 }
 
 // source is a statement's text, and all else that its plan depends on.
@@ -92,9 +105,7 @@ var errNotify = sqlerr.Unsupported("Poll a table, for example with FOR UPDATE SK
 
 func (s source) utility(command string, route Route, effect shardwire.Effect) *Query {
 	step := &Step{SQL: s.sql, Verbatim: true, Route: route, Effect: effect, Copies: route.All}
-	q := &Query{Describe: s.sql, Command: command, Effect: effect, Whole: step}
-	q.spread.program.Store(&Program{Steps: []*Step{step}})
-	return q
+	return &Query{Describe: s.sql, Command: command, Effect: effect, Whole: step}
 }
 
 func (s source) explain(e *pg.ExplainStmt) (Statement, error) {

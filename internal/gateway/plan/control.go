@@ -54,7 +54,7 @@ func set(v *pg.VariableSetStmt) (Statement, error) {
 	switch v.Kind {
 	case pg.VariableSetKind_VAR_SET_MULTI:
 		if v.Name == "TRANSACTION SNAPSHOT" {
-			return nil, sqlerr.Unsupported("Read everything in one transaction; run pg_dump without --jobs.", "snapshots cannot be shared between sessions")
+			return nil, errSharedSnapshot
 		}
 		return &SetTransaction{modes(v.Args), v.Name != "TRANSACTION"}, nil
 	case pg.VariableSetKind_VAR_RESET_ALL:

@@ -16,7 +16,6 @@ package plan
 import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/sluicedb/sluice/internal/shardkey"
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
@@ -34,12 +33,12 @@ type Plan struct {
 // and by the types in session.go, which the session answers itself.
 type Statement interface{ statement() }
 
-// Query is SELECT, INSERT, UPDATE, DELETE, MERGE, COPY TO, CALL, DO, LOCK or SET CONSTRAINTS.
+// Query is SELECT, INSERT, UPDATE, DELETE, MERGE, COPY TO, CALL, SHOW or SET CONSTRAINTS.
 type Query struct {
 	// Describe is what to describe on shard 0, for the client and for the types of its
 	// parameters. It is Plan.SQL, unless that uses the gateway's own views or functions.
 	Describe string
-	// Command is the tag without its counts: "SELECT", "INSERT", "COPY", "LOCK TABLE" and so on.
+	// Command is the tag without its counts: "SELECT", "INSERT", "COPY" and so on.
 	Command string
 	// Effect is the strongest effect of any way to run the statement.
 	Effect shardwire.Effect
@@ -48,7 +47,7 @@ type Query struct {
 	// Relations are the OIDs, on shard 0, of the tables and views used.
 	Relations []uint32
 
-	// Whole is the statement for one shard. If it is nil, or its Route
+	// Whole is the statement for one shard. If its Route
 	// comes to several shards or cannot be resolved, use Split or Spread.
 	Whole *Step
 	// Turn, if not nil, names the one row that Whole locks.
@@ -66,22 +65,14 @@ type Turn struct {
 	Values []Key
 }
 
-// CopyIn is COPY FROM STDIN. Each shard gets SQL with its share of the rows.
+// CopyIn is COPY FROM STDIN.
 type CopyIn struct {
-	// SQL is the statement without its HEADER option.
-	SQL string
-	// Table is the table's name, unqualified, and Relation its OID on shard 0.
-	Table    string
+	// Relation is the table's OID on shard 0, or 0 if the catalog does not list it.
 	Relation uint32
 	// Columns names the input's fields.
 	Columns []string
-	// KeyField is the index in Columns of the shard key, whose type Key gives. It is
-	// negative if all rows go to shard 0 or, with Copies, to every shard.
-	KeyField int
-	Key      shardkey.Type
-	Copies   bool
-	Effect   shardwire.Effect
-	Format   CopyFormat
+	Effect  shardwire.Effect
+	Format  CopyFormat
 }
 
 // CopyFormat holds COPY's options, with PostgreSQL's defaults filled in.
@@ -91,6 +82,8 @@ type CopyFormat struct {
 	Header, MatchHeader      bool
 	Delimiter, Quote, Escape byte
 	Null                     string
+	// Default is the field that stands for a column's default, if there is one.
+	Default *string
 	// Encoding is empty for the client's encoding.
 	Encoding string
 	// ForceNull and ForceNotNull say whether those options cover the shard key.

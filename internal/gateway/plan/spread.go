@@ -2,29 +2,215 @@ package plan
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"sync/atomic"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
+	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+	"github.com/sluicedb/sluice/internal/gateway/sqltext"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
+// maxPrograms is how many lists of parameter types a Query keeps Programs for.
+const maxPrograms = 8
+
+// spreader keeps the text and not its tree, which is a hundred times larger and which most statements never need again.
 type spreader struct {
-	program atomic.Pointer[Program]
+	source   source
+	programs atomic.Pointer[[]typedProgram]
+}
+
+type typedProgram struct {
+	paramTypes []uint32
+	program    *Program
 }
 
 // Spread returns the Program that runs the statement across shards, or refuses. ParamTypes are
 // the types that describing q.Describe gave. The Describer is used only until a Program is known for those types.
-func (q *Query) Spread(ctx context.Context, d Describer, paramTypes []uint32) (*Program, error) {
-	if p := q.spread.program.Load(); p != nil {
-		return p, nil
+func (q *Query) Spread(ctx context.Context, d Describer, paramTypes []uint32) (_ *Program, err error) {
+	if q.spread.source.catalog == nil {
+		return &Program{Steps: []*Step{q.Whole}}, nil
 	}
-	return nil, sqlerr.Unsupported("", "not planned yet")
+	var known []typedProgram
+	if p := q.spread.programs.Load(); p != nil {
+		known = *p
+	}
+	for _, p := range known {
+		if slices.Equal(p.paramTypes, paramTypes) {
+			return p.program, nil
+		}
+	}
+	defer contain(&err)
+	b := &builder{ctx: ctx, describer: d, paramTypes: paramTypes}
+	if err := b.build(q.spread.source); err != nil {
+		return nil, err
+	}
+	program := &Program{b.steps}
+	q.spread.programs.Store(new(append([]typedProgram{{slices.Clone(paramTypes), program}}, known[:min(len(known), maxPrograms-1)]...)))
+	return program, nil
 }
 
-func (s source) query(*pg.Node) (Statement, error) {
-	return s.utility("SELECT", Route{First: true}, shardwire.Writes), nil
+// builder makes a Program by rewriting a statement. Whatever a part of it needs and cannot find on
+// its shards is gathered by an earlier step, and takes its place in the tree as an input.
+type builder struct {
+	*analysis
+	ctx        context.Context
+	describer  Describer
+	paramTypes []uint32
+
+	steps []*Step
+	// inputs has the query that each name in scope.InputSchema stands for.
+	inputs map[string]*pg.SelectStmt
+	// collated says that some expression may have another collation than the default.
+	collated bool
+	names    int
+	attempts int
 }
-func (s source) copy(*pg.CopyStmt) (Statement, error)      { return s.query(nil) }
-func (s source) specialSelect(*pg.Node) (Statement, error) { return nil, nil }
+
+// fragment is a statement that can run as it stands, and how to run it. It is not a step yet.
+type fragment struct {
+	node *pg.Node
+	// scattered says that it runs on the shards that step names. Else one backend gives the whole result.
+	scattered bool
+	step      Step
+}
+
+func (b *builder) build(s source) error {
+	statements, err := sqltext.Parse(s.sql)
+	if err != nil {
+		return err
+	}
+	node := statements[0].Stmt
+	copyOut := node.GetCopyStmt()
+	if copyOut != nil {
+		node = s.copiedQuery(copyOut)
+	}
+	if b.analysis, err = s.analyze(node); err != nil {
+		return err
+	}
+	if err := b.survey(); err != nil {
+		return err
+	}
+	want, err := b.describe(node)
+	if err != nil {
+		return err
+	}
+	f, err := b.plan(node, true)
+	if err != nil {
+		return err
+	}
+	last, err := b.emit(f)
+	if err != nil {
+		return err
+	}
+	combined := last.Order != nil || last.Limit != nil || last.Offset != nil
+	if !b.rewritten && tree.Equal(f.node, node, nil) && (copyOut == nil || !combined) {
+		last.SQL, last.Verbatim, last.Args = s.sql, true, nil
+	} else if err := b.checkColumns(f, want); err != nil {
+		return err
+	}
+	if copyOut != nil && last.Verbatim {
+		last.CopyOut = new(copyFormat(copyOut))
+	} else if copyOut != nil {
+		last.Encode, err = copyEncoding(copyOut, want)
+	}
+	return err
+}
+
+// survey looks at the whole statement before it is taken apart.
+func (b *builder) survey() error {
+	if b.node.GetCallStmt() != nil {
+		return errKeyedCall
+	}
+	b.collated = tree.Any(b.node, func(n *pg.Node) bool { return n.GetCollateClause() != nil })
+	for _, table := range b.bound.Tables {
+		if table.Key() != nil && slices.Contains(table.System, "ctid") {
+			return sqlerr.Unsupported("Name rows by their primary key.", "ctid does not identify a row of %s across shards", table.Relation.Name)
+		}
+		for _, field := range table.Fields {
+			c := field.Column
+			b.collated = b.collated || c.Used && c.Definition != nil && c.Definition.Collation != ""
+		}
+		b.collated = b.collated || table.Relation == nil
+	}
+	return nil
+}
+
+var errKeyedCall = sqlerr.Unsupported("Give its key as a constant or parameter, and use only rows with that key in the statement.",
+	"a function that is declared to stay on one key's shard cannot be given that shard here")
+
+// checkColumns makes sure that the client gets the columns that it was promised.
+func (b *builder) checkColumns(f fragment, want []Column) error {
+	got, err := b.describe(f.node)
+	if err == nil && !slices.EqualFunc(got[:len(got)-f.step.Hidden], want, func(a, b Column) bool { return a.Type == b.Type }) {
+		return sqlerr.Unsupported("Select single columns, or cast the result to text or jsonb.", "a result column would lose its type on the way between shards")
+	}
+	return err
+}
+
+// plan returns a fragment for a statement that uses nothing from outside itself, and leaves the tree
+// as it was. Last says that its rows go to the client, so that the gateway can merge and count them.
+func (b *builder) plan(node *pg.Node, last bool) (fragment, error) {
+	node = tree.Clone(node)
+	if err := b.dissolveWith(node); err != nil {
+		return fragment{}, err
+	}
+	if node.GetSelectStmt() != nil {
+		return b.planSelect(node, last)
+	}
+	return b.planWrite(node)
+}
+
+// emit appends a fragment to the program.
+func (b *builder) emit(f fragment) (*Step, error) {
+	bound, err := b.bind(f.node)
+	if err != nil {
+		return nil, err
+	}
+	t := b.traits(f.node)
+	step := &f.step
+	if !f.scattered {
+		if t.keyed != nil {
+			return nil, errKeyedCall
+		}
+		step.Route = b.route(bound)
+	}
+	step.Blind = b.blind(bound)
+	if t.writes || slices.ContainsFunc(bound.Queries, func(q *scope.Query) bool { return q.Target != nil || q.Select.GetLockingClause() != nil }) {
+		step.Effect = max(b.effect, shardwire.Writes)
+	}
+	if !f.scattered && b.joinCommit(f.node) {
+		b.rewritten = true
+	}
+	printed, err := b.print(b.withInputs(f.node))
+	if err != nil {
+		return nil, err
+	}
+	step.SQL, step.Args = printed.SQL, printed.Args
+	b.steps = append(b.steps, step)
+	return step, nil
+}
+
+func (b *builder) describe(node *pg.Node) ([]Column, error) {
+	step, err := b.print(b.withInputs(node))
+	if err != nil {
+		return nil, err
+	}
+	types := make([]uint32, len(step.Args))
+	for i, arg := range step.Args {
+		if arg.Source == FromClient && arg.Index >= 0 && arg.Index < len(b.paramTypes) {
+			types[i] = b.paramTypes[arg.Index]
+		}
+	}
+	description, err := b.describer.Describe(b.ctx, step.SQL, types)
+	if e, ok := errors.AsType[*sqlerr.Error](err); ok && e.Position != 0 {
+		elsewhere := *e
+		elsewhere.Position = 0
+		return nil, &elsewhere
+	}
+	return description.Columns, err
+}

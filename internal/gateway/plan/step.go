@@ -24,6 +24,8 @@ type Step struct {
 	Args     []Arg
 	Route    Route
 	Effect   shardwire.Effect
+	// Blind says that the step reads no table: it inserts plain VALUES, or works on gathered rows alone.
+	Blind bool
 
 	// Copies says that every shard does the same to its own copy.
 	// Shard 0 goes first, and only its rows and count are used.
@@ -136,6 +138,8 @@ type SortKey struct {
 type Split struct {
 	// Keys has each row's shard key.
 	Keys []Key
+	// Blind is as for a Step.
+	Blind bool
 
 	head, tail template
 	rows       []template

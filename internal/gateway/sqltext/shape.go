@@ -130,7 +130,8 @@ func constantType(s string, t Token) (oid uint32, ok bool) {
 	}
 	switch t.Kind {
 	case String:
-		return 0, true
+		// The planner must see the literals that read the clock.
+		return 0, !IsClockLiteral(s[t.Start+1 : t.End-1])
 	case Decimal:
 		return pgtype.NumericOID, true
 	}
@@ -143,6 +144,12 @@ func constantType(s string, t Token) (oid uint32, ok bool) {
 		return pgtype.Int8OID, n != 1<<31
 	}
 	return pgtype.Int4OID, true
+}
+
+// IsClockLiteral reports whether a string, read as a date or time, depends on the clock.
+func IsClockLiteral(s string) bool {
+	s = strings.TrimSpace(s)
+	return len(s) <= len("yesterday") && slices.ContainsFunc([]string{"now", "today", "tomorrow", "yesterday"}, func(w string) bool { return strings.EqualFold(s, w) })
 }
 
 func (sh *Shape) constant(i int) string { return sh.text[sh.constants[i].start:sh.constants[i].end] }

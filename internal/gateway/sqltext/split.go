@@ -54,7 +54,7 @@ func endOfStatement(s string, t Token) Token {
 
 // ParamNumber returns the n of a Param token's $n, or 0 if it is out of range.
 func (t Token) ParamNumber(s string) int {
-	n, err := strconv.ParseUint(s[t.Start+1:t.End], 10, 16)
+	n, err := strconv.ParseUint(s[t.Start+1:t.End], 10, 31)
 	if err != nil {
 		return 0
 	}

@@ -1,0 +1,142 @@
+package plan
+
+import (
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+func (s source) copy(c *pg.CopyStmt) (Statement, error) {
+	if c.Filename != "" || c.IsProgram {
+		return nil, sqlerr.Unsupported(`Use STDIN or STDOUT, as psql's \copy does.`, "COPY cannot use a server's files or programs")
+	}
+	if c.IsFrom {
+		return s.copyIn(c)
+	}
+	node := s.copiedQuery(c)
+	if !slices.Contains([]string{"INSERT", "UPDATE", "DELETE", "MERGE"}, command(node)) && node.GetSelectStmt() == nil {
+		return nil, sqlerr.Unsupported("Copy the result of a SELECT.", "COPY takes only a query")
+	}
+	q, err := s.query(node)
+	if err != nil {
+		return nil, err
+	}
+	if !q.Whole.Verbatim {
+		// COPY takes no parameters, so only a Program can supply values to it.
+		q.Whole.Route = Route{All: true}
+	}
+	q.Whole.SQL, q.Whole.Verbatim, q.Whole.Args, q.Whole.CopyOut = s.sql, true, nil, new(copyFormat(c))
+	q.Describe, q.Command, q.Split = s.sql, "COPY", nil
+	return q, nil
+}
+
+// copiedQuery returns the query whose rows COPY TO sends.
+func (s source) copiedQuery(c *pg.CopyStmt) *pg.Node {
+	if c.Query != nil {
+		return c.Query
+	}
+	table := tree.Clone(c.Relation)
+	table.Inh = false
+	var targets []*pg.Node
+	for _, name := range s.copiedColumns(c) {
+		targets = append(targets, tree.Target("", tree.Ref(name)))
+	}
+	return tree.Node(tree.Query(targets, tree.Table(table)))
+}
+
+func (s source) copiedColumns(c *pg.CopyStmt) []string {
+	names := tree.Strings(c.Attlist)
+	if r := s.catalog.Relation(s.path, c.Relation.Schemaname, c.Relation.Relname); r != nil && len(names) == 0 {
+		for _, column := range r.Columns {
+			if !column.Generated {
+				names = append(names, column.Name)
+			}
+		}
+	}
+	return names
+}
+
+func (s source) copyIn(c *pg.CopyStmt) (Statement, error) {
+	in := &CopyIn{Columns: s.copiedColumns(c), Format: copyFormat(c)}
+	a := &analysis{source: s, effect: shardwire.Writes}
+	r := s.catalog.Relation(s.path, c.Relation.Schemaname, c.Relation.Relname)
+	if r == nil {
+		in.Effect = a.effect
+		return in, nil
+	}
+	if err := a.checkWrite(r, catalog.Insert, nil); err != nil {
+		return nil, err
+	}
+	for i := range r.Columns {
+		if column := &r.Columns[i]; in.Format.Default != nil || !slices.Contains(in.Columns, column.Name) {
+			if _, err := a.explicitDefault(r, column); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if t := s.traits(c.WhereClause); t.refusal != nil || r.Kind == catalog.Reference && !t.movable() || r.Kind == catalog.Distributed && t.shardZero {
+		return nil, sqlerr.Unsupported("Filter the input before sending it.", "the WHERE clause of this COPY could give each shard another result")
+	}
+	if r.Kind == catalog.Distributed {
+		key := r.KeyColumn().Name
+		in.Format.ForceNull, in.Format.ForceNotNull = optionCovers(c, "force_null", key), optionCovers(c, "force_not_null", key)
+	}
+	in.Relation, in.Effect = r.OID, a.effect
+	return in, nil
+}
+
+func copyOption(c *pg.CopyStmt, name string) *pg.DefElem {
+	for _, option := range c.Options {
+		if o := option.GetDefElem(); o.Defname == name {
+			return o
+		}
+	}
+	return nil
+}
+
+func optionCovers(c *pg.CopyStmt, option, column string) bool {
+	arg := copyOption(c, option).GetArg()
+	return arg.GetAStar() != nil || slices.Contains(tree.Strings(arg.GetList().GetItems()), column)
+}
+
+// copyFormat leaves it to PostgreSQL to reject options that are invalid.
+func copyFormat(c *pg.CopyStmt) CopyFormat {
+	text := func(name, otherwise string) string {
+		if o := copyOption(c, name); o != nil {
+			return optionText(o)
+		}
+		return otherwise
+	}
+	character := func(name string, otherwise byte) byte { return append([]byte(text(name, "")), otherwise)[0] }
+	format := text("format", "text")
+	f := CopyFormat{CSV: format == "csv", Binary: format == "binary", Encoding: text("encoding", ""), Quote: character("quote", '"')}
+	f.Delimiter, f.Null, f.Escape = character("delimiter", '\t'), text("null", `\N`), character("escape", f.Quote)
+	if f.CSV {
+		f.Delimiter, f.Null = character("delimiter", ','), text("null", "")
+	}
+	if header := copyOption(c, "header"); header != nil {
+		f.Header, f.MatchHeader = optionIsOn(header), strings.EqualFold(optionText(header), "match")
+	}
+	if copyOption(c, "default") != nil {
+		f.Default = new(text("default", ""))
+	}
+	return f
+}
+
+// copyEncoding says how the gateway must write the rows of a COPY whose query it had to change.
+func copyEncoding(c *pg.CopyStmt, columns []Column) (*CopyEncoding, error) {
+	e := &CopyEncoding{CopyFormat: copyFormat(c)}
+	if e.Encoding != "" && !strings.EqualFold(strings.ReplaceAll(e.Encoding, "-", ""), "utf8") {
+		return nil, sqlerr.Unsupported("Leave out ENCODING, and convert the output.", "COPY of a query that combines shards can only write UTF8")
+	}
+	for _, column := range columns {
+		e.Names, e.ForceQuote = append(e.Names, column.Name), append(e.ForceQuote, optionCovers(c, "force_quote", column.Name))
+	}
+	return e, nil
+}

@@ -1,0 +1,267 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgtype"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
+	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+)
+
+// cut divides a query in two. The shards run its FROM and WHERE and ship some values of
+// each row or group. The rest of the query stays as it is, and reads those values from an input.
+type cut struct {
+	*builder
+	place
+	q       *scope.Query
+	in      input
+	shipped []*pg.Node
+	// keys are the positions, from 1, by which the shards group.
+	keys   []*pg.Node
+	having *pg.Node
+	// dependents are added to the final GROUP BY.
+	dependents []*pg.Node
+	// combiners complete the final aggregates, once the shipped values' types are known.
+	combiners []func(columns []Column) error
+	unfit     bool
+}
+
+func (b *builder) newCut(p place) (*cut, error) {
+	q := p.bound.Root
+	if q.Open || q.Unsure || tree.IsSetOperation(q.Select) || q.Select.LockingClause != nil && tree.IsLimited(q.Select) {
+		return nil, errUnfit
+	}
+	q.Select.TargetList = nil
+	for _, o := range q.Outputs {
+		q.Select.TargetList = append(q.Select.TargetList, tree.Target(o.Name, o.Expr))
+	}
+	return &cut{builder: b, place: p, q: q, in: input{name: b.newName()}}, nil
+}
+
+// ship returns the position of an expression among those that the shards return.
+func (c *cut) ship(expr *pg.Node) int {
+	i := slices.IndexFunc(c.shipped, func(other *pg.Node) bool { return c.place.bound.Same(expr, other) })
+	if i < 0 {
+		i, c.shipped = len(c.shipped), append(c.shipped, tree.Detach(expr))
+	}
+	return i
+}
+
+// move makes the shards evaluate an expression. With group, they also group by it.
+func (c *cut) move(expr *pg.Node, group bool) {
+	c.unfit = c.unfit || tree.IsStar(expr)
+	i := c.ship(expr)
+	if expr.Node = c.in.ref(i).Node; group {
+		c.keys = append(c.keys, tree.Int(i+1))
+	}
+}
+
+// own returns the column of the query's own FROM clause that a node refers to, or nil.
+func (c *cut) own(n *pg.Node) *scope.Column {
+	if column := c.place.bound.Columns[n.GetColumnRef()]; column != nil && column.Source.Query == c.q {
+		return column
+	}
+	return nil
+}
+
+// walk visits the part of the query that comes after FROM and WHERE.
+func (c *cut) walk(visit func(*pg.Node) bool) {
+	s := c.q.Select
+	parts := slices.Concat(s.TargetList, s.GroupClause, s.WindowClause, s.SortClause, s.DistinctClause, []*pg.Node{s.HavingClause})
+	tree.WalkAll(parts, func(n *pg.Node) bool {
+		_, namesOutput := c.place.bound.Positions[n]
+		return !namesOutput && visit(n)
+	})
+}
+
+// shipColumns leaves all but FROM and WHERE to one backend, which gets the columns that it needs of every row.
+func (b *builder) shipColumns(p place) (fragment, error) {
+	c, err := b.newCut(p)
+	if err != nil {
+		return fragment{}, err
+	}
+	c.walk(func(n *pg.Node) bool {
+		if column := c.own(n); column != nil {
+			c.moveColumn(n, column, false)
+		}
+		return true
+	})
+	return c.finish()
+}
+
+// moveColumn also groups by the column if it depends on a primary key, which the input does not have.
+func (c *cut) moveColumn(n *pg.Node, column *scope.Column, group bool) {
+	dependent := c.q.GroupsByKeyOf(column.Source) && !slices.ContainsFunc(c.q.Aggregates, func(a *pg.Node) bool {
+		return tree.Any(a, func(inner *pg.Node) bool { return inner == n })
+	})
+	c.move(n, group)
+	if dependent {
+		c.dependents = append(c.dependents, tree.Clone(n))
+	}
+	c.unfit = c.unfit || group && !dependent
+}
+
+// splitAggregates has each shard aggregate its own rows, and one backend combine their results.
+func (b *builder) splitAggregates(p place) (fragment, error) {
+	if !p.bound.Root.Aggregated() || slices.Contains(p.bound.Root.Groups, nil) {
+		return fragment{}, errUnfit
+	}
+	c, err := b.newCut(p)
+	if err != nil {
+		return fragment{}, err
+	}
+	// Equal keys lie on one shard, so DISTINCT over the key alone needs no second look.
+	keyed := !slices.ContainsFunc(c.q.Aggregates, func(n *pg.Node) bool {
+		call := n.GetFuncCall()
+		if !call.GetAggDistinct() {
+			return false
+		}
+		column := p.bound.Column(call.Args[0])
+		return tree.Builtin(n) != "count" || column == nil || !p.partition.HoldsKey(column)
+	})
+	var groups []*pg.Node
+	for _, g := range c.q.Groups {
+		groups = append(groups, tree.Detach(g))
+	}
+	c.walk(func(n *pg.Node) bool {
+		switch constant := n.GetAConst() != nil || n.GetParamRef() != nil; {
+		case constant:
+		case slices.Contains(c.q.Groups, n), slices.ContainsFunc(groups, func(g *pg.Node) bool { return p.bound.Same(n, g) }):
+			c.move(n, true)
+		case slices.Contains(c.q.Aggregates, n):
+			c.splitAggregate(n, keyed)
+		case c.own(n) != nil:
+			c.moveColumn(n, c.own(n), true)
+		default:
+			return true
+		}
+		return false
+	})
+	if len(c.shipped) == 0 {
+		c.ship(tree.Expr("count(*)"))
+	}
+	if c.keys == nil && c.q.Select.GroupClause != nil {
+		// An empty shard must not make a group, as it would under GROUP BY a constant.
+		c.having = tree.Expr("count(*) > 0")
+	}
+	return c.finish()
+}
+
+// selfCombining aggregates combine their own results.
+var selfCombining = []string{"min", "max", "bool_and", "bool_or", "every", "bit_and", "bit_or", "bit_xor"}
+
+func (c *cut) splitAggregate(n *pg.Node, keyed bool) {
+	call, name := n.GetFuncCall(), tree.Builtin(n)
+	switch overloaded := len(c.catalog.Functions(c.path, "", name)) > 1; {
+	case call.GetAggDistinct() && !keyed:
+		// Each shard returns each distinct argument once.
+		c.unfit = c.unfit || call.AggFilter != nil || !c.traits(n).movable()
+		arguments := slices.Clone(call.Args)
+		for _, by := range call.AggOrder {
+			arguments = append(arguments, by.GetSortBy().Node)
+		}
+		for _, arg := range arguments {
+			if tree.Any(arg, func(n *pg.Node) bool { return c.own(n) != nil }) {
+				c.move(arg, true)
+			}
+		}
+	case slices.Contains(selfCombining, name):
+		n.Node = tree.Expr(name+"($1)", c.in.ref(c.ship(n))).Node
+	case overloaded:
+		c.unfit = true
+	case name == "count":
+		n.Node = tree.Expr("COALESCE(sum($1), 0)::int8", c.in.ref(c.ship(n))).Node
+	case name == "sum":
+		i := c.ship(n)
+		c.combine(n, func(columns []Column) (*pg.Node, error) {
+			return c.castTo(tree.Expr("sum($1)", c.in.ref(i)), columns[i].Type)
+		})
+	case name == "avg" && c.traits(n).movable():
+		c.splitAverage(n)
+	default:
+		c.unfit = true
+	}
+}
+
+func (c *cut) combine(n *pg.Node, final func(columns []Column) (*pg.Node, error)) {
+	n.Node = tree.Int(0).Node
+	c.combiners = append(c.combiners, func(columns []Column) error {
+		expr, err := final(columns)
+		n.Node = expr.GetNode()
+		return err
+	})
+}
+
+func (c *cut) splitAverage(n *pg.Node) {
+	call := n.GetFuncCall()
+	partial := func(name string) *pg.Node {
+		p := tree.Expr(name+"($1)", call.Args[0])
+		p.GetFuncCall().AggFilter = call.AggFilter
+		return p
+	}
+	sum, count := c.ship(partial("sum")), c.ship(partial("count"))
+	c.combine(n, func(columns []Column) (*pg.Node, error) {
+		switch columns[sum].Type {
+		case pgtype.Int8OID, pgtype.NumericOID:
+			return tree.Expr("sum($1) / sum($2)", c.in.ref(sum), c.in.ref(count)), nil
+		case pgtype.Float4OID:
+			// The average of reals is summed in double precision.
+			wide := partial("sum")
+			wide.GetFuncCall().Args[0] = tree.Cast(call.Args[0], "pg_catalog", "float8")
+			sum = c.ship(wide)
+		}
+		return tree.Expr("sum($1) / sum($2)::float8", c.in.ref(sum), c.in.ref(count)), nil
+	})
+}
+
+func (c *cut) finish() (fragment, error) {
+	if c.unfit {
+		return fragment{}, errUnfit
+	}
+	final := c.q.Select
+	c.part = tree.Query(nil, final.FromClause...)
+	c.part.WithClause, c.part.WhereClause, c.part.LockingClause = final.WithClause, final.WhereClause, final.LockingClause
+	c.part.GroupClause, c.part.HavingClause = c.keys, c.having
+	final.WithClause, final.FromClause, final.WhereClause, final.LockingClause = nil, nil, nil, nil
+	for _, cte := range c.place.bound.CTEs {
+		for _, use := range cte.Uses {
+			if cte.With == c.part.WithClause && tree.Any(final, func(n *pg.Node) bool { return n == use.Node }) {
+				return fragment{}, errUnfit
+			}
+		}
+	}
+	c.setTargets()
+	f, err := c.scatter(c.place, tree.Node(c.part))
+	if err == nil && c.combiners != nil {
+		err = c.completeAggregates(f)
+	}
+	if err != nil {
+		return f, err
+	}
+	in, err := c.receive(c.in.name, f)
+	if err != nil {
+		return f, err
+	}
+	final.FromClause, final.GroupClause = []*pg.Node{in.table()}, append(final.GroupClause, c.dependents...)
+	return c.plan(tree.Node(final), false)
+}
+
+func (c *cut) setTargets() {
+	c.part.TargetList = nil
+	for _, expr := range c.shipped {
+		c.part.TargetList = append(c.part.TargetList, tree.Target("", expr))
+	}
+}
+
+func (c *cut) completeAggregates(f fragment) error {
+	columns, err := c.describe(f.node)
+	for _, complete := range c.combiners {
+		if err == nil {
+			err = complete(columns)
+		}
+	}
+	c.setTargets()
+	return err
+}

@@ -1,0 +1,174 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
+	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+func defaultExpr(c *catalog.Column) *pg.Node { return tree.Expr(cmp.Or(c.Default, "NULL")) }
+
+// explicitDefault returns a column's default if the statement must spell it out, and nil if each
+// shard can apply it. Once it is spelled out, it is planned like any other expression.
+func (a *analysis) explicitDefault(r *catalog.Relation, c *catalog.Column) (*pg.Node, error) {
+	isKey := r.Kind == catalog.Distributed && c == r.KeyColumn()
+	if c.Default == "" && !isKey || c.Generated || a.interleaves(c) {
+		return nil, nil
+	}
+	expr := defaultExpr(c)
+	supplied := a.supply(expr)
+	t := a.traits(expr)
+	if t.writes {
+		a.effect = shardwire.RunsCode
+	}
+	if supplied || isKey || r.Kind == catalog.Reference && !t.movable() || r.Kind == catalog.Distributed && t.shardZero || t.keyed != nil {
+		return expr, nil
+	}
+	return nil, t.refusal
+}
+
+// spellDefault replaces the keyword DEFAULT, if it must be.
+func (a *analysis) spellDefault(r *catalog.Relation, c *catalog.Column, keyword *pg.Node) error {
+	expr, err := a.explicitDefault(r, c)
+	if expr != nil {
+		keyword.Node, a.rewritten = expr.Node, true
+	}
+	return err
+}
+
+// spellDefaults applies explicitDefault to rows of values for the given columns. It returns the columns
+// that they leave out and that must be added, with their values, and says whether any is an identity.
+func (a *analysis) spellDefaults(r *catalog.Relation, given []*catalog.Column, rows []*pg.List) (names, values []*pg.Node, identity bool, err error) {
+	for i := range r.Columns {
+		c := &r.Columns[i]
+		position := slices.Index(given, c)
+		var keywords []*pg.Node
+		for _, row := range rows {
+			if position >= 0 && position < len(row.Items) && row.Items[position].GetSetToDefault() != nil {
+				keywords = append(keywords, row.Items[position])
+			}
+		}
+		if position >= 0 && keywords == nil {
+			continue
+		}
+		expr, err := a.explicitDefault(r, c)
+		if err != nil {
+			return nil, nil, false, err
+		}
+		if expr == nil {
+			continue
+		}
+		a.rewritten, identity = true, identity || c.Identity != ""
+		for _, keyword := range keywords {
+			keyword.Node = tree.Clone(expr).Node
+		}
+		if position < 0 {
+			names, values = append(names, tree.Target(c.Name, nil)), append(values, expr)
+		}
+	}
+	return names, values, identity, nil
+}
+
+func columnList(columns []*catalog.Column) []*pg.Node {
+	var names []*pg.Node
+	for _, c := range columns {
+		names = append(names, tree.Target(c.Name, nil))
+	}
+	return names
+}
+
+func checkOverride(r *catalog.Relation, override pg.OverridingKind) error {
+	if override == pg.OverridingKind_OVERRIDING_USER_VALUE && r.Kind != catalog.Plain {
+		return sqlerr.Unsupported("Leave the identity column out of the statement.", "OVERRIDING USER VALUE is not supported for a %s", r.Kind)
+	}
+	return nil
+}
+
+// fillDefaults adds to an INSERT, whose rows have so many values, the defaults that must be explicit.
+func (a *analysis) fillDefaults(q *scope.Query, width int) error {
+	insert, r := q.Write.GetInsertStmt(), q.Target.Relation
+	given, rows := insertColumns(q, width), valuesOf(insert)
+	if err := checkOverride(r, insert.Override); err != nil || given == nil {
+		return err
+	}
+	names, values, identity, err := a.spellDefaults(r, given, rows)
+	if identity {
+		insert.Override = pg.OverridingKind_OVERRIDING_SYSTEM_VALUE
+	}
+	if names == nil {
+		return err
+	}
+	if insert.Cols == nil {
+		insert.Cols = columnList(given)
+	}
+	insert.Cols = append(insert.Cols, names...)
+	if insert.SelectStmt == nil {
+		rows = []*pg.List{{}}
+		insert.SelectStmt = tree.Node(tree.Query(nil))
+		insert.SelectStmt.GetSelectStmt().ValuesLists = []*pg.Node{{Node: &pg.Node_List{List: rows[0]}}}
+	}
+	for _, row := range rows {
+		row.Items = append(row.Items, tree.Clone(&pg.List{Items: values}).Items...)
+	}
+	if rows != nil {
+		return nil
+	}
+	// A default is evaluated for each row that is inserted, so it goes outside DISTINCT and LIMIT.
+	from := insert.SelectStmt.GetSelectStmt()
+	if err := a.typeLiterals(q.Operands[0], given); err != nil {
+		return err
+	}
+	outer := tree.Query([]*pg.Node{tree.Target("", tree.Star("sluice_rows"))}, tree.Subquery(from, "sluice_rows"))
+	for i, value := range values {
+		if value, err = a.castTo(value, r.Columns[r.ColumnIndex(names[i].GetResTarget().Name)].Type); err != nil {
+			return err
+		}
+		outer.TargetList = append(outer.TargetList, tree.Target("", value))
+	}
+	insert.SelectStmt = tree.Node(outer)
+	return nil
+}
+
+// typeLiterals casts the literals and parameters in a query that feeds an INSERT. They would take
+// their types from its columns, but not once the query is a subquery.
+func (a *analysis) typeLiterals(from *scope.Query, columns []*catalog.Column) error {
+	for i, o := range from.Outputs {
+		if i < len(columns) && (tree.IsUntyped(o.Expr) || o.Expr.GetParamRef() != nil) {
+			cast, err := a.castTo(tree.Detach(o.Expr), columns[i].Type)
+			if err != nil {
+				return err
+			}
+			o.Expr.Node = cast.Node
+		}
+	}
+	return nil
+}
+
+func (a *analysis) fillMergeDefaults(q *scope.Query) error {
+	r := q.Target.Relation
+	for _, when := range mergeClauses(q.Write, pg.CmdType_CMD_INSERT) {
+		given := namedColumns(r, when.TargetList, len(when.Values))
+		if err := checkOverride(r, when.Override); err != nil || given == nil {
+			return err
+		}
+		names, values, identity, err := a.spellDefaults(r, given, []*pg.List{{Items: when.Values}})
+		if err != nil {
+			return err
+		}
+		if identity {
+			when.Override = pg.OverridingKind_OVERRIDING_SYSTEM_VALUE
+		}
+		if when.TargetList == nil && names != nil {
+			when.TargetList = columnList(given)
+		}
+		when.TargetList, when.Values = append(when.TargetList, names...), append(when.Values, values...)
+	}
+	return nil
+}

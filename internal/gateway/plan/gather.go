@@ -1,0 +1,193 @@
+package plan
+
+import (
+	"fmt"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
+	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// input is the rows of a step, as a table that later steps can read.
+type input struct {
+	name    string
+	step    int
+	columns []Column
+}
+
+func (b *builder) newName() string {
+	b.names++
+	return fmt.Sprintf("sluice_%d", b.names)
+}
+
+func inputColumn(i int) string { return fmt.Sprintf("sluice_c%d", i+1) }
+
+func inputColumns(n int) []string {
+	names := make([]string, n)
+	for i := range names {
+		names[i] = inputColumn(i)
+	}
+	return names
+}
+
+func (in input) ref(i int) *pg.Node { return tree.Ref(in.name, inputColumn(i)) }
+
+func (in input) table() *pg.Node {
+	alias := &pg.Alias{Aliasname: in.name, Colnames: tree.Names(inputColumns(len(in.columns))...)}
+	return tree.Table(&pg.RangeVar{Schemaname: scope.InputSchema, Relname: in.name, Alias: alias})
+}
+
+// query selects the first n columns under their own names.
+func (in input) query(n int) *pg.SelectStmt {
+	var targets []*pg.Node
+	for i, c := range in.columns[:n] {
+		targets = append(targets, tree.Target(c.Name, in.ref(i)))
+	}
+	return tree.Query(targets, in.table())
+}
+
+// receive makes a step of a fragment, and an input of its rows. Each column
+// travels as an array of text, and is cast back to the type that PostgreSQL described.
+func (b *builder) receive(name string, f fragment) (input, error) {
+	columns, err := b.describe(f.node)
+	if err != nil {
+		return input{}, err
+	}
+	in := input{name, len(b.steps), columns}
+	original := tree.Clone(f.node).GetSelectStmt()
+	if len(columns) == 0 {
+		// Rows without columns still count.
+		f.node = tree.Node(tree.Select("SELECT true FROM t"))
+		f.node.GetSelectStmt().FromClause = []*pg.Node{tree.Subquery(original, name)}
+	}
+	arrays := tree.Select("SELECT FROM ROWS FROM (f()) AS t").FromClause[0]
+	function := arrays.GetRangeFunction()
+	function.Functions, function.Alias.Colnames = nil, tree.Names(inputColumns(max(1, len(columns)))...)
+	rows := tree.Query(nil, arrays)
+	for i := range max(1, len(columns)) {
+		unnest := tree.Expr("pg_catalog.unnest($1::text[])", b.param(Arg{Source: FromStep, Step: in.step, Index: i}))
+		function.Functions = append(function.Functions, pg.MakeListNode([]*pg.Node{unnest, {}}))
+	}
+	for i, c := range columns {
+		value, err := b.castTo(tree.Ref(inputColumn(i)), c.Type)
+		if err != nil {
+			return input{}, err
+		}
+		rows.TargetList = append(rows.TargetList, tree.Target("", value))
+	}
+	if b.collated && original != nil {
+		// Describing does not tell collations, but a branch that never runs lends them.
+		union := tree.Select("SELECT * FROM t WHERE false UNION ALL SELECT")
+		union.Larg.FromClause, union.Rarg = []*pg.Node{tree.Subquery(original, name)}, rows
+		rows = union
+	}
+	if b.inputs == nil {
+		b.inputs = map[string]*pg.SelectStmt{}
+	}
+	b.inputs[name] = rows
+	_, err = b.emit(f)
+	return in, err
+}
+
+// withInputs returns a copy of a statement in which the inputs are spelled out.
+func (b *builder) withInputs(node *pg.Node) *pg.Node {
+	node = tree.Clone(node)
+	tree.Walk(node, func(n *pg.Node) bool {
+		if v := n.GetRangeVar(); v.GetSchemaname() == scope.InputSchema {
+			n.Node = tree.Subquery(tree.Clone(b.inputs[v.Relname]), v.Relname, tree.Strings(v.Alias.Colnames)...).Node
+		}
+		return true
+	})
+	return node
+}
+
+// gather runs a statement in earlier steps.
+func (b *builder) gather(node *pg.Node) (input, error) {
+	f, err := b.plan(node, false)
+	if err != nil {
+		return input{}, err
+	}
+	return b.receive(b.newName(), f)
+}
+
+// replaceQuery gives a subquery contents that need no distributed table. With once, they
+// are an input, and so the same on every shard. Otherwise they may do their last step in place.
+func (b *builder) replaceQuery(q *scope.Query, once bool) error {
+	if q.Link.GetSubLinkType() == pg.SubLinkType_EXISTS_SUBLINK && !tree.IsLimited(q.Select) && q.Select.LockingClause == nil {
+		q.Select.LimitCount, q.Select.LimitOption = tree.Int(1), pg.LimitOption_LIMIT_OPTION_COUNT
+	}
+	f, err := b.plan(q.Node(), false)
+	if err != nil {
+		return err
+	}
+	contents := f.node.GetSelectStmt()
+	if once || f.scattered {
+		in, err := b.receive(b.newName(), f)
+		if err != nil {
+			return err
+		}
+		contents = in.query(len(in.columns))
+	}
+	// In a UNION or an INSERT a literal takes its type from outside, which a gathered column cannot.
+	for i, o := range q.Outputs {
+		if tree.IsUntyped(o.Expr) && len(contents.TargetList) == len(q.Outputs) && contents.DistinctClause == nil && contents.GroupClause == nil && q.Select.GroupClause == nil &&
+			len(contents.FromClause) == 1 && contents.FromClause[0].GetRangeVar().GetSchemaname() == scope.InputSchema {
+			contents.TargetList[i].GetResTarget().Val = o.Expr
+		}
+	}
+	tree.Replace(q.Select, contents)
+	return nil
+}
+
+// replaceTable puts in a table's place the rows and columns that the statement needs of it.
+func (b *builder) replaceTable(bound *scope.Statement, table *scope.Source) error {
+	name := table.Table.Relname
+	if table.Locked {
+		return sqlerr.Unsupported("Name the one table to lock with FOR UPDATE OF, or join on the shard key.",
+			"cannot lock rows of %s, which are on other shards than the rows that they are joined with", name)
+	}
+	if table.System != nil {
+		return sqlerr.Unsupported("Join on the shard key.", "the system column %s of %s cannot be passed between shards", table.System[0], name)
+	}
+	rows := tree.Query(nil, tree.Clone(table.Node))
+	for _, field := range table.Fields {
+		if field.Column.Used && !table.Open {
+			rows.TargetList = append(rows.TargetList, tree.Target("", tree.Ref(table.Name, field.Name)))
+		}
+	}
+	if table.Open {
+		rows.TargetList = []*pg.Node{tree.Target("", tree.Star(table.Name))}
+	}
+	for _, filter := range bound.Filters(table) {
+		if b.traits(filter).movable() {
+			rows.WhereClause = tree.And(rows.WhereClause, filter)
+		}
+	}
+	f := fragment{node: tree.Node(rows), scattered: table.Kind() != catalog.Plain}
+	f.step.Route = b.routeTo(bound, table)
+	in, err := b.receive(b.newName(), f)
+	if err != nil {
+		return err
+	}
+	contents := in.query(len(in.columns))
+	if table.Kind() == catalog.Sequence {
+		// Each shard has its own part of the values, and the furthest speaks for all.
+		furthest := tree.Select("SELECT ORDER BY is_called DESC, last_value DESC LIMIT 1")
+		furthest.TargetList, furthest.FromClause = contents.TargetList, contents.FromClause
+		contents = furthest
+	}
+	table.Node.Node = tree.Subquery(contents, table.Name).Node
+	return nil
+}
+
+// routeTo returns the shards that hold the needed rows of some tables that are not plain.
+func (b *builder) routeTo(bound *scope.Statement, tables ...*scope.Source) Route {
+	r := b.newRouter(bound)
+	for _, table := range tables {
+		r.addColumn(table.Key())
+	}
+	return r.finish()
+}

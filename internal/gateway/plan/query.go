@@ -1,0 +1,205 @@
+package plan
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
+	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// analysis is a query or write that has passed the checks common to all ways of running it.
+type analysis struct {
+	source
+	node  *pg.Node
+	bound *scope.Statement
+	views []scope.View
+	// extra are the parameters after the client's.
+	extra []Arg
+	// rewritten says that node no longer matches the text, and foreign that shards cannot even describe the text.
+	rewritten, foreign bool
+	effect             shardwire.Effect
+	modifies           bool
+}
+
+func (s source) analyze(node *pg.Node) (*analysis, error) {
+	a := &analysis{source: s, node: node}
+	a.rewritten = a.supply(node)
+	var err error
+	if a.bound, err = a.bind(node); err != nil {
+		return nil, err
+	}
+	a.views = a.bound.Views
+	for _, q := range a.bound.Queries {
+		if q.Select.GetLockingClause() != nil {
+			a.effect = max(a.effect, shardwire.Writes)
+		}
+		if q.Target != nil {
+			if err := a.prepareWrite(q); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if a.modifies && a.rewritten {
+		if a.bound, err = a.bind(node); err != nil {
+			return nil, err
+		}
+	}
+	t := s.traits(node)
+	if t.writes || node.GetCallStmt() != nil {
+		a.effect, a.modifies = shardwire.RunsCode, a.modifies || t.userCode
+	}
+	if t.refusal != nil {
+		return nil, t.refusal
+	}
+	if tree.Any(node, func(n *pg.Node) bool { return n.GetCurrentOfExpr() != nil }) {
+		return nil, sqlerr.Unsupported("Name the row by its primary key.", "WHERE CURRENT OF is not supported")
+	}
+	return a, nil
+}
+
+func (s source) bind(node *pg.Node) (*scope.Statement, error) {
+	return scope.Bind(s.catalog, s.path, node)
+}
+
+func (s source) query(node *pg.Node) (*Query, error) {
+	a, err := s.analyze(node)
+	if err != nil {
+		return nil, err
+	}
+	q := &Query{Describe: s.sql, Command: command(node), Effect: a.effect, Modifies: a.modifies, Relations: a.relations()}
+	q.spread.source = s
+	if a.foreign {
+		if q.Describe, err = a.describable(); err != nil {
+			return nil, err
+		}
+	}
+	route, blind := a.route(a.bound), a.blind(a.bound)
+	q.Whole = &Step{SQL: s.sql, Verbatim: true}
+	if a.joinCommit(node) || a.rewritten {
+		if q.Whole, err = a.print(node); err != nil {
+			return nil, err
+		}
+	}
+	q.Whole.Route, q.Whole.Effect, q.Whole.Blind = route, a.effect, blind
+	q.Turn, q.Split = a.turn(), a.split(q.Whole)
+	return q, nil
+}
+
+func command(node *pg.Node) string {
+	switch node.Node.(type) {
+	case *pg.Node_InsertStmt:
+		return "INSERT"
+	case *pg.Node_UpdateStmt:
+		return "UPDATE"
+	case *pg.Node_DeleteStmt:
+		return "DELETE"
+	case *pg.Node_MergeStmt:
+		return "MERGE"
+	case *pg.Node_CallStmt:
+		return "CALL"
+	}
+	return "SELECT"
+}
+
+func (a *analysis) relations() []uint32 {
+	var oids []uint32
+	for _, t := range a.bound.Tables {
+		if t.Relation != nil {
+			oids = append(oids, t.Relation.OID)
+		}
+	}
+	for _, v := range a.views {
+		oids = append(oids, v.Relation.OID)
+	}
+	slices.Sort(oids)
+	return slices.Compact(oids)
+}
+
+// blind reports whether a statement's result depends on no snapshot.
+func (a *analysis) blind(bound *scope.Statement) bool {
+	node := bound.Root.Node()
+	if t := a.traits(node); t.userCode || t.shardZero {
+		return false
+	}
+	if insert := node.GetInsertStmt(); insert != nil {
+		r := bound.Root.Target.Relation
+		return len(bound.Tables) == 1 && insert.OnConflictClause == nil && r != nil && !r.RunsCode && !r.RowSecurity && r.Kind != catalog.View
+	}
+	return len(bound.Tables) == 0
+}
+
+// joinCommit makes a query that needs it take a transaction id, so that its shard takes
+// part in the commit. It reports whether it changed the query.
+func (a *analysis) joinCommit(node *pg.Node) bool {
+	s := node.GetSelectStmt()
+	if s == nil || !a.traits(node).joinsCommit {
+		return false
+	}
+	if tree.IsSetOperation(s) || s.ValuesLists != nil {
+		tree.Replace(s, tree.Query([]*pg.Node{tree.Target("", tree.Star("sluice_all"))}, tree.Subquery(s, "sluice_all")))
+	}
+	s.WhereClause = tree.And(s.WhereClause, tree.Expr("pg_catalog.pg_current_xact_id() IS NOT NULL"))
+	return true
+}
+
+// describable returns the statement with NULL in place of each value that the gateway supplies.
+func (a *analysis) describable() (string, error) {
+	node := tree.Clone(a.node)
+	tree.Walk(node, func(n *pg.Node) bool {
+		if int(n.GetParamRef().GetNumber()) > a.params {
+			n.Node = tree.Expr("NULL").Node
+		}
+		return true
+	})
+	if err := a.restoreViews(node); err != nil {
+		return "", err
+	}
+	return tree.Print(node)
+}
+
+// print turns a tree into a step with its own parameters.
+func (a *analysis) print(node *pg.Node) (*Step, error) {
+	node = tree.Clone(node)
+	if err := a.restoreViews(node); err != nil {
+		return nil, err
+	}
+	sql, err := tree.Print(node)
+	if err != nil {
+		return nil, err
+	}
+	var b statementBuilder
+	b.add(newTemplate(sql, a.arg))
+	return &Step{SQL: string(b.sql), Args: b.args}, nil
+}
+
+// restoreViews puts back each view whose definition was left alone, so that it runs with its owner's rights.
+func (a *analysis) restoreViews(node *pg.Node) (err error) {
+	if len(a.views) == 0 {
+		return nil
+	}
+	tree.Walk(node, func(n *pg.Node) bool {
+		if sub := n.GetRangeSubselect(); sub != nil {
+			for _, v := range a.views {
+				if proto.Equal(sub.Subquery, v.Definition) {
+					n.Node = tree.Table(&pg.RangeVar{Schemaname: v.Relation.Schema, Relname: v.Relation.Name, Inh: true, Relpersistence: "p", Alias: sub.Alias}).Node
+					return false
+				}
+			}
+		}
+		if v := n.GetRangeVar(); v != nil {
+			r := a.catalog.Relation(a.path, v.Schemaname, v.Relname)
+			if r != nil && r.RowSecurity && slices.ContainsFunc(a.views, func(v scope.View) bool { return slices.Contains(v.Relation.Reads, r.OID) }) {
+				err = sqlerr.Unsupported("Query the table itself, or confine the statement to one shard key.",
+					"a view of %s cannot be taken apart across shards, because the table has row security", r.Name)
+			}
+		}
+		return true
+	})
+	return err
+}

@@ -1,0 +1,215 @@
+package plan
+
+import (
+	"fmt"
+	"hash/fnv"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
+	"github.com/sluicedb/sluice/internal/shardkey"
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+// value is valueOf for what the client sent, which leaves out the parameters that the gateway supplies.
+func (s source) value(n *pg.Node) (Value, bool) {
+	v, ok := valueOf(n)
+	return v, ok && v.Param <= s.params
+}
+
+func (s source) pins(bound *scope.Statement) scope.Pins {
+	return bound.Pins(func(n *pg.Node) bool {
+		_, ok := s.value(n)
+		return ok
+	})
+}
+
+// router adds up the shards that the parts of a statement need.
+type router struct {
+	source
+	bound *scope.Statement
+	pins  scope.Pins
+	Route
+}
+
+func (s source) newRouter(bound *scope.Statement) *router {
+	return &router{source: s, bound: bound, pins: s.pins(bound)}
+}
+
+func (r *router) finish() Route {
+	if r.All {
+		return Route{All: true}
+	}
+	seen := map[Key]bool{}
+	r.Keys = slices.DeleteFunc(r.Keys, func(k Key) bool {
+		repeated := seen[k]
+		seen[k] = true
+		return repeated
+	})
+	return r.Route
+}
+
+// route returns the shards that hold every row that a statement reads or writes.
+func (s source) route(bound *scope.Statement) Route {
+	r := s.newRouter(bound)
+	for _, table := range bound.Tables {
+		switch written := table == table.Query.Target; table.Kind() {
+		case catalog.Plain:
+			r.First = true
+		case catalog.Sequence:
+			r.All = true
+		case catalog.Reference:
+			r.All = r.All || written
+		case catalog.Distributed:
+			if written {
+				r.addNewKeys(table.Query)
+			}
+			if !written || table.Query.Write.GetInsertStmt() == nil {
+				r.addColumn(table.Key())
+			}
+		}
+	}
+	t := s.traits(bound.Root.Node())
+	for _, call := range t.keyed {
+		if call.named {
+			r.addStored(call.key, call.keyType)
+		}
+	}
+	// A function without a key argument stays with the row that it is called for, so there must be one.
+	r.All = r.All || t.keyed != nil && r.Keys == nil
+	r.First = r.First || t.shardZero || r.Keys == nil && (t.oids || bound.Root.Write.GetCallStmt() != nil)
+	return r.finish()
+}
+
+func (r *router) addColumn(c *scope.Column) {
+	pins, ok := r.pins[c]
+	r.All = r.All || !ok
+	for _, pin := range pins {
+		v, _ := r.value(pin.Expr)
+		r.Keys = append(r.Keys, Key{v, pin.Array, pin.Type})
+	}
+}
+
+// addStored adds the shard of an expression that is stored in a key column.
+func (r *router) addStored(expr *pg.Node, key shardkey.Type) {
+	if v, ok := r.value(expr); ok {
+		r.Keys = append(r.Keys, Key{Value: v, Column: key})
+	} else if c := r.bound.Columns[expr.GetColumnRef()]; c != nil && c.NeverPadded() && storesUnchanged(c.Type, key) {
+		r.addColumn(c)
+	} else {
+		r.All = true
+	}
+}
+
+// storesUnchanged reports whether assigning from one type to the other keeps every value's hash.
+func storesUnchanged(from, to shardkey.Type) bool {
+	unrounded := from.Modifier == to.Modifier || to.Modifier < 0
+	return from.Family() != shardkey.None &&
+		(from.OID == to.OID && unrounded || isInteger(from.OID) && isInteger(to.OID) || from.Family() == shardkey.String && to.Family() == shardkey.String)
+}
+
+// addNewKeys adds the shards of the keys that a write stores.
+func (r *router) addNewKeys(q *scope.Query) {
+	exprs := r.assignedKeys(r.bound, q)
+	if q.Write.GetInsertStmt() != nil {
+		exprs = append(exprs, insertedKeys(q)...)
+	}
+	for _, expr := range exprs {
+		if len(q.Operands) > 0 && len(q.Operands[0].Outputs) > 0 && expr.GetColumnRef() != nil &&
+			!slices.ContainsFunc(q.Operands[0].Outputs, func(o scope.Output) bool { return o.Expr == expr && o.Holds((*scope.Column).NeverPadded) }) {
+			r.All = true
+		}
+		r.addStored(expr, q.Target.Key().Type)
+	}
+}
+
+// turn returns the one row that a statement locks, if its conditions name it by a unique key.
+func (a *analysis) turn() *Turn {
+	q := a.bound.Root
+	table := q.Target
+	if locks := q.Select.GetLockingClause(); len(locks) == 1 && len(q.Sources) == 1 {
+		lock := locks[0].GetLockingClause()
+		if lock.WaitPolicy == pg.LockWaitPolicy_LockWaitBlock && lock.Strength >= pg.LockClauseStrength_LCS_FORNOKEYUPDATE {
+			table = q.Sources[0]
+		}
+	}
+	if table == nil || table.Relation == nil || a.effect == shardwire.Reads || q.Write.GetMergeStmt() != nil {
+		return nil
+	}
+	known := a.knownColumns(table)
+	for _, unique := range table.Relation.Unique {
+		h := fnv.New64a()
+		fmt.Fprint(h, table.Relation.OID, unique.Name)
+		turn := &Turn{Seed: h.Sum64()}
+		for _, name := range unique.Columns {
+			if key, ok := known[name]; ok {
+				turn.Values = append(turn.Values, key)
+			}
+		}
+		if unique.Exact && len(turn.Values) == len(unique.Columns) {
+			return turn
+		}
+	}
+	return nil
+}
+
+// knownColumns returns the columns that have one known value in the rows that a statement locks.
+func (a *analysis) knownColumns(table *scope.Source) map[string]Key {
+	known := map[string]Key{}
+	if insert := table.Query.Write.GetInsertStmt(); insert != nil {
+		rows := valuesOf(insert)
+		if len(rows) != 1 || insert.OnConflictClause.GetAction() != pg.OnConflictAction_ONCONFLICT_UPDATE {
+			return nil
+		}
+		for i, c := range insertColumns(table.Query, len(rows[0].Items)) {
+			if v, ok := a.value(rows[0].Items[i]); ok && c.Base.Family() != shardkey.None {
+				known[c.Name] = Key{Value: v, Column: c.Base}
+			}
+		}
+		return known
+	}
+	for c, pins := range a.pins(a.bound) {
+		if c.Source == table && len(pins) == 1 && !pins[0].Array {
+			v, _ := a.value(pins[0].Expr)
+			known[c.Definition.Name] = Key{Value: v, Column: pins[0].Type}
+		}
+	}
+	return known
+}
+
+// split cuts the text of an INSERT of several rows, if each row's shard can insert it unaided.
+func (a *analysis) split(whole *Step) *Split {
+	q := a.bound.Root
+	insert := q.Write.GetInsertStmt()
+	if len(valuesOf(insert)) < 2 || q.Target.Key() == nil || len(a.bound.Queries) > 2 || whole.Route.All || whole.Route.First ||
+		a.assignedKeys(a.bound, q) != nil || a.traits(a.node).keyed != nil {
+		return nil
+	}
+	split := &Split{Blind: whole.Blind}
+	for _, expr := range insertedKeys(q) {
+		v, _ := a.value(expr)
+		split.Keys = append(split.Keys, Key{Value: v, Column: q.Target.Key().Type})
+	}
+	arg := a.arg
+	if !whole.Verbatim {
+		arg = func(n int) Arg { return whole.Args[n-1] }
+	}
+	text := source{sql: whole.SQL}
+	t := text.find(text.first(), "values")
+	split.head = newTemplate(text.sql[:t.End], arg)
+	for more := true; more; more = text.is(t, ",") {
+		open := text.next(t)
+		if !text.is(open, "(") {
+			return nil
+		}
+		end := text.closing(open)
+		split.rows, t = append(split.rows, newTemplate(text.sql[open.Start:end.End], arg)), text.next(end)
+	}
+	if len(split.rows) != len(split.Keys) {
+		return nil
+	}
+	split.tail = newTemplate(" "+text.sql[t.Start:], arg)
+	return split
+}

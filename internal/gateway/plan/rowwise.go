@@ -1,0 +1,185 @@
+package plan
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
+	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// The strategies here do an UPDATE or DELETE in two steps: find the rows and their new values, then store them.
+
+// change is what UPDATE and DELETE have in common.
+type change struct {
+	table     *pg.RangeVar
+	from      []*pg.Node
+	where     *pg.Node
+	returning []*pg.Node
+	with      *pg.WithClause
+}
+
+func changeOf(write *pg.Node) change {
+	if s := write.GetUpdateStmt(); s != nil {
+		return change{s.Relation, s.FromClause, s.WhereClause, s.ReturningList, s.WithClause}
+	}
+	s := write.GetDeleteStmt()
+	return change{s.Relation, s.UsingClause, s.WhereClause, s.ReturningList, s.WithClause}
+}
+
+// targetReturning returns RETURNING for a second step, which sees only the target.
+func targetReturning(bound *scope.Statement, returning []*pg.Node) (_ []*pg.Node, ok bool) {
+	q := bound.Root
+	for _, n := range returning {
+		target := n.GetResTarget()
+		if tree.IsStar(target.Val) && len(target.Val.GetColumnRef().GetFields()) == 1 {
+			if len(q.Sources) > 1 {
+				return nil, false
+			}
+			target.Val = tree.Star(q.Target.Name)
+		}
+	}
+	return returning, !q.Unsure && !tree.Any(&pg.List{Items: returning}, func(n *pg.Node) bool {
+		c := bound.Columns[n.GetColumnRef()]
+		return c != nil && c.Source.Query == q && c.Source != q.Target || n.GetSelectStmt() != nil
+	})
+}
+
+// newValues returns what SET assigns to each column, in the column's type.
+func (b *builder) newValues(q *scope.Query) (columns []*catalog.Column, values []*pg.Node, err error) {
+	r := q.Target.Relation
+	for _, set := range assignments(q.Write) {
+		if set.value == nil {
+			return nil, nil, sqlerr.Unsupported("Set each whole column with an expression of its own.", "this UPDATE of %s cannot be sent to several shards", r.Name)
+		}
+		c := &r.Columns[r.ColumnIndex(set.column)]
+		if c.Generated {
+			continue
+		}
+		if set.value.GetSetToDefault() != nil {
+			set.value = defaultExpr(c)
+		}
+		if set.value, err = b.castTo(set.value, c.Type); err != nil {
+			return nil, nil, err
+		}
+		columns, values = append(columns, c), append(values, set.value)
+	}
+	return columns, values, nil
+}
+
+// changeByKey locks the rows and evaluates their new values once, and then changes them by primary key.
+func (b *builder) changeByKey(bound *scope.Statement) (fragment, error) {
+	q, r := bound.Root, bound.Root.Target.Relation
+	refusal := sqlerr.Unsupported("Give the table a primary key and return only its own columns, or get the values with a SELECT first.",
+		"this write to %s needs its expressions evaluated once for all shards", r.Name)
+	if q.Write.GetMergeStmt() != nil {
+		return fragment{}, errCopiesDiffer
+	}
+	c := changeOf(q.Write)
+	returning, ok := targetReturning(bound, c.returning)
+	if !ok || len(r.Unique) == 0 || !r.Unique[0].Primary || !r.Unique[0].Exact || b.hasHeirs(r) {
+		return fragment{}, refusal
+	}
+	columns, values, err := b.newValues(q)
+	if err != nil {
+		return fragment{}, err
+	}
+	primary := r.Unique[0].Columns
+	found := tree.Select("SELECT FOR UPDATE OF " + catalog.Quote(q.Target.Name))
+	found.WithClause, found.FromClause, found.WhereClause = c.with, append([]*pg.Node{tree.Table(c.table)}, c.from...), c.where
+	once := tree.Query([]*pg.Node{tree.Target("", tree.Star("sluice_rows"))}, tree.Subquery(found, "sluice_rows"))
+	for i, name := range primary {
+		found.TargetList = append(found.TargetList, tree.Target("", tree.Ref(q.Target.Name, name)))
+		once.DistinctClause = append(once.DistinctClause, tree.Int(i+1))
+	}
+	for _, value := range values {
+		found.TargetList = append(found.TargetList, tree.Target("", value))
+	}
+	route := Route{All: true}
+	if r.Kind == catalog.Distributed {
+		route = b.routeTo(bound, q.Target)
+	}
+	in, err := b.gather(tree.Node(once))
+	if err != nil {
+		return fragment{}, err
+	}
+	var match *pg.Node
+	for i, name := range primary {
+		match = tree.And(match, tree.Expr("$1 = $2", tree.Ref(q.Target.Name, name), in.ref(i)))
+	}
+	from := []*pg.Node{in.table()}
+	node := &pg.Node{Node: &pg.Node_DeleteStmt{DeleteStmt: &pg.DeleteStmt{Relation: c.table, UsingClause: from, WhereClause: match, ReturningList: returning}}}
+	if q.Write.GetUpdateStmt() != nil {
+		update := &pg.UpdateStmt{Relation: c.table, FromClause: from, WhereClause: match, ReturningList: returning}
+		for i, column := range columns {
+			update.TargetList = append(update.TargetList, tree.Target(column.Name, in.ref(len(primary)+i)))
+		}
+		node.Node = &pg.Node_UpdateStmt{UpdateStmt: update}
+	}
+	if t := b.traits(node); t.shardZero || t.keyed != nil || t.writes {
+		return fragment{}, errOnlyShardZero
+	}
+	return fragment{node: node, scattered: true, step: Step{Route: route, Copies: r.Kind == catalog.Reference}}, nil
+}
+
+// hasHeirs reports whether tables inherit from r, other than as partitions.
+func (b *builder) hasHeirs(r *catalog.Relation) bool {
+	return !r.Partitioned && slices.ContainsFunc(b.catalog.Relations(), func(other *catalog.Relation) bool {
+		return other.Parent == r.OID || slices.Contains(other.OtherParents, r.OID)
+	})
+}
+
+// moveRows does an UPDATE of the shard key as a DELETE and an INSERT, if nothing can tell the difference.
+func (b *builder) moveRows(bound *scope.Statement) (fragment, error) {
+	q, r := bound.Root, bound.Root.Target.Relation
+	c := changeOf(q.Write)
+	returning, ok := targetReturning(bound, c.returning)
+	observed := slices.ContainsFunc(b.catalog.Relations(), func(other *catalog.Relation) bool {
+		return b.root(other) == b.root(r) && (len(other.Triggers) > 0 || other.RowSecurity || other.Rules) ||
+			slices.ContainsFunc(other.ForeignKeys, func(k catalog.ForeignKey) bool {
+				parent := b.catalog.RelationByOID(k.Parent)
+				return parent != nil && b.root(parent) == b.root(r)
+			})
+	})
+	if !ok || observed || b.hasHeirs(r) {
+		return fragment{}, sqlerr.Unsupported("Insert the new row and delete the old one, in one transaction.",
+			"cannot move rows of %s to another shard: it has triggers, policies or foreign keys that refer to it, or RETURNING uses other tables", r.Name)
+	}
+	if err := r.CheckWrite(catalog.Insert|catalog.Delete, nil); err != nil {
+		return fragment{}, err
+	}
+	assigned, values, err := b.newValues(q)
+	if err != nil {
+		return fragment{}, err
+	}
+	remove := &pg.DeleteStmt{Relation: c.table, UsingClause: c.from, WhereClause: c.where, WithClause: c.with}
+	var columns []*catalog.Column
+	var key *pg.Node
+	for i := range r.Columns {
+		column, value := &r.Columns[i], tree.Ref(q.Target.Name, r.Columns[i].Name)
+		if n := slices.Index(assigned, column); n >= 0 {
+			value = values[n]
+		}
+		if i == r.Key {
+			key = value
+		}
+		if !column.Generated {
+			columns, remove.ReturningList = append(columns, column), append(remove.ReturningList, tree.Target("", value))
+		}
+	}
+	if !b.traits(key).movable() {
+		return fragment{}, sqlerr.Unsupported("Get the new key with a SELECT first.", "a new shard key cannot come from a volatile function")
+	}
+	remove.ReturningList = append(remove.ReturningList, storedKey(r, tree.Clone(key)))
+	in, err := b.gather(&pg.Node{Node: &pg.Node_DeleteStmt{DeleteStmt: remove}})
+	if err != nil {
+		return fragment{}, err
+	}
+	table := tree.Clone(c.table)
+	table.Inh = true
+	insert := &pg.InsertStmt{Relation: table, ReturningList: returning, Override: pg.OverridingKind_OVERRIDING_SYSTEM_VALUE}
+	return b.insertInput(r, insert, columns, in)
+}

@@ -1,0 +1,250 @@
+package plan
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgtype"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
+	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// maxAttempts bounds the strategies tried for one statement, since each may plan its subqueries again.
+const maxAttempts = 2000
+
+var (
+	// errUnfit says that a strategy does not apply.
+	errUnfit         = sqlerr.Unsupported("Confine the statement to one shard key.", "this statement cannot be run across shards")
+	errOnlyShardZero = sqlerr.Unsupported("Get the function's value with a SELECT first, and pass it as a parameter.",
+		"this write calls a function that must be evaluated once, or on shard 0, for rows on other shards")
+)
+
+// A strategy rewrites a bound statement in place.
+type strategy func(bound *scope.Statement) (fragment, error)
+
+// try returns the result of the first strategy that is not refused, by the planner or by PostgreSQL's analysis.
+func (b *builder) try(node *pg.Node, strategies ...strategy) (f fragment, err error) {
+	steps := len(b.steps)
+	for _, s := range strategies {
+		if b.attempts++; b.attempts > maxAttempts {
+			return f, sqlerr.New("54001", "statement has too many subqueries to plan across shards")
+		}
+		b.steps = b.steps[:steps]
+		var bound *scope.Statement
+		if bound, err = b.bind(tree.Clone(node)); err != nil {
+			break
+		}
+		f, err = s(bound)
+		if e, ok := errors.AsType[*sqlerr.Error](err); !ok || e.Code != sqlerr.CodeUnsupported && !strings.HasPrefix(e.Code, "42") {
+			break
+		}
+	}
+	return f, err
+}
+
+// planSelect tries the strategies in order of how much work they leave on the shards.
+func (b *builder) planSelect(node *pg.Node, last bool) (fragment, error) {
+	partitioned := func(s func(place) (fragment, error)) strategy {
+		return func(bound *scope.Statement) (fragment, error) {
+			p, ok := b.choosePartition(bound, bound.Root.Partitions())
+			if !ok {
+				return fragment{}, errUnfit
+			}
+			return s(place{bound: bound, scattered: true, partition: p})
+		}
+	}
+	return b.try(node,
+		partitioned(func(p place) (fragment, error) { return b.pushDown(p, last) }),
+		partitioned(b.splitAggregates),
+		partitioned(b.shipColumns),
+		b.onOneBackend)
+}
+
+// onOneBackend gathers all distributed rows that a statement needs.
+func (b *builder) onOneBackend(bound *scope.Statement) (fragment, error) {
+	return fragment{node: bound.Root.Node()}, b.supplyPlace(place{bound: bound}, bound.Root)
+}
+
+// pushDown runs the whole query on each shard. What remains is at most DISTINCT, ORDER BY and LIMIT.
+func (b *builder) pushDown(p place, last bool) (fragment, error) {
+	q, s := p.bound.Root, p.bound.Root.Select
+	if !q.SeparatesGroups(p.partition.HoldsKey) {
+		return fragment{}, errUnfit
+	}
+	t := &tail{builder: b, bound: p.bound, distinct: !q.Separates(p.partition.HoldsKey)}
+	f, err := b.scatter(p, q.Node())
+	if err != nil || !t.distinct && s.SortClause == nil && !tree.IsLimited(s) {
+		return f, err
+	}
+	if err := t.locate(); err != nil {
+		return f, err
+	}
+	final := tree.Query(nil)
+	final.LimitCount, final.LimitOffset, final.LimitOption = s.LimitCount, s.LimitOffset, s.LimitOption
+	limit, offset, counted := t.widenLimit()
+	if last && counted && !t.distinct && final.LimitOption != pg.LimitOption_LIMIT_OPTION_WITH_TIES {
+		if merged, err := t.merge(&f); merged || err != nil {
+			f.step.Limit, f.step.Offset = limit, offset
+			return f, err
+		}
+	}
+	in, err := b.receive(b.newName(), f)
+	if err != nil {
+		return f, err
+	}
+	t.finish(final, in)
+	return fragment{node: tree.Node(final)}, nil
+}
+
+// tail is the DISTINCT, ORDER BY and LIMIT of a query, which must be applied again to the shards' combined rows.
+type tail struct {
+	*builder
+	bound    *scope.Statement
+	distinct bool
+	// sorted and unique have the column of each item of ORDER BY and DISTINCT ON.
+	// Hidden columns, which follow the client's, count -1, -2 and so on.
+	sorted, unique []int
+	hidden         int
+}
+
+func (t *tail) locate() error {
+	s := t.bound.Root.Select
+	all := len(s.DistinctClause) == 1 && s.DistinctClause[0].Node == nil
+	for _, item := range s.SortClause {
+		t.sorted = append(t.sorted, t.column(item.GetSortBy().Node))
+	}
+	for _, item := range s.DistinctClause {
+		if t.distinct && !all {
+			t.unique = append(t.unique, t.column(item))
+		}
+	}
+	ambiguous := slices.ContainsFunc(s.SortClause, func(n *pg.Node) bool { return t.bound.Positions[n.GetSortBy().Node] < 0 }) ||
+		slices.ContainsFunc(s.DistinctClause, func(n *pg.Node) bool { return t.bound.Positions[n] < 0 })
+	if ambiguous || t.hidden > 0 && (all || tree.IsSetOperation(s)) {
+		return errUnfit
+	}
+	return nil
+}
+
+func (t *tail) column(item *pg.Node) int {
+	q := t.bound.Root
+	if position, ok := t.bound.Positions[item]; ok {
+		return position
+	}
+	if i := slices.IndexFunc(q.Outputs, func(o scope.Output) bool { return t.bound.Same(o.Expr, item) }); i >= 0 {
+		return i
+	}
+	added := q.Select.TargetList[len(q.Select.TargetList)-t.hidden:]
+	if i := slices.IndexFunc(added, func(n *pg.Node) bool { return t.bound.Same(n.GetResTarget().Val, item) }); i >= 0 {
+		return -1 - i
+	}
+	return t.hide(item)
+}
+
+func (t *tail) hide(expr *pg.Node) int {
+	s := t.bound.Root.Select
+	t.hidden++
+	s.TargetList = append(s.TargetList, tree.Target(fmt.Sprintf("sluice_key%d", t.hidden), expr))
+	return -t.hidden
+}
+
+func index(column, visible int) int {
+	if column < 0 {
+		return visible - column - 1
+	}
+	return column
+}
+
+// widenLimit makes each shard return every row that could be among the client's.
+// Counted says that the gateway can read LIMIT and OFFSET itself.
+func (t *tail) widenLimit() (limit, offset *Value, counted bool) {
+	s := t.bound.Root.Select
+	counted = true
+	read := func(n *pg.Node) *Value {
+		if n == nil {
+			return nil
+		}
+		v, ok := t.value(n)
+		if v.Param > 0 && ok {
+			ok = v.Param <= len(t.paramTypes) && isInteger(t.paramTypes[v.Param-1]) && (v.Cast == 0 || isInteger(v.Cast))
+		} else {
+			ok = ok && (v.Null || isInteger(v.Type))
+		}
+		counted = counted && ok
+		return &v
+	}
+	limit, offset = read(s.LimitCount), read(s.LimitOffset)
+	switch {
+	case limit == nil || !counted:
+		s.LimitCount, s.LimitOption = nil, pg.LimitOption_LIMIT_OPTION_DEFAULT
+	case offset != nil:
+		s.LimitCount = tree.Expr("LEAST($1::numeric + COALESCE($2::int8, 0), 9223372036854775807)::int8", s.LimitCount, s.LimitOffset)
+	}
+	s.LimitOffset = nil
+	return limit, offset, counted
+}
+
+// mergeable lists the types whose binary form the gateway can compare.
+var mergeable = []uint32{
+	pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.Float4OID, pgtype.Float8OID, pgtype.NumericOID, pgtype.BoolOID,
+	pgtype.DateOID, pgtype.TimeOID, pgtype.TimestampOID, pgtype.TimestamptzOID, pgtype.UUIDOID, pgtype.ByteaOID,
+}
+
+// merge sets a fragment up for the gateway to merge its sorted streams, if the gateway can compare the keys.
+func (t *tail) merge(f *fragment) (bool, error) {
+	q := t.bound.Root
+	if t.sorted == nil {
+		return true, nil
+	}
+	columns, err := t.describe(f.node)
+	if err != nil {
+		return false, err
+	}
+	visible := len(columns) - t.hidden
+	var keys []SortKey
+	for i, item := range q.Select.SortClause {
+		by, column := item.GetSortBy(), t.sorted[i]
+		key := SortKey{Column: index(column, visible), Descending: by.SortbyDir == pg.SortByDir_SORTBY_DESC}
+		key.Type = columns[key.Column].Type
+		key.NullsFirst = by.SortbyNulls == pg.SortByNulls_SORTBY_NULLS_FIRST || by.SortbyNulls == pg.SortByNulls_SORTBY_NULLS_DEFAULT && key.Descending
+		// Every shard's database has the collation C.
+		bytewise := (key.Type == pgtype.TextOID || key.Type == pgtype.VarcharOID) && !t.collated
+		if by.UseOp != nil || !bytewise && !slices.Contains(mergeable, key.Type) {
+			return false, nil
+		}
+		if column >= 0 && !isInteger(key.Type) {
+			// The client may want this column as text, so the gateway needs a copy of its own.
+			if column >= len(q.Outputs) || q.Outputs[column].Expr == nil || !t.traits(q.Outputs[column].Expr).movable() {
+				return false, nil
+			}
+			key.Column = index(t.hide(q.Outputs[column].Expr), visible)
+		}
+		keys = append(keys, key)
+	}
+	f.step.Order, f.step.Hidden = keys, t.hidden
+	return true, nil
+}
+
+// finish completes the query that applies the tail to the gathered rows.
+func (t *tail) finish(final *pg.SelectStmt, in input) {
+	s := t.bound.Root.Select
+	visible := len(in.columns) - t.hidden
+	rows := in.query(visible)
+	final.TargetList, final.FromClause = rows.TargetList, rows.FromClause
+	for i, item := range s.SortClause {
+		by := tree.Clone(item)
+		by.GetSortBy().Node = in.ref(index(t.sorted[i], visible))
+		final.SortClause = append(final.SortClause, by)
+	}
+	for _, column := range t.unique {
+		final.DistinctClause = append(final.DistinctClause, in.ref(index(column, visible)))
+	}
+	if t.distinct && t.unique == nil {
+		final.DistinctClause = s.DistinctClause
+	}
+}

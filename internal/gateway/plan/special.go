@@ -1,0 +1,145 @@
+package plan
+
+import (
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// gatewayFunctions has the number of arguments of each function that a Call can name.
+var gatewayFunctions = map[string]int{"transaction_id": 0, "transaction_outcome": 1, "cancel_session": 1, "terminate_session": 1}
+
+// signalFunctions are PostgreSQL's names for two of them.
+var signalFunctions = map[string]string{"pg_cancel_backend": "cancel_session", "pg_terminate_backend": "terminate_session"}
+
+var distributionFunctions = []string{"create_distributed_table", "create_reference_table", "create_distributed_function", "undistribute_table"}
+
+func (s source) changesSchema(n *pg.Node) bool {
+	name := tree.Builtin(n)
+	return slices.Contains(distributionFunctions, name) || name == "setval" && s.catalog.Interleaved
+}
+
+// specialSelect recognises the SELECTs that are not queries of shards. It returns nil for the others.
+func (s source) specialSelect(node *pg.Node) (Statement, error) {
+	q := node.GetSelectStmt()
+	first := q
+	for first.Larg != nil {
+		first = first.Larg
+	}
+	bare := tree.Equal(node, tree.Node(tree.Query(q.TargetList)), nil) && len(q.TargetList) > 0
+	if first.IntoClause != nil || tree.Any(node, s.changesSchema) {
+		ddl := &DDL{Tree: node}
+		if bare && len(q.TargetList) == 1 && s.changesSchema(q.TargetList[0].GetResTarget().Val) {
+			ddl.Call = q.TargetList[0].GetResTarget().Val.GetFuncCall()
+		}
+		return ddl, nil
+	}
+	if len(q.FromClause) == 1 {
+		v := q.FromClause[0].GetRangeVar()
+		if isGatewayView(v) && v.Alias == nil && tree.Equal(node, tree.Node(tree.Select("SELECT * FROM sluice."+v.Relname)), nil) {
+			return &View{v.Relname}, nil
+		}
+	}
+	if !bare {
+		return nil, nil
+	}
+	if statement := setConfig(q.TargetList); statement != nil {
+		return statement, nil
+	}
+	target := q.TargetList[0].GetResTarget()
+	name := gatewayFunction(target.Val)
+	args, ok := argumentValues(target.Val)
+	if name == "" || !ok || len(q.TargetList) > 1 {
+		return nil, nil
+	}
+	if len(args) != gatewayFunctions[name] {
+		return nil, sqlerr.New("42883", "function sluice.%s takes %d arguments", name, gatewayFunctions[name])
+	}
+	return &Call{name, tree.ColumnName(target), args}, nil
+}
+
+func isGatewayView(v *pg.RangeVar) bool {
+	return v.GetSchemaname() == "sluice" && Views[v.Relname] != nil
+}
+
+func gatewayFunction(n *pg.Node) string {
+	schema, name := tree.Name(n.GetFuncCall().GetFuncname())
+	if _, ok := gatewayFunctions[name]; ok && schema == "sluice" {
+		return name
+	}
+	return signalFunctions[tree.Builtin(n)]
+}
+
+func argumentValues(call *pg.Node) ([]Value, bool) {
+	var values []Value
+	for _, arg := range call.GetFuncCall().GetArgs() {
+		v, ok := valueOf(arg)
+		if !ok {
+			return nil, false
+		}
+		values = append(values, v)
+	}
+	return values, true
+}
+
+func setConfig(targets []*pg.Node) *SetConfig {
+	var statement SetConfig
+	for _, n := range targets {
+		target := n.GetResTarget()
+		args, _ := argumentValues(target.Val)
+		if tree.Builtin(target.Val) != "set_config" || len(args) != 3 {
+			return nil
+		}
+		statement.Calls = append(statement.Calls, SetConfigCall{tree.ColumnName(target), args[0], args[1], args[2]})
+	}
+	return &statement
+}
+
+// checkCall refuses the built-in functions that cannot work on shared backends.
+func (s source) checkCall(n *pg.Node) error {
+	name := tree.Builtin(n)
+	switch {
+	case name == "set_config", gatewayFunction(n) != "", s.changesSchema(n):
+		_, name = tree.Name(n.GetFuncCall().Funcname)
+		return sqlerr.Unsupported("Call it in a SELECT of its own, with constants or parameters as arguments.", "%s cannot be part of a larger statement", name)
+	case strings.Contains(name, "_advisory_") && !strings.Contains(name, "_xact_"):
+		return sqlerr.Unsupported("Use pg_advisory_xact_lock, which is held until the transaction ends.", "session-level advisory locks are not supported, because sessions share backends")
+	case name == "pg_notify":
+		return errNotify
+	case name == "setseed":
+		return sqlerr.Unsupported("Derive values from a hash, such as hashint8(id).", "setseed is not supported, because sessions share backends")
+	case name == "pg_export_snapshot":
+		return errSharedSnapshot
+	case s.catalog.Interleaved && (name == "lastval" || name == "currval" && !s.namesPlainSequence(n.GetFuncCall().Args)):
+		return sqlerr.Unsupported("Use INSERT ... RETURNING.", "%s cannot know which shard's sequence gave the last value", name)
+	}
+	return nil
+}
+
+var errSharedSnapshot = sqlerr.Unsupported("Read everything in one transaction; run pg_dump without --jobs.", "snapshots cannot be shared between sessions")
+
+// namesPlainSequence reports whether currval's argument is surely a sequence of shard 0 alone.
+func (s source) namesPlainSequence(args []*pg.Node) bool {
+	if len(args) != 1 {
+		return false
+	}
+	arg := args[0]
+	if cast := arg.GetTypeCast(); cast != nil {
+		arg = cast.Arg
+	}
+	if tree.Builtin(arg) != "pg_get_serial_sequence" {
+		r := s.relationNamed(arg)
+		return r != nil && !r.Interleaved
+	}
+	of := append(slices.Clone(arg.GetFuncCall().Args), nil, nil)
+	table := s.relationNamed(of[0])
+	if table == nil {
+		return false
+	}
+	i := table.ColumnIndex(of[1].GetAConst().GetSval().GetSval())
+	return i >= 0 && !s.interleaves(&table.Columns[i])
+}

@@ -1,0 +1,210 @@
+package plan
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
+	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+func (b *builder) planWrite(node *pg.Node) (fragment, error) {
+	bound, err := b.bind(node)
+	if err != nil {
+		return fragment{}, err
+	}
+	q := bound.Root
+	insert := node.GetInsertStmt()
+	if _, known := insertWidth(q); !known && q.Target.Relation != nil {
+		columns, err := b.describe(sourceOf(insert))
+		if err != nil {
+			return fragment{}, err
+		}
+		insert.Cols = columnList(insertColumns(q, len(columns)))
+		if err := b.fillDefaults(q, len(columns)); err != nil {
+			return fragment{}, err
+		}
+	}
+	switch kind := q.Target.Kind(); {
+	case kind != catalog.Distributed && kind != catalog.Reference:
+		return b.try(node, b.onOneBackend)
+	case kind == catalog.Reference && insert != nil:
+		return b.try(node, b.writeCopies, b.insertGathered)
+	case kind == catalog.Reference:
+		return b.try(node, b.writeCopies, b.changeByKey)
+	case node.GetMergeStmt() != nil:
+		return b.try(node, b.mergeInPlace)
+	case b.assignedKeys(bound, q) == nil && insert != nil:
+		return b.try(node, b.insertInPlace, b.insertGathered)
+	case b.assignedKeys(bound, q) == nil:
+		return b.try(node, b.changeInPlace, b.changeByKey)
+	case insert != nil:
+		return fragment{}, sqlerr.Unsupported("Leave the shard key out of SET.", "ON CONFLICT DO UPDATE cannot move a row of %s to another shard", q.Target.Relation.Name)
+	}
+	return b.try(node, b.moveRows)
+}
+
+// sourceOf returns an INSERT's query as a statement of its own.
+func sourceOf(insert *pg.InsertStmt) *pg.Node {
+	s := tree.Query([]*pg.Node{tree.Target("", tree.Star("sluice_rows"))}, tree.Subquery(insert.SelectStmt.GetSelectStmt(), "sluice_rows"))
+	s.WithClause = insert.WithClause
+	return tree.Node(s)
+}
+
+// changeInPlace sends an UPDATE or DELETE to the shards of its rows.
+func (b *builder) changeInPlace(bound *scope.Statement) (fragment, error) {
+	q := bound.Root
+	p := q.Partition(q.Target)
+	if !b.keysCalls(bound, p) {
+		return fragment{}, errKeyedCall
+	}
+	return b.scatter(place{bound: bound, scattered: true, partition: p}, q.Write)
+}
+
+// insertInPlace runs an INSERT ... SELECT on each shard, if every row that a shard selects belongs on that shard.
+func (b *builder) insertInPlace(bound *scope.Statement) (fragment, error) {
+	q := bound.Root
+	width, _ := insertWidth(q)
+	from, key := q.Operands[0], slices.Index(insertColumns(q, width), q.Target.Relation.KeyColumn())
+	p, ok := b.choosePartition(bound, slices.DeleteFunc(from.ResultPartitions(), func(p scope.Partition) bool {
+		return key >= len(from.Outputs) || !from.Outputs[key].Holds(func(c *scope.Column) bool { return p.HoldsKey(c) && storesUnchanged(c.Type, q.Target.Key().Type) })
+	}))
+	if !ok {
+		return fragment{}, errUnfit
+	}
+	return b.scatter(place{bound: bound, scattered: true, partition: p}, q.Write)
+}
+
+// mergeInPlace runs a MERGE on each shard. If it inserts, its source must be colocated with its target.
+func (b *builder) mergeInPlace(bound *scope.Statement) (fragment, error) {
+	q := bound.Root
+	choices := q.Partitions()
+	if !slices.ContainsFunc(q.Write.GetMergeStmt().MergeWhenClauses, func(n *pg.Node) bool {
+		return n.GetMergeWhenClause().MatchKind == pg.MergeMatchKind_MERGE_WHEN_NOT_MATCHED_BY_TARGET
+	}) {
+		choices = append(choices, q.Partition(q.Target))
+	}
+	p, ok := b.choosePartition(bound, slices.DeleteFunc(choices, func(p scope.Partition) bool {
+		return !p.Covers(q.Target) || slices.ContainsFunc(b.assignedKeys(bound, q), func(expr *pg.Node) bool {
+			c := bound.Columns[expr.GetColumnRef()]
+			return c == nil || !p.HoldsKey(c) || !storesUnchanged(c.Type, q.Target.Key().Type)
+		})
+	}))
+	if !ok {
+		return fragment{}, sqlerr.Unsupported("Use INSERT ... ON CONFLICT, or merge from a distributed table that is joined on the shard key.",
+			"this MERGE could store rows of %s on other shards than those of its source", q.Target.Relation.Name)
+	}
+	return b.scatter(place{bound: bound, scattered: true, partition: p}, q.Write)
+}
+
+// writeCopies sends a write to every copy of a reference table, if all are sure to end up alike.
+func (b *builder) writeCopies(bound *scope.Statement) (fragment, error) {
+	q := bound.Root
+	// With FROM, which of several matches an UPDATE uses depends on the copy's physical order.
+	if q.Write.GetUpdateStmt().GetFromClause() != nil || slices.ContainsFunc(bound.Queries, func(sub *scope.Query) bool { return sub.Dependent && revealsOrder(sub) }) {
+		return fragment{}, errCopiesDiffer
+	}
+	if from := q.Operands; from != nil && q.Write.GetInsertStmt().OnConflictClause != nil && from[0].Tables() != nil {
+		return fragment{}, errUnfit // which duplicate wins depends on the order
+	}
+	return b.everywhere(bound)
+}
+
+var errCopiesDiffer = sqlerr.Unsupported("Get the values with a SELECT first, and pass them as parameters.",
+	"this write could leave the copies of a reference table different")
+
+// everywhere finishes a write to a reference table.
+func (b *builder) everywhere(bound *scope.Statement) (fragment, error) {
+	node := bound.Root.Write
+	if err := b.supplyPlace(place{bound: bound, scattered: true}, bound.Root); err != nil {
+		return fragment{}, err
+	}
+	if !b.traits(node).movable() {
+		return fragment{}, errCopiesDiffer
+	}
+	return fragment{node: node, scattered: true, step: Step{Route: Route{All: true}, Copies: true}}, nil
+}
+
+// insertGathered evaluates an INSERT's rows once, and then inserts them where they belong.
+func (b *builder) insertGathered(bound *scope.Statement) (fragment, error) {
+	q := bound.Root
+	insert := q.Write.GetInsertStmt()
+	width, _ := insertWidth(q)
+	columns := insertColumns(q, width)
+	if columns == nil || width == 0 || slices.ContainsFunc(insert.Cols, func(n *pg.Node) bool { return n.GetResTarget().Indirection != nil }) {
+		return fragment{}, sqlerr.Unsupported("Give whole columns their values.", "this INSERT cannot be sent to several shards")
+	}
+	var err error
+	if valuesOf(insert) != nil {
+		columns, err = b.typeValues(insert, columns)
+	} else {
+		err = b.typeLiterals(q.Operands[0], columns)
+	}
+	if err != nil {
+		return fragment{}, err
+	}
+	rows := sourceOf(insert).GetSelectStmt()
+	rows.FromClause[0].GetRangeSubselect().Alias.Colnames = tree.Names(inputColumns(len(columns))...)
+	if r := q.Target.Relation; r.Kind == catalog.Distributed {
+		key := tree.Ref(inputColumn(slices.Index(columns, r.KeyColumn())))
+		rows.TargetList = append(rows.TargetList, storedKey(r, key))
+	}
+	in, err := b.gather(tree.Node(rows))
+	if err != nil {
+		return fragment{}, err
+	}
+	insert.WithClause = nil
+	return b.insertInput(q.Target.Relation, insert, columns, in)
+}
+
+// storedKey is a column with the key as the table will store it, after any rounding.
+func storedKey(r *catalog.Relation, key *pg.Node) *pg.Node {
+	return tree.Target("sluice_key", tree.Expr("$1::"+r.KeyColumn().TypeName, key))
+}
+
+// typeValues makes VALUES stand alone: each value gets its column's type, and DEFAULT goes. It returns the columns left.
+func (b *builder) typeValues(insert *pg.InsertStmt, columns []*catalog.Column) ([]*catalog.Column, error) {
+	rows := valuesOf(insert)
+	for i := len(columns) - 1; i >= 0; i-- {
+		if !slices.ContainsFunc(rows, func(row *pg.List) bool { return row.Items[i].GetSetToDefault() == nil }) {
+			for _, row := range rows {
+				row.Items = slices.Delete(row.Items, i, i+1)
+			}
+			columns = slices.Delete(columns, i, i+1)
+			continue
+		}
+		for _, row := range rows {
+			value := row.Items[i]
+			if value.GetSetToDefault() != nil {
+				value = defaultExpr(columns[i])
+			}
+			var err error
+			if row.Items[i], err = b.castTo(value, columns[i].Type); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return columns, nil
+}
+
+// insertInput makes an input the source of an INSERT. For a distributed table the input ends with storedKey.
+func (b *builder) insertInput(r *catalog.Relation, insert *pg.InsertStmt, columns []*catalog.Column, in input) (fragment, error) {
+	insert.Cols, insert.SelectStmt = columnList(columns), tree.Node(in.query(len(columns)))
+	node := &pg.Node{Node: &pg.Node_InsertStmt{InsertStmt: insert}}
+	bound, err := b.bind(node)
+	if err != nil {
+		return fragment{}, err
+	}
+	if r.Kind == catalog.Reference {
+		return b.everywhere(bound)
+	}
+	if !b.keysCalls(bound, scope.Partition{}) {
+		return fragment{}, errKeyedCall
+	}
+	f, err := b.scatter(place{bound: bound, scattered: true}, node)
+	f.step.Deal = &Deal{Step: in.step, Column: len(columns), Type: r.KeyColumn().Base}
+	return f, err
+}

@@ -1,0 +1,106 @@
+package plan
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+)
+
+// param returns a reference to arg. The numbers go on from the client's last.
+func (a *analysis) param(arg Arg) *pg.Node {
+	i := slices.Index(a.extra, arg)
+	if i < 0 {
+		i, a.extra = len(a.extra), append(a.extra, arg)
+	}
+	return pg.MakeParamRefNode(int32(a.params+1+i), 0)
+}
+
+// arg is the inverse of param.
+func (a *analysis) arg(number int) Arg {
+	if number <= a.params {
+		return Arg{Source: FromClient, Index: number - 1}
+	}
+	return a.extra[number-a.params-1]
+}
+
+// supply replaces with parameters what the gateway knows better than a backend: the time of the transaction,
+// its id, the session's pid and the gateway's views. It reports whether there was any.
+func (a *analysis) supply(node *pg.Node) (found bool) {
+	tree.Walk(node, func(n *pg.Node) bool {
+		if target := n.GetResTarget(); target.GetVal() != nil {
+			name := tree.ColumnName(target)
+			if a.supply(target.Val) {
+				found, target.Name = true, name
+			}
+			return false
+		}
+		if function := n.GetRangeFunction(); function != nil {
+			// A cast cannot stand where FROM wants a function.
+			for _, item := range function.Functions {
+				call := item.GetList().Items[0].GetFuncCall()
+				found = a.supply(pg.MakeListNode(call.GetArgs())) || found
+			}
+			return false
+		}
+		replacement := a.supplied(n)
+		if replacement != nil {
+			found, n.Node = true, replacement.Node
+		}
+		return replacement == nil
+	})
+	return found
+}
+
+func (a *analysis) supplied(node *pg.Node) *pg.Node {
+	at := func(source Source, cast string) *pg.Node {
+		return tree.Expr("$1::pg_catalog.timestamptz"+cast, a.param(Arg{Source: source}))
+	}
+	switch n := node.Node.(type) {
+	case *pg.Node_SqlvalueFunction:
+		if name := clockType(n.SqlvalueFunction); name != "" {
+			return at(TransactionTime, "::"+name)
+		}
+	case *pg.Node_RangeVar:
+		if v := n.RangeVar; isGatewayView(v) {
+			a.foreign = true
+			var columns []string
+			for _, c := range Views[v.Relname] {
+				columns = append(columns, c.Name+" "+builtinTypes()[c.Type])
+			}
+			rows := tree.Select("SELECT * FROM pg_catalog.jsonb_to_recordset($1::jsonb) AS v ("+strings.Join(columns, ", ")+")", a.param(Arg{Source: FromView, View: v.Relname}))
+			return tree.Subquery(rows, cmp.Or(v.Alias.GetAliasname(), v.Relname), tree.Strings(v.Alias.GetColnames())...)
+		}
+	case *pg.Node_FuncCall:
+		switch name := tree.Builtin(node); {
+		case n.FuncCall.Args != nil || n.FuncCall.AggStar || n.FuncCall.Over != nil:
+		case name == "now", name == "transaction_timestamp":
+			return at(TransactionTime, "")
+		case name == "statement_timestamp":
+			return at(StatementTime, "")
+		case name == "pg_backend_pid":
+			return tree.Expr("$1::int4", a.param(Arg{Source: BackendPID}))
+		case gatewayFunction(node) == "transaction_id":
+			a.foreign = true
+			return tree.Expr("$1::text", a.param(Arg{Source: TransactionID}))
+		}
+	}
+	return nil
+}
+
+var clockTypes = map[string]string{
+	"CURRENT_DATE": "date", "CURRENT_TIME": "timetz", "CURRENT_TIMESTAMP": "timestamptz", "LOCALTIME": "time", "LOCALTIMESTAMP": "timestamp",
+}
+
+// clockType returns the type of CURRENT_DATE and its kin as SQL, or "" for CURRENT_USER and its kin.
+func clockType(f *pg.SQLValueFunction) string {
+	keyword, rounded := strings.CutSuffix(strings.TrimPrefix(f.Op.String(), "SVFOP_"), "_N")
+	if rounded {
+		return fmt.Sprintf("%s(%d)", clockTypes[keyword], f.Typmod)
+	}
+	return clockTypes[keyword]
+}

@@ -1,0 +1,121 @@
+package plan
+
+import (
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+	"github.com/sluicedb/sluice/internal/gateway/sqltext"
+	"github.com/sluicedb/sluice/internal/shardkey"
+)
+
+// traits is what the functions in a part of a statement may do.
+type traits struct {
+	// varies says that two shards may get different results.
+	varies bool
+	// shardZero says that only shard 0 gets the right result, and oids that only it has the right object ids.
+	shardZero, oids bool
+	// writes says that rows or the backend's state may change, and userCode that a user's function runs.
+	writes, userCode bool
+	// joinsCommit says that the result holds only if shard 0 stays up until the commit: a sequence's
+	// value is given again if its advance is lost, and an advisory lock ends with its backend.
+	joinsCommit bool
+	keyed       []keyedCall
+	refusal     error
+}
+
+// keyedCall is a call of a function that was declared to stay on one key's shard.
+type keyedCall struct {
+	// named says that an argument holds the key. It is key, unless the call leaves it out.
+	named   bool
+	key     *pg.Node
+	keyType shardkey.Type
+}
+
+// movable reports whether the expression gives the same result wherever, and however often, it runs.
+func (t traits) movable() bool { return !t.varies && !t.shardZero && !t.writes && t.keyed == nil }
+
+func (s source) traits(m proto.Message) traits {
+	var t traits
+	tree.Walk(m, func(node *pg.Node) bool {
+		switch n := node.Node.(type) {
+		case *pg.Node_FuncCall:
+			s.addCall(&t, n.FuncCall)
+		case *pg.Node_CallStmt:
+			s.addCall(&t, n.CallStmt.Funccall)
+		case *pg.Node_SqlvalueFunction:
+			t.varies = t.varies || clockType(n.SqlvalueFunction) != ""
+		case *pg.Node_AConst:
+			t.varies = t.varies || sqltext.IsClockLiteral(n.AConst.GetSval().GetSval())
+		case *pg.Node_TypeCast:
+			_, name := tree.Name(n.TypeCast.TypeName.Names)
+			t.oids = t.oids || strings.HasPrefix(name, "reg") && name != "regconfig"
+		}
+		return true
+	})
+	return t
+}
+
+func (s source) addCall(t *traits, call *pg.FuncCall) {
+	if err := s.checkCall(&pg.Node{Node: &pg.Node_FuncCall{FuncCall: call}}); err != nil {
+		t.refusal = err
+	}
+	schema, name := tree.Name(call.Funcname)
+	t.joinsCommit = t.joinsCommit || name == "nextval" || strings.Contains(name, "_advisory_xact_")
+	t.varies = t.varies || name == "age" && len(call.Args) == 1
+	for _, f := range s.catalog.Functions(s.path, schema, name) {
+		t.varies, t.writes, t.userCode = t.varies || f.Varies, t.writes || f.Writes, t.userCode || !f.Builtin()
+		switch f.Reach {
+		case catalog.ShardZero:
+			t.shardZero = true
+		case catalog.OneKey:
+			t.keyed = append(t.keyed, s.keyedCall(f, call))
+		case catalog.Unknown:
+			t.refusal = f.Refusal()
+		}
+	}
+}
+
+func (s source) keyedCall(f *catalog.Function, call *pg.FuncCall) keyedCall {
+	if f.KeyArgument == 0 {
+		return keyedCall{}
+	}
+	declared := f.Arguments[f.KeyArgument-1]
+	oid := s.baseType(declared.Type)
+	userType := s.catalog.TypeByOID(oid)
+	k := keyedCall{named: true, keyType: shardkey.Type{OID: oid, Modifier: -1, Enum: userType != nil && userType.Kind == catalog.Enum}}
+	for i, arg := range call.Args {
+		if named := arg.GetNamedArgExpr(); named == nil && i == f.KeyArgument-1 {
+			k.key = arg
+		} else if named != nil && named.Name == declared.Name {
+			k.key = named.Arg
+		}
+	}
+	return k
+}
+
+// baseType resolves domains.
+func (s source) baseType(oid uint32) uint32 {
+	for t := s.catalog.TypeByOID(oid); t != nil && t.Kind == catalog.Domain; t = s.catalog.TypeByOID(oid) {
+		oid = t.Element
+	}
+	return oid
+}
+
+func (s source) interleaves(c *catalog.Column) bool {
+	sequence := s.catalog.RelationByOID(c.Sequence)
+	return sequence != nil && sequence.Interleaved
+}
+
+// relationNamed returns the relation that a string constant names, or nil.
+func (s source) relationNamed(constant *pg.Node) *catalog.Relation {
+	statements, err := sqltext.Parse("TABLE " + constant.GetAConst().GetSval().GetSval())
+	if err != nil || len(statements[0].Stmt.GetSelectStmt().GetFromClause()) == 0 {
+		return nil
+	}
+	v := statements[0].Stmt.GetSelectStmt().FromClause[0].GetRangeVar()
+	return s.catalog.Relation(s.path, v.GetSchemaname(), v.GetRelname())
+}
