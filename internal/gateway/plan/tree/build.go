@@ -111,10 +111,13 @@ func IsLimited(s *pg.SelectStmt) bool { return s.GetLimitCount() != nil || s.Get
 // IsUntyped reports whether n is NULL or a quoted literal, which takes its type from its surroundings.
 func IsUntyped(n *pg.Node) bool { return n.GetAConst().GetIsnull() || n.GetAConst().GetSval() != nil }
 
+// parserVersion is the version of the trees, which the printer insists on.
+const parserVersion = 170007
+
 // Print returns a statement as SQL. It refuses if that would not parse back to the
 // same tree, so a slip of the printer, such as a lost parenthesis, cannot change an answer.
 func Print(statement *pg.Node) (string, error) {
-	sql, err := pg.Deparse(&pg.ParseResult{Stmts: []*pg.RawStmt{{Stmt: statement}}})
+	sql, err := pg.Deparse(&pg.ParseResult{Version: parserVersion, Stmts: []*pg.RawStmt{{Stmt: statement}}})
 	if err == nil {
 		parsed, err := sqltext.Parse(sql)
 		if err == nil && len(parsed) == 1 && Equal(statement, parsed[0].Stmt, nil) {
