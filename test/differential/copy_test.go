@@ -1,0 +1,262 @@
+package differential
+
+import (
+	"bytes"
+	"encoding/binary"
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/sluicedb/sluice/test/plainpg"
+)
+
+var copies = flag.Int("copies", 500, "inputs to generate for COPY FROM")
+
+// pieces reads at most size bytes at a time, which become one CopyData message.
+type pieces struct {
+	io.Reader
+	size int
+}
+
+func (p pieces) Read(b []byte) (int, error) { return p.Reader.Read(b[:min(len(b), p.size)]) }
+
+func (p *pair) copyIn(conn *pgconn.PgConn, sql string, input []byte, piece int) answer {
+	tag, err := conn.CopyFrom(p.t.Context(), pieces{bytes.NewReader(input), piece}, sql)
+	if err != nil {
+		return p.failure(err)
+	}
+	return answer{tag: tag.String()}
+}
+
+// copyTable has the columns a, k and b, where k is the shard key.
+type copyTable struct {
+	name, key string
+	// keys are good values, and binary the same in binary format.
+	keys, binary []string
+}
+
+var copyTables = []copyTable{
+	{"by_text", "text DEFAULT 'd,\"\t\\'", nil, nil},
+	{"by_char", "varchar(3)", []string{"a", "ab    ", "é", "", "abc"}, nil},
+	{"by_int", "int DEFAULT 7", []string{"1", " 2 ", "+3", "004", "-5", "66", "0"}, []string{"\x00\x00\x00\x01", "\xff\xff\xff\xfb", "\x00\x00\x01\x00"}},
+	{"by_numeric", "numeric(5,1)", []string{"1", "1.04", "2.55", "1e1", "NaN", "-0"}, []string{"\x00\x00\x00\x00\xc0\x00\x00\x00", "\x00\x02\x00\x00\x00\x00\x00\x02\x00\x01\x15\x7c"}},
+	{"by_time", "timestamptz(0) DEFAULT '2020-01-01'", []string{"2024-03-10 01:02:03", "2024-03-10 01:02:03.7+01", "Mar 3 2021", "infinity", "epoch"}, []string{"\x7f\xff\xff\xff\xff\xff\xff\xff", "\x00\x01\x02\x03\x04\x05\x06\x07"}},
+	{"copied", "text DEFAULT 'r\t\"'", nil, nil},
+}
+
+// noise is what a reader could mistake for structure.
+var noise = []string{
+	"\\", "\\\\", "\\N", "\\.", "\\n", "\\t", "\\x41", "\\101", "\\x", "\\303\\251", "\"", "\"\"", "'", ",", "\t", "|", "\n", "\r", "\r\n", " ",
+	"é", "\xe9", "\x95\x5c", "\x83\x7c", "\xb1", "N", ".", "a", "b", "5", "nil", "D",
+}
+
+// copyCase is one COPY statement and its input.
+type copyCase struct {
+	*generator
+	table                          copyTable
+	options                        []string
+	csv                            bool
+	delimiter, quote, escape, null string
+	columns                        []string
+}
+
+func (c *copyCase) option(percent int, name string, setting *string, values ...string) {
+	if c.chance(percent) {
+		*setting = pick(c.generator, values...)
+		c.options = append(c.options, name+" "+quote(*setting))
+	}
+}
+
+func (c *copyCase) value(column string, isBinary bool) (_ string, ok bool) {
+	switch {
+	case c.chance(8):
+		return "", false
+	case column == "k" && isBinary && c.table.binary != nil:
+		return pick(c.generator, c.table.binary...), true
+	case column == "k" && c.table.keys != nil:
+		return pick(c.generator, c.table.keys...), true
+	}
+	var value string
+	for range c.IntN(4) {
+		if piece := pick(c.generator, noise...); strings.ToValidUTF8(piece, "") == piece || c.chance(10) {
+			value += piece
+		}
+	}
+	return value, true
+}
+
+func (c *copyCase) field(column string) string {
+	value, ok := c.value(column, false)
+	switch {
+	case !ok:
+		return c.null
+	case !c.csv:
+		return strings.NewReplacer("\\", "\\\\", "\n", pick(c.generator, "\\n", "\\\n", "\\012"), "\r", "\\r", c.delimiter, "\\"+c.delimiter, "1", "\\x31").Replace(value)
+	case strings.ContainsAny(value, c.delimiter+c.quote+"\r\n") || c.chance(30):
+		return c.quote + strings.NewReplacer(c.quote, c.escape+c.quote, c.escape, c.escape+c.escape).Replace(value) + c.quote
+	}
+	return value
+}
+
+func (c *copyCase) textInput(hasDefault bool) []byte {
+	c.delimiter, c.quote, c.escape, c.null = "\t", `"`, `"`, `\N`
+	if c.csv = c.chance(60); c.csv {
+		c.options, c.delimiter, c.null = append(c.options, "FORMAT csv"), ",", ""
+		c.option(20, "QUOTE", &c.quote, "'")
+		c.escape = c.quote
+		c.option(30, "ESCAPE", &c.escape, `\`, `"`)
+		for _, force := range []string{"FORCE_NULL", "FORCE_NOT_NULL"} {
+			if c.chance(15) {
+				c.options = append(c.options, force+" ("+pick(c.generator, c.columns...)+")")
+			}
+		}
+	}
+	c.option(25, "DELIMITER", &c.delimiter, "|", " ")
+	c.option(25, "NULL", &c.null, "nil", "", "5")
+	c.option(25, "ENCODING", new(""), "LATIN1", "SJIS", "GBK", "utf-8", "WIN1252")
+	if hasDefault {
+		c.option(20, "DEFAULT", new(""), "D", "66")
+	}
+	var input string
+	end := pick(c.generator, "\n", "\n", "\r\n", "\r")
+	if c.chance(30) {
+		c.options, input = append(c.options, pick(c.generator, "HEADER", "HEADER match")), strings.Join(c.columns, c.delimiter)+end
+	}
+	for range c.IntN(9) {
+		fields := make([]string, len(c.columns))
+		for i, column := range c.columns {
+			fields[i] = c.field(column)
+		}
+		input += strings.Join(fields, c.delimiter) + end
+	}
+	return []byte(pick(c.generator, input, input, strings.TrimSuffix(input, end), input+`\.`+end, input+`\.`+end+"more"))
+}
+
+func (c *copyCase) binaryInput() []byte {
+	c.options = append(c.options, "FORMAT binary")
+	input := []byte("PGCOPY\n\xff\r\n\x00\x00\x00\x00\x00" + pick(c.generator, "\x00\x00\x00\x00", "\x00\x00\x00\x02ex"))
+	for range c.IntN(9) {
+		input = binary.BigEndian.AppendUint16(input, uint16(len(c.columns)))
+		for _, column := range c.columns {
+			if value, ok := c.value(column, true); ok {
+				input = append(binary.BigEndian.AppendUint32(input, uint32(len(value))), value...)
+			} else {
+				input = append(input, "\xff\xff\xff\xff"...)
+			}
+		}
+	}
+	return append(input, pick(c.generator, "\xff\xff", "\xff\xff", "")...)
+}
+
+func (g *generator) copyIn(hasDefault bool) (_ copyTable, sql string, input []byte) {
+	c := &copyCase{generator: g, table: pick(g, copyTables...)}
+	list := pick(g, "", "", "a, k, b", "k", "b, a, k", "k, a", "a, b")
+	if c.columns = strings.Split(list, ", "); list == "" {
+		c.columns = []string{"a", "k", "b"}
+	} else {
+		list = " (" + list + ")"
+	}
+	if g.chance(15) {
+		input = c.binaryInput()
+	} else {
+		input = c.textInput(hasDefault)
+	}
+	if at := g.IntN(len(input) + 1); g.chance(35) {
+		input = bytes.Join([][]byte{input[:at], input[min(at+g.IntN(2), len(input)):]}, []byte(pick(g, noise...)))
+	}
+	if sql = "COPY " + c.table.name + list + " FROM STDIN"; len(c.options) > 0 {
+		sql += " (" + strings.Join(c.options, ", ") + ")"
+	}
+	return c.table, sql, input
+}
+
+var lineNumber = regexp.MustCompile(`line (\d+)`)
+
+func TestCopyInput(t *testing.T) {
+	p := connect(t, sluiceDSN(), plainpg.Start(t), "copy_input")
+	for _, table := range copyTables {
+		p.both(fmt.Sprintf("CREATE TABLE %s (a text, k %s, b text)", table.name, table.key))
+		if table.name == "copied" {
+			p.must(p.sluice, "SELECT create_reference_table('copied')")
+		} else {
+			p.must(p.sluice, fmt.Sprintf("SELECT create_distributed_table('%s', 'k')", table.name))
+		}
+	}
+	hasDefault := !strings.HasPrefix(p.plain.ParameterStatus("server_version"), "15")
+	g := &generator{Rand: rand.New(rand.NewPCG(*seed, 0))}
+	var loaded, refused, failed, sameError int
+	for i := 0; i < *copies && !t.Failed(); i++ {
+		table, sql, input := g.copyIn(hasDefault)
+		got := p.copyIn(p.sluice, sql, input, pick(g, 1, 7, 1<<16))
+		if got.refused() {
+			refused++
+			continue
+		}
+		want := p.copyIn(p.plain, sql, input, 1<<16)
+		if !got.equals(want) {
+			t.Errorf("Sluice: %v\nPostgreSQL: %v", got, want)
+		}
+		if want.err == nil {
+			loaded++
+		} else if failed++; got.err != nil && got.err.Message == want.err.Message && lineNumber.FindString(got.err.Where) == lineNumber.FindString(want.err.Where) {
+			sameError++
+		} else if testing.Verbose() {
+			t.Logf("%s with %q\nSluice: %v\nPostgreSQL: %v", sql, input, got, want)
+		}
+		p.checkPlacement(table.name)
+		p.both("DELETE FROM " + table.name)
+		if t.Failed() {
+			t.Logf("seed %d: %s with %q", *seed, sql, input)
+		}
+	}
+	t.Logf("%d inputs loaded, %d refused, %d failed on both, %d of those with the same message and line", loaded, refused, failed, sameError)
+	// With several bad rows, another shard may fail first.
+	if loaded < *copies/3 || sameError < failed*3/4 {
+		t.Error("too few inputs loaded, or too few errors were the same")
+	}
+}
+
+// checkPlacement compares a table's rows, and looks for each key on its own shard.
+func (p *pair) checkPlacement(table string) {
+	p.t.Helper()
+	p.agree(statement{sql: "SELECT * FROM " + table})
+	for _, row := range p.must(p.plain, "SELECT DISTINCT k FROM "+table+" WHERE k IS NOT NULL") {
+		p.agree(statement{sql: "SELECT * FROM " + table + " WHERE k = $1", extended: true, params: row})
+	}
+}
+
+func TestLargeCopy(t *testing.T) {
+	p := connect(t, sluiceDSN(), plainpg.Start(t), "large_copy")
+	p.both("CREATE TABLE t (k bigserial PRIMARY KEY, n int CHECK (n > 0), v text)")
+	p.must(p.sluice, "SELECT create_distributed_table('t', 'k')")
+	const rows = 120_000
+	input := func(keyed bool, bad int) []byte {
+		b := []byte("header\n")
+		for i := 1; i <= rows; i++ {
+			if keyed {
+				b = fmt.Appendf(b, "%d,", -i)
+			}
+			b = fmt.Appendf(b, "%d,\"%s\"\n", min(i, max(i-bad, bad-i)), strings.Repeat("two\nlines", i%3))
+		}
+		return b
+	}
+	for list, keyed := range map[string]bool{"": true, "(n, v)": false} {
+		// The good input goes first, since a failed COPY uses up more of the sequence here.
+		for _, bad := range []int{0, 1, 77_777, rows} {
+			sql, data := "COPY t "+list+" FROM STDIN (FORMAT csv, HEADER)", input(keyed, bad)
+			got, want := p.copyIn(p.sluice, sql, data, 1<<16), p.copyIn(p.plain, sql, data, 1<<16)
+			if !got.equals(want) || want.err != nil && lineNumber.FindString(got.err.Where) != lineNumber.FindString(want.err.Where) {
+				t.Errorf("%s with bad row %d\nSluice: %v\nPostgreSQL: %v", sql, bad, got, want)
+			}
+			p.agree(statement{sql: "SELECT count(*), sum(k * n), sum(length(v)) FROM t"})
+			p.agree(statement{sql: "SELECT * FROM t WHERE k IN (1, 50001, -120000, -5)"})
+			p.both("TRUNCATE t")
+		}
+	}
+}

@@ -1,0 +1,188 @@
+package differential
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+var (
+	seed     = flag.Uint64("seed", 1, "seed of the generated statements and input")
+	existing = flag.String("sluice", "", "connection string of a running cluster to use in place of new ones")
+)
+
+// cluster has three shards.
+var cluster *testcluster.Cluster
+
+func TestMain(m *testing.M) {
+	if flag.Parse(); *existing != "" {
+		m.Run()
+		return
+	}
+	testcluster.Main(m, &cluster, testcluster.Options{Shards: 3, Gateways: 1})
+}
+
+func sluiceDSN() string {
+	if *existing != "" {
+		return *existing
+	}
+	return cluster.DSNs()[0]
+}
+
+// pair is a session on Sluice and one on PostgreSQL.
+type pair struct {
+	t             *testing.T
+	sluice, plain *pgconn.PgConn
+}
+
+// connect opens a pair of sessions in a new schema.
+func connect(t *testing.T, sluice, plain, schema string) *pair {
+	p := &pair{t: t}
+	for dsn, conn := range map[string]**pgconn.PgConn{sluice: &p.sluice, plain: &p.plain} {
+		var err error
+		if *conn, err = pgconn.Connect(t.Context(), dsn); err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = (*conn).Conn().Close() })
+	}
+	p.both(fmt.Sprintf("DROP SCHEMA IF EXISTS %[1]s CASCADE; CREATE SCHEMA %[1]s", schema))
+	p.both("SET search_path = " + schema + "; SET TimeZone = 'America/New_York'")
+	return p
+}
+
+// must runs a simple query, and returns the rows of its last statement.
+func (p *pair) must(conn *pgconn.PgConn, sql string) [][][]byte {
+	p.t.Helper()
+	results, err := conn.Exec(p.t.Context(), sql).ReadAll()
+	if err != nil {
+		p.t.Fatalf("%.300s: %v", sql, err)
+	}
+	return results[len(results)-1].Rows
+}
+
+func (p *pair) both(sql string) {
+	p.t.Helper()
+	p.must(p.sluice, sql)
+	p.must(p.plain, sql)
+}
+
+// answer is what a statement gave.
+type answer struct {
+	columns, tag string
+	rows         []string
+	err          *pgconn.PgError
+}
+
+func (p *pair) failure(err error) answer {
+	e, ok := errors.AsType[*pgconn.PgError](err)
+	if !ok {
+		p.t.Fatalf("the connection failed: %v", err)
+	}
+	return answer{err: e}
+}
+
+func (a answer) refused() bool { return a.err != nil && a.err.Code == sqlerr.CodeUnsupported }
+
+func (a answer) String() string {
+	if a.err != nil {
+		return strings.TrimSpace(fmt.Sprintf("%v %s", a.err, a.err.Where))
+	}
+	return fmt.Sprintf("%s [%s] %.600s", a.tag, a.columns, strings.Join(a.rows, " "))
+}
+
+func (a answer) equals(b answer) bool {
+	if a.err != nil || b.err != nil {
+		// Which of several bad rows is met first depends on the plan.
+		badRow := func(e *pgconn.PgError) bool { return e.Code >= "21" && e.Code < "24" }
+		return a.err != nil && b.err != nil && (a.err.Code == b.err.Code || badRow(a.err) && badRow(b.err))
+	}
+	return a.columns == b.columns && a.tag == b.tag && slices.Equal(a.rows, b.rows)
+}
+
+// statement is SQL and the way to send it.
+type statement struct {
+	sql      string
+	ordered  bool
+	extended bool
+	params   [][]byte
+	oids     []uint32
+	formats  []int16
+	results  []int16
+}
+
+func (s statement) String() string {
+	if !s.extended {
+		return s.sql
+	}
+	return fmt.Sprintf("%s\n\twith %q, types %v, formats %v, results %v", s.sql, s.params, s.oids, s.formats, s.results)
+}
+
+func (p *pair) run(conn *pgconn.PgConn, s statement) (a answer) {
+	var err error
+	switch {
+	case strings.HasPrefix(s.sql, "COPY"):
+		var tag pgconn.CommandTag
+		tag, err = conn.CopyTo(p.t.Context(), (*messages)(&a.rows), s.sql)
+		a.tag = tag.String()
+	case s.extended:
+		err = a.read(conn.ExecParams(p.t.Context(), s.sql, s.params, s.oids, s.formats, s.results))
+	default:
+		results := conn.Exec(p.t.Context(), s.sql)
+		for results.NextResult() {
+			_ = a.read(results.ResultReader())
+		}
+		err = results.Close()
+	}
+	if err != nil {
+		return p.failure(err)
+	}
+	if !s.ordered {
+		slices.Sort(a.rows)
+	}
+	return a
+}
+
+func (a *answer) read(r *pgconn.ResultReader) error {
+	for _, f := range r.FieldDescriptions() {
+		// Users' types have other OIDs on each server.
+		a.columns += fmt.Sprintf("%s:%d:%d:%d ", f.Name, min(f.DataTypeOID, 16384), f.TypeModifier, f.Format)
+	}
+	for r.NextRow() {
+		var row []byte
+		for _, v := range r.Values() {
+			if v == nil {
+				row = append(row, "NULL,"...)
+			} else {
+				row = fmt.Appendf(row, "%q,", v)
+			}
+		}
+		a.rows = append(a.rows, "("+string(row)+")")
+	}
+	tag, err := r.Close()
+	a.tag = tag.String()
+	return err
+}
+
+// messages keeps each CopyData message.
+type messages []string
+
+func (m *messages) Write(b []byte) (int, error) {
+	*m = append(*m, fmt.Sprintf("%q", b))
+	return len(b), nil
+}
+
+// agree fails the test unless both give the same answer.
+func (p *pair) agree(s statement) {
+	p.t.Helper()
+	if got, want := p.run(p.sluice, s), p.run(p.plain, s); !got.equals(want) {
+		p.t.Errorf("%v\nSluice:     %v\nPostgreSQL: %v", s, got, want)
+	}
+}

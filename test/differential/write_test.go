@@ -1,0 +1,92 @@
+package differential
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+func (g *generator) returning(s scope) string {
+	if g.chance(50) {
+		return ""
+	}
+	// A subquery here would add nothing that WHERE does not test.
+	g.scans = 0
+	return " RETURNING " + g.list(1, 3, func() string { return g.expression(s, pick(g, s...).kind) })
+}
+
+func (g *generator) insert(t *table) string {
+	target, s := g.alias(t)
+	var columns []column
+	var kinds []*kind
+	for _, i := range g.Perm(len(t.columns)) {
+		if i < max(t.unique, 1) || g.chance(60) {
+			columns, kinds = append(columns, t.columns[i]), append(kinds, t.columns[i].kind)
+		}
+	}
+	sql := "INSERT INTO " + target + " (" + names(columns) + ") "
+	if g.chance(30) {
+		q, ordered := g.core(nil, kinds), g.chance(50)
+		if ordered {
+			q.sql = g.ordering(q) + " LIMIT 5"
+		}
+		return sql + "(" + q.sql + ")" + g.onConflict(t, s, ordered) + g.returning(s)
+	}
+	sql += "VALUES " + g.list(1, 5, func() string {
+		values := make([]string, len(columns))
+		for i, c := range columns {
+			if g.chance(3) {
+				values[i] = "DEFAULT"
+			} else if g.spend(10) {
+				values[i] = g.expression(nil, c.kind)
+			} else {
+				values[i] = g.keyValue(c.kind)
+			}
+		}
+		return "(" + strings.Join(values, ", ") + ")"
+	})
+	conflict := g.onConflict(t, s, true)
+	g.ordered = !strings.Contains(conflict, "NOTHING") && !strings.Contains(conflict, "WHERE")
+	return sql + conflict + g.returning(s)
+}
+
+// onConflict may write an ON CONFLICT clause. DO NOTHING needs ordered input, since the first of two equal keys wins.
+func (g *generator) onConflict(t *table, s scope, ordered bool) string {
+	switch {
+	case t.unique == 0 || g.chance(20):
+		return ""
+	case ordered && g.chance(40):
+		return " ON CONFLICT DO NOTHING"
+	}
+	c := pick(g, t.columns[t.unique:]...)
+	g.scans = 0
+	return fmt.Sprintf(" ON CONFLICT (%s) DO UPDATE SET %s = %s", names(t.columns[:t.unique]), c.name,
+		g.expression(slices.Concat(s, scope{{"excluded." + c.name, c.kind}}), c.kind))
+}
+
+// joined may write FROM or USING, and writes WHERE. Only WHERE may use the other table, of which several rows can match.
+func (g *generator) joined(keyword string, s scope) string {
+	if !g.spend(25) {
+		return " WHERE " + g.predicate(s)
+	}
+	from, other := g.from(nil)
+	return keyword + from + " WHERE " + g.match(s, other)
+}
+
+func (g *generator) update(t *table) string {
+	target, s := g.alias(t)
+	c := pick(g, t.columns[max(t.unique, 1):]...)
+	if t.unique == 0 && g.chance(3) {
+		c = t.columns[0]
+	}
+	sql := "UPDATE " + target + " SET " + c.name + " = " + g.expression(s, c.kind) + g.joined(" FROM ", s)
+	if g.spend(10) {
+		return "WITH changed AS (" + sql + " RETURNING " + s[0].name + " AS c1) SELECT count(*), max(c1) FROM changed"
+	}
+	return sql + g.returning(s)
+}
+
+func (g *generator) delete(t *table) string {
+	target, s := g.alias(t)
+	return "DELETE FROM " + target + g.joined(" USING ", s) + g.returning(s)
+}
