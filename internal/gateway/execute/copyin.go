@@ -66,7 +66,7 @@ func (r *Run) addCopyIn(j *job, p *plan.CopyIn) error {
 func (c *copyIn) planRouting(j *job) (err error) {
 	f, relation := &c.plan.Format, c.relation
 	config := copyin.Config{Table: relation.Name, Shards: 1, Columns: len(c.plan.Columns), Format: copyin.Format{
-		Delimiter: f.Delimiter, Quote: f.Quote, Escape: f.Escape, Null: f.Null, Header: f.Header,
+		Delimiter: f.Delimiter, Quote: f.Quote, Escape: f.Escape, Null: f.Null, Default: f.Default, Header: f.Header,
 		ForceNull: f.ForceNull, ForceNotNull: f.ForceNotNull, Encoding: f.Encoding,
 	}}
 	if f.CSV {
@@ -276,7 +276,9 @@ func (c *copyIn) Defaults(rows int) (computed []copyin.Computed, err error) {
 			hash = "sluice.key_hash(c0::pg_catalog.text)"
 		}
 	}
-	sql := fmt.Sprintf("SELECT %s, %s FROM (SELECT %s FROM pg_catalog.generate_series(1, $1::pg_catalog.int4) OFFSET 0) defaults",
+	// With an xid, shard 0 takes part in the commit, so a failover cannot hand out a sequence's values again.
+	sql := fmt.Sprintf("SELECT %s, %s FROM (SELECT %s FROM pg_catalog.generate_series(1, $1::pg_catalog.int4) OFFSET 0) defaults"+
+		" WHERE (SELECT pg_catalog.pg_current_xact_id() IS NOT NULL)",
 		hash, strings.Join(outer, ", "), strings.Join(inner, ", "))
 	err = c.ask(sql, []argument{{value: strconv.AppendInt(nil, int64(rows), 10)}}, results, c.plan.Effect, func(row [][]byte) {
 		result := copyin.Computed{Hash: parseHash(row[0])}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -36,28 +35,17 @@ type shape struct {
 	bulky atomic.Bool
 }
 
-const (
-	// maxShapeBytes bounds the cache, counting each statement's text and shapeOverhead.
-	maxShapeBytes = 16 << 20
-	shapeOverhead = 1 << 10
-	// maxVariants bounds the shapes of one plan.
-	maxVariants = 32
-)
+// maxShapes bounds the shapes that one plan keeps.
+const maxShapes = 32
 
-// shapeCache starts afresh when it is full: a miss costs one round trip, and a hit must take no lock.
-type shapeCache struct {
-	byPlan sync.Map // *plan.Plan to []*shape
-	size   atomic.Int64
-}
-
-func (c *shapeCache) variants(p *plan.Plan) []*shape {
-	found, _ := c.byPlan.Load(p)
-	list, _ := found.([]*shape)
+func shapesOf(p *plan.Plan) []*shape {
+	list, _ := p.Learned.Load().([]*shape)
 	return list
 }
 
-func (c *shapeCache) find(p *plan.Plan, cat *catalog.Catalog, declared []uint32) *shape {
-	for _, s := range c.variants(p) {
+// knownShape returns what has been learned of p with these types, or nil.
+func knownShape(p *plan.Plan, cat *catalog.Catalog, declared []uint32) *shape {
+	for _, s := range shapesOf(p) {
 		if s.catalog == cat && slices.Equal(s.declared, declared) {
 			return s
 		}
@@ -65,18 +53,10 @@ func (c *shapeCache) find(p *plan.Plan, cat *catalog.Catalog, declared []uint32)
 	return nil
 }
 
-func (c *shapeCache) add(p *plan.Plan, s *shape) {
-	if c.size.Add(int64(len(p.SQL)+len(s.Row)+shapeOverhead)) > maxShapeBytes {
-		c.size.Store(0)
-		c.byPlan.Clear()
-	}
-	list := []*shape{s}
-	for _, other := range c.variants(p) {
-		if other.catalog == s.catalog && len(list) < maxVariants {
-			list = append(list, other)
-		}
-	}
-	c.byPlan.Store(p, list)
+// keepShape may lose a shape to a concurrent call, which only costs describing it again.
+func keepShape(p *plan.Plan, s *shape) {
+	others := shapesOf(p)
+	p.Learned.Store(append([]*shape{s}, others[:min(len(others), maxShapes-1)]...))
 }
 
 // Describe returns the types of a statement's parameters and columns. Like a
@@ -91,14 +71,14 @@ func (x *Executor) Describe(env *Env, p *plan.Plan, paramTypes []uint32) (*Descr
 
 // Described is Describe without asking a shard. It returns nil if that would be needed.
 func (x *Executor) Described(env *Env, p *plan.Plan, paramTypes []uint32) *Description {
-	if s := x.shapes.find(p, env.Catalog, paramTypes); s != nil {
+	if s := knownShape(p, env.Catalog, paramTypes); s != nil {
 		return &s.Description
 	}
 	return nil
 }
 
 func (x *Executor) shape(env *Env, p *plan.Plan, declared []uint32) (*shape, error) {
-	if s := x.shapes.find(p, env.Catalog, declared); s != nil {
+	if s := knownShape(p, env.Catalog, declared); s != nil {
 		return s, nil
 	}
 	description, err := x.describe(env, describedSQL(p), declared)
@@ -107,7 +87,7 @@ func (x *Executor) shape(env *Env, p *plan.Plan, declared []uint32) (*shape, err
 	}
 	s := &shape{Description: description, catalog: env.Catalog, declared: slices.Clone(declared)}
 	s.embedsOIDs = slices.ContainsFunc(s.Columns, func(c plan.Column) bool { return embedsOIDs(env.Catalog, c.Type) })
-	x.shapes.add(p, s)
+	keepShape(p, s)
 	return s, nil
 }
 

@@ -28,7 +28,6 @@ import (
 // Executor holds what a gateway's sessions share.
 type Executor struct {
 	cluster *shards.Cluster
-	shapes  shapeCache
 	// gathered counts the bytes that all running statements have gathered.
 	gathered atomic.Int64
 	// version is the shards' server_version_num, once it has been needed.

@@ -119,7 +119,7 @@ func (r *Run) reserve(size int) error {
 // ask runs a helping query on shard 0, as part of the statement.
 func (e *execution) ask(sql string, args []argument, results formats, effect shardwire.Effect, use func(row [][]byte)) error {
 	r, parts := e.run, e.newParts(nil)
-	s := txn.Statement{Blind: effect == shardwire.Reads, Statement: shardwire.Statement{SQL: sql, Effect: effect}}
+	s := txn.Statement{Blind: true, Statement: shardwire.Statement{SQL: sql, Effect: effect}}
 	s.Bind, s.ParamTypes = encodeBind(args, results)
 	e.addPart(parts, s, target{})
 	if err := r.send(txn.Batch{More: true}); err != nil {

@@ -114,7 +114,7 @@ func (e *execution) addSplit() (*partSet, error) {
 	}
 	parts := e.newParts(owners)
 	for _, t := range targets {
-		step := plan.Step{Effect: e.query.Effect}
+		step := plan.Step{Effect: e.query.Effect, Blind: split.Blind}
 		step.SQL, step.Args = split.Statement(rows[t.shard])
 		s, err := e.statement(&step, e.tables, r.params.resultFormats)
 		if err != nil {
@@ -192,7 +192,7 @@ func (e *execution) part(s txn.Statement, t target) txn.Statement {
 
 // statement returns a step with its parameters, for any shard.
 func (e *execution) statement(step *plan.Step, tables []*table, results formats) (txn.Statement, error) {
-	s := txn.Statement{Statement: shardwire.Statement{SQL: e.prefix + step.SQL, Effect: step.Effect, Turn: e.turn}}
+	s := txn.Statement{Blind: step.Blind, Statement: shardwire.Statement{SQL: e.prefix + step.SQL, Effect: step.Effect, Turn: e.turn}}
 	e.job.rewritten = e.job.rewritten || !step.Verbatim || e.prefix != ""
 	var args []argument
 	if step.Verbatim {

@@ -269,7 +269,7 @@ func (r *Run) bind(j *job, first bool) (ready bool, err error) {
 		return false, sqlerr.New("42P02", "there is no parameter $%d", s.Plan.Params)
 	}
 	r.params.types = s.ParamTypes
-	if j.shape = r.x.shapes.find(s.Plan, r.env.Catalog, s.ParamTypes); j.shape == nil {
+	if j.shape = knownShape(s.Plan, r.env.Catalog, s.ParamTypes); j.shape == nil {
 		// An untyped parameter takes its type from its first use, which need not be the key.
 		untyped := len(s.ParamTypes) < s.Plan.Params || slices.Contains(s.ParamTypes, 0)
 		if !untyped && !s.RowDescription && len(r.params.resultFormats) == 0 {

@@ -14,6 +14,8 @@
 package plan
 
 import (
+	"sync/atomic"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -27,6 +29,8 @@ type Plan struct {
 	Params int
 	// Statement is a pointer to one of this package's statement types.
 	Statement Statement
+	// Learned is for the executor, which keeps here what shards have said of the statement, for as long as the plan lives.
+	Learned atomic.Value
 }
 
 // Statement is implemented by *Query, *CopyIn, *Explain and *DDL, which run on shards,
