@@ -121,3 +121,23 @@ func TestConcurrentIndex(t *testing.T) {
 	s.ok("DROP INDEX CONCURRENTLY one", "INSERT INTO t SELECT k FROM t")
 	s.want("SELECT count(*) FROM t", "60")
 }
+
+func TestLockOrdersReadersToo(t *testing.T) {
+	s := begin(t)
+	s.ok("CREATE TABLE t (k int)", "SELECT create_distributed_table('t', 'k')")
+	var wg sync.WaitGroup
+	for i := range 4 {
+		w := open(t, i%2)
+		wg.Go(func() {
+			for range 5 {
+				for _, sql := range []string{"BEGIN", "LOCK t IN EXCLUSIVE MODE", "INSERT INTO t SELECT count(*) + 1 FROM t", "COMMIT"} {
+					if _, err := w.run(sql); err != nil {
+						t.Error(err)
+					}
+				}
+			}
+		})
+	}
+	wg.Wait()
+	s.placed("t", "k", 20)
+}

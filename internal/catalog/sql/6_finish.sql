@@ -8,6 +8,10 @@ ALTER SCHEMA public OWNER TO sluice;
 SELECT sluice.collect_role_rights();
 SELECT sluice.describe('any');
 
+-- These would fail anyway with their caller's rights.
+REVOKE EXECUTE ON FUNCTION sluice.lend_role_rights, sluice.collect_role_rights, sluice.put_label, sluice.inherit_placement,
+  sluice.guard_placement, sluice.interleave, sluice.mark_interleaved, sluice.describe, sluice.changes FROM PUBLIC;
+
 CREATE EVENT TRIGGER sluice_guard_ddl ON ddl_command_start EXECUTE FUNCTION sluice.guard_ddl();
 
 -- pg_dump leaves out the members of an extension, and plpgsql is the one that every database has.

@@ -18,7 +18,9 @@ type change struct {
 	before, after *catalog.Catalog
 	// locked says that the transaction holds the DDL lock, and unchecked that batches name no schema version.
 	locked, unchecked bool
-	messages, tag     []byte
+	// turn, if set, is taken by the next batch before its snapshot.
+	turn          uint64
+	messages, tag []byte
 }
 
 // kind says what a statement may do between sluice.begin_change and sluice.end_change.

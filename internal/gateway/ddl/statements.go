@@ -10,6 +10,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shardkey"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
@@ -22,7 +23,17 @@ func (c *change) onlyPlain(names []*pg.Node) bool {
 	})
 }
 
+// selfConflicting holds the lock modes that two transactions cannot have at once, by PostgreSQL's numbers:
+// SHARE UPDATE EXCLUSIVE, SHARE ROW EXCLUSIVE, EXCLUSIVE and ACCESS EXCLUSIVE.
+var selfConflicting = []int32{4, 6, 7, 8}
+
 func (c *change) lockTables(s *pg.LockStmt) error {
+	// A snapshot cannot be taken after a lock, but it can after a turn. So transactions that
+	// start by locking the same table queue for a turn, and each sees what the last one wrote.
+	if r := c.relation(s.Relations[0].GetRangeVar()); r != nil && !s.Nowait && !c.Txn.Started() &&
+		slices.Contains(selfConflicting, s.Mode) && !strings.Contains(string(c.Options.Settings), "lock_timeout\x00") {
+		c.turn = shardkey.Sum([]byte("LOCK " + r.QualifiedName()))
+	}
 	if c.onlyPlain(s.Relations) {
 		return c.runOn(first)
 	}
