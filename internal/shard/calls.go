@@ -74,6 +74,9 @@ func (n *node) answerStatus(context.Context, struct{}) (Status, error) {
 	status.PostgresPID, status.Problem = n.postgres.PID(), n.problem
 	status.Term, status.State = n.status.Term, n.status.Task.String()
 	status.Primary, status.CaughtUp = n.status.Serving, n.status.CaughtUp
+	if n.full.Load() {
+		status.Problem = "the disk is nearly full"
+	}
 	if n.status.DataLost {
 		status.Problem = "no member has the shard's data: put a member's latest directory back"
 	}
@@ -113,7 +116,7 @@ func (n *node) yield(ctx context.Context, to int) (none struct{}, err error) {
 	}
 	n.handle(election.Yield{To: to})
 	if status, _ := n.current(); status.Serving {
-		return none, errors.New("the member has not caught up")
+		return none, errors.New("the member has not caught up, or its disk is nearly full")
 	}
 	return none, nil
 }

@@ -48,6 +48,7 @@ type node struct {
 	peers    peers
 	// leasedUntil is on the clock of now.
 	leasedUntil atomic.Int64
+	full        atomic.Bool
 
 	mu      sync.Mutex
 	member  *election.Member // nil until all members have registered
@@ -163,7 +164,7 @@ func (n *node) observe() {
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
 	var seen int64
-	for full := false; ; {
+	for {
 		changed := n.topology.Changed()
 		if shard := n.record(); shard.Revision != seen && len(shard.Members) == n.size {
 			seen = shard.Revision
@@ -172,8 +173,7 @@ func (n *node) observe() {
 		select {
 		case <-changed:
 		case <-ticker.C:
-			if n.postgres.Full() != full {
-				full = !full
+			if full := n.postgres.Full(); n.full.Swap(full) != full {
 				slog.Warn("disk space changed", "nearly_full", full)
 				n.handle(election.DiskFull(full))
 			}

@@ -163,11 +163,11 @@ func TestFullDisk(t *testing.T) {
 		t.Skip("needs -mount")
 	}
 	s := newScene(t)
-	dir := cluster.NodeDir(s.first.Name)
-	s.must(cluster.Kill(s.first.Name))
+	small, dir := s.first.Name, cluster.NodeDir(s.first.Name)
+	s.must(cluster.Kill(small))
 	s.must(syscall.Mount("tmpfs", dir, "tmpfs", 0, "size=300m"))
 	t.Cleanup(func() {
-		s.must(cluster.Kill(s.first.Name))
+		s.must(cluster.Kill(small))
 		s.must(syscall.Unmount(dir, syscall.MNT_DETACH))
 	})
 	cluster.Heal(t)
@@ -183,8 +183,11 @@ func TestFullDisk(t *testing.T) {
 	s.must(cluster.Start(s.primary.Name))
 	time.Sleep(2 * time.Second)
 	s.awaitCommits()
+	if s.switchTo(s.primary) == nil {
+		t.Error("a member with a full disk was made the primary")
+	}
 	s.must(os.Remove(filler))
-	s.awaitCaughtUp(s.primary)
+	await(t, "the member to recover", func() bool { n := s.status(s.primary); return n.CaughtUp && n.Problem == "" })
 	s.must(s.switchTo(s.primary))
 	s.awaitCommits()
 	s.check("53100") // until the handover

@@ -8,7 +8,7 @@ func (m *Member) lead() {
 		m.resigning = true
 	}
 	for i, p := range m.others {
-		if m.full && !p.Full && m.CanYield(i) {
+		if m.full {
 			Yield{i}.apply(m)
 		}
 		if m.role == Leader && m.history != nil && m.current(p) && !p.admitting && p.Join.Number > p.admission.Number {
@@ -34,13 +34,13 @@ func (m *Member) lease() time.Duration {
 	return until
 }
 
-// CanYield reports whether this member serves, and the one at index has caught up.
+// CanYield reports whether this member serves, and the one at index has caught up and has room.
 func (m *Member) CanYield(index int) bool {
 	if !m.Status().Serving || index == m.id.Index || index < 0 || index >= m.size {
 		return false
 	}
 	p := &m.peers[index]
-	return m.current(p) && p.Trusted && p.Attached && !p.Unable
+	return m.current(p) && p.Trusted && p.Attached && !p.Unable && !p.Full
 }
 
 func (y Yield) apply(m *Member) {

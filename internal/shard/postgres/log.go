@@ -126,7 +126,7 @@ func (p *progress) note(pid int, source, text string) {
 	case "walreceiver":
 		if has("has already been removed") {
 			p.trouble = ErrStranded
-		} else if has("could not start WAL streaming") && p.trouble == nil {
+		} else if (has("could not start WAL streaming") || has("could not write to")) && p.trouble == nil {
 			p.trouble = errors.New(text)
 		}
 		return
