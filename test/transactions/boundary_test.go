@@ -59,9 +59,9 @@ func TestBoundary(t *testing.T) {
 
 func TestWaitingRowsOfAReaderLeave(t *testing.T) {
 	s := setUp(t, withTurns)
-	s.do("BEGIN READ ONLY")
 	rival := s.another(1)
 	rival.do("CREATE TABLE @t_gate (n int)")
+	s.do("SELECT * FROM @t_gate")
 	rival.do("BEGIN; LOCK @t_gate")
 	results := s.PgConn().Exec(t.Context(), s.names.Replace("SELECT n FROM @t WHERE id = @1; SELECT * FROM @t_gate"))
 	// The second statement cannot end before the rival does, so only the delay can send this row.

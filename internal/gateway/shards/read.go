@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -28,7 +29,7 @@ func (c *Cluster) Read(ctx context.Context, shard int, r shardwire.Request) (sha
 	err := c.persist(ctx, shard, func(l *Link) (err error) {
 		r.Term, r.Clock = l.Term, c.Clock()
 		if done, err = readOnce(ctx, l, &r); err == nil && done.Failure > shardwire.StaleSchema {
-			err = fmt.Errorf("shard %d is unavailable: %s", shard, sqlerr.Decode(done.Error).Message)
+			err = fmt.Errorf("shard %d is unavailable: %s", shard, strings.TrimPrefix(sqlerr.Decode(done.Error).Message, sqlerr.Restart("").Message))
 		}
 		return err
 	})

@@ -3,6 +3,7 @@ package txn
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/sluicedb/sluice/internal/gateway/shards"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -87,7 +88,8 @@ func (c *call) explain() error {
 		return shardLost(shard, c.lost)
 	}
 	e := sqlerr.Decode(c.done.Error)
-	restart := &restartError{err: sqlerr.Restart(e.Message)}
+	reason := strings.TrimPrefix(e.Message, sqlerr.Restart("").Message)
+	restart := &restartError{err: sqlerr.Restart(reason)}
 	restart.err.Detail = e.Detail
 	switch c.done.Failure {
 	case shardwire.Failed:
@@ -101,7 +103,7 @@ func (c *call) explain() error {
 	case shardwire.Overloaded:
 		return m.countRefusal(sqlerr.New(sqlerr.CodeOverloaded, "shard %d is overloaded, and the transaction was not started", shard))
 	case shardwire.NotPrimary, shardwire.Unavailable, shardwire.Unknown:
-		return shardLost(shard, e.Message)
+		return shardLost(shard, reason)
 	case shardwire.Fenced:
 		restart.cause = permanent
 	}

@@ -172,7 +172,7 @@ func (s *stream) Receive(kind link.Kind, payload []byte) {
 		var done shardwire.Done
 		if err = done.Decode(payload); err == nil {
 			t.manager.config.Shards.Observe(timestamp.Max(done.Clock, done.At), done.Schema)
-			t.manager.config.Gate.Report(s.shard, 0) //QUEUED
+			t.manager.config.Gate.Report(s.shard, done.Queued)
 			c.inbox.push(done.Rows)
 			done.Rows, done.Error = nil, bytes.Clone(done.Error)
 			c.finishLocked(done)
