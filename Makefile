@@ -16,7 +16,10 @@ demo: build
 
 # The end-to-end tests build the program themselves, which Go's test cache cannot see.
 test:
-	scripts/install-packages iproute2
+	scripts/install-packages iproute2 python3-psycopg python3-asyncpg libpostgresql-jdbc-java
+	command -v javac >/dev/null || scripts/install-packages default-jdk-headless
+	command -v npm >/dev/null || scripts/install-packages nodejs npm
+	npm ci --silent --prefix test/session/testdata/drivers
 	go test -count=1 -timeout 14m ./...
 
 lint:

@@ -82,24 +82,23 @@ func (c trio) backUp(name string) (restore func()) {
 
 func (c trio) wipe(name string) { c.check(os.RemoveAll(c.NodeDir(name))) }
 
-// timed logs how long ticks paused after a fault.
-func (c trio) timed(what string) {
-	began, ticks := time.Now(), c.ticks.Load()
-	eventually(c.t, "ticks go on", func() bool { return c.ticks.Load() > ticks+8 })
-	c.t.Logf("ticks paused for %v after %s", time.Since(began).Round(time.Millisecond), what)
+// hitOracle applies a fault to the oracle's node, and logs how long ticks paused.
+func (c trio) hitOracle(what string, fault func(name string) error) (name string) {
+	name = c.oracle()
+	c.pause.Store(0)
+	c.check(fault(name))
 	c.awaitProgress()
+	c.t.Logf("ticks paused for %v after %s", time.Duration(c.pause.Load()).Round(time.Millisecond), what)
+	return name
 }
 
-func (c trio) killOracle() {
-	c.check(c.Kill(c.oracle()))
-	c.timed("kill")
-}
+func (c trio) killOracle() { c.hitOracle("kill", func(name string) error { return c.Kill(name) }) }
+
+func (c trio) stopOracle() { c.hitOracle("stop", func(name string) error { return c.Stop(name) }) }
 
 // freezeOracle wakes the old oracle with asks waiting in its sockets.
 func (c trio) freezeOracle() {
-	name := c.oracle()
-	c.check(c.Signal(name, syscall.SIGSTOP))
-	c.timed("freeze")
+	name := c.hitOracle("freeze", func(name string) error { return c.Signal(name, syscall.SIGSTOP) })
 	c.check(c.Signal(name, syscall.SIGCONT))
 }
 
@@ -127,6 +126,8 @@ func TestOracleFailsOver(t *testing.T) {
 	c.killOracle()
 	c.heal()
 	c.freezeOracle()
+	c.heal()
+	c.stopOracle()
 	c.heal()
 }
 
@@ -180,7 +181,7 @@ func TestRandomFaults(t *testing.T) {
 		names := slices.Clone(all)
 		random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 		some := names[:1+random.IntN(len(names))]
-		kind := random.IntN(6)
+		kind := random.IntN(7)
 		t.Logf("seed %d, fault %d: kind %d on %v", *seed, i, kind, some)
 		switch kind {
 		case 0:
@@ -200,6 +201,8 @@ func TestRandomFaults(t *testing.T) {
 				time.Sleep(time.Duration(random.IntN(600)) * time.Millisecond)
 				c.check(c.Kill(all[random.IntN(len(all))]))
 			}
+		case 6:
+			c.stopOracle()
 		}
 		began := time.Now()
 		c.heal()

@@ -25,6 +25,7 @@ type load struct {
 	term   atomic.Uint64 // the highest acknowledged to anyone
 	ticks  atomic.Int64
 	writes atomic.Int64
+	pause  atomic.Uint64 // the longest wait for a tick, in nanoseconds
 }
 
 func startLoad(t *testing.T, key secret.Secret, addrs []string) *load {
@@ -58,7 +59,7 @@ func (l *load) repeat(step func()) {
 }
 
 func (l *load) takeTick(ctx context.Context, client *oracle.Client) {
-	earlier := l.tick.Load()
+	earlier, asked := l.tick.Load(), time.Now()
 	tick, err := client.Tick(ctx)
 	if err != nil {
 		return
@@ -67,6 +68,7 @@ func (l *load) takeTick(ctx context.Context, client *oracle.Client) {
 		l.t.Errorf("tick %d came after %d", tick.Tick, earlier)
 	}
 	raise(&l.tick, tick.Tick)
+	raise(&l.pause, uint64(time.Since(asked)))
 	l.ticks.Add(1)
 }
 

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
@@ -75,6 +76,8 @@ func (n *Node) startMember(dir string, others []string) (*member, error) {
 	c.MaxLearners = 2
 	c.TickMs, c.ElectionMs = 50, 500
 	c.AutoCompactionMode, c.AutoCompactionRetention = embed.CompactorModeRevision, "1000"
+	// The state is small, so a newcomer is quicker to copy it than to replay a long log.
+	c.SnapshotCount, c.SnapshotCatchUpEntries = 500, 100
 	c.MaxWalFiles, c.MaxSnapFiles = 2, 2
 	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(slogCore{slog.Default()}))
 
@@ -85,9 +88,10 @@ func (n *Node) startMember(dir string, others []string) (*member, error) {
 	return &member{Etcd: e, dir: dir, founder: c.ForceNewCluster}, nil
 }
 
-// stop skips etcd's handover of leadership, which can wait seconds for a peer that is gone.
+// stop limits etcd's handover of leadership, which would wait seconds for a peer that is gone.
 func (m *member) stop() {
-	m.Server.HardStop()
+	defer time.AfterFunc(answerLimit, m.Server.HardStop).Stop()
+	m.Server.Stop()
 	m.Close()
 }
 

@@ -239,6 +239,8 @@ func (h *answers) Closed(error) {
 		return
 	}
 	if h.node.stream = nil; c.holder == h.node {
-		c.holder = nil
+		if c.holder = nil; c.sent != nil {
+			c.askAll()
+		}
 	}
 }

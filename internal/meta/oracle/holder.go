@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/meta/store"
@@ -34,6 +35,8 @@ type record struct {
 // leaseRequest asks for a lease for Epoch. With Epoch zero it only asks whether the post is vacant.
 type leaseRequest struct {
 	Epoch uint64 `json:"epoch"`
+	// Release gives Epoch's lease back instead.
+	Release bool `json:"release,omitempty"`
 }
 
 type leaseReply struct {
@@ -44,7 +47,10 @@ type leaseReply struct {
 func (s *Server) answerLease(_ context.Context, r leaseRequest) (leaseReply, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if r.Epoch == 0 {
+	if r.Release {
+		s.grantor.release(r.Epoch, clock())
+	}
+	if r.Epoch == 0 || r.Release {
 		return leaseReply{Yes: s.grantor.vacant(clock())}, nil
 	}
 	yes := s.grantor.grant(r.Epoch, clock())
@@ -62,6 +68,7 @@ func (s *Server) Run(ctx context.Context) error {
 		}
 		if t := s.claim(ctx); t != nil {
 			s.hold(ctx, t)
+			s.release(context.WithoutCancel(ctx), t.epoch)
 		}
 	}
 	return nil
@@ -100,7 +107,7 @@ func (s *Server) majorityVacant(ctx context.Context) bool {
 	nodes := s.nodes()
 	votes := make(chan bool, len(nodes))
 	for _, node := range nodes {
-		go func() { votes <- s.askLease(ctx, node, 0, renewInterval*2).Yes }()
+		go func() { votes <- s.askLease(ctx, node, leaseRequest{}, renewInterval*2).Yes }()
 	}
 	yes := 0
 	for range nodes {
@@ -114,14 +121,14 @@ func (s *Server) majorityVacant(ctx context.Context) bool {
 }
 
 // askLease counts no answer as a no.
-func (s *Server) askLease(ctx context.Context, node string, epoch uint64, limit time.Duration) (reply leaseReply) {
+func (s *Server) askLease(ctx context.Context, node string, request leaseRequest, limit time.Duration) (reply leaseReply) {
 	if node == s.addr {
-		reply, _ = s.answerLease(ctx, leaseRequest{epoch})
+		reply, _ = s.answerLease(ctx, request)
 		return reply
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	_ = s.dialer.Call(ctx, node, callLease, leaseRequest{epoch}, &reply)
+	_ = s.dialer.Call(ctx, node, callLease, request, &reply)
 	return reply
 }
 
@@ -136,7 +143,12 @@ func (s *Server) hold(ctx context.Context, t *tenure) {
 	defer slog.Info("this node is no longer the oracle", "epoch", t.epoch)
 
 	go s.raiseCeiling(ctx, t, resign)
-	for ; ctx.Err() == nil; time.Sleep(renewInterval) {
+	for pause := time.Duration(0); ; pause = renewInterval {
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return
+		}
 		s.mu.Lock()
 		asked := clock()
 		spent := t.spent(asked)
@@ -147,7 +159,7 @@ func (s *Server) hold(ctx context.Context, t *tenure) {
 		}
 		for _, node := range nodes {
 			go func() {
-				reply := s.askLease(ctx, node, t.epoch, leaseUse)
+				reply := s.askLease(ctx, node, leaseRequest{Epoch: t.epoch}, leaseUse)
 				s.mu.Lock()
 				defer s.mu.Unlock()
 				if reply.Yes {
@@ -159,6 +171,15 @@ func (s *Server) hold(ctx context.Context, t *tenure) {
 			}()
 		}
 	}
+}
+
+// release spares the next holder the wait for this one's lease.
+func (s *Server) release(ctx context.Context, epoch uint64) {
+	var releasing sync.WaitGroup
+	for _, node := range s.nodes() {
+		releasing.Go(func() { s.askLease(ctx, node, leaseRequest{epoch, true}, renewInterval) })
+	}
+	releasing.Wait()
 }
 
 func (s *Server) setTenure(t *tenure) {

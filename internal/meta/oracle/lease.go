@@ -53,6 +53,13 @@ func (g *grantor) grant(epoch uint64, now time.Duration) bool {
 	return true
 }
 
+// release ends the lease of an epoch that will never hand out another tick.
+func (g *grantor) release(epoch uint64, now time.Duration) {
+	if epoch == g.granted && epoch == g.promised {
+		g.expiry, g.quiet = now, now
+	}
+}
+
 func (g *grantor) vacant(now time.Duration) bool { return g.informed && now >= g.quiet }
 
 // tenure is one epoch on the node that took it.

@@ -76,6 +76,14 @@ func (s *simulation) raise(n *simNode) {
 	}
 }
 
+func (s *simulation) release(n *simNode) {
+	epoch := n.tenure.epoch
+	n.tenure = nil
+	for i := range s.nodes {
+		s.later(func() { s.nodes[i].grantor.release(epoch, s.clock(&s.nodes[i])) })
+	}
+}
+
 func (s *simulation) step() {
 	s.now += time.Duration(s.random.Int64N(int64(6 * time.Millisecond)))
 	if s.random.IntN(2000) == 0 {
@@ -91,6 +99,8 @@ func (s *simulation) step() {
 		s.answerFromStore(n, func() { n.grantor.learn(epoch, s.clock(n)) })
 	case roll < 20 && n.tenure != nil:
 		s.raise(n)
+	case roll < 22 && n.tenure != nil:
+		s.release(n)
 	case roll < 100 && n.tenure != nil:
 		s.renew(n)
 	case roll >= 100 && roll < 500 && len(s.delayed) > 0:

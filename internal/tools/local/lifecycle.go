@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -27,35 +28,38 @@ const (
 // Up starts the nodes that are down, and returns once the cluster serves.
 // Frozen nodes are left alone. If a cluster that was all down fails to start, Up stops it again.
 func (c *Cluster) Up(ctx context.Context) error {
-	unlock, err := c.lock()
-	if err != nil {
-		return err
-	}
-	defer unlock()
-	var down []Node
-	for _, n := range c.nodes {
-		if !c.process(n.Name).alive {
-			down = append(down, n)
-		}
-	}
-	if err = c.clear(down...); err != nil {
-		return err
-	}
-	for i := len(down) - 1; i >= 0 && err == nil; i-- { // meta nodes first
-		err = c.spawn(down[i], nil)
+	started, err := c.startMissing()
+	limit := serveLimit
+	if slices.ContainsFunc(c.nodes, func(n Node) bool { return c.process(n.Name).frozen }) {
+		limit = settleLimit // the cluster may be unable to serve until they wake
 	}
 	if err == nil {
-		err = c.await(ctx, serveLimit, c.serving)
+		err = c.await(ctx, limit, c.serving)
 	}
 	if err == nil {
 		if err = c.await(ctx, settleLimit, settled); errors.Is(err, context.DeadlineExceeded) {
 			return nil
 		}
 	}
-	if err != nil && len(down) == len(c.nodes) {
-		return errors.Join(err, c.stopAll())
+	if err != nil && started == len(c.nodes) {
+		return errors.Join(err, c.Down())
 	}
 	return err
+}
+
+// startMissing returns how many nodes it set out to start.
+func (c *Cluster) startMissing() (int, error) {
+	unlock, err := c.lock()
+	if err != nil {
+		return 0, err
+	}
+	defer unlock()
+	down := slices.DeleteFunc(c.Nodes(), func(n Node) bool { return c.process(n.Name).alive })
+	err = c.clear(down...)
+	for i := len(down) - 1; i >= 0 && err == nil; i-- { // meta nodes first
+		err = c.spawn(down[i], nil)
+	}
+	return len(down), err
 }
 
 // AwaitHealthy returns once the cluster serves and every node that is not frozen is healthy.
@@ -70,11 +74,7 @@ func (c *Cluster) Down() error {
 		return err
 	}
 	defer unlock()
-	return c.stopAll()
-}
-
-// stopAll goes from the clients inward, so that open transactions can finish.
-func (c *Cluster) stopAll() (err error) {
+	// From the clients inward, so that open transactions can finish.
 	for _, role := range []health.Role{health.Gateway, health.Shard, health.Meta} {
 		err = errors.Join(err, c.end(syscall.SIGTERM, c.withRole(role)))
 	}

@@ -1,0 +1,29 @@
+# Restarting etcd on a disk that may be old
+
+Sluice promises to survive one lost or outdated disk among the three meta nodes. Raft assumes that no disk ever goes back. An outdated member and a lagging one form a quorum that lacks acknowledged writes, and here those writes are shard terms and the oracle's ceiling. A node cannot tell that its own disk is outdated, so every restart has to be treated as if it were.
+
+## With a quorum left
+
+The node is removed and added again with an empty log. That takes about 50 ms, since the state is small.
+
+## With no quorum left
+
+All three nodes must take part, since any two may be the outdated and the lagging one. Two ways were considered.
+
+**Restart the newest log together with one other member.** Set aside by reasoning. If a crash falls between a member's removal and its return, the cluster has two voters. If one of those then has an empty disk, no quorum can ever form again.
+
+**Have the newest log found a cluster alone, and the others join it.** Chosen. It has no such corner, and a first start is the same path with three empty logs. It needed three precautions:
+
+- etcd's `ForceNewCluster` drops entries beyond the commit index, which is synced lazily, so it can drop acknowledged writes. The founder first marks its whole log as committed. This came from reading etcd's source, not from a failure.
+- The store refuses requests while only the founder votes.
+- A joining node keeps its old log until it has caught up, so that a second copy exists throughout.
+
+## What went wrong on the way
+
+- **Adding newcomers as voters**, to save the promotion step, made every cold start take 7 s. A founder with a second voter that has not started has no quorum, and the newcomer's start-up asks it for a linearizable read. With learners the meta nodes serve in 0.7 s.
+- **Waiting for etcd's ready signal** cost 6 s in about a third of the joins. The signal needs a proposal from the newcomer, which is repeated only after a timeout. A linearizable read proves the same and has no such wait.
+- **A learner never notices that its leader is gone.** It went on reporting a quorum, and the other two nodes waited for ever. Random faults found this on the eighth fault of one seed.
+
+## Checks
+
+`test/meta` takes ticks and raises a term without pause, while it kills nodes, empties and rolls back disks, and kills nodes again in the middle of joining or founding. RANDFIG With the oldest log made to found, the test fails at once. Power loss and partitions are not part of it.
