@@ -67,7 +67,10 @@ func (o *options) newCluster(dir string) (*faults.Injector, error) {
 	if err == nil && o.sandboxed {
 		var hosts map[string]string
 		if injector.Sandbox, hosts, err = faults.NewSandbox(cluster.Nodes()); err == nil {
-			cluster, err = local.Create(dir, local.Spec{Hosts: hosts})
+			_, err = local.Create(dir, local.Spec{Hosts: hosts})
+		}
+		if err == nil {
+			cluster, err = local.Open(dir)
 		}
 	}
 	if err != nil {

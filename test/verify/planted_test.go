@@ -1,0 +1,94 @@
+package verify_test
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/sluicedb/sluice/internal/tools/verify/history"
+)
+
+// plantedBug is a one-line change to Sluice's own source, and the checks that must catch it.
+type plantedBug struct {
+	name           string
+	file, old, new string
+	flags          string
+	caughtBy       []history.Check
+}
+
+const twoShards = "--shards 2 --replicas 1 --faults none --duration 3s "
+
+// The first is planted in every run of the tests, and the others with -long.
+var plantedBugs = []plantedBug{{
+	"each shard reads on its own snapshot",
+	"internal/shard/pool/backend.go", "b.QueueOwn(b.importSQL)", `b.QueueOwn("SET LOCAL synchronous_commit = on")`,
+	eightShards + "--duration 2s", []history.Check{history.TornSum, history.Snapshot},
+}, {
+	"a lookup says aborted without a fence",
+	"internal/gateway/shards/outcome.go", "case t.fenced == shards:", "case t.answered == shards:",
+	twoShards, []history.Check{history.WrongLookup},
+}, {
+	"nothing is retried silently",
+	"internal/gateway/txn/retry.go", "return (t.out == nil || !t.out.Exposed()) &&", "return t.out == nil &&",
+	twoShards, []history.Check{history.NeedlessRestart},
+}, {
+	"participants roll back what the home committed",
+	"internal/shard/primary/participant.go", `pick(committed, "COMMIT", "ROLLBACK")`, `"ROLLBACK"`,
+	twoShards, []history.Check{history.LostWrite},
+}, {
+	"snapshots use the last tick instead of a new one",
+	"internal/gateway/txn/wait.go", "return t.awaitTick(t.manager.config.Oracle.Ask())", "return t.manager.config.Oracle.Last(), nil",
+	"--shards 8 --replicas 1 --faults none --duration 5s --clients 3", []history.Check{history.RealTime},
+}, {
+	"commits do not wait for a standby",
+	"internal/shard/primary/start.go", `"synchronous_commit":                  "on"`, `"synchronous_commit": "local"`,
+	"--shards 2 --faults isolate-primary --count 4 --seed 1", []history.Check{history.LostWrite},
+}}
+
+// build compiles the program with the bug, without touching the checkout.
+func (b plantedBug) build(t *testing.T) (program string) {
+	root, err := filepath.Abs("../..")
+	if err != nil {
+		t.Fatal(err)
+	}
+	source, err := os.ReadFile(filepath.Join(root, b.file))
+	if err != nil || strings.Count(string(source), b.old) != 1 {
+		t.Fatalf("%s no longer has %q just once, so plant this bug anew (%v)", b.file, b.old, err)
+	}
+	dir := t.TempDir()
+	changed, overlay := filepath.Join(dir, "changed.go"), filepath.Join(dir, "overlay.json")
+	mapping, _ := json.Marshal(map[string]any{"Replace": map[string]string{filepath.Join(root, b.file): changed}})
+	// PostgreSQL may be started through the program, as another user.
+	if err := errors.Join(os.Chmod(dir, 0o755), os.Chmod(filepath.Dir(dir), 0o755), os.WriteFile(overlay, mapping, 0o644),
+		os.WriteFile(changed, []byte(strings.Replace(string(source), b.old, b.new, 1)), 0o644)); err != nil {
+		t.Fatal(err)
+	}
+	program = filepath.Join(dir, "sluice")
+	build := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-overlay", overlay, "-o", program, "./cmd/sluice")
+	build.Dir = root
+	if output, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("%v:\n%s", err, output)
+	}
+	return program
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	for i, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			if testing.Short() || i > 0 && !*long {
+				t.Skip("needs -long")
+			}
+			report, output := run(t, bug.build(t), bug.flags)
+			t.Logf("%d reads, %d commits, broken: %v", report.Reads, report.Commits, report.Broken)
+			for _, check := range bug.caughtBy {
+				if report.Broken[check] == 0 {
+					t.Errorf("%s found nothing:\n%s", check, output)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,91 @@
+package verify_test
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/sluicedb/sluice/internal/tools/verify"
+	"github.com/sluicedb/sluice/internal/tools/verify/faults"
+	"github.com/sluicedb/sluice/test/ports"
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+var long = flag.Bool("long", false, "make 100,000 reads, and plant every bug")
+
+// run runs `sluice verify`. Its cluster's directory is kept if the test fails.
+func run(t *testing.T, program, flags string) (report verify.Report, output string) {
+	t.Helper()
+	dir, err := os.MkdirTemp("", "sluice-test-")
+	if err == nil {
+		err = os.Chmod(dir, 0o755)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if !t.Failed() {
+			_ = os.RemoveAll(dir)
+		}
+	})
+	file := filepath.Join(dir, "report.json")
+	args := append([]string{"verify", "--dir", dir, "--json", file, "--port", strconv.Itoa(ports.For(t, 60))}, strings.Fields(flags)...)
+	out, failure := exec.Command(program, args...).CombinedOutput()
+	encoded, err := os.ReadFile(file)
+	if err == nil {
+		err = json.Unmarshal(encoded, &report)
+	}
+	if err != nil || (failure != nil) != (len(report.Violations) > 0) {
+		t.Fatalf("%v, %v:\n%s", failure, err, out)
+	}
+	return report, string(out)
+}
+
+func mustHold(t *testing.T, flags string) verify.Report {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("needs a cluster")
+	}
+	program, err := testcluster.Program(false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	report, output := run(t, program, flags)
+	if len(report.Violations) > 0 {
+		t.Fatal(output)
+	}
+	return report
+}
+
+const eightShards = "--shards 8 --replicas 1 --faults none --exporters 1 "
+
+func TestNoReadSeesPartOfATransfer(t *testing.T) {
+	want := 2_000
+	if *long {
+		want = 100_000
+	}
+	for reads := 0; reads < want; {
+		reads += mustHold(t, eightShards+"--duration 4s").Reads
+	}
+}
+
+func TestPromisesHoldWhileNodesFail(t *testing.T) {
+	kinds := []string{"kill-primary", "kill-gateway", "pause-primary"}
+	probe := exec.Command("ip", "link", "add", "a", "type", "veth", "peer", "name", "b")
+	if faults.Isolate(probe); probe.Run() == nil {
+		kinds = append(kinds, "mute-primary")
+	} else {
+		t.Log("no partition is tried: that needs root, namespaces and iproute2")
+	}
+	report := mustHold(t, "--shards 2 --clients 8 --exporters 1 --faults "+strings.Join(kinds, ",")+" --count "+strconv.Itoa(len(kinds)))
+	for _, kind := range kinds {
+		if report.Faults[kind] == nil {
+			t.Errorf("%s was not injected", kind)
+		}
+	}
+}
