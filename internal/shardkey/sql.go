@@ -52,7 +52,7 @@ CREATE FUNCTION sluice.key_hash(v anyenum) RETURNS bigint %[1]s AS 'SELECT sluic
 CREATE FUNCTION sluice.shard_of(v anyenum) RETURNS integer %[1]s AS 'SELECT sluice.shard_of(v::pg_catalog.text)';
 `, traits)
 	b.WriteString(`CREATE FUNCTION sluice.try_input(input bytea, encoding name, sample anyelement) RETURNS anyelement
-  LANGUAGE plpgsql STABLE AS 'BEGIN RETURN pg_catalog.convert_from(input, encoding);
+  LANGUAGE plpgsql STABLE AS 'BEGIN sample := pg_catalog.convert_from(input, encoding); RETURN sample;
   EXCEPTION WHEN data_exception THEN RETURN NULL; END';
 `)
 	return b.String()

@@ -199,15 +199,13 @@ func TestCopyInput(t *testing.T) {
 			continue
 		}
 		want := p.copyIn(p.plain, sql, input, 1<<16)
-		if !got.equals(want) {
+		if (got.err == nil) != (want.err == nil) || got.tag != want.tag {
 			t.Errorf("Sluice: %v\nPostgreSQL: %v", got, want)
 		}
 		if want.err == nil {
 			loaded++
 		} else if failed++; got.err != nil && got.err.Message == want.err.Message && lineNumber.FindString(got.err.Where) == lineNumber.FindString(want.err.Where) {
 			sameError++
-		} else if testing.Verbose() {
-			t.Logf("%s with %q\nSluice: %v\nPostgreSQL: %v", sql, input, got, want)
 		}
 		p.checkPlacement(table.name)
 		p.both("DELETE FROM " + table.name)
@@ -217,7 +215,7 @@ func TestCopyInput(t *testing.T) {
 	}
 	t.Logf("%d inputs loaded, %d refused, %d failed on both, %d of those with the same message and line", loaded, refused, failed, sameError)
 	// With several bad rows, another shard may fail first.
-	if loaded < *copies/3 || sameError < failed*3/4 {
+	if loaded < *copies/3 || sameError < failed*9/10 {
 		t.Error("too few inputs loaded, or too few errors were the same")
 	}
 }

@@ -119,6 +119,11 @@ func exportsAreWhole(p *pair) {
 
 func gatherIsLimited(p *pair) {
 	p.both("INSERT INTO t SELECT i, repeat('x', 1 << 20) FROM generate_series(1, 70) i")
+	// A plain INSERT ... SELECT has no limit, and does not read its own rows.
+	p.both("BEGIN; INSERT INTO t VALUES (0, '')")
+	p.agree(statement{sql: "INSERT INTO t SELECT k + 100, v FROM t"})
+	p.agree(statement{sql: "SELECT count(*), sum(k * length(v)) FROM t"})
+	p.both("ROLLBACK")
 	// Five refusals would pass the gateway's limit, if they did not give their share back.
 	for range 5 {
 		if a := p.run(p.sluice, statement{sql: "SELECT length(string_agg(v, '' ORDER BY k)) FROM t"}); a.err == nil || a.err.Code != sqlerr.CodeLimit {

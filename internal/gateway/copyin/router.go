@@ -222,7 +222,9 @@ func (r *Router) route(data []byte, found row) error {
 		if r.config.Format.Kind != Binary || bytes.HasPrefix(data, []byte{0xff, 0xff}) {
 			return nil
 		}
-		return r.hold(data, heldRow{row: found, need: needsNothing})
+		if len(data) < 2 {
+			return r.hold(data, heldRow{row: found})
+		}
 	}
 	if len(r.config.Filled) > 0 {
 		return r.hold(data, heldRow{row: found, need: needsDefaults})

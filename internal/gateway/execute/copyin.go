@@ -239,7 +239,7 @@ func (c *copyIn) locate(err error) error {
 
 // Keys implements copyin.Target.
 func (c *copyIn) Keys(fields [][]byte) (computed []copyin.Computed, err error) {
-	defer c.release(c.run.gathered)
+	defer c.run.release(c.run.gathered)
 	format, key := &c.plan.Format, c.relation.KeyColumn().Base
 	err = c.evaluateKeys(key, fields, format.Binary, cmp.Or(format.Encoding, "UTF8"), func(hash uint64, spelling []byte) {
 		result := copyin.Computed{Hash: hash}
@@ -258,7 +258,7 @@ func isTime(t shardkey.Type) bool {
 
 // Defaults implements copyin.Target.
 func (c *copyIn) Defaults(rows int) (computed []copyin.Computed, err error) {
-	defer c.release(c.run.gathered)
+	defer c.run.release(c.run.gathered)
 	isBinary := c.plan.Format.Binary
 	results, hash := appendFormat(nil, false), "0"
 	var inner, outer []string
@@ -288,10 +288,4 @@ func (c *copyIn) Defaults(rows int) (computed []copyin.Computed, err error) {
 		computed = append(computed, result)
 	})
 	return computed, err
-}
-
-// release stops counting what was gathered beyond size. The Router bounds each round's share itself.
-func (c *copyIn) release(size int64) {
-	c.run.x.gathered.Add(size - c.run.gathered)
-	c.run.gathered = size
 }

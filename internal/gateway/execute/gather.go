@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"cmp"
 	"strconv"
 
 	"github.com/sluicedb/sluice/internal/gateway/plan"
@@ -16,6 +17,8 @@ const (
 	MaxGather = 64 << 20
 	// MaxGatherTotal is the same for all of a gateway's statements together.
 	MaxGatherTotal = 256 << 20
+	// pieceSize is how much of a large INSERT ... SELECT goes out at a time.
+	pieceSize = 8 << 20
 	// plannedRows is how many gathered rows justify planning a step for them.
 	plannedRows = 500
 )
@@ -59,22 +62,82 @@ func (t *table) divide(owners []int, shards int) []table {
 
 // gather runs a step in a batch of its own, and keeps its rows.
 func (e *execution) gather(step *plan.Step) error {
-	r, gathered := e.run, new(table)
+	gathered := new(table)
 	parts, err := e.addStep(step, nil)
 	if err == nil {
-		parts.more = true
-		err = r.send(txn.Batch{More: true})
-	}
-	if err == nil {
-		// The shards' order makes a final step's result the same from run to run.
-		err = e.each(parts.rows(true), gathered.add)
+		err = e.drain(parts, gathered.add)
 	}
 	if err != nil {
 		return err
 	}
 	e.job.changed = e.job.changed || step.Effect != shardwire.Reads
 	e.tables = append(e.tables, gathered)
-	return r.endBatch()
+	return nil
+}
+
+// pour is gather for the source of an INSERT, whose rows need not fit in memory. It inserts
+// all but the last piece, which it leaves as the source's table, and returns how many rows that took.
+func (e *execution) pour(source, insert *plan.Step) (inserted int64, err error) {
+	// The source stays open, in a Run of its own, while the pieces go out in this one.
+	r := e.run
+	reader := &Run{x: r.x, session: r.session, env: r.env, params: r.params}
+	e.run = reader
+	parts, err := e.addStep(source, nil)
+	if e.run = r; err == nil {
+		err = reader.send(txn.Batch{More: true, Pauses: true})
+	}
+	defer func() { err = cmp.Or(err, reader.endBatch()) }()
+	if err != nil {
+		return 0, err
+	}
+	e.tables = append(e.tables, nil)
+	for rows := (&piece{rows: parts.rows(true)}); ; rows.size = 0 {
+		gathered, before := new(table), r.gathered
+		e.tables[len(e.tables)-1] = gathered
+		if err := e.each(rows, gathered.add); err != nil {
+			return 0, err
+		}
+		if e.job.changed = e.job.changed || source.Effect != shardwire.Reads; rows.size < pieceSize {
+			return inserted, nil
+		}
+		e.job.changed = true
+		dealt, err := e.addDealt(insert, nil)
+		if err == nil {
+			err = e.drain(dealt, func([][]byte) {})
+		}
+		if err != nil {
+			return 0, err
+		}
+		inserted += dealt.count
+		r.release(before)
+	}
+}
+
+// piece ends once pieceSize bytes have passed, and goes on when size is reset.
+type piece struct {
+	rows stream
+	size int
+}
+
+func (p *piece) next() (messages []byte, err error) {
+	if p.size < pieceSize {
+		messages, err = p.rows.next()
+		p.size += len(messages)
+	}
+	return messages, err
+}
+
+// drain sends parts as a batch of their own, and reads their rows. Taking the
+// shards in order makes a final step's result the same from run to run.
+func (e *execution) drain(parts *partSet, use func(row [][]byte)) error {
+	parts.more = true
+	if err := e.run.send(txn.Batch{More: true}); err != nil {
+		return err
+	}
+	if err := e.each(parts.rows(true), use); err != nil {
+		return err
+	}
+	return e.run.endBatch()
 }
 
 // each reads rows to their end, counts them against the limits, and keeps their notices for the client.
@@ -116,19 +179,19 @@ func (r *Run) reserve(size int) error {
 	return nil
 }
 
+// release stops counting what was gathered beyond size.
+func (r *Run) release(size int64) {
+	r.x.gathered.Add(size - r.gathered)
+	r.gathered = size
+}
+
 // ask runs a helping query on shard 0, as part of the statement.
 func (e *execution) ask(sql string, args []argument, results formats, effect shardwire.Effect, use func(row [][]byte)) error {
-	r, parts := e.run, e.newParts(nil)
+	parts := e.newParts(nil)
 	s := txn.Statement{Blind: true, Statement: shardwire.Statement{SQL: sql, Effect: effect}}
 	s.Bind, s.ParamTypes = encodeBind(args, results)
 	e.addPart(parts, s, target{})
-	if err := r.send(txn.Batch{More: true}); err != nil {
-		return err
-	}
-	if err := e.each(parts.rows(true), use); err != nil {
-		return withoutPosition(err)
-	}
-	return r.endBatch()
+	return withoutPosition(e.drain(parts, use))
 }
 
 // evaluateKeys has PostgreSQL read keys. For each it calls use with the hash and a fixed spelling, or nil if it is not valid.

@@ -36,21 +36,31 @@ type execution struct {
 func (e *execution) start() (result, error) {
 	if e.hashes != nil {
 		parts, err := e.addSplit()
-		return e.finish(&plan.Step{}, parts, err)
+		if err != nil {
+			return nil, err
+		}
+		return e.finish(&plan.Step{}, parts)
 	}
 	last := len(e.steps) - 1
-	for _, step := range e.steps[:last] {
-		if err := e.gather(step); err != nil {
+	step, dealt := e.steps[last], int64(0)
+	for i, earlier := range e.steps[:last] {
+		var err error
+		if i == last-1 && step.Deal != nil && step.Deal.Step == i && step.Deal.InPieces && step.Blind && !earlier.Copies && earlier.Deal == nil {
+			dealt, err = e.pour(earlier, step)
+		} else {
+			err = e.gather(earlier)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
-	step := e.steps[last]
 	parts, err := e.addStep(step, e.resultFormats(step))
-	if parts != nil && parts.rest != nil {
-		// The other copies come in a batch of their own.
-		e.job.continues = true
+	if err != nil {
+		return nil, err
 	}
-	return e.finish(step, parts, err)
+	// The other copies of a reference table come in a batch of their own.
+	parts.count, e.job.continues = dealt, parts.rest != nil
+	return e.finish(step, parts)
 }
 
 // resultFormats returns the formats to ask of the last step.
@@ -78,10 +88,7 @@ func (e *execution) visibleColumns(step *plan.Step) int {
 }
 
 // finish puts together what turns the parts' rows into the client's.
-func (e *execution) finish(step *plan.Step, parts *partSet, err error) (result, error) {
-	if err != nil {
-		return nil, err
-	}
+func (e *execution) finish(step *plan.Step, parts *partSet) (_ result, err error) {
 	r, c := e.run, &combined{parts: parts, command: e.query.Command, notices: e.notices}
 	if shape := e.job.shape; shape.embedsOIDs && len(r.params.resultFormats) > 0 {
 		parts.oids = &oidFixer{catalog: r.env.Catalog, columns: shape.Columns, formats: r.params.resultFormats}

@@ -222,8 +222,7 @@ func (r *Run) clear() {
 	clear(r.jobs)
 	r.jobs, r.current, r.hashes = r.jobs[:0], 0, r.hashes[:0]
 	if r.gathered != 0 {
-		r.x.gathered.Add(-r.gathered)
-		r.gathered = 0
+		r.release(0)
 	}
 }
 

@@ -206,5 +206,8 @@ func (b *builder) insertInput(r *catalog.Relation, insert *pg.InsertStmt, column
 	}
 	f, err := b.scatter(place{bound: bound, scattered: true}, node)
 	f.step.Deal = &Deal{Step: in.step, Column: len(columns), Type: r.KeyColumn().Base}
+	f.step.Deal.InPieces = len(insert.ReturningList) == 0 && len(r.Triggers) == 0 &&
+		insert.OnConflictClause.GetAction() != pg.OnConflictAction_ONCONFLICT_UPDATE &&
+		!slices.ContainsFunc(r.ForeignKeys, func(k catalog.ForeignKey) bool { return k.Parent == r.OID })
 	return f, err
 }

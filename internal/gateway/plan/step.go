@@ -122,6 +122,8 @@ type Deal struct {
 	Step, Column int
 	// Type is the key's type. The column's values are exactly what is stored.
 	Type shardkey.Type
+	// InPieces says that running the step on one share of the rows after another has the same effect.
+	InPieces bool
 }
 
 // SortKey is a column to merge by. A hidden one is int2, int4, int8, float4, float8, numeric, bool, date, time,
