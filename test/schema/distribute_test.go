@@ -119,7 +119,7 @@ func TestKeysThatNoShardCanEnforce(t *testing.T) {
 		"SELECT create_distributed_table('a', 'k'), create_distributed_table('b', 'k'), create_reference_table('r')", "CREATE EXTENSION btree_gist",
 		"ALTER TABLE a ADD EXCLUDE USING gist (k WITH =, span WITH &&)", "CREATE UNIQUE INDEX ON a (v, k) WHERE v > 0",
 		"INSERT INTO a SELECT generate_series(1, 9)", "INSERT INTO plain SELECT generate_series(1, 9)")
-	s.refuses("ALTER TABLE a ADD UNIQUE (v)", "CREATE UNIQUE INDEX ON a (v) INCLUDE (k)", "CREATE UNIQUE INDEX ON a ((k / 2))",
+	s.refuses("ALTER TABLE a ADD UNIQUE (v)", "CREATE UNIQUE INDEX ON a (v) INCLUDE (k)", "CREATE UNIQUE INDEX ON a ((k * 2))",
 		"ALTER TABLE a ADD EXCLUDE USING gist (k WITH <>, span WITH &&)",
 		"ALTER TABLE b ADD FOREIGN KEY (a) REFERENCES a", "ALTER TABLE b ADD FOREIGN KEY (k) REFERENCES a ON DELETE SET NULL",
 		"ALTER TABLE b ADD FOREIGN KEY (a) REFERENCES plain", "ALTER TABLE r ADD FOREIGN KEY (a) REFERENCES a", "ALTER TABLE plain ADD FOREIGN KEY (id) REFERENCES a")

@@ -17,7 +17,7 @@ func (c *change) repair() error {
 	for _, r := range c.after.Relations() {
 		old := c.before.RelationByOID(r.OID)
 		switch {
-		case r.Interleaved && (old == nil || !old.Interleaved || old.Storage != r.Storage):
+		case r.Interleaved && !c.aligned && (old == nil || !old.Interleaved || old.Storage != r.Storage):
 			sequences = append(sequences, func() error { return c.align(r) })
 		case old != nil && old.Fingerprint != r.Fingerprint && r.Spread() && !r.Partitioned:
 			tables = append(tables, c.tableRepairs(old, r)...)

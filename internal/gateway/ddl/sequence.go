@@ -70,7 +70,7 @@ func (c *change) setval(query *pg.SelectStmt) error {
 		}
 	}
 	c.Txn.Record()
-	if len(shared) > 0 {
+	if c.aligned = len(shared) > 0; c.aligned {
 		if err := c.apply(single, shared, shared); err != nil {
 			return err
 		}
