@@ -28,3 +28,10 @@ BEGIN
     EXECUTE format('ALTER EXTENSION plpgsql ADD %s %s', o.type, o.identity);
   END LOOP;
 END $$;
+
+-- It also leaves out privileges that are as they were installed, as those that the node revoked should count.
+INSERT INTO pg_init_privs SELECT oid, 'pg_proc'::regclass, 0, 'i', proacl FROM pg_proc p
+  WHERE oid < 16384 AND proacl IS NOT NULL AND NOT EXISTS (SELECT FROM pg_init_privs WHERE objoid = p.oid AND classoid = 'pg_proc'::regclass);
+UPDATE pg_init_privs SET initprivs = proacl FROM pg_proc p WHERE objoid = p.oid AND classoid = 'pg_proc'::regclass AND initprivs <> proacl;
+UPDATE pg_init_privs SET initprivs = relacl FROM pg_class c
+  WHERE objoid = c.oid AND classoid = 'pg_class'::regclass AND objsubid = 0 AND initprivs <> relacl;

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
@@ -23,6 +24,9 @@ func (s source) changesSchema(n *pg.Node) bool {
 	return slices.Contains(distributionFunctions, name) || name == "setval" && s.catalog.Interleaved
 }
 
+// dumpSetting is how pg_dump makes a setting that older servers lack.
+var dumpSetting = regexp.MustCompile(`^SELECT set_config\(name, ('[a-z, -]*'), false\) FROM pg_settings WHERE name = 'restrict_nonsystem_relation_kind';?$`)
+
 // specialSelect recognises the SELECTs that are not queries of shards. It returns nil for the others.
 func (s source) specialSelect(node *pg.Node) (Statement, error) {
 	q := node.GetSelectStmt()
@@ -43,6 +47,9 @@ func (s source) specialSelect(node *pg.Node) (Statement, error) {
 		if isGatewayView(v) && v.Alias == nil && tree.Equal(node, tree.Node(tree.Select("SELECT * FROM sluice."+v.Relname)), nil) {
 			return &View{v.Relname}, nil
 		}
+	}
+	if call := dumpSetting.FindStringSubmatch(s.sql); call != nil {
+		return setConfig(tree.Select("SELECT set_config('restrict_nonsystem_relation_kind', " + call[1] + ", false)").TargetList), nil
 	}
 	if !bare {
 		return nil, nil
