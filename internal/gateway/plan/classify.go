@@ -1,7 +1,9 @@
 package plan
 
 import (
+	"log/slog"
 	"math"
+	"runtime/debug"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -44,6 +46,7 @@ func New(cat *catalog.Catalog, path catalog.Path, sql string) (_ *Plan, err erro
 // not checked yet, and an odd one must cost only its own statement.
 func contain(err *error) {
 	if cause := recover(); cause != nil {
+		slog.Error("the planner failed", "cause", cause, "stack", string(debug.Stack()))
 		*err = sqlerr.New(sqlerr.CodeInternal, "the planner failed: %v", cause)
 	}
 }

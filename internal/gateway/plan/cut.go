@@ -142,8 +142,8 @@ func (b *builder) splitAggregates(p place) (fragment, error) {
 	if len(c.shipped) == 0 {
 		c.ship(tree.Expr("count(*)"))
 	}
-	if c.keys == nil && c.q.Select.GroupClause != nil {
-		// An empty shard must not make a group, as it would under GROUP BY a constant.
+	if c.keys == nil {
+		// An empty shard must return no row, or GROUP BY 1 and count(DISTINCT 1) would count it.
 		c.having = tree.Expr("count(*) > 0")
 	}
 	return c.finish()
