@@ -68,7 +68,7 @@ func (q *Query) partitions(choices [][]*Source) []Partition {
 func (q *Query) drivers() [][]*Source {
 	if q.Select.GetOp() == pg.SetOperation_SETOP_UNION && q.Select.All {
 		left, right := q.Operands[0].resultDrivers(), q.Operands[1].resultDrivers()
-		if left == nil || right == nil {
+		if len(left) == 0 || len(right) == 0 {
 			return nil
 		}
 		return [][]*Source{slices.Concat(left[0], right[0])}

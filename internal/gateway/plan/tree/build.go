@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/sluicedb/sluice/internal/gateway/sqltext"
-	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
 // Select parses a query that Sluice or PostgreSQL wrote, and puts args in place of $1, $2 and so on.
@@ -110,24 +109,6 @@ func IsLimited(s *pg.SelectStmt) bool { return s.GetLimitCount() != nil || s.Get
 
 // IsUntyped reports whether n is NULL or a quoted literal, which takes its type from its surroundings.
 func IsUntyped(n *pg.Node) bool { return n.GetAConst().GetIsnull() || n.GetAConst().GetSval() != nil }
-
-// parserVersion is the version of the trees, which the printer insists on.
-const parserVersion = 170007
-
-// Print returns a statement as SQL. It refuses if that would not parse back to the
-// same tree, so a slip of the printer, such as a lost parenthesis, cannot change an answer.
-func Print(statement *pg.Node) (string, error) {
-	sql, err := pg.Deparse(&pg.ParseResult{Version: parserVersion, Stmts: []*pg.RawStmt{{Stmt: statement}}})
-	if err == nil {
-		parsed, err := sqltext.Parse(sql)
-		if err == nil && len(parsed) == 1 && Equal(statement, parsed[0].Stmt, nil) {
-			return sql, nil
-		}
-	}
-	e := sqlerr.Unsupported("Write the statement more plainly, or confine it to one shard key.", "this statement cannot be rewritten for shards")
-	e.Detail = "It would have become: " + sql
-	return "", e
-}
 
 // Cast returns "expr::schema.name".
 func Cast(expr *pg.Node, schema, name string) *pg.Node {
