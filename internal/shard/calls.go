@@ -18,6 +18,8 @@ const (
 
 	// switchTime bounds a planned switch, the old primary's checkpoint included.
 	switchTime = 5 * time.Minute
+	// replayTime is how far behind the member that is to take over may be.
+	replayTime = 5 * time.Second
 )
 
 // Status is what a shard node says of itself.
@@ -104,14 +106,23 @@ func (n *node) takeOver(ctx context.Context, _ struct{}) (none struct{}, err err
 	return none, err
 }
 
+func (n *node) awaitReplay(ctx context.Context, member int) error {
+	ctx, cancel := context.WithTimeout(ctx, replayTime)
+	defer cancel()
+	return n.postgres.AwaitReplay(ctx, member)
+}
+
 func (n *node) yield(ctx context.Context, to int) (none struct{}, err error) {
 	if status, _ := n.current(); !status.Serving {
 		return none, errors.New("the shard is between primaries")
 	}
-	// The second checkpoint writes what was changed during the first.
+	// Clients wait for whatever is left to write or replay at the handover. The second round does what came up during the first.
 	for range 2 {
 		if err := n.postgres.Checkpoint(ctx); err != nil {
 			return none, err
+		}
+		if err := n.awaitReplay(ctx, to); err != nil {
+			return none, fmt.Errorf("the member is too far behind: %w", err)
 		}
 	}
 	n.handle(election.Yield{To: to})

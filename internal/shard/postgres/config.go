@@ -37,6 +37,8 @@ var tuned = map[string]string{
 	"log_timezone":               "UTC",
 	"timezone":                   "UTC",
 	"default_text_search_config": "pg_catalog.english",
+	// No backend runs SERIALIZABLE, and at the default these tables take 17 MB more.
+	"max_pred_locks_per_transaction": "10",
 	// A standby refuses to start with less of these than its primary had.
 	"max_locks_per_transaction": "64",
 	"max_worker_processes":      "8",
@@ -136,7 +138,7 @@ func endpoint(addr string) string {
 
 // conninfo is endpoint for PostgreSQL's own programs, which then notice within seconds that the peer is gone.
 func conninfo(addr, application string) string {
-	return endpoint(addr) + " gssencmode=disable keepalives_idle=5 keepalives_interval=2 keepalives_count=5" +
+	return endpoint(addr) + " gssencmode=disable keepalives_idle=5 keepalives_interval=2 tcp_user_timeout=10000" +
 		" passfile=" + inherited + passFile + " application_name=" + application
 }
 

@@ -160,6 +160,21 @@ func (s *Server) Covered(ctx context.Context, slot Slot, target wal.LSN) bool {
 		WHERE application_name = '%s' AND NOT starts_with(slot_name, '%s') AND flush_lsn >= '%s'`, standbyName(slot.Term), slot.family(), target))
 }
 
+// AwaitReplay returns once a member has replayed all that the primary had flushed when the call began.
+func (s *Server) AwaitReplay(ctx context.Context, member int) error {
+	conn, err := s.connect(ctx, "")
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	end, err := query(ctx, conn, "SELECT pg_current_wal_flush_lsn()")
+	if err != nil {
+		return err
+	}
+	return awaitRow(ctx, conn, fmt.Sprintf(`SELECT 1 FROM pg_stat_replication JOIN pg_replication_slots ON pid = active_pid
+		WHERE starts_with(slot_name, '%s') AND replay_lsn >= '%s'`, Slot{Member: member}.family(), end[0]))
+}
+
 // Checkpoint writes out PostgreSQL's dirty pages, so that a clean shutdown soon after is quick.
 func (s *Server) Checkpoint(ctx context.Context) error {
 	conn, err := s.connect(ctx, "")

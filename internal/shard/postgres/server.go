@@ -7,7 +7,8 @@
 // or removed never passes for a whole one.
 //
 // One goroutine at a time may call a Server's methods, except for PID, Dial,
-// DataDir, Full, Admit, Reserve, Covered and Checkpoint. The package needs Linux.
+// DataDir, Full, Admit, Reserve, Covered, AwaitReplay and Checkpoint.
+// The package needs Linux.
 package postgres
 
 import (

@@ -186,11 +186,7 @@ func (s *Server) position(ctx context.Context) (wal.Position, error) {
 	if !state.readable {
 		// A standby takes no connections while its log ends within a
 		// transaction that had over 64 subtransactions at the last checkpoint.
-		at, err := s.settle(ctx)
-		if err != nil {
-			return at, err
-		}
-		return at, s.recover(ctx)
+		return s.positionBlind(ctx)
 	}
 	conn, err := s.connect(watched, "database")
 	if err != nil {
@@ -206,6 +202,19 @@ func (s *Server) position(ctx context.Context) (wal.Position, error) {
 		return wal.Position{}, err
 	}
 	return parsePosition(system[0], system[1], replayed[0])
+}
+
+func (s *Server) positionBlind(ctx context.Context) (wal.Position, error) {
+	// A server that began with crash recovery may have stopped recording its position in the control file.
+	s.Stop(cleanStop)
+	if err := s.recover(ctx); err != nil {
+		return wal.Position{}, err
+	}
+	at, err := s.settle(ctx)
+	if err != nil {
+		return at, err
+	}
+	return at, s.recover(ctx)
 }
 
 // settle stops a fenced standby so that its control file holds its exact
@@ -243,7 +252,7 @@ func (s *Server) Follow(ctx context.Context, upstream Upstream, target wal.LSN, 
 	crashpoint.Reach("standby-attached")
 	ctx, cancel := p.streams(ctx)
 	defer cancel(nil)
-	if err := s.awaitReplay(ctx, p, target); err != nil {
+	if err := s.catchUp(ctx, p, target); err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	caughtUp()
@@ -268,7 +277,7 @@ func (p *process) streams(ctx context.Context) (context.Context, context.CancelC
 	return ctx, cancel
 }
 
-func (s *Server) awaitReplay(ctx context.Context, p *process, target wal.LSN) error {
+func (s *Server) catchUp(ctx context.Context, p *process, target wal.LSN) error {
 	if _, err := p.log.await(ctx, func(state progress) bool { return state.readable }); err != nil {
 		return err
 	}
