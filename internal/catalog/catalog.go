@@ -133,7 +133,7 @@ func (c *Catalog) TypeOn(shard int, oid uint32) uint32 {
 // included, or none if there is no such function. Overloads of a built-in come as one.
 func (c *Catalog) Functions(path Path, schema, name string) []*Function {
 	var found []*Function
-	if f := builtins()[name]; f != nil && (schema == "" || schema == f.Schema) {
+	if f := builtins()[name]; f != nil && (schema == "" || schema == f.Schema || schema == "sluice" && name == "nextval") {
 		found = append(found, f)
 	}
 	for _, f := range c.functionNamed[name] {

@@ -100,7 +100,7 @@ type Column struct {
 	Nondeterministic bool
 	NotNull          bool
 	// Default is the SQL for the value that the column gets when none is given, or empty for NULL.
-	// It covers a domain's default, and is a call of nextval for an identity column.
+	// It covers a domain's default, and is a call of sluice.nextval for an identity column.
 	Default string
 	// Identity is "a" for GENERATED ALWAYS AS IDENTITY, "d" for BY DEFAULT, and else empty.
 	Identity string

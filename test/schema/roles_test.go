@@ -33,6 +33,10 @@ func TestRolesAndGrants(t *testing.T) {
 	ann.want("SELECT count(*), current_user FROM t", "9|ann")
 	ann.want("SELECT current_setting('timezone') FROM t WHERE k = 2", "Asia/Tokyo")
 	ann.fails("42501", "DELETE FROM t", "DROP TABLE t", "SELECT create_reference_table('plain')", "CREATE ROLE bob", "ALTER ROLE sluice PASSWORD 'x'", "SELECT setval('t_id_seq', 1)")
+	admin.ok("CREATE TABLE keyed (id int GENERATED ALWAYS AS IDENTITY)", "SELECT create_distributed_table('keyed', 'id')")
+	ann.fails("42501", "INSERT INTO keyed DEFAULT VALUES", "SELECT sluice.nextval('keyed_id_seq')")
+	admin.ok("GRANT SELECT, INSERT ON keyed TO readers")
+	ann.want("INSERT INTO keyed DEFAULT VALUES RETURNING id", "1")
 	ann.ok("ALTER ROLE ann PASSWORD 'second'", "ALTER ROLE ann RESET timezone")
 	if _, err := login(t, "ann", "first"); err == nil {
 		t.Error("the old password still works")

@@ -18,6 +18,7 @@ const shop = `
 	CREATE TABLE orders (customer bigint REFERENCES customer, id serial, state state[], day int, PRIMARY KEY (customer, id, day)) PARTITION BY LIST (day);
 	CREATE TABLE orders_rest PARTITION OF orders DEFAULT;
 	CREATE TABLE notes (note text);
+	CREATE TABLE former () INHERITS (country);
 	CREATE VIEW totals AS SELECT count(*) FROM orders;
 	CREATE FUNCTION spent(who bigint, OUT n bigint) LANGUAGE sql AS 'SELECT count(*) FROM orders WHERE customer = who';
 	INSERT INTO country (name) VALUES ('a'), ('b');

@@ -28,7 +28,7 @@ BEGIN
 END $$;
 
 -- Makes a plain table distributed by key or, without one, a reference table. The gateway then moves its rows.
-CREATE FUNCTION sluice.place_table(target regclass, key text) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+CREATE FUNCTION sluice.place_table(target regclass, key text, restoring boolean DEFAULT false) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 DECLARE
   relation pg_class := (SELECT c FROM pg_class c WHERE oid = target);
   part integer := 0;
@@ -45,7 +45,8 @@ BEGIN
       RAISE undefined_column USING MESSAGE = format('column "%s" of relation "%s" does not exist', key, relation.relname);
     END IF;
   END IF;
-  IF EXISTS (SELECT FROM sluice.labels WHERE objoid = target AND classoid = 'pg_class'::regclass) THEN
+  -- A restored child has inherited the label that the dump then gives it.
+  IF EXISTS (SELECT FROM sluice.labels WHERE objoid = target AND classoid = 'pg_class'::regclass AND NOT (restoring AND objsubid = part)) THEN
     RAISE invalid_table_definition USING MESSAGE = format('table "%s" is already distributed', relation.relname);
   END IF;
   PERFORM sluice.put_label('pg_class', target, part, CASE WHEN key IS NULL THEN 'reference' ELSE 'shard key' END);

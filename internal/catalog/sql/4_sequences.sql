@@ -8,6 +8,16 @@ UNION ALL
 SELECT refobjid, refobjsubid::smallint, objid FROM pg_depend JOIN pg_sequence ON seqrelid = objid
 WHERE classid = 'pg_class'::regclass AND refclassid = 'pg_class'::regclass AND deptype = 'i';
 
+-- nextval for an identity column that the gateway fills. As in PostgreSQL, it takes rights on the table and none on the sequence.
+CREATE FUNCTION sluice.nextval(target regclass) RETURNS bigint LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = target AND deptype = 'i'
+    AND refclassid = 'pg_class'::regclass AND has_any_column_privilege(sluice.actor(), refobjid, 'INSERT, UPDATE')) THEN
+    RAISE insufficient_privilege USING MESSAGE = 'permission denied for the table of sequence ' || target;
+  END IF;
+  RETURN nextval(target);
+END $$;
+
 -- The step that the user asked for. The label's holds unless the increment was changed since.
 CREATE FUNCTION sluice.sequence_step(target oid) RETURNS bigint LANGUAGE sql STABLE RETURN (
   SELECT CASE WHEN seqincrement = n[1]::numeric * n[2]::numeric THEN n[1]::bigint ELSE seqincrement END

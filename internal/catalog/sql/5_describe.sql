@@ -72,7 +72,7 @@ BEGIN
     'Nondeterministic', (SELECT true FROM pg_collation WHERE oid = attcollation AND NOT collisdeterministic),
     'NotNull', attnotnull, 'Identity', nullif(attidentity::text, ''), 'Generated', nullif(attgenerated <> '', false),
     'Default', CASE WHEN attgenerated <> '' THEN NULL
-      WHEN attidentity <> '' THEN format('nextval(%L::regclass)', s.sequence::regclass)
+      WHEN attidentity <> '' THEN format('sluice.nextval(%L::regclass)', s.sequence::regclass)
       WHEN atthasdef THEN (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = target AND adnum = a.attnum)
       ELSE pg_get_expr(typdefaultbin, 0) END,
     'Sequence', s.sequence::bigint) ORDER BY a.attnum)

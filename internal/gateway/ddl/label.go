@@ -37,9 +37,9 @@ func labelCall(s *pg.SecLabelStmt) (shardwire.Statement, error) {
 	switch routine := s.Object.GetObjectWithArgs(); {
 	case s.Provider != "sluice":
 	case s.Objtype == pg.ObjectType_OBJECT_COLUMN && s.Label == "shard key" && len(name) > 1:
-		return sql("SELECT sluice.place_table($1, $2)", qualified(name[:len(name)-1]), name[len(name)-1]), nil
+		return sql("SELECT sluice.place_table($1, $2, true)", qualified(name[:len(name)-1]), name[len(name)-1]), nil
 	case s.Objtype == pg.ObjectType_OBJECT_TABLE && s.Label == "reference":
-		return sql("SELECT sluice.place_table($1, NULL)", qualified(name)), nil
+		return sql("SELECT sluice.place_table($1, NULL, true)", qualified(name)), nil
 	case s.Objtype == pg.ObjectType_OBJECT_SEQUENCE && sequenceLabel.MatchString(s.Label):
 		return sql("SELECT sluice.place_sequence($1, $2)", qualified(name), s.Label), nil
 	case routine != nil && functionLabel.MatchString(s.Label):
