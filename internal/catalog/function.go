@@ -87,7 +87,7 @@ var (
 		"pg_", "has_", "lo_", "loread", "lowrite", "to_reg", "reg", "txid_", "nextval", "currval", "setval", "lastval",
 		"format_type", "obj_description", "col_description", "shobj_description", "inet_server_", "inet_client_",
 	}
-	anywherePrefixes = []string{"regexp_", "regr_", "pg_sleep", "pg_typeof", "pg_size_", "pg_column_size", "pg_input_", "pg_client_encoding"}
+	anywherePrefixes = []string{"regexp_", "regr_", "pg_sleep", "pg_typeof", "pg_trigger_depth", "pg_size_", "pg_column_size", "pg_input_", "pg_client_encoding"}
 	writingPrefixes  = []string{"lo_", "lowrite", "nextval", "setval", "set_config", "setseed", "pg_advisory_", "pg_try_advisory_", "pg_notify"}
 	clockFunctions   = []string{"now", "transaction_timestamp", "statement_timestamp"}
 )

@@ -193,7 +193,7 @@ func (c *Catalog) checkExpressions(r *Relation) {
 	for _, oid := range r.Reads {
 		var u Usage
 		if read := c.relationByOID[oid]; read != nil {
-			c.useRelation(&u, read, false, 0)
+			c.useRelation(&u, read, false)
 			if u.Reach == Unknown || u.Reach == ShardZero && r.Kind != Plain {
 				r.obstruct(Obstacle{
 					On: anyWrite, Hint: "Read it in a function that is declared with create_distributed_function, or make it a reference table.",

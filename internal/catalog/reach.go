@@ -17,6 +17,14 @@ type Usage struct {
 	Rows, DDL bool
 	// Dynamic says that it runs SQL other than DDL that is only known at run time.
 	Dynamic bool
+
+	// seen ends the walk through views, policies and foreign keys that refer to each other.
+	seen map[use]bool
+}
+
+type use struct {
+	relation *Relation
+	written  bool
 }
 
 func (u *Usage) widen(reach Reach, why string) {
@@ -31,7 +39,7 @@ func (c *Catalog) Analyze(source string) Usage { return c.usage(scanCode(source)
 // AnalyzeQuery tells what the query of a view or materialized view may do.
 func (c *Catalog) AnalyzeQuery(view *Relation) Usage {
 	var u Usage
-	c.useRelation(&u, &Relation{Kind: View, Reads: view.Reads, Calls: view.Calls}, false, 0)
+	c.useRelation(&u, &Relation{Kind: View, Reads: view.Reads, Calls: view.Calls}, false)
 	return u
 }
 
@@ -125,7 +133,7 @@ func (c *Catalog) usage(code *code, named map[string][]*Relation) Usage {
 			}
 			for _, r := range named[m.Name.Name] {
 				if m.Schema == "" || m.Schema == r.Schema {
-					c.useRelation(&u, r, m.written, 0)
+					c.useRelation(&u, r, m.written)
 				}
 			}
 		}
@@ -156,10 +164,14 @@ func (u *Usage) call(f *Function) {
 	}
 }
 
-// maxViewDepth ends the walk through views that refer to each other.
-const maxViewDepth = 32
-
-func (c *Catalog) useRelation(u *Usage, r *Relation, written bool, depth int) {
+func (c *Catalog) useRelation(u *Usage, r *Relation, written bool) {
+	if u.seen[use{r, written}] {
+		return
+	}
+	if u.seen == nil {
+		u.seen = map[use]bool{}
+	}
+	u.seen[use{r, written}] = true
 	u.Rows = true
 	switch {
 	case r.Kind == Distributed:
@@ -169,12 +181,12 @@ func (c *Catalog) useRelation(u *Usage, r *Relation, written bool, depth int) {
 	case r.Kind == Plain || r.Kind == Sequence:
 		u.widen(ShardZero, "")
 	}
-	if r.Materialized || depth == maxViewDepth {
+	if r.Materialized {
 		return
 	}
 	for _, oid := range r.Reads {
 		if read := c.relationByOID[oid]; read != nil {
-			c.useRelation(u, read, written && r.Kind == View, depth+1)
+			c.useRelation(u, read, written && r.Kind == View)
 		}
 	}
 	calls := r.Calls
@@ -182,6 +194,11 @@ func (c *Catalog) useRelation(u *Usage, r *Relation, written bool, depth int) {
 		calls = slices.Concat(calls, r.Computes)
 		for _, t := range r.Triggers {
 			calls = append(calls, t.Function)
+		}
+		for _, other := range c.relations {
+			if other.Parent == r.OID && r.OID != 0 || other.cascadesFrom(r) {
+				c.useRelation(u, other, true)
+			}
 		}
 		if c.hasLooseKey(r) {
 			u.widen(Unknown, "writes "+r.Name+", whose foreign keys no shard can check")
@@ -192,6 +209,13 @@ func (c *Catalog) useRelation(u *Usage, r *Relation, written bool, depth int) {
 			u.call(f)
 		}
 	}
+}
+
+// cascadesFrom reports whether a foreign key's action can carry a write to parent over to r.
+func (r *Relation) cascadesFrom(parent *Relation) bool {
+	return slices.ContainsFunc(r.ForeignKeys, func(k ForeignKey) bool {
+		return k.Parent == parent.OID && strings.ContainsAny(k.OnDelete+k.OnUpdate, "cnd")
+	})
 }
 
 // breaksDeclaration says why code visibly cannot stay on one key's shard, or returns "".

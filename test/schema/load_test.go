@@ -72,3 +72,31 @@ func TestDDLUnderTransfers(t *testing.T) {
 	s.want("SELECT sum(v) FROM a", "2000")
 	s.want("SELECT count(*), count(DISTINCT id) FROM log", fmt.Sprintf("%[1]d|%[1]d", transfers.Load()))
 }
+
+func TestDDLIsAtomicWhenNodesDie(t *testing.T) {
+	begin(t).ok("CREATE TABLE t AS SELECT generate_series(1, 30) k", "SELECT create_distributed_table('t', 'k')")
+	for round, victim := range []string{"gateway-1", cluster.Primary(t, 0).Name, cluster.Primary(t, 2).Name} {
+		migrator := open(t, 1)
+		migrator.ok("SET sluice.retry_timeout = '100ms'")
+		started, stopped := make(chan struct{}), make(chan struct{})
+		go func() {
+			defer close(stopped)
+			for i, err := 0, error(nil); err == nil; i++ {
+				_, err = migrator.run(fmt.Sprintf("ALTER TABLE t ADD c%[1]d_%[2]d int; UPDATE t SET c%[1]d_%[2]d = 1", round, i))
+				if i == 2 || err != nil && i < 2 {
+					close(started)
+				}
+			}
+		}()
+		<-started
+		if err := cluster.Kill(victim); err != nil {
+			t.Fatal(err)
+		}
+		<-stopped
+		cluster.Heal(t)
+		// Every shard has the same columns, and each came with its values.
+		s := open(t, 0)
+		s.ok(fmt.Sprintf("ALTER TABLE t ADD end%d int DEFAULT 1", round))
+		s.want("SELECT count(*), count(DISTINCT to_jsonb(t) - 'k'), bool_and(t IS NOT NULL) FROM t", "30|1|t")
+	}
+}

@@ -60,19 +60,25 @@ BEGIN
   UPDATE sluice.schema_version SET changing = NULL;
 END $$;
 
--- DDL outside the bracket comes from a function, and would change this shard alone.
-CREATE FUNCTION sluice.guard_ddl() RETURNS event_trigger LANGUAGE plpgsql :PRIVILEGED AS $$
+CREATE FUNCTION sluice.changing() RETURNS text LANGUAGE sql STABLE SECURITY DEFINER
+  RETURN (SELECT changing FROM sluice.schema_version);
+
+-- Only the gateway can send a statement that no function called, and it sends DDL to all shards.
+-- DDL from a function would change this shard alone, unless it is part of a DO block that all shards run.
+CREATE FUNCTION sluice.guard_ddl() RETURNS event_trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  changing text := (SELECT changing FROM sluice.schema_version);
   stack text;
 BEGIN
   GET DIAGNOSTICS stack = PG_CONTEXT;
-  IF changing = 'block' AND tg_tag IN ('CREATE TABLE AS', 'SELECT INTO', 'CREATE MATERIALIZED VIEW', 'REFRESH MATERIALIZED VIEW') THEN
-    PERFORM sluice.refuse(tg_tag || ' is not supported in a DO block', 'Run it as a statement of its own.');
-  END IF;
-  -- Concurrent index builds cannot be bracketed. Only the gateway can send a statement that no function called.
-  IF changing IS NULL AND strpos(stack, E'\n') + (tg_tag NOT IN ('CREATE INDEX', 'DROP INDEX', 'REINDEX'))::int > 0
-    AND NOT (SELECT rolsuper FROM pg_roles WHERE rolname = session_user) THEN
+  -- The superuser's DDL is that of Sluice's own functions, and of trusted extensions.
+  IF (SELECT rolsuper FROM pg_roles WHERE rolname = current_user) THEN
+    RETURN;
+  ELSIF sluice.changing() = 'block' THEN
+    IF tg_tag IN ('CREATE TABLE AS', 'SELECT INTO', 'CREATE MATERIALIZED VIEW', 'REFRESH MATERIALIZED VIEW') THEN
+      PERFORM sluice.refuse(tg_tag || ' is not supported in a DO block', 'Run it as a statement of its own.');
+    END IF;
+  -- Concurrent work on indexes cannot be bracketed.
+  ELSIF strpos(stack, E'\n') > 0 OR sluice.changing() IS NULL AND tg_tag NOT IN ('CREATE INDEX', 'DROP INDEX', 'REINDEX') THEN
     PERFORM sluice.refuse(tg_tag || ' inside a function would change one shard alone', 'Run it as a statement of its own, or in a DO block.');
   END IF;
 END $$;

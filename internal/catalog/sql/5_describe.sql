@@ -139,7 +139,9 @@ BEGIN
     'Deferrable', EXISTS (SELECT FROM pg_constraint WHERE conrelid = target AND condeferrable),
     'Rules', EXISTS (SELECT FROM pg_rewrite WHERE ev_class = target AND ev_type <> '1'),
     'Interleaved', placement.label LIKE 'interleaved%',
-    'Reads', array_remove(sluice.used_by('pg_rewrite', query, 'pg_class') || sluice.used_by('pg_policy', policies, 'pg_class'), target::bigint),
+    'Reads', array_remove(sluice.used_by('pg_rewrite', query, 'pg_class') || sluice.used_by('pg_policy', policies, 'pg_class'), target::bigint)
+      -- A policy always depends on its own table, but only reads it if a subquery names it.
+      || ARRAY(SELECT DISTINCT target::bigint FROM pg_policy WHERE polrelid = target AND concat(polqual, polwithcheck) LIKE '%:relid ' || target || ' %'),
     'Calls', sluice.used_by('pg_rewrite', query, 'pg_proc') || sluice.used_by('pg_policy', policies, 'pg_proc'),
     'Computes', sluice.used_by('pg_class', indexes || target, 'pg_proc')
       || sluice.used_by('pg_constraint', ARRAY(SELECT oid FROM pg_constraint WHERE conrelid = target), 'pg_proc')
