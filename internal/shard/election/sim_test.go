@@ -18,7 +18,7 @@ var (
 )
 
 // search runs schedules on all cores until one fails, and returns that failure and the sum of their figures.
-func search(count int, run func(seed uint64) *world) (failure error, sum figures) {
+func search(count int, run func(seed uint64) *world) (sum figures, failure error) {
 	defer debug.SetGCPercent(debug.SetGCPercent(2000)) // little is live, so the default collects all the time
 	var next atomic.Uint64
 	var mu sync.Mutex
@@ -38,11 +38,11 @@ func search(count int, run func(seed uint64) *world) (failure error, sum figures
 		})
 	}
 	workers.Wait()
-	return failure, sum
+	return sum, failure
 }
 
 func TestSimulatedFaults(t *testing.T) {
-	failure, sum := search(*schedules, func(seed uint64) *world { return runFaults(seed, noBug) })
+	sum, failure := search(*schedules, func(seed uint64) *world { return runFaults(seed, noBug) })
 	if failure != nil {
 		t.Fatal(failure)
 	}
@@ -61,7 +61,7 @@ func TestSimulationIsDeterministic(t *testing.T) {
 func TestPlantedBugsAreFound(t *testing.T) {
 	for _, planted := range plantedBugs {
 		t.Run(string(planted), func(t *testing.T) {
-			failure, _ := search(100_000, func(seed uint64) *world {
+			_, failure := search(100_000, func(seed uint64) *world {
 				w := runFaults(seed, planted)
 				// Only a broken promise counts, and only one that the bug caused.
 				if w.failure != nil && (w.stuck || runFaults(seed, noBug).failure != nil) {
@@ -78,7 +78,7 @@ func TestPlantedBugsAreFound(t *testing.T) {
 }
 
 func TestBusyMachineElectsNobody(t *testing.T) {
-	failure, _ := search(*schedules/5, func(seed uint64) *world {
+	_, failure := search(*schedules/5, func(seed uint64) *world {
 		w := newWorld(seed, MaxMembers, noBug)
 		w.settle()
 		term := w.record.Term
@@ -118,7 +118,7 @@ func TestOneFaultCostsOneTerm(t *testing.T) {
 		"yields":          {func(_ *world, n *node) { n.handle(Yield{To: (n.id.Index + 1) % MaxMembers}) }, 400 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
-			failure, _ := search(*schedules/10, func(seed uint64) *world {
+			_, failure := search(*schedules/10, func(seed uint64) *world {
 				w := newWorld(seed, MaxMembers, noBug)
 				w.settle()
 				w.run(time.Second)

@@ -233,7 +233,7 @@ func TestMistakesAreRefusedAtOnce(t *testing.T) {
 		"synchronous_standby_names cannot": func(o *Options) { o.Settings = []string{"synchronous_standby_names="} },
 		"include cannot":                   func(o *Options) { o.Settings = []string{"include=/etc/mine.conf"} },
 		"not of the form":                  func(o *Options) { o.Settings = []string{"work_mem=1MB'\nfsync='off"} },
-		"unrecognized configuration":       func(o *Options) { o.Settings = []string{"wrok_mem=1MB"} },
+		"unrecognized configuration":       func(o *Options) { o.Settings = []string{"no_such_setting=1MB"} },
 		"invalid value":                    func(o *Options) { o.SharedBuffers = "lots' fsync = 'off" },
 		"already in use":                   func(o *Options) { o.Listen = taken.Addr().String() },
 		"data of PostgreSQL 14": func(o *Options) {
