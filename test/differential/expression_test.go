@@ -11,7 +11,11 @@ import (
 
 // generator writes one statement at a time.
 type generator struct {
+	// Rand draws a statement's form, and values its constants.
 	*rand.Rand
+	values *rand.Rand
+	// form seeded the last statement's form.
+	form  uint64
 	types *pgtype.Map
 	statement
 	// budget is how many more optional parts the statement may have, and scans how many more relations.
@@ -48,7 +52,7 @@ func (g *generator) list(least, most int, item func() string) string {
 // param adds a parameter. Its type is declared unless the statement implies it.
 func (g *generator) param(oid uint32, value []byte, implied bool) string {
 	format := int16(0)
-	if t, ok := g.types.TypeForOID(oid); ok && value != nil && g.chance(50) {
+	if t, ok := g.types.TypeForOID(oid); ok && value != nil && g.values.IntN(2) == 0 {
 		decoded, err := t.Codec.DecodeValue(g.types, oid, 0, value)
 		if binary, err2 := g.types.Encode(oid, 1, decoded, []byte{}); err == nil && err2 == nil && binary != nil && oid != pgtype.JSONBOID {
 			format, value = 1, binary
@@ -63,7 +67,7 @@ func (g *generator) param(oid uint32, value []byte, implied bool) string {
 
 // constant writes a value of exactly this type. If implied, its context gives it the type.
 func (g *generator) constant(k *kind, implied bool) string {
-	value := []byte(k.draw(g.Rand))
+	value := []byte(k.draw(g.values))
 	sql := quote(string(value))
 	if g.chance(4) {
 		value, sql = nil, "NULL"
@@ -90,7 +94,7 @@ func (g *generator) keyValue(k *kind) string {
 	if k != bigint && k != integer || g.chance(75) {
 		return g.constant(k, true)
 	}
-	n := k.draw(g.Rand)
+	n := k.draw(g.values)
 	if g.extended && g.chance(50) {
 		oid := pick[uint32](g, pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.NumericOID, pgtype.Float8OID)
 		if oid == pgtype.NumericOID {
@@ -121,7 +125,7 @@ var forms = map[*kind][]string{
 	integer: {"({i} + {i})", "({i} / 2)", "length({t})", "cardinality({a})", "({b} % 7)::int", "({a})[1]", "{p}::int"},
 	numeric: {"({n} + {n})", "({n} * {i})::numeric(16,2)", "{b}::numeric(16,2)"},
 	float:   {"({f} + {i})", "{b}::float8"},
-	text:    {"({t} || {t})", "upper({t})", "{b}::text", "{m}::text", "({j} ->> 'a')", "substr({t}, 1, 1)"},
+	text:    {"({t} || {t})", "upper({t})", "{b}::text", "{m}::text", "({j} ->> 'a')", "substr({t}, 1, 1)", "ROW({b}, {t})::text", "({s} - {s})::text", "to_char({s}, 'HH24')"},
 	date:    {"({d} + {i})", "{s}::date"},
 	instant: {"({s} + interval '1 day')", "date_trunc('day', {s})"},
 	array:   {"ARRAY[{i}, {i}]"},
@@ -208,6 +212,13 @@ func (g *generator) predicate(s scope) string {
 		}
 	case 7:
 		return c.name + pick(g, " IS NULL", " IS NOT NULL")
+	case 9:
+		other := pick(g, s...)
+		row := func() string { return "(" + g.constant(c.kind, false) + ", " + g.constant(other.kind, false) + ")" }
+		if g.chance(50) {
+			return "(" + c.name + ", " + other.name + ")" + comparison + row()
+		}
+		return "(" + c.name + ", " + other.name + ") IN (" + g.list(1, 3, row) + ")"
 	case 8:
 		return c.name + " BETWEEN " + g.constant(c.kind, false) + " AND " + g.constant(c.kind, false)
 	}
@@ -215,7 +226,7 @@ func (g *generator) predicate(s scope) string {
 }
 
 func (g *generator) keyArray() string {
-	literal := "{" + g.list(0, 4, func() string { return pick(g, bigint.draw(g.Rand), bigint.draw(g.Rand), "NULL") }) + "}"
+	literal := "{" + g.list(0, 4, func() string { return pick(g, bigint.draw(g.values), bigint.draw(g.values), "NULL") }) + "}"
 	switch {
 	case g.extended:
 		return g.param(pgtype.Int8ArrayOID, []byte(literal), true)
@@ -260,6 +271,10 @@ var aggregates = map[*kind][]string{
 }
 
 func (g *generator) aggregate(s scope, k *kind) string {
+	if k == text && g.chance(15) {
+		c, first := pick(g, s...), pick(g, s...)
+		return fmt.Sprintf(pick(g, "string_agg(%s::text, ',' ORDER BY %s, %[1]s)", "jsonb_agg(%s ORDER BY %s, %[1]s)::text"), c.name, first.name+g.direction())
+	}
 	sql := g.expand(pick(g, aggregates[k]...), s)
 	if strings.HasSuffix(sql, ")") && !strings.HasSuffix(sql, "2)") && g.spend(10) {
 		sql += " FILTER (WHERE " + g.predicate(s) + ")"
@@ -278,7 +293,7 @@ func (g *generator) window(s scope, k *kind) string {
 		over = "PARTITION BY " + g.likelyKey(s).name
 	}
 	if g.chance(70) {
-		over += " ORDER BY " + pick(g, s...).name + g.direction()
+		over += " ORDER BY " + pick(g, s...).name + g.direction() + pick(g, "", "", " GROUPS BETWEEN 1 PRECEDING AND 1 FOLLOWING")
 	}
 	return g.expand(function, s) + " OVER (" + over + ")"
 }

@@ -2,6 +2,7 @@ package differential
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -56,6 +57,13 @@ func (g *generator) relation(outer, left scope) (string, scope) {
 		}
 		q := g.query(outer, append(g.someKinds(), bigint))
 		return g.alias(resultTable(lateral+"("+q.sql+")", q.kinds))
+	case g.scans > 0 && g.spend(3):
+		g.scans--
+		return g.alias(resultTable(fmt.Sprintf("(WITH RECURSIVE r (c1) AS (SELECT %s UNION SELECT (k + 1) %% 9 FROM r JOIN %s ON k = c1) TABLE r)",
+			g.constant(bigint, false), pick(g, "customers", "items", "tags")), []*kind{bigint}))
+	case len(left) > 0 && g.spend(3):
+		sql, s := g.alias(resultTable("unnest(ARRAY["+g.expression(left, bigint)+", 5])", []*kind{bigint}))
+		return sql + " (c1)", s
 	case g.chance(3):
 		sql, s := g.alias(resultTable(pick(g, "generate_series(1::bigint, 6)", "(VALUES (1::bigint), (5), (NULL))", "unnest('{2,3,3}'::bigint[])"), []*kind{bigint}))
 		return sql + " (c1)", s
@@ -129,7 +137,9 @@ func (g *generator) grouping(s scope) (sql string, grouped scope) {
 	if len(grouped) > 0 {
 		sql = " GROUP BY " + fmt.Sprintf(pick(g, "%s", "%s", "%s", "%s", "%s", "%s", "ROLLUP (%s)", "CUBE (%s)"), names(grouped))
 	}
-	if g.spend(20) {
+	if len(grouped) > 0 && g.spend(10) {
+		sql += " HAVING " + g.predicate(grouped)
+	} else if g.spend(20) {
 		sql += " HAVING " + g.aggregate(s, bigint) + pick(g, " > ", " <= ") + g.constant(integer, false)
 	}
 	return sql, grouped
@@ -154,7 +164,7 @@ func (g *generator) ordering(q query) string {
 }
 
 func (g *generator) rowCount() string {
-	n := strconv.Itoa(g.IntN(8))
+	n := strconv.Itoa(g.values.IntN(8))
 	if g.extended && g.chance(50) {
 		return g.param(pgtype.Int8OID, pick(g, []byte(n), []byte(n), []byte(n), nil), true)
 	}
@@ -200,17 +210,25 @@ func (g *generator) query(outer scope, kinds []*kind) query {
 
 // next returns a statement, and the table that it writes, if any.
 func (g *generator) next() (_ statement, writes *table) {
+	// A form that recurs with other constants meets a cached plan.
+	if g.values.IntN(100) >= 40 {
+		g.form = g.values.Uint64()
+	}
+	g.Rand = rand.New(rand.NewPCG(g.form, 0))
+	defer func() { g.Rand = g.values }()
 	g.statement = statement{extended: g.chance(50)}
 	g.budget, g.scans, g.aliases = pick(g, 0, 1, 2, 3, 5, 8), 3, 0
 	switch {
 	case g.chance(20):
 		writes = pick(g, tables...)
-		g.sql = pick(g, g.insert, g.insert, g.update, g.update, g.delete)(writes)
+		g.sql = pick(g, g.insert, g.insert, g.update, g.update, g.delete, g.merge)(writes)
 	case !g.extended && g.chance(8):
 		g.copyOut()
 	case g.chance(3):
 		from, s := g.alias(pick(g, tables...))
 		g.sql = "SELECT * FROM " + from + g.where(s) + pick(g, " FOR UPDATE", " FOR SHARE", " FOR UPDATE SKIP LOCKED")
+	case g.chance(8):
+		g.sql = g.wholeRows()
 	default:
 		q := g.query(nil, g.someKinds())
 		g.sql, g.ordered = q.sql, q.ordered
@@ -219,6 +237,17 @@ func (g *generator) next() (_ statement, writes *table) {
 		g.results = []int16{1}
 	}
 	return g.statement, writes
+}
+
+// wholeRows writes a join by USING, with unqualified names, stars and whole rows.
+func (g *generator) wholeRows() string {
+	left, right := pick(g, relations...), pick(g, relations...)
+	join := pick(g, "", "LEFT ", "RIGHT ", "FULL ")
+	from := fmt.Sprintf(pick(g, " FROM %s a %sJOIN %s b USING (k)", " FROM %s a NATURAL %sJOIN %s b"), left.name, join, right.name)
+	from += g.where(scope{{"k", bigint}})
+	return fmt.Sprintf(pick(g, "SELECT *%s", "SELECT k, b.*%s", "SELECT a::text, to_jsonb(b)%s", "SELECT DISTINCT k, b IS NULL%s",
+		"SELECT k %% 3 AS m, count(a), count(DISTINCT b)%s GROUP BY m", "SELECT k, grouping(k), count(*)%s GROUP BY GROUPING SETS (1, ())",
+		"SELECT k, generate_series(1, k %% 3)%s", "SELECT k, row_number() OVER w, lag(k) OVER w%s WINDOW w AS (ORDER BY k)", "SELECT%s"), from)
 }
 
 func (g *generator) copyOut() {

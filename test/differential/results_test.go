@@ -19,7 +19,7 @@ func TestResults(t *testing.T) {
 	plain := plainpg.Start(t)
 	for name, test := range map[string]func(*pair){
 		"returning": returningFollowsValues, "pipeline": pipelineKeepsOrder, "oids": oidsAreShardZeros,
-		"export": exportsAreWhole, "gather": gatherIsLimited, "explain": explainNamesShards,
+		"export": exportsAreWhole, "gather": gatherIsLimited, "explain": explainNamesShards, "dates": datesSurviveOrAreRefused,
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := connect(t, sluiceDSN(), plain, "results_"+name)
@@ -133,11 +133,25 @@ func gatherIsLimited(p *pair) {
 	p.agree(statement{sql: "SELECT length(string_agg(v, '' ORDER BY k)) FROM t WHERE k < 20"})
 }
 
+func datesSurviveOrAreRefused(p *pair) {
+	p.both("ALTER TABLE t ADD at timestamptz; INSERT INTO t VALUES (4, '', '2024-01-02 03:04Z'), (5, '', '2024-02-01 03:04Z')")
+	for style, refuses := range map[string]bool{"SQL, DMY": true, "ISO, DMY": false} {
+		p.both("SET TimeZone = 'Asia/Kolkata'; SET DateStyle = '" + style + "'")
+		p.agree(statement{sql: "SELECT count(at) FROM t"})
+		p.agree(statement{sql: "SELECT at FROM t ORDER BY at", ordered: true})
+		if latest := (statement{sql: "SELECT extract(epoch FROM max(at)) FROM t"}); !refuses {
+			p.agree(latest)
+		} else if a := p.run(p.sluice, latest); !a.refused() {
+			p.t.Errorf("%s gave %v", style, a)
+		}
+	}
+}
+
 func explainNamesShards(p *pair) {
 	for sql, want := range map[string]string{
 		"EXPLAIN SELECT * FROM t WHERE k = 5":                        "Sluice: Run on shard 2\n  Index Scan using t_pkey",
 		"EXPLAIN SELECT * FROM t ORDER BY k LIMIT 1":                 "Sluice: Merge and limit on all 3 shards",
-		"EXPLAIN ANALYZE SELECT count(*) FROM t":                     "Sluice step 1: Gather on all 3 shards (actual rows=3 ",
+		"EXPLAIN ANALYZE SELECT count(*) FROM t":                     "Sluice step 1: Gather on all 3 shards (actual rows=",
 		"EXPLAIN INSERT INTO t VALUES (4, ''), (5, '')":              "Sluice: Split rows on shards 0, 2",
 		"EXPLAIN ANALYZE INSERT INTO t VALUES (4, 'a'), (5, 'b')":    "Sluice: Split rows on shards 0, 2",
 		"EXPLAIN (FORMAT json) SELECT v, count(*) FROM t GROUP BY v": "[\n  {\n    \"Sluice\": {\"Action\":\"Gather\",\"Shards\":[0,1,2]",

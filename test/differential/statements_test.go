@@ -64,7 +64,8 @@ func compareStatements(t *testing.T, sluice, plain string, shards, count int) {
 				p := connect(t, sluice, plain, fmt.Sprintf("s%d_%d", shards, worker))
 				p.createSchema()
 				t.Parallel()
-				g := &generator{Rand: rand.New(rand.NewPCG(*seed, uint64(shards<<16|worker))), types: pgtype.NewMap()}
+				r := rand.New(rand.NewPCG(*seed, uint64(shards<<16|worker)))
+				g := &generator{Rand: r, values: r, types: pgtype.NewMap()}
 				for n := 0; n < count / *workers; {
 					p.reload(g.Rand)
 					n += p.round(g, seen)

@@ -90,3 +90,20 @@ func (g *generator) delete(t *table) string {
 	target, s := g.alias(t)
 	return "DELETE FROM " + target + g.joined(" USING ", s) + g.returning(s)
 }
+
+// merge joins on the primary key, to a source that has each key once.
+func (g *generator) merge(t *table) string {
+	if t.unique != 1 {
+		return g.delete(t)
+	}
+	target, s := g.alias(t)
+	key, c := t.columns[0], pick(g, t.columns[1:]...)
+	source := "(SELECT DISTINCT c1 FROM (" + g.query(nil, []*kind{key.kind}).sql + ") q WHERE c1 IS NOT NULL) s"
+	if g.chance(30) {
+		source = "(VALUES (" + g.constant(key.kind, false) + ")) s (c1)"
+	}
+	g.scans = 0
+	return fmt.Sprintf("MERGE INTO %s USING %s ON %s = s.c1 WHEN MATCHED AND %s THEN DELETE WHEN MATCHED THEN UPDATE SET %s = %s%s",
+		target, source, s[0].name, g.predicate(s), c.name, g.expression(s, c.kind),
+		pick(g, "", " WHEN NOT MATCHED THEN INSERT ("+key.name+") VALUES (s.c1)"))
+}

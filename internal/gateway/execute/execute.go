@@ -46,7 +46,7 @@ type Env struct {
 	// First, if not nil, is the catalog that a REPEATABLE READ transaction began with, or its own
 	// DDL last gave. A statement restarts the transaction if it uses a relation that has changed since.
 	First *catalog.Catalog
-	// Role, Settings and Context serve for describing statements before the transaction has started.
+	// Role and Settings are the session's current ones. Context bounds what is asked of shards outside the transaction.
 	Role     string
 	Settings shardwire.Settings
 	Context  context.Context

@@ -106,7 +106,10 @@ func (e *execution) explain(explain *plan.Explain) ([]explained, error) {
 			e.tables = append(e.tables, new(table))
 		} else {
 			start := time.Now()
-			if err := e.gather(step); err != nil {
+			if err = e.checkDateStyle(step); err == nil {
+				err = e.gather(step)
+			}
+			if err != nil {
 				return nil, err
 			}
 			shown.Actual = fmt.Sprintf("rows=%d time=%.3f ms", e.tables[i].rows, time.Since(start).Seconds()*1000)

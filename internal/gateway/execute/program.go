@@ -44,10 +44,12 @@ func (e *execution) start() (result, error) {
 	last := len(e.steps) - 1
 	step, dealt := e.steps[last], int64(0)
 	for i, earlier := range e.steps[:last] {
-		var err error
-		if i == last-1 && step.Deal != nil && step.Deal.Step == i && step.Deal.InPieces && step.Blind && !earlier.Copies && earlier.Deal == nil {
+		err := e.checkDateStyle(earlier)
+		switch {
+		case err != nil:
+		case i == last-1 && step.Deal != nil && step.Deal.Step == i && step.Deal.InPieces && step.Blind && !earlier.Copies && earlier.Deal == nil:
 			dealt, err = e.pour(earlier, step)
-		} else {
+		default:
 			err = e.gather(earlier)
 		}
 		if err != nil {
