@@ -59,16 +59,17 @@ func TestDrivers(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			need(t, driver.needs)
+			c := client{t, c.PgConn}
 			c.run("delete from items")
 			if out, err := command(t, driver.args...).CombinedOutput(); err != nil {
 				t.Fatalf("%v\n%s", err, out)
 			}
-			client{t, c.PgConn}.want("500500", "select sum(k) from items where v = 'v' || k")
+			c.want("500500", "select sum(k) from items where v = 'v' || k")
 		})
 	}
 	for _, mode := range []pgx.QueryExecMode{pgx.QueryExecModeCacheStatement, pgx.QueryExecModeDescribeExec, pgx.QueryExecModeExec, pgx.QueryExecModeSimpleProtocol} {
 		t.Run("pgx "+mode.String(), func(t *testing.T) {
-			c.run("delete from items")
+			client{t, c.PgConn}.run("delete from items")
 			withPgx(t, mode)
 		})
 	}

@@ -36,7 +36,8 @@ func play(t *testing.T, dsn string, lines []string) (got []string) {
 	w := dial(t, dsn)
 	defer w.conn.Close()
 	w.send("Q " + refillT)
-	w.until("Z")
+	w.until("C DELETE", "E")
+	w.expect("C INSERT 0 6", "Z I")
 	lines = append(slices.Clone(lines), "S", "Q rollback", "Q select 'the end'", "< D the end")
 	for len(lines) > 0 {
 		i := slices.IndexFunc(lines, func(line string) bool { return line[0] == '<' })
