@@ -86,6 +86,8 @@ const (
 	// Whole says that no later Request of this branch has statements, so
 	// its snapshot need not wait for commits on other keys.
 	Whole
+	// Prompt has each statement's end reported as it comes, not with the next one's output.
+	Prompt
 )
 
 // Request asks a shard to take turns, run statements and perhaps finish.

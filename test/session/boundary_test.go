@@ -17,12 +17,16 @@ type stage struct {
 }
 
 const (
-	contested = "update rivalry set n = n + 1 where k = 1 returning n"
+	// contested hides its key, or it would queue for the row before the statements ahead of it have run.
+	contested = "update rivalry set n = n + 1 where k + 0 = 1 returning n"
+	pinned    = "update rivalry set n = n + 1 where k = 1 returning n"
 	restart   = "E 40001 ERROR: restart transaction:"
 )
 
 func newStage(t *testing.T) *stage {
 	s := &stage{wire: dial(t, cluster.DSNs()[0]), rival: connect(t, 1), watcher: connect(t, 0)}
+	s.send("Q set statement_timeout = '1min'") // under which the views show exactly which statement of a batch is running
+	s.until("Z")
 	s.watcher.run("delete from rivalry; insert into rivalry select k, 0 from generate_series(1, 9) k")
 	s.retries, s.restarts = s.watcher.stat("silent_retries"), s.watcher.stat("restarts_sent")
 	s.rival.run("begin; update rivalry set n = 100 where k = 1")
@@ -32,7 +36,7 @@ func newStage(t *testing.T) *stage {
 // conflict lets the rival commit, once the victim has a snapshot and has come to the contested statement.
 func (s *stage) conflict() {
 	s.t.Helper()
-	s.watcher.await(contested, "select query from sluice.sessions where pid = %d and state = 'active'", s.pid)
+	s.watcher.await("t", "select query like '%%returning n' from sluice.sessions where pid = %d and state = 'active'", s.pid)
 	s.rival.run("commit")
 }
 
@@ -84,7 +88,7 @@ var boundaryCases = map[string]func(*testing.T, *stage){
 		s.send("Q begin; select n from rivalry where k = 2")
 		s.expect("C BEGIN", "T", "D 0", "C SELECT 1", "Z T")
 		id := s.id
-		s.send("Q "+contested, "Q commit")
+		s.send("Q "+pinned, "Q commit")
 		s.conflict()
 		s.expect(restart, "Z E", "C ROLLBACK", "Z I")
 		s.wantCounts(0, 1)
@@ -109,9 +113,9 @@ var boundaryCases = map[string]func(*testing.T, *stage){
 	"after only replies have left": func(_ *testing.T, s *stage) {
 		s.send("Q begin", "Q set local work_mem = '5MB'; savepoint a", "P first "+first, "DS first", "B portal first", "S")
 		s.expect("C BEGIN", "Z T", "C SET", "C SAVEPOINT", "Z T", "1", "t \x00\x00", "n", "2", "Z T")
-		s.send("E portal", "X "+contested, "X show work_mem", "X rollback to a", "X commit", "S")
+		s.send("E portal", "X show work_mem", "X "+pinned, "X rollback to a", "X commit", "S")
 		s.conflict()
-		s.expect("C UPDATE 8", "1", "2", "T", "D 101", "C UPDATE 1", "1", "2", "T", "D 5MB", "C SHOW",
+		s.expect("C UPDATE 8", "1", "2", "T", "D 5MB", "C SHOW", "1", "2", "T", "D 101", "C UPDATE 1",
 			"1", "2", "n", "C ROLLBACK", "1", "2", "n", "C COMMIT", "Z I")
 		s.wantCounts(1, 0)
 		s.watcher.want("100", "select sum(n) from rivalry")
@@ -163,7 +167,7 @@ var boundaryCases = map[string]func(*testing.T, *stage){
 		s.wantCounts(0, 1)
 	},
 	"after a reader's rows have waited": func(_ *testing.T, s *stage) {
-		s.send("Q select n from rivalry where k = 2; select pg_sleep(1.5) from rivalry where k = 2; " + contested)
+		s.send("Q select n from rivalry where k = 2; select pg_sleep(1.5) from rivalry where k = 2; set local work_mem = 64; " + contested)
 		s.until("D 0") // before the batch can end, since the rival still holds its row
 		s.conflict()
 		got := s.until("Z")

@@ -54,7 +54,7 @@ func TestRandomConversationsMatchPostgres(t *testing.T) {
 	for n := *seed; n < *seed+uint64(*rounds) && !t.Failed(); n++ {
 		lines := conversation(rand.New(rand.NewPCG(n, 0)))
 		if compare(t, plain, lines); t.Failed() {
-			t.Logf("seed %d:\n%s", n, strings.Join(lines, "\n"))
+			t.Logf("seed %d:\n%s", n, strings.Join(lines, " | "))
 		}
 	}
 }

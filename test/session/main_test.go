@@ -15,7 +15,7 @@ import (
 )
 
 // patience bounds every wait, so that a hang fails with a message.
-const patience = 30 * time.Second
+const patience = 20 * time.Second
 
 var cluster *testcluster.Cluster
 

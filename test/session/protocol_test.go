@@ -45,6 +45,20 @@ func play(t *testing.T, dsn string, lines []string) (got []string) {
 		got = append(got, w.until(lines[i][2:])...)
 		lines = lines[i+1:]
 	}
+	return normalize(got)
+}
+
+// normalize removes the differences that no client can depend on.
+func normalize(got []string) []string {
+	for i := len(got) - 1; i > 0; i-- {
+		// A statement that fails before its first row need not have been described.
+		if i < len(got) && got[i][0] == 'E' && got[i-1][0] == 'T' && (i < 2 || got[i-2] != "2") {
+			got = slices.Delete(got, i-1, i)
+		}
+	}
+	for i := range got { // PostgreSQL's versions word this in both ways
+		got[i] = strings.Replace(got[i], "be executed within a pipeline", "run inside a transaction block", 1)
+	}
 	// The order of parameter statuses is no part of the protocol.
 	for i := 0; i < len(got); i++ {
 		n := slices.IndexFunc(got[i:], func(line string) bool { return line[0] != 'S' })

@@ -12,10 +12,10 @@ import (
 )
 
 // gatewayFunctions has the number of arguments of each function that a Call can name.
-var gatewayFunctions = map[string]int{"transaction_id": 0, "transaction_outcome": 1, "cancel_session": 1, "terminate_session": 1}
+var gatewayFunctions = map[string]int{"transaction_id": 0, "transaction_outcome": 1, "cancel_session": 1, "terminate_session": 1, "unlock_all": 0}
 
-// signalFunctions are PostgreSQL's names for two of them.
-var signalFunctions = map[string]string{"pg_cancel_backend": "cancel_session", "pg_terminate_backend": "terminate_session"}
+// signalFunctions are PostgreSQL's names for some of them. Pools call the last to reset a session.
+var signalFunctions = map[string]string{"pg_cancel_backend": "cancel_session", "pg_terminate_backend": "terminate_session", "pg_advisory_unlock_all": "unlock_all"}
 
 var distributionFunctions = []string{"create_distributed_table", "create_reference_table", "create_distributed_function", "undistribute_table"}
 

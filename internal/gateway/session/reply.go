@@ -104,7 +104,7 @@ func appendColumn(row pgwire.Message, name string, oid uint32) pgwire.Message {
 	switch oid {
 	case pgtype.BoolOID:
 		size = 1
-	case pgtype.Int4OID:
+	case pgtype.Int4OID, voidOID:
 		size = 4
 	case pgtype.Int8OID, pgtype.TimestamptzOID:
 		size = 8

@@ -164,7 +164,9 @@ func encodeRows(row pgwire.Message, formats frontend.Formats, values [][]any) (m
 	encoded := make([][]byte, len(fields))
 	for _, record := range values {
 		for i, field := range fields {
-			if encoded[i], err = types.Encode(field.DataTypeOID, formats.At(i), record[i], []byte{}); err != nil {
+			if field.DataTypeOID == voidOID {
+				encoded[i] = []byte{}
+			} else if encoded[i], err = types.Encode(field.DataTypeOID, formats.At(i), record[i], []byte{}); err != nil {
 				return nil, err
 			}
 		}

@@ -83,6 +83,9 @@ func (s *session) join(level txn.Level) {
 	s.begun.Settings, s.begun.RetryTimeout = v.Backend, v.RetryTimeout
 	s.txn.SetSettings(v.Backend)
 	s.txn.SetRetryTimeout(v.RetryTimeout)
+	if v.StatementTimeout > 0 {
+		s.txn.Prompt()
+	}
 }
 
 // nextID moves on to the next transaction's id if this one's is spent.
@@ -138,7 +141,11 @@ func (s *session) commit() error {
 
 // rollback undoes the whole transaction. It fails only if a commit that was under way may have happened.
 func (s *session) rollback() error {
-	s.dropPortals(0)
+	for _, p := range s.portals { // their names last until the block ends
+		if !p.held {
+			_ = p.rows.close()
+		}
+	}
 	s.settings = s.tx.before
 	s.tx.private, s.tx.savepoints = nil, nil
 	s.adopt()

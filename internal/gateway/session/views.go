@@ -22,13 +22,19 @@ var functions = map[string]struct{ argument, result uint32 }{
 	"transaction_outcome": {pgtype.TextOID, pgtype.TextOID},
 	"cancel_session":      {pgtype.Int4OID, pgtype.BoolOID},
 	"terminate_session":   {pgtype.Int4OID, pgtype.BoolOID},
+	"unlock_all":          {0, voidOID},
 }
+
+const voidOID = 2278
 
 // operator is the role that a cluster starts with. It may see and signal all sessions.
 const operator = "sluice"
 
 func (s *session) call(p *portal, c *plan.Call) (any, error) {
-	if c.Function == "transaction_id" {
+	switch c.Function {
+	case "unlock_all": // no session can have advisory locks of its own
+		return "", nil
+	case "transaction_id":
 		s.join(s.level())
 		s.txn.Record()
 		return s.id.String(), nil

@@ -51,6 +51,9 @@ func (b *branch) run(r *shardwire.Request, taken []uint64) *failure {
 		if s.Options&shardwire.Describe == 0 {
 			b.backend.QueueExecute()
 		}
+		if r.Flags&shardwire.Prompt != 0 && !last {
+			b.backend.QueueFlush()
+		}
 		if s.Options&shardwire.CopiesIn != 0 {
 			p.copying, head = len(p.steps), b.backend.Detach()
 		}
