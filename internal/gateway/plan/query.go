@@ -124,7 +124,7 @@ func (a *analysis) relations() []uint32 {
 // blind reports whether a statement's result depends on no snapshot.
 func (a *analysis) blind(bound *scope.Statement) bool {
 	node := bound.Root.Node()
-	if t := a.traits(node); t.userCode || t.shardZero {
+	if t := a.traits(node); t.userCode || t.catalogs {
 		return false
 	}
 	if insert := node.GetInsertStmt(); insert != nil {

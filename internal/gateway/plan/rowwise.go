@@ -122,7 +122,9 @@ func (b *builder) changeByKey(bound *scope.Statement) (fragment, error) {
 	if t := b.traits(node); t.shardZero || t.keyed != nil || t.writes {
 		return fragment{}, errOnlyShardZero
 	}
-	return fragment{node: node, scattered: true, step: Step{Route: route, Copies: r.Kind == catalog.Reference}}, nil
+	// The rows are locked, so any snapshot from now on shows them as they are.
+	step := Step{Route: route, Copies: r.Kind == catalog.Reference, Blind: r.Kind == catalog.Distributed && !r.RunsCode}
+	return fragment{node: node, scattered: true, step: step}, nil
 }
 
 // hasHeirs reports whether tables inherit from r, other than as partitions.

@@ -179,7 +179,7 @@ func (b *builder) emit(f fragment) (*Step, error) {
 		}
 		step.Route = b.route(bound)
 	}
-	step.Blind = b.blind(bound)
+	step.Blind = step.Blind || b.blind(bound)
 	if t.writes || slices.ContainsFunc(bound.Queries, func(q *scope.Query) bool { return q.Target != nil || q.Select.GetLockingClause() != nil }) {
 		step.Effect = max(b.effect, shardwire.Writes)
 	}

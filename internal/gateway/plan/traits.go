@@ -18,6 +18,8 @@ type traits struct {
 	varies bool
 	// shardZero says that only shard 0 gets the right result, and oids that only it has the right object ids.
 	shardZero, oids bool
+	// catalogs says that a function reads rows on shard 0. Sequences and locks are outside snapshots, and do not count.
+	catalogs bool
 	// writes says that rows or the backend's state may change, and userCode that a user's function runs.
 	writes, userCode bool
 	// joinsCommit says that the result holds only if shard 0 stays up until the commit: a sequence's
@@ -64,13 +66,14 @@ func (s source) addCall(t *traits, call *pg.FuncCall) {
 		t.refusal = err
 	}
 	schema, name := tree.Name(call.Funcname)
-	t.joinsCommit = t.joinsCommit || name == "nextval" || strings.Contains(name, "_advisory_xact_")
+	joinsCommit := name == "nextval" || strings.Contains(name, "_advisory_xact_")
+	t.joinsCommit = t.joinsCommit || joinsCommit
 	t.varies = t.varies || name == "age" && len(call.Args) == 1
 	for _, f := range s.catalog.Functions(s.path, schema, name) {
 		t.varies, t.writes, t.userCode = t.varies || f.Varies, t.writes || f.Writes, t.userCode || !f.Builtin()
 		switch f.Reach {
 		case catalog.ShardZero:
-			t.shardZero = true
+			t.shardZero, t.catalogs = true, t.catalogs || !joinsCommit
 		case catalog.OneKey:
 			t.keyed = append(t.keyed, s.keyedCall(f, call))
 		case catalog.Unknown:
