@@ -27,6 +27,8 @@ type Cache struct {
 type generation struct {
 	plans  sync.Map // from the statement's text to []cached
 	weight atomic.Int64
+	// version is the schema's. A newer one ends the generation, whose plans keep old catalogs in memory.
+	version uint64
 }
 
 type cached struct {
@@ -74,8 +76,8 @@ func (g *generation) find(cat *catalog.Catalog, path catalog.Path, sql string) *
 // keep may lose an entry to a concurrent call, which only costs planning it again.
 func (c *Cache) keep(e cached) {
 	g := c.young.Load()
-	if g == nil || g.weight.Load() > generationBytes {
-		if c.young.CompareAndSwap(g, new(generation)) {
+	if g == nil || g.weight.Load() > generationBytes || g.version < e.catalog.Version {
+		if c.young.CompareAndSwap(g, &generation{version: e.catalog.Version}) {
 			c.old.Store(g)
 		}
 		g = c.young.Load()

@@ -38,16 +38,7 @@ func (b *builder) supplyPlace(p place, q *scope.Query) error {
 		if q == p.bound.Root && p.part != nil && !holds(p.part, child.Select) {
 			continue
 		}
-		tables := child.Tables()
-		missing := slices.ContainsFunc(tables, func(t *scope.Source) bool { return !p.has(t) })
-		colocated := slices.ContainsFunc(tables, p.partition.Covers)
-		var err error
-		if !child.Dependent && !child.Locked && !colocated && !isValuesOfInsert(child) && (missing || p.scattered && b.mayDiffer(p.bound, child)) {
-			err = b.replaceQuery(child, p.scattered)
-		} else {
-			err = b.supplyPlace(p, child)
-		}
-		if err != nil {
+		if err := b.supplySubquery(p, child); err != nil {
 			return err
 		}
 	}
@@ -63,6 +54,26 @@ func (b *builder) supplyPlace(p place, q *scope.Query) error {
 		}
 	}
 	return nil
+}
+
+func (b *builder) supplySubquery(p place, q *scope.Query) error {
+	tables := q.Tables()
+	if q.Dependent || q.Locked || isValuesOfInsert(q) || slices.ContainsFunc(tables, p.partition.Covers) {
+		return b.supplyPlace(p, q)
+	}
+	if p.scattered && b.mayDiffer(p.bound, q) {
+		return b.replaceQuery(q, true)
+	}
+	if !slices.ContainsFunc(tables, func(t *scope.Source) bool { return !p.has(t) }) {
+		return nil
+	}
+	steps := len(b.steps)
+	if err := b.replaceQuery(q, p.scattered); !isRefusal(err) {
+		return err
+	}
+	// Its result cannot travel, but its tables may.
+	b.steps = b.steps[:steps]
+	return b.supplyPlace(p, q)
 }
 
 func isValuesOfInsert(q *scope.Query) bool {

@@ -29,6 +29,7 @@ type analysis struct {
 
 func (s source) analyze(node *pg.Node) (*analysis, error) {
 	a := &analysis{source: s, node: node}
+	tree.ShareSources(node)
 	a.rewritten = a.supply(node)
 	var err error
 	if a.bound, err = a.bind(node); err != nil {

@@ -39,12 +39,16 @@ func (b *builder) try(node *pg.Node, strategies ...strategy) (f fragment, err er
 		if bound, err = b.bind(tree.Clone(node)); err != nil {
 			break
 		}
-		f, err = s(bound)
-		if e, ok := errors.AsType[*sqlerr.Error](err); !ok || e.Code != sqlerr.CodeUnsupported && !strings.HasPrefix(e.Code, "42") {
+		if f, err = s(bound); !isRefusal(err) {
 			break
 		}
 	}
 	return f, err
+}
+
+func isRefusal(err error) bool {
+	e, ok := errors.AsType[*sqlerr.Error](err)
+	return ok && (e.Code == sqlerr.CodeUnsupported || strings.HasPrefix(e.Code, "42"))
 }
 
 // planSelect tries the strategies in order of how much work they leave on the shards.

@@ -36,7 +36,7 @@ func (b *builder) planWrite(node *pg.Node) (fragment, error) {
 	case kind == catalog.Reference:
 		return b.try(node, b.writeCopies, b.changeByKey)
 	case node.GetMergeStmt() != nil:
-		return b.try(node, b.mergeInPlace)
+		return b.try(node, b.mergeInPlace, b.mergeGathered)
 	case b.assignedKeys(bound, q) == nil && insert != nil:
 		return b.try(node, b.insertInPlace, b.insertGathered)
 	case b.assignedKeys(bound, q) == nil:
@@ -74,28 +74,6 @@ func (b *builder) insertInPlace(bound *scope.Statement) (fragment, error) {
 	}))
 	if !ok {
 		return fragment{}, errUnfit
-	}
-	return b.scatter(place{bound: bound, scattered: true, partition: p}, q.Write)
-}
-
-// mergeInPlace runs a MERGE on each shard. If it inserts, its source must be colocated with its target.
-func (b *builder) mergeInPlace(bound *scope.Statement) (fragment, error) {
-	q := bound.Root
-	choices := q.Partitions()
-	if !slices.ContainsFunc(q.Write.GetMergeStmt().MergeWhenClauses, func(n *pg.Node) bool {
-		return n.GetMergeWhenClause().MatchKind == pg.MergeMatchKind_MERGE_WHEN_NOT_MATCHED_BY_TARGET
-	}) {
-		choices = append(choices, q.Partition(q.Target))
-	}
-	p, ok := b.choosePartition(bound, slices.DeleteFunc(choices, func(p scope.Partition) bool {
-		return !p.Covers(q.Target) || slices.ContainsFunc(b.assignedKeys(bound, q), func(expr *pg.Node) bool {
-			c := bound.Columns[expr.GetColumnRef()]
-			return c == nil || !p.HoldsKey(c) || !storesUnchanged(c.Type, q.Target.Key().Type)
-		})
-	}))
-	if !ok {
-		return fragment{}, sqlerr.Unsupported("Use INSERT ... ON CONFLICT, or merge from a distributed table that is joined on the shard key.",
-			"this MERGE could store rows of %s on other shards than those of its source", q.Target.Relation.Name)
 	}
 	return b.scatter(place{bound: bound, scattered: true, partition: p}, q.Write)
 }

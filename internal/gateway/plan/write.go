@@ -88,12 +88,15 @@ func assignments(write *pg.Node) []assignment {
 		targets = append(targets, when.TargetList...)
 	}
 	var all []assignment
+	var row []*pg.Node
 	for _, n := range targets {
 		target := n.GetResTarget()
 		set := assignment{target.Name, target.Val}
 		if several := target.Val.GetMultiAssignRef(); several != nil {
-			set.value = nil
-			if row := several.Source.GetRowExpr().GetArgs(); len(row) == int(several.Ncolumns) && !slices.ContainsFunc(row, tree.IsStar) {
+			if set.value = nil; several.Colno == 1 {
+				row = several.Source.GetRowExpr().GetArgs()
+			}
+			if len(row) == int(several.Ncolumns) && !slices.ContainsFunc(row, tree.IsStar) {
 				set.value = row[several.Colno-1]
 			}
 		}

@@ -68,6 +68,7 @@ SELECT count(*), sum(x) FROM a WHERE k = ANY ('{}')
 SELECT count(*), sum(x), avg(n) FROM a WHERE false
 SELECT count(*), sum(v), avg(v), min(v), count(DISTINCT v) FROM empty
 SELECT 1, count(*) FROM empty GROUP BY 1
+SELECT count(DISTINCT 4), array_agg(DISTINCT 4) FROM empty
 SELECT 1 FROM empty HAVING true
 SELECT count(*) FROM empty GROUP BY ()
 
@@ -171,6 +172,7 @@ SELECT a.k, p.note FROM a JOIN p USING (k)
 SELECT a.k, p.note FROM a JOIN p USING (k) WHERE a.k = 10
 SELECT p.id, a.s FROM p LEFT JOIN a ON a.k = p.k
 SELECT j.u, j.z FROM (a JOIN w ON a.s = w.name) AS j (u, z) WHERE j.u < 9
+SELECT j.u, j.z FROM (w CROSS JOIN r) AS j (t, u, z) JOIN a ON a.x = j.u
 SELECT u, z FROM a AS t (z, u) JOIN b ON b.y = t.z WHERE z = 14
 SELECT reads.a.k FROM reads.a JOIN b ON reads.b.y = reads.a.x
 SELECT a.k, l.i FROM a, LATERAL (SELECT i FROM b WHERE b.k = a.k ORDER BY y, i LIMIT 1) l
@@ -219,6 +221,9 @@ SELECT k, '2020-01-01' FROM a UNION SELECT k, d FROM a
 (SELECT k FROM a ORDER BY k LIMIT 2) UNION ALL (SELECT k FROM a ORDER BY k DESC LIMIT 2)
 SELECT k, count(*) FROM (SELECT k FROM a UNION ALL SELECT x FROM a) u GROUP BY k
 SELECT * FROM (SELECT k, 1 FROM a UNION ALL SELECT k, 2 FROM a) u WHERE k = 8
+SELECT DISTINCT x FROM a UNION ALL SELECT 2 FROM b
+SELECT count(*) FROM a WHERE (x > 2 OR k > 30) IS NULL OR (x = 1) IN (k = 1) OR (SELECT tags)[2] = 1
+WITH RECURSIVE t AS (SELECT k, ARRAY[(k, x)] AS path FROM a WHERE k > 38 UNION ALL SELECT k - 20, path FROM t WHERE k > 20) SELECT * FROM t
 VALUES ((SELECT count(*) FROM a)), (2)
 TABLE w
 

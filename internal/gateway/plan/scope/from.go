@@ -9,6 +9,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+	"github.com/sluicedb/sluice/internal/gateway/sqltext"
 	"github.com/sluicedb/sluice/internal/shardkey"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
@@ -94,7 +95,12 @@ func (b *binder) named(f *frame, node *pg.Node, v *pg.RangeVar) *Source {
 	for _, c := range r.Columns[min(len(names), len(r.Columns)):] {
 		names = append(names, c.Name)
 	}
-	node.Node = tree.Subquery(tree.Select(r.Definition), alias.Aliasname, names...).Node
+	definition, err := sqltext.Parse(r.Definition)
+	if err != nil {
+		b.err = sqlerr.Unsupported("Query its tables.", "the definition of view %s cannot be read: %v", r.Name, err)
+		return b.table(f, node, v, r)
+	}
+	node.Node = tree.Subquery(definition[0].Stmt.GetSelectStmt(), alias.Aliasname, names...).Node
 	b.Views = append(b.Views, View{Relation: r})
 	index := len(b.Views) - 1
 	s := b.source(f, node)
@@ -169,12 +175,13 @@ func (b *binder) join(f *frame, j *pg.JoinExpr, left, right *Source) *Source {
 			}
 		}
 	}
-	if s.Open && (j.IsNatural || j.Alias != nil) {
-		// Neither the common columns nor their order are known.
+	if j.Alias.GetColnames() != nil || s.Open && (j.IsNatural || j.Alias != nil) {
+		// Leaving a column out could shift the alias's names, or change what the sides have in common.
 		s.useAll()
-		if j.IsNatural || j.Alias.Colnames != nil {
-			return s.rename("", j.Alias)
-		}
+	}
+	if s.Open && (j.IsNatural || j.Alias.GetColnames() != nil) {
+		b.exprs(f.seeing(left, right), j.Quals)
+		return s.rename("", j.Alias)
 	}
 	for _, name := range using {
 		s.Fields = append(s.Fields, Field{name, b.mergeColumns(s, left.column(name), right.column(name)), []string{name}})

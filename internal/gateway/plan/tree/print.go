@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -16,6 +17,7 @@ const parserVersion = 170007
 // Print returns a statement as SQL that parses back to the same tree, or refuses. The
 // library's printer drops some parentheses: it prints "(a OR b) IS NULL" as "a OR b IS NULL".
 func Print(statement *pg.Node) (string, error) {
+	statement = repeatSources(statement)
 	sql := deparse(statement)
 	if parsesTo(sql, statement) {
 		return sql, nil
@@ -26,6 +28,31 @@ func Print(statement *pg.Node) (string, error) {
 	e := sqlerr.Unsupported("Write the statement more plainly, or confine it to one shard key.", "this statement cannot be rewritten for shards")
 	e.Detail = "It would have become: " + sql
 	return "", e
+}
+
+// ShareSources leaves only the first copy of the source in "SET (a, b) = source", which
+// the parser repeats for each column, so that it can be rewritten once. Print restores the others.
+func ShareSources(statement *pg.Node) {
+	Walk(statement, func(n *pg.Node) bool {
+		if ref := n.GetMultiAssignRef(); ref.GetColno() > 1 {
+			ref.Source = nil
+		}
+		return true
+	})
+}
+
+func repeatSources(statement *pg.Node) *pg.Node {
+	statement = Clone(statement)
+	var source *pg.Node
+	Walk(statement, func(n *pg.Node) bool {
+		ref := n.GetMultiAssignRef()
+		if ref != nil {
+			source = cmp.Or(ref.Source, source)
+			ref.Source = source
+		}
+		return ref == nil
+	})
+	return statement
 }
 
 // deparse returns "" on failure, which parses to no statement.

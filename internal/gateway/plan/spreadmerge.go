@@ -1,0 +1,81 @@
+package plan
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
+	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+func hasMergeClause(q *scope.Query, kind pg.MergeMatchKind) bool {
+	return slices.ContainsFunc(q.Write.GetMergeStmt().MergeWhenClauses, func(n *pg.Node) bool { return n.GetMergeWhenClause().MatchKind == kind })
+}
+
+// mergeInPlace runs a MERGE on each shard. If it inserts, its source must be colocated with its target.
+func (b *builder) mergeInPlace(bound *scope.Statement) (fragment, error) {
+	q := bound.Root
+	choices := q.Partitions()
+	if !hasMergeClause(q, pg.MergeMatchKind_MERGE_WHEN_NOT_MATCHED_BY_TARGET) {
+		choices = append(choices, q.Partition(q.Target))
+	}
+	p, ok := b.choosePartition(bound, slices.DeleteFunc(choices, func(p scope.Partition) bool {
+		return !p.Covers(q.Target) || slices.ContainsFunc(b.assignedKeys(bound, q), func(expr *pg.Node) bool {
+			c := bound.Columns[expr.GetColumnRef()]
+			return c == nil || !p.HoldsKey(c) || !storesUnchanged(c.Type, q.Target.Key().Type)
+		})
+	}))
+	if !ok {
+		return fragment{}, errUnfit
+	}
+	return b.scatter(place{bound: bound, scattered: true, partition: p}, q.Write)
+}
+
+// mergeGathered deals each row of a MERGE's source to the shard of the key that it is matched on.
+func (b *builder) mergeGathered(bound *scope.Statement) (fragment, error) {
+	q, merge := bound.Root, bound.Root.Write.GetMergeStmt()
+	key := b.matchedKey(bound)
+	if key == nil || len(q.Sources) != 2 || q.Unsure || b.collated || merge.WithClause != nil ||
+		hasMergeClause(q, pg.MergeMatchKind_MERGE_WHEN_NOT_MATCHED_BY_SOURCE) || !b.keysCalls(bound, scope.Partition{}) ||
+		slices.ContainsFunc(b.assignedKeys(bound, q), func(expr *pg.Node) bool { return !bound.Same(expr, key) }) {
+		return fragment{}, sqlerr.Unsupported("Match on the shard key and insert that same value, or use INSERT ... ON CONFLICT.",
+			"this MERGE could store a row of %s on another shard than the one that it searched", q.Target.Relation.Name)
+	}
+	name := q.Sources[0].Name
+	rows := tree.Query([]*pg.Node{tree.Target("", tree.Star(name)), storedKey(q.Target.Relation, key)}, merge.SourceRelation)
+	in, err := b.gather(tree.Node(rows))
+	if err != nil {
+		return fragment{}, err
+	}
+	width := len(in.columns) - 1
+	merge.SourceRelation = tree.Subquery(in.query(width), name)
+	if bound, err = b.bind(q.Write); err != nil {
+		return fragment{}, err
+	}
+	f, err := b.scatter(place{bound: bound, scattered: true}, q.Write)
+	f.step.Deal = &Deal{Step: in.step, Column: width, Type: q.Target.Key().Type}
+	return f, err
+}
+
+// matchedKey returns the expression over a MERGE's source with which ON equates the target's key, or nil.
+func (b *builder) matchedKey(bound *scope.Statement) *pg.Node {
+	target := bound.Root.Target
+	usesTarget := func(n *pg.Node) bool {
+		c := bound.Columns[n.GetColumnRef()]
+		return n.GetSelectStmt() != nil || c != nil && c.Source == target
+	}
+	for _, condition := range tree.Conjuncts(bound.Root.Write.GetMergeStmt().JoinCondition) {
+		e := condition.GetAExpr()
+		if e.GetKind() != pg.A_Expr_Kind_AEXPR_OP || !slices.Equal(tree.Strings(e.Name), []string{"="}) {
+			continue
+		}
+		for _, sides := range [][2]*pg.Node{{e.Lexpr, e.Rexpr}, {e.Rexpr, e.Lexpr}} {
+			if bound.Columns[sides[0].GetColumnRef()] == target.Key() && !tree.Any(sides[1], usesTarget) && b.traits(sides[1]).movable() {
+				return sides[1]
+			}
+		}
+	}
+	return nil
+}
