@@ -187,9 +187,9 @@ func atTheBuffer(s *stage, statements, over int) {
 		total = 4*buffer - len("C....UPDATE 8.")
 	}
 	sql := "Q " + first
-	for ; statements > 0; statements-- {
-		size := total / statements
-		if total -= size; statements == 1 {
+	for left := statements; left > 0; left-- {
+		size := total / left
+		if total -= size; left == 1 {
 			size += over
 		}
 		sql += fmt.Sprintf("; select repeat('x', %d) from rivalry where k = 2", size-framing)
@@ -197,8 +197,12 @@ func atTheBuffer(s *stage, statements, over int) {
 	s.send("Q set sluice.result_buffer = '64kB'")
 	s.until("Z")
 	s.send(sql + "; " + contested)
+	var got []string
+	for range over * statements { // they leave while the rival still holds its row
+		got = append(got, s.until("C SELECT 1")...)
+	}
 	s.conflict()
-	got := s.until("Z")
+	got = append(got, s.until("Z")...)
 	restarted := strings.HasPrefix(got[len(got)-2], restart)
 	if restarted != (over > 0) || slices.Contains(got, "D 101") == restarted || slices.Contains(got[1:], "C UPDATE 8") {
 		s.t.Fatalf("got %.40q", got)
