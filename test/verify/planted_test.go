@@ -25,7 +25,7 @@ const twoShards = "--shards 2 --replicas 1 --faults none --duration 3s "
 // The first is planted in every run of the tests, and the others with -long.
 var plantedBugs = []plantedBug{{
 	"each shard reads on its own snapshot",
-	"internal/shard/pool/backend.go", "b.QueueOwn(b.importSQL)", `b.QueueOwn("SET LOCAL synchronous_commit = on")`,
+	"internal/shard/primary/visibility.go", "b.backend.QueueImport(", `func([]byte) error { b.backend.QueueOwn("SET LOCAL jit = off"); return nil }(`,
 	eightShards + "--duration 2s", []history.Check{history.TornSum, history.Snapshot},
 }, {
 	"a lookup says aborted without a fence",
@@ -36,8 +36,8 @@ var plantedBugs = []plantedBug{{
 	"internal/gateway/txn/retry.go", "return (t.out == nil || !t.out.Exposed()) &&", "return t.out == nil &&",
 	twoShards, []history.Check{history.NeedlessRestart},
 }, {
-	"participants roll back what the home committed",
-	"internal/shard/primary/participant.go", `pick(committed, "COMMIT", "ROLLBACK")`, `"ROLLBACK"`,
+	"participants now and then roll back what the home committed",
+	"internal/shard/primary/participant.go", `pick(committed, "COMMIT"`, `pick(committed && b.gid.Attempt.Seq%40 != 39, "COMMIT"`,
 	twoShards, []history.Check{history.LostWrite},
 }, {
 	"snapshots use the last tick instead of a new one",
@@ -45,8 +45,10 @@ var plantedBugs = []plantedBug{{
 	"--shards 8 --replicas 1 --faults none --duration 5s --clients 3", []history.Check{history.RealTime},
 }, {
 	"commits do not wait for a standby",
-	"internal/shard/primary/start.go", `"synchronous_commit":                  "on"`, `"synchronous_commit": "local"`,
-	"--shards 2 --faults isolate-primary --count 4 --seed 1", []history.Check{history.LostWrite},
+	"internal/shard/primary/start.go", `"on",
+	"default_transaction_read_only"`, `"local",
+	"default_transaction_read_only"`,
+	"--shards 2 --faults primary-without-standbys --count 2 --seed 1", []history.Check{history.LostWrite},
 }}
 
 // build compiles the program with the bug, without touching the checkout.

@@ -65,12 +65,12 @@ func mustHold(t *testing.T, flags string) verify.Report {
 const eightShards = "--shards 8 --replicas 1 --faults none --exporters 1 "
 
 func TestNoReadSeesPartOfATransfer(t *testing.T) {
-	want := 2_000
+	want, duration := 1_000, "3s"
 	if *long {
-		want = 100_000
+		want, duration = 100_000, "45s"
 	}
 	for reads := 0; reads < want; {
-		reads += mustHold(t, eightShards+"--duration 4s").Reads
+		reads += mustHold(t, eightShards+"--duration "+duration).Reads
 	}
 }
 

@@ -14,11 +14,10 @@ import (
 	"github.com/sluicedb/sluice/internal/tools/local"
 )
 
-// The sandbox's addresses. They exist only inside its own network namespaces.
-const (
-	routerHost = "10.77.255.254"
-	smallDisk  = "size=4g"
-)
+// The addresses are from the range set aside for network tests, and exist only inside its own network namespaces.
+const routerHost = "198.18.255.254"
+
+const smallDisk = "size=4g"
 
 // Isolate has cmd start in network and mount namespaces of its own, which needs root.
 func Isolate(cmd *exec.Cmd) {
@@ -75,7 +74,7 @@ func onThread(work func() error) error {
 
 func (s *Sandbox) addHost(node string) error {
 	n := len(s.hosts)
-	host, link := fmt.Sprintf("10.77.%d.%d", n/250, n%250+1), fmt.Sprint("node", n)
+	host, link := fmt.Sprintf("198.18.%d.%d", n/250, n%250+1), fmt.Sprint("host", n)
 	s.hosts[node] = host
 	router, err := os.Open("/proc/thread-self/ns/net")
 	if err != nil {
