@@ -219,3 +219,11 @@ func FuzzHash(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkHash(b *testing.B) {
+	column, v := shardkey.Type{OID: pgtype.Int8OID, Modifier: -1}, shardkey.Value{Data: []byte("\x00\x00\x00\x00\x01\x02\x03\x04"), Binary: true}
+	b.ReportAllocs()
+	for b.Loop() {
+		column.Hash(v)
+	}
+}
