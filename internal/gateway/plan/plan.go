@@ -48,6 +48,9 @@ type Query struct {
 	Effect shardwire.Effect
 	// Modifies says that this is a writing statement, whose commit is recorded even if it matches no row.
 	Modifies bool
+	// NeedsLiterals says that parameters cannot stand in for the statement's quoted literals:
+	// a column of a type like "interval hour" reads '1' as an hour, but as a second from a parameter.
+	NeedsLiterals bool
 	// Relations are the OIDs, on shard 0, of the tables and views used.
 	Relations []uint32
 

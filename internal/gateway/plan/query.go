@@ -3,6 +3,7 @@ package plan
 import (
 	"slices"
 
+	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
@@ -74,7 +75,7 @@ func (s source) query(node *pg.Node) (*Query, error) {
 		return nil, err
 	}
 	q := &Query{Describe: s.sql, Command: command(node), Effect: a.effect, Modifies: a.modifies, Relations: a.relations()}
-	q.spread.source = s
+	q.spread.source, q.NeedsLiterals = s, slices.ContainsFunc(a.bound.Tables, storesIntervalFields)
 	if a.foreign {
 		if q.Describe, err = a.describable(); err != nil {
 			return nil, err
@@ -90,6 +91,11 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	q.Whole.Route, q.Whole.Effect, q.Whole.Blind = route, a.effect, blind
 	q.Turn, q.Split = a.turn(), a.split(q.Whole)
 	return q, nil
+}
+
+func storesIntervalFields(table *scope.Source) bool {
+	return table == table.Query.Target && table.Relation != nil &&
+		slices.ContainsFunc(table.Relation.Columns, func(c catalog.Column) bool { return c.Base.OID == pgtype.IntervalOID && c.Base.Modifier >= 0 })
 }
 
 func command(node *pg.Node) string {

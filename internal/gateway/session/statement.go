@@ -185,8 +185,10 @@ func (s *session) newStatement(text, before string, types []uint32, shape *sqlte
 }
 
 func takesConstants(p *plan.Plan) bool {
-	switch p.Statement.(type) {
-	case *plan.Query, *plan.SetConfig, *plan.Call:
+	switch s := p.Statement.(type) {
+	case *plan.Query:
+		return !s.NeedsLiterals
+	case *plan.SetConfig, *plan.Call:
 		return true
 	}
 	return false

@@ -70,9 +70,10 @@ func nesting(s string) int {
 		outer := &stack[len(stack)-1]
 		outer.inner = max(outer.inner, height)
 	}
-	for t := Scan(s, 0); t.Kind != End && len(stack) <= MaxNesting; t = Scan(s, t.End) {
+	var previous Token
+	for t := Scan(s, 0); t.Kind != End && len(stack) <= MaxNesting; previous, t = t, Scan(s, t.End) {
 		top := &stack[len(stack)-1]
-		if t.Kind != Word && t.Kind != Symbol {
+		if label := t.Kind == Word && (previous.Is(s, ".") || previous.Is(s, "as")); label || t.Kind != Word && t.Kind != Symbol {
 			continue
 		}
 		switch word := strings.ToLower(s[t.Start:t.End]); word {

@@ -32,7 +32,7 @@ func Split(into []Statement, query string) []Statement {
 
 // endOfStatement finds the first semicolon outside parentheses (CREATE RULE) and BEGIN ATOMIC.
 func endOfStatement(s string, t Token) Token {
-	creates, atomic, parens := t.Is(s, "create"), false, 0
+	creates, atomic, parens := createsRoutine(s, t), false, 0
 	var previous Token
 	for ; t.Kind != End; previous, t = t, Scan(s, t.End) {
 		switch c := s[t.Start]; {
@@ -50,6 +50,17 @@ func endOfStatement(s string, t Token) Token {
 		}
 	}
 	return t
+}
+
+func createsRoutine(s string, first Token) bool {
+	if !first.Is(s, "create") {
+		return false
+	}
+	t := Scan(s, first.End)
+	if t.Is(s, "or") {
+		t = Scan(s, Scan(s, t.End).End)
+	}
+	return t.Is(s, "function") || t.Is(s, "procedure")
 }
 
 // ParamNumber returns the n of a Param token's $n, or 0 if it is out of range.

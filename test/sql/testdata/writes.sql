@@ -127,3 +127,7 @@ refused: DELETE FROM small
 CREATE TABLE child (k int REFERENCES t ON DELETE CASCADE)
 sluice: SELECT create_distributed_table('child', 'k')
 refused: UPDATE t SET k = k + 1
+
+CREATE TABLE spans (k int, length interval hour)
+INSERT INTO spans VALUES (1, '1')
+INSERT INTO spans VALUES (2, '2') RETURNING length
