@@ -76,7 +76,7 @@ func TestNoReadSeesPartOfATransfer(t *testing.T) {
 
 func TestPromisesHoldWhileNodesFail(t *testing.T) {
 	kinds := []string{"kill-primary", "kill-gateway", "pause-primary"}
-	probe := exec.Command("ip", "link", "add", "a", "type", "veth", "peer", "name", "b")
+	probe := exec.Command("ip", "link", "add", "type", "veth")
 	if faults.Isolate(probe); probe.Run() == nil {
 		kinds = append(kinds, "mute-primary")
 	} else {

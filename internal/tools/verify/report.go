@@ -10,6 +10,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sort"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -35,6 +37,9 @@ type FaultFigures struct {
 	Count int `json:"count"`
 	// Outages holds, in order of length, the seconds for which the shard of each primary that was struck committed nothing.
 	Outages []float64 `json:"outage_seconds"`
+	// Waits holds, likewise, each fault's longest wait for a reply from a gateway that it spared.
+	// That bounds how long a dead gateway's locks and prepared transactions held anyone up.
+	Waits []float64 `json:"wait_seconds"`
 }
 
 func newReport(seed uint64, h *history.History, outage func(history.Fault) time.Duration) *Report {
@@ -51,17 +56,49 @@ func newReport(seed uint64, h *history.History, outage func(history.Fault) time.
 			}
 		}
 	}
-	for _, fault := range h.Faults {
+	waits := longestWaits(h)
+	for i, fault := range h.Faults {
 		if r.Faults[fault.Kind] == nil {
 			r.Faults[fault.Kind] = &FaultFigures{}
 		}
 		figures := r.Faults[fault.Kind]
+		figures.Waits = append(figures.Waits, waits[i].Seconds())
+		slices.Sort(figures.Waits)
 		if figures.Count++; fault.Shard >= 0 {
 			figures.Outages = append(figures.Outages, outage(fault).Seconds())
 			slices.Sort(figures.Outages)
 		}
 	}
 	return r
+}
+
+// longestWaits charges each batch to the fault that was under way, or was next, when it was sent.
+func longestWaits(h *history.History) []time.Duration {
+	waits := make([]time.Duration, len(h.Faults))
+	for _, t := range h.Txns {
+		note := func(sent, answered history.Time) {
+			i := sort.Search(len(h.Faults), func(i int) bool { return h.Faults[i].End >= sent })
+			if i < len(waits) && answered > h.Faults[i].Start && answered-sent > waits[i] &&
+				!slices.Contains(h.Faults[i].Nodes, fmt.Sprint("gateway-", t.Gateway)) {
+				waits[i] = answered - sent
+			}
+		}
+		if strings.HasSuffix(t.Kind, "export") { // slow on purpose
+			continue
+		}
+		note(t.LastSent, t.End)
+		for _, s := range t.Statements {
+			note(s.Sent, s.Answered)
+		}
+	}
+	return waits
+}
+
+func medianAndWorst(seconds []float64) string {
+	if len(seconds) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%.2f / %.2f", seconds[len(seconds)/2], seconds[len(seconds)-1])
 }
 
 func (r *Report) print(out io.Writer) {
@@ -71,14 +108,11 @@ func (r *Report) print(out io.Writer) {
 	}
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	if len(r.Faults) > 0 {
-		fmt.Fprint(w, "\nfault\tcount\tshard's median outage\tworst\n")
+		fmt.Fprint(w, "\nfault\tcount\tshard's outage, s\tlongest wait, s (median / worst)\n")
 	}
 	for _, kind := range slices.Sorted(maps.Keys(r.Faults)) {
-		if f := r.Faults[kind]; len(f.Outages) > 0 {
-			fmt.Fprintf(w, "%s\t%d\t%.2f s\t%.2f s\n", kind, f.Count, f.Outages[len(f.Outages)/2], f.Outages[len(f.Outages)-1])
-		} else {
-			fmt.Fprintf(w, "%s\t%d\t\t\n", kind, f.Count)
-		}
+		f := r.Faults[kind]
+		fmt.Fprintf(w, "%s\t%d\t%s\t%s\n", kind, f.Count, medianAndWorst(f.Outages), medianAndWorst(f.Waits))
 	}
 	fmt.Fprint(w, "\ncheck\texamined\tbroken\tpromise\n")
 	for _, promise := range history.Promises {
