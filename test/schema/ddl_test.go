@@ -144,3 +144,23 @@ func TestLockOrdersReadersToo(t *testing.T) {
 	wg.Wait()
 	s.placed("t", "k", 20)
 }
+
+func TestExtendedProtocol(t *testing.T) {
+	begin(t)
+	conn := cluster.Connect(t, 0)
+	exec := func(sql string, args ...any) {
+		t.Helper()
+		if _, err := conn.Exec(t.Context(), sql, args...); err != nil {
+			t.Fatalf("%s: %v", sql, err)
+		}
+	}
+	exec("SET search_path = " + schemaOf(t))
+	exec("CREATE TABLE t AS SELECT generate_series(1, $1::int) k, $2::text v", 9, "x")
+	exec("ALTER TABLE t ADD id serial")
+	exec("SELECT create_distributed_table($1, $2)", "t", "k")
+	var value int64
+	if err := conn.QueryRow(t.Context(), "SELECT setval($1, max(id) + $2) FROM t", "t_id_seq", 100).Scan(&value); err != nil || value != 109 {
+		t.Errorf("setval gave %d, %v", value, err)
+	}
+	open(t, 1).placed("t", "k", 9)
+}
