@@ -17,6 +17,7 @@ demo: build
 # The end-to-end tests build the program themselves, which Go's test cache cannot see.
 test:
 	scripts/install-packages iproute2 python3-psycopg python3-asyncpg libpostgresql-jdbc-java
+	scripts/install-packages sysbench python3-django python3-sqlalchemy python3-alembic python3-psycopg2
 	command -v javac >/dev/null || scripts/install-packages default-jdk-headless
 	command -v npm >/dev/null || scripts/install-packages nodejs npm
 	npm ci --silent --prefix test/session/testdata/drivers

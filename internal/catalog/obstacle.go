@@ -228,9 +228,10 @@ func (c *Catalog) propagate() (changed bool) {
 			if parent == nil {
 				continue
 			}
-			if k.OnDelete == "c" {
+			switch k.OnDelete {
+			case "c":
 				pass(r, parent, Delete, Delete, nil)
-			} else if k.OnDelete == "n" || k.OnDelete == "d" {
+			case "n", "d":
 				pass(r, parent, Update, Delete, nil)
 			}
 			if k.OnUpdate == "c" || k.OnUpdate == "n" || k.OnUpdate == "d" {

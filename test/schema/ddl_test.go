@@ -65,6 +65,8 @@ func TestMigrationStatements(t *testing.T) {
 		"UPDATE u SET m = 'glad', p = (1, 'low') WHERE id > 1")
 	s.placed("u", "id", 4)
 	s.want("SELECT * FROM v ORDER BY m", "glad|3; ok|1")
+	s.ok("ALTER TABLE u ADD created timestamptz NOT NULL DEFAULT now()")
+	s.want("SELECT count(DISTINCT created) FROM u", "1")
 	s.want("SELECT count(digest(name, 'md5')) FROM u", "4")
 	s.want("CREATE TABLE copy AS SELECT * FROM v", "SELECT 2")
 	s.want("SELECT id INTO ids FROM u", "SELECT 4")

@@ -172,5 +172,17 @@ CREATE FUNCTION sluice.end_move(token bytea) RETURNS void LANGUAGE sql SECURITY 
   SELECT set_config('session_replication_role', 'origin', true);
 END;
 
+-- ADD COLUMN evaluates a default such as now() once, and keeps the value for the existing rows. These two
+-- pass shard 0's on. Only for built-in types, since reading a value of a user's type can run the user's code.
+CREATE FUNCTION sluice.missing_value(target regclass, name text) RETURNS text LANGUAGE sql STABLE
+  RETURN (SELECT attmissingval::text FROM pg_attribute WHERE attrelid = target AND attname = name AND atttypid < 16384);
+
+CREATE FUNCTION sluice.set_missing_value(target regclass, name text, value text, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  UPDATE pg_attribute SET attmissingval = array_in(value::cstring, atttypid, atttypmod)
+  WHERE attrelid = target AND attname = name AND atttypid < 16384 AND atthasmissing;
+END $$;
+
 -- Changing a table's access method rewrites it from its latest rows, whatever the transaction's snapshot.
 CREATE ACCESS METHOD sluice_moving TYPE TABLE HANDLER heap_tableam_handler;

@@ -63,12 +63,23 @@ func (c *change) tableRepairs(old, r *catalog.Relation) (steps []func() error) {
 		if was := c.before.RelationByOID(column.Sequence); column.Sequence != 0 && (was == nil || !was.Interleaved) {
 			renumber := sql(fmt.Sprintf("UPDATE ONLY %s SET %s = DEFAULT", r.QualifiedName(), catalog.Quote(column.Name)))
 			steps = append(steps, func() error { return c.do(c.all(), renumber) })
+		} else if old.Storage == r.Storage && c.after.Analyze(column.Default).Varies {
+			steps = append(steps, func() error { return c.shareDefault(r, column.Name) })
 		}
 	}
 	if retyped {
 		steps = append(steps, func() error { return c.verifyPlacement(r) })
 	}
 	return steps
+}
+
+// shareDefault gives all shards' rows the value that shard 0 computed for a new column.
+func (c *change) shareDefault(r *catalog.Relation, column string) error {
+	missing, err := c.ask(sql("SELECT sluice.missing_value($1, $2)", r.QualifiedName(), column))
+	if err != nil || missing.value() == "" {
+		return err
+	}
+	return c.do(c.others(), privileged("set_missing_value", r.QualifiedName(), column, missing.value()))
 }
 
 // verifyPlacement refuses a change of type that gave a row a key of another shard.
