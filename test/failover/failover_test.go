@@ -14,7 +14,17 @@ import (
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
-var mount = flag.Bool("mount", false, "run the tests that mount a small file system, which needs root")
+var (
+	all   = flag.Bool("all", false, "run the slower tests too")
+	mount = flag.Bool("mount", false, "run the tests that mount a small file system, which needs root")
+)
+
+func slow(t *testing.T) {
+	t.Helper()
+	if !*all {
+		t.Skip("needs -all")
+	}
+}
 
 func TestOutagesShowNoError(t *testing.T) {
 	for _, outage := range outages {
@@ -47,6 +57,9 @@ func TestCrashPoints(t *testing.T) {
 		{"data-discarded", newCopy}, {"data-made", newCopy}, {"data-complete", newCopy},
 	} {
 		t.Run(c.point, func(t *testing.T) {
+			if strings.HasPrefix(c.point, "data-") || c.point == "rewind-marked" {
+				slow(t)
+			}
 			s := newScene(t)
 			crashed := cluster.CrashAt(t, c.point)
 			c.cause(s)
@@ -98,6 +111,7 @@ func TestEverythingKilledAndThePrimarysDiskLost(t *testing.T) {
 }
 
 func TestMemberFarBehindTakesANewCopy(t *testing.T) {
+	slow(t)
 	s := newScene(t)
 	s.must(cluster.Stop(s.first.Name))
 	conn := cluster.Connect(t, 0)
@@ -142,6 +156,7 @@ func TestMemberIsReplacedOnANewAddress(t *testing.T) {
 }
 
 func TestShardOfOneRestartsAndRefusesAnEmptyDisk(t *testing.T) {
+	slow(t)
 	c := testcluster.Start(t, testcluster.Options{Shards: 1, Replicas: 1, Gateways: 1})
 	s := &scene{load: startLoad(t, c), primary: c.Primary(t, 0)}
 	s.must(syscall.Kill(s.primary.PostgresPID, syscall.SIGKILL))
