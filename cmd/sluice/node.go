@@ -61,6 +61,7 @@ func (n *node) command(cmd *cobra.Command, run func(context.Context) error) *cob
 		if err := n.startLog(); err != nil {
 			return err
 		}
+		scheduleForThroughput()
 		slog.Info("starting", "role", cmd.Name(), "addr", n.addr, "version", version())
 		if err := run(cmd.Context()); !errors.Is(err, context.Canceled) || cmd.Context().Err() == nil {
 			return err

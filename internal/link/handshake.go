@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/secret"
+	"github.com/sluicedb/sluice/internal/socket"
 )
 
 // Version is the format of everything sent over links. Nodes that differ in it refuse each other.
@@ -29,18 +30,18 @@ const (
 
 // Dial opens a link to addr.
 func Dial(ctx context.Context, addr string, key secret.Secret) (*Conn, error) {
-	socket, err := (&net.Dialer{Timeout: handshakeTimeout}).DialContext(ctx, "tcp", addr)
+	conn, err := (&net.Dialer{Timeout: handshakeTimeout}).DialContext(ctx, "tcp", addr)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrBroken, err)
 	}
-	return establish(ctx, socket, key, nil)
+	return establish(ctx, conn, key, nil)
 }
 
 // Serve accepts links until ctx ends, then closes the listener and the links.
 func Serve(ctx context.Context, listener net.Listener, key secret.Secret, mux *Mux) error {
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	for {
-		socket, err := listener.Accept()
+		conn, err := listener.Accept()
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -48,7 +49,7 @@ func Serve(ctx context.Context, listener net.Listener, key secret.Secret, mux *M
 			return err
 		}
 		go func() {
-			c, err := establish(ctx, socket, key, mux)
+			c, err := establish(ctx, conn, key, mux)
 			if err != nil {
 				if !errors.Is(err, io.EOF) {
 					slog.Warn("link refused", "error", err)
@@ -65,9 +66,9 @@ func establish(ctx context.Context, raw net.Conn, key secret.Secret, mux *Mux) (
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
-	socket, err := encrypt(raw, key, mux != nil)
+	conn, err := encrypt(socket.Wrap(raw), key, mux != nil)
 	if err == nil {
-		err = authenticate(socket, key, mux != nil)
+		err = authenticate(conn, key, mux != nil)
 	}
 	if !stop() {
 		err = ctx.Err()
@@ -76,7 +77,7 @@ func establish(ctx context.Context, raw net.Conn, key secret.Secret, mux *Mux) (
 		_ = raw.Close()
 		return nil, fmt.Errorf("%w: %s: %w", ErrBroken, raw.RemoteAddr(), err)
 	}
-	return start(socket, mux), nil
+	return start(conn, mux), nil
 }
 
 // encrypt adds TLS off loopback. Both ends hold the same key pair, derived from
@@ -113,10 +114,10 @@ func encrypt(raw net.Conn, key secret.Secret, listening bool) (net.Conn, error) 
 var errWrongSecret = errors.New("the peer has another cluster secret")
 
 // authenticate has each side prove that it knows the secret.
-func authenticate(socket net.Conn, key secret.Secret, listening bool) error {
+func authenticate(conn net.Conn, key secret.Secret, listening bool) error {
 	ours := append([]byte(magic), Version)
 	ours = append(ours, rand.Text()[:nonceSize]...)
-	theirs, err := exchange(socket, ours, listening)
+	theirs, err := exchange(conn, ours, listening)
 	switch {
 	case err != nil:
 		return err
@@ -125,7 +126,7 @@ func authenticate(socket net.Conn, key secret.Secret, listening bool) error {
 	case theirs[len(magic)] != Version:
 		return fmt.Errorf("the peer speaks link version %d, this node version %d", theirs[len(magic)], Version)
 	}
-	proof, err := exchange(socket, key.Derive(fmt.Sprint("link proof ", listening, ours, theirs)), listening)
+	proof, err := exchange(conn, key.Derive(fmt.Sprint("link proof ", listening, ours, theirs)), listening)
 	if err == nil && !hmac.Equal(proof, key.Derive(fmt.Sprint("link proof ", !listening, theirs, ours))) {
 		return errWrongSecret
 	}
@@ -133,16 +134,16 @@ func authenticate(socket net.Conn, key secret.Secret, listening bool) error {
 }
 
 // exchange swaps two messages of one size. The dialling side speaks first.
-func exchange(socket net.Conn, ours []byte, listening bool) ([]byte, error) {
+func exchange(conn net.Conn, ours []byte, listening bool) ([]byte, error) {
 	if !listening {
-		if _, err := socket.Write(ours); err != nil {
+		if _, err := conn.Write(ours); err != nil {
 			return nil, err
 		}
 	}
 	theirs := make([]byte, len(ours))
-	_, err := io.ReadFull(socket, theirs)
+	_, err := io.ReadFull(conn, theirs)
 	if err == nil && listening {
-		_, err = socket.Write(ours)
+		_, err = conn.Write(ours)
 	}
 	return theirs, err
 }

@@ -95,14 +95,15 @@ func TestSchedulesKeepEveryPromise(t *testing.T) {
 
 func TestChecksNoticePlantedBugs(t *testing.T) {
 	for planted, want := range map[bug]string{
-		"snapshots are PostgreSQL's own":       "not a snapshot",
-		"reads do not wait for commits":        "stale read",
-		"native reads are not checked":         "not a snapshot: a latest",
-		"commits are not held":                 "not a snapshot: a held",
-		"commits take no tick":                 "real-time order",
-		"an abort is answered without a fence": "atomicity",
-		"a lookup leaves no fence":             "wrong outcome",
-		"prepared transactions are forgotten":  "stranded",
+		"snapshots are PostgreSQL's own":             "not a snapshot",
+		"reads do not wait for commits":              "stale read",
+		"native reads are not checked":               "not a snapshot: a latest",
+		"native reads at a snapshot are not checked": "not a snapshot: a snapshot",
+		"commits are not held":                       "not a snapshot: a held",
+		"commits take no tick":                       "real-time order",
+		"an abort is answered without a fence":       "atomicity",
+		"a lookup leaves no fence":                   "wrong outcome",
+		"prepared transactions are forgotten":        "stranded",
 	} {
 		t.Run(string(planted), func(t *testing.T) {
 			for seed := range uint64(100_000) {

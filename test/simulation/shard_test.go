@@ -225,6 +225,16 @@ func (p *primary) row(key txid.Key) *commit.Outcome {
 
 // readAt reads one key at a snapshot, unless that has expired.
 func (p *primary) readAt(s timestamp.Timestamp, key uint64, then func([]*writer)) {
+	if p.IntN(2) == 0 && p.ledger.Blocker(s, keys(key)) == nil && p.ledger.Unchanged(s, keys(key)) {
+		p.step(func() {
+			if rows := p.disk.rows(key, everything); p.ledger.Unchanged(s, keys(key)) || p.bug == "native reads at a snapshot are not checked" {
+				then(rows)
+			} else {
+				p.readAt(s, key, then)
+			}
+		})
+		return
+	}
 	p.await(func() *commit.Entry { return p.ledger.Blocker(s, keys(key)) }, func() {
 		p.step(func() {
 			view, _, ok := p.ledger.Snapshot(s)

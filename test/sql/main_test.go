@@ -31,7 +31,9 @@ import (
 
 var cluster *testcluster.Cluster
 
-func TestMain(m *testing.M) { testcluster.Main(m, &cluster, testcluster.Options{Shards: 4, Gateways: 1}) }
+func TestMain(m *testing.M) {
+	testcluster.Main(m, &cluster, testcluster.Options{Shards: 4, Gateways: 1})
+}
 
 // TestScripts also runs the scripts that SLUICE_SQL_SCRIPTS matches, which is how to check a benchmark's queries.
 func TestScripts(t *testing.T) {

@@ -152,6 +152,9 @@ func (q *Queue) sendSome(w io.Writer) error {
 		}
 		buffers = append(buffers, s.chunk[:s.to-s.from])
 	}
+	if wrapped, ok := w.(interface{ Unwrap() net.Conn }); ok {
+		w = wrapped.Unwrap() // only the bare socket takes all the buffers in one call
+	}
 	n, err := buffers.WriteTo(w)
 	q.Discard(n)
 	return err

@@ -33,6 +33,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/meta/oracle"
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/socket"
 	"github.com/sluicedb/sluice/internal/txid"
 )
 
@@ -186,7 +187,7 @@ func (srv *Server) accept(listener net.Listener) {
 			srv.connections.Add(-1) // too many even to be told so
 			_ = conn.Close()
 		default:
-			go srv.connect(conn)
+			go srv.connect(socket.Wrap(conn))
 		}
 	}
 }

@@ -78,6 +78,8 @@ type Ledger struct {
 	// recent holds the keys of the latest entries, by serial.
 	recent [1024]shardwire.Keys
 	serial uint64
+	// decided bounds the timestamps of the commits so far.
+	decided bounds
 
 	// abandoned has, for each transaction, the latest attempt that may no longer commit.
 	abandoned map[txid.Key]txid.Attempt
@@ -88,7 +90,7 @@ type Ledger struct {
 func NewLedger(start timestamp.Timestamp, mark *snapshot.Mark, watermark uint32) *Ledger {
 	return &Ledger{
 		clock: start, history: snapshot.NewHistory(start, mark),
-		abandoned: map[txid.Key]txid.Attempt{}, watermark: watermark,
+		abandoned: map[txid.Key]txid.Attempt{}, watermark: watermark, decided: bounds{everyKey: start},
 	}
 }
 
@@ -147,6 +149,7 @@ func (l *Ledger) Learn(e *Entry, r shardwire.Resolution, asked timestamp.Timesta
 	case shardwire.Committed:
 		e.State, e.At = Decided, r.At
 		l.Observe(r.At)
+		l.decided.raise(e.Keys, e.At)
 	case shardwire.Aborted:
 		l.Abort(e)
 	}

@@ -92,6 +92,39 @@ func (l *Ledger) Undisturbed(a Arrival, keys shardwire.Keys) bool {
 	return overlapping <= 1
 }
 
+// Unchanged reports that no commit later than s can be visible on keys. A read
+// that had no Blocker may use PostgreSQL's own snapshot if this holds afterwards.
+func (l *Ledger) Unchanged(s timestamp.Timestamp, keys shardwire.Keys) bool {
+	return !s.Less(l.decided.of(keys))
+}
+
+// bounds keeps an upper bound of the timestamps given for each key. Keys share slots.
+type bounds struct {
+	slots            [4096]timestamp.Timestamp
+	everyKey, anyKey timestamp.Timestamp
+}
+
+func (b *bounds) raise(keys shardwire.Keys, at timestamp.Timestamp) {
+	if b.anyKey = timestamp.Max(b.anyKey, at); keys.All {
+		b.everyKey = timestamp.Max(b.everyKey, at)
+	}
+	for _, h := range keys.Hashes {
+		slot := &b.slots[h%uint64(len(b.slots))]
+		*slot = timestamp.Max(*slot, at)
+	}
+}
+
+func (b *bounds) of(keys shardwire.Keys) timestamp.Timestamp {
+	bound := b.everyKey
+	if keys.All {
+		return timestamp.Max(bound, b.anyKey)
+	}
+	for _, h := range keys.Hashes {
+		bound = timestamp.Max(bound, b.slots[h%uint64(len(b.slots))])
+	}
+	return bound
+}
+
 // Gate keeps later commits on some keys from becoming visible, so that
 // PostgreSQL's own snapshot equals the one at a timestamp.
 type Gate struct {

@@ -26,6 +26,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/socket"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
@@ -52,7 +53,7 @@ type Server struct {
 
 // Backend is one connection to PostgreSQL.
 type Backend struct {
-	conn   net.Conn
+	conn   *socket.Local
 	server *Server
 	role   string
 	pid    int
@@ -77,7 +78,11 @@ type Backend struct {
 
 // Connect logs in as role. Settings given here outrank the role's own defaults and survive RESET ALL.
 func (s *Server) Connect(ctx context.Context, role string, settings map[string]string) (*Backend, error) {
-	conn, err := s.Dial(ctx)
+	dialled, err := s.Dial(ctx)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := socket.TakeLocal(dialled)
 	if err != nil {
 		return nil, err
 	}

@@ -23,14 +23,7 @@ const (
 	classes
 )
 
-const (
-	// Starting a backend costs as much as a hundred statements, so beyond
-	// eagerBackends a demand first waits growthDelay for one to come free.
-	eagerBackends = 4
-	growthDelay   = 2 * time.Millisecond
-	maxConnecting = 4
-	idleLimit     = 30 * time.Second
-)
+const idleLimit = time.Minute
 
 // Pool shares a bounded number of backends among all roles.
 type Pool struct {
@@ -46,6 +39,8 @@ type Pool struct {
 	open       int // including those still connecting
 	connecting int
 	growth     *time.Timer // nil unless set
+	restUntil  time.Time
+	lastPut    time.Time
 	epoch      uint64
 }
 
@@ -117,6 +112,7 @@ func (p *Pool) Put(b *Backend) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.busy[b.class]--
+	p.lastPut = time.Now()
 	p.offer(b)
 }
 
@@ -224,62 +220,6 @@ func (p *Pool) offer(b *Backend) {
 			p.dequeue(t)
 			close(t.Ready)
 		}
-	}
-	p.grow()
-}
-
-// grow connects for the demands that have waited long enough.
-func (p *Pool) grow() {
-	for class := range classes {
-		for _, t := range p.waiting[class] {
-			if !p.admits(class) || p.connecting == maxConnecting || p.open == p.size && len(p.idle) == 0 {
-				break
-			}
-			if t.covered {
-				continue
-			}
-			if p.open >= eagerBackends && time.Since(t.since) < growthDelay {
-				p.growLater()
-				break
-			}
-			if p.open == p.size {
-				p.closeOldest() // it has another role
-			}
-			t.covered = true
-			p.open, p.connecting = p.open+1, p.connecting+1
-			go p.connect(t, p.epoch)
-		}
-	}
-}
-
-func (p *Pool) growLater() {
-	if p.growth != nil {
-		return
-	}
-	p.growth = time.AfterFunc(growthDelay, func() {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.growth = nil
-		p.grow()
-	})
-}
-
-func (p *Pool) connect(t *Ticket, epoch uint64) {
-	b, err := p.server.Connect(p.ctx, t.role, p.settings)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.connecting--
-	t.covered = false
-	if err == nil {
-		b.epoch = epoch
-		p.offer(b)
-		return
-	}
-	p.open--
-	if slices.Contains(p.waiting[t.class], t) {
-		t.err = err
-		p.dequeue(t)
-		close(t.Ready)
 	}
 	p.grow()
 }

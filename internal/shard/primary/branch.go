@@ -154,7 +154,7 @@ func (b *branch) register() {
 func (b *branch) launch() {
 	b.register()
 	b.flags, b.work.Attempt = b.request.Flags, b.request.Attempt
-	go b.serve()
+	b.t.run(b.serve)
 }
 
 func (b *branch) older(other *branch) bool {

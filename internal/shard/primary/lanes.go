@@ -12,7 +12,7 @@ import (
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
-// A lane runs the quick autocommit reads of many sessions in one write to one
+// A lane runs the quick reads of many sessions in one write to one
 // backend, since waking a backend costs more than a point read. It handles only
 // success: a read that fails, grows or lingers runs again as a branch of its own.
 const (
@@ -62,7 +62,7 @@ type batch struct {
 }
 
 func laneWorthy(r *shardwire.Request) bool {
-	return r.Isolation == shardwire.Latest && r.Then == shardwire.Release && r.Role != "" && r.Schema != 0 &&
+	return r.Isolation != shardwire.Bare && r.Then == shardwire.Release && r.Role != "" && r.Schema != 0 &&
 		r.Flags&(shardwire.Hold|shardwire.Bulk) == 0 && len(r.Turns) == 0 && len(r.Statements) == 1 &&
 		r.Statements[0].Effect == shardwire.Reads && r.Statements[0].Options&^shardwire.WithRowDescription == 0
 }
@@ -93,7 +93,7 @@ func (t *term) joinLane(b *branch) bool {
 		return false
 	}
 	s := &r.Statements[0]
-	if b.quickness = t.lanes.quickness[s.SQL]; b.quickness == nil || !t.plannedFor(r) || !t.ledger.Quiet(s.Keys) {
+	if b.quickness = t.lanes.quickness[s.SQL]; b.quickness == nil || !t.plannedFor(r) || !b.mayReadNatively() {
 		return false
 	}
 	if *b.quickness <= 0 {
@@ -114,12 +114,32 @@ func (t *term) joinLane(b *branch) bool {
 	return true
 }
 
+// mayReadNatively reports whether PostgreSQL's own snapshot is likely to do for b's read. It needs t.mu.
+func (b *branch) mayReadNatively() bool {
+	ledger, r := b.t.ledger, b.request
+	keys := r.Statements[0].Keys
+	if r.Isolation == shardwire.Latest {
+		return ledger.Quiet(keys)
+	}
+	b.chooseSnapshot(r)
+	return ledger.Blocker(b.snapshot, keys) == nil && ledger.Unchanged(b.snapshot, keys)
+}
+
+// readRightly reports whether it did. It needs t.mu.
+func (b *branch) readRightly() bool {
+	keys := b.request.Statements[0].Keys
+	if b.request.Isolation == shardwire.Latest {
+		return b.t.ledger.Undisturbed(b.arrival, keys)
+	}
+	return b.t.ledger.Unchanged(b.snapshot, keys)
+}
+
 var maxLaneWorkers = runtime.NumCPU()
 
 func (t *term) addWorker(l *lane) {
 	l.workers++
 	l.moved = time.Now()
-	go t.work(l)
+	t.run(func() { t.work(l) })
 }
 
 var spareBatches = sync.Pool{New: func() any { return new(batch) }}
@@ -203,10 +223,10 @@ func (t *term) runBatch(l *lane, w *batch, backend *pool.Backend) bool {
 	}
 	start := 0
 	for i, b := range w.reads {
-		if i >= len(w.ends) || !leased || done.Schema != b.request.Schema || !t.ledger.Undisturbed(b.arrival, b.request.Statements[0].Keys) {
+		if i >= len(w.ends) || !leased || done.Schema != b.request.Schema || !b.readRightly() {
 			t.rerun(b)
 		} else {
-			done.Rows = w.rows[start:w.ends[i]]
+			done.Rows, done.At = w.rows[start:w.ends[i]], b.snapshot
 			b.stream.SendLast(&done)
 		}
 		if *b.quickness--; quick {

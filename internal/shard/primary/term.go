@@ -15,7 +15,10 @@ import (
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
-const leasePoll = 2 * time.Millisecond
+const (
+	leasePoll = 2 * time.Millisecond
+	maxSpare  = 256
+)
 
 // term is everything that a primary knows during one term.
 type term struct {
@@ -51,6 +54,7 @@ type term struct {
 	lanes      lanes
 	dozing     bool // the watchdog waits for rouse
 	rouse      chan struct{}
+	spare      []chan func() // idle goroutines, most recently used last
 }
 
 // confirm waits for the lease, and reports false if the term ends first. An
@@ -81,6 +85,31 @@ func (t *term) dropBranches() {
 	for b := range t.branches {
 		b.signal()
 	}
+	for _, next := range t.spare {
+		close(next)
+	}
+	t.spare = nil
+}
+
+// run is the go statement, but reuses a goroutine whose stack has already grown. It needs t.mu.
+func (t *term) run(job func()) {
+	if n := len(t.spare); n > 0 {
+		t.spare[n-1] <- job
+		t.spare = t.spare[:n-1]
+		return
+	}
+	go func() {
+		for next := make(chan func(), 1); job != nil; job = <-next {
+			job()
+			t.mu.Lock()
+			if len(t.spare) < maxSpare && t.ctx.Err() == nil {
+				t.spare = append(t.spare, next)
+			} else {
+				close(next)
+			}
+			t.mu.Unlock()
+		}
+	}()
 }
 
 // plannedFor reports whether r's statements fit the schema as it is now.

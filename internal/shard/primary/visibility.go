@@ -6,6 +6,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/shard/commit"
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/timestamp"
 )
 
 const (
@@ -38,13 +39,10 @@ func (b *branch) awaitCommits(r *shardwire.Request) *failure {
 		}
 		// PostgreSQL's own snapshot could show commits out of their order.
 		b.snapshot = ledger.Clock()
-	case r.Isolation == shardwire.FromSnapshot:
-		ledger.Observe(r.Snapshot)
-		b.snapshot = ledger.Clock()
 	case r.Snapshot.IsZero():
 		return protocolError("a snapshot is missing")
 	default:
-		b.snapshot = r.Snapshot
+		b.chooseSnapshot(r)
 	}
 	if f := b.followAll(func() *commit.Entry { return ledger.Blocker(b.snapshot, keys) }); f != nil {
 		return f
@@ -53,6 +51,12 @@ func (b *branch) awaitCommits(r *shardwire.Request) *failure {
 		return b.awaitUnstuck()
 	}
 	return nil
+}
+
+func (b *branch) chooseSnapshot(r *shardwire.Request) {
+	if b.snapshot = r.Snapshot; r.Isolation == shardwire.FromSnapshot {
+		b.snapshot = timestamp.Max(b.snapshot, b.t.ledger.Clock())
+	}
 }
 
 // awaitUnstuck waits briefly for commits on other keys too. A later statement

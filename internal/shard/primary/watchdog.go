@@ -2,6 +2,7 @@ package primary
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/shard/commit"
@@ -12,6 +13,8 @@ const (
 	watchInterval = 10 * time.Millisecond
 	// A wait is searched for a deadlock once it is watchInterval old, and again at this interval.
 	probeInterval = 40 * time.Millisecond
+	// pushAfter is how long statements wait for a decision before the home is asked for them.
+	pushAfter = 30 * time.Millisecond
 )
 
 // waits is what is known of the running request's waits.
@@ -78,7 +81,9 @@ func (b *branch) inspect(now time.Time) bool {
 		b.hold.state = holdLapsed
 	}
 	if e := b.entry; e != nil {
-		if e.State == commit.Proposed && len(b.followers) > 0 && !b.asking && now.Sub(b.entered) > watchInterval {
+		// A follower that holds commits back may be what the home is waiting for.
+		overdue := now.Sub(b.entered) > pushAfter || slices.ContainsFunc(b.followers, func(f *branch) bool { return f.hold.gate != nil })
+		if e.State == commit.Proposed && len(b.followers) > 0 && !b.asking && overdue {
 			b.push()
 		}
 		return false

@@ -1,0 +1,90 @@
+package pool
+
+import (
+	"slices"
+	"time"
+)
+
+// Starting a backend costs as much as some dozens of statements. When the
+// machine is saturated, more backends only make each of them slower, which
+// makes demands wait, which would start more. So while backends keep coming
+// free, the pool rests between connections for a multiple of the time that the
+// last one took: little on an idle machine, and long on a busy one.
+const (
+	eagerBackends = 4
+	maxConnecting = 4
+	growthDelay   = 2 * time.Millisecond
+	restFactor    = 8
+	// stuckAfter without a backend coming free means that waiting will not help.
+	stuckAfter = 30 * time.Millisecond
+)
+
+// mayConnect reports whether t has waited long enough for a new backend.
+func (p *Pool) mayConnect(t *Ticket) bool {
+	now := time.Now()
+	switch {
+	case p.open < eagerBackends || len(p.idle) > 0: // an idle one has another role
+		return true
+	case now.Sub(t.since) < growthDelay:
+		return false
+	}
+	return p.connecting == 0 && now.After(p.restUntil) || now.Sub(p.lastPut) > stuckAfter
+}
+
+// grow connects for the demands that have waited long enough.
+func (p *Pool) grow() {
+	for class := range classes {
+		for _, t := range p.waiting[class] {
+			if !p.admits(class) || p.connecting == maxConnecting || p.open == p.size && len(p.idle) == 0 {
+				break
+			}
+			if t.covered {
+				continue
+			}
+			if !p.mayConnect(t) {
+				p.growLater()
+				break
+			}
+			if p.open == p.size {
+				p.closeOldest() // it has another role
+			}
+			t.covered = true
+			p.open, p.connecting = p.open+1, p.connecting+1
+			go p.connect(t, p.epoch)
+		}
+	}
+}
+
+func (p *Pool) growLater() {
+	if p.growth != nil {
+		return
+	}
+	p.growth = time.AfterFunc(growthDelay, func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.growth = nil
+		p.grow()
+	})
+}
+
+func (p *Pool) connect(t *Ticket, epoch uint64) {
+	started := time.Now()
+	b, err := p.server.Connect(p.ctx, t.role, p.settings)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.restUntil = time.Now().Add(min(restFactor*time.Since(started), time.Second))
+	p.connecting--
+	t.covered = false
+	if err == nil {
+		b.epoch = epoch
+		p.offer(b)
+		return
+	}
+	p.open--
+	if slices.Contains(p.waiting[t.class], t) {
+		t.err = err
+		p.dequeue(t)
+		close(t.Ready)
+	}
+	p.grow()
+}
