@@ -39,7 +39,7 @@ func (srv *Server) connect(conn net.Conn) {
 		if err != nil {
 			return err
 		}
-		return errRest
+		return s.serve()
 	})
 }
 
@@ -55,7 +55,7 @@ func (s *session) guard(part func() error) {
 			err = nil
 		}
 		if errors.Is(err, errRest) {
-			go s.guard(s.serve)
+			go s.rest()
 		} else {
 			s.shutDown(err)
 		}

@@ -2,9 +2,11 @@ package session
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/sqlerr"
@@ -23,7 +25,7 @@ var (
 	errIdleInTransaction  error = fatalf("25P03", "terminating connection due to idle-in-transaction timeout")
 	errTransactionTimeout error = fatalf("25P04", "terminating connection due to transaction timeout")
 
-	// errRest has an idle session go on in a new goroutine, and so give back a grown stack.
+	// errRest ends the goroutine of an idle session, and so gives back a grown stack.
 	errRest = errors.New("the session is resting")
 )
 
@@ -41,7 +43,7 @@ type monitor struct {
 	alarm      *time.Timer
 	alarmAt    time.Time
 	alarmCause error
-	// rested says that the session has changed goroutine since its last batch.
+	// rested says that the session has had its chance to rest since its last batch.
 	rested, closed bool
 }
 
@@ -92,8 +94,7 @@ func (s *session) attend() error {
 	m.mu.Lock()
 	m.poked.Store(false)
 	_ = s.conn.SetReadDeadline(time.Time{})
-	cause, rest := m.cause, !m.active && !m.rested
-	m.rested = m.rested || rest
+	cause := m.cause
 	m.mu.Unlock()
 
 	idle := s.work == nil && !s.tx.open && !s.spent
@@ -114,10 +115,33 @@ func (s *session) attend() error {
 		err := s.out.Flush()
 		s.out.Begin()
 		return err
-	case rest:
-		return errRest
 	}
 	return nil
+}
+
+// mayRest is called after a read was woken. It reports whether the session is idle, with no input at hand.
+func (s *session) mayRest() bool {
+	m := &s.monitor
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.rested = !m.active
+	return m.rested && s.reader.Rest()
+}
+
+// rest waits until there is input or a poke, on a new goroutine's small stack and with no buffer. Then the session goes on.
+func (s *session) rest() {
+	conn := s.conn
+	if encrypted, ok := conn.(*tls.Conn); ok {
+		conn = encrypted.NetConn()
+	}
+	if raw, err := conn.(syscall.Conn).SyscallConn(); err == nil && !s.monitor.poked.Load() {
+		_ = raw.Read(func(fd uintptr) bool { // the next read meets any error again
+			var b [1]byte
+			_, _, err := syscall.Recvfrom(int(fd), b[:], syscall.MSG_PEEK)
+			return !errors.Is(err, syscall.EAGAIN)
+		})
+	}
+	s.guard(s.serve)
 }
 
 // clearInterrupt drops an interruption that has been reported or came too late.

@@ -184,5 +184,11 @@ func (s *session) receive() (pgwire.Message, error) {
 		case !errors.Is(err, os.ErrDeadlineExceeded):
 			return nil, fatal{}
 		}
+		if err := s.attend(); err != nil {
+			return nil, err
+		}
+		if s.mayRest() {
+			return nil, errRest
+		}
 	}
 }

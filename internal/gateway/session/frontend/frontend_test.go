@@ -37,7 +37,7 @@ func TestReaderSplitsAnyStream(t *testing.T) {
 	const limit = 5 * pooledSize
 	rapid.Check(t, func(t *rapid.T) {
 		near := rapid.Custom(func(t *rapid.T) int {
-			return max(0, rapid.SampledFrom([]int{0, 100, inlineSize, pooledSize, 4 * pooledSize, limit}).Draw(t, "edge")+rapid.IntRange(-7, 2).Draw(t, "offset"))
+			return max(0, rapid.SampledFrom([]int{0, 100, smallSize, pooledSize, 4 * pooledSize, limit}).Draw(t, "edge")+rapid.IntRange(-7, 2).Draw(t, "offset"))
 		})
 		var messages []pgwire.Message
 		source := &trickle{sizes: rapid.SliceOf(near).Draw(t, "reads")}
@@ -62,7 +62,7 @@ func TestReaderSplitsAnyStream(t *testing.T) {
 				t.Fatalf("message of %d bytes: got %d bytes and %v", len(want), len(got), err)
 			}
 		}
-		if _, err := r.Next(); err == nil || limits.used.Load() != 0 || len(r.buf) != inlineSize {
+		if _, err := r.Next(); err == nil || limits.used.Load() != 0 || len(r.buf) != smallSize {
 			t.Fatalf("at the end: error %v, %d bytes charged, a buffer of %d", err, limits.used.Load(), len(r.buf))
 		}
 	})

@@ -1,7 +1,7 @@
 // Package frontend reads and decodes the messages that a client sends.
 //
 // A Reader belongs to one session. While it waits for a client it holds only
-// its small inline buffer. Decoded messages point into the Reader's buffer and
+// a small buffer. Decoded messages point into the Reader's buffer and
 // are valid until its next call.
 package frontend
 
@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	inlineSize = 2 << 10
+	smallSize  = 2 << 10
 	pooledSize = 64 << 10
 )
 
@@ -47,21 +47,25 @@ func (r *Refused) Error() string { return r.Reason.Error() }
 type Reader struct {
 	source  io.Reader
 	limits  *Limits
-	buf     []byte // inline, pooled or made for one long message
+	buf     []byte // small, pooled or made for one long message
 	r, w    int
 	charged int64
-	inline  [inlineSize]byte
+	small   []byte
 }
 
 // Init makes r read from source.
 func (r *Reader) Init(source io.Reader, limits *Limits) {
-	r.source, r.limits, r.buf = source, limits, r.inline[:]
+	r.source, r.limits = source, limits
 }
 
-// Buffered reports whether Next can return without reading.
-func (r *Reader) Buffered() bool {
-	m, _ := pgwire.Cut(r.buf[r.r:r.w])
-	return m != nil
+// Rest gives up even the small buffer until the next call of Next, unless it holds input. It reports whether it did.
+func (r *Reader) Rest() bool {
+	if r.r < r.w {
+		return false
+	}
+	r.small = nil
+	r.Release()
+	return true
 }
 
 // Next returns the next message. After a timeout of the source it may be called again.
@@ -96,6 +100,9 @@ func (r *Reader) makeRoom(size int) *sqlerr.Error {
 	case size > r.limits.Message:
 		return sqlerr.New(sqlerr.CodeLimit, "message of %d bytes is over the limit of %d", size, r.limits.Message)
 	case have == 0:
+		if r.small == nil {
+			r.small = make([]byte, smallSize)
+		}
 		r.Release()
 	case size > pooledSize && have == len(r.buf) && have >= pooledSize:
 		// The buffer grows with what has arrived, so a false length costs little.
@@ -106,7 +113,7 @@ func (r *Reader) makeRoom(size int) *sqlerr.Error {
 		}
 		r.moveTo(make([]byte, grown))
 		r.charged = grown
-	case len(r.buf) == inlineSize && (filled || size > inlineSize):
+	case len(r.buf) == smallSize && (filled || size > smallSize):
 		r.moveTo(pool.Get().(*[pooledSize]byte)[:])
 	case r.r > 0:
 		r.r, r.w = 0, copy(r.buf, r.buf[r.r:r.w])
@@ -139,5 +146,5 @@ func (r *Reader) Release() {
 	} else if len(r.buf) == pooledSize {
 		pool.Put((*[pooledSize]byte)(r.buf))
 	}
-	r.buf, r.r, r.w = r.inline[:], 0, 0
+	r.buf, r.r, r.w = r.small, 0, 0
 }
