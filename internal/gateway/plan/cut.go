@@ -52,8 +52,9 @@ func (c *cut) ship(expr *pg.Node) int {
 // move makes the shards evaluate an expression. With group, they also group by it.
 func (c *cut) move(expr *pg.Node, group bool) {
 	c.unfit = c.unfit || tree.IsStar(expr)
+	known := len(c.shipped)
 	i := c.ship(expr)
-	if expr.Node = c.in.ref(i).Node; group {
+	if expr.Node = c.in.ref(i).Node; group && i == known {
 		c.keys = append(c.keys, tree.Int(i+1))
 	}
 }
@@ -112,14 +113,15 @@ func (b *builder) splitAggregates(p place) (fragment, error) {
 	if err != nil {
 		return fragment{}, err
 	}
-	// Equal keys lie on one shard, so DISTINCT over the key alone needs no second look.
+	// Equal keys lie on one shard, so DISTINCT over the key alone needs no second look,
+	// unless grouping sets add up groups that share keys.
 	keyed := !slices.ContainsFunc(c.q.Aggregates, func(n *pg.Node) bool {
 		call := n.GetFuncCall()
 		if !call.GetAggDistinct() {
 			return false
 		}
 		column := p.bound.Column(call.Args[0])
-		return tree.Builtin(n) != "count" || column == nil || !p.partition.HoldsKey(column)
+		return c.q.GroupingSets || tree.Builtin(n) != "count" || column == nil || !p.partition.HoldsKey(column)
 	})
 	var groups []*pg.Node
 	for _, g := range c.q.Groups {

@@ -84,9 +84,6 @@ func (b *builder) receive(name string, f fragment) (input, error) {
 		union.Larg.FromClause, union.Rarg = []*pg.Node{tree.Subquery(original, name)}, rows
 		rows = union
 	}
-	if b.inputs == nil {
-		b.inputs = map[string]*pg.SelectStmt{}
-	}
 	b.inputs[name] = rows
 	_, err = b.emit(f)
 	return in, err
@@ -161,13 +158,18 @@ func (b *builder) replaceTable(bound *scope.Statement, table *scope.Source) erro
 	if table.Open {
 		rows.TargetList = []*pg.Node{tree.Target("", tree.Star(table.Name))}
 	}
-	for _, filter := range bound.Filters(table) {
-		if b.traits(filter).movable() {
-			rows.WhereClause = tree.And(rows.WhereClause, filter)
-		}
-	}
+	rows.WhereClause, _ = b.narrow(bound, table, map[*scope.Source]bool{})
 	f := fragment{node: tree.Node(rows), scattered: table.Kind() != catalog.Plain}
 	f.step.Route = b.routeTo(bound, table)
+	inner, err := b.bind(f.node)
+	if err != nil {
+		return err
+	}
+	for _, match := range inner.Root.Children {
+		if err := b.supplySubquery(place{bound: inner, scattered: f.scattered}, match); err != nil {
+			return err
+		}
+	}
 	in, err := b.receive(b.newName(), f)
 	if err != nil {
 		return err

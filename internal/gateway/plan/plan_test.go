@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -184,8 +185,10 @@ func showStep(s *Step) string {
 	if s.Verbatim {
 		return strings.Join(words, " ")
 	}
-	return strings.Join(words, " ") + ": " + s.SQL
+	return strings.Join(words, " ") + ": " + inputText.ReplaceAllString(strings.ReplaceAll(s.SQL, "pg_catalog.", ""), "(input $1)")
 }
+
+var inputText = regexp.MustCompile(`\(SELECT sluice_c1::[^()]* FROM ROWS FROM \(unnest\((\$\d+).*? t\([^()]*\)\)`)
 
 func TestCacheIsKeyedByCatalogAndPath(t *testing.T) {
 	var cache Cache

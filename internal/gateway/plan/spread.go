@@ -45,7 +45,7 @@ func (q *Query) Spread(ctx context.Context, d Describer, paramTypes []uint32) (_
 		}
 	}
 	defer contain(&err)
-	b := &builder{ctx: ctx, describer: d, paramTypes: paramTypes}
+	b := &builder{ctx: ctx, describer: d, paramTypes: paramTypes, inputs: map[string]*pg.SelectStmt{}}
 	if err := b.build(q.spread.source); err != nil {
 		return nil, err
 	}

@@ -166,6 +166,11 @@ func TestParseSurvivesDeepNesting(t *testing.T) {
 		if _, err := Parse(nest(150)); err != nil {
 			t.Errorf("%s: %v", nest(2), err)
 		}
+		for n := 200; n < 2*MaxNesting; n += n / 2 {
+			if _, err := Parse(nest(n)); err != nil && sqlerr.From(err).Code != "54001" {
+				t.Errorf("%s, %d times: %v", nest(2), n, err)
+			}
+		}
 		if _, err := Parse(nest(100_000)); err == nil || sqlerr.From(err).Code != "54001" {
 			t.Errorf("%s: %v", nest(2), err)
 		}

@@ -125,6 +125,7 @@ SELECT json_agg(s ORDER BY k) FROM (SELECT k, x FROM a WHERE k < 4) s
 SELECT array_agg(k) FROM (SELECT k FROM a ORDER BY k DESC) s
 SELECT x, s, count(*), grouping(x, s) FROM a GROUP BY ROLLUP (x, s)
 SELECT k, i, sum(y) FROM b GROUP BY GROUPING SETS ((k), (i), ())
+SELECT i, count(DISTINCT k) FROM b GROUP BY ROLLUP (i)
 SELECT k, i, sum(y) FROM b GROUP BY k, CUBE (i)
 SELECT DISTINCT count(*) FROM a GROUP BY x
 SELECT max(total), avg(total), count(*) FROM (SELECT k, sum(y) AS total FROM b WHERE k IN (6, 7) GROUP BY k) s
@@ -171,6 +172,10 @@ SELECT w.name, count(*) FROM w JOIN a ON a.s = w.name JOIN b ON b.t = w.name AND
 SELECT a.k, p.note FROM a JOIN p USING (k)
 SELECT a.k, p.note FROM a JOIN p USING (k) WHERE a.k = 10
 SELECT p.id, a.s FROM p LEFT JOIN a ON a.k = p.k
+SELECT b.i, a.k, w.v FROM b LEFT JOIN a ON a.k = b.y LEFT JOIN w ON w.name = a.s WHERE b.k = 9
+SELECT p.id, b.k, (SELECT count(*) FROM a WHERE a.x = p.k) FROM p LEFT JOIN b ON b.y = p.k WHERE p.id = 1
+SELECT b.i, p.note FROM b LEFT JOIN p ON p.k = b.y AND b.i > 0 WHERE b.k IN (6, 10, 15)
+SELECT b.i, o.k, w.v FROM a JOIN b USING (k) LEFT JOIN a o ON o.k = b.y LEFT JOIN w ON w.name = o.s WHERE a.k = 9
 SELECT j.u, j.z FROM (a JOIN w ON a.s = w.name) AS j (u, z) WHERE j.u < 9
 SELECT j.u, j.z FROM (w CROSS JOIN r) AS j (t, u, z) JOIN a ON a.x = j.u
 SELECT u, z FROM a AS t (z, u) JOIN b ON b.y = t.z WHERE z = 14

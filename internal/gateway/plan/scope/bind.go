@@ -118,7 +118,7 @@ func (b *binder) selectStatement(outer *frame, s *pg.SelectStmt) *Query {
 		if len(o.Inner) == 1 {
 			o.sifts = o.Inner[0].Source.Query == q && q.Separates(func(c *Column) bool { return c == o.Inner[0] })
 		}
-		o.sifts = o.sifts && !tree.IsLimited(s) && !q.groupingSets
+		o.sifts = o.sifts && !tree.IsLimited(s) && !q.GroupingSets
 	}
 	return q
 }
@@ -258,7 +258,7 @@ func (b *binder) groups(f *frame, items []*pg.Node, always bool) {
 	q := f.query
 	for _, item := range items {
 		if set := item.GetGroupingSet(); set != nil {
-			q.groupingSets = true
+			q.GroupingSets = true
 			b.groups(f, set.Content, false)
 		} else if row := item.GetRowExpr(); row.GetRowFormat() == pg.CoercionForm_COERCE_IMPLICIT_CAST {
 			b.groups(f, row.Args, always)

@@ -65,8 +65,9 @@ type Query struct {
 	// Aggregates are the calls that aggregate this level's rows, even from within a subquery.
 	Aggregates []*pg.Node
 	// Groups are the expressions in GROUP BY.
-	Groups  []*pg.Node
-	Windows []*pg.WindowDef
+	Groups       []*pg.Node
+	GroupingSets bool
+	Windows      []*pg.WindowDef
 
 	// Dependent says that the query may use a column or WITH query from outside itself.
 	Dependent bool
@@ -78,8 +79,7 @@ type Query struct {
 	statement *Statement
 	depth     int
 	// grouping lists the Groups that are in every grouping set.
-	grouping     []*pg.Node
-	groupingSets bool
+	grouping []*pg.Node
 }
 
 // Output is a column of a query's result.

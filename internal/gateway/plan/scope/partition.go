@@ -45,13 +45,13 @@ func (c *Column) NeverPadded() bool {
 		return false
 	}
 	return c.output == nil || !slices.ContainsFunc(c.output.Inner, func(inner *Column) bool {
-		return inner.Source.Query.groupingSets || !inner.NeverPadded()
+		return inner.Source.Query.GroupingSets || !inner.NeverPadded()
 	})
 }
 
 // Holds reports whether test is true of every value of the output.
 func (o Output) Holds(test func(*Column) bool) bool {
-	return o.Inner != nil && !slices.ContainsFunc(o.Inner, func(c *Column) bool { return c.Source.Query.groupingSets || !test(c) })
+	return o.Inner != nil && !slices.ContainsFunc(o.Inner, func(c *Column) bool { return c.Source.Query.GroupingSets || !test(c) })
 }
 
 // Partitions returns the ways to partition a query's rows before it groups, sorts or limits them.
@@ -134,7 +134,7 @@ func (q *Query) Separates(chosen func(*Column) bool) bool {
 	if len(distinct) == 1 && distinct[0].Node == nil {
 		return slices.ContainsFunc(q.Outputs, func(o Output) bool { return o.Holds(chosen) })
 	}
-	return distinct == nil || !q.groupingSets && slices.ContainsFunc(distinct, func(item *pg.Node) bool { return q.is(q.Expr(item), chosen) })
+	return distinct == nil || !q.GroupingSets && slices.ContainsFunc(distinct, func(item *pg.Node) bool { return q.is(q.Expr(item), chosen) })
 }
 
 // SeparatesGroups is Separates for groups and windows alone.
@@ -142,7 +142,7 @@ func (q *Query) SeparatesGroups(chosen func(*Column) bool) bool {
 	among := func(exprs []*pg.Node) bool {
 		return slices.ContainsFunc(exprs, func(e *pg.Node) bool { return q.is(e, chosen) })
 	}
-	if q.Aggregated() && !among(q.grouping) || q.groupingSets && q.Windows != nil {
+	if q.Aggregated() && !among(q.grouping) || q.GroupingSets && q.Windows != nil {
 		return false
 	}
 	for _, w := range q.Windows {
