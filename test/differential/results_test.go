@@ -19,7 +19,7 @@ func TestResults(t *testing.T) {
 	plain := plainpg.Start(t)
 	for name, test := range map[string]func(*pair){
 		"returning": returningFollowsValues, "pipeline": pipelineKeepsOrder, "oids": oidsAreShardZeros,
-		"export": exportsAreWhole, "gather": gatherIsLimited, "explain": explainNamesShards, "dates": datesSurviveOrAreRefused,
+		"keys": everyKeyTypeRoutes, "export": exportsAreWhole, "gather": gatherIsLimited, "explain": explainNamesShards, "dates": datesSurviveOrAreRefused,
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := connect(t, sluiceDSN(), plain, "results_"+name)
@@ -38,7 +38,19 @@ func returningFollowsValues(p *pair) {
 		}
 		p.agree(statement{sql: "INSERT INTO t VALUES " + strings.Join(rows, ", ") + " RETURNING v, k, repeat('x', 200)", ordered: true})
 	}
-	p.agree(statement{sql: "INSERT INTO t SELECT -k, v FROM t ORDER BY k DESC RETURNING k", ordered: true})
+	p.agree(statement{sql: "INSERT INTO t SELECT -k, v FROM t WHERE k > 0 ORDER BY k DESC RETURNING k", ordered: true})
+	p.both("DELETE FROM t WHERE k % 3 = 0")
+	rows := make([]string, 60)
+	for i := range rows {
+		rows[i] = fmt.Sprintf("(%d, 'again')", i*37%61)
+	}
+	for _, level := range []string{"REPEATABLE READ", "READ COMMITTED"} {
+		for _, action := range []string{"NOTHING", "UPDATE SET v = excluded.v WHERE t.k % 2 = 0"} {
+			p.both("BEGIN ISOLATION LEVEL " + level)
+			p.agree(statement{sql: "INSERT INTO t VALUES " + strings.Join(rows, ", ") + " ON CONFLICT (k) DO " + action + " RETURNING k", ordered: true})
+			p.both("ROLLBACK")
+		}
+	}
 }
 
 // pipelineKeepsOrder fails each statement of a pipeline in turn.
@@ -131,6 +143,29 @@ func gatherIsLimited(p *pair) {
 		}
 	}
 	p.agree(statement{sql: "SELECT length(string_agg(v, '' ORDER BY k)) FROM t WHERE k < 20"})
+}
+
+// everyKeyTypeRoutes stores keys from parameters and literals, and looks for each on its shard.
+func everyKeyTypeRoutes(p *pair) {
+	p.both("CREATE TYPE mood AS ENUM ('a', 'b', 'c', 'd'); CREATE DOMAIN id AS int8; CREATE DOMAIN cents AS numeric(6,2)")
+	for key, values := range map[string][]string{
+		"id": {"1", "2", "3", "4"}, "cents": {"1.005", "2", "NaN", "-3.999"}, "mood": {"a", "b", "c", "d"}, "char(3)": {"a", "b ", "", "é"},
+		"bytea": {`\x00`, `a\001`, "", "b"}, "bool": {"t", "off", "ye", "0"}, "uuid": {strings.Repeat("a", 32), strings.Repeat("B", 32), strings.Repeat("1", 32), strings.Repeat("2", 32)},
+		"timestamp(0)": {"2020-01-01", "2020-01-01 01:02:03.5", "infinity", "Jan 5 44 BC"}, "timestamptz": {"2020-01-01", "2020-01-01 01:02:03.5Z", "-infinity", "epoch"},
+	} {
+		p.both("DROP TABLE t; CREATE TABLE t (k " + key + ")")
+		p.must(p.sluice, "SELECT create_distributed_table('t', 'k')")
+		var params [][]byte
+		for _, v := range values {
+			params = append(params, []byte(v))
+			p.agree(statement{sql: "INSERT INTO t VALUES (" + quote(v) + ")"})
+			p.agree(statement{sql: "INSERT INTO t VALUES ($1)", extended: true, params: params[len(params)-1:]})
+		}
+		p.agree(statement{sql: "INSERT INTO t VALUES ($1), ($2), ($3), ($4) RETURNING k", extended: true, params: params, ordered: true})
+		p.agree(statement{sql: "INSERT INTO t SELECT * FROM t ORDER BY k LIMIT 9"})
+		p.checkPlacement("t")
+		p.agree(statement{sql: "SELECT k, count(*) FROM t GROUP BY k"})
+	}
 }
 
 func datesSurviveOrAreRefused(p *pair) {

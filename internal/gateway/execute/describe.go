@@ -26,8 +26,8 @@ type Description struct {
 // shape is what has been learned of a plan with one list of declared parameter types.
 type shape struct {
 	Description
-	catalog  *catalog.Catalog
-	declared []uint32
+	catalog            *catalog.Catalog
+	declared, keyTypes []uint32
 	// embedsOIDs says that a column's binary form holds OIDs that differ between shards.
 	embedsOIDs bool
 	program    atomic.Pointer[plan.Program]
@@ -87,6 +87,9 @@ func (x *Executor) shape(env *Env, p *plan.Plan, declared []uint32) (*shape, err
 	}
 	s := &shape{Description: description, catalog: env.Catalog, declared: slices.Clone(declared)}
 	s.embedsOIDs = slices.ContainsFunc(s.Columns, func(c plan.Column) bool { return embedsOIDs(env.Catalog, c.Type) })
+	for _, oid := range s.ParamTypes {
+		s.keyTypes = append(s.keyTypes, keyType(env.Catalog, oid))
+	}
 	keepShape(p, s)
 	return s, nil
 }

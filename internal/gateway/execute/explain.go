@@ -3,6 +3,7 @@ package execute
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -129,6 +130,7 @@ func (e *execution) show(shown explained, parts *partSet, executes bool, err err
 	for _, part := range r.parts {
 		shown.Shards = append(shown.Shards, part.Shard)
 	}
+	shown.Shards = slices.Compact(slices.Sorted(slices.Values(shown.Shards)))
 	if !executes {
 		r.parts = r.parts[:1]
 		r.parts[0].Effect, r.parts[0].Turn = min(r.parts[0].Effect, shardwire.Writes), 0

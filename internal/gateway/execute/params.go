@@ -27,8 +27,9 @@ func (f formats) binary(i int) bool { return f.code(i) == pgtype.BinaryFormatCod
 
 // params are a statement's parameters. They point into its Bind.
 type params struct {
-	values                      [][]byte
-	types                       []uint32
+	values [][]byte
+	// keyTypes are the types as shardkey should take them.
+	types, keyTypes             []uint32
 	valueFormats, resultFormats formats
 }
 
@@ -53,10 +54,10 @@ func (p *params) parse(bind []byte) error {
 	return nil
 }
 
-// typeOf returns the type of parameter i, from 0, or zero if it is not known.
-func (p *params) typeOf(i int) uint32 {
-	if i < len(p.types) {
-		return p.types[i]
+// typeAt returns the type of parameter i, from 0, or zero if it is not known.
+func typeAt(types []uint32, i int) uint32 {
+	if i < len(types) {
+		return types[i]
 	}
 	return 0
 }

@@ -189,59 +189,6 @@ func (c *copies) next() ([]byte, error) {
 	return nil, err
 }
 
-// interleave puts the rows of RETURNING in the order in which their inputs were dealt out.
-type interleave struct {
-	parts *partSet
-	// byShard holds each shard's part and its unread messages.
-	byShard map[int]*cursor
-	// leftover is the part to drain once the owners are used up.
-	leftover int
-	out      []byte
-}
-
-type cursor struct {
-	part   int
-	unread []byte
-	ended  bool
-}
-
-func newInterleave(p *partSet) *interleave {
-	s := &interleave{parts: p, byShard: make(map[int]*cursor, p.to-p.from), leftover: p.from}
-	for i := p.from; i < p.to; i++ {
-		s.byShard[p.run.parts[i].Shard] = &cursor{part: i}
-	}
-	return s
-}
-
-func (s *interleave) next() ([]byte, error) {
-	p := s.parts
-	for s.out = s.out[:0]; len(s.out) < chunkSize && s.leftover < p.to; {
-		shard := p.run.parts[s.leftover].Shard
-		if len(p.owners) > 0 {
-			shard = p.owners[0]
-		}
-		m, err := s.message(s.byShard[shard])
-		switch s.out = append(s.out, m...); {
-		case err != nil:
-			return nil, err
-		case len(p.owners) > 0 && (m == nil || m.Type() == dataRow):
-			p.owners = p.owners[1:]
-		case m == nil:
-			s.leftover++
-		}
-	}
-	return nonEmpty(s.out), nil
-}
-
-func (s *interleave) message(c *cursor) (m pgwire.Message, err error) {
-	if len(c.unread) == 0 && !c.ended {
-		c.unread, err = s.parts.read(c.part)
-		c.ended = c.unread == nil
-	}
-	m, c.unread = pgwire.Cut(c.unread)
-	return m, err
-}
-
 func nonEmpty(b []byte) []byte {
 	if len(b) == 0 {
 		return nil

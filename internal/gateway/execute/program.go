@@ -102,7 +102,7 @@ func (e *execution) finish(step *plan.Step, parts *partSet) (_ result, err error
 		c.rows, err = newMerge(parts, step.Order, e.resultFormats(step), e.visibleColumns(step), step.Hidden)
 	default:
 		// Pages of an unordered result should at least not overlap while nothing changes.
-		c.rows = parts.rows(step.Offset != nil)
+		c.rows = parts.rows(step.Offset != nil || e.hashes != nil)
 	}
 	if err == nil && (step.Limit != nil || step.Offset != nil) {
 		c.window, err = newWindow(c.rows, &r.params, step.Offset, step.Limit)
@@ -112,30 +112,6 @@ func (e *execution) finish(step *plan.Step, parts *partSet) (_ result, err error
 		c.rows = newCopyEncoder(c.rows, step.Encode)
 	}
 	return c, err
-}
-
-func (e *execution) addSplit() (*partSet, error) {
-	r, split := e.run, e.query.Split
-	owners, targets := deal(e.hashes, r.env.Catalog.Shards)
-	rows := make([][]int, r.env.Catalog.Shards)
-	for i, shard := range owners {
-		rows[shard] = append(rows[shard], i)
-	}
-	parts := e.newParts(owners)
-	for _, t := range targets {
-		step := plan.Step{Effect: e.query.Effect, Blind: split.Blind}
-		step.SQL, step.Args = split.Statement(rows[t.shard])
-		s, err := e.statement(&step, e.tables, r.params.resultFormats)
-		if err != nil {
-			return nil, err
-		}
-		// Large shares are unlikely to recur.
-		if len(rows[t.shard]) > 16 {
-			s.Options |= shardwire.Once
-		}
-		e.addPart(parts, s, t)
-	}
-	return parts, nil
 }
 
 func (e *execution) newParts(owners []int) *partSet {
@@ -226,7 +202,7 @@ func (e *execution) statement(step *plan.Step, tables []*table, results formats)
 
 func (e *execution) clientArgument(i int) argument {
 	p := &e.run.params
-	return argument{value: p.values[i], oid: p.typeOf(i), binary: p.valueFormats.binary(i)}
+	return argument{value: p.values[i], oid: typeAt(p.types, i), binary: p.valueFormats.binary(i)}
 }
 
 func (e *execution) argument(arg plan.Arg, tables []*table) (argument, error) {

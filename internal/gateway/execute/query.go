@@ -6,7 +6,6 @@ import (
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
-	"github.com/sluicedb/sluice/internal/shardkey"
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
@@ -82,30 +81,6 @@ func (r *Run) choose(j *job, p *plan.Plan, q *plan.Query, first bool) (*executio
 		return nil, nil
 	}
 	return e, nil
-}
-
-// splitHashes returns the hash of each row's key, or nil if PostgreSQL must evaluate one.
-func (r *Run) splitHashes(split *plan.Split) []uint64 {
-	if split == nil {
-		return nil
-	}
-	hashes := make([]uint64, 0, len(split.Keys))
-	for i := range split.Keys {
-		var ok bool
-		if hashes, ok = r.params.appendHashes(hashes, &split.Keys[i]); !ok || len(hashes) != i+1 {
-			return nil
-		}
-	}
-	return hashes
-}
-
-// deal returns the shard of each hash, and the shards that have any.
-func deal(hashes []uint64, shards int) (owners []int, targets []target) {
-	owners = make([]int, len(hashes))
-	for i, hash := range hashes {
-		owners[i] = shardkey.Shard(hash, shards)
-	}
-	return owners, appendTargets(nil, slices.Clone(hashes), shards)
 }
 
 // typesOn returns the OIDs that a shard has for shard 0's types.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/shardkey"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -23,7 +24,7 @@ func (p *params) value(v *plan.Value) shardkey.Value {
 	switch {
 	case v.Param > 0:
 		i := v.Param - 1
-		return shardkey.Value{Data: p.values[i], Binary: p.valueFormats.binary(i), OID: p.typeOf(i)}
+		return shardkey.Value{Data: p.values[i], Binary: p.valueFormats.binary(i), OID: typeAt(p.keyTypes, i)}
 	case v.Null:
 		return shardkey.Value{}
 	case v.Text == "":
@@ -31,6 +32,18 @@ func (p *params) value(v *plan.Value) shardkey.Value {
 	}
 	// Nothing writes to a Value, and a copy would be the hot path's only allocation.
 	return shardkey.Value{Data: unsafe.Slice(unsafe.StringData(v.Text), len(v.Text)), OID: v.Type}
+}
+
+// keyType resolves a domain, unless it may round its values.
+func keyType(cat *catalog.Catalog, oid uint32) uint32 {
+	base := oid
+	for t := cat.TypeByOID(base); t != nil && t.Kind == catalog.Domain; t = cat.TypeByOID(base) {
+		base = t.Element
+	}
+	if base == pgtype.NumericOID || base == pgtype.TimestampOID || base == pgtype.TimestamptzOID {
+		return oid
+	}
+	return base
 }
 
 // cast returns a value that a column would store as it stores v::to, if there is a simple one.

@@ -52,8 +52,8 @@ type job struct {
 	statement *Statement
 	// shape is nil if the statement needed no description.
 	shape *shape
-	// from and to bound the statement's parts.
-	from, to int
+	// from is the index of the statement's first part.
+	from int
 	// result combines the parts. It is nil if there is one, whose messages pass as they are.
 	result result
 	// rewritten says that the shards do not run the client's text.
@@ -174,18 +174,19 @@ func (r *Run) nextBatch() error {
 	r.clear()
 	pauses, continues := false, false
 	for r.unsent < len(r.statements) && len(r.parts) < maxBatchParts && !continues && !pauses {
-		j := job{statement: &r.statements[r.unsent], from: len(r.parts)}
-		added, err := r.add(&j)
-		if err != nil && len(r.jobs) == 0 {
+		n := len(r.jobs)
+		r.jobs = append(r.jobs, job{statement: &r.statements[r.unsent], from: len(r.parts)})
+		j := &r.jobs[n]
+		added, err := r.add(j, n == 0)
+		if err != nil && n == 0 {
 			return j.explain(err)
 		}
 		// A later statement's error will come again, after the results before it.
 		if err != nil || !added {
-			r.parts = r.parts[:j.from]
+			r.parts, r.jobs = r.parts[:j.from], slices.Delete(r.jobs, n, n+1)
 			break
 		}
-		j.to = len(r.parts)
-		r.jobs, r.unsent = append(r.jobs, j), r.unsent+1
+		r.unsent++
 		pauses, continues = j.statement.Pauses, j.continues
 	}
 	if len(r.parts) == 0 {
@@ -227,8 +228,8 @@ func (r *Run) clear() {
 }
 
 // add appends a statement's parts to the batch. It returns false if the statement must start a batch of its own.
-func (r *Run) add(j *job) (added bool, err error) {
-	s, first := j.statement, len(r.jobs) == 0
+func (r *Run) add(j *job, first bool) (added bool, err error) {
+	s := j.statement
 	var query *plan.Query
 	switch statement := s.Plan.Statement.(type) {
 	case *plan.Query:
@@ -267,7 +268,7 @@ func (r *Run) bind(j *job, first bool) (ready bool, err error) {
 	if len(r.params.values) < s.Plan.Params {
 		return false, sqlerr.New("42P02", "there is no parameter $%d", s.Plan.Params)
 	}
-	r.params.types = s.ParamTypes
+	r.params.types, r.params.keyTypes = s.ParamTypes, s.ParamTypes
 	if j.shape = knownShape(s.Plan, r.env.Catalog, s.ParamTypes); j.shape == nil {
 		// An untyped parameter takes its type from its first use, which need not be the key.
 		untyped := len(s.ParamTypes) < s.Plan.Params || slices.Contains(s.ParamTypes, 0)
@@ -287,7 +288,7 @@ func (r *Run) needShape(j *job, first bool) (ready bool, err error) {
 			return false, err
 		}
 	}
-	r.params.types = j.shape.ParamTypes
+	r.params.types, r.params.keyTypes = j.shape.ParamTypes, j.shape.keyTypes
 	j.describes = j.statement.RowDescription && j.shape.Row != nil
 	return true, nil
 }

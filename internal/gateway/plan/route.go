@@ -187,7 +187,8 @@ func (a *analysis) split(whole *Step) *Split {
 		a.assignedKeys(a.bound, q) != nil || a.traits(a.node).keyed != nil {
 		return nil
 	}
-	split := &Split{Blind: whole.Blind}
+	split := &Split{Blind: whole.Blind, Updates: insert.OnConflictClause.GetAction() == pg.OnConflictAction_ONCONFLICT_UPDATE}
+	split.Skips = insert.OnConflictClause != nil && (!split.Updates || insert.OnConflictClause.WhereClause != nil)
 	for _, expr := range insertedKeys(q) {
 		v, _ := a.value(expr)
 		split.Keys = append(split.Keys, Key{Value: v, Column: q.Target.Key().Type})

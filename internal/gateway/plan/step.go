@@ -142,6 +142,8 @@ type Split struct {
 	Keys []Key
 	// Blind is as for a Step.
 	Blind bool
+	// Skips says that ON CONFLICT may leave rows out of RETURNING, and Updates that it is DO UPDATE.
+	Skips, Updates bool
 
 	head, tail template
 	rows       []template

@@ -1,0 +1,133 @@
+package execute
+
+import (
+	"slices"
+
+	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shardkey"
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+// cachedShare is the most rows in a share that backends keep prepared. Larger ones are unlikely to recur.
+const cachedShare = 16
+
+// splitHashes returns the hash of each row's key, or nil if PostgreSQL must evaluate one.
+func (r *Run) splitHashes(split *plan.Split) []uint64 {
+	if split == nil {
+		return nil
+	}
+	hashes := make([]uint64, 0, len(split.Keys))
+	for i := range split.Keys {
+		var ok bool
+		if hashes, ok = r.params.appendHashes(hashes, &split.Keys[i]); !ok || len(hashes) != i+1 {
+			return nil
+		}
+	}
+	return hashes
+}
+
+// deal returns the shard of each hash, and the shards that have any.
+func deal(hashes []uint64, shards int) (owners []int, targets []target) {
+	owners = make([]int, len(hashes))
+	for i, hash := range hashes {
+		owners[i] = shardkey.Shard(hash, shards)
+	}
+	return owners, appendTargets(nil, slices.Clone(hashes), shards)
+}
+
+// addSplit appends an INSERT for each shard's rows or, if need be, for each run of consecutive rows on one shard.
+func (e *execution) addSplit() (*partSet, error) {
+	r, split := e.run, e.query.Split
+	owners, targets := deal(e.hashes, r.env.Catalog.Shards)
+	parts, byRuns := e.newParts(owners), e.needsRuns()
+	var shares [][]int
+	shareOf := map[int]int{}
+	for i, shard := range owners {
+		if _, ok := shareOf[shard]; !ok || byRuns && shard != owners[i-1] {
+			shareOf[shard], shares = len(shares), append(shares, nil)
+		}
+		shares[shareOf[shard]] = append(shares[shareOf[shard]], i)
+	}
+	if byRuns {
+		parts.owners = nil
+	}
+	// At READ COMMITTED, ON CONFLICT sees the latest rows whatever the snapshot.
+	step := plan.Step{Effect: e.query.Effect, Blind: split.Blind || byRuns && r.env.Txn.ReadsCommitted()}
+	for _, rows := range shares {
+		step.SQL, step.Args = split.Statement(rows)
+		s, err := e.statement(&step, nil, r.params.resultFormats)
+		if err != nil {
+			return nil, err
+		}
+		if len(rows) > cachedShare {
+			s.Options |= shardwire.Once
+		}
+		at, _ := slices.BinarySearchFunc(targets, owners[rows[0]], func(t target, shard int) int { return t.shard - shard })
+		e.addPart(parts, s, targets[at])
+	}
+	return parts, nil
+}
+
+// needsRuns reports whether RETURNING may skip rows, so that a shard's answer would not tell which are missing.
+// Rows with one key stay in one DO UPDATE all the same, since it must notice if it changes a row twice.
+func (e *execution) needsRuns() bool {
+	split := e.query.Split
+	if !split.Skips || e.job.shape.Row == nil {
+		return false
+	}
+	return !split.Updates || len(slices.Compact(slices.Sorted(slices.Values(e.hashes)))) == len(e.hashes)
+}
+
+// interleave puts the rows of RETURNING in the order in which their inputs were dealt out.
+type interleave struct {
+	parts *partSet
+	// byShard holds each shard's part and its unread messages.
+	byShard map[int]*cursor
+	// leftover is the part to drain once the owners are used up.
+	leftover int
+	out      []byte
+}
+
+type cursor struct {
+	part   int
+	unread []byte
+	ended  bool
+}
+
+func newInterleave(p *partSet) *interleave {
+	s := &interleave{parts: p, byShard: make(map[int]*cursor, p.to-p.from), leftover: p.from}
+	for i := p.from; i < p.to; i++ {
+		s.byShard[p.run.parts[i].Shard] = &cursor{part: i}
+	}
+	return s
+}
+
+func (s *interleave) next() ([]byte, error) {
+	p := s.parts
+	for s.out = s.out[:0]; len(s.out) < chunkSize && s.leftover < p.to; {
+		shard := p.run.parts[s.leftover].Shard
+		if len(p.owners) > 0 {
+			shard = p.owners[0]
+		}
+		m, err := s.message(s.byShard[shard])
+		switch s.out = append(s.out, m...); {
+		case err != nil:
+			return nil, err
+		case len(p.owners) > 0 && (m == nil || m.Type() == dataRow):
+			p.owners = p.owners[1:]
+		case m == nil:
+			s.leftover++
+		}
+	}
+	return nonEmpty(s.out), nil
+}
+
+func (s *interleave) message(c *cursor) (m pgwire.Message, err error) {
+	if len(c.unread) == 0 && !c.ended {
+		c.unread, err = s.parts.read(c.part)
+		c.ended = c.unread == nil
+	}
+	m, c.unread = pgwire.Cut(c.unread)
+	return m, err
+}
