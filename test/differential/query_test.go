@@ -104,8 +104,8 @@ func (g *generator) core(outer scope, kinds []*kind) query {
 		}
 		return g.expression(all, k)
 	}
+	var grouping string
 	if g.chance(30) {
-		var grouping string
 		grouping, q.sortable = g.grouping(own)
 		rest += grouping
 		item = func(k *kind) string {
@@ -125,7 +125,12 @@ func (g *generator) core(outer scope, kinds []*kind) query {
 	if q.sql = "SELECT "; g.chance(12) {
 		q.sql, q.sortable = "SELECT DISTINCT ", nil
 	}
-	q.sql += strings.Join(items, ", ") + rest
+	body := strings.Join(items, ", ") + rest
+	if strings.HasPrefix(grouping, " GROUP BY ROLLUP") || strings.HasPrefix(grouping, " GROUP BY CUBE") {
+		// Before version 18, PostgreSQL may forget that these make a column NULL when it sorts or removes duplicates.
+		body, q.sortable = "* FROM (SELECT "+body+" OFFSET 0) sets", nil
+	}
+	q.sql += body
 	return q
 }
 
