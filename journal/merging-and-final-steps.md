@@ -1,0 +1,44 @@
+# Merging and final steps
+
+## The problem
+
+A query across shards needs a last step over all their rows. An export needs it to stream: the first row at once, flat memory, millions of rows a second. An aggregate or a join needs it to be exactly PostgreSQL's, down to the scale of an average.
+
+## The split
+
+The gateway does only what needs no knowledge of SQL: concatenate, merge sorted streams, count rows for LIMIT, and frame COPY output. Everything else is a further statement that a shard's PostgreSQL runs over the gathered rows, which it gets as one `text[]` parameter for each column.
+
+These were set aside by reasoning, and not built:
+
+- **Aggregates in Go.** They would save one round trip. But `avg(numeric)`, collations and every user's aggregate would have to match PostgreSQL's, which is the second SQL engine that we do not want.
+- **Temporary tables for the gathered rows.** A transaction that has used one cannot be prepared, and each one writes to the catalog.
+
+The price is a limit: 64 MiB of gathered rows for a statement, 256 MiB for a gateway.
+
+## Merging
+
+Each row's sort columns become one byte string that orders as PostgreSQL does, and a tournament tree compares those strings, mostly by their first 16 bytes. The plain alternative decodes each column and keeps the shards in a binary heap. It is in commit `ffc9e83`, and handles only `bigint`.
+
+Million rows a second, for rows of about 100 bytes in memory, with a `bigint` key in text format. The two ran alternately on one core of a machine with a load average near 60.
+
+| | 8 shards | 64 shards |
+| --- | --- | --- |
+| byte strings, tournament tree | 28.1, 18.7, 18.0 | 7.6, 7.6, 8.2 |
+| decoded columns, binary heap | 16.1, 17.8, 16.5 | 5.2, 5.0, 6.2 |
+
+We expected the tree to be twice as fast, since it makes half the comparisons. At 8 shards the gap is within the noise in two runs of three, and at 64 it is about 1.4 times. It stays mainly because each type's order is one small encoder, which a test checks against PostgreSQL's `rank()`.
+
+On a real cluster the merge is not what bounds an export. With 8 shards on that same busy machine, 4 million rows took 0.9 s unordered, 1.2 s ordered and 0.8 s as COPY, with the first row within 10 ms. In a profile of the gateway, the merge took about a quarter of the CPU, and writing TLS records to the client took more. That is short of the goal of 10 million rows a second, and it has not been measured on a quiet machine.
+
+A merge hands on what it has before it waits for any shard, so a slow shard delays only the rows that sort after its own.
+
+## What went wrong
+
+- **Text does not always read back.** Under `DateStyle = SQL` a shard prints India's zone as `IST`, which the final step reads as Israel's: `max(at)` came out three and a half hours late. Switching the style for the gathering step would change the user's own casts to text within it, so such a statement is refused.
+- **The limit met a common statement.** `INSERT ... SELECT` from `generate_series` or another table is how people load test data, and 70 MiB of it was refused. A plain one now goes out in pieces of 8 MiB while its source is still being read. With RETURNING, DO UPDATE, triggers or a foreign key to itself, pieces would behave differently from one statement, so the limit remains.
+- **RETURNING after a split.** Taking one row from each row's shard in turn restores the order of VALUES, until ON CONFLICT skips a row, since the shard's answer does not say which. Such an INSERT now goes out as one statement for each run of consecutive rows on a shard.
+- **A cache of descriptions of its own** would have kept plans and their parse trees alive after the plan cache had dropped them. Descriptions now hang on their plan.
+
+## PostgreSQL as the judge
+
+The generator in `test/differential` was first run with PostgreSQL on both sides, under different planner settings, to show that its statements have one answer. That and the later runs found two cases where PostgreSQL 15 itself is wrong, which the generator now avoids: `FETCH FIRST ... WITH TIES` over a lone `min`, and DISTINCT over ROLLUP when WHERE fixes a grouped column.
