@@ -38,6 +38,7 @@ func TestStatements(t *testing.T) {
 	}
 	for _, shards := range []int{1, 3, 8} {
 		t.Run(fmt.Sprint(shards, "shards"), func(t *testing.T) {
+			t.Parallel()
 			c := cluster
 			if shards != 3 {
 				c = testcluster.Start(t, testcluster.Options{Shards: shards, Gateways: 1})
