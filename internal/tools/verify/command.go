@@ -25,14 +25,14 @@ import (
 )
 
 type options struct {
-	spec               local.Spec
-	dir, json          string
-	dsns, faults       []string
-	duration           time.Duration
-	count              int
-	clients, exporters int
-	seed               uint64
-	keep, sandboxed    bool
+	spec                    local.Spec
+	dir, json               string
+	dsns, faults            []string
+	duration                time.Duration
+	count                   int
+	clients, exporters      int
+	seed                    uint64
+	keep, strict, sandboxed bool
 
 	kinds    []faults.Kind
 	out, log io.Writer
@@ -83,6 +83,7 @@ Faults: ` + strings.Join(names, ", ") + ".",
 	f.StringArrayVar(&o.spec.GatewayFlags, "gateway-flag", nil, "a flag for the gateways, as --name=value")
 	f.StringVar(&o.dir, "dir", "", "make the cluster's own directory inside this `directory` (default: the temporary one)")
 	f.BoolVar(&o.keep, "keep", false, "keep the logs and the record even if every check passes")
+	f.BoolVar(&o.strict, "strict", false, "also fail the run for the strict-order check, which goes beyond the promises")
 	f.StringArrayVar(&o.dsns, "dsn", nil, "check a running database through this connection `string`, with no faults; may be repeated")
 	f.StringVar(&o.json, "json", "", "also write the report to this `file` as JSON")
 	f.BoolVar(&o.sandboxed, "sandboxed", false, "")

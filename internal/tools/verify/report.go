@@ -30,6 +30,8 @@ type Report struct {
 	// Faults is by kind.
 	Faults map[string]*FaultFigures `json:"faults"`
 	history.Verdict
+	// Notes are violations of what is not promised.
+	Notes []history.Violation `json:"notes"`
 }
 
 // FaultFigures describes the faults of one kind.
@@ -42,8 +44,17 @@ type FaultFigures struct {
 	Waits []float64 `json:"wait_seconds"`
 }
 
-func newReport(seed uint64, h *history.History, outage func(history.Fault) time.Duration) *Report {
+func newReport(seed uint64, h *history.History, outage func(history.Fault) time.Duration, strict bool) *Report {
 	r := &Report{Seed: seed, Transactions: len(h.Txns), Endings: map[string]int{}, Faults: map[string]*FaultFigures{}, Verdict: h.Check()}
+	all := r.Violations
+	r.Violations = nil
+	for _, violation := range all {
+		if violation.Check == history.StrictOrder && !strict {
+			r.Notes = append(r.Notes, violation)
+		} else {
+			r.Violations = append(r.Violations, violation)
+		}
+	}
 	for _, t := range h.Txns {
 		if t.Code != "" {
 			r.Endings[t.Code]++
@@ -119,6 +130,9 @@ func (r *Report) print(out io.Writer) {
 		fmt.Fprintf(w, "%s\t%d\t%d\t%s\n", promise.Check, r.Examined[promise.Check], r.Broken[promise.Check], promise.Text)
 	}
 	_ = w.Flush()
+	for _, note := range r.Notes {
+		fmt.Fprintf(out, "\nnote, %s: %s\n", note.Check, note.Evidence)
+	}
 	for _, violation := range r.Violations {
 		fmt.Fprintf(out, "\nBROKEN %s: %s\n", violation.Check, violation.Evidence)
 	}

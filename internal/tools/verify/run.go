@@ -114,7 +114,7 @@ func (o *options) judge(ctx context.Context, dir string, load *clients.Load, inj
 	if h.OutsideFaults = injector == nil; injector != nil {
 		h.Faults, h.Crashes, h.Stuck = injector.Faults, injector.Crashes, append(h.Stuck, injector.Stuck...)
 	}
-	report := newReport(o.seed, h, load.Outage)
+	report := newReport(o.seed, h, load.Outage, o.strict)
 	report.print(o.out)
 	if o.json != "" {
 		err = writeJSON(o.json, report)

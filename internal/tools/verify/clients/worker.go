@@ -127,7 +127,9 @@ func (w *worker) newTxn(kind string) *history.Txn {
 }
 
 func (w *worker) alone(kind string, statement *client.Statement, args ...int64) []step {
-	return []step{{txn: w.newTxn(kind), statement: statement, args: args, ends: true}}
+	t := w.newTxn(kind)
+	t.PerStatement = statement == readCell
+	return []step{{txn: t, statement: statement, args: args, ends: true}}
 }
 
 // cells picks so many cells, on different shards as far as there are shards.

@@ -20,6 +20,7 @@ const (
 	TornSum         Check = "torn-sum"
 	Snapshot        Check = "snapshot"
 	RealTime        Check = "real-time"
+	StrictOrder     Check = "strict-order"
 	Rows            Check = "rows"
 	Replay          Check = "replay"
 	NeedlessRestart Check = "needless-restart"
@@ -40,6 +41,7 @@ var Promises = []struct {
 	{TornSum, "a sum over all shards sees no part of a transfer"},
 	{Snapshot, "each snapshot is one moment of the whole cluster, and no update is lost"},
 	{RealTime, "a snapshot holds whatever had been acknowledged or seen before it began"},
+	{StrictOrder, "not promised: reads of one shard fit that same order in time"},
 	{Rows, "no row is repeated or skipped, and a result never ends well but short"},
 	{Replay, "a write takes effect once, and as its client saw it"},
 	{NeedlessRestart, "40001 comes only after a result, or after the time for silent retries"},

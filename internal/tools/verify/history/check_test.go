@@ -1,7 +1,7 @@
 package history
 
 import (
-	"strings"
+	"slices"
 	"testing"
 )
 
@@ -26,7 +26,7 @@ func TestEachCheckCatchesItsBugs(t *testing.T) {
 		DirtyRead:       {readsUncommitted, hidesOwnWrite},
 		TornSum:         {sumsShardByShard},
 		Snapshot:        {snapshotsOnArrival, overwritesNewer, revealsShardByShard},
-		RealTime:        {servesOldSnapshots},
+		RealTime:        {servesOldSnapshots, readsOldStandby},
 		Rows:            {repeatsRow, endsStreamEarly},
 		Replay:          {replaysAfterExposure, appliesTwice},
 		NeedlessRestart: {neverRetries},
@@ -36,7 +36,7 @@ func TestEachCheckCatchesItsBugs(t *testing.T) {
 		Recovery:        {leavesPrepared},
 	}
 	for _, promise := range Promises {
-		if len(bugs[promise.Check]) == 0 {
+		if len(bugs[promise.Check]) == 0 && promise.Check != StrictOrder { // which has a test of its own
 			t.Errorf("no bug is planted for %s", promise.Check)
 		}
 		for _, planted := range bugs[promise.Check] {
@@ -49,23 +49,42 @@ func TestEachCheckCatchesItsBugs(t *testing.T) {
 	}
 }
 
-// Neither read is wrong by itself. Only their order in time shows that half a commit was seen.
-func TestAReadMayNotLackWhatAnEarlierOneSaw(t *testing.T) {
-	read := func(n int64, at Time, cell Cell) *Txn {
-		return &Txn{N: n, Start: at, LastSent: at, End: at + 10, Outcome: Committed,
-			Statements: []Statement{{Sent: at, Answered: at + 10, Cells: []Cell{cell}, Rows: 1, Expected: 1, Complete: true}}}
+// reader reads the cells one after another, ten units of time apart.
+func reader(n int64, at Time, cells ...Cell) *Txn {
+	t := &Txn{N: n, Start: at, Outcome: Committed, PerStatement: len(cells) == 1}
+	for _, cell := range cells {
+		t.Statements = append(t.Statements, Statement{Sent: at, Answered: at + 10, Cells: []Cell{cell}, Rows: 1, Expected: 1, Complete: true})
+		t.LastSent, t.End, at = at, at+10, at+10
 	}
-	check := func(secondRead Time) Verdict {
-		transfer := &Txn{N: 1, Keys: []int64{0, 1}, End: 100, Outcome: Committed}
-		h := History{Txns: []*Txn{transfer, read(2, 20, Cell{0, 1, 1}), read(3, secondRead, Cell{Key: 1})}, Final: map[int64][]int64{0: {1}, 1: {1}}}
-		return h.Check()
+	return t
+}
+
+// broken checks readers beside one transfer, which writes cells 0 and 1 from time 0 to 100.
+func broken(readers ...*Txn) (checks []Check) {
+	transfer := &Txn{N: 1, Keys: []int64{0, 1}, End: 100, Outcome: Committed}
+	h := History{Txns: append(readers, transfer), Final: map[int64][]int64{0: {1}, 1: {1}}}
+	for _, violation := range h.Check().Violations {
+		checks = append(checks, violation.Check)
 	}
-	if overlapping := check(25); len(overlapping.Violations) > 0 {
-		t.Errorf("reads that overlap may come in either order: %v", overlapping.Violations)
-	}
-	later := check(40)
-	if len(later.Violations) != 1 || later.Violations[0].Check != RealTime ||
-		!strings.Contains(later.Violations[0].Evidence, "T2's snapshot comes before T3's snapshot") {
-		t.Errorf("got %v", later.Violations)
+	return checks
+}
+
+func TestOrderInTime(t *testing.T) {
+	sees, lacks, other := Cell{0, 1, 1}, Cell{Key: 1}, Cell{Key: 2}
+	for name, c := range map[string]struct {
+		readers []*Txn
+		want    []Check
+	}{
+		"reads that overlap come in either order":       {[]*Txn{reader(2, 20, sees), reader(3, 25, lacks)}, nil},
+		"a read lacks what an earlier one saw":          {[]*Txn{reader(2, 20, sees), reader(3, 40, lacks)}, []Check{RealTime}},
+		"a read lacks what an open transaction saw":     {[]*Txn{reader(2, 10, other, sees, other, other), reader(3, 35, lacks)}, []Check{RealTime}},
+		"a read lacks what was acknowledged":            {[]*Txn{reader(2, 110, lacks)}, []Check{RealTime}},
+		"a snapshot lacks what an older one will show":  {[]*Txn{reader(2, 10, other, other, other, sees), reader(3, 25, lacks, other)}, []Check{RealTime}},
+		"a lone read lacks what an older one will show": {[]*Txn{reader(2, 10, other, other, other, sees), reader(3, 25, lacks)}, []Check{StrictOrder}},
+		"a snapshot shows half a transfer":              {[]*Txn{reader(2, 20, sees, lacks)}, []Check{Snapshot}},
+	} {
+		if got := broken(c.readers...); !slices.Equal(got, c.want) {
+			t.Errorf("%s: broke %v, not %v", name, got, c.want)
+		}
 	}
 }

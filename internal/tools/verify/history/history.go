@@ -53,7 +53,7 @@ type Txn struct {
 	Kind       string `json:"kind"`
 	Gateway    int    `json:"gateway"`
 	Generation int64  `json:"generation"`
-	// PerStatement is READ COMMITTED, or a single-shard write in autocommit. Otherwise there is one snapshot.
+	// PerStatement is READ COMMITTED, or a single-shard statement in autocommit. Otherwise there is one snapshot.
 	PerStatement bool `json:"per_statement,omitempty"`
 	// Follows is the number of the transaction before it in one pipeline.
 	Follows int64 `json:"follows,omitempty"`

@@ -21,6 +21,7 @@ const (
 	snapshotsOnArrival   bug = "takes a new snapshot on each shard"
 	overwritesNewer      bug = "lets a write replace a version that its snapshot lacks"
 	servesOldSnapshots   bug = "starts a transaction on an old snapshot"
+	readsOldStandby      bug = "answers a lone read from a copy that lags"
 	revealsShardByShard  bug = "shows a commit on one shard before another"
 	replaysAfterExposure bug = "replays a transaction whose results have left"
 	appliesTwice         bug = "replays a transaction that had committed"
@@ -134,6 +135,9 @@ func (m *model) step(t *modelTxn) bool {
 func (m *model) read(t *modelTxn, key int64) Cell {
 	if writer := m.pending[key]; writer == t && !m.slips(hidesOwnWrite) || writer != nil && m.slips(readsUncommitted) {
 		return Cell{key, m.at(key, never).Version + 1, int32(writer.N)}
+	}
+	if t.PerStatement && len(t.Statements) == 0 && m.slips(readsOldStandby) {
+		return m.at(key, t.snapshot-time.Millisecond)
 	}
 	return m.at(key, t.snapshot)
 }

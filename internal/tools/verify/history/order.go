@@ -18,6 +18,11 @@ import (
 //
 // Under one snapshot a write also counts as reading the version that it
 // replaces, which rules out lost updates. The sequence exists unless these form a cycle.
+//
+// A read of one cell on a snapshot of its own is promised less. It must show
+// every commit that was acknowledged or seen before it began, but it does not ask
+// the oracle, so it may lack an unfinished commit that an older snapshot will
+// show. Only the StrictOrder check puts it after everything that was over.
 
 type reason byte
 
@@ -34,6 +39,8 @@ type event struct {
 	txn         *Txn
 	commit      bool
 	from, until Time
+	// lone marks a read of one cell on a snapshot of its own.
+	lone bool
 }
 
 type edge struct {
@@ -42,7 +49,7 @@ type edge struct {
 	cell     Cell
 }
 
-// graph's nodes are its events, followed by instants if there are edges in time.
+// graph's nodes are its events, followed by as many instants.
 type graph struct {
 	events  []event
 	edges   []edge
@@ -59,7 +66,7 @@ func (c *checker) checkOrder(txns []*Txn) {
 	keys := map[int64]bool{}
 	for _, t := range txns {
 		if c.tookEffect(t) {
-			g.commits[t.N] = g.add(event{t, true, t.LastSent, c.knownCommitted(t)})
+			g.commits[t.N] = g.add(event{txn: t, commit: true, from: t.LastSent, until: c.knownCommitted(t)})
 			for _, key := range t.Keys {
 				keys[key] = true
 			}
@@ -79,10 +86,16 @@ func (c *checker) checkOrder(txns []*Txn) {
 	}
 	c.Examined[Snapshot] += len(g.events) - len(g.commits)
 	c.Examined[RealTime] += len(g.events)
-	if cycle := findCycle(len(g.events), g.edges); cycle != nil {
-		c.broke(Snapshot, g.firstTxn(cycle), "%s", g.explain(cycle))
-	} else if cycle := findCycle(g.addTime(), g.edges); cycle != nil {
-		c.broke(RealTime, g.firstTxn(cycle), "%s", g.explain(cycle))
+	c.Examined[StrictOrder] += len(g.events)
+	// Each check adds edges to the one before, so a cycle is charged to the weakest that it breaks.
+	promised, strict := g.edgesInTime()
+	edges := g.edges
+	for i, check := range []Check{Snapshot, RealTime, StrictOrder} {
+		edges = append(edges, [][]edge{nil, promised, strict}[i]...)
+		if cycle := findCycle(2*len(g.events), edges); cycle != nil {
+			c.broke(check, g.firstTxn(cycle), "%s", g.explain(cycle))
+			return
+		}
 	}
 }
 
@@ -110,7 +123,7 @@ func (c *checker) addSnapshots(g *graph, t *Txn) {
 			if t.PerStatement {
 				from = s.Sent
 			}
-			snapshot := g.add(event{t, false, from, s.Answered})
+			snapshot := g.add(event{txn: t, from: from, until: s.Answered, lone: t.PerStatement && s.Expected == 1})
 			if hasPrevious {
 				g.edges = append(g.edges, edge{from: previous, to: snapshot, reason: inOrder})
 			}
@@ -128,6 +141,9 @@ func (c *checker) addSnapshots(g *graph, t *Txn) {
 			}
 			if commit, ok := g.commits[c.writer(cell.Key, cell.Version)]; ok {
 				g.edges = append(g.edges, edge{commit, previous, shown, cell})
+				if e := &g.events[commit]; s.Answered > e.from {
+					e.until = min(e.until, s.Answered) // a commit that has been seen is over
+				}
 			}
 			if commit, ok := g.commits[c.writer(cell.Key, cell.Version+1)]; ok && (!s.Write || !t.PerStatement) {
 				g.edges = append(g.edges, edge{previous, commit, lacked, cell})
@@ -139,9 +155,9 @@ func (c *checker) addSnapshots(g *graph, t *Txn) {
 	}
 }
 
-// addTime orders events that did not overlap, and returns the new number of nodes.
-// Going through a chain of instants takes three edges an event, not one for each pair.
-func (g *graph) addTime() (nodes int) {
+// edgesInTime orders events that did not overlap. Going through a chain of
+// instants takes three edges an event, not one for each pair.
+func (g *graph) edgesInTime() (promised, strict []edge) {
 	n := int32(len(g.events))
 	byEnd := make([]int32, n)
 	for i := range byEnd {
@@ -150,15 +166,23 @@ func (g *graph) addTime() (nodes int) {
 	slices.SortFunc(byEnd, func(a, b int32) int { return cmp.Compare(g.events[a].until, g.events[b].until) })
 	for i, e := range byEnd {
 		instant := n + int32(i)
-		g.edges = append(g.edges, edge{from: e, to: instant, reason: inTime})
+		promised = append(promised, edge{from: e, to: instant, reason: inTime})
 		if i > 0 {
-			g.edges = append(g.edges, edge{from: instant - 1, to: instant, reason: inTime})
+			promised = append(promised, edge{from: instant - 1, to: instant, reason: inTime})
 		}
-		if over := sort.Search(len(byEnd), func(j int) bool { return g.events[byEnd[j]].until >= g.events[e].from }); over > 0 {
-			g.edges = append(g.edges, edge{from: n + int32(over) - 1, to: e, reason: inTime})
+		over := sort.Search(len(byEnd), func(j int) bool { return g.events[byEnd[j]].until >= g.events[e].from })
+		if after := (edge{from: n + int32(over) - 1, to: e, reason: inTime}); over > 0 && g.events[e].lone {
+			strict = append(strict, after)
+		} else if over > 0 {
+			promised = append(promised, after)
 		}
 	}
-	return 2 * len(g.events)
+	for _, e := range g.edges {
+		if read := g.events[e.from]; e.reason == lacked && read.lone && g.events[e.to].until < read.from {
+			promised = append(promised, edge{from: e.to, to: e.from, reason: inTime})
+		}
+	}
+	return promised, strict
 }
 
 func (g *graph) firstTxn(cycle []edge) *Txn {
