@@ -1,0 +1,37 @@
+# Judging a history
+
+## What to record
+
+Transfers with a sum find torn reads and little else: a lost transfer keeps the sum, and so does a stale snapshot. Registers with a linearizability search do not scale to millions of multi-key transactions. So each write appends its transaction's number to a list in the row, as in Jepsen's Elle. Two changes made that cheap:
+
+- Reads return only the list's length and last entry. The whole lists are read once, at the end. That gives the order of versions even for writes whose reply was lost.
+- Every half second the load moves on to fresh rows, and no transaction spans two such generations. Lists stay short, and each generation is a small graph. 660,000 transactions were checked in a few seconds. The price is that a cycle through two generations is not seen, though it could only be made of edges in time and would be a very long one.
+
+The graph has a node for each snapshot and one for each commit, so snapshot isolation is plain acyclicity and write skew needs no special case. Real time adds a chain of instants. On one plain PostgreSQL, 27,000 transactions gave no cycle, which was the first test for false alarms.
+
+## The check that was too strict
+
+The first version put every snapshot into the order in time. Two runs of 116 faults, with 1.3 million transactions, each found one cycle. Both went through a READ COMMITTED read of one row. It lacked a commit that was still under way, and whose timestamp was below that of something already over.
+
+Nobody had seen that commit or been told of it, so no promise was broken. A single-shard read takes no tick, and closing the gap entirely would cost it one. The choices were to fail runs for something unpromised, to stop looking, or to keep the finding apart. Such reads are now held to exactly the promise: they must show whatever was acknowledged or seen before they began. To make up for that, a commit now counts as seen from the reply of any statement that showed it, and not just from a transaction's first. The full order is still checked, as `strict-order`.
+
+The same runs found a plain bug: killing a postmaster could give a reader PostgreSQL's 55000 from the snapshot import, where a restart was due.
+
+## Planted bugs
+
+A model database with 21 switchable bugs proves each check in a second. It cannot show that the *load* provokes a bug, so six are also planted in the real source, through `go build -overlay`. One run each:
+
+| bug | run | found |
+| --- | --- | --- |
+| no snapshot import | 2 s | 267 torn sums; a cycle in each generation |
+| a lookup says aborted without a fence | 3 s | 79 wrong lookups |
+| no silent retries | 3 s | 288 needless restarts |
+| participants roll back one commit in 40 | 3 s | 40 lost writes |
+| the last tick instead of a new one | 5 s | 10 real-time cycles |
+| commits do not wait for a standby | 2 faults | 58 lost writes |
+
+The last one taught the most. Four times isolating the primary from everyone found nothing, because a primary that cannot reach a gateway acknowledges nothing. It shows when the primary is cut off from its standbys alone. Three of my first attempts at these bugs never reached the checker: the start-up test of snapshot files, or the first DDL, failed before the load began.
+
+## Partitions
+
+Relaying every link through the tool would have needed no root, but it turns a refused connection into an accepted and closed one, and hides TCP's own back-off. Each node gets a network namespace instead, with the tool's as the router, and a partition is a `blackhole` rule there. Nodes then have addresses off loopback, so these runs also use the encrypted links of a real deployment.
