@@ -37,16 +37,21 @@ func (t *Txn) admit(b *Batch) error {
 	if b.Flags&shardwire.Bulk != 0 {
 		return nil // shards give transfers a share of their own
 	}
-	shards := make([]int, 0, 16)
+	shards, turns := make([]int, 0, 16), false
 	for i := range b.Statements {
-		shards = append(shards, b.Statements[i].Shard)
+		shards, turns = append(shards, b.Statements[i].Shard), turns || b.Statements[i].Turn != 0
 	}
 	t.atGate = true
-	verdict, err := gate.Enter(&t.place, shards)
-	if verdict == nil {
-		return err
+	if t.inConvoy = turns && b.spansShards(); t.inConvoy {
+		if err := t.awaitVerdict(t.manager.convoy.Enter(&t.convoyPlace, []int{0})); err != nil {
+			return err
+		}
 	}
-	for {
+	return t.awaitVerdict(gate.Enter(&t.place, shards))
+}
+
+func (t *Txn) awaitVerdict(verdict <-chan error, err error) error {
+	for verdict != nil {
 		select {
 		case err := <-verdict:
 			return err
@@ -56,12 +61,16 @@ func (t *Txn) admit(b *Batch) error {
 			}
 		}
 	}
+	return err
 }
 
 // leaveGate makes room for another new transaction.
 func (t *Txn) leaveGate() {
 	if t.atGate {
-		t.atGate = false
 		t.manager.config.Gate.Leave(&t.place)
 	}
+	if t.inConvoy {
+		t.manager.convoy.Leave(&t.convoyPlace)
+	}
+	t.atGate, t.inConvoy = false, false
 }

@@ -113,7 +113,7 @@ func (r *Run) fail(err error) {
 func (r *Run) stop(why error) {
 	r.err = cmp.Or(r.err, why)
 	r.discardAll()
-	if r.unheard > 0 {
+	if r.unheard > 0 && !IsRestart(r.err) {
 		r.txn.leaveGate()
 	}
 	for _, c := range r.calls {

@@ -17,6 +17,9 @@ import (
 // Commit ends the transaction. After an error, call Retry or Rollback.
 func (t *Txn) Commit() error {
 	err := t.commit()
+	if !IsRestart(err) {
+		t.leaveGate()
+	}
 	if err == nil {
 		t.carried = nil
 		t.manager.retries.earn()

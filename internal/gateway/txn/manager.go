@@ -23,9 +23,11 @@ type Config struct {
 
 // Manager is the gateway-wide part. It reports the oldest snapshot to the oracle.
 type Manager struct {
-	config  Config
-	hot     hotTurns
-	retries retryBudget
+	config     Config
+	convoy     *admit.Convoy
+	hot        hotTurns
+	collisions collisions
+	retries    retryBudget
 
 	commits, multiShardCommits, unknownCommits atomic.Int64
 	silentRetries, restartsSent, refused       atomic.Int64
@@ -37,7 +39,7 @@ type Manager struct {
 
 // NewManager returns a Manager.
 func NewManager(c Config) *Manager {
-	m := &Manager{config: c, txns: map[*Txn]struct{}{}}
+	m := &Manager{config: c, convoy: c.Gate.NewConvoy(), txns: map[*Txn]struct{}{}}
 	c.Oracle.ReportOldest(m.oldest)
 	_ = prometheus.Register(m) // it fails only for a process's second Manager
 	return m

@@ -35,14 +35,20 @@ func (t *Txn) Retry(cause error) error {
 		t.retryUntil = time.Now().Add(t.options.RetryTimeout)
 	}
 	if restart.cause != permanent && t.replayable() && time.Now().Before(t.retryUntil) {
+		if restart.cause != contention {
+			t.leaveGate()
+		}
 		if err := t.backOff(restart); err != nil && !IsRestart(err) {
+			t.leaveGate()
 			return err
 		} else if err == nil && (t.out == nil || t.out.Rewind()) {
 			t.manager.silentRetries.Add(1)
 			t.beginAttempt(txid.Attempt{ID: t.id.ID, N: t.id.N + 1})
+			t.contended = restart.cause == contention
 			return nil
 		}
 	}
+	t.leaveGate()
 	t.manager.restartsSent.Add(1)
 	t.restarted = t.Started()
 	return cause

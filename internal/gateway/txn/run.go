@@ -185,6 +185,7 @@ func (r *Run) concluded(c *call) {
 	}
 	r.results[c.last].ended = true
 	if r.running--; r.running == 0 && r.sent == len(r.results) {
+		r.txn.noteCollision(false)
 		r.deactivate()
 	}
 }

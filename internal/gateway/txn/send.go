@@ -251,7 +251,7 @@ func (r *Run) firstFlags(w *wave) (flags shardwire.Flags) {
 		flags = t.startingFlag()
 	}
 	// Waiting on several shards at once, in no order, is how batches deadlock.
-	if t.id.N == 0 && t.replayable() && r.spansShards() {
+	if t.id.N == 0 && t.replayable() && r.batch.spansShards() {
 		flags |= shardwire.NoWait
 	}
 	return flags
@@ -264,8 +264,8 @@ func (t *Txn) startingFlag() shardwire.Flags {
 	return 0
 }
 
-func (r *Run) spansShards() bool {
-	all := r.batch.Statements
+func (b *Batch) spansShards() bool {
+	all := b.Statements
 	return slices.ContainsFunc(all, func(s Statement) bool { return s.Shard != all[0].Shard })
 }
 

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -44,6 +45,29 @@ func (h *hotTurns) has(hash uint64, now time.Time) bool {
 	return slot>>16 == hash>>16 && second(now)-uint16(slot) <= hotFor
 }
 
+// collisions follows how often a first attempt on several shards finds a turn busy. When
+// conflicts are spread over many rows none of them is hot, yet trying first is a waste.
+type collisions struct{ level atomic.Int32 }
+
+const (
+	// A collision adds this much to the level and a clear run takes one off, so
+	// the level rises while more than one attempt in eight collides.
+	collisionWeight = 7
+	collisionsHigh  = 64
+	// sampleEvery is how many attempts there are for each that still tries first, to tell when that pays again.
+	sampleEvery = 16
+)
+
+func (c *collisions) note(collided bool) {
+	if level := c.level.Load(); collided && level < 2*collisionsHigh {
+		c.level.Add(collisionWeight)
+	} else if !collided && level > 0 {
+		c.level.Add(-1)
+	}
+}
+
+func (c *collisions) likely() bool { return c.level.Load() > collisionsHigh && rand.N(sampleEvery) > 0 }
+
 func (t *Txn) noteConflict(c *call) {
 	if c.done.Failure != shardwire.Conflict && !c.victim {
 		return
@@ -55,35 +79,78 @@ func (t *Txn) noteConflict(c *call) {
 	if hash != 0 {
 		t.manager.hot.add(hash, time.Now())
 	}
+	t.noteCollision(true)
 }
 
-// planTurns notes a batch's turns. If it opens a retry, or touches a hot turn, it takes them all now,
+func (t *Txn) noteCollision(collided bool) {
+	if t.gambling {
+		t.gambling = false
+		if t.manager.collisions.note(collided); !collided {
+			t.manager.convoy.Waited(0)
+		}
+	}
+}
+
+// planTurns notes a batch's turns. If it opens a retry, or is likely to conflict, it takes them all now,
 // one shard after another and before the snapshot. Then it can neither deadlock nor conflict over them.
 func (r *Run) planTurns() error {
 	t := r.txn
-	remembered, hot := len(t.turns), r.batch.TurnsFirst
+	remembered, first := len(t.turns), r.batch.TurnsFirst || t.id.N > 0
 	for i := range r.batch.Statements {
 		if s := &r.batch.Statements[i]; s.Turn != 0 && !s.describes() && len(t.savepoints) == 0 && len(t.turns) < maxTurns {
 			t.turns = append(t.turns, turn{s.Shard, s.Turn})
-			hot = hot || r.opens && t.manager.hot.has(s.Turn, t.startedAt)
+			first = first || r.opens && t.manager.hot.has(s.Turn, t.startedAt)
 		}
 	}
-	if !r.opens || len(t.turns) == 0 || t.id.N == 0 && !hot {
+	if !r.opens {
 		return nil
 	}
-	own := len(t.turns) - remembered
+	own, spans := len(t.turns)-remembered, r.batch.spansShards()
+	if !first && (own == 0 || !spans || !t.manager.collisions.likely()) {
+		t.gambling = own > 0 && spans
+		return nil
+	}
 	slices.SortFunc(t.turns, turn.compare)
-	if t.turns = slices.Compact(t.turns); len(t.turns) <= own && !r.spansShards() {
+	t.turns = slices.Compact(t.turns)
+	turns := r.addKeyTurns(t.turns)
+	if len(turns) == 0 || len(turns) == len(t.turns) && len(turns) <= own && !spans {
 		return nil // the shard queues the Request itself, and then moves the snapshot up
 	}
 	r.ordered = true
 	t.manager.orderedAttempts.Add(1)
-	return t.takeTurns(t.turns)
+	return t.takeTurns(turns)
+}
+
+// addKeyTurns gives the retry of a contended batch turns for its writes that name no single row: one for
+// each shard key or, where those are unknown, for the shard. They are coarser than the rows' locks, so only
+// a batch that commits may have them, as it cannot keep others waiting on its client.
+func (r *Run) addKeyTurns(turns []turn) []turn {
+	const wholeShard = 1
+	if !r.txn.contended || !r.batch.Commit {
+		return turns
+	}
+	turns = slices.Clone(turns)
+	for i := range r.batch.Statements {
+		s := &r.batch.Statements[i]
+		if s.Turn != 0 || s.Blind || onlyReads(&s.Statement) || len(turns) >= maxTurns {
+			continue
+		}
+		if s.Keys.All {
+			turns = append(turns, turn{s.Shard, wholeShard})
+		}
+		for _, key := range s.Keys.Hashes {
+			turns = append(turns, turn{s.Shard, key | wholeShard})
+		}
+	}
+	slices.SortFunc(turns, turn.compare)
+	return slices.Compact(turns)
 }
 
 func (t *Txn) takeTurns(sorted []turn) error {
+	var total, quickest time.Duration
+	trips := 0
 	for flags := t.startingFlag(); len(sorted) > 0; flags = 0 {
-		shard := sorted[0].shard
+		shard, began := sorted[0].shard, time.Now()
 		var hashes []uint64
 		for len(sorted) > 0 && sorted[0].shard == shard {
 			hashes, sorted = append(hashes, sorted[0].hash), sorted[1:]
@@ -95,6 +162,12 @@ func (t *Txn) takeTurns(sorted []turn) error {
 		if err != nil {
 			return err
 		}
+		took := time.Since(began)
+		total, quickest, trips = total+took, min(cmp.Or(quickest, took), took), trips+1
+	}
+	if t.inConvoy {
+		// The quickest trip stands for the network's share of each.
+		t.manager.convoy.Waited(total - time.Duration(trips)*quickest)
 	}
 	return nil
 }

@@ -76,8 +76,8 @@ type Txn struct {
 	// restarted says that the client was told to run this transaction again, so the next keeps its age.
 	restarted bool
 	// place is held, while atGate, until the first batch has been answered or has committed.
-	place  admit.Place
-	atGate bool
+	place, convoyPlace admit.Place
+	atGate, inConvoy   bool
 	attempt
 
 	// mu guards what links touch. The session's goroutine, their only writer, reads id, age and streams without it.
@@ -104,8 +104,12 @@ type attempt struct {
 	// commitTick was asked for after the client's COMMIT arrived.
 	commitTick timestamp.Timestamp
 	// carried is the call that took the commit along with its statements.
-	carried    *call
-	wrote      bool
+	carried *call
+	wrote   bool
+	// gambling says that the first batch went to several shards without taking its turns first.
+	gambling bool
+	// contended says that the attempt before this one ended in a conflict or a deadlock.
+	contended  bool
 	active     []*Run // those with work still on shards or unsent
 	savepoints []savepoint
 	lastSerial uint64
@@ -162,7 +166,7 @@ func (t *Txn) Record() { t.flags |= shardwire.Record }
 // Rollback ends the transaction, and does nothing if it has ended. It fails, with 08007,
 // only if a Batch that said Commit has or may have committed, and no error has said so yet.
 func (t *Txn) Rollback() error {
-	if t.doomed {
+	if t.leaveGate(); t.doomed {
 		return nil
 	}
 	return t.abandon(errEnded)
@@ -177,9 +181,11 @@ func (t *Txn) Close() {
 // fail marks the transaction as failed and returns the error to report. As in PostgreSQL,
 // its locks go at once unless a savepoint may bring it back.
 func (t *Txn) fail(cause error) error {
+	if !IsRestart(cause) {
+		t.leaveGate() // a retry keeps its place
+	}
 	if len(t.savepoints) > 0 && !IsRestart(cause) {
 		t.failure = cmp.Or(t.failure, cause)
-		t.leaveGate()
 		return cause
 	}
 	return cmp.Or(t.abandon(cause), cause)
@@ -201,6 +207,5 @@ func (t *Txn) abandon(cause error) error {
 		t.streams[len(t.streams)-1].close()
 	}
 	t.pinned.Store(0)
-	t.leaveGate()
 	return err
 }

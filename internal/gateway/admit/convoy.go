@@ -1,0 +1,45 @@
+package admit
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// longWait is a wait for turns that counts towards a convoy.
+	longWait = 25 * time.Millisecond
+	// convoyLevel is reached once long waits outnumber short ones by this many.
+	convoyLevel = 8
+	// convoyPatience multiplies the Gate's delay. These transactions wait for each other
+	// and not for capacity, so clients that merely take turns should not be refused.
+	convoyPatience = 10
+)
+
+// Convoy is a Gate of its own for first batches that want rows on several shards. Each of
+// those holds some turns while it waits for others, so past a point more of them only lengthen
+// the waits, while the backends see no queue. It has one shard, 0.
+type Convoy struct {
+	*Gate
+	level atomic.Int32
+}
+
+// NewConvoy returns the Convoy that goes with g.
+func (g *Gate) NewConvoy() *Convoy {
+	return &Convoy{Gate: NewGate(g.budget, 1, convoyPatience*g.maxDelay)}
+}
+
+// Waited reports how long one such batch waited for its turns. Only the majority counts,
+// so the waiters for one stuck row do not hold up everyone else.
+func (c *Convoy) Waited(wait time.Duration) {
+	level := c.level.Load()
+	if wait > longWait && level < 2*convoyLevel {
+		c.level.Add(1)
+	} else if wait <= longWait && level > 0 {
+		c.level.Add(-1)
+	}
+	if level >= convoyLevel {
+		c.Report(0, longWait)
+	} else {
+		c.Report(0, 0)
+	}
+}
