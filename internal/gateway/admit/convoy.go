@@ -7,7 +7,7 @@ import (
 
 const (
 	// longWait is a wait for turns that counts towards a convoy.
-	longWait = 25 * time.Millisecond
+	longWait = 50 * time.Millisecond
 	// convoyLevel is reached once long waits outnumber short ones by this many.
 	convoyLevel = 8
 	// convoyPatience multiplies the Gate's delay. These transactions wait for each other
@@ -25,7 +25,10 @@ type Convoy struct {
 
 // NewConvoy returns the Convoy that goes with g.
 func (g *Gate) NewConvoy() *Convoy {
-	return &Convoy{Gate: NewGate(g.budget, 1, convoyPatience*g.maxDelay)}
+	c := &Convoy{Gate: NewGate(g.budget, 1, convoyPatience*g.maxDelay)}
+	// A burst of them could take all of one shard's backends and wait for another's, so there are no leaps.
+	c.bounds, c.limit = bounds{floor: 32, rest: 32}, 32
+	return c
 }
 
 // Waited reports how long one such batch waited for its turns. Only the majority counts,

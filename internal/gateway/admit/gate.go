@@ -2,7 +2,8 @@
 //
 // Shards report how long work has queued for their backends. While such a queue stands, the
 // Gate lowers the number of transactions that may be in their first batch, and the rest wait
-// here, where they hold nothing. Those that would wait too long are refused at once.
+// here, where they hold nothing. Those that have waited too long are refused. Refusing on
+// arrival would be quicker, but clients then return so fast that refusals take all the CPU.
 //
 // Only that queueing delay leads to refusals. Slow statements and waits for locks do not, since
 // turning others away would not shorten them. Nor does a congested shard hold up a transaction
@@ -24,6 +25,9 @@ import (
 // DefaultMaxDelay is how long a new transaction may wait for a congested shard.
 const DefaultMaxDelay = 100 * time.Millisecond
 
+// burst is how many intervals of backlog refuse nothing, as when many clients meet cold backends.
+const burst = 12
+
 // The refusals.
 var (
 	ErrCongested = sqlerr.New(sqlerr.CodeOverloaded, "the cluster is overloaded, and the transaction was not started")
@@ -41,10 +45,10 @@ type Gate struct {
 	limiter
 	starting int
 	queue    []*Place
-	// passed counts the admissions of this interval, and rate is their recent mean.
-	passed  int
-	rate    float64
-	ticking bool
+	// busy says that a transaction came in this interval, and ticking that its end is scheduled.
+	busy, ticking bool
+	// backlogged is for how many intervals the queue was left waiting, less those in which it was not.
+	backlogged int
 }
 
 // Place is a transaction's place at the Gate, or past it. The zero value is neither.
@@ -59,7 +63,7 @@ type Place struct {
 func NewGate(budget *boundary.Budget, shards int, maxDelay time.Duration) *Gate {
 	return &Gate{
 		budget: budget, maxDelay: cmp.Or(maxDelay, DefaultMaxDelay), least: make([]atomic.Int64, shards),
-		limiter: limiter{limit: restLimit, congested: make([]int, shards)},
+		limiter: limiter{bounds: bounds{floor: 16, rest: 256, leaps: true}, limit: 256, congested: make([]int, shards)},
 	}
 }
 
@@ -85,33 +89,30 @@ func (g *Gate) AwaitRoom(ctx context.Context) error {
 	return nil
 }
 
-// Enter admits a transaction that starts on the given shards, refuses it, or returns a channel
-// that will do one or the other. Whatever happens, the caller must Leave.
-func (g *Gate) Enter(p *Place, shards []int) (<-chan error, error) {
+// Enter admits a transaction that starts on the given shards and returns nil, or returns a
+// channel that will admit or refuse it. Whatever happens, the caller must Leave.
+func (g *Gate) Enter(p *Place, shards []int) <-chan error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if !g.ticking {
+	if g.busy = true; !g.ticking {
 		g.ticking = true
 		time.AfterFunc(interval, g.tick)
 	}
 	switch {
 	case g.anyCongested && !slices.ContainsFunc(shards, func(shard int) bool { return g.congested[shard] > 0 }):
-		return nil, nil
+		return nil
 	case g.starting < g.limit && len(g.queue) == 0:
 		g.pass(p)
-		return nil, nil
-	case g.anyCongested && float64(len(g.queue)-minLimit) > g.rate*float64(g.maxDelay)/float64(interval):
-		return nil, ErrCongested
+		return nil
 	}
 	p.since, p.verdict = time.Now(), make(chan error, 1)
 	g.queue = append(g.queue, p)
-	return p.verdict, nil
+	return p.verdict
 }
 
 func (g *Gate) pass(p *Place) {
 	p.counted = true
 	g.starting++
-	g.passed++
 }
 
 // Leave gives up p, once the transaction's first batch has been answered or it no longer waits.
@@ -146,15 +147,18 @@ func (g *Gate) tick() {
 	defer g.mu.Unlock()
 	g.adjust(func(shard int) time.Duration { return time.Duration(g.least[shard].Swap(0) - 1) }, g.starting, len(g.queue) > 0)
 	g.serve()
-	// Enter's estimate is what refuses most; this catches those that it misjudged.
-	for g.anyCongested && len(g.queue) > 0 && time.Since(g.queue[0].since) > g.maxDelay*3/2 {
+	if len(g.queue) > 0 {
+		g.backlogged = min(g.backlogged+1, 2*burst)
+	} else {
+		g.backlogged = max(g.backlogged-1, 0)
+	}
+	for g.anyCongested && g.backlogged >= burst && len(g.queue) > 0 && time.Since(g.queue[0].since) > g.maxDelay {
 		g.answerFirst(ErrCongested)
 	}
-	g.rate += (float64(g.passed) - g.rate) / 4
-	if g.ticking = g.passed > 0 || len(g.queue) > 0 || g.anyCongested; g.ticking {
+	if g.ticking = g.busy || len(g.queue) > 0 || g.anyCongested || g.backlogged > 0; g.ticking {
 		time.AfterFunc(interval, g.tick)
 	}
-	g.passed = 0
+	g.busy = false
 }
 
 // State is what a Gate is doing.

@@ -28,8 +28,8 @@ func (s *shard) transact() {
 	var place Place
 	defer s.gate.Leave(&place)
 	began := time.Now()
-	verdict, err := s.gate.Enter(&place, []int{s.number})
-	if verdict != nil {
+	var err error
+	if verdict := s.gate.Enter(&place, []int{s.number}); verdict != nil {
 		err = <-verdict
 	}
 	if err == nil {
@@ -96,7 +96,7 @@ func TestOverloadKeepsGoodputAndLatency(t *testing.T) {
 				t.Errorf("the other shard had %d refused, and a p99 of %v", other.refused, p99)
 			}
 		})
-		if used, p99 := s.offer(3, 3*time.Second); used < 0.95 || p99 > 250*time.Millisecond || s.refused == 0 {
+		if used, p99 := s.offer(3, 20*time.Second); used < 0.95 || p99 > 250*time.Millisecond || s.refused == 0 {
 			t.Errorf("at three times its capacity: %.2f used, p99 %v, %d refused", used, p99, s.refused)
 		}
 		beside.Wait()

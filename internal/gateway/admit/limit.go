@@ -9,14 +9,19 @@ const (
 	interval = 25 * time.Millisecond
 	// memory is how many intervals a shard counts as congested after its queue last stood.
 	memory = 40
-
-	minLimit = 8
-	// restLimit is the least limit while no shard is congested, so that a burst is not held up.
-	restLimit = 512
 )
+
+// bounds say how a limit may move.
+type bounds struct {
+	// floor is the least limit, and rest the least while no shard is congested, so that a burst is not held up.
+	floor, rest int
+	// leaps lets the limit double while no shard is congested.
+	leaps bool
+}
 
 // limiter finds how many transactions may be starting at once. It has no clock and no lock.
 type limiter struct {
+	bounds
 	limit int
 	// congested is, by shard, for how many more intervals it counts as congested.
 	congested    []int
@@ -36,12 +41,12 @@ func (l *limiter) adjust(delay func(shard int) time.Duration, starting int, pres
 	}
 	switch {
 	case standing:
-		l.limit = max(min(l.limit, starting)*7/8, minLimit)
-	case l.anyCongested && pressed:
+		l.limit = max(min(l.limit, starting)*7/8, l.floor)
+	case pressed && (l.anyCongested || !l.leaps):
 		l.limit += l.limit/16 + 1
 	case pressed:
 		l.limit *= 2 // those starting wait for something other than capacity, such as locks
 	case !l.anyCongested:
-		l.limit = max(restLimit, min(l.limit, 2*starting))
+		l.limit = max(l.rest, min(l.limit, 2*starting))
 	}
 }

@@ -42,15 +42,14 @@ func (t *Txn) admit(b *Batch) error {
 		shards, turns = append(shards, b.Statements[i].Shard), turns || b.Statements[i].Turn != 0
 	}
 	t.atGate = true
-	if t.inConvoy = turns && b.spansShards(); t.inConvoy {
-		if err := t.awaitVerdict(t.manager.convoy.Enter(&t.convoyPlace, []int{0})); err != nil {
-			return err
-		}
+	if err := t.awaitVerdict(gate.Enter(&t.place, shards)); err != nil || !turns || !b.spansShards() {
+		return err
 	}
-	return t.awaitVerdict(gate.Enter(&t.place, shards))
+	t.inConvoy = true
+	return t.awaitVerdict(t.manager.convoy.Enter(&t.convoyPlace, []int{0}))
 }
 
-func (t *Txn) awaitVerdict(verdict <-chan error, err error) error {
+func (t *Txn) awaitVerdict(verdict <-chan error) error {
 	for verdict != nil {
 		select {
 		case err := <-verdict:
@@ -61,7 +60,7 @@ func (t *Txn) awaitVerdict(verdict <-chan error, err error) error {
 			}
 		}
 	}
-	return err
+	return nil
 }
 
 // leaveGate makes room for another new transaction.
