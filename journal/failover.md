@@ -28,7 +28,11 @@ The usual fence empties `primary_conninfo` and polls until no receiver runs and 
 
 The log solves a second problem. A standby takes no connections while its WAL ends inside a transaction that had over 64 subtransactions at the last checkpoint. After a power loss all three members can be in that state, with no primary to write the record that ends it. This was reproduced on 15 and 18. The node then gets the position from the control file after a clean stop, and promotes by signal.
 
-The cost is a dependence on about a dozen log messages, so the log's language and format are fixed. Tests run on 15 and 18; 16 and 17 have not been run.
+The cost is a dependence on about a dozen log messages, so the log's language and format are fixed. The tests have been run on 15, 16, 17 and 18.
+
+## Rewinding on PostgreSQL 15
+
+In a run of 38 mixed faults, four rewinds failed and fell back to a whole copy. `pg_rewind` 15 takes the target's timeline from its last checkpoint, and the checkpoint that follows a promotion is spread out, so a primary that failed within minutes had none on its own timeline. On 15 a new primary now asks for an immediate checkpoint once it serves. Later versions look at the recovery position too, and are spared that burst of writes.
 
 ## Timers
 

@@ -181,14 +181,15 @@ func (n *node) serve(ctx context.Context, group *errgroup.Group, task election.T
 			crashpoint.Reach("published")
 			n.handle(election.Serving{})
 			slog.Info("serving", "term", task.Term, "promotion", promoted, "barrier", barrier, "start", time.Since(began)-promoted-barrier)
-			n.reserveWAL(ctx, task.Term)
+			n.prepareForRejoins(ctx, task.Term)
 			return nil
 		})
 	}
 	return n.service.Serve(ctx, primary.Term{Number: task.Term, DataDir: n.postgres.DataDir(), Dial: n.postgres.Dial, Leased: leased, Ready: ready})
 }
 
-func (n *node) reserveWAL(ctx context.Context, term uint64) {
+// prepareForRejoins spares members a whole new copy where it can.
+func (n *node) prepareForRejoins(ctx context.Context, term uint64) {
 	for i := range n.size {
 		if i == n.id.Index {
 			continue
@@ -196,5 +197,9 @@ func (n *node) reserveWAL(ctx context.Context, term uint64) {
 		if err := n.postgres.Reserve(ctx, i, term); err != nil && ctx.Err() == nil {
 			slog.Warn("cannot keep WAL for a member", "member", n.peer(i).Name, "error", err)
 		}
+	}
+	// Before 16, pg_rewind takes a member's timeline from its last checkpoint, and so fails on one that has had none since the promotion.
+	if n.size > 1 && n.postgres.Install.Version < 16 {
+		_ = n.postgres.Checkpoint(ctx)
 	}
 }

@@ -90,8 +90,11 @@ func (s *scene) switchTo(n health.Node) error {
 
 // diverge kills the primary when it holds commits that no standby got, and returns once another serves.
 func (s *scene) diverge() {
+	conn := cluster.Connect(s.t, 0)
 	signal(syscall.SIGSTOP, s.first, s.second)
-	time.Sleep(200 * time.Millisecond)
+	// The load's own commits may all have reached a standby just before it stopped.
+	s.clients.Go(func() { s.step(conn) })
+	time.Sleep(300 * time.Millisecond)
 	s.killPrimary()
 	signal(syscall.SIGKILL, s.first, s.second)
 	s.awaitCommits()
