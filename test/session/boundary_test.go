@@ -167,8 +167,9 @@ var boundaryCases = map[string]func(*testing.T, *stage){
 		s.wantCounts(0, 1)
 	},
 	"after a reader's rows have waited": func(_ *testing.T, s *stage) {
-		s.send("Q select n from rivalry where k = 2; select pg_sleep(1.5) from rivalry where k = 2; set local work_mem = 64; " + contested)
-		s.until("D 0") // before the batch can end, since the rival still holds its row
+		s.send("Q reset statement_timeout", "Q select n from rivalry where k = 2; select pg_sleep(1.5) from rivalry where k = 2; set local work_mem = 64; "+contested)
+		s.until("D 0")
+		s.watcher.want("t", "select query like '%%pg_sleep%%' from sluice.sessions where pid = %d", s.pid)
 		s.conflict()
 		got := s.until("Z")
 		if !strings.HasPrefix(got[len(got)-2], restart) {

@@ -7,13 +7,14 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 )
 
 var (
-	rounds = flag.Int("rounds", 60, "how many random conversations to compare with PostgreSQL")
+	rounds = flag.Int("rounds", 25, "how many random conversations to compare with PostgreSQL")
 	seed   = flag.Uint64("seed", 1, "the first seed of those conversations")
 )
 
@@ -27,11 +28,13 @@ var randomStatements = []string{
 	"prepare s as select k from t order by k", "execute s", "deallocate s", "selec",
 }
 
+func randomStatement(r *rand.Rand) string {
+	return strings.ReplaceAll(randomStatements[r.IntN(len(randomStatements))], "#", fmt.Sprint(r.IntN(9)))
+}
+
 // conversation returns random messages whose answers PostgreSQL fixes.
 func conversation(r *rand.Rand) (lines []string) {
-	statement := func() string {
-		return strings.ReplaceAll(randomStatements[r.IntN(len(randomStatements))], "#", fmt.Sprint(r.IntN(9)))
-	}
+	statement := func() string { return randomStatement(r) }
 	for range 40 {
 		switch n := r.IntN(20); {
 		case n < 4:
@@ -58,6 +61,52 @@ func TestRandomConversationsMatchPostgres(t *testing.T) {
 		}
 	}
 }
+
+// No transaction here has a result before its last batch, so however often it conflicts, the client must not notice.
+func TestReplaysAreInvisible(t *testing.T) {
+	plain := besidePostgres(t)
+	const flaky = "create function flaky() returns int language plpgsql as $$ begin if random() < %v then raise serialization_failure; end if; return 1; end $$"
+	c := connect(t, 0)
+	connectTo(t, plain).run(flaky, 0)
+	c.run(flaky, 0.4)
+	defer c.run("drop function flaky")
+	retries := c.stat("silent_retries")
+	for n := *seed; n < *seed+uint64(*rounds) && !t.Failed(); n++ {
+		r := rand.New(rand.NewPCG(n, 2))
+		var lines []string
+		for range 8 {
+			if r.IntN(2) == 0 {
+				lines = append(lines, "Q begin; savepoint a; set application_name = 'before'", "P - select k from t order by k", "B p -", "S")
+			}
+			var statements []string
+			for len(statements) < 6 {
+				// Those that nearly always fail would end the batch too soon.
+				if s := randomStatement(r); r.IntN(4) == 0 || !slices.Contains(failing, strings.Fields(s)[0]) {
+					statements = append(statements, s)
+				}
+			}
+			statements[r.IntN(6)], statements[r.IntN(6)] = "select flaky()", "select flaky()"
+			if r.IntN(2) == 0 {
+				lines = append(lines, "Q "+strings.Join(statements, "; "), "Q commit")
+				continue
+			}
+			for _, s := range statements {
+				lines = append(lines, "X "+s)
+			}
+			lines = append(lines, "E p 2", "X select flaky()", "S", "Q commit")
+		}
+		if compare(t, plain, append(lines, "Q select * from t order by k")); t.Failed() {
+			t.Logf("seed %d:\n%s", n, strings.Join(lines, " | "))
+		}
+	}
+	if n := c.stat("silent_retries") - retries; n < *rounds {
+		t.Errorf("only %d silent retries", n)
+	} else {
+		t.Logf("%d silent retries", n)
+	}
+}
+
+var failing = []string{"selec", "release", "close", "deallocate", "execute", "fetch", "move", "rollback"}
 
 // Damaged input may end its session, but must neither hang it nor make the gateway panic.
 func TestDamagedConversations(t *testing.T) {

@@ -113,7 +113,7 @@ func (x *Executor) serverVersion(env *Env) (int64, error) {
 	if version := x.version.Load(); version != 0 {
 		return version, nil
 	}
-	rows, _, err := x.cluster.Read(env.Context, 0, shardwire.Request{Statements: []shardwire.Statement{{SQL: "SHOW server_version_num"}}})
+	rows, _, err := x.cluster.ReadWithin(env.Context, env.Patience, 0, shardwire.Request{Statements: []shardwire.Statement{{SQL: "SHOW server_version_num"}}})
 	if err != nil {
 		return 0, err
 	}

@@ -110,7 +110,7 @@ func describedSQL(p *plan.Plan) string {
 func (x *Executor) describe(env *Env, sql string, declared []uint32) (Description, error) {
 	statement := shardwire.Statement{SQL: sql, ParamTypes: declared, Options: shardwire.Describe}
 	if !env.Txn.Started() {
-		rows, _, err := x.cluster.Read(env.Context, 0, shardwire.Request{
+		rows, _, err := x.cluster.ReadWithin(env.Context, env.Patience, 0, shardwire.Request{
 			Role: env.Role, Settings: env.Settings, Schema: env.Catalog.Version, Statements: []shardwire.Statement{statement},
 		})
 		if err != nil {

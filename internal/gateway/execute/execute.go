@@ -50,6 +50,8 @@ type Env struct {
 	Role     string
 	Settings shardwire.Settings
 	Context  context.Context
+	// Patience is how long that may wait for shard 0 to serve.
+	Patience time.Duration
 	Host     Host
 
 	// near is one more than the shard last used alone, or zero.

@@ -270,11 +270,6 @@ func (s *session) inspect(now time.Time) {
 	}
 }
 
-// wait returns the context for work outside the transaction that may have to wait for a shard.
-func (s *session) wait() (context.Context, context.CancelFunc) {
-	return context.WithTimeoutCause(s.env.Context, max(s.settings.Current.RetryTimeout, time.Second), sqlerr.Restart("a shard is unavailable"))
-}
-
 // why returns the reason that ctx ended, if err is due to that.
 func why(ctx context.Context, err error) error {
 	if err != nil && ctx.Err() != nil {

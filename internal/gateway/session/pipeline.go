@@ -202,6 +202,8 @@ func (s *session) runSome(steps []step, alone, thenCommit bool) (done int, err e
 		w.batch = append(w.batch, steps[i].portal.work(steps[i].describe))
 	}
 	n := len(w.batch)
+	// A timeout is for each statement, and a reader's rows must not wait on a shard behind a slow one.
+	s.txn.SetPrompt(n > 1 && (s.settings.Current.StatementTimeout > 0 || s.tx.writes == 0))
 	run := s.server.executor.Start(&s.env, w.batch, thenCommit && n == len(steps))
 	done, err = s.relay(run, steps[:n])
 	s.copying = false

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"context"
 	"errors"
 
 	"github.com/sluicedb/sluice/internal/catalog"
@@ -54,14 +53,8 @@ func (s *session) describeOnShard(st *statement) ([]uint32, pgwire.Message, erro
 			}
 		}
 		s.join(s.level())
-	} else {
-		if !s.inTxn {
-			s.txn.Begin(txn.Options{}) // or the executor would ask through the transaction that has ended
-		}
-		ctx, cancel := s.wait()
-		defer cancel()
-		defer func(own context.Context) { s.env.Context = own }(s.env.Context)
-		s.env.Context = ctx
+	} else if !s.inTxn {
+		s.txn.Begin(txn.Options{}) // or the executor would ask through the transaction that has ended
 	}
 	s.startStatement(st.text)
 	d, err := s.server.executor.Describe(&s.env, st.plan, st.types)
@@ -73,10 +66,9 @@ func (s *session) describeOnShard(st *statement) ([]uint32, pgwire.Message, erro
 
 // ask runs a statement on shard 0, outside the transaction, and rolls it back.
 func (s *session) ask(v *settings.Values, st shardwire.Statement) ([]byte, error) {
-	ctx, cancel := s.wait()
-	defer cancel()
-	messages, _, err := s.server.config.Shards.Read(ctx, 0, shardwire.Request{Role: s.user, Settings: v.Backend, Statements: []shardwire.Statement{st}})
-	return messages, why(ctx, err)
+	request := shardwire.Request{Role: s.user, Settings: v.Backend, Statements: []shardwire.Statement{st}}
+	messages, _, err := s.server.config.Shards.ReadWithin(s.env.Context, s.env.Patience, 0, request)
+	return messages, why(s.env.Context, err)
 }
 
 // collect runs a statement in the transaction, for the gateway's own use, and returns all its messages.

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -124,7 +125,7 @@ func (s *session) adopt() {
 	if cat == nil {
 		cat = s.server.config.Schema.Current()
 	}
-	s.env.Catalog, s.env.Settings = cat, v.Backend
+	s.env.Catalog, s.env.Settings, s.env.Patience = cat, v.Backend, max(v.RetryTimeout, time.Second)
 	s.out.SetLimit(int64(v.ResultBuffer))
 
 	role, text := s.user, catalog.DefaultSearchPath
@@ -141,7 +142,7 @@ func (s *session) adopt() {
 
 // refresh adopts a catalog with all committed DDL, and reports whether that is another one.
 func (s *session) refresh() (changed bool, err error) {
-	ctx, cancel := s.wait()
+	ctx, cancel := context.WithTimeoutCause(s.env.Context, s.env.Patience, sqlerr.Restart("shard 0 is unavailable"))
 	defer cancel()
 	_, err = s.server.config.Schema.Refresh(ctx)
 	old := s.env.Catalog

@@ -83,9 +83,6 @@ func (s *session) join(level txn.Level) {
 	s.begun.Settings, s.begun.RetryTimeout = v.Backend, v.RetryTimeout
 	s.txn.SetSettings(v.Backend)
 	s.txn.SetRetryTimeout(v.RetryTimeout)
-	if v.StatementTimeout > 0 {
-		s.txn.Prompt()
-	}
 }
 
 // nextID moves on to the next transaction's id if this one's is spent.
@@ -171,7 +168,7 @@ func (s *session) abort(cause error) *sqlerr.Error {
 	}
 	inDoubt := func() bool { return tx.committing && e.Code == sqlerr.CodeUnknown }
 	if n := len(tx.savepoints); n > 0 && !tx.ending && !inDoubt() {
-		s.settings, tx.failed = tx.savepoints[n-1].settings, true
+		s.settings, tx.failed, tx.committing = tx.savepoints[n-1].settings, true, false
 		s.adopt()
 		return e
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"time"
 
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -24,9 +25,20 @@ var ErrStaleSchema = errors.New("the schema has changed")
 // a failover until ctx ends. The caller sets Statements and perhaps Role (empty is the
 // node's superuser), Settings and Schema; ErrStaleSchema reports another version than Schema.
 func (c *Cluster) Read(ctx context.Context, shard int, r shardwire.Request) (shardwire.Rows, uint64, error) {
+	return c.read(ctx, ctx, shard, r)
+}
+
+// ReadWithin is Read that waits no longer than patience for a shard to serve. Its statements may take longer.
+func (c *Cluster) ReadWithin(ctx context.Context, patience time.Duration, shard int, r shardwire.Request) (shardwire.Rows, uint64, error) {
+	waiting, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return c.read(ctx, waiting, shard, r)
+}
+
+func (c *Cluster) read(ctx, waiting context.Context, shard int, r shardwire.Request) (shardwire.Rows, uint64, error) {
 	r.Then, r.Attempt.Session = shardwire.Release, rand.Uint64()
 	var done shardwire.Done
-	err := c.persist(ctx, shard, func(l *Link) (err error) {
+	err := c.persist(waiting, shard, func(l *Link) (err error) {
 		r.Term, r.Clock = l.Term, c.Clock()
 		if done, err = readOnce(ctx, l, &r); err == nil && done.Failure > shardwire.StaleSchema {
 			err = fmt.Errorf("shard %d is unavailable: %s", shard, strings.TrimPrefix(sqlerr.Decode(done.Error).Message, sqlerr.Restart("").Message))

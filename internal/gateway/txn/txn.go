@@ -156,8 +156,12 @@ func (t *Txn) SetSettings(s shardwire.Settings) { t.options.Settings = s }
 // SetRetryTimeout changes Options.RetryTimeout for the rest of the attempt.
 func (t *Txn) SetRetryTimeout(d time.Duration) { t.options.RetryTimeout = max(d, 1) }
 
-// Prompt has the rest of the attempt's statements end one by one, so that each can be timed.
-func (t *Txn) Prompt() { t.flags |= shardwire.Prompt }
+// SetPrompt says whether shards report each later statement as it ends, in place of a whole Request's at once.
+func (t *Txn) SetPrompt(on bool) {
+	if t.flags &^= shardwire.Prompt; on {
+		t.flags |= shardwire.Prompt
+	}
+}
 
 // Record makes Commit write an outcome row even if no row was written. Call it before the Send of
 // any INSERT, UPDATE, DELETE, COPY FROM or DDL, and for sluice.transaction_id().

@@ -1,0 +1,87 @@
+package session
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestLosingAShard(t *testing.T) {
+	c := connect(t, 0)
+	c.run("create table crashing (k int primary key); select create_distributed_table('crashing', 'k')")
+	defer c.run("drop table crashing")
+	rows := func(from, to int) (lines []string) {
+		for k := from; k <= to; k++ {
+			lines = append(lines, fmt.Sprintf("d %0100d", k))
+		}
+		return lines
+	}
+	copying, exposed, idle := dial(t, cluster.DSNs()[0]), dial(t, cluster.DSNs()[0]), dial(t, cluster.DSNs()[0])
+	retries := c.stat("silent_retries")
+	copying.send("Q set sluice.retry_timeout = '1min'", "X copy crashing from stdin", "S")
+	copying.until("G")
+	copying.send(rows(1, 30_000)...) // more than the gateway gathers before it involves a shard
+	exposed.send("Q begin; savepoint a; insert into crashing select generate_series(-20, -1)")
+	exposed.until("Z T")
+	idle.send("Q begin")
+	idle.until("Z T")
+
+	if err := cluster.Kill(cluster.Primary(t, 1).Name); err != nil {
+		t.Fatal(err)
+	}
+	cluster.Heal(t)
+
+	// The COPY is replayed from its kept input, with no second CopyInResponse.
+	copying.send(append(rows(30_001, 31_000), "c", "S")...)
+	copying.expect("C COPY 31000", "Z I")
+	if c.stat("silent_retries") == retries {
+		t.Error("the COPY was not retried")
+	}
+	exposed.send("Q commit", "Q select count(*) from crashing")
+	exposed.expect(restart, "Z I", "T", "D 31000", "C SELECT 1", "Z I")
+	idle.send("Q select count(*) from crashing; commit")
+	idle.expect("T", "D 31000", "C SELECT 1", "C COMMIT", "Z I")
+}
+
+func TestRetryTimeoutBoundsEveryWait(t *testing.T) {
+	c := connect(t, 0)
+	c.run("create table stranded (k int); select create_distributed_table('stranded', 'k')")
+	defer c.run("drop table stranded")
+	defer cluster.Heal(t)
+	w := dial(t, cluster.DSNs()[0])
+	if err := cluster.Kill(cluster.Primary(t, 0).Name); err != nil {
+		t.Fatal(err)
+	}
+	w.send("Q set sluice.retry_timeout = 100")
+	w.until("Z")
+	for _, lines := range [][]string{
+		{"Q select k, count(*) from stranded group by k order by 2"},
+		{"P - select k + 1 from stranded", "S"},
+		{"Q copy stranded from stdin"},
+		{"Q set enable_sort = off"},
+		{"Q create table never (k int)"},
+	} {
+		w.send(lines...)
+		w.expect(restart, "Z I")
+	}
+	// A session can still begin, and use what needs no shard.
+	connect(t, 0).run("begin; select * from sluice.stats; commit")
+}
+
+// A replay that cannot repeat a reply that the client has must end in a restart, with the protocol in step.
+func TestReplayThatDiverges(t *testing.T) {
+	c := connect(t, 0)
+	c.run("create table diverging (k int); select create_distributed_table('diverging', 'k')")
+	defer c.run("drop table diverging")
+	w := dial(t, cluster.DSNs()[0])
+	w.send("X copy diverging from stdin", "S")
+	w.until("G")
+	for shard := range 3 { // which frees the COPY's locks
+		if err := cluster.Kill(cluster.Primary(t, shard).Name); err != nil {
+			t.Fatal(err)
+		}
+	}
+	cluster.Heal(t)
+	c.run("alter table diverging add column v text")
+	w.send("d 1", "d 2", "d 3", "c", "S", "Q select count(*) from diverging")
+	w.expect(restart, "Z I", "T", "D 0", "C SELECT 1", "Z I")
+}
