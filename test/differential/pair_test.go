@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/test/testcluster"
@@ -152,6 +153,10 @@ func (p *pair) run(conn *pgconn.PgConn, s statement) (a answer) {
 
 func (a *answer) read(r *pgconn.ResultReader) error {
 	for _, f := range r.FieldDescriptions() {
+		// PostgreSQL describes a portal after folding constants, and may then know a modifier that the statement lacks.
+		if f.DataTypeOID == pgtype.NumericOID {
+			f.TypeModifier = -1
+		}
 		// Users' types have other OIDs on each server.
 		a.columns += fmt.Sprintf("%s:%d:%d:%d ", f.Name, min(f.DataTypeOID, 16384), f.TypeModifier, f.Format)
 	}
