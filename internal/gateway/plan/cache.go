@@ -89,5 +89,17 @@ func (c *Cache) keep(e cached) {
 		}
 	}
 	g.plans.Store(e.plan.SQL, entries)
-	g.weight.Add(int64(1024 + 4*len(e.plan.SQL)))
+	g.weight.Add(int64(weight(e.plan)))
+}
+
+// weight estimates the bytes that a plan holds.
+func weight(p *Plan) int {
+	bytes := 1024 + 4*len(p.SQL)
+	if q, ok := p.Statement.(*Query); ok {
+		bytes += 256 * len(q.Whole.Route.Keys)
+	}
+	if _, ok := p.Statement.(*DDL); ok {
+		bytes += 64 * len(p.SQL) // its tree
+	}
+	return bytes
 }

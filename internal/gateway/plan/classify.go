@@ -17,6 +17,13 @@ import (
 // New plans one statement. Its errors are *sqlerr.Error.
 func New(cat *catalog.Catalog, path catalog.Path, sql string) (_ *Plan, err error) {
 	defer contain(&err)
+	s := source{catalog: cat, path: path, sql: sql, params: sqltext.Params(sql)}
+	if s.params > math.MaxUint16 {
+		return nil, sqlerr.New("42P02", "there is no parameter $%d", s.params)
+	}
+	if q := s.bulkInsert(); q != nil {
+		return &Plan{SQL: sql, Params: s.params, Statement: q}, nil
+	}
 	statements, err := sqltext.Parse(sql)
 	if err != nil {
 		return nil, err
@@ -26,10 +33,6 @@ func New(cat *catalog.Catalog, path catalog.Path, sql string) (_ *Plan, err erro
 	}
 	if len(statements) > 1 {
 		return nil, sqlerr.New("42601", "cannot insert multiple commands into a prepared statement")
-	}
-	s := source{catalog: cat, path: path, sql: sql, params: sqltext.Params(sql)}
-	if s.params > math.MaxUint16 {
-		return nil, sqlerr.New("42P02", "there is no parameter $%d", s.params)
 	}
 	statement, err := s.classify(statements[0].Stmt)
 	if err != nil {

@@ -11,6 +11,11 @@
 //
 // Each way gives the answer of one PostgreSQL that holds all the rows, or refuses with
 // SQLSTATE 0A000. Every expression is evaluated by PostgreSQL, never by the gateway.
+//
+// New classifies a statement (classify.go) and, for a query, finds the first two ways (query.go, route.go).
+// A builder makes the Program when it is first needed (spread.go). It tries strategies in turn (select.go,
+// cut.go, spreadwrite.go, rowwise.go), each of which picks a place for the statement
+// (place.go) and gathers what is missing there (gather.go). Package scope supplies the proofs.
 package plan
 
 import (

@@ -189,6 +189,8 @@ func (a *analysis) split(whole *Step) *Split {
 	}
 	split := &Split{Blind: whole.Blind, Updates: insert.OnConflictClause.GetAction() == pg.OnConflictAction_ONCONFLICT_UPDATE}
 	split.Skips = insert.OnConflictClause != nil && (!split.Updates || insert.OnConflictClause.WhereClause != nil)
+	width, _ := insertWidth(q)
+	split.keyItem = slices.Index(insertColumns(q, width), q.Target.Relation.KeyColumn())
 	for _, expr := range insertedKeys(q) {
 		v, _ := a.value(expr)
 		split.Keys = append(split.Keys, Key{Value: v, Column: q.Target.Key().Type})

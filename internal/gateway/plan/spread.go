@@ -67,6 +67,7 @@ type builder struct {
 	inputs map[string]*pg.SelectStmt
 	// collated says that some expression may have another collation than the default.
 	collated bool
+	rendered *rendering
 	names    int
 	attempts int
 }
@@ -95,11 +96,35 @@ func (b *builder) build(s source) error {
 	if err := b.survey(); err != nil {
 		return err
 	}
+	if !b.rewritten && copyOut == nil {
+		b.rendered = &rendering{Step: b.asWritten(), node: node}
+	}
 	want, err := b.describe(node)
 	if err != nil {
 		return err
 	}
-	f, err := b.plan(node, true)
+	err = b.finish(copyOut, want)
+	if isRefusal(err) && sqlerr.From(err).Code != sqlerr.CodeUnsupported {
+		// PostgreSQL took the client's statement, so the fault is in what it was turned into.
+		refusal := *errUnfit
+		refusal.Detail = "Its rewritten form failed: " + sqlerr.From(err).Message
+		return &refusal
+	}
+	return err
+}
+
+// asWritten returns the client's own text, which saves printing a statement that needs no change.
+func (b *builder) asWritten() *Step {
+	step := &Step{SQL: b.sql}
+	for i := range b.params {
+		step.Args = append(step.Args, Arg{Source: FromClient, Index: i})
+	}
+	return step
+}
+
+// finish plans the statement, and makes its last step give the client what it expects.
+func (b *builder) finish(copyOut *pg.CopyStmt, want []Column) error {
+	f, err := b.plan(b.node, true)
 	if err != nil {
 		return err
 	}
@@ -108,8 +133,8 @@ func (b *builder) build(s source) error {
 		return err
 	}
 	combined := last.Order != nil || last.Limit != nil || last.Offset != nil
-	if !b.rewritten && tree.Equal(f.node, node, nil) && (copyOut == nil || !combined) {
-		last.SQL, last.Verbatim, last.Args = s.sql, true, nil
+	if !b.rewritten && tree.Equal(f.node, b.node, nil) && (copyOut == nil || !combined) {
+		last.SQL, last.Verbatim, last.Args = b.sql, true, nil
 	} else if err := b.checkColumns(f, want); err != nil {
 		return err
 	}
@@ -186,7 +211,7 @@ func (b *builder) emit(f fragment) (*Step, error) {
 	if !f.scattered && b.joinCommit(f.node) {
 		b.rewritten = true
 	}
-	printed, err := b.print(b.withInputs(f.node))
+	printed, err := b.render(f.node)
 	if err != nil {
 		return nil, err
 	}
@@ -195,10 +220,32 @@ func (b *builder) emit(f fragment) (*Step, error) {
 	return step, nil
 }
 
+// rendering is a statement as SQL, with its columns once they are known.
+type rendering struct {
+	*Step
+	node    *pg.Node
+	columns []Column
+}
+
+// render remembers the last statement, which is often described and then emitted.
+func (b *builder) render(node *pg.Node) (*rendering, error) {
+	if b.rendered == nil || !tree.Equal(node, b.rendered.node, nil) {
+		step, err := b.print(b.withInputs(node))
+		if err != nil {
+			return nil, err
+		}
+		b.rendered = &rendering{Step: step, node: tree.Clone(node)}
+	}
+	return b.rendered, nil
+}
+
 func (b *builder) describe(node *pg.Node) ([]Column, error) {
-	step, err := b.print(b.withInputs(node))
+	step, err := b.render(node)
 	if err != nil {
 		return nil, err
+	}
+	if step.columns != nil {
+		return step.columns, nil
 	}
 	types := make([]uint32, len(step.Args))
 	for i, arg := range step.Args {
@@ -212,5 +259,6 @@ func (b *builder) describe(node *pg.Node) ([]Column, error) {
 		elsewhere.Position = 0
 		return nil, &elsewhere
 	}
-	return description.Columns, err
+	step.columns = description.Columns
+	return step.columns, err
 }

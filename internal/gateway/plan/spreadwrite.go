@@ -165,6 +165,14 @@ func (b *builder) typeValues(insert *pg.InsertStmt, columns []*catalog.Column) (
 			}
 		}
 	}
+	if len(rows) == 1 {
+		// A lone row of an INSERT may call functions that return sets, as other VALUES may not.
+		var targets []*pg.Node
+		for _, value := range rows[0].Items {
+			targets = append(targets, tree.Target("", value))
+		}
+		insert.SelectStmt = tree.Node(tree.Query(targets))
+	}
 	return columns, nil
 }
 

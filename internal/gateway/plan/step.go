@@ -147,6 +147,8 @@ type Split struct {
 
 	head, tail template
 	rows       []template
+	// keyItem is the key's position in a row.
+	keyItem int
 }
 
 // Describer describes a statement on shard 0, without running it.

@@ -28,8 +28,13 @@ INSERT INTO t (k, v) VALUES (1, 1), (2, 2), (14, 3) ON CONFLICT (k) DO UPDATE SE
 INSERT INTO t (k) VALUES (1), (15), (2), (16) ON CONFLICT DO NOTHING RETURNING k
 INSERT INTO t (k) VALUES (1), (2) ON CONFLICT (k) DO UPDATE SET v = (SELECT count(*) FROM u)
 refused: INSERT INTO t (k) VALUES (1), (2), (3), (4) ON CONFLICT (k) DO UPDATE SET k = t.k + 100
+ordered: INSERT INTO t (s, k) VALUES ('a', 501), ('''', -502), (NULL, '503'), ('),(', $1), ($2, 505.5), ('f'::text, '507'::bigint), ('g', 508::int), ('h', 509) RETURNING k, s, made = now() with 504|e
+ordered: INSERT INTO u VALUES (601, 1), (602, 1), (603, 1), (604, 1), (605, 1), (606, 1), (607, 1), (608, 1) RETURNING k
+error: INSERT INTO u VALUES (601, 2), (602, 2), (603, 2), (604, 2), (605, 2), (606, 2), (607, 2), (608, 'x')
+SELECT k FROM t WHERE k = -502 UNION ALL SELECT k FROM t WHERE k = 506 UNION ALL SELECT k FROM u WHERE k = 608
 INSERT INTO rounded VALUES (1.26, 1), (2.349, 2), (1 / 3.0, 3), (NULL, 4)
 INSERT INTO rounded (v) VALUES (5)
+INSERT INTO rounded VALUES (generate_series(7, 12), 6)
 INSERT INTO rounded SELECT k + 0.06, v FROM rounded
 SELECT v FROM rounded WHERE k = 1.3 UNION ALL SELECT v FROM rounded WHERE k = 0.4 UNION ALL SELECT v FROM rounded WHERE k IS NULL
 SELECT k, v, s FROM t
