@@ -63,6 +63,10 @@ func Connect(ctx context.Context, config *pgconn.Config) (*Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	// After a slow write pgconn leaves a goroutine reading, which would take the first reply.
+	if err := conn.SyncConn(ctx); err != nil {
+		return nil, errors.Join(err, conn.Close(ctx))
+	}
 	raw, err := conn.Hijack()
 	if err != nil {
 		return nil, errors.Join(err, conn.Close(ctx))

@@ -141,8 +141,7 @@ func (d *Dataset) load(ctx context.Context, env *Env, exists bool) error {
 
 func (d *Dataset) fill(ctx context.Context, env *Env) error {
 	bar := progressbar.NewOptions64(d.rows(), progressbar.OptionSetWriter(env.Log),
-		progressbar.OptionSetDescription("loading "+d.Name), progressbar.OptionThrottle(250*time.Millisecond),
-		progressbar.OptionShowIts(), progressbar.OptionSetItsString("rows"))
+		progressbar.OptionSetDescription("loading "+d.Name), progressbar.OptionThrottle(250*time.Millisecond), progressbar.OptionShowCount())
 	defer fmt.Fprintln(env.Log)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(max(copiers, 2*len(env.Servers)))

@@ -125,7 +125,7 @@ func (r *Report) printVerdict(w io.Writer, s *Summary) {
 	if len(r.Includes) < r.Processes {
 		fmt.Fprintf(w, "this covers %d of %d processes\n", len(r.Includes), r.Processes)
 	}
-	if max(s.Latency[singleShard].P99, s.Latency[multiShard].P99) > LatencyLimit {
+	if r.Offered > 0 && max(s.Latency[singleShard].P99, s.Latency[multiShard].P99) > LatencyLimit {
 		fmt.Fprintf(w, "p99 is over %.0f ms\n", float64(LatencyLimit))
 	}
 	if torn := r.Counts["torn_reads"]; torn > 0 {
