@@ -71,11 +71,11 @@ func (s source) bulkRows(t sqltext.Token) ([]bulkRow, sqltext.Token) {
 		}
 		var row bulkRow
 		for t = open; !s.is(t, ")"); {
-			item, ok := bulkItem{}, false
-			if item, t, ok = s.bulkItem(s.next(t)); !ok {
-				return nil, t
+			item, end, ok := s.bulkItem(s.next(t))
+			if !ok {
+				return nil, end
 			}
-			row.items = append(row.items, item)
+			row.items, t = append(row.items, item), end
 		}
 		if rows != nil && len(row.items) != len(rows[0].items) {
 			return nil, t

@@ -42,7 +42,7 @@ func (b *builder) newCut(p place) (*cut, error) {
 
 // ship returns the position of an expression among those that the shards return.
 func (c *cut) ship(expr *pg.Node) int {
-	i := slices.IndexFunc(c.shipped, func(other *pg.Node) bool { return c.place.bound.Same(expr, other) })
+	i := slices.IndexFunc(c.shipped, func(other *pg.Node) bool { return c.bound.Same(expr, other) })
 	if i < 0 {
 		i, c.shipped = len(c.shipped), append(c.shipped, tree.Detach(expr))
 	}
@@ -61,7 +61,7 @@ func (c *cut) move(expr *pg.Node, group bool) {
 
 // own returns the column of the query's own FROM clause that a node refers to, or nil.
 func (c *cut) own(n *pg.Node) *scope.Column {
-	if column := c.place.bound.Columns[n.GetColumnRef()]; column != nil && column.Source.Query == c.q {
+	if column := c.bound.Columns[n.GetColumnRef()]; column != nil && column.Source.Query == c.q {
 		return column
 	}
 	return nil
@@ -72,7 +72,7 @@ func (c *cut) walk(visit func(*pg.Node) bool) {
 	s := c.q.Select
 	parts := slices.Concat(s.TargetList, s.GroupClause, s.WindowClause, s.SortClause, s.DistinctClause, []*pg.Node{s.HavingClause})
 	tree.WalkAll(parts, func(n *pg.Node) bool {
-		_, namesOutput := c.place.bound.Positions[n]
+		_, namesOutput := c.bound.Positions[n]
 		return !namesOutput && visit(n)
 	})
 }
@@ -227,7 +227,7 @@ func (c *cut) finish() (fragment, error) {
 	c.part.WithClause, c.part.WhereClause, c.part.LockingClause = final.WithClause, final.WhereClause, final.LockingClause
 	c.part.GroupClause, c.part.HavingClause = c.keys, c.having
 	final.WithClause, final.FromClause, final.WhereClause, final.LockingClause = nil, nil, nil, nil
-	for _, cte := range c.place.bound.CTEs {
+	for _, cte := range c.bound.CTEs {
 		for _, use := range cte.Uses {
 			if cte.With == c.part.WithClause && tree.Any(final, func(n *pg.Node) bool { return n == use.Node }) {
 				return fragment{}, errUnfit
