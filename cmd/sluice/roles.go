@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -66,6 +69,9 @@ own PostgreSQL. To replace a lost member, start a node under that member's name.
 			return err
 		}
 		c.Name, c.Addr, c.ListenHost, c.Meta, c.Dir, c.Secret = n.name, n.addr, n.listenHost, n.metaAddrs, n.dir, n.secret
+		promauto.NewGauge(prometheus.GaugeOpts{
+			Name: "sluice_member_info", Help: "1, with the member's shard as a label.", ConstLabels: prometheus.Labels{"shard": strconv.Itoa(c.Shard)},
+		}).Set(1)
 		return n.runStateful(health.Shard, fmt.Sprint("shard ", c.Shard), func() error { return shard.Run(ctx, c) })
 	})
 	flags := cmd.Flags()

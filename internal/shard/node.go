@@ -175,6 +175,7 @@ func (n *node) observe() {
 		case <-ticker.C:
 			if full := n.postgres.Full(); n.full.Swap(full) != full {
 				slog.Warn("disk space changed", "nearly_full", full)
+				setFlag(diskFullGauge, full)
 				n.handle(election.DiskFull(full))
 			}
 		case <-n.ctx.Done():

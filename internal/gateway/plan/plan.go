@@ -23,6 +23,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/sluicedb/sluice/internal/gateway/meter"
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
@@ -36,6 +37,8 @@ type Plan struct {
 	Statement Statement
 	// Learned is for the executor, which keeps here what shards have said of the statement, for as long as the plan lives.
 	Learned atomic.Value
+	// Timed is where sessions sum the time that the statement takes.
+	Timed meter.Slot
 }
 
 // Statement is implemented by *Query, *CopyIn, *Explain and *DDL, which run on shards,

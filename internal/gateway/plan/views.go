@@ -4,7 +4,17 @@ import "github.com/jackc/pgx/v5/pgtype"
 
 // Views has the columns of the gateway's views in schema sluice, whose rows the session supplies.
 var Views = map[string][]Column{
-	"stats": {{"name", pgtype.TextOID}, {"value", pgtype.Int8OID}},
+	"stats":    {{"name", pgtype.TextOID}, {"value", pgtype.Int8OID}},
+	"latency":  {{"up_to_ms", pgtype.Float8OID}, {"transactions", pgtype.Int8OID}},
+	"restarts": {{"cause", pgtype.TextOID}, {"silent_retries", pgtype.Int8OID}, {"restarts_sent", pgtype.Int8OID}},
+	"statements": {
+		{"calls", pgtype.Int8OID}, {"failures", pgtype.Int8OID}, {"total_ms", pgtype.Float8OID}, {"mean_ms", pgtype.Float8OID},
+		{"max_ms", pgtype.Float8OID}, {"query", pgtype.TextOID},
+	},
+	"lock_waits": {
+		{"shard", pgtype.Int4OID}, {"transaction_id", pgtype.TextOID}, {"blocked_by", pgtype.TextOID}, {"kind", pgtype.TextOID},
+		{"waited_ms", pgtype.Float8OID}, {"query", pgtype.TextOID},
+	},
 	"sessions": {
 		{"pid", pgtype.Int4OID}, {"role", pgtype.TextOID}, {"application_name", pgtype.TextOID}, {"client_addr", pgtype.TextOID},
 		{"connected", pgtype.TimestamptzOID}, {"state", pgtype.TextOID}, {"state_change", pgtype.TimestamptzOID},

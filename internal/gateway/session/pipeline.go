@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/gateway/execute"
+	"github.com/sluicedb/sluice/internal/gateway/meter"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/sqltext"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
@@ -182,8 +183,11 @@ func (s *session) runSome(steps []step, alone, thenCommit bool) (done int, err e
 	} else {
 		s.join(s.level())
 	}
+	began := meter.Now()
 	if first.limit > 0 {
-		return 0, s.runLimited(first, thenCommit)
+		err := s.runLimited(first, thenCommit)
+		s.measure(first, began, err)
+		return 0, err
 	}
 
 	w := s.work
@@ -205,7 +209,7 @@ func (s *session) runSome(steps []step, alone, thenCommit bool) (done int, err e
 	// A timeout is for each statement, and a reader's rows must not wait on a shard behind a slow one.
 	s.txn.SetPrompt(n > 1 && (s.settings.Current.StatementTimeout > 0 || s.tx.writes == 0))
 	run := s.server.executor.Start(&s.env, w.batch, thenCommit && n == len(steps))
-	done, err = s.relay(run, steps[:n])
+	done, err = s.relay(run, steps[:n], began)
 	s.copying = false
 	if closeErr := run.Close(); err == nil {
 		err = closeErr
@@ -221,10 +225,13 @@ func (s *session) runSome(steps []step, alone, thenCommit bool) (done int, err e
 }
 
 // relay passes on the steps' results, up to the final message of the last.
-func (s *session) relay(run *execute.Run, steps []step) (done int, err error) {
+func (s *session) relay(run *execute.Run, steps []step, began time.Duration) (done int, err error) {
 	for {
 		current := &steps[done]
 		messages, last, err := run.Next()
+		if last || err != nil {
+			began = s.measure(current, began, err)
+		}
 		switch {
 		case err != nil:
 		case !last:

@@ -143,7 +143,7 @@ func (s *session) answer(p *portal, limit int, simple bool) error {
 		values = [][]any{{nil}}
 		values[0][0], err = s.call(p, kind)
 	case *plan.View:
-		values = s.viewRows(kind.Name)
+		values, err = s.viewRows(kind.Name)
 	}
 	var messages []byte
 	if err == nil {

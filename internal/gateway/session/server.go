@@ -23,6 +23,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
 	"github.com/sluicedb/sluice/internal/gateway/ddl"
 	"github.com/sluicedb/sluice/internal/gateway/execute"
+	"github.com/sluicedb/sluice/internal/gateway/meter"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/schema"
 	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
@@ -95,6 +96,7 @@ type Server struct {
 	ddl      *ddl.Runner
 	plans    plan.Cache
 	shaper   sqltext.Shaper
+	shapes   meter.Shapes
 	checker  settings.Checker
 	reading  frontend.Limits
 	// defaults are the backends' values of the statuses, by lower-case name.
@@ -240,7 +242,7 @@ func (srv *Server) stats() []txn.Stat {
 	}
 	srv.mu.Lock()
 	defer srv.mu.Unlock()
-	return append(stats, txn.Stat{Name: "sessions", Value: int64(len(srv.sessions))})
+	return append(stats, txn.Stat{Name: "sessions", Value: int64(len(srv.sessions))}, txn.Stat{Name: "committed_statements", Value: meter.CommittedStatements()})
 }
 
 // now returns the cluster's running time in seconds, as ids hold it.

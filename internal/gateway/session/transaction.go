@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/meter"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/session/settings"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
@@ -32,6 +33,8 @@ type transaction struct {
 	private *catalog.Catalog
 	// first is the catalog of the first statement, and committed the latest without its own DDL.
 	first, committed *catalog.Catalog
+	// statements counts those that have succeeded on the shards.
+	statements int
 	// writes counts the statements that may have written.
 	writes     int
 	savepoints []savepoint // shared with a checkpoint, so never changed in place
@@ -126,6 +129,9 @@ func (s *session) commit() error {
 	}
 	for _, p := range s.portals {
 		p.held = p.hold
+	}
+	if s.tx.statements > 0 {
+		meter.Committed(s.tx.statements, time.Since(s.tx.began))
 	}
 	s.settings.Commit()
 	s.end()

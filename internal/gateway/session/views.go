@@ -82,15 +82,30 @@ func (s *session) oversees(other *session) bool {
 	return s.path.role == operator || s.path.role == other.user
 }
 
-// view returns the rows of one of the gateway's views, by column name.
-func (s *session) view(name string) []map[string]any {
-	records := []map[string]any{}
-	if name == "stats" {
+// record is a row of one of the gateway's views, by column name.
+type record = map[string]any
+
+func (s *session) view(name string) (records []record, err error) {
+	switch name {
+	case "stats":
 		for _, stat := range s.server.stats() {
-			records = append(records, map[string]any{"name": stat.Name, "value": stat.Value})
+			records = append(records, record{"name": stat.Name, "value": stat.Value})
 		}
-		return records
+		return records, nil
+	case "latency":
+		return latencyView(), nil
+	case "restarts":
+		return s.restartsView(), nil
+	case "statements":
+		return s.statementsView()
+	case "lock_waits":
+		return s.lockWaitsView()
 	}
+	return s.sessionsView(name), nil
+}
+
+// sessionsView serves "sessions" and "transactions".
+func (s *session) sessionsView(name string) (records []record) {
 	for _, other := range s.server.all() {
 		other.monitor.mu.Lock()
 		a := other.monitor.activity
@@ -127,22 +142,30 @@ func shorten(query string) string {
 }
 
 // viewRows returns a view's rows with their values in the order of its columns.
-func (s *session) viewRows(name string) (values [][]any) {
-	for _, record := range s.view(name) {
+func (s *session) viewRows(name string) (values [][]any, err error) {
+	records, err := s.view(name)
+	for _, record := range records {
 		var row []any
 		for _, column := range plan.Views[name] {
 			row = append(row, record[column.Name])
 		}
 		values = append(values, row)
 	}
-	return values
+	return values, err
 }
 
 // host gives package execute what statements need of the session.
 type host struct{ *session }
 
-func (h host) View(name string) ([]byte, error) { return json.Marshal(h.view(name)) }
-func (h host) TransactionTime() time.Time       { return h.tx.began }
-func (h host) StatementTime() time.Time         { return h.work.arrived }
-func (h host) TransactionID() string            { return h.id.String() }
-func (h host) BackendPID() string               { return strconv.Itoa(int(h.key.PID)) }
+func (h host) View(name string) ([]byte, error) {
+	records, err := h.view(name)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(append([]record{}, records...)) // never null
+}
+
+func (h host) TransactionTime() time.Time { return h.tx.began }
+func (h host) StatementTime() time.Time   { return h.work.arrived }
+func (h host) TransactionID() string      { return h.id.String() }
+func (h host) BackendPID() string         { return strconv.Itoa(int(h.key.PID)) }

@@ -26,6 +26,7 @@ type restartError struct {
 	err   *sqlerr.Error
 	cause cause
 	shard int // the one to wait for, after an outage
+	label label
 }
 
 type cause byte
@@ -50,7 +51,7 @@ func finalRestart(reason string) error {
 }
 
 func shardLost(shard int, why any) error {
-	return &restartError{err: sqlerr.Restart(fmt.Sprintf("shard %d is unavailable: %v", shard, why)), cause: outage, shard: shard}
+	return &restartError{err: sqlerr.Restart(fmt.Sprintf("shard %d is unavailable: %v", shard, why)), cause: outage, shard: shard, label: labelUnavailable}
 }
 
 // IsRestart reports whether err is such an error.
@@ -96,10 +97,15 @@ func (c *call) explain() error {
 		if !c.victim || e.Code != sqlerr.CodeCanceled {
 			return &shardError{e, shard}
 		}
-		restart.err, restart.cause = sqlerr.Restart("deadlock detected"), contention
+		restart.err, restart.cause, restart.label = sqlerr.Restart("deadlock detected"), contention, labelDeadlock
 		m.deadlocks.Add(1)
 	case shardwire.Conflict:
-		restart.cause = contention
+		restart.cause, restart.label = contention, labelConflict
+		if strings.HasPrefix(reason, "deadlock") {
+			restart.label = labelDeadlock
+		}
+	case shardwire.SnapshotGone:
+		restart.label = labelSnapshot
 	case shardwire.Overloaded:
 		return m.countRefusal(sqlerr.New(sqlerr.CodeOverloaded, "shard %d is overloaded, and the transaction was not started", shard))
 	case shardwire.NotPrimary, shardwire.Unavailable, shardwire.Unknown:

@@ -190,11 +190,16 @@ func (t *Txn) resolve(home *stream) shardwire.Resolution {
 	crashpoint.Reach("gateway-commit-resolving")
 	ctx, cancel := context.WithTimeout(context.Background(), max(t.options.RetryTimeout, DefaultRetryTimeout))
 	defer cancel()
-	return t.manager.config.Shards.Settle(ctx, home.shard, home.term, t.id)
+	r := t.manager.config.Shards.Settle(ctx, home.shard, home.term, t.id)
+	if r.Fate != shardwire.Undecided {
+		settledCommit.Log(t.id.ID, "attempt", t.id.N, "home", home.shard, "committed", r.Fate == shardwire.Committed)
+	}
+	return r
 }
 
 func (t *Txn) unknown(home int) error {
 	t.manager.unknownCommits.Add(1)
+	unknownCommit.Log(t.id.ID, "attempt", t.id.N, "home", home)
 	return shards.UnknownOutcome(t.id.ID, "shard "+strconv.Itoa(home)+" did not answer the commit")
 }
 

@@ -30,8 +30,10 @@ type Manager struct {
 	retries    retryBudget
 
 	commits, multiShardCommits, unknownCommits atomic.Int64
-	silentRetries, restartsSent, refused       atomic.Int64
+	refused                                    atomic.Int64
 	deadlocks, orderedAttempts                 atomic.Int64
+
+	silentRetries, restartsSent byLabel
 
 	mu   sync.Mutex
 	txns map[*Txn]struct{}

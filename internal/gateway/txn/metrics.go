@@ -21,8 +21,8 @@ func (m *Manager) measures() []measure {
 		{"commits", "Commits of transactions that wrote.", counter, m.commits.Load()},
 		{"multi_shard_commits", "Those of them on several shards.", counter, m.multiShardCommits.Load()},
 		{"unknown_commits", "Commits whose home did not answer.", counter, m.unknownCommits.Load()},
-		{"silent_retries", "Attempts that were run again unseen.", counter, m.silentRetries.Load()},
-		{"restarts_sent", "Transactions that a client was told to restart.", counter, m.restartsSent.Load()},
+		{"silent_retries", "Attempts that were run again unseen.", counter, m.silentRetries.sum()},
+		{"restarts_sent", "Transactions that a client was told to restart.", counter, m.restartsSent.sum()},
 		{"deadlocks", "Victims of deadlocks across shards.", counter, m.deadlocks.Load()},
 		{"ordered_attempts", "Attempts that took their turns in order first.", counter, m.orderedAttempts.Load()},
 		{"refused", "Transactions refused for overload.", counter, m.refused.Load()},
@@ -54,5 +54,9 @@ func (m *Manager) Collect(out chan<- prometheus.Metric) {
 			name += "_total"
 		}
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, x.help, nil, nil), x.kind, float64(x.value))
+	}
+	for _, r := range m.Restarts() {
+		out <- prometheus.MustNewConstMetric(byCause, prometheus.CounterValue, float64(r.Silent), r.Cause, "silent")
+		out <- prometheus.MustNewConstMetric(byCause, prometheus.CounterValue, float64(r.Sent), r.Cause, "sent")
 	}
 }

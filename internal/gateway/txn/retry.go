@@ -42,14 +42,14 @@ func (t *Txn) Retry(cause error) error {
 			t.leaveGate()
 			return err
 		} else if err == nil && (t.out == nil || t.out.Rewind()) {
-			t.manager.silentRetries.Add(1)
+			t.manager.noteRetry(t.id, restart)
 			t.beginAttempt(txid.Attempt{ID: t.id.ID, N: t.id.N + 1})
 			t.contended = restart.cause == contention
 			return nil
 		}
 	}
 	t.leaveGate()
-	t.manager.restartsSent.Add(1)
+	t.manager.noteRestart(t.id, restart)
 	t.restarted = t.Started()
 	return cause
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/crashpoint"
+	"github.com/sluicedb/sluice/internal/notable"
 	"github.com/sluicedb/sluice/internal/shard/commit"
 	"github.com/sluicedb/sluice/internal/shard/snapshot"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -21,6 +22,8 @@ const (
 	// maxAbandoned bounds the attempts remembered as given up. A new term forgets them safely.
 	maxAbandoned = 1 << 22
 )
+
+var forcedResolution = notable.New(slog.LevelInfo, "a prepared transaction was resolved without its gateway")
 
 // prepare makes the branch durable without deciding it. Once b.gid is set, conclude must follow.
 func (b *branch) prepare(r *shardwire.Request) *failure {
@@ -137,8 +140,11 @@ func (b *branch) ask(force bool) bool {
 	resolutions.Inc()
 	var r shardwire.Resolution
 	if err := t.config.Dialer.Call(ctx, addr, shardwire.MethodResolve, q, &r); err != nil {
-		slog.Debug("the home did not answer", "transaction", b.gid.Attempt, "home", b.gid.Home, "error", err)
+		slog.Debug("the home did not answer", "transaction", b.gid.Attempt.ID.String(), "home", b.gid.Home, "error", err)
 		return false
+	}
+	if force {
+		forcedResolution.Log(q.Attempt.ID, "attempt", q.Attempt.N, "home", b.gid.Home, "committed", r.Fate == shardwire.Committed)
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()

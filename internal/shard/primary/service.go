@@ -19,6 +19,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/oracle"
 	"github.com/sluicedb/sluice/internal/meta/topology"
@@ -71,7 +73,9 @@ func New(config Config) *Service {
 	if config.MaxBackends == 0 {
 		config.MaxBackends = DefaultMaxBackends
 	}
-	return &Service{config: config}
+	s := &Service{config: config}
+	_ = prometheus.Register(s) // it fails only for a process's second Service
+	return s
 }
 
 var errNotPrimary = errors.New("this node is not the shard's primary")
@@ -87,6 +91,7 @@ func (s *Service) Register(mux *link.Mux) {
 		return &branch{t: t, stream: stream}
 	})
 	handleCall(s, mux, shardwire.MethodResolve, (*term).resolve)
+	handleCall(s, mux, shardwire.MethodActivity, (*term).activity)
 	handleCall(s, mux, shardwire.MethodLookup, func(t *term, _ context.Context, q shardwire.Lookup) (shardwire.Findings, error) {
 		return t.outcomes.Lookup(q)
 	})

@@ -18,9 +18,6 @@ type Stats struct {
 	BusyBackends    int `json:"busy_backends"`
 	AwaitingBackend int `json:"awaiting_backend"`
 	AwaitingTurn    int `json:"awaiting_turn"`
-	// HottestTurn is the row with the longest queue, and HottestStatement what its holder last ran.
-	HottestTurn      uint64 `json:"hottest_turn,omitempty"`
-	HottestStatement string `json:"hottest_statement,omitempty"`
 	// History counts the commits kept for building snapshots.
 	History int `json:"history"`
 }
@@ -44,14 +41,29 @@ func (s *Service) Stats() Stats {
 			}
 		}
 	}
-	longest := 0
-	for turn, waiting := range t.turns.Queues {
-		if stats.AwaitingTurn += waiting; waiting > longest {
-			longest, stats.HottestTurn = waiting, turn
-			stats.HottestStatement = statementFor(t.turns.Holder(turn).request, turn)
-		}
+	for _, waiting := range t.turns.Queues {
+		stats.AwaitingTurn += waiting
 	}
 	return stats
+}
+
+// Describe implements prometheus.Collector.
+func (s *Service) Describe(out chan<- *prometheus.Desc) { prometheus.DescribeByCollect(s, out) }
+
+// Collect implements prometheus.Collector.
+func (s *Service) Collect(out chan<- prometheus.Metric) {
+	gauge := func(name, help string, value int) {
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("sluice_shard_"+name, help, nil, nil), prometheus.GaugeValue, float64(value))
+	}
+	stats := s.Stats()
+	gauge("prepared", "Prepared transactions.", stats.Prepared)
+	gauge("in_doubt", "Transactions prepared for over a second.", stats.InDoubt)
+	gauge("branches", "Transactions with work open on this shard.", stats.Branches)
+	gauge("backends", "PostgreSQL backends open for clients.", stats.Backends)
+	gauge("busy_backends", "Those of them in use.", stats.BusyBackends)
+	gauge("awaiting_backend", "Transactions waiting for a backend.", stats.AwaitingBackend)
+	gauge("awaiting_turn", "Transactions queued for a row.", stats.AwaitingTurn)
+	gauge("history", "Commits remembered for building snapshots.", stats.History)
 }
 
 var (

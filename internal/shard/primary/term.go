@@ -48,6 +48,7 @@ type term struct {
 	ledger     *commit.Ledger
 	committing map[*commit.Entry]*branch
 	turns      *turns.Table[*branch]
+	heat       heat
 	branches   map[*branch]struct{}
 	holders    []*holder // oldest first
 	bare       int       // statements running outside a transaction block

@@ -40,10 +40,12 @@ func (b *branch) takeTurn(r *shardwire.Request, turn uint64) *failure {
 	case holder != nil && r.Flags&shardwire.NoWait != 0 && !b.mayAwait(holder):
 		f := fail(shardwire.Conflict, "a row is being changed by a concurrent transaction")
 		f.turn = turn
+		b.t.heat.collide(turn, r, holder.request)
 		return f
 	}
 	if !table.Take(turn, b) {
 		turnWaits.Inc()
+		b.t.heat.collide(turn, r, table.Holder(turn).request)
 		b.waits.turn = turn
 		defer func() { b.waits.turn = 0 }()
 		for table.Holder(turn) != b {
@@ -88,13 +90,4 @@ func (b *branch) returnTurn(turn uint64) {
 		b.turns = slices.Delete(b.turns, i, i+1)
 		b.leaveTurn(turn)
 	}
-}
-
-func statementFor(r *shardwire.Request, turn uint64) string {
-	for i := range r.Statements {
-		if r.Statements[i].Turn == turn {
-			return r.Statements[i].SQL
-		}
-	}
-	return ""
 }

@@ -1,0 +1,87 @@
+package session
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/gateway/meter"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// surveyLimit is how long sluice.lock_waits waits for the shards.
+const surveyLimit = 5 * time.Second
+
+// measure counts a statement that has run since the given meter.Now, and returns the present one.
+func (s *session) measure(st *step, since time.Duration, err error) time.Duration {
+	now, p := meter.Now(), st.portal.statement.plan
+	s.server.shapes.Record(&p.Timed, p.SQL, now-since, err != nil)
+	if err == nil {
+		s.tx.statements++
+	}
+	return now
+}
+
+func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
+
+func latencyView() (records []record) {
+	for _, b := range meter.Latency() {
+		r := record{"transactions": b.Count}
+		if !math.IsInf(b.UpTo, 1) {
+			r["up_to_ms"] = 1000 * b.UpTo
+		}
+		records = append(records, r)
+	}
+	return records
+}
+
+func (s *session) restartsView() (records []record) {
+	for _, r := range s.server.config.Txns.Restarts() {
+		records = append(records, record{"cause": r.Cause, "silent_retries": r.Silent, "restarts_sent": r.Sent})
+	}
+	return records
+}
+
+// needOperator guards the views that show all roles' statements.
+func (s *session) needOperator(view string) error {
+	if s.path.role != operator {
+		return sqlerr.New("42501", "permission denied for view %s", view)
+	}
+	return nil
+}
+
+func (s *session) statementsView() (records []record, err error) {
+	if err := s.needOperator("statements"); err != nil {
+		return nil, err
+	}
+	for _, t := range s.server.shapes.Timings() {
+		records = append(records, record{
+			"query": strings.ToValidUTF8(t.Text, ""), "calls": t.Calls, "failures": t.Failures, "total_ms": milliseconds(t.Total),
+			"mean_ms": milliseconds(t.Total / time.Duration(max(t.Calls, 1))), "max_ms": milliseconds(t.Longest),
+		})
+	}
+	return records, nil
+}
+
+func (s *session) lockWaitsView() (records []record, err error) {
+	if err := s.needOperator("lock_waits"); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(s.env.Context, surveyLimit)
+	defer cancel()
+	all, err := s.server.config.Shards.Survey(ctx)
+	if err != nil {
+		return nil, cmp.Or(context.Cause(s.env.Context), error(sqlerr.New("08006", "%v", err)))
+	}
+	for shard, activity := range all {
+		for _, w := range activity.Waits {
+			records = append(records, record{
+				"shard": int32(shard), "transaction_id": w.Waiter.String(), "blocked_by": w.Holder.String(),
+				"kind": w.Kind, "waited_ms": milliseconds(w.Waited), "query": shorten(w.SQL),
+			})
+		}
+	}
+	return records, nil
+}
