@@ -35,6 +35,7 @@ func rootCommand() *cobra.Command {
 		Short: "A SQL gateway in front of sharded PostgreSQL",
 		Example: `  sluice up        # start a cluster on this machine, and print how to connect
   sluice status    # see every node
+  sluice top       # watch it work
   sluice down      # stop it; the data stays`,
 		Version:       fmt.Sprintf("%s (link version %d, data format %d)", version(), link.Version, datadir.Format),
 		SilenceErrors: true,
@@ -52,7 +53,7 @@ func rootCommand() *cobra.Command {
 	}
 	group("A cluster on this machine:", upCommand(), downCommand())
 	group("One node of a cluster on many machines:", secretCommand(), metaCommand(), shardCommand(), gatewayCommand())
-	group("Any cluster:", statusCommand(), switchCommand(), forgetCommand())
+	group("Any cluster:", statusCommand(), topCommand(), switchCommand(), forgetCommand())
 	group("Load and check:", bench.Command(), verify.Command())
 	return root
 }

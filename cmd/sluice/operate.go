@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,6 +16,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shard"
 	"github.com/sluicedb/sluice/internal/tools/health"
 	"github.com/sluicedb/sluice/internal/tools/local"
+	"github.com/sluicedb/sluice/internal/tools/top"
 )
 
 const operationLimit = 30 * time.Second
@@ -26,8 +28,19 @@ type target struct {
 	secret    secret.Secret
 }
 
-// onTarget gives cmd the flags that name a cluster, and has it call run.
-func onTarget(cmd *cobra.Command, run func(ctx context.Context, t target, args []string) error) *cobra.Command {
+type operation func(ctx context.Context, t target, args []string) error
+
+// onTarget is withTarget for an operation that has operationLimit to finish.
+func onTarget(cmd *cobra.Command, run operation) *cobra.Command {
+	return withTarget(cmd, func(ctx context.Context, t target, args []string) error {
+		ctx, cancel := context.WithTimeout(ctx, operationLimit)
+		defer cancel()
+		return run(ctx, t, args)
+	})
+}
+
+// withTarget gives cmd the flags that name a cluster, and has it call run.
+func withTarget(cmd *cobra.Command, run operation) *cobra.Command {
 	var t target
 	dir := dirFlag(cmd)
 	cmd.Flags().StringSliceVar(&t.metaAddrs, "meta", nil, "the `addresses` of a cluster's meta nodes, in place of --dir")
@@ -48,9 +61,7 @@ func onTarget(cmd *cobra.Command, run func(ctx context.Context, t target, args [
 		if err != nil {
 			return err
 		}
-		ctx, cancel := context.WithTimeout(cmd.Context(), operationLimit)
-		defer cancel()
-		return run(ctx, t, args)
+		return run(cmd.Context(), t, args)
 	}
 	return configurable(cmd)
 }
@@ -89,6 +100,28 @@ func statusCommand() *cobra.Command {
 		encoder := json.NewEncoder(cmd.OutOrStdout())
 		encoder.SetIndent("", "  ")
 		return errors.Join(err, encoder.Encode(report))
+	})
+}
+
+func topCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "top",
+		Short: "Show goodput, latency, retries, hot keys and members, live",
+		Long: `Show what a cluster is doing, until Ctrl-C. It logs in to gateways as the role
+"sluice". If that role's password has been changed, put it in SLUICE_PASSWORD.`,
+		Example: `  sluice top
+  sluice top --config /etc/sluice/sluice.yaml --frames 1 --interval 10s`,
+		Args: cobra.NoArgs,
+	}
+	var c top.Config
+	cmd.Flags().DurationVar(&c.Interval, "interval", time.Second, "the time between frames")
+	cmd.Flags().IntVar(&c.Frames, "frames", 0, "print this many frames as plain text, and stop")
+	return withTarget(cmd, func(ctx context.Context, t target, _ []string) error {
+		if c.Interval < 100*time.Millisecond {
+			return errors.New("--interval must be at least 100ms")
+		}
+		c.Status, c.Secret, c.Password = t.status, t.secret, os.Getenv("SLUICE_PASSWORD")
+		return top.Run(ctx, c, os.Stdout)
 	})
 }
 
