@@ -5,8 +5,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-
-	"github.com/sluicedb/sluice/test/testcluster"
 )
 
 // restartGateway runs gateway 1 with other flags for one test.
@@ -70,11 +68,10 @@ func TestDraining(t *testing.T) {
 	c.want("{0}", "select array_agg(k) from drained")
 }
 
-// An id that waits for longer than outcomes are kept must still be usable, and known beforehand.
+// An unused id must not age, and its old spelling must still find the outcome.
 func TestIdleSessionsRenewTheirID(t *testing.T) {
-	short := testcluster.Start(t, testcluster.Options{Shards: 1, Gateways: 1, ShardFlags: []string{"--retention=5s"}, GatewayFlags: []string{"--retention=5s"}})
-	c := connectTo(t, short.DSNs()[0])
-	w := dial(t, short.DSNs()[0])
+	dsn := restartGateway(t, "--retention=5s")
+	c, w := connectTo(t, dsn), dial(t, dsn)
 	first := w.id
 	c.await("f", "select transaction_id = '%s' from sluice.sessions where pid = %d", first, w.pid)
 	w.send("Q select sluice.transaction_id()")

@@ -73,6 +73,7 @@ type Host interface {
 	// View returns the rows of one of the gateway's views, as a JSON array of objects.
 	View(name string) ([]byte, error)
 	BackendPID() string
+	Setting(name string) string
 	TransactionID() string
 	TransactionTime() time.Time
 	StatementTime() time.Time

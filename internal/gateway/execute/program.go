@@ -213,6 +213,8 @@ func (e *execution) argument(arg plan.Arg, tables []*table) (argument, error) {
 	case plan.FromView:
 		rows, err := env.Host.View(arg.View)
 		return argument{value: rows}, err
+	case plan.Setting:
+		return argument{value: []byte(env.Host.Setting(arg.View))}, nil
 	case plan.BackendPID:
 		return argument{value: []byte(env.Host.BackendPID())}, nil
 	case plan.TransactionTime:

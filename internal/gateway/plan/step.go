@@ -105,6 +105,8 @@ const (
 	TransactionID
 	// BackendPID is the process id that the client was given, as an integer.
 	BackendPID
+	// Setting is the value, as text, of the setting that View names, which backends are not given.
+	Setting
 )
 
 // Arg is one parameter of a Step. All but FromClient are cast in the SQL, so their types can be left open.

@@ -29,7 +29,7 @@ func (a *analysis) arg(number int) Arg {
 }
 
 // supply replaces with parameters what the gateway knows better than a backend: the time of the transaction,
-// its id, the session's pid and the gateway's views. It reports whether there was any.
+// its id, the session's pid, and the gateway's views and settings. It reports whether there was any.
 func (a *analysis) supply(node *pg.Node) (found bool) {
 	tree.Walk(node, func(n *pg.Node) bool {
 		if target := n.GetResTarget(); target.GetVal() != nil {
@@ -77,6 +77,11 @@ func (a *analysis) supplied(node *pg.Node) *pg.Node {
 		}
 	case *pg.Node_FuncCall:
 		switch name := tree.Builtin(node); {
+		case name == "current_setting" && len(n.FuncCall.Args) > 0:
+			v, _ := valueOf(n.FuncCall.Args[0])
+			if setting := strings.ToLower(v.Text); slices.Contains(gatewaySettings, setting) {
+				return tree.Expr("$1::text", a.param(Arg{Source: Setting, View: setting}))
+			}
 		case n.FuncCall.Args != nil || n.FuncCall.AggStar || n.FuncCall.Over != nil:
 		case name == "now", name == "transaction_timestamp":
 			return at(TransactionTime, "")
@@ -90,6 +95,13 @@ func (a *analysis) supplied(node *pg.Node) *pg.Node {
 		}
 	}
 	return nil
+}
+
+var gatewaySettings = []string{
+	"transaction_isolation", "transaction_read_only", "transaction_deferrable",
+	"default_transaction_isolation", "default_transaction_read_only", "default_transaction_deferrable",
+	"statement_timeout", "transaction_timeout", "idle_in_transaction_session_timeout", "idle_session_timeout",
+	"client_encoding", "sluice.result_buffer", "sluice.retry_timeout", "sluice.transaction_id",
 }
 
 var clockTypes = map[string]string{

@@ -139,6 +139,9 @@ func NewServer(ctx context.Context, config Config) (*Server, error) {
 	return srv, err
 }
 
+// since18 reports whether the shards run PostgreSQL 18 or later.
+func (srv *Server) since18() bool { return srv.defaults["server_version_num"] >= "180000" }
+
 func random() uint64 {
 	var b [8]byte
 	_, _ = rand.Read(b[:]) // documented never to fail

@@ -22,7 +22,7 @@ const idStatus = "sluice.transaction_id"
 var statuses = [...]string{
 	"application_name", "client_encoding", "DateStyle", "default_transaction_read_only", "in_hot_standby",
 	"integer_datetimes", "IntervalStyle", "is_superuser", "server_encoding", "server_version",
-	"session_authorization", "standard_conforming_strings", "TimeZone",
+	"session_authorization", "standard_conforming_strings", "TimeZone", "search_path",
 }
 
 func displayName(name string) string {
@@ -40,6 +40,9 @@ func (s *session) reportStatuses() {
 	if old, now := s.reported, s.settings.Current; old != now {
 		for _, status := range statuses {
 			name := strings.ToLower(status)
+			if name == "search_path" && !s.server.since18() {
+				continue
+			}
 			value, _ := s.known(now, name)
 			if old != nil {
 				if was, _ := s.known(old, name); was == value {

@@ -20,6 +20,8 @@ var errFailedBlock = sqlerr.New("25P02", "current transaction is aborted, comman
 type transaction struct {
 	// open is set by the first statement, block by BEGIN, and failed by an error in a block.
 	open, block, failed bool
+	// pipelined says that the running statement is not the first.
+	pipelined bool
 	// queried says that a statement has been given to the shards, so the modes are fixed.
 	queried bool
 	// committing says that a COMMIT may have gone to the shards with the statements
@@ -57,7 +59,7 @@ type savepoint struct {
 
 // open starts an implicit transaction if there is none.
 func (s *session) open() {
-	s.spent = true
+	s.spent, s.tx.pipelined = true, s.tx.open
 	if v := s.settings.Current; !s.tx.open {
 		s.tx = transaction{open: true, began: s.work.arrived, before: s.settings, serial: s.tx.serial, modes: modes{v.Isolation, v.ReadOnly, v.Deferrable}}
 	}
@@ -291,8 +293,11 @@ func (s *session) needBlock(command string) error {
 	return sqlerr.New("25P01", "%s can only be used in transaction blocks", command)
 }
 
-// inBlock reports whether the statement runs after BEGIN, or as one of several in a Query.
-func (s *session) inBlock() bool { return s.tx.block || s.script.several }
+// inBlock reports whether the statement runs after BEGIN, as one of several
+// in a Query or, from PostgreSQL 18 on, behind another in a pipeline.
+func (s *session) inBlock() bool {
+	return s.tx.block || s.script.several || s.tx.pipelined && s.server.since18()
+}
 
 func (s *session) savepoint(name string) error {
 	if err := s.needBlock("SAVEPOINT"); err != nil {

@@ -169,3 +169,8 @@ func (h host) TransactionTime() time.Time { return h.tx.began }
 func (h host) StatementTime() time.Time   { return h.work.arrived }
 func (h host) TransactionID() string      { return h.id.String() }
 func (h host) BackendPID() string         { return strconv.Itoa(int(h.key.PID)) }
+
+func (h host) Setting(name string) string {
+	value, _ := h.known(h.settings.Current, name)
+	return value
+}
