@@ -44,13 +44,13 @@ Rewritten trees go back to text through libpg_query's deparser. We parse its out
 
 The normaliser is fast enough, but it replaces constants wherever they stand and gives no values or types. We parse once for each family of statements, to learn where a parameter means the same, and from then on only lex.
 
-A constant becomes a parameter only after it has been seen to vary. With `status = 'open'` and `LIMIT 10` as parameters a prepared query over a partial index took 48 to 61 µs, against 36 to 42 µs with them left in (three alternating runs of `pgbench`). Two places looked safe and were not: `'1'` stored in an `interval hour` column is an hour as a literal but a second as a parameter, and `'now'` must stay visible so that copies of a reference table get one value.
+A constant becomes a parameter only after it has been seen to vary. With `status = 'open'` and `LIMIT 10` as parameters a prepared query over a partial index took 48 to 61 µs, against 36 to 42 µs with them left in (three alternating runs of `pgbench`). Three places looked safe and were not: a cast to a domain over `varchar(4)` cuts a literal short but rejects a parameter, `'1'` stored in an `interval hour` column is an hour as a literal but a second as a parameter, and `'now'` must stay visible so that copies of a reference table get one value.
 
 A bulk `INSERT` is too long to come twice. Parsing 5,000 rows made it take 165 to 176 ms, or 460 to 470 ms with a `now()` default, against 12 to 18 ms on plain PostgreSQL. If all rows are plain constants we now plan the first two and lex the rest: 63 to 65 ms for either.
 
 ## What the tests found
 
-Our own scripts found almost nothing, because they share their author's blind spots. The generator in `test/differential` found a crash on `UNION ALL` and two wrong answers, both in split aggregates: `count(DISTINCT 4)` counted the row that an empty shard returns, and `count(DISTINCT key)` was summed across `ROLLUP` groups that share keys. Running 23 of PostgreSQL's regression scripts on randomly placed tables, about 3,000 queries a run, found errors where there should be answers: a join alias with a column list, `SET (a, b) = ...`, and a set-returning function in `VALUES`. Two odd uses of grouping sets are still refused.
+Our own scripts found almost nothing, because they share their author's blind spots. The generator in `test/differential` found a crash on `UNION ALL` and two wrong answers, both in split aggregates: `count(DISTINCT 4)` counted the row that an empty shard returns, and `count(DISTINCT key)` was summed across `ROLLUP` groups that share keys. Running 33 of PostgreSQL's regression scripts on randomly placed tables found errors where there should be answers: that domain cast, a join alias with a column list, `SET (a, b) = ...`, and a set-returning function in `VALUES`. Two odd uses of grouping sets are still refused.
 
 ## Left undone
 

@@ -37,6 +37,9 @@ func (a *analysis) explicitDefault(r *catalog.Relation, c *catalog.Column) (*pg.
 // spellDefault replaces the keyword DEFAULT, if it must be.
 func (a *analysis) spellDefault(r *catalog.Relation, c *catalog.Column, keyword *pg.Node) error {
 	expr, err := a.explicitDefault(r, c)
+	if expr != nil && c.Identity == "a" {
+		return sqlerr.Unsupported("Insert a new row and delete the old one.", "cannot give the identity column %s of a %s a new value", c.Name, r.Kind)
+	}
 	if expr != nil {
 		keyword.Node, a.rewritten = expr.Node, true
 	}
@@ -122,6 +125,9 @@ func (a *analysis) fillDefaults(q *scope.Query, width int) error {
 	}
 	// A default is evaluated for each row that is inserted, so it goes outside DISTINCT and LIMIT.
 	from := insert.SelectStmt.GetSelectStmt()
+	if fillsParts(insert) {
+		return errFillsParts
+	}
 	if err := a.typeLiterals(q.Operands[0], given); err != nil {
 		return err
 	}
@@ -135,6 +141,13 @@ func (a *analysis) fillDefaults(q *scope.Query, width int) error {
 	insert.SelectStmt = tree.Node(outer)
 	return nil
 }
+
+// fillsParts reports whether an INSERT names elements or fields, whose types the catalog does not give.
+func fillsParts(insert *pg.InsertStmt) bool {
+	return slices.ContainsFunc(insert.Cols, func(n *pg.Node) bool { return n.GetResTarget().Indirection != nil })
+}
+
+var errFillsParts = sqlerr.Unsupported("Give whole columns their values.", "this INSERT cannot be rewritten for shards")
 
 // typeLiterals casts the literals and parameters in a query that feeds an INSERT. They would take
 // their types from its columns, but not once the query is a subquery.

@@ -112,8 +112,8 @@ func (b *builder) insertGathered(bound *scope.Statement) (fragment, error) {
 	insert := q.Write.GetInsertStmt()
 	width, _ := insertWidth(q)
 	columns := insertColumns(q, width)
-	if columns == nil || width == 0 || slices.ContainsFunc(insert.Cols, func(n *pg.Node) bool { return n.GetResTarget().Indirection != nil }) {
-		return fragment{}, sqlerr.Unsupported("Give whole columns their values.", "this INSERT cannot be sent to several shards")
+	if columns == nil || width == 0 || fillsParts(insert) {
+		return fragment{}, errFillsParts
 	}
 	var err error
 	if valuesOf(insert) != nil {

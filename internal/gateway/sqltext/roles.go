@@ -1,6 +1,10 @@
 package sqltext
 
-import pg "github.com/pganalyze/pg_query_go/v6"
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+)
 
 // role says whether a parameter can stand for a constant.
 type role byte
@@ -109,10 +113,10 @@ func (p places) expr(node *pg.Node, typed bool) {
 		// In "date '2020-01-01'" the grammar needs a literal.
 		c := n.TypeCast
 		if constant := c.Arg.GetAConst(); c.TypeName.Typmods == nil && c.TypeName.Location > constant.GetLocation() {
-			p.expr(c.Arg, true)
+			p.expr(c.Arg, isBaseType(c.TypeName))
 		}
 	case *pg.Node_AArrayExpr:
-		p.each(n.AArrayExpr.Elements, true)
+		p.each(n.AArrayExpr.Elements, typed)
 	case *pg.Node_CoalesceExpr:
 		p.each(n.CoalesceExpr.Args, true)
 	case *pg.Node_FuncCall:
@@ -126,6 +130,15 @@ func (p places) expr(node *pg.Node, typed bool) {
 	case *pg.Node_JoinExpr:
 		p.each([]*pg.Node{n.JoinExpr.Larg, n.JoinExpr.Rarg, n.JoinExpr.Quals}, false)
 	}
+}
+
+// baseTypes are common built-in types whose names the grammar leaves unqualified.
+var baseTypes = []string{"text", "uuid", "date", "timestamptz", "timetz", "int2", "int4", "int8", "float4", "float8", "bool", "bytea", "json", "jsonb", "inet"}
+
+// isBaseType rules out domains. A cast to one over varchar(4) cuts a literal short, but rejects a parameter.
+func isBaseType(t *pg.TypeName) bool {
+	first := t.Names[0].GetString_().GetSval()
+	return len(t.Names) == 2 && first == "pg_catalog" || len(t.Names) == 1 && slices.Contains(baseTypes, first)
 }
 
 func (p places) operator(e *pg.A_Expr) {

@@ -25,6 +25,7 @@ var shapeCases = []struct{ first, second, want string }{
 	{"SELECT FROM t WHERE k = -2147483649", "SELECT FROM t WHERE k = -2147483648", ""},
 	{"INSERT INTO t VALUES ('2020-01-01')", "INSERT INTO t VALUES ('now')", ""},
 	{"SELECT FROM t WHERE s = 'a'\n'b' AND u = E'\\'1' /* 1 /* */ */ AND v = $x$1$x$", "SELECT FROM t WHERE s = 'c'\n'b' AND u = E'\\'2' /* 1 /* */ */ AND v = $x$2$x$", ""},
+	{"SELECT 'a'::short, ARRAY['a']::short[]", "SELECT 'b'::short, ARRAY['b']::short[]", ""},
 	{"SELECT $1, 1", "SELECT $1, 2", ""},
 	{"INSERT INTO t DEFAULT VALUES ON CONFLICT (k) WHERE v = 1 DO NOTHING", "INSERT INTO t DEFAULT VALUES ON CONFLICT (k) WHERE v = 2 DO NOTHING", ""},
 }

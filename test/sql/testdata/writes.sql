@@ -136,3 +136,7 @@ refused: UPDATE t SET k = k + 1
 CREATE TABLE spans (k int, length interval hour)
 INSERT INTO spans VALUES (1, '1')
 INSERT INTO spans VALUES (2, '2') RETURNING length
+CREATE DOMAIN short AS varchar(2)
+SELECT 'abc'::short
+SELECT 'def'::short
+refused: UPDATE ident SET id = DEFAULT

@@ -33,7 +33,7 @@ func walk(v reflect.Value, visit func(*pg.Node) bool) {
 			walk(v.Index(i), visit)
 		}
 	case reflect.Pointer:
-		if n, ok := v.Interface().(*pg.Node); ok && !visit(n) {
+		if n, ok := v.Interface().(*pg.Node); ok && (!visit(n) || n.GetAConst() != nil) {
 			return
 		}
 		v = v.Elem()
