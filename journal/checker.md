@@ -17,9 +17,11 @@ Nobody had seen that commit or been told of it, so no promise was broken. A sing
 
 The same runs found a plain bug: killing a postmaster could give a reader PostgreSQL's 55000 from the snapshot import, where a restart was due.
 
+A later run showed a hole in the checks. A client had waited 90 s for a reply, and this passed because its gateway was killed in the meantime. Any wait over 40 s now fails. That hang was the tool's own: pgconn can leave a goroutine reading after login, which took the first reply of about one connection in a thousand on a busy machine.
+
 ## Planted bugs
 
-A model database with 21 switchable bugs proves each check in a second. It cannot show that the *load* provokes a bug, so six are also planted in the real source, through `go build -overlay`. One run each:
+A model database with 22 switchable bugs proves each check in a second. It cannot show that the *load* provokes a bug, so six are also planted in the real source, through `go build -overlay`. One run each:
 
 | bug | run | found |
 | --- | --- | --- |

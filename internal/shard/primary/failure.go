@@ -53,12 +53,17 @@ func classify(err error) *failure {
 		return fail(shardwire.Unavailable, "the shard lost its connection to PostgreSQL")
 	case e.Code == "40001" || e.Code == "40P01":
 		return fail(shardwire.Conflict, e.Message)
-	case e.Code == "53300" || strings.HasPrefix(e.Code, "57P") || lostStatement(e):
+	case e.Code == "53300" || strings.HasPrefix(e.Code, "57P") || lostStatement(e) || lostHolder(e):
 		return fail(shardwire.Unavailable, e.Message)
 	}
 	// Trouble on a shard must not end the client's session.
 	e.Severity, e.SeverityUnlocalized = "ERROR", "ERROR"
 	return &failure{kind: shardwire.Failed, err: e}
+}
+
+// lostHolder reports that an import found its holder gone, as when PostgreSQL is dying.
+func lostHolder(e *sqlerr.Error) bool {
+	return e.Code == "55000" && e.Routine == "SetTransactionSnapshot"
 }
 
 // lostStatement reports that a user's function has deallocated what the node had prepared.

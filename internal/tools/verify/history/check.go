@@ -55,6 +55,7 @@ var Promises = []struct {
 const (
 	retryTimeout = 10*time.Second - 500*time.Millisecond
 	readerFlush  = 500 * time.Millisecond
+	hang         = 40 * time.Second
 	never        = Time(math.MaxInt64)
 )
 
@@ -242,6 +243,10 @@ func (c *checker) checkCell(t *Txn, cell Cell, written bool, ownVersion int32) {
 func (c *checker) checkEnding(t *Txn) {
 	c.Examined[StrayError]++
 	c.Examined[Dropped]++
+	// Otherwise a hang would pass for a fault that struck its gateway in the meantime.
+	if t.End-t.LastSent > hang && !c.OutsideFaults {
+		c.broke(Dropped, t, "%v waited %v for a reply", t, (t.End - t.LastSent).Round(time.Second))
+	}
 	switch t.Code {
 	case "", "08007", "53300":
 	case "40001":

@@ -31,7 +31,7 @@ func TestEachCheckCatchesItsBugs(t *testing.T) {
 		Replay:          {replaysAfterExposure, appliesTwice},
 		NeedlessRestart: {neverRetries},
 		WrongLookup:     {guessesAborted, guessesCommitted},
-		Dropped:         {dropsClient},
+		Dropped:         {dropsClient, hangs},
 		StrayError:      {leaksDeadlock},
 		Recovery:        {leavesPrepared},
 	}

@@ -31,6 +31,7 @@ const (
 	guessesAborted       bug = "answers aborted without a fence"
 	guessesCommitted     bug = "answers committed for what was only prepared"
 	dropsClient          bug = "drops a client when a shard fails"
+	hangs                bug = "answers after a minute"
 	leaksDeadlock        bug = "passes on 40P01"
 	leavesPrepared       bug = "leaves a transaction prepared"
 )
@@ -170,6 +171,8 @@ func (m *model) conflict(t *modelTxn) bool {
 	switch {
 	case m.slips(leaksDeadlock):
 		t.Code = "40P01"
+	case m.slips(hangs):
+		t.End += time.Minute
 	case m.slips(dropsClient):
 		t.Code = LostConnection
 	case m.slips(guessesCommitted):
