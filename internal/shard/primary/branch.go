@@ -45,6 +45,7 @@ type branch struct {
 	pool          *pool.Pool
 	backend       *pool.Backend
 	holding       bool // the last request said Hold
+	queued        bool // it has had to wait for a turn
 	imported      bool
 	importing     bool
 	skipped       []*commit.Entry

@@ -122,7 +122,7 @@ func (b *branch) getBackend(r *shardwire.Request) *failure {
 		patience = startingPatience
 	case b.flags&shardwire.Bulk != 0:
 		class, patience = pool.Bulk, startingPatience
-	case b.flags&shardwire.Starting != 0 && len(b.turns) == 0:
+	case b.flags&shardwire.Starting != 0 && !b.queued: // else others wait for its turn
 		class, patience = pool.Starting, startingPatience
 	}
 	if b.pool = t.clients; role == "" {

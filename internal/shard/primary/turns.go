@@ -46,7 +46,7 @@ func (b *branch) takeTurn(r *shardwire.Request, turn uint64) *failure {
 	if !table.Take(turn, b) {
 		turnWaits.Inc()
 		b.t.heat.collide(turn, r, table.Holder(turn).request)
-		b.waits.turn = turn
+		b.waits.turn, b.queued = turn, true
 		defer func() { b.waits.turn = 0 }()
 		for table.Holder(turn) != b {
 			if f := b.stopped(); f != nil {
