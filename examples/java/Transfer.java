@@ -95,8 +95,8 @@ public final class Transfer {
         Thread.sleep((long) (Math.random() * attempt * attempt * 5));
     }
 
-    private static void add(Connection conn, long account, long amount) throws SQLException {
-        try (PreparedStatement update = conn.prepareStatement("UPDATE accounts SET balance = balance + ? WHERE id = ?")) {
+    private static void update(Connection conn, String sql, long account, long amount) throws SQLException {
+        try (PreparedStatement update = conn.prepareStatement(sql)) {
             update.setLong(1, amount);
             update.setLong(2, account);
             update.executeUpdate();
@@ -106,8 +106,8 @@ public final class Transfer {
     public static void main(String[] args) throws SQLException, InterruptedException {
         long amount = Long.parseLong(args[3]);
         String id = new Transfer(args[0]).transact(conn -> {
-            add(conn, Long.parseLong(args[1]), -amount);
-            add(conn, Long.parseLong(args[2]), amount);
+            update(conn, "UPDATE accounts SET balance = balance - ? WHERE id = ?", Long.parseLong(args[1]), amount);
+            update(conn, "UPDATE accounts SET balance = balance + ? WHERE id = ?", Long.parseLong(args[2]), amount);
         });
         System.out.println("committed " + id);
     }

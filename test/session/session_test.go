@@ -80,6 +80,10 @@ func TestSettingsNeitherLeakNorWeaken(t *testing.T) {
 		a.want("a/77MB", settings)
 		b.want("/"+initial, settings)
 	}
+	a.want("1", "create sequence counter; select nextval('counter'); select currval('counter')")
+	defer a.run("drop sequence counter")
+	b.wantError("0A000", "select currval('counter')")
+	b.wantError("0A000", "select lastval()")
 	a.want("on", "show synchronous_commit")
 	a.wantError("0A000", "begin isolation level serializable")
 	a.wantError("0A000", "set default_transaction_isolation = serializable")

@@ -279,9 +279,14 @@ func sameType(a, b pgproto3.FieldDescription) bool {
 	return string(a.Name) == string(b.Name) && a.DataTypeOID == b.DataTypeOID && a.TypeModifier == b.TypeModifier
 }
 
-// locate returns an error with its position counted in the client's own message.
+// locate returns an error as the client should see it, with its position counted in the client's own message.
 func (st *statement) locate(err error) error {
 	e, ok := errors.AsType[*sqlerr.Error](err)
+	if ok && e.Code == "55000" && (e.Routine == "currval_oid" || e.Routine == "lastval") {
+		// The session may well have called nextval, on a backend that it no longer has.
+		return sqlerr.Unsupported("Use INSERT ... RETURNING, or call it in the same transaction as nextval.",
+			"currval and lastval work only in the transaction that called nextval")
+	}
 	if !ok || e.Position == 0 && (st.shape == nil || !inParameter(e)) {
 		return err
 	}
