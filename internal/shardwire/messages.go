@@ -44,6 +44,9 @@ const (
 	FromSnapshot
 	// Bare runs one statement outside a transaction block, such as VACUUM.
 	Bare
+	// Postponed begins a REPEATABLE READ transaction that imports nothing. Its Requests say
+	// OnlyLocks until one after a Hold, with whose statement PostgreSQL takes its own snapshot.
+	Postponed
 )
 
 // Then says what follows a Request's statements if they all succeed.
@@ -88,6 +91,9 @@ const (
 	Whole
 	// Prompt has each statement's end reported as it comes, not with the next one's output.
 	Prompt
+	// OnlyLocks says that the statements write nothing, and that no query
+	// of the node's own may follow them, since it would take a snapshot.
+	OnlyLocks
 )
 
 // Request asks a shard to take turns, run statements and perhaps finish.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"time"
 )
 
 func TestDDLCommitsOrRollsBackWithItsTransaction(t *testing.T) {
@@ -145,6 +146,44 @@ func TestLockOrdersReadersToo(t *testing.T) {
 	}
 	wg.Wait()
 	s.placed("t", "k", 20)
+}
+
+// A writer that takes no table lock commits while the reader waits for the first or second of its own.
+func TestTheSnapshotFollowsLeadingLocks(t *testing.T) {
+	s, w := begin(t), open(t, 1)
+	s.ok("CREATE TABLE t (k int)", "CREATE TABLE u (k int)", "CREATE TABLE other (k int)", "CREATE TABLE p (k int)",
+		"SELECT create_distributed_table('t', 'k'), create_distributed_table('u', 'k'), create_distributed_table('other', 'k')")
+	for _, locks := range [][]string{
+		{"LOCK t"}, {"LOCK t IN SHARE MODE"}, {"LOCK u", "LOCK t IN EXCLUSIVE MODE"}, {"LOCK p"},
+		{"SET LOCAL lock_timeout = '1min'", "SAVEPOINT a", "LOCK u", "SAVEPOINT b", "LOCK t", "SET LOCAL timezone = 'Asia/Tokyo'", "SAVEPOINT c"},
+	} {
+		const fill = "INSERT INTO t SELECT generate_series(1, 10); INSERT INTO p VALUES (1); INSERT INTO other SELECT generate_series(1, 10)"
+		const count = "SELECT (SELECT count(*) FROM t), (SELECT count(*) FROM p), (SELECT count(*) FROM other)"
+		w.ok("BEGIN", fill)
+		locked := make(chan error)
+		go func() {
+			_, err := s.run("BEGIN")
+			for i := 0; i < len(locks) && err == nil; i++ {
+				_, err = s.conn.ExecParams(t.Context(), locks[i], nil, nil, nil, nil).Close()
+			}
+			locked <- err
+		}()
+		time.Sleep(50 * time.Millisecond)
+		w.ok("COMMIT")
+		if err := <-locked; err != nil {
+			t.Fatal(locks, err)
+		}
+		want := s.ok("SELECT count(*) FROM p")
+		w.ok("INSERT INTO other SELECT generate_series(1, 10)")
+		s.want(count, "10|1|10")
+		s.ok("DELETE FROM t", "DELETE FROM p", "COMMIT", "DELETE FROM other")
+		w.want(count, "0|0|0")
+		if want != "1" {
+			t.Errorf("after %q, the first query saw %s rows", locks, want)
+		}
+	}
+	s.ok("BEGIN", "LOCK t", "COMMIT", "BEGIN READ ONLY", "LOCK t IN ACCESS SHARE MODE", "TABLE t", "COMMIT", "BEGIN", "LOCK t", "SET LOCAL timezone = 'Asia/Tokyo'")
+	s.refuses("LOCK u")
 }
 
 func TestExtendedProtocol(t *testing.T) {

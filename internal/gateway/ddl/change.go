@@ -19,9 +19,7 @@ type change struct {
 	// locked says that the transaction holds the DDL lock, and unchecked that batches name no schema version.
 	locked, unchecked bool
 	// aligned says that the statement itself leaves interleaved sequences in step.
-	aligned bool
-	// turn, if set, is taken by the next batch before its snapshot.
-	turn          uint64
+	aligned       bool
 	messages, tag []byte
 }
 

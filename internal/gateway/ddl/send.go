@@ -76,8 +76,7 @@ func (c *change) part(s shardwire.Statement, shard int, joined bool) txn.Stateme
 // start sends a batch. Only a statement's first has its schema version checked, since
 // txn.ErrStaleSchema promises that the statement had no effect, and none once the schema is locked.
 func (c *change) start(parts []txn.Statement) (*txn.Run, error) {
-	batch := txn.Batch{Statements: parts, TurnsFirst: c.turn != 0}
-	parts[0].Turn, c.turn = c.turn, 0
+	batch := txn.Batch{Statements: parts, BeforeSnapshot: c.Tree.GetLockStmt() != nil}
 	if c.locked {
 		batch.Flags = shardwire.ChangesSchema
 	} else if !c.unchecked {

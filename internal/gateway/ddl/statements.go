@@ -10,7 +10,6 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
-	"github.com/sluicedb/sluice/internal/shardkey"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
@@ -23,21 +22,7 @@ func (c *change) onlyPlain(names []*pg.Node) bool {
 	})
 }
 
-// selfConflicting holds the lock modes that two transactions cannot have at once, by PostgreSQL's numbers:
-// SHARE UPDATE EXCLUSIVE, SHARE ROW EXCLUSIVE, EXCLUSIVE and ACCESS EXCLUSIVE.
-var selfConflicting = []int32{4, 6, 7, 8}
-
 func (c *change) lockTables(s *pg.LockStmt) error {
-	// A snapshot cannot be taken after a lock, but it can after a turn. So transactions that
-	// start by locking the same table queue for a turn, and each sees what the last one wrote.
-	if r := c.relation(s.Relations[0].GetRangeVar()); r != nil && !s.Nowait && !c.Options.ReadOnly && !c.Txn.Started() &&
-		slices.Contains(selfConflicting, s.Mode) && !strings.Contains(string(c.Options.Settings), "lock_timeout\x00") {
-		c.turn = shardkey.Sum([]byte("LOCK " + r.QualifiedName()))
-		// With an xid, shard 0 takes part in the commit, and knows its time before it passes the turn on.
-		if err := c.do(first, sql("SELECT pg_catalog.pg_current_xact_id()")); err != nil {
-			return err
-		}
-	}
 	if c.onlyPlain(s.Relations) {
 		return c.runOn(first)
 	}

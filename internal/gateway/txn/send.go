@@ -38,14 +38,14 @@ type Batch struct {
 	Statements []Statement
 	// Schema is the catalog version that they were planned for. Zero skips the check.
 	Schema uint64
-	// Flags may hold shardwire.Bulk, Deferrable and ChangesSchema.
+	// Flags may hold shardwire.Bulk, Deferrable, ChangesSchema and OnlyLocks.
 	Flags shardwire.Flags
 	// More says that the last SQL statement goes on in another Batch, with Joined.
 	More bool
 	// Pauses says that the results may stay open while other batches run, as a cursor's do.
 	Pauses bool
-	// TurnsFirst has a transaction's first batch take its turns before the snapshot, hot or not.
-	TurnsFirst bool
+	// BeforeSnapshot marks LOCK TABLE, which at REPEATABLE READ leaves the snapshot to a later batch.
+	BeforeSnapshot bool
 	// Commit says that Txn.Commit comes next if all statements succeed. Where one shard
 	// decides, the commit then travels with them. The caller still calls Txn.Commit.
 	Commit bool
@@ -62,6 +62,11 @@ func (b *Batch) lane() shards.Lane {
 func (t *Txn) Send(b Batch) (*Run, error) {
 	if t.failure != nil || t.carried != nil {
 		return nil, errFailed
+	}
+	if b.BeforeSnapshot || t.postponed == waiting {
+		if err := t.orderLocks(&b); err != nil {
+			return nil, err
+		}
 	}
 	r := &Run{txn: t, batch: b}
 	r.results, r.calls = r.oneResult[:], r.oneCall[:0]
@@ -226,7 +231,7 @@ func (r *Run) route(w *wave, c *call, last bool) (err error) {
 		return err
 	}
 	c.stream = s
-	req.Schema, req.Flags = r.batch.Schema, r.batch.Flags&shardwire.Bulk|r.firstFlags(w)
+	req.Schema, req.Flags = r.batch.Schema, r.batch.Flags&(shardwire.Bulk|shardwire.OnlyLocks)|r.firstFlags(w)
 	if last || !keep {
 		req.Flags |= shardwire.Whole
 	}

@@ -47,6 +47,7 @@ func (t *Txn) chooseLevel(b *Batch) {
 // unstart takes back a first batch that ran nowhere, so that the snapshot follows the next catalog.
 func (t *Txn) unstart() {
 	t.snapshot, t.startedAt, t.readNatively = timestamp.Timestamp{}, time.Time{}, false
+	t.postponed = notPostponed
 	if t.single {
 		t.options.Level = Autocommit
 	}
@@ -83,7 +84,7 @@ func (r *Run) standsAlone(i int) bool {
 func (r *Run) chooseSnapshot(w *wave) error {
 	t, parts := r.txn, r.batch.Statements[w.from:w.to]
 	if t.options.Level == RepeatableRead {
-		w.mode = shared
+		w.mode = t.postponed.mode()
 	}
 	if t.options.Level != ReadCommitted {
 		return nil
@@ -182,6 +183,10 @@ func (r *Run) hold() error {
 	}
 	for _, c := range r.calls {
 		c.request.Snapshot = at
+	}
+	if t.postponed == taking {
+		t.snapshot = at
+		t.pinned.Store(at.Tick)
 	}
 	return err
 }

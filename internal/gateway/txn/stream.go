@@ -127,6 +127,9 @@ func (s *stream) send(c *call) {
 	if r.Flags |= t.flags; t.options.ReadOnly && (len(r.Statements) > 0 || r.Then == shardwire.Keep) {
 		r.Flags |= shardwire.ReadOnly
 	}
+	if t.postponed != notPostponed {
+		t.markPostponed(r)
+	}
 	c.stream, c.window, c.copyCredit = s, shardwire.Window, shardwire.CopyWindow
 	t.mu.Lock()
 	defer t.mu.Unlock()

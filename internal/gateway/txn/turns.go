@@ -95,7 +95,7 @@ func (t *Txn) noteCollision(collided bool) {
 // one shard after another and before the snapshot. Then it can neither deadlock nor conflict over them.
 func (r *Run) planTurns() error {
 	t := r.txn
-	remembered, first := len(t.turns), r.batch.TurnsFirst || t.id.N > 0
+	remembered, first := len(t.turns), t.id.N > 0
 	for i := range r.batch.Statements {
 		if s := &r.batch.Statements[i]; s.Turn != 0 && !s.describes() && len(t.savepoints) == 0 && len(t.turns) < maxTurns {
 			t.turns = append(t.turns, turn{s.Shard, s.Turn})

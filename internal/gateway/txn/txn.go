@@ -97,6 +97,9 @@ type attempt struct {
 	single    bool // the level was Autocommit
 	// snapshot is the transaction's or, at READ COMMITTED, the current statement's.
 	snapshot timestamp.Timestamp
+	// postponed follows a snapshot that is to come after table locks, which were taken with lockSettings.
+	postponed    postponement
+	lockSettings shardwire.Settings
 	// floating is the running call whose shard may still move the snapshot up.
 	floating *call
 	// readNatively says that the current statement has used a snapshot that no later batch can share.

@@ -159,7 +159,7 @@ func (b *branch) queueEnd(r *shardwire.Request, p *pipeline) {
 		}
 		b.unsettled = false
 	}
-	if b.wrote && b.work.Xid == 0 {
+	if b.wrote && b.work.Xid == 0 && r.Flags&shardwire.OnlyLocks == 0 {
 		p.steps = append(p.steps, selectXid)
 		b.backend.QueueOwn(selectXid.SQL)
 	}

@@ -30,7 +30,7 @@ func (b *branch) awaitCommits(r *shardwire.Request) *failure {
 		return b.awaitHeld(r, keys)
 	case b.imported:
 		return b.awaitSkipped(keys)
-	case b.backend != nil || r.Isolation == shardwire.Latest || r.Isolation == shardwire.Bare:
+	case b.backend != nil || r.Isolation == shardwire.Latest || r.Isolation == shardwire.Bare || r.Isolation == shardwire.Postponed:
 		if f := b.followAll(func() *commit.Entry { return ledger.Earlier(b.arrival, keys) }); f != nil {
 			return f
 		}
@@ -131,6 +131,10 @@ func (b *branch) followUntil(owner *branch, deadline time.Time) *failure {
 // queueBegin starts the backend's transaction, and returns the number of statements queued.
 func (b *branch) queueBegin(r *shardwire.Request) (int, *failure) {
 	readOnly := b.flags&shardwire.ReadOnly != 0 || r.Then == shardwire.Release && readsOnly(r)
+	if r.Isolation == shardwire.Postponed {
+		b.backend.QueueOwn(pick(readOnly, beginImportedReadOnly, beginImported))
+		return 1, nil
+	}
 	if b.snapshot.IsZero() {
 		b.backend.QueueOwn(pick(readOnly, beginNativeReadOnly, beginNative))
 		return 1, nil
