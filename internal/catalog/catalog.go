@@ -48,6 +48,8 @@ type Catalog struct {
 	relations     []*Relation
 	relationNamed map[Name]*Relation
 	relationByOID map[uint32]*Relation
+	// bareNamed has relations without their schemas, since a function's search path is only known at run time.
+	bareNamed     map[string][]*Relation
 	functions     []*Function
 	functionNamed map[string][]*Function
 	functionByOID map[uint32]*Function
@@ -66,6 +68,7 @@ func New(version uint64, shards int, contents Contents) *Catalog {
 		Version: version, Shards: shards,
 		relationNamed: make(map[Name]*Relation, len(contents.Relations)),
 		relationByOID: make(map[uint32]*Relation, len(contents.Relations)),
+		bareNamed:     make(map[string][]*Relation, len(contents.Relations)),
 		functionNamed: map[string][]*Function{}, functionByOID: map[uint32]*Function{},
 		types: contents.Types, typeNamed: map[Name]*Type{}, typeByOID: map[uint32]*Type{},
 		roles: map[string]*Role{},
@@ -74,6 +77,7 @@ func New(version uint64, shards int, contents Contents) *Catalog {
 		r := new(*given)
 		c.relations = append(c.relations, r)
 		c.relationNamed[Name{r.Schema, r.Name}], c.relationByOID[r.OID] = r, r
+		c.bareNamed[r.Name] = append(c.bareNamed[r.Name], r)
 		c.Deferrable = c.Deferrable || r.Deferrable
 		c.Interleaved = c.Interleaved || r.Interleaved
 	}

@@ -11,6 +11,8 @@ import (
 // code is what the words of a function's body reveal. It errs towards finding too much.
 type code struct {
 	mentions []mention
+	// equalities are the comparisons with =, each once in either direction.
+	equalities []equality
 	// dynamic says that the body builds SQL at run time, or could not be read.
 	dynamic, ddl, writes, clock bool
 }
@@ -19,6 +21,9 @@ type code struct {
 type mention struct {
 	Name
 	table, written, called bool
+	// inserted marks the target of INSERT, and statement counts the semicolons before the name.
+	inserted  bool
+	statement int
 }
 
 type word struct {
@@ -68,7 +73,8 @@ type scanner struct {
 	// listing says, for each open parenthesis, whether a list of tables is under way.
 	listing []bool
 	// statement is the first word of the current statement.
-	statement string
+	statement  string
+	semicolons int
 }
 
 // at returns word i if it can be a keyword or punctuation.
@@ -90,6 +96,7 @@ func scanCode(source string) *code {
 		}
 		s.trackLists(i)
 		s.noteKeyword(i)
+		s.noteEquality(i)
 		if w.name && s.at(i+1) != "." {
 			s.noteName(i)
 		}
@@ -100,6 +107,7 @@ func scanCode(source string) *code {
 func (s *scanner) trackStatement(i int) {
 	if s.at(i) == ";" {
 		s.statement = ""
+		s.semicolons++
 	}
 	opens := i == 0 || slices.Contains(statementOpeners, s.at(i-1))
 	if !opens || slices.Contains(ddlWords, s.statement) || !s.words[i].name {
@@ -168,6 +176,7 @@ func (s *scanner) noteName(i int) {
 	m.written = opener == "into" && (verb == "insert" || verb == "merge") || opener == "from" && verb == "delete" ||
 		opener == "update" || s.statement == "truncate" || s.statement == "copy"
 	m.table = m.written || slices.Contains(tableOpeners, opener) || s.listing[len(s.listing)-1] && (opener == "," || opener == "(")
+	m.inserted, m.statement = opener == "into" && verb == "insert", s.semicolons
 	if m.table || m.called {
 		s.mentions = append(s.mentions, m)
 	}

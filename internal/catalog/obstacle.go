@@ -51,6 +51,8 @@ func (c *Catalog) derive() {
 	c.deriveReach()
 	for _, r := range c.relations {
 		r.RunsCode = r.RunsCode || len(r.Triggers)+len(r.Calls)+len(r.Computes) > 0
+		r.ReadsRoam = slices.ContainsFunc(r.Calls, c.roams)
+		r.WritesRoam = r.ReadsRoam || slices.ContainsFunc(r.Computes, c.roams) || slices.ContainsFunc(r.Triggers, func(t Trigger) bool { return c.roams(t.Function) })
 		c.checkTriggers(r)
 		c.checkExpressions(r)
 		if r.Kind == Distributed {
@@ -64,6 +66,11 @@ func (c *Catalog) derive() {
 	}
 	for c.propagate() {
 	}
+}
+
+func (c *Catalog) roams(function uint32) bool {
+	f := c.functionByOID[function]
+	return f != nil && f.Reach == OneKey
 }
 
 func checkUnique(r *Relation) {
@@ -168,6 +175,8 @@ func (c *Catalog) checkTriggers(r *Relation) {
 		}
 		if why := misfit(r, f); why != "" {
 			r.obstruct(Obstacle{On: t.On, Passing: !r.Spread(), Hint: declareHint, Reason: fmt.Sprintf("the function %s of trigger %s %s", f.Name, t.Name, why)})
+		} else if why := c.triggerStrays(r, f); why != "" {
+			r.obstruct(Obstacle{On: t.On, Hint: strayHint, Reason: fmt.Sprintf("the function %s of trigger %s %s", f.Name, t.Name, why)})
 		} else if r.Kind == Distributed && !t.Row {
 			r.obstruct(Obstacle{On: t.On, Hint: "Use a row-level trigger.", Reason: fmt.Sprintf("the statement-level trigger %s would fire once on each shard", t.Name)})
 		}
@@ -208,8 +217,8 @@ func (c *Catalog) checkExpressions(r *Relation) {
 // through partitions and cascading foreign keys. It reports whether anything changed.
 func (c *Catalog) propagate() (changed bool) {
 	pass := func(from, to *Relation, fired, by Write, columns []string) {
-		changed = changed || from.RunsCode && !to.RunsCode
-		to.RunsCode = to.RunsCode || from.RunsCode
+		changed = changed || from.RunsCode && !to.RunsCode || from.WritesRoam && !to.WritesRoam
+		to.RunsCode, to.WritesRoam = to.RunsCode || from.RunsCode, to.WritesRoam || from.WritesRoam
 		for _, o := range from.obstacles {
 			if o.On&fired != 0 {
 				if by != 0 {

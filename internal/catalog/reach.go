@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -13,6 +14,8 @@ type Usage struct {
 	// Why completes "the function ..." if Reach is Unknown.
 	Why            string
 	Writes, Varies bool
+	// Volatile says that the code itself calls a volatile function, so that PostgreSQL computes it for each row.
+	Volatile bool
 	// Rows says that the code uses the rows of users' tables or sequences, and DDL that it holds DDL.
 	Rows, DDL bool
 	// Dynamic says that it runs SQL other than DDL that is only known at run time.
@@ -34,7 +37,7 @@ func (u *Usage) widen(reach Reach, why string) {
 }
 
 // Analyze tells what SQL or PL/pgSQL code may do.
-func (c *Catalog) Analyze(source string) Usage { return c.usage(scanCode(source), c.byBareName()) }
+func (c *Catalog) Analyze(source string) Usage { return c.usage(scanCode(source)) }
 
 // AnalyzeQuery tells what the query of a view or materialized view may do.
 func (c *Catalog) AnalyzeQuery(view *Relation) Usage {
@@ -45,29 +48,19 @@ func (c *Catalog) AnalyzeQuery(view *Relation) Usage {
 
 // Refusal is the error for calling a function whose Reach is Unknown.
 func (f *Function) Refusal() *sqlerr.Error {
+	if f.Declared {
+		return sqlerr.Unsupported(strayHint, "function %s cannot run on one shard: it %s", f.Name, f.why)
+	}
 	return sqlerr.Unsupported("If it only uses rows with one shard key, declare that with create_distributed_function. Otherwise run its statements from the client.",
 		"function %s cannot run on one shard: it %s", f.Name, f.why)
 }
 
-// byBareName indexes relations without their schemas, since a function's search path is only known at run time.
-func (c *Catalog) byBareName() map[string][]*Relation {
-	named := make(map[string][]*Relation, len(c.relations))
-	for _, r := range c.relations {
-		named[r.Name] = append(named[r.Name], r)
-	}
-	return named
-}
-
 // deriveReach repeats until nothing widens, since functions may call each other in cycles.
 func (c *Catalog) deriveReach() {
-	if len(c.functions) == 0 {
-		return
-	}
-	named := c.byBareName()
 	for changed := true; changed; {
 		changed = false
 		for _, f := range c.functions {
-			u := c.functionUsage(f, named)
+			u := c.functionUsage(f)
 			if u.Reach > f.Reach || u.Writes && !f.Writes || u.Varies && !f.Varies {
 				f.Reach, f.why = max(f.Reach, u.Reach), u.Why
 				f.Writes, f.Varies, changed = f.Writes || u.Writes, f.Varies || u.Varies, true
@@ -82,7 +75,7 @@ var DistributionFunctions = []string{"create_distributed_table", "create_referen
 // sqlRunners are the functions of trusted extensions that run the SQL that they are given.
 var sqlRunners = []string{"crosstab", "crosstab2", "crosstab3", "crosstab4", "connectby"}
 
-func (c *Catalog) functionUsage(f *Function, named map[string][]*Relation) Usage {
+func (c *Catalog) functionUsage(f *Function) Usage {
 	if f.Source == "" {
 		u := Usage{Varies: f.Volatility == Volatile}
 		if slices.Contains(sqlRunners, f.Name) {
@@ -93,7 +86,7 @@ func (c *Catalog) functionUsage(f *Function, named map[string][]*Relation) Usage
 	if f.code == nil {
 		f.code = scanCode(f.Source)
 	}
-	u := c.usage(f.code, named)
+	u := c.usage(f.code)
 	if f.Language != "sql" && f.Language != "plpgsql" && f.Language != "" {
 		u = Usage{Reach: c.dynamicReach(), Why: "is written in " + f.Language, Writes: true, Varies: true}
 	}
@@ -104,7 +97,7 @@ func (c *Catalog) functionUsage(f *Function, named map[string][]*Relation) Usage
 	if !f.Declared {
 		return u
 	}
-	if why := c.breaksDeclaration(f.code, named); why != "" {
+	if why := cmp.Or(c.breaksDeclaration(f.code), f.code.strays(c.bareNamed, f.isOtherArgument)); why != "" {
 		u.Reach, u.Why = Unknown, why
 	} else if u.Reach != Anywhere || f.KeyArgument > 0 {
 		u.Reach = OneKey
@@ -120,7 +113,7 @@ func (c *Catalog) dynamicReach() Reach {
 	return ShardZero
 }
 
-func (c *Catalog) usage(code *code, named map[string][]*Relation) Usage {
+func (c *Catalog) usage(code *code) Usage {
 	u := Usage{Writes: code.writes || code.dynamic, Varies: code.clock || code.dynamic, DDL: code.ddl, Dynamic: code.dynamic}
 	if code.dynamic {
 		u.widen(c.dynamicReach(), "runs SQL that is only known at run time")
@@ -131,7 +124,7 @@ func (c *Catalog) usage(code *code, named map[string][]*Relation) Usage {
 			if strings.HasPrefix(m.Name.Name, "pg_") || m.Schema == "information_schema" {
 				u.widen(ShardZero, "")
 			}
-			for _, r := range named[m.Name.Name] {
+			for _, r := range c.bareNamed[m.Name.Name] {
 				if m.Schema == "" || m.Schema == r.Schema {
 					c.useRelation(&u, r, m.written)
 				}
@@ -156,6 +149,7 @@ func (c *Catalog) calledAs(n Name) []*Function {
 
 func (u *Usage) call(f *Function) {
 	u.Writes, u.Varies = u.Writes || f.Writes, u.Varies || f.Varies
+	u.Volatile = u.Volatile || f.Volatility == Volatile
 	u.Rows = u.Rows || f.Writes || !f.Builtin() && f.Reach != Anywhere
 	if f.Reach >= OneKey {
 		u.widen(Unknown, "calls "+f.Name+", which may use rows of any shard")
@@ -219,9 +213,9 @@ func (r *Relation) cascadesFrom(parent *Relation) bool {
 }
 
 // breaksDeclaration says why code visibly cannot stay on one key's shard, or returns "".
-func (c *Catalog) breaksDeclaration(code *code, named map[string][]*Relation) (why string) {
+func (c *Catalog) breaksDeclaration(code *code) (why string) {
 	for _, m := range code.mentions {
-		for _, r := range named[m.Name.Name] {
+		for _, r := range c.bareNamed[m.Name.Name] {
 			switch {
 			case !m.table || m.Schema != "" && m.Schema != r.Schema:
 			case r.Kind == Plain:

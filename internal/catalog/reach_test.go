@@ -48,7 +48,7 @@ func TestReach(t *testing.T) {
 
 func TestDeclaredReach(t *testing.T) {
 	for source, want := range map[string]Reach{
-		"UPDATE orders SET v = (SELECT 1 FROM country)": OneKey, "BEGIN EXECUTE q; END": OneKey,
+		"UPDATE orders SET v = (SELECT 1 FROM country) WHERE k = $1": OneKey, "BEGIN EXECUTE q; END": OneKey,
 		`SELECT 1 FROM "Notes"`: Unknown, "DELETE FROM country": Unknown, "SELECT nextval('s')": Unknown,
 	} {
 		f := function("f", source)

@@ -81,6 +81,38 @@ func TestReferenceCopiesStayEqual(t *testing.T) {
 	s.refuses("CREATE TRIGGER touch BEFORE UPDATE ON r FOR EACH ROW EXECUTE FUNCTION touch()")
 }
 
+func TestANewColumnGetsOneTime(t *testing.T) {
+	s := begin(t)
+	s.ok("CREATE TABLE d AS SELECT generate_series(1, 20) k", "SELECT create_distributed_table('d', 'k')", "CREATE DOMAIN moment timestamptz",
+		"CREATE DOMAIN checked timestamptz CHECK (VALUE > 'epoch')", "ALTER TABLE d ADD a timestamptz DEFAULT now()",
+		"BEGIN; ALTER TABLE d ADD b timestamptz NOT NULL DEFAULT CURRENT_TIMESTAMP, ADD u uuid DEFAULT gen_random_uuid(); COMMIT",
+		"ALTER TABLE d ADD c checked DEFAULT now()")
+	s.want("SELECT count(DISTINCT a), count(DISTINCT b), count(DISTINCT c), count(DISTINCT u) FROM d", "1|1|1|20")
+	s.refuses("ALTER TABLE d ALTER b TYPE timestamp USING now()", "ALTER TABLE d ADD e moment DEFAULT now()")
+}
+
+func TestDeclaredFunctionsThatLookAtOtherKeys(t *testing.T) {
+	s := begin(t)
+	s.ok("CREATE TABLE person (id int PRIMARY KEY, fans int)", "CREATE TABLE follow (fan int, idol int)",
+		"SELECT create_distributed_table('person', 'id'), create_distributed_table('follow', 'fan')", "INSERT INTO person VALUES (1, 0)")
+	declare := func(body string) {
+		s.ok("CREATE OR REPLACE FUNCTION f(a int, b int) RETURNS int LANGUAGE sql AS $$"+body+"$$", "SELECT create_distributed_function('f(int, int)', 'a')")
+	}
+	for _, body := range []string{
+		"SELECT fans FROM person WHERE id = b", "SELECT fans FROM person p WHERE $2 = p.id", "SELECT max(fans) FROM person", "SELECT fans FROM person WHERE id = 7",
+		"UPDATE person SET fans = 1 WHERE id = a; UPDATE person SET fans = 2 WHERE id = f.b RETURNING 1", "SELECT fans FROM person WHERE id IN (a, b)",
+	} {
+		declare(body)
+		s.refuses("SELECT f(1, 2)")
+	}
+	declare("SELECT fans FROM person p LEFT JOIN follow ON fan = p.id AND idol = b WHERE $1::bigint = p.id")
+	s.want("SELECT f(1, 2)", "0")
+
+	const counter = "CREATE OR REPLACE FUNCTION tally() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE person SET fans = fans + 1 WHERE id = NEW.%s; RETURN NEW; END $$"
+	s.ok(fmt.Sprintf(counter, "fan"), "SELECT create_distributed_function('tally()')", "CREATE TRIGGER tally AFTER INSERT ON follow FOR EACH ROW EXECUTE FUNCTION tally()")
+	s.refuses(fmt.Sprintf(counter, "idol"))
+}
+
 func TestPartitions(t *testing.T) {
 	s := begin(t)
 	s.ok("CREATE TABLE t (day int, k int) PARTITION BY RANGE (day)", "CREATE TABLE t1 PARTITION OF t FOR VALUES FROM (1) TO (2)",

@@ -98,6 +98,11 @@ func (c *change) checkContents(old, r *catalog.Relation) error {
 	if c.Tree.GetTruncateStmt() != nil && old.Storage != r.Storage {
 		return r.CheckWrite(catalog.Truncate, nil)
 	}
+	for _, expression := range c.conversions() {
+		if u := c.after.Analyze(expression); u.Varies && !u.Volatile && r.Kind == catalog.Distributed {
+			return sqlerr.Unsupported("Use a constant in place of the current time.", "the shards of %s would compute different values in USING", r.Name)
+		}
+	}
 	for _, expression := range c.computed(old, r) {
 		u := c.after.Analyze(expression)
 		if u.Reach > catalog.ShardZero || u.Reach == catalog.ShardZero && r.Kind == catalog.Distributed {
@@ -114,6 +119,11 @@ func (c *change) computed(old, r *catalog.Relation) (expressions []string) {
 			expressions = append(expressions, column.Default)
 		}
 	}
+	return append(expressions, c.conversions()...)
+}
+
+// conversions returns the statement's USING expressions.
+func (c *change) conversions() (expressions []string) {
 	for _, cmd := range c.commands(pg.AlterTableType_AT_AlterColumnType) {
 		if using := cmd.Def.GetColumnDef().GetRawDefault(); using != nil {
 			if text, err := selectOf(using); err == nil {

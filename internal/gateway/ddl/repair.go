@@ -63,8 +63,10 @@ func (c *change) tableRepairs(old, r *catalog.Relation) (steps []func() error) {
 		if was := c.before.RelationByOID(column.Sequence); column.Sequence != 0 && (was == nil || !was.Interleaved) {
 			renumber := sql(fmt.Sprintf("UPDATE ONLY %s SET %s = DEFAULT", r.QualifiedName(), catalog.Quote(column.Name)))
 			steps = append(steps, func() error { return c.do(c.all(), renumber) })
-		} else if old.Storage == r.Storage && c.after.Analyze(column.Default).Varies {
-			steps = append(steps, func() error { return c.shareDefault(r, column.Name) })
+		} else if u := c.after.Analyze(column.Default); u.Varies && old.Storage == r.Storage {
+			steps = append(steps, func() error { return c.shareDefault(r, column) })
+		} else if u.Varies && !u.Volatile {
+			steps = append(steps, func() error { return c.refill(r, column) })
 		}
 	}
 	if retyped {
@@ -74,12 +76,25 @@ func (c *change) tableRepairs(old, r *catalog.Relation) (steps []func() error) {
 }
 
 // shareDefault gives all shards' rows the value that shard 0 computed for a new column.
-func (c *change) shareDefault(r *catalog.Relation, column string) error {
-	missing, err := c.ask(sql("SELECT sluice.missing_value($1, $2)", r.QualifiedName(), column))
+func (c *change) shareDefault(r *catalog.Relation, column catalog.Column) error {
+	if column.Type >= catalog.FirstUserOID {
+		return sqlerr.Unsupported("Add the column without a default, fill it with UPDATE, and then set the default.",
+			"the shards of %s would compute different values for %s", r.Name, column.Name)
+	}
+	missing, err := c.ask(sql("SELECT sluice.missing_value($1, $2)", r.QualifiedName(), column.Name))
 	if err != nil || missing.value() == "" {
 		return err
 	}
-	return c.do(c.others(), privileged("set_missing_value", r.QualifiedName(), column, missing.value()))
+	return c.do(c.others(), privileged("set_missing_value", r.QualifiedName(), column.Name, missing.value()))
+}
+
+// refill is shareDefault for a table that the statement rewrote, so that each row holds its own shard's value.
+func (c *change) refill(r *catalog.Relation, column catalog.Column) error {
+	value, err := c.ask(sql(fmt.Sprintf("SELECT pg_catalog.quote_nullable((%s)::%s)", column.Default, column.TypeName)))
+	if err != nil {
+		return err
+	}
+	return c.do(c.others(), sql(fmt.Sprintf("UPDATE ONLY %s SET %s = %s", r.QualifiedName(), catalog.Quote(column.Name), value.value())))
 }
 
 // verifyPlacement refuses a change of type that gave a row a key of another shard.

@@ -170,7 +170,7 @@ func (e *execution) addPart(parts *partSet, s txn.Statement, t target) {
 }
 
 func (e *execution) part(s txn.Statement, t target) txn.Statement {
-	s.Shard, s.Keys, s.Joined, e.joined = t.shard, t.keys, e.joined, true
+	s.Shard, s.Keys, s.Joined, e.joined = t.shard, t.keysFor(e.query), e.joined, true
 	s.ParamTypes = typesOn(e.run.env.Catalog, t.shard, s.ParamTypes)
 	return s
 }

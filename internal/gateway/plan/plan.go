@@ -59,6 +59,8 @@ type Query struct {
 	// NeedsLiterals says that parameters cannot stand in for the statement's quoted literals:
 	// a column of a type like "interval hour" reads '1' as an hour, but as a second from a parameter.
 	NeedsLiterals bool
+	// AllKeys says that a declared function may run. Nothing holds it to the keys of the Route, so shards must be told all keys.
+	AllKeys bool
 	// Relations are the OIDs, on shard 0, of the tables and views used.
 	Relations []uint32
 

@@ -76,6 +76,7 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	}
 	q := &Query{Describe: s.sql, Command: command(node), Effect: a.effect, Modifies: a.modifies, Relations: a.relations()}
 	q.spread.source, q.NeedsLiterals = s, slices.ContainsFunc(a.bound.Tables, storesIntervalFields)
+	q.AllKeys = a.roams()
 	if a.foreign {
 		if q.Describe, err = a.describable(); err != nil {
 			return nil, err
@@ -91,6 +92,12 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	q.Whole.Route, q.Whole.Effect, q.Whole.Blind = route, a.effect, blind
 	q.Turn, q.Split = a.turn(), a.split(q.Whole)
 	return q, nil
+}
+
+func (a *analysis) roams() bool {
+	return a.traits(a.node).keyed != nil || slices.ContainsFunc(a.bound.Tables, func(t *scope.Source) bool {
+		return t.Relation != nil && (t.Relation.ReadsRoam || t.Relation.WritesRoam && t == t.Query.Target)
+	})
 }
 
 func storesIntervalFields(table *scope.Source) bool {
