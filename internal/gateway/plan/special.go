@@ -58,6 +58,9 @@ func (s source) specialSelect(node *pg.Node) (Statement, error) {
 		return statement, nil
 	}
 	target := q.TargetList[0].GetResTarget()
+	if lock, err := advisoryLock(target); len(q.TargetList) == 1 && (lock != nil || err != nil) {
+		return lock, err
+	}
 	name := gatewayFunction(target.Val)
 	args, ok := argumentValues(target.Val)
 	if name == "" || !ok || len(q.TargetList) > 1 {
@@ -114,7 +117,7 @@ func (s source) checkCall(n *pg.Node) error {
 		_, name = tree.Name(n.GetFuncCall().Funcname)
 		return sqlerr.Unsupported("Call it in a SELECT of its own, with constants or parameters as arguments.", "%s cannot be part of a larger statement", name)
 	case strings.Contains(name, "_advisory_") && !strings.Contains(name, "_xact_"):
-		return sqlerr.Unsupported("Use pg_advisory_xact_lock, which is held until the transaction ends.", "session-level advisory locks are not supported, because sessions share backends")
+		return sqlerr.Unsupported("Call it in a SELECT of its own, or use pg_advisory_xact_lock.", "%s cannot be part of a larger statement", name)
 	case name == "pg_notify":
 		return errNotify
 	case name == "setseed":

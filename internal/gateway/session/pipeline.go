@@ -172,6 +172,9 @@ func (s *session) runSteps(thenCommit bool) (*step, error) {
 func (s *session) runSome(steps []step, alone, thenCommit bool) (done int, err error) {
 	first := &steps[0]
 	s.startStatement(first.portal.statement.text)
+	if err := s.locks.Confirm(); err != nil {
+		return 0, err
+	}
 	if err := s.revalidate(first.portal.statement); err != nil {
 		return 0, err
 	}

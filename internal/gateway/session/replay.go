@@ -33,6 +33,9 @@ type replay struct {
 		next     int64
 		handling byte
 	}
+	// lockCalls are the calls on advisory locks since the checkpoint. This attempt has made those before nextLockCall.
+	lockCalls    []lockCall
+	nextLockCall int
 	// keeping is false once the transaction is exposed.
 	keeping bool
 	// epoch counts the checkpoints, taken or not.
@@ -82,6 +85,7 @@ func (s *session) restore() error {
 		r.furthest.next, r.furthest.handling = r.next, s.handling
 	}
 	s.monitor.retried()
+	r.nextLockCall = 0
 	s.undo(0)
 	for _, p := range s.portals {
 		_ = p.rows.close() // the attempt is over

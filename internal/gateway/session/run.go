@@ -43,7 +43,7 @@ func (s *session) run(p *portal, limit int, simple bool) error {
 	switch st := p.statement.plan.Statement.(type) {
 	case *plan.Fetch:
 		return s.fetch(p, st, limit, simple)
-	case *plan.Show, *plan.SetConfig, *plan.Call, *plan.View:
+	case *plan.Show, *plan.SetConfig, *plan.Call, *plan.View, *plan.AdvisoryLock:
 		return s.answer(p, limit, simple)
 	}
 	return s.command(p)
@@ -114,6 +114,7 @@ func (s *session) discard(from *portal, what string) error {
 		return err
 	}
 	s.settings.ResetAll()
+	s.locks.UnlockAll()
 	s.settings.Reset("role", false)
 	s.tx.before = s.settings // it commits at once
 	s.adopt()
@@ -142,6 +143,9 @@ func (s *session) answer(p *portal, limit int, simple bool) error {
 	case *plan.Call:
 		values = [][]any{{nil}}
 		values[0][0], err = s.call(p, kind)
+	case *plan.AdvisoryLock:
+		values = [][]any{{nil}}
+		values[0][0], err = s.advisoryLock(p, kind)
 	case *plan.View:
 		values, err = s.viewRows(kind.Name)
 	}
@@ -187,8 +191,14 @@ func (s *session) description(st *statement) (params []uint32, row pgwire.Messag
 		}
 	}
 	switch kind := st.plan.Statement.(type) {
-	case *plan.Query, *plan.Explain, *plan.DDL:
+	case *plan.Query, *plan.Explain:
 		return s.describeOnShard(st)
+	case *plan.DDL:
+		if kind.Tree.GetLockStmt() == nil { // asking would take the snapshot that LOCK must precede
+			return s.describeOnShard(st)
+		}
+	case *plan.AdvisoryLock:
+		return s.describeLock(kind, st.types)
 	case *plan.Declare:
 		query, err := s.cursorQuery(kind, st.types)
 		if err != nil {

@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/sluicedb/sluice/internal/gateway/advisory"
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
 	"github.com/sluicedb/sluice/internal/gateway/ddl"
 	"github.com/sluicedb/sluice/internal/gateway/execute"
@@ -94,6 +95,7 @@ type Server struct {
 	config   Config
 	executor *execute.Executor
 	ddl      *ddl.Runner
+	locks    *advisory.Keeper
 	plans    plan.Cache
 	shaper   sqltext.Shaper
 	shapes   meter.Shapes
@@ -115,7 +117,7 @@ type Server struct {
 func NewServer(ctx context.Context, config Config) (*Server, error) {
 	config.Limits = config.Limits.withDefaults()
 	srv := &Server{
-		config: config, executor: execute.New(config.Shards), ddl: ddl.NewRunner(config.Txns),
+		config: config, executor: execute.New(config.Shards), ddl: ddl.NewRunner(config.Txns), locks: advisory.NewKeeper(config.Txns),
 		reading:  frontend.Limits{Message: int(config.Limits.MessageBytes), Total: 4 * config.Limits.MessageBytes},
 		defaults: map[string]string{}, sessions: map[uint32]*session{}, lastID: random(),
 	}

@@ -17,6 +17,7 @@ import (
 	"errors"
 	"net"
 
+	"github.com/sluicedb/sluice/internal/gateway/advisory"
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
 	"github.com/sluicedb/sluice/internal/gateway/execute"
 	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
@@ -47,7 +48,9 @@ type session struct {
 	// stores are the buffers of rows that portals have had since the last checkpoint.
 	stores []*boundary.Queue
 	replay replay
-	path   searchPath
+	// locks is nil until the session asks for an advisory lock.
+	locks *advisory.Locks
+	path  searchPath
 
 	// id belongs to the current or next transaction. It is spent once that executes something.
 	id    txid.ID

@@ -106,6 +106,7 @@ func (s *session) nextID() {
 func (s *session) commit() error {
 	// The commit may travel with the statements only if no portal has work left that could fail.
 	s.tx.committing = true
+	ran := len(s.work.queue) > 0
 	last, err := s.runSteps(!slices.ContainsFunc(s.portals, (*portal).busy))
 	if err != nil {
 		return err
@@ -117,7 +118,11 @@ func (s *session) commit() error {
 		last = nil
 	}
 	s.tx.ending = true
-	if err = s.settlePortals(); err == nil && s.inTxn {
+	// A commit that travelled with its statements had the advisory locks confirmed before those.
+	if err = s.settlePortals(); err == nil && !ran && s.tx.writes > 0 {
+		err = s.locks.Confirm()
+	}
+	if err == nil && s.inTxn {
 		err = s.txn.Commit()
 	}
 	if err != nil {

@@ -32,8 +32,8 @@ const operator = "sluice"
 
 func (s *session) call(p *portal, c *plan.Call) (any, error) {
 	switch c.Function {
-	case "unlock_all": // no session can have advisory locks of its own
-		return "", nil
+	case "unlock_all":
+		return "", s.unlockAll()
 	case "transaction_id":
 		s.join(s.level())
 		s.txn.Record()

@@ -1,0 +1,238 @@
+// Package advisory holds sessions' advisory locks, which outlast their transactions.
+//
+// The locks are PostgreSQL's own, on shard 0, so they also exclude transaction-level ones. A session
+// that holds any keeps a transaction of the gateway's open there, which writes nothing and has no
+// snapshot. Ending that transaction releases them all, also if the gateway or the primary dies.
+// Locks that end unasked are lost, and Confirm fails until the session has given them up.
+//
+// A session waits by trying again. A backend that waited would use up the pool, and its snapshot
+// would deadlock with CREATE INDEX CONCURRENTLY in the migration that holds the lock.
+package advisory
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"fmt"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/gateway/schema"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+const (
+	// maxHolders is how many of a gateway's sessions may hold locks at once. Each takes one of shard 0's backends.
+	maxHolders = 32
+	// maxLocks is how many different locks a session may hold. PostgreSQL's lock table is shared by all.
+	maxLocks = 1024
+
+	firstPause, maxPause = time.Millisecond, 50 * time.Millisecond
+)
+
+var errLost = func() error {
+	e := sqlerr.New("55000", "this session's advisory locks were lost with shard 0's primary, and others may hold them now")
+	e.Hint = "Release them, or call pg_advisory_unlock_all(). Until then the session runs no statement."
+	return e
+}()
+
+// Lock names a lock.
+type Lock struct {
+	// Key is the arguments of PostgreSQL's functions, as SQL: one bigint or two integers.
+	Key    string
+	Shared bool
+}
+
+func (l Lock) call(function string) string {
+	if l.Shared {
+		function += "_shared"
+	}
+	return fmt.Sprintf("SELECT pg_catalog.%s(%s), extract(epoch FROM pg_catalog.current_setting('lock_timeout')::pg_catalog.interval)", function, l.Key)
+}
+
+// Keeper is the gateway-wide part.
+type Keeper struct {
+	txns    *txn.Manager
+	holders atomic.Int32
+}
+
+// NewKeeper returns a Keeper.
+func NewKeeper(txns *txn.Manager) *Keeper { return &Keeper{txns: txns} }
+
+// Locks are one session's. They are not safe for concurrent use.
+type Locks struct {
+	keeper *Keeper
+	// txn is open while locks are held. It is nil if there are none, or they were lost.
+	txn *txn.Txn
+	// held counts how often each was taken. PostgreSQL has each once.
+	held map[Lock]int
+}
+
+// NewLocks returns a session's Locks, which it must end with UnlockAll.
+func (k *Keeper) NewLocks() *Locks { return &Locks{keeper: k, held: map[Lock]int{}} }
+
+// Lock takes a lock, and reports whether it got it. With wait, it tries until ctx ends or lock_timeout has passed.
+// The options give the session's id, role and settings.
+func (l *Locks) Lock(ctx context.Context, o txn.Options, lock Lock, wait bool) (bool, error) {
+	if err := l.Confirm(); err != nil {
+		return false, err
+	}
+	if l.held[lock] == 0 && len(l.held) == maxLocks {
+		return false, sqlerr.New(sqlerr.CodeLimit, "a session may hold at most %d advisory locks", maxLocks)
+	}
+	for began, pause := time.Now(), firstPause; l.held[lock] == 0; pause = min(2*pause, maxPause) {
+		got, timeout, err := l.try(o, lock)
+		switch {
+		case got || !wait || err != nil:
+			return got, err
+		case timeout > 0 && time.Since(began) > timeout:
+			return false, sqlerr.New("55P03", "canceling statement due to lock timeout")
+		}
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return false, context.Cause(ctx)
+		}
+	}
+	l.held[lock]++
+	return true, nil
+}
+
+func (l *Locks) try(o txn.Options, lock Lock) (got bool, timeout time.Duration, err error) {
+	if l.txn == nil {
+		l.open(o)
+	}
+	l.txn.SetSettings(o.Settings)
+	row, err := l.ask(lock.call("pg_try_advisory_lock"))
+	if err == nil && row[0] == "t" {
+		if len(l.held) == 0 && l.keeper.holders.Load() > maxHolders {
+			l.close()
+			return false, 0, sqlerr.New(sqlerr.CodeOverloaded, "at most %d sessions of a gateway may hold advisory locks at once", maxHolders)
+		}
+		l.held[lock] = 1
+		return true, 0, nil
+	}
+	if len(l.held) == 0 {
+		l.close()
+	}
+	if err != nil {
+		return false, 0, err
+	}
+	seconds, err := strconv.ParseFloat(row[1], 64)
+	return false, time.Duration(seconds * float64(time.Second)), err
+}
+
+// Unlock undoes one Lock, and reports whether the session still had the lock.
+func (l *Locks) Unlock(lock Lock) bool {
+	if l.held[lock] == 0 {
+		return false
+	}
+	if l.held[lock] > 1 {
+		l.held[lock]--
+		return l.Confirm() == nil
+	}
+	had := l.txn != nil
+	if had {
+		_, err := l.ask(lock.call("pg_advisory_unlock"))
+		had = err == nil
+	}
+	if delete(l.held, lock); len(l.held) == 0 {
+		l.close()
+	}
+	return had
+}
+
+// UnlockAll releases every lock, and returns once others can take them. l may be nil, here and in Confirm.
+func (l *Locks) UnlockAll() {
+	if l == nil {
+		return
+	}
+	if l.txn != nil {
+		_, _ = l.ask("SELECT pg_catalog.pg_advisory_unlock_all()") // a failure releases them too
+	}
+	clear(l.held)
+	l.close()
+}
+
+// Confirm asks shard 0 whether the session's locks, if it has any, still stand.
+func (l *Locks) Confirm() error {
+	if l == nil || len(l.held) == 0 {
+		return nil
+	}
+	if l.txn == nil {
+		return errLost
+	}
+	_, err := l.ask("SELECT")
+	return err
+}
+
+func (l *Locks) open(o txn.Options) {
+	var session [8]byte
+	_, _ = rand.Read(session[:]) // documented never to fail
+	o.ID.Session, o.Level = binary.BigEndian.Uint64(session[:]), txn.ReadCommitted
+	l.txn = l.keeper.txns.NewTxn(nil, nil)
+	l.txn.Begin(o)
+	l.keeper.holders.Add(1)
+}
+
+func (l *Locks) close() {
+	if l.txn != nil {
+		l.txn.Close()
+		l.txn = nil
+		l.keeper.holders.Add(-1)
+	}
+}
+
+// ask returns a query's one row. Any failure ends the transaction, and with it the locks.
+func (l *Locks) ask(sql string) ([]string, error) {
+	for {
+		row, err := l.send(sql)
+		switch {
+		case err == nil:
+			return row, nil
+		case len(l.held) > 0:
+			l.close()
+			return nil, errLost
+		}
+		if err = l.txn.Retry(err); err != nil {
+			return nil, sqlerr.From(err)
+		}
+	}
+}
+
+func (l *Locks) send(sql string) (row []string, err error) {
+	// RunsCode has the backend's locks released with the branch. A query keeps its
+	// snapshot until the next statement, so one follows that takes none.
+	run, err := l.txn.Send(txn.Batch{Flags: shardwire.OnlyLocks, Statements: []txn.Statement{
+		{Statement: shardwire.Statement{SQL: sql, Effect: shardwire.RunsCode, Options: shardwire.Once}},
+		{Statement: shardwire.Statement{SQL: "SET CONSTRAINTS ALL IMMEDIATE"}},
+	}})
+	if err != nil {
+		return nil, err
+	}
+	defer run.Close()
+	if err := run.Buffer(); err != nil {
+		return nil, err
+	}
+	for row == nil {
+		messages, err := run.Next(0)
+		if err != nil || messages == nil {
+			return nil, cmp.Or(err, error(sqlerr.New(sqlerr.CodeInternal, "shard 0 gave no row for an advisory lock")))
+		}
+		rows, err := schema.TextRows(messages)
+		if err != nil {
+			return nil, err
+		}
+		for _, values := range rows {
+			row = make([]string, len(values))
+			for i, v := range values {
+				row[i] = string(v)
+			}
+		}
+	}
+	return row, run.Close()
+}
