@@ -50,10 +50,11 @@ A bulk `INSERT` is too long to come twice. Parsing 5,000 rows made it take 165 t
 
 ## What the tests found
 
-Our own scripts found almost nothing, because they share their author's blind spots. The generator in `test/differential` found a crash on `UNION ALL` and two wrong answers, both in split aggregates: `count(DISTINCT 4)` counted the row that an empty shard returns, and `count(DISTINCT key)` was summed across `ROLLUP` groups that share keys. Running 33 of PostgreSQL's regression scripts on randomly placed tables found errors where there should be answers: that domain cast, a join alias with a column list, `SET (a, b) = ...`, and a set-returning function in `VALUES`. Two odd uses of grouping sets are still refused.
+Our own scripts found almost nothing, because they share their author's blind spots. The generator in `test/differential` found a crash on `UNION ALL` and two wrong answers, both in split aggregates: `count(DISTINCT 4)` counted the row that an empty shard returns, and `count(DISTINCT key)` was summed across `ROLLUP` groups that share keys. Running 33 of PostgreSQL's regression scripts (7 only in part) on randomly placed tables found errors where there should be answers: that domain cast, a join alias with a column list, `SET (a, b) = ...`, and a set-returning function in `VALUES`. Two odd uses of grouping sets are still refused.
 
 ## Left undone
 
 - `FOR UPDATE ... LIMIT` locks too many rows. Picking first and locking second is exact on one snapshot, but `SKIP LOCKED` would need a loop.
 - `currval` ends with the transaction. Carrying it further means reading the sequences back after every insert.
+- Planning is linear in a statement's size, but slow: a literal `IN` list of 5,000 keys takes 0.1 to 0.2 s, and is too long to get a shape. `= ANY ($1)` is planned once.
 - Joins between two large tables off their keys need rows repartitioned between shards. Today they stop at the gather limit.
