@@ -74,7 +74,6 @@ func TestADeadHomeStallsOnlyItsTransactionsKeys(t *testing.T) {
 	keys := createItems(t, writer, "items")
 	stuck, free := keys[1][0], keys[1][1]
 	const count = "SELECT count(*) FROM items WHERE k = $1"
-	// Statements are described on shard 0, which is about to die.
 	value[int](t, reader, count, free)
 	exec(t, reader, "SET sluice.retry_timeout = '1s'; INSERT INTO items VALUES (%d, 0)", free)
 

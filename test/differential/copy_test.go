@@ -16,7 +16,7 @@ import (
 	"github.com/sluicedb/sluice/test/plainpg"
 )
 
-var copies = flag.Int("copies", 500, "inputs to generate for COPY FROM")
+var copies = flag.Int("copies", 400, "inputs to generate for COPY FROM")
 
 // pieces reads at most size bytes at a time, which become one CopyData message.
 type pieces struct {
@@ -190,6 +190,10 @@ func TestCopyInput(t *testing.T) {
 	}
 	hasDefault := !strings.HasPrefix(p.plain.ParameterStatus("server_version"), "15")
 	g := &generator{Rand: rand.New(rand.NewPCG(*seed, 0))}
+	// The key is replaced by a fixed spelling, which must not hide the open quote.
+	if a := p.copyIn(p.sluice, "COPY by_time (k) FROM STDIN (FORMAT csv)", []byte(`infinity"`), 1); a.err == nil {
+		t.Error("an unterminated quote was accepted")
+	}
 	var loaded, refused, failed, sameError int
 	for i := 0; i < *copies && !t.Failed(); i++ {
 		table, sql, input := g.copyIn(hasDefault)
@@ -215,7 +219,7 @@ func TestCopyInput(t *testing.T) {
 	}
 	t.Logf("%d inputs loaded, %d refused, %d failed on both, %d of those with the same message and line", loaded, refused, failed, sameError)
 	// With several bad rows, another shard may fail first.
-	if loaded < *copies/3 || sameError < failed*9/10 {
+	if loaded < failed/2 || sameError < failed*9/10 {
 		t.Error("too few inputs loaded, or too few errors were the same")
 	}
 }

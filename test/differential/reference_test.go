@@ -13,6 +13,22 @@ import (
 	"github.com/sluicedb/sluice/test/plainpg"
 )
 
+func TestCopiesNeverReadTheirOwnClocks(t *testing.T) {
+	p := connect(t, sluiceDSN(), plainpg.Start(t), "clocks")
+	p.both("CREATE TABLE r (v text, at timestamptz)")
+	p.must(p.sluice, "SELECT create_reference_table('r')")
+	for value, refuses := range map[string]bool{" Now": true, "2020-01-01": false} {
+		update := statement{sql: "UPDATE r SET v = $1, at = $2", extended: true, params: [][]byte{[]byte("now"), []byte(value)}}
+		for _, a := range []answer{p.copyIn(p.sluice, "COPY r FROM STDIN", []byte("now\t\\N\nb\t"+value+"\n"), 5), p.run(p.sluice, update)} {
+			if a.refused() != refuses || !refuses && a.err != nil {
+				t.Errorf("%q gave %v", value, a)
+			}
+		}
+	}
+	p.must(p.plain, "INSERT INTO r VALUES ('now', '2020-01-01'), ('now', '2020-01-01')")
+	p.agree(statement{sql: "SELECT * FROM r"})
+}
+
 // Writes whose effect depends on their order must still leave every copy the same.
 func TestConcurrentWritesKeepCopiesEqual(t *testing.T) {
 	p := connect(t, sluiceDSN(), plainpg.Start(t), "copies")

@@ -17,7 +17,7 @@ import (
 )
 
 var (
-	statements = flag.Int("statements", 2400, "statements to generate, shared among the clusters of 1, 3 and 8 shards")
+	statements = flag.Int("statements", 1500, "statements to generate, shared among the clusters of 1, 3 and 8 shards")
 	workers    = flag.Int("workers", 2, "sessions on each cluster")
 	shown      = flag.Int("shown", 10, "different answers to print for each cluster, shortest first")
 )

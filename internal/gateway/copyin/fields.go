@@ -31,17 +31,17 @@ func (r *fieldReader) read(line []byte, n int) (f field, ok bool) {
 	}
 	for {
 		var plain bool
-		if f.end, plain = r.fieldEnd(line, f.start); n == 0 {
-			return r.decode(f, line[f.start:f.end], plain), true
+		if f.end, plain = r.fieldEnd(line, f.start); f.end < 0 || n > 0 && f.end == len(line) {
+			return field{}, false
 		}
-		if f.end == len(line) {
-			return f, false
+		if n == 0 {
+			return r.decode(f, line[f.start:f.end], plain), true
 		}
 		f.start, n = f.end+1, n-1
 	}
 }
 
-// fieldEnd returns where the field at i ends, and whether it is free of quotes and escapes.
+// fieldEnd returns where the field at i ends, or -1 if a quote stays open, and whether it is free of quotes and escapes.
 func (r *fieldReader) fieldEnd(line []byte, i int) (end int, plain bool) {
 	format, quoted, plain := r.format, false, true
 	for ; i < len(line); i++ {
@@ -61,6 +61,9 @@ func (r *fieldReader) fieldEnd(line []byte, i int) (end int, plain bool) {
 		case c == format.Quote:
 			quoted, plain = !quoted, false
 		}
+	}
+	if quoted {
+		return -1, false
 	}
 	return len(line), plain
 }

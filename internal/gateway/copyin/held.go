@@ -110,7 +110,12 @@ func (r *Router) fill(b, data []byte, key field, values [][]byte) ([]byte, error
 		}
 	}
 	if len(r.config.Filled) == 0 {
-		return append(r.fields.appendField(append(b, data[:key.start]...), values[0]), data[key.end:]...), nil
+		b = append(r.fields.appendField(append(b, data[:key.start]...), values[0]), data[key.end:]...)
+		if len(b) == 0 {
+			// An empty last row needs a line end, or it would be no row at all.
+			b = append(b, [...]string{undecided: "\n", newline: "\n", carriageReturn: "\r", both: "\r\n"}[r.scanner.style]...)
+		}
+		return b, nil
 	}
 	if format.Kind == Binary {
 		b, data = binary.BigEndian.AppendUint16(b, uint16(r.config.Columns+len(values))), data[2:]

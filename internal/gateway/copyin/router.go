@@ -58,11 +58,15 @@ type Config struct {
 	// Table is the table's name, for errors.
 	Table  string
 	Shards int
-	// Columns counts the input's fields. KeyField is the key's index among them, unless Filled is set.
+	// Columns counts the input's fields. KeyField is the key's index among them, or -1.
 	Columns, KeyField int
 	Key               shardkey.Type
+	KeyHasDefault     bool
 	// Filled names columns that the input lacks, and that the Target's COPY expects before the input's own.
 	Filled []string
+	// Check may refuse the value of each field in Checked.
+	Check   func(value []byte) error
+	Checked []int
 }
 
 // Router takes the input of one COPY, in pieces of any size. After an error it must not be used, except for Locate.
@@ -226,13 +230,23 @@ func (r *Router) route(data []byte, found row) error {
 			return r.hold(data, heldRow{row: found})
 		}
 	}
+	for _, n := range r.config.Checked {
+		f, _ := r.fields.read(data[:found.body], n)
+		if err := r.config.Check(f.value); err != nil {
+			return r.reject(err, r.line)
+		}
+	}
 	if len(r.config.Filled) > 0 {
 		return r.hold(data, heldRow{row: found, need: needsDefaults})
+	}
+	if r.config.KeyField < 0 {
+		return r.send(shardkey.NullHash, data, found, r.line)
 	}
 	key, ok := r.fields.read(data[:found.body], r.config.KeyField)
 	hash, need := shardkey.NullHash, needsNothing
 	switch {
 	case !ok:
+	case key.isDefault && !r.config.KeyHasDefault:
 	case key.isDefault:
 		need = needsDefaults
 	case r.scanner.charset != utf8 && !isASCII(data[key.start:key.end]):

@@ -75,6 +75,7 @@ func FuzzPiecesDoNotMatter(f *testing.F) {
 		}
 		if options&8 != 0 {
 			config.Format.Encoding, config.Format.Escape, config.Format.Default = "SJIS", '\\', new("D")
+			config.KeyHasDefault = true
 		}
 		var whole recorder
 		_, wholeErr := feed(config, &whole, input, len(input))

@@ -81,7 +81,7 @@ func (c *copyIn) planRouting(j *job) (err error) {
 	switch relation.Kind {
 	case catalog.Distributed:
 		key := relation.KeyColumn()
-		c.defaulted = []*catalog.Column{key}
+		c.defaulted, config.KeyHasDefault = []*catalog.Column{key}, key.Default != ""
 		config.Shards, config.Key, config.KeyField = len(c.partOf), key.Base, slices.Index(c.plan.Columns, key.Name)
 		if config.KeyField < 0 {
 			config.Filled = []string{key.Name}
@@ -90,13 +90,17 @@ func (c *copyIn) planRouting(j *job) (err error) {
 		if c.copies = true; config.Format.Default != nil {
 			return sqlerr.Unsupported("Leave the column out of the column list.", "COPY into a reference table cannot take the DEFAULT option")
 		}
+		config.KeyField, config.Check = -1, checkClock
 		for i := range relation.Columns {
-			if column := &relation.Columns[i]; column.Default != "" && !slices.Contains(c.plan.Columns, column.Name) {
+			column := &relation.Columns[i]
+			if at := slices.Index(c.plan.Columns, column.Name); at < 0 && column.Default != "" {
 				c.defaulted, config.Filled = append(c.defaulted, column), append(config.Filled, column.Name)
+			} else if at >= 0 && !f.Binary && readsClock(c.run.env.Catalog, column.Type) {
+				config.Checked = append(config.Checked, at)
 			}
 		}
 	}
-	if len(c.defaulted) == 0 {
+	if len(c.defaulted)+len(config.Checked) == 0 {
 		return nil
 	}
 	if j.rewritten = len(config.Filled) > 0; j.rewritten {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/shards"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -21,6 +22,8 @@ type Description struct {
 	// Row is the RowDescription, with every format zero, or nil if the statement returns no rows.
 	Row     pgwire.Message
 	Columns []plan.Column
+	// standIn says that another shard answered, so the description is not kept.
+	standIn bool
 }
 
 // shape is what has been learned of a plan with one list of declared parameter types.
@@ -90,7 +93,9 @@ func (x *Executor) shape(env *Env, p *plan.Plan, declared []uint32) (*shape, err
 	for _, oid := range s.ParamTypes {
 		s.keyTypes = append(s.keyTypes, keyType(env.Catalog, oid))
 	}
-	keepShape(p, s)
+	if !s.standIn {
+		keepShape(p, s)
+	}
 	return s, nil
 }
 
@@ -105,32 +110,71 @@ func describedSQL(p *plan.Plan) string {
 	return p.SQL
 }
 
-// describe asks shard 0. A transaction that has started must ask for itself:
-// it may have made the tables, or hold locks that another would wait for.
+// describe asks shard 0 or, so that its failure does not stop other shards' statements, a stand-in.
 func (x *Executor) describe(env *Env, sql string, declared []uint32) (Description, error) {
-	statement := shardwire.Statement{SQL: sql, ParamTypes: declared, Options: shardwire.Describe}
-	if !env.Txn.Started() {
-		rows, _, err := x.cluster.ReadWithin(env.Context, env.Patience, 0, shardwire.Request{
-			Role: env.Role, Settings: env.Settings, Schema: env.Catalog.Version, Statements: []shardwire.Statement{statement},
-		})
-		if err != nil {
-			return Description{}, err
-		}
-		return decodeDescription(rows)
-	}
-	run, err := env.Txn.Send(txn.Batch{Statements: []txn.Statement{{Statement: statement, Blind: true}}, Schema: env.Catalog.Version})
+	shard := x.describingShard(env)
+	rows, err := x.askDescription(env, shard, shardwire.Statement{
+		SQL: sql, ParamTypes: typesOn(env.Catalog, shard, declared), Options: shardwire.Describe,
+	})
 	if err != nil {
 		return Description{}, err
 	}
+	d, err := decodeDescription(rows)
+	if shard != 0 {
+		d.translate(env.Catalog, shard)
+	}
+	return d, err
+}
+
+func (x *Executor) describingShard(env *Env) int {
+	count := env.Catalog.Shards
+	if count == 1 || x.cluster.Linked(0, shards.Short) != nil {
+		return 0
+	}
+	// This starts a dial, and does not wait for it.
+	ended, end := context.WithCancel(env.Context)
+	end()
+	_, _ = x.cluster.Link(ended, 0, shards.Short)
+	near := max(env.anyShard(), 1)
+	for i := range count {
+		if shard := (near + i) % count; x.cluster.Linked(shard, shards.Short) != nil {
+			return shard
+		}
+	}
+	return near
+}
+
+// translate gives a stand-in's description shard 0's type OIDs. Its tables' OIDs become zero, which means unknown.
+func (d *Description) translate(cat *catalog.Catalog, shard int) {
+	d.standIn = true
+	for i, oid := range d.ParamTypes {
+		d.ParamTypes[i] = cat.TypeFrom(shard, oid)
+	}
+	d.eachField(d.Row, func(i int, field []byte) {
+		d.Columns[i].Type = cat.TypeFrom(shard, d.Columns[i].Type)
+		clear(field[:fieldType])
+		binary.BigEndian.PutUint32(field[fieldType:], d.Columns[i].Type)
+	})
+}
+
+// askDescription goes through a transaction that has started: it may
+// have made the tables, or hold locks that another would wait for.
+func (x *Executor) askDescription(env *Env, shard int, statement shardwire.Statement) (rows []byte, err error) {
+	if !env.Txn.Started() {
+		rows, _, err = x.cluster.ReadWithin(env.Context, env.Patience, shard, shardwire.Request{
+			Role: env.Role, Settings: env.Settings, Schema: env.Catalog.Version, Statements: []shardwire.Statement{statement},
+		})
+		return rows, err
+	}
+	run, err := env.Txn.Send(txn.Batch{Statements: []txn.Statement{{Statement: statement, Shard: shard, Blind: true}}, Schema: env.Catalog.Version})
+	if err != nil {
+		return nil, err
+	}
 	defer run.Close()
-	var rows []byte
 	for {
 		more, err := run.Next(0)
-		if err != nil {
-			return Description{}, err
-		}
-		if more == nil {
-			return decodeDescription(rows)
+		if more == nil || err != nil {
+			return rows, err
 		}
 		rows = append(rows, more...)
 	}
@@ -157,14 +201,22 @@ func decodeDescription(rows []byte) (d Description, err error) {
 
 // appendRowDescription appends d.Row with the formats that p asks for.
 func (d *Description) appendRowDescription(b []byte, p *params) []byte {
-	at := len(b) + pgwire.HeaderSize + 2
+	start := len(b)
 	b = append(b, d.Row...)
-	for i, column := range d.Columns {
-		// A name and its NUL are followed by 18 bytes, of which the format is the last two.
-		at += len(column.Name) + 1 + 18
-		binary.BigEndian.PutUint16(b[at-2:], p.resultFormats.code(i))
-	}
+	d.eachField(b[start:], func(i int, field []byte) { binary.BigEndian.PutUint16(field[fieldFormat:], p.resultFormats.code(i)) })
 	return b
+}
+
+// Offsets in what follows a column's name in a RowDescription. Its table and its number there come first.
+const fieldType, fieldFormat, fieldSize = 6, 16, 18
+
+// eachField calls f with what follows each column's name in row, which is d.Row or a copy.
+func (d *Description) eachField(row []byte, f func(i int, field []byte)) {
+	at := pgwire.HeaderSize + 2
+	for i, column := range d.Columns {
+		at += len(column.Name) + 1 + fieldSize
+		f(i, row[at-fieldSize:at])
+	}
 }
 
 // describer lets the planner ask for the types of its own steps.

@@ -124,6 +124,9 @@ func (e *execution) addStep(step *plan.Step, results formats) (*partSet, error) 
 		return e.addDealt(step, results)
 	}
 	s, err := e.statement(step, e.tables, results)
+	if err == nil && step.Copies {
+		err = e.checkClockParams(step)
+	}
 	if err != nil {
 		return nil, err
 	}

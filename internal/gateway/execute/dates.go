@@ -8,6 +8,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/sqltext"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
@@ -38,6 +39,32 @@ func (e *execution) checkDateStyle(step *plan.Step) error {
 		return sqlerr.Unsupported("SET DateStyle = ISO, and format dates with to_char().", "dates cannot pass between shards under this DateStyle")
 	}
 	return err
+}
+
+// checkClock refuses a value that the copies of a reference table would each read from their own clocks.
+func checkClock(value []byte) error {
+	if sqltext.IsClockLiteral(string(value)) {
+		return sqlerr.Unsupported("Use now() or CURRENT_DATE, or give the time itself.", "each copy of a reference table would read %q at another time", value)
+	}
+	return nil
+}
+
+func readsClock(cat *catalog.Catalog, oid uint32) bool {
+	return oid == pgtype.TimeOID || oid == pgtype.TimetzOID || holdsDates(cat, oid)
+}
+
+// checkClockParams is checkClock for the client's parameters of a step.
+func (e *execution) checkClockParams(step *plan.Step) error {
+	p := &e.run.params
+	for i, value := range p.values {
+		used := step.Verbatim || slices.Contains(step.Args, plan.Arg{Source: plan.FromClient, Index: i})
+		if used && !p.valueFormats.binary(i) && readsClock(e.run.env.Catalog, typeAt(p.types, i)) {
+			if err := checkClock(value); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func writesISO(settings shardwire.Settings) bool {
