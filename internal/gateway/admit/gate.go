@@ -25,8 +25,12 @@ import (
 // DefaultMaxDelay is how long a new transaction may wait for a congested shard.
 const DefaultMaxDelay = 100 * time.Millisecond
 
-// burst is how many intervals of backlog refuse nothing, as when many clients meet cold backends.
-const burst = 12
+const (
+	// burst is how many intervals of backlog refuse nothing, and warmUp how many more after Excuse.
+	burst, warmUp = 12, 80
+	// shortQueue is how many may wait for any time. A modest pool of clients is then never refused.
+	shortQueue = 64
+)
 
 // The refusals.
 var (
@@ -72,6 +76,14 @@ func (g *Gate) Report(shard int, delay time.Duration) {
 	if least := g.least[shard].Load(); least == 0 || int64(delay)+1 < least {
 		g.least[shard].Store(int64(delay) + 1)
 	}
+}
+
+// Excuse stops refusals for a while. It is for work that has waited for a new primary,
+// which meets that backlog with no backends started.
+func (g *Gate) Excuse() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.backlogged = -warmUp
 }
 
 // Full reports whether a new transaction must first AwaitRoom.
@@ -147,15 +159,15 @@ func (g *Gate) tick() {
 	defer g.mu.Unlock()
 	g.adjust(func(shard int) time.Duration { return time.Duration(g.least[shard].Swap(0) - 1) }, g.starting, len(g.queue) > 0)
 	g.serve()
-	if len(g.queue) > 0 {
+	if len(g.queue) > 0 || g.backlogged < 0 {
 		g.backlogged = min(g.backlogged+1, 2*burst)
 	} else {
 		g.backlogged = max(g.backlogged-1, 0)
 	}
-	for g.anyCongested && g.backlogged >= burst && len(g.queue) > 0 && time.Since(g.queue[0].since) > g.maxDelay {
+	for g.anyCongested && g.backlogged >= burst && len(g.queue) > shortQueue && time.Since(g.queue[0].since) > g.maxDelay {
 		g.answerFirst(ErrCongested)
 	}
-	if g.ticking = g.busy || len(g.queue) > 0 || g.anyCongested || g.backlogged > 0; g.ticking {
+	if g.ticking = g.busy || len(g.queue) > 0 || g.anyCongested || g.backlogged != 0; g.ticking {
 		time.AfterFunc(interval, g.tick)
 	}
 	g.busy = false

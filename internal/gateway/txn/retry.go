@@ -66,6 +66,7 @@ func (t *Txn) backOff(restart *restartError) error {
 		return t.interrupted()
 	}
 	return t.block(time.Until(t.retryUntil), func(ctx context.Context) error {
+		was := t.manager.config.Shards.Linked(restart.shard, shards.Short)
 		ceiling := min(firstBackoff<<min(t.id.N, 10), maxBackoff)
 		select {
 		case <-time.After(ceiling/2 + rand.N(ceiling)):
@@ -75,6 +76,9 @@ func (t *Txn) backOff(restart *restartError) error {
 		if restart.cause == outage {
 			if _, err := t.manager.config.Shards.Link(ctx, restart.shard, shards.Short); err != nil {
 				return cmp.Or(t.interrupted(), error(restart))
+			}
+			if t.manager.config.Shards.Linked(restart.shard, shards.Short) != was {
+				t.manager.config.Gate.Excuse()
 			}
 		}
 		return nil

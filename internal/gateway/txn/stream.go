@@ -68,6 +68,9 @@ func (t *Txn) connect(lane shards.Lane, missing ...int) error {
 		for _, shard := range missing {
 			dialing.Go(func() error {
 				_, err := t.manager.config.Shards.Link(ctx, shard, lane)
+				if err == nil && lane == shards.Short {
+					t.manager.config.Gate.Excuse()
+				}
 				if err != nil && locked {
 					return shardLost(shard, "no primary answers")
 				} else if err != nil {

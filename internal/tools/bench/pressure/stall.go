@@ -52,6 +52,8 @@ func (s *stall) Workload(ctx context.Context, env *drive.Env) (*drive.Workload, 
 		for i, c := range conns {
 			readers.Go(func() {
 				defer c.Close()
+				defer context.AfterFunc(ctx, c.Interrupt)()
+				c.Timeout = time.Minute
 				if err := s.askAndStall(measured, env, c, int64(i)%s.Rows); err != nil {
 					env.Wrong("a stalled session: %v", err)
 				}
