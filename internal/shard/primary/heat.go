@@ -1,10 +1,13 @@
 package primary
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgtype"
@@ -96,11 +99,23 @@ func (r hotRow) describe() shardwire.HotRow {
 		case value == nil:
 			text = "NULL"
 		case len(formats) > 0 && formats[min(i, len(formats)-1)] == pgtype.BinaryFormatCode:
-			if i >= len(r.sample.ParamTypes) || types.Scan(r.sample.ParamTypes[i], pgtype.BinaryFormatCode, value, &text) != nil {
+			oid := guessType(value)
+			if i < len(r.sample.ParamTypes) {
+				oid = cmp.Or(r.sample.ParamTypes[i], oid)
+			}
+			if oid == 0 || types.Scan(oid, pgtype.BinaryFormatCode, value, &text) != nil {
 				text = fmt.Sprintf(`\x%x`, value)
 			}
 		}
 		row.Params = append(row.Params, text)
 	}
 	return row
+}
+
+// guessType is for a binary value whose type the client left to PostgreSQL. A wrong guess only misleads a reader.
+func guessType(value []byte) uint32 {
+	if utf8.Valid(value) && !bytes.ContainsFunc(value, unicode.IsControl) {
+		return pgtype.TextOID
+	}
+	return map[int]uint32{2: pgtype.Int2OID, 4: pgtype.Int4OID, 8: pgtype.Int8OID, 16: pgtype.UUIDOID}[len(value)]
 }
