@@ -76,12 +76,13 @@ func TestADeadHomeStallsOnlyItsTransactionsKeys(t *testing.T) {
 	const count = "SELECT count(*) FROM items WHERE k = $1"
 	value[int](t, reader, count, free)
 	exec(t, reader, "SET sluice.retry_timeout = '1s'; INSERT INTO items VALUES (%d, 0)", free)
+	exec(t, reader, "BEGIN; INSERT INTO items VALUES (%d, 2); ROLLBACK", free) // a constant that varies makes a new shape
 
 	exec(t, writer, "SET sluice.retry_timeout = '1s'")
 	exec(t, writer, "BEGIN; INSERT INTO items VALUES (%d, 1)", keys[0][0])
 	exec(t, writer, "INSERT INTO items VALUES (%d, 1)", stuck)
 	crashed := cluster.CrashAt(t, "home.after-commit")
-	committed := make(chan error)
+	committed := make(chan error, 1)
 	go func() { committed <- try(t, writer, "COMMIT") }()
 	eventually(t, "the home has crashed", crashed)
 	eventually(t, "the participant is in doubt", func() bool { return cluster.Status(t.Context()).InDoubt == 1 })

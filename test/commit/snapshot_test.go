@@ -46,16 +46,21 @@ func TestSnapshots(t *testing.T) {
 		keys := createItems(t, writer, "expiring")
 		sleeper := cluster.Connect(t, 0)
 		exec(t, sleeper, "BEGIN; INSERT INTO expiring VALUES (%d, 1)", keys[0][0])
-		id := nextID(writer)
-		exec(t, writer, "INSERT INTO expiring VALUES (%d, 2)", keys[1][0])
-		eventually(t, "the id has expired", func() bool {
-			got := outcome(t, cluster.Connect(t, 0), id)
-			if got == "aborted" {
-				t.Fatal("a committed transaction reads as aborted")
-			}
-			return got == "expired"
-		})
-		time.Sleep(2 * time.Second) // for the other shard's watermark, and the purge
+		// These ids are no older than the sleeper's, so once they have expired on both shards, so has its own.
+		var id string
+		for shard := range keys {
+			later := cluster.Connect(t, 0)
+			id = nextID(later)
+			exec(t, later, "INSERT INTO expiring VALUES (%d, 1)", keys[shard][1])
+			eventually(t, "the id has expired", func() bool {
+				got := outcome(t, reader, id)
+				if got == "aborted" {
+					t.Fatal("a committed transaction reads as aborted")
+				}
+				return got == "expired"
+			})
+		}
+		time.Sleep(2 * time.Second) // for the purge
 		if got := outcome(t, cluster.Connect(t, 0), id); got != "expired" {
 			t.Errorf("after the purge the outcome is %s", got)
 		}

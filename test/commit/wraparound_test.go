@@ -98,7 +98,7 @@ func advanceXids(t *testing.T, data string, target uint64) {
 	run("", "rm", "-f", inherited+"/standby.signal")
 	freeze()
 	for step := uint64(1); step <= steps; step++ {
-		xid := target / steps * step
+		xid := target * step / steps
 		run("", filepath.Join(install.Bin, "pg_resetwal"), "-x", fmt.Sprint(xid), inherited)
 		run("", "truncate", "--size=256K", fmt.Sprintf("%s/pg_xact/%04X", inherited, xid/xidsPerSegment))
 		freeze()
