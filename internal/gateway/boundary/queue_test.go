@@ -2,6 +2,7 @@ package boundary
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"testing"
 
@@ -56,7 +57,7 @@ func TestQueuesBehaveAsByteSlices(t *testing.T) {
 			}
 			from := min(some, len(*model))
 			got := make([]byte, len(*model)-from+1)
-			if n, err := q.ReadAt(got, int64(from)); err != io.EOF || !bytes.Equal(got[:n], (*model)[from:]) {
+			if n, err := q.ReadAt(got, int64(from)); !errors.Is(err, io.EOF) || !bytes.Equal(got[:n], (*model)[from:]) {
 				t.Fatalf("read %d bytes (%v), want the %d of the model", n, err, len(got)-1)
 			}
 			if used := budget.Usage().Memory; used > memory {

@@ -213,11 +213,11 @@ func (t *Txn) settleCarried(c *call) error {
 		c.stream.close()
 		fate = t.resolve(c.stream).Fate
 	}
-	switch {
-	case fate == shardwire.Aborted:
+	switch fate {
+	case shardwire.Aborted:
 		c.aborted = true
 		return c.explain()
-	case fate == shardwire.Undecided:
+	case shardwire.Undecided:
 		return t.unknown(c.shard)
 	}
 	t.manager.commits.Add(1)

@@ -1,0 +1,57 @@
+# Contention: queue for turns, in one order
+
+## The problem
+
+Under snapshot isolation, of two transactions that change one row the later must start again. If it simply does, it meets the next one. With eight rows on eight shards, taken in any order, they also deadlock in ways that no single PostgreSQL sees.
+
+## Method
+
+`sluice bench overload --contested K --sessions N`: pipelined transfers over 8 shards in random order, drawing from K rows a shard, in a closed loop, with every balance checked. 8 shards of one member and 2 gateways were pinned to 8 cores of a 32-core machine that other work kept at a load average of 40 to 110. **Each figure is one run of 3 s.** Like runs differed by up to 30%, so only the large gaps mean anything.
+
+The losing designs are in [contention-variants.patch](contention-variants.patch), which applies to commit bdc032d and picks a design by `SLUICE_VARIANT`.
+
+## Retrying
+
+Commits a second, and attempts for each commit, with no admission control:
+
+| design | K=2000, 16 sessions | 64 | 1,000 | K=300, 16 | 64 | 1,000 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `blind`: no turns, retry at once | 972, 1.04 | 1,031, 1.17 | **0** | 612, 1.27 | 495, 2.16 | **0** |
+| `queue`: each shard queues for turns | 844, 1.04 | 964, 1.17 | **14** | 615, 1.25 | 473, 2.29 | **2** |
+| `hotonly`: retries and hot rows take turns in order, then the snapshot | 704, 1.04 | 954, 1.14 | 944, 1.49 | 555, 1.14 | 794, 1.23 | 743, 1.27 |
+
+Blind retry does not degrade, it stops: the servers fell to about one busy core, with everything waiting. Queues alone do not help. A transaction that already has its snapshot conflicts with whoever it queued behind. The gain comes from taking the snapshot *after* the turns.
+
+## When to take turns first
+
+That costs one round trip a shard, one after another, so the first design did it only for retries and for rows lately fought over. I expected conflicts to come from hot rows. Under overload they come from the number of transactions in flight, and no row is hot.
+
+| attempts a commit | K=2000, 32 sessions | K=2000, 3,000 | K=300, 3,000 | K=20, 1,000 |
+| --- | --- | --- | --- | --- |
+| `hotonly` | 1.07 | 1.91 | 1.29 | 1.06 |
+| `always` | 1.00 | 1.00 | 1.00 | 1.00 |
+| also while one attempt in eight collides (kept) | 1.08 | 1.35 | 1.05 | 1.03 |
+| the same, with the convoy's limit (admission.md) | 1.07 | 1.02 | 1.04 | not run |
+
+`always` was as fast as any of these on loopback. I kept the adaptive rule by reasoning: across machines, eight trips in a row add milliseconds to every uncontended checkout. That was not measured, and `always` is the simpler design if it turns out not to matter.
+
+With both in place, 3,000 sessions got 786 commits a second against 690 for 32 at K=2000, and 632 against 616 at K=300. No admitted transaction took over 1.7 s.
+
+## Writes that name no row
+
+A test with 24 READ COMMITTED batches on a table without a primary key ran out of its 10 s of retries: with no turns, each retry deadlocked anew. Retries of a batch that commits now take a turn for each shard key. First attempts and interactive transactions do not, since a coarse turn held across a client's pause would block work that PostgreSQL would let through.
+
+## One row, and deadlocks
+
+`sluice bench hotrow`, with no retry and no error in any run:
+
+| commits a second | 4 sessions | 1,000 sessions |
+| --- | --- | --- |
+| autocommit | 865 | 1,461 |
+| pipelined | 903 | 1,008 |
+
+`sluice bench deadlock` closed 568 cycles across two shards and two gateways, each with exactly one victim. A whole cycle, setting up included, took 21 ms at the median, 41 ms at p99 and 87 ms at p99.9.
+
+## Not done
+
+After a 40001 the session's next transaction keeps the age but not the turns. It may be a different transaction, and would then hold rows that it never asked for. So an interactive transaction on a hot row can still be restarted many times.
