@@ -206,6 +206,8 @@ func (b *Backend) Next() (pgwire.Message, error) {
 	switch m.Type() {
 	case '1':
 		b.statements.parsed()
+	case 'S': // ParameterStatus, such as TimeZone or DateStyle
+		b.statements.suspect = b.statements.suspect || b.session.tainted
 	case 'K':
 		b.pid = int(binary.BigEndian.Uint32(m.Body()))
 	case 'Z':

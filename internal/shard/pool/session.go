@@ -22,13 +22,13 @@ type session struct {
 // Adopt gives an idle backend a session's settings, and readies it for statements planned for schema.
 func (b *Backend) Adopt(settings shardwire.Settings, schema uint64) error {
 	s := &b.statements
-	if s.full() || schema > s.schema {
+	if s.full() || s.suspect || schema > s.schema {
 		if len(s.users) > 0 || s.full() {
 			// PostgreSQL would replan by itself, but refuses if the result's types have changed.
 			s.reset()
 			b.QueueOnce("DEALLOCATE ALL")
 		}
-		s.schema = schema
+		s.schema, s.suspect = schema, false
 	}
 	b.queueSettings(settings)
 	if len(b.out) == 0 {

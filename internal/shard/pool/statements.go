@@ -3,6 +3,7 @@ package pool
 import (
 	"crypto/rand"
 	"encoding/binary"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -24,6 +25,8 @@ type statements struct {
 	count, bytes int
 	// schema is the version under which the users' statements were prepared.
 	schema uint64
+	// suspect says that users' code changed a setting, under which some may have been parsed.
+	suspect bool
 	// parsing lists the Parse messages not yet answered.
 	parsing []parse
 }
@@ -63,7 +66,7 @@ func (b *Backend) queueParse(c cache, sql string, types []uint32) string {
 		}
 	}
 	s, name := &b.statements, ""
-	if c != nil && !s.full() {
+	if c != nil && !s.full() && !readsClock(sql) {
 		// The caller's text may point into a much larger request.
 		name, sql = rand.Text(), strings.Clone(sql)
 		c[sql] = append(c[sql], prepared{name, slices.Clone(types)})
@@ -81,6 +84,29 @@ func (b *Backend) queueParse(c cache, sql string, types []uint32) string {
 	b.out = pgwire.End(out, start)
 	return name
 }
+
+// readsClock reports whether sql may hold a literal such as 'now' or 'today'.
+// PostgreSQL replaces those when it parses, so a kept statement would keep that time.
+func readsClock(sql string) bool {
+	start := strings.IndexAny(sql, "'$")
+	if start < 0 || !strings.Contains(sql[start:], "'") && !dollarQuote.MatchString(sql[start:]) {
+		return false
+	}
+	text := strings.ToLower(sql[start:])
+	for _, word := range [...]string{"now", "today", "tomorrow", "yesterday"} {
+		for before, rest, found := strings.Cut(text, word); found; before, rest, found = strings.Cut(rest, word) {
+			inWord := before != "" && isLetter(before[len(before)-1]) || rest != "" && isLetter(rest[0])
+			if !inWord && !strings.HasPrefix(rest, "()") {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+var dollarQuote = regexp.MustCompile(`\$\D`)
+
+func isLetter(c byte) bool { return 'a' <= c && c <= 'z' }
 
 var noParameters = []byte{0, 0, 0, 0, 0, 0}
 
