@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"math/big"
 	"net"
+	"syscall"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/secret"
@@ -26,6 +27,8 @@ const (
 	magic            = "sluice"
 	nonceSize        = 16
 	handshakeTimeout = 5 * time.Second
+	// acceptPause is the wait for a file descriptor to come free.
+	acceptPause = 100 * time.Millisecond
 )
 
 // Dial opens a link to addr.
@@ -44,6 +47,11 @@ func Serve(ctx context.Context, listener net.Listener, key secret.Secret, mux *M
 		conn, err := listener.Accept()
 		if ctx.Err() != nil {
 			return nil
+		}
+		if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
+			slog.Warn("link refused", "error", err)
+			time.Sleep(acceptPause)
+			continue
 		}
 		if err != nil {
 			return err

@@ -135,7 +135,11 @@ func (n *node) live(ctx context.Context, install postgres.Install, home *home) e
 	for i := id.Index + 1; i < n.size; i++ {
 		go n.keepLink(i)
 	}
-	go n.observe()
+	observing, stop := context.WithCancel(n.ctx)
+	var observer sync.WaitGroup
+	defer observer.Wait()
+	defer stop()
+	observer.Go(func() { n.observe(observing) })
 	if _, err = n.await(ctx, func(s election.Status) bool { return s.Replaced }); err != nil {
 		return err
 	}
@@ -160,7 +164,7 @@ func (n *node) leave() {
 }
 
 // observe tells the member of changes to the shard's record, and to the disk.
-func (n *node) observe() {
+func (n *node) observe(ctx context.Context) {
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
 	var seen int64
@@ -178,7 +182,7 @@ func (n *node) observe() {
 				setFlag(diskFullGauge, full)
 				n.handle(election.DiskFull(full))
 			}
-		case <-n.ctx.Done():
+		case <-ctx.Done():
 			return
 		}
 	}
