@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
+	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
@@ -50,13 +51,26 @@ type result struct {
 	discard            bool
 }
 
+// backlogPiece is how much Next takes from a backlog at once, and so what a stalled reader pins outside the budget.
+const backlogPiece = 8 << 10
+
 func (res *result) keep(messages []byte) error {
-	if len(messages) == 0 || res.discard {
-		return nil
+	for len(messages) > 0 && !res.discard {
+		n := 0
+		for m, rest := pgwire.Cut(messages); m != nil && (n == 0 || n+len(m) <= backlogPiece); m, rest = pgwire.Cut(rest) {
+			n += len(m)
+		}
+		if n == 0 {
+			return errBadRows
+		}
+		var size [4]byte
+		binary.BigEndian.PutUint32(size[:], uint32(n))
+		if err := cmp.Or(res.backlog.Append(size[:]), res.backlog.Append(messages[:n])); err != nil {
+			return err
+		}
+		messages = messages[n:]
 	}
-	var size [4]byte
-	binary.BigEndian.PutUint32(size[:], uint32(len(messages)))
-	return cmp.Or(res.backlog.Append(size[:]), res.backlog.Append(messages))
+	return nil
 }
 
 func (res *result) fromBacklog() ([]byte, error) {
