@@ -21,7 +21,7 @@ A pipelined checkout sends COMMIT before it sees a row count, so `WHERE status <
 
 ## The number of shards in a checkout
 
-The shares by shard count are exact only if the client knows the placement. It computes Sluice's hash and Citus's itself, and compares them with the server's at the start. A seller is a function of the listing, so it can choose listings by their seller's shard. The first version took a contested listing whatever its shard, and a test of the shares found 31 checkouts in 5,000 a shard short.
+The shares by shard count are exact only if the client knows the placement. It computes Sluice's hash and Citus's itself, and compares them with the server's at the start. A seller is a function of the listing, so it can choose listings by their seller's shard. A test that ran checkouts alone found 31 in 5,000 a shard short, on 4 shards. I blamed the contested listings, wrongly: an event had only listings left whose sellers shared its shard. In the job, holds use over a third of an event's quota and retire it before that, so the test now draws them too.
 
 ## The client's own cost
 

@@ -39,11 +39,14 @@ func TestTheMixHasItsShares(t *testing.T) {
 }
 
 func TestACheckoutTouchesTheShardsItDrew(t *testing.T) {
-	for _, shards := range []int{4, 8, 64, 280} {
+	for _, shards := range []int{2, 3, 4, 8, 64, 280} {
 		s, session := newSale(0.01, shards)
 		var missed int
-		for range 5000 {
+		for range 50_000 {
 			span, population := drawSpan(session.Rand), session.Rand.Int64N(s.populations)
+			// The job has a hold for each checkout. Holds use up an event's quota too, which
+			// retires it before only the listings of sellers on its own shard are left.
+			_, _ = s.market.draw(session.Rand, population, 1)
 			event, _ := s.market.draw(session.Rand, population, int32(max(span-2, 1)))
 			listings, on := s.market.basket(session.Rand, event, max(span-2, 1))
 			touched := map[int]bool{}
@@ -55,7 +58,7 @@ func TestACheckoutTouchesTheShardsItDrew(t *testing.T) {
 			}
 		}
 		if missed > 0 {
-			t.Errorf("with %d shards, %d of 5000 checkouts touched another number", shards, missed)
+			t.Errorf("with %d shards, %d of 50,000 checkouts touched another number", shards, missed)
 		}
 	}
 }
