@@ -21,6 +21,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/sluicedb/sluice/internal/alarm"
 )
 
 const (
@@ -29,10 +31,11 @@ const (
 	// SilenceLimit is how long a peer may stay silent while streams are open.
 	SilenceLimit = 3 * time.Second
 
-	maxUnsent    = 2 * MaxPayload
-	keptBuffer   = 1 << 20
-	readBuffer   = 64 << 10
-	pingInterval = 500 * time.Millisecond
+	maxUnsent  = 2 * MaxPayload
+	keptBuffer = 1 << 20
+	readBuffer = 64 << 10
+	// pingAfter spares the links that carry something every second.
+	pingAfter = 2 * alarm.Period
 
 	// A frame is: payload length (4), stream (4), kind (1), flags (1), payload.
 	headerSize = 10
@@ -205,21 +208,19 @@ func (c *Conn) readFrame(r *bufio.Reader, large []byte) ([]byte, error) {
 // watch counts silence in its own wake-ups, so a process that was paused does
 // not blame its peers for the time it missed.
 func (c *Conn) watch() {
-	ticker := time.NewTicker(pingInterval)
-	defer ticker.Stop()
 	var silence time.Duration
 	for {
 		select {
-		case <-ticker.C:
+		case <-alarm.Pulse():
 		case <-c.done:
 			return
 		}
 		c.mu.Lock()
 		if c.heard.Swap(false) || len(c.streams) == 0 {
 			silence = 0
-		} else if silence += pingInterval; silence >= SilenceLimit {
+		} else if silence += alarm.Period; silence >= SilenceLimit {
 			c.failLocked(errors.New("the peer is silent"))
-		} else {
+		} else if silence >= pingAfter {
 			c.appendFrame(0, flagFirst, nil)
 		}
 		c.mu.Unlock()

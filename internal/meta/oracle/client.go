@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/timestamp"
 )
@@ -21,7 +22,7 @@ const (
 )
 
 // Client gets ticks. It has one ask on the way at a time; all callers who come
-// meanwhile share the next. It needs Run.
+// meanwhile share the next. It needs Run or Follow.
 type Client struct {
 	dialer *link.Dialer
 	last   atomic.Uint64
@@ -33,6 +34,8 @@ type Client struct {
 	ask     ask     // the latest sent
 	sent    *Ticket // waits for the answer to ask
 	waiting *Ticket // goes out when sent is answered
+	// following counts the calls of Follow.
+	following int
 }
 
 // NewClient returns a client of the meta nodes at the given link addresses.
@@ -140,6 +143,32 @@ func (c *Client) Run(ctx context.Context) error {
 	return nil
 }
 
+// Follow is Run for a client that does not report and seldom asks. It wakes a fifth
+// as often, and so may take a second to find a new holder. Several calls may run at once.
+func (c *Client) Follow(ctx context.Context) {
+	c.mu.Lock()
+	c.following++
+	c.mu.Unlock()
+	for ctx.Err() == nil {
+		ticket := c.Ask()
+		select {
+		case <-alarm.Pulse():
+		case <-ctx.Done():
+			continue
+		}
+		c.mu.Lock()
+		if c.sent == ticket || c.waiting == ticket {
+			c.askAll()
+		}
+		c.mu.Unlock()
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.following--; c.following == 0 {
+		c.keepOnly(nil)
+	}
+}
+
 // sendWaiting and the methods below need c.mu.
 func (c *Client) sendWaiting() {
 	c.sent, c.waiting = c.waiting, nil
@@ -171,17 +200,22 @@ func (c *Client) askAll() {
 	}
 }
 
-func (c *Client) answered(from *node, a *answer) {
-	if c.sent == nil || a.round != c.ask.round || from.stream == nil || a.tick <= c.last.Load() {
-		return
-	}
-	c.holder = from
+// keepOnly closes the streams to all but holder, since an open stream costs pings.
+func (c *Client) keepOnly(holder *node) {
+	c.holder = holder
 	for _, n := range c.nodes {
-		if n != from && n.stream != nil { // an open stream costs pings
+		if n != holder && n.stream != nil {
 			n.stream.Close()
 			n.stream = nil
 		}
 	}
+}
+
+func (c *Client) answered(from *node, a *answer) {
+	if c.sent == nil || a.round != c.ask.round || from.stream == nil || a.tick <= c.last.Load() {
+		return
+	}
+	c.keepOnly(from)
 	c.last.Store(a.tick)
 	c.sent.tick, c.sent.horizon = a.tick, a.horizon
 	close(c.sent.done)

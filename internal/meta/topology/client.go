@@ -45,12 +45,13 @@ func NewClient(metaAddrs []string, dialer *link.Dialer) *Client {
 // Run keeps the watched copy current until ctx ends, and returns nil.
 func (c *Client) Run(ctx context.Context) error {
 	for at := int(c.preferred.Load()); ctx.Err() == nil; {
-		pause := watchPause
+		before := c.Current()
 		if addrs := c.Metas(); c.watch(ctx, addrs[at%len(addrs)]) != nil {
 			at++
-			pause = retryDelay
+			time.Sleep(retryDelay)
+		} else if c.Current() != before {
+			time.Sleep(watchPause)
 		}
-		time.Sleep(pause)
 	}
 	return nil
 }

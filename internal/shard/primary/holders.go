@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/shard/pool"
 	"github.com/sluicedb/sluice/internal/shard/snapshot"
 	"github.com/sluicedb/sluice/internal/timestamp"
@@ -16,9 +17,9 @@ import (
 const (
 	// Holders keep vacuum back, which slows hot rows, so they are replaced often.
 	rotation = 250 * time.Millisecond
-	// idleRotations is how many rotations are skipped while nothing commits.
-	idleRotations = 3
-	maxHolders    = 6
+	// maxRest is the most pulses between two rotations. The rest grows while nothing commits.
+	maxRest    = 16
+	maxHolders = 6
 	// maxHistory is the most commits kept for snapshots that have yet to reach this shard.
 	maxHistory = 1 << 20
 
@@ -96,13 +97,17 @@ func (t *term) rotateHolders() {
 			h.backend.Close()
 		}
 	}()
-	skipped, seen := 0, 0
-	for t.sleep(rotation) {
+	rest, skipped, seen := 0, 0, 0
+	for t.awaitRotation(rest > 0) {
 		t.mu.Lock()
 		idle, room := t.ledger.HistoryLen() == seen && t.bare == 0, len(t.holders) <= maxHolders
 		t.mu.Unlock()
-		if skipped++; idle && skipped <= idleRotations {
+		if skipped++; !idle {
+			rest = 0
+		} else if skipped <= rest {
 			continue
+		} else {
+			rest = min(2*rest+1, maxRest)
 		}
 		if room {
 			if err := t.addHolder(); err != nil {
@@ -124,6 +129,19 @@ func (t *term) rotateHolders() {
 		for _, p := range []*pool.Pool{t.clients, t.internal, t.finishing, t.holding} {
 			p.Shrink()
 		}
+	}
+}
+
+// awaitRotation reports whether the term is still going when it is time to look again.
+func (t *term) awaitRotation(resting bool) bool {
+	if !resting {
+		return t.sleep(rotation)
+	}
+	select {
+	case <-alarm.Pulse():
+		return true
+	case <-t.ctx.Done():
+		return false
 	}
 }
 
