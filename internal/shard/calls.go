@@ -9,6 +9,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/shard/election"
+	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
 const (
@@ -62,6 +63,9 @@ func (n *node) mux() *link.Mux {
 	link.HandleCall(mux, methodStatus, n.answerStatus)
 	link.HandleCall(mux, methodSwitch, n.takeOver)
 	link.HandleCall(mux, methodYield, n.yield)
+	link.HandleCall(mux, methodTrial, n.answerTrial)
+	link.HandleCall(mux, methodComplaint, n.hearComplaint)
+	link.HandleCall(mux, shardwire.MethodUnreachable, n.passComplaint)
 	n.service.Register(mux)
 	return mux
 }

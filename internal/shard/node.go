@@ -19,8 +19,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/shard/election"
@@ -33,6 +33,8 @@ const (
 	ownBackends = 64
 	// stopTime is how long each step of a node's shutdown may take before it is cut short.
 	stopTime = 3 * time.Second
+	// diskInterval is the time between two looks at the free space.
+	diskInterval = time.Second
 )
 
 type node struct {
@@ -46,13 +48,14 @@ type node struct {
 	id       election.ID
 	size     int
 	peers    peers
-	// leasedUntil is on the clock of now.
+	// leasedUntil is on the clock of alarm.Now.
 	leasedUntil atomic.Int64
 	full        atomic.Bool
+	fitness
 
 	mu      sync.Mutex
 	member  *election.Member // nil until all members have registered
-	timer   *time.Timer
+	timer   *alarm.Alarm
 	status  election.Status
 	changed chan struct{} // closed when status changes
 	cancel  context.CancelCauseFunc
@@ -120,6 +123,11 @@ func (n *node) live(ctx context.Context, install postgres.Install, home *home) e
 		return err
 	}
 	defer server.Close()
+	timer, err := alarm.New()
+	if err != nil {
+		return err
+	}
+	defer timer.Close()
 	id, record, err := n.enrol(ctx, home, layout.Replicas)
 	if err != nil {
 		return err
@@ -128,9 +136,14 @@ func (n *node) live(ctx context.Context, install postgres.Install, home *home) e
 
 	n.mu.Lock()
 	n.postgres, n.id, n.size = server, id, layout.Replicas
-	n.member = election.New((*env)(n), id, n.size, record, now())
-	n.timer = time.AfterFunc(0, func() { n.handle(election.Tick{}) })
+	n.member = election.New((*env)(n), id, n.size, record, alarm.Now())
+	n.timer = timer
 	n.mu.Unlock()
+	go func() {
+		for rang := true; rang; rang = timer.Wait() {
+			n.handle(election.Tick{})
+		}
+	}()
 	defer n.leave()
 	for i := id.Index + 1; i < n.size; i++ {
 		go n.keepLink(i)
@@ -159,15 +172,13 @@ func (n *node) leave() {
 	time.Sleep(10 * time.Millisecond) // for the links to send the resignation; without it the others wait out a lease
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.timer.Stop()
 	n.member = nil
 }
 
 // observe tells the member of changes to the shard's record, and to the disk.
 func (n *node) observe(ctx context.Context) {
-	ticker := time.NewTicker(time.Second)
-	defer ticker.Stop()
 	var seen int64
+	var nextLook time.Duration
 	for {
 		changed := n.topology.Changed()
 		if shard := n.record(); shard.Revision != seen && len(shard.Members) == n.size {
@@ -176,7 +187,11 @@ func (n *node) observe(ctx context.Context) {
 		}
 		select {
 		case <-changed:
-		case <-ticker.C:
+		case <-alarm.Pulse():
+			if alarm.Now() < nextLook {
+				continue
+			}
+			nextLook = alarm.Now() + diskInterval
 			if full := n.postgres.Full(); n.full.Swap(full) != full {
 				slog.Warn("disk space changed", "nearly_full", full)
 				setFlag(diskFullGauge, full)
@@ -188,24 +203,14 @@ func (n *node) observe(ctx context.Context) {
 	}
 }
 
-// now counts the time that the machine spends suspended, as leases must.
-func now() time.Duration {
-	var t unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &t); err != nil {
-		panic(err)
-	}
-	return time.Duration(t.Nano())
-}
-
 func (n *node) handle(event election.Event) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.member == nil {
 		return
 	}
-	at := now()
-	n.member.Handle(at, event)
-	n.timer.Reset(n.member.Wake() - at)
+	n.member.Handle(alarm.Now(), event)
+	n.timer.Set(n.member.Wake())
 	if status := n.member.Status(); status != n.status {
 		if status.Serving || status.CaughtUp && status.Task == election.Follow {
 			n.problem = ""

@@ -44,6 +44,7 @@ func (n *node) update(ctx context.Context, shard topology.Shard, change func(*to
 func (n *node) enrol(ctx context.Context, home *home, size int) (election.ID, election.Record, error) {
 	self := topology.Member{Name: n.Name, Addr: n.Addr, PostgresAddr: n.PostgresAddr}
 	isSelf := func(m topology.Member) bool { return m.Name == n.Name }
+	led := false
 	shard, err := n.topology.Read(ctx, n.Shard)
 	if err == nil && !slices.ContainsFunc(shard.Members, isSelf) {
 		shard, err = n.topology.Register(ctx, n.Shard, self)
@@ -57,7 +58,7 @@ func (n *node) enrol(ctx context.Context, home *home, size int) (election.ID, el
 			}
 			self.Incarnation = last.Incarnation + 1
 			*last = self
-			if shard.Primary == n.Name {
+			if led = shard.Primary == n.Name; led {
 				shard.Primary = ""
 			}
 			return nil
@@ -85,6 +86,7 @@ func (n *node) enrol(ctx context.Context, home *home, size int) (election.ID, el
 	}
 	id, record := election.ID{Index: slices.IndexFunc(shard.Members, isSelf), Incarnation: self.Incarnation}, electionRecord(shard)
 	record.Roster[id.Index] = max(record.Roster[id.Index], id.Incarnation)
+	record.Led = led
 	return id, record, nil
 }
 

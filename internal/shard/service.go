@@ -14,6 +14,7 @@ type service interface {
 	Register(*link.Mux)
 	Serve(context.Context, primary.Term) error
 	Stats() primary.Stats
+	Oracle() *oracle.Client
 }
 
 type primaryService struct {
@@ -29,12 +30,14 @@ func newPrimary(n *node) service {
 	})}
 }
 
+func (s primaryService) Oracle() *oracle.Client { return s.oracle }
+
 // Serve runs the oracle's client only during a term, so that standbys cost the oracle nothing.
 func (s primaryService) Serve(ctx context.Context, term primary.Term) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var ticking sync.WaitGroup
 	defer ticking.Wait()
 	defer cancel()
-	ticking.Go(func() { _ = s.oracle.Run(ctx) })
+	ticking.Go(func() { s.oracle.Follow(ctx) })
 	return s.Service.Serve(ctx, term)
 }

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/crashpoint"
 	"github.com/sluicedb/sluice/internal/shard/election"
 	"github.com/sluicedb/sluice/internal/shard/postgres"
@@ -143,10 +144,13 @@ func (n *node) lead(ctx context.Context, task election.Task) error {
 	defer cancel(nil)
 	group, term := errgroup.WithContext(watched)
 	group.Go(func() error {
-		leased := func() bool { return int64(now()) < n.leasedUntil.Load() && !over.Load() }
+		leased := func() bool { return int64(alarm.Now()) < n.leasedUntil.Load() && !over.Load() }
 		err := n.serve(term, group, task, leased)
 		return cmp.Or(context.Cause(term), err, errors.New("the primary's service ended"))
 	})
+	if n.size > 1 {
+		group.Go(func() error { n.examine(term); return nil })
+	}
 	<-term.Done()
 	// Stopping PostgreSQL ends the wait of commits that no standby has yet, and so shows them.
 	over.Store(true)

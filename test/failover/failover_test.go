@@ -173,6 +173,56 @@ func TestShardOfOneRestartsAndRefusesAnEmptyDisk(t *testing.T) {
 	})
 }
 
+// Commits stall here for longer than a primary puts up with, but no standby could do better.
+func TestPrimaryStaysWithoutASuccessor(t *testing.T) {
+	slow(t)
+	s := newScene(t)
+	s.must(cluster.Kill(s.second.Name))
+	since := s.log(s.primary)
+	signal(syscall.SIGSTOP, s.first)
+	time.Sleep(6 * time.Second)
+	signal(syscall.SIGCONT, s.first)
+	if s.awaitCommits(); strings.Contains(since(), "stepping down") || !s.status(s.primary).Primary {
+		t.Errorf("the primary gave up:\n%s", since())
+	}
+	s.check()
+}
+
+func TestHungDisk(t *testing.T) {
+	if !*mount {
+		t.Skip("needs -mount")
+	}
+	s := newScene(t)
+	run := func(command ...string) {
+		if out, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %v %s", command, err, out)
+		}
+	}
+	member, dir, image := s.first.Name, cluster.NodeDir(s.first.Name), filepath.Join(t.TempDir(), "disk")
+	s.must(cluster.Kill(member))
+	run("mkfs.ext4", "-q", image, "500M")
+	run("mount", "-o", "loop", image, dir)
+	t.Cleanup(func() {
+		s.must(cluster.Kill(member))
+		s.must(syscall.Unmount(dir, syscall.MNT_DETACH))
+	})
+	s.must(os.Remove(filepath.Join(dir, "lost+found")))
+	cluster.Heal(t)
+	s.must(s.switchTo(s.first))
+	s.recast()
+	s.awaitCaughtUp(s.first)
+	s.awaitCaughtUp(s.second)
+
+	func() {
+		run("fsfreeze", "--freeze", dir)
+		defer run("fsfreeze", "--unfreeze", dir)
+		s.awaitFailover()
+	}()
+	if s.check(); len(s.errors) > 0 {
+		t.Errorf("a client got %v", s.errors[0])
+	}
+}
+
 func TestFullDisk(t *testing.T) {
 	if !*mount {
 		t.Skip("needs -mount")

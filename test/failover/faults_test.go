@@ -1,6 +1,8 @@
 package failover
 
 import (
+	"bytes"
+	"fmt"
 	"os"
 	"slices"
 	"syscall"
@@ -82,6 +84,20 @@ func signal(sig syscall.Signal, members ...health.Node) {
 
 func (s *scene) killPrimary() { s.must(cluster.Kill(s.primary.Name)) }
 
+// blockReplication freezes the processes that send the primary's WAL, and nothing else.
+func (s *scene) blockReplication() {
+	frozen := 0
+	for _, pid := range cluster.PostgresPIDs(s.primary.Name) {
+		if title, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)); bytes.Contains(title, []byte("walsender")) {
+			s.must(syscall.Kill(pid, syscall.SIGSTOP))
+			frozen++
+		}
+	}
+	if frozen != 2 {
+		s.t.Fatalf("froze %d WAL senders", frozen)
+	}
+}
+
 func (s *scene) switchTo(n health.Node) error {
 	dialer := link.NewDialer(cluster.Secret)
 	defer dialer.Close()
@@ -123,6 +139,7 @@ var outages = []struct {
 	{"postmaster killed", func(s *scene) { s.must(syscall.Kill(s.primary.PostgresPID, syscall.SIGKILL)) }},
 	{"node paused", func(s *scene) { s.must(cluster.Signal(s.primary.Name, syscall.SIGSTOP)) }},
 	{"PostgreSQL paused", func(s *scene) { signal(syscall.SIGSTOP, s.primary) }},
+	{"replication blocked", (*scene).blockReplication},
 	{"node stopped", func(s *scene) { s.must(cluster.Stop(s.primary.Name)) }},
 	{"switch", func(s *scene) {
 		s.must(s.switchTo(s.second))

@@ -51,6 +51,9 @@ type Cluster struct {
 	dialing  singleflight.Group
 	schema   atomic.Uint64
 	lookups  chan *question
+	// standbys carries complaints, and complained has the time of each shard's last.
+	standbys   *link.Dialer
+	complained []atomic.Int64
 
 	mu    sync.Mutex
 	clock timestamp.Timestamp
@@ -60,7 +63,8 @@ type Cluster struct {
 func New(t *topology.Client, key secret.Secret) *Cluster {
 	return &Cluster{
 		topology: t, key: key, lookups: make(chan *question),
-		links: make([][lanes]atomic.Pointer[Link], len(t.Current().Shards)),
+		links:    make([][lanes]atomic.Pointer[Link], len(t.Current().Shards)),
+		standbys: link.NewDialer(key), complained: make([]atomic.Int64, len(t.Current().Shards)),
 	}
 }
 
@@ -76,6 +80,7 @@ func (c *Cluster) Run(ctx context.Context) {
 		}
 	}
 	c.closeLinks(func(int, *Link) bool { return true })
+	c.standbys.Close()
 }
 
 func (c *Cluster) closeLinks(unwanted func(shard int, l *Link) bool) {
@@ -143,7 +148,7 @@ func (c *Cluster) dial(shard int, lane Lane, addr string, term uint64) <-chan si
 		if old != nil && old.Term >= term && old.Err() == nil {
 			return nil, nil
 		}
-		conn, err := link.Dial(context.Background(), addr, c.key)
+		conn, err := c.dialPrimary(shard, addr, term)
 		if err != nil {
 			return nil, err
 		}

@@ -98,6 +98,7 @@ func (m *Member) better(a, b vote) bool {
 func (m *Member) accept() {
 	if m.role == Standby && m.fenced != nil {
 		m.role, m.appointedAt, m.chosen = Leader, m.now, false
+		m.unfitUntil = 0
 		m.trusted = !m.fenced.Empty()
 		m.beatAt = m.now
 	}

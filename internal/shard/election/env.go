@@ -96,6 +96,12 @@ type (
 	DiskFull bool
 	// Yield asks a leader to hand over to a member. It is ignored unless CanYield.
 	Yield struct{ To int }
+	// StepDown says that a leader is of no use, and that another member would be. It is ignored unless MayStepDown.
+	StepDown struct {
+		To int
+		// Stalled means that its PostgreSQL commits nothing, and may not even stop.
+		Stalled bool
+	}
 	// Leave says that the node is about to stop. A leader resigns, and no new task starts.
 	Leave struct{}
 )

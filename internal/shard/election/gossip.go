@@ -23,8 +23,8 @@ func (msg Message) apply(m *Member) {
 	}
 	switch {
 	case m.role == Leader:
-		if msg.Granted > 0 {
-			p.lease = max(p.lease, msg.Granted+LeaseTime)
+		if msg.Granted > 0 && msg.Granted+LeaseTime > p.lease {
+			p.lease, m.heardAt = msg.Granted+LeaseTime, m.now
 		}
 	case msg.Role == Leader:
 		m.hearLeader(from, msg)
@@ -44,7 +44,7 @@ func (m *Member) hearLeader(from ID, msg Message) {
 		m.suspectAt = m.now + Patience
 	}
 	if msg.Serving {
-		m.fruitless = 0
+		m.fruitless, m.unfitUntil = 0, 0
 	}
 	if msg.History != nil {
 		m.history = msg.History
@@ -92,10 +92,13 @@ func (m *Member) state() State {
 	s := State{
 		Roster: m.roster, Term: m.term, Role: m.role, Winner: m.winner, Successor: m.successor,
 		Trusted: m.trusted, Suspects: m.suspects(), Unable: m.unable || m.leaving, Full: m.full,
+		Unfit: m.now < m.unfitUntil,
 	}
 	if m.role == Leader {
 		s.Serving = m.serving
-		s.Leased = m.now < max(m.lease(), m.appointedAt+LeaseTime)
+		s.Leased = m.now < max(min(m.lease(), m.heardAt+hearingTime), m.appointedAt+LeaseTime)
+	} else if m.abstains() {
+		s.Unable = true
 	} else if m.fenced != nil && m.now >= m.grant.until && !m.leaving {
 		s.Reported, s.Position = true, *m.fenced
 	}

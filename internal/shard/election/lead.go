@@ -49,6 +49,42 @@ func (y Yield) apply(m *Member) {
 	}
 }
 
+// MayStepDown reports whether this member leads, and another could take over. A stalled
+// leader cannot hand on the end of its log, so the two others must elect without it.
+func (m *Member) MayStepDown(s StepDown) bool {
+	if m.role != Leader || m.resigning || m.task.Kind != Lead || s.To == m.id.Index || s.To < 0 || s.To >= m.size {
+		return false
+	}
+	for i, p := range m.others {
+		ready := m.current(p) && p.Trusted && !p.Unable && !p.Join.Discard
+		if !ready && (s.Stalled || i == s.To) {
+			return false
+		}
+	}
+	return !m.peers[s.To].Full
+}
+
+func (s StepDown) apply(m *Member) {
+	if !m.MayStepDown(s) {
+		return
+	}
+	m.resigning, m.successor, m.unfitUntil = true, ID{s.To, m.roster[s.To]}, m.now+unfitTime
+	if s.Stalled {
+		m.resign()
+	}
+}
+
+// abstains reports whether this member withholds its report, so as not to win again
+// with a log that nobody else has. It does that only while the others can do without it.
+func (m *Member) abstains() bool {
+	for _, p := range m.others {
+		if m.now >= p.staleAt || !p.Trusted || p.Unable || p.Unfit {
+			return false
+		}
+	}
+	return m.now < m.unfitUntil
+}
+
 func (p Promoted) apply(m *Member) {
 	if m.task.Term == m.term {
 		m.history, m.beatAt = &p.History, m.now
@@ -80,7 +116,7 @@ func (a Admitted) apply(m *Member) {
 	p.admission = a.Admission
 }
 
-// resign ends this member's term. Nothing that it led is running any more.
+// resign ends this member's term, and with it the lease. It reports only once its Lead task has ended.
 func (m *Member) resign() {
 	m.role, m.serving, m.history = Resigned, false, nil
 	m.suspectAt = m.now

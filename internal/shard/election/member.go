@@ -19,7 +19,11 @@ const (
 	// freshTime is how long a peer's state counts as current.
 	freshTime = 3 * Heartbeat
 	// stallTime is a gap between steps that only a pause of this process explains.
-	stallTime  = 2 * Heartbeat
+	stallTime = 2 * Heartbeat
+	// hearingTime is how long after a grant has arrived a leader says that it hears.
+	hearingTime = Heartbeat + Heartbeat/2
+	// unfitTime is how long a member that stepped down leaves the election to the others.
+	unfitTime  = 5 * time.Second
 	maxBackoff = 5 * time.Second
 	forever    = time.Duration(1<<63 - 1)
 )
@@ -48,7 +52,8 @@ type Member struct {
 	// fruitless counts the terms since one was seen to serve.
 	fruitless int
 	// chosen means that the last leader named this member as its successor.
-	chosen bool
+	chosen     bool
+	unfitUntil time.Duration
 
 	work
 	full, leaving bool
@@ -72,6 +77,7 @@ type termState struct {
 
 	// As the leader:
 	appointedAt time.Duration
+	heardAt     time.Duration // when the latest grant arrived
 	serving     bool
 	resigning   bool
 	successor   ID
@@ -108,7 +114,8 @@ type grant struct {
 // which the meta nodes had just stored id. Times must be positive, and count suspension.
 func New(env Env, id ID, size int, record Record, now time.Duration) *Member {
 	m := &Member{env: env, id: id, size: size, now: now, term: record.Term, roster: record.Roster}
-	if size > 1 && record.Term > 0 {
+	// One that led had waited its grants out, and has made none since.
+	if size > 1 && record.Term > 0 && !record.Led {
 		m.grant.until = now + grantTime // an earlier incarnation may just have granted one
 	}
 	return m

@@ -26,6 +26,8 @@ type Record struct {
 	// Served is the last term that had a serving primary.
 	Served uint64
 	Roster Roster
+	// Led, for New, says that the member's last incarnation served Term.
+	Led bool
 }
 
 // Role is a member's part in its term.
@@ -50,6 +52,8 @@ type State struct {
 	Suspects bool `json:",omitzero"`
 	// Unable means that no report is to be expected.
 	Unable bool `json:",omitzero"`
+	// Unfit means that the member has stepped down, and wants another to lead.
+	Unfit bool `json:",omitzero"`
 	// Full means that the member's disk is nearly full.
 	Full bool `json:",omitzero"`
 
@@ -61,7 +65,7 @@ type State struct {
 	// Successor is the member that a Resigned one wants to lead next.
 	Successor ID `json:",omitzero"`
 
-	// A leader tells whether it holds a lease and serves, and answers the recipient's Join.
+	// A leader tells whether it holds a lease and hears a standby, whether it serves, and answers the recipient's Join.
 	Leased    bool      `json:",omitzero"`
 	Serving   bool      `json:",omitzero"`
 	Admission Admission `json:",omitzero"`

@@ -43,6 +43,10 @@ var faultKinds = []func(*world, *node){
 	func(w *world, n *node) { n.deaf, n.mute = w.chance(0.5), w.chance(0.5) },
 	func(w *world, _ *node) { w.metaDown = w.chance(0.5) },
 	func(w *world, n *node) { to := w.rand.IntN(w.size); n.later(0, func() { n.handle(Yield{to}) }) },
+	func(w *world, n *node) {
+		step := StepDown{w.rand.IntN(w.size), w.chance(0.5)}
+		n.later(0, func() { n.handle(step) })
+	},
 	func(w *world, n *node) { full := w.chance(0.5); n.later(0, func() { n.handle(DiskFull(full)) }) },
 	func(_ *world, n *node) { n.later(0, func() { n.handle(Leave{}) }) },
 	func(_ *world, n *node) { n.disk.stranded = n.stream != nil },

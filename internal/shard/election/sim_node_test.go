@@ -32,6 +32,7 @@ func (w *world) start(index int, d *disk) *node {
 		offset: w.upTo(time.Hour), rate: 0.98 + 0.04*w.rand.Float64(),
 	}
 	record := w.record
+	record.Led = record.Term > 0 && record.Served == record.Term && w.published == ID{index, n.id.Incarnation - 1}
 	if w.bug == forgetPromises {
 		record.Term = 0
 	}

@@ -48,6 +48,7 @@ func (d *disk) history() wal.History {
 type server struct {
 	disk    *disk
 	running bool
+	hung    bool // it does not stop when told to
 	task    *job
 	// stream is the Follow task whose upstream is configured.
 	stream *job
@@ -105,6 +106,9 @@ func (n *node) finish(f Finished) {
 
 func (n *node) Cancel(gently bool) {
 	j := n.task
+	if n.hung {
+		return
+	}
 	n.step(j, 10*time.Millisecond, func() {
 		for _, standby := range n.nodes {
 			if s := standby.stream; gently && s != nil && standby.upstream(s) == n && isPrefix(standby.disk.log, n.disk.log) {
@@ -204,7 +208,7 @@ func (n *node) publish(j *job) {
 		case n.record.Term != j.Term || n.record.Roster[n.id.Index] != n.id.Incarnation:
 			n.finish(Finished{Failed: true})
 		default:
-			n.record.Served = j.Term
+			n.record.Served, n.published = j.Term, n.id
 			n.handle(Serving{})
 			n.commitAlone(j)
 		}

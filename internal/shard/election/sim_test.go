@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime"
 	"runtime/debug"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -110,12 +111,15 @@ func TestOneFaultCostsOneTerm(t *testing.T) {
 		fault func(*world, *node)
 		limit time.Duration
 	}{
-		"killed":          {func(w *world, n *node) { w.kill(n) }, grantTime + 400*time.Millisecond},
-		"PostgreSQL dies": {func(_ *world, n *node) { n.crashPostgres() }, 400 * time.Millisecond},
-		"paused":          {func(w *world, n *node) { w.pause(n, time.Minute) }, Patience + 400*time.Millisecond},
-		"deaf":            {func(_ *world, n *node) { n.deaf = true }, 2*LeaseTime + Patience + 600*time.Millisecond},
-		"full":            {func(_ *world, n *node) { n.handle(DiskFull(true)) }, 400 * time.Millisecond},
-		"yields":          {func(_ *world, n *node) { n.handle(Yield{To: (n.id.Index + 1) % MaxMembers}) }, 400 * time.Millisecond},
+		"killed":              {func(w *world, n *node) { w.kill(n) }, grantTime + 400*time.Millisecond},
+		"PostgreSQL dies":     {func(_ *world, n *node) { n.crashPostgres() }, 400 * time.Millisecond},
+		"paused":              {func(w *world, n *node) { w.pause(n, time.Minute) }, Patience + 400*time.Millisecond},
+		"deaf":                {func(_ *world, n *node) { n.deaf = true }, LeaseTime + Patience + 600*time.Millisecond},
+		"yields when cut off": {func(_ *world, n *node) { n.handle(StepDown{To: (n.id.Index + 1) % MaxMembers}) }, 400 * time.Millisecond},
+		"yields when stalled": {func(_ *world, n *node) { n.write(); n.handle(StepDown{(n.id.Index + 1) % MaxMembers, true}) }, 400 * time.Millisecond},
+		"hangs":               {func(_ *world, n *node) { n.hung = true; n.handle(StepDown{(n.id.Index + 1) % MaxMembers, true}) }, 400 * time.Millisecond},
+		"full":                {func(_ *world, n *node) { n.handle(DiskFull(true)) }, 400 * time.Millisecond},
+		"yields":              {func(_ *world, n *node) { n.handle(Yield{To: (n.id.Index + 1) % MaxMembers}) }, 400 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			_, failure := search(*schedules/10, func(seed uint64) *world {
@@ -127,7 +131,7 @@ func TestOneFaultCostsOneTerm(t *testing.T) {
 				w.run(c.limit)
 				if next := w.primary(); next == nil || w.record.Served != term+1 {
 					w.fail("term %d has served and term %d is taken, after term %d", w.record.Served, w.record.Term, term)
-				} else if name == "yields" && next.id.Index != (old.id.Index+1)%MaxMembers {
+				} else if name == "yields" && next.id.Index != (old.id.Index+1)%MaxMembers || next == old && strings.HasPrefix(name, "yields") {
 					w.fail("member %d leads", next.id.Index)
 				}
 				return w

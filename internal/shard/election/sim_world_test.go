@@ -17,9 +17,10 @@ type world struct {
 	size  int
 	bug   bug
 
-	record  Record
-	nodes   []*node // all that run, replaced ones too
-	current [MaxMembers]*node
+	record    Record
+	published ID      // the member that served record.Served
+	nodes     []*node // all that run, replaced ones too
+	current   [MaxMembers]*node
 
 	// How badly things behave. All are zero in a calm world.
 	loss, lateness, slowness, taskFailure float64

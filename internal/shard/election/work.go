@@ -51,7 +51,7 @@ func (m *Member) wanted() bool {
 		return true
 	case m.task.Term != m.term:
 		return false
-	case m.role == Leader:
+	case m.task.Kind == Lead || m.task.Kind == Found || m.role == Leader:
 		return !m.resigning
 	}
 	return m.task.Leader == m.leader

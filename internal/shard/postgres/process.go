@@ -13,6 +13,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // command prepares one of PostgreSQL's programs, to run as its user and get the signal if this process dies.
@@ -48,6 +50,8 @@ type process struct {
 	log *logReader
 	// exited is closed once the postmaster has gone.
 	exited chan struct{}
+	// freezes has a value now and then, while the postmaster stays frozen.
+	freezes chan struct{}
 	// promoted means that it may no longer be a standby.
 	promoted bool
 	// limits are the settings that had to be raised for it to start.
@@ -62,7 +66,7 @@ func (s *Server) launch(limits map[string]string) (*process, error) {
 	}
 	cmd := s.command(context.Background(), syscall.SIGQUIT, "postgres", "-D", inherited+dataDir, "--config-file="+inherited+configFile)
 	cmd.Stderr = log.input
-	p := &process{log: log, exited: make(chan struct{}), limits: limits}
+	p := &process{log: log, exited: make(chan struct{}), freezes: make(chan struct{}), limits: limits}
 	started := make(chan error)
 	go func() {
 		runtime.LockOSThread() // for Pdeathsig
@@ -71,6 +75,7 @@ func (s *Server) launch(limits map[string]string) (*process, error) {
 		err := cmd.Start()
 		p.Process = cmd.Process
 		if started <- err; err == nil {
+			p.attend()
 			_ = cmd.Wait()
 			close(p.exited)
 		}
@@ -80,6 +85,30 @@ func (s *Server) launch(limits map[string]string) (*process, error) {
 	}
 	s.running.Store(p)
 	return p, nil
+}
+
+// attend returns when the postmaster has exited, and until then reports when it is frozen.
+func (p *process) attend() {
+	const (
+		freezeTime = 500 * time.Millisecond
+		look       = 5 * time.Millisecond
+		stopped    = 5 // CLD_STOPPED
+	)
+	var info unix.Siginfo
+	for {
+		err := unix.Waitid(unix.P_PID, p.Pid, &info, unix.WEXITED|unix.WSTOPPED|unix.WNOWAIT, nil)
+		if !errors.Is(err, unix.EINTR) && (err != nil || info.Code != stopped) {
+			return
+		}
+		for since := time.Now(); p.frozen(); time.Sleep(look) {
+			if time.Since(since) > freezeTime {
+				select {
+				case p.freezes <- struct{}{}:
+				default:
+				}
+			}
+		}
+	}
 }
 
 func (p *process) alive() bool {
@@ -170,22 +199,12 @@ var errFrozen = errors.New("PostgreSQL is frozen")
 func (p *process) watch(ctx context.Context) (context.Context, context.CancelCauseFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	go func() {
-		ticker := time.NewTicker(400 * time.Millisecond)
-		defer ticker.Stop()
-		for was := false; ; {
-			select {
-			case <-ctx.Done():
-				return
-			case <-p.exited:
-				cancel(p.log.exitReason())
-				return
-			case <-ticker.C:
-			}
-			is := p.frozen()
-			if was && is {
-				cancel(errFrozen)
-			}
-			was = is
+		select {
+		case <-ctx.Done():
+		case <-p.exited:
+			cancel(p.log.exitReason())
+		case <-p.freezes:
+			cancel(errFrozen)
 		}
 	}()
 	return ctx, cancel

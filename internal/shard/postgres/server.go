@@ -7,7 +7,7 @@
 // or removed never passes for a whole one.
 //
 // One goroutine at a time may call a Server's methods, except for PID, Dial,
-// DataDir, Full, Admit, Reserve, Covered, AwaitReplay and Checkpoint.
+// DataDir, Full, TryDisk, NewCanary, Admit, Reserve, Covered, AwaitReplay and Checkpoint.
 // The package needs Linux.
 package postgres
 
@@ -42,6 +42,7 @@ const (
 	configFile  = "postgresql.conf"
 	accessFile  = "pg_hba.conf"
 	passFile    = "pgpass"
+	trialFile   = "trial"
 )
 
 // inherited is how PostgreSQL's programs name the server's directory, which they

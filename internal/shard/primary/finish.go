@@ -122,6 +122,9 @@ func (b *branch) leave(mark *snapshot.Mark) {
 	defer t.mu.Unlock()
 	if mark != nil {
 		t.ledger.Land(b.entry, mark)
+		if !b.entry.Participant {
+			t.durable++
+		}
 		b.leaveTurns()
 	} else {
 		t.ledger.Abort(b.entry)

@@ -48,6 +48,7 @@ func (b *branch) prepare(r *shardwire.Request) *failure {
 
 	b.t.mu.Lock()
 	defer b.t.mu.Unlock()
+	b.t.durable++
 	if b.closed {
 		return canceled()
 	}

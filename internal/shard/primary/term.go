@@ -53,6 +53,8 @@ type term struct {
 	holders    []*holder // oldest first
 	bare       int       // statements running outside a transaction block
 	lanes      lanes
+	requests   uint64 // see Stats
+	durable    uint64
 	dozing     bool // the watchdog waits for rouse
 	rouse      chan struct{}
 	spare      []chan func() // idle goroutines, most recently used last

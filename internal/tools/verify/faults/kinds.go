@@ -57,6 +57,8 @@ var Kinds = []Kind{
 	{"mute-primary", NeedsSandbox, partition(isPrimary, anyNode, true, false)},
 	{"deafen-primary", NeedsSandbox, partition(isPrimary, anyNode, false, true)},
 	{"primary-without-standbys", NeedsSandbox | NeedsReplicas, partition(isPrimary, isStandby, true, true)},
+	{"primary-without-meta", NeedsSandbox | NeedsReplicas, partition(isPrimary, isMeta, true, true)},
+	{"primary-without-gateways", NeedsSandbox | NeedsReplicas, partition(isPrimary, isGateway, true, true)},
 	{"gateway-without-primaries", NeedsSandbox, partition(isGateway, isPrimary, false, true)},
 	{"split", NeedsSandbox, split},
 	{"empty-disk", NeedsReplicas, emptyDisk(isMember)},

@@ -1,0 +1,261 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/shard/election"
+	"github.com/sluicedb/sluice/internal/shard/postgres"
+	"github.com/sluicedb/sluice/internal/shard/primary"
+	"github.com/sluicedb/sluice/internal/shard/wal"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/timestamp"
+)
+
+// A primary can hold its lease and yet be of no use. It examines itself at each
+// pulse, and steps down when for several pulses in a row it has failed at
+// something that a standby has just done quickly. Trouble that all members
+// share, such as a busy machine or meta nodes that are down, moves nothing.
+const (
+	methodTrial     = "member.trial"
+	methodComplaint = "member.complaint"
+
+	// trialTime is how quick a standby must be.
+	trialTime = alarm.Period / 2
+	// complaintTime is how long a gateway's complaint counts.
+	complaintTime = 2 * alarm.Period
+	// A member that steps down again within relapseTime first waits twice as long as before.
+	relapseTime  = 2 * time.Minute
+	maxDoublings = 4
+)
+
+type trouble int
+
+const (
+	stalled trouble = iota
+	noMeta
+	noGateways
+	troubles
+)
+
+var (
+	reasons = [troubles]string{"commits do not reach a standby", "the meta nodes are out of reach", "the gateways cannot reach this member"}
+	// strikes are the pulses that each trouble must last. A gateway has already waited when it complains.
+	strikes = [troubles]int{4, 3, 2}
+)
+
+// fitness is what a node keeps of this across its terms.
+type fitness struct {
+	tryingDisk sync.Mutex
+	// complaints has the last time that each standby passed one on. It needs the node's lock.
+	complaints [election.MaxMembers]time.Duration
+	// These belong to the examination, of which one runs at a time.
+	steppedDown time.Duration
+	doublings   int
+}
+
+// attempt is work that may hang, and is not begun again until it has ended.
+type attempt[T any] struct{ result chan T }
+
+func (a *attempt[T]) start(work func() T) {
+	if a.result == nil {
+		a.result = make(chan T, 1)
+		go func(result chan T) { result <- work() }(a.result)
+	}
+}
+
+func (a *attempt[T]) poll() (value T, ended bool) {
+	select {
+	case value = <-a.result:
+		a.result = nil
+		return value, true
+	default:
+		return value, false
+	}
+}
+
+// examination is one term's watch over its primary.
+type examination struct {
+	*node
+	serving     bool
+	stats, last primary.Stats
+
+	committer, reader *postgres.Canary
+	commit            attempt[error]
+	reading           attempt[wal.LSN]
+	replicated        wal.LSN
+
+	tick      timestamp.Timestamp
+	metaTrial attempt[error]
+}
+
+// examine runs until the term ends or this member steps down.
+func (n *node) examine(ctx context.Context) {
+	e := &examination{node: n, committer: n.postgres.NewCanary(), reader: n.postgres.NewCanary()}
+	var lasted [troubles]int
+	for {
+		select {
+		case <-alarm.Pulse():
+		case <-ctx.Done():
+			return
+		}
+		status, _ := n.current()
+		e.serving, e.last, e.stats = status.Serving, e.stats, n.service.Stats()
+		for t, found := range [troubles]bool{e.stalled(ctx), e.lacksMeta(ctx), e.stats.Requests == e.last.Requests} {
+			successor, ok := 0, false
+			if found {
+				successor, ok = n.successor(ctx, trouble(t))
+			}
+			if lasted[t]++; !ok {
+				lasted[t] = 0
+			}
+			if lasted[t] >= strikes[t]<<n.doubled() && n.stepDown(successor, trouble(t)) {
+				return
+			}
+		}
+	}
+}
+
+// stalled reports that a commit has waited since the last pulse, while no
+// standby got further. An idle primary, or one that commits, is asked nothing.
+func (e *examination) stalled(ctx context.Context) bool {
+	// Until the promotion is done the commit fails. Later an error is still an answer.
+	if err, ended := e.commit.poll(); ended && (err == nil || e.serving) || e.stats.Durable != e.last.Durable {
+		return false
+	}
+	waiting := e.commit.result != nil || !e.serving
+	if e.stats.Branches > 0 || !e.serving {
+		e.commit.start(func() error { return e.committer.Commit(ctx) })
+	}
+	if e.commit.result == nil {
+		return false
+	}
+	before := e.replicated
+	latest, _ := e.reading.poll()
+	e.replicated = max(before, latest)
+	e.reading.start(func() wal.LSN {
+		lsn, _ := e.reader.Replicated(ctx) // no answer is no progress
+		return lsn
+	})
+	return waiting && e.replicated == before
+}
+
+// lacksMeta reports that a trial of the meta nodes has waited since the last pulse. While ticks arrive, none is made.
+func (e *examination) lacksMeta(ctx context.Context) bool {
+	before := e.tick
+	e.tick = e.service.Oracle().Last()
+	if _, ended := e.metaTrial.poll(); ended || e.serving && e.tick != before {
+		return false
+	}
+	waiting := e.metaTrial.result != nil
+	e.metaTrial.start(func() error { return e.tryMeta(ctx) })
+	return waiting
+}
+
+// tryMeta does what a primary needs of the meta nodes, and fails only when ctx ends.
+func (n *node) tryMeta(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go n.service.Oracle().Follow(ctx)
+	if _, err := n.service.Oracle().Tick(ctx); err != nil {
+		return err
+	}
+	_, err := n.topology.Read(ctx, n.Shard)
+	return err
+}
+
+// successor returns a standby that does not have the trouble.
+func (n *node) successor(ctx context.Context, t trouble) (index int, ok bool) {
+	if t == noGateways {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		for i, at := range n.complaints {
+			if at != 0 && alarm.Now() < at+complaintTime && n.member.MayStepDown(election.StepDown{To: i}) {
+				return i, true
+			}
+		}
+		return 0, false
+	}
+	ctx, cancel := context.WithTimeout(ctx, trialTime)
+	defer cancel()
+	passed := make(chan int, n.size)
+	for i := range n.size {
+		go func() {
+			if i != n.id.Index && n.dialer.Call(ctx, n.peer(i).Addr, methodTrial, t, &struct{}{}) == nil {
+				passed <- i
+			}
+		}()
+	}
+	for {
+		select {
+		case i := <-passed:
+			if n.mayStepDown(election.StepDown{To: i, Stalled: t == stalled}) {
+				return i, true
+			}
+		case <-ctx.Done():
+			return 0, false
+		}
+	}
+}
+
+func (n *node) mayStepDown(step election.StepDown) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.member.MayStepDown(step)
+}
+
+func (n *node) doubled() int {
+	if n.steppedDown == 0 || alarm.Now() > n.steppedDown+relapseTime {
+		return 0
+	}
+	return n.doublings
+}
+
+func (n *node) stepDown(to int, t trouble) bool {
+	step := election.StepDown{To: to, Stalled: t == stalled}
+	if !n.mayStepDown(step) {
+		return false
+	}
+	n.doublings, n.steppedDown = min(n.doubled()+1, maxDoublings), alarm.Now()
+	n.handle(step)
+	n.mu.Lock()
+	n.problem = "stepped down: " + reasons[t]
+	n.mu.Unlock()
+	// The log may be on the disk that hangs, so it comes last.
+	slog.Warn("stepping down", "reason", reasons[t], "successor", n.peer(to).Name)
+	return true
+}
+
+// answerTrial does on a standby what its primary cannot.
+func (n *node) answerTrial(ctx context.Context, t trouble) (none struct{}, err error) {
+	if t == noMeta {
+		return none, n.tryMeta(ctx)
+	}
+	if status, _ := n.current(); status.Term == 0 || !n.tryingDisk.TryLock() {
+		return none, errors.New("this member's disk is not ready")
+	}
+	defer n.tryingDisk.Unlock()
+	return none, n.postgres.TryDisk()
+}
+
+// passComplaint tells the primary of a gateway that reaches this standby and not it.
+func (n *node) passComplaint(ctx context.Context, c shardwire.Unreachable) (none struct{}, err error) {
+	status, _ := n.current()
+	if c.Shard != n.Shard || c.Term != status.Term || status.Leader == (election.ID{}) {
+		return none, nil
+	}
+	return none, n.dialer.Call(ctx, n.peer(status.Leader.Index).Addr, methodComplaint, n.id.Index, &none)
+}
+
+func (n *node) hearComplaint(_ context.Context, from uint) (none struct{}, err error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if from < election.MaxMembers {
+		n.complaints[from] = alarm.Now()
+	}
+	return none, nil
+}
