@@ -19,6 +19,10 @@ The same runs found a plain bug: killing a postmaster could give a reader Postgr
 
 A later run showed a hole in the checks. A client had waited 90 s for a reply, and this passed because its gateway was killed in the meantime. Any wait over 40 s now fails. That hang was the tool's own: pgconn can leave a goroutine reading after login, which took the first reply of about one connection in a thousand on a busy machine.
 
+## A read of a commit that was then lost
+
+One run of 150 postmaster kills gave one real-time violation. An autocommit read returned a write; after the failover the write was gone, until its silent retry committed it again. A backend whose postmaster dies stops waiting for its standby and makes its commit visible. The batched reads allowed one commit to slip in while they ran, on the reasoning that whatever is visible has been replicated. They now run again if that commit is still pending. The cause was read from the record, the logs and the code; it is too rare for a clean rerun to prove the fix.
+
 ## Planted bugs
 
 A model database with 22 switchable bugs proves each check in a second. It cannot show that the *load* provokes a bug, so six are also planted in the real source, through `go build -overlay`. One run each:
