@@ -82,19 +82,29 @@ type asker struct {
 }
 
 func (a *asker) Receive(kind link.Kind, payload []byte) {
+	if a.park(kind, payload) {
+		// The holder may be a node that has joined since the stream opened.
+		a.stream.Send(nodeList(a.server.nodes()))
+	}
+}
+
+// park answers an ask, or else keeps it for when this node can and reports true.
+func (a *asker) park(kind link.Kind, payload []byte) bool {
 	s := a.server
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if kind != kindAsk || !a.ask.decode(payload) {
 		a.stream.Close()
-		return
+		return false
 	}
 	if a.heard = clock(); a.ask.oldest != 0 {
 		s.reporters[a] = struct{}{}
 	}
-	if !s.serve(a, a.heard) {
-		s.parked[a] = struct{}{}
+	if s.serve(a, a.heard) {
+		return false
 	}
+	s.parked[a] = struct{}{}
+	return true
 }
 
 // Closed keeps the report, since the gateway may only be reconnecting.
