@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -8,7 +9,7 @@ import (
 )
 
 func TestSnapshots(t *testing.T) {
-	cluster := testcluster.Start(t, testcluster.Options{Shards: 2, ShardFlags: []string{"--retention=3s"}})
+	cluster := testcluster.Start(t, testcluster.Options{Shards: 2})
 	reader, writer := cluster.Connect(t, 0), cluster.Connect(t, 1)
 
 	t.Run("a shard reached late is read as of the snapshot, through vacuums", func(t *testing.T) {
@@ -44,6 +45,13 @@ func TestSnapshots(t *testing.T) {
 
 	t.Run("outcomes expire, and an expired id cannot commit", func(t *testing.T) {
 		keys := createItems(t, writer, "expiring")
+		// Only now, since any slow transaction would expire too.
+		for _, name := range []string{"shard-0-a", "shard-1-a"} {
+			if err := errors.Join(cluster.Stop(name), cluster.Start(name, "--retention=5s")); err != nil {
+				t.Fatal(err)
+			}
+		}
+		cluster.Heal(t)
 		sleeper := cluster.Connect(t, 0)
 		exec(t, sleeper, "BEGIN; INSERT INTO expiring VALUES (%d, 1)", keys[0][0])
 		// These ids are no older than the sleeper's, so once they have expired on both shards, so has its own.

@@ -64,7 +64,6 @@ func TestCrashPoints(t *testing.T) {
 			crashed := cluster.CrashAt(t, c.point)
 			c.cause(s)
 			await(t, "the crash", crashed)
-			time.Sleep(100 * time.Millisecond) // for the process to be gone
 			s.check()
 		})
 	}

@@ -48,8 +48,10 @@ func TestRetryTimeoutBoundsEveryWait(t *testing.T) {
 	defer c.run("drop table stranded")
 	defer cluster.Heal(t)
 	w := dial(t, cluster.DSNs()[0])
-	if err := cluster.Kill(cluster.Primary(t, 0).Name); err != nil {
-		t.Fatal(err)
+	for shard := range 3 { // any of them could describe a statement
+		if err := cluster.Kill(cluster.Primary(t, shard).Name); err != nil {
+			t.Fatal(err)
+		}
 	}
 	w.send("Q set sluice.retry_timeout = 100")
 	w.until("Z")

@@ -20,6 +20,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"syscall"
 	"testing"
 	"time"
@@ -192,7 +194,7 @@ func (c *Cluster) Primary(t testing.TB, shard int) health.Node {
 	return health.Node{}
 }
 
-// CrashAt has the next node that reaches a crash point kill itself, and returns a way to ask whether one has.
+// CrashAt has the next node that reaches a crash point kill itself, and returns a way to ask whether one is gone.
 func (c *Cluster) CrashAt(t testing.TB, point string) (crashed func() bool) {
 	t.Helper()
 	path := filepath.Join(c.crashDir(), point)
@@ -201,8 +203,13 @@ func (c *Cluster) CrashAt(t testing.TB, point string) (crashed func() bool) {
 	}
 	t.Cleanup(func() { _ = os.Remove(path) })
 	return func() bool {
-		_, err := os.Stat(path)
-		return err != nil
+		if _, err := os.Stat(path); err == nil {
+			return false
+		}
+		return !slices.ContainsFunc(c.Nodes(), func(n local.Node) bool {
+			_, err := os.Stat(path + "." + strconv.Itoa(c.PID(n.Name)))
+			return err == nil
+		})
 	}
 }
 
