@@ -1,7 +1,11 @@
 DEMO_DIR ?= .sluice
 DEMO_PORT ?= 6543
 
-.PHONY: build demo test lint dist clean
+LINTER := $(or $(shell command -v golangci-lint),bin/golangci-lint)
+# Tests spend much of their time waiting, so even a small machine runs several packages at once.
+TEST_JOBS ?= $(shell n=$$(nproc); echo $$((n < 4 ? 4 : n)))
+
+.PHONY: build demo test-packages test lint dist clean
 
 build:
 	scripts/install-packages
@@ -14,18 +18,23 @@ demo: build
 	@printf '\nThe cluster is still running. Connect to it, or stop it:\n  psql %s\n  bin/sluice down --dir "%s"\n' \
 		"$$(bin/sluice status --dir "$(DEMO_DIR)" | tail -n 1)" "$(DEMO_DIR)"
 
-# The end-to-end tests build the program themselves, which Go's test cache cannot see.
-test:
+test-packages:
 	scripts/install-packages iproute2 python3-psycopg python3-asyncpg libpostgresql-jdbc-java
 	scripts/install-packages sysbench python3-django python3-sqlalchemy python3-alembic python3-psycopg2
 	command -v javac >/dev/null || scripts/install-packages default-jdk-headless
 	command -v npm >/dev/null || scripts/install-packages nodejs npm
 	npm ci --silent --prefix test/session/testdata/drivers
-	go test -count=1 -timeout 14m ./...
 
-lint:
+# The end-to-end tests build the program themselves, which Go's test cache cannot see.
+test: test-packages
+	go test -count=1 -vet=off -p $(TEST_JOBS) -timeout 10m ./...
+
+lint: $(LINTER)
 	go vet ./...
-	golangci-lint run --allow-parallel-runners
+	$(LINTER) run --allow-parallel-runners
+
+bin/golangci-lint:
+	GOBIN="$(CURDIR)/bin" go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 
 dist:
 	scripts/install-packages
