@@ -194,7 +194,8 @@ func (c *Cluster) Primary(t testing.TB, shard int) health.Node {
 	return health.Node{}
 }
 
-// CrashAt has the next node that reaches a crash point kill itself, and returns a way to ask whether one is gone.
+// CrashAt has the next node that reaches a crash point kill itself, and returns a way to ask whether one has.
+// That answers yes only once the process is gone.
 func (c *Cluster) CrashAt(t testing.TB, point string) (crashed func() bool) {
 	t.Helper()
 	path := filepath.Join(c.crashDir(), point)
@@ -206,10 +207,16 @@ func (c *Cluster) CrashAt(t testing.TB, point string) (crashed func() bool) {
 		if _, err := os.Stat(path); err == nil {
 			return false
 		}
-		return !slices.ContainsFunc(c.Nodes(), func(n local.Node) bool {
+		dying := func(n local.Node) bool {
 			_, err := os.Stat(path + "." + strconv.Itoa(c.PID(n.Name)))
 			return err == nil
-		})
+		}
+		for deadline := time.Now().Add(startLimit); slices.ContainsFunc(c.Nodes(), dying); time.Sleep(time.Millisecond) {
+			if time.Now().After(deadline) {
+				return false
+			}
+		}
+		return true
 	}
 }
 
