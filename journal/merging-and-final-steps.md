@@ -43,6 +43,6 @@ A merge hands on what it has before it waits for any shard, so a slow shard dela
 
 The generator in `test/differential` was first run with PostgreSQL on both sides, under different planner settings, to show that its statements have one answer. That and the later runs found two cases where PostgreSQL 15 itself is wrong, which the generator now avoids: `FETCH FIRST ... WITH TIES` over a lone `min`, and DISTINCT over ROLLUP when WHERE fixes a grouped column.
 
-Against Sluice, its first 45,000 statements found two wrong answers in the planner, both in DISTINCT aggregates, and one crash. After those were fixed, 240,000 statements on PostgreSQL 15 and 300,000 on 18, shared equally among 1, 3 and 8 shards, gave no different row, count or error. Nine of the former differed in a `numeric` column's type modifier, which PostgreSQL itself reports one way for a statement and another for its portal. On several shards about 0.4% were refused, nearly all of them statements of several steps at READ COMMITTED.
+Against Sluice, its first 45,000 or so statements found two wrong answers in the planner, both in DISTINCT aggregates, and one crash. After those were fixed, 450,000 statements on PostgreSQL 15 and 300,000 on 18, shared equally among 1, 3 and 8 shards, gave no different row, count or error. Nine of the former differed in a `numeric` column's type modifier, which PostgreSQL itself reports one way for a statement and another for its portal. On several shards about 0.4% were refused, nearly all of them statements of several steps at READ COMMITTED.
 
 Generated COPY input found two bad files that Sluice loaded and PostgreSQL rejected. Both came from the one case where the gateway changes a row, by replacing its key: that hid an unterminated quote, and a DEFAULT marker for a column without a default.
