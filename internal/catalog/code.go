@@ -10,6 +10,7 @@ import (
 
 // code is what the words of a function's body reveal. It errs towards finding too much.
 type code struct {
+	words    []word
 	mentions []mention
 	// equalities are the comparisons with =, each once in either direction.
 	equalities []equality
@@ -24,6 +25,8 @@ type mention struct {
 	// inserted marks the target of INSERT, and statement counts the semicolons before the name.
 	inserted  bool
 	statement int
+	// position is the index of the name among the words.
+	position int
 }
 
 type word struct {
@@ -69,7 +72,6 @@ var (
 // scanner walks through the words of a body.
 type scanner struct {
 	code
-	words []word
 	// listing says, for each open parenthesis, whether a list of tables is under way.
 	listing []bool
 	// statement is the first word of the current statement.
@@ -78,16 +80,16 @@ type scanner struct {
 }
 
 // at returns word i if it can be a keyword or punctuation.
-func (s *scanner) at(i int) string {
-	if i < 0 || i >= len(s.words) || !s.words[i].keyword {
+func (c *code) at(i int) string {
+	if i < 0 || i >= len(c.words) || !c.words[i].keyword {
 		return ""
 	}
-	return s.words[i].text
+	return c.words[i].text
 }
 
 func scanCode(source string) *code {
 	words, ok := scanWords(source)
-	s := scanner{code: code{dynamic: !ok}, words: words, listing: []bool{false}}
+	s := scanner{code: code{words: words, dynamic: !ok}, listing: []bool{false}}
 	for i, w := range words {
 		s.trackStatement(i)
 		// The names in DDL are those of objects, not of rows that it uses.
@@ -176,7 +178,7 @@ func (s *scanner) noteName(i int) {
 	m.written = opener == "into" && (verb == "insert" || verb == "merge") || opener == "from" && verb == "delete" ||
 		opener == "update" || s.statement == "truncate" || s.statement == "copy"
 	m.table = m.written || slices.Contains(tableOpeners, opener) || s.listing[len(s.listing)-1] && (opener == "," || opener == "(")
-	m.inserted, m.statement = opener == "into" && verb == "insert", s.semicolons
+	m.inserted, m.statement, m.position = opener == "into" && verb == "insert", s.semicolons, i
 	if m.table || m.called {
 		s.mentions = append(s.mentions, m)
 	}

@@ -40,6 +40,7 @@ type Function struct {
 	Aggregate    bool
 	Window       bool
 	ReturnsSet   bool
+	Trigger      bool
 	// Arguments are the input arguments. They are not known for built-in functions.
 	Arguments []Argument
 	// Declared says that the function was declared to stay on one key's shard.
@@ -58,9 +59,12 @@ type Function struct {
 	Writes bool `json:"-"`
 	// Varies says that shards may give different results for the same arguments, as for now() or random().
 	Varies bool `json:"-"`
+	// OnlyDDL says that it holds DDL and uses no table's rows, so that a call can run on every shard as a DO block does.
+	OnlyDDL bool `json:"-"`
 
-	why  string
-	code *code
+	usesRows bool
+	why      string
+	code     *code
 }
 
 // Argument is an input argument of a function.

@@ -19,7 +19,7 @@ type changes struct {
 	Format   int
 	Revision uint64
 	Shards   int
-	// Keys lists all objects, and Changed describes those that are new or different.
+	// Keys lists all objects if any was dropped, and Changed describes those that are new or different.
 	Keys    []string
 	Changed map[string]json.RawMessage
 }
@@ -46,19 +46,22 @@ func (c *Catalog) Apply(encoded []byte, private bool) (*Catalog, error) {
 	if c != nil && !private && in.Revision <= c.Revision() {
 		return c, nil
 	}
-	objects := make(map[string]any, len(in.Keys))
-	for _, key := range in.Keys {
+	objects := make(map[string]any, len(in.Changed))
+	switch {
+	case c == nil:
+	case in.Keys == nil:
+		objects = maps.Clone(c.objects)
+	default:
+		for _, key := range in.Keys {
+			if objects[key] = c.objects[key]; objects[key] == nil && in.Changed[key] == nil {
+				return nil, fmt.Errorf("object %s of the catalog has no description", key)
+			}
+		}
+	}
+	for key, text := range in.Changed {
 		var err error
-		if text, ok := in.Changed[key]; ok {
-			objects[key], err = decodeObject(key, text)
-		} else if c != nil {
-			objects[key] = c.objects[key]
-		}
-		if err != nil {
+		if objects[key], err = decodeObject(key, text); err != nil {
 			return nil, fmt.Errorf("read object %s of the catalog: %w", key, err)
-		}
-		if objects[key] == nil {
-			return nil, fmt.Errorf("object %s of the catalog has no description", key)
 		}
 	}
 	next := New(in.Revision, in.Shards, contentsOf(objects))

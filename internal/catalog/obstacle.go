@@ -162,9 +162,16 @@ func misfit(r *Relation, f *Function) string {
 	case r.Kind == Distributed && f.Reach == ShardZero:
 		return "uses tables or sequences that are on shard 0 alone"
 	case r.Kind != Distributed && f.Reach == OneKey:
-		return "is declared to stay on one key's shard, but this table has no shard key"
+		return "uses distributed tables on one key's shard, but this table has no shard key"
 	}
 	return ""
+}
+
+// usesPlain reports whether f names a plain table, which may be the next to be distributed.
+func (c *Catalog) usesPlain(f *Function) bool {
+	return f.code != nil && slices.ContainsFunc(f.code.mentions, func(m mention) bool {
+		return m.table && slices.ContainsFunc(c.bareNamed[m.Name.Name], func(r *Relation) bool { return r.Kind == Plain })
+	})
 }
 
 func (c *Catalog) checkTriggers(r *Relation) {
@@ -174,9 +181,9 @@ func (c *Catalog) checkTriggers(r *Relation) {
 			continue
 		}
 		if why := misfit(r, f); why != "" {
-			r.obstruct(Obstacle{On: t.On, Passing: !r.Spread(), Hint: declareHint, Reason: fmt.Sprintf("the function %s of trigger %s %s", f.Name, t.Name, why)})
+			r.obstruct(Obstacle{On: t.On, Passing: !r.Spread() || c.usesPlain(f), Hint: declareHint, Reason: fmt.Sprintf("the function %s of trigger %s %s", f.Name, t.Name, why)})
 		} else if why := c.triggerStrays(r, f); why != "" {
-			r.obstruct(Obstacle{On: t.On, Hint: strayHint, Reason: fmt.Sprintf("the function %s of trigger %s %s", f.Name, t.Name, why)})
+			r.obstruct(Obstacle{On: t.On, Hint: strayHintFor(f), Reason: fmt.Sprintf("the function %s of trigger %s %s", f.Name, t.Name, why)})
 		} else if r.Kind == Distributed && !t.Row {
 			r.obstruct(Obstacle{On: t.On, Hint: "Use a row-level trigger.", Reason: fmt.Sprintf("the statement-level trigger %s would fire once on each shard", t.Name)})
 		}

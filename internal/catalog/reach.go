@@ -48,6 +48,9 @@ func (c *Catalog) AnalyzeQuery(view *Relation) Usage {
 
 // Refusal is the error for calling a function whose Reach is Unknown.
 func (f *Function) Refusal() *sqlerr.Error {
+	if f.code != nil && f.code.ddl {
+		return sqlerr.Unsupported("Keep DDL and statements on rows in separate functions, and call it in a statement of its own.", "function %s %s", f.Name, f.why)
+	}
 	if f.Declared {
 		return sqlerr.Unsupported(strayHint, "function %s cannot run on one shard: it %s", f.Name, f.why)
 	}
@@ -61,7 +64,11 @@ func (c *Catalog) deriveReach() {
 		changed = false
 		for _, f := range c.functions {
 			u := c.functionUsage(f)
-			if u.Reach > f.Reach || u.Writes && !f.Writes || u.Varies && !f.Varies {
+			// Once a function is seen to use rows it stays so, or a cycle of calls might never settle.
+			f.usesRows = f.usesRows || u.Rows || u.Dynamic
+			onlyDDL := u.DDL && !f.usesRows
+			if u.Reach > f.Reach || u.Writes && !f.Writes || u.Varies && !f.Varies || onlyDDL != f.OnlyDDL {
+				f.OnlyDDL = onlyDDL
 				f.Reach, f.why = max(f.Reach, u.Reach), u.Why
 				f.Writes, f.Varies, changed = f.Writes || u.Writes, f.Varies || u.Varies, true
 			}
@@ -91,10 +98,13 @@ func (c *Catalog) functionUsage(f *Function) Usage {
 		u = Usage{Reach: c.dynamicReach(), Why: "is written in " + f.Language, Writes: true, Varies: true}
 	}
 	if u.DDL {
-		u.Reach, u.Why = Unknown, "holds DDL, which would change one shard alone"
+		u.Reach, u.Why = Unknown, "holds DDL, and so must run on every shard, apart from any table's rows"
 		return u
 	}
 	if !f.Declared {
+		if f.Trigger && u.Reach == Unknown && c.mayStayWithRow(f) {
+			u.Reach = OneKey // each trigger that uses it must prove that
+		}
 		return u
 	}
 	if why := cmp.Or(c.breaksDeclaration(f.code), f.code.strays(c.bareNamed, f.isOtherArgument)); why != "" {
@@ -150,7 +160,8 @@ func (c *Catalog) calledAs(n Name) []*Function {
 func (u *Usage) call(f *Function) {
 	u.Writes, u.Varies = u.Writes || f.Writes, u.Varies || f.Varies
 	u.Volatile = u.Volatile || f.Volatility == Volatile
-	u.Rows = u.Rows || f.Writes || !f.Builtin() && f.Reach != Anywhere
+	u.Rows = u.Rows || !f.OnlyDDL && (f.Writes || !f.Builtin() && f.Reach != Anywhere)
+	u.DDL = u.DDL || f.OnlyDDL
 	if f.Reach >= OneKey {
 		u.widen(Unknown, "calls "+f.Name+", which may use rows of any shard")
 	} else {
@@ -222,6 +233,8 @@ func (c *Catalog) breaksDeclaration(code *code) (why string) {
 				return "uses " + r.Name + ", which is on shard 0 alone"
 			case r.Kind == Reference && m.written:
 				return "writes the reference table " + r.Name
+			case m.inserted && r.Kind == Distributed && r.KeyColumn().Sequence != 0 && code.omitsColumn(m, r.KeyColumn().Name):
+				return "draws a shard key of " + r.Name + " from a sequence that is on shard 0 alone"
 			case m.written && c.hasLooseKey(r):
 				return "writes " + r.Name + ", whose foreign keys no shard can check"
 			}

@@ -78,3 +78,34 @@ func TestPath(t *testing.T) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }
+
+func TestTriggersThatNeedNoDeclaration(t *testing.T) {
+	for body, proven := range map[string]bool{
+		"INSERT INTO orders VALUES (NEW.k)":                                          true,
+		"UPDATE orders SET v = v + 1 WHERE k = NEW.k":                                true,
+		"DELETE FROM orders o WHERE (a OR b) AND OLD.k = o.k RETURNING v INTO NEW.v": true,
+		"NEW.v := (SELECT max(v) FROM orders WHERE orders.k = NEW.k AND v > 0)":      true,
+		"UPDATE orders SET v = 1 WHERE k = NEW.v":                                    false,
+		"UPDATE orders SET v = 1 WHERE k = NEW.k + 1":                                false,
+		"UPDATE orders SET v = 1 WHERE a AND k = NEW.k AND b OR c":                   false,
+		"UPDATE orders SET v = 1 WHERE a BETWEEN b AND k = NEW.k":                    false,
+		"UPDATE orders SET v = (SELECT max(v) FROM orders) WHERE k = NEW.k":          false,
+		"PERFORM FROM orders a, orders b WHERE a.k = NEW.k":                          false,
+		"PERFORM FROM orders UNION SELECT FROM country WHERE k = NEW.k":              false,
+		"PERFORM FROM orders o (v, k) WHERE k = NEW.k":                               false,
+		"INSERT INTO orders SELECT * FROM orders":                                    false,
+		"NEW.k := 1; DELETE FROM orders WHERE k = NEW.k":                             false,
+		"SELECT 1, 2 INTO NEW.v, NEW.k; DELETE FROM orders WHERE k = NEW.k":          false,
+		"DELETE FROM recent WHERE k = NEW.k":                                         false,
+		"EXECUTE q":                                                                  false,
+	} {
+		f := function("f", "BEGIN "+body+"; RETURN NEW; END")
+		f.OID, f.Trigger = 9, true
+		relations := shop().Relations()
+		relations[0].Triggers = []Trigger{{Name: "t", Function: 9, On: Update, Row: true}}
+		c := New(1, 4, Contents{Functions: []*Function{f}, Relations: relations})
+		if err := c.RelationByOID(1).CheckWrite(Update, nil); (err == nil) != proven {
+			t.Errorf("%s: %v", body, err)
+		}
+	}
+}

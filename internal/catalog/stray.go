@@ -12,6 +12,13 @@ import (
 
 const strayHint = "In each statement on a distributed table, compare its shard key with the key that the function runs for. Use other keys from the client."
 
+func strayHintFor(f *Function) string {
+	if f.Declared {
+		return strayHint
+	}
+	return declareHint
+}
+
 // equality is a comparison of a column with something.
 type equality struct {
 	statement int
@@ -91,6 +98,9 @@ func (f *Function) isOtherArgument(o operand) bool {
 func (c *Catalog) triggerStrays(r *Relation, f *Function) string {
 	if r.Kind != Distributed || f.Reach != OneKey || f.code == nil {
 		return ""
+	}
+	if !f.Declared {
+		return c.unproven(r, f)
 	}
 	return f.code.strays(c.bareNamed, func(o operand) bool {
 		return (o.qualifier == "new" || o.qualifier == "old") && o.text != r.KeyColumn().Name

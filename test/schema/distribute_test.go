@@ -113,6 +113,32 @@ func TestDeclaredFunctionsThatLookAtOtherKeys(t *testing.T) {
 	s.refuses(fmt.Sprintf(counter, "idol"))
 }
 
+func TestUndeclaredTriggers(t *testing.T) {
+	s := begin(t)
+	s.ok("CREATE TABLE account (id int PRIMARY KEY, balance int)", "CREATE TABLE line (account int, amount int)",
+		"CREATE TABLE trail (k int, v int) PARTITION BY LIST (v)", "CREATE TABLE rest PARTITION OF trail DEFAULT",
+		`CREATE FUNCTION post() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE account SET balance = balance + NEW.amount WHERE id = NEW.account;
+			INSERT INTO trail VALUES (NEW.amount, 0); RETURN NEW; END $$`, "CREATE TRIGGER post AFTER INSERT ON line FOR EACH ROW EXECUTE FUNCTION post()",
+		"INSERT INTO account SELECT generate_series(1, 10), 0", "SELECT create_distributed_table('line', 'account')")
+	s.refuses("INSERT INTO line VALUES (1, 1)")
+	s.ok("SELECT create_distributed_table('account', 'id')", "SELECT create_distributed_table('trail', 'k')", "INSERT INTO line SELECT id, id FROM account")
+	s.want("SELECT sum(balance) FROM account", "55")
+	s.refuses("INSERT INTO line SELECT id, 1 FROM account")
+	s.placed("trail", "k", 10)
+}
+
+func TestFunctionsThatMakePartitions(t *testing.T) {
+	s := begin(t)
+	s.ok("CREATE UNLOGGED TABLE m (k int, day int) PARTITION BY LIST (day)", "SELECT create_distributed_table('m', 'k')",
+		"CREATE FUNCTION add(d int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('CREATE TABLE m%s PARTITION OF m FOR VALUES IN (%s)', d, d); RETURN d; END $$",
+		"CREATE PROCEDURE more(d int) LANGUAGE plpgsql AS $$ BEGIN PERFORM add(d); ALTER TABLE m1 RENAME TO first; END $$")
+	s.want("SELECT add(d) FROM generate_series(1, 2) d", "1; 2")
+	s.ok("CALL more(3)", "DO $$ BEGIN PERFORM add(4); END $$", "INSERT INTO m SELECT g, 1 + g % 4 FROM generate_series(1, 20) g")
+	s.placed("m", "k", 20)
+	s.want("SELECT count(*) FROM first", "5")
+	s.refuses("SELECT add(k) FROM m", "SELECT add(10 + (random() * 1e9)::int)", "UPDATE m SET day = add(9) WHERE k = 1")
+}
+
 func TestPartitions(t *testing.T) {
 	s := begin(t)
 	s.ok("CREATE TABLE t (day int, k int) PARTITION BY RANGE (day)", "CREATE TABLE t1 PARTITION OF t FOR VALUES FROM (1) TO (2)",
@@ -191,7 +217,7 @@ func TestFunctionsAndTriggers(t *testing.T) {
 		"CREATE FUNCTION pay(amount int, who int) RETURNS int LANGUAGE sql AS 'UPDATE account SET balance = balance + amount WHERE k = who RETURNING balance'",
 		"INSERT INTO account SELECT generate_series(1, 10), 0")
 	const trigger = "CREATE TRIGGER log AFTER UPDATE ON account FOR EACH ROW EXECUTE FUNCTION log()"
-	s.refuses(trigger, "SELECT pay(5, 1)")
+	s.refuses("SELECT pay(5, 1)")
 	s.ok("SELECT create_distributed_function('log()'), create_distributed_function('pay(int, int)', 'who')", trigger)
 	for k := 1; k <= 10; k++ {
 		s.want(fmt.Sprintf("SELECT pay(5, %d)", k), "5")

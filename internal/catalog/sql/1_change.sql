@@ -5,7 +5,9 @@ CREATE TABLE sluice.schema_version (
   -- Set only inside the bracket, so only the changing transaction sees it: statement, block or roles.
   changing text,
   -- The schema's digest when the last block began.
-  digest numeric
+  digest numeric,
+  -- The last version at which an object was dropped.
+  dropped bigint NOT NULL DEFAULT 0
 );
 INSERT INTO sluice.schema_version VALUES (1);
 
@@ -17,6 +19,13 @@ END $$;
 -- The role whose rights count, as seen from inside a SECURITY DEFINER function.
 CREATE FUNCTION sluice.actor() RETURNS name LANGUAGE sql STABLE
   RETURN coalesce(nullif(current_setting('role'), 'none')::name, session_user);
+
+-- The users' relations on which this transaction has more than a reader's lock, dropped ones included.
+CREATE FUNCTION sluice.locked() RETURNS oid[] LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN ARRAY(SELECT DISTINCT relation FROM pg_locks
+    WHERE pid = pg_backend_pid() AND locktype = 'relation' AND relation >= 16384 AND mode <> 'AccessShareLock');
+END $$;
 
 -- Takes the cluster's DDL lock, and returns what others committed after the given version.
 CREATE FUNCTION sluice.lock_schema(since bigint, token bytea) RETURNS json LANGUAGE plpgsql :PRIVILEGED AS $$
@@ -37,7 +46,8 @@ BEGIN
 END $$;
 
 -- Follows the user's statement on each shard. It refuses what no shard can support, and keeps Sluice's own objects in step.
-CREATE FUNCTION sluice.reconcile(token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+CREATE FUNCTION sluice.reconcile(token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED
+  SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
   PERFORM sluice.authorize(token);
   PERFORM sluice.refuse(format('%I would be unlogged or temporary, which is not supported', relname),
@@ -94,7 +104,7 @@ END $$;
 CREATE FUNCTION sluice.digest() RETURNS numeric LANGUAGE plpgsql AS $$
 BEGIN
   RETURN (SELECT coalesce(sum(hashtextextended(line, 0)), 0) FROM (
-    SELECT concat_ws(' ', oid::regclass, relkind, relacl, relowner::regrole, relrowsecurity) FROM pg_class
+    SELECT concat_ws(' ', oid::regclass, relkind, relacl, relowner::regrole, relrowsecurity, pg_get_expr(relpartbound, 0)) FROM pg_class
       WHERE oid >= 16384 AND relnamespace <> 'pg_toast'::regnamespace
     UNION ALL SELECT concat_ws(' ', attrelid::regclass, attname, format_type(atttypid, atttypmod), attnotnull, atthasdef)
       FROM pg_attribute JOIN pg_class c ON c.oid = attrelid

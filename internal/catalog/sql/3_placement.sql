@@ -130,15 +130,29 @@ DECLARE
   g record;
   guard oid;
 BEGIN
+  IF NOT EXISTS (SELECT FROM sluice.labels WHERE classoid = 'pg_proc'::regclass)
+    AND NOT EXISTS (SELECT FROM pg_trigger WHERE NOT tgisinternal OR tgfoid = 'sluice.misplaced'::regproc) THEN
+    RETURN;
+  END IF;
   FOR g IN
-    WITH code AS MATERIALIZED (
-      SELECT lower(coalesce(pg_get_function_sqlbody(oid), prosrc)) AS source FROM pg_proc
-      JOIN sluice.labels ON objoid = oid AND classoid = 'pg_proc'::regclass
+    WITH RECURSIVE code AS MATERIALIZED (
+      SELECT lower(coalesce(pg_get_function_sqlbody(oid), prosrc)) AS source, label IS NOT NULL AS declared FROM pg_proc
+      LEFT JOIN sluice.labels ON objoid = oid AND classoid = 'pg_proc'::regclass
+      WHERE oid = ANY (ARRAY(SELECT objoid FROM sluice.labels WHERE classoid = 'pg_proc'::regclass UNION SELECT tgfoid FROM pg_trigger WHERE NOT tgisinternal))
+    ), named AS MATERIALIZED (
+      SELECT c.oid FROM pg_class c WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'v')
+        AND EXISTS (SELECT FROM code WHERE strpos(source, lower(relname)) > 0 OR declared AND source ~ '\mexecute\M')
+    ), reached AS (
+      -- A write also reaches partitions, and the tables behind a view.
+      SELECT oid FROM named UNION SELECT next FROM reached, LATERAL (
+        SELECT inhrelid FROM pg_inherits WHERE inhparent = reached.oid
+        UNION SELECT refobjid FROM pg_rewrite r JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = r.oid
+          AND refclassid = 'pg_class'::regclass WHERE ev_class = reached.oid) AS n (next)
     ), wanted AS (
       SELECT relation, ('sluice_placement_' || atttypid)::name AS tgname, attname, atttypid
       FROM sluice.shard_keys JOIN pg_class c ON c.oid = relation AND relkind = 'r'
       WHERE EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgtype & 3 = 3 AND tgtype & 20 <> 0)
-        OR EXISTS (SELECT FROM code WHERE strpos(source, lower(relname)) > 0 OR source ~ '\mexecute\M')
+        OR relation IN (SELECT oid FROM reached)
     ), present AS (SELECT tgrelid AS relation, tgname, oid FROM pg_trigger WHERE tgfoid = 'sluice.misplaced'::regproc)
     SELECT relation::regclass, tgname, attname, atttypid, oid FROM wanted FULL JOIN present USING (relation, tgname)
     WHERE attname IS NULL OR oid IS NULL

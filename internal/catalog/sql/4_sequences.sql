@@ -33,11 +33,15 @@ BEGIN
   PERFORM sluice.put_label('pg_class', target, 0, format('interleaved %s x :SHARDS', step));
 END $$;
 
-CREATE FUNCTION sluice.mark_interleaved() RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION sluice.mark_interleaved() RETURNS void LANGUAGE plpgsql SET enable_seqscan = off SET enable_mergejoin = off SET enable_hashjoin = off AS $$
+DECLARE
+  locked oid[] := sluice.locked();
 BEGIN
   PERFORM sluice.interleave(sequence) FROM (
-    SELECT DISTINCT sequence FROM sluice.column_sequences s JOIN sluice.shard_keys k USING (relation)
-    WHERE s.attnum <> k.attnum AND NOT EXISTS (SELECT FROM sluice.labels WHERE objoid = sequence AND classoid = 'pg_class'::regclass)
+    SELECT DISTINCT sequence FROM sluice.labels k,
+      LATERAL (SELECT * FROM sluice.column_sequences WHERE relation = k.objoid AND attnum <> k.objsubid OFFSET 0) s
+    WHERE k.objoid = ANY (locked) AND k.label = 'shard key'
+      AND NOT EXISTS (SELECT FROM sluice.labels WHERE objoid = sequence AND classoid = 'pg_class'::regclass)
   ) AS fresh;
 END $$;
 

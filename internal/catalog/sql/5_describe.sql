@@ -10,12 +10,13 @@ CREATE TABLE sluice.objects (
   description jsonb NOT NULL
 );
 
-CREATE FUNCTION sluice.changes(since bigint) RETURNS json LANGUAGE sql STABLE BEGIN ATOMIC
-  SELECT json_build_object('Format', :FORMAT, 'Shards', :SHARDS, 'Revision', v.version,
-    'Keys', (SELECT json_agg(key) FROM sluice.objects WHERE v.version > since),
+CREATE FUNCTION sluice.changes(since bigint) RETURNS json LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT json_build_object('Format', :FORMAT, 'Shards', :SHARDS, 'Revision', v.version,
+    'Keys', (SELECT json_agg(key) FROM sluice.objects WHERE v.dropped > since),
     'Changed', (SELECT json_object_agg(key, description) FROM sluice.objects o WHERE v.version > since AND o.version > since))
-  FROM sluice.schema_version v;
-END;
+  FROM sluice.schema_version v);
+END $$;
 
 CREATE VIEW sluice.user_schemas AS
 SELECT oid, nspname FROM pg_namespace WHERE nspname !~ '^pg_' AND nspname NOT IN ('sluice', 'information_schema');
@@ -157,7 +158,7 @@ CREATE FUNCTION sluice.describe_function(target oid) RETURNS jsonb LANGUAGE plpg
 BEGIN
   RETURN (SELECT jsonb_strip_nulls(jsonb_build_object(
     'OID', target::bigint, 'Schema', nspname, 'Name', proname, 'Volatility', strpos('isv', provolatile::text) - 1,
-    'Aggregate', prokind = 'a', 'Window', prokind = 'w', 'ReturnsSet', proretset,
+    'Aggregate', prokind = 'a', 'Window', prokind = 'w', 'ReturnsSet', proretset, 'Trigger', prorettype = 'trigger'::regtype,
     'Arguments', (SELECT jsonb_agg(jsonb_build_object('Name', name, 'Type', type::bigint, 'TypeName', format_type(type, -1)) ORDER BY n)
       FROM unnest(proargtypes::oid[], sluice.input_names(proargnames, proargmodes)) WITH ORDINALITY AS a (type, name, n)),
     'Declared', label IS NOT NULL, 'KeyArgument', substring(label FROM '\d+')::int, 'Implicit', sluice.is_implicit(target),
@@ -180,28 +181,47 @@ BEGIN
   FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE t.oid = target);
 END $$;
 
--- Describes the objects that changed. A new name can also show in others' descriptions: renamed is
--- 'column' for one that only views and foreign keys can hold, 'any' for any other, and else empty.
-CREATE FUNCTION sluice.describe(renamed text) RETURNS void LANGUAGE plpgsql
+-- The relations and types that a statement on tables may have changed. The age of a row that this transaction wrote is at most 0.
+CREATE FUNCTION sluice.touched() RETURNS oid[] LANGUAGE plpgsql AS $$
+DECLARE
+  relations oid[] := sluice.locked();
+BEGIN
+  RETURN relations || ARRAY(
+    SELECT indrelid FROM pg_index WHERE indexrelid = ANY (relations)
+    UNION SELECT reltype FROM pg_class WHERE oid = ANY (relations)
+    UNION SELECT oid FROM pg_type WHERE oid >= 16384 AND age(xmin) <= 0
+    UNION SELECT conrelid FROM pg_constraint WHERE conrelid >= 16384 AND age(xmin) <= 0);
+END $$;
+
+-- Describes the objects that changed. scope says where to look: 'tables' only at those touched, and empty at all.
+-- A new name can also show in others' descriptions: 'column' is for one that only views and foreign keys can hold, and 'any' for any other.
+CREATE FUNCTION sluice.describe(scope text) RETURNS void LANGUAGE plpgsql
   SET datestyle = 'ISO' SET intervalstyle = 'postgres' SET timezone = 'UTC' SET extra_float_digits = 3 SET bytea_output = 'hex'
   SET standard_conforming_strings = on SET quote_all_identifiers = off SET plan_cache_mode = force_generic_plan
   -- Statistics on the catalogs lag far behind a migration, and a cached plan outlives them.
   SET enable_seqscan = off SET enable_mergejoin = off AS $$
 DECLARE
   holders oid[];
+  touched oid[] := CASE WHEN scope = 'tables' THEN sluice.touched() END;
+  keys text[] := ARRAY(SELECT kind || oid FROM unnest(touched) oid, unnest('{r,t}'::text[]) kind);
 BEGIN
-  IF renamed = 'column' THEN
+  IF scope = 'column' THEN
     holders := ARRAY(SELECT ev_class FROM pg_rewrite WHERE ev_class >= 16384 UNION SELECT conrelid FROM pg_constraint
-      WHERE confrelid = ANY (ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid())));
+      WHERE confrelid = ANY (sluice.locked()));
   END IF;
   WITH present AS MATERIALIZED (
-    SELECT kind || oid AS key, kind, oid, stamp, NULL::jsonb AS description FROM sluice.stamps
-    UNION ALL SELECT key, 'u', 0, hashtext(description::text), description FROM sluice.role_descriptions
+    SELECT kind || oid AS key, kind, oid, stamp, NULL::jsonb AS description FROM sluice.stamps WHERE touched IS NULL
+    UNION ALL SELECT key, 'u', 0, hashtext(description::text), description FROM sluice.role_descriptions WHERE touched IS NULL
+    UNION ALL SELECT kind || oid, kind, oid, stamp, NULL FROM sluice.stamps WHERE oid = ANY (touched) AND kind <> 'f'
+  ), stored AS MATERIALIZED (
+    SELECT key, stamp FROM sluice.objects WHERE touched IS NULL UNION ALL SELECT key, stamp FROM sluice.objects WHERE key = ANY (keys)
   ), differing AS MATERIALIZED (
-    SELECT key, p.kind, p.oid, p.stamp, p.description FROM present p FULL JOIN sluice.objects o USING (key)
-    WHERE renamed = 'any' OR p.oid = ANY (holders) OR p.stamp IS DISTINCT FROM o.stamp
+    SELECT key, p.kind, p.oid, p.stamp, p.description FROM present p FULL JOIN stored o USING (key)
+    WHERE scope = 'any' OR p.oid = ANY (holders) OR p.stamp IS DISTINCT FROM o.stamp
   ), dropped AS (
     DELETE FROM sluice.objects WHERE key = ANY (ARRAY(SELECT key FROM differing WHERE kind IS NULL))
+  ), noted AS (
+    UPDATE sluice.schema_version SET dropped = version WHERE EXISTS (SELECT FROM differing WHERE kind IS NULL)
   )
   INSERT INTO sluice.objects AS o
   SELECT key, stamp, (SELECT version FROM sluice.schema_version), CASE kind WHEN 'r' THEN sluice.describe_relation(oid)
@@ -212,9 +232,9 @@ BEGIN
   WHERE (o.stamp, o.description) <> (excluded.stamp, excluded.description);
 END $$;
 
-CREATE FUNCTION sluice.describe_changes(since bigint, renamed text, token bytea) RETURNS json LANGUAGE plpgsql :PRIVILEGED AS $$
+CREATE FUNCTION sluice.describe_changes(since bigint, scope text, token bytea) RETURNS json LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
-  PERFORM sluice.authorize(token), sluice.describe(renamed);
+  PERFORM sluice.authorize(token), sluice.describe(scope);
   RETURN sluice.changes(since);
 END $$;
 

@@ -7,6 +7,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
@@ -34,7 +35,7 @@ func admit(tree *pg.Node) error {
 		*pg.Node_GrantStmt, *pg.Node_AlterDefaultPrivilegesStmt, *pg.Node_ReassignOwnedStmt, *pg.Node_DropOwnedStmt:
 		return nil
 	case *pg.Node_TruncateStmt, *pg.Node_LockStmt, *pg.Node_VacuumStmt, *pg.Node_ClusterStmt, *pg.Node_ReindexStmt,
-		*pg.Node_DoStmt, *pg.Node_SelectStmt:
+		*pg.Node_DoStmt, *pg.Node_SelectStmt, *pg.Node_CallStmt:
 		return nil
 	case *pg.Node_CreatedbStmt, *pg.Node_DropdbStmt, *pg.Node_AlterDatabaseStmt, *pg.Node_AlterDatabaseSetStmt:
 		return sqlerr.Unsupported("Use schemas in place of databases, and ALTER ROLE SET for default settings.",
@@ -79,8 +80,32 @@ func hasOption(options []*pg.Node, name string) bool {
 
 var renaming = regexp.MustCompile(`(?i)\brename\b|\bset\s+schema\b|\balter\s+domain\b`)
 
-// renamed says what a statement may change that other objects' descriptions contain, as sluice.describe wants it.
-func renamed(tree *pg.Node) string {
+// onlyTables reports whether a statement surely changes nothing but relations that it locks, and their row types.
+func onlyTables(statement *pg.Node) bool {
+	switch n := statement.Node.(type) {
+	case *pg.Node_CreateStmt, *pg.Node_CreateSeqStmt, *pg.Node_AlterSeqStmt, *pg.Node_TruncateStmt, *pg.Node_CommentStmt:
+		return true
+	case *pg.Node_IndexStmt:
+		return !n.IndexStmt.Concurrent
+	case *pg.Node_GrantStmt:
+		return n.GrantStmt.Objtype == pg.ObjectType_OBJECT_TABLE
+	case *pg.Node_SecLabelStmt:
+		return n.SecLabelStmt.Object.GetObjectWithArgs() == nil
+	case *pg.Node_AlterTableStmt:
+		return !slices.ContainsFunc(n.AlterTableStmt.Cmds, func(cmd *pg.Node) bool { return cmd.GetAlterTableCmd().Behavior == pg.DropBehavior_DROP_CASCADE })
+	case *pg.Node_SelectStmt:
+		return !tree.Any(statement, func(n *pg.Node) bool {
+			return n.GetFuncCall() != nil && !slices.Contains([]string{"create_distributed_table", "create_reference_table"}, tree.Builtin(n))
+		})
+	}
+	return false
+}
+
+// scope says which descriptions a statement may change, as sluice.describe wants it.
+func scope(tree *pg.Node) string {
+	if onlyTables(tree) {
+		return "tables"
+	}
 	switch n := tree.Node.(type) {
 	case *pg.Node_RenameStmt:
 		switch n.RenameStmt.RenameType {

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 	"strconv"
@@ -19,7 +20,9 @@ type change struct {
 	// locked says that the transaction holds the DDL lock, and unchecked that batches name no schema version.
 	locked, unchecked bool
 	// aligned says that the statement itself leaves interleaved sequences in step.
-	aligned       bool
+	aligned bool
+	// scope, if set, is what the statement may change, where its tree does not tell.
+	scope         string
 	messages, tag []byte
 }
 
@@ -52,22 +55,27 @@ func (c *change) runOn(shards []int) error {
 
 // lock takes the cluster's DDL lock, which lasts until the transaction ends, and brings c.before up to date.
 func (c *change) lock() error {
+	_, err := c.lockThen()
+	return err
+}
+
+// lockThen is lock with statements for shard 0 in the same round trip. It returns their replies.
+func (c *change) lockThen(statements ...shardwire.Statement) ([][]reply, error) {
 	if c.Options.ReadOnly {
-		return sqlerr.New("25006", "cannot change the schema in a read-only transaction")
+		return nil, sqlerr.New("25006", "cannot change the schema in a read-only transaction")
 	}
 	c.Txn.Record()
-	if c.locked || c.before.Private {
-		c.locked = true
-		return nil
+	had := c.locked || c.before.Private
+	if c.locked = true; had {
+		return c.send(first, statements...)
 	}
-	c.locked = true
-	r, err := c.ask(privileged("lock_schema", c.since()))
+	replies, err := c.send(first, append([]shardwire.Statement{privileged("lock_schema", c.since())}, statements...)...)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	c.before, err = c.before.Apply([]byte(r.value()), false)
+	c.before, err = c.before.Apply([]byte(replies[0][0].value()), false)
 	c.after = c.before
-	return err
+	return replies[1:], err
 }
 
 func (c *change) since() string { return strconv.FormatUint(c.before.Revision(), 10) }
@@ -79,13 +87,11 @@ func (c *change) everywhere(k kind) error {
 // apply changes the schema by running some statements on shard 0 and some on the other shards.
 // The client gets the reply to the first on shard 0.
 func (c *change) apply(k kind, onFirst, onOthers []shardwire.Statement) error {
-	if err := c.lock(); err != nil {
-		return err
-	}
 	bracket := func(statements []shardwire.Statement) []shardwire.Statement {
-		return slices.Concat([]shardwire.Statement{privileged("begin_change", string(k))}, statements, []shardwire.Statement{privileged("reconcile")})
+		return slices.Concat([]shardwire.Statement{privileged("begin_change", string(k))}, statements,
+			[]shardwire.Statement{privileged("reconcile"), privileged("end_change")})
 	}
-	replies, err := c.send(first, append(bracket(onFirst), c.describe())...)
+	replies, err := c.lockThen(append(bracket(onFirst), c.describe())...)
 	if err != nil {
 		return err
 	}
@@ -98,7 +104,11 @@ func (c *change) apply(k kind, onFirst, onOthers []shardwire.Statement) error {
 	if err := c.check(); err != nil {
 		return err
 	}
-	if err := c.do(c.others(), bracket(onOthers)...); err != nil {
+	types, rest := c.newTypes(), bracket(onOthers)
+	if types != nil {
+		rest = append(rest, privileged("type_oids", asJSON(typeNames(types))))
+	}
+	if replies, err = c.send(c.others(), rest...); err != nil {
 		return err
 	}
 	if k == block {
@@ -106,17 +116,16 @@ func (c *change) apply(k kind, onFirst, onOthers []shardwire.Statement) error {
 			return err
 		}
 	}
-	if err := c.repair(); err != nil {
-		return err
+	if types != nil {
+		if err := c.learnTypes(types, replies[len(replies)-1]); err != nil {
+			return err
+		}
 	}
-	if err := c.learnTypes(); err != nil {
-		return err
-	}
-	return c.do(c.all(), privileged("end_change"))
+	return c.repair()
 }
 
 func (c *change) describe() shardwire.Statement {
-	return privileged("describe_changes", c.since(), renamed(c.Tree))
+	return privileged("describe_changes", c.since(), cmp.Or(c.scope, scope(c.Tree)))
 }
 
 // learn reads the changes that shard 0 described.
@@ -142,26 +151,33 @@ func (c *change) compareShards() error {
 	return nil
 }
 
-// learnTypes records the OID that each shard gave to each new type.
-func (c *change) learnTypes() error {
-	var names []catalog.Name
+// newTypes returns the types whose OIDs on other shards are not known yet.
+func (c *change) newTypes() (types []*catalog.Type) {
 	for _, t := range c.after.Types() {
 		if len(t.OIDs) == 0 {
-			names = append(names, catalog.Name{Schema: t.Schema, Name: t.Name})
+			types = append(types, t)
 		}
 	}
-	if len(names) == 0 {
-		return nil
+	return types
+}
+
+func typeNames(types []*catalog.Type) (names []catalog.Name) {
+	for _, t := range types {
+		names = append(names, catalog.Name{Schema: t.Schema, Name: t.Name})
 	}
-	replies, err := c.send(c.all(), privileged("type_oids", asJSON(names)))
-	if err != nil {
-		return err
+	return names
+}
+
+// learnTypes records the OID that each of the other shards gave to each new type.
+func (c *change) learnTypes(types []*catalog.Type, others []reply) error {
+	byType := make([][]uint32, len(types))
+	for i, t := range types {
+		byType[i] = []uint32{t.OID}
 	}
-	byType := make([][]uint32, len(names))
-	for shard, r := range replies[0] {
+	for i, r := range others {
 		var oids []uint32
-		if json.Unmarshal([]byte(r.value()), &oids) != nil || len(oids) != len(names) || slices.Contains(oids, 0) {
-			return sqlerr.New(sqlerr.CodeInternal, "shard %d lacks one of the types %v", shard, names)
+		if json.Unmarshal([]byte(r.value()), &oids) != nil || len(oids) != len(types) || slices.Contains(oids, 0) {
+			return sqlerr.New(sqlerr.CodeInternal, "shard %d lacks one of the types %v", i+1, typeNames(types))
 		}
 		for i, oid := range oids {
 			byType[i] = append(byType[i], oid)

@@ -28,7 +28,7 @@ func (c *change) check() error {
 			}
 			if grew && !warned[o.Reason] && !hasObstacle(old, o) {
 				warned[o.Reason] = true
-				c.warn(o.Hint, "some writes will be refused while %s", o.Reason)
+				c.notify("WARNING", "01000", o.Hint, "some writes will be refused while %s", o.Reason)
 			}
 		}
 	}

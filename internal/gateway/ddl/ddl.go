@@ -78,6 +78,9 @@ func (r *Runner) Run(s Statement) (Result, error) {
 }
 
 func (c *change) run() error {
+	if err := c.makeLogged(); err != nil {
+		return err
+	}
 	if command := bareCommand(c.Tree); command != "" {
 		if c.Options.Level != txn.Bare {
 			return sqlerr.New("25001", "%s cannot run inside a transaction block", command)
@@ -101,6 +104,8 @@ func (c *change) run() error {
 		return c.label(n.SecLabelStmt)
 	case *pg.Node_SelectStmt:
 		return c.runSelect(n.SelectStmt)
+	case *pg.Node_CallStmt:
+		return c.runCalls()
 	case *pg.Node_CreateRoleStmt, *pg.Node_AlterRoleStmt, *pg.Node_AlterRoleSetStmt, *pg.Node_DropRoleStmt, *pg.Node_GrantRoleStmt:
 		return c.everywhere(roles)
 	}

@@ -28,8 +28,10 @@ func (c *change) repair() error {
 	}
 	steps := sequences
 	if len(tables) > 0 {
-		steps = append(steps, func() error { return c.do(c.all(), privileged("begin_move")) })
-		steps = append(append(steps, tables...), func() error { return c.do(c.all(), privileged("end_move")) })
+		steps = append(steps, func() error {
+			return c.do(c.all(), privileged("begin_change", string(single)), privileged("begin_move"))
+		})
+		steps = append(append(steps, tables...), func() error { return c.do(c.all(), privileged("end_move"), privileged("end_change")) })
 	}
 	for _, step := range steps {
 		if err := step(); err != nil {
@@ -44,7 +46,7 @@ func (c *change) repair() error {
 }
 
 func (c *change) tableRepairs(old, r *catalog.Relation) (steps []func() error) {
-	inBlock := c.Tree.GetDoStmt() != nil
+	inBlock := c.Tree.GetDoStmt() != nil || c.scope != ""
 	retyped := old.Storage != r.Storage && (inBlock || len(c.commands(pg.AlterTableType_AT_AlterColumnType)) > 0)
 	added := c.added(old, r)
 	if !old.Spread() {

@@ -92,7 +92,7 @@ func (c *change) start(parts []txn.Statement) (*txn.Run, error) {
 // It returns the replies by statement and then by position in shards.
 func (c *change) send(shards []int, statements ...shardwire.Statement) ([][]reply, error) {
 	replies := make([][]reply, len(statements))
-	if len(shards) == 0 {
+	if len(shards) == 0 || len(statements) == 0 {
 		return replies, nil
 	}
 	var parts []txn.Statement
@@ -160,10 +160,10 @@ func tidy(err error, own bool) error {
 
 func (c *change) setTag(tag string) { c.tag = pgwire.Append(nil, 'C', pgwire.AppendString(nil, tag)) }
 
-// warn adds a warning for the client.
-func (c *change) warn(hint, format string, args ...any) {
-	w := sqlerr.New("01000", format, args...)
-	w.Severity, w.SeverityUnlocalized, w.Hint = "WARNING", "WARNING", hint
+// notify adds a notice or warning for the client.
+func (c *change) notify(severity, code, hint, format string, args ...any) {
+	w := sqlerr.New(code, format, args...)
+	w.Severity, w.SeverityUnlocalized, w.Hint = severity, severity, hint
 	at := len(c.messages)
 	c.messages = sqlerr.Append(c.messages, w)
 	c.messages[at] = 'N' // a notice has an error's fields

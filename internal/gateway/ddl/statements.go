@@ -61,6 +61,9 @@ func (c *change) runBlock(s *pg.DoStmt) error {
 			return sqlerr.Unsupported("Keep DDL and statements on rows in separate blocks. EXECUTE may run a string that starts with the DDL's first word.",
 				"a DO block with DDL runs on every shard, so it cannot use the rows of tables")
 		}
+		if u.Reach == catalog.Unknown { // it calls functions, which may rename
+			c.scope = "any"
+		}
 		return c.everywhere(block)
 	}
 	if u.Reach > catalog.ShardZero {
@@ -93,16 +96,25 @@ func (c *change) runSelect(s *pg.SelectStmt) error {
 		leftmost(s).IntoClause = nil
 		return c.createAs(&pg.CreateTableAsStmt{Query: &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: s}}, Into: into, Objtype: pg.ObjectType_OBJECT_TABLE})
 	}
-	if !tree.Any(s, func(n *pg.Node) bool { return slices.Contains(catalog.DistributionFunctions, tree.Builtin(n)) }) {
+	if tree.Any(s, func(n *pg.Node) bool { return tree.Builtin(n) == "setval" }) {
 		return c.setval(s)
 	}
+	return c.runCalls()
+}
+
+// runCalls runs a SELECT or CALL of distribution functions, or of users' functions that hold DDL.
+func (c *change) runCalls() error {
 	if err := c.lock(); err != nil {
 		return err
 	}
-	if c.before.Analyze(c.SQL).Rows {
-		return sqlerr.Unsupported("Call it in a statement of its own.", "a statement that distributes runs on every shard, so it cannot use the rows of tables")
+	u := c.before.Analyze(c.SQL)
+	if u.Rows {
+		return sqlerr.Unsupported("Call it in a statement of its own.", "a statement that changes the schema runs on every shard, so it cannot use the rows of tables")
 	}
-	if tree.Any(s, func(n *pg.Node) bool { return n.GetRangeVar() != nil }) {
+	if u.Reach == catalog.Unknown {
+		c.scope = "any"
+	}
+	if u.Reach != catalog.Anywhere || tree.Any(c.Tree, func(n *pg.Node) bool { return n.GetRangeVar() != nil }) {
 		return c.everywhere(block)
 	}
 	return c.everywhere(single)

@@ -69,7 +69,12 @@ func (s source) classify(node *pg.Node) (Statement, error) {
 			return statement, err
 		}
 		return s.query(node)
-	case *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_MergeStmt, *pg.Node_CallStmt:
+	case *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_MergeStmt:
+		return s.query(node)
+	case *pg.Node_CallStmt:
+		if s.holdsDDL(n.CallStmt.Funccall) {
+			return &DDL{Tree: node}, nil
+		}
 		return s.query(node)
 	case *pg.Node_CopyStmt:
 		return s.copy(n.CopyStmt)
@@ -100,14 +105,16 @@ func (s source) classify(node *pg.Node) (Statement, error) {
 		return &Close{n.ClosePortalStmt.Portalname}, nil
 	case *pg.Node_UnlistenStmt:
 		return &Noop{"UNLISTEN"}, nil
-	case *pg.Node_ListenStmt, *pg.Node_NotifyStmt:
-		return nil, errNotify
+	case *pg.Node_NotifyStmt:
+		return &Noop{"NOTIFY"}, nil // nobody can be listening
+	case *pg.Node_ListenStmt:
+		return nil, errListen
 	}
 	return &DDL{Tree: node}, nil
 }
 
-var errNotify = sqlerr.Unsupported("Poll a table, for example with FOR UPDATE SKIP LOCKED.",
-	"LISTEN and NOTIFY are not supported, because sessions share backends")
+var errListen = sqlerr.Unsupported("Poll a table, for example with FOR UPDATE SKIP LOCKED.",
+	"LISTEN is not supported, because sessions share backends")
 
 func (s source) utility(command string, route Route, effect shardwire.Effect) *Query {
 	step := &Step{SQL: s.sql, Verbatim: true, Route: route, Effect: effect, Copies: route.All}

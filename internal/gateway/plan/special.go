@@ -7,6 +7,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
@@ -21,7 +22,15 @@ var distributionFunctions = []string{"create_distributed_table", "create_referen
 
 func (s source) changesSchema(n *pg.Node) bool {
 	name := tree.Builtin(n)
-	return slices.Contains(distributionFunctions, name) || name == "setval" && s.catalog.Interleaved
+	return slices.Contains(distributionFunctions, name) || name == "setval" && s.catalog.Interleaved || s.holdsDDL(n.GetFuncCall())
+}
+
+func (s source) holdsDDL(call *pg.FuncCall) bool {
+	if call == nil {
+		return false
+	}
+	schema, name := tree.Name(call.Funcname)
+	return slices.ContainsFunc(s.catalog.Functions(s.path, schema, name), func(f *catalog.Function) bool { return f.OnlyDDL })
 }
 
 // dumpSetting is how pg_dump makes a setting that older servers lack.
@@ -118,8 +127,6 @@ func (s source) checkCall(n *pg.Node) error {
 		return sqlerr.Unsupported("Call it in a SELECT of its own, with constants or parameters as arguments.", "%s cannot be part of a larger statement", name)
 	case strings.Contains(name, "_advisory_") && !strings.Contains(name, "_xact_"):
 		return sqlerr.Unsupported("Call it in a SELECT of its own, or use pg_advisory_xact_lock.", "%s cannot be part of a larger statement", name)
-	case name == "pg_notify":
-		return errNotify
 	case name == "setseed":
 		return sqlerr.Unsupported("Derive values from a hash, such as hashint8(id).", "setseed is not supported, because sessions share backends")
 	case name == "pg_export_snapshot":
