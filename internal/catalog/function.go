@@ -59,12 +59,14 @@ type Function struct {
 	Writes bool `json:"-"`
 	// Varies says that shards may give different results for the same arguments, as for now() or random().
 	Varies bool `json:"-"`
-	// OnlyDDL says that it holds DDL and uses no table's rows, so that a call can run on every shard as a DO block does.
-	OnlyDDL bool `json:"-"`
+	// ChangesSchema says that it holds DDL and uses no rows beyond shard 0's. A call is then DDL, like a DO block.
+	ChangesSchema bool `json:"-"`
 
-	usesRows bool
-	why      string
-	code     *code
+	// usesRows and leavesShardZero describe its statements other than DDL.
+	usesRows, leavesShardZero bool
+
+	why  string
+	code *code
 }
 
 // Argument is an input argument of a function.

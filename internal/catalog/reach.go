@@ -18,6 +18,8 @@ type Usage struct {
 	Volatile bool
 	// Rows says that the code uses the rows of users' tables or sequences, and DDL that it holds DDL.
 	Rows, DDL bool
+	// CallsDDL says that some of that DDL is in functions.
+	CallsDDL bool
 	// Dynamic says that it runs SQL other than DDL that is only known at run time.
 	Dynamic bool
 
@@ -49,7 +51,7 @@ func (c *Catalog) AnalyzeQuery(view *Relation) Usage {
 // Refusal is the error for calling a function whose Reach is Unknown.
 func (f *Function) Refusal() *sqlerr.Error {
 	if f.code != nil && f.code.ddl {
-		return sqlerr.Unsupported("Keep DDL and statements on rows in separate functions, and call it in a statement of its own.", "function %s %s", f.Name, f.why)
+		return sqlerr.Unsupported("Keep DDL apart from statements on distributed tables, and call it in a statement of its own.", "function %s %s", f.Name, f.why)
 	}
 	if f.Declared {
 		return sqlerr.Unsupported(strayHint, "function %s cannot run on one shard: it %s", f.Name, f.why)
@@ -64,11 +66,10 @@ func (c *Catalog) deriveReach() {
 		changed = false
 		for _, f := range c.functions {
 			u := c.functionUsage(f)
-			// Once a function is seen to use rows it stays so, or a cycle of calls might never settle.
-			f.usesRows = f.usesRows || u.Rows || u.Dynamic
-			onlyDDL := u.DDL && !f.usesRows
-			if u.Reach > f.Reach || u.Writes && !f.Writes || u.Varies && !f.Varies || onlyDDL != f.OnlyDDL {
-				f.OnlyDDL = onlyDDL
+			rows := f.usesRows || u.Rows || u.Dynamic
+			changes := u.DDL && !f.leavesShardZero
+			if u.Reach > f.Reach || u.Writes && !f.Writes || u.Varies && !f.Varies || changes != f.ChangesSchema || rows != f.usesRows {
+				f.ChangesSchema, f.usesRows = changes, rows
 				f.Reach, f.why = max(f.Reach, u.Reach), u.Why
 				f.Writes, f.Varies, changed = f.Writes || u.Writes, f.Varies || u.Varies, true
 			}
@@ -98,7 +99,13 @@ func (c *Catalog) functionUsage(f *Function) Usage {
 		u = Usage{Reach: c.dynamicReach(), Why: "is written in " + f.Language, Writes: true, Varies: true}
 	}
 	if u.DDL {
-		u.Reach, u.Why = Unknown, "holds DDL, and so must run on every shard, apart from any table's rows"
+		// This never goes back, or a cycle of calls might not settle.
+		if f.leavesShardZero = f.leavesShardZero || u.Reach > ShardZero; f.leavesShardZero {
+			u.Why = "holds DDL, and also " + cmp.Or(u.Why, "may use rows of any shard")
+		} else {
+			u.Why = "holds DDL, so it must be called in a statement of its own"
+		}
+		u.Reach = Unknown
 		return u
 	}
 	if !f.Declared {
@@ -131,6 +138,8 @@ func (c *Catalog) usage(code *code) Usage {
 	for _, m := range code.mentions {
 		u.DDL = u.DDL || m.called && slices.Contains(DistributionFunctions, m.Name.Name)
 		if m.table {
+			// A table that the code itself creates has rows too.
+			u.Rows = u.Rows || m.written
 			if strings.HasPrefix(m.Name.Name, "pg_") || m.Schema == "information_schema" {
 				u.widen(ShardZero, "")
 			}
@@ -160,8 +169,12 @@ func (c *Catalog) calledAs(n Name) []*Function {
 func (u *Usage) call(f *Function) {
 	u.Writes, u.Varies = u.Writes || f.Writes, u.Varies || f.Varies
 	u.Volatile = u.Volatile || f.Volatility == Volatile
-	u.Rows = u.Rows || !f.OnlyDDL && (f.Writes || !f.Builtin() && f.Reach != Anywhere)
-	u.DDL = u.DDL || f.OnlyDDL
+	if f.ChangesSchema {
+		u.DDL, u.CallsDDL, u.Rows = true, true, u.Rows || f.usesRows
+		u.widen(ShardZero, "")
+		return
+	}
+	u.Rows = u.Rows || f.Writes || !f.Builtin() && f.Reach != Anywhere
 	if f.Reach >= OneKey {
 		u.widen(Unknown, "calls "+f.Name+", which may use rows of any shard")
 	} else {

@@ -115,15 +115,15 @@ func TestDeclaredFunctionsThatLookAtOtherKeys(t *testing.T) {
 
 func TestUndeclaredTriggers(t *testing.T) {
 	s := begin(t)
-	s.ok("CREATE TABLE account (id int PRIMARY KEY, balance int)", "CREATE TABLE line (account int, amount int)",
+	s.ok("CREATE TABLE wallet (id int PRIMARY KEY, balance int)", "CREATE TABLE line (wallet int, amount int)",
 		"CREATE TABLE trail (k int, v int) PARTITION BY LIST (v)", "CREATE TABLE rest PARTITION OF trail DEFAULT",
-		`CREATE FUNCTION post() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE account SET balance = balance + NEW.amount WHERE id = NEW.account;
+		`CREATE FUNCTION post() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE wallet SET balance = balance + NEW.amount WHERE id = NEW.wallet;
 			INSERT INTO trail VALUES (NEW.amount, 0); RETURN NEW; END $$`, "CREATE TRIGGER post AFTER INSERT ON line FOR EACH ROW EXECUTE FUNCTION post()",
-		"INSERT INTO account SELECT generate_series(1, 10), 0", "SELECT create_distributed_table('line', 'account')")
+		"INSERT INTO wallet SELECT generate_series(1, 10), 0", "SELECT create_distributed_table('line', 'wallet')")
 	s.refuses("INSERT INTO line VALUES (1, 1)")
-	s.ok("SELECT create_distributed_table('account', 'id')", "SELECT create_distributed_table('trail', 'k')", "INSERT INTO line SELECT id, id FROM account")
-	s.want("SELECT sum(balance) FROM account", "55")
-	s.refuses("INSERT INTO line SELECT id, 1 FROM account")
+	s.ok("SELECT create_distributed_table('wallet', 'id')", "SELECT create_distributed_table('trail', 'k')", "INSERT INTO line SELECT id, id FROM wallet")
+	s.want("SELECT sum(balance) FROM wallet", "55")
+	s.refuses("INSERT INTO line SELECT id, 1 FROM wallet")
 	s.placed("trail", "k", 10)
 }
 
@@ -137,6 +137,25 @@ func TestFunctionsThatMakePartitions(t *testing.T) {
 	s.placed("m", "k", 20)
 	s.want("SELECT count(*) FROM first", "5")
 	s.refuses("SELECT add(k) FROM m", "SELECT add(10 + (random() * 1e9)::int)", "UPDATE m SET day = add(9) WHERE k = 1")
+}
+
+func TestCodeWithDDLAndRows(t *testing.T) {
+	s := begin(t)
+	s.ok("CREATE TABLE wanted AS SELECT 'x' AS name", "CREATE TABLE m (k int) PARTITION BY LIST (k)", "SELECT create_distributed_table('m', 'k')",
+		`DO $$ BEGIN IF EXISTS (TABLE wanted) THEN CREATE TABLE a (k int, note text DEFAULT '"
+"'); INSERT INTO a SELECT generate_series(1, 10); END IF;
+			BEGIN CREATE TABLE undone (); CREATE TABLE a (); EXCEPTION WHEN duplicate_table THEN END; END $$`,
+		"DO $$ BEGIN CREATE TABLE b (k int); INSERT INTO b SELECT generate_series(1, 10); END $$",
+		`CREATE FUNCTION make(n text) RETURNS bigint LANGUAGE plpgsql SET search_path FROM CURRENT AS $$ BEGIN INSERT INTO wanted VALUES (n);
+			EXECUTE format('CREATE TABLE %I (k int)', n); RETURN (SELECT count(*) FROM wanted); END $$`, "SET search_path = public")
+	s.want("SELECT "+schemaOf(t)+".make('c')", "2")
+	s.ok("SET search_path = "+schemaOf(t), "INSERT INTO c TABLE b", "CREATE TABLE undone ()")
+	for _, table := range []string{"a", "b", "c"} {
+		s.ok("SELECT create_distributed_table('" + table + "', 'k')")
+		s.placed(table, "k", 10)
+	}
+	s.refuses("DO $$ BEGIN CREATE TABLE p PARTITION OF m DEFAULT; INSERT INTO p SELECT generate_series(1, 10); END $$",
+		"DO $$ BEGIN CREATE TABLE d (k int); INSERT INTO d VALUES (1); PERFORM create_distributed_table('d', 'k'); END $$")
 }
 
 func TestPartitions(t *testing.T) {

@@ -2,10 +2,12 @@
 
 CREATE TABLE sluice.schema_version (
   version bigint NOT NULL,
-  -- Set only inside the bracket, so only the changing transaction sees it: statement, block or roles.
+  -- Set only inside the bracket, so only the changing transaction sees it: statement, block, relay or roles.
   changing text,
   -- The schema's digest when the last block began.
   digest numeric,
+  -- The DDL that code has run since a relay began.
+  relayed jsonb,
   -- The last version at which an object was dropped.
   dropped bigint NOT NULL DEFAULT 0
 );
@@ -38,7 +40,8 @@ END $$;
 CREATE FUNCTION sluice.begin_change(kind text, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
   PERFORM sluice.authorize(token);
-  UPDATE sluice.schema_version SET version = version + 1, changing = kind, digest = CASE WHEN kind = 'block' THEN sluice.digest() END;
+  UPDATE sluice.schema_version SET version = version + 1, changing = kind, relayed = '[]',
+    digest = CASE WHEN kind IN ('block', 'relay') THEN sluice.digest() END;
   IF kind <> 'statement' THEN
     -- A block runs users' code, which could use CREATEROLE before reconcile checks what it did.
     PERFORM sluice.lend_role_rights(kind = 'roles');
@@ -73,23 +76,47 @@ END $$;
 CREATE FUNCTION sluice.changing() RETURNS text LANGUAGE sql STABLE SECURITY DEFINER
   RETURN (SELECT changing FROM sluice.schema_version);
 
--- Only the gateway can send a statement that no function called, and it sends DDL to all shards.
--- DDL from a function would change this shard alone, unless it is part of a DO block that all shards run.
-CREATE FUNCTION sluice.guard_ddl() RETURNS event_trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+CREATE FUNCTION sluice.note_ddl(sql text, path text) RETURNS void LANGUAGE sql SECURITY DEFINER BEGIN ATOMIC
+  UPDATE sluice.schema_version SET relayed = relayed || jsonb_build_object('SQL', sql, 'Path', path) WHERE changing = 'relay';
+END;
+
+CREATE FUNCTION sluice.relayed(token bytea) RETURNS jsonb LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  RETURN (SELECT relayed FROM sluice.schema_version);
+END $$;
+
+-- This runs under the statement's search path, in order to read it, so it qualifies every name.
+CREATE FUNCTION sluice.guard_ddl() RETURNS event_trigger LANGUAGE plpgsql AS $$
 DECLARE
-  stack text;
+  stack pg_catalog.text;
 BEGIN
   GET DIAGNOSTICS stack = PG_CONTEXT;
+  PERFORM sluice.check_ddl(tg_tag, stack, pg_catalog.current_setting('search_path'));
+END $$;
+
+-- Only the gateway can send a statement that no function called, and it sends DDL to all shards. DDL from a
+-- function would change this shard alone, unless all shards run the same block, or the gateway relays the DDL to them.
+CREATE FUNCTION sluice.check_ddl(tag text, stack text, path text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  sql text;
+BEGIN
   -- The superuser's DDL is that of Sluice's own functions, and of trusted extensions.
   IF (SELECT rolsuper FROM pg_roles WHERE rolname = current_user) THEN
     RETURN;
-  ELSIF sluice.changing() = 'block' THEN
-    IF tg_tag IN ('CREATE TABLE AS', 'SELECT INTO', 'CREATE MATERIALIZED VIEW', 'REFRESH MATERIALIZED VIEW') THEN
-      PERFORM sluice.refuse(tg_tag || ' is not supported in a DO block', 'Run it as a statement of its own.');
+  ELSIF sluice.changing() IN ('block', 'relay') THEN
+    IF tag IN ('CREATE TABLE AS', 'SELECT INTO', 'CREATE MATERIALIZED VIEW', 'REFRESH MATERIALIZED VIEW') THEN
+      PERFORM sluice.refuse(tag || ' is not supported in a DO block', 'Run it as a statement of its own.');
+    ELSIF sluice.changing() = 'relay' THEN
+      sql := substring(split_part(stack, E'"\nPL/pgSQL function ', 1) FROM '^[^\n]*\nSQL statement "(.*)$');
+      IF sql IS NULL OR current_user <> sluice.actor() THEN
+        PERFORM sluice.refuse(tag || ' cannot be repeated on the other shards', 'Run it from PL/pgSQL as the role of the session, or as a statement of its own.');
+      END IF;
+      PERFORM sluice.note_ddl(sql, path);
     END IF;
   -- Concurrent work on indexes cannot be bracketed.
-  ELSIF strpos(stack, E'\n') > 0 OR sluice.changing() IS NULL AND tg_tag NOT IN ('CREATE INDEX', 'DROP INDEX', 'REINDEX') THEN
-    PERFORM sluice.refuse(tg_tag || ' inside a function would change one shard alone', 'Run it as a statement of its own, or in a DO block.');
+  ELSIF strpos(stack, E'\n') > 0 OR sluice.changing() IS NULL AND tag NOT IN ('CREATE INDEX', 'DROP INDEX', 'REINDEX') THEN
+    PERFORM sluice.refuse(tag || ' inside a function would change one shard alone', 'Run it as a statement of its own, or in a DO block.');
   END IF;
 END $$;
 

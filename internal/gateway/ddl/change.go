@@ -33,6 +33,8 @@ const (
 	single kind = "statement"
 	// block runs code, which may take different paths on different shards.
 	block kind = "block"
+	// relayed runs code on shard 0 alone, which notes its DDL for the other shards.
+	relayed kind = "relay"
 	// roles has its role's right to create roles.
 	roles kind = "roles"
 )
@@ -103,6 +105,16 @@ func (c *change) apply(k kind, onFirst, onOthers []shardwire.Statement) error {
 	}
 	if err := c.check(); err != nil {
 		return err
+	}
+	if k == relayed {
+		noted, err := c.ask(privileged("relayed"))
+		if err == nil {
+			onOthers, err = repeats(noted)
+		}
+		if err != nil {
+			return err
+		}
+		k = block
 	}
 	types, rest := c.newTypes(), bracket(onOthers)
 	if types != nil {

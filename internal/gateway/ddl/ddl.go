@@ -105,7 +105,7 @@ func (c *change) run() error {
 	case *pg.Node_SelectStmt:
 		return c.runSelect(n.SelectStmt)
 	case *pg.Node_CallStmt:
-		return c.runCalls()
+		return c.runCode(c.SQL)
 	case *pg.Node_CreateRoleStmt, *pg.Node_AlterRoleStmt, *pg.Node_AlterRoleSetStmt, *pg.Node_DropRoleStmt, *pg.Node_GrantRoleStmt:
 		return c.everywhere(roles)
 	}

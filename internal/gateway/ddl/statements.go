@@ -49,22 +49,12 @@ func (c *change) truncate(s *pg.TruncateStmt) error {
 	return nil
 }
 
-// runBlock runs a DO block on every shard if it holds DDL, and else on shard 0.
+// runBlock runs a DO block, which stays on shard 0 if it holds no DDL.
 func (c *change) runBlock(s *pg.DoStmt) error {
 	source := blockSource(s)
 	u := c.before.Analyze(source)
-	if u.DDL {
-		if err := c.lock(); err != nil {
-			return err
-		}
-		if u = c.before.Analyze(source); u.Rows || u.Dynamic {
-			return sqlerr.Unsupported("Keep DDL and statements on rows in separate blocks. EXECUTE may run a string that starts with the DDL's first word.",
-				"a DO block with DDL runs on every shard, so it cannot use the rows of tables")
-		}
-		if u.Reach == catalog.Unknown { // it calls functions, which may rename
-			c.scope = "any"
-		}
-		return c.everywhere(block)
+	if u.DDL || u.Dynamic && u.Reach <= catalog.ShardZero {
+		return c.runCode(source)
 	}
 	if u.Reach > catalog.ShardZero {
 		return sqlerr.Unsupported("Run its statements from the client, or put them in a function declared with create_distributed_function.",
@@ -99,25 +89,7 @@ func (c *change) runSelect(s *pg.SelectStmt) error {
 	if tree.Any(s, func(n *pg.Node) bool { return tree.Builtin(n) == "setval" }) {
 		return c.setval(s)
 	}
-	return c.runCalls()
-}
-
-// runCalls runs a SELECT or CALL of distribution functions, or of users' functions that hold DDL.
-func (c *change) runCalls() error {
-	if err := c.lock(); err != nil {
-		return err
-	}
-	u := c.before.Analyze(c.SQL)
-	if u.Rows {
-		return sqlerr.Unsupported("Call it in a statement of its own.", "a statement that changes the schema runs on every shard, so it cannot use the rows of tables")
-	}
-	if u.Reach == catalog.Unknown {
-		c.scope = "any"
-	}
-	if u.Reach != catalog.Anywhere || tree.Any(c.Tree, func(n *pg.Node) bool { return n.GetRangeVar() != nil }) {
-		return c.everywhere(block)
-	}
-	return c.everywhere(single)
+	return c.runCode(c.SQL)
 }
 
 // createAs creates a plain table, or a materialized view, whose shells on the other shards stay empty.

@@ -30,7 +30,7 @@ func (s source) holdsDDL(call *pg.FuncCall) bool {
 		return false
 	}
 	schema, name := tree.Name(call.Funcname)
-	return slices.ContainsFunc(s.catalog.Functions(s.path, schema, name), func(f *catalog.Function) bool { return f.OnlyDDL })
+	return slices.ContainsFunc(s.catalog.Functions(s.path, schema, name), func(f *catalog.Function) bool { return f.ChangesSchema })
 }
 
 // dumpSetting is how pg_dump makes a setting that older servers lack.

@@ -1,0 +1,68 @@
+package ddl
+
+import (
+	"encoding/json"
+	"fmt"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// runCode runs a DO block, SELECT or CALL that changes the schema. Code that uses no rows runs on every
+// shard. Other code runs on shard 0, where the plain tables are, and the DDL that it ran is relayed to the rest.
+func (c *change) runCode(source string) error {
+	if err := c.lock(); err != nil {
+		return err
+	}
+	u := c.before.Analyze(source)
+	if u.CallsDDL || u.Dynamic {
+		c.scope = "any"
+	}
+	switch {
+	case u.Rows || u.Dynamic:
+		if err := staysOnShardZero(u); err != nil {
+			return err
+		}
+		if err := c.apply(relayed, []shardwire.Statement{c.own()}, nil); err != nil {
+			return err
+		}
+		// It may have used a partition that it made itself.
+		return staysOnShardZero(c.after.Analyze(source))
+	case c.Tree.GetDoStmt() != nil || u.CallsDDL || tree.Any(c.Tree, func(n *pg.Node) bool { return n.GetRangeVar() != nil }):
+		return c.everywhere(block)
+	}
+	return c.everywhere(single)
+}
+
+func staysOnShardZero(u catalog.Usage) error {
+	if u.Reach <= catalog.ShardZero {
+		return nil
+	}
+	return sqlerr.Unsupported("Keep DDL apart from statements on distributed and reference tables. EXECUTE may run a string that starts with the DDL's first word.",
+		"code that changes the schema may use the rows of plain tables only, and this %s", u.Why)
+}
+
+// repeats returns statements that do on another shard the DDL that shard 0 noted.
+func repeats(noted reply) (statements []shardwire.Statement, err error) {
+	var all []struct{ SQL, Path string }
+	if err := json.Unmarshal([]byte(noted.value()), &all); err != nil {
+		return nil, err
+	}
+	for _, ddl := range all {
+		if parsed, err := pg.Parse(ddl.SQL); err != nil || len(parsed.Stmts) != 1 {
+			return nil, sqlerr.Unsupported("Give EXECUTE one statement at a time.", "this DDL cannot be repeated on the other shards: %s", ddl.SQL)
+		}
+		statements = append(statements, sql("DO "+catalog.Literal(fmt.Sprintf(`
+			DECLARE path pg_catalog.text := pg_catalog.current_setting('search_path');
+			BEGIN
+				PERFORM pg_catalog.set_config('search_path', %s, true);
+				EXECUTE %s;
+				PERFORM pg_catalog.set_config('search_path', path, true);
+			END`, catalog.Literal(ddl.Path), catalog.Literal(ddl.SQL)))))
+	}
+	return statements, nil
+}
