@@ -44,6 +44,9 @@ type Catalog struct {
 	Deferrable bool
 	// Interleaved says that some sequence is; see Relation.Interleaved.
 	Interleaved bool
+	// HiddenWrites says that an operator, cast, aggregate or domain may write or change
+	// the session's state, so that any statement may.
+	HiddenWrites bool
 
 	relations     []*Relation
 	relationNamed map[Name]*Relation

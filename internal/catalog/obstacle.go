@@ -49,8 +49,10 @@ func (r *Relation) obstruct(o Obstacle) bool {
 
 func (c *Catalog) derive() {
 	c.deriveReach()
+	c.HiddenWrites = slices.ContainsFunc(c.functions, func(f *Function) bool { return f.Implicit && f.Writes && f.Source != "" })
 	for _, r := range c.relations {
 		r.RunsCode = r.RunsCode || len(r.Triggers)+len(r.Calls)+len(r.Computes) > 0
+		r.ReadsWrite = slices.ContainsFunc(r.Calls, func(oid uint32) bool { f := c.functionByOID[oid]; return f != nil && f.Writes })
 		r.ReadsRoam = slices.ContainsFunc(r.Calls, c.roams)
 		r.WritesRoam = r.ReadsRoam || slices.ContainsFunc(r.Computes, c.roams) || slices.ContainsFunc(r.Triggers, func(t Trigger) bool { return c.roams(t.Function) })
 		c.checkTriggers(r)

@@ -63,6 +63,8 @@ type Relation struct {
 
 	// RunsCode, which New derives, says that a write may run users' functions, here or through a foreign key.
 	RunsCode bool `json:"-"`
+	// ReadsWrite says that a policy or view calls a function that may write or change the session's state.
+	ReadsWrite bool `json:"-"`
 	// WritesRoam and ReadsRoam say that a write or a read may run a declared function, which can reach any key on its shard.
 	WritesRoam, ReadsRoam bool `json:"-"`
 

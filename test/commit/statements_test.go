@@ -10,7 +10,7 @@ import (
 )
 
 // Backends keep statements prepared for all sessions, and PostgreSQL evaluates some literals as it parses.
-func TestKeptStatementsCarryNothingOver(t *testing.T) {
+func TestBackendsCarryNothingOver(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Shards: 1, Replicas: 1, Gateways: 1})
 	conn := cluster.Connect(t, 0)
 	exec(t, conn, "CREATE TABLE one AS SELECT 1 AS k")
@@ -39,4 +39,26 @@ func TestKeptStatementsCarryNothingOver(t *testing.T) {
 			}
 		}
 	})
+
+	exec(t, conn, `CREATE FUNCTION leak(int, int) RETURNS int LANGUAGE plpgsql STABLE
+		AS $$BEGIN PERFORM set_config('work_mem', '77MB', false); RETURN 1; END$$`)
+	for _, c := range []struct{ name, create, use string }{
+		{"a policy", `CREATE TABLE guarded AS TABLE one; CREATE POLICY p ON guarded USING (leak(k, k) = 1);
+			ALTER TABLE guarded ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY`, "TABLE guarded"},
+		{"an operator", "CREATE OPERATOR ### (leftarg = int, rightarg = int, function = leak)", "SELECT k ### k FROM one"},
+		{"a domain", "DROP OPERATOR ### (int, int); CREATE DOMAIN d AS int CHECK (leak(VALUE, 1) = 1); CREATE TABLE typed (k d)", "INSERT INTO typed VALUES (1)"},
+	} {
+		t.Run("a setting made by "+c.name, func(t *testing.T) {
+			exec(t, conn, "%s", c.create)
+			for range runs {
+				exec(t, conn, "%s", c.use)
+				if got := value[string](t, conn, "SELECT current_setting('work_mem') FROM one"); got == "77MB" {
+					t.Fatal("it stayed on the backend")
+				}
+			}
+		})
+	}
+	if err := try(t, conn, "CREATE TABLE checked (k int CHECK (set_config('synchronous_commit', 'off', false) <> ''))"); code(err) != "0A000" {
+		t.Errorf("a constraint that calls set_config gave %v", err)
+	}
 }

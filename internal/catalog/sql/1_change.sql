@@ -61,6 +61,12 @@ BEGIN
   -- Such a trigger runs during COMMIT, where it could turn replication off for that commit.
   PERFORM sluice.refuse(format('trigger %I is deferrable, which is not supported', tgname), 'Make it NOT DEFERRABLE.')
     FROM pg_trigger t WHERE tgdeferrable AND tgfoid >= 16384;
+  -- No dependency records such a call, so the setting would stay on the backend for other sessions.
+  PERFORM sluice.refuse(format('%I calls set_config, which is not supported', name), 'Call it through a function of your own.')
+    FROM (SELECT conname, conbin::text FROM pg_constraint WHERE oid >= 16384 AND conbin IS NOT NULL
+      UNION ALL SELECT polname, concat(polqual, polwithcheck) FROM pg_policy
+      UNION ALL SELECT tgname, tgqual::text FROM pg_trigger WHERE tgqual IS NOT NULL) AS stored (name, expression)
+    WHERE expression LIKE '%:funcid ' || 'set_config'::regproc::oid || ' %';
   IF (SELECT changing FROM sluice.schema_version) <> 'statement' THEN
     PERFORM sluice.collect_role_rights();
   END IF;

@@ -56,6 +56,9 @@ func (s source) analyze(node *pg.Node) (*analysis, error) {
 	if t.writes || node.GetCallStmt() != nil {
 		a.effect, a.modifies = shardwire.RunsCode, a.modifies || t.userCode
 	}
+	if s.catalog.HiddenWrites || slices.ContainsFunc(a.bound.Tables, func(t *scope.Source) bool { return t.Relation != nil && t.Relation.ReadsWrite }) {
+		a.effect = shardwire.RunsCode
+	}
 	if t.refusal != nil {
 		return nil, t.refusal
 	}

@@ -32,6 +32,7 @@ func (b *branch) prepare(r *shardwire.Request) *failure {
 	}
 	gid := commit.GID{Attempt: b.work.Attempt, Home: r.Home, HomeTerm: r.HomeTerm, ChangesSchema: b.changesSchema}
 	crashpoint.Reach("participant.before-prepare")
+	b.backend.QueueOwn("SET LOCAL synchronous_commit = on") // whatever users' code has set
 	_, f := b.runOwn("PREPARE TRANSACTION '" + gid.String() + "'")
 	switch {
 	case b.backend.Broken():

@@ -154,9 +154,6 @@ func (b *branch) queueEnd(r *shardwire.Request, p *pipeline) {
 			queue("CLOSE ALL")
 		}
 		queue("SET CONSTRAINTS ALL IMMEDIATE")
-		if b.ranCode {
-			queue("SET LOCAL synchronous_commit = on")
-		}
 		b.unsettled = false
 	}
 	if b.wrote && b.work.Xid == 0 && r.Flags&shardwire.OnlyLocks == 0 {
