@@ -33,7 +33,7 @@ func Program(crashPoints bool) (string, error) {
 		return "", err
 	}
 	program := filepath.Join(dir, "sluice")
-	build := exec.Command("go", "build", "-buildvcs=false", "-tags", tags, "-o", program, "./cmd/sluice")
+	build := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-tags", tags, "-o", program, "./cmd/sluice")
 	build.Dir = root
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build sluice: %w\n%s", err, output)
