@@ -11,7 +11,12 @@ import (
 
 // Program builds the sluice program into the checkout's bin/test directory and
 // returns its path. Test processes take turns, so all but the first find it up to date.
+//
+// $SLUICE_TEST_PROGRAM names one that is built already, without crash points, so that a test binary needs no checkout.
 func Program(crashPoints bool) (string, error) {
+	if built := os.Getenv("SLUICE_TEST_PROGRAM"); built != "" && !crashPoints {
+		return filepath.Abs(built)
+	}
 	goMod, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("find the checkout: %w", err)
