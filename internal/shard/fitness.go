@@ -26,8 +26,6 @@ const (
 
 	// trialTime is how quick a standby must be.
 	trialTime = alarm.Period / 2
-	// complaintTime is how long a gateway's complaint counts.
-	complaintTime = 2 * alarm.Period
 	// A member that steps down again within relapseTime first waits twice as long as before.
 	relapseTime  = 2 * time.Minute
 	maxDoublings = 4
@@ -44,8 +42,8 @@ const (
 
 var (
 	reasons = [troubles]string{"commits do not reach a standby", "the meta nodes are out of reach", "the gateways cannot reach this member"}
-	// strikes are the pulses that each trouble must last. A gateway has already waited when it complains.
-	strikes = [troubles]int{4, 3, 2}
+	// strikes are the pulses that each trouble must last.
+	strikes = [troubles]int{4, 3, 3}
 )
 
 // fitness is what a node keeps of this across its terms.
@@ -174,7 +172,7 @@ func (n *node) successor(ctx context.Context, t trouble) (index int, ok bool) {
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		for i, at := range n.complaints {
-			if at != 0 && alarm.Now() < at+complaintTime && n.member.MayStepDown(election.StepDown{To: i}) {
+			if at != 0 && alarm.Now() < at+alarm.Period && n.member.MayStepDown(election.StepDown{To: i}) {
 				return i, true
 			}
 		}
@@ -184,21 +182,20 @@ func (n *node) successor(ctx context.Context, t trouble) (index int, ok bool) {
 	defer cancel()
 	passed := make(chan int, n.size)
 	for i := range n.size {
+		if !n.mayStepDown(election.StepDown{To: i, Stalled: t == stalled}) {
+			continue
+		}
 		go func() {
-			if i != n.id.Index && n.dialer.Call(ctx, n.peer(i).Addr, methodTrial, t, &struct{}{}) == nil {
+			if n.dialer.Call(ctx, n.peer(i).Addr, methodTrial, t, &struct{}{}) == nil {
 				passed <- i
 			}
 		}()
 	}
-	for {
-		select {
-		case i := <-passed:
-			if n.mayStepDown(election.StepDown{To: i, Stalled: t == stalled}) {
-				return i, true
-			}
-		case <-ctx.Done():
-			return 0, false
-		}
+	select {
+	case i := <-passed:
+		return i, true
+	case <-ctx.Done():
+		return 0, false
 	}
 }
 

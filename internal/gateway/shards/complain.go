@@ -10,7 +10,7 @@ import (
 )
 
 // complaintPause is the least time between two complaints about one shard.
-const complaintPause = alarm.Period / 2
+const complaintPause = alarm.Period / 3
 
 // dialPrimary opens a link, and complains to the standbys for as long as that fails or drags on.
 func (c *Cluster) dialPrimary(shard int, addr string, term uint64) (*link.Conn, error) {
