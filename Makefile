@@ -1,7 +1,8 @@
 DEMO_DIR ?= .sluice
 DEMO_PORT ?= 6543
 
-LINTER := $(or $(shell command -v golangci-lint),bin/golangci-lint)
+LINTER := $(or $(shell command -v golangci-lint),bin/linter/bin/golangci-lint)
+LINTER_VERSION := 2.12.2
 # Tests spend much of their time waiting, so even a small machine runs several packages at once.
 TEST_JOBS ?= $(shell n=$$(nproc); echo $$((n < 4 ? 4 : n)))
 
@@ -33,8 +34,10 @@ lint: $(LINTER)
 	go vet ./...
 	$(LINTER) run --allow-parallel-runners
 
-bin/golangci-lint:
-	GOBIN="$(CURDIR)/bin" go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+# Building the linter takes a small machine three minutes, so a ready one comes first.
+bin/linter/bin/golangci-lint:
+	micromamba create -q -y -p "$(CURDIR)/bin/linter" -c conda-forge golangci-lint=$(LINTER_VERSION) || \
+		GOBIN="$(CURDIR)/$(@D)" go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v$(LINTER_VERSION)
 
 dist:
 	scripts/install-packages

@@ -76,9 +76,10 @@ func (c *code) conditions(m mention) (parts [][2]int) {
 	start, depth, i := -1, 0, m.position
 	for ; i < len(c.words); i++ {
 		text := c.at(i)
-		if text == "(" || text == "[" {
+		switch text {
+		case "(", "[":
 			depth++
-		} else if text == ")" || text == "]" {
+		case ")", "]":
 			depth--
 		}
 		if depth < 0 || depth == 0 && (slices.Contains(queryClosers, text) || start >= 0 && slices.Contains(whereClosers, text)) {

@@ -134,8 +134,8 @@ func authenticate(conn net.Conn, key secret.Secret, listening bool) error {
 	case theirs[len(magic)] != Version:
 		return fmt.Errorf("the peer speaks link version %d, this node version %d", theirs[len(magic)], Version)
 	}
-	proof, err := exchange(conn, key.Derive(fmt.Sprint("link proof ", listening, ours, theirs)), listening)
-	if err == nil && !hmac.Equal(proof, key.Derive(fmt.Sprint("link proof ", !listening, theirs, ours))) {
+	proof, err := exchange(conn, key.Derive(fmt.Sprintf("link proof %v %v %v", listening, ours, theirs)), listening)
+	if err == nil && !hmac.Equal(proof, key.Derive(fmt.Sprintf("link proof %v %v %v", !listening, theirs, ours))) {
 		return errWrongSecret
 	}
 	return err

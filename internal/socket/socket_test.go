@@ -95,7 +95,7 @@ func TestCloseEndsABlockedLocalReadAndWrite(t *testing.T) {
 		}()
 	}
 	time.AfterFunc(10*time.Millisecond, func() { _ = a.Close() })
-	if <-ended == nil || <-ended == nil {
+	if first, second := <-ended, <-ended; first == nil || second == nil {
 		t.Error("a call on a closed socket succeeded")
 	}
 }

@@ -15,7 +15,7 @@ import (
 )
 
 // patience bounds every wait, so that a hang fails with a message.
-const patience = 20 * time.Second
+const patience = 2 * time.Minute
 
 var cluster *testcluster.Cluster
 

@@ -58,7 +58,7 @@ func (s *shard) failOver() {
 	s.start()
 }
 
-func (p *primary) alive() bool { return p.shard.primary == p }
+func (p *primary) alive() bool { return p.primary == p }
 
 // step runs f later, unless the term has ended by then.
 func (p *primary) step(f func()) {

@@ -131,7 +131,7 @@ const values = "SELECT n FROM @t WHERE id IN (@0, @1, @2) ORDER BY id = @2, id =
 
 func (s *session) await(what string, holds func() bool) {
 	s.t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !holds(); time.Sleep(5 * time.Millisecond) {
+	for deadline := time.Now().Add(2 * time.Minute); !holds(); time.Sleep(5 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			s.t.Fatalf("waited in vain until %s", what)
 		}

@@ -65,7 +65,7 @@ func mustHold(t *testing.T, flags string) verify.Report {
 const eightShards = "--shards 8 --replicas 1 --faults none --exporters 1 "
 
 func TestNoReadSeesPartOfATransfer(t *testing.T) {
-	want, duration := 1_000, "3s"
+	want, duration := 1_000, "10s" // starting the cluster costs more than that
 	if *long {
 		want, duration = 100_000, "45s"
 	}

@@ -17,7 +17,7 @@ type GID struct {
 
 // String holds only letters, digits, '-' and ':', so it needs no escaping in SQL.
 func (g GID) String() string {
-	b := g.Attempt.ID.Append(append(make([]byte, 0, 80), "sluice1:"...))
+	b := g.Attempt.Append(append(make([]byte, 0, 80), "sluice1:"...))
 	for _, n := range []uint64{uint64(g.Attempt.N), uint64(g.Home), g.HomeTerm} {
 		b = strconv.AppendUint(append(b, ':'), n, 10)
 	}
