@@ -20,7 +20,16 @@ Measured on one PostgreSQL 15 with 200 tables of 7 columns and 2 indexes, on a m
 | Stamps, first version | 39 |
 | Stamps, without the join | 7.5 |
 
-The first version joined the sums to `pg_class`. Statistics on the catalogs lag behind a migration, so PostgreSQL chose a nested loop over the aggregate. Now `pg_class` is one more branch of the same union. The cost still grows with the schema: about 14 ms at 400 tables. Narrowing the scan to the relations that the backend has locked would remove that for autocommit migrations; it was not built.
+The first version joined the sums to `pg_class`. Statistics on the catalogs lag behind a migration, so PostgreSQL chose a nested loop over the aggregate. Now `pg_class` is one more branch of the same union. That still grew with the schema, so a statement on tables now scans only the relations that its transaction has locked. The same goes for the search for new sequences, and the list of all objects is sent only after a drop. The lock, the end of the change and new types' OIDs no longer take round trips of their own.
+
+599 statements that build 200 tables on 4 shards, both versions side by side, one run, at a load of 64 to 88 on 32 cores:
+
+| | Before | After |
+| --- | --- | --- |
+| Wall time | 54 s | 28 s |
+| PostgreSQL's CPU time, all shards | 78 s | 30 s |
+
+What remains is spread thin. Sluice's functions take about 11 ms a statement on shard 0 and 4 ms on each other shard. The rest is the statement itself, the commit, and waiting for a core.
 
 ## Going by the difference
 

@@ -23,6 +23,8 @@ type Usage struct {
 	// Dynamic says that it runs SQL other than DDL that is only known at run time.
 	Dynamic bool
 
+	// pending says why a table that it writes has a trigger that cannot run yet.
+	pending string
 	// seen ends the walk through views, policies and foreign keys that refer to each other.
 	seen map[use]bool
 }
@@ -109,12 +111,12 @@ func (c *Catalog) functionUsage(f *Function) Usage {
 		return u
 	}
 	if !f.Declared {
-		if f.Trigger && u.Reach == Unknown && c.mayStayWithRow(f) {
+		if f.Trigger && u.Reach == Unknown && u.pending == "" && c.mayStayWithRow(f) {
 			u.Reach = OneKey // each trigger that uses it must prove that
 		}
 		return u
 	}
-	if why := cmp.Or(c.breaksDeclaration(f.code), f.code.strays(c.bareNamed, f.isOtherArgument)); why != "" {
+	if why := cmp.Or(u.pending, c.breaksDeclaration(f.code), f.code.strays(c.bareNamed, f.isOtherArgument)); why != "" {
 		u.Reach, u.Why = Unknown, why
 	} else if u.Reach != Anywhere || f.KeyArgument > 0 {
 		u.Reach = OneKey
@@ -212,6 +214,9 @@ func (c *Catalog) useRelation(u *Usage, r *Relation, written bool) {
 		calls = slices.Concat(calls, r.Computes)
 		for _, t := range r.Triggers {
 			calls = append(calls, t.Function)
+			if f := c.functionByOID[t.Function]; f != nil && r.Spread() && c.usesPlain(f) {
+				u.pending = "writes " + r.Name + ", whose trigger " + t.Name + " uses a table that is on shard 0 alone"
+			}
 		}
 		for _, other := range c.relations {
 			if other.Parent == r.OID && r.OID != 0 || other.cascadesFrom(r) {

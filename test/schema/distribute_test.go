@@ -120,7 +120,8 @@ func TestUndeclaredTriggers(t *testing.T) {
 		`CREATE FUNCTION post() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE wallet SET balance = balance + NEW.amount WHERE id = NEW.wallet;
 			INSERT INTO trail VALUES (NEW.amount, 0); RETURN NEW; END $$`, "CREATE TRIGGER post AFTER INSERT ON line FOR EACH ROW EXECUTE FUNCTION post()",
 		"INSERT INTO wallet SELECT generate_series(1, 10), 0", "SELECT create_distributed_table('line', 'wallet')")
-	s.refuses("INSERT INTO line VALUES (1, 1)")
+	s.ok("CREATE FUNCTION book(k int) RETURNS void LANGUAGE sql AS 'INSERT INTO line VALUES (k, k)'", "SELECT create_distributed_function('book(int)', 'k')")
+	s.refuses("INSERT INTO line VALUES (1, 1)", "SELECT book(1)")
 	s.ok("SELECT create_distributed_table('wallet', 'id')", "SELECT create_distributed_table('trail', 'k')", "INSERT INTO line SELECT id, id FROM wallet")
 	s.want("SELECT sum(balance) FROM wallet", "55")
 	s.refuses("INSERT INTO line SELECT id, 1 FROM wallet")

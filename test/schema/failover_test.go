@@ -10,6 +10,7 @@ import (
 
 // Each migration is one batch, so a failover must neither show to the client, nor lose or repeat one.
 func TestDDLThroughFailovers(t *testing.T) {
+	t.Parallel() // it mostly waits for a cluster of its own
 	c := testcluster.Start(t, testcluster.Options{Shards: 2, Replicas: 3, Gateways: 1})
 	connect := func() session { return session{t, c.Connect(t, 0).PgConn()} }
 	s, holder, migrator := connect(), connect(), connect()

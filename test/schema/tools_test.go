@@ -29,6 +29,7 @@ const shop = `
 	INSERT INTO orders (customer, state, day) SELECT id, '{new,paid}', 1 FROM customer`
 
 func TestDumpRestoresIntoAnotherShardCount(t *testing.T) {
+	t.Parallel() // it mostly waits for a cluster of its own
 	source, target := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1}), begin(t)
 	from := session{t, source.Connect(t, 0).PgConn()}
 	from.ok("CREATE SCHEMA "+schemaOf(t), "SET search_path = "+schemaOf(t), shop)

@@ -124,9 +124,15 @@ func (b *builder) asWritten() *Step {
 
 // finish plans the statement, and makes its last step give the client what it expects.
 func (b *builder) finish(copyOut *pg.CopyStmt, want []Column) error {
+	claims := b.claims(b.bound)
 	f, err := b.plan(b.node, true)
 	if err != nil {
 		return err
+	}
+	if claims {
+		// The locks were taken in an earlier step if the subquery has left this one.
+		rest, err := b.bind(tree.Clone(f.node))
+		f.step.Blind = f.step.Blind || err == nil && len(rest.Tables) == 1 && rest.Root.Target != nil
 	}
 	last, err := b.emit(f)
 	if err != nil {

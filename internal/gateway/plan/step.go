@@ -24,7 +24,7 @@ type Step struct {
 	Args     []Arg
 	Route    Route
 	Effect   shardwire.Effect
-	// Blind says that the step reads no table: it inserts plain VALUES, or works on gathered rows alone.
+	// Blind says that the step depends on no snapshot: it inserts plain VALUES, or works on gathered or locked rows alone.
 	Blind bool
 
 	// Copies says that every shard does the same to its own copy.
