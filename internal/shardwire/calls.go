@@ -53,8 +53,8 @@ type Resolution struct {
 // MaxLookup is the most ids in one Lookup.
 const MaxLookup = 4096
 
-// Lookup asks a shard for outcome rows. A transaction has expired if any shard
-// says so, else committed if any says so, and aborted once all say FoundFence.
+// Lookup asks a shard for outcome rows. A transaction has committed if any shard
+// says so, else expired if any says so, and aborted once all say FoundFence.
 type Lookup struct {
 	IDs []txid.ID
 	// Fence durably stops each id without a row from committing on this shard.
@@ -64,7 +64,7 @@ type Lookup struct {
 // Finding is what one shard has for one id.
 type Finding byte
 
-// The findings. FoundNothing comes only without Fence.
+// The findings. FoundNothing comes only without Fence, and FoundFence only with it.
 const (
 	FoundNothing Finding = iota
 	FoundCommit

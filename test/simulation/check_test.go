@@ -99,6 +99,7 @@ func TestChecksNoticePlantedBugs(t *testing.T) {
 		"reads do not wait for commits":              "stale read",
 		"native reads are not checked":               "not a snapshot: a latest",
 		"native reads at a snapshot are not checked": "not a snapshot: a snapshot",
+		"unreplicated commits are revealed":          "wrong outcome",
 		"commits are not held":                       "not a snapshot: a held",
 		"commits take no tick":                       "real-time order",
 		"an abort is answered without a fence":       "atomicity",

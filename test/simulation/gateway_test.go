@@ -131,11 +131,13 @@ func (w *world) lookUp() {
 				if row == nil && w.bug != "a lookup leaves no fence" {
 					p.disk.outcomes[t.attempt.Key] = commit.Outcome{Fence: true}
 				}
-				if row != nil && !row.Fence {
-					t.tell(coordinator.Committed)
-				} else if fenced++; fenced == shardCount {
-					t.tell(coordinator.Aborted)
-				}
+				p.onceReplicated(shardwire.Keys{All: true}, func() {
+					if row != nil && !row.Fence {
+						t.tell(coordinator.Committed)
+					} else if fenced++; fenced == shardCount {
+						t.tell(coordinator.Aborted)
+					}
+				})
 			})
 		}
 	}
@@ -245,7 +247,7 @@ func (p *primary) readGated(gate *commit.Gate, s timestamp.Timestamp, key uint64
 	p.await(func() *commit.Entry { return p.ledger.Blocker(s, keys(key)) }, func() {
 		p.step(func() {
 			if writers := p.disk.rows(key, everything); p.ledger.Open(gate) {
-				p.see(r, key, writers)
+				p.onceReplicated(keys(key), func() { p.see(r, key, writers) })
 			}
 		})
 	})

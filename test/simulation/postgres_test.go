@@ -33,6 +33,8 @@ type xact struct {
 type disk struct {
 	xacts    []*xact // by xid, from firstXid
 	outcomes map[txid.Key]commit.Outcome
+	// unreplicated is an outcome row that a failover will lose.
+	unreplicated *txid.Key
 }
 
 // firstXid makes the xids of every schedule wrap around 32 bits.
@@ -55,6 +57,10 @@ func (d *disk) replicate() {
 
 // crash keeps what was replicated. Xids that left no trace are used again.
 func (d *disk) crash() {
+	if d.unreplicated != nil {
+		delete(d.outcomes, *d.unreplicated)
+		d.unreplicated = nil
+	}
 	for len(d.xacts) > 0 && d.xacts[len(d.xacts)-1].replicated == running {
 		d.xacts = d.xacts[:len(d.xacts)-1]
 	}

@@ -21,6 +21,8 @@ type primary struct {
 	term     uint64
 	ledger   *commit.Ledger
 	branches []*branch
+	// dying says that a commit has been shown without being replicated. No other is made.
+	dying bool
 }
 
 type branch struct {
@@ -95,6 +97,9 @@ type reply func(shardwire.Failure, timestamp.Timestamp)
 func (b *branch) prepare(gid commit.GID, answer reply) {
 	b.busy = true
 	b.step(func() {
+		if b.dying {
+			return
+		}
 		b.xact.state, b.xact.gid = prepared, gid
 		b.disk.replicate()
 		b.step(func() {
@@ -124,10 +129,34 @@ func (b *branch) commit(clock timestamp.Timestamp, answer reply) {
 			return false
 		}
 		b.disk.outcomes[w.attempt.Key] = commit.Outcome{N: w.attempt.N, At: b.entry.At}
-		b.xact.state, w.committed, w.at = committed, true, b.entry.At
+		if b.xact.state = committed; b.fault() {
+			b.dieUnreplicated(w)
+			return true
+		}
+		w.committed, w.at = true, b.entry.At
 		b.disk.replicate()
 		return true
 	}, answer)
+}
+
+// dieUnreplicated goes on answering reads for a moment, and then loses w's commit.
+func (p *primary) dieUnreplicated(w *writer) {
+	p.dying, p.disk.unreplicated = true, &w.attempt.Key
+	p.after(30, func() {
+		if p.alive() {
+			p.failOver()
+		}
+	})
+}
+
+// onceReplicated runs then when all that may have been seen of keys is safe.
+func (p *primary) onceReplicated(keys shardwire.Keys, then func()) {
+	if p.bug == "unreplicated commits are revealed" {
+		then()
+		return
+	}
+	now := p.ledger.Arrive()
+	p.await(func() *commit.Entry { return p.ledger.Unsure(now, keys) }, then)
 }
 
 // land makes a Decided entry visible, with PostgreSQL's commit and the mark as separate steps.
@@ -137,10 +166,16 @@ func (b *branch) land(commitInPostgres func() bool, answer reply) {
 		return
 	}
 	b.step(func() {
+		if b.dying {
+			return
+		}
 		if !commitInPostgres() {
 			b.xact.state = aborted
 			b.ledger.Abort(b.entry)
 			answer(shardwire.Fenced, timestamp.Timestamp{})
+			return
+		}
+		if b.dying {
 			return
 		}
 		b.step(func() {
@@ -212,7 +247,7 @@ func (p *primary) resolve(q shardwire.Resolve, answer func(shardwire.Resolution)
 		if unfenced && r.Fate == shardwire.Undecided {
 			r.Fate = shardwire.Aborted
 		}
-		answer(r)
+		p.onceReplicated(shardwire.Keys{All: true}, func() { answer(r) })
 	})
 }
 

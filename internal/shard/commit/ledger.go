@@ -7,7 +7,8 @@
 //   - send COMMIT or COMMIT PREPARED only after Release has returned true;
 //   - call Land with a mark taken after that commit, or Abort if it surely failed,
 //     and end the term if it cannot tell;
-//   - run a statement only once Blocker, or Earlier, has nothing for its keys.
+//   - run a statement only once Blocker, or Earlier, has nothing for its keys;
+//   - send what PostgreSQL's own snapshot showed only once Unsure has nothing.
 //
 // The ledger then keeps these invariants. A transaction has its timestamp before
 // it is visible. After Observe(s), no transaction that is not already pending

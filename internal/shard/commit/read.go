@@ -70,6 +70,19 @@ func (l *Ledger) Earlier(a Arrival, keys shardwire.Keys) *Entry {
 	return nil
 }
 
+// Unsure returns a commit on keys, begun before a, that may be visible without
+// being replicated, or nil. A backend shows its commit early if its wait for a
+// standby is cut short, as when the postmaster dies. So whatever was read
+// natively before a may leave the node only once there is none.
+func (l *Ledger) Unsure(a Arrival, keys shardwire.Keys) *Entry {
+	for _, e := range l.pending {
+		if e.State == Landing && !e.Participant && e.serial <= a.serial && keys.Overlaps(e.Keys) {
+			return e
+		}
+	}
+	return nil
+}
+
 // Quiet reports whether nothing on keys is committing, so that a read may try PostgreSQL's own snapshot.
 func (l *Ledger) Quiet(keys shardwire.Keys) bool {
 	return !slices.ContainsFunc(l.pending, func(e *Entry) bool { return keys.Overlaps(e.Keys) })
@@ -77,7 +90,8 @@ func (l *Ledger) Quiet(keys shardwire.Keys) bool {
 
 // Undisturbed reports whether a read that found its keys Quiet on arrival, and
 // has now run, saw the state at some timestamp. With one commit on its keys
-// since, it saw that one or not. With two, PostgreSQL may have shown only the later.
+// since, it saw that one or not, provided that it has landed (see Unsure). With
+// two, PostgreSQL may have shown only the later.
 func (l *Ledger) Undisturbed(a Arrival, keys shardwire.Keys) bool {
 	size := uint64(len(l.recent))
 	if l.serial-a.serial > size {
@@ -89,7 +103,7 @@ func (l *Ledger) Undisturbed(a Arrival, keys shardwire.Keys) bool {
 			overlapping++
 		}
 	}
-	return overlapping <= 1
+	return overlapping == 0 || overlapping == 1 && l.Unsure(Arrival{serial: l.serial}, keys) == nil
 }
 
 // Unchanged reports that no commit later than s can be visible on keys. A read

@@ -105,6 +105,7 @@ func (s *Store) Lookup(q shardwire.Lookup) (shardwire.Findings, error) {
 	const ids = `unnest($1::bigint[], $2::bigint[], $3::bigint[]) WITH ORDINALITY AS id(session, seq, issued, n)`
 	if q.Fence {
 		// A fence must outlive every spelling of its id that was told "aborted".
+		// A row that is already there is locked, so this commit waits for its replication too.
 		// Inserting in key order keeps concurrent lookups from deadlocking.
 		_, err := s.db.Exec(s.ctx, `
 			INSERT INTO sluice.outcomes AS o (session, seq, issued)
@@ -115,12 +116,14 @@ func (s *Store) Lookup(q shardwire.Lookup) (shardwire.Findings, error) {
 			return nil, err
 		}
 	}
+	// Another lookup's fence may not be replicated yet.
+	fenced := map[bool]shardwire.Finding{true: shardwire.FoundFence, false: shardwire.FoundNothing}[q.Fence]
 	rows, _ := s.db.Query(s.ctx, `
 		SELECT CASE WHEN id.issued < (SELECT watermark FROM sluice.retention) THEN $4::integer
 		            ELSE coalesce((SELECT CASE WHEN o.attempt IS NULL THEN $5::integer ELSE $6::integer END
 		                           FROM sluice.outcomes o WHERE o.session = id.session AND o.seq = id.seq), $7::integer) END
 		FROM `+ids+` ORDER BY n`, sessions, seqs, issued,
-		shardwire.FoundExpired, shardwire.FoundFence, shardwire.FoundCommit, shardwire.FoundNothing)
+		shardwire.FoundExpired, fenced, shardwire.FoundCommit, shardwire.FoundNothing)
 	return pgx.CollectRows(rows, pgx.RowTo[shardwire.Finding])
 }
 

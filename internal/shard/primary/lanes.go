@@ -129,9 +129,7 @@ func (b *branch) mayReadNatively() bool {
 func (b *branch) readRightly() bool {
 	keys := b.request.Statements[0].Keys
 	if b.request.Isolation == shardwire.Latest {
-		// A commit that is still pending may have been seen and yet be lost: a backend
-		// whose postmaster dies stops waiting for its standby and shows its commit.
-		return b.t.ledger.Undisturbed(b.arrival, keys) && b.t.ledger.Quiet(keys)
+		return b.t.ledger.Undisturbed(b.arrival, keys)
 	}
 	return b.t.ledger.Unchanged(b.snapshot, keys)
 }

@@ -175,25 +175,14 @@ func (b *branch) learn(r shardwire.Resolution, asked timestamp.Timestamp) {
 }
 
 // resolve is the home's answer to a participant or a gateway.
-func (t *term) resolve(ctx context.Context, q shardwire.Resolve) (shardwire.Resolution, error) {
+func (t *term) resolve(_ context.Context, q shardwire.Resolve) (shardwire.Resolution, error) {
 	if t.Number < q.Term {
 		return shardwire.Resolution{}, errNotPrimary
 	}
-	asker := &branch{wake: make(chan struct{}, 1)}
 	t.mu.Lock()
 	inquiry := t.ledger.Ask(q, t.Number)
-	for ; inquiry.Wait != nil; inquiry = t.ledger.Ask(q, t.Number) {
-		owner := t.committing[inquiry.Wait]
-		owner.followers = append(owner.followers, asker)
-		t.mu.Unlock()
-		select {
-		case <-asker.wake:
-		case <-ctx.Done():
-			return shardwire.Resolution{}, ctx.Err()
-		case <-t.ctx.Done():
-			return shardwire.Resolution{}, errNotPrimary
-		}
-		t.mu.Lock()
+	for inquiry.Wait != nil && t.awaitChange(inquiry.Wait) {
+		inquiry = t.ledger.Ask(q, t.Number)
 	}
 	if t.ledger.Abandoned() > maxAbandoned {
 		t.end(errors.New("too many abandoned attempts to remember"))

@@ -76,7 +76,9 @@ func (b *branch) relay(r *shardwire.Request, p *pipeline, head []byte) *failure 
 		b.leaveTurns()
 	}
 	t.mu.Unlock()
-	if f := x.check(); f != nil {
+	// This branch's own commit will replicate all that came before it.
+	commits := r.Then == shardwire.Commit && x.failure == nil && b.work.Xid != 0
+	if f := x.check(commits); f != nil {
 		b.rows = b.rows[:0]
 		return f
 	}
@@ -221,11 +223,17 @@ func (x *relay) failWith(f *failure) {
 }
 
 // check decides whether what has been read so far may leave the node.
-func (x *relay) check() *failure {
+func (x *relay) check(commits bool) *failure {
 	if x.checked < x.produced && x.r.Isolation != shardwire.Bare && !x.t.plannedFor(x.r) {
 		return fail(shardwire.SchemaChanged, "the schema changed while the statement was starting")
 	}
 	x.checked = x.produced
+	// An import hides every pending commit, but constraints look past it.
+	if revealing := !x.imported || x.failure != nil && x.failure.kind == shardwire.Failed; revealing && !commits && x.produced >= 0 {
+		if !x.t.awaitReplicated(keysOf(x.r)) {
+			return notPrimary()
+		}
+	}
 	if !x.t.confirm() {
 		return notPrimary()
 	}
@@ -234,7 +242,7 @@ func (x *relay) check() *failure {
 
 // flush sends the gathered rows, waiting for credit. PostgreSQL waits in turn, as its socket fills.
 func (x *relay) flush() {
-	f := x.check()
+	f := x.check(false)
 	t := x.t
 	t.mu.Lock()
 	x.endImport()

@@ -97,7 +97,7 @@ func (s *Service) Register(mux *link.Mux) {
 	})
 }
 
-// handleCall answers a call from the serving term, and only under its lease.
+// handleCall answers a call from the serving term, under its lease, and once the outcome rows that it read are replicated.
 func handleCall[Q, A any](s *Service, mux *link.Mux, method string, f func(*term, context.Context, Q) (A, error)) {
 	link.HandleCall(mux, method, func(ctx context.Context, q Q) (A, error) {
 		var none A
@@ -106,7 +106,7 @@ func handleCall[Q, A any](s *Service, mux *link.Mux, method string, f func(*term
 			return none, errNotPrimary
 		}
 		answer, err := f(t, ctx, q)
-		if err == nil && !t.confirm() {
+		if err == nil && (!t.awaitReplicated(shardwire.Keys{All: true}) || !t.confirm()) {
 			return none, errNotPrimary
 		}
 		return answer, err

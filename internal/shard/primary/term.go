@@ -71,6 +71,34 @@ func (t *term) confirm() bool {
 	return t.ctx.Err() == nil
 }
 
+// awaitReplicated waits for the commits on keys that may have been seen by
+// now and could still be lost. It reports false if the term ends first.
+func (t *term) awaitReplicated(keys shardwire.Keys) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := t.ledger.Arrive()
+	for e := t.ledger.Unsure(now, keys); e != nil; e = t.ledger.Unsure(now, keys) {
+		if !t.awaitChange(e) {
+			return false
+		}
+	}
+	return true
+}
+
+// awaitChange releases t.mu until a pending entry changes, and reports false if the term ends first.
+func (t *term) awaitChange(e *commit.Entry) bool {
+	owner, follower := t.committing[e], &branch{wake: make(chan struct{}, 1)}
+	owner.followers = append(owner.followers, follower)
+	t.mu.Unlock()
+	defer t.mu.Lock()
+	select {
+	case <-follower.wake:
+		return true
+	case <-t.ctx.Done():
+		return false
+	}
+}
+
 // sleep reports whether the term is still going after d.
 func (t *term) sleep(d time.Duration) bool {
 	select {
