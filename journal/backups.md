@@ -16,4 +16,4 @@ Placement is a row in `pg_seclabel`. PostgreSQL needs a loaded provider to *set*
 
 An interleaved sequence's increment depends on the shard count, so its label holds the user's own step. Sluice's schema stays out of the dump because its objects are members of the extension `plpgsql`.
 
-`TestDumpRestoresIntoAnotherShardCount` dumps two shards and restores into three.
+`TestWithReplicas/Dump` dumps two shards and restores into three.

@@ -8,10 +8,15 @@ import (
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
-// Each migration is one batch, so a failover must neither show to the client, nor lose or repeat one.
-func TestDDLThroughFailovers(t *testing.T) {
-	t.Parallel() // it mostly waits for a cluster of its own
+// Starting a cluster costs more than most tests, so these two share one.
+func TestWithReplicas(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{Shards: 2, Replicas: 3, Gateways: 1})
+	t.Run("Dump", func(t *testing.T) { dumpRestoresIntoAnotherShardCount(t, c) })
+	t.Run("Failover", func(t *testing.T) { ddlThroughFailovers(t, c) })
+}
+
+// Each migration is one batch, so a failover must neither show to the client, nor lose or repeat one.
+func ddlThroughFailovers(t *testing.T, c *testcluster.Cluster) {
 	connect := func() session { return session{t, c.Connect(t, 0).PgConn()} }
 	s, holder, migrator := connect(), connect(), connect()
 	s.ok("CREATE TABLE t AS SELECT generate_series(1, 30) k", "SELECT create_distributed_table('t', 'k')")

@@ -28,9 +28,8 @@ const shop = `
 		create_distributed_function('spent(bigint)', 'who');
 	INSERT INTO orders (customer, state, day) SELECT id, '{new,paid}', 1 FROM customer`
 
-func TestDumpRestoresIntoAnotherShardCount(t *testing.T) {
-	t.Parallel() // it mostly waits for a cluster of its own
-	source, target := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1}), begin(t)
+func dumpRestoresIntoAnotherShardCount(t *testing.T, source *testcluster.Cluster) {
+	target := begin(t)
 	from := session{t, source.Connect(t, 0).PgConn()}
 	from.ok("CREATE SCHEMA "+schemaOf(t), "SET search_path = "+schemaOf(t), shop)
 	target.ok("DROP SCHEMA " + schemaOf(t))
