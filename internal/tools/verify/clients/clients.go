@@ -7,12 +7,8 @@ package clients
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"io"
 	"math/rand/v2"
-	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,7 +45,7 @@ type Load struct {
 	began       time.Time
 
 	numbers    atomic.Int64
-	committing atomic.Pointer[[]int64] // the cells of the latest transfer to reach its commit
+	committing atomic.Pointer[history.Txn] // the latest writer of several shards to reach its commit
 	workers    []*worker
 
 	mu      sync.Mutex
@@ -68,16 +64,7 @@ func Prepare(ctx context.Context, config Config) (*Load, error) {
 	l.width = int64(cellsPerShard * max(layout.Shards, 4))
 	l.generations = max(int64((config.Duration+time.Minute)/generationLife), l.exportGenerations())
 	l.beats = make([][]history.Time, layout.Shards)
-	dataset := drive.Dataset{Name: "verify", Tables: []drive.Table{{
-		Name: "verify_cells", Key: "id", Rows: l.generations * l.width,
-		Columns:   "id bigint PRIMARY KEY, version int NOT NULL, writer bigint NOT NULL, balance bigint NOT NULL, writers bigint[] NOT NULL",
-		AppendRow: func(b []byte, id int64) []byte { return append(drive.AppendInts(b, id, 0, 0, 0), "\t{}"...) },
-	}, {
-		Name: "verify_beats", Key: "id", Rows: l.width,
-		Columns:   "id bigint PRIMARY KEY, beats bigint NOT NULL",
-		AppendRow: func(b []byte, id int64) []byte { return drive.AppendInts(b, id, 0) },
-	}}}
-	err = dataset.Prepare(ctx, l.env)
+	err = l.dataset().Prepare(ctx, l.env)
 	l.began = time.Now()
 	return l, err
 }
@@ -110,6 +97,7 @@ func (l *Load) Run(ctx context.Context) {
 	for _, w := range l.workers {
 		group.Go(func() { w.run(ctx) })
 	}
+	group.Go(func() { l.newWorker(l.Clients).migrate(ctx) })
 	for i := range l.Exporters {
 		group.Go(func() { l.export(ctx, i) })
 	}
@@ -128,33 +116,4 @@ func (l *Load) record(txns ...*history.Txn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.txns = append(l.txns, txns...)
-}
-
-// Finish reads the final lists, once Run has returned and the cluster is whole, and returns the history.
-func (l *Load) Finish(ctx context.Context) (*history.History, error) {
-	l.lookUpAgain(ctx)
-	h := &history.History{Txns: l.txns, Lookups: l.lookups}
-	err := l.env.Retry(ctx, 0, func(c *client.Conn) error {
-		h.Final = map[int64][]int64{}
-		var rows int64
-		_, err := c.Stream("SELECT id, writers FROM verify_cells", func(row client.Row) error {
-			rows++
-			for field := range strings.FieldsFuncSeq(string(row.Text(1)), func(r rune) bool { return strings.ContainsRune("{,}", r) }) {
-				n, err := strconv.ParseInt(field, 10, 64)
-				if err != nil {
-					return err
-				}
-				h.Final[row.Int(0)] = append(h.Final[row.Int(0)], n)
-			}
-			return nil
-		})
-		if err == nil && rows != l.generations*l.width {
-			h.Stuck = append(h.Stuck, fmt.Sprintf("the table ended with %d of its %d rows", rows, l.generations*l.width))
-		}
-		return err
-	})
-	if err != nil {
-		return nil, errors.Join(errors.New("the final lists could not be read"), err)
-	}
-	return h, nil
 }

@@ -19,7 +19,8 @@ const (
 	malformed = "malformed"
 
 	cellColumns = "id, version, writer, balance"
-	update      = "UPDATE verify_cells SET version = version + 1, writer = $1, writers = writers || $1::bigint"
+	newVersion  = " SET version = version + 1, writer = $1, writers = writers || $1::bigint"
+	update      = "UPDATE verify_cells" + newVersion
 )
 
 var (
@@ -40,6 +41,10 @@ type step struct {
 	pause time.Duration
 	// ends marks the COMMIT, or an autocommit statement.
 	ends bool
+	// undone marks a write that the script takes back with ROLLBACK TO.
+	undone bool
+	// input is for a COPY, which is a batch of its own.
+	input func([]byte) []byte
 }
 
 // play runs a script and fills in its transactions.
@@ -51,13 +56,12 @@ func (w *worker) play(conn *client.Conn, script []step) {
 		}
 		batch := script[:n]
 		for _, s := range batch {
-			conn.Add(s.statement, s.args...)
-			if s.ends && len(s.txn.Keys) > 1 {
-				w.committing.Store(&s.txn.Keys)
+			if s.ends && (len(s.txn.Keys) > 1 || len(s.txn.Keys) == 1 && s.txn.Keys[0] >= firstShared) {
+				w.committing.Store(s.txn)
 			}
 		}
 		sent := w.Now()
-		results, err := conn.Send()
+		results, err := send(conn, batch)
 		answered := w.Now()
 		if err == nil && len(results) != len(batch) {
 			err = errors.New(strconv.Itoa(len(results)) + " results for " + strconv.Itoa(len(batch)) + " statements")
@@ -65,7 +69,7 @@ func (w *worker) play(conn *client.Conn, script []step) {
 		for i, s := range batch {
 			s.txn.LastSent, s.txn.End = sent, answered
 			if i < len(results) {
-				s.note(results[i], sent, answered)
+				w.note(s, results[i], sent, answered)
 				// An autocommit statement commits at the Sync, after its own reply.
 				if s.ends && (err == nil || s.statement == client.Commit && results[i].Complete) {
 					s.txn.Outcome = history.Committed
@@ -74,12 +78,30 @@ func (w *worker) play(conn *client.Conn, script []step) {
 		}
 		if err != nil {
 			fail(script, n, err)
+			if s := batch[0]; client.Code(err) == sqlerr.CodeRestart && s.txn.Savepoints && s.txn.Outcome == history.Aborted {
+				// 40001 says that nothing is committed, even for a client that tries to carry on.
+				_, _ = conn.Query(rollbackTo.String() + "; COMMIT")
+			}
 			_ = conn.Rollback() // a failure loses the connection, which ends the transaction too
 			return
 		}
 		time.Sleep(batch[n-1].pause)
 		script = script[n:]
 	}
+}
+
+func send(conn *client.Conn, batch []step) ([]client.Result, error) {
+	if s := batch[0]; s.input != nil {
+		result, err := conn.CopyIn(s.statement.String(), s.input)
+		if !result.Complete {
+			return nil, err
+		}
+		return []client.Result{result}, err
+	}
+	for _, s := range batch {
+		conn.Add(s.statement, s.args...)
+	}
+	return conn.Send()
 }
 
 // fail ends the transactions that had not committed. The first sent steps have gone to the server.
@@ -107,18 +129,29 @@ func describe(t *history.Txn, err error) {
 	if e, ok := errors.AsType[*pgconn.PgError](err); errors.Is(err, client.ErrLost) {
 		t.Code = history.LostConnection
 	} else if ok {
-		t.Code, t.Error = e.Code, e.Message
+		if t.Code, t.Error = e.Code, e.Message; e.Code == sqlerr.CodeUnknown {
+			t.Error += ": " + e.Detail
+		}
 	}
 }
 
-func (s step) note(result client.Result, sent, answered history.Time) {
+func (w *worker) note(s step, result client.Result, sent, answered history.Time) {
 	record := history.Statement{Sent: sent, Answered: answered, Complete: result.Complete, Expected: 1}
 	var asked func(key int64) bool
 	switch s.statement {
-	case readCell:
+	case readCell, readShared, readCopy, readEntry:
 		asked = func(key int64) bool { return key == s.args[0] }
 	case writeCell:
 		record.Write, asked = true, func(key int64) bool { return key == s.args[2] }
+	case writeShared:
+		record.Write, asked = true, func(key int64) bool { return key == s.args[1] }
+	case insertThree: // whose rows must come in the order of VALUES
+		record.Write, record.Expected, asked = true, 3, func(key int64) bool { return record.Rows <= 3 && key == s.args[record.Rows] }
+	case copyEntries:
+		record.Write, record.Rows, record.Expected = true, result.Count, int64(len(s.args))
+	case readAltered:
+		record.Rows, record.Expected, record.Marks = int64(len(result.Rows)), w.width, marksOf(result.Rows)
+		result.Rows = nil
 	case writeThree:
 		record.Write, record.Expected, asked = true, 3, func(key int64) bool { return slices.Contains(s.args[1:], key) }
 	case readRange:
@@ -128,8 +161,7 @@ func (s step) note(result client.Result, sent, answered history.Time) {
 		for _, row := range result.Rows {
 			record.Rows, record.Sum = record.Rows+row.Int(0), row.Int(1)
 		}
-		s.txn.Statements = append(s.txn.Statements, record)
-		return
+		result.Rows = nil
 	default:
 		return
 	}
@@ -142,7 +174,7 @@ func (s step) note(result client.Result, sent, answered history.Time) {
 			record.Misplaced++
 		case slices.ContainsFunc(record.Cells, func(c history.Cell) bool { return c.Key == cell.Key }):
 			record.Repeated++
-		default:
+		case !s.undone:
 			record.Cells = append(record.Cells, cell)
 		}
 	}

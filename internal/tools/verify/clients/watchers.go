@@ -64,11 +64,7 @@ func (l *Load) lookUpAgain(ctx context.Context) {
 
 // beat commits on one shard all the time, in a row that nobody else touches.
 func (l *Load) beat(ctx context.Context, shard int) {
-	var key int64
-	for key < l.width && l.env.Layout.ShardOf(key) != shard {
-		key++
-	}
-	session := l.session(shard)
+	key, session := l.keyOn(shard), l.session(shard)
 	defer session.Close()
 	for client.Sleep(ctx, beatEvery) {
 		if conn, err := session.Conn(ctx); err == nil {

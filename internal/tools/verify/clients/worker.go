@@ -68,10 +68,10 @@ func (w *worker) act(ctx context.Context) {
 	first, end := w.current*w.width, (w.current+1)*w.width
 	switch percent := w.rand.IntN(100); {
 	case percent < 35:
-		script := w.transfer(w.rand.IntN(2) == 0)
+		script := w.anyWrite(percent)
 		if w.submit(ctx, &w.home, script) && w.rand.IntN(2) == 0 {
 			keys := script[0].txn.Keys
-			w.submit(ctx, &w.other, w.alone("read on another gateway", readCell, keys[w.rand.IntN(len(keys))]))
+			w.submit(ctx, &w.other, w.alone("read on another gateway", w.read(keys[w.rand.IntN(len(keys))])))
 		}
 	case percent < 40:
 		earlier, later := w.transfer(true), w.transfer(true)
@@ -83,12 +83,14 @@ func (w *worker) act(ctx context.Context) {
 		w.submit(ctx, &w.home, w.visit())
 	case percent < 85:
 		for i, key := range w.targets() {
-			w.submit(ctx, []*client.Session{&w.home, &w.other}[i%2*(percent%2)], w.alone("autocommit read", readCell, key))
+			w.submit(ctx, []*client.Session{&w.home, &w.other}[i%2*(percent%2)], w.alone("autocommit read", w.read(key)))
 		}
+	case percent < 95:
+		w.submit(ctx, &w.home, w.alone("sum", step{statement: sumRange, args: []int64{first, end}}))
 	case percent < 96:
-		w.submit(ctx, &w.home, w.alone("sum", sumRange, first, end))
+		w.submit(ctx, &w.home, w.alone("read of the schema", step{statement: readAltered}))
 	default:
-		w.submit(ctx, &w.home, w.alone("scan", readRange, first, end))
+		w.submit(ctx, &w.home, w.alone("scan", step{statement: readRange, args: []int64{first, end}}))
 	}
 }
 
@@ -126,10 +128,40 @@ func (w *worker) newTxn(kind string) *history.Txn {
 	return &history.Txn{N: w.numbers.Add(1), Kind: kind, Generation: w.current}
 }
 
-func (w *worker) alone(kind string, statement *client.Statement, args ...int64) []step {
-	t := w.newTxn(kind)
-	t.PerStatement = statement == readCell
-	return []step{{txn: t, statement: statement, args: args, ends: true}}
+// alone runs a read in autocommit.
+func (w *worker) alone(kind string, s step) []step {
+	s.txn, s.ends = w.newTxn(kind), true
+	s.txn.PerStatement = slices.Contains([]*client.Statement{readCell, readShared, readCopy, readEntry}, s.statement)
+	return []step{s}
+}
+
+// read reads one cell, from whichever table holds it.
+func (w *worker) read(key int64) step {
+	switch {
+	case key >= firstEntry:
+		return step{statement: readEntry, args: []int64{key}}
+	case key < firstShared:
+		return step{statement: readCell, args: []int64{key}}
+	case w.rand.IntN(4) == 0:
+		return step{statement: readShared, args: []int64{key}}
+	}
+	return step{statement: readCopy, args: []int64{key, w.cells(1)[0]}}
+}
+
+// anyWrite makes a transaction that writes several shards, for a number below 35.
+func (w *worker) anyWrite(choice int) []step {
+	pipelined := w.rand.IntN(2) == 0
+	switch {
+	case choice < 3:
+		return w.withSavepoints(pipelined)
+	case choice < 5:
+		return w.sharedWrite(pipelined)
+	case choice < 8:
+		return w.load(pipelined)
+	case choice < 10:
+		return w.wideWrite(pipelined)
+	}
+	return w.transfer(pipelined)
 }
 
 // cells picks so many cells, on different shards as far as there are shards.
@@ -146,8 +178,11 @@ func (w *worker) cells(count int) (keys []int64) {
 // targets returns cells to read, in random order: those of a transfer that is committing, if there is one.
 func (w *worker) targets() []int64 {
 	keys := w.cells(3)
-	if latest := w.committing.Load(); latest != nil && (*latest)[0]/w.width == w.current {
-		keys = slices.Clone(*latest)
+	if latest := w.committing.Load(); latest != nil && latest.Generation == w.current {
+		keys = slices.Clone(latest.Keys[:min(len(latest.Keys), maxSpan)])
+		if key := keys[0]; key >= firstShared && key < firstEntry {
+			keys = append(keys, key, key) // each read goes to one of its copies
+		}
 	}
 	w.rand.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
 	return keys
@@ -177,7 +212,7 @@ func (w *worker) transfer(pipelined bool) []step {
 	}
 	var steps []step
 	if w.rand.IntN(4) == 0 {
-		steps = append(steps, step{statement: readCell, args: w.targets()[:1]})
+		steps = append(steps, w.read(w.targets()[0]))
 	}
 	var paid int64
 	for i, key := range t.Keys {
@@ -192,7 +227,7 @@ func (w *worker) transfer(pipelined bool) []step {
 	case 0:
 		steps = append(steps, step{statement: readCell, args: t.Keys[:1]})
 	case 1:
-		steps = append(steps, step{statement: readCell, args: w.targets()[:1]})
+		steps = append(steps, w.read(w.targets()[0]))
 	case 2:
 		steps = append(steps, step{statement: sumRange, args: []int64{w.current * w.width, (w.current + 1) * w.width}})
 	}
@@ -215,11 +250,12 @@ func (w *worker) autocommitWrite(single bool) []step {
 func (w *worker) visit() []step {
 	var steps []step
 	for _, key := range append(w.targets(), w.cells(1)...) {
-		pause := time.Duration(w.rand.IntN(3)) * time.Millisecond
+		s := w.read(key)
+		s.pause = time.Duration(w.rand.IntN(3)) * time.Millisecond
 		if w.rand.IntN(1500) == 0 {
-			pause = time.Duration(w.rand.IntN(2500)) * time.Millisecond
+			s.pause = time.Duration(w.rand.IntN(2500)) * time.Millisecond
 		}
-		steps = append(steps, step{statement: readCell, args: []int64{key}, pause: pause})
+		steps = append(steps, s)
 	}
 	return w.explicit(w.newTxn("visit"), w.rand.IntN(4) == 0, steps)
 }

@@ -1,8 +1,8 @@
 // Package faults breaks a local cluster in seeded ways, and mends it again.
 //
-// It stays within what the cluster promises to survive: each fault is undone,
-// and every node is healthy again, before the next begins. So a group of three
-// never has more than one lost or outdated disk.
+// It stays within what the cluster promises to survive: each fault, or pair of
+// overlapping ones, is undone, and every node is healthy again, before the next
+// begins. So a group of three never has more than one lost or outdated disk.
 //
 // It signals only the cluster's own processes, and changes networks and mounts
 // only inside a Sandbox.
@@ -49,6 +49,7 @@ type Injector struct {
 	status     health.Report   // from just before it
 	stopped    map[string]bool // nodes that it gave a reason to stop
 	smallDisks []string
+	meanwhile  func() // a second fault, for the next hold
 }
 
 // Start starts every node, and waits until all are healthy.
@@ -155,9 +156,14 @@ func (j *Injector) Settle(ctx context.Context) {
 	}
 }
 
-// hold waits for a random number of milliseconds.
+// hold waits for a random number of milliseconds, or a part of that and then for a second fault.
 func (j *Injector) hold(ctx context.Context, least, most int) {
-	client.Sleep(ctx, time.Duration(least+j.Rand.IntN(most-least))*time.Millisecond)
+	wait := time.Duration(least+j.Rand.IntN(most-least)) * time.Millisecond
+	if second := j.meanwhile; second != nil {
+		j.meanwhile, wait = nil, wait/3
+		defer second()
+	}
+	client.Sleep(ctx, wait)
 }
 
 // strike notes a node as a victim of the fault, and returns its name.

@@ -34,7 +34,9 @@ const (
 )
 
 // Kinds lists every kind of fault.
-var Kinds = []Kind{
+var Kinds = slices.Concat(single, overlapping)
+
+var single = []Kind{
 	{"kill-primary", 0, killOne(isPrimary)},
 	{"kill-standby", NeedsReplicas, killOne(isStandby)},
 	{"kill-gateway", 0, killOne(isGateway)},
@@ -45,6 +47,8 @@ var Kinds = []Kind{
 	{"kill-twice", NeedsReplicas, killTwice},
 	{"kill-gateway-and-primary", 0, killOne(isGateway, isPrimary)},
 	{"kill-all", 0, killAll},
+	{"stop-primary", 0, stopOne(isPrimary)},
+	{"stop-oracle", 0, stopOne(isOracle)},
 	{"pause-primary", 0, pause(isPrimary, true, true)},
 	{"pause-primary-node", 0, pause(isPrimary, true, false)},
 	{"pause-postgres", 0, pause(isPrimary, false, true)},
@@ -89,6 +93,16 @@ func killOne(sorts ...suits) injection {
 		}
 		defer j.hold(ctx, 0, 4000)
 		return j.kill(j.fault.Nodes...)
+	}
+}
+
+// stopOne sends SIGTERM, on which a leader hands over.
+func stopOne(sort suits) injection {
+	return func(ctx context.Context, j *Injector) error {
+		name := j.pick(sort).Name
+		j.stopped[name] = true
+		defer j.hold(ctx, 0, 1000)
+		return j.Cluster.Stop(name)
 	}
 }
 

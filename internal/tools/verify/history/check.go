@@ -21,6 +21,8 @@ const (
 	Snapshot        Check = "snapshot"
 	RealTime        Check = "real-time"
 	StrictOrder     Check = "strict-order"
+	Copies          Check = "copies"
+	Schema          Check = "schema"
 	Rows            Check = "rows"
 	Replay          Check = "replay"
 	NeedlessRestart Check = "needless-restart"
@@ -42,6 +44,8 @@ var Promises = []struct {
 	{Snapshot, "each snapshot is one moment of the whole cluster, and no update is lost"},
 	{RealTime, "a snapshot holds whatever had been acknowledged or seen before it began"},
 	{StrictOrder, "not promised: reads of one shard fit that same order in time"},
+	{Copies, "the copies of a reference table end up equal"},
+	{Schema, "a change of the schema is whole on every shard, together with its transaction's rows"},
 	{Rows, "no row is repeated or skipped, and a result never ends well but short"},
 	{Replay, "a write takes effect once, and as its client saw it"},
 	{NeedlessRestart, "40001 comes only after a result, or after the time for silent retries"},
@@ -95,6 +99,8 @@ func (h *History) Check() Verdict {
 		c.lookups[lookup.Txn] = append(c.lookups[lookup.Txn], lookup)
 	}
 	c.checkFinalLists()
+	c.checkCopies()
+	c.checkSchema()
 	for _, generation := range slices.Sorted(maps.Keys(generations)) {
 		for _, t := range generations[generation] {
 			c.checkWrites(t)
@@ -151,7 +157,7 @@ func (c *checker) checkFinalLists() {
 			c.Examined[Replay]++
 			switch t := c.byNumber[n]; {
 			case t == nil || !slices.Contains(t.Keys, key):
-				c.broke(FailedWrite, t, "cell %d holds a write by T%d, which sent none", key, n)
+				c.broke(FailedWrite, t, "cell %d holds a write by T%d, which sent none or took it back", key, n)
 			case seen[n]:
 				c.broke(Replay, t, "%v wrote cell %d twice", t, key)
 			}
@@ -210,7 +216,7 @@ func (c *checker) checkStatements(t *Txn) {
 		c.Examined[Rows]++
 		if s.Repeated > 0 || s.Misplaced > 0 || s.Rows > s.Expected || s.Complete && s.Rows < s.Expected {
 			c.broke(Rows, t, "%v got %d of %d rows, %d of them repeated and %d misplaced", t, s.Rows, s.Expected, s.Repeated, s.Misplaced)
-		} else if s.Complete && !s.Write && s.Expected > 1 {
+		} else if s.Complete && !s.Write && s.Expected > 1 && s.Marks == nil {
 			if c.Examined[TornSum]++; s.Sum != 0 {
 				c.broke(TornSum, t, "%v summed the balances to %d", t, s.Sum)
 			}
@@ -248,7 +254,11 @@ func (c *checker) checkEnding(t *Txn) {
 		c.broke(Dropped, t, "%v waited %v for a reply", t, (t.End - t.LastSent).Round(time.Second))
 	}
 	switch t.Code {
-	case "", "08007", "53300":
+	case "", "53300":
+	case "08007":
+		if len(c.faultsDuring(t)) == 0 && !c.OutsideFaults || !strings.Contains(t.Error, t.ID[strings.IndexByte(t.ID, '-')+1:]) {
+			c.broke(StrayError, t, "%v was left in doubt with no fault under way, or without its id", t)
+		}
 	case "40001":
 		c.checkRestart(t)
 	case LostConnection:

@@ -27,12 +27,14 @@ func TestEachCheckCatchesItsBugs(t *testing.T) {
 		TornSum:         {sumsShardByShard},
 		Snapshot:        {snapshotsOnArrival, overwritesNewer, revealsShardByShard},
 		RealTime:        {servesOldSnapshots, readsOldStandby},
+		Copies:          {skipsACopy},
+		Schema:          {altersOneShard, keepsFailedSchema, servesOldSchema},
 		Rows:            {repeatsRow, endsStreamEarly},
 		Replay:          {replaysAfterExposure, appliesTwice},
 		NeedlessRestart: {neverRetries},
 		WrongLookup:     {guessesAborted, guessesCommitted},
 		Dropped:         {dropsClient, hangs},
-		StrayError:      {leaksDeadlock},
+		StrayError:      {leaksDeadlock, doubtsForNothing},
 		Recovery:        {leavesPrepared},
 	}
 	for _, promise := range Promises {
@@ -86,5 +88,17 @@ func TestOrderInTime(t *testing.T) {
 		if got := broken(c.readers...); !slices.Equal(got, c.want) {
 			t.Errorf("%s: broke %v, not %v", name, got, c.want)
 		}
+	}
+}
+
+func TestALoneReadShowsWhatAKnownCommitReplaced(t *testing.T) {
+	unanswered := func(n int64) *Txn { return &Txn{N: n, Keys: []int64{0}, End: 10, Outcome: Unknown} }
+	h := History{
+		Txns:    []*Txn{unanswered(1), unanswered(2), reader(3, 40, Cell{})},
+		Lookups: []Lookup{{Txn: 2, Asked: 20, Answered: 30, Answer: string(Committed)}},
+		Final:   map[int64][]int64{0: {1, 2}},
+	}
+	if broken := h.Check().Broken; broken[RealTime] != 1 {
+		t.Errorf("broke %v", broken)
 	}
 }

@@ -38,6 +38,8 @@ type History struct {
 	Faults  []Fault  `json:"faults"`
 	// Final holds the list of each cell that was written.
 	Final map[int64][]int64 `json:"final"`
+	// Copies holds, for each shard, the lists in its copy of the reference table.
+	Copies []map[int64][]int64 `json:"copies"`
 	// OutsideFaults says that others may have injected faults that are not in Faults.
 	OutsideFaults bool `json:"outside_faults"`
 	// Crashes describes nodes that stopped unasked, and Stuck what did not recover after the faults ended.
@@ -59,6 +61,10 @@ type Txn struct {
 	Follows int64 `json:"follows,omitempty"`
 	// Keys are the cells that it set out to write.
 	Keys []int64 `json:"keys,omitempty"`
+	// Savepoints says that it takes some other writes back.
+	Savepoints bool `json:"savepoints,omitempty"`
+	// Alters says that it changes the schema too. Such transactions run one after another.
+	Alters bool `json:"alters,omitempty"`
 
 	Start Time `json:"start"`
 	// LastSent is when its last batch was sent, and End when that was answered or given up.
@@ -87,6 +93,8 @@ type Statement struct {
 	Misplaced int64 `json:"misplaced,omitempty"`
 	// Sum is the total balance of whole generations. Every write leaves that at zero.
 	Sum int64 `json:"sum,omitempty"`
+	// Marks are the transactions whose changes of the schema it shows as the latest, on any shard.
+	Marks []int64 `json:"marks,omitempty"`
 	// Complete is false if an error cut the result short.
 	Complete bool `json:"complete"`
 }
@@ -112,6 +120,8 @@ type Lookup struct {
 type Fault struct {
 	Kind  string   `json:"kind"`
 	Nodes []string `json:"nodes"`
+	// Parts describes the faults that it is made of, if there are several.
+	Parts []string `json:"parts,omitempty"`
 	// Gateways lists the gateways that it struck.
 	Gateways []int `json:"gateways,omitempty"`
 	// Shard is the shard whose primary it struck, or -1.
@@ -130,6 +140,9 @@ func (t *Txn) String() string {
 }
 
 func (f Fault) String() string {
+	if f.Parts != nil {
+		return fmt.Sprintf("%s: %s, %s to %s", f.Kind, strings.Join(f.Parts, " with "), seconds(f.Start), seconds(f.End))
+	}
 	return fmt.Sprintf("%s of %s, %s to %s", f.Kind, strings.Join(f.Nodes, " and "), seconds(f.Start), seconds(f.End))
 }
 

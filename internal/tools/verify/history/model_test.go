@@ -33,6 +33,11 @@ const (
 	dropsClient          bug = "drops a client when a shard fails"
 	hangs                bug = "answers after a minute"
 	leaksDeadlock        bug = "passes on 40P01"
+	skipsACopy           bug = "leaves a write out of one copy"
+	altersOneShard       bug = "shows a new schema on only some shards"
+	keepsFailedSchema    bug = "keeps the schema of a transaction that failed"
+	servesOldSchema      bug = "reads with a schema that was replaced"
+	doubtsForNothing     bug = "sends 08007 though nothing failed"
 	leavesPrepared       bug = "leaves a transaction prepared"
 )
 
@@ -49,6 +54,8 @@ type model struct {
 	commitTimes [modelCells][]Time
 	// pending has each cell's uncommitted writer.
 	pending [modelCells]*modelTxn
+	// schemas has the transactions that changed the schema, in order.
+	schemas []int64
 }
 
 type modelTxn struct {
@@ -59,7 +66,7 @@ type modelTxn struct {
 }
 
 func runModel(seed uint64, planted bug) *History {
-	m := &model{History: History{Final: map[int64][]int64{}}, random: rand.New(rand.NewPCG(seed, 0)), bug: planted}
+	m := &model{History: History{Final: map[int64][]int64{}}, random: rand.New(rand.NewPCG(seed, 0)), bug: planted, schemas: []int64{0}}
 	var clients [4]*modelTxn
 	for step := 0; step < 3000 || slices.ContainsFunc(clients[:], func(t *modelTxn) bool { return t != nil }); step++ {
 		m.now += 10 * time.Microsecond
@@ -72,6 +79,10 @@ func runModel(seed uint64, planted bug) *History {
 	}
 	if planted == leavesPrepared {
 		m.Stuck = []string{"1 transaction stayed prepared"}
+	}
+	m.Copies = []map[int64][]int64{{0: m.Final[0]}, {0: m.Final[0]}}
+	if planted == skipsACopy {
+		m.Copies[1][0] = m.Final[0][1:]
 	}
 	return &m.History
 }
@@ -148,6 +159,13 @@ func (m *model) export(s *Statement) {
 	switch {
 	case m.slips(sumsShardByShard):
 		s.Sum = 17
+	case m.bug != sumsShardByShard && m.random.IntN(2) == 0:
+		s.Marks = m.schemas[len(m.schemas)-1:]
+		if older := m.schemas[max(len(m.schemas)-2, 0):]; m.slips(altersOneShard) {
+			s.Marks = older
+		} else if m.slips(servesOldSchema) {
+			s.Marks = older[:1]
+		}
 	case m.slips(repeatsRow):
 		s.Repeated = 1
 	case m.slips(endsStreamEarly):
@@ -169,6 +187,8 @@ func (m *model) conflict(t *modelTxn) bool {
 	m.release(t)
 	t.Outcome, t.Code, t.Error = Aborted, "40001", "restart transaction: conflict"
 	switch {
+	case m.slips(keepsFailedSchema):
+		t.Alters, m.schemas = true, append(m.schemas, t.N)
 	case m.slips(leaksDeadlock):
 		t.Code = "40P01"
 	case m.slips(hangs):
@@ -202,6 +222,9 @@ func (m *model) commit(t *modelTxn) bool {
 			m.Final[key], m.commitTimes[key] = append(m.Final[key], t.N), append(m.commitTimes[key], visible)
 		}
 	}
+	if t.N > m.schemas[len(m.schemas)-1] && m.random.IntN(4) == 0 {
+		t.Alters, m.schemas = true, append(m.schemas, t.N)
+	}
 	m.report(t)
 	return false
 }
@@ -215,6 +238,9 @@ func (m *model) report(t *modelTxn) {
 	case m.slips(replaysAfterExposure) && last.Write && last.Cells[0].Version > 1:
 		last.Cells[0].Version-- // what an earlier attempt returned
 	case m.random.IntN(10) == 0:
+		if !m.slips(doubtsForNothing) {
+			m.Faults = append(m.Faults, Fault{Kind: "kill-primary", Start: t.End, End: t.End})
+		}
 		if t.Outcome, t.Code = Unknown, "08007"; m.slips(guessesAborted) {
 			lookup.Answer = string(Aborted)
 		}

@@ -84,6 +84,12 @@ func (c *checker) checkOrder(txns []*Txn) {
 	for _, t := range txns {
 		c.addSnapshots(g, t)
 	}
+	// A commit is also over once one that replaced its version is. Each cell's edges are in the order of its versions.
+	for _, e := range slices.Backward(g.edges) {
+		if earlier, later := &g.events[e.from], g.events[e.to]; e.reason == overwritten && later.until > earlier.from {
+			earlier.until = min(earlier.until, later.until)
+		}
+	}
 	c.Examined[Snapshot] += len(g.events) - len(g.commits)
 	c.Examined[RealTime] += len(g.events)
 	c.Examined[StrictOrder] += len(g.events)

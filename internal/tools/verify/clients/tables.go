@@ -1,0 +1,113 @@
+package clients
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"strconv"
+	"strings"
+
+	"github.com/sluicedb/sluice/internal/tools/bench/drive"
+	"github.com/sluicedb/sluice/internal/tools/client"
+	"github.com/sluicedb/sluice/internal/tools/verify/history"
+)
+
+// Cells lie in three tables, and a key says which:
+//
+//   - verify_cells is distributed, and holds the keys below firstShared;
+//   - verify_shared is a reference table;
+//   - verify_entries is distributed and starts empty. Each row with a key is one version of
+//     that cell. No key is unique there, so that a row loaded twice stays to be found.
+const (
+	firstShared = 1 << 40
+	firstEntry  = 1 << 50
+
+	sharedPerGeneration = 4
+	maxEntries          = 16 // of one transaction
+)
+
+func (l *Load) dataset() *drive.Dataset {
+	cells := func(name, key string, first, rows int64) drive.Table {
+		return drive.Table{
+			Name: name, Key: key, Rows: rows,
+			Columns:   "id bigint PRIMARY KEY, version int NOT NULL, writer bigint NOT NULL, balance bigint NOT NULL, writers bigint[] NOT NULL",
+			AppendRow: func(b []byte, i int64) []byte { return append(drive.AppendInts(b, first+i, 0, 0, 0), "\t{}"...) },
+		}
+	}
+	counters := func(name, column string) drive.Table {
+		return drive.Table{
+			Name: name, Key: "id", Rows: l.width, Columns: "id bigint PRIMARY KEY, " + column + " bigint NOT NULL",
+			AppendRow: func(b []byte, id int64) []byte { return drive.AppendInts(b, id, 0) },
+		}
+	}
+	return &drive.Dataset{Name: "verify", Tables: []drive.Table{
+		cells("verify_cells", "id", 0, l.generations*l.width),
+		cells("verify_shared", "", firstShared, l.generations*sharedPerGeneration),
+		{Name: "verify_entries", Key: "id", Columns: "id bigint NOT NULL, writer bigint NOT NULL, padding text"},
+		counters("verify_beats", "beats"),
+		counters("verify_altered", "w0"),
+	}, Indexes: []string{"CREATE INDEX ON verify_entries (id)"}}
+}
+
+// keyOn returns the lowest key that lies on a shard.
+func (l *Load) keyOn(shard int) (key int64) {
+	for key < l.width && l.env.Layout.ShardOf(key) != shard {
+		key++
+	}
+	return key
+}
+
+// Finish reads the final lists, once Run has returned and the cluster is whole, and returns the history.
+func (l *Load) Finish(ctx context.Context) (*history.History, error) {
+	l.lookUpAgain(ctx)
+	last := l.newWorker(0)
+	last.home, last.current = l.session(0), l.generation()
+	last.submit(ctx, &last.home, last.alone("read of the schema", step{statement: readAltered}))
+	last.home.Close()
+
+	h := &history.History{Txns: l.txns, Lookups: l.lookups}
+	read := func(sql string, want int64) (lists map[int64][]int64, err error) {
+		var rows int64
+		err = l.env.Retry(ctx, 0, func(c *client.Conn) (err error) {
+			lists, rows, err = readLists(c, sql)
+			return err
+		})
+		if err == nil && want > 0 && rows != want {
+			h.Stuck = append(h.Stuck, fmt.Sprintf("%s ended with %d of its %d rows", sql, rows, want))
+		}
+		return lists, err
+	}
+	cells, err1 := read("SELECT id, writers FROM verify_cells", l.generations*l.width)
+	entries, err2 := read("SELECT id, writer FROM verify_entries", 0)
+	err := errors.Join(err1, err2)
+	for shard := 0; shard < l.env.Layout.Shards && err == nil; shard++ {
+		var lists map[int64][]int64
+		lists, err = read(fmt.Sprint("SELECT s.id, s.writers FROM verify_shared s, verify_cells c WHERE c.id = ", l.keyOn(shard)), l.generations*sharedPerGeneration)
+		h.Copies = append(h.Copies, lists)
+	}
+	if err != nil {
+		return nil, errors.Join(errors.New("the final lists could not be read"), err)
+	}
+	h.Final = cells
+	maps.Copy(h.Final, entries)
+	maps.Copy(h.Final, h.Copies[0])
+	return h, nil
+}
+
+// readLists runs a query for keys, each with a writer or an array of them.
+func readLists(c *client.Conn, sql string) (lists map[int64][]int64, rows int64, err error) {
+	lists = map[int64][]int64{}
+	_, err = c.Stream(sql, func(row client.Row) error {
+		rows++
+		for field := range strings.FieldsFuncSeq(string(row.Text(1)), func(r rune) bool { return strings.ContainsRune("{,}", r) }) {
+			n, err := strconv.ParseInt(field, 10, 64)
+			if err != nil {
+				return err
+			}
+			lists[row.Int(0)] = append(lists[row.Int(0)], n)
+		}
+		return nil
+	})
+	return lists, rows, err
+}
