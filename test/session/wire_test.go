@@ -28,6 +28,10 @@ type wire struct {
 func dial(t testing.TB, dsn string) *wire {
 	t.Helper()
 	c := connectTo(t, dsn)
+	// After a slow write pgconn leaves a goroutine reading, which would take the first reply.
+	if err := c.SyncConn(t.Context()); err != nil {
+		t.Fatal(err)
+	}
 	hijacked, err := c.Hijack()
 	if err != nil {
 		t.Fatal(err)
