@@ -88,7 +88,8 @@ func TestANewColumnGetsOneTime(t *testing.T) {
 		"BEGIN; ALTER TABLE d ADD b timestamptz NOT NULL DEFAULT CURRENT_TIMESTAMP, ADD u uuid DEFAULT gen_random_uuid(); COMMIT",
 		"ALTER TABLE d ADD c checked DEFAULT now()")
 	s.want("SELECT count(DISTINCT a), count(DISTINCT b), count(DISTINCT c), count(DISTINCT u) FROM d", "1|1|1|20")
-	s.refuses("ALTER TABLE d ALTER b TYPE timestamp USING now()", "ALTER TABLE d ADD e moment DEFAULT now()")
+	s.refuses("ALTER TABLE d ALTER b TYPE timestamp USING now()", "DO $$ BEGIN ALTER TABLE d ALTER b TYPE timestamp USING now(); END $$",
+		"ALTER TABLE d ADD e moment DEFAULT now()")
 }
 
 func TestDeclaredFunctionsThatLookAtOtherKeys(t *testing.T) {

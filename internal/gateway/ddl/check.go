@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"errors"
+	"regexp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -98,10 +99,8 @@ func (c *change) checkContents(old, r *catalog.Relation) error {
 	if c.Tree.GetTruncateStmt() != nil && old.Storage != r.Storage {
 		return r.CheckWrite(catalog.Truncate, nil)
 	}
-	for _, expression := range c.conversions() {
-		if u := c.after.Analyze(expression); u.Varies && !u.Volatile && r.Kind == catalog.Distributed {
-			return sqlerr.Unsupported("Use a constant in place of the current time.", "the shards of %s would compute different values in USING", r.Name)
-		}
+	if r.Kind == catalog.Distributed && old.Storage != r.Storage && c.convertsByClock() {
+		return sqlerr.Unsupported("Use a constant in place of the current time.", "the shards of %s would compute different values in USING", r.Name)
 	}
 	for _, expression := range c.computed(old, r) {
 		u := c.after.Analyze(expression)
@@ -120,6 +119,16 @@ func (c *change) computed(old, r *catalog.Relation) (expressions []string) {
 		}
 	}
 	return append(expressions, c.conversions()...)
+}
+
+var usingClock = regexp.MustCompile(`(?i)\btype\b[^;]*\busing\b[^;]*\b(now\s*\(|current_(time|date)|localtime|(transaction|statement)_timestamp)`)
+
+// convertsByClock reports whether a change of type would give all rows one time in PostgreSQL.
+func (c *change) convertsByClock() bool {
+	return c.Tree.GetDoStmt() != nil && usingClock.MatchString(c.SQL) || slices.ContainsFunc(c.conversions(), func(expression string) bool {
+		u := c.after.Analyze(expression)
+		return u.Varies && !u.Volatile
+	})
 }
 
 // conversions returns the statement's USING expressions.
