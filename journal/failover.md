@@ -40,7 +40,17 @@ A killed primary costs the rest of its lease, and a silent one the standbys' pat
 
 To see whether load alone elects anyone, four shards of three, with their gateways and meta nodes, were confined to two cores of an already overloaded machine, and given 1,000 sessions in a closed loop for 40 s. No term was taken.
 
-A paused PostgreSQL is recognised by its process state. A query with a timeout would catch more, a hung disk for one, but would also fire on a machine that is merely busy.
+A primary that could send but not receive went on counting as alive until its lease ran out, and the standbys' patience began only then. It now counts only for 300 ms after a grant has arrived. That took the median outage from 1.83 to 1.37 s (eight faults each, same seed).
+
+A starting member waits out a lease that its last incarnation may have granted, unless that one was the primary. For two kills in a row this gave no gain that eight faults could show (median 2.33 s, against 1.95 s before). The time goes to waiting for the third member to be restarted, to its crash recovery, and to one lease. Releasing the lease early needs proof that the old process is dead and not just replaced, such as the same boot and address. That would save up to 0.6 s in a double fault, and was not built.
+
+## A primary that is alive and useless
+
+A query with a timeout would catch a hung disk, but also fires on a machine that is merely busy. So each test is a comparison: the primary must fail for several pulses at something that a standby does quickly in those same pulses. For commits, any progress of replication counts as success, so a large backlog is not a stall. Four shards confined to two cores took no term under 1,000 sessions that wrote, nor under 300 that only aggregated.
+
+A stalled primary has WAL that nobody else has, so it would win the next election. It therefore withholds its report for 5 s while the two others can elect. It also resigns before PostgreSQL has stopped, since on a hung disk that may never happen; this is safe for the same reason as a paused node is.
+
+A primary cannot tell gateways that are cut off from gateways that are idle, so they complain through the standbys. Handing over for one gateway's sake could bounce the shard between two, so a primary stays while any gateway uses it.
 
 ## Paths
 
@@ -48,4 +58,8 @@ PostgreSQL refuses to run as root, its user cannot enter `/root`, and a socket's
 
 ## Idle cost
 
-With 192 idle members on one machine, a standby's node took 4.0 ms of CPU a second and a primary's 8.5 ms, nearly all of it in waking threads; the 192 PostgreSQL servers together took 0.18 of a core. Slower heartbeats would need a longer lease, and so a longer failover. WAL segments are 4 MB, not 16, because every member starts with several and a promotion copies one.
+With 192 idle members on one machine, a standby's node took 4.45 ms of CPU a second and a primary's 8.46 ms. Slower heartbeats would need a longer lease, and so a longer failover. But the heartbeats were not the cost: a standby got five a second and switched context 128 times. A trace showed Go's monitor thread, which each runtime timer and each ordinary system call wakes, and which then polls for a while. Even reading the clock woke it, and so did a timer that had been put off.
+
+Now the election's timer is a `timerfd` that is read behind the runtime's back, and links, the oracle's client, the holders and the disk check share one pulse. A paused PostgreSQL is found by `waitid`, not by polling. The same cluster then took 1.29 and 2.06 ms, with 12 and 20 switches: 0.30 of a core for all nodes, down from 1.11 (one run each, on a busy machine). The PostgreSQL servers take 0.19 either way.
+
+WAL segments are 4 MB, not 16, because every member starts with several and a promotion copies one.
