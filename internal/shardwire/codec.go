@@ -29,7 +29,7 @@ func (r *Request) Append(b []byte) []byte {
 	for i := range r.Statements {
 		s := &r.Statements[i]
 		b = appendText(appendText(b, s.SQL), s.Bind)
-		b = appendNumbers(b, uint64(s.Effect), uint64(s.Options), s.Turn, bit(s.Keys.All), uint64(len(s.Keys.Hashes)))
+		b = appendNumbers(b, uint64(s.Effect), uint64(s.Options), s.Turn, uint64(s.Locks), bit(s.Keys.All), uint64(len(s.Keys.Hashes)))
 		b = appendNumbers(b, s.Keys.Hashes...)
 		b = appendNumbers(b, uint64(len(s.ParamTypes)))
 		for _, oid := range s.ParamTypes {
@@ -50,6 +50,7 @@ func (r *Request) Decode(payload []byte) error {
 	for n := d.count(); n > 0 && !d.bad; n-- {
 		r.Statements = append(r.Statements, Statement{
 			SQL: d.text(), Bind: d.bytes(), Effect: Effect(d.number()), Options: Options(d.number()), Turn: d.number(),
+			Locks:      Tables(d.number()),
 			Keys:       Keys{All: d.number() != 0, Hashes: decodeList[uint64](&d)},
 			ParamTypes: decodeList[uint32](&d),
 		})

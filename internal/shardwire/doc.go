@@ -36,6 +36,9 @@
 // highest of the answers' clocks and a fresh tick. The hold ends when
 // PostgreSQL has taken its snapshot; if that takes too long, the Request fails with Conflict.
 //
+// A statement with several steps says Lasting too. A Request without statements then brings
+// the Snapshot, and each step runs under the hold, which ends with the Request that says EndsHold.
+//
 // # Deadlocks
 //
 // When a Request has waited a few milliseconds for a lock or a turn, the node

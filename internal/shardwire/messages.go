@@ -94,6 +94,10 @@ const (
 	// OnlyLocks says that the statements write nothing, and that no query
 	// of the node's own may follow them, since it would take a snapshot.
 	OnlyLocks
+	// Lasting makes a Hold outlive the Requests that follow, until one says EndsHold.
+	Lasting
+	// EndsHold marks the last Request under a Lasting hold.
+	EndsHold
 )
 
 // Request asks a shard to take turns, run statements and perhaps finish.
@@ -157,6 +161,8 @@ const (
 	// CopiesIn marks COPY FROM STDIN, which must be the last statement of its Request.
 	// The gateway may send CopyData right behind the Request.
 	CopiesIn
+	// Moves marks a DELETE whose rows will be inserted again under other keys.
+	Moves
 )
 
 // Statement is one SQL statement with its parameters.
@@ -174,7 +180,18 @@ type Statement struct {
 	// Turn names the one row that the statement locks, or is zero. Branches queue for a
 	// turn in the node, oldest first, and keep it until they end or the statement matches no row.
 	Turn uint64
+	// Locks has the distributed tables in which the statement may search for rows to lock or change.
+	Locks Tables
 }
+
+// Tables is a set of tables that may seem to hold more than was put in.
+type Tables uint64
+
+// AllTables holds every table.
+const AllTables = ^Tables(0)
+
+// Table returns the set of the table that has this OID on shard 0.
+func Table(oid uint32) Tables { return 1 << (oid % 61) }
 
 // Keys is a set of shard key hashes. The zero value is empty: it suits a
 // statement that only reads reference tables or none, and overlaps only All.

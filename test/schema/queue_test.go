@@ -38,5 +38,5 @@ func TestAJobQueue(t *testing.T) {
 	}
 	s.want("SELECT min(tries), max(tries) FROM jobs", "1|1")
 	s.ok("BEGIN ISOLATION LEVEL READ COMMITTED")
-	s.refuses("UPDATE jobs SET tries = 2 WHERE id > (SELECT id FROM jobs ORDER BY id LIMIT 1 FOR UPDATE)")
+	s.want("UPDATE jobs SET tries = 2 WHERE id > (SELECT id FROM jobs ORDER BY id LIMIT 1 FOR UPDATE)", "UPDATE 199")
 }

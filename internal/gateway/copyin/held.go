@@ -103,7 +103,6 @@ func (r *Router) compute(rows []heldRow) (computed [needsDefaults + 1][]Computed
 
 // fill appends a row to b, with values before its own fields or, if no columns are Filled, in place of its key.
 func (r *Router) fill(b, data []byte, key field, values [][]byte) ([]byte, error) {
-	format := &r.config.Format
 	for _, v := range values {
 		if err := r.checkWritable(v); err != nil {
 			return nil, err
@@ -117,15 +116,25 @@ func (r *Router) fill(b, data []byte, key field, values [][]byte) ([]byte, error
 		}
 		return b, nil
 	}
+	return r.prepend(b, data, values), nil
+}
+
+// prepend appends a row to b, with values before its own fields.
+func (r *Router) prepend(b, data []byte, values [][]byte) []byte {
+	format := &r.config.Format
 	if format.Kind == Binary {
-		b, data = binary.BigEndian.AppendUint16(b, uint16(r.config.Columns+len(values))), data[2:]
+		// PostgreSQL must see a cut-off row or a misplaced trailer as it came.
+		if len(data) < 2 || data[0] >= 0x80 {
+			return append(b, data...)
+		}
+		b, data = binary.BigEndian.AppendUint16(b, binary.BigEndian.Uint16(data)+uint16(len(values))), data[2:]
 	}
 	for _, v := range values {
 		if b = r.fields.appendField(b, v); format.Kind != Binary {
 			b = append(b, format.Delimiter)
 		}
 	}
-	return append(b, data...), nil
+	return append(b, data...)
 }
 
 // checkWritable refuses a value that would have to be converted to the input's encoding. Text format has escapes for that.

@@ -14,8 +14,10 @@ package copyin
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 
 	"github.com/sluicedb/sluice/internal/shardkey"
@@ -64,6 +66,9 @@ type Config struct {
 	KeyHasDefault     bool
 	// Filled names columns that the input lacks, and that the Target's COPY expects before the input's own.
 	Filled []string
+	// Fixed names further columns that the input lacks, which come before those. Every row gets the FixedValues.
+	Fixed       []string
+	FixedValues [][]byte
 	// Check may refuse the value of each field in Checked.
 	Check   func(value []byte) error
 	Checked []int
@@ -87,6 +92,8 @@ type Router struct {
 	ended       bool
 
 	held heldRows
+	// widened is the last row with the FixedValues before it.
+	widened []byte
 
 	lanes []lane
 	// unsent counts the bytes in all lanes while no round is open.
@@ -114,6 +121,9 @@ func NewRouter(config Config, target Target) (*Router, error) {
 		err = unconvertible("a NULL or DEFAULT marker")
 	}
 	r.scanner, r.fields = lineScanner{format: format, charset: charset}, fieldReader{format: format, charset: charset}
+	for _, value := range config.FixedValues {
+		err = cmp.Or(err, r.checkWritable(value))
+	}
 	return r, err
 }
 
@@ -198,7 +208,7 @@ func (r *Router) takeHeader(data []byte, found row) error {
 	if r.config.Format.Kind != Binary {
 		r.headerLines = found.lines(undecided)
 		r.line = int64(r.headerLines)
-		for _, name := range r.config.Filled {
+		for _, name := range slices.Concat(r.config.Fixed, r.config.Filled) {
 			if err := r.checkWritable([]byte(name)); err != nil {
 				return err
 			}
@@ -274,6 +284,10 @@ func (r *Router) start(l *lane) {
 
 // send gives a row, which ends on this line of the input, to the shard of its hash.
 func (r *Router) send(hash uint64, data []byte, found row, line int64) error {
+	if r.config.Fixed != nil {
+		r.widened = r.prepend(r.widened[:0], data, r.config.FixedValues)
+		data = r.widened
+	}
 	shard := shardkey.Shard(hash, len(r.lanes))
 	l := &r.lanes[shard]
 	if !l.started {

@@ -1,14 +1,10 @@
 package execute
 
 import (
-	"bytes"
-	"cmp"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 	"strconv"
-	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -17,7 +13,6 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
-	"github.com/sluicedb/sluice/internal/shardkey"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
@@ -57,7 +52,7 @@ func (r *Run) addCopyIn(j *job, p *plan.CopyIn) error {
 	}
 	r.env.Txn.Record()
 	j.result, j.continues, j.changed = c, true, true
-	if c.relation == nil || r.env.Catalog.Shards == 1 {
+	if c.relation == nil || r.env.Catalog.Shards == 1 && p.Supplied == nil {
 		return nil
 	}
 	return c.planRouting(j)
@@ -65,7 +60,7 @@ func (r *Run) addCopyIn(j *job, p *plan.CopyIn) error {
 
 func (c *copyIn) planRouting(j *job) (err error) {
 	f, relation := &c.plan.Format, c.relation
-	config := copyin.Config{Table: relation.Name, Shards: 1, Columns: len(c.plan.Columns), Format: copyin.Format{
+	config := copyin.Config{Table: relation.Name, Shards: 1, KeyField: -1, Columns: len(c.plan.Columns), Format: copyin.Format{
 		Delimiter: f.Delimiter, Quote: f.Quote, Escape: f.Escape, Null: f.Null, Default: f.Default, Header: f.Header,
 		ForceNull: f.ForceNull, ForceNotNull: f.ForceNotNull, Encoding: f.Encoding,
 	}}
@@ -90,7 +85,7 @@ func (c *copyIn) planRouting(j *job) (err error) {
 		if c.copies = true; config.Format.Default != nil {
 			return sqlerr.Unsupported("Leave the column out of the column list.", "COPY into a reference table cannot take the DEFAULT option")
 		}
-		config.KeyField, config.Check = -1, checkClock
+		config.Check = checkClock
 		for i := range relation.Columns {
 			column := &relation.Columns[i]
 			if at := slices.Index(c.plan.Columns, column.Name); at < 0 && column.Default != "" {
@@ -100,11 +95,12 @@ func (c *copyIn) planRouting(j *job) (err error) {
 			}
 		}
 	}
-	if len(c.defaulted)+len(config.Checked) == 0 {
-		return nil
+	if err := c.fixDefaults(&config); err != nil || len(c.defaulted)+len(config.Checked)+len(config.Fixed) == 0 {
+		return err
 	}
-	if j.rewritten = len(config.Filled) > 0; j.rewritten {
-		if c.sql, err = withLeadingColumns(c.sql, config.Filled); err != nil {
+	if added := slices.Concat(config.Fixed, config.Filled); len(added) > 0 {
+		j.rewritten = true
+		if c.sql, err = withLeadingColumns(c.sql, added, c.plan.Columns); err != nil {
 			return err
 		}
 	}
@@ -129,14 +125,15 @@ func (x *Executor) serverVersion(env *Env) (int64, error) {
 }
 
 // withLeadingColumns puts names at the front of a COPY statement's column list.
-func withLeadingColumns(sql string, names []string) (string, error) {
+func withLeadingColumns(sql string, names, own []string) (string, error) {
 	tree, err := pg.Parse(sql)
 	if err != nil {
 		return "", err
 	}
 	statement := tree.Stmts[0].Stmt.GetCopyStmt()
-	for i, name := range names {
-		statement.Attlist = slices.Insert(statement.Attlist, i, pg.MakeStrNode(name))
+	statement.Attlist = nil
+	for _, name := range slices.Concat(names, own) {
+		statement.Attlist = append(statement.Attlist, pg.MakeStrNode(name))
 	}
 	return pg.Deparse(tree)
 }
@@ -239,57 +236,4 @@ func (c *copyIn) locate(err error) error {
 		c.router.Locate(shard, sqlerr.From(err))
 	}
 	return err
-}
-
-// Keys implements copyin.Target.
-func (c *copyIn) Keys(fields [][]byte) (computed []copyin.Computed, err error) {
-	defer c.run.release(c.run.gathered)
-	format, key := &c.plan.Format, c.relation.KeyColumn().Base
-	err = c.evaluateKeys(key, fields, format.Binary, cmp.Or(format.Encoding, "UTF8"), func(hash uint64, spelling []byte) {
-		result := copyin.Computed{Hash: hash}
-		// Another shard would read "now" or "today" at another time.
-		if isTime(key) && !format.Binary && spelling != nil {
-			result.Values = [][]byte{bytes.Clone(spelling)}
-		}
-		computed = append(computed, result)
-	})
-	return computed, err
-}
-
-func isTime(t shardkey.Type) bool {
-	return t.Family() == shardkey.LocalTime || t.Family() == shardkey.Instant
-}
-
-// Defaults implements copyin.Target.
-func (c *copyIn) Defaults(rows int) (computed []copyin.Computed, err error) {
-	defer c.run.release(c.run.gathered)
-	isBinary := c.plan.Format.Binary
-	results, hash := appendFormat(nil, false), "0"
-	var inner, outer []string
-	for i, column := range c.defaulted {
-		name := "c" + strconv.Itoa(i)
-		inner = append(inner, fmt.Sprintf("(%s)::%s AS %s", cmp.Or(column.Default, "NULL"), column.TypeName, name))
-		if isTime(column.Base) && !isBinary {
-			// Under some DateStyles a time zone's abbreviation reads back as another zone.
-			name = "pg_catalog.to_json(" + name + ") #>> '{}'"
-		}
-		outer, results = append(outer, name), appendFormat(results, isBinary)
-	}
-	if !c.copies {
-		if hash = "sluice.key_hash(c0)"; c.defaulted[0].Base.Enum {
-			hash = "sluice.key_hash(c0::pg_catalog.text)"
-		}
-	}
-	// With an xid, shard 0 takes part in the commit, so a failover cannot hand out a sequence's values again.
-	sql := fmt.Sprintf("SELECT %s, %s FROM (SELECT %s FROM pg_catalog.generate_series(1, $1::pg_catalog.int4) OFFSET 0) defaults"+
-		" WHERE (SELECT pg_catalog.pg_current_xact_id() IS NOT NULL)",
-		hash, strings.Join(outer, ", "), strings.Join(inner, ", "))
-	err = c.ask(sql, []argument{{value: strconv.AppendInt(nil, int64(rows), 10)}}, results, c.plan.Effect, func(row [][]byte) {
-		result := copyin.Computed{Hash: parseHash(row[0])}
-		for _, value := range row[1:] {
-			result.Values = append(result.Values, bytes.Clone(value))
-		}
-		computed = append(computed, result)
-	})
-	return computed, err
 }

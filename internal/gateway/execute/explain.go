@@ -107,10 +107,7 @@ func (e *execution) explain(explain *plan.Explain) ([]explained, error) {
 			e.tables = append(e.tables, new(table))
 		} else {
 			start := time.Now()
-			if err = e.checkDateStyle(step); err == nil {
-				err = e.gather(step)
-			}
-			if err != nil {
+			if err := e.runEarlier(i); err != nil {
 				return nil, err
 			}
 			shown.Actual = fmt.Sprintf("rows=%d time=%.3f ms", e.tables[i].rows, time.Since(start).Seconds()*1000)
@@ -133,7 +130,7 @@ func (e *execution) show(shown explained, parts *partSet, executes bool, err err
 	shown.Shards = slices.Compact(slices.Sorted(slices.Values(shown.Shards)))
 	if !executes {
 		r.parts = r.parts[:1]
-		r.parts[0].Effect, r.parts[0].Turn = min(r.parts[0].Effect, shardwire.Writes), 0
+		r.parts[0].Effect, r.parts[0].Turn, r.parts[0].Blind = min(r.parts[0].Effect, shardwire.Writes), 0, true
 	}
 	err = r.send(txn.Batch{More: true})
 	for i := 0; i < len(r.parts) && err == nil; i++ {

@@ -61,7 +61,9 @@ func (t *table) divide(owners []int, shards int) []table {
 }
 
 // gather runs a step in a batch of its own, and keeps its rows.
-func (e *execution) gather(step *plan.Step) error {
+func (e *execution) gather(step *plan.Step, later []*plan.Step) error {
+	e.run.later = e.announce(later)
+	defer func() { e.run.later = nil }()
 	gathered := new(table)
 	parts, err := e.addStep(step, nil)
 	if err == nil {
@@ -75,9 +77,27 @@ func (e *execution) gather(step *plan.Step) error {
 	return nil
 }
 
+// announce lists the parts of later steps that must share a READ COMMITTED statement's snapshot.
+func (e *execution) announce(steps []*plan.Step) (parts []txn.Statement) {
+	for _, step := range steps {
+		if step.Blind || !e.run.env.Txn.ReadsCommitted() {
+			continue
+		}
+		route := step.Route
+		route.All = route.All || step.Deal != nil && !step.Deal.AndRoute
+		for _, t := range e.run.resolve(&route) {
+			parts = append(parts, txn.Statement{Shard: t.shard, Statement: shardwire.Statement{Keys: t.keysFor(e.query), Effect: step.Effect}})
+		}
+	}
+	return parts
+}
+
 // pour is gather for the source of an INSERT, whose rows need not fit in memory. It inserts
 // all but the last piece, which it leaves as the source's table, and returns how many rows that took.
 func (e *execution) pour(source, insert *plan.Step) (inserted int64, err error) {
+	if err := e.checkDateStyle(source); err != nil {
+		return 0, err
+	}
 	// The source stays open, in a Run of its own, while the pieces go out in this one.
 	r := e.run
 	reader := &Run{x: r.x, session: r.session, env: r.env, params: r.params}

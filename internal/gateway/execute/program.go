@@ -1,7 +1,9 @@
 package execute
 
 import (
+	"math"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -30,6 +32,8 @@ type execution struct {
 	notices []byte
 	// joined says that the statement has parts already.
 	joined bool
+	// candidates is the value of plan.Candidates.
+	candidates int64
 }
 
 // start runs all steps but the last, and appends that one's parts to the batch.
@@ -44,13 +48,11 @@ func (e *execution) start() (result, error) {
 	last := len(e.steps) - 1
 	step, dealt := e.steps[last], int64(0)
 	for i, earlier := range e.steps[:last] {
-		err := e.checkDateStyle(earlier)
-		switch {
-		case err != nil:
-		case i == last-1 && step.Deal != nil && step.Deal.Step == i && step.Deal.InPieces && step.Blind && !earlier.Copies && earlier.Deal == nil:
+		var err error
+		if i == last-1 && step.Deal != nil && step.Deal.Step == i && step.Deal.InPieces && step.Blind && !earlier.Copies && earlier.Deal == nil {
 			dealt, err = e.pour(earlier, step)
-		default:
-			err = e.gather(earlier)
+		} else {
+			err = e.runEarlier(i)
 		}
 		if err != nil {
 			return nil, err
@@ -63,6 +65,18 @@ func (e *execution) start() (result, error) {
 	// The other copies of a reference table come in a batch of their own.
 	parts.count, e.job.continues = dealt, parts.rest != nil
 	return e.finish(step, parts)
+}
+
+// runEarlier gets the rows of a step before the last.
+func (e *execution) runEarlier(i int) error {
+	step := e.steps[i]
+	switch err := e.checkDateStyle(step); {
+	case err != nil, i < len(e.tables): // a claim has run it
+		return err
+	case step.Claim != nil:
+		return e.claim(step.Claim)
+	}
+	return e.gather(step, e.steps[i+1:])
 }
 
 // resultFormats returns the formats to ask of the last step.
@@ -108,6 +122,9 @@ func (e *execution) finish(step *plan.Step, parts *partSet) (_ result, err error
 		c.window, err = newWindow(c.rows, &r.params, step.Offset, step.Limit)
 		c.rows = c.window
 	}
+	if step.CountOnly {
+		c.rows = &window{rows: c.rows, skip: math.MaxInt64, limit: math.MaxInt64}
+	}
 	if step.Encode != nil {
 		c.rows = newCopyEncoder(c.rows, step.Encode)
 	}
@@ -152,7 +169,9 @@ func (e *execution) addDealt(step *plan.Step, results formats) (*partSet, error)
 		return nil, err
 	}
 	owners, targets := deal(hashes, shards)
-	if len(targets) == 0 {
+	if step.Deal.AndRoute {
+		targets = e.run.resolve(&step.Route)
+	} else if len(targets) == 0 {
 		targets = []target{{shard: e.run.env.anyShard()}}
 	}
 	parts, shares, tables := e.newParts(owners), source.divide(owners, shards), slices.Clone(e.tables)
@@ -181,6 +200,12 @@ func (e *execution) part(s txn.Statement, t target) txn.Statement {
 // statement returns a step with its parameters, for any shard.
 func (e *execution) statement(step *plan.Step, tables []*table, results formats) (txn.Statement, error) {
 	s := txn.Statement{Blind: step.Blind, Statement: shardwire.Statement{SQL: e.prefix + step.SQL, Effect: step.Effect, Turn: e.turn}}
+	if step.Effect != shardwire.Reads {
+		s.Locks = e.query.Locks
+	}
+	if step.Moves {
+		s.Options |= shardwire.Moves
+	}
 	e.job.rewritten = e.job.rewritten || !step.Verbatim || e.prefix != ""
 	var args []argument
 	if step.Verbatim {
@@ -218,6 +243,8 @@ func (e *execution) argument(arg plan.Arg, tables []*table) (argument, error) {
 		return argument{value: rows}, err
 	case plan.Setting:
 		return argument{value: []byte(env.Host.Setting(arg.View))}, nil
+	case plan.Candidates:
+		return argument{value: strconv.AppendInt(nil, e.candidates, 10)}, nil
 	case plan.BackendPID:
 		return argument{value: []byte(env.Host.BackendPID())}, nil
 	case plan.TransactionTime:

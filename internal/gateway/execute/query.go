@@ -19,7 +19,7 @@ func (r *Run) addQuery(j *job, p *plan.Plan, q *plan.Query, first bool) (added b
 		t, s := targets[0], j.statement
 		r.parts = append(r.parts, txn.Statement{Shard: t.shard, Blind: q.Whole.Blind, Statement: shardwire.Statement{
 			SQL: q.Whole.SQL, ParamTypes: typesOn(r.env.Catalog, t.shard, s.ParamTypes), Bind: s.Bind,
-			Effect: q.Whole.Effect, Keys: t.keysFor(q), Turn: r.turn(q.Turn),
+			Effect: q.Whole.Effect, Keys: t.keysFor(q), Turn: r.turn(q.Turn), Locks: q.Locks,
 		}})
 		return true, nil
 	}

@@ -34,6 +34,8 @@ type Run struct {
 	batch *txn.Run
 	parts []txn.Statement
 	flags shardwire.Flags
+	// later is for txn.Batch.Later.
+	later []txn.Statement
 	jobs  []job
 	// current is the index in jobs of the one being read.
 	current int
@@ -200,7 +202,7 @@ func (r *Run) commitsNext() bool { return r.commit && r.unsent == len(r.statemen
 
 // send sends r.parts as a batch with b's options.
 func (r *Run) send(b txn.Batch) (err error) {
-	b.Statements, b.Schema, b.Flags = r.parts, r.env.Catalog.Version, r.flags
+	b.Statements, b.Later, b.Schema, b.Flags = r.parts, r.later, r.env.Catalog.Version, r.flags
 	if r.env.Catalog.Deferrable {
 		b.Flags |= shardwire.Deferrable
 	}

@@ -75,7 +75,7 @@ func (s source) copyIn(c *pg.CopyStmt) (Statement, error) {
 	}
 	for i := range r.Columns {
 		if column := &r.Columns[i]; in.Format.Default != nil || !slices.Contains(in.Columns, column.Name) {
-			if _, err := a.explicitDefault(r, column); err != nil {
+			if err := a.copyDefault(in, r, column); err != nil {
 				return nil, err
 			}
 		}
@@ -89,6 +89,27 @@ func (s source) copyIn(c *pg.CopyStmt) (Statement, error) {
 	}
 	in.Relation, in.Effect = r.OID, a.effect
 	return in, nil
+}
+
+// copyDefault checks a default that COPY may use, and notes it if no shard can compute it alone.
+func (a *analysis) copyDefault(in *CopyIn, r *catalog.Relation, c *catalog.Column) error {
+	expr, err := a.explicitDefault(r, c)
+	if err != nil || !tree.Any(expr, func(n *pg.Node) bool { return n.GetParamRef() != nil }) {
+		return err
+	}
+	d := SuppliedDefault{Steady: a.traits(expr).movable()}
+	eachRow := r.Kind == catalog.Reference || r.Kind == catalog.Distributed && c == r.KeyColumn()
+	if !eachRow && (!d.Steady || slices.Contains(in.Columns, c.Name)) {
+		return sqlerr.Unsupported("Give the column its values in the input, without the DEFAULT option, or use INSERT.",
+			"COPY cannot give the default of %s the transaction's time", c.Name)
+	}
+	sql, err := tree.Print(tree.Node(tree.Query([]*pg.Node{tree.Target("", expr)})))
+	if in.Supplied == nil {
+		in.Supplied = map[string]SuppliedDefault{}
+	}
+	d.query = newTemplate(sql, a.arg)
+	in.Supplied[c.Name] = d
+	return err
 }
 
 func copyOption(c *pg.CopyStmt, name string) *pg.DefElem {

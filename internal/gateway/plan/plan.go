@@ -61,6 +61,8 @@ type Query struct {
 	NeedsLiterals bool
 	// AllKeys says that a declared function may run. Nothing holds it to the keys of the Route, so shards must be told all keys.
 	AllKeys bool
+	// Locks has the distributed tables in which the statement may search for rows to lock or change.
+	Locks shardwire.Tables
 	// Relations are the OIDs, on shard 0, of the tables and views used.
 	Relations []uint32
 
@@ -90,6 +92,15 @@ type CopyIn struct {
 	Columns []string
 	Effect  shardwire.Effect
 	Format  CopyFormat
+	// Supplied has, by column, the defaults that use what only the gateway knows, such as the transaction's time.
+	Supplied map[string]SuppliedDefault
+}
+
+// SuppliedDefault is a column's default with Args in it.
+type SuppliedDefault struct {
+	// Steady says that every row gets the same value.
+	Steady bool
+	query  template
 }
 
 // CopyFormat holds COPY's options, with PostgreSQL's defaults filled in.

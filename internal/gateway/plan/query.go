@@ -36,7 +36,13 @@ func (s source) analyze(node *pg.Node) (*analysis, error) {
 	if a.bound, err = a.bind(node); err != nil {
 		return nil, err
 	}
-	a.views = a.bound.Views
+	// A view that reads the clock must not run on a shard's own.
+	if a.views = a.bound.Views; a.views != nil && a.supply(node) {
+		a.rewritten = true
+		if a.bound, err = a.bind(node); err != nil {
+			return nil, err
+		}
+	}
 	for _, q := range a.bound.Queries {
 		if q.Select.GetLockingClause() != nil {
 			a.effect = max(a.effect, shardwire.Writes)
@@ -79,7 +85,7 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	}
 	q := &Query{Describe: s.sql, Command: command(node), Effect: a.effect, Modifies: a.modifies, Relations: a.relations()}
 	q.spread.source, q.NeedsLiterals = s, slices.ContainsFunc(a.bound.Tables, storesIntervalFields)
-	q.AllKeys = a.roams()
+	q.AllKeys, q.Locks = a.roams(), a.locks()
 	if a.foreign {
 		if q.Describe, err = a.describable(); err != nil {
 			return nil, err
@@ -101,6 +107,18 @@ func (a *analysis) roams() bool {
 	return a.traits(a.node).keyed != nil || slices.ContainsFunc(a.bound.Tables, func(t *scope.Source) bool {
 		return t.Relation != nil && (t.Relation.ReadsRoam || t.Relation.WritesRoam && t == t.Query.Target)
 	})
+}
+
+func (a *analysis) locks() (tables shardwire.Tables) {
+	if a.effect != shardwire.Reads && a.roams() {
+		return shardwire.AllTables
+	}
+	for _, t := range a.bound.Tables {
+		if t.Key() != nil && (t.Locked || t == t.Query.Target && t.Query.Write.GetInsertStmt() == nil) {
+			tables |= shardwire.Table(a.root(t.Relation).OID)
+		}
+	}
+	return tables
 }
 
 func storesIntervalFields(table *scope.Source) bool {

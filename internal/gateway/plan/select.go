@@ -91,7 +91,11 @@ func (b *builder) pushDown(p place, last bool) (fragment, error) {
 	final := tree.Query(nil)
 	final.LimitCount, final.LimitOffset, final.LimitOption = s.LimitCount, s.LimitOffset, s.LimitOption
 	limit, offset, counted := t.widenLimit()
-	if last && counted && !t.distinct && final.LimitOption != pg.LimitOption_LIMIT_OPTION_WITH_TIES {
+	locks := limit != nil && slices.ContainsFunc(p.bound.Tables, func(t *scope.Source) bool { return t.Locked })
+	if locks && counted && final.LimitOption != pg.LimitOption_LIMIT_OPTION_WITH_TIES && t.canClaim() {
+		return t.claim(f, final, &Claim{Limit: limit, Offset: offset})
+	}
+	if !locks && last && counted && !t.distinct && final.LimitOption != pg.LimitOption_LIMIT_OPTION_WITH_TIES {
 		if merged, err := t.merge(&f); merged || err != nil {
 			f.step.Limit, f.step.Offset = limit, offset
 			return f, err
@@ -101,7 +105,9 @@ func (b *builder) pushDown(p place, last bool) (fragment, error) {
 	if err != nil {
 		return f, err
 	}
-	t.finish(final, in)
+	if t.finish(final, in); locks {
+		final.WhereClause = noSurplus(final, in)
+	}
 	return fragment{node: tree.Node(final)}, nil
 }
 

@@ -32,6 +32,10 @@ type Step struct {
 	Copies bool
 	// Deal, if set, takes the place of Route.
 	Deal *Deal
+	// Moves says that the step deletes rows which a later one inserts on other shards.
+	Moves bool
+	// Claim, if set, is on a Program's first step, and says how to repeat the first three.
+	Claim *Claim
 
 	// The remaining fields are set only in a Program's last step.
 
@@ -42,6 +46,8 @@ type Step struct {
 	Hidden int
 	// Offset and Limit, if set, apply to the combined rows. They are integers, and NULL means none.
 	Offset, Limit *Value
+	// CountOnly says that the rows only stand for changed rows, and that the client gets just their number.
+	CountOnly bool
 	// CopyOut is set if SQL is a COPY TO STDOUT, whose header and trailer the client must get only once.
 	CopyOut *CopyFormat
 	// Encode is set if SQL is a SELECT whose rows the client must get as COPY data. Ask
@@ -107,6 +113,8 @@ const (
 	BackendPID
 	// Setting is the value, as text, of the setting that View names, which backends are not given.
 	Setting
+	// Candidates is how many rows a Claim looks at, as a bigint.
+	Candidates
 )
 
 // Arg is one parameter of a Step. All but FromClient are cast in the SQL, so their types can be left open.
@@ -126,6 +134,8 @@ type Deal struct {
 	Type shardkey.Type
 	// InPieces says that running the step on one share of the rows after another has the same effect.
 	InPieces bool
+	// AndRoute says that the step's Route names the shards to run on, which cover those of the rows.
+	AndRoute bool
 }
 
 // SortKey is a column to merge by. A hidden one is int2, int4, int8, float4, float8, numeric, bool, date, time,

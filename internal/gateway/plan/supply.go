@@ -40,11 +40,7 @@ func (a *analysis) supply(node *pg.Node) (found bool) {
 			return false
 		}
 		if function := n.GetRangeFunction(); function != nil {
-			// A cast cannot stand where FROM wants a function.
-			for _, item := range function.Functions {
-				call := item.GetList().Items[0].GetFuncCall()
-				found = a.supply(pg.MakeListNode(call.GetArgs())) || found
-			}
+			found = a.supplyFrom(function) || found
 			return false
 		}
 		replacement := a.supplied(n)
@@ -53,6 +49,21 @@ func (a *analysis) supply(node *pg.Node) (found bool) {
 		}
 		return replacement == nil
 	})
+	return found
+}
+
+// supplyFrom is supply for functions in FROM, where a cast cannot stand but COALESCE can.
+func (a *analysis) supplyFrom(function *pg.RangeFunction) (found bool) {
+	for _, item := range function.Functions {
+		call := item.GetList().Items[0]
+		name := tree.ColumnName(&pg.ResTarget{Val: call})
+		if len(function.Functions) > 1 || a.supplied(call) == nil {
+			found = a.supply(pg.MakeListNode(call.GetFuncCall().GetArgs())) || found
+			continue
+		}
+		found, call.Node = true, tree.Expr("COALESCE($1)", a.supplied(call)).Node
+		function.Alias = cmp.Or(function.Alias, &pg.Alias{Aliasname: name})
+	}
 	return found
 }
 

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"strconv"
+	"strings"
 
 	"github.com/sluicedb/sluice/internal/gateway/sqltext"
 )
@@ -24,6 +25,15 @@ func newTemplate(sql string, arg func(n int) Arg) template {
 	}
 	t.text = append(t.text, sql[copied:])
 	return t
+}
+
+// Expression returns the default as SQL, given each Arg as a literal.
+func (d SuppliedDefault) Expression(literal func(Arg) string) string {
+	sql := d.query.text[0]
+	for i, arg := range d.query.params {
+		sql += literal(arg) + d.query.text[i+1]
+	}
+	return strings.TrimPrefix(sql, "SELECT ")
 }
 
 func (t template) followedBy(next template) template {

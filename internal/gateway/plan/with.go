@@ -92,9 +92,9 @@ func (b *builder) mayChange(written, other *catalog.Relation, cascades bool) boo
 	})
 }
 
-func (b *builder) root(r *catalog.Relation) *catalog.Relation {
-	for b.catalog.RelationByOID(r.Parent) != nil {
-		r = b.catalog.RelationByOID(r.Parent)
+func (s source) root(r *catalog.Relation) *catalog.Relation {
+	for s.catalog.RelationByOID(r.Parent) != nil {
+		r = s.catalog.RelationByOID(r.Parent)
 	}
 	return r
 }

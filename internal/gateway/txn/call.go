@@ -195,7 +195,7 @@ func (c *call) noteEffects() {
 		}
 	}
 	s.hasXid, s.unsettled = s.hasXid || c.done.HasXid, s.unsettled || c.done.Unsettled
-	s.failed = c.done.Failure != shardwire.None
+	s.failed = c.done.Failure != shardwire.None || s.failed && len(c.request.Statements) == 0
 	if c.savepoints != nil && c.prefix == 0 {
 		s.savepoints = c.savepoints
 	}

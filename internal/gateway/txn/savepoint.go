@@ -79,6 +79,9 @@ func (t *Txn) RollbackTo(name string) error {
 }
 
 func (t *Txn) rewind(depth int) error {
+	if err := t.endSpan(); err != nil {
+		return err
+	}
 	var rewinds []*call
 	for _, s := range slices.Clone(t.streams) {
 		if !s.branch {

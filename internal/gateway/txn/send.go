@@ -42,6 +42,8 @@ type Batch struct {
 	Flags shardwire.Flags
 	// More says that the last SQL statement goes on in another Batch, with Joined.
 	More bool
+	// Later lists the Shard, Keys and Effect of each part that is not Blind in those further batches. Only READ COMMITTED needs it.
+	Later []Statement
 	// Pauses says that the results may stay open while other batches run, as a cursor's do.
 	Pauses bool
 	// BeforeSnapshot marks LOCK TABLE, which at REPEATABLE READ leaves the snapshot to a later batch.
@@ -105,8 +107,12 @@ func (r *Run) begin() error {
 		}
 	}
 	var missing []int
-	for i := range r.batch.Statements {
-		shard := r.batch.Statements[i].Shard
+	all := r.batch.Statements
+	if r.batch.Later != nil {
+		all = slices.Concat(all, r.batch.Later)
+	}
+	for i := range all {
+		shard := all[i].Shard
 		if shard < 0 || shard >= t.manager.config.Shards.Count() {
 			return sqlerr.New(sqlerr.CodeInternal, "there is no shard %d", shard)
 		}
@@ -174,6 +180,11 @@ func (r *Run) sendWave(w *wave) error {
 			return err
 		}
 	}
+	if t.spanning && w.mode == imported {
+		if err := t.openGates(r.calls, r.batch.Later); err != nil {
+			return err
+		}
+	}
 	if err := r.stamp(w, last); err != nil {
 		return err
 	}
@@ -192,7 +203,7 @@ func (r *Run) sendWave(w *wave) error {
 // COMMITTED go in a call apart, because an import would change a branch's level for good.
 func (r *Run) assign(w *wave, i int) {
 	s := &r.batch.Statements[i]
-	apart := w.mode == imported && !s.blind()
+	apart := w.mode == imported && !s.blind() && !r.txn.gatedOn(s.Shard)
 	at := slices.IndexFunc(r.calls, func(c *call) bool { return c.shard == s.Shard && c.apart == apart })
 	if at < 0 {
 		c := &call{run: r, shard: s.Shard, apart: apart, at: i, blind: true}

@@ -29,9 +29,7 @@ type wave struct {
 	mode     mode
 }
 
-var errNoStatementSnapshot = sqlerr.Unsupported(
-	"Run the transaction at REPEATABLE READ, or split the statement.",
-	"at READ COMMITTED, a statement that takes several steps across shards can neither write nor read shards that its transaction has written")
+var errNoStatementSnapshot = sqlerr.New(sqlerr.CodeInternal, "a step of a READ COMMITTED statement was not announced")
 
 // chooseLevel settles Autocommit: one shard's own snapshot where that is enough, else one for all.
 func (t *Txn) chooseLevel(b *Batch) {
@@ -89,8 +87,12 @@ func (r *Run) chooseSnapshot(w *wave) error {
 	if t.options.Level != ReadCommitted {
 		return nil
 	}
-	if !parts[0].Joined {
+	// A description may be asked for between two steps.
+	if !parts[0].Joined && slices.ContainsFunc(parts, func(s Statement) bool { return !s.describes() }) {
 		t.snapshot, t.readNatively = timestamp.Timestamp{}, false
+		if err := t.endSpan(); err != nil {
+			return err
+		}
 	}
 	if r.standsAlone(w.from) {
 		return nil
@@ -100,15 +102,17 @@ func (r *Run) chooseSnapshot(w *wave) error {
 	for i := range parts {
 		if s := &parts[i]; !s.blind() {
 			seeing = append(seeing, s.Shard)
-			branch := t.branchOn(s.Shard)
-			importable = importable && s.Effect == shardwire.Reads && (branch == nil || !branch.holds && branch.idle())
+			importable = importable && t.imports(s)
 		}
 	}
 	first, goesOn := t.snapshot.IsZero() && !t.readNatively, w.to == len(r.results) && r.batch.More
 	slices.Sort(seeing)
 	switch n := len(seeing); {
 	case n == 0:
-	case importable && (n > 1 || goesOn || !first):
+	case first && len(r.batch.Later) > 0:
+		w.mode = imported
+		return r.beginSpan(parts)
+	case t.spanning, importable && (n > 1 || goesOn || !first):
 		w.mode = imported
 	case !first || len(slices.Compact(seeing)) < n:
 		return errNoStatementSnapshot
@@ -162,25 +166,7 @@ func (r *Run) stamp(w *wave, last bool) (err error) {
 // that covers every commit that any of them has shown.
 func (r *Run) hold() error {
 	t := r.txn
-	if err := t.sendSavepoints(r.calls); err != nil {
-		return err
-	}
-	ticket := t.manager.config.Oracle.Ask()
-	holds := make([]*call, len(r.calls))
-	for i, c := range r.calls {
-		keys := make([]shardwire.Statement, len(c.request.Statements))
-		for j, s := range c.request.Statements {
-			keys[j] = shardwire.Statement{Keys: s.Keys, Effect: s.Effect}
-		}
-		holds[i] = c.stream.ask(shardwire.Request{Flags: c.request.Flags | shardwire.Hold, Statements: keys})
-	}
-	if err := completeAll(holds); err != nil {
-		return err
-	}
-	at, err := t.awaitTick(ticket)
-	for _, h := range holds {
-		at = timestamp.Max(at, h.done.Clock)
-	}
+	at, err := t.holdCommits(r.calls)
 	for _, c := range r.calls {
 		c.request.Snapshot = at
 	}
@@ -189,4 +175,27 @@ func (r *Run) hold() error {
 		t.pinned.Store(at.Tick)
 	}
 	return err
+}
+
+func (t *Txn) holdCommits(calls []*call) (at timestamp.Timestamp, err error) {
+	if err := t.sendSavepoints(calls); err != nil {
+		return at, err
+	}
+	ticket := t.manager.config.Oracle.Ask()
+	holds := make([]*call, len(calls))
+	for i, c := range calls {
+		keys := make([]shardwire.Statement, len(c.request.Statements))
+		for j, s := range c.request.Statements {
+			keys[j] = shardwire.Statement{Keys: s.Keys, Effect: s.Effect}
+		}
+		holds[i] = c.stream.ask(shardwire.Request{Flags: c.request.Flags | shardwire.Hold, Statements: keys})
+	}
+	if err := completeAll(holds); err != nil {
+		return at, err
+	}
+	at, err = t.awaitTick(ticket)
+	for _, h := range holds {
+		at = timestamp.Max(at, h.done.Clock)
+	}
+	return at, err
 }

@@ -32,6 +32,8 @@ type stream struct {
 	begun, holds      bool
 	hasXid, unsettled bool
 	failed            bool
+	// heldAt is the snapshot for which the shard holds commits back between Requests, or zero.
+	heldAt timestamp.Timestamp
 	// savepoints are the serials of those set on the backend, outermost first.
 	savepoints []uint64
 
@@ -129,6 +131,9 @@ func (s *stream) send(c *call) {
 	r.Clock = timestamp.Max(r.Clock, t.manager.config.Shards.Clock())
 	if r.Flags |= t.flags; t.options.ReadOnly && (len(r.Statements) > 0 || r.Then == shardwire.Keep) {
 		r.Flags |= shardwire.ReadOnly
+	}
+	if !s.heldAt.IsZero() {
+		r.Snapshot = s.heldAt
 	}
 	if t.postponed != notPostponed {
 		t.markPostponed(r)

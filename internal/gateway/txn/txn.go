@@ -104,6 +104,8 @@ type attempt struct {
 	floating *call
 	// readNatively says that the current statement has used a snapshot that no later batch can share.
 	readNatively bool
+	// spanning says that the current statement is a span.
+	spanning bool
 	// commitTick was asked for after the client's COMMIT arrived.
 	commitTick timestamp.Timestamp
 	// carried is the call that took the commit along with its statements.

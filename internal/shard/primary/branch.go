@@ -37,6 +37,7 @@ type branch struct {
 	entered   time.Time
 	followers []*branch // waiting for entry to change
 	asking    bool      // a question to the home is under way
+	overtaken bool      // a commit may have moved rows from under the running request
 	pid       int
 	quickness *int // of the statement, while in a lane
 
@@ -45,6 +46,8 @@ type branch struct {
 	pool          *pool.Pool
 	backend       *pool.Backend
 	holding       bool // the last request said Hold
+	spanning      bool // it is under a Lasting hold
+	moved         moves
 	queued        bool // it has had to wait for a turn
 	imported      bool
 	importing     bool

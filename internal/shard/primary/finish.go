@@ -95,6 +95,7 @@ func (b *branch) awaitRelease() bool {
 	for b.t.ctx.Err() == nil && !b.t.ledger.Release(b.entry) {
 		b.pause()
 	}
+	b.overtakeRunning()
 	return b.t.ctx.Err() == nil
 }
 

@@ -15,6 +15,8 @@ type hold struct {
 	state holdState
 	gate  *commit.Gate
 	since time.Time
+	// lasting keeps the gate closed from one request to the next.
+	lasting bool
 }
 
 type holdState byte
@@ -34,7 +36,25 @@ func (b *branch) closeGate(r *shardwire.Request) {
 	b.t.mu.Lock()
 	defer b.t.mu.Unlock()
 	b.openGate()
-	b.hold, b.holding = hold{holding, b.t.ledger.Hold(keysOf(r)), time.Now()}, true
+	lasting := r.Flags&shardwire.Lasting != 0
+	b.hold, b.holding, b.spanning = hold{holding, b.t.ledger.Hold(keysOf(r)), time.Now(), lasting}, !lasting, lasting
+}
+
+// continueHold begins a request under a lasting hold.
+func (b *branch) continueHold(r *shardwire.Request) {
+	b.t.mu.Lock()
+	defer b.t.mu.Unlock()
+	ends := r.Flags&shardwire.EndsHold != 0
+	b.spanning, b.hold.lasting = !ends, !ends
+	switch {
+	case len(r.Statements) > 0:
+		b.holding = ends
+	case ends:
+		b.openGate()
+	case b.hold.gate != nil:
+		b.t.ledger.Admit(b.hold.gate, r.Snapshot)
+		b.t.wakeDecided()
+	}
 }
 
 // dropHold follows the request for which commits were held, however that went.
@@ -66,7 +86,9 @@ func (b *branch) awaitHeld(r *shardwire.Request, keys shardwire.Keys) *failure {
 // endHold is for when the statement has surely taken its snapshot. It fails if that may have been too late.
 func (b *branch) endHold() *failure {
 	lapsed := b.hold.state == holdLapsed
-	b.openGate()
+	if !b.hold.lasting {
+		b.openGate()
+	}
 	if lapsed {
 		return fail(shardwire.Conflict, "the statement could not take one snapshot on all its shards in time")
 	}

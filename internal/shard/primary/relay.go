@@ -2,6 +2,7 @@ package primary
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"sync"
@@ -46,6 +47,7 @@ func (b *branch) relay(r *shardwire.Request, p *pipeline, head []byte) *failure 
 	x := relay{branch: b, pipeline: p, r: r, checked: -1, produced: -1}
 	t.mu.Lock()
 	b.executing, b.pid = b.backend, b.backend.PID()
+	b.watchMoves()
 	if p.copying >= 0 {
 		x.pumped, b.waits.pump = make(chan struct{}), make(bell, 1)
 		b.openGate()
@@ -68,7 +70,7 @@ func (b *branch) relay(r *shardwire.Request, p *pipeline, head []byte) *failure 
 	t.mu.Lock()
 	b.executing, b.waits.blockers = nil, nil
 	b.endImport()
-	if f := b.endHold(); f != nil {
+	if f := cmp.Or(b.endHold(), b.checkMoves()); f != nil {
 		x.failure, b.rows = f, b.rows[:0]
 	}
 	if x.failure != nil && x.failure.kind == shardwire.Failed || len(r.Statements) > 0 && r.Statements[0].Options&shardwire.Rewinds != 0 {
@@ -162,6 +164,9 @@ func (x *relay) status(s *shardwire.Statement, m pgwire.Message) {
 }
 
 func (x *relay) completed(s *shardwire.Statement, tag pgwire.Message) {
+	if s.Options&shardwire.Moves != 0 && !bytes.HasSuffix(tag, []byte(" 0\x00")) {
+		x.moved.add(s)
+	}
 	if s.Turn != 0 && bytes.HasSuffix(tag, []byte(" 0\x00")) && slices.Contains(x.taken, s.Turn) {
 		x.t.mu.Lock()
 		x.returnTurn(s.Turn)
@@ -249,6 +254,7 @@ func (x *relay) flush() {
 	if f == nil && x.held >= 0 && x.rest == nil && x.produced >= x.held {
 		f = x.endHold()
 	}
+	f = cmp.Or(f, x.checkMoves())
 	for f == nil && x.credit <= 0 {
 		if f = x.stopped(); f == nil {
 			x.pause()

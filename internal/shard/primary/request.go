@@ -25,6 +25,14 @@ func (b *branch) handle(r *shardwire.Request) *failure {
 		b.closeGate(r)
 		return nil
 	}
+	if b.spanning {
+		if b.continueHold(r); len(r.Statements) == 0 && r.Then == shardwire.Keep {
+			return nil
+		}
+		if r.Then != shardwire.Keep && !b.holding {
+			b.dropHold() // it would hold back the branch's own commit
+		}
+	}
 	b.changesSchema = b.changesSchema || r.Flags&shardwire.ChangesSchema != 0
 	taken, f := b.admit(r)
 	if b.holding {

@@ -1,0 +1,106 @@
+package execute
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/copyin"
+	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/shardkey"
+)
+
+// These are the values that PostgreSQL must compute before a COPY's rows can go to their shards.
+
+// Keys implements copyin.Target.
+func (c *copyIn) Keys(fields [][]byte) (computed []copyin.Computed, err error) {
+	defer c.run.release(c.run.gathered)
+	format, key := &c.plan.Format, c.relation.KeyColumn().Base
+	err = c.evaluateKeys(key, fields, format.Binary, cmp.Or(format.Encoding, "UTF8"), func(hash uint64, spelling []byte) {
+		result := copyin.Computed{Hash: hash}
+		// Another shard would read "now" or "today" at another time.
+		if isTime(key) && !format.Binary && spelling != nil {
+			result.Values = [][]byte{bytes.Clone(spelling)}
+		}
+		computed = append(computed, result)
+	})
+	return computed, err
+}
+
+func isTime(t shardkey.Type) bool {
+	return t.Family() == shardkey.LocalTime || t.Family() == shardkey.Instant
+}
+
+// Defaults implements copyin.Target.
+func (c *copyIn) Defaults(rows int) ([]copyin.Computed, error) {
+	hash := "0"
+	if !c.copies {
+		if hash = "sluice.key_hash(c0)"; c.defaulted[0].Base.Enum {
+			hash = "sluice.key_hash(c0::pg_catalog.text)"
+		}
+	}
+	return c.evaluate(c.defaulted, hash, rows)
+}
+
+// fixDefaults evaluates, once for all rows, the defaults that depend on the transaction's time.
+func (c *copyIn) fixDefaults(config *copyin.Config) error {
+	var columns []*catalog.Column
+	for i := range c.relation.Columns {
+		column := &c.relation.Columns[i]
+		if _, supplied := c.plan.Supplied[column.Name]; supplied && !slices.Contains(c.defaulted, column) {
+			columns, config.Fixed = append(columns, column), append(config.Fixed, column.Name)
+		}
+	}
+	if columns == nil {
+		return nil
+	}
+	computed, err := c.evaluate(columns, "0", 1)
+	if err == nil {
+		config.FixedValues = computed[0].Values
+	}
+	return err
+}
+
+func (c *copyIn) defaultOf(column *catalog.Column) string {
+	supplied, ok := c.plan.Supplied[column.Name]
+	if !ok {
+		return cmp.Or(column.Default, "NULL")
+	}
+	return supplied.Expression(func(arg plan.Arg) string {
+		a, _ := c.argument(arg, nil) // only a view can fail, and a default holds no query
+		return catalog.Literal(string(a.value))
+	})
+}
+
+// evaluate computes the columns' defaults for so many rows, and an expression over them for each row's hash.
+func (c *copyIn) evaluate(columns []*catalog.Column, hash string, rows int) (computed []copyin.Computed, err error) {
+	defer c.run.release(c.run.gathered)
+	isBinary := c.plan.Format.Binary
+	results := appendFormat(nil, false)
+	var inner, outer []string
+	for i, column := range columns {
+		name := "c" + strconv.Itoa(i)
+		inner = append(inner, fmt.Sprintf("(%s)::%s AS %s", c.defaultOf(column), column.TypeName, name))
+		if isTime(column.Base) && !isBinary {
+			// Under some DateStyles a time zone's abbreviation reads back as another zone.
+			name = "pg_catalog.to_json(" + name + ") #>> '{}'"
+		}
+		outer, results = append(outer, name), appendFormat(results, isBinary)
+	}
+	// With an xid, shard 0 takes part in the commit, so a failover cannot hand out a sequence's values again.
+	sql := fmt.Sprintf("SELECT %s, %s FROM (SELECT %s FROM pg_catalog.generate_series(1, $1::pg_catalog.int4) OFFSET 0) defaults"+
+		" WHERE (SELECT pg_catalog.pg_current_xact_id() IS NOT NULL)",
+		hash, strings.Join(outer, ", "), strings.Join(inner, ", "))
+	err = c.ask(sql, []argument{{value: strconv.AppendInt(nil, int64(rows), 10)}}, results, c.plan.Effect, func(row [][]byte) {
+		result := copyin.Computed{Hash: parseHash(row[0])}
+		for _, value := range row[1:] {
+			result.Values = append(result.Values, bytes.Clone(value))
+		}
+		computed = append(computed, result)
+	})
+	return computed, err
+}

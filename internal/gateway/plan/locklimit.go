@@ -1,0 +1,101 @@
+package plan
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+)
+
+// Claim locks the rows of a query with LIMIT, and no others. It takes three steps:
+//
+//  1. Each shard lists its first Candidates rows, without locks.
+//  2. One backend puts those in order. A row's columns are a name for its version, its ctid and its key.
+//  3. Some of them, dealt to their shards, are locked and returned if they still qualify.
+//
+// The third is repeated on further rows until there are enough, and the first two when those run out.
+type Claim struct {
+	Limit, Offset *Value
+	// Skips says that locked rows are skipped.
+	Skips bool
+}
+
+// canClaim reports whether the query stands for rows of one table, which can be looked at twice.
+func (t *tail) canClaim() bool {
+	q := t.bound.Root
+	return len(t.steps) == 0 && len(t.bound.Queries) == 1 && len(q.Sources) == 1 && q.Sources[0].Key() != nil && !q.Open &&
+		q.Sources[0].Node.GetRangeTableSample() == nil && t.traits(q.Select.WhereClause).movable() &&
+		!slices.ContainsFunc(q.Select.SortClause, func(n *pg.Node) bool {
+			expr := q.Expr(n.GetSortBy().Node)
+			return expr == nil || t.traits(expr).writes
+		})
+}
+
+func (t *tail) claim(f fragment, final *pg.SelectStmt, claim *Claim) (fragment, error) {
+	s, table := t.bound.Root.Select, t.bound.Root.Sources[0]
+	column := func(name string) *pg.Node { return tree.Ref(table.Name, name) }
+	version := tree.Expr("pg_catalog.concat($1, $2, $3)", column("tableoid"), column("ctid"), column("xmin"))
+	candidates, err := t.listCandidates(f.step.Route, version, column("ctid"), column(table.NameOf(table.Key())))
+	if err != nil {
+		return f, err
+	}
+	for i, own := range []*pg.Node{version, column("ctid")} {
+		among := tree.Expr("$1 = ANY (ARRAY(SELECT))", own)
+		among.GetAExpr().Rexpr.GetSubLink().Subselect = tree.Node(tree.Query([]*pg.Node{tree.Target("", candidates.ref(i))}, candidates.table()))
+		s.WhereClause = tree.And(s.WhereClause, among)
+	}
+	s.LimitCount, s.LimitOption = nil, pg.LimitOption_LIMIT_OPTION_DEFAULT
+	f.step.Deal = &Deal{Step: candidates.step, Column: 2, Type: table.Key().Type}
+	in, err := t.receive(t.newName(), f)
+	if err != nil {
+		return f, err
+	}
+	claim.Skips = slices.ContainsFunc(s.LockingClause, func(n *pg.Node) bool { return n.GetLockingClause().WaitPolicy == pg.LockWaitPolicy_LockWaitSkip })
+	t.steps[0].Claim = claim
+	t.finish(final, in)
+	return fragment{node: tree.Node(final)}, nil
+}
+
+// listCandidates makes a Claim's first two steps.
+func (t *tail) listCandidates(route Route, columns ...*pg.Node) (input, error) {
+	q := t.bound.Root
+	limited := func(s *pg.SelectStmt) *pg.Node {
+		s.LimitCount, s.LimitOption = tree.Expr("$1::int8", t.param(Arg{Source: Candidates})), pg.LimitOption_LIMIT_OPTION_COUNT
+		return tree.Node(s)
+	}
+	list := tree.Query(nil, q.Select.FromClause...)
+	list.WhereClause = q.Select.WhereClause
+	for _, c := range columns {
+		list.TargetList = append(list.TargetList, tree.Target("", c))
+	}
+	for _, item := range q.Select.SortClause {
+		list.TargetList = append(list.TargetList, tree.Target("", q.Expr(item.GetSortBy().Node)))
+		by := tree.Clone(item)
+		by.GetSortBy().Node = tree.Int(len(list.TargetList))
+		list.SortClause = append(list.SortClause, by)
+	}
+	listed, err := t.receive(t.newName(), fragment{node: limited(list), scattered: true, step: Step{Route: route}})
+	if err != nil {
+		return listed, err
+	}
+	merged := listed.query(len(columns))
+	for i, item := range list.SortClause {
+		by := tree.Clone(item)
+		by.GetSortBy().Node = listed.ref(len(columns) + i)
+		merged.SortClause = append(merged.SortClause, by)
+	}
+	return t.receive(t.newName(), fragment{node: limited(merged)})
+}
+
+// noSurplus is a condition that fails the statement if the shards have locked more rows than its LIMIT takes.
+func noSurplus(final *pg.SelectStmt, in input) *pg.Node {
+	wanted := tree.Expr("$1::int8::numeric", final.LimitCount)
+	if final.LimitOffset != nil {
+		wanted = tree.Expr("$1 + COALESCE($2::int8, 0)", wanted, final.LimitOffset)
+	}
+	check := tree.Expr(`(SELECT CASE WHEN count(*) > $1 THEN sluice.refuse('this query would lock more rows than its LIMIT, on several shards',
+		'Lock the rows of one table, with no join or subquery, or name a shard key.')::text END IS NULL)`, wanted)
+	check.GetSubLink().Subselect.GetSelectStmt().FromClause = []*pg.Node{in.table()}
+	return check
+}

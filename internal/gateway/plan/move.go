@@ -1,0 +1,93 @@
+package plan
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
+	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// moveRows does an UPDATE of the shard key as a DELETE and an INSERT, if nothing can tell the difference.
+func (b *builder) moveRows(bound *scope.Statement) (fragment, error) {
+	q, r := bound.Root, bound.Root.Target.Relation
+	original := tree.Clone(q.Write)
+	c := changeOf(q.Write)
+	returning, ok := targetReturning(bound, c.returning)
+	observed := slices.ContainsFunc(b.catalog.Relations(), func(other *catalog.Relation) bool {
+		return b.root(other) == b.root(r) && (len(other.Triggers) > 0 || other.RowSecurity || other.Rules) ||
+			slices.ContainsFunc(other.ForeignKeys, func(k catalog.ForeignKey) bool {
+				parent := b.catalog.RelationByOID(k.Parent)
+				return parent != nil && b.root(parent) == b.root(r)
+			})
+	})
+	if !ok || observed || b.hasHeirs(r) {
+		return fragment{}, sqlerr.Unsupported("Insert the new row and delete the old one, in one transaction.",
+			"cannot move rows of %s to another shard: it has triggers, policies or foreign keys that refer to it, or RETURNING uses other tables", r.Name)
+	}
+	if err := r.CheckWrite(catalog.Insert|catalog.Delete, nil); err != nil {
+		return fragment{}, err
+	}
+	assigned, values, err := b.newValues(q)
+	if err != nil {
+		return fragment{}, err
+	}
+	remove := &pg.DeleteStmt{Relation: c.table, UsingClause: c.from, WhereClause: c.where, WithClause: c.with}
+	var columns []*catalog.Column
+	var key *pg.Node
+	for i := range r.Columns {
+		column, value := &r.Columns[i], tree.Ref(q.Target.Name, r.Columns[i].Name)
+		if n := slices.Index(assigned, column); n >= 0 {
+			value = values[n]
+		}
+		if i == r.Key {
+			key = value
+		}
+		if !column.Generated {
+			columns, remove.ReturningList = append(columns, column), append(remove.ReturningList, tree.Target("", value))
+		}
+	}
+	if !b.traits(key).movable() {
+		return fragment{}, sqlerr.Unsupported("Get the new key with a SELECT first.", "a new shard key cannot come from a volatile function")
+	}
+	remove.ReturningList = append(remove.ReturningList, storedKey(r, tree.Clone(key)))
+	// ORMs set every column, so the key that they give is nearly always the row's own.
+	given, keeps := b.value(b.assignedKeys(bound, q)[0])
+	if keeps = keeps && len(bound.Queries) == 1 && len(q.Sources) == 1 && b.traits(original).movable(); keeps {
+		old, stored := tree.Ref(q.Target.Name, r.KeyColumn().Name), storedKey(r, tree.Clone(key)).GetResTarget().Val
+		remove.WhereClause = tree.And(remove.WhereClause, tree.Expr("$1 IS DISTINCT FROM $2", old, stored))
+		update := original.GetUpdateStmt()
+		update.WhereClause = tree.And(update.WhereClause, tree.Expr("$1 = $2", old, stored))
+	}
+	in, err := b.gather(&pg.Node{Node: &pg.Node_DeleteStmt{DeleteStmt: remove}})
+	if err != nil {
+		return fragment{}, err
+	}
+	b.steps[in.step].Moves = true
+	table := tree.Clone(c.table)
+	table.Inh = true
+	insert := &pg.InsertStmt{Relation: table, ReturningList: returning, Override: pg.OverridingKind_OVERRIDING_SYSTEM_VALUE}
+	f, err := b.insertInput(r, insert, columns, in)
+	if err != nil || !keeps {
+		return f, err
+	}
+	return updateAndInsert(original, f.node, Key{Value: given, Column: r.KeyColumn().Base}, f.step.Deal), nil
+}
+
+// updateAndInsert finishes a move to one given key: the rows that have it already are updated where they are.
+func updateAndInsert(update, insert *pg.Node, key Key, deal *Deal) fragment {
+	s := tree.Select("WITH sluice_kept AS (SELECT), sluice_moved AS (SELECT) SELECT * FROM sluice_kept UNION ALL SELECT * FROM sluice_moved")
+	step := Step{Route: Route{Keys: []Key{key}}, CountOnly: update.GetUpdateStmt().ReturningList == nil}
+	if step.CountOnly {
+		row := []*pg.Node{tree.Target("", tree.Int(1))}
+		update.GetUpdateStmt().ReturningList, insert.GetInsertStmt().ReturningList = row, row
+	}
+	for i, write := range []*pg.Node{update, insert} {
+		s.WithClause.Ctes[i].GetCommonTableExpr().Ctequery = write
+	}
+	step.Deal, deal.InPieces, deal.AndRoute = deal, false, true
+	return fragment{node: tree.Node(s), scattered: true, step: step}
+}

@@ -1,0 +1,68 @@
+-- Statements of several steps at READ COMMITTED, row locks under LIMIT, moved rows, and the clock.
+CREATE TABLE t (k int, id int, v int, name text COLLATE "POSIX", PRIMARY KEY (k, id))
+CREATE TABLE u (k int, w int)
+CREATE TABLE r (id int PRIMARY KEY, n int)
+sluice: SELECT create_distributed_table('t', 'k')
+sluice: SELECT create_distributed_table('u', 'k')
+sluice: SELECT create_reference_table('r')
+INSERT INTO t SELECT g % 20, g, g * 7 % 101, 'n' || g FROM generate_series(1, 100) g
+INSERT INTO u SELECT g, g * 3 FROM generate_series(1, 30) g
+INSERT INTO r VALUES (1, 0), (2, 0)
+
+BEGIN ISOLATION LEVEL READ COMMITTED
+UPDATE t SET v = v + 1 WHERE v < (SELECT avg(w) FROM u)
+SELECT count(*), sum(v) FROM t WHERE v > (SELECT avg(v) FROM t)
+DELETE FROM u WHERE w IN (SELECT v FROM t WHERE id < 30) RETURNING *
+SELECT t.id, u.k FROM t JOIN u ON u.w = t.v
+UPDATE r SET n = (SELECT max(v) FROM t) + (SELECT count(*) FROM u)
+INSERT INTO u SELECT v, id FROM t WHERE v > (SELECT max(w) FROM u)
+SAVEPOINT s
+error: UPDATE t SET v = 1 / (v - v) WHERE v < (SELECT avg(w) FROM u)
+ROLLBACK TO s
+error: UPDATE t SET v = 1 WHERE v < (SELECT sum(1 / (w - w)) FROM u)
+ROLLBACK TO s
+UPDATE t SET v = v + (SELECT min(w) FROM u) WHERE k = 3 RETURNING *
+sluice: EXPLAIN UPDATE t SET v = v WHERE v < (SELECT avg(w) FROM u)
+sluice: EXPLAIN ANALYZE UPDATE t SET v = v WHERE v < (SELECT avg(w) FROM u)
+SET LOCAL datestyle = 'German'
+SELECT count(*) FROM t WHERE v > (SELECT avg(v) FROM t) AND id > (SELECT min(w) FROM u)
+UPDATE t SET k = 7, v = 0 WHERE id IN (7, 8, 9, 27) RETURNING k, id, v
+UPDATE t SET v = 5 WHERE id IN (SELECT id FROM t WHERE v > 50 ORDER BY id LIMIT 3 FOR UPDATE SKIP LOCKED) RETURNING id
+SELECT * FROM t WHERE v > 20 ORDER BY v DESC, id LIMIT 4 OFFSET 2 FOR UPDATE
+COMMIT
+SELECT * FROM t
+SELECT * FROM u
+SELECT * FROM r
+
+UPDATE t SET k = $1, v = $2 WHERE id = $3 with 10|1|10
+UPDATE t SET k = $1, v = $2 WHERE id = $3 with 11|2|10
+UPDATE t SET k = 3 WHERE id < 0
+UPDATE t AS x SET k = '4', v = x.k WHERE id BETWEEN 40 AND 49 RETURNING *
+error: UPDATE t SET k = 4, id = 44 WHERE id = 50
+WITH m AS (UPDATE t SET k = 5 WHERE id BETWEEN 60 AND 66 RETURNING id) SELECT sum(id) FROM m
+UPDATE t SET k = k + 1 WHERE id > 90
+SELECT * FROM t
+SELECT * FROM t WHERE k = 4
+
+SELECT id FROM t ORDER BY name DESC LIMIT 5 FOR UPDATE
+SELECT v + 1 AS x, id FROM t z WHERE id > $1 ORDER BY x, 2 LIMIT $2 FOR SHARE with 10|3
+SELECT count(*) FROM (SELECT id FROM t LIMIT 7 FOR NO KEY UPDATE NOWAIT) s
+SELECT count(*) FROM (SELECT FROM t ORDER BY random() LIMIT 7 FOR UPDATE SKIP LOCKED) s
+SELECT id FROM t ORDER BY id LIMIT 0 FOR UPDATE
+SELECT id FROM t ORDER BY id LIMIT NULL FOR UPDATE
+SELECT id FROM t ORDER BY id LIMIT 1000 FOR UPDATE
+SELECT id FROM t WHERE id < 0 LIMIT 1 FOR UPDATE
+sluice: EXPLAIN SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE
+sluice: EXPLAIN ANALYZE SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE
+SELECT t.id, r.n FROM t JOIN r ON r.id = t.id LIMIT 21 FOR UPDATE OF t
+refused: SELECT t.id FROM t JOIN u USING (k) ORDER BY t.id LIMIT 1 FOR UPDATE
+
+CREATE VIEW stamped AS SELECT k, now() AS a, CURRENT_TIMESTAMP AS b, LOCALTIMESTAMP(3) AS c FROM t
+CREATE VIEW above AS SELECT * FROM stamped WHERE a <= now()
+CREATE VIEW clock AS SELECT * FROM now()
+BEGIN
+SELECT count(*), bool_and(a = now() AND b = now() AND c = LOCALTIMESTAMP(3)) FROM above
+SELECT a = now() FROM stamped WHERE k = 3
+SELECT now = CURRENT_TIMESTAMP FROM clock
+SELECT x = now() FROM now() x
+COMMIT
