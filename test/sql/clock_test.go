@@ -26,6 +26,6 @@ func TestCopyDefaultsHaveTransactionTime(t *testing.T) {
 			t.Fatal(err)
 		}
 		c.want("[[55]]", "SELECT sum(k) FROM "+name+" WHERE a = now() AND b = LOCALTIME AND c = now()::text")
-		c.want("COMMIT", "COMMIT")
+		c.want("DROP TABLE", "COMMIT; DROP TABLE "+name)
 	}
 }

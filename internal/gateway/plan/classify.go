@@ -24,6 +24,9 @@ func New(cat *catalog.Catalog, path catalog.Path, sql string) (_ *Plan, err erro
 	if q := s.bulkInsert(); q != nil {
 		return &Plan{SQL: sql, Params: s.params, Statement: q}, nil
 	}
+	if q := s.longListQuery(); q != nil {
+		return &Plan{SQL: sql, Params: s.params, Statement: q}, nil
+	}
 	statements, err := sqltext.Parse(sql)
 	if err != nil {
 		return nil, err
@@ -60,6 +63,8 @@ type source struct {
 	path    catalog.Path
 	sql     string
 	params  int
+	// abridged, if it has lists, is what gets parsed. Their parameters then count among params.
+	abridged abridgement
 }
 
 func (s source) classify(node *pg.Node) (Statement, error) {

@@ -218,6 +218,9 @@ func (c *cut) splitAverage(n *pg.Node) {
 	})
 }
 
+// unsortable are the types that PostgreSQL can group by hashing alone.
+var unsortable = []uint32{pgtype.XIDOID, pgtype.CIDOID, pgtype.ACLItemOID, pgtype.XIDArrayOID, pgtype.CIDArrayOID, pgtype.ACLItemArrayOID}
+
 func (c *cut) finish() (fragment, error) {
 	if c.unfit {
 		return fragment{}, errUnfit
@@ -245,6 +248,10 @@ func (c *cut) finish() (fragment, error) {
 	in, err := c.receive(c.in.name, f)
 	if err != nil {
 		return f, err
+	}
+	// The shards group by all keys at once, which takes a sort if one cannot be hashed.
+	if len(c.keys) > 1 && slices.ContainsFunc(in.columns, func(column Column) bool { return slices.Contains(unsortable, c.baseType(column.Type)) }) {
+		return f, errUnfit
 	}
 	final.FromClause, final.GroupClause = []*pg.Node{in.table()}, append(final.GroupClause, c.dependents...)
 	return c.plan(tree.Node(final), false)

@@ -195,7 +195,8 @@ func (a *analysis) describable() (string, error) {
 	if err := a.restoreViews(node); err != nil {
 		return "", err
 	}
-	return tree.Print(node)
+	sql, err := tree.Print(node)
+	return a.unabridge(sql), err
 }
 
 // print turns a tree into a step with its own parameters.
@@ -209,7 +210,7 @@ func (a *analysis) print(node *pg.Node) (*Step, error) {
 		return nil, err
 	}
 	var b statementBuilder
-	b.add(newTemplate(sql, a.arg))
+	b.add(newTemplate(a.unabridge(sql), a.arg))
 	return &Step{SQL: string(b.sql), Args: b.args}, nil
 }
 

@@ -42,7 +42,7 @@ func (r *router) finish() Route {
 	if r.All {
 		return Route{All: true}
 	}
-	seen := map[Key]bool{}
+	seen := make(map[Key]bool, len(r.Keys))
 	r.Keys = slices.DeleteFunc(r.Keys, func(k Key) bool {
 		repeated := seen[k]
 		seen[k] = true
@@ -88,7 +88,13 @@ func (r *router) addColumn(c *scope.Column) {
 	r.All = r.All || !ok
 	for _, pin := range pins {
 		v, _ := r.value(pin.Expr)
-		r.Keys = append(r.Keys, Key{v, pin.Array, pin.Type})
+		values := []Value{v}
+		if list := r.listOf(v.Param); list != nil {
+			values = list.values
+		}
+		for _, v := range values {
+			r.Keys = append(r.Keys, Key{v, pin.Array, pin.Type})
+		}
 	}
 }
 
@@ -172,8 +178,9 @@ func (a *analysis) knownColumns(table *scope.Source) map[string]Key {
 	}
 	for c, pins := range a.pins(a.bound) {
 		if c.Source == table && len(pins) == 1 && !pins[0].Array {
-			v, _ := a.value(pins[0].Expr)
-			known[c.Definition.Name] = Key{Value: v, Column: pins[0].Type}
+			if v, _ := a.value(pins[0].Expr); a.listOf(v.Param) == nil {
+				known[c.Definition.Name] = Key{Value: v, Column: pins[0].Type}
+			}
 		}
 	}
 	return known

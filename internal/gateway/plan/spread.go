@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -81,7 +82,7 @@ type fragment struct {
 }
 
 func (b *builder) build(s source) error {
-	statements, err := sqltext.Parse(s.sql)
+	statements, err := sqltext.Parse(cmp.Or(s.abridged.sql, s.sql))
 	if err != nil {
 		return err
 	}
@@ -116,7 +117,7 @@ func (b *builder) build(s source) error {
 // asWritten returns the client's own text, which saves printing a statement that needs no change.
 func (b *builder) asWritten() *Step {
 	step := &Step{SQL: b.sql}
-	for i := range b.params {
+	for i := range b.clientParams() {
 		step.Args = append(step.Args, Arg{Source: FromClient, Index: i})
 	}
 	return step

@@ -76,6 +76,13 @@ func (a *analysis) supplied(node *pg.Node) *pg.Node {
 		if name := clockType(n.SqlvalueFunction); name != "" {
 			return at(TransactionTime, "::"+name)
 		}
+	case *pg.Node_TypeCast:
+		schema, name := tree.Name(n.TypeCast.TypeName.Names)
+		text := strings.TrimSpace(n.TypeCast.Arg.GetAConst().GetSval().GetSval())
+		if strings.EqualFold(text, "now") && (schema == "" || schema == "pg_catalog") && n.TypeCast.TypeName.ArrayBounds == nil &&
+			slices.Contains([]string{"date", "time", "timetz", "timestamp", "timestamptz"}, name) {
+			return &pg.Node{Node: &pg.Node_TypeCast{TypeCast: &pg.TypeCast{Arg: at(TransactionTime, ""), TypeName: n.TypeCast.TypeName}}}
+		}
 	case *pg.Node_RangeVar:
 		if v := n.RangeVar; isGatewayView(v) {
 			a.foreign = true

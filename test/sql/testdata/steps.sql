@@ -66,3 +66,24 @@ SELECT a = now() FROM stamped WHERE k = 3
 SELECT now = CURRENT_TIMESTAMP FROM clock
 SELECT x = now() FROM now() x
 COMMIT
+SELECT 'now'::timestamptz = now(), timestamp(0) 'now' = LOCALTIMESTAMP(0), k FROM t WHERE id < 9
+
+-- Grouping sets over a type that cannot be sorted and one that cannot be hashed.
+CREATE TABLE odd (k int, x xid, b bit(2))
+sluice: SELECT create_distributed_table('odd', 'k')
+INSERT INTO odd SELECT g, (g % 2)::text::xid, (g % 3)::bit(2) FROM generate_series(1, 20) g
+SELECT x, b, count(*) FROM odd GROUP BY GROUPING SETS ((x), (b))
+
+-- Long lists.
+SELECT * FROM t WHERE k IN (3, 6, 9, 12, 15, 18, 21, 24, 27, 30, 33, 36, 39, 42, 45, 48, 51, 54, 57, 60, 63, 66, 69, 72, 75, 78, 81, 84, 87, 90, 93, 96, 99, 102, 105, 108, 111, 114, 117)
+SELECT * FROM t WHERE k NOT IN (3, 6, 9, 12, 15, 18, 21, 24, 27, 30, 33, 36, 39, 42, 45, 48, 51, 54, 57, 60, 63, 66, 69, 72, 75, 78, 81, 84, 87, 90, 93, 96, 99, 102, 105, 108, 111, 114, 117)
+SELECT * FROM t WHERE k IN (4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4)
+SELECT * FROM t WHERE k IN (4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,5,6,7) AND now() IS NOT NULL
+SELECT count(*), max(v) FROM t WHERE k IN ('5'::bigint, '6'::bigint, '7'::bigint, '8'::bigint, '9'::bigint, '10'::bigint, '11'::bigint, '12'::bigint, '13'::bigint, '14'::bigint, '15'::bigint, '16'::bigint, '17'::bigint, '18'::bigint, '19'::bigint, '20'::bigint, '21'::bigint, '22'::bigint, '23'::bigint, '24'::bigint, '25'::bigint, '26'::bigint, '27'::bigint, '28'::bigint, '29'::bigint, '30'::bigint, '31'::bigint, '32'::bigint, '33'::bigint, '34'::bigint, '35'::bigint, '36'::bigint, '37'::bigint, '38'::bigint, '39'::bigint, '40'::bigint, '41'::bigint, '42'::bigint, '43'::bigint, '44'::bigint) AND name IN ('n0','n1','n2','n3','n4','n5','n6','n7','n8','n9','n10','n11','n12','n13','n14','n15','n16','n17','n18','n19','n20','n21','n22','n23','n24','n25','n26','n27','n28','n29','n30','n31','n32','n33','n34','n35','n36','n37','n38','n39','it''s $1')
+SELECT id IN (3, 6, 9, 12, 15, 18, 21, 24, 27, 30, 33, 36, 39, 42, 45, 48, 51, 54, 57, 60, 63, 66, 69, 72, 75, 78, 81, 84, 87, 90, 93, 96, 99, 102, 105, 108, 111, 114, 117), count(*) FROM t GROUP BY id IN (3, 6, 9, 12, 15, 18, 21, 24, 27, 30, 33, 36, 39, 42, 45, 48, 51, 54, 57, 60, 63, 66, 69, 72, 75, 78, 81, 84, 87, 90, 93, 96, 99, 102, 105, 108, 111, 114, 117)
+SELECT * FROM t WHERE k IN ($1, $2, 4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4) AND v > $3 ORDER BY id LIMIT 3 with 1|2|0
+SELECT t.id, u.k FROM t JOIN u ON u.w = t.v WHERE t.k IN (-20,-19,-18,-17,-16,-15,-14,-13,-12,-11,-10,-9,-8,-7,-6,-5,-4,-3,-2,-1,0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15,16,17,18,19)
+UPDATE t SET v = v + 1 WHERE k IN (-20,-19,-18,-17,-16,-15,-14,-13,-12,-11,-10,-9,-8,-7,-6,-5,-4,-3,-2,-1,0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15,16,17,18,19) AND id IN (3, 6, 9, 12, 15, 18, 21, 24, 27, 30, 33, 36, 39, 42, 45, 48, 51, 54, 57, 60, 63, 66, 69, 72, 75, 78, 81, 84, 87, 90, 93, 96, 99, 102, 105, 108, 111, 114, 117) RETURNING *
+error: SELECT * FROM t WHERE k IN (4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4,4, 'x')
+error: SELECT * FROM t WHERE k IN (3, 6, 9, 12, 15, 18, 21, 24, 27, 30, 33, 36, 39, 42, 45, 48, 51, 54, 57, 60, 63, 66, 69, 72, 75, 78, 81, 84, 87, 90, 93, 96, 99, 102, 105, 108, 111, 114, 117) AND nothing
+error: SELECT * FROM t WHERE k IN (3, 6, 9, 12, 15, 18, 21, 24, 27, 30, 33, 36, 39, 42, 45, 48, 51, 54, 57, 60, 63, 66, 69, 72, 75, 78, 81, 84, 87, 90, 93, 96, 99, 102, 105, 108, 111, 114, 117) AND AND
