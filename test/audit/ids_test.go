@@ -1,0 +1,131 @@
+package audit
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+func TestWhatUsesAnIDAndWhatIsRecorded(t *testing.T) {
+	s, other := connect(t, 0), connect(t, 1)
+	s.table("ids")
+	s.run(`CREATE TABLE ids_plain (v text); CREATE TABLE ids_shared (k int PRIMARY KEY); SELECT create_reference_table('ids_shared');
+		CREATE FUNCTION ids_write() RETURNS void LANGUAGE sql AS 'INSERT INTO ids_plain VALUES (1)'; PREPARE ids_none AS DELETE FROM ids WHERE k = $1`)
+	for sql, outcomes := range map[string]string{
+		"BEGIN; COMMIT":                    "aborted",
+		"BEGIN; COMMIT; BEGIN; ROLLBACK":   "aborted aborted",
+		"COMMIT":                           "aborted",
+		"SET work_mem = '5MB'":             "aborted",
+		"SHOW sluice.transaction_id":       "aborted",
+		"SELECT * FROM sluice.stats":       "aborted",
+		"SELECT 1; SELECT 2":               "aborted",
+		"SELECT * FROM missing":            "aborted",
+		"EXPLAIN DELETE FROM ids":          "aborted",
+		"INSERT INTO ids VALUES (0, NULL)": "aborted",
+		// Statements that write count even if no row or no shard is left.
+		"UPDATE ids SET n = 1 WHERE k = NULL":                                 "committed",
+		"UPDATE ids SET n = 1 WHERE k = 1 AND k = 2":                          "committed",
+		"UPDATE ids SET n = 1 WHERE k = ANY ('{}')":                           "committed",
+		"UPDATE ids SET k = k + 1 WHERE false":                                "committed",
+		"DELETE FROM ids WHERE n < 0":                                         "committed",
+		"DELETE FROM ids_shared":                                              "committed",
+		"DELETE FROM ids_plain WHERE false":                                   "committed",
+		"EXECUTE ids_none(NULL)":                                              "committed",
+		"INSERT INTO ids SELECT n + 9 FROM ids WHERE false":                   "committed",
+		"INSERT INTO ids SELECT generate_series(1, 0)":                        "committed",
+		"INSERT INTO ids_shared SELECT k FROM ids WHERE false":                "committed",
+		"WITH d AS (DELETE FROM ids WHERE false RETURNING k) TABLE d":         "committed",
+		"COPY (DELETE FROM ids WHERE k = 0 RETURNING k) TO STDOUT":            "committed",
+		"COPY ids FROM STDIN":                                                 "committed",
+		"EXPLAIN ANALYZE DELETE FROM ids WHERE k = 0":                         "committed",
+		"SELECT ids_write()":                                                  "committed",
+		"DO 'BEGIN INSERT INTO ids_plain VALUES (2); END'":                    "committed",
+		"CREATE TABLE IF NOT EXISTS ids ()":                                   "committed",
+		"TRUNCATE ids_plain":                                                  "committed",
+		"BEGIN; SAVEPOINT a; DELETE FROM ids; ROLLBACK TO a; COMMIT":          "committed",
+		"BEGIN READ ONLY; SELECT sluice.transaction_id(); COMMIT":             "committed",
+		"BEGIN; SELECT sluice.transaction_id(); ROLLBACK":                     "aborted",
+		"SELECT sluice.transaction_id() FROM ids":                             "committed",
+		"SELECT sluice.transaction_id() AS id, count(*) FROM ids":             "committed",
+		"BEGIN; SELECT sluice.transaction_id(); TABLE ids; COMMIT; TABLE ids": "committed aborted",
+	} {
+		id := s.id()
+		var err error
+		if strings.HasSuffix(sql, "STDIN") {
+			_, err = s.CopyFrom(t.Context(), strings.NewReader(""), sql)
+		} else {
+			_, err = s.try(sql)
+		}
+		for want := range strings.FieldsSeq(outcomes) {
+			if got := other.outcome(id); got != want {
+				t.Errorf("%s (error %v): %s, want %s", sql, err, got, want)
+			}
+			id = later(id, 1)
+		}
+		if s.id() != id {
+			t.Errorf("%s: the next id is %s, want %s", sql, s.id(), id)
+		}
+	}
+	id := s.id()
+	s.want(id+" "+id, "INSERT INTO ids_plain VALUES (sluice.transaction_id()) RETURNING v, sluice.transaction_id()")
+}
+
+func TestAPipelinesIDsAreKnownAhead(t *testing.T) {
+	s := connect(t, 0)
+	id, pipeline := s.id(), s.StartPipeline(t.Context())
+	for range 20 {
+		pipeline.SendPrepare("", "SELECT 1", nil)
+		pipeline.SendPipelineSync()
+		pipeline.SendQueryParams("SELECT sluice.transaction_id()", nil, nil, nil, nil)
+		pipeline.SendPipelineSync()
+	}
+	check(t, pipeline.Flush())
+	for n := 0; n < 20; {
+		result, err := pipeline.GetResults()
+		check(t, err)
+		if reader, ok := result.(*pgconn.ResultReader); ok {
+			if got := string(reader.Read().Rows[0][0]); got != later(id, n) {
+				t.Errorf("transaction %d after %s has the id %s", n, id, got)
+			}
+			n++
+		}
+	}
+	if check(t, pipeline.Close()); s.id() != later(id, 20) {
+		t.Errorf("20 transactions after %s the next id is %s", id, s.id())
+	}
+}
+
+func TestLookups(t *testing.T) {
+	s, other := connect(t, 0), connect(t, 1)
+	keys := s.table("lookups")
+	for _, running := range []string{
+		"UPDATE lookups SET n = 1 WHERE k = " + keys[1], "UPDATE lookups SET n = 1", "SELECT sluice.transaction_id()", "ALTER TABLE lookups ADD m int",
+	} {
+		id := s.id()
+		s.run("BEGIN; %s", running)
+		other.want("aborted", "SELECT sluice.transaction_outcome('%s')", id)
+		_, err := s.try("COMMIT")
+		wantError(t, err, "40001")
+		other.want("aborted", "SELECT sluice.transaction_outcome('%s')", id)
+	}
+	other.want("0 0", "SELECT n FROM lookups")
+
+	// The fence on a later id leaves those before it alone.
+	id := s.id()
+	other.want("aborted", "SELECT sluice.transaction_outcome('%s')", later(id, 1))
+	s.run("UPDATE lookups SET n = 2")
+	_, err := s.try("UPDATE lookups SET n = 3")
+	wantError(t, err, "40001")
+
+	result := other.ExecParams(t.Context(), "SELECT sluice.transaction_outcome($1::text) AS o", [][]byte{[]byte(id)}, nil, nil, []int16{1}).Read()
+	if check(t, result.Err); string(result.Rows[0][0]) != "committed" {
+		t.Errorf("as a parameter the id gives %q", result.Rows)
+	}
+	other.want("committed committed", "BEGIN READ ONLY; SELECT sluice.transaction_outcome('%[1]s'); SELECT sluice.transaction_outcome('%[1]s'::text); COMMIT", id)
+	other.want("", "SELECT sluice.transaction_outcome(NULL)")
+	for _, malformed := range []string{"", "-", id + "-", id + "x", id + strings.Repeat("9", 30), strings.Repeat("1-", 5000)} {
+		_, err := other.try("SELECT sluice.transaction_outcome('" + malformed + "')")
+		wantError(t, err, "22023")
+	}
+}
