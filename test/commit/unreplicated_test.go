@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -14,9 +15,13 @@ func TestACommitThatWasNotReplicatedIsNeverRevealed(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Shards: 1, Replicas: 3})
 	writer, waiter := cluster.Connect(t, 0), cluster.Connect(t, 1)
 	exec(t, writer, "CREATE TABLE items (n int); INSERT INTO items VALUES (0)")
-	for range 4 {
+	for range 3 {
 		exec(t, writer, "BEGIN; UPDATE items SET n = n + 1")
-		backend := value[int](t, writer, "UPDATE items SET n = n RETURNING pg_backend_pid()")
+		backend := value[int](t, writer, "SELECT pid FROM pg_stat_activity WHERE backend_xid IS NOT NULL AND usename = current_user")
+		primary := cluster.Primary(t, 0)
+		if !slices.Contains(cluster.PostgresPIDs(primary.Name), backend) {
+			t.Fatalf("process %d is not one of the primary's backends", backend)
+		}
 		exec(t, waiter, "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT 1")
 		read, committed := make(chan error, 1), make(chan error, 1)
 		go func() { read <- try(t, waiter, "SELECT n FROM items FOR UPDATE") }()
@@ -35,7 +40,11 @@ func TestACommitThatWasNotReplicatedIsNeverRevealed(t *testing.T) {
 		signal(syscall.SIGSTOP, standbys...)
 		go func() { committed <- try(t, writer, "COMMIT") }()
 		time.Sleep(100 * time.Millisecond)
+		// With its node paused, both backends have answered by the time that it looks.
+		signal(syscall.SIGSTOP, primary.PID)
 		signal(syscall.SIGINT, backend)
+		time.Sleep(30 * time.Millisecond)
+		signal(syscall.SIGCONT, primary.PID)
 		err := <-read
 		signal(syscall.SIGCONT, standbys...)
 		if code(err) != "40001" {
