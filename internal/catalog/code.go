@@ -60,7 +60,7 @@ func scanWords(source string) ([]word, bool) {
 
 var (
 	ddlWords   = []string{"create", "alter", "drop", "grant", "revoke", "comment", "refresh", "reindex", "cluster", "security", "reassign"}
-	clockWords = []string{"current_timestamp", "current_date", "current_time", "localtime", "localtimestamp", "'now'", "'today'"}
+	clockWords = []string{"current_timestamp", "current_date", "current_time", "localtime", "localtimestamp"}
 	// A statement starts after one of these.
 	statementOpeners = []string{";", "begin", "then", "else", "loop", "atomic"}
 	stateWords       = []string{"set", "reset", "lock", "notify", "listen", "unlisten", "prepare", "deallocate", "discard", "open", "call", "load"}
@@ -158,7 +158,8 @@ func (s *scanner) noteKeyword(i int) {
 		}
 	default:
 		// A literal such as 'now' is read as the time of the shard that runs it.
-		s.clock = s.clock || slices.Contains(clockWords, strings.ToLower(text))
+		s.clock = s.clock || slices.Contains(clockWords, strings.ToLower(text)) ||
+			strings.HasSuffix(text, "'") && MentionsClock(text) && s.at(i-1) != "raise" && s.at(i-2) != "raise"
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -27,6 +28,60 @@ func TestCopiesNeverReadTheirOwnClocks(t *testing.T) {
 	}
 	p.must(p.plain, "INSERT INTO r VALUES ('now', '2020-01-01'), ('now', '2020-01-01')")
 	p.agree(statement{sql: "SELECT * FROM r"})
+}
+
+// However a clock word reaches a time, the write is refused or all copies get one value.
+func TestClockWordsLeaveCopiesEqual(t *testing.T) {
+	p := connect(t, sluiceDSN(), plainpg.Start(t), "words")
+	p.must(p.sluice, `CREATE TYPE note AS (body text, at timestamptz); CREATE DOMAIN moment AS time;
+		CREATE FUNCTION parse(text) RETURNS timestamptz STABLE LANGUAGE sql AS 'SELECT $1::timestamptz';
+		CREATE TABLE r (id int PRIMARY KEY, v text, at timestamptz, ats timestamptz[], span tstzrange, note note, m moment, ms time[]);
+		SELECT create_reference_table('r'); INSERT INTO r (id, v) VALUES (1, 'now');
+		CREATE TABLE d (k int); SELECT create_distributed_table('d', 'k'); INSERT INTO d SELECT generate_series(1, 40)`)
+	check := func(what string, a answer, mayRefuse bool) {
+		t.Helper()
+		if a.err != nil && (!mayRefuse || !a.refused() || a.err.Hint == "") {
+			t.Errorf("%s gave %v", what, a)
+		}
+		if versions := p.must(p.sluice, "SELECT DISTINCT k * 0, r::text FROM d, r"); len(versions) != 1 {
+			t.Fatalf("%s left the copies different: %s", what, versions)
+		}
+	}
+	for column, value := range map[string]string{"ats": `{n\ow}`, "span": "[now,)", "note": `(a,"no"w)`, "m": "now", "ms": "{NOW}"} {
+		for _, extended := range []bool{false, true} {
+			for _, form := range []string{"UPDATE r SET %s = '%s'", "DELETE FROM r; INSERT INTO r (id, v, %s) VALUES (1, 'now', '%s')"} {
+				sql := fmt.Sprintf(form, column, value)
+				if before, after, ok := strings.Cut(sql, ";"); ok {
+					p.must(p.sluice, before)
+					sql = after
+				}
+				a := p.run(p.sluice, statement{sql: sql, extended: extended})
+				p.must(p.sluice, "INSERT INTO r (id, v) VALUES (1, 'now') ON CONFLICT DO NOTHING")
+				check(sql, a, !extended)
+			}
+		}
+		check(value, p.run(p.sluice, statement{sql: "UPDATE r SET " + column + " = $1", extended: true, params: [][]byte{[]byte(value)}}), true)
+		check(value, p.copyIn(p.sluice, "COPY r (id, "+column+") FROM STDIN", []byte("2\t"+strings.ReplaceAll(value, `\`, `\\`)+"\n"), 5), true)
+	}
+	for _, expr := range []string{
+		"v::timestamptz", "timestamptz(v)", "parse(v)", "('n' || 'ow')::timestamptz", "(ROW(v, v)::note).at",
+		"(jsonb_populate_record(NULL::note, jsonb_build_object('at', v))).at",
+	} {
+		check(expr, p.run(p.sluice, statement{sql: "UPDATE r SET at = " + expr}), false)
+	}
+	// Words in text, and casts among times, are not held against a write that cannot be evaluated first.
+	for _, set := range []string{"v = 'call now'", "v = concat('see you ', r.id, ' tomorrow!')", "at = (r.at + interval '1 day')::date"} {
+		check(set, p.run(p.sluice, statement{sql: "INSERT INTO r VALUES (1) ON CONFLICT (id) DO UPDATE SET " + set, extended: true}), false)
+	}
+	for _, sql := range []string{
+		"INSERT INTO r VALUES (1) ON CONFLICT (id) DO UPDATE SET ats = '{now}'",
+		"ALTER TABLE r ADD a timestamptz DEFAULT 'now'",
+		"ALTER TABLE r ADD b timestamptz[] DEFAULT '{now}'",
+		"ALTER TABLE r ADD c text; UPDATE r SET c = 'now'; ALTER TABLE r ALTER c TYPE timestamptz USING c::timestamptz",
+		"ALTER TABLE r ALTER ms SET DEFAULT '{now}'; DELETE FROM r; INSERT INTO r VALUES (1)",
+	} {
+		check(sql, p.run(p.sluice, statement{sql: sql, extended: sql[0] == 'I'}), true)
+	}
 }
 
 // Writes whose effect depends on their order must still leave every copy the same.

@@ -90,7 +90,7 @@ func (c *copyIn) planRouting(j *job) (err error) {
 			column := &relation.Columns[i]
 			if at := slices.Index(c.plan.Columns, column.Name); at < 0 && column.Default != "" {
 				c.defaulted, config.Filled = append(c.defaulted, column), append(config.Filled, column.Name)
-			} else if at >= 0 && !f.Binary && readsClock(c.run.env.Catalog, column.Type) {
+			} else if at >= 0 && !f.Binary && c.run.env.Catalog.ReadsClock(column.Type) {
 				config.Checked = append(config.Checked, at)
 			}
 		}

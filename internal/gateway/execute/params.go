@@ -5,6 +5,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
@@ -108,6 +109,15 @@ func appendValue(b, value []byte) []byte {
 		return append(b, 0xff, 0xff, 0xff, 0xff)
 	}
 	return append(binary.BigEndian.AppendUint32(b, uint32(len(value))), value...)
+}
+
+func appendDataRow(b []byte, values [][]byte) []byte {
+	b, start := pgwire.Begin(b, dataRow)
+	b = binary.BigEndian.AppendUint16(b, uint16(len(values)))
+	for _, value := range values {
+		b = appendValue(b, value)
+	}
+	return pgwire.End(b, start)
 }
 
 // argument is a parameter that the gateway passes to a step.

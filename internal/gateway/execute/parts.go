@@ -33,6 +33,8 @@ type partSet struct {
 	from, to int
 	// owners, if set, is the shard of each row that was sent out.
 	owners []int
+	// numbered is plan.Deal.Numbered.
+	numbered bool
 	// copies says that the parts write a reference table. rest are those that wait until shard 0 has finished.
 	copies bool
 	rest   []txn.Statement
@@ -79,7 +81,7 @@ func (p *partSet) rows(ordered bool) stream {
 	switch {
 	case p.copies:
 		return &copies{parts: p}
-	case p.owners != nil && p.to-p.from > 1:
+	case p.numbered, p.owners != nil && p.to-p.from > 1:
 		return newInterleave(p)
 	case ordered || p.to-p.from == 1:
 		return &inOrder{p, p.from}

@@ -175,6 +175,9 @@ func (e *execution) addDealt(step *plan.Step, results formats) (*partSet, error)
 		targets = []target{{shard: e.run.env.anyShard()}}
 	}
 	parts, shares, tables := e.newParts(owners), source.divide(owners, shards), slices.Clone(e.tables)
+	if parts.numbered = step.Deal.Numbered; parts.numbered && len(results) > 2 {
+		results = appendFormat(slices.Clone(results), false)
+	}
 	for _, t := range targets {
 		tables[step.Deal.Step] = &shares[t.shard]
 		s, err := e.statement(step, tables, results)

@@ -2,6 +2,7 @@ package execute
 
 import (
 	"slices"
+	"strconv"
 
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/pgwire"
@@ -70,13 +71,12 @@ func (e *execution) addSplit() (*partSet, error) {
 }
 
 // needsRuns reports whether RETURNING may skip rows, so that a shard's answer would not tell which are missing.
-// Rows with one key stay in one DO UPDATE all the same, since it must notice if it changes a row twice.
-func (e *execution) needsRuns() bool {
-	split := e.query.Split
-	if !split.Skips || e.job.shape.Row == nil {
-		return false
-	}
-	return !split.Updates || len(slices.Compact(slices.Sorted(slices.Values(e.hashes)))) == len(e.hashes)
+func (e *execution) needsRuns() bool { return e.query.Split.Skips && e.job.shape.Row != nil }
+
+// splitKeepsOrder reports whether a split INSERT can give RETURNING in order. A DO UPDATE must
+// notice if it changes a row twice, so rows with one key cannot go in separate runs.
+func (e *execution) splitKeepsOrder() bool {
+	return !e.needsRuns() || !e.query.Split.Updates || len(slices.Compact(slices.Sorted(slices.Values(e.hashes)))) == len(e.hashes)
 }
 
 // interleave puts the rows of RETURNING in the order in which their inputs were dealt out.
@@ -87,12 +87,15 @@ type interleave struct {
 	// leftover is the part to drain once the owners are used up.
 	leftover int
 	out      []byte
+	values   [][]byte
 }
 
 type cursor struct {
 	part   int
 	unread []byte
 	ended  bool
+	// turns counts the shard's inputs that have been passed.
+	turns int
 }
 
 func newInterleave(p *partSet) *interleave {
@@ -110,10 +113,17 @@ func (s *interleave) next() ([]byte, error) {
 		if len(p.owners) > 0 {
 			shard = p.owners[0]
 		}
-		m, err := s.message(s.byShard[shard])
-		switch s.out = append(s.out, m...); {
-		case err != nil:
+		c := s.byShard[shard]
+		m, err := s.peek(c)
+		if err != nil {
 			return nil, err
+		}
+		if p.numbered && m != nil && m.Type() == dataRow {
+			s.takeNumbered(c, m)
+		} else {
+			s.out, c.unread = append(s.out, m...), c.unread[len(m):]
+		}
+		switch {
 		case len(p.owners) > 0 && (m == nil || m.Type() == dataRow):
 			p.owners = p.owners[1:]
 		case m == nil:
@@ -123,11 +133,22 @@ func (s *interleave) next() ([]byte, error) {
 	return nonEmpty(s.out), nil
 }
 
-func (s *interleave) message(c *cursor) (m pgwire.Message, err error) {
+// takeNumbered gives a row without its number, unless it belongs to a later input of its shard.
+func (s *interleave) takeNumbered(c *cursor, row pgwire.Message) {
+	s.values, _, _ = cutValues(s.values[:0], row.Body())
+	last := len(s.values) - 1
+	number, _ := strconv.Atoi(string(s.values[last]))
+	if c.turns++; number > c.turns && len(s.parts.owners) > 0 {
+		return
+	}
+	s.out, c.unread = appendDataRow(s.out, s.values[:last]), c.unread[len(row):]
+}
+
+func (s *interleave) peek(c *cursor) (m pgwire.Message, err error) {
 	if len(c.unread) == 0 && !c.ended {
 		c.unread, err = s.parts.read(c.part)
 		c.ended = c.unread == nil
 	}
-	m, c.unread = pgwire.Cut(c.unread)
+	m, _ = pgwire.Cut(c.unread)
 	return m, err
 }

@@ -80,7 +80,8 @@ func (s source) copyIn(c *pg.CopyStmt) (Statement, error) {
 			}
 		}
 	}
-	if t := s.traits(c.WhereClause); t.refusal != nil || r.Kind == catalog.Reference && !t.movable() || r.Kind == catalog.Distributed && t.shardZero {
+	if t := s.traits(c.WhereClause); t.refusal != nil || r.Kind == catalog.Reference && (!t.movable() || tree.Any(c.WhereClause, s.mayReadClock)) ||
+		r.Kind == catalog.Distributed && t.shardZero {
 		return nil, sqlerr.Unsupported("Filter the input before sending it.", "the WHERE clause of this COPY could give each shard another result")
 	}
 	if r.Kind == catalog.Distributed {

@@ -195,7 +195,9 @@ func (a *analysis) split(whole *Step) *Split {
 		return nil
 	}
 	split := &Split{Blind: whole.Blind, Updates: insert.OnConflictClause.GetAction() == pg.OnConflictAction_ONCONFLICT_UPDATE}
-	split.Skips = insert.OnConflictClause != nil && (!split.Updates || insert.OnConflictClause.WhereClause != nil)
+	if split.Skips = conflictSkips(insert); len(insert.ReturningList) > 0 && a.triggerSkips(q.Target.Relation) {
+		return nil
+	}
 	width, _ := insertWidth(q)
 	split.keyItem = slices.Index(insertColumns(q, width), q.Target.Relation.KeyColumn())
 	for _, expr := range insertedKeys(q) {

@@ -221,6 +221,9 @@ func (b *builder) emit(f fragment) (*Step, error) {
 	if !f.scattered && b.joinCommit(f.node) {
 		b.rewritten = true
 	}
+	if step.Deal != nil && step.Deal.Numbered {
+		f.node = numbered(f.node)
+	}
 	printed, err := b.render(f.node)
 	if err != nil {
 		return nil, err
@@ -257,6 +260,12 @@ func (b *builder) describe(node *pg.Node) ([]Column, error) {
 	if step.columns != nil {
 		return step.columns, nil
 	}
+	description, err := b.describeStep(step.Step)
+	step.columns = description.Columns
+	return step.columns, err
+}
+
+func (b *builder) describeStep(step *Step) (Description, error) {
 	types := make([]uint32, len(step.Args))
 	for i, arg := range step.Args {
 		if arg.Source == FromClient && arg.Index >= 0 && arg.Index < len(b.paramTypes) {
@@ -267,8 +276,7 @@ func (b *builder) describe(node *pg.Node) ([]Column, error) {
 	if e, ok := errors.AsType[*sqlerr.Error](err); ok && e.Position != 0 {
 		elsewhere := *e
 		elsewhere.Position = 0
-		return nil, &elsewhere
+		return Description{}, &elsewhere
 	}
-	step.columns = description.Columns
-	return step.columns, err
+	return description, err
 }

@@ -103,7 +103,7 @@ func (b *builder) everywhere(bound *scope.Statement) (fragment, error) {
 	if !b.traits(node).movable() {
 		return fragment{}, errCopiesDiffer
 	}
-	return fragment{node: node, scattered: true, step: Step{Route: Route{All: true}, Copies: true}}, nil
+	return fragment{node: node, scattered: true, step: Step{Route: Route{All: true}, Copies: true}}, b.checkTextTimes(bound.Root)
 }
 
 // insertGathered evaluates an INSERT's rows once, and then inserts them where they belong.
@@ -192,6 +192,7 @@ func (b *builder) insertInput(r *catalog.Relation, insert *pg.InsertStmt, column
 	}
 	f, err := b.scatter(place{bound: bound, scattered: true}, node)
 	f.step.Deal = &Deal{Step: in.step, Column: len(columns), Type: r.KeyColumn().Base}
+	f.step.Deal.Numbered = len(insert.ReturningList) > 0 && (conflictSkips(insert) || b.triggerSkips(r))
 	f.step.Deal.InPieces = len(insert.ReturningList) == 0 && len(r.Triggers) == 0 &&
 		insert.OnConflictClause.GetAction() != pg.OnConflictAction_ONCONFLICT_UPDATE &&
 		!slices.ContainsFunc(r.ForeignKeys, func(k catalog.ForeignKey) bool { return k.Parent == r.OID })

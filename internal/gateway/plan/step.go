@@ -132,6 +132,9 @@ type Deal struct {
 	Step, Column int
 	// Type is the key's type. The column's values are exactly what is stored.
 	Type shardkey.Type
+	// Numbered says that RETURNING may skip rows, and so has one more column, of
+	// type text: the row's position, from 1, among those dealt to its shard.
+	Numbered bool
 	// InPieces says that running the step on one share of the rows after another has the same effect.
 	InPieces bool
 	// AndRoute says that the step's Route names the shards to run on, which cover those of the rows.

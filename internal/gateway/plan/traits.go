@@ -54,6 +54,10 @@ func (s source) traits(m proto.Message) traits {
 			t.varies = t.varies || sqltext.IsClockLiteral(n.AConst.GetSval().GetSval())
 		case *pg.Node_TypeCast:
 			_, name := tree.Name(n.TypeCast.TypeName.Names)
+			if tree.Any(node, mentionsClock) {
+				oid, builtin := builtinOID(name)
+				t.varies = t.varies || builtin && s.catalog.ReadsClock(oid)
+			}
 			t.oids = t.oids || strings.HasPrefix(name, "reg") && name != "regconfig"
 		}
 		return true
