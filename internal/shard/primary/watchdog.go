@@ -148,8 +148,10 @@ func (t *term) lookAt(slow []slowRequest) {
 		blockers    []int
 	}
 	states := map[int]state{}
+	// Whoever extends a table or holds a page lets go without waiting for any transaction, so such a wait is in no cycle.
 	rows, _ := t.db.Query(t.ctx, `
-		SELECT pid, backend_xmin IS NOT NULL, CASE WHEN wait_event_type = 'Lock' THEN pg_blocking_pids(pid) END
+		SELECT pid, backend_xmin IS NOT NULL,
+			CASE WHEN wait_event_type = 'Lock' AND wait_event NOT IN ('extend', 'page') THEN pg_blocking_pids(pid) END
 		FROM pg_stat_get_activity(NULL) WHERE pid = ANY ($1)`, pids)
 	defer rows.Close()
 	for rows.Next() {
