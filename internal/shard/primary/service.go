@@ -78,6 +78,9 @@ func New(config Config) *Service {
 	return s
 }
 
+// maxCalls bounds the resolutions and lookups that pile up while replication stalls. Callers try again.
+const maxCalls = 16384
+
 var errNotPrimary = errors.New("this node is not the shard's primary")
 
 // Register makes mux deliver the shard protocol to s.
@@ -104,6 +107,10 @@ func handleCall[Q, A any](s *Service, mux *link.Mux, method string, f func(*term
 		t := s.serving.Load()
 		if t == nil {
 			return none, errNotPrimary
+		}
+		defer t.calls.Add(-1)
+		if t.calls.Add(1) > maxCalls {
+			return none, errors.New("too many calls are waiting on this shard")
 		}
 		answer, err := f(t, ctx, q)
 		if err == nil && (!t.awaitReplicated(shardwire.Keys{All: true}) || !t.confirm()) {

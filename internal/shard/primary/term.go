@@ -36,6 +36,8 @@ type term struct {
 	db        *pgxpool.Pool
 	outcomes  *outcome.Store
 
+	calls atomic.Int32
+
 	// maxView is the longest in-progress list that PostgreSQL imports.
 	maxView int
 
