@@ -25,6 +25,9 @@ func (p postponement) mode() mode {
 // orderLocks is called before a batch of locks, and before the first batch that follows leading ones.
 func (t *Txn) orderLocks(b *Batch) error {
 	switch {
+	case !t.Started() && !b.BeforeSnapshot:
+		// The locks were refused before they left, and a savepoint has let the transaction go on.
+		t.postponed = notPostponed
 	case !t.Started() && t.options.Level == RepeatableRead:
 		t.postponed, t.lockSettings = waiting, t.options.Settings
 	case t.postponed != waiting:

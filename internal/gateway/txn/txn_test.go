@@ -251,3 +251,18 @@ func TestStalledReaderFreesItsShard(t *testing.T) {
 		t.Error("an exposed transaction was replayed")
 	}
 }
+
+func TestLockThatNeverLeftPostponesNothing(t *testing.T) {
+	s := newStage(t, RepeatableRead, nil)
+	s.want("", s.Savepoint("a"))
+	_, err := s.Send(Batch{Statements: []Statement{read(99)}, BeforeSnapshot: true})
+	s.want(sqlerr.CodeInternal, err)
+	s.want("", s.RollbackTo("a"))
+	s.answer(func(_ *peer, r *shardwire.Request) bool {
+		if r.Isolation == shardwire.Postponed || r.Snapshot.IsZero() {
+			t.Errorf("shard was asked for isolation %d at %v", r.Isolation, r.Snapshot)
+		}
+		return false
+	})
+	s.want("", s.run(batch(read(0), joined(read(1)))))
+}
