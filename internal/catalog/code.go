@@ -31,7 +31,7 @@ type mention struct {
 
 type word struct {
 	text string
-	// name is set for identifiers and keywords, and keyword for those that were not quoted.
+	// name is set for identifiers and keywords, and keyword for those that are neither quoted nor after a dot, as in NEW.limit.
 	name, keyword bool
 }
 
@@ -50,7 +50,8 @@ func scanWords(source string) ([]word, bool) {
 		case t.Token == pg.Token_IDENT && strings.HasPrefix(text, `"`):
 			words = append(words, word{text: strings.ReplaceAll(text[1:len(text)-1], `""`, `"`), name: true})
 		case t.Token == pg.Token_IDENT || t.KeywordKind != pg.KeywordKind_NO_KEYWORD:
-			words = append(words, word{text: foldCase(text), name: true, keyword: true})
+			field := len(words) > 0 && words[len(words)-1] == word{text: ".", keyword: true}
+			words = append(words, word{text: foldCase(text), name: true, keyword: !field})
 		default:
 			words = append(words, word{text: text, keyword: true})
 		}

@@ -43,10 +43,11 @@ func (c *Catalog) unproven(r *Relation, f *Function) string {
 
 // assigns reports whether the code may change this field of NEW or OLD, or gives those names to something else.
 func (c *code) assigns(field string) bool {
-	into := false
+	into, calling := false, false
 	for i := range c.words {
 		before := c.at(i - 1)
-		if before == "into" || before == "for" || before == "foreach" || before == "declare" {
+		calling = before == "call" || calling && before != ";" // a procedure may assign to its arguments
+		if slices.Contains(targetOpeners, before) {
 			into = true
 		} else if before != "," && before != "." && before != "strict" && c.at(i) != "," && c.at(i) != "." {
 			into = false
@@ -57,7 +58,9 @@ func (c *code) assigns(field string) bool {
 		if c.at(i+1) == "." && i+2 < len(c.words) && c.words[i+2].text != field {
 			continue
 		}
-		if into || slices.Contains(statementOpeners, before) {
+		// A function's name qualifies its variables, as in f.NEW.k.
+		qualified := before == "." && slices.Contains(statementOpeners, c.at(i-3))
+		if into || calling || qualified || slices.Contains(statementOpeners, before) {
 			return true
 		}
 	}
@@ -65,8 +68,11 @@ func (c *code) assigns(field string) bool {
 }
 
 var (
+	// A list of variables that get a value follows one of these.
+	targetOpeners = []string{"into", "for", "foreach", "declare", "diagnostics"}
 	// A query ends at one of these, and its WHERE clause also at one of the others.
-	queryClosers = []string{";", "union", "intersect", "except", "loop"}
+	// PL/pgSQL takes the condition of IF and CASE for a query, so it may have a FROM.
+	queryClosers = []string{";", "union", "intersect", "except", "loop", "then", "when"}
 	whereClosers = []string{"returning", "into", "group", "having", "window", "order", "limit", "offset", "fetch", "for"}
 )
 
@@ -77,17 +83,20 @@ func (c *code) conditions(m mention) (parts [][2]int) {
 	for ; i < len(c.words); i++ {
 		text := c.at(i)
 		switch text {
-		case "(", "[":
+		case "(", "[", "case":
 			depth++
-		case ")", "]":
+		case ")", "]", "end":
 			depth--
+		}
+		if (text == "case" || text == "end") && c.at(i-1) == "as" {
+			return nil // a column's label, which throws the depth off
 		}
 		if depth < 0 || depth == 0 && (slices.Contains(queryClosers, text) || start >= 0 && slices.Contains(whereClosers, text)) {
 			break
 		}
 		switch {
 		case depth > 0:
-		case text == "conflict" || text == "merge" || start >= 0 && (text == "or" || text == "between" || text == "case"):
+		case text == "conflict" || text == "merge" || start >= 0 && (text == "or" || text == "between"):
 			return nil
 		case text == "where":
 			start = i + 1
@@ -133,7 +142,7 @@ func (c *code) pins(m mention, key, own string) bool {
 
 // omitsColumn reports whether an INSERT may leave a column to its default.
 func (c *code) omitsColumn(m mention, column string) bool {
-	listed, listing := false, c.at(m.position+1) == "("
+	listed, listing := false, c.at(m.position+1) == "(" && !slices.Contains([]string{"select", "with", "("}, c.at(m.position+2))
 	for i := m.position + 1; i < len(c.words) && c.at(i) != ";"; i++ {
 		if c.at(i) == "default" {
 			return true
