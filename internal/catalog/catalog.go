@@ -136,6 +136,16 @@ func (c *Catalog) TypeOn(shard int, oid uint32) uint32 {
 	return oid
 }
 
+// TypeFrom is the inverse of TypeOn: it returns shard 0's OID for the type that a shard knows as oid.
+func (c *Catalog) TypeFrom(shard int, oid uint32) uint32 {
+	for _, t := range c.types {
+		if shard < len(t.OIDs) && t.OIDs[shard] == oid {
+			return t.OID
+		}
+	}
+	return oid
+}
+
 // Functions returns every function that a call by this name might resolve to, built-in ones
 // included, or none if there is no such function. Overloads of a built-in come as one.
 func (c *Catalog) Functions(path Path, schema, name string) []*Function {

@@ -1,5 +1,8 @@
 // Package pgwire handles PostgreSQL messages as raw bytes, for the paths where
 // decoding each one with pgproto3 would cost too much.
+//
+// Append functions extend the caller's buffer. Cut functions check every length
+// before slicing, and return parts of their input, never copies.
 package pgwire
 
 import "encoding/binary"

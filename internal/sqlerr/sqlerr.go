@@ -1,4 +1,7 @@
 // Package sqlerr builds the errors that clients see.
+//
+// An SQLSTATE is a promise that clients act on: CodeRestart says that nothing
+// was committed, and only CodeUnknown leaves the outcome of a commit open.
 package sqlerr
 
 import (

@@ -2,8 +2,9 @@ package copyin
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
+
+	"github.com/sluicedb/sluice/internal/pgwire"
 )
 
 // field is one field of a row.
@@ -191,10 +192,8 @@ func (r *fieldReader) unquote(out, raw []byte) []byte {
 func (r *fieldReader) appendField(b, value []byte) []byte {
 	format := r.format
 	switch {
-	case format.Kind == Binary && value == nil:
-		return append(b, 0xff, 0xff, 0xff, 0xff)
 	case format.Kind == Binary:
-		return append(binary.BigEndian.AppendUint32(b, uint32(len(value))), value...)
+		return pgwire.AppendValue(b, value)
 	case value == nil:
 		return append(b, format.Null...)
 	case format.Kind == CSV:

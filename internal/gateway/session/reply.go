@@ -63,32 +63,13 @@ func appendTag(b []byte, tag string) []byte {
 	return pgwire.End(pgwire.AppendString(b, tag), start)
 }
 
-// appendRow appends a DataRow. A nil value is NULL.
-func appendRow(b []byte, values ...[]byte) []byte {
-	b, start := pgwire.Begin(b, 'D')
-	return pgwire.End(appendValues(b, values), start)
-}
-
-// appendValues appends a count and the values with their lengths, as in DataRow and Bind.
-func appendValues(b []byte, values [][]byte) []byte {
-	b = binary.BigEndian.AppendUint16(b, uint16(len(values)))
-	for _, v := range values {
-		size := len(v)
-		if v == nil {
-			size = -1
-		}
-		b = append(binary.BigEndian.AppendUint32(b, uint32(size)), v...)
-	}
-	return b
-}
-
 // textBind returns the arguments of a Bind whose parameters are all in text.
 func textBind(values [][]byte, results frontend.Formats) []byte {
 	size := 6 + len(results)
 	for _, v := range values {
 		size += 4 + len(v)
 	}
-	b := appendValues(make([]byte, 2, size), values)
+	b := pgwire.AppendValues(make([]byte, 2, size), values)
 	return append(binary.BigEndian.AppendUint16(b, uint16(results.Len())), results...)
 }
 

@@ -174,7 +174,7 @@ func encodeRows(row pgwire.Message, formats frontend.Formats, values [][]any) (m
 				return nil, err
 			}
 		}
-		messages = appendRow(messages, encoded...)
+		messages = pgwire.AppendRow(messages, encoded...)
 	}
 	return messages, nil
 }

@@ -272,7 +272,7 @@ func (b *Backend) Await() (Reply, error) {
 		case 'C':
 			reply.Completed++
 		case 'D':
-			reply.Value = append(reply.Value[:0], FirstColumn(m)...)
+			reply.Value = append(reply.Value[:0], pgwire.FirstValue(m)...)
 		case 'N':
 			reply.Warnings = append(reply.Warnings, sqlerr.Decode(m.Body()).Message)
 		case 'E':
@@ -281,14 +281,4 @@ func (b *Backend) Await() (Reply, error) {
 			return reply, failure
 		}
 	}
-}
-
-// FirstColumn returns the first value of a DataRow, or nil for NULL.
-func FirstColumn(row pgwire.Message) []byte {
-	body := row.Body()
-	size := int32(binary.BigEndian.Uint32(body[2:]))
-	if size < 0 {
-		return nil
-	}
-	return body[6 : 6+size]
 }

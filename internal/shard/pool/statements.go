@@ -150,14 +150,7 @@ func (b *Backend) queueOwn(c cache, sql string, params [][]byte) {
 	name := b.queueParse(c, sql, nil)
 	out, start := pgwire.Begin(b.out, 'B')
 	out = append(pgwire.AppendString(append(out, 0), name), 0, 1, 0, 1)
-	out = binary.BigEndian.AppendUint16(out, uint16(len(params)))
-	for _, p := range params {
-		size := uint32(len(p))
-		if p == nil {
-			size = ^uint32(0)
-		}
-		out = append(binary.BigEndian.AppendUint32(out, size), p...)
-	}
+	out = pgwire.AppendValues(out, params)
 	b.out = pgwire.End(append(out, 0, 1, 0, 1), start)
 	b.QueueExecute()
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
@@ -218,7 +219,7 @@ func withToken(types []uint32, bind, token []byte) (outTypes []uint32, out []byt
 	out = append(append(out, formats...), 0, 1)
 	out = binary.BigEndian.AppendUint16(out, uint16(count+1))
 	out = append(out, values[:len(values)-len(bind)]...)
-	out = append(binary.BigEndian.AppendUint32(out, uint32(len(token))), token...)
+	out = pgwire.AppendValue(out, token)
 	outTypes = make([]uint32, count+1)
 	copy(outTypes, types)
 	outTypes[count] = byteaOID

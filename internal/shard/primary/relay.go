@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"github.com/sluicedb/sluice/internal/pgwire"
-	"github.com/sluicedb/sluice/internal/shard/pool"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
@@ -104,7 +103,7 @@ func (x *relay) read() {
 		switch m.Type() {
 		case 'D', 'd':
 			if s == selectXid {
-				if xid := pool.FirstColumn(m); xid != nil {
+				if xid := pgwire.FirstValue(m); xid != nil {
 					x.work.Xid = binary.BigEndian.Uint64(xid)
 				}
 			} else if s != nil {
