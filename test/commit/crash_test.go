@@ -18,23 +18,23 @@ func TestCrashAtEachStepOfACommit(t *testing.T) {
 		// want is the outcome, or empty if the crash races with the decision.
 		want string
 	}{
-		{"participant.before-prepare", 2, "committed"},
-		{"participant.after-prepare", 2, "committed"},
-		{"participant.after-vote", 2, "committed"},
-		{"home.before-decide", 2, "committed"},
-		{"home.after-commit", 2, "committed"},
-		{"home.before-decide", 1, "committed"},
-		{"home.after-commit", 1, "committed"},
-		{"participant.before-finish", 2, "committed"},
-		{"participant.after-finish", 2, "committed"},
+		{"participant-before-prepare", 2, "committed"},
+		{"participant-after-prepare", 2, "committed"},
+		{"participant-after-vote", 2, "committed"},
+		{"home-before-decide", 2, "committed"},
+		{"home-after-commit", 2, "committed"},
+		{"home-before-decide", 1, "committed"},
+		{"home-after-commit", 1, "committed"},
+		{"participant-before-finish", 2, "committed"},
+		{"participant-after-finish", 2, "committed"},
 		{"gateway-commit-begun", 2, "aborted"},
 		{"gateway-commit-one-prepared", 2, "aborted"},
 		{"gateway-commit-all-prepared", 2, "aborted"},
 		{"gateway-commit-decided", 2, "committed"},
 		{"gateway-commit-told", 2, "committed"},
 		{"gateway-commit-carried", 1, ""},
-		{"gateway-commit-decided home.resolving", 2, "committed"},
-		{"gateway-commit-resolving home.after-commit", 2, "committed"},
+		{"gateway-commit-decided home-resolving", 2, "committed"},
+		{"gateway-commit-resolving home-after-commit", 2, "committed"},
 	} {
 		t.Run(c.points, func(t *testing.T) {
 			writer, reader := cluster.Connect(t, 0), cluster.Connect(t, 1)
@@ -81,7 +81,7 @@ func TestADeadHomeStallsOnlyItsTransactionsKeys(t *testing.T) {
 	exec(t, writer, "SET sluice.retry_timeout = '1s'")
 	exec(t, writer, "BEGIN; INSERT INTO items VALUES (%d, 1)", keys[0][0])
 	exec(t, writer, "INSERT INTO items VALUES (%d, 1)", stuck)
-	crashed := cluster.CrashAt(t, "home.after-commit")
+	crashed := cluster.CrashAt(t, "home-after-commit")
 	committed := make(chan error, 1)
 	go func() { committed <- try(t, writer, "COMMIT") }()
 	eventually(t, "the home has crashed", crashed)

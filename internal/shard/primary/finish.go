@@ -34,7 +34,7 @@ func (b *branch) commit(r *shardwire.Request) *failure {
 		b.stream.Send((*shardwire.Rows)(&b.rows))
 		b.recycleRows()
 	}
-	crashpoint.Reach("home.before-decide")
+	crashpoint.Reach("home-before-decide")
 	if f := b.decide(); f != nil {
 		return f
 	}
@@ -45,7 +45,7 @@ func (b *branch) commit(r *shardwire.Request) *failure {
 		b.backend.QueueOwn("COMMIT")
 		mark, f = t.land(b.backend, 2)
 	})
-	crashpoint.Reach("home.after-commit")
+	crashpoint.Reach("home-after-commit")
 	if f == nil || f.kind != shardwire.Unknown {
 		b.leave(mark)
 	}

@@ -31,7 +31,7 @@ func (b *branch) prepare(r *shardwire.Request) *failure {
 		return protocolError("the branch has nothing to prepare")
 	}
 	gid := commit.GID{Attempt: b.work.Attempt, Home: r.Home, HomeTerm: r.HomeTerm, ChangesSchema: b.changesSchema}
-	crashpoint.Reach("participant.before-prepare")
+	crashpoint.Reach("participant-before-prepare")
 	b.backend.QueueOwn("SET LOCAL synchronous_commit = on") // whatever users' code has set
 	_, f := b.runOwn("PREPARE TRANSACTION '" + gid.String() + "'")
 	switch {
@@ -42,7 +42,7 @@ func (b *branch) prepare(r *shardwire.Request) *failure {
 	case f != nil:
 		return f
 	}
-	crashpoint.Reach("participant.after-prepare")
+	crashpoint.Reach("participant-after-prepare")
 	prepares.Inc()
 	b.gid = gid
 	b.work.Keys.All = b.work.Keys.All || b.changesSchema
@@ -65,7 +65,7 @@ func (b *branch) prepare(r *shardwire.Request) *failure {
 func (b *branch) vote(f *failure) {
 	b.answer(f, f != nil)
 	b.putBackend()
-	crashpoint.Reach("participant.after-vote")
+	crashpoint.Reach("participant-after-vote")
 }
 
 // conclude finishes a prepared branch. One without an entry never voted, so nobody can have committed it.
@@ -75,7 +75,7 @@ func (b *branch) conclude() {
 	if t.ctx.Err() != nil {
 		return
 	}
-	crashpoint.Reach("participant.before-finish")
+	crashpoint.Reach("participant-before-finish")
 	backend, err := t.finishing.Wait(superuser, "")
 	if err != nil {
 		t.end(fmt.Errorf("finish a prepared transaction: %w", err))
@@ -86,7 +86,7 @@ func (b *branch) conclude() {
 	var mark *snapshot.Mark
 	var f *failure
 	b.whileLanding(func() { mark, f = t.land(backend, 1) })
-	crashpoint.Reach("participant.after-finish")
+	crashpoint.Reach("participant-after-finish")
 	switch {
 	case f != nil:
 		t.end(fmt.Errorf("finish a prepared transaction: %w", f.err))
@@ -188,7 +188,7 @@ func (t *term) resolve(_ context.Context, q shardwire.Resolve) (shardwire.Resolu
 		t.end(errors.New("too many abandoned attempts to remember"))
 	}
 	t.mu.Unlock()
-	crashpoint.Reach("home.resolving")
+	crashpoint.Reach("home-resolving")
 	row, err := t.outcomes.Read(q.Attempt.ID)
 	return inquiry.Answer(row), err
 }
