@@ -120,14 +120,14 @@ func check(t testing.TB, err error) {
 }
 
 // wantError checks the code, and what is promised of the wording for that code.
-func wantError(t testing.TB, err error, code string) *pgconn.PgError {
+func wantError(t testing.TB, err error, code string) pgconn.PgError {
 	t.Helper()
 	e, ok := errors.AsType[*pgconn.PgError](err)
 	if !ok || e.Code != code || code == "40001" && !strings.HasPrefix(e.Message, "restart transaction:") || code == "0A000" && e.Hint == "" {
 		t.Errorf("got %#v, want a proper %s", err, code)
-		return &pgconn.PgError{}
+		return pgconn.PgError{}
 	}
-	return e
+	return *e
 }
 
 // later returns the id that comes n after this one.
