@@ -32,7 +32,7 @@ func TestGatewayCrashAtEachStepOfACommit(t *testing.T) {
 }
 
 func TestHomeCrashIsSettledBeforeTheClientHears(t *testing.T) {
-	for _, step := range []string{"home-before-decide", "home.after-commit"} {
+	for _, step := range []string{"home-before-decide", "home-after-commit"} {
 		for batch, want := range map[string]string{add(0, 1): "1 0 0", "UPDATE @t SET n = n + 1": "1 1 1"} {
 			t.Run(step, func(t *testing.T) {
 				s := setUp(t, withTurns)
