@@ -1,3 +1,4 @@
+// Package bench_test runs the scenarios of `sluice bench` briefly, and checks what they report.
 package bench_test
 
 import (

@@ -47,23 +47,23 @@ func TestCrashAtEachStepOfACommit(t *testing.T) {
 				sql += ", (%[2]d, %[3]d)"
 			}
 			err := try(t, writer, sql, keys[0][0], keys[1][0], n)
-			if err != nil && (code(err) != "" || !strings.HasPrefix(c.points, "gateway")) {
+			if err != nil && (testcluster.SQLState(err) != "" || !strings.HasPrefix(c.points, "gateway")) {
 				t.Errorf("the client got %v", err)
 			}
 			for _, crashed := range crashes {
-				eventually(t, "the node has crashed", crashed)
+				testcluster.Eventually(t, "the node has crashed", crashed)
 			}
-			rows := value[int](t, reader, "SELECT count(*) FROM items WHERE n = $1", n)
+			rows := testcluster.Value[int](t, reader, "SELECT count(*) FROM items WHERE n = $1", n)
 			got := outcome(t, reader, id)
 			if c.want != "" && got != c.want || err == nil && got != "committed" {
 				t.Errorf("the outcome is %s, after error %v", got, err)
 			}
 			cluster.Heal(t)
 			want := map[string]int{"committed": c.shards}[got]
-			if after := value[int](t, reader, "SELECT count(*) FROM items WHERE n = $1", n); after != want || rows != 0 && rows != want {
+			if after := testcluster.Value[int](t, reader, "SELECT count(*) FROM items WHERE n = $1", n); after != want || rows != 0 && rows != want {
 				t.Errorf("%s, with %d rows at first and %d after healing", got, rows, after)
 			}
-			eventually(t, "nothing is in doubt", func() bool { return cluster.Status(t.Context()).InDoubt == 0 })
+			testcluster.Eventually(t, "nothing is in doubt", func() bool { return cluster.Status(t.Context()).InDoubt == 0 })
 		})
 	}
 }
@@ -74,7 +74,7 @@ func TestADeadHomeStallsOnlyItsTransactionsKeys(t *testing.T) {
 	keys := createItems(t, writer, "items")
 	stuck, free := keys[1][0], keys[1][1]
 	const count = "SELECT count(*) FROM items WHERE k = $1"
-	value[int](t, reader, count, free)
+	testcluster.Value[int](t, reader, count, free)
 	exec(t, reader, "SET sluice.retry_timeout = '1s'; INSERT INTO items VALUES (%d, 0)", free)
 	exec(t, reader, "BEGIN; INSERT INTO items VALUES (%d, 2); ROLLBACK", free) // a constant that varies makes a new shape
 
@@ -84,22 +84,22 @@ func TestADeadHomeStallsOnlyItsTransactionsKeys(t *testing.T) {
 	crashed := cluster.CrashAt(t, "home-after-commit")
 	committed := make(chan error, 1)
 	go func() { committed <- try(t, writer, "COMMIT") }()
-	eventually(t, "the home has crashed", crashed)
-	eventually(t, "the participant is in doubt", func() bool { return cluster.Status(t.Context()).InDoubt == 1 })
+	testcluster.Eventually(t, "the home has crashed", crashed)
+	testcluster.Eventually(t, "the participant is in doubt", func() bool { return cluster.Status(t.Context()).InDoubt == 1 })
 
 	exec(t, reader, "BEGIN; INSERT INTO items VALUES (%d, 2)", free)
-	if n := value[int](t, reader, count, free); n != 2 {
+	if n := testcluster.Value[int](t, reader, count, free); n != 2 {
 		t.Errorf("another key has %d rows, want 2", n)
 	}
 	exec(t, reader, "COMMIT")
-	if _, err := reader.Exec(t.Context(), count, stuck); code(err) != "40001" {
+	if _, err := reader.Exec(t.Context(), count, stuck); testcluster.SQLState(err) != "40001" {
 		t.Errorf("reading the key in doubt: %v, want 40001", err)
 	}
 	cluster.Heal(t)
-	if err := <-committed; err != nil && code(err) != "08007" {
+	if err := <-committed; err != nil && testcluster.SQLState(err) != "08007" {
 		t.Errorf("the commit ended with %v", err)
 	}
-	if n := value[int](t, reader, count, stuck); n != 1 {
+	if n := testcluster.Value[int](t, reader, count, stuck); n != 1 {
 		t.Errorf("the committed row is there %d times", n)
 	}
 }

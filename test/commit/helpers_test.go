@@ -2,13 +2,12 @@
 package commit
 
 import (
-	"errors"
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/sluicedb/sluice/test/testcluster"
 )
 
 func exec(t testing.TB, conn *pgx.Conn, format string, args ...any) {
@@ -24,26 +23,11 @@ func try(t testing.TB, conn *pgx.Conn, format string, args ...any) error {
 	return err
 }
 
-func value[T any](t testing.TB, conn *pgx.Conn, sql string, args ...any) (v T) {
-	t.Helper()
-	if err := conn.QueryRow(t.Context(), sql, args...).Scan(&v); err != nil {
-		t.Fatalf("%s: %v", sql, err)
-	}
-	return v
-}
-
-func code(err error) string {
-	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
-		return e.Code
-	}
-	return ""
-}
-
 // createItems makes a distributed table, and returns two keys of each of the first two shards.
 func createItems(t testing.TB, conn *pgx.Conn, name string) (keys [2][]int) {
 	exec(t, conn, "CREATE TABLE %s (k int, n int); SELECT create_distributed_table('%[1]s', 'k')", name)
 	for k := 0; len(keys[0]) < 2 || len(keys[1]) < 2; k++ {
-		if shard := value[int](t, conn, "SELECT sluice.shard_of($1::int)", k); shard < 2 {
+		if shard := testcluster.Value[int](t, conn, "SELECT sluice.shard_of($1::int)", k); shard < 2 {
 			keys[shard] = append(keys[shard], k)
 		}
 	}
@@ -54,14 +38,5 @@ func nextID(conn *pgx.Conn) string { return conn.PgConn().ParameterStatus("sluic
 
 func outcome(t testing.TB, conn *pgx.Conn, id string) string {
 	t.Helper()
-	return value[string](t, conn, "SELECT sluice.transaction_outcome($1)", id)
-}
-
-func eventually(t testing.TB, what string, holds func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(50 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("still waiting until %s", what)
-		}
-	}
+	return testcluster.Value[string](t, conn, "SELECT sluice.transaction_outcome($1)", id)
 }

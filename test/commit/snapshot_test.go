@@ -23,7 +23,7 @@ func TestSnapshots(t *testing.T) {
 			exec(t, writer, "BEGIN; SAVEPOINT a; UPDATE late SET n = n + 1; RELEASE a; COMMIT")
 			exec(t, writer, "VACUUM late")
 		}
-		if n := value[int](t, reader, "SELECT n FROM late WHERE k = $1", keys[1][0]); n != 1 {
+		if n := testcluster.Value[int](t, reader, "SELECT n FROM late WHERE k = $1", keys[1][0]); n != 1 {
 			t.Errorf("read %d, want 1", n)
 		}
 		exec(t, reader, "ROLLBACK")
@@ -37,7 +37,7 @@ func TestSnapshots(t *testing.T) {
 		exec(t, writer, "CREATE INDEX ON indexed (n)")
 		var n int
 		err := reader.QueryRow(t.Context(), "SELECT count(*) FROM indexed WHERE n = 1").Scan(&n)
-		if code(err) != "40001" && (err != nil || n != 2) {
+		if testcluster.SQLState(err) != "40001" && (err != nil || n != 2) {
 			t.Errorf("counted %d with error %v, want 2 or 40001", n, err)
 		}
 		exec(t, reader, "ROLLBACK")
@@ -60,7 +60,7 @@ func TestSnapshots(t *testing.T) {
 			later := cluster.Connect(t, 0)
 			id = nextID(later)
 			exec(t, later, "INSERT INTO expiring VALUES (%d, 1)", keys[shard][1])
-			eventually(t, "the id has expired", func() bool {
+			testcluster.Eventually(t, "the id has expired", func() bool {
 				got := outcome(t, reader, id)
 				if got == "aborted" {
 					t.Fatal("a committed transaction reads as aborted")
@@ -72,10 +72,10 @@ func TestSnapshots(t *testing.T) {
 		if got := outcome(t, cluster.Connect(t, 0), id); got != "expired" {
 			t.Errorf("after the purge the outcome is %s", got)
 		}
-		if err := try(t, sleeper, "COMMIT"); code(err) != "40001" {
+		if err := try(t, sleeper, "COMMIT"); testcluster.SQLState(err) != "40001" {
 			t.Errorf("committing an expired id: %v, want 40001", err)
 		}
-		if sum := value[int](t, cluster.Connect(t, 0), "SELECT sum(n) FROM expiring"); sum != 2 {
+		if sum := testcluster.Value[int](t, cluster.Connect(t, 0), "SELECT sum(n) FROM expiring"); sum != 2 {
 			t.Errorf("the rows sum to %d, want 2", sum)
 		}
 	})

@@ -19,7 +19,7 @@ func TestBackendsCarryNothingOver(t *testing.T) {
 	t.Run("the time", func(t *testing.T) {
 		var last time.Time
 		for range runs {
-			now := value[time.Time](t, conn, "SELECT timestamptz 'now' FROM one", pgx.QueryExecModeSimpleProtocol)
+			now := testcluster.Value[time.Time](t, conn, "SELECT timestamptz 'now' FROM one", pgx.QueryExecModeSimpleProtocol)
 			if !now.After(last) {
 				t.Fatalf("'now' was %v, and then %v", last, now)
 			}
@@ -34,7 +34,7 @@ func TestBackendsCarryNothingOver(t *testing.T) {
 			exec(t, conn, "BEGIN; SELECT travel() FROM one")
 			exec(t, conn, noon)
 			exec(t, conn, "COMMIT")
-			if got := value[time.Time](t, conn, noon, pgx.QueryExecModeSimpleProtocol).UTC(); got.Hour() != 12 {
+			if got := testcluster.Value[time.Time](t, conn, noon, pgx.QueryExecModeSimpleProtocol).UTC(); got.Hour() != 12 {
 				t.Fatalf("noon in UTC was read as %v", got)
 			}
 		}
@@ -52,13 +52,13 @@ func TestBackendsCarryNothingOver(t *testing.T) {
 			exec(t, conn, "%s", c.create)
 			for range runs {
 				exec(t, conn, "%s", c.use)
-				if got := value[string](t, conn, "SELECT current_setting('work_mem') FROM one"); got == "77MB" {
+				if got := testcluster.Value[string](t, conn, "SELECT current_setting('work_mem') FROM one"); got == "77MB" {
 					t.Fatal("it stayed on the backend")
 				}
 			}
 		})
 	}
-	if err := try(t, conn, "CREATE TABLE checked (k int CHECK (set_config('synchronous_commit', 'off', false) <> ''))"); code(err) != "0A000" {
+	if err := try(t, conn, "CREATE TABLE checked (k int CHECK (set_config('synchronous_commit', 'off', false) <> ''))"); testcluster.SQLState(err) != "0A000" {
 		t.Errorf("a constraint that calls set_config gave %v", err)
 	}
 }

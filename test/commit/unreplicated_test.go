@@ -17,7 +17,7 @@ func TestACommitThatWasNotReplicatedIsNeverRevealed(t *testing.T) {
 	exec(t, writer, "CREATE TABLE items (n int); INSERT INTO items VALUES (0)")
 	for range 3 {
 		exec(t, writer, "BEGIN; UPDATE items SET n = n + 1")
-		backend := value[int](t, writer, "SELECT pid FROM pg_stat_activity WHERE backend_xid IS NOT NULL AND usename = current_user")
+		backend := testcluster.Value[int](t, writer, "SELECT pid FROM pg_stat_activity WHERE backend_xid IS NOT NULL AND usename = current_user")
 		primary := cluster.Primary(t, 0)
 		if !slices.Contains(cluster.PostgresPIDs(primary.Name), backend) {
 			t.Fatalf("process %d is not one of the primary's backends", backend)
@@ -47,10 +47,10 @@ func TestACommitThatWasNotReplicatedIsNeverRevealed(t *testing.T) {
 		signal(syscall.SIGCONT, primary.PID)
 		err := <-read
 		signal(syscall.SIGCONT, standbys...)
-		if code(err) != "40001" {
+		if testcluster.SQLState(err) != "40001" {
 			t.Errorf("while no standby could have the commit, the waiter got %v; want 40001", err)
 		}
-		if err := <-committed; err != nil && code(err) != "40001" && code(err) != "08007" {
+		if err := <-committed; err != nil && testcluster.SQLState(err) != "40001" && testcluster.SQLState(err) != "08007" {
 			t.Errorf("the commit ended with %v", err)
 		}
 		exec(t, waiter, "ROLLBACK")

@@ -31,7 +31,7 @@ func TestSnapshotsAcrossXidWraparound(t *testing.T) {
 
 	reader := cluster.Connect(t, 1)
 	const nextXid = "SELECT pg_snapshot_xmax(pg_current_snapshot())::text::bigint FROM items WHERE k = $1"
-	if xid := value[int64](t, reader, nextXid, keys[0][0]); xid < wrap-margin || xid >= wrap {
+	if xid := testcluster.Value[int64](t, reader, nextXid, keys[0][0]); xid < wrap-margin || xid >= wrap {
 		t.Fatalf("the run starts at xid %d", xid)
 	}
 	var writers sync.WaitGroup
@@ -54,14 +54,14 @@ func TestSnapshotsAcrossXidWraparound(t *testing.T) {
 		exec(t, reader, "BEGIN")
 		sum := 0
 		for _, shard := range keys {
-			sum += value[int](t, reader, "SELECT sum(n) FROM items WHERE k IN ($1, $2)", shard[0], shard[1])
+			sum += testcluster.Value[int](t, reader, "SELECT sum(n) FROM items WHERE k IN ($1, $2)", shard[0], shard[1])
 		}
 		if exec(t, reader, "COMMIT"); sum != 0 {
 			t.Fatalf("a snapshot sums to %d", sum)
 		}
 	}
-	moved := value[int](t, reader, "SELECT sum(n) FROM items WHERE n > 0")
-	if xid := value[int64](t, reader, nextXid, keys[0][0]); xid <= wrap || moved != 2*margin {
+	moved := testcluster.Value[int](t, reader, "SELECT sum(n) FROM items WHERE n > 0")
+	if xid := testcluster.Value[int64](t, reader, nextXid, keys[0][0]); xid <= wrap || moved != 2*margin {
 		t.Errorf("the run ended at xid %d, having moved %d", xid, moved)
 	}
 }

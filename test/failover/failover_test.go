@@ -63,7 +63,7 @@ func TestCrashPoints(t *testing.T) {
 			s := newScene(t)
 			crashed := cluster.CrashAt(t, c.point)
 			c.cause(s)
-			await(t, "the crash", crashed)
+			testcluster.Eventually(t, "the crash", crashed)
 			s.check()
 		})
 	}
@@ -143,8 +143,8 @@ func TestMemberIsReplacedOnANewAddress(t *testing.T) {
 	s.must(replacement.Start())
 	defer func() { _, _ = replacement.Process.Kill(), replacement.Wait() }()
 
-	await(t, "the old node to stop", func() bool { return cluster.PID(s.first.Name) == 0 })
-	await(t, "a switch to the new node", func() bool { return s.switchTo(s.first) == nil })
+	testcluster.Eventually(t, "the old node to stop", func() bool { return cluster.PID(s.first.Name) == 0 })
+	testcluster.Eventually(t, "a switch to the new node", func() bool { return s.switchTo(s.first) == nil })
 	s.awaitCommits()
 	out, _ := exec.CommandContext(t.Context(), cluster.Program, args...).CombinedOutput()
 	if !strings.Contains(string(out), "has moved to "+s.first.Addr) {
@@ -166,7 +166,7 @@ func TestShardOfOneRestartsAndRefusesAnEmptyDisk(t *testing.T) {
 	s.must(c.Kill(s.primary.Name))
 	s.must(os.RemoveAll(c.NodeDir(s.primary.Name)))
 	s.must(c.Start(s.primary.Name))
-	await(t, "a report of the loss", func() bool {
+	testcluster.Eventually(t, "a report of the loss", func() bool {
 		n, _ := c.Status(t.Context()).Node(s.primary.Name)
 		return strings.Contains(n.Problem, "no member has the shard's data") && !n.Primary
 	})
@@ -251,7 +251,7 @@ func TestFullDisk(t *testing.T) {
 		t.Error("a member with a full disk was made the primary")
 	}
 	s.must(os.Remove(filler))
-	await(t, "the member to recover", func() bool { n := s.status(s.primary); return n.CaughtUp && n.Problem == "" })
+	testcluster.Eventually(t, "the member to recover", func() bool { n := s.status(s.primary); return n.CaughtUp && n.Problem == "" })
 	s.must(s.switchTo(s.primary))
 	s.awaitCommits()
 	s.check("53100") // until the handover

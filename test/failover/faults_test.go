@@ -59,7 +59,7 @@ func (s *scene) status(n health.Node) health.Node {
 
 func (s *scene) awaitCaughtUp(n health.Node) {
 	s.t.Helper()
-	await(s.t, n.Name+" to catch up", func() bool { return s.status(n).CaughtUp })
+	testcluster.Eventually(s.t, n.Name+" to catch up", func() bool { return s.status(n).CaughtUp })
 }
 
 // log returns a way to read what a member logs from now on.
@@ -153,7 +153,7 @@ func (s *scene) awaitFailover() {
 	s.t.Helper()
 	dialer := link.NewDialer(cluster.Secret)
 	defer dialer.Close()
-	await(s.t, "another primary", func() bool {
+	testcluster.Eventually(s.t, "another primary", func() bool {
 		return slices.ContainsFunc([]health.Node{s.first, s.second}, func(n health.Node) bool {
 			status, _ := shard.AskStatus(s.t.Context(), dialer, n.Addr)
 			return status.Primary

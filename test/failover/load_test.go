@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/sluicedb/sluice/test/testcluster"
 )
@@ -61,7 +60,7 @@ func (l *load) step(conn *pgx.Conn) {
 	_, err := conn.Exec(ctx, "INSERT INTO rows (id) VALUES ($1)", id)
 	l.mu.Lock()
 	if err != nil {
-		if l.errors = append(l.errors, err); code(err) == "40001" {
+		if l.errors = append(l.errors, err); testcluster.SQLState(err) == "40001" {
 			l.refused = append(l.refused, id)
 		}
 		l.mu.Unlock()
@@ -84,13 +83,6 @@ func (l *load) step(conn *pgx.Conn) {
 	}
 }
 
-func code(err error) string {
-	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
-		return e.Code
-	}
-	return ""
-}
-
 func (l *load) commits() int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -101,7 +93,7 @@ func (l *load) commits() int {
 func (l *load) awaitCommits() {
 	l.t.Helper()
 	before := l.commits()
-	await(l.t, "commits", func() bool { return l.commits() > before+20 })
+	testcluster.Eventually(l.t, "commits", func() bool { return l.commits() > before+20 })
 }
 
 // gap returns the longest time between two commits since the last call.
@@ -137,18 +129,9 @@ func (l *load) check(allowed ...string) {
 		}
 	}
 	for _, err := range l.errors {
-		if !slices.Contains(append(allowed, "40001", "08007"), code(err)) {
+		if !slices.Contains(append(allowed, "40001", "08007"), testcluster.SQLState(err)) {
 			l.t.Fatalf("a client got %v", err)
 		}
 	}
 	l.t.Logf("%d commits, %d errors, longest gap %v", l.commits(), len(l.errors), l.gap().Round(time.Millisecond))
-}
-
-func await(t testing.TB, what string, done func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("waited a minute for %s", what)
-		}
-	}
 }

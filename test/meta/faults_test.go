@@ -54,14 +54,14 @@ func (c trio) start(names ...string) {
 func (c trio) heal() {
 	c.t.Helper()
 	c.start(all...)
-	eventually(c.t, "all meta nodes are healthy", func() bool {
+	testcluster.Eventually(c.t, "all meta nodes are healthy", func() bool {
 		return !slices.ContainsFunc(c.Status(c.ctx).Nodes, func(n health.Node) bool { return n.Role == health.Meta && !n.Healthy })
 	})
 	c.awaitProgress()
 }
 
 func (c trio) oracle() (name string) {
-	eventually(c.t, "there is an oracle", func() bool {
+	testcluster.Eventually(c.t, "there is an oracle", func() bool {
 		n, ok := c.Status(c.ctx).Oracle()
 		name = n.Name
 		return ok
@@ -156,7 +156,7 @@ func TestReplaceNodeOnNewAddress(t *testing.T) {
 	replacement := []string{"--addr=" + addrs[2], "--meta=" + strings.Join(addrs, ",")}
 	c.check(c.Start("meta-c", replacement...))
 	awaitAll := func() {
-		eventually(t, "the new list of nodes is healthy", func() bool {
+		testcluster.Eventually(t, "the new list of nodes is healthy", func() bool {
 			report, _ := health.Remote(c.ctx, addrs[:1], c.Secret)
 			n, _ := report.Node("meta-c")
 			return n.Addr == addrs[2] && !slices.ContainsFunc(report.Nodes, func(n health.Node) bool { return n.Role == health.Meta && !n.Healthy })

@@ -11,9 +11,8 @@ import (
 	"github.com/sluicedb/sluice/internal/meta/oracle"
 	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/secret"
+	"github.com/sluicedb/sluice/test/testcluster"
 )
-
-const patience = time.Minute
 
 // load takes ticks and raises a shard's term without pause, and fails the test
 // if a tick is not above all earlier ones or an acknowledged term is lost.
@@ -105,14 +104,5 @@ func (l *load) awaitProgress() {
 	l.t.Helper()
 	const inFlight = 8
 	ticks, writes := l.ticks.Load()+inFlight, l.writes.Load()+inFlight
-	eventually(l.t, "ticks and writes go on", func() bool { return l.ticks.Load() > ticks && l.writes.Load() > writes })
-}
-
-func eventually(t *testing.T, what string, holds func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(patience); !holds(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("gave up waiting until %s", what)
-		}
-	}
+	testcluster.Eventually(l.t, "ticks and writes go on", func() bool { return l.ticks.Load() > ticks && l.writes.Load() > writes })
 }

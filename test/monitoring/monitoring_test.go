@@ -35,21 +35,6 @@ func run(t *testing.T, conn *pgx.Conn, sql string) {
 	check(t, err)
 }
 
-func value[T any](t *testing.T, conn *pgx.Conn, sql string, args ...any) (v T) {
-	t.Helper()
-	check(t, conn.QueryRow(t.Context(), sql, args...).Scan(&v))
-	return v
-}
-
-func eventually(t *testing.T, what string, holds func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("never saw " + what)
-		}
-	}
-}
-
 func read(t *testing.T, path string) []byte {
 	text, err := os.ReadFile(path)
 	check(t, err)
@@ -129,10 +114,10 @@ func TestGoodputCountsOnlyCommittedStatements(t *testing.T) {
 func TestStatementsViewSumsShapes(t *testing.T) {
 	conn := cluster.Connect(t, 0)
 	const nap = "SELECT count(*) FROM pg_sleep($1)"
-	value[int](t, conn, nap, 0.1)
-	value[int](t, conn, nap, 0.2)
-	if !value[bool](t, conn, "SELECT calls = 2 AND failures = 0 AND max_ms >= 200 AND total_ms >= max_ms + 100 FROM sluice.statements WHERE query = $1", nap) {
-		t.Error("wrong sums:", value[string](t, conn, "SELECT s::text FROM sluice.statements s WHERE query = $1", nap))
+	testcluster.Value[int](t, conn, nap, 0.1)
+	testcluster.Value[int](t, conn, nap, 0.2)
+	if !testcluster.Value[bool](t, conn, "SELECT calls = 2 AND failures = 0 AND max_ms >= 200 AND total_ms >= max_ms + 100 FROM sluice.statements WHERE query = $1", nap) {
+		t.Error("wrong sums:", testcluster.Value[string](t, conn, "SELECT s::text FROM sluice.statements s WHERE query = $1", nap))
 	}
 	run(t, conn, "CREATE ROLE onlooker; GRANT onlooker TO sluice")
 	run(t, conn, "SET ROLE onlooker")
@@ -153,8 +138,8 @@ func TestAWaitAndItsRestartCanBeTraced(t *testing.T) {
 		run(t, holder, "BEGIN; UPDATE seats SET n = n + 1 WHERE id = 4711")
 		done := make(chan error, 1)
 		go func() { _, err := waiter.Exec(t.Context(), update, 4711); done <- err }()
-		eventually(t, "a wait for a "+kind, func() bool {
-			return value[bool](t, watcher, "SELECT count(*) = 1 FROM sluice.lock_waits WHERE transaction_id = $1 AND blocked_by = $2 AND kind = $3 AND query LIKE 'UPDATE%'", ids...)
+		testcluster.Eventually(t, "a wait for a "+kind, func() bool {
+			return testcluster.Value[bool](t, watcher, "SELECT count(*) = 1 FROM sluice.lock_waits WHERE transaction_id = $1 AND blocked_by = $2 AND kind = $3 AND query LIKE 'UPDATE%'", ids...)
 		})
 		run(t, holder, "COMMIT")
 		if err := <-done; err == nil {
@@ -164,7 +149,7 @@ func TestAWaitAndItsRestartCanBeTraced(t *testing.T) {
 			t.Errorf("the log lacks %q", want)
 		}
 	}
-	if n := value[int](t, holder, "SELECT restarts_sent FROM sluice.restarts WHERE cause = 'conflict'"); n != 2 {
+	if n := testcluster.Value[int](t, holder, "SELECT restarts_sent FROM sluice.restarts WHERE cause = 'conflict'"); n != 2 {
 		t.Errorf("%d restarts for conflicts, want 2", n)
 	}
 }
@@ -174,7 +159,7 @@ func TestTopNamesAHotKey(t *testing.T) {
 	run(t, holder, "CREATE TABLE stalls (id bigint PRIMARY KEY, n int); SELECT create_distributed_table('stalls', 'id'); INSERT INTO stalls VALUES (90210, 0)")
 	const update = "UPDATE stalls SET n = n + 1 WHERE id = $1"
 	want := regexp.MustCompile(`(?s)statements/s.* 90210 +UPDATE stalls.*gateway-1 +\d.*shard-1-a\*`)
-	eventually(t, "the key in top", func() bool {
+	testcluster.Eventually(t, "the key in top", func() bool {
 		run(t, holder, "BEGIN")
 		_, err := holder.Exec(t.Context(), update, 90210)
 		check(t, err)

@@ -3,7 +3,6 @@ package session
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strconv"
 	"testing"
@@ -71,7 +70,7 @@ func (c client) want(want, sql string, args ...any) {
 
 func (c client) wantError(code, sql string, args ...any) {
 	c.t.Helper()
-	if _, err := c.try(sql, args...); sqlState(err) != code {
+	if _, err := c.try(sql, args...); testcluster.SQLState(err) != code {
 		c.t.Fatalf("%s %v: got error %v, want SQLSTATE %s", sql, args, err, code)
 	}
 }
@@ -96,10 +95,3 @@ func (c client) stat(name string) int {
 }
 
 func (c client) nextID() string { return c.ParameterStatus("sluice.transaction_id") }
-
-func sqlState(err error) string {
-	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
-		return e.Code
-	}
-	return ""
-}

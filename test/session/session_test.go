@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/sluicedb/sluice/test/testcluster"
 )
 
 func dsnFor(t *testing.T, gateway int, role, password, query string) string {
@@ -26,7 +28,7 @@ func wantRefusal(t *testing.T, code, dsn string) {
 	if err == nil {
 		_ = conn.Close(t.Context())
 	}
-	if sqlState(err) != code {
+	if testcluster.SQLState(err) != code {
 		t.Fatalf("got %v, want SQLSTATE %s", err, code)
 	}
 }
@@ -147,7 +149,7 @@ func TestCancelAndTerminate(t *testing.T) {
 		go func() { _, err := c.try("select pg_sleep(100)"); done <- err }()
 		operator.await("1", "select count(*) from sluice.transactions where pid = %d and state = 'active'", c.PID())
 		stop()
-		if err := <-done; sqlState(err) != want {
+		if err := <-done; testcluster.SQLState(err) != want {
 			t.Fatalf("got %v, want SQLSTATE %s", err, want)
 		}
 	}

@@ -1,3 +1,4 @@
+// Package verify_test runs `sluice verify`, and shows that it catches bugs planted on purpose.
 package verify_test
 
 import (
