@@ -2,7 +2,7 @@
 //
 // It binds keys from parameters, sends consecutive statements to their shards
 // together, and combines the shards' rows: concatenated, merged, or gathered as
-// the parameters of a later step. It evaluates no expression itself.
+// the parameters of a later step. It evaluates no expression itself, and only adds up and compares integers.
 //
 // Rows stay raw PostgreSQL messages throughout, and none costs an allocation.
 // Only gathered rows are kept whole, within MaxGather. Clients see shard 0's OIDs alone.

@@ -157,6 +157,8 @@ func action(step *plan.Step, last bool) string {
 		name = "Gather"
 	case len(step.Order) > 0:
 		name = "Merge"
+	case step.Fold != nil:
+		name = "Combine in the gateway, or else"
 	}
 	if step.Limit != nil || step.Offset != nil {
 		name += " and limit"

@@ -58,6 +58,10 @@ func (e *execution) start() (result, error) {
 			return nil, err
 		}
 	}
+	if folded := e.fold(step.Fold); folded != nil {
+		e.job.continues = true // the next statement starts a batch of its own
+		return folded, nil
+	}
 	parts, err := e.addStep(step, e.resultFormats(step))
 	if err != nil {
 		return nil, err

@@ -84,7 +84,7 @@ func (b *builder) receive(name string, f fragment) (input, error) {
 		union.Larg.FromClause, union.Rarg = []*pg.Node{tree.Subquery(original, name)}, rows
 		rows = union
 	}
-	b.inputs[name] = rows
+	b.inputs[name], b.received = rows, in
 	_, err = b.emit(f)
 	return in, err
 }

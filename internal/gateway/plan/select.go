@@ -219,9 +219,7 @@ func (t *tail) merge(f *fragment) (bool, error) {
 	var keys []SortKey
 	for i, item := range q.Select.SortClause {
 		by, column := item.GetSortBy(), t.sorted[i]
-		key := SortKey{Column: index(column, visible), Descending: by.SortbyDir == pg.SortByDir_SORTBY_DESC}
-		key.Type = columns[key.Column].Type
-		key.NullsFirst = by.SortbyNulls == pg.SortByNulls_SORTBY_NULLS_FIRST || by.SortbyNulls == pg.SortByNulls_SORTBY_NULLS_DEFAULT && key.Descending
+		key := sortKey(by, index(column, visible), columns[index(column, visible)].Type)
 		// Every shard's database has the collation C.
 		bytewise := (key.Type == pgtype.TextOID || key.Type == pgtype.VarcharOID) && !t.collated
 		if by.UseOp != nil || !bytewise && !slices.Contains(mergeable, key.Type) {
@@ -238,6 +236,12 @@ func (t *tail) merge(f *fragment) (bool, error) {
 	}
 	f.step.Order, f.step.Hidden = keys, t.hidden
 	return true, nil
+}
+
+func sortKey(by *pg.SortBy, column int, oid uint32) SortKey {
+	key := SortKey{Column: column, Type: oid, Descending: by.SortbyDir == pg.SortByDir_SORTBY_DESC}
+	key.NullsFirst = by.SortbyNulls == pg.SortByNulls_SORTBY_NULLS_FIRST || by.SortbyNulls == pg.SortByNulls_SORTBY_NULLS_DEFAULT && key.Descending
+	return key
 }
 
 // finish completes the query that applies the tail to the gathered rows.

@@ -66,6 +66,8 @@ type builder struct {
 	steps []*Step
 	// inputs has the query that each name in scope.InputSchema stands for.
 	inputs map[string]*pg.SelectStmt
+	// received is the latest input.
+	received input
 	// collated says that some expression may have another collation than the default.
 	collated bool
 	rendered *rendering
@@ -149,6 +151,8 @@ func (b *builder) finish(copyOut *pg.CopyStmt, want []Column) error {
 		last.CopyOut = new(copyFormat(copyOut))
 	} else if copyOut != nil {
 		last.Encode, err = copyEncoding(copyOut, want)
+	} else if !f.scattered {
+		last.Fold = b.fold(f.node, want)
 	}
 	return err
 }

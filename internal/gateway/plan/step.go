@@ -48,6 +48,8 @@ type Step struct {
 	Offset, Limit *Value
 	// CountOnly says that the rows only stand for changed rows, and that the client gets just their number.
 	CountOnly bool
+	// Fold, if set, gives the same rows as SQL.
+	Fold *Fold
 	// CopyOut is set if SQL is a COPY TO STDOUT, whose header and trailer the client must get only once.
 	CopyOut *CopyFormat
 	// Encode is set if SQL is a SELECT whose rows the client must get as COPY data. Ask
