@@ -76,12 +76,19 @@ func (s *session) login() (err error) {
 		return fatal{}
 	}
 	s.user = startup.User
-	srv.confirmCatalog(context.Background()) // the password may just have changed
-	role, verifier := srv.config.Schema.Current().Role(s.user), ""
-	if role != nil && (role.ValidUntil.IsZero() || time.Now().Before(role.ValidUntil)) {
-		verifier = role.Verifier
-	}
-	accepted, err := srv.config.Gate.Authenticate(s.conn, s.user, verifier)
+	confirmed := make(chan struct{})
+	go func() {
+		defer close(confirmed)
+		srv.confirmCatalog(context.Background()) // the password may just have changed
+	}()
+	var role *catalog.Role
+	accepted, err := srv.config.Gate.Authenticate(s.conn, s.user, func() string {
+		<-confirmed
+		if role = srv.config.Schema.Current().Role(s.user); role == nil || !role.ValidUntil.IsZero() && !time.Now().Before(role.ValidUntil) {
+			return ""
+		}
+		return role.Verifier
+	})
 	if err != nil {
 		return err
 	}

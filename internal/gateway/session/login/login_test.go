@@ -54,7 +54,7 @@ func FuzzLogin(f *testing.F) {
 		if err != nil || startup.Cancel != nil {
 			return
 		}
-		if _, err := gate.Authenticate(conn, startup.User, mechanism+"$4096:AAAA$AAAA:AAAA"); err == nil {
+		if _, err := gate.Authenticate(conn, startup.User, func() string { return mechanism + "$4096:AAAA$AAAA:AAAA" }); err == nil {
 			t.Fatal("logged in")
 		}
 	})

@@ -24,13 +24,16 @@ const (
 // Authenticate has the client prove that it knows the password behind verifier, which is
 // in the form of pg_authid.rolpassword. With any other verifier, the exchange looks
 // the same and fails. On success it returns the messages that must start the next write.
-func (g *Gate) Authenticate(conn net.Conn, user, verifier string) ([]byte, error) {
-	credentials, usable := parseVerifier(verifier)
-	if !usable {
-		decoy := g.secret.Derive("decoy verifier " + user)
-		credentials = scram.StoredCredentials{KeyFactors: scram.KeyFactors{Salt: string(decoy[:16]), Iters: 4096}, StoredKey: decoy, ServerKey: decoy}
-	}
-	server, err := scram.SHA256.NewServer(func(string) (scram.StoredCredentials, error) { return credentials, nil })
+// It calls verifier only once the client has answered, so finding it can take that long for free.
+func (g *Gate) Authenticate(conn net.Conn, user string, verifier func() string) ([]byte, error) {
+	usable := false
+	server, err := scram.SHA256.NewServer(func(string) (credentials scram.StoredCredentials, _ error) {
+		if credentials, usable = parseVerifier(verifier()); !usable {
+			decoy := g.secret.Derive("decoy verifier " + user)
+			credentials = scram.StoredCredentials{KeyFactors: scram.KeyFactors{Salt: string(decoy[:16]), Iters: 4096}, StoredKey: decoy, ServerKey: decoy}
+		}
+		return credentials, nil
+	})
 	if err != nil {
 		return nil, err
 	}
