@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/socket"
 )
 
 const (
@@ -140,7 +141,7 @@ func (c *Conn) writeLoop() {
 		out := c.unsent
 		c.unsent = spare
 		c.mu.Unlock()
-		if _, err := c.socket.Write(out); err != nil {
+		if err := socket.WriteAll(c.socket, out); err != nil {
 			c.fail(err)
 			return
 		}

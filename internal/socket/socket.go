@@ -24,6 +24,8 @@ type Conn struct {
 	net.Conn
 	raw         syscall.RawConn
 	read, write transfer
+	// gathered, if not nil, takes what is written during WriteAll. It is guarded by write.
+	gathered []byte
 }
 
 // transfer is one direction's call in progress. It lives in the Conn so that a call allocates nothing.
@@ -50,9 +52,6 @@ func Wrap(conn net.Conn) net.Conn {
 	c.write.attempt = func(fd uintptr) bool { return c.write.call(syscall.SYS_SENDTO, fd, syscall.MSG_NOSIGNAL) }
 	return c
 }
-
-// Unwrap returns the socket itself.
-func (c *Conn) Unwrap() net.Conn { return c.Conn }
 
 // SyscallConn implements syscall.Conn.
 func (c *Conn) SyscallConn() (syscall.RawConn, error) { return c.raw, nil }
@@ -98,6 +97,9 @@ func (c *Conn) Write(p []byte) (int, error) {
 	t := &c.write
 	t.Lock()
 	defer t.Unlock()
+	if c.gathered != nil {
+		return c.gather(p)
+	}
 	if len(p) == 0 || len(p) > quickBytes {
 		return c.Conn.Write(p)
 	}

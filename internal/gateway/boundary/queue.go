@@ -2,8 +2,9 @@ package boundary
 
 import (
 	"io"
-	"net"
 	"sort"
+
+	sockets "github.com/sluicedb/sluice/internal/socket"
 )
 
 // Queue holds bytes, first in and first out, in memory while its Budget has some and else on
@@ -140,22 +141,15 @@ func (q *Queue) sendSome(w io.Writer) error {
 		return q.sendSpilled(w)
 	}
 	front := first.chunk[q.head-first.from : first.to-first.from]
-	if len(q.segments) == 1 {
-		n, err := w.Write(front)
-		q.Discard(int64(n))
-		return err
-	}
-	buffers := append(make(net.Buffers, 0, len(q.segments)), front)
+	var space [8][]byte
+	buffers, n := append(space[:0], front), int64(len(front))
 	for _, s := range q.segments[1:] {
 		if s.chunk == nil {
 			break
 		}
-		buffers = append(buffers, s.chunk[:s.to-s.from])
+		buffers, n = append(buffers, s.chunk[:s.to-s.from]), n+s.to-s.from
 	}
-	if wrapped, ok := w.(interface{ Unwrap() net.Conn }); ok {
-		w = wrapped.Unwrap() // only the bare socket takes all the buffers in one call
-	}
-	n, err := buffers.WriteTo(w)
+	err := sockets.WriteAll(w, buffers...)
 	q.Discard(n)
 	return err
 }

@@ -3,12 +3,16 @@ package txn
 import (
 	"math/bits"
 	"sync"
+
+	"github.com/sluicedb/sluice/internal/pgwire"
 )
 
 // buffer holds one message of rows from a link. A nil buffer is empty.
 type buffer struct {
 	bytes []byte
 	next  *buffer
+	// onlyRows says that bytes are whole rows, and so end no statement.
+	onlyRows bool
 }
 
 // buffers pools by size: class n has a capacity of 2ⁿ.
@@ -39,12 +43,25 @@ func (b *buffer) free() {
 // inbox is a queue of buffers.
 type inbox struct{ first, last *buffer }
 
-func (q *inbox) push(payload []byte) {
-	if len(payload) == 0 {
+// copyRows returns a buffer of messages. It looks through them now, while they are in this core's cache,
+// and spares the session's goroutine, through which all shards' rows must pass.
+func copyRows(messages []byte) *buffer {
+	if len(messages) == 0 {
+		return nil
+	}
+	b := newBuffer(len(messages))
+	copy(b.bytes, messages)
+	for m, rest := pgwire.Cut(messages); m != nil && (m.Type() == 'D' || m.Type() == 'd'); m, rest = pgwire.Cut(rest) {
+		messages = rest
+	}
+	b.onlyRows = len(messages) == 0
+	return b
+}
+
+func (q *inbox) push(b *buffer) {
+	if b == nil {
 		return
 	}
-	b := newBuffer(len(payload))
-	copy(b.bytes, payload)
 	if q.first == nil {
 		q.first = b
 	} else {

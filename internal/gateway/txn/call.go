@@ -79,7 +79,12 @@ func (c *call) pump(want int) (rows []byte, progress bool, err error) {
 		if !finished {
 			c.pay(len(b.bytes), want >= 0)
 		}
-		if rows, err = c.split(b.bytes, want); rows != nil {
+		if b.onlyRows && want >= 0 && c.at == want && c.prefix == 0 {
+			rows = b.bytes
+		} else {
+			rows, err = c.split(b.bytes, want)
+		}
+		if rows != nil {
 			c.run.results[want].lent = b
 		} else {
 			b.free()

@@ -158,6 +158,10 @@ func (s *stream) ask(r shardwire.Request) *call {
 
 // Receive implements link.Handler.
 func (s *stream) Receive(kind link.Kind, payload []byte) {
+	var rows *buffer
+	if kind == shardwire.KindRows {
+		rows = copyRows(payload) // outside the lock, which all of a transaction's links share
+	}
 	t := s.txn
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -172,7 +176,7 @@ func (s *stream) Receive(kind link.Kind, payload []byte) {
 		}
 	case c == nil || c.finished:
 	case kind == shardwire.KindRows:
-		c.inbox.push(payload)
+		c.inbox.push(rows)
 		t.signal()
 	case kind == shardwire.KindCredit:
 		var credit shardwire.Credit
@@ -184,7 +188,7 @@ func (s *stream) Receive(kind link.Kind, payload []byte) {
 		if err = done.Decode(payload); err == nil {
 			t.manager.config.Shards.Observe(timestamp.Max(done.Clock, done.At), done.Schema)
 			t.manager.config.Gate.Report(s.shard, done.Queued)
-			c.inbox.push(done.Rows)
+			c.inbox.push(copyRows(done.Rows))
 			done.Rows, done.Error = nil, bytes.Clone(done.Error)
 			c.finishLocked(done)
 		}
