@@ -161,9 +161,6 @@ func (c *Catalog) Functions(path Path, schema, name string) []*Function {
 	return found
 }
 
-// FunctionByOID returns a user's function, or nil.
-func (c *Catalog) FunctionByOID(oid uint32) *Function { return c.functionByOID[oid] }
-
 // Role returns a role, or nil. The nodes' own superuser is not among them.
 func (c *Catalog) Role(name string) *Role { return c.roles[name] }
 

@@ -1,6 +1,9 @@
 package pgwire
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"errors"
+)
 
 // AppendValue appends a value behind its length. A nil value is NULL.
 func AppendValue(b, value []byte) []byte {
@@ -60,4 +63,28 @@ func CutValues(values [][]byte, b []byte) (_ [][]byte, rest []byte, ok bool) {
 func FirstValue(row Message) []byte {
 	value, _, _ := CutValue(row.Body()[2:])
 	return value
+}
+
+// Rows returns the values of the DataRows among messages.
+func Rows(messages []byte) (rows [][][]byte, err error) {
+	for m, rest := Cut(messages); m != nil; m, rest = Cut(rest) {
+		if m.Type() != 'D' {
+			continue
+		}
+		values, _, ok := CutValues([][]byte{}, m.Body())
+		if !ok {
+			return nil, errors.New("malformed DataRow")
+		}
+		rows = append(rows, values)
+	}
+	return rows, nil
+}
+
+// TextBind returns what follows the two names in a Bind whose parameters and results are all in text.
+func TextBind(params ...string) []byte {
+	values := make([][]byte, len(params))
+	for i, p := range params {
+		values[i] = append([]byte{}, p...) // an empty string is not NULL
+	}
+	return append(AppendValues([]byte{0, 0}, values), 0, 0)
 }

@@ -20,6 +20,13 @@ func TestRowIsWhatPgxWrites(t *testing.T) {
 	}
 }
 
+func TestTextBindIsWhatPgxWrites(t *testing.T) {
+	want, _ := (&pgproto3.Bind{Parameters: [][]byte{[]byte("a"), {}}}).Encode(nil)
+	if got := TextBind("a", ""); !bytes.Equal(got, want[HeaderSize+2:]) {
+		t.Errorf("got %q, want the end of %q", got, want)
+	}
+}
+
 func FuzzCutValues(f *testing.F) {
 	f.Add(AppendValues(nil, [][]byte{[]byte("a"), nil, {}}))
 	f.Add([]byte{0, 1, 0, 0, 0, 9, 'a'})

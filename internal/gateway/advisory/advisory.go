@@ -19,8 +19,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/sluicedb/sluice/internal/gateway/schema"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
@@ -223,7 +223,7 @@ func (l *Locks) send(sql string) (row []string, err error) {
 		if err != nil || messages == nil {
 			return nil, cmp.Or(err, error(sqlerr.New(sqlerr.CodeInternal, "shard 0 gave no row for an advisory lock")))
 		}
-		rows, err := schema.TextRows(messages)
+		rows, err := pgwire.Rows(messages)
 		if err != nil {
 			return nil, err
 		}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/sluicedb/sluice/internal/gateway/schema"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -29,7 +28,7 @@ type reply struct{ messages, tag []byte }
 
 // row returns the values of the reply's first row, with NULL as the empty string, or nil if it has none.
 func (r reply) row() []string {
-	rows, err := schema.TextRows(r.messages)
+	rows, err := pgwire.Rows(r.messages)
 	if err != nil || len(rows) == 0 {
 		return nil
 	}
@@ -45,7 +44,7 @@ func (r reply) value() string { return append(r.row(), "")[0] }
 
 // sql is a statement of the gateway's own, which runs with the user's rights.
 func sql(text string, params ...string) shardwire.Statement {
-	return shardwire.Statement{SQL: text, Bind: schema.TextBind(params...)}
+	return shardwire.Statement{SQL: text, Bind: pgwire.TextBind(params...)}
 }
 
 // privileged calls one of the catalog's functions that need the node's token.

@@ -12,7 +12,6 @@ import (
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
-	"github.com/sluicedb/sluice/internal/gateway/schema"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
@@ -112,7 +111,7 @@ func (c *change) setvalArguments(query *pg.SelectStmt) ([][][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return schema.TextRows(messages)
+	return pgwire.Rows(messages)
 }
 
 // answer returns a statement that gives these bigint values in the format that the client asked for.

@@ -11,8 +11,6 @@ import (
 	"strconv"
 	"sync/atomic"
 
-	"github.com/jackc/pgx/v5/pgproto3"
-
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -67,41 +65,15 @@ func (c *Cache) read(ctx context.Context) (*catalog.Catalog, error) {
 	known := c.Current()
 	// With all keys, the read waits for DDL whose commit has reached other shards already.
 	query := shardwire.Statement{
-		SQL: catalog.ChangesSQL, Bind: TextBind(strconv.FormatUint(known.Revision(), 10)), Keys: shardwire.Keys{All: true},
+		SQL: catalog.ChangesSQL, Bind: pgwire.TextBind(strconv.FormatUint(known.Revision(), 10)), Keys: shardwire.Keys{All: true},
 	}
 	messages, _, err := c.shards.Read(ctx, 0, shardwire.Request{Statements: []shardwire.Statement{query}})
 	if err != nil {
 		return nil, err
 	}
-	rows, err := TextRows(messages)
+	rows, err := pgwire.Rows(messages)
 	if err != nil || len(rows) != 1 {
 		return nil, fmt.Errorf("read the catalog: %d rows: %w", len(rows), err)
 	}
 	return known.Apply(rows[0][0], false)
-}
-
-// TextBind returns a shardwire.Statement's Bind for parameters and results in text.
-func TextBind(params ...string) []byte {
-	bind := pgproto3.Bind{}
-	for _, p := range params {
-		bind.Parameters = append(bind.Parameters, append([]byte{}, p...))
-	}
-	message, _ := bind.Encode(nil) // fails only past limits that no caller comes near
-	return message[pgwire.HeaderSize+2:]
-}
-
-// TextRows returns the values of the DataRows among messages, which they point into.
-func TextRows(messages []byte) ([][][]byte, error) {
-	var rows [][][]byte
-	for m, rest := pgwire.Cut(messages); m != nil; m, rest = pgwire.Cut(rest) {
-		if m.Type() != 'D' {
-			continue
-		}
-		var row pgproto3.DataRow
-		if err := row.Decode(m.Body()); err != nil {
-			return nil, err
-		}
-		rows = append(rows, row.Values)
-	}
-	return rows, nil
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/sluicedb/sluice/internal/gateway/advisory"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
-	"github.com/sluicedb/sluice/internal/gateway/schema"
 	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
@@ -66,7 +65,7 @@ func (s *session) advisoryLock(p *portal, a *plan.AdvisoryLock) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	rows, err := schema.TextRows(messages)
+	rows, err := pgwire.Rows(messages)
 	if err != nil || len(rows) != 1 {
 		return nil, sqlerr.Unsupported("Lock one key in each statement.", "an advisory lock's key must be a single value")
 	}

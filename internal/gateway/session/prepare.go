@@ -7,7 +7,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/sluicedb/sluice/internal/gateway/plan"
-	"github.com/sluicedb/sluice/internal/gateway/schema"
+	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
@@ -103,7 +103,7 @@ func (s *session) evaluate(args []plan.Expression, target *statement) ([][]byte,
 	if err != nil {
 		return nil, withoutPosition(err)
 	}
-	values, err := schema.TextRows(messages)
+	values, err := pgwire.Rows(messages)
 	if err == nil && len(values) != 1 {
 		err = sqlerr.New(sqlerr.CodeUnsupported, "set-returning functions are not allowed in EXECUTE parameters")
 	}

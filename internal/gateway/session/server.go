@@ -34,6 +34,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/sqltext"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/meta/oracle"
+	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/socket"
 	"github.com/sluicedb/sluice/internal/txid"
@@ -62,8 +63,8 @@ type Limits struct {
 	MessageBytes int64
 	// KeptInput is how much of a transaction's input is kept for replays: 16 MiB by default.
 	KeptInput int64
-	// Each session may have 20,000 prepared Statements with 64 MiB of text, 1,000 Portals and 100,000 Savepoints by default.
-	Statements, StatementBytes, Portals, Savepoints int
+	// Each session may have 20,000 prepared Statements with 64 MiB of text, and 1,000 Portals, by default.
+	Statements, StatementBytes, Portals int
 	// A session ends once it has been IdleInTransaction for an hour, or at a TransactionAge of 12 hours, by default.
 	IdleInTransaction, TransactionAge time.Duration
 }
@@ -72,7 +73,7 @@ func (l Limits) withDefaults() Limits {
 	return Limits{
 		Sessions: cmp.Or(l.Sessions, 50_000), MessageBytes: cmp.Or(l.MessageBytes, 256<<20), KeptInput: cmp.Or(l.KeptInput, boundary.DefaultKeptInput),
 		Statements: cmp.Or(l.Statements, 20_000), StatementBytes: cmp.Or(l.StatementBytes, 64<<20),
-		Portals: cmp.Or(l.Portals, 1000), Savepoints: cmp.Or(l.Savepoints, 100_000),
+		Portals:           cmp.Or(l.Portals, 1000),
 		IdleInTransaction: cmp.Or(l.IdleInTransaction, time.Hour), TransactionAge: cmp.Or(l.TransactionAge, 12*time.Hour),
 	}
 }
@@ -129,12 +130,12 @@ func NewServer(ctx context.Context, config Config) (*Server, error) {
 	}
 	messages, _, err := config.Shards.Read(ctx, 0, shardwire.Request{Statements: []shardwire.Statement{{
 		SQL:  "SELECT lower(name), current_setting(name) FROM unnest(string_to_array($1, ' ')) name",
-		Bind: schema.TextBind(strings.Join(statuses[:], " ") + " server_version_num"),
+		Bind: pgwire.TextBind(strings.Join(statuses[:], " ") + " server_version_num"),
 	}}})
 	if err != nil {
 		return nil, fmt.Errorf("read PostgreSQL's settings: %w", err)
 	}
-	values, err := schema.TextRows(messages)
+	values, err := pgwire.Rows(messages)
 	for _, row := range values {
 		srv.defaults[string(row[0])] = string(row[1])
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/sluicedb/sluice/internal/gateway/plan"
-	"github.com/sluicedb/sluice/internal/gateway/schema"
 	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
 	"github.com/sluicedb/sluice/internal/gateway/session/settings"
 	"github.com/sluicedb/sluice/internal/pgwire"
@@ -108,7 +107,7 @@ func (s *session) askValue(v *settings.Values, effect shardwire.Effect, sql stri
 	if err != nil {
 		return "", err
 	}
-	values, err := schema.TextRows(messages)
+	values, err := pgwire.Rows(messages)
 	if err != nil {
 		return "", err
 	}

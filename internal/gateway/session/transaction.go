@@ -308,9 +308,6 @@ func (s *session) savepoint(name string) error {
 	if err := s.needBlock("SAVEPOINT"); err != nil {
 		return err
 	}
-	if len(s.tx.savepoints) >= s.server.config.Limits.Savepoints {
-		return sqlerr.New(sqlerr.CodeLimit, "a transaction may have at most %d savepoints at once", len(s.tx.savepoints))
-	}
 	s.join(s.level())
 	if err := s.txn.Savepoint(name); err != nil {
 		return err
