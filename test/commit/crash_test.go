@@ -76,7 +76,6 @@ func TestADeadHomeStallsOnlyItsTransactionsKeys(t *testing.T) {
 	const count = "SELECT count(*) FROM items WHERE k = $1"
 	testcluster.Value[int](t, reader, count, free)
 	exec(t, reader, "SET sluice.retry_timeout = '1s'; INSERT INTO items VALUES (%d, 0)", free)
-	exec(t, reader, "BEGIN; INSERT INTO items VALUES (%d, 2); ROLLBACK", free) // a constant that varies makes a new shape
 
 	exec(t, writer, "SET sluice.retry_timeout = '1s'")
 	exec(t, writer, "BEGIN; INSERT INTO items VALUES (%d, 1)", keys[0][0])
@@ -87,7 +86,7 @@ func TestADeadHomeStallsOnlyItsTransactionsKeys(t *testing.T) {
 	testcluster.Eventually(t, "the home has crashed", crashed)
 	testcluster.Eventually(t, "the participant is in doubt", func() bool { return cluster.Status(t.Context()).InDoubt == 1 })
 
-	exec(t, reader, "BEGIN; INSERT INTO items VALUES (%d, 2)", free)
+	exec(t, reader, "BEGIN; INSERT INTO items (k, n) VALUES (%d, 2)", free) // a statement that the gateway has not seen
 	if n := testcluster.Value[int](t, reader, count, free); n != 2 {
 		t.Errorf("another key has %d rows, want 2", n)
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -210,6 +211,8 @@ func TestCopyInput(t *testing.T) {
 			loaded++
 		} else if failed++; got.err != nil && got.err.Message == want.err.Message && lineNumber.FindString(got.err.Where) == lineNumber.FindString(want.err.Where) {
 			sameError++
+		} else if got.err != nil && !blamesTheInput(got.err, want.err, input) {
+			t.Errorf("Sluice: %v\nPostgreSQL: %v", got, want)
 		}
 		p.checkPlacement(table.name)
 		p.both("DELETE FROM " + table.name)
@@ -218,10 +221,22 @@ func TestCopyInput(t *testing.T) {
 		}
 	}
 	t.Logf("%d inputs loaded, %d refused, %d failed on both, %d of those with the same message and line", loaded, refused, failed, sameError)
-	// With several bad rows, another shard may fail first.
-	if loaded < failed/2 || sameError < failed*9/10 {
+	if loaded < *copies/4 || refused > *copies/10 || sameError < failed*9/10 {
 		t.Error("too few inputs loaded, or too few errors were the same")
 	}
+}
+
+// blamesTheInput allows another error than PostgreSQL's, since with several bad rows another shard
+// may fail first. It must still be about the data, and cannot name a line before the first bad one.
+func blamesTheInput(got, want *pgconn.PgError, input []byte) bool {
+	if got.Code == "22021" && got.Message == want.Message && bytes.ContainsRune(input, '\r') {
+		return true // a shard looks past a carriage return, and blames the line that it ends for a bad byte after it
+	}
+	line := func(e *pgconn.PgError) int {
+		n, _ := strconv.Atoi(strings.TrimPrefix(lineNumber.FindString(e.Where), "line "))
+		return n
+	}
+	return (strings.HasPrefix(got.Code, "22") || got.Code == want.Code) && (line(got) == 0 || line(got) >= line(want))
 }
 
 // checkPlacement compares a table's rows, and looks for each key on its own shard.

@@ -11,6 +11,8 @@ import (
 
 // generator writes one statement at a time.
 type generator struct {
+	// mendedSets says that PostgreSQL can be trusted to sort grouping sets and remove their duplicates.
+	mendedSets bool
 	// Rand draws a statement's form, and values its constants.
 	*rand.Rand
 	values *rand.Rand

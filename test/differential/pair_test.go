@@ -79,7 +79,9 @@ func (p *pair) both(sql string) {
 type answer struct {
 	columns, tag string
 	rows         []string
-	err          *pgconn.PgError
+	// modifiers are those of the numeric columns, which columns leaves out.
+	modifiers []int32
+	err       *pgconn.PgError
 }
 
 func (p *pair) failure(err error) answer {
@@ -96,7 +98,7 @@ func (a answer) String() string {
 	if a.err != nil {
 		return strings.TrimSpace(fmt.Sprintf("%v %s", a.err, a.err.Where))
 	}
-	return fmt.Sprintf("%s [%s] %.600s", a.tag, a.columns, strings.Join(a.rows, " "))
+	return fmt.Sprintf("%s [%s] %v %.600s", a.tag, a.columns, a.modifiers, strings.Join(a.rows, " "))
 }
 
 func (a answer) equals(b answer) bool {
@@ -105,7 +107,7 @@ func (a answer) equals(b answer) bool {
 		badRow := func(e *pgconn.PgError) bool { return e.Code >= "21" && e.Code < "24" }
 		return a.err != nil && b.err != nil && (a.err.Code == b.err.Code || badRow(a.err) && badRow(b.err))
 	}
-	return a.columns == b.columns && a.tag == b.tag && slices.Equal(a.rows, b.rows)
+	return a.columns == b.columns && a.tag == b.tag && slices.Equal(a.modifiers, b.modifiers) && slices.Equal(a.rows, b.rows)
 }
 
 // statement is SQL and the way to send it.
@@ -153,9 +155,8 @@ func (p *pair) run(conn *pgconn.PgConn, s statement) (a answer) {
 
 func (a *answer) read(r *pgconn.ResultReader) error {
 	for _, f := range r.FieldDescriptions() {
-		// PostgreSQL describes a portal after folding constants, and may then know a modifier that the statement lacks.
 		if f.DataTypeOID == pgtype.NumericOID {
-			f.TypeModifier = -1
+			a.modifiers, f.TypeModifier = append(a.modifiers, f.TypeModifier), -1
 		}
 		// Users' types have other OIDs on each server.
 		a.columns += fmt.Sprintf("%s:%d:%d:%d ", f.Name, min(f.DataTypeOID, 16384), f.TypeModifier, f.Format)
@@ -174,6 +175,21 @@ func (a *answer) read(r *pgconn.ResultReader) error {
 	tag, err := r.Close()
 	a.tag = tag.String()
 	return err
+}
+
+// statementModifiers returns the modifiers that PostgreSQL gives a statement's numeric columns.
+// It describes a portal after folding constants, and may then know one that the statement lacks.
+func (p *pair) statementModifiers(s statement) (modifiers []int32) {
+	description, err := p.plain.Prepare(p.t.Context(), "", s.sql, s.oids)
+	if err != nil {
+		p.t.Fatalf("%v: %v", s, err)
+	}
+	for _, f := range description.Fields {
+		if f.DataTypeOID == pgtype.NumericOID {
+			modifiers = append(modifiers, f.TypeModifier)
+		}
+	}
+	return modifiers
 }
 
 // messages keeps each CopyData message.

@@ -126,7 +126,7 @@ func (g *generator) core(outer scope, kinds []*kind) query {
 		q.sql, q.sortable = "SELECT DISTINCT ", nil
 	}
 	body := strings.Join(items, ", ") + rest
-	if strings.HasPrefix(grouping, " GROUP BY ROLLUP") || strings.HasPrefix(grouping, " GROUP BY CUBE") {
+	if !g.mendedSets && (strings.HasPrefix(grouping, " GROUP BY ROLLUP") || strings.HasPrefix(grouping, " GROUP BY CUBE")) {
 		// Before version 18, PostgreSQL may forget that these make a column NULL when it sorts or removes duplicates.
 		body, q.sortable = "* FROM (SELECT "+body+" OFFSET 0) sets", nil
 	}

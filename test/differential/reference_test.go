@@ -109,14 +109,17 @@ func TestConcurrentWritesKeepCopiesEqual(t *testing.T) {
 				r := rand.New(rand.NewPCG(*seed, uint64(round<<8|worker)))
 				form := []string{"%s", "BEGIN ISOLATION LEVEL READ COMMITTED; %s; COMMIT", "BEGIN; %s; COMMIT"}[worker%(round%3+1)]
 				for range 15 {
-					_, err := conn.Exec(t.Context(), fmt.Sprintf(form, fmt.Sprintf(writes[r.IntN(len(writes))], r.IntN(4)))).ReadAll()
-					if e, ok := errors.AsType[*pgconn.PgError](err); ok && (e.Code == sqlerr.CodeRestart || e.Code == sqlerr.CodeUnsupported) {
+					sql := fmt.Sprintf(form, fmt.Sprintf(writes[r.IntN(len(writes))], r.IntN(4)))
+					_, err := conn.Exec(t.Context(), sql).ReadAll()
+					// Each is one batch, so no conflict may show. Only a write of several steps at READ COMMITTED may be refused.
+					severalSteps := strings.Contains(sql, "READ COMMITTED") && strings.Contains(sql, "SELECT")
+					if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.Code == sqlerr.CodeUnsupported && severalSteps {
 						_, err = conn.Exec(t.Context(), "ROLLBACK").ReadAll()
 					} else {
 						committed[worker]++
 					}
 					if err != nil {
-						return err
+						return fmt.Errorf("%s: %w", sql, err)
 					}
 				}
 				return nil

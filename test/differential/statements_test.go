@@ -66,7 +66,7 @@ func compareStatements(t *testing.T, sluice, plain string, shards, count int) {
 				p.createSchema()
 				t.Parallel()
 				r := rand.New(rand.NewPCG(*seed, uint64(shards<<16|worker)))
-				g := &generator{Rand: r, values: r, types: pgtype.NewMap()}
+				g := &generator{Rand: r, values: r, types: pgtype.NewMap(), mendedSets: p.plain.ParameterStatus("server_version") >= "18"}
 				for n := 0; n < count / *workers; {
 					p.reload(g.Rand)
 					n += p.round(g, seen)
@@ -90,6 +90,9 @@ func (p *pair) round(g *generator, seen *tally) (n int) {
 		want := got
 		if !got.refused() {
 			want = p.run(p.plain, s)
+		}
+		if got.err == nil && want.err == nil && !slices.Equal(got.modifiers, want.modifiers) {
+			want.modifiers = p.statementModifiers(s)
 		}
 		seen.count(s, got)
 		if sound = got.equals(want); sound && writes != nil && got.err == nil {

@@ -51,8 +51,8 @@ func play(t *testing.T, dsn string, lines []string) (got []string) {
 // normalize removes the differences that no client can depend on.
 func normalize(got []string) []string {
 	for i := len(got) - 1; i > 0; i-- {
-		// A statement that fails before its first row need not have been described.
-		if i < len(got) && got[i][0] == 'E' && got[i-1][0] == 'T' && (i < 2 || got[i-2] != "2") {
+		// A statement that fails before its first row need not have been described, unless the client asked.
+		if i < len(got) && got[i][0] == 'E' && got[i-1][0] == 'T' && (i < 2 || got[i-2] != "2" && got[i-2][0] != 't') {
 			got = slices.Delete(got, i-1, i)
 		}
 	}
