@@ -52,7 +52,7 @@ func TestLogin(t *testing.T) {
 	wantRefusal(t, "28P01", dsnFor(t, 1, "postgres", "second", ""))
 	wantRefusal(t, "3D000", dsnFor(t, 1, "ann", "second", "dbname=other"))
 	wantRefusal(t, "42704", dsnFor(t, 1, "ann", "second", "nothing=1"))
-	wantRefusal(t, "0A000", dsnFor(t, 1, "ann", "second", "client_encoding=LATIN1"))
+	wantRefusal(t, "0A000", dsnFor(t, 1, "ann", "second", "client_encoding=SJIS"))
 	c.run("alter role ann valid until '2001-01-01'")
 	wantRefusal(t, "28P01", dsnFor(t, 1, "ann", "second", ""))
 	c.run("alter role ann nologin valid until 'infinity'")

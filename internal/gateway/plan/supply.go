@@ -105,6 +105,8 @@ func (a *analysis) supplied(node *pg.Node) *pg.Node {
 			return at(TransactionTime, "")
 		case name == "statement_timestamp":
 			return at(StatementTime, "")
+		case name == "pg_client_encoding":
+			return tree.Expr("$1::name", a.param(Arg{Source: Setting, View: "client_encoding"}))
 		case name == "pg_backend_pid":
 			return tree.Expr("$1::int4", a.param(Arg{Source: BackendPID}))
 		case gatewayFunction(node) == "transaction_id":

@@ -26,7 +26,7 @@ func (h host) CopyData() ([]byte, error) {
 		switch m.Type() {
 		case 'd':
 			if len(m.Body()) > 0 {
-				return m.Body(), nil
+				return s.decodeCopyData(m.Body())
 			}
 		case 'H', 'S': // sent by a driver that did not know that this is a COPY
 		case 'c':

@@ -125,6 +125,7 @@ func (s *session) fetch(from *portal, f *plan.Fetch, limit int, simple bool) err
 		from.rows = rows{store: s.newStore()}
 		sink = from.rows.store.Append
 	}
+	s.work.sending = layout{cursor.statement, formats}
 	convert := s.newConverter(cursor, formats, sink)
 	n, err := cursor.rows.take(want, convert.add)
 	if err == nil {

@@ -47,6 +47,8 @@ type workspace struct {
 	lastBound *portal
 	boundAt   int
 
+	sending layout
+
 	batch []execute.Statement
 	// last is the step that runSteps left unfinished, and tag is its final message.
 	last step
@@ -59,7 +61,7 @@ var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
 func (w *workspace) release() {
 	if cap(w.held) <= 64<<10 && len(w.shapes) <= 16 {
-		w.lastBound, w.last, w.confirmed = nil, step{}, false
+		w.lastBound, w.last, w.sending, w.confirmed = nil, step{}, layout{}, false
 		workspaces.Put(w)
 	}
 }
@@ -151,6 +153,7 @@ func (s *session) runSteps(thenCommit bool) (*step, error) {
 	}
 	w.running = true
 	defer w.clearQueue()
+	defer func(was layout) { w.sending = was }(w.sending)
 	alone := thenCommit && !s.tx.block && !s.tx.queried && len(w.queue) == 1
 	for steps, tries := w.queue, 0; ; tries++ {
 		done, err := s.runSome(steps, alone, thenCommit)
@@ -171,6 +174,8 @@ func (s *session) runSteps(thenCommit bool) (*step, error) {
 // runSome runs steps, and returns how many have finished. The last is left unfinished.
 func (s *session) runSome(steps []step, alone, thenCommit bool) (done int, err error) {
 	first := &steps[0]
+	// A row that cannot be converted must still be able to fail the transaction.
+	thenCommit = thenCommit && s.settings.Current.Charset == nil
 	s.startStatement(first.portal.statement.text)
 	if err := s.locks.Confirm(); err != nil {
 		return 0, err
@@ -259,14 +264,15 @@ func (s *session) stepResult(st *step, messages []byte) error {
 	if err := s.emitUpTo(st.held); err != nil {
 		return err
 	}
+	s.work.sending = st.portal.layout()
 	// Descriptions are not results. Being short, they come whole and first.
 	if m, rest := pgwire.Cut(messages); m != nil && (m.Type() == 'T' || m.Type() == 'G') {
-		if err := s.out.Reply(m); err != nil || len(rest) == 0 {
+		if err := s.send(m, s.out.Reply); err != nil || len(rest) == 0 {
 			return err
 		}
 		messages = rest
 	}
-	return s.out.Result(messages)
+	return s.send(messages, s.out.Result)
 }
 
 // finishStep writes the final message of the last step of a run.

@@ -32,6 +32,8 @@ type portal struct {
 	settings *settings.Values
 }
 
+func (p *portal) layout() layout { return layout{p.statement, p.formats} }
+
 func (p *portal) busy() bool { return p.rows.run != nil }
 
 func (p *portal) work(describe bool) execute.Statement {
@@ -160,6 +162,7 @@ func (s *session) resume(p *portal, limit int) error {
 		return err
 	}
 	s.startStatement(p.statement.text)
+	s.work.sending = p.layout()
 	if !p.rows.isOpen() {
 		if s.rowOf(p.statement) == nil {
 			return sqlerr.New("55000", `portal "%s" cannot be run`, p.name)

@@ -34,7 +34,7 @@ func (s *session) emitUpTo(end int) error {
 	}
 	replies := w.held[w.emitted:end]
 	w.emitted = end
-	return s.out.Reply(replies)
+	return s.send(replies, s.out.Reply)
 }
 
 // result gives the boundary messages that expose the transaction when they leave. The queue must be empty.
@@ -42,7 +42,7 @@ func (s *session) result(messages []byte) error {
 	if err := s.emit(); err != nil {
 		return err
 	}
-	return s.out.Result(messages)
+	return s.send(messages, s.out.Result)
 }
 
 func (s *session) warn(code, message string) error {
@@ -112,13 +112,15 @@ func columns(row pgwire.Message) []pgproto3.FieldDescription {
 	return description.Fields
 }
 
+// fixedPart is the size of what follows a name in a RowDescription. The format comes last.
+const fixedPart = 18
+
 // replyRow holds a RowDescription with the given formats, or NoData if row is nil.
 func (s *session) replyRow(row pgwire.Message, formats frontend.Formats) {
 	if row == nil {
 		s.reply('n')
 		return
 	}
-	const fixedPart = 18 // of a field, behind its name; the format comes last
 	w := s.work
 	at := len(w.held) + pgwire.HeaderSize + 2
 	w.held = append(w.held, row...)

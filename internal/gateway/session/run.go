@@ -38,6 +38,12 @@ func (s *session) run(p *portal, limit int, simple bool) error {
 	if err := s.runQueue(); err != nil {
 		return err
 	}
+	// Held replies belong to the encoding that is in force now.
+	if set, ok := p.statement.plan.Statement.(*plan.Set); s.settings.Current.Charset != nil || ok && set.Name == "client_encoding" {
+		if err := s.emit(); err != nil {
+			return err
+		}
+	}
 	s.startStatement(p.statement.text)
 	p.started = true
 	switch st := p.statement.plan.Statement.(type) {

@@ -128,6 +128,12 @@ func (s *session) handle(m pgwire.Message) error {
 		s.handling = kind
 	}
 	s.trimJournal()
+	if s.settings.Current.Charset != nil {
+		var err error
+		if m, err = s.decodeMessage(m); err != nil {
+			return err
+		}
+	}
 	return s.dispatch(m)
 }
 

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/sluicedb/sluice/internal/catalog"
@@ -17,7 +18,7 @@ import (
 // admit is called for each statement that is about to go to the shards, with its plan current.
 func (s *session) admit(st *statement) error {
 	tx, cat := &s.tx, s.env.Catalog
-	if err := s.checkReadOnly(st.plan); err != nil {
+	if err := cmp.Or(s.checkReadOnly(st.plan), s.checkEncoding(st.plan)); err != nil {
 		return err
 	}
 	if !tx.queried {

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/sluicedb/sluice/internal/gateway/session/charset"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
@@ -81,13 +82,16 @@ func synchronous(name, value string) (string, error) {
 	return "on", nil
 }
 
-// encoding allows only the encodings under which PostgreSQL converts nothing, since keys are hashed as sent.
+// encoding allows the encodings that need no conversion, and those that the session converts itself.
 func encoding(_, value string) (string, error) {
 	switch strings.NewReplacer("-", "", "_", "", "'", "").Replace(strings.ToLower(value)) {
 	case "utf8", "unicode":
 		return "UTF8", nil
 	case "sqlascii":
 		return "SQL_ASCII", nil
+	}
+	if c := charset.Named(strings.Trim(value, "'")); c != nil {
+		return c.Name, nil
 	}
 	return "", sqlerr.Unsupported("Use UTF8. COPY takes other encodings through its ENCODING option.", `client encoding "%s" is not supported`, value)
 }

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/gateway/session/charset"
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
@@ -28,6 +29,8 @@ type Values struct {
 	HasSearchPath    bool
 
 	ApplicationName string
+	// Charset is nil unless text must be converted for the client.
+	Charset *charset.Charset
 	// Isolation, ReadOnly and Deferrable are the defaults for transactions.
 	Isolation                            string
 	ReadOnly, Deferrable, HasLockTimeout bool
@@ -58,6 +61,7 @@ func build(entries []entry) *Values {
 		return time.Duration(ms) * time.Millisecond
 	}
 	v.ApplicationName = text("application_name")
+	v.Charset = charset.Named(text("client_encoding"))
 	v.Isolation = text("default_transaction_isolation")
 	v.Deferrable = text("default_transaction_deferrable") == "on"
 	v.ReadOnly = text("default_transaction_read_only") == "on"
