@@ -54,7 +54,5 @@ Our own scripts found almost nothing, because they share their author's blind sp
 
 ## Left undone
 
-- `FOR UPDATE ... LIMIT` locks too many rows. Picking first and locking second is exact on one snapshot, but `SKIP LOCKED` would need a loop.
 - `currval` ends with the transaction. Carrying it further means reading the sequences back after every insert.
-- Planning is linear in a statement's size, but slow: a literal `IN` list of 5,000 keys takes 0.1 to 0.2 s, and is too long to get a shape. `= ANY ($1)` is planned once.
 - Joins between two large tables off their keys need rows repartitioned between shards. Today they stop at the gather limit.

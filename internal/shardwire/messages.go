@@ -94,7 +94,8 @@ const (
 	// OnlyLocks says that the statements write nothing, and that no query
 	// of the node's own may follow them, since it would take a snapshot.
 	OnlyLocks
-	// Lasting makes a Hold outlive the Requests that follow, until one says EndsHold.
+	// Lasting makes a Hold outlive the Requests that follow, until one says EndsHold. On any other Request it
+	// says that commits are held back for a later step, so that a wait for a lock must fail with Conflict.
 	Lasting
 	// EndsHold marks the last Request under a Lasting hold.
 	EndsHold

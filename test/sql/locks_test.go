@@ -169,3 +169,16 @@ func TestStepsShareOneSnapshot(t *testing.T) {
 	}
 	c.want("[[t]]", "SELECT sum(n) > 0 FROM debits")
 }
+
+func TestStepThatHoldsCommitsDoesNotWaitForLocks(t *testing.T) {
+	a, b := connect(t), connect(t)
+	a.table("awaited", 8)
+	a.table("marked", 8)
+	const mark = readCommitted + "; UPDATE marked SET n = 1 WHERE id IN (SELECT id FROM awaited FOR UPDATE)"
+	a.want("UPDATE 1", "BEGIN; UPDATE awaited SET n = 1 WHERE k = 1")
+	b.want("SET", "SET sluice.retry_timeout = 0")
+	b.want("40001", mark)
+	a.want("COMMIT", "COMMIT")
+	b.want("UPDATE 8", "ROLLBACK; "+mark)
+	b.want("COMMIT", "COMMIT")
+}

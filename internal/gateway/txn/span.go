@@ -87,6 +87,11 @@ func (t *Txn) openGates(calls []*call, later []Statement) error {
 		}
 		s.heldAt = timestamp.Timestamp{}
 	}
+	if slices.ContainsFunc(t.streams, func(s *stream) bool { return !s.heldAt.IsZero() }) {
+		for _, c := range calls {
+			c.request.Flags |= shardwire.Lasting
+		}
+	}
 	for _, c := range sent {
 		if err := t.quiesce(c.stream); err != nil {
 			return err

@@ -85,7 +85,7 @@ func (b *branch) awaitHeld(r *shardwire.Request, keys shardwire.Keys) *failure {
 
 // endHold is for when the statement has surely taken its snapshot. It fails if that may have been too late.
 func (b *branch) endHold() *failure {
-	lapsed := b.hold.state == holdLapsed
+	lapsed := b.hold.state == holdLapsed || b.waits.gaveWay
 	if !b.hold.lasting {
 		b.openGate()
 	}
@@ -93,6 +93,14 @@ func (b *branch) endHold() *failure {
 		return fail(shardwire.Conflict, "the statement could not take one snapshot on all its shards in time")
 	}
 	return nil
+}
+
+// giveWay ends a wait for a lock whose holder may be unable to commit until the wait has ended.
+func (b *branch) giveWay() {
+	if b.request.Flags&shardwire.Lasting != 0 && b.waits.blockers != nil {
+		b.waits.gaveWay = true
+		b.interrupt()
+	}
 }
 
 func (t *term) wakeDecided() {

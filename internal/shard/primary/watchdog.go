@@ -27,6 +27,9 @@ type waits struct {
 	// blockers hold the locks that the backend waited for at the last look.
 	blockers []*branch
 
+	// gaveWay says that the request was interrupted because its wait held commits back.
+	gaveWay bool
+
 	pump        bell
 	pumpStopped bool
 }
@@ -185,6 +188,7 @@ func (t *term) lookAt(slow []slowRequest) {
 				b.waits.blockers = append(b.waits.blockers, other)
 			}
 		}
+		b.giveWay()
 	}
 	for _, s := range slow {
 		if s.branch.request == s.request && s.branch.executing != nil {
