@@ -3,6 +3,7 @@ package execute
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"sync/atomic"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
 // Description is what shard 0 says of a statement. It is shared, and must not be changed.
@@ -85,7 +87,9 @@ func (x *Executor) shape(env *Env, p *plan.Plan, declared []uint32) (*shape, err
 		return s, nil
 	}
 	description, err := x.describe(env, describedSQL(p), declared)
-	if err != nil {
+	if isSampled(p) && hasPosition(err) {
+		return nil, x.relocate(env, p, err)
+	} else if err != nil {
 		return nil, err
 	}
 	s := &shape{Description: description, catalog: env.Catalog, declared: slices.Clone(declared)}
@@ -99,12 +103,40 @@ func (x *Executor) shape(env *Env, p *plan.Plan, declared []uint32) (*shape, err
 	return s, nil
 }
 
+func isSampled(p *plan.Plan) bool {
+	q, ok := p.Statement.(*plan.Query)
+	return ok && q.Sampled
+}
+
+func hasPosition(err error) bool {
+	e, ok := errors.AsType[*sqlerr.Error](err)
+	return ok && e.Position != 0
+}
+
+// relocate replaces an error that has a position in a sample or share of an INSERT's rows with the whole statement's first.
+func (x *Executor) relocate(env *Env, p *plan.Plan, err error) error {
+	// The transaction has failed, and only it could see its own DDL.
+	if !env.Catalog.Private {
+		_, _, whole := x.cluster.ReadWithin(env.Context, env.Patience, 0, shardwire.Request{
+			Role: env.Role, Settings: env.Settings, Schema: env.Catalog.Version,
+			Statements: []shardwire.Statement{{SQL: p.SQL, Options: shardwire.Describe}},
+		})
+		if hasPosition(whole) {
+			return whole
+		}
+	}
+	return withoutPosition(err)
+}
+
 // describedSQL returns the text that shard 0 describes for p.
 func describedSQL(p *plan.Plan) string {
 	switch s := p.Statement.(type) {
 	case *plan.Query:
 		return s.Describe
 	case *plan.Explain:
+		if isSampled(s.Plan) {
+			return p.SQL
+		}
 		return s.Prefix + describedSQL(s.Plan)
 	}
 	return p.SQL

@@ -73,6 +73,11 @@ func (r *Run) choose(j *job, p *plan.Plan, q *plan.Query, first bool) (*executio
 			return nil, nil
 		}
 		var err error
+		if q.Sampled {
+			if _, err = r.x.describe(&r.env, p.SQL, nil); err != nil {
+				return nil, err
+			}
+		}
 		if program, err = q.Spread(r.env.Context, describer{r.x, &r.env, p, j.shape}, j.shape.ParamTypes); err != nil {
 			return nil, err
 		}

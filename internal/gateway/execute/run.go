@@ -107,7 +107,11 @@ func (r *Run) Next() (messages []byte, last bool, err error) {
 	}
 	j := &r.jobs[r.current]
 	if messages, r.err = r.read(j); r.err != nil {
-		r.err = j.explain(r.err)
+		if isSampled(j.statement.Plan) && hasPosition(r.err) {
+			r.err = r.x.relocate(&r.env, j.statement.Plan, r.err)
+		} else {
+			r.err = j.explain(r.err)
+		}
 		return nil, false, r.err
 	}
 	if messages != nil {

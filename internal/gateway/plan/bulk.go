@@ -50,7 +50,10 @@ func (s source) bulkInsert() *Query {
 	if !q.Split.extend(rows, q.Whole) {
 		return nil
 	}
-	q.Describe, q.spread.source, q.Whole.Route.Keys = s.sql, s, q.Split.Keys
+	q.spread.source, q.Whole.Route.Keys = s, q.Split.Keys
+	if q.Sampled = s.params == 0; !q.Sampled {
+		q.Describe = s.sql
+	}
 	if q.Whole.SQL = s.sql; !q.Whole.Verbatim {
 		all := make([]int, len(rows))
 		for i := range all {

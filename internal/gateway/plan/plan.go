@@ -50,6 +50,8 @@ type Query struct {
 	// Describe is what to describe on shard 0, for the client and for the types of its
 	// parameters. It is Plan.SQL, unless that uses the gateway's own views or functions.
 	Describe string
+	// Sampled says that Describe leaves out most rows of an INSERT, and so any errors in them.
+	Sampled bool
 	// Command is the tag without its counts: "SELECT", "INSERT", "COPY" and so on.
 	Command string
 	// Effect is the strongest effect of any way to run the statement.
