@@ -178,7 +178,7 @@ func (s *session) encodeBody(m pgwire.Message) ([]byte, error) {
 		}
 		typeOf := func(i int) uint32 { return columns(s.rowOf(sending.statement))[i].DataTypeOID }
 		err := s.recodeValues(row.Values, sending.formats, typeOf, encode)
-		return appendValues(nil, row.Values), err
+		return pgwire.AppendValues(nil, row.Values), err
 	}
 	return body, nil
 }
