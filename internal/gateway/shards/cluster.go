@@ -49,7 +49,6 @@ type Cluster struct {
 	key      secret.Secret
 	links    [][lanes]atomic.Pointer[Link]
 	dialing  singleflight.Group
-	schema   atomic.Uint64
 	lookups  chan *question
 	// standbys carries complaints, and complained has the time of each shard's last.
 	standbys   *link.Dialer
@@ -194,15 +193,9 @@ func (c *Cluster) Clock() timestamp.Timestamp {
 	return c.clock
 }
 
-// Observe notes a clock and a schema version that a shard has reported.
-func (c *Cluster) Observe(clock timestamp.Timestamp, schema uint64) {
+// Observe notes a clock that a shard has reported.
+func (c *Cluster) Observe(clock timestamp.Timestamp) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.clock = timestamp.Max(c.clock, clock)
-	if schema > c.schema.Load() {
-		c.schema.Store(schema)
-	}
 }
-
-// SchemaSeen returns the highest schema version that any shard has reported.
-func (c *Cluster) SchemaSeen() uint64 { return c.schema.Load() }

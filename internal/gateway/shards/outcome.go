@@ -166,6 +166,6 @@ func (c *Cluster) Settle(ctx context.Context, home int, term uint64, attempt txi
 	if c.persist(ctx, home, func(l *Link) error { return l.Call(ctx, shardwire.MethodResolve, ask, &r) }) != nil {
 		return shardwire.Resolution{}
 	}
-	c.Observe(r.At, 0)
+	c.Observe(r.At)
 	return r
 }

@@ -50,7 +50,7 @@ func (c *Cluster) read(ctx, waiting context.Context, shard int, r shardwire.Requ
 	} else if err != nil {
 		return nil, 0, sqlerr.Restart(err.Error())
 	}
-	c.Observe(done.Clock, done.Schema)
+	c.Observe(done.Clock)
 	switch done.Failure {
 	case shardwire.Failed:
 		return nil, done.Schema, sqlerr.Decode(done.Error)
