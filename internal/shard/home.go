@@ -8,6 +8,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/sluicedb/sluice/internal/datadir"
 )
 
 const (
@@ -81,14 +83,5 @@ func (h *home) save() error {
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(h.dir.Name(), identityFile)
-	file, err := os.Create(path + ".tmp")
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(append(text, '\n'))
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return errors.Join(os.Rename(path+".tmp", path), h.dir.Sync())
+	return datadir.WriteFile(filepath.Join(h.dir.Name(), identityFile), append(text, '\n'), 0o644)
 }
