@@ -2,11 +2,34 @@
 
 One entry for each design decision: the problem, what was tried, and the figures. The manual is in [docs](../docs).
 
-| Area | Entries |
-| --- | --- |
-| Storage | [why unmodified PostgreSQL](storage.md), [failover](failover.md), [backups](backups.md) |
-| Meta nodes | [the timestamp oracle](oracle.md), [restarting etcd on an old disk](meta-restarts.md) |
-| Transactions | [the retry boundary](boundary.md), [contention](contention.md), [admission](admission.md), [memory](memory.md) |
-| SQL | [the planner](planner.md), [merging and final steps](merging-and-final-steps.md), [the catalog](catalog.md), [sequences](sequences.md), [the shard key's hash](shard-key-hash.md) |
-| Clients | [sessions](sessions.md), [other people's applications](applications.md) |
-| Checking and watching | [the benchmark](benchmark.md), [judging a history](checker.md), [seeing what a cluster does](observing.md), [CI on two cores](ci.md) |
+| Area | Entry | Question |
+| --- | --- | --- |
+| Shards | [storage](storage.md) | Why unmodified PostgreSQL, behind a node of our own? |
+| | [snapshots](snapshots.md) | How do separate servers show one snapshot? |
+| | [commit](commit.md) | Who decides a commit, and what does its record cost? |
+| | [lanes](lanes.md) | How do quick reads share a backend? |
+| | [wake-ups](wake-ups.md) | What do threads and system calls cost a statement? |
+| | [failover](failover.md) | How is a primary replaced in a second, with one disk in doubt? |
+| Meta nodes | [oracle](oracle.md) | Do ticks come from a leased leader or a leaderless register? |
+| | [meta-restarts](meta-restarts.md) | How does etcd restart on a disk that may be old? |
+| Transactions | [boundary](boundary.md) | What keeps a replay from following a result? |
+| | [contention](contention.md) | How do transactions queue for contested rows? |
+| | [admission](admission.md) | Where does new work wait under overload, and when is it refused? |
+| | [memory](memory.md) | How do 20,000 result buffers fit one budget? |
+| SQL | [planner](planner.md) | How is nearly any statement run without a second SQL engine? |
+| | [merging-and-final-steps](merging-and-final-steps.md) | Which last steps does the gateway do, and which does PostgreSQL? |
+| | [statements-of-several-steps](statements-of-several-steps.md) | How do a statement's steps agree on snapshot, locks and time? |
+| | [shard-key-hash](shard-key-hash.md) | How do all spellings of a key reach one shard? |
+| Schema | [catalog](catalog.md) | How does a gateway keep a whole, current copy of the schema? |
+| | [sequences](sequences.md) | How do serial values stay unique across shards? |
+| | [backups](backups.md) | How does placement get into `pg_dump`'s output? |
+| Clients | [sessions](sessions.md) | How are pipelines queued, and idle sessions kept small? |
+| | [applications](applications.md) | What did other people's ORMs and job queues need? |
+| Measuring | [benchmark](benchmark.md) | How was the ticket sale made measurable? |
+| | [baseline](baseline.md) | What did the first working version do? |
+| | [many-machines](many-machines.md) | What showed only on separate machines? |
+| | [observing](observing.md) | How is every statement timed at almost no cost? |
+| Checking | [checker](checker.md) | How is a recorded history judged? |
+| | [ci](ci.md) | How does CI fit 15 minutes on two cores? |
+
+Designs that were built and lost are in [variants](variants), [contention-variants.patch](contention-variants.patch) and [oracle](oracle).
