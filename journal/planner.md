@@ -48,6 +48,15 @@ A constant becomes a parameter only after it has been seen to vary. With `status
 
 A bulk `INSERT` is too long to come twice. Parsing 5,000 rows made it take 165 to 176 ms, or 460 to 470 ms with a `now()` default, against 12 to 18 ms on plain PostgreSQL. If all rows are plain constants we now plan the first two and lex the rest: 63 to 65 ms for either.
 
+Long `IN` lists had the same cost. Rewriting one as `= ANY ('{...}')` changes how types resolve, so the list is instead cut to its first item and a parameter for planning, and its text is put back afterwards. A bulk `INSERT` is also described from its first rows, and whole only to place an error. Times in ms for 5,000 new keys or rows on 4 shards, from three alternating runs of `go test ./test/sql -bench Interfaces/simple/5000 -benchtime 20x` at a load of 45 to 70 on 32 cores:
+
+| | Before | After | Plain PostgreSQL |
+| --- | --- | --- | --- |
+| `IN` list | 128, 83, 91 | 27, 22, 27 | 14 to 20 |
+| `INSERT` | 50, 24, 26 | 25, 20, 23 | 9 to 12 |
+
+The gain for `INSERT` is small beside the noise. In one run of the other interfaces, 5,000 rows took 1.1 to 2.3 times plain PostgreSQL's time, except for `COPY` in (3.2) and `INSERT ... SELECT unnest($1)` (5.6), whose rows visit one backend before they are dealt out. Five rows took 2 to 11 ms against 0.1 to 1 ms; that was not profiled.
+
 ## What the tests found
 
 Our own scripts found almost nothing, because they share their author's blind spots. The generator in `test/differential` found a crash on `UNION ALL` and two wrong answers, both in split aggregates: `count(DISTINCT 4)` counted the row that an empty shard returns, and `count(DISTINCT key)` was summed across `ROLLUP` groups that share keys. Running 33 of PostgreSQL's regression scripts (7 only in part) on randomly placed tables found errors where there should be answers: that domain cast, a join alias with a column list, `SET (a, b) = ...`, and a set-returning function in `VALUES`. Two odd uses of grouping sets are still refused.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
 )
 
 func TestClientEncodings(t *testing.T) {
@@ -48,7 +50,7 @@ func TestClientEncodings(t *testing.T) {
 	latin := connectTo(t, cluster.DSNs()[0]+"?client_encoding=latin1")
 	latin.wantError("0A000", "copy words to stdout (format binary)")
 	result := latin.ExecParams(t.Context(), "select array['\xe9']", nil, nil, nil, []int16{1}).Read()
-	if sqlState(result.Err) != "0A000" {
+	if testcluster.SQLState(result.Err) != "0A000" {
 		t.Errorf("a binary array of text: %v", result.Err)
 	}
 	result = latin.ExecParams(t.Context(), "select v from words where k = $1 and $2::int2 < 0", [][]byte{{0xe0}, {0xff, 0xff}}, nil, []int16{1}, nil).Read()

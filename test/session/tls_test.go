@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/sluicedb/sluice/test/testcluster"
 )
 
 func writeCertificate(t *testing.T) (certFile, keyFile string) {
@@ -50,7 +52,7 @@ func TestGivenCertificate(t *testing.T) {
 	if err := c.CancelRequest(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	if err := <-done; sqlState(err) != "57014" {
+	if err := <-done; testcluster.SQLState(err) != "57014" {
 		t.Errorf("after a cancel request: %v", err)
 	}
 	c.want("1", "select 1")
