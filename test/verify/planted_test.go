@@ -40,6 +40,20 @@ var plantedBugs = []plantedBug{{
 	"internal/shard/primary/participant.go", `pick(committed, "COMMIT"`, `pick(committed && b.gid.Attempt.Seq%40 != 39, "COMMIT"`,
 	twoShards, []history.Check{history.LostWrite},
 }, {
+	// Loading uses only the first transaction of a session, and a migration is the second.
+	"participants roll back the second transaction of each session, and every fourth after it",
+	"internal/shard/primary/participant.go", `pick(committed, "COMMIT"`, `pick(committed && b.gid.Attempt.Seq%4 != 2, "COMMIT"`,
+	twoShards, []history.Check{history.Copies, history.Schema},
+}, {
+	"ROLLBACK TO undoes nothing",
+	"internal/gateway/txn/savepoint.go", `savepointStatement("ROLLBACK TO", depth)`, `savepointStatement("SAVEPOINT", depth)`,
+	twoShards, []history.Check{history.FailedWrite, history.DirtyRead},
+}, {
+	"COPY sends padded rows twice",
+	"internal/gateway/execute/copyin.go", "err = c.run.batch.CopyData(i, data)",
+	`if err = c.run.batch.CopyData(i, data); err == nil && string(data[max(len(data)-3, 0):]) == "\t.\n" { err = c.run.batch.CopyData(i, data) }`,
+	twoShards, []history.Check{history.Replay, history.Rows},
+}, {
 	"snapshots use the last tick instead of a new one",
 	"internal/gateway/txn/wait.go", "return t.awaitTick(t.manager.config.Oracle.Ask())", "return t.manager.config.Oracle.Last(), nil",
 	"--shards 8 --replicas 1 --faults none --duration 5s --clients 3", []history.Check{history.RealTime},
