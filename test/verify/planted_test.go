@@ -40,10 +40,13 @@ var plantedBugs = []plantedBug{{
 	"internal/shard/primary/participant.go", `pick(committed, "COMMIT"`, `pick(committed && b.gid.Attempt.Seq%40 != 39, "COMMIT"`,
 	twoShards, []history.Check{history.LostWrite},
 }, {
-	// Loading uses only the first transaction of a session, and a migration is the second.
-	"participants roll back the second transaction of each session, and every fourth after it",
-	"internal/shard/primary/participant.go", `pick(committed, "COMMIT"`, `pick(committed && b.gid.Attempt.Seq%4 != 2, "COMMIT"`,
-	twoShards, []history.Check{history.Copies, history.Schema},
+	"a write to a reference table stops at shard 0",
+	"internal/gateway/execute/program.go", "parts.rest = append(parts.rest, e.part(s, t))", "continue",
+	twoShards, []history.Check{history.Copies},
+}, {
+	"a statement that waited for a table's lock goes on under the new schema",
+	"internal/shard/primary/term.go", "return r.Schema == 0 || r.Schema == t.schema.Load()", "return true",
+	"--shards 2 --replicas 1 --faults none --duration 15s", []history.Check{history.Schema},
 }, {
 	"ROLLBACK TO undoes nothing",
 	"internal/gateway/txn/savepoint.go", `savepointStatement("ROLLBACK TO", depth)`, `savepointStatement("SAVEPOINT", depth)`,
@@ -59,9 +62,7 @@ var plantedBugs = []plantedBug{{
 	"--shards 8 --replicas 1 --faults none --duration 5s --clients 3", []history.Check{history.RealTime},
 }, {
 	"commits do not wait for a standby",
-	"internal/shard/primary/start.go", `"on",
-	"default_transaction_read_only"`, `"local",
-	"default_transaction_read_only"`,
+	"internal/shard/postgres/primary.go", `"ANY 1 (" + standbyName(term) + ")"`, `""`,
 	"--shards 2 --faults primary-without-standbys --count 2 --seed 1", []history.Check{history.LostWrite},
 }}
 
