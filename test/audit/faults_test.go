@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 )
 
 // status returns the named node as `sluice status --json` prints it.
@@ -121,4 +122,16 @@ func TestACommitInDoubtNamesItsID(t *testing.T) {
 	}
 	cluster.Heal(t)
 	s.want(map[string]string{"aborted": "0", "committed": "1"}[s.outcome(id)], "SELECT sum(n) FROM doubted")
+}
+
+func TestOtherShardsServeWithoutShardZero(t *testing.T) {
+	defer cluster.Heal(t)
+	idle := connect(t, 1)
+	keys := connect(t, 0).table("elsewhere")
+	time.Sleep(4 * time.Second) // twice what a gateway may take to learn of the table unasked
+	check(t, cluster.Kill("shard-0-a"))
+	fresh := connectTo(t, cluster.DSNs()[0]+"?timezone=Asia/Tokyo")
+	for _, s := range []session{idle, fresh} {
+		s.want("0", "SET work_mem = '7MB'; SELECT n FROM elsewhere WHERE k = %s", keys[1])
+	}
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
-	"github.com/sluicedb/sluice/internal/gateway/shards"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -144,7 +143,7 @@ func describedSQL(p *plan.Plan) string {
 
 // describe asks shard 0 or, so that its failure does not stop other shards' statements, a stand-in.
 func (x *Executor) describe(env *Env, sql string, declared []uint32) (Description, error) {
-	shard := x.describingShard(env)
+	shard := x.cluster.FirstOrStandIn(env.anyShard())
 	rows, err := x.askDescription(env, shard, shardwire.Statement{
 		SQL: sql, ParamTypes: typesOn(env.Catalog, shard, declared), Options: shardwire.Describe,
 	})
@@ -156,24 +155,6 @@ func (x *Executor) describe(env *Env, sql string, declared []uint32) (Descriptio
 		d.translate(env.Catalog, shard)
 	}
 	return d, err
-}
-
-func (x *Executor) describingShard(env *Env) int {
-	count := env.Catalog.Shards
-	if count == 1 || x.cluster.Linked(0, shards.Short) != nil {
-		return 0
-	}
-	// This starts a dial, and does not wait for it.
-	ended, end := context.WithCancel(env.Context)
-	end()
-	_, _ = x.cluster.Link(ended, 0, shards.Short)
-	near := max(env.anyShard(), 1)
-	for i := range count {
-		if shard := (near + i) % count; x.cluster.Linked(shard, shards.Short) != nil {
-			return shard
-		}
-	}
-	return near
 }
 
 // translate gives a stand-in's description shard 0's type OIDs. Its tables' OIDs become zero, which means unknown.

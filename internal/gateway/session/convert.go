@@ -84,7 +84,7 @@ func (c *converter) flush() error {
 	c.values, c.rows = c.values[:0], 0
 
 	s := c.session
-	messages, err := s.ask(s.settings.Current, shardwire.Statement{SQL: string(sql) + ")", ParamTypes: types, Bind: bind, Options: shardwire.Once})
+	messages, err := s.ask(0, s.settings.Current, shardwire.Statement{SQL: string(sql) + ")", ParamTypes: types, Bind: bind, Options: shardwire.Once})
 	for m, rest := pgwire.Cut(messages); m != nil && err == nil; m, rest = pgwire.Cut(rest) {
 		if m.Type() == 'D' {
 			err = c.sink(m)

@@ -43,6 +43,7 @@ import (
 const (
 	// inspectEvery is how often the gateway's own limits are checked.
 	inspectEvery = 500 * time.Millisecond
+	followEvery  = 2 * time.Second
 	// restAfter is how long a session is idle before it gives back its stack.
 	restAfter = 2 * time.Second
 	// confirmTimeout is how long a login or a Describe waits for shard 0 before it trusts the cached catalog.
@@ -156,6 +157,7 @@ func random() uint64 {
 func (srv *Server) Serve(ctx context.Context, listener net.Listener, drain time.Duration) {
 	var accepting sync.WaitGroup
 	accepting.Go(func() { srv.accept(listener) })
+	accepting.Go(func() { srv.followCatalog(ctx) })
 	ticker := time.NewTicker(inspectEvery)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
@@ -257,6 +259,18 @@ func (srv *Server) now() uint32 { return uint32(srv.config.Oracle.Last().Elapsed
 // aging reports whether an unused id should be renewed, so that its outcome is kept for nearly the whole retention.
 func (srv *Server) aging(id txid.ID) bool {
 	return time.Duration(srv.now()-id.Issued)*time.Second > srv.config.Retention/24
+}
+
+// followCatalog keeps an idle gateway's catalog current, since it could not catch up once shard 0 is down.
+func (srv *Server) followCatalog(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(followEvery):
+			_, _ = srv.config.Schema.Refresh(ctx) // the next round tries again
+		}
+	}
 }
 
 // confirmCatalog brings the cached catalog up to date, if shard 0 answers promptly.

@@ -98,12 +98,12 @@ func (s *session) show(name string) (string, error) {
 	if value, ok := s.known(s.settings.Current, name); ok {
 		return value, nil
 	}
-	return s.askValue(s.settings.Current, shardwire.Reads, "SELECT pg_catalog.current_setting($1)", []byte(name))
+	return s.askValue(0, s.settings.Current, shardwire.Reads, "SELECT pg_catalog.current_setting($1)", []byte(name))
 }
 
 // askValue returns the one value that a query gives on a backend with the given settings.
-func (s *session) askValue(v *settings.Values, effect shardwire.Effect, sql string, params ...[]byte) (string, error) {
-	messages, err := s.ask(v, shardwire.Statement{SQL: sql, Bind: textBind(params, nil), Effect: effect})
+func (s *session) askValue(shard int, v *settings.Values, effect shardwire.Effect, sql string, params ...[]byte) (string, error) {
+	messages, err := s.ask(shard, v, shardwire.Statement{SQL: sql, Bind: textBind(params, nil), Effect: effect})
 	if err != nil {
 		return "", err
 	}
@@ -125,10 +125,12 @@ func (s *session) check(name string, value *string) (string, error) {
 		if !c.Reset {
 			value = append([]byte{}, c.Value...)
 		}
+		// Logins check their settings, and must not depend on one shard.
+		shard := s.server.config.Shards.FirstOrStandIn(0)
 		if c.Name == "role" {
-			v = v.As("role", settings.Defaults) // which may have been revoked since
+			shard, v = 0, v.As("role", settings.Defaults) // which may have been revoked since
 		}
-		return s.askValue(v, shardwire.RunsCode, "SELECT pg_catalog.set_config($1, $2, true)", []byte(c.Name), value)
+		return s.askValue(shard, v, shardwire.RunsCode, "SELECT pg_catalog.set_config($1, $2, true)", []byte(c.Name), value)
 	})
 }
 

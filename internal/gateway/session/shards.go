@@ -65,10 +65,10 @@ func (s *session) describeOnShard(st *statement) ([]uint32, pgwire.Message, erro
 	return d.ParamTypes, d.Row, nil
 }
 
-// ask runs a statement on shard 0, outside the transaction, and rolls it back.
-func (s *session) ask(v *settings.Values, st shardwire.Statement) ([]byte, error) {
+// ask runs a statement on a shard, outside the transaction, and rolls it back.
+func (s *session) ask(shard int, v *settings.Values, st shardwire.Statement) ([]byte, error) {
 	request := shardwire.Request{Role: s.user, Settings: v.Backend, Statements: []shardwire.Statement{st}}
-	messages, _, err := s.server.config.Shards.ReadWithin(s.env.Context, s.env.Patience, 0, request)
+	messages, _, err := s.server.config.Shards.ReadWithin(s.env.Context, s.env.Patience, shard, request)
 	return messages, why(s.env.Context, err)
 }
 

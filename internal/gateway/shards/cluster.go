@@ -114,6 +114,24 @@ func (c *Cluster) Linked(shard int, lane Lane) *Link {
 	}
 }
 
+// FirstOrStandIn picks a shard for a question that any can answer: shard 0 if it is linked, else one from near on.
+func (c *Cluster) FirstOrStandIn(near int) int {
+	if c.Count() == 1 || c.Linked(0, Short) != nil {
+		return 0
+	}
+	// This starts a dial, and does not wait for it.
+	ended, end := context.WithCancel(context.Background())
+	end()
+	_, _ = c.Link(ended, 0, Short)
+	near = max(near, 1)
+	for i := range c.Count() {
+		if shard := (near + i) % c.Count(); c.Linked(shard, Short) != nil {
+			return shard
+		}
+	}
+	return near
+}
+
 // Link returns the link to a shard's primary, waiting through a failover until ctx ends.
 func (c *Cluster) Link(ctx context.Context, shard int, lane Lane) (*Link, error) {
 	for {
