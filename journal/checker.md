@@ -41,3 +41,13 @@ The last one taught the most. Four times isolating the primary from everyone fou
 ## Partitions
 
 Relaying every link through the tool would have needed no root, but it turns a refused connection into an accepted and closed one, and hides TCP's own back-off. Each node gets a network namespace instead, with the tool's as the router, and a partition is a `blackhole` rule there. Nodes then have addresses off loopback, so these runs also use the encrypted links of a real deployment.
+
+## A second reading
+
+The first checker's load was all updates of one distributed table, under one fault at a time. Savepoints, reference tables, `COPY` and DDL each have a path of their own through retry and commit, so they were added as further kinds of cell, which kept the order check unchanged. A loaded row is a cell with one version, in a table without a unique key, so that a row loaded twice stays to be found. A migration writes its number into a column's name and into every row, and a reader that sees two numbers has seen half of it.
+
+The first bug planted for that check, a participant that rolls back a migration, proved nothing: the shards' schema versions then differ for good, and no final read succeeds. Removing the shard's schema check gave 21 mixed reads in 15 s, and no other check noticed them.
+
+One older planted bug had silently stopped being a bug, because each commit now sets `synchronous_commit` itself. It only runs with `-long`, so run that after any change to the commit path.
+
+None of this found a wrong answer. Reading the manual as a user did find a fault that load hides: after any DDL, logins and idle gateways needed shard 0 before they could use any other shard. Under load a gateway catches up within milliseconds, so `sluice verify` could not see it.
