@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"github.com/sluicedb/sluice/internal/link"
+	"github.com/sluicedb/sluice/internal/strain"
 	"github.com/sluicedb/sluice/internal/timestamp"
 	"github.com/sluicedb/sluice/internal/txid"
 )
@@ -64,7 +65,7 @@ func (*Done) Kind() link.Kind { return KindDone }
 // Append implements link.Message.
 func (m *Done) Append(b []byte) []byte {
 	b = appendNumbers(b, uint64(m.Failure), m.Turn, m.Clock.Tick, m.Clock.Counter, m.Schema,
-		m.At.Tick, m.At.Counter, bit(m.HasXid), bit(m.Unsettled), uint64(m.Queued))
+		m.At.Tick, m.At.Counter, bit(m.HasXid), bit(m.Unsettled), uint64(m.Queued), uint64(m.Strain))
 	return appendText(appendText(b, m.Error), m.Rows)
 }
 
@@ -73,7 +74,8 @@ func (m *Done) Decode(payload []byte) error {
 	d := decoder{rest: payload}
 	*m = Done{
 		Failure: Failure(d.number()), Turn: d.number(), Clock: d.timestamp(), Schema: d.number(), At: d.timestamp(),
-		HasXid: d.number() != 0, Unsettled: d.number() != 0, Queued: time.Duration(d.number()), Error: d.bytes(), Rows: d.bytes(),
+		HasXid: d.number() != 0, Unsettled: d.number() != 0, Queued: time.Duration(d.number()), Strain: strain.Level(d.number()),
+		Error: d.bytes(), Rows: d.bytes(),
 	}
 	return d.finish()
 }

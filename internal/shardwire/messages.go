@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/link"
+	"github.com/sluicedb/sluice/internal/strain"
 	"github.com/sluicedb/sluice/internal/timestamp"
 	"github.com/sluicedb/sluice/internal/txid"
 )
@@ -288,6 +289,8 @@ type Done struct {
 	// Queued is how long the oldest demand for a backend has been waiting, or the first read
 	// in this one's lane. Waits for turns and locks do not count: they are no sign of overload.
 	Queued time.Duration
+	// Strain says how short of processor time the node is.
+	Strain strain.Level
 }
 
 // Credit lets the peer send that many more bytes for the running Request.

@@ -3,6 +3,8 @@ package admit
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/sluicedb/sluice/internal/strain"
 )
 
 const (
@@ -25,10 +27,8 @@ type Convoy struct {
 
 // NewConvoy returns the Convoy that goes with g.
 func (g *Gate) NewConvoy() *Convoy {
-	c := &Convoy{Gate: NewGate(g.budget, 1, convoyPatience*g.maxDelay)}
 	// A burst of them could take all of one shard's backends and wait for another's, so there are no leaps.
-	c.bounds, c.limit = bounds{floor: 32, rest: 32}, 32
-	return c
+	return &Convoy{Gate: newGate(g.budget, 1, convoyPatience*g.maxDelay, bounds{floor: 32, rest: 32})}
 }
 
 // Waited reports how long one such batch waited for its turns. Only the majority counts,
@@ -41,8 +41,8 @@ func (c *Convoy) Waited(wait time.Duration) {
 		c.level.Add(-1)
 	}
 	if level >= convoyLevel {
-		c.Report(0, longWait)
+		c.Report(0, longWait, strain.Easy)
 	} else {
-		c.Report(0, 0)
+		c.Report(0, 0, strain.Easy)
 	}
 }

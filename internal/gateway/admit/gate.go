@@ -1,13 +1,13 @@
-// Package admit decides when a new transaction may start. It never touches one that has.
+// Package admit decides when a new transaction may start. It never stops one that has.
 //
-// Shards report how long work has queued for their backends. While such a queue stands, the
-// Gate lowers the number of transactions that may be in their first batch, and the rest wait
-// here, where they hold nothing. Those that have waited too long are refused. Refusing on
-// arrival would be quicker, but clients then return so fast that refusals take all the CPU.
+// Shards report how long work has queued for their backends, and whether their processors are
+// saturated. While either makes transactions slow, the Gate lowers the number that may be in
+// flight, and the rest wait here, where they hold nothing. When a crowd has gathered, those that
+// have waited too long are refused. Refusing on arrival would be quicker, but clients then
+// return so fast that refusals take all the CPU.
 //
-// Only that queueing delay leads to refusals. Slow statements and waits for locks do not, since
-// turning others away would not shorten them. Nor does a congested shard hold up a transaction
-// that starts elsewhere.
+// Slow statements and waits for locks never lower the limit by themselves, since turning others
+// away would not shorten them. Nor does a congested shard hold up a transaction that starts elsewhere.
 package admit
 
 import (
@@ -20,16 +20,16 @@ import (
 
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/strain"
 )
 
-// DefaultMaxDelay is how long a new transaction may wait for a congested shard.
-const DefaultMaxDelay = 100 * time.Millisecond
-
 const (
-	// burst is how many intervals of backlog refuse nothing, and warmUp how many more after Excuse.
-	burst, warmUp = 12, 80
-	// shortQueue is how many may wait for any time. A modest pool of clients is then never refused.
-	shortQueue = 64
+	// DefaultMaxDelay is how long a new transaction may wait for a congested shard.
+	DefaultMaxDelay = 100 * time.Millisecond
+	// bulkPatience multiplies that for large results.
+	bulkPatience = 600
+	// lifetime is for how many intervals a transaction counts. One that lasts longer is mostly waiting.
+	lifetime = 40
 )
 
 // The refusals.
@@ -42,48 +42,73 @@ var (
 type Gate struct {
 	budget   *boundary.Budget
 	maxDelay time.Duration
-	// least is, by shard, one more than the shortest delay reported in this interval, or zero.
-	least []atomic.Int64
+	reports  []report // by shard
 
 	mu sync.Mutex
 	limiter
-	starting int
+	shedding shedding
 	queue    []*Place
+	// flying counts those admitted in the last lifetime intervals, and admitted splits them by interval.
+	flying   int
+	admitted [lifetime]int
+	// now numbers the interval, and left counts those that ended in it.
+	now, left int
 	// busy says that a transaction came in this interval, and ticking that its end is scheduled.
 	busy, ticking bool
-	// backlogged is for how many intervals the queue was left waiting, less those in which it was not.
-	backlogged int
 }
 
-// Place is a transaction's place at the Gate, or past it. The zero value is neither.
+// report is what a shard has said in this interval.
+type report struct {
+	// least is one more than the shortest delay, or zero.
+	least     atomic.Int64
+	saturated atomic.Bool
+}
+
+// Place is a transaction's place at a Gate, or past it. The zero value is neither.
 type Place struct {
-	counted bool
-	since   time.Time
-	verdict chan error // nil unless it had to wait
+	gate     *Gate
+	counted  bool
+	admitted int // the interval
+	since    time.Time
+	verdict  chan error // nil unless it is waiting
 }
 
 // NewGate returns the Gate for a cluster of that many shards. It also holds new transactions
 // while budget is scarce. A maxDelay of zero is DefaultMaxDelay.
 func NewGate(budget *boundary.Budget, shards int, maxDelay time.Duration) *Gate {
+	return newGate(budget, shards, cmp.Or(maxDelay, DefaultMaxDelay), bounds{floor: 16, rest: 128, leaps: true})
+}
+
+func newGate(budget *boundary.Budget, shards int, maxDelay time.Duration, b bounds) *Gate {
 	return &Gate{
-		budget: budget, maxDelay: cmp.Or(maxDelay, DefaultMaxDelay), least: make([]atomic.Int64, shards),
-		limiter: limiter{bounds: bounds{floor: 16, rest: 256, leaps: true}, limit: 256, congested: make([]int, shards)},
+		budget: budget, maxDelay: maxDelay, reports: make([]report, shards),
+		limiter: limiter{bounds: b, limit: b.rest, congested: make([]int, shards)},
 	}
 }
 
-// Report takes a shard's queueing delay. A lost race between two reports does no harm.
-func (g *Gate) Report(shard int, delay time.Duration) {
-	if least := g.least[shard].Load(); least == 0 || int64(delay)+1 < least {
-		g.least[shard].Store(int64(delay) + 1)
+// NewBulk returns a Gate for large results, so that short transactions do not queue behind them.
+func (g *Gate) NewBulk() *Gate {
+	return newGate(g.budget, len(g.reports), bulkPatience*g.maxDelay, bounds{floor: 4, rest: 16})
+}
+
+// Report takes a shard's queueing delay, and the strain on it or on the way to it.
+// A lost race between two reports does no harm.
+func (g *Gate) Report(shard int, delay time.Duration, level strain.Level) {
+	r := &g.reports[shard]
+	if least := r.least.Load(); least == 0 || int64(delay)+1 < least {
+		r.least.Store(int64(delay) + 1)
+	}
+	if saturated := level == strain.Saturated; saturated != r.saturated.Load() {
+		r.saturated.Store(saturated)
 	}
 }
 
-// Excuse stops refusals for a while. It is for work that has waited for a new primary,
-// which meets that backlog with no backends started.
+// Excuse keeps refusals from beginning for a while. It is for work that has waited for a
+// new primary, which meets that backlog with no backends started.
 func (g *Gate) Excuse() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.backlogged = -warmUp
+	g.shedding.excuse(time.Now())
 }
 
 // Full reports whether a new transaction must first AwaitRoom.
@@ -106,14 +131,14 @@ func (g *Gate) AwaitRoom(ctx context.Context) error {
 func (g *Gate) Enter(p *Place, shards []int) <-chan error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.busy = true; !g.ticking {
+	if p.gate, g.busy = g, true; !g.ticking {
 		g.ticking = true
 		time.AfterFunc(interval, g.tick)
 	}
 	switch {
 	case g.anyCongested && !slices.ContainsFunc(shards, func(shard int) bool { return g.congested[shard] > 0 }):
 		return nil
-	case g.starting < g.limit && len(g.queue) == 0:
+	case g.flying < g.limit && len(g.queue) == 0:
 		g.pass(p)
 		return nil
 	}
@@ -123,16 +148,25 @@ func (g *Gate) Enter(p *Place, shards []int) <-chan error {
 }
 
 func (g *Gate) pass(p *Place) {
-	p.counted = true
-	g.starting++
+	p.counted, p.admitted = true, g.now
+	g.admitted[g.now%lifetime]++
+	g.flying++
 }
 
-// Leave gives up p, once the transaction's first batch has been answered or it no longer waits.
-func (g *Gate) Leave(p *Place) {
+// Held reports whether p has entered a Gate and not left.
+func (p *Place) Held() bool { return p.gate != nil }
+
+// Leave gives up p, if it is held, once the transaction has ended or no longer waits.
+func (p *Place) Leave() {
+	g := p.gate
+	if g == nil {
+		return
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if p.counted {
-		g.starting--
+	if p.counted && g.now-p.admitted < lifetime {
+		g.admitted[p.admitted%lifetime]--
+		g.flying, g.left = g.flying-1, g.left+1
 		g.serve()
 	} else if p.verdict != nil {
 		i := slices.Index(g.queue, p)
@@ -141,44 +175,57 @@ func (g *Gate) Leave(p *Place) {
 	*p = Place{}
 }
 
+// serve admits the oldest first, unless some will be refused anyway. Then the newest go first, so those admitted have hardly waited.
 func (g *Gate) serve() {
-	for len(g.queue) > 0 && g.starting < g.limit {
-		g.pass(g.queue[0])
-		g.answerFirst(nil)
+	for len(g.queue) > 0 && g.flying < g.limit {
+		p := g.queue[0]
+		if last := len(g.queue) - 1; g.shedding.on {
+			p, g.queue = g.queue[last], g.queue[:last]
+		} else {
+			g.queue = g.queue[1:]
+		}
+		g.pass(p)
+		p.answer(nil)
 	}
 }
 
-func (g *Gate) answerFirst(verdict error) {
-	p := g.queue[0]
+func (p *Place) answer(verdict error) {
 	p.verdict <- verdict
-	p.verdict, g.queue = nil, g.queue[1:]
+	p.verdict = nil
 }
 
 func (g *Gate) tick() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.adjust(func(shard int) time.Duration { return time.Duration(g.least[shard].Swap(0) - 1) }, g.starting, len(g.queue) > 0)
+	g.adjust(g.takeReport, g.flying, g.left, len(g.queue) > 0)
+	g.now, g.left = g.now+1, 0
+	g.flying -= g.admitted[g.now%lifetime]
+	g.admitted[g.now%lifetime] = 0
 	g.serve()
-	if len(g.queue) > 0 || g.backlogged < 0 {
-		g.backlogged = min(g.backlogged+1, 2*burst)
-	} else {
-		g.backlogged = max(g.backlogged-1, 0)
+
+	now := time.Now()
+	overdue := func() bool { return g.anyCongested && len(g.queue) > 0 && now.Sub(g.queue[0].since) > g.maxDelay }
+	for g.shedding.advance(now, len(g.queue), overdue()); g.shedding.on && overdue(); g.queue = g.queue[1:] {
+		g.queue[0].answer(ErrCongested)
 	}
-	for g.anyCongested && g.backlogged >= burst && len(g.queue) > shortQueue && time.Since(g.queue[0].since) > g.maxDelay {
-		g.answerFirst(ErrCongested)
-	}
-	if g.ticking = g.busy || len(g.queue) > 0 || g.anyCongested || g.backlogged != 0; g.ticking {
+	if g.ticking = g.busy || len(g.queue) > 0 || g.flying > 0 || g.anyCongested || g.shedding.on; g.ticking {
 		time.AfterFunc(interval, g.tick)
 	}
 	g.busy = false
 }
 
+func (g *Gate) takeReport(shard int) (delay time.Duration, saturated bool) {
+	r := &g.reports[shard]
+	least := r.least.Swap(0)
+	return time.Duration(least - 1), least != 0 && r.saturated.Load()
+}
+
 // State is what a Gate is doing.
-type State struct{ Limit, Starting, Waiting int }
+type State struct{ Limit, Flying, Waiting int }
 
 // State returns the present state.
 func (g *Gate) State() State {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return State{g.limit, g.starting, len(g.queue)}
+	return State{g.limit, g.flying, len(g.queue)}
 }

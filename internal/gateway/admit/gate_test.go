@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
+	"github.com/sluicedb/sluice/internal/strain"
 )
 
 // shard is a model: a few workers behind a first-in, first-out queue. It runs on synctest's clock.
@@ -18,6 +19,8 @@ type shard struct {
 	service time.Duration
 	// silent leaves the queue unreported, as one for a lock is.
 	silent bool
+	// processors makes it show only as strain.
+	processors bool
 
 	mu      sync.Mutex
 	took    []time.Duration
@@ -26,7 +29,7 @@ type shard struct {
 
 func (s *shard) transact() {
 	var place Place
-	defer s.gate.Leave(&place)
+	defer place.Leave()
 	began := time.Now()
 	var err error
 	if verdict := s.gate.Enter(&place, []int{s.number}); verdict != nil {
@@ -38,8 +41,11 @@ func (s *shard) transact() {
 		delay := time.Since(queued)
 		time.Sleep(s.service)
 		<-s.workers
-		if !s.silent {
-			s.gate.Report(s.number, delay)
+		switch {
+		case s.processors && delay > 0:
+			s.gate.Report(s.number, 0, strain.Saturated)
+		case !s.silent:
+			s.gate.Report(s.number, delay, strain.Easy)
 		}
 	}
 	s.mu.Lock()
@@ -79,14 +85,20 @@ func withShards(t *testing.T, test func(t *testing.T, first, second *shard)) {
 		}
 		test(t, model(0), model(1))
 		time.Sleep(time.Minute)
-		if state := gate.State(); state.Starting != 0 || state.Waiting != 0 || gate.ticking {
+		if state := gate.State(); state.Flying != 0 || state.Waiting != 0 || gate.ticking {
 			t.Errorf("at rest: %+v, ticking %v", state, gate.ticking)
 		}
 	})
 }
 
 func TestOverloadKeepsGoodputAndLatency(t *testing.T) {
+	t.Run("backends", func(t *testing.T) { overload(t, false) })
+	t.Run("processors", func(t *testing.T) { overload(t, true) })
+}
+
+func overload(t *testing.T, processors bool) {
 	withShards(t, func(t *testing.T, s, other *shard) {
+		s.processors = processors
 		if s.offer(0.9, time.Second); s.refused > 0 {
 			t.Errorf("%d refused below capacity", s.refused)
 		}
@@ -111,6 +123,55 @@ func TestWaitsForLocksRefuseNothing(t *testing.T) {
 		s.silent = true
 		if s.offer(3, time.Second); s.refused > 0 {
 			t.Errorf("%d refused", s.refused)
+		}
+	})
+}
+
+func TestClosedLoopIsNeverRefused(t *testing.T) {
+	withShards(t, func(t *testing.T, s, _ *shard) {
+		s.service = 50 * time.Millisecond
+		var clients sync.WaitGroup
+		for range crowd {
+			clients.Go(func() {
+				for range 10 {
+					s.transact()
+				}
+			})
+		}
+		if clients.Wait(); s.refused > 0 || slices.Max(s.took) < 10*DefaultMaxDelay {
+			t.Errorf("%d refused, and the longest took %v", s.refused, slices.Max(s.took))
+		}
+	})
+}
+
+func TestFailoverExcusesOnlyItsOwnBacklog(t *testing.T) {
+	withShards(t, func(t *testing.T, s, _ *shard) {
+		s.gate.Excuse()
+		if s.offer(2, time.Second); s.refused > 0 {
+			t.Errorf("%d of a failover's backlog refused", s.refused)
+		}
+		time.Sleep(warmUp)
+		s.offer(3, time.Second)
+		time.Sleep(2 * calm)
+		s.gate.Excuse()
+		if s.offer(3, time.Second); s.refused == 0 {
+			t.Error("a failover excused an overload that was there before it")
+		}
+	})
+}
+
+func TestIdleTransactionsStopCounting(t *testing.T) {
+	withShards(t, func(t *testing.T, s, _ *shard) {
+		idle := make([]Place, 100)
+		for i := range idle {
+			s.gate.Enter(&idle[i], []int{0})
+		}
+		time.Sleep((lifetime + 1) * interval)
+		if flying := s.gate.State().Flying; flying != 0 {
+			t.Errorf("%d still count", flying)
+		}
+		for i := range idle {
+			idle[i].Leave()
 		}
 	})
 }

@@ -58,6 +58,9 @@ func NewBudget(c Config) (*Budget, error) {
 	return &Budget{config: c, file: file}, nil
 }
 
+// Size returns Config.Memory.
+func (b *Budget) Size() int64 { return b.config.Memory }
+
 // Close frees the spill file.
 func (b *Budget) Close() error { return b.file.Close() }
 

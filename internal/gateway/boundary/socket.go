@@ -28,13 +28,14 @@ type socket struct {
 	err     error
 	onStall func(resumed <-chan struct{})
 	timer   *time.Timer
+	limit   *time.Timer
 	resumed chan struct{}
 	handed  chan struct{}
 }
 
 // OnStall has f called, on another goroutine, when a write blocks. The write does not return
 // before f does, so f may use what the session's goroutine owns, apart from the Output.
-// It must return soon after it has received from resumed, and not before.
+// It must return soon after it has received from resumed, and saves a stack by returning earlier.
 func (o *Output) OnStall(f func(resumed <-chan struct{})) { o.socket.onStall = f }
 
 // limitUnsent keeps the kernel from holding megabytes for each stalled reader, outside any
@@ -63,6 +64,8 @@ func (s *socket) send(q *Queue) error {
 		if !s.timer.Stop() {
 			s.resumed <- struct{}{}
 			<-s.handed
+			s.limit.Stop()
+			s.timer, s.limit, s.resumed, s.handed = nil, nil, nil, nil
 		}
 	}
 	q.Truncate(0)
@@ -74,17 +77,14 @@ func (s *socket) watch() {
 		s.timer.Reset(stallAfter)
 		return
 	}
-	s.resumed, s.handed = make(chan struct{}), make(chan struct{})
+	s.resumed, s.handed = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.timer = time.AfterFunc(stallAfter, s.stalled)
 }
 
 func (s *socket) stalled() {
-	limit := time.AfterFunc(StallLimit, func() { _ = s.conn.Close() })
+	s.limit = time.AfterFunc(StallLimit, func() { _ = s.conn.Close() })
 	if s.onStall != nil {
 		s.onStall(s.resumed)
-	} else {
-		<-s.resumed
 	}
-	limit.Stop()
 	s.handed <- struct{}{}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/strain"
 )
 
 // start admits the transaction and gives it its age, as its first statement is about to be sent.
@@ -25,8 +26,8 @@ func (t *Txn) start(b *Batch) error {
 }
 
 func (t *Txn) admit(b *Batch) error {
-	gate := t.manager.config.Gate
-	if t.options.Role == "" || t.atGate {
+	gate, collided := t.manager.config.Gate, t.collided
+	if t.collided = false; t.options.Role == "" || t.place.Held() {
 		return nil
 	}
 	if gate.Full() {
@@ -34,18 +35,22 @@ func (t *Txn) admit(b *Batch) error {
 			return err
 		}
 	}
+	if collided && !b.Commit {
+		t.rival = t.manager.rivals.Enter(t.age)
+		if err := t.awaitVerdict(t.rival.Verdict); err != nil {
+			return err
+		}
+	}
 	if b.Flags&shardwire.Bulk != 0 {
-		return nil // shards give transfers a share of their own
+		gate = t.manager.bulk
 	}
 	shards, turns := make([]int, 0, 16), false
 	for i := range b.Statements {
 		shards, turns = append(shards, b.Statements[i].Shard), turns || b.Statements[i].Turn != 0
 	}
-	t.atGate = true
 	if err := t.awaitVerdict(gate.Enter(&t.place, shards)); err != nil || !turns || !b.spansShards() {
 		return err
 	}
-	t.inConvoy = true
 	return t.awaitVerdict(t.manager.convoy.Enter(&t.convoyPlace, []int{0}))
 }
 
@@ -65,11 +70,18 @@ func (t *Txn) awaitVerdict(verdict <-chan error) error {
 
 // leaveGate makes room for another new transaction.
 func (t *Txn) leaveGate() {
-	if t.atGate {
-		t.manager.config.Gate.Leave(&t.place)
+	t.place.Leave()
+	t.convoyPlace.Leave()
+	t.rival.Leave(t.collided)
+	t.rival = nil
+}
+
+// report tells admission what an answer says of its shard. A gateway that is short of processors congests every shard.
+func (m *Manager) report(c *call, done *shardwire.Done) {
+	level := max(done.Strain, strain.Now())
+	m.config.Gate.Report(c.stream.shard, done.Queued, level)
+	m.bulk.Report(c.stream.shard, done.Queued, level)
+	if c.request.Flags&shardwire.Bulk == 0 {
+		m.pacer.Report(level)
 	}
-	if t.inConvoy {
-		t.manager.convoy.Leave(&t.convoyPlace)
-	}
-	t.atGate, t.inConvoy = false, false
 }

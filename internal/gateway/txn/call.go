@@ -98,10 +98,10 @@ func (c *call) pump(want int) (rows []byte, progress bool, err error) {
 
 // pay credits the shard for bytes read. The window grows only for rows that the caller is waiting for.
 func (c *call) pay(n int, wanted bool) {
-	if c.unpaid += n; c.unpaid < c.window/2 {
+	if c.unpaid += n; c.unpaid < c.window/2 && (c.unpaid < pacedCredit || c.run == nil || !c.run.paced) {
 		return
 	}
-	if wanted && c.window < min(maxWindow, runWindow/len(c.run.calls)) && c.stream.txn.manager.config.Budget.Reserve(c.window) {
+	if wanted && !c.run.paced && c.window < min(maxWindow, runWindow/len(c.run.calls)) && c.stream.txn.manager.config.Budget.Reserve(c.window) {
 		c.unpaid += c.window
 		c.window *= 2
 	}

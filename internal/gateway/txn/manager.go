@@ -25,6 +25,9 @@ type Config struct {
 type Manager struct {
 	config     Config
 	convoy     *admit.Convoy
+	bulk       *admit.Gate
+	pacer      admit.Pacer
+	rivals     admit.Rivals
 	hot        hotTurns
 	collisions collisions
 	retries    retryBudget
@@ -41,7 +44,7 @@ type Manager struct {
 
 // NewManager returns a Manager.
 func NewManager(c Config) *Manager {
-	m := &Manager{config: c, convoy: c.Gate.NewConvoy(), txns: map[*Txn]struct{}{}}
+	m := &Manager{config: c, convoy: c.Gate.NewConvoy(), bulk: c.Gate.NewBulk(), txns: map[*Txn]struct{}{}}
 	c.Oracle.ReportOldest(m.oldest)
 	_ = prometheus.Register(m) // it fails only for a process's second Manager
 	return m

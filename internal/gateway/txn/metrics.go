@@ -26,7 +26,7 @@ func (m *Manager) measures() []measure {
 		{"deadlocks", "Victims of deadlocks across shards.", counter, m.deadlocks.Load()},
 		{"ordered_attempts", "Attempts that took their turns in order first.", counter, m.orderedAttempts.Load()},
 		{"refused", "Transactions refused for overload.", counter, m.refused.Load()},
-		{"admission_limit", "How many transactions may be in their first batch.", gauge, int64(gate.Limit)},
+		{"admission_limit", "How many transactions may be in flight.", gauge, int64(gate.Limit)},
 		{"admission_waiting", "Transactions waiting to start.", gauge, int64(gate.Waiting)},
 		{"buffer_bytes", "Memory holding results and kept input.", gauge, usage.Memory},
 		{"spilled_bytes", "Disk holding results and kept input.", gauge, usage.Spilled},

@@ -48,9 +48,10 @@ func (t *Txn) Retry(cause error) error {
 			return nil
 		}
 	}
+	t.restarted = t.Started()
+	t.collided = t.restarted && restart.cause == contention
 	t.leaveGate()
 	t.manager.noteRestart(t.id, restart)
-	t.restarted = t.Started()
 	return cause
 }
 

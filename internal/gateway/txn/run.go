@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
 	"github.com/sluicedb/sluice/internal/pgwire"
@@ -31,6 +32,10 @@ type Run struct {
 	troubled atomic.Bool // a call has failed
 	lastRead int
 	err      error
+	// moved counts the bytes that Next has returned. While paced, it returns no more before due.
+	moved int64
+	paced bool
+	due   time.Time
 
 	oneResult [1]result
 	oneCall   [1]*call
@@ -118,6 +123,7 @@ func (r *Run) Next(i int) ([]byte, error) {
 			r.fail(err)
 		} else if rows != nil {
 			res.shown = true
+			r.pace(len(rows))
 			return rows, nil
 		}
 	}
@@ -188,7 +194,7 @@ func (r *Run) hear(c *call) {
 		r.txn.pinned.Store(0)
 	}
 	if !r.batch.Commit {
-		r.txn.leaveGate()
+		r.txn.convoyPlace.Leave()
 	}
 }
 

@@ -19,9 +19,10 @@ const (
 var errStalled = sqlerr.New("53400", "the client stopped reading a result that is too large to buffer")
 
 // drainWhileStalled moves results off the shards while the session's goroutine is blocked
-// in writing to the client. It stands in for that goroutine until resumed.
+// in writing to the client. It stands in for that goroutine until resumed, or until all are here.
 func (t *Txn) drainWhileStalled(resumed <-chan struct{}) {
-	t.leaveGate()
+	defer t.signal() // in place of any that this goroutine took
+	defer t.leaveGate()
 	for _, r := range t.active {
 		for i := range r.results {
 			r.results[i].lent = nil // left to the collector, since the caller may still be using it
@@ -37,12 +38,9 @@ func (t *Txn) drainWhileStalled(resumed <-chan struct{}) {
 			pause = 0
 		}
 		if t.resumes(resumed, pause) {
-			t.signal() // in place of any that this goroutine took
 			return
 		}
 	}
-	<-resumed
-	t.signal()
 }
 
 func (t *Txn) drainSome(all bool) (progress bool) {

@@ -187,7 +187,7 @@ func (s *stream) Receive(kind link.Kind, payload []byte) {
 		var done shardwire.Done
 		if err = done.Decode(payload); err == nil {
 			t.manager.config.Shards.Observe(timestamp.Max(done.Clock, done.At))
-			t.manager.config.Gate.Report(s.shard, done.Queued)
+			t.manager.report(c, &done)
 			c.inbox.push(copyRows(done.Rows))
 			done.Rows, done.Error = nil, bytes.Clone(done.Error)
 			c.finishLocked(done)

@@ -165,7 +165,7 @@ func (t *Txn) takeTurns(sorted []turn) error {
 		took := time.Since(began)
 		total, quickest, trips = total+took, min(cmp.Or(quickest, took), took), trips+1
 	}
-	if t.inConvoy {
+	if t.convoyPlace.Held() {
 		// The quickest trip stands for the network's share of each.
 		t.manager.convoy.Waited(total - time.Duration(trips)*quickest)
 	}

@@ -74,10 +74,12 @@ type Txn struct {
 	// turns are those that any attempt has asked for.
 	turns []turn
 	// restarted says that the client was told to run this transaction again, so the next keeps its age.
-	restarted bool
-	// place is held, while atGate, until the first batch has been answered or has committed.
+	// collided says that contention was the reason.
+	restarted, collided bool
+	// place is held until the transaction ends, and convoyPlace until its first batch has been answered or has committed.
 	place, convoyPlace admit.Place
-	atGate, inConvoy   bool
+	// rival is set while a transaction that a conflict restarted runs again.
+	rival *admit.Rival
 	attempt
 
 	// mu guards what links touch. The session's goroutine, their only writer, reads id, age and streams without it.

@@ -8,6 +8,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/commit"
 	"github.com/sluicedb/sluice/internal/shard/pool"
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/strain"
 	"github.com/sluicedb/sluice/internal/timestamp"
 )
 
@@ -243,7 +244,7 @@ func (b *branch) answer(f *failure, last bool) {
 		failedAnswer.Inc()
 	}
 	done.Rows, done.HasXid, done.Unsettled, done.Schema = b.rows, b.work.Xid != 0, b.unsettled, t.schema.Load()
-	done.Queued = t.clients.Queued()
+	done.Queued, done.Strain = t.clients.Queued(), strain.Now()
 	t.mu.Lock()
 	done.Clock, done.At = t.ledger.Clock(), b.snapshot
 	if b.entry != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/pool"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/strain"
 )
 
 // A lane runs the quick reads of many sessions in one write to one
@@ -211,13 +212,13 @@ func (t *term) runBatch(l *lane, w *batch, backend *pool.Backend) bool {
 	backend.QueueSync()
 	backend.Send()
 	clean := w.collect(backend)
-	leased := t.confirm()
+	leased, level := t.confirm(), strain.Now()
 	quick := time.Since(w.started) < quickTime*time.Duration(len(w.ends))
 
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	w.backend = nil
-	done := shardwire.Done{Clock: t.ledger.Clock(), Schema: t.schema.Load(), Queued: t.clients.Queued()}
+	done := shardwire.Done{Clock: t.ledger.Clock(), Schema: t.schema.Load(), Queued: t.clients.Queued(), Strain: level}
 	if len(l.queue) > 0 {
 		done.Queued = max(done.Queued, time.Since(l.queue[0].waits.since))
 	}

@@ -1,0 +1,86 @@
+// Package strain tells whether this process is short of processor time.
+//
+// Latency cannot tell that, since a slow statement or a lock looks the same. The kernel can: it
+// counts how long each thread has been ready and not running. A shard node shares its
+// processors with its PostgreSQL, so its own waits stand for those of the backends.
+//
+// Callers do the measuring, at most once a period, so an idle process does none.
+package strain
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Level is how short of processor time a process is.
+type Level uint8
+
+// The levels.
+const (
+	// Easy means that a thread that wakes mostly finds a processor free.
+	Easy Level = iota
+	// Busy means that more work would lengthen waits.
+	Busy
+	// Saturated means that more work would only queue.
+	Saturated
+)
+
+const period = 50 * time.Millisecond
+
+// times are sums over the process's threads, at a time since it started.
+type times struct{ at, running, ready time.Duration }
+
+var (
+	started = time.Now()
+	due     atomic.Int64
+	level   atomic.Uint32
+
+	measuring sync.Mutex
+	last      times
+)
+
+// Now returns the level over the last period, or since the call before if that is longer ago.
+func Now() Level {
+	if at := time.Since(started); int64(at) >= due.Load() && measuring.TryLock() {
+		defer measuring.Unlock()
+		due.Store(int64(at + period))
+		now := measure(at)
+		level.Store(uint32(now.since(last).level(runtime.GOMAXPROCS(0))))
+		last = now
+	}
+	return Level(level.Load())
+}
+
+func measure(at time.Duration) times {
+	sum := times{at: at}
+	threads, _ := os.ReadDir("/proc/self/task")
+	for _, thread := range threads {
+		var running, ready time.Duration
+		// A thread that has ended counts as nothing, which at worst misjudges one period.
+		text, _ := os.ReadFile("/proc/self/task/" + thread.Name() + "/schedstat")
+		_, _ = fmt.Sscan(string(text), &running, &ready)
+		sum.running, sum.ready = sum.running+running, sum.ready+ready
+	}
+	return sum
+}
+
+func (t times) since(before times) times {
+	return times{t.at - before.at, t.running - before.running, t.ready - before.ready}
+}
+
+// level judges a period of a process that may run that many threads. Once those are all in
+// use goroutines queue, which the kernel does not see.
+func (t times) level(threads int) Level {
+	used := float64(t.running) / float64(t.at) / float64(threads)
+	switch waits := t.ready > t.at/20; {
+	case used > 0.9 || waits && t.ready > 2*t.running:
+		return Saturated
+	case used > 0.7 || waits && t.ready > t.running/2:
+		return Busy
+	}
+	return Easy
+}
