@@ -100,6 +100,8 @@ const (
 	Lasting
 	// EndsHold marks the last Request under a Lasting hold.
 	EndsHold
+	// Large marks a result that is likely to be large. Gateways admit those apart, and shards ignore it.
+	Large
 )
 
 // Request asks a shard to take turns, run statements and perhaps finish.

@@ -30,6 +30,9 @@ const (
 	bulkPatience = 600
 	// lifetime is for how many intervals a transaction counts. One that lasts longer is mostly waiting.
 	lifetime = 40
+	// fewRefusals in an interval cost nothing to speak of. Further ones may come up to stretch later.
+	fewRefusals = 10
+	stretch     = 400 * time.Millisecond
 )
 
 // The refusals.
@@ -203,15 +206,24 @@ func (g *Gate) tick() {
 	g.admitted[g.now%lifetime] = 0
 	g.serve()
 
-	now := time.Now()
-	overdue := func() bool { return g.anyCongested && len(g.queue) > 0 && now.Sub(g.queue[0].since) > g.maxDelay }
-	for g.shedding.advance(now, len(g.queue), overdue()); g.shedding.on && overdue(); g.queue = g.queue[1:] {
-		g.queue[0].answer(ErrCongested)
-	}
+	g.refuse(time.Now())
 	if g.ticking = g.busy || len(g.queue) > 0 || g.flying > 0 || g.anyCongested || g.shedding.on; g.ticking {
 		time.AfterFunc(interval, g.tick)
 	}
 	g.busy = false
+}
+
+// refuse turns away those that are overdue. A refusal costs the gateway about as much as a
+// transaction, so past a share of the work done they wait longer, which keeps their clients away.
+func (g *Gate) refuse(now time.Time) {
+	waited := func(limit time.Duration) bool {
+		return g.anyCongested && len(g.queue) > 0 && now.Sub(g.queue[0].since) > limit
+	}
+	g.shedding.advance(now, len(g.queue), waited(g.maxDelay))
+	for share := max(int(g.rate/2), fewRefusals); g.shedding.on && (share > 0 && waited(g.maxDelay) || waited(g.maxDelay+stretch)); share-- {
+		g.queue[0].answer(ErrCongested)
+		g.queue = g.queue[1:]
+	}
 }
 
 func (g *Gate) takeReport(shard int) (delay time.Duration, saturated bool) {

@@ -35,8 +35,8 @@ type shape struct {
 	// embedsOIDs says that a column's binary form holds OIDs that differ between shards.
 	embedsOIDs bool
 	program    atomic.Pointer[plan.Program]
-	// bulky says that the last result was large, so the next is likely an export too.
-	bulky atomic.Bool
+	// bulky says that the last result passed bulkResult, so the next is likely an export too. large is the same for largeResult.
+	bulky, large atomic.Bool
 }
 
 // maxShapes bounds the shapes that one plan keeps.

@@ -14,6 +14,9 @@ func (r *Run) addQuery(j *job, p *plan.Plan, q *plan.Query, first bool) (added b
 	if j.shape != nil && j.shape.bulky.Load() {
 		r.flags |= shardwire.Bulk
 	}
+	if j.shape != nil && j.shape.large.Load() {
+		r.flags |= shardwire.Large
+	}
 	if targets := r.whole(q); targets != nil && r.relays(j, q.Whole) {
 		r.record(q)
 		t, s := targets[0], j.statement

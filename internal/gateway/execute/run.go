@@ -14,7 +14,9 @@ const (
 	// maxBatchParts ends a batch, so that a long pipeline's early results need not wait for its late statements.
 	maxBatchParts = 1024
 	// bulkResult is the size from which a result counts as an export.
-	bulkResult = 256 << 10
+	bulkResult = 4 << 20
+	// largeResult is the size from which it is admitted apart from short transactions.
+	largeResult = 256 << 10
 )
 
 // Run gives the results of consecutive statements, in order.
@@ -115,13 +117,16 @@ func (r *Run) Next() (messages []byte, last bool, err error) {
 		return nil, false, r.err
 	}
 	// A large result is noted before its end, which a stalled reader may never reach.
-	if large := j.size >= bulkResult; j.shape != nil && (large || messages == nil) && j.shape.bulky.Load() != large {
-		j.shape.bulky.Store(large)
+	if large := j.size >= largeResult; j.shape != nil && (large || messages == nil) && j.shape.large.Load() != large {
+		j.shape.large.Store(large)
 	}
 	if messages != nil {
 		return messages, false, nil
 	}
 	r.current++
+	if j.shape != nil && j.shape.bulky.Load() != (j.size >= bulkResult) {
+		j.shape.bulky.Store(j.size >= bulkResult)
+	}
 	if j.result == nil {
 		return r.batch.Tag(j.from), true, nil
 	}

@@ -41,7 +41,7 @@ func (t *Txn) admit(b *Batch) error {
 			return err
 		}
 	}
-	if b.Flags&shardwire.Bulk != 0 {
+	if b.Flags&(shardwire.Bulk|shardwire.Large) != 0 {
 		gate = t.manager.bulk
 	}
 	shards, turns := make([]int, 0, 16), false
@@ -81,7 +81,7 @@ func (m *Manager) report(c *call, done *shardwire.Done) {
 	level := max(done.Strain, strain.Now())
 	m.config.Gate.Report(c.stream.shard, done.Queued, level)
 	m.bulk.Report(c.stream.shard, done.Queued, level)
-	if c.request.Flags&shardwire.Bulk == 0 {
+	if c.request.Flags&(shardwire.Bulk|shardwire.Large) == 0 {
 		m.pacer.Report(level)
 	}
 }

@@ -32,7 +32,7 @@ type Run struct {
 	troubled atomic.Bool // a call has failed
 	lastRead int
 	err      error
-	// moved counts the bytes that Next has returned. While paced, it returns no more before due.
+	// moved counts the bytes taken from the shards. While paced, no more are taken before due.
 	moved int64
 	paced bool
 	due   time.Time
@@ -118,12 +118,12 @@ func (r *Run) Next(i int) ([]byte, error) {
 			if rows, progress, err = res.call.pump(i); !progress {
 				err = r.idle(res.step)
 			}
+			r.pace(len(rows))
 		}
 		if err != nil {
 			r.fail(err)
 		} else if rows != nil {
 			res.shown = true
-			r.pace(len(rows))
 			return rows, nil
 		}
 	}

@@ -38,7 +38,7 @@ type Batch struct {
 	Statements []Statement
 	// Schema is the catalog version that they were planned for. Zero skips the check.
 	Schema uint64
-	// Flags may hold shardwire.Bulk, Deferrable, ChangesSchema and OnlyLocks.
+	// Flags may hold shardwire.Bulk, Large, Deferrable, ChangesSchema and OnlyLocks.
 	Flags shardwire.Flags
 	// More says that the last SQL statement goes on in another Batch, with Joined.
 	More bool
@@ -242,7 +242,7 @@ func (r *Run) route(w *wave, c *call, last bool) (err error) {
 		return err
 	}
 	c.stream = s
-	req.Schema, req.Flags = r.batch.Schema, r.batch.Flags&(shardwire.Bulk|shardwire.OnlyLocks)|r.firstFlags(w)
+	req.Schema, req.Flags = r.batch.Schema, r.batch.Flags&(shardwire.Bulk|shardwire.Large|shardwire.OnlyLocks)|r.firstFlags(w)
 	if last || !keep {
 		req.Flags |= shardwire.Whole
 	}

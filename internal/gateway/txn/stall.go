@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -12,6 +13,10 @@ const (
 	// most results. One that has read nothing for stalledAfter gets everything, as far as the disk allows.
 	slowBacklog  = 4 << 20
 	stalledAfter = 2 * time.Second
+	// A transaction older than longRead gets longBacklog, so that its shards can let go of its snapshot
+	// long before the reader is done. Until they do, every update of a hot row is slower than the last.
+	longRead    = 5 * time.Second
+	longBacklog = 1 << 30
 	// stalledLimit is how long a stalled reader keeps its backends when its results cannot be buffered.
 	stalledLimit = 10 * time.Second
 )
@@ -34,7 +39,7 @@ func (t *Txn) drainWhileStalled(resumed <-chan struct{}) {
 		case scarce && stalled > stalledLimit:
 			t.active[0].fail(errStalled)
 			continue
-		case !scarce && t.drainSome(stalled > stalledAfter):
+		case !scarce && t.drainSome(t.backlogLimit(stalled)):
 			pause = 0
 		}
 		if t.resumes(resumed, pause) {
@@ -43,19 +48,33 @@ func (t *Txn) drainWhileStalled(resumed <-chan struct{}) {
 	}
 }
 
-func (t *Txn) drainSome(all bool) (progress bool) {
+func (t *Txn) backlogLimit(stalled time.Duration) int64 {
+	switch {
+	case stalled > stalledAfter:
+		return math.MaxInt64
+	case time.Since(t.startedAt) > longRead:
+		return longBacklog
+	}
+	return slowBacklog
+}
+
+func (t *Txn) drainSome(limit int64) (progress bool) {
 	for _, r := range slices.Clone(t.active) {
-		var backlog int64
-		for i := range r.results {
-			backlog += r.results[i].backlog.Len()
-		}
-		if r.err == nil && (all || backlog < slowBacklog) {
+		if before := r.backlog(); r.err == nil && before < limit {
 			moved, err := r.pumpAll()
+			r.pace(int(r.backlog() - before))
 			r.failIf(err)
 			progress = progress || moved
 		}
 	}
 	return progress
+}
+
+func (r *Run) backlog() (bytes int64) {
+	for i := range r.results {
+		bytes += r.results[i].backlog.Len()
+	}
+	return bytes
 }
 
 func (t *Txn) resumes(resumed <-chan struct{}, within time.Duration) bool {

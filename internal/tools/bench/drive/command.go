@@ -146,7 +146,7 @@ func (o *Options) open(ctx context.Context, log io.Writer) (env *Env, err error)
 		}
 	}
 	if o.Dir != "" || len(o.DSNs) == 0 {
-		if err := o.useLocalCluster(); err != nil {
+		if err := o.useLocalCluster(env); err != nil {
 			return nil, err
 		}
 	}

@@ -7,12 +7,12 @@ import (
 )
 
 // useLocalCluster watches a local cluster's processes, and connects to its gateways if no others were given.
-func (o *Options) useLocalCluster() error {
+func (o *Options) useLocalCluster(env *Env) error {
 	cluster, err := local.Open(cmp.Or(o.Dir, ".sluice"))
 	if err != nil {
 		return err
 	}
-	if len(o.DSNs) == 0 {
+	if env.Local = cluster; len(o.DSNs) == 0 {
 		o.DSNs = cluster.DSNs()
 	}
 	for _, node := range cluster.Nodes() {

@@ -30,6 +30,7 @@ type run struct {
 	end, drained time.Time
 	kinds        []KindTally
 	seconds      []second
+	answers      answers
 	unmeasured   second // takes what happens before the start and after the end
 }
 
@@ -74,6 +75,7 @@ func runOnce(ctx context.Context, o *Options, env *Env, scenario Scenario, rate 
 		fmt.Fprintln(env.Log, "checking")
 		err = work.Check(ctx)
 	}
+	r.answers.report(env)
 	return r.report(rate, usage), err
 }
 
@@ -191,7 +193,7 @@ func (r *run) serve(ctx context.Context, s *Session, scheduled time.Time) ending
 		r.fail(err)
 		return abandoned
 	}
-	end := r.transact(ctx, s, &t, giveUp)
+	end := r.answers.time(r.env, func() ending { return r.transact(ctx, s, &t, giveUp) })
 	if t.Done != nil {
 		t.Done(end.outcome())
 	}

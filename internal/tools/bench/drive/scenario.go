@@ -16,9 +16,11 @@ import (
 	"io"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/tools/client"
+	"github.com/sluicedb/sluice/internal/tools/local"
 )
 
 // Scenario is one benchmark. Command turns it into a subcommand.
@@ -112,7 +114,11 @@ type Env struct {
 	Start time.Time
 	// Log takes progress messages.
 	Log io.Writer
+	// Local is the cluster that --dir names, or nil.
+	Local *local.Cluster
 
+	// outages counts their beginnings and ends.
+	outages  atomic.Int64
 	mu       sync.Mutex
 	findings Findings
 }

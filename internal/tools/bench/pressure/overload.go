@@ -12,7 +12,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/tools/bench/drive"
 	"github.com/sluicedb/sluice/internal/tools/bench/micro"
 	"github.com/sluicedb/sluice/internal/tools/client"
@@ -23,49 +22,15 @@ func Commands() []*cobra.Command {
 	return []*cobra.Command{overloadCommand(), hotRowCommand(), deadlockCommand(), stallCommand()}
 }
 
-// answers times what the server does with a transaction, from its first byte to its end. The
-// frame's latencies cannot show that under overload, since they count a refusal as infinitely late.
-type answers struct{ admitted, refused drive.Histogram }
-
-func (a *answers) time(env *drive.Env, run func() error) error {
-	began := time.Now()
-	err := run()
-	switch {
-	case began.Before(env.Start):
-	case client.Code(err) == sqlerr.CodeOverloaded:
-		a.refused.Add(time.Since(began))
-	default:
-		a.admitted.Add(time.Since(began))
-	}
-	return err
-}
-
-func (a *answers) report(env *drive.Env) {
-	env.Observe("admitted_p50_ms", float64(a.admitted.Quantile(0.5)))
-	env.Observe("admitted_p99_ms", float64(a.admitted.Quantile(0.99)))
-	env.Observe("admitted_slowest_ms", float64(a.admitted.Quantile(1)))
-	env.Observe("refusal_p99_ms", float64(a.refused.Quantile(0.99)))
-}
-
-// change returns a transaction of steps that is timed and recorded.
-func change(env *drive.Env, times *answers, balances *micro.Balances, steps []drive.Step, run func(*client.Conn) error) drive.Transaction {
-	return drive.Transaction{
-		Writes: true,
-		Run:    func(c *client.Conn) error { return times.time(env, func() error { return run(c) }) },
-		Done:   func(outcome drive.Outcome) { balances.Record(outcome, steps...) },
-	}
-}
-
-func closing(env *drive.Env, times *answers, balances *micro.Balances) func(context.Context) error {
-	return func(ctx context.Context) error {
-		times.report(env)
-		return balances.Check(ctx, env)
-	}
+// change returns a transaction of steps whose outcome is recorded.
+func change(balances *micro.Balances, steps []drive.Step, run func(*client.Conn) error) drive.Transaction {
+	return drive.Transaction{Writes: true, Run: run, Done: func(outcome drive.Outcome) { balances.Record(outcome, steps...) }}
 }
 
 type overload struct {
 	micro.Accounts
 	micro.Isolation
+	kills
 	span, contested  int
 	interactive      bool
 	surge            float64
@@ -78,6 +43,7 @@ func overloadCommand() *cobra.Command {
 	cmd.Example = `  sluice bench overload --contested 200 --rate 100000
   sluice bench overload --span 2 --rate 2000 --surge 30 --surge-from 5s --surge-until 15s`
 	o.Bind(cmd)
+	o.bind(cmd)
 	f := cmd.Flags()
 	f.IntVar(&o.span, "span", 8, "shards in each transfer, visited in random order")
 	f.IntVar(&o.contested, "contested", 0, "draw from only this many accounts of each shard; fewer make more conflicts")
@@ -101,19 +67,19 @@ func (o *overload) Workload(ctx context.Context, env *drive.Env) (*drive.Workloa
 			ids[shard] = ids[shard][:min(o.contested, len(ids[shard]))]
 		}
 	}
-	times, balances := &answers{}, o.NewBalances()
+	balances := o.NewBalances()
 	work, err := o.NewWorkload(ctx, env, drive.Kind{Name: "transfer", MultiShard: o.span > 1}, o.span, func(s *drive.Session) drive.Transaction {
 		steps := o.steps(s.Rand, ids)
-		return change(env, times, balances, steps, func(c *client.Conn) error { return drive.Change(c, o.Begin(), steps, !o.interactive) })
+		return change(balances, steps, func(c *client.Conn) error { return drive.Change(c, o.Begin(), steps, !o.interactive) })
 	})
-	work.Check = closing(env, times, balances)
+	work.Check = func(ctx context.Context) error { return balances.Check(ctx, env) }
 	work.Shape = func(at time.Duration) float64 {
 		if at >= o.surgeAt && at < o.surgeTo {
 			return o.surge
 		}
 		return 1
 	}
-	return work, err
+	return work, errors.Join(err, o.addTo(work, env))
 }
 
 func (o *overload) steps(random *rand.Rand, ids [][]int64) []drive.Step {
@@ -122,35 +88,6 @@ func (o *overload) steps(random *rand.Rand, ids [][]int64) []drive.Step {
 		steps[i] = drive.NewStep(micro.Add, ids[shard][random.IntN(len(ids[shard]))], 1+random.Int64N(100))
 	}
 	return steps
-}
-
-type hotRow struct {
-	micro.Accounts
-	micro.Isolation
-	pipelined bool
-}
-
-func hotRowCommand() *cobra.Command {
-	h := &hotRow{}
-	cmd := h.Command("hotrow", "Have every session update the same row", 1000, h)
-	h.Bind(cmd)
-	cmd.Flags().BoolVar(&h.pipelined, "pipelined", false, "send BEGIN, UPDATE and COMMIT as one batch instead of using autocommit")
-	return cmd
-}
-
-func (h *hotRow) Workload(ctx context.Context, env *drive.Env) (*drive.Workload, error) {
-	times, balances := &answers{}, h.NewBalances()
-	work, err := h.NewWorkload(ctx, env, drive.Kind{Name: "update"}, 1, func(s *drive.Session) drive.Transaction {
-		steps := []drive.Step{drive.NewStep(micro.Add, 0, 1+s.Rand.Int64N(100))}
-		return change(env, times, balances, steps, func(c *client.Conn) error {
-			if h.pipelined {
-				return drive.Change(c, h.Begin(), steps, true)
-			}
-			return steps[0].Run(c)
-		})
-	})
-	work.Check = closing(env, times, balances)
-	return work, err
 }
 
 var errNeedsShards = errors.New("this scenario needs two shards, with an account on each for every session")

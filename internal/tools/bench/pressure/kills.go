@@ -1,0 +1,146 @@
+package pressure
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sluicedb/sluice/internal/tools/bench/drive"
+	"github.com/sluicedb/sluice/internal/tools/client"
+	"github.com/sluicedb/sluice/internal/tools/health"
+)
+
+const (
+	watchEvery = 100 * time.Millisecond
+	// settling is how long after a new primary serves the failover still counts as going on.
+	settling = time.Second
+)
+
+// kills crashes nodes of a local cluster during a run, and watches the prepared transactions that they strand.
+type kills struct {
+	gatewayAt, primaryAt time.Duration
+}
+
+func (k *kills) bind(cmd *cobra.Command) {
+	cmd.Flags().DurationVar(&k.gatewayAt, "kill-gateway", 0, "kill the first gateway of the local cluster this long into the run; sluice up brings it back")
+	cmd.Flags().DurationVar(&k.primaryAt, "kill-primary", 0, "the same for the primary of its last shard, which needs three members")
+}
+
+func (k *kills) addTo(work *drive.Workload, env *drive.Env) error {
+	switch {
+	case k.gatewayAt == 0 && k.primaryAt == 0:
+		return nil
+	case env.Local == nil || env.Processes > 1:
+		return errors.New("killing a node needs --dir, and one process")
+	}
+	work.Beside = append(work.Beside, func(ctx context.Context) {
+		w := &watch{env: env, ctx: ctx, report: env.Local.Status(ctx), gatewayAt: k.gatewayAt, primaryAt: k.primaryAt}
+		if err := w.run(); err != nil {
+			env.Wrong("killing a node: %v", err)
+		}
+	})
+	return nil
+}
+
+type watch struct {
+	env                  *drive.Env
+	ctx                  context.Context
+	report               health.Report
+	gatewayAt, primaryAt time.Duration // zero once done
+	// endOutage is set from the primary's kill until the failover has settled.
+	endOutage      func()
+	killed, served time.Time
+}
+
+func (w *watch) run() error {
+	for client.Sleep(w.ctx, watchEvery) {
+		at := time.Since(w.env.Start)
+		switch {
+		case w.gatewayAt > 0 && at > w.gatewayAt:
+			w.gatewayAt = 0
+			if err := w.env.Local.Kill(w.env.Local.Nodes()[0].Name); err != nil {
+				return err
+			}
+		case w.primaryAt > 0 && at > w.primaryAt:
+			victim, ok := w.report.Primary(w.env.Layout.Shards - 1)
+			if !ok {
+				return errors.New("the last shard has no primary")
+			}
+			w.primaryAt, w.killed, w.endOutage = 0, time.Now(), w.env.Outage()
+			if err := w.env.Local.Kill(victim.Name); err != nil {
+				return err
+			}
+		case w.endOutage != nil:
+			w.followFailover()
+		}
+		w.countPrepared()
+	}
+	if !w.killed.IsZero() && w.served.IsZero() {
+		w.env.Miss("no new primary served before the run ended")
+	}
+	return nil
+}
+
+func (w *watch) followFailover() {
+	if w.served.IsZero() {
+		report := w.env.Local.Status(w.ctx)
+		if _, ok := report.Primary(w.env.Layout.Shards - 1); ok {
+			w.report, w.served = report, time.Now()
+			w.env.Observe("failover_ms", w.served.Sub(w.killed).Seconds()*1000)
+			w.env.Observe("in_doubt_after_failover_ms", 0)
+		}
+	} else if time.Since(w.served) > settling {
+		w.endOutage()
+		w.endOutage = nil
+	}
+}
+
+func (w *watch) countPrepared() {
+	var all float64
+	for shard := range w.env.Layout.Shards {
+		node, _ := w.report.Primary(shard)
+		asked := time.Now()
+		gauges, err := scrape(w.ctx, node.HTTPAddr)
+		if err != nil {
+			continue // it has been killed
+		}
+		prepared, inDoubt := gauges["sluice_shard_prepared"], gauges["sluice_shard_in_doubt"]
+		all += prepared
+		w.env.Observe("prepared_on_one_shard", prepared)
+		switch {
+		case w.killed.IsZero():
+			w.env.Observe("in_doubt_before_failover", inDoubt)
+		case !w.served.IsZero() && inDoubt > 0:
+			w.env.Observe("in_doubt_after_failover_ms", asked.Sub(w.served).Seconds()*1000)
+		}
+	}
+	w.env.Observe("prepared_on_all_shards", all)
+}
+
+// scrape returns a node's metrics that have no labels.
+func scrape(ctx context.Context, addr string) (map[string]float64, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("http://%s/metrics", addr), nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	values, lines := map[string]float64{}, bufio.NewScanner(response.Body)
+	for lines.Scan() {
+		name, text, _ := strings.Cut(lines.Text(), " ")
+		if value, err := strconv.ParseFloat(text, 64); err == nil {
+			values[name] = value
+		}
+	}
+	return values, lines.Err()
+}
