@@ -55,6 +55,8 @@ type Config struct {
 	SpillBytes int64
 	// AdmissionDelay is how long a new transaction may wait for a congested shard. It defaults to 100 ms.
 	AdmissionDelay time.Duration
+	// SlowestExport is the bytes a second that a large result keeps while it makes way for short transactions. It defaults to 16 MiB.
+	SlowestExport int64
 	// Retention is how long shards keep outcomes. It defaults to 24 hours.
 	Retention time.Duration
 	// DrainTimeout is how long open transactions may go on once ctx ends. It defaults to 5 seconds.
@@ -109,7 +111,10 @@ func Run(ctx context.Context, cfg Config) error {
 	cfg.Limits.Sessions = cfg.MaxSessions
 	server, err := session.NewServer(ctx, session.Config{
 		Gate: gate, Shards: cluster, Oracle: clock, Schema: schema.New(cluster), Budget: budget,
-		Txns:   txn.NewManager(txn.Config{Shards: cluster, Oracle: clock, Budget: budget, Gate: admit.NewGate(budget, cluster.Count(), cfg.AdmissionDelay)}),
+		Txns: txn.NewManager(txn.Config{
+			Shards: cluster, Oracle: clock, Budget: budget,
+			Gate: admit.NewGate(budget, cluster.Count(), cfg.AdmissionDelay), SlowestExport: cfg.SlowestExport,
+		}),
 		Limits: cfg.Limits, Retention: cmp.Or(cfg.Retention, 24*time.Hour),
 	})
 	if err == nil {

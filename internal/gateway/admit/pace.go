@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -9,16 +10,19 @@ import (
 )
 
 const (
-	// slowestPace and fastestPace are in bytes a second. At the fastest nothing is held back.
-	slowestPace, fastestPace = 16 << 20, 1 << 30
-	paceInterval             = 100 * time.Millisecond
+	// The paces are in bytes a second. At the fastest nothing is held back.
+	defaultSlowest, fastestPace = 16 << 20, 1 << 30
+	paceInterval                = 100 * time.Millisecond
 	// company is how many short requests in an interval are worth making way for.
 	company = 20
 )
 
 // Pacer sets the speed of large results. It halves while short work meets
-// busy processors, and otherwise creeps back. The zero value holds nothing back.
+// busy processors, and otherwise creeps back.
 type Pacer struct {
+	// Slowest is the least speed of one result, in bytes a second: 16 MiB by default.
+	Slowest int64
+
 	short, strained atomic.Int64
 
 	mu    sync.Mutex
@@ -39,17 +43,17 @@ func (p *Pacer) Time(now time.Time, bytes int) time.Duration {
 	defer p.mu.Unlock()
 	if elapsed := now.Sub(p.moved); elapsed >= paceInterval {
 		short, strained := p.short.Swap(0), p.strained.Swap(0)
-		switch {
+		switch slowest := float64(cmp.Or(p.Slowest, defaultSlowest)); {
 		case short < company*int64(elapsed/paceInterval):
 			p.pace = fastestPace
 		case strained > short/8:
-			p.pace = max(p.pace/2, slowestPace)
+			p.pace = max(p.pace/2, slowest)
 		default:
-			p.pace = min(max(p.pace*1.05, slowestPace), fastestPace)
+			p.pace = min(max(p.pace*1.05, slowest), fastestPace)
 		}
 		p.moved = now
 	}
-	if p.pace == fastestPace {
+	if p.pace >= fastestPace {
 		return 0
 	}
 	return time.Duration(float64(bytes) / p.pace * float64(time.Second))

@@ -16,7 +16,7 @@ func TestPaceYieldsOnlyToStrainedShortWork(t *testing.T) {
 				p.Report(level)
 			}
 			now = now.Add(paceInterval)
-			took = p.Time(now, slowestPace)
+			took = p.Time(now, defaultSlowest)
 		}
 		return took
 	}

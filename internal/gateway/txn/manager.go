@@ -19,6 +19,8 @@ type Config struct {
 	Oracle *oracle.Client
 	Budget *boundary.Budget
 	Gate   *admit.Gate
+	// SlowestExport is admit.Pacer.Slowest.
+	SlowestExport int64
 }
 
 // Manager is the gateway-wide part. It reports the oldest snapshot to the oracle.
@@ -45,6 +47,7 @@ type Manager struct {
 // NewManager returns a Manager.
 func NewManager(c Config) *Manager {
 	m := &Manager{config: c, convoy: c.Gate.NewConvoy(), bulk: c.Gate.NewBulk(), txns: map[*Txn]struct{}{}}
+	m.pacer.Slowest = c.SlowestExport
 	c.Oracle.ReportOldest(m.oldest)
 	_ = prometheus.Register(m) // it fails only for a process's second Manager
 	return m

@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// unpaced is how much of a Run's results goes at full speed, whatever else is running.
-	unpaced = 4 << 20
+	unpaced = 1 << 20
 	// A paced Run pauses once it is paceSlice ahead, and may make up for paceSlack.
 	paceSlice, paceSlack = 2 * time.Millisecond, 50 * time.Millisecond
 	// pacedCredit is the most credit that a paced Run grants at once, so that shards work for it in short bursts.
