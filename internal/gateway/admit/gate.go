@@ -141,7 +141,7 @@ func (g *Gate) Enter(p *Place, shards []int) <-chan error {
 	switch {
 	case g.anyCongested && !slices.ContainsFunc(shards, func(shard int) bool { return g.congested[shard] > 0 }):
 		return nil
-	case g.flying < g.limit && len(g.queue) == 0:
+	case g.flying < g.limit && (len(g.queue) == 0 || g.shedding.on):
 		g.pass(p)
 		return nil
 	}
@@ -182,10 +182,13 @@ func (p *Place) Leave() {
 func (g *Gate) serve() {
 	for len(g.queue) > 0 && g.flying < g.limit {
 		p := g.queue[0]
-		if last := len(g.queue) - 1; g.shedding.on {
-			p, g.queue = g.queue[last], g.queue[:last]
-		} else {
+		switch last := len(g.queue) - 1; {
+		case !g.shedding.on:
 			g.queue = g.queue[1:]
+		case g.anyCongested && time.Since(g.queue[last].since) > g.maxDelay:
+			return // all are due to be refused
+		default:
+			p, g.queue = g.queue[last], g.queue[:last]
 		}
 		g.pass(p)
 		p.answer(nil)
