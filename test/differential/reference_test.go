@@ -76,6 +76,8 @@ func TestClockWordsLeaveCopiesEqual(t *testing.T) {
 	for _, sql := range []string{
 		"INSERT INTO r VALUES (1) ON CONFLICT (id) DO UPDATE SET ats = '{now}'",
 		"ALTER TABLE r ADD a timestamptz DEFAULT 'now'",
+		"CREATE DOMAIN born AS timestamptz DEFAULT 'now'; ALTER TABLE r ADD e born",
+		"DO $$BEGIN ALTER TABLE r ALTER at SET DEFAULT 'now'; END$$; DELETE FROM r; INSERT INTO r VALUES (1)",
 		"ALTER TABLE r ADD b timestamptz[] DEFAULT '{now}'",
 		"ALTER TABLE r ADD c text; UPDATE r SET c = 'now'; ALTER TABLE r ALTER c TYPE timestamptz USING c::timestamptz",
 		"ALTER TABLE r ALTER ms SET DEFAULT '{now}'; DELETE FROM r; INSERT INTO r VALUES (1)",

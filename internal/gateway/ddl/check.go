@@ -4,12 +4,10 @@ import (
 	"errors"
 	"regexp"
 	"slices"
-	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
-	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
 	"github.com/sluicedb/sluice/internal/shardkey"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
@@ -17,6 +15,9 @@ import (
 // check refuses a schema that shards cannot serve, and warns of tables that
 // cannot be written until others have been distributed too.
 func (c *change) check() error {
+	if err := c.checkDomainDefault(); err != nil {
+		return err
+	}
 	placed := slices.ContainsFunc(c.after.Relations(), c.newlySpread)
 	warned := map[string]bool{}
 	for _, r := range c.after.Relations() {
@@ -83,20 +84,6 @@ func (c *change) checkPlacement(old, r *catalog.Relation) error {
 		was, is := c.before.TypeByOID(key.Base.OID), c.after.TypeByOID(key.Base.OID)
 		if was != nil && is != nil && slices.ContainsFunc(was.Labels, func(l string) bool { return !slices.Contains(is.Labels, l) }) {
 			return sqlerr.Unsupported("Add a new value instead.", "cannot rename a value of %s, because it decides where the rows of %s are", is.Name, r.Name)
-		}
-	}
-	return nil
-}
-
-// checkDefaults refuses DEFAULT 'now' and its like, which each shard turns into a constant from its own clock.
-func (c *change) checkDefaults(old, r *catalog.Relation) error {
-	for _, column := range r.Columns {
-		if c.after.Shards == 1 || !c.after.ReadsClock(column.Type) || !strings.Contains(column.Default, "'") || catalog.MentionsClock(column.Default) ||
-			old != nil && slices.ContainsFunc(old.Columns, func(was catalog.Column) bool { return was.Default == column.Default }) {
-			continue
-		}
-		if tree.Any(c.Tree, func(n *pg.Node) bool { return catalog.MentionsClock(n.GetAConst().GetSval().GetSval()) }) {
-			return sqlerr.Unsupported("Use now() or CURRENT_DATE, or give the time itself.", "each shard would fix the default of %s at another time", column.Name)
 		}
 	}
 	return nil

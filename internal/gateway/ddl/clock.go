@@ -1,0 +1,58 @@
+package ddl
+
+import (
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// Each shard would turn DEFAULT 'now' and its like into a constant from its own clock, so they are refused.
+
+// checkDefaults looks for a time that the statement has put into a default of r.
+func (c *change) checkDefaults(old, r *catalog.Relation) error {
+	for _, column := range r.Columns {
+		fixed := c.after.ReadsClock(column.Type) && strings.Contains(column.Default, "'") && !catalog.MentionsClock(column.Default)
+		if fixed && (old == nil || !slices.ContainsFunc(old.Columns, func(was catalog.Column) bool { return was.Default == column.Default })) {
+			if err := c.refuseClockWords(column.Name); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *change) checkDomainDefault() error {
+	names := c.Tree.GetCreateDomainStmt().GetDomainname()
+	if names == nil {
+		names = c.Tree.GetAlterDomainStmt().GetTypeName()
+	}
+	if names == nil {
+		return nil
+	}
+	schema, name := tree.Name(names)
+	if t := c.after.Type(c.Path, schema, name); t != nil && c.after.ReadsClock(t.OID) {
+		return c.refuseClockWords(name)
+	}
+	return nil
+}
+
+// refuseClockWords looks at the statement's constants, and at the quoted parts of a DO block.
+func (c *change) refuseClockWords(owner string) error {
+	found := tree.Any(c.Tree, func(n *pg.Node) bool {
+		for i, part := range strings.Split(n.GetString_().GetSval(), "'") {
+			if i%2 == 1 && catalog.MentionsClock(part) {
+				return true
+			}
+		}
+		return catalog.MentionsClock(n.GetAConst().GetSval().GetSval())
+	})
+	if !found || c.after.Shards == 1 {
+		return nil
+	}
+	return sqlerr.Unsupported("Use now() or CURRENT_DATE, or give the time itself.", "each shard would fix another time in the definition of %s", owner)
+}
