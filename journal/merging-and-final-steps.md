@@ -10,7 +10,7 @@ The gateway does only what needs no knowledge of SQL: concatenate, merge sorted 
 
 These were set aside by reasoning, and not built:
 
-- **Aggregates in Go.** They would save one round trip. But `avg(numeric)`, collations and every user's aggregate would have to match PostgreSQL's, which is the second SQL engine that we do not want.
+- **Aggregates in Go.** They would save one round trip. But `avg(numeric)`, collations and every user's aggregate would have to match PostgreSQL's, which is the second SQL engine that we do not want. Only integers have since [moved to the gateway](#sparing-the-final-trip).
 - **Temporary tables for the gathered rows.** A transaction that has used one cannot be prepared, and each one writes to the catalog.
 
 The price is a limit: 64 MiB of gathered rows for a statement, 256 MiB for a gateway.
@@ -28,15 +28,22 @@ Million rows a second, for rows of about 100 bytes in memory, with a `bigint` ke
 
 We expected the tree to be twice as fast, since it makes half the comparisons. At 8 shards the gap is within the noise in two runs of three, and at 64 it is about 1.4 times. It stays mainly because each type's order is one small encoder, which a test checks against PostgreSQL's `rank()`.
 
-On a real cluster the merge is not what bounds an export. With 8 shards on that same busy machine, 4 million rows took 0.9 s unordered, 1.2 s ordered and 0.8 s as COPY, with the first row within 10 ms. In a profile of the gateway, the merge took about a quarter of the CPU, and writing TLS records to the client took more. That is short of the goal of 10 million rows a second, and it has not been measured on a quiet machine.
+What bounds an export on a real cluster is in [moving rows](moving-rows.md).
 
 A merge hands on what it has before it waits for any shard, so a slow shard delays only the rows that sort after its own.
+
+## Sparing the final trip
+
+With one client, a grouped count and sum over 8 shards was slower than on Citus, by about the cost of the final step's trip. So the planner marks a last step that only groups by integers or text, adds or compares integers, and sorts. The gateway tries that itself, and runs the SQL after all if a value is no `bigint` (a `numeric` of 1.50, or NaN) or a sum overflows. Hard cases and all errors thus stay PostgreSQL's.
+
+Median latency of `bench aggregate --sessions 1`, alternately, at a load average of 70 to 120: 2.43, 2.08 and 2.50 ms before, and 1.58, 1.60 and 1.66 ms after. Server CPU fell by 8 to 18%. In a later round without TLS it took 1.65, 1.89 and 1.44 ms, and Citus 3.04, 1.87 and 1.26, so that comparison is still open. HAVING, LIMIT and `avg` keep the trip.
 
 ## What went wrong
 
 - **Text does not always read back.** Under `DateStyle = SQL` a shard prints India's zone as `IST`, which the final step reads as Israel's: `max(at)` came out three and a half hours late. Switching the style for the gathering step would change the user's own casts to text within it, so such a statement is refused.
 - **The limit met a common statement.** `INSERT ... SELECT` from `generate_series` or another table is how people load test data, and 70 MiB of it was refused. A plain one now goes out in pieces of 8 MiB while its source is still being read. With RETURNING, DO UPDATE, triggers or a foreign key to itself, pieces would behave differently from one statement, so the limit remains.
-- **RETURNING after a split.** Taking one row from each row's shard in turn restores the order of VALUES, until ON CONFLICT skips a row, since the shard's answer does not say which. Such an INSERT now goes out as one statement for each run of consecutive rows on a shard.
+- **RETURNING after a split.** Taking one row from each row's shard in turn restores the order of VALUES, until ON CONFLICT skips a row, since the shard's answer does not say which. Such an INSERT now goes out as one statement for each run of consecutive rows on a shard. That left computed keys, repeated keys under DO UPDATE ... WHERE, and triggers that skip rows. Returning each row's key would not tell equal keys apart, and RETURNING cannot name the source. So the source puts each row's number into a setting as the row is fetched, and RETURNING reads it back as a hidden column.
+- **Clock words.** `'{now}'`, `'[now,)'` or a text column cast to a time gave each copy of a reference table its own value, and so did `DEFAULT 'now'`. Treating every string with such a word as varying would refuse upserts of the note "call now". The planner puts a parameter in the suspect's place and has PostgreSQL describe its type; only a time makes the write be evaluated once. Comparing a hash of each copy's written rows would catch triggers too, which this does not. We did not build it: it needs the right to read the table, and COPY has no RETURNING.
 - **A cache of descriptions of its own** would have kept plans and their parse trees alive after the plan cache had dropped them. Descriptions now hang on their plan.
 
 ## PostgreSQL as the judge
