@@ -62,7 +62,7 @@ var plantedBugs = []plantedBug{{
 	"--shards 8 --replicas 1 --faults none --duration 5s --clients 3", []history.Check{history.RealTime},
 }, {
 	"commits do not wait for a standby",
-	"internal/shard/postgres/primary.go", `"ANY 1 (" + standbyName(term) + ")"`, `""`,
+	"internal/shard/outcome/outcome.go", "'synchronous_commit', 'on'", "'synchronous_commit', 'local'",
 	"--shards 2 --faults primary-without-standbys --count 2 --seed 1", []history.Check{history.LostWrite},
 }}
 
