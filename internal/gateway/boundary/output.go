@@ -77,6 +77,9 @@ func (o *Output) NextStatement() { o.stmt = 0 }
 // Exposed reports whether any result of the transaction may have reached the client.
 func (o *Output) Exposed() bool { return o.current.exposed }
 
+// HasResults reports whether the transaction has a result, sent or waiting.
+func (o *Output) HasResults() bool { return o.current.exposed || !o.current.waiting.IsZero() }
+
 // Replaying reports whether a replay has yet to reproduce replies that the client already has.
 func (o *Output) Replaying() bool {
 	return !o.current.exposed && o.current.made.size < o.current.sent.size

@@ -60,6 +60,12 @@ func IsRestart(err error) bool {
 	return ok
 }
 
+// refusal is a shard's refusal to start a transaction, which other shards may have started.
+type refusal struct{ err *sqlerr.Error }
+
+func (e *refusal) Error() string { return e.err.Error() }
+func (e *refusal) Unwrap() error { return e.err }
+
 // shardError is PostgreSQL's own error on one shard.
 type shardError struct {
 	err   *sqlerr.Error
@@ -107,7 +113,7 @@ func (c *call) explain() error {
 	case shardwire.SnapshotGone:
 		restart.label = labelSnapshot
 	case shardwire.Overloaded:
-		return m.countRefusal(sqlerr.New(sqlerr.CodeOverloaded, "shard %d is overloaded, and the transaction was not started", shard))
+		return m.countRefusal(&refusal{sqlerr.New(sqlerr.CodeOverloaded, "shard %d is overloaded, and the transaction was not started", shard)})
 	case shardwire.NotPrimary, shardwire.Unavailable, shardwire.Unknown:
 		return shardLost(shard, reason)
 	case shardwire.Fenced:

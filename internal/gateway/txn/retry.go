@@ -26,6 +26,10 @@ func (t *Txn) Retry(cause error) error {
 	if errors.Is(cause, boundary.ErrDiverged) || errors.Is(cause, ErrStaleSchema) {
 		cause = Restart(cause.Error())
 	}
+	// 53300 says that nothing was started, so it cannot follow a result.
+	if _, ok := errors.AsType[*refusal](cause); ok && t.out != nil && t.out.HasResults() {
+		cause = Restart("a shard is overloaded")
+	}
 	cause = t.fail(cause)
 	restart, ok := errors.AsType[*restartError](cause)
 	if !ok {

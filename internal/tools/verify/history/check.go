@@ -254,7 +254,11 @@ func (c *checker) checkEnding(t *Txn) {
 		c.broke(Dropped, t, "%v waited %v for a reply", t, (t.End - t.LastSent).Round(time.Second))
 	}
 	switch t.Code {
-	case "", "53300":
+	case "":
+	case "53300":
+		if slices.ContainsFunc(t.Statements, func(s Statement) bool { return s.Rows > 0 }) {
+			c.broke(StrayError, t, "%v was refused after it had started", t)
+		}
 	case "08007":
 		if len(c.faultsDuring(t)) == 0 && !c.OutsideFaults || !strings.Contains(t.Error, t.ID[strings.IndexByte(t.ID, '-')+1:]) {
 			c.broke(StrayError, t, "%v was left in doubt with no fault under way, or without its id", t)

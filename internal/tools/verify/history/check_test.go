@@ -34,7 +34,7 @@ func TestEachCheckCatchesItsBugs(t *testing.T) {
 		NeedlessRestart: {neverRetries},
 		WrongLookup:     {guessesAborted, guessesCommitted},
 		Dropped:         {dropsClient, hangs},
-		StrayError:      {leaksDeadlock, doubtsForNothing},
+		StrayError:      {leaksDeadlock, doubtsForNothing, refusesLate},
 		Recovery:        {leavesPrepared},
 	}
 	for _, promise := range Promises {

@@ -38,6 +38,7 @@ const (
 	keepsFailedSchema    bug = "keeps the schema of a transaction that failed"
 	servesOldSchema      bug = "reads with a schema that was replaced"
 	doubtsForNothing     bug = "sends 08007 though nothing failed"
+	refusesLate          bug = "sends 53300 in the middle of a transaction"
 	leavesPrepared       bug = "leaves a transaction prepared"
 )
 
@@ -191,6 +192,8 @@ func (m *model) conflict(t *modelTxn) bool {
 		t.Alters, m.schemas = true, append(m.schemas, t.N)
 	case m.slips(leaksDeadlock):
 		t.Code = "40P01"
+	case m.slips(refusesLate):
+		t.Code = "53300"
 	case m.slips(hangs):
 		t.End += time.Minute
 	case m.slips(dropsClient):
