@@ -29,6 +29,8 @@ type Report struct {
 	Endings map[string]int `json:"endings"`
 	// Faults is by kind.
 	Faults map[string]*FaultFigures `json:"faults"`
+	// Slowest describes the transaction that had the longest of all those waits.
+	Slowest string `json:"slowest,omitempty"`
 	history.Verdict
 	// Notes are violations of what is not promised.
 	Notes []history.Violation `json:"notes"`
@@ -67,7 +69,11 @@ func newReport(seed uint64, h *history.History, outage func(history.Fault) time.
 			}
 		}
 	}
-	waits := longestWaits(h)
+	waits, waiters := longestWaits(h)
+	if len(waits) > 0 && slices.Max(waits) > 0 {
+		i := slices.Index(waits, slices.Max(waits))
+		r.Slowest = fmt.Sprintf("%v, from %v", waiters[i], h.Faults[i])
+	}
 	for i, fault := range h.Faults {
 		if r.Faults[fault.Kind] == nil {
 			r.Faults[fault.Kind] = &FaultFigures{}
@@ -84,14 +90,14 @@ func newReport(seed uint64, h *history.History, outage func(history.Fault) time.
 }
 
 // longestWaits charges each batch to the fault that was under way, or was next, when it was sent.
-func longestWaits(h *history.History) []time.Duration {
-	waits := make([]time.Duration, len(h.Faults))
+func longestWaits(h *history.History) (waits []time.Duration, waiters []*history.Txn) {
+	waits, waiters = make([]time.Duration, len(h.Faults)), make([]*history.Txn, len(h.Faults))
 	for _, t := range h.Txns {
 		note := func(sent, answered history.Time) {
 			i := sort.Search(len(h.Faults), func(i int) bool { return h.Faults[i].End >= sent })
 			if i < len(waits) && answered > h.Faults[i].Start && answered-sent > waits[i] &&
 				!slices.Contains(h.Faults[i].Nodes, fmt.Sprint("gateway-", t.Gateway)) {
-				waits[i] = answered - sent
+				waits[i], waiters[i] = answered-sent, t
 			}
 		}
 		if strings.HasSuffix(t.Kind, "export") { // slow on purpose
@@ -102,7 +108,7 @@ func longestWaits(h *history.History) []time.Duration {
 			note(s.Sent, s.Answered)
 		}
 	}
-	return waits
+	return waits, waiters
 }
 
 func medianAndWorst(seconds []float64) string {
@@ -130,6 +136,9 @@ func (r *Report) print(out io.Writer) {
 		fmt.Fprintf(w, "%s\t%d\t%d\t%s\n", promise.Check, r.Examined[promise.Check], r.Broken[promise.Check], promise.Text)
 	}
 	_ = w.Flush()
+	if r.Slowest != "" {
+		fmt.Fprintln(out, "\nlongest wait:", r.Slowest)
+	}
 	for _, note := range r.Notes {
 		fmt.Fprintf(out, "\nnote, %s: %s\n", note.Check, note.Evidence)
 	}
