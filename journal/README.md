@@ -33,4 +33,4 @@ One entry for each design decision: the problem, what was tried, and the figures
 | Checking | [checker](checker.md) | How is a recorded history judged? |
 | | [ci](ci.md) | How does CI fit 15 minutes on two cores? |
 
-Designs that were built and lost are in [variants](variants), [contention-variants.patch](contention-variants.patch) and [oracle](oracle).
+Designs that were built and lost are in [variants](variants), [contention-variants.patch](contention-variants.patch), [export-write-behind.patch](export-write-behind.patch) and [oracle](oracle).

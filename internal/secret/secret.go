@@ -1,5 +1,7 @@
 // Package secret holds the one secret that a cluster's nodes share. Every key,
 // certificate and internal password derives from it.
+//
+// Nodes derive them independently, so a purpose's spelling must never change.
 package secret
 
 import (

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/pgwire"
 )
 
 // spareCandidates is how many rows a claim lists beyond those that it needs, since others may hold some.
@@ -72,7 +73,7 @@ func untried(candidates *table, tried map[string]bool) (rows [][][]byte) {
 	for range candidates.rows {
 		row := make([][]byte, len(columns))
 		for i := range row {
-			row[i], columns[i], _ = cutValue(columns[i])
+			row[i], columns[i], _ = pgwire.CutValue(columns[i])
 		}
 		if !tried[versionOf(row)] {
 			rows = append(rows, row)

@@ -118,7 +118,7 @@ func (x *Executor) serverVersion(env *Env) (int64, error) {
 		return 0, err
 	}
 	row, _ := pgwire.Cut(rows)
-	value, _, _ := cutValue(row.Body()[2:])
+	value, _, _ := pgwire.CutValue(row.Body()[2:])
 	version, err := strconv.ParseInt(string(value), 10, 64)
 	x.version.Store(version)
 	return version, err

@@ -159,7 +159,7 @@ func (c *copyEncoder) next() ([]byte, error) {
 			}
 			c.out = pgwire.End(append(out, m.Body()...), start)
 		default:
-			c.values, _, _ = cutValues(c.values[:0], m.Body())
+			c.values, _, _ = pgwire.CutValues(c.values[:0], m.Body())
 			c.appendLine(c.values, c.format.ForceQuote)
 		}
 	}

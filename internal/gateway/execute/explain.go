@@ -74,7 +74,7 @@ func (r *Run) addExplain(j *job, explain *plan.Explain) error {
 	lines, err := render(steps, explain.Format, r.env.Catalog.Shards)
 	result := &fixed{messages: e.notices, tag: "EXPLAIN"}
 	for _, line := range lines {
-		result.messages = pgwire.Append(result.messages, dataRow, appendValue([]byte{0, 1}, []byte(line)))
+		result.messages = pgwire.AppendRow(result.messages, []byte(line))
 	}
 	j.shape, j.result, j.continues = outer, result, true
 	return err

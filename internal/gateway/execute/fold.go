@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/pgwire"
 )
 
 // maxFolded is the most rows that the gateway folds, which bounds the memory for groups. Beyond it a trip hardly counts.
@@ -38,7 +39,7 @@ func (e *execution) fold(f *plan.Fold) result {
 				g.values[i] = toBinary(g.values[i], c.Type)
 			}
 		}
-		out.messages = appendDataRow(out.messages, g.values)
+		out.messages = pgwire.AppendRow(out.messages, g.values...)
 	}
 	return out
 }
@@ -60,11 +61,11 @@ func foldGroups(f *plan.Fold, input *table) (groups []*group, ok bool) {
 	var key []byte
 	for range input.rows {
 		for i := range row {
-			row[i], unread[i], _ = cutValue(unread[i])
+			row[i], unread[i], _ = pgwire.CutValue(unread[i])
 		}
 		key = key[:0]
 		for _, column := range f.Groups {
-			key = appendValue(key, row[column])
+			key = pgwire.AppendValue(key, row[column])
 		}
 		g := byKey[string(key)]
 		if g == nil {

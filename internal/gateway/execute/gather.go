@@ -50,7 +50,7 @@ func (t *table) divide(owners []int, shards int) []table {
 		rest := t.columns[i].elements()
 		for _, shard := range owners {
 			var value []byte
-			value, rest, _ = cutValue(rest)
+			value, rest, _ = pgwire.CutValue(rest)
 			shares[shard].column(i).add(value)
 		}
 	}
@@ -176,7 +176,7 @@ func (e *execution) each(rows stream, use func(row [][]byte)) error {
 				e.notices = append(e.notices, m...)
 				continue
 			}
-			row, _, _ = cutValues(row[:0], m.Body())
+			row, _, _ = pgwire.CutValues(row[:0], m.Body())
 			use(row)
 		}
 	}
@@ -243,7 +243,7 @@ func (e *execution) hashColumn(column *array, t shardkey.Type) ([]uint64, error)
 	for i := range hashes {
 		var key []byte
 		var ok bool
-		key, rest, _ = cutValue(rest)
+		key, rest, _ = pgwire.CutValue(rest)
 		if hashes[i], ok = t.Hash(shardkey.Value{Data: key}); !ok {
 			unread, keys = append(unread, i), append(keys, key)
 		}

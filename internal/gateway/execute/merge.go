@@ -115,7 +115,7 @@ func (m *merge) readKey(in *input) {
 		if m.hidden > 0 && i == m.visible {
 			in.size -= len(rest)
 		}
-		values[i], rest, _ = cutValue(rest)
+		values[i], rest, _ = pgwire.CutValue(rest)
 	}
 	key := m.keys.append(in.key[:0])
 	padded := append(key, make([]byte, 16)...)

@@ -28,15 +28,6 @@ func (c chunks) read(i int) (messages []byte, _ error) {
 	return messages, nil
 }
 
-func appendRow(b []byte, values ...[]byte) []byte {
-	b, start := pgwire.Begin(b, dataRow)
-	b = binary.BigEndian.AppendUint16(b, uint16(len(values)))
-	for _, v := range values {
-		b = appendValue(b, v)
-	}
-	return pgwire.End(b, start)
-}
-
 func mergeOf(t interface{ Fatal(...any) }, inputs chunks, order []plan.SortKey, results formats, visible, hidden int) *merge {
 	m, err := newMerge(&partSet{to: len(inputs)}, order, results, visible, hidden)
 	if err != nil {
@@ -65,7 +56,7 @@ func TestMergeSortsAndHidesColumns(t *testing.T) {
 					inputs[i] = append(inputs[i], nil)
 				}
 				chunk := &inputs[i][len(inputs[i])-1]
-				*chunk = appendRow(*chunk, []byte(strconv.Itoa(r.key)), []byte{byte(i)}, binary.BigEndian.AppendUint32(nil, uint32(r.hidden)))
+				*chunk = pgwire.AppendRow(*chunk, []byte(strconv.Itoa(r.key)), []byte{byte(i)}, binary.BigEndian.AppendUint32(nil, uint32(r.hidden)))
 				if rapid.Bool().Draw(t, "notice") {
 					*chunk, notices = append(*chunk, notice...), notices+1
 				}
@@ -75,7 +66,7 @@ func TestMergeSortsAndHidesColumns(t *testing.T) {
 		slices.SortStableFunc(all, order)
 		var want, got []byte
 		for _, r := range all {
-			want = appendRow(want, []byte(strconv.Itoa(r.key)), []byte{byte(r.input)})
+			want = pgwire.AppendRow(want, []byte(strconv.Itoa(r.key)), []byte{byte(r.input)})
 		}
 		m := mergeOf(t, inputs, []plan.SortKey{{Type: pgtype.Int8OID, Descending: true}, {Column: 2, Type: pgtype.Int4OID}}, formats{0, 0, 0, 0, 0, 1}, 2, 1)
 		for messages, _ := m.next(); messages != nil; messages, _ = m.next() {
@@ -145,7 +136,7 @@ func BenchmarkMerge(b *testing.B) {
 			if len(*in) == 0 || len((*in)[len(*in)-1]) > chunkSize {
 				*in = append(*in, nil)
 			}
-			(*in)[len(*in)-1] = appendRow((*in)[len(*in)-1], strconv.AppendInt(nil, int64(i), 10), filler)
+			(*in)[len(*in)-1] = pgwire.AppendRow((*in)[len(*in)-1], strconv.AppendInt(nil, int64(i), 10), filler)
 		}
 		b.Run(fmt.Sprint(shards, "shards"), func(b *testing.B) {
 			b.ReportAllocs()

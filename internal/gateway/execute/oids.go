@@ -51,7 +51,7 @@ func (f *oidFixer) fix(messages []byte, shard int) {
 		values := m.Body()[2:]
 		for i, column := range f.columns {
 			var value []byte
-			if value, values, _ = cutValue(values); f.formats.binary(i) {
+			if value, values, _ = pgwire.CutValue(values); f.formats.binary(i) {
 				f.value(value, column.Type)
 			}
 		}
@@ -73,7 +73,7 @@ func (f *oidFixer) value(b []byte, oid uint32) {
 		for b = b[4:]; len(b) > 0; {
 			field := f.translate(b)
 			var value []byte
-			value, b, _ = cutValue(b[4:])
+			value, b, _ = pgwire.CutValue(b[4:])
 			f.value(value, field)
 		}
 	case kind == catalog.Domain:
@@ -88,7 +88,7 @@ func (f *oidFixer) value(b []byte, oid uint32) {
 func (f *oidFixer) values(b []byte, oid uint32) {
 	for len(b) > 0 {
 		var value []byte
-		value, b, _ = cutValue(b)
+		value, b, _ = pgwire.CutValue(b)
 		f.value(value, oid)
 	}
 }

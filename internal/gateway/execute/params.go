@@ -42,7 +42,7 @@ func (p *params) parse(bind []byte) error {
 	}
 	var ok bool
 	if p.valueFormats, bind, ok = cutFormats(bind); ok {
-		if p.values, bind, ok = cutValues(p.values, bind); ok {
+		if p.values, bind, ok = pgwire.CutValues(p.values, bind); ok {
 			p.resultFormats, bind, ok = cutFormats(bind)
 		}
 	}
@@ -74,52 +74,6 @@ func cutFormats(b []byte) (_ formats, rest []byte, ok bool) {
 	return b[2:end], b[end:], true
 }
 
-// cutValues appends a counted list of values, as in Bind and DataRow, to values. NULL is nil.
-func cutValues(values [][]byte, b []byte) (_ [][]byte, rest []byte, ok bool) {
-	if len(b) < 2 {
-		return values, nil, false
-	}
-	count := binary.BigEndian.Uint16(b)
-	for b = b[2:]; count > 0; count-- {
-		var value []byte
-		if value, b, ok = cutValue(b); !ok {
-			return values, nil, false
-		}
-		values = append(values, value)
-	}
-	return values, b, true
-}
-
-func cutValue(b []byte) (value, rest []byte, ok bool) {
-	if len(b) < 4 {
-		return nil, nil, false
-	}
-	n := int(int32(binary.BigEndian.Uint32(b)))
-	if n == -1 {
-		return nil, b[4:], true
-	}
-	if n < 0 || n > len(b)-4 {
-		return nil, nil, false
-	}
-	return b[4 : 4+n], b[4+n:], true
-}
-
-func appendValue(b, value []byte) []byte {
-	if value == nil {
-		return append(b, 0xff, 0xff, 0xff, 0xff)
-	}
-	return append(binary.BigEndian.AppendUint32(b, uint32(len(value))), value...)
-}
-
-func appendDataRow(b []byte, values [][]byte) []byte {
-	b, start := pgwire.Begin(b, dataRow)
-	b = binary.BigEndian.AppendUint16(b, uint16(len(values)))
-	for _, value := range values {
-		b = appendValue(b, value)
-	}
-	return pgwire.End(b, start)
-}
-
 // argument is a parameter that the gateway passes to a step.
 type argument struct {
 	value  []byte
@@ -140,7 +94,7 @@ func encodeBind(args []argument, results formats) (bind []byte, types []uint32) 
 	}
 	bind = binary.BigEndian.AppendUint16(bind, uint16(len(args)))
 	for _, a := range args {
-		bind = appendValue(bind, a.value)
+		bind = pgwire.AppendValue(bind, a.value)
 	}
 	return append(binary.BigEndian.AppendUint16(bind, uint16(len(results)/2)), results...), types
 }
@@ -165,7 +119,7 @@ func (a *array) add(value []byte) {
 	if a.data == nil {
 		a.data = make([]byte, arrayHeaderSize, 256)
 	}
-	a.data = appendValue(a.data, value)
+	a.data = pgwire.AppendValue(a.data, value)
 	a.count++
 }
 

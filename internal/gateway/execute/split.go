@@ -135,13 +135,13 @@ func (s *interleave) next() ([]byte, error) {
 
 // takeNumbered gives a row without its number, unless it belongs to a later input of its shard.
 func (s *interleave) takeNumbered(c *cursor, row pgwire.Message) {
-	s.values, _, _ = cutValues(s.values[:0], row.Body())
+	s.values, _, _ = pgwire.CutValues(s.values[:0], row.Body())
 	last := len(s.values) - 1
 	number, _ := strconv.Atoi(string(s.values[last]))
 	if c.turns++; number > c.turns && len(s.parts.owners) > 0 {
 		return
 	}
-	s.out, c.unread = appendDataRow(s.out, s.values[:last]), c.unread[len(row):]
+	s.out, c.unread = pgwire.AppendRow(s.out, s.values[:last]...), c.unread[len(row):]
 }
 
 func (s *interleave) peek(c *cursor) (m pgwire.Message, err error) {
