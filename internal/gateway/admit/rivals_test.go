@@ -21,8 +21,8 @@ func TestRivalsGoOldestFirstAndNeverWaitLong(t *testing.T) {
 		for range 1000 {
 			young = q.Enter(10)
 		}
-		if <-young.Verdict; time.Since(began) != rivalPatience {
-			t.Errorf("the last waited %v", time.Since(began))
+		if err := <-young.Verdict; err != nil || time.Since(began) != rivalPatience {
+			t.Errorf("the last waited %v and got %v", time.Since(began), err)
 		}
 		if time.Sleep(time.Second); q.running != 0 || len(q.queue) != 0 {
 			t.Errorf("%d running and %d waiting at rest", q.running, len(q.queue))
