@@ -1,0 +1,50 @@
+# Commit: the home decides, the gateway carries
+
+## The problem
+
+A multi-shard commit must be atomic, cheap, and never stranded by a gateway's crash. Its outcome must be there to look up. For comparison, we saw Vitess leave prepared branches for 15 minutes after its gateway was killed, and it needs five durable rounds for a commit.
+
+## Who decides
+
+One shard that the transaction wrote, the home, never prepares. Its ordinary commit, with the outcome row, is the decision. That makes two durable rounds before the client is answered, and no separate log.
+
+## Who sends the messages
+
+The plan was for the home's node to run the protocol, so that a gateway's crash cannot matter. We counted messages before building, and did not build that variant.
+
+| | The home runs it | The gateway carries it |
+| --- | --- | --- |
+| Hops before the client is answered | 4 | 4 |
+| Links on the normal path | every shard to every shard: 78,000 at 280 shards | those that the statements used |
+| A prepare can overtake its branch's last statement | yes, on another link | no |
+| Hops from the decision to a participant | 1 | 2 |
+
+Safety never rested on who sends. It rests on participants asking the home when they hear nothing, and on the home making sure that an attempt cannot commit before it answers "aborted". Both are needed anyway, for the home's own crash. So the gateway carries the messages. After 53 gateway kills, the longest wait on another gateway was 0.55 s.
+
+## Outcome rows
+
+Every writing transaction inserts one row of 40 bytes with a two-column key. A lookup that finds none inserts a fence under the same key on every shard, so the unique index settles the race with a paused gateway.
+
+@OUTCOMES@
+
+An id must be known before the transaction is sent, and a pipeline's later ids too. It must also expire. A long session therefore renews the time in its id, and a client may have predicted an id with the old time. So the time is no part of the key: both spellings find the same row.
+
+Purging needs care, since a participant that was down for a day may still ask. Each shard's watermark stays below its oldest pending transaction, and rows go only below the lowest watermark of all shards. Ages are in the oracle's ticks, so a wall clock that jumps three days expires nothing.
+
+## What bounds multi-shard speed
+
+On 8-shard pipelined transfers, PostgreSQL takes 73% of the server CPU and our nodes 25%. Each participant costs three wake-ups of a backend and two WAL flushes, which Citus pays too. We tried:
+
+| Change | CPU for each statement, two runs |
+| --- | --- |
+| as built | 560 and 547 µs |
+| `commit_delay` of 1 ms, to merge flushes | 573 and 522 µs |
+| 16 backends a shard in place of 128 | 616 and 679 µs |
+
+With three replicas on separate machines, a `commit_delay` of 2 ms cut the WAL senders' and receivers' CPU by 14%, and 4 ms by 28%, which is 3% and 6% of the whole. We left it off, since it delays every commit and holds hot rows longer.
+
+Not built: sending `PREPARE` with a pipeline's last statements. It would save one wake-up in three, for pipelines only. A branch that is prepared while its sibling waits for a lock is invisible to deadlock probes.
+
+## Checks
+
+`test/simulation` drives the real ledger and coordinator through crashes and lost, late and repeated messages, and has ten planted bugs. `test/commit` kills a node at each named step on a real cluster.
