@@ -157,6 +157,13 @@ func (p *Pool) Queued() (longest time.Duration) {
 	return longest
 }
 
+// Exhausted reports whether a demand of this class can be met only by a backend coming free.
+func (p *Pool) Exhausted(class Class) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return !p.admits(class) || p.open == p.size && len(p.idle) == 0
+}
+
 func (p *Pool) admits(class Class) bool {
 	reserve := p.size / 4
 	inUse := p.busy[Begun] + p.busy[Starting] + p.busy[Bulk]

@@ -1,6 +1,7 @@
 package primary
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -13,6 +14,9 @@ const (
 	// Work that holds backends elsewhere gives up sooner, which breaks cycles of waits for backends.
 	begunPatience    = 2 * time.Second
 	startingPatience = 5 * time.Second
+	// gridlockPatience is for work that holds an awaited turn, or backends elsewhere, when this shard has
+	// none left. Those who have them may be waiting for it, and no probe follows such a cycle.
+	gridlockPatience = 50 * time.Millisecond
 	// maxCommitting refuses new writers well before PostgreSQL runs out of prepared transactions.
 	maxCommitting = 768
 	// maxBranches bounds the node's memory. Only new transactions are refused.
@@ -138,7 +142,7 @@ func (b *branch) getBackend(r *shardwire.Request) *failure {
 	}
 	backend, ticket := b.pool.Get(role, r.Settings, class)
 	if backend == nil {
-		f := b.awaitTicket(ticket, patience)
+		f := b.awaitTicket(r, ticket, class, patience)
 		var err error
 		if backend, err = b.pool.Claim(ticket); err != nil {
 			return classify(err)
@@ -161,21 +165,26 @@ func (b *branch) getBackend(r *shardwire.Request) *failure {
 	return nil
 }
 
-func (b *branch) awaitTicket(ticket *pool.Ticket, patience time.Duration) *failure {
-	limit := time.NewTimer(patience)
-	defer limit.Stop()
+// awaitTicket returns nil when the ticket is ready, or when waiting is no use.
+func (b *branch) awaitTicket(r *shardwire.Request, ticket *pool.Ticket, class pool.Class, patience time.Duration) *failure {
+	deadline := time.Now().Add(patience)
+	// Random, so that those in a cycle do not all give up together.
+	checks := time.NewTicker(gridlockPatience + rand.N(4*gridlockPatience))
+	defer checks.Stop()
 	for {
+		due := false
 		select {
 		case <-ticket.Ready:
 			return nil
-		case <-limit.C:
-			return nil
+		case <-checks.C:
+			due = true
 		case <-b.wake:
 		}
 		b.t.mu.Lock()
-		f := b.stopped()
+		f, awaited := b.stopped(), slices.ContainsFunc(b.turns, b.t.turns.Awaited)
 		b.t.mu.Unlock()
-		if f != nil {
+		holdsElsewhere := r.Then == shardwire.Keep && r.Role != "" && (class == pool.Begun || b.flags&shardwire.NoWait != 0)
+		if f != nil || time.Now().After(deadline) || due && (awaited || holdsElsewhere) && b.pool.Exhausted(class) {
 			return f
 		}
 	}

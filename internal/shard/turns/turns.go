@@ -28,6 +28,9 @@ func NewTable[O comparable](older func(a, b O) bool) *Table[O] {
 // Holder returns who has the turn, or the zero O.
 func (t *Table[O]) Holder(turn uint64) O { return t.queues[turn].holder }
 
+// Awaited reports whether anyone waits for the turn.
+func (t *Table[O]) Awaited(turn uint64) bool { return len(t.queues[turn].waiting) > 0 }
+
 // Take gives o the turn and reports true if it is free. Otherwise o joins the queue.
 func (t *Table[O]) Take(turn uint64, o O) bool {
 	q, busy := t.queues[turn]
