@@ -25,7 +25,7 @@ Safety never rested on who sends. It rests on participants asking the home when 
 
 Every writing transaction inserts one row of 40 bytes with a two-column key. A lookup that finds none inserts a fence under the same key on every shard, so the unique index settles the race with a paused gateway.
 
-@OUTCOMES@
+Without the row (`no-outcome-rows` in [variants](variants/README.md)), 2-shard transfers took 826, 865 and 910 µs of server CPU a statement, against 828 to 1,005 with it. The main job took 406 to 419, against 375 to 446. That is within the noise. Profiles put the insert at 5% of a single-shard write transaction and 3% of the main job.
 
 An id must be known before the transaction is sent, and a pipeline's later ids too. It must also expire. A long session therefore renews the time in its id, and a client may have predicted an id with the old time. So the time is no part of the key: both spellings find the same row.
 

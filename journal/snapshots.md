@@ -34,7 +34,14 @@ A commit in flight may belong in the snapshot. There are three policies:
 2. Wait only for those on the statement's keys. If a later statement of the transaction touches a skipped commit's keys, the snapshot is already fixed, and the transaction must restart where PostgreSQL would not.
 3. Wait for those on its keys and, only if more statements may follow on the same backend, for any other that is under 25 ms old.
 
-@WAITS@
+| Server CPU for each statement, µs | 2-shard transfers | main job |
+| --- | --- | --- |
+| 3, as built (six runs) | 828 to 1,005 | 375 to 446 |
+| 1, `wait-for-all-commits` | 897, 919, 1,003 | 388, 392, 451 |
+| 2, `wait-for-own-keys-only` | 756, 888, 1,008 | 376, 387, 432 |
+| `marks-on-own-connection` | 972, 1,040, 1,123 | 444, 445, 488 |
+
+The names are patches in [variants](variants/README.md), which has the method. We expected the policy to matter for speed, since 30% of snapshots met an undecided commit in the first program. It does not show above the noise. So the choice rests on behaviour: the third neither freezes nor restarts needlessly. A mark on a second connection costs about a tenth more.
 
 A statement that waits for 30 ms has its shard **push** the home: "you will commit after my clock, or tell me that you have". So a paused gateway or a slow sibling delays readers by tens of milliseconds, not until it recovers.
 

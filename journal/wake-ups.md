@@ -1,0 +1,34 @@
+# Wake-ups: where the CPU goes
+
+## How we knew
+
+The first whole system was no faster than Citus on writes: 461 µs of server CPU a statement against 445, on the same 6 cores. The profile was flat. No function of ours reached 1%, and the top entries were the kernel's wake-up and switch paths. Each hop woke a process that did a few microseconds of work on cold caches. Go's monitor thread alone took 4% of the machine.
+
+So we looked for fewer wake-ups, not faster code. The figures are server CPU for each statement in µs, from [variants](variants/README.md).
+
+| | point reads | 2-shard transfers | main job |
+| --- | --- | --- | --- |
+| as built (six runs) | 127 to 143 | 828 to 1,005 | 375 to 446 |
+| `link-writes-each-frame` | 146, 155, 158 | 828, 942, 990 | 394, 396, 403 |
+| `normal-scheduling` | 126, 138, 142 | 979, 1,051, 1,115 | 425, 468, 499 |
+| `standard-sockets` | 147, 148, 172 | 868, 1,075, 1,156 | 377, 444, 458 |
+
+## What was kept
+
+- **Coalescing on links** saves about 15% on point reads, and nothing that shows on writes. We had expected it to be the main gain. With 8 shards and 64 sessions, few frames for one shard are ever ready together.
+- **The batch scheduling class.** By default a woken process preempts the one that woke it, so nothing ever gathers. Nodes and their PostgreSQL now run in `SCHED_BATCH`. That saves about 12% on writes, and an idle machine is unaffected.
+- **Raw socket calls.** Go treats each system call as one that may block. Ours cannot, so they bypass that bookkeeping. Go also watches every socket for room to write, and a Unix socket reports room each time PostgreSQL reads: one useless wake-up for each request. `socket.Local` avoids it. Together they save about 12%.
+
+Commit 6dd9831 is the system before the last two.
+
+## More backends made it slower
+
+Just above capacity, goodput fell to under two thirds of the offered rate, and 8 shards had over 1,000 backends. Requests waited, so the pool grew, so the CPU went to starting processes with cold caches, so requests waited. The pool now rests between connections for eight times as long as the last one took, unless no backend comes free at all. On a 6-core machine it then held 18,000 statements/s at a p99 of 29 ms, with about 350 processes.
+
+## A cycle that no probe saw
+
+With 600 clients on 16 backends a shard, the system stalled for 5 s at a time. Our first guess was batches holding a backend on one shard while they queued on another. Giving those less patience did not help. `pg_stat_activity` showed free backends beside the stall: a new transaction held a turn and waited for the share of the pool open to new work, while those with backends waited for its turn. Now a request gives up within 250 ms if the pool is exhausted and it holds something that others may need. In four pairs of 8 s runs, commits went from 201, 246, 1,758 and 1,845 to between 2,091 and 3,717. The two highest were on a first version of the fix that gave up sooner.
+
+## What is left
+
+In the main job, PostgreSQL takes about 60% of the server CPU, and our nodes under 40%, nearly half of that in the kernel. One plain PostgreSQL does the same job with no second hop, no prepares and one set of caches. Cheaper would take fewer trips for each write: see [commit](commit.md).
