@@ -6,8 +6,8 @@ Five virtual machines of 8 cores: four with 12 shards of 3, three gateways and t
 
 | Offered | Goodput | Browse, p50 | Single-shard p99 | Multi-shard p99 | Busy cores, ours and PostgreSQL's | Tunnels |
 | --- | --- | --- | --- | --- | --- | --- |
-| 12,000/s | 12,005/s | 5.9 ms | 62 ms | 162 ms | 13.0 | 4.9 |
-| 21,000/s | 20,755/s | 19 ms | over 1% refused | over 1% refused | 16.5 | 4.5 |
+| 12,000/s | 12,005/s | 5.9 ms | 62 ms | 162 ms | 13.1 | 4.9 |
+| 21,000/s | 20,755/s | 19 ms | over 1% refused | over 1% refused | 16.5 | 4.3 |
 
 Every answer and invariant checked out.
 
@@ -17,7 +17,7 @@ Every answer and invariant checked out.
 
 **CPU: replication.** WAL senders, receivers and replay took a quarter to a third of our share, since each flush wakes six more processes. Merging flushes with `commit_delay` gave back 3 to 6% of the whole; see [commit](commit.md).
 
-The cost for each statement fell from 1,080 to 790 µs between the two rates, as wake-ups were shared. At 790 µs, 150,000 statements/s would keep about 120 cores busy. That is an extrapolation, not a result.
+The cost for each statement fell from 1,090 to 795 µs between the two rates, as wake-ups were shared. At 795 µs, 150,000 statements/s would keep about 120 cores busy. That is an extrapolation, not a result.
 
 ## What was not run
 

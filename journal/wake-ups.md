@@ -23,11 +23,11 @@ Commit 6dd9831 is the system before the last two.
 
 ## More backends made it slower
 
-Just above capacity, goodput fell to under two thirds of the offered rate, and 8 shards had over 1,000 backends. Requests waited, so the pool grew, so the CPU went to starting processes with cold caches, so requests waited. The pool now rests between connections for eight times as long as the last one took, unless no backend comes free at all. On a 6-core machine it then held 18,000 statements/s at a p99 of 29 ms, with about 350 processes.
+Just above capacity, goodput fell to under two thirds of the offered rate, and 8 shards had over 1,000 backends. Requests waited, so the pool grew, so the CPU went to starting processes with cold caches, so requests waited. The pool now rests between connections for eight times as long as the last one took, unless no backend comes free at all. At the same offered rate on the same machine, goodput rose from 6,301 to 8,524 of 10,000 statements/s, with 558 processes (one run each).
 
 ## A cycle that no probe saw
 
-With 600 clients on 16 backends a shard, the system stalled for 5 s at a time. Our first guess was batches holding a backend on one shard while they queued on another. Giving those less patience did not help. `pg_stat_activity` showed free backends beside the stall: a new transaction held a turn and waited for the share of the pool open to new work, while those with backends waited for its turn. Now a request gives up within 250 ms if the pool is exhausted and it holds something that others may need. In four pairs of 8 s runs, commits went from 201, 246, 1,758 and 1,845 to between 2,091 and 3,717. The two highest were on a first version of the fix that gave up sooner.
+With 600 clients on 16 backends a shard, the system stalled for 5 s at a time. Our first guess was batches holding a backend on one shard while they queued on another. Giving those less patience did not help. `pg_stat_activity` showed free backends beside the stall: a new transaction held a turn and waited for the share of the pool open to new work, while those with backends waited for its turn. Now a request gives up within 250 ms if the pool is exhausted and it holds something that others may need. In four pairs of 8 s runs, commits went from 201, 246, 1,758 and 1,845 to between 2,091 and 3,717. Two of those four, 3,105 and 3,717, were on a first version of the fix that gave up sooner.
 
 ## What is left
 
