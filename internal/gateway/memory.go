@@ -34,7 +34,7 @@ func limitMemory(ctx context.Context, aim uint64) {
 			needed += need.Value.Uint64()
 		}
 		// The share for garbage grows with the excess, so a gateway far past its aim collects as often as any other program.
-		debug.SetMemoryLimit(int64(max(aim, needed+needed/5, 2*needed-min(2*needed, aim*4/5))))
+		debug.SetMemoryLimit(int64(max(aim, needed+needed/8, 2*needed-min(2*needed, aim*5/4))))
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():

@@ -91,7 +91,7 @@ func newGate(budget *boundary.Budget, shards int, maxDelay time.Duration, b boun
 
 // NewBulk returns a Gate for large results, so that short transactions do not queue behind them.
 func (g *Gate) NewBulk() *Gate {
-	return newGate(g.budget, len(g.reports), bulkPatience*g.maxDelay, bounds{floor: 4, rest: 16})
+	return newGate(g.budget, len(g.reports), bulkPatience*g.maxDelay, bounds{floor: 8, rest: 16})
 }
 
 // Report takes a shard's queueing delay, and the strain on it or on the way to it.

@@ -57,7 +57,7 @@ type result struct {
 }
 
 // backlogPiece is how much Next takes from a backlog at once, and so what a stalled reader pins outside the budget.
-const backlogPiece = 8 << 10
+const backlogPiece = 4 << 10
 
 func (res *result) keep(messages []byte) error {
 	for len(messages) > 0 && !res.discard {
