@@ -23,18 +23,57 @@ I had assumed that refusing at once, from an estimate of the wait, was the kind 
 
 The second limit first came before the main one, where its longer patience hid the overload (median 631 ms). It now comes after.
 
-Refusals also reached 64 pgbench clients just after a planned switch, since a new primary has no backends yet. So nothing is refused for two seconds after a new link, or from the last 64 places in the queue.
+Refusals also reached 64 pgbench clients just after a planned switch, since a new primary has no backends yet. So refusals do not begin just after a new link.
+
+## Seeing the processors
+
+That design, up to commit 3e32486, saw a shortage of CPU only once it made work wait for backends, and let go of an interactive transaction after its first batch. Above capacity, admitted work had a p99 of 0.3 to 1.4 s, and the main job kept 70 to 80% of its peak goodput.
+
+| signal | verdict |
+| --- | --- |
+| Latency against its own best | Reasoned only. It would throttle a thousand sessions in `pg_sleep`, or on one row. |
+| Each backend's wait for a processor | Reasoned only. It needs a read of `/proc` for each backend. |
+| The node's own wait for a processor, and a mean time in flight over 30 ms (kept) | The first says that fewer would do as much work, the second that it is worth it. |
+
+The limit now counts whole transactions. The runs below had the servers on 4 cores and the client on 2, of a machine at a load average of 30 to 130. Like runs differed by 15%.
+
+`sluice bench pellbrook --exports 0` on 8 shards, against a closed loop of 64 sessions run just before:
+
+| design | offered | goodput, of the closed loop's | admitted p99 | refusal p99 |
+| --- | --- | --- | --- | --- |
+| Newest first, refuse at 100 ms | 3.3 to 4.2 times | 61 to 78% | 184 to 197 ms | 172 to 197 ms |
+| Refusals rationed, up to 500 ms | 3.3 times | 77% | 455 ms | 565 ms |
+| And none admitted that is overdue (kept) | 3.2 times | 88%, 93% | 188, 182 ms | 565 ms |
+
+I expected the first row to do. But a refusal costs about 60 µs, nearly half of it in system calls, and on shared cores 13,000 of them a second took a fifth of the machine. Rationing trades quick refusals for goodput. It also means that a pool of 2,000 sessions cannot bring the gateway more than about 4,000 refusals a second, so the rest of the offered load waits in the client. Gateways with cores of their own were not tried.
+
+No rule on waiting time could both spare 300 pgbench clients and keep an open loop's queue short. So the queue's length turns refusals on, at 400, and its age keeps them on. A closed loop of 300 sessions had none refused.
 
 ## A step in load
 
-`sluice bench overload --span 2 --sessions 3000 --rate 600 --surge 30` goes from 10% to about 300% of capacity for six seconds. Statements a second:
+Two-shard transfers on 2 shards of 3 members, whose closed loop reached 3,453 statements a second without `sluice verify` beside it. The load goes from 350 to 10,500 for eight seconds, and a primary is killed after three of them:
 
-    614 594 | 4144 5592 6814 6512 7168 6966 | 2066 572 612
+    306 352 344 | 2154 2376 1954 246 1796 2380 2646 2994 | 2640 1380 306 358
 
-A closed loop of 64 sessions reached 5,970. Admitted transactions had a p99 of 291 ms, and so had refusals, at a load average of 112. That misses the aim of 250 ms. No primary was killed in this run.
+Admitted transactions had a p99 of 238 ms outside the failover, and 219 ms in a run at 7,500. `verify` found nothing in either.
+
+## Exports
+
+At 4,200 statements a second of the main job, about 60% of capacity, with four exports read at full speed:
+
+| `--slowest-export` | rows exported a second | goodput | p99, single and multi-shard | the same without exports |
+| --- | --- | --- | --- | --- |
+| 1 GiB, which is no pacing | 1,970,000 | 821 | collapsed | 143, 262 ms |
+| 16 MiB (the default) | 710,000 | all | 340, 446 ms | 49, 122 ms |
+| 2 MiB | 186,000 | all | 16, 38 ms | 12, 27 ms |
+
+The last column should be constant, so it shows the noise. Pacing works, but the default misses the aim of half again on so small a cluster: four exports at 16 MiB a second take over half a core of the 1.1 that were spare. I kept it because the main job needs 100,000 rows a second from each, about 13 MB. Running exports' backends at a lower priority was not tried: an unprivileged node could not raise it again, and they hold PostgreSQL's internal locks.
+
+Sending results of 256 KiB through the shards' quarter share for exports failed a test: stalled readers kept those few backends, and the rest were refused. They now queue apart at the gateway only.
 
 ## Known gaps
 
-- Queueing for CPU is seen only once it makes work wait for backends. At 10 to 40% over capacity the main job had medians of 0.1 to 2 s and 70 to 80% of its peak goodput, measured before pools were made to grow slowly under pressure.
-- Interactive transactions leave the limit after their first batch. With 3,000 such sessions the p99 was 1.4 s.
-- When rows and not backends are the bottleneck, admitted transactions wait up to about 1.4 s, by design.
+- A statement is known to be large only once one of its results was. The first wave of them queues with the short ones.
+- Other programs on the same cores look like overload, and bring the limit down towards 16.
+- When rows and not processors are the bottleneck, admitted transactions wait up to about 1.6 s, by design.
+- With 50 ms added to each flush, backends and admission kept the prepared transactions to 140. A delay on the links, which could allow thousands, was not tried.

@@ -160,7 +160,7 @@ func (q *Queue) sendSpilled(w io.Writer) error {
 	if buffer != nil {
 		defer q.budget.freeChunk(buffer)
 	} else {
-		buffer = make([]byte, 0, 4<<10)
+		buffer = make([]byte, 0, 2<<10) // TLS pins as much again
 	}
 	for q.Len() > 0 && q.segments[0].chunk == nil {
 		part := buffer[:min(q.Len(), int64(cap(buffer)))]
