@@ -4,7 +4,7 @@ Figures are single runs on a busy machine, as in [contention.md](contention.md).
 
 ## The problem
 
-Each session may hold 256 KiB of a result behind the retry boundary, so 20,000 of them could need 5 GB. Flushing early is not allowed, and a reader that stops must not keep a backend. The unbounded design was not built; that figure is arithmetic.
+Each session may hold 256 KiB of a result behind the retry boundary, so 20,000 of them could need 5 GB. Flushing early is not allowed, and a reader that stops must not keep a backend. With the budget out of the way (`--buffer-size 16GiB`), just 1,000 stalled sessions of 1 MB took a gateway to 1,174 MiB. 10,000 would need over 10 GiB.
 
 ## The design
 
@@ -23,12 +23,33 @@ Each session may hold 256 KiB of a result behind the retry boundary, so 20,000 o
 | 5,000 | 1 MB | 434 MiB | The same: up to 64 KiB each. |
 | 10,000 | 600 KB | 570 MiB | With pieces of 8 KiB (kept). 3.9 GB was on disk, and `early_flushes` stayed 0. |
 
-That is still over the aim of 512 MiB for 10,000 stalled sessions a gateway. Of the 570 MiB, 232 were live heap, 119 were stacks (two goroutines a stalled session), and the rest was the collector's slack. TLS adds about 10 KiB a session. A soft memory limit, and ending the stand-in goroutine once it has nothing to fetch, are the next things to try.
+That was still over the aim of 512 MiB. Of the 570 MiB, 232 were live heap, 119 were stacks (two goroutines a stalled session), and the rest was the collector's slack.
 
-Eight sessions reading single rows were served throughout, but slowly while the shards produced the 6 GB: 290 reads a second, with 5% refused. With 5,000 stalled they had 4,200 a second and 0.2% refused.
+## 20,000 stalled sessions
+
+Two gateways, TLS, 10,000 sessions of 1 MB on each, the servers on 4 to 6 cores:
+
+| change | stalled on a gateway | peak while stalled | once all resume |
+| --- | --- | --- | --- |
+| The stand-in goroutine ends early, and a soft limit | 6,800 to 8,000 | not seen | 598 MiB, sampled at the turn |
+| Less slack above the limit, and pieces of 4 KiB | 10,000 | 510, 493 MiB | 544 MiB |
+| The same, run again | 8,515 on the one that reported | 480 MiB | 488 MiB |
+
+The last change, halving the 4 KiB that a blocked write pins, should save 35 MiB by the heap profile, and was not measured. A fixed limit was only reasoned about: with 50,000 sessions the collector would never rest.
+
+The first run of this also showed that readers of single rows got 3 answers a second, and were mostly refused, while they shared one queue with the large results. With a queue for each they got 1,914 a second, with a p99 of 28 ms and 104 of 210,605 refused. They still get under 300 a second for the first ten seconds, while the 10,000 arrive.
+
+**Unsolved.** In the last run the readers resumed while 1,500 results were still to be fetched. Links to shards then broke, and 751 checks failed, those shown with 40001. The first run, before any of these changes, lost links too. My guess is that 10,000 ready goroutines on one thread keep a link silent for its three seconds. That was not confirmed.
 
 ## Long readers
 
-A snapshot held open for 25 s took a hot row from 585 updates a second to about 250, as dead versions piled up. Other load on the machine rose during that run, so the true cost may be less. Nothing has been done about it, and five minutes were not tried.
+`sluice bench hotrow --sessions 4 --export 60s --rows 200000`, updates a second:
 
-Four exports at full speed raised the main job's single-shard p99 from 64 ms to 160 and 193 ms, and its multi-shard p99 from 152 ms to 532 and 590 ms, at a load average near 150. That misses the aim of at most half. Exports have their own links and a capped share of backends, but nothing limits their share of the CPU. Pacing their credits while short transactions queue is the obvious remedy, and is not built.
+| | first 3 s | seconds 5 to 7 | seconds 17 to 19 |
+| --- | --- | --- | --- |
+| Fetch 4 MiB ahead | 975 | 500 | 674 |
+| Up to 1 GiB ahead after five seconds (kept) | 906 | 1,112 | 1,796 |
+
+Other load on the machine was falling, which flatters both rows towards the right. The dead versions of a row can go only once no snapshot needs them, so the only remedy is to finish early. That does nothing for a cursor, or for a result well over 1 GiB. Five minutes were not tried.
+
+What exports do to the main job is in [admission.md](admission.md#exports).
