@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/sluicedb/sluice/test/testcluster"
 )
 
 const (
@@ -144,8 +146,13 @@ func TestExamples(t *testing.T) {
 				t.Fatal(err)
 			}
 			const blocked = "from sluice.sessions where state = 'active' and query like 'UPDATE%balance + %'"
-			c.await("1", "select count(*) "+blocked)
-			pid, restarts := c.run("select pid "+blocked), c.stat("restarts_sent")
+			// One query, since the session is idle for a moment between preparing the statement and running it.
+			var pid string
+			testcluster.Eventually(t, "the example runs its second update", func() bool {
+				pid = c.run("select pid " + blocked)
+				return pid != ""
+			})
+			restarts := c.stat("restarts_sent")
 			c.run("select sluice.terminate_session(%s)", pid)
 			c.await("1", "select count(*) "+blocked+" and pid <> "+pid)
 			rival.run("commit")
