@@ -4,7 +4,7 @@ The baseline is commit `5634f6e5c90652d0ad267a90688d11f28a1629be`. It is the fir
 
 It was chosen from the history, and measured afterwards. Earlier commits were not run again, so "first" rests on that fix and not on a search.
 
-Checked at this commit, below: the main job on 8 and on 64 shards with every invariant, the start of 64 shards, a 20-million-row export, `psql` and `pgbench`. The benchmark client is built on pgx's connection layer. Not checked at it: the whole test suite, 100,000 reads against partial transactions, that check's failure without the snapshot logic, faults, and PostgreSQL 18.
+Checked at this commit, below: the main job on 8 and on 64 shards with every invariant, the start of 64 shards, a 20-million-row export, `psql` and `pgbench`. `TestBoundary`, `TestRetryBoundary`, `TestSnapshots` and `TestSnapshotOutlastsPauses` passed there, run once. The benchmark client is built on pgx's connection layer. Not checked at it: the rest of the test suite, 100,000 reads against partial transactions, that check's failure without the snapshot logic, faults, and PostgreSQL 18.
 
 ## Method
 
@@ -91,3 +91,22 @@ On the 8-shard cluster, `pgbench -i -s 4` loaded its tables and `psql` distribut
 | `77c85fc` | 260 | 272 | 287 |
 
 The later commit was about a fifth slower in all three. Four clients on four branch rows measure contention, and these runs are too short to settle it.
+
+## Closed loops, three runs each
+
+A second machine of the same kind alternated the baseline with `376af56`. Eight shards and two gateways were pinned to 8 cores, and the client to 8 others. The main job had 200 sessions at `--scale 0.01`, with its exports, for 6 s. Point reads and interactive 8-shard transfers had 200,000 rows, one member a shard and the default sessions, for 4 s. Each had 2 s of warm-up. Figures are in the order of the runs, and every answer checked out.
+
+| | | statements/s | server CPU a statement, µs | p99 single-shard, ms | p99 multi-shard, ms |
+| --- | --- | --- | --- | --- | --- |
+| main job, one member | baseline | 12,127, 14,782, 13,963 | 542, 438, 473 | 135, 104, 109 | 319, 270, 287 |
+| | `376af56` | 12,238, 14,998, 14,563 | 530, 431, 444 | 114, 94, 100 | 492, 291, 274 |
+| main job, three members | baseline | 8,777, 11,464, 9,829 | 779, 585, 704 | 174, 137, 154 | 524, 340, 414 |
+| | `376af56` | 9,898, 10,747, 12,265 | 685, 630, 548 | 137, 130, 114 | 315, 762, 1,065 |
+| point reads | baseline | 34,526, 39,494, 38,191 | 167, 146, 152 | 6.0, 5.4, 5.5 | |
+| | `376af56` | 34,686, 36,777, 36,797 | 158, 148, 149 | 6.1, 5.6, 5.6 | |
+| 8-shard transfers | baseline | 7,104, 8,176, 7,680 | 897, 758, 809 | | 122, 101, 113 |
+| | `376af56` | 6,818, 7,448, 7,360 | 919, 833, 835 | | 98, 96, 94 |
+
+The baseline's first runs of the job refused 23 and 32 transactions. No other run refused any.
+
+**Goodput has not measurably changed since the baseline.** The medians moved by +4%, +9%, -4% and -4%, and each lies inside the baseline's range. Transfers were slower in all three pairs, but with a lower p99 and under half the client restarts (23 to 25, against 54 to 57). With three members, the job's multi-shard p99 was about twice as high or more in two runs of three. These closed loops are over the 50 ms limit, so they give capacity and not the job's goodput within it.
