@@ -17,11 +17,15 @@ Every answer and invariant checked out.
 
 **CPU: replication.** WAL senders, receivers and replay took a quarter to a third of our share, since each flush wakes six more processes. Merging flushes with `commit_delay` gave back 3 to 6% of the whole; see [commit](commit.md).
 
-The cost for each statement fell from 1,090 to 795 µs between the two rates, as wake-ups were shared. At 795 µs, 150,000 statements/s would keep about 120 cores busy. That is an extrapolation, not a result.
+The cost for each statement fell from 1,090 to 795 µs between the two rates, as wake-ups were shared.
 
-## What was not run
+## 64 shards
 
-The runs at 64 and 280 shards on separate machines: that many machines could not be had. So how the oracle, etcd, links, DDL and lookups scale beyond 64 shards on one machine is not known.
+From that we guessed that 150,000 statements/s would keep about 120 cores busy. The run on 64 shards and 17 machines, in [benchmarks](../docs/benchmarks.md#at-scale), cost about 1,200 µs a statement, which would make it 180. Each shard had 750 statements/s in place of 1,750, so fewer wake-ups and flushes were shared.
+
+Admission began to refuse at about 48,000 statements/s, with the shards' machines 61 to 79% busy. We did not find out whether it was right to. The smaller cluster had shown long queues for the CPU at 70% busy, and the tunnels' CPU stayed flat as the rate rose, so both the virtual machines and the network are suspects.
+
+Not run: 150,000 statements/s, a 10-minute run, and 280 shards on 1,000 machines. Requests for 200, 144 and 64 cores were turned down, and 17 machines were the most that could be had. So how the oracle, etcd, links, DDL and lookups scale beyond 64 shards is not known. At 40,000 statements/s the oracle took 0.23 of a core.
 
 ## Power loss
 
