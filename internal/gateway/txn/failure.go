@@ -69,6 +69,14 @@ func (r *Run) stale(step int) error {
 		if c.request.Then == shardwire.Release {
 			continue
 		}
+		if !c.over && !c.copyEnded && r.batch.Statements[c.last].Options&shardwire.CopiesIn != 0 {
+			// If this shard has begun the COPY, it waits for input that will not come.
+			c.stream.link.Send(shardwire.CopyData(nil))
+			if c.copyEnded = true; !errors.Is(c.complete(), ErrStaleSchema) {
+				return restart
+			}
+			continue
+		}
 		err := c.complete()
 		if ran := !errors.Is(err, ErrStaleSchema); ran && (err != nil || c.last >= step || c.request.Flags&shardwire.Whole != 0) {
 			return cmp.Or(err, restart)

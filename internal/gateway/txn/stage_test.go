@@ -160,6 +160,10 @@ func (p *peer) Receive(kind link.Kind, payload []byte) {
 		var c shardwire.Credit
 		must(0, c.Decode(payload))
 		p.events <- c
+	case shardwire.KindCopyData:
+		if len(payload) == 0 {
+			p.events <- shardwire.CopyData(nil)
+		}
 	case shardwire.KindCancel:
 		p.events <- shardwire.Cancel{}
 	}

@@ -208,6 +208,25 @@ func TestStaleSchema(t *testing.T) {
 	}
 }
 
+func TestStaleSchemaOnOneShardEndsAnotherShardsCopy(t *testing.T) {
+	s := newStage(t, RepeatableRead, nil)
+	s.answer(func(p *peer, _ *shardwire.Request) bool {
+		if p.shard == 0 {
+			return p.fail(shardwire.StaleSchema, "", nil)
+		}
+		<-p.events // as PostgreSQL waits for the end of its input
+		return false
+	})
+	b := batch(write(0), joined(write(1)))
+	b.Statements[0].Options, b.Statements[1].Options = shardwire.CopiesIn, shardwire.CopiesIn
+	r, err := s.Send(b)
+	s.want("", err)
+	defer r.Close()
+	if err := r.CopyData(0, make([]byte, 2*shardwire.CopyWindow)); !IsRestart(err) {
+		t.Fatalf("got %v, want a restart", err)
+	}
+}
+
 // pour sends numbered rows as credit allows, and returns them.
 func pour(size int) (rows []byte, on func(*peer, *shardwire.Request) bool, poured chan struct{}) {
 	const row = 4096
