@@ -60,7 +60,7 @@ func (b *builder) moveRows(bound *scope.Statement) (fragment, error) {
 		old, stored := tree.Ref(q.Target.Name, r.KeyColumn().Name), storedKey(r, tree.Clone(key)).GetResTarget().Val
 		remove.WhereClause = tree.And(remove.WhereClause, tree.Expr("$1 IS DISTINCT FROM $2", old, stored))
 		update := original.GetUpdateStmt()
-		update.WhereClause = tree.And(update.WhereClause, tree.Expr("$1 = $2", old, stored))
+		update.WhereClause = tree.And(update.WhereClause, tree.Expr("$1 IS NOT DISTINCT FROM $2", old, stored))
 	}
 	in, err := b.gather(&pg.Node{Node: &pg.Node_DeleteStmt{DeleteStmt: remove}})
 	if err != nil {
