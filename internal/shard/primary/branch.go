@@ -144,7 +144,9 @@ func (b *branch) control(kind link.Kind, payload []byte) (err error) {
 func (b *branch) Closed(error) {
 	b.t.mu.Lock()
 	defer b.t.mu.Unlock()
-	b.closed = true
+	if b.closed = true; b.pid != 0 && b.entry == nil && !b.running {
+		b.t.closing[b.request.Attempt.Session] = b
+	}
 	b.interrupt()
 	b.signal()
 	b.waits.pump.signal()
@@ -276,6 +278,10 @@ func (b *branch) release() {
 		b.holder.users--
 	}
 	delete(t.branches, b)
+	if session := b.request.Attempt.Session; t.closing[session] == b {
+		delete(t.closing, session)
+	}
+	b.changed()
 }
 
 func (b *branch) putBackend() {
