@@ -18,6 +18,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/sluicedb/sluice/internal/tools/health"
+	"github.com/sluicedb/sluice/internal/tools/local"
 	"github.com/sluicedb/sluice/test/ports"
 	"github.com/sluicedb/sluice/test/testcluster"
 )
@@ -159,8 +160,8 @@ func TestLifeOfACluster(t *testing.T) {
 
 	s.run("up")
 	lost, frozen := s.node("shard-0-a"), s.node("meta-b")
-	s.check(syscall.Kill(lost.PID, syscall.SIGKILL))
-	s.check(syscall.Kill(frozen.PID, syscall.SIGSTOP))
+	s.check(local.Signal(syscall.SIGKILL, lost.PID))
+	s.check(local.Signal(syscall.SIGSTOP, frozen.PID))
 	if n := s.await(lost.Name, health.Down); n.PID != 0 {
 		t.Errorf("a dead node has pid %d", n.PID)
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/tools/local"
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
@@ -33,8 +34,8 @@ func TestACommitThatWasNotReplicatedIsNeverRevealed(t *testing.T) {
 			}
 		}
 		signal := func(s syscall.Signal, pids ...int) {
-			for _, pid := range pids {
-				_ = syscall.Kill(pid, s) // one may have ended
+			if err := local.Signal(s, pids...); err != nil {
+				t.Fatal(err)
 			}
 		}
 		signal(syscall.SIGSTOP, standbys...)

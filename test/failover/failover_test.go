@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/tools/local"
 	"github.com/sluicedb/sluice/test/ports"
 	"github.com/sluicedb/sluice/test/testcluster"
 )
@@ -42,7 +43,7 @@ func TestOutagesShowNoError(t *testing.T) {
 func TestCrashPoints(t *testing.T) {
 	election := (*scene).killPrimary
 	// Only PostgreSQL dies here, so its node takes part in the election that follows.
-	quickElection := func(s *scene) { signal(syscall.SIGKILL, s.primary) }
+	quickElection := func(s *scene) { s.signal(syscall.SIGKILL, s.primary) }
 	handover := func(s *scene) { _ = s.switchTo(s.first) } // fails, or not, with the crash
 	rewind := func(s *scene) { s.diverge(); s.must(cluster.Start(s.primary.Name)) }
 	newCopy := func(s *scene) { s.empty(s.first); s.must(cluster.Start(s.first.Name)) }
@@ -91,10 +92,10 @@ func TestOldDiskDoesNotCount(t *testing.T) {
 	s.must(os.CopyFS(old, os.DirFS(dir)))                       // which loses owners and modes
 	cluster.Heal(t)
 
-	signal(syscall.SIGSTOP, s.second)
+	s.signal(syscall.SIGSTOP, s.second)
 	s.awaitCommits()
 	s.must(cluster.Kill(s.primary.Name, s.first.Name))
-	signal(syscall.SIGKILL, s.second)
+	s.signal(syscall.SIGKILL, s.second)
 	s.must(os.RemoveAll(dir))
 	s.must(os.Rename(old, dir))
 	s.must(cluster.Start(s.first.Name))
@@ -158,7 +159,7 @@ func TestShardOfOneRestartsAndRefusesAnEmptyDisk(t *testing.T) {
 	slow(t)
 	c := testcluster.Start(t, testcluster.Options{Shards: 1, Replicas: 1, Gateways: 1})
 	s := &scene{load: startLoad(t, c), primary: c.Primary(t, 0)}
-	s.must(syscall.Kill(s.primary.PostgresPID, syscall.SIGKILL))
+	s.must(local.Signal(syscall.SIGKILL, s.primary.PostgresPID))
 	s.awaitCommits()
 	s.must(c.Kill(s.primary.Name))
 	s.check()
@@ -178,9 +179,9 @@ func TestPrimaryStaysWithoutASuccessor(t *testing.T) {
 	s := newScene(t)
 	s.must(cluster.Kill(s.second.Name))
 	since := s.log(s.primary)
-	signal(syscall.SIGSTOP, s.first)
+	s.signal(syscall.SIGSTOP, s.first)
 	time.Sleep(6 * time.Second)
-	signal(syscall.SIGCONT, s.first)
+	s.signal(syscall.SIGCONT, s.first)
 	if s.awaitCommits(); strings.Contains(since(), "stepping down") || !s.status(s.primary).Primary {
 		t.Errorf("the primary gave up:\n%s", since())
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/shard"
 	"github.com/sluicedb/sluice/internal/tools/health"
+	"github.com/sluicedb/sluice/internal/tools/local"
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
@@ -74,12 +75,13 @@ func (s *scene) log(n health.Node) func() string {
 }
 
 // signal sends a signal to all the processes of the members' PostgreSQL.
-func signal(sig syscall.Signal, members ...health.Node) {
+func (s *scene) signal(sig syscall.Signal, members ...health.Node) {
+	s.t.Helper()
+	var names []string
 	for _, n := range members {
-		for _, pid := range cluster.PostgresPIDs(n.Name) {
-			_ = syscall.Kill(pid, sig) // it may have just ended
-		}
+		names = append(names, n.Name)
 	}
+	s.must(cluster.SignalPostgres(sig, names...))
 }
 
 func (s *scene) killPrimary() { s.must(cluster.Kill(s.primary.Name)) }
@@ -89,7 +91,7 @@ func (s *scene) blockReplication() {
 	frozen := 0
 	for _, pid := range cluster.PostgresPIDs(s.primary.Name) {
 		if title, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)); bytes.Contains(title, []byte("walsender")) {
-			s.must(syscall.Kill(pid, syscall.SIGSTOP))
+			s.must(local.Signal(syscall.SIGSTOP, pid))
 			frozen++
 		}
 	}
@@ -107,12 +109,12 @@ func (s *scene) switchTo(n health.Node) error {
 // diverge kills the primary when it holds commits that no standby got, and returns once another serves.
 func (s *scene) diverge() {
 	conn := cluster.Connect(s.t, 0)
-	signal(syscall.SIGSTOP, s.first, s.second)
+	s.signal(syscall.SIGSTOP, s.first, s.second)
 	// The load's own commits may all have reached a standby just before it stopped.
 	s.clients.Go(func() { s.step(conn) })
 	time.Sleep(300 * time.Millisecond)
 	s.killPrimary()
-	signal(syscall.SIGKILL, s.first, s.second)
+	s.signal(syscall.SIGKILL, s.first, s.second)
 	s.awaitCommits()
 }
 
@@ -136,9 +138,9 @@ var outages = []struct {
 	fault func(*scene)
 }{
 	{"node killed", (*scene).killPrimary},
-	{"postmaster killed", func(s *scene) { s.must(syscall.Kill(s.primary.PostgresPID, syscall.SIGKILL)) }},
+	{"postmaster killed", func(s *scene) { s.must(local.Signal(syscall.SIGKILL, s.primary.PostgresPID)) }},
 	{"node paused", func(s *scene) { s.must(cluster.Signal(s.primary.Name, syscall.SIGSTOP)) }},
-	{"PostgreSQL paused", func(s *scene) { signal(syscall.SIGSTOP, s.primary) }},
+	{"PostgreSQL paused", func(s *scene) { s.signal(syscall.SIGSTOP, s.primary) }},
 	{"replication blocked", (*scene).blockReplication},
 	{"node stopped", func(s *scene) { s.must(cluster.Stop(s.primary.Name)) }},
 	{"switch", func(s *scene) {

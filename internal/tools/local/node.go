@@ -15,8 +15,8 @@ import (
 
 const (
 	// stopLimit is how long nodes get to stop by themselves.
-	stopLimit = 30 * time.Second
-	killLimit = 30 * time.Second
+	stopLimit   = 30 * time.Second
+	signalLimit = 30 * time.Second
 	// portGrace is how long the ports of a node that was just killed may stay taken.
 	portGrace = 2 * time.Second
 )
@@ -120,29 +120,28 @@ func (c *Cluster) spawn(n Node, flags []string) error {
 	return nil
 }
 
-// Signal sends a signal to a node's own process, such as SIGSTOP to freeze it.
-func (c *Cluster) Signal(name string, signal syscall.Signal) error {
-	p := c.process(name)
-	if !p.alive {
-		return fmt.Errorf("%s is not running", name)
-	}
-	return syscall.Kill(p.pid, signal)
-}
-
 // Kill crashes nodes, all at once, and returns when they and their PostgreSQL have gone.
 func (c *Cluster) Kill(names ...string) error { return c.endNamed(syscall.SIGKILL, names) }
 
 // Stop is Kill after giving the nodes time to stop cleanly.
 func (c *Cluster) Stop(names ...string) error { return c.endNamed(syscall.SIGTERM, names) }
 
-func (c *Cluster) endNamed(signal syscall.Signal, names []string) (err error) {
-	nodes := make([]Node, len(names))
-	for i, name := range names {
-		if nodes[i], err = c.node(name); err != nil {
-			return err
-		}
+func (c *Cluster) endNamed(signal syscall.Signal, names []string) error {
+	nodes, err := c.named(names)
+	if err != nil {
+		return err
 	}
 	return c.end(signal, nodes)
+}
+
+func (c *Cluster) named(names []string) (nodes []Node, err error) {
+	nodes = make([]Node, len(names))
+	for i, name := range names {
+		if nodes[i], err = c.node(name); err != nil {
+			return nil, err
+		}
+	}
+	return nodes, nil
 }
 
 func (c *Cluster) end(signal syscall.Signal, nodes []Node) error {
@@ -157,9 +156,9 @@ func (c *Cluster) end(signal syscall.Signal, nodes []Node) error {
 		for _, p := range processes {
 			p.signal(signal)
 		}
-		awaitExit(stopLimit, processes...)
+		awaitAll(stopLimit, process.gone, processes)
 	}
-	if err := kill(processes); err != nil {
+	if err := deliver(syscall.SIGKILL, processes); err != nil {
 		return err
 	}
 	return c.killPostgres(nodes)
@@ -183,21 +182,11 @@ func (c *Cluster) postgresOf(nodes []Node) (processes []process) {
 // killPostgres lets PostgreSQL end with its node if it will, since then it frees its shared memory.
 func (c *Cluster) killPostgres(nodes []Node) error {
 	for left := c.postgresOf(nodes); len(left) > 0; left = c.postgresOf(nodes) {
-		if !awaitExit(time.Second, left...) {
-			if err := kill(left); err != nil {
+		if !awaitAll(time.Second, process.gone, left) {
+			if err := deliver(syscall.SIGKILL, left); err != nil {
 				return err
 			}
 		}
-	}
-	return nil
-}
-
-func kill(processes []process) error {
-	for _, p := range processes {
-		p.signal(syscall.SIGKILL)
-	}
-	if !awaitExit(killLimit, processes...) {
-		return errors.New("some processes would not end; they may belong to another user")
 	}
 	return nil
 }

@@ -30,10 +30,13 @@ type processInfo struct {
 	command       string
 	parent        int
 	alive, frozen bool
+	runs          bool // of the thread whose state was read
 }
 
-func inspect(pid int) (info processInfo) {
-	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+func inspect(pid int) processInfo { return readStat(pid, fmt.Sprintf("/proc/%d/stat", pid)) }
+
+func readStat(pid int, path string) (info processInfo) {
+	stat, _ := os.ReadFile(path)
 	open, end := bytes.IndexByte(stat, '('), bytes.LastIndexByte(stat, ')')
 	fields := strings.Fields(string(stat[end+1:]))
 	const state, parent, threads, started = 0, 1, 17, 19 // of the fields after the command, in proc(5)
@@ -44,26 +47,26 @@ func inspect(pid int) (info processInfo) {
 	info.parent, _ = strconv.Atoi(fields[parent])
 	// A zombie's files and ports stay open until its last thread has gone.
 	info.alive = fields[state] != "Z" && fields[state] != "X" || fields[threads] != "1" && fields[threads] != "0"
-	info.frozen = fields[state] == "T"
+	info.frozen, info.runs = fields[state] == "T", !strings.Contains("TtZX", fields[state])
 	return info
 }
 
-func (p process) alive() bool {
+func (p process) gone() bool {
 	info := inspect(p.pid)
-	return info.alive && info.process == p
+	return !info.alive || info.process != p
 }
 
 func (p process) signal(signal syscall.Signal) {
-	if p.alive() {
+	if !p.gone() {
 		_ = syscall.Kill(p.pid, signal) // the caller waits for the effect
 	}
 }
 
-// awaitExit reports whether all processes ended in time.
-func awaitExit(limit time.Duration, processes ...process) bool {
+// awaitAll reports whether all processes reached a state in time.
+func awaitAll(limit time.Duration, reached func(process) bool, processes []process) bool {
 	deadline := time.Now().Add(limit)
 	for _, p := range processes {
-		for ; p.alive(); time.Sleep(pollInterval) {
+		for ; !reached(p); time.Sleep(pollInterval) {
 			if time.Now().After(deadline) {
 				return false
 			}

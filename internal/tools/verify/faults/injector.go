@@ -208,18 +208,6 @@ func (j *Injector) kill(names ...string) error {
 	return j.Cluster.Kill(names...)
 }
 
-// signal sends a signal to processes, some of which may have just ended.
-func signal(sig syscall.Signal, pids ...int) (err error) {
-	for _, pid := range pids {
-		if pid > 0 {
-			if e := syscall.Kill(pid, sig); !errors.Is(e, syscall.ESRCH) {
-				err = errors.Join(err, e)
-			}
-		}
-	}
-	return err
-}
-
 // Stop stops the cluster, and frees the disks that are in memory.
 func (j *Injector) Stop() error {
 	err := j.Cluster.Down()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/tools/client"
 	"github.com/sluicedb/sluice/internal/tools/health"
+	"github.com/sluicedb/sluice/internal/tools/local"
 )
 
 // Kind is one way to break the cluster.
@@ -112,7 +113,7 @@ func killPostgres(ctx context.Context, j *Injector) error {
 	if !slices.Contains(j.Cluster.PostgresPIDs(n.Name), n.PostgresPID) {
 		return nil // it has been restarted since
 	}
-	return signal(syscall.SIGKILL, n.PostgresPID)
+	return local.Signal(syscall.SIGKILL, n.PostgresPID)
 }
 
 func killBackend(ctx context.Context, j *Injector) error {
@@ -122,7 +123,7 @@ func killBackend(ctx context.Context, j *Injector) error {
 	if len(pids) == 0 {
 		return nil
 	}
-	return signal(syscall.SIGKILL, pids[choice%len(pids)])
+	return local.Signal(syscall.SIGKILL, pids[choice%len(pids)])
 }
 
 func killShard(ctx context.Context, j *Injector) error {
@@ -165,18 +166,18 @@ func killAll(_ context.Context, j *Injector) error {
 func pause(sort suits, node, postgres bool) injection {
 	return func(ctx context.Context, j *Injector) error {
 		n := j.pick(sort)
-		pids := func() (pids []int) {
+		signal := func(sig syscall.Signal) (err error) {
 			if node {
-				pids = append(pids, j.Cluster.PID(n.Name))
+				err = local.Signal(sig, j.Cluster.PID(n.Name))
 			}
 			if postgres {
-				pids = append(pids, j.Cluster.PostgresPIDs(n.Name)...)
+				err = errors.Join(err, j.Cluster.SignalPostgres(sig, n.Name))
 			}
-			return pids
+			return err
 		}
-		err := signal(syscall.SIGSTOP, pids()...)
+		err := signal(syscall.SIGSTOP)
 		j.hold(ctx, 200, 7000)
-		return errors.Join(err, signal(syscall.SIGCONT, pids()...))
+		return errors.Join(err, signal(syscall.SIGCONT))
 	}
 }
 
