@@ -80,7 +80,11 @@ func (r *run) afterError(ctx context.Context, s *Session, t *Transaction, err er
 	if errors.Is(err, ErrDeclined) {
 		return declined, true
 	}
-	switch classify(err) {
+	fault := classify(err)
+	if r.env.Layout.System == Citus && client.Code(err) == sqlerr.CodeCanceled {
+		fault = restart // it ends a deadlock by cancelling a backend, and does not always say so
+	}
+	switch fault {
 	case restart:
 		r.second(time.Now()).restarts.Add(1)
 		return 0, false
