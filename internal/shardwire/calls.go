@@ -48,6 +48,8 @@ type Resolution struct {
 	Fate Fate
 	// At is the commit timestamp or, while Undecided, a lower bound for it.
 	At timestamp.Timestamp
+	// Rows are those that were stored with the commit.
+	Rows Rows `json:",omitempty"`
 }
 
 // MaxLookup is the most ids in one Lookup.

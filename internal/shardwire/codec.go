@@ -99,6 +99,12 @@ func (Cancel) Kind() link.Kind { return KindCancel }
 func (Cancel) Append(b []byte) []byte { return b }
 
 // Kind implements link.Message.
+func (Receipt) Kind() link.Kind { return KindReceipt }
+
+// Append implements link.Message.
+func (Receipt) Append(b []byte) []byte { return b }
+
+// Kind implements link.Message.
 func (Credit) Kind() link.Kind { return KindCredit }
 
 // Append implements link.Message.

@@ -27,6 +27,10 @@
 // Commit or knows that the commit failed. If the home's answer is lost, it asks
 // with Resolve and Force before it tells the client anything.
 //
+// A Request that says Commit may have statements, whose results must outlive the node. A few
+// bytes are stored with the outcome, and come in the Done or else in the Resolution. Anything
+// more is sent as Rows, and the node commits only once the gateway has answered a Receipt.
+//
 // # One native snapshot on several shards
 //
 // A READ COMMITTED statement that writes, or reads where the attempt has a

@@ -20,6 +20,7 @@ const (
 	KindCancel
 	KindDecision
 	KindProbe
+	KindReceipt
 )
 
 const (
@@ -30,6 +31,8 @@ const (
 	CopyWindow = 256 << 10
 	// MaxKeys is the most key hashes that Keys lists.
 	MaxKeys = 256
+	// MaxStoredRows is the most bytes of Rows that are stored with a commit's outcome.
+	MaxStoredRows = 128
 )
 
 // Isolation says which snapshot a stream's statements see.
@@ -303,6 +306,9 @@ type CopyData []byte
 
 // Cancel fails the running Request with SQLSTATE 57014, unless it has begun to prepare or commit.
 type Cancel struct{}
+
+// Receipt from the node asks the gateway to send one back at once, which shows that it has all earlier Rows.
+type Receipt struct{}
 
 // Decision tells a prepared branch its fate. It is the gateway's last message on the stream.
 type Decision struct {

@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -24,7 +25,6 @@ func TestCrashAtEachStepOfACommit(t *testing.T) {
 		{"home-before-decide", 2, "committed"},
 		{"home-after-commit", 2, "committed"},
 		{"home-before-decide", 1, "committed"},
-		{"home-after-commit", 1, "committed"},
 		{"participant-before-finish", 2, "committed"},
 		{"participant-after-finish", 2, "committed"},
 		{"gateway-commit-begun", 2, "aborted"},
@@ -65,6 +65,23 @@ func TestCrashAtEachStepOfACommit(t *testing.T) {
 			}
 			testcluster.Eventually(t, "nothing is in doubt", func() bool { return cluster.Status(t.Context()).InDoubt == 0 })
 		})
+	}
+	t.Run("a small result outlives its shard", func(t *testing.T) { keepsItsResult(t, cluster, keys[0][0], 3) })
+	t.Run("a large result outlives its shard", func(t *testing.T) { keepsItsResult(t, cluster, keys[0][0], 3000) })
+}
+
+// The primary dies between an autocommit statement's commit and its reply.
+func keepsItsResult(t *testing.T, cluster *testcluster.Cluster, key, size int) {
+	defer cluster.Heal(t)
+	writer := cluster.Connect(t, 0)
+	crashed := cluster.CrashAt(t, "home-after-commit")
+	results, err := writer.PgConn().Exec(t.Context(), fmt.Sprintf("INSERT INTO items VALUES (%d, -%d) RETURNING repeat('x', -n)", key, size)).ReadAll()
+	if err != nil || results[0].CommandTag.String() != "INSERT 0 1" || len(results[0].Rows) != 1 || len(results[0].Rows[0][0]) != size {
+		t.Errorf("the client got %v, %v", results, err)
+	}
+	testcluster.Eventually(t, "the node has crashed", crashed)
+	if n := testcluster.Value[int](t, writer, "SELECT count(*) FROM items WHERE n = $1", -size); n != 1 {
+		t.Errorf("the row is there %d times", n)
 	}
 }
 

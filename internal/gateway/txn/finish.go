@@ -205,15 +205,15 @@ func (t *Txn) unknown(home int) error {
 
 // settleCarried returns the error of a finished call that carried the commit, and notes its outcome.
 func (t *Txn) settleCarried(c *call) error {
-	fate := shardwire.Aborted
+	r := shardwire.Resolution{Fate: shardwire.Aborted}
 	switch c.done.Failure {
 	case shardwire.None:
-		fate = shardwire.Committed
+		r.Fate = shardwire.Committed
 	case shardwire.Unknown:
 		c.stream.close()
-		fate = t.resolve(c.stream).Fate
+		r = t.resolve(c.stream)
 	}
-	switch fate {
+	switch r.Fate {
 	case shardwire.Aborted:
 		c.aborted = true
 		return c.explain()
@@ -221,8 +221,12 @@ func (t *Txn) settleCarried(c *call) error {
 		return t.unknown(c.shard)
 	}
 	t.manager.commits.Add(1)
-	if c.at >= 0 {
-		return shards.UnknownOutcome(t.id.ID, "its result was lost on the way from shard "+strconv.Itoa(c.shard))
+	if c.at < 0 {
+		return nil
+	}
+	// No other error may follow a commit.
+	if _, err := c.split(r.Rows, -1); err != nil || c.at >= 0 {
+		return shards.UnknownOutcome(t.id.ID, "the gateway could not keep its result")
 	}
 	return nil
 }

@@ -84,9 +84,10 @@ type stage struct {
 	*Txn
 	t *testing.T
 	// on may answer a Request itself, and then returns true.
-	on   func(*peer, *shardwire.Request) bool
-	fate shardwire.Fate
-	log  [shardCount][]string
+	on     func(*peer, *shardwire.Request) bool
+	fate   shardwire.Fate
+	stored shardwire.Rows
+	log    [shardCount][]string
 }
 
 var lastSession uint64
@@ -127,7 +128,7 @@ func scriptedShard(shard int) *link.Mux {
 		script.Lock()
 		defer script.Unlock()
 		script.log[shard] = append(script.log[shard], "resolve")
-		return shardwire.Resolution{Fate: script.fate}, nil
+		return shardwire.Resolution{Fate: script.fate, Rows: script.stored}, nil
 	})
 	return mux
 }

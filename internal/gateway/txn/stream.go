@@ -178,6 +178,8 @@ func (s *stream) Receive(kind link.Kind, payload []byte) {
 	case kind == shardwire.KindRows:
 		c.inbox.push(rows)
 		t.signal()
+	case kind == shardwire.KindReceipt:
+		s.link.Send(shardwire.Receipt{})
 	case kind == shardwire.KindCredit:
 		var credit shardwire.Credit
 		err = credit.Decode(payload)

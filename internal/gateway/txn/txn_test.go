@@ -74,7 +74,7 @@ func TestLostCommitIsSettledWithTheHome(t *testing.T) {
 		"no answer": {final(write(0), write(1)), false, shardwire.Undecided, "08007",
 			[]string{"at nowait [write] keep; commit; resolve", "at nowait [write] keep; prepare"}},
 		"carried, committed":          {final(write(0)), true, shardwire.Committed, "", nil},
-		"carried, its rows lost":      {final(write(0)), false, shardwire.Committed, "08007", nil},
+		"carried, its rows stored":    {final(write(0)), false, shardwire.Committed, "", nil},
 		"carried, aborted":            {final(write(0)), true, shardwire.Aborted, "40001", nil},
 		"carried, aborted, no rows":   {final(write(0)), false, shardwire.Aborted, "40001", nil},
 		"carried, rows but no answer": {final(write(0)), true, shardwire.Undecided, "08007", nil},
@@ -88,6 +88,10 @@ func TestLostCommitIsSettledWithTheHome(t *testing.T) {
 				}
 				if c.rowsCame {
 					p.Send(shardwire.Rows(rowsOf(r)))
+				} else {
+					script.Lock()
+					s.stored = rowsOf(r)
+					script.Unlock()
 				}
 				p.Close()
 				return true

@@ -34,6 +34,7 @@ type Outcome struct {
 	Fence bool
 	N     uint32
 	At    timestamp.Timestamp
+	Rows  shardwire.Rows
 }
 
 // Ask begins to answer q on a primary that serves the given term, which is no earlier than q's.
@@ -71,7 +72,7 @@ func (i Inquiry) Answer(row *Outcome) shardwire.Resolution {
 	case row.Fence || row.N != i.attempt.N:
 		return shardwire.Resolution{Fate: shardwire.Aborted}
 	default:
-		return shardwire.Resolution{Fate: shardwire.Committed, At: row.At}
+		return shardwire.Resolution{Fate: shardwire.Committed, At: row.At, Rows: row.Rows}
 	}
 }
 

@@ -42,14 +42,14 @@ func InstallSQL(token []byte) string {
 // QueueRecord queues the outcome row on the backend that is about to commit.
 // It fails with a unique violation if the id is fenced. It also makes sure that
 // the commit waits for a standby, whatever users' code has set.
-func QueueRecord(b *pool.Backend, token []byte, a txid.Attempt, at timestamp.Timestamp) {
+func QueueRecord(b *pool.Backend, token []byte, a txid.Attempt, at timestamp.Timestamp, result shardwire.Rows) {
 	var v [40]byte
 	for i, n := range [...]uint64{a.Session, a.Seq, at.Tick, at.Counter, uint64(a.Issued)<<32 | uint64(a.N)} {
 		binary.BigEndian.PutUint64(v[8*i:], n)
 	}
-	b.QueueOwn(`SELECT sluice.record_commit($1::pg_catalog.bytea, $2::bigint, $3::bigint, $4::bigint, $5::bigint, $6::integer, $7::integer),
+	b.QueueOwn(`SELECT sluice.record_commit($1::pg_catalog.bytea, $2::bigint, $3::bigint, $4::bigint, $5::bigint, $6::integer, $7::integer, $8::pg_catalog.bytea),
 		pg_catalog.set_config('synchronous_commit', 'on', true)`,
-		token, v[:8], v[8:16], v[16:24], v[24:32], v[32:36], v[36:])
+		token, v[:8], v[8:16], v[16:24], v[24:32], v[32:36], v[36:], result)
 }
 
 // Store reads and maintains the outcome table on the node's own connections.
@@ -78,10 +78,10 @@ func (s *Store) Read(id txid.ID) (*commit.Outcome, error) {
 	var found, purged bool
 	err := s.db.QueryRow(s.ctx, `
 		SELECT o.seq IS NOT NULL, $3::bigint < r.purged, o.attempt IS NULL,
-		       coalesce(o.attempt, 0), coalesce(o.tick, 0), coalesce(o.counter, 0)
+		       coalesce(o.attempt, 0), coalesce(o.tick, 0), coalesce(o.counter, 0), o.result
 		FROM sluice.retention r LEFT JOIN sluice.outcomes o ON o.session = $1 AND o.seq = $2`,
 		int64(id.Session), int64(id.Seq), id.Issued,
-	).Scan(&found, &purged, &row.Fence, &row.N, &row.At.Tick, &row.At.Counter)
+	).Scan(&found, &purged, &row.Fence, &row.N, &row.At.Tick, &row.At.Counter, &row.Rows)
 	switch {
 	case err != nil:
 		return nil, err

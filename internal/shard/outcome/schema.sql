@@ -2,7 +2,8 @@ CREATE SCHEMA sluice;
 GRANT USAGE ON SCHEMA sluice TO PUBLIC;
 
 -- One row for each committed transaction whose home is this shard, and one for
--- each id that a lookup has fenced. A fence has no attempt.
+-- each id that a lookup has fenced. A fence has no attempt. A result is the reply to
+-- the statements that came with the commit, for a gateway that does not get it.
 CREATE TABLE sluice.outcomes (
     session bigint NOT NULL,
     seq     bigint NOT NULL,
@@ -10,6 +11,7 @@ CREATE TABLE sluice.outcomes (
     counter bigint,
     issued  integer NOT NULL,
     attempt integer,
+    result  bytea,
     PRIMARY KEY (session, seq)
 ) WITH (autovacuum_analyze_threshold = 2000000000);
 
@@ -25,13 +27,13 @@ BEGIN
     END IF;
 END $$;
 
-CREATE FUNCTION sluice.record_commit(bytea, bigint, bigint, bigint, bigint, integer, integer)
+CREATE FUNCTION sluice.record_commit(bytea, bigint, bigint, bigint, bigint, integer, integer, bytea)
 RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS $$
 BEGIN
     IF (pg_catalog.sha256($1) OPERATOR(pg_catalog.=) '\x@TOKEN_HASH@') IS NOT TRUE THEN
         PERFORM sluice.authorize($1);
     END IF;
-    INSERT INTO sluice.outcomes VALUES ($2, $3, $4, $5, $6, $7);
+    INSERT INTO sluice.outcomes VALUES ($2, $3, $4, $5, $6, $7, $8);
 END $$;
 
 -- A signal would make a commit visible before it is replicated.

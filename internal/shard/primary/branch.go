@@ -19,14 +19,15 @@ type branch struct {
 	wake   chan struct{}
 
 	// These need t.mu.
-	request  *shardwire.Request // the latest
-	arrival  commit.Arrival
-	running  bool // request is not yet answered
-	canceled bool
-	closed   bool
-	credit   int
-	input    [][]byte  // CopyData not yet written
-	deadline time.Time // when the watchdog ends the present wait
+	request   *shardwire.Request // the latest
+	arrival   commit.Arrival
+	running   bool // request is not yet answered
+	canceled  bool
+	closed    bool
+	credit    int
+	delivered bool      // the gateway has answered a Receipt
+	input     [][]byte  // CopyData not yet written
+	deadline  time.Time // when the watchdog ends the present wait
 	// executing is the backend while it runs statements that may be interrupted.
 	executing *pool.Backend
 	waits     waits
@@ -54,6 +55,7 @@ type branch struct {
 	importing     bool
 	skipped       []*commit.Entry
 	rows          []byte
+	sentRows      bool // the running request has sent rows ahead of its Done
 	work          commit.Work
 	wrote         bool
 	ranCode       bool
@@ -114,6 +116,8 @@ func (b *branch) control(kind link.Kind, payload []byte) (err error) {
 		if b.running {
 			b.input = append(b.input, bytes.Clone(payload))
 		}
+	case shardwire.KindReceipt:
+		b.delivered = true
 	case shardwire.KindCancel:
 		b.canceled = true
 		b.interrupt()
@@ -259,6 +263,7 @@ func (b *branch) answer(f *failure, last bool) {
 	} else {
 		b.stream.Send(done)
 	}
+	b.sentRows = false
 	b.recycleRows()
 }
 

@@ -29,10 +29,9 @@ func (b *branch) commit(r *shardwire.Request) *failure {
 			return f
 		}
 	}
-	if len(b.rows) > 0 {
-		// If this node dies once the commit is durable, the gateway still needs the statements' results.
-		b.stream.Send((*shardwire.Rows)(&b.rows))
-		b.recycleRows()
+	// If this node is lost once the commit is durable, the gateway still needs the statements' results.
+	if b.sentRows || len(b.rows) > shardwire.MaxStoredRows {
+		b.deliverRows()
 	}
 	crashpoint.Reach("home-before-decide")
 	if f := b.decide(); f != nil {
@@ -41,16 +40,32 @@ func (b *branch) commit(r *shardwire.Request) *failure {
 	var mark *snapshot.Mark
 	var f *failure
 	b.whileLanding(func() {
-		outcome.QueueRecord(b.backend, t.token, b.work.Attempt, b.entry.At)
+		outcome.QueueRecord(b.backend, t.token, b.work.Attempt, b.entry.At, b.rows)
 		b.backend.QueueOwn("COMMIT")
 		mark, f = t.land(b.backend, 2)
 	})
 	crashpoint.Reach("home-after-commit")
 	if f == nil || f.kind != shardwire.Unknown {
 		b.leave(mark)
+	} else {
+		b.recycleRows() // they will come with the resolution
 	}
 	commits.Inc()
 	return f
+}
+
+// deliverRows returns once the gateway has all the request's rows, or the request is stopped.
+func (b *branch) deliverRows() {
+	if len(b.rows) > 0 {
+		b.stream.Send((*shardwire.Rows)(&b.rows))
+	}
+	b.recycleRows()
+	b.stream.Send(shardwire.Receipt{})
+	b.t.mu.Lock()
+	defer b.t.mu.Unlock()
+	for !b.delivered && b.stopped() == nil {
+		b.pause()
+	}
 }
 
 func (b *branch) runOwn(sql string) (pool.Reply, *failure) {

@@ -22,8 +22,6 @@ type pipeline struct {
 	copying int
 	// taken are the turns to give back if their statement matches no row.
 	taken []uint64
-	// streamed says that rows were sent ahead of the Done.
-	streamed bool
 }
 
 func (p *pipeline) own(n int) { p.steps = append(p.steps, make([]*shardwire.Statement, n)...) }
@@ -74,7 +72,7 @@ func (b *branch) run(r *shardwire.Request, taken []uint64) *failure {
 	started := time.Now()
 	f := b.relay(r, &p, head)
 	if f == nil {
-		b.t.learnSpeed(r, time.Since(started), len(b.rows), p.streamed)
+		b.t.learnSpeed(r, time.Since(started), len(b.rows), b.sentRows)
 	}
 	return f
 }

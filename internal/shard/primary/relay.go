@@ -260,7 +260,7 @@ func (x *relay) flush() {
 		}
 	}
 	x.credit -= len(x.rows)
-	x.streamed = true
+	x.sentRows = true
 	t.mu.Unlock()
 	if f != nil {
 		x.failWith(f)

@@ -262,6 +262,8 @@ func (c *checker) checkEnding(t *Txn) {
 	case "08007":
 		if len(c.faultsDuring(t)) == 0 && !c.OutsideFaults || !strings.Contains(t.Error, t.ID[strings.IndexByte(t.ID, '-')+1:]) {
 			c.broke(StrayError, t, "%v was left in doubt with no fault under way, or without its id", t)
+		} else if t.End-t.Start < retryTimeout {
+			c.broke(StrayError, t, "%v was left in doubt before the time to settle it had passed", t)
 		}
 	case "40001":
 		c.checkRestart(t)

@@ -34,7 +34,7 @@ func TestEachCheckCatchesItsBugs(t *testing.T) {
 		NeedlessRestart: {neverRetries},
 		WrongLookup:     {guessesAborted, guessesCommitted},
 		Dropped:         {dropsClient, hangs},
-		StrayError:      {leaksDeadlock, doubtsForNothing, refusesLate},
+		StrayError:      {leaksDeadlock, doubtsForNothing, doubtsTooSoon, refusesLate},
 		Recovery:        {leavesPrepared},
 	}
 	for _, promise := range Promises {

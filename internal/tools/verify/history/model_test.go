@@ -37,6 +37,7 @@ const (
 	altersOneShard       bug = "shows a new schema on only some shards"
 	keepsFailedSchema    bug = "keeps the schema of a transaction that failed"
 	servesOldSchema      bug = "reads with a schema that was replaced"
+	doubtsTooSoon        bug = "sends 08007 without waiting for the home"
 	doubtsForNothing     bug = "sends 08007 though nothing failed"
 	refusesLate          bug = "sends 53300 in the middle of a transaction"
 	leavesPrepared       bug = "leaves a transaction prepared"
@@ -243,6 +244,9 @@ func (m *model) report(t *modelTxn) {
 	case m.random.IntN(10) == 0:
 		if !m.slips(doubtsForNothing) {
 			m.Faults = append(m.Faults, Fault{Kind: "kill-primary", Start: t.End, End: t.End})
+		}
+		if !m.slips(doubtsTooSoon) {
+			t.End += retryTimeout
 		}
 		if t.Outcome, t.Code = Unknown, "08007"; m.slips(guessesAborted) {
 			lookup.Answer = string(Aborted)
