@@ -242,7 +242,7 @@ func (m *model) report(t *modelTxn) {
 	case m.slips(replaysAfterExposure) && last.Write && last.Cells[0].Version > 1:
 		last.Cells[0].Version-- // what an earlier attempt returned
 	case m.random.IntN(10) == 0:
-		if !m.slips(doubtsForNothing) {
+		if m.bug != doubtsForNothing {
 			m.Faults = append(m.Faults, Fault{Kind: "kill-primary", Start: t.End, End: t.End})
 		}
 		if !m.slips(doubtsTooSoon) {
