@@ -10,15 +10,17 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/sluicedb/sluice/test/testcluster"
 )
 
 // status returns the named node as `sluice status --json` prints it.
 func status(t *testing.T, name string) map[string]any {
 	t.Helper()
 	output, err := exec.Command(cluster.Program, "status", "--json", "--dir", cluster.Dir).Output()
-	check(t, err)
+	testcluster.Check(t, err)
 	var report map[string]any
-	check(t, json.Unmarshal(output, &report))
+	testcluster.Check(t, json.Unmarshal(output, &report))
 	if _, ok := report["in_doubt"].(float64); !ok || len(report["dsns"].([]any)) != 2 {
 		t.Fatalf("status printed %s", output)
 	}
@@ -46,12 +48,12 @@ func TestStatusKeepsItsFields(t *testing.T) {
 	node := status(t, member)
 	want(member, map[string]any{"role": "shard", "shard": 0.0, "primary": true, "caught_up": true})
 	for _, field := range []string{"pid", "postgres_pid"} {
-		check(t, syscall.Kill(int(node[field].(float64)), 0))
+		testcluster.Check(t, syscall.Kill(int(node[field].(float64)), 0))
 	}
 	_, err := os.Stat(node["dir"].(string))
-	check(t, errors.Join(err, cluster.Signal(member, syscall.SIGSTOP)))
+	testcluster.Check(t, errors.Join(err, cluster.Signal(member, syscall.SIGSTOP)))
 	want(member, map[string]any{"pid": node["pid"], "postgres_pid": node["postgres_pid"], "addr": node["addr"]})
-	check(t, cluster.Kill(member, "gateway-1"))
+	testcluster.Check(t, cluster.Kill(member, "gateway-1"))
 	want(member, map[string]any{"pid": 0.0, "postgres_pid": 0.0, "shard": 0.0, "primary": false, "caught_up": false, "dir": node["dir"]})
 	want("gateway-1", map[string]any{"pid": 0.0, "role": "gateway"})
 }
@@ -61,18 +63,18 @@ func TestAPausedGatewayLosesItsLocksAndCommitsNothing(t *testing.T) {
 	open, pipelined, other := connect(t, 0), connect(t, 0), connect(t, 1)
 	other.table("paused")
 	other.table("paused_too")
-	ids := []string{open.id(), pipelined.id()}
-	open.run("BEGIN; UPDATE paused SET n = 100")
-	check(t, cluster.Signal("gateway-0", syscall.SIGSTOP))
-	waits := []func() (string, error){open.start("COMMIT"), pipelined.start("UPDATE paused_too SET n = 100")}
-	other.run("UPDATE paused SET n = n + 1")
-	other.want("aborted aborted", "SELECT sluice.transaction_outcome('%s'); SELECT sluice.transaction_outcome('%s')", ids[0], ids[1])
-	check(t, cluster.Signal("gateway-0", syscall.SIGCONT))
+	ids := []string{open.ID(), pipelined.ID()}
+	open.Run("BEGIN; UPDATE paused SET n = 100")
+	testcluster.Check(t, cluster.Signal("gateway-0", syscall.SIGSTOP))
+	waits := []func() (string, error){open.Start("COMMIT"), pipelined.Start("UPDATE paused_too SET n = 100")}
+	other.Run("UPDATE paused SET n = n + 1")
+	other.Want("aborted; aborted", "SELECT sluice.transaction_outcome('%s'); SELECT sluice.transaction_outcome('%s')", ids[0], ids[1])
+	testcluster.Check(t, cluster.Signal("gateway-0", syscall.SIGCONT))
 	for _, wait := range waits {
 		_, err := wait()
-		wantError(t, err, "40001")
+		testcluster.WantError(t, err, "40001")
 	}
-	open.want("1 1 0 0", "SELECT n FROM paused; SELECT n FROM paused_too")
+	open.Want("1; 1; 0; 0", "SELECT n FROM paused; SELECT n FROM paused_too")
 }
 
 // killing kills a node when the first row has come.
@@ -83,7 +85,7 @@ type killing struct {
 
 func (k *killing) Write(b []byte) (int, error) {
 	if k.node != "" {
-		check(k.t, cluster.Kill(k.node))
+		testcluster.Check(k.t, cluster.Kill(k.node))
 		cluster.Heal(k.t)
 		k.node = ""
 	}
@@ -96,32 +98,32 @@ func TestAnExportThatLosesAShardEndsInARestart(t *testing.T) {
 	// Far more than any buffer holds, so that it cannot have ended when the shard dies.
 	const query = "SELECT k, generate_series(1, 100000000), repeat('.', 1000) FROM exported"
 	rows := func(to io.Writer, sql string) error {
-		reader := s.ExecParams(t.Context(), sql, nil, nil, nil, nil)
+		reader := s.PgConn().ExecParams(t.Context(), sql, nil, nil, nil, nil)
 		for reader.NextRow() {
 			_, _ = to.Write(nil)
 		}
 		_, err := reader.Close()
 		return err
 	}
-	wantError(t, rows(&killing{t, "shard-1-a"}, query), "40001")
-	_, err := s.CopyTo(t.Context(), &killing{t, "shard-0-a"}, "COPY ("+query+") TO STDOUT")
-	wantError(t, err, "40001")
-	s.want("2", "SELECT count(*) FROM exported")
+	testcluster.WantError(t, rows(&killing{t, "shard-1-a"}, query), "40001")
+	_, err := s.PgConn().CopyTo(t.Context(), &killing{t, "shard-0-a"}, "COPY ("+query+") TO STDOUT")
+	testcluster.WantError(t, err, "40001")
+	s.Want("2", "SELECT count(*) FROM exported")
 }
 
 func TestACommitInDoubtNamesItsID(t *testing.T) {
 	defer cluster.Heal(t)
 	s := connect(t, 0)
 	keys := s.table("doubted")
-	id := s.id()
-	s.run("BEGIN; SET LOCAL sluice.retry_timeout = '1s'; UPDATE doubted SET n = 1 WHERE k = %s", keys[1])
-	check(t, cluster.Signal("shard-1-a", syscall.SIGSTOP))
-	_, err := s.try("COMMIT")
-	if e := wantError(t, err, "08007"); !strings.Contains(e.Detail, id) {
+	id := s.ID()
+	s.Run("BEGIN; SET LOCAL sluice.retry_timeout = '1s'; UPDATE doubted SET n = 1 WHERE k = %s", keys[1])
+	testcluster.Check(t, cluster.Signal("shard-1-a", syscall.SIGSTOP))
+	_, err := s.Try("COMMIT")
+	if e := testcluster.WantError(t, err, "08007"); !strings.Contains(e.Detail, id) {
 		t.Errorf("the detail %q lacks %s", e.Detail, id)
 	}
 	cluster.Heal(t)
-	s.want(map[string]string{"aborted": "0", "committed": "1"}[s.outcome(id)], "SELECT sum(n) FROM doubted")
+	s.Want(map[string]string{"aborted": "0", "committed": "1"}[s.Outcome(id)], "SELECT sum(n) FROM doubted")
 }
 
 func TestOtherShardsServeWithoutShardZero(t *testing.T) {
@@ -129,9 +131,9 @@ func TestOtherShardsServeWithoutShardZero(t *testing.T) {
 	idle := connect(t, 1)
 	keys := connect(t, 0).table("elsewhere")
 	time.Sleep(4 * time.Second) // twice what a gateway may take to learn of the table unasked
-	check(t, cluster.Kill("shard-0-a"))
+	testcluster.Check(t, cluster.Kill("shard-0-a"))
 	fresh := connectTo(t, cluster.DSNs()[0]+"?timezone=Asia/Tokyo")
 	for _, s := range []session{idle, fresh} {
-		s.want("0", "SET work_mem = '7MB'; SELECT n FROM elsewhere WHERE k = %s", keys[1])
+		s.Want("0", "SET work_mem = '7MB'; SELECT n FROM elsewhere WHERE k = %s", keys[1])
 	}
 }

@@ -5,12 +5,14 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/sluicedb/sluice/test/testcluster"
 )
 
 func TestWhatUsesAnIDAndWhatIsRecorded(t *testing.T) {
 	s, other := connect(t, 0), connect(t, 1)
 	s.table("ids")
-	s.run(`CREATE TABLE ids_plain (v text); CREATE TABLE ids_shared (k int PRIMARY KEY); SELECT create_reference_table('ids_shared');
+	s.Run(`CREATE TABLE ids_plain (v text); CREATE TABLE ids_shared (k int PRIMARY KEY); SELECT create_reference_table('ids_shared');
 		CREATE FUNCTION ids_write() RETURNS void LANGUAGE sql AS 'INSERT INTO ids_plain VALUES (1)'; PREPARE ids_none AS DELETE FROM ids WHERE k = $1`)
 	for sql, outcomes := range map[string]string{
 		"BEGIN; COMMIT":                    "aborted",
@@ -50,49 +52,49 @@ func TestWhatUsesAnIDAndWhatIsRecorded(t *testing.T) {
 		"SELECT sluice.transaction_id() AS id, count(*) FROM ids":             "committed",
 		"BEGIN; SELECT sluice.transaction_id(); TABLE ids; COMMIT; TABLE ids": "committed aborted",
 	} {
-		id := s.id()
+		id := s.ID()
 		var err error
 		if strings.HasSuffix(sql, "STDIN") {
-			_, err = s.CopyFrom(t.Context(), strings.NewReader(""), sql)
+			_, err = s.PgConn().CopyFrom(t.Context(), strings.NewReader(""), sql)
 		} else {
-			_, err = s.try(sql)
+			_, err = s.Try(sql)
 		}
 		for want := range strings.FieldsSeq(outcomes) {
-			if got := other.outcome(id); got != want {
+			if got := other.Outcome(id); got != want {
 				t.Errorf("%s (error %v): %s, want %s", sql, err, got, want)
 			}
-			id = later(id, 1)
+			id = testcluster.Later(id, 1)
 		}
-		if s.id() != id {
-			t.Errorf("%s: the next id is %s, want %s", sql, s.id(), id)
+		if s.ID() != id {
+			t.Errorf("%s: the next id is %s, want %s", sql, s.ID(), id)
 		}
 	}
-	id := s.id()
-	s.want(id+" "+id, "INSERT INTO ids_plain VALUES (sluice.transaction_id()) RETURNING v, sluice.transaction_id()")
+	id := s.ID()
+	s.Want(id+"|"+id, "INSERT INTO ids_plain VALUES (sluice.transaction_id()) RETURNING v, sluice.transaction_id()")
 }
 
 func TestAPipelinesIDsAreKnownAhead(t *testing.T) {
 	s := connect(t, 0)
-	id, pipeline := s.id(), s.StartPipeline(t.Context())
+	id, pipeline := s.ID(), s.PgConn().StartPipeline(t.Context())
 	for range 20 {
 		pipeline.SendPrepare("", "SELECT 1", nil)
 		pipeline.SendPipelineSync()
 		pipeline.SendQueryParams("SELECT sluice.transaction_id()", nil, nil, nil, nil)
 		pipeline.SendPipelineSync()
 	}
-	check(t, pipeline.Flush())
+	testcluster.Check(t, pipeline.Flush())
 	for n := 0; n < 20; {
 		result, err := pipeline.GetResults()
-		check(t, err)
+		testcluster.Check(t, err)
 		if reader, ok := result.(*pgconn.ResultReader); ok {
-			if got := string(reader.Read().Rows[0][0]); got != later(id, n) {
+			if got := string(reader.Read().Rows[0][0]); got != testcluster.Later(id, n) {
 				t.Errorf("transaction %d after %s has the id %s", n, id, got)
 			}
 			n++
 		}
 	}
-	if check(t, pipeline.Close()); s.id() != later(id, 20) {
-		t.Errorf("20 transactions after %s the next id is %s", id, s.id())
+	if testcluster.Check(t, pipeline.Close()); s.ID() != testcluster.Later(id, 20) {
+		t.Errorf("20 transactions after %s the next id is %s", id, s.ID())
 	}
 }
 
@@ -102,30 +104,30 @@ func TestLookups(t *testing.T) {
 	for _, running := range []string{
 		"UPDATE lookups SET n = 1 WHERE k = " + keys[1], "UPDATE lookups SET n = 1", "SELECT sluice.transaction_id()", "ALTER TABLE lookups ADD m int",
 	} {
-		id := s.id()
-		s.run("BEGIN; %s", running)
-		other.want("aborted", "SELECT sluice.transaction_outcome('%s')", id)
-		_, err := s.try("COMMIT")
-		wantError(t, err, "40001")
-		other.want("aborted", "SELECT sluice.transaction_outcome('%s')", id)
+		id := s.ID()
+		s.Run("BEGIN; %s", running)
+		other.Want("aborted", "SELECT sluice.transaction_outcome('%s')", id)
+		_, err := s.Try("COMMIT")
+		testcluster.WantError(t, err, "40001")
+		other.Want("aborted", "SELECT sluice.transaction_outcome('%s')", id)
 	}
-	other.want("0 0", "SELECT n FROM lookups")
+	other.Want("0; 0", "SELECT n FROM lookups")
 
 	// The fence on a later id leaves those before it alone.
-	id := s.id()
-	other.want("aborted", "SELECT sluice.transaction_outcome('%s')", later(id, 1))
-	s.run("UPDATE lookups SET n = 2")
-	_, err := s.try("UPDATE lookups SET n = 3")
-	wantError(t, err, "40001")
+	id := s.ID()
+	other.Want("aborted", "SELECT sluice.transaction_outcome('%s')", testcluster.Later(id, 1))
+	s.Run("UPDATE lookups SET n = 2")
+	_, err := s.Try("UPDATE lookups SET n = 3")
+	testcluster.WantError(t, err, "40001")
 
-	result := other.ExecParams(t.Context(), "SELECT sluice.transaction_outcome($1::text) AS o", [][]byte{[]byte(id)}, nil, nil, []int16{1}).Read()
-	if check(t, result.Err); string(result.Rows[0][0]) != "committed" {
+	result := other.PgConn().ExecParams(t.Context(), "SELECT sluice.transaction_outcome($1::text) AS o", [][]byte{[]byte(id)}, nil, nil, []int16{1}).Read()
+	if testcluster.Check(t, result.Err); string(result.Rows[0][0]) != "committed" {
 		t.Errorf("as a parameter the id gives %q", result.Rows)
 	}
-	other.want("committed committed", "BEGIN READ ONLY; SELECT sluice.transaction_outcome('%[1]s'); SELECT sluice.transaction_outcome('%[1]s'::text); COMMIT", id)
-	other.want("", "SELECT sluice.transaction_outcome(NULL)")
+	other.Want("committed; committed", "BEGIN READ ONLY; SELECT sluice.transaction_outcome('%[1]s'); SELECT sluice.transaction_outcome('%[1]s'::text); COMMIT", id)
+	other.Want("", "SELECT sluice.transaction_outcome(NULL)")
 	for _, malformed := range []string{"", "-", id + "-", id + "x", id + strings.Repeat("9", 30), strings.Repeat("1-", 5000)} {
-		_, err := other.try("SELECT sluice.transaction_outcome('" + malformed + "')")
-		wantError(t, err, "22023")
+		_, err := other.Try("SELECT sluice.transaction_outcome('" + malformed + "')")
+		testcluster.WantError(t, err, "22023")
 	}
 }

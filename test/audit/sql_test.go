@@ -4,7 +4,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5"
+
+	"github.com/sluicedb/sluice/test/testcluster"
 )
 
 func TestSerializableIsNeverWeakened(t *testing.T) {
@@ -17,30 +19,30 @@ func TestSerializableIsNeverWeakened(t *testing.T) {
 		`SET "Default_Transaction_Isolation" = 'Serializable'`,
 		"SELECT set_config('default_transaction_isolation', 'serializable', false)",
 	} {
-		_, err := connect(t, 0).try(sql)
-		wantError(t, err, "0A000")
+		_, err := connect(t, 0).Try(sql)
+		testcluster.WantError(t, err, "0A000")
 	}
 	// A default from elsewhere may be refused where it is set, at the login or at the first statement.
 	s := connect(t, 0)
-	s.run("CREATE ROLE strict LOGIN PASSWORD 'p'")
-	_, refused := s.try("ALTER ROLE strict SET default_transaction_isolation = serializable")
+	s.Run("CREATE ROLE strict LOGIN PASSWORD 'p'")
+	_, refused := s.Try("ALTER ROLE strict SET default_transaction_isolation = serializable")
 	for _, query := range []string{"default_transaction_isolation=serializable", "options=-c%20default_transaction_isolation%3Dserializable", "user=strict&password=p"} {
-		conn, err := pgconn.Connect(t.Context(), cluster.DSNs()[0]+"?"+query)
+		conn, err := pgx.Connect(t.Context(), cluster.DSNs()[0]+"?"+query)
 		if err == nil {
-			_, err = session{t, conn}.try("SELECT 1")
+			_, err = testcluster.Session{Conn: conn, T: t}.Try("SELECT 1")
 			_ = conn.Close(t.Context())
 		}
 		if err == nil && strings.HasPrefix(query, "user") {
 			err = refused
 		}
-		wantError(t, err, "0A000")
+		testcluster.WantError(t, err, "0A000")
 	}
 }
 
 func TestIsolationLevels(t *testing.T) {
 	s, rival := connect(t, 0), connect(t, 1)
 	keys := s.table("levels")
-	s.want("repeatable read repeatable read", "SHOW transaction_isolation; SELECT current_setting('default_transaction_isolation')")
+	s.Want("repeatable read; repeatable read", "SHOW transaction_isolation; SELECT current_setting('default_transaction_isolation')")
 	for begin, want := range map[string]string{
 		"BEGIN":                                  "0",
 		"BEGIN ISOLATION LEVEL READ COMMITTED":   "1",
@@ -49,10 +51,10 @@ func TestIsolationLevels(t *testing.T) {
 	} {
 		// As in PostgreSQL, any query fixes the snapshot.
 		for _, first := range []string{"SELECT n FROM levels WHERE k = " + keys[0], "SELECT 1"} {
-			rival.run("UPDATE levels SET n = 0")
-			s.run("%s; %s", begin, first)
-			rival.run("UPDATE levels SET n = 1")
-			s.want(want, "SELECT n FROM levels WHERE k = %s; COMMIT", keys[1])
+			rival.Run("UPDATE levels SET n = 0")
+			s.Run("%s; %s", begin, first)
+			rival.Run("UPDATE levels SET n = 1")
+			s.Want(want, "SELECT n FROM levels WHERE k = %s; COMMIT", keys[1])
 		}
 	}
 }
@@ -67,53 +69,53 @@ func TestAConflictWithNoResultIsNeverSeen(t *testing.T) {
 	for batch, want := range map[string]string{
 		add(1): "11",
 		"WITH u AS (UPDATE conflicts SET n = n + 1 RETURNING n) SELECT sum(n) FROM u":                      "12",
-		"BEGIN;" + add(0) + add(1) + "COMMIT":                                                              "1 11",
-		"SELECT sum(n) FROM conflicts; UPDATE conflicts SET n = n + 1 WHERE k = " + keys[0] + ";" + add(1): "10 11",
+		"BEGIN;" + add(0) + add(1) + "COMMIT":                                                              "1; 11",
+		"SELECT sum(n) FROM conflicts; UPDATE conflicts SET n = n + 1 WHERE k = " + keys[0] + ";" + add(1): "10; 11",
 		// These rows wait for over 500 ms, and must still not leave, since the transaction has written.
-		add(0) + "SELECT pg_sleep(0.7) IS NULL;" + strings.Replace(add(1), "k =", "k + 0 =", 1): "1 f 11",
+		add(0) + "SELECT pg_sleep(0.7) IS NULL;" + strings.Replace(add(1), "k =", "k + 0 =", 1): "1; f; 11",
 	} {
-		rival.run("UPDATE conflicts SET n = 0")
-		rival.run("BEGIN; UPDATE conflicts SET n = 10 WHERE k = %s", keys[1])
-		id, wait := s.id(), s.start("%s", batch)
-		eventually(t, "it waits", func() bool { return watcher.run("SELECT count(*) FROM sluice.lock_waits") != "0" })
-		rival.run("COMMIT")
-		if got, err := wait(); got != want || err != nil || rival.outcome(id) != "committed" || s.id() != later(id, 1) {
-			t.Errorf("%s: got %q and %v, want %q; id %s was followed by %s", batch, got, err, want, id, s.id())
+		rival.Run("UPDATE conflicts SET n = 0")
+		rival.Run("BEGIN; UPDATE conflicts SET n = 10 WHERE k = %s", keys[1])
+		id, wait := s.ID(), s.Start("%s", batch)
+		testcluster.Eventually(t, "it waits", func() bool { return watcher.Run("SELECT count(*) FROM sluice.lock_waits") != "0" })
+		rival.Run("COMMIT")
+		if got, err := wait(); got != want || err != nil || rival.Outcome(id) != "committed" || s.ID() != testcluster.Later(id, 1) {
+			t.Errorf("%s: got %q and %v, want %q; id %s was followed by %s", batch, got, err, want, id, s.ID())
 		}
 	}
 }
 
 func TestADeadlockWithinOneShardIsARestart(t *testing.T) {
 	a, b := connect(t, 0), connect(t, 1)
-	a.run("CREATE TABLE deadlocks (k int); INSERT INTO deadlocks VALUES (1), (2)")
-	a.run("BEGIN; DELETE FROM deadlocks WHERE k = 1")
-	b.run("BEGIN; DELETE FROM deadlocks WHERE k = 2")
+	a.Run("CREATE TABLE deadlocks (k int); INSERT INTO deadlocks VALUES (1), (2)")
+	a.Run("BEGIN; DELETE FROM deadlocks WHERE k = 1")
+	b.Run("BEGIN; DELETE FROM deadlocks WHERE k = 2")
 	const both = "DELETE FROM deadlocks; COMMIT"
-	waitA, waitB := a.start(both), b.start(both)
+	waitA, waitB := a.Start(both), b.Start(both)
 	_, errA := waitA()
 	_, errB := waitB()
 	if errA == nil {
 		errA, errB = errB, errA
 	}
-	wantError(t, errA, "40001")
-	check(t, errB)
+	testcluster.WantError(t, errA, "40001")
+	testcluster.Check(t, errB)
 }
 
 func TestNamesThatProgramsRelyOn(t *testing.T) {
 	s := connect(t, 0)
 	keys := s.table("names")
-	s.run("CREATE TABLE names_too (k numeric); SELECT create_distributed_table('names_too', 'k', colocate_with => 'names')")
+	s.Run("CREATE TABLE names_too (k numeric); SELECT create_distributed_table('names_too', 'k', colocate_with => 'names')")
 	for _, key := range keys {
-		s.want("1", "SELECT count(DISTINCT s) FROM unnest(ARRAY[sluice.shard_of(%[1]s), sluice.shard_of(%[1]s::bigint), sluice.shard_of(%[1]s.0), sluice.shard_of('%[1]s')]) s", key)
+		s.Want("1", "SELECT count(DISTINCT s) FROM unnest(ARRAY[sluice.shard_of(%[1]s), sluice.shard_of(%[1]s::bigint), sluice.shard_of(%[1]s.0), sluice.shard_of('%[1]s')]) s", key)
 	}
-	s.want("6", `SELECT count(*) FROM sluice.stats WHERE value >= 0
+	s.Want("6", `SELECT count(*) FROM sluice.stats WHERE value >= 0
 		AND name IN ('silent_retries', 'restarts_sent', 'refused', 'buffer_bytes', 'spilled_bytes', 'early_flushes')`)
-	s.want("256kB 10s", "SHOW sluice.result_buffer; SHOW sluice.retry_timeout")
+	s.Want("256kB; 10s", "SHOW sluice.result_buffer; SHOW sluice.retry_timeout")
 	for sql, parts := range map[string][]string{
 		"SELECT * FROM names WHERE k = " + keys[1]: {"hard 1", "names_pkey"},
 		"SELECT * FROM names ORDER BY n":           {"erge", "shards", "Scan on names"},
 	} {
-		rest := s.run("SET enable_seqscan = off; EXPLAIN %s", sql)
+		rest := s.Run("SET enable_seqscan = off; EXPLAIN %s", sql)
 		for plan := rest; len(parts) > 0; parts = parts[1:] {
 			var found bool
 			if _, rest, found = strings.Cut(rest, parts[0]); !found {
@@ -121,8 +123,8 @@ func TestNamesThatProgramsRelyOn(t *testing.T) {
 			}
 		}
 	}
-	_, err := s.try("INSERT INTO names VALUES (0), (" + keys[1] + ")")
-	if e := wantError(t, err, "23505"); e.SchemaName != "public" || e.TableName != "names" || e.ConstraintName != "names_pkey" || !strings.Contains(e.Detail, "(k)=("+keys[1]) {
+	_, err := s.Try("INSERT INTO names VALUES (0), (" + keys[1] + ")")
+	if e := testcluster.WantError(t, err, "23505"); e.SchemaName != "public" || e.TableName != "names" || e.ConstraintName != "names_pkey" || !strings.Contains(e.Detail, "(k)=("+keys[1]) {
 		t.Errorf("the error's fields are %+v", e)
 	}
 }

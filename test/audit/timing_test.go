@@ -19,18 +19,18 @@ func BenchmarkLocksOfALostGateway(b *testing.B) {
 			other := connect(b, 1)
 			other.table("held")
 			other.table("busy")
-			defer other.run("DROP TABLE held, busy")
+			defer other.Run("DROP TABLE held, busy")
 			var times []time.Duration
 			for b.Loop() {
-				connect(b, 0).run("BEGIN; UPDATE held SET n = 100")
+				connect(b, 0).Run("BEGIN; UPDATE held SET n = 100")
 				// This one is inside a statement, where PostgreSQL would not notice a closed connection.
 				running := connect(b, 0)
-				running.run("BEGIN; UPDATE busy SET n = 100")
-				wait := running.start("SELECT pg_sleep(30) FROM busy")
+				running.Run("BEGIN; UPDATE busy SET n = 100")
+				wait := running.Start("SELECT pg_sleep(30) FROM busy")
 				time.Sleep(100 * time.Millisecond)
 				began := time.Now()
-				check(b, cluster.Signal("gateway-0", signal))
-				other.run("UPDATE held SET n = 0; UPDATE busy SET n = 0")
+				testcluster.Check(b, cluster.Signal("gateway-0", signal))
+				other.Run("UPDATE held SET n = 0; UPDATE busy SET n = 0")
 				times = append(times, time.Since(began))
 				cluster.Heal(b)
 				_, _ = wait()
@@ -54,9 +54,9 @@ func BenchmarkBystanders(b *testing.B) {
 				primary := c.Primary(b, lost)
 				time.Sleep(1500 * time.Millisecond)
 				killed := time.Now()
-				check(b, c.Signal(primary.Name, syscall.SIGKILL))
+				testcluster.Check(b, c.Signal(primary.Name, syscall.SIGKILL))
 				time.Sleep(100 * time.Millisecond)
-				connectTo(b, c.DSNs()[0]).run("UPDATE accounts SET n = 0 WHERE k = %s", keys[lost])
+				connectTo(b, c.DSNs()[0]).Run("UPDATE accounts SET n = 0 WHERE k = %s", keys[lost])
 				served := time.Now()
 				for _, s := range load() {
 					if s.due.After(killed) && s.due.Before(served) {
@@ -87,7 +87,7 @@ func startLoad(b *testing.B, c *testcluster.Cluster, lost string, spared []strin
 	var group sync.WaitGroup
 	samples := make([][]sample, bystanders+waiters)
 	touch := func(key string) string { return "INSERT INTO ledger VALUES (" + key + ", 0);" }
-	connectTo(b, c.DSNs()[0]).run(`DROP TABLE IF EXISTS ledger; CREATE TABLE ledger (k int, n int);
+	connectTo(b, c.DSNs()[0]).Run(`DROP TABLE IF EXISTS ledger; CREATE TABLE ledger (k int, n int);
 		SELECT create_distributed_table('ledger', 'k')`)
 	for i := range samples {
 		s, sql := connectTo(b, c.DSNs()[i/2%2]), touch(spared[0])+touch(spared[1])
@@ -100,7 +100,7 @@ func startLoad(b *testing.B, c *testcluster.Cluster, lost string, spared []strin
 			defer s.Close(context.Background())
 			for due := time.Now().Add(every * time.Duration(i%bystanders) / bystanders); ctx.Err() == nil; due = due.Add(every) {
 				time.Sleep(time.Until(due))
-				if _, err := s.try(sql); err != nil {
+				if _, err := s.Try(sql); err != nil {
 					b.Errorf("%s: %v", sql, err)
 				}
 				samples[i] = append(samples[i], sample{due, time.Since(due)})

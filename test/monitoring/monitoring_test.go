@@ -22,22 +22,9 @@ var cluster *testcluster.Cluster
 
 func TestMain(m *testing.M) { testcluster.Main(m, &cluster, testcluster.Options{Shards: 2}) }
 
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func run(t *testing.T, conn *pgx.Conn, sql string) {
-	t.Helper()
-	_, err := conn.Exec(t.Context(), sql)
-	check(t, err)
-}
-
 func read(t *testing.T, path string) []byte {
 	text, err := os.ReadFile(path)
-	check(t, err)
+	testcluster.Check(t, err)
 	return text
 }
 
@@ -46,8 +33,8 @@ func shippedQueries(t *testing.T) (queries []string) {
 	type query struct{ Expr string }
 	var alerts struct{ Groups []struct{ Rules []query } }
 	var dashboard struct{ Panels []struct{ Targets []query } }
-	check(t, yaml.Unmarshal(read(t, "../../packaging/monitoring/alerts.yaml"), &alerts))
-	check(t, json.Unmarshal(read(t, "../../packaging/monitoring/dashboard.json"), &dashboard))
+	testcluster.Check(t, yaml.Unmarshal(read(t, "../../packaging/monitoring/alerts.yaml"), &alerts))
+	testcluster.Check(t, json.Unmarshal(read(t, "../../packaging/monitoring/dashboard.json"), &dashboard))
 	for _, rule := range alerts.Groups[0].Rules {
 		queries = append(queries, rule.Expr)
 	}
@@ -63,10 +50,10 @@ func TestAlertsAndDashboardNameMetricsThatExist(t *testing.T) {
 	var served strings.Builder
 	for _, n := range cluster.Status(t.Context()).Nodes {
 		response, err := (&http.Client{Timeout: time.Minute}).Get("http://" + n.HTTPAddr + "/metrics")
-		check(t, err)
+		testcluster.Check(t, err)
 		_, err = io.Copy(&served, response.Body)
-		check(t, err)
-		check(t, response.Body.Close())
+		testcluster.Check(t, err)
+		testcluster.Check(t, response.Body.Close())
 	}
 	selector := regexp.MustCompile(`\b((?:sluice|process|go)_\w+)(?:\{([^}]*)\})?`)
 	for _, query := range shippedQueries(t) {
@@ -83,8 +70,8 @@ func TestAlertsAndDashboardNameMetricsThatExist(t *testing.T) {
 }
 
 func TestGoodputCountsOnlyCommittedStatements(t *testing.T) {
-	conn := cluster.Connect(t, 1)
-	run(t, conn, "CREATE TABLE counted (n int)")
+	conn := cluster.Session(t, 1)
+	conn.Run("CREATE TABLE counted (n int)")
 	counts := func() (statements, transactions int64) {
 		var name string
 		var bound *float64
@@ -96,31 +83,31 @@ func TestGoodputCountsOnlyCommittedStatements(t *testing.T) {
 			}
 			return nil
 		})
-		check(t, err)
+		testcluster.Check(t, err)
 		rows, _ = conn.Query(t.Context(), "SELECT * FROM sluice.latency")
 		_, err = pgx.ForEachRow(rows, []any{&bound, &n}, func() error { transactions += n; return nil })
-		check(t, err)
+		testcluster.Check(t, err)
 		return statements, transactions
 	}
 	statements, transactions := counts()
-	run(t, conn, "BEGIN; INSERT INTO counted VALUES (1); INSERT INTO counted VALUES (2); COMMIT")
-	run(t, conn, "BEGIN; INSERT INTO counted VALUES (3); ROLLBACK")
-	run(t, conn, "SELECT * FROM counted")
+	conn.Run("BEGIN; INSERT INTO counted VALUES (1); INSERT INTO counted VALUES (2); COMMIT")
+	conn.Run("BEGIN; INSERT INTO counted VALUES (3); ROLLBACK")
+	conn.Run("SELECT * FROM counted")
 	if s, n := counts(); s-statements != 3 || n-transactions != 2 {
 		t.Errorf("counted %d statements in %d transactions, want 3 in 2", s-statements, n-transactions)
 	}
 }
 
 func TestStatementsViewSumsShapes(t *testing.T) {
-	conn := cluster.Connect(t, 0)
+	conn := cluster.Session(t, 0)
 	const nap = "SELECT count(*) FROM pg_sleep($1)"
-	testcluster.Value[int](t, conn, nap, 0.1)
-	testcluster.Value[int](t, conn, nap, 0.2)
-	if !testcluster.Value[bool](t, conn, "SELECT calls = 2 AND failures = 0 AND max_ms >= 200 AND total_ms >= max_ms + 100 FROM sluice.statements WHERE query = $1", nap) {
-		t.Error("wrong sums:", testcluster.Value[string](t, conn, "SELECT s::text FROM sluice.statements s WHERE query = $1", nap))
+	testcluster.Value[int](t, conn.Conn, nap, 0.1)
+	testcluster.Value[int](t, conn.Conn, nap, 0.2)
+	if !testcluster.Value[bool](t, conn.Conn, "SELECT calls = 2 AND failures = 0 AND max_ms >= 200 AND total_ms >= max_ms + 100 FROM sluice.statements WHERE query = $1", nap) {
+		t.Error("wrong sums:", testcluster.Value[string](t, conn.Conn, "SELECT s::text FROM sluice.statements s WHERE query = $1", nap))
 	}
-	run(t, conn, "CREATE ROLE onlooker; GRANT onlooker TO sluice")
-	run(t, conn, "SET ROLE onlooker")
+	conn.Run("CREATE ROLE onlooker; GRANT onlooker TO sluice")
+	conn.Run("SET ROLE onlooker")
 	for _, sql := range []string{"SELECT * FROM sluice.statements", "SELECT query FROM sluice.lock_waits"} {
 		if _, err := conn.Exec(t.Context(), sql); err == nil || !strings.Contains(err.Error(), "42501") {
 			t.Errorf("%s by another role: %v", sql, err)
@@ -129,19 +116,19 @@ func TestStatementsViewSumsShapes(t *testing.T) {
 }
 
 func TestAWaitAndItsRestartCanBeTraced(t *testing.T) {
-	holder, watcher := cluster.Connect(t, 0), cluster.Connect(t, 1)
-	run(t, holder, "CREATE TABLE seats (id bigint PRIMARY KEY, n int); SELECT create_distributed_table('seats', 'id'); INSERT INTO seats VALUES (4711, 0)")
+	holder, watcher := cluster.Session(t, 0), cluster.Session(t, 1)
+	holder.Run("CREATE TABLE seats (id bigint PRIMARY KEY, n int); SELECT create_distributed_table('seats', 'id'); INSERT INTO seats VALUES (4711, 0)")
 	for kind, update := range map[string]string{"turn": "UPDATE seats SET n = 2 WHERE id = $1", "lock": "UPDATE seats SET n = 2 WHERE id + 0 = $1"} {
-		waiter := cluster.Connect(t, 0)
-		ids := []any{waiter.PgConn().ParameterStatus("sluice.transaction_id"), holder.PgConn().ParameterStatus("sluice.transaction_id"), kind}
-		run(t, waiter, "BEGIN; SELECT * FROM seats")
-		run(t, holder, "BEGIN; UPDATE seats SET n = n + 1 WHERE id = 4711")
+		waiter := cluster.Session(t, 0)
+		ids := []any{waiter.ID(), holder.ID(), kind}
+		waiter.Run("BEGIN; SELECT * FROM seats")
+		holder.Run("BEGIN; UPDATE seats SET n = n + 1 WHERE id = 4711")
 		done := make(chan error, 1)
 		go func() { _, err := waiter.Exec(t.Context(), update, 4711); done <- err }()
 		testcluster.Eventually(t, "a wait for a "+kind, func() bool {
-			return testcluster.Value[bool](t, watcher, "SELECT count(*) = 1 FROM sluice.lock_waits WHERE transaction_id = $1 AND blocked_by = $2 AND kind = $3 AND query LIKE 'UPDATE%'", ids...)
+			return testcluster.Value[bool](t, watcher.Conn, "SELECT count(*) = 1 FROM sluice.lock_waits WHERE transaction_id = $1 AND blocked_by = $2 AND kind = $3 AND query LIKE 'UPDATE%'", ids...)
 		})
-		run(t, holder, "COMMIT")
+		holder.Run("COMMIT")
 		if err := <-done; err == nil {
 			t.Fatal("the waiter met no conflict")
 		}
@@ -149,26 +136,26 @@ func TestAWaitAndItsRestartCanBeTraced(t *testing.T) {
 			t.Errorf("the log lacks %q", want)
 		}
 	}
-	if n := testcluster.Value[int](t, holder, "SELECT restarts_sent FROM sluice.restarts WHERE cause = 'conflict'"); n != 2 {
+	if n := testcluster.Value[int](t, holder.Conn, "SELECT restarts_sent FROM sluice.restarts WHERE cause = 'conflict'"); n != 2 {
 		t.Errorf("%d restarts for conflicts, want 2", n)
 	}
 }
 
 func TestTopNamesAHotKey(t *testing.T) {
-	holder, other := cluster.Connect(t, 0), cluster.Connect(t, 1)
-	run(t, holder, "CREATE TABLE stalls (id bigint PRIMARY KEY, n int); SELECT create_distributed_table('stalls', 'id'); INSERT INTO stalls VALUES (90210, 0)")
+	holder, other := cluster.Session(t, 0), cluster.Session(t, 1)
+	holder.Run("CREATE TABLE stalls (id bigint PRIMARY KEY, n int); SELECT create_distributed_table('stalls', 'id'); INSERT INTO stalls VALUES (90210, 0)")
 	const update = "UPDATE stalls SET n = n + 1 WHERE id = $1"
 	want := regexp.MustCompile(`(?s)statements/s.* 90210 +UPDATE stalls.*gateway-1 +\d.*shard-1-a\*`)
 	testcluster.Eventually(t, "the key in top", func() bool {
-		run(t, holder, "BEGIN")
+		holder.Run("BEGIN")
 		_, err := holder.Exec(t.Context(), update, 90210)
-		check(t, err)
+		testcluster.Check(t, err)
 		done := make(chan error, 1)
 		go func() { _, err := other.Exec(t.Context(), update, 90210); done <- err }()
 		out, err := exec.CommandContext(t.Context(), cluster.Program, "top", "--frames=3", "--meta="+strings.Join(cluster.MetaAddrs(), ","), "--secret-file="+cluster.SecretFile()).CombinedOutput()
-		check(t, err)
-		run(t, holder, "COMMIT")
-		check(t, <-done)
+		testcluster.Check(t, err)
+		holder.Run("COMMIT")
+		testcluster.Check(t, <-done)
 		t.Logf("%s", out)
 		return want.Match(out)
 	})

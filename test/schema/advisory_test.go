@@ -8,50 +8,50 @@ import (
 
 func TestAdvisoryLocks(t *testing.T) {
 	a, b := begin(t), open(t, 1)
-	a.ok("CREATE TABLE t (k int, v int)", "SELECT create_distributed_table('t', 'k')", "BEGIN", "SELECT pg_advisory_lock(hashtext('m'))", "ROLLBACK",
+	a.RunEach("CREATE TABLE t (k int, v int)", "SELECT create_distributed_table('t', 'k')", "BEGIN", "SELECT pg_advisory_lock(hashtext('m'))", "ROLLBACK",
 		"SELECT pg_advisory_lock(hashtext('m'))", "SELECT pg_advisory_lock_shared(-1, 2)")
-	b.want("SELECT pg_try_advisory_lock(hashtext('m')) AS got", "f")
-	b.want("SELECT pg_try_advisory_xact_lock(-1, 2)", "f")
-	b.want("SELECT pg_try_advisory_lock_shared(-1, 2)", "t")
-	b.want("SELECT pg_advisory_unlock(hashtext('m'))", "f")
-	b.ok("SET lock_timeout = '20ms'")
-	b.fails("55P03", "SELECT pg_advisory_lock(hashtext('m'))")
-	b.ok("RESET lock_timeout", "SET statement_timeout = '100ms'")
-	b.fails("57014", "SELECT pg_advisory_lock(hashtext('m'))")
-	b.ok("RESET statement_timeout")
-	b.want("SELECT pg_advisory_unlock_shared(-1, 2)", "t")
+	b.Want("f", "SELECT pg_try_advisory_lock(hashtext('m')) AS got")
+	b.Want("f", "SELECT pg_try_advisory_xact_lock(-1, 2)")
+	b.Want("t", "SELECT pg_try_advisory_lock_shared(-1, 2)")
+	b.Want("f", "SELECT pg_advisory_unlock(hashtext('m'))")
+	b.RunEach("SET lock_timeout = '20ms'")
+	b.Fails("55P03", "SELECT pg_advisory_lock(hashtext('m'))")
+	b.RunEach("RESET lock_timeout", "SET statement_timeout = '100ms'")
+	b.Fails("57014", "SELECT pg_advisory_lock(hashtext('m'))")
+	b.RunEach("RESET statement_timeout")
+	b.Want("t", "SELECT pg_advisory_unlock_shared(-1, 2)")
 
 	// Neither the holder nor a waiter has a snapshot that the index would wait for.
 	var wg sync.WaitGroup
 	wg.Go(func() {
-		if _, err := b.run("SELECT pg_advisory_lock(hashtext('m'))"); err != nil {
+		if _, err := b.Try("SELECT pg_advisory_lock(hashtext('m'))"); err != nil {
 			t.Error(err)
 		}
 	})
-	a.ok("CREATE INDEX CONCURRENTLY ON t (v)")
-	a.want("SELECT pg_advisory_unlock(hashtext('m'))", "t")
-	a.want("SELECT pg_advisory_unlock(hashtext('m'))", "t")
+	a.RunEach("CREATE INDEX CONCURRENTLY ON t (v)")
+	a.Want("t", "SELECT pg_advisory_unlock(hashtext('m'))")
+	a.Want("t", "SELECT pg_advisory_unlock(hashtext('m'))")
 	wg.Wait()
-	a.want("SELECT pg_try_advisory_lock(hashtext('m'))", "f")
-	b.ok("DISCARD ALL")
-	a.want("SELECT pg_try_advisory_lock(hashtext('m'))", "t")
-	a.conn.Close(t.Context())
-	b.ok("SELECT pg_advisory_lock(hashtext('m'))", "SELECT pg_advisory_unlock_all()")
+	a.Want("f", "SELECT pg_try_advisory_lock(hashtext('m'))")
+	b.RunEach("DISCARD ALL")
+	a.Want("t", "SELECT pg_try_advisory_lock(hashtext('m'))")
+	a.Close(t.Context())
+	b.RunEach("SELECT pg_advisory_lock(hashtext('m'))", "SELECT pg_advisory_unlock_all()")
 }
 
 // The updates conflict and are replayed, which must not take the lock again.
 func TestAReplayTakesNoAdvisoryLockTwice(t *testing.T) {
-	begin(t).ok("CREATE TABLE t AS SELECT generate_series(1, 8) k, 0 v", "SELECT create_distributed_table('t', 'k')")
+	begin(t).RunEach("CREATE TABLE t AS SELECT generate_series(1, 8) k, 0 v", "SELECT create_distributed_table('t', 'k')")
 	var wg sync.WaitGroup
 	for i := range 4 {
 		s, key := open(t, i%2), strconv.Itoa(100+i)
 		wg.Go(func() {
 			for range 5 {
 				for _, step := range [][2]string{
-					{"SELECT pg_advisory_lock(" + key + "); UPDATE t SET v = v + 1", "UPDATE 8"},
+					{"SELECT pg_advisory_lock(" + key + "); UPDATE t SET v = v + 1", ""},
 					{"SELECT pg_advisory_unlock(" + key + ")", "t"}, {"SELECT pg_advisory_unlock(" + key + ")", "f"},
 				} {
-					if got, err := s.run(step[0]); got != step[1] || err != nil {
+					if got, err := s.Try(step[0]); got != step[1] || err != nil {
 						t.Errorf("%s: %q, %v", step[0], got, err)
 					}
 				}
@@ -59,4 +59,5 @@ func TestAReplayTakesNoAdvisoryLockTwice(t *testing.T) {
 		})
 	}
 	wg.Wait()
+	open(t, 0).Want("8|20|20", "SELECT count(*), min(v), max(v) FROM t")
 }

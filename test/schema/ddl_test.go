@@ -10,35 +10,35 @@ import (
 func TestDDLCommitsOrRollsBackWithItsTransaction(t *testing.T) {
 	a := begin(t)
 	b := open(t, 1)
-	a.ok("BEGIN", "CREATE TABLE t (k int PRIMARY KEY)", "SELECT create_distributed_table('t', 'k', colocate_with => 'none')",
+	a.RunEach("BEGIN", "CREATE TABLE t (k int PRIMARY KEY)", "SELECT create_distributed_table('t', 'k', colocate_with => 'none')",
 		"INSERT INTO t VALUES (1), (2), (3), (4), (5), (6)",
 		"SAVEPOINT s", "ALTER TABLE t ADD COLUMN gone int", "UPDATE t SET gone = 1", "ROLLBACK TO s",
 		"ALTER TABLE t ADD COLUMN v int NOT NULL DEFAULT 7")
-	a.want("SELECT sum(v) FROM t", "42")
-	b.fails("42P01", "SELECT * FROM t")
-	a.ok("COMMIT")
-	b.want("SELECT * FROM t WHERE k = 5", "5|7")
+	a.Want("42", "SELECT sum(v) FROM t")
+	b.Fails("42P01", "SELECT * FROM t")
+	a.RunEach("COMMIT")
+	b.Want("5|7", "SELECT * FROM t WHERE k = 5")
 
-	a.ok("BEGIN", "TRUNCATE t", "DROP TABLE t", "ROLLBACK")
+	a.RunEach("BEGIN", "TRUNCATE t", "DROP TABLE t", "ROLLBACK")
 	b.placed("t", "k", 6)
 
 	// Only the shard that holds key 3 fails.
-	a.fails("23514", "ALTER TABLE t ADD COLUMN w int, ADD CHECK (k <> 3)")
+	a.Fails("23514", "ALTER TABLE t ADD COLUMN w int, ADD CHECK (k <> 3)")
 	for k := 1; k <= 6; k++ {
-		b.want(fmt.Sprintf("SELECT * FROM t WHERE k = %d", k), fmt.Sprintf("%d|7", k))
+		b.Want(fmt.Sprintf("%d|7", k), fmt.Sprintf("SELECT * FROM t WHERE k = %d", k))
 	}
-	a.want("TRUNCATE t", "TRUNCATE TABLE")
-	b.want("SELECT count(*) FROM t", "0")
+	a.Want("TRUNCATE TABLE", "TRUNCATE t")
+	b.Want("0", "SELECT count(*) FROM t")
 }
 
 func TestConcurrentMigrations(t *testing.T) {
-	begin(t).ok("CREATE TABLE shared (k int)", "SELECT create_distributed_table('shared', 'k')")
+	begin(t).RunEach("CREATE TABLE shared (k int)", "SELECT create_distributed_table('shared', 'k')")
 	var wg sync.WaitGroup
 	for i := range 4 {
 		s := open(t, i%2)
 		wg.Go(func() {
 			for j := range 3 {
-				if _, err := s.run(fmt.Sprintf(`ALTER TABLE shared ADD c%[1]d_%[2]d int; CREATE TABLE t%[1]d_%[2]d AS SELECT generate_series(1, 9) k;
+				if _, err := s.Try(fmt.Sprintf(`ALTER TABLE shared ADD c%[1]d_%[2]d int; CREATE TABLE t%[1]d_%[2]d AS SELECT generate_series(1, 9) k;
 					SELECT create_distributed_table('t%[1]d_%[2]d', 'k')`, i, j)); err != nil {
 					t.Error(err)
 				}
@@ -47,7 +47,7 @@ func TestConcurrentMigrations(t *testing.T) {
 	}
 	wg.Wait()
 	s := open(t, 0)
-	s.want("SELECT count(*) FROM pg_attribute WHERE attrelid = 'shared'::regclass AND attnum > 0", "13")
+	s.Want("13", "SELECT count(*) FROM pg_attribute WHERE attrelid = 'shared'::regclass AND attnum > 0")
 	for i := range 12 {
 		s.placed(fmt.Sprintf("t%d_%d", i%4, i/4), "k", 9)
 	}
@@ -55,7 +55,7 @@ func TestConcurrentMigrations(t *testing.T) {
 
 func TestMigrationStatements(t *testing.T) {
 	s := begin(t)
-	s.ok("CREATE TYPE mood AS ENUM ('ok', 'sad')", "CREATE TYPE pair AS (a int, m mood)", "CREATE DOMAIN positive AS int CHECK (VALUE > 0)",
+	s.RunEach("CREATE TYPE mood AS ENUM ('ok', 'sad')", "CREATE TYPE pair AS (a int, m mood)", "CREATE DOMAIN positive AS int CHECK (VALUE > 0)",
 		"CREATE TABLE t (k positive PRIMARY KEY, name varchar(10), m mood DEFAULT 'ok', p pair)", "SELECT create_distributed_table('t', 'k')",
 		"INSERT INTO t (k, name) VALUES (1, 'a'), (2, 'b'), (3, 'c'), (4, 'd')",
 		"ALTER TYPE mood ADD VALUE 'glad' BEFORE 'ok'", "ALTER TYPE mood RENAME VALUE 'sad' TO 'low'",
@@ -65,19 +65,19 @@ func TestMigrationStatements(t *testing.T) {
 		"VACUUM ANALYZE u", "VACUUM FULL u", "ANALYZE", "REINDEX TABLE u", "BEGIN; LOCK u; ANALYZE u; COMMIT",
 		"UPDATE u SET m = 'glad', p = (1, 'low') WHERE id > 1")
 	s.placed("u", "id", 4)
-	s.want("SELECT * FROM v ORDER BY m", "glad|3; ok|1")
-	s.ok("ALTER TABLE u ADD created timestamptz NOT NULL DEFAULT now()")
-	s.want("SELECT count(DISTINCT created) FROM u", "1")
-	s.want("SELECT count(digest(name, 'md5')) FROM u", "4")
-	s.want("CREATE TABLE copy AS SELECT * FROM v", "SELECT 2")
-	s.want("SELECT id INTO ids FROM u", "SELECT 4")
-	s.ok("CREATE MATERIALIZED VIEW total AS SELECT sum(id) FROM ids", "DELETE FROM ids WHERE id = 4")
-	s.want("TABLE total", "10")
-	s.ok("REFRESH MATERIALIZED VIEW total")
-	s.want("TABLE total", "6")
-	s.ok("BEGIN")
-	s.fails("25001", "VACUUM u")
-	s.ok("ROLLBACK")
+	s.Want("glad|3; ok|1", "SELECT * FROM v ORDER BY m")
+	s.RunEach("ALTER TABLE u ADD created timestamptz NOT NULL DEFAULT now()")
+	s.Want("1", "SELECT count(DISTINCT created) FROM u")
+	s.Want("4", "SELECT count(digest(name, 'md5')) FROM u")
+	s.Want("SELECT 2", "CREATE TABLE copy AS SELECT * FROM v")
+	s.Want("SELECT 4", "SELECT id INTO ids FROM u")
+	s.RunEach("CREATE MATERIALIZED VIEW total AS SELECT sum(id) FROM ids", "DELETE FROM ids WHERE id = 4")
+	s.Want("10", "TABLE total")
+	s.RunEach("REFRESH MATERIALIZED VIEW total")
+	s.Want("6", "TABLE total")
+	s.RunEach("BEGIN")
+	s.Fails("25001", "VACUUM u")
+	s.RunEach("ROLLBACK")
 
 	s.refuses("CREATE MATERIALIZED VIEW partial AS SELECT * FROM v", "ALTER TABLE u DROP id CASCADE", "ALTER TABLE u ALTER id TYPE int USING id + 1",
 		"DO $$ BEGIN CREATE UNLOGGED TABLE x (); END $$", "CREATE TEMP TABLE x ()", "CREATE DATABASE d", "ALTER SYSTEM SET fsync = off",
@@ -94,14 +94,14 @@ func TestBlocks(t *testing.T) {
 			PERFORM create_distributed_table('t', 'k');
 			EXECUTE format('CREATE INDEX ON %I (v)', 't');
 		END IF; END $$`
-	s.ok(migration, migration, "INSERT INTO t VALUES (1, 'a'), (2, 'a'), (3, 'a'), (4, 'a')",
+	s.RunEach(migration, migration, "INSERT INTO t VALUES (1, 'a'), (2, 'a'), (3, 'a'), (4, 'a')",
 		"CREATE TABLE plain (n int)", "DO $$ BEGIN INSERT INTO plain VALUES (1); END $$")
-	s.want("TABLE plain", "1")
+	s.Want("1", "TABLE plain")
 	s.refuses("DO $$ BEGIN DELETE FROM t; END $$", "DO $$ BEGIN EXECUTE 'DELETE FROM ' || 't'; END $$",
 		"DO $$ BEGIN IF EXISTS (SELECT FROM t) THEN DROP TABLE t; END IF; END $$",
 		"DO $$ BEGIN CREATE TABLE x AS SELECT * FROM t; END $$",
 		"DO $$ BEGIN EXECUTE format('CREATE TABLE %I ()', gen_random_uuid()); END $$")
-	s.ok("CREATE FUNCTION make() RETURNS void LANGUAGE plpgsql AS $$ BEGIN CREATE TABLE lone (); END $$",
+	s.RunEach("CREATE FUNCTION make() RETURNS void LANGUAGE plpgsql AS $$ BEGIN CREATE TABLE lone (); END $$",
 		"CREATE FUNCTION run(k int, q text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE q; END $$", "SELECT create_distributed_function('run(int, text)', 'k')")
 	s.refuses("SELECT make() FROM t", "SELECT run(1, 'CREATE TABLE lone ()')", "SELECT run(1, 'CREATE INDEX ON t (k)')",
 		"CREATE FUNCTION yes(k int) RETURNS bool LANGUAGE sql AS 'SELECT run(k, ''CREATE TABLE IF NOT EXISTS lone ()'') IS NOT NULL';"+
@@ -113,31 +113,31 @@ func TestBlocks(t *testing.T) {
 
 func TestConcurrentIndex(t *testing.T) {
 	s := begin(t)
-	s.ok("CREATE TABLE t AS SELECT g k, g v FROM generate_series(1, 30) g", "SELECT create_distributed_table('t', 'k')", "INSERT INTO t VALUES (7, 0)")
+	s.RunEach("CREATE TABLE t AS SELECT g k, g v FROM generate_series(1, 30) g", "SELECT create_distributed_table('t', 'k')", "INSERT INTO t VALUES (7, 0)")
 	const indexes = "SELECT string_agg(indexrelid::regclass || ' ' || indisvalid, ', ' ORDER BY indexrelid) FROM pg_index WHERE indrelid = 't'::regclass"
 	s.refuses("CREATE UNIQUE INDEX CONCURRENTLY ON t (v)")
-	s.fails("23505", "CREATE UNIQUE INDEX CONCURRENTLY one ON t (k)")
-	s.want(indexes, "")
-	s.ok("DELETE FROM t WHERE v = 0", "CREATE UNIQUE INDEX CONCURRENTLY one ON t (k)", "CREATE INDEX CONCURRENTLY ON t (v)",
+	s.Fails("23505", "CREATE UNIQUE INDEX CONCURRENTLY one ON t (k)")
+	s.Want("", indexes)
+	s.RunEach("DELETE FROM t WHERE v = 0", "CREATE UNIQUE INDEX CONCURRENTLY one ON t (k)", "CREATE INDEX CONCURRENTLY ON t (v)",
 		"CREATE INDEX CONCURRENTLY IF NOT EXISTS one ON t (v)", "REINDEX INDEX CONCURRENTLY one")
-	s.want(indexes, "t_v_idx true, one true")
+	s.Want("t_v_idx true, one true", indexes)
 	for k := 1; k <= 10; k++ {
-		s.fails("23505", fmt.Sprintf("INSERT INTO t VALUES (%d)", k))
+		s.Fails("23505", fmt.Sprintf("INSERT INTO t VALUES (%d)", k))
 	}
-	s.ok("DROP INDEX CONCURRENTLY one", "INSERT INTO t SELECT k FROM t")
-	s.want("SELECT count(*) FROM t", "60")
+	s.RunEach("DROP INDEX CONCURRENTLY one", "INSERT INTO t SELECT k FROM t")
+	s.Want("60", "SELECT count(*) FROM t")
 }
 
 func TestLockOrdersReadersToo(t *testing.T) {
 	s := begin(t)
-	s.ok("CREATE TABLE t (k int)", "SELECT create_distributed_table('t', 'k')")
+	s.RunEach("CREATE TABLE t (k int)", "SELECT create_distributed_table('t', 'k')")
 	var wg sync.WaitGroup
 	for i := range 4 {
 		w := open(t, i%2)
 		wg.Go(func() {
 			for range 5 {
 				for _, sql := range []string{"BEGIN", "LOCK t IN EXCLUSIVE MODE", "INSERT INTO t SELECT count(*) + 1 FROM t", "COMMIT"} {
-					if _, err := w.run(sql); err != nil {
+					if _, err := w.Try(sql); err != nil {
 						t.Error(err)
 					}
 				}
@@ -151,7 +151,7 @@ func TestLockOrdersReadersToo(t *testing.T) {
 // A writer that takes no table lock commits while the reader waits for the first or second of its own.
 func TestTheSnapshotFollowsLeadingLocks(t *testing.T) {
 	s, w := begin(t), open(t, 1)
-	s.ok("CREATE TABLE t (k int)", "CREATE TABLE u (k int)", "CREATE TABLE other (k int)", "CREATE TABLE p (k int)",
+	s.RunEach("CREATE TABLE t (k int)", "CREATE TABLE u (k int)", "CREATE TABLE other (k int)", "CREATE TABLE p (k int)",
 		"SELECT create_distributed_table('t', 'k'), create_distributed_table('u', 'k'), create_distributed_table('other', 'k')")
 	for _, locks := range [][]string{
 		{"LOCK t"}, {"LOCK t IN SHARE MODE"}, {"LOCK u", "LOCK t IN EXCLUSIVE MODE"}, {"LOCK p"},
@@ -159,30 +159,30 @@ func TestTheSnapshotFollowsLeadingLocks(t *testing.T) {
 	} {
 		const fill = "INSERT INTO t SELECT generate_series(1, 10); INSERT INTO p VALUES (1); INSERT INTO other SELECT generate_series(1, 10)"
 		const count = "SELECT (SELECT count(*) FROM t), (SELECT count(*) FROM p), (SELECT count(*) FROM other)"
-		w.ok("BEGIN", fill)
+		w.RunEach("BEGIN", fill)
 		locked := make(chan error)
 		go func() {
-			_, err := s.run("BEGIN")
+			_, err := s.Try("BEGIN")
 			for i := 0; i < len(locks) && err == nil; i++ {
-				_, err = s.conn.ExecParams(t.Context(), locks[i], nil, nil, nil, nil).Close()
+				_, err = s.PgConn().ExecParams(t.Context(), locks[i], nil, nil, nil, nil).Close()
 			}
 			locked <- err
 		}()
 		time.Sleep(50 * time.Millisecond)
-		w.ok("COMMIT")
+		w.RunEach("COMMIT")
 		if err := <-locked; err != nil {
 			t.Fatal(locks, err)
 		}
-		want := s.ok("SELECT count(*) FROM p")
-		w.ok("INSERT INTO other SELECT generate_series(1, 10)")
-		s.want(count, "10|1|10")
-		s.ok("DELETE FROM t", "DELETE FROM p", "COMMIT", "DELETE FROM other")
-		w.want(count, "0|0|0")
+		want := s.RunEach("SELECT count(*) FROM p")
+		w.RunEach("INSERT INTO other SELECT generate_series(1, 10)")
+		s.Want("10|1|10", count)
+		s.RunEach("DELETE FROM t", "DELETE FROM p", "COMMIT", "DELETE FROM other")
+		w.Want("0|0|0", count)
 		if want != "1" {
 			t.Errorf("after %q, the first query saw %s rows", locks, want)
 		}
 	}
-	s.ok("BEGIN", "LOCK t", "COMMIT", "BEGIN READ ONLY", "LOCK t IN ACCESS SHARE MODE", "TABLE t", "COMMIT", "BEGIN", "LOCK t", "SET LOCAL timezone = 'Asia/Tokyo'")
+	s.RunEach("BEGIN", "LOCK t", "COMMIT", "BEGIN READ ONLY", "LOCK t IN ACCESS SHARE MODE", "TABLE t", "COMMIT", "BEGIN", "LOCK t", "SET LOCAL timezone = 'Asia/Tokyo'")
 	s.refuses("LOCK u")
 }
 

@@ -9,35 +9,35 @@ import (
 
 func TestDistributeKeepsEveryValue(t *testing.T) {
 	s := begin(t)
-	s.ok(`CREATE TABLE t (dropped int, k int PRIMARY KEY, f float8, at timestamptz, note text, twice int GENERATED ALWAYS AS (k * 2) STORED, n int GENERATED ALWAYS AS IDENTITY)`,
+	s.RunEach(`CREATE TABLE t (dropped int, k int PRIMARY KEY, f float8, at timestamptz, note text, twice int GENERATED ALWAYS AS (k * 2) STORED, n int GENERATED ALWAYS AS IDENTITY)`,
 		"ALTER TABLE t DROP dropped", `INSERT INTO t SELECT g, 1.0 / g, now() + g * interval '1.5 s', repeat(E'\t\\\né', g % 50) FROM generate_series(1, 20000) g`)
 	const digest = "SELECT sum(hashtext(concat(k, ' ', float8send(f), extract(epoch FROM at), note, twice, ' ', n))) FROM t"
-	before := s.ok(digest)
-	s.ok("SET intervalstyle = iso_8601", "SELECT create_distributed_table('t', 'k')")
-	s.want(digest, before)
-	s.want("SELECT interval '1 day' FROM t WHERE k = 1", "P1D")
+	before := s.RunEach(digest)
+	s.RunEach("SET intervalstyle = iso_8601", "SELECT create_distributed_table('t', 'k')")
+	s.Want(before, digest)
+	s.Want("P1D", "SELECT interval '1 day' FROM t WHERE k = 1")
 	s.placed("t", "k", 20000)
-	s.fails("42P16", "SELECT create_distributed_table('t', 'k')", "SELECT create_reference_table('t')")
-	s.ok("CREATE TABLE u (k int UNIQUE, v int, f float8)")
-	s.fails("42703", "SELECT create_distributed_table('u', 'nothing')")
-	s.fails("42P01", "SELECT create_distributed_table('nothing', 'k')")
+	s.Fails("42P16", "SELECT create_distributed_table('t', 'k')", "SELECT create_reference_table('t')")
+	s.RunEach("CREATE TABLE u (k int UNIQUE, v int, f float8)")
+	s.Fails("42703", "SELECT create_distributed_table('u', 'nothing')")
+	s.Fails("42P01", "SELECT create_distributed_table('nothing', 'k')")
 	s.refuses("SELECT create_distributed_table('u', 'v')", "SELECT create_distributed_table('u', 'f')", "SELECT create_distributed_table('u', 'k', 'range')")
 }
 
 func TestDistributeFromAnOlderSnapshot(t *testing.T) {
 	a := begin(t)
 	b := open(t, 1)
-	a.ok("CREATE TABLE t (k int, v int)", "CREATE TABLE other (n int)", "INSERT INTO t SELECT g, 0 FROM generate_series(1, 20) g",
+	a.RunEach("CREATE TABLE t (k int, v int)", "CREATE TABLE other (n int)", "INSERT INTO t SELECT g, 0 FROM generate_series(1, 20) g",
 		"BEGIN ISOLATION LEVEL REPEATABLE READ", "INSERT INTO other VALUES (1)")
-	b.ok("INSERT INTO t SELECT g, 0 FROM generate_series(21, 41) g", "UPDATE t SET v = 1", "DELETE FROM t WHERE k = 41")
-	a.ok("SELECT create_distributed_table('t', 'k')", "COMMIT")
+	b.RunEach("INSERT INTO t SELECT g, 0 FROM generate_series(21, 41) g", "UPDATE t SET v = 1", "DELETE FROM t WHERE k = 41")
+	a.RunEach("SELECT create_distributed_table('t', 'k')", "COMMIT")
 	b.placed("t", "k", 40)
-	b.want("SELECT sum(v) FROM t", "40")
+	b.Want("40", "SELECT sum(v) FROM t")
 }
 
 func TestDistributeUnderWriters(t *testing.T) {
 	s := begin(t)
-	s.ok("CREATE TABLE t (k int PRIMARY KEY)")
+	s.RunEach("CREATE TABLE t (k int PRIMARY KEY)")
 	var next, stopAt atomic.Int64
 	var wg sync.WaitGroup
 	busy := make(chan struct{})
@@ -49,55 +49,55 @@ func TestDistributeUnderWriters(t *testing.T) {
 				if k == 50 {
 					close(busy)
 				}
-				if _, err := w.run(fmt.Sprintf([]string{"INSERT INTO t VALUES (%d)", "BEGIN; INSERT INTO t VALUES (%d); COMMIT"}[i/3], k)); err != nil {
+				if _, err := w.Try(fmt.Sprintf([]string{"INSERT INTO t VALUES (%d)", "BEGIN; INSERT INTO t VALUES (%d); COMMIT"}[i/3], k)); err != nil {
 					t.Error(err)
 				}
 			}
 		})
 	}
 	<-busy
-	_, err := s.run("SELECT create_distributed_table('t', 'k')")
+	_, err := s.Try("SELECT create_distributed_table('t', 'k')")
 	stopAt.Store(next.Load() + 50)
 	wg.Wait()
 	if err != nil {
 		t.Fatal(err)
 	}
-	s.want("SELECT count(*) FROM t", fmt.Sprint(next.Load()))
+	s.Want(fmt.Sprint(next.Load()), "SELECT count(*) FROM t")
 	for k := range next.Load() {
-		s.want(fmt.Sprintf("SELECT count(*) FROM t WHERE k = %d", k+1), "1")
+		s.Want("1", fmt.Sprintf("SELECT count(*) FROM t WHERE k = %d", k+1))
 	}
 }
 
 func TestReferenceCopiesStayEqual(t *testing.T) {
 	s := begin(t)
-	s.ok("CREATE TABLE r AS SELECT generate_series(1, 5) id", "SELECT create_reference_table('r')",
+	s.RunEach("CREATE TABLE r AS SELECT generate_series(1, 5) id", "SELECT create_reference_table('r')",
 		"CREATE TABLE d AS SELECT generate_series(1, 20) k", "SELECT create_distributed_table('d', 'k')",
 		"ALTER TABLE r ADD u uuid DEFAULT gen_random_uuid()", "ALTER TABLE r ADD at timestamptz DEFAULT now()",
 		"BEGIN; ALTER TABLE r ADD n serial, ADD f int; ALTER TABLE r ALTER f TYPE float8 USING random(); COMMIT",
 		"INSERT INTO r (id) VALUES (6)")
 	// The join with d makes each shard show its own copy.
-	s.want("SELECT count(*), count(DISTINCT r::text) FROM d, r", "120|6")
-	s.ok("CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.at = now(); RETURN NEW; END $$")
+	s.Want("120|6", "SELECT count(*), count(DISTINCT r::text) FROM d, r")
+	s.RunEach("CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.at = now(); RETURN NEW; END $$")
 	s.refuses("CREATE TRIGGER touch BEFORE UPDATE ON r FOR EACH ROW EXECUTE FUNCTION touch()")
 }
 
 func TestANewColumnGetsOneTime(t *testing.T) {
 	s := begin(t)
-	s.ok("CREATE TABLE d AS SELECT generate_series(1, 20) k", "SELECT create_distributed_table('d', 'k')", "CREATE DOMAIN moment timestamptz",
+	s.RunEach("CREATE TABLE d AS SELECT generate_series(1, 20) k", "SELECT create_distributed_table('d', 'k')", "CREATE DOMAIN moment timestamptz",
 		"CREATE DOMAIN checked timestamptz CHECK (VALUE > 'epoch')", "ALTER TABLE d ADD a timestamptz DEFAULT now()",
 		"BEGIN; ALTER TABLE d ADD b timestamptz NOT NULL DEFAULT CURRENT_TIMESTAMP, ADD u uuid DEFAULT gen_random_uuid(); COMMIT",
 		"ALTER TABLE d ADD c checked DEFAULT now()")
-	s.want("SELECT count(DISTINCT a), count(DISTINCT b), count(DISTINCT c), count(DISTINCT u) FROM d", "1|1|1|20")
+	s.Want("1|1|1|20", "SELECT count(DISTINCT a), count(DISTINCT b), count(DISTINCT c), count(DISTINCT u) FROM d")
 	s.refuses("ALTER TABLE d ALTER b TYPE timestamp USING now()", "DO $$ BEGIN ALTER TABLE d ALTER b TYPE timestamp USING now(); END $$",
 		"ALTER TABLE d ADD e moment DEFAULT now()")
 }
 
 func TestDeclaredFunctionsThatLookAtOtherKeys(t *testing.T) {
 	s := begin(t)
-	s.ok("CREATE TABLE person (id int PRIMARY KEY, fans int)", "CREATE TABLE follow (fan int, idol int)",
+	s.RunEach("CREATE TABLE person (id int PRIMARY KEY, fans int)", "CREATE TABLE follow (fan int, idol int)",
 		"SELECT create_distributed_table('person', 'id'), create_distributed_table('follow', 'fan')", "INSERT INTO person VALUES (1, 0)")
 	declare := func(body string) {
-		s.ok("CREATE OR REPLACE FUNCTION f(a int, b int) RETURNS int LANGUAGE sql AS $$"+body+"$$", "SELECT create_distributed_function('f(int, int)', 'a')")
+		s.RunEach("CREATE OR REPLACE FUNCTION f(a int, b int) RETURNS int LANGUAGE sql AS $$"+body+"$$", "SELECT create_distributed_function('f(int, int)', 'a')")
 	}
 	for _, body := range []string{
 		"SELECT fans FROM person WHERE id = b", "SELECT fans FROM person p WHERE $2 = p.id", "SELECT max(fans) FROM person", "SELECT fans FROM person WHERE id = 7",
@@ -107,53 +107,53 @@ func TestDeclaredFunctionsThatLookAtOtherKeys(t *testing.T) {
 		s.refuses("SELECT f(1, 2)")
 	}
 	declare("SELECT fans FROM person p LEFT JOIN follow ON fan = p.id AND idol = b WHERE $1::bigint = p.id")
-	s.want("SELECT f(1, 2)", "0")
+	s.Want("0", "SELECT f(1, 2)")
 
 	const counter = "CREATE OR REPLACE FUNCTION tally() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE person SET fans = fans + 1 WHERE id = NEW.%s; RETURN NEW; END $$"
-	s.ok(fmt.Sprintf(counter, "fan"), "SELECT create_distributed_function('tally()')", "CREATE TRIGGER tally AFTER INSERT ON follow FOR EACH ROW EXECUTE FUNCTION tally()")
+	s.RunEach(fmt.Sprintf(counter, "fan"), "SELECT create_distributed_function('tally()')", "CREATE TRIGGER tally AFTER INSERT ON follow FOR EACH ROW EXECUTE FUNCTION tally()")
 	s.refuses(fmt.Sprintf(counter, "idol"))
 }
 
 func TestUndeclaredTriggers(t *testing.T) {
 	s := begin(t)
-	s.ok("CREATE TABLE wallet (id int PRIMARY KEY, balance int)", "CREATE TABLE line (wallet int, amount int)",
+	s.RunEach("CREATE TABLE wallet (id int PRIMARY KEY, balance int)", "CREATE TABLE line (wallet int, amount int)",
 		"CREATE TABLE trail (k int, v int) PARTITION BY LIST (v)", "CREATE TABLE rest PARTITION OF trail DEFAULT",
 		`CREATE FUNCTION post() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE wallet SET balance = balance + NEW.amount WHERE id = NEW.wallet;
 			INSERT INTO trail VALUES (NEW.amount, 0); RETURN NEW; END $$`, "CREATE TRIGGER post AFTER INSERT ON line FOR EACH ROW EXECUTE FUNCTION post()",
 		"INSERT INTO wallet SELECT generate_series(1, 10), 0", "SELECT create_distributed_table('line', 'wallet')")
-	s.ok("CREATE FUNCTION book(k int) RETURNS void LANGUAGE sql AS 'INSERT INTO line VALUES (k, k)'", "SELECT create_distributed_function('book(int)', 'k')")
+	s.RunEach("CREATE FUNCTION book(k int) RETURNS void LANGUAGE sql AS 'INSERT INTO line VALUES (k, k)'", "SELECT create_distributed_function('book(int)', 'k')")
 	s.refuses("INSERT INTO line VALUES (1, 1)", "SELECT book(1)")
-	s.ok("SELECT create_distributed_table('wallet', 'id')", "SELECT create_distributed_table('trail', 'k')", "INSERT INTO line SELECT id, id FROM wallet")
-	s.want("SELECT sum(balance) FROM wallet", "55")
+	s.RunEach("SELECT create_distributed_table('wallet', 'id')", "SELECT create_distributed_table('trail', 'k')", "INSERT INTO line SELECT id, id FROM wallet")
+	s.Want("55", "SELECT sum(balance) FROM wallet")
 	s.refuses("INSERT INTO line SELECT id, 1 FROM wallet")
 	s.placed("trail", "k", 10)
 }
 
 func TestFunctionsThatMakePartitions(t *testing.T) {
 	s := begin(t)
-	s.ok("CREATE UNLOGGED TABLE m (k int, day int) PARTITION BY LIST (day)", "SELECT create_distributed_table('m', 'k')",
+	s.RunEach("CREATE UNLOGGED TABLE m (k int, day int) PARTITION BY LIST (day)", "SELECT create_distributed_table('m', 'k')",
 		"CREATE FUNCTION add(d int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('CREATE TABLE m%s PARTITION OF m FOR VALUES IN (%s)', d, d); RETURN d; END $$",
 		"CREATE PROCEDURE more(d int) LANGUAGE plpgsql AS $$ BEGIN PERFORM add(d); ALTER TABLE m1 RENAME TO first; END $$")
-	s.want("SELECT add(d) FROM generate_series(1, 2) d", "1; 2")
-	s.ok("CALL more(3)", "DO $$ BEGIN PERFORM add(4); END $$", "INSERT INTO m SELECT g, 1 + g % 4 FROM generate_series(1, 20) g")
+	s.Want("1; 2", "SELECT add(d) FROM generate_series(1, 2) d")
+	s.RunEach("CALL more(3)", "DO $$ BEGIN PERFORM add(4); END $$", "INSERT INTO m SELECT g, 1 + g % 4 FROM generate_series(1, 20) g")
 	s.placed("m", "k", 20)
-	s.want("SELECT count(*) FROM first", "5")
+	s.Want("5", "SELECT count(*) FROM first")
 	s.refuses("SELECT add(k) FROM m", "SELECT add(10 + (random() * 1e9)::int)", "UPDATE m SET day = add(9) WHERE k = 1")
 }
 
 func TestCodeWithDDLAndRows(t *testing.T) {
 	s := begin(t)
-	s.ok("CREATE TABLE wanted AS SELECT 'x' AS name", "CREATE TABLE m (k int) PARTITION BY LIST (k)", "SELECT create_distributed_table('m', 'k')",
+	s.RunEach("CREATE TABLE wanted AS SELECT 'x' AS name", "CREATE TABLE m (k int) PARTITION BY LIST (k)", "SELECT create_distributed_table('m', 'k')",
 		`DO $$ BEGIN IF EXISTS (TABLE wanted) THEN CREATE TABLE a (k int, note text DEFAULT '"
 "'); INSERT INTO a SELECT generate_series(1, 10); END IF;
 			BEGIN CREATE TABLE undone (); CREATE TABLE a (); EXCEPTION WHEN duplicate_table THEN END; END $$`,
 		"DO $$ BEGIN CREATE TABLE b (k int); INSERT INTO b SELECT generate_series(1, 10); END $$",
 		`CREATE FUNCTION make(n text) RETURNS bigint LANGUAGE plpgsql SET search_path FROM CURRENT AS $$ BEGIN INSERT INTO wanted VALUES (n);
 			EXECUTE format('CREATE TABLE %I (k int)', n); RETURN (SELECT count(*) FROM wanted); END $$`, "SET search_path = public")
-	s.want("SELECT "+schemaOf(t)+".make('c')", "2")
-	s.ok("SET search_path = "+schemaOf(t), "INSERT INTO c TABLE b", "CREATE TABLE undone ()")
+	s.Want("2", "SELECT "+schemaOf(t)+".make('c')")
+	s.RunEach("SET search_path = "+schemaOf(t), "INSERT INTO c TABLE b", "CREATE TABLE undone ()")
 	for _, table := range []string{"a", "b", "c"} {
-		s.ok("SELECT create_distributed_table('" + table + "', 'k')")
+		s.RunEach("SELECT create_distributed_table('" + table + "', 'k')")
 		s.placed(table, "k", 10)
 	}
 	s.refuses("DO $$ BEGIN CREATE TABLE p PARTITION OF m DEFAULT; INSERT INTO p SELECT generate_series(1, 10); END $$",
@@ -162,14 +162,14 @@ func TestCodeWithDDLAndRows(t *testing.T) {
 
 func TestPartitions(t *testing.T) {
 	s := begin(t)
-	s.ok("CREATE TABLE t (day int, k int) PARTITION BY RANGE (day)", "CREATE TABLE t1 PARTITION OF t FOR VALUES FROM (1) TO (2)",
+	s.RunEach("CREATE TABLE t (day int, k int) PARTITION BY RANGE (day)", "CREATE TABLE t1 PARTITION OF t FOR VALUES FROM (1) TO (2)",
 		"INSERT INTO t SELECT 1, generate_series(1, 10)")
 	s.refuses("SELECT create_distributed_table('t1', 'k')")
-	s.ok("SELECT create_distributed_table('t', 'k')", "CREATE TABLE t2 PARTITION OF t FOR VALUES FROM (2) TO (3)",
+	s.RunEach("SELECT create_distributed_table('t', 'k')", "CREATE TABLE t2 PARTITION OF t FOR VALUES FROM (2) TO (3)",
 		"INSERT INTO t SELECT 2, generate_series(11, 20)",
 		"CREATE TABLE t3 AS SELECT generate_series(21, 30) k, 3 AS day", "ALTER TABLE t ATTACH PARTITION t3 FOR VALUES FROM (3) TO (4)")
 	s.placed("t", "k", 30)
-	s.ok("ALTER TABLE t DETACH PARTITION t1")
+	s.RunEach("ALTER TABLE t DETACH PARTITION t1")
 	s.placed("t1", "k", 10)
 }
 
@@ -178,15 +178,15 @@ func TestKeysAddedBeforeDistribution(t *testing.T) {
 	for _, order := range [][3]int{{0, 1, 2}, {2, 1, 0}, {1, 2, 0}} {
 		t.Run(fmt.Sprintf("%d%d%d", order[0], order[1], order[2]), func(t *testing.T) {
 			s := begin(t)
-			s.ok("CREATE TABLE country (id int PRIMARY KEY)", "CREATE TABLE customer (id int PRIMARY KEY, country int REFERENCES country)",
+			s.RunEach("CREATE TABLE country (id int PRIMARY KEY)", "CREATE TABLE customer (id int PRIMARY KEY, country int REFERENCES country)",
 				"CREATE TABLE orders (customer bigint REFERENCES customer ON DELETE CASCADE DEFERRABLE INITIALLY DEFERRED)",
 				"INSERT INTO country VALUES (1)", "INSERT INTO customer SELECT generate_series(1, 20), 1", "INSERT INTO orders SELECT id FROM customer",
 				calls[order[0]], calls[order[1]])
 			s.refuses("INSERT INTO customer VALUES (21, 1); INSERT INTO orders VALUES (21)")
-			s.ok(calls[order[2]])
+			s.RunEach(calls[order[2]])
 			s.placed("orders", "customer", 20)
-			s.fails("23503", "INSERT INTO orders VALUES (21)", "INSERT INTO customer VALUES (21, 2)", "DELETE FROM country")
-			s.ok("DELETE FROM customer WHERE id > 10")
+			s.Fails("23503", "INSERT INTO orders VALUES (21)", "INSERT INTO customer VALUES (21, 2)", "DELETE FROM country")
+			s.RunEach("DELETE FROM customer WHERE id > 10")
 			s.placed("orders", "customer", 10)
 		})
 	}
@@ -194,7 +194,7 @@ func TestKeysAddedBeforeDistribution(t *testing.T) {
 
 func TestKeysThatNoShardCanEnforce(t *testing.T) {
 	s := begin(t)
-	s.ok("CREATE TABLE a (k int PRIMARY KEY, v int, span int4range)", "CREATE TABLE b (k int, a int)", "CREATE TABLE r (a int)", "CREATE TABLE plain (id int PRIMARY KEY)",
+	s.RunEach("CREATE TABLE a (k int PRIMARY KEY, v int, span int4range)", "CREATE TABLE b (k int, a int)", "CREATE TABLE r (a int)", "CREATE TABLE plain (id int PRIMARY KEY)",
 		"SELECT create_distributed_table('a', 'k'), create_distributed_table('b', 'k'), create_reference_table('r')", "CREATE EXTENSION btree_gist",
 		"ALTER TABLE a ADD EXCLUDE USING gist (k WITH =, span WITH &&)", "CREATE UNIQUE INDEX ON a (v, k) WHERE v > 0",
 		"INSERT INTO a SELECT generate_series(1, 9)", "INSERT INTO plain SELECT generate_series(1, 9)")
@@ -207,45 +207,45 @@ func TestKeysThatNoShardCanEnforce(t *testing.T) {
 func TestSequences(t *testing.T) {
 	s := begin(t)
 	other := open(t, 1)
-	s.ok("CREATE TABLE t (k int, id serial, n bigint GENERATED BY DEFAULT AS IDENTITY (INCREMENT -2 START -1))",
+	s.RunEach("CREATE TABLE t (k int, id serial, n bigint GENERATED BY DEFAULT AS IDENTITY (INCREMENT -2 START -1))",
 		"INSERT INTO t SELECT generate_series(1, 10)", "SELECT create_distributed_table('t', 'k')", "INSERT INTO t SELECT generate_series(11, 40)",
 		"ALTER TABLE t ADD late bigserial")
-	other.ok("INSERT INTO t VALUES (41), (42), (43), (44)")
-	s.want("SELECT count(DISTINCT id), count(DISTINCT n), count(DISTINCT late), max(n) FROM t", "44|44|44|-1")
+	other.RunEach("INSERT INTO t VALUES (41), (42), (43), (44)")
+	s.Want("44|44|44|-1", "SELECT count(DISTINCT id), count(DISTINCT n), count(DISTINCT late), max(n) FROM t")
 
-	s.ok("UPDATE t SET id = 1000 WHERE k = 7")
-	s.want("SELECT setval(pg_get_serial_sequence('t', 'id'), coalesce(max(id), 1), max(id) IS NOT NULL) FROM t", "1000")
-	other.ok("INSERT INTO t SELECT generate_series(101, 130)")
-	s.want("SELECT min(id), count(DISTINCT id) FROM t WHERE k > 100", "1001|30")
-	s.ok("ALTER SEQUENCE t_id_seq RESTART 5000 INCREMENT 10", "INSERT INTO t SELECT generate_series(201, 230)")
-	s.want("SELECT min(id), count(DISTINCT id), max(id % 10) FROM t WHERE k > 200", "5000|30|0")
-	s.ok("TRUNCATE t RESTART IDENTITY", "INSERT INTO t SELECT generate_series(1, 30)")
-	s.want("SELECT min(late), count(DISTINCT late) FROM t", "1|30")
+	s.RunEach("UPDATE t SET id = 1000 WHERE k = 7")
+	s.Want("1000", "SELECT setval(pg_get_serial_sequence('t', 'id'), coalesce(max(id), 1), max(id) IS NOT NULL) FROM t")
+	other.RunEach("INSERT INTO t SELECT generate_series(101, 130)")
+	s.Want("1001|30", "SELECT min(id), count(DISTINCT id) FROM t WHERE k > 100")
+	s.RunEach("ALTER SEQUENCE t_id_seq RESTART 5000 INCREMENT 10", "INSERT INTO t SELECT generate_series(201, 230)")
+	s.Want("5000|30|0", "SELECT min(id), count(DISTINCT id), max(id % 10) FROM t WHERE k > 200")
+	s.RunEach("TRUNCATE t RESTART IDENTITY", "INSERT INTO t SELECT generate_series(1, 30)")
+	s.Want("1|30", "SELECT min(late), count(DISTINCT late) FROM t")
 
-	s.ok("CREATE TABLE keyed (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, v int)", "SELECT create_distributed_table('keyed', 'id')")
-	s.want("INSERT INTO keyed (v) VALUES (1), (2), (3) RETURNING id", "1; 2; 3")
-	other.want("INSERT INTO keyed DEFAULT VALUES RETURNING id", "4")
+	s.RunEach("CREATE TABLE keyed (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, v int)", "SELECT create_distributed_table('keyed', 'id')")
+	s.Want("1; 2; 3", "INSERT INTO keyed (v) VALUES (1), (2), (3) RETURNING id")
+	other.Want("4", "INSERT INTO keyed DEFAULT VALUES RETURNING id")
 	s.placed("keyed", "id", 4)
-	s.want("SELECT setval('keyed_id_seq', 50)", "50")
-	other.want("INSERT INTO keyed DEFAULT VALUES RETURNING id", "51")
+	s.Want("50", "SELECT setval('keyed_id_seq', 50)")
+	other.Want("51", "INSERT INTO keyed DEFAULT VALUES RETURNING id")
 }
 
 func TestFunctionsAndTriggers(t *testing.T) {
 	s := begin(t)
-	s.ok("CREATE TABLE account (k int PRIMARY KEY, balance int)", "CREATE TABLE audit (k int, id serial)",
+	s.RunEach("CREATE TABLE account (k int PRIMARY KEY, balance int)", "CREATE TABLE audit (k int, id serial)",
 		"SELECT create_distributed_table('account', 'k'), create_distributed_table('audit', 'k')",
 		"CREATE FUNCTION log() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO audit VALUES (NEW.k); RETURN NEW; END $$",
 		"CREATE FUNCTION pay(amount int, who int) RETURNS int LANGUAGE sql AS 'UPDATE account SET balance = balance + amount WHERE k = who RETURNING balance'",
 		"INSERT INTO account SELECT generate_series(1, 10), 0")
 	const trigger = "CREATE TRIGGER log AFTER UPDATE ON account FOR EACH ROW EXECUTE FUNCTION log()"
 	s.refuses("SELECT pay(5, 1)")
-	s.ok("SELECT create_distributed_function('log()'), create_distributed_function('pay(int, int)', 'who')", trigger)
+	s.RunEach("SELECT create_distributed_function('log()'), create_distributed_function('pay(int, int)', 'who')", trigger)
 	for k := 1; k <= 10; k++ {
-		s.want(fmt.Sprintf("SELECT pay(5, %d)", k), "5")
+		s.Want("5", fmt.Sprintf("SELECT pay(5, %d)", k))
 	}
 	s.placed("audit", "k", 10)
 
-	s.ok("CREATE OR REPLACE FUNCTION log() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO audit VALUES (1); RETURN NEW; END $$",
+	s.RunEach("CREATE OR REPLACE FUNCTION log() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO audit VALUES (1); RETURN NEW; END $$",
 		"CREATE FUNCTION shift() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.k = 1; RETURN NEW; END $$",
 		"CREATE TRIGGER shift BEFORE INSERT ON audit FOR EACH ROW EXECUTE FUNCTION shift()", "ALTER TABLE audit ALTER k TYPE bigint")
 	s.refuses("UPDATE account SET balance = 0", "INSERT INTO audit SELECT generate_series(1, 10)",

@@ -17,11 +17,11 @@ func TestWithReplicas(t *testing.T) {
 
 // Each migration is one batch, so a failover must neither show to the client, nor lose or repeat one.
 func ddlThroughFailovers(t *testing.T, c *testcluster.Cluster) {
-	connect := func() session { return session{t, c.Connect(t, 0).PgConn()} }
+	connect := func() session { return session{c.Session(t, 0)} }
 	s, holder, migrator := connect(), connect(), connect()
-	s.ok("CREATE TABLE t AS SELECT generate_series(1, 30) k", "SELECT create_distributed_table('t', 'k')")
-	migrator.ok("SET sluice.retry_timeout = '1min'")
-	holder.ok("SELECT pg_advisory_lock(1)", "BEGIN", "INSERT INTO t VALUES (31)", "ROLLBACK")
+	s.RunEach("CREATE TABLE t AS SELECT generate_series(1, 30) k", "SELECT create_distributed_table('t', 'k')")
+	migrator.RunEach("SET sluice.retry_timeout = '1min'")
+	holder.RunEach("SELECT pg_advisory_lock(1)", "BEGIN", "INSERT INTO t VALUES (31)", "ROLLBACK")
 
 	const rounds, killAt = 5, 2
 	for shard := range 2 {
@@ -31,21 +31,21 @@ func ddlThroughFailovers(t *testing.T, c *testcluster.Cluster) {
 			if i == killAt {
 				go func() { killed <- c.Kill(victim) }()
 			}
-			migrator.ok(fmt.Sprintf("ALTER TABLE t ADD c%[1]d_%[2]d int; UPDATE t SET c%[1]d_%[2]d = 1; CREATE TYPE e%[1]d_%[2]d AS ENUM ()", shard, i))
+			migrator.RunEach(fmt.Sprintf("ALTER TABLE t ADD c%[1]d_%[2]d int; UPDATE t SET c%[1]d_%[2]d = 1; CREATE TYPE e%[1]d_%[2]d AS ENUM ()", shard, i))
 		}
 		if err := <-killed; err != nil {
 			t.Fatal(err)
 		}
-		migrator.ok(fmt.Sprintf("ALTER TABLE t ADD last%d int DEFAULT 1", shard))
+		migrator.RunEach(fmt.Sprintf("ALTER TABLE t ADD last%d int DEFAULT 1", shard))
 		if c.Primary(t, shard).Name == victim {
 			t.Fatal("there was no failover")
 		}
 	}
-	s.want("SELECT count(*), count(DISTINCT to_jsonb(t) - 'k'), bool_and(t IS NOT NULL) FROM t", "30|1|t")
-	s.want("SELECT count(*) FROM information_schema.columns WHERE table_name = 't'", strconv.Itoa(2*rounds+3))
+	s.Want("30|1|t", "SELECT count(*), count(DISTINCT to_jsonb(t) - 'k'), bool_and(t IS NOT NULL) FROM t")
+	s.Want(strconv.Itoa(2*rounds+3), "SELECT count(*) FROM information_schema.columns WHERE table_name = 't'")
 
-	s.want("SELECT pg_try_advisory_lock(1)", "t")
-	holder.fails("55000", "TABLE t", "ALTER TABLE t ADD x int", "SELECT pg_advisory_lock(1)")
-	holder.want("SELECT pg_advisory_unlock(1)", "f")
-	holder.want("SELECT count(*) FROM t", "30")
+	s.Want("t", "SELECT pg_try_advisory_lock(1)")
+	holder.Fails("55000", "TABLE t", "ALTER TABLE t ADD x int", "SELECT pg_advisory_lock(1)")
+	holder.Want("f", "SELECT pg_advisory_unlock(1)")
+	holder.Want("30", "SELECT count(*) FROM t")
 }

@@ -14,14 +14,14 @@ import (
 // restarting runs a transaction until it is not told to restart.
 func (s session) restarting(statements ...string) (last string) {
 	for i := 0; i < len(statements); i++ {
-		got, err := s.run(statements[i])
+		got, err := s.Try(statements[i])
 		if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.Code == "40001" {
-			_, err = s.run("ROLLBACK")
+			_, err = s.Try("ROLLBACK")
 			i = -1
 		}
 		if err != nil {
-			s.t.Errorf("%q: %v", statements, err)
-			_, _ = s.run("ROLLBACK")
+			s.T.Errorf("%q: %v", statements, err)
+			_, _ = s.Try("ROLLBACK")
 			return ""
 		}
 		if got != "COMMIT" {
@@ -34,7 +34,7 @@ func (s session) restarting(statements ...string) (last string) {
 // Transfers lock shards in any order, so they deadlock with DDL that locks them all.
 func TestDDLUnderTransfers(t *testing.T) {
 	s := begin(t)
-	s.ok("CREATE TABLE a AS SELECT generate_series(1, 200) k, 10 v", "ALTER TABLE a ADD n serial", "SELECT create_distributed_table('a', 'k')",
+	s.RunEach("CREATE TABLE a AS SELECT generate_series(1, 200) k, 10 v", "ALTER TABLE a ADD n serial", "SELECT create_distributed_table('a', 'k')",
 		"CREATE TABLE log (k int, id serial)", "SELECT create_distributed_table('log', 'k')")
 	var done atomic.Bool
 	var transfers atomic.Int64
@@ -62,27 +62,27 @@ func TestDDLUnderTransfers(t *testing.T) {
 			"CREATE INDEX CONCURRENTLY later ON a (k)", "ALTER SEQUENCE log_id_seq CACHE 5", "ALTER TABLE a DROP x, ALTER v TYPE int",
 			"VACUUM FULL a", "DROP INDEX CONCURRENTLY later",
 		} {
-			if _, err := s.run(ddl); err != nil {
+			if _, err := s.Try(ddl); err != nil {
 				t.Errorf("%s: %v", ddl, err)
 			}
 		}
 	}
 	done.Store(true)
 	wg.Wait()
-	s.want("SELECT sum(v) FROM a", "2000")
-	s.want("SELECT count(*), count(DISTINCT id) FROM log", fmt.Sprintf("%[1]d|%[1]d", transfers.Load()))
+	s.Want("2000", "SELECT sum(v) FROM a")
+	s.Want(fmt.Sprintf("%[1]d|%[1]d", transfers.Load()), "SELECT count(*), count(DISTINCT id) FROM log")
 }
 
 func TestDDLIsAtomicWhenNodesDie(t *testing.T) {
-	begin(t).ok("CREATE TABLE t AS SELECT generate_series(1, 30) k", "SELECT create_distributed_table('t', 'k')")
+	begin(t).RunEach("CREATE TABLE t AS SELECT generate_series(1, 30) k", "SELECT create_distributed_table('t', 'k')")
 	for round, victim := range []string{"gateway-1", cluster.Primary(t, 0).Name, cluster.Primary(t, 2).Name} {
 		migrator := open(t, 1)
-		migrator.ok("SET sluice.retry_timeout = '100ms'")
+		migrator.RunEach("SET sluice.retry_timeout = '100ms'")
 		started, stopped := make(chan struct{}), make(chan struct{})
 		go func() {
 			defer close(stopped)
 			for i, err := 0, error(nil); err == nil; i++ {
-				_, err = migrator.run(fmt.Sprintf("ALTER TABLE t ADD c%[1]d_%[2]d int; UPDATE t SET c%[1]d_%[2]d = 1", round, i))
+				_, err = migrator.Try(fmt.Sprintf("ALTER TABLE t ADD c%[1]d_%[2]d int; UPDATE t SET c%[1]d_%[2]d = 1", round, i))
 				if i == 2 || err != nil && i < 2 {
 					close(started)
 				}
@@ -96,7 +96,7 @@ func TestDDLIsAtomicWhenNodesDie(t *testing.T) {
 		cluster.Heal(t)
 		// Every shard has the same columns, and each came with its values.
 		s := open(t, 0)
-		s.ok(fmt.Sprintf("ALTER TABLE t ADD end%d int DEFAULT 1", round))
-		s.want("SELECT count(*), count(DISTINCT to_jsonb(t) - 'k'), bool_and(t IS NOT NULL) FROM t", "30|1|t")
+		s.RunEach(fmt.Sprintf("ALTER TABLE t ADD end%d int DEFAULT 1", round))
+		s.Want("30|1|t", "SELECT count(*), count(DISTINCT to_jsonb(t) - 'k'), bool_and(t IS NOT NULL) FROM t")
 	}
 }

@@ -10,7 +10,7 @@ import (
 func TestAJobQueue(t *testing.T) {
 	const next = "SELECT id FROM jobs WHERE tries = 0 ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED"
 	s := begin(t)
-	s.ok("CREATE TABLE jobs (id serial PRIMARY KEY, tries int)", "SELECT create_distributed_table('jobs', 'id')",
+	s.RunEach("CREATE TABLE jobs (id serial PRIMARY KEY, tries int)", "SELECT create_distributed_table('jobs', 'id')",
 		"INSERT INTO jobs (tries) SELECT 0 FROM generate_series(1, 200)")
 	claimed := make(chan string, 1000)
 	var wg sync.WaitGroup
@@ -36,7 +36,7 @@ func TestAJobQueue(t *testing.T) {
 	if len(claimed) != 200 {
 		t.Errorf("%d jobs were claimed", len(claimed))
 	}
-	s.want("SELECT min(tries), max(tries) FROM jobs", "1|1")
-	s.ok("BEGIN ISOLATION LEVEL READ COMMITTED")
-	s.want("UPDATE jobs SET tries = 2 WHERE id > (SELECT id FROM jobs ORDER BY id LIMIT 1 FOR UPDATE)", "UPDATE 199")
+	s.Want("1|1", "SELECT min(tries), max(tries) FROM jobs")
+	s.RunEach("BEGIN ISOLATION LEVEL READ COMMITTED")
+	s.Want("UPDATE 199", "UPDATE jobs SET tries = 2 WHERE id > (SELECT id FROM jobs ORDER BY id LIMIT 1 FOR UPDATE)")
 }

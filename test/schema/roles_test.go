@@ -1,18 +1,22 @@
 package schema_test
 
 import (
+	"context"
 	"net/url"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/sluicedb/sluice/test/testcluster"
 )
 
 func login(t *testing.T, role, password string) (session, error) {
-	conn, err := pgconn.Connect(t.Context(), dsn(t, cluster, 1, url.UserPassword(role, password)))
+	conn, err := pgx.Connect(t.Context(), dsn(t, cluster, 1, url.UserPassword(role, password)))
 	if err == nil {
-		t.Cleanup(func() { _ = conn.Conn().Close() })
+		t.Cleanup(func() { _ = conn.Close(context.Background()) })
 	}
-	return session{t, conn}, err
+	return session{testcluster.Session{Conn: conn, T: t}}, err
 }
 
 func mustLogin(t *testing.T, role, password string) session {
@@ -26,44 +30,44 @@ func mustLogin(t *testing.T, role, password string) session {
 
 func TestRolesAndGrants(t *testing.T) {
 	admin := begin(t)
-	admin.ok("CREATE TABLE t (k int, id serial)", "SELECT create_distributed_table('t', 'k')", "INSERT INTO t SELECT generate_series(1, 9)", "CREATE TABLE plain ()",
+	admin.RunEach("CREATE TABLE t (k int, id serial)", "SELECT create_distributed_table('t', 'k')", "INSERT INTO t SELECT generate_series(1, 9)", "CREATE TABLE plain ()",
 		"CREATE ROLE readers", "CREATE USER ann PASSWORD 'first' IN ROLE readers", "GRANT USAGE ON SCHEMA "+schemaOf(t)+" TO readers", "GRANT SELECT ON t TO readers",
 		"ALTER ROLE ann SET search_path = "+schemaOf(t), "ALTER ROLE ann SET timezone = 'Asia/Tokyo'")
 	ann := mustLogin(t, "ann", "first")
-	ann.want("SELECT count(*), current_user FROM t", "9|ann")
-	ann.want("SELECT current_setting('timezone') FROM t WHERE k = 2", "Asia/Tokyo")
-	ann.fails("42501", "DELETE FROM t", "DROP TABLE t", "SELECT create_reference_table('plain')", "CREATE ROLE bob", "ALTER ROLE sluice PASSWORD 'x'", "SELECT setval('t_id_seq', 1)")
-	admin.ok("CREATE TABLE keyed (id int GENERATED ALWAYS AS IDENTITY)", "SELECT create_distributed_table('keyed', 'id')")
-	ann.fails("42501", "INSERT INTO keyed DEFAULT VALUES", "SELECT sluice.nextval('keyed_id_seq')")
-	admin.ok("GRANT SELECT, INSERT ON keyed TO readers")
-	ann.want("INSERT INTO keyed DEFAULT VALUES RETURNING id", "1")
-	ann.ok("ALTER ROLE ann PASSWORD 'second'", "ALTER ROLE ann RESET timezone")
+	ann.Want("9|ann", "SELECT count(*), current_user FROM t")
+	ann.Want("Asia/Tokyo", "SELECT current_setting('timezone') FROM t WHERE k = 2")
+	ann.Fails("42501", "DELETE FROM t", "DROP TABLE t", "SELECT create_reference_table('plain')", "CREATE ROLE bob", "ALTER ROLE sluice PASSWORD 'x'", "SELECT setval('t_id_seq', 1)")
+	admin.RunEach("CREATE TABLE keyed (id int GENERATED ALWAYS AS IDENTITY)", "SELECT create_distributed_table('keyed', 'id')")
+	ann.Fails("42501", "INSERT INTO keyed DEFAULT VALUES", "SELECT sluice.nextval('keyed_id_seq')")
+	admin.RunEach("GRANT SELECT, INSERT ON keyed TO readers")
+	ann.Want("1", "INSERT INTO keyed DEFAULT VALUES RETURNING id")
+	ann.RunEach("ALTER ROLE ann PASSWORD 'second'", "ALTER ROLE ann RESET timezone")
 	if _, err := login(t, "ann", "first"); err == nil {
 		t.Error("the old password still works")
 	}
-	if zone := mustLogin(t, "ann", "second").ok("SELECT current_setting('timezone') FROM t WHERE k = 2"); zone == "Asia/Tokyo" {
+	if zone := mustLogin(t, "ann", "second").RunEach("SELECT current_setting('timezone') FROM t WHERE k = 2"); zone == "Asia/Tokyo" {
 		t.Error("a default outlived its RESET")
 	}
 
-	admin.ok("ALTER ROLE ann CREATEROLE")
-	ann.ok("CREATE ROLE bob", "DROP ROLE bob")
-	admin.ok("ALTER ROLE ann NOCREATEROLE", "REVOKE readers FROM ann")
-	ann.fails("42501", "CREATE ROLE bob", "SELECT * FROM "+schemaOf(t)+".t")
+	admin.RunEach("ALTER ROLE ann CREATEROLE")
+	ann.RunEach("CREATE ROLE bob", "DROP ROLE bob")
+	admin.RunEach("ALTER ROLE ann NOCREATEROLE", "REVOKE readers FROM ann")
+	ann.Fails("42501", "CREATE ROLE bob", "SELECT * FROM "+schemaOf(t)+".t")
 	for _, change := range []string{"ALTER ROLE ann VALID UNTIL '2001-01-01'", "ALTER ROLE ann VALID UNTIL 'infinity' NOLOGIN", "DROP ROLE ann"} {
-		admin.ok(change)
+		admin.RunEach(change)
 		if _, err := login(t, "ann", "second"); err == nil {
 			t.Errorf("login works after %s", change)
 		}
 	}
-	admin.ok("CREATE USER ann PASSWORD 'third' IN ROLE readers")
-	mustLogin(t, "ann", "third").want("SELECT count(*) FROM "+schemaOf(t)+".t", "9")
+	admin.RunEach("CREATE USER ann PASSWORD 'third' IN ROLE readers")
+	mustLogin(t, "ann", "third").Want("9", "SELECT count(*) FROM "+schemaOf(t)+".t")
 }
 
 func TestTheDefaultRoleGainsNoRights(t *testing.T) {
 	s := begin(t)
-	s.ok("CREATE FUNCTION run(k int, q text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN EXECUTE q; RETURN 'ran'; END $$",
+	s.RunEach("CREATE FUNCTION run(k int, q text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN EXECUTE q; RETURN 'ran'; END $$",
 		"SELECT create_distributed_function('run(int, text)', 'k')")
-	s.want("SELECT run(1, 'SELECT 1')", "ran")
+	s.Want("ran", "SELECT run(1, 'SELECT 1')")
 	for _, sql := range []string{
 		"ALTER ROLE sluice SUPERUSER", "ALTER ROLE sluice REPLICATION", "ALTER ROLE sluice BYPASSRLS", "GRANT postgres TO sluice", "SET ROLE postgres",
 		"GRANT pg_write_all_data TO sluice", "GRANT pg_read_all_data TO sluice", "GRANT pg_signal_backend TO sluice",
@@ -75,13 +79,13 @@ func TestTheDefaultRoleGainsNoRights(t *testing.T) {
 		"CREATE TABLE sluice.mine ()", "DROP EVENT TRIGGER sluice_guard_ddl", "DROP EXTENSION plpgsql CASCADE",
 	} {
 		for _, form := range []string{sql, "SELECT run(1, $q$" + sql + "$q$)", "DO $$ BEGIN CREATE TABLE x (); EXECUTE $q$" + sql + "$q$; END $$"} {
-			_, err := s.run(form)
+			_, err := s.Try(form)
 			if e, ok := err.(*pgconn.PgError); !ok || e.Code != "42501" && e.Code != "0A000" { //nolint:errorlint // pgconn returns it bare
 				t.Errorf("%s: got %v, want a refusal", form, err)
 			}
 		}
 	}
 	// PostgreSQL lets a role change its own defaults, even from a function.
-	s.ok("SELECT run(1, 'ALTER ROLE sluice SET synchronous_commit = off')")
-	open(t, 1).want("SELECT current_setting('synchronous_commit')", "on")
+	s.RunEach("SELECT run(1, 'ALTER ROLE sluice SET synchronous_commit = off')")
+	open(t, 1).Want("on", "SELECT current_setting('synchronous_commit')")
 }

@@ -30,9 +30,9 @@ const shop = `
 
 func dumpRestoresIntoAnotherShardCount(t *testing.T, source *testcluster.Cluster) {
 	target := begin(t)
-	from := session{t, source.Connect(t, 0).PgConn()}
-	from.ok("CREATE SCHEMA "+schemaOf(t), "SET search_path = "+schemaOf(t), shop)
-	target.ok("DROP SCHEMA " + schemaOf(t))
+	from := session{source.Session(t, 0)}
+	from.RunEach("CREATE SCHEMA "+schemaOf(t), "SET search_path = "+schemaOf(t), shop)
+	target.RunEach("DROP SCHEMA " + schemaOf(t))
 	dump := filepath.Join(t.TempDir(), "dump.sql")
 	tool(t, nil, "pg_dump", "-f", dump, dsn(t, source, 0, nil))
 	tool(t, nil, "psql", "-Xq", "-v", "ON_ERROR_STOP=1", "-f", dump, dsn(t, cluster, 0, nil))
@@ -40,16 +40,16 @@ func dumpRestoresIntoAnotherShardCount(t *testing.T, source *testcluster.Cluster
 	for _, query := range []string{"TABLE notes", "TABLE totals", "SELECT * FROM orders ORDER BY id", "SELECT spent(17)",
 		"SELECT name, count(*) FROM customer c JOIN country ON country.id = c.country GROUP BY 1 ORDER BY 1",
 		"SELECT objname, replace(label, 'x 3', 'x 2') FROM pg_seclabels WHERE objname !~ '\\.\\w+\\.|^t_' ORDER BY 1"} {
-		target.want(query, from.ok(query))
+		target.Want(from.RunEach(query), query)
 	}
 	target.placed("orders", "customer", 50)
-	target.want("INSERT INTO customer (country) VALUES (2) RETURNING id", "51")
-	target.ok("INSERT INTO orders (customer, day) SELECT id, 2 FROM customer")
-	target.want("SELECT count(DISTINCT id) FROM orders", "101")
+	target.Want("51", "INSERT INTO customer (country) VALUES (2) RETURNING id")
+	target.RunEach("INSERT INTO orders (customer, day) SELECT id, 2 FROM customer")
+	target.Want("101", "SELECT count(DISTINCT id) FROM orders")
 }
 
 func TestPsqlDescribes(t *testing.T) {
-	begin(t).ok(shop)
+	begin(t).RunEach(shop)
 	address := dsn(t, cluster, 1, nil)
 	for command, want := range map[string]string{
 		`\d`: "orders_rest", `\d+ orders`: "orders_customer_fkey", `\d customer`: "generated always as identity", `\dt+`: "notes", `\di`: "country_pkey",
@@ -65,11 +65,11 @@ func TestPsqlDescribes(t *testing.T) {
 func TestPgbench(t *testing.T) {
 	s, address := begin(t), dsn(t, cluster, 0, nil)
 	tool(t, inSchema(t), "pgbench", "-i", "-q", "--foreign-keys", address)
-	s.ok(`SELECT create_reference_table('pgbench_branches'), create_reference_table('pgbench_tellers'),
+	s.RunEach(`SELECT create_reference_table('pgbench_branches'), create_reference_table('pgbench_tellers'),
 		create_distributed_table('pgbench_accounts', 'aid'), create_distributed_table('pgbench_history', 'aid')`)
 	s.placed("pgbench_accounts", "aid", 100000)
 	tool(t, inSchema(t), "pgbench", "-c", "2", "-t", "20", "--max-tries", "1000", address)
-	s.want("SELECT count(*), sum(delta) = (SELECT sum(abalance) FROM pgbench_accounts) FROM pgbench_history", "40|t")
+	s.Want("40|t", "SELECT count(*), sum(delta) = (SELECT sum(abalance) FROM pgbench_accounts) FROM pgbench_history")
 }
 
 // libpq returns the environment in which a client reaches the test's schema.
@@ -88,7 +88,7 @@ func TestSysbench(t *testing.T) {
 		}
 	}
 	tool(t, env, "sysbench", append(args, "prepare")...)
-	s.ok("SELECT create_distributed_table('sbtest1', 'id')")
+	s.RunEach("SELECT create_distributed_table('sbtest1', 'id')")
 	tool(t, env, "sysbench", append(args, "run")...)
 	s.placed("sbtest1", "id", 1000)
 }

@@ -3,16 +3,17 @@ package session
 import (
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
 )
 
 // stage forces a conflict at a chosen statement. A rival holds row 1 until the victim waits for it, and
 // then commits, which fails the victim's first attempt at its first statement that writes that row.
 type stage struct {
 	*wire
-	rival, watcher    client
+	rival, watcher    testcluster.Session
 	retries, restarts int
 }
 
@@ -27,41 +28,35 @@ func newStage(t *testing.T) *stage {
 	s := &stage{wire: dial(t, cluster.DSNs()[0]), rival: connect(t, 1), watcher: connect(t, 0)}
 	s.send("Q set statement_timeout = '1min'") // under which the views show exactly which statement of a batch is running
 	s.until("Z")
-	s.watcher.run("delete from rivalry; insert into rivalry select k, 0 from generate_series(1, 9) k")
-	s.retries, s.restarts = s.watcher.stat("silent_retries"), s.watcher.stat("restarts_sent")
-	s.rival.run("begin; update rivalry set n = 100 where k = 1")
+	s.watcher.Run("delete from rivalry; insert into rivalry select k, 0 from generate_series(1, 9) k")
+	s.retries, s.restarts = s.watcher.Stat("silent_retries"), s.watcher.Stat("restarts_sent")
+	s.rival.Run("begin; update rivalry set n = 100 where k = 1")
 	return s
 }
 
 // conflict lets the rival commit, once the victim has a snapshot and has come to the contested statement.
 func (s *stage) conflict() {
 	s.t.Helper()
-	s.watcher.await("t", "select query like '%%returning n' from sluice.sessions where pid = %d and state = 'active'", s.pid)
-	s.rival.run("commit")
+	s.watcher.Await("t", "select query like '%%returning n' from sluice.sessions where pid = %d and state = 'active'", s.pid)
+	s.rival.Run("commit")
 }
 
 func (s *stage) wantCounts(retries, restarts int) {
 	s.t.Helper()
-	gotRetries, gotRestarts := s.watcher.stat("silent_retries")-s.retries, s.watcher.stat("restarts_sent")-s.restarts
+	gotRetries, gotRestarts := s.watcher.Stat("silent_retries")-s.retries, s.watcher.Stat("restarts_sent")-s.restarts
 	if gotRetries != retries || gotRestarts != restarts {
 		s.t.Errorf("got %d silent retries and %d restarts, want %d and %d", gotRetries, gotRestarts, retries, restarts)
 	}
-	s.watcher.want("0", "select value from sluice.stats where name = 'early_flushes'")
+	s.watcher.Want("0", "select value from sluice.stats where name = 'early_flushes'")
 }
 
 // first reads on every shard, which fixes the snapshot, and writes, which rules out the 500 ms rule.
 const first = "update rivalry set n = n + 1 where k > 1"
 
-func successor(id string) string {
-	i := strings.LastIndex(id, "-") + 1
-	n, _ := strconv.Atoi(id[i:])
-	return id[:i] + strconv.Itoa(n+1)
-}
-
 func TestRetryBoundary(t *testing.T) {
 	c := connect(t, 0)
-	c.run("create table rivalry (k int primary key, n int); select create_distributed_table('rivalry', 'k')")
-	defer c.run("drop table rivalry")
+	c.Run("create table rivalry (k int primary key, n int); select create_distributed_table('rivalry', 'k')")
+	defer c.Run("drop table rivalry")
 	for name, test := range boundaryCases {
 		t.Run(name, func(t *testing.T) { test(t, newStage(t)) })
 	}
@@ -78,9 +73,9 @@ var boundaryCases = map[string]func(*testing.T, *stage){
 		s.conflict()
 		s.expect("C UPDATE 8", "T", "D 101", "C UPDATE 1", "T", "D "+id, "C SELECT 1", "Z I")
 		s.wantCounts(1, 0)
-		s.watcher.want("109", "select sum(n) from rivalry")
-		s.rival.want("committed", "select sluice.transaction_outcome('%s')", id)
-		if s.id != successor(id) {
+		s.watcher.Want("109", "select sum(n) from rivalry")
+		s.rival.Want("committed", "select sluice.transaction_outcome('%s')", id)
+		if s.id != testcluster.Later(id, 1) {
 			t.Errorf("id %s follows %s", s.id, id)
 		}
 	},
@@ -92,7 +87,7 @@ var boundaryCases = map[string]func(*testing.T, *stage){
 		s.conflict()
 		s.expect(restart, "Z E", "C ROLLBACK", "Z I")
 		s.wantCounts(0, 1)
-		s.rival.want("aborted", "select sluice.transaction_outcome('%s')", id)
+		s.rival.Want("aborted", "select sluice.transaction_outcome('%s')", id)
 	},
 	"after a row count has left by Flush": func(_ *testing.T, s *stage) {
 		s.send("X "+first, "H")
@@ -101,7 +96,7 @@ var boundaryCases = map[string]func(*testing.T, *stage){
 		s.conflict()
 		s.expect("1", "2", "T", restart, "Z I")
 		s.wantCounts(0, 1)
-		s.watcher.want("100", "select sum(n) from rivalry")
+		s.watcher.Want("100", "select sum(n) from rivalry")
 	},
 	"after a warning has left": func(_ *testing.T, s *stage) {
 		s.send("Q begin; begin")
@@ -118,7 +113,7 @@ var boundaryCases = map[string]func(*testing.T, *stage){
 		s.expect("C UPDATE 8", "1", "2", "T", "D 5MB", "C SHOW", "1", "2", "T", "D 101", "C UPDATE 1",
 			"1", "2", "n", "C ROLLBACK", "1", "2", "n", "C COMMIT", "Z I")
 		s.wantCounts(1, 0)
-		s.watcher.want("100", "select sum(n) from rivalry")
+		s.watcher.Want("100", "select sum(n) from rivalry")
 	},
 	"in a pipeline after an earlier commit": func(t *testing.T, s *stage) {
 		id := s.id
@@ -127,8 +122,8 @@ var boundaryCases = map[string]func(*testing.T, *stage){
 		s.expect("1", "2", "n", "C BEGIN", "1", "2", "n", "C UPDATE 1", "1", "2", "n", "C COMMIT",
 			"1", "2", "n", "C UPDATE 8", "1", "2", "T", "D 101", "C UPDATE 1", "Z I")
 		s.wantCounts(1, 0)
-		s.watcher.want("1109", "select sum(n) from rivalry")
-		s.rival.want("committed", "select sluice.transaction_outcome('%s')", successor(id))
+		s.watcher.Want("1109", "select sum(n) from rivalry")
+		s.rival.Want("committed", "select sluice.transaction_outcome('%s')", testcluster.Later(id, 1))
 	},
 	"in a query after an earlier commit, with batches behind it": func(_ *testing.T, s *stage) {
 		s.send("Q begin; update rivalry set n = n + 1000 where k = 2; commit; "+first+"; "+contested, "Q select sum(n) from rivalry")
@@ -152,7 +147,7 @@ var boundaryCases = map[string]func(*testing.T, *stage){
 		s.conflict()
 		s.expect("C COPY 2", "C UPDATE 10", "T", "D 101", "C UPDATE 1", "Z I")
 		s.wantCounts(1, 0)
-		s.watcher.want("121", "select sum(n) from rivalry")
+		s.watcher.Want("121", "select sum(n) from rivalry")
 	},
 	"after more input than is kept": func(_ *testing.T, s *stage) {
 		s.send("P - select length($1)", "B - - "+strings.Repeat("x", 17<<20), "E -", "X "+first, "X "+contested, "S")
@@ -169,7 +164,7 @@ var boundaryCases = map[string]func(*testing.T, *stage){
 	"after a reader's rows have waited": func(_ *testing.T, s *stage) {
 		s.send("Q reset statement_timeout", "Q select n from rivalry where k = 2; select pg_sleep(1.5) from rivalry where k = 2; set local work_mem = 64; "+contested)
 		s.until("D 0")
-		s.watcher.want("t", "select query like '%%pg_sleep%%' from sluice.sessions where pid = %d", s.pid)
+		s.watcher.Want("t", "select query like '%%pg_sleep%%' from sluice.sessions where pid = %d", s.pid)
 		s.conflict()
 		got := s.until("Z")
 		if !strings.HasPrefix(got[len(got)-2], restart) {

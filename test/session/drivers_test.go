@@ -38,7 +38,7 @@ func jdbcURL(t *testing.T) string {
 }
 
 func command(t *testing.T, args ...string) *exec.Cmd {
-	ctx, cancel := context.WithTimeout(t.Context(), 4*patience)
+	ctx, cancel := context.WithTimeout(t.Context(), 4*testcluster.Patience)
 	t.Cleanup(cancel)
 	return exec.CommandContext(ctx, args[0], args[1:]...)
 }
@@ -47,8 +47,8 @@ func command(t *testing.T, args ...string) *exec.Cmd {
 func TestDrivers(t *testing.T) {
 	dsn := cluster.DSNs()[0]
 	c := connect(t, 0)
-	c.run("create table items (k bigint primary key, v text, at timestamptz default now()); select create_distributed_table('items', 'k')")
-	defer c.run("drop table items")
+	c.Run("create table items (k bigint primary key, v text, at timestamptz default now()); select create_distributed_table('items', 'k')")
+	defer c.Run("drop table items")
 	for name, driver := range map[string]struct {
 		needs string
 		args  []string
@@ -61,17 +61,17 @@ func TestDrivers(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			need(t, driver.needs)
-			c := client{t, c.PgConn}
-			c.run("delete from items")
+			c := testcluster.Session{Conn: c.Conn, T: t}
+			c.Run("delete from items")
 			if out, err := command(t, driver.args...).CombinedOutput(); err != nil {
 				t.Fatalf("%v\n%s", err, out)
 			}
-			c.want("500500", "select sum(k) from items where v = 'v' || k")
+			c.Want("500500", "select sum(k) from items where v = 'v' || k")
 		})
 	}
 	for _, mode := range []pgx.QueryExecMode{pgx.QueryExecModeCacheStatement, pgx.QueryExecModeDescribeExec, pgx.QueryExecModeExec, pgx.QueryExecModeSimpleProtocol} {
 		t.Run("pgx "+mode.String(), func(t *testing.T) {
-			client{t, c.PgConn}.run("delete from items")
+			testcluster.Session{Conn: c.Conn, T: t}.Run("delete from items")
 			withPgx(t, mode)
 		})
 	}
@@ -124,8 +124,8 @@ func withPgx(t *testing.T, mode pgx.QueryExecMode) {
 func TestExamples(t *testing.T) {
 	dsn := cluster.DSNs()[0]
 	c := connect(t, 0)
-	c.run("create table accounts (id bigint primary key, balance bigint); select create_distributed_table('accounts', 'id')")
-	defer c.run("drop table accounts")
+	c.Run("create table accounts (id bigint primary key, balance bigint); select create_distributed_table('accounts', 'id')")
+	defer c.Run("drop table accounts")
 	for name, example := range map[string]struct {
 		needs string
 		args  []string
@@ -137,8 +137,8 @@ func TestExamples(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			need(t, example.needs)
 			c, rival := connect(t, 0), connect(t, 1)
-			c.run("delete from accounts; insert into accounts values (1, 100), (2, 100)")
-			rival.run("begin; update accounts set balance = balance + 1000 where id = 2")
+			c.Run("delete from accounts; insert into accounts values (1, 100), (2, 100)")
+			rival.Run("begin; update accounts set balance = balance + 1000 where id = 2")
 			var out strings.Builder
 			cmd := command(t, append(example.args, "1", "2", "7")...)
 			cmd.Stdout, cmd.Stderr = &out, &out
@@ -149,19 +149,19 @@ func TestExamples(t *testing.T) {
 			// One query, since the session is idle for a moment between preparing the statement and running it.
 			var pid string
 			testcluster.Eventually(t, "the example runs its second update", func() bool {
-				pid = c.run("select pid " + blocked)
+				pid = c.Run("select pid " + blocked)
 				return pid != ""
 			})
-			restarts := c.stat("restarts_sent")
-			c.run("select sluice.terminate_session(%s)", pid)
-			c.await("1", "select count(*) "+blocked+" and pid <> "+pid)
-			rival.run("commit")
+			restarts := c.Stat("restarts_sent")
+			c.Run("select sluice.terminate_session(%s)", pid)
+			c.Await("1", "select count(*) "+blocked+" and pid <> "+pid)
+			rival.Run("commit")
 			if err := cmd.Wait(); err != nil {
 				t.Fatalf("%v\n%s", err, &out)
 			}
-			c.want("{93,1107}", "select array_agg(balance order by id) from accounts")
-			c.want("committed", "select sluice.transaction_outcome('%s')", strings.Fields(out.String())[1])
-			if got := c.stat("restarts_sent") - restarts; got != 1 {
+			c.Want("{93,1107}", "select array_agg(balance order by id) from accounts")
+			c.Want("committed", "select sluice.transaction_outcome('%s')", strings.Fields(out.String())[1])
+			if got := c.Stat("restarts_sent") - restarts; got != 1 {
 				t.Errorf("the example was sent %d restarts, want 1", got)
 			}
 		})

@@ -11,10 +11,10 @@ import (
 func TestClientEncodings(t *testing.T) {
 	plain := besidePostgres(t)
 	create := "create table words (k text primary key, v text)"
-	connectTo(t, plain).run(create)
+	testcluster.Dial(t, plain).Run(create)
 	c := connect(t, 0)
-	c.run(create + "; select create_distributed_table('words', 'k')")
-	defer c.run("drop table words")
+	c.Run(create + "; select create_distributed_table('words', 'k')")
+	defer c.Run("drop table words")
 
 	t.Run("every byte", func(t *testing.T) {
 		var lines []string
@@ -47,13 +47,13 @@ func TestClientEncodings(t *testing.T) {
 		})
 	})
 
-	latin := connectTo(t, cluster.DSNs()[0]+"?client_encoding=latin1")
-	latin.wantError("0A000", "copy words to stdout (format binary)")
-	result := latin.ExecParams(t.Context(), "select array['\xe9']", nil, nil, nil, []int16{1}).Read()
+	latin := testcluster.Dial(t, cluster.DSNs()[0]+"?client_encoding=latin1")
+	latin.Fails("0A000", "copy words to stdout (format binary)")
+	result := latin.PgConn().ExecParams(t.Context(), "select array['\xe9']", nil, nil, nil, []int16{1}).Read()
 	if testcluster.SQLState(result.Err) != "0A000" {
 		t.Errorf("a binary array of text: %v", result.Err)
 	}
-	result = latin.ExecParams(t.Context(), "select v from words where k = $1 and $2::int2 < 0", [][]byte{{0xe0}, {0xff, 0xff}}, nil, []int16{1}, nil).Read()
+	result = latin.PgConn().ExecParams(t.Context(), "select v from words where k = $1 and $2::int2 < 0", [][]byte{{0xe0}, {0xff, 0xff}}, nil, []int16{1}, nil).Read()
 	if len(result.Rows) != 1 || !slices.Equal(result.Rows[0][0], []byte{0xff}) {
 		t.Errorf("binary parameters: %q, %v", result.Rows, result.Err)
 	}

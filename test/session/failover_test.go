@@ -7,8 +7,8 @@ import (
 
 func TestLosingAShard(t *testing.T) {
 	c := connect(t, 0)
-	c.run("create table crashing (k int primary key); select create_distributed_table('crashing', 'k')")
-	defer c.run("drop table crashing")
+	c.Run("create table crashing (k int primary key); select create_distributed_table('crashing', 'k')")
+	defer c.Run("drop table crashing")
 	rows := func(from, to int) (lines []string) {
 		for k := from; k <= to; k++ {
 			lines = append(lines, fmt.Sprintf("d %0100d", k))
@@ -16,7 +16,7 @@ func TestLosingAShard(t *testing.T) {
 		return lines
 	}
 	copying, exposed, idle := dial(t, cluster.DSNs()[0]), dial(t, cluster.DSNs()[0]), dial(t, cluster.DSNs()[0])
-	retries := c.stat("silent_retries")
+	retries := c.Stat("silent_retries")
 	copying.send("Q set sluice.retry_timeout = '1min'", "X copy crashing from stdin", "S")
 	copying.until("G")
 	copying.send(rows(1, 30_000)...) // more than the gateway gathers before it involves a shard
@@ -33,7 +33,7 @@ func TestLosingAShard(t *testing.T) {
 	// The COPY is replayed from its kept input, with no second CopyInResponse.
 	copying.send(append(rows(30_001, 31_000), "c", "S")...)
 	copying.expect("C COPY 31000", "Z I")
-	if c.stat("silent_retries") == retries {
+	if c.Stat("silent_retries") == retries {
 		t.Error("the COPY was not retried")
 	}
 	exposed.send("Q commit", "Q select count(*) from crashing")
@@ -44,8 +44,8 @@ func TestLosingAShard(t *testing.T) {
 
 func TestRetryTimeoutBoundsEveryWait(t *testing.T) {
 	c := connect(t, 0)
-	c.run("create table stranded (k int); select create_distributed_table('stranded', 'k')")
-	defer c.run("drop table stranded")
+	c.Run("create table stranded (k int); select create_distributed_table('stranded', 'k')")
+	defer c.Run("drop table stranded")
 	defer cluster.Heal(t)
 	w := dial(t, cluster.DSNs()[0])
 	for shard := range 3 { // any of them could describe a statement
@@ -66,14 +66,14 @@ func TestRetryTimeoutBoundsEveryWait(t *testing.T) {
 		w.expect(restart, "Z I")
 	}
 	// A session can still begin, and use what needs no shard.
-	connect(t, 0).run("begin; select * from sluice.stats; commit")
+	connect(t, 0).Run("begin; select * from sluice.stats; commit")
 }
 
 // A replay that cannot repeat a reply that the client has must end in a restart, with the protocol in step.
 func TestReplayThatDiverges(t *testing.T) {
 	c := connect(t, 0)
-	c.run("create table diverging (k int); select create_distributed_table('diverging', 'k')")
-	defer c.run("drop table diverging")
+	c.Run("create table diverging (k int); select create_distributed_table('diverging', 'k')")
+	defer c.Run("drop table diverging")
 	w := dial(t, cluster.DSNs()[0])
 	w.send("X copy diverging from stdin", "S")
 	w.until("G")
@@ -83,7 +83,7 @@ func TestReplayThatDiverges(t *testing.T) {
 		}
 	}
 	cluster.Heal(t)
-	c.run("alter table diverging add column v text")
+	c.Run("alter table diverging add column v text")
 	w.send("d 1", "d 2", "d 3", "c", "S", "Q select count(*) from diverging")
 	w.expect(restart, "Z I", "T", "D 0", "C SELECT 1", "Z I")
 }

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/sluicedb/sluice/test/testcluster"
 )
 
 var (
@@ -67,10 +69,10 @@ func TestReplaysAreInvisible(t *testing.T) {
 	plain := besidePostgres(t)
 	const flaky = "create function flaky() returns int language plpgsql as $$ begin if random() < %v then raise serialization_failure; end if; return 1; end $$"
 	c := connect(t, 0)
-	connectTo(t, plain).run(flaky, 0)
-	c.run(flaky, 0.4)
-	defer c.run("drop function flaky")
-	retries := c.stat("silent_retries")
+	testcluster.Dial(t, plain).Run(flaky, 0)
+	c.Run(flaky, 0.4)
+	defer c.Run("drop function flaky")
+	retries := c.Stat("silent_retries")
 	for n := *seed; n < *seed+uint64(*rounds) && !t.Failed(); n++ {
 		r := rand.New(rand.NewPCG(n, 2))
 		var lines []string
@@ -99,7 +101,7 @@ func TestReplaysAreInvisible(t *testing.T) {
 			t.Logf("seed %d:\n%s", n, strings.Join(lines, " | "))
 		}
 	}
-	if n := c.stat("silent_retries") - retries; n < *rounds {
+	if n := c.Stat("silent_retries") - retries; n < *rounds {
 		t.Errorf("only %d silent retries", n)
 	} else {
 		t.Logf("%d silent retries", n)
@@ -111,8 +113,8 @@ var failing = []string{"selec", "release", "close", "deallocate", "execute", "fe
 // Damaged input may end its session, but must neither hang it nor make the gateway panic.
 func TestDamagedConversations(t *testing.T) {
 	c := connect(t, 0)
-	c.run(createT + "; select create_distributed_table('t', 'k')")
-	defer c.run("drop table t")
+	c.Run(createT + "; select create_distributed_table('t', 'k')")
+	defer c.Run("drop table t")
 	scripts := readScripts(t)
 	for n := *seed; n < *seed+5*uint64(*rounds); n++ {
 		r := rand.New(rand.NewPCG(n, 1))
@@ -126,7 +128,7 @@ func TestDamagedConversations(t *testing.T) {
 			input[r.IntN(len(input))] = []byte{0, 1, 0xff, '$', '\'', byte(r.Uint32())}[r.IntN(6)]
 		}
 		conn := dial(t, cluster.DSNs()[0]+"?sslmode=disable").conn.(*net.TCPConn)
-		_ = conn.SetDeadline(time.Now().Add(patience))
+		_ = conn.SetDeadline(time.Now().Add(testcluster.Patience))
 		_, _ = conn.Write(input) // the gateway may already have hung up
 		_ = conn.CloseWrite()
 		if _, err := io.Copy(io.Discard, conn); os.IsTimeout(err) {
@@ -138,5 +140,5 @@ func TestDamagedConversations(t *testing.T) {
 	if _, stack, panicked := strings.Cut(string(log), "panicked"); err != nil || panicked {
 		t.Fatalf("%v %.3000s", err, stack)
 	}
-	c.await("0", "select value from sluice.stats where name = 'spilled_bytes'")
+	c.Await("0", "select value from sluice.stats where name = 'spilled_bytes'")
 }

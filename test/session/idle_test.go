@@ -12,6 +12,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/sluicedb/sluice/test/testcluster"
 )
 
 var idleSessions = flag.Int("idle-sessions", 500, "how many idle sessions to measure")
@@ -42,8 +44,8 @@ func memory(t *testing.T) (used, resident float64) {
 func TestIdleSessionsAreSmall(t *testing.T) {
 	const budget = 20 << 10
 	c := connect(t, 0)
-	c.run("create table idling (k int primary key, v text); select create_distributed_table('idling', 'k')")
-	defer c.run("drop table idling")
+	c.Run("create table idling (k int primary key, v text); select create_distributed_table('idling', 'k')")
+	defer c.Run("drop table idling")
 	var next atomic.Int64
 	for _, mode := range []string{"disable", "require"} {
 		t.Run("sslmode "+mode, func(t *testing.T) {
@@ -79,7 +81,7 @@ func TestIdleSessionsAreSmall(t *testing.T) {
 					t.Logf("each idle session: %.0f bytes of heap and stack, %.0f resident", each, (residentNow-resident)/float64(*idleSessions))
 					return
 				}
-				if time.Since(opened) > patience {
+				if time.Since(opened) > testcluster.Patience {
 					t.Fatalf("each idle session takes %.0f bytes of heap and stack, want at most %d", each, budget)
 				}
 			}

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
 )
 
 // restartGateway runs gateway 1 with other flags for one test.
@@ -49,8 +51,8 @@ func TestLimits(t *testing.T) {
 
 func TestDraining(t *testing.T) {
 	c := connect(t, 0)
-	c.run("create table drained (k int)")
-	defer c.run("drop table drained")
+	c.Run("create table drained (k int)")
+	defer c.Run("drop table drained")
 	dsn := restartGateway(t, "--drain-timeout=2s")
 	idle, busy, slow := dial(t, dsn), dial(t, dsn), dial(t, dsn)
 	for i, w := range []*wire{busy, slow} {
@@ -65,19 +67,19 @@ func TestDraining(t *testing.T) {
 	busy.expect("C COMMIT", "Z I")
 	busy.until("E 57P01 FATAL")
 	slow.until("E 57P01 FATAL")
-	c.want("{0}", "select array_agg(k) from drained")
+	c.Want("{0}", "select array_agg(k) from drained")
 }
 
 // An unused id must not age, and its old spelling must still find the outcome.
 func TestIdleSessionsRenewTheirID(t *testing.T) {
 	dsn := restartGateway(t, "--retention=5s")
-	c, w := connectTo(t, dsn), dial(t, dsn)
+	c, w := testcluster.Dial(t, dsn), dial(t, dsn)
 	first := w.id
-	c.await("f", "select transaction_id = '%s' from sluice.sessions where pid = %d", first, w.pid)
+	c.Await("f", "select transaction_id = '%s' from sluice.sessions where pid = %d", first, w.pid)
 	w.send("Q select sluice.transaction_id()")
 	id := w.until("Z")[1][len("D "):]
 	if _, key, _ := strings.Cut(first, "-"); id == first || !strings.HasSuffix(id, key) {
 		t.Fatalf("%s was renewed as %s", first, id)
 	}
-	c.want("committed", "select sluice.transaction_outcome('%s')", first)
+	c.Want("committed", "select sluice.transaction_outcome('%s')", first)
 }

@@ -13,8 +13,8 @@ import (
 func TestOverloadInMidBatch(t *testing.T) {
 	const backends = 4
 	dsn := testcluster.Start(t, testcluster.Options{Shards: 1, Gateways: 1, ShardFlags: []string{fmt.Sprint("--max-backends=", backends)}}).DSNs()[0]
-	c := connectTo(t, dsn)
-	c.run("create table crowded (k int)")
+	c := testcluster.Dial(t, dsn)
+	c.Run("create table crowded (k int)")
 	sessions := make([]*wire, backends+1)
 	for i := range sessions {
 		sessions[i] = dial(t, dsn)
@@ -39,7 +39,7 @@ func TestOverloadInMidBatch(t *testing.T) {
 		// The Parse after the refusal was skipped, so its name is free.
 		w.send(slices.Concat([]string{"Q rollback"}, batch, []string{"Q commit"})...)
 		w.expect(slices.Concat([]string{"C ROLLBACK", "Z I"}, accepted, []string{"C COMMIT", "Z I"})...)
-		c.want(fmt.Sprint(2*(i+1)), "select count(*) from crowded")
+		c.Want(fmt.Sprint(2*(i+1)), "select count(*) from crowded")
 		return
 	}
 	t.Fatal("no transaction was refused")

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/sluicedb/sluice/test/plainpg"
+	"github.com/sluicedb/sluice/test/testcluster"
 )
 
 const (
@@ -71,12 +72,12 @@ func normalize(got []string) []string {
 func besidePostgres(t *testing.T) string {
 	plain := plainpg.Start(t)
 	c := connect(t, 0)
-	connectTo(t, plain).run("create role sluice login; alter role sluice set default_transaction_isolation = 'repeatable read'; "+
-		"alter role sluice set search_path = public; alter role sluice set work_mem = '%s'; grant all on schema public to sluice", c.run("show work_mem"))
+	testcluster.Dial(t, plain).Run("create role sluice login; alter role sluice set default_transaction_isolation = 'repeatable read'; "+
+		"alter role sluice set search_path = public; alter role sluice set work_mem = '%s'; grant all on schema public to sluice", c.Run("show work_mem"))
 	plain += " user=sluice"
-	connectTo(t, plain).run(createT)
-	c.run(createT + "; select create_distributed_table('t', 'k')")
-	t.Cleanup(func() { c.run("drop table t") })
+	testcluster.Dial(t, plain).Run(createT)
+	c.Run(createT + "; select create_distributed_table('t', 'k')")
+	t.Cleanup(func() { c.Run("drop table t") })
 	return plain
 }
 

@@ -35,70 +35,70 @@ func wantRefusal(t *testing.T, code, dsn string) {
 
 func TestLogin(t *testing.T) {
 	c := connect(t, 0)
-	c.run("create role ann login password 'first'; alter role ann set work_mem = '7MB'; alter role ann set default_transaction_isolation = 'read committed'")
-	defer c.run("drop role ann")
+	c.Run("create role ann login password 'first'; alter role ann set work_mem = '7MB'; alter role ann set default_transaction_isolation = 'read committed'")
+	defer c.Run("drop role ann")
 
 	// Another gateway knows of each change at once.
-	ann := connectTo(t, dsnFor(t, 1, "ann", "first", "sslmode=require&channel_binding=require"))
-	ann.want("ann 7MB", "select current_user || ' ' || current_setting('work_mem')")
-	ann.want("read committed", "show transaction_isolation")
-	c.run("alter role ann password 'second'")
+	ann := testcluster.Dial(t, dsnFor(t, 1, "ann", "first", "sslmode=require&channel_binding=require"))
+	ann.Want("ann 7MB", "select current_user || ' ' || current_setting('work_mem')")
+	ann.Want("read committed", "show transaction_isolation")
+	c.Run("alter role ann password 'second'")
 	wantRefusal(t, "28P01", dsnFor(t, 1, "ann", "first", ""))
 
-	ann = connectTo(t, dsnFor(t, 1, "ann", "second", "sslmode=disable&max_protocol_version=3.2&timezone=asia/tokyo&options=-c%20work_mem%3D9MB%20--search-path%3Da,%5C%20b"))
-	ann.want("9MB a, b Asia/Tokyo", "set work_mem = 64; reset all; select concat_ws(' ', current_setting('work_mem'), current_setting('search_path'), current_setting('timezone'))")
+	ann = testcluster.Dial(t, dsnFor(t, 1, "ann", "second", "sslmode=disable&max_protocol_version=3.2&timezone=asia/tokyo&options=-c%20work_mem%3D9MB%20--search-path%3Da,%5C%20b"))
+	ann.Want("9MB a, b Asia/Tokyo", "set work_mem = 64; reset all; select concat_ws(' ', current_setting('work_mem'), current_setting('search_path'), current_setting('timezone'))")
 
 	wantRefusal(t, "28P01", dsnFor(t, 1, "nobody", "second", ""))
 	wantRefusal(t, "28P01", dsnFor(t, 1, "postgres", "second", ""))
 	wantRefusal(t, "3D000", dsnFor(t, 1, "ann", "second", "dbname=other"))
 	wantRefusal(t, "42704", dsnFor(t, 1, "ann", "second", "nothing=1"))
 	wantRefusal(t, "0A000", dsnFor(t, 1, "ann", "second", "client_encoding=SJIS"))
-	c.run("alter role ann valid until '2001-01-01'")
+	c.Run("alter role ann valid until '2001-01-01'")
 	wantRefusal(t, "28P01", dsnFor(t, 1, "ann", "second", ""))
-	c.run("alter role ann nologin valid until 'infinity'")
+	c.Run("alter role ann nologin valid until 'infinity'")
 	wantRefusal(t, "28000", dsnFor(t, 1, "ann", "second", ""))
 }
 
 func TestRolesStayApart(t *testing.T) {
 	c := connect(t, 0)
-	c.run("create role bob login password 'bob'; create role clerk; grant clerk to bob")
-	defer c.run("drop role bob, clerk")
-	bob := connectTo(t, dsnFor(t, 0, "bob", "bob", ""))
-	bob.want("clerk", "set role clerk; reset all; select current_user")
-	bob.want("bob", "reset role; select current_user")
-	bob.wantError("42501", "set role sluice")
-	bob.wantError("42501", "set session authorization sluice")
-	bob.wantError("42501", "set session_replication_role = replica")
-	bob.wantError("42501", "select sluice.terminate_session(%d)", c.PID())
-	bob.want("t", "select query is null and transaction_id is null from sluice.sessions where pid = %d", c.PID())
+	c.Run("create role bob login password 'bob'; create role clerk; grant clerk to bob")
+	defer c.Run("drop role bob, clerk")
+	bob := testcluster.Dial(t, dsnFor(t, 0, "bob", "bob", ""))
+	bob.Want("clerk", "set role clerk; reset all; select current_user")
+	bob.Want("bob", "reset role; select current_user")
+	bob.Fails("42501", "set role sluice")
+	bob.Fails("42501", "set session authorization sluice")
+	bob.Fails("42501", "set session_replication_role = replica")
+	bob.Fails("42501", fmt.Sprintf("select sluice.terminate_session(%d)", c.PgConn().PID()))
+	bob.Want("t", "select query is null and transaction_id is null from sluice.sessions where pid = %d", c.PgConn().PID())
 }
 
 func TestSettingsNeitherLeakNorWeaken(t *testing.T) {
 	a, b := connect(t, 0), connect(t, 0)
-	initial := b.run("show work_mem")
-	a.run("set app.tenant = 'a'; set work_mem = '77MB'; set synchronous_commit = off")
+	initial := b.Run("show work_mem")
+	a.Run("set app.tenant = 'a'; set work_mem = '77MB'; set synchronous_commit = off")
 	const settings = "select concat_ws('/', coalesce(current_setting('app.tenant', true), ''), current_setting('work_mem'))"
 	for range 20 {
-		a.want("a/77MB", settings)
-		b.want("/"+initial, settings)
+		a.Want("a/77MB", settings)
+		b.Want("/"+initial, settings)
 	}
-	a.want("1", "create sequence counter; select nextval('counter'); select currval('counter')")
-	defer a.run("drop sequence counter")
-	b.wantError("0A000", "select currval('counter')")
-	b.wantError("0A000", "select lastval()")
-	a.want("on", "show synchronous_commit")
-	a.wantError("0A000", "begin isolation level serializable")
-	a.wantError("0A000", "set default_transaction_isolation = serializable")
-	a.wantError("0A000", "set standard_conforming_strings = off")
-	a.wantError("42704", "set sluice.nothing = 1")
-	a.wantError("22023", "set sluice.result_buffer = '1TB'")
-	a.want("1MB", "set sluice.result_buffer = '1024 KiB'; show sluice.result_buffer")
+	a.Want("1; 1", "create sequence counter; select nextval('counter'); select currval('counter')")
+	defer a.Run("drop sequence counter")
+	b.Fails("0A000", "select currval('counter')")
+	b.Fails("0A000", "select lastval()")
+	a.Want("on", "show synchronous_commit")
+	a.Fails("0A000", "begin isolation level serializable")
+	a.Fails("0A000", "set default_transaction_isolation = serializable")
+	a.Fails("0A000", "set standard_conforming_strings = off")
+	a.Fails("42704", "set sluice.nothing = 1")
+	a.Fails("22023", "set sluice.result_buffer = '1TB'")
+	a.Want("1MB", "set sluice.result_buffer = '1024 KiB'; show sluice.result_buffer")
 }
 
 func TestTransactionIDs(t *testing.T) {
 	c, other := connect(t, 0), connect(t, 1)
-	c.run("create table ids (k int); select create_distributed_table('ids', 'k')")
-	defer c.run("drop table ids")
+	c.Run("create table ids (k int); select create_distributed_table('ids', 'k')")
+	defer c.Run("drop table ids")
 	w := dial(t, cluster.DSNs()[0])
 	for _, test := range []struct {
 		lines    []string
@@ -124,10 +124,10 @@ func TestTransactionIDs(t *testing.T) {
 			}
 		}
 		for _, outcome := range test.outcomes {
-			if got := other.run("select sluice.transaction_outcome('%s')", id); got != outcome {
+			if got := other.Run("select sluice.transaction_outcome('%s')", id); got != outcome {
 				t.Errorf("%q: %s reads as %s, want %s", test.lines, id, got, outcome)
 			}
-			id = successor(id)
+			id = testcluster.Later(id, 1)
 		}
 		if w.id != id {
 			t.Fatalf("%q: the next id is %s, want %s", test.lines, w.id, id)
@@ -135,10 +135,10 @@ func TestTransactionIDs(t *testing.T) {
 	}
 
 	// A lookup stops an unused id from committing, and only that one.
-	other.want("aborted", "select sluice.transaction_outcome('%s')", c.nextID())
-	c.wantError("40001", "insert into ids values (5)")
-	c.want("1", "insert into ids values (5); select count(*) from ids where k = 5")
-	other.wantError("22023", "select sluice.transaction_outcome('nonsense')")
+	other.Want("aborted", "select sluice.transaction_outcome('%s')", c.ID())
+	c.Fails("40001", "insert into ids values (5)")
+	c.Want("1", "insert into ids values (5); select count(*) from ids where k = 5")
+	other.Fails("22023", "select sluice.transaction_outcome('nonsense')")
 }
 
 func TestCancelAndTerminate(t *testing.T) {
@@ -146,34 +146,34 @@ func TestCancelAndTerminate(t *testing.T) {
 	sleep := func(want string, stop func()) {
 		t.Helper()
 		done := make(chan error)
-		go func() { _, err := c.try("select pg_sleep(100)"); done <- err }()
-		operator.await("1", "select count(*) from sluice.transactions where pid = %d and state = 'active'", c.PID())
+		go func() { _, err := c.Try("select pg_sleep(100)"); done <- err }()
+		operator.Await("1", "select count(*) from sluice.transactions where pid = %d and state = 'active'", c.PgConn().PID())
 		stop()
 		if err := <-done; testcluster.SQLState(err) != want {
 			t.Fatalf("got %v, want SQLSTATE %s", err, want)
 		}
 	}
 	request := func() {
-		if err := c.CancelRequest(t.Context()); err != nil {
+		if err := c.PgConn().CancelRequest(t.Context()); err != nil {
 			t.Fatal(err)
 		}
 	}
 	sleep("57014", request)
 	request() // while idle, it does nothing
-	c.want(fmt.Sprint(c.PID()), "select pg_backend_pid()")
-	sleep("57014", func() { operator.want("t", "select sluice.cancel_session(%d)", c.PID()) })
-	sleep("57P01", func() { operator.want("t", "select sluice.terminate_session(%d)", c.PID()) })
-	operator.await("f", "select sluice.terminate_session(%d)", c.PID())
+	c.Want(fmt.Sprint(c.PgConn().PID()), "select pg_backend_pid()")
+	sleep("57014", func() { operator.Want("t", "select sluice.cancel_session(%d)", c.PgConn().PID()) })
+	sleep("57P01", func() { operator.Want("t", "select sluice.terminate_session(%d)", c.PgConn().PID()) })
+	operator.Await("f", "select sluice.terminate_session(%d)", c.PgConn().PID())
 }
 
 func TestCancelWhileWaitingForCopyData(t *testing.T) {
 	operator := connect(t, 0)
-	operator.run("create table waiting (k int)")
-	defer operator.run("drop table waiting")
+	operator.Run("create table waiting (k int)")
+	defer operator.Run("drop table waiting")
 	w := dial(t, cluster.DSNs()[0])
 	w.send("Q copy waiting from stdin")
 	w.until("G")
-	operator.run("select sluice.cancel_session(%d)", w.pid)
+	operator.Run("select sluice.cancel_session(%d)", w.pid)
 	w.expect("E 57014", "Z I")
 	w.send("d 1", "c", "Q select count(*) from waiting")
 	w.expect("T", "D 0", "C SELECT 1", "Z I")
@@ -196,15 +196,15 @@ func TestTimeoutsEndTheSession(t *testing.T) {
 
 func TestSchemaChangesOnAnotherGateway(t *testing.T) {
 	c := connect(t, 1)
-	c.run("create table moving (a int); insert into moving values (1)")
-	defer c.run("drop table moving")
+	c.Run("create table moving (a int); insert into moving values (1)")
+	defer c.Run("drop table moving")
 	w := dial(t, cluster.DSNs()[0])
 	w.send("X select * from moving", "S")
 	w.expect("1", "2", "T", "D 1", "C SELECT 1", "Z I")
-	c.run("alter table moving add column b int default 2")
+	c.Run("alter table moving add column b int default 2")
 	w.send("X select * from moving", "S")
 	w.expect("1", "2", "T a:1:23:4:-1:0 b:2:23:4:-1:0", "D 1 2", "C SELECT 1", "Z I")
-	c.run("alter table moving drop column a")
+	c.Run("alter table moving drop column a")
 	w.send("P s select * from moving", "DS s", "S")
 	w.expect("1", "t \x00\x00", "T b:2:23:4:-1:0", "Z I")
 }

@@ -42,18 +42,18 @@ func TestGivenCertificate(t *testing.T) {
 	if _, err := pgconn.Connect(t.Context(), cluster.DSNs()[0]+verified); err == nil {
 		t.Error("a gateway without the certificate passed for one with it")
 	}
-	c := connectTo(t, dsn+verified)
+	c := testcluster.Dial(t, dsn+verified)
 	done := make(chan error)
 	go func() {
-		_, err := c.try("select pg_sleep(100)")
+		_, err := c.Try("select pg_sleep(100)")
 		done <- err
 	}()
-	connectTo(t, dsn+verified).await("active", "select state from sluice.sessions where pid = %d", c.PID())
-	if err := c.CancelRequest(t.Context()); err != nil {
+	testcluster.Dial(t, dsn+verified).Await("active", "select state from sluice.sessions where pid = %d", c.PgConn().PID())
+	if err := c.PgConn().CancelRequest(t.Context()); err != nil {
 		t.Fatal(err)
 	}
 	if err := <-done; testcluster.SQLState(err) != "57014" {
 		t.Errorf("after a cancel request: %v", err)
 	}
-	c.want("1", "select 1")
+	c.Want("1", "select 1")
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/test/testcluster"
 )
 
 // wire speaks the protocol message by message, in the notation of testdata/protocol.txt.
@@ -27,12 +28,12 @@ type wire struct {
 
 func dial(t testing.TB, dsn string) *wire {
 	t.Helper()
-	c := connectTo(t, dsn)
+	c := testcluster.Dial(t, dsn)
 	// After a slow write pgconn leaves a goroutine reading, which would take the first reply.
-	if err := c.SyncConn(t.Context()); err != nil {
+	if err := c.PgConn().SyncConn(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	hijacked, err := c.Hijack()
+	hijacked, err := c.PgConn().Hijack()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -105,7 +106,7 @@ func (w *wire) send(lines ...string) {
 // until returns the messages up to and including the first whose text starts with one of the prefixes.
 func (w *wire) until(prefixes ...string) (got []string) {
 	w.t.Helper()
-	_ = w.conn.SetReadDeadline(time.Now().Add(patience))
+	_ = w.conn.SetReadDeadline(time.Now().Add(testcluster.Patience))
 	for {
 		m, err := w.frontend.Receive()
 		if err != nil {

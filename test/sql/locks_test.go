@@ -1,69 +1,45 @@
 package sql_test
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"testing"
-	"time"
 
-	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/sluicedb/sluice/test/testcluster"
 )
 
 const readCommitted = "BEGIN ISOLATION LEVEL READ COMMITTED"
 
-type client struct {
-	*pgx.Conn
-	t *testing.T
-}
+type client struct{ testcluster.Session }
 
-func connect(t *testing.T) client { return client{cluster.Connect(t, 0), t} }
+func connect(t *testing.T) client { return client{cluster.Session(t, 0)} }
 
-// try returns the last result's values, or its tag if it has no columns, or the SQLSTATE.
+// try returns the answer, or the SQLSTATE.
 func (c client) try(sql string) string {
-	ctx, cancel := context.WithTimeout(c.t.Context(), time.Minute)
-	defer cancel()
-	results, err := c.PgConn().Exec(ctx, sql).ReadAll()
-	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
-		return e.Code
-	} else if err != nil {
-		return err.Error()
+	answer, err := c.Try(sql)
+	if err != nil {
+		return cmp.Or(testcluster.SQLState(err), err.Error())
 	}
-	last := results[len(results)-1]
-	if last.Rows == nil {
-		return last.CommandTag.String()
-	}
-	return fmt.Sprintf("%s", last.Rows)
-}
-
-func (c client) want(want, sql string) {
-	c.t.Helper()
-	if got := c.try(sql); got != want {
-		c.t.Fatalf("%s\ngot %s, want %s", sql, got, want)
-	}
+	return answer
 }
 
 // start returns once the statement is waiting for a lock.
 func (c client) start(sql string) <-chan string {
-	c.t.Helper()
-	result, watcher := make(chan string, 1), connect(c.t)
+	c.T.Helper()
+	result, id := make(chan string, 1), c.ID()
 	go func() { result <- c.try(sql) }()
-	for watcher.try("SELECT count(*) > 0 FROM sluice.lock_waits") != "[[t]]" {
-		if len(result) > 0 {
-			c.t.Fatalf("%s did not wait: %s", sql, <-result)
-		}
-	}
+	cluster.Session(c.T, 0).AwaitBlocked(id)
 	return result
 }
 
 // table makes one with the rows (k, id, n) = (1, 1, 0) and so on.
 func (c client) table(name string, rows int) {
-	c.t.Helper()
-	c.want("CREATE TABLE", "CREATE TABLE "+name+" (k int, id int, n int)")
-	c.want("[[]]", "SELECT create_distributed_table('"+name+"', 'k')")
-	c.want(fmt.Sprint("INSERT 0 ", rows), fmt.Sprintf("INSERT INTO %s SELECT g, g, 0 FROM generate_series(1, %d) g", name, rows))
+	c.T.Helper()
+	c.Want("CREATE TABLE", "CREATE TABLE "+name+" (k int, id int, n int)")
+	c.Want("", "SELECT create_distributed_table('"+name+"', 'k')")
+	c.Want(fmt.Sprint("INSERT 0 ", rows), fmt.Sprintf("INSERT INTO %s SELECT g, g, 0 FROM generate_series(1, %d) g", name, rows))
 }
 
 func TestWriterWaitsForMovedRow(t *testing.T) {
@@ -78,18 +54,18 @@ func TestWriterWaitsForMovedRow(t *testing.T) {
 		// The key stays, as when an ORM sets every column.
 		{"k = 3000, n = n", readCommitted, "id = 1", "UPDATE 1"},
 	} {
-		mover.want("UPDATE 1", "BEGIN; UPDATE moved SET "+c.move+" WHERE id = 1")
+		mover.Want("UPDATE 1", "BEGIN; UPDATE moved SET "+c.move+" WHERE id = 1")
 		if c.begin != "" {
-			writer.want("[[1]]", c.begin+"; SELECT 1")
+			writer.Want("1", c.begin+"; SELECT 1")
 		}
 		result := writer.start("UPDATE moved SET n = n + 1 WHERE " + c.write)
-		mover.want("COMMIT", "COMMIT")
+		mover.Want("COMMIT", "COMMIT")
 		if got := <-result; got != c.want {
 			t.Errorf("%+v: got %s", c, got)
 		}
 		writer.try("COMMIT")
 	}
-	mover.want("[[3000 4]]", "SELECT k, n FROM moved WHERE id = 1")
+	mover.Want("3000|4", "SELECT k, n FROM moved WHERE id = 1")
 }
 
 func TestLimitLocksNoMoreRows(t *testing.T) {
@@ -97,27 +73,27 @@ func TestLimitLocksNoMoreRows(t *testing.T) {
 		a, b, name := connect(t), connect(t), fmt.Sprint("queue", i)
 		a.table(name, 200)
 		free := "SELECT count(*) FROM (SELECT FROM " + name + " FOR UPDATE SKIP LOCKED) s"
-		a.want("[[1] [2]]", begin+"; SELECT id FROM "+name+" ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED")
-		b.want("[[198]]", free)
-		a.want("[[150]]", "SELECT count(*) FROM (SELECT FROM "+name+" ORDER BY id LIMIT 150 FOR UPDATE) s")
-		b.want("[[151] [152] [153]]", begin+"; SELECT id FROM "+name+" ORDER BY id LIMIT 3 FOR UPDATE SKIP LOCKED")
-		b.want("[[47]]", "SELECT count(*) FROM (SELECT FROM "+name+" WHERE id > 153 LIMIT 100 FOR UPDATE SKIP LOCKED) s")
-		b.want("COMMIT", "COMMIT")
-		a.want("COMMIT", "COMMIT")
+		a.Want("1; 2", begin+"; SELECT id FROM "+name+" ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED")
+		b.Want("198", free)
+		a.Want("150", "SELECT count(*) FROM (SELECT FROM "+name+" ORDER BY id LIMIT 150 FOR UPDATE) s")
+		b.Want("151; 152; 153", begin+"; SELECT id FROM "+name+" ORDER BY id LIMIT 3 FOR UPDATE SKIP LOCKED")
+		b.Want("47", "SELECT count(*) FROM (SELECT FROM "+name+" WHERE id > 153 LIMIT 100 FOR UPDATE SKIP LOCKED) s")
+		b.Want("COMMIT", "COMMIT")
+		a.Want("COMMIT", "COMMIT")
 	}
 }
 
 func TestLimitFollowsUpdatedRow(t *testing.T) {
 	a, b := connect(t), connect(t)
 	a.table("followed", 20)
-	for _, c := range []struct{ set, want string }{{"1", "[[1 1]]"}, {"9", "[[2 0]]"}} {
-		a.want("UPDATE 1", "BEGIN; UPDATE followed SET n = "+c.set+" WHERE id = 1")
+	for _, c := range []struct{ set, want string }{{"1", "1|1"}, {"9", "2|0"}} {
+		a.Want("UPDATE 1", "BEGIN; UPDATE followed SET n = "+c.set+" WHERE id = 1")
 		result := b.start(readCommitted + "; SELECT id, n FROM followed WHERE n < 5 ORDER BY id LIMIT 1 FOR UPDATE")
-		a.want("COMMIT", "COMMIT")
+		a.Want("COMMIT", "COMMIT")
 		if got := <-result; got != c.want {
 			t.Errorf("after n = %s: got %s, want %s", c.set, got, c.want)
 		}
-		b.want("COMMIT", "COMMIT")
+		b.Want("COMMIT", "COMMIT")
 	}
 }
 
@@ -139,7 +115,7 @@ func TestWorkersTakeEachJobOnce(t *testing.T) {
 		})
 	}
 	workers.Wait()
-	c.want("[[1 1]]", "SELECT min(n), max(n) FROM jobs")
+	c.Want("1|1", "SELECT min(n), max(n) FROM jobs")
 }
 
 // Each transaction of the writers adds one to a row of both tables, so their sums are equal in any one snapshot.
@@ -162,12 +138,12 @@ func TestStepsShareOneSnapshot(t *testing.T) {
 	}
 	const differ = "(SELECT sum(n) FROM debits) <> (SELECT sum(n) FROM credits)"
 	for round := range 150 {
-		c.want("UPDATE 1", fmt.Sprintf("%s; UPDATE checks SET n = n + 1 WHERE k = %d", readCommitted, round%8+1))
-		c.want("[[f]]", "SELECT "+differ)
-		c.want("UPDATE 0", "UPDATE checks SET n = 0 WHERE "+differ)
-		c.want("COMMIT", "COMMIT")
+		c.Want("UPDATE 1", fmt.Sprintf("%s; UPDATE checks SET n = n + 1 WHERE k = %d", readCommitted, round%8+1))
+		c.Want("f", "SELECT "+differ)
+		c.Want("UPDATE 0", "UPDATE checks SET n = 0 WHERE "+differ)
+		c.Want("COMMIT", "COMMIT")
 	}
-	c.want("[[t]]", "SELECT sum(n) > 0 FROM debits")
+	c.Want("t", "SELECT sum(n) > 0 FROM debits")
 }
 
 func TestStepThatHoldsCommitsDoesNotWaitForLocks(t *testing.T) {
@@ -175,10 +151,10 @@ func TestStepThatHoldsCommitsDoesNotWaitForLocks(t *testing.T) {
 	a.table("awaited", 8)
 	a.table("marked", 8)
 	const mark = readCommitted + "; UPDATE marked SET n = 1 WHERE id IN (SELECT id FROM awaited FOR UPDATE)"
-	a.want("UPDATE 1", "BEGIN; UPDATE awaited SET n = 1 WHERE k = 1")
-	b.want("SET", "SET sluice.retry_timeout = 0")
-	b.want("40001", mark)
-	a.want("COMMIT", "COMMIT")
-	b.want("UPDATE 8", "ROLLBACK; "+mark)
-	b.want("COMMIT", "COMMIT")
+	a.Want("UPDATE 1", "BEGIN; UPDATE awaited SET n = 1 WHERE k = 1")
+	b.Want("SET", "SET sluice.retry_timeout = 0")
+	b.Fails("40001", mark)
+	a.Want("COMMIT", "COMMIT")
+	b.Want("UPDATE 8", "ROLLBACK; "+mark)
+	b.Want("COMMIT", "COMMIT")
 }

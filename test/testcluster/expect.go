@@ -9,12 +9,23 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
-// Eventually fails the test unless the condition comes to hold within a minute.
+// Patience bounds every wait, so that a hang fails with a message. It says nothing about speed.
+const Patience = 2 * time.Minute
+
+// Check ends the test on an error.
+func Check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Eventually ends the test unless the condition comes to hold.
 func Eventually(t testing.TB, what string, holds func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(Patience); !holds(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			t.Fatalf("waited a minute in vain: %s", what)
+			t.Fatalf("waited in vain: %s", what)
 		}
 	}
 }

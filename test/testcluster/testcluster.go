@@ -33,8 +33,6 @@ import (
 	"github.com/sluicedb/sluice/test/ports"
 )
 
-const startLimit = 2 * time.Minute
-
 // Options describes a cluster. The zero value is 3 shards of 1 member, and 2 gateways.
 type Options struct {
 	Shards, Replicas, Gateways int
@@ -152,7 +150,7 @@ func (c *Cluster) Close(keep bool) error {
 }
 
 func (c *Cluster) up() error {
-	ctx, cancel := context.WithTimeout(context.Background(), startLimit)
+	ctx, cancel := context.WithTimeout(context.Background(), Patience)
 	defer cancel()
 	if err := c.Up(ctx); err != nil {
 		return err
@@ -171,27 +169,20 @@ func (c *Cluster) Heal(t testing.TB) {
 	}
 }
 
-// Connect opens a session on a gateway, which is closed when the test ends.
+// Connect is Session for a test that wants only the driver.
 func (c *Cluster) Connect(t testing.TB, gateway int) *pgx.Conn {
 	t.Helper()
-	conn, err := pgx.Connect(t.Context(), c.DSNs()[gateway])
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = conn.Close(context.Background()) })
-	return conn
+	return c.Session(t, gateway).Conn
 }
 
 // Primary returns a shard's primary, waiting until it has one.
-func (c *Cluster) Primary(t testing.TB, shard int) health.Node {
+func (c *Cluster) Primary(t testing.TB, shard int) (n health.Node) {
 	t.Helper()
-	for deadline := time.Now().Add(startLimit); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
-		if n, ok := c.Status(t.Context()).Primary(shard); ok {
-			return n
-		}
-	}
-	t.Fatalf("shard %d has no primary", shard)
-	return health.Node{}
+	Eventually(t, fmt.Sprintf("shard %d has a primary", shard), func() (ok bool) {
+		n, ok = c.Status(t.Context()).Primary(shard)
+		return ok
+	})
+	return n
 }
 
 // CrashAt has the next node that reaches a crash point kill itself, and returns a way to ask whether one has.
@@ -211,7 +202,7 @@ func (c *Cluster) CrashAt(t testing.TB, point string) (crashed func() bool) {
 			_, err := os.Stat(path + "." + strconv.Itoa(c.PID(n.Name)))
 			return err == nil
 		}
-		for deadline := time.Now().Add(startLimit); slices.ContainsFunc(c.Nodes(), dying); time.Sleep(time.Millisecond) {
+		for deadline := time.Now().Add(Patience); slices.ContainsFunc(c.Nodes(), dying); time.Sleep(time.Millisecond) {
 			if time.Now().After(deadline) {
 				return false
 			}

@@ -8,13 +8,15 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/sluicedb/sluice/test/testcluster"
 )
 
 const bump = "UPDATE @t SET n = n + 1 WHERE id = @0 RETURNING n"
 
 // conflict runs batch, whose bump waits for a rival that then commits.
 func (s *session) conflict(batch, rows, code string) {
-	s.t.Helper()
+	s.T.Helper()
 	rival, watcher := s.another(1), s.another(1)
 	rival.do("BEGIN; UPDATE @t SET n = n + 10 WHERE id = @0")
 	wait := start(func() { s.want(batch, rows, code) })
@@ -87,7 +89,7 @@ func TestStalledReadersHoldNoBackendAndMoveNoBoundary(t *testing.T) {
 		}
 		stalled = append(stalled, f)
 	}
-	s.await("the results were on disk", func() bool { return s.stat("spilled_bytes") > readers*rows*900 })
+	testcluster.Eventually(t, "the results were on disk", func() bool { return s.Stat("spilled_bytes") > readers*rows*900 })
 
 	query, row := wide(200_000)
 	s.conflict("BEGIN; "+query+"; "+bump+"; COMMIT", row+" 11", "")
@@ -100,8 +102,8 @@ func TestStalledReadersHoldNoBackendAndMoveNoBoundary(t *testing.T) {
 		})
 	}
 	reading.Wait()
-	s.await("the disk was free", func() bool { return s.stat("spilled_bytes") == 0 })
-	if n := s.stat("early_flushes"); n != 0 {
+	testcluster.Eventually(t, "the disk was free", func() bool { return s.Stat("spilled_bytes") == 0 })
+	if n := s.Stat("early_flushes"); n != 0 {
 		t.Errorf("%d early flushes", n)
 	}
 }

@@ -64,7 +64,7 @@ func TestContestedBatchesAreRetriedSilently(t *testing.T) {
 func TestHotRow(t *testing.T) {
 	const sessions, rounds = 100, 4
 	s := setUp(t, withTurns)
-	retries := s.stat("silent_retries")
+	retries := s.Stat("silent_retries")
 	var all sync.WaitGroup
 	for range sessions {
 		c := s.another(0)
@@ -77,7 +77,7 @@ func TestHotRow(t *testing.T) {
 	}
 	all.Wait()
 	s.want(values, fmt.Sprint(sessions*rounds, 0, 0), "")
-	if n := s.stat("silent_retries") - retries; n > 0 {
+	if n := s.Stat("silent_retries") - retries; n > 0 {
 		t.Errorf("%d retries, where every update should have queued", n)
 	}
 }

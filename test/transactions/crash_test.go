@@ -1,6 +1,10 @@
 package transactions
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
+)
 
 func TestGatewayCrashAtEachStepOfACommit(t *testing.T) {
 	spanning := "BEGIN; " + add(0, 1) + "; " + add(1, 1) + "; " + add(2, 1) + "; COMMIT"
@@ -16,7 +20,7 @@ func TestGatewayCrashAtEachStepOfACommit(t *testing.T) {
 		t.Run(c.step, func(t *testing.T) {
 			defer cluster.Heal(t)
 			s := setUp(t, withTurns)
-			survivor, id := s.another(1), s.PgConn().ParameterStatus("sluice.transaction_id")
+			survivor, id := s.another(1), s.ID()
 			crashed := cluster.CrashAt(t, "gateway-commit-"+c.step)
 			if _, code := s.send(c.batch); code == "" || !crashed() {
 				t.Fatalf("the commit ended in %q", code)
@@ -39,8 +43,8 @@ func TestHomeCrashIsSettledBeforeTheClientHears(t *testing.T) {
 				s.do("SET sluice.retry_timeout = '50s'")
 				crashed := cluster.CrashAt(t, step)
 				wait := start(func() { s.want(batch, "", "") })
-				s.await("the home had crashed", crashed)
-				s.await("it was down", func() bool {
+				testcluster.Eventually(t, "the home had crashed", crashed)
+				testcluster.Eventually(t, "it was down", func() bool {
 					return min(cluster.PID("shard-0-a"), cluster.PID("shard-1-a"), cluster.PID("shard-2-a")) == 0
 				})
 				cluster.Heal(t)

@@ -59,9 +59,9 @@ func TestCursorSharesItsBranch(t *testing.T) {
 	s := setUp(t, withTurns)
 	s.do("BEGIN; " + add(0, 1))
 	s.do("DECLARE c CURSOR FOR SELECT g, n FROM @t, generate_series(1, 200000) g WHERE id = @0")
-	s.want("FETCH 2 FROM c", "1,1 2,1", "")
+	s.want("FETCH 2 FROM c", "1|1 2|1", "")
 	s.want(bump, "2", "")
-	s.want("MOVE 199997 FROM c; FETCH ALL FROM c; COMMIT", "200000,1", "")
+	s.want("MOVE 199997 FROM c; FETCH ALL FROM c; COMMIT", "200000|1", "")
 	s.want(values, "2 0 0", "")
 }
 
