@@ -18,6 +18,7 @@ import (
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta"
 	"github.com/sluicedb/sluice/internal/shard"
+	"github.com/sluicedb/sluice/internal/shard/election"
 )
 
 // Role is a kind of node.
@@ -85,9 +86,26 @@ func (r *Report) Probe(ctx context.Context, dialer *link.Dialer) {
 		}
 	}
 	probing.Wait()
+	r.reconcile()
+}
+
+// reconcile corrects what members say of themselves before they have heard of their shard's
+// latest term or primary. One that was cut off may be deposed, and have a history that must be rewound.
+func (r *Report) reconcile() {
+	latest, served := map[int]uint64{}, map[int]uint64{}
 	for _, n := range r.Nodes {
-		if n.Member != nil {
-			r.InDoubt += n.InDoubt
+		if n.Member == nil {
+			continue
+		}
+		r.InDoubt += n.InDoubt
+		if latest[n.Shard] = max(latest[n.Shard], n.Term); n.Primary {
+			served[n.Shard] = max(served[n.Shard], n.Term)
+		}
+	}
+	for i := range r.Nodes {
+		n := &r.Nodes[i]
+		if n.Member != nil && (n.Term < latest[n.Shard] || n.Term == served[n.Shard] && !n.Primary && n.State != election.Follow.String()) {
+			n.Primary, n.CaughtUp, n.Healthy = false, false, false
 		}
 	}
 }
