@@ -6,8 +6,8 @@
 //
 // A Catalog is immutable, and so is all that it points to. OIDs are shard 0's.
 // The SQL that Install returns keeps a description of each object in the table
-// sluice.objects, in the transaction that changes the object. A Catalog is built
-// from those rows, so loading one waits for no lock on a user's table.
+// sluice.objects, on every shard and in the transaction that changes the object. A Catalog
+// is built from those rows, so loading one waits for no lock on a user's table.
 package catalog
 
 import (

@@ -101,7 +101,7 @@ func Run(ctx context.Context, cfg Config) error {
 	background.Go(func() { _ = nodes.Run(links) }) // both return only nil
 	background.Go(func() { _ = clock.Run(links) })
 	background.Go(func() { limitMemory(links, baseMemory+uint64(budget.Size())) })
-	slog.Info("waiting for the meta nodes and shard 0", "meta", cfg.MetaAddrs)
+	slog.Info("waiting for the meta nodes and a shard", "meta", cfg.MetaAddrs)
 	if _, err := nodes.Await(ctx); err != nil {
 		return unlessStopped(ctx, err)
 	}

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/sluicedb/sluice/test/testcluster"
 )
@@ -128,12 +127,20 @@ func TestACommitInDoubtNamesItsID(t *testing.T) {
 
 func TestOtherShardsServeWithoutShardZero(t *testing.T) {
 	defer cluster.Heal(t)
-	idle := connect(t, 1)
-	keys := connect(t, 0).table("elsewhere")
-	time.Sleep(4 * time.Second) // twice what a gateway may take to learn of the table unasked
-	testcluster.Check(t, cluster.Kill("shard-0-a"))
+	idle, s := connect(t, 1), connect(t, 0)
+	s.table("elsewhere")
+	idle.Run("SELECT * FROM elsewhere")
+	testcluster.Check(t, cluster.Signal("gateway-1", syscall.SIGSTOP))
+	s.Run("DROP TABLE elsewhere; CREATE TYPE mood AS ENUM ('calm')")
+	keys := s.table("elsewhere")
+	s.RunEach("ALTER TABLE elsewhere ADD m mood DEFAULT 'calm'", "BEGIN; DROP TABLE elsewhere; ROLLBACK")
+	// A read waits until shard 1 knows of those commits, which it could not learn from a dead home.
+	s.Run("SELECT * FROM elsewhere")
+	testcluster.Check(t, cluster.Kill("shard-0-a", "gateway-0"))
+	testcluster.Check(t, errors.Join(cluster.Signal("gateway-1", syscall.SIGCONT), cluster.Start("gateway-0")))
+	testcluster.Eventually(t, "the gateway to start", func() bool { return status(t, "gateway-0")["healthy"] == true })
 	fresh := connectTo(t, cluster.DSNs()[0]+"?timezone=Asia/Tokyo")
 	for _, s := range []session{idle, fresh} {
-		s.Want("0", "SET work_mem = '7MB'; SELECT n FROM elsewhere WHERE k = %s", keys[1])
+		s.Want("0|calm", "SET work_mem = '7MB'; SELECT n, m FROM elsewhere WHERE k = %s", keys[1])
 	}
 }

@@ -1,4 +1,5 @@
 -- Shard 0 keeps a description of every user's object, with the field names of this package's Go types.
+-- The other shards keep copies, without stamps, so that a gateway can do without shard 0.
 -- A key is a letter (r relation, f function, t type, u role) and an OID.
 
 CREATE TABLE sluice.objects (
@@ -236,6 +237,19 @@ CREATE FUNCTION sluice.describe_changes(since bigint, scope text, token bytea) R
 BEGIN
   PERFORM sluice.authorize(token), sluice.describe(scope);
   RETURN sluice.changes(since);
+END $$;
+
+-- Applies on another shard what describe_changes gave on shard 0.
+CREATE FUNCTION sluice.copy_changes(changes jsonb, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  IF changes -> 'Keys' <> 'null' THEN
+    DELETE FROM sluice.objects WHERE key IN (SELECT key FROM sluice.objects EXCEPT SELECT jsonb_array_elements_text(changes -> 'Keys'));
+    UPDATE sluice.schema_version SET dropped = version;
+  END IF;
+  INSERT INTO sluice.objects
+  SELECT key, 0, (SELECT version FROM sluice.schema_version), value FROM jsonb_each(nullif(changes -> 'Changed', 'null'))
+  ON CONFLICT (key) DO UPDATE SET version = excluded.version, description = excluded.description;
 END $$;
 
 -- This shard's OIDs for a JSON array of types, each with Schema and Name.

@@ -7,6 +7,9 @@ GRANT SET ON PARAMETER sluice.result_buffer, sluice.retry_timeout TO PUBLIC;
 ALTER SCHEMA public OWNER TO sluice;
 SELECT sluice.collect_role_rights();
 SELECT sluice.describe('any');
+-- So far each shard has described itself. The first change replaces all of that with shard 0's descriptions.
+UPDATE sluice.objects SET version = 2;
+UPDATE sluice.schema_version SET dropped = 2;
 
 -- These would fail anyway with their caller's rights.
 REVOKE EXECUTE ON FUNCTION sluice.lend_role_rights, sluice.collect_role_rights, sluice.put_label, sluice.inherit_placement,

@@ -24,6 +24,8 @@ type change struct {
 	// scope, if set, is what the statement may change, where its tree does not tell.
 	scope         string
 	messages, tag []byte
+	// uncopied is the latest of shard 0's descriptions, until the other shards have been sent it.
+	uncopied string
 }
 
 // kind says what a statement may do between sluice.begin_change and sluice.end_change.
@@ -116,7 +118,7 @@ func (c *change) apply(k kind, onFirst, onOthers []shardwire.Statement) error {
 		}
 		k = block
 	}
-	types, rest := c.newTypes(), bracket(onOthers)
+	types, rest := c.newTypes(), append(bracket(onOthers), c.copies()...)
 	if types != nil {
 		rest = append(rest, privileged("type_oids", asJSON(typeNames(types))))
 	}
@@ -133,7 +135,18 @@ func (c *change) apply(k kind, onFirst, onOthers []shardwire.Statement) error {
 			return err
 		}
 	}
-	return c.repair()
+	if err := c.repair(); err != nil {
+		return err
+	}
+	return c.do(c.others(), c.copies()...)
+}
+
+// copies returns what brings the other shards' descriptions up to date.
+func (c *change) copies() (statements []shardwire.Statement) {
+	if c.uncopied != "" {
+		statements, c.uncopied = append(statements, privileged("copy_changes", c.uncopied)), ""
+	}
+	return statements
 }
 
 func (c *change) describe() shardwire.Statement {
@@ -144,7 +157,7 @@ func (c *change) describe() shardwire.Statement {
 func (c *change) learn(changes reply) error {
 	after, err := c.before.Apply([]byte(changes.value()), true)
 	if err == nil {
-		c.after = after
+		c.after, c.uncopied = after, changes.value()
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"context"
 	"errors"
 	"io"
 	"slices"
@@ -113,7 +114,9 @@ func (x *Executor) serverVersion(env *Env) (int64, error) {
 	if version := x.version.Load(); version != 0 {
 		return version, nil
 	}
-	rows, _, err := x.cluster.ReadWithin(env.Context, env.Patience, 0, shardwire.Request{Statements: []shardwire.Statement{{SQL: "SHOW server_version_num"}}})
+	ctx, cancel := context.WithTimeout(env.Context, env.Patience)
+	defer cancel()
+	rows, err := x.cluster.ReadAny(ctx, shardwire.Statement{SQL: "SHOW server_version_num"})
 	if err != nil {
 		return 0, err
 	}

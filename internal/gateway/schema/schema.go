@@ -16,9 +16,9 @@ import (
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
-// Reader reads a shard's latest state as the node's superuser. *shards.Cluster is one.
+// Reader reads some shard's latest state as the node's superuser. *shards.Cluster is one.
 type Reader interface {
-	Read(ctx context.Context, shard int, r shardwire.Request) (shardwire.Rows, uint64, error)
+	ReadAny(ctx context.Context, s shardwire.Statement) (shardwire.Rows, error)
 }
 
 // Cache holds the newest catalog that the gateway has read. It is safe for concurrent use.
@@ -39,7 +39,7 @@ func New(shards Reader) *Cache { return &Cache{shards: shards, reading: make(cha
 func (c *Cache) Current() *catalog.Catalog { return c.current.Load() }
 
 // Refresh returns a catalog with all DDL that was committed before the call. It costs one small
-// read on shard 0, which concurrent callers share. If nothing changed, the pointer stays the same.
+// read on one shard, which concurrent callers share. If nothing changed, the pointer stays the same.
 func (c *Cache) Refresh(ctx context.Context) (*catalog.Catalog, error) {
 	before := c.started.Load()
 	select {
@@ -67,7 +67,7 @@ func (c *Cache) read(ctx context.Context) (*catalog.Catalog, error) {
 	query := shardwire.Statement{
 		SQL: catalog.ChangesSQL, Bind: pgwire.TextBind(strconv.FormatUint(known.Revision(), 10)), Keys: shardwire.Keys{All: true},
 	}
-	messages, _, err := c.shards.Read(ctx, 0, shardwire.Request{Statements: []shardwire.Statement{query}})
+	messages, err := c.shards.ReadAny(ctx, query)
 	if err != nil {
 		return nil, err
 	}

@@ -46,7 +46,7 @@ const (
 	followEvery  = 2 * time.Second
 	// restAfter is how long a session is idle before it gives back its stack.
 	restAfter = 2 * time.Second
-	// confirmTimeout is how long a login or a Describe waits for shard 0 before it trusts the cached catalog.
+	// confirmTimeout is how long a login or a Describe waits for the shards before it trusts the cached catalog.
 	confirmTimeout = 250 * time.Millisecond
 )
 
@@ -115,7 +115,7 @@ type Server struct {
 	lastID   uint64
 }
 
-// NewServer returns a Server, once the oracle and shard 0 have answered.
+// NewServer returns a Server, once the oracle and a shard have answered.
 func NewServer(ctx context.Context, config Config) (*Server, error) {
 	config.Limits = config.Limits.withDefaults()
 	srv := &Server{
@@ -129,10 +129,10 @@ func NewServer(ctx context.Context, config Config) (*Server, error) {
 	if _, err := config.Schema.Refresh(ctx); err != nil {
 		return nil, fmt.Errorf("read the catalog: %w", err)
 	}
-	messages, _, err := config.Shards.Read(ctx, 0, shardwire.Request{Statements: []shardwire.Statement{{
+	messages, err := config.Shards.ReadAny(ctx, shardwire.Statement{
 		SQL:  "SELECT lower(name), current_setting(name) FROM unnest(string_to_array($1, ' ')) name",
 		Bind: pgwire.TextBind(strings.Join(statuses[:], " ") + " server_version_num"),
-	}}})
+	})
 	if err != nil {
 		return nil, fmt.Errorf("read PostgreSQL's settings: %w", err)
 	}
@@ -261,7 +261,7 @@ func (srv *Server) aging(id txid.ID) bool {
 	return time.Duration(srv.now()-id.Issued)*time.Second > srv.config.Retention/24
 }
 
-// followCatalog keeps an idle gateway's catalog current, since it could not catch up once shard 0 is down.
+// followCatalog keeps an idle gateway's catalog current, for the logins and descriptions that cannot confirm it in time.
 func (srv *Server) followCatalog(ctx context.Context) {
 	for {
 		select {
@@ -273,7 +273,7 @@ func (srv *Server) followCatalog(ctx context.Context) {
 	}
 }
 
-// confirmCatalog brings the cached catalog up to date, if shard 0 answers promptly.
+// confirmCatalog brings the cached catalog up to date, if a shard answers promptly.
 func (srv *Server) confirmCatalog(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
 	defer cancel()

@@ -142,7 +142,7 @@ func (s *session) adopt() {
 
 // refresh adopts a catalog with all committed DDL, and reports whether that is another one.
 func (s *session) refresh() (changed bool, err error) {
-	ctx, cancel := context.WithTimeoutCause(s.env.Context, s.env.Patience, sqlerr.Restart("shard 0 is unavailable"))
+	ctx, cancel := context.WithTimeoutCause(s.env.Context, s.env.Patience, sqlerr.Restart("no shard is available"))
 	defer cancel()
 	_, err = s.server.config.Schema.Refresh(ctx)
 	old := s.env.Catalog

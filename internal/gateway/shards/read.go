@@ -14,8 +14,12 @@ import (
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
-// maxRead bounds the result of a Read, which is held in memory.
-const maxRead = 256 << 20
+const (
+	// maxRead bounds the result of a Read, which is held in memory.
+	maxRead = 256 << 20
+	// headStart is how long ReadAny waits for shard 0 alone.
+	headStart = 100 * time.Millisecond
+)
 
 // ErrStaleSchema says that a shard has another schema version, and ran nothing.
 var ErrStaleSchema = errors.New("the schema has changed")
@@ -33,6 +37,31 @@ func (c *Cluster) ReadWithin(ctx context.Context, patience time.Duration, shard 
 	waiting, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	return c.read(ctx, waiting, shard, r)
+}
+
+// ReadAny is Read, as the superuser, of something that every shard has. It asks shard 0, and
+// after ever longer waits the next shard too. The first answer counts.
+func (c *Cluster) ReadAny(ctx context.Context, s shardwire.Statement) (shardwire.Rows, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		rows shardwire.Rows
+		err  error
+	}
+	answers := make(chan answer, c.Count())
+	for shard, wait := 0, headStart; ; shard, wait = shard+1, min(2*wait, time.Second) {
+		if shard < c.Count() {
+			go func() {
+				rows, _, err := c.Read(ctx, shard, shardwire.Request{Statements: []shardwire.Statement{s}})
+				answers <- answer{rows, err}
+			}()
+		}
+		select {
+		case a := <-answers:
+			return a.rows, a.err
+		case <-time.After(wait):
+		}
+	}
 }
 
 func (c *Cluster) read(ctx, waiting context.Context, shard int, r shardwire.Request) (shardwire.Rows, uint64, error) {
