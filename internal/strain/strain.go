@@ -2,7 +2,8 @@
 //
 // Latency cannot tell that, since a slow statement or a lock looks the same. The kernel can: it
 // counts how long each thread has been ready and not running. A shard node shares its
-// processors with its PostgreSQL, so its own waits stand for those of the backends.
+// processors with its PostgreSQL, so its own waits stand for those of the backends. Threads also
+// wait well below full load, so saturation is believed only if the processors were hardly idle.
 //
 // Callers do the measuring, at most once a period, so an idle process does none.
 package strain
@@ -14,6 +15,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
 
 // Level is how short of processor time a process is.
@@ -41,6 +45,7 @@ var (
 
 	measuring sync.Mutex
 	last      times
+	lastCores cores
 )
 
 // Now returns the level over the last period, or since the call before if that is longer ago.
@@ -49,7 +54,7 @@ func Now() Level {
 		defer measuring.Unlock()
 		due.Store(int64(at + period))
 		now := measure(at)
-		level.Store(uint32(now.since(last).level(runtime.GOMAXPROCS(0))))
+		level.Store(uint32(now.since(last).level(runtime.GOMAXPROCS(0), hardlyIdle)))
 		last = now
 	}
 	return Level(level.Load())
@@ -74,13 +79,32 @@ func (t times) since(before times) times {
 
 // level judges a period of a process that may run that many threads. Once those are all in
 // use goroutines queue, which the kernel does not see.
-func (t times) level(threads int) Level {
+func (t times) level(threads int, full func() bool) Level {
 	used := float64(t.running) / float64(t.at) / float64(threads)
 	switch waits := t.ready > t.at/20; {
-	case used > 0.9 || waits && t.ready > 2*t.running:
+	case used > 0.9 || waits && t.ready > 2*t.running && full():
 		return Saturated
 	case used > 0.7 || waits && t.ready > t.running/2:
 		return Busy
 	}
 	return Easy
+}
+
+// cores is the mean time for which the processors that this process may use have been idle, at a time since it started.
+type cores struct{ at, idle time.Duration }
+
+// hardlyIdle judges the time since it was last called, which after a long gap delays a true answer by one period.
+func hardlyIdle() bool {
+	var allowed unix.CPUSet
+	_ = unix.SchedGetaffinity(0, &allowed)
+	fs, _ := procfs.NewDefaultFS()
+	stat, _ := fs.Stat() // without it the processors count as never idle
+	before, now := lastCores, cores{at: time.Since(started)}
+	for i, cpu := range stat.CPU {
+		if allowed.IsSet(int(i)) {
+			now.idle += time.Duration((cpu.Idle + cpu.Iowait) * float64(time.Second) / float64(allowed.Count()))
+		}
+	}
+	lastCores = now
+	return now.idle-before.idle < (now.at-before.at)/8
 }

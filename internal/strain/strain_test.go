@@ -10,15 +10,17 @@ func TestLevel(t *testing.T) {
 	for name, c := range map[string]struct {
 		running, ready time.Duration
 		threads        int
+		full           bool
 		want           Level
 	}{
-		"nearly idle, with one late wake-up": {1 * ms, 4 * ms, 1, Easy},
-		"working, with processors to spare":  {95 * ms, 10 * ms, 4, Easy},
-		"waiting about as long as it runs":   {20 * ms, 20 * ms, 4, Busy},
-		"mostly waiting":                     {10 * ms, 40 * ms, 4, Saturated},
-		"using its only thread":              {95 * ms, 0, 1, Saturated},
+		"nearly idle, with one late wake-up": {1 * ms, 4 * ms, 1, true, Easy},
+		"working, with processors to spare":  {95 * ms, 10 * ms, 4, true, Easy},
+		"waiting about as long as it runs":   {20 * ms, 20 * ms, 4, true, Busy},
+		"mostly waiting":                     {10 * ms, 40 * ms, 4, true, Saturated},
+		"mostly waiting, beside idle cores":  {10 * ms, 40 * ms, 4, false, Busy},
+		"using its only thread":              {95 * ms, 0, 1, false, Saturated},
 	} {
-		if got := (times{100 * ms, c.running, c.ready}).level(c.threads); got != c.want {
+		if got := (times{100 * ms, c.running, c.ready}).level(c.threads, func() bool { return c.full }); got != c.want {
 			t.Errorf("%s: level %d, want %d", name, got, c.want)
 		}
 	}

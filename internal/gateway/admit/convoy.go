@@ -12,9 +12,6 @@ const (
 	longWait = 50 * time.Millisecond
 	// convoyLevel is reached once long waits outnumber short ones by this many.
 	convoyLevel = 8
-	// convoyPatience multiplies the Gate's delay. These transactions wait for each other
-	// and not for capacity, so clients that merely take turns should not be refused.
-	convoyPatience = 10
 )
 
 // Convoy is a Gate of its own for first batches that want rows on several shards. Each of
@@ -28,7 +25,7 @@ type Convoy struct {
 // NewConvoy returns the Convoy that goes with g.
 func (g *Gate) NewConvoy() *Convoy {
 	// A burst of them could take all of one shard's backends and wait for another's, so there are no leaps.
-	return &Convoy{Gate: newGate(g.budget, 1, convoyPatience*g.maxDelay, bounds{floor: 32, rest: 32})}
+	return &Convoy{Gate: newGate(g.budget, 1, g.maxDelay, bounds{floor: 32, rest: 32})}
 }
 
 // Waited reports how long one such batch waited for its turns. Only the majority counts,

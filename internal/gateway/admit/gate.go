@@ -1,12 +1,12 @@
 // Package admit decides when a new transaction may start. It never stops one that has.
 //
 // Shards report how long work has queued for their backends, and whether their processors are
-// saturated. While either makes transactions slow, the Gate lowers the number that may be in
-// flight, and the rest wait here, where they hold nothing. When a crowd has gathered, those that
-// have waited too long are refused. Refusing on arrival would be quicker, but clients then
-// return so fast that refusals take all the CPU.
+// saturated. A Gate has a window for each shard, which narrows while that shard is congested, and
+// one that the congested shards share. Transactions that do not fit wait here, where they
+// hold nothing. Only when a crowd has a long wait ahead, and does not shrink, are the overdue refused.
+// Refusing on arrival would be quicker, but clients then return so fast that refusals take all the CPU.
 //
-// Slow statements and waits for locks never lower the limit by themselves, since turning others
+// Slow statements and waits for locks never narrow a window by themselves, since turning others
 // away would not shorten them. Nor does a congested shard hold up a transaction that starts elsewhere.
 package admit
 
@@ -24,15 +24,14 @@ import (
 )
 
 const (
-	// DefaultMaxDelay is how long a new transaction may wait for a congested shard.
+	// DefaultMaxDelay is how long a new transaction may wait under lasting overload.
 	DefaultMaxDelay = 100 * time.Millisecond
 	// bulkPatience multiplies that for large results.
 	bulkPatience = 600
+	// target is the queueing delay that keeps a shard busy without making it slow.
+	target = 10 * time.Millisecond
 	// lifetime is for how many intervals a transaction counts. One that lasts longer is mostly waiting.
 	lifetime = 40
-	// fewRefusals in an interval cost nothing to speak of. Further ones may come up to stretch later.
-	fewRefusals = 10
-	stretch     = 400 * time.Millisecond
 )
 
 // The refusals.
@@ -45,64 +44,72 @@ var (
 type Gate struct {
 	budget   *boundary.Budget
 	maxDelay time.Duration
-	reports  []report // by shard
+	lines    []line // by shard
 
 	mu sync.Mutex
-	limiter
+	// shared counts, and holds back, only the transactions of congested lines.
+	shared   window
 	shedding shedding
-	queue    []*Place
-	// flying counts those admitted in the last lifetime intervals, and admitted splits them by interval.
-	flying   int
-	admitted [lifetime]int
-	// now numbers the interval, and left counts those that ended in it.
-	now, left int
-	// busy says that a transaction came in this interval, and ticking that its end is scheduled.
-	busy, ticking bool
+	waiting  int
+	// now numbers the interval, and ticking says that its end is scheduled.
+	now     int
+	ticking bool
 }
 
-// report is what a shard has said in this interval.
-type report struct {
-	// least is one more than the shortest delay, or zero.
+// line is the way to one shard. All but the reports are guarded by the Gate.
+type line struct {
+	// least is one more than the shortest delay reported in this interval, or zero.
 	least     atomic.Int64
 	saturated atomic.Bool
+
+	window
+	queue []*Place
+	// admitted splits those in flight by interval.
+	admitted [lifetime]int
 }
 
 // Place is a transaction's place at a Gate, or past it. The zero value is neither.
 type Place struct {
 	gate     *Gate
+	line     *line
 	counted  bool
 	admitted int // the interval
 	since    time.Time
 	verdict  chan error // nil unless it is waiting
+	// refusedIn outlasts Leave, since a session uses one Place for all its transactions.
+	refusedIn int
 }
 
 // NewGate returns the Gate for a cluster of that many shards. It also holds new transactions
 // while budget is scarce. A maxDelay of zero is DefaultMaxDelay.
 func NewGate(budget *boundary.Budget, shards int, maxDelay time.Duration) *Gate {
-	return newGate(budget, shards, cmp.Or(maxDelay, DefaultMaxDelay), bounds{floor: 16, rest: 128, leaps: true})
+	return newGate(budget, shards, cmp.Or(maxDelay, DefaultMaxDelay), bounds{floor: 8, rest: 128, prompt: 20 * time.Millisecond, leaps: true})
 }
 
 func newGate(budget *boundary.Budget, shards int, maxDelay time.Duration, b bounds) *Gate {
-	return &Gate{
-		budget: budget, maxDelay: maxDelay, reports: make([]report, shards),
-		limiter: limiter{bounds: b, limit: b.rest, congested: make([]int, shards)},
+	g := &Gate{budget: budget, maxDelay: maxDelay, lines: make([]line, shards), shared: newWindow(b)}
+	// When shards share their bottleneck, the shared window must be the one that binds, since it is fair between them.
+	b.prompt, b.rest = 3*b.prompt, max(16, b.rest/shards)
+	for i := range g.lines {
+		g.lines[i].window = newWindow(b)
 	}
+	return g
 }
 
 // NewBulk returns a Gate for large results, so that short transactions do not queue behind them.
 func (g *Gate) NewBulk() *Gate {
-	return newGate(g.budget, len(g.reports), bulkPatience*g.maxDelay, bounds{floor: 8, rest: 16})
+	return newGate(g.budget, len(g.lines), bulkPatience*g.maxDelay, bounds{floor: 8, rest: 16})
 }
 
 // Report takes a shard's queueing delay, and the strain on it or on the way to it.
 // A lost race between two reports does no harm.
 func (g *Gate) Report(shard int, delay time.Duration, level strain.Level) {
-	r := &g.reports[shard]
-	if least := r.least.Load(); least == 0 || int64(delay)+1 < least {
-		r.least.Store(int64(delay) + 1)
+	l := &g.lines[shard]
+	if least := l.least.Load(); least == 0 || int64(delay)+1 < least {
+		l.least.Store(int64(delay) + 1)
 	}
-	if saturated := level == strain.Saturated; saturated != r.saturated.Load() {
-		r.saturated.Store(saturated)
+	if saturated := level == strain.Saturated; saturated != l.saturated.Load() {
+		l.saturated.Store(saturated)
 	}
 }
 
@@ -111,7 +118,8 @@ func (g *Gate) Report(shard int, delay time.Duration, level strain.Level) {
 func (g *Gate) Excuse() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.shedding.excuse(time.Now())
+	g.shedding.excuse()
+	g.keepTicking()
 }
 
 // Full reports whether a new transaction must first AwaitRoom.
@@ -132,28 +140,40 @@ func (g *Gate) AwaitRoom(ctx context.Context) error {
 // Enter admits a transaction that starts on the given shards and returns nil, or returns a
 // channel that will admit or refuse it. Whatever happens, the caller must Leave.
 func (g *Gate) Enter(p *Place, shards []int) <-chan error {
+	if len(shards) == 0 {
+		return nil
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if p.gate, g.busy = g, true; !g.ticking {
-		g.ticking = true
-		time.AfterFunc(interval, g.tick)
+	g.keepTicking()
+	// It counts on one shard only, the one that is worst off.
+	p.gate, p.line = g, &g.lines[shards[0]]
+	for _, shard := range shards[1:] {
+		if l := &g.lines[shard]; l.congested > p.line.congested || l.full() && !p.line.full() {
+			p.line = l
+		}
 	}
-	switch {
-	case g.anyCongested && !slices.ContainsFunc(shards, func(shard int) bool { return g.congested[shard] > 0 }):
-		return nil
-	case g.flying < g.limit && (len(g.queue) == 0 || g.shedding.on):
+	if g.fits(p.line) {
 		g.pass(p)
 		return nil
 	}
 	p.since, p.verdict = time.Now(), make(chan error, 1)
-	g.queue = append(g.queue, p)
+	p.line.queue, g.waiting = append(p.line.queue, p), g.waiting+1
 	return p.verdict
 }
 
+func (g *Gate) fits(l *line) bool { return !l.full() && (l.congested == 0 || !g.shared.full()) }
+
 func (g *Gate) pass(p *Place) {
 	p.counted, p.admitted = true, g.now
-	g.admitted[g.now%lifetime]++
-	g.flying++
+	g.count(p.line, g.now, 1)
+}
+
+func (g *Gate) count(l *line, admitted, n int) {
+	l.admitted[admitted%lifetime] += n
+	if l.flying += n; l.congested > 0 {
+		g.shared.flying += n
+	}
 }
 
 // Held reports whether p has entered a Gate and not left.
@@ -161,78 +181,119 @@ func (p *Place) Held() bool { return p.gate != nil }
 
 // Leave gives up p, if it is held, once the transaction has ended or no longer waits.
 func (p *Place) Leave() {
-	g := p.gate
+	g, l := p.gate, p.line
 	if g == nil {
 		return
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if p.counted && g.now-p.admitted < lifetime {
-		g.admitted[p.admitted%lifetime]--
-		g.flying, g.left = g.flying-1, g.left+1
+		g.count(l, p.admitted, -1)
+		l.ended, g.shared.ended = l.ended+1, g.shared.ended+1
 		g.serve()
 	} else if p.verdict != nil {
-		i := slices.Index(g.queue, p)
-		g.queue = slices.Delete(g.queue, i, i+1)
+		i := slices.Index(l.queue, p)
+		l.queue, g.waiting = slices.Delete(l.queue, i, i+1), g.waiting-1
 	}
-	*p = Place{}
+	*p = Place{refusedIn: p.refusedIn}
 }
 
-// serve admits the oldest first, unless some will be refused anyway. Then the newest go first, so those admitted have hardly waited.
+// serve admits those that fit.
 func (g *Gate) serve() {
-	for len(g.queue) > 0 && g.flying < g.limit {
-		p := g.queue[0]
-		switch last := len(g.queue) - 1; {
-		case !g.shedding.on:
-			g.queue = g.queue[1:]
-		case g.anyCongested && time.Since(g.queue[last].since) > g.maxDelay:
-			return // all are due to be refused
-		default:
-			p, g.queue = g.queue[last], g.queue[:last]
+	for g.waiting > 0 {
+		p := g.next()
+		if p == nil {
+			return
 		}
 		g.pass(p)
-		p.answer(nil)
+		g.answer(p, nil)
 	}
 }
 
-func (p *Place) answer(verdict error) {
+// next returns whose turn it is among those whose shard has room, or nil.
+func (g *Gate) next() (next *Place) {
+	for i := range g.lines {
+		l := &g.lines[i]
+		switch last := len(l.queue) - 1; {
+		case last < 0 || !g.fits(l):
+		case g.shedding.phase == orderly:
+			if next == nil || l.queue[0].since.Before(next.since) {
+				next = l.queue[0]
+			}
+		case next == nil || l.queue[last].since.After(next.since):
+			next = l.queue[last]
+		}
+	}
+	return next
+}
+
+// answer ends the wait of p, which is at one end of its queue.
+func (g *Gate) answer(p *Place, verdict error) {
+	if l := p.line; l.queue[0] == p {
+		l.queue = l.queue[1:]
+	} else {
+		l.queue = l.queue[:len(l.queue)-1]
+	}
+	g.waiting--
 	p.verdict <- verdict
 	p.verdict = nil
+}
+
+func (g *Gate) keepTicking() {
+	if !g.ticking {
+		g.ticking = true
+		time.AfterFunc(interval, g.tick)
+	}
 }
 
 func (g *Gate) tick() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.adjust(g.takeReport, g.flying, g.left, len(g.queue) > 0)
-	g.now, g.left = g.now+1, 0
-	g.flying -= g.admitted[g.now%lifetime]
-	g.admitted[g.now%lifetime] = 0
+	g.now++
+	busy := g.adjust()
+	g.judge()
 	g.serve()
-
-	g.refuse(time.Now())
-	if g.ticking = g.busy || len(g.queue) > 0 || g.flying > 0 || g.anyCongested || g.shedding.on; g.ticking {
-		time.AfterFunc(interval, g.tick)
-	}
-	g.busy = false
-}
-
-// refuse turns away those that are overdue. A refusal costs the gateway about as much as a
-// transaction, so past a share of the work done they wait longer, which keeps their clients away.
-func (g *Gate) refuse(now time.Time) {
-	waited := func(limit time.Duration) bool {
-		return g.anyCongested && len(g.queue) > 0 && now.Sub(g.queue[0].since) > limit
-	}
-	g.shedding.advance(now, len(g.queue), waited(g.maxDelay))
-	for share := max(int(g.rate/2), fewRefusals); g.shedding.on && (share > 0 && waited(g.maxDelay) || waited(g.maxDelay+stretch)); share-- {
-		g.queue[0].answer(ErrCongested)
-		g.queue = g.queue[1:]
+	if g.ticking = false; busy || g.waiting > 0 || !g.shedding.atRest() {
+		g.keepTicking()
 	}
 }
 
-func (g *Gate) takeReport(shard int) (delay time.Duration, saturated bool) {
-	r := &g.reports[shard]
-	least := r.least.Swap(0)
-	return time.Duration(least - 1), least != 0 && r.saturated.Load()
+// adjust moves the windows by what the shards have reported. It reports whether any is still in use.
+func (g *Gate) adjust() (busy bool) {
+	standing, flying := false, 0
+	for i := range g.lines {
+		l := &g.lines[i]
+		least := l.least.Swap(0)
+		stood := least != 0 && (time.Duration(least-1) > target || l.saturated.Load())
+		l.adjust(stood, len(l.queue) > 0)
+		g.count(l, g.now, -l.admitted[g.now%lifetime])
+		if standing = standing || stood; l.congested > 0 {
+			flying += l.flying
+		}
+		busy = busy || l.flying > 0 || l.congested > 0 || l.capacity > 0.1
+	}
+	g.shared.flying = flying
+	g.shared.adjust(standing, g.waiting > 0)
+	return busy
+}
+
+// judge decides whether the queues amount to overload, and if so refuses the overdue.
+// Waits at a shard that shows no congestion are for locks or a failover, and are let be.
+func (g *Gate) judge() {
+	var waiting int
+	var capacity float64
+	for i := range g.lines {
+		l := &g.lines[i]
+		if len(l.queue) == 0 || l.congested == 0 {
+			continue
+		}
+		waiting, capacity = waiting+len(l.queue), capacity+l.capacity
+		for g.shedding.phase == refusing && len(l.queue) > 0 && time.Since(l.queue[0].since) > g.maxDelay {
+			g.shedding.refuse(&l.queue[0].refusedIn)
+			g.answer(l.queue[0], ErrCongested)
+		}
+	}
+	g.shedding.advance(waiting, float64(waiting)/max(capacity, 0.01)*float64(interval)/float64(g.maxDelay))
 }
 
 // State is what a Gate is doing.
@@ -242,5 +303,9 @@ type State struct{ Limit, Flying, Waiting int }
 func (g *Gate) State() State {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return State{g.limit, g.flying, len(g.queue)}
+	state := State{Limit: g.shared.limit, Waiting: g.waiting}
+	for i := range g.lines {
+		state.Flying += g.lines[i].flying
+	}
+	return state
 }

@@ -27,12 +27,13 @@ type shard struct {
 	refused int
 }
 
-func (s *shard) transact() {
-	var place Place
+func (s *shard) transact() { s.transactAt(new(Place)) }
+
+func (s *shard) transactAt(place *Place) {
 	defer place.Leave()
 	began := time.Now()
 	var err error
-	if verdict := s.gate.Enter(&place, []int{s.number}); verdict != nil {
+	if verdict := s.gate.Enter(place, []int{s.number}); verdict != nil {
 		err = <-verdict
 	}
 	if err == nil {
@@ -104,7 +105,7 @@ func overload(t *testing.T, processors bool) {
 		}
 		var beside sync.WaitGroup
 		beside.Go(func() {
-			if _, p99 := other.offer(0.5, 3*time.Second); other.refused > 0 || p99 > 150*time.Millisecond {
+			if _, p99 := other.offer(0.5, 3*time.Second); other.refused > 0 || p99 > 50*time.Millisecond {
 				t.Errorf("the other shard had %d refused, and a p99 of %v", other.refused, p99)
 			}
 		})
@@ -121,7 +122,7 @@ func overload(t *testing.T, processors bool) {
 func TestWaitsForLocksRefuseNothing(t *testing.T) {
 	withShards(t, func(t *testing.T, s, _ *shard) {
 		s.silent = true
-		if s.offer(3, time.Second); s.refused > 0 {
+		if s.offer(3, 2*time.Second); s.refused > 0 {
 			t.Errorf("%d refused", s.refused)
 		}
 	})
@@ -144,17 +145,92 @@ func TestClosedLoopIsNeverRefused(t *testing.T) {
 	})
 }
 
+// A thousand sessions wait a quarter of a second each, and none much longer than the rest.
+func TestClosedLoopIsFair(t *testing.T) {
+	withShards(t, func(t *testing.T, s, _ *shard) {
+		var clients sync.WaitGroup
+		for range 1000 {
+			clients.Go(func() {
+				for range 150 {
+					s.transact()
+				}
+			})
+		}
+		clients.Wait()
+		if slices.Sort(s.took); s.refused > 0 || s.took[len(s.took)*99/100] > 400*time.Millisecond {
+			t.Errorf("%d refused, and a p99 of %v", s.refused, s.took[len(s.took)*99/100])
+		}
+	})
+}
+
+// A small pool that waits over the delay must not keep alive the refusals that an overload began.
+func TestRefusalsEndWithTheOverload(t *testing.T) {
+	withShards(t, func(t *testing.T, s, _ *shard) {
+		s.offer(3, 3*time.Second)
+		s.service = 50 * time.Millisecond
+		loop := func(lasting time.Duration) (refused int) {
+			s.refused = 0
+			var clients sync.WaitGroup
+			for range crowd {
+				clients.Go(func() {
+					var place Place
+					for began := time.Now(); time.Since(began) < lasting; {
+						s.transactAt(&place)
+					}
+				})
+			}
+			clients.Wait()
+			return s.refused
+		}
+		if first, later := loop(2*spell*interval), loop(time.Second); first == 0 || later > 0 {
+			t.Errorf("%d refused at first, and %d later", first, later)
+		}
+	})
+}
+
+// stall takes that many of the shard's workers away for a while, from a second on.
+func (s *shard) stall(workers int, lasting time.Duration) {
+	time.Sleep(time.Second)
+	for range workers {
+		go func() {
+			s.workers <- struct{}{}
+			time.Sleep(lasting)
+			<-s.workers
+		}()
+	}
+}
+
+func TestHiccupsRefuseNothing(t *testing.T) {
+	for name, workers := range map[string]int{"stopped": 16, "slowed": 15} {
+		t.Run(name, func(t *testing.T) {
+			withShards(t, func(t *testing.T, s, other *shard) {
+				var beside sync.WaitGroup
+				beside.Go(func() { s.stall(workers, 700*time.Millisecond) })
+				beside.Go(func() {
+					if _, p99 := other.offer(0.8, 3*time.Second); other.refused > 0 || p99 > 30*time.Millisecond {
+						t.Errorf("the other shard had %d refused, and a p99 of %v", other.refused, p99)
+					}
+				})
+				if used, _ := s.offer(0.8, 5*time.Second); s.refused > 0 || used < 0.79 {
+					t.Errorf("%d refused, and %.2f used", s.refused, used)
+				}
+				beside.Wait()
+			})
+		})
+	}
+}
+
 func TestFailoverExcusesOnlyItsOwnBacklog(t *testing.T) {
 	withShards(t, func(t *testing.T, s, _ *shard) {
 		s.gate.Excuse()
-		if s.offer(2, time.Second); s.refused > 0 {
+		if s.offer(2, 2*time.Second); s.refused > 0 {
 			t.Errorf("%d of a failover's backlog refused", s.refused)
 		}
-		time.Sleep(warmUp)
-		s.offer(3, time.Second)
-		time.Sleep(2 * calm)
+		time.Sleep(warmUp * interval)
+		s.offer(3, 2*time.Second)
+		time.Sleep(2 * spell * interval)
 		s.gate.Excuse()
-		if s.offer(3, time.Second); s.refused == 0 {
+		if s.offer(3, 2*time.Second); s.refused == 0 {
 			t.Error("a failover excused an overload that was there before it")
 		}
 	})
@@ -166,7 +242,7 @@ func TestIdleTransactionsStopCounting(t *testing.T) {
 		for i := range idle {
 			s.gate.Enter(&idle[i], []int{0})
 		}
-		time.Sleep((lifetime + 1) * interval)
+		time.Sleep((lifetime + 4) * interval) // some first wait for the window to widen
 		if flying := s.gate.State().Flying; flying != 0 {
 			t.Errorf("%d still count", flying)
 		}
