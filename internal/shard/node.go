@@ -105,7 +105,7 @@ func run(ctx context.Context, config Config, newService func(*node) service) err
 	return group.Wait()
 }
 
-// live takes part in the shard until ctx ends or another node replaces this one.
+// live takes part in the shard until ctx ends, another node replaces this one, or its directory is deleted.
 func (n *node) live(ctx context.Context, install postgres.Install, home *home) error {
 	layout, err := n.topology.Await(ctx)
 	if err != nil {
@@ -152,9 +152,10 @@ func (n *node) live(ctx context.Context, install postgres.Install, home *home) e
 	var observer sync.WaitGroup
 	defer observer.Wait()
 	defer stop()
-	observer.Go(func() { n.observe(observing) })
+	ctx, fail := context.WithCancelCause(ctx)
+	observer.Go(func() { fail(n.observe(observing)) })
 	if _, err = n.await(ctx, func(s election.Status) bool { return s.Replaced }); err != nil {
-		return err
+		return context.Cause(ctx)
 	}
 	return fmt.Errorf("another node has started as %s, and replaces this one", n.Name)
 }
@@ -176,7 +177,7 @@ func (n *node) leave() {
 }
 
 // observe tells the member of changes to the shard's record, and to the disk.
-func (n *node) observe(ctx context.Context) {
+func (n *node) observe(ctx context.Context) error {
 	var seen int64
 	var nextLook time.Duration
 	for {
@@ -192,13 +193,16 @@ func (n *node) observe(ctx context.Context) {
 				continue
 			}
 			nextLook = alarm.Now() + diskInterval
+			if n.postgres.Removed() {
+				return fmt.Errorf("%s has been emptied: start the node again", n.Dir)
+			}
 			if full := n.postgres.Full(); n.full.Swap(full) != full {
 				slog.Warn("disk space changed", "nearly_full", full)
 				setFlag(diskFullGauge, full)
 				n.handle(election.DiskFull(full))
 			}
 		case <-ctx.Done():
-			return
+			return nil
 		}
 	}
 }

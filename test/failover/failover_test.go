@@ -110,6 +110,13 @@ func TestEverythingKilledAndThePrimarysDiskLost(t *testing.T) {
 	s.check()
 }
 
+func TestMemberThatLosesItsDirectoryStops(t *testing.T) {
+	s := newScene(t)
+	testcluster.Eventually(t, "the removal", func() bool { return os.RemoveAll(cluster.NodeDir(s.first.Name)) == nil })
+	testcluster.Eventually(t, "the node to stop", func() bool { return cluster.PID(s.first.Name) == 0 })
+	s.check()
+}
+
 func TestMemberFarBehindTakesANewCopy(t *testing.T) {
 	slow(t)
 	s := newScene(t)

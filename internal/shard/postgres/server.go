@@ -7,7 +7,7 @@
 // or removed never passes for a whole one.
 //
 // One goroutine at a time may call a Server's methods, except for PID, Dial,
-// DataDir, Full, TryDisk, NewCanary, Admit, Reserve, Covered, AwaitReplay and Checkpoint.
+// DataDir, Full, Removed, TryDisk, NewCanary, Admit, Reserve, Covered, AwaitReplay and Checkpoint.
 // The package needs Linux.
 package postgres
 
@@ -205,6 +205,12 @@ func (s *Server) Full() bool {
 	const reserve = 32 << 20
 	var disk unix.Statfs_t
 	return unix.Fstatfs(int(s.dir.Fd()), &disk) == nil && disk.Bavail*uint64(disk.Bsize) < reserve
+}
+
+// Removed reports whether the server's directory has been deleted.
+func (s *Server) Removed() bool {
+	var dir unix.Stat_t
+	return unix.Fstat(int(s.dir.Fd()), &dir) == nil && dir.Nlink == 0
 }
 
 // Dial reaches PostgreSQL's local socket, where any role logs in without a password.

@@ -28,30 +28,49 @@ const (
 // Up starts the nodes that are down, and returns once the cluster serves.
 // Frozen nodes are left alone. If a cluster that was all down fails to start, Up stops it again.
 func (c *Cluster) Up(ctx context.Context) error {
-	started, err := c.startMissing()
-	limit := serveLimit
-	if slices.ContainsFunc(c.nodes, func(n Node) bool { return c.process(n.Name).frozen }) {
-		limit = settleLimit // the cluster may be unable to serve until they wake
+	started, err := c.up(ctx)
+	// A node that was killed a moment before may still have seemed to run.
+	if stop, ok := errors.AsType[*stopped](err); ok && !slices.Contains(started, stop.node) {
+		_, err = c.up(ctx)
 	}
-	if err == nil {
-		err = c.await(ctx, limit, c.serving)
-	}
-	if err == nil {
-		if err = c.await(ctx, settleLimit, settled); errors.Is(err, context.DeadlineExceeded) {
-			return nil
-		}
-	}
-	if err != nil && started == len(c.nodes) {
+	if err != nil && len(started) == len(c.nodes) {
 		return errors.Join(err, c.Down())
 	}
 	return err
 }
 
-// startMissing returns how many nodes it set out to start.
-func (c *Cluster) startMissing() (int, error) {
+func (c *Cluster) up(ctx context.Context) (started []Node, err error) {
+	if started, err = c.startMissing(); err != nil {
+		return started, err
+	}
+	limit := serveLimit
+	if slices.ContainsFunc(c.nodes, func(n Node) bool { return c.process(n.Name).frozen }) {
+		limit = settleLimit // the cluster may be unable to serve until they wake
+	}
+	if err := c.await(ctx, limit, c.serving); err != nil {
+		return started, err
+	}
+	if err := c.await(ctx, settleLimit, settled); !errors.Is(err, context.DeadlineExceeded) {
+		return started, err
+	}
+	return started, nil
+}
+
+// stopped is the error for a node that has exited.
+type stopped struct {
+	node Node
+	log  string
+}
+
+func (e *stopped) Error() string {
+	return fmt.Sprintf("%s has stopped: %s (see %s)", e.node.Name, lastLine(e.log), e.log)
+}
+
+// startMissing returns the nodes that it set out to start.
+func (c *Cluster) startMissing() ([]Node, error) {
 	unlock, err := c.lock()
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	defer unlock()
 	down := slices.DeleteFunc(c.Nodes(), func(n Node) bool { return c.process(n.Name).alive })
@@ -59,7 +78,7 @@ func (c *Cluster) startMissing() (int, error) {
 	for i := len(down) - 1; i >= 0 && err == nil; i-- { // meta nodes first
 		err = c.spawn(down[i], nil)
 	}
-	return len(down), err
+	return down, err
 }
 
 // AwaitHealthy returns once the cluster serves and every node that is not frozen is healthy.
@@ -134,9 +153,9 @@ func (c *Cluster) await(ctx context.Context, limit time.Duration, lacking func(h
 	defer dialer.Close()
 	for deadline := time.Now().Add(limit); ; time.Sleep(statusInterval + time.Duration(len(c.nodes))*time.Millisecond) {
 		report := c.status(ctx, dialer)
-		for _, n := range report.Nodes {
+		for i, n := range report.Nodes {
 			if n.State == health.Down {
-				return fmt.Errorf("%s has stopped: %s (see %s)", n.Name, lastLine(c.LogFile(n.Name)), c.LogFile(n.Name))
+				return &stopped{c.nodes[i], c.LogFile(n.Name)}
 			}
 		}
 		switch lack := lacking(report); {
