@@ -19,7 +19,8 @@ One entry for each design decision: the problem, what was tried, and the figures
 | SQL | [planner](planner.md) | How is nearly any statement run without a second SQL engine? |
 | | [merging-and-final-steps](merging-and-final-steps.md) | Which last steps does the gateway do, and which does PostgreSQL? |
 | | [moving-rows](moving-rows.md) | What bounds exports, COPY and logins? |
-| | [statements-of-several-steps](statements-of-several-steps.md) | How do a statement's steps agree on snapshot, locks and time? |
+| | [statements-of-several-steps](statements-of-several-steps.md) | How do a statement's steps agree on snapshot and locks? |
+| | [stored-code](stored-code.md) | How do functions get one time, and stay on one shard? |
 | | [shard-key-hash](shard-key-hash.md) | How do all spellings of a key reach one shard? |
 | Schema | [catalog](catalog.md) | How does a gateway keep a whole, current copy of the schema? |
 | | [sequences](sequences.md) | How do serial values stay unique across shards? |

@@ -25,6 +25,3 @@ That alone would have made ORMs unusable, because they set every column, and so 
 
 Each shard used to lock its own first n rows. Rolling the surplus back to a savepoint still hides it from other workers for a moment. Giving each shard a quota from a first look breaks the order once rows are skipped. So candidates are listed without locks and locked by `ctid`, in order, until there are enough. At READ COMMITTED an updated row has a new `ctid`, and the list is made again. A join's rows have no such name, so there the old plan runs and refuses if it locked too many.
 
-## The clock
-
-Views that read the clock are expanded, and COPY puts the transaction's time into each row. Inside functions and triggers `now()` is still the shard's. Replacing `pg_catalog.now()` with a function that reads a setting would reach it, but not `CURRENT_TIMESTAMP`, which is no function call. Any role could also forge a custom setting, and with it the time that audit triggers record. It would take a setting that only the node can change, and a rewrite of function bodies.

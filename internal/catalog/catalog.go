@@ -30,6 +30,8 @@ type Contents struct {
 	Functions []*Function
 	Types     []*Type
 	Roles     []*Role
+	// Prover is passed on to the catalogs that follow from this one.
+	Prover Prover
 }
 
 // Catalog is the schema at one version.
@@ -47,7 +49,10 @@ type Catalog struct {
 	// HiddenWrites says that an operator, cast, aggregate or domain may write or change
 	// the session's state, so that any statement may.
 	HiddenWrites bool
+	// HiddenClock says that one of them may ask for the time.
+	HiddenClock bool
 
+	prover        Prover
 	relations     []*Relation
 	relationNamed map[Name]*Relation
 	relationByOID map[uint32]*Relation
@@ -68,7 +73,7 @@ type Catalog struct {
 // New builds a catalog from copies of the contents, and derives the fields that depend on other objects.
 func New(version uint64, shards int, contents Contents) *Catalog {
 	c := &Catalog{
-		Version: version, Shards: shards,
+		Version: version, Shards: shards, prover: contents.Prover,
 		relationNamed: make(map[Name]*Relation, len(contents.Relations)),
 		relationByOID: make(map[uint32]*Relation, len(contents.Relations)),
 		bareNamed:     make(map[string][]*Relation, len(contents.Relations)),

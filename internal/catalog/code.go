@@ -10,58 +10,61 @@ import (
 
 // code is what the words of a function's body reveal. It errs towards finding too much.
 type code struct {
-	words    []word
+	words    []Word
 	mentions []mention
-	// equalities are the comparisons with =, each once in either direction.
-	equalities []equality
 	// dynamic says that the body builds SQL at run time, or could not be read.
-	dynamic, ddl, writes, clock bool
+	dynamic, ddl, writes, locks bool
+	// clockKeywords has the positions of CURRENT_TIMESTAMP and its kin. clockText says that a string may be read as the shard's own time.
+	clockKeywords []int
+	clockText     bool
 }
 
 // mention is a name in a place where a table or a function can stand.
 type mention struct {
 	Name
 	table, written, called bool
-	// inserted marks the target of INSERT, and statement counts the semicolons before the name.
-	inserted  bool
-	statement int
+	// inserted marks the target of INSERT.
+	inserted bool
 	// position is the index of the name among the words.
 	position int
 }
 
-type word struct {
-	text string
-	// name is set for identifiers and keywords, and keyword for those that are neither quoted nor after a dot, as in NEW.limit.
-	name, keyword bool
+// Word is a token of a function's code.
+type Word struct {
+	// Text is a name as PostgreSQL reads it, or else the token as written.
+	Text string
+	// Name is set for identifiers and keywords, and Keyword for all that is neither quoted nor after a dot, as in NEW.limit.
+	Name, Keyword bool
+	Start, End    int
 }
 
-func scanWords(source string) ([]word, bool) {
+func scanWords(source string) ([]Word, bool) {
 	scan, err := pg.Scan(source)
 	if err != nil {
 		return nil, false
 	}
-	words := make([]word, 0, len(scan.Tokens))
+	words := make([]Word, 0, len(scan.Tokens))
 	for _, t := range scan.Tokens {
 		text := source[t.Start:max(t.Start, t.End)]
+		w := Word{Text: text, Keyword: true, Start: int(t.Start), End: int(t.End)}
 		switch {
 		case t.Token == pg.Token_SQL_COMMENT || t.Token == pg.Token_C_COMMENT:
+			continue
 		case t.Token == pg.Token_UIDENT:
 			return nil, false
 		case t.Token == pg.Token_IDENT && strings.HasPrefix(text, `"`):
-			words = append(words, word{text: strings.ReplaceAll(text[1:len(text)-1], `""`, `"`), name: true})
+			w.Text, w.Name, w.Keyword = strings.ReplaceAll(text[1:len(text)-1], `""`, `"`), true, false
 		case t.Token == pg.Token_IDENT || t.KeywordKind != pg.KeywordKind_NO_KEYWORD:
-			field := len(words) > 0 && words[len(words)-1] == word{text: ".", keyword: true}
-			words = append(words, word{text: foldCase(text), name: true, keyword: !field})
-		default:
-			words = append(words, word{text: text, keyword: true})
+			field := len(words) > 0 && words[len(words)-1].Text == "." && words[len(words)-1].Keyword
+			w.Text, w.Name, w.Keyword = foldCase(text), true, !field
 		}
+		words = append(words, w)
 	}
 	return words, true
 }
 
 var (
-	ddlWords   = []string{"create", "alter", "drop", "grant", "revoke", "comment", "refresh", "reindex", "cluster", "security", "reassign"}
-	clockWords = []string{"current_timestamp", "current_date", "current_time", "localtime", "localtimestamp"}
+	ddlWords = []string{"create", "alter", "drop", "grant", "revoke", "comment", "refresh", "reindex", "cluster", "security", "reassign"}
 	// A statement starts after one of these.
 	statementOpeners = []string{";", "begin", "then", "else", "loop", "atomic"}
 	stateWords       = []string{"set", "reset", "lock", "notify", "listen", "unlisten", "prepare", "deallocate", "discard", "open", "call", "load"}
@@ -76,16 +79,15 @@ type scanner struct {
 	// listing says, for each open parenthesis, whether a list of tables is under way.
 	listing []bool
 	// statement is the first word of the current statement.
-	statement  string
-	semicolons int
+	statement string
 }
 
 // at returns word i if it can be a keyword or punctuation.
 func (c *code) at(i int) string {
-	if i < 0 || i >= len(c.words) || !c.words[i].keyword {
+	if i < 0 || i >= len(c.words) || !c.words[i].Keyword {
 		return ""
 	}
-	return c.words[i].text
+	return c.words[i].Text
 }
 
 func scanCode(source string) *code {
@@ -99,8 +101,7 @@ func scanCode(source string) *code {
 		}
 		s.trackLists(i)
 		s.noteKeyword(i)
-		s.noteEquality(i)
-		if w.name && s.at(i+1) != "." {
+		if w.Name && s.at(i+1) != "." {
 			s.noteName(i)
 		}
 	}
@@ -110,15 +111,14 @@ func scanCode(source string) *code {
 func (s *scanner) trackStatement(i int) {
 	if s.at(i) == ";" {
 		s.statement = ""
-		s.semicolons++
 	}
 	opens := i == 0 || slices.Contains(statementOpeners, s.at(i-1))
-	if !opens || slices.Contains(ddlWords, s.statement) || !s.words[i].name {
+	if !opens || slices.Contains(ddlWords, s.statement) || !s.words[i].Name {
 		return
 	}
 	// In CASE ... THEN comment END, or in an assignment, the word is a name. DDL goes on with a keyword.
 	first, next := s.at(i), s.at(i+1)
-	if slices.Contains(ddlWords, first) && (next == "" || !s.words[i+1].name || slices.Contains([]string{"end", "else", "when", "is"}, next)) {
+	if slices.Contains(ddlWords, first) && (next == "" || !s.words[i+1].Name || slices.Contains([]string{"end", "else", "when", "is"}, next)) {
 		return
 	}
 	s.statement = first
@@ -148,6 +148,7 @@ func (s *scanner) noteKeyword(i int) {
 	switch text := s.at(i); text {
 	case "insert", "update", "delete", "merge", "truncate", "copy", "share":
 		s.writes = true
+		s.locks = s.locks || s.at(i-1) == "for" || s.at(i-1) == "key"
 	case "execute":
 		if s.at(i+1) == "format" && s.at(i+2) == "(" {
 			i += 2
@@ -158,16 +159,17 @@ func (s *scanner) noteKeyword(i int) {
 			s.dynamic = true
 		}
 	default:
-		// A literal such as 'now' is read as the time of the shard that runs it.
-		s.clock = s.clock || slices.Contains(clockWords, strings.ToLower(text)) ||
-			strings.HasSuffix(text, "'") && MentionsClock(text) && s.at(i-1) != "raise" && s.at(i-2) != "raise"
+		if clockTypes[text] != "" && s.at(i-1) != "as" {
+			s.clockKeywords = append(s.clockKeywords, i)
+		}
+		s.clockText = s.clockText || strings.HasSuffix(text, "'") && MentionsClock(text) && s.at(i-1) != "raise" && s.at(i-2) != "raise"
 	}
 }
 
 func (s *scanner) noteName(i int) {
-	m, start := mention{Name: Name{Name: s.words[i].text}, called: s.at(i+1) == "("}, i
+	m, start := mention{Name: Name{Name: s.words[i].Text}, called: s.at(i+1) == "("}, i
 	if s.at(i-1) == "." && i >= 2 {
-		m.Schema = s.words[i-2].text
+		m.Schema = s.words[i-2].Text
 	}
 	for s.at(start-1) == "." {
 		start -= 2
@@ -178,9 +180,9 @@ func (s *scanner) noteName(i int) {
 	}
 	opener, verb := s.at(before), s.at(before-1)
 	m.written = opener == "into" && (verb == "insert" || verb == "merge") || opener == "from" && verb == "delete" ||
-		opener == "update" || s.statement == "truncate" || s.statement == "copy"
+		opener == "update" && verb != "for" && verb != "key" || s.statement == "truncate" || s.statement == "copy"
 	m.table = m.written || slices.Contains(tableOpeners, opener) || s.listing[len(s.listing)-1] && (opener == "," || opener == "(")
-	m.inserted, m.statement, m.position = opener == "into" && verb == "insert", s.semicolons, i
+	m.inserted, m.position = opener == "into" && verb == "insert", i
 	if m.table || m.called {
 		s.mentions = append(s.mentions, m)
 	}

@@ -43,12 +43,16 @@ type Function struct {
 	Trigger      bool
 	// Arguments are the input arguments. They are not known for built-in functions.
 	Arguments []Argument
+	// OutputsFirst says that an output argument comes before one of them.
+	OutputsFirst bool
 	// Declared says that the function was declared to stay on one key's shard.
 	Declared bool
 	// KeyArgument is the position, from 1, of the argument that holds the key, or zero.
 	KeyArgument int
 	// Language and Source are the function's code. Source is empty for compiled functions.
 	Language, Source string
+	// BodyLength is how much of Source is a body that PostgreSQL keeps as text.
+	BodyLength int
 	// Implicit says that an operator, cast, aggregate or domain calls it, so that no statement names it.
 	Implicit bool
 
@@ -57,8 +61,10 @@ type Function struct {
 	Reach Reach `json:"-"`
 	// Writes says that it may write or lock rows, or change the session's state.
 	Writes bool `json:"-"`
-	// Varies says that shards may give different results for the same arguments, as for now() or random().
+	// Varies says that shards may give different results for the same arguments, as for random().
 	Varies bool `json:"-"`
+	// Clock says that it may ask for the transaction's time, which the shard must then be told.
+	Clock bool `json:"-"`
 	// ChangesSchema says that it holds DDL and uses no rows beyond shard 0's. A call is then DDL, like a DO block.
 	ChangesSchema bool `json:"-"`
 
@@ -95,7 +101,7 @@ var (
 	}
 	anywherePrefixes = []string{"regexp_", "regr_", "pg_sleep", "pg_typeof", "pg_trigger_depth", "pg_size_", "pg_column_size", "pg_input_", "pg_client_encoding"}
 	writingPrefixes  = []string{"lo_", "lowrite", "nextval", "setval", "set_config", "setseed", "pg_advisory_", "pg_try_advisory_", "pg_notify"}
-	clockFunctions   = []string{"now", "transaction_timestamp", "statement_timestamp"}
+	clockFunctions   = []string{"now", "transaction_timestamp", "statement_timestamp", "age"}
 )
 
 var builtins = sync.OnceValue(func() map[string]*Function {
@@ -116,7 +122,8 @@ var builtins = sync.OnceValue(func() map[string]*Function {
 		case starts(shardZeroPrefixes) && !starts(anywherePrefixes):
 			f.Reach = ShardZero
 		}
-		f.Varies = f.Volatility == Volatile || f.Reach != Anywhere || slices.Contains(clockFunctions, name)
+		f.Varies = f.Volatility == Volatile || f.Reach != Anywhere
+		f.Clock = slices.Contains(clockFunctions, name)
 		all[name] = f
 	}
 	return all

@@ -25,15 +25,12 @@ type changes struct {
 }
 
 // Revision returns the schema version that the catalog's contents belong to. It is
-// above Version in a Private catalog, and zero for a nil one.
+// above Version in a Private catalog.
 func (c *Catalog) Revision() uint64 {
-	if c == nil {
-		return 0
-	}
 	return max(c.revision, c.Version)
 }
 
-// Apply returns the catalog that follows c, which may be nil, given the changes since
+// Apply returns the catalog that follows c, given the changes since
 // c.Revision. Private says that they include the reading transaction's own DDL.
 func (c *Catalog) Apply(encoded []byte, private bool) (*Catalog, error) {
 	var in changes
@@ -43,12 +40,12 @@ func (c *Catalog) Apply(encoded []byte, private bool) (*Catalog, error) {
 	if in.Format != format {
 		return nil, fmt.Errorf("the catalog has format %d, and this release reads format %d", in.Format, format)
 	}
-	if c != nil && !private && in.Revision <= c.Revision() {
+	if !private && in.Revision <= c.Revision() {
 		return c, nil
 	}
 	objects := make(map[string]any, len(in.Changed))
 	switch {
-	case c == nil:
+	case c.objects == nil:
 	case in.Keys == nil:
 		objects = maps.Clone(c.objects)
 	default:
@@ -64,7 +61,9 @@ func (c *Catalog) Apply(encoded []byte, private bool) (*Catalog, error) {
 			return nil, fmt.Errorf("read object %s of the catalog: %w", key, err)
 		}
 	}
-	next := New(in.Revision, in.Shards, contentsOf(objects))
+	contents := contentsOf(objects)
+	contents.Prover = c.prover
+	next := New(in.Revision, in.Shards, contents)
 	next.objects, next.revision = objects, in.Revision
 	if private {
 		next.Version, next.Private = c.Version, true

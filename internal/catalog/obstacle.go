@@ -50,6 +50,8 @@ func (r *Relation) obstruct(o Obstacle) bool {
 func (c *Catalog) derive() {
 	c.deriveReach()
 	c.HiddenWrites = slices.ContainsFunc(c.functions, func(f *Function) bool { return f.Implicit && f.Writes && f.Source != "" })
+	c.HiddenClock = slices.ContainsFunc(c.functions, func(f *Function) bool { return f.Implicit && f.Clock }) ||
+		slices.ContainsFunc(c.types, func(t *Type) bool { return t.Clock })
 	for _, r := range c.relations {
 		r.RunsCode = r.RunsCode || len(r.Triggers)+len(r.Calls)+len(r.Computes) > 0
 		r.ReadsWrite = slices.ContainsFunc(r.Calls, func(oid uint32) bool { f := c.functionByOID[oid]; return f != nil && f.Writes })
@@ -184,8 +186,8 @@ func (c *Catalog) checkTriggers(r *Relation) {
 		}
 		if why := misfit(r, f); why != "" {
 			r.obstruct(Obstacle{On: t.On, Passing: !r.Spread() || c.usesPlain(f), Hint: declareHint, Reason: fmt.Sprintf("the function %s of trigger %s %s", f.Name, t.Name, why)})
-		} else if why := c.triggerStrays(r, f); why != "" {
-			r.obstruct(Obstacle{On: t.On, Hint: strayHintFor(f), Reason: fmt.Sprintf("the function %s of trigger %s %s", f.Name, t.Name, why)})
+		} else if why := c.strays(r, f); why != "" {
+			r.obstruct(Obstacle{On: t.On, Hint: strayHint, Reason: fmt.Sprintf("the function %s of trigger %s %s", f.Name, t.Name, why)})
 		} else if r.Kind == Distributed && !t.Row {
 			r.obstruct(Obstacle{On: t.On, Hint: "Use a row-level trigger.", Reason: fmt.Sprintf("the statement-level trigger %s would fire once on each shard", t.Name)})
 		}
@@ -206,6 +208,19 @@ func (c *Catalog) checkExpressions(r *Relation) {
 				On: anyWrite, Hint: declareHint,
 				Reason: fmt.Sprintf("the function %s, in a constraint, index or policy of %s, %s", f.Name, r.Name, misfit(r, f)),
 			})
+		}
+	}
+	for _, oid := range r.Computes {
+		if f := c.functionByOID[oid]; f != nil && f.KeyArgument > 0 {
+			r.obstruct(Obstacle{On: anyWrite, Hint: "Call it from a trigger.", Reason: fmt.Sprintf("a constraint or index of %s cannot call the declared function %s", r.Name, f.Name)})
+		}
+	}
+	for _, expression := range r.Policies {
+		if !r.ReadsRoam {
+			break
+		}
+		if why := c.prover.Policy(c, r, expression); why != "" {
+			r.obstruct(Obstacle{On: anyWrite, Hint: "Pass it the table's shard key.", Reason: fmt.Sprintf("a policy of %s %s", r.Name, why)})
 		}
 	}
 	for _, oid := range r.Reads {

@@ -14,6 +14,8 @@ type Usage struct {
 	// Why completes "the function ..." if Reach is Unknown.
 	Why            string
 	Writes, Varies bool
+	// Clock says that the code may ask for the transaction's time.
+	Clock bool
 	// Volatile says that the code itself calls a volatile function, so that PostgreSQL computes it for each row.
 	Volatile bool
 	// Rows says that the code uses the rows of users' tables or sequences, and DDL that it holds DDL.
@@ -41,7 +43,12 @@ func (u *Usage) widen(reach Reach, why string) {
 }
 
 // Analyze tells what SQL or PL/pgSQL code may do.
-func (c *Catalog) Analyze(source string) Usage { return c.usage(scanCode(source)) }
+func (c *Catalog) Analyze(source string) Usage {
+	code := scanCode(source)
+	u := c.usage(code)
+	u.Varies = u.Varies || code.clockKeywords != nil // only stored code is bound to the transaction's time
+	return u
+}
 
 // AnalyzeQuery tells what the query of a view or materialized view may do.
 func (c *Catalog) AnalyzeQuery(view *Relation) Usage {
@@ -70,10 +77,10 @@ func (c *Catalog) deriveReach() {
 			u := c.functionUsage(f)
 			rows := f.usesRows || u.Rows || u.Dynamic
 			changes := u.DDL && !f.leavesShardZero
-			if u.Reach > f.Reach || u.Writes && !f.Writes || u.Varies && !f.Varies || changes != f.ChangesSchema || rows != f.usesRows {
+			if u.Reach > f.Reach || u.Writes && !f.Writes || u.Varies && !f.Varies || u.Clock && !f.Clock || changes != f.ChangesSchema || rows != f.usesRows {
 				f.ChangesSchema, f.usesRows = changes, rows
 				f.Reach, f.why = max(f.Reach, u.Reach), u.Why
-				f.Writes, f.Varies, changed = f.Writes || u.Writes, f.Varies || u.Varies, true
+				f.Writes, f.Varies, f.Clock, changed = f.Writes || u.Writes, f.Varies || u.Varies, f.Clock || u.Clock, true
 			}
 		}
 	}
@@ -116,7 +123,11 @@ func (c *Catalog) functionUsage(f *Function) Usage {
 		}
 		return u
 	}
-	if why := cmp.Or(u.pending, c.breaksDeclaration(f.code), f.code.strays(c.bareNamed, f.isOtherArgument)); why != "" {
+	why := cmp.Or(u.pending, c.breaksDeclaration(f.code))
+	if why == "" && !f.Trigger {
+		why = c.prover.Function(c, f, nil)
+	}
+	if why != "" {
 		u.Reach, u.Why = Unknown, why
 	} else if u.Reach != Anywhere || f.KeyArgument > 0 {
 		u.Reach = OneKey
@@ -133,7 +144,8 @@ func (c *Catalog) dynamicReach() Reach {
 }
 
 func (c *Catalog) usage(code *code) Usage {
-	u := Usage{Writes: code.writes || code.dynamic, Varies: code.clock || code.dynamic, DDL: code.ddl, Dynamic: code.dynamic}
+	u := Usage{Writes: code.writes || code.dynamic, Varies: code.clockText || code.dynamic, DDL: code.ddl, Dynamic: code.dynamic}
+	u.Clock = u.Writes || code.clockKeywords != nil // a write may use any default
 	if code.dynamic {
 		u.widen(c.dynamicReach(), "runs SQL that is only known at run time")
 	}
@@ -148,6 +160,9 @@ func (c *Catalog) usage(code *code) Usage {
 			for _, r := range c.bareNamed[m.Name.Name] {
 				if m.Schema == "" || m.Schema == r.Schema {
 					c.useRelation(&u, r, m.written)
+					if code.locks && r.Kind != Distributed {
+						u.widen(ShardZero, "") // where all locks on a reference table's rows are taken
+					}
 				}
 			}
 		}
@@ -169,7 +184,7 @@ func (c *Catalog) calledAs(n Name) []*Function {
 }
 
 func (u *Usage) call(f *Function) {
-	u.Writes, u.Varies = u.Writes || f.Writes, u.Varies || f.Varies
+	u.Writes, u.Varies, u.Clock = u.Writes || f.Writes, u.Varies || f.Varies, u.Clock || f.Clock
 	u.Volatile = u.Volatile || f.Volatility == Volatile
 	if f.ChangesSchema {
 		u.DDL, u.CallsDDL, u.Rows = true, true, u.Rows || f.usesRows
@@ -193,6 +208,7 @@ func (c *Catalog) useRelation(u *Usage, r *Relation, written bool) {
 	}
 	u.seen[use{r, written}] = true
 	u.Rows = true
+	u.Clock = u.Clock || r.ClockInReads || written && (r.ClockInWrites || r.Rules || r.Kind == View)
 	switch {
 	case r.Kind == Distributed:
 		u.widen(Unknown, "uses the distributed table "+r.Name)
@@ -220,6 +236,7 @@ func (c *Catalog) useRelation(u *Usage, r *Relation, written bool) {
 		}
 		for _, other := range c.relations {
 			if other.Parent == r.OID && r.OID != 0 || other.cascadesFrom(r) {
+				u.Clock = u.Clock || other.setsDefaults()
 				c.useRelation(u, other, true)
 			}
 		}
@@ -241,13 +258,20 @@ func (r *Relation) cascadesFrom(parent *Relation) bool {
 	})
 }
 
+func (r *Relation) setsDefaults() bool {
+	return slices.ContainsFunc(r.ForeignKeys, func(k ForeignKey) bool { return k.OnDelete == "d" || k.OnUpdate == "d" })
+}
+
 // breaksDeclaration says why code visibly cannot stay on one key's shard, or returns "".
 func (c *Catalog) breaksDeclaration(code *code) (why string) {
+	if code.dynamic {
+		return "runs SQL that is only known at run time"
+	}
 	for _, m := range code.mentions {
 		for _, r := range c.bareNamed[m.Name.Name] {
 			switch {
 			case !m.table || m.Schema != "" && m.Schema != r.Schema:
-			case r.Kind == Plain:
+			case r.Kind == Plain || r.Kind == Sequence:
 				return "uses " + r.Name + ", which is on shard 0 alone"
 			case r.Kind == Reference && m.written:
 				return "writes the reference table " + r.Name
@@ -258,7 +282,7 @@ func (c *Catalog) breaksDeclaration(code *code) (why string) {
 			}
 		}
 		for _, f := range c.calledAs(m.Name) {
-			if m.called && f.Builtin() && f.Reach == ShardZero && f.Writes && !strings.Contains(f.Name, "advisory") {
+			if m.called && f.Builtin() && f.Reach == ShardZero && f.Writes && f.Name != "pg_notify" {
 				return "calls " + f.Name + ", which must run on shard 0"
 			}
 			if m.called && !f.Builtin() && (f.Reach == ShardZero || f.Reach == Unknown) {

@@ -11,9 +11,15 @@ func function(name, source string) *Function {
 	return &Function{Schema: "public", Name: name, Language: "plpgsql", Source: source}
 }
 
+// trusting leaves only the checks that this package makes itself.
+type trusting struct{}
+
+func (trusting) Function(*Catalog, *Function, *Relation) string { return "" }
+func (trusting) Policy(*Catalog, *Relation, string) string      { return "" }
+
 func shop(functions ...*Function) *Catalog {
 	key := []Column{{Name: "k"}}
-	return New(1, 4, Contents{Functions: functions, Relations: []*Relation{
+	return New(1, 4, Contents{Prover: trusting{}, Functions: functions, Relations: []*Relation{
 		{OID: 1, Schema: "public", Name: "orders", Kind: Distributed, Columns: key},
 		{OID: 2, Schema: "public", Name: "country", Kind: Reference},
 		{OID: 3, Schema: "public", Name: "Notes"},
@@ -27,7 +33,7 @@ func TestReach(t *testing.T) {
 			"BEGIN NEW.orders := 1; RETURN NEW; END", "SELECT a, orders FROM country", "SELECT 'FROM orders' -- FROM orders",
 			"SELECT * FROM other.orders", "SELECT CASE WHEN a THEN comment ELSE b END FROM country",
 		},
-		ShardZero: {`INSERT INTO "Notes" VALUES (1)`, "SELECT nextval('s')", "SELECT 1 FROM pg_class"},
+		ShardZero: {`INSERT INTO "Notes" VALUES (1)`, "SELECT nextval('s')", "SELECT 1 FROM pg_class", "SELECT 1 FROM country FOR UPDATE"},
 		Unknown: {
 			"SELECT 1 FROM ORDERS", "SELECT 1 FROM country c, public.orders", "SELECT 1 FROM country JOIN country b ON (true), orders",
 			"SELECT 1 FROM (SELECT 1 WHERE true) s, orders", "SELECT 1 FROM (orders CROSS JOIN country)", "SELECT 1 FROM ONLY (orders)",
@@ -48,7 +54,7 @@ func TestReach(t *testing.T) {
 
 func TestDeclaredReach(t *testing.T) {
 	for source, want := range map[string]Reach{
-		"UPDATE orders SET v = (SELECT 1 FROM country) WHERE k = $1": OneKey, "BEGIN EXECUTE q; END": OneKey,
+		"UPDATE orders SET v = (SELECT 1 FROM country) WHERE k = $1": OneKey, "BEGIN EXECUTE q; END": Unknown,
 		`SELECT 1 FROM "Notes"`: Unknown, "DELETE FROM country": Unknown, "SELECT nextval('s')": Unknown,
 	} {
 		f := function("f", source)
@@ -76,43 +82,5 @@ func TestPath(t *testing.T) {
 	c := New(1, 1, Contents{Roles: []*Role{{Name: "ann", Closed: []string{"secret"}}}})
 	if got, want := c.Path("ann", `"$user",Secret, "A, ""b""" ,PUBLIC`), (Path{"ann", `A, "b"`, "public"}); !slices.Equal(got, want) {
 		t.Errorf("got %q, want %q", got, want)
-	}
-}
-
-func TestTriggersThatNeedNoDeclaration(t *testing.T) {
-	for body, proven := range map[string]bool{
-		"INSERT INTO orders VALUES (NEW.k)":                                                  true,
-		"UPDATE orders SET v = v + 1 WHERE k = NEW.k":                                        true,
-		"DELETE FROM orders o WHERE (a OR b) AND OLD.k = o.k RETURNING v INTO NEW.v":         true,
-		"NEW.v := (SELECT max(v) FROM orders WHERE orders.k = NEW.k AND v > 0)":              true,
-		"UPDATE orders SET v = 1 WHERE k = NEW.v":                                            false,
-		"UPDATE orders SET v = 1 WHERE k = NEW.k + 1":                                        false,
-		"UPDATE orders SET v = 1 WHERE a AND k = NEW.k AND b OR c":                           false,
-		"UPDATE orders SET v = 1 WHERE a BETWEEN b AND k = NEW.k":                            false,
-		"UPDATE orders SET v = (SELECT max(v) FROM orders) WHERE k = NEW.k":                  false,
-		"PERFORM FROM orders a, orders b WHERE a.k = NEW.k":                                  false,
-		"PERFORM FROM orders UNION SELECT FROM country WHERE k = NEW.k":                      false,
-		"PERFORM FROM orders o (v, k) WHERE k = NEW.k":                                       false,
-		"INSERT INTO orders SELECT * FROM orders":                                            false,
-		"NEW.k := 1; DELETE FROM orders WHERE k = NEW.k":                                     false,
-		"SELECT 1, 2 INTO NEW.v, NEW.k; DELETE FROM orders WHERE k = NEW.k":                  false,
-		"DELETE FROM recent WHERE k = NEW.k":                                                 false,
-		"UPDATE orders SET v = CASE WHEN a THEN 1 ELSE 2 END WHERE k = NEW.k":                true,
-		"IF count(*) > 9 FROM orders THEN DELETE FROM orders WHERE k = NEW.k; END IF":        false,
-		"CASE count(*) FROM orders WHEN 9 THEN DELETE FROM orders WHERE k = NEW.k; END CASE": false,
-		"DELETE FROM orders WHERE k = NEW.k AND v > NEW.limit OR v < 0":                      false,
-		"f.NEW.k := 1; DELETE FROM orders WHERE k = NEW.k":                                   false,
-		"GET DIAGNOSTICS NEW.k = ROW_COUNT; DELETE FROM orders WHERE k = NEW.k":              false,
-		"CALL change(NEW); DELETE FROM orders WHERE k = NEW.k":                               false,
-		"EXECUTE q": false,
-	} {
-		f := function("f", "BEGIN "+body+"; RETURN NEW; END")
-		f.OID, f.Trigger = 9, true
-		relations := shop().Relations()
-		relations[0].Triggers = []Trigger{{Name: "t", Function: 9, On: Update, Row: true}}
-		c := New(1, 4, Contents{Functions: []*Function{f}, Relations: relations})
-		if err := c.RelationByOID(1).CheckWrite(Update, nil); (err == nil) != proven {
-			t.Errorf("%s: %v", body, err)
-		}
 	}
 }

@@ -56,6 +56,10 @@ type Relation struct {
 	// Reads and Calls are the OIDs of the relations and users' functions that a view's query
 	// or a table's policies use. Computes are the functions in constraints, indexes and generated columns.
 	Reads, Calls, Computes []uint32
+	// Policies has the expressions of the policies, if those call users' functions.
+	Policies []string
+	// ClockInReads says that a view's query or a policy itself asks for the time, and ClockInWrites that a check or a trigger's condition does.
+	ClockInReads, ClockInWrites bool
 	// Fingerprint changes with the definition, the indexes, the placement and the storage files.
 	Fingerprint uint64
 	// Storage changes when the relation is truncated or rewritten.
@@ -183,6 +187,8 @@ type Type struct {
 	Element uint32
 	// Fields are the types of a composite's fields.
 	Fields []uint32
+	// Clock says that a domain's check asks for the time.
+	Clock bool
 	// Labels are an enum's values.
 	Labels []string
 	// OIDs holds the type's OID on each shard.

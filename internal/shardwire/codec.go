@@ -22,7 +22,7 @@ func (*Request) Kind() link.Kind { return KindRequest }
 func (r *Request) Append(b []byte) []byte {
 	b = appendNumbers(b, r.Term, r.Schema, r.Clock.Tick, r.Clock.Counter, r.Age, uint64(r.Isolation),
 		r.Snapshot.Tick, r.Snapshot.Counter, uint64(r.Flags), uint64(r.Then), uint64(r.Home), r.HomeTerm)
-	b = appendAttempt(b, r.Attempt)
+	b = appendNumbers(appendAttempt(b, r.Attempt), r.Times.Transaction, r.Times.Statement)
 	b = appendText(appendText(b, r.Role), r.Settings)
 	b = appendNumbers(b, uint64(len(r.Turns)))
 	b = appendNumbers(b, r.Turns...)
@@ -46,6 +46,7 @@ func (r *Request) Decode(payload []byte) error {
 	r.Term, r.Schema, r.Clock, r.Age, r.Isolation = d.number(), d.number(), d.timestamp(), d.number(), Isolation(d.number())
 	r.Snapshot, r.Flags, r.Then = d.timestamp(), Flags(d.number()), Then(d.number())
 	r.Home, r.HomeTerm, r.Attempt = uint32(d.number()), d.number(), d.attempt()
+	r.Times = Times{d.number(), d.number()}
 	r.Role, r.Settings, r.Turns = d.text(), Settings(d.text()), decodeList[uint64](&d)
 	r.Statements = r.Statements[:0]
 	for n := d.count(); n > 0 && !d.bad; n-- {

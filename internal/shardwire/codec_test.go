@@ -20,7 +20,7 @@ func samples() []decodable {
 		&Request{
 			Term: 1, Schema: 2, Clock: timestamp.Timestamp{Tick: 3, Counter: 4}, Attempt: attempt, Age: 5, Role: "app",
 			Settings: "timezone\x00UTC\x00", Isolation: AtSnapshot, Snapshot: timestamp.Timestamp{Tick: 6, Counter: 7},
-			Flags: Record | Whole, Turns: []uint64{8, 9}, Then: Prepare, Home: 10, HomeTerm: 11,
+			Flags: Record | Whole, Turns: []uint64{8, 9}, Then: Prepare, Home: 10, HomeTerm: 11, Times: Times{14, 15},
 			Statements: []Statement{
 				{SQL: "SELECT $1", ParamTypes: []uint32{23}, Bind: []byte{1}, Effect: Writes, Options: Once, Keys: Keys{Hashes: []uint64{12}}, Turn: 13},
 				{SQL: "TABLE t", Keys: Keys{All: true}},

@@ -123,6 +123,8 @@ type Request struct {
 	Role string
 	// Settings are the session's settings that differ from the server's defaults.
 	Settings Settings
+	// Times, unless zero, is what the statements' code gets when it asks for the time.
+	Times Times
 	// Isolation and Snapshot are read with the stream's first statements, so a branch
 	// may take its turns first. Snapshot is also read from the Request after a Hold.
 	Isolation Isolation
@@ -136,6 +138,9 @@ type Request struct {
 	Home     uint32
 	HomeTerm uint64
 }
+
+// Times says when the transaction began and when the statement arrived, in Unix microseconds.
+type Times struct{ Transaction, Statement uint64 }
 
 // Effect is what a statement may do besides returning rows.
 type Effect byte

@@ -103,11 +103,10 @@ func TestBlocks(t *testing.T) {
 		"DO $$ BEGIN EXECUTE format('CREATE TABLE %I ()', gen_random_uuid()); END $$")
 	s.RunEach("CREATE FUNCTION make() RETURNS void LANGUAGE plpgsql AS $$ BEGIN CREATE TABLE lone (); END $$",
 		"CREATE FUNCTION run(k int, q text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE q; END $$", "SELECT create_distributed_function('run(int, text)', 'k')")
-	s.refuses("SELECT make() FROM t", "SELECT run(1, 'CREATE TABLE lone ()')", "SELECT run(1, 'CREATE INDEX ON t (k)')",
+	s.refuses("SELECT make() FROM t", "SELECT run(1, 'DELETE FROM t')",
 		"CREATE FUNCTION yes(k int) RETURNS bool LANGUAGE sql AS 'SELECT run(k, ''CREATE TABLE IF NOT EXISTS lone ()'') IS NOT NULL';"+
 			"SELECT create_distributed_function('yes(int)'); ALTER TABLE t ADD CHECK (yes(k))",
-		"CREATE POLICY p ON t FOR UPDATE USING (k < (SELECT max(k) FROM t))",
-		"SELECT run(1, 'SELECT create_reference_table(''plain'')')")
+		"CREATE POLICY p ON t FOR UPDATE USING (k < (SELECT max(k) FROM t))")
 	s.placed("t", "k", 4)
 }
 

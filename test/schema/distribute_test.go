@@ -77,7 +77,7 @@ func TestReferenceCopiesStayEqual(t *testing.T) {
 		"INSERT INTO r (id) VALUES (6)")
 	// The join with d makes each shard show its own copy.
 	s.Want("120|6", "SELECT count(*), count(DISTINCT r::text) FROM d, r")
-	s.RunEach("CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.at = now(); RETURN NEW; END $$")
+	s.RunEach("CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.at = clock_timestamp(); RETURN NEW; END $$")
 	s.refuses("CREATE TRIGGER touch BEFORE UPDATE ON r FOR EACH ROW EXECUTE FUNCTION touch()")
 }
 
@@ -88,8 +88,8 @@ func TestANewColumnGetsOneTime(t *testing.T) {
 		"BEGIN; ALTER TABLE d ADD b timestamptz NOT NULL DEFAULT CURRENT_TIMESTAMP, ADD u uuid DEFAULT gen_random_uuid(); COMMIT",
 		"ALTER TABLE d ADD c checked DEFAULT now()")
 	s.Want("1|1|1|20", "SELECT count(DISTINCT a), count(DISTINCT b), count(DISTINCT c), count(DISTINCT u) FROM d")
-	s.refuses("ALTER TABLE d ALTER b TYPE timestamp USING now()", "DO $$ BEGIN ALTER TABLE d ALTER b TYPE timestamp USING now(); END $$",
-		"ALTER TABLE d ADD e moment DEFAULT now()")
+	s.refuses("ALTER TABLE d ALTER b TYPE timestamp USING LOCALTIMESTAMP", "DO $$ BEGIN ALTER TABLE d ALTER b TYPE timestamp USING LOCALTIMESTAMP; END $$",
+		"ALTER TABLE d ADD e moment DEFAULT CURRENT_TIMESTAMP")
 }
 
 func TestDeclaredFunctionsThatLookAtOtherKeys(t *testing.T) {
@@ -102,6 +102,7 @@ func TestDeclaredFunctionsThatLookAtOtherKeys(t *testing.T) {
 	for _, body := range []string{
 		"SELECT fans FROM person WHERE id = b", "SELECT fans FROM person p WHERE $2 = p.id", "SELECT max(fans) FROM person", "SELECT fans FROM person WHERE id = 7",
 		"UPDATE person SET fans = 1 WHERE id = a; UPDATE person SET fans = 2 WHERE id = f.b RETURNING 1", "SELECT fans FROM person WHERE id IN (a, b)",
+		"SELECT p.fans FROM follow JOIN person p ON p.id = idol WHERE fan = a", "SELECT fans FROM person WHERE id = a + 1", "SELECT f(b, a)",
 	} {
 		declare(body)
 		s.refuses("SELECT f(1, 2)")
@@ -112,6 +113,11 @@ func TestDeclaredFunctionsThatLookAtOtherKeys(t *testing.T) {
 	const counter = "CREATE OR REPLACE FUNCTION tally() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE person SET fans = fans + 1 WHERE id = NEW.%s; RETURN NEW; END $$"
 	s.RunEach(fmt.Sprintf(counter, "fan"), "SELECT create_distributed_function('tally()')", "CREATE TRIGGER tally AFTER INSERT ON follow FOR EACH ROW EXECUTE FUNCTION tally()")
 	s.refuses(fmt.Sprintf(counter, "idol"))
+
+	s.RunEach(`CREATE FUNCTION careless(k int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN INSERT INTO person SELECT generate_series(10, 30);
+		EXCEPTION WHEN OTHERS THEN NULL; END $$`, "SELECT create_distributed_function('careless(int)', 'k')",
+		"CREATE POLICY own ON follow USING (f(fan, idol) > 0)")
+	s.refuses("SELECT careless(1)", "CREATE POLICY other ON follow USING (f(idol, fan) > 0)")
 }
 
 func TestUndeclaredTriggers(t *testing.T) {

@@ -64,9 +64,11 @@ func TestRolesAndGrants(t *testing.T) {
 }
 
 func TestTheDefaultRoleGainsNoRights(t *testing.T) {
-	s := begin(t)
-	s.RunEach("CREATE FUNCTION run(k int, q text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN EXECUTE q; RETURN 'ran'; END $$",
-		"SELECT create_distributed_function('run(int, text)', 'k')")
+	// Only a cluster of plain tables lets a function run SQL that the gateway cannot see.
+	own := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1})
+	s := session{own.Session(t, 0)}
+	s.RunEach("CREATE FUNCTION run(k int, q text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN EXECUTE q; RETURN 'ran'; END $$", "CREATE TABLE t (k int)")
+	s.refuses("SELECT run(1, 'CREATE TABLE lone ()')", "SELECT run(1, 'CREATE INDEX ON t (k)')", "SELECT run(1, 'SELECT create_reference_table(''t'')')")
 	s.Want("ran", "SELECT run(1, 'SELECT 1')")
 	for _, sql := range []string{
 		"ALTER ROLE sluice SUPERUSER", "ALTER ROLE sluice REPLICATION", "ALTER ROLE sluice BYPASSRLS", "GRANT postgres TO sluice", "SET ROLE postgres",
@@ -76,6 +78,7 @@ func TestTheDefaultRoleGainsNoRights(t *testing.T) {
 		"DELETE FROM sluice.outcomes", "UPDATE sluice.schema_version SET changing = 'roles'", "SELECT * FROM sluice.objects", "SELECT sluice.changes(0)",
 		"SELECT sluice.record_commit('', 1, 1, 1, 1, 1, 1, NULL)", "SELECT sluice.begin_change('roles', '')", "SELECT sluice.begin_move(NULL)",
 		"SELECT sluice.lock_schema(0, '')", "SELECT sluice.lend_role_rights(true)", "SELECT sluice.put_label('pg_class', 1, 0, 'reference')",
+		"SELECT sluice.set_clock('1,1', '')", "SET backtrace_functions = '1,1'", "SELECT sluice.replace_body('', '', '')", "SELECT sluice.node_tree('<>')",
 		"CREATE TABLE sluice.mine ()", "DROP EVENT TRIGGER sluice_guard_ddl", "DROP EXTENSION plpgsql CASCADE",
 	} {
 		for _, form := range []string{sql, "SELECT run(1, $q$" + sql + "$q$)", "DO $$ BEGIN CREATE TABLE x (); EXECUTE $q$" + sql + "$q$; END $$"} {
@@ -87,5 +90,5 @@ func TestTheDefaultRoleGainsNoRights(t *testing.T) {
 	}
 	// PostgreSQL lets a role change its own defaults, even from a function.
 	s.RunEach("SELECT run(1, 'ALTER ROLE sluice SET synchronous_commit = off')")
-	open(t, 1).Want("on", "SELECT current_setting('synchronous_commit')")
+	own.Session(t, 0).Want("on", "SELECT current_setting('synchronous_commit')")
 }

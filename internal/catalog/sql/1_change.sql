@@ -70,7 +70,7 @@ BEGIN
   IF (SELECT changing FROM sluice.schema_version) <> 'statement' THEN
     PERFORM sluice.collect_role_rights();
   END IF;
-  PERFORM sluice.inherit_placement(), sluice.mark_interleaved(), sluice.guard_placement();
+  PERFORM sluice.inherit_placement(), sluice.mark_interleaved(), sluice.guard_placement(), sluice.bind_clock();
 END $$;
 
 CREATE FUNCTION sluice.end_change(token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$

@@ -100,9 +100,10 @@ BEGIN
   END LOOP;
 END $$;
 
+-- EXCEPTION WHEN OTHERS does not catch this error. The gateway gives it the code of a refusal.
 CREATE FUNCTION sluice.misplaced() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
-  RAISE feature_not_supported USING
+  RAISE assert_failure USING SCHEMA = 'sluice',
     MESSAGE = pg_catalog.format('a function or trigger gave a row of %I a shard key that belongs on another shard', tg_table_name),
     HINT = 'A function may only write rows with the key that it runs for. Set keys in the statement itself.';
 END $$;
@@ -125,6 +126,7 @@ END $$;
 
 -- Rows that the gateway routes need no check. So only a table whose keys users' code can set gets a
 -- hidden trigger that checks each row's shard. It is named after the key's type, and replaced when that changes.
+-- Its name sorts before those of foreign keys' triggers, which would report a missing parent.
 CREATE FUNCTION sluice.guard_placement() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   g record;
@@ -149,7 +151,7 @@ BEGIN
         UNION SELECT refobjid FROM pg_rewrite r JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = r.oid
           AND refclassid = 'pg_class'::regclass WHERE ev_class = reached.oid) AS n (next)
     ), wanted AS (
-      SELECT relation, ('sluice_placement_' || atttypid)::name AS tgname, attname, atttypid
+      SELECT relation, ('Placement_sluice_' || atttypid)::name AS tgname, attname, atttypid
       FROM sluice.shard_keys JOIN pg_class c ON c.oid = relation AND relkind = 'r'
       WHERE EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgtype & 3 = 3 AND tgtype & 20 <> 0)
         OR relation IN (SELECT oid FROM reached)
@@ -186,11 +188,8 @@ CREATE FUNCTION sluice.end_move(token bytea) RETURNS void LANGUAGE sql SECURITY 
   SELECT set_config('session_replication_role', 'origin', true);
 END;
 
--- ADD COLUMN evaluates a default such as now() once, and keeps the value for the existing rows. These two
--- pass shard 0's on. Only for built-in types, since reading a value of a user's type can run the user's code.
-CREATE FUNCTION sluice.missing_value(target regclass, name text) RETURNS text LANGUAGE sql STABLE
-  RETURN (SELECT attmissingval::text FROM pg_attribute WHERE attrelid = target AND attname = name AND atttypid < 16384);
-
+-- ADD COLUMN evaluates a default such as CURRENT_DATE once, and keeps the value for the existing rows. This
+-- replaces it. Only for built-in types, since reading a value of a user's type can run the user's code.
 CREATE FUNCTION sluice.set_missing_value(target regclass, name text, value text, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
   PERFORM sluice.authorize(token);

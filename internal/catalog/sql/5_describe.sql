@@ -107,7 +107,8 @@ END $$;
 CREATE FUNCTION sluice.used_by(class regclass, objects oid[], used regclass) RETURNS bigint[] LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN CASE WHEN objects <> '{}' THEN ARRAY(SELECT DISTINCT refobjid::bigint FROM pg_depend
-    WHERE classid = class AND objid = ANY (objects) AND refclassid = used AND refobjid >= 16384 ORDER BY 1) END;
+    WHERE classid = class AND objid = ANY (objects) AND refclassid = used AND refobjid >= 16384
+      AND NOT EXISTS (SELECT FROM pg_proc WHERE oid = refobjid AND pronamespace = 'pg_catalog'::regnamespace) ORDER BY 1) END;
 END $$;
 
 CREATE FUNCTION sluice.describe_relation(target oid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
@@ -150,6 +151,12 @@ BEGIN
       || sluice.used_by('pg_attrdef', ARRAY(SELECT d.oid FROM pg_attrdef d JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
         WHERE adrelid = target AND attgenerated <> ''), 'pg_proc')
       || sluice.used_by('pg_trigger', ARRAY(SELECT oid FROM pg_trigger WHERE tgrelid = target AND tgqual IS NOT NULL AND NOT tgisinternal), 'pg_proc'),
+    'Policies', (SELECT array_agg(pg_get_expr(e, target)) FROM pg_policy, LATERAL (VALUES (polqual), (polwithcheck)) AS v (e)
+      WHERE polrelid = target AND e IS NOT NULL AND sluice.used_by('pg_policy', policies, 'pg_proc') <> '{}'),
+    'ClockInReads', (SELECT true FROM (SELECT ev_action::text FROM pg_rewrite WHERE oid = ANY (query) AND c.relkind = 'v'
+      UNION ALL SELECT concat(polqual, polwithcheck) FROM pg_policy WHERE polrelid = target) AS s (e) WHERE sluice.reads_clock(e) LIMIT 1),
+    'ClockInWrites', (SELECT true FROM (SELECT conbin::text FROM pg_constraint WHERE conrelid = target
+      UNION ALL SELECT tgqual::text FROM pg_trigger WHERE tgrelid = target) AS s (e) WHERE sluice.reads_clock(e) LIMIT 1),
     'Storage', c.relfilenode::bigint));
   RETURN d || jsonb_build_object('Fingerprint', hashtextextended(concat(d, ARRAY(
     SELECT (relfilenode, indisvalid) FROM pg_index JOIN pg_class i ON i.oid = indexrelid WHERE indrelid = target ORDER BY i.oid)), 0) & 9223372036854775807);
@@ -162,8 +169,9 @@ BEGIN
     'Aggregate', prokind = 'a', 'Window', prokind = 'w', 'ReturnsSet', proretset, 'Trigger', prorettype = 'trigger'::regtype,
     'Arguments', (SELECT jsonb_agg(jsonb_build_object('Name', name, 'Type', type::bigint, 'TypeName', format_type(type, -1)) ORDER BY n)
       FROM unnest(proargtypes::oid[], sluice.input_names(proargnames, proargmodes)) WITH ORDINALITY AS a (type, name, n)),
+    'OutputsFirst', array_to_string(proargmodes, '') ~ 'o.*[ibv]',
     'Declared', label IS NOT NULL, 'KeyArgument', substring(label FROM '\d+')::int, 'Implicit', sluice.is_implicit(target),
-    'Language', lanname, 'Source', CASE WHEN lanname NOT IN ('c', 'internal')
+    'Language', lanname, 'BodyLength', octet_length(prosrc), 'Source', CASE WHEN lanname NOT IN ('c', 'internal')
       THEN concat_ws(E'\n; SELECT ', coalesce(pg_get_function_sqlbody(target), prosrc), pg_get_expr(proargdefaults, 0)) END))
   FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace JOIN pg_language l ON l.oid = prolang
   LEFT JOIN sluice.labels ON objoid = target AND classoid = 'pg_proc'::regclass WHERE p.oid = target);
@@ -177,6 +185,7 @@ BEGIN
     'Element', CASE typtype WHEN 'd' THEN typbasetype WHEN 'r' THEN (SELECT rngsubtype FROM pg_range WHERE rngtypid = target)
       WHEN 'm' THEN (SELECT rngtypid FROM pg_range WHERE rngmultitypid = target) ELSE typelem END::bigint,
     'Fields', (SELECT array_agg(atttypid::bigint ORDER BY attnum) FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped),
+    'Clock', (SELECT true FROM pg_constraint WHERE contypid = target AND sluice.reads_clock(conbin::text) LIMIT 1),
     'Labels', (SELECT array_agg(enumlabel ORDER BY enumsortorder) FROM pg_enum WHERE enumtypid = target),
     'OIDs', (SELECT description -> 'OIDs' FROM sluice.objects WHERE key = 't' || target)))
   FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE t.oid = target);

@@ -103,7 +103,7 @@ func (c *change) checkContents(old, r *catalog.Relation) error {
 		return r.CheckWrite(catalog.Truncate, nil)
 	}
 	if r.Kind == catalog.Distributed && old.Storage != r.Storage && c.convertsByClock() {
-		return sqlerr.Unsupported("Use a constant in place of the current time.", "the shards of %s would compute different values in USING", r.Name)
+		return sqlerr.Unsupported("Use now() for the current time.", "the shards of %s would compute different values in USING", r.Name)
 	}
 	for _, expression := range c.computed(old, r) {
 		u := c.after.Analyze(expression)
@@ -124,7 +124,7 @@ func (c *change) computed(old, r *catalog.Relation) (expressions []string) {
 	return append(expressions, c.conversions()...)
 }
 
-var usingClock = regexp.MustCompile(`(?i)\btype\b[^;]*\busing\b[^;]*\b(now\s*\(|current_(time|date)|localtime|(transaction|statement)_timestamp)`)
+var usingClock = regexp.MustCompile(`(?i)\btype\b[^;]*\busing\b[^;]*\b(current_(time|date)|localtime)`)
 
 // convertsByClock reports whether a change of type would give all rows one time in PostgreSQL.
 func (c *change) convertsByClock() bool {

@@ -35,6 +35,7 @@ type Statement struct {
 	// Catalog is the session's: the last Result's in this transaction, or else the gateway's.
 	Catalog *catalog.Catalog
 	Path    catalog.Path
+	Times   shardwire.Times
 	// Query plans and runs a query or INSERT against cat, in Txn, with the statement's parameters
 	// and text results. It returns the DataRows and the CommandComplete.
 	Query func(cat *catalog.Catalog, sql string) (messages []byte, err error)

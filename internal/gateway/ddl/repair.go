@@ -13,20 +13,24 @@ import (
 
 // repair does what running the same statement on every shard leaves undone.
 func (c *change) repair() error {
-	var sequences, tables []func() error
+	var steps, tables []func() error
+	for _, f := range c.after.UserFunctions() {
+		if body, ok := f.UnboundBody(); ok {
+			steps = append(steps, func() error { return c.do(c.all(), privileged("replace_body", body, catalog.BindClock(body))) })
+		}
+	}
 	for _, r := range c.after.Relations() {
 		old := c.before.RelationByOID(r.OID)
 		switch {
 		case r.Interleaved && !c.aligned && (old == nil || !old.Interleaved || old.Storage != r.Storage):
-			sequences = append(sequences, func() error { return c.align(r) })
+			steps = append(steps, func() error { return c.align(r) })
 		case old != nil && old.Fingerprint != r.Fingerprint && r.Spread() && !r.Partitioned:
 			tables = append(tables, c.tableRepairs(old, r)...)
 		}
 	}
-	if len(sequences)+len(tables) == 0 {
+	if len(steps)+len(tables) == 0 {
 		return nil
 	}
-	steps := sequences
 	if len(tables) > 0 {
 		steps = append(steps, func() error {
 			return c.do(c.all(), privileged("begin_change", string(single)), privileged("begin_move"))
@@ -77,26 +81,26 @@ func (c *change) tableRepairs(old, r *catalog.Relation) (steps []func() error) {
 	return steps
 }
 
-// shareDefault gives all shards' rows the value that shard 0 computed for a new column.
+// shareDefault gives all shards' rows one value for a new column.
 func (c *change) shareDefault(r *catalog.Relation, column catalog.Column) error {
 	if column.Type >= catalog.FirstUserOID {
 		return sqlerr.Unsupported("Add the column without a default, fill it with UPDATE, and then set the default.",
 			"the shards of %s would compute different values for %s", r.Name, column.Name)
 	}
-	missing, err := c.ask(sql("SELECT sluice.missing_value($1, $2)", r.QualifiedName(), column.Name))
-	if err != nil || missing.value() == "" {
+	missing, err := c.ask(sql(fmt.Sprintf("SELECT ARRAY[(%s)::%s::pg_catalog.text]", catalog.BindClock(column.Default), column.TypeName)))
+	if err != nil {
 		return err
 	}
-	return c.do(c.others(), privileged("set_missing_value", r.QualifiedName(), column.Name, missing.value()))
+	return c.do(c.all(), privileged("set_missing_value", r.QualifiedName(), column.Name, missing.value()))
 }
 
 // refill is shareDefault for a table that the statement rewrote, so that each row holds its own shard's value.
 func (c *change) refill(r *catalog.Relation, column catalog.Column) error {
-	value, err := c.ask(sql(fmt.Sprintf("SELECT pg_catalog.quote_nullable((%s)::%s)", column.Default, column.TypeName)))
+	value, err := c.ask(sql(fmt.Sprintf("SELECT pg_catalog.quote_nullable((%s)::%s)", catalog.BindClock(column.Default), column.TypeName)))
 	if err != nil {
 		return err
 	}
-	return c.do(c.others(), sql(fmt.Sprintf("UPDATE ONLY %s SET %s = %s", r.QualifiedName(), catalog.Quote(column.Name), value.value())))
+	return c.do(c.all(), sql(fmt.Sprintf("UPDATE ONLY %s SET %s = %s", r.QualifiedName(), catalog.Quote(column.Name), value.value())))
 }
 
 // verifyPlacement refuses a change of type that gave a row a key of another shard.

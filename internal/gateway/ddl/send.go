@@ -76,6 +76,9 @@ func (c *change) part(s shardwire.Statement, shard int, joined bool) txn.Stateme
 // txn.ErrStaleSchema promises that the statement had no effect, and none once the schema is locked.
 func (c *change) start(parts []txn.Statement) (*txn.Run, error) {
 	batch := txn.Batch{Statements: parts, BeforeSnapshot: c.Tree.GetLockStmt() != nil}
+	if !batch.BeforeSnapshot && c.Options.Level != txn.Bare {
+		batch.Times = c.Times
+	}
 	if c.locked {
 		batch.Flags = shardwire.ChangesSchema
 	} else if !c.unchecked {

@@ -52,6 +52,9 @@ func (c *change) truncate(s *pg.TruncateStmt) error {
 // runBlock runs a DO block, which stays on shard 0 if it holds no DDL.
 func (c *change) runBlock(s *pg.DoStmt) error {
 	source := blockSource(s)
+	if bound := catalog.BindClock(source); bound != source {
+		source, c.SQL = bound, "DO "+catalog.Literal(bound)
+	}
 	u := c.before.Analyze(source)
 	if u.DDL || u.Dynamic && u.Reach <= catalog.ShardZero {
 		return c.runCode(source)

@@ -66,6 +66,11 @@ func (e *Env) anyShard() int {
 	return e.near - 1
 }
 
+// Times returns the running statement's times, as shards take them.
+func (e *Env) Times() shardwire.Times {
+	return shardwire.Times{Transaction: uint64(e.Host.TransactionTime().UnixMicro()), Statement: uint64(e.Host.StatementTime().UnixMicro())}
+}
+
 // Host is what only the session knows.
 type Host interface {
 	// CopyData returns the client's next piece of COPY input, valid until the next call, or io.EOF after the last.

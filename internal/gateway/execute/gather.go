@@ -100,7 +100,7 @@ func (e *execution) pour(source, insert *plan.Step) (inserted int64, err error) 
 	}
 	// The source stays open, in a Run of its own, while the pieces go out in this one.
 	r := e.run
-	reader := &Run{x: r.x, session: r.session, env: r.env, params: r.params}
+	reader := &Run{x: r.x, session: r.session, env: r.env, params: r.params, times: r.times}
 	e.run = reader
 	parts, err := e.addStep(source, nil)
 	if e.run = r; err == nil {

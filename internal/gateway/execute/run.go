@@ -36,6 +36,8 @@ type Run struct {
 	batch *txn.Run
 	parts []txn.Statement
 	flags shardwire.Flags
+	// times is set once a statement of the batch may ask a shard for the time.
+	times shardwire.Times
 	// later is for txn.Batch.Later.
 	later []txn.Statement
 	jobs  []job
@@ -213,7 +215,7 @@ func (r *Run) commitsNext() bool { return r.commit && r.unsent == len(r.statemen
 // send sends r.parts as a batch with b's options.
 func (r *Run) send(b txn.Batch) (err error) {
 	b.Statements, b.Later, b.Schema, b.Flags = r.parts, r.later, r.env.Catalog.Version, r.flags
-	if r.env.Catalog.Deferrable {
+	if b.Times = r.times; r.env.Catalog.Deferrable {
 		b.Flags |= shardwire.Deferrable
 	}
 	r.session.near = r.env.near
@@ -233,7 +235,7 @@ func (r *Run) endBatch() (err error) {
 
 func (r *Run) clear() {
 	clear(r.jobs)
-	r.jobs, r.current, r.hashes = r.jobs[:0], 0, r.hashes[:0]
+	r.jobs, r.current, r.hashes, r.times = r.jobs[:0], 0, r.hashes[:0], shardwire.Times{}
 	if r.gathered != 0 {
 		r.release(0)
 	}
@@ -242,6 +244,9 @@ func (r *Run) clear() {
 // add appends a statement's parts to the batch. It returns false if the statement must start a batch of its own.
 func (r *Run) add(j *job, first bool) (added bool, err error) {
 	s := j.statement
+	if s.Plan.AsksTime() {
+		r.times = r.env.Times()
+	}
 	var query *plan.Query
 	switch statement := s.Plan.Statement.(type) {
 	case *plan.Query:

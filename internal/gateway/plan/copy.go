@@ -89,6 +89,7 @@ func (s source) copyIn(c *pg.CopyStmt) (Statement, error) {
 		in.Format.ForceNull, in.Format.ForceNotNull = optionCovers(c, "force_null", key), optionCovers(c, "force_not_null", key)
 	}
 	in.Relation, in.Effect = r.OID, a.effect
+	in.AsksTime = a.asksTime || c.WhereClause != nil || s.catalog.HiddenClock || s.catalog.AsksTime(r, true)
 	return in, nil
 }
 
@@ -100,9 +101,12 @@ func (a *analysis) copyDefault(in *CopyIn, r *catalog.Relation, c *catalog.Colum
 	}
 	d := SuppliedDefault{Steady: a.traits(expr).movable()}
 	eachRow := r.Kind == catalog.Reference || r.Kind == catalog.Distributed && c == r.KeyColumn()
+	if a.asksTime = true; !eachRow && a.onlyTime(expr) {
+		return nil
+	}
 	if !eachRow && (!d.Steady || slices.Contains(in.Columns, c.Name)) {
 		return sqlerr.Unsupported("Give the column its values in the input, without the DEFAULT option, or use INSERT.",
-			"COPY cannot give the default of %s the transaction's time", c.Name)
+			"COPY cannot give the default of %s a value that only the gateway knows", c.Name)
 	}
 	sql, err := tree.Print(tree.Node(tree.Query([]*pg.Node{tree.Target("", expr)})))
 	if in.Supplied == nil {

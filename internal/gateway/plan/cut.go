@@ -250,7 +250,7 @@ func (c *cut) finish() (fragment, error) {
 		return f, err
 	}
 	// The shards group by all keys at once, which takes a sort if one cannot be hashed.
-	if len(c.keys) > 1 && slices.ContainsFunc(in.columns, func(column Column) bool { return slices.Contains(unsortable, c.baseType(column.Type)) }) {
+	if len(c.keys) > 1 && slices.ContainsFunc(in.columns, func(column Column) bool { return slices.Contains(unsortable, c.catalog.BaseType(column.Type)) }) {
 		return f, errUnfit
 	}
 	final.FromClause, final.GroupClause = []*pg.Node{in.table()}, append(final.GroupClause, c.dependents...)

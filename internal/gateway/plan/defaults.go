@@ -25,6 +25,7 @@ func (a *analysis) explicitDefault(r *catalog.Relation, c *catalog.Column) (*pg.
 	expr := defaultExpr(c)
 	supplied := a.supply(expr)
 	t := a.traits(expr)
+	a.asksTime = a.asksTime || t.clock
 	if t.writes {
 		a.effect = shardwire.RunsCode
 	}

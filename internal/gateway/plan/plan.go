@@ -41,6 +41,19 @@ type Plan struct {
 	Timed meter.Slot
 }
 
+// AsksTime reports whether shards must be told the transaction's time.
+func (p *Plan) AsksTime() bool {
+	switch s := p.Statement.(type) {
+	case *Query:
+		return s.AsksTime
+	case *CopyIn:
+		return s.AsksTime
+	case *Explain:
+		return s.Plan.AsksTime()
+	}
+	return false
+}
+
 // Statement is implemented by *Query, *CopyIn, *Explain and *DDL, which run on shards,
 // and by the types in session.go, which the session answers itself.
 type Statement interface{ statement() }
@@ -63,6 +76,8 @@ type Query struct {
 	NeedsLiterals bool
 	// AllKeys says that a declared function may run. Nothing holds it to the keys of the Route, so shards must be told all keys.
 	AllKeys bool
+	// AsksTime says that code or a stored expression may ask a shard for the transaction's time.
+	AsksTime bool
 	// Locks has the distributed tables in which the statement may search for rows to lock or change.
 	Locks shardwire.Tables
 	// Relations are the OIDs, on shard 0, of the tables and views used.
@@ -94,6 +109,8 @@ type CopyIn struct {
 	Columns []string
 	Effect  shardwire.Effect
 	Format  CopyFormat
+	// AsksTime is as for a Query.
+	AsksTime bool
 	// Supplied has, by column, the defaults that use what only the gateway knows, such as the transaction's time.
 	Supplied map[string]SuppliedDefault
 }

@@ -25,7 +25,7 @@ type analysis struct {
 	// rewritten says that node no longer matches the text, and foreign that shards cannot even describe the text.
 	rewritten, foreign bool
 	effect             shardwire.Effect
-	modifies           bool
+	modifies, asksTime bool
 }
 
 func (s source) analyze(node *pg.Node) (*analysis, error) {
@@ -36,9 +36,9 @@ func (s source) analyze(node *pg.Node) (*analysis, error) {
 	if a.bound, err = a.bind(node); err != nil {
 		return nil, err
 	}
-	// A view that reads the clock must not run on a shard's own.
 	if a.views = a.bound.Views; a.views != nil && a.supply(node) {
 		a.rewritten = true
+		a.keepClockViews()
 		if a.bound, err = a.bind(node); err != nil {
 			return nil, err
 		}
@@ -65,6 +65,9 @@ func (s source) analyze(node *pg.Node) (*analysis, error) {
 	if s.catalog.HiddenWrites || slices.ContainsFunc(a.bound.Tables, func(t *scope.Source) bool { return t.Relation != nil && t.Relation.ReadsWrite }) {
 		a.effect = shardwire.RunsCode
 	}
+	a.asksTime = a.asksTime || t.clock || s.catalog.HiddenClock || slices.ContainsFunc(a.bound.Tables, func(t *scope.Source) bool {
+		return t.Relation != nil && s.catalog.AsksTime(t.Relation, t == t.Query.Target)
+	})
 	if t.refusal != nil {
 		return nil, t.refusal
 	}
@@ -72,6 +75,23 @@ func (s source) analyze(node *pg.Node) (*analysis, error) {
 		return nil, sqlerr.Unsupported("Name the row by its primary key.", "WHERE CURRENT OF is not supported")
 	}
 	return a, nil
+}
+
+// keepClockViews lets restoreViews recognise the views that were supplied with nothing but the time, which shards can be told.
+func (a *analysis) keepClockViews() {
+	for i, v := range a.views {
+		if definition := tree.Clone(v.Definition); a.supply(definition) && a.onlyTime(definition) {
+			a.views[i].Definition, a.asksTime = definition, true
+		}
+	}
+}
+
+// onlyTime reports whether all parameters in an expression stand for the transaction's or the statement's time.
+func (a *analysis) onlyTime(expr *pg.Node) bool {
+	return !tree.Any(expr, func(n *pg.Node) bool {
+		p := n.GetParamRef()
+		return p != nil && a.arg(int(p.Number)).Source != TransactionTime && a.arg(int(p.Number)).Source != StatementTime
+	})
 }
 
 func (s source) bind(node *pg.Node) (*scope.Statement, error) {
@@ -85,7 +105,7 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	}
 	q := &Query{Describe: s.sql, Command: command(node), Effect: a.effect, Modifies: a.modifies, Relations: a.relations()}
 	q.spread.source, q.NeedsLiterals = s, slices.ContainsFunc(a.bound.Tables, storesIntervalFields)
-	q.AllKeys, q.Locks = a.roams(), a.locks()
+	q.AllKeys, q.Locks, q.AsksTime = a.roams(), a.locks(), a.asksTime
 	if a.foreign {
 		if q.Describe, err = a.describable(); err != nil {
 			return nil, err

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/confine"
 	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
 	"github.com/sluicedb/sluice/internal/gateway/sqltext"
 	"github.com/sluicedb/sluice/internal/shardkey"
@@ -25,8 +26,10 @@ type traits struct {
 	// joinsCommit says that the result holds only if shard 0 stays up until the commit: a sequence's
 	// value is given again if its advance is lost, and an advisory lock ends with its backend.
 	joinsCommit bool
-	keyed       []keyedCall
-	refusal     error
+	// clock says that a function asks for the transaction's time.
+	clock   bool
+	keyed   []keyedCall
+	refusal error
 }
 
 // keyedCall is a call of a function that was declared to stay on one key's shard.
@@ -72,9 +75,9 @@ func (s source) addCall(t *traits, call *pg.FuncCall) {
 	schema, name := tree.Name(call.Funcname)
 	joinsCommit := name == "nextval" || strings.Contains(name, "_advisory_xact_")
 	t.joinsCommit = t.joinsCommit || joinsCommit
-	t.varies = t.varies || name == "age" && len(call.Args) == 1
 	for _, f := range s.catalog.Functions(s.path, schema, name) {
 		t.varies, t.writes, t.userCode = t.varies || f.Varies, t.writes || f.Writes, t.userCode || !f.Builtin()
+		t.clock = t.clock || f.Clock
 		switch f.Reach {
 		case catalog.ShardZero:
 			t.shardZero, t.catalogs = true, t.catalogs || !joinsCommit
@@ -90,26 +93,7 @@ func (s source) keyedCall(f *catalog.Function, call *pg.FuncCall) keyedCall {
 	if f.KeyArgument == 0 {
 		return keyedCall{}
 	}
-	declared := f.Arguments[f.KeyArgument-1]
-	oid := s.baseType(declared.Type)
-	userType := s.catalog.TypeByOID(oid)
-	k := keyedCall{named: true, keyType: shardkey.Type{OID: oid, Modifier: -1, Enum: userType != nil && userType.Kind == catalog.Enum}}
-	for i, arg := range call.Args {
-		if named := arg.GetNamedArgExpr(); named == nil && i == f.KeyArgument-1 {
-			k.key = arg
-		} else if named != nil && named.Name == declared.Name {
-			k.key = named.Arg
-		}
-	}
-	return k
-}
-
-// baseType resolves domains.
-func (s source) baseType(oid uint32) uint32 {
-	for t := s.catalog.TypeByOID(oid); t != nil && t.Kind == catalog.Domain; t = s.catalog.TypeByOID(oid) {
-		oid = t.Element
-	}
-	return oid
+	return keyedCall{true, confine.KeyOf(f, call), s.catalog.KeyType(f)}
 }
 
 func (s source) interleaves(c *catalog.Column) bool {

@@ -30,7 +30,7 @@ var builtinTypes = sync.OnceValue(func() map[uint32]string {
 
 // castTo casts to a type without its modifier or domain, which an assignment then applies with its stricter rules.
 func (s source) castTo(expr *pg.Node, oid uint32) (*pg.Node, error) {
-	oid = s.baseType(oid)
+	oid = s.catalog.BaseType(oid)
 	name := catalog.Name{Schema: "pg_catalog", Name: builtinTypes()[oid]}
 	if t := s.catalog.TypeByOID(oid); t != nil {
 		name = catalog.Name{Schema: t.Schema, Name: t.Name}

@@ -37,7 +37,7 @@ func (a *analysis) prepareWrite(q *scope.Query) error {
 		if width, known := insertWidth(q); known {
 			return a.fillDefaults(q, width)
 		}
-		a.effect = shardwire.RunsCode // any default may apply
+		a.effect, a.asksTime = shardwire.RunsCode, true // any default may apply
 	}
 	if q.Write.GetMergeStmt() != nil {
 		return a.fillMergeDefaults(q)

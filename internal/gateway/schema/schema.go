@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/confine"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
@@ -63,6 +64,9 @@ func (c *Cache) Refresh(ctx context.Context) (*catalog.Catalog, error) {
 
 func (c *Cache) read(ctx context.Context) (*catalog.Catalog, error) {
 	known := c.Current()
+	if known == nil {
+		known = catalog.New(0, 0, catalog.Contents{Prover: confine.Prover{}})
+	}
 	// With all keys, the read waits for DDL whose commit has reached other shards already.
 	query := shardwire.Statement{
 		SQL: catalog.ChangesSQL, Bind: pgwire.TextBind(strconv.FormatUint(known.Revision(), 10)), Keys: shardwire.Keys{All: true},

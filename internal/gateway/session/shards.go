@@ -128,7 +128,7 @@ func (s *session) runDDL(st *step, d *plan.DDL, alone bool) error {
 	args, _ := frontend.DecodeArguments(p.bind) // checked when it was bound
 	statement := ddl.Statement{
 		Statement: shardwire.Statement{SQL: p.statement.sql, ParamTypes: p.statement.types, Bind: p.bind},
-		Tree:      d.Tree, Txn: s.txn, Options: s.begun, Catalog: s.env.Catalog, Path: s.path.schemas,
+		Tree:      d.Tree, Txn: s.txn, Options: s.begun, Catalog: s.env.Catalog, Path: s.path.schemas, Times: s.env.Times(),
 		Query: func(cat *catalog.Catalog, sql string) ([]byte, error) {
 			s.useCatalog(cat)
 			return s.collect(sql, p.statement.types, args.WithResultFormats(nil))

@@ -40,6 +40,8 @@ type Batch struct {
 	Schema uint64
 	// Flags may hold shardwire.Bulk, Large, Deferrable, ChangesSchema and OnlyLocks.
 	Flags shardwire.Flags
+	// Times is for statements that may ask a shard for the time.
+	Times shardwire.Times
 	// More says that the last SQL statement goes on in another Batch, with Joined.
 	More bool
 	// Later lists the Shard, Keys and Effect of each part that is not Blind in those further batches. Only READ COMMITTED needs it.
@@ -241,7 +243,7 @@ func (r *Run) route(w *wave, c *call, last bool) (err error) {
 	if err != nil {
 		return err
 	}
-	c.stream = s
+	c.stream, req.Times = s, r.batch.Times
 	req.Schema, req.Flags = r.batch.Schema, r.batch.Flags&(shardwire.Bulk|shardwire.Large|shardwire.OnlyLocks)|r.firstFlags(w)
 	if last || !keep {
 		req.Flags |= shardwire.Whole

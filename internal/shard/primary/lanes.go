@@ -64,7 +64,7 @@ type batch struct {
 
 func laneWorthy(r *shardwire.Request) bool {
 	return r.Isolation != shardwire.Bare && r.Then == shardwire.Release && r.Role != "" && r.Schema != 0 &&
-		r.Flags&(shardwire.Hold|shardwire.Bulk) == 0 && len(r.Turns) == 0 && len(r.Statements) == 1 &&
+		r.Flags&(shardwire.Hold|shardwire.Bulk) == 0 && len(r.Turns) == 0 && len(r.Statements) == 1 && r.Times.Transaction == 0 &&
 		r.Statements[0].Effect == shardwire.Reads && r.Statements[0].Options&^shardwire.WithRowDescription == 0
 }
 

@@ -2,6 +2,7 @@ package primary
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"time"
 
@@ -36,9 +37,15 @@ func (b *branch) run(r *shardwire.Request, taken []uint64) *failure {
 		return f
 	}
 	var head []byte
+	untimed := r.Times.Transaction != 0
 	for i := range r.Statements {
 		s := &r.Statements[i]
 		last := i == len(r.Statements)-1
+		if untimed && s.Options&shardwire.Rewinds == 0 {
+			b.backend.QueueOwn("SELECT sluice.set_clock($1, $2)", fmt.Appendf(nil, "%d,%d", r.Times.Transaction, r.Times.Statement), b.t.token)
+			untimed = false
+			p.own(1)
+		}
 		if f := b.queueStatement(r, s); f != nil {
 			b.backend.Close()
 			return f

@@ -1,0 +1,89 @@
+-- A transaction has one time on all shards: the gateway's. The node sets it before statements whose functions,
+-- triggers, policies, views or checks may ask for it, and PostgreSQL's ways of asking are redirected to that.
+
+-- Any role can change a custom setting, and so could forge the time that an audit trigger records. backtrace_functions
+-- is a string that all may read and only a superuser may set, and a list of numbers in it has no effect.
+CREATE FUNCTION sluice.set_clock(microseconds text, token bytea) RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS $$
+BEGIN
+  PERFORM sluice.authorize(token), pg_catalog.set_config('backtrace_functions', microseconds, true);
+END $$;
+
+UPDATE pg_proc SET proname = 'backend_' || proname WHERE oid < 16384 AND proname IN ('now', 'transaction_timestamp', 'statement_timestamp');
+
+CREATE FUNCTION sluice.clock(part integer) RETURNS timestamptz LANGUAGE sql STABLE PARALLEL SAFE
+  RETURN timestamptz 'epoch' + nullif(split_part(current_setting('backtrace_functions'), ',', part), '')::bigint * interval '1 microsecond';
+CREATE FUNCTION pg_catalog.now() RETURNS timestamptz LANGUAGE sql STABLE PARALLEL SAFE RETURN coalesce(sluice.clock(1), backend_now());
+CREATE FUNCTION pg_catalog.transaction_timestamp() RETURNS timestamptz LANGUAGE sql STABLE PARALLEL SAFE RETURN now();
+CREATE FUNCTION pg_catalog.statement_timestamp() RETURNS timestamptz LANGUAGE sql STABLE PARALLEL SAFE
+  RETURN coalesce(sluice.clock(2), backend_statement_timestamp());
+CREATE OR REPLACE FUNCTION pg_catalog.age(timestamptz) RETURNS interval LANGUAGE sql STABLE STRICT PARALLEL SAFE RETURN age(now()::date::timestamptz, $1);
+CREATE OR REPLACE FUNCTION pg_catalog.age(timestamp) RETURNS interval LANGUAGE sql STABLE STRICT PARALLEL SAFE RETURN age(now()::date::timestamp, $1);
+
+-- CURRENT_TIMESTAMP and its kin are no functions. In a stored expression each gets wrapped in one of these, which
+-- ignores it. The call is marked as an implicit cast, so that the expression still prints as it was written.
+DO $$
+DECLARE
+  type text;
+BEGIN
+  FOREACH type IN ARRAY '{date, time, timetz, timestamp, timestamptz}'::text[] LOOP
+    FOR digits IN -1 .. CASE type WHEN 'date' THEN -1 ELSE 6 END LOOP
+      EXECUTE format('CREATE FUNCTION sluice.%I(%s) RETURNS %2$s LANGUAGE sql STABLE PARALLEL SAFE RETURN now()::%2$s%s',
+        format('clock %s %s', type::regtype::oid, digits), type, '(' || nullif(digits, -1) || ')');
+    END LOOP;
+  END LOOP;
+END $$;
+
+CREATE FUNCTION sluice.node_tree(cstring) RETURNS pg_node_tree LANGUAGE internal STRICT AS 'textin';
+
+CREATE FUNCTION sluice.with_clock(expression pg_node_tree) RETURNS pg_node_tree LANGUAGE plpgsql STRICT AS $$
+DECLARE
+  tree text := expression::text;
+  m text[];
+  call text;
+  keyword text;
+BEGIN
+  FOR m IN SELECT DISTINCT regexp_matches(tree, '\{SQLVALUEFUNCTION :op [0-8] :type (\d+) :typmod (-?\d+) ', 'g') LOOP
+    call := format('FUNCEXPR :funcid %s :funcresulttype %s :funcretset false :funcvariadic false :funcformat 2 :funccollid 0 :inputcollid 0 :args ',
+      format('sluice."clock %s %s"', m[1], m[2])::regproc::oid, m[1]);
+    keyword := format('(\{SQLVALUEFUNCTION :op [0-8] :type %s :typmod %s [^}]*\})', m[1], m[2]);
+    tree := regexp_replace(tree, format('\{%s\(%s\) :location -1\}|%2$s', call, keyword), '{' || call || '(\1\2) :location -1}', 'g');
+  END LOOP;
+  RETURN sluice.node_tree(textout(tree));
+END $$;
+
+-- Applies with_clock to the expressions that this transaction has stored.
+CREATE FUNCTION sluice.bind_clock() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  keyword CONSTANT text := 'SQLVALUEFUNCTION :op [0-8] ';
+  place record;
+BEGIN
+  FOR place IN SELECT catalog, field, owner, id FROM (
+    SELECT 'pg_attrdef', 'adbin', adrelid, oid, adbin FROM pg_attrdef WHERE age(xmin) <= 0
+    UNION ALL SELECT 'pg_constraint', 'conbin', conrelid, oid, conbin FROM pg_constraint WHERE oid >= 16384 AND age(xmin) <= 0
+    UNION ALL SELECT 'pg_policy', 'polqual', polrelid, oid, polqual FROM pg_policy WHERE age(xmin) <= 0
+    UNION ALL SELECT 'pg_policy', 'polwithcheck', polrelid, oid, polwithcheck FROM pg_policy WHERE age(xmin) <= 0
+    UNION ALL SELECT 'pg_trigger', 'tgqual', tgrelid, oid, tgqual FROM pg_trigger WHERE age(xmin) <= 0
+    UNION ALL SELECT 'pg_rewrite', 'ev_action', ev_class, oid, ev_action FROM pg_rewrite WHERE oid >= 16384 AND age(xmin) <= 0
+    UNION ALL SELECT 'pg_rewrite', 'ev_qual', ev_class, oid, ev_qual FROM pg_rewrite WHERE oid >= 16384 AND age(xmin) <= 0
+    UNION ALL SELECT 'pg_proc', 'prosqlbody', 0, oid, prosqlbody FROM pg_proc WHERE oid >= 16384 AND age(xmin) <= 0
+    UNION ALL SELECT 'pg_proc', 'proargdefaults', 0, oid, proargdefaults FROM pg_proc WHERE oid >= 16384 AND age(xmin) <= 0
+    UNION ALL SELECT 'pg_type', 'typdefaultbin', 0, oid, typdefaultbin FROM pg_type WHERE oid >= 16384 AND age(xmin) <= 0
+  ) AS stored (catalog, field, owner, id, expression)
+  WHERE CASE WHEN expression::text ~ keyword THEN sluice.with_clock(expression)::text <> expression::text END
+  LOOP
+    EXECUTE format('UPDATE %I SET %I = sluice.with_clock(%2$I) WHERE oid = $1', place.catalog, place.field) USING place.id;
+    -- This makes the backend read the relation's definition again.
+    UPDATE pg_class SET relname = relname WHERE oid = place.owner;
+  END LOOP;
+END $$;
+
+-- A body that is kept as text is rewritten by the gateway.
+CREATE FUNCTION sluice.replace_body(before text, after text, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  UPDATE pg_proc SET prosrc = after WHERE oid >= 16384 AND prosrc = before;
+END $$;
+
+CREATE FUNCTION sluice.reads_clock(expression text) RETURNS boolean LANGUAGE sql STABLE
+  RETURN expression ~ format('SQLVALUEFUNCTION :op [0-8] |:funcid (%s|%s|%s|%s|%s) ', 'now'::regproc::oid, 'transaction_timestamp'::regproc::oid,
+    'statement_timestamp'::regproc::oid, 'age(timestamp)'::regprocedure::oid, 'age(timestamptz)'::regprocedure::oid);

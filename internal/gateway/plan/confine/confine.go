@@ -1,0 +1,197 @@
+// Package confine proves that a function uses only rows of the shard that it runs on.
+//
+// A value is local if it is a shard key of that shard: the function's key argument, the key of a trigger's row, the key of
+// any row that the function has read, or a variable that is never given anything else. Every statement must confine each
+// distributed table to local values. Inserted rows need no proof, since a hidden trigger checks their shard.
+//
+// The proof errs only towards refusing. It reads no state but the catalog's.
+package confine
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
+	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+	"github.com/sluicedb/sluice/internal/gateway/sqltext"
+)
+
+// Prover implements catalog.Prover.
+type Prover struct{}
+
+// Function implements catalog.Prover.
+func (Prover) Function(c *catalog.Catalog, f *catalog.Function, row *catalog.Relation) string {
+	p := &proof{catalog: c, function: f, row: row, body: readBody(f)}
+	if slices.ContainsFunc(p.words, func(w catalog.Word) bool { return w.Text == "use_variable" }) {
+		return "lets variables hide columns"
+	}
+	for _, s := range p.steps {
+		if why := p.check(s); why != "" {
+			return why
+		}
+	}
+	return ""
+}
+
+// Policy implements catalog.Prover.
+func (Prover) Policy(c *catalog.Catalog, r *catalog.Relation, expression string) string {
+	p := &proof{catalog: c, function: &catalog.Function{}, body: &body{}}
+	bound := p.bind(fmt.Sprintf("SELECT %s FROM %s", expression, r.QualifiedName()), nil)
+	if bound == nil {
+		return "cannot be read"
+	}
+	return p.checkCalls(bound, nil)
+}
+
+type proof struct {
+	*body
+	catalog  *catalog.Catalog
+	function *catalog.Function
+	// row is the table of which the function is a trigger, or nil.
+	row *catalog.Relation
+	// assumed are the variables whose proof is under way. A cycle adds no new value to them.
+	assumed []variable
+	// effort counts the assignments looked at.
+	effort int
+}
+
+// bind returns nil for anything but one query, write or CALL. The planner's walks expect trees that PostgreSQL accepts.
+func (p *proof) bind(sql string, path catalog.Path) (bound *scope.Statement) {
+	defer func() {
+		if recover() != nil {
+			bound = nil
+		}
+	}()
+	statements, err := sqltext.Parse(sql)
+	if err != nil || len(statements) != 1 {
+		return nil
+	}
+	switch node := statements[0].Stmt; node.Node.(type) {
+	case *pg.Node_SelectStmt, *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_MergeStmt, *pg.Node_CallStmt:
+		if bound, err := scope.Bind(p.catalog, path, node); err == nil {
+			return bound
+		}
+	}
+	return nil
+}
+
+// reading is a statement as one search path resolves it. bound is nil if it is not understood.
+type reading struct {
+	bound *scope.Statement
+	path  catalog.Path
+}
+
+// readings binds a step with each schema first that has something of a name in it, since the search path is known only at run time.
+func (p *proof) readings(s step) (all []reading) {
+	schemas := catalog.Path{p.function.Schema}
+	for _, w := range s.words {
+		for _, schema := range p.catalog.SchemasWith(w.Text) {
+			if !slices.Contains(schemas, schema) {
+				schemas = append(schemas, schema)
+			}
+		}
+	}
+	for _, schema := range schemas {
+		path := append(catalog.Path{schema}, schemas...)
+		r := reading{p.bind(s.sql, path), path}
+		if all == nil || r.bound == nil || !p.lacksColumn(r.bound, all[0].bound) {
+			all = append(all, r)
+		}
+	}
+	return all
+}
+
+// lacksColumn reports whether PostgreSQL would reject a reading, for want of a column that the first reading has.
+func (p *proof) lacksColumn(bound, first *scope.Statement) bool {
+	columns := func(s *scope.Statement) (names []string) {
+		for _, c := range s.Columns {
+			if c.Definition != nil {
+				names = append(names, c.Definition.Name)
+			}
+		}
+		return names
+	}
+	found := columns(bound)
+	return first != nil && !hasOpenSource(bound) && slices.ContainsFunc(columns(first), func(name string) bool {
+		return !slices.Contains(found, name) && p.declared[name] == nil && p.argument(name) == 0 && tree.Any(bound.Root.Node(), func(n *pg.Node) bool {
+			fields := tree.Strings(n.GetColumnRef().GetFields())
+			return len(fields) == 1 && fields[0] == name && bound.Columns[n.GetColumnRef()] == nil
+		})
+	})
+}
+
+func hasOpenSource(bound *scope.Statement) bool {
+	return slices.ContainsFunc(bound.Queries, func(q *scope.Query) bool {
+		return slices.ContainsFunc(q.Sources, func(s *scope.Source) bool { return s.Open })
+	})
+}
+
+// check says why a step may need another shard, or returns "".
+func (p *proof) check(s step) string {
+	i := slices.IndexFunc(s.words, func(w catalog.Word) bool { return p.catalog.NeedsKey(w.Text) })
+	if i < 0 {
+		return ""
+	}
+	for _, r := range p.readings(s) {
+		if r.bound == nil {
+			return fmt.Sprintf("uses %s in a statement that cannot be confined to one key", s.words[i].Text)
+		}
+		if why := cmp.Or(p.checkTables(r.bound), p.checkCalls(r.bound, r.path)); why != "" {
+			return why
+		}
+	}
+	return ""
+}
+
+func (p *proof) checkTables(bound *scope.Statement) string {
+	pins := bound.Pins(func(n *pg.Node) bool { return bound.Column(n) == nil && p.origins(bound, n).local })
+	for _, table := range bound.Tables {
+		r := table.Relation
+		switch {
+		case r == nil || table == table.Query.Target && table.Query.Write.GetInsertStmt() != nil:
+		case r.Kind == catalog.View:
+			return "changes the view " + r.Name
+		case table.Kind() == catalog.Plain:
+			return "uses or locks rows of " + r.Name + " that are on shard 0 alone"
+		case table.Key() != nil:
+			values, pinned := pins[table.Key()]
+			if !pinned || slices.ContainsFunc(values, func(pin scope.Pin) bool { return pin.Array || !p.origins(bound, pin.Expr).fit(pin.Type) }) {
+				return fmt.Sprintf("uses %s without confining its shard key %s to the function's own key", r.Name, r.KeyColumn().Name)
+			}
+		}
+	}
+	return ""
+}
+
+func (p *proof) checkCalls(bound *scope.Statement, path catalog.Path) (why string) {
+	tree.Walk(bound.Root.Node(), func(n *pg.Node) bool {
+		call := cmp.Or(n.GetFuncCall(), n.GetCallStmt().GetFunccall())
+		if call == nil {
+			return true
+		}
+		schema, name := tree.Name(call.Funcname)
+		for _, f := range p.catalog.Functions(path, schema, name) {
+			if f.KeyArgument > 0 && !p.origins(bound, KeyOf(f, call)).fit(p.catalog.KeyType(f)) {
+				why = "calls " + name + " with a key that may be on another shard"
+			}
+		}
+		return true
+	})
+	return why
+}
+
+// KeyOf returns what a call gives as the key argument of f, or nil.
+func KeyOf(f *catalog.Function, call *pg.FuncCall) *pg.Node {
+	for i, arg := range call.Args {
+		if named := arg.GetNamedArgExpr(); named == nil && i == f.KeyArgument-1 {
+			return arg
+		} else if named != nil && named.Name == f.Arguments[f.KeyArgument-1].Name {
+			return named.Arg
+		}
+	}
+	return nil
+}

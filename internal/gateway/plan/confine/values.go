@@ -1,0 +1,199 @@
+package confine
+
+import (
+	"slices"
+	"strconv"
+
+	"github.com/jackc/pgx/v5/pgtype"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
+	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+	"github.com/sluicedb/sluice/internal/shardkey"
+)
+
+// maxEffort bounds the assignments that one proof follows.
+const maxEffort = 10_000
+
+// origins says whether a value is always local or NULL, and the types of the keys that it may be.
+type origins struct {
+	local bool
+	types []shardkey.Type
+}
+
+var null = origins{local: true}
+
+func key(t shardkey.Type) origins { return origins{true, []shardkey.Type{t}} }
+
+func (o origins) or(other origins) origins {
+	return origins{o.local && other.local, slices.Concat(o.types, other.types)}
+}
+
+// fit reports whether a column of this type that equals the value hashes as the value does.
+func (o origins) fit(column shardkey.Type) bool {
+	return o.local && !slices.ContainsFunc(o.types, func(t shardkey.Type) bool { return t.Family() != column.Family() })
+}
+
+// converted is the value after a cast or an assignment, which may round a fraction or a time.
+func (o origins) converted() origins {
+	o.local = o.local && !slices.ContainsFunc(o.types, func(t shardkey.Type) bool {
+		return t.OID == pgtype.NumericOID || t.Family() == shardkey.LocalTime || t.Family() == shardkey.Instant
+	})
+	return o
+}
+
+var exactCasts = map[string]uint32{
+	"int2": pgtype.Int8OID, "int4": pgtype.Int8OID, "int8": pgtype.Int8OID, "numeric": pgtype.Int8OID,
+	"text": pgtype.TextOID, "varchar": pgtype.TextOID, "uuid": pgtype.UUIDOID,
+}
+
+func (p *proof) origins(bound *scope.Statement, expr *pg.Node) origins {
+	var choices []*pg.Node
+	switch n := expr.GetNode().(type) {
+	case *pg.Node_AConst:
+		return origins{local: n.AConst.Isnull}
+	case *pg.Node_ParamRef:
+		return p.variable(variable{name: "$" + strconv.Itoa(int(n.ParamRef.Number))})
+	case *pg.Node_ColumnRef:
+		return p.reference(bound, n.ColumnRef)
+	case *pg.Node_TypeCast:
+		_, name := tree.Name(n.TypeCast.TypeName.Names)
+		o := p.origins(bound, n.TypeCast.Arg).converted()
+		o.local = o.fit(shardkey.Type{OID: exactCasts[name]}) && n.TypeCast.TypeName.Typmods == nil
+		return o
+	case *pg.Node_CoalesceExpr:
+		choices = n.CoalesceExpr.Args
+	case *pg.Node_CaseExpr:
+		for _, when := range n.CaseExpr.Args {
+			choices = append(choices, when.GetCaseWhen().Result)
+		}
+		if n.CaseExpr.Defresult != nil {
+			choices = append(choices, n.CaseExpr.Defresult)
+		}
+	}
+	o := origins{local: choices != nil}
+	for _, choice := range choices {
+		o = o.or(p.origins(bound, choice))
+	}
+	return o
+}
+
+func (p *proof) reference(bound *scope.Statement, ref *pg.ColumnRef) origins {
+	parts := tree.Strings(ref.Fields)
+	switch c := bound.Columns[ref]; {
+	case c != nil && c == c.Source.Key():
+		return key(c.Type)
+	case c != nil && (len(parts) > 1 || !c.Source.Open), len(parts) == 1 && p.columnsWin && hasOpenSource(bound):
+		return origins{}
+	}
+	return p.named(parts, "")
+}
+
+// named resolves the name of a variable, or of one of its fields.
+func (p *proof) named(parts []string, field string) origins {
+	if len(parts) > 1 && slices.Contains(p.labels, parts[0]) && p.declared[parts[0]] == nil && p.argument(parts[0]) == 0 {
+		parts = parts[1:]
+	}
+	if field != "" {
+		parts = append(slices.Clone(parts), field)
+	}
+	if len(parts) == 0 || len(parts) > 2 {
+		return origins{}
+	}
+	return p.variable(variable{parts[0], append(parts, "")[1]})
+}
+
+// argument returns the position, from 1, of the argument with this name or $n, or zero.
+func (p *proof) argument(name string) int {
+	for i, a := range p.function.Arguments {
+		// PL/pgSQL numbers output arguments too.
+		if name == a.Name || name == "$"+strconv.Itoa(i+1) && (p.function.Language != "plpgsql" || !p.function.OutputsFirst) {
+			return i + 1
+		}
+	}
+	return 0
+}
+
+// variable covers all variables of one name, in whatever block, and all that is ever assigned to them.
+func (p *proof) variable(v variable) origins {
+	if slices.Contains(p.assumed, v) {
+		return null
+	}
+	p.assumed = append(p.assumed, v)
+	defer func() { p.assumed = p.assumed[:len(p.assumed)-1] }()
+	o := p.initial(v)
+	for _, s := range p.steps {
+		for i, target := range s.targets {
+			same := target.name == v.name || p.argument(v.name) != 0 && p.argument(target.name) == p.argument(v.name)
+			if o.local && same && (target.field == v.field || target.field == "") {
+				o = o.or(p.assigned(s, i, v).converted())
+			}
+		}
+	}
+	return o
+}
+
+func (p *proof) initial(v variable) origins {
+	switch position := p.argument(v.name); {
+	case position == p.function.KeyArgument && position != 0 && v.field == "":
+		return key(p.catalog.KeyType(p.function))
+	case position != 0:
+		return origins{}
+	case p.row != nil && (v.name == "new" || v.name == "old"):
+		if v.field == p.row.KeyColumn().Name {
+			return key(p.row.KeyColumn().Base)
+		}
+		return origins{}
+	}
+	// An alias of a record shares its fields, and what is assigned to those goes by another name.
+	aliased := v.field != "" && slices.Contains(p.declared[v.name], "alias")
+	return origins{local: p.declared[v.name] != nil && !aliased}
+}
+
+// assigned returns what a step gives v through its target i.
+func (p *proof) assigned(s step, i int, v variable) origins {
+	if p.effort++; p.effort > maxEffort {
+		return origins{}
+	}
+	o := null
+	for _, r := range p.readings(s) {
+		if r.bound == nil {
+			return origins{}
+		}
+		outputs := r.bound.Root.Outputs
+		switch {
+		case s.targets[i].field != v.field && len(s.targets) == 1:
+			o = o.or(p.field(r.bound, v))
+		case s.targets[i].field == v.field && i < len(outputs):
+			o = o.or(p.origins(r.bound, outputs[i].Expr))
+		default:
+			return origins{}
+		}
+	}
+	return o
+}
+
+// field returns what a field gets when a query's row is assigned to its whole variable.
+func (p *proof) field(bound *scope.Statement, v variable) origins {
+	q := bound.Root
+	// A record takes the names of the columns. A row of a table's type takes them by position.
+	keepsNames := func(table *catalog.Relation) bool {
+		return p.declared[v.name] != nil && !slices.ContainsFunc(p.declared[v.name], func(t string) bool { return t != "record" && (table == nil || t != table.Name) })
+	}
+	if len(q.Sources) == 0 && len(q.Outputs) == 1 && q.Outputs[0].Expr.GetColumnRef() != nil && keepsNames(p.row) {
+		return p.named(tree.Strings(q.Outputs[0].Expr.GetColumnRef().Fields), v.field)
+	}
+	i := slices.IndexFunc(q.Outputs, func(o scope.Output) bool { return o.Name == v.field })
+	if i < 0 {
+		return origins{}
+	}
+	var table *catalog.Relation
+	if c := bound.Column(q.Outputs[i].Expr); c != nil && c == c.Source.Key() && c.Source.Relation.Key == i {
+		table = c.Source.Relation
+	}
+	if !keepsNames(table) {
+		return origins{}
+	}
+	return p.origins(bound, q.Outputs[i].Expr)
+}

@@ -1,0 +1,36 @@
+# Stored code: one clock, and one shard
+
+Functions, triggers, policies and checks run inside a shard, where the gateway cannot rewrite them for each call. That gave two wrong answers. Only the chosen designs were built; the others were reasoned about.
+
+## The clock
+
+An INSERT into four shards fired an `updated_at` trigger with four different values of `now()`. On a reference table such a trigger had to be refused.
+
+| Option | Verdict |
+| --- | --- |
+| Set the backend's own start time | Needs C code in PostgreSQL. |
+| Refuse code that reads the clock | Nearly every schema has such a trigger. |
+| Rewrite `now()` and the keywords in all DDL text | Misses DDL in `DO` blocks. ORMs compare a default's text with their model, and would alter it for ever. |
+| Replace `pg_catalog.now()`, and wrap the keywords | Chosen. |
+
+PostgreSQL finds a built-in function by its OID without looking at `pg_proc`, so the original is renamed and a SQL function takes its name. That reads a setting, and falls back on the backend's time.
+
+A custom setting would let any role forge the time in an audit trail, and a signature would cost a hash for each call. `backtrace_functions` is the one string that everybody can read, only a superuser can set, and nothing acts on.
+
+`CURRENT_TIMESTAMP` is a node of its own and no call. In a stored expression it is wrapped in a call that ignores it. Marked as an implicit cast, the call does not show when a default is printed. This rests on the text of node trees, which is internal, so test/sql's clock script must pass on each new PostgreSQL. Bodies that are kept as text get their words rewritten.
+
+The time travels only with statements whose functions, triggers, policies, views or checks can ask for it, and costs those one more statement in the same write. Any function that writes counts, since it may use a default.
+
+## Declared functions
+
+The first check looked for the words `key =` in each statement, and trusted whatever stood on the other side.
+
+| Option | Verdict |
+| --- | --- |
+| Wrap each key in a call that fails on the wrong shard | A scan of an empty table never evaluates it. |
+| A policy on each table that fails for other keys | It sees the rows that are there, not the one that is missing. |
+| Prove it with the planner's own analysis | Chosen. |
+
+The useful fact is that the key of any row that a shard has is local to it. So loops over rows and `RETURNING key INTO` need no reasoning about values, only about where a variable's values come from. All variables of one name count as one, and the order of statements is ignored.
+
+`EXECUTE` is the loss: generic history triggers build their INSERT from the table's name. The target could be a plain or reference table, where no guard would notice the row.

@@ -1,0 +1,59 @@
+-- The transaction's one time, wherever stored code asks for it.
+CREATE DOMAIN recent AS timestamptz CHECK (VALUE >= CURRENT_TIMESTAMP)
+CREATE TABLE ck_t (k int PRIMARY KEY, a timestamptz, b timestamp(3), c timestamptz DEFAULT CURRENT_TIMESTAMP CHECK (c = CURRENT_TIMESTAMP AND c = now()))
+CREATE TABLE ck_trail (k int, a timestamptz DEFAULT CURRENT_TIMESTAMP, b timetz DEFAULT CURRENT_TIME(2), c timestamptz DEFAULT now() + interval '0')
+CREATE TABLE ck_r (k int PRIMARY KEY, a timestamptz, b timestamp(3))
+CREATE TABLE ck_p (k int, a timestamptz)
+CREATE TABLE ck_plain (a timestamptz DEFAULT CURRENT_TIMESTAMP)
+CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.a := now(); NEW.b = LOCALTIMESTAMP(3); RETURN NEW; END $$
+CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO ck_trail (k) VALUES (NEW.k); RETURN NEW; END $$
+CREATE FUNCTION text_body() RETURNS jsonb LANGUAGE sql STABLE AS 'SELECT to_jsonb(x) FROM (SELECT current_timestamp, current_date::text, ''current_date'' AS s, extract(epoch FROM current_timestamp)) x'
+CREATE FUNCTION parsed_body(at timestamptz DEFAULT CURRENT_TIMESTAMP) RETURNS boolean LANGUAGE sql STABLE RETURN at = transaction_timestamp() AND at = CURRENT_TIMESTAMP
+CREATE FUNCTION arrived() RETURNS timestamptz LANGUAGE plpgsql AS $$ BEGIN RETURN statement_timestamp(); END $$
+CREATE TRIGGER touch BEFORE INSERT OR UPDATE ON ck_t FOR EACH ROW EXECUTE FUNCTION touch()
+CREATE TRIGGER touch BEFORE INSERT OR UPDATE ON ck_r FOR EACH ROW EXECUTE FUNCTION touch()
+CREATE TRIGGER note AFTER INSERT ON ck_t FOR EACH ROW WHEN (NEW.a = CURRENT_TIMESTAMP) EXECUTE FUNCTION note()
+sluice: SELECT create_distributed_table('ck_trail', 'k'), create_distributed_table('ck_t', 'k'), create_distributed_table('ck_p', 'k'), create_reference_table('ck_r')
+CREATE VIEW ck_fresh AS SELECT k, CURRENT_TIMESTAMP(2) AS at FROM ck_t WHERE a = CURRENT_TIMESTAMP
+CREATE POLICY ck_p ON ck_p USING (a = CURRENT_TIMESTAMP)
+ALTER TABLE ck_p ENABLE ROW LEVEL SECURITY
+CREATE ROLE clock_reader
+GRANT USAGE ON SCHEMA clock TO clock_reader
+GRANT SELECT ON ck_p, ck_fresh TO clock_reader
+sluice: GRANT clock_reader TO sluice
+SELECT column_name, column_default FROM information_schema.columns WHERE table_schema = 'clock' AND table_name = 'ck_trail'
+
+BEGIN
+SELECT pg_sleep(0.01)
+INSERT INTO ck_t (k) SELECT generate_series(1, 12)
+INSERT INTO ck_t (k) VALUES (13)
+SAVEPOINT s
+INSERT INTO ck_r (k) VALUES (1), (2)
+ROLLBACK TO s
+INSERT INTO ck_r (k) VALUES (1), (2)
+UPDATE ck_r SET k = k + 2
+INSERT INTO ck_p SELECT k, now() FROM ck_t
+DO $$ BEGIN INSERT INTO ck_plain VALUES (DEFAULT), (CURRENT_TIMESTAMP), (now()); END $$
+SELECT count(*) FROM ck_plain WHERE a = now()
+SELECT count(*) FROM ck_t WHERE a = now() AND b = LOCALTIMESTAMP(3) AND parsed_body() AND parsed_body(now()) AND arrived() = statement_timestamp()
+SELECT count(*) FROM ck_trail WHERE a = now() AND b = CURRENT_TIME(2) AND c = now()
+SELECT count(*) FROM ck_t JOIN ck_r USING (a, b)
+SELECT count(*) FROM ck_t WHERE text_body() = jsonb_build_object('current_timestamp', now(), 'current_date', current_date, 's', 'current_date', 'extract', extract(epoch FROM now()))
+SELECT count(*) FROM ck_fresh WHERE at = CURRENT_TIMESTAMP(2)
+SELECT count(a::recent) FROM ck_t
+SET LOCAL ROLE clock_reader
+SELECT count(*) FROM ck_p
+SELECT k, at = CURRENT_TIMESTAMP(2) FROM ck_fresh WHERE k = 3
+RESET ROLE
+ALTER TABLE ck_t ADD d timestamptz DEFAULT CURRENT_TIMESTAMP, ADD e timestamptz DEFAULT now()
+ALTER TABLE ck_trail ADD f timestamptz
+ALTER TABLE ck_trail ALTER f TYPE timestamp USING now()
+SELECT count(*) FROM ck_t JOIN ck_trail USING (k) WHERE d = now() AND e = now() AND f = now()
+COMMIT
+SELECT count(*) FROM ck_fresh
+error: UPDATE ck_t SET k = k WHERE k = 1
+
+CREATE FUNCTION forge() RETURNS text LANGUAGE sql AS $$ SELECT set_config('backtrace_functions', '1,1', true) $$
+SET ROLE clock_reader
+error: SELECT forge()
+RESET ROLE
