@@ -2,94 +2,116 @@ package plan
 
 import (
 	"cmp"
+	"slices"
+	"strconv"
 	"strings"
-	"unicode/utf8"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
 	"github.com/sluicedb/sluice/internal/gateway/sqltext"
 )
 
-// minBulkRows is the number of rows from which an INSERT is planned from a sample.
+// minBulkRows is the number of rows from which VALUES is abridged.
 const minBulkRows = 8
 
-// bulkRow is a row of VALUES in which each item is one constant or parameter, perhaps with a cast.
-type bulkRow struct {
-	// text is the row without its closing parenthesis.
-	text  string
-	items []bulkItem
-}
-
+// bulkItem is an item of a long list. It is simple if it is one constant or parameter, perhaps with a cast.
 type bulkItem struct {
+	text        string
 	kind        sqltext.Kind
 	value, cast string
 }
 
-// bulkInsert plans an INSERT of many simple rows from its first two, since parsing all of
-// them takes far longer than inserting them. It returns nil for any other statement.
-func (s source) bulkInsert() *Query {
-	if !s.is(s.first(), "insert") || len(s.sql) > sqltext.MaxStatement || !utf8.ValidString(s.sql) || strings.IndexByte(s.sql, 0) >= 0 {
-		return nil
-	}
-	values := s.find(s.first(), "values")
-	rows, after := s.bulkRows(values)
-	if len(rows) < minBulkRows {
-		return nil
-	}
-	sample := s
-	sample.sql = s.sql[:values.End] + rows[0].text + ")," + rows[1].text + ") " + s.sql[after.Start:]
-	statements, err := sqltext.Parse(sample.sql)
-	if err != nil || len(statements) != 1 {
-		return nil
-	}
-	q, err := sample.query(statements[0].Stmt)
-	if err != nil || q.Split == nil || q.Describe != sample.sql {
-		return nil
-	}
-	if !q.Split.extend(rows, q.Whole) {
-		return nil
-	}
-	q.spread.source, q.Whole.Route.Keys = s, q.Split.Keys
-	if q.Sampled = s.params == 0; !q.Sampled {
-		q.Describe = s.sql
-	}
-	if q.Whole.SQL = s.sql; !q.Whole.Verbatim {
-		all := make([]int, len(rows))
-		for i := range all {
-			all[i] = i
-		}
-		q.Whole.SQL, q.Whole.Args = q.Split.Statement(all)
-	}
-	return q
+// bulkRows is VALUES in which each column has only simple items, or the same expression in every row.
+type bulkRows struct {
+	// columns is nil for those with an expression.
+	columns [][]bulkItem
+	// second is the text of the second row's items. That row lies from start to end, and the last one ends at last.
+	second           []string
+	start, end, last int
 }
 
-// bulkRows reads the rows after VALUES and returns the token that follows them, or no rows if any is not simple.
-func (s source) bulkRows(t sqltext.Token) ([]bulkRow, sqltext.Token) {
-	var rows []bulkRow
-	for more := true; more; more = s.is(t, ",") {
-		open := s.next(t)
-		if !s.is(open, "(") {
-			return nil, t
+// bulkRows reads the rows after the keyword VALUES. It reports false if they are few, or not alike.
+func (s source) bulkRows(t sqltext.Token) (rows bulkRows, ok bool) {
+	if t = s.next(t); !s.is(t, "(") {
+		return rows, false
+	}
+	first := s.list(t)
+	rows.columns = make([][]bulkItem, len(first))
+	n := 1
+	for t = s.next(s.closing(t)); s.is(t, ","); t, n = s.next(t), n+1 {
+		if t = s.next(t); !s.is(t, "(") {
+			return rows, false
 		}
-		var row bulkRow
-		for t = open; !s.is(t, ")"); {
-			item, end, ok := s.bulkItem(s.next(t))
-			if !ok {
-				return nil, end
+		if n == 1 {
+			rows.second, rows.start, rows.end = s.list(t), t.Start, s.closing(t).End
+		}
+		for i := range first {
+			start := s.next(t)
+			item, end, simple := s.bulkItem(start)
+			if simple && len(rows.columns[i]) == n-1 {
+				rows.columns[i] = append(rows.columns[i], item)
+			} else if end = s.find(start, ",", ")"); rows.columns[i] != nil || s.sql[start.Start:end.Start] != first[i] {
+				return rows, false
 			}
-			row.items, t = append(row.items, item), end
+			if t = end; t.Kind == sqltext.End || s.is(t, ")") != (i == len(first)-1) {
+				return rows, false
+			}
 		}
-		if rows != nil && len(row.items) != len(rows[0].items) {
-			return nil, t
-		}
-		row.text = s.sql[open.Start:t.Start]
-		rows, t = append(rows, row), s.next(t)
+		rows.last = t.End
 	}
-	return rows, t
+	return rows, n >= minBulkRows && slices.ContainsFunc(rows.columns, func(items []bulkItem) bool { return items != nil })
 }
 
-// bulkItem reads one item, and returns the comma or parenthesis after it.
+// addRows returns the one row that stands for all but the first.
+func (a *abridgement) addRows(rows bulkRows, params int) string {
+	for i, items := range rows.columns {
+		if items != nil {
+			a.lists = append(a.lists, longList{items: items})
+			rows.second[i] = "$" + strconv.Itoa(params+len(a.lists))
+		}
+	}
+	return "(" + strings.Join(rows.second, ", ") + ")"
+}
+
+// repeatRow writes what the row of addRows stands for, once it has been printed.
+func (s source) repeatRow(whole *strings.Builder, row string) {
+	var between []string
+	var columns [][]bulkItem
+	copied := 0
+	for t := sqltext.Scan(row, 0); t.Kind != sqltext.End; t = sqltext.Scan(row, t.End) {
+		if list := s.listAt(row, t); list != nil {
+			between, columns, copied = append(between, row[copied:t.Start]), append(columns, list.items), t.End
+		}
+	}
+	for n := range columns[0] {
+		if n > 0 {
+			whole.WriteString(", ")
+		}
+		for i, items := range columns {
+			whole.WriteString(between[i])
+			if text := items[n].text; text[0] == '-' {
+				whole.WriteString("(" + text + ")") // a cast would bind tighter than the sign
+			} else {
+				whole.WriteString(text)
+			}
+		}
+		whole.WriteString(row[copied:])
+	}
+}
+
+// hidesClock reports whether checkTextTimes would have to see an item of an abridged row.
+func (s source) hidesClock(q *Query) bool {
+	copies := q.Modifies && slices.ContainsFunc(q.Relations, func(oid uint32) bool { return s.catalog.RelationByOID(oid).Kind == catalog.Reference })
+	return copies && slices.ContainsFunc(s.abridged.lists, func(l longList) bool {
+		return l.text == "" && slices.ContainsFunc(l.items, func(item bulkItem) bool {
+			return item.kind == sqltext.Param && item.cast != "" || catalog.MentionsClock(item.value)
+		})
+	})
+}
+
+// bulkItem reads a simple item, and returns the comma or parenthesis after it.
 func (s source) bulkItem(first sqltext.Token) (item bulkItem, end sqltext.Token, ok bool) {
 	t := first
 	if s.is(t, "-") {
@@ -108,29 +130,8 @@ func (s source) bulkItem(first sqltext.Token) (item bulkItem, end sqltext.Token,
 		name := s.next(s.next(end))
 		item.cast, end, ok = s.sql[name.Start:name.End], s.next(name), ok && name.Kind == sqltext.Word && end.End+1 == name.Start
 	}
+	item.text = s.sql[first.Start:end.Start]
 	return item, end, ok && (s.is(end, ",") || s.is(end, ")"))
-}
-
-// extend gives the Split of a sample all of the rows. Whole is the sample's.
-func (s *Split) extend(rows []bulkRow, whole *Step) bool {
-	if s.keyItem >= len(rows[0].items) {
-		return false
-	}
-	// Whatever follows the client's items in the sample's rows are defaults.
-	text := source{sql: whole.SQL}
-	added := text.list(text.next(text.find(text.first(), "values")))[len(rows[0].items):]
-	closing := newTemplate(strings.Join(append([]string{""}, added...), ", ")+")", func(n int) Arg { return whole.Args[n-1] })
-	column := s.Keys[0].Column
-	s.Keys, s.rows = make([]Key, len(rows)), make([]template, len(rows))
-	for i, row := range rows {
-		value, ok := valueOf(row.items[s.keyItem].node())
-		if !ok {
-			return false
-		}
-		s.Keys[i] = Key{Value: value, Column: column}
-		s.rows[i] = newTemplate(row.text, func(n int) Arg { return Arg{Source: FromClient, Index: n - 1} }).followedBy(closing)
-	}
-	return true
 }
 
 // typeSynonyms has the SQL names that the parser turns into other key types.

@@ -21,10 +21,7 @@ func New(cat *catalog.Catalog, path catalog.Path, sql string) (_ *Plan, err erro
 	if s.params > math.MaxUint16 {
 		return nil, sqlerr.New("42P02", "there is no parameter $%d", s.params)
 	}
-	if q := s.bulkInsert(); q != nil {
-		return &Plan{SQL: sql, Params: s.params, Statement: q}, nil
-	}
-	if q := s.longListQuery(); q != nil {
+	if q := s.abridgedQuery(); q != nil {
 		return &Plan{SQL: sql, Params: s.params, Statement: q}, nil
 	}
 	statements, err := sqltext.Parse(sql)

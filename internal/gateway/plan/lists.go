@@ -13,25 +13,30 @@ import (
 const minLongList = 32
 
 // abridgement is a statement in which each long IN list is cut to its first item and a parameter for the
-// others, since trees of thousands of constants take far longer than the query. The planner knows
-// nothing of a parameter's value, so whatever it proves of one holds for each of the items.
+// others, and each long VALUES to its first row and a row of parameters. Trees of thousands of constants take
+// far longer than the query. The planner knows nothing of a parameter's value, so whatever it proves of one
+// holds for each of the items.
 type abridgement struct {
 	sql string
 	// lists[i] is the parameter that comes i+1 after the client's last.
 	lists []longList
+	// sample is the statement with only the first two rows of its first long VALUES.
+	sample string
 }
 
+// longList is the rest of an IN list, or of a column of VALUES, which has no text.
 type longList struct {
-	text   string
-	values []Value
+	text  string
+	items []bulkItem
 }
 
-// longListQuery plans a statement from its abridgement. It returns nil if it has none, or cannot be planned.
-func (s source) longListQuery() *Query {
+// abridgedQuery plans a statement from its abridgement. It returns nil if it has none, or cannot be planned.
+func (s source) abridgedQuery() *Query {
 	if len(s.sql) < 2*minLongList || len(s.sql) > sqltext.MaxStatement || !utf8.ValidString(s.sql) || strings.IndexByte(s.sql, 0) >= 0 {
 		return nil
 	}
-	if first := s.first(); !s.is(first, "select") && !s.is(first, "update") && !s.is(first, "delete") && !s.is(first, "with") {
+	first := s.first()
+	if !slices.ContainsFunc([]string{"select", "insert", "update", "delete", "merge", "with"}, func(word string) bool { return s.is(first, word) }) {
 		return nil
 	}
 	if s.abridged = s.abridge(); s.abridged.lists == nil {
@@ -44,6 +49,12 @@ func (s source) longListQuery() *Query {
 	}
 	statement, _ := s.classify(statements[0].Stmt) // planning it in full gives the error its position
 	q, _ := statement.(*Query)
+	if q == nil || s.hidesClock(q) {
+		return nil
+	}
+	if q.Split != nil && s.abridged.sample != "" && s.clientParams() == 0 && q.Describe == s.sql {
+		q.Describe, q.Sampled = s.abridged.sample, true
+	}
 	return q
 }
 
@@ -51,18 +62,28 @@ func (s source) abridge() (a abridgement) {
 	var sql strings.Builder
 	copied := 0
 	for t := s.first(); t.Kind != sqltext.End; t = s.next(t) {
+		if s.is(t, "values") {
+			if rows, ok := s.bulkRows(t); ok {
+				if a.lists == nil {
+					a.sample = s.sql[:rows.end] + s.sql[rows.last:]
+				}
+				sql.WriteString(s.sql[copied:rows.start] + a.addRows(rows, s.params))
+				copied, t.End = rows.last, rows.last
+			}
+			continue
+		}
 		if !s.is(t, "in") || !s.is(s.next(t), "(") {
 			continue
 		}
-		values, comma, end := s.listValues(s.next(t))
-		if len(values) < minLongList {
+		items, comma, end := s.listItems(s.next(t))
+		if len(items) < minLongList {
 			continue
 		}
 		// GROUP BY must still match an expression that is repeated.
 		text := s.sql[comma.End:end.Start]
 		i := slices.IndexFunc(a.lists, func(l longList) bool { return l.text == text })
 		if i < 0 {
-			i, a.lists = len(a.lists), append(a.lists, longList{text, values[1:]})
+			i, a.lists = len(a.lists), append(a.lists, longList{text, items[1:]})
 		}
 		sql.WriteString(s.sql[copied:comma.End] + "$" + strconv.Itoa(s.params+1+i))
 		copied, t = end.Start, end
@@ -73,20 +94,19 @@ func (s source) abridge() (a abridgement) {
 	return a
 }
 
-// listValues reads a list of constants and parameters, and finds its first comma and its end. It returns no values for any other list.
-func (s source) listValues(open sqltext.Token) (values []Value, comma, end sqltext.Token) {
+// listItems reads a list of constants and parameters, and finds its first comma and its end. It returns no items for any other list.
+func (s source) listItems(open sqltext.Token) (items []bulkItem, comma, end sqltext.Token) {
 	for end = open; !s.is(end, ")"); {
 		item, after, ok := s.bulkItem(s.next(end))
-		v, known := valueOf(item.node())
-		if !ok || !known {
+		if !ok || item.kind == sqltext.Word {
 			return nil, comma, end
 		}
-		if values == nil {
+		if items == nil {
 			comma = after
 		}
-		values, end = append(values, v), after
+		items, end = append(items, item), after
 	}
-	return values, comma, end
+	return items, comma, end
 }
 
 // clientParams is the highest parameter number in the client's own text.
@@ -100,20 +120,66 @@ func (s source) listOf(param int) *longList {
 	return &s.abridged.lists[param-s.clientParams()-1]
 }
 
+func (s source) listAt(sql string, t sqltext.Token) *longList {
+	if t.Kind != sqltext.Param {
+		return nil
+	}
+	return s.listOf(t.ParamNumber(sql))
+}
+
+// appendKeys appends a key or, if it stands for a list, one for each item. It reports false if some item's value is not known.
+func (s source) appendKeys(keys []Key, key Key) (_ []Key, ok bool) {
+	list := s.listOf(key.Param)
+	if list == nil {
+		return append(keys, key), true
+	}
+	if key.Cast != 0 {
+		return keys, false
+	}
+	keys = slices.Grow(keys, len(list.items))
+	for _, item := range list.items {
+		if key.Value, ok = valueOf(item.node()); !ok {
+			return keys, false
+		}
+		keys = append(keys, key)
+	}
+	return keys, true
+}
+
 // unabridge puts the lists back into a printed statement.
 func (s source) unabridge(sql string) string {
 	if s.abridged.lists == nil {
 		return sql
 	}
 	var whole strings.Builder
-	copied := 0
-	for t := sqltext.Scan(sql, 0); t.Kind != sqltext.End; t = sqltext.Scan(sql, t.End) {
-		if t.Kind != sqltext.Param {
-			continue
-		}
-		if list := s.listOf(t.ParamNumber(sql)); list != nil {
+	text, copied := source{sql: sql}, 0
+	type parenthesis struct {
+		sqltext.Token
+		startsRow bool
+	}
+	var open []parenthesis
+	for t, rowNext := text.first(), false; t.Kind != sqltext.End; t = text.next(t) {
+		list := s.listAt(sql, t)
+		if list != nil && list.text == "" {
+			for !open[len(open)-1].startsRow {
+				open = open[:len(open)-1]
+			}
+			row := open[len(open)-1].Token
+			t = text.closing(row)
+			whole.WriteString(sql[copied:row.Start])
+			s.repeatRow(&whole, sql[row.Start:t.End])
+			copied = t.End
+		} else if list != nil {
 			whole.WriteString(sql[copied:t.Start] + list.text)
 			copied = t.End
+		}
+		switch {
+		case text.is(t, "("):
+			open, rowNext = append(open, parenthesis{t, rowNext}), false
+		case text.is(t, ")"):
+			rowNext, open = open[len(open)-1].startsRow, open[:len(open)-1]
+		case !text.is(t, ","):
+			rowNext = text.is(t, "values")
 		}
 	}
 	return whole.String() + sql[copied:]

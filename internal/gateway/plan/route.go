@@ -88,20 +88,20 @@ func (r *router) addColumn(c *scope.Column) {
 	r.All = r.All || !ok
 	for _, pin := range pins {
 		v, _ := r.value(pin.Expr)
-		values := []Value{v}
-		if list := r.listOf(v.Param); list != nil {
-			values = list.values
-		}
-		for _, v := range values {
-			r.Keys = append(r.Keys, Key{v, pin.Array, pin.Type})
-		}
+		r.addKey(Key{v, pin.Array, pin.Type})
 	}
+}
+
+func (r *router) addKey(key Key) {
+	var known bool
+	r.Keys, known = r.appendKeys(r.Keys, key)
+	r.All = r.All || !known
 }
 
 // addStored adds the shard of an expression that is stored in a key column.
 func (r *router) addStored(expr *pg.Node, key shardkey.Type) {
 	if v, ok := r.value(expr); ok {
-		r.Keys = append(r.Keys, Key{Value: v, Column: key})
+		r.addKey(Key{Value: v, Column: key})
 	} else if c := r.bound.Columns[expr.GetColumnRef()]; c != nil && c.NeverPadded() && storesUnchanged(c.Type, key) {
 		r.addColumn(c)
 	} else {
@@ -198,11 +198,9 @@ func (a *analysis) split(whole *Step) *Split {
 	if split.Skips = conflictSkips(insert); len(insert.ReturningList) > 0 && a.triggerSkips(q.Target.Relation) {
 		return nil
 	}
-	width, _ := insertWidth(q)
-	split.keyItem = slices.Index(insertColumns(q, width), q.Target.Relation.KeyColumn())
 	for _, expr := range insertedKeys(q) {
 		v, _ := a.value(expr)
-		split.Keys = append(split.Keys, Key{Value: v, Column: q.Target.Key().Type})
+		split.Keys, _ = a.appendKeys(split.Keys, Key{Value: v, Column: q.Target.Key().Type})
 	}
 	arg := a.arg
 	if !whole.Verbatim {

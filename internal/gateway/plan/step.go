@@ -164,8 +164,6 @@ type Split struct {
 
 	head, tail template
 	rows       []template
-	// keyItem is the key's position in a row.
-	keyItem int
 }
 
 // Describer describes a statement on shard 0, without running it.

@@ -36,11 +36,6 @@ func (d SuppliedDefault) Expression(literal func(Arg) string) string {
 	return strings.TrimPrefix(sql, "SELECT ")
 }
 
-func (t template) followedBy(next template) template {
-	t.text[len(t.params)] += next.text[0]
-	return template{append(t.text, next.text[1:]...), append(t.params, next.params...)}
-}
-
 // statementBuilder joins templates, and numbers their parameters in order of first use.
 type statementBuilder struct {
 	sql     []byte
