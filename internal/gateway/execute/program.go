@@ -153,7 +153,13 @@ func (e *execution) addStep(step *plan.Step, results formats) (*partSet, error) 
 	}
 	parts := e.newParts(nil)
 	parts.copies = step.Copies
+	shares := e.run.params.divide(step.Divided, e.run.env.Catalog.Shards)
 	for i, t := range e.run.resolve(&step.Route) {
+		if shares != nil {
+			if s, err = e.statementWith(step, results, step.Divided.Param, shares[t.shard]); err != nil {
+				return nil, err
+			}
+		}
 		// Writers of a reference table queue on shard 0, so that they do not deadlock across shards.
 		// At READ COMMITTED the copies share a snapshot only if they start together.
 		if i > 0 && step.Copies && !e.run.env.Txn.ReadsCommitted() {
@@ -163,6 +169,14 @@ func (e *execution) addStep(step *plan.Step, results formats) (*partSet, error) 
 		}
 	}
 	return parts, nil
+}
+
+// statementWith is statement with another value for one of the client's parameters.
+func (e *execution) statementWith(step *plan.Step, results formats, param int, value []byte) (txn.Statement, error) {
+	own := &e.run.params.values[param-1]
+	defer func(was []byte) { *own = was }(*own)
+	*own = value
+	return e.statement(step, e.tables, results)
 }
 
 // addDealt gives each shard the rows whose keys it owns.
@@ -209,6 +223,9 @@ func (e *execution) statement(step *plan.Step, tables []*table, results formats)
 	s := txn.Statement{Blind: step.Blind, Statement: shardwire.Statement{SQL: e.prefix + step.SQL, Effect: step.Effect, Turn: e.turn}}
 	if step.Effect != shardwire.Reads {
 		s.Locks = e.query.Locks
+	}
+	if e.run.params.searchesMany(e.query) {
+		s.Options |= shardwire.Once
 	}
 	if step.Moves {
 		s.Options |= shardwire.Moves

@@ -24,6 +24,9 @@ func (r *Run) addQuery(j *job, p *plan.Plan, q *plan.Query, first bool) (added b
 			SQL: q.Whole.SQL, ParamTypes: typesOn(r.env.Catalog, t.shard, s.ParamTypes), Bind: s.Bind,
 			Effect: q.Whole.Effect, Keys: t.keysFor(q), Turn: r.turn(q.Turn), Locks: q.Locks,
 		}})
+		if r.params.searchesMany(q) {
+			r.parts[len(r.parts)-1].Options |= shardwire.Once
+		}
 		return true, nil
 	}
 	if ready, err := r.needShape(j, first); !ready || err != nil {

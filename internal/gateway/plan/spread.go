@@ -217,6 +217,8 @@ func (b *builder) emit(f fragment) (*Step, error) {
 			return nil, errKeyedCall
 		}
 		step.Route = b.route(bound)
+	} else {
+		step.Divided = b.divisible(bound)
 	}
 	step.Blind = step.Blind || b.blind(bound)
 	if t.writes || slices.ContainsFunc(bound.Queries, func(q *scope.Query) bool { return q.Target != nil || q.Select.GetLockingClause() != nil }) {

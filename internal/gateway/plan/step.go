@@ -32,6 +32,8 @@ type Step struct {
 	Copies bool
 	// Deal, if set, takes the place of Route.
 	Deal *Deal
+	// Divided, if set, is an array parameter of which each shard needs only the keys that it holds.
+	Divided *Key
 	// Moves says that the step deletes rows which a later one inserts on other shards.
 	Moves bool
 	// Claim, if set, is on a Program's first step, and says how to repeat the first three.
@@ -72,6 +74,8 @@ type Route struct {
 	// All is every shard, and First is shard 0. With either, shardwire.Keys is All.
 	All, First bool
 	Keys       []Key
+	// Arrays, in the Route of a whole statement, are the parameters in which it looks up any column. They name no shards.
+	Arrays []Key
 }
 
 // Value is a constant or one of the client's parameters.

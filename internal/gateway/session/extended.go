@@ -38,7 +38,7 @@ func (s *session) parse(body []byte) error {
 	if len(m.Name) == 0 && len(m.Types) == 0 && bytes.IndexByte(m.SQL, '$') < 0 {
 		shape = new(sqltext.Shape)
 	}
-	st, err := s.newStatement(text, before, m.Types, shape)
+	st, err := s.newShaped(text, before, m.Types, shape)
 	if err == nil {
 		err = s.addStatement(string(m.Name), st)
 	}

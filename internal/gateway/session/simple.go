@@ -1,6 +1,8 @@
 package session
 
 import (
+	"slices"
+
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
 	"github.com/sluicedb/sluice/internal/gateway/sqltext"
@@ -67,7 +69,7 @@ func (s *session) runScript() error {
 		part := s.script.rest[0]
 		s.script.rest = s.script.rest[1:]
 		s.open()
-		st, err := s.newStatement(part.Text, s.script.text[:part.Offset], nil, s.work.nextShape())
+		st, err := s.newShaped(part.Text, s.script.text[:part.Offset], nil, s.work.nextShape())
 		if err != nil {
 			return err
 		}
@@ -82,6 +84,20 @@ func (s *session) runScript() error {
 		}
 	}
 	return s.sync()
+}
+
+// newShaped is newStatement for a client's text, whose IN lists stay arrays only if the plan says that they can.
+func (s *session) newShaped(text, before string, types []uint32, shape *sqltext.Shape) (*statement, error) {
+	st, err := s.newStatement(text, before, types, shape)
+	if err != nil || st.shape == nil {
+		return st, err
+	}
+	q, _ := st.plan.Statement.(*plan.Query)
+	if slices.ContainsFunc(shape.Lists, func(l sqltext.List) bool { return q == nil || !q.Takes(l) }) {
+		s.server.shaper.KeepLists(shape)
+		return s.newShaped(text, before, types, shape)
+	}
+	return st, nil
 }
 
 // checkNoParams refuses a parameter where no value can be bound to it.

@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	// maxShaped is the longest statement that gets a shape. Longer ones seldom come twice.
+	// maxShaped is the longest statement, without its constants, that gets a shape. Longer ones seldom come twice.
 	maxShaped = 16 << 10
+	// minList is the number of items from which an IN list counts as one constant, so that its length does not matter.
+	minList = 16
 	// shapeSlots bounds a Shaper's memory, together with maxShaped.
 	shapeSlots = 4096
 )
@@ -29,6 +31,8 @@ type Shape struct {
 	Types []uint32
 	// Values are in text format, and valid until the Shape is reused.
 	Values [][]byte
+	// Lists are the parameters that hold an IN list as an array.
+	Lists []List
 
 	text      string
 	family    *family
@@ -40,16 +44,21 @@ type Shape struct {
 type constant struct {
 	start, end int
 	oid        uint32
+	// list says that it is the word IN and a list of integers, or of quoted literals.
+	list bool
 }
 
 // A family is what is known of the statements that differ only in their constants. It is immutable.
 type family struct {
 	skeleton string
-	first    []string // the constants of the first statement seen
+	first    []string // the constants of the first statement seen, unless that was long
 	roles    []role   // nil until some constant has varied
 	taken    []bool   // which constants are parameters
-	sql      string
+	sql      string   // empty if it is long
 	types    []uint32
+	lists    []List
+	// itemized says that the lists cannot be parameters, so that each statement belongs to another family.
+	itemized bool
 }
 
 // Shaper remembers recent statements. A constant becomes a parameter only once it has been seen to
@@ -62,9 +71,11 @@ var seed = maphash.MakeSeed()
 
 // Shape fills into with a statement that means the same as text and has the
 // same result columns. It keeps no reference to text, but into.SQL may be text itself.
-func (s *Shaper) Shape(text string, into *Shape) {
-	into.SQL, into.Types, into.Values, into.text, into.family = text, nil, into.Values[:0], text, nil
-	if !into.scan() {
+func (s *Shaper) Shape(text string, into *Shape) { s.shape(text, into, true) }
+
+func (s *Shaper) shape(text string, into *Shape, lists bool) {
+	into.SQL, into.Types, into.Values, into.Lists, into.text, into.family = text, nil, into.Values[:0], nil, text, nil
+	if !into.scan(lists) {
 		return
 	}
 	f, slot := s.find(into.skeleton)
@@ -72,15 +83,26 @@ func (s *Shaper) Shape(text string, into *Shape) {
 		slot.Store(into.newFamily())
 		return
 	}
+	if f.itemized {
+		s.shape(text, into, false)
+		return
+	}
 	sql := f.sql
-	if !into.matches(f) {
-		if wider := into.widen(f); wider != f {
+	if sql == "" || !into.matches(f) {
+		wider := into.widen(f)
+		for i, c := range into.constants {
+			if c.list && !wider.taken[i] && f.first[i] != into.constant(i) {
+				s.KeepLists(into)
+				return
+			}
+		}
+		if wider != f {
 			slot.Store(wider)
 			f = wider
 		}
 		sql = into.render(f)
 	}
-	into.SQL, into.Types, into.family = sql, f.types, f
+	into.SQL, into.Types, into.Lists, into.family = sql, f.types, f.lists, f
 	into.takeValues()
 }
 
@@ -100,27 +122,38 @@ func (s *Shaper) find(skeleton []byte) (*family, *atomic.Pointer[family]) {
 }
 
 // scan finds the constants and the skeleton, and reports whether the statement can have a shape.
-func (sh *Shape) scan() bool {
+func (sh *Shape) scan(lists bool) bool {
 	s := sh.text
 	t := Scan(s, 0)
-	if len(s) > maxShaped || strings.IndexByte(s, 0) >= 0 ||
+	if len(s) > MaxStatement || strings.IndexByte(s, 0) >= 0 ||
 		!t.Is(s, "select") && !t.Is(s, "insert") && !t.Is(s, "update") && !t.Is(s, "delete") && !t.Is(s, "with") {
 		return false
 	}
 	sh.constants, sh.skeleton = sh.constants[:0], sh.skeleton[:0]
 	copied := 0
 	for ; t.Kind != End; t = Scan(s, t.End) {
-		if t.Kind == Param {
+		if t.Kind == Param || len(sh.skeleton)+t.Start-copied > maxShaped {
 			return false
 		}
-		if oid, ok := constantType(s, t); ok {
-			sh.constants = append(sh.constants, constant{t.Start, t.End, oid})
-			sh.skeleton = append(append(sh.skeleton, s[copied:t.Start]...), 0, byte(oid))
-			copied = t.End
+		c, ok := constant{start: t.Start, end: t.End}, false
+		if lists && t.Kind == Word && t.Is(s, "in") {
+			c, ok = scanList(s, t)
+		} else {
+			c.oid, ok = constantType(s, t)
+		}
+		if ok {
+			sh.constants = append(sh.constants, c)
+			if sh.skeleton = append(append(sh.skeleton, s[copied:c.start]...), 0, byte(c.oid)); c.list {
+				sh.skeleton = append(sh.skeleton, 0, 1)
+			}
+			copied, t.End = c.end, c.end
 		}
 	}
+	if len(sh.constants) == 0 || len(sh.skeleton)+len(s)-copied > maxShaped {
+		return false
+	}
 	sh.skeleton = append(sh.skeleton, s[copied:]...)
-	return len(sh.constants) > 0
+	return true
 }
 
 func constantType(s string, t Token) (oid uint32, ok bool) {
@@ -155,11 +188,28 @@ func IsClockLiteral(s string) bool {
 func (sh *Shape) constant(i int) string { return sh.text[sh.constants[i].start:sh.constants[i].end] }
 
 func (sh *Shape) newFamily() *family {
-	f := &family{skeleton: string(sh.skeleton), sql: strings.Clone(sh.text), taken: make([]bool, len(sh.constants))}
-	for _, c := range sh.constants {
-		f.first = append(f.first, f.sql[c.start:c.end])
-	}
+	f := &family{skeleton: string(sh.skeleton), taken: make([]bool, len(sh.constants))}
+	sh.settle(f)
 	return f
+}
+
+// settle derives the rest of a family from the constants that it takes.
+func (sh *Shape) settle(f *family) {
+	f.first, f.types, f.lists, f.sql = make([]string, len(sh.constants)), nil, nil, sh.render(f)
+	if len(f.sql) > maxShaped {
+		f.sql = ""
+	}
+	for i, c := range sh.constants {
+		switch {
+		case f.taken[i] && c.list:
+			f.types = append(f.types, 0)
+			f.lists = append(f.lists, List{len(f.types), c.oid})
+		case f.taken[i]:
+			f.types = append(f.types, c.oid)
+		case f.sql != "":
+			f.first[i] = strings.Clone(sh.constant(i))
+		}
+	}
 }
 
 func (sh *Shape) matches(f *family) bool {
@@ -177,30 +227,35 @@ func (sh *Shape) widen(f *family) *family {
 	if f.roles == nil {
 		wider.roles = findRoles(sh.text, sh.constants)
 	}
-	wider.taken, wider.types = slices.Clone(f.taken), nil
-	for i, c := range sh.constants {
-		if wider.roles[i] != fixed && f.first[i] != sh.constant(i) {
-			wider.taken[i] = true
-		}
-		if wider.taken[i] {
-			wider.types = append(wider.types, c.oid)
-		}
+	wider.taken = slices.Clone(f.taken)
+	for i := range sh.constants {
+		wider.taken[i] = f.taken[i] || wider.roles[i].free && f.first[i] != sh.constant(i)
 	}
 	if f.roles != nil && slices.Equal(wider.taken, f.taken) {
 		return f
 	}
-	wider.first = sh.newFamily().first
-	wider.sql = sh.render(&wider)
+	sh.settle(&wider)
 	return &wider
 }
 
-// span returns the bytes that a parameter replaces.
-func (sh *Shape) span(f *family, i int) (start, end int) {
-	c := sh.constants[i]
-	if f.roles[i] == negative {
-		return c.start - 1, c.end
+// appendParam appends what replaces constant i, which is parameter n.
+func (sh *Shape) appendParam(b []byte, f *family, i, n int) []byte {
+	c, r, number := sh.constants[i], f.roles[i], strconv.Itoa(n)
+	switch {
+	case c.list:
+		return append(b, " = ANY ($"+number+")"...)
+	case r.typeName > 0:
+		return append(b, " CAST($"+number+" AS "+sh.text[c.start-r.typeName:c.start]+")"...)
 	}
-	return c.start, c.end
+	return append(append(b, '$'), number...)
+}
+
+// start returns where the text that a parameter replaces starts, and where its value does.
+func (sh *Shape) start(f *family, i int) (replaced, value int) {
+	if value = sh.constants[i].start; f.roles[i].negative {
+		value--
+	}
+	return value - f.roles[i].typeName, value
 }
 
 func (sh *Shape) render(f *family) string {
@@ -208,10 +263,9 @@ func (sh *Shape) render(f *family) string {
 	copied, n := 0, 0
 	for i, taken := range f.taken {
 		if taken {
-			start, end := sh.span(f, i)
+			start, _ := sh.start(f, i)
 			n++
-			b = strconv.AppendInt(append(append(b, sh.text[copied:start]...), '$'), int64(n), 10)
-			copied = end
+			b, copied = sh.appendParam(append(b, sh.text[copied:start]...), f, i, n), sh.constants[i].end
 		}
 	}
 	return string(append(b, sh.text[copied:]...))
@@ -223,14 +277,22 @@ func (sh *Shape) takeValues() {
 		if !taken {
 			continue
 		}
-		start, end := sh.span(sh.family, i)
-		value, from := sh.text[start:end], len(sh.data)
-		if value[0] == '\'' {
-			value = strings.ReplaceAll(value[1:len(value)-1], "''", "'")
+		_, start := sh.start(sh.family, i)
+		text, from := sh.text[start:sh.constants[i].end], len(sh.data)
+		if sh.constants[i].list {
+			sh.data = appendArray(sh.data, text)
+		} else {
+			sh.data = append(sh.data, unquote(text)...)
 		}
-		sh.data = append(sh.data, value...)
 		sh.Values = append(sh.Values, sh.data[from:len(sh.data):len(sh.data)])
 	}
+}
+
+func unquote(constant string) string {
+	if constant[0] != '\'' {
+		return constant
+	}
+	return strings.ReplaceAll(constant[1:len(constant)-1], "''", "'")
 }
 
 // Restore returns an error from running SQL as it would be for the original text.
@@ -240,20 +302,26 @@ func (sh *Shape) Restore(e *sqlerr.Error) *sqlerr.Error {
 	}
 	restored := *e
 	_, param, inParam := strings.Cut(e.Where, " parameter $")
-	shift, n := 0, 0
+	// before counts the characters up to the offset counted.
+	shift, n, before, counted := 0, 0, 0, 0
 	for i, taken := range sh.family.taken {
 		if !taken {
 			continue
 		}
 		n++
-		start, end := sh.span(sh.family, i)
-		number, position := strconv.Itoa(n), utf8.RuneCountInString(sh.text[:start])+1
-		if inParam && param[:skipWhile(param, 0, isDigit)] == number {
-			restored.Where, restored.Position = "", int32(position)
+		start, value := sh.start(sh.family, i)
+		if inParam && param[:skipWhile(param, 0, isDigit)] == strconv.Itoa(n) {
+			restored.Where, restored.Position = "", int32(utf8.RuneCountInString(sh.text[:sh.blame(i, value, e)])+1)
 			return &restored
 		}
-		if int(e.Position)+shift > position {
-			shift += utf8.RuneCountInString(sh.text[start:end]) - len(number) - 1
+		before += utf8.RuneCountInString(sh.text[counted:start])
+		counted = start
+		written := string(sh.appendParam(nil, sh.family, i, n))
+		if int(e.Position)+shift > before+utf8.RuneCountInString(written) {
+			shift += utf8.RuneCountInString(sh.text[start:sh.constants[i].end]) - utf8.RuneCountInString(written)
+		} else if int(e.Position)+shift > before {
+			restored.Position = int32(before + 1)
+			return &restored
 		}
 	}
 	restored.Position += int32(shift)

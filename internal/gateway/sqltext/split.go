@@ -5,7 +5,8 @@ import (
 	"strings"
 )
 
-// Statement is one statement of a query, without its semicolon.
+// Statement is one statement of a query, without its semicolon and the comments around it,
+// in which tracing libraries put an id that is new each time.
 type Statement struct {
 	Text string
 	// Offset is where Text starts in the query, in bytes.
@@ -14,26 +15,29 @@ type Statement struct {
 
 // Split appends the query's statements to into, leaving out empty ones.
 func Split(into []Statement, query string) []Statement {
-	if semicolon := strings.IndexByte(query, ';'); semicolon < 0 {
+	if strings.IndexByte(query, ';') < 0 && !strings.Contains(query, "*/") {
 		if start := skipSpace(query, 0); start < len(query) {
 			into = append(into, Statement{query[start:], start})
 		}
 		return into
 	}
 	for t := Scan(query, 0); t.Kind != End; {
-		end := endOfStatement(query, t)
+		last, end := endOfStatement(query, t)
 		if end.Start > t.Start {
-			into = append(into, Statement{query[t.Start:end.Start], t.Start})
+			text := query[t.Start:end.Start]
+			if strings.Contains(query[last.End:end.Start], "*/") {
+				text = query[t.Start:last.End]
+			}
+			into = append(into, Statement{text, t.Start})
 		}
 		t = Scan(query, end.End)
 	}
 	return into
 }
 
-// endOfStatement finds the first semicolon outside parentheses (CREATE RULE) and BEGIN ATOMIC.
-func endOfStatement(s string, t Token) Token {
+// endOfStatement finds the first semicolon outside parentheses (CREATE RULE) and BEGIN ATOMIC, and the token before it.
+func endOfStatement(s string, t Token) (previous, end Token) {
 	creates, atomic, parens := createsRoutine(s, t), false, 0
-	var previous Token
 	for ; t.Kind != End; previous, t = t, Scan(s, t.End) {
 		switch c := s[t.Start]; {
 		case c == '(':
@@ -41,7 +45,7 @@ func endOfStatement(s string, t Token) Token {
 		case c == ')':
 			parens--
 		case c == ';' && parens <= 0 && !atomic:
-			return t
+			return previous, t
 		case !creates || parens > 0:
 		case t.Is(s, "atomic") && previous.Is(s, "begin"):
 			atomic = true
@@ -49,7 +53,7 @@ func endOfStatement(s string, t Token) Token {
 			atomic = false
 		}
 	}
-	return t
+	return previous, t
 }
 
 func createsRoutine(s string, first Token) bool {

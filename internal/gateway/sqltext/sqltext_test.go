@@ -15,12 +15,21 @@ import (
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
+func times(n int, s string) string { return strings.Repeat(s, n) }
+
 var shapeCases = []struct{ first, second, want string }{
 	{"SELECT a FROM t WHERE k = 1 AND s = 'x' LIMIT 9", "SELECT a FROM t WHERE k = 2 AND s = 'x' LIMIT 9", "SELECT a FROM t WHERE k = $1 AND s = 'x' LIMIT 9 [23] [2]"},
 	{"update t set v=v+-1,s='' where k=3000000000", "update t set v=v+-2,s='it''s' where k=3000000001", "update t set v=v+$1,s=$2 where k=$3 [23 0 20] [-2 it's 3000000001]"},
 	{"INSERT INTO t VALUES (1.5, 'a'::text, f('x', 1))", "INSERT INTO t VALUES (.2e3, 'b'::text, f('y', 2))", "INSERT INTO t VALUES ($1, $2::text, f('y', $3)) [1700 0 23] [.2e3 b 2]"},
 	{"SELECT a + 1 FROM t GROUP BY a + 1 ORDER BY 1", "SELECT a + 2 FROM t GROUP BY a + 2 ORDER BY 2", ""},
-	{"SELECT 'a', 'a'::varchar(1), date '2020-01-01'", "SELECT 'b', 'b'::varchar(2), date '2020-01-02'", ""},
+	{"SELECT 'a', 'a'::varchar(1), char 'a', interval '1' day, concat('a')", "SELECT 'b', 'b'::varchar(2), char 'b', interval '2' day, concat('b')", ""},
+	{"SELECT date '2020-01-01', lower('a') ORDER BY 1", "SELECT date '2020-01-02', lower('b') ORDER BY 1", "SELECT  CAST($1 AS date ), lower($2) ORDER BY 1 [0 0] [2020-01-02 b]"},
+	{"UPDATE t SET s = CASE k WHEN 1 THEN 'a' END WHERE (k, s) > (1, 'a')", "UPDATE t SET s = CASE k WHEN 2 THEN 'b' END WHERE (k, s) > (3, 'c')",
+		"UPDATE t SET s = CASE k WHEN $1 THEN $2 END WHERE (k, s) > ($3, $4) [23 0 23 0] [2 b 3 c]"},
+	{"SELECT GROUP BY a > 1 HAVING a > 1 AND count(*) > 1", "SELECT GROUP BY a > 2 HAVING a > 2 AND count(*) > 2", "SELECT GROUP BY a > 2 HAVING a > 2 AND count(*) > $1 [23] [2]"},
+	{"SELECT WHERE k IN (" + times(20, "1, ") + "2)", "SELECT WHERE k IN (" + times(9000, "3 ,") + "4)", "SELECT WHERE k  = ANY ($1) [0] [{" + times(9000, "3,") + "4}]"},
+	{"SELECT WHERE s IN (" + times(20, "'',") + "'')", "SELECT WHERE s IN (" + times(16, "'NULL',") + `'a''\"')`, "SELECT WHERE s  = ANY ($1) [0] [{" + times(16, `"NULL",`) + `"a'\\\""}]`},
+	{"SELECT 1, '" + times(maxShaped, "a") + "'::text", "SELECT 1, 'b'::text", "SELECT $1, $2::text [23 0] [1 b]"},
 	{"SELECT FROM t WHERE 'a' IN (x, y) AND'a'=z OR x BETWEEN-1 AND y", "SELECT FROM t WHERE 'b' IN (x, y) AND'b'=z OR x BETWEEN-2 AND y", ""},
 	{"SELECT FROM t WHERE k = -2147483649", "SELECT FROM t WHERE k = -2147483648", ""},
 	{"INSERT INTO t VALUES ('2020-01-01')", "INSERT INTO t VALUES ('now')", ""},
@@ -62,6 +71,19 @@ func TestRestorePointsIntoTheClientsText(t *testing.T) {
 	}
 }
 
+func TestListThatCannotBeAnArrayKeepsItsItems(t *testing.T) {
+	for _, condition := range []string{"k NOT IN", "k + 1 IN", "true = k IN"} {
+		var shaper Shaper
+		var shape Shape
+		for i := range 4 {
+			shaper.Shape(fmt.Sprintf("SELECT WHERE %s (%s%d)", condition, times(minList, "0,"), i), &shape)
+		}
+		if !strings.HasSuffix(shape.SQL, "0,$1)") {
+			t.Errorf("got %s", shape.SQL)
+		}
+	}
+}
+
 // FuzzShape checks that putting the values back into a shape gives the original's tree.
 func FuzzShape(f *testing.F) {
 	for _, c := range shapeCases {
@@ -71,7 +93,10 @@ func FuzzShape(f *testing.F) {
 		var shaper Shaper
 		var shape Shape
 		shaper.Shape(withOtherConstants(text), &shape)
-		if shaper.Shape(text, &shape); len(shape.Values) == 0 {
+		if shaper.Shape(text, &shape); shape.Lists != nil {
+			shaper.KeepLists(&shape) // an array has another tree, so test/sql compares its answers
+		}
+		if len(shape.Values) == 0 {
 			if shape.SQL != text {
 				t.Fatalf("%q became %q", text, shape.SQL)
 			}
@@ -131,6 +156,7 @@ func FuzzSplit(f *testing.F) {
 	for _, seed := range []string{
 		"", " ; -- only a comment", `SELECT ';', ";", $$;$$, $a$$$;$a$, E'\';' ; /* ; /* ; */ ; */ SELECT 2;;`,
 		"SELECT 'a\\'; SELECT e'a'\n'\\';'; SELECT a$b$ FROM t; SELECT 1$1",
+		"SELECT 1 /* id */", "SELECT 1 /* a */ + 1 /* b */ -- c\n; SELECT '*/' ",
 		"CREATE RULE r AS ON INSERT TO t DO (SELECT 1; SELECT 2); BEGIN; END",
 		"CREATE FUNCTION f() RETURNS int BEGIN ATOMIC SELECT CASE WHEN true THEN 1 END; SELECT 2 end; END; SELECT 1",
 		"CREATE PROCEDURE p() BEGIN ATOMIC END; CREATE VIEW v AS SELECT begin atomic FROM t; SELECT 1",
@@ -145,7 +171,11 @@ func FuzzSplit(f *testing.F) {
 		}
 		same := slices.EqualFunc(parts, statements, func(part Statement, s *pg.RawStmt) bool {
 			end := part.Offset + len(part.Text)
-			return query[part.Offset:end] == part.Text && (s.StmtLen == 0 && end == len(query) || end == int(s.StmtLocation+s.StmtLen))
+			want := int(s.StmtLocation + s.StmtLen)
+			if s.StmtLen == 0 {
+				want = len(query)
+			}
+			return query[part.Offset:end] == part.Text && (end == want || Scan(query, end).Start == want && strings.Contains(query[end:want], "*/"))
 		})
 		if !same {
 			t.Fatalf("%q has %d statements, and was split into %+v", query, len(statements), parts)

@@ -27,3 +27,45 @@ SELECT count(*), sum(v) FROM t WHERE k IN (VALUES (0), (1), (2), (3), (4), (5), 
 INSERT INTO ref (name, at) VALUES ('n0', '2026-01-01'), ('n1', '2026-01-02'), ('n2', '2026-01-03'), ('n3', '2026-01-04'), ('n4', '2026-01-05'), ('n5', '2026-01-06'), ('n6', '2026-01-07'), ('n7', '2026-01-08'), ('n8', '2026-01-09') RETURNING *
 INSERT INTO ref VALUES (20, 'call today', '2026-01-01'), (21, 'call today', '2026-01-02'), (22, 'call today', '2026-01-03'), (23, 'call today', '2026-01-04'), (24, 'call today', '2026-01-05'), (25, 'call today', '2026-01-06'), (26, 'call today', '2026-01-07'), (27, 'call today', '2026-01-08'), (28, 'call today', '2026-01-09'), (30, 'x', 'today 10:00') RETURNING id
 SELECT count(DISTINCT (ref.*)::text) FROM ref, t
+CREATE TYPE mood AS ENUM ('low', 'high')
+CREATE TABLE w (k text PRIMARY KEY, small int2, n int, real float4, c char(3), m mood, tags int[], day date)
+sluice: SELECT create_distributed_table('w', 'k')
+INSERT INTO w SELECT g, g, g, 16777216, g, 'low', ARRAY[g], date '2026-01-01' + g FROM generate_series(1, 60) g
+INSERT INTO w (k) VALUES ('NULL'), (''), (' a,'), ('"'), ('\'), ('{''}')
+-- The second statement of a kind has its list as an array, if that means the same.
+SELECT k FROM t WHERE k IN (0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19)
+SELECT k FROM t WHERE k IN (0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26, 28, 30, 32, 34, 36, 38)
+SELECT k FROM w WHERE k IN ('0', '1', '2', '3', '4', '5', '6', '7', '8', '9', '10', '11', 'NULL', '', ' a,', '{''}')
+SELECT k FROM w WHERE k IN ('0', '2', '4', '6', '8', '10', '12', '14', '16', '18', '20', '22', 'NULL', '', ' a,', '{''}')
+SELECT k FROM w WHERE k IN ('0', '1', '2', '3', '4', '5', '6', '7', '8', '9', '10', '11', '12', '13', '14', '15', '16', '"', '\') ORDER BY 1
+SELECT k FROM w WHERE k IN ('0', '2', '4', '6', '8', '10', '12', '14', '16', '18', '20', '22', '24', '26', '28', '30', '32', '"', '\') ORDER BY 1
+SELECT k FROM w WHERE small IN (0, 1, 16, 81, 256, 625, 1296, 2401, 4096, 6561, 10000, 14641, 20736, 28561, 38416, 50625, 65536, 83521, 104976, 130321)
+SELECT k FROM w WHERE small IN (0, 2, 32, 162, 512, 1250, 2592, 4802, 8192, 13122, 20000, 29282, 41472, 57122, 76832, 101250, 131072, 167042, 209952, 260642)
+SELECT k FROM w WHERE n IN (0, 1, 512, 19683, 262144, 1953125, 10077696, 40353607, 134217728, 387420489, 1000000000, 2357947691, 5159780352, 10604499373, 20661046784, 38443359375, 68719476736, 118587876497, 198359290368, 322687697779)
+SELECT k FROM w WHERE n IN (0, 2, 1024, 39366, 524288, 3906250, 20155392, 80707214, 268435456, 774840978, 2000000000, 4715895382, 10319560704, 21208998746, 41322093568, 76886718750, 137438953472, 237175752994, 396718580736, 645375395558)
+SELECT count(*) FROM w WHERE real IN (16777217, 16777218, 16777219, 16777220, 16777221, 16777222, 16777223, 16777224, 16777225, 16777226, 16777227, 16777228, 16777229, 16777230, 16777231, 16777232, 16777233, 16777234, 16777235, 16777236)
+SELECT count(*) FROM w WHERE real IN (16777217, 16777219, 16777221, 16777223, 16777225, 16777227, 16777229, 16777231, 16777233, 16777235, 16777237, 16777239, 16777241, 16777243, 16777245, 16777247, 16777249, 16777251, 16777253, 16777255)
+SELECT k FROM w WHERE c IN ('0   ', '1   ', '2   ', '3   ', '4   ', '5   ', '6   ', '7   ', '8   ', '9   ', '10   ', '11   ', '12   ', '13   ', '14   ', '15   ', '16   ', '17   ', '18   ', '19   ')
+SELECT k FROM w WHERE c IN ('0   ', '2   ', '4   ', '6   ', '8   ', '10   ', '12   ', '14   ', '16   ', '18   ', '20   ', '22   ', '24   ', '26   ', '28   ', '30   ', '32   ', '34   ', '36   ', '38   ')
+SELECT k FROM w WHERE tags IN ('{0}', '{1}', '{2}', '{3}', '{4}', '{5}', '{6}', '{7}', '{8}', '{9}', '{10}', '{11}', '{12}', '{13}', '{14}', '{15}', '{16}', '{17}', '{18}', '{19}')
+SELECT k FROM w WHERE tags IN ('{0}', '{2}', '{4}', '{6}', '{8}', '{10}', '{12}', '{14}', '{16}', '{18}', '{20}', '{22}', '{24}', '{26}', '{28}', '{30}', '{32}', '{34}', '{36}', '{38}')
+SELECT count(*) FROM w WHERE m IN ('high', 'low', 'high', 'high', 'high', 'high', 'high', 'high', 'high', 'high', 'high', 'high', 'high', 'high', 'high', 'high', 'high', 'high', 'high', 'high')
+SELECT count(*) FROM w WHERE m IN ('high', 'high', 'low', 'high', 'high', 'high', 'high', 'high', 'high', 'high', 'high', 'high', 'high', 'high', 'high', 'high', 'high', 'high', 'high', 'high')
+SELECT w.k, t.k FROM w LEFT JOIN t ON t.k = w.n AND w.k IN ('0', '1', '2', '3', '4', '5', '6', '7', '8', '9', '10', '11', '12', '13', '14', '15', '16', '17', '18', '19')
+SELECT w.k, t.k FROM w LEFT JOIN t ON t.k = w.n AND w.k IN ('0', '2', '4', '6', '8', '10', '12', '14', '16', '18', '20', '22', '24', '26', '28', '30', '32', '34', '36', '38')
+SELECT count(*) FROM t a LEFT JOIN t b ON b.k = a.k AND b.v = 7 WHERE NOT b.k IN (1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1)
+SELECT count(*) FROM t a LEFT JOIN t b ON b.k = a.k AND b.v = 7 WHERE NOT b.k IN (2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2)
+UPDATE t SET v = v + 1 WHERE k IN (0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19) RETURNING k, v
+UPDATE t SET v = v + 1 WHERE k IN (0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26, 28, 30, 32, 34, 36, 38) RETURNING k, v
+SELECT k, day - date '2026-01-01' FROM w WHERE (n, k) > (51, '1') ORDER BY k /* 1 */
+SELECT k, day - date '2026-01-02' FROM w WHERE (n, k) > (52, '2') ORDER BY k /* 2 */
+error: SELECT k FROM t WHERE k IN ('0', 'x', '2', '3', '4', '5', '6', '7', '8', '9', '10', '11', '12', '13', '14', '15', '16', '17', '18', '19')
+error: SELECT k FROM t WHERE k IN ('0', '1', 'x', '3', '4', '5', '6', '7', '8', '9', '10', '11', '12', '13', '14', '15', '16', '17', '18', '19')
+error: SELECT k FROM t WHERE k IN (0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19) AND nothing
+error: SELECT k FROM t WHERE k IN (0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26, 28, 30, 32, 34, 36, 38) AND nothing
+error: SELECT k FROM w WHERE k IN (0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19)
+error: SELECT k FROM w WHERE k IN (0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26, 28, 30, 32, 34, 36, 38)
+error: SELECT k FROM w WHERE day = date 'x1'
+error: SELECT k FROM w WHERE day = date 'x2'
+SELECT k, cardinality($1::int[]) FROM t WHERE k = ANY ($1) with {1,2,3,4,10,11}
+error: SELECT k FROM t WHERE k = ANY ($1) with {1,2,3,4,}
