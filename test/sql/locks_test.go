@@ -7,6 +7,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgproto3"
+
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
@@ -157,4 +159,75 @@ func TestStepThatHoldsCommitsDoesNotWaitForLocks(t *testing.T) {
 	a.Want("COMMIT", "COMMIT")
 	b.Want("UPDATE 8", "ROLLBACK; "+mark)
 	b.Want("COMMIT", "COMMIT")
+}
+
+func TestCursorsLockWhatTheyFetch(t *testing.T) {
+	c, other := connect(t), connect(t)
+	c.table("fetched", 20)
+	c.Run("INSERT INTO fetched SELECT 1, g, 0 FROM generate_series(21, 30) g")
+	locked := func(want int) {
+		t.Helper()
+		other.Want(fmt.Sprint(30-want), "SELECT count(*) FROM (SELECT FROM fetched FOR UPDATE SKIP LOCKED) s")
+	}
+	for begin, all := range map[string]int{
+		"BEGIN; DECLARE c CURSOR FOR SELECT * FROM fetched FOR UPDATE":                                                        30,
+		"BEGIN ISOLATION LEVEL READ COMMITTED; DECLARE c CURSOR FOR SELECT * FROM fetched WHERE k = 1 ORDER BY id FOR UPDATE": 11,
+	} {
+		c.Run(begin)
+		locked(0)
+		c.RunEach("FETCH 2 c", "SELECT count(*) FROM fetched")
+		locked(2)
+		c.Want("MOVE 7", "MOVE 7 c")
+		locked(9)
+		c.Want(fmt.Sprint("MOVE ", all-9), "MOVE ALL c")
+		locked(all)
+		c.RunEach("TRUNCATE fetched", "ROLLBACK")
+		other.Await("30", "SELECT count(*) FROM (SELECT FROM fetched FOR UPDATE SKIP LOCKED) s")
+	}
+	for _, sql := range []string{
+		"DECLARE c CURSOR FOR SELECT * FROM fetched ORDER BY id FOR UPDATE", "WITH l AS (SELECT * FROM fetched FOR UPDATE) SELECT * FROM l LIMIT 2",
+		"SELECT * FROM (SELECT * FROM fetched ORDER BY id LIMIT 9 FOR UPDATE) l LIMIT 2",
+	} {
+		c.Fails("0A000", "BEGIN; "+sql)
+		c.Run("ROLLBACK")
+	}
+	c.Run("BEGIN; SELECT EXISTS (SELECT FROM fetched FOR UPDATE)")
+	locked(1)
+	c.Run("ROLLBACK")
+}
+
+func TestPortalsLockWhatTheyFetch(t *testing.T) {
+	c, other := connect(t), connect(t)
+	c.table("portioned", 20)
+	portion := func(sql string, rows uint32) (got int, code string) {
+		f := c.PgConn().Frontend()
+		f.Send(&pgproto3.Parse{Query: sql})
+		f.Send(&pgproto3.Bind{ResultFormatCodes: []int16{1}})
+		f.Send(&pgproto3.Execute{MaxRows: rows})
+		f.Send(&pgproto3.Sync{})
+		testcluster.Check(t, f.Flush())
+		for {
+			m, err := c.PgConn().ReceiveMessage(t.Context())
+			testcluster.Check(t, err)
+			switch m := m.(type) {
+			case *pgproto3.DataRow:
+				got += len(m.Values[0]) / 4
+			case *pgproto3.ErrorResponse:
+				code = m.Code
+			case *pgproto3.ReadyForQuery:
+				return got, code
+			}
+		}
+	}
+	c.Run("BEGIN")
+	if got, code := portion("SELECT id FROM portioned FOR UPDATE", 8); got != 8 || code != "" {
+		t.Errorf("got %d rows and error %q", got, code)
+	}
+	other.Want("12", "SELECT count(*) FROM (SELECT FROM portioned FOR UPDATE SKIP LOCKED) s")
+	if got, code := portion("SELECT id FROM portioned ORDER BY id FOR UPDATE", 20); got != 20 || code != "" {
+		t.Errorf("got %d rows and error %q", got, code)
+	}
+	if _, code := portion("SELECT id FROM portioned ORDER BY id FOR UPDATE", 8); code != "0A000" {
+		t.Errorf("got error %q", code)
+	}
 }

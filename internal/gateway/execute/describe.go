@@ -179,7 +179,12 @@ func (x *Executor) askDescription(env *Env, shard int, statement shardwire.State
 		})
 		return rows, err
 	}
-	run, err := env.Txn.Send(txn.Batch{Statements: []txn.Statement{{Statement: statement, Shard: shard, Blind: true}}, Schema: env.Catalog.Version})
+	return env.Ask(shard, statement)
+}
+
+// Ask runs a statement that reads no table in the transaction, and returns its messages but for the tag.
+func (e *Env) Ask(shard int, statement shardwire.Statement) (rows []byte, err error) {
+	run, err := e.Txn.Send(txn.Batch{Statements: []txn.Statement{{Statement: statement, Shard: shard, Blind: true}}, Schema: e.Catalog.Version})
 	if err != nil {
 		return nil, err
 	}

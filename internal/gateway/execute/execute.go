@@ -96,4 +96,6 @@ type Statement struct {
 	RowDescription bool
 	// Pauses says that the result may stay open while other statements run, as a cursor's does.
 	Pauses bool
+	// Portion is how many of its rows are read at once, or zero if none may be.
+	Portion int64
 }

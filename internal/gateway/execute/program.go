@@ -108,7 +108,7 @@ func (e *execution) visibleColumns(step *plan.Step) int {
 }
 
 // finish puts together what turns the parts' rows into the client's.
-func (e *execution) finish(step *plan.Step, parts *partSet) (_ result, err error) {
+func (e *execution) finish(step *plan.Step, parts *partSet) (_ *combined, err error) {
 	r, c := e.run, &combined{parts: parts, command: e.query.Command, notices: e.notices}
 	if shape := e.job.shape; shape.embedsOIDs && len(r.params.resultFormats) > 0 {
 		parts.oids = &oidFixer{catalog: r.env.Catalog, columns: shape.Columns, formats: r.params.resultFormats}

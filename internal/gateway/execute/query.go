@@ -17,7 +17,7 @@ func (r *Run) addQuery(j *job, p *plan.Plan, q *plan.Query, first bool) (added b
 	if j.shape != nil && j.shape.large.Load() {
 		r.flags |= shardwire.Large
 	}
-	if targets := r.whole(q); targets != nil && r.relays(j, q.Whole) {
+	if targets := r.whole(q); targets != nil && r.relays(j, q.Whole) && !needsCursor(j.statement, q) {
 		r.record(q)
 		t, s := targets[0], j.statement
 		r.parts = append(r.parts, txn.Statement{Shard: t.shard, Blind: q.Whole.Blind, Statement: shardwire.Statement{
@@ -37,7 +37,15 @@ func (r *Run) addQuery(j *job, p *plan.Plan, q *plan.Query, first bool) (added b
 		return false, err
 	}
 	r.record(q)
-	j.result, err = e.start()
+	switch portions := needsCursor(j.statement, q); {
+	case portions && e.canDeclare():
+		j.result, err = e.declare()
+	case portions && j.statement.Portion == 0:
+		err = ErrLocksAhead
+	default:
+		j.locksAhead = portions
+		j.result, err = e.start()
+	}
 	return true, err
 }
 

@@ -68,6 +68,8 @@ type job struct {
 	changed bool
 	// continues says that result sends further batches.
 	continues bool
+	// locksAhead says that the statement pauses, and yet locks all its rows at once.
+	locksAhead bool
 	// describes says that the RowDescription is still to be given.
 	describes bool
 	// first holds the first messages while the RowDescription goes before them.

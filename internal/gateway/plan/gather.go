@@ -113,7 +113,7 @@ func (b *builder) gather(node *pg.Node) (input, error) {
 // replaceQuery gives a subquery contents that need no distributed table. With once, they
 // are an input, and so the same on every shard. Otherwise they may do their last step in place.
 func (b *builder) replaceQuery(q *scope.Query, once bool) error {
-	if q.Link.GetSubLinkType() == pg.SubLinkType_EXISTS_SUBLINK && !tree.IsLimited(q.Select) && q.Select.LockingClause == nil {
+	if q.Link.GetSubLinkType() == pg.SubLinkType_EXISTS_SUBLINK && !tree.IsLimited(q.Select) {
 		q.Select.LimitCount, q.Select.LimitOption = tree.Int(1), pg.LimitOption_LIMIT_OPTION_COUNT
 	}
 	f, err := b.plan(q.Node(), false)

@@ -5,7 +5,9 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
 // Claim locks the rows of a query with LIMIT, and no others. It takes three steps:
@@ -98,4 +100,44 @@ func noSurplus(final *pg.SelectStmt, in input) *pg.Node {
 		'Lock the rows of one table, with no join or subquery, or name a shard key.')::text END IS NULL)`, wanted)
 	check.GetSubLink().Subselect.GetSelectStmt().FromClause = []*pg.Node{in.table()}
 	return check
+}
+
+func locksRows(q *scope.Query) bool {
+	return slices.ContainsFunc(q.Tables(), func(t *scope.Source) bool { return t.Locked })
+}
+
+// rowLimit returns a query's LIMIT if that is a constant.
+func rowLimit(q *scope.Query) int64 {
+	if n := q.Select.GetLimitCount().GetAConst().GetIval(); n != nil && q.Select.LimitOption == pg.LimitOption_LIMIT_OPTION_COUNT {
+		return int64(n.Ival)
+	}
+	return Unlimited
+}
+
+// checkReadWhole refuses to gather a query that locks rows if its reader may stop early, since PostgreSQL would lock no more.
+func checkReadWhole(bound *scope.Statement, q, reader *scope.Query) error {
+	if !locksRows(q) || rowLimit(q) <= 1 {
+		return nil
+	}
+	for ; reader != nil && !reader.Aggregated(); reader = reader.Parent {
+		// A sort reads all rows, unless PostgreSQL knows them to be in order.
+		if reader.Select.GetSortClause() != nil && q.Select.GetSortClause() == nil {
+			break
+		}
+		limited := reader.Select.GetLimitCount() != nil && (rowLimit(q) == Unlimited || rowLimit(reader) == Unlimited || rowLimit(reader) < rowLimit(q))
+		if limited || reader.Link.GetSubLinkType() == pg.SubLinkType_EXISTS_SUBLINK {
+			return sqlerr.Unsupported("Put the LIMIT beside FOR UPDATE, or name a shard key.", "across shards, this query would lock more rows than it reads")
+		}
+		if i := slices.IndexFunc(bound.CTEs, func(c *scope.CTE) bool { return c.Query == reader }); i >= 0 && reader.Target == nil {
+			for _, use := range bound.CTEs[i].Uses {
+				if !use.Query.Within(reader) {
+					if err := checkReadWhole(bound, q, use.Query); err != nil {
+						return err
+					}
+				}
+			}
+			break
+		}
+	}
+	return nil
 }

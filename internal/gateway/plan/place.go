@@ -61,11 +61,15 @@ func (b *builder) supplySubquery(p place, q *scope.Query) error {
 	if q.Dependent || q.Locked || isValuesOfInsert(q) || slices.ContainsFunc(tables, p.partition.Covers) {
 		return b.supplyPlace(p, q)
 	}
-	if p.scattered && b.mayDiffer(p.bound, q) {
-		return b.replaceQuery(q, true)
-	}
-	if !slices.ContainsFunc(tables, func(t *scope.Source) bool { return !p.has(t) }) {
+	differs := p.scattered && b.mayDiffer(p.bound, q)
+	if !differs && !slices.ContainsFunc(tables, func(t *scope.Source) bool { return !p.has(t) }) {
 		return nil
+	}
+	if err := checkReadWhole(p.bound, q, q.Parent); err != nil {
+		return err
+	}
+	if differs {
+		return b.replaceQuery(q, true)
 	}
 	steps := len(b.steps)
 	if err := b.replaceQuery(q, p.scattered); !isRefusal(err) {

@@ -19,6 +19,7 @@
 package plan
 
 import (
+	"math"
 	"sync/atomic"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -78,6 +79,8 @@ type Query struct {
 	AllKeys bool
 	// AsksTime says that code or a stored expression may ask a shard for the transaction's time.
 	AsksTime bool
+	// Locking is set for a SELECT that locks the rows which it returns. It is the most that it can return, or Unlimited.
+	Locking int64
 	// Locks has the distributed tables in which the statement may search for rows to lock or change.
 	Locks shardwire.Tables
 	// Relations are the OIDs, on shard 0, of the tables and views used.
@@ -93,6 +96,9 @@ type Query struct {
 
 	spread spreader
 }
+
+// Unlimited is a number of rows that has no bound.
+const Unlimited = math.MaxInt64
 
 // Turn names a row by the values of a unique key.
 type Turn struct {

@@ -120,6 +120,11 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	}
 	q.Whole.Route, q.Whole.Effect, q.Whole.Blind = route, a.effect, blind
 	q.Turn, q.Split = a.turn(), a.split(q.Whole)
+	if !a.modifies && locksRows(a.bound.Root) {
+		if q.Locking = max(1, rowLimit(a.bound.Root)); q.Turn != nil {
+			q.Locking = 1
+		}
+	}
 	return q, nil
 }
 

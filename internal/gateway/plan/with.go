@@ -51,6 +51,11 @@ func (b *builder) dissolve(bound *scope.Statement, cte *scope.CTE) (*pg.SelectSt
 		if len(cte.Uses) == 0 || len(cte.Uses) == 1 && !locks && b.traits(q.Node()).movable() {
 			return q.Select, nil
 		}
+		for _, use := range cte.Uses {
+			if err := checkReadWhole(bound, q, use.Query); err != nil {
+				return nil, err
+			}
+		}
 	} else if err := b.checkIndependent(bound, q); err != nil {
 		return nil, err
 	}

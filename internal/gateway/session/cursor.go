@@ -67,7 +67,7 @@ func (s *session) startCursor(p *portal) error {
 			return err
 		}
 		s.join(s.level())
-		err := s.start(p, true, false)
+		err := s.start(p, 0, true, false)
 		if !errors.Is(err, txn.ErrStaleSchema) {
 			return err
 		}

@@ -122,16 +122,19 @@ func (s *session) settlePortals() error {
 }
 
 // start sends a portal's statement to the shards and waits for its first rows.
-// From then on it sees no later work of the transaction.
-func (s *session) start(p *portal, pauses, thenCommit bool) error {
+// From then on it sees no later work of the transaction. portion is how many rows will be read at once.
+func (s *session) start(p *portal, portion int, pauses, thenCommit bool) error {
 	work := p.work(false)
-	work.Pauses = pauses
+	work.Pauses, work.Portion = pauses, int64(portion)
 	if err := s.admit(p.statement); err != nil {
 		return err
 	}
 	p.started, p.writes, p.settings = true, s.tx.writes, s.settings.Current
 	p.rows = rows{run: s.server.executor.Start(&s.env, []execute.Statement{work}, thenCommit)}
-	err := p.rows.fill()
+	err := p.rows.run.Err()
+	if err == nil && !p.rows.run.Want(0) {
+		err = p.rows.fill()
+	}
 	if err != nil {
 		_ = p.rows.close() // with the same error
 	}
@@ -144,7 +147,7 @@ func (s *session) runLimited(st *step, thenCommit bool) error {
 	q, isQuery := p.statement.plan.Statement.(*plan.Query)
 	// Whatever the limit, a statement that writes runs to its end before it shows a row.
 	whole := !isQuery || q.Modifies
-	err := s.start(p, !whole && !thenCommit, whole && thenCommit)
+	err := s.start(p, st.limit, !whole && !thenCommit, whole && thenCommit)
 	if err == nil && whole {
 		err = s.store(&p.rows)
 	}

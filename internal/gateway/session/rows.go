@@ -3,6 +3,7 @@ package session
 import (
 	"bytes"
 	"io"
+	"math"
 	"slices"
 
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
@@ -48,6 +49,9 @@ func (r *rows) fill() (err error) {
 // take gives sink up to want rows, and any notices among them. It returns how many there were.
 func (r *rows) take(want int64, sink func([]byte) error) (n int64, err error) {
 	for n < want && !r.drained && err == nil {
+		if r.run != nil {
+			r.run.Want(want - n)
+		}
 		if err = r.fill(); err != nil {
 			break
 		}
@@ -66,6 +70,11 @@ func (r *rows) take(want int64, sink func([]byte) error) (n int64, err error) {
 			err = sink(r.pending[:size])
 		}
 		r.pending = r.pending[size:]
+	}
+	if err == nil && r.run != nil && r.run.LocksAhead() {
+		if err = r.fill(); err == nil && r.pending[0] != 'C' {
+			err = execute.ErrLocksAhead
+		}
 	}
 	r.taken += n
 	return n, err
@@ -104,6 +113,7 @@ func (s *session) store(r *rows) error {
 			r.store = q
 			return nil
 		}
+		r.run.Want(math.MaxInt64)
 		if err := r.fill(); err != nil {
 			return err
 		}

@@ -120,14 +120,23 @@ func (s *session) check(name string, value *string) (string, error) {
 	if value != nil {
 		change.Value = *value
 	}
+	if s.tx.private != nil {
+		change.Schema = 0
+	}
 	return s.server.checker.Check(change, s.settings.Current, func(c settings.Change, v *settings.Values) (string, error) {
 		var value []byte
-		if !c.Reset {
+		switch {
+		case !c.Reset:
 			value = append([]byte{}, c.Value...)
+		case s.tx.private != nil:
+			// The backend of the transaction would keep the default, which need not be the session's.
+			if current, ok := v.Get(c.Name); ok {
+				value = []byte(current)
+			}
 		}
 		// Logins check their settings, and must not depend on one shard.
 		shard := s.server.config.Shards.FirstOrStandIn(0)
-		if c.Name == "role" {
+		if c.Name == "role" && s.tx.private == nil {
 			shard, v = 0, v.As("role", settings.Defaults) // which may have been revoked since
 		}
 		return s.askValue(shard, v, shardwire.RunsCode, "SELECT pg_catalog.set_config($1, $2, true)", []byte(c.Name), value)

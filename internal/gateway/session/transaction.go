@@ -156,7 +156,7 @@ func (s *session) rollback() error {
 			_ = p.rows.close()
 		}
 	}
-	s.settings = s.tx.before
+	s.settings.RollBack(s.tx.before)
 	s.tx.private, s.tx.savepoints = nil, nil
 	s.adopt()
 	if !s.inTxn {
@@ -181,7 +181,8 @@ func (s *session) abort(cause error) *sqlerr.Error {
 	}
 	inDoubt := func() bool { return tx.committing && e.Code == sqlerr.CodeUnknown }
 	if n := len(tx.savepoints); n > 0 && !tx.ending && !inDoubt() {
-		s.settings, tx.failed, tx.committing = tx.savepoints[n-1].settings, true, false
+		s.settings.RollBack(tx.savepoints[n-1].settings)
+		tx.failed, tx.committing = true, false
 		s.adopt()
 		return e
 	}
@@ -353,7 +354,8 @@ func (s *session) rollbackTo(name string) error {
 	if err := s.txn.RollbackTo(name); err != nil {
 		return err
 	}
-	s.settings, s.tx.readOnly, s.tx.private, s.tx.failed = sp.settings, sp.readOnly, sp.private, false
+	s.settings.RollBack(sp.settings)
+	s.tx.readOnly, s.tx.private, s.tx.failed = sp.readOnly, sp.private, false
 	s.tx.savepoints = s.tx.savepoints[: i+1 : i+1]
 	s.adopt()
 	s.complete("ROLLBACK")

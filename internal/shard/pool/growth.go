@@ -23,7 +23,7 @@ const (
 func (p *Pool) mayConnect(t *Ticket) bool {
 	now := time.Now()
 	switch {
-	case p.open < eagerBackends || len(p.idle) > 0: // an idle one has another role
+	case p.open < eagerBackends || len(p.idle) > 0: // an idle one does not suit
 		return true
 	case now.Sub(t.since) < growthDelay:
 		return false
@@ -46,7 +46,7 @@ func (p *Pool) grow() {
 				break
 			}
 			if p.open == p.size {
-				p.closeOldest() // it has another role
+				p.closeOldest() // it does not suit
 			}
 			t.covered = true
 			p.open, p.connecting = p.open+1, p.connecting+1

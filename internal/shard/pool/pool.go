@@ -49,12 +49,13 @@ type Ticket struct {
 	// Ready is closed when Claim has something to return.
 	Ready chan struct{}
 
-	role    string
-	class   Class
-	since   time.Time
-	covered bool // a connection is being made for it
-	backend *Backend
-	err     error
+	role     string
+	settings shardwire.Settings
+	class    Class
+	since    time.Time
+	covered  bool // a connection is being made for it
+	backend  *Backend
+	err      error
 }
 
 // New returns a pool of at most size backends, each started with settings. It lasts as long as ctx.
@@ -75,7 +76,7 @@ func (p *Pool) Get(role string, settings shardwire.Settings, class Class) (*Back
 			return b, nil
 		}
 	}
-	t := &Ticket{Ready: make(chan struct{}), role: strings.Clone(role), class: class, since: time.Now()}
+	t := &Ticket{Ready: make(chan struct{}), role: strings.Clone(role), settings: settings, class: class, since: time.Now()}
 	p.waiting[class] = append(p.waiting[class], t)
 	p.grow()
 	return nil, t
@@ -179,11 +180,14 @@ func (p *Pool) admits(class Class) bool {
 func (p *Pool) takeIdle(role string, settings shardwire.Settings) *Backend {
 	best := -1
 	for i, b := range slices.Backward(p.idle) {
-		if b.role == role && b.session.settings == settings {
+		if b.role != role || !b.session.suits(settings) {
+			continue
+		}
+		if b.session.settings == settings {
 			best = i
 			break
 		}
-		if b.role == role && best < 0 {
+		if best < 0 {
 			best = i
 		}
 	}
@@ -219,7 +223,7 @@ func (p *Pool) offer(b *Backend) {
 	for class := range classes {
 		for len(p.waiting[class]) > 0 && p.admits(class) {
 			t := p.waiting[class][0]
-			if t.backend = p.takeIdle(t.role, ""); t.backend == nil {
+			if t.backend = p.takeIdle(t.role, t.settings); t.backend == nil {
 				break
 			}
 			t.backend.class = class

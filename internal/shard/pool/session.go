@@ -15,6 +15,9 @@ type session struct {
 	parsing string
 	// changed says that settings changed inside the transaction, where a rollback undoes them.
 	changed bool
+	// customs are the custom settings that the backend has ever had. It cannot forget
+	// them, and reads them as empty where a session that never set them must read NULL.
+	customs []string
 	// tainted says that users' code ran, and may have left anything behind.
 	tainted bool
 }
@@ -84,6 +87,9 @@ func (b *Backend) queueSettings(settings shardwire.Settings) int {
 		if want[name] != nil && name != "application_name" && !strings.Contains(name, ".") {
 			parsing.WriteString(name + "\x00" + string(want[name]) + "\x00")
 		}
+		if strings.Contains(name, ".") && !slices.Contains(b.session.customs, name) {
+			b.session.customs = append(b.session.customs, strings.Clone(name))
+		}
 		if (have[name] == nil) != (want[name] == nil) || string(have[name]) != string(want[name]) {
 			b.QueueOwn("SELECT pg_catalog.set_config($1, $2, false)", []byte(name), want[name])
 			queued++
@@ -91,6 +97,19 @@ func (b *Backend) queueSettings(settings shardwire.Settings) int {
 	}
 	b.session.settings, b.session.parsing = settings, parsing.String()
 	return queued
+}
+
+// suits reports whether a backend can serve a session with these settings.
+func (s *session) suits(settings shardwire.Settings) bool {
+	missing := len(s.customs)
+	for rest := string(settings); rest != "" && missing > 0; {
+		var name string
+		name, rest, _ = strings.Cut(rest, "\x00")
+		if _, rest, _ = strings.Cut(rest, "\x00"); slices.Contains(s.customs, name) {
+			missing--
+		}
+	}
+	return missing == 0
 }
 
 // settingsMap has a non-nil value for each name, since nil resets a setting.

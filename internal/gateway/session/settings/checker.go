@@ -19,9 +19,14 @@ const (
 
 var customName = regexp.MustCompile(`^[a-z_\x{80}-\x{10ffff}][a-z0-9_$\x{80}-\x{10ffff}]*(\.[a-z_\x{80}-\x{10ffff}][a-z0-9_$\x{80}-\x{10ffff}]*)+$`)
 
+func isCustom(name string) bool {
+	return strings.Contains(name, ".") && !strings.HasPrefix(name, "sluice.") && !strings.HasPrefix(name, "plpgsql.") && customName.MatchString(name)
+}
+
 // Change is a session's wish to change a setting.
 type Change struct {
 	// Login is the role that logged in, and Schema the schema version: rights and valid values depend on both.
+	// Schema is zero if the transaction has changed it, and then the answer is not shared.
 	Login  string
 	Schema uint64
 	// Name is in lower case.
@@ -64,7 +69,7 @@ func (c *Checker) Check(change Change, current *Values, backend Backend) (string
 		return "", sqlerr.Unsupported("Draw the numbers in the application.", "the random seed cannot be set, because backends are shared")
 	case name == "application_name":
 		return printable(value), nil
-	case customName.MatchString(name) && !strings.HasPrefix(name, "plpgsql."):
+	case isCustom(name):
 		// Applications keep ids in these, too many to cache and with nothing to check.
 		return value, nil
 	}
@@ -76,14 +81,14 @@ func (c *Checker) Check(change Change, current *Values, backend Backend) (string
 	c.mu.RLock()
 	canonical, ok := c.known[key]
 	c.mu.RUnlock()
-	if ok {
+	if ok && change.Schema != 0 {
 		return canonical, nil
 	}
 	canonical, err := backend(change, current)
 	if err == nil && name == "extra_float_digits" && (canonical == "0" || canonical[0] == '-') {
 		return "", sqlerr.Unsupported("Round with round() or to_char().", "extra_float_digits must be at least 1, because values pass between shards as text")
 	}
-	if err == nil && len(value) <= maxCachedBytes {
+	if err == nil && len(value) <= maxCachedBytes && change.Schema != 0 {
 		c.mu.Lock()
 		if c.known == nil || len(c.known) >= maxCached {
 			c.known = map[cacheKey]string{}

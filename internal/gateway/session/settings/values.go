@@ -123,7 +123,7 @@ func (v *Values) As(name string, other *Values) *Values {
 	return v
 }
 
-// State is a session's settings at one moment. Copying it saves it, so a rollback is an assignment.
+// State is a session's settings at one moment. Copying it saves it.
 type State struct {
 	// Current is in force now.
 	Current *Values
@@ -136,12 +136,38 @@ func NewState(initial *Values) State { return State{initial, initial, initial} }
 
 // Set changes a setting, until the end of the transaction if local.
 func (s *State) Set(name, value string, local bool) {
+	s.define(name)
 	s.change(local, func(v *Values) *Values { return v.With(name, value) })
 }
 
 // Reset returns a setting to its value at login.
 func (s *State) Reset(name string, local bool) {
+	s.define(name)
 	s.change(local, func(v *Values) *Values { return v.As(name, s.initial) })
+}
+
+// define makes a custom setting exist. As in PostgreSQL, it then never reads as less than the empty string.
+func (s *State) define(name string) {
+	if _, known := s.initial.find(name); known || !isCustom(name) {
+		return
+	}
+	same := s.Current == s.session
+	s.initial, s.session = s.initial.With(name, ""), s.session.With(name, "")
+	if same {
+		s.Current = s.session
+	} else {
+		s.Current = s.Current.With(name, "")
+	}
+}
+
+// RollBack returns to an earlier state, but for the custom settings that have been defined since.
+func (s *State) RollBack(to State) {
+	defined := s.initial
+	if *s = to; defined != to.initial {
+		for name := range defined.All() {
+			s.define(name)
+		}
+	}
 }
 
 // ResetAll resets everything but the role, as RESET ALL does.

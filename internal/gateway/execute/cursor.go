@@ -1,0 +1,125 @@
+package execute
+
+import (
+	"crypto/rand"
+	"math"
+	"strconv"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// declared is the result of a query that locks rows and is read in portions. Other results read ahead,
+// which here would lock rows that the client may never fetch. So each shard keeps a cursor of PostgreSQL's own.
+type declared struct {
+	*execution
+	name string
+	// left are the shards that may have more rows. Only the first is read.
+	left []txn.Statement
+	// fetch is the FETCH that is being read, if any, which asked for so many rows.
+	fetch *combined
+	asked int64
+	// wanted is how many rows the client has asked for, beyond those of fetch.
+	wanted, given int64
+}
+
+// ErrLocksAhead refuses a query whose rows are read in portions, but can only be locked all at once.
+var ErrLocksAhead = sqlerr.Unsupported("Fetch all rows at once, add a LIMIT, or name one shard key.",
+	"across shards, this query would lock rows before they are fetched")
+
+// needsCursor reports whether a statement may lock more rows than its first portion has.
+func needsCursor(s *Statement, q *plan.Query) bool { return s.Pauses && q.Locking > s.Portion }
+
+// canDeclare reports whether the shards' rows can be taken one shard after another, and at any later time.
+func (e *execution) canDeclare() bool {
+	step := e.steps[0]
+	// At READ COMMITTED, cursors on several shards share no snapshot, and would pass over a row that moves to another key.
+	oneKey := !step.Route.All && len(step.Route.Keys) <= 1 && (step.Route.Keys == nil || !step.Route.Keys[0].Array)
+	return len(e.steps) == 1 && step.Order == nil && step.Limit == nil && step.Offset == nil && (oneKey || !e.run.env.Txn.ReadsCommitted())
+}
+
+func (e *execution) declare() (result, error) {
+	r, c := e.run, &declared{execution: e, name: catalog.Quote(rand.Text())}
+	e.prefix, e.turn, e.job.continues = "DECLARE "+c.name+" NO SCROLL CURSOR FOR ", 0, true
+	parts, err := e.addStep(e.steps[0], nil)
+	if err != nil {
+		return nil, err
+	}
+	for i := range r.parts {
+		r.parts[i].Options |= shardwire.Once
+	}
+	c.left = append(c.left, r.parts...)
+	if err := r.send(txn.Batch{}); err != nil {
+		return nil, err
+	}
+	if err := e.each(parts.rows(false), func([][]byte) {}); err != nil {
+		return nil, err
+	}
+	return c, r.endBatch()
+}
+
+func (c *declared) next() ([]byte, error) {
+	for len(c.left) > 0 {
+		if c.fetch == nil {
+			if err := c.startFetch(); err != nil {
+				return nil, err
+			}
+		}
+		if messages, err := c.fetch.next(); messages != nil || err != nil {
+			return messages, err
+		}
+		got := c.fetch.parts.count
+		c.fetch, c.given = nil, c.given+got
+		if err := c.run.endBatch(); err != nil {
+			return nil, err
+		}
+		if got < c.asked {
+			if _, err := c.run.env.Ask(c.left[0].Shard, c.command("CLOSE ").Statement); err != nil {
+				return nil, err
+			}
+			c.left, c.wanted = c.left[1:], max(c.wanted, c.asked-got)
+		}
+	}
+	return nil, nil
+}
+
+// command returns a statement for the cursor that is being read.
+func (c *declared) command(sql string) txn.Statement {
+	s := c.left[0]
+	s.SQL, s.Joined, s.Blind = sql+c.name, false, true
+	s.Bind, s.ParamTypes = encodeBind(nil, c.run.params.resultFormats)
+	return s
+}
+
+func (c *declared) startFetch() error {
+	c.asked, c.wanted = min(max(1, c.wanted), math.MaxInt32), 0
+	parts := c.newParts(nil)
+	c.run.parts, parts.to = append(c.run.parts, c.command("FETCH "+strconv.FormatInt(c.asked, 10)+" FROM ")), 1
+	rows, err := c.finish(&plan.Step{}, parts)
+	if err != nil {
+		return err
+	}
+	c.fetch, c.notices = rows, nil
+	return c.run.send(txn.Batch{Pauses: true})
+}
+
+func (c *declared) appendTag(b []byte) []byte { return appendTag(b, "SELECT", c.given) }
+
+// Want says how many more rows the caller needs now. It reports whether that matters, as it does for
+// a query that locks rows: Next then locks no more than so many, and must not be called without need.
+func (r *Run) Want(rows int64) bool {
+	if len(r.jobs) == 0 {
+		return false
+	}
+	c, ok := r.jobs[0].result.(*declared)
+	if ok {
+		c.wanted = rows
+	}
+	return ok
+}
+
+// LocksAhead reports whether the statement has locked rows whether or not they are read.
+func (r *Run) LocksAhead() bool { return len(r.jobs) > 0 && r.jobs[0].locksAhead }
