@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -25,11 +26,11 @@ import (
 
 // node holds what the three kinds of node have in common.
 type node struct {
-	name, addr, httpAddr, dir string
-	listenHost                string
-	metaAddrs                 []string
-	secretFile                string
-	logLevel, logFormat       string
+	name, addr, httpAddr, dir    string
+	listenHost                   string
+	metaAddrs                    []string
+	secretFile                   string
+	logLevel, logFormat, logFile string
 
 	secret secret.Secret
 }
@@ -46,6 +47,7 @@ func (n *node) command(cmd *cobra.Command, run func(context.Context) error) *cob
 	flags.StringVar(&n.httpAddr, "http-addr", "", "serve /metrics, /healthz, /readyz and /debug/pprof at this `host:port`, without a login")
 	flags.StringVar(&n.logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&n.logFormat, "log-format", "text", "text or json")
+	flags.StringVar(&n.logFile, "log-file", "", "log to this `file`, which is rotated, in place of standard error")
 	require(cmd, "addr", "meta", "secret-file")
 	cmd.Args = cobra.NoArgs
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
@@ -97,12 +99,20 @@ func (n *node) startLog() error {
 	if err := level.UnmarshalText([]byte(n.logLevel)); err != nil {
 		return fmt.Errorf("--log-level must be debug, info, warn or error, not %q", n.logLevel)
 	}
+	var out io.Writer = os.Stderr
+	if n.logFile != "" {
+		file, err := openLogFile(n.logFile, os.Stderr)
+		if err != nil {
+			return fmt.Errorf("--log-file: %w", err)
+		}
+		out = file
+	}
 	var handler slog.Handler
 	switch options := (&slog.HandlerOptions{Level: level}); n.logFormat {
 	case "text":
-		handler = slog.NewTextHandler(os.Stderr, options)
+		handler = slog.NewTextHandler(out, options)
 	case "json":
-		handler = slog.NewJSONHandler(os.Stderr, options)
+		handler = slog.NewJSONHandler(out, options)
 	default:
 		return fmt.Errorf("--log-format must be text or json, not %q", n.logFormat)
 	}

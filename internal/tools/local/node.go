@@ -102,7 +102,7 @@ func (c *Cluster) spawn(n Node, flags []string) error {
 		return err
 	}
 	defer log.Close()
-	args := c.Args(n)
+	args := append(c.Args(n), "--log-file="+log.Name())
 	cmd := exec.Command(c.Program, append(args[:1], flagsOver(flags, args[1:])...)...)
 	cmd.Dir, cmd.Stdout, cmd.Stderr = "/", log, log
 	// Later entries win, so the user's own GOMAXPROCS does. A configuration file is for nodes started by hand.
