@@ -20,6 +20,7 @@ import (
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/secret"
+	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/timestamp"
 )
 
@@ -61,7 +62,7 @@ type Cluster struct {
 // New returns a Cluster with no links yet. The topology must have loaded.
 func New(t *topology.Client, key secret.Secret) *Cluster {
 	return &Cluster{
-		topology: t, key: key, lookups: make(chan *question),
+		topology: t, key: key, lookups: make(chan *question, shardwire.MaxLookup),
 		links:    make([][lanes]atomic.Pointer[Link], len(t.Current().Shards)),
 		standbys: link.NewDialer(key), complained: make([]atomic.Int64, len(t.Current().Shards)),
 	}

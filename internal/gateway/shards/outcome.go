@@ -13,8 +13,9 @@ import (
 const (
 	// LookupLimit is how long a lookup waits for shards that do not answer.
 	LookupLimit = 30 * time.Second
-	// lookupGather is the least time between two batches of lookups, each of which asks every shard.
-	lookupGather = 5 * time.Millisecond
+	// A batch of lookups makes every shard work, and a dead gateway's clients all ask at once. So a batch
+	// waits up to lookupOverlap for the last to end, and if several lookups had to, gathers for lookupGather more.
+	lookupOverlap, lookupGather = 250 * time.Millisecond, 100 * time.Millisecond
 )
 
 // Outcome is the answer of sluice.transaction_outcome.
@@ -100,23 +101,24 @@ func (c *Cluster) serveLookups(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		for more := true; more && len(batch) < shardwire.MaxLookup; {
-			select {
-			case q := <-c.lookups:
-				batch = append(batch, q)
-			default:
-				more = false
-			}
+		for len(batch) < shardwire.MaxLookup && len(c.lookups) > 0 {
+			batch = append(batch, <-c.lookups)
 		}
+		asking, ended := context.WithTimeout(ctx, LookupLimit)
 		go func() {
-			ctx, cancel := context.WithTimeout(ctx, LookupLimit)
-			defer cancel()
+			defer ended()
 			// Looking is a read, while a fence is a durable write on every shard.
-			if open := c.ask(ctx, batch, false); len(open) > 0 {
-				c.ask(ctx, open, true)
+			if open := c.ask(asking, batch, false); len(open) > 0 {
+				c.ask(asking, open, true)
 			}
 		}()
-		time.Sleep(lookupGather)
+		select {
+		case <-asking.Done():
+		case <-time.After(lookupOverlap):
+		}
+		if len(c.lookups) > 1 {
+			time.Sleep(lookupGather)
+		}
 	}
 }
 

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/oracle"
@@ -63,6 +64,8 @@ type Term struct {
 type Service struct {
 	config  Config
 	serving atomic.Pointer[term]
+	// Lookups take turns, so that a burst starts no backends, and fences that wait for a standby leave the rest to resolution.
+	lookups *semaphore.Weighted
 }
 
 // New returns a Service that serves no term yet.
@@ -73,7 +76,7 @@ func New(config Config) *Service {
 	if config.MaxBackends == 0 {
 		config.MaxBackends = DefaultMaxBackends
 	}
-	s := &Service{config: config}
+	s := &Service{config: config, lookups: semaphore.NewWeighted(1)}
 	_ = prometheus.Register(s) // it fails only for a process's second Service
 	return s
 }
@@ -95,7 +98,11 @@ func (s *Service) Register(mux *link.Mux) {
 	})
 	handleCall(s, mux, shardwire.MethodResolve, (*term).resolve)
 	handleCall(s, mux, shardwire.MethodActivity, (*term).activity)
-	handleCall(s, mux, shardwire.MethodLookup, func(t *term, _ context.Context, q shardwire.Lookup) (shardwire.Findings, error) {
+	handleCall(s, mux, shardwire.MethodLookup, func(t *term, ctx context.Context, q shardwire.Lookup) (shardwire.Findings, error) {
+		if err := s.lookups.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer s.lookups.Release(1)
 		return t.outcomes.Lookup(q)
 	})
 }
