@@ -52,7 +52,7 @@ func (t *Txn) unstart() {
 }
 
 // cutWave returns the next wave. At READ COMMITTED a statement must see all that the one before
-// it saw, so only statements for the same shard go together, and that shard runs them in order.
+// it saw, so in general only statements for the same shard go together, and that shard runs them in order.
 func (r *Run) cutWave() wave {
 	w, all := wave{from: r.sent, to: len(r.results)}, r.batch.Statements
 	if r.txn.options.Level != ReadCommitted {
@@ -63,11 +63,26 @@ func (r *Run) cutWave() wave {
 		for w.to < len(all) && r.standsAlone(w.to) && all[w.to].Shard == all[w.from].Shard {
 			w.to++
 		}
+		// Plain inserts see no snapshot. Plain reads wait for nothing, so one that is taken now serves them all.
+		if to := r.keyedRun(w.from, func(s *Statement) bool { return s.Blind && !onlyReads(&s.Statement) }); to > w.to {
+			w.to = to
+		} else if to := r.keyedRun(w.from, func(s *Statement) bool { return !s.blind() && r.txn.imports(s) }); to > w.to+1 {
+			w.to, w.mode = to, imported
+		}
 	}
 	for w.to < len(all) && all[w.to].Joined {
 		w.to++
 	}
 	return w
+}
+
+// keyedRun returns the end of the whole statements from i on that name their keys and pass a test.
+func (r *Run) keyedRun(i int, test func(*Statement) bool) int {
+	all := r.batch.Statements
+	for i < len(all) && r.standsAlone(i) && !all[i].Keys.All && len(all[i].Keys.Hashes) > 0 && test(&all[i]) {
+		i++
+	}
+	return i
 }
 
 // standsAlone reports whether statement i is a whole SQL statement.
