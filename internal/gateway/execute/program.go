@@ -49,7 +49,7 @@ func (e *execution) start() (result, error) {
 	step, dealt := e.steps[last], int64(0)
 	for i, earlier := range e.steps[:last] {
 		var err error
-		if i == last-1 && step.Deal != nil && step.Deal.Step == i && step.Deal.InPieces && step.Blind && !earlier.Copies && earlier.Deal == nil {
+		if i == last-1 && i == len(e.tables) && step.Deal != nil && step.Deal.Step == i && step.Deal.InPieces && step.Blind && !earlier.Copies && earlier.Deal == nil {
 			dealt, err = e.pour(earlier, step)
 		} else {
 			err = e.runEarlier(i)
@@ -154,7 +154,7 @@ func (e *execution) addStep(step *plan.Step, results formats) (*partSet, error) 
 	parts := e.newParts(nil)
 	parts.copies = step.Copies
 	shares := e.run.params.divide(step.Divided, e.run.env.Catalog.Shards)
-	for i, t := range e.run.resolve(&step.Route) {
+	for i, t := range e.targets(step) {
 		if shares != nil {
 			if s, err = e.statementWith(step, results, step.Divided.Param, shares[t.shard]); err != nil {
 				return nil, err

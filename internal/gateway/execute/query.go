@@ -97,7 +97,17 @@ func (r *Run) choose(j *job, p *plan.Plan, q *plan.Query, first bool) (*executio
 		}
 		j.shape.program.Store(program)
 	}
-	if e.steps = program.Steps; !first && (len(e.steps) > 1 || e.steps[0].Copies) {
+	if e.steps = program.Steps; first {
+		if err := r.lookAhead(e); err != nil {
+			return nil, err
+		}
+	}
+	if ahead := r.ahead[j.statement]; ahead != nil {
+		if e.tables, e.notices = ahead.tables, ahead.notices; e.tables[0].readsKeys(e.steps[1].Deal) {
+			return e, nil
+		}
+	}
+	if !first && (len(e.steps) > 1 || e.steps[0].Copies) {
 		return nil, nil
 	}
 	return e, nil

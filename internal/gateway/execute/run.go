@@ -46,6 +46,9 @@ type Run struct {
 	// gathered is this Run's share of Executor.gathered.
 	gathered int64
 
+	// ahead has the statements that lookAhead has tried, with their first step's rows if that went well.
+	ahead map[*Statement]*execution
+
 	// The rest is scratch space. Parts point into hashes.
 	params  params
 	hashes  []uint64
@@ -340,7 +343,7 @@ func (r *Run) Close() error {
 	r.clear()
 	clear(r.params.values[:cap(r.params.values)])
 	r.params = params{values: r.params.values[:0]}
-	r.session, r.env, r.statements = nil, Env{}, nil
+	r.session, r.env, r.statements, r.ahead = nil, Env{}, nil, nil
 	r.x.runs.Put(r)
 	return err
 }

@@ -176,6 +176,10 @@ func showStep(s *Step) string {
 	note(s.Route.All, "all")
 	note(s.Route.First, "first")
 	note(s.Route.Keys != nil, showKeys(s.Route.Keys))
+	if s.Within != nil {
+		note(true, fmt.Sprint("within ", showKeys(s.Within.Keys), s.Within.Columns))
+	}
+	note(s.Divided != nil, "divided")
 	note(s.Copies, "copies")
 	note(s.Deal != nil, "dealt")
 	note(s.Blind, "blind")

@@ -89,9 +89,13 @@ func (r *router) addColumn(c *scope.Column) {
 	pins, ok := r.pins[c]
 	r.All = r.All || !ok
 	for _, pin := range pins {
-		v, _ := r.value(pin.Expr)
-		r.addKey(Key{v, pin.Array, pin.Type})
+		r.addPin(pin)
 	}
+}
+
+func (r *router) addPin(pin scope.Pin) {
+	v, _ := r.value(pin.Expr)
+	r.addKey(Key{v, pin.Array, pin.Type})
 }
 
 func (r *router) addKey(key Key) {

@@ -46,7 +46,7 @@ func (q *Query) Spread(ctx context.Context, d Describer, paramTypes []uint32) (_
 		}
 	}
 	defer contain(&err)
-	b := &builder{ctx: ctx, describer: d, paramTypes: paramTypes, inputs: map[string]*pg.SelectStmt{}}
+	b := &builder{ctx: ctx, describer: d, paramTypes: paramTypes, inputs: map[string]*pg.SelectStmt{}, named: map[string]input{}}
 	if err := b.build(q.spread.source); err != nil {
 		return nil, err
 	}
@@ -66,8 +66,9 @@ type builder struct {
 	steps []*Step
 	// inputs has the query that each name in scope.InputSchema stands for.
 	inputs map[string]*pg.SelectStmt
-	// received is the latest input.
+	// received is the latest input, and named has them all.
 	received input
+	named    map[string]input
 	// collated says that some expression may have another collation than the default.
 	collated bool
 	rendered *rendering
@@ -212,13 +213,14 @@ func (b *builder) emit(f fragment) (*Step, error) {
 	}
 	t := b.traits(f.node)
 	step := &f.step
+	b.named[b.received.name] = b.received
 	if !f.scattered {
 		if t.keyed != nil {
 			return nil, errKeyedCall
 		}
 		step.Route = b.route(bound)
 	} else {
-		step.Divided = b.divisible(bound)
+		step.Within, step.Divided = b.within(f), b.divisible(bound)
 	}
 	step.Blind = step.Blind || b.blind(bound)
 	if t.writes || slices.ContainsFunc(bound.Queries, func(q *scope.Query) bool { return q.Target != nil || q.Select.GetLockingClause() != nil }) {

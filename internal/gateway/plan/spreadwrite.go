@@ -116,7 +116,8 @@ func (b *builder) insertGathered(bound *scope.Statement) (fragment, error) {
 		return fragment{}, errFillsParts
 	}
 	var err error
-	if valuesOf(insert) != nil {
+	ofValues := valuesOf(insert) != nil
+	if ofValues {
 		columns, err = b.typeValues(insert, columns)
 	} else {
 		err = b.typeLiterals(q.Operands[0], columns)
@@ -135,7 +136,11 @@ func (b *builder) insertGathered(bound *scope.Statement) (fragment, error) {
 		return fragment{}, err
 	}
 	insert.WithClause = nil
-	return b.insertInput(q.Target.Relation, insert, columns, in)
+	f, err := b.insertInput(q.Target.Relation, insert, columns, in)
+	if f.step.Deal != nil {
+		f.step.Deal.OfValues = ofValues
+	}
+	return f, err
 }
 
 // storedKey is a column with the key as the table will store it, after any rounding.

@@ -32,6 +32,8 @@ type Step struct {
 	Copies bool
 	// Deal, if set, takes the place of Route.
 	Deal *Deal
+	// Within, if set, is a narrower Route that is known once the earlier steps have run.
+	Within *Within
 	// Divided, if set, is an array parameter of which each shard needs only the keys that it holds.
 	Divided *Key
 	// Moves says that the step deletes rows which a later one inserts on other shards.
@@ -76,6 +78,18 @@ type Route struct {
 	Keys       []Key
 	// Arrays, in the Route of a whole statement, are the parameters in which it looks up any column. They name no shards.
 	Arrays []Key
+}
+
+// Within is the shards of some keys, and of all values in some columns of earlier steps.
+type Within struct {
+	Keys    []Key
+	Columns []GatheredKeys
+}
+
+// GatheredKeys is a column of a step's rows.
+type GatheredKeys struct {
+	Step, Column int
+	Type         shardkey.Type
 }
 
 // Value is a constant or one of the client's parameters.
@@ -143,6 +157,8 @@ type Deal struct {
 	Numbered bool
 	// InPieces says that running the step on one share of the rows after another has the same effect.
 	InPieces bool
+	// OfValues says that the rows are those of VALUES, and so no more than the client sent.
+	OfValues bool
 	// AndRoute says that the step's Route names the shards to run on, which cover those of the rows.
 	AndRoute bool
 }

@@ -14,7 +14,12 @@ import (
 // meaning: views become subqueries, tables get their schemas, and columns lose theirs.
 // A statement that PostgreSQL would reject still binds, so that PostgreSQL can report why.
 func Bind(cat *catalog.Catalog, path catalog.Path, node *pg.Node) (*Statement, error) {
-	b := &binder{catalog: cat, path: path, Statement: &Statement{Columns: map[*pg.ColumnRef]*Column{}, Positions: map[*pg.Node]int{}}}
+	return BindInputs(cat, path, node, nil)
+}
+
+// BindInputs is Bind given the types of each input's columns. Pins then confines those columns to their own values.
+func BindInputs(cat *catalog.Catalog, path catalog.Path, node *pg.Node, inputs map[string][]uint32) (*Statement, error) {
+	b := &binder{catalog: cat, path: path, inputs: inputs, Statement: &Statement{Columns: map[*pg.ColumnRef]*Column{}, Positions: map[*pg.Node]int{}}}
 	b.Root = b.statement(nil, node)
 	for _, q := range b.Queries {
 		b.link(q)
@@ -26,6 +31,7 @@ type binder struct {
 	*Statement
 	catalog *catalog.Catalog
 	path    catalog.Path
+	inputs  map[string][]uint32
 	// seen lists the level of each name resolved so far.
 	seen []*Query
 	err  error

@@ -79,8 +79,7 @@ func (b *binder) named(f *frame, node *pg.Node, v *pg.RangeVar) *Source {
 		return s.rename(v.Relname, v.Alias)
 	}
 	if v.Schemaname == InputSchema {
-		s := b.leaf(f, node)
-		return s.rename(v.Relname, v.Alias)
+		return b.input(f, node, v)
 	}
 	r := b.catalog.Relation(b.path, v.Schemaname, v.Relname)
 	if r == nil || r.Kind != catalog.View || b.err != nil {
@@ -105,6 +104,17 @@ func (b *binder) named(f *frame, node *pg.Node, v *pg.RangeVar) *Source {
 	index := len(b.Views) - 1
 	s := b.source(f, node)
 	b.Views[index].Definition = tree.Clone(node.GetRangeSubselect().Subquery)
+	return s
+}
+
+func (b *binder) input(f *frame, node *pg.Node, v *pg.RangeVar) *Source {
+	s := b.leaf(f, node).rename(v.Relname, v.Alias)
+	for i, oid := range b.inputs[v.Relname] {
+		if c := s.Fields[i].Column; shardkey.FamilyOf(oid) != shardkey.None {
+			c.Type = shardkey.Type{OID: oid, Modifier: -1}
+			b.gathered = append(b.gathered, confined{c, Pin{Input: v.Relname, Column: i, Type: c.Type}})
+		}
+	}
 	return s
 }
 

@@ -34,7 +34,8 @@ type Statement struct {
 	// Positions has the items of ORDER BY, GROUP BY and DISTINCT ON that name one of their query's Outputs.
 	Positions map[*pg.Node]int
 
-	links []link
+	links    []link
+	gathered []confined
 }
 
 // View is a view and the subquery that took its place.

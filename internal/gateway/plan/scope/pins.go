@@ -16,6 +16,14 @@ type Pin struct {
 	Array bool
 	// Type is that of the column in the comparison, which may be another than the one pinned.
 	Type shardkey.Type
+	// Input, if set, takes the place of Expr. The column equals one of the values in that input's Column.
+	Input  string
+	Column int
+}
+
+type confined struct {
+	column *Column
+	pin    Pin
 }
 
 // Pins confines columns to sets of values. An entry means that the column's source can lose every row
@@ -41,6 +49,9 @@ type link struct {
 // Pins confines every column that it can to the expressions that isValue accepts.
 func (s *Statement) Pins(isValue func(*pg.Node) bool) Pins {
 	pins := Pins{}
+	for _, g := range s.gathered {
+		pins[g.column] = []Pin{g.pin}
+	}
 	for _, q := range s.Queries {
 		for _, condition := range q.Conditions {
 			for c, values := range s.pinsOf(condition.Expr, isValue) {
@@ -119,7 +130,7 @@ func (s *Statement) pinsOf(condition *pg.Node, isValue func(*pg.Node) bool) Pins
 		items = e.Rexpr.GetList().GetItems()
 	case pg.A_Expr_Kind_AEXPR_OP_ANY:
 		if c := s.Column(e.Lexpr); c != nil && isValue(e.Rexpr) {
-			return Pins{c: {{e.Rexpr, true, c.Type}}}
+			return Pins{c: {{Expr: e.Rexpr, Array: true, Type: c.Type}}}
 		}
 		items = e.Rexpr.GetAArrayExpr().GetElements()
 	}
@@ -214,6 +225,7 @@ func (b *binder) link(q *Query) {
 			}
 		}
 		b.linkIn(q, condition)
+		b.linkScalar(q, condition)
 	}
 	var visit func(s *Source)
 	visit = func(s *Source) {
@@ -262,6 +274,22 @@ func (b *binder) linkIn(q *Query, condition Condition) {
 	for i := 0; i < min(len(tested), len(sub.Outputs)) && !tree.IsStar(tested[i]); i++ {
 		if c := b.Column(tested[i]); c != nil {
 			b.linkOutput(q, &sub.Outputs[i], c, condition.drops(q, c.Source), true)
+		}
+	}
+}
+
+// linkScalar handles the condition "x = (SELECT y ...)". It proves nothing of y, since any second row is an error.
+func (b *binder) linkScalar(q *Query, condition Condition) {
+	e := condition.Expr.GetAExpr()
+	if b.inputs == nil || e.GetKind() != pg.A_Expr_Kind_AEXPR_OP || !isEquals(e.Name) {
+		return
+	}
+	for _, sub := range q.Children {
+		for _, pair := range [][2]*pg.Node{{e.Lexpr, e.Rexpr}, {e.Rexpr, e.Lexpr}} {
+			c := b.Column(pair[0])
+			if c != nil && sub.Link.GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK && sub.Link == pair[1].GetSubLink() && len(sub.Outputs) == 1 {
+				b.linkOutput(q, &sub.Outputs[0], c, condition.drops(q, c.Source), false)
+			}
 		}
 	}
 }

@@ -1,0 +1,98 @@
+package execute
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shardkey"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// An INSERT whose key is a default, such as a serial, has its row evaluated before it can go to a shard.
+// Drivers send batches of those, which would take two round trips each. So the rows of
+// consecutive ones are evaluated together, and the INSERTs then travel like any others.
+
+// minAhead is the number of statements from which that pays for its savepoint.
+const minAhead = 3
+
+// evaluatesRows reports whether the steps are those of such an INSERT. Neither reads a table or runs a user's code.
+func (e *execution) evaluatesRows() bool {
+	return len(e.steps) == 2 && e.query.Whole.Route.All && e.steps[0].Blind && e.steps[1].Blind && e.steps[1].Deal != nil && e.steps[1].Deal.OfValues
+}
+
+// lookAhead runs the first step of e's statement, which is the first of its batch, and of those like it that follow.
+// If any fails, each is left to run alone, so that the error comes in its place.
+func (r *Run) lookAhead(e *execution) error {
+	own, alike := e.job.statement, r.statements[r.unsent:]
+	if _, tried := r.ahead[own]; tried || !e.evaluatesRows() {
+		return nil
+	}
+	if n := slices.IndexFunc(alike, func(s Statement) bool { return s.Plan != own.Plan || !slices.Equal(s.ParamTypes, own.ParamTypes) }); n >= 0 {
+		alike = alike[:n]
+	}
+	if len(alike) < minAhead {
+		return nil
+	}
+	const savepoint = "rows ahead"
+	t := r.env.Txn
+	if err := t.Savepoint(savepoint); err != nil {
+		return err
+	}
+	r.ahead = make(map[*Statement]*execution, len(alike))
+	done, err := r.evaluateAll(e, alike)
+	switch err = cmp.Or(err, r.endBatch()); {
+	case err == nil:
+	case errors.Is(err, txn.ErrStaleSchema):
+		return cmp.Or(t.Release(savepoint), err)
+	case !strings.HasPrefix(sqlerr.From(err).Code, "22") && !strings.HasPrefix(sqlerr.From(err).Code, "23"):
+		return err // it is not about one row's values
+	default:
+		if done, err = make([]*execution, len(alike)), t.RollbackTo(savepoint); err != nil {
+			return err
+		}
+	}
+	for i := range alike {
+		r.ahead[&alike[i]] = done[i]
+	}
+	return cmp.Or(t.Release(savepoint), r.params.parse(own.Bind))
+}
+
+func (r *Run) evaluateAll(like *execution, statements []Statement) ([]*execution, error) {
+	all, parts := make([]*execution, len(statements)), make([]*partSet, len(statements))
+	for i := range statements {
+		all[i] = &execution{run: r, job: like.job, query: like.query, tables: []*table{new(table)}}
+		err := cmp.Or(r.params.parse(statements[i].Bind), all[i].checkDateStyle(like.steps[0]))
+		if err == nil {
+			parts[i], err = all[i].addStep(like.steps[0], nil)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if err := r.send(txn.Batch{}); err != nil {
+		return nil, err
+	}
+	for i, e := range all {
+		if err := e.each(parts[i].rows(true), e.tables[0].add); err != nil {
+			return nil, err
+		}
+	}
+	return all, nil
+}
+
+// readsKeys reports whether the gateway can deal out a table's rows without asking a backend.
+func (t *table) readsKeys(deal *plan.Deal) bool {
+	for rest := t.column(deal.Column).elements(); len(rest) > 0; {
+		var key []byte
+		key, rest, _ = pgwire.CutValue(rest)
+		if _, ok := deal.Type.Hash(shardkey.Value{Data: key}); !ok {
+			return false
+		}
+	}
+	return true
+}

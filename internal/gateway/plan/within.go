@@ -1,0 +1,46 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
+	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+)
+
+// within returns the keys to which its inputs confine a fragment that would go to all shards, or nil.
+// So a row that is looked up through another table costs two shards, however many there are.
+func (b *builder) within(f fragment) *Within {
+	if !f.step.Route.All || f.step.Copies || f.step.Moves || f.step.Deal != nil || b.collated || len(b.steps) == 0 || b.steps[0].Claim != nil {
+		return nil
+	}
+	types := map[string][]uint32{}
+	for name, in := range b.named {
+		for _, c := range in.columns {
+			types[name] = append(types[name], c.Type)
+		}
+	}
+	bound, err := scope.BindInputs(b.catalog, b.path, tree.Clone(f.node), types)
+	if err != nil || f.node.GetInsertStmt() != nil || f.node.GetMergeStmt() != nil || f.node.GetUpdateStmt() != nil && b.assignedKeys(bound, bound.Root) != nil {
+		return nil
+	}
+	r, within := b.newRouter(bound), &Within{}
+	for _, table := range bound.Tables {
+		if table.Kind() == catalog.Reference {
+			continue
+		}
+		pins, confined := r.pins[table.Key()]
+		r.All = r.All || !confined
+		for _, pin := range pins {
+			if pin.Input == "" {
+				r.addPin(pin)
+			} else if keys := (GatheredKeys{b.named[pin.Input].step, pin.Column, pin.Type}); !slices.Contains(within.Columns, keys) {
+				within.Columns = append(within.Columns, keys)
+			}
+		}
+	}
+	if within.Keys = r.Keys; r.All || within.Columns == nil {
+		return nil
+	}
+	return within
+}
