@@ -115,7 +115,7 @@ func TestACommitInDoubtNamesItsID(t *testing.T) {
 	s := connect(t, 0)
 	keys := s.table("doubted")
 	id := s.ID()
-	s.Run("BEGIN; SET LOCAL sluice.retry_timeout = '1s'; UPDATE doubted SET n = 1 WHERE k = %s", keys[1])
+	s.Run("BEGIN; UPDATE doubted SET n = 1 WHERE k = %s; SET LOCAL sluice.retry_timeout = '1s'", keys[1])
 	testcluster.Check(t, cluster.Signal("shard-1-a", syscall.SIGSTOP))
 	_, err := s.Try("COMMIT")
 	if e := testcluster.WantError(t, err, "08007"); !strings.Contains(e.Detail, id) {

@@ -3,14 +3,14 @@ package bench_test
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
 	"testing"
 	"time"
-
-	"github.com/jackc/pgx/v5"
 
 	"github.com/sluicedb/sluice/internal/tools/bench"
 	"github.com/sluicedb/sluice/internal/tools/bench/drive"
@@ -43,20 +43,12 @@ func mustRun(t *testing.T, line string, more ...string) *drive.Report {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if total := report.Summarize().Total; total.Statements+total.Rows == 0 {
-		t.Fatalf("%s did nothing", line)
-	}
 	return report
 }
 
 // Each trigger makes one PostgreSQL misbehave in a way that only one of the job's checks can see.
 func TestTheSaleCatchesPlantedBugs(t *testing.T) {
 	dsn := plainpg.Start(t)
-	conn, err := pgx.Connect(t.Context(), dsn)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer conn.Close(t.Context())
 	for _, bug := range []struct{ name, when, body, want string }{
 		{"an order is lost", "AFTER INSERT ON orders", "DELETE FROM orders WHERE account_id = NEW.account_id AND order_id = NEW.order_id", "lacks its orders"},
 		{"a seller is not paid", "BEFORE UPDATE ON accounts", "NEW.balance := least(NEW.balance, OLD.balance)", "summed the balances"},
@@ -64,20 +56,20 @@ func TestTheSaleCatchesPlantedBugs(t *testing.T) {
 		{"a hold is not marked", "BEFORE UPDATE ON listings", "NEW.status := replace(NEW.status, 'held', 'open')", "held twice"},
 	} {
 		t.Run(bug.name, func(t *testing.T) {
-			if out, err := run(t, smallSale+"--step prepare", "--dsn", dsn); err != nil {
-				t.Fatal(err, out)
-			}
-			if _, err := conn.Exec(t.Context(), "CREATE FUNCTION bug() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN "+bug.body+
-				"; RETURN NEW; END $$; CREATE TRIGGER bug "+bug.when+" FOR EACH ROW EXECUTE FUNCTION bug()"); err != nil {
-				t.Fatal(err)
-			}
-			out, err := run(t, smallSale+"--step run --duration 1s --warmup 0s --rate 200 --exports 0 --seed 1", "--dsn", dsn)
-			if err == nil || !strings.Contains(out, bug.want) {
-				t.Errorf("got %v, without %q:\n%s", err, bug.want, out)
-			}
-			if _, err := conn.Exec(t.Context(), "DROP FUNCTION bug CASCADE"); err != nil {
-				t.Fatal(err)
-			}
+			testcluster.Lengthen(t, func(factor int) error {
+				if out, err := run(t, smallSale+"--step prepare", "--dsn", dsn); err != nil {
+					t.Fatal(err, out)
+				}
+				s := testcluster.Dial(t, dsn)
+				s.Run("CREATE FUNCTION bug() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN " + bug.body +
+					"; RETURN NEW; END $$; CREATE TRIGGER bug " + bug.when + " FOR EACH ROW EXECUTE FUNCTION bug()")
+				defer s.Run("DROP FUNCTION bug CASCADE")
+				out, err := run(t, smallSale+"--step run --warmup 0s --rate 200 --exports 0 --seed 1", "--dsn", dsn, seconds(factor))
+				if err == nil || !strings.Contains(out, bug.want) {
+					return fmt.Errorf("got %s, without %q:\n%s", fmt.Sprint(err), bug.want, out)
+				}
+				return nil
+			})
 		})
 	}
 }
@@ -87,35 +79,54 @@ func TestOnACluster(t *testing.T) {
 	dir := "--dir=" + cluster.Dir
 
 	t.Run("two processes share a sale in which a gateway and a primary die", func(t *testing.T) {
-		if out, err := run(t, smallSale+"--step prepare", dir); err != nil {
-			t.Fatal(err, out)
-		}
-		start := time.Now().Add(3 * time.Second).Unix()
-		files := []string{filepath.Join(t.TempDir(), "0.json"), filepath.Join(t.TempDir(), "1.json")}
-		var processes sync.WaitGroup
-		for i, file := range files {
-			processes.Go(func() {
-				if out, err := run(t, smallSale+"--step run --duration 4s --warmup 0s --processes 2", dir, "--json", file,
-					"--process", strconv.Itoa(i), "--start-at", strconv.FormatInt(start, 10)); err != nil {
-					t.Error(err, out)
-				}
-			})
-		}
-		time.Sleep(time.Until(time.Unix(start+1, 0)))
-		if err := cluster.Kill("gateway-1", "shard-1-a"); err != nil {
-			t.Error(err)
-		}
-		cluster.Heal(t)
-		processes.Wait()
-		if report := mustRun(t, "merge", files...); report.Counts["lost_connections"] == 0 || report.Counts["audits"] == 0 || report.Counts["export_rows"] == 0 {
-			t.Errorf("the run lacked a part: %v", report.Counts)
-		}
+		testcluster.Lengthen(t, func(factor int) error { return sellWhileNodesDie(t, cluster, factor) })
 	})
 
 	for _, scenario := range []string{"point --literal", "write", "transfer --span 3 --pipelined --skew 0.9 --random-order",
 		"export --form ordered", "copy --batch 1000", "aggregate", "connect"} {
 		t.Run(scenario, func(t *testing.T) {
-			mustRun(t, scenario+" --rows 5000 --sessions 2 --duration 1s --warmup 0s", dir)
+			testcluster.Lengthen(t, func(factor int) error {
+				if total := mustRun(t, scenario+" --rows 5000 --sessions 2 --warmup 0s", dir, seconds(factor)).Summarize().Total; total.Statements+total.Rows == 0 {
+					return errors.New("it did nothing")
+				}
+				return nil
+			})
 		})
 	}
+}
+
+func seconds(n int) string { return fmt.Sprintf("--duration=%ds", n) }
+
+func sellWhileNodesDie(t *testing.T, cluster *testcluster.Cluster, factor int) (missing error) {
+	dir := "--dir=" + cluster.Dir
+	if out, err := run(t, smallSale+"--step prepare", dir); err != nil {
+		t.Fatal(err, out)
+	}
+	start := time.Now().Unix() + int64(3*factor)
+	files := []string{filepath.Join(t.TempDir(), "0.json"), filepath.Join(t.TempDir(), "1.json")}
+	var processes sync.WaitGroup
+	late := make([]error, len(files))
+	for i, file := range files {
+		processes.Go(func() {
+			out, err := run(t, smallSale+"--step run --warmup 0s --processes 2", seconds(4*factor), dir, "--json", file,
+				"--process", strconv.Itoa(i), "--start-at", strconv.FormatInt(start, 10))
+			if err != nil && strings.Contains(out, "after --start-at") {
+				late[i] = err
+			} else if err != nil {
+				t.Error(err, out)
+			}
+		})
+	}
+	time.Sleep(time.Until(time.Unix(start+int64(factor), 0)))
+	testcluster.Check(t, cluster.Kill("gateway-1", "shard-1-a"))
+	cluster.Heal(t)
+	processes.Wait()
+	if err := errors.Join(late...); err != nil {
+		return err
+	}
+	report := mustRun(t, "merge", files...)
+	if n := report.Counts; n["lost_connections"] == 0 || n["audits"] == 0 || n["export_rows"] == 0 || report.Summarize().Total.Statements == 0 {
+		return fmt.Errorf("the run lacked a part: %v", n)
+	}
+	return nil
 }

@@ -13,7 +13,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -95,15 +94,10 @@ func (s *shell) node(name string) health.Node {
 	return n
 }
 
-func (s *shell) await(name, state string) health.Node {
+func (s *shell) await(name, state string) (n health.Node) {
 	s.Helper()
-	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
-		if n := s.node(name); n.State == state {
-			return n
-		}
-	}
-	s.Fatalf("%s is not %s", name, state)
-	return health.Node{}
+	testcluster.Eventually(s, name+" is "+state, func() bool { n = s.node(name); return n.State == state })
+	return n
 }
 
 func (s *shell) sql(statement string) (rows int64) {

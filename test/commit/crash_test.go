@@ -86,7 +86,7 @@ func keepsItsResult(t *testing.T, cluster *testcluster.Cluster, key, size int) {
 }
 
 func TestADeadHomeStallsOnlyItsTransactionsKeys(t *testing.T) {
-	cluster := testcluster.Start(t, testcluster.Options{Shards: 2, CrashPoints: true})
+	defer cluster.Heal(t)
 	writer, reader := cluster.Connect(t, 0), cluster.Connect(t, 1)
 	keys := createItems(t, writer, "items")
 	stuck, free := keys[1][0], keys[1][1]

@@ -2,7 +2,6 @@
 package commit
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -10,16 +9,20 @@ import (
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
-func exec(t testing.TB, conn *pgx.Conn, format string, args ...any) {
-	t.Helper()
-	if err := try(t, conn, format, args...); err != nil {
-		t.Fatalf(format+": %v", append(args, err)...)
-	}
+// cluster has no standbys, so a shard whose node dies stays down until it is healed.
+var cluster *testcluster.Cluster
+
+func TestMain(m *testing.M) {
+	testcluster.Main(m, &cluster, testcluster.Options{Shards: 2, CrashPoints: true})
 }
 
-// try sends one Query message.
-func try(t testing.TB, conn *pgx.Conn, format string, args ...any) error {
-	_, err := conn.PgConn().Exec(t.Context(), fmt.Sprintf(format, args...)).ReadAll()
+func exec(t testing.TB, conn *pgx.Conn, sql string, args ...any) {
+	t.Helper()
+	testcluster.Session{Conn: conn, T: t}.Run(sql, args...)
+}
+
+func try(t testing.TB, conn *pgx.Conn, sql string, args ...any) error {
+	_, err := testcluster.Session{Conn: conn, T: t}.Try(sql, args...)
 	return err
 }
 

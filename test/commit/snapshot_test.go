@@ -9,7 +9,6 @@ import (
 )
 
 func TestSnapshots(t *testing.T) {
-	cluster := testcluster.Start(t, testcluster.Options{Shards: 2})
 	reader, writer := cluster.Connect(t, 0), cluster.Connect(t, 1)
 
 	t.Run("a shard reached late is read as of the snapshot, through vacuums", func(t *testing.T) {
@@ -45,6 +44,10 @@ func TestSnapshots(t *testing.T) {
 
 	t.Run("outcomes expire, and an expired id cannot commit", func(t *testing.T) {
 		keys := createItems(t, writer, "expiring")
+		defer func() {
+			testcluster.Check(t, cluster.Stop("shard-0-a", "shard-1-a"))
+			cluster.Heal(t)
+		}()
 		// Only now, since any slow transaction would expire too.
 		for _, name := range []string{"shard-0-a", "shard-1-a"} {
 			if err := errors.Join(cluster.Stop(name), cluster.Start(name, "--retention=5s")); err != nil {

@@ -17,10 +17,9 @@ import (
 
 func TestSnapshotsAcrossXidWraparound(t *testing.T) {
 	const wrap, margin = 1 << 32, 500
-	cluster := testcluster.Start(t, testcluster.Options{Shards: 2})
 	conn := cluster.Connect(t, 0)
-	keys := createItems(t, conn, "items")
-	exec(t, conn, "INSERT INTO items VALUES (%d, 0), (%d, 0), (%d, 0), (%d, 0)", keys[0][0], keys[0][1], keys[1][0], keys[1][1])
+	keys := createItems(t, conn, "wrapping")
+	exec(t, conn, "INSERT INTO wrapping VALUES (%d, 0), (%d, 0), (%d, 0), (%d, 0)", keys[0][0], keys[0][1], keys[1][0], keys[1][1])
 	if err := cluster.Down(); err != nil {
 		t.Fatal(err)
 	}
@@ -30,7 +29,7 @@ func TestSnapshotsAcrossXidWraparound(t *testing.T) {
 	cluster.Heal(t)
 
 	reader := cluster.Connect(t, 1)
-	const nextXid = "SELECT pg_snapshot_xmax(pg_current_snapshot())::text::bigint FROM items WHERE k = $1"
+	const nextXid = "SELECT pg_snapshot_xmax(pg_current_snapshot())::text::bigint FROM wrapping WHERE k = $1"
 	if xid := testcluster.Value[int64](t, reader, nextXid, keys[0][0]); xid < wrap-margin || xid >= wrap {
 		t.Fatalf("the run starts at xid %d", xid)
 	}
@@ -41,7 +40,7 @@ func TestSnapshotsAcrossXidWraparound(t *testing.T) {
 		writers.Go(func() {
 			defer finished.Add(1)
 			for range margin {
-				err := try(t, writer, "BEGIN; SAVEPOINT a; UPDATE items SET n = n - 1 WHERE k = %d; UPDATE items SET n = n + 1 WHERE k = %d; COMMIT", keys[0][i], keys[1][i])
+				err := try(t, writer, "BEGIN; SAVEPOINT a; UPDATE wrapping SET n = n - 1 WHERE k = %d; UPDATE wrapping SET n = n + 1 WHERE k = %d; COMMIT", keys[0][i], keys[1][i])
 				if err != nil {
 					t.Error(err)
 					return
@@ -54,13 +53,13 @@ func TestSnapshotsAcrossXidWraparound(t *testing.T) {
 		exec(t, reader, "BEGIN")
 		sum := 0
 		for _, shard := range keys {
-			sum += testcluster.Value[int](t, reader, "SELECT sum(n) FROM items WHERE k IN ($1, $2)", shard[0], shard[1])
+			sum += testcluster.Value[int](t, reader, "SELECT sum(n) FROM wrapping WHERE k IN ($1, $2)", shard[0], shard[1])
 		}
 		if exec(t, reader, "COMMIT"); sum != 0 {
 			t.Fatalf("a snapshot sums to %d", sum)
 		}
 	}
-	moved := testcluster.Value[int](t, reader, "SELECT sum(n) FROM items WHERE n > 0")
+	moved := testcluster.Value[int](t, reader, "SELECT sum(n) FROM wrapping WHERE n > 0")
 	if xid := testcluster.Value[int64](t, reader, nextXid, keys[0][0]); xid <= wrap || moved != 2*margin {
 		t.Errorf("the run ended at xid %d, having moved %d", xid, moved)
 	}

@@ -13,8 +13,6 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
-
-	"github.com/sluicedb/sluice/test/plainpg"
 )
 
 var copies = flag.Int("copies", 400, "inputs to generate for COPY FROM")
@@ -180,7 +178,7 @@ func (g *generator) copyIn(hasDefault bool) (_ copyTable, sql string, input []by
 var lineNumber = regexp.MustCompile(`line (\d+)`)
 
 func TestCopyInput(t *testing.T) {
-	p := connect(t, sluiceDSN(), plainpg.Start(t), "copy_input")
+	p := connect(t, sluiceDSN(), reference.DSN(t), "copy_input")
 	for _, table := range copyTables {
 		p.both(fmt.Sprintf("CREATE TABLE %s (a text, k %s, b text)", table.name, table.key))
 		if table.name == "copied" {
@@ -249,7 +247,7 @@ func (p *pair) checkPlacement(table string) {
 }
 
 func TestLargeCopy(t *testing.T) {
-	p := connect(t, sluiceDSN(), plainpg.Start(t), "large_copy")
+	p := connect(t, sluiceDSN(), reference.DSN(t), "large_copy")
 	p.both("CREATE TABLE t (k bigserial PRIMARY KEY, n int CHECK (n > 0), v text)")
 	p.must(p.sluice, "SELECT create_distributed_table('t', 'k')")
 	const rows = 120_000

@@ -3,13 +3,11 @@ package differential
 import (
 	"strings"
 	"testing"
-
-	"github.com/sluicedb/sluice/test/plainpg"
 )
 
 // Aggregates that the gateway combines are PostgreSQL's to the byte, and so are those that it hands back.
 func TestFoldedAggregates(t *testing.T) {
-	p := connect(t, sluiceDSN(), plainpg.Start(t), "folds")
+	p := connect(t, sluiceDSN(), reference.DSN(t), "folds")
 	p.both("CREATE TABLE t (k int, s smallint, b bigint, n numeric, name text)")
 	p.must(p.sluice, "SELECT create_distributed_table('t', 'k')")
 	queries := []string{

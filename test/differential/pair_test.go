@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/test/plainpg"
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
@@ -23,12 +24,15 @@ var (
 // cluster has three shards.
 var cluster *testcluster.Cluster
 
+var reference plainpg.Server
+
 func TestMain(m *testing.M) {
 	if flag.Parse(); *existing != "" {
 		m.Run()
+		reference.Stop()
 		return
 	}
-	testcluster.Main(m, &cluster, testcluster.Options{Shards: 3, Gateways: 1})
+	testcluster.Main(m, &cluster, testcluster.Options{Shards: 3, Gateways: 1}, reference.Stop)
 }
 
 func sluiceDSN() string {

@@ -11,11 +11,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sluicedb/sluice/internal/sqlerr"
-	"github.com/sluicedb/sluice/test/plainpg"
 )
 
 func TestCopiesNeverReadTheirOwnClocks(t *testing.T) {
-	p := connect(t, sluiceDSN(), plainpg.Start(t), "clocks")
+	p := connect(t, sluiceDSN(), reference.DSN(t), "clocks")
 	p.both("CREATE TABLE r (v text, at timestamptz)")
 	p.must(p.sluice, "SELECT create_reference_table('r')")
 	for value, refuses := range map[string]bool{" Now": true, "2020-01-01": false} {
@@ -32,7 +31,7 @@ func TestCopiesNeverReadTheirOwnClocks(t *testing.T) {
 
 // However a clock word reaches a time, the write is refused or all copies get one value.
 func TestClockWordsLeaveCopiesEqual(t *testing.T) {
-	p := connect(t, sluiceDSN(), plainpg.Start(t), "words")
+	p := connect(t, sluiceDSN(), reference.DSN(t), "words")
 	p.must(p.sluice, `CREATE TYPE note AS (body text, at timestamptz); CREATE DOMAIN moment AS time;
 		CREATE FUNCTION parse(text) RETURNS timestamptz STABLE LANGUAGE sql AS 'SELECT $1::timestamptz';
 		CREATE TABLE r (id int PRIMARY KEY, v text, at timestamptz, ats timestamptz[], span tstzrange, note note, m moment, ms time[]);
@@ -88,7 +87,7 @@ func TestClockWordsLeaveCopiesEqual(t *testing.T) {
 
 // Writes whose effect depends on their order must still leave every copy the same.
 func TestConcurrentWritesKeepCopiesEqual(t *testing.T) {
-	p := connect(t, sluiceDSN(), plainpg.Start(t), "copies")
+	p := connect(t, sluiceDSN(), reference.DSN(t), "copies")
 	p.must(p.sluice, `CREATE TABLE r (id int PRIMARY KEY, n int); SELECT create_reference_table('r');
 		CREATE TABLE d (k int); SELECT create_distributed_table('d', 'k'); INSERT INTO d SELECT generate_series(1, 40)`)
 	writes := []string{

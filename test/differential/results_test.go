@@ -11,12 +11,11 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/sluicedb/sluice/internal/sqlerr"
-	"github.com/sluicedb/sluice/test/plainpg"
 )
 
 // TestResults covers what the generator cannot: order, OIDs, limits and pipelines.
 func TestResults(t *testing.T) {
-	plain := plainpg.Start(t)
+	plain := reference.DSN(t)
 	for name, test := range map[string]func(*pair){
 		"returning": returningFollowsValues, "pipeline": pipelineKeepsOrder, "oids": oidsAreShardZeros,
 		"keys": everyKeyTypeRoutes, "export": exportsAreWhole, "gather": gatherIsLimited, "explain": explainNamesShards, "dates": datesSurviveOrAreRefused,

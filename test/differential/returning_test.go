@@ -5,13 +5,11 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
-
-	"github.com/sluicedb/sluice/test/plainpg"
 )
 
 // RETURNING keeps the order of its input, whichever rows are skipped and however keys repeat.
 func TestReturningKeepsOrderWhenRowsAreSkipped(t *testing.T) {
-	p := connect(t, sluiceDSN(), plainpg.Start(t), "skips")
+	p := connect(t, sluiceDSN(), reference.DSN(t), "skips")
 	p.both(`CREATE TABLE t (k int, n int, v int, PRIMARY KEY (k, n)); CREATE TABLE picky (LIKE t INCLUDING ALL);
 		CREATE FUNCTION odd() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN IF NEW.v % 2 = 0 THEN RETURN NULL; END IF; RETURN NEW; END';
 		CREATE TRIGGER odd BEFORE INSERT ON picky FOR EACH ROW EXECUTE FUNCTION odd()`)

@@ -4,13 +4,12 @@ import (
 	"bytes"
 	"testing"
 
-	"github.com/sluicedb/sluice/test/plainpg"
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
 func TestNewStatementsRunWhileShardZeroIsDown(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1})
-	p := connect(t, c.DSNs()[0], plainpg.Start(t), "stand_in")
+	p := connect(t, c.DSNs()[0], reference.DSN(t), "stand_in")
 	p.must(p.sluice, "SET sluice.retry_timeout = '1s'")
 	p.must(p.sluice, "CREATE TABLE plain (a text); INSERT INTO plain SELECT string_agg(md5(i::text), '') FROM generate_series(1, 2000) i")
 	p.both("CREATE TYPE mood AS ENUM ('sad', 'glad'); CREATE TABLE t (k int, m mood[])")

@@ -12,7 +12,6 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
-	"github.com/sluicedb/sluice/test/plainpg"
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
@@ -31,7 +30,7 @@ const (
 )
 
 func TestStatements(t *testing.T) {
-	plain := plainpg.Start(t)
+	plain := reference.DSN(t)
 	if *existing != "" {
 		compareStatements(t, *existing, plain, 0, *statements)
 		return

@@ -3,6 +3,7 @@ package failover
 import (
 	"bytes"
 	"fmt"
+	"net/url"
 	"os"
 	"slices"
 	"syscall"
@@ -86,18 +87,34 @@ func (s *scene) signal(sig syscall.Signal, members ...health.Node) {
 
 func (s *scene) killPrimary() { s.must(cluster.Kill(s.primary.Name)) }
 
-// blockReplication freezes the processes that send the primary's WAL, and nothing else.
-func (s *scene) blockReplication() {
-	frozen := 0
-	for _, pid := range cluster.PostgresPIDs(s.primary.Name) {
-		if title, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)); bytes.Contains(title, []byte("walsender")) {
-			s.must(local.Signal(syscall.SIGSTOP, pid))
-			frozen++
-		}
-	}
-	if frozen != 2 {
-		s.t.Fatalf("froze %d WAL senders", frozen)
-	}
+// freezeSenders freezes the processes that send the primary's WAL, and nothing else.
+// A frozen standby would not do, since its node soon restarts it.
+func freezeSenders(t testing.TB, primary health.Node) (senders []int) {
+	t.Helper()
+	testcluster.Eventually(t, "two WAL senders", func() bool {
+		senders = slices.DeleteFunc(cluster.PostgresPIDs(primary.Name), func(pid int) bool {
+			title, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+			return !bytes.Contains(title, []byte("walsender"))
+		})
+		return len(senders) == 2
+	})
+	testcluster.Check(t, local.Signal(syscall.SIGSTOP, senders...))
+	return senders
+}
+
+// behindSluice connects to a member's PostgreSQL as the other members do.
+func behindSluice(t testing.TB, n health.Node) testcluster.Session {
+	user := url.UserPassword("postgres", cluster.Secret.Password("replication"))
+	return testcluster.Dial(t, fmt.Sprintf("postgres://%s@%s/postgres?sslmode=disable", user, n.PostgresAddr))
+}
+
+// awaitOrEnd waits until a query says yes or its server ends, as a primary does whose commits have stalled for long.
+func awaitOrEnd(s testcluster.Session, sql string, args ...any) {
+	s.T.Helper()
+	testcluster.Eventually(s.T, sql, func() bool {
+		got, _ := s.Try(sql, args...)
+		return got == "t" || s.IsClosed()
+	})
 }
 
 func (s *scene) switchTo(n health.Node) error {
@@ -108,13 +125,13 @@ func (s *scene) switchTo(n health.Node) error {
 
 // diverge kills the primary when it holds commits that no standby got, and returns once another serves.
 func (s *scene) diverge() {
-	conn := cluster.Connect(s.t, 0)
-	s.signal(syscall.SIGSTOP, s.first, s.second)
-	// The load's own commits may all have reached a standby just before it stopped.
+	conn, postgres := cluster.Connect(s.t, 0), behindSluice(s.t, s.primary)
+	freezeSenders(s.t, s.primary)
+	sent, _ := postgres.Try("SELECT pg_current_wal_flush_lsn()")
+	// The load's own commits may all have left just before.
 	s.clients.Go(func() { s.step(conn) })
-	time.Sleep(300 * time.Millisecond)
+	awaitOrEnd(postgres, "SELECT pg_current_wal_flush_lsn() > '%s'", sent)
 	s.killPrimary()
-	s.signal(syscall.SIGKILL, s.first, s.second)
 	s.awaitCommits()
 }
 
@@ -141,7 +158,7 @@ var outages = []struct {
 	{"postmaster killed", func(s *scene) { s.must(local.Signal(syscall.SIGKILL, s.primary.PostgresPID)) }},
 	{"node paused", func(s *scene) { s.must(cluster.Signal(s.primary.Name, syscall.SIGSTOP)) }},
 	{"PostgreSQL paused", func(s *scene) { s.signal(syscall.SIGSTOP, s.primary) }},
-	{"replication blocked", (*scene).blockReplication},
+	{"replication blocked", func(s *scene) { freezeSenders(s.t, s.primary) }},
 	{"node stopped", func(s *scene) { s.must(cluster.Stop(s.primary.Name)) }},
 	{"switch", func(s *scene) {
 		s.must(s.switchTo(s.second))

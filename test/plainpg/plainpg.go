@@ -10,45 +10,60 @@ import (
 	"os/user"
 	"path/filepath"
 	"strconv"
+	"sync"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/sluicedb/sluice/internal/shard/postgres"
+	"github.com/sluicedb/sluice/test/testcluster"
 )
 
 // Start starts a server until the test ends, and returns its superuser's connection string. -short skips the test.
 func Start(t testing.TB) (dsn string) {
 	t.Helper()
+	server := new(Server)
+	t.Cleanup(server.Stop)
+	return server.DSN(t)
+}
+
+// Server is a server that tests share. The zero value starts when it is first needed.
+type Server struct {
+	starting sync.Mutex
+	dir      string
+	process  *exec.Cmd
+}
+
+// DSN returns the superuser's connection string once the server takes connections. -short skips the test.
+func (s *Server) DSN(t testing.TB) string {
+	t.Helper()
 	if testing.Short() {
 		t.Skip("needs PostgreSQL")
 	}
-	dir, err := os.MkdirTemp("", "sluice-plain-")
-	if err != nil {
-		t.Fatal(err)
+	s.starting.Lock()
+	defer s.starting.Unlock()
+	var err error
+	if s.process == nil {
+		s.dir, err = os.MkdirTemp("", "sluice-plain-")
+		testcluster.Check(t, err)
+		s.process, err = start(s.dir)
+		testcluster.Check(t, err)
 	}
-	t.Cleanup(func() { _ = os.RemoveAll(dir) })
-	server, err := start(dir)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() {
-		_ = server.Process.Signal(syscall.SIGQUIT)
-		_ = server.Wait()
-	})
-	dsn = "user=postgres dbname=postgres host=" + dir
-	for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
+	dsn := "user=postgres dbname=postgres host=" + s.dir
+	testcluster.Eventually(t, "the plain PostgreSQL takes connections", func() bool {
 		conn, err := pgconn.Connect(t.Context(), dsn)
-		if err == nil {
-			_ = conn.Close(t.Context())
-			return dsn
-		}
-		if time.Now().After(deadline) {
-			t.Fatal(err)
-		}
+		return err == nil && conn.Close(t.Context()) == nil
+	})
+	return dsn
+}
+
+// Stop ends the server, if it was started, and deletes its data.
+func (s *Server) Stop() {
+	if s.process != nil && s.process.Process != nil {
+		_, _ = s.process.Process.Signal(syscall.SIGQUIT), s.process.Wait()
 	}
+	_ = os.RemoveAll(s.dir)
 }
 
 func start(dir string) (*exec.Cmd, error) {

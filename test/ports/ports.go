@@ -9,12 +9,13 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"syscall"
 	"testing"
 )
 
 const (
-	first     = 28000
-	blocks    = 47
+	first     = 26000
+	blocks    = 67
 	blockSize = 100
 )
 
@@ -55,6 +56,9 @@ func For(t testing.TB, count int) int {
 }
 
 func free(port, count int) bool {
+	// A child that was started meanwhile would keep a probe's port taken until it got to run.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	for i := range count {
 		listener, err := net.Listen("tcp", Addr(port+i))
 		if err != nil {

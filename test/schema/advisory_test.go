@@ -16,9 +16,8 @@ func TestAdvisoryLocks(t *testing.T) {
 	b.Want("f", "SELECT pg_advisory_unlock(hashtext('m'))")
 	b.RunEach("SET lock_timeout = '20ms'")
 	b.Fails("55P03", "SELECT pg_advisory_lock(hashtext('m'))")
-	b.RunEach("RESET lock_timeout", "SET statement_timeout = '100ms'")
-	b.Fails("57014", "SELECT pg_advisory_lock(hashtext('m'))")
-	b.RunEach("RESET statement_timeout")
+	b.RunEach("RESET lock_timeout")
+	b.Fails("57014", "SET statement_timeout = '100ms'; SELECT pg_advisory_lock(hashtext('m'))") // which undoes the SET
 	b.Want("t", "SELECT pg_advisory_unlock_shared(-1, 2)")
 
 	// Neither the holder nor a waiter has a snapshot that the index would wait for.

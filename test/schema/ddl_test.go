@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"sync"
 	"testing"
-	"time"
 )
 
 func TestDDLCommitsOrRollsBackWithItsTransaction(t *testing.T) {
@@ -149,7 +148,7 @@ func TestLockOrdersReadersToo(t *testing.T) {
 
 // A writer that takes no table lock commits while the reader waits for the first or second of its own.
 func TestTheSnapshotFollowsLeadingLocks(t *testing.T) {
-	s, w := begin(t), open(t, 1)
+	s, w, watcher := begin(t), open(t, 1), open(t, 1)
 	s.RunEach("CREATE TABLE t (k int)", "CREATE TABLE u (k int)", "CREATE TABLE other (k int)", "CREATE TABLE p (k int)",
 		"SELECT create_distributed_table('t', 'k'), create_distributed_table('u', 'k'), create_distributed_table('other', 'k')")
 	for _, locks := range [][]string{
@@ -159,7 +158,7 @@ func TestTheSnapshotFollowsLeadingLocks(t *testing.T) {
 		const fill = "INSERT INTO t SELECT generate_series(1, 10); INSERT INTO p VALUES (1); INSERT INTO other SELECT generate_series(1, 10)"
 		const count = "SELECT (SELECT count(*) FROM t), (SELECT count(*) FROM p), (SELECT count(*) FROM other)"
 		w.RunEach("BEGIN", fill)
-		locked := make(chan error)
+		locked, id := make(chan error), s.ID()
 		go func() {
 			_, err := s.Try("BEGIN")
 			for i := 0; i < len(locks) && err == nil; i++ {
@@ -167,7 +166,7 @@ func TestTheSnapshotFollowsLeadingLocks(t *testing.T) {
 			}
 			locked <- err
 		}()
-		time.Sleep(50 * time.Millisecond)
+		watcher.AwaitBlocked(id)
 		w.RunEach("COMMIT")
 		if err := <-locked; err != nil {
 			t.Fatal(locks, err)

@@ -55,8 +55,8 @@ const first = "update rivalry set n = n + 1 where k > 1"
 
 func TestRetryBoundary(t *testing.T) {
 	c := connect(t, 0)
-	c.Run("create table rivalry (k int primary key, n int); select create_distributed_table('rivalry', 'k')")
-	defer c.Run("drop table rivalry")
+	c.Run("create table rivalry (k int primary key, n int); select create_distributed_table('rivalry', 'k'); create table gate ()")
+	defer c.Run("drop table rivalry, gate")
 	for name, test := range boundaryCases {
 		t.Run(name, func(t *testing.T) { test(t, newStage(t)) })
 	}
@@ -161,10 +161,14 @@ var boundaryCases = map[string]func(*testing.T, *stage){
 		s.expect("C SET", "Z I", "C UPDATE 8", restart, "Z I")
 		s.wantCounts(0, 1)
 	},
-	"after a reader's rows have waited": func(_ *testing.T, s *stage) {
-		s.send("Q reset statement_timeout", "Q select n from rivalry where k = 2; select pg_sleep(1.5) from rivalry where k = 2; set local work_mem = 64; "+contested)
+	"after a reader's rows have waited": func(t *testing.T, s *stage) {
+		// The second statement cannot end before the keeper does, so only the delay can send the row.
+		keeper := connect(t, 1)
+		s.watcher.Run("table gate")
+		keeper.Run("begin; lock gate")
+		s.send("Q reset statement_timeout", "Q select n from rivalry where k = 2; table gate; set local work_mem = 64; "+contested)
 		s.until("D 0")
-		s.watcher.Want("t", "select query like '%%pg_sleep%%' from sluice.sessions where pid = %d", s.pid)
+		keeper.Run("rollback")
 		s.conflict()
 		got := s.until("Z")
 		if !strings.HasPrefix(got[len(got)-2], restart) {

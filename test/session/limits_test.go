@@ -29,13 +29,10 @@ func restartGateway(t *testing.T, flags ...string) (dsn string) {
 }
 
 func TestLimits(t *testing.T) {
-	dsn := restartGateway(t, "--max-sessions=3", "--max-prepared-statements=2", "--max-portals=2", "--max-message-size=1MiB",
-		"--max-idle-in-transaction=1s", "--max-transaction-age=3s", "--require-tls=true")
-	w, idle, old := dial(t, dsn), dial(t, dsn), dial(t, dsn)
+	dsn := restartGateway(t, "--max-sessions=3", "--max-prepared-statements=2", "--max-portals=2", "--max-message-size=1MiB", "--require-tls=true")
+	w, _, _ := dial(t, dsn), dial(t, dsn), dial(t, dsn)
 	wantRefusal(t, "53300", dsn)
 	wantRefusal(t, "28000", dsn+"?sslmode=disable")
-	idle.send("Q begin")
-	old.send("Q begin; select pg_sleep(100)")
 
 	w.send("P a select 1", "P b select 2", "P c select 3", "S", "CS a", "P c select 3", "S")
 	w.expect("1", "1", "E 54000", "Z I", "3", "1", "Z I")
@@ -44,29 +41,37 @@ func TestLimits(t *testing.T) {
 	long := "select '" + strings.Repeat("x", 1<<20) + "'"
 	w.send("Q "+long, "B - b", "E -", "X "+long, "X select 3", "S", "Q select 4")
 	w.expect("E 54000", "Z I", "2", "D 2", "C SELECT 1", "E 54000", "Z I", "T", "D 4", "C SELECT 1", "Z I")
+}
 
-	idle.until("E 25P03 FATAL")
-	old.until("E 25P04 FATAL")
+func TestTimeLimits(t *testing.T) {
+	for _, c := range []struct{ flag, sql, code string }{
+		{"--max-idle-in-transaction=200ms", "begin", "25P03"},
+		{"--max-transaction-age=200ms", "begin; select pg_sleep(100)", "25P04"},
+	} {
+		w := dial(t, restartGateway(t, c.flag))
+		w.send("Q " + c.sql)
+		w.until("E " + c.code + " FATAL")
+	}
 }
 
 func TestDraining(t *testing.T) {
 	c := connect(t, 0)
 	c.Run("create table drained (k int)")
 	defer c.Run("drop table drained")
-	dsn := restartGateway(t, "--drain-timeout=2s")
-	idle, busy, slow := dial(t, dsn), dial(t, dsn), dial(t, dsn)
-	for i, w := range []*wire{busy, slow} {
-		w.send(fmt.Sprintf("Q begin; insert into drained values (%d)", i))
-		w.until("Z T")
+	drain := func(timeout string, k int) (busy *wire) {
+		dsn := restartGateway(t, "--drain-timeout="+timeout)
+		idle, busy := dial(t, dsn), dial(t, dsn)
+		busy.send(fmt.Sprintf("Q begin; insert into drained values (%d)", k))
+		busy.until("Z T")
+		testcluster.Check(t, cluster.Signal("gateway-1", syscall.SIGTERM))
+		idle.until("E 57P01 FATAL")
+		return busy
 	}
-	if err := cluster.Signal("gateway-1", syscall.SIGTERM); err != nil {
-		t.Fatal(err)
-	}
-	idle.until("E 57P01 FATAL")
+	busy := drain("1h", 0)
 	busy.send("Q commit")
 	busy.expect("C COMMIT", "Z I")
 	busy.until("E 57P01 FATAL")
-	slow.until("E 57P01 FATAL")
+	drain("200ms", 1).until("E 57P01 FATAL")
 	c.Want("{0}", "select array_agg(k) from drained")
 }
 

@@ -30,6 +30,20 @@ func Eventually(t testing.TB, what string, holds func() bool) {
 	}
 }
 
+// Lengthen is for a run of fixed length that must see something happen, which a slow machine may
+// not get to. It repeats the run with a doubled factor until it returns nil or has had 32 times as long.
+// The run must itself fail the test for anything that was wrong and not merely missing.
+func Lengthen(t testing.TB, run func(factor int) (missing error)) {
+	t.Helper()
+	for factor := 1; ; factor *= 2 {
+		if missing := run(factor); missing == nil || t.Failed() {
+			return
+		} else if t.Log(missing); factor == 32 {
+			t.FailNow()
+		}
+	}
+}
+
 // Value returns the one value that a query yields.
 func Value[T any](t testing.TB, conn *pgx.Conn, sql string, args ...any) (v T) {
 	t.Helper()

@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 )
 
@@ -17,14 +18,21 @@ func Program(crashPoints bool) (string, error) {
 	if built := os.Getenv("SLUICE_TEST_PROGRAM"); built != "" && !crashPoints {
 		return filepath.Abs(built)
 	}
+	return programs[crashPoints]()
+}
+
+// Even finding a program up to date takes a second.
+var programs = map[bool]func() (string, error){
+	false: sync.OnceValues(func() (string, error) { return build("") }),
+	true:  sync.OnceValues(func() (string, error) { return build("crashpoints") }),
+}
+
+func build(tags string) (string, error) {
 	goMod, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("find the checkout: %w", err)
 	}
-	root, tags := filepath.Dir(strings.TrimSpace(string(goMod))), ""
-	if crashPoints {
-		tags = "crashpoints"
-	}
+	root := filepath.Dir(strings.TrimSpace(string(goMod)))
 	dir := filepath.Join(root, "bin", "test", tags)
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return "", err
@@ -38,9 +46,9 @@ func Program(crashPoints bool) (string, error) {
 		return "", err
 	}
 	program := filepath.Join(dir, "sluice")
-	build := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-tags", tags, "-o", program, "./cmd/sluice")
-	build.Dir = root
-	if output, err := build.CombinedOutput(); err != nil {
+	cmd := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-tags", tags, "-o", program, "./cmd/sluice")
+	cmd.Dir = root
+	if output, err := cmd.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build sluice: %w\n%s", err, output)
 	}
 	return program, nil

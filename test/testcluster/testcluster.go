@@ -53,8 +53,9 @@ type Cluster struct {
 	lifeline     io.Closer
 }
 
-// Main starts a cluster, stores it in *cluster, runs the tests and stops it. With -short it runs nothing.
-func Main(m *testing.M, cluster **Cluster, options Options) {
+// Main starts a cluster, stores it in *cluster, runs the tests, stops it and calls the cleanups.
+// With -short it runs nothing.
+func Main(m *testing.M, cluster **Cluster, options Options, cleanups ...func()) {
 	if flag.Parse(); testing.Short() {
 		return
 	}
@@ -66,6 +67,9 @@ func Main(m *testing.M, cluster **Cluster, options Options) {
 	code := 1
 	if err == nil {
 		code = m.Run()
+	}
+	for _, cleanup := range cleanups {
+		cleanup()
 	}
 	if c != nil {
 		err = errors.Join(err, c.Close(code != 0))

@@ -1,11 +1,11 @@
 package transactions
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -19,13 +19,24 @@ func (s *session) conflict(batch, rows, code string) {
 	s.T.Helper()
 	rival, watcher := s.another(1), s.another(1)
 	rival.do("BEGIN; UPDATE @t SET n = n + 10 WHERE id = @0")
-	wait := start(func() { s.want(batch, rows, code) })
+	ctx, cancel := context.WithTimeout(s.T.Context(), testcluster.Patience)
+	defer cancel()
+	results := s.PgConn().Exec(ctx, s.names.Replace(batch))
 	watcher.awaitBlocked()
-	if code != "" {
-		time.Sleep(200 * time.Millisecond) // for another shard's rows to reach the client
+	// The rows of a batch that is to fail must have left before the conflict. Others must not need to.
+	commit := sync.OnceFunc(func() { rival.do("COMMIT") })
+	if rows == "" || code == "" {
+		commit()
 	}
-	rival.do("COMMIT")
-	wait()
+	var got []string
+	for results.NextResult() {
+		for r := results.ResultReader(); r.NextRow(); commit() {
+			got = append(got, string(r.Values()[0]))
+		}
+	}
+	if err := results.Close(); strings.Join(got, " ") != rows || testcluster.SQLState(err) != code || (err == nil) != (code == "") {
+		s.T.Errorf("%.200s\n gave %.200q, %v\n want %.200q, %q", batch, got, err, rows, code)
+	}
 }
 
 func wide(bytes int) (query, row string) {

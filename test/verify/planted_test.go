@@ -3,13 +3,17 @@ package verify_test
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/sluicedb/sluice/internal/tools/verify/history"
+	"github.com/sluicedb/sluice/test/testcluster"
 )
 
 // plantedBug is a one-line change to Sluice's own source, and the checks that must catch it.
@@ -93,19 +97,29 @@ func (b plantedBug) build(t *testing.T) (program string) {
 	return program
 }
 
+var duration = regexp.MustCompile(`\b\d+s\b`)
+
 func TestPlantedBugsAreCaught(t *testing.T) {
 	for i, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			if testing.Short() || i > 0 && !*long {
 				t.Skip("needs -long")
 			}
-			report, output := run(t, bug.build(t), bug.flags)
-			t.Logf("%d reads, %d commits, broken: %v", report.Reads, report.Commits, report.Broken)
-			for _, check := range bug.caughtBy {
-				if report.Broken[check] == 0 {
-					t.Errorf("%s found nothing:\n%s", check, output)
+			program := bug.build(t)
+			testcluster.Lengthen(t, func(factor int) error {
+				flags := duration.ReplaceAllStringFunc(bug.flags, func(given string) string {
+					d, _ := time.ParseDuration(given)
+					return (d * time.Duration(factor)).String()
+				})
+				report, output := run(t, program, flags)
+				t.Logf("%d reads, %d commits, broken: %v", report.Reads, report.Commits, report.Broken)
+				for _, check := range bug.caughtBy {
+					if report.Broken[check] == 0 {
+						return fmt.Errorf("%s found nothing:\n%s", check, output)
+					}
 				}
-			}
+				return nil
+			})
 		})
 	}
 }

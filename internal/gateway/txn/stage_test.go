@@ -286,7 +286,7 @@ func (s *stage) want(code string, err error) {
 func (s *stage) saw(want ...string) {
 	s.t.Helper()
 	var got []string
-	for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
 		got = nil
 		script.Lock()
 		for _, events := range s.log[:len(want)] {

@@ -78,6 +78,9 @@ func (c *Cluster) clear(nodes ...Node) error {
 }
 
 func (n Node) checkPorts() error {
+	// A child that was started meanwhile would keep a probe's port taken until it got to run.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	for _, addr := range []string{n.Addr, n.PeerAddr, n.HTTPAddr} {
 		if addr == "" {
 			continue

@@ -1,0 +1,47 @@
+package failover
+
+import (
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/sluicedb/sluice/internal/tools/local"
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+// A backend whose wait for a standby is cut short makes its commit visible. A
+// statement that waits for one of its rows runs at that very moment.
+func TestACommitThatWasNotReplicatedIsNeverRevealed(t *testing.T) {
+	cluster.Heal(t)
+	writer, waiter, watcher := cluster.Session(t, 0), cluster.Session(t, 0), cluster.Session(t, 0)
+	writer.Run("DROP TABLE IF EXISTS items; CREATE TABLE items (n int); INSERT INTO items VALUES (0)")
+	for range 3 {
+		writer.Run("BEGIN; UPDATE items SET n = n + 1")
+		backend := writer.Int("SELECT pid FROM pg_stat_activity WHERE backend_xid IS NOT NULL AND usename = current_user")
+		primary := cluster.Primary(t, 0)
+		if !slices.Contains(cluster.PostgresPIDs(primary.Name), backend) {
+			t.Fatalf("process %d is not one of the primary's backends", backend)
+		}
+		postgres, id := behindSluice(t, primary), waiter.ID()
+		waiter.Run("BEGIN ISOLATION LEVEL READ COMMITTED; SELECT 1")
+		read := waiter.Start("SELECT n FROM items FOR UPDATE")
+		watcher.AwaitBlocked(id)
+
+		senders := freezeSenders(t, primary)
+		committed := writer.Start("COMMIT")
+		awaitOrEnd(postgres, "SELECT wait_event = 'SyncRep' FROM pg_stat_activity WHERE pid = %d", backend)
+		// With its node paused, both backends have answered by the time that it looks.
+		testcluster.Check(t, local.Signal(syscall.SIGSTOP, primary.PID))
+		testcluster.Check(t, local.Signal(syscall.SIGINT, backend))
+		awaitOrEnd(postgres, "SELECT count(*) = 0 FROM pg_stat_activity WHERE state = 'active' AND (pid = %d OR query LIKE '%%FOR UPDATE')", backend)
+		testcluster.Check(t, local.Signal(syscall.SIGCONT, primary.PID))
+		_, err := read()
+		testcluster.Check(t, local.Signal(syscall.SIGCONT, senders...))
+		testcluster.WantError(t, err, "40001") // since no standby could have the commit
+		if _, err := committed(); err != nil && testcluster.SQLState(err) != "40001" && testcluster.SQLState(err) != "08007" {
+			t.Errorf("the commit ended with %v", err)
+		}
+		waiter.Run("ROLLBACK")
+		cluster.Heal(t)
+	}
+}
