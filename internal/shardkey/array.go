@@ -21,64 +21,27 @@ var elementOf = map[uint32]uint32{
 // AppendHashes is Hash for each element of a one-dimensional array, as in key = ANY(array).
 // It skips NULLs, which equal no key.
 func (t Type) AppendHashes(hashes []uint64, array Value) (_ []uint64, ok bool) {
-	ok = t.eachElement(array, func(hash uint64, _ []byte) { hashes = append(hashes, hash) })
-	return hashes, ok
-}
-
-// Divide returns, for each shard, an array in the same format with just the keys that it holds.
-func (t Type) Divide(array Value, shards int) (shares [][]byte, ok bool) {
-	header := []byte("{")
-	if array.Binary {
-		header = array.Data[:min(arrayHeaderSize, len(array.Data))]
-	}
-	shares, counts := make([][]byte, shards), make([]uint32, shards)
-	for i := range shares {
-		shares[i] = append(make([]byte, 0, len(header)+len(array.Data)/shards*5/4), header...)
-	}
-	ok = t.eachElement(array, func(hash uint64, written []byte) {
-		i := Shard(hash, shards)
-		shares[i], counts[i] = append(shares[i], written...), counts[i]+1
-		if !array.Binary && written[len(written)-1] != ',' {
-			shares[i] = append(shares[i], ',')
-		}
-	})
-	if !ok || array.Data == nil || array.Binary && len(header) < arrayHeaderSize {
-		return nil, false
-	}
-	for i, share := range shares {
-		if array.Binary {
-			binary.BigEndian.PutUint32(share[12:], counts[i])
-		} else {
-			shares[i] = append(bytes.TrimSuffix(share, []byte{','}), '}')
-		}
-	}
-	return shares, true
-}
-
-// eachElement calls use with the hash of each element that is not NULL, and with its
-// bytes in the array: in binary format after its length, and in text with any comma.
-func (t Type) eachElement(array Value, use func(hash uint64, written []byte)) bool {
 	if array.Data == nil {
-		return true
+		return hashes, true
 	}
 	if array.Binary {
-		return t.eachBinaryElement(array.Data, use)
+		return t.appendBinaryElements(hashes, array.Data)
 	}
 	oid, ok := elementOf[array.OID]
 	s := array.Data
 	if !ok || len(s) < 2 || s[0] != '{' || s[len(s)-1] != '}' || bytes.IndexByte(s, '\\') >= 0 {
-		return false
+		return hashes, false
 	}
 	for s = s[1 : len(s)-1]; len(s) > 0; {
-		element, rest, plain := cutElement(s)
-		hash, ok := t.Hash(Value{Data: element, OID: oid})
-		if !plain || !ok {
-			return false
+		var element []byte
+		if element, s, ok = cutElement(s); !ok {
+			return hashes, false
 		}
-		use(hash, s[:len(s)-len(rest)])
-		s = rest
+		if hashes, ok = t.appendHash(hashes, Value{Data: element, OID: oid}); !ok {
+			return hashes, false
+		}
 	}
-	return !bytes.HasSuffix(array.Data, []byte(",}"))
+	return hashes, true
 }
 
 // cutElement splits off one element, which has no backslash, and its comma.
@@ -97,30 +60,31 @@ func cutElement(s []byte) (element, rest []byte, ok bool) {
 	return element, rest, plain
 }
 
-// arrayHeaderSize covers the dimensions, a flag for NULLs, the element type, the length and the lower bound.
-const arrayHeaderSize = 20
-
-func (t Type) eachBinaryElement(b []byte, use func(hash uint64, written []byte)) bool {
+func (t Type) appendBinaryElements(hashes []uint64, b []byte) (_ []uint64, ok bool) {
 	if len(b) == 12 && binary.BigEndian.Uint32(b) == 0 {
-		return true
+		return hashes, true
 	}
-	if len(b) < arrayHeaderSize || binary.BigEndian.Uint32(b) != 1 {
-		return false
+	if len(b) < 20 || binary.BigEndian.Uint32(b) != 1 {
+		return hashes, false
 	}
-	oid, count := binary.BigEndian.Uint32(b[8:]), binary.BigEndian.Uint32(b[12:])
-	for b = b[arrayHeaderSize:]; len(b) >= 4; count-- {
+	oid := binary.BigEndian.Uint32(b[8:])
+	for b = b[20:]; len(b) >= 4; {
 		n := int(int32(binary.BigEndian.Uint32(b)))
-		if n < -1 || n > len(b)-4 {
-			return false
+		if b = b[4:]; n < 0 {
+			continue
 		}
-		if n >= 0 {
-			hash, ok := t.Hash(Value{Data: b[4 : 4+n], Binary: true, OID: oid})
-			if !ok {
-				return false
-			}
-			use(hash, b[:4+n])
+		if n > len(b) {
+			return hashes, false
 		}
-		b = b[4+max(n, 0):]
+		if hashes, ok = t.appendHash(hashes, Value{Data: b[:n], Binary: true, OID: oid}); !ok {
+			return hashes, false
+		}
+		b = b[n:]
 	}
-	return len(b) == 0 && count == 0
+	return hashes, len(b) == 0
+}
+
+func (t Type) appendHash(hashes []uint64, v Value) ([]uint64, bool) {
+	hash, ok := t.Hash(v)
+	return append(hashes, hash), ok
 }

@@ -88,3 +88,17 @@ func TestLookupThroughAnotherTableUsesOneShard(t *testing.T) {
 		}
 	}
 }
+
+func TestBinaryArraysAreDealtOut(t *testing.T) {
+	c := connect(t)
+	c.table("dealt", 1)
+	keys, values := []int{2, 3, 4, 5, 6, 7}, []*int{new(20), nil, new(40), new(50), nil, new(70)}
+	if _, err := c.Exec(t.Context(), "INSERT INTO dealt (n, k) SELECT * FROM unnest($2::int[], $1::int[])", keys, values); err != nil {
+		t.Fatal(err)
+	}
+	var got string
+	err := c.QueryRow(t.Context(), "SELECT string_agg(concat(k, ':', n), ' ' ORDER BY k) FROM dealt WHERE k = ANY ($1)", keys).Scan(&got)
+	if err != nil || got != "2:20 3: 4:40 5:50 6: 7:70" {
+		t.Errorf("got %q, %v", got, err)
+	}
+}

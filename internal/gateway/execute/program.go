@@ -21,8 +21,10 @@ type execution struct {
 	query *plan.Query
 	// hashes has each row's key for a split INSERT, which has no steps.
 	hashes []uint64
-	steps  []*plan.Step
-	turn   uint64
+	// division is set if its rows come as arrays.
+	division *division
+	steps    []*plan.Step
+	turn     uint64
 	// prefix goes before the SQL of each part, for EXPLAIN.
 	prefix string
 
@@ -153,10 +155,13 @@ func (e *execution) addStep(step *plan.Step, results formats) (*partSet, error) 
 	}
 	parts := e.newParts(nil)
 	parts.copies = step.Copies
-	shares := e.run.params.divide(step.Divided, e.run.env.Catalog.Shards)
+	var shares *division
+	if key := step.Divided; key != nil {
+		shares = e.run.params.divide(key, []int{key.Param}, e.run.env.Catalog.Shards)
+	}
 	for i, t := range e.targets(step) {
 		if shares != nil {
-			if s, err = e.statementWith(step, results, step.Divided.Param, shares[t.shard]); err != nil {
+			if s, err = e.statementWith(step, results, shares.values[t.shard]); err != nil {
 				return nil, err
 			}
 		}
@@ -169,14 +174,6 @@ func (e *execution) addStep(step *plan.Step, results formats) (*partSet, error) 
 		}
 	}
 	return parts, nil
-}
-
-// statementWith is statement with another value for one of the client's parameters.
-func (e *execution) statementWith(step *plan.Step, results formats, param int, value []byte) (txn.Statement, error) {
-	own := &e.run.params.values[param-1]
-	defer func(was []byte) { *own = was }(*own)
-	*own = value
-	return e.statement(step, e.tables, results)
 }
 
 // addDealt gives each shard the rows whose keys it owns.

@@ -77,7 +77,7 @@ func (r *Run) choose(j *job, p *plan.Plan, q *plan.Query, first bool) (*executio
 		e.steps, e.turn = []*plan.Step{q.Whole}, r.turn(q.Turn)
 		return e, nil
 	}
-	if e.hashes = r.splitHashes(q.Split); e.hashes != nil && e.splitKeepsOrder() {
+	if e.hashes = e.splitHashes(); e.hashes != nil && e.splitKeepsOrder() {
 		return e, nil
 	}
 	e.hashes = nil

@@ -14,9 +14,6 @@ import (
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
-// longArray is the size, in bytes, from which an array parameter is worth planning for.
-const longArray = 1 << 10
-
 // target is a shard that runs a step, and the keys that the step touches there.
 type target struct {
 	shard int
@@ -76,35 +73,14 @@ func cast(v shardkey.Value, to, column uint32) (_ shardkey.Value, ok bool) {
 	return v, to == column
 }
 
-func castArray(v shardkey.Value, to uint32) (_ shardkey.Value, ok bool) {
-	if v.OID == 0 || v.OID == pgtype.UnknownOID {
-		v.OID = to
-	}
-	return v, to == 0 || to == v.OID
-}
-
-// divide returns each shard's share of an array of keys, or nil if all must get the whole.
-func (p *params) divide(key *plan.Key, shards int) (shares [][]byte) {
-	if key == nil {
-		return nil
-	}
-	if v, ok := castArray(p.value(&key.Value), key.Cast); ok {
-		shares, _ = key.Column.Divide(v, shards)
-	}
-	return shares
-}
-
-// searchesMany reports whether a statement looks a column up in a long array. A
-// backend's cached plan would assume ten elements, and compare each row with one after another.
-func (p *params) searchesMany(q *plan.Query) bool {
-	return q != nil && q.Whole != nil && slices.ContainsFunc(q.Whole.Route.Arrays, func(k plan.Key) bool { return len(p.values[k.Param-1]) > longArray })
-}
-
 // appendHashes appends the hash of a key, or of each in an array.
 func (p *params) appendHashes(hashes []uint64, key *plan.Key) (_ []uint64, ok bool) {
 	t, v := key.Column, p.value(&key.Value)
 	if key.Array {
-		if v, ok = castArray(v, key.Cast); !ok {
+		if v.OID == 0 || v.OID == pgtype.UnknownOID {
+			v.OID = key.Cast
+		}
+		if key.Cast != 0 && key.Cast != v.OID {
 			return hashes, false
 		}
 		return t.AppendHashes(hashes, v)

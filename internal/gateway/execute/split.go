@@ -14,9 +14,16 @@ import (
 const cachedShare = 16
 
 // splitHashes returns the hash of each row's key, or nil if PostgreSQL must evaluate one.
-func (r *Run) splitHashes(split *plan.Split) []uint64 {
+func (e *execution) splitHashes() []uint64 {
+	r, split := e.run, e.query.Split
 	if split == nil {
 		return nil
+	}
+	if split.Arrays != nil {
+		if e.division = r.params.divide(&split.Keys[0], split.Arrays, r.env.Catalog.Shards); e.division == nil {
+			return nil
+		}
+		return e.division.hashes
 	}
 	hashes := make([]uint64, 0, len(split.Keys))
 	for i := range split.Keys {
@@ -39,6 +46,9 @@ func deal(hashes []uint64, shards int) (owners []int, targets []target) {
 
 // addSplit appends an INSERT for each shard's rows or, if need be, for each run of consecutive rows on one shard.
 func (e *execution) addSplit() (*partSet, error) {
+	if e.division != nil {
+		return e.addDivided()
+	}
 	r, split := e.run, e.query.Split
 	owners, targets := deal(e.hashes, r.env.Catalog.Shards)
 	parts, byRuns := e.newParts(owners), e.needsRuns()

@@ -49,11 +49,7 @@ func (q *Query) Takes(list sqltext.List) bool {
 // divisible returns an array of which each shard needs only its own keys, or nil. In a
 // condition of WHERE or ON, it does not matter that an empty array gives false in place of NULL.
 func (s source) divisible(bound *scope.Statement) *Key {
-	uses := map[int]int{}
-	tree.Walk(bound.Root.Node(), func(n *pg.Node) bool {
-		uses[int(n.GetParamRef().GetNumber())]++
-		return true
-	})
+	uses := paramUses(bound.Root.Node())
 	for _, q := range bound.Queries {
 		for _, condition := range q.Conditions {
 			if c, key := s.searchedFor(bound, condition.Expr); c != nil && c == c.Source.Key() && uses[key.Param] == 1 {
@@ -62,4 +58,13 @@ func (s source) divisible(bound *scope.Statement) *Key {
 		}
 	}
 	return nil
+}
+
+func paramUses(node *pg.Node) map[int]int {
+	uses := map[int]int{}
+	tree.Walk(node, func(n *pg.Node) bool {
+		uses[int(n.GetParamRef().GetNumber())]++
+		return true
+	})
+	return uses
 }

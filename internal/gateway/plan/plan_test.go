@@ -145,7 +145,9 @@ func showWhole(q *Query) []string {
 	if q.Turn != nil {
 		lines = append(lines, "turn "+showKeys(q.Turn.Values))
 	}
-	if q.Split != nil {
+	if q.Split != nil && q.Split.Arrays != nil {
+		lines = append(lines, fmt.Sprintf("split by %s, arrays %v", showKeys(q.Split.Keys), q.Split.Arrays))
+	} else if q.Split != nil {
 		sql, args := q.Split.Statement([]int{len(q.Split.Keys) - 1})
 		lines = append(lines, fmt.Sprintf("split by %s, last row: %s %v", showKeys(q.Split.Keys), sql, args))
 	}

@@ -196,6 +196,9 @@ func (a *analysis) knownColumns(table *scope.Source) map[string]Key {
 func (a *analysis) split(whole *Step) *Split {
 	q := a.bound.Root
 	insert := q.Write.GetInsertStmt()
+	if valuesOf(insert) == nil {
+		return a.splitArrays(whole)
+	}
 	if len(valuesOf(insert)) < 2 || q.Target.Key() == nil || len(a.bound.Queries) > 2 || whole.Route.All || whole.Route.First ||
 		a.assignedKeys(a.bound, q) != nil || a.traits(a.node).keyed != nil {
 		return nil

@@ -175,8 +175,10 @@ type SortKey struct {
 // its rows in the order given, so taking one from each row's shard in turn gives the order
 // of VALUES. ON CONFLICT may leave a shard with fewer.
 type Split struct {
-	// Keys has each row's shard key.
+	// Keys has each row's shard key or, with Arrays, the one array of them.
 	Keys []Key
+	// Arrays, if set, are the parameters with an element for each row. A shard gets the Whole statement, with its share of each.
+	Arrays []int
 	// Blind is as for a Step.
 	Blind bool
 	// Skips says that ON CONFLICT may leave rows out of RETURNING, and Updates that it is DO UPDATE.

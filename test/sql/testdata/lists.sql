@@ -69,3 +69,23 @@ error: SELECT k FROM w WHERE day = date 'x1'
 error: SELECT k FROM w WHERE day = date 'x2'
 SELECT k, cardinality($1::int[]) FROM t WHERE k = ANY ($1) with {1,2,3,4,10,11}
 error: SELECT k FROM t WHERE k = ANY ($1) with {1,2,3,4,}
+-- Arrays with an element for each row are dealt out by the gateway.
+ordered: INSERT INTO t (k, s) SELECT * FROM unnest($1::int[], $2::text[]) RETURNING k, v, s with {101,102,103,104,105,106}|{a,NULL,"b,\"}",c\,,"","{"}
+ordered: INSERT INTO t (s, k, v) SELECT unnest($2::text[]), unnest($1::int8[]), $3 RETURNING k, v, s with {111,112,113,114}|{a,b,c,d}|5
+ordered: INSERT INTO t (v, k) SELECT u.b, a FROM unnest($2::float8[], $1::int[]) u (b, a) ON CONFLICT (k) DO UPDATE SET v = excluded.v + t.v RETURNING k, v with {111,112,115,116}|{1.4,2.6,3,4}
+ordered: INSERT INTO t (k) SELECT x FROM unnest($1::numeric[]) x RETURNING k with {120.6,122.4,123,124}
+ordered: INSERT INTO t (k) SELECT x FROM unnest($1::int[]) x ON CONFLICT DO NOTHING RETURNING k with {125,123,126,124,127}
+ordered: INSERT INTO t (k, s) SELECT * FROM unnest($1::int[], $2::text[]) RETURNING k, s with {131,132,133,134}|{a,b}
+ordered: INSERT INTO t (k, s) SELECT * FROM unnest($1::int[], $2::text[]) RETURNING k, s with {141,142,143,144}|{{a,b},{c,d}}
+ordered: INSERT INTO t (k, v) SELECT * FROM unnest($1::int[]) WITH ORDINALITY RETURNING k, v with {151,152,153,154}
+ordered: INSERT INTO t (k, v) SELECT x, count(*) OVER () FROM unnest($1::int[]) x RETURNING k, v with {161,162,163,164}
+ordered: INSERT INTO t (k, s) SELECT unnest($1::int[]), $1::text RETURNING k, s with {171,172,173,174}
+ordered: INSERT INTO t (k) SELECT * FROM unnest($1::int[]) LIMIT 2 RETURNING k with {181,182,183,184}
+ordered: INSERT INTO t SELECT * FROM unnest($1::int[]) RETURNING k, made = now() with {191,192,193,194}
+INSERT INTO t (k) SELECT * FROM unnest($1::int[]) with {}
+error: INSERT INTO t (k, s) SELECT * FROM unnest($1::int[], $2::text[]) with {201,202}|{a,b,c}
+error: INSERT INTO t (k, s) SELECT * FROM unnest($1::int[], $2::text[]) with {201,NULL,202}|{a,b}
+error: INSERT INTO t (k, v) SELECT * FROM unnest($1::int[], $2::int[]) with {201,202,203}|{1,x,3}
+error: INSERT INTO t (k, v) SELECT * FROM unnest($1::int[], $2::int[]) with {201,202,203}|{1,,3}
+error: INSERT INTO t (k) SELECT * FROM unnest($1::int[]) ON CONFLICT (k) DO UPDATE SET v = 0 with {201,202,201}
+SELECT k, v, s FROM t WHERE k = ANY ($1) with {101,102,103,104,105,106,111,112,115,116,121,122}
