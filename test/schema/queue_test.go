@@ -39,4 +39,5 @@ func TestAJobQueue(t *testing.T) {
 	s.Want("1|1", "SELECT min(tries), max(tries) FROM jobs")
 	s.RunEach("BEGIN ISOLATION LEVEL READ COMMITTED")
 	s.Want("UPDATE 199", "UPDATE jobs SET tries = 2 WHERE id > (SELECT id FROM jobs ORDER BY id LIMIT 1 FOR UPDATE)")
+	s.Want("t", "SELECT array_agg(id) FILTER (WHERE tries <> 2) = ARRAY[min(id)] FROM jobs")
 }

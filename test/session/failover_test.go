@@ -2,7 +2,10 @@ package session
 
 import (
 	"fmt"
+	"strings"
 	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
 )
 
 func TestLosingAShard(t *testing.T) {
@@ -48,13 +51,17 @@ func TestRetryTimeoutBoundsEveryWait(t *testing.T) {
 	defer c.Run("drop table stranded")
 	defer cluster.Heal(t)
 	w := dial(t, cluster.DSNs()[0])
-	for shard := range 3 { // any of them could describe a statement
-		if err := cluster.Kill(cluster.Primary(t, shard).Name); err != nil {
-			t.Fatal(err)
-		}
-	}
 	w.send("Q set sluice.retry_timeout = 100")
 	w.until("Z")
+	// These need every shard, so one that is down is enough.
+	testcluster.Check(t, cluster.Kill("shard-0-a"))
+	for _, line := range []string{"Q select k, count(*) from stranded group by k", "Q create table never (k int)"} {
+		w.send(line)
+		if got := w.until("Z"); !strings.HasPrefix(got[len(got)-2], restart) {
+			t.Errorf("%s: got %q", line, got)
+		}
+	}
+	testcluster.Check(t, cluster.Kill("shard-1-a", "shard-2-a")) // any of them could describe a statement
 	for _, lines := range [][]string{
 		{"Q select k, count(*) from stranded group by k order by 2"},
 		{"P - select k + 1 from stranded", "S"},

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/meta/store"
 )
 
@@ -48,12 +49,12 @@ func (s *Server) answerLease(_ context.Context, r leaseRequest) (leaseReply, err
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if r.Release {
-		s.grantor.release(r.Epoch, clock())
+		s.grantor.release(r.Epoch, alarm.Now())
 	}
 	if r.Epoch == 0 || r.Release {
-		return leaseReply{Yes: s.grantor.vacant(clock())}, nil
+		return leaseReply{Yes: s.grantor.vacant(alarm.Now())}, nil
 	}
-	yes := s.grantor.grant(r.Epoch, clock())
+	yes := s.grantor.grant(r.Epoch, alarm.Now())
 	return leaseReply{yes, s.grantor.promised}, nil
 }
 
@@ -63,7 +64,7 @@ func (s *Server) Run(ctx context.Context) error {
 		s.mu.Lock()
 		g := s.grantor
 		s.mu.Unlock()
-		if g.informed && !g.vacant(clock()) {
+		if g.informed && !g.vacant(alarm.Now()) {
 			continue
 		}
 		if t := s.claim(ctx); t != nil {
@@ -87,8 +88,8 @@ func (s *Server) claim(ctx context.Context) *tenure {
 		return nil
 	}
 	s.mu.Lock()
-	s.grantor.learn(old.Epoch, clock())
-	vacant := s.grantor.vacant(clock())
+	s.grantor.learn(old.Epoch, alarm.Now())
+	vacant := s.grantor.vacant(alarm.Now())
 	s.mu.Unlock()
 	if !vacant || !s.majorityVacant(ctx) {
 		return nil
@@ -100,7 +101,7 @@ func (s *Server) claim(ctx context.Context) *tenure {
 	if current, _ := store.Decode[record](stored); current != next {
 		return nil
 	}
-	return newTenure(next.Epoch, old.Ceiling, next.Ceiling, clock())
+	return newTenure(next.Epoch, old.Ceiling, next.Ceiling, alarm.Now())
 }
 
 func (s *Server) majorityVacant(ctx context.Context) bool {
@@ -150,7 +151,7 @@ func (s *Server) hold(ctx context.Context, t *tenure) {
 			return
 		}
 		s.mu.Lock()
-		asked := clock()
+		asked := alarm.Now()
 		spent := t.spent(asked)
 		s.mu.Unlock()
 		nodes := s.nodes()
@@ -192,7 +193,7 @@ func (s *Server) raiseCeiling(ctx context.Context, t *tenure, resign func()) {
 	for pause := raiseInterval; ctx.Err() == nil; {
 		time.Sleep(pause)
 		s.mu.Lock()
-		ceiling := t.reading(clock()) + uint64(reserve.Microseconds())
+		ceiling := t.reading(alarm.Now()) + uint64(reserve.Microseconds())
 		s.mu.Unlock()
 		_, err := store.Update(ctx, s.store, key, func(r *record, _ int64) (bool, error) {
 			if r.Epoch != t.epoch {

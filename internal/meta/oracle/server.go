@@ -6,8 +6,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sys/unix"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/store"
 )
@@ -47,7 +47,7 @@ type Server struct {
 // and calls to mux. nodes returns the addresses of all meta nodes.
 func NewServer(addr string, nodes func() []string, records store.Store, dialer *link.Dialer, mux *link.Mux) *Server {
 	s := &Server{
-		addr: addr, nodes: nodes, store: records, dialer: dialer, grantor: newGrantor(clock()),
+		addr: addr, nodes: nodes, store: records, dialer: dialer, grantor: newGrantor(alarm.Now()),
 		parked: map[*asker]struct{}{}, reporters: map[*asker]struct{}{},
 	}
 	mux.Handle(kindAsk, func(stream *link.Stream) link.Handler {
@@ -62,14 +62,7 @@ func NewServer(addr string, nodes func() []string, records store.Store, dialer *
 func (s *Server) Holds() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.tenure != nil && clock() < s.tenure.until
-}
-
-// clock goes on while the machine is suspended, which Go's own monotonic clock does not.
-func clock() time.Duration {
-	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // fails only for an unknown clock
-	return time.Duration(now.Nano())
+	return s.tenure != nil && alarm.Now() < s.tenure.until
 }
 
 // asker is one client's stream. The server's lock guards it.
@@ -97,7 +90,7 @@ func (a *asker) park(kind link.Kind, payload []byte) bool {
 		a.stream.Close()
 		return false
 	}
-	if a.heard = clock(); a.ask.oldest != 0 {
+	if a.heard = alarm.Now(); a.ask.oldest != 0 {
 		s.reporters[a] = struct{}{}
 	}
 	if s.serve(a, a.heard) {
@@ -136,7 +129,7 @@ func (s *Server) serve(a *asker, now time.Duration) bool {
 }
 
 func (s *Server) serveParked() {
-	now := clock()
+	now := alarm.Now()
 	for a := range s.parked {
 		if !s.serve(a, now) {
 			return
