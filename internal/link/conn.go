@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"runtime"
 	"sync"
@@ -54,6 +55,11 @@ type Conn struct {
 	wake   chan struct{}
 	done   chan struct{}
 	heard  atomic.Bool
+
+	// writing guards the socket's writing half, and spare and wrote.
+	writing sync.Mutex
+	spare   []byte
+	wrote   bool
 
 	mu      sync.Mutex
 	unsent  []byte
@@ -128,7 +134,6 @@ func (c *Conn) appendFrame(id uint32, flags byte, m Message) {
 }
 
 func (c *Conn) writeLoop() {
-	var spare []byte
 	for {
 		select {
 		case <-c.wake:
@@ -137,18 +142,49 @@ func (c *Conn) writeLoop() {
 		}
 		// Goroutines that are ready to run may have frames for this write too.
 		runtime.Gosched()
-		c.mu.Lock()
-		out := c.unsent
-		c.unsent = spare
-		c.mu.Unlock()
+		c.writing.Lock()
+		c.flush()
+		c.writing.Unlock()
+	}
+}
+
+// flush needs c.writing.
+func (c *Conn) flush() {
+	c.mu.Lock()
+	out := c.unsent
+	c.unsent = c.spare
+	c.mu.Unlock()
+	if c.wrote = true; len(out) > 0 {
 		if err := socket.WriteAll(c.socket, out); err != nil {
 			c.fail(err)
-			return
-		}
-		if spare = out[:0]; cap(spare) > keptBuffer {
-			spare = nil
 		}
 	}
+	if c.spare = out[:0]; cap(c.spare) > keptBuffer {
+		c.spare = nil
+	}
+}
+
+// KeepHeard is for a process in which thousands of goroutines may be ready at once. The link's own
+// then wait seconds for their turn, and the peer would take that for silence. Go runs a goroutine
+// that a timer starts ahead of those, so one writes in their place.
+func (c *Conn) KeepHeard() {
+	if c.Err() != nil {
+		return
+	}
+	time.AfterFunc(alarm.Period-alarm.Now()%alarm.Period, c.KeepHeard) // all links share one wake-up
+	if !c.writing.TryLock() {
+		return
+	}
+	defer c.writing.Unlock()
+	if !c.wrote {
+		c.mu.Lock()
+		if len(c.streams) > 0 {
+			c.appendFrame(0, 0, nil)
+		}
+		c.mu.Unlock()
+		c.flush()
+	}
+	c.wrote = false
 }
 
 func (c *Conn) readLoop() {
@@ -221,6 +257,7 @@ func (c *Conn) watch() {
 			silence = 0
 		} else if silence += alarm.Period; silence >= SilenceLimit {
 			c.failLocked(errors.New("the peer is silent"))
+			slog.Warn("closed a link whose peer is silent", "peer", c.socket.RemoteAddr())
 		} else if silence >= pingAfter {
 			c.appendFrame(0, flagFirst, nil)
 		}

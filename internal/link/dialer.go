@@ -11,6 +11,9 @@ import (
 
 // Dialer keeps one link to each address, opened on demand and again after it breaks.
 type Dialer struct {
+	// KeepHeard applies Conn.KeepHeard to each link. Set it before the first.
+	KeepHeard bool
+
 	key     secret.Secret
 	conns   sync.Map // address to *Conn
 	dialing singleflight.Group
@@ -30,7 +33,9 @@ func (d *Dialer) Conn(ctx context.Context, addr string) (*Conn, error) {
 		}
 		c, err := Dial(context.WithoutCancel(ctx), addr, d.key)
 		if err == nil {
-			d.conns.Store(addr, c)
+			if d.conns.Store(addr, c); d.KeepHeard {
+				c.KeepHeard()
+			}
 		}
 		return c, err
 	})

@@ -141,6 +141,20 @@ func TestASilentPeerBreaksALinkWithOpenStreams(t *testing.T) {
 	}
 }
 
+// The link's own goroutines are never started, as if they were starved.
+func TestAStarvedLinkIsStillHeard(t *testing.T) {
+	a, b := net.Pipe()
+	c := &Conn{socket: a, streams: map[uint32]*Stream{}, done: make(chan struct{})}
+	defer c.Close()
+	if _, err := c.Open(newInbox()); err != nil {
+		t.Fatal(err)
+	}
+	go c.KeepHeard()
+	if _, err := io.ReadFull(b, make([]byte, 2*headerSize)); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func FuzzFrames(f *testing.F) {
 	f.Add([]byte{0, 0, 0, 2, 0, 0, 0, 1, byte(kindEcho), flagFirst, 'h', 'i', 0, 0, 0, 0, 0, 0, 0, 1, 0, flagLast})
 	f.Add([]byte{0, 0, 0, 2, 0, 0, 0, 1, byte(kindCall), flagFirst, '{', '}'})

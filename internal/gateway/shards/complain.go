@@ -29,8 +29,10 @@ func (c *Cluster) dialPrimary(shard int, addr string, term uint64) (*link.Conn, 
 	conn, err := link.Dial(context.Background(), addr, c.key)
 	if err != nil {
 		c.complain(shard, term)
+		return nil, err
 	}
-	return conn, err
+	conn.KeepHeard()
+	return conn, nil
 }
 
 func (c *Cluster) complain(shard int, term uint64) {
