@@ -59,8 +59,7 @@ type replies struct {
 
 // NewOutput returns the Output for a client that has logged in.
 func (b *Budget) NewOutput(conn net.Conn) *Output {
-	limitUnsent(conn)
-	return &Output{socket: socket{conn: conn}, unsent: b.NewQueue(), limit: DefaultResultBuffer}
+	return &Output{socket: newSocket(conn), unsent: b.NewQueue(), limit: DefaultResultBuffer}
 }
 
 // SetLimit sets sluice.result_buffer.

@@ -136,10 +136,10 @@ func (q *Queue) free(s *segment) {
 
 // sendSome writes bytes from the front to w and removes them.
 func (q *Queue) sendSome(w io.Writer) error {
-	first := &q.segments[0]
-	if first.chunk == nil {
+	if q.startsOnDisk() {
 		return q.sendSpilled(w)
 	}
+	first := &q.segments[0]
 	front := first.chunk[q.head-first.from : first.to-first.from]
 	var space [8][]byte
 	buffers, n := append(space[:0], front), int64(len(front))
@@ -154,23 +154,21 @@ func (q *Queue) sendSome(w io.Writer) error {
 	return err
 }
 
-// sendSpilled pins little memory when it is short, since the write may block for long.
+// spilledPiece is one TLS record, which a socket that has room takes without blocking.
+const spilledPiece = 16 << 10
+
+// startsOnDisk must not be asked of an empty Queue.
+func (q *Queue) startsOnDisk() bool { return q.segments[0].chunk == nil }
+
+// sendSpilled borrows memory outside the budget, so w should have room.
 func (q *Queue) sendSpilled(w io.Writer) error {
-	buffer := q.budget.chunk(false)
-	if buffer != nil {
-		defer q.budget.freeChunk(buffer)
-	} else {
-		buffer = make([]byte, 0, 2<<10) // TLS pins as much again
+	buffer := largeChunks.Get().(*[largeChunk]byte)
+	defer largeChunks.Put(buffer)
+	piece := buffer[:min(q.Len(), spilledPiece)]
+	if _, err := q.ReadAt(piece, 0); err != nil {
+		return err
 	}
-	for q.Len() > 0 && q.segments[0].chunk == nil {
-		part := buffer[:min(q.Len(), int64(cap(buffer)))]
-		if _, err := q.ReadAt(part, 0); err != nil {
-			return err
-		}
-		if _, err := w.Write(part); err != nil {
-			return err
-		}
-		q.Discard(int64(len(part)))
-	}
-	return nil
+	_, err := w.Write(piece)
+	q.Discard(int64(len(piece)))
+	return err
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	// StallLimit is how long one write may block before the connection is closed.
 	StallLimit   = 10 * time.Minute
 	kernelUnsent = 64 << 10
+	// turnBytes is how much of a large result is sent before others get a turn.
+	turnBytes = 256 << 10
 )
 
 // ErrClientGone is wrapped by every error of writing to the client. The session must end.
@@ -24,13 +27,16 @@ var ErrClientGone = errors.New("the client's connection is lost")
 
 // socket writes to a client and notices when it has stopped reading.
 type socket struct {
-	conn    net.Conn
-	err     error
-	onStall func(resumed <-chan struct{})
-	timer   *time.Timer
-	limit   *time.Timer
-	resumed chan struct{}
-	handed  chan struct{}
+	conn net.Conn
+	raw  syscall.RawConn // nil if conn has none
+	err  error
+	// streamed counts the bytes of large writes since the last turn.
+	streamed int64
+	onStall  func(resumed <-chan struct{})
+	timer    *time.Timer
+	limit    *time.Timer
+	resumed  chan struct{}
+	handed   chan struct{}
 }
 
 // OnStall has f called, on another goroutine, when a write blocks. The write does not return
@@ -38,29 +44,69 @@ type socket struct {
 // It must return soon after it has received from resumed, and saves a stack by returning earlier.
 func (o *Output) OnStall(f func(resumed <-chan struct{})) { o.socket.onStall = f }
 
-// limitUnsent keeps the kernel from holding megabytes for each stalled reader, outside any
+// newSocket keeps the kernel from holding megabytes for each stalled reader, outside any
 // budget. Bytes in flight are not limited, so a distant client is no slower for it.
-func limitUnsent(conn net.Conn) {
+func newSocket(conn net.Conn) socket {
+	s := socket{conn: conn}
 	if secured, ok := conn.(*tls.Conn); ok {
 		conn = secured.NetConn()
 	}
 	if tcp, ok := conn.(syscall.Conn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil {
+			s.raw = raw
 			_ = raw.Control(func(fd uintptr) {
 				_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, kernelUnsent)
 			})
 		}
+	}
+	return s
+}
+
+// awaitRoom waits until a write will not block, which it would do holding two buffers. It reports whether it had to.
+func (s *socket) awaitRoom() (waited bool) {
+	if s.raw != nil {
+		_ = s.raw.Write(func(fd uintptr) bool { // the write meets any error again
+			ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, 0)
+			full := ready == 0 && err == nil
+			waited = waited || full
+			return !full
+		})
+	}
+	return waited
+}
+
+// turnstile holds those that are giving way.
+var turnstile = make(chan struct{}, runtime.GOMAXPROCS(0))
+
+// giveWay lets every goroutine that is ready run first. Go has no priorities, so thousands of large
+// results that are all ready would make everything else wait seconds. Here they wait apart from the rest.
+func giveWay() {
+	turnstile <- struct{}{}
+	runtime.Gosched()
+	<-turnstile
+}
+
+func (s *socket) sendAll(q *Queue) {
+	if q.Len() < streamBytes {
+		s.streamed = 0
+	}
+	for s.err == nil && q.Len() > 0 {
+		if q.startsOnDisk() && s.awaitRoom() || s.streamed > turnBytes {
+			giveWay()
+			s.streamed = 0
+		}
+		before := q.Len()
+		if err := q.sendSome(s.conn); err != nil {
+			s.err = fmt.Errorf("%w: %w", ErrClientGone, err)
+		}
+		s.streamed += before - q.Len()
 	}
 }
 
 func (s *socket) send(q *Queue) error {
 	if s.err == nil && q.Len() > 0 {
 		s.watch()
-		for s.err == nil && q.Len() > 0 {
-			if err := q.sendSome(s.conn); err != nil {
-				s.err = fmt.Errorf("%w: %w", ErrClientGone, err)
-			}
-		}
+		s.sendAll(q)
 		if !s.timer.Stop() {
 			s.resumed <- struct{}{}
 			<-s.handed
