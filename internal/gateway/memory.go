@@ -12,6 +12,11 @@ const (
 	// baseMemory is what a gateway aims to stay under, apart from its buffers.
 	baseMemory  = 352 << 20
 	memoryEvery = 250 * time.Millisecond
+	// A gateway is quiet once it has allocated under quietBytes in each of quietChecks in a row.
+	// That outlasts the time after which idle sessions give back their stacks.
+	quietBytes, quietChecks = 1 << 20, 12
+	// worthFreeing is how much it must have allocated since it last gave memory back.
+	worthFreeing = 64 << 20
 )
 
 // limitMemory has the collector work harder near aim, where by itself it would let garbage grow as large as
@@ -25,6 +30,7 @@ func limitMemory(ctx context.Context, aim uint64) {
 		{Name: "/memory/classes/heap/stacks:bytes"},
 		{Name: "/memory/classes/metadata/other:bytes"},
 	}
+	var lull lull
 	ticker := time.NewTicker(memoryEvery)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
@@ -35,9 +41,32 @@ func limitMemory(ctx context.Context, aim uint64) {
 		}
 		// The share for garbage grows with the excess, so a gateway far past its aim collects as often as any other program.
 		debug.SetMemoryLimit(int64(max(aim, needed+needed/8, 2*needed-min(2*needed, aim*5/4))))
+		if lull.begins() {
+			debug.FreeOSMemory()
+		}
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
 		}
 	}
+}
+
+// lull finds the moment after a busy time, such as a wave of logins, whose garbage would otherwise stay for minutes.
+type lull struct {
+	allocated, freedAt uint64
+	checks             int
+}
+
+func (l *lull) begins() bool {
+	sample := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+	metrics.Read(sample)
+	before := l.allocated
+	if l.allocated, l.checks = sample[0].Value.Uint64(), l.checks+1; l.allocated-before > quietBytes {
+		l.checks = 0
+	}
+	if l.checks < quietChecks || l.allocated-l.freedAt < worthFreeing {
+		return false
+	}
+	l.freedAt = l.allocated
+	return true
 }
