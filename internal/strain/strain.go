@@ -9,14 +9,14 @@
 package strain
 
 import (
-	"fmt"
 	"os"
 	"runtime"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -64,11 +64,9 @@ func measure(at time.Duration) times {
 	sum := times{at: at}
 	threads, _ := os.ReadDir("/proc/self/task")
 	for _, thread := range threads {
-		var running, ready time.Duration
 		// A thread that has ended counts as nothing, which at worst misjudges one period.
 		text, _ := os.ReadFile("/proc/self/task/" + thread.Name() + "/schedstat")
-		_, _ = fmt.Sscan(string(text), &running, &ready)
-		sum.running, sum.ready = sum.running+running, sum.ready+ready
+		sum.running, sum.ready = sum.running+field(string(text), 0), sum.ready+field(string(text), 1)
 	}
 	return sum
 }
@@ -97,14 +95,27 @@ type cores struct{ at, idle time.Duration }
 func hardlyIdle() bool {
 	var allowed unix.CPUSet
 	_ = unix.SchedGetaffinity(0, &allowed)
-	fs, _ := procfs.NewDefaultFS()
-	stat, _ := fs.Stat() // without it the processors count as never idle
+	text, _ := os.ReadFile("/proc/stat") // without it the processors count as never idle
 	before, now := lastCores, cores{at: time.Since(started)}
-	for i, cpu := range stat.CPU {
-		if allowed.IsSet(int(i)) {
-			now.idle += time.Duration((cpu.Idle + cpu.Iowait) * float64(time.Second) / float64(allowed.Count()))
+	// The procfs package is too slow at this for a request's goroutine.
+	for line := range strings.Lines(string(text)) {
+		name, counts, _ := strings.Cut(line, " ")
+		if cpu, err := strconv.Atoi(strings.TrimPrefix(name, "cpu")); err == nil && allowed.IsSet(cpu) {
+			const idle, ioWait, tick = 3, 4, 10 * time.Millisecond
+			now.idle += (field(counts, idle) + field(counts, ioWait)) * tick / time.Duration(allowed.Count())
 		}
 	}
 	lastCores = now
 	return now.idle-before.idle < (now.at-before.at)/8
+}
+
+// field returns the number at that index of a line, or zero.
+func field(line string, index int) time.Duration {
+	for text := range strings.FieldsSeq(line) {
+		if index--; index < 0 {
+			n, _ := strconv.ParseInt(text, 10, 64)
+			return time.Duration(n)
+		}
+	}
+	return 0
 }
