@@ -28,6 +28,9 @@ type merge struct {
 	taken           bool
 	visible, hidden int
 	out             []byte
+	// distinct passes over a row whose key is that of the last one given.
+	distinct bool
+	given    []byte
 }
 
 // input is one shard's rows.
@@ -75,6 +78,12 @@ func (m *merge) next() ([]byte, error) {
 		winner := &m.inputs[m.losers[0]]
 		if m.taken = winner.row != nil; !m.taken {
 			break
+		}
+		if m.distinct {
+			if bytes.Equal(winner.key, m.given) {
+				continue
+			}
+			m.given = append(m.given[:0], winner.key...)
 		}
 		start := len(m.out)
 		if m.out = append(m.out, winner.row[:winner.size]...); m.hidden > 0 {

@@ -119,12 +119,15 @@ func (e *execution) finish(step *plan.Step, parts *partSet) (_ *combined, err er
 	case step.CopyOut != nil:
 		c.rows = newCopyOut(parts, step.CopyOut)
 	case len(step.Order) > 0:
-		c.rows, err = newMerge(parts, step.Order, e.resultFormats(step), e.visibleColumns(step), step.Hidden)
+		var m *merge
+		m, err = newMerge(parts, step.Order, e.resultFormats(step), e.visibleColumns(step), step.Hidden)
+		m.distinct, c.rows = step.Distinct, m
 	default:
 		// Pages of an unordered result should at least not overlap while nothing changes.
 		c.rows = parts.rows(step.Offset != nil || e.hashes != nil)
 	}
-	if err == nil && (step.Limit != nil || step.Offset != nil) {
+	// A window also counts the rows, where the shards' counts do not add up to them.
+	if err == nil && (step.Limit != nil || step.Offset != nil || step.Distinct) {
 		c.window, err = newWindow(c.rows, &r.params, step.Offset, step.Limit)
 		c.rows = c.window
 	}

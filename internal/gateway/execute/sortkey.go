@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -52,6 +53,8 @@ func encoderFor(oid uint32, binary bool) func(key, value []byte) []byte {
 		return appendSigned
 	case pgtype.TextOID, pgtype.VarcharOID, pgtype.NameOID:
 		return appendString
+	case pgtype.BPCharOID:
+		return func(key, value []byte) []byte { return appendString(key, bytes.TrimRight(value, " ")) }
 	}
 	if !binary {
 		return nil

@@ -186,6 +186,7 @@ func showStep(s *Step) string {
 	note(s.Deal != nil, "dealt")
 	note(s.Blind, "blind")
 	note(s.Order != nil, fmt.Sprintf("merge %v hiding %d", s.Order, s.Hidden))
+	note(s.Distinct, "distinct")
 	note(s.Limit != nil, "limit")
 	note(s.Encode != nil, "encode")
 	if s.Verbatim {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+	"github.com/sluicedb/sluice/internal/shardkey"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
@@ -95,9 +96,9 @@ func (b *builder) pushDown(p place, last bool) (fragment, error) {
 	if locks && counted && final.LimitOption != pg.LimitOption_LIMIT_OPTION_WITH_TIES && t.canClaim() {
 		return t.claim(f, final, &Claim{Limit: limit, Offset: offset})
 	}
-	if !locks && last && counted && !t.distinct && final.LimitOption != pg.LimitOption_LIMIT_OPTION_WITH_TIES {
+	if !locks && last && counted && (!t.distinct || t.sortsByAll()) && final.LimitOption != pg.LimitOption_LIMIT_OPTION_WITH_TIES {
 		if merged, err := t.merge(&f); merged || err != nil {
-			f.step.Limit, f.step.Offset = limit, offset
+			f.step.Limit, f.step.Offset, f.step.Distinct = limit, offset, t.distinct
 			return f, err
 		}
 	}
@@ -139,6 +140,12 @@ func (t *tail) locate() error {
 		return errUnfit
 	}
 	return nil
+}
+
+// sortsByAll reports whether rows that DISTINCT takes for equal are just those that ORDER BY does.
+func (t *tail) sortsByAll() bool {
+	q := t.bound.Root
+	return t.unique == nil && !q.Open && t.sorted != nil && len(slices.Compact(slices.Sorted(slices.Values(t.sorted)))) == len(q.Outputs)
 }
 
 func (t *tail) column(item *pg.Node) int {
@@ -221,11 +228,11 @@ func (t *tail) merge(f *fragment) (bool, error) {
 		by, column := item.GetSortBy(), t.sorted[i]
 		key := sortKey(by, index(column, visible), columns[index(column, visible)].Type)
 		// Every shard's database has the collation C.
-		bytewise := (key.Type == pgtype.TextOID || key.Type == pgtype.VarcharOID) && !t.collated
+		bytewise := shardkey.FamilyOf(key.Type) == shardkey.String && !t.collated
 		if by.UseOp != nil || !bytewise && !slices.Contains(mergeable, key.Type) {
 			return false, nil
 		}
-		if column >= 0 && !isInteger(key.Type) {
+		if column >= 0 && !isInteger(key.Type) && !bytewise {
 			// The client may want this column as text, so the gateway needs a copy of its own.
 			if column >= len(q.Outputs) || q.Outputs[column].Expr == nil || !t.traits(q.Outputs[column].Expr).movable() {
 				return false, nil

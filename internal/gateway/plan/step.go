@@ -45,6 +45,8 @@ type Step struct {
 
 	// Order, if set, merges the shards' sorted rows.
 	Order []SortKey
+	// Distinct keeps one of the rows that Order takes for equal.
+	Distinct bool
 	// Hidden is how many columns at the end of each row exist only for
 	// Order. Ask for them in binary format, and keep them from the client.
 	Hidden int
@@ -164,7 +166,7 @@ type Deal struct {
 }
 
 // SortKey is a column to merge by. A hidden one is int2, int4, int8, float4, float8, numeric, bool, date, time,
-// timestamp, timestamptz, uuid, bytea, or text to be compared bytewise. A visible one is int2, int4 or int8.
+// timestamp, timestamptz, uuid, bytea, or text to be compared bytewise. A visible one is an integer or such text.
 type SortKey struct {
 	Column                 int
 	Type                   uint32

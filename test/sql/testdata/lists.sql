@@ -89,3 +89,13 @@ error: INSERT INTO t (k, v) SELECT * FROM unnest($1::int[], $2::int[]) with {201
 error: INSERT INTO t (k, v) SELECT * FROM unnest($1::int[], $2::int[]) with {201,202,203}|{1,,3}
 error: INSERT INTO t (k) SELECT * FROM unnest($1::int[]) ON CONFLICT (k) DO UPDATE SET v = 0 with {201,202,201}
 SELECT k, v, s FROM t WHERE k = ANY ($1) with {101,102,103,104,105,106,111,112,115,116,121,122}
+-- DISTINCT in a merge, and text that is padded.
+CREATE TABLE padded (k int, c char(4), loose bpchar, f float8)
+sluice: SELECT create_distributed_table('padded', 'k')
+INSERT INTO padded SELECT g, (ARRAY['a', E'a\t', 'a b', '', NULL])[1 + g % 5], (ARRAY['a', 'a  ', E'a\t'])[1 + g % 3], (ARRAY['NaN', 'NaN', '1', NULL])[1 + g % 4]::float8 FROM generate_series(1, 60) g
+SELECT c, k FROM padded ORDER BY c DESC, k
+SELECT k FROM padded ORDER BY loose, k
+SELECT DISTINCT c FROM padded ORDER BY c
+SELECT DISTINCT f, c FROM padded ORDER BY 2 DESC, f LIMIT 9 OFFSET 3
+SELECT DISTINCT k % 7, k % 2 FROM padded ORDER BY 1, 1, 2
+SELECT DISTINCT k % 2, k % 2 FROM padded ORDER BY 1, 1
