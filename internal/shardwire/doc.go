@@ -45,10 +45,11 @@
 //
 // # Deadlocks
 //
-// When a Request has waited a few milliseconds for a lock or a turn, the node
-// sends a Probe on the stream of each branch that it waits for. A gateway that
-// receives a Probe for its attempt X aborts X if X is the probe's origin, drops
-// the probe if X is younger than the origin or has seen this round, and else
-// passes it to every stream where X has a Request running. There it goes on to
-// that Request's blockers. Only the youngest in a cycle gets its own probe back.
+// When a Request begins to wait for a turn, or has waited a few milliseconds for
+// a turn or a lock, the node sends a Probe on the stream of each branch that it
+// waits for. A gateway that receives a Probe for its attempt X aborts X if X is the
+// probe's origin. If X is younger than the origin, it becomes the origin. Unless X has
+// seen that origin in this round, the probe is passed to every stream where X has a
+// Request running. There it goes on to that Request's blockers. Only the youngest
+// in a cycle gets its own probe back.
 package shardwire

@@ -3,31 +3,41 @@ package admit
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
-	// rivalTime is how long a rerun keeps the others out. A slower one is waiting for its client or a lock.
+	// rivalTime is how long a rival keeps others out. A slower one is waiting for its client or a lock.
 	rivalTime = 100 * time.Millisecond
-	// rivalPatience is the longest that a rerun is held back. None is refused.
+	// rivalPatience is the longest that a rival is held back. None is refused.
 	rivalPatience = 5 * time.Second
-	// A rerun that fails again takes rivalLoss of the limit, and one that does not adds rivalGain.
-	rivalLoss, rivalGain = 0.1, 0.15
+	// rivalMemory is how long a limit outlasts the last conflict.
+	rivalMemory = 2 * time.Second
+	// The limit moves between these. At the ceiling there is none.
+	rivalFloor, rivalCeiling = 2, 128
+	// A conflict multiplies the limit by rivalLoss and any other end by rivalGain, so it falls while over a third fail.
+	rivalLoss, rivalGain = 0.9, 1.05
 )
 
-// Rivals queues the transactions that clients run again after a conflict. Their rows are not known in
-// advance, so they cannot take turns first. But the fewer run at once, the fewer doom each other, and
-// those that wait here have no snapshot to go stale. The zero value is ready for use.
+// Rivals limits how many interactive transactions of one kind run at once, while many of them end in
+// conflicts. Their rows are not known in advance, so they cannot take turns first. But the fewer run
+// at once, the fewer doom each other, and those that wait here have no snapshot to go stale.
+// The zero value is ready for use.
 type Rivals struct {
-	mu      sync.Mutex
-	extra   float64 // how many may run beside the first
-	running int
-	queue   []*Rival // oldest first
+	// kind is the one being limited, or zero.
+	kind atomic.Uint64
+
+	mu       sync.Mutex
+	limit    float64
+	conflict time.Time // the last
+	running  int
+	queue    []*Rival // oldest first
 }
 
-// Rival is one rerun.
+// Rival is one transaction of the kind that is limited.
 type Rival struct {
-	// Verdict gives nil when it may start.
+	// Verdict gives nil when it may start. It is nil if there is no need to wait.
 	Verdict chan error
 
 	rivals  *Rivals
@@ -36,26 +46,60 @@ type Rival struct {
 	running bool
 }
 
-// Enter queues a rerun of the given age. The caller must Leave.
-func (q *Rivals) Enter(age uint64) *Rival {
+// Enter queues a transaction of the given age, or returns nil if its kind has no limit. The caller must Leave.
+func (q *Rivals) Enter(kind, age uint64) *Rival {
+	if q.kind.Load() != kind {
+		return nil
+	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	r := &Rival{Verdict: make(chan error, 1), rivals: q, age: age}
+	r := &Rival{rivals: q, age: age}
 	r.timer = time.AfterFunc(rivalPatience, r.expire)
 	at := len(q.queue)
 	for at > 0 && q.queue[at-1].age > age {
 		at--
 	}
 	q.queue = slices.Insert(q.queue, at, r)
-	q.serve()
+	if q.serve(); !r.running {
+		r.Verdict = make(chan error, 1)
+	}
 	return r
 }
 
+// Leave ends a transaction, for which Enter gave r, and says whether a conflict ended it.
+func (q *Rivals) Leave(kind uint64, r *Rival, collided bool) {
+	if r == nil && !collided {
+		return
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	now := time.Now()
+	if now.Sub(q.conflict) > rivalMemory || q.limit == rivalCeiling {
+		q.kind.Store(0)
+		q.limit = rivalCeiling
+	}
+	if collided && (q.kind.CompareAndSwap(0, kind) || q.kind.Load() == kind) {
+		q.limit, q.conflict = max(q.limit*rivalLoss, rivalFloor), now
+	} else if !collided {
+		q.limit = min(q.limit*rivalGain, rivalCeiling)
+	}
+	if r != nil {
+		r.timer.Stop()
+		r.drop()
+	}
+}
+
 func (q *Rivals) serve() {
-	for len(q.queue) > 0 && q.running <= int(q.extra) {
+	for len(q.queue) > 0 && (q.running < int(q.limit) || q.limit == rivalCeiling) {
 		r := q.queue[0]
 		q.queue, q.running, r.running = q.queue[1:], q.running+1, true
 		r.timer.Reset(rivalTime)
+		r.release()
+	}
+}
+
+func (r *Rival) release() {
+	if r.Verdict != nil {
 		r.Verdict <- nil
 	}
 }
@@ -66,30 +110,13 @@ func (r *Rival) expire() {
 	r.drop()
 }
 
-// Leave ends the rerun, which may be nil, and says whether it met another conflict.
-func (r *Rival) Leave(collided bool) {
-	if r == nil {
-		return
-	}
-	q := r.rivals
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if collided {
-		q.extra = max(q.extra-(q.extra+1)*rivalLoss, 0)
-	} else if len(q.queue) > 0 {
-		q.extra += rivalGain
-	}
-	r.timer.Stop()
-	r.drop()
-}
-
 func (r *Rival) drop() {
 	q := r.rivals
 	if r.running {
 		r.running, q.running = false, q.running-1
 	} else if i := slices.Index(q.queue, r); i >= 0 {
 		q.queue = slices.Delete(q.queue, i, i+1)
-		r.Verdict <- nil
+		r.release()
 	}
 	q.serve()
 }

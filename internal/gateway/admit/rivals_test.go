@@ -6,26 +6,61 @@ import (
 	"time"
 )
 
+const kind, otherKind = 7, 8
+
+// end runs n transactions of the kind, one after another.
+func (q *Rivals) end(n int, collided bool) {
+	for range n {
+		q.Leave(kind, q.Enter(kind, 0), collided)
+	}
+}
+
 func TestRivalsGoOldestFirstAndNeverWaitLong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var q Rivals
-		first, young, old := q.Enter(5), q.Enter(9), q.Enter(1)
-		if len(first.Verdict) != 1 || len(young.Verdict)+len(old.Verdict) != 0 {
-			t.Fatal("only the first may start")
+		q.end(100, true)
+		first, second, young, old := q.Enter(kind, 5), q.Enter(kind, 5), q.Enter(kind, 9), q.Enter(kind, 1)
+		if first.Verdict != nil || second.Verdict != nil || young.running || old.running || q.Enter(otherKind, 9) != nil {
+			t.Fatal("only the first two may start, and those of other kinds")
 		}
-		if first.Leave(true); len(old.Verdict) != 1 || len(young.Verdict) != 0 {
+		if q.Leave(kind, first, true); len(old.Verdict) != 1 || len(young.Verdict) != 0 {
 			t.Fatal("the oldest goes next, alone")
 		}
 		// None of these ever leaves, as if their clients had gone quiet.
 		began := time.Now()
 		for range 1000 {
-			young = q.Enter(10)
+			young = q.Enter(kind, 10)
 		}
 		if err := <-young.Verdict; err != nil || time.Since(began) != rivalPatience {
 			t.Errorf("the last waited %v and got %v", time.Since(began), err)
 		}
 		if time.Sleep(time.Second); q.running != 0 || len(q.queue) != 0 {
 			t.Errorf("%d running and %d waiting at rest", q.running, len(q.queue))
+		}
+	})
+}
+
+func TestRivalsAreLimitedOnlyWhileManyFail(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var q Rivals
+		for range 200 {
+			q.end(1, true)
+			q.end(1, false)
+		}
+		if int(q.limit) != rivalFloor {
+			t.Errorf("the limit is %v while half fail", q.limit)
+		}
+		for range 200 {
+			q.end(1, true)
+			q.end(4, false)
+		}
+		if q.Enter(kind, 0) != nil {
+			t.Errorf("the limit is %v while a fifth fail", q.limit)
+		}
+		q.end(100, true)
+		time.Sleep(2 * rivalMemory)
+		if q.end(1, false); q.Enter(kind, 0) != nil {
+			t.Errorf("the limit is %v long after the last conflict", q.limit)
 		}
 	})
 }

@@ -11,13 +11,13 @@ import (
 // A retry has been admitted already.
 func (t *Txn) start(b *Batch) error {
 	if t.id.N == 0 {
-		if err := t.admit(b); err != nil {
-			return t.manager.countRefusal(err)
-		}
 		if age := t.manager.config.Oracle.Last().Tick; !t.restarted {
 			t.mu.Lock()
 			t.age = age
 			t.mu.Unlock()
+		}
+		if err := t.admit(b); err != nil {
+			return t.manager.countRefusal(err)
 		}
 		t.restarted = false
 	}
@@ -26,7 +26,7 @@ func (t *Txn) start(b *Batch) error {
 }
 
 func (t *Txn) admit(b *Batch) error {
-	gate, collided := t.manager.config.Gate, t.collided
+	gate, rerun := t.manager.config.Gate, t.collided
 	if t.collided = false; t.options.Role == "" || t.place.Held() {
 		return nil
 	}
@@ -35,14 +35,13 @@ func (t *Txn) admit(b *Batch) error {
 			return err
 		}
 	}
-	if collided && !b.Commit {
-		t.rival = t.manager.rivals.Enter(t.age)
-		if err := t.awaitVerdict(t.rival.Verdict); err != nil {
-			return err
-		}
+	if err := t.meetRivals(b); err != nil {
+		return err
 	}
 	if b.Flags&(shardwire.Bulk|shardwire.Large) != 0 {
 		gate = t.manager.bulk
+	} else if rerun && !b.Commit {
+		return nil // like a silent retry, it has been admitted once
 	}
 	shards, turns := make([]int, 0, 16), false
 	for i := range b.Statements {
@@ -72,8 +71,7 @@ func (t *Txn) awaitVerdict(verdict <-chan error) error {
 func (t *Txn) leaveGate() {
 	t.place.Leave()
 	t.convoyPlace.Leave()
-	t.rival.Leave(t.collided)
-	t.rival = nil
+	t.leaveRivals()
 }
 
 // report tells admission what an answer says of its shard. A gateway that is short of processors congests every shard.

@@ -171,7 +171,7 @@ func (c *call) conclude(dropped error) {
 	} else {
 		c.err = c.explain()
 	}
-	t.noteConflict(c)
+	t.noteContention(c)
 	if c == t.floating {
 		t.floating, t.snapshot = nil, timestamp.Max(t.snapshot, c.done.At)
 	}

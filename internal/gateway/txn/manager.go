@@ -29,7 +29,7 @@ type Manager struct {
 	convoy     *admit.Convoy
 	bulk       *admit.Gate
 	pacer      admit.Pacer
-	rivals     admit.Rivals
+	rivals     [64]admit.Rivals // by kind
 	hot        hotTurns
 	collisions collisions
 	retries    retryBudget

@@ -20,11 +20,15 @@ func (t *Txn) probeLocked(p shardwire.Probe) {
 		if t.probes.rounds == nil {
 			t.probes.rounds = new([16]uint64)
 		}
-		rounds := t.probes.rounds[:]
-		if !shardwire.Older(t.age, t.id.Key, p.Age, p.Origin.Key) || slices.Contains(rounds, p.Round) {
+		if !shardwire.Older(t.age, t.id.Key, p.Age, p.Origin.Key) {
+			// The youngest in a cycle is its victim, so the search goes on as this attempt's own.
+			p.Origin, p.Age = t.id, t.age
+		}
+		rounds, search := t.probes.rounds[:], p.Round+p.Origin.Session
+		if slices.Contains(rounds, search) {
 			return
 		}
-		rounds[t.probes.next%len(rounds)] = p.Round
+		rounds[t.probes.next%len(rounds)] = search
 		t.probes.next++
 	}
 	for _, s := range t.streams {

@@ -244,7 +244,7 @@ func (r *Run) route(w *wave, c *call, last bool) (err error) {
 		return err
 	}
 	c.stream, req.Times = s, r.batch.Times
-	req.Schema, req.Flags = r.batch.Schema, r.batch.Flags&(shardwire.Bulk|shardwire.Large|shardwire.OnlyLocks)|r.firstFlags(w)
+	req.Schema, req.Flags = r.batch.Schema, r.batch.Flags&(shardwire.Bulk|shardwire.Large|shardwire.OnlyLocks)|r.waitFlags(w)
 	if last || !keep {
 		req.Flags |= shardwire.Whole
 	}
@@ -259,17 +259,14 @@ func (r *Run) route(w *wave, c *call, last bool) (err error) {
 	return nil
 }
 
-// firstFlags returns the flags that only an attempt's first batch may have.
-func (r *Run) firstFlags(w *wave) (flags shardwire.Flags) {
+// waitFlags returns the flags that say how a wave's Requests wait.
+func (r *Run) waitFlags(w *wave) (flags shardwire.Flags) {
 	t := r.txn
-	if !r.opens || r.ordered {
-		return 0
-	}
-	if w.from == 0 {
+	if r.opens && !r.ordered && w.from == 0 {
 		flags = t.startingFlag()
 	}
 	// Waiting on several shards at once, in no order, is how batches deadlock.
-	if t.id.N == 0 && t.replayable() && r.batch.spansShards() {
+	if r.opens && t.id.N == 0 && t.replayable() && r.batch.spansShards() || !r.opens && t.hurried() {
 		flags |= shardwire.NoWait
 	}
 	return flags

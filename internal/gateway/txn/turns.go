@@ -8,13 +8,14 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/gateway/shards"
+	"github.com/sluicedb/sluice/internal/gateway/txn/commit"
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
 const (
 	// maxTurns is the most turns that a transaction remembers for its retries.
 	maxTurns = 1024
-	// hotFor is how many seconds a turn counts as hot after a conflict.
+	// hotFor is how many seconds a turn counts as hot after a conflict or a wait.
 	hotFor = 2
 )
 
@@ -29,7 +30,7 @@ func (a turn) compare(b turn) int {
 }
 
 // hotTurns remembers the turns lately fought over. A slot holds a turn's high bits and the second
-// of its last conflict. Forgetting or confusing one costs a retry or a few round trips, no more.
+// when that last happened. Forgetting or confusing one costs a retry or a few round trips, no more.
 type hotTurns [8192]atomic.Uint64
 
 var processStart = time.Now()
@@ -68,57 +69,86 @@ func (c *collisions) note(collided bool) {
 
 func (c *collisions) likely() bool { return c.level.Load() > collisionsHigh && rand.N(sampleEvery) > 0 }
 
-func (t *Txn) noteConflict(c *call) {
-	if c.done.Failure != shardwire.Conflict && !c.victim {
-		return
-	}
-	hash := c.done.Turn
-	if hash == 0 && c.run != nil {
+// noteContention learns from an answer which rows are fought over.
+func (t *Txn) noteContention(c *call) {
+	hash, collided := c.done.Turn, c.done.Failure == shardwire.Conflict || c.victim
+	if collided && hash == 0 && c.run != nil {
 		hash = c.run.batch.Statements[c.failedAt()].Turn
 	}
 	if hash != 0 {
 		t.manager.hot.add(hash, time.Now())
 	}
-	t.noteCollision(true)
+	if collided {
+		t.noteCollision(true)
+	} else if hash != 0 {
+		t.home = c.stream
+	}
 }
 
 func (t *Txn) noteCollision(collided bool) {
 	if t.gambling {
 		t.gambling = false
-		if t.manager.collisions.note(collided); !collided {
-			t.manager.convoy.Waited(0)
-		}
+		t.manager.collisions.note(collided)
 	}
 }
 
-// planTurns notes a batch's turns. If it opens a retry, or is likely to conflict, it takes them all now,
-// one shard after another and before the snapshot. Then it can neither deadlock nor conflict over them.
+// placeHome puts first the branch that last had to wait for a turn, as others will. The home lets go of its rows a durable write sooner.
+func (t *Txn) placeHome(branches []*stream) {
+	if i := slices.Index(branches, t.home); i > 0 {
+		branches[commit.Home], branches[i] = branches[i], branches[commit.Home]
+	}
+}
+
+// planTurns notes a batch's turns. If it opens the attempt, it takes those that are likely to be busy now, one
+// shard after another and before the snapshot. Then it can neither deadlock nor conflict over them.
 func (r *Run) planTurns() error {
 	t := r.txn
-	remembered, first := len(t.turns), t.id.N > 0
+	remembered := len(t.turns)
 	for i := range r.batch.Statements {
 		if s := &r.batch.Statements[i]; s.Turn != 0 && !s.describes() && len(t.savepoints) == 0 && len(t.turns) < maxTurns {
 			t.turns = append(t.turns, turn{s.Shard, s.Turn})
-			first = first || r.opens && t.manager.hot.has(s.Turn, t.startedAt)
 		}
 	}
 	if !r.opens {
 		return nil
 	}
 	own, spans := len(t.turns)-remembered, r.batch.spansShards()
-	if !first && (own == 0 || !spans || !t.manager.collisions.likely()) {
-		t.gambling = own > 0 && spans
+	var turns []turn
+	var flags shardwire.Flags
+	switch {
+	case t.hurried() && len(t.rivalry.fought) > 0:
+		turns, flags = inOrder(slices.Concat(t.rivalry.fought, t.turns)), shardwire.Guessed
+	case t.id.N > 0:
+		t.turns = inOrder(t.turns)
+		if turns = r.addKeyTurns(t.turns); len(turns) == len(t.turns) && len(turns) <= own && !spans {
+			return nil // the shard queues the Request itself, and then moves the snapshot up
+		}
+	case own == 0 || !spans:
 		return nil
+	case t.manager.collisions.likely() || !t.replayable():
+		turns = inOrder(slices.Clone(t.turns))
+	default:
+		turns, t.gambling = inOrder(t.hotTurns()), true
 	}
-	slices.SortFunc(t.turns, turn.compare)
-	t.turns = slices.Compact(t.turns)
-	turns := r.addKeyTurns(t.turns)
-	if len(turns) == 0 || len(turns) == len(t.turns) && len(turns) <= own && !spans {
-		return nil // the shard queues the Request itself, and then moves the snapshot up
+	if r.ordered = len(turns) > 0; r.ordered {
+		t.manager.orderedAttempts.Add(1)
 	}
-	r.ordered = true
-	t.manager.orderedAttempts.Add(1)
-	return t.takeTurns(turns)
+	return t.takeTurns(turns, flags)
+}
+
+func (t *Txn) hotTurns() (hot []turn) {
+	now := time.Now()
+	for _, asked := range t.turns {
+		if t.manager.hot.has(asked.hash, now) {
+			hot = append(hot, asked)
+		}
+	}
+	return hot
+}
+
+func inOrder(turns []turn) []turn {
+	slices.SortFunc(turns, turn.compare)
+	return slices.Compact(turns)
 }
 
 // addKeyTurns gives the retry of a contended batch turns for its writes that name no single row: one for
@@ -142,11 +172,10 @@ func (r *Run) addKeyTurns(turns []turn) []turn {
 			turns = append(turns, turn{s.Shard, key | wholeShard})
 		}
 	}
-	slices.SortFunc(turns, turn.compare)
-	return slices.Compact(turns)
+	return inOrder(turns)
 }
 
-func (t *Txn) takeTurns(sorted []turn) error {
+func (t *Txn) takeTurns(sorted []turn, each shardwire.Flags) error {
 	var total, quickest time.Duration
 	trips := 0
 	for flags := t.startingFlag(); len(sorted) > 0; flags = 0 {
@@ -157,7 +186,7 @@ func (t *Txn) takeTurns(sorted []turn) error {
 		}
 		s, err := t.ensureBranch(shard)
 		if err == nil {
-			err = s.ask(shardwire.Request{Turns: hashes, Flags: flags}).complete()
+			err = s.ask(shardwire.Request{Turns: hashes, Flags: flags | each}).complete()
 		}
 		if err != nil {
 			return err

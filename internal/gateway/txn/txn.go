@@ -78,8 +78,7 @@ type Txn struct {
 	restarted, collided bool
 	// place is held until the transaction ends, and convoyPlace until its first batch has been answered or has committed.
 	place, convoyPlace admit.Place
-	// rival is set while a transaction that a conflict restarted runs again.
-	rival *admit.Rival
+	rivalry            rivalry
 	attempt
 
 	// mu guards what links touch. The session's goroutine, their only writer, reads id, age and streams without it.
@@ -113,8 +112,10 @@ type attempt struct {
 	// carried is the call that took the commit along with its statements.
 	carried *call
 	wrote   bool
-	// gambling says that the first batch went to several shards without taking its turns first.
+	// gambling says that the first batch went to several shards without taking all its turns first.
 	gambling bool
+	// home is the branch that should decide the commit, if that matters.
+	home *stream
 	// contended says that the attempt before this one ended in a conflict or a deadlock.
 	contended  bool
 	active     []*Run // those with work still on shards or unsent

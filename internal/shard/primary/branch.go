@@ -35,6 +35,8 @@ type branch struct {
 	holder    *holder
 	hold      hold
 	turns     []uint64
+	guesses   guesses
+	contested uint64 // of the turns that it waited for, the one with the longest queue
 	entry     *commit.Entry
 	entered   time.Time
 	followers []*branch // waiting for entry to change
@@ -255,6 +257,9 @@ func (b *branch) answer(f *failure, last bool) {
 	done.Clock, done.At = t.ledger.Clock(), b.snapshot
 	if b.entry != nil {
 		done.At = b.entry.At
+	}
+	if b.contested != 0 && f == nil {
+		done.Turn = b.contested
 	}
 	b.running = false
 	t.mu.Unlock()

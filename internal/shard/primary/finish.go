@@ -111,6 +111,10 @@ func (b *branch) awaitRelease() bool {
 		b.pause()
 	}
 	b.overtakeRunning()
+	if b.moved.tables == 0 {
+		// The commit has its timestamp, so the next in line can get ready while it lands.
+		b.leaveTurns()
+	}
 	return b.t.ctx.Err() == nil
 }
 

@@ -86,3 +86,8 @@ var (
 	resolutions  = events.WithLabelValues("resolve_sent")
 	failedAnswer = events.WithLabelValues("failure")
 )
+
+var turnSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
+	Name: "sluice_shard_turn_wait_seconds", Help: "Waits for a row's turn that ended in getting it.",
+	Buckets: prometheus.ExponentialBuckets(0.001, 4, 7),
+})

@@ -7,6 +7,15 @@ import (
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
+// guessLease is the longest that a wrong guess keeps others from a row.
+const guessLease = 100 * time.Millisecond
+
+// guesses are the turns that a branch has taken for statements that it has not sent, and may never.
+type guesses struct {
+	turns []uint64
+	until time.Time
+}
+
 // takeTurns takes the request's own turns in their global order, then the
 // statements' in the order in which PostgreSQL would lock the rows. It returns
 // those taken for exactly one statement. All functions in this file need t.mu.
@@ -17,11 +26,14 @@ func (b *branch) takeTurns(r *shardwire.Request) (single []uint64, f *failure) {
 			return nil, f
 		}
 	}
+	if r.Flags&shardwire.Guessed != 0 {
+		b.guesses = guesses{slices.Clone(r.Turns), time.Now().Add(guessLease)}
+	}
 	for i := range r.Statements {
 		switch turn := r.Statements[i].Turn; {
 		case turn == 0 || r.Statements[i].Options&shardwire.Describe != 0:
 		case b.t.turns.Holder(turn) == b:
-			single = slices.DeleteFunc(single, func(other uint64) bool { return other == turn })
+			single, b.guesses.turns = without(single, turn), without(b.guesses.turns, turn)
 		default:
 			if f := b.takeTurn(r, turn); f != nil {
 				return nil, f
@@ -47,7 +59,12 @@ func (b *branch) takeTurn(r *shardwire.Request, turn uint64) *failure {
 		turnWaits.Inc()
 		b.t.heat.collide(turn, r, table.Holder(turn).request)
 		b.waits.turn, b.queued = turn, true
+		began := time.Now()
 		defer func() { b.waits.turn = 0 }()
+		// Turns taken in order, or by one that holds nothing, seldom close a cycle. Those are left to the watchdog.
+		if len(r.Statements) > 0 && (r.Flags&shardwire.Starting == 0 || len(b.turns) > 0) {
+			b.probe(began)
+		}
 		for table.Holder(turn) != b {
 			if f := b.stopped(); f != nil {
 				table.Leave(turn, b)
@@ -55,7 +72,10 @@ func (b *branch) takeTurn(r *shardwire.Request, turn uint64) *failure {
 			}
 			b.pause()
 		}
-		b.waits.since = time.Now()
+		if b.waits.since = time.Now(); table.Waiting(turn) >= table.Waiting(b.contested) {
+			b.contested = turn
+		}
+		turnSeconds.Observe(b.waits.since.Sub(began).Seconds())
 	}
 	b.turns = append(b.turns, turn)
 	return nil
@@ -90,4 +110,17 @@ func (b *branch) returnTurn(turn uint64) {
 		b.turns = slices.Delete(b.turns, i, i+1)
 		b.leaveTurn(turn)
 	}
+}
+
+func (b *branch) dropGuesses(now time.Time) {
+	if g := b.guesses; len(g.turns) > 0 && now.After(g.until) {
+		b.guesses = guesses{}
+		for _, turn := range g.turns {
+			b.returnTurn(turn)
+		}
+	}
+}
+
+func without(turns []uint64, turn uint64) []uint64 {
+	return slices.DeleteFunc(turns, func(other uint64) bool { return other == turn })
 }

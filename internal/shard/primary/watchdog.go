@@ -83,6 +83,7 @@ func (b *branch) inspect(now time.Time) bool {
 		b.openGate()
 		b.hold.state = holdLapsed
 	}
+	b.dropGuesses(now)
 	if e := b.entry; e != nil {
 		// A follower that holds commits back may be what the home is waiting for.
 		overdue := now.Sub(b.entered) > pushAfter || slices.ContainsFunc(b.followers, func(f *branch) bool { return f.hold.gate != nil })
@@ -125,9 +126,9 @@ func (b *branch) forward(p shardwire.Probe) {
 		blockers = []*branch{b.t.turns.Holder(b.waits.turn)}
 	}
 	for _, other := range blockers {
-		// A branch that has begun to commit waits for no lock, and a younger one runs its own search.
+		// A branch that has begun to commit waits for no lock. A lock may have many blockers, so the younger are left to their own searches.
 		r := other.request
-		if other != b && other.entry == nil && !shardwire.Older(p.Age, p.Origin.Key, r.Age, r.Attempt.Key) {
+		if other != b && other.entry == nil && (b.waits.turn != 0 || !shardwire.Older(p.Age, p.Origin.Key, r.Age, r.Attempt.Key)) {
 			other.stream.Send(p)
 		}
 	}

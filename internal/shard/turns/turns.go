@@ -28,8 +28,11 @@ func NewTable[O comparable](older func(a, b O) bool) *Table[O] {
 // Holder returns who has the turn, or the zero O.
 func (t *Table[O]) Holder(turn uint64) O { return t.queues[turn].holder }
 
+// Waiting returns how many wait for the turn.
+func (t *Table[O]) Waiting(turn uint64) int { return len(t.queues[turn].waiting) }
+
 // Awaited reports whether anyone waits for the turn.
-func (t *Table[O]) Awaited(turn uint64) bool { return len(t.queues[turn].waiting) > 0 }
+func (t *Table[O]) Awaited(turn uint64) bool { return t.Waiting(turn) > 0 }
 
 // Take gives o the turn and reports true if it is free. Otherwise o joins the queue.
 func (t *Table[O]) Take(turn uint64, o O) bool {

@@ -1,0 +1,66 @@
+package txn
+
+import (
+	"hash/maphash"
+
+	"github.com/sluicedb/sluice/internal/gateway/admit"
+)
+
+// rivalry is an interactive transaction's standing among those that it may conflict with.
+type rivalry struct {
+	// kind stands for the text of its first statement. It is zero between transactions, and for other sorts.
+	kind  uint64
+	rival *admit.Rival
+	// crowded says that it had to wait for others of its kind.
+	crowded bool
+	// opening stands for that statement with its keys. A transaction that repeats it after a conflict is taken for a rerun.
+	opening uint64
+	// fought has the hot turns that the runs before this one asked for.
+	fought []turn
+}
+
+var kindSeed = maphash.MakeSeed()
+
+func (t *Txn) rivals() *admit.Rivals {
+	return &t.manager.rivals[t.rivalry.kind%uint64(len(t.manager.rivals))]
+}
+
+// meetRivals waits, if need be, until few enough transactions like this one are running.
+func (t *Txn) meetRivals(b *Batch) error {
+	v, first := &t.rivalry, &b.Statements[0]
+	if v.kind != 0 || b.Commit || t.options.Level == Autocommit || t.options.ReadOnly {
+		return nil
+	}
+	v.kind = maphash.String(kindSeed, first.SQL) | 1<<63
+	opening := v.kind + first.Turn
+	for _, key := range first.Keys.Hashes {
+		opening += key
+	}
+	if opening != v.opening {
+		v.opening, v.fought = opening, nil
+	}
+	v.rival = t.rivals().Enter(v.kind, t.age)
+	if v.crowded = v.rival != nil && v.rival.Verdict != nil; !v.crowded {
+		return nil
+	}
+	return t.awaitVerdict(v.rival.Verdict)
+}
+
+func (t *Txn) leaveRivals() {
+	v := &t.rivalry
+	if v.kind == 0 {
+		return
+	}
+	t.rivals().Leave(v.kind, v.rival, t.collided)
+	if v.kind, v.rival, v.crowded = 0, nil, false; !t.collided {
+		v.fought = nil
+		return
+	}
+	v.fought = inOrder(append(v.fought, t.hotTurns()...))
+	v.fought = v.fought[:min(len(v.fought), maxTurns)]
+}
+
+// hurried reports whether the transaction should fail in place of waiting for a turn. With its snapshot
+// taken it is doomed unless the holder rolls back, and meanwhile it would keep a crowd waiting.
+// Only such transactions take turns on a guess, since among those that wait, guesses would make deadlocks.
+func (t *Txn) hurried() bool { return t.rivalry.crowded && t.options.Level == RepeatableRead }

@@ -1,0 +1,74 @@
+package txn
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+// locking returns a write whose turn no other test has.
+func locking(shard int) Statement {
+	s := write(shard)
+	s.Turn = lastSession<<20 + 16 + uint64(shard)
+	return s
+}
+
+func takes(s Statement) string { return fmt.Sprint("turns", []uint64{s.Turn}, " keep; ") }
+
+// heat makes a turn hot for longer than any test runs.
+func heat(t *testing.T, s Statement) {
+	tick := time.NewTicker(100 * time.Millisecond)
+	manager.hot.add(s.Turn, time.Now())
+	go func() {
+		for t.Context().Err() == nil {
+			manager.hot.add(s.Turn, <-tick.C)
+		}
+	}()
+}
+
+func TestHotTurnComesFirstAndItsShardDecides(t *testing.T) {
+	s := newStage(t, RepeatableRead, nil)
+	cold, warm, hot := locking(0), locking(1), locking(2)
+	manager.collisions.level.Store(0) // or earlier tests could make it take all its turns first
+	heat(t, warm)
+	heat(t, hot)
+	s.answer(func(p *peer, r *shardwire.Request) bool {
+		if len(r.Turns) > 0 {
+			p.Send(&shardwire.Done{Turn: r.Turns[0]})
+		}
+		return len(r.Turns) > 0
+	})
+	s.want("", s.run(final(cold, warm, hot)))
+	const written = "at nowait [write] keep; "
+	s.saw(written+"prepare; committed=true", takes(warm)+written+"prepare; committed=true", takes(hot)+written+"commit")
+}
+
+func TestRerunInACrowdQueuesForWhatItLost(t *testing.T) {
+	for _, crowded := range []bool{false, true} {
+		t.Run(fmt.Sprint("crowded=", crowded), func(t *testing.T) {
+			s := newStage(t, RepeatableRead, nil)
+			lost := locking(1)
+			heat(t, lost)
+			s.answer(func(p *peer, r *shardwire.Request) bool {
+				return p.shard == 1 && p.fail(shardwire.Conflict, "40001", nil)
+			})
+			s.want("", s.run(batch(write(0))))
+			s.SetRetryTimeout(0)
+			s.want("40001", s.Retry(s.run(batch(lost))))
+
+			s.answer(nil)
+			s.Begin(s.begun)
+			s.want("", s.meetRivals(&Batch{Statements: []Statement{write(0)}}))
+			s.rivalry.crowded = crowded
+			s.want("", s.run(batch(write(0))))
+			s.want("", s.run(batch(lost)))
+			want := "at [write] keep; at [write] keep"
+			if crowded {
+				want = "at [write] keep; " + takes(lost) + "at nowait [write] keep"
+			}
+			s.saw("from [write] keep; from [write] keep", want)
+		})
+	}
+}
