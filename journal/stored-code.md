@@ -33,4 +33,22 @@ The first check looked for the words `key =` in each statement, and trusted what
 
 The useful fact is that the key of any row that a shard has is local to it. So loops over rows and `RETURNING key INTO` need no reasoning about values, only about where a variable's values come from. All variables of one name count as one, and the order of statements is ignored.
 
+A proof made declarations mostly needless: the catalog tries each argument in turn. An undeclared function must also prove the keys that it inserts, because the trigger that checks them costs every insert into the table a hash.
+
 `EXECUTE` is the loss: generic history triggers build their INSERT from the table's name. The target could be a plain or reference table, where no guard would notice the row.
+
+## Settings
+
+`SELECT set_tenant(5)` followed by a query under a policy gave the right rows on one shard and none on the others. The names that code sets are now read from its words, and the session asks the backend for their values after the statement. Asking after every function would cost each call a round trip, and custom settings cannot be listed.
+
+A backend can never forget a custom setting, and reads it as empty where PostgreSQL gives NULL. Replacing `current_setting` would slow every policy. So a backend serves only sessions that have defined all of its custom settings, and a session remembers them as PostgreSQL does.
+
+## Notifications
+
+| Option | Verdict |
+| --- | --- |
+| PostgreSQL's own, with a listener in each node | A transaction that has notified cannot be prepared. |
+| Raise a notice, and let the gateway publish it after the commit | Lost if the gateway dies, and not undone by an `EXCEPTION` block. |
+| A row for each, which gateways poll | Chosen. It commits and fails over with the data. |
+
+A round takes the rows that the last round's snapshot could not see. That needs no counter that commits would queue for. Reading all shards on one snapshot gives the order of commits, at the price of stalling while one shard is down. The polling grows with shards times listening gateways, and was not measured; a push from the nodes would replace it.

@@ -49,6 +49,8 @@ type Catalog struct {
 	// HiddenWrites says that an operator, cast, aggregate or domain may write or change
 	// the session's state, so that any statement may.
 	HiddenWrites bool
+	// Collated says that some type is; see Type.Collated.
+	Collated bool
 	// HiddenClock says that one of them may ask for the time.
 	HiddenClock bool
 
@@ -96,6 +98,7 @@ func New(version uint64, shards int, contents Contents) *Catalog {
 	}
 	for _, t := range contents.Types {
 		c.typeNamed[Name{t.Schema, t.Name}], c.typeByOID[t.OID] = t, t
+		c.Collated = c.Collated || t.Collated
 	}
 	for _, r := range contents.Roles {
 		c.roles[r.Name] = r

@@ -1,9 +1,7 @@
 package catalog
 
 import (
-	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgx/v5/pgtype"
 )
@@ -13,52 +11,6 @@ func (c *Catalog) AsksTime(r *Relation, written bool) bool {
 	var u Usage
 	c.useRelation(&u, r, written)
 	return u.Clock
-}
-
-// clockTypes has the type of CURRENT_TIMESTAMP and each of its kin.
-var clockTypes = map[string]string{
-	"current_timestamp": "timestamptz", "current_date": "date", "current_time": "timetz", "localtime": "time", "localtimestamp": "timestamp",
-}
-
-// An item of a select list may start after one of these.
-var itemOpeners = []string{"select", "returning", "distinct", "all", ",", "(", ")", "else"}
-
-// BindClock rewrites CURRENT_TIMESTAMP and its kin in code to use now(), which gives the transaction's time on
-// every shard. The result means the same to any PostgreSQL, has the same lines, and is not changed by a second call.
-func BindClock(source string) string {
-	c := scanCode(source)
-	var out strings.Builder
-	done := 0
-	for _, i := range c.clockKeywords {
-		start, end, precision := c.words[i].Start, c.words[i].End, ""
-		if c.at(i+1) == "(" && c.at(i+3) == ")" {
-			end, precision = c.words[i+3].End, "("+c.at(i+2)+")"
-		}
-		value := "pg_catalog.now()"
-		if to := clockTypes[c.at(i)] + precision; to != "timestamptz" {
-			value = fmt.Sprintf("CAST(%s AS pg_catalog.%s)", value, to)
-		}
-		if slices.Contains(itemOpeners, c.at(i-1)) {
-			// A column takes its name from ELSE.
-			head := "(CASE WHEN true THEN " + value + " ELSE "
-			if strings.HasSuffix(source[:start], head) {
-				continue
-			}
-			value = head + source[start:end] + " END)"
-		}
-		out.WriteString(source[done:start] + value)
-		done = end
-	}
-	return out.String() + source[done:]
-}
-
-// UnboundBody returns the function's body if it has yet to be given to BindClock.
-func (f *Function) UnboundBody() (body string, ok bool) {
-	if f.code == nil || f.code.clockKeywords == nil || f.Language != "sql" && f.Language != "plpgsql" {
-		return "", false
-	}
-	body = f.Source[:f.BodyLength]
-	return body, BindClock(body) != body
 }
 
 // dateTypes are date, timestamp and timestamptz, their ranges and multiranges, and the arrays of all those.

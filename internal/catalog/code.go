@@ -17,6 +17,11 @@ type code struct {
 	// clockKeywords has the positions of CURRENT_TIMESTAMP and its kin. clockText says that a string may be read as the shard's own time.
 	clockKeywords []int
 	clockText     bool
+	// notifies has the positions of NOTIFY statements.
+	notifies []int
+	sets     []Setting
+	// keepsState completes "the function ..." if it leaves something on its backend for later transactions.
+	keepsState string
 }
 
 // mention is a name in a place where a table or a function can stand.
@@ -101,10 +106,12 @@ func scanCode(source string) *code {
 		}
 		s.trackLists(i)
 		s.noteKeyword(i)
+		s.noteState(i)
 		if w.Name && s.at(i+1) != "." {
 			s.noteName(i)
 		}
 	}
+	s.noteLocks()
 	return &s.code
 }
 

@@ -25,7 +25,7 @@ const (
 	Anywhere Reach = iota
 	// ShardZero also uses plain tables, sequences or system catalogs.
 	ShardZero
-	// OneKey was declared to stay on one key's shard: that of its KeyArgument if it has one,
+	// OneKey is proved to stay on one key's shard: that of its KeyArgument if it has one,
 	// and else that of the row for which it is called.
 	OneKey
 	// Unknown may use rows on any shard. Calls must be refused, with Function.Refusal.
@@ -41,6 +41,8 @@ type Function struct {
 	Window       bool
 	ReturnsSet   bool
 	Trigger      bool
+	// ReturnsCursor says that a result is a refcursor.
+	ReturnsCursor bool
 	// Arguments are the input arguments. They are not known for built-in functions.
 	Arguments []Argument
 	// OutputsFirst says that an output argument comes before one of them.
@@ -65,6 +67,8 @@ type Function struct {
 	Varies bool `json:"-"`
 	// Clock says that it may ask for the transaction's time, which the shard must then be told.
 	Clock bool `json:"-"`
+	// Sets are the settings that it may change.
+	Sets []Setting `json:"-"`
 	// ChangesSchema says that it holds DDL and uses no rows beyond shard 0's. A call is then DDL, like a DO block.
 	ChangesSchema bool `json:"-"`
 
@@ -99,9 +103,9 @@ var (
 		"pg_", "has_", "lo_", "loread", "lowrite", "to_reg", "reg", "txid_", "nextval", "currval", "setval", "lastval",
 		"format_type", "obj_description", "col_description", "shobj_description", "inet_server_", "inet_client_",
 	}
-	anywherePrefixes = []string{"regexp_", "regr_", "pg_sleep", "pg_typeof", "pg_trigger_depth", "pg_size_", "pg_column_size", "pg_input_", "pg_client_encoding"}
+	anywherePrefixes = []string{"regexp_", "regr_", "pg_sleep", "pg_typeof", "pg_trigger_depth", "pg_size_", "pg_column_size", "pg_input_", "pg_client_encoding", "pg_notify"}
 	writingPrefixes  = []string{"lo_", "lowrite", "nextval", "setval", "set_config", "setseed", "pg_advisory_", "pg_try_advisory_", "pg_notify"}
-	clockFunctions   = []string{"now", "transaction_timestamp", "statement_timestamp", "age"}
+	clockFunctions   = []string{"now", "transaction_timestamp", "statement_timestamp", "age", "pg_notify"}
 )
 
 var builtins = sync.OnceValue(func() map[string]*Function {
@@ -122,7 +126,8 @@ var builtins = sync.OnceValue(func() map[string]*Function {
 		case starts(shardZeroPrefixes) && !starts(anywherePrefixes):
 			f.Reach = ShardZero
 		}
-		f.Varies = f.Volatility == Volatile || f.Reach != Anywhere
+		// Equal notifications from the copies of a reference table count as one.
+		f.Varies = f.Volatility == Volatile && name != "pg_notify" || f.Reach != Anywhere
 		f.Clock = slices.Contains(clockFunctions, name)
 		all[name] = f
 	}

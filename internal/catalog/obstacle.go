@@ -154,7 +154,7 @@ func checkForeignKey(child, parent *Relation, k ForeignKey) {
 	}
 }
 
-const declareHint = "If the function only uses rows with the same shard key, declare that first with create_distributed_function."
+const declareHint = "Let the function use only rows with the same shard key, and reference tables."
 
 // misfit says why f cannot run beside the rows of r, or returns "".
 func misfit(r *Relation, f *Function) string {
@@ -187,7 +187,11 @@ func (c *Catalog) checkTriggers(r *Relation) {
 		if why := misfit(r, f); why != "" {
 			r.obstruct(Obstacle{On: t.On, Passing: !r.Spread() || c.usesPlain(f), Hint: declareHint, Reason: fmt.Sprintf("the function %s of trigger %s %s", f.Name, t.Name, why)})
 		} else if why := c.strays(r, f); why != "" {
-			r.obstruct(Obstacle{On: t.On, Hint: strayHint, Reason: fmt.Sprintf("the function %s of trigger %s %s", f.Name, t.Name, why)})
+			hint := strayHint
+			if r.Kind == Reference {
+				hint = "Use to_timestamp or to_date, or compute the value in the statement."
+			}
+			r.obstruct(Obstacle{On: t.On, Hint: hint, Reason: fmt.Sprintf("the function %s of trigger %s %s", f.Name, t.Name, why)})
 		} else if r.Kind == Distributed && !t.Row {
 			r.obstruct(Obstacle{On: t.On, Hint: "Use a row-level trigger.", Reason: fmt.Sprintf("the statement-level trigger %s would fire once on each shard", t.Name)})
 		}

@@ -11,7 +11,10 @@ import (
 // in turn needs this package. Each method returns "" for a proof, and else completes "the function ...".
 type Prover interface {
 	// Function covers f when it is called for its key argument or, if row is not nil, as a trigger of that table.
+	// Of a function that is neither declared nor a trigger, it also covers the rows that are inserted.
 	Function(c *Catalog, f *Function, row *Relation) string
+	// Copies covers f as a trigger of a reference table, whose copies must not each read text as a time.
+	Copies(c *Catalog, f *Function, r *Relation) string
 	// Policy covers the calls of declared functions in an expression over r's rows.
 	Policy(c *Catalog, r *Relation, expression string) string
 }
@@ -54,16 +57,33 @@ func (c *Catalog) NeedsKey(name string) bool {
 }
 
 // mayStayWithRow reports whether nothing but its use of distributed tables keeps f from running
-// beside any row. As a trigger it then needs no declaration, only the Prover's word.
+// beside any row. It then needs no declaration, only the Prover's word.
 func (c *Catalog) mayStayWithRow(f *Function) bool {
-	return f.Language == "plpgsql" && c.breaksDeclaration(f.code) == "" && !slices.ContainsFunc(f.code.mentions, func(m mention) bool {
-		return m.called && slices.ContainsFunc(c.calledAs(m.Name), func(g *Function) bool { return g.Reach == ShardZero && g.Name != "pg_notify" }) ||
+	return (f.Language == "plpgsql" || f.Language == "sql") && c.breaksDeclaration(f.code) == "" && !slices.ContainsFunc(f.code.mentions, func(m mention) bool {
+		return m.called && slices.ContainsFunc(c.calledAs(m.Name), func(g *Function) bool { return g.Reach == ShardZero }) ||
 			m.table && (strings.HasPrefix(m.Name.Name, "pg_") || m.Schema == "information_schema")
 	})
 }
 
+// inferKey finds the argument for whose shard an undeclared function can be proved, and reports whether there is one.
+func (c *Catalog) inferKey(f *Function) bool {
+	if f.KeyArgument > 0 { // its callers rely on it
+		return c.prover.Function(c, f, nil) == ""
+	}
+	for f.KeyArgument = 1; f.KeyArgument <= len(f.Arguments); f.KeyArgument++ {
+		if c.KeyType(f).Family() != shardkey.None && c.prover.Function(c, f, nil) == "" {
+			return true
+		}
+	}
+	f.KeyArgument = 0
+	return false
+}
+
 // strays says why f, as a trigger of r, may use another shard's rows, or returns "".
 func (c *Catalog) strays(r *Relation, f *Function) string {
+	if r.Kind == Reference && f.code != nil {
+		return c.prover.Copies(c, f, r)
+	}
 	if r.Kind != Distributed || f.Reach != OneKey {
 		return ""
 	}

@@ -16,6 +16,8 @@ type Usage struct {
 	Writes, Varies bool
 	// Clock says that the code may ask for the transaction's time.
 	Clock bool
+	// Sets are the settings that the code, or a function that it calls, may change. Triggers do not count.
+	Sets []Setting
 	// Volatile says that the code itself calls a volatile function, so that PostgreSQL computes it for each row.
 	Volatile bool
 	// Rows says that the code uses the rows of users' tables or sequences, and DDL that it holds DDL.
@@ -62,10 +64,13 @@ func (f *Function) Refusal() *sqlerr.Error {
 	if f.code != nil && f.code.ddl {
 		return sqlerr.Unsupported("Keep DDL apart from statements on distributed tables, and call it in a statement of its own.", "function %s %s", f.Name, f.why)
 	}
+	if f.code != nil && f.code.keepsState != "" {
+		return sqlerr.Unsupported(stateHint, "function %s %s", f.Name, f.code.keepsState)
+	}
 	if f.Declared {
 		return sqlerr.Unsupported(strayHint, "function %s cannot run on one shard: it %s", f.Name, f.why)
 	}
-	return sqlerr.Unsupported("If it only uses rows with one shard key, declare that with create_distributed_function. Otherwise run its statements from the client.",
+	return sqlerr.Unsupported("Let it take a shard key as an argument, and compare the key of each distributed table with that. Otherwise run its statements from the client.",
 		"function %s cannot run on one shard: it %s", f.Name, f.why)
 }
 
@@ -77,9 +82,9 @@ func (c *Catalog) deriveReach() {
 			u := c.functionUsage(f)
 			rows := f.usesRows || u.Rows || u.Dynamic
 			changes := u.DDL && !f.leavesShardZero
-			if u.Reach > f.Reach || u.Writes && !f.Writes || u.Varies && !f.Varies || u.Clock && !f.Clock || changes != f.ChangesSchema || rows != f.usesRows {
-				f.ChangesSchema, f.usesRows = changes, rows
-				f.Reach, f.why = max(f.Reach, u.Reach), u.Why
+			if u.Reach > f.Reach || u.Writes && !f.Writes || u.Varies && !f.Varies || u.Clock && !f.Clock || len(u.Sets) > len(f.Sets) || changes != f.ChangesSchema || rows != f.usesRows {
+				f.ChangesSchema, f.usesRows, f.Sets = changes, rows, AddSettings(f.Sets, u.Sets)
+				f.Reach, f.why = max(f.Reach, u.Reach), cmp.Or(u.Why, f.why)
 				f.Writes, f.Varies, f.Clock, changed = f.Writes || u.Writes, f.Varies || u.Varies, f.Clock || u.Clock, true
 			}
 		}
@@ -118,8 +123,9 @@ func (c *Catalog) functionUsage(f *Function) Usage {
 		return u
 	}
 	if !f.Declared {
-		if f.Trigger && u.Reach == Unknown && u.pending == "" && c.mayStayWithRow(f) {
-			u.Reach = OneKey // each trigger that uses it must prove that
+		// A trigger's proof is made for each table that uses it.
+		if u.Reach == Unknown && f.Reach != Unknown && u.pending == "" && c.mayStayWithRow(f) && (f.Trigger || c.inferKey(f)) {
+			u.Reach = OneKey
 		}
 		return u
 	}
@@ -146,6 +152,9 @@ func (c *Catalog) dynamicReach() Reach {
 func (c *Catalog) usage(code *code) Usage {
 	u := Usage{Writes: code.writes || code.dynamic, Varies: code.clockText || code.dynamic, DDL: code.ddl, Dynamic: code.dynamic}
 	u.Clock = u.Writes || code.clockKeywords != nil // a write may use any default
+	if u.Sets = code.sets; code.keepsState != "" {
+		u.widen(Unknown, code.keepsState)
+	}
 	if code.dynamic {
 		u.widen(c.dynamicReach(), "runs SQL that is only known at run time")
 	}
@@ -169,6 +178,7 @@ func (c *Catalog) usage(code *code) Usage {
 		if m.called {
 			for _, f := range c.calledAs(m.Name) {
 				u.call(f)
+				u.Sets = AddSettings(u.Sets, f.Sets)
 			}
 		}
 	}
@@ -264,6 +274,9 @@ func (r *Relation) setsDefaults() bool {
 
 // breaksDeclaration says why code visibly cannot stay on one key's shard, or returns "".
 func (c *Catalog) breaksDeclaration(code *code) (why string) {
+	if code.keepsState != "" {
+		return code.keepsState
+	}
 	if code.dynamic {
 		return "runs SQL that is only known at run time"
 	}
@@ -282,11 +295,11 @@ func (c *Catalog) breaksDeclaration(code *code) (why string) {
 			}
 		}
 		for _, f := range c.calledAs(m.Name) {
-			if m.called && f.Builtin() && f.Reach == ShardZero && f.Writes && f.Name != "pg_notify" {
+			if m.called && f.Builtin() && f.Reach == ShardZero && f.Writes {
 				return "calls " + f.Name + ", which must run on shard 0"
 			}
-			if m.called && !f.Builtin() && (f.Reach == ShardZero || f.Reach == Unknown) {
-				return "calls " + f.Name + ", which is not declared to stay on one key's shard"
+			if m.called && (f.Reach == Unknown || !f.Builtin() && f.Reach == ShardZero) {
+				return "calls " + f.Name + ", which may use rows of another shard"
 			}
 		}
 	}

@@ -189,6 +189,8 @@ type Type struct {
 	Fields []uint32
 	// Clock says that a domain's check asks for the time.
 	Clock bool
+	// Collated says that the type, or a field of it, has another collation than the default.
+	Collated bool
 	// Labels are an enum's values.
 	Labels []string
 	// OIDs holds the type's OID on each shard.

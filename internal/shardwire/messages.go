@@ -31,6 +31,8 @@ const (
 	CopyWindow = 256 << 10
 	// MaxKeys is the most key hashes that Keys lists.
 	MaxKeys = 256
+	// NotificationsKept is the least time for which a shard keeps a committed notification.
+	NotificationsKept = 5 * time.Minute
 	// MaxStoredRows is the most bytes of Rows that are stored with a commit's outcome.
 	MaxStoredRows = 128
 )

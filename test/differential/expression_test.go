@@ -76,13 +76,13 @@ func (g *generator) constant(k *kind, implied bool) string {
 	}
 	switch {
 	case g.extended && g.chance(70):
-		if sql = g.param(k.oid, value, implied); k != mood {
+		if sql = g.param(k.oid, value, implied); k.oid != 0 {
 			return sql
 		}
 	case value != nil && (k == integer || k == boolean || implied && (k == bigint || k == numeric)) && g.chance(85):
 		return string(value)
 	}
-	if implied && g.chance(70) {
+	if implied && k != place && g.chance(70) { // PostgreSQL would take it for an anonymous record
 		return sql
 	}
 	return sql + "::" + k.name
@@ -124,18 +124,20 @@ func (g *generator) column(s scope, k *kind) (name string, ok bool) {
 // Numerics are cast to one scale, or equal values could print differently.
 var forms = map[*kind][]string{
 	bigint:  {"({b} + {i})", "({b} % 5)", "(- {b})", "abs({b})", "{i}::bigint"},
-	integer: {"({i} + {i})", "({i} / 2)", "length({t})", "cardinality({a})", "({b} % 7)::int", "({a})[1]", "{p}::int"},
+	integer: {"({i} + {i})", "({i} / 2)", "length({t})", "cardinality({a})", "({b} % 7)::int", "({a})[1]", "{p}::int", "({l}).number"},
 	numeric: {"({n} + {n})", "({n} * {i})::numeric(16,2)", "{b}::numeric(16,2)"},
 	float:   {"({f} + {i})", "{b}::float8"},
 	text:    {"({t} || {t})", "upper({t})", "{b}::text", "{m}::text", "({j} ->> 'a')", "substr({t}, 1, 1)", "ROW({b}, {t})::text", "({s} - {s})::text", "to_char({s}, 'HH24')"},
 	date:    {"({d} + {i})", "{s}::date"},
 	instant: {"({s} + interval '1 day')", "date_trunc('day', {s})"},
+	word:    {"{t}::word", "({w} || {w})::word", "({l}).street::word"},
+	place:   {"ROW({w}, {i})::place"},
 	array:   {"ARRAY[{i}, {i}]"},
 	jsonb:   {"jsonb_build_object('a', {i})"},
 }
 
 var formKinds = map[byte]*kind{
-	'b': bigint, 'i': integer, 'n': numeric, 'f': float, 't': text, 'p': boolean, 'd': date, 's': instant, 'm': mood, 'a': array, 'j': jsonb,
+	'b': bigint, 'i': integer, 'n': numeric, 'f': float, 't': text, 'p': boolean, 'd': date, 's': instant, 'm': mood, 'a': array, 'j': jsonb, 'w': word, 'l': place,
 }
 
 func (g *generator) expand(form string, s scope) (sql string) {
@@ -269,6 +271,8 @@ var aggregates = map[*kind][]string{
 	instant: {"max({s})"},
 	mood:    {"min({m})", "max({m})"},
 	array:   {"array_agg(DISTINCT {i})", "max({a})"},
+	word:    {"min({w})::word", "max({w})::word"},
+	place:   {"ROW(min({w}), max({i}))::place"},
 	jsonb:   {"jsonb_agg(DISTINCT {t})"},
 }
 

@@ -1,6 +1,7 @@
 package differential
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"strconv"
@@ -33,7 +34,10 @@ var (
 	mood    = &kind{"mood", 0, oneOf("sad", "ok", "glad")}
 	array   = &kind{"int[]", pgtype.Int4ArrayOID, oneOf("{}", "{1}", "{1,2}", "{3,NULL}")}
 	jsonb   = &kind{"jsonb", pgtype.JSONBOID, oneOf(`{"a": 1}`, `{"a": "b"}`, `[]`, `null`)}
-	kinds   = []*kind{bigint, bigint, bigint, integer, integer, numeric, numeric, text, text, float, boolean, date, instant, mood, array, jsonb}
+	// word sorts otherwise than text does.
+	word  = &kind{"word", 0, oneOf("a", "A", "ab", "B", "é", "_z", "5")}
+	place = &kind{"place", 0, oneOf("(a,1)", "(B,1)", "(B,2)", "(,)")}
+	kinds = []*kind{word, place, bigint, bigint, bigint, integer, integer, numeric, numeric, text, text, float, boolean, date, instant, mood, array, jsonb}
 )
 
 type column struct {
@@ -59,6 +63,8 @@ var (
 		{"tags", []column{{"name", text}, {"k", bigint}, {"n", integer}}, 0, "distributed", 15},
 		{"sparse", []column{{"k", integer}, {"amount", numeric}, {"name", text}}, 0, "distributed", 2},
 		{"days", []column{{"day", date}, {"k", bigint}}, 0, "distributed", 6},
+		{"shelves", []column{{"label", word}, {"id", integer}, {"k", bigint}, {"spot", place}, {"price", numeric}}, 2, "distributed", 20},
+		{"visits", []column{{"k", bigint}, {"label", word}, {"n", integer}}, 0, "distributed", 15},
 		{"items", []column{{"id", integer}, {"name", text}, {"price", numeric}, {"k", bigint}}, 1, "reference", 7},
 		{"memos", []column{{"id", integer}, {"k", bigint}, {"name", text}}, 1, "plain", 6},
 	}
@@ -68,6 +74,15 @@ var (
 		{"totals", []column{{"item", integer}, {"k", bigint}}, 0, "view", 0},
 	}, tables...)
 )
+
+// extras complete the definitions of tables. The generator knows of them only through the tables' contents.
+var extras = map[string]string{
+	"shelves": `, gross numeric GENERATED ALWAYS AS (price * id) STORED) PARTITION BY RANGE (id);
+		CREATE TABLE low_shelves PARTITION OF shelves FOR VALUES FROM (0) TO (4); CREATE TABLE high_shelves PARTITION OF shelves DEFAULT`,
+}
+
+// visitsKey comes once both tables are distributed.
+const visitsKey = "ALTER TABLE visits ADD FOREIGN KEY (k) REFERENCES customers ON DELETE CASCADE"
 
 const views = `CREATE VIEW sales AS SELECT k, name, price FROM customers JOIN orders USING (k);
 	CREATE VIEW totals AS SELECT item, count(*) AS k FROM orders GROUP BY item`
@@ -82,6 +97,7 @@ func names(columns []column) string {
 
 func (p *pair) createSchema() {
 	p.both("CREATE TYPE mood AS ENUM ('sad', 'ok', 'glad')")
+	p.both(`CREATE DOMAIN word AS text COLLATE "und-x-icu"; CREATE TYPE place AS (street text COLLATE "und-x-icu", number int)`)
 	for _, t := range tables {
 		var parts []string
 		for _, c := range t.columns {
@@ -90,7 +106,7 @@ func (p *pair) createSchema() {
 		if t.unique > 0 {
 			parts = append(parts, "PRIMARY KEY ("+names(t.columns[:t.unique])+")")
 		}
-		p.both(fmt.Sprintf("CREATE TABLE %s (%s)", t.name, strings.Join(parts, ", ")))
+		p.both(fmt.Sprintf("CREATE TABLE %s (%s%s", t.name, strings.Join(parts, ", "), cmp.Or(extras[t.name], ")")))
 		switch t.placement {
 		case "distributed":
 			p.must(p.sluice, fmt.Sprintf("SELECT create_distributed_table('%s', '%s')", t.name, t.columns[0].name))
@@ -99,10 +115,12 @@ func (p *pair) createSchema() {
 		}
 	}
 	p.both(views)
+	p.both(visitsKey)
 }
 
 // reload replaces all rows with new random ones.
 func (p *pair) reload(r *rand.Rand) {
+	var customerKeys []string
 	for _, t := range tables {
 		rows, seen := []string{}, map[string]bool{}
 		for range t.rows {
@@ -112,12 +130,17 @@ func (p *pair) reload(r *rand.Rand) {
 					values[i] = "NULL"
 				}
 			}
+			if t == customers {
+				customerKeys = append(customerKeys, values[0])
+			} else if t.name == "visits" {
+				values[0] = oneOf(customerKeys...)(r)
+			}
 			if key := strings.Join(values[:t.unique], ","); t.unique == 0 || !seen[key] {
 				rows, seen[key] = append(rows, "("+strings.Join(values, ", ")+")"), true
 			}
 		}
 		p.both("DELETE FROM " + t.name)
-		p.both("INSERT INTO " + t.name + " VALUES " + strings.Join(rows, ", "))
+		p.both("INSERT INTO " + t.name + " (" + names(t.columns) + ") VALUES " + strings.Join(rows, ", "))
 	}
 }
 

@@ -96,6 +96,9 @@ func (p *pair) round(g *generator, seen *tally) (n int) {
 		seen.count(s, got)
 		if sound = got.equals(want); sound && writes != nil && got.err == nil {
 			contents := statement{sql: "SELECT * FROM " + writes.name}
+			if writes == customers && g.chance(50) {
+				contents.sql += " FULL JOIN visits USING (k)"
+			}
 			got, want = p.run(p.sluice, contents), p.run(p.plain, contents)
 			s.sql, sound = s.sql+"; "+contents.sql, len(want.rows) < maxRows
 		}

@@ -78,7 +78,7 @@ func TestMigrationStatements(t *testing.T) {
 	s.Fails("25001", "VACUUM u")
 	s.RunEach("ROLLBACK")
 
-	s.refuses("CREATE MATERIALIZED VIEW partial AS SELECT * FROM v", "ALTER TABLE u DROP id CASCADE", "ALTER TABLE u ALTER id TYPE int USING id + 1",
+	s.refuses("ALTER TABLE u DROP id CASCADE", "ALTER TABLE u ALTER id TYPE int USING id + 1",
 		"DO $$ BEGIN CREATE UNLOGGED TABLE x (); END $$", "CREATE TEMP TABLE x ()", "CREATE DATABASE d", "ALTER SYSTEM SET fsync = off",
 		"CREATE PUBLICATION p", "CREATE RULE r AS ON DELETE TO u DO INSTEAD NOTHING")
 	s.placed("u", "id", 4)

@@ -78,7 +78,16 @@ func TestReferenceCopiesStayEqual(t *testing.T) {
 	// The join with d makes each shard show its own copy.
 	s.Want("120|6", "SELECT count(*), count(DISTINCT r::text) FROM d, r")
 	s.RunEach("CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.at = clock_timestamp(); RETURN NEW; END $$")
-	s.refuses("CREATE TRIGGER touch BEFORE UPDATE ON r FOR EACH ROW EXECUTE FUNCTION touch()")
+	const trigger = "CREATE TRIGGER touch BEFORE UPDATE ON r FOR EACH ROW EXECUTE FUNCTION touch()"
+	s.refuses(trigger)
+	s.Run("ALTER TABLE r ADD said text")
+	const touch = "CREATE OR REPLACE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE t timestamptz; BEGIN %s; RETURN NEW; END $$"
+	for _, body := range []string{"NEW.at = NEW.said", "NEW.said = NEW.said::time", "t = lower(NEW.said); NEW.at = t"} {
+		s.Run(touch, body)
+		s.refuses(trigger)
+	}
+	s.Run(touch, "t = now(); NEW.said = lower(NEW.said); NEW.at = CASE WHEN NEW.said <> OLD.said THEN t + interval '1 day' ELSE coalesce(OLD.at, t) END")
+	s.Run(trigger)
 }
 
 func TestANewColumnGetsOneTime(t *testing.T) {
@@ -244,7 +253,7 @@ func TestFunctionsAndTriggers(t *testing.T) {
 		"CREATE FUNCTION pay(amount int, who int) RETURNS int LANGUAGE sql AS 'UPDATE account SET balance = balance + amount WHERE k = who RETURNING balance'",
 		"INSERT INTO account SELECT generate_series(1, 10), 0")
 	const trigger = "CREATE TRIGGER log AFTER UPDATE ON account FOR EACH ROW EXECUTE FUNCTION log()"
-	s.refuses("SELECT pay(5, 1)")
+	s.Want("0", "SELECT pay(0, 1)")
 	s.RunEach("SELECT create_distributed_function('log()'), create_distributed_function('pay(int, int)', 'who')", trigger)
 	for k := 1; k <= 10; k++ {
 		s.Want("5", fmt.Sprintf("SELECT pay(5, %d)", k))

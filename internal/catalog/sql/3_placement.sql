@@ -197,5 +197,12 @@ BEGIN
   WHERE attrelid = target AND attname = name AND atttypid < 16384 AND atthasmissing;
 END $$;
 
+-- While it is open, a materialized view is a table that its owner can fill. Only the transaction itself sees that.
+CREATE FUNCTION sluice.open_view(target regclass, open boolean, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  UPDATE pg_class SET relkind = CASE WHEN open THEN 'r' ELSE 'm' END::"char", relispopulated = true WHERE oid = target;
+END $$;
+
 -- Changing a table's access method rewrites it from its latest rows, whatever the transaction's snapshot.
 CREATE ACCESS METHOD sluice_moving TYPE TABLE HANDLER heap_tableam_handler;

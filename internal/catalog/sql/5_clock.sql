@@ -2,16 +2,19 @@
 -- triggers, policies, views or checks may ask for it, and PostgreSQL's ways of asking are redirected to that.
 
 -- Any role can change a custom setting, and so could forge the time that an audit trigger records. backtrace_functions
--- is a string that all may read and only a superuser may set, and a list of numbers in it has no effect.
-CREATE FUNCTION sluice.set_clock(microseconds text, token bytea) RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS $$
+-- is a string that all may read and only a superuser may set, and a list of numbers in it has no effect. They are the
+-- transaction's and the statement's time in microseconds, the primary's term, and the transaction's session and number.
+CREATE FUNCTION sluice.set_clock(numbers text, token bytea) RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS $$
 BEGIN
-  PERFORM sluice.authorize(token), pg_catalog.set_config('backtrace_functions', microseconds, true);
+  PERFORM sluice.authorize(token), pg_catalog.set_config('backtrace_functions', numbers, true);
 END $$;
 
 UPDATE pg_proc SET proname = 'backend_' || proname WHERE oid < 16384 AND proname IN ('now', 'transaction_timestamp', 'statement_timestamp');
 
+CREATE FUNCTION sluice.told(part integer) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE
+  RETURN nullif(split_part(current_setting('backtrace_functions'), ',', part), '');
 CREATE FUNCTION sluice.clock(part integer) RETURNS timestamptz LANGUAGE sql STABLE PARALLEL SAFE
-  RETURN timestamptz 'epoch' + nullif(split_part(current_setting('backtrace_functions'), ',', part), '')::bigint * interval '1 microsecond';
+  RETURN timestamptz 'epoch' + sluice.told(part)::bigint * interval '1 microsecond';
 CREATE FUNCTION pg_catalog.now() RETURNS timestamptz LANGUAGE sql STABLE PARALLEL SAFE RETURN coalesce(sluice.clock(1), backend_now());
 CREATE FUNCTION pg_catalog.transaction_timestamp() RETURNS timestamptz LANGUAGE sql STABLE PARALLEL SAFE RETURN now();
 CREATE FUNCTION pg_catalog.statement_timestamp() RETURNS timestamptz LANGUAGE sql STABLE PARALLEL SAFE

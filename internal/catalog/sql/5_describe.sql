@@ -53,7 +53,7 @@ WHERE p.oid >= 16384 AND pronamespace = ANY (ARRAY(SELECT oid FROM sluice.user_s
 UNION ALL
 SELECT 't', t.oid, hashtid(t.ctid)::bigint + t.xmin::text::bigint + CASE
   WHEN typtype = 'e' THEN (SELECT coalesce(sum(hashtext(enumlabel)), 0) FROM pg_enum WHERE enumtypid = t.oid)
-  WHEN typtype = 'c' THEN (SELECT coalesce(sum(atttypid::bigint * attnum), 0)::bigint FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0)
+  WHEN typtype = 'c' THEN (SELECT coalesce(sum((atttypid::bigint + attcollation::bigint) * attnum), 0)::bigint FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0)
   ELSE 0 END
 FROM pg_type t WHERE t.oid >= 16384 AND typnamespace = ANY (ARRAY(SELECT oid FROM sluice.user_schemas));
 
@@ -169,6 +169,7 @@ BEGIN
     'Aggregate', prokind = 'a', 'Window', prokind = 'w', 'ReturnsSet', proretset, 'Trigger', prorettype = 'trigger'::regtype,
     'Arguments', (SELECT jsonb_agg(jsonb_build_object('Name', name, 'Type', type::bigint, 'TypeName', format_type(type, -1)) ORDER BY n)
       FROM unnest(proargtypes::oid[], sluice.input_names(proargnames, proargmodes)) WITH ORDINALITY AS a (type, name, n)),
+    'ReturnsCursor', 'refcursor'::regtype::oid = ANY (prorettype || ARRAY(SELECT t FROM unnest(proallargtypes, proargmodes) AS a (t, m) WHERE m <> 'i')),
     'OutputsFirst', array_to_string(proargmodes, '') ~ 'o.*[ibv]',
     'Declared', label IS NOT NULL, 'KeyArgument', substring(label FROM '\d+')::int, 'Implicit', sluice.is_implicit(target),
     'Language', lanname, 'BodyLength', octet_length(prosrc), 'Source', CASE WHEN lanname NOT IN ('c', 'internal')
@@ -186,6 +187,7 @@ BEGIN
       WHEN 'm' THEN (SELECT rngtypid FROM pg_range WHERE rngmultitypid = target) ELSE typelem END::bigint,
     'Fields', (SELECT array_agg(atttypid::bigint ORDER BY attnum) FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped),
     'Clock', (SELECT true FROM pg_constraint WHERE contypid = target AND sluice.reads_clock(conbin::text) LIMIT 1),
+    'Collated', typcollation NOT IN (0, 100) OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = typrelid AND attcollation NOT IN (0, 100)),
     'Labels', (SELECT array_agg(enumlabel ORDER BY enumsortorder) FROM pg_enum WHERE enumtypid = target),
     'OIDs', (SELECT description -> 'OIDs' FROM sluice.objects WHERE key = 't' || target)))
   FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE t.oid = target);

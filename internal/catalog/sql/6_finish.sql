@@ -13,7 +13,7 @@ UPDATE sluice.schema_version SET dropped = 2;
 
 -- These would fail anyway with their caller's rights.
 REVOKE EXECUTE ON FUNCTION sluice.lend_role_rights, sluice.collect_role_rights, sluice.put_label, sluice.inherit_placement,
-  sluice.guard_placement, sluice.node_tree, sluice.with_clock, sluice.bind_clock,
+  sluice.guard_placement, backend_notify, sluice.node_tree, sluice.with_clock, sluice.bind_clock,
   sluice.interleave, sluice.mark_interleaved, sluice.describe, sluice.changes FROM PUBLIC;
 
 CREATE EVENT TRIGGER sluice_guard_ddl ON ddl_command_start EXECUTE FUNCTION sluice.guard_ddl();

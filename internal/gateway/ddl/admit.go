@@ -13,6 +13,9 @@ import (
 
 // admit refuses every kind of statement that is not known to be right on all shards.
 func admit(tree *pg.Node) error {
+	if slices.ContainsFunc(tree.GetRuleStmt().GetActions(), func(n *pg.Node) bool { return n.GetNotifyStmt() != nil }) {
+		return sqlerr.Unsupported("Call pg_notify from a trigger.", "NOTIFY in a rule is not supported")
+	}
 	switch n := tree.Node.(type) {
 	case *pg.Node_AlterTableStmt:
 		for _, cmd := range n.AlterTableStmt.Cmds {
@@ -102,11 +105,11 @@ func onlyTables(statement *pg.Node) bool {
 }
 
 // scope says which descriptions a statement may change, as sluice.describe wants it.
-func scope(tree *pg.Node) string {
-	if onlyTables(tree) {
+func scope(statement *pg.Node) string {
+	if onlyTables(statement) {
 		return "tables"
 	}
-	switch n := tree.Node.(type) {
+	switch n := statement.Node.(type) {
 	case *pg.Node_RenameStmt:
 		switch n.RenameStmt.RenameType {
 		case pg.ObjectType_OBJECT_INDEX, pg.ObjectType_OBJECT_TABCONSTRAINT:
@@ -119,7 +122,7 @@ func scope(tree *pg.Node) string {
 			return ""
 		}
 	case *pg.Node_DoStmt:
-		if !renaming.MatchString(blockSource(n.DoStmt)) {
+		if !renaming.MatchString(tree.BlockSource(n.DoStmt)) {
 			return ""
 		}
 	case *pg.Node_AlterObjectSchemaStmt, *pg.Node_AlterDomainStmt:
@@ -127,15 +130,6 @@ func scope(tree *pg.Node) string {
 		return ""
 	}
 	return "any"
-}
-
-func blockSource(s *pg.DoStmt) string {
-	for _, arg := range s.Args {
-		if option := arg.GetDefElem(); option.GetDefname() == "as" {
-			return option.Arg.GetString_().GetSval()
-		}
-	}
-	return ""
 }
 
 func deparse(statement *pg.Node) (string, error) {

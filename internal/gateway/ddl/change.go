@@ -21,6 +21,8 @@ type change struct {
 	locked, unchecked bool
 	// aligned says that the statement itself leaves interleaved sequences in step.
 	aligned bool
+	// makesShell says that the statement creates its table or materialized view without rows.
+	makesShell bool
 	// scope, if set, is what the statement may change, where its tree does not tell.
 	scope         string
 	messages, tag []byte

@@ -91,7 +91,7 @@ func (c *change) checkPlacement(old, r *catalog.Relation) error {
 
 // checkContents covers the rows and values that the statement itself computed.
 func (c *change) checkContents(old, r *catalog.Relation) error {
-	if r.Materialized && (old == nil || c.Tree.GetRefreshMatViewStmt() != nil && c.relation(c.Tree.GetRefreshMatViewStmt().Relation) == old) {
+	if r.Materialized && old == nil && !c.makesShell {
 		if u := c.after.AnalyzeQuery(r); u.Reach > catalog.ShardZero {
 			return sqlerr.Unsupported("Use a table, and fill it with INSERT ... SELECT.", "materialized view %s cannot be computed on one shard: it %s", r.Name, u.Why)
 		}

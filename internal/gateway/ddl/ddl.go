@@ -100,7 +100,7 @@ func (c *change) run() error {
 	case *pg.Node_CreateTableAsStmt:
 		return c.createAs(n.CreateTableAsStmt)
 	case *pg.Node_RefreshMatViewStmt:
-		return c.apply(single, []shardwire.Statement{c.own()}, nil)
+		return c.refresh(n.RefreshMatViewStmt)
 	case *pg.Node_SecLabelStmt:
 		return c.label(n.SecLabelStmt)
 	case *pg.Node_SelectStmt:

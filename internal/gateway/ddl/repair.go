@@ -15,8 +15,8 @@ import (
 func (c *change) repair() error {
 	var steps, tables []func() error
 	for _, f := range c.after.UserFunctions() {
-		if body, ok := f.UnboundBody(); ok {
-			steps = append(steps, func() error { return c.do(c.all(), privileged("replace_body", body, catalog.BindClock(body))) })
+		if body, rebound := f.Rebound(); body != rebound {
+			steps = append(steps, func() error { return c.do(c.all(), privileged("replace_body", body, rebound)) })
 		}
 	}
 	for _, r := range c.after.Relations() {
@@ -87,7 +87,7 @@ func (c *change) shareDefault(r *catalog.Relation, column catalog.Column) error 
 		return sqlerr.Unsupported("Add the column without a default, fill it with UPDATE, and then set the default.",
 			"the shards of %s would compute different values for %s", r.Name, column.Name)
 	}
-	missing, err := c.ask(sql(fmt.Sprintf("SELECT ARRAY[(%s)::%s::pg_catalog.text]", catalog.BindClock(column.Default), column.TypeName)))
+	missing, err := c.ask(sql(fmt.Sprintf("SELECT ARRAY[(%s)::%s::pg_catalog.text]", catalog.Rebind(column.Default, "sql"), column.TypeName)))
 	if err != nil {
 		return err
 	}
@@ -96,7 +96,7 @@ func (c *change) shareDefault(r *catalog.Relation, column catalog.Column) error 
 
 // refill is shareDefault for a table that the statement rewrote, so that each row holds its own shard's value.
 func (c *change) refill(r *catalog.Relation, column catalog.Column) error {
-	value, err := c.ask(sql(fmt.Sprintf("SELECT pg_catalog.quote_nullable((%s)::%s)", catalog.BindClock(column.Default), column.TypeName)))
+	value, err := c.ask(sql(fmt.Sprintf("SELECT pg_catalog.quote_nullable((%s)::%s)", catalog.Rebind(column.Default, "sql"), column.TypeName)))
 	if err != nil {
 		return err
 	}

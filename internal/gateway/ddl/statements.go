@@ -51,8 +51,8 @@ func (c *change) truncate(s *pg.TruncateStmt) error {
 
 // runBlock runs a DO block, which stays on shard 0 if it holds no DDL.
 func (c *change) runBlock(s *pg.DoStmt) error {
-	source := blockSource(s)
-	if bound := catalog.BindClock(source); bound != source {
+	source := tree.BlockSource(s)
+	if bound := catalog.Rebind(source, "plpgsql"); bound != source {
 		source, c.SQL = bound, "DO "+catalog.Literal(bound)
 	}
 	u := c.before.Analyze(source)
@@ -107,16 +107,27 @@ func (c *change) createAs(s *pg.CreateTableAsStmt) error {
 	if empty.SQL, err = deparse(&pg.Node{Node: &pg.Node_CreateTableAsStmt{CreateTableAsStmt: shell}}); err != nil {
 		return err
 	}
+	query, err := deparse(s.Query)
+	if err != nil {
+		return err
+	}
 	shells := []shardwire.Statement{empty}
-	if s.Objtype == pg.ObjectType_OBJECT_MATVIEW {
+	if err := c.lock(); err != nil {
+		return err
+	}
+	if s.Objtype == pg.ObjectType_OBJECT_MATVIEW && c.before.Analyze(query).Reach <= catalog.ShardZero {
 		return c.apply(single, []shardwire.Statement{c.own()}, shells)
 	}
+	c.makesShell = true
 	if err := c.apply(single, shells, shells); err != nil {
 		return err
 	}
 	created := slices.IndexFunc(c.after.Relations(), func(r *catalog.Relation) bool { return c.before.RelationByOID(r.OID) == nil })
 	if s.Into.SkipData || created < 0 {
 		return nil
+	}
+	if s.Objtype == pg.ObjectType_OBJECT_MATVIEW {
+		return c.materialize(c.after.Relations()[created])
 	}
 	return c.fill(c.after.Relations()[created], shell.Query)
 }
@@ -130,7 +141,7 @@ func (c *change) fill(table *catalog.Relation, query *pg.Node) error {
 		}
 		return true
 	})
-	text, err := deparse(query)
+	text, err := tree.Print(query)
 	if err != nil {
 		return err
 	}

@@ -54,6 +54,9 @@ type Env struct {
 	Patience time.Duration
 	Host     Host
 
+	// Last is the shard to which statements were last sent, if that was one.
+	Last int
+
 	// near is one more than the shard last used alone, or zero.
 	near int
 }

@@ -223,7 +223,9 @@ func (r *Run) send(b txn.Batch) (err error) {
 	if b.Times = r.times; r.env.Catalog.Deferrable {
 		b.Flags |= shardwire.Deferrable
 	}
-	r.session.near = r.env.near
+	if r.session.near = r.env.near; len(r.parts) > 0 {
+		r.session.Last = r.parts[len(r.parts)-1].Shard
+	}
 	r.batch, err = r.env.Txn.Send(b)
 	return err
 }

@@ -9,6 +9,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
 	"github.com/sluicedb/sluice/internal/gateway/sqltext"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
@@ -105,18 +106,18 @@ func (s source) classify(node *pg.Node) (Statement, error) {
 		return &Fetch{f.Portalname, Direction(f.Direction - pg.FetchDirection_FETCH_FORWARD), f.HowMany, f.Ismove}, nil
 	case *pg.Node_ClosePortalStmt:
 		return &Close{n.ClosePortalStmt.Portalname}, nil
-	case *pg.Node_UnlistenStmt:
-		return &Noop{"UNLISTEN"}, nil
-	case *pg.Node_NotifyStmt:
-		return &Noop{"NOTIFY"}, nil // nobody can be listening
 	case *pg.Node_ListenStmt:
-		return nil, errListen
+		return &Listen{n.ListenStmt.Conditionname}, nil
+	case *pg.Node_UnlistenStmt:
+		return &Unlisten{n.UnlistenStmt.Conditionname}, nil
+	case *pg.Node_NotifyStmt:
+		return &Notify{n.NotifyStmt.Conditionname, n.NotifyStmt.Payload}, nil
+	case *pg.Node_DoStmt:
+		sets := s.catalog.Analyze(tree.BlockSource(n.DoStmt)).Sets
+		return &DDL{Tree: node, Sets: sets}, checkSettings(sets)
 	}
 	return &DDL{Tree: node}, nil
 }
-
-var errListen = sqlerr.Unsupported("Poll a table, for example with FOR UPDATE SKIP LOCKED.",
-	"LISTEN is not supported, because sessions share backends")
 
 func (s source) utility(command string, route Route, effect shardwire.Effect) *Query {
 	step := &Step{SQL: s.sql, Verbatim: true, Route: route, Effect: effect, Copies: route.All}

@@ -24,6 +24,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/meter"
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
@@ -81,6 +82,8 @@ type Query struct {
 	AsksTime bool
 	// Locking is set for a SELECT that locks the rows which it returns. It is the most that it can return, or Unlimited.
 	Locking int64
+	// Sets are the settings that its functions may change, on the one shard that runs it.
+	Sets []catalog.Setting
 	// Locks has the distributed tables in which the statement may search for rows to lock or change.
 	Locks shardwire.Tables
 	// Relations are the OIDs, on shard 0, of the tables and views used.
@@ -160,6 +163,8 @@ type DDL struct {
 	Tree *pg.Node
 	// Call is set if the statement is a SELECT of one distribution function, such as create_distributed_table.
 	Call *pg.FuncCall
+	// Sets are the settings that its code may change.
+	Sets []catalog.Setting `json:",omitempty"`
 }
 
 func (*Query) statement()   {}

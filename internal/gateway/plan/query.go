@@ -24,19 +24,25 @@ type analysis struct {
 	extra []Arg
 	// rewritten says that node no longer matches the text, and foreign that shards cannot even describe the text.
 	rewritten, foreign bool
+	// ownPID says that pg_backend_pid() is left to the backend, since the statement looks for it among backends.
+	ownPID             bool
 	effect             shardwire.Effect
 	modifies, asksTime bool
 }
 
+var backendViews = []string{"pg_stat_activity", "pg_locks", "pg_stat_ssl"}
+
 func (s source) analyze(node *pg.Node) (*analysis, error) {
 	a := &analysis{source: s, node: node}
 	tree.ShareSources(node)
+	a.ownPID = tree.Any(node, func(n *pg.Node) bool { return slices.Contains(backendViews, n.GetRangeVar().GetRelname()) })
 	a.rewritten = a.supply(node)
 	var err error
 	if a.bound, err = a.bind(node); err != nil {
 		return nil, err
 	}
-	if a.views = a.bound.Views; a.views != nil && a.supply(node) {
+	a.views = a.bound.Views
+	if nows := a.supplyNow(node); a.views != nil && a.supply(node) || nows {
 		a.rewritten = true
 		a.keepClockViews()
 		if a.bound, err = a.bind(node); err != nil {
@@ -120,6 +126,10 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	}
 	q.Whole.Route, q.Whole.Effect, q.Whole.Blind = route, a.effect, blind
 	q.Turn, q.Split = a.turn(), a.split(q.Whole)
+	if q.Sets = a.traits(node).sets; q.Sets != nil {
+		q.Split = nil
+		return q, checkSettings(q.Sets)
+	}
 	if !a.modifies && locksRows(a.bound.Root) {
 		if q.Locking = max(1, rowLimit(a.bound.Root)); q.Turn != nil {
 			q.Locking = 1

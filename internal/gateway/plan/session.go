@@ -123,8 +123,14 @@ type Fetch struct {
 // Close is CLOSE. An empty Name means all.
 type Close struct{ Name string }
 
-// Noop is a statement that has nothing to do here, such as UNLISTEN.
-type Noop struct{ Tag string }
+// Listen is LISTEN.
+type Listen struct{ Channel string }
+
+// Unlisten is UNLISTEN. An empty Channel means all.
+type Unlisten struct{ Channel string }
+
+// Notify is NOTIFY.
+type Notify struct{ Channel, Payload string }
 
 // Call is a SELECT of nothing but one of the gateway's functions in schema sluice: transaction_id,
 // transaction_outcome, cancel_session or terminate_session. It has as many Args as the function takes.
@@ -156,6 +162,8 @@ func (*Deallocate) statement()     {}
 func (*Declare) statement()        {}
 func (*Fetch) statement()          {}
 func (*Close) statement()          {}
-func (*Noop) statement()           {}
+func (*Listen) statement()         {}
+func (*Unlisten) statement()       {}
+func (*Notify) statement()         {}
 func (*Call) statement()           {}
 func (*View) statement()           {}

@@ -9,6 +9,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
 	"github.com/sluicedb/sluice/internal/gateway/sqltext"
@@ -163,18 +164,39 @@ func (b *builder) survey() error {
 	if b.node.GetCallStmt() != nil {
 		return errKeyedCall
 	}
-	b.collated = tree.Any(b.node, func(n *pg.Node) bool { return n.GetCollateClause() != nil })
+	t := b.traits(b.node)
+	if t.sets != nil {
+		return sqlerr.Unsupported("Call it in a SELECT of its own.", "a function that changes a setting cannot run on several shards")
+	}
+	// A user's type brings its collations along, be it in a cast, a function's result or a column.
+	b.collated = b.catalog.Collated && t.userCode || tree.Any(b.node, func(n *pg.Node) bool {
+		if cast := n.GetTypeCast(); cast != nil && b.catalog.Collated {
+			schema, name := tree.Name(cast.TypeName.Names)
+			return b.catalog.Type(b.path, schema, name) != nil
+		}
+		return n.GetCollateClause() != nil
+	})
 	for _, table := range b.bound.Tables {
 		if table.Key() != nil && slices.Contains(table.System, "ctid") {
 			return sqlerr.Unsupported("Name rows by their primary key.", "ctid does not identify a row of %s across shards", table.Relation.Name)
 		}
 		for _, field := range table.Fields {
 			c := field.Column
-			b.collated = b.collated || c.Used && c.Definition != nil && c.Definition.Collation != ""
+			b.collated = b.collated || c.Used && c.Definition != nil && b.isCollated(c.Definition)
 		}
 		b.collated = b.collated || table.Relation == nil
 	}
 	return nil
+}
+
+func (s source) isCollated(c *catalog.Column) bool {
+	return c.Collation != "" || s.catalog.Collated && s.isComposite(c.Type)
+}
+
+// isComposite reports whether a type, or the one that it is made from, has fields.
+func (s source) isComposite(oid uint32) bool {
+	t := s.catalog.TypeByOID(oid)
+	return t != nil && (t.Kind == catalog.Composite || s.isComposite(t.Element))
 }
 
 var errKeyedCall = sqlerr.Unsupported("Give its key as a constant or parameter, and use only rows with that key in the statement.",

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -11,6 +12,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
 	"github.com/sluicedb/sluice/internal/gateway/sqltext"
 	"github.com/sluicedb/sluice/internal/shardkey"
+	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
 // traits is what the functions in a part of a statement may do.
@@ -29,6 +31,7 @@ type traits struct {
 	// clock says that a function asks for the transaction's time.
 	clock   bool
 	keyed   []keyedCall
+	sets    []catalog.Setting
 	refusal error
 }
 
@@ -77,7 +80,10 @@ func (s source) addCall(t *traits, call *pg.FuncCall) {
 	t.joinsCommit = t.joinsCommit || joinsCommit
 	for _, f := range s.catalog.Functions(s.path, schema, name) {
 		t.varies, t.writes, t.userCode = t.varies || f.Varies, t.writes || f.Writes, t.userCode || !f.Builtin()
-		t.clock = t.clock || f.Clock
+		t.clock, t.sets = t.clock || f.Clock, catalog.AddSettings(t.sets, f.Sets)
+		if f.ReturnsCursor {
+			t.refusal = sqlerr.Unsupported("Return the rows themselves, or use DECLARE.", "the cursor that %s returns could not be fetched", name)
+		}
 		switch f.Reach {
 		case catalog.ShardZero:
 			t.shardZero, t.catalogs = true, t.catalogs || !joinsCommit
@@ -87,6 +93,17 @@ func (s source) addCall(t *traits, call *pg.FuncCall) {
 			t.refusal = f.Refusal()
 		}
 	}
+}
+
+// checkSettings refuses code whose changes of settings the session could not take over.
+func checkSettings(sets []catalog.Setting) error {
+	if slices.ContainsFunc(sets, func(s catalog.Setting) bool {
+		return s.Name == "" || slices.Contains(sets, catalog.Setting{Name: s.Name, Local: !s.Local})
+	}) {
+		return sqlerr.Unsupported("Give set_config a constant name and a constant is_local, or call it from the client.",
+			"it is not known which settings this code changes, or for how long")
+	}
+	return nil
 }
 
 func (s source) keyedCall(f *catalog.Function, call *pg.FuncCall) keyedCall {

@@ -84,7 +84,11 @@ func (b *builder) checkIndependent(bound *scope.Statement, write *scope.Query) e
 				"across shards, a statement cannot use %s while its WITH clause writes %s", other.Relation.Name, written.Name)
 		}
 	}
-	if b.collated {
+	uncollated := func(o scope.Output) bool {
+		c := bound.Columns[o.Expr.GetColumnRef()]
+		return c != nil && c.Definition != nil && !b.isCollated(c.Definition)
+	}
+	if b.collated && (write.Open || slices.ContainsFunc(write.Outputs, func(o scope.Output) bool { return !uncollated(o) })) {
 		return sqlerr.Unsupported("Run two statements in one transaction.", "across shards, the rows of a write in WITH would lose their collations")
 	}
 	return nil

@@ -169,6 +169,7 @@ func (s *session) shutDown(cause error) {
 		m.alarm.Stop()
 	}
 	m.mu.Unlock()
+	s.listener.Keep(nil)
 	_ = s.conn.SetWriteDeadline(time.Now().Add(lastWords))
 
 	var farewell []byte

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -112,11 +113,12 @@ func (s *session) attend() error {
 		if err := s.out.Reply(s.appendIDStatus(nil)); err != nil {
 			return err
 		}
-		err := s.out.Flush()
-		s.out.Begin()
-		return err
+	case !idle || s.listener == nil:
+		return nil
 	}
-	return nil
+	err := cmp.Or(s.deliver(), s.out.Flush())
+	s.out.Begin()
+	return err
 }
 
 // mayRest is called after a read was woken. It reports whether the session is idle, with no input at hand.

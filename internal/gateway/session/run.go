@@ -15,10 +15,21 @@ import (
 // run executes a portal for the first time. simple says that it came in a Query message.
 func (s *session) run(p *portal, limit int, simple bool) error {
 	switch st := p.statement.plan.Statement.(type) {
-	case *plan.Query, *plan.Explain, *plan.CopyIn:
+	case *plan.Query:
+		if err := s.fixNow(p); err != nil {
+			return err
+		}
+		if err := s.enqueue(p, limit, simple); err != nil || st.Sets == nil {
+			return err
+		}
+		return s.takeOver(st.Sets, &s.env.Last)
+	case *plan.Explain, *plan.CopyIn:
 		return s.enqueue(p, limit, simple)
 	case *plan.DDL:
-		return s.enqueueDDL(p, st, simple)
+		if err := s.enqueueDDL(p, st, simple); err != nil || st.Sets == nil {
+			return err
+		}
+		return s.takeOver(st.Sets, new(0))
 	case *plan.Show:
 		if st.Name == "all" {
 			return s.enqueue(p, limit, simple)
@@ -91,8 +102,13 @@ func (s *session) command(p *portal) error {
 		tag, err = orAll("DEALLOCATE", st.Name), s.deallocate(st.Name)
 	case *plan.Close:
 		tag, err = orAll("CLOSE CURSOR", st.Name), s.closeCursor(p, st.Name)
-	case *plan.Noop:
-		tag = st.Tag
+	case *plan.Listen:
+		tag, err = "LISTEN", s.listen(st.Channel)
+	case *plan.Unlisten:
+		tag = "UNLISTEN"
+		s.unlisten(st.Channel)
+	case *plan.Notify:
+		tag, err = "NOTIFY", s.notify(st)
 	default:
 		err = fmt.Errorf("no way to run a %T", st)
 	}
@@ -121,6 +137,7 @@ func (s *session) discard(from *portal, what string) error {
 	}
 	s.settings.ResetAll()
 	s.locks.UnlockAll()
+	s.unlisten("")
 	s.settings.Reset("role", false)
 	s.tx.before = s.settings // it commits at once
 	s.adopt()

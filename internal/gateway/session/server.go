@@ -25,6 +25,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/ddl"
 	"github.com/sluicedb/sluice/internal/gateway/execute"
 	"github.com/sluicedb/sluice/internal/gateway/meter"
+	"github.com/sluicedb/sluice/internal/gateway/notify"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/schema"
 	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
@@ -98,6 +99,7 @@ type Server struct {
 	executor *execute.Executor
 	ddl      *ddl.Runner
 	locks    *advisory.Keeper
+	hub      *notify.Hub
 	plans    plan.Cache
 	shaper   sqltext.Shaper
 	shapes   meter.Shapes
@@ -120,6 +122,7 @@ func NewServer(ctx context.Context, config Config) (*Server, error) {
 	config.Limits = config.Limits.withDefaults()
 	srv := &Server{
 		config: config, executor: execute.New(config.Shards), ddl: ddl.NewRunner(config.Txns), locks: advisory.NewKeeper(config.Txns),
+		hub:      notify.NewHub(config.Txns, config.Shards.Count()),
 		reading:  frontend.Limits{Message: int(config.Limits.MessageBytes), Total: 4 * config.Limits.MessageBytes},
 		defaults: map[string]string{}, sessions: map[uint32]*session{}, lastID: random(),
 	}
@@ -158,6 +161,7 @@ func (srv *Server) Serve(ctx context.Context, listener net.Listener, drain time.
 	var accepting sync.WaitGroup
 	accepting.Go(func() { srv.accept(listener) })
 	accepting.Go(func() { srv.followCatalog(ctx) })
+	accepting.Go(func() { srv.hub.Run(ctx) })
 	ticker := time.NewTicker(inspectEvery)
 	defer ticker.Stop()
 	for ctx.Err() == nil {

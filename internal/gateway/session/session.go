@@ -14,12 +14,14 @@
 package session
 
 import (
+	"cmp"
 	"errors"
 	"net"
 
 	"github.com/sluicedb/sluice/internal/gateway/advisory"
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
 	"github.com/sluicedb/sluice/internal/gateway/execute"
+	"github.com/sluicedb/sluice/internal/gateway/notify"
 	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
 	"github.com/sluicedb/sluice/internal/gateway/session/login"
 	"github.com/sluicedb/sluice/internal/gateway/session/settings"
@@ -50,7 +52,10 @@ type session struct {
 	replay replay
 	// locks is nil until the session asks for an advisory lock.
 	locks *advisory.Locks
-	path  searchPath
+	// listener is nil until the session listens. channels are those that it has committed to.
+	listener *notify.Listener
+	channels []string
+	path     searchPath
 
 	// id belongs to the current or next transaction. It is spent once that executes something.
 	id    txid.ID
@@ -86,6 +91,13 @@ type fatal struct{ reason *sqlerr.Error }
 func (f fatal) Error() string { return "the session has ended" }
 
 func fatalf(code, format string, args ...any) fatal { return fatal{sqlerr.New(code, format, args...)} }
+
+func asFatal(err error) error {
+	if isFatal(err) {
+		return err
+	}
+	return fatal{sqlerr.From(err)}
+}
 
 func isFatal(err error) bool {
 	_, ok := errors.AsType[fatal](err)
@@ -238,6 +250,11 @@ func (s *session) ready() error {
 		s.nextID()
 	}
 	s.script, s.single[0] = script{}, sqltext.Statement{}
+	if status == 'I' && s.listener != nil {
+		if err := cmp.Or(s.emit(), s.deliver()); err != nil {
+			return asFatal(err)
+		}
+	}
 	s.reportStatuses()
 	s.reply('Z', status)
 	return s.pause(true)

@@ -287,6 +287,9 @@ func (st *statement) locate(err error) error {
 		return sqlerr.Unsupported("Use INSERT ... RETURNING, or call it in the same transaction as nextval.",
 			"currval and lastval work only in the transaction that called nextval")
 	}
+	if ok && e.Code == "2D000" {
+		return sqlerr.Unsupported("Commit from the client, between calls.", "a procedure or DO block cannot end its transaction")
+	}
 	if ok && e.Code == "P0004" && e.SchemaName == "sluice" {
 		return sqlerr.Unsupported(e.Hint, "%s", e.Message) // raised so that no function can catch it
 	}

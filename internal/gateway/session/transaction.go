@@ -40,6 +40,8 @@ type transaction struct {
 	// writes counts the statements that may have written.
 	writes     int
 	savepoints []savepoint // shared with a checkpoint, so never changed in place
+	// channels are those that the session listens on after a commit. They are never changed in place.
+	channels []string
 	// serial numbers the portals, in order of creation.
 	serial int
 }
@@ -55,13 +57,14 @@ type savepoint struct {
 	readOnly bool
 	private  *catalog.Catalog
 	serial   int
+	channels []string
 }
 
 // open starts an implicit transaction if there is none.
 func (s *session) open() {
 	s.spent, s.tx.pipelined = true, s.tx.open
 	if v := s.settings.Current; !s.tx.open {
-		s.tx = transaction{open: true, began: s.work.arrived, before: s.settings, serial: s.tx.serial, modes: modes{v.Isolation, v.ReadOnly, v.Deferrable}}
+		s.tx = transaction{open: true, began: s.work.arrived, before: s.settings, channels: s.channels, serial: s.tx.serial, modes: modes{v.Isolation, v.ReadOnly, v.Deferrable}}
 	}
 }
 
@@ -104,6 +107,9 @@ func (s *session) nextID() {
 
 // commit runs what is queued and commits.
 func (s *session) commit() error {
+	if err := s.subscribe(); err != nil {
+		return err
+	}
 	// The commit may travel with the statements only if no portal has work left that could fail.
 	s.tx.committing = true
 	ran := len(s.work.queue) > 0
@@ -141,6 +147,7 @@ func (s *session) commit() error {
 		meter.Committed(s.tx.statements, time.Since(s.tx.began))
 	}
 	s.settings.Commit()
+	s.keepChannels()
 	s.end()
 	// The client must not be told of an error now, so its connection is all that is left to lose.
 	if s.finishStep(last) != nil {
@@ -313,7 +320,7 @@ func (s *session) savepoint(name string) error {
 	if err := s.txn.Savepoint(name); err != nil {
 		return err
 	}
-	s.tx.savepoints = append(s.tx.savepoints, savepoint{name, s.settings, s.tx.readOnly, s.tx.private, s.tx.serial})
+	s.tx.savepoints = append(s.tx.savepoints, savepoint{name, s.settings, s.tx.readOnly, s.tx.private, s.tx.serial, s.tx.channels})
 	s.complete("SAVEPOINT")
 	return nil
 }
@@ -356,7 +363,7 @@ func (s *session) rollbackTo(name string) error {
 	}
 	s.settings.RollBack(sp.settings)
 	s.tx.readOnly, s.tx.private, s.tx.failed = sp.readOnly, sp.private, false
-	s.tx.savepoints = s.tx.savepoints[: i+1 : i+1]
+	s.tx.savepoints, s.tx.channels = s.tx.savepoints[:i+1:i+1], sp.channels
 	s.adopt()
 	s.complete("ROLLBACK")
 	return nil

@@ -42,7 +42,8 @@ func (b *branch) run(r *shardwire.Request, taken []uint64) *failure {
 		s := &r.Statements[i]
 		last := i == len(r.Statements)-1
 		if untimed && s.Options&shardwire.Rewinds == 0 {
-			b.backend.QueueOwn("SELECT sluice.set_clock($1, $2)", fmt.Appendf(nil, "%d,%d", r.Times.Transaction, r.Times.Statement), b.t.token)
+			told := fmt.Appendf(nil, "%d,%d,%d,%d,%d", r.Times.Transaction, r.Times.Statement, r.Term, r.Attempt.Session, r.Attempt.Seq)
+			b.backend.QueueOwn("SELECT sluice.set_clock($1, $2)", told, b.t.token)
 			untimed = false
 			p.own(1)
 		}

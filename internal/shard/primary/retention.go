@@ -3,6 +3,8 @@ package primary
 import (
 	"log/slog"
 	"time"
+
+	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
 const (
@@ -39,4 +41,16 @@ func (t *term) expire() error {
 		return err
 	}
 	return t.outcomes.Purge(lowest)
+}
+
+// expireNotifications deletes the notifications that had been committed one period earlier.
+func (t *term) expireNotifications() {
+	var before *string
+	for t.sleep(shardwire.NotificationsKept) {
+		err := t.db.QueryRow(t.ctx, `WITH purged AS (DELETE FROM sluice.notifications WHERE pg_visible_in_snapshot(xid, $1::text::pg_snapshot))
+			SELECT pg_current_snapshot()::text`, before).Scan(&before)
+		if err != nil && t.ctx.Err() == nil {
+			slog.Warn("notifications were not purged", "error", err)
+		}
+	}
 }

@@ -78,6 +78,7 @@ func (t *term) start() error {
 	go t.watch()
 	go t.rotateHolders()
 	go t.expireOutcomes()
+	go t.expireNotifications()
 	return nil
 }
 

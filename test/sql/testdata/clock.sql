@@ -41,6 +41,10 @@ SELECT count(*) FROM ck_t JOIN ck_r USING (a, b)
 SELECT count(*) FROM ck_t WHERE text_body() = jsonb_build_object('current_timestamp', now(), 'current_date', current_date, 's', 'current_date', 'extract', extract(epoch FROM now()))
 SELECT count(*) FROM ck_fresh WHERE at = CURRENT_TIMESTAMP(2)
 SELECT count(a::recent) FROM ck_t
+SET LOCAL timezone = 'Asia/Kolkata'
+INSERT INTO ck_p VALUES (20, 'now'), (21, 'now'), (22, $1) with now
+SELECT count(*) FROM ck_p WHERE a = 'now'
+SELECT $1::time = LOCALTIME, $2::timestamp = LOCALTIMESTAMP, $3::timetz = CURRENT_TIME, $4::text with now|NOW|now|now
 SET LOCAL ROLE clock_reader
 SELECT count(*) FROM ck_p
 SELECT k, at = CURRENT_TIMESTAMP(2) FROM ck_fresh WHERE k = 3

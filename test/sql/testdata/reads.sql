@@ -255,7 +255,7 @@ CREATE FUNCTION note_of(int) RETURNS text STABLE LANGUAGE sql AS 'SELECT note FR
 CREATE FUNCTION lines_of(key bigint) RETURNS bigint STABLE LANGUAGE sql AS 'SELECT count(*) FROM b WHERE k = $1'
 SELECT twice(k), note_of(k) FROM a
 SELECT k FROM a WHERE note_of(k) IS NOT NULL
-refused: SELECT lines_of(7)
+SELECT lines_of(7)
 sluice: SELECT create_distributed_function('lines_of(bigint)', 'key')
 SELECT lines_of(7)
 SELECT lines_of(key => $1) with 8
@@ -272,7 +272,6 @@ sluice: EXPLAIN (ANALYZE, COSTS off) SELECT * FROM a WHERE k = 1
 refused: SELECT pg_advisory_lock(1), 2
 refused: SELECT set_config('work_mem', s, false) FROM a
 refused: SELECT ctid FROM a
-refused: LISTEN c
 refused: PREPARE TRANSACTION 'x'
 refused: COPY a TO '/dev/null'
 

@@ -2,7 +2,8 @@
 //
 // A value is local if it is a shard key of that shard: the function's key argument, the key of a trigger's row, the key of
 // any row that the function has read, or a variable that is never given anything else. Every statement must confine each
-// distributed table to local values. Inserted rows need no proof, since a hidden trigger checks their shard.
+// distributed table to local values. A hidden trigger checks the shard of rows that triggers and declared functions
+// insert, so only other functions need a proof for those.
 //
 // The proof errs only towards refusing. It reads no state but the catalog's.
 package confine
@@ -18,6 +19,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
 	"github.com/sluicedb/sluice/internal/gateway/sqltext"
+	"github.com/sluicedb/sluice/internal/shardkey"
 )
 
 // Prover implements catalog.Prover.
@@ -151,6 +153,9 @@ func (p *proof) checkTables(bound *scope.Statement) string {
 	pins := bound.Pins(func(n *pg.Node) bool { return bound.Column(n) == nil && p.origins(bound, n).local })
 	for _, table := range bound.Tables {
 		r := table.Relation
+		if r != nil && table == table.Query.Target && !p.function.Declared && !p.function.Trigger && !p.storesLocally(bound, table) {
+			return "may give a row of " + r.Name + " another key"
+		}
 		switch {
 		case r == nil || table == table.Query.Target && table.Query.Write.GetInsertStmt() != nil:
 		case r.Kind == catalog.View:
@@ -167,6 +172,43 @@ func (p *proof) checkTables(bound *scope.Statement) string {
 	return ""
 }
 
+// storesLocally reports whether each key that a write stores is local.
+func (p *proof) storesLocally(bound *scope.Statement, table *scope.Source) bool {
+	q, key := table.Query, table.Key()
+	if key == nil || q.Write.GetMergeStmt() != nil {
+		return false
+	}
+	isKey := func(n *pg.Node) bool { return n.GetResTarget().Name == key.Definition.Name }
+	insert := q.Write.GetInsertStmt()
+	if slices.ContainsFunc(slices.Concat(q.Write.GetUpdateStmt().GetTargetList(), insert.GetOnConflictClause().GetTargetList()), isKey) {
+		return false
+	}
+	if insert == nil {
+		return true
+	}
+	i := table.Relation.Key
+	if insert.Cols != nil {
+		i = slices.IndexFunc(insert.Cols, isKey)
+	}
+	if i < 0 || q.Operands == nil || i >= len(q.Operands[0].Outputs) {
+		return false
+	}
+	// Storing may round a time or a fraction.
+	local := func(n *pg.Node) bool {
+		o := p.origins(bound, n)
+		return o.fit(key.Type) && (key.Type.Family() == shardkey.String || key.Type.Modifier < 0) &&
+			(o.converted().local || !slices.ContainsFunc(o.types, func(t shardkey.Type) bool { return t.OID != key.Type.OID }))
+	}
+	rows := q.Operands[0].Select.GetValuesLists()
+	if rows == nil {
+		return local(q.Operands[0].Outputs[i].Expr)
+	}
+	return !slices.ContainsFunc(rows, func(row *pg.Node) bool {
+		items := row.GetList().Items
+		return i >= len(items) || slices.ContainsFunc(items, tree.IsStar) || !local(items[i])
+	})
+}
+
 func (p *proof) checkCalls(bound *scope.Statement, path catalog.Path) (why string) {
 	tree.Walk(bound.Root.Node(), func(n *pg.Node) bool {
 		call := cmp.Or(n.GetFuncCall(), n.GetCallStmt().GetFunccall())
@@ -175,7 +217,9 @@ func (p *proof) checkCalls(bound *scope.Statement, path catalog.Path) (why strin
 		}
 		schema, name := tree.Name(call.Funcname)
 		for _, f := range p.catalog.Functions(path, schema, name) {
-			if f.KeyArgument > 0 && !p.origins(bound, KeyOf(f, call)).fit(p.catalog.KeyType(f)) {
+			if f.Reach == catalog.Unknown || f.Reach == catalog.ShardZero && !f.Builtin() { // in a view
+				why = "calls " + name + ", which may use rows of another shard"
+			} else if f.KeyArgument > 0 && !p.origins(bound, KeyOf(f, call)).fit(p.catalog.KeyType(f)) {
 				why = "calls " + name + " with a key that may be on another shard"
 			}
 		}

@@ -71,6 +71,7 @@ func TestDeclaredFunctions(t *testing.T) {
 		"PERFORM FROM orders WHERE k = own OR v = 1":                              false,
 		"PERFORM FROM country FOR UPDATE":                                         false,
 		"PERFORM pg_advisory_xact_lock(own)":                                      false,
+		"PERFORM query_to_xml('TABLE lines', true, true, '')":                     false,
 		"PERFORM total(other)":                                                    false,
 		"WHILE EXISTS (SELECT FROM recent) LOOP EXIT; END LOOP":                   false,
 		"RAISE NOTICE 'n' USING HINT = (SELECT count(*) FROM lines)":              false,

@@ -164,3 +164,13 @@ func keywordName(node *pg.Node) string {
 	}
 	return ""
 }
+
+// BlockSource returns the code of a DO block.
+func BlockSource(s *pg.DoStmt) string {
+	for _, arg := range s.GetArgs() {
+		if option := arg.GetDefElem(); option.GetDefname() == "as" {
+			return option.Arg.GetString_().GetSval()
+		}
+	}
+	return ""
+}

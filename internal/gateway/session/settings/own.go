@@ -35,6 +35,12 @@ var own = map[string]rule{
 	"synchronous_commit":                  {"on", synchronous},
 }
 
+// IsOwn reports whether a setting never reaches a backend.
+func IsOwn(name string) bool {
+	_, ok := own[name]
+	return ok
+}
+
 func invalid(name, value string) error {
 	return sqlerr.New("22023", `invalid value for parameter "%s": "%s"`, name, value)
 }

@@ -1,0 +1,158 @@
+package notify
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/txid"
+)
+
+// readSQL takes the term and snapshot of the last round, and the channels.
+// A later term may give out again the xids that a snapshot took for finished.
+var readSQL = `WITH new AS (
+		SELECT * FROM sluice.notifications WHERE term > $1::int8
+		UNION ALL SELECT * FROM sluice.notifications WHERE term <= $1::int8
+			AND xid >= pg_snapshot_xmin($2::pg_snapshot) AND NOT pg_visible_in_snapshot(xid, $2::pg_snapshot)
+	), heard AS (SELECT * FROM new WHERE channel IN (SELECT json_array_elements_text($3::json)))
+	SELECT json_build_object('Term', sluice.told(3), 'Snapshot', pg_current_snapshot(), 'TooMany', too_many, 'Rows', CASE WHEN NOT too_many THEN
+		(SELECT json_agg(json_build_object('Session', session, 'Seq', seq, 'Sent', (extract(epoch FROM sent) * 1e6)::int8, 'Channel', channel, 'Payload', payload)) FROM heard) END)
+	FROM (SELECT coalesce(sum(octet_length(payload) + ` + strconv.Itoa(overhead) + `), 0) > ` + strconv.Itoa(maxBacklog) + ` FROM heard) AS size (too_many)`
+
+// commitsSQL finds the timestamps of the given transactions whose home is the shard.
+const commitsSQL = `SELECT coalesce(json_agg(json_build_object('Session', o.session, 'Seq', o.seq, 'Tick', tick, 'Counter', counter)), '[]')
+	FROM json_to_recordset($1::json) AS wanted ("Session" int8, "Seq" int8) JOIN sluice.outcomes o ON (o.session, o.seq) = ("Session", "Seq")`
+
+// never is a term and an xid that no row has reached.
+const never = "4611686018427387903"
+
+// position says what a round saw of one shard.
+type position struct{ Term, Snapshot string }
+
+type row struct {
+	Notification
+	Seq  uint64
+	Sent int64
+}
+
+func (r row) sender() sender { return sender{int64(r.Session), int64(r.Seq)} }
+
+// sender is a transaction as sluice.outcomes names it.
+type sender struct{ Session, Seq int64 }
+
+type reader struct {
+	txns   *txn.Manager
+	shards int
+	// seen is nil before the first round, which only finds out where to start.
+	seen []position
+}
+
+// read makes one round. If it fails, the next finds the same notifications.
+func (r *reader) read(ctx context.Context, channels []string) ([]Notification, error) {
+	t := r.txns.NewTxn(nil, nil)
+	defer t.Close()
+	defer context.AfterFunc(ctx, func() { t.Interrupt(context.Cause(ctx)) })()
+	t.Begin(txn.Options{ID: txid.ID{Key: txid.Key{Session: rand.Uint64()}}, ReadOnly: true})
+	names, _ := json.Marshal(append([]string{}, channels...)) // cannot fail
+	answers, err := askAll[struct {
+		position
+		TooMany bool
+		Rows    []row
+	}](t, r.shards, readSQL, func(shard int) []byte {
+		if r.seen == nil {
+			return pgwire.TextBind(never, never+":"+never+":", "[]")
+		}
+		return pgwire.TextBind(r.seen[shard].Term, r.seen[shard].Snapshot, string(names))
+	})
+	var rows []row
+	var seen []position
+	for _, a := range answers {
+		if rows, seen = append(rows, a.Rows...), append(seen, a.position); a.TooMany {
+			err = errBacklog
+		}
+	}
+	if err == nil {
+		err = r.sort(t, rows)
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.seen = seen
+	return distinct(rows), nil
+}
+
+// sort puts rows in the order of their commits, and of their sending within each.
+func (r *reader) sort(t *txn.Txn, rows []row) error {
+	type commit struct {
+		sender
+		Tick, Counter int64
+	}
+	commits := map[sender]commit{}
+	for _, row := range rows {
+		commits[row.sender()] = commit{}
+	}
+	if len(commits) > 1 {
+		senders, _ := json.Marshal(slices.Collect(maps.Keys(commits))) // cannot fail
+		answers, err := askAll[[]commit](t, r.shards, commitsSQL, func(int) []byte { return pgwire.TextBind(string(senders)) })
+		if err != nil {
+			return err
+		}
+		for _, c := range slices.Concat(answers...) {
+			commits[c.sender] = c
+		}
+	}
+	slices.SortStableFunc(rows, func(a, b row) int {
+		x, y := commits[a.sender()], commits[b.sender()]
+		return cmp.Or(cmp.Compare(x.Tick, y.Tick), cmp.Compare(x.Counter, y.Counter), cmp.Compare(a.Session, b.Session), cmp.Compare(a.Seq, b.Seq), cmp.Compare(a.Sent, b.Sent))
+	})
+	return nil
+}
+
+// distinct keeps the first of a transaction's equal notifications, as PostgreSQL does.
+func distinct(rows []row) (all []Notification) {
+	had := map[row]bool{}
+	for _, r := range rows {
+		if r.Sent = 0; !had[r] {
+			had[r], all = true, append(all, r.Notification)
+		}
+	}
+	return all
+}
+
+// askAll runs a query of one JSON value on every shard.
+func askAll[T any](t *txn.Txn, shards int, sql string, bind func(shard int) []byte) ([]T, error) {
+	batch := txn.Batch{Times: shardwire.Times{Transaction: 1}} // which has the node tell its term
+	for shard := range shards {
+		batch.Statements = append(batch.Statements, txn.Statement{
+			Shard: shard, Joined: shard > 0, Statement: shardwire.Statement{SQL: sql, Bind: bind(shard), Keys: shardwire.Keys{All: true}},
+		})
+	}
+	run, err := t.Send(batch)
+	if err != nil {
+		return nil, err
+	}
+	defer run.Close()
+	answers := make([]T, shards)
+	for shard := range answers {
+		for {
+			messages, err := run.Next(shard)
+			if m, _ := pgwire.Cut(messages); err == nil && m != nil && m.Type() == 'D' {
+				err = json.Unmarshal(pgwire.FirstValue(m), &answers[shard])
+			}
+			if err != nil {
+				return nil, err
+			}
+			if messages == nil {
+				break
+			}
+		}
+	}
+	return answers, run.Close()
+}

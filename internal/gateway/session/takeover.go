@@ -1,0 +1,43 @@
+package session
+
+import (
+	"strings"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/session/settings"
+	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+// takeOver runs the queue, whose last step may change settings on a shard's backend, and makes those changes the session's.
+func (s *session) takeOver(sets []catalog.Setting, shard *int) error {
+	if err := s.runQueue(); err != nil {
+		return err
+	}
+	var reads []string
+	for _, set := range sets {
+		read := "pg_catalog.current_setting(" + catalog.Literal(set.Name) + ", true)"
+		if settings.IsOwn(set.Name) { // the backend has its own value until the code sets one
+			read = "(SELECT " + read + " FROM pg_catalog.pg_settings WHERE name = " + catalog.Literal(set.Name) + " AND source = 'session')"
+		}
+		reads = append(reads, read)
+	}
+	messages, err := s.env.Ask(*shard, shardwire.Statement{SQL: "SELECT " + strings.Join(reads, ", "), Effect: shardwire.RunsCode})
+	if err != nil {
+		return err
+	}
+	rows, err := pgwire.Rows(messages)
+	defined := false
+	for i := 0; err == nil && i < len(sets); i++ {
+		old, known := s.known(s.settings.Current, sets[i].Name)
+		if value := rows[0][i]; value != nil && (!known || old != string(value)) {
+			defined, err = defined || !known, s.change(sets[i].Name, new(string(value)), sets[i].Local)
+		}
+	}
+	if err == nil && defined {
+		// The node must learn that this backend now has the setting.
+		s.join(s.level())
+		_, err = s.env.Ask(*shard, shardwire.Statement{SQL: "SELECT", Effect: shardwire.RunsCode})
+	}
+	return err
+}

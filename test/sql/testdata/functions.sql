@@ -1,0 +1,44 @@
+-- Functions that need no declaration, and materialized views.
+CREATE TABLE purse (holder text PRIMARY KEY, coins int)
+CREATE TABLE purse_line (holder text REFERENCES purse, coins int)
+sluice: SELECT create_distributed_table('purse', 'holder'), create_distributed_table('purse_line', 'holder')
+CREATE FUNCTION coins_of(who text) RETURNS int STABLE LANGUAGE sql RETURN (SELECT coins FROM purse WHERE holder = who)
+CREATE FUNCTION open_purse(first int, who text) RETURNS void LANGUAGE sql AS 'INSERT INTO purse VALUES (who, first)'
+CREATE FUNCTION spend(memo text, who text, n int) RETURNS int LANGUAGE plpgsql AS $$ DECLARE held purse; BEGIN
+ SELECT * INTO STRICT held FROM purse WHERE holder = who FOR UPDATE; IF held.coins < n THEN RAISE 'poor'; END IF;
+ INSERT INTO purse_line (coins, holder) VALUES (-n, held.holder); UPDATE purse SET coins = coins - n WHERE holder = held.holder; RETURN coins_of(who); END $$
+CREATE FUNCTION hand_over(a text, b text) RETURNS void LANGUAGE sql AS $$ SELECT spend('', a, 1); SELECT spend('', b, -1) $$
+CREATE FUNCTION two_purses(a text, b text) RETURNS void LANGUAGE sql AS 'INSERT INTO purse VALUES (a, 0), (b, 0)'
+CREATE FUNCTION rename_purse(a text, b text) RETURNS void LANGUAGE sql AS 'UPDATE purse SET holder = b WHERE holder = a'
+SELECT open_purse(5, 'ann')
+SELECT open_purse(6, 'bob')
+SELECT open_purse($1, $2) with 7|cy
+SELECT open_purse(who => 'di', first => 8)
+SELECT spend('x', 'bob', 2)
+error: SELECT spend('x', 'ann', 20)
+SELECT holder, spend('all', holder, 1) FROM purse
+SELECT holder, coins_of(holder), (SELECT sum(coins) FROM purse_line l WHERE l.holder = p.holder) FROM purse p
+refused: SELECT hand_over('ann', 'bob')
+refused: SELECT two_purses('x', 'y')
+refused: SELECT rename_purse('di', 'y')
+
+CREATE MATERIALIZED VIEW rich (n, total) AS SELECT coins / 2, sum(coins) FROM purse GROUP BY 1
+CREATE UNIQUE INDEX ON rich (n)
+CREATE MATERIALIZED VIEW lines AS SELECT * FROM purse JOIN rich ON n = coins / 2 WITH NO DATA
+CREATE MATERIALIZED VIEW IF NOT EXISTS rich AS TABLE purse
+error: TABLE lines
+UPDATE purse SET coins = coins * 3
+TABLE rich
+REFRESH MATERIALIZED VIEW lines
+TABLE lines
+BEGIN
+REFRESH MATERIALIZED VIEW CONCURRENTLY rich
+SELECT * FROM rich WHERE n > 5
+ROLLBACK
+TABLE rich
+REFRESH MATERIALIZED VIEW rich
+SELECT * FROM rich JOIN purse ON total = coins
+error: DELETE FROM rich
+REFRESH MATERIALIZED VIEW rich WITH NO DATA
+error: TABLE rich
+SELECT matviewname, ispopulated FROM pg_matviews WHERE schemaname = 'functions'
