@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/spf13/cobra"
 
+	"github.com/sluicedb/sluice/internal/cores"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/secret"
 	"github.com/sluicedb/sluice/internal/tools/health"
@@ -63,7 +64,7 @@ func (n *node) command(cmd *cobra.Command, run func(context.Context) error) *cob
 		if err := n.startLog(); err != nil {
 			return err
 		}
-		scheduleForThroughput()
+		cores.Init()
 		slog.Info("starting", "role", cmd.Name(), "addr", n.addr, "version", version())
 		if err := run(cmd.Context()); !errors.Is(err, context.Canceled) || cmd.Context().Err() == nil {
 			return err

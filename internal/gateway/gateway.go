@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/cores"
 	"github.com/sluicedb/sluice/internal/gateway/admit"
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
 	"github.com/sluicedb/sluice/internal/gateway/schema"
@@ -101,6 +102,7 @@ func Run(ctx context.Context, cfg Config) error {
 	nodes, clock := topology.NewClient(cfg.MetaAddrs, dialer), oracle.NewClient(cfg.MetaAddrs, dialer)
 	background.Go(func() { _ = nodes.Run(links) }) // both return only nil
 	background.Go(func() { _ = clock.Run(links) })
+	background.Go(func() { cores.Follow(links) })
 	background.Go(func() { limitMemory(links, baseMemory+uint64(budget.Size())) })
 	slog.Info("waiting for the meta nodes and a shard", "meta", cfg.MetaAddrs)
 	if _, err := nodes.Await(ctx); err != nil {

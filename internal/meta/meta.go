@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/sluicedb/sluice/internal/cores"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/etcd"
 	"github.com/sluicedb/sluice/internal/meta/oracle"
@@ -101,6 +102,7 @@ func Run(ctx context.Context, c Config) error {
 	})
 
 	group, ctx := errgroup.WithContext(ctx)
+	go cores.Follow(ctx)
 	group.Go(func() error { return link.Serve(ctx, listener, c.Secret, mux) })
 	group.Go(func() error { return node.Run(ctx) })
 	group.Go(func() error { return records.Run(ctx) })

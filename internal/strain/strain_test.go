@@ -2,35 +2,25 @@ package strain
 
 import (
 	"testing"
-	"time"
+
+	"github.com/sluicedb/sluice/internal/cores"
 )
 
 func TestLevel(t *testing.T) {
-	const ms = time.Millisecond
 	for name, c := range map[string]struct {
-		running, ready time.Duration
-		threads        int
-		full           bool
-		want           Level
+		running, waiting, spare float64
+		threads                 int
+		want                    Level
 	}{
-		"nearly idle, with one late wake-up": {1 * ms, 4 * ms, 1, true, Easy},
-		"working, with processors to spare":  {95 * ms, 10 * ms, 4, true, Easy},
-		"waiting about as long as it runs":   {20 * ms, 20 * ms, 4, true, Busy},
-		"mostly waiting":                     {10 * ms, 40 * ms, 4, true, Saturated},
-		"mostly waiting, beside idle cores":  {10 * ms, 40 * ms, 4, false, Busy},
-		"using its only thread":              {95 * ms, 0, 1, false, Saturated},
+		"nearly idle, with one late wake-up": {0.01, 0.04, 0, 1, Easy},
+		"working, with processors to spare":  {0.95, 0.1, 0, 4, Easy},
+		"waiting about as long as it runs":   {0.2, 0.2, 0, 4, Busy},
+		"mostly waiting":                     {0.1, 0.4, 0, 4, Saturated},
+		"mostly waiting, beside idle cores":  {0.1, 0.4, 0.2, 4, Busy},
+		"using its only thread":              {0.95, 0, 1, 1, Saturated},
 	} {
-		if got := (times{100 * ms, c.running, c.ready}).level(c.threads, func() bool { return c.full }); got != c.want {
+		if got := level(cores.Load{Running: c.running, Waiting: c.waiting, Spare: c.spare}, c.threads); got != c.want {
 			t.Errorf("%s: level %d, want %d", name, got, c.want)
-		}
-	}
-}
-
-func TestKernelCountsThisProcess(t *testing.T) {
-	before := measure(0)
-	for began := time.Now(); measure(0).running <= before.running; {
-		if time.Since(began) > time.Minute {
-			t.Fatal("a minute of work was not counted")
 		}
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/sluicedb/sluice/internal/cores"
 )
 
 const (
@@ -76,7 +78,7 @@ func (s *socket) awaitRoom() (waited bool) {
 }
 
 // turnstile holds those that are giving way.
-var turnstile = make(chan struct{}, runtime.GOMAXPROCS(0))
+var turnstile = make(chan struct{}, cores.MaxThreads)
 
 // giveWay lets every goroutine that is ready run first. Go has no priorities, so thousands of large
 // results that are all ready would make everything else wait seconds. Here they wait apart from the rest.

@@ -19,11 +19,14 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
+	"golang.org/x/sys/unix"
 
+	"github.com/sluicedb/sluice/internal/cores"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/socket"
@@ -66,6 +69,8 @@ type Backend struct {
 
 	statements statements
 	session    session
+
+	place atomic.Pointer[cores.Set]
 
 	importFile *os.File
 	importSQL  string
@@ -133,6 +138,13 @@ func (b *Backend) Broken() bool { return b.broken }
 // reading its next message, so it cannot hit anything sent later.
 func (b *Backend) Interrupt() { _ = syscall.Kill(b.pid, syscall.SIGINT) }
 
+// RunOn confines the backend to some processors. Any goroutine may call it.
+func (b *Backend) RunOn(set *cores.Set) {
+	if b.place.Swap(set) != set {
+		_ = unix.SchedSetaffinity(b.pid, set) // only speed depends on it
+	}
+}
+
 // QueueImport queues the import of a snapshot file with the given content.
 func (b *Backend) QueueImport(content []byte) error {
 	if b.importFile == nil {
@@ -177,8 +189,11 @@ func (b *Backend) Write(messages []byte) {
 	}
 }
 
-// Send writes what is queued.
+// Send writes what is queued, for the backend to run beside the node.
 func (b *Backend) Send() {
+	if b.pid != 0 {
+		b.RunOn(cores.Home())
+	}
 	if len(b.out) > inlineWrite {
 		go b.Write(b.Detach())
 		return

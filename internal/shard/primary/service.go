@@ -22,6 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/sluicedb/sluice/internal/cores"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/oracle"
 	"github.com/sluicedb/sluice/internal/meta/topology"
@@ -141,6 +142,7 @@ func (s *Service) Serve(ctx context.Context, number Term) error {
 	if err := t.start(); err != nil {
 		return err
 	}
+	defer cores.Gather(s.config.Shard)()
 	s.serving.Store(t)
 	t.Ready()
 	<-ctx.Done()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/cores"
 	"github.com/sluicedb/sluice/internal/shard/commit"
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
@@ -46,6 +47,7 @@ func (t *term) rouseWatchdog() {
 func (t *term) watch() {
 	looking := make(chan struct{}, 1)
 	for t.sleep(watchInterval) {
+		cores.Adjust()
 		now := time.Now()
 		t.mu.Lock()
 		var slow []slowRequest
@@ -97,6 +99,9 @@ func (b *branch) inspect(now time.Time) bool {
 		return false
 	}
 	w := &b.waits
+	if b.executing != nil && now.Sub(w.since) > watchInterval {
+		b.executing.RunOn(cores.All) // a long statement gains nothing from being near the node
+	}
 	due := b.running && now.Sub(w.since) > watchInterval && now.Sub(w.probed) > probeInterval
 	if due && w.turn != 0 {
 		b.probeTurn(now)

@@ -108,8 +108,8 @@ func (c *Cluster) spawn(n Node, flags []string) error {
 	args := append(c.Args(n), "--log-file="+log.Name())
 	cmd := exec.Command(c.Program, append(args[:1], flagsOver(flags, args[1:])...)...)
 	cmd.Dir, cmd.Stdout, cmd.Stderr = "/", log, log
-	// Later entries win, so the user's own GOMAXPROCS does. A configuration file is for nodes started by hand.
-	cmd.Env = append(append([]string{fmt.Sprint("GOMAXPROCS=", c.Spec.threads(n.Role))}, os.Environ()...), "SLUICE_CONFIG=")
+	// A configuration file is for nodes started by hand.
+	cmd.Env = append(os.Environ(), "SLUICE_CONFIG=")
 	cmd.Env = append(cmd.Env, c.Env...)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if err := cmd.Start(); err != nil {

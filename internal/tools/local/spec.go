@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -127,17 +126,4 @@ func (s Spec) nodes() []Node {
 		}
 	}
 	return append(nodes, metas...)
-}
-
-// threads is a node's GOMAXPROCS. Left alone, every node would size itself for
-// the whole machine, and its idle threads would spin on the others' cores.
-func (s Spec) threads(role health.Role) int {
-	switch cores := runtime.GOMAXPROCS(0); role {
-	case health.Gateway:
-		return max(1, (cores/3+s.Gateways-1)/s.Gateways)
-	case health.Shard:
-		return max(1, min(4, cores/4/s.Shards))
-	default:
-		return min(2, cores)
-	}
 }

@@ -1,0 +1,96 @@
+package cores
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+)
+
+// Both kinds of fit grow at once, and shrink only after calmPeriods in a row with room to spare.
+const calmPeriods = 5
+
+// threadCount chooses GOMAXPROCS.
+type threadCount struct{ now, most, calm int }
+
+// fit takes the processors that the process has used, and reports whether the count changed.
+func (t *threadCount) fit(used float64) bool {
+	before := t.now
+	if t.calm++; used >= 0.7*float64(t.now-1) {
+		t.calm = 0
+	}
+	switch {
+	case used > 0.85*float64(t.now):
+		t.now = min(t.most, t.now+(t.now+1)/2)
+	case t.calm >= calmPeriods:
+		t.now--
+	}
+	return t.now != before
+}
+
+// nest is some of a machine's processors, which are numbered from zero.
+type nest struct {
+	cores []int
+	calm  int
+}
+
+const (
+	// A nest grows while it is idle for less than cramped, and only by processors that are idle for more than roomy.
+	// On a full machine it therefore stays as it is, which keeps its caches warm.
+	cramped = 0.15
+	roomy   = 0.4
+)
+
+// newNest starts on one processor. Steps of the golden ratio spread any run of numbers evenly.
+func newNest(number, machine int) *nest {
+	_, place := math.Modf(float64(number) * math.Phi)
+	return &nest{cores: []int{int(place * float64(machine))}}
+}
+
+// fit takes the idle share of each processor, and reports whether the nest changed.
+func (n *nest) fit(idle []float64) bool {
+	size, room := len(n.cores), 0.0
+	for _, c := range n.cores {
+		room += idle[c]
+	}
+	if n.calm++; size == 1 || room < 1+2*cramped*float64(size-1) {
+		n.calm = 0
+	}
+	switch {
+	case room < cramped/4*float64(size):
+		n.grow(idle, size)
+	case room < cramped*float64(size):
+		n.grow(idle, 1)
+	case n.calm >= calmPeriods:
+		// Which one is shared with another node cannot be told, so chance pulls nests apart.
+		i := rand.N(size)
+		n.cores = slices.Delete(n.cores, i, i+1)
+	}
+	return len(n.cores) != size
+}
+
+// grow adds the nearest processors that have room, since neighbours tend to share a cache.
+func (n *nest) grow(idle []float64, count int) {
+	for step := 1; step < len(idle) && count > 0; step++ {
+		if c := (n.cores[0] + step) % len(idle); idle[c] > roomy && !slices.Contains(n.cores, c) {
+			n.cores, count = append(n.cores, c), count-1
+		}
+	}
+}
+
+// set returns the nest as a part of machine.
+func (n *nest) set(machine *Set) *Set {
+	ids, set := members(machine), new(Set)
+	for _, c := range n.cores {
+		set.Set(ids[c])
+	}
+	return set
+}
+
+func members(s *Set) (ids []int) {
+	for id, count := 0, s.Count(); len(ids) < count; id++ {
+		if s.IsSet(id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}

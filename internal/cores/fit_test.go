@@ -1,0 +1,97 @@
+package cores
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestThreadsFollowTheLoad(t *testing.T) {
+	count := threadCount{now: 1, most: 8}
+	for _, step := range []struct {
+		demand        float64
+		periods, want int
+	}{{0.5, 20, 1}, {3, 3, 5}, {3, 20, 5}, {100, 1, 8}, {0.1, calmPeriods - 1, 8}, {1, 20, 2}, {0.1, 20, 1}} {
+		for range step.periods {
+			count.fit(min(step.demand, float64(count.now)))
+		}
+		if count.now != step.want {
+			t.Fatalf("%d threads after %+v", count.now, step)
+		}
+	}
+}
+
+// settle runs nests on one machine, each spreading its demand evenly, and returns the last period's idle shares.
+func settle(machine int, nests []*nest, demands []float64, periods int) (idle []float64) {
+	for range periods {
+		for _, n := range nests {
+			idle = slices.Repeat([]float64{1}, machine)
+			for i, other := range nests {
+				for _, c := range other.cores {
+					idle[c] = max(0, idle[c]-demands[i]/float64(len(other.cores)))
+				}
+			}
+			n.fit(idle)
+		}
+	}
+	return idle
+}
+
+func TestANestFollowsTheLoad(t *testing.T) {
+	n := newNest(3, 32)
+	for _, step := range []struct {
+		demand        float64
+		periods, want int
+	}{{0.5, 20, 1}, {1.5, 1, 2}, {100, 4, 32}, {3, 100, 5}, {0.1, 100, 1}} {
+		if settle(32, []*nest{n}, []float64{step.demand}, step.periods); len(n.cores) != step.want {
+			t.Fatalf("the nest is %v after %+v", n.cores, step)
+		}
+	}
+}
+
+func TestNestsSpreadOverAMachine(t *testing.T) {
+	var nests []*nest
+	for shard := range 8 {
+		nests = append(nests, newNest(shard, 16))
+	}
+	if idle := settle(16, nests, slices.Repeat([]float64{0.7}, 8), 1); slices.Min(idle) < cramped {
+		t.Errorf("two nests began on one processor: %v", idle)
+	}
+	idle := settle(16, nests, []float64{100, 0.7, 0.7, 0.7, 0.7, 0.7, 0.7, 0.7}, 20)
+	if slices.Max(idle) > roomy {
+		t.Errorf("processors stay idle beside a busy shard: %v", idle)
+	}
+}
+
+func TestScatterGivesBackEveryProcessor(t *testing.T) {
+	want := func(want *Set) {
+		t.Helper()
+		eachThread(func(id int) {
+			var got Set
+			if err := unix.SchedGetaffinity(id, &got); err == nil && got != *want {
+				t.Errorf("thread %d runs on %v, want %v", id, members(&got), members(want))
+			}
+		})
+	}
+	scatter := Gather(1)
+	if want(Home()); Home().Count() != 1 {
+		t.Errorf("the nest began on %v", members(Home()))
+	}
+	scatter()
+	want(All)
+}
+
+func TestKernelCountsThisProcess(t *testing.T) {
+	var s sample
+	s.renew(time.Second)
+	for began := time.Now(); ; {
+		if load, idle := s.renew(s.at + time.Second); load.Running > 0 && len(idle) == All.Count() && s.idle[0] > 0 && waitingTime() > 0 {
+			return
+		}
+		if time.Since(began) > time.Minute {
+			t.Fatalf("a minute of work was not counted: %+v", s)
+		}
+	}
+}
