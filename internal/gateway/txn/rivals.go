@@ -6,6 +6,9 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/admit"
 )
 
+// starving is how many runs a transaction must lose before it guesses outside a crowd.
+const starving = 3
+
 // rivalry is an interactive transaction's standing among those that it may conflict with.
 type rivalry struct {
 	// kind stands for the text of its first statement. It is zero between transactions, and for other sorts.
@@ -15,7 +18,8 @@ type rivalry struct {
 	crowded bool
 	// opening stands for that statement with its keys. A transaction that repeats it after a conflict is taken for a rerun.
 	opening uint64
-	// fought has the hot turns that the runs before this one asked for.
+	// losses counts the runs before this one, and fought has the hot turns that they asked for.
+	losses int
 	fought []turn
 }
 
@@ -37,7 +41,7 @@ func (t *Txn) meetRivals(b *Batch) error {
 		opening += key
 	}
 	if opening != v.opening {
-		v.opening, v.fought = opening, nil
+		v.opening, v.losses, v.fought = opening, 0, nil
 	}
 	v.rival = t.rivals().Enter(v.kind, t.age)
 	if v.crowded = v.rival != nil && v.rival.Verdict != nil; !v.crowded {
@@ -53,14 +57,20 @@ func (t *Txn) leaveRivals() {
 	}
 	t.rivals().Leave(v.kind, v.rival, t.collided)
 	if v.kind, v.rival, v.crowded = 0, nil, false; !t.collided {
-		v.fought = nil
+		v.losses, v.fought = 0, nil
 		return
 	}
-	v.fought = inOrder(append(v.fought, t.hotTurns()...))
+	v.losses, v.fought = v.losses+1, inOrder(append(v.fought, t.hotTurns()...))
 	v.fought = v.fought[:min(len(v.fought), maxTurns)]
 }
 
 // hurried reports whether the transaction should fail in place of waiting for a turn. With its snapshot
 // taken it is doomed unless the holder rolls back, and meanwhile it would keep a crowd waiting.
-// Only such transactions take turns on a guess, since among those that wait, guesses would make deadlocks.
 func (t *Txn) hurried() bool { return t.rivalry.crowded && t.options.Level == RepeatableRead }
+
+// guesses reports whether a rerun should first take the turns that it fought over. That upsets the
+// application's own order of locking, so it makes deadlocks unless its rivals are hurried.
+func (t *Txn) guesses() bool {
+	v := &t.rivalry
+	return v.kind != 0 && len(v.fought) > 0 && (t.hurried() || v.losses >= starving)
+}

@@ -116,7 +116,7 @@ func (r *Run) planTurns() error {
 	var turns []turn
 	var flags shardwire.Flags
 	switch {
-	case t.hurried() && len(t.rivalry.fought) > 0:
+	case t.guesses():
 		turns, flags = inOrder(slices.Concat(t.rivalry.fought, t.turns)), shardwire.Guessed
 	case t.id.N > 0:
 		t.turns = inOrder(t.turns)

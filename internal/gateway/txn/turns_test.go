@@ -2,6 +2,7 @@ package txn
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -45,30 +46,40 @@ func TestHotTurnComesFirstAndItsShardDecides(t *testing.T) {
 	s.saw(written+"prepare; committed=true", takes(warm)+written+"prepare; committed=true", takes(hot)+written+"commit")
 }
 
-func TestRerunInACrowdQueuesForWhatItLost(t *testing.T) {
-	for _, crowded := range []bool{false, true} {
-		t.Run(fmt.Sprint("crowded=", crowded), func(t *testing.T) {
+func TestRerunQueuesForWhatItLost(t *testing.T) {
+	for name, c := range map[string]struct {
+		losses           int
+		crowded, guesses bool
+		flag             string
+	}{
+		"alone":      {losses: starving - 1},
+		"starving":   {losses: starving, guesses: true},
+		"in a crowd": {losses: 1, crowded: true, guesses: true, flag: "nowait "},
+	} {
+		t.Run(name, func(t *testing.T) {
 			s := newStage(t, RepeatableRead, nil)
 			lost := locking(1)
 			heat(t, lost)
-			s.answer(func(p *peer, r *shardwire.Request) bool {
+			s.answer(func(p *peer, _ *shardwire.Request) bool {
 				return p.shard == 1 && p.fail(shardwire.Conflict, "40001", nil)
 			})
-			s.want("", s.run(batch(write(0))))
-			s.SetRetryTimeout(0)
-			s.want("40001", s.Retry(s.run(batch(lost))))
-
+			for range c.losses {
+				s.want("", s.run(batch(write(0))))
+				err := s.run(batch(lost))
+				s.retryUntil = time.Now().Add(-time.Hour) // so the client hears of it
+				s.want("40001", s.Retry(err))
+				s.Begin(s.begun)
+			}
 			s.answer(nil)
-			s.Begin(s.begun)
 			s.want("", s.meetRivals(&Batch{Statements: []Statement{write(0)}}))
-			s.rivalry.crowded = crowded
+			s.rivalry.crowded = c.crowded
 			s.want("", s.run(batch(write(0))))
 			s.want("", s.run(batch(lost)))
-			want := "at [write] keep; at [write] keep"
-			if crowded {
-				want = "at [write] keep; " + takes(lost) + "at nowait [write] keep"
+			want := strings.Repeat("at [write] keep; ", c.losses)
+			if c.guesses {
+				want += takes(lost)
 			}
-			s.saw("from [write] keep; from [write] keep", want)
+			s.saw(strings.Repeat("from [write] keep; ", c.losses)+"from [write] keep", want+"at "+c.flag+"[write] keep")
 		})
 	}
 }
