@@ -10,8 +10,8 @@ import (
 const (
 	// rivalTime is how long a rival keeps others out. A slower one is waiting for its client or a lock.
 	rivalTime = 100 * time.Millisecond
-	// rivalPatience is the longest that a rival is held back. None is refused.
-	rivalPatience = 5 * time.Second
+	// One that has waited for rivalPatience is refused, if a crowd is waiting. Letting it start would only doom the others.
+	rivalPatience = 10 * time.Second
 	// rivalMemory is how long a limit outlasts the last conflict.
 	rivalMemory = 2 * time.Second
 	// The limit moves between these. At the ceiling there is none.
@@ -37,7 +37,7 @@ type Rivals struct {
 
 // Rival is one transaction of the kind that is limited.
 type Rival struct {
-	// Verdict gives nil when it may start. It is nil if there is no need to wait.
+	// Verdict admits or refuses it. It is nil if there is no need to wait.
 	Verdict chan error
 
 	rivals  *Rivals
@@ -89,25 +89,37 @@ func (q *Rivals) Leave(kind uint64, r *Rival, collided bool) {
 	}
 }
 
+// Crowded reports whether transactions of the kind are waiting.
+func (q *Rivals) Crowded(kind uint64) bool {
+	if q.kind.Load() != kind {
+		return false
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.queue) > 0
+}
+
 func (q *Rivals) serve() {
-	for len(q.queue) > 0 && (q.running < int(q.limit) || q.limit == rivalCeiling) {
+	for len(q.queue) > 0 && q.running < int(q.limit) {
 		r := q.queue[0]
 		q.queue, q.running, r.running = q.queue[1:], q.running+1, true
 		r.timer.Reset(rivalTime)
-		r.release()
-	}
-}
-
-func (r *Rival) release() {
-	if r.Verdict != nil {
-		r.Verdict <- nil
+		if r.Verdict != nil {
+			r.Verdict <- nil
+		}
 	}
 }
 
 func (r *Rival) expire() {
-	r.rivals.mu.Lock()
-	defer r.rivals.mu.Unlock()
-	r.drop()
+	q := r.rivals
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if r.running {
+		r.drop()
+	} else if len(q.queue) > crowd && slices.Contains(q.queue, r) {
+		r.drop()
+		r.Verdict <- ErrCongested
+	}
 }
 
 func (r *Rival) drop() {
@@ -116,7 +128,6 @@ func (r *Rival) drop() {
 		r.running, q.running = false, q.running-1
 	} else if i := slices.Index(q.queue, r); i >= 0 {
 		q.queue = slices.Delete(q.queue, i, i+1)
-		r.release()
 	}
 	q.serve()
 }

@@ -15,7 +15,7 @@ func (q *Rivals) end(n int, collided bool) {
 	}
 }
 
-func TestRivalsGoOldestFirstAndNeverWaitLong(t *testing.T) {
+func TestRivalsGoOldestFirstAndOnlyACrowdIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var q Rivals
 		q.end(100, true)
@@ -27,12 +27,18 @@ func TestRivalsGoOldestFirstAndNeverWaitLong(t *testing.T) {
 			t.Fatal("the oldest goes next, alone")
 		}
 		// None of these ever leaves, as if their clients had gone quiet.
-		began := time.Now()
+		var all []*Rival
 		for range 1000 {
-			young = q.Enter(kind, 10)
+			all = append(all, q.Enter(kind, 10))
 		}
-		if err := <-young.Verdict; err != nil || time.Since(began) != rivalPatience {
-			t.Errorf("the last waited %v and got %v", time.Since(began), err)
+		admitted, early := 0, rivalFloor*int(rivalPatience/rivalTime)
+		for _, r := range all {
+			if <-r.Verdict == nil {
+				admitted++
+			}
+		}
+		if admitted < early+crowd-2*rivalFloor || admitted > early+crowd+rivalFloor {
+			t.Errorf("%d were admitted", admitted)
 		}
 		if time.Sleep(time.Second); q.running != 0 || len(q.queue) != 0 {
 			t.Errorf("%d running and %d waiting at rest", q.running, len(q.queue))

@@ -35,19 +35,19 @@ func (t *Txn) admit(b *Batch) error {
 			return err
 		}
 	}
-	if err := t.meetRivals(b); err != nil {
-		return err
-	}
 	if b.Flags&(shardwire.Bulk|shardwire.Large) != 0 {
 		gate = t.manager.bulk
 	} else if rerun && !b.Commit {
-		return nil // like a silent retry, it has been admitted once
+		return t.meetRivals(b) // like a silent retry, it has been admitted once
 	}
 	shards, turns := make([]int, 0, 16), false
 	for i := range b.Statements {
 		shards, turns = append(shards, b.Statements[i].Shard), turns || b.Statements[i].Turn != 0
 	}
-	if err := t.awaitVerdict(gate.Enter(&t.place, shards)); err != nil || !turns || !b.spansShards() {
+	if err := t.awaitVerdict(gate.Enter(&t.place, shards)); err != nil {
+		return err
+	}
+	if err := t.meetRivals(b); err != nil || !turns || !b.spansShards() {
 		return err
 	}
 	return t.awaitVerdict(t.manager.convoy.Enter(&t.convoyPlace, []int{0}))

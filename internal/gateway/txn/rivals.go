@@ -47,6 +47,7 @@ func (t *Txn) meetRivals(b *Batch) error {
 	if v.crowded = v.rival != nil && v.rival.Verdict != nil; !v.crowded {
 		return nil
 	}
+	t.place.Leave() // the limit on its kind is the tighter one
 	return t.awaitVerdict(v.rival.Verdict)
 }
 
@@ -66,7 +67,10 @@ func (t *Txn) leaveRivals() {
 
 // hurried reports whether the transaction should fail in place of waiting for a turn. With its snapshot
 // taken it is doomed unless the holder rolls back, and meanwhile it would keep a crowd waiting.
-func (t *Txn) hurried() bool { return t.rivalry.crowded && t.options.Level == RepeatableRead }
+func (t *Txn) hurried() bool {
+	v := &t.rivalry
+	return t.options.Level == RepeatableRead && v.kind != 0 && (v.crowded || t.rivals().Crowded(v.kind))
+}
 
 // guesses reports whether a rerun should first take the turns that it fought over. That upsets the
 // application's own order of locking, so it makes deadlocks unless its rivals are hurried.
