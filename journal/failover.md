@@ -42,7 +42,7 @@ To see whether load alone elects anyone, four shards of three, with their gatewa
 
 A primary that could send but not receive went on counting as alive until its lease ran out, and the standbys' patience began only then. It now counts only for 300 ms after a grant has arrived. That took the median outage from 1.83 to 1.37 s (eight faults each, same seed).
 
-A starting member waits out a lease that its last incarnation may have granted, unless that one was the primary. For two kills in a row this gave no gain that eight faults could show (median 2.33 s, against 1.95 s before). The time goes to waiting for the third member to be restarted, to its crash recovery, and to one lease. Releasing the lease early needs proof that the old process is dead and not just replaced, such as the same boot and address. That would save up to 0.6 s in a double fault, and was not built.
+A starting member waits out a lease that its last incarnation may have granted, unless that one was the primary. For two kills in a row this gave no gain that eight faults could show (median 2.33 s, against 1.95 s before). The time goes to waiting for the third member to be restarted, to its crash recovery, and to one lease. Releasing the lease early needs proof that the old process is dead and not just replaced, such as the same boot and address. That would save up to 0.6 s in a double fault, and was not built. Those figures run from the first kill. Counted from its own kill, with the nodes restarted at once, the second outage is 1.04 to 1.35 s (seven pairs).
 
 ## A primary that is alive and useless
 
@@ -50,7 +50,60 @@ A query with a timeout would catch a hung disk, but also fires on a machine that
 
 A stalled primary has WAL that nobody else has, so it would win the next election. It therefore withholds its report for 5 s while the two others can elect. It also resigns before PostgreSQL has stopped, since on a hung disk that may never happen; this is safe for the same reason as a paused node is.
 
-A primary cannot tell gateways that are cut off from gateways that are idle, so they complain through the standbys. Handing over for one gateway's sake could bounce the shard between two, so a primary stays while any gateway uses it.
+With one standby down, a stalled primary stays. The other standby may lack commits that the dead one acknowledged, so it cannot be elected without the primary's report, and would then need that same stalled member to replicate to. No two healthy members are left, and the promise to serve does not cover that.
+
+A backend that is terminated from outside as its commit begins ends the term. The node cannot tell that from a commit that was cut short while it waited for a standby, which is visible and unreplicated. It costs one 0.14 s election and no error, and only the machine's operator can cause it, so it has no special case.
+
+## A primary that gateways cannot reach
+
+Two designs were built. In the first (last in 86e070d), gateways complained through the standbys, and a primary that heard from no gateway at all handed over. Handing over for one gateway's sake could bounce the shard between two, and would let one bad machine force an election on every shard. So a gateway that alone was cut off could not use the shard.
+
+A gateway that can complain to a standby can also be served through it. Now the standby copies the link's bytes to the primary. That covers one gateway as well as all, needs no election, and left the primary with one reason fewer to examine itself. With all gateways cut off, the outage went from 4.94 s at the median (three faults) to 3.55 s (seven); 3 s of either is the link's silence.
+
+## The result of a commit whose reply is lost
+
+An autocommit write takes one trip. Its rows used to be queued for the gateway just before the commit, with nothing to show that they had arrived. If the commit survived and they did not, the client got 08007. Under 64 writers that happened twice in 12 kills and 5 pauses of a primary, both times to statements without `RETURNING`.
+
+Waiting for a receipt would add a round trip to every such write. Storing every result with the outcome would keep megabytes for a day. So a result of up to 128 bytes, which is nearly all of them, is stored, and a larger one waits for its receipt. The common path lost a frame and gained about 15 bytes of outcome row. `sluice verify` now fails any 08007 that comes before the time to settle has passed.
+
+## The dip after a gateway dies
+
+On 64 shards, killing one gateway of twelve and one primary had cost up to 63% of the goodput for 8 s. We guessed at logins and at admission. On 12 shards and three cores, the primary's death alone hardly showed, and the gateway's brought the whole dip. Processor time by process gave the cause: the shards' own connections took nine times their usual share, and over a hundred new ones were started.
+
+Those were outcome lookups. A batch could leave every 5 ms, so 250 lookups over three seconds hardly shared any, and each was a read and a replicated write on every shard. Now a gateway has one batch under way, and gathers for 100 ms when several wait. A shard runs one lookup at a time, and drops those whose caller has gone, which also keeps a stall from leaving work behind.
+
+Statements a second from the kill on, of 1,500 offered by 3,000 sessions, with one of three gateways and one primary killed:
+
+| | 0 | 1 | 2 | 3 | 4 | 5 | single-shard p99 of the 14 s run |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| before | 697 | 396 | 680 | 1,222 | 2,538 | 3,052 | 2.6 s |
+| after, with reads and fences in turns of their own | 947 | 2,055 | 1,490 | 1,630 | 1,493 | 1,457 | 0.4 s |
+| after | 916 | 984 | 1,170 | 1,177 | 2,446 | 2,562 | 1.4 s |
+| after, one of six gateways | 1,007 | 1,503 | 1,742 | 1,778 | 1,644 | 1,534 | 0.6 s |
+
+Each row is one run on a shared machine. What is left seems to be the load generator's: it had one core, and a login costs it 2 ms, against 0.5 ms on the gateway. In the third row that core was about full.
+
+## What replication costs
+
+Under the main job, WAL receivers take 13% of the servers' processor time, senders 6% and replay 6%. The cost is per flush and not per byte: fifteen times the WAL raised it by under a tenth. Each flush wakes a standby's receiver and its replay, and the receiver reports three times (written, flushed, replayed), each of which wakes the sender.
+
+Settings were switched every 5 s within one run (2 shards of 3 on three cores, PostgreSQL 15, 2,800 or 3,500 statements/s). The figures are replication's time divided by that of Sluice's own processes, which cancels most of the machine's noise.
+
+| Setting | Rounds | Control |
+| --- | --- | --- |
+| `wal_sync_method=open_datasync` | 0.57, 0.56, 0.57, 0.56 | 0.63, 0.61, 0.59, 0.65 |
+| `commit_delay=500`, one sibling | 0.61, 0.60, 0.60 | 0.64, 0.62, 0.64 |
+| `commit_delay=1000`, two siblings | 0.58, 0.56, 0.61 | the same |
+| `wal_receiver_status_interval=10s` | 0.67, 0.64, 0.64 | the same |
+| `wal_init_zero` and `wal_recycle` off | 0.66, 0.65, 0.66 | the same |
+| `wal_compression=lz4`, after a checkpoint | 0.66, 0.65, 0.67 | 0.64, 0.68, 0.63 |
+| `wal_compression=pglz`, after a checkpoint | 0.67, 0.63, 0.64 | the same |
+
+None was kept. The best saves 2% of the whole. By reasoning, `open_datasync` would slow bulk loads and catching up, since every write waits for the disk, and `commit_delay` holds each commit's locks longer. lz4 halves the bytes after a checkpoint (7.0 to 3.5 MB/s) at no cost, but not every PostgreSQL is built with it, so it is only advised. pglz made the backends 40% dearer.
+
+`open_datasync` first seemed to save 30% of the receivers' time. After a reload the receiver keeps its segment open without `O_DSYNC` and stops calling `fdatasync`, as far as we could tell from its halved context switches; a forced segment switch removed the gain. That is one more reason why operators may not change this setting.
+
+Not tried: `hot_standby=off`, since the node asks its standby for positions; and pausing replay to do it in bursts, which by these counts could save 6% of the whole but would add a state to fencing.
 
 ## Paths
 

@@ -12,6 +12,9 @@ const kindCall Kind = 1
 
 // Mux says what a listening node does with new streams. It must be complete before Serve.
 type Mux struct {
+	// Relays, if set, reports whether a link may pass through this node to addr.
+	Relays func(addr string) bool
+
 	streams [256]func(*Stream) Handler
 	calls   map[string]func(context.Context, json.RawMessage) (any, error)
 }

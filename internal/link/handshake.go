@@ -33,11 +33,24 @@ const (
 
 // Dial opens a link to addr.
 func Dial(ctx context.Context, addr string, key secret.Secret) (*Conn, error) {
-	conn, err := (&net.Dialer{Timeout: handshakeTimeout}).DialContext(ctx, "tcp", addr)
+	return DialThrough(ctx, addr, "", key)
+}
+
+// DialThrough opens a link to the node at relay or, unless onward is empty, through it to the node there.
+func DialThrough(ctx context.Context, relay, onward string, key secret.Secret) (*Conn, error) {
+	conn, err := connect(ctx, relay, onward, key)
+	if err != nil {
+		return nil, err
+	}
+	return start(conn, nil), nil
+}
+
+func connect(ctx context.Context, addr, onward string, key secret.Secret) (net.Conn, error) {
+	raw, err := (&net.Dialer{Timeout: handshakeTimeout}).DialContext(ctx, "tcp", addr)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrBroken, err)
 	}
-	return establish(ctx, conn, key, nil)
+	return establish(ctx, raw, key, false, func(_ context.Context, conn net.Conn) error { return askRoute(conn, onward) })
 }
 
 // Serve accepts links until ctx ends, then closes the listener and the links.
@@ -56,27 +69,43 @@ func Serve(ctx context.Context, listener net.Listener, key secret.Secret, mux *M
 		if err != nil {
 			return err
 		}
-		go func() {
-			c, err := establish(ctx, conn, key, mux)
-			if err != nil {
-				if !errors.Is(err, io.EOF) {
-					slog.Warn("link refused", "error", err)
-				}
-				return
-			}
-			defer context.AfterFunc(ctx, c.Close)()
-			<-c.Done()
-		}()
+		go accept(ctx, conn, key, mux)
 	}
 }
 
-func establish(ctx context.Context, raw net.Conn, key secret.Secret, mux *Mux) (*Conn, error) {
+func accept(ctx context.Context, raw net.Conn, key secret.Secret, mux *Mux) {
+	var onward net.Conn
+	conn, err := establish(ctx, raw, key, true, func(ctx context.Context, conn net.Conn) (err error) {
+		onward, err = mux.route(ctx, conn, key)
+		return err
+	})
+	if onward != nil {
+		defer onward.Close()
+	}
+	switch {
+	case errors.Is(err, io.EOF), errors.Is(err, errNoRoute):
+	case err != nil:
+		slog.Warn("link refused", "error", err)
+	case onward != nil:
+		splice(ctx, conn, onward)
+	default:
+		c := start(conn, mux)
+		defer context.AfterFunc(ctx, c.Close)()
+		<-c.Done()
+	}
+}
+
+// establish makes the handshake, whose last step is route.
+func establish(ctx context.Context, raw net.Conn, key secret.Secret, listening bool, route func(context.Context, net.Conn) error) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
-	conn, err := encrypt(socket.Wrap(raw), key, mux != nil)
+	conn, err := encrypt(socket.Wrap(raw), key, listening)
 	if err == nil {
-		err = authenticate(conn, key, mux != nil)
+		err = authenticate(conn, key, listening)
+	}
+	if err == nil {
+		err = route(ctx, conn)
 	}
 	if !stop() {
 		err = ctx.Err()
@@ -85,7 +114,7 @@ func establish(ctx context.Context, raw net.Conn, key secret.Secret, mux *Mux) (
 		_ = raw.Close()
 		return nil, fmt.Errorf("%w: %s: %w", ErrBroken, raw.RemoteAddr(), err)
 	}
-	return start(conn, mux), nil
+	return conn, nil
 }
 
 // encrypt adds TLS off loopback. Both ends hold the same key pair, derived from

@@ -116,13 +116,13 @@ func TestOnlyTheClustersSecretOpensALink(t *testing.T) {
 	}
 	for dialling, want := range map[secret.Secret]error{key: nil, secret.Generate(): errWrongSecret} {
 		a, b := net.Pipe()
-		go func() { _, _ = establish(t.Context(), b, key, testMux()) }()
-		conn, err := establish(t.Context(), a, dialling, nil)
+		go accept(t.Context(), b, key, testMux())
+		conn, err := establish(t.Context(), a, dialling, false, func(_ context.Context, conn net.Conn) error { return askRoute(conn, "") })
 		if !errors.Is(err, want) {
 			t.Errorf("encrypted: got %v, want %v", err, want)
 		}
 		if err == nil {
-			conn.Close()
+			_ = conn.Close()
 		}
 	}
 }
@@ -169,4 +169,33 @@ func FuzzFrames(f *testing.F) {
 			t.Errorf("%d frames from %d bytes", frames, len(input))
 		}
 	})
+}
+
+func TestALinkPassesOnlyThroughAWillingRelay(t *testing.T) {
+	key := secret.Generate()
+	running, stop := context.WithCancel(t.Context())
+	target, other := serve(running, t, key), serve(t.Context(), t, key)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	relay, mux := listener.Addr().String(), NewMux()
+	mux.Relays = func(addr string) bool { return addr == target }
+	go func() { _ = Serve(t.Context(), listener, key, mux) }()
+
+	for _, way := range [][2]string{{relay, other}, {other, target}} {
+		if _, err := DialThrough(t.Context(), way[0], way[1], key); !errors.Is(err, ErrBroken) {
+			t.Errorf("through %s to %s: %v", way[0], way[1], err)
+		}
+	}
+	conn, err := DialThrough(t.Context(), relay, target, key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var half int
+	if err := conn.Call(t.Context(), "half", 8, &half); err != nil || half != 4 {
+		t.Errorf("half of 8 is %d, %v", half, err)
+	}
+	stop()
+	<-conn.Done()
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/shard/election"
-	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
 const (
@@ -59,15 +58,23 @@ func Switch(ctx context.Context, dialer *link.Dialer, addr string) error {
 
 func (n *node) mux() *link.Mux {
 	mux := link.NewMux()
+	mux.Relays = n.isMember
 	mux.Handle(kindElection, n.acceptPeer)
 	link.HandleCall(mux, methodStatus, n.answerStatus)
 	link.HandleCall(mux, methodSwitch, n.takeOver)
 	link.HandleCall(mux, methodYield, n.yield)
 	link.HandleCall(mux, methodTrial, n.answerTrial)
-	link.HandleCall(mux, methodComplaint, n.hearComplaint)
-	link.HandleCall(mux, shardwire.MethodUnreachable, n.passComplaint)
 	n.service.Register(mux)
 	return mux
+}
+
+func (n *node) isMember(addr string) bool {
+	for i := range election.MaxMembers {
+		if n.peer(i).Addr == addr {
+			return true
+		}
+	}
+	return false
 }
 
 func (n *node) answerStatus(context.Context, struct{}) (Status, error) {

@@ -12,7 +12,6 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/postgres"
 	"github.com/sluicedb/sluice/internal/shard/primary"
 	"github.com/sluicedb/sluice/internal/shard/wal"
-	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/timestamp"
 )
 
@@ -21,8 +20,7 @@ import (
 // something that a standby has just done quickly. Trouble that all members
 // share, such as a busy machine or meta nodes that are down, moves nothing.
 const (
-	methodTrial     = "member.trial"
-	methodComplaint = "member.complaint"
+	methodTrial = "member.trial"
 
 	// trialTime is how quick a standby must be.
 	trialTime = alarm.Period / 2
@@ -36,21 +34,18 @@ type trouble int
 const (
 	stalled trouble = iota
 	noMeta
-	noGateways
 	troubles
 )
 
 var (
-	reasons = [troubles]string{"commits do not reach a standby", "the meta nodes are out of reach", "the gateways cannot reach this member"}
+	reasons = [troubles]string{"commits do not reach a standby", "the meta nodes are out of reach"}
 	// strikes are the pulses that each trouble must last.
-	strikes = [troubles]int{4, 3, 3}
+	strikes = [troubles]int{4, 3}
 )
 
 // fitness is what a node keeps of this across its terms.
 type fitness struct {
 	tryingDisk sync.Mutex
-	// complaints has the last time that each standby passed one on. It needs the node's lock.
-	complaints [election.MaxMembers]time.Duration
 	// These belong to the examination, of which one runs at a time.
 	steppedDown time.Duration
 	doublings   int
@@ -103,7 +98,7 @@ func (n *node) examine(ctx context.Context) {
 		}
 		status, _ := n.current()
 		e.serving, e.last, e.stats = status.Serving, e.stats, n.service.Stats()
-		for t, found := range [troubles]bool{e.stalled(ctx), e.lacksMeta(ctx), e.stats.Requests == e.last.Requests} {
+		for t, found := range [troubles]bool{e.stalled(ctx), e.lacksMeta(ctx)} {
 			successor, ok := 0, false
 			if found {
 				successor, ok = n.successor(ctx, trouble(t))
@@ -168,16 +163,6 @@ func (n *node) tryMeta(ctx context.Context) error {
 
 // successor returns a standby that does not have the trouble.
 func (n *node) successor(ctx context.Context, t trouble) (index int, ok bool) {
-	if t == noGateways {
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		for i, at := range n.complaints {
-			if at != 0 && alarm.Now() < at+alarm.Period && n.member.MayStepDown(election.StepDown{To: i}) {
-				return i, true
-			}
-		}
-		return 0, false
-	}
 	ctx, cancel := context.WithTimeout(ctx, trialTime)
 	defer cancel()
 	passed := make(chan int, n.size)
@@ -237,22 +222,4 @@ func (n *node) answerTrial(ctx context.Context, t trouble) (none struct{}, err e
 	}
 	defer n.tryingDisk.Unlock()
 	return none, n.postgres.TryDisk()
-}
-
-// passComplaint tells the primary of a gateway that reaches this standby and not it.
-func (n *node) passComplaint(ctx context.Context, c shardwire.Unreachable) (none struct{}, err error) {
-	status, _ := n.current()
-	if c.Shard != n.Shard || c.Term != status.Term || status.Leader == (election.ID{}) {
-		return none, nil
-	}
-	return none, n.dialer.Call(ctx, n.peer(status.Leader.Index).Addr, methodComplaint, n.id.Index, &none)
-}
-
-func (n *node) hearComplaint(_ context.Context, from uint) (none struct{}, err error) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if from < election.MaxMembers {
-		n.complaints[from] = alarm.Now()
-	}
-	return none, nil
 }

@@ -12,16 +12,6 @@ const (
 	MethodLookup  = "shard.lookup"
 )
 
-// MethodUnreachable is answered by a shard's standbys.
-const MethodUnreachable = "shard.unreachable"
-
-// Unreachable tells a standby that the calling gateway cannot reach the primary
-// of Term. If that primary hears from no gateway at all, it hands over.
-type Unreachable struct {
-	Shard int
-	Term  uint64
-}
-
 // Resolve asks a home what became of an attempt.
 type Resolve struct {
 	Attempt txid.Attempt

@@ -51,9 +51,6 @@ type Cluster struct {
 	links    [][lanes]atomic.Pointer[Link]
 	dialing  singleflight.Group
 	lookups  chan *question
-	// standbys carries complaints, and complained has the time of each shard's last.
-	standbys   *link.Dialer
-	complained []atomic.Int64
 
 	mu    sync.Mutex
 	clock timestamp.Timestamp
@@ -63,8 +60,7 @@ type Cluster struct {
 func New(t *topology.Client, key secret.Secret) *Cluster {
 	return &Cluster{
 		topology: t, key: key, lookups: make(chan *question, shardwire.MaxLookup),
-		links:    make([][lanes]atomic.Pointer[Link], len(t.Current().Shards)),
-		standbys: link.NewDialer(key), complained: make([]atomic.Int64, len(t.Current().Shards)),
+		links: make([][lanes]atomic.Pointer[Link], len(t.Current().Shards)),
 	}
 }
 
@@ -80,7 +76,6 @@ func (c *Cluster) Run(ctx context.Context) {
 		}
 	}
 	c.closeLinks(func(int, *Link) bool { return true })
-	c.standbys.Close()
 }
 
 func (c *Cluster) closeLinks(unwanted func(shard int, l *Link) bool) {
@@ -166,19 +161,28 @@ func (c *Cluster) dial(shard int, lane Lane, addr string, term uint64) <-chan si
 		if old != nil && old.Term >= term && old.Err() == nil {
 			return nil, nil
 		}
-		conn, err := c.dialPrimary(shard, addr, term)
+		conn, direct, err := dialPrimary(addr, c.topology.Current().Shards[shard].Members, c.key)
 		if err != nil {
 			return nil, err
 		}
 		if old != nil {
 			old.Close()
 		}
-		// Checking after the store leaves no gap in which Run could miss the link.
-		if l := (&Link{Conn: conn, Term: term, addr: addr}); !slot.CompareAndSwap(old, l) || c.deposed(shard, l) {
-			conn.Close()
+		l := &Link{Conn: conn, Term: term, addr: addr}
+		if c.install(shard, lane, old, l); !direct {
+			go c.endDetour(shard, lane, l)
 		}
 		return nil, nil
 	})
+}
+
+// install puts l in the place of old, or closes it.
+func (c *Cluster) install(shard int, lane Lane, old, l *Link) {
+	l.KeepHeard()
+	// Checking after the store leaves no gap in which Run could miss the link.
+	if !c.links[shard][lane].CompareAndSwap(old, l) || c.deposed(shard, l) {
+		l.Close()
+	}
 }
 
 // pause waits a moment or until changed closes, and reports whether ctx is still alive.

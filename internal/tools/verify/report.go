@@ -29,7 +29,7 @@ type Report struct {
 	Endings map[string]int `json:"endings"`
 	// Faults is by kind.
 	Faults map[string]*FaultFigures `json:"faults"`
-	// Slowest describes the transaction that had the longest of all those waits.
+	// Slowest describes the transaction that had the longest of all those waits, and the faults that it lasted through.
 	Slowest string `json:"slowest,omitempty"`
 	history.Verdict
 	// Notes are violations of what is not promised.
@@ -72,7 +72,11 @@ func newReport(seed uint64, h *history.History, outage func(history.Fault) time.
 	waits, waiters := longestWaits(h)
 	if len(waits) > 0 && slices.Max(waits) > 0 {
 		i := slices.Index(waits, slices.Max(waits))
-		r.Slowest = fmt.Sprintf("%v, from %v", waiters[i], h.Faults[i])
+		end := waiters[i].End
+		r.Slowest = fmt.Sprint(waiters[i])
+		for ; i < len(h.Faults) && h.Faults[i].Start < end; i++ {
+			r.Slowest += fmt.Sprint("\n  during ", h.Faults[i])
+		}
 	}
 	for i, fault := range h.Faults {
 		if r.Faults[fault.Kind] == nil {
