@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -66,8 +67,9 @@ func (q *Rivals) Enter(kind, age uint64) *Rival {
 	return r
 }
 
-// Leave ends a transaction, for which Enter gave r, and says whether a conflict ended it.
-func (q *Rivals) Leave(kind uint64, r *Rival, collided bool) {
+// Leave ends a transaction, for which Enter gave r, and says as how many conflicts its end counts.
+func (q *Rivals) Leave(kind uint64, r *Rival, conflicts int) {
+	collided := conflicts > 0
 	if r == nil && !collided {
 		return
 	}
@@ -79,7 +81,7 @@ func (q *Rivals) Leave(kind uint64, r *Rival, collided bool) {
 		q.limit = rivalCeiling
 	}
 	if collided && (q.kind.CompareAndSwap(0, kind) || q.kind.Load() == kind) {
-		q.limit, q.conflict = max(q.limit*rivalLoss, rivalFloor), now
+		q.limit, q.conflict = max(q.limit*math.Pow(rivalLoss, float64(conflicts)), rivalFloor), now
 	} else if !collided {
 		q.limit = min(q.limit*rivalGain, rivalCeiling)
 	}

@@ -9,21 +9,21 @@ import (
 const kind, otherKind = 7, 8
 
 // end runs n transactions of the kind, one after another.
-func (q *Rivals) end(n int, collided bool) {
+func (q *Rivals) end(n, conflicts int) {
 	for range n {
-		q.Leave(kind, q.Enter(kind, 0), collided)
+		q.Leave(kind, q.Enter(kind, 0), conflicts)
 	}
 }
 
 func TestRivalsGoOldestFirstAndOnlyACrowdIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var q Rivals
-		q.end(100, true)
+		q.end(100, 1)
 		first, second, young, old := q.Enter(kind, 5), q.Enter(kind, 5), q.Enter(kind, 9), q.Enter(kind, 1)
 		if first.Verdict != nil || second.Verdict != nil || young.running || old.running || q.Enter(otherKind, 9) != nil {
 			t.Fatal("only the first two may start, and those of other kinds")
 		}
-		if q.Leave(kind, first, true); len(old.Verdict) != 1 || len(young.Verdict) != 0 {
+		if q.Leave(kind, first, 1); len(old.Verdict) != 1 || len(young.Verdict) != 0 {
 			t.Fatal("the oldest goes next, alone")
 		}
 		// None of these ever leaves, as if their clients had gone quiet.
@@ -50,22 +50,22 @@ func TestRivalsAreLimitedOnlyWhileManyFail(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var q Rivals
 		for range 200 {
-			q.end(1, true)
-			q.end(1, false)
+			q.end(1, 1)
+			q.end(1, 0)
 		}
 		if int(q.limit) != rivalFloor {
 			t.Errorf("the limit is %v while half fail", q.limit)
 		}
 		for range 200 {
-			q.end(1, true)
-			q.end(4, false)
+			q.end(1, 1)
+			q.end(4, 0)
 		}
 		if q.Enter(kind, 0) != nil {
 			t.Errorf("the limit is %v while a fifth fail", q.limit)
 		}
-		q.end(100, true)
+		q.end(100, 1)
 		time.Sleep(2 * rivalMemory)
-		if q.end(1, false); q.Enter(kind, 0) != nil {
+		if q.end(1, 0); q.Enter(kind, 0) != nil {
 			t.Errorf("the limit is %v long after the last conflict", q.limit)
 		}
 	})

@@ -6,8 +6,12 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/admit"
 )
 
-// starving is how many runs a transaction must lose before it guesses outside a crowd.
-const starving = 3
+const (
+	// starving is how many runs a transaction must lose before it guesses outside a crowd.
+	starving = 3
+	// deadlockWeight is what a failure counts for at READ COMMITTED, where most rivals wait long before any fails.
+	deadlockWeight = 5
+)
 
 // rivalry is an interactive transaction's standing among those that it may conflict with.
 type rivalry struct {
@@ -56,7 +60,13 @@ func (t *Txn) leaveRivals() {
 	if v.kind == 0 {
 		return
 	}
-	t.rivals().Leave(v.kind, v.rival, t.collided)
+	conflicts := 0
+	if t.collided && t.options.Level == ReadCommitted {
+		conflicts = deadlockWeight
+	} else if t.collided {
+		conflicts = 1
+	}
+	t.rivals().Leave(v.kind, v.rival, conflicts)
 	if v.kind, v.rival, v.crowded = 0, nil, false; !t.collided {
 		v.losses, v.fought = 0, nil
 		return
