@@ -106,6 +106,12 @@ func (Receipt) Kind() link.Kind { return KindReceipt }
 func (Receipt) Append(b []byte) []byte { return b }
 
 // Kind implements link.Message.
+func (Rollback) Kind() link.Kind { return KindRollback }
+
+// Append implements link.Message.
+func (Rollback) Append(b []byte) []byte { return b }
+
+// Kind implements link.Message.
 func (Credit) Kind() link.Kind { return KindCredit }
 
 // Append implements link.Message.

@@ -21,6 +21,7 @@ const (
 	KindDecision
 	KindProbe
 	KindReceipt
+	KindRollback
 )
 
 const (
@@ -317,7 +318,10 @@ type Cancel struct{}
 // Receipt from the node asks the gateway to send one back at once, which shows that it has all earlier Rows.
 type Receipt struct{}
 
-// Decision tells a prepared branch its fate. It is the gateway's last message on the stream.
+// Rollback does what closing the stream would, but leaves that to the node, which does it once the locks are gone.
+type Rollback struct{}
+
+// Decision tells a prepared branch its fate. Nothing but Rollback may follow it.
 type Decision struct {
 	Committed bool
 	At        timestamp.Timestamp

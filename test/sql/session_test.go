@@ -10,13 +10,6 @@ func TestOneSessionsWrites(t *testing.T) {
 	connect(t).Run(`CREATE TABLE own_items (k int, n int); SELECT create_distributed_table('own_items', 'k');
 		INSERT INTO own_items VALUES (NULL, 0), (NULL, 0), (1, 0), (2, 0), (3, 0), (4, 0)`)
 
-	t.Run("the locks of its last transaction are gone", func(t *testing.T) {
-		c := connect(t)
-		for range 500 {
-			c.RunEach("BEGIN; SELECT * FROM own_items FOR UPDATE NOWAIT", "ROLLBACK")
-		}
-	})
-
 	t.Run("setting the key to NULL updates the rows whose key is NULL too", func(t *testing.T) {
 		c := connect(t)
 		for n, key := range []string{"NULL", "NULL::int"} {

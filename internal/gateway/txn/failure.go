@@ -127,7 +127,7 @@ func (r *Run) stop(why error) {
 	for _, c := range r.calls {
 		if c.stream != nil && !c.over && (r.txn.doomed || !c.stream.branch) {
 			c.retire()
-			c.stream.close()
+			c.stream.rollBack()
 			if c == r.txn.floating {
 				r.txn.floating = nil
 			}

@@ -175,10 +175,14 @@ func (m *committer) do(actions []commit.Action) {
 			m.calls[a.Branch] = s.ask(shardwire.Request{Then: a.Then, Clock: a.Clock, Home: uint32(home.shard), HomeTerm: home.term})
 		case commit.Decide:
 			crashpoint.Reach("gateway-commit-decided")
-			s.link.SendLast(a.Decision)
-			s.close()
+			s.link.Send(a.Decision)
+			fallthrough
 		case commit.HangUp:
-			s.close()
+			if m.core.Outcome() == commit.Aborted {
+				s.rollBack()
+			} else {
+				s.close()
+			}
 		case commit.Resolve:
 			m.do(m.core.Resolved(m.txn.resolve(home)))
 		}

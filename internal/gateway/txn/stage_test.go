@@ -157,6 +157,9 @@ func (p *peer) Receive(kind link.Kind, payload []byte) {
 		var d shardwire.Decision
 		must(0, d.Decode(payload))
 		p.note(fmt.Sprint("committed=", d.Committed))
+	case shardwire.KindRollback:
+		p.Closed(nil)
+		p.Close()
 	case shardwire.KindCredit:
 		var c shardwire.Credit
 		must(0, c.Decode(payload))

@@ -114,13 +114,48 @@ func (s *stream) broken() error {
 // close ends the stream, which rolls back a branch that has not prepared.
 func (s *stream) close() {
 	s.link.Close()
+	s.txn.mu.Lock()
+	defer s.txn.mu.Unlock()
+	s.dropLocked()
+}
+
+func (s *stream) dropLocked() {
+	s.loseLocked(errEnded)
+	s.txn.streams = slices.DeleteFunc(s.txn.streams, func(other *stream) bool { return other == s })
+}
+
+// rollBack is close for a branch whose locks awaitRollbacks will wait for.
+func (s *stream) rollBack() {
+	if !s.holds && (s.call == nil || !s.call.writes) {
+		s.close()
+		return
+	}
 	t := s.txn
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	s.loseLocked(errEnded)
-	if i := slices.Index(t.streams, s); i >= 0 {
-		t.streams = slices.Delete(t.streams, i, i+1)
+	if s.lost == nil {
+		t.ending = append(t.ending, s)
+		s.link.Send(shardwire.Rollback{})
+	} else {
+		s.link.Close()
 	}
+	s.dropLocked()
+}
+
+// awaitRollbacks keeps the client from hearing that a transaction has ended while NOWAIT
+// or SKIP LOCKED could still meet its locks. It gives up on a shard that seems to have failed.
+func (t *Txn) awaitRollbacks() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for since := time.Now(); len(t.ending) > 0 && time.Since(since) < minPatience; {
+		t.mu.Unlock()
+		t.nap(minPatience-time.Since(since), nil)
+		t.mu.Lock()
+	}
+	for _, s := range t.ending {
+		s.link.Close()
+	}
+	t.ending = nil
 }
 
 // send starts c, whose Request gets what every Request of the attempt carries.
@@ -202,9 +237,14 @@ func (s *stream) Receive(kind link.Kind, payload []byte) {
 
 // Closed implements link.Handler.
 func (s *stream) Closed(err error) {
-	s.txn.mu.Lock()
-	defer s.txn.mu.Unlock()
+	t := s.txn
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	s.loseLocked(cmp.Or(err, errHungUp))
+	if i := slices.Index(t.ending, s); i >= 0 {
+		t.ending = slices.Delete(t.ending, i, i+1)
+		t.signal()
+	}
 }
 
 func (s *stream) loseLocked(why error) {

@@ -86,6 +86,7 @@ type Txn struct {
 	id       txid.Attempt
 	age      uint64
 	streams  []*stream
+	ending   []*stream // rolled back, and not yet ended by their shards
 	probes   probeState
 	stopWait context.CancelCauseFunc
 }
@@ -216,8 +217,9 @@ func (t *Txn) abandon(cause error) error {
 		t.active[0].stop(cmp.Or(err, cause))
 	}
 	for len(t.streams) > 0 {
-		t.streams[len(t.streams)-1].close()
+		t.streams[len(t.streams)-1].rollBack()
 	}
 	t.pinned.Store(0)
+	t.awaitRollbacks()
 	return err
 }

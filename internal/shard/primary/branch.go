@@ -120,6 +120,9 @@ func (b *branch) control(kind link.Kind, payload []byte) (err error) {
 		}
 	case shardwire.KindReceipt:
 		b.delivered = true
+	case shardwire.KindRollback:
+		b.closed = true
+		b.interrupt()
 	case shardwire.KindCancel:
 		b.canceled = true
 		b.interrupt()
@@ -147,16 +150,7 @@ func (b *branch) control(kind link.Kind, payload []byte) (err error) {
 }
 
 // Closed implements link.Handler.
-func (b *branch) Closed(error) {
-	b.t.mu.Lock()
-	defer b.t.mu.Unlock()
-	if b.closed = true; b.pid != 0 && b.entry == nil && !b.running {
-		b.t.closing[b.request.Attempt.Session] = b
-	}
-	b.interrupt()
-	b.signal()
-	b.waits.pump.signal()
-}
+func (b *branch) Closed(error) { b.Receive(shardwire.KindRollback, nil) }
 
 // register and launch need t.mu.
 func (b *branch) register() {
@@ -224,6 +218,9 @@ func (b *branch) serve() {
 		}
 		ends := r.Then == shardwire.Release || r.Then == shardwire.Commit ||
 			f != nil && f.kind != shardwire.Failed && f.kind != shardwire.StaleSchema
+		if ends && b.backend != nil && b.backend.InTransaction() {
+			b.putBackend() // the end of the stream says that the locks are gone
+		}
 		if b.answer(f, ends); ends {
 			return
 		}
@@ -288,9 +285,6 @@ func (b *branch) release() {
 		b.holder.users--
 	}
 	delete(t.branches, b)
-	if session := b.request.Attempt.Session; t.closing[session] == b {
-		delete(t.closing, session)
-	}
 	b.changed()
 }
 

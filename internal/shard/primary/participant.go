@@ -63,7 +63,7 @@ func (b *branch) prepare(r *shardwire.Request) *failure {
 
 // vote answers a Prepare, and frees the backend.
 func (b *branch) vote(f *failure) {
-	b.answer(f, f != nil)
+	b.answer(f, false)
 	b.putBackend()
 	crashpoint.Reach("participant-after-vote")
 }

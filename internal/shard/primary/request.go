@@ -76,12 +76,6 @@ func (b *branch) admit(r *shardwire.Request) (taken []uint64, f *failure) {
 			return nil, overloaded("too many commits in flight on one shard")
 		}
 	}
-	// ROLLBACK does not wait for the shards, and NOWAIT or SKIP LOCKED would meet the session's own locks.
-	for last := t.closing[r.Attempt.Session]; last != nil && last != b; last = t.closing[r.Attempt.Session] {
-		if f := b.followUntil(last, time.Time{}); f != nil {
-			return nil, f
-		}
-	}
 	// A branch that holds commits back must not wait for their turns.
 	if b.hold.state == notHolding {
 		if taken, f = b.takeTurns(r); f != nil {

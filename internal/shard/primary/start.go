@@ -56,7 +56,6 @@ func (t *term) start() error {
 	t.committing, t.branches = map[*commit.Entry]*branch{}, map[*branch]struct{}{}
 	t.turns = turns.NewTable((*branch).older)
 	t.lanes = lanes{byKey: map[laneKey]*lane{}, quickness: map[string]*int{}, batches: map[*batch]struct{}{}}
-	t.closing = map[uint64]*branch{}
 	t.rouse = make(chan struct{}, 1)
 
 	for _, step := range []struct {

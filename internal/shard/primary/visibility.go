@@ -25,15 +25,20 @@ const (
 // chooses the snapshot of a branch that has not begun. It needs t.mu.
 func (b *branch) awaitCommits(r *shardwire.Request) *failure {
 	ledger, keys := b.t.ledger, keysOf(r)
-	switch {
-	case b.hold.state != notHolding:
+	if b.hold.state != notHolding {
 		return b.awaitHeld(r, keys)
-	case b.imported:
-		return b.awaitSkipped(keys)
-	case b.backend != nil || r.Isolation == shardwire.Latest || r.Isolation == shardwire.Bare || r.Isolation == shardwire.Postponed:
+	}
+	native := !b.imported &&
+		(b.backend != nil || r.Isolation == shardwire.Latest || r.Isolation == shardwire.Bare || r.Isolation == shardwire.Postponed)
+	if native || slices.ContainsFunc(r.Statements, meetsLocks) {
 		if f := b.followAll(func() *commit.Entry { return ledger.Earlier(b.arrival, keys) }); f != nil {
 			return f
 		}
+	}
+	switch {
+	case b.imported:
+		return b.awaitSkipped(keys)
+	case native:
 		if b.backend != nil || r.Isolation == shardwire.Bare || r.Then != shardwire.Release || !readsOnly(r) {
 			return nil
 		}
@@ -51,6 +56,12 @@ func (b *branch) awaitCommits(r *shardwire.Request) *failure {
 		return b.awaitUnstuck()
 	}
 	return nil
+}
+
+// meetsLocks reports whether s may have NOWAIT or SKIP LOCKED. Whatever its snapshot, it must
+// not meet the locks of a transaction whose client has been told of the commit.
+func meetsLocks(s shardwire.Statement) bool {
+	return s.Effect != shardwire.Reads && s.Turn == 0 && (s.Locks != 0 || s.Keys.All)
 }
 
 func (b *branch) chooseSnapshot(r *shardwire.Request) {
