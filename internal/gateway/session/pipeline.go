@@ -186,6 +186,11 @@ func (s *session) runSome(steps []step, alone, thenCommit bool) (done int, err e
 	if d, ok := first.portal.statement.plan.Statement.(*plan.DDL); ok {
 		return 0, s.runDDL(first, d, alone)
 	}
+	if alone && thenCommit {
+		if answered, err := s.answerAhead(first); answered {
+			return 0, err
+		}
+	}
 	if alone {
 		s.join(txn.Autocommit)
 	} else {

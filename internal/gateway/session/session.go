@@ -50,6 +50,8 @@ type session struct {
 	// stores are the buffers of rows that portals have had since the last checkpoint.
 	stores []*boundary.Queue
 	replay replay
+	// ahead is nil unless reads of later batches have been looked at.
+	ahead *readAhead
 	// locks is nil until the session asks for an advisory lock.
 	locks *advisory.Locks
 	// listener is nil until the session listens. channels are those that it has committed to.
@@ -190,6 +192,7 @@ func (s *session) dispatch(m pgwire.Message) error {
 // recover deals with the failure of the current message, by a replay or by telling the client.
 // It returns what went wrong in doing so.
 func (s *session) recover(cause error) error {
+	s.stopAhead()
 	// Statements that are still queued came first, and so does their error.
 	if err := s.runQueue(); err != nil {
 		return err

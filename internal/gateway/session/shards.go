@@ -46,6 +46,7 @@ func (s *session) describeOnShard(st *statement) ([]uint32, pgwire.Message, erro
 	if d := s.server.executor.Described(&s.env, st.plan, st.types); d != nil {
 		return d.ParamTypes, d.Row, nil
 	}
+	s.stopAhead()
 	if s.inTxn && s.txn.Started() {
 		// The question goes through the transaction, which it may fail, so it must keep its place.
 		if !s.work.running {

@@ -93,6 +93,9 @@ func (r *Reader) Next() (pgwire.Message, error) {
 	}
 }
 
+// Unread returns the input that is at hand behind the last message. It is valid until the next call of Next.
+func (r *Reader) Unread() []byte { return r.buf[r.r:r.w] }
+
 // makeRoom moves the start of a message of the given size to the front of a buffer with space behind it.
 func (r *Reader) makeRoom(size int) *sqlerr.Error {
 	have, filled := r.w-r.r, r.w == len(r.buf)
