@@ -19,7 +19,7 @@ A custom setting would let any role forge the time in an audit trail, and a sign
 
 `CURRENT_TIMESTAMP` is a node of its own and no call. In a stored expression it is wrapped in a call that ignores it. Marked as an implicit cast, the call does not show when a default is printed. This rests on the text of node trees, which is internal, so test/sql's clock script must pass on each new PostgreSQL. Bodies that are kept as text get their words rewritten.
 
-The time travels only with statements whose functions, triggers, policies, views or checks can ask for it, and costs those one more statement in the same write. Any function that writes counts, since it may use a default.
+The time travels only with statements whose functions, triggers, policies, views or checks can ask for it, and costs those one more statement in the same write. Any function that writes counts, since it may use a default. An UPDATE whose trigger called `now()` took a median of 0.59 to 1.09 ms, against 0.47 to 0.98 ms with `clock_timestamp()`: six alternating pairs of 2,000, one client, on a busy machine.
 
 ## Declared functions
 
@@ -51,4 +51,4 @@ A backend can never forget a custom setting, and reads it as empty where Postgre
 | Raise a notice, and let the gateway publish it after the commit | Lost if the gateway dies, and not undone by an `EXCEPTION` block. |
 | A row for each, which gateways poll | Chosen. It commits and fails over with the data. |
 
-A round takes the rows that the last round's snapshot could not see. That needs no counter that commits would queue for. Reading all shards on one snapshot gives the order of commits, at the price of stalling while one shard is down. The polling grows with shards times listening gateways, and was not measured; a push from the nodes would replace it.
+A round takes the rows that the last round's snapshot could not see. That needs no counter that commits would queue for. Reading all shards on one snapshot gives the order of commits, at the price of stalling while one shard is down. With two shards of three members and the listener on another gateway, 3,000 inserts arrived once and in order through a kill of each primary. From sending the INSERT the median was 19 ms, and the worst 0.77 s (one run). The polling grows with shards times listening gateways, and that was not measured; a push from the nodes would replace it.

@@ -192,7 +192,7 @@ func (c *Catalog) checkTriggers(r *Relation) {
 				hint = "Use to_timestamp or to_date, or compute the value in the statement."
 			}
 			r.obstruct(Obstacle{On: t.On, Hint: hint, Reason: fmt.Sprintf("the function %s of trigger %s %s", f.Name, t.Name, why)})
-		} else if r.Kind == Distributed && !t.Row {
+		} else if r.Kind == Distributed && !t.Row && !f.repeatable() {
 			r.obstruct(Obstacle{On: t.On, Hint: "Use a row-level trigger.", Reason: fmt.Sprintf("the statement-level trigger %s would fire once on each shard", t.Name)})
 		}
 	}
@@ -220,20 +220,20 @@ func (c *Catalog) checkExpressions(r *Relation) {
 		}
 	}
 	for _, expression := range r.Policies {
-		if !r.ReadsRoam {
+		if r.Kind != Distributed || !r.ReadsRoam && len(r.Reads) == 0 {
 			break
 		}
 		if why := c.prover.Policy(c, r, expression); why != "" {
-			r.obstruct(Obstacle{On: anyWrite, Hint: "Pass it the table's shard key.", Reason: fmt.Sprintf("a policy of %s %s", r.Name, why)})
+			r.obstruct(Obstacle{On: anyWrite, Hint: "Join on the shard key, pass it to the function, or use a reference table.", Reason: fmt.Sprintf("a policy of %s %s", r.Name, why)})
 		}
 	}
 	for _, oid := range r.Reads {
 		var u Usage
-		if read := c.relationByOID[oid]; read != nil {
+		if read := c.relationByOID[oid]; read != nil && r.Kind != Distributed {
 			c.useRelation(&u, read, false)
 			if u.Reach == Unknown || u.Reach == ShardZero && r.Kind != Plain {
 				r.obstruct(Obstacle{
-					On: anyWrite, Hint: "Read it in a function that is declared with create_distributed_function, or make it a reference table.",
+					On: anyWrite, Hint: "Distribute both tables in one statement and join them on their keys, or make it a reference table.",
 					Reason: fmt.Sprintf("a policy of %s reads %s, whose rows may be on another shard", r.Name, read.Name),
 				})
 			}

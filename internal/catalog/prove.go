@@ -15,7 +15,7 @@ type Prover interface {
 	Function(c *Catalog, f *Function, row *Relation) string
 	// Copies covers f as a trigger of a reference table, whose copies must not each read text as a time.
 	Copies(c *Catalog, f *Function, r *Relation) string
-	// Policy covers the calls of declared functions in an expression over r's rows.
+	// Policy covers the tables and functions that an expression over r's rows uses.
 	Policy(c *Catalog, r *Relation, expression string) string
 }
 
@@ -77,6 +77,13 @@ func (c *Catalog) inferKey(f *Function) bool {
 	}
 	f.KeyArgument = 0
 	return false
+}
+
+// repeatable reports whether running f several times in one statement is the same as running it once, as for
+// a trigger that only notifies or raises an error. Equal notifications count as one.
+func (f *Function) repeatable() bool {
+	return f.code != nil && f.Reach == Anywhere && !f.Varies && f.Sets == nil && !slices.ContainsFunc(f.code.mentions, func(m mention) bool { return m.table }) &&
+		!slices.ContainsFunc(f.code.words, func(w Word) bool { return slices.Contains([]string{"notice", "warning", "info"}, w.Text) })
 }
 
 // strays says why f, as a trigger of r, may use another shard's rows, or returns "".

@@ -272,6 +272,14 @@ func (r *Relation) setsDefaults() bool {
 	return slices.ContainsFunc(r.ForeignKeys, func(k ForeignKey) bool { return k.OnDelete == "d" || k.OnUpdate == "d" })
 }
 
+// needsShardZero reports whether a column's default cannot be computed on the shard of its row.
+func (c *Catalog) needsShardZero(r *Relation, column Column) bool {
+	if sequence := c.relationByOID[column.Sequence]; sequence != nil {
+		return !sequence.Interleaved || column.Name == r.KeyColumn().Name
+	}
+	return strings.Contains(column.Default, "(") && c.Analyze(column.Default).Reach != Anywhere
+}
+
 // breaksDeclaration says why code visibly cannot stay on one key's shard, or returns "".
 func (c *Catalog) breaksDeclaration(code *code) (why string) {
 	if code.keepsState != "" {
@@ -288,8 +296,8 @@ func (c *Catalog) breaksDeclaration(code *code) (why string) {
 				return "uses " + r.Name + ", which is on shard 0 alone"
 			case r.Kind == Reference && m.written:
 				return "writes the reference table " + r.Name
-			case m.inserted && r.Kind == Distributed && r.KeyColumn().Sequence != 0 && code.omitsColumn(m, r.KeyColumn().Name):
-				return "draws a shard key of " + r.Name + " from a sequence that is on shard 0 alone"
+			case m.inserted && r.Kind == Distributed && slices.ContainsFunc(r.Columns, func(column Column) bool { return c.needsShardZero(r, column) && code.omitsColumn(m, column.Name) }):
+				return "may leave a column of " + r.Name + " to a default that needs shard 0"
 			case m.written && c.hasLooseKey(r):
 				return "writes " + r.Name + ", whose foreign keys no shard can check"
 			}

@@ -56,7 +56,7 @@ type Relation struct {
 	// Reads and Calls are the OIDs of the relations and users' functions that a view's query
 	// or a table's policies use. Computes are the functions in constraints, indexes and generated columns.
 	Reads, Calls, Computes []uint32
-	// Policies has the expressions of the policies, if those call users' functions.
+	// Policies has the expressions of the policies.
 	Policies []string
 	// ClockInReads says that a view's query or a policy itself asks for the time, and ClockInWrites that a check or a trigger's condition does.
 	ClockInReads, ClockInWrites bool

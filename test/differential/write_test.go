@@ -81,7 +81,11 @@ func (g *generator) update(t *table) string {
 	}
 	sql := "UPDATE " + target + " SET " + c.name + " = " + g.expression(s, c.kind) + g.joined(" FROM ", s)
 	if g.spend(10) {
-		return "WITH changed AS (" + sql + " RETURNING " + s[0].name + " AS c1) SELECT count(*), max(c1) FROM changed"
+		rest := "SELECT count(*), max(c1) FROM changed"
+		if g.chance(50) { // this must see the rows as they were
+			rest = "SELECT * FROM changed RIGHT JOIN " + t.name + " ON c1 = " + t.columns[0].name
+		}
+		return "WITH changed AS (" + sql + " RETURNING " + s[0].name + " AS c1) " + rest
 	}
 	return sql + g.returning(s)
 }

@@ -6,7 +6,8 @@
 -- transaction's and the statement's time in microseconds, the primary's term, and the transaction's session and number.
 CREATE FUNCTION sluice.set_clock(numbers text, token bytea) RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS $$
 BEGIN
-  PERFORM sluice.authorize(token), pg_catalog.set_config('backtrace_functions', numbers, true);
+  -- An assignment, unlike PERFORM, needs no executor.
+  numbers := CASE WHEN sluice.authorize(token) IS NOT NULL THEN pg_catalog.set_config('backtrace_functions', numbers, true) END;
 END $$;
 
 UPDATE pg_proc SET proname = 'backend_' || proname WHERE oid < 16384 AND proname IN ('now', 'transaction_timestamp', 'statement_timestamp');

@@ -152,7 +152,7 @@ BEGIN
         WHERE adrelid = target AND attgenerated <> ''), 'pg_proc')
       || sluice.used_by('pg_trigger', ARRAY(SELECT oid FROM pg_trigger WHERE tgrelid = target AND tgqual IS NOT NULL AND NOT tgisinternal), 'pg_proc'),
     'Policies', (SELECT array_agg(pg_get_expr(e, target)) FROM pg_policy, LATERAL (VALUES (polqual), (polwithcheck)) AS v (e)
-      WHERE polrelid = target AND e IS NOT NULL AND sluice.used_by('pg_policy', policies, 'pg_proc') <> '{}'),
+      WHERE polrelid = target AND e IS NOT NULL),
     'ClockInReads', (SELECT true FROM (SELECT ev_action::text FROM pg_rewrite WHERE oid = ANY (query) AND c.relkind = 'v'
       UNION ALL SELECT concat(polqual, polwithcheck) FROM pg_policy WHERE polrelid = target) AS s (e) WHERE sluice.reads_clock(e) LIMIT 1),
     'ClockInWrites', (SELECT true FROM (SELECT conbin::text FROM pg_constraint WHERE conrelid = target

@@ -159,7 +159,7 @@ func (b *builder) replaceTable(bound *scope.Statement, table *scope.Source) erro
 		rows.TargetList = []*pg.Node{tree.Target("", tree.Star(table.Name))}
 	}
 	rows.WhereClause, _ = b.narrow(bound, table, map[*scope.Source]bool{})
-	f := fragment{node: tree.Node(rows), scattered: table.Kind() != catalog.Plain}
+	f := fragment{node: tree.Node(rows), scattered: table.Kind() != catalog.Plain && table.Kind() != catalog.Reference}
 	f.step.Route = b.routeTo(bound, table)
 	inner, err := b.bind(f.node)
 	if err != nil {

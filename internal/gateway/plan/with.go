@@ -56,7 +56,7 @@ func (b *builder) dissolve(bound *scope.Statement, cte *scope.CTE) (*pg.SelectSt
 				return nil, err
 			}
 		}
-	} else if err := b.checkIndependent(bound, q); err != nil {
+	} else if err := b.isolate(bound, q); err != nil {
 		return nil, err
 	}
 	f, err := b.plan(q.Node(), false)
@@ -71,17 +71,28 @@ func (b *builder) dissolve(bound *scope.Statement, cte *scope.CTE) (*pg.SelectSt
 	return in.query(len(in.columns)), err
 }
 
-// checkIndependent makes sure that the rest of a statement cannot tell that a write in its WITH clause ran first.
-func (b *builder) checkIndependent(bound *scope.Statement, write *scope.Query) error {
+// isolate makes sure that the rest of a statement cannot tell that a write in its WITH clause ran first. Rows that it reads are gathered beforehand.
+func (b *builder) isolate(bound *scope.Statement, write *scope.Query) error {
 	written := write.Target.Relation
 	for _, other := range bound.Tables {
-		insert := other.Query.Write.GetInsertStmt()
-		if other.Query.Within(write) || insert != nil && insert.OnConflictClause == nil || other.Relation == nil || written == nil {
+		if other.Query.Within(write) || other.Relation == nil || written == nil {
 			continue
 		}
-		if b.mayChange(written, other.Relation, write.Write.GetInsertStmt() == nil) {
+		isTarget, insert := other == other.Query.Target, other.Query.Write.GetInsertStmt()
+		if isTarget && b.awaits(write, other.Relation) {
+			return sqlerr.Unsupported("Write the referenced row first, and delete it last.",
+				"across shards, the foreign key between %s and %s would be checked before the statement ends", written.Name, other.Relation.Name)
+		}
+		if isTarget && insert != nil && insert.OnConflictClause == nil || !b.mayChange(written, other.Relation, write.Write.GetInsertStmt() == nil) {
+			continue
+		}
+		if isTarget || other.Locked {
 			return sqlerr.Unsupported("Use the rows that RETURNING gives, or run two statements in one transaction.",
-				"across shards, a statement cannot use %s while its WITH clause writes %s", other.Relation.Name, written.Name)
+				"across shards, a statement cannot change or lock %s while its WITH clause writes %s", other.Relation.Name, written.Name)
+		}
+		groupByUsedColumns(bound, other)
+		if err := b.replaceTable(bound, other); err != nil {
+			return err
 		}
 	}
 	uncollated := func(o scope.Output) bool {
@@ -92,6 +103,19 @@ func (b *builder) checkIndependent(bound *scope.Statement, write *scope.Query) e
 		return sqlerr.Unsupported("Run two statements in one transaction.", "across shards, the rows of a write in WITH would lose their collations")
 	}
 	return nil
+}
+
+// awaits reports whether a write may break a foreign key that a later write to another table mends.
+func (b *builder) awaits(write *scope.Query, later *catalog.Relation) bool {
+	written, kinds := write.Target.Relation, writeKinds(write.Write)
+	sets := func(columns []string) bool {
+		return slices.ContainsFunc(assignments(write.Write), func(set assignment) bool { return slices.Contains(columns, set.column) })
+	}
+	return slices.ContainsFunc(written.ForeignKeys, func(k catalog.ForeignKey) bool {
+		return k.Parent == b.root(later).OID && (kinds&catalog.Insert != 0 || sets(k.Columns))
+	}) || slices.ContainsFunc(later.ForeignKeys, func(k catalog.ForeignKey) bool {
+		return k.Parent == b.root(written).OID && (kinds&catalog.Delete != 0 || sets(k.ParentColumns))
+	})
 }
 
 // mayChange reports whether writing one table may change another, through partitions, triggers or cascades.

@@ -21,6 +21,16 @@ SELECT holder, coins_of(holder), (SELECT sum(coins) FROM purse_line l WHERE l.ho
 refused: SELECT hand_over('ann', 'bob')
 refused: SELECT two_purses('x', 'y')
 refused: SELECT rename_purse('di', 'y')
+CREATE SEQUENCE tickets
+CREATE FUNCTION ticket() RETURNS bigint LANGUAGE sql AS $$ SELECT nextval('tickets') $$
+CREATE FUNCTION blank_line(who text) RETURNS void LANGUAGE sql AS 'INSERT INTO purse_line (holder) VALUES (who)'
+SELECT blank_line('ann')
+ALTER TABLE purse_line ALTER coins SET DEFAULT ticket()
+refused: SELECT blank_line('ann')
+
+CREATE FUNCTION frozen() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'no %', TG_OP; END $$
+CREATE TRIGGER frozen BEFORE UPDATE ON purse_line EXECUTE FUNCTION frozen()
+error: UPDATE purse_line SET coins = 0 WHERE coins > 99
 
 CREATE MATERIALIZED VIEW rich (n, total) AS SELECT coins / 2, sum(coins) FROM purse GROUP BY 1
 CREATE UNIQUE INDEX ON rich (n)

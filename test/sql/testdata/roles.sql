@@ -29,3 +29,25 @@ SET ROLE newcomer
 SELECT current_user, count(*) FROM guarded
 COMMIT
 SELECT current_user, count(*) FROM guarded
+RESET ROLE
+
+-- Policies that read other tables, and views.
+CREATE TABLE members (k int, who text)
+sluice: SELECT create_distributed_table('members', 'k')
+INSERT INTO members VALUES (1, 'newcomer'), (2, 'other'), (5, 'newcomer'), (8, 'newcomer'), (9, 'guest')
+CREATE VIEW head_count AS SELECT count(*) FROM members
+GRANT SELECT ON head_count TO newcomer
+GRANT INSERT ON guarded TO newcomer
+SET ROLE newcomer
+refused: TABLE head_count
+RESET ROLE
+GRANT SELECT ON members TO newcomer
+ALTER TABLE guarded ENABLE ROW LEVEL SECURITY
+CREATE POLICY mine ON guarded USING (k IN (SELECT k FROM members WHERE who = current_user))
+CREATE POLICY open ON guarded USING (k = 3 OR EXISTS (SELECT FROM members m WHERE m.k = guarded.k AND who = 'guest'))
+refused: CREATE POLICY stray ON guarded USING (EXISTS (SELECT FROM members m WHERE m.k = guarded.k + 1))
+refused: CREATE POLICY stray ON guarded USING (k IN (SELECT k FROM members LIMIT 1))
+SET ROLE newcomer
+TABLE guarded
+INSERT INTO guarded VALUES (1), (8)
+error: INSERT INTO guarded VALUES (1), (2)

@@ -42,9 +42,15 @@ func (Prover) Function(c *catalog.Catalog, f *catalog.Function, row *catalog.Rel
 // Policy implements catalog.Prover.
 func (Prover) Policy(c *catalog.Catalog, r *catalog.Relation, expression string) string {
 	p := &proof{catalog: c, function: &catalog.Function{}, body: &body{}}
-	bound := p.bind(fmt.Sprintf("SELECT %s FROM %s", expression, r.QualifiedName()), nil)
+	bound := p.bind(fmt.Sprintf("SELECT FROM %s WHERE %s", r.QualifiedName(), expression), nil)
 	if bound == nil {
 		return "cannot be read"
+	}
+	own := bound.Root.Partition(bound.Root.Sources[0])
+	for _, table := range bound.Tables {
+		if table.Kind() != catalog.Reference && !own.Covers(table) {
+			return "reads " + table.Table.Relname + ", whose rows may be on another shard"
+		}
 	}
 	return p.checkCalls(bound, nil)
 }
