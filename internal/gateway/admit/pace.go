@@ -17,7 +17,7 @@ const (
 	company = 20
 )
 
-// Pacer sets the speed of large results. It halves while short work meets
+// Pacer sets the speed of large results. It falls fast while short work meets
 // busy processors, and otherwise creeps back.
 type Pacer struct {
 	// Slowest is the least speed of one result, in bytes a second: 16 MiB by default.
@@ -47,7 +47,7 @@ func (p *Pacer) Time(now time.Time, bytes int) time.Duration {
 		case short < company*int64(elapsed/paceInterval):
 			p.pace = fastestPace
 		case strained > short/8:
-			p.pace = max(p.pace/2, slowest)
+			p.pace = max(min(p.pace/2, 4*slowest), slowest)
 		default:
 			p.pace = min(max(p.pace*1.05, slowest), fastestPace)
 		}

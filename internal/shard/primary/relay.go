@@ -36,6 +36,7 @@ type relay struct {
 	// produced is the last step with output.
 	produced int
 	failure  *failure
+	priority priority
 	pumped   chan struct{} // closed when the COPY input has ended
 }
 
@@ -44,6 +45,8 @@ type relay struct {
 func (b *branch) relay(r *shardwire.Request, p *pipeline, head []byte) *failure {
 	t := b.t
 	x := relay{branch: b, pipeline: p, r: r, checked: -1, produced: -1}
+	x.makeWay(0)
+	defer x.resume()
 	t.mu.Lock()
 	b.executing, b.pid = b.backend, b.backend.PID()
 	b.watchMoves()
@@ -266,6 +269,7 @@ func (x *relay) flush() {
 		x.failWith(f)
 		return
 	}
+	x.makeWay(len(x.rows))
 	x.stream.Send((*shardwire.Rows)(&x.rows))
 	x.rows = x.rows[:0]
 }
