@@ -7,10 +7,13 @@ CI must finish in 15 minutes on two cores, from a cold cache. Each figure here i
 | `go test ./...` alone, two packages at a time | 15 min 36 s |
 | with the changes below, building the linter, and linting; one test and the linter failed | 12 min 5 s |
 | the same with more tests and a ready-made linter, on a core that also served interrupts; passed | 13 min 1 s |
+| on another day, with more tests, clusters in memory and fewer servers; passed | 9 min 8 s |
 
 - PostgreSQL's parser takes 63 s of CPU to compile at `-O2 -g`, and 23 s at `-O0`. CI uses the second, and no debug information for Go.
 - Two packages at a time left a fifth of the processors idle, since fault tests wait for leases. CI runs four, and the linters at the lowest priority beside them.
 - A cluster of three lone shards costs about 5 s of CPU to start, mostly in `initdb`. One test started new clusters of eight shards until it had enough reads, which took 145 s. Share a cluster, and run it for longer.
+- On ext4 that cluster took 4.3 s to start on two cores, and 2.8 s in `/dev/shm`. Much of the difference was the kernel passing over recently deleted inodes. No test can tell whether a write reached a disk, so CI keeps its clusters in memory where there is room.
+- Eight packages at a time were no quicker than four (7 min 2 s in memory, against 7 min 29 s on disk, both with a warm cache). The processors are then 97% busy: a third PostgreSQL, a third Sluice, a sixth Go's tools.
 
 ## What starving the tests found
 
@@ -20,3 +23,15 @@ One failure was a real bug: clients waiting for a tick never heard of an oracle 
 - A short retention expired the ids of unrelated, slow transactions.
 - A limit of 20 s on every wait was less than a starved JVM needs to start.
 - After a write that takes over 15 ms, pgconn leaves a goroutine reading. A test that took over the socket lost its first reply, which looked just like a hung gateway. The socket's counters showed that the reply had been read.
+
+## A stopped node that committed
+
+CI once saw a commit succeed on a shard whose node had just been sent SIGSTOP. `kill` only wakes one thread, which then stops the rest, and until it gets a processor they carry on. A small program with eight threads wrote up to 2,151 more bytes, one at a time, after `kill` had returned. So the node was not at fault. Tests and `sluice verify` now signal through `local.Signal`, which waits until every thread is stopped.
+
+Reading all tests for the like found these. None had been seen to fail.
+
+- Two tests froze standbys to hold a commit back, but a node restarts a frozen PostgreSQL after 500 ms. They now freeze the primary's WAL senders, and ask PostgreSQL when the commit waits.
+- Some runs of fixed length had to have seen something, such as a planted bug. `testcluster.Lengthen` doubles their length until they have. It never repeats a run that found a wrong answer.
+- A probe for a free port can be inherited by a child that another goroutine starts, and the port then looks taken until that child runs. This may be why a cluster once failed to start under load, but that failure's message was not kept.
+
+Tests still rest on the product's own limits, chiefly the 10 s of `sluice.retry_timeout`. Raising it for all tests would hide a stall, so it stays.

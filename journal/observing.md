@@ -25,3 +25,23 @@ One failover can restart thousands of transactions. Each kind of event therefore
 ## The alerts
 
 They were tried on Prometheus 2.42 against a running cluster. With one shard dead, another down to one member, and two meta nodes dead, the four expected alerts fired, and all cleared after `sluice up`. The other rules were only evaluated without error. Every query of the dashboard returned data, but it has not been opened in Grafana. The test in `test/monitoring` checks names only.
+
+## The size of logs
+
+A node passes PostgreSQL's lines on to its own log, so one bound covers both. `--log-file` rotates with lumberjack, which etcd already brings. A panic goes to standard error and would land in a file that has been rotated away, so after each line standard error is pointed at the newest file. That costs three system calls a line, and lines are rate-limited.
+
+## An idle meta node
+
+Its disk grew by 9 KiB a minute in a run of 20 minutes. The oracle writes once a second, and etcd keeps 1,000 revisions and looks every five minutes, so the first compaction comes just after minute 20. In a run of 35 minutes it came then and every five minutes after, and the database stayed at 208 KiB from minute 25.
+
+It takes 28 to 43 ms of CPU a second on a virtual machine, in about 900 wake-ups. Two ways to lower that were tried once each, and neither kept:
+
+| Change | CPU a second | Pause of ticks when the oracle's node is stopped |
+| --- | --- | --- |
+| none | 28 ms | 98 and 142 ms |
+| the oracle sleeps until a lease ends, and does not poll every 20 ms | 30 ms | not measured |
+| that, and etcd's heartbeat at 100 ms in place of 50 | 20 ms | 610 to 670 ms (ten runs) |
+
+## Under systemd
+
+The package was installed in Debian 12 under QEMU, and five nodes were set up as the guide says. `systemd-analyze verify` found nothing. A killed gateway, shard node and meta node were each restarted, all units stopped with status 0 and left no process, and the data was there afterwards.
