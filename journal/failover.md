@@ -34,6 +34,12 @@ The cost is a dependence on about a dozen log messages, so the log's language an
 
 In a run of 38 mixed faults, four rewinds failed and fell back to a whole copy. `pg_rewind` 15 takes the target's timeline from its last checkpoint, and the checkpoint that follows a promotion is spread out, so a primary that failed within minutes had none on its own timeline. On 15 a new primary now asks for an immediate checkpoint once it serves. Later versions look at the recovery position too, and are spared that burst of writes.
 
+## A record torn at a segment's end
+
+We killed a primary under `COPY`, and the shard committed nothing for 27 s, until the dead member was restarted. Over 1,800 faults under short transactions had not shown it. A bulk load flushes at the end of each segment, so both standbys' logs ended there, within a record. Recovery then waits for the next segment and never looks back. The standby that lost asked the winner for that segment on the old timeline, was refused, was fenced again, and so on for good.
+
+Letting it learn the new timeline first would have been worse: it would stream from the next segment on, and acknowledge a log with a hole. Restarting it with the tail erased would cost a replay from its last checkpoint, in the middle of a failover. So the fence writes that segment itself, empty and continuing no record. PostgreSQL rejects the torn record and goes back to its start, as it does by itself for a tear inside a segment. The test fails without this, and passes on 15 and 18.
+
 ## Timers
 
 A killed primary costs the rest of its lease, and a silent one the standbys' patience, each plus about 130 ms for promotion, barrier and start. The lease (700 ms) is shorter than the patience (1.1 s), so a stall in between delays answers and elects nobody. A primary that resigns says so, which ends its lease at once: that is why losing PostgreSQL alone is five times cheaper than losing the node. Two members must suspect before a term is taken, since taking one deposes the primary.

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/sluicedb/sluice/internal/shard/wal"
 )
 
 // The failures that only a new copy of the data mends.
@@ -32,6 +34,8 @@ type progress struct {
 	// marks counts the node's own marks in the log, and waits the times since
 	// the last one that recovery ran out of WAL with no receiver running.
 	marks, waits int
+	// awaited is the end of what recovery lacked at the last of those times.
+	awaited wal.LSN
 	// trouble is why streaming cannot go on as it is configured, since the last mark.
 	trouble error
 	// fatal is the first error that a process vital to the server died of.
@@ -118,6 +122,7 @@ func (p *progress) note(pid int, source, text string) {
 		switch {
 		case strings.HasPrefix(text, waitingForWAL):
 			p.waits++
+			p.awaited, _ = wal.ParseLSN(text[strings.LastIndexByte(text, ' ')+1:]) // zero asks for nothing
 		case has("consistent recovery state reached"):
 			p.consistent = true
 		case has("insufficient parameter settings"):

@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -151,6 +152,30 @@ func TestFailoverAndRewind(t *testing.T) {
 	if _, err := query(short, b.session(), "INSERT INTO t VALUES ('unsafe')"); err == nil {
 		t.Error("a commit went through a replaced member")
 	}
+}
+
+// A primary that dies under a bulk load often leaves its standbys' logs ending at a segment's end, within a record.
+func TestStandbyWithARecordTornAcrossSegmentsFollowsTheNextPrimary(t *testing.T) {
+	a, b := pair(t, options(t), options(t))
+	a.sql(alone + "CREATE TABLE t (v text)")
+	a.sql(alone + fmt.Sprintf("SELECT pg_logical_emit_message(true, 'torn', repeat('x', %d))", segmentMB<<20))
+	last := a.sql("SELECT pg_walfile_name(pg_current_wal_flush_lsn())")
+	a.Stop(0)
+	b.Stop(0)
+	for _, name := range must(a.listWAL()).names[2] {
+		if path := walDir + "/" + name; name >= last && !strings.HasSuffix(name, ".history") {
+			check(a.root.Remove(path))
+		} else {
+			check(b.write(path, string(must(a.root.ReadFile(path))), false))
+		}
+	}
+	at := a.fence()
+	if history := b.promote(3); !history.Contains(at) {
+		t.Fatalf("%v is not on %+v", at, history)
+	}
+	b.sql(alone + "INSERT INTO t VALUES ('after')")
+	check(a.follow(b, 3))
+	a.expect("SELECT v FROM t", "after")
 }
 
 // Such a standby takes no connections, so it cannot be asked where it is.

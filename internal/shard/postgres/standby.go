@@ -60,7 +60,7 @@ func (s *Server) fence(ctx context.Context) (wal.Position, error) {
 		}
 		return s.fence(ctx)
 	}
-	return at, s.fillHistory(at, at.Timeline)
+	return at, cmp.Or(s.dropTornRecord(ctx, at), s.fillHistory(at, at.Timeline))
 }
 
 // reload gives a running standby new settings. Recovery has the signal before the call returns.
