@@ -17,8 +17,8 @@ const (
 	rivalMemory = 2 * time.Second
 	// The limit moves between these. At the ceiling there is none.
 	rivalFloor, rivalCeiling = 2, 128
-	// A conflict multiplies the limit by rivalLoss and any other end by rivalGain, so it falls while over a third fail.
-	rivalLoss, rivalGain = 0.9, 1.05
+	// A conflict multiplies the limit by rivalLoss and any other end by rivalGain, so it falls while over 45% fail.
+	rivalLoss, rivalGain = 0.9, 1.09
 )
 
 // Rivals limits how many interactive transactions of one kind run at once, while many of them end in

@@ -49,14 +49,14 @@ func TestRivalsGoOldestFirstAndOnlyACrowdIsRefused(t *testing.T) {
 func TestRivalsAreLimitedOnlyWhileManyFail(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var q Rivals
-		for range 200 {
+		for range 400 {
 			q.end(1, 1)
 			q.end(1, 0)
 		}
 		if int(q.limit) != rivalFloor {
 			t.Errorf("the limit is %v while half fail", q.limit)
 		}
-		for range 200 {
+		for range 400 {
 			q.end(1, 1)
 			q.end(4, 0)
 		}

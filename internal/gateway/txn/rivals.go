@@ -10,7 +10,7 @@ const (
 	// starving is how many runs a transaction must lose before it guesses outside a crowd.
 	starving = 3
 	// deadlockWeight is what a failure counts for at READ COMMITTED, where most rivals wait long before any fails.
-	deadlockWeight = 5
+	deadlockWeight = 8
 )
 
 // rivalry is an interactive transaction's standing among those that it may conflict with.
