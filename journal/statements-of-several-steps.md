@@ -25,3 +25,10 @@ That alone would have made ORMs unusable, because they set every column, and so 
 
 Each shard used to lock its own first n rows. Rolling the surplus back to a savepoint still hides it from other workers for a moment. Giving each shard a quota from a first look breaks the order once rows are skipped. So candidates are listed without locks and locked by `ctid`, in order, until there are enough. At READ COMMITTED an updated row has a new `ctid`, and the list is made again. A join's rows have no such name, so there the old plan runs and refuses if it locked too many.
 
+## Cursors that lock
+
+A cursor read ahead, and so locked rows that its client never fetched. A query that locks is now a cursor of PostgreSQL's own on each shard, and the shards are read one after another. That costs a round trip for each portion and one to close. A query with a small constant LIMIT, or on a unique key, runs as before. Merging would lock one row too many on each shard, so an ordered query across shards is refused if rows are left after its first portion.
+
+## Temporary tables
+
+Keeping one for a session would pin a backend, and lose the rows in a failover. Faking it with an ordinary table would take the schema's lock and void every cached plan. Within one transaction PostgreSQL's own will do, provided that shard 0 decides the commit, since such a branch cannot be prepared. That covers staging tables for bulk upserts.

@@ -41,7 +41,11 @@ type Catalog struct {
 	// Private marks a catalog that also holds one transaction's uncommitted DDL.
 	// Nothing derived from it may be cached by Version.
 	Private bool
-	Shards  int
+	// Changed says that this DDL includes more than temporary tables, so that the transaction holds the schema's lock.
+	Changed bool
+	// Temporary lists the transaction's temporary tables. Like system catalogs they are on shard 0, and are no Relations.
+	Temporary []TemporaryTable
+	Shards    int
 	// Deferrable says that some constraint is deferrable.
 	Deferrable bool
 	// Interleaved says that some sequence is; see Relation.Interleaved.
@@ -70,6 +74,25 @@ type Catalog struct {
 	// objects are the decoded rows of sluice.objects, which later versions share.
 	objects  map[string]any
 	revision uint64
+}
+
+// TemporaryTable is a table that lasts no longer than its transaction.
+type TemporaryTable struct {
+	Name string
+	// Lasting says that PostgreSQL would keep it after the commit.
+	Lasting bool
+}
+
+// IsTemporary reports whether a name means one of the transaction's temporary tables.
+func (c *Catalog) IsTemporary(schema, name string) bool {
+	return (schema == "" || schema == "pg_temp") && slices.ContainsFunc(c.Temporary, func(t TemporaryTable) bool { return t.Name == name })
+}
+
+// WithTemporary returns a Private catalog that has these temporary tables.
+func (c *Catalog) WithTemporary(tables []TemporaryTable) *Catalog {
+	next := *c
+	next.Private, next.Temporary = true, tables
+	return &next
 }
 
 // New builds a catalog from copies of the contents, and derives the fields that depend on other objects.

@@ -6,13 +6,6 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 )
 
-// AsksTime reports whether using a relation may ask for the transaction's time, other than in the defaults of its own columns.
-func (c *Catalog) AsksTime(r *Relation, written bool) bool {
-	var u Usage
-	c.useRelation(&u, r, written)
-	return u.Clock
-}
-
 // dateTypes are date, timestamp and timestamptz, their ranges and multiranges, and the arrays of all those.
 var dateTypes = []uint32{
 	pgtype.DateOID, pgtype.TimestampOID, pgtype.TimestamptzOID,

@@ -66,7 +66,7 @@ func (c *Catalog) Apply(encoded []byte, private bool) (*Catalog, error) {
 	next := New(in.Revision, in.Shards, contents)
 	next.objects, next.revision = objects, in.Revision
 	if private {
-		next.Version, next.Private = c.Version, true
+		next.Version, next.Private, next.Changed = c.Version, true, true
 	}
 	return next, nil
 }

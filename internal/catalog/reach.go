@@ -16,7 +16,7 @@ type Usage struct {
 	Writes, Varies bool
 	// Clock says that the code may ask for the transaction's time.
 	Clock bool
-	// Sets are the settings that the code, or a function that it calls, may change. Triggers do not count.
+	// Sets are the settings that the code may change.
 	Sets []Setting
 	// Volatile says that the code itself calls a volatile function, so that PostgreSQL computes it for each row.
 	Volatile bool
@@ -56,6 +56,13 @@ func (c *Catalog) Analyze(source string) Usage {
 func (c *Catalog) AnalyzeQuery(view *Relation) Usage {
 	var u Usage
 	c.useRelation(&u, &Relation{Kind: View, Reads: view.Reads, Calls: view.Calls}, false)
+	return u
+}
+
+// AnalyzeUse tells what reading or writing a relation may do, apart from the defaults of its own columns.
+func (c *Catalog) AnalyzeUse(r *Relation, written bool) Usage {
+	var u Usage
+	c.useRelation(&u, r, written)
 	return u
 }
 
@@ -178,7 +185,6 @@ func (c *Catalog) usage(code *code) Usage {
 		if m.called {
 			for _, f := range c.calledAs(m.Name) {
 				u.call(f)
-				u.Sets = AddSettings(u.Sets, f.Sets)
 			}
 		}
 	}
@@ -195,7 +201,7 @@ func (c *Catalog) calledAs(n Name) []*Function {
 
 func (u *Usage) call(f *Function) {
 	u.Writes, u.Varies, u.Clock = u.Writes || f.Writes, u.Varies || f.Varies, u.Clock || f.Clock
-	u.Volatile = u.Volatile || f.Volatility == Volatile
+	u.Volatile, u.Sets = u.Volatile || f.Volatility == Volatile, AddSettings(u.Sets, f.Sets)
 	if f.ChangesSchema {
 		u.DDL, u.CallsDDL, u.Rows = true, true, u.Rows || f.usesRows
 		u.widen(ShardZero, "")

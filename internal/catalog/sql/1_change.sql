@@ -120,8 +120,8 @@ BEGIN
       END IF;
       PERFORM sluice.note_ddl(sql, path);
     END IF;
-  -- Concurrent work on indexes cannot be bracketed.
-  ELSIF strpos(stack, E'\n') > 0 OR sluice.changing() IS NULL AND tag NOT IN ('CREATE INDEX', 'DROP INDEX', 'REINDEX') THEN
+  -- Concurrent work on indexes cannot be bracketed, and temporary tables need not be.
+  ELSIF strpos(stack, E'\n') > 0 OR sluice.changing() IS NULL AND tag NOT IN ('CREATE INDEX', 'DROP INDEX', 'REINDEX', 'CREATE TABLE', 'CREATE TABLE AS', 'ALTER TABLE', 'DROP TABLE') THEN
     PERFORM sluice.refuse(tag || ' inside a function would change one shard alone', 'Run it as a statement of its own, or in a DO block.');
   END IF;
 END $$;

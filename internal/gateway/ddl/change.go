@@ -26,6 +26,8 @@ type change struct {
 	// scope, if set, is what the statement may change, where its tree does not tell.
 	scope         string
 	messages, tag []byte
+	// dropped is for Result.Dropped.
+	dropped []string
 	// uncopied is the latest of shard 0's descriptions, until the other shards have been sent it.
 	uncopied string
 }
@@ -70,8 +72,11 @@ func (c *change) lockThen(statements ...shardwire.Statement) ([][]reply, error) 
 	if c.Options.ReadOnly {
 		return nil, sqlerr.New("25006", "cannot change the schema in a read-only transaction")
 	}
+	if len(c.before.Temporary) > 0 {
+		return nil, sqlerr.Unsupported("Drop it first.", "the schema cannot change while the transaction has the temporary table %s", c.before.Temporary[0].Name)
+	}
 	c.Txn.Record()
-	had := c.locked || c.before.Private
+	had := c.locked || c.before.Changed
 	if c.locked = true; had {
 		return c.send(first, statements...)
 	}

@@ -35,7 +35,11 @@ type Statement struct {
 	// Catalog is the session's: the last Result's in this transaction, or else the gateway's.
 	Catalog *catalog.Catalog
 	Path    catalog.Path
-	Times   shardwire.Times
+	// Alone says that the statement is a transaction by itself.
+	Alone bool
+	// Lapsed names the temporary tables that the session would still have in PostgreSQL.
+	Lapsed []string
+	Times  shardwire.Times
 	// Query plans and runs a query or INSERT against cat, in Txn, with the statement's parameters
 	// and text results. It returns the DataRows and the CommandComplete.
 	Query func(cat *catalog.Catalog, sql string) (messages []byte, err error)
@@ -48,6 +52,8 @@ type Result struct {
 	// Catalog is what the transaction plans with from now on. If it is Private, the session keeps it until the
 	// transaction or attempt ends, and goes back to the earlier one on ROLLBACK TO SAVEPOINT.
 	Catalog *catalog.Catalog
+	// Dropped are those of Statement.Lapsed that the statement dropped.
+	Dropped []string
 }
 
 // Runner runs DDL for all of a gateway's sessions.
@@ -75,7 +81,7 @@ func (r *Runner) Run(s Statement) (Result, error) {
 	if err := c.run(); err != nil {
 		return Result{}, err
 	}
-	return Result{Messages: append(c.messages, c.tag...), Catalog: c.after}, nil
+	return Result{Messages: append(c.messages, c.tag...), Catalog: c.after, Dropped: c.dropped}, nil
 }
 
 func (c *change) run() error {
@@ -87,6 +93,9 @@ func (c *change) run() error {
 			return sqlerr.New("25001", "%s cannot run inside a transaction block", command)
 		}
 		return c.runBare()
+	}
+	if handled, err := c.runTemporary(); handled {
+		return err
 	}
 	switch n := c.Tree.Node.(type) {
 	case *pg.Node_LockStmt:

@@ -112,6 +112,9 @@ func (c *change) createAs(s *pg.CreateTableAsStmt) error {
 		return err
 	}
 	shells := []shardwire.Statement{empty}
+	if isTemporary(s.Into.Rel) {
+		return c.createTemporaryAs(s, empty)
+	}
 	if err := c.lock(); err != nil {
 		return err
 	}

@@ -220,6 +220,13 @@ func (r *Run) commitsNext() bool { return r.commit && r.unsent == len(r.statemen
 // send sends r.parts as a batch with b's options.
 func (r *Run) send(b txn.Batch) (err error) {
 	b.Statements, b.Later, b.Schema, b.Flags = r.parts, r.later, r.env.Catalog.Version, r.flags
+	if len(r.env.Catalog.Temporary) > 0 {
+		// Another transaction's table of that name may have other columns, and this one's defaults are not known.
+		for i := range r.parts {
+			r.parts[i].Options |= shardwire.Once
+		}
+		r.times = r.env.Times()
+	}
 	if b.Times = r.times; r.env.Catalog.Deferrable {
 		b.Flags |= shardwire.Deferrable
 	}

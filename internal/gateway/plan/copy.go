@@ -88,8 +88,11 @@ func (s source) copyIn(c *pg.CopyStmt) (Statement, error) {
 		key := r.KeyColumn().Name
 		in.Format.ForceNull, in.Format.ForceNotNull = optionCovers(c, "force_null", key), optionCovers(c, "force_not_null", key)
 	}
+	if a.noteUse(r, true); a.sets != nil {
+		return nil, sqlerr.Unsupported("Use INSERT.", "COPY cannot fire a trigger that changes a setting")
+	}
 	in.Relation, in.Effect = r.OID, a.effect
-	in.AsksTime = a.asksTime || c.WhereClause != nil || s.catalog.HiddenClock || s.catalog.AsksTime(r, true)
+	in.AsksTime = a.asksTime || c.WhereClause != nil || s.catalog.HiddenClock
 	return in, nil
 }
 

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -78,7 +79,13 @@ func (b *builder) receive(name string, f fragment) (input, error) {
 		}
 		rows.TargetList = append(rows.TargetList, tree.Target("", value))
 	}
-	if b.collated && original != nil {
+	if b.collated && original != nil && tree.Any(original, func(n *pg.Node) bool { return b.isTemporary(n.GetRangeVar()) }) {
+		// Other shards lack the table. Its own columns have the default collation.
+		if len(original.FromClause) != 1 || !b.isTemporary(original.FromClause[0].GetRangeVar()) ||
+			slices.ContainsFunc(original.TargetList, func(n *pg.Node) bool { return n.GetResTarget().Val.GetColumnRef() == nil }) {
+			return input{}, errUnfit
+		}
+	} else if b.collated && original != nil {
 		// Describing does not tell collations, but a branch that never runs lends them.
 		union := tree.Select("SELECT * FROM t WHERE false UNION ALL SELECT")
 		union.Larg.FromClause, union.Rarg = []*pg.Node{tree.Subquery(original, name)}, rows

@@ -133,7 +133,7 @@ func (b *builder) choosePartition(bound *scope.Statement, choices []scope.Partit
 			weight := 100
 			if table.Key() == nil && (table.Kind() != catalog.Plain || table == table.Query.Target) {
 				continue
-			} else if table.Relation == nil {
+			} else if table.Relation == nil && !b.isTemporary(table.Table) {
 				return best, false
 			} else if _, pinned := pins[table.Key()]; pinned {
 				weight = 2

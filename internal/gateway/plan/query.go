@@ -24,6 +24,8 @@ type analysis struct {
 	extra []Arg
 	// rewritten says that node no longer matches the text, and foreign that shards cannot even describe the text.
 	rewritten, foreign bool
+	// sets are the settings that its code may change.
+	sets []catalog.Setting
 	// ownPID says that pg_backend_pid() is left to the backend, since the statement looks for it among backends.
 	ownPID             bool
 	effect             shardwire.Effect
@@ -71,9 +73,12 @@ func (s source) analyze(node *pg.Node) (*analysis, error) {
 	if s.catalog.HiddenWrites || slices.ContainsFunc(a.bound.Tables, func(t *scope.Source) bool { return t.Relation != nil && t.Relation.ReadsWrite }) {
 		a.effect = shardwire.RunsCode
 	}
-	a.asksTime = a.asksTime || t.clock || s.catalog.HiddenClock || slices.ContainsFunc(a.bound.Tables, func(t *scope.Source) bool {
-		return t.Relation != nil && s.catalog.AsksTime(t.Relation, t == t.Query.Target)
-	})
+	a.asksTime, a.sets = a.asksTime || t.clock || s.catalog.HiddenClock, t.sets
+	for _, table := range a.bound.Tables {
+		if table.Relation != nil {
+			a.noteUse(table.Relation, table == table.Query.Target)
+		}
+	}
 	if t.refusal != nil {
 		return nil, t.refusal
 	}
@@ -81,6 +86,16 @@ func (s source) analyze(node *pg.Node) (*analysis, error) {
 		return nil, sqlerr.Unsupported("Name the row by its primary key.", "WHERE CURRENT OF is not supported")
 	}
 	return a, nil
+}
+
+// noteUse takes in what a relation's triggers, policies and checks may do.
+func (a *analysis) noteUse(r *catalog.Relation, written bool) {
+	u := a.catalog.AnalyzeUse(r, written)
+	a.asksTime = a.asksTime || u.Clock
+	// The copies of a reference table set the same on every shard.
+	if r.Kind != catalog.Reference || slices.ContainsFunc(u.Sets, func(s catalog.Setting) bool { return !s.Local }) {
+		a.sets = catalog.AddSettings(a.sets, u.Sets)
+	}
 }
 
 // keepClockViews lets restoreViews recognise the views that were supplied with nothing but the time, which shards can be told.
@@ -126,7 +141,7 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	}
 	q.Whole.Route, q.Whole.Effect, q.Whole.Blind = route, a.effect, blind
 	q.Turn, q.Split = a.turn(), a.split(q.Whole)
-	if q.Sets = a.traits(node).sets; q.Sets != nil {
+	if q.Sets = a.sets; q.Sets != nil {
 		q.Split = nil
 		return q, checkSettings(q.Sets)
 	}

@@ -164,12 +164,11 @@ func (b *builder) survey() error {
 	if b.node.GetCallStmt() != nil {
 		return errKeyedCall
 	}
-	t := b.traits(b.node)
-	if t.sets != nil {
-		return sqlerr.Unsupported("Call it in a SELECT of its own.", "a function that changes a setting cannot run on several shards")
+	if b.sets != nil {
+		return errSetsAcrossShards
 	}
 	// A user's type brings its collations along, be it in a cast, a function's result or a column.
-	b.collated = b.catalog.Collated && t.userCode || tree.Any(b.node, func(n *pg.Node) bool {
+	b.collated = b.catalog.Collated && b.traits(b.node).userCode || tree.Any(b.node, func(n *pg.Node) bool {
 		if cast := n.GetTypeCast(); cast != nil && b.catalog.Collated {
 			schema, name := tree.Name(cast.TypeName.Names)
 			return b.catalog.Type(b.path, schema, name) != nil
@@ -184,9 +183,13 @@ func (b *builder) survey() error {
 			c := field.Column
 			b.collated = b.collated || c.Used && c.Definition != nil && b.isCollated(c.Definition)
 		}
-		b.collated = b.collated || table.Relation == nil
+		b.collated = b.collated || table.Relation == nil && !b.isTemporary(table.Table)
 	}
 	return nil
+}
+
+func (s source) isTemporary(v *pg.RangeVar) bool {
+	return s.catalog.IsTemporary(v.GetSchemaname(), v.GetRelname())
 }
 
 func (s source) isCollated(c *catalog.Column) bool {
@@ -199,8 +202,11 @@ func (s source) isComposite(oid uint32) bool {
 	return t != nil && (t.Kind == catalog.Composite || s.isComposite(t.Element))
 }
 
+var errSetsAcrossShards = sqlerr.Unsupported("Confine the statement to one shard key. Against recursion a trigger can use pg_trigger_depth().",
+	"a function or trigger that changes a setting cannot run on several shards")
+
 var errKeyedCall = sqlerr.Unsupported("Give its key as a constant or parameter, and use only rows with that key in the statement.",
-	"a function that is declared to stay on one key's shard cannot be given that shard here")
+	"a function that stays on one key's shard cannot be given that shard here")
 
 // checkColumns makes sure that the client gets the columns that it was promised.
 func (b *builder) checkColumns(f fragment, want []Column) error {

@@ -126,8 +126,11 @@ func orAll(tag, name string) string {
 }
 
 func (s *session) discard(from *portal, what string) error {
-	if what != "ALL" {
-		return nil // no session has plans, sequence values or temporary tables of its own on a backend
+	switch what {
+	case "TEMP":
+		return s.discardTemporary()
+	case "PLANS", "SEQUENCES":
+		return nil // no session has any of its own on a backend
 	}
 	if s.inBlock() || s.tx.queried {
 		return sqlerr.New("25001", "DISCARD ALL cannot run inside a transaction block")
@@ -138,6 +141,7 @@ func (s *session) discard(from *portal, what string) error {
 	s.settings.ResetAll()
 	s.locks.UnlockAll()
 	s.unlisten("")
+	s.tx.lapsed = nil
 	s.settings.Reset("role", false)
 	s.tx.before = s.settings // it commits at once
 	s.adopt()

@@ -57,7 +57,9 @@ type session struct {
 	// listener is nil until the session listens. channels are those that it has committed to.
 	listener *notify.Listener
 	channels []string
-	path     searchPath
+	// lapsed names the temporary tables that went with their transactions, and that PostgreSQL would have kept.
+	lapsed []string
+	path   searchPath
 
 	// id belongs to the current or next transaction. It is spent once that executes something.
 	id    txid.ID

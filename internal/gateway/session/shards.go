@@ -3,6 +3,7 @@ package session
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/ddl"
@@ -135,6 +136,7 @@ func (s *session) runDDL(st *step, d *plan.DDL, alone bool) error {
 	statement := ddl.Statement{
 		Statement: shardwire.Statement{SQL: p.statement.sql, ParamTypes: p.statement.types, Bind: p.bind},
 		Tree:      d.Tree, Txn: s.txn, Options: s.begun, Catalog: s.env.Catalog, Path: s.path.schemas, Times: s.env.Times(),
+		Alone: alone && !s.script.several, Lapsed: s.tx.lapsed,
 		Query: func(cat *catalog.Catalog, sql string) ([]byte, error) {
 			s.useCatalog(cat)
 			return s.collect(sql, p.statement.types, args.WithResultFormats(nil))
@@ -150,6 +152,7 @@ func (s *session) runDDL(st *step, d *plan.DDL, alone bool) error {
 		return err
 	}
 	s.useCatalog(result.Catalog)
+	s.tx.lapsed = slices.DeleteFunc(slices.Clone(s.tx.lapsed), func(name string) bool { return slices.Contains(result.Dropped, name) })
 	for m, rest := pgwire.Cut(result.Messages); m != nil && err == nil; m, rest = pgwire.Cut(rest) {
 		switch {
 		case len(rest) == 0:
@@ -163,7 +166,7 @@ func (s *session) runDDL(st *step, d *plan.DDL, alone bool) error {
 
 func (s *session) useCatalog(cat *catalog.Catalog) {
 	if cat != nil && cat.Private {
-		s.tx.private = cat
+		s.tx.private, s.tx.temporary = cat, s.tx.temporary || len(cat.Temporary) > 0
 	}
 	s.adopt()
 }

@@ -42,6 +42,9 @@ type transaction struct {
 	savepoints []savepoint // shared with a checkpoint, so never changed in place
 	// channels are those that the session listens on after a commit. They are never changed in place.
 	channels []string
+	// temporary says that a temporary table was made, and lapsed is the session's after a commit.
+	temporary bool
+	lapsed    []string
 	// serial numbers the portals, in order of creation.
 	serial int
 }
@@ -64,7 +67,7 @@ type savepoint struct {
 func (s *session) open() {
 	s.spent, s.tx.pipelined = true, s.tx.open
 	if v := s.settings.Current; !s.tx.open {
-		s.tx = transaction{open: true, began: s.work.arrived, before: s.settings, channels: s.channels, serial: s.tx.serial, modes: modes{v.Isolation, v.ReadOnly, v.Deferrable}}
+		s.tx = transaction{open: true, began: s.work.arrived, before: s.settings, channels: s.channels, lapsed: s.lapsed, serial: s.tx.serial, modes: modes{v.Isolation, v.ReadOnly, v.Deferrable}}
 	}
 }
 
@@ -113,7 +116,7 @@ func (s *session) commit() error {
 	// The commit may travel with the statements only if no portal has work left that could fail.
 	s.tx.committing = true
 	ran := len(s.work.queue) > 0
-	last, err := s.runSteps(!slices.ContainsFunc(s.portals, (*portal).busy))
+	last, err := s.runSteps(!s.tx.temporary && !slices.ContainsFunc(s.portals, (*portal).busy))
 	if err != nil {
 		return err
 	}
@@ -128,6 +131,9 @@ func (s *session) commit() error {
 	if err = s.settlePortals(); err == nil && !ran && s.tx.writes > 0 {
 		err = s.locks.Confirm()
 	}
+	if err == nil && s.tx.temporary {
+		err = s.dropTemporary()
+	}
 	if err == nil && s.inTxn {
 		err = s.txn.Commit()
 	}
@@ -137,7 +143,7 @@ func (s *session) commit() error {
 	}
 
 	s.inTxn = false
-	if s.tx.private != nil || s.tx.queried && s.begun.Level == txn.Bare {
+	if s.tx.private != nil && s.tx.private.Changed || s.tx.queried && s.begun.Level == txn.Bare {
 		_, _ = s.refresh() // a shard would refuse the old catalog anyway
 	}
 	for _, p := range s.portals {
@@ -147,6 +153,7 @@ func (s *session) commit() error {
 		meter.Committed(s.tx.statements, time.Since(s.tx.began))
 	}
 	s.settings.Commit()
+	s.lapsed = s.tx.lapsed
 	s.keepChannels()
 	s.end()
 	// The client must not be told of an error now, so its connection is all that is left to lose.
@@ -182,7 +189,7 @@ func (s *session) end() {
 // abort does to the transaction what any error does, and returns the error to report.
 func (s *session) abort(cause error) *sqlerr.Error {
 	s.clearInterrupt()
-	tx, e := &s.tx, sqlerr.From(cause)
+	tx, e := &s.tx, s.explainLapsed(sqlerr.From(cause))
 	if !tx.open {
 		return e
 	}

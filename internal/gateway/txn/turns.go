@@ -92,6 +92,9 @@ func (t *Txn) noteCollision(collided bool) {
 	}
 }
 
+// DecideOn makes a shard the home of the commit that follows, for a branch that PostgreSQL cannot prepare.
+func (t *Txn) DecideOn(shard int) { t.home = t.branchOn(shard) }
+
 // placeHome puts first the branch that last had to wait for a turn, as others will. The home lets go of its rows a durable write sooner.
 func (t *Txn) placeHome(branches []*stream) {
 	if i := slices.Index(branches, t.home); i > 0 {

@@ -22,6 +22,14 @@ DO $$ BEGIN PERFORM set_config('app.good', 'bob', false); END $$
 SELECT DISTINCT current_setting('app.good') FROM tenants
 refused: SELECT for_now(k) FROM tenants
 refused: DO $$ BEGIN PERFORM set_config('app.' || 'x', '', false); END $$
+CREATE FUNCTION remember() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config('app.last', NEW.k::text, true); RETURN NEW; END $$
+CREATE TRIGGER remember BEFORE UPDATE ON tenants FOR EACH ROW EXECUTE FUNCTION remember()
+BEGIN
+UPDATE tenants SET k = 4 WHERE k = 4
+SELECT DISTINCT current_setting('app.last', true) FROM tenants
+COMMIT
+refused: UPDATE tenants SET k = k
+DROP TRIGGER remember ON tenants
 
 CREATE FUNCTION grab() RETURNS void LANGUAGE sql AS 'SELECT pg_advisory_lock(77)'
 CREATE FUNCTION opened() RETURNS refcursor LANGUAGE plpgsql AS $$ DECLARE c refcursor; BEGIN OPEN c FOR SELECT 1; RETURN c; END $$

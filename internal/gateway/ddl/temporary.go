@@ -1,0 +1,130 @@
+package ddl
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// A temporary table is PostgreSQL's own, on the backend that the transaction has on shard 0. So it changes
+// no schema and takes no lock, and the session drops it before the commit, when it gives up that backend.
+
+// ErrLapsed refuses the use of a temporary table after its transaction.
+func ErrLapsed(name string) error {
+	return sqlerr.Unsupported("Create, use and drop it in one transaction.", "the temporary table %s cannot outlast its transaction, because sessions share backends", name)
+}
+
+func isTemporary(name *pg.RangeVar) bool {
+	return name.GetRelpersistence() == "t" || name.GetSchemaname() == "pg_temp"
+}
+
+// runTemporary runs a statement if it concerns temporary tables alone.
+func (c *change) runTemporary() (handled bool, err error) {
+	var names []*pg.RangeVar
+	switch n := c.Tree.Node.(type) {
+	case *pg.Node_CreateStmt:
+		if isTemporary(n.CreateStmt.Relation) {
+			return true, c.createTemporary(n.CreateStmt.Relation, n.CreateStmt.Oncommit, c.own())
+		}
+	case *pg.Node_DropStmt:
+		return c.dropTemporary(n.DropStmt)
+	case *pg.Node_IndexStmt:
+		names = append(names, n.IndexStmt.Relation)
+	case *pg.Node_AlterTableStmt:
+		names = append(names, n.AlterTableStmt.Relation)
+	case *pg.Node_TruncateStmt:
+		for _, name := range n.TruncateStmt.Relations {
+			names = append(names, name.GetRangeVar())
+		}
+	case *pg.Node_VacuumStmt:
+		for _, name := range n.VacuumStmt.Rels {
+			names = append(names, name.GetVacuumRelation().Relation)
+		}
+	}
+	if names == nil || slices.ContainsFunc(names, func(v *pg.RangeVar) bool { return !c.before.IsTemporary(v.Schemaname, v.Relname) }) {
+		return false, nil
+	}
+	c.after = c.before.WithTemporary(c.before.Temporary) // which has statements planned again
+	return true, c.defineTemporary(c.own())
+}
+
+// Gathered rows get their collations from their table, which other shards do not have.
+const refuseCollations = `SELECT sluice.refuse('a column of a temporary table cannot have a collation of its own', 'Use COLLATE in the query.')
+	FROM pg_catalog.pg_class c JOIN pg_catalog.pg_attribute ON attrelid = c.oid
+	WHERE c.oid >= 16384 AND relnamespace = pg_catalog.pg_my_temp_schema() AND relkind = 'r' AND attcollation NOT IN (0, 100)`
+
+// defineTemporary runs a definition, unless it needs what only the schema's own tables are checked or rewritten for.
+func (c *change) defineTemporary(s shardwire.Statement) error {
+	needsOtherShards := func(sql string) bool { return c.before.Analyze(sql).Reach > catalog.ShardZero }
+	create := c.Tree.GetCreateStmt()
+	if create.GetInhRelations() != nil || c.Tree.GetCreateTableAsStmt() == nil && c.Tree.GetSelectStmt() == nil && tree.Any(c.Tree, func(n *pg.Node) bool {
+		if like := c.relation(n.GetTableLikeClause().GetRelation()); like != nil {
+			return slices.ContainsFunc(like.Columns, func(column catalog.Column) bool { return needsOtherShards(column.Default) })
+		}
+		_, function := tree.Name(n.GetFuncCall().GetFuncname())
+		subtype := n.GetAlterTableCmd().GetSubtype()
+		return function != "" && needsOtherShards(catalog.Quote(function)+"()") || subtype == pg.AlterTableType_AT_AddInherit ||
+			n.GetSqlvalueFunction() != nil && n.GetSqlvalueFunction().Op <= pg.SQLValueFunctionOp_SVFOP_LOCALTIMESTAMP_N
+	}) {
+		return sqlerr.Unsupported("Use now() for the time, and leave out INHERITS and functions that use distributed tables.", "this definition of a temporary table is not supported")
+	}
+	replies, err := c.send(first, s, sql(refuseCollations))
+	if err == nil {
+		c.messages, c.tag = append(c.messages, replies[0][0].messages...), replies[0][0].tag
+	}
+	return err
+}
+
+func (c *change) createTemporary(name *pg.RangeVar, onCommit pg.OnCommitAction, s shardwire.Statement) error {
+	table := catalog.TemporaryTable{Name: name.Relname, Lasting: onCommit != pg.OnCommitAction_ONCOMMIT_DROP}
+	switch {
+	case table.Lasting && c.Alone || slices.Contains(c.Lapsed, table.Name):
+		return ErrLapsed(table.Name)
+	case c.before.Relation(c.Path, "", table.Name) != nil:
+		return sqlerr.Unsupported("Give it another name.", "a temporary table cannot hide the table %s", table.Name)
+	case !c.before.IsTemporary("", table.Name):
+		c.after = c.before.WithTemporary(append(slices.Clip(c.before.Temporary), table))
+	}
+	return c.defineTemporary(s)
+}
+
+// createTemporaryAs runs CREATE TABLE AS, given the same statement without data.
+func (c *change) createTemporaryAs(s *pg.CreateTableAsStmt, shell shardwire.Statement) error {
+	if err := c.createTemporary(s.Into.Rel, s.Into.OnCommit, shell); err != nil || s.Into.SkipData || c.after == c.before {
+		return err
+	}
+	return c.fill(&catalog.Relation{Schema: "pg_temp", Name: s.Into.Rel.Relname}, tree.Clone(s.Query))
+}
+
+func (c *change) dropTemporary(s *pg.DropStmt) (handled bool, err error) {
+	if s.RemoveType != pg.ObjectType_OBJECT_TABLE {
+		return false, nil
+	}
+	var present, lapsed []string
+	for _, object := range s.Objects {
+		switch schema, name := tree.Name(object.GetList().GetItems()); {
+		case c.before.IsTemporary(schema, name):
+			present = append(present, name)
+		case (schema == "" || schema == "pg_temp") && slices.Contains(c.Lapsed, name):
+			lapsed = append(lapsed, name)
+		}
+	}
+	switch len(s.Objects) {
+	case len(lapsed):
+		c.dropped = lapsed
+		c.setTag("DROP TABLE")
+		return true, nil
+	case len(present):
+		c.after = c.before.WithTemporary(slices.DeleteFunc(slices.Clone(c.before.Temporary), func(t catalog.TemporaryTable) bool { return slices.Contains(present, t.Name) }))
+		return true, c.defineTemporary(c.own())
+	}
+	if lapsed != nil {
+		return true, ErrLapsed(lapsed[0])
+	}
+	return false, nil
+}
