@@ -10,15 +10,11 @@ package pool
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"maps"
 	"net"
-	"os"
-	"path/filepath"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -52,6 +48,8 @@ type Server struct {
 	Dial     func(context.Context) (net.Conn, error)
 	DataDir  string
 	Database string
+
+	imports string // the directory of snapshot files
 }
 
 // Backend is one connection to PostgreSQL.
@@ -72,8 +70,7 @@ type Backend struct {
 
 	place atomic.Pointer[cores.Set]
 
-	importFile *os.File
-	importSQL  string
+	importFile *importFile
 
 	// These belong to the pool.
 	class     Class
@@ -115,8 +112,7 @@ func (b *Backend) Close() {
 	b.broken = true
 	_ = b.conn.Close()
 	if b.importFile != nil {
-		_ = b.importFile.Close()
-		_ = os.Remove(b.importFile.Name())
+		b.importFile.remove()
 		b.importFile = nil
 	}
 }
@@ -143,30 +139,6 @@ func (b *Backend) RunOn(set *cores.Set) {
 	if b.place.Swap(set) != set {
 		_ = unix.SchedSetaffinity(b.pid, set) // only speed depends on it
 	}
-}
-
-// QueueImport queues the import of a snapshot file with the given content.
-func (b *Backend) QueueImport(content []byte) error {
-	if b.importFile == nil {
-		var random [12]byte
-		_, _ = rand.Read(random[:]) // documented never to fail
-		name := fmt.Sprintf("%X", random)
-		f, err := os.Create(filepath.Join(b.server.DataDir, "pg_snapshots", name))
-		if err != nil {
-			return err
-		}
-		b.importFile, b.importSQL = f, "SET TRANSACTION SNAPSHOT '"+name+"'"
-		// PostgreSQL may run as another user. The data directory keeps everyone else out.
-		if err := f.Chmod(0o644); err != nil {
-			return err
-		}
-	}
-	// PostgreSQL stops reading at the last field, so what a longer snapshot left behind is harmless.
-	if _, err := b.importFile.WriteAt(content, 0); err != nil {
-		return err
-	}
-	b.QueueOwn(b.importSQL)
-	return nil
 }
 
 // QueueSync ends a pipeline.

@@ -93,7 +93,6 @@ func (b *branch) accept(r *shardwire.Request) error {
 		return shardwire.ErrMalformed
 	}
 	t, first := b.t, b.request == nil
-	t.requests++
 	t.ledger.Observe(r.Clock)
 	b.request, b.arrival, b.running = r, t.ledger.Arrive(), true
 	b.canceled, b.credit, b.input = false, shardwire.Window, nil

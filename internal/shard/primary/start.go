@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -62,7 +60,7 @@ func (t *term) start() error {
 		name string
 		run  func() error
 	}{
-		{"remove old snapshot files", t.removeSnapshotFiles},
+		{"make room for snapshot files", func() error { return server.PrepareImports(t.ctx) }},
 		{"create the database", t.createDatabase},
 		{"install schema sluice", t.install},
 		{"read the schema version", t.readSchema},
@@ -79,15 +77,6 @@ func (t *term) start() error {
 	go t.expireOutcomes()
 	go t.expireNotifications()
 	return nil
-}
-
-func (t *term) removeSnapshotFiles() error {
-	dir := filepath.Join(t.DataDir, "pg_snapshots")
-	files, err := os.ReadDir(dir)
-	for i := 0; err == nil && i < len(files); i++ {
-		err = os.RemoveAll(filepath.Join(dir, files[i].Name()))
-	}
-	return err
 }
 
 func (t *term) createDatabase() error {

@@ -20,9 +20,8 @@ type Stats struct {
 	AwaitingTurn    int `json:"awaiting_turn"`
 	// History counts the commits kept for building snapshots.
 	History int `json:"history"`
-	// Requests counts the term's requests, and Durable its commits and prepares that reached a standby.
-	Requests uint64 `json:"requests"`
-	Durable  uint64 `json:"durable"`
+	// Durable counts the term's commits and prepares that reached a standby.
+	Durable uint64 `json:"durable"`
 }
 
 // Stats returns the serving term's figures.
@@ -36,7 +35,7 @@ func (s *Service) Stats() Stats {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	stats.Branches, stats.History = len(t.branches), t.ledger.HistoryLen()
-	stats.Requests, stats.Durable = t.requests, t.durable
+	stats.Durable = t.durable
 	for e, b := range t.committing {
 		if e.Participant {
 			stats.Prepared++

@@ -52,11 +52,9 @@ type term struct {
 	turns      *turns.Table[*branch]
 	heat       heat
 	branches   map[*branch]struct{}
-	closing    map[uint64]*branch // by session: idle branches that are rolling back
-	holders    []*holder          // oldest first
-	bare       int                // statements running outside a transaction block
+	holders    []*holder // oldest first
+	bare       int       // statements running outside a transaction block
 	lanes      lanes
-	requests   uint64 // see Stats
 	durable    uint64
 	dozing     bool // the watchdog waits for rouse
 	rouse      chan struct{}

@@ -1,10 +1,12 @@
 package primary
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/cores"
 	"github.com/sluicedb/sluice/internal/shard/commit"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -45,8 +47,14 @@ func (t *term) rouseWatchdog() {
 
 // watch does everything that depends on time passing, and sleeps while the shard is idle.
 func (t *term) watch() {
+	timer, err := alarm.New()
+	if err != nil {
+		t.end(err)
+		return
+	}
+	context.AfterFunc(t.ctx, timer.Close)
 	looking := make(chan struct{}, 1)
-	for t.sleep(watchInterval) {
+	for timer.Set(alarm.Now() + watchInterval); timer.Wait(); timer.Set(alarm.Now() + watchInterval) {
 		cores.Adjust()
 		now := time.Now()
 		t.mu.Lock()

@@ -1,0 +1,85 @@
+package pool
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Snapshot files lie in memory, with a link to each where PostgreSQL looks for them. A write
+// then cannot block, so it can do without Go's bookkeeping, which costs more than the write.
+const memoryDir = "/dev/shm"
+
+// PrepareImports removes the snapshot files of earlier terms, and makes room for this one's until ctx ends.
+func (s *Server) PrepareImports(ctx context.Context) error {
+	prefix := fmt.Sprintf("sluice-%.8x-", sha256.Sum256([]byte(s.DataDir)))
+	old, _ := filepath.Glob(filepath.Join(memoryDir, prefix+"*")) // the pattern is well formed
+	for _, dir := range old {
+		_ = os.RemoveAll(dir) // it may be another user's
+	}
+	links, err := os.ReadDir(s.snapshotDir())
+	for i := 0; err == nil && i < len(links); i++ {
+		err = os.RemoveAll(filepath.Join(s.snapshotDir(), links[i].Name()))
+	}
+	if err != nil {
+		return err
+	}
+	if s.imports, err = os.MkdirTemp(memoryDir, prefix); err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { _ = os.RemoveAll(s.imports) })
+	// PostgreSQL may run as another user. The files' random names keep everyone else out.
+	return os.Chmod(s.imports, 0o711)
+}
+
+func (s *Server) snapshotDir() string { return filepath.Join(s.DataDir, "pg_snapshots") }
+
+// importFile is where a backend reads its snapshots.
+type importFile struct {
+	*os.File
+	link, sql string
+}
+
+func (s *Server) newImportFile() (*importFile, error) {
+	var random [12]byte
+	_, _ = rand.Read(random[:]) // documented never to fail
+	name := fmt.Sprintf("%X", random)
+	file, err := os.Create(filepath.Join(s.imports, name))
+	if err != nil {
+		return nil, err
+	}
+	f := &importFile{file, filepath.Join(s.snapshotDir(), name), "SET TRANSACTION SNAPSHOT '" + name + "'"}
+	if err := errors.Join(f.Chmod(0o644), os.Symlink(f.Name(), f.link)); err != nil {
+		f.remove()
+		return nil, err
+	}
+	return f, nil
+}
+
+func (f *importFile) remove() { _, _, _ = f.Close(), os.Remove(f.link), os.Remove(f.Name()) }
+
+// QueueImport queues the import of a snapshot file with the given content.
+func (b *Backend) QueueImport(content []byte) (err error) {
+	if b.importFile == nil {
+		if b.importFile, err = b.server.newImportFile(); err != nil {
+			return err
+		}
+	}
+	// PostgreSQL stops reading at the last field, so what a longer snapshot left behind is harmless.
+	n, _, errno := unix.RawSyscall6(unix.SYS_PWRITE64, b.importFile.Fd(), uintptr(unsafe.Pointer(&content[0])), uintptr(len(content)), 0, 0, 0)
+	if errno != 0 {
+		return errno
+	} else if int(n) < len(content) {
+		return io.ErrShortWrite
+	}
+	b.QueueOwn(b.importFile.sql)
+	return nil
+}
