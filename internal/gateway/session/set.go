@@ -95,7 +95,7 @@ func onOff(on bool) string {
 }
 
 func (s *session) show(name string) (string, error) {
-	if value, ok := s.known(s.settings.Current, name); ok {
+	if value, ok := s.known(s.settings.Current, name); ok && (value != "" || !strings.Contains(name, ".")) {
 		return value, nil
 	}
 	return s.askValue(0, s.settings.Current, shardwire.Reads, "SELECT pg_catalog.current_setting($1)", []byte(name))

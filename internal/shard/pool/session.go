@@ -91,7 +91,11 @@ func (b *Backend) queueSettings(settings shardwire.Settings) int {
 			b.session.customs = append(b.session.customs, strings.Clone(name))
 		}
 		if (have[name] == nil) != (want[name] == nil) || string(have[name]) != string(want[name]) {
-			b.QueueOwn("SELECT pg_catalog.set_config($1, $2, false)", []byte(name), want[name])
+			value := want[name]
+			if len(value) == 0 && strings.Contains(name, ".") {
+				value = nil // a reset leaves a custom setting empty, and gives an extension's its default
+			}
+			b.QueueOwn("SELECT pg_catalog.set_config($1, $2, false)", []byte(name), value)
 			queued++
 		}
 	}

@@ -40,6 +40,14 @@ refused: CALL in_batches()
 SELECT count(*) FROM pg_stat_activity WHERE pid = pg_backend_pid()
 error: SELECT pg_notify('', 'x') IS NULL
 
+-- An extension's setting goes back to its default, and not to the empty string.
+CREATE EXTENSION pg_trgm
+BEGIN
+SET LOCAL pg_trgm.similarity_threshold = 0.9
+SELECT DISTINCT show_limit() FROM tenants
+COMMIT
+SELECT DISTINCT show_limit() FROM tenants
+
 -- Collations that come with a type.
 CREATE DOMAIN word AS text COLLATE "und-x-icu"
 CREATE TYPE named AS (name text COLLATE "und-x-icu")
