@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -19,25 +20,25 @@ import (
 const memoryDir = "/dev/shm"
 
 // PrepareImports removes the snapshot files of earlier terms, and makes room for this one's until ctx ends.
-func (s *Server) PrepareImports(ctx context.Context) error {
+func (s *Server) PrepareImports(ctx context.Context) (err error) {
 	prefix := fmt.Sprintf("sluice-%.8x-", sha256.Sum256([]byte(s.DataDir)))
-	old, _ := filepath.Glob(filepath.Join(memoryDir, prefix+"*")) // the pattern is well formed
-	for _, dir := range old {
-		_ = os.RemoveAll(dir) // it may be another user's
-	}
-	links, err := os.ReadDir(s.snapshotDir())
-	for i := 0; err == nil && i < len(links); i++ {
-		err = os.RemoveAll(filepath.Join(s.snapshotDir(), links[i].Name()))
-	}
-	if err != nil {
-		return err
-	}
+	removeFrom(s.snapshotDir(), "")
+	removeFrom(memoryDir, prefix)
 	if s.imports, err = os.MkdirTemp(memoryDir, prefix); err != nil {
 		return err
 	}
 	context.AfterFunc(ctx, func() { _ = os.RemoveAll(s.imports) })
 	// PostgreSQL may run as another user. The files' random names keep everyone else out.
 	return os.Chmod(s.imports, 0o711)
+}
+
+func removeFrom(dir, prefix string) {
+	entries, _ := os.ReadDir(dir) // what is left behind does no harm
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), prefix) {
+			_ = os.RemoveAll(filepath.Join(dir, entry.Name()))
+		}
+	}
 }
 
 func (s *Server) snapshotDir() string { return filepath.Join(s.DataDir, "pg_snapshots") }
