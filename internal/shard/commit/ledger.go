@@ -159,7 +159,7 @@ func (l *Ledger) Learn(e *Entry, r shardwire.Resolution, asked timestamp.Timesta
 // Release reports whether a Decided entry may become visible now, and if so makes it Landing.
 func (l *Ledger) Release(e *Entry) bool {
 	for _, g := range l.gates {
-		if g.upTo.Less(e.At) && g.keys.Overlaps(e.Keys) {
+		if g.Stops(e) {
 			return false
 		}
 	}

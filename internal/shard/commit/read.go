@@ -146,6 +146,9 @@ type Gate struct {
 	upTo timestamp.Timestamp
 }
 
+// Stops reports whether e must not become visible while g is closed.
+func (g *Gate) Stops(e *Entry) bool { return g.upTo.Less(e.At) && g.keys.Overlaps(e.Keys) }
+
 // Hold closes a gate at the present clock.
 func (l *Ledger) Hold(keys shardwire.Keys) *Gate {
 	g := &Gate{keys, l.clock}

@@ -1,20 +1,20 @@
 package primary
 
 import (
+	"slices"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/shard/commit"
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
-// holdLimit is the longest that one statement may hold commits back.
-const holdLimit = time.Second
+// holdLimit is the longest that a statement may hold a commit back. It is below commitPatience, so that those who wait for the commit do not fail.
+const holdLimit = 3 * time.Second
 
 // hold is a branch's part in giving a READ COMMITTED statement one snapshot on several shards.
 type hold struct {
 	state holdState
 	gate  *commit.Gate
-	since time.Time
 	// lasting keeps the gate closed from one request to the next.
 	lasting bool
 }
@@ -37,7 +37,7 @@ func (b *branch) closeGate(r *shardwire.Request) {
 	defer b.t.mu.Unlock()
 	b.openGate()
 	lasting := r.Flags&shardwire.Lasting != 0
-	b.hold, b.holding, b.spanning = hold{holding, b.t.ledger.Hold(keysOf(r)), time.Now(), lasting}, !lasting, lasting
+	b.hold, b.holding, b.spanning = hold{holding, b.t.ledger.Hold(keysOf(r)), lasting}, !lasting, lasting
 }
 
 // continueHold begins a request under a lasting hold.
@@ -81,6 +81,16 @@ func (b *branch) awaitHeld(r *shardwire.Request, keys shardwire.Keys) *failure {
 	b.t.ledger.Admit(b.hold.gate, r.Snapshot)
 	b.t.wakeDecided()
 	return b.followAll(func() *commit.Entry { return b.t.ledger.Blocker(r.Snapshot, keys) })
+}
+
+// limitHold opens a gate that has kept a commit waiting too long.
+func (b *branch) limitHold(now time.Time) {
+	if gate := b.hold.gate; gate != nil && slices.ContainsFunc(b.t.ledger.Pending(), func(e *commit.Entry) bool {
+		return e.State == commit.Decided && gate.Stops(e) && now.Sub(b.t.committing[e].entered) > holdLimit
+	}) {
+		b.openGate()
+		b.hold.state = holdLapsed
+	}
 }
 
 // endHold is for when the statement has surely taken its snapshot. It fails if that may have been too late.

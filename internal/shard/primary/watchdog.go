@@ -89,10 +89,7 @@ func (b *branch) inspect(now time.Time) bool {
 	if !b.deadline.IsZero() && now.After(b.deadline) {
 		b.signal()
 	}
-	if b.hold.gate != nil && now.Sub(b.hold.since) > holdLimit {
-		b.openGate()
-		b.hold.state = holdLapsed
-	}
+	b.limitHold(now)
 	b.dropGuesses(now)
 	if e := b.entry; e != nil {
 		// A follower that holds commits back may be what the home is waiting for.
