@@ -6,10 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	pg "github.com/pganalyze/pg_query_go/v6"
-
 	"github.com/sluicedb/sluice/internal/catalog"
-	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
 	"github.com/sluicedb/sluice/internal/gateway/sqltext"
 )
 
@@ -137,20 +134,20 @@ func (s source) bulkItem(first sqltext.Token) (item bulkItem, end sqltext.Token,
 // typeSynonyms has the SQL names that the parser turns into other key types.
 var typeSynonyms = map[string]string{"smallint": "int2", "int": "int4", "integer": "int4", "bigint": "int8", "boolean": "bool"}
 
-// node returns what the parser would make of the item, or nil.
-func (item bulkItem) node() *pg.Node {
-	var n *pg.Node
+// key returns what valueOf would make of the item once it was parsed.
+func (item bulkItem) key() (v Value, ok bool) {
 	switch item.kind {
 	case sqltext.Param:
-		n = pg.MakeParamRefNode(int32(sqltext.Scan(item.value, 0).ParamNumber(item.value)), 0)
+		v.Param = sqltext.Scan(item.value, 0).ParamNumber(item.value)
+		ok = v.Param > 0
 	case sqltext.String:
-		n = pg.MakeAConstStrNode(strings.ReplaceAll(item.value[1:len(item.value)-1], "''", "'"), 0)
+		v.Text, ok = strings.ReplaceAll(item.value[1:len(item.value)-1], "''", "'"), true
 	case sqltext.Integer, sqltext.Decimal:
-		n = &pg.Node{Node: &pg.Node_AConst{AConst: &pg.A_Const{Val: &pg.A_Const_Fval{Fval: &pg.Float{Fval: item.value}}}}}
+		v, ok = numberOf(item.value)
 	}
-	if n == nil || item.cast == "" {
-		return n
+	if !ok || item.cast == "" {
+		return v, ok
 	}
 	name := strings.ToLower(item.cast)
-	return tree.Cast(n, "pg_catalog", cmp.Or(typeSynonyms[name], name))
+	return v.castTo(keyTypes[cmp.Or(typeSynonyms[name], name)])
 }

@@ -138,7 +138,7 @@ func (s source) appendKeys(keys []Key, key Key) (_ []Key, ok bool) {
 	}
 	keys = slices.Grow(keys, len(list.items))
 	for _, item := range list.items {
-		if key.Value, ok = valueOf(item.node()); !ok {
+		if key.Value, ok = item.key(); !ok {
 			return keys, false
 		}
 		keys = append(keys, key)

@@ -34,19 +34,31 @@ func valueOf(node *pg.Node) (Value, bool) {
 	case *pg.Node_AConst:
 		return constantOf(n.AConst)
 	case *pg.Node_TypeCast:
-		v, ok := valueOf(n.TypeCast.Arg)
-		to := castType(n.TypeCast.TypeName)
-		switch {
-		case !ok || to == 0 || v.Cast != 0 && v.Cast != to:
-		case v.Param != 0:
-			v.Cast = to
-			return v, true
-		case v.Null, v.Type == 0, v.Type == to, isInteger(v.Type) && (isInteger(to) || to == pgtype.NumericOID):
-			v.Type = to
-			return v, true
+		if v, ok := valueOf(n.TypeCast.Arg); ok {
+			return v.castTo(castType(n.TypeCast.TypeName))
 		}
 	}
 	return Value{}, false
+}
+
+func (v Value) castTo(to uint32) (Value, bool) {
+	switch {
+	case to == 0 || v.Cast != 0 && v.Cast != to:
+	case v.Param != 0:
+		v.Cast = to
+		return v, true
+	case v.Null, v.Type == 0, v.Type == to, isInteger(v.Type) && (isInteger(to) || to == pgtype.NumericOID):
+		v.Type = to
+		return v, true
+	}
+	return Value{}, false
+}
+
+func numberOf(text string) (Value, bool) {
+	if _, err := strconv.ParseInt(text, 10, 64); err == nil {
+		return Value{Text: text, Type: pgtype.Int8OID}, true
+	}
+	return Value{Text: text, Type: pgtype.NumericOID}, !strings.ContainsAny(text, "_xXoObB")
 }
 
 func constantOf(c *pg.A_Const) (Value, bool) {
@@ -54,11 +66,7 @@ func constantOf(c *pg.A_Const) (Value, bool) {
 	case *pg.A_Const_Ival:
 		return Value{Text: strconv.Itoa(int(v.Ival.Ival)), Type: pgtype.Int4OID}, true
 	case *pg.A_Const_Fval:
-		text := v.Fval.Fval
-		if _, err := strconv.ParseInt(text, 10, 64); err == nil {
-			return Value{Text: text, Type: pgtype.Int8OID}, true
-		}
-		return Value{Text: text, Type: pgtype.NumericOID}, !strings.ContainsAny(text, "_xXoObB")
+		return numberOf(v.Fval.Fval)
 	case *pg.A_Const_Sval:
 		return Value{Text: v.Sval.Sval}, true
 	case *pg.A_Const_Boolval:

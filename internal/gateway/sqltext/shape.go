@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// maxShaped is the longest statement, without its constants, that gets a shape. Longer ones seldom come twice.
-	maxShaped = 16 << 10
+	// maxShaped is the longest statement that gets a shape, unless the rest is in fewConstants. Longer ones seldom come twice.
+	maxShaped, fewConstants = 16 << 10, 128
 	// minList is the number of items from which an IN list counts as one constant, so that its length does not matter.
 	minList = 16
 	// shapeSlots bounds a Shaper's memory, together with maxShaped.
@@ -132,7 +132,7 @@ func (sh *Shape) scan(lists bool) bool {
 	sh.constants, sh.skeleton = sh.constants[:0], sh.skeleton[:0]
 	copied := 0
 	for ; t.Kind != End; t = Scan(s, t.End) {
-		if t.Kind == Param || len(sh.skeleton)+t.Start-copied > maxShaped {
+		if t.Kind == Param || len(sh.skeleton)+t.Start-copied > maxShaped || len(s) > maxShaped && len(sh.constants) > fewConstants {
 			return false
 		}
 		c, ok := constant{start: t.Start, end: t.End}, false
