@@ -41,7 +41,17 @@ For an ordered export the session's goroutine is the limit, and half of its time
 | plain, TLS | 8.5, 7.2, 4.9 | 8.4, 6.5, 6.6 |
 | ordered and plain, no TLS | 5.8 and 11.8 | 5.2 and 9.6 |
 
-It cost the gateway 9 to 27% more CPU for ordered rows, and puts a second goroutine into the retry boundary, for a gain within the noise. It may win where cores are free.
+It cost the gateway 9 to 27% more CPU for ordered rows, and puts a second goroutine into the retry boundary, for a gain within the noise.
+
+We timed it again on 3 cores set aside for it, with 4 shards and no TLS, and it lost in four pairs of six:
+
+| | Without | With |
+| --- | --- | --- |
+| plain, million rows a second | 4.0, 4.3, 4.4 | 3.6, 3.7, 4.5 |
+| ordered | 3.3, 2.3, 3.2 | 2.7, 2.7, 2.8 |
+| ordered, gateway ns a row | 160, 176, 139 | 218, 218, 222 |
+
+So it stays out. Those cores also ran the shards and the client; it has not been timed with cores to spare.
 
 ## The retries of COPY
 

@@ -55,7 +55,7 @@ Long `IN` lists had the same cost. Rewriting one as `= ANY ('{...}')` changes ho
 | `IN` list | 128, 83, 91 | 27, 22, 27 | 14 to 20 |
 | `INSERT` | 50, 24, 26 | 25, 20, 23 | 9 to 12 |
 
-The gain for `INSERT` is small beside the noise. In one run of the other interfaces, 5,000 rows took 1.1 to 2.3 times plain PostgreSQL's time, except for `COPY` in (3.2) and `INSERT ... SELECT unnest($1)` (5.6), whose rows visit one backend before they are dealt out. Five rows took 2 to 11 ms against 0.1 to 1 ms; that was not profiled.
+The gain for `INSERT` is small beside the noise. In one run of the other interfaces, 5,000 rows took 1.1 to 2.3 times plain PostgreSQL's time, except for `COPY` in (3.2) and `INSERT ... SELECT unnest($1)` (5.6), whose rows visit one backend before they are dealt out. Five rows took 2 to 11 ms against 0.1 to 1 ms; that was not profiled. [Later work](gaps.md) closed most of these gaps, and turned `IN` lists into arrays after all.
 
 ## What the tests found
 
