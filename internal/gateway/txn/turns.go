@@ -102,7 +102,7 @@ func (t *Txn) placeHome(branches []*stream) {
 	}
 }
 
-// planTurns notes a batch's turns. If it opens the attempt, it takes those that are likely to be busy now, one
+// planTurns notes a batch's turns. If it opens a retry, or is likely to conflict, it takes them all now, one
 // shard after another and before the snapshot. Then it can neither deadlock nor conflict over them.
 func (r *Run) planTurns() error {
 	t := r.txn
@@ -128,10 +128,10 @@ func (r *Run) planTurns() error {
 		}
 	case own == 0 || !spans:
 		return nil
-	case t.manager.collisions.likely() || !t.replayable():
+	case len(t.hotTurns()) > 0 || t.manager.collisions.likely():
 		turns = inOrder(slices.Clone(t.turns))
 	default:
-		turns, t.gambling = inOrder(t.hotTurns()), true
+		t.gambling = true
 	}
 	if r.ordered = len(turns) > 0; r.ordered {
 		t.manager.orderedAttempts.Add(1)

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -29,21 +30,20 @@ func heat(t *testing.T, s Statement) {
 	}()
 }
 
-func TestHotTurnComesFirstAndItsShardDecides(t *testing.T) {
+func TestTurnsComeFirstAndTheHotShardDecides(t *testing.T) {
 	s := newStage(t, RepeatableRead, nil)
-	cold, warm, hot := locking(0), locking(1), locking(2)
-	manager.collisions.level.Store(0) // or earlier tests could make it take all its turns first
-	heat(t, warm)
+	cold, hot := locking(0), locking(1)
 	heat(t, hot)
 	s.answer(func(p *peer, r *shardwire.Request) bool {
-		if len(r.Turns) > 0 {
-			p.Send(&shardwire.Done{Turn: r.Turns[0]})
+		waited := slices.Contains(r.Turns, hot.Turn)
+		if waited {
+			p.Send(&shardwire.Done{Turn: hot.Turn})
 		}
-		return len(r.Turns) > 0
+		return waited
 	})
-	s.want("", s.run(final(cold, warm, hot)))
+	s.want("", s.run(final(hot, cold)))
 	const written = "at nowait [write] keep; "
-	s.saw(written+"prepare; committed=true", takes(warm)+written+"prepare; committed=true", takes(hot)+written+"commit")
+	s.saw(takes(cold)+written+"prepare; committed=true", takes(hot)+written+"commit")
 }
 
 func TestRerunQueuesForWhatItLost(t *testing.T) {
