@@ -108,6 +108,8 @@ const (
 	EndsHold
 	// Large marks a result that is likely to be large. Gateways admit those apart, and shards ignore it.
 	Large
+	// Guessed says that no statement may follow for the Request's Turns. Those that none has named after 100 ms are given up.
+	Guessed
 )
 
 // Request asks a shard to take turns, run statements and perhaps finish.
@@ -288,7 +290,7 @@ type Done struct {
 	Failure Failure
 	// Error is the body of an ErrorResponse that explains Failure.
 	Error []byte
-	// Turn is the turn fought over, if a Conflict has one.
+	// Turn is the turn fought over: a Conflict's or, on success, the most wanted that the branch had to wait for.
 	Turn uint64
 	// Clock is the shard's clock, and Schema its schema version, or zero while that is changing.
 	Clock  timestamp.Timestamp
