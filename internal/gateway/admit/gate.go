@@ -265,6 +265,9 @@ func (g *Gate) adjust() (busy bool) {
 		l := &g.lines[i]
 		least := l.least.Swap(0)
 		stood := least != 0 && (time.Duration(least-1) > target || l.saturated.Load())
+		if g.shedding.phase != orderly && l.congested > 0 && len(l.queue) > 0 {
+			l.congested = memory // a lull in the reports must not let a crowd in
+		}
 		l.adjust(stood, len(l.queue) > 0)
 		g.count(l, g.now, -l.admitted[g.now%lifetime])
 		if standing = standing || stood; l.congested > 0 {

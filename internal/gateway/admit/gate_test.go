@@ -242,7 +242,7 @@ func TestIdleTransactionsStopCounting(t *testing.T) {
 		for i := range idle {
 			s.gate.Enter(&idle[i], []int{0})
 		}
-		time.Sleep((lifetime + 4) * interval) // some first wait for the window to widen
+		time.Sleep((lifetime + 8) * interval) // some first wait for the window to widen
 		if flying := s.gate.State().Flying; flying != 0 {
 			t.Errorf("%d still count", flying)
 		}

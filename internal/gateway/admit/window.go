@@ -6,7 +6,7 @@ const (
 	// interval is how often the limits move. A queue must stand for a whole one to count.
 	interval = 25 * time.Millisecond
 	// memory is for how many intervals after congestion a limit grows in small steps.
-	memory = 10
+	memory = 20
 	// fading halves the remembered capacity in under a second.
 	fading = 0.98
 )
@@ -17,7 +17,7 @@ type bounds struct {
 	floor, rest int
 	// prompt is the mean time in flight below which a limit is not pushed.
 	prompt time.Duration
-	// leaps lets the limit double while there is no congestion.
+	// leaps lets the limit grow fast while there is no congestion.
 	leaps bool
 }
 
@@ -45,7 +45,7 @@ func (w *window) adjust(stood, waiting bool) {
 	case pressed && (w.congested > 0 || !w.leaps):
 		w.limit += w.limit/16 + 1
 	case pressed:
-		w.limit *= 2 // those in flight wait for something other than capacity, such as locks
+		w.limit += w.limit / 4 // those in flight wait for something other than capacity, such as locks
 	case w.congested == 0:
 		w.limit = max(w.rest, min(w.limit, 2*w.flying))
 	}
