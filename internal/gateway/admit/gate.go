@@ -63,7 +63,8 @@ type line struct {
 	saturated atomic.Bool
 
 	window
-	queue []*Place
+	// returning holds retries, which go before the queue and are never refused.
+	queue, returning []*Place
 	// admitted splits those in flight by interval.
 	admitted [lifetime]int
 }
@@ -75,6 +76,7 @@ type Place struct {
 	counted  bool
 	admitted int // the interval
 	since    time.Time
+	queue    *[]*Place
 	verdict  chan error // nil unless it is waiting
 	// refusedIn outlasts Leave, since a session uses one Place for all its transactions.
 	refusedIn int
@@ -139,7 +141,13 @@ func (g *Gate) AwaitRoom(ctx context.Context) error {
 
 // Enter admits a transaction that starts on the given shards and returns nil, or returns a
 // channel that will admit or refuse it. Whatever happens, the caller must Leave.
-func (g *Gate) Enter(p *Place, shards []int) <-chan error {
+func (g *Gate) Enter(p *Place, shards []int) <-chan error { return g.enter(p, shards, false) }
+
+// Return is Enter for a retry that gave up its place, as all do in a failover.
+// If those came back at once, they would take all backends and then wait for each other's.
+func (g *Gate) Return(p *Place, shards []int) <-chan error { return g.enter(p, shards, true) }
+
+func (g *Gate) enter(p *Place, shards []int, returning bool) <-chan error {
 	if len(shards) == 0 {
 		return nil
 	}
@@ -157,8 +165,11 @@ func (g *Gate) Enter(p *Place, shards []int) <-chan error {
 		g.pass(p)
 		return nil
 	}
-	p.since, p.verdict = time.Now(), make(chan error, 1)
-	p.line.queue, g.waiting = append(p.line.queue, p), g.waiting+1
+	p.since, p.verdict, p.queue = time.Now(), make(chan error, 1), &p.line.queue
+	if returning {
+		p.queue = &p.line.returning
+	}
+	*p.queue, g.waiting = append(*p.queue, p), g.waiting+1
 	return p.verdict
 }
 
@@ -192,8 +203,8 @@ func (p *Place) Leave() {
 		l.ended, g.shared.ended = l.ended+1, g.shared.ended+1
 		g.serve()
 	} else if p.verdict != nil {
-		i := slices.Index(l.queue, p)
-		l.queue, g.waiting = slices.Delete(l.queue, i, i+1), g.waiting-1
+		i := slices.Index(*p.queue, p)
+		*p.queue, g.waiting = slices.Delete(*p.queue, i, i+1), g.waiting-1
 	}
 	*p = Place{refusedIn: p.refusedIn}
 }
@@ -215,7 +226,10 @@ func (g *Gate) next() (next *Place) {
 	for i := range g.lines {
 		l := &g.lines[i]
 		switch last := len(l.queue) - 1; {
-		case last < 0 || !g.fits(l):
+		case !g.fits(l):
+		case len(l.returning) > 0:
+			return l.returning[0]
+		case last < 0:
 		case g.shedding.phase == orderly:
 			if next == nil || l.queue[0].since.Before(next.since) {
 				next = l.queue[0]
@@ -229,10 +243,10 @@ func (g *Gate) next() (next *Place) {
 
 // answer ends the wait of p, which is at one end of its queue.
 func (g *Gate) answer(p *Place, verdict error) {
-	if l := p.line; l.queue[0] == p {
-		l.queue = l.queue[1:]
+	if queue := *p.queue; queue[0] == p {
+		*p.queue = queue[1:]
 	} else {
-		l.queue = l.queue[:len(l.queue)-1]
+		*p.queue = queue[:len(queue)-1]
 	}
 	g.waiting--
 	p.verdict <- verdict
@@ -265,10 +279,12 @@ func (g *Gate) adjust() (busy bool) {
 		l := &g.lines[i]
 		least := l.least.Swap(0)
 		stood := least != 0 && (time.Duration(least-1) > target || l.saturated.Load())
-		if g.shedding.phase != orderly && l.congested > 0 && len(l.queue) > 0 {
-			l.congested = memory // a lull in the reports must not let a crowd in
+		// Under overload, neither a lull in the reports nor a shard's silence may let the crowd in.
+		waiting, overloaded := len(l.queue)+len(l.returning) > 0, g.shedding.phase != orderly
+		if overloaded && waiting && l.congested > 0 {
+			l.congested = memory
 		}
-		l.adjust(stood, len(l.queue) > 0)
+		l.adjust(stood, waiting && (least != 0 || !overloaded))
 		g.count(l, g.now, -l.admitted[g.now%lifetime])
 		if standing = standing || stood; l.congested > 0 {
 			flying += l.flying

@@ -188,6 +188,30 @@ func TestRefusalsEndWithTheOverload(t *testing.T) {
 	})
 }
 
+func TestRetriesReturnInTurnAndAreNotRefused(t *testing.T) {
+	withShards(t, func(t *testing.T, s, _ *shard) {
+		var all sync.WaitGroup
+		all.Go(func() { s.offer(3, 5*time.Second) })
+		time.Sleep(3 * time.Second)
+		for range 2000 {
+			all.Go(func() {
+				var place Place
+				defer place.Leave()
+				if verdict := s.gate.Return(&place, []int{0}); verdict != nil && <-verdict != nil {
+					t.Error("a retry was refused")
+				}
+				if flying := s.gate.State().Flying; flying > 1000 {
+					t.Errorf("%d in flight", flying)
+				}
+				s.workers <- struct{}{}
+				time.Sleep(s.service)
+				<-s.workers
+			})
+		}
+		all.Wait()
+	})
+}
+
 // stall takes that many of the shard's workers away for a while, from a second on.
 func (s *shard) stall(workers int, lasting time.Duration) {
 	time.Sleep(time.Second)

@@ -1,14 +1,16 @@
 package txn
 
 import (
+	"slices"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/gateway/admit"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/strain"
 )
 
 // start admits the transaction and gives it its age, as its first statement is about to be sent.
-// A retry has been admitted already.
+// A retry that has given up its place waits for another, but is not refused.
 func (t *Txn) start(b *Batch) error {
 	if t.id.N == 0 {
 		if age := t.manager.config.Oracle.Last().Tick; !t.restarted {
@@ -20,6 +22,10 @@ func (t *Txn) start(b *Batch) error {
 			return t.manager.countRefusal(err)
 		}
 		t.restarted = false
+	} else if t.options.Role != "" && !t.place.Held() && !t.contended {
+		if err := t.awaitVerdict(t.manager.gateFor(b).Return(&t.place, b.shards(make([]int, 0, 16)))); err != nil {
+			return err
+		}
 	}
 	t.startedAt = time.Now()
 	return nil
@@ -35,22 +41,32 @@ func (t *Txn) admit(b *Batch) error {
 			return err
 		}
 	}
-	if b.Flags&(shardwire.Bulk|shardwire.Large) != 0 {
-		gate = t.manager.bulk
-	} else if rerun && !b.Commit {
+	if gate = t.manager.gateFor(b); gate != t.manager.bulk && rerun && !b.Commit {
 		return t.meetRivals(b) // like a silent retry, it has been admitted once
 	}
-	shards, turns := make([]int, 0, 16), false
-	for i := range b.Statements {
-		shards, turns = append(shards, b.Statements[i].Shard), turns || b.Statements[i].Turn != 0
-	}
-	if err := t.awaitVerdict(gate.Enter(&t.place, shards)); err != nil {
+	if err := t.awaitVerdict(gate.Enter(&t.place, b.shards(make([]int, 0, 16)))); err != nil {
 		return err
 	}
+	turns := slices.ContainsFunc(b.Statements, func(s Statement) bool { return s.Turn != 0 })
 	if err := t.meetRivals(b); err != nil || !turns || !b.spansShards() {
 		return err
 	}
 	return t.awaitVerdict(t.manager.convoy.Enter(&t.convoyPlace, []int{0}))
+}
+
+func (m *Manager) gateFor(b *Batch) *admit.Gate {
+	if b.Flags&(shardwire.Bulk|shardwire.Large) != 0 {
+		return m.bulk
+	}
+	return m.config.Gate
+}
+
+// shards appends the shard of each statement.
+func (b *Batch) shards(to []int) []int {
+	for i := range b.Statements {
+		to = append(to, b.Statements[i].Shard)
+	}
+	return to
 }
 
 func (t *Txn) awaitVerdict(verdict <-chan error) error {
