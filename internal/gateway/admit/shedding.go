@@ -56,9 +56,9 @@ func (s *shedding) advance(waiting int, backlog float64) {
 		} else if s.age >= spell {
 			s.phase, s.age = orderly, 0
 		}
-	case waiting <= crowd || backlog < throngPatience:
+	case waiting <= crowd/4 || backlog < throngPatience:
 		s.phase, s.age = orderly, 0
-	case waiting <= throng && backlog < crowdPatience:
+	case waiting <= crowd || waiting <= throng && backlog < crowdPatience:
 		if s.phase, s.age = orderly, 0; float64(waiting) > 1.5*s.depth {
 			s.phase = surging // it is growing fast
 		}
