@@ -34,4 +34,6 @@ Reading all tests for the like found these. None had been seen to fail.
 - Some runs of fixed length had to have seen something, such as a planted bug. `testcluster.Lengthen` doubles their length until they have. It never repeats a run that found a wrong answer.
 - A probe for a free port can be inherited by a child that another goroutine starts, and the port then looks taken until that child runs. This may be why a cluster once failed to start under load, but that failure's message was not kept.
 
+All end-to-end tests then ran on two cores, six packages at a time beside two busy loops, which made them about three times slower. One failed, in one of three such runs: it sent 24 large queries at once to 12 backends, and one was refused as overload. It now starts them one by one.
+
 Tests still rest on the product's own limits, chiefly the 10 s of `sluice.retry_timeout`. Raising it for all tests would hide a stall, so it stays.

@@ -92,13 +92,15 @@ func TestStalledReadersHoldNoBackendAndMoveNoBoundary(t *testing.T) {
 	s := setUp(t, withoutTurns)
 	query := s.names.Replace(fmt.Sprintf("SELECT g, repeat('x', 1000) FROM @t, generate_series(1, %d) g WHERE id = @0", rows))
 	var stalled []*pgproto3.Frontend
-	for range readers {
+	for i := range readers {
 		f := s.another(0).PgConn().Frontend()
 		f.SendQuery(&pgproto3.Query{String: query})
 		if err := f.Flush(); err != nil {
 			t.Fatal(err)
 		}
 		stalled = append(stalled, f)
+		// One by one, since a reader that queued for a backend on a slow machine would rightly be refused.
+		testcluster.Eventually(t, "a result was on its way to disk", func() bool { return s.Stat("spilled_bytes") > i*rows*900+rows*450 })
 	}
 	testcluster.Eventually(t, "the results were on disk", func() bool { return s.Stat("spilled_bytes") > readers*rows*900 })
 
