@@ -14,6 +14,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [meta-restarts](meta-restarts.md) | How does etcd restart on a disk that may be old? |
 | Transactions | [boundary](boundary.md) | What keeps a replay from following a result? |
 | | [contention](contention.md) | How do transactions queue for contested rows? |
+| | [hot-rows](hot-rows.md) | What bounds transactions on a few hot rows, and who waits? |
 | | [admission](admission.md) | Where does new work wait under overload, and when is it refused? |
 | | [memory](memory.md) | How do 20,000 result buffers fit one budget? |
 | SQL | [planner](planner.md) | How is nearly any statement run without a second SQL engine? |
@@ -35,4 +36,4 @@ One entry for each design decision: the problem, what was tried, and the figures
 | Checking | [checker](checker.md) | How is a recorded history judged? |
 | | [ci](ci.md) | How does CI fit 15 minutes on two cores? |
 
-Designs that were built and lost are in [variants](variants), [contention-variants.patch](contention-variants.patch), [export-write-behind.patch](export-write-behind.patch) and [oracle](oracle).
+Designs that were built and lost are in [variants](variants), [contention-variants.patch](contention-variants.patch), [hot-rows-variants.patch](hot-rows-variants.patch), [export-write-behind.patch](export-write-behind.patch) and [oracle](oracle).

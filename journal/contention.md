@@ -56,6 +56,4 @@ A test with 24 READ COMMITTED batches on a table without a primary key ran out o
 
 Their rows are not known when the snapshot is taken, so they cannot take turns first. `sluice bench transfer --span 8 --skew 0.99 --random-order` committed about 27 a second with 256 sessions. The clue was that fewer sessions did far better: 104, 159, 200 and 122 a second with 2, 4, 8 and 16.
 
-So a transaction that follows a conflict's 40001 now queues with the others that do, oldest first. The number that run at once falls with each that fails again, and rises with each that does not. With the servers on 4 cores, 256 sessions then committed 123, 204 and 259 a second as the machine grew quieter. Next to the last of those, 4 sessions committed 239, and 256 pipelined ones 388. That misses the aim of 300. The queue finds about the best number to run, and beyond that the hottest row allows one commit for each eight round trips.
-
-Two designs were only reasoned about. Keeping the turns for the session's next transaction would hold rows that it may never ask for. Failing at once in place of waiting for a turn would also fail those whose rival rolls back.
+The first remedy queued only the transactions that followed a conflict's 40001, and made 123 to 259 a second. It was unfair, and [hot rows](hot-rows.md) has what replaced it, along with quicker handovers and deadlock probes.
