@@ -38,7 +38,9 @@ In a run of 38 mixed faults, four rewinds failed and fell back to a whole copy. 
 
 We killed a primary under `COPY`, and the shard committed nothing for 27 s, until the dead member was restarted. Over 1,800 faults under short transactions had not shown it. A bulk load flushes at the end of each segment, so both standbys' logs ended there, within a record. Recovery then waits for the next segment and never looks back. The standby that lost asked the winner for that segment on the old timeline, was refused, was fenced again, and so on for good.
 
-Letting it learn the new timeline first would have been worse: it would stream from the next segment on, and acknowledge a log with a hole. Restarting it with the tail erased would cost a replay from its last checkpoint, in the middle of a failover. So the fence writes that segment itself, empty and continuing no record. PostgreSQL rejects the torn record and goes back to its start, as it does by itself for a tear inside a segment. The test fails without this, and passes on 15 and 18.
+Letting it learn the new timeline first would, by reasoning, have been worse: it would stream from the next segment on, and acknowledge a log with a hole. Restarting it with the tail erased would cost a replay from its last checkpoint, in the middle of a failover. So the fence writes that segment itself, empty and continuing no record. PostgreSQL rejects the torn record and goes back to its start, as it does by itself for a tear inside a segment. The test fails without this, and passes on 15 and 18. Of 14 later kills under a bulk insert, four left such a tear, and all 14 failed over.
+
+One run deleted a primary's files under it during a bulk insert. The standby that lost the election then never started a receiver, and the shard waited for 100 s, until the run ended. Our unconfirmed reading is that the primary had streamed zeros from a segment made anew, which recovery rejects without end. Such a disk is outside the fault model; restarting the standby should mend it.
 
 ## Timers
 

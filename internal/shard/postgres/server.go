@@ -207,11 +207,8 @@ func (s *Server) Full() bool {
 	return unix.Fstatfs(int(s.dir.Fd()), &disk) == nil && disk.Bavail*uint64(disk.Bsize) < reserve
 }
 
-// Removed reports whether the server's directory has been deleted.
-func (s *Server) Removed() bool {
-	var dir unix.Stat_t
-	return unix.Fstat(int(s.dir.Fd()), &dir) == nil && dir.Nlink == 0
-}
+// Removed reports whether the server's directory has been deleted or emptied.
+func (s *Server) Removed() bool { return !s.exists(runDir) }
 
 // Dial reaches PostgreSQL's local socket, where any role logs in without a password.
 func (s *Server) Dial(ctx context.Context) (net.Conn, error) {

@@ -152,7 +152,7 @@ func (c *Cluster) await(ctx context.Context, limit time.Duration, lacking func(h
 	dialer := link.NewDialer(c.Secret)
 	defer dialer.Close()
 	for deadline := time.Now().Add(limit); ; time.Sleep(statusInterval + time.Duration(len(c.nodes))*time.Millisecond) {
-		report := c.status(ctx, dialer)
+		report := c.status(context.WithoutCancel(ctx), dialer) // or an interrupt would blame the nodes
 		for i, n := range report.Nodes {
 			if n.State == health.Down {
 				return &stopped{c.nodes[i], c.LogFile(n.Name)}
