@@ -1,4 +1,4 @@
-// Package load checks how clusters bear exports and slow links.
+// Package load checks how clusters bear slow links.
 package load
 
 import (
@@ -16,7 +16,7 @@ import (
 
 var (
 	long  = flag.Bool("long", false, "kill nodes behind slow links, which takes a minute")
-	delay = flag.Duration("delay", 50*time.Millisecond, "what those links add each way")
+	delay = flag.Duration("delay", 100*time.Millisecond, "what those links add each way")
 )
 
 // maxPrepared is PostgreSQL's own limit, which shard nodes must keep it from reaching.

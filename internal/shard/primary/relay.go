@@ -36,7 +36,6 @@ type relay struct {
 	// produced is the last step with output.
 	produced int
 	failure  *failure
-	priority priority
 	pumped   chan struct{} // closed when the COPY input has ended
 }
 
@@ -45,8 +44,6 @@ type relay struct {
 func (b *branch) relay(r *shardwire.Request, p *pipeline, head []byte) *failure {
 	t := b.t
 	x := relay{branch: b, pipeline: p, r: r, checked: -1, produced: -1}
-	x.makeWay(0)
-	defer x.resume()
 	t.mu.Lock()
 	b.executing, b.pid = b.backend, b.backend.PID()
 	b.watchMoves()
@@ -269,7 +266,6 @@ func (x *relay) flush() {
 		x.failWith(f)
 		return
 	}
-	x.makeWay(len(x.rows))
 	x.stream.Send((*shardwire.Rows)(&x.rows))
 	x.rows = x.rows[:0]
 }
