@@ -67,13 +67,58 @@ At 4,200 statements a second of the main job, about 60% of capacity, with four e
 | 16 MiB (the default) | 710,000 | all | 340, 446 ms | 49, 122 ms |
 | 2 MiB | 186,000 | all | 16, 38 ms | 12, 27 ms |
 
-The last column should be constant, so it shows the noise. Pacing works, but the default misses the aim of half again on so small a cluster: four exports at 16 MiB a second take over half a core of the 1.1 that were spare. I kept it because the main job needs 100,000 rows a second from each, about 13 MB. Running exports' backends at a lower priority was not tried: an unprivileged node could not raise it again, and they hold PostgreSQL's internal locks.
+The last column should be constant, so it shows the noise. Pacing works, but the default misses the aim of half again on so small a cluster: four exports at 16 MiB a second take over half a core of the 1.1 that were spare. I kept it because the main job needs 100,000 rows a second from each, about 13 MB.
 
 Sending results of 256 KiB through the shards' quarter share for exports failed a test: stalled readers kept those few backends, and the rest were refused. They now queue apart at the gateway only.
+
+### Idle priority for their backends: built, and taken out
+
+Commit 3880984 put an export's backend in `SCHED_IDLE`. To get past a machine whose speed kept changing, one run switched between three settings every five seconds, five times over. The main job ran at 1,200 statements a second on 3 cores.
+
+| export's backend | median of each second's p99 |
+| --- | --- |
+| No exports (its own run) | 16 ms |
+| Usual priority | about 95 ms |
+| `SCHED_IDLE` | about 90 ms |
+| And its autogroup at nice 19 | about 45 ms |
+
+The idle class alone did nothing, because each backend calls `setsid` and so competes as a group of its own. With both, exports still read 110,000 rows a second beside a closed loop. But that is a weight of 1.5% beside other programs that saturate the cores, and a starved backend may hold PostgreSQL's internal locks. That risk, which is reasoned and was not seen, seemed worse than the miss. The commit that took it out blames it for a stalled test, which turned out to have another cause. Giving the priority back whenever an export falls behind was not tried. The client also checks the exports on the thread that times the sale, which is some unmeasured part of these figures.
+
+## Refusing below capacity
+
+The design above (to commit 5c8b2e5) refused 0.4% at a rate that the cluster held, and 27% at 64 shards with a fifth of the cores idle. From reading it, and from logs of the limit on 8 shards:
+
+- One limit served all shards, and any one shard's queue lowered it. Among 64, some shard nearly always has a queue.
+- The limit fell for as long as a backlog stood, so it was at its floor just when the backlog had drained.
+- A node in the batch class waits for a processor well below full load, and called that saturation.
+- Refusals began after 100 ms of a crowd, and any one overdue transaction kept them on. After an overload, a closed loop of 64 sessions went on being refused.
+
+Now each shard has a window, and congested ones share another. No window falls below the recent peak rate times 20 ms (60 ms for one shard's). Saturation needs processors that were idle less than an eighth of the time. 64 shards were not run again, so the effect there is reasoned.
+
+| `pellbrook --exports 0`, 3 cores | before | after |
+| --- | --- | --- |
+| 200 sessions, statements a second, run alternately | 5,012, 4,417, 5,426 | 5,180, 4,544, 5,076 |
+| Their multi-shard p99, ms | 414, 397, 352 | 307, 324, 295 |
+| 2,000 sessions, refused in 6 s | 20,126 | 0 |
+
+The long tail at 200 sessions was not the queue. It was interactive checkouts that lost a conflict and ran again: each of their steps waits behind all that is in flight, so a wider window lengthens them and they collide more. At 30, 15 and 8 ms for each transaction, multi-shard p99 was 532, 287 and 219 ms.
+
+A closed loop and an open one whose sessions are all busy look the same from the gateway. Only the size of the crowd and its wait can decide, hence the two thresholds. Windows for single shards alone were only reasoned about: on shared processors a closed loop would gather at whichever was narrowest.
+
+What went wrong on the way:
+
+| attempt | result |
+| --- | --- |
+| The shared window counts every shard, and narrows when most are congested | In the model, a healthy shard that was kept out gave no reports, so the majority stayed against it. Its p99 was 1.45 s. |
+| Windows double when congestion has not been seen for 250 ms | One lull at ten times capacity let 300 in, and admitted p99 was 1.75 s. They now grow by a quarter, and under overload only slowly. |
+| Retries after a failover skip the gate, as they always had | Once, at 300% load, they took every backend of two shards: 15,930 retries, and four seconds with no commit. They now return in turn. |
+| The newest go first only from 400 waiting | Admitted p99 303 ms in a step to 300%, against 170 ms from 100. |
+
+Refusals are no longer rationed. Their p99 in a standing overload went from 590 ms to between 160 and 420 ms. A refusal costs the gateway about 100 µs here, a third of it in system calls, so at ten times capacity they take about an eighth of the cores that gateways share with shards. Goodput was 81, 81, 88, 96 and 96% of the next or last closed loop's. One of the 96s flatters, since its closed loop was itself being refused.
 
 ## Known gaps
 
 - A statement is known to be large only once one of its results was. The first wave of them queues with the short ones.
-- Other programs on the same cores look like overload, and bring the limit down towards 16.
+- Other programs on the same cores look like overload, and bring the limit down towards 8.
 - When rows and not processors are the bottleneck, admitted transactions wait up to about 1.6 s, by design.
-- With 50 ms added to each flush, backends and admission kept the prepared transactions to 140. A delay on the links, which could allow thousands, was not tried.
+- Behind slow links, 307 transactions were prepared at 50 ms each way, and 855 at 100 ms with 400 backends a shard. By Little's law thousands need a higher commit rate than 4 cores gave.

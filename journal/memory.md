@@ -35,11 +35,26 @@ Two gateways, TLS, 10,000 sessions of 1 MB on each, the servers on 4 to 6 cores:
 | Less slack above the limit, and pieces of 4 KiB | 10,000 | 510, 493 MiB | 544 MiB |
 | The same, run again | 8,515 on the one that reported | 480 MiB | 488 MiB |
 
-The last change, halving the 4 KiB that a blocked write pins, should save 35 MiB by the heap profile, and was not measured. A fixed limit was only reasoned about: with 50,000 sessions the collector would never rest.
+A fixed limit was only reasoned about: with 50,000 sessions the collector would never rest.
 
 The first run of this also showed that readers of single rows got 3 answers a second, and were mostly refused, while they shared one queue with the large results. With a queue for each they got 1,914 a second, with a p99 of 28 ms and 104 of 210,605 refused. They still get under 300 a second for the first ten seconds, while the 10,000 arrive.
 
-**Unsolved.** In the last run the readers resumed while 1,500 results were still to be fetched. Links to shards then broke, and 751 checks failed, those shown with 40001. The first run, before any of these changes, lost links too. My guess is that 10,000 ready goroutines on one thread keep a link silent for its three seconds. That was not confirmed.
+A write that blocked still pinned two buffers. Now a session waits for room in its socket before it reads from disk, and then sends 16 KiB. 10,000 stalled sessions of 600 KB peaked at 442 MiB, resuming included.
+
+## Links that broke as readers resumed
+
+When the readers resumed while results were still being fetched, about 900 of them got 40001. The shards' logs showed why: they had closed the gateway's links as silent. Go has no priorities, and a goroutine that the network wakes joins the end of the run queue. Thousands of sessions, each with a megabyte to encrypt, made that queue longer than the three seconds allowed.
+
+| remedy | result |
+| --- | --- |
+| A timer writes on each quiet link, since Go runs what a timer starts first | With 5,000 goroutines of 1 ms ready, the longest silence fell from 8.9 to 0.8 s. But the resuming readers still broke links: 1,020 failures. Their own timers probably displace it. |
+| And large results pass a turnstile, where they wait outside the run queue (both kept) | No failure. |
+
+A longer limit for silence was only reasoned about. It would keep a frozen gateway's locks for as long.
+
+## Idle sessions
+
+With TLS, a session has 12 KiB of live heap and a stack of 4 KiB, but cost 21 KiB, since nothing collects the garbage of its login once the gateway is idle. One forced collection after three quiet seconds makes it 18.1 KiB.
 
 ## Long readers
 
@@ -50,6 +65,6 @@ The first run of this also showed that readers of single rows got 3 answers a se
 | Fetch 4 MiB ahead | 975 | 500 | 674 |
 | Up to 1 GiB ahead after five seconds (kept) | 906 | 1,112 | 1,796 |
 
-Other load on the machine was falling, which flatters both rows towards the right. The dead versions of a row can go only once no snapshot needs them, so the only remedy is to finish early. That does nothing for a cursor, or for a result well over 1 GiB. Five minutes were not tried.
+Other load on the machine was falling, which flatters both rows towards the right. The dead versions of a row can go only once no snapshot needs them, so the only remedy is to finish early. That does nothing for a cursor, or for a result well over 1 GiB. Over five minutes, on one core, a slow export of a million rows cost the row nothing after its first seconds: 1,084 updates a second. A cursor took it from about 1,050 to 400 in 10 s and under 200 by the end. Its transaction may read again at that snapshot, so the versions must stay.
 
 What exports do to the main job is in [admission.md](admission.md#exports).
