@@ -68,16 +68,16 @@ Three alternating runs of 8 s, or 4 s for pipelines, on a million rows. The late
 
 Citus ran once each. The interactive rate is a tie with the old design: the gain is in who waits. An even share would give every transfer about 0.85 s. The gateways' limits move independently, and probably drift apart.
 
-Other patterns, in transactions a second, one run of 4 s each. TPC-B is pgbench at scale 2 with 64 clients. TPC-C is the transactions of `test/tpcc` on 4 warehouses with 40 clients. The "after" build still took only hot turns first, and aimed at 32%.
+Other patterns, in transactions a second, from runs of 4 s. TPC-B is pgbench at scale 2 with 64 clients. TPC-C is the transactions of `test/tpcc` on 4 warehouses with 40 clients. Sluice's TPC-C figures are means of two runs, and the rest single runs. TPC-B ran on commit 81c7852's design.
 
 | | before | after | Citus |
 | --- | --- | --- | --- |
 | TPC-B, `REPEATABLE READ`: simple, prepared, pipelined | 290, 268, 497 | 339, 299, 688 | 27, 28, 55 |
 | TPC-B, `READ COMMITTED` | 356, 431, 405 | 391, 484, 419 | 227, 222, 163 |
-| TPC-C, `REPEATABLE READ`: simple, prepared | 305, 534 | 346, 331 | 100, 115 |
-| TPC-C, `READ COMMITTED` | 360, 660 | 423, 364 | 235, 243 |
+| TPC-C, `REPEATABLE READ`: simple, prepared | 451, 466 | 506, 681 | 100, 115 |
+| TPC-C, `READ COMMITTED` | 615, 518 | 578, 561 | 235, 243 |
 
-The prepared TPC-C runs fell at `READ COMMITTED` too, where nothing restarts, so I put that down to the machine.
+TPC-C's runs differ by up to half, so before and after are a tie. A first pair had prepared statements a third slower after, at both levels.
 
 ## The main job is not contended
 
