@@ -40,7 +40,8 @@ func TestRivalsGoOldestFirstAndOnlyACrowdIsRefused(t *testing.T) {
 		if admitted < early+crowd-2*rivalFloor || admitted > early+crowd+rivalFloor {
 			t.Errorf("%d were admitted", admitted)
 		}
-		if time.Sleep(time.Second); q.running != 0 || len(q.queue) != 0 {
+		time.Sleep(time.Second)
+		if synctest.Wait(); q.running != 0 || len(q.queue) != 0 {
 			t.Errorf("%d running and %d waiting at rest", q.running, len(q.queue))
 		}
 	})
