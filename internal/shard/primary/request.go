@@ -142,7 +142,8 @@ func (b *branch) getBackend(r *shardwire.Request) *failure {
 	}
 	backend, ticket := b.pool.Get(role, r.Settings, class)
 	if backend == nil {
-		f := b.awaitTicket(r, ticket, class, patience)
+		deadline := time.Now().Add(patience)
+		f := b.awaitTicket(r, ticket, class, deadline)
 		var err error
 		if backend, err = b.pool.Claim(ticket); err != nil {
 			return classify(err)
@@ -151,7 +152,7 @@ func (b *branch) getBackend(r *shardwire.Request) *failure {
 		case backend != nil:
 		case f != nil:
 			return f
-		case b.flags&shardwire.Starting != 0:
+		case b.flags&shardwire.Starting != 0 && time.Now().After(deadline): // one that gave way sooner is retried
 			return overloaded("no backend came free on a shard")
 		default:
 			return fail(shardwire.Unavailable, "no backend came free on a shard")
@@ -166,8 +167,7 @@ func (b *branch) getBackend(r *shardwire.Request) *failure {
 }
 
 // awaitTicket returns nil when the ticket is ready, or when waiting is no use.
-func (b *branch) awaitTicket(r *shardwire.Request, ticket *pool.Ticket, class pool.Class, patience time.Duration) *failure {
-	deadline := time.Now().Add(patience)
+func (b *branch) awaitTicket(r *shardwire.Request, ticket *pool.Ticket, class pool.Class, deadline time.Time) *failure {
 	// Random, so that those in a cycle do not all give up together.
 	checks := time.NewTicker(gridlockPatience + rand.N(4*gridlockPatience))
 	defer checks.Stop()
