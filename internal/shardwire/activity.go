@@ -1,6 +1,8 @@
 package shardwire
 
 import (
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/txid"
@@ -33,4 +35,18 @@ type HotRow struct {
 	// SQL and Params are those of a statement that names the row, if one was seen.
 	SQL    string
 	Params []string
+}
+
+// maxShown is how much of a statement's text an Activity has.
+const maxShown = 512
+
+// Shown returns a copy of the start of the statement's text.
+func (s *Statement) Shown() string { return strings.Clone(s.SQL[:min(len(s.SQL), maxShown)]) }
+
+// StatementFor returns the statement that takes the turn, or nil.
+func (r *Request) StatementFor(turn uint64) *Statement {
+	if i := slices.IndexFunc(r.Statements, func(s Statement) bool { return s.Turn == turn }); turn != 0 && i >= 0 {
+		return &r.Statements[i]
+	}
+	return nil
 }

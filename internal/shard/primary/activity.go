@@ -4,25 +4,24 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/txid"
 )
 
-// An Activity has at most this many waits, and this much of each statement.
-const maxWaits, maxShownSQL = 1000, 512
+// maxWaits is the most waits in an Activity.
+const maxWaits = 1000
 
 func (t *term) activity(context.Context, struct{}) (a shardwire.Activity, _ error) {
 	a.Backends, a.BusyBackends, a.AwaitingBackend = t.clients.Usage()
 	now := time.Now()
 	t.mu.Lock()
-	hot := t.heat.hottest(now)
+	hot := t.heat.Hottest(now)
 	a.Waits = t.listWaits(now)
 	t.mu.Unlock()
 	for _, row := range hot {
-		a.HotRows = append(a.HotRows, row.describe())
+		a.HotRows = append(a.HotRows, row.Describe())
 	}
 	slices.SortFunc(a.Waits, func(x, y shardwire.Wait) int { return cmp.Compare(y.Waited, x.Waited) })
 	a.Waits = a.Waits[:min(len(a.Waits), maxWaits)]
@@ -33,10 +32,10 @@ func (t *term) activity(context.Context, struct{}) (a shardwire.Activity, _ erro
 func (t *term) listWaits(now time.Time) (waits []shardwire.Wait) {
 	add := func(b *branch, kind string, holder txid.ID) {
 		w := shardwire.Wait{Waiter: b.request.Attempt.ID, Holder: holder, Kind: kind, Waited: now.Sub(b.waits.since)}
-		if s := statementFor(b.request, b.waits.turn); s != nil {
-			w.SQL = shown(s.SQL)
+		if s := b.request.StatementFor(b.waits.turn); s != nil {
+			w.SQL = s.Shown()
 		} else if len(b.request.Statements) > 0 {
-			w.SQL = shown(b.request.Statements[0].SQL)
+			w.SQL = b.request.Statements[0].Shown()
 		}
 		waits = append(waits, w)
 	}
@@ -61,14 +60,4 @@ func (t *term) listWaits(now time.Time) (waits []shardwire.Wait) {
 		}
 	}
 	return waits
-}
-
-func shown(sql string) string { return strings.Clone(sql[:min(len(sql), maxShownSQL)]) }
-
-// statementFor returns the request's statement that takes the turn, or nil.
-func statementFor(r *shardwire.Request, turn uint64) *shardwire.Statement {
-	if i := slices.IndexFunc(r.Statements, func(s shardwire.Statement) bool { return s.Turn == turn }); turn != 0 && i >= 0 {
-		return &r.Statements[i]
-	}
-	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/sluicedb/sluice/internal/shard/commit"
+	"github.com/sluicedb/sluice/internal/shard/heat"
 	"github.com/sluicedb/sluice/internal/shard/outcome"
 	"github.com/sluicedb/sluice/internal/shard/pool"
 	"github.com/sluicedb/sluice/internal/shard/turns"
@@ -50,7 +51,7 @@ type term struct {
 	ledger     *commit.Ledger
 	committing map[*commit.Entry]*branch
 	turns      *turns.Table[*branch]
-	heat       heat
+	heat       heat.Counter
 	branches   map[*branch]struct{}
 	holders    []*holder // oldest first
 	bare       int       // statements running outside a transaction block

@@ -52,12 +52,12 @@ func (b *branch) takeTurn(r *shardwire.Request, turn uint64) *failure {
 	case holder != nil && r.Flags&shardwire.NoWait != 0 && !b.mayAwait(holder):
 		f := fail(shardwire.Conflict, "a row is being changed by a concurrent transaction")
 		f.turn = turn
-		b.t.heat.collide(turn, r, holder.request)
+		b.t.heat.Collide(turn, r, holder.request)
 		return f
 	}
 	if !table.Take(turn, b) {
 		turnWaits.Inc()
-		b.t.heat.collide(turn, r, table.Holder(turn).request)
+		b.t.heat.Collide(turn, r, table.Holder(turn).request)
 		b.waits.turn, b.queued = turn, true
 		began := time.Now()
 		defer func() { b.waits.turn = 0 }()

@@ -1,4 +1,7 @@
-package primary
+// Package heat finds the rows most fought over, by Misra and Gries's count, for operators to see.
+//
+// Only a collision costs anything. The package does no I/O, and its caller serialises all calls on a Counter.
+package heat
 
 import (
 	"bytes"
@@ -16,33 +19,34 @@ import (
 )
 
 const (
-	heatPeriod = 2 * time.Second
-	// heatSlots rows are counted at once, which finds any with over that share of a period's collisions.
-	heatSlots    = 128
-	maxHotRows   = 10
+	span = 2 * time.Second
+	// slots rows are counted at once, which finds any with over that share of a period's collisions.
+	slots        = 128
+	maxRows      = 10
 	maxShownBind = 1024
 )
 
-// heat finds the rows most fought over, by Misra and Gries's count. Only a collision costs anything. It needs t.mu.
-type heat struct {
+// Counter counts collisions on rows. The zero value is ready.
+type Counter struct {
 	since   time.Time
-	current map[uint64]*hotRow
-	last    []hotRow // of the period before
+	current map[uint64]*Row
+	last    []Row // of the period before
 }
 
-type hotRow struct {
+// Row is a row with its count for one period.
+type Row struct {
 	count  int
 	period time.Duration
 	sample shardwire.Statement
 }
 
-// collide notes that a turn was busy. One of the requests may have a statement that names its row.
-func (h *heat) collide(turn uint64, requests ...*shardwire.Request) {
+// Collide notes that a turn was busy. One of the requests may have a statement that names its row.
+func (h *Counter) Collide(turn uint64, requests ...*shardwire.Request) {
 	h.rotate(time.Now())
 	row := h.current[turn]
 	switch {
-	case row == nil && len(h.current) < heatSlots:
-		row = new(hotRow)
+	case row == nil && len(h.current) < slots:
+		row = new(Row)
 		h.current[turn] = row
 	case row == nil:
 		for turn, other := range h.current {
@@ -57,8 +61,8 @@ func (h *heat) collide(turn uint64, requests ...*shardwire.Request) {
 		if row.sample.SQL != "" {
 			return
 		}
-		if s := statementFor(r, turn); s != nil {
-			row.sample.SQL = shown(s.SQL)
+		if s := r.StatementFor(turn); s != nil {
+			row.sample.SQL = s.Shown()
 			if len(s.Bind) <= maxShownBind {
 				row.sample.ParamTypes, row.sample.Bind = slices.Clone(s.ParamTypes), slices.Clone(s.Bind)
 			}
@@ -66,27 +70,29 @@ func (h *heat) collide(turn uint64, requests ...*shardwire.Request) {
 	}
 }
 
-func (h *heat) rotate(now time.Time) {
+func (h *Counter) rotate(now time.Time) {
 	period := now.Sub(h.since)
-	if period < heatPeriod {
+	if period < span {
 		return
 	}
 	h.last = nil
 	for _, row := range h.current {
-		if row.period = period; period < 10*heatPeriod {
+		if row.period = period; period < 10*span {
 			h.last = append(h.last, *row)
 		}
 	}
-	slices.SortFunc(h.last, func(a, b hotRow) int { return cmp.Compare(b.count, a.count) })
-	h.since, h.current, h.last = now, map[uint64]*hotRow{}, h.last[:min(len(h.last), maxHotRows)]
+	slices.SortFunc(h.last, func(a, b Row) int { return cmp.Compare(b.count, a.count) })
+	h.since, h.current, h.last = now, map[uint64]*Row{}, h.last[:min(len(h.last), maxRows)]
 }
 
-func (h *heat) hottest(now time.Time) []hotRow {
+// Hottest returns the top rows of the last period, which do not change afterwards.
+func (h *Counter) Hottest(now time.Time) []Row {
 	h.rotate(now)
 	return h.last
 }
 
-func (r hotRow) describe() shardwire.HotRow {
+// Describe decodes the parameters that name the row. It is slow, so no lock should be held.
+func (r Row) Describe() shardwire.HotRow {
 	row := shardwire.HotRow{Collisions: float64(r.count) / r.period.Seconds(), SQL: r.sample.SQL}
 	var bind pgproto3.Bind
 	if bind.Decode(append([]byte{0, 0}, r.sample.Bind...)) != nil { // the two names are left out
