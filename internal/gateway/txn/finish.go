@@ -22,7 +22,7 @@ func (t *Txn) Commit() error {
 	}
 	if err == nil {
 		t.carried = nil
-		t.manager.retries.earn()
+		t.manager.retries.Earn()
 	}
 	// Branches without an xid go last: their advisory locks must outlast the decision.
 	return cmp.Or(t.abandon(cmp.Or(err, error(errEnded))), err)

@@ -9,6 +9,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/admit"
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
 	"github.com/sluicedb/sluice/internal/gateway/shards"
+	"github.com/sluicedb/sluice/internal/gateway/txn/forecast"
 	"github.com/sluicedb/sluice/internal/meta/oracle"
 	"github.com/sluicedb/sluice/internal/timestamp"
 )
@@ -30,9 +31,9 @@ type Manager struct {
 	bulk       *admit.Gate
 	pacer      admit.Pacer
 	rivals     [64]admit.Rivals // by kind
-	hot        hotTurns
-	collisions collisions
-	retries    retryBudget
+	hot        forecast.HotTurns
+	collisions forecast.Collisions
+	retries    forecast.RetryBudget
 
 	commits, multiShardCommits, unknownCommits atomic.Int64
 	refused                                    atomic.Int64

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
@@ -67,7 +66,7 @@ func (t *Txn) replayable() bool {
 func (t *Txn) backOff(restart *restartError) error {
 	// An early retry goes at once while the budget lasts. One with turns needs no budget, since it queues.
 	queues := restart.cause == contention && len(t.turns) > 0 && t.id.N == 0
-	if queues || restart.cause != outage && t.id.N < 2 && t.manager.retries.spend() {
+	if queues || restart.cause != outage && t.id.N < 2 && t.manager.retries.Spend() {
 		return t.interrupted()
 	}
 	return t.block(time.Until(t.retryUntil), func(ctx context.Context) error {
@@ -88,26 +87,4 @@ func (t *Txn) backOff(restart *restartError) error {
 		}
 		return nil
 	})
-}
-
-// retryBudget ties immediate retries to successes. Without budget a retry is delayed, never refused.
-type retryBudget struct{ debt atomic.Int64 }
-
-const (
-	retryCost = 5 // commits that pay for one retry
-	maxDebt   = 100 * retryCost
-)
-
-func (b *retryBudget) earn() {
-	if b.debt.Load() > 0 {
-		b.debt.Add(-1)
-	}
-}
-
-func (b *retryBudget) spend() bool {
-	if b.debt.Load() >= maxDebt {
-		return false
-	}
-	b.debt.Add(retryCost)
-	return true
 }

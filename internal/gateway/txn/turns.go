@@ -2,9 +2,7 @@ package txn
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/gateway/shards"
@@ -12,12 +10,8 @@ import (
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
-const (
-	// maxTurns is the most turns that a transaction remembers for its retries.
-	maxTurns = 1024
-	// hotFor is how many seconds a turn counts as hot after a conflict or a wait.
-	hotFor = 2
-)
+// maxTurns is the most turns that a transaction remembers for its retries.
+const maxTurns = 1024
 
 // turn is a row's place in the one order in which attempts queue for several.
 type turn struct {
@@ -29,46 +23,6 @@ func (a turn) compare(b turn) int {
 	return cmp.Or(cmp.Compare(a.shard, b.shard), cmp.Compare(a.hash, b.hash))
 }
 
-// hotTurns remembers the turns lately fought over. A slot holds a turn's high bits and the second
-// when that last happened. Forgetting or confusing one costs a retry or a few round trips, no more.
-type hotTurns [8192]atomic.Uint64
-
-var processStart = time.Now()
-
-func second(now time.Time) uint16 { return uint16(now.Sub(processStart) / time.Second) }
-
-func (h *hotTurns) add(hash uint64, now time.Time) {
-	h[hash%uint64(len(h))].Store(hash>>16<<16 | uint64(second(now)))
-}
-
-func (h *hotTurns) has(hash uint64, now time.Time) bool {
-	slot := h[hash%uint64(len(h))].Load()
-	return slot>>16 == hash>>16 && second(now)-uint16(slot) <= hotFor
-}
-
-// collisions follows how often a first attempt on several shards finds a turn busy. When
-// conflicts are spread over many rows none of them is hot, yet trying first is a waste.
-type collisions struct{ level atomic.Int32 }
-
-const (
-	// A collision adds this much to the level and a clear run takes one off, so
-	// the level rises while more than one attempt in eight collides.
-	collisionWeight = 7
-	collisionsHigh  = 64
-	// sampleEvery is how many attempts there are for each that still tries first, to tell when that pays again.
-	sampleEvery = 16
-)
-
-func (c *collisions) note(collided bool) {
-	if level := c.level.Load(); collided && level < 2*collisionsHigh {
-		c.level.Add(collisionWeight)
-	} else if !collided && level > 0 {
-		c.level.Add(-1)
-	}
-}
-
-func (c *collisions) likely() bool { return c.level.Load() > collisionsHigh && rand.N(sampleEvery) > 0 }
-
 // noteContention learns from an answer which rows are fought over.
 func (t *Txn) noteContention(c *call) {
 	hash, collided := c.done.Turn, c.done.Failure == shardwire.Conflict || c.victim
@@ -76,7 +30,7 @@ func (t *Txn) noteContention(c *call) {
 		hash = c.run.batch.Statements[c.failedAt()].Turn
 	}
 	if hash != 0 {
-		t.manager.hot.add(hash, time.Now())
+		t.manager.hot.Add(hash, time.Now())
 	}
 	if collided {
 		t.noteCollision(true)
@@ -88,7 +42,7 @@ func (t *Txn) noteContention(c *call) {
 func (t *Txn) noteCollision(collided bool) {
 	if t.gambling {
 		t.gambling = false
-		t.manager.collisions.note(collided)
+		t.manager.collisions.Note(collided)
 	}
 }
 
@@ -128,7 +82,7 @@ func (r *Run) planTurns() error {
 		}
 	case own == 0 || !spans:
 		return nil
-	case len(t.hotTurns()) > 0 || t.manager.collisions.likely():
+	case len(t.hotTurns()) > 0 || t.manager.collisions.Likely():
 		turns = inOrder(slices.Clone(t.turns))
 	default:
 		t.gambling = true
@@ -142,7 +96,7 @@ func (r *Run) planTurns() error {
 func (t *Txn) hotTurns() (hot []turn) {
 	now := time.Now()
 	for _, asked := range t.turns {
-		if t.manager.hot.has(asked.hash, now) {
+		if t.manager.hot.Has(asked.hash, now) {
 			hot = append(hot, asked)
 		}
 	}

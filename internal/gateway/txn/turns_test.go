@@ -22,10 +22,10 @@ func takes(s Statement) string { return fmt.Sprint("turns", []uint64{s.Turn}, " 
 // heat makes a turn hot for longer than any test runs.
 func heat(t *testing.T, s Statement) {
 	tick := time.NewTicker(100 * time.Millisecond)
-	manager.hot.add(s.Turn, time.Now())
+	manager.hot.Add(s.Turn, time.Now())
 	go func() {
 		for t.Context().Err() == nil {
-			manager.hot.add(s.Turn, <-tick.C)
+			manager.hot.Add(s.Turn, <-tick.C)
 		}
 	}()
 }
