@@ -50,8 +50,6 @@ type Gateway struct {
 	Name string `json:"name"`
 	// Addr takes clients.
 	Addr string `json:"addr"`
-	// LinkAddr takes links, if the gateway listens for any.
-	LinkAddr string `json:"link_addr,omitempty"`
 }
 
 // Member returns the member with the given name.
