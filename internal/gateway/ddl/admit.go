@@ -132,16 +132,9 @@ func scope(statement *pg.Node) string {
 	return "any"
 }
 
-func deparse(statement *pg.Node) (string, error) {
-	return pg.Deparse(&pg.ParseResult{Version: parserVersion, Stmts: []*pg.RawStmt{{Stmt: statement}}})
-}
-
-// parserVersion is the PostgreSQL release whose trees the parser makes.
-const parserVersion = 170007
-
 // selectOf returns the SELECT of one expression as SQL.
 func selectOf(expression *pg.Node) (string, error) {
-	return deparse(&pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: &pg.SelectStmt{
+	return tree.Deparse(&pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: &pg.SelectStmt{
 		TargetList: []*pg.Node{pg.MakeResTargetNodeWithVal(expression, -1)}, Op: pg.SetOperation_SETOP_NONE,
 		LimitOption: pg.LimitOption_LIMIT_OPTION_DEFAULT,
 	}}})

@@ -88,7 +88,7 @@ func (c *change) buildIndex(s *pg.IndexStmt) error {
 	}
 	s.Idxname = name.Name
 	build := c.own()
-	if build.SQL, err = deparse(&pg.Node{Node: &pg.Node_IndexStmt{IndexStmt: s}}); err != nil {
+	if build.SQL, err = tree.Deparse(&pg.Node{Node: &pg.Node_IndexStmt{IndexStmt: s}}); err != nil {
 		return err
 	}
 	// An earlier try may have ended with its gateway, and left the index on some shards.
@@ -146,7 +146,7 @@ func (c *change) dropIndex(s *pg.DropStmt) error {
 	}
 	s = tree.Clone(s)
 	s.MissingOk = true
-	text, err := deparse(&pg.Node{Node: &pg.Node_DropStmt{DropStmt: s}})
+	text, err := tree.Deparse(&pg.Node{Node: &pg.Node_DropStmt{DropStmt: s}})
 	if err != nil {
 		return err
 	}

@@ -16,7 +16,7 @@ func (c *change) makeLogged() error {
 	c.Tree = logged
 	c.notify("NOTICE", "00000", "Unlogged data would be lost at each failover.", "UNLOGGED is ignored")
 	var err error
-	c.SQL, err = deparse(c.Tree)
+	c.SQL, err = tree.Deparse(c.Tree)
 	return err
 }
 

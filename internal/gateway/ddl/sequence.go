@@ -103,7 +103,7 @@ func (c *change) setvalArguments(query *pg.SelectStmt) ([][][]byte, error) {
 	for _, arg := range []*pg.Node{cast(cast(args[0], "regclass"), "text"), cast(args[1], "int8"), cast(args[2], "bool")} {
 		query.TargetList = append(query.TargetList, pg.MakeResTargetNodeWithVal(arg, -1))
 	}
-	text, err := deparse(&pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: query}})
+	text, err := tree.Deparse(&pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: query}})
 	if err != nil {
 		return nil, err
 	}

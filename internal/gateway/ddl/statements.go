@@ -104,10 +104,10 @@ func (c *change) createAs(s *pg.CreateTableAsStmt) error {
 	shell.Into.SkipData = true
 	empty := c.own()
 	var err error
-	if empty.SQL, err = deparse(&pg.Node{Node: &pg.Node_CreateTableAsStmt{CreateTableAsStmt: shell}}); err != nil {
+	if empty.SQL, err = tree.Deparse(&pg.Node{Node: &pg.Node_CreateTableAsStmt{CreateTableAsStmt: shell}}); err != nil {
 		return err
 	}
-	query, err := deparse(s.Query)
+	query, err := tree.Deparse(s.Query)
 	if err != nil {
 		return err
 	}

@@ -55,9 +55,14 @@ func repeatSources(statement *pg.Node) *pg.Node {
 	return statement
 }
 
+// Deparse returns PostgreSQL's text for a statement, without checking that it reads back the same.
+func Deparse(statement *pg.Node) (string, error) {
+	return pg.Deparse(&pg.ParseResult{Version: parserVersion, Stmts: []*pg.RawStmt{{Stmt: statement}}})
+}
+
 // deparse returns "" on failure, which parses to no statement.
 func deparse(statement *pg.Node) string {
-	sql, _ := pg.Deparse(&pg.ParseResult{Version: parserVersion, Stmts: []*pg.RawStmt{{Stmt: statement}}})
+	sql, _ := Deparse(statement)
 	return sql
 }
 
