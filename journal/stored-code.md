@@ -37,6 +37,16 @@ A proof made declarations mostly needless: the catalog tries each argument in tu
 
 `EXECUTE` is the loss: generic history triggers build their INSERT from the table's name. The target could be a plain or reference table, where no guard would notice the row.
 
+A later review, which ran hand-written procedures against plain PostgreSQL, found three calls that reached the wrong shard: `CALL` counts output arguments, `t.name` is a call when `t` has no such column, and a variable's type can round a key. All three gave silently wrong rows, and none is of a kind that the generator writes.
+
+## Views and sizes
+
+A view that is taken apart used to skip its own permission check. A first step that only checks would cost each such query a round trip. So each query that reads a part of the view gets `NOT EXISTS (SELECT FROM view WHERE false)`, which PostgreSQL checks and then plans away.
+
+A write to a view could be rewritten to name the table, but would lose the view's rights and check option. So the planner is shown the table under the view's name and columns, and shards still get a write to the view.
+
+Refusing `pg_table_size` would break `\dt+`. Its argument is often a column of `pg_class`, which only shard 0 can evaluate. So each shard reports the sizes of all distributed tables by name, as one row that is gathered like any other. The cost for thousands of tables was not measured.
+
 ## Settings
 
 `SELECT set_tenant(5)` followed by a query under a policy gave the right rows on one shard and none on the others. The names that code sets are now read from its words, and the session asks the backend for their values after the statement. Asking after every function would cost each call a round trip, and custom settings cannot be listed.

@@ -106,6 +106,7 @@ func New(version uint64, shards int, contents Contents) *Catalog {
 		types: contents.Types, typeNamed: map[Name]*Type{}, typeByOID: map[uint32]*Type{},
 		roles: map[string]*Role{},
 	}
+	c.relationNamed[Name{Sizes.Schema, Sizes.Name}] = Sizes
 	for _, given := range contents.Relations {
 		r := new(*given)
 		c.relations = append(c.relations, r)

@@ -18,6 +18,11 @@ var dateTypes = []uint32{
 
 var timeOfDayTypes = []uint32{pgtype.TimeOID, pgtype.TimetzOID, pgtype.TimeArrayOID, pgtype.TimetzArrayOID}
 
+// IsTime is ReadsClock for built-in types alone.
+func IsTime(oid uint32) bool {
+	return oid >= pgtype.DateOID && (slices.Contains(dateTypes, oid) || slices.Contains(timeOfDayTypes, oid))
+}
+
 // HoldsDates reports whether values of a type can contain a date.
 func (c *Catalog) HoldsDates(oid uint32) bool { return c.holds(oid, dateTypes) }
 

@@ -28,6 +28,8 @@ type code struct {
 type mention struct {
 	Name
 	table, written, called bool
+	// field marks the name in x.name, which is a call if x is a row without that column.
+	field bool
 	// inserted marks the target of INSERT.
 	inserted bool
 	// position is the index of the name among the words.
@@ -190,6 +192,9 @@ func (s *scanner) noteName(i int) {
 		opener == "update" && verb != "for" && verb != "key" || s.statement == "truncate" || s.statement == "copy"
 	m.table = m.written || slices.Contains(tableOpeners, opener) || s.listing[len(s.listing)-1] && (opener == "," || opener == "(")
 	m.inserted, m.position = opener == "into" && verb == "insert", i
+	if m.field = !m.table && !m.called && s.at(i-1) == "."; m.field {
+		m.called = true
+	}
 	if m.table || m.called {
 		s.mentions = append(s.mentions, m)
 	}

@@ -45,8 +45,11 @@ type Function struct {
 	ReturnsCursor bool
 	// Arguments are the input arguments. They are not known for built-in functions.
 	Arguments []Argument
-	// OutputsFirst says that an output argument comes before one of them.
-	OutputsFirst bool
+	// Outputs has the positions, from 1 and among all arguments, of those that are only output.
+	Outputs []int
+	// Defaults is how many of the last Arguments have a default.
+	Defaults            int
+	Procedure, Variadic bool
 	// Declared says that the function was declared to stay on one key's shard.
 	Declared bool
 	// KeyArgument is the position, from 1, of the argument that holds the key, or zero.
@@ -84,6 +87,24 @@ type Argument struct {
 	Name     string
 	Type     uint32
 	TypeName string
+}
+
+// Position returns where input argument n stands among all arguments. Both count from 1.
+func (f *Function) Position(n int) int {
+	for _, output := range f.Outputs {
+		if output <= n {
+			n++
+		}
+	}
+	return n
+}
+
+// Takes reports whether a call with so many arguments may be one of f. CALL lists the output arguments too.
+func (f *Function) Takes(arguments int) bool {
+	if f.Procedure {
+		arguments -= len(f.Outputs)
+	}
+	return f.Builtin() || f.Aggregate || arguments >= len(f.Arguments)-f.Defaults && (f.Variadic || arguments <= len(f.Arguments))
 }
 
 // Builtin reports whether the function is PostgreSQL's own.

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgtype"
+
 	"github.com/sluicedb/sluice/internal/shardkey"
 )
 
@@ -39,6 +41,27 @@ func (c *Catalog) BaseType(oid uint32) uint32 {
 	return oid
 }
 
+// RowFunctions returns the users' functions that x.name may call, if x is a row.
+func (c *Catalog) RowFunctions(name string) (found []*Function) {
+	const anyOID, anyElementOID, anyNonArrayOID, anyCompatibleOID, anyCompatibleNonArrayOID = 2276, 2283, 2776, 5077, 5079
+	for _, f := range c.functionNamed[name] {
+		if len(f.Arguments) == 0 {
+			continue
+		}
+		oid := c.BaseType(f.Arguments[0].Type)
+		if t := c.TypeByOID(oid); t != nil && t.Kind == Composite ||
+			slices.Contains([]uint32{pgtype.RecordOID, anyOID, anyElementOID, anyNonArrayOID, anyCompatibleOID, anyCompatibleNonArrayOID}, oid) {
+			found = append(found, f)
+		}
+	}
+	return found
+}
+
+// NamesTemporary reports whether a function's own code names one of the transaction's temporary tables.
+func (c *Catalog) NamesTemporary(f *Function) bool {
+	return c.Temporary != nil && f.code != nil && slices.ContainsFunc(f.code.mentions, func(m mention) bool { return m.table && c.IsTemporary(m.Schema, m.Name.Name) })
+}
+
 // SchemasWith returns the schemas that have a relation or a function of this name.
 func (c *Catalog) SchemasWith(name string) (schemas []string) {
 	for _, r := range c.bareNamed[name] {
@@ -60,7 +83,7 @@ func (c *Catalog) NeedsKey(name string) bool {
 // beside any row. It then needs no declaration, only the Prover's word.
 func (c *Catalog) mayStayWithRow(f *Function) bool {
 	return (f.Language == "plpgsql" || f.Language == "sql") && c.breaksDeclaration(f.code) == "" && !slices.ContainsFunc(f.code.mentions, func(m mention) bool {
-		return m.called && slices.ContainsFunc(c.calledAs(m.Name), func(g *Function) bool { return g.Reach == ShardZero }) ||
+		return m.called && slices.ContainsFunc(c.calledAs(m), func(g *Function) bool { return g.Reach == ShardZero }) ||
 			m.table && (strings.HasPrefix(m.Name.Name, "pg_") || m.Schema == "information_schema")
 	})
 }

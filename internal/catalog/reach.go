@@ -166,7 +166,7 @@ func (c *Catalog) usage(code *code) Usage {
 		u.widen(c.dynamicReach(), "runs SQL that is only known at run time")
 	}
 	for _, m := range code.mentions {
-		u.DDL = u.DDL || m.called && slices.Contains(DistributionFunctions, m.Name.Name)
+		u.DDL = u.DDL || m.called && !m.field && slices.Contains(DistributionFunctions, m.Name.Name)
 		if m.table {
 			// A table that the code itself creates has rows too.
 			u.Rows = u.Rows || m.written
@@ -182,8 +182,11 @@ func (c *Catalog) usage(code *code) Usage {
 				}
 			}
 		}
+		if m.called && !m.field && c.SumsSize(m.Name.Name) {
+			u.widen(Unknown, "calls "+m.Name.Name+", which would see one shard")
+		}
 		if m.called {
-			for _, f := range c.calledAs(m.Name) {
+			for _, f := range c.calledAs(m) {
 				u.call(f)
 			}
 		}
@@ -191,7 +194,11 @@ func (c *Catalog) usage(code *code) Usage {
 	return u
 }
 
-func (c *Catalog) calledAs(n Name) []*Function {
+func (c *Catalog) calledAs(m mention) []*Function {
+	n := m.Name
+	if m.field {
+		return c.RowFunctions(n.Name)
+	}
 	found := c.Functions(nil, n.Schema, n.Name)
 	if n.Schema == "" {
 		found = append(found, c.functionNamed[n.Name]...)
@@ -308,7 +315,7 @@ func (c *Catalog) breaksDeclaration(code *code) (why string) {
 				return "writes " + r.Name + ", whose foreign keys no shard can check"
 			}
 		}
-		for _, f := range c.calledAs(m.Name) {
+		for _, f := range c.calledAs(m) {
 			if m.called && f.Builtin() && f.Reach == ShardZero && f.Writes {
 				return "calls " + f.Name + ", which must run on shard 0"
 			}

@@ -71,6 +71,8 @@ type Relation struct {
 	ReadsWrite bool `json:"-"`
 	// WritesRoam and ReadsRoam say that a write or a read may run a declared function, which can reach any key on its shard.
 	WritesRoam, ReadsRoam bool `json:"-"`
+	// Through is the view by which a statement writes this table, in a copy that Catalog.Through made.
+	Through *Relation `json:"-"`
 
 	obstacles []Obstacle
 }

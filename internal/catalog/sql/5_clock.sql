@@ -23,6 +23,12 @@ CREATE FUNCTION pg_catalog.statement_timestamp() RETURNS timestamptz LANGUAGE sq
 CREATE OR REPLACE FUNCTION pg_catalog.age(timestamptz) RETURNS interval LANGUAGE sql STABLE STRICT PARALLEL SAFE RETURN age(now()::date::timestamptz, $1);
 CREATE OR REPLACE FUNCTION pg_catalog.age(timestamp) RETURNS interval LANGUAGE sql STABLE STRICT PARALLEL SAFE RETURN age(now()::date::timestamp, $1);
 
+-- Spells out the words that date and time input would take from this backend's clock.
+CREATE FUNCTION sluice.fix_clock(input text, moment timestamptz) RETURNS text LANGUAGE sql STABLE STRICT PARALLEL SAFE
+  RETURN regexp_replace(regexp_replace(regexp_replace(regexp_replace(input,
+    '\mnow\M', replace(to_json(moment) #>> '{}', 'T', ' '), 'gi'), '\mtoday\M', to_char(moment::date, 'YYYYMMDD'), 'gi'),
+    '\mtomorrow\M', to_char(moment::date + 1, 'YYYYMMDD'), 'gi'), '\myesterday\M', to_char(moment::date - 1, 'YYYYMMDD'), 'gi');
+
 -- CURRENT_TIMESTAMP and its kin are no functions. In a stored expression each gets wrapped in one of these, which
 -- ignores it. The call is marked as an implicit cast, so that the expression still prints as it was written.
 DO $$

@@ -170,7 +170,8 @@ BEGIN
     'Arguments', (SELECT jsonb_agg(jsonb_build_object('Name', name, 'Type', type::bigint, 'TypeName', format_type(type, -1)) ORDER BY n)
       FROM unnest(proargtypes::oid[], sluice.input_names(proargnames, proargmodes)) WITH ORDINALITY AS a (type, name, n)),
     'ReturnsCursor', 'refcursor'::regtype::oid = ANY (prorettype || ARRAY(SELECT t FROM unnest(proallargtypes, proargmodes) AS a (t, m) WHERE m <> 'i')),
-    'OutputsFirst', array_to_string(proargmodes, '') ~ 'o.*[ibv]',
+    'Procedure', prokind = 'p', 'Outputs', (SELECT array_agg(n ORDER BY n) FROM unnest(proargmodes) WITH ORDINALITY AS a (mode, n) WHERE mode = 'o'),
+    'Defaults', pronargdefaults, 'Variadic', provariadic <> 0,
     'Declared', label IS NOT NULL, 'KeyArgument', substring(label FROM '\d+')::int, 'Implicit', sluice.is_implicit(target),
     'Language', lanname, 'BodyLength', octet_length(prosrc), 'Source', CASE WHEN lanname NOT IN ('c', 'internal')
       THEN concat_ws(E'\n; SELECT ', coalesce(pg_get_function_sqlbody(target), prosrc), pg_get_expr(proargdefaults, 0)) END))

@@ -1,8 +1,6 @@
 package ddl
 
 import (
-	"slices"
-
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
@@ -30,12 +28,12 @@ func (c *change) refresh(s *pg.RefreshMatViewStmt) error {
 
 // materialize fills an empty view.
 func (c *change) materialize(view *catalog.Relation) error {
-	// PostgreSQL runs the query as the view's owner, which only policies can tell from a member of that role.
+	// PostgreSQL runs the query as the view's owner. A member of that role must not lend its own rights to the owner's query.
 	owns, err := c.ask(sql("SELECT pg_catalog.pg_get_userbyid(relowner) = current_user FROM pg_catalog.pg_class WHERE oid = $1::pg_catalog.regclass", view.QualifiedName()))
 	if err != nil {
 		return err
 	}
-	if owns.value() != "t" && slices.ContainsFunc(c.after.Relations(), func(r *catalog.Relation) bool { return r.RowSecurity }) {
+	if owns.value() != "t" {
 		return sqlerr.Unsupported("SET ROLE to its owner first.", "only its owner can fill %s from several shards", view.Name)
 	}
 	if err := c.do(first, privileged("open_view", view.QualifiedName(), "true")); err != nil {

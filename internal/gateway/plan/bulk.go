@@ -98,6 +98,9 @@ func (s source) repeatRow(whole *strings.Builder, row string) {
 	}
 }
 
+// maxTimeText is the length past which a string with a word such as "today" is taken for prose.
+const maxTimeText = 48
+
 // hidesClock reports whether checkTextTimes would have to see an item of an abridged row.
 func (s source) hidesClock(q *Query) bool {
 	copies := q.Modifies && slices.ContainsFunc(q.Relations, func(oid uint32) bool { return s.catalog.RelationByOID(oid).Kind == catalog.Reference })
@@ -119,7 +122,7 @@ func (s source) bulkItem(first sqltext.Token) (item bulkItem, end sqltext.Token,
 	case sqltext.Integer, sqltext.Decimal:
 		ok = t.Start-first.Start <= 1
 	case sqltext.String:
-		ok = t == first && !sqltext.IsClockLiteral(item.value[1:len(item.value)-1])
+		ok = t == first && (len(item.value) > maxTimeText || !catalog.MentionsClock(item.value))
 	case sqltext.Param, sqltext.Word:
 		ok = t == first && (t.Kind == sqltext.Param || s.is(t, "null") || s.is(t, "true") || s.is(t, "false"))
 	}

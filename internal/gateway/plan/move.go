@@ -14,6 +14,9 @@ import (
 // moveRows does an UPDATE of the shard key as a DELETE and an INSERT, if nothing can tell the difference.
 func (b *builder) moveRows(bound *scope.Statement) (fragment, error) {
 	q, r := bound.Root, bound.Root.Target.Relation
+	if r.Through != nil {
+		return fragment{}, sqlerr.Unsupported("Write to the table itself.", "cannot move rows to another shard through the view %s", r.Name)
+	}
 	original := tree.Clone(q.Write)
 	c := changeOf(q.Write)
 	returning, ok := targetReturning(bound, c.returning)

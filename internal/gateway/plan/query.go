@@ -5,7 +5,6 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
@@ -195,8 +194,11 @@ func command(node *pg.Node) string {
 func (a *analysis) relations() []uint32 {
 	var oids []uint32
 	for _, t := range a.bound.Tables {
-		if t.Relation != nil {
+		if t.Relation != nil && t.Relation != catalog.Sizes {
 			oids = append(oids, t.Relation.OID)
+		}
+		if t.Relation != nil && t.Relation.Through != nil {
+			oids = append(oids, t.Relation.Through.OID)
 		}
 	}
 	for _, v := range a.views {
@@ -262,30 +264,4 @@ func (a *analysis) print(node *pg.Node) (*Step, error) {
 	var b statementBuilder
 	b.add(newTemplate(a.unabridge(sql), a.arg))
 	return &Step{SQL: string(b.sql), Args: b.args}, nil
-}
-
-// restoreViews puts back each view whose definition was left alone, so that it runs with its owner's rights.
-func (a *analysis) restoreViews(node *pg.Node) (err error) {
-	if len(a.views) == 0 {
-		return nil
-	}
-	tree.Walk(node, func(n *pg.Node) bool {
-		if sub := n.GetRangeSubselect(); sub != nil {
-			for _, v := range a.views {
-				if proto.Equal(sub.Subquery, v.Definition) {
-					n.Node = tree.Table(&pg.RangeVar{Schemaname: v.Relation.Schema, Relname: v.Relation.Name, Inh: true, Relpersistence: "p", Alias: sub.Alias}).Node
-					return false
-				}
-			}
-		}
-		if v := n.GetRangeVar(); v != nil {
-			r := a.catalog.Relation(a.path, v.Schemaname, v.Relname)
-			if r != nil && r.RowSecurity && slices.ContainsFunc(a.views, func(v scope.View) bool { return slices.Contains(v.Relation.Reads, r.OID) }) {
-				err = sqlerr.Unsupported("Query the table itself, or confine the statement to one shard key.",
-					"a view of %s cannot be taken apart across shards, because the table has row security", r.Name)
-			}
-		}
-		return true
-	})
-	return err
 }

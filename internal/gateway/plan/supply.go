@@ -6,10 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
 )
 
@@ -79,11 +77,12 @@ func (a *analysis) supplied(node *pg.Node) *pg.Node {
 			return at(TransactionTime, "::"+name)
 		}
 	case *pg.Node_TypeCast:
+		if !mentionsClock(n.TypeCast.Arg) {
+			break
+		}
 		schema, name := tree.Name(n.TypeCast.TypeName.Names)
-		text := strings.TrimSpace(n.TypeCast.Arg.GetAConst().GetSval().GetSval())
-		if strings.EqualFold(text, "now") && (schema == "" || schema == "pg_catalog") && n.TypeCast.TypeName.ArrayBounds == nil &&
-			slices.Contains([]string{"date", "time", "timetz", "timestamp", "timestamptz"}, name) {
-			return &pg.Node{Node: &pg.Node_TypeCast{TypeCast: &pg.TypeCast{Arg: at(TransactionTime, ""), TypeName: n.TypeCast.TypeName}}}
+		if oid, builtin := builtinOID(name); builtin && (schema == "" || schema == "pg_catalog") && a.catalog.ReadsClock(oid) {
+			return &pg.Node{Node: &pg.Node_TypeCast{TypeCast: &pg.TypeCast{Arg: a.fixClock(n.TypeCast.Arg), TypeName: n.TypeCast.TypeName}}}
 		}
 	case *pg.Node_RangeVar:
 		if v := n.RangeVar; isGatewayView(v) {
@@ -102,6 +101,8 @@ func (a *analysis) supplied(node *pg.Node) *pg.Node {
 			if setting := strings.ToLower(v.Text); slices.Contains(gatewaySettings, setting) {
 				return tree.Expr("$1::text", a.param(Arg{Source: Setting, View: setting}))
 			}
+		case a.needsSum(node):
+			return a.summedSize(node)
 		case n.FuncCall.Args != nil || n.FuncCall.AggStar || n.FuncCall.Over != nil:
 		case name == "now", name == "transaction_timestamp":
 			return at(TransactionTime, "")
@@ -117,49 +118,6 @@ func (a *analysis) supplied(node *pg.Node) *pg.Node {
 		}
 	}
 	return nil
-}
-
-// supplyNow is supply for the text 'now' where it is stored in, or compared with, a column that holds a time.
-func (a *analysis) supplyNow(node *pg.Node) (found bool) {
-	replace := func(c *catalog.Column, value *pg.Node) {
-		if c != nil && strings.EqualFold(strings.TrimSpace(value.GetAConst().GetSval().GetSval()), "now") && TimeTypes[c.Base.OID] != "" {
-			found, value.Node = true, tree.Expr("$1::pg_catalog.timestamptz::pg_catalog."+TimeTypes[c.Base.OID], a.param(Arg{Source: TransactionTime})).Node
-		}
-	}
-	if !tree.Any(node, mentionsClock) {
-		return false
-	}
-	tree.Walk(node, func(n *pg.Node) bool {
-		if e := n.GetAExpr(); e.GetKind() == pg.A_Expr_Kind_AEXPR_OP {
-			for _, sides := range [][2]*pg.Node{{e.Lexpr, e.Rexpr}, {e.Rexpr, e.Lexpr}} {
-				if c := a.bound.Columns[sides[0].GetColumnRef()]; c != nil && slices.Contains([]string{"=", "<>", "<", "<=", ">", ">="}, tree.Strings(e.Name)[0]) {
-					replace(c.Definition, sides[1])
-				}
-			}
-		}
-		return true
-	})
-	for _, q := range a.bound.Queries {
-		if q.Target == nil || q.Target.Relation == nil {
-			continue
-		}
-		for _, set := range assignments(q.Write) {
-			if i := q.Target.Relation.ColumnIndex(set.column); i >= 0 {
-				replace(&q.Target.Relation.Columns[i], set.value)
-			}
-		}
-		for _, row := range valuesOf(q.Write.GetInsertStmt()) {
-			for i, c := range insertColumns(q, len(row.Items)) {
-				replace(c, row.Items[i])
-			}
-		}
-	}
-	return found
-}
-
-// TimeTypes has the types that read the text 'now' as the transaction's time.
-var TimeTypes = map[uint32]string{
-	pgtype.DateOID: "date", pgtype.TimeOID: "time", pgtype.TimetzOID: "timetz", pgtype.TimestampOID: "timestamp", pgtype.TimestamptzOID: "timestamptz",
 }
 
 var gatewaySettings = []string{

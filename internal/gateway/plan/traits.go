@@ -76,11 +76,18 @@ func (s source) addCall(t *traits, call *pg.FuncCall) {
 		t.refusal = err
 	}
 	schema, name := tree.Name(call.Funcname)
+	if s.needsSum(&pg.Node{Node: &pg.Node_FuncCall{FuncCall: call}}) {
+		t.refusal = sqlerr.Unsupported("Call it in a select list, with one argument.", "this call of %s would see one shard", name)
+	}
 	joinsCommit := name == "nextval" || strings.Contains(name, "_advisory_xact_")
 	t.joinsCommit = t.joinsCommit || joinsCommit
 	for _, f := range s.catalog.Functions(s.path, schema, name) {
+		if !f.Takes(len(call.Args)) {
+			continue
+		}
 		t.varies, t.writes, t.userCode = t.varies || f.Varies, t.writes || f.Writes, t.userCode || !f.Builtin()
 		t.clock, t.sets = t.clock || f.Clock, catalog.AddSettings(t.sets, f.Sets)
+		t.shardZero = t.shardZero || s.catalog.NamesTemporary(f)
 		if f.ReturnsCursor {
 			t.refusal = sqlerr.Unsupported("Return the rows themselves, or use DECLARE.", "the cursor that %s returns could not be fetched", name)
 		}

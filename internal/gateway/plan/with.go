@@ -126,6 +126,9 @@ func (b *builder) mayChange(written, other *catalog.Relation, cascades bool) boo
 }
 
 func (s source) root(r *catalog.Relation) *catalog.Relation {
+	if r.Through != nil {
+		r = s.catalog.RelationByOID(r.OID)
+	}
 	for s.catalog.RelationByOID(r.Parent) != nil {
 		r = s.catalog.RelationByOID(r.Parent)
 	}

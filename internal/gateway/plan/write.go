@@ -19,6 +19,9 @@ func (a *analysis) prepareWrite(q *scope.Query) error {
 	if r == nil {
 		return nil
 	}
+	if r.Through != nil && slices.ContainsFunc(a.bound.Queries, func(other *scope.Query) bool { return other.Target != nil && other != a.bound.Root }) {
+		return sqlerr.Unsupported("Write to the table itself.", "a statement with writes in WITH cannot write through the view %s", r.Name)
+	}
 	var updated []string
 	for _, set := range assignments(q.Write) {
 		updated = append(updated, set.column)
@@ -28,6 +31,9 @@ func (a *analysis) prepareWrite(q *scope.Query) error {
 	}
 	for _, set := range assignments(q.Write) {
 		if i := r.ColumnIndex(set.column); i >= 0 && set.value.GetSetToDefault() != nil {
+			if r.Through != nil { // unlike INSERT, this does not fall back on the table's default
+				return sqlerr.Unsupported("Give the value itself.", "cannot set a column of the view %s to DEFAULT", r.Name)
+			}
 			if err := a.spellDefault(r, &r.Columns[i], set.value); err != nil {
 				return err
 			}
@@ -50,7 +56,8 @@ func (a *analysis) checkWrite(r *catalog.Relation, kinds catalog.Write, updated 
 		a.effect = shardwire.RunsCode
 	}
 	if r.Kind == catalog.View && a.catalog.Analyze("DELETE FROM "+r.QualifiedName()).Reach == catalog.Unknown {
-		return sqlerr.Unsupported("Write to the table itself.", "cannot write through the view %s, whose rows are on several shards", r.Name)
+		return sqlerr.Unsupported("Write to the table itself, or to a view of one distributed table that shows its shard key.",
+			"cannot write through the view %s, whose rows are on several shards", r.Name)
 	}
 	return r.CheckWrite(kinds, updated)
 }

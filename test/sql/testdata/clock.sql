@@ -4,6 +4,8 @@ CREATE TABLE ck_t (k int PRIMARY KEY, a timestamptz, b timestamp(3), c timestamp
 CREATE TABLE ck_trail (k int, a timestamptz DEFAULT CURRENT_TIMESTAMP, b timetz DEFAULT CURRENT_TIME(2), c timestamptz DEFAULT now() + interval '0')
 CREATE TABLE ck_r (k int PRIMARY KEY, a timestamptz, b timestamp(3))
 CREATE TABLE ck_p (k int, a timestamptz)
+CREATE TABLE ck_span (k int, during tstzrange, times timestamp[])
+sluice: SELECT create_distributed_table('ck_span', 'k')
 CREATE TABLE ck_plain (a timestamptz DEFAULT CURRENT_TIMESTAMP)
 CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.a := now(); NEW.b = LOCALTIMESTAMP(3); RETURN NEW; END $$
 CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO ck_trail (k) VALUES (NEW.k); RETURN NEW; END $$
@@ -45,6 +47,12 @@ SET LOCAL timezone = 'Asia/Kolkata'
 INSERT INTO ck_p VALUES (20, 'now'), (21, 'now'), (22, $1) with now
 SELECT count(*) FROM ck_p WHERE a = 'now'
 SELECT $1::time = LOCALTIME, $2::timestamp = LOCALTIMESTAMP, $3::timetz = CURRENT_TIME, $4::text with now|NOW|now|now
+SELECT count(*) FROM ck_p WHERE ARRAY[a] = '{now}'::timestamptz[] AND tstzrange(a, NULL) = '[NOW,)'::tstzrange AND a BETWEEN 'now' AND 'now' AND a IN ('now', 'epoch')
+SELECT count(*) FROM ck_p WHERE a = ANY ($1) AND a <@ $2::tstzrange AND greatest(a, 'now') = a with {now,epoch}|[now,now]
+INSERT INTO ck_span VALUES (1, '[now,tomorrow)', '{now}'), (2, '[now,"tomorrow 10:00")', '{"now"}'), (3, '[now,)', '{now, yesterday}')
+SELECT count(*) FROM ck_span WHERE lower(during) = now() AND times[1] = LOCALTIMESTAMP AND during && '[now,now]'
+SELECT 'today 10:00'::timestamp - current_date, '10:00 Tomorrow'::timestamptz - current_date, 'yesterday'::date - current_date, 'tomorrow'::timestamptz - 'today'::timestamptz
+SELECT 'today'::date = current_date, 'now today'::text, '{now}'::text[]
 SET LOCAL ROLE clock_reader
 SELECT count(*) FROM ck_p
 SELECT k, at = CURRENT_TIMESTAMP(2) FROM ck_fresh WHERE k = 3

@@ -28,6 +28,32 @@ SELECT blank_line('ann')
 ALTER TABLE purse_line ALTER coins SET DEFAULT ticket()
 refused: SELECT blank_line('ann')
 
+-- CALL and PL/pgSQL count output arguments.
+CREATE PROCEDURE look(OUT n int, who text, memo text) LANGUAGE plpgsql AS 'BEGIN SELECT coins INTO n FROM purse WHERE holder = $2; END'
+CREATE PROCEDURE peek(memo text, OUT n int, who text) LANGUAGE sql AS 'SELECT coins FROM purse WHERE holder = $2'
+CREATE PROCEDURE glance(OUT n int, who text) LANGUAGE plpgsql AS 'BEGIN SELECT coins INTO n FROM purse WHERE holder = who; END'
+CALL look(NULL, 'ann', 'bob')
+CALL look(NULL, 'bob', 'ann')
+CALL peek('', NULL, 'cy')
+CALL peek('', NULL, who => 'di')
+CALL glance(NULL, 'ann')
+CALL glance(NULL, 'bob')
+CALL glance(NULL, 'cy')
+CREATE FUNCTION coins_of(times int, who text) RETURNS int STABLE LANGUAGE sql RETURN times * coins_of(who)
+SELECT coins_of(2, 'ann')
+SELECT coins_of('bob')
+
+-- A field may be a call.
+CREATE FUNCTION rank_of(p purse) RETURNS bigint STABLE LANGUAGE sql AS 'SELECT count(*) FROM purse WHERE coins > p.coins'
+CREATE FUNCTION doubled(p purse) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT p.coins * 2'
+CREATE FUNCTION rank_by_key(who text) RETURNS bigint LANGUAGE sql AS 'SELECT p.rank_of FROM purse p WHERE holder = who'
+SELECT p.doubled, (p).doubled, r.rank_of FROM purse p, (SELECT 1 AS rank_of) r ORDER BY p.doubled
+SELECT sum(p.doubled) FROM purse p
+refused: SELECT p.rank_of FROM purse p
+refused: SELECT (p).rank_of FROM purse p
+refused: SELECT (upper(holder)).coins_of, (holder).coins_of FROM purse
+refused: SELECT rank_by_key('ann')
+
 CREATE FUNCTION frozen() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'no %', TG_OP; END $$
 CREATE TRIGGER frozen BEFORE UPDATE ON purse_line EXECUTE FUNCTION frozen()
 error: UPDATE purse_line SET coins = 0 WHERE coins > 99

@@ -31,6 +31,15 @@ COMMIT
 SELECT current_user, count(*) FROM guarded
 RESET ROLE
 
+-- A materialized view's query has its owner's rights, whoever refreshes it.
+CREATE TABLE salary (k int)
+sluice: SELECT create_distributed_table('salary', 'k')
+GRANT CREATE ON SCHEMA roles TO newcomer
+SET ROLE newcomer
+CREATE MATERIALIZED VIEW bait AS TABLE salary WITH NO DATA
+RESET ROLE
+refused: REFRESH MATERIALIZED VIEW bait
+
 -- Policies that read other tables, and views.
 CREATE TABLE members (k int, who text)
 sluice: SELECT create_distributed_table('members', 'k')
@@ -42,6 +51,14 @@ SET ROLE newcomer
 refused: TABLE head_count
 RESET ROLE
 GRANT SELECT ON members TO newcomer
+CREATE VIEW private_count AS SELECT count(*) FROM members
+CREATE VIEW private_pairs AS SELECT a.k FROM members a JOIN members b USING (who) UNION SELECT 1
+SET ROLE newcomer
+TABLE head_count
+error: TABLE private_count
+error: SELECT * FROM members JOIN private_pairs USING (k)
+error: INSERT INTO guarded SELECT count FROM private_count
+RESET ROLE
 ALTER TABLE guarded ENABLE ROW LEVEL SECURITY
 CREATE POLICY mine ON guarded USING (k IN (SELECT k FROM members WHERE who = current_user))
 CREATE POLICY open ON guarded USING (k = 3 OR EXISTS (SELECT FROM members m WHERE m.k = guarded.k AND who = 'guest'))

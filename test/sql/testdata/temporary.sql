@@ -2,6 +2,7 @@
 CREATE TABLE stock (k int PRIMARY KEY, n int, at timestamptz DEFAULT CURRENT_TIMESTAMP)
 sluice: SELECT create_distributed_table('stock', 'k')
 INSERT INTO stock SELECT g, g FROM generate_series(1, 12) g
+CREATE FUNCTION staged_rows() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT count(*) FROM staged); END $$
 BEGIN
 UPDATE stock SET n = 0 WHERE k = 3
 UPDATE stock SET n = 0 WHERE k = 4
@@ -9,6 +10,7 @@ CREATE TEMP TABLE staged (LIKE stock INCLUDING ALL) ON COMMIT DROP
 INSERT INTO staged (k, n) SELECT g, 100 FROM generate_series(9, 20) g
 CREATE INDEX ON staged (n)
 ANALYZE staged
+SELECT k, staged_rows() FROM stock
 SELECT count(*) FROM staged WHERE at = now()
 INSERT INTO stock SELECT * FROM staged ON CONFLICT (k) DO UPDATE SET n = stock.n + excluded.n
 SELECT * FROM staged LIMIT 0

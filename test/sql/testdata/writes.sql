@@ -130,7 +130,9 @@ SELECT count(*) FROM (SELECT made FROM t UNION ALL SELECT made FROM plain) s WHE
 COMMIT
 
 CREATE VIEW small AS SELECT * FROM t WHERE k < 10
-refused: DELETE FROM small
+BEGIN
+DELETE FROM small
+ROLLBACK
 CREATE TABLE child (k int REFERENCES t ON DELETE CASCADE)
 sluice: SELECT create_distributed_table('child', 'k')
 refused: UPDATE t SET k = k + 1

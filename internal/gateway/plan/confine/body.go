@@ -14,6 +14,9 @@ type body struct {
 	// declared has the first word of the type of each declared variable.
 	declared map[string][]string
 	labels   []string
+	// rounding has the variables whose type has a negative scale.
+	rounding []string
+	cursors  map[string][]cursor
 	// columnsWin says that a name which is both a column and a variable means the column, and is no error.
 	columnsWin bool
 }
@@ -24,6 +27,12 @@ type step struct {
 	sql     string
 	words   []catalog.Word
 	targets []variable
+}
+
+// cursor is one that is bound to its query.
+type cursor struct {
+	parameters []variable
+	query      span
 }
 
 // variable is a variable, or a field of one.
@@ -70,7 +79,10 @@ func (b *body) add(prefix string, s span, targets ...variable) {
 func (b *body) spoil(targets ...variable) { b.steps = append(b.steps, step{targets: targets}) }
 
 func readBody(f *catalog.Function) *body {
-	b := &body{source: f.Source, words: f.Words(), declared: map[string][]string{}, labels: []string{f.Name}, columnsWin: f.Language != "plpgsql"}
+	b := &body{
+		source: f.Source, words: f.Words(), declared: map[string][]string{}, cursors: map[string][]cursor{},
+		labels: []string{f.Name}, columnsWin: f.Language != "plpgsql",
+	}
 	declaring := false
 	for i := 0; i < len(b.words); i++ {
 		rest := span{i + 1, len(b.words)}
@@ -111,28 +123,73 @@ func (b *body) declaration(s span) (end int) {
 	if s.to-s.from < 2 {
 		return s.to
 	}
-	b.declared[name] = append(b.declared[name], b.words[s.from+1].Text)
 	value := b.until(s, ":=", "=", "default", "for", "is")
+	b.declare(span{s.from, value})
 	switch {
 	case value+1 >= s.to:
 	case b.at(s.from+1) == "alias":
 		b.add("SELECT ", span{value + 1, s.to}, variable{name: name})
 		b.steps = append(b.steps, step{"SELECT " + catalog.Quote(name), nil, []variable{{name: b.words[s.to-1].Text}}})
 	case b.at(value) == "for" || b.at(value) == "is":
-		b.spoil(b.names(span{s.from, value})...) // a cursor's parameters
-		b.add("", span{value + 1, s.to})
+		c := cursor{query: span{value + 1, s.to}}
+		list := span{slices.IndexFunc(b.words[s.from:value], func(w catalog.Word) bool { return w.Text == "(" }) + s.from + 1, value - 1}
+		for list.from > s.from && list.from < list.to {
+			end := b.until(list, ",")
+			b.declare(span{list.from, end})
+			c.parameters, list.from = append(c.parameters, variable{name: b.words[list.from].Text}), end+1
+		}
+		b.cursors[name] = append(b.cursors[name], c)
+		b.add("", c.query)
 	default:
 		b.add("SELECT ", span{value + 1, s.to}, variable{name: name})
 	}
 	return s.to
 }
 
-// names takes each word of s for a variable.
-func (b *body) names(s span) (all []variable) {
-	for _, w := range b.words[s.from:s.to] {
-		all = append(all, variable{name: w.Text})
+// declare reads a name and its type.
+func (b *body) declare(s span) {
+	name, first := b.words[s.from].Text, s.from+1
+	for b.at(first) == "constant" || b.at(first) == "pg_catalog" || b.at(first) == "." {
+		first++
 	}
-	return all
+	b.declared[name] = append(b.declared[name], b.words[min(first, len(b.words)-1)].Text)
+	if slices.ContainsFunc(b.words[s.from:s.to], func(w catalog.Word) bool { return w.Text == "-" }) {
+		b.rounding = append(b.rounding, name)
+	}
+}
+
+// open reads a cursor's name and arguments, and reports whether it is a bound one.
+func (b *body) open(s span) bool {
+	if s.from >= s.to {
+		return false
+	}
+	all := b.cursors[b.words[s.from].Text]
+	for _, c := range all {
+		b.add("SELECT ", span{s.from + 2, max(s.from+2, s.to-1)}.within(s), c.parameters...)
+	}
+	return all != nil
+}
+
+func (b *body) spoilParameters() {
+	for _, all := range b.cursors {
+		for _, c := range all {
+			b.spoil(c.parameters...)
+		}
+	}
+}
+
+func (s span) within(outer span) span { return span{min(s.from, outer.to), min(s.to, outer.to)} }
+
+// fetch gives the targets the rows of the cursor that word i names, and reports whether it is a bound one.
+func (b *body) fetch(i int, targets []variable) bool {
+	name := b.words[i].Text
+	if len(b.cursors[name]) != len(b.declared[name]) {
+		return false
+	}
+	for _, c := range b.cursors[name] {
+		b.add("", c.query, targets...)
+	}
+	return b.cursors[name] != nil
 }
 
 // targets reads a list of variables, and returns where it ends.
@@ -166,7 +223,12 @@ func (b *body) loop(kind string, s span) (end int) {
 		b.add("SELECT ", span{source.from, dots})
 		b.add("SELECT ", span{min(dots+1, source.to), b.until(source, "by")})
 		b.add("SELECT ", span{min(b.until(source, "by")+1, source.to), source.to})
+	} else if b.open(source) && len(targets) == 1 && b.fetch(source.from, targets) {
+		b.declared[targets[0].name] = append(b.declared[targets[0].name], "record")
 	} else {
+		if b.at(source.from+1) == "." {
+			b.spoilParameters()
+		}
 		b.add("", source, targets...)
 	}
 	return s.to
@@ -197,6 +259,11 @@ func (b *body) statement(s span) {
 		b.add("SELECT ", span{min(using+1, s.to), s.to})
 	case first == "open" && b.until(rest, "for") < s.to:
 		b.add("", span{b.until(rest, "for") + 1, s.to})
+	case first == "open":
+		if !b.open(rest) { // under a label
+			b.spoilParameters()
+			b.add("", s)
+		}
 	case first == "get" || first == "call":
 		b.spoil(b.bareNames(rest)...) // a procedure may assign to its arguments
 		b.add("", s)
@@ -228,6 +295,9 @@ func (b *body) query(s span) {
 			list.from++
 		}
 		targets, end := b.targets(list)
+		if b.at(s.from) == "fetch" && b.at(i-2) != "." && b.fetch(i-1, targets) {
+			return
+		}
 		sql := b.text(span{s.from, i}) + " " + b.text(span{end, s.to})
 		b.steps = append(b.steps, step{sql, b.words[s.from:s.to], targets})
 		return

@@ -163,9 +163,10 @@ func (p *proof) checkTables(bound *scope.Statement) string {
 			return "may give a row of " + r.Name + " another key"
 		}
 		switch {
-		case r == nil || table == table.Query.Target && table.Query.Write.GetInsertStmt() != nil:
-		case r.Kind == catalog.View:
+		case r == nil:
+		case r.Kind == catalog.View || r.Through != nil:
 			return "changes the view " + r.Name
+		case table == table.Query.Target && table.Query.Write.GetInsertStmt() != nil:
 		case table.Kind() == catalog.Plain:
 			return "uses or locks rows of " + r.Name + " that are on shard 0 alone"
 		case table.Key() != nil:
@@ -225,7 +226,7 @@ func (p *proof) checkCalls(bound *scope.Statement, path catalog.Path) (why strin
 		for _, f := range p.catalog.Functions(path, schema, name) {
 			if f.Reach == catalog.Unknown || f.Reach == catalog.ShardZero && !f.Builtin() { // in a view
 				why = "calls " + name + ", which may use rows of another shard"
-			} else if f.KeyArgument > 0 && !p.origins(bound, KeyOf(f, call)).fit(p.catalog.KeyType(f)) {
+			} else if f.KeyArgument > 0 && f.Takes(len(call.Args)) && !p.origins(bound, KeyOf(f, call)).fit(p.catalog.KeyType(f)) {
 				why = "calls " + name + " with a key that may be on another shard"
 			}
 		}
@@ -236,8 +237,12 @@ func (p *proof) checkCalls(bound *scope.Statement, path catalog.Path) (why strin
 
 // KeyOf returns what a call gives as the key argument of f, or nil.
 func KeyOf(f *catalog.Function, call *pg.FuncCall) *pg.Node {
+	position := f.KeyArgument
+	if f.Procedure {
+		position = f.Position(position)
+	}
 	for i, arg := range call.Args {
-		if named := arg.GetNamedArgExpr(); named == nil && i == f.KeyArgument-1 {
+		if named := arg.GetNamedArgExpr(); named == nil && i == position-1 {
 			return arg
 		} else if named != nil && named.Name == f.Arguments[f.KeyArgument-1].Name {
 			return named.Arg

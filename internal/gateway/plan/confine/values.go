@@ -48,6 +48,16 @@ var exactCasts = map[string]uint32{
 	"text": pgtype.TextOID, "varchar": pgtype.TextOID, "uuid": pgtype.UUIDOID,
 }
 
+// variableTypes has a type of the same family for those that a key can be converted to, or 0 if that may lose part of it.
+var variableTypes = map[string]uint32{
+	"smallint": pgtype.Int8OID, "int": pgtype.Int8OID, "integer": pgtype.Int8OID, "bigint": pgtype.Int8OID, "int2": pgtype.Int8OID,
+	"int4": pgtype.Int8OID, "int8": pgtype.Int8OID, "numeric": pgtype.Int8OID, "decimal": pgtype.Int8OID, "dec": pgtype.Int8OID,
+	"text": pgtype.TextOID, "varchar": pgtype.TextOID, "char": pgtype.TextOID, "character": pgtype.TextOID, "bpchar": pgtype.TextOID,
+	"uuid": pgtype.UUIDOID, "date": pgtype.DateOID, "bool": pgtype.BoolOID, "boolean": pgtype.BoolOID, "bytea": pgtype.ByteaOID,
+	"real": 0, "float": 0, "float4": 0, "float8": 0, "double": 0, "money": 0, "name": 0, "json": 0, "jsonb": 0, "inet": 0, "interval": 0, "time": 0,
+	"timestamp": 0, "timestamptz": 0,
+}
+
 func (p *proof) origins(bound *scope.Statement, expr *pg.Node) origins {
 	var choices []*pg.Node
 	switch n := expr.GetNode().(type) {
@@ -107,8 +117,11 @@ func (p *proof) named(parts []string, field string) origins {
 // argument returns the position, from 1, of the argument with this name or $n, or zero.
 func (p *proof) argument(name string) int {
 	for i, a := range p.function.Arguments {
-		// PL/pgSQL numbers output arguments too.
-		if name == a.Name || name == "$"+strconv.Itoa(i+1) && (p.function.Language != "plpgsql" || !p.function.OutputsFirst) {
+		number := i + 1
+		if p.function.Language == "plpgsql" { // which numbers output arguments too
+			number = p.function.Position(number)
+		}
+		if name == a.Name || name == "$"+strconv.Itoa(number) {
 			return i + 1
 		}
 	}
@@ -131,7 +144,19 @@ func (p *proof) variable(v variable) origins {
 			}
 		}
 	}
+	if v.field == "" && (slices.Contains(p.rounding, v.name) || slices.ContainsFunc(p.declared[v.name], func(name string) bool { return !p.holds(name, o) })) {
+		return origins{}
+	}
 	return o
+}
+
+// holds reports whether a variable leaves a key's hash as it is, given the first word of its type.
+func (p *proof) holds(typeName string, o origins) bool {
+	if t := p.catalog.Type(catalog.Path{p.function.Schema}, "", typeName); t != nil && t.Kind == catalog.Domain {
+		return o.fit(shardkey.Type{OID: p.catalog.BaseType(t.OID)})
+	}
+	oid, scalar := variableTypes[typeName]
+	return !scalar || o.fit(shardkey.Type{OID: oid})
 }
 
 func (p *proof) initial(v variable) origins {
@@ -181,8 +206,18 @@ func (p *proof) field(bound *scope.Statement, v variable) origins {
 	keepsNames := func(table *catalog.Relation) bool {
 		return p.declared[v.name] != nil && !slices.ContainsFunc(p.declared[v.name], func(t string) bool { return t != "record" && (table == nil || t != table.Name) })
 	}
-	if len(q.Sources) == 0 && len(q.Outputs) == 1 && q.Outputs[0].Expr.GetColumnRef() != nil && keepsNames(p.row) {
-		return p.named(tree.Strings(q.Outputs[0].Expr.GetColumnRef().Fields), v.field)
+	if len(q.Sources) == 0 && len(q.Outputs) == 1 && keepsNames(p.row) {
+		rows, o := []*pg.Node{q.Outputs[0].Expr}, null
+		if choice := rows[0].GetCoalesceExpr(); choice != nil {
+			rows = choice.Args
+		}
+		for _, row := range rows {
+			if row.GetColumnRef() == nil {
+				return origins{}
+			}
+			o = o.or(p.named(tree.Strings(row.GetColumnRef().Fields), v.field))
+		}
+		return o
 	}
 	i := slices.IndexFunc(q.Outputs, func(o scope.Output) bool { return o.Name == v.field })
 	if i < 0 {

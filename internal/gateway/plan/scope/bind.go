@@ -1,6 +1,7 @@
 package scope
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -172,7 +173,11 @@ func (b *binder) with(f *frame, with *pg.WithClause) {
 }
 
 func (b *binder) target(f *frame, v *pg.RangeVar) *Source {
-	s := b.table(f, tree.Table(v), v, b.catalog.Relation(b.path, v.Schemaname, v.Relname))
+	r := b.catalog.Relation(b.path, v.Schemaname, v.Relname)
+	if r != nil && r.Kind == catalog.View {
+		r = cmp.Or(b.through(r), r)
+	}
+	s := b.table(f, tree.Table(v), v, r)
 	f.query.Target = s
 	return s
 }

@@ -99,8 +99,18 @@ func (b *binder) named(f *frame, node *pg.Node, v *pg.RangeVar) *Source {
 		b.err = sqlerr.Unsupported("Query its tables.", "the definition of view %s cannot be read: %v", r.Name, err)
 		return b.table(f, node, v, r)
 	}
+	location := v.Location
+	if ViewBehind(v) < 0 {
+		location = int32(firstViewLocation - len(b.Views))
+	}
+	tree.Walk(definition[0].Stmt, func(n *pg.Node) bool {
+		if inner := n.GetRangeVar(); inner != nil {
+			inner.Location = location
+		}
+		return true
+	})
 	node.Node = tree.Subquery(definition[0].Stmt.GetSelectStmt(), alias.Aliasname, names...).Node
-	b.Views = append(b.Views, View{Relation: r})
+	b.Views = append(b.Views, View{Relation: r, Name: &pg.RangeVar{Schemaname: r.Schema, Relname: r.Name, Inh: true, Relpersistence: "p", Location: v.Location}})
 	index := len(b.Views) - 1
 	s := b.source(f, node)
 	b.Views[index].Definition = tree.Clone(node.GetRangeSubselect().Subquery)

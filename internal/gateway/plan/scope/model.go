@@ -42,7 +42,16 @@ type Statement struct {
 type View struct {
 	Relation   *catalog.Relation
 	Definition *pg.Node
+	// Name is how the statement, or the view around this one, named it.
+	Name *pg.RangeVar
 }
+
+// The names that come from a view's definition have no place in the statement's text. Their
+// Location, which survives copying and binding again, tells instead which view the statement named.
+const firstViewLocation = -2
+
+// ViewBehind returns the index in Views of the outermost view whose definition has a name, or a negative number.
+func ViewBehind(name *pg.RangeVar) int { return firstViewLocation - int(name.Location) }
 
 // Query is one level of a statement: a SELECT, VALUES, set operation, or write.
 type Query struct {

@@ -15,6 +15,7 @@ var systemColumns = []string{"ctid", "xmin", "xmax", "cmin", "cmax", "tableoid"}
 func (b *binder) exprs(f *frame, nodes ...*pg.Node) {
 	var visit func(*pg.Node) bool
 	visit = func(node *pg.Node) bool {
+		b.fieldCall(f, node)
 		if ref := node.GetColumnRef(); ref != nil {
 			b.reference(f, ref)
 			return false
