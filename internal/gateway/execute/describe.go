@@ -4,13 +4,16 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/shards"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -39,8 +42,13 @@ type shape struct {
 	bulky, large atomic.Bool
 }
 
-// maxShapes bounds the shapes that one plan keeps.
-const maxShapes = 32
+const (
+	// maxShapes bounds the shapes that one plan keeps.
+	maxShapes = 32
+	// sharedPatience bounds a description outside the transaction. It may wait for DDL
+	// that waits for the transaction on another shard, and no probe would see that cycle.
+	sharedPatience = time.Second
+)
 
 func shapesOf(p *plan.Plan) []*shape {
 	list, _ := p.Learned.Load().([]*shape)
@@ -85,21 +93,62 @@ func (x *Executor) shape(env *Env, p *plan.Plan, declared []uint32) (*shape, err
 	if s := knownShape(p, env.Catalog, declared); s != nil {
 		return s, nil
 	}
+	if s := x.sharedShape(env, p, declared); s != nil {
+		return s, nil
+	}
 	description, err := x.describe(env, describedSQL(p), declared)
 	if isSampled(p) && hasPosition(err) {
 		return nil, x.relocate(env, p, err)
 	} else if err != nil {
 		return nil, err
 	}
-	s := &shape{Description: description, catalog: env.Catalog, declared: slices.Clone(declared)}
-	s.embedsOIDs = slices.ContainsFunc(s.Columns, func(c plan.Column) bool { return embedsOIDs(env.Catalog, c.Type) })
+	return learnShape(p, env.Catalog, declared, description), nil
+}
+
+// sharedShape asks shard 0 once for all sessions that want p, and outside their transactions. After a
+// gateway's start or any DDL they all do, and each would hold one of shard 0's backends until it ends.
+// It returns nil if the session must ask for itself, which also gives it its own errors.
+func (x *Executor) sharedShape(env *Env, p *plan.Plan, declared []uint32) *shape {
+	if env.Catalog.Private || env.Txn.Reached(0) || x.cluster.Linked(0, shards.Short) == nil {
+		return nil
+	}
+	cat, declared := env.Catalog, slices.Clone(declared)
+	request := shardwire.Request{
+		Role: env.Role, Settings: env.Settings, Schema: cat.Version,
+		Statements: []shardwire.Statement{{SQL: describedSQL(p), ParamTypes: declared, Options: shardwire.Describe}},
+	}
+	asked := x.describing.DoChan(fmt.Sprintf("%p %p %v", p, cat, declared), func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), sharedPatience)
+		defer cancel()
+		rows, _, err := x.cluster.Read(ctx, 0, request)
+		if err != nil {
+			return nil, err
+		}
+		description, err := decodeDescription(rows)
+		if err != nil {
+			return nil, err
+		}
+		return learnShape(p, cat, declared, description), nil
+	})
+	select {
+	case answer := <-asked:
+		s, _ := answer.Val.(*shape)
+		return s
+	case <-env.Context.Done():
+		return nil
+	}
+}
+
+func learnShape(p *plan.Plan, cat *catalog.Catalog, declared []uint32, description Description) *shape {
+	s := &shape{Description: description, catalog: cat, declared: slices.Clone(declared)}
+	s.embedsOIDs = slices.ContainsFunc(s.Columns, func(c plan.Column) bool { return embedsOIDs(cat, c.Type) })
 	for _, oid := range s.ParamTypes {
-		s.keyTypes = append(s.keyTypes, keyType(env.Catalog, oid))
+		s.keyTypes = append(s.keyTypes, keyType(cat, oid))
 	}
 	if !s.standIn {
 		keepShape(p, s)
 	}
-	return s, nil
+	return s
 }
 
 func isSampled(p *plan.Plan) bool {

@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/shards"
@@ -33,6 +35,8 @@ type Executor struct {
 	// version is the shards' server_version_num, once it has been needed.
 	version atomic.Int64
 	runs    sync.Pool
+	// describing has the descriptions under way that sessions share.
+	describing singleflight.Group
 }
 
 // New returns an Executor.

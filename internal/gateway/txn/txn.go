@@ -149,6 +149,9 @@ func (t *Txn) beginAttempt(id txid.Attempt) {
 // Started reports whether a statement has been sent, after which the level cannot change.
 func (t *Txn) Started() bool { return !t.startedAt.IsZero() }
 
+// Reached reports whether the transaction has a branch on a shard.
+func (t *Txn) Reached(shard int) bool { return t.branchOn(shard) != nil }
+
 // ReadsCommitted reports whether each statement has a snapshot of its own. For Autocommit that is not known until Started.
 func (t *Txn) ReadsCommitted() bool { return t.options.Level == ReadCommitted }
 
