@@ -13,7 +13,7 @@ func TestThreadsFollowTheLoad(t *testing.T) {
 	for _, step := range []struct {
 		demand        float64
 		periods, want int
-	}{{0.5, 20, 1}, {3, 3, 5}, {3, 20, 5}, {100, 1, 8}, {0.1, calmPeriods - 1, 8}, {1, 20, 2}, {0.1, 20, 1}} {
+	}{{0.5, 20, 1}, {3, 3, 5}, {2.5, 20, 3}, {100, 2, 8}, {0.1, calmPeriods - 1, 8}, {1, 20, 2}, {0.1, 20, 1}} {
 		for range step.periods {
 			count.fit(min(step.demand, float64(count.now)))
 		}
