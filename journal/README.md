@@ -9,6 +9,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [commit](commit.md) | Who decides a commit, and what does its record cost? |
 | | [lanes](lanes.md) | How do quick reads share a backend? |
 | | [wake-ups](wake-ups.md) | What do threads and system calls cost a statement? |
+| | [cores](cores.md) | Why does a node keep to as few cores as it can? |
 | | [failover](failover.md) | How is a primary replaced in a second, with one disk in doubt? |
 | Meta nodes | [oracle](oracle.md) | Do ticks come from a leased leader or a leaderless register? |
 | | [meta-restarts](meta-restarts.md) | How does etcd restart on a disk that may be old? |

@@ -43,7 +43,13 @@ On 8-shard pipelined transfers, PostgreSQL takes 73% of the server CPU and our n
 
 With three replicas on separate machines, a `commit_delay` of 2 ms cut the WAL senders' and receivers' CPU by 14%, and 4 ms by 28%, which is 3% and 6% of the whole. We left it off, since it delays every commit and holds hot rows longer.
 
-Not built: sending `PREPARE` with a pipeline's last statements. It would save one wake-up in three, for pipelines only. A branch that is prepared while its sibling waits for a lock is invisible to deadlock probes.
+Sending `PREPARE` with a pipeline's statements (`prepare-with-statements` in [variants](variants/README.md)) saves one trip in three between gateway and shard. We guessed 13 to 20%. In [paired runs](wake-ups.md#small-things-measured-in-pairs) it saved 2 to 3% on 2 shards, and 0 to 7% on 8. A branch that is prepared while its sibling waits for a lock is also invisible to deadlock probes, which needs a further rule. It was left out.
+
+So the bound is PostgreSQL's two-phase commit. Citus's workers alone take about 60% of its CPU on transfers, and ours do the same work and import a snapshot as well. Twice Citus's speed would take less than 50% for everything. The only way past that which we can see is not to prepare: the home would store each participant's changes, to be redone after a crash. That needs changes that can be redone, which general SQL does not give, and a shard could not serve again until every home had answered. It was only reasoned about.
+
+## Locks end before the reply
+
+The gateway used to answer `ROLLBACK` as soon as it had closed its streams. The SQL generator once saw `SKIP LOCKED` skip rows that nobody held. Our first fix made a session's next statement wait for its own rollback on the shard. It came with a test that passed without it, and did nothing for other sessions. A test with two gateways and a slow clean-up then failed within half a second. Now the gateway waits until each shard has let go, for at most a second. A commit is still answered before its participants finish, so a statement that may skip locks waits for those on its keys.
 
 ## Checks
 

@@ -18,3 +18,11 @@ Runs are short and follow a restart, so caches are cold and figures are higher t
 | `wait-for-all-commits`, `wait-for-own-keys-only`, `marks-on-own-connection` | [snapshots](../snapshots.md) |
 | `no-outcome-rows` | [commit](../commit.md) |
 | `link-writes-each-frame`, `normal-scheduling`, `standard-sockets` | [wake-ups](../wake-ups.md) |
+
+These apply to commit 949a3d8. Their entries give the method.
+
+| Patch | Entry |
+| --- | --- |
+| `prepare-with-statements` | [commit](../commit.md) |
+| `cheaper-bookkeeping`, `backends-by-statement`, `reads-wait-for-company` | [wake-ups](../wake-ups.md) |
+| `nests-for-gateways` | [cores](../cores.md) |
