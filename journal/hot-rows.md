@@ -46,6 +46,7 @@ A **guess** is a rerun taking the hot turns that it asked for last time, before 
 What went wrong on the way:
 
 - Those that had waited five seconds were let in regardless. With 2,000 sessions everyone had, and 8 a second committed. They now wait on, and the same run holds about 170. From a cold start it takes 5 s to get there.
+- At first a guess waited as long as it took. `sluice bench deadlock` then hung: its usual victim guessed a row whose holder was waiting for the same client. The wait is now limited to 100 ms too, and the figures here are from before that.
 - At `READ COMMITTED` only deadlocks fail, and by the time a third do, most are waiting. Counting each as five conflicts gave 135 to 174 a second against 113 to 140.
 
 Moving an exposed transaction's snapshot forward, when it has only read rows that it locked, would remove most of these conflicts. It was not built. The transaction would succeed where PostgreSQL fails it, and see commits made after its first statement.

@@ -108,7 +108,8 @@ const (
 	EndsHold
 	// Large marks a result that is likely to be large. Gateways admit those apart, and shards ignore it.
 	Large
-	// Guessed says that no statement may follow for the Request's Turns. Those that none has named after 100 ms are given up.
+	// Guessed says that no statement may follow for the Request's Turns. The Request waits only 100 ms for them,
+	// and those that no statement has named 100 ms later are given up.
 	Guessed
 )
 

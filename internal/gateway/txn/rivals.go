@@ -86,5 +86,5 @@ func (t *Txn) hurried() bool {
 // application's own order of locking, so it makes deadlocks unless its rivals are hurried.
 func (t *Txn) guesses() bool {
 	v := &t.rivalry
-	return v.kind != 0 && len(v.fought) > 0 && (t.hurried() || v.losses >= starving)
+	return v.kind != 0 && len(v.fought) > 0 && (t.hurried() || v.losses >= starving && t.options.Level == RepeatableRead)
 }

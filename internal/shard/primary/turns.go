@@ -7,7 +7,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
-// guessLease is the longest that a wrong guess keeps others from a row.
+// guessLease is the longest that a wrong guess keeps others from a row, or its own branch waiting.
 const guessLease = 100 * time.Millisecond
 
 // guesses are the turns that a branch has taken for statements that it has not sent, and may never.
@@ -21,6 +21,11 @@ type guesses struct {
 // those taken for exactly one statement. All functions in this file need t.mu.
 func (b *branch) takeTurns(r *shardwire.Request) (single []uint64, f *failure) {
 	slices.Sort(r.Turns)
+	if r.Flags&shardwire.Guessed != 0 {
+		// The holder may be waiting for this client, which has not asked for the row and would not wait on one PostgreSQL.
+		b.deadline = time.Now().Add(guessLease)
+		defer func() { b.deadline = time.Time{} }()
+	}
 	for _, turn := range r.Turns {
 		if f := b.takeTurn(r, turn); f != nil {
 			return nil, f
@@ -69,6 +74,10 @@ func (b *branch) takeTurn(r *shardwire.Request, turn uint64) *failure {
 			if f := b.stopped(); f != nil {
 				table.Leave(turn, b)
 				return f
+			}
+			if r.Flags&shardwire.Guessed != 0 && time.Now().After(b.deadline) {
+				table.Leave(turn, b)
+				return nil
 			}
 			b.pause()
 		}
