@@ -24,7 +24,9 @@ type plantedBug struct {
 	caughtBy       []history.Check
 }
 
-const twoShards = "--shards 2 --replicas 1 --faults none --duration 3s "
+const twoShards = "--shards 2 --replicas 1 --faults none --duration 3s --bulk-mb 0 "
+
+const lostReplies = "--shards 2 --faults lose-links --count 3 --bulk-mb 0"
 
 // The first is planted in every run of the tests, and the others with -long.
 var plantedBugs = []plantedBug{{
@@ -68,6 +70,50 @@ var plantedBugs = []plantedBug{{
 	"commits do not wait for a standby",
 	"internal/shard/outcome/outcome.go", "'synchronous_commit', 'on'", "'synchronous_commit', 'local'",
 	"--shards 2 --faults primary-without-standbys --count 2 --seed 1", []history.Check{history.LostWrite},
+}, {
+	"a small result is not stored with its commit",
+	"internal/shard/primary/finish.go", "b.entry.At, b.rows)", "b.entry.At, nil)",
+	lostReplies, []history.Check{history.StrayError},
+}, {
+	"a commit does not wait for its large result's receipt",
+	"internal/shard/primary/finish.go", "for !b.delivered &&", "for false &&",
+	lostReplies, []history.Check{history.StrayError},
+}, {
+	"rollbacks are not awaited",
+	"internal/gateway/txn/stream.go", "if !s.holds && (s.call == nil || !s.call.writes) {", "if true {",
+	twoShards, []history.Check{history.Locks},
+}, {
+	"NOWAIT does not wait for acknowledged commits",
+	"internal/shard/primary/visibility.go", "slices.ContainsFunc(r.Statements, meetsLocks)", "false",
+	twoShards, []history.Check{history.Locks},
+}, {
+	"a READ COMMITTED batch's reads run together without a snapshot",
+	"internal/gateway/txn/snapshot.go", "w.to, w.mode = to, imported", "w.to = to",
+	eightShards + "--duration 5s", []history.Check{history.Snapshot},
+}, {
+	"a READ COMMITTED batch sends only some of the inserts that go together",
+	"internal/gateway/txn/snapshot.go", "\t\t\tw.to = to\n", "\t\t\tw.to, all[to-1] = to, all[w.from]\n",
+	twoShards, []history.Check{history.LostWrite},
+}, {
+	"a pipeline's reads run together without a snapshot",
+	"internal/gateway/session/ahead.go", "s.join(txn.RepeatableRead)", "s.join(txn.Bare)",
+	eightShards + "--duration 5s", []history.Check{history.Snapshot},
+}, {
+	"a read that ran ahead uses no id",
+	"internal/gateway/session/ahead.go", "err := s.admit(st.portal.statement)", "var err error",
+	twoShards, []history.Check{history.WrongLookup},
+}, {
+	"a guessed turn is never given back",
+	"internal/shard/primary/turns.go", "b.guesses = guesses{slices.Clone(r.Turns), time.Now().Add(guessLease)}", "b.turns = b.turns[:0]",
+	twoShards, []history.Check{history.Dropped},
+}, {
+	"no standby relays for a gateway",
+	"internal/gateway/shards/detour.go", "if member.Addr != addr {", "if false {",
+	"--shards 2 --faults lose-links --count 1 --duration 60s", []history.Check{history.Recovery},
+}, {
+	"a standby waits for the rest of a torn record",
+	"internal/shard/postgres/torn.go", "if start <= at.LSN ||", "if true ||",
+	"--shards 1 --clients 2 --bulk-mb 200 --faults lose-primary --duration 120s", []history.Check{history.Recovery},
 }}
 
 // build compiles the program with the bug, without touching the checkout.

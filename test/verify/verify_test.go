@@ -63,7 +63,7 @@ func mustHold(t *testing.T, flags string) verify.Report {
 	return report
 }
 
-const eightShards = "--shards 8 --replicas 1 --faults none --exporters 1 "
+const eightShards = "--shards 8 --replicas 1 --faults none --exporters 1 --bulk-mb 0 "
 
 func TestNoReadSeesPartOfATransfer(t *testing.T) {
 	want, duration := 1_000, "10s" // starting the cluster costs more than that
@@ -83,7 +83,7 @@ func TestPromisesHoldWhileNodesFail(t *testing.T) {
 	} else {
 		t.Log("no partition is tried: that needs root, namespaces and iproute2")
 	}
-	report := mustHold(t, "--shards 2 --clients 8 --exporters 1 --faults "+strings.Join(kinds, ",")+" --count "+strconv.Itoa(len(kinds)))
+	report := mustHold(t, "--shards 2 --clients 8 --exporters 1 --bulk-mb 4 --faults "+strings.Join(kinds, ",")+" --count "+strconv.Itoa(len(kinds)))
 	for _, kind := range kinds {
 		if report.Faults[kind] == nil {
 			t.Errorf("%s was not injected", kind)

@@ -123,10 +123,19 @@ func (c *Conn) SendEach(each func(Row) error) ([]Result, error) {
 	if c.Literal {
 		c.out = pgwire.End(append(c.out, 0), 0)
 	} else {
-		c.out = append(c.out, 'S', 0, 0, 0, 4)
+		c.Sync()
 	}
 	return c.exchange(each, nil)
 }
+
+// Prepared reports whether the server has parsed s.
+func (c *Conn) Prepared(s *Statement) bool { return s.number < len(c.prepared) && c.prepared[s.number] }
+
+// Sync ends a batch of statements that are Prepared, without sending it. Each Sync needs one Receive.
+func (c *Conn) Sync() { c.out = append(c.out, 'S', 0, 0, 0, 4) }
+
+// Receive sends any batches that are waiting, and returns the results of the first that is unanswered.
+func (c *Conn) Receive() ([]Result, error) { return c.exchange(nil, nil) }
 
 // Do sends a batch that ends with s, and returns the last result.
 func (c *Conn) Do(s *Statement, args ...int64) (Result, error) {

@@ -29,6 +29,7 @@ var (
 	BeginSnapshot      = NewStatement("BEGIN ISOLATION LEVEL REPEATABLE READ")
 	BeginReadCommitted = NewStatement("BEGIN ISOLATION LEVEL READ COMMITTED")
 	Commit             = NewStatement("COMMIT")
+	Rollback           = NewStatement("ROLLBACK")
 )
 
 // NewStatement declares a statement. Its number is never reused, so declare each once.

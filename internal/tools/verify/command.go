@@ -31,6 +31,7 @@ type options struct {
 	duration                time.Duration
 	count                   int
 	clients, exporters      int
+	bulkMB                  int
 	seed                    uint64
 	keep, strict, sandboxed bool
 
@@ -74,6 +75,7 @@ Faults: ` + strings.Join(names, ", ") + ".",
 	f.Uint64Var(&o.seed, "seed", 0, "seed of the faults and the load (default: a new one)")
 	f.IntVar(&o.clients, "clients", 24, "clients that run short transactions")
 	f.IntVar(&o.exporters, "exporters", 2, "clients that stream large results")
+	f.IntVar(&o.bulkMB, "bulk-mb", 32, "the size of the largest bulk load, in MB; 0 for none")
 	f.IntVar(&o.spec.Shards, "shards", 4, "the number of shards")
 	f.IntVar(&o.spec.Replicas, "replicas", 3, "the members of each shard: 3, or 1")
 	f.IntVar(&o.spec.Gateways, "gateways", 2, "the number of gateways")
@@ -92,8 +94,8 @@ Faults: ` + strings.Join(names, ", ") + ".",
 }
 
 func (o *options) run(ctx context.Context) error {
-	if o.clients < 1 || o.exporters < 0 || o.count < 0 || o.duration <= 0 || o.duration > 48*time.Hour {
-		return errors.New("--clients, --exporters, --count or --duration is out of range")
+	if o.clients < 1 || o.exporters < 0 || o.bulkMB < 0 || o.bulkMB > 1000 || o.count < 0 || o.duration <= 0 || o.duration > 48*time.Hour {
+		return errors.New("--clients, --exporters, --bulk-mb, --count or --duration is out of range")
 	}
 	if o.seed == 0 {
 		o.seed = uint64(rand.Uint32())

@@ -47,7 +47,9 @@ func (o *options) verify(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	load, err := clients.Prepare(ctx, clients.Config{Servers: servers, Seed: o.seed, Clients: o.clients, Exporters: o.exporters, Duration: o.duration})
+	load, err := clients.Prepare(ctx, clients.Config{
+		Servers: servers, Seed: o.seed, Clients: o.clients, Exporters: o.exporters, BulkMB: o.bulkMB, Duration: o.duration,
+	})
 	if err != nil {
 		return err
 	}
@@ -93,7 +95,7 @@ func (o *options) stress(ctx context.Context, load *clients.Load, injector *faul
 	}
 	// Clients that wait on a frozen or broken cluster are let go by stopping it.
 	defer context.AfterFunc(ctx, func() { _ = injector.Cluster.Down() })()
-	return injector.Run(ctx, load.Now, o.duration, o.count)
+	return injector.Run(ctx, load, o.duration, o.count)
 }
 
 func (o *options) judge(ctx context.Context, dir string, load *clients.Load, injector *faults.Injector) error {

@@ -32,6 +32,8 @@ type Config struct {
 	Seed    uint64
 	// Clients run short transactions, and Exporters stream large results.
 	Clients, Exporters int
+	// BulkMB is the size of the largest bulk load, or 0 for none.
+	BulkMB int
 	// Duration is how long the load is expected to run. It may run longer.
 	Duration time.Duration
 }
@@ -47,6 +49,8 @@ type Load struct {
 	numbers    atomic.Int64
 	committing atomic.Pointer[history.Txn] // the latest writer of several shards to reach its commit
 	workers    []*worker
+	loading    atomic.Bool
+	served     []atomic.Int64 // by shard
 
 	mu      sync.Mutex
 	txns    []*history.Txn
@@ -64,6 +68,7 @@ func Prepare(ctx context.Context, config Config) (*Load, error) {
 	l.width = int64(cellsPerShard * max(layout.Shards, 4))
 	l.generations = max(int64((config.Duration+time.Minute)/generationLife), l.exportGenerations())
 	l.beats = make([][]history.Time, layout.Shards)
+	l.served = make([]atomic.Int64, layout.Shards)
 	err = l.dataset().Prepare(ctx, l.env)
 	l.began = time.Now()
 	return l, err
@@ -77,6 +82,12 @@ func (l *Load) Began() time.Time { return l.began }
 
 // Count returns how many transactions have been started.
 func (l *Load) Count() int64 { return l.numbers.Load() }
+
+// Loading reports whether a bulk load is under way.
+func (l *Load) Loading() bool { return l.loading.Load() }
+
+// Served returns when the latest write that a shard is known to have committed was sent.
+func (l *Load) Served(shard int) history.Time { return history.Time(l.served[shard].Load()) }
 
 func (l *Load) generation() int64 { return min(int64(l.Now()/generationLife), l.generations-1) }
 
@@ -98,6 +109,13 @@ func (l *Load) Run(ctx context.Context) {
 		group.Go(func() { w.run(ctx) })
 	}
 	group.Go(func() { l.newWorker(l.Clients).migrate(ctx) })
+	group.Go(func() { l.newWorker(l.Clients + 1).lockRows(ctx) })
+	if l.BulkMB > 0 {
+		group.Go(func() { l.newWorker(l.Clients + 2).loadBulk(ctx) })
+	}
+	for i := range len(l.Servers) * len(paddings) {
+		group.Go(func() { l.newWorker(l.Clients+3+i).writeAlone(ctx, i%len(l.Servers), paddings[i/len(l.Servers)]) })
+	}
 	for i := range l.Exporters {
 		group.Go(func() { l.export(ctx, i) })
 	}

@@ -39,10 +39,12 @@ type step struct {
 	// wait ends a batch here, and pause is slept after its answer.
 	wait  bool
 	pause time.Duration
-	// ends marks the COMMIT, or an autocommit statement.
+	// ends marks the COMMIT or ROLLBACK, or an autocommit statement.
 	ends bool
 	// undone marks a write that the script takes back with ROLLBACK TO.
 	undone bool
+	// rows is how many rows a bulk load or a lock is for.
+	rows int64
 	// input is for a COPY, which is a batch of its own.
 	input func([]byte) []byte
 }
@@ -62,21 +64,7 @@ func (w *worker) play(conn *client.Conn, script []step) {
 		}
 		sent := w.Now()
 		results, err := send(conn, batch)
-		answered := w.Now()
-		if err == nil && len(results) != len(batch) {
-			err = errors.New(strconv.Itoa(len(results)) + " results for " + strconv.Itoa(len(batch)) + " statements")
-		}
-		for i, s := range batch {
-			s.txn.LastSent, s.txn.End = sent, answered
-			if i < len(results) {
-				w.note(s, results[i], sent, answered)
-				// An autocommit statement commits at the Sync, after its own reply.
-				if s.ends && (err == nil || s.statement == client.Commit && results[i].Complete) {
-					s.txn.Outcome = history.Committed
-				}
-			}
-		}
-		if err != nil {
+		if err = w.noteBatch(batch, sent, results, err); err != nil {
 			fail(script, n, err)
 			if s := batch[0]; client.Code(err) == sqlerr.CodeRestart && s.txn.Savepoints && s.txn.Outcome == history.Aborted {
 				// 40001 says that nothing is committed, even for a client that tries to carry on.
@@ -88,6 +76,27 @@ func (w *worker) play(conn *client.Conn, script []step) {
 		time.Sleep(batch[n-1].pause)
 		script = script[n:]
 	}
+}
+
+// noteBatch records the replies to a batch, which have just come.
+func (w *worker) noteBatch(batch []step, sent history.Time, results []client.Result, err error) error {
+	answered := w.Now()
+	if err == nil && len(results) != len(batch) {
+		err = errors.New(strconv.Itoa(len(results)) + " results for " + strconv.Itoa(len(batch)) + " statements")
+	}
+	for i, s := range batch {
+		if s.txn.LastSent, s.txn.End = sent, answered; i >= len(results) {
+			continue
+		}
+		w.note(s, results[i], sent, answered)
+		// An autocommit statement commits at the Sync, after its own reply.
+		if s.statement == client.Rollback {
+			s.txn.Outcome = history.Aborted
+		} else if s.ends && (err == nil || s.statement == client.Commit && results[i].Complete) {
+			s.txn.Outcome = history.Committed
+		}
+	}
+	return err
 }
 
 func send(conn *client.Conn, batch []step) ([]client.Result, error) {
@@ -141,14 +150,22 @@ func (w *worker) note(s step, result client.Result, sent, answered history.Time)
 	switch s.statement {
 	case readCell, readShared, readCopy, readEntry:
 		asked = func(key int64) bool { return key == s.args[0] }
-	case writeCell:
+	case writeCell, writePadded:
 		record.Write, asked = true, func(key int64) bool { return key == s.args[2] }
 	case writeShared:
 		record.Write, asked = true, func(key int64) bool { return key == s.args[1] }
 	case insertThree: // whose rows must come in the order of VALUES
 		record.Write, record.Expected, asked = true, 3, func(key int64) bool { return record.Rows <= 3 && key == s.args[record.Rows] }
+	case insertOne:
+		record.Write, record.Rows = true, result.Count
+		record.Cells = []history.Cell{{Key: s.args[1], Version: 1, Writer: int32(s.txn.N)}}
 	case copyEntries:
 		record.Write, record.Rows, record.Expected = true, result.Count, int64(len(s.args))
+	case copyBulk, lockByWrite, lockByRead, lockNoWait:
+		record.Write, record.Rows, record.Expected = true, result.Count, s.rows
+		if result.Rows = nil; !result.Complete {
+			return
+		}
 	case readAltered:
 		record.Rows, record.Expected, record.Marks = int64(len(result.Rows)), w.width, marksOf(result.Rows)
 		result.Rows = nil
@@ -156,8 +173,15 @@ func (w *worker) note(s step, result client.Result, sent, answered history.Time)
 		record.Write, record.Expected, asked = true, 3, func(key int64) bool { return slices.Contains(s.args[1:], key) }
 	case readRange:
 		record.Expected, asked = s.args[1]-s.args[0], func(key int64) bool { return key >= s.args[0] && key < s.args[1] }
-	case sumRange:
-		record.Expected = s.args[1] - s.args[0]
+	case sumRange, sumBulk:
+		if s.statement == sumRange {
+			record.Expected = s.args[1] - s.args[0]
+		} else { // the same snapshot has shown whether the load's entry is there
+			record.Expected = 0
+			for _, entry := range s.txn.Statements[0].Cells {
+				record.Expected += s.rows * int64(entry.Version)
+			}
+		}
 		for _, row := range result.Rows {
 			record.Rows, record.Sum = record.Rows+row.Int(0), row.Int(1)
 		}
@@ -170,7 +194,7 @@ func (w *worker) note(s step, result client.Result, sent, answered history.Time)
 		record.Rows++
 		record.Sum += row.Int(3)
 		switch {
-		case !asked(cell.Key):
+		case !asked(cell.Key), s.statement == writePadded && int64(len(row.Text(4))) != s.args[3]:
 			record.Misplaced++
 		case slices.ContainsFunc(record.Cells, func(c history.Cell) bool { return c.Key == cell.Key }):
 			record.Repeated++
@@ -183,6 +207,11 @@ func (w *worker) note(s step, result client.Result, sent, answered history.Time)
 
 func cellOf(row client.Row) history.Cell {
 	return history.Cell{Key: row.Int(0), Version: int32(row.Int(1)), Writer: int32(row.Int(2))}
+}
+
+// checkNextID notes a wrong id for the transaction after t.
+func checkNextID(conn *client.Conn, t *history.Txn) {
+	t.Misnumbered = t.Code == "" && t.ID != "" && !conn.Lost() && string(conn.TransactionID()) != nextID(t.ID)
 }
 
 // nextID predicts the id that a session gives to its transaction after this one.

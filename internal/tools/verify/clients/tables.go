@@ -45,6 +45,8 @@ func (l *Load) dataset() *drive.Dataset {
 		cells("verify_cells", "id", 0, l.generations*l.width),
 		cells("verify_shared", "", firstShared, l.generations*sharedPerGeneration),
 		{Name: "verify_entries", Key: "id", Columns: "id bigint NOT NULL, writer bigint NOT NULL, padding text"},
+		{Name: "verify_bulk", Key: "id", Columns: "id bigint NOT NULL, writer bigint NOT NULL, padding text"},
+		counters("verify_locked", "locks"),
 		counters("verify_beats", "beats"),
 		counters("verify_altered", "w0"),
 	}, Indexes: []string{"CREATE INDEX ON verify_entries (id)"}}

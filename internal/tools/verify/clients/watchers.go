@@ -68,7 +68,9 @@ func (l *Load) beat(ctx context.Context, shard int) {
 	defer session.Close()
 	for client.Sleep(ctx, beatEvery) {
 		if conn, err := session.Conn(ctx); err == nil {
+			sent := l.Now()
 			if result, err := conn.Do(beatOnce, key); err == nil && result.Count == 1 {
+				l.served[shard].Store(int64(sent))
 				l.beats[shard] = append(l.beats[shard], l.Now())
 			}
 		}

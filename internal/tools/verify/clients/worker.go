@@ -13,6 +13,8 @@ import (
 
 const (
 	maxSpan = 8
+	// In one generation of hotEvery all clients fight over a few cells.
+	hotEvery = 5
 	// homeEvery is how often a client goes back to its own gateway, so that one that was restarted gets load again.
 	homeEvery = 2 * time.Second
 )
@@ -61,6 +63,11 @@ func (w *worker) followGeneration() {
 			w.byShard[shard] = append(w.byShard[shard], key)
 		}
 		w.byShard = slices.DeleteFunc(w.byShard, func(keys []int64) bool { return len(keys) == 0 })
+		for i, keys := range w.byShard {
+			if generation%hotEvery == hotEvery-1 {
+				w.byShard[i] = keys[:min(len(keys), maxSpan/len(w.byShard)+1)]
+			}
+		}
 	}
 }
 
@@ -79,8 +86,12 @@ func (w *worker) act(ctx context.Context) {
 		w.submit(ctx, &w.home, append(earlier, later...))
 	case percent < 52:
 		w.submit(ctx, &w.home, w.autocommitWrite(percent < 48))
-	case percent < 70:
+	case percent < 64:
 		w.submit(ctx, &w.home, w.visit())
+	case percent < 70:
+		w.submit(ctx, &w.home, w.batch())
+	case percent < 75:
+		w.pipeline(ctx, &w.other, w.readsAroundWrite())
 	case percent < 85:
 		for i, key := range w.targets() {
 			w.submit(ctx, []*client.Session{&w.home, &w.other}[i%2*(percent%2)], w.alone("autocommit read", w.read(key)))
@@ -112,6 +123,13 @@ func (w *worker) submit(ctx context.Context, session *client.Session, script []s
 		w.writing.Store(&named{first.N, first.ID})
 	}
 	w.play(conn, script)
+	checkNextID(conn, txns[len(txns)-1])
+	w.settle(ctx, session, txns)
+	return txns[0].Outcome == history.Committed
+}
+
+// settle records transactions that have ended, and looks up those whose outcome is unknown.
+func (w *worker) settle(ctx context.Context, session *client.Session, txns []*history.Txn) {
 	w.record(txns...)
 	for _, t := range txns {
 		if t.Outcome == history.Unknown && len(t.Keys) > 0 && t.ID != "" {
@@ -121,7 +139,6 @@ func (w *worker) submit(ctx context.Context, session *client.Session, script []s
 	if txns[0].Code != "" {
 		time.Sleep(time.Millisecond)
 	}
-	return txns[0].Outcome == history.Committed
 }
 
 func (w *worker) newTxn(kind string) *history.Txn {
@@ -160,6 +177,8 @@ func (w *worker) anyWrite(choice int) []step {
 		return w.load(pipelined)
 	case choice < 10:
 		return w.wideWrite(pipelined)
+	case choice < 11:
+		return rolledBack(w.transfer(pipelined))
 	}
 	return w.transfer(pipelined)
 }
@@ -190,8 +209,12 @@ func (w *worker) targets() []int64 {
 
 // explicit wraps steps in BEGIN and COMMIT, one time in four at READ COMMITTED.
 func (w *worker) explicit(t *history.Txn, pipelined bool, steps []step) []step {
+	return w.atLevel(t, w.rand.IntN(4) == 0, pipelined, steps)
+}
+
+func (w *worker) atLevel(t *history.Txn, readCommitted, pipelined bool, steps []step) []step {
 	begin := client.BeginSnapshot
-	if t.PerStatement = w.rand.IntN(4) == 0; t.PerStatement {
+	if t.PerStatement = readCommitted; readCommitted {
 		begin, t.Kind = client.BeginReadCommitted, t.Kind+", read committed"
 	}
 	if pipelined {
@@ -202,6 +225,13 @@ func (w *worker) explicit(t *history.Txn, pipelined bool, steps []step) []step {
 		steps[i].txn, steps[i].wait = t, !pipelined
 	}
 	return steps
+}
+
+// rolledBack makes a script end in ROLLBACK.
+func rolledBack(script []step) []step {
+	end := &script[len(script)-1]
+	end.statement, end.txn.Kind = client.Rollback, end.txn.Kind+", rolled back"
+	return script
 }
 
 func (w *worker) transfer(pipelined bool) []step {

@@ -30,6 +30,7 @@ var (
 
 	copyEntries = client.NewStatement("COPY verify_entries FROM STDIN")
 	insertThree = client.NewStatement("INSERT INTO verify_entries (id, writer) VALUES ($2, $1), ($3, $1), ($4, $1) RETURNING id, 1, writer, 0")
+	insertOne   = client.NewStatement("INSERT INTO verify_entries (id, writer) VALUES ($2, $1)")
 	readEntry   = client.NewStatement("SELECT $1::bigint, count(*), coalesce(max(writer), 0), 0 FROM verify_entries WHERE id = $1")
 
 	// A migration puts its number into the name of a column and into every row. These two are only sent as literal text.
@@ -107,6 +108,20 @@ func (w *worker) load(autocommit bool) []step {
 	cell := w.cells(1)[0]
 	t.Keys = append(slices.Clip(t.Keys), cell)
 	return w.explicit(t, false, []step{{statement: writeCell, args: []int64{t.N, 0, cell}}, s})
+}
+
+// batch sends single-row inserts and then reads, all at once, which lets a gateway run them on several shards together.
+func (w *worker) batch() []step {
+	t := w.newTxn("batch")
+	var steps []step
+	for i := range w.rand.Int64N(2) * (2 + w.rand.Int64N(6)) {
+		t.Keys = append(t.Keys, firstEntry+t.N*maxEntries+i)
+		steps = append(steps, step{statement: insertOne, args: []int64{t.N, t.Keys[i]}})
+	}
+	for _, key := range slices.Concat(w.targets(), w.cells(2), t.Keys) {
+		steps = append(steps, w.read(key))
+	}
+	return w.atLevel(t, w.rand.IntN(4) != 0, true, steps)
 }
 
 // migrate changes the schema over and over, each time through the next gateway, and together with a cell.

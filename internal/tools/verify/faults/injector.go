@@ -31,6 +31,15 @@ const (
 	inDoubtLimit = 10 * time.Second
 )
 
+// Load is what faults need to know of the clients.
+type Load interface {
+	Now() history.Time
+	// Loading reports whether a bulk load is under way.
+	Loading() bool
+	// Served returns when the latest write that a shard has committed was sent.
+	Served(shard int) history.Time
+}
+
 // Injector runs a cluster and its faults. It belongs to one goroutine.
 type Injector struct {
 	Cluster *local.Cluster
@@ -44,7 +53,7 @@ type Injector struct {
 	Faults         []history.Fault
 	Crashes, Stuck []string
 
-	now        func() history.Time
+	load       Load
 	fault      history.Fault   // the one under way
 	status     health.Report   // from just before it
 	stopped    map[string]bool // nodes that it gave a reason to stop
@@ -69,10 +78,10 @@ func (j *Injector) Start(ctx context.Context) error {
 
 // Run injects faults until there have been so many, if count is not 0, or until
 // the time is up. It goes through the kinds in shuffled rounds, so each gets its turn.
-func (j *Injector) Run(ctx context.Context, now func() history.Time, until history.Time, count int) error {
-	j.now = now
+func (j *Injector) Run(ctx context.Context, load Load, until history.Time, count int) error {
+	j.load = load
 	var round []Kind
-	for j.hold(ctx, 500, 1500); len(j.Kinds) > 0 && ctx.Err() == nil && now() < until; j.hold(ctx, 300, 1000) {
+	for j.hold(ctx, 500, 1500); len(j.Kinds) > 0 && ctx.Err() == nil && load.Now() < until; j.hold(ctx, 300, 1000) {
 		if len(round) == 0 {
 			round = slices.Clone(j.Kinds)
 			j.Rand.Shuffle(len(round), func(a, b int) { round[a], round[b] = round[b], round[a] })
@@ -84,7 +93,7 @@ func (j *Injector) Run(ctx context.Context, now func() history.Time, until histo
 			return nil
 		}
 	}
-	client.Sleep(ctx, until-now())
+	client.Sleep(ctx, until-load.Now())
 	return nil
 }
 
@@ -92,12 +101,12 @@ func (j *Injector) inject(ctx context.Context, kind Kind) error {
 	if j.awaitHealthy(ctx); len(j.Stuck) > 0 || ctx.Err() != nil {
 		return nil
 	}
-	j.fault = history.Fault{Kind: kind.Name, Shard: -1, Start: j.now()}
+	j.fault = history.Fault{Kind: kind.Name, Shard: -1, Start: j.load.Now()}
 	if err := kind.inject(ctx, j); err != nil {
 		return fmt.Errorf("%s: %w", kind.Name, err)
 	}
 	j.awaitHealthy(ctx)
-	j.fault.End = j.now()
+	j.fault.End = j.load.Now()
 	j.Faults = append(j.Faults, j.fault)
 	fmt.Fprintf(j.Log, "fault %d: %v\n", len(j.Faults), j.fault)
 	return nil

@@ -48,6 +48,8 @@ var single = []Kind{
 	{"kill-twice", NeedsReplicas, killTwice},
 	{"kill-gateway-and-primary", 0, killOne(isGateway, isPrimary)},
 	{"kill-all", 0, killAll},
+	{"lose-primary", NeedsReplicas, losePrimary},
+	{"lose-links", NeedsSandbox | NeedsReplicas, loseLinks},
 	{"stop-primary", 0, stopOne(isPrimary)},
 	{"stop-oracle", 0, stopOne(isOracle)},
 	{"pause-primary", 0, pause(isPrimary, true, true)},

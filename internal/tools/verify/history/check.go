@@ -27,6 +27,7 @@ const (
 	Replay          Check = "replay"
 	NeedlessRestart Check = "needless-restart"
 	WrongLookup     Check = "lookup"
+	Locks           Check = "locks"
 	Dropped         Check = "connection"
 	StrayError      Check = "errors"
 	Recovery        Check = "recovery"
@@ -49,7 +50,8 @@ var Promises = []struct {
 	{Rows, "no row is repeated or skipped, and a result never ends well but short"},
 	{Replay, "a write takes effect once, and as its client saw it"},
 	{NeedlessRestart, "40001 comes only after a result, or after the time for silent retries"},
-	{WrongLookup, "an outcome lookup is right and never changes"},
+	{WrongLookup, "ids count up by one, and an outcome lookup is right and never changes"},
+	{Locks, "a transaction's locks are gone when its client hears of its end"},
 	{Dropped, "trouble elsewhere never drops or hangs a client's connection"},
 	{StrayError, "clients get only the errors that they are told to expect"},
 	{Recovery, "no node stops unasked, and all of it recovers once the faults end"},
@@ -59,6 +61,7 @@ var Promises = []struct {
 const (
 	retryTimeout = 10*time.Second - 500*time.Millisecond
 	readerFlush  = 500 * time.Millisecond
+	lockPatience = time.Second // how long the reply to ROLLBACK waits for a shard
 	hang         = 40 * time.Second
 	never        = Time(math.MaxInt64)
 )
@@ -197,6 +200,9 @@ func (c *checker) checkWrites(t *Txn) {
 }
 
 func (c *checker) checkLookups(t *Txn) {
+	if t.Misnumbered {
+		c.broke(WrongLookup, t, "%v was not followed by the next id", t)
+	}
 	truth := string(Aborted)
 	if c.tookEffect(t) {
 		truth = string(Committed)
@@ -253,6 +259,12 @@ func (c *checker) checkEnding(t *Txn) {
 	if t.End-t.LastSent > hang && !c.OutsideFaults {
 		c.broke(Dropped, t, "%v waited %v for a reply", t, (t.End - t.LastSent).Round(time.Second))
 	}
+	if t.NoWait {
+		if c.Examined[Locks]++; t.Code == "55P03" {
+			c.checkLocks(t, c.byNumber[t.Follows])
+			return
+		}
+	}
 	switch t.Code {
 	case "":
 	case "53300":
@@ -282,6 +294,13 @@ func (c *checker) checkEnding(t *Txn) {
 		}
 	default:
 		c.broke(StrayError, t, "%v", t)
+	}
+}
+
+// checkLocks excuses a lock that outlasted its transaction only if a shard failed or was slow.
+func (c *checker) checkLocks(t, holder *Txn) {
+	if len(c.faultsDuring(holder))+len(c.faultsDuring(t)) == 0 && !c.OutsideFaults && t.End-holder.LastSent < lockPatience {
+		c.broke(Locks, t, "%v met the locks of %v", t, holder)
 	}
 }
 

@@ -32,7 +32,8 @@ func TestEachCheckCatchesItsBugs(t *testing.T) {
 		Rows:            {repeatsRow, endsStreamEarly},
 		Replay:          {replaysAfterExposure, appliesTwice},
 		NeedlessRestart: {neverRetries},
-		WrongLookup:     {guessesAborted, guessesCommitted},
+		WrongLookup:     {guessesAborted, guessesCommitted, skipsAnID},
+		Locks:           {keepsLocks},
 		Dropped:         {dropsClient, hangs},
 		StrayError:      {leaksDeadlock, doubtsForNothing, doubtsTooSoon, refusesLate},
 		Recovery:        {leavesPrepared},
@@ -88,6 +89,14 @@ func TestOrderInTime(t *testing.T) {
 		if got := broken(c.readers...); !slices.Equal(got, c.want) {
 			t.Errorf("%s: broke %v, not %v", name, got, c.want)
 		}
+	}
+}
+
+func TestAPipelinesReadsComeInOrder(t *testing.T) {
+	sees, lacks := reader(2, 20, Cell{0, 1, 1}), reader(3, 20, Cell{Key: 1})
+	lacks.Follows = sees.N
+	if got := broken(sees, lacks); !slices.Equal(got, []Check{Snapshot}) {
+		t.Errorf("broke %v", got)
 	}
 }
 

@@ -30,6 +30,8 @@ const (
 	neverRetries         bug = "sends 40001 before any result"
 	guessesAborted       bug = "answers aborted without a fence"
 	guessesCommitted     bug = "answers committed for what was only prepared"
+	skipsAnID            bug = "skips an id"
+	keepsLocks           bug = "keeps locks after their transaction has ended"
 	dropsClient          bug = "drops a client when a shard fails"
 	hangs                bug = "answers after a minute"
 	leaksDeadlock        bug = "passes on 40P01"
@@ -78,6 +80,12 @@ func runModel(seed uint64, planted bug) *History {
 		case *t == nil && step < 3000:
 			*t = m.begin()
 		}
+	}
+	m.now += time.Hour // past every fault
+	holder := &Txn{N: int64(len(m.Txns) + 1), Start: m.now, LastSent: m.now, End: m.now, Misnumbered: planted == skipsAnID}
+	next := &Txn{N: holder.N + 1, Follows: holder.N, NoWait: true, Start: m.now, LastSent: m.now, End: m.now}
+	if m.Txns = append(m.Txns, holder, next); planted == keepsLocks {
+		next.Outcome, next.Code = Aborted, "55P03"
 	}
 	if planted == leavesPrepared {
 		m.Stuck = []string{"1 transaction stayed prepared"}

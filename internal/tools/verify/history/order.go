@@ -13,7 +13,7 @@ import (
 //
 //   - a commit comes before a snapshot that shows it, and after one that lacks it;
 //   - commits to one cell come in the order of its versions;
-//   - a transaction's snapshots come in order, and before its commit;
+//   - a transaction's snapshots come in order, and before its commit, and so do the transactions of a pipeline;
 //   - an event that was over before another was asked for comes first.
 //
 // Under one snapshot a write also counts as reading the version that it
@@ -51,9 +51,10 @@ type edge struct {
 
 // graph's nodes are its events, followed by as many instants.
 type graph struct {
-	events  []event
-	edges   []edge
-	commits map[int64]int32 // by transaction
+	events []event
+	edges  []edge
+	// commits and lasts have each transaction's commit, and the last of its events.
+	commits, lasts map[int64]int32
 }
 
 func (g *graph) add(e event) int32 {
@@ -62,7 +63,7 @@ func (g *graph) add(e event) int32 {
 }
 
 func (c *checker) checkOrder(txns []*Txn) {
-	g := &graph{commits: map[int64]int32{}}
+	g := &graph{commits: map[int64]int32{}, lasts: map[int64]int32{}}
 	keys := map[int64]bool{}
 	for _, t := range txns {
 		if c.tookEffect(t) {
@@ -121,7 +122,7 @@ func (c *checker) knownCommitted(t *Txn) Time {
 }
 
 func (c *checker) addSnapshots(g *graph, t *Txn) {
-	previous, hasPrevious := g.commits[t.Follows]
+	previous, hasPrevious := g.lasts[t.Follows]
 	own := map[int64]bool{}
 	for i, s := range t.Statements {
 		if i == 0 || t.PerStatement {
@@ -156,8 +157,12 @@ func (c *checker) addSnapshots(g *graph, t *Txn) {
 			}
 		}
 	}
-	if commit, ok := g.commits[t.N]; ok && hasPrevious {
-		g.edges = append(g.edges, edge{from: previous, to: commit, reason: inOrder})
+	if commit, ok := g.commits[t.N]; ok {
+		if g.lasts[t.N] = commit; hasPrevious {
+			g.edges = append(g.edges, edge{from: previous, to: commit, reason: inOrder})
+		}
+	} else if hasPrevious {
+		g.lasts[t.N] = previous
 	}
 }
 
