@@ -12,7 +12,7 @@ import (
 // Backends keep statements prepared for all sessions, and PostgreSQL evaluates some literals as it parses.
 func TestBackendsCarryNothingOver(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Shards: 1, Replicas: 1, Gateways: 1})
-	conn := cluster.Connect(t, 0)
+	conn, other := cluster.Connect(t, 0), cluster.Connect(t, 0)
 	exec(t, conn, "CREATE TABLE one AS SELECT 1 AS k")
 	const runs = 10 // more than there are backends
 
@@ -42,18 +42,30 @@ func TestBackendsCarryNothingOver(t *testing.T) {
 
 	exec(t, conn, `CREATE FUNCTION leak(int, int) RETURNS int LANGUAGE plpgsql STABLE
 		AS $$BEGIN PERFORM set_config('work_mem', '77MB', false); RETURN 1; END$$`)
-	for _, c := range []struct{ name, create, use string }{
+	workMem := func(t *testing.T, conn *pgx.Conn) string {
+		return testcluster.Value[string](t, conn, "SELECT current_setting('work_mem') FROM one")
+	}
+	for _, c := range []struct {
+		name, create, use string
+		takenOver         bool
+	}{
 		{"a policy", `CREATE TABLE guarded AS TABLE one; CREATE POLICY p ON guarded USING (leak(k, k) = 1);
-			ALTER TABLE guarded ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY`, "TABLE guarded"},
-		{"an operator", "CREATE OPERATOR ### (leftarg = int, rightarg = int, function = leak)", "SELECT k ### k FROM one"},
-		{"a domain", "DROP OPERATOR ### (int, int); CREATE DOMAIN d AS int CHECK (leak(VALUE, 1) = 1); CREATE TABLE typed (k d)", "INSERT INTO typed VALUES (1)"},
+			ALTER TABLE guarded ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY`, "TABLE guarded", true},
+		{"an operator", "CREATE OPERATOR ### (leftarg = int, rightarg = int, function = leak)", "SELECT k ### k FROM one", false},
+		{"a domain", "DROP OPERATOR ### (int, int); CREATE DOMAIN d AS int CHECK (leak(VALUE, 1) = 1); CREATE TABLE typed (k d)", "INSERT INTO typed VALUES (1)", false},
 	} {
 		t.Run("a setting made by "+c.name, func(t *testing.T) {
 			exec(t, conn, "%s", c.create)
 			for range runs {
 				exec(t, conn, "%s", c.use)
-				if got := testcluster.Value[string](t, conn, "SELECT current_setting('work_mem') FROM one"); got == "77MB" {
+				if workMem(t, other) == "77MB" {
 					t.Fatal("it stayed on the backend")
+				}
+				if got := workMem(t, conn); c.takenOver && got != "77MB" {
+					t.Fatalf("its own session has %s", got)
+				}
+				if exec(t, conn, "RESET work_mem"); workMem(t, conn) == "77MB" {
+					t.Fatal("it outlasted a RESET")
 				}
 			}
 		})

@@ -24,6 +24,12 @@ func TestLocksEndWithTheirTransaction(t *testing.T) {
 			}
 			other.Run("ROLLBACK")
 			holder.Run("ROLLBACK")
+
+			holder.Run(lock)
+			end()
+			if _, err := holder.Try("ROLLBACK; SELECT FROM let_go FOR UPDATE NOWAIT"); err != nil {
+				t.Fatalf("in the same session, after %s: %v", name, err)
+			}
 		}
 	}
 }

@@ -264,9 +264,11 @@ func TestIdleTransactionsStopCounting(t *testing.T) {
 	withShards(t, func(t *testing.T, s, _ *shard) {
 		idle := make([]Place, 100)
 		for i := range idle {
-			s.gate.Enter(&idle[i], []int{0})
+			if verdict := s.gate.Enter(&idle[i], []int{0}); verdict != nil && <-verdict != nil {
+				t.Fatal("one was refused")
+			}
 		}
-		time.Sleep((lifetime + 8) * interval) // some first wait for the window to widen
+		time.Sleep((lifetime + 1) * interval)
 		if flying := s.gate.State().Flying; flying != 0 {
 			t.Errorf("%d still count", flying)
 		}

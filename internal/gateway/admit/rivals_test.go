@@ -28,6 +28,7 @@ func TestRivalsGoOldestFirstAndOnlyACrowdIsRefused(t *testing.T) {
 		}
 		// None of these ever leaves, as if their clients had gone quiet.
 		var all []*Rival
+		began := time.Now()
 		for range 1000 {
 			all = append(all, q.Enter(kind, 10))
 		}
@@ -37,8 +38,8 @@ func TestRivalsGoOldestFirstAndOnlyACrowdIsRefused(t *testing.T) {
 				admitted++
 			}
 		}
-		if admitted < early+crowd-2*rivalFloor || admitted > early+crowd+rivalFloor {
-			t.Errorf("%d were admitted", admitted)
+		if admitted < early+crowd-2*rivalFloor || admitted > early+crowd+rivalFloor || time.Since(began) > rivalPatience+crowd*rivalTime/rivalFloor {
+			t.Errorf("%d were admitted, and the last verdict took %v", admitted, time.Since(began))
 		}
 		time.Sleep(time.Second)
 		if synctest.Wait(); q.running != 0 || len(q.queue) != 0 {
