@@ -45,6 +45,7 @@ type Rival struct {
 	age     uint64
 	timer   *time.Timer
 	running bool
+	began   time.Time
 }
 
 // Enter queues a transaction of the given age, or returns nil if its kind has no limit. The caller must Leave.
@@ -105,6 +106,7 @@ func (q *Rivals) serve() {
 	for len(q.queue) > 0 && q.running < int(q.limit) {
 		r := q.queue[0]
 		q.queue, q.running, r.running = q.queue[1:], q.running+1, true
+		r.began = time.Now()
 		r.timer.Reset(rivalTime)
 		if r.Verdict != nil {
 			r.Verdict <- nil
@@ -116,7 +118,8 @@ func (r *Rival) expire() {
 	q := r.rivals
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if r.running {
+	// The timer for its patience may have fired just as it was let in.
+	if r.running && time.Since(r.began) >= rivalTime {
 		r.drop()
 	} else if len(q.queue) > crowd && slices.Contains(q.queue, r) {
 		r.drop()
