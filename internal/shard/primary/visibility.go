@@ -130,12 +130,10 @@ func (b *branch) followUntil(owner *branch, deadline time.Time) *failure {
 		return f
 	}
 	commitWaits.Inc()
-	if !slices.Contains(owner.followers, b) {
-		owner.followers = append(owner.followers, b)
-	}
-	b.deadline = deadline
+	owner.followers, b.deadline = append(owner.followers, b), deadline
 	b.pause()
-	b.deadline = time.Time{}
+	// The home is asked on behalf of followers, so one that no longer waits must not count.
+	owner.followers, b.deadline = slices.DeleteFunc(owner.followers, func(f *branch) bool { return f == b }), time.Time{}
 	return nil
 }
 
