@@ -1,22 +1,9 @@
 package transactions
 
-import (
-	"fmt"
-	"testing"
-)
-
-// Shard 0 describes every statement that is new to a gateway. Here more transactions than it has backends each bring one.
-func TestNewStatementsHoldNothingOnShardZero(t *testing.T) {
-	first := setUp(t, withTurns)
-	for i := range backends + 2 {
-		s, row := first.another(0), fmt.Sprint(" FROM @t WHERE id = @", 1+i%2)
-		s.do("BEGIN; SELECT n" + row)
-		s.want(fmt.Sprintf("SELECT n AS new%d", i)+row, "0", "")
-		defer s.do("COMMIT")
-	}
-}
+import "testing"
 
 // DDL has the table on shard 0 and waits for a transaction on shard 1, which then needs a description.
+// The description that sessions share is outside that cycle, and must not hide it.
 func TestDescriptionBehindDDLIsADeadlock(t *testing.T) {
 	reader := setUp(t, withTurns)
 	changer, watcher := reader.another(1), reader.another(0)

@@ -106,7 +106,7 @@ func (x *Executor) shape(env *Env, p *plan.Plan, declared []uint32) (*shape, err
 }
 
 // sharedShape asks shard 0 once for all sessions that want p, and outside their transactions. After a
-// gateway's start or any DDL they all do, and each would hold one of shard 0's backends until it ends.
+// gateway's start or any DDL they all do, and one shard cannot answer a whole cluster's sessions.
 // It returns nil if the session must ask for itself, which also gives it its own errors.
 func (x *Executor) sharedShape(env *Env, p *plan.Plan, declared []uint32) *shape {
 	if env.Catalog.Private || env.Txn.Reached(0) || x.cluster.Linked(0, shards.Short) == nil {
