@@ -24,7 +24,7 @@ So the gain came from keeping cores busy, more than from keeping shards apart. B
 `internal/cores` follows the load, ten times a second.
 
 - **Threads.** A node starts with `GOMAXPROCS` 1, adds threads while they are over 95% busy, and drops one when the rest could carry the load. That replaced the fixed shares that `sluice up` gave, and nodes started by hand get it too.
-- **Nests.** A primary confines itself and its backends to a few cores. It adds an idle core while its own are over 85% busy, and gives one up when it has one to spare. Nodes do not talk about it: each starts at a place given by its shard's number, and drops a core at random, which pulls overlapping nests apart. A statement that runs for 10 ms is set free.
+- **Nests.** A primary confines itself and its backends to a few cores. It adds an idle core while its own are over 85% busy, and gives up its busiest when it has more than its own work needs. Nodes do not talk about it: each starts at a place given by its shard's number, and those two rules pull overlapping nests apart. A statement that runs for 10 ms is set free.
 
 Commit f436c22 against its parent, alternately on an otherwise idle machine, 8 shards on 24 cores, 3 s runs:
 
@@ -38,6 +38,8 @@ Commit f436c22 against its parent, alternately on an otherwise idle machine, 8 s
 | point reads, 1,000 sessions | 129,000, 176,000, 183,000 | 246,000, 248,000, 249,000 | 101, 84, 82 | 84, 83, 84 |
 
 Exports did not change. On 6 cores the gain was about a tenth, and threads alone gave less than half of it. All our machines are virtual. On bare metal a wake-up is cheaper, and we expect a smaller gain.
+
+That first version shrank a nest only when it had an idle core. On a full machine it never has, while other cores are idle for a moment now and then, so every nest crept over the whole machine. Counting the backends' own CPU time bounds it. With 100 sessions on 6 cores of a noisy machine, four alternating pairs went from 958, 759, 513 and 678 µs a statement to 649, 562, 480 and 637.
 
 ## What lost
 

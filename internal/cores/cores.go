@@ -76,14 +76,6 @@ func Gather(number int) (scatter func()) {
 	}
 }
 
-// Home returns the processors on which short work should run. The pointer changes when they do.
-func Home() *Set {
-	if set := home.Load(); set != nil {
-		return set
-	}
-	return All
-}
-
 // Latest returns the load of the last period.
 func Latest() Load {
 	if load := latest.Load(); load != nil {
@@ -112,7 +104,7 @@ func Adjust() {
 	if threads != nil && threads.fit(load.Running) {
 		runtime.GOMAXPROCS(threads.now)
 	}
-	if nested != nil && nested.fit(idle) {
+	if nested != nil && nested.fit(idle, load.Running+load.Guests) {
 		move(nested.set(All))
 	}
 }

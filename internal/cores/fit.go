@@ -2,7 +2,6 @@ package cores
 
 import (
 	"math"
-	"math/rand/v2"
 	"slices"
 )
 
@@ -35,7 +34,6 @@ type nest struct {
 
 const (
 	// A nest grows while it is idle for less than cramped, and only by processors that are idle for more than roomy.
-	// On a full machine it therefore stays as it is, which keeps its caches warm.
 	cramped = 0.15
 	roomy   = 0.4
 )
@@ -46,24 +44,27 @@ func newNest(number, machine int) *nest {
 	return &nest{cores: []int{int(place * float64(machine))}}
 }
 
-// fit takes the idle share of each processor, and reports whether the nest changed.
-func (n *nest) fit(idle []float64) bool {
-	size, room := len(n.cores), 0.0
-	for _, c := range n.cores {
-		room += idle[c]
+// fit takes the idle share of each processor and how many the nest's own work has used.
+// It reports whether the nest changed.
+func (n *nest) fit(idle []float64, used float64) bool {
+	size, room, busiest := len(n.cores), 0.0, 0
+	for i, c := range n.cores {
+		if room += idle[c]; idle[c] < idle[n.cores[busiest]] {
+			busiest = i
+		}
 	}
-	if n.calm++; size == 1 || room < 1+2*cramped*float64(size-1) {
+	// Others' work cramps a nest too. It may then take one processor more than it needs, and so move away.
+	enough := 1 + int(math.Ceil(1.25*used))
+	if n.calm++; size == 1 || size <= enough && room < 1+2*cramped*float64(size-1) {
 		n.calm = 0
 	}
 	switch {
-	case room < cramped/4*float64(size):
-		n.grow(idle, size)
-	case room < cramped*float64(size):
-		n.grow(idle, 1)
 	case n.calm >= calmPeriods:
-		// Which one is shared with another node cannot be told, so chance pulls nests apart.
-		i := rand.N(size)
-		n.cores = slices.Delete(n.cores, i, i+1)
+		n.cores = slices.Delete(n.cores, busiest, busiest+1)
+	case room < cramped/4*float64(size):
+		n.grow(idle, min(size, enough+1-size))
+	case room < cramped*float64(size):
+		n.grow(idle, min(1, enough+1-size))
 	}
 	return len(n.cores) != size
 }

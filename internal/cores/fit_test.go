@@ -1,6 +1,7 @@
 package cores
 
 import (
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -26,14 +27,14 @@ func TestThreadsFollowTheLoad(t *testing.T) {
 // settle runs nests on one machine, each spreading its demand evenly, and returns the last period's idle shares.
 func settle(machine int, nests []*nest, demands []float64, periods int) (idle []float64) {
 	for range periods {
-		for _, n := range nests {
+		for own, n := range nests {
 			idle = slices.Repeat([]float64{1}, machine)
 			for i, other := range nests {
 				for _, c := range other.cores {
 					idle[c] = max(0, idle[c]-demands[i]/float64(len(other.cores)))
 				}
 			}
-			n.fit(idle)
+			n.fit(idle, min(demands[own], float64(len(n.cores))))
 		}
 	}
 	return idle
@@ -44,7 +45,7 @@ func TestANestFollowsTheLoad(t *testing.T) {
 	for _, step := range []struct {
 		demand        float64
 		periods, want int
-	}{{0.5, 20, 1}, {1.5, 1, 2}, {100, 4, 32}, {3, 100, 5}, {0.1, 100, 1}} {
+	}{{0.5, 20, 1}, {1.5, 1, 2}, {100, 7, 32}, {3, 100, 5}, {0.1, 100, 1}} {
 		if settle(32, []*nest{n}, []float64{step.demand}, step.periods); len(n.cores) != step.want {
 			t.Fatalf("the nest is %v after %+v", n.cores, step)
 		}
@@ -65,6 +66,17 @@ func TestNestsSpreadOverAMachine(t *testing.T) {
 	}
 }
 
+func TestANestDoesNotSpreadOverAFullMachine(t *testing.T) {
+	n := newNest(0, 16)
+	for period := range 200 {
+		idle := make([]float64, 16)
+		idle[period%16] = 1
+		if n.fit(idle, 0.5); len(n.cores) > 3 {
+			t.Fatalf("half a processor's work has the nest %v", n.cores)
+		}
+	}
+}
+
 func TestScatterGivesBackEveryProcessor(t *testing.T) {
 	want := func(want *Set) {
 		t.Helper()
@@ -76,18 +88,19 @@ func TestScatterGivesBackEveryProcessor(t *testing.T) {
 		})
 	}
 	scatter := Gather(1)
-	if want(Home()); Home().Count() != 1 {
-		t.Errorf("the nest began on %v", members(Home()))
+	if want(home.Load()); home.Load().Count() != 1 {
+		t.Errorf("the nest began on %v", members(home.Load()))
 	}
 	scatter()
 	want(All)
 }
 
 func TestKernelCountsThisProcess(t *testing.T) {
+	defer Invite(os.Getpid()).Leave()
 	var s sample
 	s.renew(time.Second)
 	for began := time.Now(); ; {
-		if load, idle := s.renew(s.at + time.Second); load.Running > 0 && len(idle) == All.Count() && s.idle[0] > 0 && waitingTime() > 0 {
+		if load, idle := s.renew(s.at + time.Second); load.Running > 0 && load.Guests > 0 && len(idle) == All.Count() && s.idle[0] > 0 {
 			return
 		}
 		if time.Since(began) > time.Minute {

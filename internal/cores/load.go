@@ -17,6 +17,8 @@ type Load struct {
 	// Running is the mean number of threads that ran, and Waiting of those that
 	// were ready to. Waiting is zero unless the machine is crowded.
 	Running, Waiting float64
+	// Guests is Running for the guests.
+	Guests float64
 	// Spare is the share of the time for which All were idle.
 	Spare float64
 }
@@ -35,6 +37,7 @@ func (s *sample) renew(at time.Duration) (load Load, idle []float64) {
 	now := sample{at: at, running: time.Duration(running.Nano()), idle: idleTimes()}
 	share := func(grown time.Duration) float64 { return float64(max(0, grown)) / float64(at-s.at) }
 	load.Running, idle = share(now.running-s.running), make([]float64, len(now.idle))
+	load.Guests = share(guestTime())
 	for i := range s.idle {
 		idle[i] = min(1, share(now.idle[i]-s.idle[i]))
 		load.Spare += idle[i] / float64(len(idle))

@@ -15,12 +15,10 @@ import (
 	"io"
 	"maps"
 	"net"
-	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
-	"golang.org/x/sys/unix"
 
 	"github.com/sluicedb/sluice/internal/cores"
 	"github.com/sluicedb/sluice/internal/link"
@@ -58,6 +56,7 @@ type Backend struct {
 	server *Server
 	role   string
 	pid    int
+	guest  *cores.Guest // nil until it has logged in
 
 	in         []byte
 	start, end int // the unread part of in
@@ -67,8 +66,6 @@ type Backend struct {
 
 	statements statements
 	session    session
-
-	place atomic.Pointer[cores.Set]
 
 	importFile *importFile
 
@@ -104,6 +101,7 @@ func (s *Server) Connect(ctx context.Context, role string, settings map[string]s
 		b.Close()
 		return nil, err
 	}
+	b.guest = cores.Invite(b.pid)
 	return b, nil
 }
 
@@ -111,6 +109,9 @@ func (s *Server) Connect(ctx context.Context, role string, settings map[string]s
 func (b *Backend) Close() {
 	b.broken = true
 	_ = b.conn.Close()
+	if b.guest != nil {
+		b.guest.Leave()
+	}
 	if b.importFile != nil {
 		b.importFile.remove()
 		b.importFile = nil
@@ -134,12 +135,8 @@ func (b *Backend) Broken() bool { return b.broken }
 // reading its next message, so it cannot hit anything sent later.
 func (b *Backend) Interrupt() { _ = syscall.Kill(b.pid, syscall.SIGINT) }
 
-// RunOn confines the backend to some processors. Any goroutine may call it.
-func (b *Backend) RunOn(set *cores.Set) {
-	if b.place.Swap(set) != set {
-		_ = unix.SchedSetaffinity(b.pid, set) // only speed depends on it
-	}
-}
+// Roam lets the backend run on any processor until the next Send. Any goroutine may call it.
+func (b *Backend) Roam() { b.guest.Free() }
 
 // QueueSync ends a pipeline.
 func (b *Backend) QueueSync() { b.out = pgwire.Append(b.out, 'S', nil) }
@@ -163,8 +160,8 @@ func (b *Backend) Write(messages []byte) {
 
 // Send writes what is queued, for the backend to run beside the node.
 func (b *Backend) Send() {
-	if b.pid != 0 {
-		b.RunOn(cores.Home())
+	if b.guest != nil {
+		b.guest.Call()
 	}
 	if len(b.out) > inlineWrite {
 		go b.Write(b.Detach())

@@ -105,7 +105,7 @@ func (b *branch) inspect(now time.Time) bool {
 	}
 	w := &b.waits
 	if b.executing != nil && now.Sub(w.since) > watchInterval {
-		b.executing.RunOn(cores.All) // a long statement gains nothing from being near the node
+		b.executing.Roam() // a long statement gains nothing from being near the node
 	}
 	due := b.running && now.Sub(w.since) > watchInterval && now.Sub(w.probed) > probeInterval
 	if due && w.turn != 0 {
