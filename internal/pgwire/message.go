@@ -54,3 +54,9 @@ func Append(b []byte, kind byte, body []byte) []byte {
 
 // AppendString appends s as a zero-terminated string.
 func AppendString(b []byte, s string) []byte { return append(append(b, s...), 0) }
+
+// AppendTag appends a whole CommandComplete message.
+func AppendTag(b []byte, tag string) []byte {
+	b, start := Begin(b, 'C')
+	return End(AppendString(b, tag), start)
+}

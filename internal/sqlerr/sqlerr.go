@@ -26,6 +26,9 @@ const (
 	CodeInternal    = "XX000"
 )
 
+// CodeProtocol is the SQLSTATE of a malformed message.
+const CodeProtocol = "08P01"
+
 // New returns an error with the given SQLSTATE.
 func New(code, format string, args ...any) *Error {
 	return &Error{Severity: "ERROR", SeverityUnlocalized: "ERROR", Code: code, Message: fmt.Sprintf(format, args...)}

@@ -160,7 +160,7 @@ func tidy(err error, own bool) error {
 	return err
 }
 
-func (c *change) setTag(tag string) { c.tag = pgwire.Append(nil, 'C', pgwire.AppendString(nil, tag)) }
+func (c *change) setTag(tag string) { c.tag = pgwire.AppendTag(nil, tag) }
 
 // notify adds a notice or warning for the client.
 func (c *change) notify(severity, code, hint, format string, args ...any) {

@@ -43,7 +43,7 @@ func (p *params) divide(key *plan.Key, arrays []int, shards int) *division {
 	}
 	for _, n := range arrays {
 		divide := divideText
-		if p.valueFormats.binary(n - 1) {
+		if p.valueFormats.Binary(n - 1) {
 			divide = divideBinary
 		}
 		shares := make([][]byte, shards)
@@ -125,7 +125,7 @@ func elementSize(s []byte) int {
 }
 
 // statementWith is statement with other values for the client's parameters.
-func (e *execution) statementWith(step *plan.Step, results formats, values [][]byte) (txn.Statement, error) {
+func (e *execution) statementWith(step *plan.Step, results pgwire.Formats, values [][]byte) (txn.Statement, error) {
 	p := &e.run.params
 	defer func(own [][]byte) { p.values = own }(p.values)
 	p.values = values

@@ -141,11 +141,11 @@ func withLeadingColumns(sql string, names, own []string) (string, error) {
 	return pg.Deparse(tree)
 }
 
-func (c *copyIn) next() ([]byte, error) {
+func (c *copyIn) Next() ([]byte, error) {
 	switch {
 	case !c.announced:
 		c.announced = true
-		return appendCopyResponse(nil, copyInResponse, c.plan.Format.Binary, len(c.plan.Columns)), nil
+		return pgwire.AppendCopyResponse(nil, copyInResponse, c.plan.Format.Binary, len(c.plan.Columns)), nil
 	case c.finished:
 		return nil, nil
 	}

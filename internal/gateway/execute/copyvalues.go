@@ -11,6 +11,7 @@ import (
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/copyin"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardkey"
 )
 
@@ -80,7 +81,7 @@ func (c *copyIn) defaultOf(column *catalog.Column) string {
 func (c *copyIn) evaluate(columns []*catalog.Column, hash string, rows int) (computed []copyin.Computed, err error) {
 	defer c.run.release(c.run.gathered)
 	isBinary := c.plan.Format.Binary
-	results := appendFormat(nil, false)
+	results := pgwire.AppendFormat(nil, false)
 	var inner, outer []string
 	for i, column := range columns {
 		name := "c" + strconv.Itoa(i)
@@ -89,7 +90,7 @@ func (c *copyIn) evaluate(columns []*catalog.Column, hash string, rows int) (com
 			// Under some DateStyles a time zone's abbreviation reads back as another zone.
 			name = "pg_catalog.to_json(" + name + ") #>> '{}'"
 		}
-		outer, results = append(outer, name), appendFormat(results, isBinary)
+		outer, results = append(outer, name), pgwire.AppendFormat(results, isBinary)
 	}
 	// With an xid, shard 0 takes part in the commit, so a failover cannot hand out a sequence's values again.
 	sql := fmt.Sprintf("SELECT %s, %s FROM (SELECT %s FROM pg_catalog.generate_series(1, $1::pg_catalog.int4) OFFSET 0) defaults"+

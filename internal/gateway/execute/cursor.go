@@ -61,14 +61,14 @@ func (e *execution) declare() (result, error) {
 	return c, r.endBatch()
 }
 
-func (c *declared) next() ([]byte, error) {
+func (c *declared) Next() ([]byte, error) {
 	for len(c.left) > 0 {
 		if c.fetch == nil {
 			if err := c.startFetch(); err != nil {
 				return nil, err
 			}
 		}
-		if messages, err := c.fetch.next(); messages != nil || err != nil {
+		if messages, err := c.fetch.Next(); messages != nil || err != nil {
 			return messages, err
 		}
 		got := c.fetch.parts.count

@@ -41,7 +41,7 @@ func (e *execution) checkClockParams(step *plan.Step) error {
 	p := &e.run.params
 	for i, value := range p.values {
 		used := step.Verbatim || slices.Contains(step.Args, plan.Arg{Source: plan.FromClient, Index: i})
-		if used && !p.valueFormats.binary(i) && e.run.env.Catalog.ReadsClock(typeAt(p.types, i)) {
+		if used && !p.valueFormats.Binary(i) && e.run.env.Catalog.ReadsClock(typeAt(p.types, i)) {
 			if err := checkClock(value); err != nil {
 				return err
 			}

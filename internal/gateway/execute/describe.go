@@ -212,10 +212,10 @@ func (d *Description) translate(cat *catalog.Catalog, shard int) {
 	for i, oid := range d.ParamTypes {
 		d.ParamTypes[i] = cat.TypeFrom(shard, oid)
 	}
-	d.eachField(d.Row, func(i int, field []byte) {
+	pgwire.EachField(d.Row, func(i int, field []byte) {
 		d.Columns[i].Type = cat.TypeFrom(shard, d.Columns[i].Type)
-		clear(field[:fieldType])
-		binary.BigEndian.PutUint32(field[fieldType:], d.Columns[i].Type)
+		clear(field[:pgwire.FieldType])
+		binary.BigEndian.PutUint32(field[pgwire.FieldType:], d.Columns[i].Type)
 	})
 }
 
@@ -264,26 +264,6 @@ func decodeDescription(rows []byte) (d Description, err error) {
 		}
 	}
 	return d, err
-}
-
-// appendRowDescription appends d.Row with the formats that p asks for.
-func (d *Description) appendRowDescription(b []byte, p *params) []byte {
-	start := len(b)
-	b = append(b, d.Row...)
-	d.eachField(b[start:], func(i int, field []byte) { binary.BigEndian.PutUint16(field[fieldFormat:], p.resultFormats.code(i)) })
-	return b
-}
-
-// Offsets in what follows a column's name in a RowDescription. Its table and its number there come first.
-const fieldType, fieldFormat, fieldSize = 6, 16, 18
-
-// eachField calls f with what follows each column's name in row, which is d.Row or a copy.
-func (d *Description) eachField(row []byte, f func(i int, field []byte)) {
-	at := pgwire.HeaderSize + 2
-	for i, column := range d.Columns {
-		at += len(column.Name) + 1 + fieldSize
-		f(i, row[at-fieldSize:at])
-	}
 }
 
 // describer lets the planner ask for the types of its own steps.

@@ -30,7 +30,7 @@ type fixed struct {
 	tag      string
 }
 
-func (f *fixed) next() (messages []byte, _ error) {
+func (f *fixed) Next() (messages []byte, _ error) {
 	messages, f.messages = f.messages, nil
 	return messages, nil
 }

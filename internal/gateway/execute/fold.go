@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"github.com/sluicedb/sluice/internal/gateway/execute/merge"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/pgwire"
 )
@@ -35,7 +36,7 @@ func (e *execution) fold(f *plan.Fold) result {
 	out := &fixed{messages: e.notices, tag: "SELECT " + strconv.Itoa(len(groups))}
 	for _, g := range groups {
 		for i, c := range f.Columns {
-			if g.values[i] != nil && e.run.params.resultFormats.binary(i) {
+			if g.values[i] != nil && e.run.params.resultFormats.Binary(i) {
 				g.values[i] = toBinary(g.values[i], c.Type)
 			}
 		}
@@ -109,7 +110,7 @@ func (g *group) add(columns []plan.FoldColumn, row [][]byte) bool {
 
 // finishGroups prints the aggregates, and sorts.
 func finishGroups(f *plan.Fold, groups []*group) error {
-	keys, err := newKeyEncoder(f.Order, nil)
+	keys, err := merge.NewKeyEncoder(f.Order, nil)
 	if err != nil {
 		return err
 	}
@@ -119,8 +120,8 @@ func finishGroups(f *plan.Fold, groups []*group) error {
 				g.values[i] = strconv.AppendInt(nil, g.numbers[i], 10)
 			}
 		}
-		keys.values = g.values
-		g.order = keys.append(nil)
+		keys.Values = g.values
+		g.order = keys.Append(nil)
 	}
 	slices.SortStableFunc(groups, func(a, b *group) int { return bytes.Compare(a.order, b.order) })
 	return nil

@@ -139,9 +139,9 @@ type piece struct {
 	size int
 }
 
-func (p *piece) next() (messages []byte, err error) {
+func (p *piece) Next() (messages []byte, err error) {
 	if p.size < pieceSize {
-		messages, err = p.rows.next()
+		messages, err = p.rows.Next()
 		p.size += len(messages)
 	}
 	return messages, err
@@ -164,7 +164,7 @@ func (e *execution) drain(parts *partSet, use func(row [][]byte)) error {
 func (e *execution) each(rows stream, use func(row [][]byte)) error {
 	var row [][]byte
 	for {
-		messages, err := rows.next()
+		messages, err := rows.Next()
 		if messages == nil || err != nil {
 			return err
 		}
@@ -206,7 +206,7 @@ func (r *Run) release(size int64) {
 }
 
 // ask runs a helping query on shard 0, as part of the statement.
-func (e *execution) ask(sql string, args []argument, results formats, effect shardwire.Effect, use func(row [][]byte)) error {
+func (e *execution) ask(sql string, args []argument, results pgwire.Formats, effect shardwire.Effect, use func(row [][]byte)) error {
 	parts := e.newParts(nil)
 	s := txn.Statement{Blind: true, Statement: shardwire.Statement{SQL: sql, Effect: effect}}
 	s.Bind, s.ParamTypes = encodeBind(args, results)

@@ -16,7 +16,7 @@ import (
 type oidFixer struct {
 	catalog *catalog.Catalog
 	columns []plan.Column
-	formats formats
+	formats pgwire.Formats
 	// known maps a shard and its OID for a type to shard 0's.
 	known map[[2]uint32]uint32
 	shard int
@@ -51,7 +51,7 @@ func (f *oidFixer) fix(messages []byte, shard int) {
 		values := m.Body()[2:]
 		for i, column := range f.columns {
 			var value []byte
-			if value, values, _ = pgwire.CutValue(values); f.formats.binary(i) {
+			if value, values, _ = pgwire.CutValue(values); f.formats.Binary(i) {
 				f.value(value, column.Type)
 			}
 		}

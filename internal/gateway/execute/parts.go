@@ -14,9 +14,6 @@ const (
 	dataRow         = 'D'
 	commandComplete = 'C'
 	copyInResponse  = 'G'
-	copyOutResponse = 'H'
-	copyData        = 'd'
-	copyDone        = 'c'
 )
 
 // chunkSize is how much a stream that copies rows collects before it hands them on.
@@ -24,7 +21,7 @@ const chunkSize = 32 << 10
 
 // stream gives whole messages, valid until the next call, and nil after the last. The caller may change them.
 type stream interface {
-	next() ([]byte, error)
+	Next() ([]byte, error)
 }
 
 // partSet is the parts of one step in the running batch.
@@ -115,12 +112,12 @@ type combined struct {
 	notices []byte
 }
 
-func (c *combined) next() ([]byte, error) {
+func (c *combined) Next() ([]byte, error) {
 	if notices := c.notices; notices != nil {
 		c.notices = nil
 		return notices, nil
 	}
-	return c.rows.next()
+	return c.rows.Next()
 }
 
 func (c *combined) appendTag(b []byte) []byte {
@@ -135,7 +132,7 @@ func (c *combined) appendTag(b []byte) []byte {
 
 type asArriving struct{ parts *partSet }
 
-func (s asArriving) next() ([]byte, error) {
+func (s asArriving) Next() ([]byte, error) {
 	messages, _, err := s.parts.any()
 	return messages, err
 }
@@ -145,7 +142,7 @@ type inOrder struct {
 	at    int
 }
 
-func (s *inOrder) next() ([]byte, error) {
+func (s *inOrder) Next() ([]byte, error) {
 	for ; s.at < s.parts.to; s.at++ {
 		if messages, err := s.parts.read(s.at); messages != nil || err != nil {
 			return messages, err
@@ -160,7 +157,7 @@ type copies struct {
 	ended bool
 }
 
-func (c *copies) next() ([]byte, error) {
+func (c *copies) Next() ([]byte, error) {
 	p := c.parts
 	if c.ended {
 		return nil, nil

@@ -8,8 +8,11 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"github.com/sluicedb/sluice/internal/gateway/copyout"
+	"github.com/sluicedb/sluice/internal/gateway/execute/merge"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
@@ -86,18 +89,18 @@ func (e *execution) runEarlier(i int) error {
 }
 
 // resultFormats returns the formats to ask of the last step.
-func (e *execution) resultFormats(step *plan.Step) formats {
+func (e *execution) resultFormats(step *plan.Step) pgwire.Formats {
 	asked := e.run.params.resultFormats
 	if step.Encode != nil {
-		asked = appendFormat(nil, step.Encode.Binary)
+		asked = pgwire.AppendFormat(nil, step.Encode.Binary)
 	}
 	if step.Hidden == 0 {
 		return asked
 	}
-	var all formats
+	var all pgwire.Formats
 	visible := e.visibleColumns(step)
 	for i := range visible + step.Hidden {
-		all = appendFormat(all, i >= visible || asked.binary(i))
+		all = pgwire.AppendFormat(all, i >= visible || asked.Binary(i))
 	}
 	return all
 }
@@ -117,11 +120,9 @@ func (e *execution) finish(step *plan.Step, parts *partSet) (_ *combined, err er
 	}
 	switch {
 	case step.CopyOut != nil:
-		c.rows = newCopyOut(parts, step.CopyOut)
+		c.rows = copyout.NewJoin(parts.any, parts.from, parts.to-parts.from, step.CopyOut)
 	case len(step.Order) > 0:
-		var m *merge
-		m, err = newMerge(parts, step.Order, e.resultFormats(step), e.visibleColumns(step), step.Hidden)
-		m.distinct, c.rows = step.Distinct, m
+		c.rows, err = merge.New(parts.read, parts.from, parts.to, step, e.resultFormats(step), e.visibleColumns(step))
 	default:
 		// Pages of an unordered result should at least not overlap while nothing changes.
 		c.rows = parts.rows(step.Offset != nil || e.hashes != nil)
@@ -135,7 +136,7 @@ func (e *execution) finish(step *plan.Step, parts *partSet) (_ *combined, err er
 		c.rows = &window{rows: c.rows, skip: math.MaxInt64, limit: math.MaxInt64}
 	}
 	if step.Encode != nil {
-		c.rows = newCopyEncoder(c.rows, step.Encode)
+		c.rows = copyout.NewEncoder(c.rows.Next, step.Encode)
 	}
 	return c, err
 }
@@ -145,7 +146,7 @@ func (e *execution) newParts(owners []int) *partSet {
 }
 
 // addStep appends a step's parts to the batch.
-func (e *execution) addStep(step *plan.Step, results formats) (*partSet, error) {
+func (e *execution) addStep(step *plan.Step, results pgwire.Formats) (*partSet, error) {
 	if step.Deal != nil {
 		return e.addDealt(step, results)
 	}
@@ -180,7 +181,7 @@ func (e *execution) addStep(step *plan.Step, results formats) (*partSet, error) 
 }
 
 // addDealt gives each shard the rows whose keys it owns.
-func (e *execution) addDealt(step *plan.Step, results formats) (*partSet, error) {
+func (e *execution) addDealt(step *plan.Step, results pgwire.Formats) (*partSet, error) {
 	source, shards := e.tables[step.Deal.Step], e.run.env.Catalog.Shards
 	hashes, err := e.hashColumn(source.column(step.Deal.Column), step.Deal.Type)
 	if err != nil {
@@ -194,7 +195,7 @@ func (e *execution) addDealt(step *plan.Step, results formats) (*partSet, error)
 	}
 	parts, shares, tables := e.newParts(owners), source.divide(owners, shards), slices.Clone(e.tables)
 	if parts.numbered = step.Deal.Numbered; parts.numbered && len(results) > 2 {
-		results = appendFormat(slices.Clone(results), false)
+		results = pgwire.AppendFormat(slices.Clone(results), false)
 	}
 	for _, t := range targets {
 		tables[step.Deal.Step] = &shares[t.shard]
@@ -219,7 +220,7 @@ func (e *execution) part(s txn.Statement, t target) txn.Statement {
 }
 
 // statement returns a step with its parameters, for any shard.
-func (e *execution) statement(step *plan.Step, tables []*table, results formats) (txn.Statement, error) {
+func (e *execution) statement(step *plan.Step, tables []*table, results pgwire.Formats) (txn.Statement, error) {
 	s := txn.Statement{Blind: step.Blind, Statement: shardwire.Statement{SQL: e.prefix + step.SQL, Effect: step.Effect, Turn: e.turn}}
 	if step.Effect != shardwire.Reads {
 		s.Locks = e.query.Locks
@@ -254,7 +255,7 @@ func (e *execution) statement(step *plan.Step, tables []*table, results formats)
 
 func (e *execution) clientArgument(i int) argument {
 	p := &e.run.params
-	return argument{value: p.values[i], oid: typeAt(p.types, i), binary: p.valueFormats.binary(i)}
+	return argument{value: p.values[i], oid: typeAt(p.types, i), binary: p.valueFormats.Binary(i)}
 }
 
 func (e *execution) argument(arg plan.Arg, tables []*table) (argument, error) {

@@ -33,7 +33,7 @@ func (p *params) value(v *plan.Value) shardkey.Value {
 	switch {
 	case v.Param > 0:
 		i := v.Param - 1
-		return shardkey.Value{Data: p.values[i], Binary: p.valueFormats.binary(i), OID: typeAt(p.keyTypes, i)}
+		return shardkey.Value{Data: p.values[i], Binary: p.valueFormats.Binary(i), OID: typeAt(p.keyTypes, i)}
 	case v.Null:
 		return shardkey.Value{}
 	case v.Text == "":

@@ -6,6 +6,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
@@ -83,9 +84,9 @@ type job struct {
 
 // result is a statement's messages.
 type result interface {
-	// next returns whole messages, valid until the next call, or nil after the last.
-	next() ([]byte, error)
-	// appendTag appends the CommandComplete, once next has returned nil.
+	// Next returns whole messages, valid until the next call, or nil after the last.
+	Next() ([]byte, error)
+	// appendTag appends the CommandComplete, once Next has returned nil.
 	appendTag(b []byte) []byte
 }
 
@@ -149,14 +150,14 @@ func (r *Run) read(j *job) (messages []byte, err error) {
 	case j.result == nil:
 		messages, err = r.batch.Next(j.from)
 	default:
-		messages, err = j.result.next()
+		messages, err = j.result.Next()
 	}
 	j.size, j.ended = j.size+len(messages), messages == nil
 	// The description waits for the first answer, which may say that it is stale.
 	if j.describes && err == nil {
 		j.first, j.describes = messages, false
 		err = r.params.parse(j.statement.Bind)
-		r.out = j.shape.appendRowDescription(r.out[:0], &r.params)
+		r.out = pgwire.AppendDescription(r.out[:0], j.shape.Row, r.params.resultFormats)
 		return r.out, err
 	}
 	return messages, err

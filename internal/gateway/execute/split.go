@@ -116,7 +116,7 @@ func newInterleave(p *partSet) *interleave {
 	return s
 }
 
-func (s *interleave) next() ([]byte, error) {
+func (s *interleave) Next() ([]byte, error) {
 	p := s.parts
 	for s.out = s.out[:0]; len(s.out) < chunkSize && s.leftover < p.to; {
 		shard := p.run.parts[s.leftover].Shard

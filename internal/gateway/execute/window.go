@@ -49,9 +49,9 @@ func (p *params) rowCount(count *plan.Value, absent int64) (int64, error) {
 	return 0, sqlerr.Unsupported("Pass an integer in decimal digits.", "this OFFSET or LIMIT cannot be applied across shards")
 }
 
-func (w *window) next() ([]byte, error) {
+func (w *window) Next() ([]byte, error) {
 	for w.given < w.limit || !w.started {
-		messages, err := w.rows.next()
+		messages, err := w.rows.Next()
 		if messages == nil || err != nil {
 			return nil, err
 		}

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"strconv"
 
-	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
@@ -19,12 +18,12 @@ type converter struct {
 	sink    func([]byte) error
 	// types is nil if nothing needs converting.
 	types    []uint32
-	from, to frontend.Formats
+	from, to pgwire.Formats
 	values   []byte
 	rows     int
 }
 
-func sameFormats(p *portal, formats frontend.Formats) bool {
+func sameFormats(p *portal, formats pgwire.Formats) bool {
 	for i := range columnCount(p.statement.row) {
 		if p.formats.At(i) != formats.At(i) {
 			return false
@@ -33,7 +32,7 @@ func sameFormats(p *portal, formats frontend.Formats) bool {
 	return true
 }
 
-func (s *session) newConverter(cursor *portal, to frontend.Formats, sink func([]byte) error) *converter {
+func (s *session) newConverter(cursor *portal, to pgwire.Formats, sink func([]byte) error) *converter {
 	c := &converter{session: s, sink: sink, from: cursor.formats, to: to}
 	if !sameFormats(cursor, to) {
 		for _, column := range columns(cursor.statement.row) {

@@ -37,7 +37,7 @@ func (h host) CopyData() ([]byte, error) {
 		case kindRefused:
 			return nil, sqlerr.Decode(m.Body()[1:])
 		default:
-			return nil, fatalf(frontend.CodeProtocol, "unexpected message type 0x%02X during COPY from stdin", m.Type())
+			return nil, fatalf(sqlerr.CodeProtocol, "unexpected message type 0x%02X during COPY from stdin", m.Type())
 		}
 	}
 }

@@ -7,10 +7,11 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
-var allBinary = frontend.Formats{0, 1}
+var allBinary = pgwire.Formats{0, 1}
 
 // cursorQuery returns the described query of a DECLARE.
 func (s *session) cursorQuery(d *plan.Declare, types []uint32) (*statement, error) {
@@ -36,7 +37,7 @@ func (s *session) declare(from *portal, d *plan.Declare) error {
 		return err
 	}
 	cursor := &portal{name: d.Name, statement: st, bind: from.bind, hold: d.Hold}
-	var formats frontend.Formats
+	var formats pgwire.Formats
 	if d.Binary {
 		formats = allBinary
 	}
@@ -47,10 +48,10 @@ func (s *session) declare(from *portal, d *plan.Declare) error {
 	if err := s.startCursor(cursor); err != nil {
 		return err
 	}
-	return s.result(appendTag(nil, "DECLARE CURSOR"))
+	return s.result(pgwire.AppendTag(nil, "DECLARE CURSOR"))
 }
 
-func (p *portal) setFormats(formats frontend.Formats) {
+func (p *portal) setFormats(formats pgwire.Formats) {
 	args, _ := frontend.DecodeArguments(p.bind) // checked when it was bound
 	p.bind, p.formats = args.WithResultFormats(formats), formats
 }
@@ -134,7 +135,7 @@ func (s *session) fetch(from *portal, f *plan.Fetch, limit int, simple bool) err
 	if err != nil {
 		return err
 	}
-	last := appendTag(nil, tag+strconv.FormatInt(n, 10))
+	last := pgwire.AppendTag(nil, tag+strconv.FormatInt(n, 10))
 	if limit == 0 {
 		return s.result(last)
 	}
@@ -145,7 +146,7 @@ func (s *session) fetch(from *portal, f *plan.Fetch, limit int, simple bool) err
 }
 
 // prepareFetch has the cursor running and, where that is possible, yielding the wanted formats.
-func (s *session) prepareFetch(cursor *portal, formats frontend.Formats) error {
+func (s *session) prepareFetch(cursor *portal, formats pgwire.Formats) error {
 	// Under one snapshot, and with no write in between, the query gives the same rows again.
 	again := cursor.started && !cursor.held && cursor.rows.taken == 0 && !sameFormats(cursor, formats) &&
 		s.level() == txn.RepeatableRead && cursor.writes == s.tx.writes && !mayWrite(cursor.statement.plan) &&
@@ -160,7 +161,7 @@ func (s *session) prepareFetch(cursor *portal, formats frontend.Formats) error {
 	case !cursor.started:
 		return s.startCursor(cursor)
 	case !cursor.rows.isOpen():
-		cursor.rows = rows{pending: appendTag(nil, "SELECT 0")}
+		cursor.rows = rows{pending: pgwire.AppendTag(nil, "SELECT 0")}
 	}
 	return nil
 }

@@ -38,7 +38,7 @@ type recoder func(b, text []byte) ([]byte, error)
 // layout is how the rows that are being sent are made.
 type layout struct {
 	statement *statement
-	formats   frontend.Formats
+	formats   pgwire.Formats
 }
 
 func isASCII(b []byte) bool { return !slices.ContainsFunc(b, func(c byte) bool { return c >= 0x80 }) }
@@ -63,7 +63,7 @@ func (s *session) checkEncoding(p *plan.Plan) error {
 }
 
 // recodeValues converts the values of a Bind or a DataRow in place of the old.
-func (s *session) recodeValues(values [][]byte, formats frontend.Formats, typeOf func(i int) uint32, recode recoder) (err error) {
+func (s *session) recodeValues(values [][]byte, formats pgwire.Formats, typeOf func(i int) uint32, recode recoder) (err error) {
 	for i, value := range values {
 		if isASCII(value) {
 			continue
@@ -164,7 +164,7 @@ func (s *session) encodeBody(m pgwire.Message) ([]byte, error) {
 		for rest := body[2:]; len(rest) > 0; {
 			name := bytes.IndexByte(rest, 0) + 1
 			out, _ = encode(out, rest[:name])
-			out, rest = append(out, rest[name:name+fixedPart]...), rest[name+fixedPart:]
+			out, rest = append(out, rest[name:name+pgwire.FieldSize]...), rest[name+pgwire.FieldSize:]
 		}
 		return out, nil
 	case 'd':

@@ -70,7 +70,7 @@ func (s *session) bind(body []byte) error {
 	case err != nil:
 		return err
 	case args.Count != want:
-		return sqlerr.New(frontend.CodeProtocol, `bind message supplies %d parameters, but prepared statement "%s" requires %d`, args.Count, string(statementName), want)
+		return sqlerr.New(sqlerr.CodeProtocol, `bind message supplies %d parameters, but prepared statement "%s" requires %d`, args.Count, string(statementName), want)
 	case s.tx.failed && !endsFailure(st.plan):
 		return errFailedBlock
 	}
@@ -78,7 +78,7 @@ func (s *session) bind(body []byte) error {
 		return st.locate(err)
 	}
 	if n, row := args.ResultFormats.Len(), s.rowOf(st); n > 1 && row != nil && n != columnCount(row) {
-		return sqlerr.New(frontend.CodeProtocol, "bind message has %d result formats but query has %d columns", n, columnCount(row))
+		return sqlerr.New(sqlerr.CodeProtocol, "bind message has %d result formats but query has %d columns", n, columnCount(row))
 	}
 	p := &portal{name: string(portalName), statement: st}
 	if st.shape != nil {
@@ -103,7 +103,7 @@ func (s *session) describe(body []byte) error {
 	case kind == 'S':
 		return s.describeStatement(name)
 	case kind != 'P':
-		return sqlerr.New(frontend.CodeProtocol, "invalid DESCRIBE message subtype %d", kind)
+		return sqlerr.New(sqlerr.CodeProtocol, "invalid DESCRIBE message subtype %d", kind)
 	}
 	p, err := s.findPortal("portal", name)
 	if err != nil {
@@ -185,7 +185,7 @@ func (s *session) close(body []byte) error {
 	case kind == 'P':
 		err = s.closePortal(s.portal(name))
 	default:
-		err = sqlerr.New(frontend.CodeProtocol, "invalid CLOSE message subtype %d", kind)
+		err = sqlerr.New(sqlerr.CodeProtocol, "invalid CLOSE message subtype %d", kind)
 	}
 	if err == nil {
 		s.reply('3')

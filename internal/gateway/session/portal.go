@@ -8,7 +8,6 @@ import (
 
 	"github.com/sluicedb/sluice/internal/gateway/execute"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
-	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
 	"github.com/sluicedb/sluice/internal/gateway/session/settings"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -21,7 +20,7 @@ type portal struct {
 	statement *statement
 	// bind is the arguments of a Bind message. formats are the result formats among them.
 	bind    []byte
-	formats frontend.Formats
+	formats pgwire.Formats
 	serial  int
 	started bool
 	rows    rows
@@ -174,7 +173,7 @@ func (s *session) resume(p *portal, limit int) error {
 		if q, ok := p.statement.plan.Statement.(*plan.Query); ok {
 			tag = strings.Replace(q.Command, "INSERT", "INSERT 0", 1) + " 0"
 		}
-		return s.result(appendTag(nil, tag))
+		return s.result(pgwire.AppendTag(nil, tag))
 	}
 	last, err := p.portion(limit, s.result)
 	if err != nil {
@@ -201,7 +200,7 @@ func (p *portal) portion(limit int, sink func([]byte) error) (last []byte, err e
 	if command := strings.TrimRight(tag, "0123456789"); command != tag {
 		tag = command + strconv.FormatInt(n, 10)
 	}
-	return appendTag(nil, tag), nil
+	return pgwire.AppendTag(nil, tag), nil
 }
 
 func mayWrite(p *plan.Plan) bool {

@@ -179,12 +179,12 @@ func (s *session) receive() (pgwire.Message, error) {
 		refused, isRefused := errors.AsType[*frontend.Refused](err)
 		switch {
 		case err == nil:
-			return nil, fatalf(frontend.CodeProtocol, "invalid frontend message type %d", m.Type())
+			return nil, fatalf(sqlerr.CodeProtocol, "invalid frontend message type %d", m.Type())
 		case isRefused:
 			body := append([]byte{refused.Type}, sqlerr.Append(nil, refused.Reason)[pgwire.HeaderSize:]...)
 			return pgwire.Append(nil, kindRefused, body), nil
 		case errors.Is(err, frontend.ErrFraming):
-			return nil, fatalf(frontend.CodeProtocol, "%v", frontend.ErrFraming)
+			return nil, fatalf(sqlerr.CodeProtocol, "%v", frontend.ErrFraming)
 		case !errors.Is(err, os.ErrDeadlineExceeded):
 			return nil, fatal{}
 		}

@@ -6,7 +6,6 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgtype"
 
-	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
@@ -17,7 +16,7 @@ func (s *session) reply(kind byte, body ...byte) {
 }
 
 // complete answers a statement whose success cannot depend on data.
-func (s *session) complete(tag string) { s.work.held = appendTag(s.work.held, tag) }
+func (s *session) complete(tag string) { s.work.held = pgwire.AppendTag(s.work.held, tag) }
 
 // emit gives all held replies to the boundary. The queue must be empty.
 func (s *session) emit() error {
@@ -58,19 +57,13 @@ func appendReport(b []byte, kind byte, severity string, e *sqlerr.Error) []byte 
 	return b
 }
 
-func appendTag(b []byte, tag string) []byte {
-	b, start := pgwire.Begin(b, 'C')
-	return pgwire.End(pgwire.AppendString(b, tag), start)
-}
-
 // textBind returns the arguments of a Bind whose parameters are all in text.
-func textBind(values [][]byte, results frontend.Formats) []byte {
+func textBind(values [][]byte, results pgwire.Formats) []byte {
 	size := 6 + len(results)
 	for _, v := range values {
 		size += 4 + len(v)
 	}
-	b := pgwire.AppendValues(make([]byte, 2, size), values)
-	return append(binary.BigEndian.AppendUint16(b, uint16(results.Len())), results...)
+	return pgwire.AppendFormats(pgwire.AppendValues(make([]byte, 2, size), values), results)
 }
 
 // oneColumn returns the RowDescription of a result with one column.
@@ -112,23 +105,15 @@ func columns(row pgwire.Message) []pgproto3.FieldDescription {
 	return description.Fields
 }
 
-// fixedPart is the size of what follows a name in a RowDescription. The format comes last.
-const fixedPart = 18
-
 // replyRow holds a RowDescription with the given formats, or NoData if row is nil.
-func (s *session) replyRow(row pgwire.Message, formats frontend.Formats) {
+func (s *session) replyRow(row pgwire.Message, formats pgwire.Formats) {
 	if row == nil {
 		s.reply('n')
 		return
 	}
-	w := s.work
-	at := len(w.held) + pgwire.HeaderSize + 2
-	w.held = append(w.held, row...)
-	for i := 0; formats.Len() > 0 && at < len(w.held); i++ {
-		for w.held[at] != 0 {
-			at++
-		}
-		at += 1 + fixedPart
-		w.held[at-1] = byte(formats.At(i))
+	if formats.Len() == 0 {
+		s.work.held = append(s.work.held, row...)
+		return
 	}
+	s.work.held = pgwire.AppendDescription(s.work.held, row, formats)
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/sluicedb/sluice/internal/gateway/plan"
-	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
@@ -186,11 +185,11 @@ func (s *session) answer(p *portal, limit int, simple bool) error {
 	if simple {
 		s.replyRow(st.row, nil)
 	}
-	p.rows = rows{pending: appendTag(messages, tag)}
+	p.rows = rows{pending: pgwire.AppendTag(messages, tag)}
 	return s.resume(p, limit)
 }
 
-func encodeRows(row pgwire.Message, formats frontend.Formats, values [][]any) (messages []byte, err error) {
+func encodeRows(row pgwire.Message, formats pgwire.Formats, values [][]any) (messages []byte, err error) {
 	types, fields := pgtype.NewMap(), columns(row)
 	encoded := make([][]byte, len(fields))
 	for _, record := range values {

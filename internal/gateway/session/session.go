@@ -188,7 +188,7 @@ func (s *session) dispatch(m pgwire.Message) error {
 	case 'X':
 		return fatal{}
 	}
-	return fatalf(frontend.CodeProtocol, "invalid frontend message type %d", m.Type())
+	return fatalf(sqlerr.CodeProtocol, "invalid frontend message type %d", m.Type())
 }
 
 // recover deals with the failure of the current message, by a replay or by telling the client.

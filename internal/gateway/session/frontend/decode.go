@@ -4,11 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 
+	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
-
-// CodeProtocol is the SQLSTATE of a malformed message.
-const CodeProtocol = "08P01"
 
 // cursor reads fields off a message body. After the first problem it yields zero values.
 type cursor struct {
@@ -61,7 +59,7 @@ func (c *cursor) end() error {
 		c.fail("invalid message format")
 	}
 	if c.problem != "" {
-		return sqlerr.New(CodeProtocol, "%s", c.problem)
+		return sqlerr.New(sqlerr.CodeProtocol, "%s", c.problem)
 	}
 	return nil
 }
@@ -89,28 +87,11 @@ func DecodeParse(body []byte) (Parse, error) {
 	return p, c.end()
 }
 
-// Formats is a list of format codes: none for text throughout, one for all, or one each.
-type Formats []byte
-
-// Len returns the number of codes.
-func (f Formats) Len() int { return len(f) / 2 }
-
-// At returns the format of value i.
-func (f Formats) At(i int) int16 {
-	if f.Len() == 1 {
-		i = 0
-	}
-	if i >= f.Len() {
-		return 0
-	}
-	return int16(binary.BigEndian.Uint16(f[2*i:]))
-}
-
 // Arguments is the part of a Bind after its two names.
 type Arguments struct {
 	// Raw is all of it, as sent.
 	Raw                         []byte
-	ParamFormats, ResultFormats Formats
+	ParamFormats, ResultFormats pgwire.Formats
 	// Count is the number of parameters.
 	Count  int
 	values []byte
@@ -127,12 +108,12 @@ func (a Arguments) Value(i int) []byte {
 }
 
 // WithResultFormats returns a.Raw with other result formats.
-func (a Arguments) WithResultFormats(f Formats) []byte {
+func (a Arguments) WithResultFormats(f pgwire.Formats) []byte {
 	b := []byte{0, 0, 0, 0}
 	if len(a.Raw) > 0 {
 		b = bytes.Clone(a.Raw[:len(a.Raw)-len(a.ResultFormats)-2])
 	}
-	return append(binary.BigEndian.AppendUint16(b, uint16(f.Len())), f...)
+	return pgwire.AppendFormats(b, f)
 }
 
 func (c *cursor) value() []byte {
@@ -160,9 +141,9 @@ func DecodeArguments(raw []byte) (Arguments, error) {
 		return Arguments{}, err
 	}
 	if n := a.ParamFormats.Len(); n > 1 && n != a.Count {
-		return Arguments{}, sqlerr.New(CodeProtocol, "bind message has %d parameter formats but %d parameters", n, a.Count)
+		return Arguments{}, sqlerr.New(sqlerr.CodeProtocol, "bind message has %d parameter formats but %d parameters", n, a.Count)
 	}
-	for _, formats := range [...]Formats{a.ParamFormats, a.ResultFormats} {
+	for _, formats := range [...]pgwire.Formats{a.ParamFormats, a.ResultFormats} {
 		for i := range formats.Len() {
 			if code := formats.At(i); code != 0 && code != 1 {
 				return Arguments{}, sqlerr.New("22023", "unsupported format code: %d", code)

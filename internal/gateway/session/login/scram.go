@@ -48,11 +48,11 @@ func (g *Gate) Authenticate(conn net.Conn, user string, verifier func() string) 
 	}
 	var first pgproto3.SASLInitialResponse
 	if first.Decode(body) != nil || first.AuthMechanism != mechanism && first.AuthMechanism != boundMechanism {
-		return nil, sqlerr.New(codeProtocol, "client selected an invalid SASL authentication mechanism")
+		return nil, sqlerr.New(sqlerr.CodeProtocol, "client selected an invalid SASL authentication mechanism")
 	}
 	challenge, err := conversation.Step(string(first.Data))
 	if err != nil {
-		return nil, sqlerr.New(codeProtocol, "malformed SCRAM message: %v", err)
+		return nil, sqlerr.New(sqlerr.CodeProtocol, "malformed SCRAM message: %v", err)
 	}
 	if body, err = exchange(conn, pgproto3.AuthTypeSASLContinue, challenge); err != nil {
 		return nil, err
@@ -79,7 +79,7 @@ func exchange(conn net.Conn, step uint32, data string) ([]byte, error) {
 		return nil, err
 	}
 	if kind[0] != 'p' {
-		return nil, sqlerr.New(codeProtocol, "expected SASL response, got message type %d", kind[0])
+		return nil, sqlerr.New(sqlerr.CodeProtocol, "expected SASL response, got message type %d", kind[0])
 	}
 	return readPacket(conn)
 }

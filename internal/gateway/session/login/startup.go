@@ -23,8 +23,6 @@ const (
 	codeCancel = 80877102
 	codeTLS    = 80877103
 	codeGSS    = 80877104
-
-	codeProtocol = "08P01"
 )
 
 // Key is what a client needs to cancel a session's statement.
@@ -85,7 +83,7 @@ func readPacket(conn io.Reader) ([]byte, error) {
 	}
 	n := binary.BigEndian.Uint32(length[:])
 	if n < 8 || n > maxPacket {
-		return nil, sqlerr.New(codeProtocol, "invalid length of startup packet")
+		return nil, sqlerr.New(sqlerr.CodeProtocol, "invalid length of startup packet")
 	}
 	packet := make([]byte, n-4)
 	_, err := io.ReadFull(conn, packet)
@@ -107,7 +105,7 @@ func decodeStartup(body []byte) (s Startup, extensions []string, err error) {
 	fields := strings.Split(string(body), "\x00")
 	n := len(fields) - 2
 	if n < 0 || n%2 != 0 || fields[n] != "" || fields[n+1] != "" {
-		return s, nil, sqlerr.New(codeProtocol, "invalid startup packet layout: expected terminator as last byte")
+		return s, nil, sqlerr.New(sqlerr.CodeProtocol, "invalid startup packet layout: expected terminator as last byte")
 	}
 	var options []Setting
 	for i := 0; i < n && err == nil; i += 2 {

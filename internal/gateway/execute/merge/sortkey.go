@@ -1,4 +1,4 @@
-package execute
+package merge
 
 import (
 	"bytes"
@@ -9,14 +9,15 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/pgwire"
 )
 
-// keyEncoder turns a row's sort columns into bytes that compare as PostgreSQL orders the rows.
+// KeyEncoder turns a row's sort columns into bytes that compare as PostgreSQL orders the rows.
 // No column's encoding is a prefix of another's, so they can be joined, and inverted for DESC.
-type keyEncoder struct {
+type KeyEncoder struct {
 	columns []keyColumn
-	// values is where the caller puts the row's columns, up to the last that is needed.
-	values [][]byte
+	// Values is where the caller puts the row's columns, up to the last that is needed.
+	Values [][]byte
 }
 
 type keyColumn struct {
@@ -31,16 +32,17 @@ const (
 	nullLast
 )
 
-func newKeyEncoder(order []plan.SortKey, results formats) (k keyEncoder, err error) {
+// NewKeyEncoder returns the encoder for an order of rows in the given formats.
+func NewKeyEncoder(order []plan.SortKey, results pgwire.Formats) (k KeyEncoder, err error) {
 	needed := 0
 	for _, key := range order {
-		encode := encoderFor(key.Type, results.binary(key.Column))
+		encode := encoderFor(key.Type, results.Binary(key.Column))
 		if encode == nil {
 			return k, fmt.Errorf("cannot merge by type %d", key.Type)
 		}
 		k.columns, needed = append(k.columns, keyColumn{key, encode}), max(needed, key.Column+1)
 	}
-	k.values = make([][]byte, needed)
+	k.Values = make([][]byte, needed)
 	return k, nil
 }
 
@@ -74,10 +76,11 @@ func encoderFor(oid uint32, binary bool) func(key, value []byte) []byte {
 	return nil
 }
 
-func (k *keyEncoder) append(key []byte) []byte {
+// Append appends the key of the row in Values.
+func (k *KeyEncoder) Append(key []byte) []byte {
 	for i := range k.columns {
 		c := &k.columns[i]
-		switch value := k.values[c.Column]; {
+		switch value := k.Values[c.Column]; {
 		case value != nil:
 			start := len(key) + 1
 			if key = c.encode(append(key, notNull), value); c.Descending {

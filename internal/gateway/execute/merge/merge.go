@@ -1,4 +1,9 @@
-package execute
+// Package merge combines shards' sorted rows into one sorted stream.
+//
+// Rows stay raw DataRow messages. Each one's sort columns are turned into a key whose bytes
+// compare as PostgreSQL orders the values, for the types whose order needs no collation.
+// The package does no I/O of its own, and a Stream belongs to one goroutine.
+package merge
 
 import (
 	"bytes"
@@ -8,16 +13,19 @@ import (
 	"github.com/sluicedb/sluice/internal/pgwire"
 )
 
-// source is where a merge reads its inputs from.
-type source interface {
-	read(i int) ([]byte, error)
-}
+// chunkSize is how much a Stream collects before it hands rows on.
+const chunkSize = 32 << 10
 
-// merge combines sorted inputs into one sorted stream, holding one chunk of each.
+const dataRow = 'D'
+
+// Source gives the next whole messages of input i, valid until it is asked for more of them, and nil after the last.
+type Source func(i int) ([]byte, error)
+
+// Stream is a running merge, which holds one chunk of each input.
 // Ties go to the lower shard, so that a result is the same from run to run.
-type merge struct {
-	source source
-	keys   keyEncoder
+type Stream struct {
+	source Source
+	keys   KeyEncoder
 	inputs []input
 	// losers is a tournament tree: node n has children 2n and 2n+1, and input i
 	// is leaf len(inputs)+i. Each node holds its match's loser, and node 0 the winner.
@@ -45,23 +53,26 @@ type input struct {
 	prefix [2]uint64
 }
 
-func newMerge(parts *partSet, order []plan.SortKey, results formats, visible, hidden int) (*merge, error) {
-	keys, err := newKeyEncoder(order, results)
+// New merges the inputs from first up to end by the step's Order. Their rows have that many visible columns, and then the step's Hidden.
+func New(source Source, first, end int, step *plan.Step, results pgwire.Formats, visible int) (*Stream, error) {
+	keys, err := NewKeyEncoder(step.Order, results)
+	hidden := step.Hidden
 	if hidden > 0 {
-		keys.values = make([][]byte, visible+hidden)
+		keys.Values = make([][]byte, visible+hidden)
 	}
-	m := &merge{source: parts, keys: keys, visible: visible, hidden: hidden, inputs: make([]input, parts.to-parts.from)}
+	m := &Stream{source: source, keys: keys, visible: visible, hidden: hidden, distinct: step.Distinct, inputs: make([]input, end-first)}
 	for i := range m.inputs {
-		m.inputs[i].part = parts.from + i
+		m.inputs[i].part = first + i
 	}
 	return m, err
 }
 
-func (m *merge) next() ([]byte, error) {
+// Next returns whole messages, valid until the next call, and nil after the last.
+func (m *Stream) Next() ([]byte, error) {
 	m.out = m.out[:0]
 	for m.primed < len(m.inputs) {
 		if ready, err := m.advance(&m.inputs[m.primed]); !ready {
-			return nonEmpty(m.out), err
+			return m.collected(), err
 		}
 		if m.primed++; m.primed == len(m.inputs) {
 			m.losers = make([]int, len(m.inputs))
@@ -71,7 +82,7 @@ func (m *merge) next() ([]byte, error) {
 	for len(m.out) < chunkSize {
 		if m.taken {
 			if ready, err := m.advance(&m.inputs[m.losers[0]]); !ready {
-				return nonEmpty(m.out), err
+				return m.collected(), err
 			}
 			m.replay()
 		}
@@ -90,18 +101,25 @@ func (m *merge) next() ([]byte, error) {
 			binary.BigEndian.PutUint16(pgwire.End(m.out, start)[start+pgwire.HeaderSize:], uint16(m.visible))
 		}
 	}
-	return nonEmpty(m.out), nil
+	return m.collected(), nil
+}
+
+func (m *Stream) collected() []byte {
+	if len(m.out) == 0 {
+		return nil
+	}
+	return m.out
 }
 
 // advance moves an input to its next row or its end. It returns false after an
 // error, or in place of waiting for a shard while there are rows to hand on.
-func (m *merge) advance(in *input) (ready bool, err error) {
+func (m *Stream) advance(in *input) (ready bool, err error) {
 	for {
 		if len(in.unread) == 0 {
 			if len(m.out) > 0 {
 				return false, nil
 			}
-			if in.unread, err = m.source.read(in.part); in.unread == nil || err != nil {
+			if in.unread, err = m.source(in.part); in.unread == nil || err != nil {
 				// No key starts with 0xff.
 				in.row, in.key, in.prefix = nil, nil, [2]uint64{1<<64 - 1}
 				return err == nil, err
@@ -117,22 +135,22 @@ func (m *merge) advance(in *input) (ready bool, err error) {
 	}
 }
 
-func (m *merge) readKey(in *input) {
+func (m *Stream) readKey(in *input) {
 	in.size = len(in.row)
-	values, rest := m.keys.values, in.row.Body()[2:]
+	values, rest := m.keys.Values, in.row.Body()[2:]
 	for i := range values {
 		if m.hidden > 0 && i == m.visible {
 			in.size -= len(rest)
 		}
 		values[i], rest, _ = pgwire.CutValue(rest)
 	}
-	key := m.keys.append(in.key[:0])
+	key := m.keys.Append(in.key[:0])
 	padded := append(key, make([]byte, 16)...)
 	in.key, in.prefix = padded[:len(key)], [2]uint64{binary.BigEndian.Uint64(padded), binary.BigEndian.Uint64(padded[8:])}
 }
 
 // before reports whether input a's row comes before input b's.
-func (m *merge) before(a, b int) bool {
+func (m *Stream) before(a, b int) bool {
 	x, y := &m.inputs[a], &m.inputs[b]
 	if x.prefix[0] != y.prefix[0] {
 		return x.prefix[0] < y.prefix[0]
@@ -145,7 +163,7 @@ func (m *merge) before(a, b int) bool {
 }
 
 // play fills the tree below a node, and returns the winner there.
-func (m *merge) play(node int) int {
+func (m *Stream) play(node int) int {
 	if node >= len(m.inputs) {
 		return node - len(m.inputs)
 	}
@@ -158,7 +176,7 @@ func (m *merge) play(node int) int {
 }
 
 // replay finds the winner after the last one's input has moved on.
-func (m *merge) replay() {
+func (m *Stream) replay() {
 	winner := m.losers[0]
 	for node := (len(m.inputs) + winner) / 2; node > 0; node /= 2 {
 		if m.before(m.losers[node], winner) {

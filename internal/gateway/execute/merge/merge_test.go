@@ -1,4 +1,4 @@
-package execute
+package merge
 
 import (
 	"bytes"
@@ -28,12 +28,11 @@ func (c chunks) read(i int) (messages []byte, _ error) {
 	return messages, nil
 }
 
-func mergeOf(t interface{ Fatal(...any) }, inputs chunks, order []plan.SortKey, results formats, visible, hidden int) *merge {
-	m, err := newMerge(&partSet{to: len(inputs)}, order, results, visible, hidden)
+func mergeOf(t interface{ Fatal(...any) }, inputs chunks, order []plan.SortKey, results pgwire.Formats, visible, hidden int) *Stream {
+	m, err := New(inputs.read, 0, len(inputs), &plan.Step{Order: order, Hidden: hidden}, results, visible)
 	if err != nil {
 		t.Fatal(err)
 	}
-	m.source = inputs
 	return m
 }
 
@@ -68,8 +67,8 @@ func TestMergeSortsAndHidesColumns(t *testing.T) {
 		for _, r := range all {
 			want = pgwire.AppendRow(want, []byte(strconv.Itoa(r.key)), []byte{byte(r.input)})
 		}
-		m := mergeOf(t, inputs, []plan.SortKey{{Type: pgtype.Int8OID, Descending: true}, {Column: 2, Type: pgtype.Int4OID}}, formats{0, 0, 0, 0, 0, 1}, 2, 1)
-		for messages, _ := m.next(); messages != nil; messages, _ = m.next() {
+		m := mergeOf(t, inputs, []plan.SortKey{{Type: pgtype.Int8OID, Descending: true}, {Column: 2, Type: pgtype.Int4OID}}, pgwire.Formats{0, 0, 0, 0, 0, 1}, 2, 1)
+		for messages, _ := m.Next(); messages != nil; messages, _ = m.Next() {
 			for m, rest := pgwire.Cut(messages); m != nil; m, rest = pgwire.Cut(rest) {
 				if m.Type() == dataRow {
 					got = append(got, m...)
@@ -109,11 +108,11 @@ func TestSortKeysAgreeWithPostgreSQL(t *testing.T) {
 				t.Fatal(name, r.Err)
 			}
 			key.Type = r.FieldDescriptions[0].DataTypeOID
-			encoder, err := newKeyEncoder([]plan.SortKey{key}, formats{0, 1})
+			encoder, err := NewKeyEncoder([]plan.SortKey{key}, pgwire.Formats{0, 1})
 			if err != nil {
 				t.Fatal(err)
 			}
-			encode := func(row [][]byte) []byte { encoder.values[0] = row[0]; return encoder.append(nil) }
+			encode := func(row [][]byte) []byte { encoder.Values[0] = row[0]; return encoder.Append(nil) }
 			for _, a := range r.Rows {
 				for _, b := range r.Rows {
 					x, y := encode(a), encode(b)
@@ -142,7 +141,7 @@ func BenchmarkMerge(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
 				m := mergeOf(b, slices.Clone(prepared), []plan.SortKey{{Type: pgtype.Int8OID}}, nil, 2, 0)
-				for messages, _ := m.next(); messages != nil; messages, _ = m.next() {
+				for messages, _ := m.Next(); messages != nil; messages, _ = m.Next() {
 				}
 			}
 			b.ReportMetric(float64(b.N)*rows/b.Elapsed().Seconds()/1e6, "Mrows/s")
