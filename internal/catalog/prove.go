@@ -26,8 +26,21 @@ const strayHint = "In each statement, compare the shard key of each distributed 
 // Words returns the words of the function's code. The caller must not change the slice.
 func (f *Function) Words() []Word { return f.code.words }
 
-// KeyType returns the type of a function's key argument.
+// KeyRow returns the distributed table whose row is a function's key argument, or nil.
+func (c *Catalog) KeyRow(f *Function) *Relation {
+	if t := c.TypeByOID(f.Arguments[f.KeyArgument-1].Type); t != nil && t.Kind == Composite {
+		if r := c.Relation(nil, t.Schema, t.Name); r != nil && r.Kind == Distributed {
+			return r
+		}
+	}
+	return nil
+}
+
+// KeyType returns the type of a function's key argument or, if that is a row, of its key.
 func (c *Catalog) KeyType(f *Function) shardkey.Type {
+	if r := c.KeyRow(f); r != nil {
+		return r.KeyColumn().Base
+	}
 	oid := c.BaseType(f.Arguments[f.KeyArgument-1].Type)
 	t := c.TypeByOID(oid)
 	return shardkey.Type{OID: oid, Modifier: -1, Enum: t != nil && t.Kind == Enum}

@@ -138,7 +138,9 @@ func (c *Catalog) functionUsage(f *Function) Usage {
 	}
 	why := cmp.Or(u.pending, c.breaksDeclaration(f.code))
 	if why == "" && !f.Trigger {
-		why = c.prover.Function(c, f, nil)
+		if why = c.prover.Function(c, f, nil); why != "" && f.KeyArgument == 0 && c.inferKey(f) {
+			why = ""
+		}
 	}
 	if why != "" {
 		u.Reach, u.Why = Unknown, why

@@ -159,7 +159,7 @@ func (b *builder) choosePartition(bound *scope.Statement, choices []scope.Partit
 // keysCalls reports whether each function with a key argument gets the key of its part.
 func (b *builder) keysCalls(bound *scope.Statement, p scope.Partition) bool {
 	return !slices.ContainsFunc(b.traits(bound.Root.Node()).keyed, func(call keyedCall) bool {
-		c := bound.Columns[call.key.GetColumnRef()]
+		c := call.column(bound)
 		return call.named && (c == nil || !p.HoldsKey(c) || !storesUnchanged(c.Type, call.keyType))
 	})
 }

@@ -73,7 +73,11 @@ func (s source) route(bound *scope.Statement) Route {
 	}
 	t := s.traits(bound.Root.Node())
 	for _, call := range t.keyed {
-		if call.named {
+		if c := call.column(bound); call.row && c != nil {
+			r.addColumn(c)
+		} else if call.row {
+			r.All = true
+		} else if call.named {
 			r.addStored(call.key, call.keyType)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan/confine"
+	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
 	"github.com/sluicedb/sluice/internal/gateway/sqltext"
 	"github.com/sluicedb/sluice/internal/shardkey"
@@ -41,6 +42,16 @@ type keyedCall struct {
 	named   bool
 	key     *pg.Node
 	keyType shardkey.Type
+	// row says that the argument is a whole row.
+	row bool
+}
+
+// column returns the column that gives the key, or nil.
+func (k keyedCall) column(bound *scope.Statement) *scope.Column {
+	if k.row {
+		return bound.RowKey(k.key)
+	}
+	return bound.Columns[k.key.GetColumnRef()]
 }
 
 // movable reports whether the expression gives the same result wherever, and however often, it runs.
@@ -117,7 +128,7 @@ func (s source) keyedCall(f *catalog.Function, call *pg.FuncCall) keyedCall {
 	if f.KeyArgument == 0 {
 		return keyedCall{}
 	}
-	return keyedCall{true, confine.KeyOf(f, call), s.catalog.KeyType(f)}
+	return keyedCall{true, confine.KeyOf(f, call), s.catalog.KeyType(f), s.catalog.KeyRow(f) != nil}
 }
 
 func (s source) interleaves(c *catalog.Column) bool {

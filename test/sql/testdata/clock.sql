@@ -69,3 +69,4 @@ CREATE FUNCTION forge() RETURNS text LANGUAGE sql AS $$ SELECT set_config('backt
 SET ROLE clock_reader
 error: SELECT forge()
 RESET ROLE
+ALTER TABLE ck_p DISABLE ROW LEVEL SECURITY

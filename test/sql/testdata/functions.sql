@@ -49,6 +49,15 @@ CREATE FUNCTION doubled(p purse) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT p
 CREATE FUNCTION rank_by_key(who text) RETURNS bigint LANGUAGE sql AS 'SELECT p.rank_of FROM purse p WHERE holder = who'
 SELECT p.doubled, (p).doubled, r.rank_of FROM purse p, (SELECT 1 AS rank_of) r ORDER BY p.doubled
 SELECT sum(p.doubled) FROM purse p
+CREATE FUNCTION spent(p purse) RETURNS bigint STABLE LANGUAGE sql AS 'SELECT sum(coins) FROM purse_line WHERE holder IN (p.holder, $1.holder)'
+CREATE FUNCTION spent_by(who text) RETURNS bigint LANGUAGE sql AS 'SELECT p.spent FROM purse p WHERE holder = who'
+CREATE FUNCTION swapped(p purse) RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN p := ('bob', 1); RETURN (SELECT count(*) FROM purse WHERE holder = p.holder); END $$
+SELECT holder, p.spent, spent(p), spent_by(holder) FROM purse p ORDER BY p.spent, 1
+SELECT spent(p.*) FROM purse p WHERE holder = 'bob'
+refused: SELECT spent(('bob', 1)) FROM purse
+refused: SELECT spent($1) with (bob,1)
+refused: SELECT a.spent, b.spent FROM purse a, purse b
+refused: SELECT swapped(p) FROM purse p
 refused: SELECT p.rank_of FROM purse p
 refused: SELECT (p).rank_of FROM purse p
 refused: SELECT (upper(holder)).coins_of, (holder).coins_of FROM purse

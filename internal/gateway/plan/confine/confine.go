@@ -226,13 +226,20 @@ func (p *proof) checkCalls(bound *scope.Statement, path catalog.Path) (why strin
 		for _, f := range p.catalog.Functions(path, schema, name) {
 			if f.Reach == catalog.Unknown || f.Reach == catalog.ShardZero && !f.Builtin() { // in a view
 				why = "calls " + name + ", which may use rows of another shard"
-			} else if f.KeyArgument > 0 && f.Takes(len(call.Args)) && !p.origins(bound, KeyOf(f, call)).fit(p.catalog.KeyType(f)) {
+			} else if f.KeyArgument > 0 && f.Takes(len(call.Args)) && !p.passesKey(bound, f, KeyOf(f, call)) {
 				why = "calls " + name + " with a key that may be on another shard"
 			}
 		}
 		return true
 	})
 	return why
+}
+
+func (p *proof) passesKey(bound *scope.Statement, f *catalog.Function, arg *pg.Node) bool {
+	if p.catalog.KeyRow(f) != nil {
+		return bound.RowKey(arg) != nil
+	}
+	return p.origins(bound, arg).fit(p.catalog.KeyType(f))
 }
 
 // KeyOf returns what a call gives as the key argument of f, or nil.

@@ -65,6 +65,10 @@ func (p *proof) origins(bound *scope.Statement, expr *pg.Node) origins {
 		return origins{local: n.AConst.Isnull}
 	case *pg.Node_ParamRef:
 		return p.variable(variable{name: "$" + strconv.Itoa(int(n.ParamRef.Number))})
+	case *pg.Node_AIndirection:
+		if row, fields := n.AIndirection.Arg.GetParamRef(), tree.Strings(n.AIndirection.Indirection); row != nil && len(fields) == 1 && fields[0] != "" {
+			return p.variable(variable{"$" + strconv.Itoa(int(row.Number)), fields[0]})
+		}
 	case *pg.Node_ColumnRef:
 		return p.reference(bound, n.ColumnRef)
 	case *pg.Node_TypeCast:
@@ -161,9 +165,10 @@ func (p *proof) holds(typeName string, o origins) bool {
 
 func (p *proof) initial(v variable) origins {
 	switch position := p.argument(v.name); {
-	case position == p.function.KeyArgument && position != 0 && v.field == "":
-		return key(p.catalog.KeyType(p.function))
 	case position != 0:
+		if position == p.function.KeyArgument && v.field == p.keyField() {
+			return key(p.catalog.KeyType(p.function))
+		}
 		return origins{}
 	case p.row != nil && (v.name == "new" || v.name == "old"):
 		if v.field == p.row.KeyColumn().Name {
@@ -174,6 +179,14 @@ func (p *proof) initial(v variable) origins {
 	// An alias of a record shares its fields, and what is assigned to those goes by another name.
 	aliased := v.field != "" && slices.Contains(p.declared[v.name], "alias")
 	return origins{local: p.declared[v.name] != nil && !aliased}
+}
+
+// keyField is empty unless the key argument is a row.
+func (p *proof) keyField() string {
+	if r := p.catalog.KeyRow(p.function); r != nil {
+		return r.KeyColumn().Name
+	}
+	return ""
 }
 
 // assigned returns what a step gives v through its target i.

@@ -58,3 +58,11 @@ func (b *binder) refuseFieldCall(functions []*catalog.Function) {
 		}
 	}
 }
+
+// RowKey returns the shard key of the table whose whole row an expression is, or nil.
+func (s *Statement) RowKey(expr *pg.Node) *Column {
+	if c := s.Columns[expr.GetColumnRef()]; c != nil && c == c.Source.unlisted[""] {
+		return c.Source.Key()
+	}
+	return nil
+}
