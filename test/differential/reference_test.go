@@ -17,9 +17,15 @@ func TestCopiesNeverReadTheirOwnClocks(t *testing.T) {
 	p := connect(t, sluiceDSN(), reference.DSN(t), "clocks")
 	p.both("CREATE TABLE r (v text, at timestamptz)")
 	p.must(p.sluice, "SELECT create_reference_table('r')")
-	for value, refuses := range map[string]bool{" Now": true, "2020-01-01": false} {
-		update := statement{sql: "UPDATE r SET v = $1, at = $2", extended: true, params: [][]byte{[]byte("now"), []byte(value)}}
-		for _, a := range []answer{p.copyIn(p.sluice, "COPY r FROM STDIN", []byte("now\t\\N\nb\t"+value+"\n"), 5), p.run(p.sluice, update)} {
+	update := func(value string) answer {
+		return p.run(p.sluice, statement{sql: "UPDATE r SET v = $1, at = $2", extended: true, params: [][]byte{[]byte("now"), []byte(value)}})
+	}
+	for value, refuses := range map[string]bool{` No"w`: true, " Now": true, "2020-01-01": false} {
+		answers := []answer{p.copyIn(p.sluice, "COPY r FROM STDIN", []byte("now\t\\N\nb\t"+value+"\n"), 5)}
+		if value != " Now" {
+			answers = append(answers, update(value))
+		}
+		for _, a := range answers {
 			if a.refused() != refuses || !refuses && a.err != nil {
 				t.Errorf("%q gave %v", value, a)
 			}
@@ -27,6 +33,13 @@ func TestCopiesNeverReadTheirOwnClocks(t *testing.T) {
 	}
 	p.must(p.plain, "INSERT INTO r VALUES ('now', '2020-01-01'), ('now', '2020-01-01')")
 	p.agree(statement{sql: "SELECT * FROM r"})
+	// A parameter gets the transaction's time. Each row of d meets the copy on its own shard.
+	p.must(p.sluice, "CREATE TABLE d (k int); SELECT create_distributed_table('d', 'k'); INSERT INTO d SELECT generate_series(1, 40)")
+	p.must(p.sluice, "BEGIN")
+	if a := update(" Now"); a.err != nil || len(p.must(p.sluice, "SELECT k FROM d, r WHERE at = now()")) != 80 {
+		t.Errorf("not all copies got the transaction's time: %v", a)
+	}
+	p.must(p.sluice, "COMMIT")
 }
 
 // However a clock word reaches a time, the write is refused or all copies get one value.
