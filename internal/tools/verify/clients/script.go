@@ -39,6 +39,8 @@ type step struct {
 	// wait ends a batch here, and pause is slept after its answer.
 	wait  bool
 	pause time.Duration
+	// before runs ahead of the batch that this step begins.
+	before func()
 	// ends marks the COMMIT or ROLLBACK, or an autocommit statement.
 	ends bool
 	// undone marks a write that the script takes back with ROLLBACK TO.
@@ -57,6 +59,9 @@ func (w *worker) play(conn *client.Conn, script []step) {
 			n = i + 1
 		}
 		batch := script[:n]
+		if before := batch[0].before; before != nil {
+			before()
+		}
 		for _, s := range batch {
 			if s.ends && (len(s.txn.Keys) > 1 || len(s.txn.Keys) == 1 && s.txn.Keys[0] >= firstShared) {
 				w.committing.Store(s.txn)
@@ -161,7 +166,7 @@ func (w *worker) note(s step, result client.Result, sent, answered history.Time)
 		record.Cells = []history.Cell{{Key: s.args[1], Version: 1, Writer: int32(s.txn.N)}}
 	case copyEntries:
 		record.Write, record.Rows, record.Expected = true, result.Count, int64(len(s.args))
-	case copyBulk, lockByWrite, lockByRead, lockNoWait:
+	case copyBulk, lockNone, lockByWrite, lockByRead, lockNoWait:
 		record.Write, record.Rows, record.Expected = true, result.Count, s.rows
 		if result.Rows = nil; !result.Complete {
 			return

@@ -25,6 +25,7 @@ var (
 	writePadded = client.NewStatement(writeCell.String() + ", repeat('.', $4)")
 
 	lockByWrite = client.NewStatement("UPDATE verify_locked SET locks = locks + 1")
+	lockNone    = client.NewStatement(lockByWrite.String() + " WHERE locks < 0")
 	lockByRead  = client.NewStatement("SELECT id FROM verify_locked FOR UPDATE")
 	lockNoWait  = client.NewStatement(lockByRead.String() + " NOWAIT")
 
@@ -64,11 +65,19 @@ func (w *worker) lockRows(ctx context.Context) {
 		if w.rand.IntN(2) == 0 {
 			script = rolledBack(script)
 		}
-		if w.submit(ctx, &w.home, script); holder.Outcome != "" && holder.Code == "" {
-			try := w.alone("NOWAIT", step{statement: lockNoWait, rows: w.width})
-			try[0].txn.Follows, try[0].txn.NoWait = holder.N, true
-			w.submit(ctx, []*client.Session{&w.home, &w.other}[w.rand.IntN(2)], try)
+		hold := func() { w.submit(ctx, &w.home, script) }
+		try := step{statement: lockNoWait, rows: w.width}
+		var again []step
+		session := &w.home
+		if w.rand.IntN(4) == 0 {
+			hold()
+			again = w.alone("NOWAIT", try)
+		} else { // one that has its backends and its snapshot already comes soonest
+			session, try.before = &w.other, hold
+			again = w.atLevel(w.newTxn("NOWAIT"), lock == lockByWrite, false, []step{{statement: lockNone}, try})
 		}
+		again[0].txn.Relocks = holder.N
+		w.submit(ctx, session, again)
 	})
 }
 

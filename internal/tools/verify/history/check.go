@@ -259,9 +259,9 @@ func (c *checker) checkEnding(t *Txn) {
 	if t.End-t.LastSent > hang && !c.OutsideFaults {
 		c.broke(Dropped, t, "%v waited %v for a reply", t, (t.End - t.LastSent).Round(time.Second))
 	}
-	if t.NoWait {
+	if t.Relocks != 0 {
 		if c.Examined[Locks]++; t.Code == "55P03" {
-			c.checkLocks(t, c.byNumber[t.Follows])
+			c.checkLocks(t, c.byNumber[t.Relocks])
 			return
 		}
 	}
@@ -299,7 +299,8 @@ func (c *checker) checkEnding(t *Txn) {
 
 // checkLocks excuses a lock that outlasted its transaction only if a shard failed or was slow.
 func (c *checker) checkLocks(t, holder *Txn) {
-	if len(c.faultsDuring(holder))+len(c.faultsDuring(t)) == 0 && !c.OutsideFaults && t.End-holder.LastSent < lockPatience {
+	if holder != nil && holder.Code == "" && len(c.faultsDuring(holder))+len(c.faultsDuring(t)) == 0 &&
+		!c.OutsideFaults && t.End-holder.LastSent < lockPatience {
 		c.broke(Locks, t, "%v met the locks of %v", t, holder)
 	}
 }

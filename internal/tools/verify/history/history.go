@@ -57,10 +57,10 @@ type Txn struct {
 	Generation int64  `json:"generation"`
 	// PerStatement is READ COMMITTED, or a single-shard statement in autocommit. Otherwise there is one snapshot.
 	PerStatement bool `json:"per_statement,omitempty"`
-	// Follows is the number of the transaction before it in one pipeline, or whose rows it locks.
+	// Follows is the number of the transaction before it in one pipeline.
 	Follows int64 `json:"follows,omitempty"`
-	// NoWait says that it locks those rows, and fails if they are still locked.
-	NoWait bool `json:"no_wait,omitempty"`
+	// Relocks is the number of a transaction that has just ended, and whose rows it locks with NOWAIT.
+	Relocks int64 `json:"relocks,omitempty"`
 	// Misnumbered says that its session's next id was not one more than its own.
 	Misnumbered bool `json:"misnumbered,omitempty"`
 	// Keys are the cells that it set out to write.

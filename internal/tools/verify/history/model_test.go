@@ -83,7 +83,7 @@ func runModel(seed uint64, planted bug) *History {
 	}
 	m.now += time.Hour // past every fault
 	holder := &Txn{N: int64(len(m.Txns) + 1), Start: m.now, LastSent: m.now, End: m.now, Misnumbered: planted == skipsAnID}
-	next := &Txn{N: holder.N + 1, Follows: holder.N, NoWait: true, Start: m.now, LastSent: m.now, End: m.now}
+	next := &Txn{N: holder.N + 1, Relocks: holder.N, Start: m.now, LastSent: m.now, End: m.now}
 	if m.Txns = append(m.Txns, holder, next); planted == keepsLocks {
 		next.Outcome, next.Code = Aborted, "55P03"
 	}
