@@ -8,6 +8,9 @@
 // The SQL that Install returns keeps a description of each object in the table
 // sluice.objects, on every shard and in the transaction that changes the object. A Catalog
 // is built from those rows, so loading one waits for no lock on a user's table.
+//
+// From those rows it also works out what stored code reaches (reach.go), and so
+// which uses of a table cannot be right across shards (obstacle.go).
 package catalog
 
 import (

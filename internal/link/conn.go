@@ -7,7 +7,8 @@
 // run on the link's reading goroutine and must not block.
 //
 // Only the dialling side opens streams. A link with open streams that stays
-// silent for SilenceLimit is closed; an idle link sends nothing.
+// silent for SilenceLimit is closed; an idle link sends nothing. A node can
+// relay a link to another that the dialler cannot reach (relay.go).
 package link
 
 import (

@@ -8,6 +8,8 @@
 //
 // Slow statements and waits for locks never narrow a window by themselves, since turning others
 // away would not shorten them. Nor does a congested shard hold up a transaction that starts elsewhere.
+//
+// Convoy and Rivals are further limits for transactions that fight over rows, and Pacer slows large results.
 package admit
 
 import (

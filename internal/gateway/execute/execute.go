@@ -1,11 +1,14 @@
 // Package execute runs planned statements in a transaction, and yields their results on demand.
 //
 // It binds keys from parameters, sends consecutive statements to their shards
-// together, and combines the shards' rows: concatenated, merged, or gathered as
+// together, and combines the shards' rows: concatenated, merged (package merge), or gathered as
 // the parameters of a later step. It evaluates no expression itself, and only adds up and compares integers.
 //
 // Rows stay raw PostgreSQL messages throughout, and none costs an allocation.
 // Only gathered rows are kept whole, within MaxGather. Clients see shard 0's OIDs alone.
+//
+// A Run (run.go) cuts statements into batches. Each query is routed (query.go, route.go) or else runs
+// its Program step by step (program.go, gather.go), and its shards' parts become one result (parts.go).
 //
 // An Executor is shared. An Env and its Runs belong to one session's goroutine,
 // which also commits, replays, and plans again after txn.ErrStaleSchema.

@@ -11,6 +11,10 @@
 // Every byte for the client goes through a boundary.Output. A replay returns
 // to the last checkpoint, which never lies before a commit or after a
 // statement of the same transaction has reached a shard (replay.go).
+//
+// A Server (server.go) logs a client in (connect.go). The loop in this file passes each message to its
+// protocol (simple.go, extended.go), which makes a statement and a portal of it for run.go to run. What the
+// gateway answers itself is in transaction.go, set.go, prepare.go, cursor.go, listen.go, advisory.go and views.go.
 package session
 
 import (

@@ -2,8 +2,9 @@
 //
 // Links open on demand, and bulk transfers get links of their own. A link
 // belongs to one term of one shard and is broken as soon as the topology moves
-// on, so no work waits for a deposed primary to answer. The package also keeps
-// the highest clock that any shard has shown this gateway, and makes the calls
+// on, so no work waits for a deposed primary to answer. A primary that cannot
+// be reached is tried through its standbys. The package also keeps the highest
+// clock that any shard has shown this gateway, and makes the calls
 // that belong to no transaction: lookups, resolution and side reads.
 package shards
 

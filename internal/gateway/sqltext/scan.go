@@ -1,8 +1,9 @@
-// Package sqltext reads SQL text without parsing it: it splits a query into
-// statements, and turns a statement's constants into parameters so that plans can be reused.
+// Package sqltext reads SQL text. Without parsing it, it splits a query into statements,
+// and turns a statement's constants into parameters so that plans can be reused.
 //
-// It follows PostgreSQL's lexer with standard_conforming_strings on. It never rejects text:
-// whatever is malformed is passed on unchanged, for the parser to report.
+// For that it follows PostgreSQL's lexer with standard_conforming_strings on, and never rejects text:
+// whatever is malformed is passed on unchanged, for Parse to report. Parse is PostgreSQL's
+// own parser, behind limits on size and depth.
 package sqltext
 
 import "strings"

@@ -10,6 +10,10 @@
 //
 // A commit is never interrupted. If its result is unknown the term ends, and
 // the next one serves nothing until its barrier has replicated.
+//
+// A Request (request.go) takes its turns (turns.go), waits for commits and picks a snapshot
+// (visibility.go), and goes to a backend (pipeline.go), whose answers return through relay.go.
+// Then the branch commits as the home (finish.go), or prepares (participant.go).
 package primary
 
 import (
