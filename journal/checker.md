@@ -56,4 +56,4 @@ None of this found a wrong answer. Reading the manual as a user did find a fault
 
 - **A hang that broke no promise.** In 1,621 faults every check held, but the report's longest wait was twice a large COPY of 40 s that ended only when its gateway was killed. We blamed the failovers beside it. Making every COPY large reproduced it within a minute, and the stacks showed DDL as the cause: one shard found the schema stale, and the gateway waited for the others, which waited for input.
 - **A wrong answer in 966,000 generated statements.** `UPDATE t SET key = NULL` moved rows whose key was distinct from the new one and updated those where it was equal. Rows with a NULL key were neither.
-- **One that is not explained.** `FOR UPDATE SKIP LOCKED` once skipped every row of a reference table, on a saturated machine. A session's statement now waits for its own last rollback, but we could not make that race show on the old build, so the cause may lie elsewhere.
+- **Locks that outlasted their transaction.** `FOR UPDATE SKIP LOCKED` once skipped every row of a reference table, on a saturated machine. [Commit](commit.md#locks-end-before-the-reply) has the race that can cause this, and its fix.
