@@ -181,6 +181,7 @@ func (s *session) shutDown(cause error) {
 		return
 	}
 	defer s.out.Close()
+	s.txn.Resume()
 	s.txn.Interrupt(errCanceled) // so that closing a portal waits for nothing
 	for _, p := range s.portals {
 		_ = p.rows.close()

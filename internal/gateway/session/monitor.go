@@ -163,6 +163,7 @@ func (s *session) clearInterruptLocked() {
 
 // startBatch is called for the first message after a pause.
 func (s *session) startBatch() {
+	s.txn.Resume()
 	s.work = workspaces.Get().(*workspace)
 	s.work.arrived = time.Now()
 	s.adopt()
@@ -188,6 +189,7 @@ func (s *session) startStatement(sql string) {
 func (s *session) endBatch(ready bool) {
 	s.work.release()
 	s.work = nil
+	s.txn.Idle()
 	m := &s.monitor
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -48,6 +48,47 @@ func (t *Txn) drainWhileStalled(resumed <-chan struct{}) {
 	}
 }
 
+// Idle says that the session is about to wait for its client, and will call only Interrupt before Resume.
+// Meanwhile the open cursors of an old reader are fetched ahead, so that the shards can let go of their snapshots.
+// That would gain nothing at REPEATABLE READ, where a later statement may need the snapshot, or after a write.
+func (t *Txn) Idle() {
+	if len(t.active) == 0 || t.wrote || !t.ReadsCommitted() {
+		return
+	}
+	resumed, handed := make(chan struct{}), make(chan struct{})
+	timer := time.AfterFunc(longRead-time.Since(t.startedAt), func() {
+		defer close(handed)
+		t.drainWhileIdle(resumed)
+	})
+	t.resume = func() {
+		if !timer.Stop() {
+			close(resumed)
+			<-handed
+		}
+	}
+}
+
+// Resume ends what Idle began, if anything.
+func (t *Txn) Resume() {
+	if t.resume != nil {
+		t.resume()
+		t.resume = nil
+	}
+}
+
+func (t *Txn) drainWhileIdle(resumed <-chan struct{}) {
+	defer t.signal() // in place of any that this goroutine took
+	for len(t.active) > 0 {
+		pause := stalledAfter
+		if !t.manager.config.Budget.Scarce() && t.drainSome(longBacklog) {
+			pause = 0
+		}
+		if t.resumes(resumed, pause) {
+			return
+		}
+	}
+}
+
 func (t *Txn) backlogLimit(stalled time.Duration) int64 {
 	switch {
 	case stalled > stalledAfter:

@@ -79,6 +79,8 @@ type Txn struct {
 	// place is held until the transaction ends, and convoyPlace until its first batch has been answered or has committed.
 	place, convoyPlace admit.Place
 	rivalry            rivalry
+	// resume is set from Idle until Resume.
+	resume func()
 	attempt
 
 	// mu guards what links touch. The session's goroutine, their only writer, reads id, age and streams without it.

@@ -26,16 +26,17 @@ func (c *Conn) Export(form ExportForm, query, order string, each func(Row) error
 	case Copy:
 		query = "COPY (" + query + ") TO STDOUT"
 	case Cursor:
-		return c.fetchAll(query, each)
+		return c.FetchAll(BeginSnapshot, query, fetchSize, each)
 	}
 	_, err := c.counted(query, each)
 	return err
 }
 
-func (c *Conn) fetchAll(query string, each func(Row) error) error {
-	_, err := c.Query(BeginSnapshot.sql + " READ ONLY; DECLARE export NO SCROLL CURSOR FOR " + query)
-	for rows := int64(fetchSize); err == nil && rows > 0; {
-		rows, err = c.counted(fmt.Sprintf("FETCH %d FROM export", fetchSize), each)
+// FetchAll hands each row of query to each, from a cursor that is read in portions of size rows.
+func (c *Conn) FetchAll(begin *Statement, query string, size int64, each func(Row) error) error {
+	_, err := c.Query(begin.sql + " READ ONLY; DECLARE export NO SCROLL CURSOR FOR " + query)
+	for rows := size; err == nil && rows > 0; {
+		rows, err = c.counted(fmt.Sprintf("FETCH %d FROM export", size), each)
 	}
 	if err == nil {
 		_, err = c.Query("COMMIT")

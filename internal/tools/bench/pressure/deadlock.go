@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -36,7 +37,7 @@ func (d *deadlock) Workload(ctx context.Context, env *drive.Env) (*drive.Workloa
 			if err != nil {
 				return err
 			}
-			return cycle([2]*client.Conn{c, other}, [2]int64{ids[0][s.Index], ids[1][s.Index]})
+			return cycle(env, [2]*client.Conn{c, other}, [2]int64{ids[0][s.Index], ids[1][s.Index]})
 		}}
 	})
 	work.Check = func(context.Context) error {
@@ -49,7 +50,8 @@ func (d *deadlock) Workload(ctx context.Context, env *drive.Env) (*drive.Workloa
 }
 
 // cycle has each client lock one account and then ask for the other's. Exactly one must be the victim.
-func cycle(clients [2]*client.Conn, accounts [2]int64) error {
+// It times the deadlock apart, since a kind of transaction that always deadlocks also waits to start.
+func cycle(env *drive.Env, clients [2]*client.Conn, accounts [2]int64) error {
 	defer clients[1].Rollback() //nolint:errcheck // a failure loses the connection, and the next cycle makes another
 	for i, c := range clients {
 		if _, err := c.Do(client.BeginReadCommitted); err != nil {
@@ -61,10 +63,12 @@ func cycle(clients [2]*client.Conn, accounts [2]int64) error {
 	}
 	var ends [2]error
 	var both sync.WaitGroup
+	began := time.Now()
 	for i, c := range clients {
 		both.Go(func() { ends[i] = drive.NewStep(micro.Add, accounts[1-i], 1).Run(c) })
 	}
 	both.Wait()
+	env.Observe("deadlock_ms", time.Since(began).Seconds()*1000)
 	if code := client.Code(errors.Join(ends[:]...)); (ends[0] == nil) == (ends[1] == nil) || code != "40001" && code != "40P01" {
 		return fmt.Errorf("a deadlock ended in %q", fmt.Sprint(ends))
 	}

@@ -17,6 +17,7 @@ type hotRow struct {
 	micro.Isolation
 	pipelined bool
 	export    time.Duration
+	fetch     int64
 }
 
 func hotRowCommand() *cobra.Command {
@@ -25,6 +26,7 @@ func hotRowCommand() *cobra.Command {
 	h.Bind(cmd)
 	cmd.Flags().BoolVar(&h.pipelined, "pipelined", false, "send BEGIN, UPDATE and COMMIT as one batch instead of using autocommit")
 	cmd.Flags().DurationVar(&h.export, "export", 0, "beside them, export all accounts so slowly that it takes this long")
+	cmd.Flags().Int64Var(&h.fetch, "fetch", 0, "read that export from a cursor, this many rows at a time")
 	return cmd
 }
 
@@ -50,13 +52,20 @@ func (h *hotRow) Workload(ctx context.Context, env *drive.Env) (*drive.Workload,
 func (h *hotRow) exportSlowly(c *client.Conn) error {
 	began, rows := time.Now(), int64(0)
 	c.Timeout = 2*h.export + time.Minute
-	err := c.Export(client.Plain, "SELECT id, tag, balance, filler FROM bench_accounts", "", func(row client.Row) error {
+	const query = "SELECT id, tag, balance, filler FROM bench_accounts"
+	take := func(row client.Row) error {
 		if rows++; row.Int(1) != micro.Tag(row.Int(0)) {
 			return fmt.Errorf("row %d is wrong", rows)
 		}
 		time.Sleep(time.Duration(float64(h.export)*float64(rows)/float64(h.Rows)) - time.Since(began))
 		return nil
-	})
+	}
+	var err error
+	if h.fetch > 0 {
+		err = c.FetchAll(h.Begin(), query, h.fetch, take)
+	} else {
+		err = c.Export(client.Plain, query, "", take)
+	}
 	if err == nil && rows != h.Rows {
 		return fmt.Errorf("the export ended well with %d of %d rows", rows, h.Rows)
 	}
