@@ -37,4 +37,4 @@ One entry for each design decision: the problem, what was tried, and the figures
 | Checking | [checker](checker.md) | How is a recorded history judged? |
 | | [ci](ci.md) | How does CI fit 15 minutes on two cores? |
 
-Designs that were built and lost are in [variants](variants), [contention-variants.patch](contention-variants.patch), [hot-rows-variants.patch](hot-rows-variants.patch), [export-write-behind.patch](export-write-behind.patch) and [oracle](oracle).
+Designs that were built and lost are kept as [patches](variants/README.md). The [leaderless oracle](oracle) is a program of its own, and so is the [comparison of other SQL](gaps) with Citus and PostgreSQL.

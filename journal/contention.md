@@ -8,7 +8,7 @@ Under snapshot isolation, of two transactions that change one row the later must
 
 `sluice bench overload --contested K --sessions N`: pipelined transfers over 8 shards in random order, drawing from K rows a shard, in a closed loop, with every balance checked. 8 shards of one member and 2 gateways were pinned to 8 cores of a 32-core machine that other work kept at a load average of 40 to 110. **Each figure is one run of 3 s.** Like runs differed by up to 30%, so only the large gaps mean anything.
 
-The losing designs are in [contention-variants.patch](contention-variants.patch), which applies to commit bdc032d and picks a design by `SLUICE_VARIANT`.
+The losing designs are in [contention.patch](variants/contention.patch), which applies to commit bdc032d and picks a design by `SLUICE_VARIANT`.
 
 ## Retrying
 

@@ -12,7 +12,7 @@ I expected handovers to be the bound. On 4 cores it is the processors: pipelined
 
 ## Method
 
-8 shards of one member, 2 gateways and the client shared 4 cores of a busy machine. Like runs differed by 30%, and I twice drew a wrong conclusion from runs that followed each other. So [hot-rows-variants.patch](hot-rows-variants.patch), for commit 3a171f4, switches designs inside one running cluster. Each figure in the next two tables is the mean of six alternating windows of 1 s, in commits a second, with its range. "Slow writes" is `commit_delay=8000` with `commit_siblings=0`.
+8 shards of one member, 2 gateways and the client shared 4 cores of a busy machine. Like runs differed by 30%, and I twice drew a wrong conclusion from runs that followed each other. So [hot-rows.patch](variants/hot-rows.patch), for commit 3a171f4, switches designs inside one running cluster. Each figure in the next two tables is the mean of six alternating windows of 1 s, in commits a second, with its range. "Slow writes" is `commit_delay=8000` with `commit_siblings=0`.
 
 ## Pipelines
 

@@ -33,7 +33,7 @@ The goal is still missed. The servers spend about 750 ns on a plain row and 1,00
 
 ### Tried and left out: writing behind the merge
 
-For an ordered export the session's goroutine is the limit, and half of its time is the write. [The patch](export-write-behind.patch) hands 256 KiB at a time to a second goroutine.
+For an ordered export the session's goroutine is the limit, and half of its time is the write. [The patch](variants/export-write-behind.patch) hands 256 KiB at a time to a second goroutine.
 
 | Million rows a second | Without | With |
 | --- | --- | --- |

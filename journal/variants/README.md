@@ -1,8 +1,26 @@
 # Designs that lost
 
-Each patch turns the shard's design into one that it was measured against. They were run on commit da2364b, which has them as they were then. Some are unsafe, and are only there to price a guarantee.
+Each patch turns Sluice into a design that it was measured against. Check out the commit and use `git apply`. Some are unsafe, and are only there to price a guarantee.
 
-**Method.** Eight shards of one member and two gateways on 6 cores of an otherwise idle AMD EPYC virtual machine, with the client on 2 more. PostgreSQL 15, fsync on. Each of three rounds restarts the same cluster on every build in turn, the unpatched one twice, and runs for 3 s each:
+| Patch | Applies to | Figures in |
+| --- | --- | --- |
+| [reads-always-import](reads-always-import.patch), [reads-unbatched](reads-unbatched.patch) | da2364b | [lanes](../lanes.md) |
+| [wait-for-all-commits](wait-for-all-commits.patch), [wait-for-own-keys-only](wait-for-own-keys-only.patch), [marks-on-own-connection](marks-on-own-connection.patch) | da2364b | [snapshots](../snapshots.md) |
+| [no-outcome-rows](no-outcome-rows.patch) | e21a1ec | [commit](../commit.md) |
+| [prepare-with-statements](prepare-with-statements.patch) | 949a3d8 | [commit](../commit.md) |
+| [link-writes-each-frame](link-writes-each-frame.patch), [normal-scheduling](normal-scheduling.patch), [standard-sockets](standard-sockets.patch) | da2364b | [wake-ups](../wake-ups.md) |
+| [cheaper-bookkeeping](cheaper-bookkeeping.patch), [backends-by-statement](backends-by-statement.patch), [reads-wait-for-company](reads-wait-for-company.patch) | 949a3d8 | [wake-ups](../wake-ups.md) |
+| [nests-for-gateways](nests-for-gateways.patch) | 949a3d8 | [cores](../cores.md) |
+| [contention](contention.patch) | bdc032d | [contention](../contention.md) |
+| [hot-rows](hot-rows.patch) | 3a171f4 | [hot-rows](../hot-rows.md) |
+| [blind-retry](blind-retry.patch) | 04cac9c | [admission](../admission.md) |
+| [export-write-behind](export-write-behind.patch) | 536090c | [moving-rows](../moving-rows.md) |
+
+## Method
+
+This is how the patches for da2364b were run, and `no-outcome-rows` in the form that it has in that commit. The others' entries give their own.
+
+Eight shards of one member and two gateways on 6 cores of an otherwise idle AMD EPYC virtual machine, with the client on 2 more. PostgreSQL 15, fsync on. Each of three rounds restarts the same cluster on every build in turn, the unpatched one twice, and runs for 3 s each:
 
 ```sh
 sluice bench point --sessions 64
@@ -11,18 +29,3 @@ sluice bench pellbrook --sessions 128 --scale 0.005 --exports 0
 ```
 
 Runs are short and follow a restart, so caches are cold and figures are higher than in a long run. The unpatched build itself varies by about 10% each way.
-
-| Patch | Entry |
-| --- | --- |
-| `reads-always-import`, `reads-unbatched` | [lanes](../lanes.md) |
-| `wait-for-all-commits`, `wait-for-own-keys-only`, `marks-on-own-connection` | [snapshots](../snapshots.md) |
-| `no-outcome-rows` | [commit](../commit.md) |
-| `link-writes-each-frame`, `normal-scheduling`, `standard-sockets` | [wake-ups](../wake-ups.md) |
-
-These apply to commit 949a3d8. Their entries give the method.
-
-| Patch | Entry |
-| --- | --- |
-| `prepare-with-statements` | [commit](../commit.md) |
-| `cheaper-bookkeeping`, `backends-by-statement`, `reads-wait-for-company` | [wake-ups](../wake-ups.md) |
-| `nests-for-gateways` | [cores](../cores.md) |
