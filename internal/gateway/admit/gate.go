@@ -276,7 +276,7 @@ func (g *Gate) tick() {
 
 // adjust moves the windows by what the shards have reported. It reports whether any is still in use.
 func (g *Gate) adjust() (busy bool) {
-	standing, flying := false, 0
+	var standing, heard, flying int
 	for i := range g.lines {
 		l := &g.lines[i]
 		least := l.least.Swap(0)
@@ -288,13 +288,20 @@ func (g *Gate) adjust() (busy bool) {
 		}
 		l.adjust(stood, waiting && (least != 0 || !overloaded))
 		g.count(l, g.now, -l.admitted[g.now%lifetime])
-		if standing = standing || stood; l.congested > 0 {
+		if l.congested > 0 {
 			flying += l.flying
+		}
+		if stood {
+			standing++
+		}
+		if l.congested > 0 && least != 0 {
+			heard++
 		}
 		busy = busy || l.flying > 0 || l.congested > 0 || l.capacity > 0.1
 	}
 	g.shared.flying = flying
-	g.shared.adjust(standing, g.waiting > 0)
+	// A bottleneck that shards share holds up many at once. Among dozens, one or two always have a queue.
+	g.shared.adjust(3*standing > heard, g.waiting > 0)
 	return busy
 }
 

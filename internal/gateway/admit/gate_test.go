@@ -3,6 +3,7 @@ package admit
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -275,5 +276,42 @@ func TestIdleTransactionsStopCounting(t *testing.T) {
 		for i := range idle {
 			idle[i].Leave()
 		}
+	})
+}
+
+// Each of many distant shards has a short queue now and then, so at any moment some have one.
+func TestScatteredQueuesAreNoOverload(t *testing.T) {
+	const shards, rate, latency = 64, 5000, 40 * time.Millisecond
+	budget, err := boundary.NewBudget(boundary.Config{Dir: t.TempDir()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer budget.Close()
+	synctest.Test(t, func(t *testing.T) {
+		gate, began := NewGate(budget, shards, 0), time.Now()
+		var all sync.WaitGroup
+		var refused atomic.Int64
+		for i := range 4 * rate {
+			all.Go(func() {
+				var place Place
+				defer place.Leave()
+				if verdict := gate.Enter(&place, []int{i % shards}); verdict != nil && <-verdict != nil {
+					refused.Add(1)
+					return
+				}
+				time.Sleep(latency)
+				var delay time.Duration
+				if (int(time.Since(began)/interval)+i)%16 == 0 {
+					delay = 2 * target
+				}
+				gate.Report(i%shards, delay, strain.Easy)
+			})
+			time.Sleep(time.Second / rate)
+		}
+		if waiting := gate.State().Waiting; refused.Load() > 0 || waiting > 0 {
+			t.Errorf("%d were refused, and %d wait", refused.Load(), waiting)
+		}
+		all.Wait()
+		time.Sleep(time.Minute)
 	})
 }
