@@ -3,6 +3,8 @@ package pool
 import (
 	"slices"
 	"time"
+
+	"github.com/sluicedb/sluice/internal/cores"
 )
 
 // Starting a backend costs as much as some dozens of statements. When the
@@ -15,6 +17,9 @@ const (
 	maxConnecting = 4
 	growthDelay   = 2 * time.Millisecond
 	restFactor    = 8
+	// roomy is the idle share of the machine above which there is no rest. Demands
+	// then wait because transactions keep their backends over slow round trips.
+	roomy = 0.25
 	// stuckAfter without a backend coming free means that waiting will not help.
 	stuckAfter = 30 * time.Millisecond
 )
@@ -28,7 +33,8 @@ func (p *Pool) mayConnect(t *Ticket) bool {
 	case now.Sub(t.since) < growthDelay:
 		return false
 	}
-	return p.connecting == 0 && now.After(p.restUntil) || now.Sub(p.lastPut) > stuckAfter
+	rested := now.After(p.restUntil) || cores.Latest().Spare > roomy
+	return p.connecting == 0 && rested || now.Sub(p.lastPut) > stuckAfter
 }
 
 // grow connects for the demands that have waited long enough.
