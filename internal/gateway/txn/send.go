@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sluicedb/sluice/internal/crashpoint"
 	"github.com/sluicedb/sluice/internal/gateway/shards"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
@@ -152,124 +151,6 @@ func (t *Txn) vacate(c *call) error {
 		return Restart(err.Error())
 	}
 	return err
-}
-
-// nextWave sends the statements that can run at once, after the last wave has ended.
-func (r *Run) nextWave() error {
-	if err := r.finishWave(); err != nil {
-		return err
-	}
-	t := r.txn
-	if t.failure != nil {
-		return errFailed
-	}
-	w := r.cutWave()
-	r.calls = r.calls[:0]
-	return r.sendWave(&w)
-}
-
-func (r *Run) sendWave(w *wave) error {
-	t := r.txn
-	if err := r.chooseSnapshot(w); err != nil {
-		return err
-	}
-	for i := w.from; i < w.to; i++ {
-		r.assign(w, i)
-	}
-	last := w.to == len(r.results) && len(t.savepoints) == 0 && (r.batch.Commit || t.single && !r.batch.More)
-	for _, c := range r.calls {
-		if err := r.route(w, c, last); err != nil {
-			return err
-		}
-	}
-	if t.spanning && w.mode == imported {
-		if err := t.openGates(r.calls, r.batch.Later); err != nil {
-			return err
-		}
-	}
-	if err := r.stamp(w, last); err != nil {
-		return err
-	}
-	r.sent, r.running, r.unheard = w.to, len(r.calls), len(r.calls)
-	r.unpins = last || t.options.Level == ReadCommitted && !r.batch.More
-	for _, c := range r.calls {
-		c.stream.send(c)
-	}
-	if t.carried != nil {
-		crashpoint.Reach("gateway-commit-carried")
-	}
-	return nil
-}
-
-// assign adds statement i to its shard's call. Reads that import a statement's snapshot at READ
-// COMMITTED go in a call apart, because an import would change a branch's level for good.
-func (r *Run) assign(w *wave, i int) {
-	s := &r.batch.Statements[i]
-	apart := w.mode == imported && !s.blind() && !r.txn.gatedOn(s.Shard)
-	at := slices.IndexFunc(r.calls, func(c *call) bool { return c.shard == s.Shard && c.apart == apart })
-	if at < 0 {
-		c := &call{run: r, shard: s.Shard, apart: apart, at: i, blind: true}
-		c.request.Statements = c.oneStatement[:0]
-		at, r.calls = len(r.calls), append(r.calls, c)
-	} else {
-		r.results[r.calls[at].last].next = i
-	}
-	c := r.calls[at]
-	c.last, r.results[i].call = i, c
-	c.writes, c.blind = c.writes || !onlyReads(&s.Statement), c.blind && s.blind()
-	c.request.Statements = append(c.request.Statements, s.Statement)
-	if len(r.txn.savepoints) > 0 {
-		// A turn would outlive the row's lock, which a rollback to the savepoint gives up.
-		c.request.Statements[len(c.request.Statements)-1].Turn = 0
-	}
-}
-
-// route gives a call its stream, and says what follows its statements.
-// last says that the transaction has no statements after this wave's.
-func (r *Run) route(w *wave, c *call, last bool) (err error) {
-	t, req := r.txn, &c.request
-	s := t.branchOn(c.shard)
-	c.sealed = w.mode == shared && (c.writes || !c.blind || s != nil && s.begun) || c.apart
-	if c.apart || s != nil && !s.begun && !c.writes && c.blind && w.mode != held {
-		s = nil
-	}
-	keep := s != nil || c.writes && t.options.Level != Bare || w.mode == held ||
-		w.mode == shared && c.sealed && !last && time.Since(t.startedAt) > keepReadersAfter
-	if s == nil {
-		s, err = t.open(c.shard, r.batch.lane(), keep)
-	} else {
-		err = t.vacate(s.call)
-	}
-	if err != nil {
-		return err
-	}
-	c.stream, req.Times = s, r.batch.Times
-	req.Schema, req.Flags = r.batch.Schema, r.batch.Flags&(shardwire.Bulk|shardwire.Large|shardwire.OnlyLocks)|r.waitFlags(w)
-	if last || !keep {
-		req.Flags |= shardwire.Whole
-	}
-	if !keep {
-		req.Then = shardwire.Release
-	} else if last && r.batch.Commit && len(r.calls) == 1 && t.decidesAlone(c) {
-		req.Then = shardwire.Commit
-	}
-	if keep && w.mode != held {
-		t.addSavepoints(c)
-	}
-	return nil
-}
-
-// waitFlags returns the flags that say how a wave's Requests wait.
-func (r *Run) waitFlags(w *wave) (flags shardwire.Flags) {
-	t := r.txn
-	if r.opens && !r.ordered && w.from == 0 {
-		flags = t.startingFlag()
-	}
-	// Waiting on several shards at once, in no order, is how batches deadlock.
-	if r.opens && t.id.N == 0 && t.replayable() && r.batch.spansShards() || !r.opens && t.hurried() {
-		flags |= shardwire.NoWait
-	}
-	return flags
 }
 
 func (t *Txn) startingFlag() shardwire.Flags {

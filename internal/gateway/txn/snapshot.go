@@ -23,12 +23,6 @@ const (
 	held
 )
 
-// wave is the statements of a batch that run at once.
-type wave struct {
-	from, to int
-	mode     mode
-}
-
 var errNoStatementSnapshot = sqlerr.New(sqlerr.CodeInternal, "a step of a READ COMMITTED statement was not announced")
 
 // chooseLevel settles Autocommit: one shard's own snapshot where that is enough, else one for all.
@@ -49,49 +43,6 @@ func (t *Txn) unstart() {
 	if t.single {
 		t.options.Level = Autocommit
 	}
-}
-
-// cutWave returns the next wave. At READ COMMITTED a statement must see all that the one before
-// it saw, so in general only statements for the same shard go together, and that shard runs them in order.
-func (r *Run) cutWave() wave {
-	w, all := wave{from: r.sent, to: len(r.results)}, r.batch.Statements
-	if r.txn.options.Level != ReadCommitted {
-		return w
-	}
-	w.to = w.from + 1
-	if r.standsAlone(w.from) {
-		for w.to < len(all) && r.standsAlone(w.to) && all[w.to].Shard == all[w.from].Shard {
-			w.to++
-		}
-		// Plain inserts see no snapshot. Plain reads wait for nothing, so one that is taken now serves them all.
-		if to := r.keyedRun(w.from, func(s *Statement) bool { return s.Blind && !onlyReads(&s.Statement) }); to > w.to {
-			w.to = to
-		} else if to := r.keyedRun(w.from, func(s *Statement) bool { return !s.blind() && r.txn.imports(s) }); to > w.to+1 {
-			w.to, w.mode = to, imported
-		}
-	}
-	for w.to < len(all) && all[w.to].Joined {
-		w.to++
-	}
-	return w
-}
-
-// keyedRun returns the end of the whole statements from i on that name their keys and pass a test.
-func (r *Run) keyedRun(i int, test func(*Statement) bool) int {
-	all := r.batch.Statements
-	for i < len(all) && r.standsAlone(i) && !all[i].Keys.All && len(all[i].Keys.Hashes) > 0 && test(&all[i]) {
-		i++
-	}
-	return i
-}
-
-// standsAlone reports whether statement i is a whole SQL statement.
-func (r *Run) standsAlone(i int) bool {
-	all := r.batch.Statements
-	if i == len(all)-1 {
-		return !all[i].Joined && !r.batch.More
-	}
-	return !all[i].Joined && !all[i+1].Joined
 }
 
 func (r *Run) chooseSnapshot(w *wave) error {
