@@ -98,8 +98,11 @@ func (s source) repeatRow(whole *strings.Builder, row string) {
 	}
 }
 
-// maxTimeText is the length past which a string with a word such as "today" is taken for prose.
-const maxTimeText = 48
+// looksLikeClock tells '{now}' and 'today 10:00' from prose, which must not keep a long VALUES from being abridged.
+func looksLikeClock(text string) bool {
+	const longest = 48
+	return len(text) <= longest && catalog.MentionsClock(text) && (sqltext.IsClockLiteral(text) || strings.ContainsAny(text, ":{[("))
+}
 
 // hidesClock reports whether checkTextTimes would have to see an item of an abridged row.
 func (s source) hidesClock(q *Query) bool {
@@ -122,7 +125,7 @@ func (s source) bulkItem(first sqltext.Token) (item bulkItem, end sqltext.Token,
 	case sqltext.Integer, sqltext.Decimal:
 		ok = t.Start-first.Start <= 1
 	case sqltext.String:
-		ok = t == first && (len(item.value) > maxTimeText || !catalog.MentionsClock(item.value))
+		ok = t == first && !looksLikeClock(item.value[1:len(item.value)-1])
 	case sqltext.Param, sqltext.Word:
 		ok = t == first && (t.Kind == sqltext.Param || s.is(t, "null") || s.is(t, "true") || s.is(t, "false"))
 	}

@@ -50,6 +50,12 @@ SELECT $1::time = LOCALTIME, $2::timestamp = LOCALTIMESTAMP, $3::timetz = CURREN
 SELECT count(*) FROM ck_p WHERE ARRAY[a] = '{now}'::timestamptz[] AND tstzrange(a, NULL) = '[NOW,)'::tstzrange AND a BETWEEN 'now' AND 'now' AND a IN ('now', 'epoch')
 SELECT count(*) FROM ck_p WHERE a = ANY ($1) AND a <@ $2::tstzrange AND greatest(a, 'now') = a with {now,epoch}|[now,now]
 INSERT INTO ck_span VALUES (1, '[now,tomorrow)', '{now}'), (2, '[now,"tomorrow 10:00")', '{"now"}'), (3, '[now,)', '{now, yesterday}')
+INSERT INTO ck_span VALUES (4, NULL, NULL), (5, '[now,)', '{now}'), (6, '[now,)', '{now}'), (7, '[now,)', '{now}'), (8, '[now,)', '{now}'), (9, '[now,)', '{now}'), (10, '[now,)', '{now}'),
+ (11, '[now,)', '{now}'), (12, '[now,)', '{now}'), (13, '[now,)', '{now}'), (14, '[now,)', '{now}'), (15, '[now,)', '{now}'), (16, '[now,)', '{now}'),
+ (17, '[now,)', '{now}'), (18, '[now,)', '{now}'), (19, '[now,)', '{now}'), (20, '[now,)', '{now}'), (21, '[now,)', '{now}'), (22, '[now,)', '{now}'),
+ (23, '[now,)', '{now}'), (24, '[now,)', '{now}'), (25, '[now,)', '{now}'), (26, '[now,)', '{now}'), (27, '[now,)', '{now}'), (28, '[now,)', '{now}'),
+ (29, '[now,)', '{now}'), (30, '[now,)', '{now}'), (31, '[now,)', '{now}'), (32, '[now,)', '{now}'), (33, '[now,)', '{now}'), (34, '[now,)', '{now}'),
+ (35, '[now,)', '{now}'), (36, '[now,)', '{now}'), (37, '[now,)', '{now}'), (38, '[now,)', '{now}'), (39, '[now,)', '{now}'), (40, '[now,)', '{now}')
 SELECT count(*) FROM ck_span WHERE lower(during) = now() AND times[1] = LOCALTIMESTAMP AND during && '[now,now]'
 SELECT 'today 10:00'::timestamp - current_date, '10:00 Tomorrow'::timestamptz - current_date, 'yesterday'::date - current_date, 'tomorrow'::timestamptz - 'today'::timestamptz
 SELECT 'today'::date = current_date, 'now today'::text, '{now}'::text[]
