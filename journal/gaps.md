@@ -14,7 +14,7 @@ Sluice had 4 shards of one member, and Citus 13.2 had 4 workers with repartition
 | --- | --- | --- |
 | 1,000 rows with a serial key, 180 times PostgreSQL's time; `UPDATE ... FROM (VALUES ...)` | Only an `INSERT` with constant keys was spared the parser. | Any long `VALUES` is planned as its first row and one row of parameters, which is repeated when a step is printed. That replaced the special case. |
 | A batch with a serial key, 55 times | Two round trips for each statement. | The rows of consecutive statements are evaluated in one trip, under a savepoint. If a value is bad, each runs alone, so the error comes in its place. Caching sequence values in the gateway would also help a lone `INSERT`, but [was ruled out](sequences.md). |
-| Batches at `READ COMMITTED`, 25 to 40 times | A round trip at each change of shard. | Plain inserts see no snapshot, and keyed reads wait for nothing, so each kind goes in one wave. |
+| Batches at `READ COMMITTED`, 25 to 40 times | A round trip at each change of shard. | Plain inserts see no snapshot, and keyed reads wait for nothing, so each kind goes in one wave. We had overlooked foreign keys: a check could run before an earlier insert's wait had ended, and fail wrongly. Those tables go one shard at a time. |
 | Reads with a Sync each, 25 times | Each batch waited for the one before. | The session runs the reads that have already arrived on one snapshot, and hands each its result as its messages are handled. On anything but success they run alone. A shard that is down can thus delay reads before its own. Joining the batches into one transaction was only reasoned about: it would have touched replay, ids and the boundary. |
 | Literals in new places, trace comments, long `IN` lists, 4 to 11 times | Every statement was new to the plan cache, to shard 0 and to the backend. | More constants become parameters, and comments at the ends are dropped. |
 | `= ANY` and `unnest` | Every shard got the whole array, or the rows visited a backend first. | The gateway divides the arrays. |

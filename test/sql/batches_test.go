@@ -102,3 +102,20 @@ func TestBinaryArraysAreDealtOut(t *testing.T) {
 		t.Errorf("got %q, %v", got, err)
 	}
 }
+
+func TestAForeignKeyIsCheckedAfterAnEarlierInsertsWait(t *testing.T) {
+	c, other := connect(t), connect(t)
+	c.Run(`CREATE TABLE sires (k int PRIMARY KEY); CREATE TABLE foals (k int);
+		SELECT create_distributed_table('sires', 'k'), create_distributed_table('foals', 'k');
+		ALTER TABLE foals ADD FOREIGN KEY (k) REFERENCES sires; INSERT INTO sires VALUES (1)`)
+	elsewhere := c.Run("SELECT min(k) FROM generate_series(2, 99) k WHERE sluice.shard_of(k) <> sluice.shard_of(1)")
+	other.Run("BEGIN; SELECT FROM sires WHERE k = 1 FOR UPDATE")
+	c.Run(readCommitted)
+	id, answer := c.ID(), make(chan string)
+	go func() { answer <- c.batch("INSERT INTO foals VALUES ($1) RETURNING k", "1", elsewhere) }()
+	connect(t).AwaitBlocked(id)
+	other.Run("INSERT INTO sires VALUES (%s); COMMIT", elsewhere)
+	if got := <-answer; got != "1 "+elsewhere {
+		t.Errorf("the batch gave %q", got)
+	}
+}

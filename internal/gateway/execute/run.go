@@ -37,6 +37,8 @@ type Run struct {
 	batch *txn.Run
 	parts []txn.Statement
 	flags shardwire.Flags
+	// checksKeys says that a table with a foreign key has been written.
+	checksKeys bool
 	// times is set once a statement of the batch may ask a shard for the time.
 	times shardwire.Times
 	// later is for txn.Batch.Later.
@@ -220,7 +222,7 @@ func (r *Run) commitsNext() bool { return r.commit && r.unsent == len(r.statemen
 
 // send sends r.parts as a batch with b's options.
 func (r *Run) send(b txn.Batch) (err error) {
-	b.Statements, b.Later, b.Schema, b.Flags = r.parts, r.later, r.env.Catalog.Version, r.flags
+	b.Statements, b.Later, b.Schema, b.Flags, b.ChecksKeys = r.parts, r.later, r.env.Catalog.Version, r.flags, r.checksKeys
 	if len(r.env.Catalog.Temporary) > 0 {
 		// Another transaction's table of that name may have other columns, and this one's defaults are not known.
 		for i := range r.parts {

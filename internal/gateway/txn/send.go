@@ -45,6 +45,8 @@ type Batch struct {
 	More bool
 	// Later lists the Shard, Keys and Effect of each part that is not Blind in those further batches. Only READ COMMITTED needs it.
 	Later []Statement
+	// ChecksKeys says that a statement may check a foreign key, and so see what others have committed although it is Blind.
+	ChecksKeys bool
 	// Pauses says that the results may stay open while other batches run, as a cursor's do.
 	Pauses bool
 	// BeforeSnapshot marks LOCK TABLE, which at REPEATABLE READ leaves the snapshot to a later batch.

@@ -27,7 +27,7 @@ func (r *Run) cutWave() wave {
 			w.to++
 		}
 		// Plain inserts see no snapshot. Plain reads wait for nothing, so one that is taken now serves them all.
-		if to := r.keyedRun(w.from, func(s *Statement) bool { return s.Blind && !onlyReads(&s.Statement) }); to > w.to {
+		if to := r.keyedRun(w.from, func(s *Statement) bool { return s.Blind && !onlyReads(&s.Statement) && !r.batch.ChecksKeys }); to > w.to {
 			w.to = to
 		} else if to := r.keyedRun(w.from, func(s *Statement) bool { return !s.blind() && r.txn.imports(s) }); to > w.to+1 {
 			w.to, w.mode = to, imported
