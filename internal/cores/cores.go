@@ -84,6 +84,15 @@ func Latest() Load {
 	return Load{Spare: 1}
 }
 
+// headroom is how many threads Spread gives for each that is busy.
+const headroom = 2.5
+
+var spreadUntil atomic.Int64
+
+// Spread asks for spare threads during the next second. Go has no priorities,
+// so only they keep urgent goroutines from queueing behind a flood of others.
+func Spread() { spreadUntil.Store(int64(time.Since(started) + time.Second)) }
+
 // Follow calls Adjust until ctx ends.
 func Follow(ctx context.Context) {
 	for ticks := time.Tick(period + period/10); ctx.Err() == nil; <-ticks {
@@ -101,7 +110,11 @@ func Adjust() {
 	due.Store(int64(at + period))
 	load, idle := last.renew(at)
 	latest.Store(&load)
-	if threads != nil && threads.fit(load.Running) {
+	wanted := load.Running
+	if int64(at) < spreadUntil.Load() {
+		wanted *= headroom
+	}
+	if threads != nil && threads.fit(wanted) {
 		runtime.GOMAXPROCS(threads.now)
 	}
 	if nested != nil && nested.fit(idle, load.Running+load.Guests) {

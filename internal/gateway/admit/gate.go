@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/cores"
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/strain"
@@ -267,7 +268,9 @@ func (g *Gate) tick() {
 	defer g.mu.Unlock()
 	g.now++
 	busy := g.adjust()
-	g.judge()
+	if g.judge(); g.shedding.phase == refusing {
+		cores.Spread() // or each step of an admitted transaction would wait behind the refusals
+	}
 	g.serve()
 	if g.ticking = false; busy || g.waiting > 0 || !g.shedding.atRest() {
 		g.keepTicking()
