@@ -99,8 +99,8 @@ var plantedBugs = []plantedBug{{
 	"internal/gateway/session/ahead.go", "s.join(txn.RepeatableRead)", "s.join(txn.Bare)",
 	eightShards + "--duration 5s", []history.Check{history.Snapshot},
 }, {
-	"a read that ran ahead uses no id",
-	"internal/gateway/session/ahead.go", "err := s.admit(st.portal.statement)", "var err error",
+	"a session now and then skips an id",
+	"internal/gateway/session/transaction.go", "s.id.Seq++", "s.id.Seq += 1 + s.id.Seq%20/19",
 	twoShards, []history.Check{history.WrongLookup},
 }, {
 	"a guessed turn is never given back",
@@ -111,9 +111,17 @@ var plantedBugs = []plantedBug{{
 	"internal/gateway/shards/detour.go", "if member.Addr != addr {", "if false {",
 	"--shards 2 --faults lose-links --count 1 --duration 60s", []history.Check{history.Recovery},
 }, {
-	"a standby waits for the rest of a torn record",
-	"internal/shard/postgres/torn.go", "if start <= at.LSN ||", "if true ||",
-	"--shards 1 --clients 2 --bulk-mb 200 --faults lose-primary --duration 120s", []history.Check{history.Recovery},
+	"an election waits for the dead primary",
+	"internal/shard/election/elect.go", "trusted < 2 &&", "trusted < 3 &&",
+	"--shards 2 --faults lose-primary --count 1 --duration 60s", []history.Check{history.Recovery},
+}, {
+	"COPY drops the rows of bulk loads",
+	"internal/gateway/execute/copyin.go", "i < to && err == nil;", `i < to && err == nil && !(len(data) > 1902 && data[len(data)-1902] == '\t' && data[len(data)-2] == '.');`,
+	twoShards + "--bulk-mb 4", []history.Check{history.Rows},
+}, {
+	"a transaction is refused after it has shown results",
+	"internal/gateway/txn/retry.go", "ok && t.out != nil && t.out.HasResults()", "ok && false",
+	overload, []history.Check{history.StrayError},
 }}
 
 // build compiles the program with the bug, without touching the checkout.

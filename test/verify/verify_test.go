@@ -17,7 +17,7 @@ import (
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
-var long = flag.Bool("long", false, "make 100,000 reads, and plant every bug")
+var long = flag.Bool("long", false, "make 100,000 reads, overload a cluster, and plant every bug")
 
 // run runs `sluice verify`. Its cluster's directory is kept if the test fails.
 func run(t *testing.T, program, flags string) (report verify.Report, output string) {
@@ -72,6 +72,17 @@ func TestNoReadSeesPartOfATransfer(t *testing.T) {
 	}
 	for reads := 0; reads < want; {
 		reads += mustHold(t, eightShards+"--duration "+duration).Reads
+	}
+}
+
+const overload = "--shards 3 --replicas 1 --faults none --clients 1500 --shard-flag=--max-backends=16 --duration 15s"
+
+func TestPromisesHoldUnderOverload(t *testing.T) {
+	if !*long {
+		t.Skip("needs -long")
+	}
+	if mustHold(t, overload).Endings["53300"] == 0 {
+		t.Error("nothing was refused")
 	}
 }
 

@@ -7,12 +7,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/tools/client"
 	"github.com/sluicedb/sluice/internal/tools/verify/history"
 )
 
 const (
 	maxSpan = 8
+	maxRuns = 8
 	// In one generation of hotEvery all clients fight over a few cells.
 	hotEvery = 5
 	// homeEvery is how often a client goes back to its own gateway, so that one that was restarted gets load again.
@@ -74,12 +76,14 @@ func (w *worker) followGeneration() {
 func (w *worker) act(ctx context.Context) {
 	first, end := w.current*w.width, (w.current+1)*w.width
 	switch percent := w.rand.IntN(100); {
-	case percent < 35:
+	case percent < 30:
 		script := w.anyWrite(percent)
 		if w.submit(ctx, &w.home, script) && w.rand.IntN(2) == 0 {
 			keys := script[0].txn.Keys
 			w.submit(ctx, &w.other, w.alone("read on another gateway", w.read(keys[w.rand.IntN(len(keys))])))
 		}
+	case percent < 35:
+		w.insist(ctx, w.transfer(false))
 	case percent < 40:
 		earlier, later := w.transfer(true), w.transfer(true)
 		later[0].txn.Follows = earlier[0].txn.N
@@ -128,6 +132,20 @@ func (w *worker) submit(ctx context.Context, session *client.Session, script []s
 	return txns[0].Outcome == history.Committed
 }
 
+// insist runs a transfer again after each 40001, as a new transaction. A gateway knows such reruns, and has them queue for their rows.
+func (w *worker) insist(ctx context.Context, script []step) {
+	for runs := 1; !w.submit(ctx, &w.home, script) && script[0].txn.Code == sqlerr.CodeRestart && runs < maxRuns; runs++ {
+		lost := script[0].txn
+		t := w.newTxn(lost.Kind)
+		t.Keys, t.PerStatement = lost.Keys, lost.PerStatement
+		for i := range script {
+			if script[i].txn = t; script[i].statement == writeCell {
+				script[i].args[0] = t.N
+			}
+		}
+	}
+}
+
 // settle records transactions that have ended, and looks up those whose outcome is unknown.
 func (w *worker) settle(ctx context.Context, session *client.Session, txns []*history.Txn) {
 	w.record(txns...)
@@ -165,7 +183,7 @@ func (w *worker) read(key int64) step {
 	return step{statement: readCopy, args: []int64{key, w.cells(1)[0]}}
 }
 
-// anyWrite makes a transaction that writes several shards, for a number below 35.
+// anyWrite makes a transaction that writes several shards, for a number below 30.
 func (w *worker) anyWrite(choice int) []step {
 	pipelined := w.rand.IntN(2) == 0
 	switch {
