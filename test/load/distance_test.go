@@ -15,8 +15,11 @@ import (
 )
 
 var (
-	long  = flag.Bool("long", false, "kill nodes behind slow links, which takes a minute")
-	delay = flag.Duration("delay", 100*time.Millisecond, "what those links add each way")
+	long     = flag.Bool("long", false, "kill nodes behind slow links, which takes a minute")
+	delay    = flag.Duration("delay", 100*time.Millisecond, "what those links add each way")
+	shards   = flag.Int("shards", 4, "the cluster's shards")
+	span     = flag.String("span", "4", "the shards of each transaction")
+	sessions = flag.String("sessions", "1600", "the clients")
 )
 
 // maxPrepared is PostgreSQL's own limit, which shard nodes must keep it from reaching.
@@ -71,7 +74,7 @@ func TestPreparedTransactionsDrainBehindSlowLinks(t *testing.T) {
 	if !*long {
 		t.Skip("needs -long")
 	}
-	c := testcluster.New(t, testcluster.Options{Shards: 4, Replicas: 3, ShardFlags: []string{"--max-backends=400"}})
+	c := testcluster.New(t, testcluster.Options{Shards: *shards, Replicas: 3, ShardFlags: []string{"--max-backends=400"}})
 	for _, n := range c.Nodes() {
 		if n.Role == health.Shard {
 			testcluster.Check(t, c.Start(n.Name, "--listen-host="+hidden))
@@ -82,14 +85,14 @@ func TestPreparedTransactionsDrainBehindSlowLinks(t *testing.T) {
 	c.Heal(t)
 
 	// It fails if any balance is wrong.
-	bench := exec.Command(c.Program, "bench", "overload", "--dir", c.Dir, "--span=4", "--rows=200000", "--sessions=1600",
+	bench := exec.Command(c.Program, "bench", "overload", "--dir", c.Dir, "--span", *span, "--rows=200000", "--sessions", *sessions,
 		"--warmup=12s", "--duration=16s", "--kill-gateway=3s", "--kill-primary=8s", "--json=-")
 	bench.Stderr = t.Output()
 	output, err := bench.Output()
 	testcluster.Check(t, err)
 	var report drive.Report
 	testcluster.Check(t, json.Unmarshal(output, &report))
-	t.Logf("%v", report.Worst)
+	t.Logf("%.0f commits a second; %v", report.Summarize().Transactions, report.Worst)
 	if most := report.Worst["prepared_on_one_shard"]; len(report.Missed) > 0 || most == 0 || most >= maxPrepared {
 		t.Errorf("%v were prepared on one shard; missed: %q", most, report.Missed)
 	}
