@@ -2,10 +2,12 @@ package plan
 
 import (
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
 	"github.com/sluicedb/sluice/internal/sqlerr"
@@ -55,9 +57,24 @@ func (a *analysis) checkViews(s *pg.SelectStmt) {
 		if v := n.GetRangeVar(); v != nil {
 			if i := scope.ViewBehind(v); i >= 0 && i < len(a.views) && !slices.Contains(checked, i) {
 				checked = append(checked, i)
-				s.WhereClause = tree.And(s.WhereClause, tree.Expr("NOT EXISTS (SELECT FROM "+a.views[i].Relation.QualifiedName()+" WHERE false)"))
+				s.WhereClause = tree.And(s.WhereClause, a.rightsCheck(a.views[i].Relation))
 			}
 		}
 		return n.GetSelectStmt() == nil
 	})
+}
+
+// rightsCheck is a true condition that needs the right to each column that the statement uses of a view.
+// It covers every mention of the view, since equal subqueries are gathered only once.
+func (a *analysis) rightsCheck(view *catalog.Relation) *pg.Node {
+	var columns []string
+	for _, v := range a.views {
+		if v.Relation == view && scope.ViewBehind(v.Name) < 0 {
+			for _, name := range v.UsedColumns() {
+				columns = append(columns, catalog.Quote(name))
+			}
+		}
+	}
+	slices.Sort(columns)
+	return tree.Expr("NOT EXISTS (SELECT " + strings.Join(slices.Compact(columns), ", ") + " FROM " + view.QualifiedName() + " WHERE false)")
 }

@@ -53,7 +53,20 @@ RESET ROLE
 GRANT SELECT ON members TO newcomer
 CREATE VIEW private_count AS SELECT count(*) FROM members
 CREATE VIEW private_pairs AS SELECT a.k FROM members a JOIN members b USING (who) UNION SELECT 1
+CREATE VIEW tally AS SELECT who, count(*) AS n, max(k) AS "top $1" FROM members GROUP BY who
+GRANT SELECT (who, "top $1") ON tally TO newcomer
 SET ROLE newcomer
+SELECT who, "top $1" FROM tally
+SELECT count(*) FROM tally
+SELECT a FROM tally t (a, b) JOIN members ON who = a
+error: SELECT n FROM tally
+error: TABLE tally
+error: SELECT who FROM tally WHERE n > 1
+error: SELECT who FROM tally ORDER BY n
+error: SELECT to_jsonb(t) FROM tally t
+error: SELECT a FROM tally t (a, k) JOIN members USING (k)
+error: SELECT a.who FROM tally a JOIN tally b ON a."top $1" = b.n
+error: INSERT INTO guarded SELECT n FROM tally
 TABLE head_count
 error: TABLE private_count
 error: SELECT * FROM members JOIN private_pairs USING (k)

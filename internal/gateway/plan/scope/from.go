@@ -113,7 +113,7 @@ func (b *binder) named(f *frame, node *pg.Node, v *pg.RangeVar) *Source {
 	b.Views = append(b.Views, View{Relation: r, Name: &pg.RangeVar{Schemaname: r.Schema, Relname: r.Name, Inh: true, Relpersistence: "p", Location: v.Location}})
 	index := len(b.Views) - 1
 	s := b.source(f, node)
-	b.Views[index].Definition = tree.Clone(node.GetRangeSubselect().Subquery)
+	b.Views[index].Definition, b.Views[index].source = tree.Clone(node.GetRangeSubselect().Subquery), s
 	return s
 }
 

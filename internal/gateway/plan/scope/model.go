@@ -44,6 +44,18 @@ type View struct {
 	Definition *pg.Node
 	// Name is how the statement, or the view around this one, named it.
 	Name *pg.RangeVar
+
+	source *Source
+}
+
+// UsedColumns returns the names of the view's columns that the statement refers to.
+func (v View) UsedColumns() (names []string) {
+	for i, c := range v.Relation.Columns {
+		if v.source.Fields[i].Column.Used {
+			names = append(names, c.Name)
+		}
+	}
+	return names
 }
 
 // The names that come from a view's definition have no place in the statement's text. Their
