@@ -41,9 +41,20 @@ func (c *Catalog) KeyType(f *Function) shardkey.Type {
 	if r := c.KeyRow(f); r != nil {
 		return r.KeyColumn().Base
 	}
-	oid := c.BaseType(f.Arguments[f.KeyArgument-1].Type)
+	return c.HashedAs(f.Arguments[f.KeyArgument-1].Type)
+}
+
+// HashedAs resolves domains, and keeps a modifier by which they round.
+func (c *Catalog) HashedAs(oid uint32) shardkey.Type {
 	t := c.TypeByOID(oid)
-	return shardkey.Type{OID: oid, Modifier: -1, Enum: t != nil && t.Kind == Enum}
+	if t == nil || t.Kind != Domain {
+		return shardkey.Type{OID: oid, Modifier: -1, Enum: t != nil && t.Kind == Enum}
+	}
+	base := c.HashedAs(t.Element)
+	if t.Modifier != nil && base.Family() != shardkey.String {
+		base.Modifier = *t.Modifier
+	}
+	return base
 }
 
 // BaseType resolves domains.

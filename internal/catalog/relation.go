@@ -187,6 +187,8 @@ type Type struct {
 	Kind         TypeKind
 	// Element is an array's element, a domain's base, a range's subtype or a multirange's range.
 	Element uint32
+	// Modifier is the one that a domain gives its base, if any.
+	Modifier *int32
 	// Fields are the types of a composite's fields.
 	Fields []uint32
 	// Clock says that a domain's check asks for the time.

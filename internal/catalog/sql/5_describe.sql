@@ -186,6 +186,7 @@ BEGIN
     'Kind', CASE WHEN typtype = 'b' AND typsubscript = 'array_subscript_handler'::regproc THEN 2 ELSE strpos('e-cdrm', typtype::text) END,
     'Element', CASE typtype WHEN 'd' THEN typbasetype WHEN 'r' THEN (SELECT rngsubtype FROM pg_range WHERE rngtypid = target)
       WHEN 'm' THEN (SELECT rngtypid FROM pg_range WHERE rngmultitypid = target) ELSE typelem END::bigint,
+    'Modifier', nullif(typtypmod, -1),
     'Fields', (SELECT array_agg(atttypid::bigint ORDER BY attnum) FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped),
     'Clock', (SELECT true FROM pg_constraint WHERE contypid = target AND sluice.reads_clock(conbin::text) LIMIT 1),
     'Collated', typcollation NOT IN (0, 100) OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = typrelid AND attcollation NOT IN (0, 100)),

@@ -87,3 +87,28 @@ error: DELETE FROM rich
 REFRESH MATERIALIZED VIEW rich WITH NO DATA
 error: TABLE rich
 SELECT matviewname, ispopulated FROM pg_matviews WHERE schemaname = 'functions'
+
+-- Types that round a key.
+CREATE DOMAIN tens AS numeric(6, -1)
+CREATE TABLE rounded (k int, coarse tens)
+sluice: SELECT create_distributed_table('rounded', 'k')
+INSERT INTO rounded SELECT generate_series(1, 99)
+CREATE FUNCTION by_own_type(a int) RETURNS bigint LANGUAGE plpgsql AS $$ DECLARE v rounded.k%TYPE := a; BEGIN RETURN (SELECT sum(k) FROM rounded WHERE k = v); END $$
+CREATE FUNCTION by_other_type(a int) RETURNS bigint LANGUAGE plpgsql AS $$ DECLARE v rounded.coarse%TYPE := a; BEGIN RETURN (SELECT sum(k) FROM rounded WHERE k = v); END $$
+CREATE FUNCTION by_domain(a int) RETURNS bigint LANGUAGE plpgsql AS $$ DECLARE v tens := a; BEGIN RETURN (SELECT sum(k) FROM rounded WHERE k = v); END $$
+CREATE FUNCTION by_argument(a tens) RETURNS bigint LANGUAGE sql AS $$ SELECT sum(k) FROM rounded WHERE k = a $$
+SELECT by_own_type(14)
+refused: SELECT by_other_type(14)
+refused: SELECT by_domain(14)
+SELECT by_argument(14)
+SELECT by_argument(27)
+SELECT by_argument('33')
+refused: SELECT by_argument($1) with 46
+CREATE DOMAIN short_name AS varchar(9)
+CREATE TABLE named (k short_name)
+sluice: SELECT create_distributed_table('named', 'k')
+INSERT INTO named SELECT generate_series(1, 9)
+CREATE FUNCTION by_name(a short_name) RETURNS bigint LANGUAGE plpgsql AS $$ DECLARE v named.k%TYPE := a; w short_name := v; BEGIN RETURN (SELECT count(*) FROM named WHERE k = w); END $$
+SELECT by_name('3')
+SELECT by_name($1) with 4
+refused: SELECT by_argument(k) FROM rounded

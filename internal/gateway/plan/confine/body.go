@@ -14,9 +14,9 @@ type body struct {
 	// declared has the first word of the type of each declared variable.
 	declared map[string][]string
 	labels   []string
-	// rounding has the variables whose type has a negative scale.
-	rounding []string
-	cursors  map[string][]cursor
+	// types has the whole type of each.
+	types   map[string][]span
+	cursors map[string][]cursor
 	// columnsWin says that a name which is both a column and a variable means the column, and is no error.
 	columnsWin bool
 }
@@ -80,7 +80,7 @@ func (b *body) spoil(targets ...variable) { b.steps = append(b.steps, step{targe
 
 func readBody(f *catalog.Function) *body {
 	b := &body{
-		source: f.Source, words: f.Words(), declared: map[string][]string{}, cursors: map[string][]cursor{},
+		source: f.Source, words: f.Words(), declared: map[string][]string{}, types: map[string][]span{}, cursors: map[string][]cursor{},
 		labels: []string{f.Name}, columnsWin: f.Language != "plpgsql",
 	}
 	declaring := false
@@ -153,9 +153,7 @@ func (b *body) declare(s span) {
 		first++
 	}
 	b.declared[name] = append(b.declared[name], b.words[min(first, len(b.words)-1)].Text)
-	if slices.ContainsFunc(b.words[s.from:s.to], func(w catalog.Word) bool { return w.Text == "-" }) {
-		b.rounding = append(b.rounding, name)
-	}
+	b.types[name] = append(b.types[name], span{first, s.to}.within(s))
 }
 
 // open reads a cursor's name and arguments, and reports whether it is a bound one.

@@ -27,7 +27,7 @@ type Prover struct{}
 
 // Function implements catalog.Prover.
 func (Prover) Function(c *catalog.Catalog, f *catalog.Function, row *catalog.Relation) string {
-	p := &proof{catalog: c, function: f, row: row, body: readBody(f)}
+	p := &proof{catalog: c, function: f, row: row, body: readBody(f), assumed: map[variable]*assumption{}}
 	if slices.ContainsFunc(p.words, func(w catalog.Word) bool { return w.Text == "use_variable" }) {
 		return "lets variables hide columns"
 	}
@@ -41,7 +41,7 @@ func (Prover) Function(c *catalog.Catalog, f *catalog.Function, row *catalog.Rel
 
 // Policy implements catalog.Prover.
 func (Prover) Policy(c *catalog.Catalog, r *catalog.Relation, expression string) string {
-	p := &proof{catalog: c, function: &catalog.Function{}, body: &body{}}
+	p := &proof{catalog: c, function: &catalog.Function{}, body: &body{}, assumed: map[variable]*assumption{}}
 	bound := p.bind(fmt.Sprintf("SELECT FROM %s WHERE %s", r.QualifiedName(), expression), nil)
 	if bound == nil {
 		return "cannot be read"
@@ -61,8 +61,8 @@ type proof struct {
 	function *catalog.Function
 	// row is the table of which the function is a trigger, or nil.
 	row *catalog.Relation
-	// assumed are the variables whose proof is under way. A cycle adds no new value to them.
-	assumed []variable
+	// assumed are the variables whose proof is under way.
+	assumed map[variable]*assumption
 	// effort counts the assignments looked at.
 	effort int
 }
@@ -239,7 +239,7 @@ func (p *proof) passesKey(bound *scope.Statement, f *catalog.Function, arg *pg.N
 	if p.catalog.KeyRow(f) != nil {
 		return bound.RowKey(arg) != nil
 	}
-	return p.origins(bound, arg).fit(p.catalog.KeyType(f))
+	return p.origins(bound, arg).keptBy(p.catalog.KeyType(f))
 }
 
 // KeyOf returns what a call gives as the key argument of f, or nil.

@@ -23,10 +23,20 @@ func shop(f *catalog.Function) *catalog.Catalog {
 		OID: 10, Schema: "public", Name: "total", Language: "sql", Declared: true, KeyArgument: 1, Arguments: []catalog.Argument{{Type: pgtype.Int8OID}},
 		Source: "SELECT sum(v) FROM lines WHERE k = $1",
 	}
-	return catalog.New(1, 4, catalog.Contents{Prover: Prover{}, Functions: []*catalog.Function{f, total}, Relations: []*catalog.Relation{
+	const tens int32 = 5<<16 | 0x7ff + 4 // numeric(5, -1)
+	types := []*catalog.Type{
+		{OID: 20020, Schema: "other", Name: "id", Kind: catalog.Domain, Element: pgtype.Int8OID},
+		{OID: 20021, Schema: "other", Name: "rough", Kind: catalog.Domain, Element: pgtype.Float4OID},
+		{OID: 20022, Schema: "public", Name: "tens", Kind: catalog.Domain, Element: pgtype.NumericOID, Modifier: new(tens)},
+		{OID: 20023, Schema: "public", Name: "dozens", Kind: catalog.Domain, Element: 20022},
+	}
+	return catalog.New(1, 4, catalog.Contents{Prover: Prover{}, Types: types, Functions: []*catalog.Function{f, total}, Relations: []*catalog.Relation{
 		orders,
 		{OID: 2, Schema: "public", Name: "lines", Kind: catalog.Distributed, Columns: columns},
-		{OID: 3, Schema: "public", Name: "country", Kind: catalog.Reference, Columns: []catalog.Column{{Name: "id", Base: number}}},
+		{OID: 3, Schema: "public", Name: "country", Kind: catalog.Reference, Columns: []catalog.Column{
+			{Name: "id", Base: number}, {Name: "area", Base: shardkey.Type{OID: pgtype.Float4OID, Modifier: -1}},
+			{Name: "people", Base: shardkey.Type{OID: pgtype.NumericOID, Modifier: tens}},
+		}},
 		{OID: 4, Schema: "public", Name: "recent", Kind: catalog.View, Columns: columns, Reads: []uint32{1}, Definition: "SELECT k, v FROM public.orders"},
 	}})
 }
@@ -93,10 +103,30 @@ func TestDeclaredFunctions(t *testing.T) {
 	}
 }
 
+func TestTypesThatMayRoundAKey(t *testing.T) {
+	for name, proven := range map[string]bool{
+		"orders.k%TYPE": true, "public.orders.k % type": true, "CONSTANT country.id%TYPE NOT NULL": true, "own%TYPE": true, "x%TYPE": true, "f.own%TYPE": true,
+		"id": true, "other.id": true, "numeric(12, 2)": true, "pg_catalog.int8": true,
+		"country.area%TYPE": false, "public.country.people%TYPE": false, "z%TYPE": false, "n%TYPE": false, "missing.k%TYPE": false,
+		"rough": false, "other.rough": false, "tens": false, "dozens": false, `"char"`: false, "int[]": false, "record": false,
+	} {
+		if declared("DECLARE x int; z real; n "+name+" := own; BEGIN x := n; DELETE FROM lines WHERE k = x; END") != proven {
+			t.Errorf("%s: proven is not %v", name, proven)
+		}
+	}
+	for body, proven := range map[string]bool{
+		"c.id := own; x := c.id": true, "c.area := own; x := c.area": false, "x := own; z := x; x := z": false,
+	} {
+		if declared("DECLARE x int; z real; c country%ROWTYPE; BEGIN "+body+"; DELETE FROM lines WHERE k = x; END") != proven {
+			t.Errorf("%s: proven is not %v", body, proven)
+		}
+	}
+}
+
 func TestAnyWordsAreSafeToRead(t *testing.T) {
 	words := []string{
 		"declare", "begin", "end", "if", "then", "case", "when", "for", "foreach", "in", "loop", "into", "strict", "return", "query", "next", "raise", "using",
-		"open", "cursor", "fetch", "get", "call", "alias", "select", "<<", "#", "(", ")", "[", ".", "..", ",", ";", ":=", "x", "own", "$1", "orders", "total", "reverse", "by",
+		"open", "cursor", "fetch", "get", "call", "alias", "select", "<<", "#", "(", ")", "[", ".", "..", ",", ";", ":=", "x", "own", "$1", "orders", "total", "reverse", "by", "%", "type",
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		source := ""

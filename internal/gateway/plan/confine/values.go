@@ -43,19 +43,18 @@ func (o origins) converted() origins {
 	return o
 }
 
+// keptBy reports whether storing the value as this type leaves its hash as it is.
+func (o origins) keptBy(t shardkey.Type) bool {
+	const header, scaleSign = 4, 0x400
+	if t.Modifier < 0 || t.Family() == shardkey.String || !slices.ContainsFunc(o.types, func(own shardkey.Type) bool { return own != t }) {
+		return o.fit(t)
+	}
+	return o.converted().fit(t) && (t.Modifier-header)&scaleSign == 0
+}
+
 var exactCasts = map[string]uint32{
 	"int2": pgtype.Int8OID, "int4": pgtype.Int8OID, "int8": pgtype.Int8OID, "numeric": pgtype.Int8OID,
 	"text": pgtype.TextOID, "varchar": pgtype.TextOID, "uuid": pgtype.UUIDOID,
-}
-
-// variableTypes has a type of the same family for those that a key can be converted to, or 0 if that may lose part of it.
-var variableTypes = map[string]uint32{
-	"smallint": pgtype.Int8OID, "int": pgtype.Int8OID, "integer": pgtype.Int8OID, "bigint": pgtype.Int8OID, "int2": pgtype.Int8OID,
-	"int4": pgtype.Int8OID, "int8": pgtype.Int8OID, "numeric": pgtype.Int8OID, "decimal": pgtype.Int8OID, "dec": pgtype.Int8OID,
-	"text": pgtype.TextOID, "varchar": pgtype.TextOID, "char": pgtype.TextOID, "character": pgtype.TextOID, "bpchar": pgtype.TextOID,
-	"uuid": pgtype.UUIDOID, "date": pgtype.DateOID, "bool": pgtype.BoolOID, "boolean": pgtype.BoolOID, "bytea": pgtype.ByteaOID,
-	"real": 0, "float": 0, "float4": 0, "float8": 0, "double": 0, "money": 0, "name": 0, "json": 0, "jsonb": 0, "inet": 0, "interval": 0, "time": 0,
-	"timestamp": 0, "timestamptz": 0,
 }
 
 func (p *proof) origins(bound *scope.Statement, expr *pg.Node) origins {
@@ -132,35 +131,42 @@ func (p *proof) argument(name string) int {
 	return 0
 }
 
+// assumption stands for a variable while its own proof is under way.
+type assumption struct {
+	origins
+	used bool
+}
+
 // variable covers all variables of one name, in whatever block, and all that is ever assigned to them.
 func (p *proof) variable(v variable) origins {
-	if slices.Contains(p.assumed, v) {
-		return null
+	if a := p.assumed[v]; a != nil {
+		a.used = true
+		return a.origins
 	}
-	p.assumed = append(p.assumed, v)
-	defer func() { p.assumed = p.assumed[:len(p.assumed)-1] }()
-	o := p.initial(v)
+	a := &assumption{origins: null}
+	p.assumed[v] = a
+	defer delete(p.assumed, v)
+	if a.origins = p.values(v); a.used && a.local {
+		// A cycle adds no new key, but may convert those that it carries.
+		return p.values(v)
+	}
+	return a.origins
+}
+
+func (p *proof) values(v variable) origins {
+	initial, o := p.initial(v), null
 	for _, s := range p.steps {
 		for i, target := range s.targets {
 			same := target.name == v.name || p.argument(v.name) != 0 && p.argument(target.name) == p.argument(v.name)
-			if o.local && same && (target.field == v.field || target.field == "") {
+			if initial.local && o.local && same && (target.field == v.field || target.field == "") {
 				o = o.or(p.assigned(s, i, v).converted())
 			}
 		}
 	}
-	if v.field == "" && (slices.Contains(p.rounding, v.name) || slices.ContainsFunc(p.declared[v.name], func(name string) bool { return !p.holds(name, o) })) {
+	if slices.ContainsFunc(slices.Concat(initial.types, p.typesOf(v)), func(t shardkey.Type) bool { return !o.keptBy(t) }) {
 		return origins{}
 	}
-	return o
-}
-
-// holds reports whether a variable leaves a key's hash as it is, given the first word of its type.
-func (p *proof) holds(typeName string, o origins) bool {
-	if t := p.catalog.Type(catalog.Path{p.function.Schema}, "", typeName); t != nil && t.Kind == catalog.Domain {
-		return o.fit(shardkey.Type{OID: p.catalog.BaseType(t.OID)})
-	}
-	oid, scalar := variableTypes[typeName]
-	return !scalar || o.fit(shardkey.Type{OID: oid})
+	return initial.or(o)
 }
 
 func (p *proof) initial(v variable) origins {
