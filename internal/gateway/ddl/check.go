@@ -36,11 +36,13 @@ func (c *change) check() error {
 			}
 		}
 	}
-	if !slices.ContainsFunc(c.after.Relations(), (*catalog.Relation).Spread) {
-		return nil
-	}
+	spread := slices.ContainsFunc(c.after.Relations(), (*catalog.Relation).Spread)
 	for _, f := range c.after.UserFunctions() {
-		if f.Implicit && f.Reach != catalog.Anywhere {
+		if f.Implicit && f.Sets != nil {
+			return sqlerr.Unsupported("Call the function by its name.",
+				"function %s is called by an operator, cast, aggregate or domain, and so cannot change a setting", f.Name)
+		}
+		if spread && f.Implicit && f.Reach != catalog.Anywhere {
 			return sqlerr.Unsupported("Let it read reference tables only.",
 				"function %s is called by an operator, cast, aggregate or domain, and so must be able to run on any shard", f.Name)
 		}

@@ -57,3 +57,9 @@ INSERT INTO names SELECT k, ROW(chr(65 + k + k % 2 * 32))::named FROM tenants
 SELECT chr(65 + k + k % 2 * 32)::word::text FROM tenants ORDER BY 1
 SELECT min(chr(65 + k + k % 2 * 32)::word) FROM tenants
 SELECT (n).name FROM names ORDER BY 1
+
+-- No statement names the function of an operator or domain, so the session would not learn of its setting.
+CREATE FUNCTION noting(v int) RETURNS boolean LANGUAGE sql AS $$ SELECT set_config('app.noted', v::text, false) <> '' $$
+CREATE FUNCTION noting_too(v int) RETURNS boolean LANGUAGE sql AS $$ SELECT noting(v) $$
+refused: CREATE OPERATOR @@@ (RIGHTARG = int, FUNCTION = noting)
+refused: CREATE DOMAIN noted AS int CHECK (noting_too(VALUE))
