@@ -23,6 +23,14 @@ func IsTime(oid uint32) bool {
 	return oid >= pgtype.DateOID && (slices.Contains(dateTypes, oid) || slices.Contains(timeOfDayTypes, oid))
 }
 
+// OnlyTimes is IsTime for users' domains, arrays and ranges too. It leaves out composite types, whose text may hold prose.
+func (c *Catalog) OnlyTimes(oid uint32) bool {
+	for oid >= FirstUserOID && c.TypeByOID(oid) != nil {
+		oid = c.TypeByOID(oid).Element
+	}
+	return IsTime(oid)
+}
+
 // HoldsDates reports whether values of a type can contain a date.
 func (c *Catalog) HoldsDates(oid uint32) bool { return c.holds(oid, dateTypes) }
 

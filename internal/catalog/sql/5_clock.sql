@@ -31,14 +31,15 @@ CREATE FUNCTION sluice.fix_clock(input text, moment timestamptz) RETURNS text LA
 
 -- CURRENT_TIMESTAMP and its kin are no functions. In a stored expression each gets wrapped in one of these, which
 -- ignores it. The call is marked as an implicit cast, so that the expression still prints as it was written.
+-- A precision is a second argument, which is where PostgreSQL looks for a cast's modifier.
 DO $$
 DECLARE
   type text;
 BEGIN
   FOREACH type IN ARRAY '{date, time, timetz, timestamp, timestamptz}'::text[] LOOP
     FOR digits IN -1 .. CASE type WHEN 'date' THEN -1 ELSE 6 END LOOP
-      EXECUTE format('CREATE FUNCTION sluice.%I(%s) RETURNS %2$s LANGUAGE sql STABLE PARALLEL SAFE RETURN now()::%2$s%s',
-        format('clock %s %s', type::regtype::oid, digits), type, '(' || nullif(digits, -1) || ')');
+      EXECUTE format('CREATE FUNCTION sluice.%I(%s%s) RETURNS %2$s LANGUAGE sql STABLE PARALLEL SAFE RETURN now()::%2$s%4$s',
+        format('clock %s %s', type::regtype::oid, digits), type, CASE WHEN digits >= 0 THEN ', integer' END, '(' || nullif(digits, -1) || ')');
     END LOOP;
   END LOOP;
 END $$;
@@ -51,12 +52,17 @@ DECLARE
   m text[];
   call text;
   keyword text;
+  digits text;
 BEGIN
   FOR m IN SELECT DISTINCT regexp_matches(tree, '\{SQLVALUEFUNCTION :op [0-8] :type (\d+) :typmod (-?\d+) ', 'g') LOOP
     call := format('FUNCEXPR :funcid %s :funcresulttype %s :funcretset false :funcvariadic false :funcformat 2 :funccollid 0 :inputcollid 0 :args ',
       format('sluice."clock %s %s"', m[1], m[2])::regproc::oid, m[1]);
     keyword := format('(\{SQLVALUEFUNCTION :op [0-8] :type %s :typmod %s [^}]*\})', m[1], m[2]);
-    tree := regexp_replace(tree, format('\{%s\(%s\) :location -1\}|%2$s', call, keyword), '{' || call || '(\1\2) :location -1}', 'g');
+    -- The bytes are those of a little-endian machine.
+    digits := coalesce(' {CONST :consttype 23 :consttypmod -1 :constcollid 0 :constlen 4 :constbyval true :constisnull false :location -1 :constvalue 4 [ '
+      || nullif(m[2], '-1') || ' 0 0 0 0 0 0 0 ]}', '');
+    tree := regexp_replace(tree, format('\{%s\(%s(?: \{CONST [^}]*\})?\) :location -1\}|%2$s', call, keyword),
+      '{' || call || '(\1\2' || digits || ') :location -1}', 'g');
   END LOOP;
   RETURN sluice.node_tree(textout(tree));
 END $$;
@@ -85,6 +91,21 @@ BEGIN
     -- This makes the backend read the relation's definition again.
     UPDATE pg_class SET relname = relname WHERE oid = place.owner;
   END LOOP;
+END $$;
+
+-- PostgreSQL merges a check with an inherited one only if their trees are equal. So this unwraps the checks of one name in a
+-- table and its descendants, just before a statement that may repeat them. bind_clock follows that statement.
+CREATE FUNCTION sluice.unbind_check(relation text, check_name text, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  WITH RECURSIVE family (member) AS (
+    SELECT to_regclass(relation)::oid UNION SELECT inhrelid FROM pg_inherits JOIN family ON inhparent = member
+  ), unbound AS (
+    UPDATE pg_constraint SET conbin = sluice.node_tree(textout(regexp_replace(conbin::text,
+      '\{FUNCEXPR [^{]*\((\{SQLVALUEFUNCTION :op [0-8] [^}]*\})(?: \{CONST [^}]*\})?\) :location -1\}', '\1', 'g')))
+    WHERE conrelid IN (TABLE family) AND conname = check_name::name AND contype = 'c' RETURNING conrelid
+  )
+  UPDATE pg_class SET relname = relname WHERE oid IN (TABLE unbound);
 END $$;
 
 -- A body that is kept as text is rewritten by the gateway.

@@ -92,6 +92,9 @@ func (c *change) lockThen(statements ...shardwire.Statement) ([][]reply, error) 
 func (c *change) since() string { return strconv.FormatUint(c.before.Revision(), 10) }
 
 func (c *change) everywhere(k kind) error {
+	if err := c.unbindChecks(); err != nil {
+		return err
+	}
 	return c.apply(k, []shardwire.Statement{c.own()}, []shardwire.Statement{c.own()})
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
@@ -55,4 +56,38 @@ func (c *change) refuseClockWords(owner string) error {
 		return nil
 	}
 	return sqlerr.Unsupported("Use now() or CURRENT_DATE, or give the time itself.", "each shard would fix another time in the definition of %s", owner)
+}
+
+// unbindChecks lets a check on CURRENT_TIMESTAMP or its kin merge with the same check of a parent or child.
+func (c *change) unbindChecks() error {
+	var tables []*pg.RangeVar
+	for _, parent := range c.Tree.GetCreateStmt().GetInhRelations() {
+		tables = append(tables, parent.GetRangeVar())
+	}
+	if alter := c.Tree.GetAlterTableStmt(); alter != nil {
+		tables = append(tables, alter.Relation)
+	}
+	var names []string
+	tree.Walk(c.Tree, func(n *pg.Node) bool {
+		if check := n.GetConstraint(); check.GetContype() == pg.ConstrType_CONSTR_CHECK && check.Conname != "" &&
+			tree.Any(check.RawExpr, func(n *pg.Node) bool { return n.GetSqlvalueFunction() != nil }) {
+			names = append(names, check.Conname)
+		}
+		return tables != nil
+	})
+	if names == nil {
+		return nil
+	}
+	if err := c.lock(); err != nil {
+		return err
+	}
+	var statements []shardwire.Statement
+	for _, table := range tables {
+		if r := c.before.Relation(c.Path, table.Schemaname, table.Relname); r != nil {
+			for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+				statements = append(statements, privileged("unbind_check", r.QualifiedName(), name))
+			}
+		}
+	}
+	return c.do(c.all(), statements...)
 }

@@ -22,6 +22,25 @@ func (a *analysis) fixClock(constant *pg.Node) *pg.Node {
 	return tree.Expr("sluice.fix_clock($1, $2)", tree.Detach(constant), now)
 }
 
+// fixClockAs is fixClock with a cast to a type that holds OnlyTimes.
+func (a *analysis) fixClockAs(constant *pg.Node, oid uint32) *pg.Node {
+	if t := a.catalog.TypeByOID(oid); t != nil {
+		return tree.Cast(a.fixClock(constant), t.Schema, t.Name)
+	}
+	return tree.Cast(a.fixClock(constant), "pg_catalog", builtinTypes()[oid])
+}
+
+// typeNamed returns the OID of a type, or zero.
+func (s source) typeNamed(schema, name string) uint32 {
+	if oid, builtin := builtinOID(name); builtin && (schema == "" || schema == "pg_catalog") {
+		return oid
+	}
+	if t := s.catalog.Type(s.path, schema, name); t != nil {
+		return t.OID
+	}
+	return 0
+}
+
 // sameTypeOperators take a quoted constant for a value of the other operand's type.
 var sameTypeOperators = []string{"=", "<>", "<", "<=", ">", ">=", "&&", "@>", "<@", "-", "BETWEEN", "NOT BETWEEN"}
 
@@ -31,8 +50,8 @@ func (a *analysis) supplyNow(node *pg.Node) (found bool) {
 		return false
 	}
 	replace := func(c *catalog.Column, value *pg.Node) {
-		if c != nil && mentionsClock(value) && c.Base.OID < catalog.FirstUserOID && a.catalog.ReadsClock(c.Base.OID) && builtinTypes()[c.Base.OID] != "" {
-			found, value.Node = true, tree.Cast(a.fixClock(value), "pg_catalog", builtinTypes()[c.Base.OID]).Node
+		if c != nil && mentionsClock(value) && a.catalog.OnlyTimes(c.Base.OID) {
+			found, value.Node = true, a.fixClockAs(value, c.Base.OID).Node
 		}
 	}
 	tree.Walk(node, func(n *pg.Node) bool {
@@ -40,6 +59,9 @@ func (a *analysis) supplyNow(node *pg.Node) (found bool) {
 		if e := n.GetAExpr(); e != nil && e.Kind != pg.A_Expr_Kind_AEXPR_OP_ANY && e.Kind != pg.A_Expr_Kind_AEXPR_OP_ALL &&
 			slices.Contains(sameTypeOperators, tree.Strings(e.Name)[0]) {
 			peers = append([]*pg.Node{e.Lexpr, e.Rexpr}, e.Rexpr.GetList().GetItems()...)
+		}
+		if call := n.GetFuncCall(); tree.Builtin(n) == "age" {
+			peers = call.Args
 		}
 		// With two operands that have types, it might get the other's.
 		typed := slices.DeleteFunc(slices.Clone(peers), func(n *pg.Node) bool { return tree.IsUntyped(n) || n.GetList() != nil })

@@ -43,7 +43,12 @@ func (s source) analyze(node *pg.Node) (*analysis, error) {
 		return nil, err
 	}
 	a.views = a.bound.Views
-	if nows := a.supplyNow(node); a.views != nil && a.supply(node) || nows {
+	nows := a.supplyNow(node)
+	passed, err := a.supplyNowArguments(node)
+	if err != nil {
+		return nil, err
+	}
+	if a.views != nil && a.supply(node) || nows || passed {
 		a.rewritten = true
 		a.keepClockViews()
 		if a.bound, err = a.bind(node); err != nil {

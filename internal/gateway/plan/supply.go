@@ -81,7 +81,7 @@ func (a *analysis) supplied(node *pg.Node) *pg.Node {
 			break
 		}
 		schema, name := tree.Name(n.TypeCast.TypeName.Names)
-		if oid, builtin := builtinOID(name); builtin && (schema == "" || schema == "pg_catalog") && a.catalog.ReadsClock(oid) {
+		if a.catalog.OnlyTimes(a.typeNamed(schema, name)) {
 			return &pg.Node{Node: &pg.Node_TypeCast{TypeCast: &pg.TypeCast{Arg: a.fixClock(n.TypeCast.Arg), TypeName: n.TypeCast.TypeName}}}
 		}
 	case *pg.Node_RangeVar:

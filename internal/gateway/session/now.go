@@ -12,7 +12,7 @@ import (
 // fixNow gives the transaction's time to the parameters that say 'now' or 'today', which each shard would read from its own clock.
 func (s *session) fixNow(p *portal) error {
 	types := p.statement.params
-	if !slices.ContainsFunc(types, catalog.IsTime) || !catalog.MentionsClock(p.bind) {
+	if !slices.ContainsFunc(types, s.env.Catalog.OnlyTimes) || !catalog.MentionsClock(p.bind) {
 		return nil
 	}
 	args, _ := frontend.DecodeArguments(p.bind) // checked when it was bound
@@ -20,7 +20,7 @@ func (s *session) fixNow(p *portal) error {
 	values, rest, _ := pgwire.CutValues(nil, p.bind[head:])
 	fixed := map[string][]byte{}
 	for i, value := range values {
-		if i >= len(types) || !catalog.IsTime(types[i]) || args.ParamFormats.At(i) != 0 || !catalog.MentionsClock(value) {
+		if i >= len(types) || !s.env.Catalog.OnlyTimes(types[i]) || args.ParamFormats.At(i) != 0 || !catalog.MentionsClock(value) {
 			continue
 		}
 		if fixed[string(value)] == nil {

@@ -24,6 +24,32 @@ GRANT USAGE ON SCHEMA clock TO clock_reader
 GRANT SELECT ON ck_p, ck_fresh TO clock_reader
 sluice: GRANT clock_reader TO sluice
 SELECT column_name, column_default FROM information_schema.columns WHERE table_schema = 'clock' AND table_name = 'ck_trail'
+CREATE DOMAIN moment AS timestamptz
+CREATE TABLE ck_moments (k int, one moment, many moment[])
+sluice: SELECT create_distributed_table('ck_moments', 'k')
+CREATE FUNCTION same(a timestamptz, b moment, note text DEFAULT 'now') RETURNS boolean LANGUAGE sql IMMUTABLE RETURN a = b AND note = 'now'
+CREATE FUNCTION last_of(VARIADIC a timestamptz[]) RETURNS timestamptz LANGUAGE sql IMMUTABLE RETURN a[cardinality(a)]
+CREATE FUNCTION either(a text) RETURNS text LANGUAGE sql RETURN a
+CREATE FUNCTION either(a date) RETURNS text LANGUAGE sql RETURN 'date'
+SELECT either('see you today'), either('today'::date), upper('now')
+refused: SELECT either('today')
+refused: SELECT generate_series('now', now(), '1 day')
+-- A child may repeat its parent's check.
+CREATE TABLE ck_parent (k int, a timestamptz, CONSTRAINT past CHECK (a <= CURRENT_TIMESTAMP AND a < CURRENT_TIMESTAMP(2) + interval '1 s' AND a > CURRENT_DATE - 9))
+CREATE TABLE ck_child (CONSTRAINT past CHECK (a <= CURRENT_TIMESTAMP AND a < CURRENT_TIMESTAMP(2) + interval '1 s' AND a > CURRENT_DATE - 9)) INHERITS (ck_parent)
+error: CREATE TABLE ck_other (CONSTRAINT past CHECK (a < CURRENT_TIMESTAMP)) INHERITS (ck_parent)
+sluice: SELECT create_distributed_table('ck_parent', 'k')
+ALTER TABLE ck_child ADD CONSTRAINT exact CHECK (a = CURRENT_TIMESTAMP)
+ALTER TABLE ck_parent ADD CONSTRAINT exact CHECK (a = CURRENT_TIMESTAMP)
+CREATE TABLE ck_second (a timestamptz CONSTRAINT exact CHECK (a = CURRENT_TIMESTAMP)) INHERITS (ck_parent)
+INSERT INTO ck_parent SELECT generate_series(1, 9), now()
+INSERT INTO ck_child SELECT generate_series(1, 9), now()
+INSERT INTO ck_second SELECT generate_series(1, 9), now()
+-- What a dump would restore.
+CREATE VIEW ck_stamp AS SELECT CURRENT_TIMESTAMP(2) AS a, LOCALTIME(0) AS b, CURRENT_DATE AS c
+DO $$ BEGIN EXECUTE 'CREATE VIEW ck_restored AS ' || pg_get_viewdef('ck_stamp'); END $$
+SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'ck_restored'::regclass
+SELECT pg_get_viewdef('ck_restored') = pg_get_viewdef('ck_stamp')
 
 BEGIN
 SELECT pg_sleep(0.01)
@@ -59,6 +85,12 @@ INSERT INTO ck_span VALUES (4, NULL, NULL), (5, '[now,)', '{now}'), (6, '[now,)'
 SELECT count(*) FROM ck_span WHERE lower(during) = now() AND times[1] = LOCALTIMESTAMP AND during && '[now,now]'
 SELECT 'today 10:00'::timestamp - current_date, '10:00 Tomorrow'::timestamptz - current_date, 'yesterday'::date - current_date, 'tomorrow'::timestamptz - 'today'::timestamptz
 SELECT 'today'::date = current_date, 'now today'::text, '{now}'::text[]
+SELECT count(*) FROM ck_p WHERE same(a, 'now') AND same('now', a, 'now') AND same(b => 'now', a => a) AND last_of('epoch', 'now') = a AND last_of(VARIADIC '{now}') = a
+SELECT count(*) FROM ck_p WHERE lower(tstzrange('now', NULL)) = a AND age('now', a) = '0' AND timestamptz('now') = a AND 'now' AT TIME ZONE 'UTC' = a AT TIME ZONE 'UTC'
+SELECT count(*) FROM ck_p WHERE a = 'now'::moment AND a = moment('now') AND a = ('{now}'::moment[])[1]
+SELECT count(*) FROM ck_p WHERE a = $1::moment AND same(a, $2) with now|now
+INSERT INTO ck_moments VALUES (1, 'now', '{now}'), (2, 'now', '{now}'), (3, $1, $2) with now|{now}
+SELECT count(*) FROM ck_moments WHERE one = now() AND many[1] = now()
 SET LOCAL ROLE clock_reader
 SELECT count(*) FROM ck_p
 SELECT k, at = CURRENT_TIMESTAMP(2) FROM ck_fresh WHERE k = 3
