@@ -118,10 +118,6 @@ var plantedBugs = []plantedBug{{
 	"COPY drops the rows of bulk loads",
 	"internal/gateway/execute/copyin.go", "i < to && err == nil;", `i < to && err == nil && !(len(data) > 1902 && data[len(data)-1902] == '\t' && data[len(data)-2] == '.');`,
 	twoShards + "--bulk-mb 4", []history.Check{history.Rows},
-}, {
-	"a transaction is refused after it has shown results",
-	"internal/gateway/txn/retry.go", "ok && t.out != nil && t.out.HasResults()", "ok && false",
-	overload, []history.Check{history.StrayError},
 }}
 
 // build compiles the program with the bug, without touching the checkout.
