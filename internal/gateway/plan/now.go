@@ -4,9 +4,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
 )
 
@@ -44,14 +44,14 @@ func (s source) typeNamed(schema, name string) uint32 {
 // sameTypeOperators take a quoted constant for a value of the other operand's type.
 var sameTypeOperators = []string{"=", "<>", "<", "<=", ">", ">=", "&&", "@>", "<@", "-", "BETWEEN", "NOT BETWEEN"}
 
-// supplyNow is supply for text such as 'now' where it is stored in, or compared with, a column that holds a time.
+// supplyNow is supply for text such as 'now' where it is stored in, or compared with, something that evidently holds a time.
 func (a *analysis) supplyNow(node *pg.Node) (found bool) {
 	if !tree.Any(node, mentionsClock) {
 		return false
 	}
-	replace := func(c *catalog.Column, value *pg.Node) {
-		if c != nil && mentionsClock(value) && a.catalog.OnlyTimes(c.Base.OID) {
-			found, value.Node = true, a.fixClockAs(value, c.Base.OID).Node
+	replace := func(oid uint32, value *pg.Node) {
+		if mentionsClock(value) && a.catalog.OnlyTimes(oid) {
+			found, value.Node = true, a.fixClockAs(value, oid).Node
 		}
 	}
 	tree.Walk(node, func(n *pg.Node) bool {
@@ -65,9 +65,9 @@ func (a *analysis) supplyNow(node *pg.Node) (found bool) {
 		}
 		// With two operands that have types, it might get the other's.
 		typed := slices.DeleteFunc(slices.Clone(peers), func(n *pg.Node) bool { return tree.IsUntyped(n) || n.GetList() != nil })
-		if len(typed) == 1 && a.bound.Columns[typed[0].GetColumnRef()] != nil {
+		if len(typed) == 1 {
 			for _, peer := range peers {
-				replace(a.bound.Columns[typed[0].GetColumnRef()].Definition, peer)
+				replace(a.evidentType(typed[0]), peer)
 			}
 		}
 		return true
@@ -78,16 +78,34 @@ func (a *analysis) supplyNow(node *pg.Node) (found bool) {
 		}
 		for _, set := range assignments(q.Write) {
 			if i := q.Target.Relation.ColumnIndex(set.column); i >= 0 {
-				replace(&q.Target.Relation.Columns[i], set.value)
+				replace(q.Target.Relation.Columns[i].Base.OID, set.value)
 			}
 		}
 		if insert := q.Write.GetInsertStmt(); insert != nil && !fillsParts(insert) {
 			for _, row := range valuesOf(insert) {
 				for i, c := range insertColumns(q, len(row.Items)) {
-					replace(c, row.Items[i])
+					if c != nil {
+						replace(c.Base.OID, row.Items[i])
+					}
 				}
 			}
 		}
 	}
 	return found
+}
+
+// evidentType returns the base type of a table's column, a cast, or date_trunc of those, and else zero. now() has become a cast.
+func (a *analysis) evidentType(expr *pg.Node) uint32 {
+	if c := a.bound.Columns[expr.GetColumnRef()]; c != nil && c.Definition != nil {
+		return c.Definition.Base.OID
+	}
+	if cast := expr.GetTypeCast(); cast != nil && cast.TypeName.ArrayBounds == nil {
+		return a.catalog.BaseType(a.typeNamed(tree.Name(cast.TypeName.Names)))
+	}
+	if args := expr.GetFuncCall().GetArgs(); len(args) == 2 && tree.Builtin(expr) == "date_trunc" {
+		if oid := a.evidentType(args[1]); oid == pgtype.TimestampOID || oid == pgtype.TimestamptzOID {
+			return oid
+		}
+	}
+	return 0
 }

@@ -91,6 +91,7 @@ SELECT count(*) FROM ck_p WHERE a = 'now'::moment AND a = moment('now') AND a = 
 SELECT count(*) FROM ck_p WHERE a = $1::moment AND same(a, $2) with now|now
 INSERT INTO ck_moments VALUES (1, 'now', '{now}'), (2, 'now', '{now}'), (3, $1, $2) with now|{now}
 SELECT count(*) FROM ck_moments WHERE one = now() AND many[1] = now()
+SELECT count(*) FROM ck_p WHERE now() = 'now' AND a::timestamp = 'now' AND a::date = 'today' AND date_trunc('microseconds', a) = 'now' AND a::text <> 'now' AND CURRENT_DATE - 'yesterday' = 1
 SET LOCAL ROLE clock_reader
 SELECT count(*) FROM ck_p
 SELECT k, at = CURRENT_TIMESTAMP(2) FROM ck_fresh WHERE k = 3
