@@ -1,6 +1,8 @@
 # On separate machines
 
-## What was run
+[Scale](../docs/scale.md) has the current figures.
+
+## 12 shards
 
 Five virtual machines of 8 cores: four with 12 shards of 3, three gateways and the meta nodes, and one with the client. PostgreSQL 15, 20 million rows, 3,000 sessions, one export, TLS between nodes. Their traffic went through tunnels in user space, which ran on the same cores. Machines differed in speed by up to a factor of two. Each line is one run of 10 to 15 s, on builds near 40a1f78.
 
@@ -19,13 +21,67 @@ Every answer and invariant checked out.
 
 The cost for each statement fell from 1,090 to 795 µs between the two rates, as wake-ups were shared.
 
-## 64 shards
+## 64 shards: admission refused while half of the cores idled
 
-From that we guessed that 150,000 statements/s would keep about 120 cores busy. The run on 64 shards and 17 machines, in [benchmarks](../docs/benchmarks.md#at-scale), cost about 1,200 µs a statement, which would make it 180. Each shard had 750 statements/s in place of 1,750, so fewer wake-ups and flushes were shared.
+The first run on 64 shards (6f86e68, 17 machines) levelled off at 47,800 statements/s. Admission was then rewritten on one machine with 8 shards. Back on 64, with 26 machines, it refused half of the load while they were 55% busy. Two rules that suit a few near shards had combined:
 
-Admission began to refuse at about 48,000 statements/s, with the shards' machines 61 to 79% busy. We did not find out whether it was right to. The smaller cluster had shown long queues for the CPU at 70% busy, and the tunnels' CPU stayed flat as the rate rose, so both the virtual machines and the network are suspects.
+- **Any one shard's queue narrowed the shared window.** A gateway hears from each of 64 shards once or twice in an interval, so some shard nearly always seemed to have a standing queue. Shards that waited for the window then counted as congested, and it sank to its floor. Now over a third of the congested shards that reported must have a queue. In the model, 64 healthy shards with scattered queues had 15,000 of 20,000 transactions refused before, and none after.
+- **The pool rested between new backends,** as it should on a full machine. Here transactions kept backends over slow round trips, so more were needed and the processors had room. The queue for them was reported as congestion. The pool now rests only when under a quarter of the machine is idle.
 
-Not run: 150,000 statements/s, a 10-minute run, and 280 shards on 1,000 machines. Requests for 200, 144 and 64 cores were turned down, and 17 machines were the most that could be had. So how the oracle, etcd, links, DDL and lookups scale beyond 64 shards is not known. At 40,000 statements/s the oracle took 0.23 of a core.
+| 150,000/s offered, one run of 15 s | Goodput | Refused | Busy server cores | Backends in use |
+| --- | --- | --- | --- | --- |
+| before | 78,800 | 48% | 72 | 2,600 |
+| with 5a32d5f and 2c4f01c | 141,600 | 4% | 105 | 7,000 |
+
+The two changes were not timed apart.
+
+## Ten minutes: a collapse that short runs hid
+
+The same load for ten minutes ran at 145,000/s for a minute, sank to 2,000/s by the fourth, came back to 126,000/s, and sank to nothing by the tenth. The kills at five minutes had no part in it. **This is not mended.**
+
+What we measured, in the last second: 12,544 branches waited for turns, 2,235 of them on one shard. 12,342 backends were in use, up to 200 on a shard. The gateways had 32,517 sessions for 20,000 clients, so sessions whose clients had given up after 15 s were still there. Admission's shared windows were at their floor.
+
+What we only reason: at over 100 ms for a checkout, the hottest rows get more buyers than they can serve. Each waiter holds turns and backends on other shards, which makes more rows slow. Admission does not see it, since waits for locks do not narrow a window and a transaction stops counting after a second. The old rules may have hidden it by refusing early; they were not run this long.
+
+To try next: end a waiting transaction when its client has gone; go on counting one that waits while it holds something; and bound a row's queue for those that hold turns elsewhere.
+
+## Placement
+
+All on 20 machines, with more offered than was served, on b387b89 and 12 s each. Differences under 10% are noise.
+
+| Gateways | Other settings | Goodput | Round trip to a gateway's machine, p50 |
+| --- | --- | --- | --- |
+| 3 on each of 4 machines of their own | primaries not kept on few processors | 86,600 | 14 ms |
+| the same | that, and `commit_delay` of 4 ms | 81,700 | 14 ms |
+| the same | `commit_delay` of 4 ms | 84,000 | 18 ms |
+| the same | `commit_delay` of 2 ms, 320 backends | 97,200 | 15 ms |
+| 1 on each of 12 machines, 8 of them with shards | the same | 108,000, once warm | 5 ms |
+
+We had expected gateways to do best on machines of their own. But every statement crosses its gateway's tunnel four times, and the tunnel's process stood at one full core while half of the machine idled. That is this network's doing, and may not hold on another.
+
+Keeping a primary on few processors made no difference that we could see. A `commit_delay` of 4 ms cut replication from 19 cores to 14.5, and gained no goodput while backends were the limit. Primaries and standbys on separate machines were not tried.
+
+## 280 shards: everyone asked shard 0
+
+With 100 new gateways and 200,000 sessions, commits ran at 655 a second in place of 5,800, and did not recover. Shard 0 had a queue of about 69,000 for its backends.
+
+A gateway has shard 0 describe each statement that is new to it, and all are new after any DDL. Until one answer came, every session asked for itself. The queue took seconds, so most gave up, restarted and asked again. We think that it never cleared because a checkout's statements are met one after another, each behind the whole queue. With 12 gateways the same thing had passed in 6 s.
+
+Now a gateway asks once for each statement, outside any transaction (4c39a7b). The same run then served all that was offered. No probe sees that read, so it gets a second, and then the session asks within its transaction as before.
+
+Our first explanation was that each of those transactions kept a backend on shard 0. The test written for it passed without the fix, which is how we learnt otherwise.
+
+## Links between shards
+
+A participant asks the home when a statement waits over 30 ms for a decision. Statements that had stopped waiting still counted, so on this network a fifth of all prepared branches asked (969 of 5,271 a second at 280 shards). Without those it is a tenth (546 of 5,204; 01e38d0).
+
+That still opens links between most pairs of shards in time, and an idle link is never closed. Judging by goroutines, about half of the 78,000 were open after a minute. It is the one cost that we saw grow with the square of the cluster. Asking through the gateway would avoid it, but a stalled gateway is the very case that the question is for. Not built: closing idle links.
+
+## Not explained
+
+- On the crowded machines of the 280-shard runs, a few primaries were replaced although none had been killed.
+- There, exports waited up to 13 s for their first row, and some restarted because a snapshot had expired.
+- One of 189 switches, run 32 at a time, reported a broken link.
 
 ## Power loss
 
