@@ -10,12 +10,19 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/txid"
 )
 
-// lastWords is how long a session that must end may take to tell its client.
-const lastWords = time.Second
+const (
+	// lastWords is how long a session that must end may take to tell its client.
+	lastWords = time.Second
+	// abandonAfter is how long a batch runs before the gateway looks whether its client is still there.
+	// Work that nobody waits for would keep its locks and its place in queues, ahead of its own rerun.
+	abandonAfter = time.Second
+)
 
 var (
 	errCanceled         = sqlerr.New(sqlerr.CodeCanceled, "canceling statement due to user request")
@@ -132,11 +139,7 @@ func (s *session) mayRest() bool {
 
 // rest waits until there is input or a poke, on a new goroutine's small stack and with no buffer. Then the session goes on.
 func (s *session) rest() {
-	conn := s.conn
-	if encrypted, ok := conn.(*tls.Conn); ok {
-		conn = encrypted.NetConn()
-	}
-	if raw, err := conn.(syscall.Conn).SyscallConn(); err == nil && !s.monitor.poked.Load() {
+	if raw, err := s.rawConn(); err == nil && !s.monitor.poked.Load() {
 		_ = raw.Read(func(fd uintptr) bool { // the next read meets any error again
 			var b [1]byte
 			_, _, err := syscall.Recvfrom(int(fd), b[:], syscall.MSG_PEEK)
@@ -144,6 +147,25 @@ func (s *session) rest() {
 		})
 	}
 	s.guard(s.serve)
+}
+
+func (s *session) rawConn() (syscall.RawConn, error) {
+	conn := s.conn
+	if encrypted, ok := conn.(*tls.Conn); ok {
+		conn = encrypted.NetConn()
+	}
+	return conn.(syscall.Conn).SyscallConn()
+}
+
+// hungUp reports whether the client has closed its side of the connection.
+func (s *session) hungUp() (closed bool) {
+	if raw, err := s.rawConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
+			closed = ready > 0
+		})
+	}
+	return closed
 }
 
 // clearInterrupt drops an interruption that has been reported or came too late.
@@ -266,6 +288,8 @@ func (s *session) inspect(now time.Time) {
 	switch {
 	case open && now.Sub(m.began) > limits.TransactionAge:
 		s.interruptLocked(fatalf("25P04", "terminating connection because its transaction is older than the gateway's limit of %v", limits.TransactionAge))
+	case m.active && now.Sub(m.since) > abandonAfter && s.hungUp():
+		s.interruptLocked(fatal{})
 	case m.active:
 	case open && now.Sub(m.since) > limits.IdleInTransaction:
 		s.interruptLocked(fatalf("25P03", "terminating connection because it was idle in a transaction for longer than the gateway's limit of %v", limits.IdleInTransaction))

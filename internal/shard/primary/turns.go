@@ -55,10 +55,8 @@ func (b *branch) takeTurn(r *shardwire.Request, turn uint64) *failure {
 	case holder == b:
 		return nil
 	case holder != nil && r.Flags&shardwire.NoWait != 0 && !b.mayAwait(holder):
-		f := fail(shardwire.Conflict, "a row is being changed by a concurrent transaction")
-		f.turn = turn
 		b.t.heat.Collide(turn, r, holder.request)
-		return f
+		return busy(turn)
 	}
 	if !table.Take(turn, b) {
 		turnWaits.Inc()
@@ -75,6 +73,10 @@ func (b *branch) takeTurn(r *shardwire.Request, turn uint64) *failure {
 				table.Leave(turn, b)
 				return f
 			}
+			if b.doomed(time.Now()) {
+				table.Leave(turn, b)
+				return busy(turn)
+			}
 			if r.Flags&shardwire.Guessed != 0 && time.Now().After(b.deadline) {
 				table.Leave(turn, b)
 				return nil
@@ -88,6 +90,25 @@ func (b *branch) takeTurn(r *shardwire.Request, turn uint64) *failure {
 	}
 	b.turns = append(b.turns, turn)
 	return nil
+}
+
+func busy(turn uint64) *failure {
+	f := fail(shardwire.Conflict, "a row is being changed by a concurrent transaction")
+	f.turn = turn
+	return f
+}
+
+const (
+	doomedQueue    = 16
+	doomedPatience = 500 * time.Millisecond
+)
+
+// doomed reports whether the branch should leave a long queue. Its snapshot is fixed, so it fails if any one
+// before it commits. Meanwhile it keeps its other rows and backends, and the queue spreads to those.
+func (b *branch) doomed(now time.Time) bool {
+	r, w := b.request, &b.waits
+	return w.turn != 0 && r.Isolation == shardwire.AtSnapshot && len(r.Statements) > 0 &&
+		now.Sub(w.since) > doomedPatience && b.t.turns.Waiting(w.turn) >= doomedQueue
 }
 
 // mayAwait reports whether even NoWait should wait for holder: it is letting

@@ -86,7 +86,7 @@ func (t *term) watch() {
 
 // inspect reports whether PostgreSQL should be asked about the branch's backend. It needs t.mu.
 func (b *branch) inspect(now time.Time) bool {
-	if !b.deadline.IsZero() && now.After(b.deadline) {
+	if !b.deadline.IsZero() && now.After(b.deadline) || b.doomed(now) {
 		b.signal()
 	}
 	b.limitHold(now)
