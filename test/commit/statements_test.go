@@ -45,32 +45,31 @@ func TestBackendsCarryNothingOver(t *testing.T) {
 	workMem := func(t *testing.T, conn *pgx.Conn) string {
 		return testcluster.Value[string](t, conn, "SELECT current_setting('work_mem') FROM one")
 	}
-	for _, c := range []struct {
-		name, create, use string
-		takenOver         bool
-	}{
-		{"a policy", `CREATE TABLE guarded AS TABLE one; CREATE POLICY p ON guarded USING (leak(k, k) = 1);
-			ALTER TABLE guarded ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY`, "TABLE guarded", true},
-		{"an operator", "CREATE OPERATOR ### (leftarg = int, rightarg = int, function = leak)", "SELECT k ### k FROM one", false},
-		{"a domain", "DROP OPERATOR ### (int, int); CREATE DOMAIN d AS int CHECK (leak(VALUE, 1) = 1); CREATE TABLE typed (k d)", "INSERT INTO typed VALUES (1)", false},
-	} {
-		t.Run("a setting made by "+c.name, func(t *testing.T) {
-			exec(t, conn, "%s", c.create)
-			for range runs {
-				exec(t, conn, "%s", c.use)
-				if workMem(t, other) == "77MB" {
-					t.Fatal("it stayed on the backend")
-				}
-				if got := workMem(t, conn); c.takenOver && got != "77MB" {
-					t.Fatalf("its own session has %s", got)
-				}
-				if exec(t, conn, "RESET work_mem"); workMem(t, conn) == "77MB" {
-					t.Fatal("it outlasted a RESET")
-				}
+	t.Run("a setting made by a policy", func(t *testing.T) {
+		exec(t, conn, `CREATE TABLE guarded AS TABLE one; CREATE POLICY p ON guarded USING (leak(k, k) = 1);
+			ALTER TABLE guarded ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY`)
+		for range runs {
+			exec(t, conn, "TABLE guarded")
+			if workMem(t, other) == "77MB" {
+				t.Fatal("it stayed on the backend")
 			}
-		})
-	}
-	if err := try(t, conn, "CREATE TABLE checked (k int CHECK (set_config('synchronous_commit', 'off', false) <> ''))"); testcluster.SQLState(err) != "0A000" {
-		t.Errorf("a constraint that calls set_config gave %v", err)
+			if got := workMem(t, conn); got != "77MB" {
+				t.Fatalf("its own session has %s", got)
+			}
+			if exec(t, conn, "RESET work_mem"); workMem(t, conn) == "77MB" {
+				t.Fatal("it outlasted a RESET")
+			}
+		}
+	})
+
+	// No session could take these settings over.
+	for _, create := range []string{
+		"CREATE OPERATOR ### (leftarg = int, rightarg = int, function = leak)",
+		"CREATE DOMAIN d AS int CHECK (leak(VALUE, 1) = 1)",
+		"CREATE TABLE checked (k int CHECK (set_config('synchronous_commit', 'off', false) <> ''))",
+	} {
+		if err := try(t, conn, "%s", create); testcluster.SQLState(err) != "0A000" {
+			t.Errorf("%s gave %v", create, err)
+		}
 	}
 }
