@@ -4,14 +4,15 @@
 
 Tests written beside the code share its assumptions. So the same programs ran against Sluice (4 shards) and one PostgreSQL 15, and their output was compared: Knex (tenants with uuid keys), Sequelize (a social graph), TypeORM (a ledger), Drizzle, ActiveRecord, GORM, golang-migrate (time series), goose, the job queues pg-boss, Graphile Worker and River, and about 100 statements by hand. The differences were all refusals, but for `drizzle-kit` noticing the increment of an interleaved sequence. The programs were throwaway. What they found is in `test/schema`.
 
-| Refused | Now |
+| Refused | What became of it |
 | --- | --- |
 | Session-level advisory locks, which most migration tools take | Provided. |
-| `UNLOGGED`, `NOTIFY` | Accepted. A logged table keeps every promise of an unlogged one, and nobody can listen. |
+| `UNLOGGED` | Accepted. A logged table keeps every promise of an unlogged one. |
 | Code with both DDL and rows | Runs on shard 0, and its DDL is relayed. |
-| Audit and running-total triggers without a declaration | Accepted where the words prove that they stay on one key. |
+| Audit and running-total triggers without a declaration | Accepted where it can be proved that they stay on one key. |
 | A queue's claim at READ COMMITTED | Its write touches only rows that it has locked, so it needs no shared snapshot. |
-| Temporary objects, `LISTEN`, materialized views of distributed tables, `now()` triggers on reference tables | Still refused. |
+| Temporary tables, `LISTEN` and `NOTIFY`, materialized views of distributed tables, `now()` triggers on reference tables | Built later; see [stored-code](stored-code.md). |
+| Other temporary objects | Still refused. |
 
 Reading the code for the relay turned up two wrong answers. A `DO` block that filled a table it had just created did so on every shard, because the scan of names knew no such table. And the check on rows that functions insert missed partitions.
 
