@@ -93,7 +93,7 @@ The design above (to commit 5c8b2e5) refused 0.4% at a rate that the cluster hel
 - A node in the batch class waits for a processor well below full load, and called that saturation.
 - Refusals began after 100 ms of a crowd, and any one overdue transaction kept them on. After an overload, a closed loop of 64 sessions went on being refused.
 
-Now each shard has a window, and congested ones share another. No window falls below the recent peak rate times 20 ms (60 ms for one shard's). Saturation needs processors that were idle less than an eighth of the time. 64 shards were not run again, so the effect there is reasoned.
+Now each shard has a window, and congested ones share another. No window falls below the recent peak rate times 20 ms (60 ms for one shard's). Saturation needs processors that were idle less than an eighth of the time. What 64 shards then showed is in [many-machines.md](many-machines.md).
 
 | `pellbrook --exports 0`, 3 cores | before | after |
 | --- | --- | --- |
@@ -116,9 +116,40 @@ What went wrong on the way:
 
 Refusals are no longer rationed. Their p99 in a standing overload went from 590 ms to between 160 and 420 ms. A refusal costs the gateway about 100 µs here, a third of it in system calls, so at ten times capacity they take about an eighth of the cores that gateways share with shards. Goodput was 81, 81, 88, 96 and 96% of the next or last closed loop's. One of the 96s flatters, since its closed loop was itself being refused.
 
+## Ten times the load, on cores enough
+
+These runs had the servers on 24 cores and the client on 8, with 8 shards, 8,000 sessions and 31,000 transfers offered a second. I expected the cost of refusals to be the bound. But a third of the cores were idle. A gateway keeps only as many threads as it fills ([wake-ups.md](wake-ups.md)), so each of an admitted transaction's round trips queued behind refusals.
+
+| goodput, of a closed loop's just before | 10,000 rows a shard | 1,400 |
+| --- | --- | --- |
+| Commit 2eaf754 | 82% | 56% |
+| Refuse the overdue at each arrival, and not in a burst every 25 ms | 70% | 48% |
+| That, and 2.5 threads for each busy one | 89, 87% | 92, 79% |
+| Those, and windows of 35 ms in place of 20 | 89, 89% | 79, 84% |
+| Only the threads, and only while refusing (kept) | 92% | 92% |
+
+The last row is 73% and 84% of the closed loop that ran just after it, which is how much the machine varied. The host also took more time from the first two rows than from the others. Four runs at commit 04cac9c gave 71 to 84% of the loop before, and 58 to 78% of the one after.
+
+Refusals were not made cheaper. In a profile, a third of the gateway's time was in system calls, since a refused batch is two round trips with its `ROLLBACK`. Routing its eight statements was about an eighth. [Blind retry](variants/blind-retry.patch) kept 8% of its peak at three times the load.
+
+## Exports on cores enough
+
+The same machine, at 60% of a closed loop's rate, with four exports at full speed and a stalled reader. Each figure is p99 with exports over p99 without, in runs of 7 s.
+
+| design | on one shard | on several | rows a second, each | busy cores |
+| --- | --- | --- | --- | --- |
+| As it is (kept) | 1.73, 1.57 | 1.71, 1.54 | 390,000 | 13.9 |
+| Halve the pace that strain leaves, and raise it five times more slowly | 1.71, 1.26 | 1.60, 1.39 | 270,000 | 13.7 |
+| `cores.Spread()` in `Run.pace`, for spare gateway threads | 1.29, 1.22 | 1.34, 1.20 | 250,000 | 15.2 |
+
+Two more pairs are left out, since the run without exports was the slower one, and the second row's second pair had a slow baseline too. With the exports in a client of their own the ratio was 1.2, in one run.
+
+So the sixfold rise above was a shortage of processors. What remains is mostly the gateway's threads, since a like pace without them did not help. Spare threads meet the aim, but cost a tenth more processor time for fewer rows. The main job always has exports running and is judged for each core, so they were left out.
+
 ## Known gaps
 
 - A statement is known to be large only once one of its results was. The first wave of them queues with the short ones.
 - Other programs on the same cores look like overload, and bring the limit down towards 8.
 - When rows and not processors are the bottleneck, admitted transactions wait up to about 1.6 s, by design.
-- Behind slow links, 307 transactions were prepared at 50 ms each way, and 855 at 100 ms with 400 backends a shard. By Little's law thousands need a higher commit rate than 4 cores gave.
+- Behind links of 50 ms each way, about 1,800 transactions were prepared at most, and admission refused the rest of the load. Which limit did so was not looked into. With 8-shard transactions, goodput was also low for four seconds after the failover.
+- Refusals begin only after a second. On a fast cluster every session is waiting by then, so nothing newer arrives and the old are served: admitted p99 was 1.2 s in a step to 300%, where a slow cluster had 170 ms. Refusing sooner when thousands wait was not tried.

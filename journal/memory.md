@@ -65,6 +65,8 @@ With TLS, a session has 12 KiB of live heap and a stack of 4 KiB, but cost 21 Ki
 | Fetch 4 MiB ahead | 975 | 500 | 674 |
 | Up to 1 GiB ahead after five seconds (kept) | 906 | 1,112 | 1,796 |
 
-Other load on the machine was falling, which flatters both rows towards the right. The dead versions of a row can go only once no snapshot needs them, so the only remedy is to finish early. That does nothing for a cursor, or for a result well over 1 GiB. Over five minutes, on one core, a slow export of a million rows cost the row nothing after its first seconds: 1,084 updates a second. A cursor took it from about 1,050 to 400 in 10 s and under 200 by the end. Its transaction may read again at that snapshot, so the versions must stay.
+Other load on the machine was falling, which flatters both rows towards the right. The dead versions of a row can go only once no snapshot needs them, so the only remedy is to finish early. That does nothing for a result well over 1 GiB. Over five minutes, on one core, a slow export of a million rows cost the row nothing after its first seconds: 1,084 updates a second. A cursor took it from about 1,050 to 400 in 10 s and under 200 by the end.
+
+A cursor's client is not blocked but away, so now the gateway also fetches ahead between its batches. At `READ COMMITTED` that frees the snapshot: 1,582 updates a second over five minutes, against 1,437 just before with no cursor. At `REPEATABLE READ` the transaction may read again at that snapshot, so the versions must stay. Letting go anyway, and giving a later statement 40001, was only reasoned about. It would fail a dump that reads one table after another, every time.
 
 What exports do to the main job is in [admission.md](admission.md#exports).
