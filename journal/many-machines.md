@@ -37,13 +37,15 @@ The two changes were not timed apart.
 
 ## Ten minutes: a collapse that short runs hid
 
-The same load for ten minutes ran at 145,000/s for a minute, sank to 2,000/s by the fourth, came back to 126,000/s, and sank to nothing by the tenth. The kills at five minutes had no part in it. **This is not mended.**
+The same load for ten minutes ran at 145,000/s for a minute, sank to 2,000/s by the fourth, came back to 126,000/s, and sank to nothing by the tenth. The mean was 60,800/s. The kills at five minutes had no part in it.
 
 What we measured, in the last second: 12,544 branches waited for turns, 2,235 of them on one shard. 12,342 backends were in use, up to 200 on a shard. The gateways had 32,517 sessions for 20,000 clients, so sessions whose clients had given up after 15 s were still there. Admission's shared windows were at their floor.
 
-What we only reason: at over 100 ms for a checkout, the hottest rows get more buyers than they can serve. Each waiter holds turns and backends on other shards, which makes more rows slow. Admission does not see it, since waits for locks do not narrow a window and a transaction stops counting after a second. The old rules may have hidden it by refusing early; they were not run this long.
+A later run at 90,000/s showed the rows: the hottest sellers' accounts, with standing queues on the same shards. At over 100 ms for a checkout, they get more buyers than they can serve. The rest is reasoned. Each waiter holds turns and backends on other shards, which makes more rows slow. Admission does not see it, since waits for locks do not narrow a window and a transaction stops counting after a second. The old rules may have hidden it by refusing early; they were not run this long.
 
-To try next: end a waiting transaction when its client has gone; go on counting one that waits while it holds something; and bound a row's queue for those that hold turns elsewhere.
+222b5d8 ends a session whose client has gone, and fails a waiter after 500 ms in a long queue if its snapshot is fixed. With it, 150,000/s were offered for five minutes, and goodput stayed between 123,000 and 140,000/s in every 5 s until the kills at four minutes. The first run had fallen to 2,000/s by then. At the end 1,665 branches waited for turns. Clients restarted 940 times a second.
+
+That is not yet proof. The second run had 20 machines in place of 26, so admission let less through, and it was half as long. The hottest rows still had queues of hundreds, with waits of 20 s, and 17,288 transactions were given up.
 
 ## Placement
 
