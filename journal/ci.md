@@ -8,6 +8,7 @@ CI must finish in 15 minutes on two cores, from a cold cache. Each figure here i
 | with the changes below, building the linter, and linting; one test and the linter failed | 12 min 5 s |
 | the same with more tests and a ready-made linter, on a core that also served interrupts; passed | 13 min 1 s |
 | on another day, with more tests, clusters in memory and fewer servers; passed | 9 min 8 s |
+| commit 22925f0 with a warm cache, twice; both passed | 6 min 56 s and 7 min 25 s |
 
 - PostgreSQL's parser takes 63 s of CPU to compile at `-O2 -g`, and 23 s at `-O0`. CI uses the second, and no debug information for Go.
 - Two packages at a time left a fifth of the processors idle, since fault tests wait for leases. CI runs four, and the linters at the lowest priority beside them.
