@@ -39,6 +39,13 @@ func (c control) recovered() (wal.Position, error) {
 	return parsePosition(c["Database system identifier"], c["Min recovery ending loc's timeline"], c["Minimum recovery ending location"])
 }
 
+// promotedSinceCheckpoint reports whether the files may be far ahead of recovered: a promoted
+// server leaves that position at its promotion until its first checkpoint has ended.
+func (c control) promotedSinceCheckpoint() bool {
+	needed, err := c.recovered()
+	return err == nil && needed.LSN != 0 && c["Latest checkpoint's TimeLineID"] != strconv.FormatUint(needed.Timeline, 10)
+}
+
 func parsePosition(system, timeline, lsn string) (wal.Position, error) {
 	var p wal.Position
 	var errs [3]error

@@ -178,6 +178,29 @@ func TestStandbyWithARecordTornAcrossSegmentsFollowsTheNextPrimary(t *testing.T)
 	a.expect("SELECT v FROM t", "after")
 }
 
+// Until its first checkpoint, a promoted server's control file says that its files are consistent at the promotion.
+func TestPrimaryThatTruncatedATableBeforeItsFirstCheckpointRecovers(t *testing.T) {
+	o := options(t)
+	o.Replicated = false
+	a := open(t, 0, o)
+	check(a.Init(a.ctx))
+	a.promote(2)
+	a.sql("CREATE TABLE t AS SELECT generate_series(1, 1000) v")
+	// Changes come without images of their pages after a promotion too, but less predictably.
+	a.sql("ALTER SYSTEM SET full_page_writes = off")
+	a.sql("SELECT pg_reload_conf()")
+	a.sql("CHECKPOINT")
+	a.sql("DELETE FROM t WHERE v > 10")
+	a.sql("CREATE TABLE slow_to_checkpoint AS SELECT generate_series(1, 100000)")
+	a.Stop(0)
+	a.promote(3)
+	a.sql("VACUUM t")
+	a.sql("INSERT INTO t VALUES (0)")
+	a.Stop(0)
+	a.promote(4)
+	a.expect("SELECT count(*), pg_relation_size('t') FROM t", "11,8192")
+}
+
 // Such a standby takes no connections, so it cannot be asked where it is.
 func TestStandbyWithOverflowedSubtransactionsReportsAndLeads(t *testing.T) {
 	o := options(t)

@@ -110,6 +110,10 @@ func (s *Server) start(ctx context.Context, settings map[string]string) (*proces
 		return nil, err
 	}
 	limits := c.limits(s.base())
+	if c.promotedSinceCheckpoint() {
+		// Recovery would panic over missing pages before it has read the records that removed them.
+		limits["ignore_invalid_pages"] = "on"
+	}
 	err = errors.Join(
 		s.write(dataDir+"/standby.signal", "", false),
 		s.configure(limits, settings),
