@@ -57,3 +57,9 @@ None of this found a wrong answer. Reading the manual as a user did find a fault
 - **A hang that broke no promise.** In 1,621 faults every check held, but the report's longest wait was twice a large COPY of 40 s that ended only when its gateway was killed. We blamed the failovers beside it. Making every COPY large reproduced it within a minute, and the stacks showed DDL as the cause: one shard found the schema stale, and the gateway waited for the others, which waited for input.
 - **A wrong answer in 966,000 generated statements.** `UPDATE t SET key = NULL` moved rows whose key was distinct from the new one and updated those where it was equal. Rows with a NULL key were neither.
 - **Locks that outlasted their transaction.** `FOR UPDATE SKIP LOCKED` once skipped every row of a reference table, on a saturated machine. [Commit](commit.md#locks-end-before-the-reply) has the race that can cause this, and its fix.
+
+## Loads that had to be aimed
+
+Planted bugs showed which paths the load did not reach. A lock that outlasts ROLLBACK is met soonest by a transaction that already has its backends. Guessed turns were never reached, in 93 s of a build that leaked them, until clients ran a transfer again after 40001; then 3 s were enough. Two bugs were planted and not found, and were taken out again: the torn record at a segment's end, because other clients' commits keep flushing the log, and a shard's refusal after a result.
+
+Two runs failed `snapshot` with a read of one shard that was ordered by its own session, not by the clock. By the records, both are the anomaly that `strict-order` excuses. The check was left as it is. The choice is between treating a session's order like the clock's for such reads, which may blind the two planted bugs about reads that run together, and making those reads wait for every commit that has its timestamp. Both effects are reasoned, not measured.

@@ -113,6 +113,16 @@ None was kept. The best saves 2% of the whole. By reasoning, `open_datasync` wou
 
 Not tried: `hot_standby=off`, since the node asks its standby for positions; and pausing replay to do it in bursts, which by these counts could save 6% of the whole but would add a state to fencing.
 
+## A primary that could not restart
+
+After `kill-all`, once in 1,942 faults, a shard never served again. Its last primary panicked at every start with "WAL contains references to invalid pages", and after a restart of all three an election needs all three.
+
+It had been promoted 22 s earlier, and its first checkpoint had not ended. Until then PostgreSQL leaves the minimum recovery point at the promotion. Started as a standby, it believed itself consistent there, and objected to a page that autovacuum had truncated away later. Plain crash recovery would have read on to the truncation. A shard of one member fails the same way, and the test that reproduces it uses one.
+
+A server whose checkpoint is on another timeline than its minimum recovery point now starts with `ignore_invalid_pages`. With that setting, a copy of the failed directory replayed to its end, and 667a098 passed 1,087 more faults. The price is that the setting lasts until that server next starts, and that a standby which has just followed a promotion may get it too, so a page that is really missing would only be logged. Two other ways were reasoned about and not built: a checkpoint before serving lengthens every failover, and clearing the point means writing PostgreSQL's control file.
+
+In that run the gateways did not start either, although shard 0 served. One transaction was in doubt, perhaps a migration; the cause was not confirmed.
+
 ## Paths
 
 PostgreSQL refuses to run as root, its user cannot enter `/root`, and a socket's path is limited to 107 bytes. Opening the parents up, or keeping links in `/tmp`, changes or depends on things outside the node's directory. Instead PostgreSQL inherits the directory as an open file, and knows it only as `/proc/self/fd/3`. That ties shard nodes to Linux.
