@@ -4,6 +4,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/sluicedb/sluice/internal/tools/local"
 	"github.com/sluicedb/sluice/test/testcluster"
@@ -44,4 +45,27 @@ func TestACommitThatWasNotReplicatedIsNeverRevealed(t *testing.T) {
 		waiter.Run("ROLLBACK")
 		cluster.Heal(t)
 	}
+}
+
+// Snapshots above a commit's timestamp will show it, so a read that comes after it may not lack it.
+func TestAReadOnItsOwnBackendWaitsForACommitThatHasItsTimestamp(t *testing.T) {
+	cluster.Heal(t)
+	writer, reader := cluster.Session(t, 0), cluster.Session(t, 0)
+	writer.Run("DROP TABLE IF EXISTS items; CREATE TABLE items (n int); INSERT INTO items VALUES (0)")
+	reader.Run("BEGIN ISOLATION LEVEL READ COMMITTED; INSERT INTO items VALUES (0); SELECT sum(n) FROM items")
+	writer.Run("BEGIN; UPDATE items SET n = 1")
+	primary := cluster.Primary(t, 0)
+	postgres := behindSluice(t, primary)
+	senders := freezeSenders(t, primary)
+	committed := writer.Start("COMMIT")
+	awaitOrEnd(postgres, "SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND usename = 'sluice'")
+	read := reader.Start("SELECT sum(n) FROM items")
+	time.Sleep(200 * time.Millisecond) // a read that comes later is right anyway
+	testcluster.Check(t, local.Signal(syscall.SIGCONT, senders...))
+	// On a slow machine the primary may step down first.
+	if sum, err := read(); sum != "1" && testcluster.SQLState(err) != "40001" {
+		t.Errorf("the read gave %q, %v", sum, err)
+	}
+	_, _ = committed()
+	reader.Run("ROLLBACK")
 }

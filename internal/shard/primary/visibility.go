@@ -40,7 +40,7 @@ func (b *branch) awaitCommits(r *shardwire.Request) *failure {
 		return b.awaitSkipped(keys)
 	case native:
 		if b.backend != nil || r.Isolation == shardwire.Bare || r.Then != shardwire.Release || !readsOnly(r) {
-			return nil
+			return b.awaitDecided(r)
 		}
 		// PostgreSQL's own snapshot could show commits out of their order.
 		b.snapshot = ledger.Clock()
@@ -56,6 +56,23 @@ func (b *branch) awaitCommits(r *shardwire.Request) *failure {
 		return b.awaitUnstuck()
 	}
 	return nil
+}
+
+// awaitDecided waits for the commits that have their timestamps, on the keys that r searches with
+// PostgreSQL's own snapshot. The session may already have seen later ones.
+func (b *branch) awaitDecided(r *shardwire.Request) *failure {
+	var keys shardwire.Keys
+	for _, s := range r.Statements {
+		if s.Effect == shardwire.Reads || meetsLocks(s) {
+			keys.Add(s.Keys)
+		}
+	}
+	if !keys.All && keys.Hashes == nil {
+		return nil
+	}
+	ledger := b.t.ledger
+	now := ledger.Clock()
+	return b.followAll(func() *commit.Entry { return ledger.Blocker(now, keys) })
 }
 
 // meetsLocks reports whether s may have NOWAIT or SKIP LOCKED. Whatever its snapshot, it must
