@@ -54,3 +54,4 @@ A write cannot import, so all its shards must take native snapshots that agree. 
 - **A tick at the start would do for a writer.** A writer that began before a snapshot and committed after it, through another gateway, could land below it. No promise forbids that, but PostgreSQL never does it. A commit now takes its tick when `COMMIT` arrives, while the participants prepare.
 - **A native read is safe once conflicting commits are done.** PostgreSQL can show two later commits in the opposite order to their timestamps. The simulation finds this within a few dozen seeds when the check is removed. See [lanes](lanes.md).
 - **Visible means replicated.** A backend whose postmaster dies stops waiting for its standby and shows its commit. We ended the term on that, but other backends answered in the milliseconds before. `sluice verify` caught one read of a commit that the failover then dropped, in about 230 such kills. A million simulated schedules had not, because the model of PostgreSQL shared our assumption. Now anything read natively waits for the commits that it may have seen (`Ledger.Unsure`), and the model has the fault. The first regression test passed without the fix; it signalled the wrong process.
+- **A statement on its own backend need wait only for prepared transactions.** A home's commit has been seen by nobody until it lands, so missing it seemed harmless. But it has its timestamp already, and the session may have seen a later commit on another shard. A third transaction's snapshot then shows the two in the opposite order. `sluice verify` met that twice in 6.6 million transactions. Such reads now wait for those commits before they run, where they used to wait for them afterwards. One gap is left, by reasoning: two commits that both get their timestamps after the request has arrived can still become visible in the opposite order. Lanes detect that and run the read again, which a statement on a transaction's own backend cannot.
