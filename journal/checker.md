@@ -62,4 +62,11 @@ None of this found a wrong answer. Reading the manual as a user did find a fault
 
 Planted bugs showed which paths the load did not reach. A lock that outlasts ROLLBACK is met soonest by a transaction that already has its backends. Guessed turns were never reached, in 93 s of a build that leaked them, until clients ran a transfer again after 40001; then 3 s were enough. Two bugs were planted and not found, and were taken out again: the torn record at a segment's end, because other clients' commits keep flushing the log, and a shard's refusal after a result.
 
-Two runs failed `snapshot` with a read of one shard that was ordered by its own session, not by the clock. By the records, both are the anomaly that `strict-order` excuses. The check was left as it is. The choice is between treating a session's order like the clock's for such reads, which may blind the two planted bugs about reads that run together, and making those reads wait for every commit that has its timestamp. Both effects are reasoned, not measured.
+## The runs of 22925f0
+
+Seeds 600 to 604 and 606 ran 23 minutes each, with 1,823 faults and 6,571,646 transactions. Seed 605 ended after 119 faults.
+
+- **605 failed `recovery`.** A primary [could not restart](failover.md#a-primary-that-could-not-restart). Fixed in 667a098.
+- **603 and 604 failed `snapshot`.** A READ COMMITTED read on a transaction's own backend lacked a commit that had its timestamp, after the session had seen a later one. We first took this for the anomaly that `strict-order` excuses. The check was left as it is, and since 9b43f7b [such reads wait](snapshots.md).
+
+With both fixes, those three seeds passed 136 faults and 609,388 transactions; no machines could be had for more. At the old rate, a run of that size would pass five times in six without the second fix, and a seed does not repeat the timing. The fix's own test failed three times of three without it, and passed three of three with it.
