@@ -65,3 +65,7 @@ Our own scripts found almost nothing, because they share their author's blind sp
 
 - `currval` ends with the transaction. Carrying it further means reading the sequences back after every insert.
 - Joins between two large tables off their keys need rows repartitioned between shards. Today they stop at the gather limit.
+
+## A right rewrite with a wrong answer
+
+Gathered rows get their collations from a `UNION ALL` branch that never runs. In a million generated statements, one `DELETE` then removed the wrong rows. The rewritten SQL was right, and PostgreSQL 15 alone gives the wrong count for it: inside a correlated subquery, it seems to evaluate an `EXISTS` over the flattened union for the first outer row only. `OFFSET 0` keeps the union from being flattened, and the count is then right. We did not find the fault in PostgreSQL's source.

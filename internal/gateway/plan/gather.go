@@ -87,7 +87,8 @@ func (b *builder) receive(name string, f fragment) (input, error) {
 		}
 	} else if b.collated && original != nil {
 		// Describing does not tell collations, but a branch that never runs lends them.
-		union := tree.Select("SELECT * FROM t WHERE false UNION ALL SELECT")
+		// Without OFFSET, PostgreSQL can flatten this inside a subquery and then not run it again when an outer value changes.
+		union := tree.Select("SELECT * FROM t WHERE false UNION ALL SELECT OFFSET 0")
 		union.Larg.FromClause, union.Rarg = []*pg.Node{tree.Subquery(original, name)}, rows
 		rows = union
 	}
