@@ -88,11 +88,11 @@ var plantedBugs = []plantedBug{{
 	twoShards, []history.Check{history.Locks},
 }, {
 	"a READ COMMITTED batch's reads run together without a snapshot",
-	"internal/gateway/txn/snapshot.go", "w.to, w.mode = to, imported", "w.to = to",
+	"internal/gateway/txn/wave.go", "w.to, w.mode = to, imported", "w.to = to",
 	eightShards + "--duration 5s", []history.Check{history.Snapshot},
 }, {
 	"a READ COMMITTED batch sends only some of the inserts that go together",
-	"internal/gateway/txn/snapshot.go", "\t\t\tw.to = to\n", "\t\t\tw.to, all[to-1] = to, all[w.from]\n",
+	"internal/gateway/txn/wave.go", "\t\t\tw.to = to\n", "\t\t\tw.to, all[to-1] = to, all[w.from]\n",
 	twoShards, []history.Check{history.LostWrite},
 }, {
 	"a pipeline's reads run together without a snapshot",
