@@ -1,0 +1,292 @@
+package replicate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/shard/wal"
+)
+
+// ErrEnded means that the Stream's term is over.
+var ErrEnded = errors.New("the term is over")
+
+// Primary is the PostgreSQL whose log a Stream sends. Its methods must be safe for concurrent use.
+type Primary interface {
+	// Flush writes a record, and returns how far the log is on disk once that record is.
+	Flush(context.Context) (wal.LSN, error)
+	// Flushed returns how far the log is on disk.
+	Flushed(context.Context) (wal.LSN, error)
+	// Release lets go of the WAL before upTo that is kept for a member.
+	Release(ctx context.Context, member int, upTo wal.LSN) error
+}
+
+// Config describes one term's Stream.
+type Config struct {
+	Primary Primary
+	// Dir is the directory of the WAL's segments.
+	Dir      *os.File
+	Timeline uint64
+	// Alone means that the shard has no standbys.
+	Alone bool
+	// KeptBytes is how much WAL is kept for a member that is away.
+	KeptBytes uint64
+}
+
+// Stream replicates one term's log. Its methods are safe for concurrent use, and only those with a context block.
+type Stream struct {
+	config Config
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	timer  *alarm.Alarm
+	// flushes wakes the flusher.
+	flushes   chan struct{}
+	durable   atomic.Uint64
+	onDurable atomic.Pointer[func(wal.LSN)]
+
+	mu       sync.Mutex
+	schedule schedule
+	ringsAt  time.Duration
+	places   [members]place
+	// changed, if not nil, is closed when anything that await looks at changes.
+	changed chan struct{}
+	// flushesAsked numbers the calls that need a flush begun after them, and flushesDone is the last that got one.
+	flushesAsked, flushesDone uint64
+}
+
+// place is what a Stream holds for one member.
+type place struct {
+	slot   string
+	sender *sender // nil unless attached
+	watch  watch
+}
+
+// Start begins a term's Stream, which lasts until Close.
+func Start(config Config) (*Stream, error) {
+	timer, err := alarm.New()
+	if err != nil {
+		return nil, err
+	}
+	s := &Stream{config: config, timer: timer, ringsAt: never, flushes: make(chan struct{}, 1)}
+	s.ctx, s.cancel = context.WithCancelCause(context.Background())
+	s.schedule.alone = config.Alone
+	go s.keepTime()
+	go s.flush()
+	if !config.Alone {
+		go s.tend()
+	}
+	return s, nil
+}
+
+// Close ends the Stream and its standbys' connections.
+func (s *Stream) Close() {
+	s.cancel(ErrEnded)
+	s.timer.Close()
+}
+
+// Flushed tells that the log up to a position is on the primary's disk, as pg_current_wal_flush_lsn said.
+func (s *Stream) Flushed(upTo wal.LSN) {
+	s.change(func() { s.schedule.noteFlushed(upTo) })
+}
+
+// Want asks for the log up to a position to become durable. If Flushed has not
+// told of that position, the Stream has PostgreSQL flush, which costs a commit.
+func (s *Stream) Want(upTo wal.LSN) {
+	if upTo > s.Durable() {
+		s.change(func() { s.schedule.wanted = max(s.schedule.wanted, upTo) })
+	}
+}
+
+// Durable returns how far the log is on two disks, or on the only member's.
+func (s *Stream) Durable() wal.LSN { return wal.LSN(s.durable.Load()) }
+
+// OnDurable has f called whenever a standby's answer or the Stream's own flush
+// raises Durable. It runs on one of the Stream's goroutines with no lock held, and
+// positions may reach it out of order. A caller of Flushed must look at Durable itself.
+func (s *Stream) OnDurable(f func(wal.LSN)) { s.onDurable.Store(&f) }
+
+// Await returns once the log up to a position is durable.
+func (s *Stream) Await(ctx context.Context, upTo wal.LSN) error {
+	s.Want(upTo)
+	return s.await(ctx, func() bool { return s.schedule.durable >= upTo })
+}
+
+// Sync returns once all that PostgreSQL had logged before the call is durable.
+func (s *Stream) Sync(ctx context.Context) error {
+	var asked uint64
+	s.change(func() {
+		s.flushesAsked++
+		asked = s.flushesAsked
+	})
+	var flushed wal.LSN
+	err := s.await(ctx, func() bool {
+		flushed = s.schedule.flushed
+		return s.flushesDone >= asked
+	})
+	if err != nil {
+		return err
+	}
+	return s.Await(ctx, flushed)
+}
+
+// Drain sends every attached standby the log up to end, or as far as it is known
+// to be flushed, and waits for their answers. PostgreSQL may have stopped.
+func (s *Stream) Drain(ctx context.Context, end wal.LSN) error {
+	s.change(func() {
+		s.schedule.noteFlushed(end)
+		end = s.schedule.flushed
+		for i := range s.schedule.standbys {
+			s.schedule.standbys[i].fedAt = -lazyTime
+		}
+	})
+	return s.await(ctx, func() bool {
+		for _, k := range s.schedule.standbys {
+			if k.attached && k.Flushed < end {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// change runs f under the lock, and then does what the schedule asks for.
+func (s *Stream) change(f func()) (rose bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f()
+	now := alarm.Now()
+	fed, next := s.schedule.feed(now)
+	for i, yes := range fed {
+		if yes {
+			s.places[i].sender.offer(s.schedule.standbys[i].offered)
+		}
+	}
+	// A timer that rings too early costs less than setting it for every commit.
+	if next < s.ringsAt {
+		s.ringsAt = next
+		s.timer.Set(next)
+	}
+	if s.needsFlush() {
+		signal(s.flushes)
+	}
+	if s.changed != nil {
+		close(s.changed)
+		s.changed = nil
+	}
+	return s.durable.Swap(uint64(s.schedule.durable)) < uint64(s.schedule.durable)
+}
+
+// advance is change for the Stream's own goroutines.
+func (s *Stream) advance(f func()) {
+	if !s.change(f) {
+		return
+	}
+	if tell := s.onDurable.Load(); tell != nil {
+		(*tell)(s.Durable())
+	}
+}
+
+// await returns once done, which runs under the lock, says yes.
+func (s *Stream) await(ctx context.Context, done func() bool) error {
+	for {
+		s.mu.Lock()
+		if done() {
+			s.mu.Unlock()
+			return nil
+		}
+		if s.changed == nil {
+			s.changed = make(chan struct{})
+		}
+		changed := s.changed
+		s.mu.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-s.ctx.Done():
+			return context.Cause(s.ctx)
+		}
+	}
+}
+
+func (s *Stream) keepTime() {
+	for s.timer.Wait() {
+		s.change(func() { s.ringsAt = never })
+	}
+}
+
+func (s *Stream) needsFlush() bool {
+	return s.schedule.wanted > s.schedule.flushed || s.flushesAsked > s.flushesDone
+}
+
+// flush has PostgreSQL write out what is wanted and no commit has flushed.
+func (s *Stream) flush() {
+	const retryPause = 10 * time.Millisecond
+	for {
+		select {
+		case <-s.flushes:
+		case <-s.ctx.Done():
+			return
+		}
+		s.mu.Lock()
+		needed, asked := s.needsFlush(), s.flushesAsked
+		s.mu.Unlock()
+		if !needed {
+			continue
+		}
+		flushed, err := s.config.Primary.Flush(s.ctx)
+		if err != nil {
+			// A PostgreSQL that has stopped ends the term by itself.
+			slog.Debug("cannot flush the log", "error", err)
+			time.Sleep(retryPause)
+			signal(s.flushes)
+			continue
+		}
+		s.advance(func() {
+			s.schedule.noteFlushed(flushed)
+			s.flushesDone = asked
+		})
+	}
+}
+
+func signal(bell chan<- struct{}) {
+	select {
+	case bell <- struct{}{}:
+	default:
+	}
+}
+
+// Admit makes slot the only one under which a member's acknowledgements count, and forgets its earlier ones.
+func (s *Stream) Admit(member int, slot string) {
+	s.change(func() {
+		if old := s.places[member].sender; old != nil {
+			old.end(fmt.Errorf("%s has been admitted", slot))
+		}
+		s.places[member] = place{slot: slot}
+		s.schedule.standbys[member] = standby{}
+	})
+}
+
+// admitted returns the member whose slot this is, or -1. It needs the lock.
+func (s *Stream) admitted(slot string) int {
+	return slices.IndexFunc(s.places[:], func(p place) bool { return p.slot == slot && slot != "" })
+}
+
+// AwaitProgress returns once some member's progress satisfies done.
+func (s *Stream) AwaitProgress(ctx context.Context, done func(member int, p Progress) bool) error {
+	return s.await(ctx, func() bool {
+		for i, k := range s.schedule.standbys {
+			if k.attached && done(i, k.Progress) {
+				return true
+			}
+		}
+		return false
+	})
+}

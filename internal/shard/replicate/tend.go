@@ -1,0 +1,119 @@
+package replicate
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/shard/wal"
+)
+
+// bulkPause is the time between two looks at a log that grows fast with no commit.
+const bulkPause = 20 * time.Millisecond
+
+// tend does the slow work: it finds WAL that no commit has told of, judges the standbys, and lets old WAL go.
+func (s *Stream) tend() {
+	var released [members]wal.LSN
+	var soon <-chan time.Time
+	for pulse := alarm.Pulse(); ; {
+		select {
+		case <-soon:
+		case <-pulse:
+			pulse = alarm.Pulse()
+			s.examine()
+			s.release(&released)
+		case <-s.ctx.Done():
+			return
+		}
+		s.mu.Lock()
+		known := s.schedule.flushed
+		s.mu.Unlock()
+		// A bulk write's WAL must leave as it comes, or its commit and all after it would wait for the lot.
+		soon = nil
+		if flushed, err := s.poll(s.ctx); err == nil && flushed >= known+lazyBytes/4 {
+			soon = time.After(bulkPause)
+		}
+	}
+}
+
+func (s *Stream) poll(ctx context.Context) (wal.LSN, error) {
+	flushed, err := s.config.Primary.Flushed(ctx)
+	if err == nil {
+		s.Flushed(flushed)
+	}
+	return flushed, err
+}
+
+func (s *Stream) examine() {
+	s.change(func() {
+		for i, k := range s.schedule.standbys {
+			if s.places[i].watch.examine(k) {
+				s.flushesAsked++
+			}
+		}
+	})
+}
+
+// release keeps all the WAL that an attached standby lacks, and only so much for a member that is away.
+func (s *Stream) release(released *[members]wal.LSN) {
+	s.mu.Lock()
+	now := s.schedule
+	s.mu.Unlock()
+	for i, k := range now.standbys {
+		upTo := k.Flushed
+		if kept := wal.LSN(s.config.KeptBytes); !k.attached && now.flushed > kept {
+			upTo = max(upTo, now.flushed-kept)
+		}
+		if upTo/wal.SegmentSize == released[i]/wal.SegmentSize {
+			continue
+		}
+		if err := s.config.Primary.Release(s.ctx, i, upTo); err != nil {
+			slog.Warn("cannot let go of old WAL", "error", err)
+			continue
+		}
+		released[i] = upTo
+	}
+}
+
+var errNotAdmitted = errors.New("the standby has not been admitted under that slot")
+
+// AwaitReplay returns once the standby that was admitted under slot has replayed the log up to target.
+func (s *Stream) AwaitReplay(ctx context.Context, slot string, target wal.LSN) error {
+	member := -1
+	err := s.await(ctx, func() bool {
+		member = s.admitted(slot)
+		return member < 0 || s.schedule.standbys[member].Replayed >= target
+	})
+	if member < 0 {
+		return errNotAdmitted
+	}
+	return err
+}
+
+// AwaitTrouble returns once the standby that was admitted under slot is stuck, and says how.
+func (s *Stream) AwaitTrouble(ctx context.Context, slot string) (string, error) {
+	for {
+		select {
+		case <-alarm.Pulse():
+		case <-ctx.Done():
+			return "", ctx.Err()
+		case <-s.ctx.Done():
+			return "", ErrEnded
+		}
+		if trouble, err := s.trouble(slot); trouble != "" || err != nil {
+			return trouble, err
+		}
+	}
+}
+
+func (s *Stream) trouble(slot string) (string, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	member := s.admitted(slot)
+	if member < 0 {
+		return "", errNotAdmitted
+	}
+	return s.places[member].watch.trouble(), nil
+}

@@ -1,0 +1,32 @@
+package wal
+
+import "fmt"
+
+const (
+	// SegmentSize is small because a promotion copies, and a standby fetches again, one whole segment.
+	SegmentSize = 4 << 20
+	// PageSize is that of the log's pages, each of which begins with a header.
+	PageSize = 8 << 10
+)
+
+// SegmentName returns the name of the file that holds a position.
+func SegmentName(timeline uint64, at LSN) string {
+	return fmt.Sprintf("%08X%08X%08X", timeline, uint32(at>>32), uint32(at)/SegmentSize)
+}
+
+// RecordEnd returns where the record ends that begins at start and has the given length.
+func RecordEnd(start LSN, length uint32) LSN {
+	const pageHeader, segmentHeader, alignment = 24, 40, 8
+	end := start
+	for left := (LSN(length) + alignment - 1) &^ (alignment - 1); left > 0; {
+		if end%SegmentSize == 0 {
+			end += segmentHeader
+		} else if end%PageSize == 0 {
+			end += pageHeader
+		}
+		part := min(left, PageSize-end%PageSize)
+		end += part
+		left -= part
+	}
+	return end
+}
