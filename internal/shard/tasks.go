@@ -189,7 +189,10 @@ func (n *node) serve(ctx context.Context, group *errgroup.Group, task election.T
 			return nil
 		})
 	}
-	return n.service.Serve(ctx, primary.Term{Number: task.Term, DataDir: n.postgres.DataDir(), Dial: n.postgres.Dial, Leased: leased, Ready: ready})
+	return n.service.Serve(ctx, primary.Term{
+		Number: task.Term, DataDir: n.postgres.DataDir(), Snapshots: n.postgres.Snapshots(),
+		Dial: n.postgres.Dial, Leased: leased, Ready: ready,
+	})
 }
 
 // prepareForRejoins spares members a whole new copy where it can.

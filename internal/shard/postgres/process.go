@@ -56,17 +56,19 @@ type process struct {
 	promoted bool
 	// limits are the settings that had to be raised for it to start.
 	limits map[string]string
+	// programs are those that it was started from.
+	programs proven
 }
 
 // launch starts the postmaster on the configuration as written.
-func (s *Server) launch(limits map[string]string) (*process, error) {
+func (s *Server) launch(programs proven, limits map[string]string) (*process, error) {
 	log, err := newLogReader()
 	if err != nil {
 		return nil, err
 	}
 	cmd := s.command(context.Background(), syscall.SIGQUIT, "postgres", "-D", inherited+dataDir, "--config-file="+inherited+configFile)
 	cmd.Stderr = log.input
-	p := &process{log: log, exited: make(chan struct{}), freezes: make(chan struct{}), limits: limits}
+	p := &process{log: log, exited: make(chan struct{}), freezes: make(chan struct{}), limits: limits, programs: programs}
 	started := make(chan error)
 	go func() {
 		runtime.LockOSThread() // for Pdeathsig

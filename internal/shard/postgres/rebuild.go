@@ -65,22 +65,18 @@ func (s *Server) make(ctx context.Context, program string, args ...string) error
 	return s.tidy()
 }
 
-// Init makes a shard's first data directory. Text sorts by its bytes, which is
-// the fastest order and the only one that no library update can change.
+// initOptions sort text by its bytes, which is the fastest order and the only one that no library update can change.
+var initOptions = []string{"--username=postgres", "--no-instructions", "--encoding=UTF8", "--locale=C", "--lc-ctype=C.UTF-8", "--data-checksums"}
+
+// Init makes a shard's first data directory.
 func (s *Server) Init(ctx context.Context) error {
 	const passwordFile = runDir + "/password"
 	if err := s.write(passwordFile, s.password(), false); err != nil {
 		return err
 	}
 	defer s.root.Remove(passwordFile) //nolint:errcheck // the directory is private
-	args := []string{
-		"--username=postgres", "--pwfile=" + inherited + passwordFile, "--auth=scram-sha-256", "--no-instructions",
-		"--encoding=UTF8", "--locale=C", "--lc-ctype=C.UTF-8", fmt.Sprint("--wal-segsize=", segmentMB),
-	}
-	if s.Install.Version >= 18 {
-		args = append(args, "--no-data-checksums") // as before 18
-	}
-	return s.make(ctx, "initdb", args...)
+	args := []string{"--pwfile=" + inherited + passwordFile, "--auth=scram-sha-256", fmt.Sprint("--wal-segsize=", segmentMB)}
+	return s.make(ctx, "initdb", append(args, initOptions...)...)
 }
 
 // Copy takes a base backup of upstream. Any present data stays until the copy is complete.

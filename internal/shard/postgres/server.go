@@ -43,6 +43,8 @@ const (
 	accessFile  = "pg_hba.conf"
 	passFile    = "pgpass"
 	trialFile   = "trial"
+	scratchDir  = "scratch"    // a server on which new programs are proved
+	proofFile   = "proof.json" // what that showed
 )
 
 // inherited is how PostgreSQL's programs name the server's directory, which they
@@ -77,6 +79,9 @@ type Server struct {
 	host, port string
 	settings   map[string]string
 	running    atomic.Pointer[process]
+
+	proving sync.Mutex
+	proven  proven
 
 	slots sync.Mutex
 	// admitted is the latest slot of each member.

@@ -38,6 +38,10 @@ func (s *Server) fence(ctx context.Context) (wal.Position, error) {
 		p = nil
 	}
 	if p == nil {
+		// A member without data must not report either, or it could be chosen to found the shard.
+		if _, err := s.prove(ctx); err != nil {
+			return wal.Position{}, err
+		}
 		if err := s.tidy(); err != nil || !s.exists(dataDir) {
 			return wal.Position{}, err
 		}
@@ -105,6 +109,10 @@ func (s *Server) start(ctx context.Context, settings map[string]string) (*proces
 	if err := s.endLeftovers(ctx); err != nil {
 		return nil, err
 	}
+	programs, err := s.prove(ctx)
+	if err != nil {
+		return nil, err
+	}
 	c, err := s.readControl(ctx)
 	if err != nil {
 		return nil, err
@@ -125,7 +133,7 @@ func (s *Server) start(ctx context.Context, settings map[string]string) (*proces
 	if err != nil {
 		return nil, err
 	}
-	return s.launch(limits)
+	return s.launch(programs, limits)
 }
 
 // dropSlotFiles removes the slots of an earlier term, which would hold WAL back and admit its standbys.

@@ -72,7 +72,7 @@ func (t *term) openHolder() (h *holder, err error) {
 		return nil, err
 	}
 	h = &holder{backend: b}
-	if h.source, err = snapshot.SourceOf(exported); err == nil {
+	if h.source, err = t.Snapshots.SourceOf(exported); err == nil {
 		h.mark, err = takeMark(b)
 	}
 	return h, err

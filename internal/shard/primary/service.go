@@ -31,6 +31,7 @@ import (
 	"github.com/sluicedb/sluice/internal/meta/oracle"
 	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/secret"
+	"github.com/sluicedb/sluice/internal/shard/snapshot"
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
@@ -57,6 +58,8 @@ type Config struct {
 type Term struct {
 	Number  uint64
 	DataDir string
+	// Snapshots is the format of snapshot files that the local PostgreSQL was proved to read.
+	Snapshots snapshot.Format
 	// Dial reaches the local PostgreSQL, where every role is trusted.
 	Dial func(context.Context) (net.Conn, error)
 	// Leased reports that no later term can have begun. It must be cheap.

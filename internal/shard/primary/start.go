@@ -13,7 +13,6 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/commit"
 	"github.com/sluicedb/sluice/internal/shard/outcome"
 	"github.com/sluicedb/sluice/internal/shard/pool"
-	"github.com/sluicedb/sluice/internal/shard/snapshot"
 	"github.com/sluicedb/sluice/internal/shard/turns"
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
@@ -65,7 +64,6 @@ func (t *term) start() error {
 		{"install schema sluice", t.install},
 		{"read the schema version", t.readSchema},
 		{"start the ledger", t.startLedger},
-		{"check that PostgreSQL imports built snapshots", t.checkImport},
 		{"recover prepared transactions", t.recoverPrepared},
 	} {
 		if err := step.run(); err != nil {
@@ -141,35 +139,6 @@ func (t *term) startLedger() error {
 	h.from = start
 	t.outcomes, t.ledger, t.holders = store, commit.NewLedger(start, h.mark, watermark), []*holder{h}
 	return nil
-}
-
-// checkImport proves that this PostgreSQL reads a built snapshot as it was
-// meant. The file's format is internal, and any release may change it.
-func (t *term) checkImport() error {
-	b, err := t.internal.Wait(superuser, "")
-	if err != nil {
-		return err
-	}
-	defer t.internal.Put(b)
-	var xid uint64
-	if err := t.db.QueryRow(t.ctx, `SELECT pg_current_xact_id()::text::bigint`).Scan(&xid); err != nil {
-		return err
-	}
-	mark, err := takeMark(b)
-	if err != nil {
-		return err
-	}
-	view, _ := snapshot.NewHistory(t.ledger.Clock(), mark).At(t.ledger.Clock())
-	view.Hide(xid)
-	b.QueueOwn(beginImportedReadOnly)
-	if err := b.QueueImport(view.AppendFile(nil, t.holders[0].source)); err != nil {
-		return err
-	}
-	imported, err := takeMark(b)
-	if err == nil && (!mark.Finished(xid) || !view.Equal(imported)) {
-		err = fmt.Errorf("built %+v, and PostgreSQL read %+v", view, *imported)
-	}
-	return err
 }
 
 // recoverPrepared enters what earlier terms left prepared, and has each home decide it.

@@ -1,17 +1,15 @@
 package snapshot
 
-import (
-	"bytes"
-	"errors"
-	"slices"
-	"strconv"
-)
+import "slices"
 
 // View is a Mark with some finished transactions shown as still running.
 type View struct {
 	mark   *Mark
 	hidden []uint64
 }
+
+// View returns a view that shows just what the mark does.
+func (m *Mark) View() View { return View{mark: m} }
 
 // Hide makes the transaction with this top-level xid invisible. Zero is no xid.
 func (v *View) Hide(xid uint64) {
@@ -35,37 +33,6 @@ func (v *View) Xmin() uint64 {
 
 // Size returns the length of the in-progress list, which PostgreSQL caps at its number of process slots.
 func (v *View) Size() int { return len(v.mark.running) + len(v.hidden) }
-
-// Source names the transaction from which a snapshot is imported.
-type Source []byte
-
-// SourceOf takes the Source from a file written by pg_export_snapshot.
-func SourceOf(exported []byte) (Source, error) {
-	source, _, found := bytes.Cut(exported, []byte("iso:"))
-	if !found || !bytes.HasPrefix(source, []byte("vxid:")) {
-		return nil, errors.New("unknown format of exported snapshots")
-	}
-	return source, nil
-}
-
-// AppendFile appends the view as a file for SET TRANSACTION SNAPSHOT. It is
-// marked as overflowed, so PostgreSQL maps subtransactions to their parents.
-func (v *View) AppendFile(b []byte, source Source) []byte {
-	line := func(name string, value uint64) {
-		b = append(strconv.AppendUint(append(b, name...), uint64(uint32(value)), 10), '\n')
-	}
-	b = append(append(b, source...), "iso:2\nro:0\n"...)
-	line("xmin:", v.Xmin())
-	line("xmax:", v.mark.xmax)
-	line("xcnt:", uint64(v.Size()))
-	for _, xid := range v.mark.running {
-		line("xip:", xid)
-	}
-	for _, xid := range v.hidden {
-		line("xip:", xid)
-	}
-	return append(b, "sof:1\nrec:0\n"...)
-}
 
 // Equal reports whether m, read back after an import, is this view.
 func (v *View) Equal(m *Mark) bool {
