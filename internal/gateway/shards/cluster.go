@@ -51,7 +51,7 @@ type Cluster struct {
 	key      secret.Secret
 	links    [][lanes]atomic.Pointer[Link]
 	dialing  singleflight.Group
-	lookups  chan *question
+	lookups  []*lookupQueue // by shard
 
 	mu    sync.Mutex
 	clock timestamp.Timestamp
@@ -59,15 +59,16 @@ type Cluster struct {
 
 // New returns a Cluster with no links yet. The topology must have loaded.
 func New(t *topology.Client, key secret.Secret) *Cluster {
-	return &Cluster{
-		topology: t, key: key, lookups: make(chan *question, shardwire.MaxLookup),
-		links: make([][lanes]atomic.Pointer[Link], len(t.Current().Shards)),
+	c := &Cluster{topology: t, key: key, links: make([][lanes]atomic.Pointer[Link], len(t.Current().Shards))}
+	for shard := range c.Count() {
+		send := func(batch shardwire.Lookup) (shardwire.Findings, error) { return c.lookUp(shard, batch) }
+		c.lookups = append(c.lookups, &lookupQueue{send: send})
 	}
+	return c
 }
 
-// Run follows the topology and serves lookups until ctx ends.
+// Run follows the topology until ctx ends.
 func (c *Cluster) Run(ctx context.Context) {
-	go c.serveLookups(ctx)
 	for ctx.Err() == nil {
 		changed := c.topology.Changed()
 		c.closeLinks(c.deposed)

@@ -2,7 +2,6 @@ package shards
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -10,13 +9,8 @@ import (
 	"github.com/sluicedb/sluice/internal/txid"
 )
 
-const (
-	// LookupLimit is how long a lookup waits for shards that do not answer.
-	LookupLimit = 30 * time.Second
-	// A batch of lookups makes every shard work, and a dead gateway's clients all ask at once. So a batch
-	// waits up to lookupOverlap for the last to end, and if several lookups had to, gathers for lookupGather more.
-	lookupOverlap, lookupGather = 250 * time.Millisecond, 100 * time.Millisecond
-)
+// LookupLimit is how long a lookup waits for shards that do not answer.
+const LookupLimit = 30 * time.Second
 
 // Outcome is the answer of sluice.transaction_outcome.
 type Outcome string
@@ -69,95 +63,55 @@ func UnknownOutcome(id txid.ID, why string) *sqlerr.Error {
 	return e
 }
 
-type question struct {
-	id     txid.ID
-	answer chan Outcome
-	tally  Tally
-}
-
 // Outcome looks a transaction up, and stops it from committing if it has not. It fails with 08007 after 30 s.
 func (c *Cluster) Outcome(ctx context.Context, id txid.ID) (Outcome, error) {
-	q := &question{id: id, answer: make(chan Outcome, 1)}
-	limit := time.After(LookupLimit)
-	for ask := c.lookups; ; ask = nil {
+	ctx, cancel := context.WithTimeoutCause(ctx, LookupLimit, UnknownOutcome(id, "a shard has not answered"))
+	defer cancel()
+	// Looking is a read, while a fence is a durable write on every shard.
+	outcome, err := c.poll(ctx, id, false)
+	if outcome != "" || err != nil {
+		return outcome, err
+	}
+	outcome, err = c.poll(ctx, id, true)
+	if outcome == "" && err == nil {
+		return "", UnknownOutcome(id, "a shard has not fenced it")
+	}
+	return outcome, err
+}
+
+// poll asks every shard, and returns as soon as their findings prove an outcome, or all have answered.
+func (c *Cluster) poll(ctx context.Context, id txid.ID, fence bool) (Outcome, error) {
+	q := &question{ctx: ctx, id: id, fence: fence, findings: make(chan shardwire.Finding, c.Count())}
+	for _, queue := range c.lookups {
+		queue.add(q)
+	}
+	var tally Tally
+	for range c.Count() {
 		select {
-		case ask <- q:
-		case outcome := <-q.answer:
-			return outcome, nil
-		case <-limit:
-			return "", UnknownOutcome(id, "a shard has not answered")
+		case finding := <-q.findings:
+			tally.Add(finding)
 		case <-ctx.Done():
 			return "", context.Cause(ctx)
 		}
+		if outcome := tally.Outcome(c.Count()); outcome != "" {
+			return outcome, nil
+		}
 	}
+	return "", nil
 }
 
-func (c *Cluster) serveLookups(ctx context.Context) {
-	for {
-		var batch []*question
-		select {
-		case q := <-c.lookups:
-			batch = append(batch, q)
-		case <-ctx.Done():
-			return
-		}
-		for len(batch) < shardwire.MaxLookup && len(c.lookups) > 0 {
-			batch = append(batch, <-c.lookups)
-		}
-		asking, ended := context.WithTimeout(ctx, LookupLimit)
-		go func() {
-			defer ended()
-			// Looking is a read, while a fence is a durable write on every shard.
-			if open := c.ask(asking, batch, false); len(open) > 0 {
-				c.ask(asking, open, true)
-			}
-		}()
-		select {
-		case <-asking.Done():
-		case <-time.After(lookupOverlap):
-		}
-		if len(c.lookups) > 1 {
-			time.Sleep(lookupGather)
-		}
+// lookUp sends one batch to a shard's primary.
+func (c *Cluster) lookUp(shard int, batch shardwire.Lookup) (findings shardwire.Findings, err error) {
+	linking, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	l, err := c.Link(linking, shard, Short)
+	if err != nil {
+		return nil, err
 	}
-}
-
-// ask puts the questions to every shard, answers each as soon as it can, and returns the rest.
-func (c *Cluster) ask(ctx context.Context, questions []*question, fence bool) (open []*question) {
-	lookup := shardwire.Lookup{Fence: fence}
-	for _, q := range questions {
-		q.tally = Tally{}
-		lookup.IDs = append(lookup.IDs, q.id)
-	}
-	var mu sync.Mutex
-	var asking sync.WaitGroup
-	for shard := range c.Count() {
-		asking.Go(func() {
-			var findings shardwire.Findings
-			err := c.persist(ctx, shard, func(l *Link) error { return l.Call(ctx, shardwire.MethodLookup, lookup, &findings) })
-			if err != nil || len(findings) != len(questions) {
-				return
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			for i, q := range questions {
-				if q.tally.Outcome(c.Count()) != "" {
-					continue
-				}
-				q.tally.Add(findings[i])
-				if outcome := q.tally.Outcome(c.Count()); outcome != "" {
-					q.answer <- outcome
-				}
-			}
-		})
-	}
-	asking.Wait()
-	for _, q := range questions {
-		if q.tally.Outcome(c.Count()) == "" {
-			open = append(open, q)
-		}
-	}
-	return open
+	asking, cancel := context.WithTimeout(context.Background(), LookupLimit)
+	defer cancel()
+	err = l.Call(asking, shardwire.MethodLookup, batch, &findings)
+	return findings, err
 }
 
 // Settle asks a home what became of an attempt whose commit went unanswered, and has it

@@ -1,0 +1,97 @@
+package shards
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/txid"
+)
+
+// lookupGather is the pause between batches while several questions wait. Every lookup
+// makes every shard work, and a dead gateway's clients all ask at once.
+const lookupGather = 50 * time.Millisecond
+
+// question is one id on its way to every shard.
+type question struct {
+	ctx   context.Context
+	id    txid.ID
+	fence bool
+	// findings has room for one from each shard.
+	findings chan shardwire.Finding
+}
+
+// lookupQueue keeps one batch of questions in flight to one shard. A slow shard
+// thus gets larger batches instead of more, and holds up no other shard's.
+type lookupQueue struct {
+	send func(shardwire.Lookup) (shardwire.Findings, error)
+
+	mu sync.Mutex
+	// waiting has at most one live question for each session. Those given up are dropped before each batch.
+	waiting []*question
+	serving bool
+}
+
+func (l *lookupQueue) add(q *question) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.waiting = append(l.waiting, q)
+	if !l.serving {
+		l.serving = true
+		go l.serve()
+	}
+}
+
+func (l *lookupQueue) serve() {
+	for batch := l.take(); batch != nil; batch = l.take() {
+		unanswered := l.ask(batch)
+		if l.putBack(unanswered) > 1 || unanswered != nil {
+			time.Sleep(lookupGather)
+		}
+	}
+}
+
+// take returns the oldest question and those like it, or nil, which ends the serving.
+func (l *lookupQueue) take() (batch []*question) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var rest []*question
+	for _, q := range l.waiting {
+		switch {
+		case q.ctx.Err() != nil:
+		case batch == nil || q.fence == batch[0].fence && len(batch) < shardwire.MaxLookup:
+			batch = append(batch, q)
+		default:
+			rest = append(rest, q)
+		}
+	}
+	l.waiting = rest
+	l.serving = batch != nil
+	return batch
+}
+
+// ask answers the whole batch, or returns it.
+func (l *lookupQueue) ask(batch []*question) (unanswered []*question) {
+	lookup := shardwire.Lookup{Fence: batch[0].fence}
+	for _, q := range batch {
+		lookup.IDs = append(lookup.IDs, q.id)
+	}
+	findings, err := l.send(lookup)
+	if err != nil || len(findings) != len(batch) {
+		return batch
+	}
+	for i, q := range batch {
+		q.findings <- findings[i]
+	}
+	return nil
+}
+
+// putBack returns how many questions wait. Those that failed go last, so that failing fences do not keep reads out.
+func (l *lookupQueue) putBack(unanswered []*question) int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.waiting = slices.Concat(l.waiting, unanswered)
+	return len(l.waiting)
+}
