@@ -17,6 +17,7 @@ import (
 	"github.com/sluicedb/sluice/internal/cores"
 	"github.com/sluicedb/sluice/internal/gateway/admit"
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
+	"github.com/sluicedb/sluice/internal/gateway/ddl"
 	"github.com/sluicedb/sluice/internal/gateway/schema"
 	"github.com/sluicedb/sluice/internal/gateway/session"
 	"github.com/sluicedb/sluice/internal/gateway/session/login"
@@ -111,13 +112,17 @@ func Run(ctx context.Context, cfg Config) error {
 	cluster := shards.New(nodes, cfg.Secret)
 	background.Go(func() { cluster.Run(links) })
 
+	txns := txn.NewManager(txn.Config{
+		Shards: cluster, Oracle: clock, Budget: budget,
+		Gate: admit.NewGate(budget, cluster.Count(), cfg.AdmissionDelay), SlowestExport: cfg.SlowestExport,
+	})
+	if err := ddl.NewRunner(txns).Upgrade(ctx, cluster, clock); err != nil {
+		return unlessStopped(ctx, fmt.Errorf("upgrade the catalog: %w", err))
+	}
+
 	cfg.Limits.Sessions = cfg.MaxSessions
 	server, err := session.NewServer(ctx, session.Config{
-		Gate: gate, Shards: cluster, Oracle: clock, Schema: schema.New(cluster), Budget: budget,
-		Txns: txn.NewManager(txn.Config{
-			Shards: cluster, Oracle: clock, Budget: budget,
-			Gate: admit.NewGate(budget, cluster.Count(), cfg.AdmissionDelay), SlowestExport: cfg.SlowestExport,
-		}),
+		Gate: gate, Shards: cluster, Oracle: clock, Schema: schema.New(cluster), Budget: budget, Txns: txns,
 		Limits: cfg.Limits, Retention: cmp.Or(cfg.Retention, 24*time.Hour),
 	})
 	if err == nil {

@@ -1,18 +1,5 @@
 -- The schema version, and the bracket that the gateway puts around each DDL statement.
 
-CREATE TABLE sluice.schema_version (
-  version bigint NOT NULL,
-  -- Set only inside the bracket, so only the changing transaction sees it: statement, block, relay or roles.
-  changing text,
-  -- The schema's digest when the last block began.
-  digest numeric,
-  -- The DDL that code has run since a relay began.
-  relayed jsonb,
-  -- The last version at which an object was dropped.
-  dropped bigint NOT NULL DEFAULT 0
-);
-INSERT INTO sluice.schema_version VALUES (1);
-
 CREATE FUNCTION sluice.refuse(message text, hint text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   RAISE feature_not_supported USING MESSAGE = message, HINT = hint;

@@ -2,9 +2,6 @@
 -- CREATEROLE, because with it any function could change roles on one shard alone, or on PostgreSQL 15 grant itself
 -- access to the server's files. Default settings, because a pooled backend would keep them after they change.
 
-CREATE TABLE sluice.role_admins (role oid PRIMARY KEY);
-CREATE TABLE sluice.role_settings (database oid, role oid, settings text[] NOT NULL, PRIMARY KEY (database, role));
-
 CREATE FUNCTION sluice.lend_role_rights(createrole boolean) RETURNS void LANGUAGE sql AS $$
   WITH lent AS (DELETE FROM sluice.role_admins WHERE $1 RETURNING role)
   UPDATE pg_authid SET rolcreaterole = true WHERE oid IN (SELECT role FROM lent);

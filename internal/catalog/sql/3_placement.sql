@@ -203,6 +203,3 @@ BEGIN
   PERFORM sluice.authorize(token);
   UPDATE pg_class SET relkind = CASE WHEN open THEN 'r' ELSE 'm' END::"char", relispopulated = true WHERE oid = target;
 END $$;
-
--- Changing a table's access method rewrites it from its latest rows, whatever the transaction's snapshot.
-CREATE ACCESS METHOD sluice_moving TYPE TABLE HANDLER heap_tableam_handler;

@@ -10,8 +10,6 @@ BEGIN
   numbers := CASE WHEN sluice.authorize(token) IS NOT NULL THEN pg_catalog.set_config('backtrace_functions', numbers, true) END;
 END $$;
 
-UPDATE pg_proc SET proname = 'backend_' || proname WHERE oid < 16384 AND proname IN ('now', 'transaction_timestamp', 'statement_timestamp');
-
 CREATE FUNCTION sluice.told(part integer) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE
   RETURN nullif(split_part(current_setting('backtrace_functions'), ',', part), '');
 CREATE FUNCTION sluice.clock(part integer) RETURNS timestamptz LANGUAGE sql STABLE PARALLEL SAFE
@@ -38,7 +36,7 @@ DECLARE
 BEGIN
   FOREACH type IN ARRAY '{date, time, timetz, timestamp, timestamptz}'::text[] LOOP
     FOR digits IN -1 .. CASE type WHEN 'date' THEN -1 ELSE 6 END LOOP
-      EXECUTE format('CREATE FUNCTION sluice.%I(%s%s) RETURNS %2$s LANGUAGE sql STABLE PARALLEL SAFE RETURN now()::%2$s%4$s',
+      EXECUTE format('CREATE OR REPLACE FUNCTION sluice.%I(%s%s) RETURNS %2$s LANGUAGE sql STABLE PARALLEL SAFE RETURN now()::%2$s%4$s',
         format('clock %s %s', type::regtype::oid, digits), type, CASE WHEN digits >= 0 THEN ', integer' END, '(' || nullif(digits, -1) || ')');
     END LOOP;
   END LOOP;

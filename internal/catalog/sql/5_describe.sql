@@ -2,15 +2,6 @@
 -- The other shards keep copies, without stamps, so that a gateway can do without shard 0.
 -- A key is a letter (r relation, f function, t type, u role) and an OID.
 
-CREATE TABLE sluice.objects (
-  key text PRIMARY KEY,
-  -- Changes whenever a catalog row of the object does, so that only those are described again.
-  stamp bigint NOT NULL,
-  -- The schema version at which the description last changed.
-  version bigint NOT NULL,
-  description jsonb NOT NULL
-);
-
 CREATE FUNCTION sluice.changes(since bigint) RETURNS json LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN (SELECT json_build_object('Format', :FORMAT, 'Shards', :SHARDS, 'Revision', v.version,

@@ -1,20 +1,5 @@
 -- PostgreSQL's own notifications stay on one server, and keep a transaction from being prepared. Here a
 -- notification is a row, which commits with its transaction. Gateways read the rows, and the node purges them.
-CREATE TABLE sluice.notifications (
-  -- The term of the primary. After a failover, ids of transactions that left no trace are used again.
-  term bigint NOT NULL,
-  xid xid8 NOT NULL,
-  session numeric NOT NULL,
-  seq bigint NOT NULL,
-  sent timestamptz NOT NULL,
-  channel text NOT NULL,
-  payload text NOT NULL
-);
-CREATE INDEX ON sluice.notifications (term);
-CREATE INDEX ON sluice.notifications (xid);
-
-UPDATE pg_proc SET proname = 'backend_notify' WHERE oid = 'pg_notify'::regproc;
-
 CREATE FUNCTION pg_catalog.pg_notify(text, text) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF coalesce($1, '') = '' THEN

@@ -8,12 +8,9 @@ package outcome
 
 import (
 	"context"
-	"crypto/sha256"
-	_ "embed"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -25,19 +22,8 @@ import (
 	"github.com/sluicedb/sluice/internal/txid"
 )
 
-// format is the version of the tables in schema.sql.
-const format = 1
-
 // purgePages is how much of the table one DELETE covers, to keep its transaction short.
 const purgePages = 1024
-
-//go:embed schema.sql
-var schema string
-
-// InstallSQL creates schema sluice, with functions that only a holder of token can use.
-func InstallSQL(token []byte) string {
-	return strings.ReplaceAll(schema, "@TOKEN_HASH@", fmt.Sprintf("%x", sha256.Sum256(token)))
-}
 
 // QueueRecord queues the outcome row on the backend that is about to commit.
 // It fails with a unique violation if the id is fenced. It also makes sure that
@@ -61,13 +47,9 @@ type Store struct {
 
 // Open returns the store and its watermark.
 func Open(ctx context.Context, db *pgxpool.Pool) (*Store, uint32, error) {
-	var found int
 	var watermark uint32
-	if err := db.QueryRow(ctx, `SELECT format, watermark FROM sluice.retention`).Scan(&found, &watermark); err != nil {
+	if err := db.QueryRow(ctx, `SELECT watermark FROM sluice.retention`).Scan(&watermark); err != nil {
 		return nil, 0, err
-	}
-	if found != format {
-		return nil, 0, fmt.Errorf("the outcome table has format %d, and this release reads format %d", found, format)
 	}
 	return &Store{ctx, db}, watermark, nil
 }

@@ -108,18 +108,12 @@ func (t *term) createDatabase() error {
 }
 
 func (t *term) install() error {
-	var installed bool
-	if err := t.db.QueryRow(t.ctx, `SELECT to_regnamespace('sluice') IS NOT NULL`).Scan(&installed); err != nil || installed {
-		return err
-	}
 	cluster, err := t.config.Topology.Await(t.ctx)
 	if err != nil {
 		return err
 	}
-	// One simple query is one transaction.
-	_, err = t.db.Exec(t.ctx, "SET LOCAL search_path = public;\n"+outcome.InstallSQL(t.token)+
-		catalog.Install(t.config.Shard, len(cluster.Shards), t.config.Secret.Password("sluice")))
-	return err
+	site := catalog.Site{Shard: t.config.Shard, Shards: len(cluster.Shards), Token: t.token, Password: t.config.Secret.Password("sluice")}
+	return catalog.Install(t.ctx, t.db, site)
 }
 
 func (t *term) startLedger() error {

@@ -1,0 +1,65 @@
+package ddl
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/crashpoint"
+	"github.com/sluicedb/sluice/internal/gateway/shards"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/meta/oracle"
+	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// Upgrade does the part of an upgrade that concerns all shards, if their primaries have installed
+// new scripts. It is one DDL transaction, so it follows any that the last release left in doubt.
+func (r *Runner) Upgrade(ctx context.Context, cluster *shards.Cluster, clock *oracle.Client) error {
+	for {
+		messages, err := cluster.ReadAny(ctx, sql("SELECT FROM sluice.release WHERE installed <> described"))
+		if err != nil {
+			return err
+		}
+		if outdated, err := pgwire.Rows(messages); err != nil || len(outdated) == 0 {
+			return err
+		}
+		now, err := clock.Tick(ctx)
+		if err != nil {
+			return err
+		}
+		slog.Info("upgrading the catalog")
+		// The stored descriptions may be of another format, so they are not read.
+		c := &change{runner: r, before: catalog.New(0, cluster.Count(), catalog.Contents{})}
+		c.Options.ID.Issued = uint32(now.Elapsed() / time.Second)
+		err = c.aside(txn.Options{Level: txn.ReadCommitted}, (*change).upgrade)
+		if err != nil && !passes(err) {
+			return err
+		}
+	}
+}
+
+// passes reports whether an error says that a shard was away.
+func passes(err error) bool {
+	code := sqlerr.From(err).Code
+	return code == sqlerr.CodeRestart || code == sqlerr.CodeUnknown
+}
+
+func (c *change) upgrade() error {
+	c.Txn.Record()
+	c.locked = true
+	local := []shardwire.Statement{privileged("begin_change", string(single)), privileged("upgrade"), privileged("end_change")}
+	for _, shards := range [][]int{first, c.others()} {
+		if err := c.do(shards, local...); err != nil {
+			return err
+		}
+	}
+	crashpoint.Reach("upgrade-half-done")
+	changes, err := c.ask(privileged("describe_changes", "0", "any"))
+	if err != nil {
+		return err
+	}
+	return c.do(c.others(), privileged("copy_changes", changes.value()))
+}
