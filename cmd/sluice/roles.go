@@ -112,14 +112,15 @@ func gatewayCommand() *cobra.Command {
 you need. On SIGTERM a gateway takes no new clients and lets open transactions finish.`,
 		Example: `  sluice gateway --addr g1:6543 --meta m1:7000,m2:7000,m3:7000 --secret-file /etc/sluice/secret`,
 	}, func(ctx context.Context) error {
-		var serving atomic.Bool
+		var serving atomic.Pointer[func() error]
 		c.Name, c.Advertise, c.MetaAddrs, c.Dir, c.Secret = n.name, n.addr, n.metaAddrs, n.dir, n.secret
-		c.Listen, c.Ready = n.listenAddr(), func() { serving.Store(true) }
+		c.Listen, c.Ready = n.listenAddr(), func(check func() error) { serving.Store(&check) }
 		if err := n.serveHTTP(health.Gateway, func(context.Context) error {
-			if !serving.Load() || ctx.Err() != nil {
+			check := serving.Load()
+			if check == nil || ctx.Err() != nil {
 				return errors.New("starting or draining")
 			}
-			return nil
+			return (*check)()
 		}); err != nil {
 			return err
 		}

@@ -64,9 +64,12 @@ type Config struct {
 	// DrainTimeout is how long open transactions may go on once ctx ends. It defaults to 5 seconds.
 	DrainTimeout time.Duration
 
-	// Ready, if set, is called once the gateway accepts clients.
-	Ready func()
+	// Ready, if set, is called once the gateway accepts clients. From then on, check says why it cannot serve them.
+	Ready func(check func() error)
 }
+
+// oraclePatience is for how long a gateway without the oracle stays ready. It outlasts a failover of the oracle.
+const oraclePatience = 10 * time.Second
 
 // Run serves clients until ctx ends, then drains: it closes idle sessions at
 // once and the others when their transactions end.
@@ -133,7 +136,12 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	slog.Info("serving clients", "addr", listener.Addr())
 	if cfg.Ready != nil {
-		cfg.Ready()
+		cfg.Ready(func() error {
+			if silence := clock.Silence(); silence > oraclePatience {
+				return fmt.Errorf("the timestamp oracle has not answered for %v", silence)
+			}
+			return nil
+		})
 	}
 	server.Serve(ctx, listener, cmp.Or(cfg.DrainTimeout, 5*time.Second))
 	return nil

@@ -27,6 +27,8 @@ type Client struct {
 	dialer *link.Dialer
 	last   atomic.Uint64
 	oldest atomic.Pointer[func() timestamp.Timestamp]
+	// silent counts the beats for which the ask on the way has gone unanswered.
+	silent atomic.Int64
 
 	mu      sync.Mutex
 	nodes   []*node
@@ -49,6 +51,17 @@ func NewClient(metaAddrs []string, dialer *link.Dialer) *Client {
 type Ticket struct {
 	done          chan struct{}
 	tick, horizon uint64
+	waiters       []waiter
+}
+
+// Listener takes the ticks that Notify asked for. It runs on a link's goroutine, and must not block.
+type Listener interface {
+	Ticked(serial uint64, tick timestamp.Timestamp)
+}
+
+type waiter struct {
+	listener Listener
+	serial   uint64
 }
 
 // Done is closed once Wait would not block.
@@ -68,15 +81,19 @@ func (t *Ticket) Wait(ctx context.Context) (timestamp.Timestamp, error) {
 func (c *Client) Ask() *Ticket {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.waiting == nil {
-		c.waiting = &Ticket{done: make(chan struct{})}
-	}
-	ticket := c.waiting
-	if c.sent == nil {
-		c.sendWaiting()
-	}
-	return ticket
+	return c.next()
 }
+
+// Notify is Ask for a caller that has no goroutine to wait with. The listener gets serial back with the tick.
+func (c *Client) Notify(listener Listener, serial uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	ticket := c.next()
+	ticket.waiters = append(ticket.waiters, waiter{listener, serial})
+}
+
+// Silence returns for how long the oracle has not answered. It needs Run.
+func (c *Client) Silence() time.Duration { return time.Duration(c.silent.Load()) * beat }
 
 // Tick is Ask and Wait.
 func (c *Client) Tick(ctx context.Context) (timestamp.Timestamp, error) { return c.Ask().Wait(ctx) }
@@ -126,6 +143,7 @@ func (c *Client) Run(ctx context.Context) error {
 		c.mu.Lock()
 		c.ask.oldest = floor
 		if c.sent != nil && c.sent == pending {
+			c.silent.Add(1)
 			c.askAll()
 		}
 		c.mu.Unlock()
@@ -169,7 +187,18 @@ func (c *Client) Follow(ctx context.Context) {
 	}
 }
 
-// sendWaiting and the methods below need c.mu.
+// next returns the ticket of the next ask. It and the methods below need c.mu.
+func (c *Client) next() *Ticket {
+	if c.waiting == nil {
+		c.waiting = &Ticket{done: make(chan struct{})}
+	}
+	ticket := c.waiting
+	if c.sent == nil {
+		c.sendWaiting()
+	}
+	return ticket
+}
+
 func (c *Client) sendWaiting() {
 	c.sent, c.waiting = c.waiting, nil
 	c.ask.round++
@@ -211,17 +240,21 @@ func (c *Client) keepOnly(holder *node) {
 	}
 }
 
-func (c *Client) answered(from *node, a *answer) {
-	if c.sent == nil || a.round != c.ask.round || from.stream == nil || a.tick <= c.last.Load() {
-		return
+// answered returns the ticket that a has filled, or nil.
+func (c *Client) answered(from *node, a *answer) *Ticket {
+	ticket := c.sent
+	if ticket == nil || a.round != c.ask.round || from.stream == nil || a.tick <= c.last.Load() {
+		return nil
 	}
 	c.keepOnly(from)
 	c.last.Store(a.tick)
-	c.sent.tick, c.sent.horizon = a.tick, a.horizon
-	close(c.sent.done)
+	c.silent.Store(0)
+	ticket.tick, ticket.horizon = a.tick, a.horizon
+	close(ticket.done)
 	if c.sent = nil; c.waiting != nil {
 		c.sendWaiting()
 	}
+	return ticket
 }
 
 // node is one meta node as a client sees it. The client's lock guards it.
@@ -255,13 +288,21 @@ type answers struct {
 
 func (h *answers) Receive(kind link.Kind, payload []byte) {
 	c := h.client
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	var a answer
+	var filled *Ticket
+	c.mu.Lock()
 	if kind == kindAnswer && a.decode(payload) {
-		c.answered(h.node, &a)
+		filled = c.answered(h.node, &a)
 	} else if kind == kindNodes {
 		c.learn(strings.Split(string(payload), ","))
+	}
+	c.mu.Unlock()
+	if filled == nil {
+		return
+	}
+	// Listeners take locks of their own, under which they may ask again.
+	for _, w := range filled.waiters {
+		w.listener.Ticked(w.serial, timestamp.Timestamp{Tick: filled.tick})
 	}
 }
 
