@@ -43,6 +43,11 @@ type Relation struct {
 	Definition   string
 	Materialized bool
 	Partitioned  bool
+	// Owner is the role whose rights a view reads its tables with, unless it is security_invoker. Barrier is security_barrier.
+	Owner   string
+	Barrier bool
+	// EqualsFrom lists the schemas of the users' "=" operators that a view's query uses.
+	EqualsFrom []string
 	// Parent is the table that this one is a partition of or inherits from, or zero.
 	// OtherParents are any further ones that it inherits from.
 	Parent       uint32
@@ -152,6 +157,8 @@ type Trigger struct {
 	Row, Before bool
 	// Always says that it fires even while rows are being moved.
 	Always bool
+	// Transition says that it sees all of a statement's rows, in transition tables.
+	Transition bool
 }
 
 // Write is a set of the ways to change a table. The values are those of pg_trigger.tgtype.

@@ -102,6 +102,9 @@ BEGIN
       AND NOT EXISTS (SELECT FROM pg_proc WHERE oid = refobjid AND pronamespace = 'pg_catalog'::regnamespace) ORDER BY 1) END;
 END $$;
 
+CREATE FUNCTION sluice.is_on(options text[], name text) RETURNS boolean LANGUAGE sql IMMUTABLE
+  RETURN (SELECT option_value::boolean FROM pg_options_to_table(options) WHERE option_name = name);
+
 CREATE FUNCTION sluice.describe_relation(target oid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
   c pg_class := (SELECT r FROM pg_class r WHERE oid = target);
@@ -124,9 +127,15 @@ BEGIN
         'OnDelete', confdeltype, 'Sets', sluice.column_names(target, confdelsetcols)) ORDER BY conname)
       FROM pg_constraint WHERE conrelid = target AND contype = 'f'),
     'Triggers', (SELECT jsonb_agg(jsonb_build_object('Name', tgname, 'Function', tgfoid::bigint, 'On', tgtype & 60,
-        'Row', tgtype & 1 = 1, 'Before', tgtype & 2 = 2, 'Always', tgenabled <> 'O') ORDER BY tgname)
+        'Row', tgtype & 1 = 1, 'Before', tgtype & 2 = 2, 'Always', tgenabled <> 'O',
+        'Transition', CASE WHEN coalesce(tgoldtable, tgnewtable) IS NOT NULL THEN true END) ORDER BY tgname)
       FROM pg_trigger WHERE tgrelid = target AND NOT tgisinternal AND tgenabled <> 'D'),
     'Definition', CASE WHEN c.relkind IN ('v', 'm') THEN rtrim(pg_get_viewdef(target), ';') END,
+    'Owner', CASE WHEN c.relkind = 'v' AND sluice.is_on(c.reloptions, 'security_invoker') IS NOT TRUE THEN pg_get_userbyid(c.relowner) END,
+    'Barrier', CASE WHEN c.relkind = 'v' THEN sluice.is_on(c.reloptions, 'security_barrier') END,
+    'EqualsFrom', CASE WHEN c.relkind = 'v' THEN (SELECT array_agg(DISTINCT nspname) FROM pg_depend
+      JOIN pg_operator o ON o.oid = refobjid JOIN pg_namespace n ON n.oid = oprnamespace
+      WHERE classid = 'pg_rewrite'::regclass AND objid = ANY (query) AND refclassid = 'pg_operator'::regclass AND oprname = '=') END,
     'Materialized', c.relkind = 'm', 'Partitioned', c.relkind = 'p', 'RowSecurity', c.relrowsecurity,
     'Parent', (SELECT inhparent::bigint FROM pg_inherits WHERE inhrelid = target ORDER BY inhseqno LIMIT 1),
     'OtherParents', (SELECT array_agg(inhparent::bigint ORDER BY inhseqno) FROM pg_inherits WHERE inhrelid = target AND inhseqno > 1),
