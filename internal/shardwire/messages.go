@@ -1,7 +1,6 @@
 package shardwire
 
 import (
-	"slices"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/link"
@@ -30,8 +29,6 @@ const (
 	Window = 32 << 10
 	// CopyWindow is the same for the gateway's CopyData.
 	CopyWindow = 256 << 10
-	// MaxKeys is the most key hashes that Keys lists.
-	MaxKeys = 256
 	// NotificationsKept is the least time for which a shard keeps a committed notification.
 	NotificationsKept = 5 * time.Minute
 	// MaxStoredRows is the most bytes of Rows that are stored with a commit's outcome.
@@ -193,6 +190,7 @@ type Statement struct {
 	Bind    []byte
 	Effect  Effect
 	Options Options
+	Access  Access
 	// Keys are the shard keys whose rows the statement may read or write.
 	Keys Keys
 	// Turn names the one row that the statement locks, or is zero. Branches queue for a
@@ -200,50 +198,6 @@ type Statement struct {
 	Turn uint64
 	// Locks has the distributed tables in which the statement may search for rows to lock or change.
 	Locks Tables
-}
-
-// Tables is a set of tables that may seem to hold more than was put in.
-type Tables uint64
-
-// AllTables holds every table.
-const AllTables = ^Tables(0)
-
-// Table returns the set of the table that has this OID on shard 0.
-func Table(oid uint32) Tables { return 1 << (oid % 61) }
-
-// Keys is a set of shard key hashes. The zero value is empty: it suits a
-// statement that only reads reference tables or none, and overlaps only All.
-// Scans, plain tables, DDL and writes to reference tables have All.
-type Keys struct {
-	All    bool
-	Hashes []uint64
-}
-
-// Add widens k to hold other too.
-func (k *Keys) Add(other Keys) {
-	k.All = k.All || other.All
-	for _, h := range other.Hashes {
-		if !k.All && !slices.Contains(k.Hashes, h) {
-			k.Hashes = append(k.Hashes, h)
-			k.All = len(k.Hashes) > MaxKeys
-		}
-	}
-	if k.All {
-		k.Hashes = nil
-	}
-}
-
-// Overlaps reports whether work on k can be affected by work on other.
-func (k Keys) Overlaps(other Keys) bool {
-	if k.All || other.All {
-		return true
-	}
-	for _, h := range k.Hashes {
-		if slices.Contains(other.Hashes, h) {
-			return true
-		}
-	}
-	return false
 }
 
 // Settings is a list of settings as name, NUL, value, NUL, with lower-case names in ascending order.

@@ -1,0 +1,106 @@
+package shardwire
+
+import "slices"
+
+// Access is what the planner has proved about a statement on one shard. The zero value
+// proves nothing: the statement may then read, write and lock anything that its Effect allows.
+//
+// It covers all that the statement sets off: views, policies, defaults, triggers, functions and cascades.
+type Access struct {
+	// Proved says that Keys, the four sets of tables and Draws are complete. A statement
+	// that may take an advisory lock, or a table lock in stored code, is never Proved.
+	Proved bool
+	// Traceless says that the statement leaves nothing on its backend that outlasts the transaction.
+	Traceless bool
+	// Blind says that no snapshot decides the result: INSERT of plain values, COPY FROM,
+	// DDL, LOCK, a call that only takes a lock, a step over gathered rows. It counts without Proved too.
+	Blind bool
+	// Pointed says that the statement reads and changes no row but Row, and assigns
+	// no column of the unique key that names it. Checking a foreign key does not count as reading.
+	Pointed bool
+	// Skips marks SKIP LOCKED and NOWAIT.
+	Skips bool
+	// Exclusive says that Locks are locks on whole tables, as from LOCK TABLE. Keys is then All.
+	Exclusive bool
+	// Draws says that the statement may call nextval or setval.
+	Draws bool
+
+	// Keys are the shard keys of the rows that it touches in distributed tables.
+	Keys Keys
+	// Reads has the tables that it searches, the targets of UPDATE, DELETE and FOR UPDATE among them.
+	Reads Tables
+	// Writes has the tables in which it may insert, update or delete.
+	Writes Tables
+	// Locks has the tables in which it may lock rows without changing them: FOR UPDATE, FOR SHARE and their kin.
+	Locks Tables
+	// Refers has the tables whose rows it may lock to check a foreign key.
+	Refers Tables
+
+	// Row is the one row that it names by a unique key, or zero. A statement that is neither Blind nor
+	// without Effect queues for that row's turn, Proved or not. So name a row only if the statement
+	// reads it without a lock, or waits for its exclusive lock: not with Skips, and not FOR SHARE.
+	Row Row
+}
+
+// Row names a row by its values in one of its table's unique keys.
+type Row uint64
+
+// RowOf names a row. Unique is the key's position among the table's unique keys, and hash covers
+// the table and the values. Values that the key takes as equal must give equal hashes.
+func RowOf(unique int, hash uint64) Row { return Row(hash<<8 | uint64(min(unique+1, unnumbered))) }
+
+// unnumbered stands for every unique key past those that fit a byte.
+const unnumbered = 0xff
+
+// Differs reports whether r and other, if they are of one table, are surely two rows.
+func (r Row) Differs(other Row) bool {
+	return r != other && byte(r) == byte(other) && byte(r) != 0 && byte(r) != unnumbered
+}
+
+// Tables is a set of tables that may seem to hold more than was put in.
+type Tables uint64
+
+// AllTables holds every table.
+const AllTables = ^Tables(0)
+
+// Table returns the set of the table that has this OID on shard 0. In an Access,
+// a partition or an inheriting table goes by the root of its tree.
+func Table(oid uint32) Tables { return 1 << (oid % 61) }
+
+// MaxKeys is the most key hashes that Keys lists.
+const MaxKeys = 256
+
+// Keys is a set of shard key hashes. The zero value is empty: it suits a statement that only reads
+// reference or plain tables, and overlaps only All. Scans have All, and so has whatever
+// writes or locks rows of a reference or plain table.
+type Keys struct {
+	All    bool
+	Hashes []uint64
+}
+
+// Add widens k to hold other too.
+func (k *Keys) Add(other Keys) {
+	k.All = k.All || other.All
+	for _, h := range other.Hashes {
+		if !k.All && !slices.Contains(k.Hashes, h) {
+			k.Hashes = append(k.Hashes, h)
+			k.All = len(k.Hashes) > MaxKeys
+		}
+	}
+	if k.All {
+		k.Hashes = nil
+	}
+}
+
+// Overlaps reports whether work on k can be affected by work on other.
+func (k Keys) Overlaps(other Keys) bool {
+	if k.All || other.All {
+		return true
+	}
+	for _, h := range k.Hashes {
+		if slices.Contains(other.Hashes, h) {
+			return true
+		}
+	}
+	return false
+}
