@@ -10,8 +10,9 @@ type Access struct {
 	// Proved says that Keys, the four sets of tables and Draws are complete. A statement
 	// that may take an advisory lock, or a table lock in stored code, is never Proved.
 	Proved bool
-	// Traceless says that the statement leaves nothing on its backend that outlasts the transaction.
-	Traceless bool
+	// Traceless says that the statement leaves nothing on its backend that outlasts the
+	// transaction, except what Draws tells of. NoCode says that it runs no stored function at all.
+	Traceless, NoCode bool
 	// Blind says that no snapshot decides the result: INSERT of plain values, COPY FROM,
 	// DDL, LOCK, a call that only takes a lock, a step over gathered rows. It counts without Proved too.
 	Blind bool
@@ -22,8 +23,8 @@ type Access struct {
 	Skips bool
 	// Exclusive says that Locks are locks on whole tables, as from LOCK TABLE. Keys is then All.
 	Exclusive bool
-	// Draws says that the statement may call nextval or setval.
-	Draws bool
+	// Draws says that the statement may call nextval or setval, and Recalls currval or lastval.
+	Draws, Recalls bool
 
 	// Keys are the shard keys of the rows that it touches in distributed tables.
 	Keys Keys
