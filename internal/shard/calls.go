@@ -64,6 +64,8 @@ func (n *node) mux() *link.Mux {
 	link.HandleCall(mux, methodSwitch, n.takeOver)
 	link.HandleCall(mux, methodYield, n.yield)
 	link.HandleCall(mux, methodTrial, n.answerTrial)
+	link.HandleCall(mux, methodReplay, n.answerReplay)
+	link.HandleCall(mux, methodTrouble, n.answerTrouble)
 	n.service.Register(mux)
 	return mux
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/shard/election"
-	"github.com/sluicedb/sluice/internal/shard/postgres"
 	"github.com/sluicedb/sluice/internal/shard/primary"
 	"github.com/sluicedb/sluice/internal/shard/wal"
 	"github.com/sluicedb/sluice/internal/timestamp"
@@ -74,13 +73,11 @@ func (a *attempt[T]) poll() (value T, ended bool) {
 // examination is one term's watch over its primary.
 type examination struct {
 	*node
-	serving     bool
-	stats, last primary.Stats
+	serving bool
+	stats   primary.Stats
 
-	committer, reader *postgres.Canary
-	commit            attempt[error]
-	reading           attempt[wal.LSN]
-	replicated        wal.LSN
+	commit     attempt[error]
+	replicated wal.LSN
 
 	tick      timestamp.Timestamp
 	metaTrial attempt[error]
@@ -88,7 +85,7 @@ type examination struct {
 
 // examine runs until the term ends or this member steps down.
 func (n *node) examine(ctx context.Context) {
-	e := &examination{node: n, committer: n.postgres.NewCanary(), reader: n.postgres.NewCanary()}
+	e := &examination{node: n}
 	var lasted [troubles]int
 	for {
 		select {
@@ -97,7 +94,7 @@ func (n *node) examine(ctx context.Context) {
 			return
 		}
 		status, _ := n.current()
-		e.serving, e.last, e.stats = status.Serving, e.stats, n.service.Stats()
+		e.serving, e.stats = status.Serving, n.service.Stats()
 		for t, found := range [troubles]bool{e.stalled(ctx), e.lacksMeta(ctx)} {
 			successor, ok := 0, false
 			if found {
@@ -116,25 +113,20 @@ func (n *node) examine(ctx context.Context) {
 // stalled reports that a commit has waited since the last pulse, while no
 // standby got further. An idle primary, or one that commits, is asked nothing.
 func (e *examination) stalled(ctx context.Context) bool {
-	// Until the promotion is done the commit fails. Later an error is still an answer.
-	if err, ended := e.commit.poll(); ended && (err == nil || e.serving) || e.stats.Durable != e.last.Durable {
+	log := e.postgres.Log()
+	if log == nil {
+		return true // the promotion has not ended
+	}
+	before := e.replicated
+	e.replicated = log.Durable()
+	if _, ended := e.commit.poll(); ended || e.replicated != before {
 		return false
 	}
 	waiting := e.commit.result != nil || !e.serving
 	if e.stats.Branches > 0 || !e.serving {
-		e.commit.start(func() error { return e.committer.Commit(ctx) })
+		e.commit.start(func() error { return log.Sync(ctx) })
 	}
-	if e.commit.result == nil {
-		return false
-	}
-	before := e.replicated
-	latest, _ := e.reading.poll()
-	e.replicated = max(before, latest)
-	e.reading.start(func() wal.LSN {
-		lsn, _ := e.reader.Replicated(ctx) // no answer is no progress
-		return lsn
-	})
-	return waiting && e.replicated == before
+	return waiting
 }
 
 // lacksMeta reports that a trial of the meta nodes has waited since the last pulse. While ticks arrive, none is made.

@@ -114,7 +114,7 @@ func (n *node) perform(ctx context.Context, task election.Task) (at wal.Position
 	case election.Lead:
 		err = n.lead(ctx, task)
 	case election.Follow:
-		err = n.postgres.Follow(ctx, upstream, task.Target, func() { n.handle(election.CaughtUp{}) })
+		err = n.postgres.Follow(ctx, upstream, func(ctx context.Context) error { return n.watchStandby(ctx, task, upstream.Slot) })
 	case election.Rejoin:
 		err = n.rejoin(ctx, upstream, task.Diverged)
 	case election.Copy:
@@ -152,10 +152,9 @@ func (n *node) lead(ctx context.Context, task election.Task) error {
 		group.Go(func() error { n.examine(term); return nil })
 	}
 	<-term.Done()
-	// Stopping PostgreSQL ends the wait of commits that no standby has yet, and so shows them.
 	over.Store(true)
 	if errors.Is(context.Cause(ctx), errHandover) {
-		n.postgres.Stop(handoverTime)
+		n.postgres.HandOver(handoverTime)
 		crashpoint.Reach("handed-over")
 	}
 	n.postgres.Stop(0)
@@ -191,7 +190,7 @@ func (n *node) serve(ctx context.Context, group *errgroup.Group, task election.T
 	}
 	return n.service.Serve(ctx, primary.Term{
 		Number: task.Term, DataDir: n.postgres.DataDir(), Snapshots: n.postgres.Snapshots(),
-		Dial: n.postgres.Dial, Leased: leased, Ready: ready,
+		Log: n.postgres.Log(), Dial: n.postgres.Dial, Leased: leased, Ready: ready,
 	})
 }
 

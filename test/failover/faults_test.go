@@ -87,19 +87,25 @@ func (s *scene) signal(sig syscall.Signal, members ...health.Node) {
 
 func (s *scene) killPrimary() { s.must(cluster.Kill(s.primary.Name)) }
 
-// freezeSenders freezes the processes that send the primary's WAL, and nothing else.
-// A frozen standby would not do, since its node soon restarts it.
-func freezeSenders(t testing.TB, primary health.Node) (senders []int) {
+// freezeReceivers freezes the processes that receive the primary's WAL, and nothing else.
+func freezeReceivers(t testing.TB, primary health.Node) (receivers []int) {
 	t.Helper()
-	testcluster.Eventually(t, "two WAL senders", func() bool {
-		senders = slices.DeleteFunc(cluster.PostgresPIDs(primary.Name), func(pid int) bool {
-			title, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
-			return !bytes.Contains(title, []byte("walsender"))
-		})
-		return len(senders) == 2
+	testcluster.Eventually(t, "two WAL receivers", func() bool {
+		receivers = nil
+		for _, n := range cluster.Status(t.Context()).Nodes {
+			if n.Member == nil || n.Shard != primary.Shard || n.Name == primary.Name {
+				continue
+			}
+			for _, pid := range cluster.PostgresPIDs(n.Name) {
+				if title, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)); bytes.Contains(title, []byte("walreceiver")) {
+					receivers = append(receivers, pid)
+				}
+			}
+		}
+		return len(receivers) == 2
 	})
-	testcluster.Check(t, local.Signal(syscall.SIGSTOP, senders...))
-	return senders
+	testcluster.Check(t, local.Signal(syscall.SIGSTOP, receivers...))
+	return receivers
 }
 
 // behindSluice connects to a member's PostgreSQL as the other members do.
@@ -126,7 +132,7 @@ func (s *scene) switchTo(n health.Node) error {
 // diverge kills the primary when it holds commits that no standby got, and returns once another serves.
 func (s *scene) diverge() {
 	conn, postgres := cluster.Connect(s.t, 0), behindSluice(s.t, s.primary)
-	freezeSenders(s.t, s.primary)
+	freezeReceivers(s.t, s.primary)
 	sent, _ := postgres.Try("SELECT pg_current_wal_flush_lsn()")
 	// The load's own commits may all have left just before.
 	s.clients.Go(func() { s.step(conn) })
@@ -158,7 +164,7 @@ var outages = []struct {
 	{"postmaster killed", func(s *scene) { s.must(local.Signal(syscall.SIGKILL, s.primary.PostgresPID)) }},
 	{"node paused", func(s *scene) { s.must(cluster.Signal(s.primary.Name, syscall.SIGSTOP)) }},
 	{"PostgreSQL paused", func(s *scene) { s.signal(syscall.SIGSTOP, s.primary) }},
-	{"replication blocked", func(s *scene) { freezeSenders(s.t, s.primary) }},
+	{"replication blocked", func(s *scene) { freezeReceivers(s.t, s.primary) }},
 	{"node stopped", func(s *scene) { s.must(cluster.Stop(s.primary.Name)) }},
 	{"switch", func(s *scene) {
 		s.must(s.switchTo(s.second))

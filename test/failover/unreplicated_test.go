@@ -10,8 +10,8 @@ import (
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
-// A backend whose wait for a standby is cut short makes its commit visible. A
-// statement that waits for one of its rows runs at that very moment.
+// PostgreSQL shows a commit, and frees its rows, before any standby has it. A
+// statement that waits for one of those rows runs at that very moment.
 func TestACommitThatWasNotReplicatedIsNeverRevealed(t *testing.T) {
 	cluster.Heal(t)
 	writer, waiter, watcher := cluster.Session(t, 0), cluster.Session(t, 0), cluster.Session(t, 0)
@@ -28,16 +28,11 @@ func TestACommitThatWasNotReplicatedIsNeverRevealed(t *testing.T) {
 		read := waiter.Start("SELECT n FROM items FOR UPDATE")
 		watcher.AwaitBlocked(id)
 
-		senders := freezeSenders(t, primary)
+		freezeReceivers(t, primary)
 		committed := writer.Start("COMMIT")
-		awaitOrEnd(postgres, "SELECT wait_event = 'SyncRep' FROM pg_stat_activity WHERE pid = %d", backend)
-		// With its node paused, both backends have answered by the time that it looks.
-		testcluster.Check(t, local.Signal(syscall.SIGSTOP, primary.PID))
-		testcluster.Check(t, local.Signal(syscall.SIGINT, backend))
-		awaitOrEnd(postgres, "SELECT count(*) = 0 FROM pg_stat_activity WHERE state = 'active' AND (pid = %d OR query LIKE '%%FOR UPDATE')", backend)
-		testcluster.Check(t, local.Signal(syscall.SIGCONT, primary.PID))
+		awaitOrEnd(postgres, "SELECT count(*) = 0 FROM pg_stat_activity WHERE state = 'active' AND query LIKE '%%FOR UPDATE' OR pid = %d AND backend_xid IS NOT NULL", backend)
+		// The primary steps down, and the commit is lost with it.
 		_, err := read()
-		testcluster.Check(t, local.Signal(syscall.SIGCONT, senders...))
 		testcluster.WantError(t, err, "40001") // since no standby could have the commit
 		if _, err := committed(); err != nil && testcluster.SQLState(err) != "40001" && testcluster.SQLState(err) != "08007" {
 			t.Errorf("the commit ended with %v", err)
@@ -56,12 +51,12 @@ func TestAReadOnItsOwnBackendWaitsForACommitThatHasItsTimestamp(t *testing.T) {
 	writer.Run("BEGIN; UPDATE items SET n = 1")
 	primary := cluster.Primary(t, 0)
 	postgres := behindSluice(t, primary)
-	senders := freezeSenders(t, primary)
+	receivers := freezeReceivers(t, primary)
 	committed := writer.Start("COMMIT")
-	awaitOrEnd(postgres, "SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND usename = 'sluice'")
+	awaitOrEnd(postgres, "SELECT count(*) = 1 FROM pg_stat_activity WHERE backend_xid IS NOT NULL AND usename = 'sluice'")
 	read := reader.Start("SELECT sum(n) FROM items")
 	time.Sleep(200 * time.Millisecond) // a read that comes later is right anyway
-	testcluster.Check(t, local.Signal(syscall.SIGCONT, senders...))
+	testcluster.Check(t, local.Signal(syscall.SIGCONT, receivers...))
 	// On a slow machine the primary may step down first.
 	if sum, err := read(); sum != "1" && testcluster.SQLState(err) != "40001" {
 		t.Errorf("the read gave %q, %v", sum, err)

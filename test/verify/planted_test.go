@@ -68,7 +68,7 @@ var plantedBugs = []plantedBug{{
 	"--shards 8 --replicas 1 --faults none --duration 5s --clients 3", []history.Check{history.RealTime},
 }, {
 	"commits do not wait for a standby",
-	"internal/shard/outcome/outcome.go", "'synchronous_commit', 'on'", "'synchronous_commit', 'local'",
+	"internal/shard/replicate/schedule.go", "if s.alone {", "if s.alone || s.durable > 0 {",
 	"--shards 2 --faults primary-without-standbys --count 2 --seed 1", []history.Check{history.LostWrite},
 }, {
 	"a small result is not stored with its commit",

@@ -10,14 +10,15 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/sluicedb/sluice/internal/shard/wal"
 )
 
 const (
 	defaultSharedBuffers = "128MB"
 	defaultMaxWALMB      = 1024
 	maxPrepared          = 1024
-	// segmentMB is small because a promotion copies, and a standby fetches again, one whole segment.
-	segmentMB = 4
+	segmentMB            = wal.SegmentSize >> 20
 )
 
 // tuned are defaults that operators may change.
@@ -165,8 +166,10 @@ func (s *Server) configure(layers ...map[string]string) error {
 	return s.write(configFile, text.String(), false)
 }
 
+func (s *Server) maxWALMB() int { return cmp.Or(s.MaxWALMB, defaultMaxWALMB) }
+
 func (s *Server) base() map[string]string {
-	maxWAL := cmp.Or(s.MaxWALMB, defaultMaxWALMB)
+	maxWAL := s.maxWALMB()
 	all := maps.Clone(tuned)
 	all["shared_buffers"] = cmp.Or(s.SharedBuffers, defaultSharedBuffers)
 	all["max_wal_size"] = fmt.Sprint(maxWAL, "MB")
@@ -177,16 +180,12 @@ func (s *Server) base() map[string]string {
 		all["io_method"] = "sync" // three processes fewer, and point reads gain nothing from them
 	}
 	if s.Replicated {
-		all["listen_addresses"] = cmp.Or(s.host, "*")
 		all["wal_log_hints"] = "on" // for pg_rewind
-		// Never empty, so that no commit can slip through before a reload has taken effect.
-		all["synchronous_standby_names"] = "ANY 1 (nobody)"
 		all["wal_keep_size"] = fmt.Sprint(maxWAL/4, "MB")
-		all["max_slot_wal_keep_size"] = fmt.Sprint(maxWAL, "MB")
-	}
-	if s.Encrypt {
-		all["ssl"], all["ssl_min_protocol_version"] = "on", "TLSv1.3"
-		all["ssl_cert_file"], all["ssl_key_file"] = inherited+"node.crt", inherited+"node.key"
+		// The term's Stream lets go of what is kept for a member that is away. A standby
+		// that is only slower than a bulk write may fall behind by half the disk's room.
+		free, _ := s.freeBytes()
+		all["max_slot_wal_keep_size"] = fmt.Sprint(maxWAL+int(free>>30)<<10/2, "MB")
 	}
 	maps.Copy(all, s.settings)
 	maps.Copy(all, fixed)
@@ -196,17 +195,11 @@ func (s *Server) base() map[string]string {
 const accessRules = `# Written by Sluice, which overwrites any change.
 local   all                  all                    trust
 local   replication          postgres               trust
-host    replication,postgres postgres 127.0.0.0/8   scram-sha-256
-host    replication,postgres postgres ::1/128       scram-sha-256
 `
 
-// writeAccess writes the rules for others' logins here, and the password for this member's elsewhere.
+// writeAccess writes the rules for logins here, and the password for this member's elsewhere.
 func (s *Server) writeAccess() error {
-	rules := accessRules
-	if s.Encrypt {
-		rules += "hostssl replication,postgres postgres all           scram-sha-256\n"
-	}
-	return cmp.Or(s.write(accessFile, rules, false), s.write(passFile, "*:*:*:postgres:"+s.password()+"\n", false))
+	return cmp.Or(s.write(accessFile, accessRules, false), s.write(passFile, "*:*:*:postgres:"+s.password()+"\n", false))
 }
 
 // checkSettings has PostgreSQL read the configuration, so that a mistake in it is not taken for a crash.

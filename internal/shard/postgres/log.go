@@ -26,7 +26,8 @@ var (
 // progress is what PostgreSQL's log has said so far. The log is the only place
 // where a server that does not take connections yet tells how far it is.
 type progress struct {
-	startupPID int
+	startupPID, receiverPID int
+
 	consistent bool
 	readable   bool // takes connections as a standby
 	writable   bool
@@ -129,6 +130,7 @@ func (p *progress) note(pid int, source, text string) {
 			p.paused = true
 		}
 	case "walreceiver":
+		p.receiverPID = pid
 		if has("has already been removed") {
 			p.trouble = ErrStranded
 		} else if (has("could not start WAL streaming") || has("could not write to")) && p.trouble == nil {
@@ -198,7 +200,7 @@ func (r *logReader) exitReason() error {
 
 // routine matches what PostgreSQL says at every start, reload and end of its WAL.
 var routine = regexp.MustCompile(`^(\t|WARNING:  specified neither|LOG:  (parameter "|received SIGHUP|listening on|` +
-	`invalid (record length|magic number)|unexpected pageaddr|entering standby|fetching timeline))`)
+	`invalid (record length|magic number)|unexpected pageaddr|entering standby|recovery has paused|fetching timeline))`)
 
 // relay copies lines to the node's log. In each period it passes a text once,
 // and only so many: a standby retries twenty times a second, and clients can cause any number of errors.

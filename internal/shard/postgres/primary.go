@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/crashpoint"
+	"github.com/sluicedb/sluice/internal/shard/replicate"
 	"github.com/sluicedb/sluice/internal/shard/wal"
 )
 
@@ -24,11 +25,7 @@ func (s *Server) Promote(ctx context.Context, at wal.Position, term uint64) (wal
 	}
 	p := s.running.Load()
 	p.promoted = true
-	settings := map[string]string{}
-	if s.Replicated {
-		settings["synchronous_standby_names"] = "ANY 1 (" + standbyName(term) + ")"
-	}
-	if err := cmp.Or(s.fillHistory(at, term), s.reload(ctx, p, settings)); err != nil {
+	if err := cmp.Or(s.fillHistory(at, term), s.reload(ctx, p, nil)); err != nil {
 		return wal.History{}, err
 	}
 	crashpoint.Reach("history-written")
@@ -45,49 +42,20 @@ func (s *Server) Promote(ctx context.Context, at wal.Position, term uint64) (wal
 	if err == nil && (!history.Contains(at) || s.exists(historyFile(term+1))) {
 		err = fmt.Errorf("promotion from %s did not lead to timeline %d", at, term)
 	}
-	return history, err
+	if err != nil {
+		return history, err
+	}
+	return history, s.openLog(term)
 }
 
-// Barrier commits a row through a standby. From then on all that this primary
+// Barrier commits a record through a standby. From then on all that this primary
 // shows is on two members, and on a timeline that wins any later election.
 func (s *Server) Barrier(ctx context.Context, term uint64) error {
-	if !s.Replicated {
-		return nil
-	}
-	conn, err := s.connect(ctx, "")
+	log, err := s.logOf(term)
 	if err != nil {
 		return err
 	}
-	defer conn.Close(ctx)
-	if err := awaitRow(ctx, conn, "SELECT 1 FROM pg_stat_replication WHERE state = 'streaming' AND sync_priority > 0"); err != nil {
-		return err
-	}
-	// A commit that races with its standby's attaching can miss its
-	// acknowledgement. Any later WAL brings another.
-	nudging, stop := context.WithCancel(ctx)
-	defer stop()
-	defer time.AfterFunc(50*time.Millisecond, func() { s.nudge(nudging) }).Stop()
-	row, err := query(ctx, conn, fmt.Sprintf(`
-		CREATE TABLE IF NOT EXISTS public.barrier (one boolean PRIMARY KEY, term bigint NOT NULL);
-		INSERT INTO public.barrier VALUES (true, %d) ON CONFLICT (one) DO UPDATE SET term = excluded.term
-		RETURNING pg_current_wal_insert_lsn()`, term))
-	if err != nil {
-		return err
-	}
-	// A commit also returns when its wait is cancelled, so ask the standbys.
-	return awaitRow(ctx, conn, fmt.Sprintf("SELECT 1 FROM pg_stat_replication WHERE sync_priority > 0 AND flush_lsn > '%s'", row[0]))
-}
-
-func (s *Server) nudge(ctx context.Context) {
-	conn, err := s.connect(ctx, "")
-	if err != nil {
-		return
-	}
-	defer conn.Close(ctx)
-	_ = poll(ctx, func() (bool, error) {
-		_, err := query(ctx, conn, "SET synchronous_commit = local; SELECT pg_logical_emit_message(true, 'sluice', '')")
-		return false, err
-	})
+	return log.Sync(ctx)
 }
 
 // Admit makes slot the only one of its member, shutting out whoever streamed
@@ -98,7 +66,12 @@ func (s *Server) Admit(ctx context.Context, slot Slot) (wal.LSN, error) {
 	if last := s.admitted[slot.Member]; slot.Incarnation < last.Incarnation {
 		return 0, fmt.Errorf("%s has been replaced by %s", slot, last)
 	}
+	log, err := s.logOf(slot.Term)
+	if err != nil {
+		return 0, err
+	}
 	s.admitted[slot.Member] = slot
+	log.Admit(slot.Member, slot.String())
 	return s.onSlots(ctx, slot, `
 		LOOP
 			PERFORM pg_terminate_backend(active_pid) FROM pg_replication_slots WHERE starts_with(slot_name, family) AND active;
@@ -151,28 +124,25 @@ func (s *Server) onSlots(ctx context.Context, slot Slot, body string) (wal.LSN, 
 func (s *Server) Covered(ctx context.Context, slot Slot, target wal.LSN) bool {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	conn, err := s.connect(ctx, "")
+	log, err := s.logOf(slot.Term)
 	if err != nil {
 		return false
 	}
-	defer conn.Close(ctx)
-	return nil == awaitRow(ctx, conn, fmt.Sprintf(`SELECT 1 FROM pg_stat_replication JOIN pg_replication_slots ON pid = active_pid
-		WHERE application_name = '%s' AND NOT starts_with(slot_name, '%s') AND flush_lsn >= '%s'`, standbyName(slot.Term), slot.family(), target))
+	log.Flushed(target)
+	return nil == log.AwaitProgress(ctx, func(member int, p replicate.Progress) bool { return member != slot.Member && p.Flushed >= target })
 }
 
 // AwaitReplay returns once a member has replayed all that the primary had flushed when the call began.
 func (s *Server) AwaitReplay(ctx context.Context, member int) error {
-	conn, err := s.connect(ctx, "")
-	if err != nil {
+	log := s.Log()
+	if log == nil {
+		return replicate.ErrEnded
+	}
+	if err := log.Sync(ctx); err != nil {
 		return err
 	}
-	defer conn.Close(ctx)
-	end, err := query(ctx, conn, "SELECT pg_current_wal_flush_lsn()")
-	if err != nil {
-		return err
-	}
-	return awaitRow(ctx, conn, fmt.Sprintf(`SELECT 1 FROM pg_stat_replication JOIN pg_replication_slots ON pid = active_pid
-		WHERE starts_with(slot_name, '%s') AND replay_lsn >= '%s'`, Slot{Member: member}.family(), end[0]))
+	end := log.Durable()
+	return log.AwaitProgress(ctx, func(m int, p replicate.Progress) bool { return m == member && p.Replayed >= end })
 }
 
 // Checkpoint writes out PostgreSQL's dirty pages, so that a clean shutdown soon after is quick.

@@ -131,14 +131,28 @@ func (s *Server) PID() int {
 }
 
 // frozen reports whether a signal or a debugger has stopped the postmaster.
-func (p *process) frozen() bool {
-	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", p.Pid))
+func (p *process) frozen() bool { return isFrozen(p.Pid) }
+
+// partFrozen reports the same of the postmaster, of replay or of the WAL receiver.
+func (p *process) partFrozen() bool {
+	state, _ := p.log.current()
+	return p.frozen() || isFrozen(state.startupPID) || isFrozen(state.receiverPID)
+}
+
+func isFrozen(pid int) bool {
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
 	return bytes.Contains(stat, []byte(") T "))
 }
 
 // Stop returns once no process of PostgreSQL is left. It allows a clean
 // shutdown as much time as patience, and then ends it as a crash would.
 func (s *Server) Stop(patience time.Duration) {
+	s.halt(patience)
+	s.closeLog()
+}
+
+// halt is Stop, but lets the term's Stream go on.
+func (s *Server) halt(patience time.Duration) {
 	p := s.running.Load()
 	if p == nil {
 		return
@@ -147,7 +161,7 @@ func (s *Server) Stop(patience time.Duration) {
 		signal syscall.Signal
 		wait   time.Duration
 	}{{syscall.SIGINT, patience}, {syscall.SIGQUIT, time.Second}} {
-		if step.wait > 0 && !p.frozen() && p.Signal(step.signal) == nil {
+		if step.wait > 0 && !p.partFrozen() && p.Signal(step.signal) == nil {
 			select {
 			case <-p.exited:
 			case <-time.After(step.wait):

@@ -7,7 +7,7 @@
 // or removed never passes for a whole one.
 //
 // One goroutine at a time may call a Server's methods, except for PID, Dial,
-// DataDir, Full, Removed, TryDisk, NewCanary, Admit, Reserve, Covered, AwaitReplay and Checkpoint.
+// DataDir, Full, Removed, TryDisk, Log, Admit, Reserve, Covered, AwaitReplay and Checkpoint.
 // The package needs Linux.
 package postgres
 
@@ -73,12 +73,14 @@ type Options struct {
 // Server is one PostgreSQL and its files.
 type Server struct {
 	Options
-	root       *os.Root
-	dir        *os.File
-	owner      *syscall.Credential // nil unless this process is root
-	host, port string
-	settings   map[string]string
-	running    atomic.Pointer[process]
+	root      *os.Root
+	dir       *os.File
+	owner     *syscall.Credential // nil unless this process is root
+	port      string
+	settings  map[string]string
+	running   atomic.Pointer[process]
+	log       atomic.Pointer[termLog] // nil unless promoted
+	closePort func()
 
 	proving sync.Mutex
 	proven  proven
@@ -91,9 +93,9 @@ type Server struct {
 // Open prepares a server's directory, ends what an earlier node left running
 // there, and reports the mistakes that waiting would not mend.
 func Open(ctx context.Context, options Options) (*Server, error) {
-	s := &Server{Options: options, admitted: map[int]Slot{}}
+	s := &Server{Options: options, admitted: map[int]Slot{}, closePort: func() {}}
 	var err error
-	if s.host, s.port, err = net.SplitHostPort(s.Listen); err != nil {
+	if _, s.port, err = net.SplitHostPort(s.Listen); err != nil {
 		return nil, fmt.Errorf("PostgreSQL's address: %w", err)
 	}
 	if s.settings, err = ParseSettings(s.Settings); err != nil {
@@ -114,7 +116,7 @@ func Open(ctx context.Context, options Options) (*Server, error) {
 	if s.dir, err = s.root.Open("."); err != nil {
 		return nil, errors.Join(err, s.root.Close())
 	}
-	for _, step := range []func(context.Context) error{s.endLeftovers, s.claim, s.checkVersion, s.checkPort, s.checkSettings} {
+	for _, step := range []func(context.Context) error{s.endLeftovers, s.claim, s.checkVersion, s.checkSettings, s.openPort} {
 		if err := step(ctx); err != nil {
 			s.Close()
 			return nil, err
@@ -125,6 +127,7 @@ func Open(ctx context.Context, options Options) (*Server, error) {
 
 // Close stops PostgreSQL at once and releases the directory.
 func (s *Server) Close() {
+	s.closePort()
 	s.Stop(0)
 	_, _ = s.dir.Close(), s.root.Close()
 }
@@ -147,11 +150,6 @@ func unprivileged() (*syscall.Credential, error) {
 
 // claim gives the directory to PostgreSQL's user alone. A restored copy may have lost owners and modes.
 func (s *Server) claim(context.Context) error {
-	if s.Encrypt {
-		if _, err := s.Secret.WriteCertificates(s.Dir, "replication"); err != nil {
-			return err
-		}
-	}
 	if err := s.root.Chmod(dataDir, 0o700); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -191,25 +189,20 @@ func (s *Server) checkVersion(context.Context) error {
 	return nil
 }
 
-func (s *Server) checkPort(context.Context) error {
-	if !s.Replicated {
-		return nil
-	}
-	listener, err := net.Listen("tcp", s.Listen)
-	if err != nil {
-		return fmt.Errorf("PostgreSQL's address: %w", err)
-	}
-	return listener.Close()
-}
-
 // DataDir returns the absolute path of the data directory.
 func (s *Server) DataDir() string { return filepath.Join(s.Dir, dataDir) }
 
 // Full reports whether the disk has too little room left to go on writing.
 func (s *Server) Full() bool {
 	const reserve = 32 << 20
+	free, err := s.freeBytes()
+	return err == nil && free < reserve
+}
+
+func (s *Server) freeBytes() (uint64, error) {
 	var disk unix.Statfs_t
-	return unix.Fstatfs(int(s.dir.Fd()), &disk) == nil && disk.Bavail*uint64(disk.Bsize) < reserve
+	err := unix.Fstatfs(int(s.dir.Fd()), &disk)
+	return disk.Bavail * uint64(disk.Bsize), err
 }
 
 // Removed reports whether the server's directory has been deleted or emptied.

@@ -1,7 +1,9 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -83,13 +85,15 @@ func (m *member) admittedBy(primary *member, term uint64) (Upstream, wal.LSN) {
 
 // follow returns once m has caught up, and leaves it attached.
 func (m *member) follow(primary *member, term uint64) error {
-	ctx, cancel := context.WithCancel(m.ctx)
-	defer cancel()
 	upstream, target := m.admittedBy(primary, term)
-	if err := m.Follow(ctx, upstream, target, cancel); !errors.Is(err, context.Canceled) {
-		return err
+	caughtUp := errors.New("caught up")
+	err := m.Follow(m.ctx, upstream, func(ctx context.Context) error {
+		return cmp.Or(primary.Log().AwaitReplay(ctx, upstream.Slot.String(), target), caughtUp)
+	})
+	if errors.Is(err, caughtUp) {
+		return nil
 	}
-	return nil
+	return err
 }
 
 func (m *member) session() *pgconn.PgConn {
@@ -111,17 +115,16 @@ func (m *member) expect(sql, want string) {
 	}
 }
 
-const alone = "SET synchronous_commit = local; "
-
 func TestFailoverAndRewind(t *testing.T) {
 	a, b := pair(t, options(t), options(t))
 	check(b.follow(a, 2))
 	check(a.Barrier(a.ctx, 2))
 	a.sql("CREATE TABLE t (v text); INSERT INTO t VALUES ('kept')")
+	check(a.Log().Sync(a.ctx))
 	a.expect("SELECT upper('é'), 'Z' < 'a'", "É,t")
 
 	fenced := b.fence()
-	a.sql(alone + "INSERT INTO t VALUES ('lost')")
+	a.sql("INSERT INTO t VALUES ('lost')")
 	if again := b.fence(); again != fenced {
 		t.Fatalf("a fenced standby moved from %v to %v", fenced, again)
 	}
@@ -149,7 +152,7 @@ func TestFailoverAndRewind(t *testing.T) {
 	}
 	short, cancel := context.WithTimeout(b.ctx, 500*time.Millisecond)
 	defer cancel()
-	if _, err := query(short, b.session(), "INSERT INTO t VALUES ('unsafe')"); err == nil {
+	if err := b.Log().Sync(short); err == nil {
 		t.Error("a commit went through a replaced member")
 	}
 }
@@ -157,8 +160,8 @@ func TestFailoverAndRewind(t *testing.T) {
 // A primary that dies under a bulk load often leaves its standbys' logs ending at a segment's end, within a record.
 func TestStandbyWithARecordTornAcrossSegmentsFollowsTheNextPrimary(t *testing.T) {
 	a, b := pair(t, options(t), options(t))
-	a.sql(alone + "CREATE TABLE t (v text)")
-	a.sql(alone + fmt.Sprintf("SELECT pg_logical_emit_message(true, 'torn', repeat('x', %d))", segmentMB<<20))
+	a.sql("CREATE TABLE t (v text)")
+	a.sql(fmt.Sprintf("SELECT pg_logical_emit_message(true, 'torn', repeat('x', %d))", segmentMB<<20))
 	last := a.sql("SELECT pg_walfile_name(pg_current_wal_flush_lsn())")
 	a.Stop(0)
 	b.Stop(0)
@@ -173,7 +176,7 @@ func TestStandbyWithARecordTornAcrossSegmentsFollowsTheNextPrimary(t *testing.T)
 	if history := b.promote(3); !history.Contains(at) {
 		t.Fatalf("%v is not on %+v", at, history)
 	}
-	b.sql(alone + "INSERT INTO t VALUES ('after')")
+	b.sql("INSERT INTO t VALUES ('after')")
 	check(a.follow(b, 3))
 	a.expect("SELECT v FROM t", "after")
 }
@@ -233,8 +236,12 @@ func TestStrandedDamagedAndEmpty(t *testing.T) {
 	lower.MaxConnections = 15 // less than its primary has
 	a, b := pair(t, options(t), lower)
 	for range 14 {
-		a.sql(alone + "SELECT pg_logical_emit_message(true, '', ''), pg_switch_wal()")
+		a.sql("SELECT pg_logical_emit_message(true, '', ''), pg_switch_wal()")
 	}
+	// The WAL of a member that is away is let go at a pulse.
+	check(poll(a.ctx, func() (bool, error) {
+		return a.sql("SELECT count(*) FROM pg_replication_slots") == "0", nil
+	}))
 	a.sql("CHECKPOINT")
 	if files := must(a.listWAL()); len(files.names[2]) > 2*a.MaxWALMB/segmentMB {
 		t.Errorf("the primary keeps %d WAL files", len(files.names[2]))
@@ -267,7 +274,11 @@ func TestReplicationOffLoopbackIsEncrypted(t *testing.T) {
 	check(b.follow(a, 2))
 	check(b.checkpointOn(b.ctx, a.Listen))
 	check(a.Barrier(a.ctx, 2))
-	a.expect("SELECT version FROM pg_stat_ssl JOIN pg_stat_replication USING (pid)", "TLSv1.3")
+	conn := must(pgconn.Connect(a.ctx, endpoint(a.Listen)+" password="+a.password()))
+	defer conn.Close(a.ctx)
+	if version := conn.Conn().(*tls.Conn).ConnectionState().Version; version != tls.VersionTLS13 {
+		t.Errorf("TLS version %x", version)
+	}
 	if _, err := pgconn.Connect(a.ctx, endpoint(a.Listen)+" password=wrong"); err == nil {
 		t.Error("logged in with a wrong password")
 	}

@@ -8,9 +8,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgconn"
-
-	"github.com/sluicedb/sluice/internal/crashpoint"
 	"github.com/sluicedb/sluice/internal/shard/wal"
 )
 
@@ -91,6 +88,13 @@ func (p *process) wakeRecovery() {
 func (s *Server) detach(ctx context.Context, p *process) error {
 	ctx, cancel := p.watch(ctx)
 	defer cancel(nil)
+	go func() {
+		for sleep(ctx, 100*time.Millisecond) {
+			if p.partFrozen() {
+				cancel(errFrozen)
+			}
+		}
+	}()
 	if err := s.reload(ctx, p, nil); err != nil {
 		return err
 	}
@@ -252,58 +256,4 @@ func (s *Server) settle(ctx context.Context) (wal.Position, error) {
 			return wal.Position{}, err
 		}
 	}
-}
-
-// Follow attaches a fenced standby to upstream, calls caughtUp once it has
-// replayed target, and returns when it cannot go on. PostgreSQL stays attached until the next Fence.
-func (s *Server) Follow(ctx context.Context, upstream Upstream, target wal.LSN, caughtUp func()) error {
-	p := s.running.Load()
-	if err := s.reload(ctx, p, s.streaming(upstream, standbyName(upstream.Slot.Term))); err != nil {
-		return err
-	}
-	crashpoint.Reach("standby-attached")
-	ctx, cancel := p.streams(ctx)
-	defer cancel(nil)
-	if err := s.catchUp(ctx, p, target); err != nil {
-		return cmp.Or(context.Cause(ctx), err)
-	}
-	caughtUp()
-	<-ctx.Done()
-	return context.Cause(ctx)
-}
-
-// streams returns a context that also ends, with the reason as its cause, when the standby cannot go on.
-func (p *process) streams(ctx context.Context) (context.Context, context.CancelCauseFunc) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	go func() {
-		state, err := p.log.await(ctx, func(state progress) bool { return state.trouble != nil || state.paused })
-		cancel(cmp.Or(err, state.trouble, state.pause()))
-	}()
-	go func() {
-		select {
-		case <-p.exited:
-			cancel(p.log.exitReason())
-		case <-ctx.Done():
-		}
-	}()
-	return ctx, cancel
-}
-
-func (s *Server) catchUp(ctx context.Context, p *process, target wal.LSN) error {
-	if _, err := p.log.await(ctx, func(state progress) bool { return state.readable }); err != nil {
-		return err
-	}
-	conn, err := s.connect(ctx, "")
-	if err != nil {
-		return err
-	}
-	defer conn.Close(ctx)
-	return awaitRow(ctx, conn, fmt.Sprintf("SELECT 1 WHERE pg_last_wal_replay_lsn() >= '%s'", target))
-}
-
-func awaitRow(ctx context.Context, conn *pgconn.PgConn, sql string) error {
-	return poll(ctx, func() (bool, error) {
-		row, err := query(ctx, conn, sql)
-		return row != nil, err
-	})
 }

@@ -8,13 +8,8 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/wal"
 )
 
-const (
-	segmentSize = segmentMB << 20
-	pageSize    = 8 << 10
-)
-
 func segmentFile(timeline uint64, at wal.LSN) string {
-	return fmt.Sprintf("%s/%08X%08X%08X", walDir, timeline, uint32(at>>32), uint32(at)/segmentSize)
+	return walDir + "/" + wal.SegmentName(timeline, at)
 }
 
 // dropTornRecord makes a fenced standby give up a record whose rest would lie in a segment that it lacks.
@@ -25,15 +20,15 @@ func segmentFile(timeline uint64, at wal.LSN) string {
 func (s *Server) dropTornRecord(ctx context.Context, at wal.Position) error {
 	p := s.running.Load()
 	before, _ := p.log.current()
-	start := before.awaited - before.awaited%segmentSize
-	if start <= at.LSN || before.awaited == start || before.awaited > start+pageSize {
+	start := before.awaited - before.awaited%wal.SegmentSize
+	if start <= at.LSN || before.awaited == start || before.awaited > start+wal.PageSize {
 		return nil
 	}
 	segment, err := s.root.ReadFile(segmentFile(at.Timeline, at.LSN))
 	if err != nil {
 		return err
 	}
-	if len(segment) != segmentSize {
+	if len(segment) != wal.SegmentSize {
 		return fmt.Errorf("%w: a WAL segment has %d bytes", ErrDamaged, len(segment))
 	}
 	// The offsets are those of XLogLongPageHeaderData, the same in 15 to 18.

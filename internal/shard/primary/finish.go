@@ -1,10 +1,9 @@
 package primary
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/crashpoint"
@@ -12,6 +11,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/outcome"
 	"github.com/sluicedb/sluice/internal/shard/pool"
 	"github.com/sluicedb/sluice/internal/shard/snapshot"
+	"github.com/sluicedb/sluice/internal/shard/wal"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
@@ -42,7 +42,7 @@ func (b *branch) commit(r *shardwire.Request) *failure {
 	b.whileLanding(func() {
 		outcome.QueueRecord(b.backend, t.token, b.work.Attempt, b.entry.At, b.rows)
 		b.backend.QueueOwn("COMMIT")
-		mark, f = t.land(b.backend, 2)
+		mark, f = t.land(b.backend, 2, true)
 	})
 	crashpoint.Reach("home-after-commit")
 	if f == nil || f.kind != shardwire.Unknown {
@@ -154,16 +154,25 @@ func (b *branch) leave(mark *snapshot.Mark) {
 }
 
 // land runs a queued pipeline whose last statement, the nth, commits. It returns a mark taken after that.
-func (t *term) land(backend *pool.Backend, n int) (*snapshot.Mark, *failure) {
-	backend.QueueOwn(selectMark)
+// If durable, it returns only once the commit is on two disks.
+func (t *term) land(backend *pool.Backend, n int, durable bool) (*snapshot.Mark, *failure) {
+	backend.QueueOwn(selectFlushed + " || pg_catalog.pg_snapshot_send(pg_catalog.pg_current_snapshot())")
 	reply, err := backend.Run()
-	unreplicated := slices.ContainsFunc(reply.Warnings, func(w string) bool { return strings.Contains(w, "synchronous replication") })
-	if backend.Broken() || unreplicated {
+	if backend.Broken() {
 		return nil, t.unknown(err)
 	}
 	if reply.Completed < n {
 		backend.Taint()
 		return nil, commitFailure(backend, sqlerr.From(err))
+	}
+	var flushed []byte
+	if err == nil {
+		flushed, reply.Value = reply.Value[:8], reply.Value[8:]
+	}
+	if durable {
+		if err := t.replicate(flushed); err != nil {
+			return nil, t.unknown(err)
+		}
 	}
 	mark, err := snapshot.DecodeMark(reply.Value)
 	if err != nil {
@@ -173,6 +182,18 @@ func (t *term) land(backend *pool.Backend, n int) (*snapshot.Mark, *failure) {
 		}
 	}
 	return mark, nil
+}
+
+const selectFlushed = "SELECT pg_catalog.pg_lsn_send(pg_catalog.pg_current_wal_flush_lsn())"
+
+// replicate returns once the log is on two disks up to what selectFlushed gave, or else all of it.
+func (t *term) replicate(flushed []byte) error {
+	if len(flushed) != 8 {
+		return t.Log.Sync(t.ctx)
+	}
+	lsn := wal.LSN(binary.BigEndian.Uint64(flushed))
+	t.Log.Flushed(lsn)
+	return t.Log.Await(t.ctx, lsn)
 }
 
 // unknown ends the term, since a commit that was cut short may be visible without being replicated.

@@ -42,6 +42,11 @@ func (b *branch) prepare(r *shardwire.Request) *failure {
 	case f != nil:
 		return f
 	}
+	b.backend.QueueOwn(selectFlushed)
+	reply, _ := b.backend.Run()
+	if err := b.t.replicate(reply.Value); err != nil {
+		return b.t.unknown(err)
+	}
 	crashpoint.Reach("participant-after-prepare")
 	prepares.Inc()
 	b.gid = gid
@@ -85,7 +90,7 @@ func (b *branch) conclude() {
 	backend.QueueOnce(pick(committed, "COMMIT", "ROLLBACK") + " PREPARED '" + b.gid.String() + "'")
 	var mark *snapshot.Mark
 	var f *failure
-	b.whileLanding(func() { mark, f = t.land(backend, 1) })
+	b.whileLanding(func() { mark, f = t.land(backend, 1, false) })
 	crashpoint.Reach("participant-after-finish")
 	switch {
 	case f != nil:

@@ -36,6 +36,9 @@ func (t *term) expire() error {
 	if err := t.outcomes.SetWatermark(watermark); err != nil {
 		return err
 	}
+	if err := t.Log.Sync(t.ctx); err != nil {
+		return err
+	}
 	lowest, err := t.config.Topology.PublishWatermark(t.ctx, t.config.Shard, watermark)
 	if err != nil {
 		return err

@@ -31,6 +31,7 @@ import (
 	"github.com/sluicedb/sluice/internal/meta/oracle"
 	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/secret"
+	"github.com/sluicedb/sluice/internal/shard/replicate"
 	"github.com/sluicedb/sluice/internal/shard/snapshot"
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
@@ -60,6 +61,8 @@ type Term struct {
 	DataDir string
 	// Snapshots is the format of snapshot files that the local PostgreSQL was proved to read.
 	Snapshots snapshot.Format
+	// Log makes commits durable. PostgreSQL itself waits for no standby.
+	Log *replicate.Stream
 	// Dial reaches the local PostgreSQL, where every role is trusted.
 	Dial func(context.Context) (net.Conn, error)
 	// Leased reports that no later term can have begun. It must be cheap.
@@ -111,7 +114,11 @@ func (s *Service) Register(mux *link.Mux) {
 			return nil, err
 		}
 		defer s.lookups.Release(1)
-		return t.outcomes.Lookup(q)
+		findings, err := t.outcomes.Lookup(q)
+		if err == nil && q.Fence {
+			err = t.Log.Sync(ctx)
+		}
+		return findings, err
 	})
 }
 

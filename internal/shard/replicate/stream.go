@@ -26,6 +26,8 @@ type Primary interface {
 	Flushed(context.Context) (wal.LSN, error)
 	// Release lets go of the WAL before upTo that is kept for a member.
 	Release(ctx context.Context, member int, upTo wal.LSN) error
+	// Abandon keeps no more WAL for a member, if it still needs any from before a position.
+	Abandon(ctx context.Context, member int, before wal.LSN) error
 }
 
 // Config describes one term's Stream.

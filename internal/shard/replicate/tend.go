@@ -56,24 +56,25 @@ func (s *Stream) examine() {
 	})
 }
 
-// release keeps all the WAL that an attached standby lacks, and only so much for a member that is away.
+// release keeps all the WAL that an attached standby lacks, and gives up on a member that is away and far behind.
 func (s *Stream) release(released *[members]wal.LSN) {
 	s.mu.Lock()
-	now := s.schedule
+	now, places := s.schedule, s.places
 	s.mu.Unlock()
+	kept := wal.LSN(s.config.KeptBytes)
 	for i, k := range now.standbys {
-		upTo := k.Flushed
-		if kept := wal.LSN(s.config.KeptBytes); !k.attached && now.flushed > kept {
-			upTo = max(upTo, now.flushed-kept)
+		act, position := s.config.Primary.Release, k.Flushed
+		if !k.attached && places[i].watch.receiving >= awayPulses && now.flushed > k.Flushed+kept {
+			act, position = s.config.Primary.Abandon, now.flushed-kept
 		}
-		if upTo/wal.SegmentSize == released[i]/wal.SegmentSize {
+		if position/wal.SegmentSize == released[i]/wal.SegmentSize {
 			continue
 		}
-		if err := s.config.Primary.Release(s.ctx, i, upTo); err != nil {
-			slog.Warn("cannot let go of old WAL", "error", err)
+		if err := act(s.ctx, i, position); err != nil {
+			slog.Debug("cannot let go of old WAL", "error", err) // the next pulse tries again
 			continue
 		}
-		released[i] = upTo
+		released[i] = position
 	}
 }
 

@@ -4,6 +4,8 @@ package replicate
 const (
 	// stuckPulses is how long a standby may owe progress and make none.
 	stuckPulses = 30
+	// awayPulses is longer than a receiver takes to connect again.
+	awayPulses = 4
 	// nudgePulses is when the primary writes a record, in case its flushed log ends within one that replay waits for.
 	nudgePulses = 4
 )

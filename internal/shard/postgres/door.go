@@ -1,0 +1,117 @@
+package postgres
+
+import (
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/xdg-go/scram"
+)
+
+// door logs in the shard's other members: by SCRAM, and off loopback within TLS, to which the login is bound.
+type door struct {
+	scram   *scram.Server
+	tls     *tls.Config // nil if only loopback is served
+	binding scram.ChannelBinding
+}
+
+func (s *Server) newDoor() (*door, error) {
+	client, err := scram.SHA256.NewClient("", s.password(), "")
+	if err != nil {
+		return nil, err
+	}
+	credentials, err := client.GetStoredCredentialsWithError(scram.KeyFactors{Salt: rand.Text(), Iters: 4096})
+	if err != nil {
+		return nil, err
+	}
+	d := new(door)
+	d.scram, err = scram.SHA256.NewServer(func(string) (scram.StoredCredentials, error) { return credentials, nil })
+	if err != nil || !s.Encrypt {
+		return d, err
+	}
+	files, err := s.Secret.WriteCertificates(s.Dir, "replication")
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := tls.LoadX509KeyPair(files.Certificate, files.Key)
+	if err != nil {
+		return nil, err
+	}
+	d.tls = &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS13, SessionTicketsDisabled: true}
+	d.binding, err = scram.NewTLSServerEndpointBinding(&tls.ConnectionState{PeerCertificates: []*x509.Certificate{certificate.Leaf}})
+	return d, err
+}
+
+// admit takes a connection up to the point at which PostgreSQL says that the
+// login has succeeded. It returns the connection to use from then on, also with an error.
+func (d *door) admit(conn net.Conn) (net.Conn, *pgproto3.StartupMessage, error) {
+	const maxLoginMessage = 10000
+	peer := pgproto3.NewBackend(conn, conn)
+	peer.SetMaxBodyLen(maxLoginMessage)
+	_, encrypted := conn.(*tls.Conn)
+	first, err := peer.ReceiveStartupMessage()
+	if err != nil {
+		return conn, nil, err
+	}
+	switch first := first.(type) {
+	case *pgproto3.SSLRequest:
+		if d.tls == nil || encrypted {
+			break
+		}
+		if _, err := conn.Write([]byte{'S'}); err != nil {
+			return conn, nil, err
+		}
+		return d.admit(tls.Server(conn, d.tls))
+	case *pgproto3.StartupMessage:
+		if !encrypted && !IsLoopback(conn.RemoteAddr().String()) {
+			return conn, nil, errors.New("connections from other machines need TLS")
+		}
+		return conn, first, d.authenticate(peer, encrypted)
+	}
+	return conn, nil, fmt.Errorf("this port does not take a %T", first)
+}
+
+func (d *door) authenticate(peer *pgproto3.Backend, encrypted bool) error {
+	errLogin := errors.New("password authentication failed: the members' cluster secrets differ")
+	mechanisms, conversation := []string{"SCRAM-SHA-256"}, d.scram.NewConversation()
+	if encrypted {
+		mechanisms = append(mechanisms, "SCRAM-SHA-256-PLUS")
+		conversation = d.scram.NewConversationWithChannelBindingRequired(d.binding)
+	}
+	first, err := ask[*pgproto3.SASLInitialResponse](peer, pgproto3.AuthTypeSASL, &pgproto3.AuthenticationSASL{AuthMechanisms: mechanisms})
+	if err != nil {
+		return err
+	}
+	challenge, err := conversation.Step(string(first.Data))
+	if err != nil {
+		return errLogin
+	}
+	proof, err := ask[*pgproto3.SASLResponse](peer, pgproto3.AuthTypeSASLContinue, &pgproto3.AuthenticationSASLContinue{Data: []byte(challenge)})
+	if err != nil {
+		return err
+	}
+	signature, err := conversation.Step(string(proof.Data))
+	if err != nil || !conversation.Valid() {
+		return errLogin
+	}
+	peer.Send(&pgproto3.AuthenticationSASLFinal{Data: []byte(signature)})
+	return peer.Flush()
+}
+
+// ask sends one step of a login, and returns the answer.
+func ask[Answer pgproto3.FrontendMessage](peer *pgproto3.Backend, step uint32, question pgproto3.BackendMessage) (answer Answer, err error) {
+	peer.Send(question)
+	if err := errors.Join(peer.SetAuthType(step), peer.Flush()); err != nil {
+		return answer, err
+	}
+	message, err := peer.Receive()
+	answer, ok := message.(Answer)
+	if err == nil && !ok {
+		err = fmt.Errorf("unexpected %T during the login", message)
+	}
+	return answer, err
+}

@@ -1,0 +1,147 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/crashpoint"
+	"github.com/sluicedb/sluice/internal/shard/wal"
+)
+
+// ErrStuck means that a standby's primary sees it make no progress.
+var ErrStuck = errors.New("the standby is stuck")
+
+// Follow attaches a fenced standby to upstream, and returns when it cannot go on or watch returns.
+// PostgreSQL stays attached until the next Fence. If watch returns ErrStuck, it is stopped.
+func (s *Server) Follow(ctx context.Context, upstream Upstream, watch func(context.Context) error) error {
+	p := s.running.Load()
+	if err := s.reload(ctx, p, s.streaming(upstream, standbyName(upstream.Slot.Term))); err != nil {
+		return err
+	}
+	crashpoint.Reach("standby-attached")
+	ctx, cancel := p.streams(ctx)
+	go func() { cancel(watch(ctx)) }()
+	// A fence would wait for ever for replay that is paused.
+	if resumed := s.batchReplay(ctx, p); !resumed || errors.Is(context.Cause(ctx), ErrStuck) {
+		cancel(errors.New("replay could not be resumed"))
+		s.Stop(0)
+	}
+	return context.Cause(ctx)
+}
+
+// streams returns a context that also ends, with the reason as its cause, when the standby cannot go on.
+func (p *process) streams(ctx context.Context) (context.Context, context.CancelCauseFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		state, err := p.log.await(ctx, func(state progress) bool { return state.trouble != nil || state.paused })
+		cancel(cmp.Or(err, state.trouble, state.pause()))
+	}()
+	go func() {
+		select {
+		case <-p.exited:
+			cancel(p.log.exitReason())
+		case <-ctx.Done():
+		}
+	}()
+	return ctx, cancel
+}
+
+// Every flush by a standby's receiver wakes its replay, which then wakes the receiver to report.
+// Replay that is paused is not woken, so a busy standby replays in batches.
+const (
+	// restTime is how much WAL gathers, which a failover must first replay.
+	restTime = 200 * time.Millisecond
+	// batchTime is the time between two looks at whether a batch is done.
+	batchTime = 25 * time.Millisecond
+	// busyBytes is the least WAL in a round that is worth the round's own queries.
+	busyBytes = 8 << 10
+	// answerTime is how long the standby may take over one of those queries.
+	answerTime = 5 * time.Second
+)
+
+// batchReplay runs until ctx ends, and reports whether replay is surely not left paused.
+func (s *Server) batchReplay(ctx context.Context, p *process) (resumed bool) {
+	for ctx.Err() == nil {
+		var conn *pgconn.PgConn
+		// A standby takes no connections while a transaction has over 64 subtransactions.
+		_, err := p.log.await(ctx, func(state progress) bool { return state.readable })
+		if err == nil {
+			conn, err = s.connect(ctx, "")
+		}
+		if err == nil {
+			b := batches{conn: conn}
+			b.run(ctx)
+			_ = conn.Conn().Close()
+			if b.paused {
+				return false
+			}
+		}
+		sleep(ctx, alarm.Period)
+	}
+	return true
+}
+
+// batches pauses and resumes one standby's replay.
+type batches struct {
+	conn *pgconn.PgConn
+	// paused is also set while it is not known whether a pause took effect.
+	paused bool
+}
+
+// run returns when ctx ends or a query fails.
+func (b *batches) run(ctx context.Context) {
+	var before wal.LSN
+	for {
+		sql := "SELECT coalesce(pg_last_wal_receive_lsn(), '0/0')"
+		if b.paused {
+			sql += ", pg_wal_replay_resume()"
+		}
+		row, err := b.query(sql)
+		if err != nil {
+			return
+		}
+		b.paused = false
+		if ctx.Err() != nil {
+			return
+		}
+		received, _ := wal.ParseLSN(row[0])
+		busy := received >= before+busyBytes
+		before = received
+		if !busy {
+			sleep(ctx, 2*alarm.Period)
+			continue
+		}
+		for !b.paused && sleep(ctx, batchTime) {
+			b.paused = true
+			// What was received may end within a record.
+			row, err = b.query("SELECT pg_wal_replay_pause() WHERE pg_last_wal_replay_lsn() + 8192 >= '" + received.String() + "'")
+			if err != nil {
+				return
+			}
+			b.paused = row != nil
+		}
+		sleep(ctx, restTime)
+	}
+}
+
+// query is not cut short when the standby stops following, so that a pause cannot overtake the resumption after it.
+func (b *batches) query(sql string) ([]string, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), answerTime)
+	defer cancel()
+	return query(ctx, b.conn, sql)
+}
+
+// sleep reports false if ctx ended first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,165 @@
+package postgres
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/sluicedb/sluice/internal/shard/replicate"
+	"github.com/sluicedb/sluice/internal/shard/wal"
+)
+
+// termLog is a primary's WAL during one term: its replicate.Stream, and what that needs of PostgreSQL.
+type termLog struct {
+	term   uint64
+	stream *replicate.Stream
+	dir    *os.File
+	// Flushes have a connection to themselves, since replies wait for them.
+	flusher, tender keptConn
+}
+
+// Log returns the Stream of the term for which PostgreSQL has been promoted, or nil.
+func (s *Server) Log() *replicate.Stream {
+	if log := s.log.Load(); log != nil {
+		return log.stream
+	}
+	return nil
+}
+
+// logOf returns the Stream of a term, if that is the current one.
+func (s *Server) logOf(term uint64) (*replicate.Stream, error) {
+	if log := s.log.Load(); log != nil && log.term == term {
+		return log.stream, nil
+	}
+	return nil, replicate.ErrEnded
+}
+
+func (s *Server) openLog(term uint64) error {
+	dir, err := s.root.Open(walDir)
+	if err != nil {
+		return err
+	}
+	log := &termLog{term: term, dir: dir, flusher: keptConn{server: s}, tender: keptConn{server: s}}
+	log.stream, err = replicate.Start(replicate.Config{
+		Primary: log, Dir: dir, Timeline: term, Alone: !s.Replicated, KeptBytes: uint64(s.maxWALMB()) << 20,
+	})
+	if err != nil {
+		return errors.Join(err, dir.Close())
+	}
+	s.log.Store(log)
+	return nil
+}
+
+func (s *Server) closeLog() {
+	if log := s.log.Swap(nil); log != nil {
+		log.stream.Close()
+		log.flusher.close()
+		log.tender.close()
+		_ = log.dir.Close()
+	}
+}
+
+// HandOver stops a primary, cleanly if that takes less than patience, and gives
+// its standbys as long again to take all its log. That spares it a rewind.
+func (s *Server) HandOver(patience time.Duration) {
+	defer s.closeLog()
+	s.halt(patience)
+	log := s.log.Load()
+	if log == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	_ = log.stream.Drain(ctx, s.cleanEnd(ctx, log.term))
+}
+
+// cleanEnd returns the end of the last record of a primary that shut down cleanly, or else zero.
+func (s *Server) cleanEnd(ctx context.Context, term uint64) wal.LSN {
+	c, err := s.readControl(ctx)
+	if err != nil || c["Database cluster state"] != "shut down" {
+		return 0
+	}
+	start, err := wal.ParseLSN(c.checkpoint())
+	if err != nil {
+		return 0
+	}
+	segment, err := s.root.Open(segmentFile(term, start))
+	if err != nil {
+		return 0
+	}
+	defer segment.Close()
+	var length [4]byte // the first field of a record, which no page boundary cuts
+	if _, err := segment.ReadAt(length[:], int64(start%wal.SegmentSize)); err != nil {
+		return 0
+	}
+	return wal.RecordEnd(start, binary.NativeEndian.Uint32(length[:]))
+}
+
+// Flush implements replicate.Primary. A commit is the only way in which SQL can flush the log.
+func (l *termLog) Flush(ctx context.Context) (wal.LSN, error) {
+	return l.flusher.position(ctx, l.term, "BEGIN; SELECT pg_logical_emit_message(true, 'sluice', ''); COMMIT;")
+}
+
+// Flushed implements replicate.Primary.
+func (l *termLog) Flushed(ctx context.Context) (wal.LSN, error) {
+	return l.tender.position(ctx, l.term, "")
+}
+
+// Release implements replicate.Primary. A slot that a copy is using moves by itself.
+func (l *termLog) Release(ctx context.Context, member int, upTo wal.LSN) error {
+	_, err := l.tender.position(ctx, l.term, fmt.Sprintf(`SELECT pg_replication_slot_advance(slot_name, '%[2]s') FROM pg_replication_slots
+		WHERE starts_with(slot_name, '%[1]s') AND NOT active AND restart_lsn < '%[2]s';`, Slot{Member: member}.family(), upTo))
+	return err
+}
+
+// Abandon implements replicate.Primary.
+func (l *termLog) Abandon(ctx context.Context, member int, before wal.LSN) error {
+	_, err := l.tender.position(ctx, l.term, fmt.Sprintf(`SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
+		WHERE starts_with(slot_name, '%s') AND NOT active AND restart_lsn < '%s';`, Slot{Member: member}.family(), before))
+	return err
+}
+
+// keptConn is a connection that is made when it is first needed and then kept,
+// since starting a backend takes long on a machine that is merely busy.
+type keptConn struct {
+	server *Server
+	mu     sync.Mutex
+	conn   *pgconn.PgConn
+}
+
+// position runs statements on the primary of a term, and returns how far its log is flushed after them.
+func (k *keptConn) position(ctx context.Context, term uint64, statements string) (wal.LSN, error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.conn == nil || k.conn.IsClosed() {
+		conn, err := k.server.connect(ctx, "")
+		if err != nil {
+			return 0, err
+		}
+		// The term's Stream ends before any later PostgreSQL starts.
+		if _, err := k.server.logOf(term); err != nil {
+			return 0, errors.Join(err, conn.Close(ctx))
+		}
+		k.conn = conn
+	}
+	row, err := query(ctx, k.conn, statements+"SELECT pg_current_wal_flush_lsn()")
+	if err != nil {
+		_ = k.conn.Close(ctx) // it may be within a failed transaction
+		return 0, err
+	}
+	return wal.ParseLSN(row[0])
+}
+
+func (k *keptConn) close() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.conn != nil {
+		_ = k.conn.Conn().Close()
+	}
+}

@@ -1,0 +1,76 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/shard/election"
+	"github.com/sluicedb/sluice/internal/shard/postgres"
+	"github.com/sluicedb/sluice/internal/shard/replicate"
+	"github.com/sluicedb/sluice/internal/shard/wal"
+)
+
+// A standby is judged by its primary, which hears from its receiver even when
+// its PostgreSQL takes no connections, and knows what it has been sent.
+
+const (
+	methodReplay  = "member.replay"
+	methodTrouble = "member.trouble"
+	askPause      = 50 * time.Millisecond
+)
+
+type standbyQuestion struct {
+	Slot   string
+	Target wal.LSN
+}
+
+// watchStandby tells the member when its standby has caught up, and returns if that then gets stuck.
+func (n *node) watchStandby(ctx context.Context, task election.Task, slot postgres.Slot) error {
+	question := standbyQuestion{Slot: slot.String(), Target: task.Target}
+	if err := n.askLeader(ctx, task.Leader, methodReplay, question, &struct{}{}); err != nil {
+		return err
+	}
+	n.handle(election.CaughtUp{})
+	var trouble string
+	if err := n.askLeader(ctx, task.Leader, methodTrouble, question, &trouble); err != nil {
+		return err
+	}
+	return fmt.Errorf("%w: %s", postgres.ErrStuck, trouble)
+}
+
+// askLeader asks until it has an answer. If the leader is gone, the election ends ctx.
+func (n *node) askLeader(ctx context.Context, leader election.ID, method string, question, answer any) error {
+	for n.dialer.Call(ctx, n.peer(leader.Index).Addr, method, question, answer) != nil {
+		select {
+		case <-time.After(askPause):
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}
+
+func (n *node) answerReplay(ctx context.Context, q standbyQuestion) (none struct{}, err error) {
+	log := n.leadingLog()
+	if log == nil {
+		return none, replicate.ErrEnded
+	}
+	return none, log.AwaitReplay(ctx, q.Slot, q.Target)
+}
+
+func (n *node) answerTrouble(ctx context.Context, q standbyQuestion) (string, error) {
+	log := n.leadingLog()
+	if log == nil {
+		return "", replicate.ErrEnded
+	}
+	return log.AwaitTrouble(ctx, q.Slot)
+}
+
+// leadingLog returns nil unless this member leads. Calls may come before the node has a PostgreSQL.
+func (n *node) leadingLog() *replicate.Stream {
+	if status, _ := n.current(); status.Task != election.Lead {
+		return nil
+	}
+	return n.postgres.Log()
+}
