@@ -121,7 +121,7 @@ func (s source) classify(node *pg.Node) (Statement, error) {
 
 func (s source) utility(command string, route Route, effect shardwire.Effect) *Query {
 	step := &Step{SQL: s.sql, Verbatim: true, Route: route, Effect: effect, Copies: route.All}
-	return &Query{Describe: s.sql, Command: command, Effect: effect, Whole: step}
+	return &Query{Describe: s.sql, Command: command, Effect: effect, Whole: step, Facts: Facts{Proved: true, Traceless: true, NoCode: true}}
 }
 
 func (s source) explain(e *pg.ExplainStmt) (Statement, error) {

@@ -92,6 +92,7 @@ func (s source) copyIn(c *pg.CopyStmt) (Statement, error) {
 		return nil, sqlerr.Unsupported("Use INSERT.", "COPY cannot fire a trigger that changes a setting")
 	}
 	in.Relation, in.Effect = r.OID, a.effect
+	in.Facts = Facts{Proved: !r.WritesRoam, Traceless: true, Locks: r.RunsCode, Draws: true}
 	in.AsksTime = a.asksTime || c.WhereClause != nil || s.catalog.HiddenClock
 	return in, nil
 }

@@ -76,8 +76,7 @@ type Query struct {
 	// NeedsLiterals says that parameters cannot stand in for the statement's quoted literals:
 	// a column of a type like "interval hour" reads '1' as an hour, but as a second from a parameter.
 	NeedsLiterals bool
-	// AllKeys says that a declared function may run. Nothing holds it to the keys of the Route, so shards must be told all keys.
-	AllKeys bool
+	Facts         Facts
 	// AsksTime says that code or a stored expression may ask a shard for the transaction's time.
 	AsksTime bool
 	// Locking is set for a SELECT that locks the rows which it returns. It is the most that it can return, or Unlimited.
@@ -117,6 +116,7 @@ type CopyIn struct {
 	// Columns names the input's fields.
 	Columns []string
 	Effect  shardwire.Effect
+	Facts   Facts
 	Format  CopyFormat
 	// AsksTime is as for a Query.
 	AsksTime bool

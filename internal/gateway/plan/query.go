@@ -130,7 +130,7 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	}
 	q := &Query{Describe: s.sql, Command: command(node), Effect: a.effect, Modifies: a.modifies, Relations: a.relations()}
 	q.spread.source, q.NeedsLiterals = s, slices.ContainsFunc(a.bound.Tables, storesIntervalFields)
-	q.AllKeys, q.Locks, q.AsksTime = a.roams(), a.locks(), a.asksTime
+	q.Facts, q.Locks, q.AsksTime = a.facts(a.turn()), a.locks(), a.asksTime
 	if a.foreign {
 		if q.Describe, err = a.describable(); err != nil {
 			return nil, err

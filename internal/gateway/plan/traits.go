@@ -20,6 +20,8 @@ import (
 type traits struct {
 	// varies says that two shards may get different results.
 	varies bool
+	// volatile says that PostgreSQL evaluates it anew each time that it is reached.
+	volatile bool
 	// shardZero says that only shard 0 gets the right result, and oids that only it has the right object ids.
 	shardZero, oids bool
 	// catalogs says that a function reads rows on shard 0. Sequences and locks are outside snapshots, and do not count.
@@ -56,6 +58,9 @@ func (k keyedCall) column(bound *scope.Statement) *scope.Column {
 
 // movable reports whether the expression gives the same result wherever, and however often, it runs.
 func (t traits) movable() bool { return !t.varies && !t.shardZero && !t.writes && t.keyed == nil }
+
+// acts reports whether it matters how often, on which rows and in what order the expression runs.
+func (t traits) acts() bool { return t.volatile || t.writes }
 
 func (s source) traits(m proto.Message) traits {
 	var t traits
@@ -97,6 +102,7 @@ func (s source) addCall(t *traits, call *pg.FuncCall) {
 			continue
 		}
 		t.varies, t.writes, t.userCode = t.varies || f.Varies, t.writes || f.Writes, t.userCode || !f.Builtin()
+		t.volatile = t.volatile || f.Volatility == catalog.Volatile
 		t.clock, t.sets = t.clock || f.Clock, catalog.AddSettings(t.sets, f.Sets)
 		t.shardZero = t.shardZero || s.catalog.NamesTemporary(f)
 		if f.ReturnsCursor {
