@@ -1,7 +1,6 @@
 package failover
 
 import (
-	"bytes"
 	"fmt"
 	"net/url"
 	"os"
@@ -92,15 +91,8 @@ func freezeReceivers(t testing.TB, primary health.Node) (receivers []int) {
 	t.Helper()
 	testcluster.Eventually(t, "two WAL receivers", func() bool {
 		receivers = nil
-		for _, n := range cluster.Status(t.Context()).Nodes {
-			if n.Member == nil || n.Shard != primary.Shard || n.Name == primary.Name {
-				continue
-			}
-			for _, pid := range cluster.PostgresPIDs(n.Name) {
-				if title, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)); bytes.Contains(title, []byte("walreceiver")) {
-					receivers = append(receivers, pid)
-				}
-			}
+		for _, n := range standbysOf(t, primary) {
+			receivers = append(receivers, processes(n, "walreceiver")...)
 		}
 		return len(receivers) == 2
 	})
