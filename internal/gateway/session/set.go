@@ -139,7 +139,7 @@ func (s *session) check(name string, value *string) (string, error) {
 		if c.Name == "role" && s.tx.private == nil {
 			shard, v = 0, v.As("role", settings.Defaults) // which may have been revoked since
 		}
-		return s.askValue(shard, v, shardwire.RunsCode, "SELECT pg_catalog.set_config($1, $2, true)", []byte(c.Name), value)
+		return s.askValue(shard, v, shardwire.Writes, "SELECT pg_catalog.set_config($1, $2, true)", []byte(c.Name), value)
 	})
 }
 

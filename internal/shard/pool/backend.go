@@ -1,8 +1,8 @@
 // Package pool owns a shard's connections to PostgreSQL and speaks its
 // extended protocol on raw bytes.
 //
-// A Backend belongs to one goroutine between Get and Put. It returns to the
-// pool only outside a transaction, and no session's state survives for the next.
+// A Backend has one user from when it is granted until Put. It cannot be made to forget
+// all that a session has done on it, so its history decides who else may have it (history.go).
 //
 // Users' functions run on these backends and can replace any prepared statement
 // whose name they know. Names are therefore random, and ordinary roles cannot list them.
@@ -65,7 +65,15 @@ type Backend struct {
 	broken     bool
 
 	statements statements
-	session    session
+	history    history
+	loan       loan
+	// lasting has the settings that it has between transactions.
+	lasting *Profile
+	// folded are the custom settings' values that its plans may hold, once it is no longer unfolding.
+	folded    string
+	unfolding bool
+	// drawer is the session whose values currval gives, and nextDrawer the one after what is queued.
+	drawer, nextDrawer uint64
 
 	importFile *importFile
 
@@ -85,7 +93,7 @@ func (s *Server) Connect(ctx context.Context, role string, settings map[string]s
 	if err != nil {
 		return nil, err
 	}
-	b := &Backend{conn: conn, server: s, role: role, in: make([]byte, smallBuffer)}
+	b := &Backend{conn: conn, server: s, role: role, lasting: plain, in: make([]byte, smallBuffer)}
 	b.statements.reset()
 	startup := pgproto3.StartupMessage{
 		ProtocolVersion: pgproto3.ProtocolVersionNumber,
@@ -191,11 +199,14 @@ func (b *Backend) Next() (pgwire.Message, error) {
 	case '1':
 		b.statements.parsed()
 	case 'S': // ParameterStatus, such as TimeZone or DateStyle
-		b.statements.suspect = b.statements.suspect || b.session.tainted
+		b.statements.suspect = b.statements.suspect || b.loan.traced
+	case 'C':
+		b.completed(m.Body())
 	case 'K':
 		b.pid = int(binary.BigEndian.Uint32(m.Body()))
 	case 'Z':
 		b.status = m.Body()[0]
+		b.nextDrawer = b.drawer
 		b.statements.synced()
 	}
 	return m, nil

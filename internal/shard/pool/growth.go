@@ -1,8 +1,10 @@
 package pool
 
 import (
-	"slices"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/sluicedb/sluice/internal/cores"
 )
@@ -23,6 +25,8 @@ const (
 	// stuckAfter without a backend coming free means that waiting will not help.
 	stuckAfter = 30 * time.Millisecond
 )
+
+var backendsStarted = promauto.NewCounter(prometheus.CounterOpts{Name: "sluice_backends_started_total", Help: "PostgreSQL backends that were started."})
 
 // mayConnect reports whether t has waited long enough for a new backend.
 func (p *Pool) mayConnect(t *Ticket) bool {
@@ -52,7 +56,7 @@ func (p *Pool) grow() {
 				break
 			}
 			if p.open == p.size {
-				p.closeOldest() // it does not suit
+				p.closeIdle(0) // it does not suit
 			}
 			t.covered = true
 			p.open, p.connecting = p.open+1, p.connecting+1
@@ -75,9 +79,10 @@ func (p *Pool) growLater() {
 
 func (p *Pool) connect(t *Ticket, epoch uint64) {
 	started := time.Now()
-	b, err := p.server.Connect(p.ctx, t.role, p.settings)
+	b, err := p.server.Connect(p.ctx, t.Profile.role, p.settings)
+	backendsStarted.Inc()
 	p.mu.Lock()
-	defer p.mu.Unlock()
+	defer p.unlock()
 	p.restUntil = time.Now().Add(min(restFactor*time.Since(started), time.Second))
 	p.connecting--
 	t.covered = false
@@ -87,10 +92,9 @@ func (p *Pool) connect(t *Ticket, epoch uint64) {
 		return
 	}
 	p.open--
-	if slices.Contains(p.waiting[t.class], t) {
+	if p.dequeue(t) {
 		t.err = err
-		p.dequeue(t)
-		close(t.Ready)
+		p.answered = append(p.answered, t)
 	}
 	p.grow()
 }

@@ -3,11 +3,8 @@ package pool
 import (
 	"context"
 	"slices"
-	"strings"
 	"sync"
 	"time"
-
-	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
 // Class ranks demands for a backend.
@@ -25,7 +22,7 @@ const (
 
 const idleLimit = time.Minute
 
-// Pool shares a bounded number of backends among all roles.
+// Pool shares a bounded number of backends among all sessions. Only Wait blocks.
 type Pool struct {
 	ctx      context.Context
 	server   *Server
@@ -34,7 +31,9 @@ type Pool struct {
 
 	mu         sync.Mutex
 	idle       []*Backend // most recently used last
+	private    int        // how many of those are private
 	waiting    [classes][]*Ticket
+	answered   []*Ticket // to be told once mu is released
 	busy       [classes]int
 	open       int // including those still connecting
 	connecting int
@@ -44,18 +43,24 @@ type Pool struct {
 	epoch      uint64
 }
 
+// Demand asks for a backend.
+type Demand struct {
+	Profile *Profile
+	// Schema is the version that the statements were planned for, or zero.
+	Schema uint64
+	// Session is zero for work that is no one session's.
+	Session uint64
+	Class   Class
+}
+
 // Ticket is a place in the queue for a backend.
 type Ticket struct {
-	// Ready is closed when Claim has something to return.
-	Ready chan struct{}
-
-	role     string
-	settings shardwire.Settings
-	class    Class
-	since    time.Time
-	covered  bool // a connection is being made for it
-	backend  *Backend
-	err      error
+	Demand
+	granted func(*Backend, error)
+	since   time.Time
+	covered bool // a connection is being made for it
+	backend *Backend
+	err     error
 }
 
 // New returns a pool of at most size backends, each started with settings. It lasts as long as ctx.
@@ -65,56 +70,84 @@ func New(ctx context.Context, server *Server, size int, settings map[string]stri
 	return p
 }
 
-// Get returns an idle backend, preferably one with these settings, or else a ticket that the caller must Claim.
-func (p *Pool) Get(role string, settings shardwire.Settings, class Class) (*Backend, *Ticket) {
+// Take returns an idle backend that may serve d, or nil. The caller must Adopt it.
+func (p *Pool) Take(d Demand) *Backend {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.admits(class) {
-		if b := p.takeIdle(role, settings); b != nil {
-			b.class = class
-			p.busy[class]++
-			return b, nil
+	if !p.admits(d.Class) {
+		return nil
+	}
+	return p.takeIdle(d)
+}
+
+// Request queues d. Unless it is withdrawn, granted is called once: from
+// another goroutine or from within a Put, and never with the pool locked.
+func (p *Pool) Request(d Demand, granted func(*Backend, error)) *Ticket {
+	t := &Ticket{Demand: d, granted: granted, since: time.Now()}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.admits(d.Class) {
+		if b := p.takeIdle(d); b != nil {
+			go granted(b, nil)
+			return t
 		}
 	}
-	t := &Ticket{Ready: make(chan struct{}), role: strings.Clone(role), settings: settings, class: class, since: time.Now()}
-	p.waiting[class] = append(p.waiting[class], t)
+	p.waiting[d.Class] = append(p.waiting[d.Class], t)
 	p.grow()
-	return nil, t
+	return t
 }
 
-// Claim ends a ticket's wait. Before Ready it returns nil and nil.
-func (p *Pool) Claim(t *Ticket) (*Backend, error) {
+// Withdraw ends a ticket's wait. If it returns false, that was too late, and granted is or was called.
+func (p *Pool) Withdraw(t *Ticket) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.dequeue(t)
-	return t.backend, t.err
+	return p.dequeue(t)
 }
 
-// Wait is Get for callers that wait as long as the pool lasts.
-func (p *Pool) Wait(role string, settings shardwire.Settings) (*Backend, error) {
-	b, t := p.Get(role, settings, Begun)
-	if b != nil {
+// Wait returns a backend for d, and waits as long as the pool lasts.
+func (p *Pool) Wait(d Demand) (*Backend, error) {
+	if b := p.Take(d); b != nil {
 		return b, nil
 	}
-	select {
-	case <-t.Ready:
-	case <-p.ctx.Done():
-	}
-	b, err := p.Claim(t)
-	if b == nil && err == nil {
-		err = p.ctx.Err()
-	}
-	return b, err
+	var backend *Backend
+	failed := make(chan error, 1)
+	t := p.Request(d, func(b *Backend, err error) {
+		backend = b
+		failed <- err
+	})
+	defer context.AfterFunc(p.ctx, func() {
+		if p.Withdraw(t) {
+			failed <- p.ctx.Err()
+		}
+	})()
+	err := <-failed
+	return backend, err
 }
 
-// Put rolls back and cleans a backend, and returns it to the pool. All its replies must have been read.
+// Put returns a backend, all of whose replies have been read. If it needs Finish, that runs in the background.
 func (p *Pool) Put(b *Backend) {
-	b.clean()
+	if b.unfinished() {
+		go func() {
+			b.Finish()
+			p.Put(b)
+		}()
+		return
+	}
 	p.mu.Lock()
-	defer p.mu.Unlock()
+	defer p.unlock()
 	p.busy[b.class]--
 	p.lastPut = time.Now()
 	p.offer(b)
+}
+
+// unlock releases mu, and tells the tickets that were answered meanwhile.
+func (p *Pool) unlock() {
+	answered := p.answered
+	p.answered = nil
+	p.mu.Unlock()
+	for _, t := range answered {
+		t.granted(t.backend, t.err)
+	}
 }
 
 // Retire replaces every backend, each as soon as it is idle.
@@ -123,7 +156,7 @@ func (p *Pool) Retire() {
 	defer p.mu.Unlock()
 	p.epoch++
 	for len(p.idle) > 0 {
-		p.closeOldest()
+		p.closeIdle(0)
 	}
 }
 
@@ -132,7 +165,7 @@ func (p *Pool) Shrink() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for len(p.idle) > 1 && time.Since(p.idle[0].idleSince) > idleLimit {
-		p.closeOldest()
+		p.closeIdle(0)
 	}
 }
 
@@ -177,60 +210,10 @@ func (p *Pool) admits(class Class) bool {
 	return true
 }
 
-func (p *Pool) takeIdle(role string, settings shardwire.Settings) *Backend {
-	best := -1
-	for i, b := range slices.Backward(p.idle) {
-		if b.role != role || !b.session.suits(settings) {
-			continue
-		}
-		if b.session.settings == settings {
-			best = i
-			break
-		}
-		if best < 0 {
-			best = i
-		}
+func (p *Pool) dequeue(t *Ticket) (found bool) {
+	i := slices.Index(p.waiting[t.Class], t)
+	if i >= 0 {
+		p.waiting[t.Class] = slices.Delete(p.waiting[t.Class], i, i+1)
 	}
-	if best < 0 {
-		return nil
-	}
-	b := p.idle[best]
-	p.idle = slices.Delete(p.idle, best, best+1)
-	return b
-}
-
-func (p *Pool) dequeue(t *Ticket) {
-	if i := slices.Index(p.waiting[t.class], t); i >= 0 {
-		p.waiting[t.class] = slices.Delete(p.waiting[t.class], i, i+1)
-	}
-}
-
-func (p *Pool) closeOldest() {
-	p.idle[0].Close()
-	p.idle = slices.Delete(p.idle, 0, 1)
-	p.open--
-}
-
-// offer takes in a backend that nobody uses, and serves whoever can now be served.
-func (p *Pool) offer(b *Backend) {
-	if b.broken || b.epoch != p.epoch || p.ctx.Err() != nil {
-		b.Close()
-		p.open--
-	} else {
-		b.idleSince = time.Now()
-		p.idle = append(p.idle, b)
-	}
-	for class := range classes {
-		for len(p.waiting[class]) > 0 && p.admits(class) {
-			t := p.waiting[class][0]
-			if t.backend = p.takeIdle(t.role, t.settings); t.backend == nil {
-				break
-			}
-			t.backend.class = class
-			p.busy[class]++
-			p.dequeue(t)
-			close(t.Ready)
-		}
-	}
-	p.grow()
+	return i >= 0
 }

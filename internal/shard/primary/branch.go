@@ -294,6 +294,7 @@ func (b *branch) putBackend() {
 	b.t.mu.Lock()
 	b.pid = 0
 	b.t.mu.Unlock()
+	b.backend.Finish()
 	b.pool.Put(b.backend)
 	b.backend = nil
 }

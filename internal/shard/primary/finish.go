@@ -162,7 +162,6 @@ func (t *term) land(backend *pool.Backend, n int, durable bool) (*snapshot.Mark,
 		return nil, t.unknown(err)
 	}
 	if reply.Completed < n {
-		backend.Taint()
 		return nil, commitFailure(backend, sqlerr.From(err))
 	}
 	var flushed []byte
@@ -217,7 +216,7 @@ func commitFailure(backend *pool.Backend, e *sqlerr.Error) *failure {
 
 // spareMark takes a mark on a connection of the node's own. It returns nil only if the term has ended.
 func (t *term) spareMark() *snapshot.Mark {
-	backend, err := t.finishing.Wait(superuser, "")
+	backend, err := t.finishing.Wait(asSuperuser)
 	var mark *snapshot.Mark
 	if err == nil {
 		mark, err = takeMark(backend)

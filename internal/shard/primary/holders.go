@@ -52,7 +52,7 @@ func takeMark(b *pool.Backend) (*snapshot.Mark, error) {
 }
 
 func (t *term) openHolder() (h *holder, err error) {
-	b, err := t.holding.Wait(superuser, "")
+	b, err := t.holding.Wait(asSuperuser)
 	if err != nil {
 		return nil, err
 	}

@@ -180,11 +180,12 @@ func (t *term) nextBatch(l *lane, w *batch) bool {
 }
 
 func (t *term) laneBackend(key laneKey) *pool.Backend {
-	backend, err := t.clients.Wait(key.role, key.settings)
+	demand := pool.Demand{Profile: pool.NewProfile(key.role, key.settings), Schema: key.schema}
+	backend, err := t.clients.Wait(demand)
 	if err != nil {
 		return nil
 	}
-	if backend.Adopt(key.settings, key.schema) != nil {
+	if backend.Adopt(demand) != nil {
 		t.clients.Put(backend)
 		return nil
 	}
@@ -202,6 +203,7 @@ func (t *term) runBatch(l *lane, w *batch, backend *pool.Backend) bool {
 	w.backend = backend
 	for _, b := range w.reads {
 		s := &b.request.Statements[0]
+		backend.Admit(conduct(b.request, s))
 		backend.QueueBind(s.SQL, s.ParamTypes, s.Bind, b.request.Schema)
 		if s.Options&shardwire.WithRowDescription != 0 {
 			backend.QueueDescribePortal()

@@ -81,7 +81,7 @@ func (b *branch) conclude() {
 		return
 	}
 	crashpoint.Reach("participant-before-finish")
-	backend, err := t.finishing.Wait(superuser, "")
+	backend, err := t.finishing.Wait(asSuperuser)
 	if err != nil {
 		t.end(fmt.Errorf("finish a prepared transaction: %w", err))
 		return

@@ -1,12 +1,14 @@
 package primary
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shard/pool"
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
@@ -47,6 +49,9 @@ func (b *branch) run(r *shardwire.Request, taken []uint64) *failure {
 			untimed = false
 			p.own(1)
 		}
+		if r.Role != "" && s.Options&(shardwire.Describe|shardwire.Rewinds) == 0 {
+			p.own(b.backend.Admit(conduct(r, s)))
+		}
 		if f := b.queueStatement(r, s); f != nil {
 			b.backend.Close()
 			return f
@@ -66,7 +71,7 @@ func (b *branch) run(r *shardwire.Request, taken []uint64) *failure {
 		}
 		p.steps = append(p.steps, s)
 		if s.Options&shardwire.Rewinds != 0 {
-			p.own(b.backend.QueueSettings(r.Settings, true))
+			p.own(b.backend.QueueSettings(b.profileOf(r), true))
 		}
 	}
 	b.queueEnd(r, &p)
@@ -85,6 +90,17 @@ func (b *branch) run(r *shardwire.Request, taken []uint64) *failure {
 	return f
 }
 
+func conduct(r *shardwire.Request, s *shardwire.Statement) pool.Conduct {
+	if s.Effect == shardwire.RunsCode {
+		return pool.Conduct{Draws: r.Isolation != shardwire.Bare && r.Flags&shardwire.OnlyLocks == 0}
+	}
+	return pool.Conduct{Traceless: true, NoCode: r.Schema == 0}
+}
+
+func (b *branch) profileOf(r *shardwire.Request) *pool.Profile {
+	return pool.NewProfile(cmp.Or(r.Role, superuser), r.Settings)
+}
+
 // queueStart queues what must precede r's statements.
 func (b *branch) queueStart(r *shardwire.Request, p *pipeline) *failure {
 	switch {
@@ -94,10 +110,10 @@ func (b *branch) queueStart(r *shardwire.Request, p *pipeline) *failure {
 		return protocolError("the branch's transaction has ended")
 	case b.pid != 0:
 		if len(r.Statements) > 0 && r.Statements[0].Options&shardwire.Rewinds == 0 {
-			p.own(b.backend.QueueSettings(r.Settings, false))
+			p.own(b.backend.QueueSettings(b.profileOf(r), false))
 		}
 	case r.Isolation == shardwire.Bare:
-		b.backend.Taint()
+		b.backend.Admit(pool.Conduct{})
 		b.backend.QueueOwn("SET default_transaction_read_only = off")
 		if _, err := b.backend.Run(); err != nil {
 			return classify(err)
@@ -123,7 +139,6 @@ func (b *branch) queueStatement(r *shardwire.Request, s *shardwire.Statement) *f
 	}
 	if s.Effect == shardwire.RunsCode {
 		b.ranCode, b.unsettled = true, true
-		b.backend.Taint()
 	}
 	types, bind, schema := s.ParamTypes, s.Bind, r.Schema
 	if s.Options&shardwire.Once != 0 || b.changesSchema {

@@ -138,14 +138,23 @@ func (b *branch) getBackend(r *shardwire.Request) *failure {
 		class, patience = pool.Starting, startingPatience
 	}
 	if b.pool = t.clients; role == "" {
-		b.pool, role = t.internal, superuser
+		b.pool = t.internal
 	}
-	backend, ticket := b.pool.Get(role, r.Settings, class)
+	demand := pool.Demand{Profile: b.profileOf(r), Schema: r.Schema, Session: r.Attempt.Session, Class: class}
+	backend := b.pool.Take(demand)
 	if backend == nil {
 		deadline := time.Now().Add(patience)
-		f := b.awaitTicket(r, ticket, class, deadline)
 		var err error
-		if backend, err = b.pool.Claim(ticket); err != nil {
+		ready := make(chan struct{})
+		ticket := b.pool.Request(demand, func(granted *pool.Backend, failure error) {
+			backend, err = granted, failure
+			close(ready)
+		})
+		f := b.awaitTicket(r, ready, class, deadline)
+		if !b.pool.Withdraw(ticket) {
+			<-ready
+		}
+		if err != nil {
 			return classify(err)
 		}
 		switch {
@@ -158,7 +167,7 @@ func (b *branch) getBackend(r *shardwire.Request) *failure {
 			return fail(shardwire.Unavailable, "no backend came free on a shard")
 		}
 	}
-	if err := backend.Adopt(r.Settings, r.Schema); err != nil {
+	if err := backend.Adopt(demand); err != nil {
 		b.pool.Put(backend)
 		return classify(err)
 	}
@@ -167,14 +176,14 @@ func (b *branch) getBackend(r *shardwire.Request) *failure {
 }
 
 // awaitTicket returns nil when the ticket is ready, or when waiting is no use.
-func (b *branch) awaitTicket(r *shardwire.Request, ticket *pool.Ticket, class pool.Class, deadline time.Time) *failure {
+func (b *branch) awaitTicket(r *shardwire.Request, ready <-chan struct{}, class pool.Class, deadline time.Time) *failure {
 	// Random, so that those in a cycle do not all give up together.
 	checks := time.NewTicker(gridlockPatience + rand.N(4*gridlockPatience))
 	defer checks.Stop()
 	for {
 		due := false
 		select {
-		case <-ticket.Ready:
+		case <-ready:
 			return nil
 		case <-checks.C:
 			due = true

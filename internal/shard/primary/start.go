@@ -40,6 +40,8 @@ var clientDefaults = map[string]string{
 	"role":                                "none",
 }
 
+var asSuperuser = pool.Demand{Profile: pool.NewProfile(superuser, "")}
+
 // finishingDefaults skip the wait for a standby: a decision that is lost can be asked for again.
 var finishingDefaults = map[string]string{"synchronous_commit": "local"}
 

@@ -1,0 +1,81 @@
+package pool
+
+import "slices"
+
+// Conduct is what is known of a statement before it runs. The zero value may do anything, but for reading currval.
+type Conduct struct {
+	// Traceless says that nothing of it outlasts the transaction, except compiled functions and sequences' last values.
+	Traceless bool
+	// NoCode says that it runs no stored function.
+	NoCode bool
+	// Draws says that it may call nextval, and Recalls that it may call currval or lastval.
+	Draws, Recalls bool
+}
+
+// history is what a backend has been through and cannot forget. It decides whom the backend may still serve.
+type history struct {
+	// customs are the custom settings that it has ever had. It reads them
+	// as empty, where a session that never set them must read NULL.
+	customs []string
+	// code is nil until stored code has run.
+	code *compiled
+	// private says that it serves only owner. If that is zero, it serves nobody again.
+	private bool
+	owner   uint64
+}
+
+// compiled says how stored code has run. PL/pgSQL keeps what the names in a function meant at its first call.
+type compiled struct {
+	meaning string
+	schema  uint64
+	// session is the only one that has run any, or else zero.
+	session uint64
+}
+
+// serves reports whether a session would find nothing that another has left.
+func (h *history) serves(d Demand) bool {
+	if h.private && h.owner != d.Session {
+		return false
+	}
+	for _, name := range h.customs {
+		if _, has := d.Profile.values[name]; !has {
+			return false
+		}
+	}
+	if h.code == nil || h.private && h.code.session == d.Session {
+		return true
+	}
+	return h.code.meaning == d.Profile.meaning && h.code.schema == d.Schema
+}
+
+// outdated reports whether no demand for this schema version, or a later one, can be served.
+func (h *history) outdated(schema uint64) bool {
+	return h.code != nil && h.code.schema < schema && (!h.private || h.code.session != h.owner)
+}
+
+// define notes that the backend is given p's settings.
+func (h *history) define(p *Profile) {
+	for _, name := range p.customs {
+		if !slices.Contains(h.customs, name) {
+			h.customs = append(h.customs, name)
+		}
+	}
+}
+
+// record notes that a statement of d's session runs, under p's settings.
+func (h *history) record(d Demand, p *Profile, c Conduct) {
+	mixed := false
+	switch {
+	case c.NoCode:
+	case h.code == nil:
+		h.code = &compiled{p.meaning, d.Schema, d.Session}
+	default:
+		mixed = h.code.meaning != p.meaning
+		if h.code.session != d.Session {
+			h.code.session = 0
+		}
+	}
+	if mixed || !c.Traceless {
+		h.private, h.owner = true, d.Session
+	}
+}

@@ -1,0 +1,113 @@
+package pool
+
+import (
+	"slices"
+	"time"
+)
+
+// maxOvertaken is how many demands of a class may be passed over for a later one that a free backend suits.
+const maxOvertaken = 64
+
+// fit ranks a backend for a demand, by how little it has to change.
+type fit int
+
+const (
+	unfit fit = iota
+	otherMeaning
+	sameMeaning
+	sameSettings
+	// own comes first, so that a session does not make ever more backends private.
+	own
+)
+
+func (b *Backend) fit(d Demand) fit {
+	switch {
+	case b.role != d.Profile.role || !b.history.serves(d):
+		return unfit
+	case b.history.private:
+		return own
+	case b.lasting.settings == d.Profile.settings:
+		return sameSettings
+	case b.lasting.meaning == d.Profile.meaning:
+		return sameMeaning
+	}
+	return otherMeaning
+}
+
+// takeIdle lends the idle backend that fits d best, or returns nil.
+func (p *Pool) takeIdle(d Demand) *Backend {
+	var best *Backend
+	bestFit, private := unfit, p.private
+	for i := len(p.idle) - 1; i >= 0; i-- {
+		b := p.idle[i]
+		if b.history.private {
+			private--
+		}
+		if b.history.outdated(d.Schema) {
+			p.closeIdle(i)
+		} else if f := b.fit(d); f > bestFit {
+			best, bestFit = b, f
+		}
+		if bestFit == own || bestFit == sameSettings && (private == 0 || d.Session == 0) {
+			break
+		}
+	}
+	if best != nil {
+		p.removeIdle(slices.Index(p.idle, best))
+		best.class = d.Class
+		p.busy[d.Class]++
+	}
+	return best
+}
+
+func (p *Pool) removeIdle(i int) {
+	if p.idle[i].history.private {
+		p.private--
+	}
+	p.idle = slices.Delete(p.idle, i, i+1)
+}
+
+func (p *Pool) closeIdle(i int) {
+	p.idle[i].Close()
+	p.removeIdle(i)
+	p.open--
+}
+
+// offer takes in a backend that nobody uses, and serves whoever can now be served.
+func (p *Pool) offer(b *Backend) {
+	ownerless := b.history.private && b.history.owner == 0
+	if b.broken || ownerless || b.epoch != p.epoch || p.ctx.Err() != nil {
+		b.Close()
+		p.open--
+	} else {
+		b.idleSince = time.Now()
+		p.idle = append(p.idle, b)
+		if b.history.private {
+			p.private++
+		}
+	}
+	for class := range classes {
+		if !p.serve(class) {
+			break
+		}
+	}
+	p.grow()
+}
+
+// serve lends idle backends to the waiting demands that they suit. Using a backend as it is beats replacing
+// it for the head of the queue, but only until that has waited long. Then serve returns false.
+func (p *Pool) serve(class Class) bool {
+	for i := 0; i < min(len(p.waiting[class]), maxOvertaken) && len(p.idle) > 0 && p.admits(class); {
+		t := p.waiting[class][i]
+		switch t.backend = p.takeIdle(t.Demand); {
+		case t.backend != nil:
+			p.dequeue(t)
+			p.answered = append(p.answered, t)
+		case !t.covered && p.connecting < maxConnecting && time.Since(t.since) > stuckAfter:
+			return false
+		default:
+			i++
+		}
+	}
+	return true
+}
