@@ -4,13 +4,13 @@ package load
 import (
 	"encoding/json"
 	"flag"
-	"net"
 	"os/exec"
 	"testing"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/tools/bench/drive"
 	"github.com/sluicedb/sluice/internal/tools/health"
+	"github.com/sluicedb/sluice/test/distance"
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
@@ -25,61 +25,21 @@ var (
 // maxPrepared is PostgreSQL's own limit, which shard nodes must keep it from reaching.
 const maxPrepared = 1024
 
-// hidden is where shard nodes listen, so that a proxy can take their addresses.
-const hidden = "127.0.0.2"
-
-// proxy serves addr, and passes all on to the same port of hidden, late.
-func proxy(t *testing.T, addr string, delay time.Duration) {
-	listener, err := net.Listen("tcp", addr)
-	testcluster.Check(t, err)
-	t.Cleanup(func() { _ = listener.Close() })
-	_, port, _ := net.SplitHostPort(addr)
-	go func() {
-		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
-			if far, err := net.Dial("tcp", net.JoinHostPort(hidden, port)); err != nil {
-				_ = near.Close()
-			} else {
-				go copyLate(near, far, delay)
-				go copyLate(far, near, delay)
-			}
-		}
-	}()
-}
-
-// copyLate delays each byte, and the end of the stream, without limiting how many are under way.
-func copyLate(to, from net.Conn, delay time.Duration) {
-	type piece struct {
-		due   time.Time
-		bytes []byte
-	}
-	pieces := make(chan piece, 1<<14)
-	go func() {
-		defer close(pieces)
-		buffer := make([]byte, 64<<10)
-		for err := error(nil); err == nil; {
-			var n int
-			n, err = from.Read(buffer)
-			pieces <- piece{time.Now().Add(delay), append([]byte(nil), buffer[:n]...)}
-		}
-	}()
-	for p := range pieces {
-		time.Sleep(time.Until(p.due))
-		_, _ = to.Write(p.bytes) // the other direction meets the failure too, and ends this one
-	}
-	_ = to.Close()
-}
-
 // Slow links keep commits in flight for long, so the deaths of a gateway and then a home strand many.
 func TestPreparedTransactionsDrainBehindSlowLinks(t *testing.T) {
 	if !*long {
 		t.Skip("needs -long")
 	}
 	c := testcluster.New(t, testcluster.Options{Shards: *shards, Replicas: 3, ShardFlags: []string{"--max-backends=400"}})
+	slow, err := distance.NewLine(*delay)
+	testcluster.Check(t, err)
+	quick, err := distance.NewLine(0)
+	testcluster.Check(t, err)
 	for _, n := range c.Nodes() {
 		if n.Role == health.Shard {
-			testcluster.Check(t, c.Start(n.Name, "--listen-host="+hidden))
-			proxy(t, n.Addr, *delay)
-			proxy(t, n.PeerAddr, 0)
+			testcluster.Check(t, c.Start(n.Name, "--listen-host="+distance.Hidden))
+			testcluster.Check(t, slow.Proxy(t.Context(), n.Addr))
+			testcluster.Check(t, quick.Proxy(t.Context(), n.PeerAddr))
 		}
 	}
 	c.Heal(t)

@@ -36,7 +36,9 @@ type run struct {
 
 type second struct {
 	statements, transactions, rows, restarts, refused, abandoned, declined atomic.Int64
-	latency                                                                Histogram
+	// latency is of the transactions that were due in this second, which is known only once they have
+	// all ended. The progress line shows that of those that ended in it.
+	latency, ended Histogram
 }
 
 func (r *run) second(t time.Time) *second {
@@ -217,10 +219,11 @@ func (r *run) record(t *Transaction, end ending, scheduled time.Time) {
 	default:
 		due.abandoned.Add(1)
 	}
+	histograms := []*Histogram{&r.second(now).ended, &due.latency, r.kinds[t.Kind].Latency}
 	if due == &r.unmeasured {
-		return
+		histograms = histograms[:1]
 	}
-	for _, h := range [...]*Histogram{&due.latency, r.kinds[t.Kind].Latency} {
+	for _, h := range histograms {
 		if end == committed || end == declined {
 			h.Add(now.Sub(scheduled))
 		} else {
@@ -235,7 +238,11 @@ func (r *run) showProgress(ctx context.Context) {
 			return
 		}
 		s := &r.seconds[i]
-		fmt.Fprintf(r.env.Log, "%4d s %8d statements/s  p50 %7v ms  p99 %7v ms  %d restarts  %d refused\n", i+1,
-			s.statements.Load(), s.latency.Quantile(0.5), s.latency.Quantile(0.99), s.restarts.Load(), s.refused.Load())
+		latency := "no transaction ended"
+		if s.ended.Count() > 0 {
+			latency = fmt.Sprintf("p50 %7v ms  p99 %7v ms", s.ended.Quantile(0.5), s.ended.Quantile(0.99))
+		}
+		fmt.Fprintf(r.env.Log, "%4d s %8d statements/s  %s  %d restarts  %d refused\n", i+1,
+			s.statements.Load(), latency, s.restarts.Load(), s.refused.Load())
 	}
 }
