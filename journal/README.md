@@ -28,6 +28,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [sequences](sequences.md) | How do serial values stay unique across shards? |
 | | [backups](backups.md) | How does placement get into `pg_dump`'s output? |
 | Clients | [sessions](sessions.md) | How are pipelines queued, and idle sessions kept small? |
+| | [transaction-ids](transaction-ids.md) | Which transactions use up an id, and how does an id stay secret and stopped? |
 | | [applications](applications.md) | What did other people's ORMs and job queues need? |
 | Measuring | [benchmark](benchmark.md) | How was the ticket sale made measurable? |
 | | [baseline](baseline.md) | What did the first working version do? |

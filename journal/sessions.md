@@ -25,6 +25,16 @@ The first plan was to replay a transaction from its first message, and to compar
 
 A batch with no result has touched no shard. So the checkpoint simply moves to the end of each such batch, and takes the open block, its modes, savepoints, settings and bound portals along. Those replies are never made twice, and their input is freed at once. Comparing is left for replies that leave in mid-batch, of which CopyInResponse is the only common one. If that differs, the session answers the message at which the client is waiting with 40001.
 
+"A batch with no result has touched no shard" was wrong. `NOTIFY` writes a row and has only a reply, so a retry began behind it and the commit succeeded without it. Making its tag a result would have mended that one statement, and cost it its retry. Now `checkpoint` itself refuses to move once anything has reached a shard, and the comparing covers those replies too.
+
+Session-level advisory locks are the one effect that a rollback does not undo. A replay first gave each call its earlier result, so a batch of lock, read, unlock read again without the lock. Three ways were weighed.
+
+| | Fault |
+| --- | --- |
+| Put off each unlock until no retry is possible | A batch that unlocks and then waits for a row deadlocks with the row's holder, if that waits for the lock. Nothing detects it. |
+| Keep what the attempt took for the next | The replay holds the lock during statements that came before it, which breaks the application's order of locks. |
+| Give everything back, and call again (chosen) | A lock from before the transaction cannot be had back unbroken. If statements ran under it, a conflict is 40001. |
+
 To check it, random transactions call a function that raises a serialization failure 40% of the time, and their messages are compared with those of a PostgreSQL where it never fails. 100 conversations with 636 silent retries showed no difference. Without conflicts, 600 conversations of 40 random steps showed none either, after one fix: in a failed block, PostgreSQL keeps its portals' names.
 
 ## Cursors and formats

@@ -1,22 +1,20 @@
 // Command go moves money between two accounts exactly once, whatever fails.
 //
-//	go run ./examples/go DSN FROM TO AMOUNT
+//	go run ./examples/go [-timeout 1m] DSN FROM TO AMOUNT
 package main
 
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"log"
 	"math/rand/v2"
-	"os"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 )
-
-const maxTries = 30
 
 type client struct {
 	dsn  string
@@ -31,10 +29,12 @@ func (c *client) connect(ctx context.Context) (conn *pgx.Conn, err error) {
 	return c.conn, err
 }
 
-// transact runs work until it has committed once, and returns the transaction's id.
+// errUnknown says that the time ran out with a commit in doubt. Keep the id, and look it up later.
+var errUnknown = errors.New("the outcome is unknown")
+
+// transact runs work until it has committed once or ctx ends, and returns the transaction's id.
 func (c *client) transact(ctx context.Context, work func(pgx.Tx) error) (id string, err error) {
-	for try := range maxTries {
-		pause(try)
+	for try := 0; pause(ctx, try); try++ {
 		var conn *pgx.Conn
 		if conn, err = c.connect(ctx); err != nil {
 			continue
@@ -54,13 +54,12 @@ func (c *client) transact(ctx context.Context, work func(pgx.Tx) error) (id stri
 			return id, err
 		}
 	}
-	return id, err
+	return id, errors.Join(ctx.Err(), err)
 }
 
 // committed asks what became of a transaction. Once the answer is no, it can never commit.
 func (c *client) committed(ctx context.Context, id string) (bool, error) {
-	for try := range maxTries {
-		pause(try)
+	for try := 0; pause(ctx, try); try++ {
 		var outcome string
 		conn, err := c.connect(ctx)
 		if err != nil || conn.QueryRow(ctx, "SELECT sluice.transaction_outcome($1)", id).Scan(&outcome) != nil {
@@ -71,10 +70,18 @@ func (c *client) committed(ctx context.Context, id string) (bool, error) {
 		}
 		return outcome == "committed", nil
 	}
-	return false, fmt.Errorf("the outcome of transaction %s is unknown", id)
+	return false, fmt.Errorf("transaction %s: %w", id, errUnknown)
 }
 
-func pause(try int) { time.Sleep(rand.N(time.Duration(try*try)*5*time.Millisecond + 1)) }
+// pause waits for longer after each try, and reports whether there is time for another.
+func pause(ctx context.Context, try int) bool {
+	longest := min(time.Duration(try*try)*5*time.Millisecond, time.Second)
+	select {
+	case <-time.After(rand.N(longest + 1)):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
 
 func sqlState(err error) string {
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
@@ -84,11 +91,14 @@ func sqlState(err error) string {
 }
 
 func main() {
-	if len(os.Args) != 5 {
-		log.Fatal("arguments: DSN FROM TO AMOUNT")
+	timeout := flag.Duration("timeout", time.Minute, "when to give up")
+	flag.Parse()
+	if flag.NArg() != 4 {
+		log.Fatal("arguments: [-timeout 1m] DSN FROM TO AMOUNT")
 	}
-	ctx, c := context.Background(), &client{dsn: os.Args[1]}
-	from, to, amount := os.Args[2], os.Args[3], os.Args[4]
+	c := &client{dsn: flag.Arg(0)}
+	from, to, amount := flag.Arg(1), flag.Arg(2), flag.Arg(3)
+	ctx, cancel := context.WithTimeout(context.Background(), *timeout)
 	id, err := c.transact(ctx, func(tx pgx.Tx) error {
 		_, err := tx.Exec(ctx, "UPDATE accounts SET balance = balance - $1 WHERE id = $2", amount, from)
 		if err == nil {
@@ -96,6 +106,7 @@ func main() {
 		}
 		return err
 	})
+	cancel()
 	if err != nil {
 		log.Fatal(err)
 	}

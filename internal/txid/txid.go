@@ -3,20 +3,57 @@
 // A transaction is identified by its Key alone. Issued only says when the id
 // expires, so a session may renew it while idle and an id that a pipelining
 // client predicted before the renewal still finds the same outcome.
+//
+// A session's keys form a series. Its name is 87 random bits, which makes it unique in the
+// cluster. 31 of them are the session's pid, which others can see, and the rest are its secret.
 package txid
 
 import (
+	"crypto/rand"
+	"encoding/binary"
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
+	"time"
+)
+
+// SeriesLife is how long a session may go on with one series. A lookup's fence is kept
+// for that much longer than an outcome, so that the key which it stops can never be used again.
+const SeriesLife = 365 * 24 * time.Hour
+
+const (
+	numberBits = 40
+	numberMask = 1<<numberBits - 1
+	// unlisted is the first number of the half of a series that clients are never told.
+	unlisted = 1 << (numberBits - 1)
+	// sessionDigits is the width of Key.Session in the text form.
+	sessionDigits = 16
 )
 
 // Key identifies a transaction.
 type Key struct {
-	// Session is unique in the cluster: each gateway counts up from a random start.
+	// Session holds the low 64 bits of the series' name.
 	Session uint64
-	// Seq goes up by one with each transaction of the session.
+	// Seq holds the rest of the name, above the transaction's number in the series.
 	Seq uint64
+}
+
+// NewSeries returns the first key of a new series.
+func NewSeries() Key {
+	var b [16]byte
+	_, _ = rand.Read(b[:]) // documented never to fail
+	secret := binary.BigEndian.Uint64(b[8:]) & math.MaxInt64 &^ numberMask
+	return Key{Session: binary.BigEndian.Uint64(b[:8]), Seq: secret | 1}
+}
+
+// PID returns the pid that clients know k's session by.
+func (k Key) PID() uint32 { return uint32(k.Session) & math.MaxInt32 }
+
+// Unlisted returns the nth key of k's series for transactions that use up no id.
+func (k Key) Unlisted(n uint64) Key {
+	k.Seq = k.Seq&^numberMask | unlisted | n%unlisted
+	return k
 }
 
 // ID is a transaction id as clients see it.
@@ -26,17 +63,23 @@ type ID struct {
 	Issued uint32
 }
 
-// Attempt is one try at a transaction. Silent retries count N up from zero.
+// Attempt is one try at a transaction. N goes up with each try that a key has had.
 type Attempt struct {
 	ID
 	N uint32
 }
 
-// Append appends the text form of id to b.
+// Append appends the text form of id to b: when it was issued, its series, and its number.
 func (id ID) Append(b []byte) []byte {
 	b = append(strconv.AppendUint(b, uint64(id.Issued), 16), '-')
+	if secret := id.Seq >> numberBits; secret != 0 {
+		b = strconv.AppendUint(b, secret, 16)
+		for shift := 60; shift > 0 && id.Session>>shift == 0; shift -= 4 {
+			b = append(b, '0')
+		}
+	}
 	b = append(strconv.AppendUint(b, id.Session, 16), '-')
-	return strconv.AppendUint(b, id.Seq, 10)
+	return strconv.AppendUint(b, id.Seq&numberMask, 10)
 }
 
 func (id ID) String() string { return string(id.Append(nil)) }
@@ -46,11 +89,13 @@ func (a Attempt) String() string { return fmt.Sprintf("%s/%d", a.ID, a.N) }
 // Parse reads the text form of an id.
 func Parse(s string) (ID, error) {
 	if parts := strings.Split(s, "-"); len(parts) == 3 {
+		cut := max(0, len(parts[1])-sessionDigits)
 		issued, err1 := strconv.ParseUint(parts[0], 16, 32)
-		session, err2 := strconv.ParseUint(parts[1], 16, 64)
-		seq, err3 := strconv.ParseUint(parts[2], 10, 63)
-		if err1 == nil && err2 == nil && err3 == nil {
-			return ID{Key{session, seq}, uint32(issued)}, nil
+		secret, err2 := strconv.ParseUint("0"+parts[1][:cut], 16, 63-numberBits)
+		session, err3 := strconv.ParseUint(parts[1][cut:], 16, 64)
+		number, err4 := strconv.ParseUint(parts[2], 10, numberBits)
+		if err1 == nil && err2 == nil && err3 == nil && err4 == nil {
+			return ID{Key{session, secret<<numberBits | number}, uint32(issued)}, nil
 		}
 	}
 	return ID{}, fmt.Errorf("%q is not a transaction id", s)

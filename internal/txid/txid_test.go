@@ -12,3 +12,30 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestTextForm(t *testing.T) {
+	for text, id := range map[string]ID{
+		"2f-9c0e17d3a4b5f608-17":      {Key{0x9c0e17d3a4b5f608, 17}, 0x2f}, // as stored by 0.1.0
+		"2f-5-17":                     {Key{5, 17}, 0x2f},
+		"0-7fffff0000000000000005-1":  {Key{5, 0x7fffff<<40 | 1}, 0},
+		"0-a0000000000000000-1":       {Key{0, 0xa<<40 | 1}, 0},
+		"1-a9c0e17d3a4b5f608-1234567": {Key{0x9c0e17d3a4b5f608, 0xa<<40 | 1234567}, 1},
+	} {
+		if got, err := Parse(text); got != id || err != nil || id.String() != text {
+			t.Errorf("%s reads as %#v, %v, and %#v is written %s", text, got, err, id, id)
+		}
+	}
+}
+
+// Others know a session's pid, so every other bit of its series must be left to chance.
+func TestSeriesAreRandom(t *testing.T) {
+	var ones, zeros Key
+	for range 200 {
+		k := NewSeries()
+		ones = Key{ones.Session | k.Session, ones.Seq | k.Seq}
+		zeros = Key{zeros.Session | ^k.Session, zeros.Seq | ^k.Seq}
+	}
+	if varied := (Key{ones.Session & zeros.Session, ones.Seq & zeros.Seq}); varied != (Key{1<<64 - 1, 0x7fffff << 40}) {
+		t.Errorf("only these bits vary: %x", varied)
+	}
+}

@@ -12,19 +12,34 @@ import (
 func TestWhatUsesAnIDAndWhatIsRecorded(t *testing.T) {
 	s, other := connect(t, 0), connect(t, 1)
 	s.table("ids")
-	s.Run(`CREATE TABLE ids_plain (v text); CREATE TABLE ids_shared (k int PRIMARY KEY); SELECT create_reference_table('ids_shared');
+	s.Run(`CREATE SEQUENCE ids_sequence; CREATE TABLE ids_plain (v text); CREATE TABLE ids_shared (k int PRIMARY KEY); SELECT create_reference_table('ids_shared');
 		CREATE FUNCTION ids_write() RETURNS void LANGUAGE sql AS 'INSERT INTO ids_plain VALUES (1)'; PREPARE ids_none AS DELETE FROM ids WHERE k = $1`)
 	for sql, outcomes := range map[string]string{
-		"BEGIN; COMMIT":                    "aborted",
-		"BEGIN; COMMIT; BEGIN; ROLLBACK":   "aborted aborted",
-		"COMMIT":                           "aborted",
-		"SET work_mem = '5MB'":             "aborted",
-		"SHOW sluice.transaction_id":       "aborted",
-		"SELECT * FROM sluice.stats":       "aborted",
-		"SELECT 1; SELECT 2":               "aborted",
-		"SELECT * FROM missing":            "aborted",
-		"EXPLAIN DELETE FROM ids":          "aborted",
-		"INSERT INTO ids VALUES (0, NULL)": "aborted",
+		"BEGIN; COMMIT":                             "aborted",
+		"BEGIN; COMMIT; BEGIN; ROLLBACK":            "aborted aborted",
+		"COMMIT":                                    "",
+		"SET work_mem = '5MB'":                      "",
+		"SHOW sluice.transaction_id":                "",
+		"SELECT * FROM sluice.stats":                "",
+		"SELECT 1; SELECT 2":                        "",
+		"SELECT * FROM missing":                     "",
+		"EXPLAIN DELETE FROM ids":                   "",
+		"SELECT * FROM ids FOR UPDATE":              "",
+		"SELECT nextval('ids_sequence')":            "",
+		"SELECT pg_advisory_xact_lock(1)":           "",
+		"SELECT 1, set_config('jit', 'off', false)": "",
+		"SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL": "",
+		"SELECT * FROM information_schema.key_column_usage":                 "",
+		"PREPARE ids_other AS DELETE FROM ids":                              "",
+		"NOTIFY ids":                                                        "committed",
+		"SELECT 1; SET work_mem = '6MB'; DELETE FROM ids_plain":             "committed",
+		// What the client sent counts, not how far it got.
+		"INSERT INTO missing VALUES (1)":                               "aborted",
+		"INSERT INTO ids VALUES (":                                     "aborted",
+		"WITH d AS (DELETE FROM missing RETURNING k) TABLE d":          "aborted",
+		"SELECT * FROM missing; SET work_mem = '6MB'; DELETE FROM ids": "aborted",
+		"SELECT 1/0; SET work_mem = '6MB'; DELETE FROM ids":            "aborted",
+		"INSERT INTO ids VALUES (0, NULL)":                             "aborted",
 		// Statements that write count even if no row or no shard is left.
 		"UPDATE ids SET n = 1 WHERE k = NULL":                                 "committed",
 		"UPDATE ids SET n = 1 WHERE k = 1 AND k = 2":                          "committed",
@@ -50,7 +65,7 @@ func TestWhatUsesAnIDAndWhatIsRecorded(t *testing.T) {
 		"BEGIN; SELECT sluice.transaction_id(); ROLLBACK":                     "aborted",
 		"SELECT sluice.transaction_id() FROM ids":                             "committed",
 		"SELECT sluice.transaction_id() AS id, count(*) FROM ids":             "committed",
-		"BEGIN; SELECT sluice.transaction_id(); TABLE ids; COMMIT; TABLE ids": "committed aborted",
+		"BEGIN; SELECT sluice.transaction_id(); TABLE ids; COMMIT; TABLE ids": "committed",
 	} {
 		id := s.ID()
 		var err error
@@ -75,9 +90,12 @@ func TestWhatUsesAnIDAndWhatIsRecorded(t *testing.T) {
 
 func TestAPipelinesIDsAreKnownAhead(t *testing.T) {
 	s := connect(t, 0)
+	s.Run("CREATE TABLE pipelined ()")
 	id, pipeline := s.ID(), s.PgConn().StartPipeline(t.Context())
 	for range 20 {
-		pipeline.SendPrepare("", "SELECT 1", nil)
+		pipeline.SendPrepare("", "DELETE FROM pipelined", nil)
+		pipeline.SendPipelineSync()
+		pipeline.SendQueryParams("TABLE pipelined", nil, nil, nil, nil)
 		pipeline.SendPipelineSync()
 		pipeline.SendQueryParams("SELECT sluice.transaction_id()", nil, nil, nil, nil)
 		pipeline.SendPipelineSync()
@@ -86,8 +104,12 @@ func TestAPipelinesIDsAreKnownAhead(t *testing.T) {
 	for n := 0; n < 20; {
 		result, err := pipeline.GetResults()
 		testcluster.Check(t, err)
-		if reader, ok := result.(*pgconn.ResultReader); ok {
-			if got := string(reader.Read().Rows[0][0]); got != testcluster.Later(id, n) {
+		reader, ok := result.(*pgconn.ResultReader)
+		if !ok {
+			continue
+		}
+		for _, row := range reader.Read().Rows {
+			if got := string(row[0]); got != testcluster.Later(id, n) {
 				t.Errorf("transaction %d after %s has the id %s", n, id, got)
 			}
 			n++

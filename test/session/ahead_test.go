@@ -48,7 +48,7 @@ func TestPipelinedReadDoesNotHoldUpEarlierOnes(t *testing.T) {
 			t.Fatalf("got %q, want %q", got, want)
 		}
 	}
-	c.Await("active", "select state from sluice.sessions where transaction_id = '%s'", w.id)
+	c.Await("active", "select state from sluice.sessions where pid = %d", w.pid)
 	c.Run("select pg_cancel_backend(%d)", w.pid)
 	w.until("E 57014")
 	w.until("D 1")

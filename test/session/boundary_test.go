@@ -115,6 +115,42 @@ var boundaryCases = map[string]func(*testing.T, *stage){
 		s.wantCounts(1, 0)
 		s.watcher.Want("100", "select sum(n) from rivalry")
 	},
+	"after NOTIFY has been answered": func(t *testing.T, s *stage) {
+		listener := connect(t, 1)
+		listener.Run("listen rivalry")
+		s.send("Q begin", "Q notify rivalry, 'first'", "Q set application_name = later; savepoint a")
+		s.expect("C BEGIN", "Z T", "C NOTIFY", "Z T", "C SET", "C SAVEPOINT", "S application_name\x00later\x00", "Z T")
+		s.send("Q " + first + "; " + contested + "; commit")
+		s.conflict()
+		s.expect("C UPDATE 8", "T", "D 101", "C UPDATE 1", "C COMMIT", "Z I")
+		s.wantCounts(1, 0)
+		s.rival.Run("notify rivalry, 'second'")
+		hear(listener, "first")
+		hear(listener, "second")
+	},
+	"after an advisory lock was taken and released": func(t *testing.T, s *stage) {
+		s.send("Q select pg_advisory_lock(7); " + first + "; select pg_advisory_unlock(7); " + contested)
+		s.watcher.Await("t", "select query like '%%returning n' from sluice.sessions where pid = %d", s.pid)
+		next := connect(t, 1)
+		next.Run("select pg_advisory_lock(7)")
+		s.conflict()
+		s.watcher.Await("t", "select query like '%%advisory_lock%%' from sluice.sessions where pid = %d", s.pid)
+		next.Want("t", "select pg_advisory_unlock(7)")
+		s.expect("T", "D ", "C SELECT 1", "C UPDATE 8", "T", "D t", "C SELECT 1", "T", "D 101", "C UPDATE 1", "Z I")
+		s.wantCounts(1, 0)
+	},
+	"after an older advisory lock was released first": func(_ *testing.T, s *stage) {
+		s.send("Q select pg_advisory_lock(7)", "Q select pg_advisory_unlock(7); "+first+"; "+contested)
+		s.conflict()
+		s.expect("T", "D ", "C SELECT 1", "Z I", "T", "D t", "C SELECT 1", "C UPDATE 8", "T", "D 101", "C UPDATE 1", "Z I")
+		s.wantCounts(1, 0)
+	},
+	"after work under an older advisory lock, since released": func(_ *testing.T, s *stage) {
+		s.send("Q select pg_advisory_lock(7)", "Q "+first+"; select pg_advisory_unlock(7); "+contested)
+		s.conflict()
+		s.expect("T", "D ", "C SELECT 1", "Z I", "C UPDATE 8", "T", "D t", "C SELECT 1", restart, "Z I")
+		s.wantCounts(0, 1)
+	},
 	"in a pipeline after an earlier commit": func(t *testing.T, s *stage) {
 		id := s.id
 		s.send("X begin", "X update rivalry set n = n + 1000 where k = 2", "X commit", "X "+first, "X "+contested, "S")

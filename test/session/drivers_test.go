@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/url"
@@ -28,13 +29,13 @@ func need(t *testing.T, path string) {
 	}
 }
 
-func jdbcURL(t *testing.T) string {
-	u, err := url.Parse(cluster.DSNs()[0])
+func jdbcURL(t *testing.T, dsn string) string {
+	u, err := url.Parse(dsn)
 	if err != nil {
 		t.Fatal(err)
 	}
 	password, _ := u.User.Password()
-	return fmt.Sprintf("jdbc:postgresql://%s/sluice?user=sluice&password=%s", u.Host, password)
+	return fmt.Sprintf("jdbc:postgresql://%s/sluice?user=sluice&password=%s&%s", u.Host, password, cmp.Or(u.RawQuery, "sslmode=prefer"))
 }
 
 func command(t *testing.T, args ...string) *exec.Cmd {
@@ -55,7 +56,7 @@ func TestDrivers(t *testing.T) {
 	}{
 		"psycopg":       {"/usr/lib/python3/dist-packages/psycopg", []string{python, drivers + "with_psycopg.py", dsn}},
 		"asyncpg":       {"/usr/lib/python3/dist-packages/asyncpg", []string{python, drivers + "with_asyncpg.py", dsn}},
-		"JDBC":          {jdbcJar, []string{"java", "-cp", jdbcJar, drivers + "WithJdbc.java", jdbcURL(t)}},
+		"JDBC":          {jdbcJar, []string{"java", "-cp", jdbcJar, drivers + "WithJdbc.java", jdbcURL(t, dsn)}},
 		"node-postgres": {drivers + "node_modules/pg", []string{"node", drivers + "with-pg.js", dsn}},
 		"postgres.js":   {drivers + "node_modules/postgres", []string{"node", drivers + "with-postgres.js", dsn}},
 	} {
@@ -120,20 +121,26 @@ func withPgx(t *testing.T, mode pgx.QueryExecMode) {
 	}
 }
 
+type example struct {
+	needs string
+	args  []string
+}
+
+func examples(t *testing.T, dsn string) map[string]example {
+	return map[string]example{
+		"Go":     {".", []string{"go", "run", "../../examples/go", dsn}},
+		"Python": {"/usr/lib/python3/dist-packages/psycopg", []string{python, "../../examples/python/transfer.py", dsn}},
+		"Java":   {jdbcJar, []string{"java", "-cp", jdbcJar, "../../examples/java/Transfer.java", jdbcURL(t, dsn)}},
+	}
+}
+
 // Each example meets a conflict after a result, then loses its session, and must still move the money once.
 func TestExamples(t *testing.T) {
 	dsn := cluster.DSNs()[0]
 	c := connect(t, 0)
 	c.Run("create table accounts (id bigint primary key, balance bigint); select create_distributed_table('accounts', 'id')")
 	defer c.Run("drop table accounts")
-	for name, example := range map[string]struct {
-		needs string
-		args  []string
-	}{
-		"Go":     {".", []string{"go", "run", "../../examples/go", dsn}},
-		"Python": {"/usr/lib/python3/dist-packages/psycopg", []string{python, "../../examples/python/transfer.py", dsn}},
-		"Java":   {jdbcJar, []string{"java", "-cp", jdbcJar, "../../examples/java/Transfer.java", jdbcURL(t)}},
-	} {
+	for name, example := range examples(t, dsn) {
 		t.Run(name, func(t *testing.T) {
 			need(t, example.needs)
 			c, rival := connect(t, 0), connect(t, 1)

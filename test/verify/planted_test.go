@@ -100,7 +100,7 @@ var plantedBugs = []plantedBug{{
 	eightShards + "--duration 5s", []history.Check{history.Snapshot},
 }, {
 	"a session now and then skips an id",
-	"internal/gateway/session/transaction.go", "s.id.Seq++", "s.id.Seq += 1 + s.id.Seq%20/19",
+	"internal/gateway/session/ids.go", "s.id.Seq++", "s.id.Seq += 1 + s.id.Seq%20/19",
 	twoShards, []history.Check{history.WrongLookup},
 }, {
 	"a guessed turn is never given back",

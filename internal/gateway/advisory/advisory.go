@@ -12,9 +12,8 @@ package advisory
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
-	"encoding/binary"
 	"fmt"
+	"maps"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -23,6 +22,7 @@ import (
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/txid"
 )
 
 const (
@@ -67,13 +67,37 @@ func NewKeeper(txns *txn.Manager) *Keeper { return &Keeper{txns: txns} }
 type Locks struct {
 	keeper *Keeper
 	// txn is open while locks are held. It is nil if there are none, or they were lost.
-	txn *txn.Txn
-	// held counts how often each was taken. PostgreSQL has each once.
-	held map[Lock]int
+	txn  *txn.Txn
+	held Held
+}
+
+// Held counts how often a session has taken each of its locks. PostgreSQL has each once.
+type Held map[Lock]int
+
+// Held returns a copy of the counts, which is never nil.
+func (l *Locks) Held() Held { return maps.Clone(l.held) }
+
+// Holds reports whether the session has every one of these locks.
+func (l *Locks) Holds(all Held) bool {
+	for lock := range all {
+		if l.held[lock] == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// ReturnTo undoes the calls since Held gave earlier, if the session has had those locks throughout.
+func (l *Locks) ReturnTo(earlier Held) {
+	for lock := range l.held {
+		if l.held[lock] = max(earlier[lock], 1); earlier[lock] == 0 {
+			l.Unlock(lock)
+		}
+	}
 }
 
 // NewLocks returns a session's Locks, which it must end with UnlockAll.
-func (k *Keeper) NewLocks() *Locks { return &Locks{keeper: k, held: map[Lock]int{}} }
+func (k *Keeper) NewLocks() *Locks { return &Locks{keeper: k, held: Held{}} }
 
 // Lock takes a lock, and reports whether it got it. With wait, it tries until ctx ends or lock_timeout has passed.
 // The options give the session's id, role and settings.
@@ -171,9 +195,7 @@ func (l *Locks) Confirm() error {
 }
 
 func (l *Locks) open(o txn.Options) {
-	var session [8]byte
-	_, _ = rand.Read(session[:]) // documented never to fail
-	o.ID.Session, o.Level = binary.BigEndian.Uint64(session[:]), txn.ReadCommitted
+	o.ID.Key, o.Level = txid.NewSeries(), txn.ReadCommitted
 	l.txn = l.keeper.txns.NewTxn(nil, nil)
 	l.txn.Begin(o)
 	l.keeper.holders.Add(1)

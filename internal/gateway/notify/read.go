@@ -26,9 +26,10 @@ var readSQL = `WITH new AS (
 		(SELECT json_agg(json_build_object('Session', session, 'Seq', seq, 'Sent', (extract(epoch FROM sent) * 1e6)::int8, 'Channel', channel, 'Payload', payload)) FROM heard) END)
 	FROM (SELECT coalesce(sum(octet_length(payload) + ` + strconv.Itoa(overhead) + `), 0) > ` + strconv.Itoa(maxBacklog) + ` FROM heard) AS size (too_many)`
 
-// commitsSQL finds the timestamps of the given transactions whose home is the shard.
+// commitsSQL finds the timestamps of the given transactions whose home is the shard. Other shards may have a lookup's fence for them.
 const commitsSQL = `SELECT coalesce(json_agg(json_build_object('Session', o.session, 'Seq', o.seq, 'Tick', tick, 'Counter', counter)), '[]')
-	FROM json_to_recordset($1::json) AS wanted ("Session" int8, "Seq" int8) JOIN sluice.outcomes o ON (o.session, o.seq) = ("Session", "Seq")`
+	FROM json_to_recordset($1::json) AS wanted ("Session" int8, "Seq" int8) JOIN sluice.outcomes o ON (o.session, o.seq) = ("Session", "Seq")
+	WHERE o.attempt IS NOT NULL`
 
 // never is a term and an xid that no row has reached.
 const never = "4611686018427387903"

@@ -10,39 +10,74 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
-// lockCall is a call on advisory locks since the checkpoint. A rollback does not undo it, so a replay must not repeat it.
-type lockCall struct {
-	name string
-	got  bool
+// lockHistory lets a replay treat advisory locks, which no rollback undoes, as its first attempt found them.
+type lockHistory struct {
+	// released has the results of the unlocks that came before anything else. Nothing ran under
+	// those locks, so they stay released. This attempt has passed the first repeated of them.
+	released []bool
+	repeated int
+	// before is what the session held when this attempt made its first other call, or nil.
+	before advisory.Held
 }
 
-// lockOnce runs a call, or in a replay gives the result that it had.
-func (s *session) lockOnce(name string, call func() (bool, error)) (bool, error) {
-	r := &s.replay
-	if r.nextLockCall < len(r.lockCalls) {
-		earlier := r.lockCalls[r.nextLockCall]
-		if earlier.name != name {
-			return false, sqlerr.New("55000", "the transaction was retried, and then named other advisory locks than before")
-		}
-		r.nextLockCall++
-		return earlier.got, nil
-	}
-	got, err := call()
-	if err == nil && r.keeping {
-		r.lockCalls, r.nextLockCall = append(r.lockCalls, lockCall{name, got}), r.nextLockCall+1
-	}
-	return got, err
+// lock takes a lock. The transaction then sees all that its earlier holders committed.
+func (s *session) lock(lock advisory.Lock, wait bool) (bool, error) {
+	s.noteLocks()
+	v := s.settings.Current
+	return s.locks.Lock(s.env.Context, txn.Options{ID: s.id, Role: s.user, Settings: v.Backend, RetryTimeout: v.RetryTimeout}, lock, wait)
 }
 
-func (s *session) unlockAll() error {
-	_, err := s.lockOnce("all", func() (bool, error) {
+// unlock runs a call that releases locks, and returns its result.
+func (s *session) unlock(call func() bool) bool {
+	h := &s.replay.locks
+	if h.repeated < len(h.released) {
+		h.repeated++
+		return h.released[h.repeated-1]
+	}
+	if h.before == nil && !s.started() && s.replay.keeping && s.replay.input.Complete() {
+		had := call()
+		h.released, h.repeated = append(h.released, had), h.repeated+1
+		return had
+	}
+	s.noteLocks()
+	had := call()
+	if !s.locks.Holds(h.before) {
+		s.replay.input.Bar() // what ran under that lock cannot run under it again
+	}
+	return had
+}
+
+func (s *session) noteLocks() {
+	if h := &s.replay.locks; h.before == nil {
+		h.before = s.locks.Held()
+	}
+}
+
+// rewindLocks gives back the locks that an attempt took, so that the next waits for them again, in the same order.
+func (s *session) rewindLocks() {
+	h := &s.replay.locks
+	if h.before != nil {
+		s.locks.ReturnTo(h.before)
+	}
+	h.before, h.repeated = nil, 0
+}
+
+func (s *session) unlockAll() {
+	s.needLocks()
+	s.unlock(func() bool {
 		s.locks.UnlockAll()
-		return true, nil
+		return true
 	})
-	return err
+}
+
+func (s *session) needLocks() {
+	if s.locks == nil {
+		s.locks = s.server.locks.NewLocks()
+	}
 }
 
 func (s *session) describeLock(a *plan.AdvisoryLock, types []uint32) ([]uint32, pgwire.Message, error) {
@@ -59,9 +94,24 @@ func (s *session) describeLock(a *plan.AdvisoryLock, types []uint32) ([]uint32, 
 	return key.params, oneColumn(a.Column, voidOID), nil
 }
 
-func (s *session) advisoryLock(p *portal, a *plan.AdvisoryLock) (any, error) {
+// lockKey returns the messages of the query that computes a lock's key.
+func (s *session) lockKey(p *portal, a *plan.AdvisoryLock) ([]byte, error) {
 	args, _ := frontend.DecodeArguments(p.bind) // checked when it was bound
-	messages, err := s.collect(a.Key, p.statement.params, args.WithResultFormats(nil))
+	types, bind := p.statement.params, args.WithResultFormats(nil)
+	key, err := s.newStatement(a.Key, "", types, nil)
+	if err != nil {
+		return nil, err
+	}
+	// A key that needs no snapshot must not take one, which would then be older than the lock.
+	q, _ := key.plan.Statement.(*plan.Query)
+	if q != nil && q.Effect == shardwire.Reads && q.Whole.Blind && q.Whole.Verbatim && !q.AsksTime {
+		return s.ask(0, s.settings.Current, shardwire.Statement{SQL: a.Key, ParamTypes: types, Bind: bind})
+	}
+	return s.collect(a.Key, types, bind)
+}
+
+func (s *session) advisoryLock(p *portal, a *plan.AdvisoryLock) (any, error) {
+	messages, err := s.lockKey(p, a)
 	if err != nil {
 		return nil, err
 	}
@@ -76,22 +126,17 @@ func (s *session) advisoryLock(p *portal, a *plan.AdvisoryLock) (any, error) {
 		}
 		keys = append(keys, "'"+string(value)+"'")
 	}
-	if s.locks == nil {
-		s.locks = s.server.locks.NewLocks()
+	s.needLocks()
+	lock := advisory.Lock{Key: strings.Join(keys, ", "), Shared: a.Shared}
+	if !a.Unlock {
+		return s.lock(lock, !a.Try)
 	}
-	lock, v := advisory.Lock{Key: strings.Join(keys, ", "), Shared: a.Shared}, s.settings.Current
-	got, err := s.lockOnce(p.statement.sql+lock.Key, func() (bool, error) {
-		if a.Unlock {
-			return s.locks.Unlock(lock), nil
-		}
-		return s.locks.Lock(s.env.Context, txn.Options{ID: s.id, Role: s.user, Settings: v.Backend, RetryTimeout: v.RetryTimeout}, lock, !a.Try)
-	})
-	if err == nil && a.Unlock && !got {
-		mode := "ExclusiveLock"
-		if a.Shared {
-			mode = "ShareLock"
-		}
-		err = s.warn("01000", "you don't own a lock of type "+mode)
+	if s.unlock(func() bool { return s.locks.Unlock(lock) }) {
+		return true, nil
 	}
-	return got, err
+	mode := "ExclusiveLock"
+	if a.Shared {
+		mode = "ShareLock"
+	}
+	return false, s.warn("01000", "you don't own a lock of type "+mode)
 }

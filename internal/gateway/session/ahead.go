@@ -95,7 +95,7 @@ func (s *session) stopAhead() {
 
 func (s *session) startAhead(st *step, own execute.Statement) bool {
 	unread := s.reader.Unread()
-	if len(unread) == 0 || s.handling != 'S' || s.inTxn || s.replay.next < s.replay.input.Len() || st.describe || st.limit > 0 || !isKeyedRead(own.Plan) {
+	if len(unread) == 0 || s.handling != 'S' || s.inTxn || s.replay.behind() || st.describe || st.limit > 0 || !isKeyedRead(own.Plan) {
 		return false
 	}
 	reads, unnamed := []execute.Statement{own}, s.statements.unnamed
@@ -114,7 +114,8 @@ func (s *session) startAhead(st *step, own execute.Statement) bool {
 	}
 	s.join(txn.RepeatableRead)
 	s.txn.SetPrompt(true)
-	s.inTxn, s.env.First = false, nil
+	s.leaveTxn()
+	s.env.First = nil
 	s.ahead = &readAhead{reads: reads, run: s.server.executor.Start(&s.env, reads, true)}
 	return true
 }

@@ -159,7 +159,6 @@ func (s *session) execute(body []byte) error {
 	}
 	p, err := s.findPortal("portal", name)
 	if err != nil {
-		s.spent = true
 		return err
 	}
 	if _, empty := p.statement.plan.Statement.(*plan.Empty); empty {
@@ -167,6 +166,7 @@ func (s *session) execute(body []byte) error {
 		return nil
 	}
 	s.open()
+	s.spent = s.spent || s.usesID(p.statement.plan)
 	switch {
 	case s.tx.failed && !endsFailure(p.statement.plan):
 		return errFailedBlock

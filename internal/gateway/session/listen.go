@@ -3,12 +3,12 @@ package session
 import (
 	"context"
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/txid"
 )
 
 // maxChannels is how many channels a session may listen on.
@@ -78,7 +78,7 @@ func (s *session) deliver() error {
 		if c := s.settings.Current.Charset; c != nil {
 			text, _ = c.Encode(nil, text) // with question marks
 		}
-		b = pgwire.Append(b, 'A', append(binary.BigEndian.AppendUint32(nil, uint32(n.Session)&math.MaxInt32), text...))
+		b = pgwire.Append(b, 'A', append(binary.BigEndian.AppendUint32(nil, txid.Key{Session: n.Session}.PID()), text...))
 	}
 	return s.out.Reply(b)
 }

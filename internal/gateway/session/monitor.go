@@ -41,6 +41,8 @@ var (
 type monitor struct {
 	// poked asks the session to attend before it reads.
 	poked atomic.Bool
+	// running is the Seq of the id by which the shards know the transaction, or zero.
+	running atomic.Uint64
 
 	mu sync.Mutex
 	activity
@@ -112,7 +114,7 @@ func (s *session) attend() error {
 	case idle && s.server.draining.Load():
 		return errTerminated
 	case idle && s.server.aging(s.id):
-		s.id.Issued = s.server.now()
+		s.renewID()
 		// This is no batch, and leaves the idle timeout running.
 		m.mu.Lock()
 		s.showLocked()
@@ -193,18 +195,49 @@ func (s *session) startBatch() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.active, m.since, m.rested = true, s.work.arrived, false
-	s.setAlarmLocked(0, nil)
+	s.setAlarmLocked(time.Time{}, nil)
 }
 
-// startStatement shows the statement as running, and starts its timeout.
-func (s *session) startStatement(sql string) {
+// stopwatch holds the statement_timeout of the furthest statement that any attempt has begun.
+// What a silent retry runs again takes that statement's time, since its client is waiting for it.
+type stopwatch struct {
+	statement uint64
+	deadline  time.Time
+}
+
+// startStatement shows the statement with the given number as running, and starts its timeout.
+func (s *session) startStatement(sql string, number uint64) {
+	if number > s.stopwatch.statement {
+		s.stopwatch = stopwatch{number, deadlineIn(s.settings.Current.StatementTimeout)}
+	}
+	s.showStatement(sql, s.stopwatch.deadline)
+}
+
+// startDescribing is startStatement for one that is only being described.
+func (s *session) startDescribing(sql string) {
+	if s.work.running || s.executed < s.stopwatch.statement {
+		s.showStatement(sql, s.stopwatch.deadline)
+		return
+	}
+	s.showStatement(sql, deadlineIn(s.settings.Current.StatementTimeout))
+}
+
+// deadlineIn returns when a timeout that starts now ends, or zero if it is off.
+func deadlineIn(timeout time.Duration) time.Time {
+	if timeout == 0 {
+		return time.Time{}
+	}
+	return time.Now().Add(timeout)
+}
+
+func (s *session) showStatement(sql string, deadline time.Time) {
 	s.out.NextStatement()
 	m := &s.monitor
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.query = sql
 	s.showLocked()
-	s.setAlarmLocked(s.settings.Current.StatementTimeout, errStatementTimeout)
+	s.setAlarmLocked(deadline, errStatementTimeout)
 }
 
 // endBatch shows the session as idle. As in PostgreSQL, its idle timeouts run only once it is ready for a query.
@@ -223,11 +256,11 @@ func (s *session) endBatch(ready bool) {
 	s.clearInterruptLocked()
 	switch v := s.settings.Current; {
 	case !ready:
-		s.setAlarmLocked(0, nil)
+		s.setAlarmLocked(time.Time{}, nil)
 	case s.tx.open:
-		s.setAlarmLocked(v.IdleInTransactionTimeout, errIdleInTransaction)
+		s.setAlarmLocked(deadlineIn(v.IdleInTransactionTimeout), errIdleInTransaction)
 	default:
-		s.setAlarmLocked(v.IdleTimeout, errIdleTimeout)
+		s.setAlarmLocked(deadlineIn(v.IdleTimeout), errIdleTimeout)
 	}
 	if !s.tx.open && s.server.draining.Load() {
 		m.poked.Store(true)
@@ -236,7 +269,7 @@ func (s *session) endBatch(ready bool) {
 
 func (s *session) showLocked() {
 	m := &s.monitor
-	if m.id.Key != s.id.Key {
+	if !m.began.Equal(s.tx.began) {
 		m.retries = 0
 	}
 	m.id, m.began, m.failed, m.isolation = s.id, s.tx.began, s.tx.failed, s.tx.isolation
@@ -249,13 +282,10 @@ func (m *monitor) retried() {
 	m.retries++
 }
 
-// setAlarmLocked arranges an interruption after the timeout, if there is one, or at the transaction's own.
-func (s *session) setAlarmLocked(timeout time.Duration, cause error) {
+// setAlarmLocked arranges an interruption at the deadline, if there is one, or at the transaction's own.
+func (s *session) setAlarmLocked(deadline time.Time, cause error) {
 	m := &s.monitor
-	m.alarmAt = time.Time{}
-	if timeout > 0 {
-		m.alarmAt, m.alarmCause = time.Now().Add(timeout), cause
-	}
+	m.alarmAt, m.alarmCause = deadline, cause
 	if limit := s.settings.Current.TransactionTimeout; limit > 0 && s.tx.open {
 		if at := s.tx.began.Add(limit); m.alarmAt.IsZero() || at.Before(m.alarmAt) {
 			m.alarmAt, m.alarmCause = at, errTransactionTimeout

@@ -23,6 +23,8 @@ const maxSteps, maxQueuedBytes = 512, 256 << 10
 type step struct {
 	portal *portal
 	limit  int
+	// number is its place among the session's statements.
+	number uint64
 	// describe puts a RowDescription first, as a Query message wants.
 	describe bool
 	// held is where the replies before its results end, and bound is where its own BindComplete
@@ -94,7 +96,7 @@ func (s *session) enqueue(p *portal, limit int, describe bool) error {
 			return err
 		}
 	}
-	next := step{portal: p, limit: limit, describe: describe, held: len(w.held), bound: len(w.held), changes: len(s.replay.journal)}
+	next := step{portal: p, limit: limit, number: s.executed, describe: describe, held: len(w.held), bound: len(w.held), changes: len(s.replay.journal)}
 	if w.lastBound == p {
 		next.bound = w.boundAt
 	}
@@ -176,7 +178,7 @@ func (s *session) runSome(steps []step, alone, thenCommit bool) (done int, err e
 	first := &steps[0]
 	// A row that cannot be converted must still be able to fail the transaction.
 	thenCommit = thenCommit && s.settings.Current.Charset == nil
-	s.startStatement(first.portal.statement.text)
+	s.startStatement(first.portal.statement.text, first.number)
 	if err := s.locks.Confirm(); err != nil {
 		return 0, err
 	}
@@ -255,7 +257,7 @@ func (s *session) relay(run *execute.Run, steps []step, began time.Duration) (do
 		default:
 			if err = s.stepResult(current, messages); err == nil {
 				done++
-				s.startStatement(steps[done].portal.statement.text)
+				s.startStatement(steps[done].portal.statement.text, steps[done].number)
 			}
 		}
 		if err != nil {
@@ -306,6 +308,11 @@ func (s *session) failStep(st *step, cause error) {
 		end = st.bound
 	}
 	w.held = w.held[:max(end, w.emitted)]
+	for _, c := range s.replay.journal[st.changes:] {
+		if undone := s.statements.get(c.name); undone != nil {
+			s.skipStatement(c.name, s.usesID(undone.plan))
+		}
+	}
 	s.undo(st.changes)
 }
 

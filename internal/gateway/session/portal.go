@@ -163,7 +163,7 @@ func (s *session) resume(p *portal, limit int) error {
 	if err := s.runQueue(); err != nil {
 		return err
 	}
-	s.startStatement(p.statement.text)
+	s.startStatement(p.statement.text, s.executed)
 	s.work.sending = p.layout()
 	if !p.rows.isOpen() {
 		if s.rowOf(p.statement) == nil {

@@ -17,9 +17,9 @@ const kindRefused = 0
 
 // replay is what it takes to run a transaction again.
 //
-// A checkpoint is taken when a transaction ends, and again after each batch that gave no result.
-// Such a batch has touched no shard, so what it did need not be done again. A replay thus repeats
-// a reply that the client has only where one leaves in mid-batch, as CopyInResponse does.
+// A checkpoint is taken when a transaction ends, and again after each batch until something has reached a
+// shard. What did not need not be done again. A replay thus repeats replies that the client already has
+// only where work on a shard had no result, as with NOTIFY, or where one leaves in mid-batch, as CopyInResponse does.
 type replay struct {
 	state   state
 	portals []portal
@@ -33,9 +33,7 @@ type replay struct {
 		next     int64
 		handling byte
 	}
-	// lockCalls are the calls on advisory locks since the checkpoint. This attempt has made those before nextLockCall.
-	lockCalls    []lockCall
-	nextLockCall int
+	locks lockHistory
 	// keeping is false once the transaction is exposed.
 	keeping bool
 	// epoch counts the checkpoints, taken or not.
@@ -48,8 +46,19 @@ type change struct {
 	was  *statement
 }
 
-// checkpoint makes the present the point to which a replay returns. No replies may be held.
+// behind reports whether a replay has messages left to handle.
+func (r *replay) behind() bool { return r.next < r.input.Len() }
+
+// checkpoint makes the present the point to which a replay returns, unless that would leave out
+// work which a new attempt undoes. It is the only way to move that point. No replies may be held.
 func (s *session) checkpoint() {
+	switch {
+	case s.tx.failed || s.tx.open && s.out.Exposed():
+		s.forgetCheckpoint()
+		return
+	case s.started():
+		return
+	}
 	s.forgetCheckpoint()
 	s.out.Begin()
 	r := &s.replay
@@ -62,7 +71,7 @@ func (s *session) checkpoint() {
 // forgetCheckpoint frees what only a replay would have needed.
 func (s *session) forgetCheckpoint() {
 	r := &s.replay
-	if r.next < r.input.Len() {
+	if r.behind() {
 		r.input.Discard(r.next)
 	} else {
 		r.input.Reset()
@@ -85,7 +94,7 @@ func (s *session) restore() error {
 		r.furthest.next, r.furthest.handling = r.next, s.handling
 	}
 	s.monitor.retried()
-	r.nextLockCall = 0
+	s.rewindLocks()
 	s.undo(0)
 	for _, p := range s.portals {
 		_ = p.rows.close() // the attempt is over
@@ -94,8 +103,11 @@ func (s *session) restore() error {
 	for _, p := range r.portals {
 		s.portals = append(s.portals, &p)
 	}
-	s.state, r.next, s.skipping = r.state, 0, false
+	s.state, r.next, s.skipping, s.skipped = r.state, 0, false, nil
 	s.work.held, s.work.emitted = s.work.held[:0], 0
+	if s.spent && s.runsUnlisted() {
+		s.leaveTxn() // to join again, under the announced id
+	}
 	s.adopt()
 	for _, sp := range s.tx.savepoints {
 		if err := s.txn.Savepoint(sp.name); err != nil {
@@ -143,7 +155,7 @@ func (s *session) undo(n int) {
 // nextMessage returns the next message of a replay, or else from the client. It is valid until the next call.
 func (s *session) nextMessage() (pgwire.Message, error) {
 	r := &s.replay
-	if r.next < r.input.Len() {
+	if r.behind() {
 		return s.reread()
 	}
 	m, err := s.receive()

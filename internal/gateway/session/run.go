@@ -41,7 +41,7 @@ func (s *session) run(p *portal, limit int, simple bool) error {
 	case *plan.Commit:
 		p.started = true
 		if len(s.work.queue) == 0 {
-			s.startStatement(p.statement.text)
+			s.startStatement(p.statement.text, s.executed)
 		}
 		return s.finish(true, st.Chain)
 	}
@@ -54,7 +54,7 @@ func (s *session) run(p *portal, limit int, simple bool) error {
 			return err
 		}
 	}
-	s.startStatement(p.statement.text)
+	s.startStatement(p.statement.text, s.executed)
 	p.started = true
 	switch st := p.statement.plan.Statement.(type) {
 	case *plan.Fetch:
@@ -138,7 +138,7 @@ func (s *session) discard(from *portal, what string) error {
 		return err
 	}
 	s.settings.ResetAll()
-	s.locks.UnlockAll()
+	s.unlockAll()
 	s.unlisten("")
 	s.tx.lapsed = nil
 	s.settings.Reset("role", false)

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"math"
 	"net"
 	"slices"
 	"strings"
@@ -114,7 +113,6 @@ type Server struct {
 
 	mu       sync.Mutex
 	sessions map[uint32]*session // by pid
-	lastID   uint64
 }
 
 // NewServer returns a Server, once the oracle and a shard have answered.
@@ -124,7 +122,7 @@ func NewServer(ctx context.Context, config Config) (*Server, error) {
 		config: config, executor: execute.New(config.Shards), ddl: ddl.NewRunner(config.Txns), locks: advisory.NewKeeper(config.Txns),
 		hub:      notify.NewHub(config.Txns, config.Shards.Count()),
 		reading:  frontend.Limits{Message: int(config.Limits.MessageBytes), Total: 4 * config.Limits.MessageBytes},
-		defaults: map[string]string{}, sessions: map[uint32]*session{}, lastID: random(),
+		defaults: map[string]string{}, sessions: map[uint32]*session{},
 	}
 	if _, err := config.Oracle.Tick(ctx); err != nil {
 		return nil, fmt.Errorf("reach the oracle: %w", err)
@@ -215,10 +213,9 @@ func (srv *Server) register(s *session) bool {
 		return false
 	}
 	for s.key.PID == 0 || srv.sessions[s.key.PID] != nil {
-		srv.lastID++
-		s.key.PID = uint32(srv.lastID) & math.MaxInt32
+		s.id = txid.ID{Key: txid.NewSeries(), Issued: srv.now()}
+		s.key.PID, s.born = s.id.PID(), s.id.Issued
 	}
-	s.id = txid.ID{Key: txid.Key{Session: srv.lastID, Seq: 1}, Issued: srv.now()}
 	srv.sessions[s.key.PID] = s
 	sessionsGauge.Inc()
 	return true

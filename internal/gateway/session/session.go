@@ -65,14 +65,11 @@ type session struct {
 	lapsed []string
 	path   searchPath
 
-	// id belongs to the current or next transaction. It is spent once that executes something.
-	id    txid.ID
-	spent bool
+	ids
 	// begun is what txn was begun with, if inTxn. A replay keeps both.
 	begun txn.Options
 	inTxn bool
-	// reported is what the client's parameter statuses say.
-	reported   *settings.Values
+	// reportedID is the id that the client was last told.
 	reportedID txid.ID
 
 	// handling is the type of the message being handled.
@@ -81,9 +78,10 @@ type session struct {
 	skipping bool
 	copying  bool
 
-	monitor monitor
-	single  [1]sqltext.Statement
-	reader  frontend.Reader
+	monitor   monitor
+	stopwatch stopwatch
+	single    [1]sqltext.Statement
+	reader    frontend.Reader
 }
 
 // state is the part of a session that a checkpoint saves by copying.
@@ -91,6 +89,10 @@ type state struct {
 	settings settings.State
 	tx       transaction
 	script   script
+	// reported is what the client's parameter statuses say.
+	reported *settings.Values
+	// executed counts the statements that have been begun. A replay gives each its old number.
+	executed uint64
 }
 
 // fatal is an error that ends the session. The client is told why if there is a reason.
@@ -119,7 +121,10 @@ func (s *session) serve() error {
 		if err != nil {
 			return err
 		}
-		for err = s.handle(m); err != nil; err = s.recover(err) {
+		if err = s.handle(m); err != nil && !isFatal(err) {
+			s.noteFailure(m)
+		}
+		for ; err != nil; err = s.recover(err) {
 			if isFatal(err) {
 				return err
 			}
@@ -136,7 +141,7 @@ func (s *session) handle(m pgwire.Message) error {
 		s.handling = m.Body()[0]
 	}
 	if s.skipping && s.handling != 'S' && s.handling != 'H' && s.handling != 'X' {
-		s.spent = s.spent || s.handling == 'E'
+		s.noteSkipped(m)
 		return nil
 	}
 	if kind := s.handling; kind == 'Q' || kind == 'F' || kind != 'S' && kind != 'H' && s.work.mustRun() {
@@ -187,7 +192,6 @@ func (s *session) dispatch(m pgwire.Message) error {
 		if s.handling == 'd' {
 			return nil
 		}
-		s.spent = s.spent || s.handling == 'Q'
 		return sqlerr.Decode(body[1:])
 	case 'X':
 		return fatal{}
@@ -202,6 +206,9 @@ func (s *session) recover(cause error) error {
 	// Statements that are still queued came first, and so does their error.
 	if err := s.runQueue(); err != nil {
 		return err
+	}
+	if s.out.HasResults() && isRefusal(cause) {
+		cause = txn.Restart(sqlerr.From(cause).Message)
 	}
 	switch {
 	case errors.Is(cause, boundary.ErrDiverged):
@@ -221,6 +228,8 @@ func (s *session) recover(cause error) error {
 	if err != nil {
 		return fatal{sqlerr.From(err)}
 	}
+	s.executed = max(s.executed, s.stopwatch.statement) // a replay may have stopped short
+	s.spent = s.spent || s.scriptUsesID()
 	s.script = script{}
 	switch s.handling {
 	case 'Q', 'S', 'F':
@@ -231,6 +240,12 @@ func (s *session) recover(cause error) error {
 	}
 	s.skipping = true
 	return nil
+}
+
+// isRefusal reports whether err is 53300. That says that nothing was started, so it cannot follow a result.
+func isRefusal(err error) bool {
+	e, ok := errors.AsType[*sqlerr.Error](err)
+	return ok && e.Code == sqlerr.CodeOverloaded
 }
 
 // sync ends a batch, and with it a transaction that is not a block.
@@ -254,11 +269,12 @@ func (s *session) ready() error {
 	case s.tx.failed:
 		status = 'E'
 	case !s.tx.block:
-		status, s.inTxn = 'I', false
+		status = 'I'
+		s.leaveTxn()
 		s.dropPortals(0)
 		s.nextID()
 	}
-	s.script, s.single[0] = script{}, sqltext.Statement{}
+	s.script, s.single[0], s.skipped = script{}, sqltext.Statement{}, nil
 	if status == 'I' && s.listener != nil {
 		if err := cmp.Or(s.emit(), s.deliver()); err != nil {
 			return asFatal(err)
@@ -274,7 +290,9 @@ func (s *session) pause(ready bool) error {
 	if err := s.flush(); err != nil {
 		return err
 	}
-	s.endBatch(ready)
+	if !s.replay.behind() { // or the client is still waiting, for a later batch
+		s.endBatch(ready)
+	}
 	return nil
 }
 
@@ -287,10 +305,6 @@ func (s *session) flush() error {
 	if err != nil {
 		return fatal{sqlerr.From(err)}
 	}
-	if s.tx.open && s.out.Exposed() || s.tx.failed {
-		s.forgetCheckpoint()
-	} else {
-		s.checkpoint()
-	}
+	s.checkpoint()
 	return nil
 }

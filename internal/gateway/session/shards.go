@@ -19,7 +19,7 @@ import (
 // admit is called for each statement that is about to go to the shards, with its plan current.
 func (s *session) admit(st *statement) error {
 	tx, cat := &s.tx, s.env.Catalog
-	if err := cmp.Or(s.checkReadOnly(st.plan), s.checkEncoding(st.plan)); err != nil {
+	if err := cmp.Or(s.claimID(st.plan), s.checkReadOnly(st.plan), s.checkEncoding(st.plan)); err != nil {
 		return err
 	}
 	if !tx.queried {
@@ -48,7 +48,7 @@ func (s *session) describeOnShard(st *statement) ([]uint32, pgwire.Message, erro
 		return d.ParamTypes, d.Row, nil
 	}
 	s.stopAhead()
-	if s.inTxn && s.txn.Started() {
+	if s.started() {
 		// The question goes through the transaction, which it may fail, so it must keep its place.
 		if !s.work.running {
 			if err := s.runQueue(); err != nil {
@@ -59,7 +59,7 @@ func (s *session) describeOnShard(st *statement) ([]uint32, pgwire.Message, erro
 	} else if !s.inTxn {
 		s.txn.Begin(txn.Options{}) // or the executor would ask through the transaction that has ended
 	}
-	s.startStatement(st.text)
+	s.startDescribing(st.text)
 	d, err := s.server.executor.Describe(&s.env, st.plan, st.types)
 	if err != nil {
 		return nil, nil, err

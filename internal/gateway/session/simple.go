@@ -37,7 +37,6 @@ func (s *session) query(body []byte) error {
 	}
 	if s.script.several {
 		if err := s.checkSyntax(); err != nil {
-			s.spent = true
 			return err
 		}
 	}
@@ -71,8 +70,10 @@ func (s *session) runScript() error {
 		s.open()
 		st, err := s.newShaped(part.Text, s.script.text[:part.Offset], nil, s.work.nextShape())
 		if err != nil {
+			s.spent = s.spent || s.textUsesID(part.Text)
 			return err
 		}
+		s.spent = s.spent || s.usesID(st.plan)
 		p := &portal{statement: st}
 		if st.shape != nil {
 			p.bind = textBind(st.shape.Values, nil)

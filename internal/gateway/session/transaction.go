@@ -56,7 +56,8 @@ type modes struct {
 
 // open starts an implicit transaction if there is none.
 func (s *session) open() {
-	s.spent, s.tx.pipelined = true, s.tx.open
+	s.executed++
+	s.tx.pipelined = s.tx.open
 	if v := s.settings.Current; !s.tx.open {
 		s.tx = transaction{open: true, began: s.work.arrived, before: s.settings, channels: s.channels, lapsed: s.lapsed, serial: s.tx.serial, modes: modes{v.Isolation, v.ReadOnly, v.Deferrable}}
 	}
@@ -70,13 +71,18 @@ func (s *session) level() txn.Level {
 	return txn.ReadCommitted
 }
 
+// started reports whether anything of the transaction has reached a shard.
+func (s *session) started() bool { return s.inTxn && s.txn.Started() }
+
 // join readies txn for a statement. The level counts only if this is the first.
 func (s *session) join(level txn.Level) {
 	v := s.settings.Current
 	if !s.inTxn {
-		s.begun = txn.Options{ID: s.id, Level: level, ReadOnly: s.tx.readOnly, Role: s.user, Settings: v.Backend}
+		id, attempt := s.chooseID()
+		s.begun = txn.Options{ID: id, FirstAttempt: attempt, Level: level, ReadOnly: s.tx.readOnly, Role: s.user, Settings: v.Backend}
 		s.txn.Begin(s.begun)
 		s.inTxn = true
+		s.monitor.running.Store(id.Seq)
 	}
 	if !s.txn.Started() {
 		s.begun.Level, s.begun.ReadOnly = level, s.tx.readOnly
@@ -85,18 +91,6 @@ func (s *session) join(level txn.Level) {
 	s.begun.Settings, s.begun.RetryTimeout = v.Backend, v.RetryTimeout
 	s.txn.SetSettings(v.Backend)
 	s.txn.SetRetryTimeout(v.RetryTimeout)
-}
-
-// nextID moves on to the next transaction's id if this one's is spent.
-func (s *session) nextID() {
-	if !s.spent {
-		return
-	}
-	s.id.Seq++
-	s.spent = false
-	if s.server.aging(s.id) {
-		s.id.Issued = s.server.now()
-	}
 }
 
 // commit runs what is queued and commits.
@@ -133,7 +127,7 @@ func (s *session) commit() error {
 		return err
 	}
 
-	s.inTxn = false
+	s.leaveTxn()
 	if s.tx.private != nil && s.tx.private.Changed || s.tx.queried && s.begun.Level == txn.Bare {
 		_, _ = s.refresh() // a shard would refuse the old catalog anyway
 	}
@@ -167,7 +161,7 @@ func (s *session) rollback() error {
 	if !s.inTxn {
 		return nil
 	}
-	s.inTxn = false
+	s.leaveTxn()
 	return s.txn.Rollback()
 }
 
@@ -248,7 +242,7 @@ func (s *session) finish(commit, chain bool) error {
 	s.nextID()
 	if chain {
 		s.open()
-		s.tx.block, s.tx.modes = true, kept
+		s.tx.block, s.tx.modes, s.spent = true, kept, true
 	}
 	return s.passCommit()
 }

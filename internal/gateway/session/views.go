@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"encoding/json"
 	"strconv"
 	"strings"
@@ -33,7 +34,8 @@ const operator = "sluice"
 func (s *session) call(p *portal, c *plan.Call) (any, error) {
 	switch c.Function {
 	case "unlock_all":
-		return "", s.unlockAll()
+		s.unlockAll()
+		return "", nil
 	case "transaction_id":
 		s.join(s.level())
 		s.txn.Record()
@@ -110,6 +112,7 @@ func (s *session) sessionsView(name string) (records []record) {
 		other.monitor.mu.Lock()
 		a := other.monitor.activity
 		other.monitor.mu.Unlock()
+		a.id.Seq = cmp.Or(other.monitor.running.Load(), a.id.Seq)
 		if name == "transactions" && a.began.IsZero() {
 			continue
 		}

@@ -12,7 +12,7 @@ import (
 // start admits the transaction and gives it its age, as its first statement is about to be sent.
 // A retry that has given up its place waits for another, but is not refused.
 func (t *Txn) start(b *Batch) error {
-	if t.id.N == 0 {
+	if t.retries() == 0 {
 		if age := t.manager.config.Oracle.Last().Tick; !t.restarted {
 			t.mu.Lock()
 			t.age = age

@@ -64,6 +64,7 @@ func (t *Txn) commit() error {
 		}
 		branches = append(branches, home)
 	}
+	t.recorded = true
 	t.placeHome(branches)
 	return (&committer{txn: t, branches: branches, calls: make([]*call, len(branches))}).run()
 }

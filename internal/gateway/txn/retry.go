@@ -65,13 +65,13 @@ func (t *Txn) replayable() bool {
 // backOff waits until another attempt is worth making.
 func (t *Txn) backOff(restart *restartError) error {
 	// An early retry goes at once while the budget lasts. One with turns needs no budget, since it queues.
-	queues := restart.cause == contention && len(t.turns) > 0 && t.id.N == 0
-	if queues || restart.cause != outage && t.id.N < 2 && t.manager.retries.Spend() {
+	queues := restart.cause == contention && len(t.turns) > 0 && t.retries() == 0
+	if queues || restart.cause != outage && t.retries() < 2 && t.manager.retries.Spend() {
 		return t.interrupted()
 	}
 	return t.block(time.Until(t.retryUntil), func(ctx context.Context) error {
 		was := t.manager.config.Shards.Linked(restart.shard, shards.Short)
-		ceiling := min(firstBackoff<<min(t.id.N, 10), maxBackoff)
+		ceiling := min(firstBackoff<<min(t.retries(), 10), maxBackoff)
 		select {
 		case <-time.After(ceiling/2 + rand.N(ceiling)):
 		case <-ctx.Done():

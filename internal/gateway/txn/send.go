@@ -156,7 +156,7 @@ func (t *Txn) vacate(c *call) error {
 }
 
 func (t *Txn) startingFlag() shardwire.Flags {
-	if t.id.N == 0 && t.options.Role != "" {
+	if t.retries() == 0 && t.options.Role != "" {
 		return shardwire.Starting
 	}
 	return 0

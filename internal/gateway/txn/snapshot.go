@@ -124,6 +124,7 @@ func (r *Run) stamp(w *wave, last bool) (err error) {
 	}
 	if carries {
 		t.carried, r.calls[0].request.Clock = r.calls[0], t.commitTick
+		t.recorded = true
 	}
 	return nil
 }

@@ -75,7 +75,7 @@ func (r *Run) planTurns() error {
 	switch {
 	case t.guesses():
 		turns, flags = inOrder(slices.Concat(t.rivalry.fought, t.turns)), shardwire.Guessed
-	case t.id.N > 0:
+	case t.retries() > 0:
 		t.turns = inOrder(t.turns)
 		if turns = r.addKeyTurns(t.turns); len(turns) == len(t.turns) && len(turns) <= own && !spans {
 			return nil // the shard queues the Request itself, and then moves the snapshot up

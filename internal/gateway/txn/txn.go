@@ -46,9 +46,11 @@ const (
 
 // Options describe a transaction.
 type Options struct {
-	ID       txid.ID
-	Level    Level
-	ReadOnly bool
+	ID txid.ID
+	// FirstAttempt is not zero if earlier transactions had this id, and did not use it up.
+	FirstAttempt uint32
+	Level        Level
+	ReadOnly     bool
 	// Role is empty for the gateway's own work, which runs as the node's superuser and skips admission.
 	Role     string
 	Settings shardwire.Settings
@@ -68,7 +70,8 @@ type Txn struct {
 	pinned    atomic.Uint64
 	interrupt atomic.Pointer[error]
 
-	begun Options
+	begun    Options
+	recorded bool
 	// retryUntil is set by the first failure that could be retried.
 	retryUntil time.Time
 	// turns are those that any attempt has asked for.
@@ -138,8 +141,18 @@ func (t *Txn) Begin(o Options) {
 	if cap(t.turns) > 16 {
 		t.turns = nil
 	}
-	t.beginAttempt(txid.Attempt{ID: o.ID})
+	t.recorded = false
+	t.beginAttempt(txid.Attempt{ID: o.ID, N: o.FirstAttempt})
 }
+
+// Attempt returns the current or last attempt.
+func (t *Txn) Attempt() txid.Attempt { return t.id }
+
+// Recorded reports whether any attempt has asked a shard for an outcome row.
+func (t *Txn) Recorded() bool { return t.recorded }
+
+// retries counts the attempts before the current one.
+func (t *Txn) retries() uint32 { return t.id.N - t.begun.FirstAttempt }
 
 func (t *Txn) beginAttempt(id txid.Attempt) {
 	t.attempt = attempt{options: t.begun, active: t.active[:0]}

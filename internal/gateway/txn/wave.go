@@ -169,7 +169,7 @@ func (r *Run) waitFlags(w *wave) (flags shardwire.Flags) {
 		flags = t.startingFlag()
 	}
 	// Waiting on several shards at once, in no order, is how batches deadlock.
-	if r.opens && t.id.N == 0 && t.replayable() && r.batch.spansShards() || !r.opens && t.hurried() {
+	if r.opens && t.retries() == 0 && t.replayable() && r.batch.spansShards() || !r.opens && t.hurried() {
 		flags |= shardwire.NoWait
 	}
 	return flags

@@ -11,6 +11,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -86,25 +87,28 @@ func (s *Store) Lookup(q shardwire.Lookup) (shardwire.Findings, error) {
 	}
 	const ids = `unnest($1::bigint[], $2::bigint[], $3::bigint[]) WITH ORDINALITY AS id(session, seq, issued, n)`
 	if q.Fence {
-		// A fence must outlive every spelling of its id that was told "aborted".
+		// A fence must outlive its session, which may renew the id and commit under it at any time.
 		// A row that is already there is locked, so this commit waits for its replication too.
 		// Inserting in key order keeps concurrent lookups from deadlocking.
 		_, err := s.db.Exec(s.ctx, `
 			INSERT INTO sluice.outcomes AS o (session, seq, issued)
-			SELECT session, seq, least(max(issued), 2147483647) FROM `+ids+` GROUP BY 1, 2 ORDER BY 1, 2
+			SELECT session, seq, least(max(issued) + $4, 2147483647) FROM `+ids+` GROUP BY 1, 2 ORDER BY 1, 2
 			ON CONFLICT (session, seq) DO UPDATE SET issued = excluded.issued
-			WHERE o.attempt IS NULL AND o.issued < excluded.issued`, sessions, seqs, issued)
+			WHERE o.attempt IS NULL AND o.issued < excluded.issued`, sessions, seqs, issued, int64(txid.SeriesLife/time.Second))
 		if err != nil {
 			return nil, err
 		}
 	}
 	// Another lookup's fence may not be replicated yet.
 	fenced := map[bool]shardwire.Finding{true: shardwire.FoundFence, false: shardwire.FoundNothing}[q.Fence]
+	// A commit's own age counts: a client that has been idle for long may not have read that its id was renewed.
 	rows, _ := s.db.Query(s.ctx, `
-		SELECT CASE WHEN id.issued < (SELECT watermark FROM sluice.retention) THEN $4::integer
-		            ELSE coalesce((SELECT CASE WHEN o.attempt IS NULL THEN $5::integer ELSE $6::integer END
-		                           FROM sluice.outcomes o WHERE o.session = id.session AND o.seq = id.seq), $7::integer) END
-		FROM `+ids+` ORDER BY n`, sessions, seqs, issued,
+		SELECT CASE WHEN o.attempt IS NOT NULL AND greatest(o.issued, id.issued) >= r.watermark THEN $6::integer
+		            WHEN id.issued < r.watermark THEN $4::integer
+		            WHEN o.seq IS NOT NULL THEN $5::integer ELSE $7::integer END
+		FROM sluice.retention r, `+ids+`
+		LEFT JOIN LATERAL (SELECT * FROM sluice.outcomes WHERE session = id.session AND seq = id.seq LIMIT 1) o ON true
+		ORDER BY n`, sessions, seqs, issued,
 		shardwire.FoundExpired, fenced, shardwire.FoundCommit, shardwire.FoundNothing)
 	return pgx.CollectRows(rows, pgx.RowTo[shardwire.Finding])
 }

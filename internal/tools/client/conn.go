@@ -88,8 +88,8 @@ func (c *Conn) Interrupt() { _ = c.socket.Close() }
 // Lost reports whether the connection is gone.
 func (c *Conn) Lost() bool { return c.lost }
 
-// TransactionID returns the id of the open or next transaction, which is empty
-// unless the server is Sluice. It is valid until the connection sends again.
+// TransactionID returns the id of the open transaction, or of the next that begins a block or writes.
+// It is empty unless the server is Sluice. It is valid until the connection sends again.
 func (c *Conn) TransactionID() []byte { return c.id }
 
 // Add appends a statement to the batch that Send will send.

@@ -42,17 +42,18 @@ func (w *worker) pipeline(ctx context.Context, session *client.Session, script [
 	var follows int64
 	id, sent := "", w.Now()
 	for i, s := range script {
-		if id = nextID(id); !conn.Lost() {
+		if !conn.Lost() {
 			id = string(conn.TransactionID())
 		}
-		s.txn.ID, s.txn.Gateway, s.txn.Start, s.txn.Follows = id, session.At, sent, follows
+		s.txn.Gateway, s.txn.Start, s.txn.Follows = session.At, sent, follows
+		id = takeID(s, id)
 		results, err := conn.Receive()
 		if err = w.noteBatch(script[i:i+1], sent, results, err); err != nil {
 			fail(script[i:i+1], 1, err)
 		} else {
 			follows = s.txn.N
 		}
-		checkNextID(conn, s.txn)
+		checkNextID(conn, s.txn, id)
 		txns = append(txns, s.txn)
 	}
 	w.settle(ctx, session, txns)

@@ -215,8 +215,19 @@ func cellOf(row client.Row) history.Cell {
 }
 
 // checkNextID notes a wrong id for the transaction after t.
-func checkNextID(conn *client.Conn, t *history.Txn) {
-	t.Misnumbered = t.Code == "" && t.ID != "" && !conn.Lost() && string(conn.TransactionID()) != nextID(t.ID)
+func checkNextID(conn *client.Conn, t *history.Txn, want string) {
+	// The part before the first dash may have been renewed.
+	_, want, known := strings.Cut(want, "-")
+	t.Misnumbered = t.Code == "" && known && !conn.Lost() && !strings.HasSuffix(string(conn.TransactionID()), "-"+want)
+}
+
+// takeID gives id to the transaction that a step ends, unless that is a lone read. It returns the session's next id.
+func takeID(end step, id string) string {
+	if strings.HasPrefix(end.statement.String(), "SELECT") {
+		return id
+	}
+	end.txn.ID = id
+	return nextID(id)
 }
 
 // nextID predicts the id that a session gives to its transaction after this one.

@@ -99,7 +99,7 @@ func (l *Load) export(ctx context.Context, index int) {
 			return
 		}
 		form := client.ExportForms[round%len(client.ExportForms)]
-		t := &history.Txn{N: l.numbers.Add(1), ID: string(conn.TransactionID()), Kind: string(form) + " export",
+		t := &history.Txn{N: l.numbers.Add(1), Kind: string(form) + " export",
 			Gateway: session.At, Generation: l.generation(), Start: l.Now(), Outcome: history.Committed}
 		t.LastSent = t.Start
 		s, err := l.readExport(conn, form, t)

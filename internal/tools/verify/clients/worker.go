@@ -119,15 +119,16 @@ func (w *worker) submit(ctx context.Context, session *client.Session, script []s
 	id, start := string(conn.TransactionID()), w.Now()
 	for _, s := range script {
 		if s.ends {
-			s.txn.ID, s.txn.Gateway, s.txn.Start = id, session.At, start
-			txns, id = append(txns, s.txn), nextID(id)
+			s.txn.Gateway, s.txn.Start = session.At, start
+			id = takeID(s, id)
+			txns = append(txns, s.txn)
 		}
 	}
 	if first := txns[0]; len(first.Keys) > 0 {
 		w.writing.Store(&named{first.N, first.ID})
 	}
 	w.play(conn, script)
-	checkNextID(conn, txns[len(txns)-1])
+	checkNextID(conn, txns[len(txns)-1], id)
 	w.settle(ctx, session, txns)
 	return txns[0].Outcome == history.Committed
 }

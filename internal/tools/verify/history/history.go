@@ -61,7 +61,7 @@ type Txn struct {
 	Follows int64 `json:"follows,omitempty"`
 	// Relocks is the number of a transaction that has just ended, and whose rows it locks with NOWAIT.
 	Relocks int64 `json:"relocks,omitempty"`
-	// Misnumbered says that its session's next id was not one more than its own.
+	// Misnumbered says that its session's next id was not the one that clients are told to expect.
 	Misnumbered bool `json:"misnumbered,omitempty"`
 	// Keys are the cells that it set out to write.
 	Keys []int64 `json:"keys,omitempty"`

@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.sql.Statement;
 import org.postgresql.PGConnection;
+import org.postgresql.util.PGobject;
 
 public final class WithJdbc {
     private static void check(boolean holds, String what) {
@@ -36,6 +37,18 @@ public final class WithJdbc {
             check(conn.isValid(5) && conn.getTransactionIsolation() == Connection.TRANSACTION_REPEATABLE_READ, "the default level");
             insert(conn, 301, 998);
             check(conn.unwrap(PGConnection.class).getCopyAPI().copyIn("copy items (k, v) from stdin", new StringReader("999\tv999\n")) == 1, "copy");
+
+            // The driver looks this type up unasked, which must leave the noted id to the update.
+            String noted = conn.unwrap(PGConnection.class).getParameterStatus("sluice.transaction_id");
+            try (PreparedStatement update = conn.prepareStatement("update items set v = v where k = 1 and ? is not null")) {
+                PGobject address = new PGobject();
+                address.setType("macaddr");
+                address.setValue("08:00:2b:01:02:03");
+                update.setObject(1, address);
+                check(conn.isValid(5) && update.executeUpdate() == 1, "an update with a looked-up type");
+            }
+            ResultSet outcome = conn.createStatement().executeQuery("select sluice.transaction_outcome('" + noted + "')");
+            check(outcome.next() && outcome.getString(1).equals("committed"), "the noted id");
 
             conn.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
             conn.setAutoCommit(false);

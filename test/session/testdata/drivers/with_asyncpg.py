@@ -14,6 +14,11 @@ async def main() -> None:
     assert len(await conn.fetch("select * from items where k = any($1::bigint[])", [1, 2, 3, 5000])) == 3
     assert await conn.fetchval("show transaction_isolation") == "repeatable read"
 
+    # The driver looks this type up unasked, which must leave the noted id to the update.
+    noted = getattr(conn.get_settings(), "sluice.transaction_id")
+    await conn.execute("update items set v = v where k = 1 and $1::int4multirange[] is null", None)
+    assert await conn.fetchval("select sluice.transaction_outcome($1)", noted) == "committed"
+
     async with conn.transaction(isolation="read_committed"):
         assert [r["k"] async for r in conn.cursor("select k from items order by k", prefetch=77)] == list(range(1, 1001))
         cursor = await conn.cursor("select k from items order by k")

@@ -1,0 +1,190 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
+	"github.com/sluicedb/sluice/internal/gateway/sqltext"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/txid"
+)
+
+// ids numbers a session's transactions.
+//
+// A client notes or predicts the announced id of a transaction before it sends it. So whether one is
+// used up depends on what the client sent, not on what became of it: a statement that failed or was
+// skipped counts too. Other transactions run under unlisted ids, since even a reader may have to commit.
+type ids struct {
+	// id is the announced one. It is spent once its transaction has a statement that uses it up.
+	id    txid.ID
+	spent bool
+	// attempts counts those made under id by transactions that might have used it up, and did not.
+	attempts uint32
+	unlisted uint64
+	// born is when the series began, in the cluster's running time.
+	born uint32
+	// skipped is nil unless the batch has failed.
+	skipped *skipped
+}
+
+// skipped says, of the statements and portals that a failed batch would have had, whether they use up an id.
+type skipped struct{ statements, portals map[string]bool }
+
+var errSeriesEnded error = fatalf("57P01", "terminating connection because it is %d days old", txid.SeriesLife/(24*time.Hour))
+
+// usesID reports whether a statement uses up its transaction's id.
+func (s *session) usesID(p *plan.Plan) bool {
+	switch st := p.Statement.(type) {
+	case *plan.Begin, *plan.CopyIn, *plan.DDL, *plan.Notify:
+		return true
+	case *plan.Call:
+		return st.Function == "transaction_id"
+	case *plan.Query:
+		return st.Modifies || st.Whole != nil && slices.ContainsFunc(st.Whole.Args, isTransactionID)
+	case *plan.Explain:
+		return st.Analyze && s.usesID(st.Plan)
+	case *plan.Execute:
+		target := s.statements.named[st.Name]
+		if target == nil {
+			return false
+		}
+		_, nested := target.plan.Statement.(*plan.Execute)
+		return !nested && s.usesID(target.plan)
+	}
+	return false
+}
+
+func isTransactionID(a plan.Arg) bool { return a.Source == plan.TransactionID }
+
+// textUsesID is usesID for a statement that has not been planned, and perhaps cannot be.
+func (s *session) textUsesID(sql string) bool {
+	p, err := s.server.plans.Plan(s.env.Catalog, s.path.schemas, sql)
+	if err != nil {
+		return sqltext.Changes(sql)
+	}
+	return s.usesID(p)
+}
+
+// scriptUsesID reports whether one of a Query's statements that have not begun uses up an id.
+func (s *session) scriptUsesID() bool {
+	return slices.ContainsFunc(s.script.rest, func(part sqltext.Statement) bool { return s.textUsesID(part.Text) })
+}
+
+// chooseID returns the id under which a transaction goes to the shards, and the number of its first attempt.
+func (s *session) chooseID() (txid.ID, uint32) {
+	// Until it commits, a transaction may yet get a statement that writes.
+	if s.spent || !s.tx.committing {
+		return s.id, s.attempts
+	}
+	s.unlisted++
+	return txid.ID{Key: s.id.Unlisted(s.unlisted), Issued: s.id.Issued}, 0
+}
+
+// runsUnlisted reports whether the shards know the transaction by an id that clients are not told.
+func (s *session) runsUnlisted() bool { return s.inTxn && s.begun.ID.Key != s.id.Key }
+
+// claimID is called for each statement that goes to the shards, whose plan may have changed since it was queued.
+func (s *session) claimID(p *plan.Plan) error {
+	if !s.usesID(p) {
+		return nil
+	}
+	s.spent = true
+	if s.runsUnlisted() {
+		return txn.Restart("the schema has changed, and the statement now writes")
+	}
+	return nil
+}
+
+// leaveTxn notes that the shards have ended the transaction.
+func (s *session) leaveTxn() {
+	if s.inTxn && !s.runsUnlisted() {
+		// A reader that got an outcome row, by locking a row say, has made the id useless for another.
+		s.spent = s.spent || s.txn.Recorded()
+		s.attempts = s.txn.Attempt().N + 1
+	}
+	s.inTxn = false
+	s.monitor.running.Store(0)
+}
+
+// nextID follows a transaction. It moves on to the next id if this one is spent.
+func (s *session) nextID() {
+	if s.spent {
+		s.id.Seq++
+		s.spent, s.attempts = false, 0
+	}
+	s.renewID()
+}
+
+// renewID keeps the announced id young, so that its outcome is kept for nearly the whole retention.
+func (s *session) renewID() {
+	if !s.server.aging(s.id) {
+		return
+	}
+	now := s.server.now()
+	if time.Duration(now-s.born)*time.Second >= txid.SeriesLife {
+		s.interrupt(errSeriesEnded)
+		return
+	}
+	s.id.Issued = now
+}
+
+// noteFailure follows a message whose handling has failed, for its own sake or for that of a queued statement.
+func (s *session) noteFailure(m pgwire.Message) {
+	if !s.spent { // or it may be a COPY, whose input has taken m's place
+		s.noteSkipped(m)
+	}
+}
+
+// noteSkipped follows a message that is dropped.
+func (s *session) noteSkipped(m pgwire.Message) {
+	if s.spent {
+		return
+	}
+	switch body := m.Body(); m.Type() {
+	case 'P':
+		if parse, err := frontend.DecodeParse(body); err == nil {
+			s.skipStatement(string(parse.Name), s.textUsesID(string(parse.SQL)))
+		}
+	case 'B':
+		if portal, statement, _, err := frontend.DecodeBind(body); err == nil {
+			uses, known := s.skippedNames().statements[string(statement)]
+			if st := s.statements.get(string(statement)); !known && st != nil {
+				uses = s.usesID(st.plan)
+			}
+			s.skipPortal(string(portal), uses)
+		}
+	case 'E':
+		if name, _, err := frontend.DecodeExecute(body); err == nil {
+			uses, known := s.skippedNames().portals[string(name)]
+			if p := s.portal(name); !known && p != nil {
+				uses = s.usesID(p.statement.plan)
+			}
+			s.spent = uses
+		}
+	case kindRefused:
+		// What is too long to read most likely carries data.
+		s.spent = body[0] != 'd'
+	}
+}
+
+func (s *session) skippedNames() *skipped {
+	if s.skipped == nil {
+		s.skipped = &skipped{map[string]bool{}, map[string]bool{}}
+	}
+	return s.skipped
+}
+
+func (s *session) skipStatement(name string, uses bool) {
+	if names := s.skippedNames().statements; name == "" || len(names) < maxSteps {
+		names[name] = uses
+	}
+}
+
+func (s *session) skipPortal(name string, uses bool) {
+	if names := s.skippedNames().portals; name == "" || len(names) < maxSteps {
+		names[name] = uses
+	}
+}

@@ -1,0 +1,25 @@
+# Transaction ids: which are used up, and how they stay secret and stopped
+
+Three faults showed in 0.1.0. Every Query or Execute used up an id, so JDBC's unasked look-up of a type took the id that the client had noted, and a committed payment read as `aborted`. A gateway numbered its sessions in a row, so any role could work out another's id and stop its commit. And a fence was purged with the outcomes, after which an idle session renewed the fenced id and committed under it.
+
+## Which transactions use one up
+
+| Rule | Fault |
+| --- | --- |
+| Those that got an outcome row | A client cannot predict it. `nextval` takes an xid once in 32 calls, and a failed write has no row. |
+| Those whose plan may take an xid | asyncpg's look-up of types calls `set_config`, and an ORM draws from a sequence before it inserts. Both would take the noted id. |
+| Those with `BEGIN`, a write or `transaction_id()` (chosen) | Readers that lock rows or draw values still commit, and need a key for that. |
+
+Such readers run under *unlisted* numbers, the upper half of the session's series. That is only possible when the whole transaction is known as it starts, since the shards know it by its id from then on. We first looked ahead through a Query's later statements to widen this, and dropped it: `SET search_path` or `PREPARE` in between changes what they mean. An open-ended transaction therefore runs under the announced id, and uses it up only if it wrote or got an outcome row. Its attempts' numbers go on counting, so that no shard sees one attempt twice.
+
+A client that pipelines and then loses its connection predicts from what it sent. If a skipped `INSERT` did not count, the next batch would commit under the id of the failed one. So messages that are dropped after an error are still read, and text that cannot be planned is judged by its keywords.
+
+## Secrecy
+
+Making the 64-bit session number random leaves 33 secret bits, since 31 are the pid, and a cluster with 10⁹ logins a day would see a collision about once in 40 days. A hashed pid mends only the first. Starting the number at a random value would break clients that read it into 32 bits. The `seq` column has 23 bits to spare above a 40-bit number, so these extend the series' name to 87 random bits, 56 of them secret. Rows and ids of 0.1.0 are the case in which they are zero, and need no migration.
+
+## Fences
+
+A session cannot change its series: a driver does not read the announcement while idle, and would look up the old key of a transaction that committed under the new. Carrying fences forward at each renewal would need a write on every shard for every idle session. So a fence is simply kept for a year longer than an outcome, and a session ends after a year. A fence is one short row a shard, and only a lookup that answers `aborted` makes one.
+
+For the same reason a client's spelling may be older than the retention while its commit is new. The lookup now goes by the row's own age.
