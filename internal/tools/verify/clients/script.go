@@ -218,7 +218,8 @@ func cellOf(row client.Row) history.Cell {
 func checkNextID(conn *client.Conn, t *history.Txn, want string) {
 	// The part before the first dash may have been renewed.
 	_, want, known := strings.Cut(want, "-")
-	t.Misnumbered = t.Code == "" && known && !conn.Lost() && !strings.HasSuffix(string(conn.TransactionID()), "-"+want)
+	skipped := t.ID == "" && t.Outcome != history.Committed
+	t.Misnumbered = t.Code == "" && !skipped && known && !conn.Lost() && !strings.HasSuffix(string(conn.TransactionID()), "-"+want)
 }
 
 // takeID gives id to the transaction that a step ends, unless that is a lone read. It returns the session's next id.
