@@ -248,7 +248,7 @@ END $$;
 
 CREATE FUNCTION sluice.describe_changes(since bigint, scope text, token bytea) RETURNS json LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
-  PERFORM sluice.authorize(token), sluice.describe(scope);
+  PERFORM sluice.authorize(token), sluice.describe(scope), sluice.make_readers();
   RETURN sluice.changes(since);
 END $$;
 
@@ -256,6 +256,7 @@ END $$;
 CREATE FUNCTION sluice.copy_changes(changes jsonb, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
   PERFORM sluice.authorize(token);
+  PERFORM sluice.make_readers();
   IF changes -> 'Keys' <> 'null' THEN
     DELETE FROM sluice.objects WHERE key IN (SELECT key FROM sluice.objects EXCEPT SELECT jsonb_array_elements_text(changes -> 'Keys'));
     UPDATE sluice.schema_version SET dropped = version;

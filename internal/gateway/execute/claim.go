@@ -5,6 +5,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shardkey"
 )
 
 // spareCandidates is how many rows a claim lists beyond those that it needs, since others may hold some.
@@ -38,6 +39,9 @@ func (e *execution) claim(c *plan.Claim) error {
 		more = int64(e.tables[1].rows) == e.candidates
 		for rest := untried(e.tables[1], tried); len(rest) > 0 && locked.rows < wanted; {
 			n, before := min(len(rest), wanted-locked.rows), locked.rows
+			if c.InOrder {
+				n = e.sameShard(rest[:n], lock.Deal)
+			}
 			e.tables[1] = new(table)
 			for _, row := range rest[:n] {
 				e.tables[1].add(row)
@@ -60,6 +64,22 @@ func (e *execution) claim(c *plan.Claim) error {
 	}
 	e.tables, e.joined = append(e.tables, locked), !latest
 	return nil
+}
+
+// sameShard returns how many of the first rows are sure to lie on one shard.
+func (e *execution) sameShard(rows [][][]byte, deal *plan.Deal) int {
+	shardOf := func(row [][]byte) (int, bool) {
+		hash, ok := deal.Type.Hash(shardkey.Value{Data: row[deal.Column]})
+		return shardkey.Shard(hash, e.run.env.Catalog.Shards), ok
+	}
+	first, known := shardOf(rows[0])
+	n := 1
+	for ; known && n < len(rows); n++ {
+		if shard, ok := shardOf(rows[n]); !ok || shard != first {
+			break
+		}
+	}
+	return n
 }
 
 // versionOf tells a candidate from those of all shards.

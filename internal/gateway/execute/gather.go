@@ -80,6 +80,9 @@ func (e *execution) gather(step *plan.Step, later []*plan.Step) error {
 // announce lists the parts of later steps that must share a READ COMMITTED statement's snapshot.
 func (e *execution) announce(steps []*plan.Step) (parts []txn.Statement) {
 	for _, step := range steps {
+		if step.Afresh {
+			break
+		}
 		if step.Blind || !e.run.env.Txn.ReadsCommitted() {
 			continue
 		}

@@ -51,6 +51,11 @@ type argument struct {
 	binary bool
 }
 
+// argument returns the client's parameter i, from 0.
+func (p *params) argument(i int) argument {
+	return argument{value: p.values[i], oid: typeAt(p.types, i), binary: p.valueFormats.Binary(i)}
+}
+
 // encodeBind returns the body of a Bind message, and the arguments' types.
 func encodeBind(args []argument, results pgwire.Formats) (bind []byte, types []uint32) {
 	size := 6 + len(results)

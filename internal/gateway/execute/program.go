@@ -14,6 +14,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
 // execution runs a statement that cannot simply be relayed: a split INSERT, or steps.
@@ -147,6 +148,7 @@ func (e *execution) newParts(owners []int) *partSet {
 
 // addStep appends a step's parts to the batch.
 func (e *execution) addStep(step *plan.Step, results pgwire.Formats) (*partSet, error) {
+	e.joined = e.joined && !step.Afresh
 	if step.Deal != nil {
 		return e.addDealt(step, results)
 	}
@@ -235,10 +237,18 @@ func (e *execution) statement(step *plan.Step, tables []*table, results pgwire.F
 	var args []argument
 	if step.Verbatim {
 		for i := range e.run.params.values {
-			args = append(args, e.clientArgument(i))
+			args = append(args, e.run.params.argument(i))
 		}
 	}
 	for _, arg := range step.Args {
+		if arg.Source == plan.Token {
+			if e.prefix != "" {
+				// A plan shows its parameters.
+				return s, sqlerr.Unsupported("Use a role that may read the view's tables.", "this role cannot explain a view that is taken apart across shards, or fetch its rows in portions")
+			}
+			s.Options |= shardwire.Privileged
+			continue
+		}
 		a, err := e.argument(arg, tables)
 		if err != nil {
 			return s, err
@@ -251,11 +261,6 @@ func (e *execution) statement(step *plan.Step, tables []*table, results pgwire.F
 	}
 	s.Bind, s.ParamTypes = encodeBind(args, results)
 	return s, nil
-}
-
-func (e *execution) clientArgument(i int) argument {
-	p := &e.run.params
-	return argument{value: p.values[i], oid: typeAt(p.types, i), binary: p.valueFormats.Binary(i)}
 }
 
 func (e *execution) argument(arg plan.Arg, tables []*table) (argument, error) {
@@ -280,7 +285,7 @@ func (e *execution) argument(arg plan.Arg, tables []*table) (argument, error) {
 		env.Txn.Record()
 		return argument{value: []byte(env.Host.TransactionID())}, nil
 	}
-	return e.clientArgument(arg.Index), nil
+	return e.run.params.argument(arg.Index), nil
 }
 
 func timeArgument(t time.Time) argument {

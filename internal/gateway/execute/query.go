@@ -61,7 +61,7 @@ func (r *Run) record(q *plan.Query) {
 
 // whole returns the one shard that can run q by itself, or nil.
 func (r *Run) whole(q *plan.Query) []target {
-	if q.Whole != nil {
+	if q.Whole != nil && !q.Spreads {
 		if targets := r.resolve(&q.Whole.Route); len(targets) == 1 {
 			return targets
 		}
@@ -85,21 +85,9 @@ func (r *Run) choose(j *job, p *plan.Plan, q *plan.Query, first bool) (*executio
 		return e, nil
 	}
 	e.hashes = nil
-	program := j.shape.program.Load()
-	if program == nil {
-		if !first {
-			return nil, nil
-		}
-		var err error
-		if q.Sampled {
-			if _, err = r.x.describe(&r.env, p.SQL, nil); err != nil {
-				return nil, err
-			}
-		}
-		if program, err = q.Spread(r.env.Context, describer{r.x, &r.env, p, j.shape}, j.shape.ParamTypes); err != nil {
-			return nil, err
-		}
-		j.shape.program.Store(program)
+	program, err := r.program(j, p, q, first)
+	if program == nil || err != nil {
+		return nil, err
 	}
 	if e.steps = program.Steps; first {
 		if err := r.lookAhead(e); err != nil {

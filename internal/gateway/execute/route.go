@@ -43,8 +43,11 @@ func (p *params) value(v *plan.Value) shardkey.Value {
 	return shardkey.Value{Data: unsafe.Slice(unsafe.StringData(v.Text), len(v.Text)), OID: v.Type}
 }
 
-// keyType resolves a domain, unless it may round its values.
+// keyType resolves a domain, unless it may round its values or compare them by a collation of its own.
 func keyType(cat *catalog.Catalog, oid uint32) uint32 {
+	if t := cat.TypeByOID(oid); t != nil && t.Collated {
+		return oid
+	}
 	base := oid
 	for t := cat.TypeByOID(base); t != nil && t.Kind == catalog.Domain; t = cat.TypeByOID(base) {
 		base = t.Element

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,7 +21,10 @@ type shape struct {
 	declared, keyTypes []uint32
 	// embedsOIDs says that a column's binary form holds OIDs that differ between shards.
 	embedsOIDs bool
-	program    atomic.Pointer[plan.Program]
+	// program is kept if every role can use it, and committedProgram is the same for READ COMMITTED.
+	program, committedProgram atomic.Pointer[plan.Program]
+	// granted says of each grantee whether it has the Program's Rights.
+	granted sync.Map
 	// bulky says that the last result passed bulkResult, so the next is likely an export too. large is the same for largeResult.
 	bulky, large atomic.Bool
 }

@@ -37,7 +37,7 @@ func (b *builder) checkTextTimes(q *scope.Query) error {
 	var suspects []*pg.Node
 	tree.Walk(q.Write, func(n *pg.Node) bool {
 		param := int(b.convertedToTime(n).GetParamRef().GetNumber())
-		typed := param > b.params || param > 0 && param <= len(b.paramTypes) && b.catalog.ReadsClock(b.paramTypes[param-1])
+		typed := param > b.params || param > 0 && param <= len(b.caller.ParamTypes) && b.catalog.ReadsClock(b.caller.ParamTypes[param-1])
 		if b.mayReadClock(n) && !typed {
 			suspects = append(suspects, n)
 		}

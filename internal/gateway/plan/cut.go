@@ -2,6 +2,7 @@ package plan
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -26,6 +27,8 @@ type cut struct {
 	// combiners complete the final aggregates, once the shipped values' types are known.
 	combiners []func(columns []Column) error
 	unfit     bool
+	// stopsEarly says that the rest of the query may not need all rows.
+	stopsEarly bool
 }
 
 func (b *builder) newCut(p place) (*cut, error) {
@@ -37,13 +40,29 @@ func (b *builder) newCut(p place) (*cut, error) {
 	for _, o := range q.Outputs {
 		q.Select.TargetList = append(q.Select.TargetList, tree.Target(o.Name, o.Expr))
 	}
-	return &cut{builder: b, place: p, q: q, in: input{name: b.newName()}}, nil
+	c := &cut{builder: b, place: p, q: q, in: input{name: b.newName()}, stopsEarly: stopsEarly(q)}
+	c.walk(c.keepName)
+	return c, nil
+}
+
+// keepName spells out the name of an item in a subquery's select list or in XML, which it would otherwise take from the input's column.
+func (c *cut) keepName(n *pg.Node) bool {
+	if target := n.GetResTarget(); target != nil && target.Name == "" && !tree.IsStar(target.Val) {
+		target.Name = tree.ColumnName(target)
+	}
+	for _, item := range n.GetXmlExpr().GetNamedArgs() {
+		// XML escapes more in a column's name than in one that is given.
+		name := strings.ToLower(tree.ColumnName(item.GetResTarget()))
+		c.unfit = c.unfit || item.GetResTarget().Name == "" && (strings.HasPrefix(name, "xml") || strings.Contains(name, ":"))
+	}
+	return true
 }
 
 // ship returns the position of an expression among those that the shards return.
 func (c *cut) ship(expr *pg.Node) int {
 	i := slices.IndexFunc(c.shipped, func(other *pg.Node) bool { return c.bound.Same(expr, other) })
-	if i < 0 {
+	// PostgreSQL computes equal aggregates once, unless they are volatile.
+	if i < 0 || slices.Contains(c.q.Aggregates, expr) && !c.traits(expr).movable() {
 		i, c.shipped = len(c.shipped), append(c.shipped, tree.Detach(expr))
 	}
 	return i
@@ -53,10 +72,21 @@ func (c *cut) ship(expr *pg.Node) int {
 func (c *cut) move(expr *pg.Node, group bool) {
 	c.unfit = c.unfit || tree.IsStar(expr)
 	known := len(c.shipped)
-	i := c.ship(expr)
-	if expr.Node = c.in.ref(i).Node; group && i == known {
-		c.keys = append(c.keys, tree.Int(i+1))
+	if c.isTableOID(expr) {
+		// Each shard has its own ids, so the table's name travels.
+		i := c.ship(tree.Cast(tree.Detach(expr), "pg_catalog", "regclass"))
+		expr.Node = tree.Cast(c.in.ref(i), "pg_catalog", "oid").Node
+	} else {
+		expr.Node = c.in.ref(c.ship(expr)).Node
 	}
+	if group && len(c.shipped) > known {
+		c.keys = append(c.keys, tree.Int(len(c.shipped)))
+	}
+}
+
+func (c *cut) isTableOID(n *pg.Node) bool {
+	_, name := tree.Name(n.GetColumnRef().GetFields())
+	return name == "tableoid" && c.own(n) != nil && c.own(n).Source.Key() != nil
 }
 
 // own returns the column of the query's own FROM clause that a node refers to, or nil.
@@ -239,6 +269,9 @@ func (c *cut) finish() (fragment, error) {
 	}
 	c.setTargets()
 	f, err := c.scatter(c.place, tree.Node(c.part))
+	if err == nil && c.stopsEarly && c.traits(c.part).writes {
+		err = errUnfit
+	}
 	if err == nil && c.combiners != nil {
 		err = c.completeAggregates(f)
 	}

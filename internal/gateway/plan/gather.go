@@ -57,6 +57,13 @@ func (b *builder) receive(name string, f fragment) (input, error) {
 	if err != nil {
 		return input{}, err
 	}
+	if err := b.noteOIDs(f, columns); err != nil {
+		return input{}, err
+	}
+	domains, err := b.domains(f.node, len(columns))
+	if err != nil {
+		return input{}, err
+	}
 	in := input{name, len(b.steps), columns}
 	original := tree.Clone(f.node).GetSelectStmt()
 	if len(columns) == 0 {
@@ -73,7 +80,7 @@ func (b *builder) receive(name string, f fragment) (input, error) {
 		function.Functions = append(function.Functions, pg.MakeListNode([]*pg.Node{unnest, {}}))
 	}
 	for i, c := range columns {
-		value, err := b.castTo(tree.Ref(inputColumn(i)), c.Type)
+		value, err := b.fromText(tree.Ref(inputColumn(i)), c.Type, domains[i])
 		if err != nil {
 			return input{}, err
 		}
@@ -120,7 +127,8 @@ func (b *builder) gather(node *pg.Node) (input, error) {
 
 // replaceQuery gives a subquery contents that need no distributed table. With once, they
 // are an input, and so the same on every shard. Otherwise they may do their last step in place.
-func (b *builder) replaceQuery(q *scope.Query, once bool) error {
+func (b *builder) replaceQuery(bound *scope.Statement, q *scope.Query, once bool) error {
+	steps := len(b.steps)
 	if q.Link.GetSubLinkType() == pg.SubLinkType_EXISTS_SUBLINK && !tree.IsLimited(q.Select) {
 		q.Select.LimitCount, q.Select.LimitOption = tree.Int(1), pg.LimitOption_LIMIT_OPTION_COUNT
 	}
@@ -135,6 +143,9 @@ func (b *builder) replaceQuery(q *scope.Query, once bool) error {
 			return err
 		}
 		contents = in.query(len(in.columns))
+	}
+	if err := b.checkEagerCalls(bound, q, steps); err != nil {
+		return err
 	}
 	// In a UNION or an INSERT a literal takes its type from outside, which a gathered column cannot.
 	for i, o := range q.Outputs {
@@ -166,7 +177,7 @@ func (b *builder) replaceTable(bound *scope.Statement, table *scope.Source) erro
 	if table.Open {
 		rows.TargetList = []*pg.Node{tree.Target("", tree.Star(table.Name))}
 	}
-	rows.WhereClause, _ = b.narrow(bound, table, map[*scope.Source]bool{})
+	rows.WhereClause, _ = b.narrow(bound, table, table, map[*scope.Source]bool{})
 	f := fragment{node: tree.Node(rows), scattered: table.Kind() != catalog.Plain && table.Kind() != catalog.Reference}
 	f.step.Route = b.routeTo(bound, table)
 	inner, err := b.bind(f.node)

@@ -10,7 +10,7 @@ import (
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
-// Claim locks the rows of a query with LIMIT, and no others. It takes three steps:
+// Claim locks the rows of a query with LIMIT or ORDER BY, and no others. It takes three steps:
 //
 //  1. Each shard lists its first Candidates rows, without locks.
 //  2. One backend puts those in order. A row's columns are a name for its version, its ctid and its key.
@@ -21,17 +21,20 @@ type Claim struct {
 	Limit, Offset *Value
 	// Skips says that locked rows are skipped.
 	Skips bool
+	// InOrder says that no row may be locked while an earlier one is waited for. Those who lock in one order rely on that not to deadlock.
+	InOrder bool
+}
+
+func waitsForLocks(s *pg.SelectStmt) bool {
+	return !slices.ContainsFunc(s.LockingClause, func(n *pg.Node) bool { return n.GetLockingClause().WaitPolicy != pg.LockWaitPolicy_LockWaitBlock })
 }
 
 // canClaim reports whether the query stands for rows of one table, which can be looked at twice.
 func (t *tail) canClaim() bool {
 	q := t.bound.Root
 	return len(t.steps) == 0 && len(t.bound.Queries) == 1 && len(q.Sources) == 1 && q.Sources[0].Key() != nil && !q.Open &&
-		q.Sources[0].Node.GetRangeTableSample() == nil && t.traits(q.Select.WhereClause).movable() &&
-		!slices.ContainsFunc(q.Select.SortClause, func(n *pg.Node) bool {
-			expr := q.Expr(n.GetSortBy().Node)
-			return expr == nil || t.traits(expr).writes
-		})
+		q.Sources[0].Node.GetRangeTableSample() == nil && t.traits(q.Select.WhereClause).movable() && !t.traits(q.Select).writes &&
+		!slices.ContainsFunc(q.Select.SortClause, func(n *pg.Node) bool { return q.Expr(n.GetSortBy().Node) == nil }) && t.borrow(q.Sources[0].Relation, "SELECT") // for the system columns
 }
 
 func (t *tail) claim(f fragment, final *pg.SelectStmt, claim *Claim) (fragment, error) {

@@ -15,7 +15,7 @@ import (
 func (b *builder) moveRows(bound *scope.Statement) (fragment, error) {
 	q, r := bound.Root, bound.Root.Target.Relation
 	if r.Through != nil {
-		return fragment{}, sqlerr.Unsupported("Write to the table itself.", "cannot move rows to another shard through the view %s", r.Name)
+		return fragment{}, errUnfit
 	}
 	original := tree.Clone(q.Write)
 	c := changeOf(q.Write)
@@ -27,9 +27,11 @@ func (b *builder) moveRows(bound *scope.Statement) (fragment, error) {
 				return parent != nil && b.root(parent) == b.root(r)
 			})
 	})
-	if !ok || observed || b.hasHeirs(r) {
-		return fragment{}, sqlerr.Unsupported("Insert the new row and delete the old one, in one transaction.",
-			"cannot move rows of %s to another shard: it has triggers, policies or foreign keys that refer to it, or RETURNING uses other tables", r.Name)
+	if !ok || observed || b.hasHeirs(r) || !b.borrow(r, "SELECT", "INSERT", "DELETE") {
+		return fragment{}, errUnfit
+	}
+	if err := b.checkOriginal(); err != nil {
+		return fragment{}, err
 	}
 	if err := r.CheckWrite(catalog.Insert|catalog.Delete, nil); err != nil {
 		return fragment{}, err
@@ -54,7 +56,7 @@ func (b *builder) moveRows(bound *scope.Statement) (fragment, error) {
 		}
 	}
 	if !b.traits(key).movable() {
-		return fragment{}, sqlerr.Unsupported("Get the new key with a SELECT first.", "a new shard key cannot come from a volatile function")
+		return fragment{}, errVolatileKey
 	}
 	remove.ReturningList = append(remove.ReturningList, storedKey(r, tree.Clone(key)))
 	// ORMs set every column, so the key that they give is nearly always the row's own.
@@ -78,6 +80,46 @@ func (b *builder) moveRows(bound *scope.Statement) (fragment, error) {
 		return f, err
 	}
 	return updateAndInsert(original, f.node, Key{Value: given, Column: r.KeyColumn().Base}, f.step.Deal), nil
+}
+
+var errVolatileKey = sqlerr.Unsupported("Get the new key with a SELECT first.", "a new shard key cannot come from a volatile function")
+
+// keepShards does an UPDATE of the shard key in place, and refuses it at the first row that would have to move.
+func (b *builder) keepShards(bound *scope.Statement) (fragment, error) {
+	q, r := bound.Root, bound.Root.Target.Relation
+	for _, key := range b.assignedKeys(bound, q) {
+		if key == nil || key.GetSetToDefault() != nil {
+			return fragment{}, errUnfit
+		}
+		if !b.traits(key).movable() {
+			return fragment{}, errVolatileKey
+		}
+	}
+	f, err := b.changeInPlace(bound)
+	if err != nil {
+		return f, err
+	}
+	text := func(s string) *pg.Node { return pg.MakeAConstStrNode(s, 0) }
+	refusal := tree.Expr("sluice.refuse($1, $2)",
+		text("cannot move a row of "+r.Name+" to another shard: that takes a table without triggers, policies, heirs or foreign keys to it, "+
+			"the rights to delete and insert, and RETURNING of its own columns"),
+		text("Insert the new row and delete the old one, in one transaction."))
+	for _, key := range b.assignedKeys(bound, q) {
+		stored, err := b.castTo(storedKey(r, tree.Clone(key)).GetResTarget().Val, r.KeyColumn().Type)
+		if err != nil {
+			return f, err
+		}
+		old, err := b.castTo(tree.Ref(q.Target.Name, r.KeyColumn().Name), r.KeyColumn().Type)
+		if err != nil {
+			return f, err
+		}
+		typed, err := b.castTo(tree.Detach(key), r.KeyColumn().Type)
+		if err != nil {
+			return f, err
+		}
+		key.Node = tree.Expr("CASE WHEN sluice.shard_of($1) = sluice.shard_of($2) THEN $3 WHEN $4 IS NULL THEN NULL END", stored, old, typed, refusal).Node
+	}
+	return f, nil
 }
 
 // updateAndInsert finishes a move to one given key: the rows that have it already are updated where they are.

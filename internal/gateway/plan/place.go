@@ -21,7 +21,10 @@ type place struct {
 	part *pg.SelectStmt
 }
 
-func (p place) has(table *scope.Source) bool {
+func (b *builder) has(p place, table *scope.Source) bool {
+	if b.locksCopies(table) {
+		return table.Query == p.bound.Root // else its query must be planned by itself
+	}
 	switch table.Kind() {
 	case catalog.Reference:
 		return true
@@ -43,7 +46,7 @@ func (b *builder) supplyPlace(p place, q *scope.Query) error {
 		}
 	}
 	for _, table := range q.Sources {
-		if table.Table == nil || p.has(table) {
+		if table.Table == nil || b.has(p, table) {
 			continue
 		}
 		if q != p.bound.Root || p.part == nil {
@@ -57,22 +60,27 @@ func (b *builder) supplyPlace(p place, q *scope.Query) error {
 }
 
 func (b *builder) supplySubquery(p place, q *scope.Query) error {
+	// Planning each level of a long UNION as a statement of its own would take quadratic time.
+	if tree.IsSetOperation(q.Select) && tree.IsSetOperation(q.Parent.Select) && slices.Contains(q.Parent.Operands, q) && !p.scattered &&
+		!tree.IsLimited(q.Select) && q.Select.SortClause == nil && q.Select.WithClause == nil {
+		return b.supplyPlace(p, q)
+	}
 	tables := q.Tables()
 	if q.Dependent || q.Locked || isValuesOfInsert(q) || slices.ContainsFunc(tables, p.partition.Covers) {
 		return b.supplyPlace(p, q)
 	}
 	differs := p.scattered && b.mayDiffer(p.bound, q)
-	if !differs && !slices.ContainsFunc(tables, func(t *scope.Source) bool { return !p.has(t) }) {
+	if !differs && !slices.ContainsFunc(tables, func(t *scope.Source) bool { return !b.has(p, t) }) {
 		return nil
 	}
 	if err := checkReadWhole(p.bound, q, q.Parent); err != nil {
 		return err
 	}
 	if differs {
-		return b.replaceQuery(q, true)
+		return b.replaceQuery(p.bound, q, true)
 	}
 	steps := len(b.steps)
-	if err := b.replaceQuery(q, p.scattered); !isRefusal(err) {
+	if err := b.replaceQuery(p.bound, q, p.scattered); !isRefusal(err) || slices.ContainsFunc(q.Sources, b.locksCopies) {
 		return err
 	}
 	// Its result cannot travel, but its tables may.
@@ -131,7 +139,7 @@ func (b *builder) choosePartition(bound *scope.Statement, choices []scope.Partit
 		score := 0
 		for _, table := range bound.Tables {
 			weight := 100
-			if table.Key() == nil && (table.Kind() != catalog.Plain || table == table.Query.Target) {
+			if table.Key() == nil && (table.Kind() != catalog.Plain || table == table.Query.Target || b.locksCopies(table)) {
 				continue
 			} else if table.Relation == nil && !b.isTemporary(table.Table) {
 				return best, false
@@ -172,7 +180,7 @@ func (b *builder) scatter(p place, node *pg.Node) (fragment, error) {
 	}
 	unsteady := tree.Any(node, func(n *pg.Node) bool {
 		function := n.GetRangeFunction()
-		return function != nil && b.traits(function).varies && !tree.Any(function, func(n *pg.Node) bool { return n.GetColumnRef() != nil })
+		return function != nil && (b.traits(function).varies || b.traits(function).writes) && !tree.Any(function, func(n *pg.Node) bool { return n.GetColumnRef() != nil })
 	})
 	if unsteady || b.traits(node).shardZero {
 		return fragment{}, errOnlyShardZero

@@ -79,7 +79,7 @@ type Query struct {
 	Facts         Facts
 	// AsksTime says that code or a stored expression may ask a shard for the transaction's time.
 	AsksTime bool
-	// Locking is set for a SELECT that locks the rows which it returns. It is the most that it can return, or Unlimited.
+	// Locking is set for a SELECT that locks the rows which it returns, or calls a writing function for each. It is the most that it can return, or Unlimited.
 	Locking int64
 	// Sets are the settings that its functions may change, on the one shard that runs it.
 	Sets []catalog.Setting
@@ -91,6 +91,8 @@ type Query struct {
 	// Whole is the statement for one shard. If its Route
 	// comes to several shards or cannot be resolved, use Split or Spread.
 	Whole *Step
+	// Spreads says that Whole must not be used, even for one shard.
+	Spreads bool
 	// Turn, if not nil, names the one row that Whole locks.
 	Turn *Turn
 	// Split is set for an INSERT of several rows whose keys are constants or parameters.

@@ -126,7 +126,7 @@ func showPlan(ctx context.Context, d describer, sql string, spread bool) []strin
 		if err != nil {
 			return showError(err)
 		}
-		program, err := s.Spread(ctx, d, description.Params)
+		program, err := s.Spread(ctx, d, Caller{ParamTypes: description.Params})
 		if err != nil {
 			return showError(err)
 		}

@@ -143,8 +143,14 @@ func (s source) query(node *pg.Node) (*Query, error) {
 			return nil, err
 		}
 	}
+	if q.Spreads, err = a.mustSpread(); err != nil {
+		return nil, err
+	}
 	q.Whole.Route, q.Whole.Effect, q.Whole.Blind = route, a.effect, blind
 	q.Turn, q.Split = a.turn(), a.split(q.Whole)
+	if q.Split != nil && (q.Spreads || a.seesAllRows(a.bound.Root)) {
+		q.Split = nil
+	}
 	if q.Sets = a.sets; q.Sets != nil {
 		q.Split = nil
 		return q, checkSettings(q.Sets)
@@ -153,8 +159,18 @@ func (s source) query(node *pg.Node) (*Query, error) {
 		if q.Locking = max(1, rowLimit(a.bound.Root)); q.Turn != nil {
 			q.Locking = 1
 		}
+	} else if a.writesForEachRow() {
+		q.Locking = max(1, rowLimit(a.bound.Root))
 	}
 	return q, nil
+}
+
+// mustSpread reports whether a statement needs a Program even if all its rows are on one shard.
+func (a *analysis) mustSpread() (bool, error) {
+	if err := a.checkReferenceLocks(); err != nil {
+		return false, err
+	}
+	return slices.ContainsFunc(a.bound.Tables, a.locksCopies) || a.rewritten && a.takesViewsApart(a.node), nil
 }
 
 func (a *analysis) roams() bool {
@@ -249,9 +265,7 @@ func (a *analysis) describable() (string, error) {
 		}
 		return true
 	})
-	if err := a.restoreViews(node); err != nil {
-		return "", err
-	}
+	a.restoreViews(node)
 	sql, err := tree.Print(node)
 	return a.unabridge(sql), err
 }
@@ -259,14 +273,25 @@ func (a *analysis) describable() (string, error) {
 // print turns a tree into a step with its own parameters.
 func (a *analysis) print(node *pg.Node) (*Step, error) {
 	node = tree.Clone(node)
-	if err := a.restoreViews(node); err != nil {
-		return nil, err
-	}
+	a.restoreViews(node)
+	return a.step(node)
+}
+
+// step is print for a tree whose views have been dealt with.
+func (a *analysis) step(node *pg.Node) (*Step, error) {
 	sql, err := tree.Print(node)
 	if err != nil {
 		return nil, err
 	}
+	t := newTemplate(a.unabridge(sql), a.arg)
 	var b statementBuilder
-	b.add(newTemplate(a.unabridge(sql), a.arg))
+	if token := (Arg{Source: Token}); slices.Contains(t.params, token) {
+		for _, arg := range t.params {
+			if arg != token {
+				b.number(arg)
+			}
+		}
+	}
+	b.add(t)
 	return &Step{SQL: string(b.sql), Args: b.args}, nil
 }

@@ -20,10 +20,24 @@ func (s source) value(n *pg.Node) (Value, bool) {
 }
 
 func (s source) pins(bound *scope.Statement) scope.Pins {
-	return bound.Pins(func(n *pg.Node) bool {
+	isValue := func(n *pg.Node) bool {
 		_, ok := s.value(n)
 		return ok
-	})
+	}
+	// An INSERT in WITH returns the keys that it is given, so a row and its children can go to their shard together.
+	inserted := scope.Pins{}
+	for _, cte := range bound.CTEs {
+		q := cte.Query
+		if valuesOf(q.Write.GetInsertStmt()) == nil || q.Target.Key() == nil || s.assignedKeys(bound, q) != nil {
+			continue
+		}
+		if keys := insertedKeys(q); !slices.ContainsFunc(keys, func(n *pg.Node) bool { return !isValue(n) }) {
+			for _, key := range keys {
+				inserted[q.Target.Key()] = append(inserted[q.Target.Key()], scope.Pin{Expr: key, Type: q.Target.Key().Type})
+			}
+		}
+	}
+	return bound.MorePins(inserted, isValue)
 }
 
 // router adds up the shards that the parts of a statement need.

@@ -83,6 +83,13 @@ func (b *builder) changeByKey(bound *scope.Statement) (fragment, error) {
 	if !ok || len(r.Unique) == 0 || !r.Unique[0].Primary || !r.Unique[0].Exact || b.hasHeirs(r) {
 		return fragment{}, refusal
 	}
+	// The first step is subject to the policies and rights of SELECT and UPDATE, whatever the statement is.
+	if r.RowSecurity || !b.borrow(r, "SELECT", "UPDATE") {
+		return fragment{}, sqlerr.Unsupported(refusal.Hint, "%s, which takes the rights to read and update all of it", refusal.Message)
+	}
+	if err := b.checkOriginal(); err != nil {
+		return fragment{}, err
+	}
 	columns, values, err := b.newValues(q)
 	if err != nil {
 		return fragment{}, err
@@ -102,7 +109,9 @@ func (b *builder) changeByKey(bound *scope.Statement) (fragment, error) {
 	if r.Kind == catalog.Distributed {
 		route = b.routeTo(bound, q.Target)
 	}
+	b.rewriting = r
 	in, err := b.gather(tree.Node(once))
+	b.rewriting = nil
 	if err != nil {
 		return fragment{}, err
 	}

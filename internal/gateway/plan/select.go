@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -35,6 +36,9 @@ func (b *builder) try(node *pg.Node, strategies ...strategy) (f fragment, err er
 		if b.attempts++; b.attempts > maxAttempts {
 			return f, sqlerr.New("54001", "statement has too many subqueries to plan across shards")
 		}
+		if err := context.Cause(b.ctx); err != nil {
+			return f, err
+		}
 		b.steps = b.steps[:steps]
 		var bound *scope.Statement
 		if bound, err = b.bind(tree.Clone(node)); err != nil {
@@ -52,8 +56,22 @@ func isRefusal(err error) bool {
 	return ok && (e.Code == sqlerr.CodeUnsupported || strings.HasPrefix(e.Code, "42"))
 }
 
-// planSelect tries the strategies in order of how much work they leave on the shards.
 func (b *builder) planSelect(node *pg.Node, last bool) (fragment, error) {
+	if node.GetSelectStmt().LockingClause == nil {
+		return b.planRows(node, last)
+	}
+	bound, err := b.bind(node)
+	if err != nil {
+		return fragment{}, err
+	}
+	if slices.ContainsFunc(bound.Root.Sources, func(t *scope.Source) bool { return b.locksCopies(t) && t.Relation != b.rewriting }) {
+		return b.lockCopies(bound, last)
+	}
+	return b.planRows(node, last)
+}
+
+// planRows tries the strategies in order of how much work they leave on the shards.
+func (b *builder) planRows(node *pg.Node, last bool) (fragment, error) {
 	partitioned := func(s func(place) (fragment, error)) strategy {
 		return func(bound *scope.Statement) (fragment, error) {
 			p, ok := b.choosePartition(bound, bound.Root.Partitions())
@@ -86,21 +104,35 @@ func (b *builder) pushDown(p place, last bool) (fragment, error) {
 	if err != nil || !t.distinct && s.SortClause == nil && !tree.IsLimited(s) {
 		return f, err
 	}
+	// PostgreSQL makes the rows of a set after DISTINCT ON and the sort, which a second pass would undo.
+	sets := b.returnsSets(s.TargetList)
+	if sets && t.distinct && s.DistinctClause[0].Node != nil {
+		return f, errUnfit
+	}
+	limited := tree.IsLimited(s)
 	if err := t.locate(); err != nil {
 		return f, err
 	}
 	final := tree.Query(nil)
 	final.LimitCount, final.LimitOffset, final.LimitOption = s.LimitCount, s.LimitOffset, s.LimitOption
 	limit, offset, counted := t.widenLimit()
-	locks := limit != nil && slices.ContainsFunc(p.bound.Tables, func(t *scope.Source) bool { return t.Locked })
-	if locks && counted && final.LimitOption != pg.LimitOption_LIMIT_OPTION_WITH_TIES && t.canClaim() {
-		return t.claim(f, final, &Claim{Limit: limit, Offset: offset})
+	locked := slices.ContainsFunc(p.bound.Tables, func(t *scope.Source) bool { return t.Locked })
+	locks, inOrder := locked && limit != nil, locked && s.SortClause != nil && waitsForLocks(s)
+	if (locks || inOrder) && !sets && counted && final.LimitOption != pg.LimitOption_LIMIT_OPTION_WITH_TIES && t.canClaim() {
+		return t.claim(f, final, &Claim{Limit: limit, Offset: offset, InOrder: inOrder})
+	}
+	// Each shard would call a function for its own first rows, and in its own order. Calls that stay with their keys are independent.
+	if calls := b.traits(f.node); calls.writes && (limited || s.SortClause != nil && calls.keyed == nil) {
+		return f, errUnfit
 	}
 	if !locks && last && counted && (!t.distinct || t.sortsByAll()) && final.LimitOption != pg.LimitOption_LIMIT_OPTION_WITH_TIES {
 		if merged, err := t.merge(&f); merged || err != nil {
 			f.step.Limit, f.step.Offset, f.step.Distinct = limit, offset, t.distinct
 			return f, err
 		}
+	}
+	if sets && s.SortClause != nil && !locked {
+		return f, errUnfit
 	}
 	in, err := b.receive(b.newName(), f)
 	if err != nil {
@@ -166,9 +198,11 @@ func (t *tail) column(item *pg.Node) int {
 func (t *tail) hide(expr *pg.Node) int {
 	s := t.bound.Root.Select
 	t.hidden++
-	s.TargetList = append(s.TargetList, tree.Target(fmt.Sprintf("sluice_key%d", t.hidden), expr))
+	s.TargetList = append(s.TargetList, tree.Target(hiddenColumn(t.hidden), expr))
 	return -t.hidden
 }
+
+func hiddenColumn(n int) string { return fmt.Sprintf("sluice_key%d", n) }
 
 func index(column, visible int) int {
 	if column < 0 {
@@ -188,7 +222,7 @@ func (t *tail) widenLimit() (limit, offset *Value, counted bool) {
 		}
 		v, ok := t.value(n)
 		if v.Param > 0 && ok {
-			ok = v.Param <= len(t.paramTypes) && isInteger(t.paramTypes[v.Param-1]) && (v.Cast == 0 || isInteger(v.Cast))
+			ok = v.Param <= len(t.caller.ParamTypes) && isInteger(t.caller.ParamTypes[v.Param-1]) && (v.Cast == 0 || isInteger(v.Cast))
 		} else {
 			ok = ok && (v.Null || isInteger(v.Type))
 		}

@@ -17,54 +17,78 @@ import (
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
-// maxPrograms is how many lists of parameter types a Query keeps Programs for.
+// maxPrograms is how many Callers a Query keeps Programs for.
 const maxPrograms = 8
 
 // spreader keeps the text and not its tree, which is a hundred times larger and which most statements never need again.
 type spreader struct {
 	source   source
-	programs atomic.Pointer[[]typedProgram]
+	programs atomic.Pointer[[]keptProgram]
 }
 
-type typedProgram struct {
-	paramTypes []uint32
-	program    *Program
+type keptProgram struct {
+	caller  Caller
+	program *Program
 }
 
-// Spread returns the Program that runs the statement across shards, or refuses. ParamTypes are
-// the types that describing q.Describe gave. The Describer is used only until a Program is known for those types.
-func (q *Query) Spread(ctx context.Context, d Describer, paramTypes []uint32) (_ *Program, err error) {
+// Spread returns the Program that runs the statement across shards, or refuses. The Describer is used only until a Program is known for such a Caller.
+func (q *Query) Spread(ctx context.Context, d Describer, caller Caller) (*Program, error) {
 	if q.spread.source.catalog == nil {
 		return &Program{Steps: []*Step{q.Whole}}, nil
 	}
-	var known []typedProgram
+	var known []keptProgram
 	if p := q.spread.programs.Load(); p != nil {
 		known = *p
 	}
 	for _, p := range known {
-		if slices.Equal(p.paramTypes, paramTypes) {
+		if slices.Equal(p.caller.ParamTypes, caller.ParamTypes) && p.caller.ReadsCommitted == caller.ReadsCommitted && p.caller.Restricted == caller.Restricted {
 			return p.program, nil
 		}
 	}
-	defer contain(&err)
-	b := &builder{ctx: ctx, describer: d, paramTypes: paramTypes, inputs: map[string]*pg.SelectStmt{}, named: map[string]input{}}
-	if err := b.build(q.spread.source); err != nil {
+	caller.ParamTypes = slices.Clone(caller.ParamTypes)
+	program, err := q.spread.source.program(ctx, d, caller)
+	if err != nil {
 		return nil, err
 	}
-	program := &Program{b.steps}
-	q.spread.programs.Store(new(append([]typedProgram{{slices.Clone(paramTypes), program}}, known[:min(len(known), maxPrograms-1)]...)))
+	kept := append([]keptProgram{{caller, program}}, known[:min(len(known), maxPrograms-1)]...)
+	q.spread.programs.Store(&kept)
 	return program, nil
+}
+
+func (s source) program(ctx context.Context, d Describer, caller Caller) (_ *Program, err error) {
+	defer contain(&err)
+	b := &builder{ctx: ctx, describer: d, caller: caller, inputs: map[string]*pg.SelectStmt{}, named: map[string]input{}, acting: map[*Step]bool{}}
+	err = b.build(s)
+	if isRefusal(err) && b.rights != nil {
+		// Describing a step already needs the right to the schemas that it names.
+		caller.Restricted = true
+		if program, err := s.program(ctx, d, caller); err == nil {
+			return program, nil
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &Program{Steps: b.steps, Check: b.check, Rights: b.rights}, nil
 }
 
 // builder makes a Program by rewriting a statement. Whatever a part of it needs and cannot find on
 // its shards is gathered by an earlier step, and takes its place in the tree as an input.
 type builder struct {
 	*analysis
-	ctx        context.Context
-	describer  Describer
-	paramTypes []uint32
+	ctx       context.Context
+	describer Describer
+	caller    Caller
 
-	steps []*Step
+	steps  []*Step
+	check  string
+	rights []Right
+	// acting has the steps that call a writing function.
+	acting map[*Step]bool
+	// rewriting is a reference table whose locked rows a later step writes on every copy.
+	rewriting *catalog.Relation
+	// passesOIDs says that some input has a column of type oid.
+	passesOIDs bool
 	// inputs has the query that each name in scope.InputSchema stands for.
 	inputs map[string]*pg.SelectStmt
 	// received is the latest input, and named has them all.
@@ -72,9 +96,11 @@ type builder struct {
 	named    map[string]input
 	// collated says that some expression may have another collation than the default.
 	collated bool
-	rendered *rendering
-	names    int
-	attempts int
+	// keepsDomains says that gathered values must get their domains back.
+	keepsDomains bool
+	rendered     *rendering
+	names        int
+	attempts     int
 }
 
 // fragment is a statement that can run as it stands, and how to run it. It is not a step yet.
@@ -103,6 +129,9 @@ func (b *builder) build(s source) error {
 	}
 	if !b.rewritten && copyOut == nil {
 		b.rendered = &rendering{Step: b.asWritten(), node: node}
+	}
+	if copyOut != nil && b.bound.Root.Target != nil && b.bound.Root.Outputs == nil && !b.bound.Root.Open {
+		return sqlerr.New(sqlerr.CodeUnsupported, "COPY query must have a RETURNING clause")
 	}
 	want, err := b.describe(node)
 	if err != nil {
@@ -167,6 +196,7 @@ func (b *builder) survey() error {
 	if b.sets != nil {
 		return errSetsAcrossShards
 	}
+	b.keepsDomains = b.domainsMatter()
 	// A user's type brings its collations along, be it in a cast, a function's result or a column.
 	b.collated = b.catalog.Collated && b.traits(b.node).userCode || tree.Any(b.node, func(n *pg.Node) bool {
 		if cast := n.GetTypeCast(); cast != nil && b.catalog.Collated {
@@ -178,6 +208,10 @@ func (b *builder) survey() error {
 	for _, table := range b.bound.Tables {
 		if table.Key() != nil && slices.Contains(table.System, "ctid") {
 			return sqlerr.Unsupported("Name rows by their primary key.", "ctid does not identify a row of %s across shards", table.Relation.Name)
+		}
+		if table == table.Query.Target && b.seesAllRows(table.Query) {
+			return sqlerr.Unsupported("Write the rows of one shard key at a time, or use a trigger without REFERENCING.",
+				"a trigger's transition table would hold only one shard's rows of this write to %s", table.Table.Relname)
 		}
 		for _, field := range table.Fields {
 			c := field.Column
@@ -250,7 +284,10 @@ func (b *builder) emit(f fragment) (*Step, error) {
 	} else {
 		step.Within, step.Divided = b.within(f), b.divisible(bound)
 	}
-	step.Blind = step.Blind || b.blind(bound)
+	if f.scattered && b.passesOIDs && b.readsOIDs(bound) {
+		return nil, errObjectIDs
+	}
+	step.Blind, b.acting[step] = step.Blind || b.blind(bound), t.writes
 	if t.writes || slices.ContainsFunc(bound.Queries, func(q *scope.Query) bool { return q.Target != nil || q.Select.GetLockingClause() != nil }) {
 		step.Effect = max(b.effect, shardwire.Writes)
 	}
@@ -279,7 +316,7 @@ type rendering struct {
 // render remembers the last statement, which is often described and then emitted.
 func (b *builder) render(node *pg.Node) (*rendering, error) {
 	if b.rendered == nil || !tree.Equal(node, b.rendered.node, nil) {
-		step, err := b.print(b.withInputs(node))
+		step, err := b.printStep(b.withInputs(node))
 		if err != nil {
 			return nil, err
 		}
@@ -302,10 +339,13 @@ func (b *builder) describe(node *pg.Node) ([]Column, error) {
 }
 
 func (b *builder) describeStep(step *Step) (Description, error) {
+	if err := context.Cause(b.ctx); err != nil {
+		return Description{}, err
+	}
 	types := make([]uint32, len(step.Args))
 	for i, arg := range step.Args {
-		if arg.Source == FromClient && arg.Index >= 0 && arg.Index < len(b.paramTypes) {
-			types[i] = b.paramTypes[arg.Index]
+		if arg.Source == FromClient && arg.Index >= 0 && arg.Index < len(b.caller.ParamTypes) {
+			types[i] = b.caller.ParamTypes[arg.Index]
 		}
 	}
 	description, err := b.describer.Describe(b.ctx, step.SQL, types)

@@ -44,7 +44,7 @@ func (b *builder) planWrite(node *pg.Node) (fragment, error) {
 	case insert != nil:
 		return fragment{}, sqlerr.Unsupported("Leave the shard key out of SET.", "ON CONFLICT DO UPDATE cannot move a row of %s to another shard", q.Target.Relation.Name)
 	}
-	return b.try(node, b.moveRows)
+	return b.try(node, b.moveRows, b.keepShards)
 }
 
 // sourceOf returns an INSERT's query as a statement of its own.
@@ -88,7 +88,13 @@ func (b *builder) writeCopies(bound *scope.Statement) (fragment, error) {
 	if from := q.Operands; from != nil && q.Write.GetInsertStmt().OnConflictClause != nil && from[0].Tables() != nil {
 		return fragment{}, errUnfit // which duplicate wins depends on the order
 	}
-	return b.everywhere(bound)
+	queued, err := b.queueFirst(bound)
+	if err != nil {
+		return fragment{}, err
+	}
+	f, err := b.everywhere(bound)
+	f.step.Afresh = queued
+	return f, err
 }
 
 var errCopiesDiffer = sqlerr.Unsupported("Get the values with a SELECT first, and pass them as parameters.",

@@ -12,6 +12,20 @@ import (
 // up to the gather limit, for the Args of later steps.
 type Program struct {
 	Steps []*Step
+	// Check, if set, must be run first, with the client's parameters. It fails if the caller may not run the statement, and has no other effect.
+	Check string
+	// Rights are what the steps need beyond that. A caller who lacks any must ask for the Restricted Program.
+	Rights []Right
+}
+
+// Caller is what a Program depends on, besides its statement.
+type Caller struct {
+	// ParamTypes are the types that describing Query.Describe gave.
+	ParamTypes []uint32
+	// ReadsCommitted says that a row which is waited for is evaluated again.
+	ReadsCommitted bool
+	// Restricted asks for a Program without Rights.
+	Restricted bool
 }
 
 // Step is one SQL statement and the shards that run it. Their rows
@@ -26,6 +40,9 @@ type Step struct {
 	Effect   shardwire.Effect
 	// Blind says that the step depends on no snapshot: it inserts plain VALUES, or works on gathered or locked rows alone.
 	Blind bool
+
+	// Afresh says that the earlier steps only took locks, so that at READ COMMITTED this one takes a new snapshot.
+	Afresh bool
 
 	// Copies says that every shard does the same to its own copy.
 	// Shard 0 goes first, and only its rows and count are used.
@@ -137,6 +154,8 @@ const (
 	Setting
 	// Candidates is how many rows a Claim looks at, as a bigint.
 	Candidates
+	// Token is left to the shard's node, as shardwire.Privileged says. It comes last.
+	Token
 )
 
 // Arg is one parameter of a Step. All but FromClient are cast in the SQL, so their types can be left open.

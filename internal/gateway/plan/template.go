@@ -43,16 +43,20 @@ type statementBuilder struct {
 	numbers map[Arg]int
 }
 
+func (b *statementBuilder) number(arg Arg) int {
+	if b.numbers[arg] == 0 {
+		if b.numbers == nil {
+			b.numbers = map[Arg]int{}
+		}
+		b.args = append(b.args, arg)
+		b.numbers[arg] = len(b.args)
+	}
+	return b.numbers[arg]
+}
+
 func (b *statementBuilder) add(t template) {
 	for i, arg := range t.params {
-		if b.numbers[arg] == 0 {
-			if b.numbers == nil {
-				b.numbers = map[Arg]int{}
-			}
-			b.args = append(b.args, arg)
-			b.numbers[arg] = len(b.args)
-		}
-		b.sql = strconv.AppendInt(append(append(b.sql, t.text[i]...), '$'), int64(b.numbers[arg]), 10)
+		b.sql = strconv.AppendInt(append(append(b.sql, t.text[i]...), '$'), int64(b.number(arg)), 10)
 	}
 	b.sql = append(b.sql, t.text[len(t.params)]...)
 }

@@ -59,6 +59,7 @@ func (b *builder) dissolve(bound *scope.Statement, cte *scope.CTE) (*pg.SelectSt
 	} else if err := b.isolate(bound, q); err != nil {
 		return nil, err
 	}
+	steps := len(b.steps)
 	f, err := b.plan(q.Node(), false)
 	if err != nil {
 		return nil, err
@@ -68,12 +69,29 @@ func (b *builder) dissolve(bound *scope.Statement, cte *scope.CTE) (*pg.SelectSt
 		return nil, err
 	}
 	in, err := b.receive(b.newName(), f)
-	return in.query(len(in.columns)), err
+	if err != nil {
+		return nil, err
+	}
+	return in.query(len(in.columns)), b.checkEagerCalls(bound, q, steps)
 }
 
 // isolate makes sure that the rest of a statement cannot tell that a write in its WITH clause ran first. Rows that it reads are gathered beforehand.
 func (b *builder) isolate(bound *scope.Statement, write *scope.Query) error {
 	written := write.Target.Relation
+	own, rest := b.newFootprint(), b.newFootprint()
+	for _, table := range bound.Tables {
+		if table.Query.Within(write) {
+			own.addTable(table)
+		} else {
+			rest.addTable(table)
+		}
+	}
+	own.addCalls(write.Write, nil)
+	rest.addCalls(bound.Root.Node(), write.Write)
+	if rest.used.meets(own.changed) || own.used.meets(rest.changed) || own.usedAfter.meets(rest.changed) || own.carried.meets(rest.changed) {
+		return sqlerr.Unsupported("Run two statements in one transaction.",
+			"across shards, a function, policy, trigger or cascade could tell that the write to %s in WITH is a statement of its own", write.Target.Table.Relname)
+	}
 	for _, other := range bound.Tables {
 		if other.Query.Within(write) || other.Relation == nil || written == nil {
 			continue
@@ -83,7 +101,7 @@ func (b *builder) isolate(bound *scope.Statement, write *scope.Query) error {
 			return sqlerr.Unsupported("Write the referenced row first, and delete it last.",
 				"across shards, the foreign key between %s and %s would be checked before the statement ends", written.Name, other.Relation.Name)
 		}
-		if isTarget && insert != nil && insert.OnConflictClause == nil || !b.mayChange(written, other.Relation, write.Write.GetInsertStmt() == nil) {
+		if isTarget && insert != nil && insert.OnConflictClause == nil || !own.changed.meets(b.family(other.Relation.OID)) {
 			continue
 		}
 		if isTarget || other.Locked {
@@ -115,13 +133,6 @@ func (b *builder) awaits(write *scope.Query, later *catalog.Relation) bool {
 		return k.Parent == b.root(later).OID && (kinds&catalog.Insert != 0 || sets(k.Columns))
 	}) || slices.ContainsFunc(later.ForeignKeys, func(k catalog.ForeignKey) bool {
 		return k.Parent == b.root(written).OID && (kinds&catalog.Delete != 0 || sets(k.ParentColumns))
-	})
-}
-
-// mayChange reports whether writing one table may change another, through partitions, triggers or cascades.
-func (b *builder) mayChange(written, other *catalog.Relation, cascades bool) bool {
-	return b.root(written) == b.root(other) || len(written.Triggers) > 0 || cascades && slices.ContainsFunc(other.ForeignKeys, func(k catalog.ForeignKey) bool {
-		return slices.ContainsFunc([]string{k.OnDelete, k.OnUpdate}, func(action string) bool { return action != "a" && action != "r" })
 	})
 }
 

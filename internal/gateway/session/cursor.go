@@ -19,7 +19,7 @@ func (s *session) cursorQuery(d *plan.Declare, types []uint32) (*statement, erro
 	if err != nil {
 		return nil, err
 	}
-	if q, ok := st.plan.Statement.(*plan.Query); ok && q.Modifies {
+	if q, ok := st.plan.Statement.(*plan.Query); ok && q.Modifies && q.Locking == 0 {
 		return nil, sqlerr.New(sqlerr.CodeUnsupported, "DECLARE CURSOR must not contain data-modifying statements in WITH")
 	}
 	if err := s.describeFirst(st); err != nil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -280,19 +279,6 @@ func sameType(a, b pgproto3.FieldDescription) bool {
 	return string(a.Name) == string(b.Name) && a.DataTypeOID == b.DataTypeOID && a.TypeModifier == b.TypeModifier
 }
 
-// deniedBehindView reports whether permission was denied for a table that one of the statement's views reads.
-func (st *statement) deniedBehindView(e *sqlerr.Error) bool {
-	table, ok := strings.CutPrefix(e.Message, "permission denied for table ")
-	if !ok || st.plan == nil {
-		return false
-	}
-	q, _ := st.plan.Statement.(*plan.Query)
-	return q != nil && slices.ContainsFunc(q.Relations, func(oid uint32) bool {
-		view := st.catalog.RelationByOID(oid)
-		return view.Kind == catalog.View && slices.ContainsFunc(view.Reads, func(read uint32) bool { r := st.catalog.RelationByOID(read); return r != nil && r.Name == table })
-	})
-}
-
 // locate returns an error as the client should see it, with its position counted in the client's own message.
 func (st *statement) locate(err error) error {
 	e, ok := errors.AsType[*sqlerr.Error](err)
@@ -300,9 +286,6 @@ func (st *statement) locate(err error) error {
 		// The session may well have called nextval, on a backend that it no longer has.
 		return sqlerr.Unsupported("Use INSERT ... RETURNING, or call it in the same transaction as nextval.",
 			"currval and lastval work only in the transaction that called nextval")
-	}
-	if ok && e.Code == "42501" && st.deniedBehindView(e) {
-		return sqlerr.Unsupported("Grant the role SELECT on the view's tables, or name one shard key.", "a view that is taken apart across shards needs the caller's own rights: %s", e.Message)
 	}
 	if ok && e.Code == "2D000" {
 		return sqlerr.Unsupported("Commit from the client, between calls.", "a procedure or DO block cannot end its transaction")

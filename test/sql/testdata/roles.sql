@@ -48,7 +48,7 @@ CREATE VIEW head_count AS SELECT count(*) FROM members
 GRANT SELECT ON head_count TO newcomer
 GRANT INSERT ON guarded TO newcomer
 SET ROLE newcomer
-refused: TABLE head_count
+TABLE head_count
 RESET ROLE
 GRANT SELECT ON members TO newcomer
 CREATE VIEW private_count AS SELECT count(*) FROM members

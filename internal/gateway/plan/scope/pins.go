@@ -47,8 +47,10 @@ type link struct {
 }
 
 // Pins confines every column that it can to the expressions that isValue accepts.
-func (s *Statement) Pins(isValue func(*pg.Node) bool) Pins {
-	pins := Pins{}
+func (s *Statement) Pins(isValue func(*pg.Node) bool) Pins { return s.MorePins(Pins{}, isValue) }
+
+// MorePins is Pins, given some that the caller knows.
+func (s *Statement) MorePins(pins Pins, isValue func(*pg.Node) bool) Pins {
 	for _, g := range s.gathered {
 		pins[g.column] = []Pin{g.pin}
 	}

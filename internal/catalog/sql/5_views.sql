@@ -1,0 +1,45 @@
+-- What the gateway needs to run a statement with exactly its own rights, once it has been rewritten.
+
+-- Whether the caller has all these rights, given as a JSON array of objects.
+CREATE FUNCTION sluice.has_rights(rights jsonb) RETURNS boolean LANGUAGE sql STABLE
+  RETURN (SELECT bool_and(has_schema_privilege(n.oid, 'USAGE') AND has_table_privilege(c.oid, "Privilege"))
+    FROM jsonb_to_recordset(rights) AS r ("Schema" name, "Relation" name, "Privilege" text)
+    JOIN pg_namespace n ON nspname = "Schema" JOIN pg_class c ON (relname, relnamespace) = ("Relation", n.oid));
+
+-- A view that is taken apart reads its tables through a copy of this function, which belongs to the view's owner.
+-- That role can alter the copy's search path, so the body qualifies its names.
+CREATE FUNCTION sluice.reader(token bytea, query text) RETURNS SETOF record LANGUAGE plpgsql STABLE ROWS 100000 SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  RETURN QUERY EXECUTE query;
+END $$;
+
+CREATE FUNCTION sluice.reader_name(role name) RETURNS name LANGUAGE sql STABLE
+  RETURN 'read_as_' || left(encode(sha256(convert_to(role, 'UTF8')), 'hex'), 32);
+
+-- Keeps a copy for each role that owns a view. They are written straight to pg_proc, so that they keep no role from being dropped.
+CREATE FUNCTION sluice.make_readers() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  owner record;
+  copy pg_proc;
+BEGIN
+  FOR copy IN DELETE FROM pg_proc WHERE proname >= 'read_as_' AND proname < 'read_at' AND pronamespace = 'sluice'::regnamespace
+    AND proname <> sluice.reader_name(pg_get_userbyid(proowner)) RETURNING *
+  LOOP
+    DELETE FROM pg_depend WHERE (classid, objid) = ('pg_proc'::regclass, copy.oid);
+  END LOOP;
+  FOR owner IN SELECT oid, rolname FROM pg_authid
+    WHERE oid IN (SELECT relowner FROM pg_class WHERE oid >= 16384 AND relkind = 'v') AND oid >= 16384 AND NOT rolsuper
+      AND to_regproc('sluice.' || sluice.reader_name(rolname)) IS NULL
+  LOOP
+    SELECT * INTO copy FROM pg_proc WHERE oid = 'sluice.reader'::regproc;
+    copy.oid := pg_nextoid('pg_proc', 'oid', 'pg_proc_oid_index');
+    copy.proname := sluice.reader_name(owner.rolname);
+    copy.proowner := owner.oid;
+    copy.prosecdef := true;
+    INSERT INTO pg_proc SELECT copy.*;
+    -- pg_dump leaves out the members of an extension.
+    INSERT INTO pg_depend SELECT 'pg_proc'::regclass, copy.oid, 0, 'pg_extension'::regclass, oid, 0, 'e' FROM pg_extension WHERE extname = 'plpgsql';
+  END LOOP;
+END $$;
+REVOKE EXECUTE ON FUNCTION sluice.make_readers FROM PUBLIC;

@@ -1,0 +1,104 @@
+package execute
+
+import (
+	"encoding/json"
+
+	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// grantee is a role that has asked for a Program. What it may do cannot change while the catalog is the same.
+type grantee struct {
+	program       *plan.Program
+	login, actsAs string
+}
+
+// program returns the Program that fits the caller, once PostgreSQL has checked the caller's rights if need be.
+// It returns nil if that takes round trips, and the statement is not the first of its batch.
+func (r *Run) program(j *job, p *plan.Plan, q *plan.Query, first bool) (*plan.Program, error) {
+	caller := plan.Caller{ParamTypes: j.shape.ParamTypes, ReadsCommitted: r.env.Txn.ReadsCommitted()}
+	known := &j.shape.program
+	if caller.ReadsCommitted {
+		known = &j.shape.committedProgram
+	}
+	if program := known.Load(); program != nil || !first {
+		return program, nil
+	}
+	if q.Sampled {
+		if _, err := r.x.describe(&r.env, p.SQL, nil); err != nil {
+			return nil, err
+		}
+	}
+	d := describer{r.x, &r.env, p, j.shape}
+	program, err := q.Spread(r.env.Context, d, caller)
+	if err != nil {
+		return nil, err
+	}
+	if program.Check == "" && program.Rights == nil {
+		known.Store(program)
+		return program, nil
+	}
+	if err := r.check(program.Check); err != nil {
+		return nil, err
+	}
+	granted, err := r.hasRights(j.shape, program)
+	if granted || err != nil {
+		return program, err
+	}
+	caller.Restricted = true
+	return q.Spread(r.env.Context, d, caller)
+}
+
+// check runs a Program's Check, if it has one.
+func (r *Run) check(sql string) error {
+	if sql == "" {
+		return nil
+	}
+	args := make([]argument, len(r.params.values))
+	for i := range args {
+		args[i] = r.params.argument(i)
+	}
+	_, err := r.askAside(sql, args)
+	return withoutPosition(err)
+}
+
+func (r *Run) hasRights(s *shape, program *plan.Program) (bool, error) {
+	if program.Rights == nil {
+		return true, nil
+	}
+	who := grantee{program, r.env.Role, setting(r.env.Settings, "role")}
+	if granted, ok := s.granted.Load(who); ok {
+		return granted.(bool), nil
+	}
+	rights, err := json.Marshal(program.Rights)
+	if err != nil {
+		return false, err
+	}
+	messages, err := r.askAside("SELECT sluice.has_rights($1)", []argument{{value: rights}})
+	if err != nil {
+		return false, err
+	}
+	for m, rest := pgwire.Cut(messages); m != nil; m, rest = pgwire.Cut(rest) {
+		if m.Type() == dataRow {
+			row, _, _ := pgwire.CutValues(nil, m.Body())
+			granted := string(row[0]) == "t"
+			s.granted.Store(who, granted)
+			return granted, nil
+		}
+	}
+	return false, sqlerr.New(sqlerr.CodeInternal, "a shard did not say what rights the role has")
+}
+
+// askAside runs a statement that reads no rows of users' tables, without giving the transaction a snapshot.
+func (r *Run) askAside(sql string, args []argument) ([]byte, error) {
+	shard := 0
+	if len(r.env.Catalog.Temporary) == 0 {
+		shard = r.env.anyShard()
+	}
+	s := shardwire.Statement{SQL: sql}
+	s.Bind, s.ParamTypes = encodeBind(args, nil)
+	s.ParamTypes = typesOn(r.env.Catalog, shard, s.ParamTypes)
+	return r.x.askDescription(&r.env, shard, s)
+}

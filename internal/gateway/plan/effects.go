@@ -1,0 +1,90 @@
+package plan
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
+	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// PostgreSQL evaluates a subquery only when, and as far as, its rows are needed. A step runs to its end.
+
+// checkEagerCalls refuses if one of the steps from a given one on, which were made for a subquery, calls a writing function that PostgreSQL might not reach.
+func (b *builder) checkEagerCalls(bound *scope.Statement, q *scope.Query, from int) error {
+	if slices.ContainsFunc(b.steps[from:], func(s *Step) bool { return b.acting[s] }) && !runsToEnd(bound, q) {
+		return sqlerr.Unsupported("Call the function in a statement of its own.", "across shards, a subquery would call a writing function for rows that the statement may not need")
+	}
+	return nil
+}
+
+// runsToEnd reports whether a statement needs all rows of one of its queries.
+func runsToEnd(bound *scope.Statement, q *scope.Query) bool {
+	parent := q.Parent
+	if parent == nil || q.Target != nil {
+		return true
+	}
+	if i := slices.IndexFunc(bound.CTEs, func(c *scope.CTE) bool { return c.Query == q }); i >= 0 {
+		return !bound.CTEs[i].Recursive && slices.ContainsFunc(bound.CTEs[i].Uses, func(use *scope.Source) bool { return readsAll(bound, use.Query) })
+	}
+	switch {
+	case q.Link != nil:
+		return q.Link.SubLinkType != pg.SubLinkType_EXISTS_SUBLINK && isConstantItem(parent, q.Link) && readsAll(bound, parent)
+	case slices.Contains(parent.Operands, q):
+		return (parent.Select == nil || parent.Select.Op == pg.SetOperation_SETOP_UNION) && readsAll(bound, parent)
+	}
+	// PostgreSQL moves conditions into a subquery in FROM, unless it has a LIMIT.
+	return (tree.IsLimited(q.Select) || parent.Conditions == nil && parent.Select.GetHavingClause() == nil) && readsAll(bound, parent)
+}
+
+func readsAll(bound *scope.Statement, q *scope.Query) bool {
+	return !stopsEarly(q) && runsToEnd(bound, q)
+}
+
+// stopsEarly reports whether a query's LIMIT may leave some of its input unread.
+func stopsEarly(q *scope.Query) bool {
+	return q.Select.GetLimitCount() != nil && (!q.Aggregated() || q.Select.GroupClause != nil || rowLimit(q) == 0)
+}
+
+// isConstantItem reports whether a subquery is a whole item of VALUES, or of a SELECT with neither FROM nor WHERE.
+func isConstantItem(q *scope.Query, link *pg.SubLink) bool {
+	if q.Select == nil || q.Sources != nil || q.Conditions != nil {
+		return false
+	}
+	var items []*pg.Node
+	for _, target := range q.Select.TargetList {
+		items = append(items, target.GetResTarget().Val)
+	}
+	for _, row := range q.Select.ValuesLists {
+		items = append(items, row.GetList().Items...)
+	}
+	return slices.ContainsFunc(items, func(n *pg.Node) bool {
+		for n.GetTypeCast() != nil {
+			n = n.GetTypeCast().Arg
+		}
+		return n.GetSubLink() == link
+	})
+}
+
+// writesForEachRow reports whether a query calls a writing function for rows of tables, so that a cursor must not read ahead.
+func (a *analysis) writesForEachRow() bool {
+	return a.effect != shardwire.Reads && a.node.GetSelectStmt() != nil && a.bound.Tables != nil && a.traits(a.node).writes &&
+		!slices.ContainsFunc(a.bound.Queries, func(q *scope.Query) bool { return q.Target != nil })
+}
+
+// returnsSets reports whether a select list may make several rows of one.
+func (s source) returnsSets(targets []*pg.Node) (found bool) {
+	tree.WalkAll(targets, func(n *pg.Node) bool {
+		if call := n.GetFuncCall(); call != nil {
+			schema, name := tree.Name(call.Funcname)
+			for _, f := range s.catalog.Functions(s.path, schema, name) {
+				found = found || f.ReturnsSet
+			}
+		}
+		return n.GetSelectStmt() == nil
+	})
+	return found
+}

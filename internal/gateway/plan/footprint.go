@@ -1,0 +1,215 @@
+package plan
+
+import (
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
+	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+)
+
+// tableSet holds OIDs. With each table it has the partitions and heirs.
+type tableSet map[uint32]bool
+
+func (a tableSet) meets(b tableSet) bool {
+	for oid := range a {
+		if b[oid] {
+			return true
+		}
+	}
+	return false
+}
+
+// footprint is what a part of a statement does to tables, beyond reading those that it names.
+type footprint struct {
+	source
+	// changed has all that may change, and carried those that a trigger, function or cascade changes.
+	changed, carried tableSet
+	// used has what code and policies may read or write while the statement runs, and usedAfter what AFTER triggers may.
+	used, usedAfter tableSet
+	// transition says that a trigger of a distributed table has a transition table.
+	transition bool
+	seen       map[changeKind]bool
+}
+
+type changeKind struct {
+	table *catalog.Relation
+	kinds catalog.Write
+}
+
+func (s source) newFootprint() *footprint {
+	return &footprint{source: s, changed: tableSet{}, carried: tableSet{}, used: tableSet{}, usedAfter: tableSet{}, seen: map[changeKind]bool{}}
+}
+
+// family returns a table with its partitions and heirs.
+func (s source) family(oid uint32) tableSet {
+	set := tableSet{oid: true}
+	for grown := true; grown; {
+		grown = false
+		for _, r := range s.catalog.Relations() {
+			if !set[r.OID] && (set[r.Parent] || slices.ContainsFunc(r.OtherParents, func(parent uint32) bool { return set[parent] })) {
+				set[r.OID], grown = true, true
+			}
+		}
+	}
+	return set
+}
+
+func (f *footprint) add(set tableSet, oid uint32) {
+	for member := range f.family(oid) {
+		set[member] = true
+	}
+}
+
+// addTable takes in a table that the statement names.
+func (f *footprint) addTable(t *scope.Source) {
+	if t.Relation == nil {
+		return
+	}
+	f.addPolicies(t.Relation)
+	if t != t.Query.Target {
+		return
+	}
+	var columns []string
+	for _, set := range assignments(t.Query.Write) {
+		columns = append(columns, set.column)
+	}
+	if t.Relation.Through != nil {
+		columns = nil // the view has its own names
+	}
+	f.addWrite(t.Relation.OID, writeKinds(t.Query.Write), columns)
+	for i := range t.Relation.Columns {
+		if c := &t.Relation.Columns[i]; c.Default != "" && t.Query.Write.GetDeleteStmt() == nil {
+			f.addCalls(defaultExpr(c), nil)
+		}
+	}
+}
+
+func (f *footprint) addPolicies(r *catalog.Relation) {
+	if r.Materialized {
+		return
+	}
+	for _, oid := range r.Reads {
+		if read := f.catalog.RelationByOID(oid); read != nil && !f.used[oid] {
+			f.add(f.used, oid)
+			f.addPolicies(read)
+		}
+	}
+	for _, oid := range r.Calls {
+		f.addFunction(f.used, f.function(oid))
+	}
+}
+
+// addWrite takes in a write with its triggers and cascades. Columns are those that an update sets, or nil for any.
+func (f *footprint) addWrite(oid uint32, kinds catalog.Write, columns []string) {
+	for member := range f.family(oid) {
+		r := f.catalog.RelationByOID(member)
+		if r == nil || f.seen[changeKind{r, kinds}] {
+			continue
+		}
+		f.changed[member], f.seen[changeKind{r, kinds}] = true, columns == nil
+		fired := kinds
+		if kinds&catalog.Update != 0 && r.Parent != 0 {
+			fired |= catalog.Insert | catalog.Delete // the row may move to another partition
+		}
+		anyColumn := columns == nil || slices.ContainsFunc(r.Columns, func(c catalog.Column) bool { return c.Generated })
+		for _, t := range r.Triggers {
+			if t.On&fired == 0 {
+				continue
+			}
+			f.transition = f.transition || t.Transition && r.Kind == catalog.Distributed
+			if t.Before {
+				anyColumn = anyColumn || t.Row
+				f.addFunction(f.used, f.function(t.Function))
+			} else {
+				f.addFunction(f.usedAfter, f.function(t.Function))
+			}
+		}
+		for _, function := range r.Computes {
+			f.addFunction(f.used, f.function(function))
+		}
+		f.addCascades(r, kinds, func(column string) bool { return anyColumn || slices.Contains(columns, column) })
+	}
+}
+
+func (f *footprint) addCascades(parent *catalog.Relation, kinds catalog.Write, sets func(column string) bool) {
+	for _, child := range f.catalog.Relations() {
+		for _, k := range child.ForeignKeys {
+			var carried catalog.Write
+			switch {
+			case k.Parent != parent.OID:
+				continue
+			case kinds&catalog.Delete != 0 && k.OnDelete == "c":
+				carried = catalog.Delete
+			case kinds&catalog.Delete != 0 && strings.Contains("nd", k.OnDelete):
+				carried = catalog.Update
+			}
+			if kinds&catalog.Update != 0 && strings.Contains("cnd", k.OnUpdate) && slices.ContainsFunc(k.ParentColumns, sets) {
+				carried |= catalog.Update
+			}
+			if carried != 0 {
+				f.add(f.carried, child.OID)
+				f.addWrite(child.OID, carried, nil)
+			}
+		}
+	}
+}
+
+// addCalls takes in the functions that a tree calls, outside the node that is skipped.
+func (f *footprint) addCalls(node, skipped *pg.Node) {
+	tree.Walk(node, func(n *pg.Node) bool {
+		if call := n.GetFuncCall(); call != nil {
+			schema, name := tree.Name(call.Funcname)
+			for _, function := range f.catalog.Functions(f.path, schema, name) {
+				f.addFunction(f.used, function)
+			}
+		}
+		return n != skipped
+	})
+}
+
+func (f *footprint) addFunction(set tableSet, function *catalog.Function) {
+	if function == nil || function.Source == "" {
+		return
+	}
+	for _, oid := range f.tablesOf(function) {
+		r := f.catalog.RelationByOID(oid)
+		if r == nil || r.Kind == catalog.Sequence {
+			continue
+		}
+		f.add(set, oid)
+		if function.Writes {
+			f.add(f.changed, oid)
+			f.add(f.carried, oid)
+		}
+	}
+}
+
+func (s source) function(oid uint32) *catalog.Function {
+	if i := slices.IndexFunc(s.catalog.UserFunctions(), func(f *catalog.Function) bool { return f.OID == oid }); i >= 0 {
+		return s.catalog.UserFunctions()[i]
+	}
+	return nil
+}
+
+func (s source) tablesOf(function *catalog.Function) (oids []uint32) {
+	if s.catalog.Analyze(function.Source).Rows {
+		for _, r := range s.catalog.Relations() {
+			oids = append(oids, r.OID)
+		}
+	}
+	return oids
+}
+
+// seesAllRows reports whether a write fires a trigger that must see all of its rows together.
+func (s source) seesAllRows(write *scope.Query) bool {
+	if r := write.Target.Relation; r == nil || !r.RunsCode {
+		return false
+	}
+	f := s.newFootprint()
+	f.addTable(write.Target)
+	return f.transition
+}

@@ -1,0 +1,165 @@
+package plan
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
+	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// A foreign key's check locks only the copy of a reference row that is on its own shard. So a query locks
+// every copy. All who want a row queue for shard 0's copy first, which keeps them from deadlocking on the others.
+
+// rowName returns columns that identify each row of a table, or nil.
+func rowName(r *catalog.Relation) []string {
+	for _, u := range r.Unique {
+		if u.Exact && !slices.ContainsFunc(u.Columns, func(name string) bool { return !r.Columns[r.ColumnIndex(name)].NotNull && !u.Primary }) {
+			return u.Columns
+		}
+	}
+	return nil
+}
+
+func (s source) locksReference(t *scope.Source) bool {
+	return t.Locked && t.Relation != nil && t.Relation.Kind == catalog.Reference && s.catalog.Shards > 1
+}
+
+// locksCopies reports whether lockCopies can serve a table. Any other reference table is locked on shard 0 alone.
+func (s source) locksCopies(t *scope.Source) bool {
+	return s.locksReference(t) && !t.Query.Locked && !t.Query.Dependent && t.Node.GetRangeTableSample() == nil && rowName(t.Relation) != nil
+}
+
+// checkReferenceLocks refuses a lock on shard 0 alone if it should keep out the rows that refer to its row.
+func (a *analysis) checkReferenceLocks() error {
+	forUpdate := func(n *pg.Node) bool {
+		return n.GetLockingClause().GetStrength() == pg.LockClauseStrength_LCS_FORUPDATE
+	}
+	for _, t := range a.bound.Tables {
+		if !a.locksReference(t) || a.locksCopies(t) || !tree.Any(a.node, forUpdate) {
+			continue
+		}
+		for _, other := range a.catalog.Relations() {
+			if other.Kind == catalog.Distributed && slices.ContainsFunc(other.ForeignKeys, func(k catalog.ForeignKey) bool { return k.Parent == t.Relation.OID }) {
+				return sqlerr.Unsupported("Give the table a primary key, and name it in the FROM clause of the query that has FOR UPDATE.",
+					"this lock on %s would not keep out rows of %s that refer to it", t.Relation.Name, other.Name)
+			}
+		}
+	}
+	return nil
+}
+
+// copyLock locks the rows of one reference table that an input names.
+type copyLock struct {
+	table   *pg.RangeVar
+	clauses []*pg.Node
+	names   []string
+	// after is how many of the input's columns follow the names.
+	after int
+}
+
+// lockCopies runs a query with the names of the reference rows that it locks as further columns, and then locks those on all shards.
+func (b *builder) lockCopies(bound *scope.Statement, last bool) (fragment, error) {
+	s := bound.Root.Select
+	locks, hidden := b.addRowNames(bound.Root)
+	// Each step that only locks can have a snapshot of its own, and so wait for as long as it must.
+	afresh := last && len(b.steps) == 0 && b.caller.ReadsCommitted
+	distributed := slices.ContainsFunc(bound.Tables, func(t *scope.Source) bool { return t.Key() != nil })
+	skips := tree.Any(s, func(n *pg.Node) bool { return n.GetLockingClause().GetWaitPolicy() == pg.LockWaitPolicy_LockWaitSkip })
+	if last && distributed && !skips && b.traits(s).movable() {
+		// The query would lock the copy that is beside its rows first.
+		look := tree.Clone(s)
+		look.LockingClause = nil
+		found, err := b.gather(tree.Node(look))
+		if err == nil {
+			err = b.emitLocks(locks, found, Step{Route: Route{First: true}, Afresh: afresh, Blind: b.caller.ReadsCommitted})
+		}
+		if err != nil {
+			return fragment{}, err
+		}
+	}
+	start := len(b.steps)
+	f, err := b.planRows(tree.Node(s), false)
+	if err != nil {
+		return f, err
+	}
+	rows, err := b.receive(b.newName(), f)
+	if err != nil {
+		return f, err
+	}
+	b.steps[start].Afresh = b.steps[start].Afresh || afresh
+	err = b.emitLocks(locks, rows, Step{Route: Route{All: true}, Copies: true, Afresh: afresh, Blind: b.caller.ReadsCommitted && !afresh})
+	return fragment{node: tree.Node(rows.query(len(rows.columns) - hidden))}, err
+}
+
+// addRowNames adds so many columns to a query.
+func (b *builder) addRowNames(q *scope.Query) (locks []copyLock, added int) {
+	for _, t := range q.Sources {
+		if !b.locksCopies(t) {
+			continue
+		}
+		lock := copyLock{table: tree.Clone(t.Table), names: rowName(t.Relation)}
+		lock.table.Alias = nil
+		for _, n := range q.Select.LockingClause {
+			clause := tree.Clone(n).GetLockingClause()
+			if clause.LockedRels != nil && !slices.ContainsFunc(clause.LockedRels, func(n *pg.Node) bool { return n.GetRangeVar().Relname == t.Name }) {
+				continue
+			}
+			if clause.LockedRels = nil; clause.WaitPolicy == pg.LockWaitPolicy_LockWaitSkip {
+				clause.WaitPolicy = pg.LockWaitPolicy_LockWaitBlock // the row has been chosen
+			}
+			lock.clauses = append(lock.clauses, &pg.Node{Node: &pg.Node_LockingClause{LockingClause: clause}})
+		}
+		for _, name := range lock.names {
+			added++
+			column := tree.Ref(t.Name, t.Fields[t.Relation.ColumnIndex(name)].Name)
+			q.Select.TargetList = append(q.Select.TargetList, tree.Target(hiddenColumn(added), column))
+		}
+		for i := range locks {
+			locks[i].after += len(lock.names)
+		}
+		locks = append(locks, lock)
+	}
+	return locks, added
+}
+
+// emitLocks adds a step like the given one for each table.
+func (b *builder) emitLocks(locks []copyLock, rows input, like Step) error {
+	for _, lock := range locks {
+		named := tree.Query(nil, rows.table())
+		s := tree.Query(nil, tree.Table(lock.table))
+		for i, name := range lock.names {
+			column := tree.Ref(lock.table.Relname, name)
+			named.WhereClause = tree.And(named.WhereClause, tree.Expr("$1 = $2", column, rows.ref(len(rows.columns)-lock.after-len(lock.names)+i)))
+			s.SortClause = append(s.SortClause, tree.Select("SELECT ORDER BY $1", column).SortClause...)
+		}
+		s.WhereClause, s.LockingClause = tree.Expr("EXISTS (SELECT)"), lock.clauses
+		s.WhereClause.GetSubLink().Subselect = tree.Node(named)
+		if _, err := b.emit(fragment{node: tree.Node(s), scattered: true, step: like}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// queueFirst locks on shard 0 the rows that a write to a reference table will change, and reports whether it did.
+// At READ COMMITTED the copies are written all at once, so two writers could otherwise each get some of them.
+func (b *builder) queueFirst(bound *scope.Statement) (bool, error) {
+	q := bound.Root
+	if !b.caller.ReadsCommitted || len(b.steps) > 0 || len(b.bound.Queries) > 1 || len(q.Sources) != 1 || q.Write.GetInsertStmt() != nil || b.catalog.Shards == 1 {
+		return false, nil
+	}
+	c := changeOf(q.Write)
+	if !b.traits(q.Write).movable() || q.Target.Relation.RowSecurity || !b.borrow(q.Target.Relation, "SELECT", "UPDATE") {
+		return false, nil
+	}
+	lock := tree.Select("SELECT FOR NO KEY UPDATE")
+	lock.FromClause, lock.WhereClause = []*pg.Node{tree.Table(c.table)}, c.where
+	count := tree.Select("SELECT pg_catalog.count(*)")
+	count.FromClause = []*pg.Node{tree.Subquery(lock, "sluice_rows")}
+	_, err := b.emit(fragment{node: tree.Clone(tree.Node(count))})
+	return true, err
+}

@@ -1,0 +1,115 @@
+package plan
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgtype"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
+	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// Gathered values travel as text, and must come back as the same values of the same types.
+
+// fromText returns an expression that reads a value with its type's input function. Domain, if not nil, is the value's own type.
+func (b *builder) fromText(text *pg.Node, oid uint32, domain *catalog.Type) (*pg.Node, error) {
+	value, err := b.castTo(text, oid)
+	if err != nil {
+		return nil, err
+	}
+	switch {
+	case oid == pgtype.XMLOID:
+		value = tree.Expr("XMLPARSE(CONTENT $1)", text) // a cast goes by xmloption
+	case oid >= catalog.FirstUserOID && b.mayCastText():
+		typeName := value.GetTypeCast().TypeName
+		value = tree.Expr("(SELECT v FROM pg_catalog.jsonb_to_record(pg_catalog.jsonb_build_object('v', $1)) AS r (v int))", text)
+		value.GetSubLink().Subselect.GetSelectStmt().FromClause[0].GetRangeFunction().Coldeflist[0].GetColumnDef().TypeName = typeName
+	}
+	if domain != nil {
+		// An outer join can give NULLs that the domain would reject.
+		value = tree.Expr("(SELECT $1 WHERE $2 IS NOT NULL)", tree.Cast(value, domain.Schema, domain.Name), text)
+	}
+	return value, nil
+}
+
+// mayCastText reports whether a user's code may stand behind some cast from text.
+func (s source) mayCastText() bool {
+	return slices.ContainsFunc(s.catalog.UserFunctions(), func(f *catalog.Function) bool {
+		return f.Implicit && f.Source != "" && len(f.Arguments) > 0 && f.Arguments[0].Type == pgtype.TextOID
+	})
+}
+
+// domainsMatter reports whether a statement could tell a domain from its base type.
+func (b *builder) domainsMatter() bool {
+	isDomain := func(oid uint32) bool { t := b.catalog.TypeByOID(oid); return t != nil && t.Kind == catalog.Domain }
+	if !slices.ContainsFunc(b.catalog.Types(), func(t *catalog.Type) bool { return t.Kind == catalog.Domain }) {
+		return false
+	}
+	return b.traits(b.node).userCode ||
+		tree.Any(b.node, func(n *pg.Node) bool {
+			return n.GetAArrayExpr() != nil || slices.Contains([]string{"pg_typeof", "array_agg"}, tree.Builtin(n))
+		}) ||
+		slices.ContainsFunc(b.catalog.UserFunctions(), func(f *catalog.Function) bool {
+			return f.Implicit && slices.ContainsFunc(f.Arguments, func(a catalog.Argument) bool { return isDomain(a.Type) })
+		})
+}
+
+// domains returns the domain of each of a statement's n columns, or nil where it has none or that does not matter.
+// PostgreSQL describes a column by its base type, but an array by its own.
+func (b *builder) domains(node *pg.Node, n int) ([]*catalog.Type, error) {
+	domains := make([]*catalog.Type, n)
+	if n == 0 || !b.keepsDomains {
+		return domains, nil
+	}
+	probe := tree.Select("WITH sluice_rows AS (SELECT) SELECT FROM sluice_rows")
+	rows := probe.WithClause.Ctes[0].GetCommonTableExpr()
+	rows.Ctequery, rows.Aliascolnames = node, tree.Names(inputColumns(n)...)
+	for i := range n {
+		probe.TargetList = append(probe.TargetList, tree.Target("", tree.Expr("ARRAY[$1]", tree.Ref(inputColumn(i)))))
+	}
+	arrays, err := b.describe(tree.Node(probe))
+	if err != nil {
+		return nil, err
+	}
+	columns, err := b.describe(node)
+	for i, column := range columns {
+		// An array of arrays has the type of its parts.
+		if array := b.catalog.TypeByOID(arrays[i].Type); array != nil && array.OID != column.Type {
+			if t := b.catalog.TypeByOID(array.Element); t != nil && t.Kind == catalog.Domain {
+				domains[i] = t
+			}
+		}
+	}
+	return domains, err
+}
+
+var errObjectIDs = sqlerr.Unsupported("Cast the id to regclass or its kin where it is read, so that its name travels.", "object ids differ between shards, and cannot pass between them as numbers")
+
+// noteOIDs refuses to gather the ids that shards give their own objects.
+func (b *builder) noteOIDs(f fragment, columns []Column) error {
+	if !slices.ContainsFunc(columns, func(c Column) bool { return c.Type == pgtype.OIDOID || c.Type == pgtype.OIDArrayOID }) {
+		return nil
+	}
+	b.passesOIDs = true
+	if f.scattered && !f.step.Copies && (b.traits(f.node).oids || tree.Any(f.node, func(n *pg.Node) bool {
+		_, name := tree.Name(n.GetColumnRef().GetFields())
+		return name == "tableoid"
+	})) {
+		return errObjectIDs
+	}
+	return nil
+}
+
+// readsOIDs reports whether a statement may take a number for the id of an object on its own shard.
+func (b *builder) readsOIDs(bound *scope.Statement) bool {
+	namesObject := func(c *scope.Column) bool {
+		return c.Definition != nil && strings.HasPrefix(strings.TrimPrefix(builtinTypes()[c.Definition.Base.OID], "_"), "reg")
+	}
+	return b.traits(bound.Root.Node()).oids || slices.ContainsFunc(bound.Tables, func(t *scope.Source) bool {
+		return slices.ContainsFunc(t.Fields, func(f scope.Field) bool { return namesObject(f.Column) && (f.Column.Used || t == t.Query.Target) })
+	})
+}
