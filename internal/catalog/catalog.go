@@ -74,6 +74,7 @@ type Catalog struct {
 	typeNamed     map[Name]*Type
 	typeByOID     map[uint32]*Type
 	roles         map[string]*Role
+	roleByOID     map[uint32]*Role
 	// objects are the decoded rows of sluice.objects, which later versions share.
 	objects  map[string]any
 	revision uint64
@@ -107,7 +108,7 @@ func New(version uint64, shards int, contents Contents) *Catalog {
 		bareNamed:     make(map[string][]*Relation, len(contents.Relations)),
 		functionNamed: map[string][]*Function{}, functionByOID: map[uint32]*Function{},
 		types: contents.Types, typeNamed: map[Name]*Type{}, typeByOID: map[uint32]*Type{},
-		roles: map[string]*Role{},
+		roles: map[string]*Role{}, roleByOID: map[uint32]*Role{},
 	}
 	c.relationNamed[Name{Sizes.Schema, Sizes.Name}] = Sizes
 	for _, given := range contents.Relations {
@@ -128,7 +129,7 @@ func New(version uint64, shards int, contents Contents) *Catalog {
 		c.Collated = c.Collated || t.Collated
 	}
 	for _, r := range contents.Roles {
-		c.roles[r.Name] = r
+		c.roles[r.Name], c.roleByOID[r.OID] = r, r
 	}
 	c.derive()
 	return c

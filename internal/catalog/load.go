@@ -2,9 +2,11 @@ package catalog
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 )
 
 // format is the version of the descriptions in sluice.objects.
@@ -86,8 +88,9 @@ func decodeObject(key string, text []byte) (any, error) {
 		t := new(Type)
 		return t, json.Unmarshal(text, t)
 	case 'u':
-		r := new(Role)
-		return r, json.Unmarshal(text, r)
+		oid, err := strconv.ParseUint(key[1:], 10, 32)
+		r := &Role{OID: uint32(oid)}
+		return r, errors.Join(err, json.Unmarshal(text, r))
 	}
 	return nil, fmt.Errorf("unknown kind %q", key[0])
 }

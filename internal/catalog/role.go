@@ -9,6 +9,8 @@ import (
 
 // Role is a PostgreSQL role.
 type Role struct {
+	// OID is the role's on shard 0. Its name may change, or pass to another role.
+	OID  uint32 `json:"-"`
 	Name string
 	// CanLogin says that the role has LOGIN and may connect to the database.
 	CanLogin bool
@@ -22,6 +24,9 @@ type Role struct {
 	// Closed lists the schemas that the role may not use, which PostgreSQL leaves out of its search path.
 	Closed []string
 }
+
+// RoleByOID returns a role, or nil.
+func (c *Catalog) RoleByOID(oid uint32) *Role { return c.roleByOID[oid] }
 
 // Path is the list of schemas in which unqualified names are sought.
 type Path []string

@@ -178,6 +178,8 @@ const (
 	CopiesIn
 	// Moves marks a DELETE whose rows will be inserted again under other keys.
 	Moves
+	// Literal says that the parameters were constants in the client's text, for which PostgreSQL would plan each time.
+	Literal
 )
 
 // Statement is one SQL statement with its parameters.

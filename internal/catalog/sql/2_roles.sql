@@ -1,12 +1,15 @@
--- Two things about a role are kept out of PostgreSQL's catalogs, and put back only while a role statement runs.
+-- Three things about a role are kept out of PostgreSQL's catalogs, and put back only while a role statement runs.
 -- CREATEROLE, because with it any function could change roles on one shard alone, or on PostgreSQL 15 grant itself
 -- access to the server's files. Default settings, because a pooled backend would keep them after they change.
+-- And the loss of LOGIN, because a role's open sessions go on needing new backends. Gateways refuse its logins.
 
 CREATE FUNCTION sluice.lend_role_rights(createrole boolean) RETURNS void LANGUAGE sql AS $$
   WITH lent AS (DELETE FROM sluice.role_admins WHERE $1 RETURNING role)
   UPDATE pg_authid SET rolcreaterole = true WHERE oid IN (SELECT role FROM lent);
   DELETE FROM pg_db_role_setting WHERE setrole IN (SELECT oid FROM pg_authid WHERE NOT rolsuper);
   WITH lent AS (DELETE FROM sluice.role_settings RETURNING *) INSERT INTO pg_db_role_setting SELECT * FROM lent;
+  INSERT INTO sluice.role_logins SELECT oid, false FROM pg_authid WHERE rolcanlogin AND NOT rolsuper ON CONFLICT DO NOTHING;
+  UPDATE pg_authid SET rolcanlogin = false WHERE oid IN (SELECT role FROM sluice.role_logins WHERE barred);
 $$;
 
 CREATE FUNCTION sluice.collect_role_rights() RETURNS void LANGUAGE sql AS $$
@@ -19,12 +22,33 @@ CREATE FUNCTION sluice.collect_role_rights() RETURNS void LANGUAGE sql AS $$
     FROM pg_authid WHERE rolconnlimit <> -1;
   WITH own AS (DELETE FROM pg_db_role_setting WHERE setrole IN (SELECT oid FROM pg_authid WHERE NOT rolsuper) RETURNING *)
   INSERT INTO sluice.role_settings SELECT * FROM own;
+  DELETE FROM sluice.role_logins WHERE role NOT IN (SELECT oid FROM pg_authid);
+  UPDATE sluice.role_logins SET barred = NOT rolcanlogin FROM pg_authid WHERE oid = role AND barred = rolcanlogin;
+  UPDATE pg_authid SET rolcanlogin = true WHERE oid IN (SELECT role FROM sluice.role_logins WHERE barred);
 $$;
+
+-- The views of roles show LOGIN as it was declared.
+DO $$
+DECLARE
+  declared constant text := '(rolcanlogin AND pg_authid.oid NOT IN (SELECT role FROM sluice.role_logins WHERE barred))';
+  v regclass;
+BEGIN
+  SET LOCAL allow_system_table_mods = on;
+  FOREACH v IN ARRAY '{pg_roles, pg_shadow, pg_group}'::regclass[] LOOP
+    CONTINUE WHEN pg_get_viewdef(v) LIKE '%role_logins%';
+    EXECUTE format('LOCK TABLE %s NOWAIT', v);
+    EXECUTE format('CREATE OR REPLACE VIEW %s AS %s', v, regexp_replace(pg_get_viewdef(v), '(pg_authid\.)?rolcanlogin',
+      declared || CASE v WHEN 'pg_roles'::regclass THEN ' AS rolcanlogin' ELSE '' END));
+  END LOOP;
+EXCEPTION WHEN lock_not_available THEN
+  NULL; -- A prepared transaction has read one, and cannot end before the shard serves. The next upgrade tries again.
+END $$;
 
 CREATE VIEW sluice.role_descriptions AS
 SELECT 'u' || r.oid AS key, jsonb_strip_nulls(jsonb_build_object(
   'Name', rolname,
-  'CanLogin', rolcanlogin AND has_database_privilege(r.oid, current_database(), 'CONNECT'),
+  'CanLogin', rolcanlogin AND r.oid NOT IN (SELECT role FROM sluice.role_logins WHERE barred)
+    AND has_database_privilege(r.oid, current_database(), 'CONNECT'),
   'Verifier', CASE WHEN rolpassword LIKE 'SCRAM-SHA-256$%' THEN rolpassword END,
   'ValidUntil', CASE WHEN rolvaliduntil < '9999-01-01' THEN greatest(rolvaliduntil, 'epoch') END,
   'Settings', (SELECT jsonb_object_agg(lower(split_part(s, '=', 1)), substr(s, strpos(s, '=') + 1) ORDER BY database)

@@ -2,6 +2,7 @@ package execute
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
@@ -72,6 +73,13 @@ func encodeBind(args []argument, results pgwire.Formats) (bind []byte, types []u
 		bind = pgwire.AppendValue(bind, a.value)
 	}
 	return pgwire.AppendFormats(bind, results), types
+}
+
+func checkParamCount(n int) error {
+	if n > math.MaxUint16 {
+		return sqlerr.New(sqlerr.CodeLimit, "with the values that Sluice adds, the statement has %d parameters, and the protocol allows %d", n, math.MaxUint16)
+	}
+	return nil
 }
 
 // array builds a one-dimensional array in binary format, which needs no escaping.

@@ -260,7 +260,7 @@ func (e *execution) statement(step *plan.Step, tables []*table, results pgwire.F
 		args = append(args, a)
 	}
 	s.Bind, s.ParamTypes = encodeBind(args, results)
-	return s, nil
+	return s, checkParamCount(len(args))
 }
 
 func (e *execution) argument(arg plan.Arg, tables []*table) (argument, error) {

@@ -208,6 +208,9 @@ func (r *Run) nextBatch() error {
 			r.parts, r.jobs = r.parts[:j.from], slices.Delete(r.jobs, n, n+1)
 			break
 		}
+		for i := j.from; i < len(r.parts) && j.statement.Literal; i++ {
+			r.parts[i].Options |= shardwire.Literal
+		}
 		r.unsent++
 		pauses, continues = j.statement.Pauses, j.continues
 	}

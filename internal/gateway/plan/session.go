@@ -51,17 +51,6 @@ type Set struct {
 // ResetAll is RESET ALL.
 type ResetAll struct{}
 
-// SetConfig is a SELECT of nothing but calls of set_config. Its one row holds the new values, as text.
-type SetConfig struct {
-	Calls []SetConfigCall
-}
-
-// SetConfigCall is one call of set_config, and the name of its column.
-type SetConfigCall struct {
-	Column             string
-	Name, Value, Local Value
-}
-
 // Show is SHOW. Name is in lower case, and may be "all".
 type Show struct {
 	Name string

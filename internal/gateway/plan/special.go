@@ -58,13 +58,13 @@ func (s source) specialSelect(node *pg.Node) (Statement, error) {
 		}
 	}
 	if call := dumpSetting.FindStringSubmatch(s.sql); call != nil {
-		return setConfig(tree.Select("SELECT set_config('restrict_nonsystem_relation_kind', " + call[1] + ", false)").TargetList), nil
+		return setConfig(tree.Select("SELECT set_config('restrict_nonsystem_relation_kind', " + call[1] + ", false)"))
+	}
+	if statement, err := setConfig(q); statement != nil || err != nil {
+		return statement, err
 	}
 	if !bare {
 		return nil, nil
-	}
-	if statement := setConfig(q.TargetList); statement != nil {
-		return statement, nil
 	}
 	target := q.TargetList[0].GetResTarget()
 	if lock, err := advisoryLock(target); len(q.TargetList) == 1 && (lock != nil || err != nil) {
@@ -103,19 +103,6 @@ func argumentValues(call *pg.Node) ([]Value, bool) {
 		values = append(values, v)
 	}
 	return values, true
-}
-
-func setConfig(targets []*pg.Node) *SetConfig {
-	var statement SetConfig
-	for _, n := range targets {
-		target := n.GetResTarget()
-		args, _ := argumentValues(target.Val)
-		if tree.Builtin(target.Val) != "set_config" || len(args) != 3 {
-			return nil
-		}
-		statement.Calls = append(statement.Calls, SetConfigCall{tree.ColumnName(target), args[0], args[1], args[2]})
-	}
-	return &statement
 }
 
 // checkCall refuses the built-in functions that cannot work on shared backends.

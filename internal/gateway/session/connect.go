@@ -17,6 +17,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/execute"
 	"github.com/sluicedb/sluice/internal/gateway/session/login"
 	"github.com/sluicedb/sluice/internal/gateway/session/settings"
+	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
@@ -129,15 +130,9 @@ func (s *session) welcome(startup login.Startup, role *catalog.Role) error {
 	case !s.server.register(s):
 		return sqlerr.New(sqlerr.CodeOverloaded, "sorry, too many clients already: this gateway allows %d", s.server.config.Limits.Sessions)
 	}
-	for _, name := range slices.Sorted(maps.Keys(role.Settings)) {
-		// A default that is no longer valid must not lock the role out, unless it asks for a guarantee that it would not get.
-		if err := s.change(name, new(role.Settings[name]), false); err != nil {
-			e := sqlerr.From(err)
-			if e.Code == sqlerr.CodeRestart || e.Code == sqlerr.CodeOverloaded || name == "default_transaction_isolation" && !overrides(startup, name) {
-				return e
-			}
-			s.work.held = appendReport(s.work.held, 'N', "WARNING", e)
-		}
+	s.userOID = role.OID
+	if err := s.applyDefaults(startup, role); err != nil {
+		return err
 	}
 	for _, setting := range startup.Settings {
 		if err := s.change(strings.ToLower(setting.Name), &setting.Value, false); err != nil {
@@ -145,6 +140,26 @@ func (s *session) welcome(startup login.Startup, role *catalog.Role) error {
 		}
 	}
 	s.settings = settings.NewState(s.server.checker.Share(s.settings.Current))
+	return nil
+}
+
+// applyDefaults gives a new session the cluster's default settings, and over them its database's and role's.
+func (s *session) applyDefaults(startup login.Startup, role *catalog.Role) error {
+	defaults, err := shardwire.DecodeDefaults(s.server.defaults[shardwire.DefaultsSetting])
+	if err != nil {
+		return sqlerr.From(err)
+	}
+	maps.Copy(defaults, role.Settings)
+	for _, name := range slices.Sorted(maps.Keys(defaults)) {
+		// A default that is no longer valid must not lock the role out, unless it asks for a guarantee that it would not get.
+		if err := s.change(name, new(defaults[name]), false); err != nil {
+			e := sqlerr.From(err)
+			if e.Code == sqlerr.CodeRestart || e.Code == sqlerr.CodeOverloaded || name == "default_transaction_isolation" && !overrides(startup, name) {
+				return e
+			}
+			s.work.held = appendReport(s.work.held, 'N', "WARNING", e)
+		}
+	}
 	return nil
 }
 

@@ -3,6 +3,7 @@ package session
 import (
 	"fmt"
 	"slices"
+	"strconv"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
@@ -164,8 +165,8 @@ func (s *session) answer(p *portal, limit int, simple bool) error {
 		value, err = s.show(kind.Name)
 		tag, values = "SHOW", [][]any{{value}}
 	case *plan.SetConfig:
-		values = make([][]any, 1)
-		values[0], err = s.setConfig(p, kind)
+		values, err = s.setConfig(p, kind)
+		tag = "SELECT " + strconv.Itoa(len(values))
 	case *plan.Call:
 		values = [][]any{{nil}}
 		values[0][0], err = s.call(p, kind)
@@ -237,6 +238,9 @@ func (s *session) description(st *statement) (params []uint32, row pgwire.Messag
 		}
 		row = oneColumn(displayName(kind.Name), pgtype.TextOID)
 	case *plan.SetConfig:
+		if params, err = s.configParams(kind, params); err != nil {
+			return nil, nil, err
+		}
 		for _, call := range kind.Calls {
 			expect(call.Name, pgtype.TextOID)
 			expect(call.Value, pgtype.TextOID)

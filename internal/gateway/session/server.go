@@ -131,8 +131,8 @@ func NewServer(ctx context.Context, config Config) (*Server, error) {
 		return nil, fmt.Errorf("read the catalog: %w", err)
 	}
 	messages, err := config.Shards.ReadAny(ctx, shardwire.Statement{
-		SQL:  "SELECT lower(name), current_setting(name) FROM unnest(string_to_array($1, ' ')) name",
-		Bind: pgwire.TextBind(strings.Join(statuses[:], " ") + " server_version_num"),
+		SQL:  "SELECT lower(name), current_setting(name, true) FROM unnest(string_to_array($1, ' ')) name",
+		Bind: pgwire.TextBind(strings.Join(statuses[:], " ") + " server_version_num " + shardwire.DefaultsSetting),
 	})
 	if err != nil {
 		return nil, fmt.Errorf("read PostgreSQL's settings: %w", err)

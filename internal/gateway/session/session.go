@@ -40,7 +40,9 @@ type session struct {
 	server *Server
 	conn   net.Conn
 	key    login.Key
-	user   string
+	// user is the present name of the role that logged in.
+	user    string
+	userOID uint32
 
 	out *boundary.Output
 	txn *txn.Txn

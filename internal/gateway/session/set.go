@@ -1,14 +1,9 @@
 package session
 
 import (
-	"encoding/binary"
-	"strconv"
 	"strings"
 
-	"github.com/jackc/pgx/v5/pgtype"
-
 	"github.com/sluicedb/sluice/internal/gateway/plan"
-	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
 	"github.com/sluicedb/sluice/internal/gateway/session/settings"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -130,14 +125,14 @@ func (s *session) check(name string, value *string) (string, error) {
 			value = append([]byte{}, c.Value...)
 		case s.tx.private != nil:
 			// The backend of the transaction would keep the default, which need not be the session's.
-			if current, ok := v.Get(c.Name); ok {
+			if current, ok := s.settings.Current.Get(c.Name); ok {
 				value = []byte(current)
 			}
 		}
 		// Logins check their settings, and must not depend on one shard.
 		shard := s.server.config.Shards.FirstOrStandIn(0)
 		if c.Name == "role" && s.tx.private == nil {
-			shard, v = 0, v.As("role", settings.Defaults) // which may have been revoked since
+			shard = 0
 		}
 		return s.askValue(shard, v, shardwire.Writes, "SELECT pg_catalog.set_config($1, $2, true)", []byte(c.Name), value)
 	})
@@ -152,7 +147,9 @@ func (s *session) change(name string, value *string, local bool) error {
 		if value != nil && *value != s.user {
 			return sqlerr.New("42501", "permission denied to set session authorization")
 		}
-		name, value = "role", new("none")
+		if name = "role"; value != nil { // a reset brings back the role that the session began with
+			value = new("none")
+		}
 	}
 	canonical, err := s.check(name, value)
 	switch {
@@ -160,11 +157,13 @@ func (s *session) change(name string, value *string, local bool) error {
 		return err
 	case value == nil:
 		s.settings.Reset(name, local)
+	case name == "role":
+		err = s.setRole(canonical, local)
 	default:
 		s.settings.Set(name, canonical, local)
 	}
 	s.adopt()
-	return nil
+	return err
 }
 
 func (s *session) changeMode(name string, value *string) error {
@@ -226,64 +225,4 @@ func (s *session) setTransaction(set *plan.SetTransaction) (err error) {
 		err = s.change("default_transaction_deferrable", new(onOff(*set.Deferrable)), false)
 	}
 	return err
-}
-
-// setConfig runs a SELECT of calls of set_config, and returns its row.
-func (s *session) setConfig(p *portal, config *plan.SetConfig) (row []any, err error) {
-	for _, call := range config.Calls {
-		var args [3]*string
-		for i, v := range [...]plan.Value{call.Name, call.Value, call.Local} {
-			if args[i], err = p.argument(v); err != nil {
-				return nil, err
-			}
-		}
-		if args[0] == nil {
-			return nil, sqlerr.New("22004", "SET requires parameter name")
-		}
-		name, local := strings.ToLower(*args[0]), "off"
-		if args[2] != nil {
-			if local, err = settings.Boolean("is_local", strings.TrimSpace(*args[2])); err != nil {
-				return nil, err
-			}
-		}
-		if err := s.change(name, args[1], local == "on"); err != nil {
-			return nil, err
-		}
-		value, known := s.known(s.settings.Current, name)
-		if !known && !strings.Contains(name, ".") {
-			if value, err = s.show(name); err != nil {
-				return nil, err
-			}
-		}
-		row = append(row, value)
-	}
-	return row, nil
-}
-
-// argument returns a constant or parameter as text, or nil for NULL.
-func (p *portal) argument(v plan.Value) (*string, error) {
-	if v.Param == 0 {
-		if v.Null {
-			return nil, nil
-		}
-		return &v.Text, nil
-	}
-	args, err := frontend.DecodeArguments(p.bind)
-	if err != nil {
-		return nil, err
-	}
-	value, oid := args.Value(v.Param-1), p.statement.params[v.Param-1]
-	switch n := len(value); {
-	case value == nil:
-		return nil, nil
-	case args.ParamFormats.At(v.Param-1) == 0, oid == pgtype.TextOID, oid == pgtype.VarcharOID, oid == pgtype.NameOID:
-		return new(string(value)), nil
-	case oid == pgtype.BoolOID && n == 1:
-		return new(strconv.FormatBool(value[0] != 0)), nil
-	case oid == pgtype.Int2OID && n == 2, oid == pgtype.Int4OID && n == 4, oid == pgtype.Int8OID && n == 8:
-		var wide [8]byte
-		copy(wide[:], value)
-		return new(strconv.FormatInt(int64(binary.BigEndian.Uint64(wide[:]))>>(64-8*n), 10)), nil
-	}
-	return nil, sqlerr.Unsupported("Send it as text.", "parameter $%d of this statement cannot be read in binary format", v.Param)
 }

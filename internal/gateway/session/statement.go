@@ -121,10 +121,12 @@ type searchPath struct {
 
 // adopt makes the newest catalog and the current settings the ones that statements use.
 func (s *session) adopt() {
-	v, cat := s.settings.Current, s.tx.private
+	cat := s.tx.private
 	if cat == nil {
 		cat = s.server.config.Schema.Current()
 	}
+	s.followRoles(cat)
+	v := s.settings.Current
 	s.env.Catalog, s.env.Settings, s.env.Patience = cat, v.Backend, max(v.RetryTimeout, time.Second)
 	s.out.SetLimit(int64(v.ResultBuffer))
 
@@ -189,7 +191,9 @@ func takesConstants(p *plan.Plan) bool {
 	switch s := p.Statement.(type) {
 	case *plan.Query:
 		return !s.NeedsLiterals
-	case *plan.SetConfig, *plan.Call:
+	case *plan.SetConfig:
+		return s.Arguments == ""
+	case *plan.Call:
 		return true
 	}
 	return false

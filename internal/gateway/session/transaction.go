@@ -89,6 +89,8 @@ func (s *session) join(level txn.Level) {
 		s.txn.SetMode(level, s.tx.readOnly)
 	}
 	s.begun.Settings, s.begun.RetryTimeout = v.Backend, v.RetryTimeout
+	s.begun.Role = s.user
+	s.txn.SetRole(s.user)
 	s.txn.SetSettings(v.Backend)
 	s.txn.SetRetryTimeout(v.RetryTimeout)
 }

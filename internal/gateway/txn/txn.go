@@ -177,6 +177,9 @@ func (t *Txn) SetMode(level Level, readOnly bool) {
 	}
 }
 
+// SetRole changes the name by which later branches log in.
+func (t *Txn) SetRole(name string) { t.options.Role = name }
+
 // SetSettings changes the settings that later statements run with.
 func (t *Txn) SetSettings(s shardwire.Settings) { t.options.Settings = s }
 

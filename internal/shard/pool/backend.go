@@ -47,7 +47,8 @@ type Server struct {
 	DataDir  string
 	Database string
 
-	imports string // the directory of snapshot files
+	imports imports
+	costly  costly
 }
 
 // Backend is one connection to PostgreSQL.
@@ -65,6 +66,7 @@ type Backend struct {
 	broken     bool
 
 	statements statements
+	literals   literals
 	history    history
 	loan       loan
 	// lasting has the settings that it has between transactions.
@@ -202,12 +204,15 @@ func (b *Backend) Next() (pgwire.Message, error) {
 		b.statements.suspect = b.statements.suspect || b.loan.traced
 	case 'C':
 		b.completed(m.Body())
+	case 'E':
+		b.failed(m.Body())
 	case 'K':
 		b.pid = int(binary.BigEndian.Uint32(m.Body()))
 	case 'Z':
 		b.status = m.Body()[0]
 		b.nextDrawer = b.drawer
 		b.statements.synced()
+		b.judgeLiterals()
 	}
 	return m, nil
 }

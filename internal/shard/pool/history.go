@@ -26,8 +26,8 @@ type history struct {
 
 // compiled says how stored code has run. PL/pgSQL keeps what the names in a function meant at its first call.
 type compiled struct {
-	meaning string
-	schema  uint64
+	meaning, naming string
+	schema          uint64
 	// session is the only one that has run any, or else zero.
 	session uint64
 }
@@ -45,7 +45,7 @@ func (h *history) serves(d Demand) bool {
 	if h.code == nil || h.private && h.code.session == d.Session {
 		return true
 	}
-	return h.code.meaning == d.Profile.meaning && h.code.schema == d.Schema
+	return !d.Fresh && h.code.meaning == d.Profile.meaning && h.code.schema == d.Schema
 }
 
 // outdated reports whether no demand for this schema version, or a later one, can be served.
@@ -62,13 +62,18 @@ func (h *history) define(p *Profile) {
 	}
 }
 
+// misleads reports whether other sessions have compiled code here, in which names meant something else than under p.
+func (h *history) misleads(session uint64, p *Profile) bool {
+	return h.code != nil && h.code.session != session && h.code.naming != p.naming
+}
+
 // record notes that a statement of d's session runs, under p's settings.
 func (h *history) record(d Demand, p *Profile, c Conduct) {
 	mixed := false
 	switch {
 	case c.NoCode:
 	case h.code == nil:
-		h.code = &compiled{p.meaning, d.Schema, d.Session}
+		h.code = &compiled{p.meaning, p.naming, d.Schema, d.Session}
 	default:
 		mixed = h.code.meaning != p.meaning
 		if h.code.session != d.Session {

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 
@@ -16,6 +17,8 @@ type loan struct {
 	touched []string
 	// traced says that a statement has run that may have left anything behind.
 	traced bool
+	// misled says that checkCompiled has failed.
+	misled bool
 }
 
 // Adopt gives an idle backend the settings of the demand for which it was taken,
@@ -39,11 +42,16 @@ func (b *Backend) Adopt(d Demand) error {
 	}
 	if _, err := b.Run(); err != nil {
 		b.Close()
+		if b.history.private { // its past may be in the way, as temporary tables are of temp_buffers
+			return errReplaced
+		}
 		return explainSetting(err)
 	}
 	b.lasting = d.Profile
 	return nil
 }
+
+var errReplaced = errors.New("the backend must be replaced")
 
 // explainSetting rewords PostgreSQL's refusal of a value that it once accepted.
 func explainSetting(err error) error {
@@ -138,17 +146,28 @@ func (b *Backend) Replan() error {
 }
 
 // Admit must precede each of a user's statements. It returns the number of statements that it has queued.
-func (b *Backend) Admit(c Conduct) int {
+func (b *Backend) Admit(c Conduct) (queued int) {
 	l := &b.loan
+	if !c.NoCode && b.history.misleads(l.Session, l.current) {
+		b.QueueOwn(checkCompiled)
+		queued++
+	}
+	if (c.Draws || c.Recalls) && b.nextDrawer != l.Session { // or currval could give another session's value
+		b.nextDrawer = l.Session
+		b.QueueOwn(discardSequences)
+		queued++
+	}
 	b.history.record(l.Demand, l.current, c)
 	l.traced = l.traced || !c.Traceless
-	if !c.Draws && !c.Recalls || b.nextDrawer == l.Session {
-		return 0
-	}
-	// Otherwise currval could give another session's value.
-	b.nextDrawer = l.Session
-	b.QueueOwn(discardSequences)
-	return 1
+	return queued
+}
+
+// checkCompiled restarts a transaction that has changed its search path, if that matters to any function.
+const checkCompiled = "SELECT sluice.check_compiled()"
+
+// failed takes the body of an ErrorResponse.
+func (b *Backend) failed(body []byte) {
+	b.loan.misled = b.loan.misled || bytes.Contains(body, []byte("function sluice.check_compiled()"))
 }
 
 // unfinished reports whether Finish has anything to do.

@@ -8,6 +8,9 @@ import (
 // maxOvertaken is how many demands of a class may be passed over for a later one that a free backend suits.
 const maxOvertaken = 64
 
+// maxMisled bounds Pool.misled, in which a session that has ended leaves its entry.
+const maxMisled = 4096
+
 // fit ranks a backend for a demand, by how little it has to change.
 type fit int
 
@@ -36,6 +39,7 @@ func (b *Backend) fit(d Demand) fit {
 
 // takeIdle lends the idle backend that fits d best, or returns nil.
 func (p *Pool) takeIdle(d Demand) *Backend {
+	d.Fresh = d.Fresh || p.misled[d.Session]
 	var best *Backend
 	bestFit, private := unfit, p.private
 	for i := len(p.idle) - 1; i >= 0; i-- {
@@ -54,6 +58,7 @@ func (p *Pool) takeIdle(d Demand) *Backend {
 	}
 	if best != nil {
 		p.removeIdle(slices.Index(p.idle, best))
+		delete(p.misled, d.Session)
 		best.class = d.Class
 		p.busy[d.Class]++
 	}
@@ -76,7 +81,13 @@ func (p *Pool) closeIdle(i int) {
 // offer takes in a backend that nobody uses, and serves whoever can now be served.
 func (p *Pool) offer(b *Backend) {
 	ownerless := b.history.private && b.history.owner == 0
-	if b.broken || ownerless || b.epoch != p.epoch || p.ctx.Err() != nil {
+	if b.loan.misled {
+		if len(p.misled) >= maxMisled {
+			clear(p.misled)
+		}
+		p.misled[b.loan.Session] = true
+	}
+	if b.broken || b.loan.misled || ownerless || b.epoch != p.epoch || p.ctx.Err() != nil {
 		b.Close()
 		p.open--
 	} else {

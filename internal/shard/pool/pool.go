@@ -41,6 +41,8 @@ type Pool struct {
 	restUntil  time.Time
 	lastPut    time.Time
 	epoch      uint64
+	// misled has the sessions whose next demand is Fresh, because their last backend had misleading code.
+	misled map[uint64]bool
 }
 
 // Demand asks for a backend.
@@ -51,6 +53,9 @@ type Demand struct {
 	// Session is zero for work that is no one session's.
 	Session uint64
 	Class   Class
+	// Fresh asks for a backend on which no other session has run stored code. A change
+	// of schema needs that: functions that are compiled already would keep the old types.
+	Fresh bool
 }
 
 // Ticket is a place in the queue for a backend.
@@ -65,7 +70,7 @@ type Ticket struct {
 
 // New returns a pool of at most size backends, each started with settings. It lasts as long as ctx.
 func New(ctx context.Context, server *Server, size int, settings map[string]string) *Pool {
-	p := &Pool{ctx: ctx, server: server, size: size, settings: settings}
+	p := &Pool{ctx: ctx, server: server, size: size, settings: settings, misled: map[uint64]bool{}}
 	context.AfterFunc(ctx, p.Retire)
 	return p
 }

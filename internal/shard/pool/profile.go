@@ -17,6 +17,8 @@ type Profile struct {
 	values   map[string]string
 	// meaning spells out the settings under which statements are parsed and functions compiled.
 	meaning string
+	// naming is the part of that which decides what a name refers to.
+	naming string
 	// customs are the names of the custom settings, and folded spells out their values.
 	customs []string
 	folded  string
@@ -40,6 +42,7 @@ func NewProfile(role string, settings shardwire.Settings) *Profile {
 		}
 	}
 	p.meaning, p.folded = meaning.String(), folded.String()
+	p.naming = p.values["search_path"] + "\x00" + p.values["role"]
 	return p
 }
 

@@ -120,6 +120,7 @@ func (b *Backend) QueueBind(sql string, types []uint32, bind []byte, schema uint
 			s.users[b.loan.current.meaning] = c
 		}
 	}
+	b.literals.bound++
 	name := b.queueParse(c, sql, types)
 	if len(bind) == 0 {
 		bind = noParameters

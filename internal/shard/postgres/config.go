@@ -72,11 +72,12 @@ var fixed = map[string]string{
 }
 
 // reserved matches the other settings that operators may not touch: those that
-// the node computes, and those that hide damage or change what a snapshot sees.
+// the node computes, and those that hide damage, or change what a snapshot sees or how a gateway must read text.
 var reserved = regexp.MustCompile(`^(include.*|primary_.*|synchronous_.*|recovery_(target.*|end_command|min_apply_delay)|` +
 	`restore_command|promote_trigger_file|ssl.*|unix_socket_.*|(config|ident|external_pid)_file|data_directory|` +
 	`listen_addresses|port|max_connections|max_prepared_transactions|wal_log_hints|wal_receiver_create_temp_slot|` +
 	`zero_damaged_pages|ignore_.*|allow_.*|old_snapshot_threshold|session_replication_role|log_error_verbosity|` +
+	`standard_conforming_strings|array_nulls|transform_null_equals|exit_on_error|extra_float_digits|client_encoding|` +
 	`default_transaction_.*|(statement|transaction|lock|idle_.*)_timeout)$`)
 
 var settingForm = regexp.MustCompile(`^\s*([A-Za-z_][A-Za-z0-9_.]*)\s*=([^\x00\r\n]*)$`)
@@ -187,7 +188,7 @@ func (s *Server) base() map[string]string {
 		free, _ := s.freeBytes()
 		all["max_slot_wal_keep_size"] = fmt.Sprint(maxWAL+int(free>>30)<<10/2, "MB")
 	}
-	maps.Copy(all, s.settings)
+	maps.Copy(all, withSessionDefaults(s.settings))
 	maps.Copy(all, fixed)
 	return all
 }
@@ -207,7 +208,7 @@ func (s *Server) checkSettings(ctx context.Context) error {
 	if s.MaxWALMB != 0 && s.MaxWALMB < 8*segmentMB {
 		return fmt.Errorf("the WAL limit must be at least %d MiB", 8*segmentMB)
 	}
-	if err := s.configure(); err != nil {
+	if err := s.configure(s.settings); err != nil { // with the defaults for sessions too
 		return err
 	}
 	if _, err := s.run(ctx, "postgres", "-C", "port", "-D", inherited, "--config-file="+inherited+configFile); err != nil {

@@ -65,7 +65,7 @@ type batch struct {
 func laneWorthy(r *shardwire.Request) bool {
 	return r.Isolation != shardwire.Bare && r.Then == shardwire.Release && r.Role != "" && r.Schema != 0 &&
 		r.Flags&(shardwire.Hold|shardwire.Bulk) == 0 && len(r.Turns) == 0 && len(r.Statements) == 1 && r.Times.Transaction == 0 &&
-		r.Statements[0].Effect == shardwire.Reads && r.Statements[0].Options&^shardwire.WithRowDescription == 0
+		r.Statements[0].Effect == shardwire.Reads && r.Statements[0].Options&^(shardwire.WithRowDescription|shardwire.Literal) == 0
 }
 
 // learnSpeed notes how a read did on its own.
@@ -204,7 +204,7 @@ func (t *term) runBatch(l *lane, w *batch, backend *pool.Backend) bool {
 	for _, b := range w.reads {
 		s := &b.request.Statements[0]
 		backend.Admit(conduct(b.request, s))
-		backend.QueueBind(s.SQL, s.ParamTypes, s.Bind, b.request.Schema)
+		queueBind(backend, s, s.ParamTypes, s.Bind, b.request.Schema)
 		if s.Options&shardwire.WithRowDescription != 0 {
 			backend.QueueDescribePortal()
 		}

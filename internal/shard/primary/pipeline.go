@@ -150,11 +150,19 @@ func (b *branch) queueStatement(r *shardwire.Request, s *shardwire.Statement) *f
 			return protocolError("malformed parameters")
 		}
 	}
-	b.backend.QueueBind(s.SQL, types, bind, schema)
+	queueBind(b.backend, s, types, bind, schema)
 	if s.Options&shardwire.WithRowDescription != 0 {
 		b.backend.QueueDescribePortal()
 	}
 	return nil
+}
+
+func queueBind(backend *pool.Backend, s *shardwire.Statement, types []uint32, bind []byte, schema uint64) {
+	if s.Options&shardwire.Literal != 0 {
+		backend.QueueLiteral(s.SQL, types, bind, schema)
+	} else {
+		backend.QueueBind(s.SQL, types, bind, schema)
+	}
 }
 
 // queueEnd queues what follows r's statements.

@@ -140,7 +140,7 @@ func (b *branch) getBackend(r *shardwire.Request) *failure {
 	if b.pool = t.clients; role == "" {
 		b.pool = t.internal
 	}
-	demand := pool.Demand{Profile: b.profileOf(r), Schema: r.Schema, Session: r.Attempt.Session, Class: class}
+	demand := pool.Demand{Profile: b.profileOf(r), Schema: r.Schema, Session: r.Attempt.Session, Class: class, Fresh: b.changesSchema}
 	backend := b.pool.Take(demand)
 	if backend == nil {
 		deadline := time.Now().Add(patience)

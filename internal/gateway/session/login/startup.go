@@ -44,6 +44,13 @@ type Startup struct {
 // connection to use from then on, also with an error.
 func (g *Gate) Greet(conn net.Conn) (net.Conn, Startup, error) {
 	var encrypted, refusedGSS bool
+	if peek(conn) == tlsHandshake {
+		var err error
+		if conn, err = g.directTLS(conn); err != nil {
+			return conn, Startup{}, err
+		}
+		encrypted = true
+	}
 	for {
 		packet, err := readPacket(conn)
 		if err != nil {

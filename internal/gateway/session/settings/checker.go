@@ -7,6 +7,7 @@ import (
 	"sync"
 	"unicode/utf8"
 
+	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
@@ -40,7 +41,7 @@ type Backend func(Change, *Values) (string, error)
 
 type cacheKey struct {
 	Change
-	role, dateStyle string
+	basis shardwire.Settings
 }
 
 // Checker admits values for all of a gateway's sessions. Its zero value is ready.
@@ -74,17 +75,15 @@ func (c *Checker) Check(change Change, current *Values, backend Backend) (string
 		return value, nil
 	}
 
-	key := cacheKey{Change: change, role: current.Role}
-	if name == "datestyle" { // a value may name only half of the style
-		key.dateStyle, _ = current.Get(name)
-	}
+	basis := basisOf(name, current)
+	key := cacheKey{change, basis.Backend}
 	c.mu.RLock()
 	canonical, ok := c.known[key]
 	c.mu.RUnlock()
 	if ok && change.Schema != 0 {
 		return canonical, nil
 	}
-	canonical, err := backend(change, current)
+	canonical, err := backend(change, basis)
 	if err == nil && name == "extra_float_digits" && (canonical == "0" || canonical[0] == '-') {
 		return "", sqlerr.Unsupported("Round with round() or to_char().", "extra_float_digits must be at least 1, because values pass between shards as text")
 	}
@@ -97,6 +96,22 @@ func (c *Checker) Check(change Change, current *Values, backend Backend) (string
 		c.mu.Unlock()
 	}
 	return canonical, err
+}
+
+// basisOf returns those of the current settings that decide whether a setting may change, and what its value means.
+// The others stay out of the check, so that one that has become invalid can still be replaced.
+func basisOf(name string, current *Values) *Values {
+	if name == "role" {
+		return Defaults
+	}
+	basis := Defaults.As("role", current)
+	switch name {
+	case "datestyle": // a value may name only half of the style
+		return basis.As(name, current)
+	case "default_text_search_config":
+		return basis.As("search_path", current)
+	}
+	return basis
 }
 
 // Share returns Values equal to v. Sessions that log in alike get the same ones.

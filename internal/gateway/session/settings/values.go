@@ -16,7 +16,11 @@ import (
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
-type entry struct{ name, value string }
+type entry struct {
+	name, value string
+	// oid identifies the role that the setting "role" names.
+	oid uint32
+}
 
 // Values is a set of settings by lower-case name. The exported fields are derived from it.
 type Values struct {
@@ -27,6 +31,7 @@ type Values struct {
 	// SearchPath is empty unless HasSearchPath. Role is empty unless SET ROLE is in force.
 	SearchPath, Role string
 	HasSearchPath    bool
+	RoleOID          uint32
 
 	ApplicationName string
 	// Charset is nil unless text must be converted for the client.
@@ -52,8 +57,8 @@ func build(entries []entry) *Values {
 	}
 	v.Backend = shardwire.Settings(backend)
 	v.SearchPath, v.HasSearchPath = v.Get("search_path")
-	if role, _ := v.Get("role"); role != "none" {
-		v.Role = role
+	if i, found := v.find("role"); found && entries[i].value != "none" {
+		v.Role, v.RoleOID = entries[i].value, entries[i].oid
 	}
 	text := func(name string) string { value, _ := v.Get(name); return value }
 	duration := func(name string) time.Duration {
@@ -101,13 +106,18 @@ func (v *Values) All() iter.Seq2[string, string] {
 }
 
 // With returns v with one setting changed to a value that a Checker returned.
-func (v *Values) With(name, value string) *Values {
-	i, found := v.find(name)
+func (v *Values) With(name, value string) *Values { return v.with(entry{name: name, value: value}) }
+
+// WithRole returns v with another current role.
+func (v *Values) WithRole(name string, oid uint32) *Values { return v.with(entry{"role", name, oid}) }
+
+func (v *Values) with(e entry) *Values {
+	i, found := v.find(e.name)
 	switch {
 	case !found:
-		return build(slices.Insert(slices.Clone(v.entries), i, entry{name, value}))
-	case v.entries[i].value != value:
-		return build(slices.Replace(slices.Clone(v.entries), i, i+1, entry{name, value}))
+		return build(slices.Insert(slices.Clone(v.entries), i, e))
+	case v.entries[i] != e:
+		return build(slices.Replace(slices.Clone(v.entries), i, i+1, e))
 	}
 	return v
 }
@@ -115,7 +125,7 @@ func (v *Values) With(name, value string) *Values {
 // As returns v with one setting as it is in other.
 func (v *Values) As(name string, other *Values) *Values {
 	if i, found := other.find(name); found {
-		return v.With(name, other.entries[i].value)
+		return v.with(other.entries[i])
 	}
 	if i, found := v.find(name); found {
 		return build(slices.Delete(slices.Clone(v.entries), i, i+1))
@@ -138,6 +148,11 @@ func NewState(initial *Values) State { return State{initial, initial, initial} }
 func (s *State) Set(name, value string, local bool) {
 	s.define(name)
 	s.change(local, func(v *Values) *Values { return v.With(name, value) })
+}
+
+// SetRole is Set for the current role.
+func (s *State) SetRole(name string, oid uint32, local bool) {
+	s.change(local, func(v *Values) *Values { return v.WithRole(name, oid) })
 }
 
 // Reset returns a setting to its value at login.

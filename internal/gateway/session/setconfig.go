@@ -1,0 +1,132 @@
+package session
+
+import (
+	"encoding/binary"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
+	"github.com/sluicedb/sluice/internal/gateway/session/settings"
+	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// configArguments are set_config's name, value and is_local, with nil for NULL.
+type configArguments [3]*string
+
+// setConfig runs a SELECT of calls of set_config, and returns its rows.
+func (s *session) setConfig(p *portal, config *plan.SetConfig) ([][]any, error) {
+	var row []any
+	for _, call := range config.Calls {
+		args, err := s.configArguments(p, call)
+		if err != nil || args == nil {
+			return nil, err
+		}
+		value, err := s.callSetConfig(args)
+		if err != nil {
+			return nil, err
+		}
+		row = append(row, value)
+	}
+	return [][]any{row}, nil
+}
+
+// configArguments evaluates a call's arguments. It returns nil if its query has no row.
+func (s *session) configArguments(p *portal, call plan.SetConfigCall) (args *configArguments, err error) {
+	args = new(configArguments)
+	if call.Query == "" {
+		for i, v := range [...]plan.Value{call.Name, call.Value, call.Local} {
+			if args[i], err = p.argument(v); err != nil {
+				return nil, err
+			}
+		}
+		return args, nil
+	}
+	bound, err := frontend.DecodeArguments(p.bind)
+	if err != nil {
+		return nil, err
+	}
+	messages, err := s.collect(call.Query, p.statement.params, bound.WithResultFormats(nil))
+	if err != nil {
+		return nil, withoutPosition(err)
+	}
+	rows, err := pgwire.Rows(messages)
+	switch {
+	case err != nil || len(rows) == 0:
+		return nil, err
+	case len(rows) > 1:
+		return nil, sqlerr.Unsupported("Call it once for each setting.", "set_config cannot be called for several rows")
+	}
+	for i, value := range rows[0] {
+		if value != nil {
+			args[i] = new(string(value))
+		}
+	}
+	return args, nil
+}
+
+// configParams returns the types of a SELECT of set_config's parameters, as far as computed arguments tell.
+func (s *session) configParams(config *plan.SetConfig, declared []uint32) ([]uint32, error) {
+	if config.Arguments == "" {
+		return declared, nil
+	}
+	st, err := s.newStatement(config.Arguments, "", declared, nil)
+	if err == nil {
+		err = s.describeFirst(st)
+	}
+	if err != nil {
+		return nil, withoutPosition(err)
+	}
+	return append([]uint32{}, st.params...), nil
+}
+
+func (s *session) callSetConfig(args *configArguments) (value string, err error) {
+	if args[0] == nil {
+		return "", sqlerr.New("22004", "SET requires parameter name")
+	}
+	name, local := strings.ToLower(*args[0]), "off"
+	if args[2] != nil {
+		if local, err = settings.Boolean("is_local", strings.TrimSpace(*args[2])); err != nil {
+			return "", err
+		}
+	}
+	if err := s.change(name, args[1], local == "on"); err != nil {
+		return "", err
+	}
+	value, known := s.known(s.settings.Current, name)
+	if !known && !strings.Contains(name, ".") {
+		return s.show(name)
+	}
+	return value, nil
+}
+
+// argument returns a constant or parameter as text, or nil for NULL.
+func (p *portal) argument(v plan.Value) (*string, error) {
+	if v.Param == 0 {
+		if v.Null {
+			return nil, nil
+		}
+		return &v.Text, nil
+	}
+	args, err := frontend.DecodeArguments(p.bind)
+	if err != nil {
+		return nil, err
+	}
+	value, oid := args.Value(v.Param-1), p.statement.params[v.Param-1]
+	switch n := len(value); {
+	case value == nil:
+		return nil, nil
+	case args.ParamFormats.At(v.Param-1) == 0, oid == pgtype.TextOID, oid == pgtype.VarcharOID, oid == pgtype.NameOID:
+		return new(string(value)), nil
+	case oid == pgtype.BoolOID && n == 1:
+		return new(strconv.FormatBool(value[0] != 0)), nil
+	case oid == pgtype.Int2OID && n == 2, oid == pgtype.Int4OID && n == 4, oid == pgtype.Int8OID && n == 8:
+		var wide [8]byte
+		copy(wide[:], value)
+		return new(strconv.FormatInt(int64(binary.BigEndian.Uint64(wide[:]))>>(64-8*n), 10)), nil
+	}
+	return nil, sqlerr.Unsupported("Send it as text.", "parameter $%d of this statement cannot be read in binary format", v.Param)
+}
