@@ -46,6 +46,8 @@ type Config struct {
 	TLSCert, TLSKey string
 	// RequireTLS refuses clients that do not encrypt.
 	RequireTLS bool
+	// Proxies are the networks of load balancers that speak the PROXY protocol.
+	Proxies []net.IPNet
 
 	// MaxSessions defaults to 50,000.
 	MaxSessions int
@@ -74,10 +76,11 @@ const oraclePatience = 10 * time.Second
 // Run serves clients until ctx ends, then drains: it closes idle sessions at
 // once and the others when their transactions end.
 func Run(ctx context.Context, cfg Config) error {
-	gate, err := login.NewGate(cfg.TLSCert, cfg.TLSKey, cfg.RequireTLS, cfg.Secret)
+	gate, err := login.NewGate(login.Config{CertFile: cfg.TLSCert, KeyFile: cfg.TLSKey, RequireTLS: cfg.RequireTLS, Proxies: cfg.Proxies, Secret: cfg.Secret})
 	if err != nil {
 		return err
 	}
+	reloadOnHangup(ctx, gate)
 	if cfg.Dir != "" {
 		if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
 			return err

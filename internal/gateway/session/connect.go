@@ -34,7 +34,7 @@ func (srv *Server) connect(conn net.Conn) {
 		err := s.login()
 		if e, refused := errors.AsType[*sqlerr.Error](err); refused {
 			loginFailures.Inc()
-			slog.Debug("login refused", "client", conn.RemoteAddr(), "role", s.user, "error", e.Message)
+			slog.Debug("login refused", "client", s.client, "role", s.user, "error", e.Message)
 			return fatal{e}
 		}
 		if err != nil {
@@ -66,6 +66,9 @@ func (s *session) guard(part func() error) {
 
 func (s *session) login() (err error) {
 	srv := s.server
+	if s.client, err = srv.config.Gate.ClientAddr(s.conn); err != nil {
+		return err
+	}
 	var startup login.Startup
 	if s.conn, startup, err = srv.config.Gate.Greet(s.conn); err != nil {
 		return err
@@ -83,7 +86,7 @@ func (s *session) login() (err error) {
 		srv.confirmCatalog(context.Background()) // the password may just have changed
 	}()
 	var role *catalog.Role
-	accepted, err := srv.config.Gate.Authenticate(s.conn, s.user, func() string {
+	accepted, err := srv.config.Gate.Authenticate(s.conn, startup, func() string {
 		<-confirmed
 		if role = srv.config.Schema.Current().Role(s.user); role == nil || !role.ValidUntil.IsZero() && !time.Now().Before(role.ValidUntil) {
 			return ""

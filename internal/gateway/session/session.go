@@ -39,6 +39,7 @@ import (
 type session struct {
 	server *Server
 	conn   net.Conn
+	client net.Addr
 	key    login.Key
 	// user is the present name of the role that logged in.
 	user    string

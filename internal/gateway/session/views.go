@@ -119,7 +119,7 @@ func (s *session) sessionsView(name string) (records []record) {
 		record := map[string]any{"pid": int32(other.key.PID), "role": other.user, "application_name": a.application, "state": a.state()}
 		// An id is enough to abort a transaction, and a statement may hold secrets.
 		if s.oversees(other) {
-			record["client_addr"], record["connected"], record["state_change"] = other.conn.RemoteAddr().String(), a.connected, a.since
+			record["client_addr"], record["connected"], record["state_change"] = other.client.String(), a.connected, a.since
 			record["transaction_id"], record["query"] = a.id.String(), shorten(a.query)
 			record["isolation"], record["started"], record["silent_retries"] = a.isolation, a.began, int32(a.retries)
 		}

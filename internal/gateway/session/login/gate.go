@@ -8,6 +8,8 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"fmt"
+	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/xdg-go/scram"
@@ -15,35 +17,56 @@ import (
 	"github.com/sluicedb/sluice/internal/secret"
 )
 
-// Gate holds what all of a gateway's logins share.
-type Gate struct {
-	tls        *tls.Config
-	requireTLS bool
-	// binding ties SCRAM to the certificate, where its signature algorithm allows that.
-	binding scram.ChannelBinding
-	secret  secret.Secret
+// Config says how clients may connect.
+type Config struct {
+	// CertFile and KeyFile are PEM files. If both are empty, the certificate is self-signed.
+	CertFile, KeyFile string
+	RequireTLS        bool
+	// Proxies are the networks whose connections begin with a header of the PROXY protocol.
+	Proxies []net.IPNet
+	Secret  secret.Secret
 }
 
-// NewGate returns a Gate with the certificate in the given PEM files, or a self-signed one if both names are empty.
-func NewGate(certFile, keyFile string, requireTLS bool, key secret.Secret) (*Gate, error) {
-	load := func() (tls.Certificate, error) { return tls.LoadX509KeyPair(certFile, keyFile) }
-	if certFile == "" && keyFile == "" {
+// Gate holds what all of a gateway's logins share.
+type Gate struct {
+	config Config
+	tls    atomic.Pointer[identity]
+}
+
+// identity is what a certificate decides. One login must use the same from its handshake on.
+type identity struct {
+	*tls.Config
+	// binding ties SCRAM to the certificate, where its signature algorithm allows that.
+	binding scram.ChannelBinding
+}
+
+// NewGate returns a Gate that has loaded its certificate.
+func NewGate(config Config) (*Gate, error) {
+	g := &Gate{config: config}
+	return g, g.Reload()
+}
+
+// Reload gives later logins the certificate that the files now hold. After an error they keep the old one.
+func (g *Gate) Reload() error {
+	load := func() (tls.Certificate, error) { return tls.LoadX509KeyPair(g.config.CertFile, g.config.KeyFile) }
+	if g.config.CertFile == "" && g.config.KeyFile == "" {
 		load = selfSigned
 	}
 	cert, err := load()
 	if err != nil {
-		return nil, fmt.Errorf("load the TLS certificate: %w", err)
+		return fmt.Errorf("load the TLS certificate: %w", err)
 	}
-	g := &Gate{requireTLS: requireTLS, secret: key, tls: &tls.Config{
+	id := &identity{Config: &tls.Config{
 		Certificates:           []tls.Certificate{cert},
 		MinVersion:             tls.VersionTLS12,
 		NextProtos:             []string{"postgresql"},
 		SessionTicketsDisabled: true,
 	}}
 	if binding, err := scram.NewTLSServerEndpointBinding(&tls.ConnectionState{PeerCertificates: []*x509.Certificate{cert.Leaf}}); err == nil {
-		g.binding = binding
+		id.binding = binding
 	}
-	return g, nil
+	g.tls.Store(id)
+	return nil
 }
 
 func selfSigned() (tls.Certificate, error) {

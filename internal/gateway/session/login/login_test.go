@@ -35,7 +35,7 @@ func TestOptions(t *testing.T) {
 
 // No recorded conversation can log in, because the server's nonce is new each time.
 func FuzzLogin(f *testing.F) {
-	gate, err := NewGate("", "", false, secret.Generate())
+	gate, err := NewGate(Config{Secret: secret.Generate()})
 	if err != nil {
 		f.Fatal(err)
 	}
@@ -54,7 +54,7 @@ func FuzzLogin(f *testing.F) {
 		if err != nil || startup.Cancel != nil {
 			return
 		}
-		if _, err := gate.Authenticate(conn, startup.User, func() string { return mechanism + "$4096:AAAA$AAAA:AAAA" }); err == nil {
+		if _, err := gate.Authenticate(conn, startup, func() string { return mechanism + "$4096:AAAA$AAAA:AAAA" }); err == nil {
 			t.Fatal("logged in")
 		}
 	})

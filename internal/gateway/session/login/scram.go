@@ -25,11 +25,12 @@ const (
 // in the form of pg_authid.rolpassword. With any other verifier, the exchange looks
 // the same and fails. On success it returns the messages that must start the next write.
 // It calls verifier only once the client has answered, so finding it can take that long for free.
-func (g *Gate) Authenticate(conn net.Conn, user string, verifier func() string) ([]byte, error) {
+func (g *Gate) Authenticate(conn net.Conn, startup Startup, verifier func() string) ([]byte, error) {
+	user, binding := startup.User, startup.identity.binding
 	usable := false
 	server, err := scram.SHA256.NewServer(func(string) (credentials scram.StoredCredentials, _ error) {
 		if credentials, usable = parseVerifier(verifier()); !usable {
-			decoy := g.secret.Derive("decoy verifier " + user)
+			decoy := g.config.Secret.Derive("decoy verifier " + user)
 			credentials = scram.StoredCredentials{KeyFactors: scram.KeyFactors{Salt: string(decoy[:16]), Iters: 4096}, StoredKey: decoy, ServerKey: decoy}
 		}
 		return credentials, nil
@@ -38,8 +39,8 @@ func (g *Gate) Authenticate(conn net.Conn, user string, verifier func() string) 
 		return nil, err
 	}
 	offer, conversation := mechanism+"\x00\x00", server.NewConversation()
-	if _, encrypted := conn.(*tls.Conn); encrypted && g.binding.IsSupported() {
-		offer, conversation = boundMechanism+"\x00"+offer, server.NewConversationWithChannelBinding(g.binding)
+	if _, encrypted := conn.(*tls.Conn); encrypted && binding.IsSupported() {
+		offer, conversation = boundMechanism+"\x00"+offer, server.NewConversationWithChannelBinding(binding)
 	}
 
 	body, err := exchange(conn, pgproto3.AuthTypeSASL, offer)

@@ -6,6 +6,7 @@
 package login
 
 import (
+	"bytes"
 	"crypto/tls"
 	"encoding/binary"
 	"io"
@@ -38,15 +39,18 @@ type Startup struct {
 	User, Database string
 	// Settings are in the order in which they apply.
 	Settings []Setting
+
+	identity *identity
 }
 
 // Greet negotiates encryption and reads the startup message. It returns the
 // connection to use from then on, also with an error.
 func (g *Gate) Greet(conn net.Conn) (net.Conn, Startup, error) {
 	var encrypted, refusedGSS bool
-	if peek(conn) == tlsHandshake {
+	id := g.tls.Load()
+	if bytes.Equal(peek(conn, 1), []byte{tlsHandshake}) {
 		var err error
-		if conn, err = g.directTLS(conn); err != nil {
+		if conn, err = directTLS(conn, id.Config); err != nil {
 			return conn, Startup{}, err
 		}
 		encrypted = true
@@ -59,7 +63,7 @@ func (g *Gate) Greet(conn net.Conn) (net.Conn, Startup, error) {
 		switch code := binary.BigEndian.Uint32(packet); {
 		case code == codeTLS && !encrypted:
 			_, err = conn.Write([]byte{'S'})
-			conn, encrypted = tls.Server(conn, g.tls), true
+			conn, encrypted = tls.Server(conn, id.Config), true
 		case code == codeGSS && !refusedGSS:
 			_, err = conn.Write([]byte{'N'})
 			refusedGSS = true
@@ -67,13 +71,14 @@ func (g *Gate) Greet(conn net.Conn) (net.Conn, Startup, error) {
 			return conn, Startup{Cancel: &Key{binary.BigEndian.Uint32(packet[4:]), binary.BigEndian.Uint32(packet[8:])}}, nil
 		case code>>16 != 3:
 			err = sqlerr.New(sqlerr.CodeUnsupported, "unsupported frontend protocol %d.%d: server supports 3.0 to 3.0", code>>16, code&0xffff)
-		case g.requireTLS && !encrypted:
+		case g.config.RequireTLS && !encrypted:
 			err = sqlerr.New("28000", "this gateway accepts only encrypted connections")
 		default:
 			startup, extensions, err := decodeStartup(packet[4:])
 			if err == nil && (code&0xffff != 0 || len(extensions) > 0) {
 				_, err = conn.Write(negotiation(extensions))
 			}
+			startup.identity = id
 			return conn, startup, err
 		}
 		if err != nil {
