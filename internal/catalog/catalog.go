@@ -9,7 +9,8 @@
 // sluice.objects, on every shard and in the transaction that changes the object. A Catalog
 // is built from those rows, so loading one waits for no lock on a user's table.
 //
-// From those rows it also works out what stored code reaches (reach.go), and so
+// From those rows it also works out what stored code reaches (usage.go, reach.go), from
+// the classes of compiled functions (class.go) and what package routine reads in the others, and so
 // which uses of a table cannot be right across shards (obstacle.go).
 package catalog
 
@@ -33,6 +34,7 @@ type Contents struct {
 	Functions []*Function
 	Types     []*Type
 	Roles     []*Role
+	Hooks     Hooks
 	// Prover is passed on to the catalogs that follow from this one.
 	Prover Prover
 }
@@ -53,13 +55,13 @@ type Catalog struct {
 	Deferrable bool
 	// Interleaved says that some sequence is; see Relation.Interleaved.
 	Interleaved bool
-	// HiddenWrites says that an operator, cast, aggregate or domain may write or change
-	// the session's state, so that any statement may.
-	HiddenWrites bool
+	// Hidden and HiddenFootprint are what any statement may do through the checks of domains.
+	Hidden          Effects
+	HiddenFootprint Footprint
+	// UnfitDomain, if not nil, has a check that shards cannot run.
+	UnfitDomain *Type
 	// Collated says that some type is; see Type.Collated.
 	Collated bool
-	// HiddenClock says that one of them may ask for the time.
-	HiddenClock bool
 
 	prover        Prover
 	relations     []*Relation
@@ -75,6 +77,10 @@ type Catalog struct {
 	typeByOID     map[uint32]*Type
 	roles         map[string]*Role
 	roleByOID     map[uint32]*Role
+	hooks         Hooks
+	operatorNamed map[string][]Operator
+	// spread says that some table is distributed or a reference table.
+	spread bool
 	// objects are the decoded rows of sluice.objects, which later versions share.
 	objects  map[string]any
 	revision uint64
@@ -108,11 +114,13 @@ func New(version uint64, shards int, contents Contents) *Catalog {
 		bareNamed:     make(map[string][]*Relation, len(contents.Relations)),
 		functionNamed: map[string][]*Function{}, functionByOID: map[uint32]*Function{},
 		types: contents.Types, typeNamed: map[Name]*Type{}, typeByOID: map[uint32]*Type{},
-		roles: map[string]*Role{}, roleByOID: map[uint32]*Role{},
+		roles: map[string]*Role{}, roleByOID: map[uint32]*Role{}, hooks: contents.Hooks, operatorNamed: map[string][]Operator{},
 	}
 	c.relationNamed[Name{Sizes.Schema, Sizes.Name}] = Sizes
 	for _, given := range contents.Relations {
 		r := new(*given)
+		r.read()
+		c.spread = c.spread || r.Spread()
 		c.relations = append(c.relations, r)
 		c.relationNamed[Name{r.Schema, r.Name}], c.relationByOID[r.OID] = r, r
 		c.bareNamed[r.Name] = append(c.bareNamed[r.Name], r)
@@ -121,12 +129,16 @@ func New(version uint64, shards int, contents Contents) *Catalog {
 	}
 	for _, given := range contents.Functions {
 		f := new(*given)
+		f.read()
 		c.functions = append(c.functions, f)
 		c.functionNamed[f.Name], c.functionByOID[f.OID] = append(c.functionNamed[f.Name], f), f
 	}
 	for _, t := range contents.Types {
 		c.typeNamed[Name{t.Schema, t.Name}], c.typeByOID[t.OID] = t, t
 		c.Collated = c.Collated || t.Collated
+	}
+	for _, o := range contents.Hooks.Operators {
+		c.operatorNamed[o.Name] = append(c.operatorNamed[o.Name], o)
 	}
 	for _, r := range contents.Roles {
 		c.roles[r.Name], c.roleByOID[r.OID] = r, r
@@ -186,8 +198,8 @@ func (c *Catalog) TypeFrom(shard int, oid uint32) uint32 {
 // included, or none if there is no such function. Overloads of a built-in come as one.
 func (c *Catalog) Functions(path Path, schema, name string) []*Function {
 	var found []*Function
-	if f := builtins()[name]; f != nil && (schema == "" || schema == f.Schema || schema == "sluice" && name == "nextval") {
-		found = append(found, f)
+	if schema == "" || schema == "pg_catalog" || schema == "sluice" && name == "nextval" {
+		found = slices.Clip(c.builtins(name))
 	}
 	for _, f := range c.functionNamed[name] {
 		if f.Schema == schema || schema == "" && slices.Contains(path, f.Schema) {

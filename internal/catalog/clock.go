@@ -1,9 +1,14 @@
 package catalog
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/sluicedb/sluice/internal/catalog/routine"
 )
 
 // dateTypes are date, timestamp and timestamptz, their ranges and multiranges, and the arrays of all those.
@@ -48,28 +53,57 @@ func (c *Catalog) holds(oid uint32, builtins []uint32) bool {
 }
 
 // MentionsClock reports whether text has one of the words that date and time input takes from the clock.
-// Quotes and backslashes may split the word, since arrays, ranges and records remove them first.
-func MentionsClock[T string | []byte](text T) bool {
-	var word [len("yesterday") + 1]byte
-	n := 0
-	for i := 0; i <= len(text); i++ {
-		var c byte
-		if i < len(text) {
-			c = text[i]
-		}
-		switch lower := c | 0x20; {
-		case c == '"' || c == '\\':
-		case 'a' <= lower && lower <= 'z':
-			if n < len(word) {
-				word[n], n = lower, n+1
-			}
-		default:
-			switch string(word[:n]) {
-			case "now", "today", "tomorrow", "yesterday":
-				return true
-			}
-			n = 0
+func MentionsClock[T string | []byte](text T) bool { return routine.MentionsClock(text) }
+
+// readsOwnClock says why code may take a constant such as 'now' for the shard's own time, or returns "". f is nil for a block.
+func (c *Catalog) readsOwnClock(code *routine.Code, f *Function) string {
+	for _, t := range code.ClockTexts {
+		times, others := c.countTypes(code, f, t)
+		// The words for days are common as text, and a shard reads them as the gateway would but for a moment at midnight.
+		if isNow := strings.EqualFold(strings.TrimSpace(t.Text), "now"); times > 0 && others == 0 || isNow && (times > 0 || others == 0) {
+			return fmt.Sprintf("has the constant %q, which a shard may read as a time from its own clock", t.Text)
 		}
 	}
-	return false
+	return ""
+}
+
+// countTypes counts the types that the code suggests for a constant: those that read the clock, and the others.
+func (c *Catalog) countTypes(code *routine.Code, f *Function, t routine.ClockText) (times, others int) {
+	count := func(readsClock bool) {
+		if readsClock {
+			times++
+		} else {
+			others++
+		}
+	}
+	if t.Type != "" {
+		count(c.namesTime(t.Type))
+		return times, others
+	}
+	name := cmp.Or(t.Beside.Field, t.Beside.Name)
+	for _, declared := range code.Variables[name] {
+		if words, _ := routine.Words(declared); !strings.Contains(declared, "%") {
+			count(slices.ContainsFunc(words, func(w routine.Word) bool { return c.namesTime(w.Text) }))
+		}
+	}
+	if f != nil && name != "" {
+		for _, a := range f.Arguments {
+			if a.Name == name {
+				count(c.ReadsClock(a.Type))
+			}
+		}
+	}
+	if times+others > 0 {
+		return times, others
+	}
+	for _, r := range c.relations {
+		if i := r.ColumnIndex(name); i >= 0 {
+			count(c.ReadsClock(r.Columns[i].Type))
+		}
+	}
+	return times, others
+}
+
+func (c *Catalog) namesTime(name string) bool {
+	return slices.Contains(routine.TimeTypes, name) || slices.ContainsFunc(c.types, func(t *Type) bool { return t.Name == name && c.OnlyTimes(t.OID) })
 }

@@ -1,10 +1,9 @@
 package catalog
 
 import (
-	_ "embed"
 	"slices"
-	"strings"
-	"sync"
+
+	"github.com/sluicedb/sluice/internal/catalog/routine"
 )
 
 // Volatility is what a function declares about its result.
@@ -47,6 +46,15 @@ type Function struct {
 	Arguments []Argument
 	// Outputs has the positions, from 1 and among all arguments, of those that are only output.
 	Outputs []int
+	// Names has the names of all arguments, and Cursors the positions, from 0, of the refcursors among them.
+	Names   []string
+	Cursors []int
+	// HasOutputs says that some argument is a result.
+	HasOutputs bool
+	// Result is the type of the result.
+	Result uint32
+	// Configures says that it has a SET clause for a setting that is not PostgreSQL's own.
+	Configures bool
 	// Defaults is how many of the last Arguments have a default.
 	Defaults            int
 	Procedure, Variadic bool
@@ -54,7 +62,7 @@ type Function struct {
 	Declared bool
 	// KeyArgument is the position, from 1, of the argument that holds the key, or zero.
 	KeyArgument int
-	// Language and Source are the function's code. Source is empty for compiled functions.
+	// Language and Source are the function's code. Source is empty for a compiled function, and calls the steps of an aggregate.
 	Language, Source string
 	// BodyLength is how much of Source is a body that PostgreSQL keeps as text.
 	BodyLength int
@@ -63,13 +71,9 @@ type Function struct {
 
 	// The fields below are derived by New from Source.
 
-	Reach Reach `json:"-"`
-	// Writes says that it may write or lock rows, or change the session's state.
-	Writes bool `json:"-"`
-	// Varies says that shards may give different results for the same arguments, as for random().
-	Varies bool `json:"-"`
-	// Clock says that it may ask for the transaction's time, which the shard must then be told.
-	Clock bool `json:"-"`
+	Reach     Reach `json:"-"`
+	Effects   `json:"-"`
+	Footprint Footprint `json:"-"`
 	// Sets are the settings that it may change.
 	Sets []Setting `json:"-"`
 	// ChangesSchema says that it holds DDL and uses no rows beyond shard 0's. A call is then DDL, like a DO block.
@@ -78,8 +82,11 @@ type Function struct {
 	// usesRows and leavesShardZero describe its statements other than DDL.
 	usesRows, leavesShardZero bool
 
-	why  string
-	code *code
+	why, hint string
+	code      *routine.Code
+	rebound   string
+	// arity is the number of a built-in's arguments, or -1 for any.
+	arity int
 }
 
 // Argument is an input argument of a function.
@@ -104,53 +111,60 @@ func (f *Function) Takes(arguments int) bool {
 	if f.Procedure {
 		arguments -= len(f.Outputs)
 	}
-	return f.Builtin() || f.Aggregate || arguments >= len(f.Arguments)-f.Defaults && (f.Variadic || arguments <= len(f.Arguments))
+	if f.Builtin() {
+		return f.arity < 0 || f.arity == arguments
+	}
+	return f.Aggregate || arguments >= len(f.Arguments)-f.Defaults && (f.Variadic || arguments <= len(f.Arguments))
 }
 
 // Builtin reports whether the function is PostgreSQL's own.
 func (f *Function) Builtin() bool { return f.Schema == "pg_catalog" }
 
-// builtinList has a line for each name in pg_proc of PostgreSQL 15 to 18, with the highest
-// volatility of its overloads (i, s or v) and a for aggregate, w for window, r for returning a set.
-//
-//go:embed builtins.txt
-var builtinList string
+// Acts reports whether it can be told how often, and when, the function runs.
+func (f *Function) Acts() bool {
+	return f.Writes || f.Notices || (f.Volatility == Volatile || f.Aggregate) && (f.Varies || f.usesRows)
+}
 
-var (
-	// These run SQL that they are given, or keep data outside tables.
-	unboundedPrefixes = []string{"query_to_xml", "table_to_xml", "schema_to_xml", "database_to_xml", "cursor_to_xml", "ts_stat"}
-	// These answer from one server's catalogs or state.
-	shardZeroPrefixes = []string{
-		"pg_", "has_", "lo_", "loread", "lowrite", "to_reg", "reg", "txid_", "nextval", "currval", "setval", "lastval",
-		"format_type", "obj_description", "col_description", "shobj_description", "inet_server_", "inet_client_",
-	}
-	anywherePrefixes = []string{"regexp_", "regr_", "pg_sleep", "pg_typeof", "pg_trigger_depth", "pg_size_", "pg_column_size", "pg_input_", "pg_client_encoding", "pg_notify"}
-	writingPrefixes  = []string{"lo_", "lowrite", "nextval", "setval", "set_config", "setseed", "pg_advisory_", "pg_try_advisory_", "pg_notify"}
-	clockFunctions   = []string{"now", "transaction_timestamp", "statement_timestamp", "age", "pg_notify"}
-)
+// Body returns what the function's body holds, or nil for a compiled function.
+func (f *Function) Body() *routine.Code { return f.code }
 
-var builtins = sync.OnceValue(func() map[string]*Function {
-	all := map[string]*Function{}
-	for line := range strings.Lines(builtinList) {
-		name, traits, _ := strings.Cut(strings.TrimSpace(line), " ")
-		starts := func(prefixes []string) bool {
-			return slices.ContainsFunc(prefixes, func(p string) bool { return strings.HasPrefix(name, p) })
-		}
-		f := &Function{
-			Schema: "pg_catalog", Name: name, Volatility: Volatility(strings.IndexByte("isv", traits[0])),
-			Aggregate: strings.Contains(traits, "a"), Window: strings.Contains(traits, "w"), ReturnsSet: strings.Contains(traits, "r"),
-			Writes: starts(writingPrefixes),
-		}
-		switch {
-		case starts(unboundedPrefixes):
-			f.Reach, f.why = Unknown, "runs SQL that is only known at run time"
-		case starts(shardZeroPrefixes) && !starts(anywherePrefixes):
-			f.Reach = ShardZero
-		}
-		// Equal notifications from the copies of a reference table count as one.
-		f.Varies = f.Volatility == Volatile && name != "pg_notify" || f.Reach != Anywhere
-		f.Clock = slices.Contains(clockFunctions, name)
-		all[name] = f
+// read parses the function's code, as it will be once it has been rebound.
+func (f *Function) read() {
+	if f.code != nil || f.Source == "" {
+		return
 	}
-	return all
-})
+	header := routine.Header{Name: f.Name, Arguments: slices.Clone(f.Names), Outputs: f.HasOutputs || f.Outputs != nil}
+	for i, a := range f.Arguments {
+		position := f.Position(i+1) - 1
+		for len(header.Arguments) <= position {
+			header.Arguments = append(header.Arguments, "")
+		}
+		header.Arguments[position] = a.Name
+	}
+	header.Cursors = f.Cursors
+	body, further, language := f.Source, "", f.Language
+	if f.BodyLength > 0 && !f.Aggregate {
+		body, further = f.Source[:f.BodyLength], f.Source[f.BodyLength:]
+	}
+	if f.Aggregate {
+		language = "sql"
+	}
+	f.code = routine.Function(header, language, body, further)
+	if f.BodyLength == 0 || f.Aggregate || !f.code.NeedsRebinding() {
+		return
+	}
+	if f.rebound = f.code.Rebind(body, language); f.rebound != body {
+		f.code = routine.Function(header, language, f.rebound, further)
+	}
+}
+
+// Rebound returns the function's body, and what Rebind makes of it.
+func (f *Function) Rebound() (body, rebound string) {
+	if f.rebound == "" {
+		return "", ""
+	}
+	return f.Source[:f.BodyLength], f.rebound
+}
+
+// Rebind makes a block, statement or expression use the transaction's time, and Sluice's notifications.
+func Rebind(source, language string) string { return routine.Read(source).Rebind(source, language) }

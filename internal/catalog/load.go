@@ -78,15 +78,24 @@ func decodeObject(key string, text []byte) (any, error) {
 	switch key[0] {
 	case 'r':
 		r := new(Relation)
-		return r, json.Unmarshal(text, r)
+		err := json.Unmarshal(text, r)
+		r.read()
+		return r, err
+	case 'h':
+		h := new(Hooks)
+		return h, json.Unmarshal(text, h)
 	case 'f':
 		f := new(Function)
 		err := json.Unmarshal(text, f)
-		f.code = scanCode(f.Source)
+		f.read()
 		return f, err
 	case 't':
 		t := new(Type)
-		return t, json.Unmarshal(text, t)
+		err := json.Unmarshal(text, t)
+		if t.Checks != nil {
+			t.code = expressions(t.Checks...)
+		}
+		return t, err
 	case 'u':
 		oid, err := strconv.ParseUint(key[1:], 10, 32)
 		r := &Role{OID: uint32(oid)}
@@ -104,6 +113,8 @@ func contentsOf(objects map[string]any) (contents Contents) {
 			contents.Functions = append(contents.Functions, object)
 		case *Type:
 			contents.Types = append(contents.Types, object)
+		case *Hooks:
+			contents.Hooks = *object
 		case *Role:
 			contents.Roles = append(contents.Roles, object)
 		}

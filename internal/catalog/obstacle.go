@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/shardkey"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
@@ -48,17 +49,23 @@ func (r *Relation) obstruct(o Obstacle) bool {
 }
 
 func (c *Catalog) derive() {
+	for _, r := range c.relations {
+		for _, oid := range append([]uint32{r.Parent}, r.OtherParents...) {
+			if parent := c.relationByOID[oid]; parent != nil && oid != 0 {
+				parent.heirs = append(parent.heirs, r.OID)
+			}
+		}
+	}
 	c.deriveReach()
-	c.HiddenWrites = slices.ContainsFunc(c.functions, func(f *Function) bool { return f.Implicit && f.Writes && f.Source != "" })
-	c.HiddenClock = slices.ContainsFunc(c.functions, func(f *Function) bool { return f.Implicit && f.Clock }) ||
-		slices.ContainsFunc(c.types, func(t *Type) bool { return t.Clock })
+	c.deriveHidden()
 	for _, r := range c.relations {
 		r.RunsCode = r.RunsCode || len(r.Triggers)+len(r.Calls)+len(r.Computes) > 0
-		r.ReadsWrite = slices.ContainsFunc(r.Calls, func(oid uint32) bool { f := c.functionByOID[oid]; return f != nil && f.Writes })
 		r.ReadsRoam = slices.ContainsFunc(r.Calls, c.roams)
-		r.WritesRoam = r.ReadsRoam || slices.ContainsFunc(r.Computes, c.roams) || slices.ContainsFunc(r.Triggers, func(t Trigger) bool { return c.roams(t.Function) })
+		r.WritesRoam = r.ReadsRoam || slices.ContainsFunc(r.Computes, c.roams) || slices.ContainsFunc(r.Triggers, func(t Trigger) bool { return c.roams(t.Function) }) ||
+			r.Kind == Distributed && c.TriggersChange(r, r.KeyColumn().Name)
 		c.checkTriggers(r)
 		c.checkExpressions(r)
+		c.checkUnnamedCalls(r)
 		if r.Kind == Distributed {
 			checkUnique(r)
 		}
@@ -75,6 +82,15 @@ func (c *Catalog) derive() {
 func (c *Catalog) roams(function uint32) bool {
 	f := c.functionByOID[function]
 	return f != nil && f.Reach == OneKey
+}
+
+// TriggersChange reports whether a trigger may store another value in a column than the statement gave it.
+func (c *Catalog) TriggersChange(r *Relation, column string) bool {
+	return slices.ContainsFunc(r.heirs, func(oid uint32) bool { return c.TriggersChange(c.relationByOID[oid], column) }) ||
+		slices.ContainsFunc(r.Triggers, func(t Trigger) bool {
+			f := c.functionByOID[t.Function]
+			return t.Before && t.Row && t.On&(Insert|Update) != 0 && f != nil && (f.code == nil || f.code.Changes(column))
+		})
 }
 
 func checkUnique(r *Relation) {
@@ -173,8 +189,8 @@ func misfit(r *Relation, f *Function) string {
 
 // usesPlain reports whether f names a plain table, which may be the next to be distributed.
 func (c *Catalog) usesPlain(f *Function) bool {
-	return f.code != nil && slices.ContainsFunc(f.code.mentions, func(m mention) bool {
-		return m.table && slices.ContainsFunc(c.bareNamed[m.Name.Name], func(r *Relation) bool { return r.Kind == Plain })
+	return f.code != nil && slices.ContainsFunc(f.code.Tables, func(t routine.Table) bool {
+		return slices.ContainsFunc(c.tablesNamed(t), func(r *Relation) bool { return r.Kind == Plain })
 	})
 }
 
@@ -230,7 +246,7 @@ func (c *Catalog) checkExpressions(r *Relation) {
 	for _, oid := range r.Reads {
 		var u Usage
 		if read := c.relationByOID[oid]; read != nil && r.Kind != Distributed {
-			c.useRelation(&u, read, false)
+			c.useRelation(&u, use{relation: read, touch: Reads})
 			if u.Reach == Unknown || u.Reach == ShardZero && r.Kind != Plain {
 				r.obstruct(Obstacle{
 					On: anyWrite, Hint: "Distribute both tables in one statement and join them on their keys, or make it a reference table.",
@@ -238,6 +254,35 @@ func (c *Catalog) checkExpressions(r *Relation) {
 				})
 			}
 		}
+	}
+}
+
+// checkUnnamedCalls covers what checkExpressions cannot see: the built-in functions, operators and casts in constraints, policies and conditions.
+func (c *Catalog) checkUnnamedCalls(r *Relation) {
+	if r.Kind == View || r.Materialized {
+		return
+	}
+	refuse := func(why string) {
+		r.obstruct(Obstacle{On: anyWrite, Hint: "Do that in the statement itself.", Reason: fmt.Sprintf("a constraint, policy or trigger of %s %s", r.Name, why)})
+	}
+	for _, code := range append([]*routine.Code{r.selects, r.checks}, r.conditions...) {
+		// A check can only fail the write. A policy or condition can make copies differ.
+		chooses := r.Kind == Reference && code != r.checks
+		if chooses && code.SystemColumns {
+			refuse("uses a system column, which differs between the copies")
+		}
+		for _, f := range c.unnamedCalls(code) {
+			switch {
+			case f.Reach >= OneKey, r.Spread() && f.Reach == ShardZero && (f.Writes || !f.Builtin()):
+				refuse("calls " + f.Name + ", which is not right on every shard")
+			case chooses && f.Varies && f.Volatility == Volatile:
+				refuse("calls " + f.Name + ", which might give each copy of the table a different result")
+			}
+		}
+	}
+	casts, _ := c.CastFunctions(c.typesOf(r))
+	if r.Kind == Reference && len(r.Triggers) > 0 && slices.ContainsFunc(casts, func(f *Function) bool { return f.Varies }) {
+		refuse("may apply a cast that gives each copy of the table a different result")
 	}
 }
 

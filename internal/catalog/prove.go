@@ -2,10 +2,10 @@ package catalog
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/shardkey"
 )
 
@@ -22,9 +22,6 @@ type Prover interface {
 }
 
 const strayHint = "In each statement, compare the shard key of each distributed table with the key that the function runs for, or join on it. Use other keys from the client."
-
-// Words returns the words of the function's code. The caller must not change the slice.
-func (f *Function) Words() []Word { return f.code.words }
 
 // KeyRow returns the distributed table whose row is a function's key argument, or nil.
 func (c *Catalog) KeyRow(f *Function) *Relation {
@@ -83,7 +80,7 @@ func (c *Catalog) RowFunctions(name string) (found []*Function) {
 
 // NamesTemporary reports whether a function's own code names one of the transaction's temporary tables.
 func (c *Catalog) NamesTemporary(f *Function) bool {
-	return c.Temporary != nil && f.code != nil && slices.ContainsFunc(f.code.mentions, func(m mention) bool { return m.table && c.IsTemporary(m.Schema, m.Name.Name) })
+	return c.Temporary != nil && f.code != nil && slices.ContainsFunc(f.code.Tables, func(t routine.Table) bool { return c.IsTemporary(t.Schema, t.Name.Name) })
 }
 
 // SchemasWith returns the schemas that have a relation or a function of this name.
@@ -106,10 +103,8 @@ func (c *Catalog) NeedsKey(name string) bool {
 // mayStayWithRow reports whether nothing but its use of distributed tables keeps f from running
 // beside any row. It then needs no declaration, only the Prover's word.
 func (c *Catalog) mayStayWithRow(f *Function) bool {
-	return (f.Language == "plpgsql" || f.Language == "sql") && c.breaksDeclaration(f.code) == "" && !slices.ContainsFunc(f.code.mentions, func(m mention) bool {
-		return m.called && slices.ContainsFunc(c.calledAs(m), func(g *Function) bool { return g.Reach == ShardZero }) ||
-			m.table && (strings.HasPrefix(m.Name.Name, "pg_") || m.Schema == "information_schema")
-	})
+	return !f.Aggregate && c.breaksDeclaration(f.code) == "" && !slices.ContainsFunc(f.code.Tables, isSystemTable) &&
+		!slices.ContainsFunc(c.calledBy(f.code), func(g *Function) bool { return g.Reach == ShardZero })
 }
 
 // inferKey finds the argument for whose shard an undeclared function can be proved, and reports whether there is one.
@@ -129,8 +124,7 @@ func (c *Catalog) inferKey(f *Function) bool {
 // repeatable reports whether running f several times in one statement is the same as running it once, as for
 // a trigger that only notifies or raises an error. Equal notifications count as one.
 func (f *Function) repeatable() bool {
-	return f.code != nil && f.Reach == Anywhere && !f.Varies && f.Sets == nil && !slices.ContainsFunc(f.code.mentions, func(m mention) bool { return m.table }) &&
-		!slices.ContainsFunc(f.code.words, func(w Word) bool { return slices.Contains([]string{"notice", "warning", "info"}, w.Text) })
+	return f.code != nil && f.Reach == Anywhere && !f.Varies && !f.Notices && f.Sets == nil && f.code.Tables == nil
 }
 
 // strays says why f, as a trigger of r, may use another shard's rows, or returns "".
@@ -144,15 +138,14 @@ func (c *Catalog) strays(r *Relation, f *Function) string {
 	return c.prover.Function(c, f, r)
 }
 
-// omitsColumn reports whether an INSERT may leave a column to its default.
-func (c *code) omitsColumn(m mention, column string) bool {
-	listed, listing := false, c.at(m.position+1) == "(" && !slices.Contains([]string{"select", "with", "("}, c.at(m.position+2))
-	for i := m.position + 1; i < len(c.words) && c.at(i) != ";"; i++ {
-		if c.at(i) == "default" {
-			return true
+// FieldFunctions returns the functions that x.name may call.
+func (c *Catalog) FieldFunctions(name string) []*Function {
+	found := c.RowFunctions(name)
+	for _, f := range slices.Concat(c.builtins(name), c.functionNamed[name]) {
+		// A field that has the name of a function of a scalar is common, and such a call is rare. So only those that act count.
+		if f.Takes(1) && (f.Writes && f.Builtin() || f.hint != "") {
+			found = append(found, f)
 		}
-		listing = listing && c.at(i) != ")"
-		listed = listed || listing && c.words[i].Text == column
 	}
-	return !listed
+	return found
 }

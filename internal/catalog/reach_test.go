@@ -3,8 +3,6 @@ package catalog
 import (
 	"slices"
 	"testing"
-
-	"pgregory.net/rapid"
 )
 
 func function(name, source string) *Function {
@@ -64,19 +62,6 @@ func TestDeclaredReach(t *testing.T) {
 			t.Errorf("%s: reach %d, want %d", source, got, want)
 		}
 	}
-}
-
-func TestAnyWordsAreSafeToScan(t *testing.T) {
-	words := slices.Concat(ddlWords, tableOpeners, statementOpeners, []string{"(", ")", ".", ",", "execute", "format", "'create x'", `"`, `"a"`, "$1", "orders"})
-	rapid.Check(t, func(t *rapid.T) {
-		source := ""
-		for _, w := range rapid.SliceOf(rapid.SampledFrom(words)).Draw(t, "words") {
-			source += w + " "
-		}
-		if u := shop().Analyze(source + "; SELECT 1 FROM orders"); u.Reach != Unknown {
-			t.Fatalf("reach %d", u.Reach)
-		}
-	})
 }
 
 func TestPath(t *testing.T) {

@@ -1,6 +1,9 @@
 package catalog
 
-import "github.com/sluicedb/sluice/internal/shardkey"
+import (
+	"github.com/sluicedb/sluice/internal/catalog/routine"
+	"github.com/sluicedb/sluice/internal/shardkey"
+)
 
 // FirstUserOID is the lowest OID that can differ between shards.
 const FirstUserOID = 16384
@@ -61,8 +64,8 @@ type Relation struct {
 	// Reads and Calls are the OIDs of the relations and users' functions that a view's query
 	// or a table's policies use. Computes are the functions in constraints, indexes and generated columns.
 	Reads, Calls, Computes []uint32
-	// Policies has the expressions of the policies.
-	Policies []string
+	// Policies and Checks have the expressions of the policies and check constraints.
+	Policies, Checks []string
 	// ClockInReads says that a view's query or a policy itself asks for the time, and ClockInWrites that a check or a trigger's condition does.
 	ClockInReads, ClockInWrites bool
 	// Fingerprint changes with the definition, the indexes, the placement and the storage files.
@@ -72,14 +75,49 @@ type Relation struct {
 
 	// RunsCode, which New derives, says that a write may run users' functions, here or through a foreign key.
 	RunsCode bool `json:"-"`
-	// ReadsWrite says that a policy or view calls a function that may write or change the session's state.
-	ReadsWrite bool `json:"-"`
-	// WritesRoam and ReadsRoam say that a write or a read may run a declared function, which can reach any key on its shard.
+	// WritesRoam and ReadsRoam say that a write or a read may reach any key on its shard: through a function that
+	// stays on one shard, or a trigger that changes the key.
 	WritesRoam, ReadsRoam bool `json:"-"`
 	// Through is the view by which a statement writes this table, in a copy that Catalog.Through made.
 	Through *Relation `json:"-"`
 
 	obstacles []Obstacle
+	// heirs are the OIDs of its partitions, and of the tables that inherit from it.
+	heirs []uint32
+	// selects is the code that a read runs: a view's query, and policies. A write also runs that of checks, defaults and triggers' conditions.
+	selects, checks, defaults *routine.Code
+	conditions                []*routine.Code
+}
+
+// read parses the relation's expressions.
+func (r *Relation) read() {
+	if r.selects != nil {
+		return
+	}
+	r.selects, r.checks = expressions(r.Policies...), expressions(r.Checks...)
+	if r.Kind == View {
+		r.selects = routine.SQL(r.Definition)
+	}
+	var defaults []string
+	for _, column := range r.Columns {
+		if column.Default != "" {
+			defaults = append(defaults, column.Default)
+		}
+	}
+	r.defaults = expressions(defaults...)
+	for _, t := range r.Triggers {
+		if t.Definition != "" {
+			r.conditions = append(r.conditions, routine.Condition(t.Definition))
+		}
+	}
+}
+
+func expressions(all ...string) *routine.Code {
+	selects := make([]string, len(all))
+	for i, expression := range all {
+		selects[i] = "SELECT " + expression
+	}
+	return routine.SQL(selects...)
 }
 
 // QualifiedName returns the relation's name as SQL.
@@ -87,6 +125,9 @@ func (r *Relation) QualifiedName() string { return Name{r.Schema, r.Name}.String
 
 // Spread reports whether shards other than 0 hold rows of the relation.
 func (r *Relation) Spread() bool { return r.Kind == Distributed || r.Kind == Reference }
+
+// HasHeirs reports whether it has partitions, or tables inherit from it.
+func (r *Relation) HasHeirs() bool { return r.heirs != nil }
 
 // ColumnIndex returns the index in Columns of the column with this name, or -1.
 func (r *Relation) ColumnIndex(name string) int {
@@ -155,6 +196,8 @@ type Trigger struct {
 	// On is the set of writes that fire it.
 	On          Write
 	Row, Before bool
+	// Definition is its CREATE TRIGGER, if it has a condition.
+	Definition string
 	// Always says that it fires even while rows are being moved.
 	Always bool
 	// Transition says that it sees all of a statement's rows, in transition tables.
@@ -198,6 +241,8 @@ type Type struct {
 	Modifier *int32
 	// Fields are the types of a composite's fields.
 	Fields []uint32
+	// Checks has the expressions of a domain's checks.
+	Checks []string
 	// Clock says that a domain's check asks for the time.
 	Clock bool
 	// Collated says that the type, or a field of it, has another collation than the default.
@@ -206,4 +251,6 @@ type Type struct {
 	Labels []string
 	// OIDs holds the type's OID on each shard.
 	OIDs []uint32
+
+	code *routine.Code
 }

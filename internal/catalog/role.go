@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/sluicedb/sluice/internal/catalog/routine"
 )
 
 // Role is a PostgreSQL role.
@@ -43,7 +45,7 @@ func (c *Catalog) Path(role, searchPath string) Path {
 		if len(schema) > 1 && schema[0] == '"' {
 			schema = strings.ReplaceAll(schema[1:len(schema)-1], `""`, `"`)
 		} else {
-			schema = foldCase(schema)
+			schema = routine.FoldCase(schema)
 		}
 		if schema == "$user" {
 			schema = role
@@ -53,14 +55,4 @@ func (c *Catalog) Path(role, searchPath string) Path {
 		}
 	}
 	return path
-}
-
-// foldCase lowers an unquoted identifier as PostgreSQL does, in ASCII only.
-func foldCase(identifier string) string {
-	return strings.Map(func(r rune) rune {
-		if 'A' <= r && r <= 'Z' {
-			return r + 'a' - 'A'
-		}
-		return r
-	}, identifier)
 }

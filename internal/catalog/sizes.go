@@ -21,6 +21,7 @@ var Sizes = func() *Relation {
 	for _, name := range sizeFunctions {
 		r.Columns = append(r.Columns, column(name, "jsonb", pgtype.JSONBOID))
 	}
+	r.read()
 	return r
 }()
 

@@ -23,6 +23,8 @@ type Access struct {
 	Skips bool
 	// Exclusive says that Locks are locks on whole tables, as from LOCK TABLE. Keys is then All.
 	Exclusive bool
+	// Lockless says that it takes no lock but by writing rows and checking foreign keys, and that Draws is right. It counts without Proved too.
+	Lockless bool
 	// Draws says that the statement may call nextval or setval, and Recalls currval or lastval.
 	Draws, Recalls bool
 

@@ -29,7 +29,7 @@ func TestSnapshotsAcrossXidWraparound(t *testing.T) {
 	cluster.Heal(t)
 
 	reader := cluster.Connect(t, 1)
-	const nextXid = "SELECT pg_snapshot_xmax(pg_current_snapshot())::text::bigint FROM wrapping WHERE k = $1"
+	const nextXid = "SELECT txid_current() FROM wrapping WHERE k = $1"
 	if xid := testcluster.Value[int64](t, reader, nextXid, keys[0][0]); xid < wrap-margin || xid >= wrap {
 		t.Fatalf("the run starts at xid %d", xid)
 	}

@@ -22,10 +22,10 @@ CREATE OR REPLACE FUNCTION pg_catalog.age(timestamptz) RETURNS interval LANGUAGE
 CREATE OR REPLACE FUNCTION pg_catalog.age(timestamp) RETURNS interval LANGUAGE sql STABLE STRICT PARALLEL SAFE RETURN age(now()::date::timestamp, $1);
 
 -- Spells out the words that date and time input would take from this backend's clock.
-CREATE FUNCTION sluice.fix_clock(input text, moment timestamptz) RETURNS text LANGUAGE sql STABLE STRICT PARALLEL SAFE
-  RETURN regexp_replace(regexp_replace(regexp_replace(regexp_replace(input,
+CREATE FUNCTION sluice.fix_clock(input text, moment timestamptz) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE
+  RETURN CASE WHEN input COLLATE "C" !~* 'now|tod|tom|yes' THEN input ELSE regexp_replace(regexp_replace(regexp_replace(regexp_replace(input,
     '\mnow\M', replace(to_json(moment) #>> '{}', 'T', ' '), 'gi'), '\mtoday\M', to_char(moment::date, 'YYYYMMDD'), 'gi'),
-    '\mtomorrow\M', to_char(moment::date + 1, 'YYYYMMDD'), 'gi'), '\myesterday\M', to_char(moment::date - 1, 'YYYYMMDD'), 'gi');
+    '\mtomorrow\M', to_char(moment::date + 1, 'YYYYMMDD'), 'gi'), '\myesterday\M', to_char(moment::date - 1, 'YYYYMMDD'), 'gi') END;
 
 -- CURRENT_TIMESTAMP and its kin are no functions. In a stored expression each gets wrapped in one of these, which
 -- ignores it. The call is marked as an implicit cast, so that the expression still prints as it was written.

@@ -1,6 +1,6 @@
 -- Shard 0 keeps a description of every user's object, with the field names of this package's Go types.
 -- The other shards keep copies, without stamps, so that a gateway can do without shard 0.
--- A key is a letter (r relation, f function, t type, u role) and an OID.
+-- A key is a letter (r relation, f function, t type, u role, h operators and casts) and an OID.
 
 CREATE FUNCTION sluice.changes(since bigint) RETURNS json LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -44,6 +44,7 @@ WHERE p.oid >= 16384 AND pronamespace = ANY (ARRAY(SELECT oid FROM sluice.user_s
 UNION ALL
 SELECT 't', t.oid, hashtid(t.ctid)::bigint + t.xmin::text::bigint + CASE
   WHEN typtype = 'e' THEN (SELECT coalesce(sum(hashtext(enumlabel)), 0) FROM pg_enum WHERE enumtypid = t.oid)
+  WHEN typtype = 'd' THEN (SELECT coalesce(sum(oid::bigint), 0)::bigint FROM pg_constraint WHERE contypid = t.oid)
   WHEN typtype = 'c' THEN (SELECT coalesce(sum((atttypid::bigint + attcollation::bigint) * attnum), 0)::bigint FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0)
   ELSE 0 END
 FROM pg_type t WHERE t.oid >= 16384 AND typnamespace = ANY (ARRAY(SELECT oid FROM sluice.user_schemas));
@@ -128,6 +129,7 @@ BEGIN
       FROM pg_constraint WHERE conrelid = target AND contype = 'f'),
     'Triggers', (SELECT jsonb_agg(jsonb_build_object('Name', tgname, 'Function', tgfoid::bigint, 'On', tgtype & 60,
         'Row', tgtype & 1 = 1, 'Before', tgtype & 2 = 2, 'Always', tgenabled <> 'O',
+        'Definition', CASE WHEN tgqual IS NOT NULL THEN pg_get_triggerdef(oid) END,
         'Transition', CASE WHEN coalesce(tgoldtable, tgnewtable) IS NOT NULL THEN true END) ORDER BY tgname)
       FROM pg_trigger WHERE tgrelid = target AND NOT tgisinternal AND tgenabled <> 'D'),
     'Definition', CASE WHEN c.relkind IN ('v', 'm') THEN rtrim(pg_get_viewdef(target), ';') END,
@@ -153,6 +155,7 @@ BEGIN
       || sluice.used_by('pg_trigger', ARRAY(SELECT oid FROM pg_trigger WHERE tgrelid = target AND tgqual IS NOT NULL AND NOT tgisinternal), 'pg_proc'),
     'Policies', (SELECT array_agg(pg_get_expr(e, target)) FROM pg_policy, LATERAL (VALUES (polqual), (polwithcheck)) AS v (e)
       WHERE polrelid = target AND e IS NOT NULL),
+    'Checks', (SELECT array_agg(pg_get_expr(conbin, target) ORDER BY conname) FROM pg_constraint WHERE conrelid = target AND contype = 'c'),
     'ClockInReads', (SELECT true FROM (SELECT ev_action::text FROM pg_rewrite WHERE oid = ANY (query) AND c.relkind = 'v'
       UNION ALL SELECT concat(polqual, polwithcheck) FROM pg_policy WHERE polrelid = target) AS s (e) WHERE sluice.reads_clock(e) LIMIT 1),
     'ClockInWrites', (SELECT true FROM (SELECT conbin::text FROM pg_constraint WHERE conrelid = target
@@ -171,9 +174,17 @@ BEGIN
       FROM unnest(proargtypes::oid[], sluice.input_names(proargnames, proargmodes)) WITH ORDINALITY AS a (type, name, n)),
     'ReturnsCursor', 'refcursor'::regtype::oid = ANY (prorettype || ARRAY(SELECT t FROM unnest(proallargtypes, proargmodes) AS a (t, m) WHERE m <> 'i')),
     'Procedure', prokind = 'p', 'Outputs', (SELECT array_agg(n ORDER BY n) FROM unnest(proargmodes) WITH ORDINALITY AS a (mode, n) WHERE mode = 'o'),
+    'Names', proargnames, 'HasOutputs', proargmodes && '{o,b,t}', 'Result', prorettype::bigint,
+    'Cursors', (SELECT array_agg(n - 1) FROM unnest(coalesce(proallargtypes, proargtypes::oid[])) WITH ORDINALITY AS a (t, n) WHERE t = 'refcursor'::regtype),
+    'Configures', (SELECT true FROM unnest(proconfig) AS c (setting) WHERE split_part(setting, '=', 1) LIKE '%.%' LIMIT 1),
     'Defaults', pronargdefaults, 'Variadic', provariadic <> 0,
     'Declared', label IS NOT NULL, 'KeyArgument', substring(label FROM '\d+')::int, 'Implicit', sluice.is_implicit(target),
-    'Language', lanname, 'BodyLength', octet_length(prosrc), 'Source', CASE WHEN lanname NOT IN ('c', 'internal')
+    'Language', lanname, 'BodyLength', octet_length(prosrc), 'Source', CASE
+      WHEN prokind = 'a' THEN (SELECT concat('SELECT ', string_agg(format('%s.%I(%s)', s.pronamespace::regnamespace, s.proname,
+          array_to_string(array_fill('NULL'::text, ARRAY[s.pronargs]), ', ')), ', '))
+        FROM pg_aggregate JOIN pg_proc s ON s.oid IN (aggtransfn, aggfinalfn, aggcombinefn, aggmtransfn, aggminvtransfn, aggmfinalfn)
+        WHERE aggfnoid = target AND 'internal'::regtype <> ALL (s.proargtypes))
+      WHEN lanname NOT IN ('c', 'internal')
       THEN concat_ws(E'\n; SELECT ', coalesce(pg_get_function_sqlbody(target), prosrc), pg_get_expr(proargdefaults, 0)) END))
   FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace JOIN pg_language l ON l.oid = prolang
   LEFT JOIN sluice.labels ON objoid = target AND classoid = 'pg_proc'::regclass WHERE p.oid = target);
@@ -188,11 +199,25 @@ BEGIN
       WHEN 'm' THEN (SELECT rngtypid FROM pg_range WHERE rngmultitypid = target) ELSE typelem END::bigint,
     'Modifier', nullif(typtypmod, -1),
     'Fields', (SELECT array_agg(atttypid::bigint ORDER BY attnum) FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped),
+    'Checks', (SELECT array_agg(pg_get_expr(conbin, 0) ORDER BY conname) FROM pg_constraint WHERE contypid = target AND contype = 'c'),
     'Clock', (SELECT true FROM pg_constraint WHERE contypid = target AND sluice.reads_clock(conbin::text) LIMIT 1),
     'Collated', typcollation NOT IN (0, 100) OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = typrelid AND attcollation NOT IN (0, 100)),
     'Labels', (SELECT array_agg(enumlabel ORDER BY enumsortorder) FROM pg_enum WHERE enumtypid = target),
     'OIDs', (SELECT description -> 'OIDs' FROM sluice.objects WHERE key = 't' || target)))
   FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE t.oid = target);
+END $$;
+
+-- Extensions' compiled operators and casts are left out. All of them are pure, and a test holds them to that.
+CREATE FUNCTION sluice.describe_hooks() RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (WITH calls AS NOT MATERIALIZED (
+    SELECT oid AS function, jsonb_build_object('OID', oid::bigint, 'Name', proname) AS call FROM pg_proc
+    WHERE oid < 16384 OR provolatile = 'v' OR prolang NOT IN (SELECT oid FROM pg_language WHERE lanname IN ('c', 'internal')))
+  SELECT jsonb_build_object(
+    'Operators', (SELECT jsonb_agg(jsonb_build_object('Schema', nspname, 'Name', oprname, 'Call', call) ORDER BY o.oid)
+      FROM pg_operator o JOIN pg_namespace n ON n.oid = oprnamespace JOIN calls ON function = oprcode WHERE o.oid >= 16384),
+    'Casts', (SELECT jsonb_agg(jsonb_build_object('From', castsource::bigint, 'To', casttarget::bigint, 'Explicit', castcontext = 'e', 'Call', call) ORDER BY oid)
+      FROM pg_cast JOIN calls ON function = castfunc WHERE oid >= 16384)));
 END $$;
 
 -- The relations and types that a statement on tables may have changed. The age of a row that this transaction wrote is at most 0.
@@ -226,6 +251,7 @@ BEGIN
   WITH present AS MATERIALIZED (
     SELECT kind || oid AS key, kind, oid, stamp, NULL::jsonb AS description FROM sluice.stamps WHERE touched IS NULL
     UNION ALL SELECT key, 'u', 0, hashtext(description::text), description FROM sluice.role_descriptions WHERE touched IS NULL
+    UNION ALL SELECT 'h0', 'h', 0, hashtext(hooks::text), hooks FROM sluice.describe_hooks() hooks WHERE touched IS NULL
     UNION ALL SELECT kind || oid, kind, oid, stamp, NULL FROM sluice.stamps WHERE oid = ANY (touched) AND kind <> 'f'
   ), stored AS MATERIALIZED (
     SELECT key, stamp FROM sluice.objects WHERE touched IS NULL UNION ALL SELECT key, stamp FROM sluice.objects WHERE key = ANY (keys)

@@ -36,6 +36,9 @@ func (c *change) check() error {
 			}
 		}
 	}
+	if t := c.after.UnfitDomain; t != nil && c.before.UnfitDomain == nil {
+		return sqlerr.Unsupported("Let the check read reference tables only, and change nothing.", "the check of domain %s cannot run on every shard", t.Name)
+	}
 	spread := slices.ContainsFunc(c.after.Relations(), (*catalog.Relation).Spread)
 	for _, f := range c.after.UserFunctions() {
 		if f.Implicit && f.Sets != nil {

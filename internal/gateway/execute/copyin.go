@@ -38,7 +38,7 @@ type copyIn struct {
 }
 
 func (r *Run) addCopyIn(j *job, p *plan.CopyIn) error {
-	if err := r.checkUnchanged(p.Relation); err != nil {
+	if err := r.checkUnchanged(p.Reached...); err != nil {
 		return err
 	}
 	c := &copyIn{execution: execution{run: r}, plan: p, sql: j.statement.Plan.SQL, partOf: make([]int, r.env.Catalog.Shards)}
@@ -187,7 +187,7 @@ func (c *copyIn) Open(shards []int) error {
 			shards = append(shards, shard)
 		}
 	}
-	s := txn.Statement{Blind: true, Statement: shardwire.Statement{SQL: c.sql, Effect: c.plan.Effect, Options: shardwire.CopiesIn | shardwire.Once}}
+	s := txn.Statement{Blind: true, Statement: shardwire.Statement{SQL: c.sql, Effect: c.plan.Effect, Access: c.plan.Access, Options: shardwire.CopiesIn | shardwire.Once}}
 	for i, shard := range shards {
 		c.partOf[shard] = i
 		r.parts = append(r.parts, c.part(s, target{shard, shardwire.Keys{All: true}}))

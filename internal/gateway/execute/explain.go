@@ -50,7 +50,7 @@ func (r *Run) addExplain(j *job, explain *plan.Explain) error {
 	if _, err := r.needShape(j, true); err != nil {
 		return err
 	}
-	if err := r.checkUnchanged(query.Relations...); err != nil {
+	if err := r.checkUnchanged(query.Reached...); err != nil {
 		return err
 	}
 	inner, err := r.x.shape(&r.env, explain.Plan, j.shape.ParamTypes)
@@ -59,6 +59,9 @@ func (r *Run) addExplain(j *job, explain *plan.Explain) error {
 	}
 	outer := j.shape
 	j.shape = inner
+	if query, err = r.settle(j, explain.Plan, query, true); err != nil {
+		return err
+	}
 	e, err := r.choose(j, explain.Plan, query, true)
 	if err != nil {
 		return err

@@ -89,7 +89,7 @@ func (e *execution) announce(steps []*plan.Step) (parts []txn.Statement) {
 		route := step.Route
 		route.All = route.All || step.Deal != nil && !step.Deal.AndRoute
 		for _, t := range e.run.resolve(&route) {
-			parts = append(parts, txn.Statement{Shard: t.shard, Statement: shardwire.Statement{Keys: t.keysFor(e.query), Effect: step.Effect}})
+			parts = append(parts, txn.Statement{Shard: t.shard, Statement: shardwire.Statement{Keys: t.keysFor(e.query), Effect: step.Effect, Access: t.accessFor(e.run.access(e.query, step))}})
 		}
 	}
 	return parts

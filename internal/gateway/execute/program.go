@@ -217,6 +217,7 @@ func (e *execution) addPart(parts *partSet, s txn.Statement, t target) {
 
 func (e *execution) part(s txn.Statement, t target) txn.Statement {
 	s.Shard, s.Keys, s.Joined, e.joined = t.shard, t.keysFor(e.query), e.joined, true
+	s.Access = t.accessFor(s.Access)
 	s.ParamTypes = typesOn(e.run.env.Catalog, t.shard, s.ParamTypes)
 	return s
 }
@@ -224,6 +225,7 @@ func (e *execution) part(s txn.Statement, t target) txn.Statement {
 // statement returns a step with its parameters, for any shard.
 func (e *execution) statement(step *plan.Step, tables []*table, results pgwire.Formats) (txn.Statement, error) {
 	s := txn.Statement{Blind: step.Blind, Statement: shardwire.Statement{SQL: e.prefix + step.SQL, Effect: step.Effect, Turn: e.turn}}
+	s.Access = e.run.access(e.query, step)
 	if step.Effect != shardwire.Reads {
 		s.Locks = e.query.Locks
 	}

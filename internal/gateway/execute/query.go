@@ -11,6 +11,9 @@ import (
 
 // addQuery appends a query's parts in the first way that fits: whole, split or spread.
 func (r *Run) addQuery(j *job, p *plan.Plan, q *plan.Query, first bool) (added bool, err error) {
+	if q, err = r.settle(j, p, q, first); q == nil {
+		return false, err
+	}
 	if j.shape != nil && j.shape.bulky.Load() {
 		r.flags |= shardwire.Bulk
 	}
@@ -22,7 +25,7 @@ func (r *Run) addQuery(j *job, p *plan.Plan, q *plan.Query, first bool) (added b
 		t, s := targets[0], j.statement
 		r.parts = append(r.parts, txn.Statement{Shard: t.shard, Blind: q.Whole.Blind, Statement: shardwire.Statement{
 			SQL: q.Whole.SQL, ParamTypes: typesOn(r.env.Catalog, t.shard, s.ParamTypes), Bind: s.Bind,
-			Effect: q.Whole.Effect, Keys: t.keysFor(q), Turn: r.turn(q.Turn), Locks: q.Locks,
+			Effect: q.Whole.Effect, Keys: t.keysFor(q), Turn: r.turn(q.Turn), Locks: q.Locks, Access: t.accessFor(r.access(q, q.Whole)),
 		}})
 		if r.params.searchesMany(q) {
 			r.parts[len(r.parts)-1].Options |= shardwire.Once

@@ -31,7 +31,7 @@ func (r *Run) program(j *job, p *plan.Plan, q *plan.Query, first bool) (*plan.Pr
 			return nil, err
 		}
 	}
-	d := describer{r.x, &r.env, p, j.shape}
+	d := prober{describer{r.x, &r.env, p, j.shape}}
 	program, err := q.Spread(r.env.Context, d, caller)
 	if err != nil {
 		return nil, err

@@ -22,7 +22,7 @@ type target struct {
 
 // keysFor returns the keys to tell the shard. q is nil for COPY.
 func (t target) keysFor(q *plan.Query) shardwire.Keys {
-	if q != nil && !q.Facts.Proved {
+	if q != nil && q.Access.Keys.All {
 		return shardwire.Keys{All: true}
 	}
 	return t.keys

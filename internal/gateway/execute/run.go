@@ -289,7 +289,7 @@ func (r *Run) add(j *job, first bool) (added bool, err error) {
 	if ready, err := r.bind(j, first); !ready || err != nil {
 		return false, err
 	}
-	if err := r.checkUnchanged(query.Relations...); err != nil {
+	if err := r.checkUnchanged(query.Reached...); err != nil {
 		return false, err
 	}
 	return r.addQuery(j, s.Plan, query, first)
@@ -335,11 +335,8 @@ func (r *Run) checkUnchanged(relations ...uint32) error {
 	if r.env.First == nil || r.env.First == r.env.Catalog {
 		return nil
 	}
-	for _, oid := range relations {
-		then, now := r.env.First.RelationByOID(oid), r.env.Catalog.RelationByOID(oid)
-		if now != nil && (then == nil || then.Fingerprint != now.Fingerprint) {
-			return txn.Restart(now.QualifiedName() + " has changed since the transaction began")
-		}
+	if changed := r.env.Catalog.ChangedSince(r.env.First, relations); changed != nil {
+		return txn.Restart(changed.QualifiedName() + " has changed since the transaction began")
 	}
 	return nil
 }

@@ -16,9 +16,14 @@ import (
 )
 
 // New plans one statement. Its errors are *sqlerr.Error.
-func New(cat *catalog.Catalog, path catalog.Path, sql string) (_ *Plan, err error) {
+func New(cat *catalog.Catalog, path catalog.Path, sql string) (*Plan, error) {
+	return source{catalog: cat, path: path, sql: sql}.plan()
+}
+
+func (s source) plan() (_ *Plan, err error) {
 	defer contain(&err)
-	s := source{catalog: cat, path: path, sql: sql, params: sqltext.Params(sql)}
+	sql := s.sql
+	s.params = sqltext.Params(sql)
 	if s.params > math.MaxUint16 {
 		return nil, sqlerr.New("42P02", "there is no parameter $%d", s.params)
 	}
@@ -63,6 +68,10 @@ type source struct {
 	params  int
 	// abridged, if it has lists, is what gets parsed. Their parameters then count among params.
 	abridged abridgement
+	// times, once the statement is settled, has the type of each of its clockTexts, or zero for one that is no time.
+	times []uint32
+	// casts is known once the statement is bound.
+	casts casts
 }
 
 func (s source) classify(node *pg.Node) (Statement, error) {
@@ -121,7 +130,12 @@ func (s source) classify(node *pg.Node) (Statement, error) {
 
 func (s source) utility(command string, route Route, effect shardwire.Effect) *Query {
 	step := &Step{SQL: s.sql, Verbatim: true, Route: route, Effect: effect, Copies: route.All}
-	return &Query{Describe: s.sql, Command: command, Effect: effect, Whole: step, Facts: Facts{Proved: true, Traceless: true, NoCode: true}}
+	// SET CONSTRAINTS runs the checks that were deferred, which may look at any table.
+	access := shardwire.Access{Proved: true, Traceless: true, NoCode: true, Blind: true, Lockless: true}
+	if route.All {
+		access.Keys.All, access.Refers = true, shardwire.AllTables
+	}
+	return &Query{Describe: s.sql, Command: command, Effect: effect, Whole: step, Access: access}
 }
 
 func (s source) explain(e *pg.ExplainStmt) (Statement, error) {

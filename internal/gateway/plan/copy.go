@@ -88,12 +88,19 @@ func (s source) copyIn(c *pg.CopyStmt) (Statement, error) {
 		key := r.KeyColumn().Name
 		in.Format.ForceNull, in.Format.ForceNotNull = optionCovers(c, "force_null", key), optionCovers(c, "force_not_null", key)
 	}
-	if a.noteUse(r, true); a.sets != nil {
+	a.reach.addTraits(a.traits(c.WhereClause))
+	a.noteUse(r, catalog.Writes, catalog.Insert)
+	a.noteDefaults(r, func(column *catalog.Column) bool {
+		return in.Format.Default != nil || !slices.Contains(in.Columns, column.Name)
+	})
+	a.noteHidden()
+	if a.sets != nil {
 		return nil, sqlerr.Unsupported("Use INSERT.", "COPY cannot fire a trigger that changes a setting")
 	}
 	in.Relation, in.Effect = r.OID, a.effect
-	in.Facts = Facts{Proved: !r.WritesRoam, Traceless: true, Locks: r.RunsCode, Draws: true}
-	in.AsksTime = a.asksTime || c.WhereClause != nil || s.catalog.HiddenClock
+	in.Access, in.Reached = a.tablesAccess(), a.reached(nil)
+	in.Access.Keys.All, in.Access.Blind = true, in.Access.Proved && in.Access.Reads == 0
+	in.AsksTime = a.asksTime || c.WhereClause != nil
 	return in, nil
 }
 

@@ -1,19 +1,26 @@
 package plan
 
 import (
+	"cmp"
+	"context"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/sluicedb/sluice/internal/catalog/routine"
+	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+	"github.com/sluicedb/sluice/internal/gateway/sqltext"
+	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
 // clockWords has expressions that are cheap enough for each row.
 var clockWords = map[string]string{"now": "$1", "today": "$1::pg_catalog.date", "tomorrow": "$1::pg_catalog.date + 1", "yesterday": "$1::pg_catalog.date - 1"}
 
-// fixClock returns what to cast to a date or time in place of a constant that mentionsClock.
+// fixClock returns what to cast to a date or time in place of text that may mention the clock.
 func (a *analysis) fixClock(constant *pg.Node) *pg.Node {
 	now := tree.Expr("$1::pg_catalog.timestamptz", a.param(Arg{Source: TransactionTime}))
 	if sql, ok := clockWords[strings.ToLower(strings.TrimSpace(constant.GetAConst().GetSval().GetSval()))]; ok {
@@ -41,71 +48,235 @@ func (s source) typeNamed(schema, name string) uint32 {
 	return 0
 }
 
-// sameTypeOperators take a quoted constant for a value of the other operand's type.
-var sameTypeOperators = []string{"=", "<>", "<", "<=", ">", ">=", "&&", "@>", "<@", "-", "BETWEEN", "NOT BETWEEN"}
+// Text such as 'now' takes its type from its surroundings, in ways that only PostgreSQL knows. So a statement that has any outside
+// a cast is Unsettled. Settle has a shard describe it with parameters in their place, and plans it again with those types.
 
-// supplyNow is supply for text such as 'now' where it is stored in, or compared with, something that evidently holds a time.
-func (a *analysis) supplyNow(node *pg.Node) (found bool) {
-	if !tree.Any(node, mentionsClock) {
-		return false
-	}
-	replace := func(oid uint32, value *pg.Node) {
-		if mentionsClock(value) && a.catalog.OnlyTimes(oid) {
-			found, value.Node = true, a.fixClockAs(value, oid).Node
-		}
-	}
+// supplyClockTexts is supply for the constants that are known to be times. It reports whether there was any.
+func (a *analysis) supplyClockTexts(node *pg.Node) (found bool) {
+	found = a.supplyConversions(node)
+	var constants []*pg.Node
 	tree.Walk(node, func(n *pg.Node) bool {
-		peers := slices.Concat(n.GetCoalesceExpr().GetArgs(), n.GetMinMaxExpr().GetArgs())
-		if e := n.GetAExpr(); e != nil && e.Kind != pg.A_Expr_Kind_AEXPR_OP_ANY && e.Kind != pg.A_Expr_Kind_AEXPR_OP_ALL &&
-			slices.Contains(sameTypeOperators, tree.Strings(e.Name)[0]) {
-			peers = append([]*pg.Node{e.Lexpr, e.Rexpr}, e.Rexpr.GetList().GetItems()...)
+		if routine.MayBeClock(n.GetAConst().GetSval().GetSval()) {
+			constants = append(constants, n)
 		}
-		if call := n.GetFuncCall(); tree.Builtin(n) == "age" {
-			peers = call.Args
+		if cast := n.GetTypeCast(); cast.GetArg().GetAConst() != nil {
+			oid := a.typeNamed(tree.Name(cast.TypeName.Names))
+			return a.catalog.ReadsClock(oid) && !a.catalog.OnlyTimes(oid)
 		}
-		// With two operands that have types, it might get the other's.
-		typed := slices.DeleteFunc(slices.Clone(peers), func(n *pg.Node) bool { return tree.IsUntyped(n) || n.GetList() != nil })
-		if len(typed) == 1 {
-			for _, peer := range peers {
-				replace(a.evidentType(typed[0]), peer)
-			}
+		if n.GetFuncCall() == nil {
+			return true
 		}
-		return true
+		schema, name := tree.Name(n.GetFuncCall().GetFuncname())
+		if args := n.GetFuncCall().Args; len(args) == 1 && mentionsClock(args[0]) && a.catalog.OnlyTimes(a.typeNamed(schema, name)) { // a cast
+			found, args[0] = true, a.fixClockAs(args[0], a.typeNamed(schema, name))
+			return false
+		}
+		return schema != "sluice" || name != "fix_clock"
 	})
-	for _, q := range a.bound.Queries {
-		if q.Target == nil || q.Target.Relation == nil {
-			continue
-		}
-		for _, set := range assignments(q.Write) {
-			if i := q.Target.Relation.ColumnIndex(set.column); i >= 0 {
-				replace(q.Target.Relation.Columns[i].Base.OID, set.value)
-			}
-		}
-		if insert := q.Write.GetInsertStmt(); insert != nil && !fillsParts(insert) {
-			for _, row := range valuesOf(insert) {
-				for i, c := range insertColumns(q, len(row.Items)) {
-					if c != nil {
-						replace(c.Base.OID, row.Items[i])
-					}
-				}
-			}
+	for i, n := range constants {
+		if a.times == nil {
+			a.clockTexts = append(a.clockTexts, n.GetAConst())
+		} else if a.times[i] != 0 {
+			found, n.Node = true, a.fixClockAs(n, a.times[i]).Node
 		}
 	}
 	return found
 }
 
-// evidentType returns the base type of a table's column, a cast, or date_trunc of those, and else zero. now() has become a cast.
-func (a *analysis) evidentType(expr *pg.Node) uint32 {
-	if c := a.bound.Columns[expr.GetColumnRef()]; c != nil && c.Definition != nil {
-		return c.Definition.Base.OID
+// textOperators and textFunctions give text.
+var (
+	textOperators = []string{"->>", "#>>"}
+	textFunctions = []string{
+		"btrim", "ltrim", "rtrim", "concat", "concat_ws", "format", "replace", "regexp_replace", "split_part", "left", "right", "substr",
+		"current_setting", "json_extract_path_text", "jsonb_extract_path_text",
 	}
-	if cast := expr.GetTypeCast(); cast != nil && cast.TypeName.ArrayBounds == nil {
-		return a.catalog.BaseType(a.typeNamed(tree.Name(cast.TypeName.Names)))
+)
+
+// supplyConversions is supply for casts to a time of text that comes from rows, which may hold 'now' too. Views stay as they are.
+func (a *analysis) supplyConversions(node *pg.Node) (found bool) {
+	tree.Walk(node, func(n *pg.Node) bool {
+		if cast := n.GetTypeCast(); cast != nil && a.isText(cast.Arg) && a.catalog.OnlyTimes(a.typeNamed(tree.Name(cast.TypeName.Names))) {
+			found, cast.Arg = true, a.fixClock(cast.Arg)
+		}
+		subquery := n.GetRangeSubselect().GetSubquery()
+		return subquery == nil || !slices.ContainsFunc(a.views, func(v scope.View) bool { return tree.Equal(subquery, v.Definition, nil) })
+	})
+	return found
+}
+
+// isText reports whether an expression is surely a string.
+func (a *analysis) isText(expr *pg.Node) bool {
+	switch n := expr.GetNode().(type) {
+	case *pg.Node_ColumnRef:
+		c := a.bound.Columns[n.ColumnRef]
+		return c != nil && isString(c.Type.OID)
+	case *pg.Node_TypeCast:
+		return n.TypeCast.TypeName.ArrayBounds == nil && isString(a.catalog.BaseType(a.typeNamed(tree.Name(n.TypeCast.TypeName.Names))))
+	case *pg.Node_AExpr:
+		_, operator := tree.Name(n.AExpr.Name)
+		if n.AExpr.Kind == pg.A_Expr_Kind_AEXPR_NULLIF || operator == "||" {
+			return a.isText(n.AExpr.Lexpr)
+		}
+		return slices.Contains(textOperators, operator)
+	case *pg.Node_CoalesceExpr:
+		return slices.ContainsFunc(n.CoalesceExpr.Args, a.isText)
+	case *pg.Node_FuncCall:
+		name := tree.Builtin(expr)
+		if (name == "lower" || name == "upper" || name == "min" || name == "max") && len(n.FuncCall.Args) == 1 {
+			return a.isText(n.FuncCall.Args[0])
+		}
+		return slices.Contains(textFunctions, name)
 	}
-	if args := expr.GetFuncCall().GetArgs(); len(args) == 2 && tree.Builtin(expr) == "date_trunc" {
-		if oid := a.evidentType(args[1]); oid == pgtype.TimestampOID || oid == pgtype.TimestamptzOID {
-			return oid
+	return false
+}
+
+func isString(oid uint32) bool {
+	return oid == pgtype.TextOID || oid == pgtype.VarcharOID || oid == pgtype.BPCharOID
+}
+
+type settledQuery struct {
+	paramTypes []uint32
+	query      *Query
+}
+
+// Settled returns what Settle last gave for these types of the parameters, or nil.
+func (q *Query) Settled(paramTypes []uint32) *Query {
+	if known := q.settled.Load(); known != nil && slices.Equal(known.paramTypes, paramTypes) {
+		return known.query
+	}
+	return nil
+}
+
+// Settle returns the Query to run in place of one that is Unsettled. Its arguments are as for Spread.
+func (q *Query) Settle(ctx context.Context, d Describer, paramTypes []uint32) (_ *Query, err error) {
+	defer contain(&err)
+	s := q.spread.source
+	statements, err := sqltext.Parse(cmp.Or(s.abridged.sql, s.sql))
+	if err != nil {
+		return nil, err
+	}
+	node := statements[0].Stmt
+	if copyOut := node.GetCopyStmt(); copyOut != nil {
+		node = s.copiedQuery(copyOut)
+	}
+	b := &builder{ctx: ctx, describer: d, caller: Caller{ParamTypes: paramTypes}}
+	if b.analysis, err = s.analyze(node); err != nil {
+		return nil, err
+	}
+	types := map[*pg.A_Const]uint32{}
+	if err := b.askTypes(b.groupClockTexts(), types); err != nil {
+		return nil, err
+	}
+	settled := source{catalog: s.catalog, path: s.path, sql: s.sql, times: make([]uint32, len(b.clockTexts))}
+	for i, constant := range b.clockTexts {
+		if oid := types[constant]; s.catalog.OnlyTimes(oid) {
+			settled.times[i] = oid
+		} else if s.catalog.ReadsClock(oid) {
+			return nil, errOwnClock(constant)
 		}
 	}
-	return 0
+	p, err := settled.plan()
+	if err != nil {
+		return nil, err
+	}
+	q.settled.Store(&settledQuery{slices.Clone(paramTypes), p.Statement.(*Query)})
+	return p.Statement.(*Query), nil
+}
+
+func errOwnClock(constant *pg.A_Const) error {
+	return sqlerr.Unsupported("Use now() or CURRENT_DATE, or cast it to its own type, as in 'now'::timestamptz or 'now'::text.",
+		"%q may hold a time that each shard would take from its own clock", constant.GetSval().GetSval())
+}
+
+// groupClockTexts returns the nodes of the clockTexts. Those at the same place in equal
+// expressions are in one group, since GROUP BY and DISTINCT must still find them equal.
+func (b *builder) groupClockTexts() (groups [][]*pg.Node) {
+	type place struct {
+		expr  *pg.Node
+		index int
+	}
+	var places []place
+	tree.Walk(b.node, func(expr *pg.Node) bool {
+		if expr.GetAConst() == nil && expr.GetCaseExpr() == nil && expr.GetFuncCall() == nil && expr.GetAExpr() == nil &&
+			expr.GetCoalesceExpr() == nil && expr.GetMinMaxExpr() == nil && expr.GetAArrayExpr() == nil {
+			return true
+		}
+		index := 0
+		tree.Walk(expr, func(n *pg.Node) bool {
+			if n.GetAConst() == nil || !slices.Contains(b.clockTexts, n.GetAConst()) {
+				return true
+			}
+			i := -1
+			if n != expr && b.groupsRows() {
+				i = slices.IndexFunc(places, func(p place) bool { return p.index == index && b.bound.Same(p.expr, expr) })
+			}
+			if i < 0 {
+				i, places, groups = len(groups), append(places, place{expr, index}), append(groups, nil)
+			}
+			groups[i] = append(groups[i], n)
+			index++
+			return true
+		})
+		return false
+	})
+	return groups
+}
+
+func (b *builder) groupsRows() bool {
+	return slices.ContainsFunc(b.bound.Queries, func(q *scope.Query) bool {
+		return q.Select.GetGroupClause() != nil || q.Select.GetDistinctClause() != nil || q.Aggregates != nil
+	})
+}
+
+// askTypes finds the type of each group's constants. If PostgreSQL cannot tell all at once, it is asked about each half.
+func (b *builder) askTypes(groups [][]*pg.Node, types map[*pg.A_Const]uint32) error {
+	oids, err := b.typesOfConstants(groups)
+	switch {
+	case err == nil:
+		for i, group := range groups {
+			for _, n := range group {
+				types[n.GetAConst()] = oids[i]
+			}
+		}
+		return nil
+	case !isRefusal(err):
+		return err
+	case len(groups) > 1:
+		if err := b.askTypes(groups[:len(groups)/2], types); err != nil {
+			return err
+		}
+		return b.askTypes(groups[len(groups)/2:], types)
+	case len(groups) == 0 || sqlerr.From(err).Code == codeUndecidedParam: // nothing gives it a type, so it stays text
+		return nil
+	}
+	return errOwnClock(groups[0][0].GetAConst())
+}
+
+func (b *builder) typesOfConstants(groups [][]*pg.Node) ([]uint32, error) {
+	extra := len(b.extra)
+	defer func() { b.extra, b.rendered = b.extra[:extra], nil }()
+	probes := make([]Arg, len(groups))
+	for i, group := range groups {
+		probes[i] = Arg{Source: Setting, View: "probe " + strconv.Itoa(i)}
+		for _, n := range group {
+			original := n.Node
+			defer func() { n.Node = original }()
+			n.Node = b.param(probes[i]).Node
+		}
+	}
+	step, err := b.render(b.node)
+	if err != nil {
+		return nil, err
+	}
+	description, err := b.describeStep(step.Step)
+	if err != nil {
+		return nil, err
+	}
+	oids := make([]uint32, len(groups))
+	for i, probe := range probes {
+		if at := slices.Index(step.Args, probe); at >= 0 {
+			oids[i] = description.Params[at]
+		}
+	}
+	return oids, nil
 }

@@ -76,7 +76,11 @@ type Query struct {
 	// NeedsLiterals says that parameters cannot stand in for the statement's quoted literals:
 	// a column of a type like "interval hour" reads '1' as an hour, but as a second from a parameter.
 	NeedsLiterals bool
-	Facts         Facts
+	// Access is what is proved of the whole statement, less the values of its keys. Row, if not nil, names the row of Access.Row.
+	Access shardwire.Access
+	Row    *Turn
+	// Unsettled says that it has text such as 'now', whose type only PostgreSQL can tell. Run what Settle returns instead.
+	Unsettled bool
 	// AsksTime says that code or a stored expression may ask a shard for the transaction's time.
 	AsksTime bool
 	// Locking is set for a SELECT that locks the rows which it returns, or calls a writing function for each. It is the most that it can return, or Unlimited.
@@ -87,6 +91,8 @@ type Query struct {
 	Locks shardwire.Tables
 	// Relations are the OIDs, on shard 0, of the tables and views used.
 	Relations []uint32
+	// Reached adds those that its functions, triggers, policies, partitions and foreign keys may use.
+	Reached []uint32
 
 	// Whole is the statement for one shard. If its Route
 	// comes to several shards or cannot be resolved, use Split or Spread.
@@ -98,7 +104,8 @@ type Query struct {
 	// Split is set for an INSERT of several rows whose keys are constants or parameters.
 	Split *Split
 
-	spread spreader
+	spread  spreader
+	settled atomic.Pointer[settledQuery]
 }
 
 // Unlimited is a number of rows that has no bound.
@@ -109,16 +116,20 @@ type Turn struct {
 	// Seed stands for the table and the unique key. Hash the values into it.
 	Seed   uint64
 	Values []Key
+	// Unique is the position of the key among the table's. It is set in Query.Row.
+	Unique int
 }
 
 // CopyIn is COPY FROM STDIN.
 type CopyIn struct {
 	// Relation is the table's OID on shard 0, or 0 if the catalog does not list it.
 	Relation uint32
+	// Reached is as for a Query.
+	Reached []uint32
 	// Columns names the input's fields.
 	Columns []string
 	Effect  shardwire.Effect
-	Facts   Facts
+	Access  shardwire.Access
 	Format  CopyFormat
 	// AsksTime is as for a Query.
 	AsksTime bool

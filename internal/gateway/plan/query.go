@@ -24,7 +24,10 @@ type analysis struct {
 	// rewritten says that node no longer matches the text, and foreign that shards cannot even describe the text.
 	rewritten, foreign bool
 	// sets are the settings that its code may change.
-	sets []catalog.Setting
+	sets  []catalog.Setting
+	reach reach
+	// clockTexts are the constants that may be times, until the statement is settled.
+	clockTexts []*pg.A_Const
 	// ownPID says that pg_backend_pid() is left to the backend, since the statement looks for it among backends.
 	ownPID             bool
 	effect             shardwire.Effect
@@ -42,13 +45,9 @@ func (s source) analyze(node *pg.Node) (*analysis, error) {
 	if a.bound, err = a.bind(node); err != nil {
 		return nil, err
 	}
-	a.views = a.bound.Views
-	nows := a.supplyNow(node)
-	passed, err := a.supplyNowArguments(node)
-	if err != nil {
-		return nil, err
-	}
-	if a.views != nil && a.supply(node) || nows || passed {
+	a.views, a.casts = a.bound.Views, s.findCasts(a.bound)
+	nows := a.supplyClockTexts(node)
+	if a.views != nil && a.supply(node) || nows {
 		a.rewritten = true
 		a.keepClockViews()
 		if a.bound, err = a.bind(node); err != nil {
@@ -70,36 +69,18 @@ func (s source) analyze(node *pg.Node) (*analysis, error) {
 			return nil, err
 		}
 	}
-	t := s.traits(node)
+	t := a.traits(node)
 	if t.writes || node.GetCallStmt() != nil {
 		a.effect, a.modifies = shardwire.RunsCode, a.modifies || t.userCode
 	}
-	if s.catalog.HiddenWrites || slices.ContainsFunc(a.bound.Tables, func(t *scope.Source) bool { return t.Relation != nil && t.Relation.ReadsWrite }) {
-		a.effect = shardwire.RunsCode
-	}
-	a.asksTime, a.sets = a.asksTime || t.clock || s.catalog.HiddenClock, t.sets
-	for _, table := range a.bound.Tables {
-		if table.Relation != nil {
-			a.noteUse(table.Relation, table == table.Query.Target)
-		}
-	}
+	a.noteCode(t)
 	if t.refusal != nil {
 		return nil, t.refusal
 	}
 	if tree.Any(node, func(n *pg.Node) bool { return n.GetCurrentOfExpr() != nil }) {
 		return nil, sqlerr.Unsupported("Name the row by its primary key.", "WHERE CURRENT OF is not supported")
 	}
-	return a, nil
-}
-
-// noteUse takes in what a relation's triggers, policies and checks may do.
-func (a *analysis) noteUse(r *catalog.Relation, written bool) {
-	u := a.catalog.AnalyzeUse(r, written)
-	a.asksTime = a.asksTime || u.Clock
-	// The copies of a reference table set the same on every shard.
-	if r.Kind != catalog.Reference || slices.ContainsFunc(u.Sets, func(s catalog.Setting) bool { return !s.Local }) {
-		a.sets = catalog.AddSettings(a.sets, u.Sets)
-	}
+	return a, a.checkTables()
 }
 
 // keepClockViews lets restoreViews recognise the views that were supplied with nothing but the time, which shards can be told.
@@ -130,7 +111,8 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	}
 	q := &Query{Describe: s.sql, Command: command(node), Effect: a.effect, Modifies: a.modifies, Relations: a.relations()}
 	q.spread.source, q.NeedsLiterals = s, slices.ContainsFunc(a.bound.Tables, storesIntervalFields)
-	q.Facts, q.Locks, q.AsksTime = a.facts(a.turn()), a.locks(), a.asksTime
+	q.Locks, q.AsksTime, q.Reached, q.Unsettled = a.locks(), a.asksTime, a.reached(q.Relations), a.clockTexts != nil
+	q.Access, q.Row = a.access()
 	if a.foreign {
 		if q.Describe, err = a.describable(); err != nil {
 			return nil, err

@@ -193,6 +193,9 @@ func (b *builder) survey() error {
 	if b.node.GetCallStmt() != nil {
 		return errKeyedCall
 	}
+	if err := b.checkKnown(); err != nil {
+		return err
+	}
 	if b.sets != nil {
 		return errSetsAcrossShards
 	}

@@ -106,7 +106,7 @@ func (b *builder) everywhere(bound *scope.Statement) (fragment, error) {
 	if err := b.supplyPlace(place{bound: bound, scattered: true}, bound.Root); err != nil {
 		return fragment{}, err
 	}
-	if !b.traits(node).movable() {
+	if !b.traits(node).movable() || usesSystemColumns(node) {
 		return fragment{}, errCopiesDiffer
 	}
 	return fragment{node: node, scattered: true, step: Step{Route: Route{All: true}, Copies: true}}, b.checkTextTimes(bound.Root)

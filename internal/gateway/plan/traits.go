@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -8,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/gateway/plan/confine"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
@@ -20,7 +22,7 @@ import (
 type traits struct {
 	// varies says that two shards may get different results.
 	varies bool
-	// volatile says that PostgreSQL evaluates it anew each time that it is reached.
+	// volatile says that it can be told how often it is evaluated.
 	volatile bool
 	// shardZero says that only shard 0 gets the right result, and oids that only it has the right object ids.
 	shardZero, oids bool
@@ -32,10 +34,13 @@ type traits struct {
 	// value is given again if its advance is lost, and an advisory lock ends with its backend.
 	joinsCommit bool
 	// clock says that a function asks for the transaction's time.
-	clock   bool
-	keyed   []keyedCall
-	sets    []catalog.Setting
-	refusal error
+	clock bool
+	// effects and footprint are those of all its functions.
+	effects   catalog.Effects
+	footprint catalog.Footprint
+	keyed     []keyedCall
+	sets      []catalog.Setting
+	refusal   error
 }
 
 // keyedCall is a call of a function that was declared to stay on one key's shard.
@@ -64,10 +69,17 @@ func (t traits) acts() bool { return t.volatile || t.writes }
 
 func (s source) traits(m proto.Message) traits {
 	var t traits
+	s.addUnnamed(&t, s.casts.unasked)
 	tree.Walk(m, func(node *pg.Node) bool {
+		for _, o := range routine.Operators(node) {
+			s.addUnnamed(&t, s.catalog.OperatorFunctions(s.path, o.Schema, o.Name))
+		}
 		switch n := node.Node.(type) {
 		case *pg.Node_FuncCall:
 			s.addCall(&t, n.FuncCall)
+			if schema, name := tree.Name(n.FuncCall.Funcname); s.casts.all != nil && s.typeNamed(schema, name) != 0 {
+				s.addUnnamed(&t, s.casts.all)
+			}
 		case *pg.Node_CallStmt:
 			s.addCall(&t, n.CallStmt.Funccall)
 		case *pg.Node_SqlvalueFunction:
@@ -75,6 +87,7 @@ func (s source) traits(m proto.Message) traits {
 		case *pg.Node_AConst:
 			t.varies = t.varies || sqltext.IsClockLiteral(n.AConst.GetSval().GetSval())
 		case *pg.Node_TypeCast:
+			s.addUnnamed(&t, s.casts.all)
 			_, name := tree.Name(n.TypeCast.TypeName.Names)
 			if tree.Any(node, mentionsClock) {
 				oid, builtin := builtinOID(name)
@@ -95,28 +108,72 @@ func (s source) addCall(t *traits, call *pg.FuncCall) {
 	if s.needsSum(&pg.Node{Node: &pg.Node_FuncCall{FuncCall: call}}) {
 		t.refusal = sqlerr.Unsupported("Call it in a select list, with one argument.", "this call of %s would see one shard", name)
 	}
-	joinsCommit := name == "nextval" || strings.Contains(name, "_advisory_xact_")
-	t.joinsCommit = t.joinsCommit || joinsCommit
-	for _, f := range s.catalog.Functions(s.path, schema, name) {
-		if !f.Takes(len(call.Args)) {
-			continue
-		}
-		t.varies, t.writes, t.userCode = t.varies || f.Varies, t.writes || f.Writes, t.userCode || !f.Builtin()
-		t.volatile = t.volatile || f.Volatility == catalog.Volatile
-		t.clock, t.sets = t.clock || f.Clock, catalog.AddSettings(t.sets, f.Sets)
-		t.shardZero = t.shardZero || s.catalog.NamesTemporary(f)
-		if f.ReturnsCursor {
-			t.refusal = sqlerr.Unsupported("Return the rows themselves, or use DECLARE.", "the cursor that %s returns could not be fetched", name)
-		}
-		switch f.Reach {
-		case catalog.ShardZero:
-			t.shardZero, t.catalogs = true, t.catalogs || !joinsCommit
-		case catalog.OneKey:
+	for _, f := range s.catalog.Candidates(s.path, schema, name, len(call.Args)) {
+		s.addFunction(t, f)
+		if f.Reach == catalog.OneKey {
 			t.keyed = append(t.keyed, s.keyedCall(f, call))
-		case catalog.Unknown:
-			t.refusal = f.Refusal()
 		}
 	}
+}
+
+// addUnnamed adds the functions behind operators or casts.
+func (s source) addUnnamed(t *traits, functions []*catalog.Function) {
+	for _, f := range functions {
+		s.addFunction(t, f)
+		if f.Reach == catalog.OneKey || f.Builtin() && f.Traces {
+			t.refusal = sqlerr.Unsupported("Call the function by its name.", "%s cannot be called through an operator or cast", f.Name)
+		}
+	}
+}
+
+func (s source) addFunction(t *traits, f *catalog.Function) {
+	t.effects.Add(f.Effects)
+	t.footprint.Add(f.Footprint)
+	t.varies = t.varies || f.Varies
+	t.volatile = t.volatile || f.Acts()
+	t.writes = t.writes || f.Writes
+	t.userCode = t.userCode || !f.Builtin()
+	t.joinsCommit = t.joinsCommit || f.Draws || f.Holds
+	t.clock = t.clock || f.Clock
+	t.sets = catalog.AddSettings(t.sets, f.Sets)
+	t.shardZero = t.shardZero || s.catalog.NamesTemporary(f)
+	if f.ReturnsCursor {
+		t.refusal = sqlerr.Unsupported("Return the rows themselves, or use DECLARE.", "the cursor that %s returns could not be fetched", f.Name)
+	}
+	switch f.Reach {
+	case catalog.ShardZero:
+		t.shardZero = true
+		t.catalogs = t.catalogs || !f.Builtin() || !f.Draws && !f.Holds
+	case catalog.Unknown:
+		t.refusal = f.Refusal()
+	}
+}
+
+// casts are the functions of the users' casts that a statement may apply. Those that are unasked need no cast in the text.
+type casts struct{ all, unasked []*catalog.Function }
+
+// findCasts goes by the types of the statement's tables, functions and casts.
+func (s source) findCasts(bound *scope.Statement) (found casts) {
+	if !s.catalog.HasCasts() {
+		return found
+	}
+	var types []uint32
+	for _, table := range bound.Tables {
+		if table.Relation != nil {
+			types = append(types, s.catalog.TypesIn([]*catalog.Relation{table.Relation}, nil)...)
+		}
+	}
+	tree.Walk(bound.Root.Node(), func(n *pg.Node) bool {
+		call := cmp.Or(n.GetFuncCall(), n.GetCallStmt().GetFunccall())
+		if names := slices.Concat(call.GetFuncname(), n.GetTypeCast().GetTypeName().GetNames()); names != nil {
+			schema, name := tree.Name(names)
+			types = append(types, s.typeNamed(schema, name))
+			types = append(types, s.catalog.TypesIn(nil, s.catalog.Functions(s.path, schema, name))...)
+		}
+		return true
+	})
+	found.all, found.unasked = s.catalog.CastFunctions(types)
+	return found
 }
 
 // checkSettings refuses code whose changes of settings the session could not take over.

@@ -52,7 +52,7 @@ func (a *analysis) prepareWrite(q *scope.Query) error {
 }
 
 func (a *analysis) checkWrite(r *catalog.Relation, kinds catalog.Write, updated []string) error {
-	if r.RunsCode || r.Kind == catalog.View || a.catalog.HiddenWrites {
+	if r.RunsCode || r.Kind == catalog.View {
 		a.effect = shardwire.RunsCode
 	}
 	if r.Kind == catalog.View && a.catalog.Analyze("DELETE FROM "+r.QualifiedName()).Reach == catalog.Unknown {

@@ -37,7 +37,7 @@ type readAhead struct {
 func isKeyedRead(p *plan.Plan) bool {
 	q, ok := p.Statement.(*plan.Query)
 	return ok && q.Command == "SELECT" && q.Effect == shardwire.Reads && q.Whole.Verbatim &&
-		len(q.Whole.Route.Keys) > 0 && !q.Whole.Route.First && q.Facts.Proved && !p.AsksTime()
+		len(q.Whole.Route.Keys) > 0 && !q.Whole.Route.First && !q.Access.Keys.All && !p.AsksTime()
 }
 
 // answerAhead gives a step that is a whole transaction its result from reading ahead, and reports whether it could.

@@ -32,8 +32,8 @@ CREATE FUNCTION last_of(VARIADIC a timestamptz[]) RETURNS timestamptz LANGUAGE s
 CREATE FUNCTION either(a text) RETURNS text LANGUAGE sql RETURN a
 CREATE FUNCTION either(a date) RETURNS text LANGUAGE sql RETURN 'date'
 SELECT either('see you today'), either('today'::date), upper('now')
-refused: SELECT either('today')
-refused: SELECT generate_series('now', now(), '1 day')
+SELECT either('today')
+SELECT count(*) FROM generate_series('now', now(), '1 day')
 -- A child may repeat its parent's check.
 CREATE TABLE ck_parent (k int, a timestamptz, CONSTRAINT past CHECK (a <= CURRENT_TIMESTAMP AND a < CURRENT_TIMESTAMP(2) + interval '1 s' AND a > CURRENT_DATE - 9))
 CREATE TABLE ck_child (CONSTRAINT past CHECK (a <= CURRENT_TIMESTAMP AND a < CURRENT_TIMESTAMP(2) + interval '1 s' AND a > CURRENT_DATE - 9)) INHERITS (ck_parent)

@@ -16,6 +16,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
 	"github.com/sluicedb/sluice/internal/gateway/sqltext"
@@ -27,11 +28,11 @@ type Prover struct{}
 
 // Function implements catalog.Prover.
 func (Prover) Function(c *catalog.Catalog, f *catalog.Function, row *catalog.Relation) string {
-	p := &proof{catalog: c, function: f, row: row, body: readBody(f), assumed: map[variable]*assumption{}}
-	if slices.ContainsFunc(p.words, func(w catalog.Word) bool { return w.Text == "use_variable" }) {
+	p := newProof(c, f, row)
+	if p.VariablesWin {
 		return "lets variables hide columns"
 	}
-	for _, s := range p.steps {
+	for _, s := range p.Steps {
 		if why := p.check(s); why != "" {
 			return why
 		}
@@ -41,7 +42,7 @@ func (Prover) Function(c *catalog.Catalog, f *catalog.Function, row *catalog.Rel
 
 // Policy implements catalog.Prover.
 func (Prover) Policy(c *catalog.Catalog, r *catalog.Relation, expression string) string {
-	p := &proof{catalog: c, function: &catalog.Function{}, body: &body{}, assumed: map[variable]*assumption{}}
+	p := newProof(c, &catalog.Function{}, nil)
 	bound := p.bind(fmt.Sprintf("SELECT FROM %s WHERE %s", r.QualifiedName(), expression), nil)
 	if bound == nil {
 		return "cannot be read"
@@ -55,8 +56,12 @@ func (Prover) Policy(c *catalog.Catalog, r *catalog.Relation, expression string)
 	return p.checkCalls(bound, nil)
 }
 
+type variable = routine.Variable
+
 type proof struct {
-	*body
+	*routine.Code
+	// declared has the first word of the type of each declared variable.
+	declared map[string][]string
 	catalog  *catalog.Catalog
 	function *catalog.Function
 	// row is the table of which the function is a trigger, or nil.
@@ -65,6 +70,16 @@ type proof struct {
 	assumed map[variable]*assumption
 	// effort counts the assignments looked at.
 	effort int
+}
+
+func newProof(c *catalog.Catalog, f *catalog.Function, row *catalog.Relation) *proof {
+	p := &proof{Code: cmp.Or(f.Body(), &routine.Code{}), catalog: c, function: f, row: row, declared: map[string][]string{}, assumed: map[variable]*assumption{}}
+	for name, types := range p.Variables {
+		for _, t := range types {
+			p.declared[name] = append(p.declared[name], routine.At(typeWords(t), 0).Text)
+		}
+	}
+	return p
 }
 
 // bind returns nil for anything but one query, write or CALL. The planner's walks expect trees that PostgreSQL accepts.
@@ -94,10 +109,10 @@ type reading struct {
 }
 
 // readings binds a step with each schema first that has something of a name in it, since the search path is known only at run time.
-func (p *proof) readings(s step) (all []reading) {
+func (p *proof) readings(s routine.Step) (all []reading) {
 	schemas := catalog.Path{p.function.Schema}
-	for _, w := range s.words {
-		for _, schema := range p.catalog.SchemasWith(w.Text) {
+	for _, name := range s.Names {
+		for _, schema := range p.catalog.SchemasWith(name) {
 			if !slices.Contains(schemas, schema) {
 				schemas = append(schemas, schema)
 			}
@@ -105,7 +120,7 @@ func (p *proof) readings(s step) (all []reading) {
 	}
 	for _, schema := range schemas {
 		path := append(catalog.Path{schema}, schemas...)
-		r := reading{p.bind(s.sql, path), path}
+		r := reading{p.bind(s.SQL, path), path}
 		if all == nil || r.bound == nil || !p.lacksColumn(r.bound, all[0].bound) {
 			all = append(all, r)
 		}
@@ -139,14 +154,14 @@ func hasOpenSource(bound *scope.Statement) bool {
 }
 
 // check says why a step may need another shard, or returns "".
-func (p *proof) check(s step) string {
-	i := slices.IndexFunc(s.words, func(w catalog.Word) bool { return p.catalog.NeedsKey(w.Text) })
+func (p *proof) check(s routine.Step) string {
+	i := slices.IndexFunc(s.Names, p.catalog.NeedsKey)
 	if i < 0 {
 		return ""
 	}
 	for _, r := range p.readings(s) {
 		if r.bound == nil {
-			return fmt.Sprintf("uses %s in a statement that cannot be confined to one key", s.words[i].Text)
+			return fmt.Sprintf("uses %s in a statement that cannot be confined to one key", s.Names[i])
 		}
 		if why := cmp.Or(p.checkTables(r.bound), p.checkCalls(r.bound, r.path)); why != "" {
 			return why

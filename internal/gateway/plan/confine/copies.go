@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
 	"github.com/sluicedb/sluice/internal/shardkey"
 )
@@ -14,7 +15,7 @@ import (
 // A row may hold the text 'now'. If a trigger of a reference table made a time of it, each copy would use its own clock.
 
 var (
-	timeTypes = []string{"date", "time", "timetz", "timestamp", "timestamptz", "daterange", "tsrange", "tstzrange"}
+	timeTypes = routine.TimeTypes
 	// timeFunctions return a date or time, whatever they are given.
 	timeFunctions = []string{
 		"now", "transaction_timestamp", "statement_timestamp", "timezone", "date_trunc", "date_bin", "to_timestamp", "to_date",
@@ -24,9 +25,9 @@ var (
 
 // Copies implements catalog.Prover.
 func (Prover) Copies(c *catalog.Catalog, f *catalog.Function, r *catalog.Relation) string {
-	p := &proof{catalog: c, function: f, row: r, body: readBody(f)}
-	for _, s := range p.steps {
-		bound := p.bind(s.sql, catalog.Path{r.Schema, f.Schema})
+	p := newProof(c, f, r)
+	for _, s := range p.Steps {
+		bound := p.bind(s.SQL, catalog.Path{r.Schema, f.Schema})
 		converts := bound != nil && tree.Any(bound.Root.Node(), func(n *pg.Node) bool {
 			operand := n.GetTypeCast().GetArg()
 			_, name := tree.Name(n.GetTypeCast().GetTypeName().GetNames())
@@ -35,8 +36,8 @@ func (Prover) Copies(c *catalog.Catalog, f *catalog.Function, r *catalog.Relatio
 			}
 			return slices.Contains(timeTypes, name) && !p.isNoText(operand)
 		})
-		for i, target := range s.targets {
-			if p.holdsTime(target) && s.sql != "" {
+		for i, target := range s.Targets {
+			if p.holdsTime(target) && s.SQL != "" {
 				converts = converts || bound == nil || i >= len(bound.Root.Outputs) || !p.isNoText(bound.Root.Outputs[i].Expr)
 			}
 		}
@@ -55,11 +56,11 @@ func (p *proof) column(name string) *catalog.Column {
 }
 
 func (p *proof) holdsTime(v variable) bool {
-	if v.field != "" {
-		return p.column(v.field) != nil && p.catalog.ReadsClock(p.column(v.field).Type)
+	if v.Field != "" {
+		return p.column(v.Field) != nil && p.catalog.ReadsClock(p.column(v.Field).Type)
 	}
-	return v.name == "new" && slices.ContainsFunc(p.row.Columns, func(c catalog.Column) bool { return p.catalog.ReadsClock(c.Type) }) ||
-		slices.ContainsFunc(p.declared[v.name], func(t string) bool { return slices.Contains(timeTypes, t) })
+	return v.Name == "new" && slices.ContainsFunc(p.row.Columns, func(c catalog.Column) bool { return p.catalog.ReadsClock(c.Type) }) ||
+		slices.ContainsFunc(p.declared[v.Name], func(t string) bool { return slices.Contains(timeTypes, t) })
 }
 
 // isNoText reports whether an expression is surely a constant, a number or a time already.

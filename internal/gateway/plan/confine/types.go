@@ -5,7 +5,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
-	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/shardkey"
 )
 
@@ -20,19 +20,29 @@ var exactTypes = map[string]uint32{
 // lossy stands for any type that is not known to keep a key.
 var lossy = []shardkey.Type{{Modifier: -1}}
 
+// typeWords returns the words of a declared type, less the schema of a built-in one.
+func typeWords(declared string) []routine.Word {
+	words, _ := routine.Words(declared)
+	if len(words) > 2 && words[0].Text == "pg_catalog" && words[1].Is(".") {
+		return words[2:]
+	}
+	return words
+}
+
 // typesOf returns each type that a variable or field may have been declared with, under any search path.
 func (p *proof) typesOf(v variable) (all []shardkey.Type) {
 	if p.effort++; p.effort > maxEffort {
 		return lossy
 	}
-	if v.field == "" && slices.Contains(p.declared[v.name], "record") {
+	if v.Field == "" && slices.Contains(p.declared[v.Name], "record") {
 		return lossy
 	}
-	for _, s := range p.types[v.name] {
-		if first := p.at(s.from); first == "alias" || first == "record" {
+	for _, declared := range p.Variables[v.Name] {
+		words := typeWords(declared)
+		if first := routine.At(words, 0).Text; first == routine.AliasType || first == "record" {
 			continue // these take the type of what they are given
 		}
-		found := p.resolve(s, v)
+		found := p.resolve(words, v)
 		if found == nil {
 			return lossy
 		}
@@ -42,35 +52,35 @@ func (p *proof) typesOf(v variable) (all []shardkey.Type) {
 }
 
 // resolve reads the type in a declaration of v. It returns nil for one that it does not know.
-func (p *proof) resolve(s span, v variable) []shardkey.Type {
+func (p *proof) resolve(words []routine.Word, v variable) []shardkey.Type {
 	// A minus sign is that of a negative scale.
-	if s.from >= s.to || slices.ContainsFunc(p.words[s.from:s.to], func(w catalog.Word) bool { return w.Text == "-" || w.Text == "[" || w.Text == "array" }) {
+	if len(words) == 0 || slices.ContainsFunc(words, func(w routine.Word) bool { return w.Text == "-" || w.Text == "[" || w.Text == "array" }) {
 		return nil
 	}
-	last, owner := s.from, ""
-	for ; p.at(last+1) == "." && last+2 < s.to; last += 2 {
-		owner = p.words[last].Text
+	last, owner := 0, ""
+	for ; last+2 < len(words) && words[last+1].Is("."); last += 2 {
+		owner = words[last].Text
 	}
-	name, copied := p.words[last].Text, p.at(last+1) == "%" && p.at(last+2) == "type"
+	name, copied := words[last].Text, routine.At(words, last+1).Is("%") && routine.At(words, last+2).Is("type")
 	switch {
-	case copied && (owner == "" || slices.Contains(p.labels, owner)) && name != v.name:
-		all := p.typesOf(variable{name, v.field})
-		if i := p.argument(name); i != 0 && v.field == "" {
+	case copied && (owner == "" || slices.Contains(p.Labels, owner)) && name != v.Name:
+		all := p.typesOf(variable{Name: name, Field: v.Field})
+		if i := p.argument(name); i != 0 && v.Field == "" {
 			all = append(all, p.catalog.HashedAs(p.function.Arguments[i-1].Type))
 		} else if i != 0 || slices.Contains(p.declared[name], "alias") {
 			return nil
 		}
 		return append(all, p.columnTypes(owner, name)...)
-	case copied && v.field == "":
+	case copied && v.Field == "":
 		return p.columnTypes(owner, name)
 	case copied:
 		return nil
-	case v.field != "":
-		return p.columnTypes(name, v.field)
+	case v.Field != "":
+		return p.columnTypes(name, v.Field)
 	}
 	var all []shardkey.Type
 	// Quoted or qualified, char is the type of one byte.
-	if oid := exactTypes[name]; oid != 0 && (name != "char" || p.at(last) != "" && p.at(last-1) != ".") {
+	if oid := exactTypes[name]; oid != 0 && (name != "char" || words[last].Keyword) {
 		all = append(all, shardkey.Type{OID: oid, Modifier: -1})
 	}
 	for _, t := range p.catalog.Types() {

@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
 	"github.com/sluicedb/sluice/internal/shardkey"
@@ -63,10 +64,10 @@ func (p *proof) origins(bound *scope.Statement, expr *pg.Node) origins {
 	case *pg.Node_AConst:
 		return origins{local: n.AConst.Isnull}
 	case *pg.Node_ParamRef:
-		return p.variable(variable{name: "$" + strconv.Itoa(int(n.ParamRef.Number))})
+		return p.variable(variable{Name: "$" + strconv.Itoa(int(n.ParamRef.Number))})
 	case *pg.Node_AIndirection:
 		if row, fields := n.AIndirection.Arg.GetParamRef(), tree.Strings(n.AIndirection.Indirection); row != nil && len(fields) == 1 && fields[0] != "" {
-			return p.variable(variable{"$" + strconv.Itoa(int(row.Number)), fields[0]})
+			return p.variable(variable{Name: "$" + strconv.Itoa(int(row.Number)), Field: fields[0]})
 		}
 	case *pg.Node_ColumnRef:
 		return p.reference(bound, n.ColumnRef)
@@ -97,7 +98,7 @@ func (p *proof) reference(bound *scope.Statement, ref *pg.ColumnRef) origins {
 	switch c := bound.Columns[ref]; {
 	case c != nil && c == c.Source.Key():
 		return key(c.Type)
-	case c != nil && (len(parts) > 1 || !c.Source.Open), len(parts) == 1 && p.columnsWin && hasOpenSource(bound):
+	case c != nil && (len(parts) > 1 || !c.Source.Open), len(parts) == 1 && p.ColumnsWin && hasOpenSource(bound):
 		return origins{}
 	}
 	return p.named(parts, "")
@@ -105,7 +106,7 @@ func (p *proof) reference(bound *scope.Statement, ref *pg.ColumnRef) origins {
 
 // named resolves the name of a variable, or of one of its fields.
 func (p *proof) named(parts []string, field string) origins {
-	if len(parts) > 1 && slices.Contains(p.labels, parts[0]) && p.declared[parts[0]] == nil && p.argument(parts[0]) == 0 {
+	if len(parts) > 1 && slices.Contains(p.Labels, parts[0]) && p.declared[parts[0]] == nil && p.argument(parts[0]) == 0 {
 		parts = parts[1:]
 	}
 	if field != "" {
@@ -114,7 +115,7 @@ func (p *proof) named(parts []string, field string) origins {
 	if len(parts) == 0 || len(parts) > 2 {
 		return origins{}
 	}
-	return p.variable(variable{parts[0], append(parts, "")[1]})
+	return p.variable(variable{Name: parts[0], Field: append(parts, "")[1]})
 }
 
 // argument returns the position, from 1, of the argument with this name or $n, or zero.
@@ -155,10 +156,10 @@ func (p *proof) variable(v variable) origins {
 
 func (p *proof) values(v variable) origins {
 	initial, o := p.initial(v), null
-	for _, s := range p.steps {
-		for i, target := range s.targets {
-			same := target.name == v.name || p.argument(v.name) != 0 && p.argument(target.name) == p.argument(v.name)
-			if initial.local && o.local && same && (target.field == v.field || target.field == "") {
+	for _, s := range p.Steps {
+		for i, target := range s.Targets {
+			same := target.Name == v.Name || p.argument(v.Name) != 0 && p.argument(target.Name) == p.argument(v.Name)
+			if initial.local && o.local && same && (target.Field == v.Field || target.Field == "") {
 				o = o.or(p.assigned(s, i, v).converted())
 			}
 		}
@@ -170,21 +171,21 @@ func (p *proof) values(v variable) origins {
 }
 
 func (p *proof) initial(v variable) origins {
-	switch position := p.argument(v.name); {
+	switch position := p.argument(v.Name); {
 	case position != 0:
-		if position == p.function.KeyArgument && v.field == p.keyField() {
+		if position == p.function.KeyArgument && v.Field == p.keyField() {
 			return key(p.catalog.KeyType(p.function))
 		}
 		return origins{}
-	case p.row != nil && (v.name == "new" || v.name == "old"):
-		if v.field == p.row.KeyColumn().Name {
+	case p.row != nil && (v.Name == "new" || v.Name == "old"):
+		if v.Field == p.row.KeyColumn().Name {
 			return key(p.row.KeyColumn().Base)
 		}
 		return origins{}
 	}
 	// An alias of a record shares its fields, and what is assigned to those goes by another name.
-	aliased := v.field != "" && slices.Contains(p.declared[v.name], "alias")
-	return origins{local: p.declared[v.name] != nil && !aliased}
+	aliased := v.Field != "" && slices.Contains(p.declared[v.Name], "alias")
+	return origins{local: p.declared[v.Name] != nil && !aliased}
 }
 
 // keyField is empty unless the key argument is a row.
@@ -196,7 +197,7 @@ func (p *proof) keyField() string {
 }
 
 // assigned returns what a step gives v through its target i.
-func (p *proof) assigned(s step, i int, v variable) origins {
+func (p *proof) assigned(s routine.Step, i int, v variable) origins {
 	if p.effort++; p.effort > maxEffort {
 		return origins{}
 	}
@@ -207,9 +208,9 @@ func (p *proof) assigned(s step, i int, v variable) origins {
 		}
 		outputs := r.bound.Root.Outputs
 		switch {
-		case s.targets[i].field != v.field && len(s.targets) == 1:
+		case s.Targets[i].Field != v.Field && len(s.Targets) == 1:
 			o = o.or(p.field(r.bound, v))
-		case s.targets[i].field == v.field && i < len(outputs):
+		case s.Targets[i].Field == v.Field && i < len(outputs):
 			o = o.or(p.origins(r.bound, outputs[i].Expr))
 		default:
 			return origins{}
@@ -223,7 +224,7 @@ func (p *proof) field(bound *scope.Statement, v variable) origins {
 	q := bound.Root
 	// A record takes the names of the columns. A row of a table's type takes them by position.
 	keepsNames := func(table *catalog.Relation) bool {
-		return p.declared[v.name] != nil && !slices.ContainsFunc(p.declared[v.name], func(t string) bool { return t != "record" && (table == nil || t != table.Name) })
+		return p.declared[v.Name] != nil && !slices.ContainsFunc(p.declared[v.Name], func(t string) bool { return t != "record" && (table == nil || t != table.Name) })
 	}
 	if len(q.Sources) == 0 && len(q.Outputs) == 1 && keepsNames(p.row) {
 		rows, o := []*pg.Node{q.Outputs[0].Expr}, null
@@ -234,11 +235,11 @@ func (p *proof) field(bound *scope.Statement, v variable) origins {
 			if row.GetColumnRef() == nil {
 				return origins{}
 			}
-			o = o.or(p.named(tree.Strings(row.GetColumnRef().Fields), v.field))
+			o = o.or(p.named(tree.Strings(row.GetColumnRef().Fields), v.Field))
 		}
 		return o
 	}
-	i := slices.IndexFunc(q.Outputs, func(o scope.Output) bool { return o.Name == v.field })
+	i := slices.IndexFunc(q.Outputs, func(o scope.Output) bool { return o.Name == v.Field })
 	if i < 0 {
 		return origins{}
 	}

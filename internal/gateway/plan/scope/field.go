@@ -10,36 +10,54 @@ import (
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
-// fieldCall rewrites t.name as name(t.*) if that is what PostgreSQL takes it for, so that the call is seen.
+// fieldCall rewrites x.name as name(x) if that is what PostgreSQL takes it for, so that the call is seen.
 func (b *binder) fieldCall(f *frame, node *pg.Node) {
-	for i, field := range node.GetAIndirection().GetIndirection() {
-		name := field.GetString_().GetSval()
-		if i == 0 && b.isScalar(f, node.GetAIndirection().Arg) {
-			b.refuseFieldCall(b.catalog.Functions(b.path, "", name))
-		} else {
-			b.refuseFieldCall(b.catalog.RowFunctions(name))
-		}
+	if selection := node.GetAIndirection(); selection != nil {
+		b.selectionCall(f, node, selection)
 	}
-	fields := node.GetColumnRef().GetFields()
+	fields := tree.Strings(node.GetColumnRef().GetFields())
 	if len(fields) < 2 {
 		return
 	}
-	name := fields[len(fields)-1].GetString_().GetSval()
-	functions := b.catalog.RowFunctions(name)
-	if functions == nil {
+	name := fields[len(fields)-1]
+	if b.catalog.Functions(b.path, "", name) == nil {
 		return
 	}
-	switch s := f.source(fields[len(fields)-2].GetString_().GetSval()); {
+	switch s := f.source(fields[len(fields)-2]); {
 	case s == nil || s.field(name) != nil || slices.Contains(systemColumns, name):
 	case s.Open:
-		b.refuseFieldCall(functions)
-	default:
+		b.doubt(node, tree.Star(s.Name), name)
+	case b.takesRow(name):
 		node.Node = pg.MakeFuncCallNode(tree.Names(name), []*pg.Node{tree.Star(s.Name)}, 0).Node
+	}
+}
+
+func (b *binder) takesRow(name string) bool {
+	return b.catalog.RowFunctions(name) != nil || b.catalog.Functions(nil, "pg_catalog", name) != nil
+}
+
+// selectionCall is fieldCall for (x).name.
+func (b *binder) selectionCall(f *frame, node *pg.Node, selection *pg.A_Indirection) {
+	for i, step := range selection.Indirection {
+		name := step.GetString_().GetSval()
+		if b.catalog.Functions(b.path, "", name) == nil {
+			continue
+		}
+		if len(selection.Indirection) == 1 && b.isScalar(f, selection.Arg) {
+			node.Node = pg.MakeFuncCallNode(tree.Names(name), []*pg.Node{selection.Arg}, 0).Node
+			return
+		}
+		before := append(slices.Clone(selection.Indirection[:i]), pg.MakeAStarNode())
+		b.doubt(node, &pg.Node{Node: &pg.Node_AIndirection{AIndirection: &pg.A_Indirection{Arg: selection.Arg, Indirection: before}}}, name)
 	}
 }
 
 // isScalar reports whether an expression surely has no fields.
 func (b *binder) isScalar(f *frame, expr *pg.Node) bool {
+	if cast := expr.GetTypeCast(); cast != nil {
+		schema, name := tree.Name(cast.TypeName.Names)
+		return b.catalog.Type(b.path, schema, name) == nil && b.catalog.Functions(nil, "pg_catalog", name) != nil
+	}
 	parts := tree.Strings(expr.GetColumnRef().GetFields())
 	var c *Column
 	if len(parts) == 1 {
@@ -50,13 +68,31 @@ func (b *binder) isScalar(f *frame, expr *pg.Node) bool {
 	return expr.GetAConst() != nil || c != nil && c.Definition != nil && c.Definition.Base.OID < catalog.FirstUserOID
 }
 
-// refuseFieldCall is for a name that may be a field or a call, where it matters which.
-func (b *binder) refuseFieldCall(functions []*catalog.Function) {
-	for _, f := range functions {
-		if !f.Builtin() && (f.Reach != catalog.Anywhere || f.Writes || f.Varies || f.Clock) {
-			b.err = sqlerr.Unsupported("Write the call with parentheses, or rename the function.", "%s may be a field or a call of the function", f.Name)
+// Doubt is a name that may be a field or a call.
+type Doubt struct {
+	// Node is the expression that has the name, and Fields stands for all the fields that the name may be among.
+	Node, Fields *pg.Node
+	Name         string
+}
+
+// doubt refuses a name that may be a call that matters even on one shard, and notes one that matters across shards.
+func (b *binder) doubt(node, fields *pg.Node, name string) {
+	for _, f := range b.catalog.FieldFunctions(name) {
+		if f.Reach != catalog.Anywhere || f.Writes || f.Varies || f.Clock {
+			b.err = RefuseField(name)
 		}
 	}
+	matters := func(f *catalog.Function) bool {
+		return f.Takes(1) && (f.Aggregate || f.ReturnsSet || f.Reach != catalog.Anywhere || f.Writes || f.Varies)
+	}
+	if slices.ContainsFunc(b.catalog.Functions(b.path, "", name), matters) {
+		b.Doubts = append(b.Doubts, Doubt{node, fields, name})
+	}
+}
+
+// RefuseField is the error for a call that is written as a field.
+func RefuseField(name string) error {
+	return sqlerr.Unsupported("Write the call with parentheses, or rename the function.", "%s may be a field or a call of the function", name)
 }
 
 // RowKey returns the shard key of the table whose whole row an expression is, or nil.

@@ -33,6 +33,8 @@ type Statement struct {
 	Columns map[*pg.ColumnRef]*Column
 	// Positions has the items of ORDER BY, GROUP BY and DISTINCT ON that name one of their query's Outputs.
 	Positions map[*pg.Node]int
+	// Doubts are the names of fields that may be calls instead. Only PostgreSQL can tell.
+	Doubts []Doubt
 
 	links    []link
 	gathered []confined
@@ -177,10 +179,10 @@ type Condition struct {
 }
 
 // Kind says where a table's rows must be read. Locks on a reference
-// table are taken on shard 0, and so are samples, which would differ between copies.
+// table are taken on shard 0, and so are samples and system columns, which would differ between copies.
 func (s *Source) Kind() catalog.Kind {
 	switch {
-	case s.Relation == nil, s.Relation.Kind == catalog.Reference && (s.Locked || s.Node.GetRangeTableSample() != nil):
+	case s.Relation == nil, s.Relation.Kind == catalog.Reference && (s.Locked || s.Node.GetRangeTableSample() != nil || s.System != nil && s != s.Query.Target):
 		return catalog.Plain
 	case s.Relation.Kind == catalog.Sequence && s.Relation.Interleaved:
 		return catalog.Sequence

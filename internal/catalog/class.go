@@ -1,0 +1,161 @@
+package catalog
+
+import (
+	_ "embed"
+	"strconv"
+	"strings"
+	"sync"
+)
+
+// classList classes every function of PostgreSQL 15 to 18, and every compiled one of their trusted extensions. A line has
+//
+//	[extension:]name[/arguments] traits class
+//
+// It covers all overloads, or those with that many arguments. The traits are the highest volatility (i, s or v), and then
+// a for aggregate, w for window and r for returning a set. Built-in types are listed too, since a call of one is a cast.
+//
+//go:embed classes.txt
+var classList string
+
+// class is what a compiled function may do.
+type class struct {
+	reach Reach
+	Effects
+	sets []Setting
+	// alone says that it is right only while shard 0 has all rows.
+	alone bool
+	// why completes "the function ..." when it is refused.
+	why, hint string
+}
+
+var (
+	changesShardZero = Effects{Writes: true, Varies: true, Unbounded: true}
+	anything         = Effects{Writes: true, Varies: true, Clock: true, Draws: true, Recalls: true, Traces: true, Unbounded: true, Code: true}
+)
+
+var classes = map[string]class{
+	// The result follows from the arguments, the settings and the definitions that every shard has.
+	"pure":   {},
+	"clock":  {Effects: Effects{Clock: true}},
+	"varies": {Effects: Effects{Varies: true}},
+	// Equal notifications from the copies of a reference table count as one.
+	"notify": {Effects: Effects{Writes: true, Clock: true}},
+	// These answer from one server's catalogs or state. Those among them that change a server need a superuser.
+	"catalog": {reach: ShardZero, Effects: Effects{Varies: true}},
+	"draws":   {reach: ShardZero, Effects: Effects{Writes: true, Varies: true, Draws: true}},
+	"recalls": {reach: ShardZero, Effects: Effects{Varies: true, Recalls: true}},
+	"object":  {reach: ShardZero, Effects: changesShardZero},
+	// A transaction's id is a lock too: it stands for the transaction only while its branch on shard 0 lives.
+	"lock":      {reach: ShardZero, Effects: Effects{Writes: true, Varies: true, Unbounded: true, Holds: true}},
+	"session":   {reach: ShardZero, Effects: Effects{Writes: true, Varies: true, Unbounded: true, Holds: true, Traces: true}},
+	"setting":   {Effects: Effects{Writes: true, Varies: true, Traces: true}},
+	"threshold": {Effects: Effects{Writes: true, Traces: true}, sets: []Setting{{Name: "pg_trgm.similarity_threshold"}}},
+	"sql":       {alone: true, Effects: anything, why: "runs SQL that is only known at run time", hint: "Run the query itself."},
+	"progress": {
+		alone: true, Effects: Effects{Writes: true, Varies: true, Unbounded: true, Holds: true},
+		why: "would tell of one shard's transactions only", hint: "Use sluice.transaction_id() and sluice.transaction_outcome(), or mark rows when they have been read.",
+	},
+	"storage": {alone: true, Effects: changesShardZero, why: "would work on one shard only", hint: "Use VACUUM or ANALYZE."},
+	"backend": {reach: Unknown, Effects: anything, why: "acts on a backend, which sessions share", hint: "Do without it."},
+}
+
+// unlisted is the class of a name that is neither listed nor a user's. Shard 0 runs it, or says that there is no such function.
+var unlisted = class{reach: ShardZero, Effects: Effects{Varies: true, Traces: true, Unbounded: true}}
+
+// foreign is the class of a user's compiled function that is not listed.
+var foreign = class{alone: true, Effects: anything, why: "is compiled code of which nothing is known", hint: "Use SQL or PL/pgSQL."}
+
+// apply gives a function its class. Spread says that shards other than 0 have rows.
+func (k class) apply(f *Function, spread bool) *Function {
+	f.Reach, f.Effects, f.Sets, f.why, f.hint = k.reach, k.Effects, k.sets, k.why, k.hint
+	if k.alone {
+		f.Reach = ShardZero
+	}
+	if k.alone && spread {
+		f.Reach = Unknown
+	}
+	return f
+}
+
+// Listed is a line of the table of classes.
+type Listed struct {
+	Extension, Name, Traits, Class string
+	// Arguments is -1 for any number.
+	Arguments int
+}
+
+// Listing returns the table of classes. Functions of the class "internal" cannot be called from SQL.
+var Listing = sync.OnceValue(func() (all []Listed) {
+	for line := range strings.Lines(classList) {
+		fields := strings.Fields(line)
+		l := Listed{Name: fields[0], Traits: fields[1], Class: fields[2], Arguments: -1}
+		if extension, name, ok := strings.Cut(l.Name, ":"); ok {
+			l.Extension, l.Name = extension, name
+		}
+		if name, arguments, ok := strings.Cut(l.Name, "/"); ok {
+			l.Name = name
+			l.Arguments, _ = strconv.Atoi(arguments)
+		}
+		if _, known := classes[l.Class]; !known && l.Class != "internal" {
+			panic("unknown class in " + line)
+		}
+		all = append(all, l)
+	}
+	return all
+})
+
+// extensionClasses goes by name alone, since only a trusted extension can make a compiled function.
+var extensionClasses = sync.OnceValue(func() map[string]class {
+	all := map[string]class{}
+	for _, l := range Listing() {
+		if l.Extension != "" {
+			all[l.Name] = classes[l.Class]
+		}
+	}
+	return all
+})
+
+var (
+	builtinsAlone  = sync.OnceValue(func() map[string][]*Function { return listBuiltins(false) })
+	builtinsSpread = sync.OnceValue(func() map[string][]*Function { return listBuiltins(true) })
+)
+
+func listBuiltins(spread bool) map[string][]*Function {
+	all := map[string][]*Function{}
+	for _, l := range Listing() {
+		if l.Extension != "" || l.Class == "internal" {
+			continue
+		}
+		f := &Function{
+			Schema: "pg_catalog", Name: l.Name, Volatility: Volatility(strings.IndexByte("isv", l.Traits[0])), arity: l.Arguments,
+			Aggregate: strings.Contains(l.Traits, "a"), Window: strings.Contains(l.Traits, "w"), ReturnsSet: strings.Contains(l.Traits, "r"),
+		}
+		all[l.Name] = append(all[l.Name], classes[l.Class].apply(f, spread))
+	}
+	return all
+}
+
+func (c *Catalog) builtins(name string) []*Function {
+	if c.spread {
+		return builtinsSpread()[name]
+	}
+	return builtinsAlone()[name]
+}
+
+// Candidates returns the functions that a call may mean. For a name that nothing is known of, that is one which only shard 0 may run.
+func (c *Catalog) Candidates(path Path, schema, name string, arguments int) (found []*Function) {
+	all := c.Functions(path, schema, name)
+	for _, f := range all {
+		if f.Takes(arguments) {
+			found = append(found, f)
+		}
+	}
+	// Sluice's own functions are pure, or only its nodes can call them.
+	if all != nil || schema == "sluice" || c.Type(path, schema, name) != nil {
+		return found
+	}
+	return []*Function{unlisted.apply(&Function{Schema: "pg_catalog", Name: name, arity: -1}, c.spread)}
+}
+
+// SamplesEvenly reports whether a method of TABLESAMPLE takes each row or page by chance, so that the shards' samples add up to one.
+func SamplesEvenly(method string) bool { return method == "bernoulli" || method == "system" }

@@ -1,0 +1,93 @@
+package catalog
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/sluicedb/sluice/internal/catalog/routine"
+)
+
+// Effects is what code may do besides giving a result. The zero value is a pure function's.
+type Effects struct {
+	// Writes says that it may write or lock rows, or change the session's state.
+	Writes bool
+	// Varies says that shards may give different results for the same arguments, as for random().
+	Varies bool
+	// Clock says that it may ask for the transaction's time, which the shard must then be told.
+	Clock bool
+	// Draws says that it may call nextval or setval, and Recalls currval or lastval.
+	Draws, Recalls bool
+	// Holds says that it may take a lock that is on no row, and that lasts only as long as the shard's branch.
+	Holds bool
+	// Traces says that it may leave something on its backend that outlasts the transaction.
+	Traces bool
+	// Unbounded says that its Footprint may be incomplete.
+	Unbounded bool
+	// Notices says that it may send the client messages.
+	Notices bool
+	// Code says that it runs a stored function.
+	Code bool
+}
+
+// Add widens e to cover other too.
+func (e *Effects) Add(other Effects) {
+	e.Writes = e.Writes || other.Writes
+	e.Varies = e.Varies || other.Varies
+	e.Clock = e.Clock || other.Clock
+	e.Draws = e.Draws || other.Draws
+	e.Recalls = e.Recalls || other.Recalls
+	e.Holds = e.Holds || other.Holds
+	e.Traces = e.Traces || other.Traces
+	e.Unbounded = e.Unbounded || other.Unbounded
+	e.Notices = e.Notices || other.Notices
+	e.Code = e.Code || other.Code
+}
+
+// Touch is a set of the ways to use a relation's rows.
+type Touch byte
+
+// The ways to use rows. A check of a foreign key Refers to them.
+const (
+	Reads Touch = 1 << iota
+	Writes
+	Locks
+	Refers
+)
+
+// Footprint has the relations that code may use, by OID.
+type Footprint map[uint32]Touch
+
+// Add widens f to cover other too.
+func (f *Footprint) Add(other Footprint) {
+	if *f == nil {
+		*f = maps.Clone(other)
+		return
+	}
+	for oid, touch := range other {
+		(*f)[oid] |= touch
+	}
+}
+
+// Setting is a setting that code may change.
+type Setting = routine.Setting
+
+// AddSettings returns the union of two lists, and leaves both as they are.
+func AddSettings(have, more []Setting) []Setting {
+	for _, s := range more {
+		if !slices.Contains(have, s) {
+			have = append(slices.Clip(have), s)
+		}
+	}
+	return have
+}
+
+// ChangedSince returns a relation among these whose rows a snapshot from the time of an older catalog may not show, or nil.
+func (c *Catalog) ChangedSince(old *Catalog, relations []uint32) *Relation {
+	for _, oid := range relations {
+		then, now := old.RelationByOID(oid), c.RelationByOID(oid)
+		if now != nil && (then == nil || then.Fingerprint != now.Fingerprint || !slices.Equal(then.heirs, now.heirs)) {
+			return now
+		}
+	}
+	return nil
+}

@@ -1,0 +1,128 @@
+package routine
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+)
+
+// MentionsClock reports whether text has one of the words that date and time input takes from the clock.
+// Quotes and backslashes may split the word, since arrays, ranges and records remove them first.
+func MentionsClock[T string | []byte](text T) bool {
+	var word [len("yesterday") + 1]byte
+	n := 0
+	for i := 0; i <= len(text); i++ {
+		var c byte
+		if i < len(text) {
+			c = text[i]
+		}
+		switch lower := c | 0x20; {
+		case c == '"' || c == '\\':
+		case 'a' <= lower && lower <= 'z':
+			if n < len(word) {
+				word[n], n = lower, n+1
+			}
+		default:
+			switch string(word[:n]) {
+			case "now", "today", "tomorrow", "yesterday":
+				return true
+			}
+			n = 0
+		}
+	}
+	return false
+}
+
+var otherWords = regexp.MustCompile(`\pL[\pL/_]*`)
+
+// MayBeClock is MentionsClock less prose. Beside such a word a time has only digits, AM or PM, and a zone, unless it is in an array, range or row.
+func MayBeClock(text string) bool {
+	const mostWords = 3
+	if !MentionsClock(text) {
+		return false
+	}
+	return strings.ContainsAny(strings.TrimSpace(text)[:1], "{[(") || len(otherWords.FindAllStringIndex(text, mostWords+1)) <= mostWords
+}
+
+// TimeTypes are the built-in types, other than arrays and multiranges, whose input may read the clock.
+var TimeTypes = []string{"date", "time", "timetz", "timestamp", "timestamptz", "daterange", "tsrange", "tstzrange"}
+
+// ClockText is a constant that MayBeClock, with what the code shows of its type.
+type ClockText struct {
+	Text string
+	// Type is the name of the type to which it is cast, or is empty.
+	Type string
+	// Beside is the variable or column to which it is assigned, or with which it is compared, or is empty.
+	Beside Variable
+}
+
+// textFunctions take any constant as text.
+var textFunctions = []string{
+	"format", "concat", "concat_ws", "json_build_object", "jsonb_build_object", "json_build_array", "jsonb_build_array",
+	"pg_notify", "set_config", "lower", "upper", "replace",
+}
+
+// clockReader finds the ClockTexts of a step. It meets each constant after the expression that it is in.
+type clockReader struct {
+	*Code
+	step Step
+	seen map[*pg.A_Const]bool
+}
+
+func (r clockReader) note(m proto.Message) {
+	switch n := m.(type) {
+	case *pg.TypeCast:
+		operand := n.Arg
+		if inner := operand.GetTypeCast(); inner != nil && slices.Contains(TimeTypes, nameOf(n.TypeName.Names).Name) {
+			operand = inner.Arg
+		}
+		r.found(ClockText{Type: nameOf(n.TypeName.Names).Name}, operand)
+	case *pg.FuncCall:
+		if name := nameOf(n.Funcname).Name; slices.Contains(textFunctions, name) {
+			r.found(ClockText{Type: "text"}, n.Args...)
+		} else if slices.Contains(TimeTypes, name) {
+			r.found(ClockText{Type: name}, n.Args...)
+		}
+	case *pg.A_Expr:
+		r.noteOperands(n)
+	case *pg.ResTarget:
+		if n.Name != "" {
+			r.found(ClockText{Beside: Variable{Name: n.Name}}, n.Val)
+		} else if len(r.step.Targets) == 1 {
+			r.found(ClockText{Beside: r.step.Targets[0]}, n.Val)
+		}
+	case *pg.InsertStmt:
+		for _, row := range n.SelectStmt.GetSelectStmt().GetValuesLists() {
+			for i, value := range row.GetList().Items[:min(len(n.Cols), len(row.GetList().Items))] {
+				r.found(ClockText{Beside: Variable{Name: n.Cols[i].GetResTarget().Name}}, value)
+			}
+		}
+	case *pg.A_Const:
+		r.found(ClockText{}, &pg.Node{Node: &pg.Node_AConst{AConst: n}})
+	}
+}
+
+func (r clockReader) noteOperands(e *pg.A_Expr) {
+	if slices.Contains([]string{"||", "->", "->>", "?", "~", "~~", "~~*"}, nameOf(e.Name).Name) {
+		r.found(ClockText{Type: "text"}, e.Lexpr, e.Rexpr)
+		return
+	}
+	name := nameOf(e.Lexpr.GetColumnRef().GetFields())
+	beside := Variable{Name: name.Name}
+	if name.Schema != "" {
+		beside = Variable{name.Schema, name.Name}
+	}
+	r.found(ClockText{Beside: beside}, append([]*pg.Node{e.Rexpr}, e.Rexpr.GetList().GetItems()...)...)
+}
+
+func (r clockReader) found(t ClockText, nodes ...*pg.Node) {
+	for _, n := range nodes {
+		if constant := n.GetAConst(); !r.seen[constant] && MayBeClock(constant.GetSval().GetSval()) {
+			t.Text, r.seen[constant] = constant.GetSval().Sval, true
+			r.ClockTexts = add(r.ClockTexts, t)
+		}
+	}
+}

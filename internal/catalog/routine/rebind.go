@@ -1,0 +1,128 @@
+package routine
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// clockTypes has the type of CURRENT_TIMESTAMP and each of its kin.
+var clockTypes = map[string]string{
+	"current_timestamp": "timestamptz", "current_date": "date", "current_time": "timetz", "localtime": "time", "localtimestamp": "timestamp",
+}
+
+// clockConstants has what each constant stands for when it is cast to a date or time.
+var clockConstants = map[string]string{
+	"'now'": "pg_catalog.now()", "'today'": "pg_catalog.date(pg_catalog.now())",
+	"'tomorrow'": "(pg_catalog.date(pg_catalog.now()) + 1)", "'yesterday'": "(pg_catalog.date(pg_catalog.now()) - 1)",
+}
+
+// An item of a select list may start after one of these.
+var itemOpeners = []string{"select", "returning", "distinct", "all", ",", "(", ")", "else"}
+
+// NeedsRebinding reports whether Rebind may change the code's text.
+func (c *Code) NeedsRebinding() bool {
+	return c.ClockKeywords || c.notifies != nil || c.ClockTexts != nil
+}
+
+// Rebind rewrites the parts of the code's text that would get past the functions which shards replace: CURRENT_TIMESTAMP, its kin and
+// casts of 'now' to use now(), and NOTIFY to use pg_notify. The result means the same to any PostgreSQL, and a second call leaves it alone.
+func (c *Code) Rebind(source, language string) string {
+	words, _ := Words(source)
+	r := rebinder{source: source, words: words}
+	ddl, notifies := allWords(c.ddl), allWords(c.notifies)
+	var out strings.Builder
+	done := 0
+	for i := 0; i < len(words); i++ {
+		text, last := r.clock(i)
+		if n := r.startsWith(i, ddl); n > 0 { // what DDL stores is bound when it is stored
+			i += n - 1
+			continue
+		} else if n := r.startsWith(i, notifies); n > 0 {
+			text, last = notifyCall(words[i:i+n], language), i+n-1
+		}
+		if text != "" {
+			out.WriteString(source[done:words[i].Start] + text)
+			done, i = words[last].End, last
+		}
+	}
+	return out.String() + source[done:]
+}
+
+func allWords(statements []string) (all [][]Word) {
+	for _, sql := range statements {
+		words, _ := Words(sql)
+		all = append(all, words)
+	}
+	return all
+}
+
+type rebinder struct {
+	source string
+	words  []Word
+}
+
+func (r rebinder) at(i int) Word { return At(r.words, i) }
+
+// startsWith returns the length of the statement that starts at word i, or zero. The parser gives no positions.
+func (r rebinder) startsWith(i int, statements [][]Word) int {
+	for _, s := range statements {
+		end := i + len(s)
+		if end <= len(r.words) && (end == len(r.words) || r.words[end].Is(";")) &&
+			slices.EqualFunc(r.words[i:end], s, func(a, b Word) bool { return a.Text == b.Text }) {
+			return len(s)
+		}
+	}
+	return 0
+}
+
+func notifyCall(notify []Word, language string) string {
+	verb, payload := "PERFORM", "''"
+	if language == "sql" {
+		verb = "SELECT"
+	}
+	if At(notify, 2).Is(",") {
+		payload = At(notify, 3).Text
+	}
+	return fmt.Sprintf("%s pg_catalog.pg_notify(%s, %s)", verb, literal(At(notify, 1).Text), payload)
+}
+
+// clock returns what takes the place of the words from i to last, or "" if they do not read the clock.
+func (r rebinder) clock(i int) (text string, last int) {
+	w := r.at(i)
+	switch value := clockConstants[strings.ToLower(w.Text)]; {
+	case !w.Keyword:
+	case clockTypes[w.Text] != "" && !r.at(i-1).Is("as"):
+		return r.keyword(i)
+	case value != "" && r.at(i+1).Is("::") && r.at(i+2).Is("text") && r.at(i+3).Is("::") && r.isTimeType(i+4):
+		return value, i + 2
+	case value != "" && (r.at(i+1).Is("::") || r.at(i+1).Is("as") && r.at(i-2).Is("cast")) && r.isTimeType(i+2):
+		return value, i
+	case r.isTimeType(i) && clockConstants[strings.ToLower(r.at(i+1).Text)] != "" && r.at(i+1).Keyword:
+		return fmt.Sprintf("CAST(%s AS %s)", clockConstants[strings.ToLower(r.at(i+1).Text)], w.Text), i + 1
+	}
+	return "", i
+}
+
+func (r rebinder) isTimeType(i int) bool {
+	return slices.ContainsFunc([]string{"date", "time", "timetz", "timestamp", "timestamptz"}, r.at(i).Is)
+}
+
+func (r rebinder) keyword(i int) (text string, last int) {
+	text, last, to := "pg_catalog.now()", i, clockTypes[r.at(i).Text]
+	if r.at(i+1).Is("(") && r.at(i+3).Is(")") {
+		last, to = i+3, to+"("+r.at(i+2).Text+")"
+	}
+	if to != "timestamptz" {
+		text = fmt.Sprintf("CAST(%s AS pg_catalog.%s)", text, to)
+	}
+	if !slices.ContainsFunc(itemOpeners, r.at(i-1).Is) {
+		return text, last
+	}
+	// A column takes its name from ELSE.
+	head, keyword := "(CASE WHEN true THEN "+text+" ELSE ", r.source[r.words[i].Start:r.words[last].End]
+	if strings.HasSuffix(r.source[:r.words[i].Start], head) {
+		return keyword, last
+	}
+	return head + keyword + " END)", last
+}

@@ -1,0 +1,219 @@
+// Package routine reads stored code with PostgreSQL's own parsers: the bodies of functions, DO blocks, and the
+// expressions in views, defaults, checks and policies. It lists what the code names and does, and leaves the meaning
+// of those names to the catalog. Whatever it cannot read, or does not know, makes the code Dynamic.
+package routine
+
+import (
+	"cmp"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+	"github.com/sluicedb/sluice/internal/gateway/sqltext"
+)
+
+// Code is what a piece of code holds. It is immutable.
+type Code struct {
+	// Steps are its statements, and its expressions as SELECTs. Control flow is left out.
+	Steps []Step
+	// Variables has the declared types of all variables of each name, in whatever block.
+	Variables map[string][]string
+	Labels    []string
+	// ColumnsWin and VariablesWin say what a name means that is both. Without either it is an error.
+	ColumnsWin, VariablesWin bool
+
+	Tables []Table
+	Calls  []Call
+	// Operators and Types are those that it names.
+	Operators, Types []Name
+	// Samples are the methods in TABLESAMPLE.
+	Samples []string
+	Sets    []Setting
+
+	// Dynamic, if set, completes "the function ..." and says why it may do anything.
+	Dynamic string
+	// Unshared, if set, completes "the function ..." and says why it cannot run on a backend that sessions share.
+	Unshared string
+	// DDL says that it changes the schema. The names in such statements are not listed.
+	DDL bool
+	// Writes says that it changes or locks rows, or changes the backend's state.
+	Writes bool
+	// LocksRows says that it has FOR UPDATE or its kin, and LocksTables that it has LOCK or TRUNCATE.
+	LocksRows, LocksTables bool
+	// Notices says that it sends messages other than errors.
+	Notices bool
+	// SystemColumns says that it uses ctid, xmin or their kin.
+	SystemColumns bool
+	// ClockKeywords says that it has CURRENT_TIMESTAMP or its kin.
+	ClockKeywords bool
+	// ClockTexts are its constants that may be read as a time from the clock.
+	ClockTexts []ClockText
+
+	// ddl and notifies have the text of those statements.
+	ddl, notifies []string
+	// unread is the target of the INSERT that is being walked, if that reads none of its rows.
+	unread *pg.RangeVar
+}
+
+// Step is a statement, or an expression as a SELECT.
+type Step struct {
+	// SQL is empty if the Targets get values that cannot be known.
+	SQL string
+	// Names are all the identifiers in SQL.
+	Names []string
+	// Targets receive the columns of the result.
+	Targets []Variable
+	// Returned marks the expression of RETURN.
+	Returned bool
+}
+
+// Variable is a variable, or a field of one.
+type Variable struct{ Name, Field string }
+
+// Name is a name as it was written. Schema may be empty.
+type Name struct{ Schema, Name string }
+
+// Table is the name of a table, or of a WITH query. One that is both read and written is listed twice.
+type Table struct {
+	Name
+	Written, Inserted bool
+	// Given lists the columns for which an insert surely has values.
+	Given []string
+}
+
+// Call is a call of a function.
+type Call struct {
+	Name
+	Arguments int
+	// Field marks x.name, which is a call only if x has no such field.
+	Field bool
+}
+
+// Setting is a setting that code may change, until the end of the transaction if Local.
+// Name is empty if the code does not tell which setting it is, or for how long.
+type Setting struct {
+	Name  string
+	Local bool
+}
+
+// Header is what PL/pgSQL needs to know of a function besides its body.
+type Header struct {
+	Name string
+	// Arguments has all arguments in order, output ones too. Those without a name are empty.
+	Arguments []string
+	// Cursors are the positions in Arguments of the refcursors.
+	Cursors []int
+	// Outputs says that some arguments are results.
+	Outputs bool
+}
+
+// Function reads a function's body, and further SQL that a call may run, such as the arguments' defaults.
+func Function(h Header, language, body, further string) *Code {
+	c := &Code{Variables: map[string][]string{}, Labels: []string{h.Name}, ColumnsWin: language != "plpgsql"}
+	switch language {
+	case "plpgsql":
+		c.readBlock(h, body)
+	case "sql":
+		c.readSQL(body)
+	default:
+		c.Dynamic = "is written in " + language
+	}
+	c.add(further)
+	return c
+}
+
+// Read reads a PL/pgSQL block, statements of SQL, or one expression.
+func Read(source string) *Code {
+	language := "sql"
+	if words, _ := Words(source); len(words) > 0 && slices.ContainsFunc([]string{"begin", "declare", "<<", "#"}, words[0].Is) {
+		language = "plpgsql"
+	} else if _, err := sqltext.Parse(source); err != nil {
+		source = "SELECT " + source
+	}
+	return Function(Header{}, language, source, "")
+}
+
+// SQL reads statements.
+func SQL(statements ...string) *Code {
+	c := &Code{}
+	for _, sql := range statements {
+		c.add(sql)
+	}
+	return c
+}
+
+// readSQL reads a body that is kept as text, or one that PostgreSQL has printed as RETURN or BEGIN ATOMIC.
+func (c *Code) readSQL(body string) {
+	statements, err := sqltext.Parse("CREATE FUNCTION f() " + body)
+	if err != nil || statements[0].Stmt.GetCreateFunctionStmt().GetSqlBody() == nil {
+		c.add(body)
+		return
+	}
+	c.addParsed(statements[0].Stmt.GetCreateFunctionStmt().SqlBody)
+	for _, s := range statements[1:] {
+		c.addParsed(s.Stmt)
+	}
+}
+
+func (c *Code) addParsed(n *pg.Node) {
+	if list := n.GetList(); list != nil || n.Node == nil {
+		for _, item := range list.GetItems() {
+			c.addParsed(item)
+		}
+		return
+	}
+	if r := n.GetReturnStmt(); r != nil {
+		n = tree.Node(tree.Query([]*pg.Node{tree.Target("", r.Returnval)}))
+	}
+	sql, err := tree.Deparse(n)
+	if err != nil {
+		c.unreadable(err)
+		return
+	}
+	c.addStatement(n, Step{SQL: sql})
+}
+
+// add reads statements whose result goes to the targets.
+func (c *Code) add(sql string, targets ...Variable) {
+	c.addStep(Step{SQL: sql, Targets: targets})
+}
+
+func (c *Code) addStep(step Step) {
+	statements, err := sqltext.Parse(step.SQL)
+	if err != nil {
+		c.unreadable(err)
+	}
+	sql := step.SQL
+	for _, s := range statements {
+		step.SQL = sql[s.StmtLocation:]
+		if s.StmtLen > 0 {
+			step.SQL = step.SQL[:s.StmtLen]
+		}
+		c.addStatement(s.Stmt, step)
+	}
+}
+
+// spoil notes that variables get values that cannot be known.
+func (c *Code) spoil(targets ...Variable) { c.Steps = append(c.Steps, Step{Targets: targets}) }
+
+func (c *Code) unreadable(err error) { c.mayDoAnything("cannot be read: " + err.Error()) }
+
+func (c *Code) mayDoAnything(why string) { c.Dynamic = cmp.Or(c.Dynamic, why) }
+
+// Changes reports whether a trigger may return its row with another value in a column.
+func (c *Code) Changes(column string) bool {
+	return c.Dynamic != "" || c.Variables["new"] != nil || c.Variables["old"] != nil || slices.ContainsFunc(c.Steps, func(s Step) bool {
+		return s.Returned && !returnsOwnRow(s) || slices.ContainsFunc(s.Targets, func(v Variable) bool {
+			return (v.Name == "new" || v.Name == "old") && (v.Field == "" || v.Field == column)
+		})
+	})
+}
+
+// returnsOwnRow reports whether a trigger's RETURN gives NEW, OLD or NULL, or COALESCE of them.
+func returnsOwnRow(s Step) bool {
+	words, _ := Words(s.SQL)
+	return !slices.ContainsFunc(words, func(w Word) bool {
+		return !slices.ContainsFunc([]string{"select", "new", "old", "null", "coalesce", "(", ",", ")"}, w.Is)
+	})
+}

@@ -1,0 +1,308 @@
+package routine
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// SystemColumns are those that every table has, and that differ between the copies of a row.
+var SystemColumns = []string{"ctid", "xmin", "xmax", "cmin", "cmax", "tableoid"}
+
+// ddlVerbs are the first words of the statements that change the schema.
+var ddlVerbs = []string{"create", "alter", "drop", "grant", "revoke", "comment", "refresh", "reindex", "cluster", "security", "reassign"}
+
+func (c *Code) addStatement(node *pg.Node, step Step) {
+	switch n := node.Node.(type) {
+	case *pg.Node_SelectStmt, *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_MergeStmt,
+		*pg.Node_ExplainStmt, *pg.Node_VariableShowStmt:
+	case *pg.Node_CallStmt, *pg.Node_ConstraintsSetStmt, *pg.Node_VacuumStmt:
+		c.Writes = true
+	case *pg.Node_LockStmt:
+		c.Writes, c.LocksTables = true, true
+	case *pg.Node_TruncateStmt:
+		c.LocksTables = true
+		for _, table := range n.TruncateStmt.Relations {
+			c.change(table.GetRangeVar())
+		}
+	case *pg.Node_VariableSetStmt:
+		c.noteSet(n.VariableSetStmt)
+	case *pg.Node_NotifyStmt:
+		c.Writes, c.notifies = true, append(c.notifies, step.SQL)
+	case *pg.Node_ListenStmt, *pg.Node_UnlistenStmt:
+		c.Unshared = "runs LISTEN or UNLISTEN"
+	case *pg.Node_PrepareStmt, *pg.Node_DeallocateStmt, *pg.Node_DiscardStmt:
+		c.Unshared = "changes the session's prepared statements"
+	default:
+		c.addOther(node, step.SQL)
+		return
+	}
+	c.addTree(node, step)
+}
+
+// addOther covers DDL, and the statements that nothing is known of.
+func (c *Code) addOther(node *pg.Node, sql string) {
+	words, _ := Words(sql)
+	if !slices.ContainsFunc(ddlVerbs, At(words, 0).Is) {
+		c.mayDoAnything("runs " + strings.ToUpper(At(words, 0).Text))
+		return
+	}
+	c.DDL, c.Writes, c.ddl = true, true, append(c.ddl, sql)
+	if filled := node.GetCreateTableAsStmt(); filled != nil && !filled.Into.SkipData {
+		c.addTree(filled.Query, Step{SQL: sql})
+	}
+}
+
+// Condition reads the WHEN clause of a CREATE TRIGGER.
+func Condition(definition string) *Code {
+	c := &Code{}
+	parsed, err := pg.Parse(definition)
+	if err != nil {
+		c.unreadable(err)
+		return c
+	}
+	for _, s := range parsed.Stmts {
+		c.addTree(s.Stmt.GetCreateTrigStmt().GetWhenClause(), Step{})
+	}
+	return c
+}
+
+func (c *Code) addTree(root *pg.Node, step Step) {
+	times := clockReader{Code: c, step: step, seen: map[*pg.A_Const]bool{}}
+	walk(root.ProtoReflect(), func(m proto.Message) {
+		c.note(m)
+		times.note(m)
+		switch n := m.(type) {
+		case *pg.String:
+			step.Names = append(step.Names, n.Sval)
+		case *pg.RangeVar:
+			step.Names = append(step.Names, n.Relname)
+		}
+	})
+	slices.Sort(step.Names)
+	step.Names = slices.Clone(slices.Compact(step.Names))
+	c.Steps = append(c.Steps, step)
+}
+
+// walk visits every message of a tree, parents first, but not the values of constants.
+func walk(m protoreflect.Message, visit func(proto.Message)) {
+	visit(m.Interface())
+	if _, constant := m.Interface().(*pg.A_Const); constant {
+		return
+	}
+	fields := m.Descriptor().Fields()
+	if node, ok := m.Interface().(*pg.Node); ok {
+		if node.GetNode() != nil {
+			walk(m.Get(m.WhichOneof(m.Descriptor().Oneofs().Get(0))).Message(), visit)
+		}
+		return
+	}
+	for i := range fields.Len() {
+		switch field := fields.Get(i); {
+		case field.Message() == nil || !m.Has(field):
+		case field.IsList():
+			list := m.Get(field).List()
+			for n := range list.Len() {
+				walk(list.Get(n).Message(), visit)
+			}
+		default:
+			walk(m.Get(field).Message(), visit)
+		}
+	}
+}
+
+func (c *Code) note(m proto.Message) {
+	switch n := m.(type) {
+	case *pg.RangeVar:
+		if n != c.unread {
+			c.Tables = append(c.Tables, Table{Name: Name{n.Schemaname, n.Relname}})
+		}
+	case *pg.InsertStmt:
+		c.insert(n.Relation, n.Cols, n.SelectStmt)
+		if n.OnConflictClause == nil {
+			c.unread = n.Relation
+		} else {
+			c.change(n.Relation)
+		}
+	case *pg.UpdateStmt:
+		c.change(n.Relation)
+	case *pg.DeleteStmt:
+		c.change(n.Relation)
+	case *pg.MergeStmt:
+		c.change(n.Relation)
+		for _, item := range n.MergeWhenClauses {
+			if when := item.GetMergeWhenClause(); when.CommandType == pg.CmdType_CMD_INSERT {
+				c.insert(n.Relation, when.TargetList, item)
+			}
+		}
+	case *pg.IntoClause:
+		c.DDL, c.Writes = true, true
+	case *pg.LockingClause:
+		c.Writes, c.LocksRows = true, true
+	case *pg.FuncCall:
+		c.noteCall(n)
+	case *pg.ColumnRef:
+		c.SystemColumns = c.SystemColumns || slices.Contains(SystemColumns, nameOf(n.Fields).Name)
+		c.noteFields(n.Fields[1:])
+	case *pg.A_Indirection:
+		c.noteFields(n.Indirection)
+	case *pg.Node:
+		for _, operator := range Operators(n) {
+			c.Operators = add(c.Operators, operator)
+		}
+	case *pg.TypeName:
+		c.Types = add(c.Types, nameOf(n.Names))
+	case *pg.RangeTableSample:
+		c.Samples = add(c.Samples, nameOf(n.Method).Name)
+	case *pg.SQLValueFunction:
+		c.ClockKeywords = c.ClockKeywords || n.Op <= pg.SQLValueFunctionOp_SVFOP_LOCALTIMESTAMP_N
+	}
+}
+
+// Operators returns the operators that PostgreSQL looks up by name for one node.
+func Operators(node *pg.Node) []Name {
+	equals := []Name{{Name: "="}}
+	switch n := node.GetNode().(type) {
+	case *pg.Node_AExpr:
+		if name := nameOf(n.AExpr.Name); !strings.Contains(name.Name, "BETWEEN") {
+			return []Name{name}
+		}
+		return []Name{{Name: "<"}, {Name: "<="}, {Name: ">"}, {Name: ">="}}
+	case *pg.Node_SubLink:
+		if n.SubLink.OperName != nil {
+			return []Name{nameOf(n.SubLink.OperName)}
+		} else if n.SubLink.Testexpr != nil {
+			return equals
+		}
+	case *pg.Node_CaseExpr:
+		if n.CaseExpr.Arg != nil {
+			return equals
+		}
+	case *pg.Node_JoinExpr:
+		if n.JoinExpr.IsNatural || n.JoinExpr.UsingClause != nil {
+			return equals
+		}
+	}
+	return nil
+}
+
+func add[T comparable](list []T, item T) []T {
+	if slices.Contains(list, item) {
+		return list
+	}
+	return append(list, item)
+}
+
+func nameOf(parts []*pg.Node) (name Name) {
+	for _, part := range parts {
+		name = Name{name.Name, part.GetString_().GetSval()}
+	}
+	return name
+}
+
+func (c *Code) change(table *pg.RangeVar) {
+	c.Writes = true
+	c.Tables = append(c.Tables, Table{Name: Name{table.Schemaname, table.Relname}, Written: true})
+}
+
+func (c *Code) insert(table *pg.RangeVar, columns []*pg.Node, values *pg.Node) {
+	t := Table{Name: Name{table.Schemaname, table.Relname}, Written: true, Inserted: true}
+	for _, column := range columns {
+		t.Given = append(t.Given, column.GetResTarget().Name)
+	}
+	walk(values.ProtoReflect(), func(m proto.Message) {
+		if _, isDefault := m.(*pg.SetToDefault); isDefault {
+			t.Given = nil
+		}
+	})
+	c.Writes, c.Tables = true, append(c.Tables, t)
+}
+
+func (c *Code) noteFields(fields []*pg.Node) {
+	for _, field := range fields {
+		if name := field.GetString_(); name != nil {
+			c.Calls = add(c.Calls, Call{Name: Name{Name: name.Sval}, Arguments: 1, Field: true})
+		}
+	}
+}
+
+func (c *Code) noteCall(call *pg.FuncCall) {
+	name := nameOf(call.Funcname)
+	c.Calls = add(c.Calls, Call{Name: name, Arguments: len(call.Args)})
+	if name.Name != "set_config" || name.Schema != "" && name.Schema != "pg_catalog" {
+		return
+	}
+	var setting Setting
+	if len(call.Args) == 3 {
+		local, known := truth(constantOf(call.Args[2]))
+		if which := constantOf(call.Args[0]).GetSval(); which != nil && known {
+			setting = Setting{strings.ToLower(which.Sval), local}
+		}
+	}
+	c.Sets = add(c.Sets, setting)
+}
+
+// constantOf returns the constant that an expression is, perhaps in a cast, or nil.
+func constantOf(n *pg.Node) *pg.A_Const {
+	if cast := n.GetTypeCast(); cast != nil && cast.TypeName.Typmods == nil {
+		n = cast.Arg
+	}
+	return n.GetAConst()
+}
+
+func truth(constant *pg.A_Const) (value, known bool) {
+	if b := constant.GetBoolval(); b != nil {
+		return b.Boolval, true
+	}
+	text := strings.ToLower(constant.GetSval().GetSval())
+	value = text == "t" || text == "true"
+	return value, value || text == "f" || text == "false"
+}
+
+func (c *Code) noteSet(set *pg.VariableSetStmt) {
+	c.Writes = true
+	switch {
+	case set.Kind == pg.VariableSetKind_VAR_SET_MULTI && set.Name == "TRANSACTION": // it ends with the transaction
+	case set.Kind == pg.VariableSetKind_VAR_SET_MULTI:
+		c.Sets = add(c.Sets, Setting{})
+	default:
+		c.Sets = add(c.Sets, Setting{strings.ToLower(set.Name), set.IsLocal})
+	}
+}
+
+var (
+	// ddlText matches the start of one statement of DDL, and filledTable one that may run a query.
+	ddlText     = regexp.MustCompile(`(?i)^\s*(alter|create|drop|grant|revoke|comment)\s[^;]*;?\s*$`)
+	filledTable = regexp.MustCompile(`(?is)^\s*create\s+(\w+\s+){0,2}(table|materialized\s+view)\s.*\bas[\s(]*(select|with|table|values|execute|%|$)`)
+	notifyText  = regexp.MustCompile(`(?i)^\s*(notify|listen)\s`)
+)
+
+// addExecute reads EXECUTE, given a SELECT of its string. All that can be told is whether the string starts as DDL does.
+func (c *Code) addExecute(sql string) {
+	c.add(sql)
+	var start *pg.Node
+	if parsed, err := pg.Parse(sql); err == nil && len(parsed.Stmts[0].Stmt.GetSelectStmt().GetTargetList()) == 1 {
+		start = parsed.Stmts[0].Stmt.GetSelectStmt().TargetList[0].GetResTarget().Val
+	}
+	for nameOf(start.GetAExpr().GetName()).Name == "||" {
+		start = start.GetAExpr().Lexpr
+	}
+	if call := start.GetFuncCall(); nameOf(call.GetFuncname()).Name == "format" && len(call.Args) > 0 {
+		start = call.Args[0]
+	}
+	switch text := constantOf(start).GetSval().GetSval(); {
+	case ddlText.MatchString(text):
+		c.DDL, c.Writes = true, true
+		if filledTable.MatchString(text) {
+			c.mayDoAnything("fills a table from a query that is only known at run time")
+		}
+	case notifyText.MatchString(text):
+		c.Unshared = "runs NOTIFY or LISTEN through EXECUTE"
+	default:
+		c.mayDoAnything("runs SQL that is only known at run time")
+	}
+}

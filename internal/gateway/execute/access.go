@@ -1,0 +1,32 @@
+package execute
+
+import (
+	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+// access returns what to tell a shard about one step of q, but for the keys.
+func (r *Run) access(q *plan.Query, step *plan.Step) shardwire.Access {
+	access := q.Access
+	if step != q.Whole {
+		access.Pointed, access.Blind = false, access.Blind || step.Blind
+		if step.Effect == shardwire.Reads {
+			access.Writes, access.Locks, access.Refers = 0, 0, 0
+		}
+		return access
+	}
+	if hash := r.turn(q.Row); hash != 0 {
+		access.Row = shardwire.RowOf(q.Row.Unique, hash)
+	} else {
+		access.Pointed = false
+	}
+	return access
+}
+
+// accessFor is access with the keys that the step touches on this shard.
+func (t target) accessFor(access shardwire.Access) shardwire.Access {
+	if !access.Keys.All {
+		access.Keys = t.keys
+	}
+	return access
+}
