@@ -37,6 +37,16 @@ Session-level advisory locks are the one effect that a rollback does not undo. A
 
 To check it, random transactions call a function that raises a serialization failure 40% of the time, and their messages are compared with those of a PostgreSQL where it never fails. 100 conversations with 636 silent retries showed no difference. Without conflicts, 600 conversations of 40 random steps showed none either, after one fix: in a failed block, PostgreSQL keeps its portals' names.
 
+## Types that were inferred from an old catalog
+
+A Parse is answered from the gateway's cache, and shards refuse the statement later if the schema has moved. It was then planned again, but with the parameter types of the first answer, as PostgreSQL does for a statement that was prepared before the DDL. `12:00+09` went into a new `timestamptz` column as 12:00.
+
+Asking a shard at each Parse would add a round trip to every statement of psycopg and node-postgres. Always inferring anew would be wrong for statements that really are older than the DDL. So a statement is *unsure* until a shard accepts its catalog, which its first execution does for free. Only a batch that leaves a statement unexecuted, or describes it, pays for a read of the catalog.
+
+## One parser for four versions
+
+The parser is 17's. From `kwlist.h` and `scan.l` of each branch, 13 words that are plain names in 15 are keywords that cannot name a function in 17, `E'\v'` changed its meaning in 17, and 16 added numbers such as `0x1F`. The other 18 new keywords are unreserved, and change nothing. Linking four parsers was not tried, since their C symbols and tree types clash. Quoting the 13 words would move every position in the tree. So the second letter becomes `$` for the parser, and is put back in the tree.
+
 ## Cursors and formats
 
 A cursor must start at DECLARE, or it would see later writes. But drivers such as pgx choose binary results at each FETCH. If no row has been fetched, nothing has been written and the transaction has one snapshot, the query is started again in the wanted formats. Otherwise shard 0 converts the rows, as parameters of a VALUES list. Converting in Go would have meant a second implementation of every type's output.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+	"github.com/sluicedb/sluice/internal/gateway/sqltext"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
@@ -53,7 +54,7 @@ func repeats(noted reply) (statements []shardwire.Statement, err error) {
 		return nil, err
 	}
 	for _, ddl := range all {
-		if parsed, err := pg.Parse(ddl.SQL); err != nil || len(parsed.Stmts) != 1 {
+		if parsed, err := sqltext.Parse(ddl.SQL); err != nil || len(parsed) != 1 {
 			return nil, sqlerr.Unsupported("Give EXECUTE one statement at a time.", "this DDL cannot be repeated on the other shards: %s", ddl.SQL)
 		}
 		statements = append(statements, sql("DO "+catalog.Literal(fmt.Sprintf(`

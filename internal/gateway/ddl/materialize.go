@@ -5,6 +5,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/gateway/sqltext"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
@@ -39,11 +40,11 @@ func (c *change) materialize(view *catalog.Relation) error {
 	if err := c.do(first, privileged("open_view", view.QualifiedName(), "true")); err != nil {
 		return err
 	}
-	query, err := pg.Parse(view.Definition)
+	query, err := sqltext.Parse(view.Definition)
 	if err != nil {
 		return err
 	}
-	if err := c.fill(view, query.Stmts[0].Stmt); err != nil {
+	if err := c.fill(view, query[0].Stmt); err != nil {
 		return err
 	}
 	return c.do(first, privileged("open_view", view.QualifiedName(), "false"))

@@ -19,6 +19,9 @@ func (b *builder) moveRows(bound *scope.Statement) (fragment, error) {
 	}
 	original := tree.Clone(q.Write)
 	c := changeOf(q.Write)
+	if tree.Any(&pg.List{Items: c.returning}, func(n *pg.Node) bool { return namesOldRow(bound, n) }) {
+		return fragment{}, sqlerr.Unsupported("Read the old values with a SELECT first.", "RETURNING cannot use OLD when rows of %s may move to another shard", r.Name)
+	}
 	returning, ok := targetReturning(bound, c.returning)
 	observed := slices.ContainsFunc(b.catalog.Relations(), func(other *catalog.Relation) bool {
 		return b.root(other) == b.root(r) && (len(other.Triggers) > 0 || other.RowSecurity || other.Rules) ||
@@ -135,4 +138,10 @@ func updateAndInsert(update, insert *pg.Node, key Key, deal *Deal) fragment {
 	}
 	step.Deal, deal.InPieces, deal.AndRoute = deal, false, true
 	return fragment{node: tree.Node(s), scattered: true, step: step}
+}
+
+// namesOldRow reports whether n is PostgreSQL 18's OLD, which an INSERT would give as null.
+func namesOldRow(bound *scope.Statement, n *pg.Node) bool {
+	ref := n.GetColumnRef()
+	return ref != nil && bound.Columns[ref] == nil && ref.Fields[0].GetString_().GetSval() == "old"
 }

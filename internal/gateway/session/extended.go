@@ -90,6 +90,7 @@ func (s *session) bind(body []byte) error {
 	if err := s.addPortal(p); err != nil {
 		return err
 	}
+	st.bound = true
 	s.work.lastBound, s.work.boundAt = p, len(s.work.held)
 	s.reply('2')
 	return nil
@@ -113,6 +114,7 @@ func (s *session) describe(body []byte) error {
 	if s.tx.failed && row != nil {
 		return errFailedBlock
 	}
+	s.described(p.statement).rowKnown = true
 	s.replyRow(row, p.formats)
 	return nil
 }
@@ -125,13 +127,10 @@ func (s *session) describeStatement(name []byte) error {
 	if s.tx.failed && s.rowOf(st) != nil {
 		return errFailedBlock
 	}
-	// Drivers keep this answer, so it must not come from a catalog that another gateway's DDL has outdated.
-	if _, isQuery := st.plan.Statement.(*plan.Query); isQuery && s.tx.private == nil {
-		s.confirmCatalog()
-	}
-	if err := s.revalidate(st); err != nil {
+	if err := s.fixTypes(st); err != nil {
 		return st.locate(err)
 	}
+	s.described(st).rowKnown = true
 	params := st.clientParams()
 	b, start := pgwire.Begin(s.work.held, 't')
 	b = binary.BigEndian.AppendUint16(b, uint16(len(params)))
@@ -141,15 +140,6 @@ func (s *session) describeStatement(name []byte) error {
 	s.work.held = pgwire.End(b, start)
 	s.replyRow(s.rowOf(st), nil)
 	return nil
-}
-
-// confirmCatalog refreshes the catalog once in a batch, unless that would mean waiting for a failover.
-func (s *session) confirmCatalog() {
-	if !s.work.confirmed {
-		s.work.confirmed = true
-		s.server.confirmCatalog(s.env.Context)
-		s.adopt()
-	}
 }
 
 func (s *session) execute(body []byte) error {

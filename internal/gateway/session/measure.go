@@ -20,6 +20,7 @@ func (s *session) measure(st *step, since time.Duration, err error) time.Duratio
 	s.server.shapes.Record(&p.Timed, p.SQL, now-since, err != nil)
 	if err == nil {
 		s.tx.statements++
+		st.portal.statement.unsure = false // a shard has accepted its catalog
 	}
 	return now
 }

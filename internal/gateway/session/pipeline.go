@@ -35,10 +35,12 @@ type step struct {
 // workspace is what a session needs only during a batch.
 type workspace struct {
 	arrived time.Time
-	// confirmed says that the catalog has been refreshed in this batch.
-	confirmed bool
-	queue     []step
-	queued    int // bytes of the steps' text and parameters
+	// asked says that the batch has tried to refresh the catalog, and confirmed that it could.
+	asked, confirmed bool
+	// parsed are statements of this batch that were unsure.
+	parsed []*statement
+	queue  []step
+	queued int // bytes of the steps' text and parameters
 	// sealed says that later messages depend on the last step, and closed that it must be the last of its run.
 	sealed, closed bool
 	running        bool
@@ -63,7 +65,9 @@ var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
 func (w *workspace) release() {
 	if cap(w.held) <= 64<<10 && len(w.shapes) <= 16 {
-		w.lastBound, w.last, w.sending, w.confirmed = nil, step{}, layout{}, false
+		clear(w.parsed)
+		w.lastBound, w.last, w.sending, w.parsed = nil, step{}, layout{}, w.parsed[:0]
+		w.asked, w.confirmed = false, false
 		workspaces.Put(w)
 	}
 }

@@ -264,17 +264,20 @@ func (s *session) description(st *statement) (params []uint32, row pgwire.Messag
 	return params, row, nil
 }
 
-// rowOf returns a statement's RowDescription, or nil. That of FETCH and EXECUTE depends on what they now name.
-func (s *session) rowOf(st *statement) pgwire.Message {
+// rowOf returns a statement's RowDescription, or nil.
+func (s *session) rowOf(st *statement) pgwire.Message { return s.described(st).row }
+
+// described returns the statement whose rows st gives. For FETCH and EXECUTE that depends on what they now name.
+func (s *session) described(st *statement) *statement {
 	switch kind := st.plan.Statement.(type) {
 	case *plan.Fetch:
 		if cursor := s.portal([]byte(kind.Name)); cursor != nil && !kind.Move {
-			return cursor.statement.row
+			return cursor.statement
 		}
 	case *plan.Execute:
 		if target := s.statements.named[kind.Name]; target != nil {
-			return target.row
+			return target
 		}
 	}
-	return st.row
+	return st
 }

@@ -11,6 +11,7 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -127,9 +128,6 @@ func NewServer(ctx context.Context, config Config) (*Server, error) {
 	if _, err := config.Oracle.Tick(ctx); err != nil {
 		return nil, fmt.Errorf("reach the oracle: %w", err)
 	}
-	if _, err := config.Schema.Refresh(ctx); err != nil {
-		return nil, fmt.Errorf("read the catalog: %w", err)
-	}
 	messages, err := config.Shards.ReadAny(ctx, shardwire.Statement{
 		SQL:  "SELECT lower(name), current_setting(name, true) FROM unnest(string_to_array($1, ' ')) name",
 		Bind: pgwire.TextBind(strings.Join(statuses[:], " ") + " server_version_num " + shardwire.DefaultsSetting),
@@ -138,14 +136,25 @@ func NewServer(ctx context.Context, config Config) (*Server, error) {
 		return nil, fmt.Errorf("read PostgreSQL's settings: %w", err)
 	}
 	values, err := pgwire.Rows(messages)
+	if err != nil {
+		return nil, err
+	}
 	for _, row := range values {
 		srv.defaults[string(row[0])] = string(row[1])
 	}
-	return srv, err
+	version, err := strconv.Atoi(srv.defaults["server_version_num"])
+	if err != nil {
+		return nil, fmt.Errorf("read PostgreSQL's version: %w", err)
+	}
+	sqltext.FollowVersion(version / 10000) // before the catalog's stored code is parsed
+	if _, err := config.Schema.Refresh(ctx); err != nil {
+		return nil, fmt.Errorf("read the catalog: %w", err)
+	}
+	return srv, nil
 }
 
 // since18 reports whether the shards run PostgreSQL 18 or later.
-func (srv *Server) since18() bool { return srv.defaults["server_version_num"] >= "180000" }
+func (srv *Server) since18() bool { return sqltext.Version() >= 18 }
 
 func random() uint64 {
 	var b [8]byte
@@ -274,9 +283,10 @@ func (srv *Server) followCatalog(ctx context.Context) {
 	}
 }
 
-// confirmCatalog brings the cached catalog up to date, if a shard answers promptly.
-func (srv *Server) confirmCatalog(ctx context.Context) {
+// confirmCatalog brings the cached catalog up to date, if a shard answers promptly, and reports whether one did.
+func (srv *Server) confirmCatalog(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
 	defer cancel()
-	_, _ = srv.config.Schema.Refresh(ctx)
+	_, err := srv.config.Schema.Refresh(ctx)
+	return err == nil
 }

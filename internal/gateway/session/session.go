@@ -290,6 +290,7 @@ func (s *session) ready() error {
 
 // pause sends all output, after which the session waits for its client. The queue must be empty.
 func (s *session) pause(ready bool) error {
+	s.confirmParsed()
 	if err := s.flush(); err != nil {
 		return err
 	}

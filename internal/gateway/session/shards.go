@@ -151,6 +151,7 @@ func (s *session) runDDL(st *step, d *plan.DDL, alone bool) error {
 		s.adopt()
 		return err
 	}
+	s.work.trust(statement.Catalog)
 	s.useCatalog(result.Catalog)
 	s.tx.lapsed = slices.DeleteFunc(slices.Clone(s.tx.lapsed), func(name string) bool { return slices.Contains(result.Dropped, name) })
 	for m, rest := pgwire.Cut(result.Messages); m != nil && err == nil; m, rest = pgwire.Cut(rest) {

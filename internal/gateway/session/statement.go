@@ -34,8 +34,6 @@ type statement struct {
 	shape *sqltext.Shape
 	// types are the declared types of sql's parameters.
 	types []uint32
-	// typeNames are the same as SQL, for a statement made by PREPARE.
-	typeNames []string
 
 	plan    *plan.Plan
 	catalog *catalog.Catalog
@@ -45,6 +43,10 @@ type statement struct {
 	described bool
 	params    []uint32
 	row       pgwire.Message
+	// unsure says that they come from a catalog which may have been old already (see inferred.go).
+	// paramsKnown and rowKnown say that something has been encoded or decoded by them.
+	unsure, paramsKnown, rowKnown bool
+	bound                         bool
 	// epoch is the replay's epoch in which the statement was made.
 	epoch uint64
 }
@@ -109,6 +111,7 @@ func (s *session) addStatement(name string, st *statement) error {
 		return e
 	}
 	s.setStatement(name, st)
+	s.work.noteParsed(st)
 	return nil
 }
 
@@ -230,7 +233,7 @@ func (s *session) isCurrent(st *statement) bool {
 func (s *session) describeFirst(st *statement) error {
 	var err error
 	st.params, st.row, err = s.describeCurrent(st)
-	st.described = err == nil
+	st.described, st.unsure = err == nil, !s.env.Catalog.Private && !s.work.confirmed && dependsOnSchema(st.plan)
 	return err
 }
 
@@ -260,13 +263,17 @@ func (s *session) revalidate(st *statement) error {
 		return s.planStatement(st)
 	}
 	next := *st
-	next.types = st.params // the client encodes its values for these
-	_, row, err := s.describeCurrent(&next)
+	if !st.unsure && st.shape == nil {
+		next.types = st.params // as in PostgreSQL, a parameter keeps its type, and a literal does not
+	}
+	params, row, err := s.describeCurrent(&next)
+	sameParams := slices.Equal(params, st.params) || st.shape != nil || !st.paramsKnown
+	sameRow := slices.EqualFunc(columns(row), columns(st.row), sameType) || st.unsure && !st.rowKnown
 	switch {
 	case err != nil:
 		return err
-	case slices.EqualFunc(columns(row), columns(st.row), sameType):
-		next.row = row
+	case sameParams && sameRow:
+		next.params, next.row = params, row
 		*st = next
 		return nil
 	case st.epoch == s.replay.epoch && s.tx.private == nil && st.catalog != next.catalog:

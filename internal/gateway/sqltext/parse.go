@@ -18,7 +18,7 @@ const (
 	MaxNesting = 1000
 )
 
-// Parse runs PostgreSQL's parser on text within the limits above. Its errors are *sqlerr.Error.
+// Parse runs PostgreSQL's parser on text within the limits above, as the shards' version reads it. Its errors are *sqlerr.Error.
 func Parse(s string) ([]*pg.RawStmt, error) {
 	if len(s) > MaxStatement {
 		return nil, sqlerr.New(sqlerr.CodeLimit, "statement is longer than %d bytes", MaxStatement)
@@ -29,15 +29,21 @@ func Parse(s string) ([]*pg.RawStmt, error) {
 	if nesting(s) > MaxNesting {
 		return nil, sqlerr.New("54001", "statement nests more than %d operators, joins or parentheses", MaxNesting)
 	}
-	tree, err := pg.Parse(s)
+	version := Version()
+	translated, err := translate(s, version)
+	if err != nil {
+		return nil, err
+	}
+	tree, err := pg.Parse(translated.text)
 	if e, ok := errors.AsType[*parser.Error](err); ok {
 		syntax := sqlerr.New("42601", "%s", e.Message)
 		syntax.Position, syntax.Routine = int32(e.Cursorpos), e.Funcname
-		return nil, syntax
+		return nil, translated.explain(s, syntax, version)
 	}
 	if err != nil {
 		return nil, sqlerr.New("22021", "statement cannot be read as UTF-8: %v", err)
 	}
+	translated.restore(tree)
 	return tree.Stmts, nil
 }
 
