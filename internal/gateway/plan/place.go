@@ -61,15 +61,14 @@ func (b *builder) supplyPlace(p place, q *scope.Query) error {
 
 func (b *builder) supplySubquery(p place, q *scope.Query) error {
 	// Planning each level of a long UNION as a statement of its own would take quadratic time.
-	if tree.IsSetOperation(q.Select) && tree.IsSetOperation(q.Parent.Select) && slices.Contains(q.Parent.Operands, q) && !p.scattered &&
-		!tree.IsLimited(q.Select) && q.Select.SortClause == nil && q.Select.WithClause == nil {
+	if isLink(q.Select) && tree.IsSetOperation(q.Parent.Select) && slices.Contains(q.Parent.Operands, q) && !p.scattered {
 		return b.supplyPlace(p, q)
 	}
 	tables := q.Tables()
 	if q.Dependent || q.Locked || isValuesOfInsert(q) || slices.ContainsFunc(tables, p.partition.Covers) {
 		return b.supplyPlace(p, q)
 	}
-	differs := p.scattered && b.mayDiffer(p.bound, q)
+	differs := p.scattered && b.mayDiffer(q)
 	if !differs && !slices.ContainsFunc(tables, func(t *scope.Source) bool { return !b.has(p, t) }) {
 		return nil
 	}
@@ -98,10 +97,8 @@ func holds(outer, inner *pg.SelectStmt) bool {
 
 // mayDiffer reports whether shards with the same rows could get different results from a subquery.
 // Each copy of a table has its own physical order, which LIMIT, windows and many aggregates reveal.
-func (b *builder) mayDiffer(bound *scope.Statement, sub *scope.Query) bool {
-	return !b.traits(sub.Node()).movable() || sub.Tables() != nil && slices.ContainsFunc(bound.Queries, func(q *scope.Query) bool {
-		return q.Within(sub) && revealsOrder(q)
-	})
+func (b *builder) mayDiffer(sub *scope.Query) bool {
+	return !b.traits(sub.Node()).movable() || sub.Tables() != nil && slices.ContainsFunc(sub.Queries(), revealsOrder)
 }
 
 func revealsOrder(q *scope.Query) bool {

@@ -16,8 +16,14 @@ import (
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
-// maxAttempts bounds the strategies tried for one statement, since each may plan its subqueries again.
-const maxAttempts = 2000
+// These bound the strategies tried for one statement, since each may plan its subqueries again.
+const (
+	maxAttempts      = 2000
+	attemptsPerQuery = 8
+)
+
+// maxSteps bounds a Program, each of whose steps takes a round trip to describe and another to run.
+const maxSteps = 500
 
 var (
 	// errUnfit says that a strategy does not apply.
@@ -33,10 +39,7 @@ type strategy func(bound *scope.Statement) (fragment, error)
 func (b *builder) try(node *pg.Node, strategies ...strategy) (f fragment, err error) {
 	steps := len(b.steps)
 	for _, s := range strategies {
-		if b.attempts++; b.attempts > maxAttempts {
-			return f, sqlerr.New("54001", "statement has too many subqueries to plan across shards")
-		}
-		if err := context.Cause(b.ctx); err != nil {
+		if err := b.attempt(); err != nil {
 			return f, err
 		}
 		b.steps = b.steps[:steps]
@@ -49,6 +52,14 @@ func (b *builder) try(node *pg.Node, strategies ...strategy) (f fragment, err er
 		}
 	}
 	return f, err
+}
+
+// attempt is called before each pass over a tree, and ends planning that has taken too many, or been canceled.
+func (b *builder) attempt() error {
+	if b.attempts++; b.attempts > maxAttempts+attemptsPerQuery*len(b.bound.Queries) || len(b.steps) > maxSteps {
+		return sqlerr.New("54001", "statement has too many subqueries to plan across shards")
+	}
+	return context.Cause(b.ctx)
 }
 
 func isRefusal(err error) bool {
@@ -72,20 +83,23 @@ func (b *builder) planSelect(node *pg.Node, last bool) (fragment, error) {
 
 // planRows tries the strategies in order of how much work they leave on the shards.
 func (b *builder) planRows(node *pg.Node, last bool) (fragment, error) {
-	partitioned := func(s func(place) (fragment, error)) strategy {
-		return func(bound *scope.Statement) (fragment, error) {
-			p, ok := b.choosePartition(bound, bound.Root.Partitions())
-			if !ok {
-				return fragment{}, errUnfit
-			}
-			return s(place{bound: bound, scattered: true, partition: p})
-		}
-	}
 	return b.try(node,
-		partitioned(func(p place) (fragment, error) { return b.pushDown(p, last) }),
-		partitioned(b.splitAggregates),
-		partitioned(b.shipColumns),
+		b.partitioned(func(p place) (fragment, error) { return b.pushDown(p, last) }),
+		func(bound *scope.Statement) (fragment, error) { return b.pushDownUnion(bound, last) },
+		b.partitioned(b.splitAggregates),
+		b.partitioned(b.shipColumns),
 		b.onOneBackend)
+}
+
+// partitioned makes a strategy of something that runs on the shards of a query's best partition.
+func (b *builder) partitioned(s func(place) (fragment, error)) strategy {
+	return func(bound *scope.Statement) (fragment, error) {
+		p, ok := b.choosePartition(bound, bound.Root.Partitions())
+		if !ok {
+			return fragment{}, errUnfit
+		}
+		return s(place{bound: bound, scattered: true, partition: p})
+	}
 }
 
 // onOneBackend gathers all distributed rows that a statement needs.

@@ -14,12 +14,14 @@ import (
 // dissolveWith takes out of a statement's WITH clause each query that can stand alone. One
 // that is used once becomes a subquery, which may be colocated. The others become inputs.
 func (b *builder) dissolveWith(node *pg.Node) error {
-	for {
+	for with := withClause(node); *with != nil; {
+		if err := b.attempt(); err != nil {
+			return err
+		}
 		bound, err := b.bind(node)
 		if err != nil {
 			return err
 		}
-		with := withClause(node)
 		i := slices.IndexFunc(bound.CTEs, func(c *scope.CTE) bool { return c.With == *with && !c.Query.Dependent })
 		if i < 0 {
 			if slices.ContainsFunc(bound.CTEs, func(c *scope.CTE) bool { return c.Query.Target != nil }) {
@@ -27,20 +29,39 @@ func (b *builder) dissolveWith(node *pg.Node) error {
 			}
 			return nil
 		}
-		cte := bound.CTEs[i]
-		contents, err := b.dissolve(bound, cte)
-		if err != nil {
-			return err
+		// Queries that use no other are independent, but a write changes what the rest can read.
+		for _, cte := range bound.CTEs[i:] {
+			if cte.With != *with {
+				continue
+			}
+			if cte.Query.Dependent || cte.Query.Target != nil && cte != bound.CTEs[i] {
+				break
+			}
+			if err := b.replaceUses(bound, cte); err != nil {
+				return err
+			}
+			if cte.Query.Target != nil {
+				break
+			}
 		}
-		for _, use := range cte.Uses {
-			names, own := tree.Strings(use.Node.GetRangeVar().Alias.GetColnames()), tree.Strings(cte.Definition.Aliascolnames)
-			use.Node.Node = tree.Subquery(tree.Clone(contents), use.Name, append(names, own[min(len(names), len(own)):]...)...).Node
-		}
-		cte.With.Ctes = slices.DeleteFunc(cte.With.Ctes, func(n *pg.Node) bool { return n.GetCommonTableExpr() == cte.Definition })
-		if len(cte.With.Ctes) == 0 {
+		if len((*with).Ctes) == 0 {
 			*with = nil
 		}
 	}
+	return nil
+}
+
+func (b *builder) replaceUses(bound *scope.Statement, cte *scope.CTE) error {
+	contents, err := b.dissolve(bound, cte)
+	if err != nil {
+		return err
+	}
+	for _, use := range cte.Uses {
+		names, own := tree.Strings(use.Node.GetRangeVar().Alias.GetColnames()), tree.Strings(cte.Definition.Aliascolnames)
+		use.Node.Node = tree.Subquery(tree.Clone(contents), use.Name, append(names, own[min(len(names), len(own)):]...)...).Node
+	}
+	cte.With.Ctes = slices.DeleteFunc(cte.With.Ctes, func(n *pg.Node) bool { return n.GetCommonTableExpr() == cte.Definition })
+	return nil
 }
 
 // dissolve returns what can stand for each use of a WITH query.

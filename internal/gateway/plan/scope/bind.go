@@ -51,7 +51,7 @@ func (f *frame) seeing(sources ...*Source) *frame {
 }
 
 func (b *binder) enter(outer *frame) *frame {
-	q := &Query{statement: b.Statement}
+	q := &Query{statement: b.Statement, queries: span{from: len(b.Queries)}, tables: span{from: len(b.Tables)}}
 	if outer != nil {
 		q.Parent, q.depth = outer.query, outer.query.depth+1
 		q.Parent.Children = append(q.Parent.Children, q)
@@ -60,11 +60,14 @@ func (b *binder) enter(outer *frame) *frame {
 	return &frame{outer: outer, query: q}
 }
 
+func (b *binder) leave(q *Query) { q.queries.to, q.tables.to = len(b.Queries), len(b.Tables) }
+
 func (b *binder) statement(outer *frame, node *pg.Node) *Query {
 	if s := node.GetSelectStmt(); s != nil {
 		return b.selectStatement(outer, s)
 	}
 	f := b.enter(outer)
+	defer b.leave(f.query)
 	f.query.Write = node
 	switch n := node.Node.(type) {
 	case *pg.Node_InsertStmt:
@@ -88,6 +91,7 @@ func (b *binder) statement(outer *frame, node *pg.Node) *Query {
 
 func (b *binder) selectStatement(outer *frame, s *pg.SelectStmt) *Query {
 	f := b.enter(outer)
+	defer b.leave(f.query)
 	q := f.query
 	q.Select = s
 	b.with(f, s.WithClause)
@@ -138,7 +142,8 @@ func (b *binder) setOperation(f *frame) {
 		o := Output{Name: l.Name}
 		if i < len(right.Outputs) {
 			if r := right.Outputs[i]; l.Inner != nil && r.Inner != nil && l.Inner[0].Type == r.Inner[0].Type {
-				o.Inner, o.sifts = slices.Concat(l.Inner, r.Inner), l.sifts && r.sifts
+				// Only this query extends its operand's list, so a long chain can share one.
+				o.Inner, o.sifts = append(l.Inner, r.Inner...), l.sifts && r.sifts
 			}
 		}
 		q.Outputs = append(q.Outputs, o)

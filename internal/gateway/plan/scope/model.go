@@ -102,6 +102,8 @@ type Query struct {
 
 	statement *Statement
 	depth     int
+	// queries and tables are the ranges of the statement's lists that lie within this query.
+	queries, tables span
 	// grouping lists the Groups that are in every grouping set.
 	grouping []*pg.Node
 }
@@ -215,18 +217,18 @@ func (s *Source) pads(side *Source) bool {
 	return t == pg.JoinType_JOIN_FULL || t == pg.JoinType_JOIN_LEFT && side == s.right || t == pg.JoinType_JOIN_RIGHT && side == s.left
 }
 
+type span struct{ from, to int }
+
 // Within reports whether q is outer, or lies inside it.
 func (q *Query) Within(outer *Query) bool {
-	for q != nil && q != outer {
-		q = q.Parent
-	}
-	return q != nil
+	return q != nil && outer != nil && outer.queries.from <= q.queries.from && q.queries.from < outer.queries.to
 }
 
-// Tables returns the tables within q, at any depth.
-func (q *Query) Tables() []*Source {
-	return slices.DeleteFunc(slices.Clone(q.statement.Tables), func(s *Source) bool { return !s.Query.Within(q) })
-}
+// Tables returns the tables within q, at any depth. The caller must not change the slice.
+func (q *Query) Tables() []*Source { return slices.Clip(q.statement.Tables[q.tables.from:q.tables.to]) }
+
+// Queries returns q and the queries within it. The caller must not change the slice.
+func (q *Query) Queries() []*Query { return slices.Clip(q.statement.Queries[q.queries.from:q.queries.to]) }
 
 // Aggregated reports whether the query groups its rows.
 func (q *Query) Aggregated() bool {

@@ -2,6 +2,7 @@ package scope
 
 import (
 	"slices"
+	"sync"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -71,7 +72,7 @@ func (q *Query) drivers() [][]*Source {
 		if len(left) == 0 || len(right) == 0 {
 			return nil
 		}
-		return [][]*Source{slices.Concat(left[0], right[0])}
+		return [][]*Source{append(left[0], right[0]...)}
 	}
 	var all [][]*Source
 	for _, s := range q.From {
@@ -89,7 +90,10 @@ func (q *Query) resultDrivers() [][]*Source {
 	if tree.IsLimited(q.Select) || q.Select.SortClause != nil {
 		return nil
 	}
-	return slices.DeleteFunc(q.drivers(), func(drivers []*Source) bool { return !q.Separates(q.Partition(drivers...).HoldsKey) })
+	return slices.DeleteFunc(q.drivers(), func(drivers []*Source) bool {
+		partition := sync.OnceValue(func() Partition { return q.Partition(drivers...) }) // most queries never ask
+		return !q.Separates(func(c *Column) bool { return partition().HoldsKey(c) })
+	})
 }
 
 func (s *Source) drivers() [][]*Source {

@@ -75,7 +75,11 @@ func (s *Statement) follow(pins Pins, within *Query) Pins {
 			confined := true
 			for _, from := range l.from {
 				values, ok := pins[from]
-				union, confined = append(union, values...), confined && ok
+				if confined = confined && ok; len(l.from) == 1 {
+					union = values
+				} else {
+					union = append(union, values...)
+				}
 			}
 			if confined && l.level.Within(within) && pins.narrow(l.to, union) {
 				changed = true

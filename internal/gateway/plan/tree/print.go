@@ -2,6 +2,7 @@ package tree
 
 import (
 	"cmp"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -14,9 +15,15 @@ import (
 // parserVersion is the version of the trees, which the printer insists on.
 const parserVersion = 170007
 
+// maxDepth keeps trees within the stack of the library's C code. An operator takes three levels, and a subquery six.
+const maxDepth = 7 * sqltext.MaxNesting
+
 // Print returns a statement as SQL that parses back to the same tree, or refuses. The
 // library's printer drops some parentheses: it prints "(a OR b) IS NULL" as "a OR b IS NULL".
 func Print(statement *pg.Node) (string, error) {
+	if depth(reflect.ValueOf(statement)) > maxDepth {
+		return "", sqlerr.New("54001", "statement would nest too deeply once rewritten for shards")
+	}
 	statement = repeatSources(statement)
 	sql := deparse(statement)
 	if parsesTo(sql, statement) {
@@ -67,8 +74,9 @@ func deparse(statement *pg.Node) string {
 }
 
 func parsesTo(sql string, statement *pg.Node) bool {
-	parsed, err := sqltext.Parse(sql)
-	return err == nil && len(parsed) == 1 && Equal(statement, parsed[0].Stmt, nil)
+	// sqltext.Parse would count the parentheses that the printer adds to each set operation.
+	parsed, err := pg.Parse(sql)
+	return err == nil && len(parsed.Stmts) == 1 && Equal(statement, parsed.Stmts[0].Stmt, nil)
 }
 
 // deparseParenthesized forces parentheses, for which trees have no node, by

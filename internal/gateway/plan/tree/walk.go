@@ -43,6 +43,25 @@ func walk(v reflect.Value, visit func(*pg.Node) bool) {
 	}
 }
 
+// depth returns the length of the longest chain of pointers in a tree.
+func depth(v reflect.Value) (deepest int) {
+	switch {
+	case v.IsNil():
+	case v.Kind() == reflect.Interface:
+		return depth(v.Elem())
+	case v.Kind() == reflect.Slice:
+		for i := range v.Len() {
+			deepest = max(deepest, depth(v.Index(i)))
+		}
+	default:
+		for _, i := range branches(v.Type().Elem()) {
+			deepest = max(deepest, depth(v.Elem().Field(i)))
+		}
+		deepest++
+	}
+	return deepest
+}
+
 var branchCache sync.Map
 
 // branches lists the fields of a struct that can lead to nodes.

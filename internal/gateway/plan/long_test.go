@@ -1,0 +1,94 @@
+package plan
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgtype"
+)
+
+// oneColumn describes every statement as giving one bigint.
+type oneColumn struct{}
+
+func (oneColumn) Describe(context.Context, string, []uint32) (Description, error) {
+	return Description{Columns: []Column{{"id", pgtype.Int8OID}}}, nil
+}
+
+func repeated(n int, part, between string) string {
+	parts := make([]string, n)
+	for i := range parts {
+		parts[i] = strings.ReplaceAll(part, "#", fmt.Sprint(i))
+	}
+	return strings.Join(parts, between)
+}
+
+const pointRead = "SELECT id FROM accounts WHERE id = #"
+
+var longStatements = map[string]func(n int) string{
+	"union":      func(n int) string { return repeated(n, pointRead, " UNION ") },
+	"union all":  func(n int) string { return repeated(n, pointRead, " UNION ALL ") },
+	"except":     func(n int) string { return repeated(n, pointRead, " EXCEPT ") },
+	"mixed":      func(n int) string { return repeated(n, "SELECT max(id) FROM accounts WHERE id = #", " UNION ALL ") },
+	"counted":    func(n int) string { return "SELECT count(*) FROM (" + repeated(n, pointRead, " UNION ") + ") s" },
+	"subqueries": func(n int) string { return "SELECT ARRAY[" + repeated(n, "("+pointRead+")", ", ") + "]" },
+	"with": func(n int) string {
+		return "WITH " + repeated(n, "w# AS ("+pointRead+")", ", ") + " SELECT ARRAY[" + repeated(n, "(TABLE w#)", ", ") + "]"
+	},
+}
+
+func planLong(ctx context.Context, sql string) error {
+	p, err := New(testCatalog(1), testPath, sql)
+	if err == nil {
+		_, err = p.Statement.(*Query).Spread(ctx, oneColumn{}, Caller{})
+	}
+	return err
+}
+
+func allocated(f func()) uint64 {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	f()
+	runtime.ReadMemStats(&after)
+	return after.TotalAlloc - before.TotalAlloc
+}
+
+// Four times the text would take sixteen times the memory if some step were quadratic.
+func TestPlanningGrowsWithTheText(t *testing.T) {
+	for name, statement := range longStatements {
+		cost := func(n int) uint64 {
+			return allocated(func() {
+				if err := planLong(t.Context(), statement(n)); err != nil {
+					t.Errorf("%s: %v", name, err)
+				}
+			})
+		}
+		if short, long := cost(100), cost(400); long > 6*short {
+			t.Errorf("%s: 100 parts allocate %d bytes, and 400 allocate %d", name, short, long)
+		}
+	}
+}
+
+func TestPlanningEndsWithItsContext(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if err := planLong(ctx, longStatements["union"](100)); !errors.Is(err, context.Canceled) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func BenchmarkLongStatements(b *testing.B) {
+	for name, statement := range longStatements {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				if err := planLong(b.Context(), statement(400)); err != nil {
+					b.Error(err)
+				}
+			}
+		})
+	}
+}
