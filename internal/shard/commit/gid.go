@@ -3,6 +3,7 @@ package commit
 import (
 	"fmt"
 	"strconv"
+	"strings"
 
 	"github.com/sluicedb/sluice/internal/txid"
 )
@@ -17,7 +18,7 @@ type GID struct {
 
 // String holds only letters, digits, '-' and ':', so it needs no escaping in SQL.
 func (g GID) String() string {
-	b := g.Attempt.Append(append(make([]byte, 0, 80), "sluice1:"...))
+	b := g.Attempt.Append(append(make([]byte, 0, 96), "sluice1:"...))
 	for _, n := range []uint64{uint64(g.Attempt.N), uint64(g.Home), g.HomeTerm} {
 		b = strconv.AppendUint(append(b, ':'), n, 10)
 	}
@@ -27,8 +28,11 @@ func (g GID) String() string {
 // ParseGID reads what String wrote.
 func ParseGID(s string) (GID, error) {
 	var g GID
-	a := &g.Attempt
-	_, err := fmt.Sscanf(s, "sluice1:%x-%x-%d:%d:%d:%d:%t", &a.Issued, &a.Session, &a.Seq, &a.N, &g.Home, &g.HomeTerm, &g.ChangesSchema)
+	id, rest, _ := strings.Cut(strings.TrimPrefix(s, "sluice1:"), ":")
+	_, err := fmt.Sscanf(rest, "%d:%d:%d:%t", &g.Attempt.N, &g.Home, &g.HomeTerm, &g.ChangesSchema)
+	if err == nil {
+		g.Attempt.ID, err = txid.Parse(id)
+	}
 	if err != nil || g.String() != s {
 		return GID{}, fmt.Errorf("prepared transaction %q is not one of Sluice's", s)
 	}
