@@ -11,6 +11,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [wake-ups](wake-ups.md) | What do threads and system calls cost a statement? |
 | | [cores](cores.md) | Why does a node keep to as few cores as it can? |
 | | [failover](failover.md) | How is a primary replaced in a second, with one disk in doubt? |
+| | [replication](replication.md) | Who sends the WAL, and when? |
 | Meta nodes | [oracle](oracle.md) | Do ticks come from a leased leader or a leaderless register? |
 | | [meta-restarts](meta-restarts.md) | How does etcd restart on a disk that may be old? |
 | Transactions | [boundary](boundary.md) | What keeps a replay from following a result? |

@@ -27,3 +27,9 @@ All three nodes must take part, since any two may be the outdated and the laggin
 ## Checks
 
 `test/meta` takes ticks and raises a term without pause, while it kills nodes, empties and rolls back disks, and kills nodes again in the middle of joining or founding. Six runs of 100 random faults checked 339,000 ticks and 67,000 writes, and none went back or was lost. In the last three, all nodes were healthy again 0.7 s after their restart at the median, and 4.5 s at worst. With the oldest log made to found, the test fails at once. Power loss and partitions are not part of it.
+
+## Streams that stay stalled after a partition
+
+After a cut of 30 s between two meta nodes had healed, the death of the third stopped the cluster for 20 s, and for 96 s after a cut of 110 s. `status` showed all as healthy, since our own links had long recovered. etcd 3.7.4 sets its stream timeouts on `Transport.Dial`, which Go ignores beside `DialContext`, so its streams waited out TCP's backoff.
+
+A timeout on the listener alone would not do: the side that dials only reads, and never learns that the other has given up. Restarting the member when a peer answers on our link but not on etcd's needs a signal that etcd does not export. So once a second the node finds etcd's sockets among its descriptors, by port, and sets keepalives and a 3 s `TCP_USER_TIMEOUT` on them. With the same cut of 30 s, the outage was 1 s.

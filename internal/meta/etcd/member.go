@@ -85,7 +85,9 @@ func (n *Node) startMember(dir string, others []string) (*member, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start etcd: %w", err)
 	}
-	return &member{Etcd: e, dir: dir, founder: c.ForceNewCluster}, nil
+	m := &member{Etcd: e, dir: dir, founder: c.ForceNewCluster}
+	go m.watchForStalls()
+	return m, nil
 }
 
 // stop limits etcd's handover of leadership, which would wait seconds for a peer that is gone.

@@ -1,0 +1,46 @@
+# Who sends the WAL, and when?
+
+## The problem
+
+Two things pointed at PostgreSQL's own synchronous replication.
+
+**It could be wrong.** A backend that is cancelled while it waits for a standby only warns, and its commit is then visible and unreplicated. The node looked for that warning after `COMMIT`, but not after `PREPARE`, and a client's `client_min_messages = error` hid it. One commit was lost and one torn that way.
+
+**It was the largest cost after the backends.** Each flush on a primary wakes two senders, two receivers and two replays, and each receiver flushes and reports up to three times. That came to about 435 µs a flush, a quarter of the main job's CPU, whether or not anybody waited. A checkout causes 5.6 flushes, and only 3.3 need a standby.
+
+## Options
+
+| | Verdict |
+| --- | --- |
+| Keep PostgreSQL's senders, and check `pg_stat_replication` after each commit | Mends the fault, and costs one more backend wake-up a commit. |
+| Keep them, and stop one sender with signals to make it lazy | Priced in a prototype. A stopped process may hold a lock, so it is not fit to ship. |
+| The standby's node writes `pg_wal` itself, with no receiver | Reasoned only. It saves the receiver's second report. But replay could read WAL that is not yet flushed, and timeline switches, torn records and recycled segments would all become our code. |
+| **The primary's node sends to ordinary receivers** | Chosen. |
+
+The receiver must reach the node's sender somehow. A new port would break firewalls and flags. A hop through the standby's node adds two wake-ups a flush. So the node took over PostgreSQL's port: it logs the member in, and relays everything to the local socket except `START_REPLICATION` on the current timeline. Base backups, rewinds, history files and older timelines stay PostgreSQL's work. Mutual TLS alone would have saved the SCRAM code, but would put encryption on every flush of a loopback cluster.
+
+## The design
+
+- WAL leaves at once only if a reply waits for it, and only to the *eager* standby. After 10 ms without an answer the other gets it too.
+- The other is fed every 150 to 200 ms, together with the eager one. Whoever first raises the durable position is eager from then on. That race also finds a standby that is steadily slow but never late, which a timeout alone never would.
+- A busy standby pauses replay for 200 ms at a time. Paused replay sleeps on another latch than the one that the receiver sets.
+- With nobody waiting, the node polls the flush position twice a second, and every 20 ms while it grows fast. Otherwise a bulk load's commit, and everything behind it, would wait for the whole load to be sent.
+
+## Figures
+
+The main job at scale 0.02 on 8 shards of 3 and ten cores, 400 sessions in a closed loop, one export, 12 s, in turn on a machine running nothing else. The old core was patched to wait on the new stream, and still held its backend meanwhile.
+
+| | statements/s | server µs a statement |
+| --- | --- | --- |
+| PostgreSQL's senders (aefb6fb) | 16,300, 16,000, 17,600 | 521, 534, 491 |
+| the node's, one lazy standby, batched replay (7e170e7) | 19,300, 19,200, 20,800 | 427, 433, 396 |
+
+## What went wrong, and what the change needed besides
+
+- **A clean handover lost its point.** PostgreSQL's senders outlive the shutdown checkpoint and deliver it; ours knew nothing of it, so every switch would have ended in a rewind. The node now reads that record's place from the control file and its length from the log, and drains both standbys.
+- **A recycled segment.** PostgreSQL renames an old segment and overwrites it, and a receiver acknowledges whatever it is sent. As in PostgreSQL's sender, each read is followed by a check that the file still has its name.
+- **A receiver's first report** is its replay position, not something that it was sent. Reports are clamped to what their connection has sent.
+- **Slots.** Our first idea was to drag an absent member's slot along at the limit. That keeps the limit's worth of WAL for ever, for a member that must copy anyway, and the test of the WAL bound caught it (17 files of 16). The slot is now dropped. A member that streams is never dropped until it is half the disk behind, so one bulk statement no longer cuts off both standbys. Slowing the writer would be better still, but SQL has no way to slow one running statement.
+- **A frozen receiver hung the next election**, since fencing waited for it to exit. We met this when the tests began to freeze receivers in place of senders. Fencing now restarts a PostgreSQL with a frozen part.
+- **A log that ends within a record** looks like hung replay, for up to the 15 s until PostgreSQL next writes one. The primary writes a record after 2 s.
+- Standbys used to ask their own PostgreSQL whether they had caught up. One that has replayed into a transaction of over 64 subtransactions takes no connections, so it never did. They now ask the primary, which has their reports anyway.
