@@ -14,7 +14,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -51,7 +50,7 @@ func (l Lock) call(function string) string {
 	if l.Shared {
 		function += "_shared"
 	}
-	return fmt.Sprintf("SELECT pg_catalog.%s(%s), extract(epoch FROM pg_catalog.current_setting('lock_timeout')::pg_catalog.interval)", function, l.Key)
+	return fmt.Sprintf("SELECT pg_catalog.%s(%s)", function, l.Key)
 }
 
 // Keeper is the gateway-wide part.
@@ -99,8 +98,8 @@ func (l *Locks) ReturnTo(earlier Held) {
 // NewLocks returns a session's Locks, which it must end with UnlockAll.
 func (k *Keeper) NewLocks() *Locks { return &Locks{keeper: k, held: Held{}} }
 
-// Lock takes a lock, and reports whether it got it. With wait, it tries until ctx ends or lock_timeout has passed.
-// The options give the session's id, role and settings.
+// Lock takes a lock, and reports whether it got it. With wait, it tries until ctx ends or the LockTimeout has passed.
+// The options are the session's.
 func (l *Locks) Lock(ctx context.Context, o txn.Options, lock Lock, wait bool) (bool, error) {
 	if err := l.Confirm(); err != nil {
 		return false, err
@@ -109,11 +108,11 @@ func (l *Locks) Lock(ctx context.Context, o txn.Options, lock Lock, wait bool) (
 		return false, sqlerr.New(sqlerr.CodeLimit, "a session may hold at most %d advisory locks", maxLocks)
 	}
 	for began, pause := time.Now(), firstPause; l.held[lock] == 0; pause = min(2*pause, maxPause) {
-		got, timeout, err := l.try(o, lock)
+		got, err := l.try(o, lock)
 		switch {
 		case got || !wait || err != nil:
 			return got, err
-		case timeout > 0 && time.Since(began) > timeout:
+		case o.LockTimeout > 0 && time.Since(began) > o.LockTimeout:
 			return false, sqlerr.New("55P03", "canceling statement due to lock timeout")
 		}
 		select {
@@ -126,7 +125,7 @@ func (l *Locks) Lock(ctx context.Context, o txn.Options, lock Lock, wait bool) (
 	return true, nil
 }
 
-func (l *Locks) try(o txn.Options, lock Lock) (got bool, timeout time.Duration, err error) {
+func (l *Locks) try(o txn.Options, lock Lock) (got bool, err error) {
 	if l.txn == nil {
 		l.open(o)
 	}
@@ -135,19 +134,15 @@ func (l *Locks) try(o txn.Options, lock Lock) (got bool, timeout time.Duration, 
 	if err == nil && row[0] == "t" {
 		if len(l.held) == 0 && l.keeper.holders.Load() > maxHolders {
 			l.close()
-			return false, 0, sqlerr.New(sqlerr.CodeOverloaded, "at most %d sessions of a gateway may hold advisory locks at once", maxHolders)
+			return false, sqlerr.New(sqlerr.CodeOverloaded, "at most %d sessions of a gateway may hold advisory locks at once", maxHolders)
 		}
 		l.held[lock] = 1
-		return true, 0, nil
+		return true, nil
 	}
 	if len(l.held) == 0 {
 		l.close()
 	}
-	if err != nil {
-		return false, 0, err
-	}
-	seconds, err := strconv.ParseFloat(row[1], 64)
-	return false, time.Duration(seconds * float64(time.Second)), err
+	return false, err
 }
 
 // Unlock undoes one Lock, and reports whether the session still had the lock.

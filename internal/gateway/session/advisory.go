@@ -28,7 +28,12 @@ type lockHistory struct {
 func (s *session) lock(lock advisory.Lock, wait bool) (bool, error) {
 	s.noteLocks()
 	v := s.settings.Current
-	return s.locks.Lock(s.env.Context, txn.Options{ID: s.id, Role: s.user, Settings: v.Backend, RetryTimeout: v.RetryTimeout}, lock, wait)
+	options := txn.Options{ID: s.id, Role: s.user, Settings: v.Backend, RetryTimeout: v.RetryTimeout, LockTimeout: v.LockTimeout}
+	got, err := s.locks.Lock(s.env.Context, options, lock, wait)
+	if got && s.inTxn {
+		s.txn.SeeCommitted()
+	}
+	return got, err
 }
 
 // unlock runs a call that releases locks, and returns its result.

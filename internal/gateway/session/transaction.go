@@ -80,6 +80,7 @@ func (s *session) join(level txn.Level) {
 	if !s.inTxn {
 		id, attempt := s.chooseID()
 		s.begun = txn.Options{ID: id, FirstAttempt: attempt, Level: level, ReadOnly: s.tx.readOnly, Role: s.user, Settings: v.Backend}
+		s.begun.PrefersReadCommitted = s.level() == txn.ReadCommitted
 		s.txn.Begin(s.begun)
 		s.inTxn = true
 		s.monitor.running.Store(id.Seq)
@@ -93,6 +94,7 @@ func (s *session) join(level txn.Level) {
 	s.txn.SetRole(s.user)
 	s.txn.SetSettings(v.Backend)
 	s.txn.SetRetryTimeout(v.RetryTimeout)
+	s.txn.SetLockTimeout(v.LockTimeout)
 }
 
 // commit runs what is queued and commits.

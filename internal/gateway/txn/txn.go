@@ -56,6 +56,9 @@ type Options struct {
 	Settings shardwire.Settings
 	// RetryTimeout bounds silent retries, and waits for a primary or the oracle. Zero means 10 s.
 	RetryTimeout time.Duration
+	// LockTimeout and PrefersReadCommitted are the session's. They are not heeded yet.
+	LockTimeout          time.Duration
+	PrefersReadCommitted bool
 }
 
 // Txn is a session's current transaction. Only Interrupt is safe for concurrent use.
@@ -185,6 +188,12 @@ func (t *Txn) SetSettings(s shardwire.Settings) { t.options.Settings = s }
 
 // SetRetryTimeout changes Options.RetryTimeout for the rest of the attempt.
 func (t *Txn) SetRetryTimeout(d time.Duration) { t.options.RetryTimeout = max(d, 1) }
+
+// SetLockTimeout changes Options.LockTimeout for the rest of the attempt.
+func (t *Txn) SetLockTimeout(d time.Duration) { t.options.LockTimeout = d }
+
+// SeeCommitted follows a lock that the session took outside the transaction. It is not heeded yet.
+func (t *Txn) SeeCommitted() {}
 
 // SetPrompt says whether shards report each later statement as it ends, in place of a whole Request's at once.
 func (t *Txn) SetPrompt(on bool) {

@@ -37,8 +37,9 @@ type Values struct {
 	// Charset is nil unless text must be converted for the client.
 	Charset *charset.Charset
 	// Isolation, ReadOnly and Deferrable are the defaults for transactions.
-	Isolation                            string
-	ReadOnly, Deferrable, HasLockTimeout bool
+	Isolation            string
+	ReadOnly, Deferrable bool
+	LockTimeout          time.Duration
 	// A timeout of zero is none, except that a RetryTimeout of zero forbids silent retries.
 	StatementTimeout, TransactionTimeout, IdleInTransactionTimeout, IdleTimeout, RetryTimeout time.Duration
 	ResultBuffer                                                                              int
@@ -70,7 +71,7 @@ func build(entries []entry) *Values {
 	v.Isolation = text("default_transaction_isolation")
 	v.Deferrable = text("default_transaction_deferrable") == "on"
 	v.ReadOnly = text("default_transaction_read_only") == "on"
-	v.HasLockTimeout = duration("lock_timeout") > 0
+	v.LockTimeout = duration("lock_timeout")
 	v.StatementTimeout = duration("statement_timeout")
 	v.TransactionTimeout = duration("transaction_timeout")
 	v.IdleInTransactionTimeout = duration("idle_in_transaction_session_timeout")
