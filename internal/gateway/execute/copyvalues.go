@@ -96,7 +96,7 @@ func (c *copyIn) evaluate(columns []*catalog.Column, hash string, rows int) (com
 	sql := fmt.Sprintf("SELECT %s, %s FROM (SELECT %s FROM pg_catalog.generate_series(1, $1::pg_catalog.int4) OFFSET 0) defaults"+
 		" WHERE (SELECT pg_catalog.pg_current_xact_id() IS NOT NULL)",
 		hash, strings.Join(outer, ", "), strings.Join(inner, ", "))
-	err = c.ask(sql, []argument{{value: strconv.AppendInt(nil, int64(rows), 10)}}, results, c.plan.Effect, func(row [][]byte) {
+	err = c.ask(sql, []argument{{value: strconv.AppendInt(nil, int64(rows), 10)}}, results, c.plan.Effect, c.plan.Access.Traces(), func(row [][]byte) {
 		result := copyin.Computed{Hash: parseHash(row[0])}
 		for _, value := range row[1:] {
 			result.Values = append(result.Values, bytes.Clone(value))

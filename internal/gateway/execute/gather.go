@@ -209,9 +209,9 @@ func (r *Run) release(size int64) {
 }
 
 // ask runs a helping query on shard 0, as part of the statement.
-func (e *execution) ask(sql string, args []argument, results pgwire.Formats, effect shardwire.Effect, use func(row [][]byte)) error {
+func (e *execution) ask(sql string, args []argument, results pgwire.Formats, effect shardwire.Effect, access shardwire.Access, use func(row [][]byte)) error {
 	parts := e.newParts(nil)
-	s := txn.Statement{Blind: true, Statement: shardwire.Statement{SQL: sql, Effect: effect}}
+	s := txn.Statement{Blind: true, Statement: shardwire.Statement{SQL: sql, Effect: effect, Access: access}}
 	s.Bind, s.ParamTypes = encodeBind(args, results)
 	e.addPart(parts, s, target{})
 	return withoutPosition(e.drain(parts, use))
@@ -228,7 +228,7 @@ func (e *execution) evaluateKeys(t shardkey.Type, keys [][]byte, binary bool, en
 	if !binary {
 		args = append(args, argument{value: []byte(encoding)})
 	}
-	return e.ask(sql, args, nil, shardwire.Reads, func(row [][]byte) { use(parseHash(row[0]), row[1]) })
+	return e.ask(sql, args, nil, shardwire.Reads, shardwire.Harmless, func(row [][]byte) { use(parseHash(row[0]), row[1]) })
 }
 
 // parseHash reads what sluice.key_hash returns.

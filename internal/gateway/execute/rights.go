@@ -40,7 +40,7 @@ func (r *Run) program(j *job, p *plan.Plan, q *plan.Query, first bool) (*plan.Pr
 		known.Store(program)
 		return program, nil
 	}
-	if err := r.check(program.Check); err != nil {
+	if err := r.check(program.Check, q.Access.Traces()); err != nil {
 		return nil, err
 	}
 	granted, err := r.hasRights(j.shape, program)
@@ -52,7 +52,7 @@ func (r *Run) program(j *job, p *plan.Plan, q *plan.Query, first bool) (*plan.Pr
 }
 
 // check runs a Program's Check, if it has one.
-func (r *Run) check(sql string) error {
+func (r *Run) check(sql string, access shardwire.Access) error {
 	if sql == "" {
 		return nil
 	}
@@ -60,7 +60,7 @@ func (r *Run) check(sql string) error {
 	for i := range args {
 		args[i] = r.params.argument(i)
 	}
-	_, err := r.askAside(sql, args)
+	_, err := r.askAside(sql, args, access)
 	return withoutPosition(err)
 }
 
@@ -76,7 +76,7 @@ func (r *Run) hasRights(s *shape, program *plan.Program) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	messages, err := r.askAside("SELECT sluice.has_rights($1)", []argument{{value: rights}})
+	messages, err := r.askAside("SELECT sluice.has_rights($1)", []argument{{value: rights}}, shardwire.Harmless)
 	if err != nil {
 		return false, err
 	}
@@ -92,12 +92,12 @@ func (r *Run) hasRights(s *shape, program *plan.Program) (bool, error) {
 }
 
 // askAside runs a statement that reads no rows of users' tables, without giving the transaction a snapshot.
-func (r *Run) askAside(sql string, args []argument) ([]byte, error) {
+func (r *Run) askAside(sql string, args []argument, access shardwire.Access) ([]byte, error) {
 	shard := 0
 	if len(r.env.Catalog.Temporary) == 0 {
 		shard = r.env.anyShard()
 	}
-	s := shardwire.Statement{SQL: sql}
+	s := shardwire.Statement{SQL: sql, Access: access}
 	s.Bind, s.ParamTypes = encodeBind(args, nil)
 	s.ParamTypes = typesOn(r.env.Catalog, shard, s.ParamTypes)
 	return r.x.askDescription(&r.env, shard, s)

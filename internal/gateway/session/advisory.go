@@ -110,7 +110,7 @@ func (s *session) lockKey(p *portal, a *plan.AdvisoryLock) ([]byte, error) {
 	// A key that needs no snapshot must not take one, which would then be older than the lock.
 	q, _ := key.plan.Statement.(*plan.Query)
 	if q != nil && q.Effect == shardwire.Reads && q.Whole.Blind && q.Whole.Verbatim && !q.AsksTime {
-		return s.ask(0, s.settings.Current, shardwire.Statement{SQL: a.Key, ParamTypes: types, Bind: bind})
+		return s.ask(0, s.settings.Current, shardwire.Statement{SQL: a.Key, ParamTypes: types, Bind: bind, Access: q.Access.Traces()})
 	}
 	return s.collect(a.Key, types, bind)
 }

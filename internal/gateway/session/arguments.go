@@ -127,7 +127,7 @@ func (s *session) assignments(execute *statement, args []plan.Expression, types 
 		bare[i], brackets[i] = withoutDomains(s.env.Catalog, oid)
 	}
 	bind := pgwire.TextBind(oidArray(sources), oidArray(types), oidArray(bare))
-	messages, err := s.ask(0, s.settings.Current, shardwire.Statement{SQL: assignmentsSQL, Bind: bind})
+	messages, err := s.ask(0, s.settings.Current, shardwire.Statement{SQL: assignmentsSQL, Bind: bind, Access: shardwire.Harmless})
 	if err != nil {
 		return nil, nil, err
 	}

@@ -2,8 +2,10 @@ package session
 
 import (
 	"encoding/binary"
+	"slices"
 	"strconv"
 
+	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
@@ -83,7 +85,11 @@ func (c *converter) flush() error {
 	c.values, c.rows = c.values[:0], 0
 
 	s := c.session
-	messages, err := s.ask(0, s.settings.Current, shardwire.Statement{SQL: string(sql) + ")", ParamTypes: types, Bind: bind, Options: shardwire.Once})
+	statement := shardwire.Statement{SQL: string(sql) + ")", ParamTypes: types, Bind: bind, Options: shardwire.Once}
+	if !slices.ContainsFunc(c.types, func(oid uint32) bool { return oid >= catalog.FirstUserOID }) { // a domain's check may run anything
+		statement.Access = shardwire.Harmless
+	}
+	messages, err := s.ask(0, s.settings.Current, statement)
 	for m, rest := pgwire.Cut(messages); m != nil && err == nil; m, rest = pgwire.Cut(rest) {
 		if m.Type() == 'D' {
 			err = c.sink(m)

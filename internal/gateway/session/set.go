@@ -98,7 +98,7 @@ func (s *session) show(name string) (string, error) {
 
 // askValue returns the one value that a query gives on a backend with the given settings.
 func (s *session) askValue(shard int, v *settings.Values, effect shardwire.Effect, sql string, params ...[]byte) (string, error) {
-	messages, err := s.ask(shard, v, shardwire.Statement{SQL: sql, Bind: textBind(params, nil), Effect: effect})
+	messages, err := s.ask(shard, v, shardwire.Statement{SQL: sql, Bind: textBind(params, nil), Effect: effect, Access: shardwire.Harmless})
 	if err != nil {
 		return "", err
 	}

@@ -27,15 +27,15 @@ func (s *session) takeOver(sets []catalog.Setting, shard *int) error {
 		return err
 	}
 	rows, err := pgwire.Rows(messages)
-	defined := false
+	changed := false
 	for i := 0; err == nil && i < len(sets); i++ {
 		old, known := s.known(s.settings.Current, sets[i].Name)
 		if value := rows[0][i]; value != nil && (!known || old != string(value)) {
-			defined, err = defined || !known, s.change(sets[i].Name, new(string(value)), sets[i].Local)
+			changed, err = true, s.change(sets[i].Name, new(string(value)), sets[i].Local)
 		}
 	}
-	if err == nil && defined {
-		// The node must learn that this backend now has the setting.
+	if err == nil && changed {
+		// The node must learn the backend's new values, or it would miss a change back to the old ones.
 		s.join(s.level())
 		_, err = s.env.Ask(*shard, shardwire.Statement{SQL: "SELECT", Effect: shardwire.RunsCode})
 	}
