@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,8 +19,6 @@ const (
 
 	// switchTime bounds a planned switch, the old primary's checkpoint included.
 	switchTime = 5 * time.Minute
-	// replayTime is how far behind the member that is to take over may be.
-	replayTime = 5 * time.Second
 )
 
 // Status is what a shard node says of itself.
@@ -37,6 +36,10 @@ type Status struct {
 	Primary bool `json:"primary"`
 	// CaughtUp means that the member counts toward an election.
 	CaughtUp bool `json:"caught_up"`
+	// Unsound means that the member could not serve as it is, and Problem says why.
+	Unsound bool `json:"unsound,omitempty"`
+	// Restarting means that the member waits for its turn to restart PostgreSQL.
+	Restarting bool `json:"restarting,omitempty"`
 	// InDoubt counts the transactions that have been prepared for over a second.
 	InDoubt int `json:"in_doubt"`
 	// Problem is the last failure that the member has not yet got over.
@@ -63,6 +66,7 @@ func (n *node) mux() *link.Mux {
 	link.HandleCall(mux, methodStatus, n.answerStatus)
 	link.HandleCall(mux, methodSwitch, n.takeOver)
 	link.HandleCall(mux, methodYield, n.yield)
+	link.HandleCall(mux, methodExcuse, n.answerExcuse)
 	link.HandleCall(mux, methodTrial, n.answerTrial)
 	link.HandleCall(mux, methodReplay, n.answerReplay)
 	link.HandleCall(mux, methodTrouble, n.answerTrouble)
@@ -81,6 +85,11 @@ func (n *node) isMember(addr string) bool {
 
 func (n *node) answerStatus(context.Context, struct{}) (Status, error) {
 	status := Status{Name: n.Name, Shard: n.Shard, PID: os.Getpid(), State: "starting", InDoubt: n.service.Stats().InDoubt}
+	needs := n.needs()
+	// This looks at a disk, which must not happen under the lock.
+	if started, _ := n.current(); started != (election.Status{}) {
+		status.Restarting = needs.restart != nil || n.postgres.Outdated()
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.member == nil {
@@ -89,10 +98,18 @@ func (n *node) answerStatus(context.Context, struct{}) (Status, error) {
 	status.PostgresPID, status.Problem = n.postgres.PID(), n.problem
 	status.Term, status.State = n.status.Term, n.status.Task.String()
 	status.Primary, status.CaughtUp = n.status.Serving, n.status.CaughtUp
+	if n.collation != "" && status.Problem == "" && !status.Primary {
+		status.Problem = "it would rebuild indexes before it served: collation " + n.collation
+	}
+	if err := cmp.Or(n.unsound, needs.any()); err != nil {
+		status.Problem = err.Error()
+	}
+	status.Unsound = cmp.Or(n.unsound, needs.damage, needs.unusable) != nil
 	if n.full.Load() {
 		status.Problem = "the disk is nearly full"
 	}
 	if n.status.DataLost {
+		status.Unsound = true
 		status.Problem = "no member has the shard's data: put a member's latest directory back"
 	}
 	return status, nil
@@ -119,24 +136,12 @@ func (n *node) takeOver(ctx context.Context, _ struct{}) (none struct{}, err err
 	return none, err
 }
 
-func (n *node) awaitReplay(ctx context.Context, member int) error {
-	ctx, cancel := context.WithTimeout(ctx, replayTime)
-	defer cancel()
-	return n.postgres.AwaitReplay(ctx, member)
-}
-
 func (n *node) yield(ctx context.Context, to int) (none struct{}, err error) {
 	if status, _ := n.current(); !status.Serving {
 		return none, errors.New("the shard is between primaries")
 	}
-	// Clients wait for whatever is left to write or replay at the handover. The second round does what came up during the first.
-	for range 2 {
-		if err := n.postgres.Checkpoint(ctx); err != nil {
-			return none, err
-		}
-		if err := n.awaitReplay(ctx, to); err != nil {
-			return none, fmt.Errorf("the member is too far behind: %w", err)
-		}
+	if err := n.prepareHandover(ctx, to); err != nil {
+		return none, err
 	}
 	n.handle(election.Yield{To: to})
 	if status, _ := n.current(); status.Serving {

@@ -196,9 +196,7 @@ func (n *node) stepDown(to int, t trouble) bool {
 	}
 	n.doublings, n.steppedDown = min(n.doubled()+1, maxDoublings), alarm.Now()
 	n.handle(step)
-	n.mu.Lock()
-	n.problem = "stepped down: " + reasons[t]
-	n.mu.Unlock()
+	n.setProblem("stepped down: " + reasons[t])
 	// The log may be on the disk that hangs, so it comes last.
 	slog.Warn("stepping down", "reason", reasons[t], "successor", n.peer(to).Name)
 	return true

@@ -52,6 +52,7 @@ type node struct {
 	leasedUntil atomic.Int64
 	full        atomic.Bool
 	fitness
+	upkeep upkeep
 
 	mu      sync.Mutex
 	member  *election.Member // nil until all members have registered
@@ -60,6 +61,12 @@ type node struct {
 	changed chan struct{} // closed when status changes
 	cancel  context.CancelCauseFunc
 	problem string
+	// unsound is why the last task failed, if trying again would not help.
+	unsound error
+	// failedTerms counts the terms in a row that this member won and could not serve.
+	failedTerms int
+	// collation describes one whose version here is not the data's.
+	collation string
 }
 
 // Run runs a shard node until ctx ends, and stops its PostgreSQL before it
@@ -153,7 +160,10 @@ func (n *node) live(ctx context.Context, install postgres.Install, home *home) e
 	defer observer.Wait()
 	defer stop()
 	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
 	observer.Go(func() { fail(n.observe(observing)) })
+	go n.keepUp(ctx)
+	go n.checkUp(ctx)
 	if _, err = n.await(ctx, func(s election.Status) bool { return s.Replaced }); err != nil {
 		return context.Cause(ctx)
 	}
@@ -184,6 +194,7 @@ func (n *node) observe(ctx context.Context) error {
 		changed := n.topology.Changed()
 		if shard := n.record(); shard.Revision != seen && len(shard.Members) == n.size {
 			seen = shard.Revision
+			n.forgiveTerms(shard)
 			n.handle(electionRecord(shard))
 		}
 		select {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/crashpoint"
+	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/shard/election"
 	"github.com/sluicedb/sluice/internal/shard/postgres"
 	"github.com/sluicedb/sluice/internal/shard/primary"
@@ -72,18 +74,44 @@ func (e *env) Start(task election.Task) {
 		defer cancel(nil)
 		began := time.Now()
 		at, err := n.perform(ctx, task)
+		n.judge(task, err, ctx.Err() != nil)
 		if err != nil && ctx.Err() == nil {
 			slog.Warn(task.Kind.String()+" failed", "term", task.Term, "error", err)
 			taskFailures.WithLabelValues(task.Kind.String()).Inc()
-			n.mu.Lock()
-			n.problem = err.Error()
-			n.mu.Unlock()
+			n.setProblem(err.Error())
 		} else {
 			slog.Info(task.Kind.String()+" ended", "term", task.Term, "position", cmp.Or(at, task.Position).String(), "took", time.Since(began))
 		}
 		stale := errors.Is(err, postgres.ErrStranded) || errors.Is(err, postgres.ErrDamaged)
 		n.handle(election.Finished{Position: at, Failed: err != nil, Stale: stale})
 	}()
+}
+
+// judge keeps the cause of a task's failure if it is likely to come again.
+func (n *node) judge(task election.Task, err error, cancelled bool) {
+	const hopeless = 3
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	switch {
+	case cancelled:
+	case errors.Is(err, postgres.ErrUnusable), errors.Is(err, postgres.ErrDamaged):
+		n.unsound = err
+	case err != nil && (task.Kind == election.Found || task.Kind == election.Lead && !n.status.Serving):
+		if n.failedTerms++; n.failedTerms >= hopeless {
+			n.unsound = fmt.Errorf("it has failed to serve %d terms in a row: %w", n.failedTerms, err)
+		}
+	case err == nil && n.failedTerms < hopeless:
+		n.unsound = nil
+	}
+}
+
+// forgiveTerms stops counting this member's failed terms once the shard has a primary.
+func (n *node) forgiveTerms(shard topology.Shard) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if shard.Primary != "" && n.failedTerms > 0 {
+		n.unsound, n.failedTerms = nil, 0
+	}
 }
 
 func (e *env) Cancel(gently bool) {
@@ -126,7 +154,7 @@ func (n *node) perform(ctx context.Context, task election.Task) (at wal.Position
 func (n *node) rejoin(ctx context.Context, upstream postgres.Upstream, diverged bool) error {
 	if diverged {
 		err := n.postgres.Rewind(ctx, upstream)
-		if err == nil || ctx.Err() != nil {
+		if err == nil || ctx.Err() != nil || errors.Is(err, postgres.ErrNoUpstream) {
 			return err
 		}
 		slog.Warn("cannot rewind, so taking a new copy", "error", err)
@@ -178,6 +206,9 @@ func (n *node) serve(ctx context.Context, group *errgroup.Group, task election.T
 	barrier := time.Since(began) - promoted
 	ready := func() {
 		group.Go(func() error {
+			if err := n.adoptCollations(ctx); err != nil {
+				return err
+			}
 			if err := n.publish(ctx, task.Term); err != nil {
 				return err
 			}

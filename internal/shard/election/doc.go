@@ -20,6 +20,6 @@
 //     its disk may be an old one.
 //   - A member follows only from a position on the leader's history, and through
 //     a replication slot made for this term and this incarnation.
-//   - A member discards its data only while two others hold all that it may have acknowledged.
+//   - A member discards its data only once two others hold all that it may have acknowledged.
 //   - The leader answers clients only under a standby's lease.
 package election

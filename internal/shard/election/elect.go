@@ -25,7 +25,7 @@ func (t TookTerm) apply(m *Member) {
 	m.taking = false
 	t.Record.apply(m)
 	if t.Won && t.Record.Term == m.term {
-		m.role, m.served = Candidate, t.Record.Served
+		m.role = Candidate
 		m.suspectAt = m.now + Patience
 	} else {
 		m.campaignAt = max(m.campaignAt, m.now+Heartbeat/2)
@@ -39,9 +39,10 @@ type vote struct {
 
 // quorum returns the members whose state is ok, if they are enough to elect:
 // two trusted ones, or all. Either way one of them holds each acknowledged commit.
+// A damaged member counts as the one lost disk, if both others have data.
 func (m *Member) quorum(ok func(State) bool) []vote {
 	var votes []vote
-	trusted := 0
+	trusted, damaged, empty := 0, 0, 0
 	for i := range m.size {
 		s := m.peers[i].State
 		if i == m.id.Index {
@@ -54,7 +55,15 @@ func (m *Member) quorum(ok func(State) bool) []vote {
 			if s.Trusted {
 				trusted++
 			}
+			if s.Reported && s.Position.Empty() && m.lastServed > 0 {
+				empty++
+			}
+		} else if s.Damaged {
+			damaged++
 		}
+	}
+	if len(votes) == 2 && damaged == 1 && empty == 0 {
+		return votes
 	}
 	if trusted < 2 && len(votes) < m.size {
 		return nil
@@ -74,7 +83,7 @@ func (m *Member) appoint() {
 		}
 	}
 	// More disks were lost than a shard can bear. Serving what is left would hide that.
-	if m.lost = best.Position.Timeline < m.served; m.lost {
+	if m.lost = best.Position.Timeline < m.lastServed; m.lost {
 		return
 	}
 	m.role, m.winner = Standby, best.ID

@@ -44,7 +44,7 @@ func (m *Member) hearLeader(from ID, msg Message) {
 		m.suspectAt = m.now + Patience
 	}
 	if msg.Serving {
-		m.fruitless, m.unfitUntil = 0, 0
+		m.fruitless, m.unfitUntil, m.lastServed = 0, 0, m.term
 	}
 	if msg.History != nil {
 		m.history = msg.History
@@ -102,6 +102,7 @@ func (m *Member) state() State {
 	} else if m.fenced != nil && m.now >= m.grant.until && !m.leaving {
 		s.Reported, s.Position = true, *m.fenced
 	}
+	s.Damaged = m.damaged && m.now >= m.grant.until
 	return s
 }
 

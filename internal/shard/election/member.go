@@ -39,6 +39,8 @@ type Member struct {
 
 	term uint64
 	termState
+	// lastServed is the latest term that is known to have had a serving primary.
+	lastServed uint64
 
 	// trusted means that the disk holds all that this member ever acknowledged.
 	trusted bool
@@ -70,7 +72,6 @@ type termState struct {
 	history *wal.History
 
 	// As the candidate:
-	served uint64
 	winner ID
 	// lost means that a quorum has reported and none of it has the shard's data.
 	lost bool
@@ -113,7 +114,7 @@ type grant struct {
 // New starts a member of a shard of the given size. The record must be one in
 // which the meta nodes had just stored id. Times must be positive, and count suspension.
 func New(env Env, id ID, size int, record Record, now time.Duration) *Member {
-	m := &Member{env: env, id: id, size: size, now: now, term: record.Term, roster: record.Roster}
+	m := &Member{env: env, id: id, size: size, now: now, term: record.Term, lastServed: record.Served, roster: record.Roster}
 	// One that led had waited its grants out, and has made none since.
 	if size > 1 && record.Term > 0 && !record.Led {
 		m.grant.until = now + grantTime // an earlier incarnation may just have granted one
@@ -184,6 +185,7 @@ func (Leave) apply(m *Member)      { m.leaving = true }
 func (r Record) apply(m *Member) {
 	m.meet(r.Roster)
 	m.promise(r.Term)
+	m.lastServed = max(m.lastServed, r.Served)
 }
 
 // meet learns of new incarnations, and stops counting on the ones they replace.

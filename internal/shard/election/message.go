@@ -52,6 +52,8 @@ type State struct {
 	Suspects bool `json:",omitzero"`
 	// Unable means that no report is to be expected.
 	Unable bool `json:",omitzero"`
+	// Damaged means that the member has no data to report, and has waited out the lease that it last granted.
+	Damaged bool `json:",omitzero"`
 	// Unfit means that the member has stepped down, and wants another to lead.
 	Unfit bool `json:",omitzero"`
 	// Full means that the member's disk is nearly full.

@@ -90,13 +90,19 @@ func runFaults(seed uint64, planted bug) *world {
 	w.reconnect()
 	w.run(5 * time.Second)
 	for _, n := range slices.Clone(w.nodes) {
-		if n.disk.damaged { // the operator empties it
-			w.restart(n, &disk{})
-		} else if n.member.leaving {
+		if n.member.leaving {
 			w.kill(n)
 		}
 	}
 	w.restartDead()
+	// Beside a member without data, a damaged one may hold the only copy of a write. Only the operator may give that up.
+	if slices.ContainsFunc(w.current[:w.size], func(n *node) bool { return len(n.disk.log) == 0 }) {
+		for _, n := range slices.Clone(w.nodes) {
+			if n.disk.damaged {
+				w.restart(n, &disk{})
+			}
+		}
+	}
 	w.settle()
 	return w
 }
@@ -133,9 +139,7 @@ func (w *world) restart(n *node, d *disk) {
 
 func (w *world) restartDead() {
 	for _, n := range w.current[:w.size] {
-		if n.dead && n.disk.damaged {
-			w.start(n.id.Index, &disk{})
-		} else if n.dead {
+		if n.dead {
 			w.start(n.id.Index, n.disk)
 		}
 	}

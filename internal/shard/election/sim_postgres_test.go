@@ -209,6 +209,7 @@ func (n *node) publish(j *job) {
 			n.finish(Finished{Failed: true})
 		default:
 			n.record.Served, n.published = j.Term, n.id
+			n.announce()
 			n.handle(Serving{})
 			n.commitAlone(j)
 		}

@@ -16,6 +16,8 @@ type work struct {
 
 	unable bool // the last Fence failed
 	stale  bool // see Finished
+	// damaged means that the last Fence failed because of the data, which then counts as lost.
+	damaged bool
 }
 
 // drive cancels a task that is no longer wanted, or starts the next one.
@@ -88,13 +90,17 @@ func (m *Member) attach() Task {
 		return Task{}
 	case !empty && !m.join.Discard:
 		task.Kind = Follow
-	case empty || m.admission.Covered:
+	case empty || m.admission.Covered || m.superseded():
 		task.Kind, m.trusted = Rejoin, false
 	default:
 		task.Kind = Copy
 	}
 	return task
 }
+
+// superseded reports whether a term has served that this member's log never reached. Its barrier
+// then went through the two other members, so both have all that this one acknowledged, even if one is away.
+func (m *Member) superseded() bool { return m.fenced != nil && m.fenced.Timeline < m.lastServed }
 
 func (CaughtUp) apply(m *Member) {
 	if m.task.Term == m.term && m.history != nil {
@@ -108,7 +114,8 @@ func (f Finished) apply(m *Member) {
 	m.task, m.join, m.admission, m.attached = Task{}, Join{}, Admission{}, false
 	switch task.Kind {
 	case Fence:
-		if m.unable = f.Failed; !m.unable {
+		m.unable, m.damaged = f.Failed, f.Failed && f.Stale
+		if !m.unable {
 			m.fenced = &f.Position
 			// A PostgreSQL that restarted alone may have done so on another disk.
 			m.trusted = m.trusted && !f.Position.Empty() && f.Position.Compare(m.floor) >= 0
@@ -118,12 +125,14 @@ func (f Finished) apply(m *Member) {
 		if task.Term == m.term {
 			if task.Kind == Found {
 				m.successor = m.id
+			} else if f.Failed && !m.cancelled && !m.serving {
+				m.unfitUntil = m.now + unfitTime // or it would win again with what it has just written
 			}
 			m.resign()
 		}
 	case Rejoin, Copy:
 		// Whatever became of the data, the next Fence will tell.
-		m.stale = false
+		m.stale, m.damaged = false, false
 	}
 	if !f.Failed || m.cancelled {
 		return

@@ -33,8 +33,7 @@ var tuned = map[string]string{
 	"wal_sender_timeout":         "10s",
 	"wal_receiver_timeout":       "10s",
 	"log_checkpoints":            "off",
-	"log_error_verbosity":        "terse", // details and statements hold users' data
-	"log_min_error_statement":    "panic",
+	"log_min_error_statement":    "panic", // statements hold users' data
 	"log_timezone":               "UTC",
 	"timezone":                   "UTC",
 	"default_text_search_config": "pg_catalog.english",
@@ -68,6 +67,7 @@ var fixed = map[string]string{
 	"log_destination":              "stderr",
 	"logging_collector":            "off",
 	"log_min_messages":             "warning",
+	"log_error_verbosity":          "verbose",
 	"log_line_prefix":              "%p|%b|",
 }
 
@@ -76,7 +76,7 @@ var fixed = map[string]string{
 var reserved = regexp.MustCompile(`^(include.*|primary_.*|synchronous_.*|recovery_(target.*|end_command|min_apply_delay)|` +
 	`restore_command|promote_trigger_file|ssl.*|unix_socket_.*|(config|ident|external_pid)_file|data_directory|` +
 	`listen_addresses|port|max_connections|max_prepared_transactions|wal_log_hints|wal_receiver_create_temp_slot|` +
-	`zero_damaged_pages|ignore_.*|allow_.*|old_snapshot_threshold|session_replication_role|log_error_verbosity|` +
+	`zero_damaged_pages|ignore_.*|allow_.*|old_snapshot_threshold|session_replication_role|` +
 	`standard_conforming_strings|array_nulls|transform_null_equals|exit_on_error|extra_float_digits|client_encoding|` +
 	`default_transaction_.*|(statement|transaction|lock|idle_.*)_timeout)$`)
 
@@ -190,6 +190,8 @@ func (s *Server) base() map[string]string {
 	}
 	maps.Copy(all, withSessionDefaults(s.settings))
 	maps.Copy(all, fixed)
+	// A running server cannot load the libraries of a package that has replaced its own.
+	all["shared_preload_libraries"] = strings.TrimSuffix("plpgsql,libpqwalreceiver,"+all["shared_preload_libraries"], ",")
 	return all
 }
 

@@ -10,13 +10,15 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/wal"
 )
 
+const controlFile = dataDir + "/global/pg_control"
+
 // control is the control file, as pg_controldata labels it.
 type control map[string]string
 
 func (s *Server) readControl(ctx context.Context) (control, error) {
 	out, err := s.run(ctx, "pg_controldata", "-D", inherited+dataDir)
 	if err != nil {
-		if info, statErr := s.root.Stat(dataDir + "/global/pg_control"); !s.exists(dataDir+"/global/pg_control") || statErr == nil && info.Size() == 0 {
+		if strings.Contains(err.Error(), "pg_control\"") && !hardship.MatchString(err.Error()) {
 			err = fmt.Errorf("%w: %w", ErrDamaged, err)
 		}
 		return nil, err
@@ -37,13 +39,6 @@ func (c control) checkpoint() string { return c["Latest checkpoint location"] }
 // recovered returns the position that recovery must reach for the files to be consistent.
 func (c control) recovered() (wal.Position, error) {
 	return parsePosition(c["Database system identifier"], c["Min recovery ending loc's timeline"], c["Minimum recovery ending location"])
-}
-
-// promotedSinceCheckpoint reports whether the files may be far ahead of recovered: a promoted
-// server leaves that position at its promotion until its first checkpoint has ended.
-func (c control) promotedSinceCheckpoint() bool {
-	needed, err := c.recovered()
-	return err == nil && needed.LSN != 0 && c["Latest checkpoint's TimeLineID"] != strconv.FormatUint(needed.Timeline, 10)
 }
 
 func parsePosition(system, timeline, lsn string) (wal.Position, error) {

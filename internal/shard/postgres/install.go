@@ -53,7 +53,7 @@ func examine(bin string) (Install, error) {
 	if err != nil {
 		return Install{}, err
 	}
-	for _, program := range []string{"postgres", "initdb", "pg_basebackup", "pg_rewind", "pg_controldata"} {
+	for _, program := range []string{"postgres", "initdb", "pg_basebackup", "pg_rewind", "pg_controldata", "pg_waldump"} {
 		if _, err := os.Stat(filepath.Join(bin, program)); err != nil {
 			return Install{}, fmt.Errorf("%s does not hold PostgreSQL's program %s", bin, program)
 		}

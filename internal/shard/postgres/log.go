@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -41,6 +42,8 @@ type progress struct {
 	trouble error
 	// fatal is the first error that a process vital to the server died of.
 	fatal string
+	// damage is the first sign of a fault in the files.
+	damage string
 }
 
 var errPaused = errors.New("the primary has higher limits, which this standby takes on when it restarts")
@@ -56,6 +59,8 @@ func (p progress) pause() error {
 type logReader struct {
 	input *os.File
 	ended chan struct{}
+	// last is the entry that further lines belong to.
+	last entry
 
 	mu       sync.Mutex
 	progress progress
@@ -88,12 +93,30 @@ func newLogReader() (*logReader, error) {
 	return r, nil
 }
 
+// particulars label the further lines of an entry, which may hold users' data.
+var particulars = []string{"DETAIL", "HINT", "QUERY", "CONTEXT"}
+
 func (r *logReader) read(line string, relay *relay) {
 	pid, source, text := 0, "postmaster", line
 	// A client's text cannot pass for a line of its own: PostgreSQL indents what follows a line break.
 	if fields := strings.SplitN(line, "|", 3); len(fields) == 3 && line[0] != '\t' {
 		pid, _ = strconv.Atoi(fields[0])
 		source, text = fields[1], fields[2]
+	}
+	switch label, rest, _ := strings.Cut(text, ":  "); {
+	case strings.HasPrefix(text, "DETAIL:  The database subdirectory") && r.last.pid == pid && strings.HasPrefix(r.last.text, "FATAL:"):
+		r.noteDamage(rest)
+		return
+	case strings.HasPrefix(line, "\t"), slices.Contains(particulars, label):
+		return
+	case label == "LOCATION":
+		if r.last.pid == pid && r.last.showsDamage(text) {
+			r.noteDamage(r.last.text)
+		}
+		return
+	case len(rest) >= len("00000: ") && rest[5] == ':':
+		text = label + ":  " + rest[len("00000: "):]
+		r.last = entry{pid, source, text, rest[:5]}
 	}
 	r.mu.Lock()
 	before := r.progress
@@ -181,10 +204,6 @@ func (r *logReader) mark(ctx context.Context) error {
 	return err
 }
 
-// damage matches errors that lie in the files, and not in the machine or the settings.
-var damage = regexp.MustCompile(`^startup: |control file|not a valid data directory|incompatible with server`)
-var hardship = regexp.MustCompile(`No space left|quota exceeded|memory|Too many open|Permission denied|Read-only|insufficient parameter|postmaster exit`)
-
 // exitReason says why the postmaster has gone.
 func (r *logReader) exitReason() error {
 	select {
@@ -192,14 +211,14 @@ func (r *logReader) exitReason() error {
 	case <-time.After(20 * time.Millisecond): // a backend may still hold the log open
 	}
 	p, _ := r.current()
-	if damage.MatchString(p.fatal) && !hardship.MatchString(p.fatal) {
+	if failedRecovery.MatchString(p.fatal) && !hardship.MatchString(p.fatal) || p.fatal != "" && p.damage != "" {
 		return fmt.Errorf("%w: %s", ErrDamaged, p.fatal)
 	}
 	return fmt.Errorf("PostgreSQL exited: %s", cmp.Or(p.fatal, "it was stopped or killed"))
 }
 
 // routine matches what PostgreSQL says at every start, reload and end of its WAL.
-var routine = regexp.MustCompile(`^(\t|WARNING:  specified neither|LOG:  (parameter "|received SIGHUP|listening on|` +
+var routine = regexp.MustCompile(`^(WARNING:  specified neither|LOG:  (parameter "|received SIGHUP|listening on|` +
 	`invalid (record length|magic number)|unexpected pageaddr|entering standby|recovery has paused|fetching timeline))`)
 
 // relay copies lines to the node's log. In each period it passes a text once,

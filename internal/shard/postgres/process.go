@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -58,6 +59,8 @@ type process struct {
 	limits map[string]string
 	// programs are those that it was started from.
 	programs proven
+	// retired means that the next Fence restarts it.
+	retired atomic.Bool
 }
 
 // launch starts the postmaster on the configuration as written.
@@ -170,6 +173,7 @@ func (s *Server) halt(patience time.Duration) {
 	}
 	_ = p.Kill()
 	<-p.exited
+	_ = s.Damage() // which keeps the signs in its log
 	s.running.Store(nil)
 	_ = s.endLeftovers(context.Background()) // the next start tries again, and reports
 }

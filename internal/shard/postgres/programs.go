@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"github.com/sluicedb/sluice/internal/shard/snapshot"
 )
@@ -52,6 +53,66 @@ type proven struct {
 
 // Snapshots returns the format of the running PostgreSQL's snapshot files.
 func (s *Server) Snapshots() snapshot.Format { return s.running.Load().programs.Snapshots }
+
+// Reasons for a restart.
+var (
+	errUpgraded = errors.New("PostgreSQL's programs have been replaced")
+	errNoSocket = errors.New("PostgreSQL's socket has been removed")
+)
+
+const (
+	// unpackTime is allowed for the rest of a package, after its server program.
+	unpackTime = 2 * time.Second
+	// refusalTime is the time between two proofs of programs that fail.
+	refusalTime = 30 * time.Second
+)
+
+type refusal struct {
+	stamp stamp
+	until time.Time
+	err   error
+}
+
+// NeedsRestart returns why the running PostgreSQL should be restarted, or nil.
+// If the programs that it would then run fail their proof, the error is an ErrUnusable.
+func (s *Server) NeedsRestart(ctx context.Context) error {
+	p := s.running.Load()
+	if p == nil {
+		return nil
+	}
+	installed := s.Install.stamp()
+	if installed == p.programs.stamp {
+		state, _ := p.log.current()
+		if (state.readable || state.writable) && !s.exists(runDir+"/.s.PGSQL."+s.port) && p.alive() {
+			return errNoSocket
+		}
+		return nil
+	}
+	if installed == s.refused.stamp && time.Now().Before(s.refused.until) {
+		return s.refused.err
+	}
+	if age := time.Since(time.Unix(installed.changed.Unix())); age.Abs() < unpackTime {
+		return nil
+	}
+	if _, err := s.prove(ctx); err != nil {
+		s.refused = refusal{installed, time.Now().Add(refusalTime), err}
+		return err
+	}
+	return errUpgraded
+}
+
+// Outdated reports whether PostgreSQL runs from programs that have been replaced.
+func (s *Server) Outdated() bool {
+	p := s.running.Load()
+	return p != nil && p.programs.stamp != s.Install.stamp()
+}
+
+// Retire has the next Fence restart the running PostgreSQL.
+func (s *Server) Retire() {
+	if p := s.running.Load(); p != nil {
+		p.retired.Store(true)
+	}
+}
 
 // prove returns once the programs that are installed now are known to do what a primary needs.
 func (s *Server) prove(ctx context.Context) (proven, error) {

@@ -24,11 +24,9 @@ func (s session) value(sql string) string {
 	if *s.err != nil {
 		return ""
 	}
-	row, err := query(s.ctx, s.conn, sql)
-	if *s.err = err; len(row) == 0 {
-		return ""
-	}
-	return row[0]
+	value, err := firstValue(s.ctx, s.conn, sql)
+	*s.err = err
+	return value
 }
 
 // write begins a transaction that inserts each of its rows in a subtransaction, and returns its xid.

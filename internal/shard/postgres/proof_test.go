@@ -8,11 +8,7 @@ import (
 )
 
 func TestProofRefusesFormatsThatAreMisread(t *testing.T) {
-	o := options(t)
-	o.Replicated = false
-	a := open(t, 0, o)
-	check(a.Init(a.ctx))
-	a.promote(2)
+	a := lonePrimary(t)
 	for format, want := range map[snapshot.Format]string{
 		"sof:0\nsxcnt:0\nrec:0\n": `misreads a built snapshot: that showed the rows "hidden 2, shown 2", and left "hidden 2, shown 2"`,
 		"sof:1\nnew:0\nrec:0\n":   "does not import",

@@ -40,6 +40,7 @@ func (s *Server) Discard() error {
 			return err
 		}
 	}
+	s.damage.Store(nil)
 	crashpoint.Reach("data-discarded")
 	return errors.Join(s.root.RemoveAll(partialDir), s.unmark())
 }
@@ -85,6 +86,9 @@ func (s *Server) Copy(ctx context.Context, upstream Upstream) error {
 		"--wal-method=stream", "--checkpoint=fast", "--status-interval=1", "--no-manifest", "--no-password")
 }
 
+// ErrNoUpstream is wrapped by the error of a rewind that could not begin, and has left the data as it was.
+var ErrNoUpstream = errors.New("the primary does not answer")
+
 // Rewind brings a fenced standby that has diverged back onto upstream's
 // history. If it fails, the data may count as empty from then on.
 func (s *Server) Rewind(ctx context.Context, upstream Upstream) error {
@@ -93,7 +97,7 @@ func (s *Server) Rewind(ctx context.Context, upstream Upstream) error {
 		return err
 	}
 	if err := s.checkpointOn(ctx, upstream.Addr); err != nil {
-		return err
+		return fmt.Errorf("%w: %w", ErrNoUpstream, err)
 	}
 	if err := s.write(rewindMark, "", true); err != nil {
 		return err

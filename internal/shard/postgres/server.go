@@ -6,8 +6,8 @@
 // user can reach its local socket. A data directory that is being rewound, made
 // or removed never passes for a whole one.
 //
-// One goroutine at a time may call a Server's methods, except for PID, Dial,
-// DataDir, Full, Removed, TryDisk, Log, Admit, Reserve, Covered, AwaitReplay and Checkpoint.
+// One goroutine at a time may call the methods that start or stop PostgreSQL or
+// replace its data. Those that only ask, or that a primary's standbys cause, may run beside them.
 // The package needs Linux.
 package postgres
 
@@ -17,11 +17,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"net"
 	"os"
 	"os/user"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -81,9 +83,12 @@ type Server struct {
 	running   atomic.Pointer[process]
 	log       atomic.Pointer[termLog] // nil unless promoted
 	closePort func()
+	damage    atomic.Pointer[string]
 
 	proving sync.Mutex
 	proven  proven
+	// refused is the last failure of a proof for a running server's successor.
+	refused refusal
 
 	slots sync.Mutex
 	// admitted is the latest slot of each member.
@@ -182,9 +187,10 @@ func (s *Server) give(name string) error {
 }
 
 func (s *Server) checkVersion(context.Context) error {
-	version, err := s.root.ReadFile(dataDir + "/PG_VERSION")
-	if err == nil && len(version) > 0 && string(version) != fmt.Sprintln(s.Install.Version) {
-		return fmt.Errorf("%s holds data of PostgreSQL %.2s, but %s is PostgreSQL %d: set SLUICE_PG_BIN", s.DataDir(), version, s.Install.Bin, s.Install.Version)
+	text, _ := s.root.ReadFile(dataDir + "/PG_VERSION")
+	// A file that holds no number is damage, which the first start finds.
+	if version, err := strconv.Atoi(strings.TrimSpace(string(text))); err == nil && version != s.Install.Version {
+		return fmt.Errorf("%s holds data of PostgreSQL %d, but %s is PostgreSQL %d: set SLUICE_PG_BIN", s.DataDir(), version, s.Install.Bin, s.Install.Version)
 	}
 	return nil
 }
@@ -215,11 +221,25 @@ func (s *Server) Dial(ctx context.Context) (net.Conn, error) {
 
 // connect logs in to the local PostgreSQL as its superuser, whatever the environment says.
 func (s *Server) connect(ctx context.Context, replication string) (*pgconn.PgConn, error) {
-	config, err := pgconn.ParseConfig("host=/local port=5432 user=postgres dbname=postgres sslmode=disable target_session_attrs=any")
+	return s.connectTo(ctx, "postgres", replication)
+}
+
+// amongClients outrank what the owner of the clients' database has set for it.
+var amongClients = map[string]string{
+	"search_path": "pg_catalog", "role": "none", "statement_timeout": "0", "lock_timeout": "0",
+	"default_transaction_read_only": "off", "default_transaction_isolation": "read committed",
+}
+
+func (s *Server) connectTo(ctx context.Context, database, replication string) (*pgconn.PgConn, error) {
+	config, err := pgconn.ParseConfig("host=/local port=5432 user=postgres sslmode=disable target_session_attrs=any")
 	if err != nil {
 		return nil, err
 	}
+	config.Database = database
 	config.RuntimeParams = map[string]string{"application_name": "sluice election", "replication": cmp.Or(replication, "off")}
+	if database != "postgres" {
+		maps.Copy(config.RuntimeParams, amongClients)
+	}
 	config.DialFunc = func(ctx context.Context, _, _ string) (net.Conn, error) { return s.Dial(ctx) }
 	return pgconn.ConnectConfig(ctx, config)
 }

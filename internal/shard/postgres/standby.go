@@ -20,12 +20,16 @@ const cleanStop = 10 * time.Minute
 func (s *Server) Fence(ctx context.Context) (wal.Position, error) {
 	at, err := s.fence(ctx)
 	if err != nil && ctx.Err() == nil {
+		err = s.Explain(ctx, err)
 		s.Stop(0)
 	}
 	return at, err
 }
 
 func (s *Server) fence(ctx context.Context) (wal.Position, error) {
+	if p := s.running.Load(); p != nil && p.retired.Load() {
+		s.Stop(cleanStop)
+	}
 	p := s.running.Load()
 	if p != nil && (p.promoted || s.detach(ctx, p) != nil) {
 		if ctx.Err() != nil {
@@ -121,11 +125,13 @@ func (s *Server) start(ctx context.Context, settings map[string]string) (*proces
 	if err != nil {
 		return nil, err
 	}
-	limits := c.limits(s.base())
-	if c.promotedSinceCheckpoint() {
-		// Recovery would panic over missing pages before it has read the records that removed them.
-		limits["ignore_invalid_pages"] = "on"
+	if err := s.forgetPromotion(c); err != nil {
+		return nil, err
 	}
+	if err := s.dropFutureStates(ctx, c); err != nil {
+		return nil, err
+	}
+	limits := c.limits(s.base())
 	err = errors.Join(
 		s.write(dataDir+"/standby.signal", "", false),
 		s.configure(limits, settings),
@@ -152,10 +158,10 @@ func (s *Server) dropSlotFiles() error {
 
 // recover starts a stopped server with no upstream, and waits until it has replayed all its WAL.
 func (s *Server) recover(ctx context.Context) error {
-	files, err := s.listWAL()
-	if err != nil && !s.exists(walDir) {
-		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	if name := s.lostPart(); name != "" {
+		return fmt.Errorf("%w: it lacks %s", ErrDamaged, name)
 	}
+	files, err := s.listWAL()
 	if err = cmp.Or(err, s.forget(files, files.written)); err != nil {
 		return err
 	}

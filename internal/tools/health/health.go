@@ -75,6 +75,8 @@ type Member struct {
 	PostgresPID  int    `json:"postgres_pid"`
 	PostgresAddr string `json:"postgres_addr"`
 	InDoubt      int    `json:"in_doubt"`
+	// Unsound means that the member could not serve as it is.
+	Unsound bool `json:"unsound,omitempty"`
 }
 
 // Probe asks all nodes whose State is still empty, at once, and fills in their answers.
@@ -122,8 +124,8 @@ func (n *Node) Probe(ctx context.Context, dialer *link.Dialer) {
 	case Shard:
 		var s shard.Status
 		if s, err = shard.AskStatus(ctx, dialer, n.Addr); err == nil {
-			n.PID, n.State, n.Healthy, n.Problem = s.PID, s.State, s.Primary || s.CaughtUp, s.Problem
-			n.Member = &Member{s.Shard, s.Primary, s.CaughtUp, s.Term, s.PostgresPID, n.PostgresAddr, s.InDoubt}
+			n.PID, n.State, n.Healthy, n.Problem = s.PID, s.State, (s.Primary || s.CaughtUp) && !s.Unsound, s.Problem
+			n.Member = &Member{s.Shard, s.Primary, s.CaughtUp, s.Term, s.PostgresPID, n.PostgresAddr, s.InDoubt, s.Unsound}
 		}
 	case Meta:
 		var s meta.Status

@@ -23,6 +23,8 @@ const (
 	// settleLimit is how much longer it waits for standbys, which may have much to copy.
 	settleLimit    = 30 * time.Second
 	statusInterval = 100 * time.Millisecond
+	// hopelessLimit is how long it waits while a shard has too few sound members to serve.
+	hopelessLimit = 3 * time.Second
 )
 
 // Up starts the nodes that are down, and returns once the cluster serves.
@@ -151,6 +153,7 @@ func (c *Cluster) postmaster(name string, parent int) int {
 func (c *Cluster) await(ctx context.Context, limit time.Duration, lacking func(health.Report) error) error {
 	dialer := link.NewDialer(c.Secret)
 	defer dialer.Close()
+	lastHope := time.Now()
 	for deadline := time.Now().Add(limit); ; time.Sleep(statusInterval + time.Duration(len(c.nodes))*time.Millisecond) {
 		report := c.status(context.WithoutCancel(ctx), dialer) // or an interrupt would blame the nodes
 		for i, n := range report.Nodes {
@@ -158,15 +161,36 @@ func (c *Cluster) await(ctx context.Context, limit time.Duration, lacking func(h
 				return &stopped{c.nodes[i], c.LogFile(n.Name)}
 			}
 		}
+		cause := c.hopeless(report)
+		if cause == nil {
+			lastHope = time.Now()
+		}
 		switch lack := lacking(report); {
 		case lack == nil:
 			return nil
+		case time.Since(lastHope) > hopelessLimit:
+			return cause
 		case ctx.Err() != nil:
 			return fmt.Errorf("%w: %w", ctx.Err(), lack)
 		case time.Now().After(deadline):
 			return fmt.Errorf("%w: %w (see %s)", context.DeadlineExceeded, lack, c.path("logs"))
 		}
 	}
+}
+
+// hopeless returns why a shard without a primary is not going to get one.
+func (c *Cluster) hopeless(r health.Report) error {
+	unsound := map[int]int{}
+	for _, n := range r.Nodes {
+		if n.Member == nil || !n.Unsound {
+			continue
+		}
+		unsound[n.Shard]++
+		if _, serves := r.Primary(n.Shard); !serves && 2*unsound[n.Shard] > c.Spec.Replicas {
+			return fmt.Errorf("%s: %s (see %s)", n.Name, n.Problem, c.LogFile(n.Name))
+		}
+	}
+	return nil
 }
 
 func (c *Cluster) serving(r health.Report) error {

@@ -1,0 +1,78 @@
+package election
+
+import (
+	"testing"
+	"time"
+)
+
+// searchCalm runs a scenario in many worlds that have come to rest.
+func searchCalm(t *testing.T, scenario func(w *world)) {
+	t.Helper()
+	_, failure := search(*schedules/10, func(seed uint64) *world {
+		w := newWorld(seed, MaxMembers, noBug)
+		w.settle()
+		scenario(w)
+		return w
+	})
+	if failure != nil {
+		t.Fatal(failure)
+	}
+}
+
+func TestDeposedPrimaryRewindsThoughAnotherMemberHasGone(t *testing.T) {
+	searchCalm(t, func(w *world) {
+		old := w.primary()
+		old.side = 1
+		old.write()
+		w.run(3 * time.Second)
+		w.kill(w.current[(old.id.Index+1+w.rand.IntN(2))%MaxMembers])
+		w.reconnect()
+		before := w.figures
+		w.run(5 * time.Second)
+		if w.figures.Copies > before.Copies || w.figures.Rejoins != before.Rejoins+1 || w.figures.Commits == before.Commits {
+			w.fail("%+v became %+v", before, w.figures)
+		}
+	})
+}
+
+func TestOneDamagedDiskDoesNotStopARestart(t *testing.T) {
+	searchCalm(t, func(w *world) {
+		w.anyNode().disk.damaged = true
+		for _, n := range w.current {
+			w.kill(n)
+		}
+		w.restartDead()
+		w.settle()
+	})
+}
+
+func TestTwoBadDisksStopTheShard(t *testing.T) {
+	searchCalm(t, func(w *world) {
+		served := w.record.Served
+		for _, n := range w.current {
+			w.kill(n)
+		}
+		w.current[0].disk.damaged = true
+		*w.current[1].disk = disk{damaged: w.chance(0.5)}
+		w.restartDead()
+		if w.run(20 * time.Second); w.record.Served != served {
+			w.fail("the third member, which may lack writes, serves")
+		}
+	})
+}
+
+func TestMemberThatFailsToServeLeavesTheNextTermToOthers(t *testing.T) {
+	searchCalm(t, func(w *world) {
+		broken := w.current[(w.primary().id.Index+1)%MaxMembers]
+		term := w.record.Term
+		w.primary().handle(Yield{broken.id.Index})
+		for end := w.now + 2*time.Second; w.now < end; w.run(time.Millisecond) {
+			if broken.primaryOf != 0 {
+				broken.finish(Finished{Failed: true})
+			}
+		}
+		if w.record.Served != term+2 {
+			w.fail("term %d has served and term %d is taken, after term %d", w.record.Served, w.record.Term, term)
+		}
+	})
+}

@@ -1,0 +1,96 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// entry is one message of PostgreSQL's log.
+type entry struct {
+	pid          int
+	source, text string
+	code         string // the SQLSTATE
+}
+
+// fileCodes are PostgreSQL's for a file that is missing, unreadable, closed to it, of the wrong kind or corrupt.
+var fileCodes = []string{"58P01", "58030", "42501", "42809", "XX001", "XX002"}
+
+var (
+	// storage matches where PostgreSQL reads its data's own files. A client can raise any code and text, but not from there.
+	storage = regexp.MustCompile(`, (md|bufmgr|bufpage|slru|relmapper|nbtpage|hashutil|gistutil|basebackup|miscinit)\.c:|^LOCATION:  ReadTwoPhaseFile`)
+	// elsewhere matches where it reads files that a new copy would not replace.
+	elsewhere = regexp.MustCompile(`, (dfmgr|pqcomm|hba|dsm_impl|pg_shmem|sysv_shmem|guc|guc-file)\.c:`)
+	// lostDatabase matches the failures to open a database that have other codes. No client can raise their severity.
+	lostDatabase = regexp.MustCompile(`^(FATAL:  "base/\d+" is not a valid data directory|PANIC:  could not open critical system index)`)
+	// failedRecovery matches the errors with no such code that a server dies of because of its files.
+	failedRecovery = regexp.MustCompile(`^startup: |control file|not a valid data directory|incompatible with server`)
+	// hardship matches those among them that lie in the machine or the settings.
+	hardship = regexp.MustCompile(`No space left|quota exceeded|memory|Too many open|Read-only|insufficient parameter|postmaster exit`)
+)
+
+// showsDamage reports whether an entry that was raised at location is of a fault in this member's files alone.
+func (e entry) showsDamage(location string) bool {
+	switch {
+	case lostDatabase.MatchString(e.text):
+		return true
+	case !slices.Contains(fileCodes, e.code) || strings.HasPrefix(e.text, "LOG:") || strings.Contains(e.text, "Read-only"):
+		return false
+	case e.source == "postmaster" || e.source == "startup" || e.source == "checkpointer":
+		return !elsewhere.MatchString(location) && !strings.HasPrefix(e.text, "WARNING:")
+	case e.code == "42501": // also a role's lack of rights
+		return storage.MatchString(location) && strings.HasSuffix(e.text, "Permission denied")
+	}
+	return storage.MatchString(location)
+}
+
+// Damage returns the first sign that the data directory is damaged, from then until it is replaced.
+func (s *Server) Damage() error {
+	if p := s.running.Load(); p != nil {
+		if state, _ := p.log.current(); state.damage != "" {
+			s.damage.CompareAndSwap(nil, &state.damage)
+		}
+	}
+	if sign := s.damage.Load(); sign != nil {
+		return fmt.Errorf("%w: %s", ErrDamaged, *sign)
+	}
+	return nil
+}
+
+// Explain adds to a failure the damage that PostgreSQL has just logged, if any.
+func (s *Server) Explain(ctx context.Context, failure error) error {
+	if p := s.running.Load(); p != nil {
+		_ = p.log.mark(ctx) // if the log has ended, all of it has been read
+	}
+	if damage := s.Damage(); damage != nil && !errors.Is(failure, ErrDamaged) {
+		return fmt.Errorf("%w, after %w", failure, damage)
+	}
+	return failure
+}
+
+func (r *logReader) noteDamage(sign string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.progress.damage = cmp.Or(r.progress.damage, sign)
+}
+
+// parts must exist even when they are empty. PostgreSQL misses some only long after it has started.
+var parts = []string{
+	"PG_VERSION", "base", "global/pg_control", "pg_commit_ts", "pg_dynshmem", "pg_logical/mappings", "pg_logical/snapshots",
+	"pg_multixact/members", "pg_multixact/offsets", "pg_notify", "pg_replslot", "pg_serial", "pg_snapshots", "pg_stat",
+	"pg_subtrans", "pg_tblspc", "pg_twophase", "pg_wal", "pg_xact",
+}
+
+// lostPart names one that the data directory lacks, if there is one.
+func (s *Server) lostPart() string {
+	for _, name := range parts {
+		if !s.exists(dataDir + "/" + name) {
+			return name
+		}
+	}
+	return ""
+}

@@ -1,0 +1,121 @@
+package postgres
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+// The rewind brings the transaction's state file, and then replays from a checkpoint before the transaction began.
+func TestPreparedTransactionSurvivesARewind(t *testing.T) {
+	a, b := pair(t, options(t), options(t))
+	check(b.follow(a, 2))
+	a.sql("CREATE TABLE t (v text); CHECKPOINT")
+	a.sql("INSERT INTO t VALUES ('before')")
+	a.sql("BEGIN; INSERT INTO t VALUES ('in doubt'); PREPARE TRANSACTION 'p'")
+	check(a.Log().Sync(a.ctx))
+	b.fence()
+	a.sql("INSERT INTO t VALUES ('lost')")
+	b.promote(3)
+	check(syscall.Kill(a.PID(), syscall.SIGKILL))
+	a.fence()
+
+	upstream, _ := a.admittedBy(b, 3)
+	check(a.Rewind(a.ctx, upstream))
+	a.promote(4)
+	a.expect("SELECT gid FROM pg_prepared_xacts", "p")
+	a.sql("COMMIT PREPARED 'p'")
+	a.expect("SELECT string_agg(v, ', ' ORDER BY v) FROM t", "before, in doubt")
+}
+
+// The old control file stands for a crash within a checkpoint, after that has written its state files.
+func TestPreparedTransactionSurvivesAnUnfinishedCheckpoint(t *testing.T) {
+	a := lonePrimary(t)
+	a.sql("CREATE TABLE t (v text); CHECKPOINT")
+	a.sql("INSERT INTO t VALUES ('before')")
+	a.sql("BEGIN; INSERT INTO t VALUES ('in doubt'); PREPARE TRANSACTION 'p'")
+	control := must(a.root.ReadFile(controlFile))
+	a.sql("SELECT pg_create_physical_replication_slot('keep', true); CHECKPOINT")
+	a.Stop(0)
+	check(a.write(controlFile, string(control), false))
+	a.promote(3)
+	a.expect("SELECT gid FROM pg_prepared_xacts", "p")
+	a.expect("SELECT current_setting('data_checksums'), current_setting('ignore_invalid_pages')", "on,off")
+}
+
+func lonePrimary(t *testing.T) *member {
+	o := options(t)
+	o.Replicated = false
+	a := open(t, 0, o)
+	check(a.Init(a.ctx))
+	a.promote(2)
+	return a
+}
+
+func TestOnlyFaultsInTheFilesCountAsDamage(t *testing.T) {
+	a := lonePrimary(t)
+	a.sql("CREATE TABLE t AS SELECT 1 v; CREATE ROLE nobody")
+	path := dataDir + "/" + a.sql("SELECT pg_relation_filepath('t')")
+	for _, sql := range []string{
+		`DO $$ BEGIN RAISE data_corrupted USING MESSAGE = E'invalid page\nLOCATION:  ReadBuffer_common, bufmgr.c:1'; END $$`,
+		"SET ROLE nobody; TABLE t",
+		"SELECT pg_read_file('none')",
+		"BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT 'A'",
+		"CREATE TEXT SEARCH DICTIONARY d (TEMPLATE = simple, STOPWORDS = none)",
+	} {
+		if _, err := query(a.ctx, a.session(), sql); err == nil {
+			t.Fatalf("%s succeeded", sql)
+		}
+	}
+	a.Stop(cleanStop)
+	check(a.Damage())
+	page := must(a.root.ReadFile(path))
+
+	for sign, spoil := range map[string]func() error{
+		"page":                func() error { return a.write(path, string(page[:len(page)-1])+"x", false) },
+		"could not open file": func() error { return a.root.Remove(path) },
+		"Permission denied":   func() error { return a.root.Chmod(path, 0) },
+	} {
+		check(a.write(path, string(page), false))
+		check(spoil())
+		a.damage.Store(nil)
+		a.fence()
+		if _, err := query(a.ctx, a.session(), "TABLE t"); err == nil {
+			t.Fatalf("%s: the table was read", sign)
+		}
+		check(a.running.Load().log.mark(a.ctx))
+		if err := a.Damage(); !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), sign) {
+			t.Errorf("got %v, want %q", err, sign)
+		}
+		a.Stop(cleanStop)
+	}
+}
+
+func TestLostFilesAreDamage(t *testing.T) {
+	a := lonePrimary(t)
+	a.sql("CREATE TABLE t AS SELECT 1 v")
+	table := a.sql("SELECT pg_relation_filepath('t')")
+	a.Stop(cleanStop)
+	for _, name := range append(parts, table, "global/pg_filenode.map", "base/5/pg_filenode.map", "base/5/PG_VERSION", "base/5", "global/1262", "pg_xact/0000") {
+		check(a.root.Rename(dataDir+"/"+name, "lost"))
+		_, err := a.Fence(a.ctx)
+		if err == nil {
+			_, _ = a.CheckUp(a.ctx, "postgres")
+			check(a.running.Load().log.mark(a.ctx))
+			err = a.Damage()
+		}
+		if !errors.Is(err, ErrDamaged) {
+			t.Errorf("without %s: %v", name, err)
+		}
+		a.Stop(0)
+		a.damage.Store(nil)
+		if err := a.root.Rename("lost", dataDir+"/"+name); err != nil && !errors.Is(err, os.ErrExist) {
+			t.Fatal(err)
+		}
+	}
+	a.fence()
+	must(a.CheckUp(a.ctx, "postgres"))
+	check(a.Damage())
+}
