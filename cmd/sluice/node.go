@@ -55,6 +55,7 @@ func (n *node) command(cmd *cobra.Command, run func(context.Context) error) *cob
 		if err := checkAddrs(append([]string{n.addr}, n.metaAddrs...)...); err != nil {
 			return err
 		}
+		shield()
 		if n.name == "" {
 			n.name = n.addr
 		}
@@ -108,6 +109,7 @@ func (n *node) startLog() error {
 		}
 		out = file
 	}
+	out = newPatientWriter(out)
 	var handler slog.Handler
 	switch options := (&slog.HandlerOptions{Level: level}); n.logFormat {
 	case "text":

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 
@@ -57,16 +58,14 @@ func (h *home) close() { _ = h.dir.Close() }
 
 func (h *home) load() error {
 	text, err := os.ReadFile(filepath.Join(h.dir.Name(), identityFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
 	var found identity
 	if err == nil {
 		err = json.Unmarshal(text, &found)
 	}
 	switch {
+	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
-		return fmt.Errorf("%s: %w", identityFile, err)
+		slog.Warn("replacing a damaged "+identityFile, "error", err)
 	case found.Format != homeFormat:
 		return fmt.Errorf("it has format %d, and this release reads format %d", found.Format, homeFormat)
 	case found.Cluster != h.Cluster:

@@ -7,9 +7,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
+	"time"
 
+	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/pkg/v3/pbutil"
 	etcddir "go.etcd.io/etcd/server/v3/storage/datadir"
@@ -24,7 +27,10 @@ import (
 // Each member that a node starts gets a directory of its own, with this prefix.
 const memberPrefix = "etcd-"
 
+var errDamaged = errors.New("is damaged")
+
 // newestLog returns the member directory under root whose log is newest; none on an empty disk.
+// It fails with errDamaged if a directory cannot be read.
 func newestLog(root string) (dir string, end position, err error) {
 	entries, err := os.ReadDir(root)
 	for _, entry := range entries {
@@ -34,14 +40,39 @@ func newestLog(root string) (dir string, end position, err error) {
 		}
 		log, _, p, err := openLog(candidate)
 		if err != nil {
-			return "", position{}, fmt.Errorf("%s is damaged (%w); empty %s, and the node copies its state from the others", candidate, err, root)
+			return "", position{}, fmt.Errorf("%s %w: %w", candidate, errDamaged, err)
 		}
 		_ = log.Close()
 		if p.compare(end) > 0 {
 			dir, end = candidate, p
 		}
 	}
+	if dir != "" {
+		if err := checkDatabase(dir); err != nil {
+			return "", position{}, fmt.Errorf("%s %w: %w", dir, errDamaged, err)
+		}
+	}
 	return dir, end, err
+}
+
+// checkDatabase reads all of the file that holds what the log has been applied to. etcd would panic over a fault in it.
+func checkDatabase(dir string) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true)) // the file is mapped, and may have been cut short
+	defer func() {
+		if fault := recover(); fault != nil {
+			err = fmt.Errorf("its database: %v", fault)
+		}
+	}()
+	db, err := bbolt.Open(etcddir.ToBackendFileName(dir), 0, &bbolt.Options{ReadOnly: true, Timeout: time.Second})
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	return db.View(func(tx *bbolt.Tx) error {
+		return tx.ForEach(func(_ []byte, bucket *bbolt.Bucket) error {
+			return bucket.ForEach(func(_, _ []byte) error { return nil })
+		})
+	})
 }
 
 // commitLog marks a whole log as committed, as a newly elected leader would.

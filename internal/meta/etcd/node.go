@@ -95,17 +95,22 @@ func (n *Node) awaitStart(ctx context.Context) (*member, error) {
 	for complained := time.Now(); ctx.Err() == nil; time.Sleep(pollInterval) {
 		if n.state.Load().Phase != waiting {
 			newest, end, err := newestLog(n.root)
-			if err == nil {
-				err = discardLogs(n.root, newest)
-			}
-			if err != nil {
+			damaged := errors.Is(err, errDamaged)
+			if damaged {
+				slog.Warn("taking the state from the other meta nodes", "reason", err)
+			} else if err != nil {
+				return nil, err
+			} else if err := discardLogs(n.root, newest); err != nil {
 				return nil, err
 			}
 			dir = newest
-			n.state.Store(&state{Phase: waiting, Wait: rand.Text(), Log: end})
+			n.state.Store(&state{Phase: waiting, Wait: rand.Text(), Log: end, Damaged: damaged})
 		}
 		current := n.survey(ctx)
 		err := fmt.Errorf("without a quorum all meta nodes must be up and list the same nodes; no answer from %v", current.absent())
+		if current.lostTooMuch() {
+			err = errors.New("more than one meta node is damaged or empty: put a directory back, or empty the damaged ones to go on from what is left")
+		}
 		if leader, ok := current.leader(); ok {
 			var m *member
 			if m, err = n.join(ctx, leader); err == nil {

@@ -50,6 +50,8 @@ type state struct {
 	// Wait differs for each time that a node waits, and Log is its log then.
 	Wait string   `json:"wait,omitempty"`
 	Log  position `json:"log"`
+	// Damaged says that its files cannot be read, so that Log is empty.
+	Damaged bool `json:"damaged,omitempty"`
 	// Quorum says that the node follows a leader or is one.
 	Quorum bool `json:"quorum,omitempty"`
 	Leader bool `json:"leader,omitempty"`
@@ -70,7 +72,7 @@ func (s survey) leader() (string, bool) {
 // founder returns the node that should found the cluster, if any should. Two
 // equal surveys show that there was a moment at which all nodes were waiting.
 func (s survey) founder(previous survey) (string, bool) {
-	if !slices.Equal(s, previous) {
+	if !slices.Equal(s, previous) || s.lostTooMuch() {
 		return "", false
 	}
 	newest := s[0]
@@ -83,6 +85,17 @@ func (s survey) founder(previous survey) (string, bool) {
 		}
 	}
 	return newest.Addr, true
+}
+
+// lostTooMuch reports whether a damaged disk may hold a write that no other does.
+func (s survey) lostTooMuch() bool {
+	logs := 0
+	for _, node := range s {
+		if node.Log != (position{}) {
+			logs++
+		}
+	}
+	return logs < 2 && slices.ContainsFunc(s, func(node state) bool { return node.Damaged })
 }
 
 // stuck reports whether all nodes are there, and some wait for a quorum that the others cannot form.

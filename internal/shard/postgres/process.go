@@ -9,8 +9,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"strconv"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -189,19 +187,12 @@ func (s *Server) endLeftovers(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
 	err = poll(ctx, func() (bool, error) {
-		entries, err := os.ReadDir("/proc")
+		workers, err := Workers()
 		none := true
-		for _, entry := range entries {
-			pid, err := strconv.Atoi(entry.Name())
-			if err != nil {
-				continue
-			}
-			if cwd, err := os.Stat("/proc/" + entry.Name() + "/cwd"); err != nil || !os.SameFile(cwd, data) {
-				continue
-			}
-			if name, _ := os.ReadFile("/proc/" + entry.Name() + "/comm"); strings.TrimSpace(string(name)) == "postgres" {
+		for _, w := range workers {
+			if os.SameFile(w.Dir, data) {
 				none = false
-				_ = syscall.Kill(pid, syscall.SIGKILL)
+				_ = syscall.Kill(w.PID, syscall.SIGKILL)
 			}
 		}
 		return none, err

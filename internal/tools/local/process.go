@@ -5,11 +5,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/sluicedb/sluice/internal/shard/postgres"
 )
 
 const pollInterval = 10 * time.Millisecond
@@ -27,7 +30,6 @@ var bootID = sync.OnceValue(func() string {
 
 type processInfo struct {
 	process
-	command       string
 	parent        int
 	alive, frozen bool
 	runs          bool // of the thread whose state was read
@@ -43,7 +45,7 @@ func readStat(pid int, path string) (info processInfo) {
 	if open < 0 || len(fields) <= started {
 		return info
 	}
-	info.process, info.command = process{pid, bootID() + "/" + fields[started]}, string(stat[open+1:end])
+	info.process = process{pid, bootID() + "/" + fields[started]}
 	info.parent, _ = strconv.Atoi(fields[parent])
 	// A zombie's files and ports stay open until its last thread has gone.
 	info.alive = fields[state] != "Z" && fields[state] != "X" || fields[threads] != "1" && fields[threads] != "0"
@@ -75,8 +77,7 @@ func awaitAll(limit time.Duration, reached func(process) bool, processes []proce
 	return true
 }
 
-// postgresUnder finds PostgreSQL's processes by their working directory, since
-// each has a session of its own and they can outlive their parent.
+// postgresUnder finds the processes of the PostgreSQL servers whose data lies under dirs.
 func postgresUnder(dirs ...string) (found []processInfo) {
 	var prefixes []string
 	for _, dir := range dirs {
@@ -85,20 +86,14 @@ func postgresUnder(dirs ...string) (found []processInfo) {
 		}
 		prefixes = append(prefixes, dir+"/")
 	}
-	entries, _ := os.ReadDir("/proc")
-	for _, entry := range entries {
-		pid, err := strconv.Atoi(entry.Name())
-		if err != nil {
+	workers, _ := postgres.Workers()
+	for _, w := range workers {
+		under := func(prefix string) bool { return strings.HasPrefix(w.Path+"/", prefix) }
+		if !slices.ContainsFunc(prefixes, under) {
 			continue
 		}
-		cwd, _ := os.Readlink("/proc/" + entry.Name() + "/cwd")
-		for _, prefix := range prefixes {
-			if !strings.HasPrefix(cwd+"/", prefix) {
-				continue
-			}
-			if info := inspect(pid); info.alive && info.command == "postgres" {
-				found = append(found, info)
-			}
+		if info := inspect(w.PID); info.alive {
+			found = append(found, info)
 		}
 	}
 	return found
