@@ -6,7 +6,7 @@ LINTER_VERSION := 2.12.2
 # Tests spend much of their time waiting, so even a small machine runs several packages at once.
 TEST_JOBS ?= $(shell n=$$(nproc); echo $$((n < 4 ? 4 : n)))
 
-.PHONY: build demo test-packages test lint dist clean
+.PHONY: build demo test-packages test test-race test-versions lint dist clean
 
 build:
 	scripts/install-packages
@@ -29,6 +29,18 @@ test-packages:
 # The end-to-end tests build the program themselves, which Go's test cache cannot see.
 test: test-packages
 	go test -count=1 -vet=off -p $(TEST_JOBS) -timeout 20m ./...
+
+# These hold the protocols between nodes, and the code that their goroutines share.
+test-race:
+	go test -race -short -vet=off ./internal/link/... ./internal/meta/... ./internal/shard/... ./internal/shardwire/... \
+		./internal/gateway/txn/... ./internal/gateway/shards/... ./internal/gateway/admit/... ./internal/gateway/boundary/... ./test/simulation
+
+test-versions: test-postgres-15 test-postgres-16 test-postgres-17 test-postgres-18
+
+# Recovery, and a short `sluice verify`, on one major version.
+test-postgres-%:
+	bin=$$(scripts/get-postgres $*) && SLUICE_PG_BIN=$$bin go test -count=1 -vet=off ./internal/shard/postgres ./test/verify \
+		-run 'Proof|PreparedTransactionSurvives|Truncated|Damage$$|PromisesHoldWhileNodesFail'
 
 lint: $(LINTER)
 	go vet ./...

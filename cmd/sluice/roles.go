@@ -21,8 +21,8 @@ import (
 )
 
 // runStateful runs a node that owns a data directory.
-func (n *node) runStateful(role health.Role, owner string, run func() error) error {
-	release, err := datadir.Claim(n.dir, owner)
+func (n *node) runStateful(role health.Role, owner, ownFiles string, run func() error) error {
+	release, err := datadir.Claim(n.dir, owner, ownFiles)
 	if err != nil {
 		return err
 	}
@@ -45,7 +45,7 @@ port after that of its --addr, for etcd.`,
       --data-dir /var/lib/sluice/meta --secret-file /etc/sluice/secret`,
 	}, func(ctx context.Context) error {
 		c.Name, c.Addr, c.Listen, c.MetaAddrs, c.Dir, c.Secret = n.name, n.addr, n.listenAddr(), n.metaAddrs, n.dir, n.secret
-		return n.runStateful(health.Meta, "a meta node", func() error { return meta.Run(ctx, c) })
+		return n.runStateful(health.Meta, "a meta node", "etcd-*", func() error { return meta.Run(ctx, c) })
 	})
 	cmd.Flags().IntVar(&c.Layout.Shards, "shards", 0, "the number of shards, fixed when the cluster first starts")
 	cmd.Flags().IntVar(&c.Layout.Replicas, "replicas", 3, "the members of each shard: 3, or 1 for no redundancy")
@@ -72,7 +72,7 @@ own PostgreSQL. To replace a lost member, start a node under that member's name.
 		promauto.NewGauge(prometheus.GaugeOpts{
 			Name: "sluice_member_info", Help: "1, with the member's shard as a label.", ConstLabels: prometheus.Labels{"shard": strconv.Itoa(c.Shard)},
 		}).Set(1)
-		return n.runStateful(health.Shard, fmt.Sprint("shard ", c.Shard), func() error { return shard.Run(ctx, c) })
+		return n.runStateful(health.Shard, fmt.Sprint("shard ", c.Shard), "member.json", func() error { return shard.Run(ctx, c) })
 	})
 	flags := cmd.Flags()
 	flags.IntVar(&c.Shard, "shard", 0, "the shard's `number`, from 0")

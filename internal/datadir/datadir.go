@@ -24,7 +24,8 @@ type label struct {
 
 // Claim creates dir if it is missing, and locks it until release. Role is a
 // phrase such as "shard 3". It refuses a directory that holds anything else.
-func Claim(dir, role string) (release func(), err error) {
+// One whose label is lost is still known by a name in it that matches the pattern own.
+func Claim(dir, role, own string) (release func(), err error) {
 	// PostgreSQL may run as another user, and must pass through.
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
@@ -36,7 +37,7 @@ func Claim(dir, role string) (release func(), err error) {
 	if err = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		err = fmt.Errorf("another node is using %s: %w", dir, err)
 	} else {
-		err = check(dir, label{Format, role})
+		err = check(dir, label{Format, role}, own)
 	}
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
@@ -44,19 +45,15 @@ func Claim(dir, role string) (release func(), err error) {
 	return func() { _ = lock.Close() }, nil
 }
 
-func check(dir string, want label) error {
-	path := filepath.Join(dir, labelFile)
-	text, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return create(dir, want)
-	}
+func check(dir string, want label, own string) error {
 	var found label
+	text, err := os.ReadFile(filepath.Join(dir, labelFile))
 	if err == nil {
 		err = json.Unmarshal(text, &found)
 	}
 	switch {
 	case err != nil:
-		return fmt.Errorf("read %s: %w", path, err)
+		return create(dir, want, own)
 	case found.Format != want.Format:
 		return fmt.Errorf("%s has data format %d, and this release reads format %d", dir, found.Format, want.Format)
 	case found.Role != want.Role:
@@ -65,13 +62,17 @@ func check(dir string, want label) error {
 	return nil
 }
 
-func create(dir string, l label) error {
+func create(dir string, l label, own string) error {
 	entries, err := os.ReadDir(dir)
 	if err != nil {
 		return err
 	}
+	known, err := fs.Glob(os.DirFS(dir), own)
+	if err != nil {
+		return err
+	}
 	for _, entry := range entries {
-		if name := entry.Name(); name != "lost+found" && name != labelFile+temporary {
+		if name := entry.Name(); known == nil && name != "lost+found" && name != labelFile+temporary {
 			return fmt.Errorf("%s is neither empty nor a Sluice data directory: it holds %s", dir, name)
 		}
 	}

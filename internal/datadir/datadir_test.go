@@ -11,12 +11,12 @@ func TestClaim(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "new")
 	refused := func(dir, role, want string) {
 		t.Helper()
-		if _, err := Claim(dir, role); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := Claim(dir, role, "member.*"); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want an error with %q", err, want)
 		}
 	}
 	for range 2 {
-		release, err := Claim(dir, "shard 1")
+		release, err := Claim(dir, "shard 1", "member.*")
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -29,4 +29,16 @@ func TestClaim(t *testing.T) {
 		t.Fatal(err)
 	}
 	refused(dir, "shard 1", "has data format 99")
+
+	for _, name := range []string{labelFile, "member.json"} {
+		if err := os.WriteFile(filepath.Join(dir, name), []byte("\x00\x00"), 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	release, err := Claim(dir, "shard 1", "member.*")
+	if err != nil {
+		t.Fatal("a member whose label is damaged:", err)
+	}
+	release()
+	refused(dir, "shard 2", "belongs to shard 1")
 }

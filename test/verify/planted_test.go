@@ -120,8 +120,8 @@ var plantedBugs = []plantedBug{{
 	twoShards + "--bulk-mb 4", []history.Check{history.Rows},
 }}
 
-// build compiles the program with the bug, without touching the checkout.
-func (b plantedBug) build(t *testing.T) (program string) {
+// overlay returns a file with which the go command sees the bug, without touching the checkout.
+func (b plantedBug) overlay(t *testing.T) string {
 	root, err := filepath.Abs("../..")
 	if err != nil {
 		t.Fatal(err)
@@ -138,13 +138,29 @@ func (b plantedBug) build(t *testing.T) (program string) {
 		os.WriteFile(changed, []byte(strings.Replace(string(source), b.old, b.new, 1)), 0o644)); err != nil {
 		t.Fatal(err)
 	}
-	program = filepath.Join(dir, "sluice")
-	build := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-overlay", overlay, "-o", program, "./cmd/sluice")
-	build.Dir = root
+	return overlay
+}
+
+func (b plantedBug) goBuild(t *testing.T, overlay string, args ...string) {
+	build := exec.Command("go", append([]string{"build", "-buildvcs=false", "-overlay", overlay}, args...)...)
+	build.Dir = "../.."
 	if output, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("%v:\n%s", err, output)
 	}
+}
+
+func (b plantedBug) build(t *testing.T) (program string) {
+	overlay := b.overlay(t)
+	program = filepath.Join(filepath.Dir(overlay), "sluice")
+	b.goBuild(t, overlay, "-ldflags=-w", "-o", program, "./cmd/sluice")
 	return program
+}
+
+// Running every bug takes long, but one that no longer fits the source must not go unnoticed until then.
+func TestEveryPlantedBugStillApplies(t *testing.T) {
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) { bug.goBuild(t, bug.overlay(t), "./"+filepath.Dir(bug.file)) })
+	}
 }
 
 var duration = regexp.MustCompile(`\b\d+s\b`)

@@ -47,12 +47,21 @@ func newestLog(root string) (dir string, end position, err error) {
 			dir, end = candidate, p
 		}
 	}
+	return dir, end, err
+}
+
+// readDisk is newestLog with a check of that member's database. It removes the older members.
+func readDisk(root string) (dir string, end position, err error) {
+	dir, end, err = newestLog(root)
+	if err != nil {
+		return "", position{}, err
+	}
 	if dir != "" {
 		if err := checkDatabase(dir); err != nil {
 			return "", position{}, fmt.Errorf("%s %w: %w", dir, errDamaged, err)
 		}
 	}
-	return dir, end, err
+	return dir, end, discardLogs(root, dir)
 }
 
 // checkDatabase reads all of the file that holds what the log has been applied to. etcd would panic over a fault in it.

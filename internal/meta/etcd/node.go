@@ -94,13 +94,11 @@ func (n *Node) awaitStart(ctx context.Context) (*member, error) {
 	var dir string
 	for complained := time.Now(); ctx.Err() == nil; time.Sleep(pollInterval) {
 		if n.state.Load().Phase != waiting {
-			newest, end, err := newestLog(n.root)
+			newest, end, err := readDisk(n.root)
 			damaged := errors.Is(err, errDamaged)
 			if damaged {
 				slog.Warn("taking the state from the other meta nodes", "reason", err)
 			} else if err != nil {
-				return nil, err
-			} else if err := discardLogs(n.root, newest); err != nil {
 				return nil, err
 			}
 			dir = newest
