@@ -147,7 +147,8 @@ func conninfo(addr, application string) string {
 // streaming returns the settings of a standby of upstream.
 func (s *Server) streaming(upstream Upstream, application string) map[string]string {
 	return map[string]string{
-		"primary_conninfo":  conninfo(upstream.Addr, application),
+		// A stream costs little to begin again, and after a cut TCP would wait long before it tried the old one.
+		"primary_conninfo":  conninfo(upstream.Addr, application) + " keepalives_idle=1 keepalives_interval=1 tcp_user_timeout=3000",
 		"primary_slot_name": upstream.Slot.String(),
 	}
 }
