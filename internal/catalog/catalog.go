@@ -125,8 +125,8 @@ func New(version uint64, shards int, contents Contents) *Catalog {
 		c.relationNamed[Name{r.Schema, r.Name}], c.relationByOID[r.OID] = r, r
 		c.bareNamed[r.Name] = append(c.bareNamed[r.Name], r)
 		c.Deferrable = c.Deferrable || r.Deferrable
-		c.Interleaved = c.Interleaved || r.Interleaved
 	}
+	c.markSharedSequences()
 	for _, given := range contents.Functions {
 		f := new(*given)
 		f.read()

@@ -20,7 +20,7 @@ const (
 	Reference
 	// View has no rows, and stands for its Definition.
 	View
-	// Sequence gives its values on shard 0 alone, unless it is Interleaved.
+	// Sequence gives its values on shard 0.
 	Sequence
 )
 
@@ -58,8 +58,9 @@ type Relation struct {
 	// RowSecurity says that policies apply, Deferrable that a constraint is deferrable,
 	// and Rules that the relation has rules other than a view's own.
 	RowSecurity, Deferrable, Rules bool
-	// Interleaved marks a sequence that fills a distributed table's column other than the key.
-	// Every shard then gives values of its own, and no two give the same.
+	// ColumnGrants says that some role has rights on single columns.
+	ColumnGrants bool
+	// Interleaved marks a sequence that other shards than 0 draw from; see Relation.DrawsAnywhere.
 	Interleaved bool
 	// Reads and Calls are the OIDs of the relations and users' functions that a view's query
 	// or a table's policies use. Computes are the functions in constraints, indexes and generated columns.

@@ -7,6 +7,7 @@ import (
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/oracle"
 	"github.com/sluicedb/sluice/internal/shard/primary"
+	"github.com/sluicedb/sluice/internal/shard/sequence"
 )
 
 // service is what a node does for gateways while it leads.
@@ -19,18 +20,25 @@ type service interface {
 
 type primaryService struct {
 	*primary.Service
-	oracle *oracle.Client
+	oracle    *oracle.Client
+	sequences *sequence.Service
 }
 
 func newPrimary(n *node) service {
 	ticks := oracle.NewClient(n.Meta, n.dialer)
-	return primaryService{oracle: ticks, Service: primary.New(primary.Config{
+	sequences := &sequence.Service{Shard: n.Shard, Topology: n.topology, Dialer: n.dialer}
+	return primaryService{oracle: ticks, sequences: sequences, Service: primary.New(primary.Config{
 		Shard: n.Shard, Topology: n.topology, Oracle: ticks, Dialer: n.dialer, Secret: n.Secret,
 		Retention: n.Retention, MaxBackends: n.MaxBackends,
 	})}
 }
 
 func (s primaryService) Oracle() *oracle.Client { return s.oracle }
+
+func (s primaryService) Register(mux *link.Mux) {
+	s.Service.Register(mux)
+	s.sequences.Register(mux)
+}
 
 // Serve runs the oracle's client only during a term, so that standbys cost the oracle nothing.
 func (s primaryService) Serve(ctx context.Context, term primary.Term) error {
@@ -39,5 +47,9 @@ func (s primaryService) Serve(ctx context.Context, term primary.Term) error {
 	defer ticking.Wait()
 	defer cancel()
 	ticking.Go(func() { s.oracle.Follow(ctx) })
+	err := s.sequences.Start(ctx, sequence.Term{DataDir: term.DataDir, Dial: term.Dial, Sync: term.Log.Sync, Leased: term.Leased})
+	if err != nil {
+		return err
+	}
 	return s.Service.Serve(ctx, term)
 }

@@ -76,7 +76,7 @@ func TestTheDefaultRoleGainsNoRights(t *testing.T) {
 		"GRANT pg_execute_server_program TO sluice", "CREATE ROLE helper IN ROLE pg_read_server_files",
 		"ALTER DATABASE sluice SET synchronous_commit = off", "SET session_replication_role = replica",
 		"DELETE FROM sluice.outcomes", "UPDATE sluice.schema_version SET changing = 'roles'", "SELECT * FROM sluice.objects", "SELECT sluice.changes(0)",
-		"SELECT sluice.record_commit('', 1, 1, 1, 1, 1, 1, NULL)", "SELECT sluice.begin_change('roles', '')", "SELECT sluice.begin_move(NULL)",
+		"SELECT sluice.record_commit('', 1, 1, 1, 1, 1, 1, NULL)", "SELECT sluice.begin_change('roles', '', '')", "SELECT sluice.begin_move(NULL)",
 		"SELECT sluice.lock_schema(0, '')", "SELECT sluice.lend_role_rights(true)", "SELECT sluice.put_label('pg_class', 1, 0, 'reference')",
 		"SELECT sluice.set_clock('1,1', '')", "SET backtrace_functions = '1,1'", "SELECT sluice.replace_body('', '', '')", "SELECT sluice.node_tree('<>')",
 		"CREATE TABLE sluice.mine ()", "DROP EVENT TRIGGER sluice_guard_ddl", "DROP EXTENSION plpgsql CASCADE",

@@ -39,7 +39,7 @@ func dumpRestoresIntoAnotherShardCount(t *testing.T, source *testcluster.Cluster
 
 	for _, query := range []string{"TABLE notes", "TABLE totals", "SELECT * FROM orders ORDER BY id", "SELECT spent(17)",
 		"SELECT name, count(*) FROM customer c JOIN country ON country.id = c.country GROUP BY 1 ORDER BY 1",
-		"SELECT objname, replace(label, 'x 3', 'x 2') FROM pg_seclabels WHERE objname !~ '\\.\\w+\\.|^t_' ORDER BY 1"} {
+		"SELECT objname, label FROM pg_seclabels WHERE objname !~ '\\.\\w+\\.|^t_' ORDER BY 1"} {
 		target.Want(from.RunEach(query), query)
 	}
 	target.placed("orders", "customer", 50)

@@ -2,6 +2,7 @@
 package upgrade
 
 import (
+	"fmt"
 	"net/url"
 	"os"
 	"os/exec"
@@ -128,7 +129,15 @@ func rolesHold(t *testing.T, c *testcluster.Cluster) {
 func workGoesOn(s testcluster.Session) {
 	s.Want("31", "INSERT INTO customer (country) VALUES (1) RETURNING id")
 	s.Want("3", "INSERT INTO country (name) VALUES ('c') RETURNING id")
-	s.Run("INSERT INTO orders (customer, state) SELECT id, 'paid' FROM customer")
+	s.Want("10; 1", "SELECT increment_by FROM pg_sequences WHERE sequencename IN ('audit_id_seq', 'orders_id_seq') ORDER BY sequencename")
+	lastOrder := s.Int("INSERT INTO orders (customer) VALUES (1) RETURNING id")
+	lastEntry := s.Int("SELECT max(id) FROM audit WHERE customer = 1")
+	s.Want(fmt.Sprintf("%d|%d", lastOrder, lastEntry), "SELECT (SELECT max(id) FROM orders), (SELECT max(id) FROM audit)")
+	for n := 1; n < 5; n++ {
+		s.Want(strconv.Itoa(lastOrder+n), "INSERT INTO orders (customer) VALUES (%d) RETURNING id", n+1)
+		s.Want(strconv.Itoa(lastEntry+10*n), "SELECT max(id) FROM audit WHERE customer = %d", n+1)
+	}
+	s.Run("INSERT INTO orders (customer, state) SELECT id, 'paid' FROM customer WHERE id > 5")
 	s.Want("91|1", "SELECT count(DISTINCT id), count(DISTINCT at) FILTER (WHERE state = 'paid') FROM orders")
 	s.Want("91", "SELECT count(DISTINCT id) FROM audit")
 	s.RunEach("ALTER TABLE orders ADD note text", "REFRESH MATERIALIZED VIEW totals", "DROP TABLE late")
@@ -138,7 +147,7 @@ func workGoesOn(s testcluster.Session) {
 // ownObjects lists what Sluice has put into a shard's catalog. Retired views wait for the prepared transaction, which shard 0 may have had.
 const ownObjects = `
 	SELECT concat_ws(' ', pg_get_functiondef(oid), proacl) FROM pg_proc
-		WHERE proname !~ '^retired' AND prokind = 'f' AND (pronamespace = 'sluice'::regnamespace OR pronamespace = 'pg_catalog'::regnamespace AND (oid >= 16384 OR proacl IS NOT NULL))
+		WHERE proname !~ '^retired' AND proowner < 16384 AND prokind = 'f' AND (pronamespace = 'sluice'::regnamespace OR pronamespace = 'pg_catalog'::regnamespace AND (oid >= 16384 OR proacl IS NOT NULL))
 	UNION ALL SELECT concat_ws(' ', relname, relacl, reloptions, pg_get_viewdef(c.oid), pg_get_indexdef(c.oid), attname, atttypid::regtype, attnotnull)
 		FROM pg_class c JOIN pg_attribute ON attrelid = c.oid AND attnum > 0 AND NOT attisdropped
 		WHERE relname !~ '^retired' AND relnamespace = 'sluice'::regnamespace

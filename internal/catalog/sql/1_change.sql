@@ -24,11 +24,15 @@ BEGIN
   RETURN sluice.changes(since);
 END $$;
 
-CREATE FUNCTION sluice.begin_change(kind text, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+-- Statement is the text of one that may depend on which columns are identities.
+CREATE FUNCTION sluice.begin_change(kind text, statement text, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
   PERFORM sluice.authorize(token);
   UPDATE sluice.schema_version SET version = version + 1, changing = kind, relayed = '[]',
     digest = CASE WHEN kind IN ('block', 'relay') THEN sluice.digest() END;
+  IF :SHARD <> 0 AND (kind = 'block' OR statement <> '') THEN
+    PERFORM sluice.show_identities(CASE WHEN kind <> 'block' THEN statement END);
+  END IF;
   IF kind <> 'statement' THEN
     -- A block runs users' code, which could use CREATEROLE before reconcile checks what it did.
     PERFORM sluice.lend_role_rights(kind = 'roles');
@@ -57,7 +61,7 @@ BEGIN
   IF (SELECT changing FROM sluice.schema_version) <> 'statement' THEN
     PERFORM sluice.collect_role_rights();
   END IF;
-  PERFORM sluice.inherit_placement(), sluice.mark_interleaved(), sluice.guard_placement(), sluice.bind_clock();
+  PERFORM sluice.inherit_placement(), sluice.settle_sequences(), sluice.guard_placement(), sluice.bind_clock();
 END $$;
 
 CREATE FUNCTION sluice.end_change(token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
@@ -126,7 +130,7 @@ BEGIN
   RETURN (SELECT coalesce(sum(hashtextextended(line, 0)), 0) FROM (
     SELECT concat_ws(' ', oid::regclass, relkind, relacl, relowner::regrole, relrowsecurity, pg_get_expr(relpartbound, 0)) FROM pg_class
       WHERE oid >= 16384 AND relnamespace <> 'pg_toast'::regnamespace
-    UNION ALL SELECT concat_ws(' ', attrelid::regclass, attname, format_type(atttypid, atttypmod), attnotnull, atthasdef)
+    UNION ALL SELECT concat_ws(' ', attrelid::regclass, attname, format_type(atttypid, atttypmod), attnotnull, atthasdef OR attidentity <> '')
       FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
       WHERE attrelid >= 16384 AND attnum > 0 AND NOT attisdropped AND relkind IN ('r', 'p', 'v', 'm', 'c')
     UNION ALL SELECT concat_ws(' ', conrelid::regclass, conname, contype) FROM pg_constraint WHERE oid >= 16384
@@ -136,6 +140,6 @@ BEGIN
     UNION ALL SELECT oid::regtype::text FROM pg_type WHERE oid >= 16384
     UNION ALL SELECT concat_ws(' ', enumtypid::regtype, enumlabel) FROM pg_enum
     UNION ALL SELECT nspname::text FROM pg_namespace WHERE nspname !~ '^pg_'
-    UNION ALL SELECT concat_ws(' ', (pg_identify_object(classoid, objoid, objsubid)).identity, label) FROM pg_seclabel
+    UNION ALL SELECT concat_ws(' ', (pg_identify_object(classoid, objoid, objsubid)).identity, label) FROM sluice.labels
   ) AS lines (line));
 END $$;

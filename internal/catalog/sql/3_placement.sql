@@ -4,7 +4,6 @@
 --   column     shard key
 --   table      reference
 --   function   one key | one key in argument N
---   sequence   interleaved STEP x SHARDS
 
 CREATE VIEW sluice.labels AS SELECT objoid, classoid, objsubid, label FROM pg_seclabel WHERE provider = 'sluice';
 

@@ -1,4 +1,5 @@
--- An interleaved sequence steps by STEP x SHARDS, and shard i starts i steps after shard 0.
+-- A sequence gives its values on shard 0. Its copy on another shard serves for locks and rights alone: that shard's
+-- nextval draws a dummy from the copy, and then asks its node, which asks shard 0's. See package shard/sequence.
 
 CREATE VIEW sluice.column_sequences AS
 SELECT adrelid AS relation, adnum AS attnum, refobjid AS sequence FROM pg_attrdef a
@@ -7,6 +8,86 @@ JOIN pg_sequence ON seqrelid = refobjid
 UNION ALL
 SELECT refobjid, refobjsubid::smallint, objid FROM pg_depend JOIN pg_sequence ON seqrelid = objid
 WHERE classid = 'pg_class'::regclass AND refclassid = 'pg_class'::regclass AND deptype = 'i';
+
+CREATE FUNCTION sluice.backend_nextval(regclass) RETURNS bigint LANGUAGE internal STRICT AS 'nextval_oid';
+CREATE FUNCTION sluice.backend_setval(regclass, bigint, boolean) RETURNS bigint LANGUAGE internal STRICT AS 'setval3_oid';
+
+CREATE FUNCTION sluice.dblink_connect(text, text) RETURNS text LANGUAGE c STRICT AS '$libdir/dblink', 'dblink_connect';
+CREATE FUNCTION sluice.dblink_disconnect(text) RETURNS text LANGUAGE c STRICT AS '$libdir/dblink', 'dblink_disconnect';
+CREATE FUNCTION sluice.dblink_connections() RETURNS text[] LANGUAGE c AS '$libdir/dblink', 'dblink_get_connections';
+CREATE FUNCTION sluice.dblink(text, text) RETURNS SETOF record LANGUAGE c STRICT AS '$libdir/dblink', 'dblink_record';
+
+-- Gets up to so many values from shard 0, as {first, step, count}. Only whoever may use the sequence can have drawn the dummy.
+CREATE FUNCTION sluice.fetch_values(target regclass, dummy bigint, wanted bigint) RETURNS bigint[] LANGUAGE plpgsql SECURITY DEFINER
+  SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+  question text := format('%s %s', wanted, target);
+  answer text;
+BEGIN
+  IF currval(target) IS DISTINCT FROM dummy THEN
+    RAISE insufficient_privilege USING MESSAGE = 'permission denied for sequence ' || target;
+  END IF;
+  -- A copy that does not cycle has been lent values of its own. The gateway numbers a new column again.
+  IF (SELECT NOT seqcycle OR sluice.changing() IS NOT NULL FROM pg_sequence WHERE seqrelid = target) THEN
+    RETURN ARRAY[dummy, 0, 1];
+  END IF;
+  IF ('sluice' = ANY (sluice.dblink_connections())) IS NOT TRUE THEN
+    PERFORM sluice.dblink_connect('sluice', 'host=/proc/self/cwd/pg_stat_tmp port=1 user=sluice');
+  END IF;
+  -- The node answers NULL every so often, since dblink cannot be cancelled while it waits.
+  WHILE answer IS NULL LOOP
+    SELECT a.answer INTO answer FROM sluice.dblink('sluice', question) AS a (answer text);
+    question := 'wait';
+  END LOOP;
+  RETURN answer;
+EXCEPTION WHEN connection_exception THEN
+  IF 'sluice' = ANY (sluice.dblink_connections()) THEN
+    PERFORM sluice.dblink_disconnect('sluice');
+  END IF;
+  RAISE serialization_failure USING MESSAGE = 'PostgreSQL lost its connection to the shard node';
+END $$;
+
+-- nextval on a shard other than 0. A statement that has drawn many values fetches an eighth as many at once,
+-- and keeps them in a setting until it ends, as {next, step, count, drawn, statement}.
+CREATE FUNCTION sluice.next_value(target regclass, dummy bigint) RETURNS bigint LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  setting text := 'sluice_drawn.s' || target::oid;
+  statement bigint := date_part('epoch', backend_statement_timestamp()) * 1000000;
+  kept bigint[] := nullif(current_setting(setting, true), '');
+BEGIN
+  IF target IS NULL THEN
+    RETURN NULL;
+  ELSIF kept[5] IS DISTINCT FROM statement THEN
+    kept := ARRAY[0, 0, 0, 0, statement];
+  END IF;
+  IF kept[3] = 0 THEN
+    kept := sluice.fetch_values(target, coalesce(dummy, sluice.backend_nextval(target)), greatest(1, kept[4] / 8)) || kept[4:5];
+  END IF;
+  setting := set_config(setting, ARRAY[kept[1] + least(kept[3] - 1, 1) * kept[2], kept[2], kept[3] - 1, kept[4] + 1, statement]::text, true);
+  RETURN kept[1];
+END $$;
+
+-- The planner puts these bodies in place of the built-in functions, whose OIDs stay. It would not if they were strict.
+-- With an xid, shard 0 takes part in the commit, so a failover cannot give a committed value again.
+CREATE OR REPLACE FUNCTION pg_catalog.nextval(regclass) RETURNS bigint LANGUAGE sql
+  RETURN sluice.next_value($1, NULL);
+DO $$
+BEGIN
+  IF :SHARD = 0 THEN
+    CREATE OR REPLACE FUNCTION pg_catalog.nextval(regclass) RETURNS bigint LANGUAGE sql
+      RETURN CASE WHEN pg_current_xact_id() IS NOT NULL THEN sluice.backend_nextval($1) END;
+  END IF;
+END $$;
+
+CREATE FUNCTION sluice.note_reset() RETURNS boolean LANGUAGE sql SECURITY DEFINER
+  RETURN pg_current_xact_id() IS NOT NULL AND sluice.backend_nextval('sluice.resets') IS NOT NULL;
+CREATE FUNCTION sluice.set_value(regclass, bigint, boolean) RETURNS bigint LANGUAGE plpgsql STRICT AS $$
+BEGIN
+  $2 := sluice.backend_setval($1, $2, $3);
+  RETURN CASE WHEN sluice.note_reset() THEN $2 END;
+END $$;
+CREATE OR REPLACE FUNCTION pg_catalog.setval(regclass, bigint, boolean) RETURNS bigint LANGUAGE sql RETURN sluice.set_value($1, $2, $3);
+CREATE OR REPLACE FUNCTION pg_catalog.setval(regclass, bigint) RETURNS bigint LANGUAGE sql RETURN sluice.set_value($1, $2, true);
 
 -- nextval for an identity column that the gateway fills. As in PostgreSQL, it takes rights on the table and none on the sequence.
 CREATE FUNCTION sluice.nextval(target regclass) RETURNS bigint LANGUAGE plpgsql :PRIVILEGED AS $$
@@ -18,78 +99,141 @@ BEGIN
   RETURN nextval(target);
 END $$;
 
--- The step that the user asked for. The label's holds unless the increment was changed since.
-CREATE FUNCTION sluice.sequence_step(target oid) RETURNS bigint LANGUAGE sql STABLE RETURN (
-  SELECT CASE WHEN seqincrement = n[1]::numeric * n[2]::numeric THEN n[1]::bigint ELSE seqincrement END
-  FROM pg_sequence LEFT JOIN sluice.labels ON objoid = seqrelid AND classoid = 'pg_class'::regclass
-  LEFT JOIN regexp_match(label, '^interleaved (-?\d+) x (\d+)$') n ON true WHERE seqrelid = target);
-
-CREATE FUNCTION sluice.interleave(target regclass) RETURNS void LANGUAGE plpgsql AS $$
+-- Shard 0's node draws up to so many values for other shards. Logged names the WAL record that covers them.
+CREATE FUNCTION sluice.draw_values(target regclass, wanted bigint, OUT drawn bigint[], OUT logged text) LANGUAGE plpgsql AS $$
 DECLARE
-  step bigint := sluice.sequence_step(target);
+  first bigint := sluice.backend_nextval(target);
+  s pg_sequence := (SELECT q FROM pg_sequence q WHERE seqrelid = target);
+  room numeric := div(CASE WHEN s.seqincrement > 0 THEN s.seqmax ELSE s.seqmin END::numeric - first, s.seqincrement);
 BEGIN
-  -- This also locks out nextval until the transaction ends.
-  EXECUTE format('ALTER SEQUENCE %s INCREMENT BY %s', target, step * :SHARDS);
-  PERFORM sluice.put_label('pg_class', target, 0, format('interleaved %s x :SHARDS', step));
+  drawn := first || ARRAY(SELECT sluice.backend_nextval(target) FROM generate_series(1, least(wanted - 1, room)::integer));
+  EXECUTE format('SELECT concat_ws('' '', $1, last_value + log_cnt * $2::numeric, pg_sequence_last_value(''sluice.resets'')) FROM %s', target)
+    INTO logged USING pg_relation_filenode(target), s.seqincrement;
 END $$;
 
-CREATE FUNCTION sluice.mark_interleaved() RETURNS void LANGUAGE plpgsql SET enable_seqscan = off SET enable_mergejoin = off SET enable_hashjoin = off AS $$
-DECLARE
-  locked oid[] := sluice.locked();
-BEGIN
-  PERFORM sluice.interleave(sequence) FROM (
-    SELECT DISTINCT sequence FROM sluice.labels k,
-      LATERAL (SELECT * FROM sluice.column_sequences WHERE relation = k.objoid AND attnum <> k.objsubid OFFSET 0) s
-    WHERE k.objoid = ANY (locked) AND k.label = 'shard key'
-      AND NOT EXISTS (SELECT FROM sluice.labels WHERE objoid = sequence AND classoid = 'pg_class'::regclass)
-  ) AS fresh;
-END $$;
+-- Follows each DDL statement. A cache would be lost whenever a session changes backends, and dummies must never run out.
+CREATE FUNCTION sluice.settle_sequences() RETURNS void LANGUAGE sql AS $$
+  UPDATE pg_sequence SET seqcache = 1, seqcycle = seqcycle OR :SHARD <> 0 WHERE seqcache <> 1 OR NOT seqcycle AND :SHARD <> 0;
+  SELECT sluice.hide_identities() WHERE :SHARD <> 0;
+$$;
 
--- Restores the label that pg_dump wrote, perhaps in a cluster of another size.
-CREATE FUNCTION sluice.place_sequence(target regclass, label text) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
-BEGIN
-  PERFORM sluice.check_declaration((SELECT relowner FROM pg_class WHERE oid = target), 'sequence ' || target);
-  IF sluice.sequence_step(target) IS NULL THEN
-    RAISE wrong_object_type USING MESSAGE = format('%s is not a sequence', target);
-  END IF;
-  PERFORM sluice.put_label('pg_class', target, 0, label);
-  PERFORM sluice.interleave(target);
-END $$;
+-- An identity column draws from its sequence without calling any function. So on shards other than 0, a distributed
+-- table's identity is replaced by a default, and a label remembers its kind. The bytes are those of a little-endian machine.
+CREATE FUNCTION sluice.hide_identities() RETURNS void LANGUAGE sql AS $$
+  WITH found AS MATERIALIZED (
+    SELECT a.attrelid, a.attnum, a.attidentity, a.atttypid, s.sequence::bigint, pg_nextoid('pg_attrdef', 'oid', 'pg_attrdef_oid_index') AS id
+    FROM sluice.labels k JOIN pg_attribute a ON a.attrelid = k.objoid AND a.attidentity <> '' AND NOT a.attisdropped, LATERAL (
+      -- A partition's identity column has its parent's sequence.
+      SELECT sequence FROM sluice.column_sequences s JOIN pg_attribute own ON (own.attrelid, own.attnum) = (s.relation, s.attnum)
+      WHERE s.relation = ANY (a.attrelid || ARRAY(SELECT relid::oid FROM pg_partition_ancestors(a.attrelid))) AND own.attname = a.attname LIMIT 1) s
+    WHERE k.label = 'shard key'
+  ), trees AS (
+    SELECT *, format(call, 'sluice.next_value'::regproc::oid, 20, format(
+      '{CONST :consttype 2205 :consttypmod -1 :constcollid 0 :constlen 4 :constbyval true :constisnull false :location -1 :constvalue 4 [ %s %s %s %s 0 0 0 0 ]} {NEXTVALUEEXPR :seqid %s :typeId 20}',
+      sequence & 255, sequence >> 8 & 255, sequence >> 16 & 255, sequence >> 24, sequence)) AS tree
+    FROM found, concat('{FUNCEXPR :funcid %s :funcresulttype %s :funcretset false :funcvariadic false :funcformat 0 :funccollid 0 :inputcollid 0 :args (%s) :location -1}') call
+  ), defaults AS (
+    INSERT INTO pg_attrdef (oid, adrelid, adnum, adbin) SELECT id, attrelid, attnum, sluice.node_tree(textout(
+      coalesce((SELECT format(call, castfunc, atttypid, tree) FROM pg_cast WHERE castsource = 20 AND casttarget = atttypid), tree))) FROM trees
+  ), dependencies AS (
+    INSERT INTO pg_depend SELECT 'pg_attrdef'::regclass, id, 0, 'pg_class'::regclass, attrelid, attnum, 'a' FROM found
+  ), labels AS (
+    INSERT INTO pg_seclabel SELECT attrelid, 'pg_class'::regclass, attnum, 'sluice identity', attidentity FROM found
+  )
+  UPDATE pg_attribute a SET attidentity = '', atthasdef = true FROM found WHERE (a.attrelid, a.attnum) = (found.attrelid, found.attnum);
+$$;
 
--- The first value that this shard is sure not to have given, and the sequence's step.
-CREATE FUNCTION sluice.sequence_position(target regclass, token bytea, OUT unused numeric, OUT step bigint)
-LANGUAGE plpgsql :PRIVILEGED AS $$
-BEGIN
-  PERFORM sluice.authorize(token), sluice.interleave(target);
-  step := sluice.sequence_step(target);
-  EXECUTE format('SELECT last_value::numeric + is_called::int * $1 FROM %s', target) INTO unused USING step;
-END $$;
+-- Undoes hide_identities for as long as a DDL statement runs, in the tables that its text may name, or in all if it is NULL.
+CREATE FUNCTION sluice.show_identities(statement text) RETURNS void LANGUAGE sql AS $$
+  WITH RECURSIVE named (relation) AS (
+    SELECT objoid FROM pg_seclabel JOIN pg_class c ON c.oid = objoid WHERE provider = 'sluice identity'
+      AND (statement IS NULL OR strpos(lower(statement), lower(replace(relname, '"', '""'))) > 0)
+    UNION SELECT inhrelid FROM pg_inherits JOIN named ON inhparent = relation
+  ), hidden AS (
+    DELETE FROM pg_seclabel WHERE provider = 'sluice identity' AND objoid IN (TABLE named) RETURNING objoid, objsubid, label
+  ), defaults AS (
+    DELETE FROM pg_attrdef USING hidden WHERE (adrelid, adnum) = (objoid, objsubid::smallint) RETURNING oid
+  ), dependencies AS (
+    DELETE FROM pg_depend WHERE classid = 'pg_attrdef'::regclass AND objid = ANY (ARRAY(TABLE defaults))
+  )
+  UPDATE pg_attribute SET attidentity = label::"char", atthasdef = false FROM hidden WHERE (attrelid, attnum) = (objoid, objsubid::smallint);
+$$;
 
--- Makes shard 0 go on with the given value, and each later shard one step further.
-CREATE FUNCTION sluice.align_sequence(target regclass, unused numeric, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
-DECLARE
-  s pg_sequence;
-  first numeric;
-BEGIN
-  PERFORM sluice.authorize(token), sluice.interleave(target);
-  SELECT * INTO s FROM pg_sequence WHERE seqrelid = target;
-  first := unused + :SHARD * sluice.sequence_step(target);
-  IF first BETWEEN s.seqmin AND s.seqmax THEN
-    EXECUTE format('ALTER SEQUENCE %s RESTART WITH %s', target, first);
-  ELSE
-    PERFORM setval(target, CASE WHEN s.seqincrement > 0 THEN s.seqmax ELSE s.seqmin END);
-  END IF;
-END $$;
+-- Shard 0's node cannot reach a sequence that an open transaction has made or locked. That transaction
+-- lends it to all shards instead, for one statement at a time. See package gateway/loan.
 
--- setval for an interleaved sequence. Once interleave has given it new storage, the real
--- setval, which checks the bounds, is undone by a rollback like the rest.
-CREATE FUNCTION sluice.set_sequence(target regclass, value bigint, called boolean, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+-- The sequences that only this transaction can reach, and whose distributed tables some function names.
+CREATE FUNCTION sluice.held_sequences(token bytea) RETURNS jsonb LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
   PERFORM sluice.authorize(token);
-  IF NOT has_sequence_privilege(sluice.actor(), target, 'UPDATE') THEN
-    RAISE insufficient_privilege USING MESSAGE = 'permission denied for sequence ' || target;
+  RETURN (SELECT coalesce(jsonb_agg(DISTINCT sequence::regclass::text), '[]') FROM sluice.column_sequences s
+    JOIN sluice.shard_keys k ON k.relation = s.relation AND k.attnum <> s.attnum JOIN pg_class c ON c.oid = s.relation
+    WHERE sequence = ANY (ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode ~ '^(ShareRow|Access)Exclusive'))
+      AND EXISTS (SELECT FROM pg_proc p WHERE p.oid >= 16384 AND pronamespace IN (SELECT oid FROM sluice.user_schemas)
+        AND strpos(lower(coalesce(pg_get_function_sqlbody(p.oid), prosrc)), lower(relname)) > 0));
+END $$;
+
+-- Takes a JSON array of names, and gives an object with the last value that each has given on this shard, if any.
+CREATE FUNCTION sluice.last_values(names jsonb, token bytea) RETURNS jsonb LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  RETURN (SELECT coalesce(jsonb_object_agg(name, pg_sequence_last_value(name::regclass)), '{}') FROM jsonb_array_elements_text(names) name);
+END $$;
+
+-- Moves shard 0's sequences past what last_values gave on another shard.
+CREATE FUNCTION sluice.pass_values(given jsonb, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  PERFORM setval(seqrelid, value::bigint) FROM jsonb_each_text(given) JOIN pg_sequence ON seqrelid = key::regclass
+  WHERE value::bigint BETWEEN seqmin AND seqmax
+    AND (sign(value::numeric - pg_sequence_last_value(seqrelid)) = -sign(seqincrement)) IS NOT TRUE;
+END $$;
+
+-- Gives an object with the value that each of these sequences gives next.
+CREATE FUNCTION sluice.next_values(names jsonb, token bytea) RETURNS jsonb LANGUAGE plpgsql :PRIVILEGED AS $$
+DECLARE
+  target regclass;
+  next numeric;
+  result jsonb := '{}';
+BEGIN
+  PERFORM sluice.authorize(token);
+  FOR target IN SELECT jsonb_array_elements_text(names) LOOP
+    EXECUTE format('SELECT last_value::numeric + is_called::int * seqincrement FROM %s, pg_sequence WHERE seqrelid = $1', target) INTO next USING target;
+    result := result || jsonb_build_object(target::text, next);
+  END LOOP;
+  RETURN result;
+END $$;
+
+-- From the values that next_values gave on shard 0, shard i of n gives the i-th and every n-th after it.
+CREATE FUNCTION sluice.borrow_sequences(next jsonb, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+DECLARE
+  s record;
+BEGIN
+  PERFORM sluice.authorize(token);
+  FOR s IN SELECT *, value::numeric + :SHARD * seqincrement AS first FROM jsonb_each_text(next) JOIN pg_sequence ON seqrelid = key::regclass LOOP
+    EXECUTE format('ALTER SEQUENCE %s INCREMENT %s %s', s.key, s.seqincrement * :SHARDS, CASE WHEN :SHARD <> 0 THEN 'NO CYCLE' END);
+    PERFORM setval(s.seqrelid, least(greatest(s.first, s.seqmin), s.seqmax)::bigint, s.first NOT BETWEEN s.seqmin AND s.seqmax);
+  END LOOP;
+END $$;
+
+CREATE FUNCTION sluice.return_sequences(names jsonb, token bytea) RETURNS jsonb LANGUAGE plpgsql :PRIVILEGED AS $$
+DECLARE
+  s pg_sequence;
+BEGIN
+  PERFORM sluice.authorize(token);
+  FOR s IN SELECT q.* FROM jsonb_array_elements_text(names) name JOIN pg_sequence q ON seqrelid = name::regclass LOOP
+    EXECUTE format('ALTER SEQUENCE %s INCREMENT %s %s', s.seqrelid::regclass, s.seqincrement / :SHARDS, CASE WHEN :SHARD <> 0 THEN 'CYCLE' END);
+  END LOOP;
+  RETURN sluice.last_values(names, token);
+END $$;
+
+-- Release 388c4e5 multiplied some sequences' increments by the number of shards, and labelled them "interleaved STEP x SHARDS".
+CREATE FUNCTION sluice.restore_increment(target regclass, label text) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+DECLARE
+  factors numeric[] := regexp_match(label, '^interleaved (-?\d+) x (\d+)$');
+BEGIN
+  PERFORM sluice.check_declaration((SELECT relowner FROM pg_class WHERE oid = target), 'sequence ' || target);
+  IF (SELECT seqincrement FROM pg_sequence WHERE seqrelid = target) = factors[1] * factors[2] THEN
+    EXECUTE format('ALTER SEQUENCE %s INCREMENT %s', target, factors[1]);
   END IF;
-  PERFORM sluice.interleave(target);
-  PERFORM setval(target, value, called);
-  PERFORM sluice.align_sequence(target, value::numeric + called::int * sluice.sequence_step(target), token);
 END $$;

@@ -143,7 +143,7 @@ BEGIN
     'OtherParents', (SELECT array_agg(inhparent::bigint ORDER BY inhseqno) FROM pg_inherits WHERE inhrelid = target AND inhseqno > 1),
     'Deferrable', EXISTS (SELECT FROM pg_constraint WHERE conrelid = target AND condeferrable),
     'Rules', EXISTS (SELECT FROM pg_rewrite WHERE ev_class = target AND ev_type <> '1'),
-    'Interleaved', placement.label LIKE 'interleaved%',
+    'ColumnGrants', EXISTS (SELECT FROM pg_attribute WHERE attrelid = target AND attacl IS NOT NULL),
     'Reads', array_remove(sluice.used_by('pg_rewrite', query, 'pg_class') || sluice.used_by('pg_policy', policies, 'pg_class'), target::bigint)
       -- A policy always depends on its own table, but only reads it if a subquery names it.
       || ARRAY(SELECT DISTINCT target::bigint FROM pg_policy WHERE polrelid = target AND concat(polqual, polwithcheck) LIKE '%:relid ' || target || ' %'),

@@ -2,7 +2,9 @@ package copyin
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
+	"slices"
 )
 
 // A round that waits for PostgreSQL's help takes at most this many bytes and rows.
@@ -32,6 +34,8 @@ type heldRow struct {
 	hash uint64
 	key  field
 	line int64
+	// filled says that the row gets the Filled columns, whatever its key needs.
+	filled bool
 }
 
 func (r *Router) hold(data []byte, h heldRow) error {
@@ -56,19 +60,26 @@ func (r *Router) release() error {
 	if err != nil {
 		return err
 	}
-	var changed []byte
+	var rekeyed, widened []byte
 	for _, h := range rows {
 		out := data[:h.size]
 		data = data[h.size:]
-		if h.need != needsNothing {
+		if h.need == needsKey || h.need == needsDefaults && !h.filled {
 			c := computed[h.need][0]
 			computed[h.need], h.hash = computed[h.need][1:], c.Hash
 			if len(c.Values) > 0 {
-				if changed, err = r.fill(changed[:0], out, h.key, c.Values); err != nil {
-					return err
-				}
-				out = changed
+				rekeyed = r.replaceKey(rekeyed[:0], out, h.key, c.Values[0])
+				out = rekeyed
 			}
+		}
+		if h.filled {
+			c := computed[needsDefaults][0]
+			computed[needsDefaults] = computed[needsDefaults][1:]
+			if h.need == needsDefaults {
+				h.hash = c.Hash
+			}
+			widened = r.prepend(widened[:0], out, c.Values)
+			out = widened
 		}
 		if err := r.send(h.hash, out, h.row, h.line); err != nil {
 			return err
@@ -82,10 +93,10 @@ func (r *Router) compute(rows []heldRow) (computed [needsDefaults + 1][]Computed
 	var keys [][]byte
 	defaults := 0
 	for _, h := range rows {
-		switch h.need {
-		case needsKey:
+		if h.need == needsKey {
 			keys = append(keys, h.key.value)
-		case needsDefaults:
+		}
+		if h.need == needsDefaults || h.filled {
 			defaults++
 		}
 	}
@@ -98,25 +109,22 @@ func (r *Router) compute(rows []heldRow) (computed [needsDefaults + 1][]Computed
 	if err == nil && defaults > 0 {
 		computed[needsDefaults], err = r.target.Defaults(defaults)
 	}
+	for _, c := range slices.Concat(computed[:]...) {
+		for _, value := range c.Values {
+			err = cmp.Or(err, r.checkWritable(value))
+		}
+	}
 	return computed, err
 }
 
-// fill appends a row to b, with values before its own fields or, if no columns are Filled, in place of its key.
-func (r *Router) fill(b, data []byte, key field, values [][]byte) ([]byte, error) {
-	for _, v := range values {
-		if err := r.checkWritable(v); err != nil {
-			return nil, err
-		}
+// replaceKey appends a row to b, with a value in place of its key.
+func (r *Router) replaceKey(b, data []byte, key field, value []byte) []byte {
+	b = append(r.fields.appendField(append(b, data[:key.start]...), value), data[key.end:]...)
+	if len(b) == 0 {
+		// An empty last row needs a line end, or it would be no row at all.
+		b = append(b, [...]string{undecided: "\n", newline: "\n", carriageReturn: "\r", both: "\r\n"}[r.scanner.style]...)
 	}
-	if len(r.config.Filled) == 0 {
-		b = append(r.fields.appendField(append(b, data[:key.start]...), values[0]), data[key.end:]...)
-		if len(b) == 0 {
-			// An empty last row needs a line end, or it would be no row at all.
-			b = append(b, [...]string{undecided: "\n", newline: "\n", carriageReturn: "\r", both: "\r\n"}[r.scanner.style]...)
-		}
-		return b, nil
-	}
-	return r.prepend(b, data, values), nil
+	return b
 }
 
 // prepend appends a row to b, with values before its own fields.

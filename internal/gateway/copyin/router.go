@@ -246,8 +246,9 @@ func (r *Router) route(data []byte, found row) error {
 			return r.reject(err, r.line)
 		}
 	}
-	if len(r.config.Filled) > 0 {
-		return r.hold(data, heldRow{row: found, need: needsDefaults})
+	filled := len(r.config.Filled) > 0
+	if r.config.KeyField < 0 && filled {
+		return r.hold(data, heldRow{row: found, need: needsDefaults, filled: true})
 	}
 	if r.config.KeyField < 0 {
 		return r.send(shardkey.NullHash, data, found, r.line)
@@ -269,8 +270,8 @@ func (r *Router) route(data []byte, found row) error {
 			need = needsKey
 		}
 	}
-	if need != needsNothing || len(r.held.rows) > 0 {
-		return r.hold(data, heldRow{row: found, need: need, hash: hash, key: key})
+	if need != needsNothing || filled || len(r.held.rows) > 0 {
+		return r.hold(data, heldRow{row: found, need: need, hash: hash, key: key, filled: filled})
 	}
 	return r.send(hash, data, found, r.line)
 }

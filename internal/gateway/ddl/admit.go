@@ -91,7 +91,8 @@ func onlyTables(statement *pg.Node) bool {
 	case *pg.Node_IndexStmt:
 		return !n.IndexStmt.Concurrent
 	case *pg.Node_GrantStmt:
-		return n.GrantStmt.Objtype == pg.ObjectType_OBJECT_TABLE
+		onColumns := tree.Any(statement, func(n *pg.Node) bool { return n.GetAccessPriv().GetCols() != nil })
+		return n.GrantStmt.Objtype == pg.ObjectType_OBJECT_TABLE && !onColumns
 	case *pg.Node_SecLabelStmt:
 		return n.SecLabelStmt.Object.GetObjectWithArgs() == nil
 	case *pg.Node_AlterTableStmt:

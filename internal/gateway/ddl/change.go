@@ -19,8 +19,6 @@ type change struct {
 	before, after *catalog.Catalog
 	// locked says that the transaction holds the DDL lock, and unchecked that batches name no schema version.
 	locked, unchecked bool
-	// aligned says that the statement itself leaves interleaved sequences in step.
-	aligned bool
 	// makesShell says that the statement creates its table or materialized view without rows.
 	makesShell bool
 	// scope, if set, is what the statement may change, where its tree does not tell.
@@ -102,7 +100,7 @@ func (c *change) everywhere(k kind) error {
 // The client gets the reply to the first on shard 0.
 func (c *change) apply(k kind, onFirst, onOthers []shardwire.Statement) error {
 	bracket := func(statements []shardwire.Statement) []shardwire.Statement {
-		return slices.Concat([]shardwire.Statement{privileged("begin_change", string(k))}, statements,
+		return slices.Concat([]shardwire.Statement{privileged("begin_change", string(k), c.tableDefinition())}, statements,
 			[]shardwire.Statement{privileged("reconcile"), privileged("end_change")})
 	}
 	replies, err := c.lockThen(append(bracket(onFirst), c.describe())...)
@@ -149,6 +147,14 @@ func (c *change) apply(k kind, onFirst, onOthers []shardwire.Statement) error {
 		return err
 	}
 	return c.do(c.others(), c.copies()...)
+}
+
+// tableDefinition returns the statement's text if it may change or copy identity columns.
+func (c *change) tableDefinition() string {
+	if c.Tree.GetAlterTableStmt() != nil || c.Tree.GetCreateStmt() != nil || c.Tree.GetCreateSchemaStmt() != nil {
+		return c.SQL
+	}
+	return ""
 }
 
 // copies returns what brings the other shards' descriptions up to date.

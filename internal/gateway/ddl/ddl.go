@@ -7,7 +7,7 @@
 //  1. Shard 0 runs it, and describes the schema that results.
 //  2. The gateway compares that with the schema before, and refuses what shards cannot do right.
 //  3. The other shards run it.
-//  4. The gateway repairs what the difference calls for: it moves rows and aligns sequences.
+//  4. The gateway repairs what the difference calls for: it moves rows and numbers new columns.
 //
 // Going by the difference, not by the statement's text, covers DO blocks, CASCADE and
 // partitions alike. An error at any step fails the transaction, so nothing was changed.

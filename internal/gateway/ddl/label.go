@@ -41,7 +41,7 @@ func labelCall(s *pg.SecLabelStmt) (shardwire.Statement, error) {
 	case s.Objtype == pg.ObjectType_OBJECT_TABLE && s.Label == "reference":
 		return sql("SELECT sluice.place_table($1, NULL, true)", qualified(name)), nil
 	case s.Objtype == pg.ObjectType_OBJECT_SEQUENCE && sequenceLabel.MatchString(s.Label):
-		return sql("SELECT sluice.place_sequence($1, $2)", qualified(name), s.Label), nil
+		return sql("SELECT sluice.restore_increment($1, $2)", qualified(name), s.Label), nil
 	case routine != nil && functionLabel.MatchString(s.Label):
 		signature, err := signatureOf(routine)
 		return sql("SELECT sluice.place_function($1, NULLIF($2, '$'))", signature, "$"+functionLabel.FindStringSubmatch(s.Label)[1]), err

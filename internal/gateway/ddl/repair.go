@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/loan"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
@@ -20,11 +21,7 @@ func (c *change) repair() error {
 		}
 	}
 	for _, r := range c.after.Relations() {
-		old := c.before.RelationByOID(r.OID)
-		switch {
-		case r.Interleaved && !c.aligned && (old == nil || !old.Interleaved || old.Storage != r.Storage):
-			steps = append(steps, func() error { return c.align(r) })
-		case old != nil && old.Fingerprint != r.Fingerprint && r.Spread() && !r.Partitioned:
+		if old := c.before.RelationByOID(r.OID); old != nil && old.Fingerprint != r.Fingerprint && r.Spread() && !r.Partitioned {
 			tables = append(tables, c.tableRepairs(old, r)...)
 		}
 	}
@@ -33,7 +30,7 @@ func (c *change) repair() error {
 	}
 	if len(tables) > 0 {
 		steps = append(steps, func() error {
-			return c.do(c.all(), privileged("begin_change", string(single)), privileged("begin_move"))
+			return c.do(c.all(), privileged("begin_change", string(single), ""), privileged("begin_move"))
 		})
 		steps = append(append(steps, tables...), func() error { return c.do(c.all(), privileged("end_move"), privileged("end_change")) })
 	}
@@ -65,10 +62,8 @@ func (c *change) tableRepairs(old, r *catalog.Relation) (steps []func() error) {
 		return steps
 	}
 	for _, column := range added {
-		// Each shard numbered its rows from 1, unless the sequence was interleaved already.
-		if was := c.before.RelationByOID(column.Sequence); column.Sequence != 0 && (was == nil || !was.Interleaved) {
-			renumber := sql(fmt.Sprintf("UPDATE ONLY %s SET %s = DEFAULT", r.QualifiedName(), catalog.Quote(column.Name)))
-			steps = append(steps, func() error { return c.do(c.all(), renumber) })
+		if sequence := c.after.RelationByOID(column.Sequence); sequence != nil {
+			steps = append(steps, func() error { return c.renumber(r, column, sequence) })
 		} else if u := c.after.Analyze(column.Default); u.Varies && old.Storage == r.Storage {
 			steps = append(steps, func() error { return c.shareDefault(r, column) })
 		} else if u.Varies && !u.Volatile {
@@ -79,6 +74,21 @@ func (c *change) tableRepairs(old, r *catalog.Relation) (steps []func() error) {
 		steps = append(steps, func() error { return c.verifyPlacement(r) })
 	}
 	return steps
+}
+
+// renumber replaces the dummies that the shards other than 0 have put into a new column.
+func (c *change) renumber(r *catalog.Relation, column catalog.Column, sequence *catalog.Relation) error {
+	if c.after.Shards == 1 {
+		return nil
+	}
+	lent, err := loan.PastDummies(c.Txn, c.after.Shards, sequence.QualifiedName())
+	if err != nil {
+		return err
+	}
+	if err := c.do(c.others(), sql(fmt.Sprintf("UPDATE ONLY %s SET %s = DEFAULT", r.QualifiedName(), catalog.Quote(column.Name)))); err != nil {
+		return err
+	}
+	return lent.Return()
 }
 
 // shareDefault gives all shards' rows one value for a new column.

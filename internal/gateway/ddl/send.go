@@ -2,9 +2,9 @@ package ddl
 
 import (
 	"errors"
-	"fmt"
 	"strings"
 
+	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -47,16 +47,7 @@ func sql(text string, params ...string) shardwire.Statement {
 	return shardwire.Statement{SQL: text, Bind: pgwire.TextBind(params...)}
 }
 
-// privileged calls one of the catalog's functions that need the node's token.
-func privileged(function string, args ...string) shardwire.Statement {
-	params := make([]string, len(args)+1)
-	for i := range params {
-		params[i] = fmt.Sprintf("$%d", i+1)
-	}
-	s := sql(fmt.Sprintf("SELECT * FROM sluice.%s(%s)", function, strings.Join(params, ", ")), args...)
-	s.ParamTypes, s.Options = make([]uint32, len(args)), shardwire.Privileged
-	return s
-}
+var privileged = catalog.Privileged
 
 // part prepares a statement for one shard. DDL conflicts with every key, and the
 // schema lock and table locks order it, so it needs no snapshot across shards.

@@ -34,7 +34,7 @@ func (c *change) truncate(s *pg.TruncateStmt) error {
 	if err := c.lock(); err != nil {
 		return err
 	}
-	if c.onlyPlain(s.Relations) && s.Behavior != pg.DropBehavior_DROP_CASCADE && (!s.RestartSeqs || !c.before.Interleaved) {
+	if c.onlyPlain(s.Relations) && s.Behavior != pg.DropBehavior_DROP_CASCADE {
 		return c.apply(single, []shardwire.Statement{c.own()}, nil)
 	}
 	if err := c.everywhere(single); err != nil {
@@ -76,7 +76,7 @@ func (c *change) runBlock(s *pg.DoStmt) error {
 	return err
 }
 
-// runSelect runs the SELECTs that are DDL: SELECT INTO, and calls of setval or a distribution function.
+// runSelect runs the SELECTs that are DDL: SELECT INTO, and calls of a distribution function.
 func (c *change) runSelect(s *pg.SelectStmt) error {
 	leftmost := func(s *pg.SelectStmt) *pg.SelectStmt {
 		for s.Larg != nil {
@@ -88,9 +88,6 @@ func (c *change) runSelect(s *pg.SelectStmt) error {
 		s = tree.Clone(s)
 		leftmost(s).IntoClause = nil
 		return c.createAs(&pg.CreateTableAsStmt{Query: &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: s}}, Into: into, Objtype: pg.ObjectType_OBJECT_TABLE})
-	}
-	if tree.Any(s, func(n *pg.Node) bool { return tree.Builtin(n) == "setval" }) {
-		return c.setval(s)
 	}
 	return c.runCode(c.SQL)
 }

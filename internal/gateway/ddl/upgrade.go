@@ -50,9 +50,16 @@ func passes(err error) bool {
 func (c *change) upgrade() error {
 	c.Txn.Record()
 	c.locked = true
-	local := []shardwire.Statement{privileged("begin_change", string(single)), privileged("upgrade"), privileged("end_change")}
-	for _, shards := range [][]int{first, c.others()} {
-		if err := c.do(shards, local...); err != nil {
+	local := []shardwire.Statement{privileged("begin_change", string(single), ""), privileged("upgrade"), privileged("end_change")}
+	if err := c.do(first, local...); err != nil {
+		return err
+	}
+	replies, err := c.send(c.others(), local...)
+	if err != nil {
+		return err
+	}
+	for _, given := range replies[1] {
+		if err := c.do(first, privileged("pass_values", given.value())); err != nil {
 			return err
 		}
 	}

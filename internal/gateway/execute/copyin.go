@@ -81,6 +81,11 @@ func (c *copyIn) planRouting(j *job) (err error) {
 		config.Shards, config.Key, config.KeyField = len(c.partOf), key.Base, slices.Index(c.plan.Columns, key.Name)
 		if config.KeyField < 0 {
 			config.Filled = []string{key.Name}
+		} else if c.plan.Numbered != nil {
+			c.defaulted = nil
+		}
+		for _, name := range c.plan.Numbered {
+			c.defaulted, config.Filled = append(c.defaulted, &relation.Columns[relation.ColumnIndex(name)]), append(config.Filled, name)
 		}
 	case catalog.Reference:
 		if c.copies = true; config.Format.Default != nil {

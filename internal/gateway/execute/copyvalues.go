@@ -39,7 +39,7 @@ func isTime(t shardkey.Type) bool {
 // Defaults implements copyin.Target.
 func (c *copyIn) Defaults(rows int) ([]copyin.Computed, error) {
 	hash := "0"
-	if !c.copies {
+	if !c.copies && c.defaulted[0] == c.relation.KeyColumn() {
 		if hash = "sluice.key_hash(c0)"; c.defaulted[0].Base.Enum {
 			hash = "sluice.key_hash(c0::pg_catalog.text)"
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/sluicedb/sluice/internal/gateway/loan"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
@@ -46,6 +47,8 @@ type Run struct {
 	jobs  []job
 	// current is the index in jobs of the one being read.
 	current int
+	// loan, if not nil, is for the batch's one statement.
+	loan *loan.Loan
 	// gathered is this Run's share of Executor.gathered.
 	gathered int64
 
@@ -193,10 +196,16 @@ func (r *Run) nextBatch() error {
 	if err := r.endBatch(); err != nil {
 		return err
 	}
+	if err := r.lend(); err != nil {
+		return err
+	}
 	r.clear()
 	pauses, continues := false, false
 	for r.unsent < len(r.statements) && len(r.parts) < maxBatchParts && !continues && !pauses {
 		n := len(r.jobs)
+		if n > 0 && (r.loan != nil || r.mayNeedLoan(&r.statements[r.unsent])) {
+			break
+		}
 		r.jobs = append(r.jobs, job{statement: &r.statements[r.unsent], from: len(r.parts)})
 		j := &r.jobs[n]
 		added, err := r.add(j, n == 0)
@@ -204,7 +213,7 @@ func (r *Run) nextBatch() error {
 			return j.explain(err)
 		}
 		// A later statement's error will come again, after the results before it.
-		if err != nil || !added {
+		if err != nil || !added || r.overtakes() {
 			r.parts, r.jobs = r.parts[:j.from], slices.Delete(r.jobs, n, n+1)
 			break
 		}
@@ -309,7 +318,7 @@ func (r *Run) bind(j *job, first bool) (ready bool, err error) {
 	if j.shape = knownShape(s.Plan, r.env.Catalog, s.ParamTypes); j.shape == nil {
 		// An untyped parameter takes its type from its first use, which need not be the key.
 		untyped := len(s.ParamTypes) < s.Plan.Params || slices.Contains(s.ParamTypes, 0)
-		if !untyped && !s.RowDescription && len(r.params.resultFormats) == 0 {
+		if !untyped && !s.Plan.NeedsAnalysis() && !s.RowDescription && len(r.params.resultFormats) == 0 {
 			return true, nil
 		}
 	}
@@ -352,6 +361,10 @@ func (r *Run) Buffer() error {
 // Close discards what is unread, and ends the use of r. It returns the error of an unread statement that writes.
 func (r *Run) Close() error {
 	err := r.endBatch()
+	if err == nil {
+		err = r.reclaim()
+	}
+	r.loan = nil
 	r.clear()
 	clear(r.params.values[:cap(r.params.values)])
 	r.params = params{values: r.params.values[:0]}

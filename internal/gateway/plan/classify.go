@@ -72,6 +72,8 @@ type source struct {
 	times []uint32
 	// casts is known once the statement is bound.
 	casts casts
+	// spreads says that the statement is being planned for several shards.
+	spreads bool
 }
 
 func (s source) classify(node *pg.Node) (Statement, error) {

@@ -107,11 +107,16 @@ func (s source) copyIn(c *pg.CopyStmt) (Statement, error) {
 // copyDefault checks a default that COPY may use, and notes it if no shard can compute it alone.
 func (a *analysis) copyDefault(in *CopyIn, r *catalog.Relation, c *catalog.Column) error {
 	expr, err := a.explicitDefault(r, c)
+	// A DEFAULT marker for the key needs the router's one way to ask for defaults.
+	if r.DrawsAnywhere(c) && (expr != nil || numbersRows(r, c)) && in.Format.Default == nil {
+		in.Numbered, expr = append(in.Numbered, c.Name), defaultExpr(c)
+		a.supply(expr)
+	}
 	if err != nil || !tree.Any(expr, func(n *pg.Node) bool { return n.GetParamRef() != nil }) {
 		return err
 	}
 	d := SuppliedDefault{Steady: a.traits(expr).movable()}
-	eachRow := r.Kind == catalog.Reference || r.Kind == catalog.Distributed && c == r.KeyColumn()
+	eachRow := r.Kind == catalog.Reference || r.Kind == catalog.Distributed && c == r.KeyColumn() || slices.Contains(in.Numbered, c.Name)
 	if a.asksTime = true; !eachRow && a.onlyTime(expr) {
 		return nil
 	}

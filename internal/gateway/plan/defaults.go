@@ -19,13 +19,22 @@ func defaultExpr(c *catalog.Column) *pg.Node { return tree.Expr(cmp.Or(c.Default
 // shard can apply it. Once it is spelled out, it is planned like any other expression.
 func (a *analysis) explicitDefault(r *catalog.Relation, c *catalog.Column) (*pg.Node, error) {
 	isKey := r.Kind == catalog.Distributed && c == r.KeyColumn()
-	if c.Default == "" && !isKey || c.Generated || a.interleaves(c) {
+	if c.Default == "" && !isKey || c.Generated {
 		return nil, nil
 	}
 	expr := defaultExpr(c)
 	supplied := a.supply(expr)
 	t := a.traits(expr)
 	a.asksTime = a.asksTime || t.clock
+	// Only the transaction itself can reach a sequence that it has made.
+	drawn := r.DrawsAnywhere(c) && !a.catalog.Changed
+	if drawn {
+		t = a.traits(withoutDraws(expr))
+	}
+	// To spell a default out takes the right to insert into its column. So the shard is told the time instead.
+	if supplied && (drawn || r.ColumnGrants) && !isKey && r.Kind != catalog.Reference && a.onlyTime(expr) {
+		supplied, a.asksTime = false, true
+	}
 	if t.writes {
 		a.effect = shardwire.RunsCode
 	}
@@ -33,6 +42,18 @@ func (a *analysis) explicitDefault(r *catalog.Relation, c *catalog.Column) (*pg.
 		return expr, nil
 	}
 	return nil, t.refusal
+}
+
+// withoutDraws returns a copy of an expression that has no call of nextval.
+func withoutDraws(expr *pg.Node) *pg.Node {
+	expr = tree.Clone(expr)
+	tree.Walk(expr, func(n *pg.Node) bool {
+		if _, name := tree.Name(n.GetFuncCall().GetFuncname()); name == "nextval" {
+			n.Node = tree.Expr("NULL").Node
+		}
+		return true
+	})
+	return expr
 }
 
 // spellDefault replaces the keyword DEFAULT, if it must be.
@@ -47,9 +68,38 @@ func (a *analysis) spellDefault(r *catalog.Relation, c *catalog.Column, keyword 
 	return err
 }
 
+// numbersRows reports whether a column's values should be drawn in one place, in the order of the rows, if those go to several shards.
+func numbersRows(r *catalog.Relation, c *catalog.Column) bool {
+	return r.DrawsAnywhere(c) && !r.ColumnGrants
+}
+
+// hasOrder reports whether the rows of an INSERT come in an order that its author can count on.
+func hasOrder(q *scope.Query) bool {
+	from := q.Write.GetInsertStmt().GetSelectStmt().GetSelectStmt()
+	if from == nil || len(from.ValuesLists) == 1 {
+		return false
+	}
+	return from.SortClause != nil || !slices.ContainsFunc(q.Operands[0].Tables(), func(t *scope.Source) bool { return t.Key() != nil })
+}
+
+// NeedsAnalysis reports whether shard 0 must describe the statement before it runs. The other
+// shards do not know which columns are identities, and the gateway overrides those that it fills.
+func (p *Plan) NeedsAnalysis() bool {
+	q, ok := p.Statement.(*Query)
+	return ok && q.writesIdentity
+}
+
+// writesIdentity reports whether the statement writes a table that has an identity column.
+func (a *analysis) writesIdentity() bool {
+	return slices.ContainsFunc(a.bound.Tables, func(t *scope.Source) bool {
+		return t == t.Query.Target && t.Relation != nil &&
+			slices.ContainsFunc(t.Relation.Columns, func(c catalog.Column) bool { return c.Identity == "a" })
+	})
+}
+
 // spellDefaults applies explicitDefault to rows of values for the given columns. It returns the columns
 // that they leave out and that must be added, with their values, and says whether any is an identity.
-func (a *analysis) spellDefaults(r *catalog.Relation, given []*catalog.Column, rows []*pg.List) (names, values []*pg.Node, identity bool, err error) {
+func (a *analysis) spellDefaults(r *catalog.Relation, given []*catalog.Column, rows []*pg.List, ordered bool) (names, values []*pg.Node, identity bool, err error) {
 	for i := range r.Columns {
 		c := &r.Columns[i]
 		position := slices.Index(given, c)
@@ -65,6 +115,12 @@ func (a *analysis) spellDefaults(r *catalog.Relation, given []*catalog.Column, r
 		expr, err := a.explicitDefault(r, c)
 		if err != nil {
 			return nil, nil, false, err
+		}
+		if expr == nil && ordered && numbersRows(r, c) {
+			if a.leavesNumbers = true; a.spreads {
+				expr, a.effect = defaultExpr(c), shardwire.RunsCode
+				a.supply(expr)
+			}
 		}
 		if expr == nil {
 			continue
@@ -102,7 +158,7 @@ func (a *analysis) fillDefaults(q *scope.Query, width int) error {
 	if err := checkOverride(r, insert.Override); err != nil || given == nil {
 		return err
 	}
-	names, values, identity, err := a.spellDefaults(r, given, rows)
+	names, values, identity, err := a.spellDefaults(r, given, rows, hasOrder(q) && !fillsParts(insert))
 	if identity {
 		insert.Override = pg.OverridingKind_OVERRIDING_SYSTEM_VALUE
 	}
@@ -172,7 +228,7 @@ func (a *analysis) fillMergeDefaults(q *scope.Query) error {
 		if err := checkOverride(r, when.Override); err != nil || given == nil {
 			return err
 		}
-		names, values, identity, err := a.spellDefaults(r, given, []*pg.List{{Items: when.Values}})
+		names, values, identity, err := a.spellDefaults(r, given, []*pg.List{{Items: when.Values}}, false)
 		if err != nil {
 			return err
 		}

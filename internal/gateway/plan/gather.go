@@ -194,12 +194,6 @@ func (b *builder) replaceTable(bound *scope.Statement, table *scope.Source) erro
 		return err
 	}
 	contents := in.query(len(in.columns))
-	if table.Kind() == catalog.Sequence {
-		// Each shard has its own part of the values, and the furthest speaks for all.
-		furthest := tree.Select("SELECT ORDER BY is_called DESC, last_value DESC LIMIT 1")
-		furthest.TargetList, furthest.FromClause = contents.TargetList, contents.FromClause
-		contents = furthest
-	}
 	table.Node.Node = tree.Subquery(contents, table.Name).Node
 	return nil
 }

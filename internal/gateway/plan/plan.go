@@ -104,8 +104,9 @@ type Query struct {
 	// Split is set for an INSERT of several rows whose keys are constants or parameters.
 	Split *Split
 
-	spread  spreader
-	settled atomic.Pointer[settledQuery]
+	spread         spreader
+	settled        atomic.Pointer[settledQuery]
+	writesIdentity bool
 }
 
 // Unlimited is a number of rows that has no bound.
@@ -133,6 +134,8 @@ type CopyIn struct {
 	Format  CopyFormat
 	// AsksTime is as for a Query.
 	AsksTime bool
+	// Numbered names the columns that shard 0 fills from their sequences, in the order of the input.
+	Numbered []string
 	// Supplied has, by column, the defaults that use what only the gateway knows, such as the transaction's time.
 	Supplied map[string]SuppliedDefault
 }

@@ -23,6 +23,8 @@ type analysis struct {
 	extra []Arg
 	// rewritten says that node no longer matches the text, and foreign that shards cannot even describe the text.
 	rewritten, foreign bool
+	// leavesNumbers says that an INSERT of several rows leaves a column to its sequence.
+	leavesNumbers bool
 	// sets are the settings that its code may change.
 	sets  []catalog.Setting
 	reach reach
@@ -129,8 +131,8 @@ func (s source) query(node *pg.Node) (*Query, error) {
 		return nil, err
 	}
 	q.Whole.Route, q.Whole.Effect, q.Whole.Blind = route, a.effect, blind
-	q.Turn, q.Split = a.turn(), a.split(q.Whole)
-	if q.Split != nil && (q.Spreads || a.seesAllRows(a.bound.Root)) {
+	q.Turn, q.Split, q.writesIdentity = a.turn(), a.split(q.Whole), a.writesIdentity()
+	if q.Split != nil && (q.Spreads || a.leavesNumbers || a.seesAllRows(a.bound.Root)) {
 		q.Split = nil
 	}
 	if q.Sets = a.sets; q.Sets != nil {

@@ -72,8 +72,6 @@ func (s source) route(bound *scope.Statement) Route {
 		switch written := table == table.Query.Target; table.Kind() {
 		case catalog.Plain:
 			r.First = true
-		case catalog.Sequence:
-			r.All = true
 		case catalog.Reference:
 			r.All = r.All || written
 		case catalog.Distributed:

@@ -22,7 +22,7 @@ var distributionFunctions = []string{"create_distributed_table", "create_referen
 
 func (s source) changesSchema(n *pg.Node) bool {
 	name := tree.Builtin(n)
-	return slices.Contains(distributionFunctions, name) || name == "setval" && s.catalog.Interleaved || s.holdsDDL(n.GetFuncCall())
+	return slices.Contains(distributionFunctions, name) || s.holdsDDL(n.GetFuncCall())
 }
 
 func (s source) holdsDDL(call *pg.FuncCall) bool {

@@ -121,6 +121,7 @@ func (b *builder) build(s source) error {
 	if copyOut != nil {
 		node = s.copiedQuery(copyOut)
 	}
+	s.spreads = true
 	if b.analysis, err = s.analyze(node); err != nil {
 		return err
 	}

@@ -2,6 +2,8 @@
 SET LOCAL session_replication_role = replica;
 SET LOCAL search_path = pg_catalog;
 SET LOCAL lock_timeout = '10s';
+-- A body that is kept as text may name what a later script defines.
+SET LOCAL check_function_bodies = off;
 
 -- A prepared transaction may hold a reader's lock on a view, and cannot end before this shard serves. So the
 -- views are moved out of the way by a change of name that takes no lock.

@@ -186,8 +186,6 @@ func (s *Source) Kind() catalog.Kind {
 	switch {
 	case s.Relation == nil, s.Relation.Kind == catalog.Reference && (s.Locked || s.Node.GetRangeTableSample() != nil || s.System != nil && s != s.Query.Target):
 		return catalog.Plain
-	case s.Relation.Kind == catalog.Sequence && s.Relation.Interleaved:
-		return catalog.Sequence
 	case s.Relation.Kind == catalog.Distributed, s.Relation.Kind == catalog.Reference:
 		return s.Relation.Kind
 	}

@@ -1,0 +1,21 @@
+package catalog
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+// Privileged calls one of the functions in schema sluice that take the node's token after these arguments.
+func Privileged(function string, args ...string) shardwire.Statement {
+	params := make([]string, len(args)+1)
+	for i := range params {
+		params[i] = fmt.Sprintf("$%d", i+1)
+	}
+	return shardwire.Statement{
+		SQL:  fmt.Sprintf("SELECT * FROM sluice.%s(%s)", function, strings.Join(params, ", ")),
+		Bind: pgwire.TextBind(args...), ParamTypes: make([]uint32, len(args)), Options: shardwire.Privileged,
+	}
+}

@@ -1,0 +1,92 @@
+// Package loan lets all shards draw from sequences that their own transaction has made or locked.
+//
+// Shards normally get values from shard 0's node, which cannot reach such a sequence. But no other
+// transaction can either. So for one statement the shards take turns in its series, each by itself,
+// and afterwards shard 0 goes on past them all. If the statement fails, the rollback undoes the loan.
+package loan
+
+import (
+	"encoding/json"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+// Loan is some sequences, lent to all shards.
+type Loan struct {
+	txn    *txn.Txn
+	shards int
+	// names is a JSON array.
+	names string
+}
+
+// ForCode lends the sequences that the transaction holds and stored code may draw from. It returns nil if there are none.
+func ForCode(t *txn.Txn, shards int) (*Loan, error) {
+	l := &Loan{txn: t, shards: shards}
+	names, err := l.call(1, "held_sequences")
+	if err != nil || names[0] == "[]" {
+		return nil, err
+	}
+	l.names = names[0]
+	return l, l.begin()
+}
+
+// PastDummies lends one sequence, from beyond the dummy values that the other shards have drawn from their copies.
+func PastDummies(t *txn.Txn, shards int, sequence string) (*Loan, error) {
+	names, _ := json.Marshal([]string{sequence}) // cannot fail
+	l := &Loan{txn: t, shards: shards, names: string(names)}
+	if err := l.pass("last_values"); err != nil {
+		return nil, err
+	}
+	return l, l.begin()
+}
+
+func (l *Loan) begin() error {
+	next, err := l.call(1, "next_values", l.names)
+	if err == nil {
+		_, err = l.call(l.shards, "borrow_sequences", next[0])
+	}
+	return err
+}
+
+// Return ends the loan.
+func (l *Loan) Return() error { return l.pass("return_sequences") }
+
+// pass moves shard 0's sequences past the values that a function reports on each shard.
+func (l *Loan) pass(function string) error {
+	given, err := l.call(l.shards, function, l.names)
+	for shard := 1; shard < l.shards && err == nil; shard++ {
+		_, err = l.call(1, "pass_values", given[shard])
+	}
+	return err
+}
+
+// call runs a function on the first so many shards, and returns its value on each.
+func (l *Loan) call(shards int, function string, args ...string) (values []string, err error) {
+	s := catalog.Privileged(function, args...)
+	s.Effect, s.Keys = shardwire.RunsCode, shardwire.Keys{All: true}
+	batch := txn.Batch{Flags: shardwire.ChangesSchema}
+	for shard := range shards {
+		batch.Statements = append(batch.Statements, txn.Statement{Statement: s, Shard: shard, Joined: shard > 0, Blind: true})
+	}
+	run, err := l.txn.Send(batch)
+	if err != nil {
+		return nil, err
+	}
+	defer run.Close()
+	values = make([]string, shards)
+	for i := 0; i < len(values); {
+		messages, err := run.Next(i)
+		if err != nil {
+			return nil, err
+		}
+		if rows, _ := pgwire.Rows(messages); len(rows) > 0 {
+			values[i] = string(rows[0][0])
+		} else if messages == nil {
+			i++
+		}
+	}
+	return values, run.Close()
+}

@@ -1,0 +1,71 @@
+package sequence
+
+import (
+	"context"
+	"sync"
+)
+
+// maxBatch is the most values in one fetch.
+const maxBatch = 1 << 16
+
+// drawn is what one request got: at least one value, or an error.
+type drawn struct {
+	values []int64
+	err    error
+}
+
+type request struct {
+	count  int
+	answer chan drawn
+}
+
+// batcher keeps one fetch under way for each sequence. A request never joins a
+// fetch that has begun, so its values are larger than all drawn before it came.
+type batcher struct {
+	ctx context.Context
+	// fetch may give fewer values than asked for, but not none.
+	fetch func(ctx context.Context, name string, count int) ([]int64, error)
+
+	mu sync.Mutex
+	// waiting has an entry while the sequence has a goroutine.
+	waiting map[string][]request
+}
+
+// ask requests up to count values.
+func (b *batcher) ask(name string, count int) <-chan drawn {
+	r := request{min(max(count, 1), maxBatch), make(chan drawn, 1)}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	queue, running := b.waiting[name]
+	b.waiting[name] = append(queue, r)
+	if !running {
+		go b.serve(name)
+	}
+	return r.answer
+}
+
+func (b *batcher) serve(name string) {
+	for batch := b.take(name, nil); len(batch) > 0; batch = b.take(name, batch) {
+		total := 0
+		for _, r := range batch {
+			total += r.count
+		}
+		values, err := b.fetch(b.ctx, name, min(total, maxBatch))
+		for len(batch) > 0 && (len(values) > 0 || err != nil) {
+			n := min(batch[0].count, len(values))
+			batch[0].answer <- drawn{values[:n], err}
+			batch, values = batch[1:], values[n:]
+		}
+	}
+}
+
+// take adds the waiting requests to those that the last fetch left unanswered.
+func (b *batcher) take(name string, unanswered []request) []request {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	batch := append(unanswered, b.waiting[name]...)
+	if b.waiting[name] = nil; len(batch) == 0 {
+		delete(b.waiting, name)
+	}
+	return batch
+}

@@ -1,0 +1,124 @@
+package sequence
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+const (
+	// The socket is where sluice.fetch_values looks for it. Only PostgreSQL's user can enter that directory, and copies leave out its contents.
+	socketDir  = "pg_stat_tmp"
+	socketName = ".s.PGSQL.1"
+	// maxSilence is how long a backend may wait before it is let to look for a cancel.
+	maxSilence = 50 * time.Millisecond
+	// maxQuestion is far above a count and a quoted name.
+	maxQuestion = 4096
+)
+
+// openDesk answers the local backends, in as much of PostgreSQL's protocol as dblink needs.
+// A query is "COUNT NAME", or "wait" to go on waiting. Its one value is {first, step, count}, or NULL for "not yet".
+func openDesk(ctx context.Context, dataDir string, values *batcher) error {
+	// The directory's own path may be too long for a socket.
+	dir, err := os.Open(filepath.Join(dataDir, socketDir))
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	path := fmt.Sprintf("/proc/self/fd/%d/%s", dir.Fd(), socketName)
+	_ = os.Remove(path) // Listen reports one that stays
+	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: path})
+	if err != nil {
+		return err
+	}
+	listener.SetUnlinkOnClose(false)
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	go accept(ctx, listener, values)
+	return os.Chmod(path, 0o666)
+}
+
+func accept(ctx context.Context, listener net.Listener, values *batcher) {
+	for ctx.Err() == nil {
+		conn, err := listener.Accept()
+		if err != nil {
+			time.Sleep(retryPause) // as when the node is out of files
+			continue
+		}
+		go func() {
+			defer conn.Close()
+			defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+			_ = converse(pgproto3.NewBackend(conn, conn), values) // the backend reports a broken connection
+		}()
+	}
+}
+
+func converse(wire *pgproto3.Backend, values *batcher) error {
+	wire.SetMaxBodyLen(maxQuestion)
+	if _, err := wire.ReceiveStartupMessage(); err != nil {
+		return err
+	}
+	wire.Send(&pgproto3.AuthenticationOk{})
+	wire.Send(&pgproto3.ParameterStatus{Name: "client_encoding", Value: "UTF8"})
+	wire.Send(&pgproto3.BackendKeyData{SecretKey: make([]byte, 4)})
+	var pending <-chan drawn
+	for {
+		wire.Send(&pgproto3.ReadyForQuery{TxStatus: 'I'})
+		if err := wire.Flush(); err != nil {
+			return err
+		}
+		message, err := wire.Receive()
+		query, ok := message.(*pgproto3.Query)
+		if !ok {
+			return errors.Join(err, errors.New("expected a query"))
+		}
+		number, name, _ := strings.Cut(query.String, " ")
+		if count, err := strconv.Atoi(number); err == nil {
+			pending = values.ask(name, count)
+		}
+		select {
+		case got := <-pending:
+			reply(wire, got)
+		case <-time.After(maxSilence):
+			sendValue(wire, nil)
+		}
+	}
+}
+
+func reply(wire *pgproto3.Backend, got drawn) {
+	if got.err != nil {
+		e := sqlerr.From(got.err)
+		wire.Send(&pgproto3.ErrorResponse{Severity: "ERROR", Code: e.Code, Message: e.Message})
+		return
+	}
+	step, count := firstRun(got.values)
+	sendValue(wire, fmt.Appendf(nil, "{%d,%d,%d}", got.values[0], step, count))
+}
+
+// firstRun measures the evenly spaced values at the start. Others that drew at the same time may have broken the series.
+func firstRun(values []int64) (step int64, count int) {
+	if len(values) == 1 || (values[1] < 0) != (values[0] < 0) { // whose difference could overflow
+		return 0, 1
+	}
+	step, count = values[1]-values[0], 2
+	for count < len(values) && values[count]-values[count-1] == step {
+		count++
+	}
+	return step, count
+}
+
+func sendValue(wire *pgproto3.Backend, value []byte) {
+	wire.Send(&pgproto3.RowDescription{Fields: []pgproto3.FieldDescription{{Name: []byte("answer"), DataTypeOID: pgtype.TextOID, DataTypeSize: -1, TypeModifier: -1}}})
+	wire.Send(&pgproto3.DataRow{Values: [][]byte{value}})
+	wire.Send(&pgproto3.CommandComplete{CommandTag: []byte("SELECT 1")})
+}

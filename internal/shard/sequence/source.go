@@ -1,0 +1,89 @@
+package sequence
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+const (
+	// sourceBackends is how many sequences can be drawn from at one moment.
+	sourceBackends = 4
+	// remembered is for how many sequences the source knows what is durable.
+	remembered = 4096
+
+	codeExhausted = "2200H"
+)
+
+// source draws from shard 0's sequences.
+type source struct {
+	Term
+	db *pgxpool.Pool
+	// durable names, for a sequence, the last of its WAL records that was waited for. One record covers 32 values.
+	durable map[string]string
+	mu      sync.Mutex
+}
+
+func openSource(ctx context.Context, term Term) (*source, error) {
+	config, err := pgxpool.ParseConfig("host=127.0.0.1 port=5432 sslmode=disable user=postgres dbname=sluice target_session_attrs=any")
+	if err != nil {
+		return nil, err
+	}
+	config.MaxConns, config.MaxConnIdleTime = sourceBackends, time.Minute
+	// A sequence that DDL has locked must not keep a backend from the others.
+	config.ConnConfig.RuntimeParams = map[string]string{
+		"search_path": "pg_catalog", "synchronous_commit": "off", "lock_timeout": "50ms", "plan_cache_mode": "force_generic_plan",
+	}
+	config.ConnConfig.DialFunc = func(ctx context.Context, _, _ string) (net.Conn, error) { return term.Dial(ctx) }
+	db, err := pgxpool.NewWithConfig(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, db.Close)
+	return &source{Term: term, db: db, durable: map[string]string{}}, nil
+}
+
+// draw returns values that no later primary can give again. Of PostgreSQL's errors, only
+// exhaustion is final: a sequence that is locked or missing may belong to DDL that is committing.
+func (s *source) draw(ctx context.Context, name string, count int) (values []int64, err error) {
+	var logged string
+	err = s.db.QueryRow(ctx, `SELECT * FROM sluice.draw_values($1::text::regclass, $2)`, name, count).Scan(&values, &logged)
+	if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.Code == codeExhausted {
+		return nil, sqlerr.New(e.Code, "%s", e.Message)
+	} else if err != nil {
+		return nil, errors.New(err.Error())
+	}
+	if err := s.awaitDurable(ctx, name, logged); err != nil {
+		return nil, err
+	}
+	if !s.Leased() {
+		return nil, errors.New("shard 0's primary has no lease")
+	}
+	return values, nil
+}
+
+func (s *source) awaitDurable(ctx context.Context, name, logged string) error {
+	s.mu.Lock()
+	known := s.durable[name] == logged
+	s.mu.Unlock()
+	if known {
+		return nil
+	}
+	if err := s.Sync(ctx); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.durable) >= remembered {
+		clear(s.durable)
+	}
+	s.durable[name] = logged
+	return nil
+}
