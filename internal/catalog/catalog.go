@@ -153,6 +153,9 @@ func (c *Catalog) Relations() []*Relation { return c.relations }
 // UserFunctions returns all of the users' functions. The caller must not change the slice.
 func (c *Catalog) UserFunctions() []*Function { return c.functions }
 
+// FunctionByOID returns a user's function, or nil.
+func (c *Catalog) FunctionByOID(oid uint32) *Function { return c.functionByOID[oid] }
+
 // Types returns all of the users' types. The caller must not change the slice.
 func (c *Catalog) Types() []*Type { return c.types }
 

@@ -65,6 +65,10 @@ func (e *execution) gather(step *plan.Step, later []*plan.Step) error {
 	e.run.later = e.announce(later)
 	defer func() { e.run.later = nil }()
 	gathered := new(table)
+	if e.checksGuesses && step.Guess {
+		e.guessLimit = e.run.gathered + maxGuess
+		defer func() { e.guessLimit = 0 }()
+	}
 	parts, err := e.addStep(step, nil)
 	if err == nil {
 		err = e.drain(parts, gathered.add)
@@ -101,14 +105,8 @@ func (e *execution) pour(source, insert *plan.Step) (inserted int64, err error) 
 	if err := e.checkDateStyle(source); err != nil {
 		return 0, err
 	}
-	// The source stays open, in a Run of its own, while the pieces go out in this one.
 	r := e.run
-	reader := &Run{x: r.x, session: r.session, env: r.env, params: r.params, times: r.times}
-	e.run = reader
-	parts, err := e.addStep(source, nil)
-	if e.run = r; err == nil {
-		err = reader.send(txn.Batch{More: true, Pauses: true})
-	}
+	reader, parts, err := e.open(source, nil)
 	defer func() { err = cmp.Or(err, reader.endBatch()) }()
 	if err != nil {
 		return 0, err
@@ -172,7 +170,12 @@ func (e *execution) each(rows stream, use func(row [][]byte)) error {
 			return err
 		}
 		if err := e.run.reserve(len(messages)); err != nil {
+			e.overflowed = true
 			return err
+		}
+		if e.guessLimit > 0 && e.run.gathered > e.guessLimit {
+			e.overflowed = true
+			return errWrongGuess
 		}
 		for m, rest := pgwire.Cut(messages); m != nil; m, rest = pgwire.Cut(rest) {
 			if m.Type() != dataRow {

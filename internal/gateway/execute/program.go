@@ -40,6 +40,11 @@ type execution struct {
 	joined bool
 	// candidates is the value of plan.Candidates.
 	candidates int64
+	// checksGuesses says that a wrong guess ends the execution, which is when Run.gathered passes guessLimit.
+	checksGuesses bool
+	guessLimit    int64
+	// overflowed says that it ended for gathering too much.
+	overflowed bool
 }
 
 // start runs all steps but the last, and appends that one's parts to the batch.
@@ -81,10 +86,12 @@ func (e *execution) start() (result, error) {
 func (e *execution) runEarlier(i int) error {
 	step := e.steps[i]
 	switch err := e.checkDateStyle(step); {
-	case err != nil, i < len(e.tables): // a claim has run it
+	case err != nil, i < len(e.tables): // it ran with an earlier one
 		return err
 	case step.Claim != nil:
 		return e.claim(step.Claim)
+	case step.Pieces:
+		return e.reduce(step, e.steps[i+1], e.steps[i+2:])
 	}
 	return e.gather(step, e.steps[i+1:])
 }

@@ -47,7 +47,7 @@ func (r *Run) addQuery(j *job, p *plan.Plan, q *plan.Query, first bool) (added b
 		err = ErrLocksAhead
 	default:
 		j.locksAhead = portions
-		j.result, err = e.start()
+		j.result, err = e.startByAnyMethod(p)
 	}
 	return true, err
 }
@@ -88,7 +88,7 @@ func (r *Run) choose(j *job, p *plan.Plan, q *plan.Query, first bool) (*executio
 		return e, nil
 	}
 	e.hashes = nil
-	program, err := r.program(j, p, q, first)
+	program, err := r.program(j, p, q, plan.Hopeful, first)
 	if program == nil || err != nil {
 		return nil, err
 	}

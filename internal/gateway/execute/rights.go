@@ -2,6 +2,7 @@ package execute
 
 import (
 	"encoding/json"
+	"sync/atomic"
 
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/pgwire"
@@ -17,11 +18,14 @@ type grantee struct {
 
 // program returns the Program that fits the caller, once PostgreSQL has checked the caller's rights if need be.
 // It returns nil if that takes round trips, and the statement is not the first of its batch.
-func (r *Run) program(j *job, p *plan.Plan, q *plan.Query, first bool) (*plan.Program, error) {
-	caller := plan.Caller{ParamTypes: j.shape.ParamTypes, ReadsCommitted: r.env.Txn.ReadsCommitted()}
+func (r *Run) program(j *job, p *plan.Plan, q *plan.Query, method plan.Method, first bool) (*plan.Program, error) {
+	caller := plan.Caller{ParamTypes: j.shape.ParamTypes, ReadsCommitted: r.env.Txn.ReadsCommitted(), Method: method}
 	known := &j.shape.program
 	if caller.ReadsCommitted {
 		known = &j.shape.committedProgram
+	}
+	if method != plan.Hopeful {
+		known = new(atomic.Pointer[plan.Program])
 	}
 	if program := known.Load(); program != nil || !first {
 		return program, nil

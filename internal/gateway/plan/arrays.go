@@ -20,7 +20,7 @@ func (s source) searchedFor(bound *scope.Statement, n *pg.Node) (*scope.Column, 
 	}
 	c := bound.Columns[e.Lexpr.GetColumnRef()]
 	v, ok := s.value(e.Rexpr)
-	if !ok || v.Param == 0 || s.listOf(v.Param) != nil || c == nil || c.Definition == nil || c.Type.Family() == shardkey.None {
+	if !ok || v.Param == 0 || s.listOf(v.Param) != nil || c == nil || c.Definition == nil || c.Type.Family() == shardkey.None || bound.Overloaded(c.Type) {
 		return nil, Key{}
 	}
 	return c, Key{Value: v, Array: true, Column: c.Type}

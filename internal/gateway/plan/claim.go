@@ -17,7 +17,7 @@ func (b *builder) claims(bound *scope.Statement) bool {
 	if q.Write.GetUpdateStmt() == nil && q.Write.GetDeleteStmt() == nil || q.Target.Key() == nil || b.assignedKeys(bound, q) != nil {
 		return false
 	}
-	if len(bound.Tables) != 2 || len(bound.Queries) != 2 || b.traits(q.Write).userCode || q.Target.Relation.RowSecurity {
+	if len(bound.Tables) != 2 || len(bound.Queries) != 2 || b.traits(q.Write).userCode || q.Target.Relation.RowSecurity || bound.HasOverloads() {
 		return false
 	}
 	// A unique index on the shard key alone makes equal keys the same row.

@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
 )
@@ -184,6 +185,16 @@ func (b *builder) splitAggregates(p place) (fragment, error) {
 // selfCombining aggregates combine their own results.
 var selfCombining = []string{"min", "max", "bool_and", "bool_or", "every", "bit_and", "bit_or", "bit_xor"}
 
+// isRedefined reports whether a user has an aggregate of a built-in's name. An extension's own type is trusted to keep the meaning.
+func (c *cut) isRedefined(name string) bool {
+	return slices.ContainsFunc(c.catalog.Functions(c.path, "", name), func(f *catalog.Function) bool {
+		return !f.Builtin() && slices.ContainsFunc(f.Arguments, func(a catalog.Argument) bool {
+			t := c.catalog.TypeByOID(a.Type)
+			return t == nil || t.Kind != catalog.Scalar
+		})
+	})
+}
+
 func (c *cut) splitAggregate(n *pg.Node, keyed bool) {
 	call, name := n.GetFuncCall(), tree.Builtin(n)
 	switch overloaded := len(c.catalog.Functions(c.path, "", name)) > 1; {
@@ -199,7 +210,7 @@ func (c *cut) splitAggregate(n *pg.Node, keyed bool) {
 				c.move(arg, true)
 			}
 		}
-	case slices.Contains(selfCombining, name):
+	case slices.Contains(selfCombining, name) && !c.isRedefined(name):
 		n.Node = tree.Expr(name+"($1)", c.in.ref(c.ship(n))).Node
 	case overloaded:
 		c.unfit = true
@@ -278,13 +289,20 @@ func (c *cut) finish() (fragment, error) {
 	if err != nil {
 		return f, err
 	}
-	in, err := c.receive(c.in.name, f)
+	columns, err := c.describe(f.node)
 	if err != nil {
 		return f, err
 	}
 	// The shards group by all keys at once, which takes a sort if one cannot be hashed.
-	if len(c.keys) > 1 && slices.ContainsFunc(in.columns, func(column Column) bool { return slices.Contains(unsortable, c.catalog.BaseType(column.Type)) }) {
+	if len(c.keys) > 1 && slices.ContainsFunc(columns, func(column Column) bool { return slices.Contains(unsortable, c.catalog.BaseType(column.Type)) }) {
 		return f, errUnfit
+	}
+	if keys := c.pieceKeys(final, columns); keys != nil {
+		return c.finishInPieces(f, final, keys, len(columns))
+	}
+	in, err := c.receive(c.in.name, f)
+	if err != nil {
+		return f, err
 	}
 	final.FromClause, final.GroupClause = []*pg.Node{in.table()}, append(final.GroupClause, c.dependents...)
 	return c.plan(tree.Node(final), false)

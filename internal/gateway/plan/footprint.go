@@ -8,7 +8,6 @@ import (
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
-	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
 )
 
 // tableSet holds OIDs. With each table it has the partitions and heirs.
@@ -83,7 +82,7 @@ func (f *footprint) addTable(t *scope.Source) {
 	f.addWrite(t.Relation.OID, writeKinds(t.Query.Write), columns)
 	for i := range t.Relation.Columns {
 		if c := &t.Relation.Columns[i]; c.Default != "" && t.Query.Write.GetDeleteStmt() == nil {
-			f.addCalls(defaultExpr(c), nil)
+			f.addCalls(defaultExpr(c))
 		}
 	}
 }
@@ -99,7 +98,7 @@ func (f *footprint) addPolicies(r *catalog.Relation) {
 		}
 	}
 	for _, oid := range r.Calls {
-		f.addFunction(f.used, f.function(oid))
+		f.addFunction(f.used, oid)
 	}
 }
 
@@ -123,13 +122,13 @@ func (f *footprint) addWrite(oid uint32, kinds catalog.Write, columns []string) 
 			f.transition = f.transition || t.Transition && r.Kind == catalog.Distributed
 			if t.Before {
 				anyColumn = anyColumn || t.Row
-				f.addFunction(f.used, f.function(t.Function))
+				f.addFunction(f.used, t.Function)
 			} else {
-				f.addFunction(f.usedAfter, f.function(t.Function))
+				f.addFunction(f.usedAfter, t.Function)
 			}
 		}
 		for _, function := range r.Computes {
-			f.addFunction(f.used, f.function(function))
+			f.addFunction(f.used, function)
 		}
 		f.addCascades(r, kinds, func(column string) bool { return anyColumn || slices.Contains(columns, column) })
 	}
@@ -158,50 +157,26 @@ func (f *footprint) addCascades(parent *catalog.Relation, kinds catalog.Write, s
 	}
 }
 
-// addCalls takes in the functions that a tree calls, outside the node that is skipped.
-func (f *footprint) addCalls(node, skipped *pg.Node) {
-	tree.Walk(node, func(n *pg.Node) bool {
-		if call := n.GetFuncCall(); call != nil {
-			schema, name := tree.Name(call.Funcname)
-			for _, function := range f.catalog.Functions(f.path, schema, name) {
-				f.addFunction(f.used, function)
-			}
-		}
-		return n != skipped
-	})
+// addCalls takes in the functions that a tree calls.
+func (f *footprint) addCalls(node *pg.Node) { f.addCode(f.used, f.traits(node).footprint) }
+
+func (f *footprint) addFunction(set tableSet, oid uint32) {
+	if function := f.catalog.FunctionByOID(oid); function != nil {
+		f.addCode(set, function.Footprint)
+	}
 }
 
-func (f *footprint) addFunction(set tableSet, function *catalog.Function) {
-	if function == nil || function.Source == "" {
-		return
-	}
-	for _, oid := range f.tablesOf(function) {
-		r := f.catalog.RelationByOID(oid)
-		if r == nil || r.Kind == catalog.Sequence {
+func (f *footprint) addCode(set tableSet, code catalog.Footprint) {
+	for oid, touch := range code {
+		if r := f.catalog.RelationByOID(oid); r == nil || r.Kind == catalog.Sequence {
 			continue
 		}
 		f.add(set, oid)
-		if function.Writes {
+		if touch&catalog.Writes != 0 {
 			f.add(f.changed, oid)
 			f.add(f.carried, oid)
 		}
 	}
-}
-
-func (s source) function(oid uint32) *catalog.Function {
-	if i := slices.IndexFunc(s.catalog.UserFunctions(), func(f *catalog.Function) bool { return f.OID == oid }); i >= 0 {
-		return s.catalog.UserFunctions()[i]
-	}
-	return nil
-}
-
-func (s source) tablesOf(function *catalog.Function) (oids []uint32) {
-	if s.catalog.Analyze(function.Source).Rows {
-		for _, r := range s.catalog.Relations() {
-			oids = append(oids, r.OID)
-		}
-	}
-	return oids
 }
 
 // seesAllRows reports whether a write fires a trigger that must see all of its rows together.

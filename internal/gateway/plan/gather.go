@@ -177,17 +177,22 @@ func (b *builder) replaceTable(bound *scope.Statement, table *scope.Source) erro
 	if table.Open {
 		rows.TargetList = []*pg.Node{tree.Target("", tree.Star(table.Name))}
 	}
-	rows.WhereClause, _ = b.narrow(bound, table, table, map[*scope.Source]bool{})
+	condition, guessed := b.narrow(bound, table)
+	rows.WhereClause = condition
 	f := fragment{node: tree.Node(rows), scattered: table.Kind() != catalog.Plain && table.Kind() != catalog.Reference}
 	f.step.Route = b.routeTo(bound, table)
 	inner, err := b.bind(f.node)
 	if err != nil {
 		return err
 	}
+	steps := len(b.steps)
 	for _, match := range inner.Root.Children {
 		if err := b.supplySubquery(place{bound: inner, scattered: f.scattered}, match); err != nil {
 			return err
 		}
+	}
+	for _, step := range b.steps[steps:] {
+		step.Guess = step.Guess || guessed
 	}
 	in, err := b.receive(b.newName(), f)
 	if err != nil {

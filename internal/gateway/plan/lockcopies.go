@@ -56,7 +56,7 @@ func (a *analysis) checkReferenceLocks() error {
 type copyLock struct {
 	table   *pg.RangeVar
 	clauses []*pg.Node
-	names   []string
+	names   []*catalog.Column
 	// after is how many of the input's columns follow the names.
 	after int
 }
@@ -101,7 +101,7 @@ func (b *builder) addRowNames(q *scope.Query) (locks []copyLock, added int) {
 		if !b.locksCopies(t) {
 			continue
 		}
-		lock := copyLock{table: tree.Clone(t.Table), names: rowName(t.Relation)}
+		lock := copyLock{table: tree.Clone(t.Table)}
 		lock.table.Alias = nil
 		for _, n := range q.Select.LockingClause {
 			clause := tree.Clone(n).GetLockingClause()
@@ -113,10 +113,11 @@ func (b *builder) addRowNames(q *scope.Query) (locks []copyLock, added int) {
 			}
 			lock.clauses = append(lock.clauses, &pg.Node{Node: &pg.Node_LockingClause{LockingClause: clause}})
 		}
-		for _, name := range lock.names {
+		for _, name := range rowName(t.Relation) {
 			added++
-			column := tree.Ref(t.Name, t.Fields[t.Relation.ColumnIndex(name)].Name)
-			q.Select.TargetList = append(q.Select.TargetList, tree.Target(hiddenColumn(added), column))
+			field := t.Fields[t.Relation.ColumnIndex(name)]
+			lock.names = append(lock.names, field.Column.Definition)
+			q.Select.TargetList = append(q.Select.TargetList, tree.Target(hiddenColumn(added), tree.Ref(t.Name, field.Name)))
 		}
 		for i := range locks {
 			locks[i].after += len(lock.names)
@@ -132,8 +133,8 @@ func (b *builder) emitLocks(locks []copyLock, rows input, like Step) error {
 		named := tree.Query(nil, rows.table())
 		s := tree.Query(nil, tree.Table(lock.table))
 		for i, name := range lock.names {
-			column := tree.Ref(lock.table.Relname, name)
-			named.WhereClause = tree.And(named.WhereClause, tree.Expr("$1 = $2", column, rows.ref(len(rows.columns)-lock.after-len(lock.names)+i)))
+			column := tree.Ref(lock.table.Relname, name.Name)
+			named.WhereClause = tree.And(named.WhereClause, sameValue(name, column, rows.ref(len(rows.columns)-lock.after-len(lock.names)+i)))
 			s.SortClause = append(s.SortClause, tree.Select("SELECT ORDER BY $1", column).SortClause...)
 		}
 		s.WhereClause, s.LockingClause = tree.Expr("EXISTS (SELECT)"), lock.clauses

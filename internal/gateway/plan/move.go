@@ -64,7 +64,7 @@ func (b *builder) moveRows(bound *scope.Statement) (fragment, error) {
 	remove.ReturningList = append(remove.ReturningList, storedKey(r, tree.Clone(key)))
 	// ORMs set every column, so the key that they give is nearly always the row's own.
 	given, keeps := b.value(b.assignedKeys(bound, q)[0])
-	if keeps = keeps && len(bound.Queries) == 1 && len(q.Sources) == 1 && b.traits(original).movable(); keeps {
+	if keeps = keeps && len(bound.Queries) == 1 && len(q.Sources) == 1 && b.traits(original).movable() && !bound.HasOverloads(); keeps {
 		old, stored := tree.Ref(q.Target.Name, r.KeyColumn().Name), storedKey(r, tree.Clone(key)).GetResTarget().Val
 		remove.WhereClause = tree.And(remove.WhereClause, tree.Expr("$1 IS DISTINCT FROM $2", old, stored))
 		update := original.GetUpdateStmt()

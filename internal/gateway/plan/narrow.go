@@ -8,36 +8,68 @@ import (
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
-// narrow returns, for the sake of a table that is gathered, a condition that the needed rows of that or another table pass, and says whether only a few do.
+// narrower finds a condition that the needed rows of a gathered table pass.
 //
 // Rows are few if the condition names their key, or matches them with few rows of another table.
-// So one account's orders can be joined with their items, however many other items there are. The
-// planner has no statistics, and matching with a table that might be large could cost more than it saves.
-func (b *builder) narrow(bound *scope.Statement, table, gathered *scope.Source, seen map[*scope.Source]bool) (condition *pg.Node, few bool) {
-	seen[table] = true
-	condition = tree.And(slices.DeleteFunc(bound.Filters(table), func(n *pg.Node) bool { return !b.traits(n).movable() })...)
-	if b.namesKey(table, condition) {
+// So one account's orders can be joined with their items, however many other items there are.
+type narrower struct {
+	*builder
+	bound    *scope.Statement
+	gathered *scope.Source
+	seen     map[*scope.Source]bool
+	// guesses takes the rows of any other table that has a condition for few.
+	guesses bool
+}
+
+// narrow returns the condition, and says whether it pays only if a guess is right.
+func (b *builder) narrow(bound *scope.Statement, table *scope.Source) (condition *pg.Node, guessed bool) {
+	condition, few := narrower{b, bound, table, map[*scope.Source]bool{}, false}.condition(table)
+	if few || b.caller.Method != Hopeful || b.effect != shardwire.Reads || table.Key() == nil {
+		return condition, false
+	}
+	return narrower{b, bound, table, map[*scope.Source]bool{}, true}.condition(table)
+}
+
+func (n narrower) condition(table *scope.Source) (condition *pg.Node, few bool) {
+	n.seen[table] = true
+	condition = tree.And(slices.DeleteFunc(n.bound.Filters(table), func(filter *pg.Node) bool { return !n.traits(filter).movable() })...)
+	if n.guesses && table != n.gathered && condition != nil || n.namesKey(table, condition) {
 		return condition, true
 	}
-	for _, m := range bound.Matches(table) {
+	matches := n.bound.Matches(table)
+	for _, m := range matches {
 		other := m.Other.Source
-		if seen[other] || other.Node.GetRangeTableSample() != nil || b.mayRecheck(other, gathered) {
+		if n.seen[other] || other.Node.GetRangeTableSample() != nil || n.mayRecheck(other, n.gathered) {
 			continue
 		}
-		values := tree.Query([]*pg.Node{tree.Target("", tree.Ref(other.Name, other.NameOf(m.Other)))}, tree.Clone(other.Node))
-		if values.WhereClause, few = b.narrow(bound, other, gathered, seen); !few {
+		values := tree.Query(nil, tree.Clone(other.Node))
+		if values.WhereClause, few = n.condition(other); !few {
 			continue
 		}
 		if other.Node.GetRangeSubselect() != nil {
 			values.WhereClause = nil // it is gathered already, under that very condition
 		}
-		match := tree.Expr("$1 IN (SELECT)", tree.Ref(table.Name, table.NameOf(m.Own)))
-		match.GetSubLink().Subselect = tree.Node(values)
-		return tree.And(condition, match), true
+		return tree.And(condition, among(table, slices.DeleteFunc(matches, func(same scope.Match) bool { return same.Other.Source != other }), values)), true
 	}
 	return condition, false
+}
+
+// among says that a row of a table has all its matches with one row of a query.
+func among(table *scope.Source, matches []scope.Match, values *pg.SelectStmt) *pg.Node {
+	in := tree.Expr("ROW() IN (SELECT)")
+	link := in.GetSubLink()
+	row := link.Testexpr.GetRowExpr()
+	for _, m := range matches {
+		row.Args = append(row.Args, tree.Ref(table.Name, table.NameOf(m.Own)))
+		values.TargetList = append(values.TargetList, tree.Target("", tree.Ref(m.Other.Source.Name, m.Other.Source.NameOf(m.Other))))
+	}
+	if link.Subselect = tree.Node(values); len(matches) == 1 {
+		link.Testexpr = row.Args[0]
+	}
+	return in
 }
 
 // mayRecheck reports whether a newer version of a row of one table may look for other rows in a second. At READ COMMITTED

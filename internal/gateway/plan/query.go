@@ -76,6 +76,9 @@ func (s source) analyze(node *pg.Node) (*analysis, error) {
 		a.effect, a.modifies = shardwire.RunsCode, a.modifies || t.userCode
 	}
 	a.noteCode(t)
+	if t.refusal == nil && t.keyed != nil {
+		t.refusal = a.checkKeyCollations()
+	}
 	if t.refusal != nil {
 		return nil, t.refusal
 	}

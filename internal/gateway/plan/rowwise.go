@@ -117,7 +117,7 @@ func (b *builder) changeByKey(bound *scope.Statement) (fragment, error) {
 	}
 	var match *pg.Node
 	for i, name := range primary {
-		match = tree.And(match, tree.Expr("$1 = $2", tree.Ref(q.Target.Name, name), in.ref(i)))
+		match = tree.And(match, sameValue(&r.Columns[r.ColumnIndex(name)], tree.Ref(q.Target.Name, name), in.ref(i)))
 	}
 	from := []*pg.Node{in.table()}
 	node := &pg.Node{Node: &pg.Node_DeleteStmt{DeleteStmt: &pg.DeleteStmt{Relation: c.table, UsingClause: from, WhereClause: match, ReturningList: returning}}}
@@ -134,6 +134,14 @@ func (b *builder) changeByKey(bound *scope.Statement) (fragment, error) {
 	// The rows are locked, so any snapshot from now on shows them as they are.
 	step := Step{Route: route, Copies: r.Kind == catalog.Reference, Blind: r.Kind == catalog.Distributed && !r.RunsCode}
 	return fragment{node: node, scattered: true, step: step}, nil
+}
+
+// sameValue compares two values of a column, with an operator that no user can have replaced if the type is built in.
+func sameValue(c *catalog.Column, a, b *pg.Node) *pg.Node {
+	if c.Base.OID < catalog.FirstUserOID {
+		return tree.Expr("$1 OPERATOR(pg_catalog.=) $2", a, b)
+	}
+	return tree.Expr("$1 = $2", a, b)
 }
 
 // hasHeirs reports whether tables inherit from r, other than as partitions.

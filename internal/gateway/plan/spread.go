@@ -41,7 +41,8 @@ func (q *Query) Spread(ctx context.Context, d Describer, caller Caller) (*Progra
 		known = *p
 	}
 	for _, p := range known {
-		if slices.Equal(p.caller.ParamTypes, caller.ParamTypes) && p.caller.ReadsCommitted == caller.ReadsCommitted && p.caller.Restricted == caller.Restricted {
+		if slices.Equal(p.caller.ParamTypes, caller.ParamTypes) && p.caller.ReadsCommitted == caller.ReadsCommitted &&
+			p.caller.Restricted == caller.Restricted && p.caller.Method == caller.Method {
 			return p.program, nil
 		}
 	}
@@ -87,6 +88,8 @@ type builder struct {
 	acting map[*Step]bool
 	// rewriting is a reference table whose locked rows a later step writes on every copy.
 	rewriting *catalog.Relation
+	// inPieces says that a step for pieces is being planned.
+	inPieces bool
 	// passesOIDs says that some input has a column of type oid.
 	passesOIDs bool
 	// inputs has the query that each name in scope.InputSchema stands for.

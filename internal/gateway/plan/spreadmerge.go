@@ -37,7 +37,7 @@ func (b *builder) mergeInPlace(bound *scope.Statement) (fragment, error) {
 func (b *builder) mergeGathered(bound *scope.Statement) (fragment, error) {
 	q, merge := bound.Root, bound.Root.Write.GetMergeStmt()
 	key := b.matchedKey(bound)
-	if key == nil || len(q.Sources) != 2 || q.Unsure || b.collated || merge.WithClause != nil ||
+	if key == nil || bound.Overloaded(q.Target.Key().Type) || len(q.Sources) != 2 || q.Unsure || b.collated || merge.WithClause != nil ||
 		hasMergeClause(q, pg.MergeMatchKind_MERGE_WHEN_NOT_MATCHED_BY_SOURCE) || !b.keysCalls(bound, scope.Partition{}) ||
 		slices.ContainsFunc(b.assignedKeys(bound, q), func(expr *pg.Node) bool { return !bound.Same(expr, key) }) {
 		return fragment{}, sqlerr.Unsupported("Match on the shard key and insert that same value, or use INSERT ... ON CONFLICT.",

@@ -26,7 +26,22 @@ type Caller struct {
 	ReadsCommitted bool
 	// Restricted asks for a Program without Rights.
 	Restricted bool
+	Method     Method
 }
+
+// Method says what to assume about the numbers of rows, which the planner cannot know. A read
+// that gathers too many has changed nothing, and can be run again by the next Method.
+type Method byte
+
+const (
+	// Hopeful takes any condition on a table to leave few rows, and fetches only what matches those.
+	Hopeful Method = iota
+	// Plain relies on keys alone.
+	Plain
+	// ByGroups finishes the groups of a query piece by piece, and ByValues does so for the values of a DISTINCT aggregate.
+	ByGroups
+	ByValues
+)
 
 // Step is one SQL statement and the shards that run it. Their rows
 // are concatenated and their counts added, unless a field says otherwise.
@@ -53,6 +68,11 @@ type Step struct {
 	Within *Within
 	// Divided, if set, is an array parameter of which each shard needs only the keys that it holds.
 	Divided *Key
+	// Guess says that the Program is a good one only if this step gives few rows.
+	Guess bool
+	// Pieces says that the next step runs once for each piece of this one's rows. They
+	// come sorted by their last column, as Order says, and equal values of it must be in one piece.
+	Pieces bool
 	// Moves says that the step deletes rows which a later one inserts on other shards.
 	Moves bool
 	// Claim, if set, is on a Program's first step, and says how to repeat the first three.

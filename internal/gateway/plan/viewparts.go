@@ -105,6 +105,9 @@ func fence(node *pg.Node) {
 // checkViewParts is called once a step reads a part of a view. It refuses if the text of some view may now mean something else.
 func (b *builder) checkViewParts() error {
 	for _, v := range b.views {
+		if b.bound.HasOverloads() && tree.Any(v.Definition, impliesEquals) {
+			return sqlerr.Unsupported("Compare with ON and an explicit operator.", "the view %s cannot be taken apart across shards, because \"=\" is overloaded", v.Relation.Name)
+		}
 		for _, schema := range v.Relation.EqualsFrom {
 			if !slices.Contains(b.path, schema) && tree.Any(v.Definition, impliesEquals) {
 				return sqlerr.Unsupported(fmt.Sprintf("Add %s to search_path.", schema),

@@ -107,8 +107,14 @@ func (b *builder) isolate(bound *scope.Statement, write *scope.Query) error {
 			rest.addTable(table)
 		}
 	}
-	own.addCalls(write.Write, nil)
-	rest.addCalls(bound.Root.Node(), write.Write)
+	own.addCalls(write.Write)
+	whole := tree.Detach(write.Write)
+	write.Write.Node = nil
+	rest.addCalls(bound.Root.Node())
+	write.Write.Node = whole.Node
+	for _, part := range []*footprint{own, rest} {
+		part.addCode(part.used, b.catalog.HiddenFootprint)
+	}
 	if rest.used.meets(own.changed) || own.used.meets(rest.changed) || own.usedAfter.meets(rest.changed) || own.carried.meets(rest.changed) {
 		return sqlerr.Unsupported("Run two statements in one transaction.",
 			"across shards, a function, policy, trigger or cascade could tell that the write to %s in WITH is a statement of its own", write.Target.Table.Relname)

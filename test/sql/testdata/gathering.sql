@@ -56,3 +56,35 @@ CREATE VIEW echoes AS SELECT count(*) FROM said a JOIN said b USING (word)
 TABLE echoes
 SET search_path = gathering
 refused: TABLE echoes
+
+-- Only the built-in "=", under a bytewise collation, names a shard.
+CREATE TABLE tag (k varchar PRIMARY KEY, n int)
+sluice: SELECT create_distributed_table('tag', 'k')
+INSERT INTO tag SELECT unnest('{rock,Rock,ROCK,rOck,roCk,rocK,jazz}'::text[]), 1
+CREATE FUNCTION aside.same_tag(varchar, varchar) RETURNS bool LANGUAGE sql IMMUTABLE RETURN lower($1) = lower($2)
+CREATE OPERATOR aside.= (LEFTARG = varchar, RIGHTARG = varchar, FUNCTION = aside.same_tag)
+SET search_path = gathering, aside
+SELECT k FROM tag WHERE k = 'rock'
+SELECT k FROM tag WHERE k = ANY ($1) with {rock,none}
+SELECT count(*) FROM tag a JOIN tag b USING (k)
+SELECT count(*) FROM tag WHERE k IN (SELECT k FROM tag WHERE k::text = 'ROCK')
+UPDATE tag SET n = 2 WHERE k = 'ROCK'
+SET search_path = gathering
+DROP OPERATOR aside.= (varchar, varchar)
+CREATE COLLATION anycase (provider = icu, locale = 'und-u-ks-level2', deterministic = false)
+CREATE DOMAIN loose AS text COLLATE anycase
+CREATE FUNCTION count_loose(tag_name loose) RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM tag WHERE k = tag_name'
+CREATE FUNCTION count_tags(tag_name text, other text) RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM tag WHERE k = tag_name'
+SELECT count_tags('rock', '')
+refused: SELECT count_loose('rock')
+refused: SELECT count_tags('rock', '' COLLATE anycase)
+refused: SELECT count_tags('rock', ''::loose)
+SELECT k FROM tag WHERE k = 'rock'::loose
+
+-- An aggregate of a built-in's name need not combine its own results.
+CREATE FUNCTION longer(varchar, varchar) RETURNS varchar LANGUAGE sql IMMUTABLE RETURN $1 || '+'
+CREATE AGGREGATE max(varchar) (SFUNC = longer, STYPE = varchar, INITCOND = '')
+SELECT max(k) FROM tag
+
+SELECT price FROM stall UNION SELECT k FROM whole UNION SELECT k FROM origin ORDER BY 1 DESC LIMIT 11
+SELECT name, NULL FROM stall UNION SELECT k, n FROM tag

@@ -21,6 +21,7 @@ func Bind(cat *catalog.Catalog, path catalog.Path, node *pg.Node) (*Statement, e
 // BindInputs is Bind given the types of each input's columns. Pins then confines those columns to their own values.
 func BindInputs(cat *catalog.Catalog, path catalog.Path, node *pg.Node, inputs map[string][]uint32) (*Statement, error) {
 	b := &binder{catalog: cat, path: path, inputs: inputs, Statement: &Statement{Columns: map[*pg.ColumnRef]*Column{}, Positions: map[*pg.Node]int{}}}
+	b.overloads = findOverloads(cat, path)
 	b.Root = b.statement(nil, node)
 	for _, q := range b.Queries {
 		b.link(q)

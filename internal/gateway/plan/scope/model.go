@@ -36,8 +36,9 @@ type Statement struct {
 	// Doubts are the names of fields that may be calls instead. Only PostgreSQL can tell.
 	Doubts []Doubt
 
-	links    []link
-	gathered []confined
+	links     []link
+	gathered  []confined
+	overloads overloads
 }
 
 // View is a view and the subquery that took its place.
@@ -226,7 +227,9 @@ func (q *Query) Within(outer *Query) bool {
 func (q *Query) Tables() []*Source { return slices.Clip(q.statement.Tables[q.tables.from:q.tables.to]) }
 
 // Queries returns q and the queries within it. The caller must not change the slice.
-func (q *Query) Queries() []*Query { return slices.Clip(q.statement.Queries[q.queries.from:q.queries.to]) }
+func (q *Query) Queries() []*Query {
+	return slices.Clip(q.statement.Queries[q.queries.from:q.queries.to])
+}
 
 // Aggregated reports whether the query groups its rows.
 func (q *Query) Aggregated() bool {

@@ -4,9 +4,11 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+	"github.com/sluicedb/sluice/internal/shardkey"
 )
 
 // Partition cuts the rows that a query's FROM and WHERE give into one part for each key. The part
@@ -26,6 +28,13 @@ func (q *Query) Partition(drivers ...*Source) Partition {
 		pins[d.Key()] = nil
 	}
 	return Partition{drivers, q.statement.follow(pins, q)}
+}
+
+// PartitionOfInput returns the partition of a query that reads one input, if the caller cuts that by a column.
+func (q *Query) PartitionOfInput(column int) Partition {
+	c := q.Sources[0].Fields[column].Column
+	c.Type = shardkey.Type{OID: pgtype.Int8OID, Modifier: -1} // it is cut by a hash
+	return Partition{pinned: Pins{c: nil}}
 }
 
 // Covers reports whether a table is a driver or is colocated with them.

@@ -200,7 +200,7 @@ func isEquals(operator []*pg.Node) bool {
 	return name == "=" && (schema == "" || schema == "pg_catalog")
 }
 
-// Column returns the column that an expression repeats, if its values can be hashed, or nil.
+// Column returns the column that an expression repeats, if values that "=" takes for equal hash alike, or nil.
 // It sees through the casts that PostgreSQL writes into a view's comparisons.
 func (s *Statement) Column(expr *pg.Node) *Column {
 	if cast := expr.GetTypeCast(); cast != nil {
@@ -214,7 +214,7 @@ func (s *Statement) Column(expr *pg.Node) *Column {
 		}
 		return nil
 	}
-	if c := s.Columns[expr.GetColumnRef()]; c != nil && c.Type.Family() != shardkey.None {
+	if c := s.Columns[expr.GetColumnRef()]; c != nil && c.Type.Family() != shardkey.None && !s.Overloaded(c.Type) {
 		return c
 	}
 	return nil
