@@ -74,7 +74,7 @@ func TestTheDefaultRoleGainsNoRights(t *testing.T) {
 		"ALTER ROLE sluice SUPERUSER", "ALTER ROLE sluice REPLICATION", "ALTER ROLE sluice BYPASSRLS", "GRANT postgres TO sluice", "SET ROLE postgres",
 		"GRANT pg_write_all_data TO sluice", "GRANT pg_read_all_data TO sluice", "GRANT pg_signal_backend TO sluice",
 		"GRANT pg_execute_server_program TO sluice", "CREATE ROLE helper IN ROLE pg_read_server_files",
-		"ALTER DATABASE sluice SET synchronous_commit = off", "SET session_replication_role = replica",
+		"ALTER DATABASE postgres SET work_mem = 99", "ALTER DATABASE sluice SET session_replication_role = replica", "SET session_replication_role = replica",
 		"DELETE FROM sluice.outcomes", "UPDATE sluice.schema_version SET changing = 'roles'", "SELECT * FROM sluice.objects", "SELECT sluice.changes(0)",
 		"SELECT sluice.record_commit('', 1, 1, 1, 1, 1, 1, NULL)", "SELECT sluice.begin_change('roles', '', '')", "SELECT sluice.begin_move(NULL)",
 		"SELECT sluice.lock_schema(0, '')", "SELECT sluice.lend_role_rights(true)", "SELECT sluice.put_label('pg_class', 1, 0, 'reference')",

@@ -37,6 +37,9 @@ BEGIN
     -- A block runs users' code, which could use CREATEROLE before reconcile checks what it did.
     PERFORM sluice.lend_role_rights(kind = 'roles');
   END IF;
+  IF kind = 'database' THEN
+    PERFORM sluice.lend_database();
+  END IF;
 END $$;
 
 -- Follows the user's statement on each shard. It refuses what no shard can support, and keeps Sluice's own objects in step.
@@ -61,6 +64,10 @@ BEGIN
   IF (SELECT changing FROM sluice.schema_version) <> 'statement' THEN
     PERFORM sluice.collect_role_rights();
   END IF;
+  IF (SELECT changing FROM sluice.schema_version) = 'database' THEN
+    PERFORM sluice.collect_database();
+  END IF;
+  PERFORM sluice.label_database();
   PERFORM sluice.inherit_placement(), sluice.settle_sequences(), sluice.guard_placement(), sluice.bind_clock();
 END $$;
 

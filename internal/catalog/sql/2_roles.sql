@@ -6,7 +6,7 @@
 CREATE FUNCTION sluice.lend_role_rights(createrole boolean) RETURNS void LANGUAGE sql AS $$
   WITH lent AS (DELETE FROM sluice.role_admins WHERE $1 RETURNING role)
   UPDATE pg_authid SET rolcreaterole = true WHERE oid IN (SELECT role FROM lent);
-  DELETE FROM pg_db_role_setting WHERE setrole IN (SELECT oid FROM pg_authid WHERE NOT rolsuper);
+  DELETE FROM pg_db_role_setting WHERE setrole NOT IN (SELECT oid FROM pg_authid WHERE rolsuper);
   WITH lent AS (DELETE FROM sluice.role_settings RETURNING *) INSERT INTO pg_db_role_setting SELECT * FROM lent;
   INSERT INTO sluice.role_logins SELECT oid, false FROM pg_authid WHERE rolcanlogin AND NOT rolsuper ON CONFLICT DO NOTHING;
   UPDATE pg_authid SET rolcanlogin = false WHERE oid IN (SELECT role FROM sluice.role_logins WHERE barred);
@@ -20,7 +20,7 @@ CREATE FUNCTION sluice.collect_role_rights() RETURNS void LANGUAGE sql AS $$
   INSERT INTO sluice.role_admins SELECT oid FROM admins ON CONFLICT DO NOTHING;
   SELECT sluice.refuse('a role cannot have a connection limit', 'Sessions share backends, so the limit would not count sessions.')
     FROM pg_authid WHERE rolconnlimit <> -1;
-  WITH own AS (DELETE FROM pg_db_role_setting WHERE setrole IN (SELECT oid FROM pg_authid WHERE NOT rolsuper) RETURNING *)
+  WITH own AS (DELETE FROM pg_db_role_setting WHERE setrole NOT IN (SELECT oid FROM pg_authid WHERE rolsuper) RETURNING *)
   INSERT INTO sluice.role_settings SELECT * FROM own;
   DELETE FROM sluice.role_logins WHERE role NOT IN (SELECT oid FROM pg_authid);
   UPDATE sluice.role_logins SET barred = NOT rolcanlogin FROM pg_authid WHERE oid = role AND barred = rolcanlogin;
@@ -51,9 +51,9 @@ SELECT 'u' || r.oid AS key, jsonb_strip_nulls(jsonb_build_object(
     AND has_database_privilege(r.oid, current_database(), 'CONNECT'),
   'Verifier', CASE WHEN rolpassword LIKE 'SCRAM-SHA-256$%' THEN rolpassword END,
   'ValidUntil', CASE WHEN rolvaliduntil < '9999-01-01' THEN greatest(rolvaliduntil, 'epoch') END,
-  'Settings', (SELECT jsonb_object_agg(lower(split_part(s, '=', 1)), substr(s, strpos(s, '=') + 1) ORDER BY database)
+  'Settings', (SELECT jsonb_object_agg(lower(split_part(s, '=', 1)), substr(s, strpos(s, '=') + 1) ORDER BY role, database)
     FROM sluice.role_settings, unnest(settings) s
-    WHERE role = r.oid AND database IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))),
+    WHERE role IN (0, r.oid) AND database IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))),
   'Closed', (SELECT jsonb_agg(nspname ORDER BY nspname) FROM pg_namespace n
     WHERE nspname !~ '^pg_' AND NOT has_schema_privilege(r.oid, n.oid, 'USAGE'))
 )) AS description

@@ -34,15 +34,14 @@ func admit(tree *pg.Node) error {
 		*pg.Node_CreateFunctionStmt, *pg.Node_AlterFunctionStmt, *pg.Node_AlterOperatorStmt,
 		*pg.Node_AlterTsconfigurationStmt, *pg.Node_AlterTsdictionaryStmt, *pg.Node_CreateExtensionStmt, *pg.Node_AlterExtensionStmt:
 		return nil
-	case *pg.Node_CreateRoleStmt, *pg.Node_AlterRoleStmt, *pg.Node_AlterRoleSetStmt, *pg.Node_DropRoleStmt, *pg.Node_GrantRoleStmt,
+	case *pg.Node_CreateRoleStmt, *pg.Node_AlterRoleStmt, *pg.Node_AlterRoleSetStmt, *pg.Node_DropRoleStmt, *pg.Node_GrantRoleStmt, *pg.Node_AlterDatabaseSetStmt,
 		*pg.Node_GrantStmt, *pg.Node_AlterDefaultPrivilegesStmt, *pg.Node_ReassignOwnedStmt, *pg.Node_DropOwnedStmt:
 		return nil
 	case *pg.Node_TruncateStmt, *pg.Node_LockStmt, *pg.Node_VacuumStmt, *pg.Node_ClusterStmt, *pg.Node_ReindexStmt,
 		*pg.Node_DoStmt, *pg.Node_SelectStmt, *pg.Node_CallStmt:
 		return nil
-	case *pg.Node_CreatedbStmt, *pg.Node_DropdbStmt, *pg.Node_AlterDatabaseStmt, *pg.Node_AlterDatabaseSetStmt:
-		return sqlerr.Unsupported("Use schemas in place of databases, and ALTER ROLE SET for default settings.",
-			"a cluster has one database, which cannot be changed")
+	case *pg.Node_CreatedbStmt, *pg.Node_DropdbStmt, *pg.Node_AlterDatabaseStmt:
+		return sqlerr.Unsupported("Use schemas in place of databases.", "a cluster has one database, of which only the settings can be changed")
 	}
 	message := tree.ProtoReflect()
 	kind := message.WhichOneof(message.Descriptor().Oneofs().Get(0)).Name()

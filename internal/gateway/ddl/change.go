@@ -41,6 +41,8 @@ const (
 	relayed kind = "relay"
 	// roles has its role's right to create roles.
 	roles kind = "roles"
+	// database has the right to change the database's settings, if its role may grant CREATE on it.
+	database kind = "database"
 )
 
 // own returns the client's statement.

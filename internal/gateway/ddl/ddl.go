@@ -116,6 +116,8 @@ func (c *change) run() error {
 		return c.runSelect(n.SelectStmt)
 	case *pg.Node_CallStmt:
 		return c.runCode(c.SQL)
+	case *pg.Node_AlterDatabaseSetStmt:
+		return c.everywhere(database)
 	case *pg.Node_CreateRoleStmt, *pg.Node_AlterRoleStmt, *pg.Node_AlterRoleSetStmt, *pg.Node_DropRoleStmt, *pg.Node_GrantRoleStmt:
 		return c.everywhere(roles)
 	}

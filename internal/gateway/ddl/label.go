@@ -20,11 +20,14 @@ var (
 // label runs SECURITY LABEL FOR sluice, which is how pg_dump writes out placement.
 // PostgreSQL knows no such provider, so the statement becomes a call.
 func (c *change) label(s *pg.SecLabelStmt) error {
+	k := single
 	call, err := labelCall(s)
-	if err != nil {
+	if restore, ok := databaseLabel(s); ok {
+		k, call, c.scope = database, restore, "any"
+	} else if err != nil {
 		return err
 	}
-	if err := c.apply(single, []shardwire.Statement{call}, []shardwire.Statement{call}); err != nil {
+	if err := c.apply(k, []shardwire.Statement{call}, []shardwire.Statement{call}); err != nil {
 		return err
 	}
 	c.messages = nil

@@ -1,0 +1,44 @@
+-- ALTER DATABASE ... SET. The settings lie in sluice.role_settings, under role 0.
+--
+-- A plain pg_dump leaves a database's settings out, but not a schema's labels. So one schema, public if
+-- there is one, has a copy of them as its label, and restoring that label sets them again.
+
+-- Whoever may grant CREATE on the database counts as its owner. The real owner is the superuser,
+-- because an owner's function could change the settings on one shard alone.
+CREATE FUNCTION sluice.lend_database() RETURNS void LANGUAGE sql AS $$
+  UPDATE pg_database SET datdba = (SELECT oid FROM pg_authid WHERE rolname = sluice.actor())
+  WHERE datname = current_database() AND has_database_privilege(sluice.actor(), oid, 'CREATE WITH GRANT OPTION');
+$$;
+
+CREATE FUNCTION sluice.collect_database() RETURNS void LANGUAGE sql AS $$
+  UPDATE pg_database SET datdba = 'postgres'::regrole WHERE datname = current_database();
+  SELECT sluice.refuse('isolation level SERIALIZABLE is not supported', 'Use REPEATABLE READ or READ COMMITTED.')
+    FROM sluice.role_settings, unnest(settings) AS setting WHERE role = 0 AND lower(setting) = 'default_transaction_isolation=serializable';
+$$;
+
+CREATE FUNCTION sluice.label_database() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  wanted text := (SELECT 'database settings ' || to_json(settings) FROM sluice.role_settings WHERE role = 0);
+  holder oid;
+BEGIN
+  IF wanted IS NOT NULL THEN
+    holder := (SELECT oid FROM pg_namespace WHERE nspname !~ '^(pg_|(information_schema|sluice)$)' ORDER BY nspname <> 'public', nspname LIMIT 1);
+  END IF;
+  DELETE FROM pg_seclabel WHERE classoid = 'pg_namespace'::regclass AND provider = 'sluice' AND (objoid, label) IS DISTINCT FROM (holder, wanted);
+  INSERT INTO pg_seclabel SELECT holder, 'pg_namespace'::regclass, 0, 'sluice', wanted
+    WHERE holder IS NOT NULL AND NOT EXISTS (SELECT FROM pg_seclabel WHERE objoid = holder AND classoid = 'pg_namespace'::regclass);
+END $$;
+
+-- The values need no check here: a gateway checks them at each login, with the rights of the role that logs in.
+CREATE FUNCTION sluice.restore_database(settings json, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+DECLARE
+  database pg_database := (SELECT d FROM pg_database d WHERE datname = current_database());
+  given text[] := ARRAY(SELECT s FROM json_array_elements_text(settings) AS s WHERE s LIKE '_%=%');
+BEGIN
+  PERFORM sluice.authorize(token);
+  PERFORM sluice.check_declaration(database.datdba, 'database ' || database.datname);
+  WITH old AS (DELETE FROM pg_db_role_setting WHERE setrole = 0 AND setdatabase = database.oid RETURNING setconfig)
+  SELECT given || ARRAY(SELECT s FROM old, unnest(setconfig) AS s
+    WHERE lower(split_part(s, '=', 1)) NOT IN (SELECT lower(split_part(g, '=', 1)) FROM unnest(given) AS g)) INTO given;
+  INSERT INTO pg_db_role_setting SELECT database.oid, 0, given WHERE given <> '{}';
+END $$;
