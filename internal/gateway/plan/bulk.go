@@ -46,7 +46,7 @@ func (s source) bulkRows(t sqltext.Token) (rows bulkRows, ok bool) {
 		}
 		for i := range first {
 			start := s.next(t)
-			item, end, simple := s.bulkItem(start)
+			item, end, simple := s.bulkItem(start, ")")
 			if simple && len(rows.columns[i]) == n-1 {
 				rows.columns[i] = append(rows.columns[i], item)
 			} else if end = s.find(start, ",", ")"); rows.columns[i] != nil || s.sql[start.Start:end.Start] != first[i] {
@@ -114,8 +114,8 @@ func (s source) hidesClock(q *Query) bool {
 	})
 }
 
-// bulkItem reads a simple item, and returns the comma or parenthesis after it.
-func (s source) bulkItem(first sqltext.Token) (item bulkItem, end sqltext.Token, ok bool) {
+// bulkItem reads a simple item, and returns the comma or closing bracket after it.
+func (s source) bulkItem(first sqltext.Token, closing string) (item bulkItem, end sqltext.Token, ok bool) {
 	t := first
 	if s.is(t, "-") {
 		t = s.next(t)
@@ -134,7 +134,7 @@ func (s source) bulkItem(first sqltext.Token) (item bulkItem, end sqltext.Token,
 		item.cast, end, ok = s.sql[name.Start:name.End], s.next(name), ok && name.Kind == sqltext.Word && end.End+1 == name.Start
 	}
 	item.text = s.sql[first.Start:end.Start]
-	return item, end, ok && (s.is(end, ",") || s.is(end, ")"))
+	return item, end, ok && (s.is(end, ",") || s.is(end, closing))
 }
 
 // typeSynonyms has the SQL names that the parser turns into other key types.

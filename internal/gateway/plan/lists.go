@@ -9,10 +9,13 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/sqltext"
 )
 
-// minLongList is the number of items from which an IN list is abridged.
-const minLongList = 32
+// These are the numbers of items from which an IN list and an ARRAY[...] are abridged.
+const minLongList, minLongArray = 32, 256
 
-// abridgement is a statement in which each long IN list is cut to its first item and a parameter for the
+// maxRoutedList is the most items of one that are kept. So many keys are on every shard anyway.
+const maxRoutedList = 1 << 16
+
+// abridgement is a statement in which each long IN list or array is cut to its first item and a parameter for the
 // others, and each long VALUES to its first row and a row of parameters. Trees of thousands of constants take
 // far longer than the query. The planner knows nothing of a parameter's value, so whatever it proves of one
 // holds for each of the items.
@@ -24,7 +27,7 @@ type abridgement struct {
 	sample string
 }
 
-// longList is the rest of an IN list, or of a column of VALUES, which has no text.
+// longList is the rest of an IN list or array, or of a column of VALUES, which has no text.
 type longList struct {
 	text  string
 	items []bulkItem
@@ -72,11 +75,14 @@ func (s source) abridge() (a abridgement) {
 			}
 			continue
 		}
-		if !s.is(t, "in") || !s.is(s.next(t), "(") {
+		closing, shortest := ")", minLongList
+		if s.is(t, "array") && s.is(s.next(t), "[") {
+			closing, shortest = "]", minLongArray
+		} else if !s.is(t, "in") || !s.is(s.next(t), "(") {
 			continue
 		}
-		items, comma, end := s.listItems(s.next(t))
-		if len(items) < minLongList {
+		items, comma, end := s.listItems(s.next(t), closing)
+		if len(items) < shortest {
 			continue
 		}
 		// GROUP BY must still match an expression that is repeated.
@@ -95,16 +101,18 @@ func (s source) abridge() (a abridgement) {
 }
 
 // listItems reads a list of constants and parameters, and finds its first comma and its end. It returns no items for any other list.
-func (s source) listItems(open sqltext.Token) (items []bulkItem, comma, end sqltext.Token) {
-	for end = open; !s.is(end, ")"); {
-		item, after, ok := s.bulkItem(s.next(end))
-		if !ok || item.kind == sqltext.Word {
+func (s source) listItems(open sqltext.Token, closing string) (items []bulkItem, comma, end sqltext.Token) {
+	for end = open; !s.is(end, closing); {
+		item, after, ok := s.bulkItem(s.next(end), closing)
+		if !ok || item.kind == sqltext.Word && closing == ")" {
 			return nil, comma, end
 		}
 		if items == nil {
 			comma = after
 		}
-		items, end = append(items, item), after
+		if end = after; len(items) <= maxRoutedList {
+			items = append(items, item)
+		}
 	}
 	return items, comma, end
 }
@@ -133,7 +141,7 @@ func (s source) appendKeys(keys []Key, key Key) (_ []Key, ok bool) {
 	if list == nil {
 		return append(keys, key), true
 	}
-	if key.Cast != 0 {
+	if key.Cast != 0 || list.text != "" && len(list.items) >= maxRoutedList {
 		return keys, false
 	}
 	keys = slices.Grow(keys, len(list.items))
