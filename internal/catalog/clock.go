@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/sluicedb/sluice/internal/catalog/routine"
+	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
 // dateTypes are date, timestamp and timestamptz, their ranges and multiranges, and the arrays of all those.
@@ -106,4 +107,80 @@ func (c *Catalog) countTypes(code *routine.Code, f *Function, t routine.ClockTex
 
 func (c *Catalog) namesTime(name string) bool {
 	return slices.Contains(routine.TimeTypes, name) || slices.ContainsFunc(c.types, func(t *Type) bool { return t.Name == name && c.OnlyTimes(t.OID) })
+}
+
+// Piece is a part of a value's text.
+type Piece struct {
+	Text string
+	// Clock says that it is a time that mentions the clock.
+	Clock bool
+}
+
+// CutAtClock cuts the text of a value into pieces that together mean the same. It reports
+// false if it cannot tell the times from other text, as in an array of rows.
+func (c *Catalog) CutAtClock(oid uint32, text string) (pieces []Piece, ok bool) {
+	if !c.ReadsClock(oid) || !MentionsClock(text) {
+		return []Piece{{Text: text}}, true
+	}
+	if c.OnlyTimes(oid) {
+		return []Piece{{text, true}}, true
+	}
+	t := c.TypeByOID(c.BaseType(oid))
+	fields, ok := splitRow(strings.TrimSpace(text))
+	if !ok || t.Kind != Composite || len(fields) != len(t.Fields) {
+		return nil, false
+	}
+	escape := strings.NewReplacer(`\`, `\\`, `"`, `""`)
+	separator := "("
+	for i, field := range fields {
+		pieces = append(pieces, Piece{Text: separator})
+		separator = ","
+		if field == nil {
+			continue
+		}
+		inner, ok := c.CutAtClock(t.Fields[i], string(field))
+		if !ok {
+			return nil, false
+		}
+		pieces = append(pieces, Piece{Text: `"`})
+		for _, piece := range inner {
+			pieces = append(pieces, Piece{escape.Replace(piece.Text), piece.Clock})
+		}
+		pieces = append(pieces, Piece{Text: `"`})
+	}
+	return append(pieces, Piece{Text: ")"}), true
+}
+
+// splitRow reads the text of a row as PostgreSQL does, where quotes may stand anywhere in a field. A field that is NULL is nil.
+func splitRow(text string) (fields [][]byte, ok bool) {
+	if !strings.HasPrefix(text, "(") {
+		return nil, false
+	}
+	var field []byte
+	quoted := false
+	for i := 1; i < len(text); i++ {
+		switch c, last := text[i], i == len(text)-1; {
+		case !quoted && c == ')':
+			return append(fields, field), last
+		case !quoted && c == ',':
+			fields, field = append(fields, field), nil
+		case !last && (c == '\\' || quoted && c == '"' && text[i+1] == '"'):
+			i++
+			field = append(field, text[i])
+		case c == '"':
+			quoted = !quoted
+			if field == nil {
+				field = []byte{}
+			}
+		default:
+			field = append(field, c)
+		}
+	}
+	return nil, false
+}
+
+// OwnClockRefusal is the error for text that CutAtClock cannot cut.
+func OwnClockRefusal(text string) error {
+	return sqlerr.Unsupported("Use now() or CURRENT_DATE, or cast it to its own type, as in 'now'::timestamptz or 'now'::text.",
+		"%.100q may hold a time that each shard would take from its own clock", text)
 }

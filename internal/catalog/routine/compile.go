@@ -1,6 +1,7 @@
 package routine
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,6 +10,8 @@ import (
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/gateway/sqltext"
 )
 
 // pg_query runs PL/pgSQL's grammar without a catalog. So it takes a variable of a table's row type for one without fields,
@@ -64,7 +67,7 @@ func (c *Code) compile(h Header, body string) (function node, err error) {
 	// Only the parser knows which dotted names are assigned to, and it tells of one at a time.
 	for rows := dottedNames(words); ; {
 		var output string
-		if output, err = pg.ParsePlPgSqlToJSON(`CREATE FUNCTION "sluice function"` + result + " LANGUAGE plpgsql AS " + literal(source)); err == nil {
+		if output, err = pg.ParsePlPgSqlToJSON("CREATE FUNCTION " + quote(cmp.Or(h.Name, "block")) + result + " LANGUAGE plpgsql AS " + literal(source)); err == nil {
 			return decode(output)
 		}
 		row := unknownRow(err, rows)
@@ -91,8 +94,15 @@ func withPlainVariables(body string, words []Word) string {
 	for i, w := range words {
 		var text string
 		switch {
+		case w.Start < done:
+			continue
 		case w.Name && w.Keyword && strings.HasPrefix("record", w.Text): // the parser takes any such type for record
 			text = quote(w.Text)
+		case w.Name && w.Keyword && sqltext.IsNameToShards(body, w.Start):
+			text = quote(w.Text)
+		case w.Is(".") && isSubfield(words, i):
+			text = "[0]"
+			w.End = words[i+1].End
 		case isAlias(words, i):
 			text = quote(AliasType)
 		case isAlias(words, i-1):
@@ -104,6 +114,15 @@ func withPlainVariables(body string, words []Word) string {
 		done = w.End
 	}
 	return out.String() + body[done:words[len(words)-1].End]
+}
+
+// isSubfield reports whether the dot at i leads to c or a later part of "a.b.c :=". It is read as an element of a.b, which the parser can tell.
+func isSubfield(words []Word, i int) bool {
+	end := i
+	for At(words, end).Is(".") && At(words, end+1).Name {
+		end += 2
+	}
+	return end > i && At(words, i-2).Is(".") && At(words, end).Is(":=")
 }
 
 // isAlias reports whether word i starts ALIAS FOR, and is not a table's name before FOR UPDATE or its kin.

@@ -8,6 +8,8 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/sluicedb/sluice/internal/gateway/sqltext"
 )
 
 // SystemColumns are those that every table has, and that differ between the copies of a row.
@@ -60,12 +62,12 @@ func (c *Code) addOther(node *pg.Node, sql string) {
 // Condition reads the WHEN clause of a CREATE TRIGGER.
 func Condition(definition string) *Code {
 	c := &Code{}
-	parsed, err := pg.Parse(definition)
+	parsed, err := sqltext.Parse(definition)
 	if err != nil {
 		c.unreadable(err)
 		return c
 	}
-	for _, s := range parsed.Stmts {
+	for _, s := range parsed {
 		c.addTree(s.Stmt.GetCreateTrigStmt().GetWhenClause(), Step{})
 	}
 	return c
@@ -285,8 +287,8 @@ var (
 func (c *Code) addExecute(sql string) {
 	c.add(sql)
 	var start *pg.Node
-	if parsed, err := pg.Parse(sql); err == nil && len(parsed.Stmts[0].Stmt.GetSelectStmt().GetTargetList()) == 1 {
-		start = parsed.Stmts[0].Stmt.GetSelectStmt().TargetList[0].GetResTarget().Val
+	if parsed, err := sqltext.Parse(sql); err == nil && len(parsed[0].Stmt.GetSelectStmt().GetTargetList()) == 1 {
+		start = parsed[0].Stmt.GetSelectStmt().TargetList[0].GetResTarget().Val
 	}
 	for nameOf(start.GetAExpr().GetName()).Name == "||" {
 		start = start.GetAExpr().Lexpr

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
@@ -22,19 +23,36 @@ var clockWords = map[string]string{"now": "$1", "today": "$1::pg_catalog.date", 
 
 // fixClock returns what to cast to a date or time in place of text that may mention the clock.
 func (a *analysis) fixClock(constant *pg.Node) *pg.Node {
-	now := tree.Expr("$1::pg_catalog.timestamptz", a.param(Arg{Source: TransactionTime}))
+	now := a.now()
 	if sql, ok := clockWords[strings.ToLower(strings.TrimSpace(constant.GetAConst().GetSval().GetSval()))]; ok {
 		return tree.Expr(sql, now)
 	}
 	return tree.Expr("sluice.fix_clock($1, $2)", tree.Detach(constant), now)
 }
 
-// fixClockAs is fixClock with a cast to a type that holds OnlyTimes.
+// fixClockAs is fixClock with a cast to a type, which may have other fields than times. The catalog must be able to cut the constant.
 func (a *analysis) fixClockAs(constant *pg.Node, oid uint32) *pg.Node {
+	name := catalog.Name{Schema: "pg_catalog", Name: builtinTypes()[oid]}
 	if t := a.catalog.TypeByOID(oid); t != nil {
-		return tree.Cast(a.fixClock(constant), t.Schema, t.Name)
+		name = catalog.Name{Schema: t.Schema, Name: t.Name}
 	}
-	return tree.Cast(a.fixClock(constant), "pg_catalog", builtinTypes()[oid])
+	if a.catalog.OnlyTimes(oid) {
+		return tree.Cast(a.fixClock(constant), name.Schema, name.Name)
+	}
+	pieces, _ := a.catalog.CutAtClock(oid, constant.GetAConst().GetSval().GetSval())
+	joined := tree.Expr("pg_catalog.concat()")
+	for _, piece := range pieces {
+		part := pg.MakeAConstStrNode(piece.Text, 0)
+		if piece.Clock {
+			part = tree.Expr("sluice.fix_clock($1, $2)", part, a.now())
+		}
+		joined.GetFuncCall().Args = append(joined.GetFuncCall().Args, part)
+	}
+	return tree.Cast(joined, name.Schema, name.Name)
+}
+
+func (a *analysis) now() *pg.Node {
+	return tree.Expr("$1::pg_catalog.timestamptz", a.param(Arg{Source: TransactionTime}))
 }
 
 // typeNamed returns the OID of a type, or zero.
@@ -134,6 +152,9 @@ func isString(oid uint32) bool {
 	return oid == pgtype.TextOID || oid == pgtype.VarcharOID || oid == pgtype.BPCharOID
 }
 
+// maxArguments is the most that PostgreSQL lets a call have.
+const maxArguments = 100
+
 type settledQuery struct {
 	paramTypes []uint32
 	query      *Query
@@ -169,10 +190,13 @@ func (q *Query) Settle(ctx context.Context, d Describer, paramTypes []uint32) (_
 	}
 	settled := source{catalog: s.catalog, path: s.path, sql: s.sql, times: make([]uint32, len(b.clockTexts))}
 	for i, constant := range b.clockTexts {
-		if oid := types[constant]; s.catalog.OnlyTimes(oid) {
-			settled.times[i] = oid
-		} else if s.catalog.ReadsClock(oid) {
-			return nil, errOwnClock(constant)
+		text := constant.GetSval().GetSval()
+		pieces, ok := s.catalog.CutAtClock(types[constant], text)
+		if !ok || len(pieces) > maxArguments {
+			return nil, catalog.OwnClockRefusal(text)
+		}
+		if slices.ContainsFunc(pieces, func(p catalog.Piece) bool { return p.Clock }) {
+			settled.times[i] = types[constant]
 		}
 	}
 	p, err := settled.plan()
@@ -181,11 +205,6 @@ func (q *Query) Settle(ctx context.Context, d Describer, paramTypes []uint32) (_
 	}
 	q.settled.Store(&settledQuery{slices.Clone(paramTypes), p.Statement.(*Query)})
 	return p.Statement.(*Query), nil
-}
-
-func errOwnClock(constant *pg.A_Const) error {
-	return sqlerr.Unsupported("Use now() or CURRENT_DATE, or cast it to its own type, as in 'now'::timestamptz or 'now'::text.",
-		"%q may hold a time that each shard would take from its own clock", constant.GetSval().GetSval())
 }
 
 // groupClockTexts returns the nodes of the clockTexts. Those at the same place in equal
@@ -249,7 +268,7 @@ func (b *builder) askTypes(groups [][]*pg.Node, types map[*pg.A_Const]uint32) er
 	case len(groups) == 0 || sqlerr.From(err).Code == codeUndecidedParam: // nothing gives it a type, so it stays text
 		return nil
 	}
-	return errOwnClock(groups[0][0].GetAConst())
+	return catalog.OwnClockRefusal(groups[0][0].GetAConst().GetSval().GetSval())
 }
 
 func (b *builder) typesOfConstants(groups [][]*pg.Node) ([]uint32, error) {

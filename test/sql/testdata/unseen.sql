@@ -129,9 +129,11 @@ SELECT count(*) FROM un_t WHERE CASE WHEN k > 0 THEN 'now' ELSE at END = now() A
 UPDATE un_t SET at = CASE WHEN k > 6 THEN 'now' ELSE at END, comment = 'now'
 SELECT count(*) FILTER (WHERE at = now()), min(comment) FROM un_t
 SELECT count(*) FROM un_t WHERE un_cast()
+SELECT count(*) FROM un_t WHERE '(now,"no"w)'::un_event = ROW('now', now())::un_event AND (coalesce(NULL::un_event, '("a""\,",now)')).at = now()
+SELECT count(*) FROM un_t WHERE $1::un_event = ROW('now', now())::un_event with (now,now)
 SELECT count(*) FROM un_t WHERE note::timestamptz = now() AND (jsonb_build_object('a', note) ->> 'a')::timestamp = localtimestamp AND lower(note)::timestamptz = now()
 SELECT at::date > '2001-01-01', count(*) FROM un_t GROUP BY at::date
 COMMIT
 SELECT un_period('now'), un_period('never')
 refused: SELECT un_case(at) FROM un_t
-refused: SELECT '(launch,now)'::un_event FROM un_t
+refused: SELECT '{"(launch,now)"}'::un_event[] FROM un_t
