@@ -75,6 +75,8 @@ type Catalog struct {
 	types         []*Type
 	typeNamed     map[Name]*Type
 	typeByOID     map[uint32]*Type
+	// typeSchemas has the schemas with a type of each name.
+	typeSchemas   map[string][]string
 	roles         map[string]*Role
 	roleByOID     map[uint32]*Role
 	hooks         Hooks
@@ -113,7 +115,7 @@ func New(version uint64, shards int, contents Contents) *Catalog {
 		relationByOID: make(map[uint32]*Relation, len(contents.Relations)),
 		bareNamed:     make(map[string][]*Relation, len(contents.Relations)),
 		functionNamed: map[string][]*Function{}, functionByOID: map[uint32]*Function{},
-		types: contents.Types, typeNamed: map[Name]*Type{}, typeByOID: map[uint32]*Type{},
+		types: contents.Types, typeNamed: map[Name]*Type{}, typeByOID: map[uint32]*Type{}, typeSchemas: map[string][]string{},
 		roles: map[string]*Role{}, roleByOID: map[uint32]*Role{}, hooks: contents.Hooks, operatorNamed: map[string][]Operator{},
 	}
 	c.relationNamed[Name{Sizes.Schema, Sizes.Name}] = Sizes
@@ -135,6 +137,7 @@ func New(version uint64, shards int, contents Contents) *Catalog {
 	}
 	for _, t := range contents.Types {
 		c.typeNamed[Name{t.Schema, t.Name}], c.typeByOID[t.OID] = t, t
+		c.typeSchemas[t.Name] = append(c.typeSchemas[t.Name], t.Schema)
 		c.Collated = c.Collated || t.Collated
 	}
 	for _, o := range contents.Hooks.Operators {

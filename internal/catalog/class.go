@@ -30,7 +30,7 @@ type class struct {
 
 var (
 	changesShardZero = Effects{Writes: true, Varies: true, Unbounded: true}
-	anything         = Effects{Writes: true, Varies: true, Clock: true, Draws: true, Recalls: true, Traces: true, Unbounded: true, Code: true}
+	anything         = Effects{Writes: true, Varies: true, Clock: true, Draws: true, Recalls: true, Traces: true, Unbounded: true, AnyTable: true, Code: true}
 )
 
 var classes = map[string]class{
@@ -154,7 +154,11 @@ func (c *Catalog) Candidates(path Path, schema, name string, arguments int) (fou
 	if all != nil || schema == "sluice" || c.Type(path, schema, name) != nil {
 		return found
 	}
-	return []*Function{unlisted.apply(&Function{Schema: "pg_catalog", Name: name, arity: -1}, c.spread)}
+	class := unlisted
+	if schema == "information_schema" {
+		class = classes["catalog"]
+	}
+	return []*Function{class.apply(&Function{Schema: "pg_catalog", Name: name, arity: -1}, c.spread)}
 }
 
 // SamplesEvenly reports whether a method of TABLESAMPLE takes each row or page by chance, so that the shards' samples add up to one.

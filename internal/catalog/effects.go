@@ -21,8 +21,8 @@ type Effects struct {
 	Holds bool
 	// Traces says that it may leave something on its backend that outlasts the transaction.
 	Traces bool
-	// Unbounded says that its Footprint may be incomplete.
-	Unbounded bool
+	// Unbounded says that it may use or lock something that no Footprint can list, and AnyTable that this may be any table.
+	Unbounded, AnyTable bool
 	// Notices says that it may send the client messages.
 	Notices bool
 	// Code says that it runs a stored function.
@@ -39,6 +39,7 @@ func (e *Effects) Add(other Effects) {
 	e.Holds = e.Holds || other.Holds
 	e.Traces = e.Traces || other.Traces
 	e.Unbounded = e.Unbounded || other.Unbounded
+	e.AnyTable = e.AnyTable || other.AnyTable
 	e.Notices = e.Notices || other.Notices
 	e.Code = e.Code || other.Code
 }

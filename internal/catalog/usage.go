@@ -144,6 +144,9 @@ func (c *Catalog) useTable(u *Usage, code *routine.Code, t routine.Table) {
 	if isSystemTable(t) {
 		u.widen(ShardZero, "")
 	}
+	if t.Written && t.Name.Name == "pg_settings" { // its rule calls set_config
+		u.Traces, u.Sets = true, AddSettings(u.Sets, []Setting{{}})
+	}
 	how := use{touch: Reads}
 	switch {
 	case t.Inserted:
@@ -155,6 +158,7 @@ func (c *Catalog) useTable(u *Usage, code *routine.Code, t routine.Table) {
 	}
 	for _, r := range c.tablesNamed(t) {
 		c.useRelation(u, how.of(r))
+		u.Varies = u.Varies || code.Unordered && r.Kind == Reference // each copy has its own physical order
 		if readsShardZero(code) && r.Kind != Distributed {
 			u.widen(ShardZero, "")
 		}
@@ -167,12 +171,7 @@ func (c *Catalog) calledAs(call routine.Call) []*Function {
 	if call.Field {
 		return c.FieldFunctions(name)
 	}
-	path := Path(c.SchemasWith(name))
-	for _, t := range c.types {
-		if t.Name == name {
-			path = append(path, t.Schema)
-		}
-	}
+	path := Path(append(c.SchemasWith(name), c.typeSchemas[name]...))
 	if slices.Contains(DistributionFunctions, name) {
 		return nil
 	}

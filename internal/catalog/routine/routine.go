@@ -45,6 +45,8 @@ type Code struct {
 	Notices bool
 	// SystemColumns says that it uses ctid, xmin or their kin.
 	SystemColumns bool
+	// Unordered says that it takes the first rows of a whole table, or lists values, in no given order.
+	Unordered bool
 	// ClockKeywords says that it has CURRENT_TIMESTAMP or its kin.
 	ClockKeywords bool
 	// ClockTexts are its constants that may be read as a time from the clock.

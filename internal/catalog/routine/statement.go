@@ -141,6 +141,8 @@ func (c *Code) note(m proto.Message) {
 				c.insert(n.Relation, when.TargetList, item)
 			}
 		}
+	case *pg.SelectStmt:
+		c.Unordered = c.Unordered || n.LimitCount != nil && n.SortClause == nil && n.WhereClause == nil
 	case *pg.IntoClause:
 		c.DDL, c.Writes = true, true
 	case *pg.LockingClause:
@@ -232,9 +234,12 @@ func (c *Code) noteFields(fields []*pg.Node) {
 	}
 }
 
+var listingAggregates = []string{"array_agg", "string_agg", "json_agg", "jsonb_agg", "json_object_agg", "xmlagg"}
+
 func (c *Code) noteCall(call *pg.FuncCall) {
 	name := nameOf(call.Funcname)
 	c.Calls = add(c.Calls, Call{Name: name, Arguments: len(call.Args)})
+	c.Unordered = c.Unordered || slices.Contains(listingAggregates, name.Name) && call.AggOrder == nil && !call.AggDistinct
 	if name.Name != "set_config" || name.Schema != "" && name.Schema != "pg_catalog" {
 		return
 	}

@@ -111,7 +111,7 @@ func (a *analysis) noteHidden() {
 // reached returns the OIDs of all relations whose rows the statement may use.
 func (a *analysis) reached(named []uint32) []uint32 {
 	oids := slices.AppendSeq(slices.Clone(named), maps.Keys(a.reach.footprint))
-	if a.reach.Unbounded && a.reach.Code {
+	if a.reach.AnyTable {
 		for _, r := range a.catalog.Relations() {
 			oids = append(oids, r.OID)
 		}
@@ -134,7 +134,7 @@ func (a *analysis) tablesAccess() shardwire.Access {
 			}
 		}
 	}
-	access.Lockless = !r.Holds && access.Locks == 0 && !(r.Unbounded && r.Code)
+	access.Lockless = !r.Holds && access.Locks == 0 && !r.AnyTable
 	return access
 }
 

@@ -75,6 +75,9 @@ func (b *builder) checkField(doubt scope.Doubt) error {
 // checkTables refuses what shards cannot do to a table's rows, even if one of them has all that the statement needs.
 func (a *analysis) checkTables() error {
 	for _, table := range a.bound.Tables {
+		if table == table.Query.Target && table.Relation == nil && table.Table.Relname == "pg_settings" {
+			return sqlerr.Unsupported("Use SET.", "a setting cannot be changed through pg_settings")
+		}
 		if table.Key() == nil || a.catalog.Shards == 1 {
 			continue
 		}

@@ -18,11 +18,9 @@ var gatewayFunctions = map[string]int{"transaction_id": 0, "transaction_outcome"
 // signalFunctions are PostgreSQL's names for some of them. Pools call the last to reset a session.
 var signalFunctions = map[string]string{"pg_cancel_backend": "cancel_session", "pg_terminate_backend": "terminate_session", "pg_advisory_unlock_all": "unlock_all"}
 
-var distributionFunctions = []string{"create_distributed_table", "create_reference_table", "create_distributed_function", "undistribute_table"}
-
 func (s source) changesSchema(n *pg.Node) bool {
 	name := tree.Builtin(n)
-	return slices.Contains(distributionFunctions, name) || s.holdsDDL(n.GetFuncCall())
+	return slices.Contains(catalog.DistributionFunctions, name) || s.holdsDDL(n.GetFuncCall())
 }
 
 func (s source) holdsDDL(call *pg.FuncCall) bool {

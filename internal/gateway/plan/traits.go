@@ -152,18 +152,25 @@ func (s source) addFunction(t *traits, f *catalog.Function) {
 // casts are the functions of the users' casts that a statement may apply. Those that are unasked need no cast in the text.
 type casts struct{ all, unasked []*catalog.Function }
 
-// findCasts goes by the types of the statement's tables, functions and casts.
+// findCasts goes by the types of the statement's tables, defaults, functions and casts.
 func (s source) findCasts(bound *scope.Statement) (found casts) {
 	if !s.catalog.HasCasts() {
 		return found
 	}
 	var types []uint32
+	nodes := []*pg.Node{bound.Root.Node()}
 	for _, table := range bound.Tables {
-		if table.Relation != nil {
-			types = append(types, s.catalog.TypesIn([]*catalog.Relation{table.Relation}, nil)...)
+		if table.Relation == nil {
+			continue
+		}
+		types = append(types, s.catalog.TypesIn([]*catalog.Relation{table.Relation}, nil)...)
+		for i := range table.Relation.Columns {
+			if table == table.Query.Target {
+				nodes = append(nodes, defaultExpr(&table.Relation.Columns[i]))
+			}
 		}
 	}
-	tree.Walk(bound.Root.Node(), func(n *pg.Node) bool {
+	tree.WalkAll(nodes, func(n *pg.Node) bool {
 		call := cmp.Or(n.GetFuncCall(), n.GetCallStmt().GetFunccall())
 		if names := slices.Concat(call.GetFuncname(), n.GetTypeCast().GetTypeName().GetNames()); names != nil {
 			schema, name := tree.Name(names)
