@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/xdg-go/scram"
@@ -52,7 +53,7 @@ func (d *door) admit(conn net.Conn) (net.Conn, *pgproto3.StartupMessage, error) 
 	const maxLoginMessage = 10000
 	peer := pgproto3.NewBackend(conn, conn)
 	peer.SetMaxBodyLen(maxLoginMessage)
-	_, encrypted := conn.(*tls.Conn)
+	_, encrypted := conn.(smallRecords)
 	first, err := peer.ReceiveStartupMessage()
 	if err != nil {
 		return conn, nil, err
@@ -65,7 +66,7 @@ func (d *door) admit(conn net.Conn) (net.Conn, *pgproto3.StartupMessage, error) 
 		if _, err := conn.Write([]byte{'S'}); err != nil {
 			return conn, nil, err
 		}
-		return d.admit(tls.Server(conn, d.tls))
+		return d.admit(smallRecords{tls.Server(conn, d.tls)})
 	case *pgproto3.StartupMessage:
 		if !encrypted && !IsLoopback(conn.RemoteAddr().String()) {
 			return conn, nil, errors.New("connections from other machines need TLS")
@@ -73,6 +74,22 @@ func (d *door) admit(conn net.Conn) (net.Conn, *pgproto3.StartupMessage, error) 
 		return conn, first, d.authenticate(peer, encrypted)
 	}
 	return conn, nil, fmt.Errorf("this port does not take a %T", first)
+}
+
+// maxRecord is the largest TLS record that PostgreSQL sends. libpq may leave the end of a larger one
+// in OpenSSL's buffer and wait for the socket, so a standby or a copy would stall until more came.
+const maxRecord = 8 << 10
+
+type smallRecords struct{ net.Conn }
+
+func (c smallRecords) Write(b []byte) (written int, err error) {
+	for record := range slices.Chunk(b, maxRecord) {
+		n, err := c.Conn.Write(record)
+		if written += n; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
 }
 
 func (d *door) authenticate(peer *pgproto3.Backend, encrypted bool) error {
