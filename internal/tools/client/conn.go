@@ -39,6 +39,8 @@ type Conn struct {
 	Literal bool
 	// Timeout, unless zero, gives up the connection after a silence of one to two times this long.
 	Timeout time.Duration
+	// Trips counts the times that it has waited for the server.
+	Trips int
 
 	socket   net.Conn
 	lost     bool
@@ -175,6 +177,7 @@ func last(results []Result, err error) (Result, error) {
 }
 
 func (c *Conn) exchange(each func(Row) error, fill func([]byte) []byte) ([]Result, error) {
+	c.Trips++
 	c.rows, c.claimed, c.results = c.rows[:0], 0, c.results[:0]
 	if c.start == c.end {
 		c.start, c.end = 0, 0

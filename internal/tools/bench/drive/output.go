@@ -82,7 +82,7 @@ func (r *Report) print(out io.Writer, s *Summary) {
 	for _, name := range slices.Sorted(maps.Keys(r.Worst)) {
 		fmt.Fprintf(w, "%s\t%.1f at worst\n", strings.ReplaceAll(name, "_", " "), r.Worst[name])
 	}
-	fmt.Fprint(w, "\nlatency, ms\tcount\tp50\tp99\tp99.9\n")
+	fmt.Fprint(w, "\nlatency, ms\tcount\tp50\tp99\tp99.9\tnetwork's p99\n")
 	names := []string{singleShard, multiShard}
 	if len(r.Kinds) > 1 {
 		for _, kind := range r.Kinds {
@@ -91,7 +91,7 @@ func (r *Report) print(out io.Writer, s *Summary) {
 	}
 	for _, name := range names {
 		if l := s.Latency[name]; l.Count > 0 {
-			fmt.Fprintf(w, "%s\t%d\t%v\t%v\t%v\n", name, l.Count, l.P50, l.P99, l.P999)
+			fmt.Fprintf(w, "%s\t%d\t%v\t%v\t%v\t%v\n", name, l.Count, l.P50, l.P99, l.P999, s.Network[name].P99)
 		}
 	}
 	_ = w.Flush()

@@ -1,6 +1,7 @@
 package drive
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -36,6 +37,8 @@ type KindTally struct {
 	Name       string     `json:"name"`
 	MultiShard bool       `json:"multi_shard"`
 	Latency    *Histogram `json:"histogram"`
+	// Network holds the network's shares of those that committed. Earlier releases' reports lack it.
+	Network *Histogram `json:"network,omitempty"`
 }
 
 // Tally counts how transactions ended.
@@ -77,6 +80,9 @@ func (r *Report) validate() error {
 	if r.Format != reportFormat {
 		return fmt.Errorf("the report has format %d, and this program reads %d", r.Format, reportFormat)
 	}
+	for i := range r.Kinds {
+		r.Kinds[i].Network = cmp.Or(r.Kinds[i].Network, new(Histogram))
+	}
 	if len(r.Seconds) == 0 || r.Counts == nil || r.Worst == nil || r.CPU == nil || r.Stats == nil ||
 		slices.ContainsFunc(r.Seconds, func(s Second) bool { return s.Latency == nil }) ||
 		slices.ContainsFunc(r.Kinds, func(k KindTally) bool { return k.Latency == nil }) {
@@ -99,6 +105,7 @@ func (r *Report) Merge(o *Report) error {
 	r.Includes = append(r.Includes, o.Includes...)
 	for i, kind := range o.Kinds {
 		r.Kinds[i].Latency.Merge(kind.Latency)
+		r.Kinds[i].Network.Merge(kind.Network)
 	}
 	for i, second := range o.Seconds {
 		r.Seconds[i].add(second.Tally)
@@ -138,6 +145,8 @@ type Summary struct {
 	Total           Tally   `json:"total"`
 	// Latency has an entry for each kind, and "single-shard" and "multi-shard".
 	Latency map[string]Latency `json:"latency_ms"`
+	// Network has the same entries, for the network's share.
+	Network map[string]Latency `json:"network_ms"`
 	Series  []Point            `json:"series"`
 }
 
@@ -161,21 +170,29 @@ func quantiles(h *Histogram) Latency {
 	return Latency{h.Count(), h.Quantile(0.5), h.Quantile(0.99), h.Quantile(0.999)}
 }
 
+// byKind gives the quantiles of one histogram of each kind, and of the single-shard and the multi-shard kinds together.
+func (r *Report) byKind(of func(KindTally) *Histogram) map[string]Latency {
+	all := map[string]Latency{}
+	classes := map[bool]*Histogram{false: {}, true: {}}
+	for _, kind := range r.Kinds {
+		classes[kind.MultiShard].Merge(of(kind))
+		all[kind.Name] = quantiles(of(kind))
+	}
+	all[singleShard], all[multiShard] = quantiles(classes[false]), quantiles(classes[true])
+	return all
+}
+
 // Summarize works out the figures.
 func (r *Report) Summarize() Summary {
-	s := Summary{Latency: map[string]Latency{}}
+	var s Summary
 	for _, second := range r.Seconds {
 		s.Total.add(second.Tally)
 		s.Series = append(s.Series, Point{second.Statements, quantiles(second.Latency)})
 	}
 	length := float64(len(r.Seconds))
 	s.Goodput, s.Transactions, s.Rows = float64(s.Total.Statements)/length, float64(s.Total.Transactions)/length, float64(s.Total.Rows)/length
-	classes := map[bool]*Histogram{false: {}, true: {}}
-	for _, kind := range r.Kinds {
-		classes[kind.MultiShard].Merge(kind.Latency)
-		s.Latency[kind.Name] = quantiles(kind.Latency)
-	}
-	s.Latency[singleShard], s.Latency[multiShard] = quantiles(classes[false]), quantiles(classes[true])
+	s.Latency = r.byKind(func(k KindTally) *Histogram { return k.Latency })
+	s.Network = r.byKind(func(k KindTally) *Histogram { return k.Network })
 	for _, seconds := range r.CPU {
 		s.ServerCores += seconds / length
 	}

@@ -31,6 +31,7 @@ type run struct {
 	kinds        []KindTally
 	seconds      []second
 	answers      answers
+	network      network
 	unmeasured   second // takes what happens before the start and after the end
 }
 
@@ -59,7 +60,7 @@ func runOnce(ctx context.Context, o *Options, env *Env, scenario Scenario, rate 
 	defer fail(nil)
 	r := &run{options: o, env: env, work: work, fail: fail, seconds: make([]second, o.Duration/time.Second)}
 	for _, kind := range work.Kinds {
-		r.kinds = append(r.kinds, KindTally{kind.Name, kind.MultiShard, new(Histogram)})
+		r.kinds = append(r.kinds, KindTally{Name: kind.Name, MultiShard: kind.MultiShard, Latency: new(Histogram), Network: new(Histogram)})
 	}
 	sessions, err := r.connect(ctx)
 	if err == nil {
@@ -127,6 +128,7 @@ func (r *run) load(ctx context.Context, sessions []*Session, rate float64) (usag
 	for _, beside := range r.work.Beside {
 		group.Go(func() { beside(measured) })
 	}
+	group.Go(func() { r.network.sample(measured, r.env.Servers, r.options.Timeout) })
 	group.Go(func() { r.showProgress(measured) })
 	group.Go(func() { usage = r.watchServers(ctx) })
 	if rate == 0 {

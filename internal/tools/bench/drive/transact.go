@@ -61,8 +61,10 @@ func (r *run) transact(ctx context.Context, s *Session, t *Transaction, giveUp t
 			}
 		}
 		s.id = append(s.id[:0], conn.TransactionID()...)
+		before := conn.Trips
 		err := t.Run(conn)
 		if err == nil {
+			r.kinds[t.Kind].Network.Add(r.network.share(conn.Trips - before))
 			return committed
 		}
 		_ = conn.Rollback() // a failure loses the connection, which ends the transaction too
