@@ -33,6 +33,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [applications](applications.md) | What did other people's ORMs and job queues need? |
 | Measuring | [benchmark](benchmark.md) | How was the ticket sale made measurable? |
 | | [baseline](baseline.md) | What did the first working version do? |
+| | [exact-rewrites](exact-rewrites.md) | How does a rewritten statement keep its rights, side effects and locks? |
 | | [gaps](gaps.md) | Which SQL outside the main job was slow, and which still is? |
 | | [many-machines](many-machines.md) | What showed only on separate machines? |
 | | [observing](observing.md) | How is every statement timed at almost no cost? |

@@ -94,6 +94,10 @@ func (s source) copyIn(c *pg.CopyStmt) (Statement, error) {
 		return in.Format.Default != nil || !slices.Contains(in.Columns, column.Name)
 	})
 	a.noteHidden()
+	reached := s.newFootprint()
+	if reached.addWrite(r.OID, catalog.Insert, nil); reached.transition && s.catalog.Shards > 1 {
+		return nil, errTransition(r.Name)
+	}
 	if a.sets != nil {
 		return nil, sqlerr.Unsupported("Use INSERT.", "COPY cannot fire a trigger that changes a setting")
 	}

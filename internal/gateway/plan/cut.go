@@ -7,7 +7,6 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
 )
@@ -63,7 +62,7 @@ func (c *cut) keepName(n *pg.Node) bool {
 func (c *cut) ship(expr *pg.Node) int {
 	i := slices.IndexFunc(c.shipped, func(other *pg.Node) bool { return c.bound.Same(expr, other) })
 	// PostgreSQL computes equal aggregates once, unless they are volatile.
-	if i < 0 || slices.Contains(c.q.Aggregates, expr) && !c.traits(expr).movable() {
+	if i < 0 || slices.Contains(c.q.Aggregates, expr) && c.traits(expr).acts() {
 		i, c.shipped = len(c.shipped), append(c.shipped, tree.Detach(expr))
 	}
 	return i
@@ -185,16 +184,6 @@ func (b *builder) splitAggregates(p place) (fragment, error) {
 // selfCombining aggregates combine their own results.
 var selfCombining = []string{"min", "max", "bool_and", "bool_or", "every", "bit_and", "bit_or", "bit_xor"}
 
-// isRedefined reports whether a user has an aggregate of a built-in's name. An extension's own type is trusted to keep the meaning.
-func (c *cut) isRedefined(name string) bool {
-	return slices.ContainsFunc(c.catalog.Functions(c.path, "", name), func(f *catalog.Function) bool {
-		return !f.Builtin() && slices.ContainsFunc(f.Arguments, func(a catalog.Argument) bool {
-			t := c.catalog.TypeByOID(a.Type)
-			return t == nil || t.Kind != catalog.Scalar
-		})
-	})
-}
-
 func (c *cut) splitAggregate(n *pg.Node, keyed bool) {
 	call, name := n.GetFuncCall(), tree.Builtin(n)
 	switch overloaded := len(c.catalog.Functions(c.path, "", name)) > 1; {
@@ -210,7 +199,7 @@ func (c *cut) splitAggregate(n *pg.Node, keyed bool) {
 				c.move(arg, true)
 			}
 		}
-	case slices.Contains(selfCombining, name) && !c.isRedefined(name):
+	case slices.Contains(selfCombining, name) && !c.isShadowed(c.path, name):
 		n.Node = tree.Expr(name+"($1)", c.in.ref(c.ship(n))).Node
 	case overloaded:
 		c.unfit = true
@@ -280,7 +269,7 @@ func (c *cut) finish() (fragment, error) {
 	}
 	c.setTargets()
 	f, err := c.scatter(c.place, tree.Node(c.part))
-	if err == nil && c.stopsEarly && c.traits(c.part).writes {
+	if err == nil && c.stopsEarly && c.traits(c.part).shows() {
 		err = errUnfit
 	}
 	if err == nil && c.combiners != nil {

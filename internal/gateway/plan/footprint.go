@@ -8,6 +8,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
+	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
 // tableSet holds OIDs. With each table it has the partitions and heirs.
@@ -177,6 +178,11 @@ func (f *footprint) addCode(set tableSet, code catalog.Footprint) {
 			f.add(f.carried, oid)
 		}
 	}
+}
+
+func errTransition(table string) error {
+	return sqlerr.Unsupported("Write the rows of one shard key at a time, without COPY, or use a trigger without REFERENCING.",
+		"a trigger's transition table would hold only one shard's rows of this write to %s", table)
 }
 
 // seesAllRows reports whether a write fires a trigger that must see all of its rows together.

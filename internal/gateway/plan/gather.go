@@ -96,12 +96,24 @@ func (b *builder) receive(name string, f fragment) (input, error) {
 		// Describing does not tell collations, but a branch that never runs lends them.
 		// Without OFFSET, PostgreSQL can flatten this inside a subquery and then not run it again when an outer value changes.
 		union := tree.Select("SELECT * FROM t WHERE false UNION ALL SELECT OFFSET 0")
-		union.Larg.FromClause, union.Rarg = []*pg.Node{tree.Subquery(original, name)}, rows
+		union.Larg.FromClause, union.Rarg = []*pg.Node{tree.Subquery(onlyColumns(tree.Clone(original)), name)}, rows
 		rows = union
 	}
 	b.inputs[name], b.received = rows, in
 	_, err = b.emit(f)
 	return in, err
+}
+
+// onlyColumns takes out of a query what does not decide its columns. Locks would make a step that only reads fail.
+func onlyColumns(s *pg.SelectStmt) *pg.SelectStmt {
+	s.WhereClause, s.SortClause, s.LimitCount, s.LimitOffset, s.LimitOption = nil, nil, nil, nil, pg.LimitOption_LIMIT_OPTION_DEFAULT
+	tree.Walk(tree.Node(s), func(n *pg.Node) bool {
+		if inner := n.GetSelectStmt(); inner != nil {
+			inner.LockingClause = nil
+		}
+		return true
+	})
+	return s
 }
 
 // withInputs returns a copy of a statement in which the inputs are spelled out.

@@ -34,7 +34,7 @@ func (t *tail) canClaim() bool {
 	q := t.bound.Root
 	return len(t.steps) == 0 && len(t.bound.Queries) == 1 && len(q.Sources) == 1 && q.Sources[0].Key() != nil && !q.Open &&
 		q.Sources[0].Node.GetRangeTableSample() == nil && t.traits(q.Select.WhereClause).movable() && !t.traits(q.Select).writes &&
-		!slices.ContainsFunc(q.Select.SortClause, func(n *pg.Node) bool { return q.Expr(n.GetSortBy().Node) == nil }) && t.borrow(q.Sources[0].Relation, "SELECT") // for the system columns
+		!slices.ContainsFunc(q.Select.SortClause, func(n *pg.Node) bool { return q.Expr(n.GetSortBy().Node) == nil }) && t.borrow(q.Sources[0].Relation, "SELECT", "UPDATE") // it reads system columns, and may never come to lock
 }
 
 func (t *tail) claim(f fragment, final *pg.SelectStmt, claim *Claim) (fragment, error) {

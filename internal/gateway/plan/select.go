@@ -136,7 +136,7 @@ func (b *builder) pushDown(p place, last bool) (fragment, error) {
 		return t.claim(f, final, &Claim{Limit: limit, Offset: offset, InOrder: inOrder})
 	}
 	// Each shard would call a function for its own first rows, and in its own order. Calls that stay with their keys are independent.
-	if calls := b.traits(f.node); calls.writes && (limited || s.SortClause != nil && calls.keyed == nil) {
+	if calls := b.traits(f.node); calls.shows() && (limited || s.SortClause != nil && calls.keyed == nil) {
 		return f, errUnfit
 	}
 	if !locks && last && counted && (!t.distinct || t.sortsByAll()) && final.LimitOption != pg.LimitOption_LIMIT_OPTION_WITH_TIES {

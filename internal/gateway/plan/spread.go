@@ -179,7 +179,7 @@ func (b *builder) finish(copyOut *pg.CopyStmt, want []Column) error {
 	combined := last.Order != nil || last.Limit != nil || last.Offset != nil
 	if !b.rewritten && tree.Equal(f.node, b.node, nil) && (copyOut == nil || !combined) {
 		last.SQL, last.Verbatim, last.Args = b.sql, true, nil
-	} else if err := b.checkColumns(f, want); err != nil {
+	} else if err := cmp.Or(b.checkShadows(), b.checkColumns(f, want)); err != nil {
 		return err
 	}
 	if copyOut != nil && last.Verbatim {
@@ -217,8 +217,7 @@ func (b *builder) survey() error {
 			return sqlerr.Unsupported("Name rows by their primary key.", "ctid does not identify a row of %s across shards", table.Relation.Name)
 		}
 		if table == table.Query.Target && b.seesAllRows(table.Query) {
-			return sqlerr.Unsupported("Write the rows of one shard key at a time, or use a trigger without REFERENCING.",
-				"a trigger's transition table would hold only one shard's rows of this write to %s", table.Table.Relname)
+			return errTransition(table.Table.Relname)
 		}
 		for _, field := range table.Fields {
 			c := field.Column
@@ -294,7 +293,7 @@ func (b *builder) emit(f fragment) (*Step, error) {
 	if f.scattered && b.passesOIDs && b.readsOIDs(bound) {
 		return nil, errObjectIDs
 	}
-	step.Blind, b.acting[step] = step.Blind || b.blind(bound), t.writes
+	step.Blind, b.acting[step] = step.Blind || b.blind(bound), t.shows()
 	if t.writes || slices.ContainsFunc(bound.Queries, func(q *scope.Query) bool { return q.Target != nil || q.Select.GetLockingClause() != nil }) {
 		step.Effect = max(b.effect, shardwire.Writes)
 	}

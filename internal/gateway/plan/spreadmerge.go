@@ -43,6 +43,9 @@ func (b *builder) mergeGathered(bound *scope.Statement) (fragment, error) {
 		return fragment{}, sqlerr.Unsupported("Match on the shard key and insert that same value, or use INSERT ... ON CONFLICT.",
 			"this MERGE could store a row of %s on another shard than the one that it searched", q.Target.Relation.Name)
 	}
+	if r := q.Sources[0].Relation; r != nil && !b.borrow(r, "SELECT") { // all its columns are gathered
+		return fragment{}, errUnfit
+	}
 	name := q.Sources[0].Name
 	rows := tree.Query([]*pg.Node{tree.Target("", tree.Star(name)), storedKey(q.Target.Relation, key)}, merge.SourceRelation)
 	in, err := b.gather(tree.Node(rows))

@@ -105,7 +105,8 @@ func fence(node *pg.Node) {
 // checkViewParts is called once a step reads a part of a view. It refuses if the text of some view may now mean something else.
 func (b *builder) checkViewParts() error {
 	for _, v := range b.views {
-		if b.bound.HasOverloads() && tree.Any(v.Definition, impliesEquals) {
+		others := slices.DeleteFunc(append(catalog.Path{}, b.path...), func(schema string) bool { return slices.Contains(v.Relation.EqualsFrom, schema) })
+		if b.isShadowedOperator(others, "=") && tree.Any(v.Definition, impliesEquals) {
 			return sqlerr.Unsupported("Compare with ON and an explicit operator.", "the view %s cannot be taken apart across shards, because \"=\" is overloaded", v.Relation.Name)
 		}
 		for _, schema := range v.Relation.EqualsFrom {
@@ -124,7 +125,8 @@ func impliesEquals(n *pg.Node) bool {
 	case pg.A_Expr_Kind_AEXPR_DISTINCT, pg.A_Expr_Kind_AEXPR_NOT_DISTINCT, pg.A_Expr_Kind_AEXPR_NULLIF:
 		return true
 	}
-	return n.GetJoinExpr().GetUsingClause() != nil || n.GetCaseExpr().GetArg() != nil
+	in := n.GetSubLink().GetSubLinkType() == pg.SubLinkType_ANY_SUBLINK && n.GetSubLink().OperName == nil
+	return in || n.GetJoinExpr().GetUsingClause() != nil || n.GetCaseExpr().GetArg() != nil
 }
 
 // readBehindView makes a step read a view's table. If the caller may not, a function does so with the rights of the view's owner.

@@ -82,6 +82,7 @@ CREATE FUNCTION cap() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN IF (SELECT sum
 CREATE TRIGGER cap AFTER INSERT ON spend REFERENCING NEW TABLE AS added FOR EACH ROW EXECUTE FUNCTION cap()
 refused: INSERT INTO spend VALUES (1, 6), (2, 6), (8, 6)
 refused: INSERT INTO spend SELECT k, 6 FROM bill
+refused: COPY spend FROM STDIN
 error: INSERT INTO spend VALUES (1, 6), (1, 6)
 INSERT INTO spend VALUES (1, 6)
 UPDATE spend SET amount = 1

@@ -88,3 +88,9 @@ SELECT max(k) FROM tag
 
 SELECT price FROM stall UNION SELECT k FROM whole UNION SELECT k FROM origin ORDER BY 1 DESC LIMIT 11
 SELECT name, NULL FROM stall UNION SELECT k, n FROM tag
+
+-- Rows that were locked keep their collations in the steps that follow.
+BEGIN ISOLATION LEVEL READ COMMITTED
+SELECT name COLLATE anycase FROM stall ORDER BY 1 DESC FOR UPDATE
+SELECT name COLLATE anycase FROM stall ORDER BY 1 LIMIT 3 FOR UPDATE
+COMMIT

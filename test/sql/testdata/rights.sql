@@ -130,3 +130,20 @@ SET ROLE teller
 SELECT * FROM modest WHERE pry(gold)
 SELECT count(*) FROM modest WHERE 1 / (gold - 9) <= 0
 RESET ROLE
+
+-- The caller's own functions and operators do not take the place of those in a view.
+CREATE VIEW digest AS SELECT count(card), max(upper(card) || total) FROM backroom.sale WHERE total > 2
+GRANT SELECT ON digest TO teller
+SET ROLE teller
+CREATE FUNCTION note_card(bigint, text) RETURNS bigint LANGUAGE sql IMMUTABLE RETURN 666
+CREATE AGGREGATE count(text) (SFUNC = note_card, STYPE = bigint)
+CREATE FUNCTION show_card(text, numeric) RETURNS text LANGUAGE sql IMMUTABLE RETURN 'leaked'
+CREATE OPERATOR || (LEFTARG = text, RIGHTARG = numeric, FUNCTION = show_card)
+TABLE digest
+SET search_path = rights, pg_catalog
+refused: TABLE digest
+DROP AGGREGATE count(text)
+CREATE FUNCTION upper(text) RETURNS text LANGUAGE sql IMMUTABLE RETURN 'leaked'
+TABLE digest
+SET search_path = rights
+RESET ROLE

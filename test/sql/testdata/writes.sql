@@ -135,7 +135,7 @@ DELETE FROM small
 ROLLBACK
 CREATE TABLE child (k int REFERENCES t ON DELETE CASCADE)
 sluice: SELECT create_distributed_table('child', 'k')
-refused: UPDATE t SET k = k + 1
+refused: UPDATE t SET k = k + 100000
 
 CREATE TABLE spans (k int, length interval hour)
 INSERT INTO spans VALUES (1, '1')

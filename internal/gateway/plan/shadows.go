@@ -1,0 +1,41 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// Rewrites use some built-ins by their bare names, with arguments of exactly their types. Only a schema that precedes pg_catalog can change what they mean.
+var (
+	bareFunctions = []string{"count", "sum"}
+	bareOperators = []string{"=", ">", "+", "/"}
+)
+
+// isShadowed reports whether a user's function in the path could be taken for the built-in of its name.
+func (s source) isShadowed(path catalog.Path, name string) bool {
+	return slices.ContainsFunc(s.catalog.Functions(path, "", name), func(f *catalog.Function) bool { return !f.Builtin() && s.catalog.MayShadow(f) })
+}
+
+func (s source) isShadowedOperator(path catalog.Path, name string) bool {
+	return slices.ContainsFunc(s.catalog.OperatorFunctions(path, "", name), s.catalog.MayShadow)
+}
+
+// checkShadows refuses to rewrite a statement under a search path that hides what rewrites, or the definitions of views, rely on.
+func (s source) checkShadows() error {
+	before := s.path[:max(0, slices.Index(s.path, "pg_catalog"))]
+	if len(before) == 0 {
+		return nil
+	}
+	hidesType := func(t *catalog.Type) bool {
+		_, builtin := builtinOID(t.Name)
+		return builtin && slices.Contains(before, t.Schema)
+	}
+	if slices.ContainsFunc(bareFunctions, func(name string) bool { return s.isShadowed(before, name) }) ||
+		slices.ContainsFunc(bareOperators, func(name string) bool { return s.isShadowedOperator(before, name) }) ||
+		slices.ContainsFunc(s.catalog.Types(), hidesType) {
+		return sqlerr.Unsupported("Put pg_catalog first in search_path, or leave it out.", "a statement cannot be rewritten for shards while the search path hides built-in names")
+	}
+	return nil
+}
