@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -70,6 +71,7 @@ func (c *Catalog) readsOwnClock(code *routine.Code, f *Function) string {
 
 // countTypes counts the types that the code suggests for a constant: those that read the clock, and the others.
 func (c *Catalog) countTypes(code *routine.Code, f *Function, t routine.ClockText) (times, others int) {
+	const voidOID = 2278
 	count := func(readsClock bool) {
 		if readsClock {
 			times++
@@ -81,6 +83,9 @@ func (c *Catalog) countTypes(code *routine.Code, f *Function, t routine.ClockTex
 		count(c.namesTime(t.Type))
 		return times, others
 	}
+	if t.Result && f != nil && !f.Trigger && c.BaseType(f.Result) < FirstUserOID && f.Result != pgtype.RecordOID && f.Result != voidOID {
+		count(c.ReadsClock(f.Result))
+	}
 	name := cmp.Or(t.Beside.Field, t.Beside.Name)
 	for _, declared := range code.Variables[name] {
 		if words, _ := routine.Words(declared); !strings.Contains(declared, "%") {
@@ -88,8 +93,8 @@ func (c *Catalog) countTypes(code *routine.Code, f *Function, t routine.ClockTex
 		}
 	}
 	if f != nil && name != "" {
-		for _, a := range f.Arguments {
-			if a.Name == name {
+		for i, a := range f.Arguments {
+			if a.Name == name || name == "$"+strconv.Itoa(i+1) {
 				count(c.ReadsClock(a.Type))
 			}
 		}

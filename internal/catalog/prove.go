@@ -137,15 +137,3 @@ func (c *Catalog) strays(r *Relation, f *Function) string {
 	}
 	return c.prover.Function(c, f, r)
 }
-
-// FieldFunctions returns the functions that x.name may call.
-func (c *Catalog) FieldFunctions(name string) []*Function {
-	found := c.RowFunctions(name)
-	for _, f := range slices.Concat(c.builtins(name), c.functionNamed[name]) {
-		// A field that has the name of a function of a scalar is common, and such a call is rare. So only those that act count.
-		if f.Takes(1) && (f.Writes && f.Builtin() || f.hint != "") {
-			found = append(found, f)
-		}
-	}
-	return found
-}

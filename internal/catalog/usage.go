@@ -26,6 +26,8 @@ type Usage struct {
 	CallsDDL bool
 	// Dynamic says that it runs SQL other than DDL that is only known at run time.
 	Dynamic bool
+	// Syntax is the parser's message if the code has a syntax error.
+	Syntax string
 
 	// pending says why a table that it writes has a trigger that cannot run yet.
 	pending string
@@ -84,7 +86,7 @@ func (c *Catalog) dynamicReach() Reach {
 
 // usage covers code in which values of these types occur unnamed.
 func (c *Catalog) usage(code *routine.Code, types []uint32) Usage {
-	u := Usage{DDL: code.DDL, Dynamic: code.Dynamic != "", Sets: code.Sets}
+	u := Usage{DDL: code.DDL, Dynamic: code.Dynamic != "", Sets: code.Sets, Syntax: code.Syntax}
 	u.Effects = Effects{
 		Writes: code.Writes, Notices: code.Notices, Holds: code.LocksTables, Unbounded: code.LocksTables || code.DDL,
 		Varies: code.SystemColumns || code.Samples != nil || slices.ContainsFunc(code.ClockTexts, func(t routine.ClockText) bool { return t.Type != "text" }),
@@ -168,8 +170,13 @@ func (c *Catalog) useTable(u *Usage, code *routine.Code, t routine.Table) {
 // calledAs returns the functions that a call may mean under any search path.
 func (c *Catalog) calledAs(call routine.Call) []*Function {
 	schema, name := call.Schema, call.Name.Name
-	if call.Field {
-		return c.FieldFunctions(name)
+	if call.OfRow {
+		return c.RowFunctions(name)
+	}
+	if call.Field { // a built-in that only reads is left out, since fields often have such names
+		return slices.DeleteFunc(slices.Concat(c.builtins(name), c.functionNamed[name]), func(f *Function) bool {
+			return !f.Takes(1) || f.Builtin() && !f.Writes
+		})
 	}
 	path := Path(append(c.SchemasWith(name), c.typeSchemas[name]...))
 	if slices.Contains(DistributionFunctions, name) {

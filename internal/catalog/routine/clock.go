@@ -3,6 +3,7 @@ package routine
 import (
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -57,6 +58,8 @@ type ClockText struct {
 	Type string
 	// Beside is the variable or column to which it is assigned, or with which it is compared, or is empty.
 	Beside Variable
+	// Result says that it is a column of a query's result that goes to no variable.
+	Result bool
 }
 
 // textFunctions take any constant as text.
@@ -89,10 +92,16 @@ func (r clockReader) note(m proto.Message) {
 	case *pg.A_Expr:
 		r.noteOperands(n)
 	case *pg.ResTarget:
-		if n.Name != "" {
-			r.found(ClockText{Beside: Variable{Name: n.Name}}, n.Val)
-		} else if len(r.step.Targets) == 1 {
-			r.found(ClockText{Beside: r.step.Targets[0]}, n.Val)
+		t := ClockText{Beside: Variable{Name: n.Name}, Result: n.Name == "" && r.step.Targets == nil}
+		if n.Name == "" && len(r.step.Targets) == 1 {
+			t.Beside = r.step.Targets[0]
+		}
+		r.found(t, n.Val)
+		r.found(t, constantBranches(n.Val.GetCaseExpr())...)
+	case *pg.CaseExpr:
+		r.found(ClockText{Type: "text"}, constantBranches(n)...)
+		for _, when := range n.Args {
+			r.found(ClockText{Beside: variableOf(n.Arg)}, when.GetCaseWhen().Expr)
 		}
 	case *pg.InsertStmt:
 		for _, row := range n.SelectStmt.GetSelectStmt().GetValuesLists() {
@@ -110,12 +119,30 @@ func (r clockReader) noteOperands(e *pg.A_Expr) {
 		r.found(ClockText{Type: "text"}, e.Lexpr, e.Rexpr)
 		return
 	}
-	name := nameOf(e.Lexpr.GetColumnRef().GetFields())
-	beside := Variable{Name: name.Name}
-	if name.Schema != "" {
-		beside = Variable{name.Schema, name.Name}
+	r.found(ClockText{Beside: variableOf(e.Lexpr)}, append([]*pg.Node{e.Rexpr}, e.Rexpr.GetList().GetItems()...)...)
+}
+
+func variableOf(n *pg.Node) Variable {
+	if param := n.GetParamRef(); param != nil {
+		return Variable{Name: "$" + strconv.Itoa(int(param.Number))}
 	}
-	r.found(ClockText{Beside: beside}, append([]*pg.Node{e.Rexpr}, e.Rexpr.GetList().GetItems()...)...)
+	name := nameOf(n.GetColumnRef().GetFields())
+	if name.Schema != "" {
+		return Variable{name.Schema, name.Name}
+	}
+	return Variable{Name: name.Name}
+}
+
+// constantBranches returns the results of a CASE if all are constants, which makes them text.
+func constantBranches(c *pg.CaseExpr) (results []*pg.Node) {
+	for _, when := range c.GetArgs() {
+		results = append(results, when.GetCaseWhen().Result)
+	}
+	results = append(results, c.GetDefresult())
+	if slices.ContainsFunc(results, func(n *pg.Node) bool { return n != nil && n.GetAConst() == nil }) {
+		return nil
+	}
+	return results
 }
 
 func (r clockReader) found(t ClockText, nodes ...*pg.Node) {

@@ -6,6 +6,7 @@ package routine
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -33,6 +34,8 @@ type Code struct {
 
 	// Dynamic, if set, completes "the function ..." and says why it may do anything.
 	Dynamic string
+	// Syntax is the parser's message if the code has a syntax error.
+	Syntax string
 	// Unshared, if set, completes "the function ..." and says why it cannot run on a backend that sessions share.
 	Unshared string
 	// DDL says that it changes the schema. The names in such statements are not listed.
@@ -56,6 +59,8 @@ type Code struct {
 	ddl, notifies []string
 	// unread is the target of the INSERT that is being walked, if that reads none of its rows.
 	unread *pg.RangeVar
+	// scalars are the names in the current statement's FROM that may stand for one value, and not a row.
+	scalars []string
 }
 
 // Step is a statement, or an expression as a SELECT.
@@ -88,8 +93,8 @@ type Table struct {
 type Call struct {
 	Name
 	Arguments int
-	// Field marks x.name, which is a call only if x has no such field.
-	Field bool
+	// Field marks x.name, which is a call only if x has no such field. OfRow adds that x is surely a row.
+	Field, OfRow bool
 }
 
 // Setting is a setting that code may change, until the end of the transaction if Local.
@@ -199,7 +204,12 @@ func (c *Code) addStep(step Step) {
 // spoil notes that variables get values that cannot be known.
 func (c *Code) spoil(targets ...Variable) { c.Steps = append(c.Steps, Step{Targets: targets}) }
 
-func (c *Code) unreadable(err error) { c.mayDoAnything("cannot be read: " + err.Error()) }
+func (c *Code) unreadable(err error) {
+	if c.Dynamic == "" && strings.HasPrefix(err.Error(), "syntax error") {
+		c.Syntax = err.Error()
+	}
+	c.mayDoAnything("cannot be read: " + err.Error())
+}
 
 func (c *Code) mayDoAnything(why string) { c.Dynamic = cmp.Or(c.Dynamic, why) }
 

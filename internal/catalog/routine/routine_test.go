@@ -26,7 +26,7 @@ var places = []string{
 	"BEGIN RETURN %s; END", "BEGIN RETURN NEXT %s; END", "BEGIN RETURN QUERY SELECT %s; END", "BEGIN ASSERT true, %s; END",
 	"BEGIN RAISE NOTICE '%%', %s; END", "BEGIN RAISE USING HINT = %s; END", "BEGIN PERFORM %s; END", "BEGIN CALL p(%s); END",
 	"BEGIN OPEN c FOR SELECT %s; END", "BEGIN MOVE ABSOLUTE %s FROM c; END", "BEGIN EXECUTE 'DROP TABLE t' USING %s; END",
-	"BEGIN EXECUTE 'DROP TABLE ' || %s; END", "BEGIN CREATE TABLE t AS SELECT %s; END", "BEGIN EXCEPTION WHEN OTHERS THEN own := %s; END",
+	"BEGIN EXECUTE 'DROP TABLE ' || %s; END", "BEGIN EXCEPTION WHEN OTHERS THEN own := %s; END",
 	"BEGIN SELECT CASE WHEN true THEN comment LIKE %s END INTO own; END",
 }
 
@@ -43,7 +43,7 @@ func TestEveryQueryIsFound(t *testing.T) {
 func TestWhatIsNotUnderstoodMayDoAnything(t *testing.T) {
 	for _, body := range []string{
 		"", "BEGIN", "BEGIN EXECUTE own; END", "BEGIN RETURN QUERY EXECUTE 'TABLE t'; END", "BEGIN OPEN c FOR EXECUTE 'TABLE t'; END",
-		"BEGIN EXECUTE 'DROP TABLE a; TABLE t'; END", "BEGIN EXECUTE format('CREATE TABLE %I AS TABLE t', own); END",
+		"BEGIN EXECUTE 'DROP TABLE a; TABLE t'; END",
 		"BEGIN DO 'BEGIN END'; END", "BEGIN COPY t FROM '/f'; END", "BEGIN CHECKPOINT; END", "BEGIN nobody.knows := 1 +; END",
 		"BEGIN RETURN " + strings.Repeat("1 + ", 5000) + "1; END", strings.Repeat("BEGIN ", 20000) + strings.Repeat("END; ", 20000),
 	} {

@@ -1,6 +1,7 @@
 package routine
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
 	"github.com/sluicedb/sluice/internal/gateway/sqltext"
 )
 
@@ -40,23 +42,20 @@ func (c *Code) addStatement(node *pg.Node, step Step) {
 	case *pg.Node_PrepareStmt, *pg.Node_DeallocateStmt, *pg.Node_DiscardStmt:
 		c.Unshared = "changes the session's prepared statements"
 	default:
-		c.addOther(node, step.SQL)
+		c.addOther(step.SQL)
 		return
 	}
 	c.addTree(node, step)
 }
 
-// addOther covers DDL, and the statements that nothing is known of.
-func (c *Code) addOther(node *pg.Node, sql string) {
+// addOther covers DDL, and the statements that nothing is known of. DDL runs no query here, since shards refuse CREATE TABLE AS in code.
+func (c *Code) addOther(sql string) {
 	words, _ := Words(sql)
 	if !slices.ContainsFunc(ddlVerbs, At(words, 0).Is) {
 		c.mayDoAnything("runs " + strings.ToUpper(At(words, 0).Text))
 		return
 	}
 	c.DDL, c.Writes, c.ddl = true, true, append(c.ddl, sql)
-	if filled := node.GetCreateTableAsStmt(); filled != nil && !filled.Into.SkipData {
-		c.addTree(filled.Query, Step{SQL: sql})
-	}
 }
 
 // Condition reads the WHEN clause of a CREATE TRIGGER.
@@ -74,6 +73,7 @@ func Condition(definition string) *Code {
 }
 
 func (c *Code) addTree(root *pg.Node, step Step) {
+	c.scalars = functionSources(root)
 	times := clockReader{Code: c, step: step, seen: map[*pg.A_Const]bool{}}
 	walk(root.ProtoReflect(), func(m proto.Message) {
 		c.note(m)
@@ -88,6 +88,17 @@ func (c *Code) addTree(root *pg.Node, step Step) {
 	slices.Sort(step.Names)
 	step.Names = slices.Clone(slices.Compact(step.Names))
 	c.Steps = append(c.Steps, step)
+}
+
+// functionSources returns the names of the functions in FROM whose columns the statement does not define.
+func functionSources(root *pg.Node) (names []string) {
+	walk(root.ProtoReflect(), func(m proto.Message) {
+		if f, ok := m.(*pg.RangeFunction); ok && f.Coldeflist == nil && !f.Ordinality && len(f.Alias.GetColnames()) < 2 {
+			call := f.Functions[0].GetList().Items[0]
+			names = append(names, cmp.Or(f.Alias.GetAliasname(), tree.ColumnName(&pg.ResTarget{Val: call})))
+		}
+	})
+	return names
 }
 
 // walk visits every message of a tree, parents first, but not the values of constants.
@@ -151,9 +162,9 @@ func (c *Code) note(m proto.Message) {
 		c.noteCall(n)
 	case *pg.ColumnRef:
 		c.SystemColumns = c.SystemColumns || slices.Contains(SystemColumns, nameOf(n.Fields).Name)
-		c.noteFields(n.Fields[1:])
+		c.noteFields(n.Fields[1:], !slices.Contains(c.scalars, nameOf(n.Fields).Schema))
 	case *pg.A_Indirection:
-		c.noteFields(n.Indirection)
+		c.noteFields(n.Indirection, false)
 	case *pg.Node:
 		for _, operator := range Operators(n) {
 			c.Operators = add(c.Operators, operator)
@@ -226,10 +237,10 @@ func (c *Code) insert(table *pg.RangeVar, columns []*pg.Node, values *pg.Node) {
 	c.Writes, c.Tables = true, append(c.Tables, t)
 }
 
-func (c *Code) noteFields(fields []*pg.Node) {
+func (c *Code) noteFields(fields []*pg.Node, ofRow bool) {
 	for _, field := range fields {
 		if name := field.GetString_(); name != nil {
-			c.Calls = add(c.Calls, Call{Name: Name{Name: name.Sval}, Arguments: 1, Field: true})
+			c.Calls = add(c.Calls, Call{Name: Name{Name: name.Sval}, Arguments: 1, Field: true, OfRow: ofRow})
 		}
 	}
 }
@@ -282,10 +293,9 @@ func (c *Code) noteSet(set *pg.VariableSetStmt) {
 }
 
 var (
-	// ddlText matches the start of one statement of DDL, and filledTable one that may run a query.
-	ddlText     = regexp.MustCompile(`(?i)^\s*(alter|create|drop|grant|revoke|comment)\s[^;]*;?\s*$`)
-	filledTable = regexp.MustCompile(`(?is)^\s*create\s+(\w+\s+){0,2}(table|materialized\s+view)\s.*\bas[\s(]*(select|with|table|values|execute|%|$)`)
-	notifyText  = regexp.MustCompile(`(?i)^\s*(notify|listen)\s`)
+	// ddlText matches the start of one statement of DDL.
+	ddlText    = regexp.MustCompile(`(?i)^\s*(alter|create|drop|grant|revoke|comment)\s[^;]*;?\s*$`)
+	notifyText = regexp.MustCompile(`(?i)^\s*(notify|listen)\s`)
 )
 
 // addExecute reads EXECUTE, given a SELECT of its string. All that can be told is whether the string starts as DDL does.
@@ -304,9 +314,6 @@ func (c *Code) addExecute(sql string) {
 	switch text := constantOf(start).GetSval().GetSval(); {
 	case ddlText.MatchString(text):
 		c.DDL, c.Writes = true, true
-		if filledTable.MatchString(text) {
-			c.mayDoAnything("fills a table from a query that is only known at run time")
-		}
 	case notifyText.MatchString(text):
 		c.Unshared = "runs NOTIFY or LISTEN through EXECUTE"
 	default:

@@ -124,10 +124,17 @@ func (s source) classify(node *pg.Node) (Statement, error) {
 	case *pg.Node_NotifyStmt:
 		return &Notify{n.NotifyStmt.Conditionname, n.NotifyStmt.Payload}, nil
 	case *pg.Node_DoStmt:
-		sets := s.catalog.Analyze(tree.BlockSource(n.DoStmt)).Sets
-		return &DDL{Tree: node, Sets: sets}, checkSettings(sets)
+		return s.block(node, tree.BlockSource(n.DoStmt))
 	}
 	return &DDL{Tree: node}, nil
+}
+
+func (s source) block(node *pg.Node, code string) (Statement, error) {
+	u := s.catalog.Analyze(code)
+	if u.Syntax != "" && u.Reach == catalog.Unknown && sqltext.Version() <= 17 { // a later grammar may take it
+		return nil, sqlerr.New("42601", "%s", u.Syntax)
+	}
+	return &DDL{Tree: node, Sets: u.Sets}, checkSettings(u.Sets)
 }
 
 func (s source) utility(command string, route Route, effect shardwire.Effect) *Query {

@@ -41,12 +41,25 @@ func (b *builder) checkKnown() error {
 	if tree.Any(b.node, func(n *pg.Node) bool { return !knownNode(n) }) {
 		return sqlerr.Unsupported("Confine the statement to one shard key.", "this statement has syntax that cannot be run across shards")
 	}
+	return b.checkFields(false)
+}
+
+// checkFields refuses the Doubts that are calls: those that act, or the others.
+func (b *builder) checkFields(acting bool) error {
 	for _, doubt := range b.bound.Doubts {
+		if doubt.Acts != acting {
+			continue
+		}
 		if err := b.checkField(doubt); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// unsettled reports whether PostgreSQL must be asked what the statement means before it runs, even on one shard.
+func (a *analysis) unsettled() bool {
+	return a.times == nil && (a.clockTexts != nil || slices.ContainsFunc(a.bound.Doubts, func(d scope.Doubt) bool { return d.Acts }))
 }
 
 // checkField asks PostgreSQL whether a name is a field. USING takes no call in its place.

@@ -55,6 +55,25 @@ func (a *analysis) now() *pg.Node {
 	return tree.Expr("$1::pg_catalog.timestamptz", a.param(Arg{Source: TransactionTime}))
 }
 
+// clockConstant returns the operand of a cast if it is a constant that mentionsClock, and else nil. Old schemas cast it to text first.
+func clockConstant(operand *pg.Node) *pg.Node {
+	if inner := operand.GetTypeCast(); inner != nil {
+		if _, name := tree.Name(inner.TypeName.Names); name == "text" && inner.TypeName.ArrayBounds == nil {
+			operand = inner.Arg
+		}
+	}
+	if !mentionsClock(operand) {
+		return nil
+	}
+	return operand
+}
+
+// castsClockText reports whether a node makes a time of a constant that mentionsClock. No shard can be told the time for that.
+func (s source) castsClockText(n *pg.Node) bool {
+	cast := n.GetTypeCast()
+	return cast != nil && clockConstant(cast.Arg) != nil && s.catalog.OnlyTimes(s.typeNamed(tree.Name(cast.TypeName.Names)))
+}
+
 // typeNamed returns the OID of a type, or zero.
 func (s source) typeNamed(schema, name string) uint32 {
 	if oid, builtin := builtinOID(name); builtin && (schema == "" || schema == "pg_catalog") {
@@ -116,6 +135,9 @@ func (a *analysis) supplyConversions(node *pg.Node) (found bool) {
 		if cast := n.GetTypeCast(); cast != nil && a.isText(cast.Arg) && a.catalog.OnlyTimes(a.typeNamed(tree.Name(cast.TypeName.Names))) {
 			found, cast.Arg = true, a.fixClock(cast.Arg)
 		}
+		if call := n.GetFuncCall(); len(call.GetArgs()) == 1 && a.isText(call.Args[0]) && a.catalog.OnlyTimes(a.typeNamed(tree.Name(call.Funcname))) {
+			found, call.Args[0] = true, a.fixClock(call.Args[0])
+		}
 		subquery := n.GetRangeSubselect().GetSubquery()
 		return subquery == nil || !slices.ContainsFunc(a.views, func(v scope.View) bool { return tree.Equal(subquery, v.Definition, nil) })
 	})
@@ -127,7 +149,7 @@ func (a *analysis) isText(expr *pg.Node) bool {
 	switch n := expr.GetNode().(type) {
 	case *pg.Node_ColumnRef:
 		c := a.bound.Columns[n.ColumnRef]
-		return c != nil && isString(c.Type.OID)
+		return c != nil && (isString(c.Type.OID) || a.isText(c.Expr()))
 	case *pg.Node_TypeCast:
 		return n.TypeCast.TypeName.ArrayBounds == nil && isString(a.catalog.BaseType(a.typeNamed(tree.Name(n.TypeCast.TypeName.Names))))
 	case *pg.Node_AExpr:
@@ -138,6 +160,8 @@ func (a *analysis) isText(expr *pg.Node) bool {
 		return slices.Contains(textOperators, operator)
 	case *pg.Node_CoalesceExpr:
 		return slices.ContainsFunc(n.CoalesceExpr.Args, a.isText)
+	case *pg.Node_CaseExpr:
+		return a.isText(n.CaseExpr.Defresult) || slices.ContainsFunc(n.CaseExpr.Args, func(when *pg.Node) bool { return a.isText(when.GetCaseWhen().Result) })
 	case *pg.Node_FuncCall:
 		name := tree.Builtin(expr)
 		if (name == "lower" || name == "upper" || name == "min" || name == "max") && len(n.FuncCall.Args) == 1 {
@@ -182,6 +206,9 @@ func (q *Query) Settle(ctx context.Context, d Describer, paramTypes []uint32) (_
 	}
 	b := &builder{ctx: ctx, describer: d, caller: Caller{ParamTypes: paramTypes}}
 	if b.analysis, err = s.analyze(node); err != nil {
+		return nil, err
+	}
+	if err := b.checkFields(true); err != nil {
 		return nil, err
 	}
 	types := map[*pg.A_Const]uint32{}
@@ -249,6 +276,9 @@ func (b *builder) groupsRows() bool {
 
 // askTypes finds the type of each group's constants. If PostgreSQL cannot tell all at once, it is asked about each half.
 func (b *builder) askTypes(groups [][]*pg.Node, types map[*pg.A_Const]uint32) error {
+	if len(groups) == 0 {
+		return nil
+	}
 	oids, err := b.typesOfConstants(groups)
 	switch {
 	case err == nil:
@@ -265,7 +295,7 @@ func (b *builder) askTypes(groups [][]*pg.Node, types map[*pg.A_Const]uint32) er
 			return err
 		}
 		return b.askTypes(groups[len(groups)/2:], types)
-	case len(groups) == 0 || sqlerr.From(err).Code == codeUndecidedParam: // nothing gives it a type, so it stays text
+	case sqlerr.From(err).Code == codeUndecidedParam: // nothing gives it a type, so it stays text
 		return nil
 	}
 	return catalog.OwnClockRefusal(groups[0][0].GetAConst().GetSval().GetSval())

@@ -91,7 +91,7 @@ func (s source) analyze(node *pg.Node) (*analysis, error) {
 // keepClockViews lets restoreViews recognise the views that were supplied with nothing but the time, which shards can be told.
 func (a *analysis) keepClockViews() {
 	for i, v := range a.views {
-		if definition := tree.Clone(v.Definition); a.supply(definition) && a.onlyTime(definition) {
+		if definition := tree.Clone(v.Definition); !tree.Any(definition, a.castsClockText) && a.supply(definition) && a.onlyTime(definition) {
 			a.views[i].Definition, a.asksTime = definition, true
 		}
 	}
@@ -116,7 +116,7 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	}
 	q := &Query{Describe: s.sql, Command: command(node), Effect: a.effect, Modifies: a.modifies, Relations: a.relations()}
 	q.spread.source, q.NeedsLiterals = s, slices.ContainsFunc(a.bound.Tables, storesIntervalFields)
-	q.Locks, q.AsksTime, q.Reached, q.Unsettled = a.locks(), a.asksTime, a.reached(q.Relations), a.clockTexts != nil
+	q.Locks, q.AsksTime, q.Reached, q.Unsettled = a.locks(), a.asksTime, a.reached(q.Relations), a.unsettled()
 	q.Access, q.Row = a.access()
 	if a.foreign {
 		if q.Describe, err = a.describable(); err != nil {

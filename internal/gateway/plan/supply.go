@@ -77,12 +77,13 @@ func (a *analysis) supplied(node *pg.Node) *pg.Node {
 			return at(TransactionTime, "::"+name)
 		}
 	case *pg.Node_TypeCast:
-		if !mentionsClock(n.TypeCast.Arg) {
+		constant := clockConstant(n.TypeCast.Arg)
+		if constant == nil {
 			break
 		}
 		schema, name := tree.Name(n.TypeCast.TypeName.Names)
 		if a.catalog.OnlyTimes(a.typeNamed(schema, name)) {
-			return &pg.Node{Node: &pg.Node_TypeCast{TypeCast: &pg.TypeCast{Arg: a.fixClock(n.TypeCast.Arg), TypeName: n.TypeCast.TypeName}}}
+			return &pg.Node{Node: &pg.Node_TypeCast{TypeCast: &pg.TypeCast{Arg: a.fixClock(constant), TypeName: n.TypeCast.TypeName}}}
 		}
 	case *pg.Node_RangeVar:
 		if v := n.RangeVar; isGatewayView(v) {

@@ -85,7 +85,7 @@ func (s source) traits(m proto.Message) traits {
 		case *pg.Node_SqlvalueFunction:
 			t.varies = t.varies || clockType(n.SqlvalueFunction) != ""
 		case *pg.Node_AConst:
-			t.varies = t.varies || sqltext.IsClockLiteral(n.AConst.GetSval().GetSval())
+			t.varies = t.varies || s.times == nil && sqltext.IsClockLiteral(n.AConst.GetSval().GetSval())
 		case *pg.Node_TypeCast:
 			s.addUnnamed(&t, s.casts.all)
 			_, name := tree.Name(n.TypeCast.TypeName.Names)

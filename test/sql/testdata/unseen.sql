@@ -35,6 +35,8 @@ refused: SELECT un_through()
 SELECT ts_rewrite('a & b'::tsquery, 'a', k::text::tsquery) FROM un_t
 refused: DO $$ BEGIN CREATE TABLE un_copy AS SELECT * FROM un_t; END $$
 refused: DO $$ BEGIN EXECUTE 'CREATE TABLE un_copy AS SELECT * FROM un_t'; END $$
+CREATE FUNCTION un_fills() RETURNS void LANGUAGE plpgsql AS $$ BEGIN CREATE TABLE un_copy AS SELECT * FROM un_t; END $$
+refused: SELECT un_fills()
 error: DO $$ BEGIN PERFORM un_missing(); END $$
 error: SELECT un_missing(k) FROM un_t
 
@@ -48,6 +50,14 @@ refused: SELECT (v).abs.max FROM un_t
 refused: SELECT g.max FROM un_t, generate_series(1, k) g
 refused: SELECT (42::bigint).pg_advisory_lock
 refused: SELECT (0.5 + 0::float8).setseed
+CREATE FUNCTION un_all(int) RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM un_t'
+CREATE FUNCTION un_selects(x int) RETURNS bigint LANGUAGE sql AS 'SELECT (x).un_all'
+CREATE FUNCTION un_qualifies(x int) RETURNS bigint LANGUAGE sql AS 'SELECT g.un_atomic FROM generate_series(1, x) g'
+refused: SELECT (k + 1).un_all FROM un_t WHERE k = 1
+refused: SELECT g.un_all FROM generate_series(1, 1) g
+refused: SELECT un_selects(1)
+refused: SELECT un_qualifies(9)
+SELECT r.un_all, r.nextval FROM json_to_record('{"un_all": 1}') AS r (un_all int, nextval int)
 CREATE TYPE un_tally AS (count int, max int)
 SELECT (ROW(k, v)::un_tally).count, (ROW(k, v)::un_tally).max FROM un_t
 SELECT r.count FROM un_t, json_to_record(json_build_object('count', v)) AS r (count int)
@@ -118,8 +128,15 @@ CREATE TYPE un_event AS (name text, at timestamptz)
 CREATE FUNCTION un_cast() RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN RETURN 'now'::timestamptz = now() AND date 'today' = current_date AND CAST('yesterday' AS date) = 'now'::text::date - 1; END $$
 CREATE FUNCTION un_case(a timestamptz) RETURNS timestamptz LANGUAGE sql AS $$ SELECT CASE WHEN true THEN 'now' ELSE a END $$
 CREATE FUNCTION un_period(period text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN IF period IN ('now', 'today') THEN RETURN 'today'; END IF; RETURN 'not ' || 'now'; END $$
+CREATE FUNCTION un_label(a timestamptz, p text) RETURNS text LANGUAGE sql AS $$ SELECT CASE $2 WHEN 'now' THEN 'now' ELSE 'later' END $$
+CREATE TABLE un_old (k int, at timestamptz DEFAULT ('now'::text)::timestamptz)
+sluice: SELECT create_distributed_table('un_old', 'k')
+CREATE VIEW un_old_view AS SELECT k FROM un_old WHERE at = ('now'::text)::timestamptz
 BEGIN
 SELECT pg_sleep(0.01)
+INSERT INTO un_old (k) SELECT k FROM un_t
+SELECT count(*) FROM un_old_view JOIN un_old USING (k) WHERE at = now()
+SELECT count(*) FROM (SELECT note || '' AS n, note FROM un_t) s WHERE n::timestamptz = now() AND timestamptz(note) = now() AND un_label(now(), n) = 'now'
 SELECT count(*) FROM un_t WHERE CASE WHEN k > 0 THEN 'now' ELSE at END = now()
 SELECT count(*) FROM un_t WHERE k = 7 AND CASE WHEN k > 0 THEN 'now' ELSE at END = now()
 SELECT count(*) FROM un_t WHERE now() = ANY (ARRAY[at, 'now'])

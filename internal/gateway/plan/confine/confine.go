@@ -232,6 +232,11 @@ func (p *proof) storesLocally(bound *scope.Statement, table *scope.Source) bool 
 }
 
 func (p *proof) checkCalls(bound *scope.Statement, path catalog.Path) (why string) {
+	for _, doubt := range bound.Doubts {
+		if slices.ContainsFunc(p.catalog.Functions(path, "", doubt.Name), func(f *catalog.Function) bool { return f.Reach >= catalog.OneKey }) {
+			return "may call " + doubt.Name + " as a field"
+		}
+	}
 	tree.Walk(bound.Root.Node(), func(n *pg.Node) bool {
 		call := cmp.Or(n.GetFuncCall(), n.GetCallStmt().GetFunccall())
 		if call == nil {

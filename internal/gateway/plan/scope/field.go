@@ -73,20 +73,16 @@ type Doubt struct {
 	// Node is the expression that has the name, and Fields stands for all the fields that the name may be among.
 	Node, Fields *pg.Node
 	Name         string
+	// Acts says that the call would matter even on one shard.
+	Acts bool
 }
 
-// doubt refuses a name that may be a call that matters even on one shard, and notes one that matters across shards.
+// doubt notes a name that may be a call, if that would matter.
 func (b *binder) doubt(node, fields *pg.Node, name string) {
-	for _, f := range b.catalog.FieldFunctions(name) {
-		if f.Reach != catalog.Anywhere || f.Writes || f.Varies || f.Clock {
-			b.err = RefuseField(name)
-		}
-	}
-	matters := func(f *catalog.Function) bool {
-		return f.Takes(1) && (f.Aggregate || f.ReturnsSet || f.Reach != catalog.Anywhere || f.Writes || f.Varies)
-	}
-	if slices.ContainsFunc(b.catalog.Functions(b.path, "", name), matters) {
-		b.Doubts = append(b.Doubts, Doubt{node, fields, name})
+	functions := slices.DeleteFunc(slices.Clone(b.catalog.Functions(b.path, "", name)), func(f *catalog.Function) bool { return !f.Takes(1) })
+	acts := slices.ContainsFunc(functions, func(f *catalog.Function) bool { return f.Reach != catalog.Anywhere || f.Writes || f.Varies || f.Clock })
+	if acts || slices.ContainsFunc(functions, func(f *catalog.Function) bool { return f.Aggregate || f.ReturnsSet }) {
+		b.Doubts = append(b.Doubts, Doubt{node, fields, name, acts})
 	}
 }
 
@@ -101,4 +97,12 @@ func (s *Statement) RowKey(expr *pg.Node) *Column {
 		return c.Source.Key()
 	}
 	return nil
+}
+
+// Expr returns the expression that gives a subquery's column, or nil.
+func (c *Column) Expr() *pg.Node {
+	if c.output == nil {
+		return nil
+	}
+	return c.output.Expr
 }
