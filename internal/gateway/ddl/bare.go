@@ -13,6 +13,7 @@ import (
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
@@ -21,12 +22,12 @@ func (c *change) runBare() error {
 	var err error
 	switch n := c.Tree.Node.(type) {
 	case *pg.Node_IndexStmt:
-		err = c.buildIndex(n.IndexStmt)
+		return c.buildIndex(n.IndexStmt)
 	case *pg.Node_DropStmt:
 		err = c.dropIndex(n.DropStmt)
 	case *pg.Node_VacuumStmt:
-		if err = c.runOn(c.all()); !hasOption(n.VacuumStmt.Options, "full") {
-			return err
+		if err = c.runOn(c.all()); err == nil && !hasOption(n.VacuumStmt.Options, "full") {
+			return c.conclude(func(own *change) error { return own.do(first, sql("SELECT pg_catalog.pg_current_xact_id()")) })
 		}
 	default:
 		err = c.runOn(c.all())
@@ -37,11 +38,13 @@ func (c *change) runBare() error {
 	return c.publish()
 }
 
-// aside runs work in transactions of the gateway's own, which a cancel request does not reach.
+// aside runs work in a transaction of the gateway's own, which a cancel request does not reach. It gets an id if options have none.
 func (c *change) aside(options txn.Options, work func(*change) error) error {
-	var session [8]byte
-	_, _ = rand.Read(session[:]) // documented never to fail
-	options.ID.Issued, options.ID.Session = c.Options.ID.Issued, binary.BigEndian.Uint64(session[:])
+	if options.ID.Session == 0 {
+		var session [8]byte
+		_, _ = rand.Read(session[:]) // documented never to fail
+		options.ID.Issued, options.ID.Session = c.Options.ID.Issued, binary.BigEndian.Uint64(session[:])
+	}
 	t := c.runner.txns.NewTxn(nil, nil)
 	defer t.Close()
 	t.Begin(options)
@@ -59,10 +62,24 @@ func (c *change) aside(options txn.Options, work func(*change) error) error {
 	}
 }
 
-// publish raises the schema version, so that gateways learn of the change and older snapshots do not use a new index.
+// concludingAttempts is added to the number of the statement's own attempt, so that the two never meet on a shard.
+const concludingAttempts = 1 << 20
+
+// conclude commits work under the client's transaction id, which so reads as committed once the statement has succeeded.
+func (c *change) conclude(work func(*change) error) error {
+	options := txn.Options{ID: c.Options.ID, FirstAttempt: c.Options.FirstAttempt + concludingAttempts, Level: txn.ReadCommitted}
+	return c.aside(options, func(own *change) error {
+		own.Txn.Record()
+		return work(own)
+	})
+}
+
+// raiseVersion lets gateways learn of a change that was made outside any transaction.
+func (c *change) raiseVersion() error { return c.apply(single, nil, nil) }
+
+// publish concludes a statement that cannot be undone.
 func (c *change) publish() error {
-	err := c.aside(txn.Options{Level: txn.ReadCommitted}, func(own *change) error { return own.apply(single, nil, nil) })
-	if err != nil {
+	if err := c.conclude((*change).raiseVersion); err != nil {
 		// This must not look like an error after which nothing was changed.
 		return sqlerr.New(sqlerr.CodeUnknown, "the statement ran, but gateways will only learn of it with the next DDL: %v", err)
 	}
@@ -73,7 +90,7 @@ func (c *change) publish() error {
 func (c *change) buildIndex(s *pg.IndexStmt) error {
 	table := c.relation(s.Relation)
 	if table == nil {
-		return c.runOn(first)
+		return c.runUnchanged()
 	}
 	if err := checkUniqueIndex(table, s); err != nil {
 		return err
@@ -84,7 +101,7 @@ func (c *change) buildIndex(s *pg.IndexStmt) error {
 		return err
 	}
 	if taken {
-		return c.runOn(first) // for PostgreSQL's own error, or its notice after IF NOT EXISTS
+		return c.runUnchanged()
 	}
 	s.Idxname = name.Name
 	build := c.own()
@@ -99,13 +116,23 @@ func (c *change) buildIndex(s *pg.IndexStmt) error {
 	if err == nil {
 		err = c.do(first, build)
 	}
-	if err != nil {
+	if err == nil {
+		err = c.conclude((*change).raiseVersion)
+	}
+	if err != nil && sqlerr.From(err).Code != sqlerr.CodeUnknown {
 		options := txn.Options{Level: txn.Bare, Role: c.Options.Role, Settings: c.Options.Settings}
 		_ = c.aside(options, func(own *change) error { return own.do(own.all(), drop) }) // the next try drops what is left
-		return err
 	}
 	c.setTag("CREATE INDEX")
-	return nil
+	return err
+}
+
+// runUnchanged runs a statement on shard 0, for PostgreSQL's own error or for its notice that there is nothing to do.
+func (c *change) runUnchanged() error {
+	if err := c.runOn(first); err != nil {
+		return err
+	}
+	return c.publish()
 }
 
 func checkUniqueIndex(table *catalog.Relation, s *pg.IndexStmt) error {
@@ -139,16 +166,30 @@ func (c *change) nameIndex(table *catalog.Relation, s *pg.IndexStmt) (name catal
 	}
 }
 
-// dropIndex drops on shard 0 first, for the same reason that buildIndex builds there last.
+// droppableSQL gives the full name of an index that DROP INDEX CONCURRENTLY would drop.
+const droppableSQL = `SELECT pg_catalog.format('%s.%I', relnamespace::pg_catalog.regnamespace, relname) FROM pg_catalog.pg_class c
+	WHERE oid = pg_catalog.to_regclass($1) AND relkind = 'i' AND NOT relispartition AND pg_catalog.pg_has_role(relowner, 'USAGE')
+		AND NOT EXISTS (SELECT FROM pg_catalog.pg_constraint WHERE conindid = c.oid)`
+
+// dropIndex first marks the index invalid on all shards, and drops it on shard 0 last. So after
+// a failure clients see what PostgreSQL would have left, and running the statement again ends the job.
 func (c *change) dropIndex(s *pg.DropStmt) error {
-	if err := c.runOn(first); err != nil {
-		return err
-	}
-	s = tree.Clone(s)
-	s.MissingOk = true
-	text, err := tree.Deparse(&pg.Node{Node: &pg.Node_DropStmt{DropStmt: s}})
+	found, err := c.ask(sql(droppableSQL, qualified(tree.Strings(s.Objects[0].GetList().GetItems()))))
 	if err != nil {
 		return err
 	}
-	return c.do(c.others(), sql(text))
+	name := found.value()
+	if name == "" || len(s.Objects) > 1 || s.Behavior == pg.DropBehavior_DROP_CASCADE {
+		// With IF EXISTS this removes what a build that lost its gateway has left on the other shards.
+		return c.runOn(c.all())
+	}
+	invalidate := []shardwire.Statement{privileged("invalidate_index", name)}
+	err = c.aside(txn.Options{Level: txn.ReadCommitted}, func(own *change) error { return own.apply(single, invalidate, invalidate) })
+	if err != nil {
+		return err
+	}
+	if err := c.do(c.others(), sql("DROP INDEX CONCURRENTLY IF EXISTS "+name)); err != nil {
+		return err
+	}
+	return c.runOn(first)
 }

@@ -24,6 +24,8 @@ type change struct {
 	// scope, if set, is what the statement may change, where its tree does not tell.
 	scope         string
 	messages, tag []byte
+	// answered says which of the statements that apply runs on shard 0 gives the client's reply.
+	answered int
 	// dropped is for Result.Dropped.
 	dropped []string
 	// uncopied is the latest of shard 0's descriptions, until the other shards have been sent it.
@@ -91,26 +93,48 @@ func (c *change) lockThen(statements ...shardwire.Statement) ([][]reply, error) 
 
 func (c *change) since() string { return strconv.FormatUint(c.before.Revision(), 10) }
 
+// runGuarded runs one statement that locks the schema. By itself it is soon over, but in a block it takes a right to DDL.
+func (c *change) runGuarded(k kind, run func() error) error {
+	if c.Alone {
+		return run()
+	}
+	switch allowed, err := c.hasRights(false); {
+	case err != nil:
+		return err
+	case !allowed:
+		return c.runWithoutRights(k)
+	}
+	return run()
+}
+
 func (c *change) everywhere(k kind) error {
+	if err := c.placeAttached(); err != nil {
+		return err
+	}
 	if err := c.unbindChecks(); err != nil {
 		return err
 	}
-	return c.apply(k, []shardwire.Statement{c.own()}, []shardwire.Statement{c.own()})
+	statements, own, err := c.withHelp()
+	if err != nil {
+		return err
+	}
+	c.answered = own
+	return c.apply(k, statements, statements)
 }
 
 // apply changes the schema by running some statements on shard 0 and some on the other shards.
-// The client gets the reply to the first on shard 0.
 func (c *change) apply(k kind, onFirst, onOthers []shardwire.Statement) error {
 	bracket := func(statements []shardwire.Statement) []shardwire.Statement {
 		return slices.Concat([]shardwire.Statement{privileged("begin_change", string(k), c.tableDefinition())}, statements,
 			[]shardwire.Statement{privileged("reconcile"), privileged("end_change")})
 	}
-	replies, err := c.lockThen(append(bracket(onFirst), c.describe())...)
+	replies, err := c.runFirst(append(bracket(onFirst), c.describe()))
 	if err != nil {
 		return err
 	}
 	if len(onFirst) > 0 {
-		c.messages, c.tag = append(c.messages, replies[1][0].messages...), replies[1][0].tag
+		own := replies[1+c.answered][0]
+		c.messages, c.tag = append(c.messages, own.messages...), own.tag
 	}
 	if err := c.learn(replies[len(replies)-1][0]); err != nil {
 		return err
@@ -233,7 +257,7 @@ func (c *change) learnTypes(types []*catalog.Type, others []reply) error {
 	return c.learn(r)
 }
 
-func asJSON[T []catalog.Name | [][]uint32](value T) string {
+func asJSON[T []catalog.Name | [][]uint32 | []tableLock](value T) string {
 	text, _ := json.Marshal(value) // cannot fail for these types
 	return string(text)
 }

@@ -2,7 +2,9 @@ package ddl
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"regexp"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -16,11 +18,19 @@ import (
 // runCode runs a DO block, SELECT or CALL that changes the schema. Code that uses no rows runs on every
 // shard. Other code runs on shard 0, where the plain tables are, and the DDL that it ran is relayed to the rest.
 func (c *change) runCode(source string) error {
+	u := c.before.Analyze(source)
+	switch allowed, err := c.hasRights(u.CallsDDL || u.Dynamic); {
+	case err != nil:
+		return err
+	case !allowed && (u.DDL || c.Tree.GetDoStmt() == nil):
+		return sqlerr.New("42501", "permission denied to change the schema")
+	case !allowed:
+		return c.runPlain()
+	}
 	if err := c.lock(); err != nil {
 		return err
 	}
-	u := c.before.Analyze(source)
-	if u.CallsDDL || u.Dynamic {
+	if u = c.before.Analyze(source); u.CallsDDL || u.Dynamic {
 		c.scope = "any"
 	}
 	switch {
@@ -34,10 +44,20 @@ func (c *change) runCode(source string) error {
 		// It may have used a partition that it made itself.
 		return staysOnShardZero(c.after.Analyze(source))
 	case c.Tree.GetDoStmt() != nil || u.CallsDDL || tree.Any(c.Tree, func(n *pg.Node) bool { return n.GetRangeVar() != nil }):
-		return c.everywhere(block)
+		return c.explainUnmoved(c.everywhere(block))
 	}
 	return c.everywhere(single)
 }
+
+// explainUnmoved replaces a foreign key's violation in a block that places tables, whose rows move only when it has ended.
+func (c *change) explainUnmoved(err error) error {
+	if e, ok := errors.AsType[*sqlerr.Error](err); !ok || e.Code != "23503" || !placing.MatchString(c.SQL) {
+		return err
+	}
+	return sqlerr.Unsupported("Distribute or attach the table in a statement of its own.", "a foreign key cannot be checked before the rows have moved to their shards")
+}
+
+var placing = regexp.MustCompile(`(?i)create_(distributed|reference)_table|\battach\s+partition\b`)
 
 func staysOnShardZero(u catalog.Usage) error {
 	if u.Reach <= catalog.ShardZero {

@@ -40,9 +40,9 @@ type Statement struct {
 	// Lapsed names the temporary tables that the session would still have in PostgreSQL.
 	Lapsed []string
 	Times  shardwire.Times
-	// Query plans and runs a query or INSERT against cat, in Txn, with the statement's parameters
-	// and text results. It returns the DataRows and the CommandComplete.
-	Query func(cat *catalog.Catalog, sql string) (messages []byte, err error)
+	// Query plans and runs a statement against cat, in Txn, with the statement's parameters and text results.
+	// It runs as role, unless that is empty. It returns the DataRows and the CommandComplete.
+	Query func(cat *catalog.Catalog, role, sql string) (messages []byte, err error)
 }
 
 // Result is what a statement gave.
@@ -65,7 +65,8 @@ func NewRunner(txns *txn.Manager) *Runner { return &Runner{txns: txns} }
 // Level returns the level for a statement that is a transaction by itself. It is
 // txn.Bare for those that cannot run in a transaction block, which Run refuses at any other level.
 func Level(tree *pg.Node) txn.Level {
-	if bareCommand(tree) != "" {
+	// These two cannot if their table is partitioned.
+	if bareCommand(tree) != "" || tree.GetReindexStmt() != nil || tree.GetClusterStmt() != nil {
 		return txn.Bare
 	}
 	return txn.ReadCommitted
@@ -88,11 +89,11 @@ func (c *change) run() error {
 	if err := c.makeLogged(); err != nil {
 		return err
 	}
-	if command := bareCommand(c.Tree); command != "" {
-		if c.Options.Level != txn.Bare {
-			return sqlerr.New("25001", "%s cannot run inside a transaction block", command)
-		}
+	if c.Options.Level == txn.Bare {
 		return c.runBare()
+	}
+	if command := bareCommand(c.Tree); command != "" {
+		return sqlerr.New("25001", "%s cannot run inside a transaction block", command)
 	}
 	if handled, err := c.runTemporary(); handled {
 		return err
@@ -105,7 +106,7 @@ func (c *change) run() error {
 	case *pg.Node_DoStmt:
 		return c.runBlock(n.DoStmt)
 	case *pg.Node_TruncateStmt:
-		return c.truncate(n.TruncateStmt)
+		return c.runGuarded(single, func() error { return c.truncate(n.TruncateStmt) })
 	case *pg.Node_CreateTableAsStmt:
 		return c.createAs(n.CreateTableAsStmt)
 	case *pg.Node_RefreshMatViewStmt:
@@ -117,12 +118,15 @@ func (c *change) run() error {
 	case *pg.Node_CallStmt:
 		return c.runCode(c.SQL)
 	case *pg.Node_AlterDatabaseSetStmt:
-		return c.everywhere(database)
+		return c.runGuarded(database, func() error { return c.everywhere(database) })
 	case *pg.Node_CreateRoleStmt, *pg.Node_AlterRoleStmt, *pg.Node_AlterRoleSetStmt, *pg.Node_DropRoleStmt, *pg.Node_GrantRoleStmt:
-		return c.everywhere(roles)
+		return c.runGuarded(roles, func() error { return c.everywhere(roles) })
 	}
 	if c.Tree.GetRenameStmt().GetRenameType() == pg.ObjectType_OBJECT_ROLE || c.Tree.GetCommentStmt().GetObjtype() == pg.ObjectType_OBJECT_ROLE {
-		return c.everywhere(roles)
+		return c.runGuarded(roles, func() error { return c.everywhere(roles) })
 	}
-	return c.explainForeignKey(c.everywhere(single))
+	if concernsLargeObject(c.Tree) {
+		return c.runGuarded(single, c.onFirstAlone)
+	}
+	return c.runGuarded(single, func() error { return c.explainForeignKey(c.everywhere(single)) })
 }

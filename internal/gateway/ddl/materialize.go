@@ -1,6 +1,8 @@
 package ddl
 
 import (
+	"slices"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
@@ -9,43 +11,53 @@ import (
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
-// A materialized view's rows are on shard 0. If its query needs other shards, it is emptied and then filled like a table.
+// A materialized view's rows are on shard 0. They are replaced like a table's, by DELETE and INSERT. That is no
+// change of schema, readers go on meanwhile, and older snapshots keep the rows that they had.
 
 func (c *change) refresh(s *pg.RefreshMatViewStmt) error {
-	if err := c.lock(); err != nil {
-		return err
-	}
 	view := c.relation(s.Relation)
-	if view == nil || !view.Materialized || s.SkipData || c.before.AnalyzeQuery(view).Reach <= catalog.ShardZero {
-		return c.apply(single, []shardwire.Statement{c.own()}, nil)
+	if view == nil || !view.Materialized || s.SkipData {
+		return c.runGuarded(single, c.onFirstAlone)
 	}
-	if err := c.apply(single, []shardwire.Statement{sql("REFRESH MATERIALIZED VIEW " + view.QualifiedName() + " WITH NO DATA")}, nil); err != nil {
-		return err
+	// PostgreSQL has its own ways to keep the owner's code from reaching the caller's rights.
+	if u := c.before.AnalyzeQuery(view); u.Reach <= catalog.ShardZero && (u.Sets != nil || u.Dynamic) {
+		return c.runGuarded(single, c.onFirstAlone)
 	}
+	if s.Concurrent && !slices.ContainsFunc(view.Unique, func(u catalog.Unique) bool { return u.Exact }) {
+		e := sqlerr.New("55000", "cannot refresh materialized view %q concurrently", view.Schema+"."+view.Name)
+		e.Hint = "Create a unique index with no WHERE clause on one or more columns of the materialized view."
+		return e
+	}
+	if c.Options.ReadOnly {
+		return sqlerr.New("25006", "cannot execute REFRESH MATERIALIZED VIEW in a read-only transaction")
+	}
+	c.Txn.Record()
 	err := c.materialize(view)
 	c.setTag("REFRESH MATERIALIZED VIEW")
 	return err
 }
 
-// materialize fills an empty view.
+// onFirstAlone runs DDL whose object has no contents on the other shards.
+func (c *change) onFirstAlone() error { return c.apply(single, []shardwire.Statement{c.own()}, nil) }
+
+// materialize gives a view the rows of its query. As in PostgreSQL, that runs as the view's owner.
 func (c *change) materialize(view *catalog.Relation) error {
-	// PostgreSQL runs the query as the view's owner. A member of that role must not lend its own rights to the owner's query.
-	owns, err := c.ask(sql("SELECT pg_catalog.pg_get_userbyid(relowner) = current_user FROM pg_catalog.pg_class WHERE oid = $1::pg_catalog.regclass", view.QualifiedName()))
-	if err != nil {
-		return err
-	}
-	if owns.value() != "t" {
-		return sqlerr.Unsupported("SET ROLE to its owner first.", "only its owner can fill %s from several shards", view.Name)
-	}
-	if err := c.do(first, privileged("open_view", view.QualifiedName(), "true")); err != nil {
-		return err
-	}
 	query, err := sqltext.Parse(view.Definition)
 	if err != nil {
 		return err
 	}
-	if err := c.fill(view, query[0].Stmt); err != nil {
+	if u := c.after.AnalyzeQuery(view); u.Sets != nil {
+		return sqlerr.Unsupported("Use a table, and fill it with INSERT ... SELECT.", "the query of %s changes a setting, and needs several shards", view.Name)
+	}
+	owner, err := c.ask(privileged("open_view", view.QualifiedName()))
+	if err != nil {
 		return err
 	}
-	return c.do(first, privileged("open_view", view.QualifiedName(), "false"))
+	if _, err := c.Query(c.after, owner.value(), "DELETE FROM "+view.QualifiedName()); err != nil {
+		return tidy(err, false)
+	}
+	if err := c.fill(view, owner.value(), query[0].Stmt); err != nil {
+		return err
+	}
+	return c.do(first, privileged("close_view", view.QualifiedName()))
 }

@@ -35,7 +35,7 @@ func (c *change) truncate(s *pg.TruncateStmt) error {
 		return err
 	}
 	if c.onlyPlain(s.Relations) && s.Behavior != pg.DropBehavior_DROP_CASCADE {
-		return c.apply(single, []shardwire.Statement{c.own()}, nil)
+		return c.onFirstAlone()
 	}
 	if err := c.everywhere(single); err != nil {
 		return err
@@ -63,6 +63,11 @@ func (c *change) runBlock(s *pg.DoStmt) error {
 		return sqlerr.Unsupported("Run its statements from the client, or put them in a function declared with create_distributed_function.",
 			"this DO block cannot run on one shard: it %s", u.Why)
 	}
+	return c.runPlain()
+}
+
+// runPlain runs code on shard 0, where any DDL in it is refused.
+func (c *change) runPlain() error {
 	c.Txn.Record()
 	part := c.part(c.own(), 0, false)
 	part.Blind = false
@@ -112,6 +117,11 @@ func (c *change) createAs(s *pg.CreateTableAsStmt) error {
 	if isTemporary(s.Into.Rel) {
 		return c.createTemporaryAs(s, empty)
 	}
+	if allowed, err := c.hasRights(false); err != nil {
+		return err
+	} else if !allowed {
+		return sqlerr.New("42501", "permission denied to create %s", s.Into.Rel.Relname)
+	}
 	if err := c.lock(); err != nil {
 		return err
 	}
@@ -129,11 +139,11 @@ func (c *change) createAs(s *pg.CreateTableAsStmt) error {
 	if s.Objtype == pg.ObjectType_OBJECT_MATVIEW {
 		return c.materialize(c.after.Relations()[created])
 	}
-	return c.fill(c.after.Relations()[created], shell.Query)
+	return c.fill(c.after.Relations()[created], "", shell.Query)
 }
 
-// fill inserts a query's rows into a new table. It changes the query.
-func (c *change) fill(table *catalog.Relation, query *pg.Node) error {
+// fill inserts a query's rows into an empty table, as role unless that is empty. It changes the query.
+func (c *change) fill(table *catalog.Relation, role string, query *pg.Node) error {
 	tree.Walk(query, func(n *pg.Node) bool {
 		// The new table must not hide one of the same name further along the search path.
 		if name := n.GetRangeVar(); name != nil && name.Relname == table.Name && c.relation(name) != nil {
@@ -145,7 +155,7 @@ func (c *change) fill(table *catalog.Relation, query *pg.Node) error {
 	if err != nil {
 		return err
 	}
-	messages, err := c.Query(c.after, "INSERT INTO "+table.QualifiedName()+" "+text)
+	messages, err := c.Query(c.after, role, "INSERT INTO "+table.QualifiedName()+" "+text)
 	for m, rest := pgwire.Cut(messages); m != nil; m, rest = pgwire.Cut(rest) {
 		if count, ok := strings.CutPrefix(string(m.Body()), "INSERT 0 "); ok && m.Type() == 'C' {
 			c.setTag("SELECT " + strings.TrimSuffix(count, "\x00"))

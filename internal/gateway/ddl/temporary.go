@@ -98,7 +98,7 @@ func (c *change) createTemporaryAs(s *pg.CreateTableAsStmt, shell shardwire.Stat
 	if err := c.createTemporary(s.Into.Rel, s.Into.OnCommit, shell); err != nil || s.Into.SkipData || c.after == c.before {
 		return err
 	}
-	return c.fill(&catalog.Relation{Schema: "pg_temp", Name: s.Into.Rel.Relname}, tree.Clone(s.Query))
+	return c.fill(&catalog.Relation{Schema: "pg_temp", Name: s.Into.Rel.Relname}, "", tree.Clone(s.Query))
 }
 
 func (c *change) dropTemporary(s *pg.DropStmt) (handled bool, err error) {

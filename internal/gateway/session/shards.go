@@ -137,8 +137,11 @@ func (s *session) runDDL(st *step, d *plan.DDL, alone bool) error {
 		Statement: shardwire.Statement{SQL: p.statement.sql, ParamTypes: p.statement.types, Bind: p.bind},
 		Tree:      d.Tree, Txn: s.txn, Options: s.begun, Catalog: s.env.Catalog, Path: s.path.schemas, Times: s.env.Times(),
 		Alone: alone && !s.script.several, Lapsed: s.tx.lapsed,
-		Query: func(cat *catalog.Catalog, sql string) ([]byte, error) {
+		Query: func(cat *catalog.Catalog, role, sql string) ([]byte, error) {
 			s.useCatalog(cat)
+			if role != "" {
+				defer s.actAs(role)()
+			}
 			return s.collect(sql, p.statement.types, args.WithResultFormats(nil))
 		},
 	}
@@ -163,6 +166,22 @@ func (s *session) runDDL(st *step, d *plan.DDL, alone bool) error {
 		}
 	}
 	return err
+}
+
+// actAs changes the current role until the function returned is called.
+func (s *session) actAs(role string) (restore func()) {
+	was := s.settings.Current
+	var oid uint32
+	if r := s.env.Catalog.Role(role); r != nil {
+		oid = r.OID
+	}
+	use := func(v *settings.Values) {
+		s.settings.Current = v
+		s.adopt()
+		s.txn.SetSettings(v.Backend)
+	}
+	use(was.WithRole(role, oid))
+	return func() { use(was) }
 }
 
 func (s *session) useCatalog(cat *catalog.Catalog) {

@@ -1,0 +1,59 @@
+-- What the gateway needs to take DDL's locks on all shards or none, and to keep them from roles that have no use for them.
+
+-- The users' relations that this transaction has locked against writers, as a JSON array of objects.
+CREATE FUNCTION sluice.strong_locks(token bytea) RETURNS jsonb LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  RETURN (SELECT coalesce(jsonb_agg(jsonb_build_object('OID', relation::bigint, 'Mode', mode) ORDER BY relation), '[]') FROM pg_locks
+    WHERE pid = pg_backend_pid() AND locktype = 'relation' AND relation >= 16384 AND mode ~ '^(Share|ShareRowExclusive|Exclusive|AccessExclusive)Lock');
+END $$;
+
+-- Takes such locks by Name. If patience is not empty, it waits no longer for each, and then takes none and returns false.
+CREATE FUNCTION sluice.take_locks(locks jsonb, patience text, token bytea) RETURNS boolean LANGUAGE plpgsql :PRIVILEGED AS $$
+DECLARE
+  usual text := current_setting('lock_timeout');
+  wanted record;
+BEGIN
+  PERFORM sluice.authorize(token);
+  PERFORM set_config('lock_timeout', patience, true) WHERE patience <> '';
+  FOR wanted IN SELECT * FROM jsonb_to_recordset(locks) AS l ("Name" text, "Mode" text) LOOP
+    EXECUTE format('LOCK ONLY %s IN %s MODE', wanted."Name", regexp_replace(left(wanted."Mode", -4), '([A-Z])', ' \1', 'g'));
+  END LOOP;
+  PERFORM set_config('lock_timeout', usual, true);
+  RETURN true;
+EXCEPTION WHEN lock_not_available THEN
+  IF patience = '' THEN
+    RAISE;
+  END IF;
+  RETURN false;
+END $$;
+
+-- Whether the role has a right that DDL needs, other than those that every role has over itself and its large objects.
+-- With through_code, that of a SECURITY DEFINER function counts too.
+CREATE FUNCTION sluice.has_ddl_right(through_code boolean, token bytea) RETURNS boolean LANGUAGE plpgsql :PRIVILEGED AS $$
+DECLARE
+  actor oid := (SELECT oid FROM pg_authid WHERE rolname = sluice.actor());
+BEGIN
+  PERFORM sluice.authorize(token);
+  IF has_database_privilege(actor, current_database(), 'CREATE') OR EXISTS (SELECT FROM sluice.user_schemas WHERE has_schema_privilege(actor, oid, 'CREATE')) THEN
+    RETURN true;
+  END IF;
+  RETURN EXISTS (SELECT FROM sluice.role_admins WHERE role = actor)
+    OR EXISTS (SELECT FROM pg_auth_members WHERE admin_option AND pg_has_role(actor, member, 'MEMBER'))
+    OR EXISTS (SELECT FROM pg_shdepend WHERE deptype = 'o' AND pg_has_role(actor, refobjid, 'USAGE')
+      AND classid NOT IN ('pg_class'::regclass, 'pg_largeobject'::regclass, 'pg_default_acl'::regclass))
+    OR EXISTS (SELECT FROM pg_class c WHERE oid >= 16384 AND relpersistence = 'p' AND (pg_has_role(actor, relowner, 'USAGE')
+      OR EXISTS (SELECT FROM aclexplode(relacl) WHERE (is_grantable OR privilege_type IN ('TRUNCATE', 'TRIGGER', 'MAINTAIN'))
+        AND (grantee = 0 OR pg_has_role(actor, grantee, 'USAGE')))))
+    OR through_code AND EXISTS (SELECT FROM pg_proc WHERE prosecdef AND pronamespace IN (SELECT oid FROM sluice.user_schemas)
+      AND has_function_privilege(actor, oid, 'EXECUTE'));
+END $$;
+
+-- The first step of DROP INDEX CONCURRENTLY, taken on all shards at once. An invalid index promises nothing.
+CREATE FUNCTION sluice.invalidate_index(name text, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  UPDATE pg_index SET indisvalid = false, indisclustered = false, indisreplident = false WHERE indexrelid = to_regclass(name);
+  -- This makes backends read the table's indexes again.
+  UPDATE pg_class SET relname = relname WHERE oid = (SELECT indrelid FROM pg_index WHERE indexrelid = to_regclass(name));
+END $$;

@@ -1,0 +1,153 @@
+package ddl
+
+import (
+	"encoding/json"
+	"slices"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// In PostgreSQL a transaction that has a table may go on using it while DDL waits. Here it may have the table
+// on one shard and come to another later. So DDL waits on one shard at a time, and holds the table on no other meanwhile.
+
+const (
+	// lockPatience is how long DDL keeps a table on some shards while it waits for it on others.
+	lockPatience = "50ms"
+	// politeRounds is how often DDL lets go. Steady traffic always has the table somewhere, so in the end it must insist.
+	politeRounds = 3
+)
+
+var (
+	savepoint = sql("SAVEPOINT sluice_ddl")
+	rollBack  = sql("ROLLBACK TO sluice_ddl")
+	release   = sql("RELEASE sluice_ddl")
+)
+
+// tableLock is an element of what sluice.strong_locks gives and sluice.take_locks takes.
+type tableLock struct {
+	OID        uint32
+	Name, Mode string
+}
+
+// mayLockElsewhere reports whether the statement could need tables that are in use on the other shards.
+func (c *change) mayLockElsewhere() bool {
+	// PostgreSQL lets a transaction use a new enum's values only if no savepoint came between.
+	enum := c.Tree.GetCreateEnumStmt() != nil || c.Tree.GetAlterEnumStmt() != nil
+	return !enum && c.before.Shards > 1 && slices.ContainsFunc(c.before.Relations(), (*catalog.Relation).Spread)
+}
+
+// runFirst runs a statement's part on shard 0, and returns once the tables that it locked there are locked on all shards.
+func (c *change) runFirst(statements []shardwire.Statement) ([][]reply, error) {
+	if !c.mayLockElsewhere() {
+		return c.lockThen(statements...)
+	}
+	held := privileged("strong_locks")
+	replies, err := c.lockThen(slices.Concat([]shardwire.Statement{savepoint, held}, statements, []shardwire.Statement{held})...)
+	if err != nil {
+		return nil, err
+	}
+	last := len(replies) - 1
+	locks, err := c.newLocks(replies[1][0], replies[last][0])
+	if err != nil {
+		return nil, err
+	}
+	if locks == "" {
+		return replies[2:last], c.do(first, release)
+	}
+	if err := c.do(c.others(), savepoint); err != nil {
+		return nil, err
+	}
+	busy, err := c.tryLocks(c.others(), locks)
+	if err != nil {
+		return nil, err
+	}
+	if busy < 0 {
+		return replies[2:last], c.do(c.all(), release)
+	}
+	if err := c.awaitLocks(busy, locks); err != nil {
+		return nil, err
+	}
+	return c.send(first, statements...)
+}
+
+// newLocks returns, for sluice.take_locks, the locks that a statement added on tables that have rows on other shards.
+func (c *change) newLocks(before, after reply) (string, error) {
+	var had, has, added []tableLock
+	if err := json.Unmarshal([]byte(before.value()), &had); err != nil {
+		return "", err
+	}
+	if err := json.Unmarshal([]byte(after.value()), &has); err != nil {
+		return "", err
+	}
+	old := make(map[tableLock]bool, len(had))
+	for _, l := range had {
+		old[l] = true
+	}
+	for _, l := range has {
+		if r := c.before.RelationByOID(l.OID); r != nil && r.Spread() && !old[l] {
+			added = append(added, tableLock{Name: r.QualifiedName(), Mode: l.Mode})
+		}
+	}
+	if added == nil {
+		return "", nil
+	}
+	return asJSON(added), nil
+}
+
+// tryLocks returns a shard that did not give the locks in time, or -1.
+func (c *change) tryLocks(shards []int, locks string) (busy int, err error) {
+	replies, err := c.send(shards, privileged("take_locks", locks, lockPatience))
+	if err != nil {
+		return 0, err
+	}
+	if i := slices.IndexFunc(replies[0], func(r reply) bool { return r.value() != "t" }); i >= 0 {
+		return shards[i], nil
+	}
+	return -1, nil
+}
+
+// awaitLocks undoes all since the savepoint, and gets the locks on all shards.
+func (c *change) awaitLocks(busy int, locks string) (err error) {
+	wait := privileged("take_locks", locks, "")
+	for round := 0; round < politeRounds && busy >= 0; round++ {
+		if err := c.do(c.all(), rollBack); err != nil {
+			return err
+		}
+		if err := c.do([]int{busy}, wait); err != nil {
+			return err
+		}
+		if busy, err = c.tryLocks(c.all(), locks); err != nil {
+			return err
+		}
+	}
+	return c.do(c.all(), wait, release)
+}
+
+// hasRights reports whether the transaction may keep the schema locked.
+func (c *change) hasRights(throughCode bool) (bool, error) {
+	if c.locked || c.before.Changed {
+		return true, nil
+	}
+	flag := "false"
+	if throughCode {
+		flag = "true"
+	}
+	r, err := c.ask(privileged("has_ddl_right", flag))
+	return r.value() == "t", err
+}
+
+// runWithoutRights gives a role that has no right to DDL the answer to its statement, and leaves it no lock.
+func (c *change) runWithoutRights(k kind) error {
+	replies, err := c.send(first, savepoint, privileged("begin_change", string(k), ""), c.own(), rollBack, release)
+	if err != nil {
+		return err
+	}
+	// It owns nothing, so there was nothing to drop.
+	if c.Tree.GetDropStmt() != nil {
+		c.messages, c.tag = append(c.messages, replies[2][0].messages...), replies[2][0].tag
+		return nil
+	}
+	return sqlerr.Unsupported("Run it by itself, outside a transaction block.", "a role with no right to change the schema cannot keep it locked")
+}
