@@ -79,15 +79,9 @@ BEGIN
   END IF;
 END $$;
 
-CREATE FUNCTION sluice.note_reset() RETURNS boolean LANGUAGE sql SECURITY DEFINER
-  RETURN pg_current_xact_id() IS NOT NULL AND sluice.backend_nextval('sluice.resets') IS NOT NULL;
-CREATE FUNCTION sluice.set_value(regclass, bigint, boolean) RETURNS bigint LANGUAGE plpgsql STRICT AS $$
-BEGIN
-  $2 := sluice.backend_setval($1, $2, $3);
-  RETURN CASE WHEN sluice.note_reset() THEN $2 END;
-END $$;
-CREATE OR REPLACE FUNCTION pg_catalog.setval(regclass, bigint, boolean) RETURNS bigint LANGUAGE sql RETURN sluice.set_value($1, $2, $3);
-CREATE OR REPLACE FUNCTION pg_catalog.setval(regclass, bigint) RETURNS bigint LANGUAGE sql RETURN sluice.set_value($1, $2, true);
+CREATE OR REPLACE FUNCTION pg_catalog.setval(regclass, bigint, boolean) RETURNS bigint LANGUAGE sql
+  RETURN CASE WHEN pg_current_xact_id() IS NOT NULL THEN sluice.backend_setval($1, $2, $3) END;
+CREATE OR REPLACE FUNCTION pg_catalog.setval(regclass, bigint) RETURNS bigint LANGUAGE sql RETURN setval($1, $2, true);
 
 -- nextval for an identity column that the gateway fills. As in PostgreSQL, it takes rights on the table and none on the sequence.
 CREATE FUNCTION sluice.nextval(target regclass) RETURNS bigint LANGUAGE plpgsql :PRIVILEGED AS $$
@@ -99,16 +93,17 @@ BEGIN
   RETURN nextval(target);
 END $$;
 
--- Shard 0's node draws up to so many values for other shards. Logged names the WAL record that covers them.
-CREATE FUNCTION sluice.draw_values(target regclass, wanted bigint, OUT drawn bigint[], OUT logged text) LANGUAGE plpgsql AS $$
+-- Shard 0's node draws up to so many values for other shards. The last WAL record, for this file, covers the values up to logged.
+CREATE FUNCTION sluice.draw_values(target regclass, wanted bigint, OUT drawn bigint[], OUT file oid, OUT logged text, OUT rising boolean) LANGUAGE plpgsql AS $$
 DECLARE
   first bigint := sluice.backend_nextval(target);
   s pg_sequence := (SELECT q FROM pg_sequence q WHERE seqrelid = target);
   room numeric := div(CASE WHEN s.seqincrement > 0 THEN s.seqmax ELSE s.seqmin END::numeric - first, s.seqincrement);
 BEGIN
   drawn := first || ARRAY(SELECT sluice.backend_nextval(target) FROM generate_series(1, least(wanted - 1, room)::integer));
-  EXECUTE format('SELECT concat_ws('' '', $1, last_value + log_cnt * $2::numeric, pg_sequence_last_value(''sluice.resets'')) FROM %s', target)
-    INTO logged USING pg_relation_filenode(target), s.seqincrement;
+  EXECUTE format('SELECT last_value + log_cnt * $1::numeric FROM %s', target) INTO logged USING s.seqincrement;
+  file := pg_relation_filenode(target);
+  rising := s.seqincrement > 0;
 END $$;
 
 -- Follows each DDL statement. A cache would be lost whenever a session changes backends, and dummies must never run out.

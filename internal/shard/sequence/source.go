@@ -26,9 +26,22 @@ const (
 type source struct {
 	Term
 	db *pgxpool.Pool
-	// durable names, for a sequence, the last of its WAL records that was waited for. One record covers 32 values.
-	durable map[string]string
-	mu      sync.Mutex
+	mu sync.Mutex
+	// last has each sequence's latest draw, which is durable.
+	last map[string]position
+}
+
+// position is a draw, and what tells its WAL record from others. One record covers 32 values.
+type position struct {
+	value  int64
+	file   uint32
+	logged string
+	rising bool
+}
+
+// follows reports whether p has the same record as an earlier draw. After setval has gone back, a new record may look like the old.
+func (p position) follows(earlier position) bool {
+	return p.file == earlier.file && p.logged == earlier.logged && p.value != earlier.value && (p.value > earlier.value) == p.rising
 }
 
 func openSource(ctx context.Context, term Term) (*source, error) {
@@ -47,20 +60,21 @@ func openSource(ctx context.Context, term Term) (*source, error) {
 		return nil, err
 	}
 	context.AfterFunc(ctx, db.Close)
-	return &source{Term: term, db: db, durable: map[string]string{}}, nil
+	return &source{Term: term, db: db, last: map[string]position{}}, nil
 }
 
 // draw returns values that no later primary can give again. Of PostgreSQL's errors, only
 // exhaustion is final: a sequence that is locked or missing may belong to DDL that is committing.
 func (s *source) draw(ctx context.Context, name string, count int) (values []int64, err error) {
-	var logged string
-	err = s.db.QueryRow(ctx, `SELECT * FROM sluice.draw_values($1::text::regclass, $2)`, name, count).Scan(&values, &logged)
+	var at position
+	err = s.db.QueryRow(ctx, `SELECT * FROM sluice.draw_values($1::text::regclass, $2)`, name, count).Scan(&values, &at.file, &at.logged, &at.rising)
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.Code == codeExhausted {
 		return nil, sqlerr.New(e.Code, "%s", e.Message)
 	} else if err != nil {
 		return nil, errors.New(err.Error())
 	}
-	if err := s.awaitDurable(ctx, name, logged); err != nil {
+	at.value = values[0]
+	if err := s.awaitDurable(ctx, name, at); err != nil {
 		return nil, err
 	}
 	if !s.Leased() {
@@ -69,21 +83,20 @@ func (s *source) draw(ctx context.Context, name string, count int) (values []int
 	return values, nil
 }
 
-func (s *source) awaitDurable(ctx context.Context, name, logged string) error {
+func (s *source) awaitDurable(ctx context.Context, name string, at position) error {
 	s.mu.Lock()
-	known := s.durable[name] == logged
+	known := at.follows(s.last[name])
 	s.mu.Unlock()
-	if known {
-		return nil
-	}
-	if err := s.Sync(ctx); err != nil {
-		return err
+	if !known {
+		if err := s.Sync(ctx); err != nil {
+			return err
+		}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.durable) >= remembered {
-		clear(s.durable)
+	if len(s.last) >= remembered {
+		clear(s.last)
 	}
-	s.durable[name] = logged
+	s.last[name] = at
 	return nil
 }
