@@ -9,15 +9,15 @@ import (
 )
 
 // With two backends a shard, sessions cannot help meeting on them.
+var crowded = testcluster.Options{Shards: 2, Gateways: 2, ShardFlags: []string{"--max-backends=2"}}
+
 var cluster *testcluster.Cluster
 
-func TestMain(m *testing.M) {
-	testcluster.Main(m, &cluster, testcluster.Options{Shards: 2, Gateways: 2, ShardFlags: []string{"--max-backends=2"}})
-}
+func TestMain(m *testing.M) { testcluster.Main(m, &cluster, crowded) }
 
 // dsnOf logs a role in with its name as its password.
-func dsnOf(t *testing.T, gateway int, role string) string {
-	u, err := url.Parse(cluster.DSNs()[gateway])
+func dsnOf(t *testing.T, c *testcluster.Cluster, gateway int, role string) string {
+	u, err := url.Parse(c.DSNs()[gateway])
 	testcluster.Check(t, err)
 	u.User = url.UserPassword(role, role)
 	return u.String()

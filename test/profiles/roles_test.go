@@ -14,8 +14,8 @@ func TestSessionKeepsItsRoleNotItsName(t *testing.T) {
 		CREATE ROLE leaver LOGIN PASSWORD 'leaver'; CREATE ROLE mover LOGIN PASSWORD 'mover'`)
 	var leavers, movers []testcluster.Session
 	for gateway := range 2 { // the second gateway learns of the change from a shard's refusal
-		leavers = append(leavers, testcluster.Dial(t, dsnOf(t, gateway, "leaver")))
-		movers = append(movers, testcluster.Dial(t, dsnOf(t, gateway, "mover")))
+		leavers = append(leavers, testcluster.Dial(t, dsnOf(t, cluster, gateway, "leaver")))
+		movers = append(movers, testcluster.Dial(t, dsnOf(t, cluster, gateway, "mover")))
 		leavers[gateway].Run("SELECT 1")
 	}
 	admin.Run(`DROP ROLE leaver; ALTER ROLE mover RENAME TO moved;
@@ -30,7 +30,7 @@ func TestSessionKeepsItsRoleNotItsName(t *testing.T) {
 
 func TestSetRoleKeepsTheRoleNotItsName(t *testing.T) {
 	admin := newSession(t, "CREATE ROLE acting LOGIN PASSWORD 'acting'; CREATE ROLE hat ROLE acting")
-	s := testcluster.Dial(t, dsnOf(t, 0, "acting"))
+	s := testcluster.Dial(t, dsnOf(t, cluster, 0, "acting"))
 	s.Run("SET ROLE hat")
 	admin.Run("ALTER ROLE hat RENAME TO cap; CREATE ROLE hat ROLE acting")
 	s.Want("cap", "SELECT current_user")
@@ -47,7 +47,7 @@ func TestResetsBringBackTheDefaultRole(t *testing.T) {
 		"SET SESSION AUTHORIZATION DEFAULT": "crew", "RESET SESSION AUTHORIZATION": "crew", "RESET ROLE": "crew",
 		"DISCARD ALL": "crew", "SET role TO DEFAULT": "crew", "RESET ALL": "hand", "SET SESSION AUTHORIZATION hand": "hand",
 	} {
-		s := testcluster.Dial(t, dsnOf(t, 0, "hand"))
+		s := testcluster.Dial(t, dsnOf(t, cluster, 0, "hand"))
 		if got := s.RunEach("SET ROLE NONE", reset, "SELECT current_user"); got != want {
 			t.Errorf("after %s the role is %s, want %s", reset, got, want)
 		}
@@ -59,17 +59,17 @@ func TestNoLoginStopsOnlyNewSessions(t *testing.T) {
 		INSERT INTO crates SELECT generate_series(1, 8); CREATE ROLE porter LOGIN PASSWORD 'porter'; GRANT SELECT ON crates TO porter`)
 	const shown = `SELECT rolcanlogin, EXISTS (SELECT FROM pg_user WHERE usename = rolname), EXISTS (SELECT FROM pg_group WHERE groname = rolname)
 		FROM pg_roles WHERE rolname = 'porter'`
-	open := testcluster.Dial(t, dsnOf(t, 0, "porter"))
+	open := testcluster.Dial(t, dsnOf(t, cluster, 0, "porter"))
 	for _, change := range []string{"ALTER ROLE porter NOLOGIN", "ALTER ROLE porter NOINHERIT", "DO 'BEGIN CREATE TABLE pallets (); END'"} {
 		admin.Run(change)
 		open.Want("8", "SELECT count(*) FROM crates")
 		admin.Want("f|f|t", shown)
-		_, err := pgconn.Connect(t.Context(), dsnOf(t, 1, "porter"))
+		_, err := pgconn.Connect(t.Context(), dsnOf(t, cluster, 1, "porter"))
 		if testcluster.SQLState(err) != "28000" {
 			t.Errorf("a login after %s: %v", change, err)
 		}
 	}
 	admin.Run("ALTER ROLE porter LOGIN")
 	admin.Want("t|t|f", shown)
-	testcluster.Dial(t, dsnOf(t, 1, "porter")).Want("8", "SELECT count(*) FROM crates")
+	testcluster.Dial(t, dsnOf(t, cluster, 1, "porter")).Want("8", "SELECT count(*) FROM crates")
 }

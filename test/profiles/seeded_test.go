@@ -15,7 +15,7 @@ import (
 
 var (
 	seed  = flag.Uint64("seed", 1, "the seed of TestSessionsGetTheirOwnAnswers")
-	steps = flag.Int("steps", 1500, "how many steps it takes")
+	steps = flag.Int("steps", 1000, "how many steps it takes")
 )
 
 // Each function leaves, or reads, one kind of thing that a backend keeps.
@@ -39,7 +39,7 @@ END $$;
 CREATE TRIGGER label BEFORE UPDATE ON goods FOR EACH ROW EXECUTE FUNCTION label();
 SET check_function_bodies = off;
 CREATE FUNCTION price() RETURNS text LANGUAGE plpgsql AS $$
-	DECLARE p prices.price%TYPE := (SELECT price FROM prices); BEGIN RETURN p || ' ' || pg_typeof(p); END $$;
+	DECLARE p PRICE_TYPE; BEGIN SELECT price INTO p FROM prices; RETURN p || ' ' || pg_typeof(p); END $$;
 CREATE FUNCTION due() RETURNS float8 LANGUAGE plpgsql AS $$ BEGIN RETURN extract(epoch FROM timestamptz '05/06/2031 12:00'); END $$;
 CREATE FUNCTION mark(v text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN set_config('market.mark', v, false); END $$;
 CREATE FUNCTION visit(shop text) RETURNS text LANGUAGE sql RETURN set_config('market.shop', shop, true);
@@ -121,15 +121,25 @@ func (w *twin) transaction(r *rand.Rand) string {
 	return "BEGIN; " + strings.Join(statements, "; ") + []string{"; COMMIT", "; ROLLBACK"}[r.IntN(2)]
 }
 
+// Backends are shared more freely if no function declares a variable by a name that depends on the search path.
 func TestSessionsGetTheirOwnAnswers(t *testing.T) {
-	plain := plainpg.Start(t)
-	testcluster.Dial(t, plain).RunEach("CREATE FUNCTION create_distributed_table(text, text) RETURNS int RETURN 0", market)
-	newSession(t, market)
+	for name, declaration := range map[string]string{"by path": "prices.price%TYPE", "portable": "numeric"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			compareSessions(t, strings.Replace(market, "PRICE_TYPE", declaration, 1))
+		})
+	}
+}
+
+func compareSessions(t *testing.T, schema string) {
+	c, plain := testcluster.Start(t, crowded), plainpg.Start(t)
+	testcluster.Dial(t, plain).RunEach("CREATE FUNCTION create_distributed_table(text, text) RETURNS int RETURN 0", schema)
+	c.Session(t, 0).Run(schema)
 
 	r := rand.New(rand.NewPCG(*seed, 0))
 	connect := func() *twin {
 		role := []string{"ada", "ben"}[r.IntN(2)]
-		w := &twin{shared: testcluster.Dial(t, dsnOf(t, r.IntN(2), role)), alone: testcluster.Dial(t, plain+" user="+role), log: []string{"-- " + role}}
+		w := &twin{shared: testcluster.Dial(t, dsnOf(t, c, r.IntN(2), role)), alone: testcluster.Dial(t, plain+" user="+role), log: []string{"-- " + role}}
 		w.run("SET " + meaningChanges[r.IntN(3)])
 		return w
 	}

@@ -15,6 +15,7 @@ import (
 	"io"
 	"maps"
 	"net"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -49,6 +50,8 @@ type Server struct {
 
 	imports imports
 	costly  costly
+	// examined is the last schema version that was checked for being portable, and portableAt the last that was.
+	examined, portableAt atomic.Uint64
 }
 
 // Backend is one connection to PostgreSQL.
@@ -71,7 +74,7 @@ type Backend struct {
 	loan       loan
 	// lasting has the settings that it has between transactions.
 	lasting *Profile
-	// folded are the custom settings' values that its plans may hold, once it is no longer unfolding.
+	// folded are the settings that its plans may hold, once it is no longer unfolding.
 	folded    string
 	unfolding bool
 	// drawer is the session whose values currval gives, and nextDrawer the one after what is queued.

@@ -24,16 +24,21 @@ type history struct {
 	owner   uint64
 }
 
-// compiled says how stored code has run. PL/pgSQL keeps what the names in a function meant at its first call.
+// compiled says how stored code has run. PL/pgSQL compiles a function at its first call, and nothing makes it do so again.
 type compiled struct {
-	meaning, naming string
-	schema          uint64
+	profile *Profile
+	schema  uint64
 	// session is the only one that has run any, or else zero.
 	session uint64
 }
 
+// holdsUnder reports whether functions would compile under p as they did. Portable says that names make no difference.
+func (c *compiled) holdsUnder(p *Profile, portable bool) bool {
+	return c.profile.compiling == p.compiling && (portable || c.profile.naming == p.naming)
+}
+
 // serves reports whether a session would find nothing that another has left.
-func (h *history) serves(d Demand) bool {
+func (h *history) serves(d Demand, portable bool) bool {
 	if h.private && h.owner != d.Session {
 		return false
 	}
@@ -45,7 +50,7 @@ func (h *history) serves(d Demand) bool {
 	if h.code == nil || h.private && h.code.session == d.Session {
 		return true
 	}
-	return !d.Fresh && h.code.meaning == d.Profile.meaning && h.code.schema == d.Schema
+	return !d.Fresh && h.code.schema == d.Schema && h.code.holdsUnder(d.Profile, portable)
 }
 
 // outdated reports whether no demand for this schema version, or a later one, can be served.
@@ -62,20 +67,20 @@ func (h *history) define(p *Profile) {
 	}
 }
 
-// misleads reports whether other sessions have compiled code here, in which names meant something else than under p.
-func (h *history) misleads(session uint64, p *Profile) bool {
-	return h.code != nil && h.code.session != session && h.code.naming != p.naming
+// misleads reports whether other sessions have compiled code here that may not hold under p.
+func (h *history) misleads(session uint64, p *Profile, portable bool) bool {
+	return h.code != nil && h.code.session != session && !h.code.holdsUnder(p, portable)
 }
 
 // record notes that a statement of d's session runs, under p's settings.
-func (h *history) record(d Demand, p *Profile, c Conduct) {
+func (h *history) record(d Demand, p *Profile, c Conduct, portable bool) {
 	mixed := false
 	switch {
 	case c.NoCode:
 	case h.code == nil:
-		h.code = &compiled{p.meaning, p.naming, d.Schema, d.Session}
+		h.code = &compiled{p, d.Schema, d.Session}
 	default:
-		mixed = h.code.meaning != p.meaning
+		mixed = !h.code.holdsUnder(p, portable)
 		if h.code.session != d.Session {
 			h.code.session = 0
 		}

@@ -1,7 +1,6 @@
 package pool
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 
@@ -25,6 +24,9 @@ type loan struct {
 // and readies it for statements planned for that schema version.
 func (b *Backend) Adopt(d Demand) error {
 	b.loan = loan{Demand: d, current: d.Profile}
+	if b.lasting.naming != d.Profile.naming && !d.Fresh {
+		b.learnPortable(d.Schema)
+	}
 	if s := &b.statements; s.full() || s.suspect || d.Schema > s.schema {
 		if len(s.users) > 0 || s.full() {
 			// PostgreSQL would replan by itself, but refuses if the result's types have changed.
@@ -109,10 +111,10 @@ func (b *Backend) queueValues(p *Profile, names []string, local bool) int {
 	return len(names)
 }
 
-// queueUnfold drops the plans that were made under other values of the custom
-// settings, since a function that claims to be immutable folds those into a plan.
+// queueUnfold drops the plans that stored code may have made under other settings. Those hold
+// its literals as they were read then, and the results of functions that claim to be immutable.
 func (b *Backend) queueUnfold() int {
-	folded := b.loan.current.folded
+	folded := b.loan.current.planning
 	stale := b.history.code != nil && (b.folded != folded || b.unfolding)
 	if b.folded = folded; !stale {
 		return 0
@@ -148,7 +150,8 @@ func (b *Backend) Replan() error {
 // Admit must precede each of a user's statements. It returns the number of statements that it has queued.
 func (b *Backend) Admit(c Conduct) (queued int) {
 	l := &b.loan
-	if !c.NoCode && b.history.misleads(l.Session, l.current) {
+	portable := b.server.portable(l.Schema)
+	if !c.NoCode && b.history.misleads(l.Session, l.current, portable) {
 		b.QueueOwn(checkCompiled)
 		queued++
 	}
@@ -157,17 +160,9 @@ func (b *Backend) Admit(c Conduct) (queued int) {
 		b.QueueOwn(discardSequences)
 		queued++
 	}
-	b.history.record(l.Demand, l.current, c)
+	b.history.record(l.Demand, l.current, c, portable)
 	l.traced = l.traced || !c.Traceless
 	return queued
-}
-
-// checkCompiled restarts a transaction that has changed its search path, if that matters to any function.
-const checkCompiled = "SELECT sluice.check_compiled()"
-
-// failed takes the body of an ErrorResponse.
-func (b *Backend) failed(body []byte) {
-	b.loan.misled = b.loan.misled || bytes.Contains(body, []byte("function sluice.check_compiled()"))
 }
 
 // unfinished reports whether Finish has anything to do.

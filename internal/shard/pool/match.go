@@ -16,8 +16,8 @@ type fit int
 
 const (
 	unfit fit = iota
-	otherMeaning
-	sameMeaning
+	otherParsing
+	sameParsing
 	sameSettings
 	// own comes first, so that a session does not make ever more backends private.
 	own
@@ -25,16 +25,16 @@ const (
 
 func (b *Backend) fit(d Demand) fit {
 	switch {
-	case b.role != d.Profile.role || !b.history.serves(d):
+	case b.role != d.Profile.role || !b.history.serves(d, b.server.portable(d.Schema)):
 		return unfit
 	case b.history.private:
 		return own
 	case b.lasting.settings == d.Profile.settings:
 		return sameSettings
-	case b.lasting.meaning == d.Profile.meaning:
-		return sameMeaning
+	case b.lasting.parsing == d.Profile.parsing:
+		return sameParsing
 	}
-	return otherMeaning
+	return otherParsing
 }
 
 // takeIdle lends the idle backend that fits d best, or returns nil.

@@ -7,7 +7,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
-// passing are the settings that leave no mark on what is parsed or compiled under them.
+// passing are the settings that leave no mark on what is parsed, planned or compiled under them.
 var passing = []string{"application_name", "client_min_messages", "lock_timeout", "maintenance_work_mem", "work_mem"}
 
 // Profile is the role that a session logged in as, with all its settings. It is immutable.
@@ -15,35 +15,45 @@ type Profile struct {
 	role     string
 	settings shardwire.Settings
 	values   map[string]string
-	// meaning spells out the settings under which statements are parsed and functions compiled.
-	meaning string
-	// naming is the part of that which decides what a name refers to.
-	naming string
-	// customs are the names of the custom settings, and folded spells out their values.
+	// customs are the names of the custom settings.
 	customs []string
-	folded  string
+	// These spell out the settings under which statements are parsed, those that a plan
+	// may hold, those that decide what a name refers to, and PL/pgSQL's own.
+	parsing, planning, naming, compiling string
 }
 
 // NewProfile copies its arguments.
 func NewProfile(role string, settings shardwire.Settings) *Profile {
 	p := &Profile{role: strings.Clone(role), settings: shardwire.Settings(strings.Clone(string(settings))), values: map[string]string{}}
-	var meaning, folded strings.Builder
+	var planning strings.Builder // custom settings may be many
 	for rest := string(p.settings); rest != ""; {
 		var name, value string
 		name, rest, _ = strings.Cut(rest, "\x00")
 		value, rest, _ = strings.Cut(rest, "\x00")
-		p.values[name] = value
-		switch {
-		case isCustom(name):
-			p.customs = append(p.customs, name)
-			folded.WriteString(name + "\x00" + value + "\x00")
-		case !slices.Contains(passing, name):
-			meaning.WriteString(name + "\x00" + value + "\x00")
-		}
+		p.add(name, value, &planning)
 	}
-	p.meaning, p.folded = meaning.String(), folded.String()
-	p.naming = p.values["search_path"] + "\x00" + p.values["role"]
+	p.planning = planning.String()
 	return p
+}
+
+func (p *Profile) add(name, value string, planning *strings.Builder) {
+	p.values[name] = value
+	if slices.Contains(passing, name) {
+		return
+	}
+	planning.WriteString(name + "\x00" + value + "\x00")
+	if isCustom(name) {
+		p.customs = append(p.customs, name)
+		return
+	}
+	setting := name + "\x00" + value + "\x00"
+	p.parsing += setting
+	switch {
+	case name == "search_path" || name == "role":
+		p.naming += setting
+	case strings.HasPrefix(name, "plpgsql."):
+		p.compiling += setting
+	}
 }
 
 func isCustom(name string) bool {

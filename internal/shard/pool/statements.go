@@ -115,9 +115,9 @@ var noParameters = []byte{0, 0, 0, 0, 0, 0}
 func (b *Backend) QueueBind(sql string, types []uint32, bind []byte, schema uint64) {
 	var c cache
 	if s := &b.statements; schema != 0 && schema == s.schema {
-		if c = s.users[b.loan.current.meaning]; c == nil {
+		if c = s.users[b.loan.current.parsing]; c == nil {
 			c = cache{}
-			s.users[b.loan.current.meaning] = c
+			s.users[b.loan.current.parsing] = c
 		}
 	}
 	b.literals.bound++
