@@ -8,6 +8,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [snapshots](snapshots.md) | How do separate servers show one snapshot? |
 | | [commit](commit.md) | Who decides a commit, and what does its record cost? |
 | | [lanes](lanes.md) | How do quick reads share a backend? |
+| | [profiles](profiles.md) | Which sessions may share a backend, and its plans? |
 | | [wake-ups](wake-ups.md) | What do threads and system calls cost a statement? |
 | | [cores](cores.md) | Why does a node keep to as few cores as it can? |
 | | [failover](failover.md) | How is a primary replaced in a second, with one disk in doubt? |

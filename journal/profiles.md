@@ -1,0 +1,76 @@
+# Who may share a backend
+
+Sessions take turns on a shard's backends. The first release cleaned a backend after any transaction that had run stored code, with seven statements. Probes then found one session's state in another's answers:
+
+| What stayed behind | What the next session got |
+| --- | --- |
+| A plan with an `IMMUTABLE` function of a custom setting folded into it | Another tenant's rows, through row security |
+| A PL/pgSQL function, compiled with one search path's types | 4 for 4.35 |
+| The random seed | The same "random" numbers |
+| `pg_trgm`'s threshold, set by a function that passed for a read | Other matches |
+| The fact that a temporary table had been used | A refusal to set `temp_buffers` |
+
+No statement clears the seed, compiled functions, the names of custom settings or the lock on `temp_buffers`, not even `DISCARD ALL`. So a longer list of cleaning statements was no answer. A backend now has a history (`shard/pool/history.go`), and a demand that the history does not allow gets another backend.
+
+## Three designs
+
+1. **Clean**, as before. Wrong.
+2. **One profile for life**: a role, a schema version and all settings, with a few values that may change in place. Code that is not proved traceless makes the backend private. This is the simplest to trust ([patch](variants/one-profile-for-life.patch)).
+3. **Bind only what has been compiled.** Private as in 2. Otherwise settings change in place, with `DISCARD PLANS` once stored code has run. That is chosen.
+
+The figures are processor time of the shard node and its PostgreSQL, in µs a transaction. Four `pgbench` clients drew one of 200 tenants for each transaction, on one shard with 32 backends. There were two rounds of 1,000 transactions each, on a very busy machine, so only factors of two mean anything. The last column is from a later run, in which the first design took 120 to 540 for the reads and 680 to 1,540 for the others.
+
+| Each transaction sets | and then runs | 1. Clean | 2. One profile | 3, first form | 3, final |
+| --- | --- | --- | --- | --- | --- |
+| `ROLE` | a read | 340, 260 | 11,960, 14,320 | 550, 440 | 260, 300 |
+| `search_path` | a read | 370, 220 | 12,400, 9,850 | 440, 490 | 230, 340 |
+| a custom setting | a read | 240, 220 | 680, 250 | 430, 510 | 260, 250 |
+| nothing | a trigger | 1,550, 1,200 | 870, 1,000 | 640, 810 | 420, 620 |
+| a custom setting | a trigger | 1,700, 1,140 | 1,210, 1,140 | 1,370, 1,840 | 640, 680 |
+| `search_path` | a trigger | 1,420, 1,760 | 16,330, 13,010 | 14,750, 12,220 | 900, 1,370 |
+| nothing | a function that calls `set_config` | 1,290, 1,030 | 2,070, 1,960 | 2,180, 1,840 | 1,750, 1,600 |
+
+Design 2 starts a backend for most transactions as soon as there are more tenants than backends, which costs 40 times the work. A role or a schema for each tenant is too common for that.
+
+The first form of design 3 let a backend change its settings until it had run stored code. We guessed that this would be enough. It is not: such applications have triggers too. So we asked what outlasts `DISCARD PLANS`. For traceless code it is only the declarations of PL/pgSQL functions, and these differ between paths only if they hold a name that several schemas have. `sluice.compiles_alike()` looks for one, once for each schema version. If there is none, backends move freely. If there is, they are bound to a path and role, at the price in the table.
+
+One gap is accepted. If a declared type's name is unique but not on a session's path, PostgreSQL fails the call, and a backend that has compiled the function runs it.
+
+## What a history must also cover
+
+- **A path that changes inside a transaction**, which by then has its backend. If others have compiled code there and the schema is not portable, the transaction restarts, and its session's next demand gets a backend without code. Refusing every such change was the alternative, but most are harmless.
+- **DDL** asks for a backend without others' code, since `ALTER TABLE` and then a call would meet the old types. If the transaction has written before its DDL, it already has its backend, and may meet them. So may a pooled connection to PostgreSQL.
+- **`currval`.** `DISCARD SEQUENCES` goes before the first statement that draws or recalls, when another session drew last. It rides in the same pipeline.
+- **A private backend is still reset** after each transaction that may have left something. That is not for other sessions. Without it an advisory lock would outlive its use, and an answer would depend on whether the pool had needed the room.
+- **Changes inside a transaction are local**, so the backend is back at known settings however the transaction ends. That saved the reset that used to follow them.
+- **The queue.** A freed backend goes to the first demand that it suits, not the head. Otherwise two roles in one full queue replace a backend at every turn. The head stops being passed after 30 ms.
+
+## Roles
+
+A session kept its role's name, so a new role of that name lent it its rights. The gateway now keeps OIDs, and reads the names from the catalog that it plans with. A shard refuses any other catalog version, and closes its backends when roles change.
+
+`NOLOGIN` broke open sessions, since each new backend logs in. Logging in as the superuser and switching would let stored code switch back. Lifting the flag around each login needs three commits, and a crash between them would leave the role able to log in. So on the shards a role that ever had `LOGIN` keeps it, a table says that it is barred, and `pg_roles` is redefined to show that.
+
+## Defaults
+
+Each member had its own `--pg-setting timezone`, so two copies of one reference row could differ. We weighed refusing such settings, which breaks working clusters, and sending all of them with every request. Instead they stay out of PostgreSQL's configuration. A member lists them in one custom setting, a gateway reads one member's list, and its sessions start with those values, checked like any other.
+
+`ALTER DATABASE ... SET` is kept out of PostgreSQL's catalog too, where the node's own connections would obey it. A plain `pg_dump` omits database settings, but not a schema's security label, so a label holds a copy.
+
+A setting that names a dropped text search configuration cannot be given to a new backend at all. PostgreSQL would fail only the statements that use it; we refuse all, until `RESET`.
+
+## Plans for literals
+
+The gateway turns literals into parameters, so that plans can be kept. After five runs with a common value, PostgreSQL then read a rare one with the common one's plan, 60 times slower.
+
+The main job at 4,000 statements a second on four shards, three alternating rounds on a busy machine. The figure is the shards' processor time over the gateway's, which the choice does not affect and which moves with the machine's load:
+
+| Statements with literals | Rounds | Mean |
+| --- | --- | --- |
+| always keep their plans ([patch](variants/literals-keep-plans.patch)) | 3.08, 3.26, 2.69 | 3.01 |
+| are planned afresh after a slow run | 3.18, 3.22, 2.85 | 3.08 |
+| are always planned afresh ([patch](variants/literals-always-planned.patch)) | 3.73, 3.52, 3.08 | 3.44 |
+
+Always planning costs the shards 14%, though only one session in five sends literals. The middle way is within the noise. A run of over 2 ms buys one fresh plan for each 20 µs that it took, so time lost to bad plans stays a fraction of time spent planning. It counts the backend's processor time: on the clock, overload would make every statement look slow, and add planning just then.
+
+We did not exempt statements by their form, such as those that name a shard key, since a shard key can be as skewed as any column. The price of measuring is that a statement which has been quick so far can get one bad run.
