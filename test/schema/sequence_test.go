@@ -147,6 +147,24 @@ func TestDefaultsNeedPostgresRights(t *testing.T) {
 	s.Want("12|1", "SELECT count(DISTINCT n), count(DISTINCT at) FROM t")
 }
 
+func TestADefaultMayCallIntoAClosedSchema(t *testing.T) {
+	s := begin(t)
+	s.RunEach("CREATE SCHEMA closed", "CREATE FUNCTION closed.pick() RETURNS int LANGUAGE sql AS 'SELECT 7'",
+		"CREATE TABLE t (k int DEFAULT closed.pick(), note text)", "CREATE TABLE r (k int, n float8 DEFAULT closed.pick() + random())",
+		"SELECT create_distributed_table('t', 'k'), create_reference_table('r')", "CREATE ROLE filler LOGIN PASSWORD 'p'",
+		"GRANT USAGE ON SCHEMA "+schemaOf(t)+" TO filler", "GRANT INSERT ON t, r TO filler")
+	other := testcluster.Dial(t, dsn(t, cluster, 1, url.UserPassword("filler", "p")))
+	other.RunEach("SET search_path = "+schemaOf(t), "INSERT INTO t (note) VALUES ('a')", "INSERT INTO r VALUES (1)")
+	s.RunEach("ALTER TABLE t ALTER k SET DEFAULT closed.pick() + 1", "ALTER TABLE t RENAME TO u")
+	other.Run("INSERT INTO u (note) VALUES ('b')")
+	s.Want("a; b", "SELECT note FROM u WHERE k = 7; SELECT note FROM u WHERE k = 8")
+	s.Want("1|7", "SELECT count(DISTINCT n), floor(max(n)) FROM r, u")
+	s.Run("REVOKE EXECUTE ON FUNCTION closed.pick FROM PUBLIC")
+	other.Fails("42501", "INSERT INTO u (note) VALUES ('c')", "SELECT closed.pick()")
+	s.Run("DROP SCHEMA closed CASCADE")
+	s.Want("0", "SELECT count(*) FROM pg_proc WHERE proname ~ '^default_[0-9a-f]{32}$'")
+}
+
 func TestAKeyAndItsTwinComeFromOneDraw(t *testing.T) {
 	s := begin(t)
 	s.RunEach("CREATE SEQUENCE q", "CREATE TABLE t (id int DEFAULT nextval('q'), twin int DEFAULT currval('q'), label text)", "CREATE TABLE src (k int, label text)",

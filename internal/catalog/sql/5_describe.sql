@@ -40,7 +40,8 @@ UNION ALL
 SELECT 'f', p.oid, hashtid(p.ctid)::bigint + p.xmin::text::bigint + coalesce(hashtext(label), 0) 
   + (probin IS NULL AND sluice.is_implicit(p.oid))::int
 FROM pg_proc p LEFT JOIN sluice.labels ON objoid = p.oid AND classoid = 'pg_proc'::regclass
-WHERE p.oid >= 16384 AND pronamespace = ANY (ARRAY(SELECT oid FROM sluice.user_schemas))
+WHERE p.oid >= 16384 AND (pronamespace = ANY (ARRAY(SELECT oid FROM sluice.user_schemas))
+  OR pronamespace = to_regnamespace('sluice') AND proname ^@ 'default_')
 UNION ALL
 SELECT 't', t.oid, hashtid(t.ctid)::bigint + t.xmin::text::bigint + CASE
   WHEN typtype = 'e' THEN (SELECT coalesce(sum(hashtext(enumlabel)), 0) FROM pg_enum WHERE enumtypid = t.oid)
@@ -67,6 +68,8 @@ BEGIN
     'NotNull', attnotnull, 'Identity', nullif(attidentity::text, ''), 'Generated', nullif(attgenerated <> '', false),
     'Default', CASE WHEN attgenerated <> '' THEN NULL
       WHEN attidentity <> '' THEN format('sluice.nextval(%L::regclass)', s.sequence::regclass)
+      WHEN atthasdef AND to_regproc('sluice.' || sluice.stand_in_name(target, attname)) IS NOT NULL
+        THEN format('sluice.%s()', sluice.stand_in_name(target, attname))
       WHEN atthasdef THEN (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = target AND adnum = a.attnum)
       ELSE pg_get_expr(typdefaultbin, 0) END,
     'Sequence', s.sequence::bigint) ORDER BY a.attnum)
@@ -241,7 +244,8 @@ CREATE FUNCTION sluice.describe(scope text) RETURNS void LANGUAGE plpgsql
   SET enable_seqscan = off SET enable_mergejoin = off AS $$
 DECLARE
   holders oid[];
-  touched oid[] := CASE WHEN scope = 'tables' THEN sluice.touched() END;
+  touched oid[] := CASE WHEN scope = 'tables' AND NOT EXISTS (SELECT FROM pg_proc WHERE proname >= 'default_' AND proname < 'default`' AND age(xmin) <= 0)
+    THEN sluice.touched() END;
   keys text[] := ARRAY(SELECT kind || oid FROM unnest(touched) oid, unnest('{r,t}'::text[]) kind);
 BEGIN
   IF scope = 'column' THEN
