@@ -25,6 +25,7 @@ func TestSessionKeepsItsRoleNotItsName(t *testing.T) {
 		movers[gateway].Want("moved|moved", "SELECT session_user, current_user")
 		leavers[gateway].Fails("28000", "UPDATE wages SET wage = 0", "SELECT * FROM wages")
 	}
+	admin.Want("1", "SELECT count(*) FROM sluice.sessions WHERE role = 'moved'")
 	admin.Want("60", "SELECT sum(wage) FROM wages")
 }
 

@@ -96,6 +96,7 @@ func (s *session) login() (err error) {
 	if err != nil {
 		return err
 	}
+	s.userOID = role.OID
 	s.equip()
 	s.work.held = append(s.work.held, accepted...)
 	if err := s.welcome(startup, role); err != nil {
@@ -133,7 +134,6 @@ func (s *session) welcome(startup login.Startup, role *catalog.Role) error {
 	case !s.server.register(s):
 		return sqlerr.New(sqlerr.CodeOverloaded, "sorry, too many clients already: this gateway allows %d", s.server.config.Limits.Sessions)
 	}
-	s.userOID = role.OID
 	if err := s.applyDefaults(startup, role); err != nil {
 		return err
 	}

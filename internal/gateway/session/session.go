@@ -41,7 +41,7 @@ type session struct {
 	conn   net.Conn
 	client net.Addr
 	key    login.Key
-	// user is the present name of the role that logged in.
+	// user is the present name of the role that logged in. Other sessions may read only its OID.
 	user    string
 	userOID uint32
 

@@ -81,7 +81,8 @@ func (s *session) signal(pid string, cause error) (bool, error) {
 }
 
 func (s *session) oversees(other *session) bool {
-	return s.path.role == operator || s.path.role == other.user
+	role := s.env.Catalog.Role(s.path.role)
+	return s.path.role == operator || role != nil && role.OID == other.userOID
 }
 
 // record is a row of one of the gateway's views, by column name.
@@ -116,7 +117,7 @@ func (s *session) sessionsView(name string) (records []record) {
 		if name == "transactions" && a.began.IsZero() {
 			continue
 		}
-		record := map[string]any{"pid": int32(other.key.PID), "role": other.user, "application_name": a.application, "state": a.state()}
+		record := map[string]any{"pid": int32(other.key.PID), "role": nameOf(s.env.Catalog, other.userOID, ""), "application_name": a.application, "state": a.state()}
 		// An id is enough to abort a transaction, and a statement may hold secrets.
 		if s.oversees(other) {
 			record["client_addr"], record["connected"], record["state_change"] = other.client.String(), a.connected, a.since

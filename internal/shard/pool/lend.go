@@ -58,7 +58,7 @@ var errReplaced = errors.New("the backend must be replaced")
 // explainSetting rewords PostgreSQL's refusal of a value that it once accepted.
 func explainSetting(err error) error {
 	if e, ok := errors.AsType[*sqlerr.Error](err); ok && e.Code == "22023" {
-		return sqlerr.Unsupported("RESET the setting.", "a setting of this session names something that no longer exists: %s", e.Message)
+		return sqlerr.Unsupported("RESET the setting.", "a setting of this session is no longer valid: %s", e.Message)
 	}
 	return err
 }
