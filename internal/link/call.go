@@ -8,7 +8,10 @@ import (
 	"fmt"
 )
 
-const kindCall Kind = 1
+const (
+	kindCall Kind = 1
+	kindText Kind = 2
+)
 
 // Mux says what a listening node does with new streams. It must be complete before Serve.
 type Mux struct {

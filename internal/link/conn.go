@@ -20,6 +20,7 @@ import (
 	"log/slog"
 	"net"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -56,6 +57,7 @@ type Conn struct {
 	wake   chan struct{}
 	done   chan struct{}
 	heard  atomic.Bool
+	texts  Heard
 
 	// writing guards the socket's writing half, and spare and wrote.
 	writing sync.Mutex
@@ -64,6 +66,7 @@ type Conn struct {
 
 	mu      sync.Mutex
 	unsent  []byte
+	sent    Texts
 	streams map[uint32]*Stream
 	lastID  uint32
 	err     error
@@ -115,9 +118,16 @@ func (c *Conn) appendFrame(id uint32, flags byte, m Message) {
 		return
 	}
 	at := len(c.unsent)
+	idle := at == 0
 	b := append(c.unsent, make([]byte, headerSize)...)
-	if m != nil {
+	if wordy, ok := m.(Wordy); ok {
+		c.sent.begin()
+		b = slices.Insert(wordy.AppendWith(b, &c.sent), at, c.sent.definitions...)
+		at += len(c.sent.definitions)
+	} else if m != nil {
 		b = m.Append(b)
+	}
+	if m != nil {
 		b[at+8] = byte(m.Kind())
 	}
 	binary.BigEndian.PutUint32(b[at:], uint32(len(b)-at-headerSize))
@@ -126,7 +136,7 @@ func (c *Conn) appendFrame(id uint32, flags byte, m Message) {
 	c.unsent = b
 	if len(b) > maxUnsent {
 		c.failLocked(errors.New("the peer does not keep up"))
-	} else if at == 0 {
+	} else if idle {
 		select {
 		case c.wake <- struct{}{}:
 		default:
@@ -237,8 +247,12 @@ func (c *Conn) readFrame(r *bufio.Reader, large []byte) ([]byte, error) {
 		}
 		_, err = io.ReadFull(r, payload)
 	}
-	if err == nil {
+	switch {
+	case err != nil:
+	case kind != kindText:
 		c.deliver(id, kind, flags, payload)
+	case !c.texts.define(payload):
+		err = errors.New("a text is out of order")
 	}
 	return large, err
 }

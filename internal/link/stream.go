@@ -1,6 +1,6 @@
 package link
 
-// Kind tells messages apart. Zero is no message and 1 is Call's. The shard
+// Kind tells messages apart. Zero is no message, and 1 and 2 are the link's own. The shard
 // protocol uses 16 to 63, the oracle 64 to 79, and elections 80 to 95.
 type Kind byte
 

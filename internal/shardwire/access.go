@@ -39,9 +39,9 @@ type Access struct {
 	// Refers has the tables whose rows it may lock to check a foreign key.
 	Refers Tables
 
-	// Row is the one row that it names by a unique key, or zero. A statement that is neither Blind nor
-	// without Effect queues for that row's turn, Proved or not. So name a row only if the statement
-	// reads it without a lock, or waits for its exclusive lock: not with Skips, and not FOR SHARE.
+	// Row is the one row that it names by a unique key, or zero. A statement that may lock it queues for
+	// its turn (see Statement.Turn). So name a row only if the statement reads it without a lock, inserts
+	// it, or waits for its exclusive lock: not with Skips, and not FOR SHARE.
 	Row Row
 }
 

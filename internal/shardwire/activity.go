@@ -44,8 +44,8 @@ const maxShown = 512
 func (s *Statement) Shown() string { return strings.Clone(s.SQL[:min(len(s.SQL), maxShown)]) }
 
 // StatementFor returns the statement that takes the turn, or nil.
-func (r *Request) StatementFor(turn uint64) *Statement {
-	if i := slices.IndexFunc(r.Statements, func(s Statement) bool { return s.Turn == turn }); turn != 0 && i >= 0 {
+func (r *Request) StatementFor(turn Row) *Statement {
+	if i := slices.IndexFunc(r.Statements, func(s Statement) bool { return s.Turn() == turn }); turn != 0 && i >= 0 {
 		return &r.Statements[i]
 	}
 	return nil

@@ -1,6 +1,8 @@
 package shardwire
 
 import (
+	"time"
+
 	"github.com/sluicedb/sluice/internal/timestamp"
 	"github.com/sluicedb/sluice/internal/txid"
 )
@@ -10,7 +12,19 @@ import (
 const (
 	MethodResolve = "shard.resolve"
 	MethodLookup  = "shard.lookup"
+	MethodPin     = "shard.pin"
 )
+
+const (
+	// PinAfter is the age from which a gateway pins a snapshot on every shard, and how often it does so again.
+	// A shard remembers only its last million commits for the snapshots that are not pinned.
+	PinAfter = 5 * time.Second
+	// PinLease is how long a pin lasts.
+	PinLease = time.Minute
+)
+
+// Pins lists old snapshots that a gateway may still bring to the shard. The answer is an empty struct.
+type Pins []timestamp.Timestamp
 
 // Resolve asks a home what became of an attempt.
 type Resolve struct {

@@ -1,15 +1,11 @@
 package shardwire
 
 import (
-	"encoding/binary"
 	"errors"
 	"time"
-	"unsafe"
 
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/strain"
-	"github.com/sluicedb/sluice/internal/timestamp"
-	"github.com/sluicedb/sluice/internal/txid"
 )
 
 // ErrMalformed reports a payload that is not the message it claims to be.
@@ -19,65 +15,113 @@ var ErrMalformed = errors.New("malformed shard message")
 func (*Request) Kind() link.Kind { return KindRequest }
 
 // Append implements link.Message.
-func (r *Request) Append(b []byte) []byte {
-	b = appendNumbers(b, r.Term, r.Schema, r.Clock.Tick, r.Clock.Counter, r.Age, uint64(r.Isolation),
-		r.Snapshot.Tick, r.Snapshot.Counter, uint64(r.Flags), uint64(r.Then), uint64(r.Home), r.HomeTerm)
-	b = appendNumbers(appendAttempt(b, r.Attempt), r.Times.Transaction, r.Times.Statement)
-	b = appendText(appendText(b, r.Role), r.Settings)
-	b = appendNumbers(b, uint64(len(r.Turns)))
-	b = appendNumbers(b, r.Turns...)
+func (r *Request) Append(b []byte) []byte { return r.AppendWith(b, nil) }
+
+// AppendWith implements link.Wordy.
+func (r *Request) AppendWith(b []byte, texts *link.Texts) []byte {
+	b = appendNumbers(b, r.Term, r.Schema, r.Age, uint64(r.Flags), uint64(r.Then), uint64(r.Home), r.HomeTerm)
+	b = appendNumbers(b, r.Times.Transaction, r.Times.Statement, uint64(r.LockTimeout), uint64(r.View.Mode))
+	b = appendTimestamps(b, r.Clock, r.View.At, r.View.Floor)
+	b = appendAttempt(b, r.Attempt)
+	b = appendKnown(b, r.Role, texts)
+	b = appendKnown(b, string(r.Settings), texts)
+	b = appendList(b, r.Turns)
+	b = appendNumbers(b, uint64(len(r.View.Seen)))
+	for i := range r.View.Seen {
+		b = appendAccess(b, &r.View.Seen[i])
+	}
 	b = appendNumbers(b, uint64(len(r.Statements)))
 	for i := range r.Statements {
 		s := &r.Statements[i]
-		b = appendText(appendText(b, s.SQL), s.Bind)
-		b = appendNumbers(b, uint64(s.Effect), uint64(s.Options), s.Turn, uint64(s.Locks), bit(s.Keys.All), uint64(len(s.Keys.Hashes)))
-		b = appendNumbers(b, s.Keys.Hashes...)
-		b = appendNumbers(b, uint64(len(s.ParamTypes)))
-		for _, oid := range s.ParamTypes {
-			b = appendNumbers(b, uint64(oid))
+		if s.Options&Once != 0 {
+			b = appendKnown(b, s.SQL, nil)
+		} else {
+			b = appendKnown(b, s.SQL, texts)
 		}
+		b = appendText(b, s.Bind)
+		b = appendList(b, s.ParamTypes)
+		b = appendNumbers(b, uint64(s.Effect), uint64(s.Options))
+		b = appendAccess(b, &s.Access)
 	}
 	return b
 }
 
 // Decode fills r from payload. Its strings and slices point into payload, which must never change again.
-func (r *Request) Decode(payload []byte) error {
+func (r *Request) Decode(payload []byte, texts link.Heard) error {
 	d := decoder{rest: payload}
-	r.Term, r.Schema, r.Clock, r.Age, r.Isolation = d.number(), d.number(), d.timestamp(), d.number(), Isolation(d.number())
-	r.Snapshot, r.Flags, r.Then = d.timestamp(), Flags(d.number()), Then(d.number())
-	r.Home, r.HomeTerm, r.Attempt = uint32(d.number()), d.number(), d.attempt()
-	r.Times = Times{d.number(), d.number()}
-	r.Role, r.Settings, r.Turns = d.text(), Settings(d.text()), decodeList[uint64](&d)
-	r.Statements = r.Statements[:0]
+	*r = Request{
+		Term: d.number(), Schema: d.number(), Age: d.number(), Flags: Flags(d.number()), Then: Then(d.number()),
+		Home: uint32(d.number()), HomeTerm: d.number(), Times: Times{d.number(), d.number()},
+		LockTimeout: time.Duration(d.number()), Statements: r.Statements[:0],
+	}
+	r.View.Mode = Mode(d.number())
+	r.Clock = d.timestamp()
+	r.View.At = d.timestamp()
+	r.View.Floor = d.timestamp()
+	r.Attempt = d.attempt()
+	r.Role = d.known(texts)
+	r.Settings = Settings(d.known(texts))
+	r.Turns = decodeList[Row](&d)
+	for n := d.count(); n > 0 && !d.bad; n-- {
+		r.View.Seen = append(r.View.Seen, d.access())
+	}
 	for n := d.count(); n > 0 && !d.bad; n-- {
 		r.Statements = append(r.Statements, Statement{
-			SQL: d.text(), Bind: d.bytes(), Effect: Effect(d.number()), Options: Options(d.number()), Turn: d.number(),
-			Locks:      Tables(d.number()),
-			Keys:       Keys{All: d.number() != 0, Hashes: decodeList[uint64](&d)},
-			ParamTypes: decodeList[uint32](&d),
+			SQL: d.known(texts), Bind: d.bytes(), ParamTypes: decodeList[uint32](&d),
+			Effect: Effect(d.number()), Options: Options(d.number()), Access: d.access(),
 		})
 	}
+	d.bad = d.bad || r.View.Mode > Bare || r.Then > Commit
 	return d.finish()
+}
+
+func (a *Access) bits() [11]*bool {
+	return [...]*bool{&a.Proved, &a.Traceless, &a.NoCode, &a.Blind, &a.Pointed, &a.Keys.All, &a.Lockless, &a.Skips, &a.Exclusive, &a.Draws, &a.Recalls}
+}
+
+func appendAccess(b []byte, a *Access) []byte {
+	bits := a.bits()
+	b = appendNumbers(b, pack(bits[:]), uint64(a.Reads), uint64(a.Writes), uint64(a.Locks), uint64(a.Refers), uint64(a.Row))
+	return appendList(b, a.Keys.Hashes)
+}
+
+func (d *decoder) access() Access {
+	packed := d.number()
+	a := Access{
+		Reads: Tables(d.number()), Writes: Tables(d.number()), Locks: Tables(d.number()), Refers: Tables(d.number()),
+		Row: Row(d.number()), Keys: Keys{Hashes: decodeList[uint64](d)},
+	}
+	bits := a.bits()
+	unpack(bits[:], packed)
+	return a
 }
 
 // Kind implements link.Message.
 func (*Done) Kind() link.Kind { return KindDone }
 
+func (m *Done) bits() [5]*bool {
+	return [...]*bool{&m.Joins, &m.HasXid, &m.Drew, &m.Unsettled, &m.Missed}
+}
+
 // Append implements link.Message.
 func (m *Done) Append(b []byte) []byte {
-	b = appendNumbers(b, uint64(m.Failure), m.Turn, m.Clock.Tick, m.Clock.Counter, m.Schema,
-		m.At.Tick, m.At.Counter, bit(m.HasXid), bit(m.Unsettled), uint64(m.Queued), uint64(m.Strain))
+	bits := m.bits()
+	b = appendNumbers(b, pack(bits[:]), uint64(m.Failure), uint64(m.Row), m.Schema, uint64(m.Queued), uint64(m.Strain))
+	b = appendTimestamps(b, m.Clock, m.At, m.Floor, m.Commit)
 	return appendText(appendText(b, m.Error), m.Rows)
 }
 
 // Decode fills m from payload. Rows and Error point into payload.
 func (m *Done) Decode(payload []byte) error {
 	d := decoder{rest: payload}
+	packed := d.number()
 	*m = Done{
-		Failure: Failure(d.number()), Turn: d.number(), Clock: d.timestamp(), Schema: d.number(), At: d.timestamp(),
-		HasXid: d.number() != 0, Unsettled: d.number() != 0, Queued: time.Duration(d.number()), Strain: strain.Level(d.number()),
+		Failure: Failure(d.number()), Row: Row(d.number()), Schema: d.number(), Queued: time.Duration(d.number()),
+		Strain: strain.Level(d.number()), Clock: d.timestamp(), At: d.timestamp(), Floor: d.timestamp(), Commit: d.timestamp(),
 		Error: d.bytes(), Rows: d.bytes(),
 	}
+	bits := m.bits()
+	unpack(bits[:], packed)
 	return d.finish()
 }
 
@@ -152,95 +196,4 @@ func (m *Probe) Decode(payload []byte) error {
 	d := decoder{rest: payload}
 	*m = Probe{Origin: d.attempt(), Age: d.number(), Round: d.number()}
 	return d.finish()
-}
-
-func appendNumbers(b []byte, numbers ...uint64) []byte {
-	for _, n := range numbers {
-		b = binary.AppendUvarint(b, n)
-	}
-	return b
-}
-
-func appendText[T ~string | ~[]byte](b []byte, s T) []byte {
-	return append(appendNumbers(b, uint64(len(s))), s...)
-}
-
-func appendAttempt(b []byte, a txid.Attempt) []byte {
-	return appendNumbers(b, a.Session, a.Seq, uint64(a.Issued), uint64(a.N))
-}
-
-func bit(set bool) uint64 {
-	if set {
-		return 1
-	}
-	return 0
-}
-
-// decoder returns zeros after its first error, so callers check once, at the end.
-type decoder struct {
-	rest []byte
-	bad  bool
-}
-
-func (d *decoder) number() uint64 {
-	v, n := binary.Uvarint(d.rest)
-	if n <= 0 {
-		d.rest, d.bad = nil, true
-		return 0
-	}
-	d.rest = d.rest[n:]
-	return v
-}
-
-// count reads a length, which cannot exceed the bytes left.
-func (d *decoder) count() int {
-	n := d.number()
-	if n > uint64(len(d.rest)) {
-		d.rest, d.bad = nil, true
-		return 0
-	}
-	return int(n)
-}
-
-func (d *decoder) bytes() []byte {
-	n := d.count()
-	if n == 0 {
-		return nil
-	}
-	b := d.rest[:n:n]
-	d.rest = d.rest[n:]
-	return b
-}
-
-func (d *decoder) text() string {
-	b := d.bytes()
-	return unsafe.String(unsafe.SliceData(b), len(b))
-}
-
-func (d *decoder) timestamp() timestamp.Timestamp {
-	return timestamp.Timestamp{Tick: d.number(), Counter: d.number()}
-}
-
-func (d *decoder) attempt() txid.Attempt {
-	key := txid.Key{Session: d.number(), Seq: d.number()}
-	return txid.Attempt{ID: txid.ID{Key: key, Issued: uint32(d.number())}, N: uint32(d.number())}
-}
-
-func decodeList[T uint32 | uint64](d *decoder) []T {
-	n := d.count()
-	if n == 0 {
-		return nil
-	}
-	list := make([]T, n)
-	for i := range list {
-		list[i] = T(d.number())
-	}
-	return list
-}
-
-func (d *decoder) finish() error {
-	if d.bad || len(d.rest) > 0 {
-		return ErrMalformed
-	}
-	return nil
 }

@@ -14,21 +14,32 @@ type decodable interface {
 	Decode([]byte) error
 }
 
+// whole is a Request on a link that has numbered no texts.
+type whole struct{ Request }
+
+func (w *whole) Decode(payload []byte) error { return w.Request.Decode(payload, nil) }
+
 func samples() []decodable {
 	attempt := txid.Attempt{ID: txid.ID{Key: txid.Key{Session: 1 << 63, Seq: 2}, Issued: 3}, N: 4}
+	at := func(n uint64) timestamp.Timestamp { return timestamp.Timestamp{Tick: n, Counter: n + 1} }
+	access := Access{
+		Proved: true, NoCode: true, Pointed: true, Lockless: true, Recalls: true,
+		Keys: Keys{Hashes: []uint64{12}}, Reads: 1, Writes: 2, Locks: 3, Refers: 4, Row: 13,
+	}
+	other := Access{Traceless: true, Blind: true, Skips: true, Exclusive: true, Draws: true, Keys: Keys{All: true}}
 	return []decodable{
-		&Request{
-			Term: 1, Schema: 2, Clock: timestamp.Timestamp{Tick: 3, Counter: 4}, Attempt: attempt, Age: 5, Role: "app",
-			Settings: "timezone\x00UTC\x00", Isolation: AtSnapshot, Snapshot: timestamp.Timestamp{Tick: 6, Counter: 7},
-			Flags: Record | Whole, Turns: []uint64{8, 9}, Then: Prepare, Home: 10, HomeTerm: 11, Times: Times{14, 15},
+		&whole{Request{
+			Term: 1, Schema: 2, Clock: at(3), Attempt: attempt, Age: 5, Role: "app", Settings: "timezone\x00UTC\x00",
+			View:  View{Mode: Movable, At: at(6), Floor: at(16), Seen: []Access{other}},
+			Flags: Record | Large, Turns: []Row{8, 9}, Then: Prepare, Home: 10, HomeTerm: 11, Times: Times{14, 15}, LockTimeout: 17,
 			Statements: []Statement{
-				{SQL: "SELECT $1", ParamTypes: []uint32{23}, Bind: []byte{1}, Effect: Writes, Options: Once, Keys: Keys{Hashes: []uint64{12}}, Turn: 13},
-				{SQL: "TABLE t", Keys: Keys{All: true}},
+				{SQL: "SELECT $1", ParamTypes: []uint32{23}, Bind: []byte{1}, Effect: Writes, Options: Once, Access: access},
+				{SQL: "TABLE t", Access: other},
 			},
-		},
+		}},
 		&Done{
-			Rows: Rows("rows"), Failure: Conflict, Error: []byte("why"), Turn: 1, Clock: timestamp.Timestamp{Tick: 2, Counter: 3},
-			Schema: 4, At: timestamp.Timestamp{Tick: 5, Counter: 6}, HasXid: true, Unsettled: true, Queued: 7,
+			Rows: Rows("rows"), Failure: Conflict, Error: []byte("why"), Row: 1, Clock: at(2), Schema: 4, At: at(5), Floor: at(7),
+			Commit: at(9), Joins: true, HasXid: true, Drew: true, Unsettled: true, Missed: true, Queued: 7,
 		},
 		new(Credit(1 << 20)),
 		&Decision{Committed: true, At: timestamp.Timestamp{Tick: 1, Counter: 2}},

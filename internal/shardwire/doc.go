@@ -2,54 +2,98 @@
 //
 // # Streams
 //
-// A stream starts with a Request. The node answers each Request with Rows any
-// number of times and then one Done; the gateway sends the next Request only
-// after that. A stream whose Request says Keep is a branch: the part of one
-// attempt that lives on this shard, with its backend, locks and turns. Closing
-// the stream rolls the branch back. A Done that reports a Failure other than
-// Failed or StaleSchema ends the stream, as does any Done after Release or
-// Commit. Reads on a shard where the attempt has no branch each take a stream
-// of their own, with Release, and hold nothing afterwards.
+// A stream starts with a Request. The node answers each Request with Rows any number of times and
+// then one Done; the gateway sends the next Request only after that. A stream whose Request says
+// Keep is a branch: the part of one attempt that lives on this shard, with its backend, locks and
+// turns. Closing the stream rolls the branch back. A Done whose Failure Ends it is the stream's
+// last message, as is any Done after Release or Commit. A read that needs nothing of the
+// attempt's branch may take a stream of its own, with Release.
+//
+// Nothing leaves the node until every commit that it could reveal is durable, and only under the
+// node's lease. If that takes seconds, the Request fails with NotPrimary, or Unknown if it commits.
+//
+// A session may have MaxSessionBackends streams with a backend on one shard. More wait, and then fail.
+//
+// # What a statement sees
+//
+// A branch's first statements make it one of two kinds, for good.
+//
+// An imported branch has a snapshot of its own, at the View's At. Exact and Movable begin one, unless
+// the Request says Native. Its statements can see a later At only if what they read has not changed
+// in between. Otherwise they fail with Conflict.
+//
+// A native branch runs at PostgreSQL's READ COMMITTED. A statement there can see the state at At
+// only if what it reads has not changed since. The node holds later commits on those tables and keys
+// back until PostgreSQL has taken the statement's snapshot. If it is too late for that, a Movable
+// View moves and any other is Behind. A statement that only reads, and needs neither the branch's
+// writes nor tables that it has locked exclusively, is better sent on a stream of its own, where any At will do.
+//
+// Two kinds of statement are exempt, since they are right at any later snapshot: those that are Blind,
+// and those that are Pointed, lock their row and find it. Under Exact and Movable that row must not have
+// changed since At, or the View has to move. Late takes only these two kinds.
+//
+// # Moving the snapshot
+//
+// An attempt's snapshot may move up to any timestamp until which all that it has seen is unchanged.
+// What it has seen is the Access of each statement so far that was not exempt.
+//
+// If all of that is on one shard, and the attempt has no other Request running, the gateway says Movable
+// and lists it in Seen. The node moves the snapshot if that escapes a conflict, and tells where in Done.At.
+// Otherwise the gateway says Exact. After Behind it checks Seen on each shard, from At up to Done.Floor,
+// and sends the Request again with that as At. A check is a Request without statements whose View has
+// At, Floor and Seen. It needs no backend, and fails with Conflict if anything in Seen has changed.
+//
+// # The lock rule
+//
+// Done.Floor is no earlier than the commit of any earlier holder of the locks that the Request took,
+// or zero if View.At is zero or high enough. The gateway keeps the highest, and sends it as View.Floor
+// until At has passed it. A statement that is not exempt runs only if what it reads is the same at At
+// and at Floor. The node applies that rule to later statements of the same Request too, and to the
+// statement itself if it runs code. The gateway checks those that ran on other shards meanwhile.
+//
+// The node learns from PostgreSQL which locks a statement took that is not Proved. If such a
+// statement, or one that waits for rows without naming one, raises the Floor in a Request that says
+// Fresh, it fails with Conflict: a rerun is cheap then, and later it would not be.
+//
+// # One snapshot for a READ COMMITTED statement
+//
+// A statement with parts on several shards, or with several steps, is Given its snapshot. Where it needs a
+// native branch, a Request with Hold first stops commits on what its statements read, and is answered
+// at once. At is the highest of the answers' clocks and a fresh tick. The hold ends once the next Request
+// without KeepsHold has taken its snapshot, or at once if that has no statements. Any Request with
+// an At lets the commits up to At through. A hold lapses after keeping a commit waiting for a second. It only makes
+// Behind unlikely, and Exact may use it too.
 //
 // # Commit
 //
-// Branches without an xid are closed. One of the others is the home.
+// The branches that reported Joins commit together, and the others are closed. One is the home.
 //
 //  1. If there are several, and one reported Unsettled, each first gets a Request that says Settle.
-//  2. All but the home get a Request that says Prepare, and answer with a proposal in Done.At.
-//  3. The home gets a Request that says Commit, whose Clock is no lower than every proposal
-//     and a tick asked for after the client's COMMIT arrived. Its commit is the decision.
+//  2. All but the home get a Request that says Prepare, and answer with a proposal in Done.Commit.
+//     One that turns out not to join answers without Joins, and its stream ends.
+//  3. The home gets a Request that says Commit, and Record if any branch prepared. Its Clock is no lower
+//     than every proposal and a tick asked for after the client's COMMIT arrived. Its commit is the decision.
 //  4. The gateway answers the client and sends each participant a Decision.
 //
-// A participant whose stream ends without a Decision, or that waits long, asks
-// the home with Resolve. So the gateway only carries messages: losing it
-// strands nothing. It may send an aborting Decision only if it has not sent
-// Commit or knows that the commit failed. If the home's answer is lost, it asks
-// with Resolve and Force before it tells the client anything.
+// Prepare and Commit may come with statements, if no branch of the attempt can be unsettled or there is only one.
+// A Prepare that fails, except with Unknown, leaves nothing prepared once the stream has ended.
+// If no branch reported HasXid or Drew and nothing is to be recorded, closing them all will do.
 //
-// A Request that says Commit may have statements, whose results must outlive the node. A few
-// bytes are stored with the outcome, and come in the Done or else in the Resolution. Anything
-// more is sent as Rows, and the node commits only once the gateway has answered a Receipt.
+// A participant whose stream ends without a Decision, or that waits long, asks the home with
+// Resolve. So the gateway only carries messages: losing it strands nothing. It may send an aborting
+// Decision only if it has not sent Commit or knows that the commit failed. If the home's answer is
+// lost, it asks with Resolve and Force before it tells the client anything.
 //
-// # One native snapshot on several shards
-//
-// A READ COMMITTED statement that writes, or reads where the attempt has a
-// branch, cannot import a snapshot. If it spans shards, each gets a Request
-// with Hold, which stops conflicting commits from becoming visible and is
-// answered at once. The next Request carries the statement and, as Snapshot, the
-// highest of the answers' clocks and a fresh tick. The hold ends when
-// PostgreSQL has taken its snapshot; if that takes too long, the Request fails with Conflict.
-//
-// A statement with several steps says Lasting too. A Request without statements then brings
-// the Snapshot, and each step runs under the hold, which ends with the Request that says EndsHold.
+// The results of statements that come with Commit must outlive the node. A few bytes are stored
+// with the outcome, and come in the Done or else in the Resolution. Anything more is sent
+// as Rows, and the node commits only once the gateway has answered a Receipt.
 //
 // # Deadlocks
 //
-// When a Request begins to wait for a turn, or has waited a few milliseconds for
-// a turn or a lock, the node sends a Probe on the stream of each branch that it
-// waits for. A gateway that receives a Probe for its attempt X aborts X if X is the
-// probe's origin. If X is younger than the origin, it becomes the origin. Unless X has
-// seen that origin in this round, the probe is passed to every stream where X has a
-// Request running. There it goes on to that Request's blockers. Only the youngest
-// in a cycle gets its own probe back.
+// When a Request begins to wait for another branch, the node sends a Probe on that branch's stream,
+// even if it has prepared. It repeats that at growing intervals. Those ahead in the same queue get none.
+// A gateway that receives a Probe for its attempt X aborts X if X is the probe's origin. If X is
+// younger than the origin, it becomes the origin. Unless X has seen that origin in this round, the
+// probe is passed to every stream where X has a Request running. There it goes on to that Request's
+// blockers. Only the youngest in a cycle gets its own probe back.
 package shardwire

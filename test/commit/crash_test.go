@@ -23,6 +23,8 @@ func TestCrashAtEachStepOfACommit(t *testing.T) {
 		{"participant-after-prepare", 2, "committed"},
 		{"participant-after-vote", 2, "committed"},
 		{"home-before-decide", 2, "committed"},
+		{"home-before-replication", 2, "committed"},
+		{"home-before-replication", 1, "committed"},
 		{"home-after-commit", 2, "committed"},
 		{"home-before-decide", 1, "committed"},
 		{"participant-before-finish", 2, "committed"},

@@ -80,7 +80,7 @@ var boundaryCases = map[string]func(*testing.T, *stage){
 		}
 	},
 	"after a row has left": func(_ *testing.T, s *stage) {
-		s.send("Q begin; select n from rivalry where k = 2")
+		s.send("Q begin; select sum(n)::int as n from rivalry")
 		s.expect("C BEGIN", "T", "D 0", "C SELECT 1", "Z T")
 		id := s.id
 		s.send("Q "+pinned, "Q commit")

@@ -138,7 +138,8 @@ func examples(t *testing.T, dsn string) map[string]example {
 func TestExamples(t *testing.T) {
 	dsn := cluster.DSNs()[0]
 	c := connect(t, 0)
-	c.Run("create table accounts (id bigint primary key, balance bigint); select create_distributed_table('accounts', 'id')")
+	// With a primary key the snapshot would move past the rival's commit.
+	c.Run("create table accounts (id bigint, balance bigint); select create_distributed_table('accounts', 'id')")
 	defer c.Run("drop table accounts")
 	for name, example := range examples(t, dsn) {
 		t.Run(name, func(t *testing.T) {

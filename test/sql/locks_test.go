@@ -148,16 +148,17 @@ func TestStepsShareOneSnapshot(t *testing.T) {
 	c.Want("t", "SELECT sum(n) > 0 FROM debits")
 }
 
-func TestStepThatHoldsCommitsDoesNotWaitForLocks(t *testing.T) {
+func TestStepThatHoldsCommitsLetsItsBlockerCommit(t *testing.T) {
 	a, b := connect(t), connect(t)
 	a.table("awaited", 8)
 	a.table("marked", 8)
-	const mark = readCommitted + "; UPDATE marked SET n = 1 WHERE id IN (SELECT id FROM awaited FOR UPDATE)"
 	a.Want("UPDATE 1", "BEGIN; UPDATE awaited SET n = 1 WHERE k = 1")
-	b.Want("SET", "SET sluice.retry_timeout = 0")
-	b.Fails("40001", mark)
+	b.Want("BEGIN", readCommitted)
+	result := b.start("UPDATE marked SET n = 1 WHERE id IN (SELECT id FROM awaited FOR UPDATE)")
 	a.Want("COMMIT", "COMMIT")
-	b.Want("UPDATE 8", "ROLLBACK; "+mark)
+	if got := <-result; got != "UPDATE 8" {
+		t.Errorf("the statement that waited gave %s", got)
+	}
 	b.Want("COMMIT", "COMMIT")
 }
 

@@ -2,9 +2,13 @@ package transactions
 
 import (
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/sluicedb/sluice/test/testcluster"
 )
 
 // NOWAIT and SKIP LOCKED show a lock that outlasts the reply to its transaction's end.
@@ -56,25 +60,38 @@ func TestAWaiterWhoseClientHasGoneLetsGo(t *testing.T) {
 	holder.Run("ROLLBACK; DROP TABLE given_up")
 }
 
-func TestADoomedWaiterLeavesALongQueue(t *testing.T) {
-	holder, doomed := cluster.Session(t, 0), cluster.Session(t, 0)
+// Each of the crowd holds a row of its own, and so a backend, when it comes to the busy one.
+func TestAFullQueueSendsItsWaitersBackWithoutTheirRows(t *testing.T) {
+	const crowd = 4 * backends
+	holder := cluster.Session(t, 0)
 	holder.Run(`CREATE TABLE queued_for (k int PRIMARY KEY, n int); SELECT create_distributed_table('queued_for', 'k');
-		INSERT INTO queued_for VALUES (1, 0), (2, 0)`)
+		INSERT INTO queued_for SELECT g, 0 FROM generate_series(0, %d) g`, crowd)
 	const add = "UPDATE queued_for SET n = n + 1 WHERE k = %d"
-	holder.Run("BEGIN; "+add, 1)
-	var crowd []func() (string, error)
-	for range 20 {
-		crowd = append(crowd, cluster.Session(t, 1).Start(add, 1))
+	holder.Run("BEGIN; "+add, 0)
+	var restarts atomic.Int64
+	var all sync.WaitGroup
+	for k := 1; k <= crowd; k++ {
+		s := cluster.Session(t, 1)
+		all.Go(func() {
+			for {
+				_, err := s.Try("BEGIN; "+add, k)
+				if err == nil {
+					_, err = s.Try(add+"; COMMIT", 0)
+				}
+				if testcluster.SQLState(err) != "40001" {
+					if err != nil {
+						t.Error(err)
+					}
+					return
+				}
+				restarts.Add(1)
+				s.Run("ROLLBACK")
+			}
+		})
 	}
-	doomed.Run("BEGIN; "+add, 2)
-	doomed.Fails("40001", fmt.Sprintf(add, 1))
-	doomed.Run("ROLLBACK")
+	testcluster.Eventually(t, "most of the crowd has been sent back", func() bool { return restarts.Load() >= crowd/2 })
 	holder.Run("COMMIT")
-	for _, wait := range crowd {
-		if _, err := wait(); err != nil {
-			t.Error(err)
-		}
-	}
-	holder.Want("21; 0", "SELECT n FROM queued_for ORDER BY k")
+	all.Wait()
+	holder.Want(fmt.Sprintf("%d|%d", crowd+1, 2*crowd+1), "SELECT max(n), sum(n) FROM queued_for")
 	holder.Run("DROP TABLE queued_for")
 }

@@ -31,7 +31,7 @@ const lostReplies = "--shards 2 --faults lose-links --count 3 --bulk-mb 0"
 // The first is planted in every run of the tests, and the others with -long.
 var plantedBugs = []plantedBug{{
 	"each shard reads on its own snapshot",
-	"internal/shard/primary/visibility.go", "b.backend.QueueImport(", `func([]byte) error { b.backend.QueueOwn("SET LOCAL jit = off"); return nil }(`,
+	"internal/shard/primary/pipeline.go", "backend.QueueImport(", `func([]byte) error { backend.QueueOwn("SET LOCAL jit = off"); return nil }(`,
 	eightShards + "--duration 2s", []history.Check{history.TornSum, history.Snapshot},
 }, {
 	"a lookup says aborted without a fence",
@@ -39,11 +39,11 @@ var plantedBugs = []plantedBug{{
 	twoShards, []history.Check{history.WrongLookup},
 }, {
 	"nothing is retried silently",
-	"internal/gateway/txn/retry.go", "return (t.out == nil || !t.out.Exposed()) &&", "return t.out == nil &&",
+	"internal/gateway/txn/retry.go", "t.replayable = (t.out == nil || !t.out.Exposed()) &&", "t.replayable = t.out == nil &&",
 	twoShards, []history.Check{history.NeedlessRestart},
 }, {
 	"participants now and then roll back what the home committed",
-	"internal/shard/primary/participant.go", `pick(committed, "COMMIT"`, `pick(committed && b.gid.Attempt.Seq%40 != 39, "COMMIT"`,
+	"internal/shard/primary/pipeline.go", `p.onGID("COMMIT PREPARED '")`, `p.onGID(pick(job.GID.Attempt.Seq%40 != 39, "COMMIT", "ROLLBACK") + " PREPARED '")`,
 	twoShards, []history.Check{history.LostWrite},
 }, {
 	"a write to a reference table stops at shard 0",
@@ -51,11 +51,11 @@ var plantedBugs = []plantedBug{{
 	twoShards, []history.Check{history.Copies},
 }, {
 	"a statement that waited for a table's lock goes on under the new schema",
-	"internal/shard/primary/term.go", "return r.Schema == 0 || r.Schema == t.schema.Load()", "return true",
+	"internal/shard/core/core.go", "return r.Schema == 0 || r.Schema == c.version()", "return true",
 	"--shards 2 --replicas 1 --faults none --duration 15s", []history.Check{history.Schema},
 }, {
 	"ROLLBACK TO undoes nothing",
-	"internal/gateway/txn/savepoint.go", `savepointStatement("ROLLBACK TO", depth)`, `savepointStatement("SAVEPOINT", depth)`,
+	"internal/gateway/txn/attempt/savepoint.go", `savepointStatement("ROLLBACK TO", depth)`, `savepointStatement("SAVEPOINT", depth)`,
 	twoShards, []history.Check{history.FailedWrite, history.DirtyRead},
 }, {
 	"COPY sends padded rows twice",
@@ -64,7 +64,7 @@ var plantedBugs = []plantedBug{{
 	twoShards, []history.Check{history.Replay, history.Rows},
 }, {
 	"snapshots use the last tick instead of a new one",
-	"internal/gateway/txn/wait.go", "return t.awaitTick(t.manager.config.Oracle.Ask())", "return t.manager.config.Oracle.Last(), nil",
+	"internal/gateway/txn/stream.go", "e.manager.config.Oracle.Notify(e, serial)", "go e.Ticked(serial, e.manager.config.Oracle.Last())",
 	"--shards 8 --replicas 1 --faults none --duration 5s --clients 3", []history.Check{history.RealTime},
 }, {
 	"commits do not wait for a standby",
@@ -72,27 +72,27 @@ var plantedBugs = []plantedBug{{
 	"--shards 2 --faults primary-without-standbys --count 2 --seed 1", []history.Check{history.LostWrite},
 }, {
 	"a small result is not stored with its commit",
-	"internal/shard/primary/finish.go", "b.entry.At, b.rows)", "b.entry.At, nil)",
+	"internal/shard/primary/pipeline.go", "job.At, p.rows.bytes,", "job.At, nil,",
 	lostReplies, []history.Check{history.StrayError},
 }, {
 	"a commit does not wait for its large result's receipt",
-	"internal/shard/primary/finish.go", "for !b.delivered &&", "for false &&",
+	"internal/shard/core/finish.go", "c.emit(Deliver, b)", "c.emit(Deliver, b); return c.enter(b, deciding)",
 	lostReplies, []history.Check{history.StrayError},
 }, {
 	"rollbacks are not awaited",
-	"internal/gateway/txn/stream.go", "if !s.holds && (s.call == nil || !s.call.writes) {", "if true {",
+	"internal/gateway/txn/attempt/stream.go", "if s.ended || !s.mayHold() {", "if true {",
 	twoShards, []history.Check{history.Locks},
 }, {
 	"NOWAIT does not wait for acknowledged commits",
-	"internal/shard/primary/visibility.go", "slices.ContainsFunc(r.Statements, meetsLocks)", "false",
+	"internal/shard/commit/see.go", "return p.meetsLocks && e.MayBlock(&p.Touch)", "return false",
 	twoShards, []history.Check{history.Locks},
 }, {
 	"a READ COMMITTED batch's reads run together without a snapshot",
-	"internal/gateway/txn/wave.go", "w.to, w.mode = to, imported", "w.to = to",
+	"internal/gateway/txn/attempt/committed.go", "r.wave.sight = shared", "r.wave.sight = own",
 	eightShards + "--duration 5s", []history.Check{history.Snapshot},
 }, {
 	"a READ COMMITTED batch sends only some of the inserts that go together",
-	"internal/gateway/txn/wave.go", "\t\t\tw.to = to\n", "\t\t\tw.to, all[to-1] = to, all[w.from]\n",
+	"internal/gateway/txn/attempt/committed.go", "return inserts", "r.Statements[inserts-1] = r.Statements[from]; return inserts",
 	twoShards, []history.Check{history.LostWrite},
 }, {
 	"a pipeline's reads run together without a snapshot",
@@ -104,7 +104,7 @@ var plantedBugs = []plantedBug{{
 	twoShards, []history.Check{history.WrongLookup},
 }, {
 	"a guessed turn is never given back",
-	"internal/shard/primary/turns.go", "b.guesses = guesses{slices.Clone(r.Turns), time.Now().Add(guessLease)}", "b.turns = b.turns[:0]",
+	"internal/shard/core/turns.go", "own.ahead = append(own.ahead, row)", "own.held = own.held[:len(own.held)-1]",
 	twoShards, []history.Check{history.Dropped},
 }, {
 	"no standby relays for a gateway",

@@ -34,7 +34,7 @@ func (s *shard) transactAt(place *Place) {
 	defer place.Leave()
 	began := time.Now()
 	var err error
-	if verdict := s.gate.Enter(place, []int{s.number}); verdict != nil {
+	if verdict := s.gate.Enter(place, s.number, New); verdict != nil {
 		err = <-verdict
 	}
 	if err == nil {
@@ -87,8 +87,8 @@ func withShards(t *testing.T, test func(t *testing.T, first, second *shard)) {
 		}
 		test(t, model(0), model(1))
 		time.Sleep(time.Minute)
-		if state := gate.State(); state.Flying != 0 || state.Waiting != 0 || gate.ticking {
-			t.Errorf("at rest: %+v, ticking %v", state, gate.ticking)
+		if state := gate.State(); state.Flying != 0 || state.Waiting != 0 || gate.ticking.Load() {
+			t.Errorf("at rest: %+v, ticking %v", state, gate.ticking.Load())
 		}
 	})
 }
@@ -198,7 +198,7 @@ func TestRetriesReturnInTurnAndAreNotRefused(t *testing.T) {
 			all.Go(func() {
 				var place Place
 				defer place.Leave()
-				if verdict := s.gate.Return(&place, []int{0}); verdict != nil && <-verdict != nil {
+				if verdict := s.gate.Enter(&place, 0, Retry); verdict != nil && <-verdict != nil {
 					t.Error("a retry was refused")
 				}
 				if flying := s.gate.State().Flying; flying > 1000 {
@@ -265,7 +265,7 @@ func TestIdleTransactionsStopCounting(t *testing.T) {
 	withShards(t, func(t *testing.T, s, _ *shard) {
 		idle := make([]Place, 100)
 		for i := range idle {
-			if verdict := s.gate.Enter(&idle[i], []int{0}); verdict != nil && <-verdict != nil {
+			if verdict := s.gate.Enter(&idle[i], 0, New); verdict != nil && <-verdict != nil {
 				t.Fatal("one was refused")
 			}
 		}
@@ -295,7 +295,7 @@ func TestScatteredQueuesAreNoOverload(t *testing.T) {
 			all.Go(func() {
 				var place Place
 				defer place.Leave()
-				if verdict := gate.Enter(&place, []int{i % shards}); verdict != nil && <-verdict != nil {
+				if verdict := gate.Enter(&place, i%shards, New); verdict != nil && <-verdict != nil {
 					refused.Add(1)
 					return
 				}
@@ -313,5 +313,20 @@ func TestScatteredQueuesAreNoOverload(t *testing.T) {
 		}
 		all.Wait()
 		time.Sleep(time.Minute)
+	})
+}
+
+// A small shard is overloaded, while a large one beside it has hundreds in flight.
+func TestCongestedShardsShareNoWindow(t *testing.T) {
+	withShards(t, func(t *testing.T, hot, other *shard) {
+		hot.service, other.service = 40*time.Millisecond, 40*time.Millisecond
+		other.workers = make(chan struct{}, 400)
+		var beside sync.WaitGroup
+		beside.Go(func() { hot.offer(5, 6*time.Second) })
+		other.offer(0.5, time.Second) // the window opens
+		if used, p99 := other.offer(0.5, 4*time.Second); other.refused > 0 || used < 0.49 || p99 > 2*other.service {
+			t.Errorf("beside a congested shard: %d refused, %.2f used, and a p99 of %v", other.refused, used, p99)
+		}
+		beside.Wait()
 	})
 }

@@ -222,19 +222,18 @@ func (l *Locks) ask(sql string) ([]string, error) {
 }
 
 func (l *Locks) send(sql string) (row []string, err error) {
-	// RunsCode has the backend's locks released with the branch. A query keeps its
-	// snapshot until the next statement, so one follows that takes none.
-	run, err := l.txn.Send(txn.Batch{Flags: shardwire.OnlyLocks, Statements: []txn.Statement{
-		{Statement: shardwire.Statement{SQL: sql, Effect: shardwire.RunsCode, Options: shardwire.Once}},
-		{Statement: shardwire.Statement{SQL: "SET CONSTRAINTS ALL IMMEDIATE"}},
-	}})
+	// RunsCode has the backend's locks released with the branch.
+	run, err := l.run(shardwire.Statement{SQL: sql, Effect: shardwire.RunsCode, Options: shardwire.Once})
 	if err != nil {
 		return nil, err
 	}
 	defer run.Close()
-	if err := run.Buffer(); err != nil {
+	// A query keeps its snapshot until the next statement, so one follows that takes none.
+	rest, err := l.run(shardwire.Statement{SQL: "SET CONSTRAINTS ALL IMMEDIATE"})
+	if err != nil {
 		return nil, err
 	}
+	defer rest.Close()
 	for row == nil {
 		messages, err := run.Next(0)
 		if err != nil || messages == nil {
@@ -252,4 +251,14 @@ func (l *Locks) send(sql string) (row []string, err error) {
 		}
 	}
 	return row, run.Close()
+}
+
+// run runs a statement to its end, on the branch that has the locks.
+func (l *Locks) run(s shardwire.Statement) (*txn.Run, error) {
+	s.Access.Blind = true
+	run, err := l.txn.Send(txn.Batch{Flags: shardwire.SessionLocks, Statements: []txn.Statement{{Statement: s}}})
+	if err != nil {
+		return nil, err
+	}
+	return run, run.Buffer()
 }

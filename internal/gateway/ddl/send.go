@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/sluicedb/sluice/internal/catalog"
@@ -52,7 +53,12 @@ var privileged = catalog.Privileged
 // part prepares a statement for one shard. DDL conflicts with every key, and the
 // schema lock and table locks order it, so it needs no snapshot across shards.
 func (c *change) part(s shardwire.Statement, shard int, joined bool) txn.Statement {
-	s.Effect, s.Keys, s.Options = shardwire.RunsCode, shardwire.Keys{All: true}, s.Options|shardwire.Once
+	s.Effect = shardwire.RunsCode
+	s.Options |= shardwire.Once
+	s.Access.Blind = shard != 0 || s.SQL != c.SQL || !c.runsQuery()
+	if c.Tree.GetLockStmt() != nil && s.SQL == c.SQL {
+		s.Access.Traceless, s.Access.NoCode = true, true
+	}
 	if shard != 0 && len(s.ParamTypes) > 0 {
 		types := make([]uint32, len(s.ParamTypes))
 		for i, oid := range s.ParamTypes {
@@ -60,14 +66,21 @@ func (c *change) part(s shardwire.Statement, shard int, joined bool) txn.Stateme
 		}
 		s.ParamTypes = types
 	}
-	return txn.Statement{Statement: s, Shard: shard, Joined: joined, Blind: true}
+	return txn.Statement{Statement: s, Shard: shard, Joined: joined}
+}
+
+// runsQuery reports whether the client's statement may read rows, which the transaction's snapshot must then decide.
+func (c *change) runsQuery() bool {
+	return c.Tree.GetDoStmt() != nil || c.Tree.GetCreateTableAsStmt() != nil || c.Tree.GetRefreshMatViewStmt() != nil ||
+		c.Tree.GetSelectStmt().GetIntoClause() != nil
 }
 
 // start sends a batch. Only a statement's first has its schema version checked, since
 // txn.ErrStaleSchema promises that the statement had no effect, and none once the schema is locked.
 func (c *change) start(parts []txn.Statement) (*txn.Run, error) {
-	batch := txn.Batch{Statements: parts, BeforeSnapshot: c.Tree.GetLockStmt() != nil}
-	if !batch.BeforeSnapshot && c.Options.Level != txn.Bare {
+	batch := txn.Batch{Statements: parts}
+	batch.LocksTables = c.Tree.GetLockStmt() != nil && !slices.ContainsFunc(parts, func(s txn.Statement) bool { return s.SQL != c.SQL })
+	if !batch.LocksTables && c.Options.Level != txn.Bare {
 		batch.Times = c.Times
 	}
 	if c.locked {

@@ -70,7 +70,6 @@ func (c *change) runBlock(s *pg.DoStmt) error {
 func (c *change) runPlain() error {
 	c.Txn.Record()
 	part := c.part(c.own(), 0, false)
-	part.Blind = false
 	run, err := c.start([]txn.Statement{part})
 	if err != nil {
 		return err

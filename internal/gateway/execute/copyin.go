@@ -192,7 +192,7 @@ func (c *copyIn) Open(shards []int) error {
 			shards = append(shards, shard)
 		}
 	}
-	s := txn.Statement{Blind: true, Statement: shardwire.Statement{SQL: c.sql, Effect: c.plan.Effect, Access: c.plan.Access, Options: shardwire.CopiesIn | shardwire.Once}}
+	s := txn.Statement{Statement: shardwire.Statement{SQL: c.sql, Effect: c.plan.Effect, Access: c.plan.Access, Options: shardwire.CopiesIn | shardwire.Once}}
 	for i, shard := range shards {
 		c.partOf[shard] = i
 		r.parts = append(r.parts, c.part(s, target{shard, shardwire.Keys{All: true}}))

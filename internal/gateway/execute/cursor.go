@@ -43,7 +43,7 @@ func (e *execution) canDeclare() bool {
 
 func (e *execution) declare() (result, error) {
 	r, c := e.run, &declared{execution: e, name: catalog.Quote(rand.Text())}
-	e.prefix, e.turn, e.job.continues = "DECLARE "+c.name+" NO SCROLL CURSOR FOR ", 0, true
+	e.prefix, e.job.continues = "DECLARE "+c.name+" NO SCROLL CURSOR FOR ", true
 	parts, err := e.addStep(e.steps[0], nil)
 	if err != nil {
 		return nil, err
@@ -89,7 +89,7 @@ func (c *declared) Next() ([]byte, error) {
 // command returns a statement for the cursor that is being read.
 func (c *declared) command(sql string) txn.Statement {
 	s := c.left[0]
-	s.SQL, s.Joined, s.Blind = sql+c.name, false, true
+	s.SQL, s.Joined, s.Access.Blind = sql+c.name, false, true
 	s.Bind, s.ParamTypes = encodeBind(nil, c.run.params.resultFormats)
 	return s
 }

@@ -126,7 +126,8 @@ func (x *Executor) askDescription(env *Env, shard int, statement shardwire.State
 
 // Ask runs a statement that reads no table in the transaction, and returns its messages but for the tag.
 func (e *Env) Ask(shard int, statement shardwire.Statement) (rows []byte, err error) {
-	run, err := e.Txn.Send(txn.Batch{Statements: []txn.Statement{{Statement: statement, Shard: shard, Blind: true}}, Schema: e.Catalog.Version})
+	statement.Access.Blind, statement.Access.Lockless = true, true
+	run, err := e.Txn.Send(txn.Batch{Statements: []txn.Statement{{Statement: statement, Shard: shard}}, Schema: e.Catalog.Version})
 	if err != nil {
 		return nil, err
 	}

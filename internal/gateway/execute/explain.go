@@ -133,7 +133,7 @@ func (e *execution) show(shown explained, parts *partSet, executes bool, err err
 	shown.Shards = slices.Compact(slices.Sorted(slices.Values(shown.Shards)))
 	if !executes {
 		r.parts = r.parts[:1]
-		r.parts[0].Effect, r.parts[0].Turn, r.parts[0].Blind = min(r.parts[0].Effect, shardwire.Writes), 0, true
+		r.parts[0].Effect, r.parts[0].Access.Row, r.parts[0].Access.Blind = min(r.parts[0].Effect, shardwire.Writes), 0, true
 	}
 	err = r.send(txn.Batch{More: true})
 	for i := 0; i < len(r.parts) && err == nil; i++ {

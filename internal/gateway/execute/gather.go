@@ -93,7 +93,7 @@ func (e *execution) announce(steps []*plan.Step) (parts []txn.Statement) {
 		route := step.Route
 		route.All = route.All || step.Deal != nil && !step.Deal.AndRoute
 		for _, t := range e.run.resolve(&route) {
-			parts = append(parts, txn.Statement{Shard: t.shard, Statement: shardwire.Statement{Keys: t.keysFor(e.query), Effect: step.Effect, Access: t.accessFor(e.run.access(e.query, step))}})
+			parts = append(parts, txn.Statement{Shard: t.shard, Statement: shardwire.Statement{Effect: step.Effect, Access: t.accessFor(e.run.access(e.query, step))}})
 		}
 	}
 	return parts
@@ -214,7 +214,8 @@ func (r *Run) release(size int64) {
 // ask runs a helping query on shard 0, as part of the statement.
 func (e *execution) ask(sql string, args []argument, results pgwire.Formats, effect shardwire.Effect, access shardwire.Access, use func(row [][]byte)) error {
 	parts := e.newParts(nil)
-	s := txn.Statement{Blind: true, Statement: shardwire.Statement{SQL: sql, Effect: effect, Access: access}}
+	access.Blind = true
+	s := txn.Statement{Statement: shardwire.Statement{SQL: sql, Effect: effect, Access: access}}
 	s.Bind, s.ParamTypes = encodeBind(args, results)
 	e.addPart(parts, s, target{})
 	return withoutPosition(e.drain(parts, use))

@@ -28,7 +28,6 @@ type execution struct {
 	// division is set if its rows come as arrays.
 	division *division
 	steps    []*plan.Step
-	turn     uint64
 	// prefix goes before the SQL of each part, for EXPLAIN.
 	prefix string
 
@@ -223,7 +222,7 @@ func (e *execution) addPart(parts *partSet, s txn.Statement, t target) {
 }
 
 func (e *execution) part(s txn.Statement, t target) txn.Statement {
-	s.Shard, s.Keys, s.Joined, e.joined = t.shard, t.keysFor(e.query), e.joined, true
+	s.Shard, s.Joined, e.joined = t.shard, e.joined, true
 	s.Access = t.accessFor(s.Access)
 	s.ParamTypes = typesOn(e.run.env.Catalog, t.shard, s.ParamTypes)
 	return s
@@ -231,10 +230,10 @@ func (e *execution) part(s txn.Statement, t target) txn.Statement {
 
 // statement returns a step with its parameters, for any shard.
 func (e *execution) statement(step *plan.Step, tables []*table, results pgwire.Formats) (txn.Statement, error) {
-	s := txn.Statement{Blind: step.Blind, Statement: shardwire.Statement{SQL: e.prefix + step.SQL, Effect: step.Effect, Turn: e.turn}}
+	s := txn.Statement{Statement: shardwire.Statement{SQL: e.prefix + step.SQL, Effect: step.Effect}}
 	s.Access = e.run.access(e.query, step)
-	if step.Effect != shardwire.Reads {
-		s.Locks = e.query.Locks
+	if e.prefix != "" { // a cursor or EXPLAIN does not lock the row now
+		s.Access.Row, s.Access.Pointed = 0, false
 	}
 	if e.run.params.searchesMany(e.query) {
 		s.Options |= shardwire.Once

@@ -23,9 +23,9 @@ func (r *Run) addQuery(j *job, p *plan.Plan, q *plan.Query, first bool) (added b
 	if targets := r.whole(q); targets != nil && r.relays(j, q.Whole) && !needsCursor(j.statement, q) {
 		r.record(q)
 		t, s := targets[0], j.statement
-		r.parts = append(r.parts, txn.Statement{Shard: t.shard, Blind: q.Whole.Blind, Statement: shardwire.Statement{
+		r.parts = append(r.parts, txn.Statement{Shard: t.shard, Statement: shardwire.Statement{
 			SQL: q.Whole.SQL, ParamTypes: typesOn(r.env.Catalog, t.shard, s.ParamTypes), Bind: s.Bind,
-			Effect: q.Whole.Effect, Keys: t.keysFor(q), Turn: r.turn(q.Turn), Locks: q.Locks, Access: t.accessFor(r.access(q, q.Whole)),
+			Effect: q.Whole.Effect, Access: t.accessFor(r.access(q, q.Whole)),
 		}})
 		if r.params.searchesMany(q) {
 			r.parts[len(r.parts)-1].Options |= shardwire.Once
@@ -81,7 +81,7 @@ func (r *Run) relays(j *job, step *plan.Step) bool {
 func (r *Run) choose(j *job, p *plan.Plan, q *plan.Query, first bool) (*execution, error) {
 	e := &execution{run: r, job: j, query: q}
 	if r.whole(q) != nil {
-		e.steps, e.turn = []*plan.Step{q.Whole}, r.turn(q.Turn)
+		e.steps = []*plan.Step{q.Whole}
 		return e, nil
 	}
 	if e.hashes = e.splitHashes(); e.hashes != nil && e.splitKeepsOrder() {

@@ -20,14 +20,6 @@ type target struct {
 	keys  shardwire.Keys
 }
 
-// keysFor returns the keys to tell the shard. q is nil for COPY.
-func (t target) keysFor(q *plan.Query) shardwire.Keys {
-	if q != nil && q.Access.Keys.All {
-		return shardwire.Keys{All: true}
-	}
-	return t.keys
-}
-
 // value returns a constant or parameter, before any cast.
 func (p *params) value(v *plan.Value) shardkey.Value {
 	switch {

@@ -66,10 +66,10 @@ func (l *Loan) pass(function string) error {
 // call runs a function on the first so many shards, and returns its value on each.
 func (l *Loan) call(shards int, function string, args ...string) (values []string, err error) {
 	s := catalog.Privileged(function, args...)
-	s.Effect, s.Keys = shardwire.RunsCode, shardwire.Keys{All: true}
+	s.Effect, s.Access.Blind = shardwire.RunsCode, true
 	batch := txn.Batch{Flags: shardwire.ChangesSchema}
 	for shard := range shards {
-		batch.Statements = append(batch.Statements, txn.Statement{Statement: s, Shard: shard, Joined: shard > 0, Blind: true})
+		batch.Statements = append(batch.Statements, txn.Statement{Statement: s, Shard: shard, Joined: shard > 0})
 	}
 	run, err := l.txn.Send(batch)
 	if err != nil {

@@ -132,7 +132,7 @@ func askAll[T any](t *txn.Txn, shards int, sql string, bind func(shard int) []by
 	batch := txn.Batch{Times: shardwire.Times{Transaction: 1}} // which has the node tell its term
 	for shard := range shards {
 		batch.Statements = append(batch.Statements, txn.Statement{
-			Shard: shard, Joined: shard > 0, Statement: shardwire.Statement{SQL: sql, Bind: bind(shard), Keys: shardwire.Keys{All: true}},
+			Shard: shard, Joined: shard > 0, Statement: shardwire.Statement{SQL: sql, Bind: bind(shard), Access: shardwire.Access{Traceless: true, NoCode: true}},
 		})
 	}
 	run, err := t.Send(batch)

@@ -69,7 +69,7 @@ func (c *Cache) read(ctx context.Context) (*catalog.Catalog, error) {
 	}
 	// With all keys, the read waits for DDL whose commit has reached other shards already.
 	query := shardwire.Statement{
-		SQL: catalog.ChangesSQL, Bind: pgwire.TextBind(strconv.FormatUint(known.Revision(), 10)), Keys: shardwire.Keys{All: true},
+		SQL: catalog.ChangesSQL, Bind: pgwire.TextBind(strconv.FormatUint(known.Revision(), 10)),
 	}
 	messages, err := c.shards.ReadAny(ctx, query)
 	if err != nil {

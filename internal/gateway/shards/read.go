@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/gateway/txn/attempt"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
@@ -21,13 +22,10 @@ const (
 	headStart = 100 * time.Millisecond
 )
 
-// ErrStaleSchema says that a shard has another schema version, and ran nothing.
-var ErrStaleSchema = errors.New("the schema has changed")
-
 // Read runs statements on one shard's latest state, outside any client's transaction, rolls
 // back, and returns all their messages and the shard's schema version. It repeats them through
 // a failover until ctx ends. The caller sets Statements and perhaps Role (empty is the
-// node's superuser), Settings and Schema; ErrStaleSchema reports another version than Schema.
+// node's superuser), Settings and Schema; attempt.ErrStaleSchema reports another version than Schema.
 func (c *Cluster) Read(ctx context.Context, shard int, r shardwire.Request) (shardwire.Rows, uint64, error) {
 	return c.read(ctx, ctx, shard, r)
 }
@@ -84,7 +82,7 @@ func (c *Cluster) read(ctx, waiting context.Context, shard int, r shardwire.Requ
 	case shardwire.Failed:
 		return nil, done.Schema, sqlerr.Decode(done.Error)
 	case shardwire.StaleSchema:
-		return nil, done.Schema, ErrStaleSchema
+		return nil, done.Schema, attempt.ErrStaleSchema
 	}
 	return done.Rows, done.Schema, nil
 }

@@ -5,97 +5,103 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/gateway/admit"
+	"github.com/sluicedb/sluice/internal/gateway/shards"
+	"github.com/sluicedb/sluice/internal/gateway/txn/attempt"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/strain"
 )
 
-// start admits the transaction and gives it its age, as its first statement is about to be sent.
-// A retry that has given up its place waits for another, but is not refused.
-func (t *Txn) start(b *Batch) error {
-	if t.retries() == 0 {
-		if age := t.manager.config.Oracle.Last().Tick; !t.restarted {
-			t.mu.Lock()
-			t.age = age
-			t.mu.Unlock()
-		}
-		if err := t.admit(b); err != nil {
-			return t.manager.countRefusal(err)
-		}
-		t.restarted = false
-	} else if t.options.Role != "" && !t.place.Held() && !t.contended {
-		if err := t.awaitVerdict(t.manager.gateFor(b).Return(&t.place, b.shards(make([]int, 0, 16)))); err != nil {
+// open does what comes before an attempt's first statements: it queues for rows, and is admitted.
+func (t *Txn) open(r *Run) error {
+	b := &r.core.Batch
+	var queues []int
+	if err := t.start(func() { queues = t.core.PlanTurns(b) }); err != nil {
+		return err
+	}
+	first := t.core.Tries() == 0
+	claim := admit.Retry
+	switch {
+	case first && queues == nil:
+		claim = admit.New
+	case first:
+		// A rerun waits for its row first. That takes nothing from a shard, however many do so.
+		claim = admit.Holding
+	}
+	if claim != admit.Holding {
+		if err := t.admit(b, claim); err != nil {
 			return err
 		}
 	}
+	if queues != nil {
+		if err := t.queue(queues); err != nil {
+			return err
+		}
+	}
+	r.core.Late = t.consultHabit(b)
 	t.startedAt = time.Now()
-	return nil
+	return t.admit(b, admit.Holding)
 }
 
-func (t *Txn) admit(b *Batch) error {
-	gate, rerun := t.manager.config.Gate, t.collided
-	if t.collided = false; t.options.Role == "" || t.place.Held() {
+func (t *Txn) queue(on []int) error {
+	t.manager.orderedAttempts.Add(1)
+	missing := slices.DeleteFunc(on, func(shard int) bool { return t.manager.config.Shards.Linked(shard, shards.Short) != nil })
+	if len(missing) > 0 {
+		if err := t.connect(shards.Short, missing); err != nil {
+			return err
+		}
+	}
+	if err := t.start(t.core.Queue); err != nil {
+		return err
+	}
+	return t.result()
+}
+
+// admit gets the attempt a place, unless it has one or is the gateway's own.
+func (t *Txn) admit(b *Batch, claim admit.Claim) error {
+	if t.options.Role == "" || t.place.Held() {
 		return nil
 	}
-	if gate.Full() {
-		if err := t.block(t.patience(), gate.AwaitRoom); err != nil {
-			return err
+	gate := t.manager.config.Gate
+	var err error
+	if claim == admit.New && gate.Full() {
+		err = t.block(max(t.options.RetryTimeout, DefaultRetryTimeout), gate.AwaitRoom)
+	}
+	if b.Flags.Has(shardwire.Bulk | shardwire.Large) {
+		gate = t.manager.bulk
+	}
+	if err == nil {
+		shard := b.Statements[0].Shard
+		for i := 1; i < len(b.Statements); i++ {
+			shard = gate.Narrower(shard, b.Statements[i].Shard)
 		}
+		err = t.awaitVerdict(gate.Enter(&t.place, shard, claim))
 	}
-	if gate = t.manager.gateFor(b); gate != t.manager.bulk && rerun && !b.Commit {
-		return t.meetRivals(b) // like a silent retry, it has been admitted once
+	if err == admit.ErrCongested || err == admit.ErrFull { //nolint:errorlint // they are never wrapped
+		t.manager.refused.Add(1)
 	}
-	if err := t.awaitVerdict(gate.Enter(&t.place, b.shards(make([]int, 0, 16)))); err != nil {
-		return err
-	}
-	turns := slices.ContainsFunc(b.Statements, func(s Statement) bool { return s.Turn != 0 })
-	if err := t.meetRivals(b); err != nil || !turns || !b.spansShards() {
-		return err
-	}
-	return t.awaitVerdict(t.manager.convoy.Enter(&t.convoyPlace, []int{0}))
-}
-
-func (m *Manager) gateFor(b *Batch) *admit.Gate {
-	if b.Flags&(shardwire.Bulk|shardwire.Large) != 0 {
-		return m.bulk
-	}
-	return m.config.Gate
-}
-
-// shards appends the shard of each statement.
-func (b *Batch) shards(to []int) []int {
-	for i := range b.Statements {
-		to = append(to, b.Statements[i].Shard)
-	}
-	return to
+	return err
 }
 
 func (t *Txn) awaitVerdict(verdict <-chan error) error {
 	for verdict != nil {
+		if err := t.interrupted(); err != nil {
+			return err
+		}
 		select {
 		case err := <-verdict:
 			return err
 		case <-t.wake:
-			if err := t.interrupted(); err != nil {
-				return err
-			}
 		}
 	}
 	return nil
 }
 
-// leaveGate makes room for another new transaction.
-func (t *Txn) leaveGate() {
-	t.place.Leave()
-	t.convoyPlace.Leave()
-	t.leaveRivals()
-}
-
 // report tells admission what an answer says of its shard. A gateway that is short of processors congests every shard.
-func (m *Manager) report(c *call, done *shardwire.Done) {
+func (m *Manager) report(shard int, c *attempt.Call, done *shardwire.Done) {
 	level := max(done.Strain, strain.Now())
-	m.config.Gate.Report(c.stream.shard, done.Queued, level)
-	m.bulk.Report(c.stream.shard, done.Queued, level)
-	if c.request.Flags&(shardwire.Bulk|shardwire.Large) == 0 {
+	m.config.Gate.Report(shard, done.Queued, level)
+	m.bulk.Report(shard, done.Queued, level)
+	if !c.Large() {
 		m.pacer.Report(level)
 	}
 }

@@ -1,15 +1,19 @@
 package txn
 
-import "github.com/sluicedb/sluice/internal/shardwire"
+import (
+	"slices"
+
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
 
 // CopyData sends input to statement i, which has CopiesIn, waiting for credit. It copies data.
 func (r *Run) CopyData(i int, data []byte) error {
 	for len(data) > 0 && r.awaitCopyCredit(i) {
-		c, part := r.results[i].call, data[:min(len(data), shardwire.CopyWindow)]
+		a, part := r.results[i].answer, data[:min(len(data), shardwire.CopyWindow)]
 		r.txn.mu.Lock()
-		c.copyCredit -= len(part)
+		a.copyCredit -= len(part)
 		r.txn.mu.Unlock()
-		c.stream.link.Send(shardwire.CopyData(part))
+		a.call.Port().Send(shardwire.CopyData(part))
 		data = data[len(part):]
 	}
 	return r.err
@@ -18,9 +22,9 @@ func (r *Run) CopyData(i int, data []byte) error {
 // CopyEnd ends that input. Next then gives the result.
 func (r *Run) CopyEnd(i int) error {
 	if r.awaitCopyCredit(i) {
-		c := r.results[i].call
-		c.stream.link.Send(shardwire.CopyData(nil))
-		c.copyEnded = true
+		a := r.results[i].answer
+		a.call.Port().Send(shardwire.CopyData(nil))
+		a.copyEnded = true
 	}
 	return r.err
 }
@@ -28,19 +32,16 @@ func (r *Run) CopyEnd(i int) error {
 // awaitCopyCredit reports false if the Run has failed, or the shard wants no more input.
 func (r *Run) awaitCopyCredit(i int) bool {
 	t := r.txn
+	r.reach(i+1, forProgress)
 	for r.err == nil {
-		if i >= r.sent {
-			r.failIf(r.nextWave())
-			continue
-		}
-		c := r.results[i].call
+		a := r.results[i].answer
 		t.mu.Lock()
-		credit, finished := c.copyCredit, c.finished
+		credit, finished := a.copyCredit, a.call.Finished()
 		t.mu.Unlock()
-		if credit > 0 && !finished && !r.troubled.Load() && t.interrupt.Load() == nil {
+		if credit > 0 && !finished && t.interrupt.Load() == nil && !r.failing() {
 			return true
 		}
-		if c.over && !c.failsRun() {
+		if a.over && !a.failsRun() {
 			return false
 		}
 		// Notices need credit too, and a shard that waits for it reads no input.
@@ -51,4 +52,11 @@ func (r *Run) awaitCopyCredit(i int) bool {
 		r.failIf(err)
 	}
 	return false
+}
+
+func (r *Run) failing() bool {
+	return r.txn.troubled.Load() && slices.ContainsFunc(r.answers, func(a *answer) bool {
+		_, _, failed := a.peek()
+		return failed
+	})
 }

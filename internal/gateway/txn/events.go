@@ -6,22 +6,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/sluicedb/sluice/internal/gateway/txn/attempt"
 	"github.com/sluicedb/sluice/internal/notable"
 	"github.com/sluicedb/sluice/internal/txid"
 )
-
-// label is a restart's cause as operators see it.
-type label byte
-
-const (
-	labelOther label = iota
-	labelConflict
-	labelDeadlock
-	labelUnavailable
-	labelSnapshot
-)
-
-var labelNames = [...]string{"other", "conflict", "deadlock", "unavailable", "snapshot"}
 
 var (
 	byCause = prometheus.NewDesc("sluice_gateway_restarts_total", "Failed attempts, by cause, and by whether the retry was silent or 40001 was sent.", []string{"cause", "kind"}, nil)
@@ -33,7 +21,7 @@ var (
 	unknownCommit  = notable.New(slog.LevelWarn, "a commit's outcome is unknown")
 )
 
-type byLabel [len(labelNames)]atomic.Int64
+type byLabel [len(attempt.Labels)]atomic.Int64
 
 func (b *byLabel) sum() (n int64) {
 	for i := range b {
@@ -42,21 +30,22 @@ func (b *byLabel) sum() (n int64) {
 	return n
 }
 
-func (m *Manager) noteRetry(a txid.Attempt, e *restartError) {
-	m.silentRetries[e.label].Add(1)
-	e.log(silentRetry, a)
+func (m *Manager) noteRetry(a txid.Attempt, e *attempt.RestartError) {
+	m.silentRetries[e.Label].Add(1)
+	m.log(silentRetry, a, e)
 }
 
-func (m *Manager) noteRestart(a txid.Attempt, e *restartError) {
-	m.restartsSent[e.label].Add(1)
-	e.log(restartSent, a)
+func (m *Manager) noteRestart(a txid.Attempt, e *attempt.RestartError) {
+	m.restartsSent[e.Label].Add(1)
+	m.log(restartSent, a, e)
 }
 
-func (e *restartError) log(event *notable.Event, a txid.Attempt) {
-	if e.label == labelDeadlock {
+func (m *Manager) log(event *notable.Event, a txid.Attempt, e *attempt.RestartError) {
+	if e.Label == attempt.LabelDeadlock {
+		m.deadlocks.Add(1)
 		deadlockVictim.Log(a.ID, "attempt", a.N)
 	}
-	event.Log(a.ID, "attempt", a.N, "cause", labelNames[e.label], "error", e.err.Message)
+	event.Log(a.ID, "attempt", a.N, "cause", attempt.Labels[e.Label], "error", e.Err.Message)
 }
 
 // Restarts counts the attempts that failed for one cause.
@@ -67,7 +56,7 @@ type Restarts struct {
 
 // Restarts returns the counts for every cause.
 func (m *Manager) Restarts() (all []Restarts) {
-	for i, name := range labelNames {
+	for i, name := range attempt.Labels {
 		all = append(all, Restarts{name, m.silentRetries[i].Load(), m.restartsSent[i].Load()})
 	}
 	return all

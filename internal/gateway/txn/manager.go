@@ -1,16 +1,18 @@
 package txn
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/sluicedb/sluice/internal/gateway/admit"
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
 	"github.com/sluicedb/sluice/internal/gateway/shards"
-	"github.com/sluicedb/sluice/internal/gateway/txn/forecast"
 	"github.com/sluicedb/sluice/internal/meta/oracle"
+	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/timestamp"
 )
 
@@ -24,16 +26,12 @@ type Config struct {
 	SlowestExport int64
 }
 
-// Manager is the gateway-wide part. It reports the oldest snapshot to the oracle.
+// Manager is the gateway-wide part. It keeps the attempts' deadlines, and tells the cluster which snapshots are in use.
 type Manager struct {
-	config     Config
-	convoy     *admit.Convoy
-	bulk       *admit.Gate
-	pacer      admit.Pacer
-	rivals     [64]admit.Rivals // by kind
-	hot        forecast.HotTurns
-	collisions forecast.Collisions
-	retries    forecast.RetryBudget
+	config Config
+	bulk   *admit.Gate
+	pacer  admit.Pacer
+	habits *habits
 
 	commits, multiShardCommits, unknownCommits atomic.Int64
 	refused                                    atomic.Int64
@@ -41,15 +39,16 @@ type Manager struct {
 
 	silentRetries, restartsSent byLabel
 
-	mu   sync.Mutex
-	txns map[*Txn]struct{}
+	mu       sync.Mutex
+	txns     map[*Txn]struct{}
+	pinnedAt time.Time
 }
 
 // NewManager returns a Manager.
 func NewManager(c Config) *Manager {
-	m := &Manager{config: c, convoy: c.Gate.NewConvoy(), bulk: c.Gate.NewBulk(), txns: map[*Txn]struct{}{}}
+	m := &Manager{config: c, bulk: c.Gate.NewBulk(), habits: newHabits(), txns: map[*Txn]struct{}{}}
 	m.pacer.Slowest = c.SlowestExport
-	c.Oracle.ReportOldest(m.oldest)
+	c.Oracle.ReportOldest(m.sweep)
 	_ = prometheus.Register(m) // it fails only for a process's second Manager
 	return m
 }
@@ -58,6 +57,7 @@ func NewManager(c Config) *Manager {
 // and must Close it. out and in are nil for the gateway's own work, which is always replayable.
 func (m *Manager) NewTxn(out *boundary.Output, in *boundary.Input) *Txn {
 	t := &Txn{manager: m, out: out, in: in, wake: make(chan struct{}, 1)}
+	t.core.Init((*env)(t))
 	if out != nil {
 		out.OnStall(t.drainWhileStalled)
 	}
@@ -73,13 +73,47 @@ func (m *Manager) forget(t *Txn) {
 	delete(m.txns, t)
 }
 
-func (m *Manager) oldest() (oldest timestamp.Timestamp) {
+// sweep runs ten times a second, and returns the oldest snapshot in use. It also
+// serves as every attempt's timer, since their deadlines are distant and seldom reached.
+func (m *Manager) sweep() (oldest timestamp.Timestamp) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	now := int64(time.Since(epoch))
+	pinning := time.Since(m.pinnedAt) >= shardwire.PinAfter
+	elapsed := m.config.Oracle.Last().Elapsed()
+	var pins shardwire.Pins
 	for t := range m.txns {
-		if tick := t.pinned.Load(); tick != 0 && (oldest.Tick == 0 || tick < oldest.Tick) {
-			oldest.Tick = tick
+		if deadline := t.deadline.Load(); deadline != 0 && deadline <= now {
+			t.expire()
+		}
+		snapshot := timestamp.Timestamp{Tick: t.pinned.Load()}
+		if snapshot.IsZero() {
+			continue
+		}
+		if oldest.IsZero() || snapshot.Less(oldest) {
+			oldest = snapshot
+		}
+		if pinning && elapsed-snapshot.Elapsed() >= shardwire.PinAfter {
+			pins = append(pins, t.snapshot())
 		}
 	}
+	if pinning {
+		m.pinnedAt = time.Now()
+	}
+	if pins = slices.DeleteFunc(pins, timestamp.Timestamp.IsZero); len(pins) > 0 {
+		m.config.Shards.Pin(pins)
+	}
 	return oldest
+}
+
+func (t *Txn) expire() {
+	t.mu.Lock()
+	defer t.unlock()
+	t.core.Expire()
+}
+
+func (t *Txn) snapshot() timestamp.Timestamp {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.core.Pinned()
 }

@@ -9,12 +9,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
 	"github.com/sluicedb/sluice/internal/gateway/shards"
-	"github.com/sluicedb/sluice/internal/txid"
-)
-
-const (
-	firstBackoff = time.Millisecond
-	maxBackoff   = 100 * time.Millisecond
+	"github.com/sluicedb/sluice/internal/gateway/txn/attempt"
 )
 
 // Retry takes any error that a statement or Commit gave. If it returns nil, the attempt is
@@ -26,64 +21,73 @@ func (t *Txn) Retry(cause error) error {
 		cause = Restart(cause.Error())
 	}
 	// 53300 says that nothing was started, so it cannot follow a result.
-	if _, ok := errors.AsType[*refusal](cause); ok && t.out != nil && t.out.HasResults() {
+	if _, ok := errors.AsType[*attempt.Refusal](cause); ok && t.out != nil && t.out.HasResults() {
 		cause = Restart("a shard is overloaded")
 	}
 	cause = t.fail(cause)
-	restart, ok := errors.AsType[*restartError](cause)
+	restart, ok := errors.AsType[*attempt.RestartError](cause)
 	if !ok {
 		return cause
 	}
-	if t.retryUntil.IsZero() {
-		t.retryUntil = time.Now().Add(t.options.RetryTimeout)
+	t.mu.Lock()
+	t.configure()
+	pause, left, again := t.core.Backoff(restart)
+	t.unlock()
+	if restart.Cause != attempt.Contention {
+		t.place.Leave()
 	}
-	if restart.cause != permanent && t.replayable() && time.Now().Before(t.retryUntil) {
-		if restart.cause != contention {
-			t.leaveGate()
-		}
-		if err := t.backOff(restart); err != nil && !IsRestart(err) {
-			t.leaveGate()
+	if again {
+		err := t.backOff(restart, pause, left)
+		if err != nil && !IsRestart(err) {
+			t.place.Leave()
 			return err
-		} else if err == nil && (t.out == nil || t.out.Rewind()) {
-			t.manager.noteRetry(t.id, restart)
-			t.beginAttempt(txid.Attempt{ID: t.id.ID, N: t.id.N + 1})
-			t.contended = restart.cause == contention
-			return nil
 		}
+		again = err == nil && (t.out == nil || t.out.Rewind())
 	}
-	t.restarted = t.Started()
-	t.collided = t.restarted && restart.cause == contention
-	t.leaveGate()
-	t.manager.noteRestart(t.id, restart)
-	return cause
+	if !again {
+		t.place.Leave()
+		t.manager.noteRestart(t.Attempt(), restart)
+		t.mu.Lock()
+		defer t.unlock()
+		t.core.GiveUp()
+		return cause
+	}
+	t.manager.noteRetry(t.Attempt(), restart)
+	t.options = t.begun
+	t.troubled.Store(false)
+	t.mu.Lock()
+	defer t.unlock()
+	t.core.Again(&t.options, restart)
+	return nil
 }
 
-func (t *Txn) replayable() bool {
-	return (t.out == nil || !t.out.Exposed()) && (t.in == nil || t.in.Complete())
+// configure tells the attempt what the session has changed since its last step. It needs t.mu.
+func (t *Txn) configure() {
+	t.replayable = (t.out == nil || !t.out.Exposed()) && (t.in == nil || t.in.Complete())
+	t.core.Configure(&t.options)
 }
 
-// backOff waits until another attempt is worth making.
-func (t *Txn) backOff(restart *restartError) error {
-	// An early retry goes at once while the budget lasts. One with turns needs no budget, since it queues.
-	queues := restart.cause == contention && len(t.turns) > 0 && t.retries() == 0
-	if queues || restart.cause != outage && t.retries() < 2 && t.manager.retries.Spend() {
+// backOff waits for a random time around pause, and after an outage for the shard's new primary.
+func (t *Txn) backOff(restart *attempt.RestartError, pause, left time.Duration) error {
+	if pause == 0 {
 		return t.interrupted()
 	}
-	return t.block(time.Until(t.retryUntil), func(ctx context.Context) error {
-		was := t.manager.config.Shards.Linked(restart.shard, shards.Short)
-		ceiling := min(firstBackoff<<min(t.retries(), 10), maxBackoff)
+	cluster := t.manager.config.Shards
+	return t.block(left, func(ctx context.Context) error {
+		was := cluster.Linked(restart.Shard, shards.Short)
 		select {
-		case <-time.After(ceiling/2 + rand.N(ceiling)):
+		case <-time.After(pause/2 + rand.N(pause)):
 		case <-ctx.Done():
 			return restart
 		}
-		if restart.cause == outage {
-			if _, err := t.manager.config.Shards.Link(ctx, restart.shard, shards.Short); err != nil {
-				return cmp.Or(t.interrupted(), error(restart))
-			}
-			if t.manager.config.Shards.Linked(restart.shard, shards.Short) != was {
-				t.manager.config.Gate.Excuse()
-			}
+		if restart.Cause != attempt.Outage {
+			return nil
+		}
+		if _, err := cluster.Link(ctx, restart.Shard, shards.Short); err != nil {
+			return cmp.Or(t.interrupted(), error(restart))
+		}
+		if cluster.Linked(restart.Shard, shards.Short) != was {
+			t.manager.config.Gate.Excuse()
 		}
 		return nil
 	})

@@ -1,15 +1,11 @@
 package txn
 
 import (
-	"cmp"
-	"encoding/binary"
 	"errors"
 	"slices"
-	"sync/atomic"
 	"time"
 
-	"github.com/sluicedb/sluice/internal/gateway/boundary"
-	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/gateway/txn/attempt"
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
@@ -18,18 +14,13 @@ import (
 // After an error every call returns that error, and the transaction is failed.
 type Run struct {
 	txn     *Txn
-	batch   Batch
+	core    attempt.Run
 	results []result
-	// The batch goes out in waves. calls are those of the latest, which ends before statement sent.
-	calls []*call
-	sent  int
-	// unheard counts the calls that have not answered at all, and running those that are not over.
-	unheard, running int
-	// opens says that this is the attempt's first batch, and ordered that it has taken its turns in advance.
-	opens, ordered bool
-	// unpins says that no later Request will need the snapshot.
-	unpins   bool
-	troubled atomic.Bool // a call has failed
+	// The batch goes out in waves. The statements before readable have answers, and those
+	// of the latest wave are listed. unread counts the ones that have not ended well.
+	readable int
+	answers  []*answer
+	unread   int
 	lastRead int
 	err      error
 	// moved counts the bytes taken from the shards. While paced, no more are taken before due.
@@ -38,60 +29,7 @@ type Run struct {
 	due   time.Time
 
 	oneResult [1]result
-	oneCall   [1]*call
-}
-
-// result is the answer to one statement.
-type result struct {
-	call *call
-	// step is the index of the first part of its SQL statement, and next that of the call's next statement, or -1.
-	step, next int
-	// lent holds the bytes that Next last returned, and backlog later ones, each piece behind its length.
-	lent     *buffer
-	backlog  boundary.Queue
-	tag      []byte
-	tagSpace [24]byte
-	// ended says that all has arrived, shown that Next has returned rows, and read that it has returned nil.
-	ended, shown, read bool
-	discard            bool
-}
-
-// backlogPiece is how much Next takes from a backlog at once, and so what a stalled reader pins outside the budget.
-const backlogPiece = 4 << 10
-
-func (res *result) keep(messages []byte) error {
-	for len(messages) > 0 && !res.discard {
-		n := 0
-		for m, rest := pgwire.Cut(messages); m != nil && (n == 0 || n+len(m) <= backlogPiece); m, rest = pgwire.Cut(rest) {
-			n += len(m)
-		}
-		if n == 0 {
-			return errBadRows
-		}
-		var size [4]byte
-		binary.BigEndian.PutUint32(size[:], uint32(n))
-		if err := cmp.Or(res.backlog.Append(size[:]), res.backlog.Append(messages[:n])); err != nil {
-			return err
-		}
-		messages = messages[n:]
-	}
-	return nil
-}
-
-func (res *result) fromBacklog() ([]byte, error) {
-	var size [4]byte
-	if _, err := res.backlog.ReadAt(size[:], 0); err != nil {
-		return nil, err
-	}
-	res.lent = newBuffer(int(binary.BigEndian.Uint32(size[:])))
-	n, err := res.backlog.ReadAt(res.lent.bytes, int64(len(size)))
-	res.backlog.Discard(int64(len(size) + n))
-	return res.lent.bytes, err
-}
-
-func (res *result) takeBack() {
-	res.lent.free()
-	res.lent = nil
+	oneAnswer [1]*answer
 }
 
 // Next returns one or more whole messages of statement i (see shardwire.Rows), never its
@@ -105,18 +43,19 @@ func (r *Run) Next(i int) ([]byte, error) {
 		var progress bool
 		var err error
 		switch {
+		case i >= r.readable:
+			err = r.nextWave(forBytes)
 		case res.ended && res.backlog.Len() == 0:
 			res.read = true
 			return nil, nil
 		case r.txn.interrupt.Load() != nil:
-			err = r.interrupt(r.txn.interrupted())
+			err = r.txn.heedInterrupt()
 		case res.backlog.Len() > 0:
 			rows, err = res.fromBacklog()
-		case i >= r.sent:
-			err = r.nextWave()
 		default:
-			if rows, progress, err = res.call.pump(i); !progress {
-				err = r.idle(res.step)
+			rows, progress, err = res.answer.pump(i)
+			if !progress {
+				err = r.idle(r.core.Step(i))
 			}
 			r.pace(len(rows))
 		}
@@ -137,11 +76,8 @@ func (r *Run) Tag(i int) []byte { return r.results[i].tag }
 // Ready waits for one of the statements from..to-1, all parts of one SQL statement, for which
 // Next will not wait. It returns -1 once Next has returned nil for all of them.
 func (r *Run) Ready(from, to int) (int, error) {
+	r.reach(to, forBytes)
 	for r.err == nil {
-		if r.sent < to {
-			r.failIf(r.nextWave())
-			continue
-		}
 		unread, progress := false, false
 		for n := range to - from {
 			// Going round keeps a fast shard from starving the others.
@@ -150,12 +86,15 @@ func (r *Run) Ready(from, to int) (int, error) {
 			if res.read {
 				continue
 			}
-			if res.ended || res.backlog.Len() > 0 || res.call.hasRowsFor(i) {
+			unread = true
+			hasRows, finished, _ := res.answer.peek()
+			comesNext := res.answer.at == i && res.answer.prefix == 0
+			if res.ended || res.backlog.Len() > 0 || comesNext && hasRows {
 				r.lastRead = i - from
 				return i, nil
 			}
-			if unread = true; res.call.at != i || res.call.prefix > 0 || res.call.onlyDoneLeft() {
-				_, moved, err := res.call.pump(-1)
+			if !comesNext || finished {
+				_, moved, err := res.answer.pump(-1)
 				progress = progress || moved
 				r.failIf(err)
 			}
@@ -164,61 +103,65 @@ func (r *Run) Ready(from, to int) (int, error) {
 			return -1, nil
 		}
 		if !progress && r.err == nil {
-			r.failIf(r.idle(r.results[from].step))
+			r.failIf(r.idle(r.core.Step(from)))
 		}
 	}
 	return -1, r.err
 }
 
-func (c *call) hasRowsFor(i int) bool {
-	c.stream.txn.mu.Lock()
-	defer c.stream.txn.mu.Unlock()
-	return c.at == i && c.prefix == 0 && c.inbox.first != nil
-}
-
-func (c *call) onlyDoneLeft() bool {
-	c.stream.txn.mu.Lock()
-	defer c.stream.txn.mu.Unlock()
-	return c.finished && c.inbox.first == nil
-}
-
-// hear notes that a call's shard has taken its snapshot.
-func (r *Run) hear(c *call) {
-	if c.heard {
-		return
-	}
-	if c.heard, r.unheard = true, r.unheard-1; r.unheard > 0 {
-		return
-	}
-	if r.unpins && len(r.txn.active) == 1 {
-		r.txn.pinned.Store(0)
-	}
-	if !r.batch.Commit {
-		r.txn.convoyPlace.Leave()
+// reach makes the statements before to readable, unless the Run fails.
+func (r *Run) reach(to int, until waking) {
+	for r.err == nil && r.readable < to {
+		r.failIf(r.nextWave(until))
 	}
 }
 
-func (r *Run) concluded(c *call) {
-	if c.failsRun() {
-		r.troubled.Store(true)
-		return // the Run stays active, so that the transaction cannot commit without seeing this
+// nextWave buffers the rest of one wave, and waits until the next may be read.
+func (r *Run) nextWave(until waking) error {
+	t := r.txn
+	if r.readable > 0 {
+		if err := r.finishWave(); err != nil {
+			return err
+		}
+		if err := t.start(func() { t.core.Continue(&r.core) }); err != nil {
+			return err
+		}
 	}
-	r.results[c.last].ended = true
-	if r.running--; r.running == 0 && r.sent == len(r.results) {
-		r.txn.noteCollision(false)
-		r.deactivate()
+	var failure error
+	err := t.await(until, func() bool {
+		var released int
+		released, failure = r.core.Released()
+		if released > r.readable {
+			r.adopt(released)
+			return true
+		}
+		return failure != nil
+	})
+	if err != nil {
+		return err
 	}
+	return failure
 }
 
-func (r *Run) deactivate() {
-	if i := slices.Index(r.txn.active, r); i >= 0 {
-		r.txn.active = slices.Delete(r.txn.active, i, i+1)
+// adopt makes the latest wave readable. It needs Txn.mu.
+func (r *Run) adopt(released int) {
+	r.answers = r.answers[:0]
+	for i := r.readable; i < released; i++ {
+		c := r.core.Call(i)
+		a := answerOf(c)
+		r.results[i].answer = a
+		if c.First == i {
+			r.answers = append(r.answers, a)
+		}
 	}
+	r.readable = released
+	r.unread += len(r.answers)
+	r.retireIfRead()
 }
 
-// finishWave waits for the latest wave's calls, and buffers their rows.
+// finishWave waits for the latest wave's answers, and buffers their rows.
 func (r *Run) finishWave() error {
-	for r.running > 0 && r.err == nil {
+	for r.unread > 0 && r.err == nil {
 		progress, err := r.pumpAll()
 		if err == nil && !progress {
 			err = r.idle(len(r.results))
@@ -231,8 +174,8 @@ func (r *Run) finishWave() error {
 }
 
 func (r *Run) pumpAll() (progress bool, err error) {
-	for _, c := range r.calls {
-		_, moved, err := c.pump(-1)
+	for _, a := range r.answers {
+		_, moved, err := a.pump(-1)
 		if err != nil {
 			return false, err
 		}
@@ -241,11 +184,23 @@ func (r *Run) pumpAll() (progress bool, err error) {
 	return progress, nil
 }
 
+func (r *Run) allRead() bool { return r.unread == 0 && r.readable == len(r.results) }
+
+func (r *Run) retireIfRead() {
+	if r.allRead() {
+		r.deactivate()
+	}
+}
+
+func (r *Run) deactivate() {
+	if i := slices.Index(r.txn.active, r); i >= 0 {
+		r.txn.active = slices.Delete(r.txn.active, i, i+1)
+	}
+}
+
 // Buffer fetches all results now, so that they stay readable after Commit (WITH HOLD).
 func (r *Run) Buffer() error {
-	for r.err == nil && r.sent < len(r.results) {
-		r.failIf(r.nextWave())
-	}
+	r.reach(len(r.results), forBytes)
 	if r.err == nil {
 		r.failIf(r.finishWave())
 	}
@@ -255,13 +210,13 @@ func (r *Run) Buffer() error {
 // Close discards what is unread. Statements that may write run to their end first, and their
 // error is returned. It may be called again, and after the transaction has ended.
 func (r *Run) Close() (err error) {
-	if r.err == nil && (r.running > 0 || r.sent < len(r.results)) {
+	if r.err == nil && !r.allRead() {
 		if err = r.cutShort(); err != nil {
 			r.fail(err)
 			err = r.err
 		}
 	}
-	r.stop(errClosed)
+	r.stop(attempt.ErrClosed)
 	for i := range r.results {
 		r.results[i].takeBack()
 	}
@@ -271,22 +226,37 @@ func (r *Run) Close() (err error) {
 // cutShort lets the calls that matter to the transaction finish.
 func (r *Run) cutShort() error {
 	r.discardAll()
-	for i := range r.batch.Statements {
-		if s := &r.batch.Statements[i]; i >= r.sent && !onlyReads(&s.Statement) ||
-			s.Options&shardwire.CopiesIn != 0 && i < r.sent && !r.results[i].call.copyEnded {
-			return errFailed
+	var err error
+	if r.readable == 0 {
+		err = r.nextWave(forProgress)
+	}
+	if err == nil && r.leavesWorkUndone() {
+		err = attempt.ErrFailed
+	}
+	for _, a := range r.answers {
+		if err != nil || !a.call.Matters() {
+			continue
+		}
+		if failure := a.complete(); !a.over || a.failsRun() {
+			err = failure
 		}
 	}
-	for _, c := range r.calls {
-		// Where a floating snapshot came to rest is told only by the Done.
-		if c.stream.branch || c == r.txn.floating && !r.unpins {
-			if err := c.complete(); err != nil && (!c.over || c.failsRun()) {
-				if errors.Is(err, ErrStaleSchema) {
-					return Restart(err.Error())
-				}
-				return err
-			}
+	if errors.Is(err, ErrStaleSchema) {
+		return Restart(err.Error())
+	}
+	return err
+}
+
+// leavesWorkUndone reports whether a statement that writes has not been sent, or lacks the end of its input.
+func (r *Run) leavesWorkUndone() bool {
+	for i := range r.core.Statements {
+		s := &r.core.Statements[i]
+		if i >= r.readable && s.Changes() {
+			return true
+		}
+		if i < r.readable && s.Options&shardwire.CopiesIn != 0 && !r.results[i].answer.copyEnded {
+			return true
 		}
 	}
-	return nil
+	return false
 }

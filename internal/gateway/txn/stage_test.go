@@ -143,7 +143,7 @@ func (p *peer) Receive(kind link.Kind, payload []byte) {
 	switch kind {
 	case shardwire.KindRequest:
 		var r shardwire.Request
-		must(0, r.Decode(bytes.Clone(payload)))
+		must(0, r.Decode(bytes.Clone(payload), p.Conn().Heard()))
 		p.note(describe(&r))
 		script.Lock()
 		on := p.stage.on
@@ -184,7 +184,7 @@ func describe(r *shardwire.Request) string {
 	case r.Flags&shardwire.Hold != 0:
 		return "hold"
 	case len(r.Statements) > 0:
-		words = append(words, []string{"latest", "at", "from", "bare"}[r.Isolation])
+		words = append(words, []string{"latest", "given", "late", "at", "from", "bare"}[r.View.Mode])
 	}
 	if r.Flags&shardwire.NoWait != 0 {
 		words = append(words, "nowait")
@@ -204,12 +204,12 @@ func rowsOf(r *shardwire.Request) (rows []byte) {
 }
 
 func (p *peer) succeed(r *shardwire.Request) {
-	done := &shardwire.Done{At: r.Snapshot}
+	done := &shardwire.Done{At: r.View.At}
 	if r.Flags&shardwire.Hold == 0 {
 		done.Rows = rowsOf(r)
 		p.hasXid = p.hasXid || slices.ContainsFunc(r.Statements, func(s shardwire.Statement) bool { return s.SQL == "write" })
 	}
-	done.HasXid = p.hasXid
+	done.HasXid, done.Joins = p.hasXid, p.hasXid
 	p.Send(done)
 }
 
@@ -235,6 +235,13 @@ func read(shard int) Statement {
 
 func write(shard int) Statement {
 	return Statement{Shard: shard, Statement: shardwire.Statement{SQL: "write", Effect: shardwire.Writes}}
+}
+
+// insert is not proved to be plain, so it goes out with others and does not fuse with their commit.
+func insert(shard int) Statement {
+	s := write(shard)
+	s.Access.Blind = true
+	return s
 }
 
 func joined(s Statement) Statement {

@@ -27,7 +27,7 @@ var errStalled = sqlerr.New("53400", "the client stopped reading a result that i
 // in writing to the client. It stands in for that goroutine until resumed, or until all are here.
 func (t *Txn) drainWhileStalled(resumed <-chan struct{}) {
 	defer t.signal() // in place of any that this goroutine took
-	defer t.leaveGate()
+	defer t.place.Leave()
 	for _, r := range t.active {
 		for i := range r.results {
 			r.results[i].lent = nil // left to the collector, since the caller may still be using it
@@ -52,7 +52,7 @@ func (t *Txn) drainWhileStalled(resumed <-chan struct{}) {
 // Meanwhile the open cursors of an old reader are fetched ahead, so that the shards can let go of their snapshots.
 // That would gain nothing at REPEATABLE READ, where a later statement may need the snapshot, or after a write.
 func (t *Txn) Idle() {
-	if len(t.active) == 0 || t.wrote || !t.ReadsCommitted() {
+	if len(t.active) == 0 || t.core.Wrote() || !t.ReadsCommitted() {
 		return
 	}
 	resumed, handed := make(chan struct{}), make(chan struct{})

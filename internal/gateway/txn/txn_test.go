@@ -12,53 +12,6 @@ import (
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
-func TestRequests(t *testing.T) {
-	for name, c := range map[string]struct {
-		level   Level
-		batches []Batch
-		want    []string
-	}{
-		"autocommit read":    {Autocommit, []Batch{final(read(0))}, []string{"latest [read] release"}},
-		"autocommit write":   {Autocommit, []Batch{final(write(0))}, []string{"latest [write] commit"}},
-		"autocommit scatter": {Autocommit, []Batch{final(read(0), joined(read(1)))}, []string{"at nowait [read] release", "at nowait [read] release"}},
-		"shards joined late": {RepeatableRead, []Batch{batch(read(0)), batch(write(1)), batch(read(0)), final(read(1))},
-			[]string{"from [read] release; at [read] release", "at [write] keep; at [read] commit"}},
-		"two-phase commit": {RepeatableRead, []Batch{final(write(0), write(1), write(0))},
-			[]string{"at nowait [write] [write] keep; commit", "at nowait [write] keep; prepare; committed=true"}},
-		"read committed imports only off its branches": {ReadCommitted,
-			[]Batch{batch(read(0), joined(read(1))), batch(write(0)), batch(read(0), joined(read(1)))},
-			[]string{"at nowait [read] release; latest [write] keep; hold; latest [read] keep", "at nowait [read] release; hold; latest [read] keep"}},
-		"read committed keeps its order": {ReadCommitted, []Batch{batch(write(0)), batch(read(0), read(1), read(0), read(0))},
-			[]string{"latest [write] keep; latest [read] keep; latest [read] [read] keep", "latest [read] release"}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newStage(t, c.level, nil)
-			for _, b := range c.batches {
-				s.want("", s.run(b))
-			}
-			s.saw(c.want...)
-		})
-	}
-}
-
-func TestMovedSnapshotReachesLaterShards(t *testing.T) {
-	s := newStage(t, RepeatableRead, nil)
-	s.answer(func(p *peer, r *shardwire.Request) bool {
-		if p.shard == 0 {
-			r.Snapshot.Counter = 7
-		} else if r.Snapshot.Counter != 7 {
-			t.Errorf("the second shard was asked for %v", r.Snapshot)
-		}
-		return false
-	})
-	unread := must(s.Send(batch(read(0))))
-	defer unread.Close()
-	s.want("", s.run(batch(read(1))))
-	if rows, err := all(unread, 0); err != nil || len(rows) == 0 {
-		t.Errorf("the first result became %q, %v", rows, err)
-	}
-}
-
 func TestLostCommitIsSettledWithTheHome(t *testing.T) {
 	for name, c := range map[string]struct {
 		batch    Batch
@@ -67,11 +20,11 @@ func TestLostCommitIsSettledWithTheHome(t *testing.T) {
 		code     string
 		want     []string
 	}{
-		"committed": {final(write(0), write(1)), false, shardwire.Committed, "",
+		"committed": {final(write(0), joined(write(1))), false, shardwire.Committed, "",
 			[]string{"at nowait [write] keep; commit; resolve", "at nowait [write] keep; prepare; committed=true"}},
-		"aborted": {final(write(0), write(1)), false, shardwire.Aborted, "40001",
+		"aborted": {final(write(0), joined(write(1))), false, shardwire.Aborted, "40001",
 			[]string{"at nowait [write] keep; commit; resolve", "at nowait [write] keep; prepare; committed=false"}},
-		"no answer": {final(write(0), write(1)), false, shardwire.Undecided, "08007",
+		"no answer": {final(write(0), joined(write(1))), false, shardwire.Undecided, "08007",
 			[]string{"at nowait [write] keep; commit; resolve", "at nowait [write] keep; prepare"}},
 		"carried, committed":          {final(write(0)), true, shardwire.Committed, "", nil},
 		"carried, its rows stored":    {final(write(0)), false, shardwire.Committed, "", nil},
@@ -108,7 +61,9 @@ func TestLostCommitIsSettledWithTheHome(t *testing.T) {
 
 func TestNoReplayAfterACarriedCommit(t *testing.T) {
 	s := newStage(t, Autocommit, nil)
-	defer must(s.Send(final(write(0)))).Close()
+	r := must(s.Send(final(write(0))))
+	defer r.Close()
+	must(r.Next(0))
 	s.want("08007", s.Retry(Restart("the caller's own trouble")))
 }
 
@@ -123,7 +78,7 @@ func TestResultEndsWellOnlyWithDone(t *testing.T) {
 
 func TestLostBranchStopsTheCommit(t *testing.T) {
 	s := newStage(t, RepeatableRead, nil)
-	s.want("", s.run(batch(write(0), write(1))))
+	s.want("", s.run(batch(write(0), joined(write(1)))))
 	s.answer(func(p *peer, _ *shardwire.Request) bool { return p.die() })
 	s.want("40001", s.Commit())
 	s.saw("at nowait [write] keep")
@@ -139,24 +94,8 @@ func TestErrorsComeInStatementOrder(t *testing.T) {
 		<-second
 		return p.fail(shardwire.Failed, "22012", nil)
 	})
-	s.want("22012", s.run(final(write(0), write(1))))
+	s.want("22012", s.run(final(insert(0), insert(1))))
 	s.want("25P02", s.Commit())
-}
-
-func TestRetryTakesTurnsInOrder(t *testing.T) {
-	s, first, second := newStage(t, RepeatableRead, nil), write(1), write(0)
-	first.Turn, second.Turn = lastSession<<20+5, lastSession<<20+9
-	s.answer(func(p *peer, r *shardwire.Request) bool {
-		return r.Attempt.N == 0 && p.shard == 1 && p.fail(shardwire.Conflict, "40001", nil)
-	})
-	s.want("", s.Retry(s.run(final(first, second))))
-	s.want("", s.run(final(first, second)))
-	script.Lock()
-	defer script.Unlock()
-	if a, b := s.log[0][1], s.log[1][1]; a != describe(&shardwire.Request{Turns: []uint64{second.Turn}}) ||
-		b != describe(&shardwire.Request{Turns: []uint64{first.Turn}}) || s.log[0][2] != "at [write] keep" {
-		t.Errorf("the shards saw %q", s.log)
-	}
 }
 
 func TestOwnProbeMakesAVictim(t *testing.T) {
@@ -194,7 +133,7 @@ func TestStaleSchema(t *testing.T) {
 		restart bool
 	}{
 		"nothing ran":               {final(write(0)), false},
-		"only a read ran":           {final(write(0), read(1)), false},
+		"only a read ran":           {final(read(0), read(1)), false},
 		"another shard has written": {batch(write(0), joined(write(1))), true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -273,19 +212,4 @@ func TestStalledReaderFreesItsShard(t *testing.T) {
 	if s.Retry(Restart("too late")) == nil {
 		t.Error("an exposed transaction was replayed")
 	}
-}
-
-func TestLockThatNeverLeftPostponesNothing(t *testing.T) {
-	s := newStage(t, RepeatableRead, nil)
-	s.want("", s.Savepoint("a"))
-	_, err := s.Send(Batch{Statements: []Statement{read(99)}, BeforeSnapshot: true})
-	s.want(sqlerr.CodeInternal, err)
-	s.want("", s.RollbackTo("a"))
-	s.answer(func(_ *peer, r *shardwire.Request) bool {
-		if r.Isolation == shardwire.Postponed || r.Snapshot.IsZero() {
-			t.Errorf("shard was asked for isolation %d at %v", r.Isolation, r.Snapshot)
-		}
-		return false
-	})
-	s.want("", s.run(batch(read(0), joined(read(1)))))
 }

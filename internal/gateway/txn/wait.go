@@ -3,9 +3,19 @@ package txn
 import (
 	"context"
 	"time"
+)
 
-	"github.com/sluicedb/sluice/internal/meta/oracle"
-	"github.com/sluicedb/sluice/internal/timestamp"
+// A shard has servingPatience to show that it serves, and is asked again after servingPause.
+const servingPatience, servingPause = 250 * time.Millisecond, 20 * time.Millisecond
+
+// waking says what a wait should be woken for.
+type waking bool
+
+const (
+	// forProgress wakes as soon as the attempt has done what it was asked.
+	forProgress waking = true
+	// forBytes is for a caller that would next wait for an answer anyway.
+	forBytes waking = false
 )
 
 // Interrupt makes the running or next wait fail with cause, unless the commit is past recall.
@@ -31,6 +41,20 @@ func (t *Txn) interrupted() error {
 	return *t.interrupt.Swap(nil)
 }
 
+// heedInterrupt is interrupted, except that only the home can tell whether a commit past recall was stopped.
+func (t *Txn) heedInterrupt() error {
+	cause := t.interrupted()
+	if cause == nil {
+		return nil
+	}
+	t.mu.Lock()
+	defer t.unlock()
+	if !t.core.Interrupt(cause) {
+		return nil
+	}
+	return cause
+}
+
 func (t *Txn) signal() {
 	select {
 	case t.wake <- struct{}{}:
@@ -38,25 +62,133 @@ func (t *Txn) signal() {
 	}
 }
 
-// wait returns when something may have happened. Rows of a reader that fall due meanwhile are sent.
-func (t *Txn) wait() error {
-	if err := t.interrupted(); err != nil {
-		return err
+// unlock follows every step of the attempt. It publishes what the Manager reads without the lock.
+func (t *Txn) unlock() {
+	if pinned := t.core.Pinned().Tick; pinned != t.pinned.Load() {
+		t.pinned.Store(pinned)
 	}
-	if t.out != nil && !t.wrote {
-		if due := t.out.Due(); !due.IsZero() {
-			if left := time.Until(due); left <= 0 || t.nap(left, nil) {
-				return t.out.SendDue()
-			}
-			return nil
-		}
+	if deadline := int64(t.core.Deadline()); deadline != t.deadline.Load() {
+		t.deadline.Store(deadline)
 	}
-	<-t.wake
-	return nil
+	if t.waking == forProgress && !t.core.Busy() {
+		t.waking = forBytes
+		t.signal()
+	}
+	t.mu.Unlock()
 }
 
-// nap waits for a signal or for done, and reports whether limit passed first.
-func (t *Txn) nap(limit time.Duration, done <-chan struct{}) (expired bool) {
+// start waits until the attempt is free, and has it take a step with the latest options.
+func (t *Txn) start(step func()) error {
+	for {
+		t.mu.Lock()
+		if !t.core.Busy() {
+			t.configure()
+			step()
+			t.unlock()
+			return nil
+		}
+		t.mu.Unlock()
+		if err := t.await(forProgress, t.isFree); err != nil {
+			return err
+		}
+	}
+}
+
+func (t *Txn) isFree() bool { return !t.core.Busy() }
+
+// await waits until done, which runs under Txn.mu. Meanwhile it buffers the rows of calls that the attempt waits for.
+func (t *Txn) await(until waking, done func() bool) error {
+	for {
+		over, draining := t.poll(until, done)
+		if over {
+			return nil
+		}
+		progress, err := drain(draining)
+		if err == nil && !progress {
+			err = t.wait()
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// awaitEnd is await for an attempt that is ending, which no Interrupt can speed up.
+func (t *Txn) awaitEnd() {
+	for {
+		over, draining := t.poll(forProgress, t.isFree)
+		if over {
+			return
+		}
+		if progress, _ := drain(draining); !progress { // their rows are discarded
+			<-t.wake
+		}
+	}
+}
+
+func (t *Txn) poll(until waking, done func() bool) (over bool, draining []*answer) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if done() {
+		t.waking = forBytes
+		return true, nil
+	}
+	t.waking = until && waking(t.core.Busy())
+	for c := range t.core.Awaited() {
+		if a := answerOf(c); a.inbox.first != nil {
+			draining = append(draining, a)
+		}
+	}
+	return false, draining
+}
+
+func drain(answers []*answer) (progress bool, err error) {
+	for _, a := range answers {
+		_, moved, err := a.pump(-1)
+		if err != nil {
+			return true, err
+		}
+		progress = progress || moved
+	}
+	return progress, nil
+}
+
+// wait returns when something may have happened. Rows of a reader that fall due meanwhile are sent.
+func (t *Txn) wait() error {
+	if t.interrupt.Load() != nil {
+		return t.heedInterrupt()
+	}
+	var due time.Time
+	if t.out != nil && !t.core.Wrote() {
+		due = t.out.Due()
+	}
+	if due.IsZero() {
+		<-t.wake
+		return nil
+	}
+	if left := time.Until(due); left > 0 && !t.nap(left) {
+		return nil
+	}
+	if !t.out.Exposed() && !t.shardsServe() {
+		t.nap(servingPause)
+		return nil
+	}
+	return t.out.SendDue()
+}
+
+// shardsServe reports whether the shards that are being waited for are merely slow.
+// Rows that left while one was failing would turn a silent retry into a 40001.
+func (t *Txn) shardsServe() bool {
+	t.mu.Lock()
+	running := t.core.RunningOn()
+	t.mu.Unlock()
+	ctx, cancel := context.WithTimeout(context.Background(), servingPatience)
+	defer cancel()
+	return t.manager.config.Shards.Serve(ctx, running)
+}
+
+// nap waits for a signal, and reports whether limit passed first.
+func (t *Txn) nap(limit time.Duration) (expired bool) {
 	if t.timer == nil {
 		t.timer = time.NewTimer(limit)
 	} else {
@@ -66,10 +198,9 @@ func (t *Txn) nap(limit time.Duration, done <-chan struct{}) (expired bool) {
 	case <-t.timer.C:
 		return true
 	case <-t.wake:
-	case <-done:
+		t.timer.Stop()
+		return false
 	}
-	t.timer.Stop()
-	return false
 }
 
 // block runs a wait that is off the usual path, with a context that ends on Interrupt or after limit.
@@ -91,39 +222,4 @@ func (t *Txn) block(limit time.Duration, f func(context.Context) error) error {
 		return err
 	}
 	return nil
-}
-
-// patience returns how long the transaction may still wait for a node that does not answer.
-func (t *Txn) patience() time.Duration {
-	if t.retryUntil.IsZero() || !t.replayable() {
-		return max(t.options.RetryTimeout, minPatience)
-	}
-	return max(time.Until(t.retryUntil), minPatience)
-}
-
-// minPatience lets a healthy cluster answer even when sluice.retry_timeout is next to nothing.
-const minPatience = time.Second
-
-// awaitTick waits for a tick that has been asked for.
-func (t *Txn) awaitTick(ticket *oracle.Ticket) (timestamp.Timestamp, error) {
-	for since := time.Now(); !isClosed(ticket.Done()); {
-		if err := t.interrupted(); err != nil {
-			return timestamp.Timestamp{}, err
-		}
-		if t.nap(t.patience()-time.Since(since), ticket.Done()) {
-			return timestamp.Timestamp{}, finalRestart("the timestamp oracle is unavailable")
-		}
-	}
-	return ticket.Wait(context.Background())
-}
-
-func (t *Txn) tick() (timestamp.Timestamp, error) { return t.awaitTick(t.manager.config.Oracle.Ask()) }
-
-func isClosed(c <-chan struct{}) bool {
-	select {
-	case <-c:
-		return true
-	default:
-		return false
-	}
 }

@@ -1,39 +1,114 @@
 package commit
 
 import (
+	"encoding/base64"
+	"encoding/binary"
 	"fmt"
 	"strconv"
 	"strings"
 
+	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/txid"
 )
 
-// GID is the name of a prepared transaction. It holds all that a later term needs to finish it.
+// GID is the name of a prepared transaction. It holds all that a later term needs
+// to finish it, and to hold up only the statements on its keys until then.
 type GID struct {
 	Attempt       txid.Attempt
 	Home          uint32
 	HomeTerm      uint64
 	ChangesSchema bool
+	Tables        shardwire.Tables
+	Keys          KeyFilter
 }
 
-// String holds only letters, digits, '-' and ':', so it needs no escaping in SQL.
-func (g GID) String() string {
-	b := g.Attempt.Append(append(make([]byte, 0, 96), "sluice1:"...))
-	for _, n := range []uint64{uint64(g.Attempt.N), uint64(g.Home), g.HomeTerm} {
+// KeyFilter is a Bloom filter of shard keys, small enough for a GID.
+type KeyFilter [6]uint64
+
+var everyKey = KeyFilter{1<<64 - 1, 1<<64 - 1, 1<<64 - 1, 1<<64 - 1, 1<<64 - 1, 1<<64 - 1}
+
+// filterOf takes its bits from the low end of a hash, since the high end picks the shard.
+func filterOf(hash uint64) (f KeyFilter) {
+	for range 3 {
+		bit := hash & 0xffff % uint64(64*len(f))
+		f[bit/64] |= 1 << (bit % 64)
+		hash >>= 16
+	}
+	return f
+}
+
+func (f *KeyFilter) add(keys shardwire.Keys) {
+	if keys.All {
+		*f = everyKey
+	}
+	for _, hash := range keys.Hashes {
+		for i, word := range filterOf(hash) {
+			f[i] |= word
+		}
+	}
+}
+
+func (f *KeyFilter) overlaps(keys shardwire.Keys) bool {
+	for _, hash := range keys.Hashes {
+		with := *f
+		if with.add(shardwire.Keys{Hashes: []uint64{hash}}); with == *f {
+			return true
+		}
+	}
+	return keys.All || *f == everyKey
+}
+
+// Cover makes g stand for a footprint.
+func (g *GID) Cover(f *Footprint) {
+	g.Tables = f.writes | f.locks
+	for i := range f.touches {
+		g.Keys.add(f.touches[i].Keys)
+	}
+}
+
+func (g *GID) footprint() Footprint {
+	f := Footprint{anyAdvisory: true}
+	f.Add(Touch{filter: &g.Keys, Writes: g.Tables, Locks: g.Tables, Refers: g.Tables, Exclusive: true})
+	return f
+}
+
+const coverBytes = 8 + 8*len(KeyFilter{})
+
+// Append appends the name. It has only letters, digits, '-', '_' and ':', so it needs no escaping in SQL.
+func (g *GID) Append(b []byte) []byte {
+	b = g.Attempt.Append(append(b, "sluice1:"...))
+	for _, n := range [...]uint64{uint64(g.Attempt.N), uint64(g.Home), g.HomeTerm} {
 		b = strconv.AppendUint(append(b, ':'), n, 10)
 	}
-	return string(strconv.AppendBool(append(b, ':'), g.ChangesSchema))
+	b = strconv.AppendBool(append(b, ':'), g.ChangesSchema)
+	if g.Tables == shardwire.AllTables && g.Keys == everyKey {
+		return b
+	}
+	cover := binary.BigEndian.AppendUint64(make([]byte, 0, coverBytes), uint64(g.Tables))
+	for _, word := range g.Keys {
+		cover = binary.BigEndian.AppendUint64(cover, word)
+	}
+	return base64.RawURLEncoding.AppendEncode(append(b, ':'), cover)
 }
 
-// ParseGID reads what String wrote.
+func (g GID) String() string { return string(g.Append(nil)) }
+
+// ParseGID reads what Append wrote.
 func ParseGID(s string) (GID, error) {
-	var g GID
-	id, rest, _ := strings.Cut(strings.TrimPrefix(s, "sluice1:"), ":")
-	_, err := fmt.Sscanf(rest, "%d:%d:%d:%t", &g.Attempt.N, &g.Home, &g.HomeTerm, &g.ChangesSchema)
-	if err == nil {
-		g.Attempt.ID, err = txid.Parse(id)
+	g := GID{Tables: shardwire.AllTables, Keys: everyKey}
+	fields := strings.Split(s, ":")
+	if len(fields) >= 6 {
+		// Whatever fails to parse fails the comparison below.
+		g.Attempt.ID, _ = txid.Parse(fields[1])
+		_, _ = fmt.Sscan(strings.Join(fields[2:6], " "), &g.Attempt.N, &g.Home, &g.HomeTerm, &g.ChangesSchema)
 	}
-	if err != nil || g.String() != s {
+	if cover, err := base64.RawURLEncoding.DecodeString(fields[len(fields)-1]); err == nil && len(cover) == coverBytes {
+		g.Tables = shardwire.Tables(binary.BigEndian.Uint64(cover))
+		for i := range g.Keys {
+			g.Keys[i] = binary.BigEndian.Uint64(cover[8+8*i:])
+		}
+	}
+	if g.String() != s {
 		return GID{}, fmt.Errorf("prepared transaction %q is not one of Sluice's", s)
 	}
 	return g, nil

@@ -15,8 +15,7 @@ func (l *Ledger) Decide(w Work) (*Entry, error) {
 	if last, ok := l.abandoned[w.Attempt.Key]; ok && w.Attempt.N <= last.N {
 		return nil, ErrAbandoned
 	}
-	l.decided.raise(w.Keys, l.advance())
-	return l.enter(&Entry{Work: w, State: Decided, At: l.clock}), nil
+	return l.enter(&Entry{Work: w, State: Decided, At: l.advance()}), nil
 }
 
 // Inquiry is the first half of the home's answer to a Resolve.

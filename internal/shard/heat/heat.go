@@ -29,7 +29,7 @@ const (
 // Counter counts collisions on rows. The zero value is ready.
 type Counter struct {
 	since   time.Time
-	current map[uint64]*Row
+	current map[shardwire.Row]*Row
 	last    []Row // of the period before
 }
 
@@ -41,7 +41,7 @@ type Row struct {
 }
 
 // Collide notes that a turn was busy. One of the requests may have a statement that names its row.
-func (h *Counter) Collide(turn uint64, requests ...*shardwire.Request) {
+func (h *Counter) Collide(turn shardwire.Row, requests ...*shardwire.Request) {
 	h.rotate(time.Now())
 	row := h.current[turn]
 	switch {
@@ -82,7 +82,7 @@ func (h *Counter) rotate(now time.Time) {
 		}
 	}
 	slices.SortFunc(h.last, func(a, b Row) int { return cmp.Compare(b.count, a.count) })
-	h.since, h.current, h.last = now, map[uint64]*Row{}, h.last[:min(len(h.last), maxRows)]
+	h.since, h.current, h.last = now, map[shardwire.Row]*Row{}, h.last[:min(len(h.last), maxRows)]
 }
 
 // Hottest returns the top rows of the last period, which do not change afterwards.

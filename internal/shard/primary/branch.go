@@ -2,299 +2,263 @@ package primary
 
 import (
 	"bytes"
-	"time"
+	"sync"
 
+	"github.com/sluicedb/sluice/internal/crashpoint"
 	"github.com/sluicedb/sluice/internal/link"
-	"github.com/sluicedb/sluice/internal/shard/commit"
+	"github.com/sluicedb/sluice/internal/shard/core"
 	"github.com/sluicedb/sluice/internal/shard/pool"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/strain"
-	"github.com/sluicedb/sluice/internal/timestamp"
 )
 
-// branch is one stream: an attempt's work on this shard.
+// branch is the I/O of one core.Branch: its stream, its backend and its rows.
 type branch struct {
-	t      *term
-	stream *link.Stream // nil if recovered from an earlier term
-	wake   chan struct{}
+	core.Branch
+	t *term
+	// stream is nil for what an earlier term left prepared, and for a Resolve, which has ended.
+	stream *link.Stream
+	ended  chan struct{}
 
 	// These need t.mu.
-	request   *shardwire.Request // the latest
-	arrival   commit.Arrival
-	running   bool // request is not yet answered
-	canceled  bool
-	closed    bool
-	credit    int
-	delivered bool      // the gateway has answered a Receipt
-	input     [][]byte  // CopyData not yet written
-	deadline  time.Time // when the watchdog ends the present wait
-	// executing is the backend while it runs statements that may be interrupted.
-	executing *pool.Backend
-	waits     waits
-	snapshot  timestamp.Timestamp
-	holder    *holder
-	hold      hold
-	turns     []uint64
-	guesses   guesses
-	contested uint64 // of the turns that it waited for, the one with the longest queue
-	entry     *commit.Entry
-	entered   time.Time
-	followers []*branch // waiting for entry to change
-	asking    bool      // a question to the home is under way
-	overtaken bool      // a commit may have moved rows from under the running request
-	pid       int
-	quickness *int // of the statement, while in a lane
+	prev, next *branch
+	closed     bool
+	resolved   bool
+	credit     int
+	input      [][]byte // CopyData not yet written
+	job        job
+	// wake is for the worker of the running Job, and pumpWake for its COPY input. They are made when first needed.
+	wake, pumpWake bell
+	holder         *holder
+	importing      bool
+	lane           *lane
+	batch          *batch
+	quickness      *int
 
-	// These belong to the branch's goroutine, or are fixed before it has an entry.
-	flags         shardwire.Flags // of the first request
-	pool          *pool.Pool
-	backend       *pool.Backend
-	holding       bool // the last request said Hold
-	spanning      bool // it is under a Lasting hold
-	moved         moves
-	queued        bool // it has had to wait for a turn
-	imported      bool
-	importing     bool
-	skipped       []*commit.Entry
-	rows          []byte
-	sentRows      bool // the running request has sent rows ahead of its Done
-	work          commit.Work
-	wrote         bool
-	ranCode       bool
-	unsettled     bool
-	changesSchema bool
-	gid           commit.GID
+	// working says that a worker has the fields below. Otherwise they need t.mu.
+	working bool
+	profile *pool.Profile
+	pool    *pool.Pool
+	backend *pool.Backend
+	rows    rows
+}
+
+// job is the state of the running Job that others may look at. It needs t.mu.
+type job struct {
+	// serial counts the branch's Jobs.
+	serial int
+	// executing is the backend while it runs statements that may be interrupted.
+	executing          *pool.Backend
+	interrupted, bound bool
+	// awaitsVerdict is set from Produced until Pass or Drop.
+	awaitsVerdict, passed bool
+	pumpStopped           bool
+}
+
+// newBranch needs t.mu.
+func (t *term) newBranch(b *branch) *branch {
+	b.t, b.Owner, b.next = t, b, t.first
+	if t.first != nil {
+		t.first.prev = b
+	}
+	t.first = b
+	return b
 }
 
 // Receive implements link.Handler.
 func (b *branch) Receive(kind link.Kind, payload []byte) {
-	var err error
-	var request *shardwire.Request
-	if kind == shardwire.KindRequest {
-		request = new(shardwire.Request)
-		err = request.Decode(bytes.Clone(payload))
-	}
-	b.t.mu.Lock()
-	defer b.t.mu.Unlock()
+	t := b.t
+	e, err := b.decode(kind, payload)
+	t.mu.Lock()
+	defer t.unlock()
 	switch {
 	case err != nil:
-	case request != nil:
-		err = b.accept(request)
-	default:
-		err = b.control(kind, payload)
-	}
-	if err != nil {
 		b.stream.Conn().Close()
-	}
-}
-
-func (b *branch) accept(r *shardwire.Request) error {
-	if b.running {
-		return shardwire.ErrMalformed
-	}
-	t, first := b.t, b.request == nil
-	t.ledger.Observe(r.Clock)
-	b.request, b.arrival, b.running = r, t.ledger.Arrive(), true
-	b.canceled, b.credit, b.input = false, shardwire.Window, nil
-	switch {
-	case !first:
-		b.signal()
-	case r.Term != t.Number:
-		b.stream.SendLast(notPrimary().done())
-	case !t.joinLane(b):
-		b.launch()
-	}
-	return nil
-}
-
-func (b *branch) control(kind link.Kind, payload []byte) (err error) {
-	switch kind {
-	case shardwire.KindCredit:
+	case b.closed:
+	case kind == shardwire.KindCredit:
 		var credit shardwire.Credit
-		err = credit.Decode(payload)
+		if credit.Decode(payload) != nil {
+			b.stream.Conn().Close()
+		}
 		b.credit += int(credit)
-	case shardwire.KindCopyData:
-		if b.running {
-			b.input = append(b.input, bytes.Clone(payload))
-		}
-	case shardwire.KindReceipt:
-		b.delivered = true
-	case shardwire.KindRollback:
-		b.closed = true
-		b.interrupt()
+		b.wake.ring()
+	case kind == shardwire.KindCopyData:
+		b.input = append(b.input, bytes.Clone(payload))
+		b.pumpWake.ring()
+	case kind == shardwire.KindRequest:
+		b.accept(&e)
+	default:
+		t.step(&e)
+	}
+}
+
+func (b *branch) decode(kind link.Kind, payload []byte) (e core.Event, err error) {
+	e.Branch = &b.Branch
+	switch kind {
+	case shardwire.KindRequest:
+		e.Kind, e.Request = core.Requested, new(shardwire.Request)
+		err = e.Request.Decode(bytes.Clone(payload), b.stream.Conn().Heard())
 	case shardwire.KindCancel:
-		b.canceled = true
-		b.interrupt()
+		e.Kind = core.Canceled
+	case shardwire.KindRollback:
+		e.Kind = core.HungUp
+	case shardwire.KindReceipt:
+		e.Kind = core.Receipted
 	case shardwire.KindDecision:
-		var d shardwire.Decision
-		if err = d.Decode(payload); err == nil && b.entry != nil {
-			fate := shardwire.Aborted
-			if d.Committed {
-				fate = shardwire.Committed
-			}
-			b.learn(shardwire.Resolution{Fate: fate, At: d.At}, timestamp.Timestamp{})
-		}
+		e.Kind = core.Decided
+		err = e.Decision.Decode(payload)
 	case shardwire.KindProbe:
-		var probe shardwire.Probe
-		if err = probe.Decode(payload); err == nil {
-			b.forward(probe)
-		}
-		return err
+		e.Kind = core.Probed
+		err = e.Probe.Decode(payload)
+	case shardwire.KindCredit, shardwire.KindCopyData:
 	default:
 		err = shardwire.ErrMalformed
 	}
-	b.signal()
-	b.waits.pump.signal()
-	return err
+	return e, err
+}
+
+func (b *branch) accept(e *core.Event) {
+	t := b.t
+	if t.ctx.Err() != nil {
+		done := core.NotPrimary().Done()
+		b.stream.SendLast(&done)
+		return
+	}
+	if b.Request == nil {
+		t.newBranch(b)
+		b.Quick = t.lanes.admits(b, e.Request)
+	}
+	b.credit, b.input = shardwire.Window, nil
+	t.step(e)
 }
 
 // Closed implements link.Handler.
 func (b *branch) Closed(error) { b.Receive(shardwire.KindRollback, nil) }
 
-// register and launch need t.mu.
-func (b *branch) register() {
-	b.wake = make(chan struct{}, 1)
-	b.t.branches[b] = struct{}{}
-	b.t.rouseWatchdog()
+// answer and the functions below carry out effects, and need t.mu.
+func (b *branch) answer() {
+	done := &b.Done
+	if b.Request.Then == shardwire.Commit && !done.Commit.IsZero() {
+		crashpoint.Reach("home-after-commit")
+	}
+	if !b.DropsRows {
+		done.Rows = b.rows.bytes
+	}
+	done.Queued = max(done.Queued, b.t.lanes.queued, b.t.clients.Queued())
+	done.Strain = strain.Now()
+	if b.Last() {
+		b.stream.SendLast(done)
+	} else {
+		b.stream.Send(done)
+	}
+	done.Rows = nil
+	b.rows.free()
+	if b.Request.Then == shardwire.Prepare {
+		crashpoint.Reach("participant-after-vote")
+	}
 }
 
-func (b *branch) launch() {
-	b.register()
-	b.flags, b.work.Attempt = b.request.Flags, b.request.Attempt
-	b.t.run(b.serve)
+func (b *branch) deliver() {
+	if len(b.rows.bytes) > 0 {
+		b.stream.Send((*shardwire.Rows)(&b.rows.bytes))
+	}
+	b.rows.free()
+	b.stream.Send(shardwire.Receipt{})
 }
 
-func (b *branch) older(other *branch) bool {
-	r, o := b.request, other.request
-	return shardwire.Older(r.Age, r.Attempt.Key, o.Age, o.Attempt.Key)
+func (b *branch) judged(passed bool) {
+	if !b.job.awaitsVerdict {
+		b.rows.free()
+		return
+	}
+	b.job.awaitsVerdict, b.job.passed = false, passed
+	b.wake.ring()
+}
+
+func (b *branch) interrupt() {
+	if b.lane != nil {
+		b.t.rescue(b)
+		return
+	}
+	b.job.interrupted = true
+	if b.job.executing != nil {
+		b.job.executing.Interrupt()
+	}
+	b.wake.ring()
+	b.pumpWake.ring()
+}
+
+func (b *branch) close() {
+	t := b.t
+	b.closed = true
+	if b.prev != nil {
+		b.prev.next = b.next
+	} else if t.first == b {
+		t.first = b.next
+	}
+	if b.next != nil {
+		b.next.prev = b.prev
+	}
+	b.prev, b.next = nil, nil
+	if !b.working {
+		b.rows.free()
+	}
+	if b.stream != nil {
+		b.stream.Close()
+	} else if b.ended != nil {
+		close(b.ended)
+	}
+}
+
+// pause releases t.mu until b's worker is woken. Callers check their condition in a loop.
+func (b *branch) pause() {
+	if b.wake == nil {
+		b.wake = make(bell, 1)
+	}
+	b.t.unlock()
+	<-b.wake
+	b.t.mu.Lock()
 }
 
 // bell wakes one goroutine, now or at its next wait. A nil bell does nothing.
 type bell chan struct{}
 
-func (c bell) signal() {
+func (c bell) ring() {
+	if c == nil {
+		return
+	}
 	select {
 	case c <- struct{}{}:
 	default:
 	}
 }
 
-func (b *branch) signal() { bell(b.wake).signal() }
+// rowsPerFrame is the size at which gathered rows are sent on.
+const rowsPerFrame = 32 << 10
 
-// interrupt needs t.mu, which keeps it from hitting a commit.
-func (b *branch) interrupt() {
-	if b.executing != nil {
-		b.executing.Interrupt()
-	}
+var rowBuffers = sync.Pool{New: func() any { return new([2 * rowsPerFrame]byte) }}
+
+// rows gathers whole messages for the gateway. Most answers fit in small.
+type rows struct {
+	bytes []byte
+	large *[2 * rowsPerFrame]byte
+	small [96]byte
 }
 
-// pause releases t.mu until the branch is signalled. Callers check their condition in a loop.
-func (b *branch) pause() {
-	b.t.mu.Unlock()
-	<-b.wake
-	b.t.mu.Lock()
+func (r *rows) add(messages []byte) {
+	switch size := len(r.bytes) + len(messages); {
+	case r.bytes == nil && size <= len(r.small):
+		r.bytes = r.small[:0]
+	case r.large == nil && size > cap(r.bytes):
+		r.large = rowBuffers.Get().(*[2 * rowsPerFrame]byte)
+		r.bytes = append(r.large[:0], r.bytes...)
+	}
+	r.bytes = append(r.bytes, messages...)
 }
 
-// stopped returns why the running request should not go on, or nil. It needs t.mu.
-func (b *branch) stopped() *failure {
-	switch {
-	case b.t.ctx.Err() != nil:
-		return notPrimary()
-	case b.canceled || b.closed:
-		return canceled()
+func (r *rows) free() {
+	if r.large != nil {
+		rowBuffers.Put(r.large)
 	}
-	return nil
-}
-
-func (b *branch) serve() {
-	defer b.release()
-	for r := b.next(); r != nil; r = b.next() {
-		f := b.handle(r)
-		if b.gid != (commit.GID{}) {
-			b.vote(f)
-			b.conclude()
-			return
-		}
-		ends := r.Then == shardwire.Release || r.Then == shardwire.Commit ||
-			f != nil && f.kind != shardwire.Failed && f.kind != shardwire.StaleSchema
-		if ends && b.backend != nil && b.backend.InTransaction() {
-			b.putBackend() // the end of the stream says that the locks are gone
-		}
-		if b.answer(f, ends); ends {
-			return
-		}
-	}
-}
-
-// next waits for a request, and returns nil if none will come.
-func (b *branch) next() *shardwire.Request {
-	b.t.mu.Lock()
-	defer b.t.mu.Unlock()
-	for !b.running && !b.closed && b.t.ctx.Err() == nil {
-		b.pause()
-	}
-	if !b.running {
-		return nil
-	}
-	return b.request
-}
-
-// answer sends the running request's Done.
-func (b *branch) answer(f *failure, last bool) {
-	t := b.t
-	done := &shardwire.Done{}
-	if f != nil {
-		done = f.done()
-		failedAnswer.Inc()
-	}
-	done.Rows, done.HasXid, done.Unsettled, done.Schema = b.rows, b.work.Xid != 0, b.unsettled, t.schema.Load()
-	done.Queued, done.Strain = t.clients.Queued(), strain.Now()
-	t.mu.Lock()
-	done.Clock, done.At = t.ledger.Clock(), b.snapshot
-	if b.entry != nil {
-		done.At = b.entry.At
-	}
-	if b.contested != 0 && f == nil {
-		done.Turn = b.contested
-	}
-	b.running = false
-	t.mu.Unlock()
-	if last {
-		b.stream.SendLast(done)
-	} else {
-		b.stream.Send(done)
-	}
-	b.sentRows = false
-	b.recycleRows()
-}
-
-// release gives up all that the branch holds. Turns go after the rollback, when the rows are free.
-func (b *branch) release() {
-	t := b.t
-	b.putBackend()
-	if b.stream != nil {
-		b.stream.Close()
-	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	b.openGate()
-	b.leaveTurns()
-	b.endImport()
-	if b.holder != nil {
-		b.holder.users--
-	}
-	delete(t.branches, b)
-	b.changed()
-}
-
-func (b *branch) putBackend() {
-	if b.backend == nil {
-		return
-	}
-	b.t.mu.Lock()
-	b.pid = 0
-	b.t.mu.Unlock()
-	b.backend.Finish()
-	b.pool.Put(b.backend)
-	b.backend = nil
+	r.bytes, r.large = nil, nil
 }

@@ -9,8 +9,8 @@ import (
 func (x *relay) stopPump() {
 	x.t.mu.Lock()
 	defer x.t.mu.Unlock()
-	x.waits.pumpStopped = true
-	x.waits.pump.signal()
+	x.job.pumpStopped = true
+	x.pumpWake.ring()
 }
 
 // pump writes a COPY statement, its input as it comes, and then the rest of
@@ -21,8 +21,8 @@ func (b *branch) pump(backend *pool.Backend, head, rest []byte, done chan<- stru
 	var out []byte
 	for {
 		b.t.mu.Lock()
-		input, wake := b.input, b.waits.pump
-		stop := b.waits.pumpStopped || b.stopped() != nil
+		input, wake := b.input, b.pumpWake
+		stop := b.job.pumpStopped || b.job.interrupted
 		b.input = nil
 		b.t.mu.Unlock()
 		if stop {
@@ -30,10 +30,7 @@ func (b *branch) pump(backend *pool.Backend, head, rest []byte, done chan<- stru
 			return
 		}
 		if len(input) == 0 {
-			select {
-			case <-wake:
-			case <-b.t.ctx.Done():
-			}
+			<-wake
 		}
 		for _, data := range input {
 			if len(data) == 0 {

@@ -4,61 +4,45 @@ import (
 	"errors"
 	"strings"
 
-	"github.com/sluicedb/sluice/internal/pgwire"
-	"github.com/sluicedb/sluice/internal/shard/commit"
+	"github.com/sluicedb/sluice/internal/shard/core"
 	"github.com/sluicedb/sluice/internal/shard/pool"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
-// failure is why a request did not succeed.
-type failure struct {
-	kind shardwire.Failure
-	err  *sqlerr.Error
-	turn uint64
+func lostConnection() *core.Failure {
+	return core.Restart(shardwire.Unavailable, "the shard lost its connection to PostgreSQL")
 }
 
-func (f *failure) done() *shardwire.Done {
-	return &shardwire.Done{Failure: f.kind, Error: pgwire.Message(sqlerr.Append(nil, f.err)).Body(), Turn: f.turn}
-}
-
-// fail makes a failure after which the transaction can be run again.
-func fail(kind shardwire.Failure, reason string) *failure {
-	return &failure{kind: kind, err: sqlerr.Restart(reason)}
-}
-
-func notPrimary() *failure { return fail(shardwire.NotPrimary, "the shard's primary has changed") }
-
-func overloaded(reason string) *failure {
-	return &failure{kind: shardwire.Overloaded, err: sqlerr.New(sqlerr.CodeOverloaded, "overloaded: %s", reason)}
-}
-
-func canceled() *failure {
-	return &failure{kind: shardwire.Failed, err: sqlerr.New(sqlerr.CodeCanceled, "canceling statement due to user request")}
-}
-
-// classify sorts an error from PostgreSQL, its connection or the ledger.
-func classify(err error) *failure {
-	switch {
-	case errors.Is(err, commit.ErrAbandoned):
-		return fail(shardwire.Abandoned, err.Error())
-	case errors.Is(err, commit.ErrExpired):
-		return fail(shardwire.Fenced, err.Error())
-	case errors.Is(err, pool.ErrTooLarge):
-		return &failure{kind: shardwire.Failed, err: sqlerr.New(sqlerr.CodeLimit, "%v", pool.ErrTooLarge)}
+// classify sorts an error from PostgreSQL or its connection.
+func classify(err error) *core.Failure {
+	if errors.Is(err, pool.ErrTooLarge) {
+		return &core.Failure{Kind: shardwire.Failed, Err: sqlerr.New(sqlerr.CodeLimit, "%v", pool.ErrTooLarge)}
 	}
 	e, ok := errors.AsType[*sqlerr.Error](err)
 	switch {
 	case !ok:
-		return fail(shardwire.Unavailable, "the shard lost its connection to PostgreSQL")
+		return lostConnection()
 	case e.Code == "40001" || e.Code == "40P01":
-		return fail(shardwire.Conflict, e.Message)
+		return core.Restart(shardwire.Conflict, e.Message)
 	case e.Code == "53300" || strings.HasPrefix(e.Code, "57P") || lostStatement(e) || lostHolder(e):
-		return fail(shardwire.Unavailable, e.Message)
+		return core.Restart(shardwire.Unavailable, e.Message)
 	}
 	// Trouble on a shard must not end the client's session.
 	e.Severity, e.SeverityUnlocalized = "ERROR", "ERROR"
-	return &failure{kind: shardwire.Failed, err: e}
+	return &core.Failure{Kind: shardwire.Failed, Err: e}
+}
+
+// commitFailure refines f, which classify made of an error in the outcome row, a COMMIT or a PREPARE.
+func commitFailure(e *sqlerr.Error, f *core.Failure) *core.Failure {
+	switch {
+	case e.Code == "23505" && e.SchemaName == "sluice" && e.TableName == "outcomes":
+		return core.Restart(shardwire.Fenced, "a lookup has reported this transaction as aborted")
+	case e.Code == "53200":
+		return core.Restart(shardwire.Unavailable, "too many prepared transactions on one shard")
+	}
+	f.Err.Where = "" // it could quote the token
+	return f
 }
 
 // lostHolder reports that an import found its holder gone, as when PostgreSQL is dying.

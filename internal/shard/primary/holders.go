@@ -2,6 +2,7 @@ package primary
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/shard/pool"
 	"github.com/sluicedb/sluice/internal/shard/snapshot"
+	"github.com/sluicedb/sluice/internal/shard/wal"
 	"github.com/sluicedb/sluice/internal/timestamp"
 )
 
@@ -20,7 +22,7 @@ const (
 	// maxRest is the most pulses between two rotations. The rest grows while nothing commits.
 	maxRest    = 16
 	maxHolders = 6
-	// maxHistory is the most commits kept for snapshots that have yet to reach this shard.
+	// maxHistory is the most commits kept for snapshots that have yet to reach this shard, and are not pinned.
 	maxHistory = 1 << 20
 
 	selectMark = "SELECT pg_catalog.pg_current_snapshot()"
@@ -78,15 +80,59 @@ func (t *term) openHolder() (h *holder, err error) {
 	return h, err
 }
 
-// holderFor returns the newest holder that has kept what view needs, or nil. It needs t.mu.
-func (t *term) holderFor(view *snapshot.View) *holder {
+// spareMark takes a mark, and a position in the WAL, on a connection of the node's own.
+func (t *term) spareMark() (*snapshot.Mark, wal.LSN, error) {
+	backend, err := t.finishing.Wait(asSuperuser)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer t.finishing.Put(backend)
+	mark, err := takeMark(backend)
+	if err != nil {
+		return nil, 0, err
+	}
+	backend.QueueOwn(selectLogged)
+	reply, err := backend.Run()
+	if err != nil {
+		return nil, 0, err
+	}
+	return mark, wal.LSN(binary.BigEndian.Uint64(reply.Value)), nil
+}
+
+// beginImport gives b the newest holder that has kept what its Job's view needs, and reports
+// whether there is one. It needs t.mu, as do the next two functions.
+func (t *term) beginImport(b *branch) bool {
+	view := &b.Job.View
 	xmin := view.Xmin()
 	for _, h := range slices.Backward(t.holders) {
-		if h.mark.Xmin() <= xmin {
-			return h
+		if h.mark.Xmin() <= xmin && view.Size() <= t.maxView {
+			h.users++
+			h.importing++
+			b.holder, b.importing = h, true
+			return true
 		}
 	}
-	return nil
+	return false
+}
+
+// endImport notes that b's import is done and, if over, its transaction too.
+func (b *branch) endImport(over bool) {
+	if b.importing {
+		b.importing = false
+		b.holder.importing--
+	}
+	if over && b.holder != nil {
+		b.holder.users--
+		b.holder = nil
+	}
+}
+
+// beginBare protects the holders while a statement runs outside a transaction block.
+func (t *term) beginBare() {
+	t.bare++
+	for _, h := range t.holders {
+		h.awaited = true
+	}
 }
 
 func (t *term) rotateHolders() {
@@ -100,7 +146,7 @@ func (t *term) rotateHolders() {
 	rest, skipped, seen := 0, 0, 0
 	for t.awaitRotation(rest > 0) {
 		t.mu.Lock()
-		idle, room := t.ledger.HistoryLen() == seen && t.bare == 0, len(t.holders) <= maxHolders
+		idle, room := t.core.Ledger.HistoryLen() == seen && seen < maxHistory && t.bare == 0, len(t.holders) <= maxHolders
 		t.mu.Unlock()
 		if skipped++; !idle {
 			rest = 0
@@ -121,7 +167,7 @@ func (t *term) rotateHolders() {
 		cancel()
 		t.mu.Lock()
 		dropped := t.dropHolders(horizon)
-		skipped, seen = 0, t.ledger.HistoryLen()
+		skipped, seen = 0, t.core.Ledger.HistoryLen()
 		t.mu.Unlock()
 		for _, h := range dropped {
 			t.holding.Put(h.backend)
@@ -152,28 +198,23 @@ func (t *term) addHolder() error {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	h.from, h.awaited = t.ledger.AddMark(h.mark), t.bare > 0
+	h.from, h.awaited = t.core.Ledger.AddMark(h.mark), t.bare > 0
 	t.holders = append(t.holders, h)
 	return nil
 }
 
 // dropHolders takes out the holders that no snapshot from horizon on needs. It needs t.mu.
 func (t *term) dropHolders(horizon timestamp.Timestamp) (dropped []*holder) {
-	for b := range t.branches {
-		if b.holder == nil && !b.snapshot.IsZero() && b.snapshot.Less(horizon) {
-			horizon = b.snapshot
-		}
-	}
+	horizon = t.core.Oldest(horizon)
 	drop := func(i int) {
 		dropped = append(dropped, t.holders[i])
 		t.holders = slices.Delete(t.holders, i, i+1)
 	}
 	// The last but one stays too: a commit that is still landing may be older than the last.
-	for len(t.holders) > 2 && !t.holders[0].needed() &&
-		(!horizon.Less(t.holders[1].from) || t.ledger.HistoryLen() > maxHistory) {
+	for len(t.holders) > 2 && !t.holders[0].needed() && !horizon.Less(t.holders[1].from) {
 		drop(0)
-		t.ledger.Trim(t.holders[0].from)
 	}
+	t.core.Ledger.Trim(t.now(), t.holders[0].from, maxHistory)
 	// An older holder serves a later one's snapshots as well.
 	for i := len(t.holders) - 2; i > 0 && len(t.holders) >= maxHolders; i-- {
 		if !t.holders[i].needed() {

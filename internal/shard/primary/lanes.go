@@ -1,25 +1,26 @@
 package primary
 
 import (
+	"bytes"
 	"runtime"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/shard/core"
 	"github.com/sluicedb/sluice/internal/shard/pool"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
-	"github.com/sluicedb/sluice/internal/strain"
 )
 
-// A lane runs the quick reads of many sessions in one write to one
-// backend, since waking a backend costs more than a point read. It handles only
-// success: a read that fails, grows or lingers runs again as a branch of its own.
+// A lane runs the quick reads of many sessions in one write to one backend, since waking a backend costs
+// more than a point read. It handles only success: a read that fails, grows or lingers goes back to the core.
 const (
 	maxBatch = 64
-	// A lane takes another backend for each queuePerWorker reads that wait.
+	// A lane takes another backend for each queuePerWorker reads that wait, or when none has left for stuckAfter.
 	queuePerWorker = 24
+	stuckAfter     = 10 * time.Millisecond
 	// rescueAfter is how long one slow read may hold up the others in its batch.
 	rescueAfter = 50 * time.Millisecond
 
@@ -32,21 +33,25 @@ const (
 	maxQuickText  = 4096
 )
 
+var maxLaneWorkers = runtime.NumCPU()
+
 // lanes needs t.mu.
 type lanes struct {
 	byKey map[laneKey]*lane
 	// quickness says, by SQL text, how many more slow runs a statement is allowed.
 	quickness map[string]*int
-	batches   map[*batch]struct{}
+	// queued is how long the first read in the lane being answered has waited.
+	queued         time.Duration
+	reads, batches uint64
 }
 
 type laneKey struct {
-	role     string
-	settings shardwire.Settings
-	schema   uint64
+	profile *pool.Profile
+	schema  uint64
 }
 
 type lane struct {
+	t       *term
 	key     laneKey
 	queue   []*branch
 	workers int
@@ -55,132 +60,120 @@ type lane struct {
 
 // batch is the reads that one worker has under way.
 type batch struct {
-	reads   []*branch // empty once they were handed on
-	started time.Time
-	backend *pool.Backend
-	rows    []byte
-	ends    []int // of each read's rows
+	reads    []*branch // empty once they were handed back
+	requests []*shardwire.Request
+	started  time.Time
+	backend  *pool.Backend
+	rows     []byte
+	ends     []int // of each read's rows
 }
 
 func laneWorthy(r *shardwire.Request) bool {
-	return r.Isolation != shardwire.Bare && r.Then == shardwire.Release && r.Role != "" && r.Schema != 0 &&
-		r.Flags&(shardwire.Hold|shardwire.Bulk) == 0 && len(r.Turns) == 0 && len(r.Statements) == 1 && r.Times.Transaction == 0 &&
-		r.Statements[0].Effect == shardwire.Reads && r.Statements[0].Options&^(shardwire.WithRowDescription|shardwire.Literal) == 0
-}
-
-// learnSpeed notes how a read did on its own.
-func (t *term) learnSpeed(r *shardwire.Request, took time.Duration, size int, streamed bool) {
-	if !laneWorthy(r) || len(r.Statements[0].SQL) > maxQuickText {
-		return
-	}
-	sql := r.Statements[0].SQL
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	switch quickness := t.lanes.quickness; {
-	case streamed || size > quickBytes || took > rescueAfter:
-		delete(quickness, sql)
-	case took < quickTime && quickness[sql] == nil:
-		if len(quickness) >= maxQuickTexts {
-			clear(quickness)
-		}
-		quickness[strings.Clone(sql)] = new(quickRuns)
-	}
-}
-
-// joinLane queues b's first request in a lane, if it can run there. It needs t.mu.
-func (t *term) joinLane(b *branch) bool {
-	r := b.request
-	if !laneWorthy(r) {
+	if len(r.Statements) != 1 {
 		return false
 	}
 	s := &r.Statements[0]
-	if b.quickness = t.lanes.quickness[s.SQL]; b.quickness == nil || !t.plannedFor(r) || !b.mayReadNatively() {
+	return r.View.Mode != shardwire.Bare && r.Then == shardwire.Release && r.Role != "" && r.Schema != 0 &&
+		!r.Flags.Has(shardwire.Hold|shardwire.Bulk) && r.Times.Transaction == 0 && len(s.SQL) <= maxQuickText &&
+		s.Effect == shardwire.Reads && s.Access.Traceless && !s.Access.Recalls && s.Options&^(shardwire.WithRowDescription|shardwire.Literal) == 0
+}
+
+// admits reports whether a stream's first Request may run in a lane.
+func (l *lanes) admits(b *branch, r *shardwire.Request) bool {
+	if !laneWorthy(r) {
 		return false
 	}
-	if *b.quickness <= 0 {
-		delete(t.lanes.quickness, s.SQL)
+	sql := r.Statements[0].SQL
+	if b.quickness = l.quickness[sql]; b.quickness != nil && *b.quickness <= 0 {
+		delete(l.quickness, sql)
 		return false
 	}
-	key := laneKey{r.Role, r.Settings, r.Schema}
+	return b.quickness != nil
+}
+
+// learn notes how a read did on its own.
+func (l *lanes) learn(b *branch, took time.Duration) {
+	if !laneWorthy(b.Request) {
+		return
+	}
+	switch sql := b.Request.Statements[0].SQL; {
+	case b.credit != shardwire.Window || len(b.rows.bytes) > quickBytes || took > rescueAfter:
+		delete(l.quickness, sql)
+	case took < quickTime && l.quickness[sql] == nil:
+		if len(l.quickness) >= maxQuickTexts {
+			clear(l.quickness)
+		}
+		l.quickness[strings.Clone(sql)] = new(quickRuns)
+	}
+}
+
+// joinLane needs t.mu.
+func (t *term) joinLane(b *branch) {
+	key := laneKey{b.profile, b.Request.Schema}
 	l := t.lanes.byKey[key]
 	if l == nil {
-		l = &lane{key: key}
+		if len(t.lanes.byKey) >= maxProfiles {
+			clear(t.lanes.byKey) // those in use empty themselves
+		}
+		l = &lane{t: t, key: key}
 		t.lanes.byKey[key] = l
-		t.rouseWatchdog()
 	}
-	l.queue, b.waits.since = append(l.queue, b), time.Now()
+	l.queue, b.lane = append(l.queue, b), l
 	if l.workers == 0 || len(l.queue) > queuePerWorker*l.workers && l.workers < maxLaneWorkers {
-		t.addWorker(l)
+		l.addWorker()
 	}
-	return true
 }
 
-// mayReadNatively reports whether PostgreSQL's own snapshot is likely to do for b's read. It needs t.mu.
-func (b *branch) mayReadNatively() bool {
-	ledger, r := b.t.ledger, b.request
-	keys := r.Statements[0].Keys
-	if r.Isolation == shardwire.Latest {
-		return ledger.Quiet(keys)
-	}
-	b.chooseSnapshot(r)
-	return ledger.Blocker(b.snapshot, keys) == nil && ledger.Unchanged(b.snapshot, keys)
-}
-
-// readRightly reports whether it did. It needs t.mu.
-func (b *branch) readRightly() bool {
-	keys := b.request.Statements[0].Keys
-	if b.request.Isolation == shardwire.Latest {
-		return b.t.ledger.Undisturbed(b.arrival, keys)
-	}
-	return b.t.ledger.Unchanged(b.snapshot, keys)
-}
-
-var maxLaneWorkers = runtime.NumCPU()
-
-func (t *term) addWorker(l *lane) {
+func (l *lane) addWorker() {
 	l.workers++
 	l.moved = time.Now()
-	t.run(func() { t.work(l) })
+	l.t.workers.ready = append(l.t.workers.ready, l)
 }
 
 var spareBatches = sync.Pool{New: func() any { return new(batch) }}
 
-// work runs batches until the lane's queue is empty.
-func (t *term) work(l *lane) {
-	w := spareBatches.Get().(*batch)
+// work implements task: it runs batches until the lane's queue is empty.
+func (l *lane) work() {
+	t, w := l.t, spareBatches.Get().(*batch)
 	var backend *pool.Backend
-	for t.nextBatch(l, w) {
+	t.mu.Lock()
+	for l.nextBatch(w) {
+		t.unlock()
 		if backend == nil {
 			backend = t.laneBackend(l.key)
 		}
-		if !t.runBatch(l, w, backend) && backend != nil {
+		clean := backend != nil && w.run(t, backend)
+		t.mu.Lock()
+		l.answer(w)
+		if !clean && backend != nil {
 			t.clients.Put(backend)
 			backend = nil
 		}
 	}
+	l.workers--
 	if backend != nil {
 		t.clients.Put(backend)
 	}
 	spareBatches.Put(w)
 }
 
-func (t *term) nextBatch(l *lane, w *batch) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+// nextBatch needs t.mu.
+func (l *lane) nextBatch(w *batch) bool {
 	n := min(len(l.queue), maxBatch)
 	if n == 0 {
-		l.workers--
-		delete(t.lanes.batches, w)
 		return false
 	}
 	w.reads, w.started = append(w.reads[:0], l.queue[:n]...), time.Now()
+	w.requests, w.ends = w.requests[:0], w.ends[:0]
+	for _, b := range w.reads {
+		b.batch, w.requests = w, append(w.requests, b.Request)
+	}
 	l.queue, l.moved = slices.Delete(l.queue, 0, n), w.started
-	t.lanes.batches[w] = struct{}{}
 	return true
 }
 
 func (t *term) laneBackend(key laneKey) *pool.Backend {
-	demand := pool.Demand{Profile: pool.NewProfile(key.role, key.settings), Schema: key.schema}
+	demand := pool.Demand{Profile: key.profile, Schema: key.schema}
 	backend, err := t.clients.Wait(demand)
 	if err != nil {
 		return nil
@@ -192,63 +185,32 @@ func (t *term) laneBackend(key laneKey) *pool.Backend {
 	return backend
 }
 
-// runBatch answers the batch's reads or hands them on. It reports whether the backend can take another.
-func (t *term) runBatch(l *lane, w *batch, backend *pool.Backend) bool {
+// run reports whether the backend can take another batch.
+func (w *batch) run(t *term, backend *pool.Backend) bool {
 	t.mu.Lock()
-	if backend == nil || len(w.reads) == 0 {
-		t.handOn(w)
-		t.mu.Unlock()
-		return false
-	}
+	handedBack := len(w.reads) == 0
 	w.backend = backend
-	for _, b := range w.reads {
-		s := &b.request.Statements[0]
-		backend.Admit(conduct(b.request, s))
-		queueBind(backend, s, s.ParamTypes, s.Bind, b.request.Schema)
-		if s.Options&shardwire.WithRowDescription != 0 {
-			backend.QueueDescribePortal()
+	t.mu.Unlock()
+	if handedBack {
+		return true
+	}
+	for _, r := range w.requests {
+		s := &r.Statements[0]
+		if backend.Admit(conduct(s)) > 0 { // those statements' replies would pass for a read's
+			backend.Close()
+			return false
 		}
+		queueBind(backend, s, s.ParamTypes, s.Bind, r.Schema)
 		backend.QueueExecute()
 	}
-	t.mu.Unlock()
 	backend.QueueSync()
 	backend.Send()
-	clean := w.collect(backend)
-	leased, level := t.confirm(), strain.Now()
-	quick := time.Since(w.started) < quickTime*time.Duration(len(w.ends))
-
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	w.backend = nil
-	done := shardwire.Done{Clock: t.ledger.Clock(), Schema: t.schema.Load(), Queued: t.clients.Queued(), Strain: level}
-	if len(l.queue) > 0 {
-		done.Queued = max(done.Queued, time.Since(l.queue[0].waits.since))
-	}
-	start := 0
-	for i, b := range w.reads {
-		if i >= len(w.ends) || !leased || done.Schema != b.request.Schema || !b.readRightly() {
-			t.rerun(b)
-		} else {
-			done.Rows, done.At = w.rows[start:w.ends[i]], b.snapshot
-			b.stream.SendLast(&done)
-		}
-		if *b.quickness--; quick {
-			*b.quickness = quickRuns
-		}
-		if i < len(w.ends) {
-			start = w.ends[i]
-		}
-	}
-	laneReads.Add(float64(len(w.reads)))
-	laneBatches.Inc()
-	clear(w.reads)
-	w.reads = w.reads[:0]
-	return clean
+	return w.collect(backend)
 }
 
 // collect reads the batch's results up to the first that fails or is too large, and reports whether all were fine.
 func (w *batch) collect(backend *pool.Backend) bool {
-	w.rows, w.ends = w.rows[:0], w.ends[:0]
+	w.rows = w.rows[:0]
 	start, clean := 0, true
 	for {
 		m, err := backend.Next()
@@ -260,14 +222,16 @@ func (w *batch) collect(backend *pool.Backend) bool {
 			return clean
 		case kind == '1' || kind == '2' || kind == 'S' || !clean:
 		case kind == 'E':
-			if clean = false; lostStatement(sqlerr.Decode(m.Body())) {
+			clean = false
+			if lostStatement(sqlerr.Decode(m.Body())) {
 				backend.Close()
 			}
 		case len(w.rows)+len(m)-start > 2*quickBytes:
 			clean = false
 			backend.Interrupt()
 		default:
-			if w.rows = append(w.rows, m...); kind == 'C' || kind == 'I' {
+			w.rows = append(w.rows, m...)
+			if kind == 'C' || kind == 'I' {
 				start = len(w.rows)
 				w.ends = append(w.ends, start)
 			}
@@ -275,34 +239,50 @@ func (w *batch) collect(backend *pool.Backend) bool {
 	}
 }
 
-// rerun, handOn and inspectLanes need t.mu.
-func (t *term) rerun(b *branch) {
-	laneReruns.Inc()
-	b.launch()
-}
-
-func (t *term) handOn(w *batch) {
-	for _, b := range w.reads {
-		t.rerun(b)
+// answer gives the core the batch's results. It needs t.mu.
+func (l *lane) answer(w *batch) {
+	t, took := l.t, time.Since(w.started)
+	w.backend = nil
+	t.lanes.reads += uint64(len(w.reads))
+	t.lanes.batches++
+	if len(l.queue) > 0 {
+		t.lanes.queued = time.Since(l.moved)
 	}
+	start := 0
+	for i, b := range w.reads {
+		*b.quickness--
+		if took < quickTime*time.Duration(len(w.ends)) {
+			*b.quickness = quickRuns
+		}
+		b.lane, b.batch = nil, nil
+		if b.Result.Again = i >= len(w.ends); !b.Result.Again {
+			b.rows.bytes, b.Result.Outputs = w.rows[start:w.ends[i]:w.ends[i]], 1
+			start = w.ends[i]
+		}
+		t.step(&core.Event{Kind: core.Ran, Branch: &b.Branch})
+		b.rows.bytes = bytes.Clone(b.rows.bytes) // nil, unless they wait in the outbox
+	}
+	t.lanes.queued = 0
+	clear(w.reads)
+	clear(w.requests)
 	w.reads = w.reads[:0]
 }
 
-func (t *term) inspectLanes(now time.Time) {
-	for w := range t.lanes.batches {
-		if now.Sub(w.started) > rescueAfter {
-			if t.handOn(w); w.backend != nil {
-				w.backend.Interrupt()
-			}
-		}
+// rescue looks after a read that has been in a lane for a while. It needs t.mu.
+func (t *term) rescue(b *branch) {
+	w, l := b.batch, b.lane
+	if w == nil && time.Since(l.moved) > stuckAfter && t.ctx.Err() == nil {
+		l.addWorker()
 	}
-	for key, l := range t.lanes.byKey {
-		switch {
-		case now.Sub(l.moved) < watchInterval:
-		case len(l.queue) > 0:
-			t.addWorker(l)
-		case l.workers == 0:
-			delete(t.lanes.byKey, key)
-		}
+	if w == nil || time.Since(w.started) < rescueAfter {
+		return
+	}
+	for _, read := range w.reads {
+		read.lane, read.batch, read.Result.Again = nil, nil, true
+		t.following = append(t.following, core.Event{Kind: core.Ran, Branch: &read.Branch})
+	}
+	w.reads = w.reads[:0]
+	if w.backend != nil {
+		w.backend.Interrupt()
 	}
 }

@@ -2,93 +2,65 @@ package primary
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"slices"
-	"sync"
 
 	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shard/commit"
+	"github.com/sluicedb/sluice/internal/shard/core"
+	"github.com/sluicedb/sluice/internal/shard/snapshot"
+	"github.com/sluicedb/sluice/internal/shard/wal"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
-// rowsPerFrame is the size at which gathered rows are sent on.
-const rowsPerFrame = 32 << 10
-
-var rowBuffers = sync.Pool{New: func() any { return new([2 * rowsPerFrame]byte) }}
-
-func (b *branch) recycleRows() {
-	if cap(b.rows) == 2*rowsPerFrame {
-		rowBuffers.Put((*[2 * rowsPerFrame]byte)(b.rows[:cap(b.rows)]))
-	}
-	b.rows = nil
-}
-
-// relay carries one pipeline's replies from the backend to the gateway.
+// relay carries one pipeline's replies from the backend to the gateway, and into the Job's Result.
 type relay struct {
-	*branch
-	*pipeline
-	r    *shardwire.Request
-	step int
-	// checked is the last step whose output was sent under the planned schema. Once a
-	// statement has produced output it holds its locks, so later changes cannot affect it.
-	checked int
-	// produced is the last step with output.
-	produced int
-	failure  *failure
-	pumped   chan struct{} // closed when the COPY input has ended
+	pipeline
+	// at is the step whose replies come next.
+	at int
+	// dropping says that no more rows are wanted, and stopped that the End has surely not run.
+	dropping, stopped bool
+	pumped            chan struct{} // closed when the COPY input has ended
 }
 
-// relay sends the pipeline, or only head if that is set, and reads up to
-// ReadyForQuery. The last rows stay in b.rows for the Done.
-func (b *branch) relay(r *shardwire.Request, p *pipeline, head []byte) *failure {
-	t := b.t
-	x := relay{branch: b, pipeline: p, r: r, checked: -1, produced: -1}
-	t.mu.Lock()
-	b.executing, b.pid = b.backend, b.backend.PID()
-	b.watchMoves()
-	if p.copying >= 0 {
-		x.pumped, b.waits.pump = make(chan struct{}), make(bell, 1)
-		b.openGate()
+// run sends the pipeline and reads up to ReadyForQuery. The last rows stay with the branch for its Done.
+func (x *relay) run() {
+	t, job, backend := x.t, &x.Job, x.backend
+	interruptible := job.Statements != nil || job.Settle
+	if interruptible || x.head != nil {
+		t.mu.Lock()
+		x.job.executing, t.byPID[backend.PID()] = backend, x.branch
+		if x.head != nil {
+			x.pumped, x.pumpWake = make(chan struct{}), make(bell, 1)
+		}
+		t.mu.Unlock()
 	}
-	t.mu.Unlock()
-	switch {
-	case p.copying >= 0:
-		go b.pump(b.backend, head, p.rest, x.pumped)
-	case head != nil:
-		go b.backend.Write(head)
-	default:
-		b.backend.Send()
+	if x.head != nil {
+		go x.branch.pump(backend, x.head, backend.Detach(), x.pumped)
+	} else {
+		backend.Send()
 	}
 	x.read()
-
 	if x.pumped != nil {
 		x.stopPump()
 		<-x.pumped
 	}
-	t.mu.Lock()
-	b.executing, b.waits.blockers = nil, nil
-	b.endImport()
-	if f := cmp.Or(b.endHold(), b.checkMoves()); f != nil {
-		x.failure, b.rows = f, b.rows[:0]
+	if interruptible {
+		// No signal may follow the backend to its next user.
+		t.mu.Lock()
+		x.job.executing = nil
+		t.mu.Unlock()
 	}
-	if x.failure != nil && x.failure.kind == shardwire.Failed || len(r.Statements) > 0 && r.Statements[0].Options&shardwire.Rewinds != 0 {
-		// PostgreSQL has let go of some rows, and which is not known.
-		b.leaveTurns()
+	commits := job.End == core.Prepare || job.End == core.Commit || job.End == core.CommitPrepared
+	if commits && backend.Broken() && !x.Result.Ended && !x.stopped {
+		x.Result.Failure = core.Unknown()
 	}
-	t.mu.Unlock()
-	// This branch's own commit will replicate all that came before it.
-	commits := r.Then == shardwire.Commit && x.failure == nil && b.work.Xid != 0
-	if f := x.check(commits); f != nil {
-		b.rows = b.rows[:0]
-		return f
-	}
-	return x.failure
 }
 
 func (x *relay) read() {
 	for {
-		if len(x.rows) >= rowsPerFrame || len(x.rows) > 0 && !x.backend.Buffered() {
+		if x.due() {
 			x.flush()
 		}
 		m, err := x.backend.Next()
@@ -96,176 +68,177 @@ func (x *relay) read() {
 			x.failWith(classify(err))
 			return
 		}
-		var s *shardwire.Statement
-		if x.step < len(x.steps) {
-			s = x.steps[x.step]
+		current := ignored
+		if x.at < len(x.steps) {
+			current = x.steps[x.at]
 		}
-		switch m.Type() {
-		case 'D', 'd':
-			if s == selectXid {
-				if xid := pgwire.FirstValue(m); xid != nil {
-					x.work.Xid = binary.BigEndian.Uint64(xid)
-				}
-			} else if s != nil {
-				x.pass(m)
-			}
-		case 'Z':
+		switch kind := m.Type(); {
+		case kind == 'Z':
 			return
-		default:
-			x.status(s, m)
+		case kind == 'E':
+			x.failed(current, sqlerr.Decode(m.Body()))
+		case current >= 0:
+			x.users(int(current), m)
+		case kind == 'D':
+			x.ownRow(current, m)
+		case kind == 'C':
+			x.ownCompleted(current, m)
 		}
 	}
 }
 
-func (x *relay) pass(m pgwire.Message) {
-	if x.failure != nil {
-		return
+// due reports whether the gathered rows should be sent before reading on.
+func (x *relay) due() bool {
+	gathered := len(x.rows.bytes)
+	if gathered == 0 || x.Job.Statements == nil {
+		return false
 	}
-	if x.rows == nil {
-		x.rows = rowBuffers.Get().(*[2 * rowsPerFrame]byte)[:0]
-	}
-	x.rows, x.produced = append(x.rows, m...), x.step
+	return gathered >= rowsPerFrame || !x.backend.Buffered() && (x.Result.Outputs > 0 || x.Request.Flags.Has(shardwire.Prompt))
 }
 
-// status handles the messages that are not rows. S is the step that they belong to.
-func (x *relay) status(s *shardwire.Statement, m pgwire.Message) {
-	users := s != nil && s != selectXid
+// users handles a message of the user's statement at a position.
+func (x *relay) users(position int, m pgwire.Message) {
+	s := &x.Job.Statements[position]
 	switch m.Type() {
 	case 'C', 'I':
-		if users {
-			x.pass(m)
-			x.completed(s, m)
+		if bytes.HasSuffix(m, []byte(" 0\x00")) {
+			x.Result.Empty = append(x.Result.Empty, position)
 		}
-		x.step++
+		x.at++
 	case 'T', 'n':
-		if x.pass(m); s.Options&shardwire.Describe != 0 {
-			x.step++
+		if s.Options&shardwire.Describe != 0 {
+			x.at++
 		}
-	case 't', 'H', 'c':
-		x.pass(m)
+	case 'D', 'd', 't', 'H', 'c':
 	case 'N':
 		// Debugging settings could print the token among a statement's parameters.
-		if users && s.Options&shardwire.Privileged == 0 {
-			x.pass(m)
+		if s.Options&shardwire.Privileged != 0 {
+			return
 		}
 	case 'G':
-		if x.step != x.copying {
-			x.failWith(protocolError("COPY FROM STDIN was not announced"))
+		if s.Options&shardwire.CopiesIn == 0 {
+			x.failWith(core.ProtocolError("COPY FROM STDIN was not announced"))
 			x.backend.Close()
 		}
+		return
 	case '2':
-		if x.step == x.held {
-			x.sendRest()
+		if position == x.Job.Watched {
+			x.bound()
 		}
-	case 'E':
-		x.failed(s, sqlerr.Decode(m.Body()))
-	}
-}
-
-func (x *relay) completed(s *shardwire.Statement, tag pgwire.Message) {
-	if s.Options&shardwire.Moves != 0 && !bytes.HasSuffix(tag, []byte(" 0\x00")) {
-		x.moved.add(s)
-	}
-	if s.Turn != 0 && bytes.HasSuffix(tag, []byte(" 0\x00")) && slices.Contains(x.taken, s.Turn) {
-		x.t.mu.Lock()
-		x.returnTurn(s.Turn)
-		x.t.mu.Unlock()
-	}
-}
-
-func (x *relay) failed(s *shardwire.Statement, e *sqlerr.Error) {
-	if s != nil && s.Options&shardwire.Privileged != 0 {
-		e.Where = ""
-	}
-	if s != nil && s != selectXid {
-		x.produced = x.step
-	}
-	f := classify(e)
-	if s != nil && f.kind == shardwire.Conflict {
-		f.turn = s.Turn
-	}
-	if x.failure == nil {
-		x.failure = f
-	}
-	switch {
-	case lostStatement(e):
-		x.backend.Close()
-	case x.pumped != nil:
-		x.stopPump()
-	case x.held >= 0:
-		x.sendRest() // for its Sync
-	}
-}
-
-// sendRest lets the held statement execute.
-func (x *relay) sendRest() {
-	if x.rest == nil {
+		return
+	default:
 		return
 	}
-	x.t.mu.Lock()
-	if x.hold.state == holding {
-		x.hold.state = holdingBound
-	}
-	x.t.mu.Unlock()
-	x.backend.Write(x.rest)
-	x.rest = nil
-}
-
-// failWith drops the rows not yet sent and stops the statement.
-func (x *relay) failWith(f *failure) {
-	if x.failure == nil {
-		x.failure = f
-	}
-	x.rows = x.rows[:0]
-	x.t.mu.Lock()
-	defer x.t.mu.Unlock()
-	x.canceled = true
-	x.waits.pump.signal()
-	if !x.backend.Broken() {
-		x.interrupt()
+	if !x.dropping {
+		x.rows.add(m)
+		x.Result.Outputs = position + 1
 	}
 }
 
-// check decides whether what has been read so far may leave the node.
-func (x *relay) check(commits bool) *failure {
-	if x.checked < x.produced && x.r.Isolation != shardwire.Bare && !x.t.plannedFor(x.r) {
-		return fail(shardwire.SchemaChanged, "the schema changed while the statement was starting")
-	}
-	x.checked = x.produced
-	// An import hides every pending commit, but constraints look past it.
-	if revealing := !x.imported || x.failure != nil && x.failure.kind == shardwire.Failed; revealing && !commits && x.produced >= 0 {
-		if !x.t.awaitReplicated(keysOf(x.r)) {
-			return notPrimary()
-		}
-	}
-	if !x.t.confirm() {
-		return notPrimary()
-	}
-	return nil
-}
-
-// flush sends the gathered rows, waiting for credit. PostgreSQL waits in turn, as its socket fills.
-func (x *relay) flush() {
-	f := x.check(false)
+func (x *relay) bound() {
 	t := x.t
 	t.mu.Lock()
-	x.endImport()
-	if f == nil && x.held >= 0 && x.rest == nil && x.produced >= x.held {
-		f = x.endHold()
-	}
-	f = cmp.Or(f, x.checkMoves())
-	for f == nil && x.credit <= 0 {
-		if f = x.stopped(); f == nil {
-			x.pause()
+	defer t.unlock()
+	x.job.bound = true
+	t.step(&core.Event{Kind: core.Bound, Branch: &x.Branch})
+}
+
+func (x *relay) ownRow(current step, m pgwire.Message) {
+	result := &x.Result
+	first, second := twoValues(m)
+	switch {
+	case current == givesLocks:
+		if result.Locks == nil {
+			result.Locks = new(commit.Locks)
+		}
+		noteLock(result, m)
+	case len(first) != 8:
+	case current == givesXid:
+		result.Xid = binary.BigEndian.Uint64(first)
+	case current == givesFlushed || current == givesLogged:
+		result.LSN = wal.LSN(binary.BigEndian.Uint64(first))
+		if result.Flushed = current == givesFlushed; result.Flushed {
+			x.t.Log.Flushed(result.LSN)
+		}
+		if second != nil {
+			result.Mark, _ = snapshot.DecodeMark(second) // without one, another is taken
 		}
 	}
-	x.credit -= len(x.rows)
-	x.sentRows = true
-	t.mu.Unlock()
-	if f != nil {
-		x.failWith(f)
+}
+
+func (x *relay) ownCompleted(current step, m pgwire.Message) {
+	x.at++
+	if current != ends {
 		return
 	}
-	x.stream.Send((*shardwire.Rows)(&x.rows))
-	x.rows = x.rows[:0]
+	// In a transaction that has failed, COMMIT and PREPARE roll back.
+	rolledBack := bytes.Equal(m.Body(), []byte("ROLLBACK\x00"))
+	if x.Result.Ended = !rolledBack || x.Job.End == core.Rollback || x.Job.End == core.Undo; !x.Result.Ended {
+		x.stopped = true
+		x.failWith(core.ProtocolError("the branch has failed"))
+	}
+}
+
+func (x *relay) failed(current step, e *sqlerr.Error) {
+	x.stopped = x.stopped || e.SeverityUnlocalized == "ERROR" || x.at < slices.Index(x.steps, ends)
+	f := classify(e)
+	if current >= 0 {
+		s := &x.Job.Statements[current]
+		if s.Options&shardwire.Privileged != 0 {
+			e.Where = ""
+		}
+		if f.Kind == shardwire.Conflict {
+			f.Row = s.Turn()
+		}
+		x.Result.Outputs = int(current) + 1
+	} else if x.Job.End == core.Commit || x.Job.End == core.Prepare && current == ends {
+		f = commitFailure(e, f)
+	}
+	if x.Result.Failure == nil {
+		x.Result.Failure = f
+	}
+	if lostStatement(e) || x.Job.End == core.Rollback && current == ends {
+		x.backend.Close()
+	} else if x.pumped != nil {
+		x.stopPump()
+	}
+}
+
+// failWith drops the rows not yet sent.
+func (x *relay) failWith(f *core.Failure) {
+	if x.Result.Failure == nil {
+		x.Result.Failure = f
+	}
+	if x.Job.Statements != nil {
+		x.dropping = true
+		x.rows.free()
+	}
+}
+
+// flush sends the gathered rows, once there is credit and the core lets them go. PostgreSQL waits in turn, as its socket fills.
+func (x *relay) flush() {
+	t := x.t
+	t.mu.Lock()
+	if x.Result.Outputs > 0 {
+		x.endImport(false)
+	}
+	for x.credit <= 0 && !x.job.interrupted {
+		x.pause()
+	}
+	x.job.awaitsVerdict, x.job.passed = !x.job.interrupted, false
+	if x.job.awaitsVerdict {
+		t.step(&core.Event{Kind: core.Produced, Branch: &x.Branch})
+	}
+	for x.job.awaitsVerdict && !x.closed {
+		x.pause()
+	}
+	passed := x.job.passed
+	x.credit -= len(x.rows.bytes)
+	t.unlock()
+	if !passed {
+		x.failWith(core.Cancellation())
+		return
+	}
+	x.stream.Send((*shardwire.Rows)(&x.rows.bytes))
+	x.rows.bytes = x.rows.bytes[:0]
 }

@@ -31,7 +31,7 @@ func (t *term) expire() error {
 		return err
 	}
 	t.mu.Lock()
-	watermark := t.ledger.RaiseWatermark(uint32(before / time.Second))
+	watermark := t.core.Ledger.RaiseWatermark(uint32(before / time.Second))
 	t.mu.Unlock()
 	if err := t.outcomes.SetWatermark(watermark); err != nil {
 		return err

@@ -1,24 +1,14 @@
 // Package primary serves gateways while this node is its shard's primary.
 //
-// It is the I/O around three cores: the commit ledger, the snapshot history
-// and the turns. All of that state belongs to one term and dies with it.
+// It is the I/O around package core, which decides everything. All of that state belongs to one term and dies with it.
 //
-// Each stream is a branch with a goroutine of its own, except for quick reads,
-// which share backends in lanes. One mutex, the term's, guards the cores and
-// the branches' mailboxes, and is never held across I/O. Branches wait without
-// timers: the watchdog wakes those whose deadline has passed.
-//
-// A commit is never interrupted. If its result is unknown the term ends, and
-// the next one serves nothing until its barrier has replicated.
-//
-// A Request (request.go) takes its turns (turns.go), waits for commits and picks a snapshot
-// (visibility.go), and goes to a backend (pipeline.go), whose answers return through relay.go.
-// Then the branch commits as the home (finish.go), or prepares (participant.go).
+// Whichever goroutine learns of an event tells the core, and carries out the effects (term.go). One mutex
+// guards that, and is never held across anything that may block. A Job goes to a worker (job.go), which writes its
+// pipeline to a backend (pipeline.go) and reads the replies (relay.go). Quick reads share backends (lanes.go).
 package primary
 
 import (
 	"context"
-	"errors"
 	"net"
 	"sync/atomic"
 	"time"
@@ -31,6 +21,7 @@ import (
 	"github.com/sluicedb/sluice/internal/meta/oracle"
 	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/secret"
+	"github.com/sluicedb/sluice/internal/shard/core"
 	"github.com/sluicedb/sluice/internal/shard/replicate"
 	"github.com/sluicedb/sluice/internal/shard/snapshot"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -75,8 +66,10 @@ type Term struct {
 type Service struct {
 	config  Config
 	serving atomic.Pointer[term]
-	// Lookups take turns, so that a burst starts no backends, and fences that wait for a standby leave the rest to resolution.
-	lookups *semaphore.Weighted
+	// Lookups take turns, so that a burst starts no backends and leaves connections to resolution.
+	reading, fencing *semaphore.Weighted
+	// past sums the counts of earlier terms.
+	past atomic.Pointer[counts]
 }
 
 // New returns a Service that serves no term yet.
@@ -87,59 +80,27 @@ func New(config Config) *Service {
 	if config.MaxBackends == 0 {
 		config.MaxBackends = DefaultMaxBackends
 	}
-	s := &Service{config: config, lookups: semaphore.NewWeighted(1)}
+	s := &Service{config: config, reading: semaphore.NewWeighted(2), fencing: semaphore.NewWeighted(1)}
+	s.past.Store(countsOf(core.Counts{}, &lanes{}))
 	_ = prometheus.Register(s) // it fails only for a process's second Service
 	return s
 }
-
-// maxCalls bounds the resolutions and lookups that pile up while replication stalls. Callers try again.
-const maxCalls = 16384
-
-var errNotPrimary = errors.New("this node is not the shard's primary")
 
 // Register makes mux deliver the shard protocol to s.
 func (s *Service) Register(mux *link.Mux) {
 	mux.Handle(shardwire.KindRequest, func(stream *link.Stream) link.Handler {
 		t := s.serving.Load()
 		if t == nil {
-			stream.SendLast(notPrimary().done())
+			done := core.NotPrimary().Done()
+			stream.SendLast(&done)
 			return ignore{}
 		}
 		return &branch{t: t, stream: stream}
 	})
 	handleCall(s, mux, shardwire.MethodResolve, (*term).resolve)
 	handleCall(s, mux, shardwire.MethodActivity, (*term).activity)
-	handleCall(s, mux, shardwire.MethodLookup, func(t *term, ctx context.Context, q shardwire.Lookup) (shardwire.Findings, error) {
-		if err := s.lookups.Acquire(ctx, 1); err != nil {
-			return nil, err
-		}
-		defer s.lookups.Release(1)
-		findings, err := t.outcomes.Lookup(q)
-		if err == nil && q.Fence {
-			err = t.Log.Sync(ctx)
-		}
-		return findings, err
-	})
-}
-
-// handleCall answers a call from the serving term, under its lease, and once the outcome rows that it read are replicated.
-func handleCall[Q, A any](s *Service, mux *link.Mux, method string, f func(*term, context.Context, Q) (A, error)) {
-	link.HandleCall(mux, method, func(ctx context.Context, q Q) (A, error) {
-		var none A
-		t := s.serving.Load()
-		if t == nil {
-			return none, errNotPrimary
-		}
-		defer t.calls.Add(-1)
-		if t.calls.Add(1) > maxCalls {
-			return none, errors.New("too many calls are waiting on this shard")
-		}
-		answer, err := f(t, ctx, q)
-		if err == nil && (!t.awaitReplicated(shardwire.Keys{All: true}) || !t.confirm()) {
-			return none, errNotPrimary
-		}
-		return answer, err
-	})
+	handleCall(s, mux, shardwire.MethodLookup, s.lookup)
+	handleCall(s, mux, shardwire.MethodPin, (*term).pin)
 }
 
 type ignore struct{}
@@ -152,7 +113,7 @@ func (ignore) Closed(error)              {}
 func (s *Service) Serve(ctx context.Context, number Term) error {
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
-	t := &term{Term: number, config: &s.config, ctx: ctx, end: end}
+	t := &term{Term: number, config: &s.config, ctx: ctx, end: end, began: time.Now()}
 	if err := t.start(); err != nil {
 		return err
 	}
@@ -161,6 +122,7 @@ func (s *Service) Serve(ctx context.Context, number Term) error {
 	t.Ready()
 	<-ctx.Done()
 	s.serving.Store(nil)
+	s.past.Store(t.counts().plus(s.past.Load()))
 	t.dropBranches()
 	return context.Cause(ctx)
 }

@@ -9,12 +9,13 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/shard/commit"
+	"github.com/sluicedb/sluice/internal/shard/core"
 	"github.com/sluicedb/sluice/internal/shard/outcome"
 	"github.com/sluicedb/sluice/internal/shard/pool"
-	"github.com/sluicedb/sluice/internal/shard/turns"
-	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/shard/wal"
 )
 
 const (
@@ -52,10 +53,9 @@ func (t *term) start() error {
 	t.internal = pool.New(t.ctx, server, internalBackends, clientDefaults)
 	t.finishing = pool.New(t.ctx, server, finishingBackends, finishingDefaults)
 	t.holding = pool.New(t.ctx, server, maxHolders+1, nil)
-	t.committing, t.branches = map[*commit.Entry]*branch{}, map[*branch]struct{}{}
-	t.turns = turns.NewTable((*branch).older)
-	t.lanes = lanes{byKey: map[laneKey]*lane{}, quickness: map[string]*int{}, batches: map[*batch]struct{}{}}
-	t.rouse = make(chan struct{}, 1)
+	t.byPID, t.profiles = map[int]*branch{}, map[profileKey]*pool.Profile{}
+	t.lanes = lanes{byKey: map[laneKey]*lane{}, quickness: map[string]*int{}}
+	t.inspector.t = t
 
 	for _, step := range []struct {
 		name string
@@ -64,15 +64,14 @@ func (t *term) start() error {
 		{"make room for snapshot files", func() error { return server.PrepareImports(t.ctx) }},
 		{"create the database", t.createDatabase},
 		{"install schema sluice", t.install},
-		{"read the schema version", t.readSchema},
-		{"start the ledger", t.startLedger},
+		{"start the core", t.startCore},
 		{"recover prepared transactions", t.recoverPrepared},
 	} {
 		if err := step.run(); err != nil {
 			return fmt.Errorf("%s: %w", step.name, err)
 		}
 	}
-	go t.watch()
+	go t.tick()
 	go t.rotateHolders()
 	go t.expireOutcomes()
 	go t.expireNotifications()
@@ -118,7 +117,11 @@ func (t *term) install() error {
 	return catalog.Install(t.ctx, t.db, site)
 }
 
-func (t *term) startLedger() error {
+func (t *term) startCore() error {
+	schema, err := t.readSchema()
+	if err != nil {
+		return err
+	}
 	store, watermark, err := outcome.Open(t.ctx, t.db)
 	if err != nil {
 		return err
@@ -133,7 +136,18 @@ func (t *term) startLedger() error {
 		return err
 	}
 	h.from = start
-	t.outcomes, t.ledger, t.holders = store, commit.NewLedger(start, h.mark, watermark), []*holder{h}
+	t.outcomes, t.holders = store, []*holder{h}
+	config := core.Config{Term: t.Number, Schema: schema, Backends: t.config.MaxBackends, Leased: t.Leased}
+	t.core = core.New(config, commit.NewLedger(start, h.mark, watermark))
+	if t.timer, err = alarm.New(); err != nil {
+		return err
+	}
+	context.AfterFunc(t.ctx, t.timer.Close)
+	t.Log.OnDurable(func(wal.LSN) {
+		t.mu.Lock()
+		defer t.unlock()
+		t.noteDurable()
+	})
 	return nil
 }
 
@@ -149,21 +163,14 @@ func (t *term) recoverPrepared() error {
 		return err
 	}
 	t.mu.Lock()
-	defer t.mu.Unlock()
+	defer t.unlock()
 	for _, p := range found {
 		gid, err := commit.ParseGID(p.GID)
 		if err != nil {
 			return err
 		}
-		b := &branch{t: t, gid: gid, request: &shardwire.Request{}, closed: true, changesSchema: gid.ChangesSchema}
-		b.register()
-		if entry, err := t.ledger.Recover(gid.Attempt, t.holders[0].mark.Widen(p.Xid)); err == nil {
-			b.enter(entry)
-		}
-		go func() {
-			b.conclude()
-			b.release()
-		}()
+		b := t.newBranch(new(branch))
+		t.step(&core.Event{Kind: core.Recovered, Branch: &b.Branch, GID: &gid, Xid: t.holders[0].mark.Widen(p.Xid)})
 	}
 	return nil
 }

@@ -4,7 +4,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/sluicedb/sluice/internal/shard/core"
 )
 
 // Stats is what a primary is doing now. It is zero between terms.
@@ -20,8 +21,6 @@ type Stats struct {
 	AwaitingTurn    int `json:"awaiting_turn"`
 	// History counts the commits kept for building snapshots.
 	History int `json:"history"`
-	// Durable counts the term's commits and prepares that reached a standby.
-	Durable uint64 `json:"durable"`
 }
 
 // Stats returns the serving term's figures.
@@ -34,19 +33,11 @@ func (s *Service) Stats() Stats {
 	stats.Backends, stats.BusyBackends, stats.AwaitingBackend = t.clients.Usage()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	stats.Branches, stats.History = len(t.branches), t.ledger.HistoryLen()
-	stats.Durable = t.durable
-	for e, b := range t.committing {
-		if e.Participant {
-			stats.Prepared++
-			if time.Since(b.entered) > time.Second {
-				stats.InDoubt++
-			}
-		}
-	}
-	for _, waiting := range t.turns.Queues {
-		stats.AwaitingTurn += waiting
-	}
+	load := t.core.Load(t.now())
+	stats.Branches, stats.History = load.Branches, t.core.Ledger.HistoryLen()
+	stats.Prepared, stats.InDoubt = load.Prepared, load.InDoubt
+	stats.AwaitingBackend += load.AwaitingBackend
+	stats.AwaitingTurn = load.AwaitingTurn
 	return stats
 }
 
@@ -67,26 +58,46 @@ func (s *Service) Collect(out chan<- prometheus.Metric) {
 	gauge("awaiting_backend", "Transactions waiting for a backend.", stats.AwaitingBackend)
 	gauge("awaiting_turn", "Transactions queued for a row.", stats.AwaitingTurn)
 	gauge("history", "Commits remembered for building snapshots.", stats.History)
+	total := s.past.Load()
+	if t := s.serving.Load(); t != nil {
+		total = t.counts().plus(total)
+	}
+	for event, n := range total.events {
+		out <- prometheus.MustNewConstMetric(eventsDesc, prometheus.CounterValue, float64(n), event)
+	}
+	out <- prometheus.MustNewConstMetric(turnWaitDesc, prometheus.CounterValue, total.turnWaited.Seconds())
 }
 
 var (
-	events = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "sluice_shard_events_total", Help: "What the primary has done, by kind.",
-	}, []string{"event"})
-
-	laneReads    = events.WithLabelValues("lane_read")
-	laneBatches  = events.WithLabelValues("lane_batch")
-	laneReruns   = events.WithLabelValues("lane_rerun")
-	imports      = events.WithLabelValues("snapshot_import")
-	commitWaits  = events.WithLabelValues("wait_for_commit")
-	turnWaits    = events.WithLabelValues("wait_for_turn")
-	commits      = events.WithLabelValues("commit")
-	prepares     = events.WithLabelValues("prepare")
-	resolutions  = events.WithLabelValues("resolve_sent")
-	failedAnswer = events.WithLabelValues("failure")
+	eventsDesc   = prometheus.NewDesc("sluice_shard_events_total", "What the primary has done, by kind.", []string{"event"}, nil)
+	turnWaitDesc = prometheus.NewDesc("sluice_shard_turn_wait_seconds_total", "Time spent waiting for rows' turns.", nil, nil)
 )
 
-var turnSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
-	Name: "sluice_shard_turn_wait_seconds", Help: "Waits for a row's turn that ended in getting it.",
-	Buckets: prometheus.ExponentialBuckets(0.001, 4, 7),
-})
+// counts says how often things have happened.
+type counts struct {
+	events     map[string]uint64
+	turnWaited time.Duration
+}
+
+func (t *term) counts() *counts {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return countsOf(t.core.Counts, &t.lanes)
+}
+
+func countsOf(c core.Counts, l *lanes) *counts {
+	return &counts{turnWaited: c.TurnWaited, events: map[string]uint64{
+		"lane_read": l.reads, "lane_batch": l.batches, "rerun": c.Reruns, "snapshot_import": c.Imports,
+		"wait_for_commit": c.CommitWaits, "wait_for_turn": c.TurnWaits, "probe": c.Probes,
+		"commit": c.Commits, "prepare": c.Prepares, "resolve_sent": c.Questions, "failure": c.Failures, "epoch": c.Epochs,
+	}}
+}
+
+// plus adds other to c, and returns c.
+func (c *counts) plus(other *counts) *counts {
+	c.turnWaited += other.turnWaited
+	for event, n := range other.events {
+		c.events[event] += n
+	}
+	return c
+}

@@ -8,18 +8,17 @@ import (
 
 	"github.com/jackc/pgx/v5/pgxpool"
 
-	"github.com/sluicedb/sluice/internal/shard/commit"
+	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/cores"
+	"github.com/sluicedb/sluice/internal/shard/core"
 	"github.com/sluicedb/sluice/internal/shard/heat"
 	"github.com/sluicedb/sluice/internal/shard/outcome"
 	"github.com/sluicedb/sluice/internal/shard/pool"
-	"github.com/sluicedb/sluice/internal/shard/turns"
-	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/shard/wal"
 )
 
-const (
-	leasePoll = 2 * time.Millisecond
-	maxSpare  = 256
-)
+// tickGrain gathers alarms that are close together into one wake-up.
+const tickGrain = time.Millisecond
 
 // term is everything that a primary knows during one term.
 type term struct {
@@ -28,6 +27,7 @@ type term struct {
 	ctx    context.Context
 	end    context.CancelCauseFunc
 	token  []byte
+	began  time.Time
 
 	// Commits, resolution and lookups have connections of their own, so clients cannot starve them.
 	clients   *pool.Pool
@@ -42,62 +42,133 @@ type term struct {
 	// maxView is the longest in-progress list that PostgreSQL imports.
 	maxView int
 
-	// schema is the schema version, or zero while a commit that changes it is landing.
-	schema       atomic.Uint64
-	schemaChange sync.Mutex
-	roles        string
+	// reading guards roles, which sums up the roles as they were at the last change of the schema.
+	reading sync.Mutex
+	roles   string
 
-	mu         sync.Mutex
-	ledger     *commit.Ledger
-	committing map[*commit.Entry]*branch
-	turns      *turns.Table[*branch]
-	heat       heat.Counter
-	branches   map[*branch]struct{}
-	holders    []*holder // oldest first
-	bare       int       // statements running outside a transaction block
-	lanes      lanes
-	durable    uint64
-	dozing     bool // the watchdog waits for rouse
-	rouse      chan struct{}
-	spare      []chan func() // idle goroutines, most recently used last
+	mu      sync.Mutex
+	core    *core.Core
+	effects core.Effects
+	// following are events that came of carrying out effects.
+	following []core.Event
+	durable   wal.LSN
+	timer     *alarm.Alarm
+	// ringsAt is when the timer is set for, or zero.
+	ringsAt time.Duration
+
+	// first leads the list of the branches that have not ended.
+	first *branch
+	// byPID has those that keep a backend.
+	byPID     map[int]*branch
+	workers   workers
+	lanes     lanes
+	inspector inspector
+	profiles  map[profileKey]*pool.Profile
+	heat      heat.Counter
+	holders   []*holder // oldest first
+	bare      int       // statements running outside a transaction block
 }
 
-// confirm waits for the lease, and reports false if the term ends first. An
-// answer is current only if the lease still holds after it was read.
-func (t *term) confirm() bool {
-	for !t.Leased() {
-		if !t.sleep(leasePoll) {
-			return false
-		}
-	}
-	return t.ctx.Err() == nil
-}
+func (t *term) now() time.Duration { return time.Since(t.began) }
 
-// awaitReplicated waits for the commits on keys that may have been seen by
-// now and could still be lost. It reports false if the term ends first.
-func (t *term) awaitReplicated(keys shardwire.Keys) bool {
+// report tells the core of an event.
+func (t *term) report(e core.Event) {
 	t.mu.Lock()
-	defer t.mu.Unlock()
-	now := t.ledger.Arrive()
-	for e := t.ledger.Unsure(now, keys); e != nil; e = t.ledger.Unsure(now, keys) {
-		if !t.awaitChange(e) {
-			return false
-		}
-	}
-	return true
+	defer t.unlock()
+	t.step(&e)
 }
 
-// awaitChange releases t.mu until a pending entry changes, and reports false if the term ends first.
-func (t *term) awaitChange(e *commit.Entry) bool {
-	owner, follower := t.committing[e], &branch{wake: make(chan struct{}, 1)}
-	owner.followers = append(owner.followers, follower)
-	t.mu.Unlock()
-	defer t.mu.Lock()
-	select {
-	case <-follower.wake:
-		return true
-	case <-t.ctx.Done():
-		return false
+// step is report for a caller that holds t.mu, and releases it with unlock.
+func (t *term) step(e *core.Event) {
+	if t.ctx.Err() != nil {
+		return
+	}
+	now := t.now()
+	t.apply(now, e)
+	for i := 0; i < len(t.following); i++ {
+		next := t.following[i]
+		t.apply(now, &next)
+	}
+	clear(t.following)
+	t.following = t.following[:0]
+	if at, set := t.core.Deadline(); set && (t.ringsAt == 0 || at+tickGrain < t.ringsAt) {
+		t.ringsAt = max(at, now+tickGrain)
+		t.timer.Set(alarm.Now() + t.ringsAt - now)
+	}
+}
+
+func (t *term) apply(now time.Duration, e *core.Event) {
+	t.core.Step(now, e, &t.effects)
+	for i := range t.effects {
+		t.carry(&t.effects[i])
+	}
+	clear(t.effects)
+	t.effects = t.effects[:0]
+}
+
+// carry does what the core asks, without blocking.
+func (t *term) carry(e *core.Effect) {
+	var b *branch
+	if e.Branch != nil {
+		b = e.Branch.Owner.(*branch)
+	}
+	switch e.Kind {
+	case core.Run:
+		b.start()
+	case core.Interrupt:
+		b.interrupt()
+	case core.Inspect:
+		b.inspect()
+	case core.Pass, core.Drop:
+		b.judged(e.Kind == core.Pass)
+	case core.Deliver:
+		b.deliver()
+	case core.Answer:
+		b.answer()
+	case core.AnswerQuery:
+		b.resolved = true
+	case core.Close:
+		b.close()
+	case core.SendProbe:
+		b.stream.Send(e.Probe)
+	case core.Ask:
+		go t.ask(b, b.Home, b.Question)
+	case core.Want:
+		t.Log.Want(e.LSN)
+		if lsn, rose := t.durableRose(); rose {
+			t.following = append(t.following, core.Event{Kind: core.Durable, LSN: lsn})
+		}
+	case core.Collide:
+		t.heat.Collide(e.Row, b.Request, e.Other.Request)
+	case core.EndTerm:
+		t.end(e.Cause)
+	}
+}
+
+// durableRose reports whether more of the WAL is durable than the core has been told. It needs t.mu.
+func (t *term) durableRose() (wal.LSN, bool) {
+	lsn := t.Log.Durable()
+	rose := lsn > t.durable
+	t.durable = max(t.durable, lsn)
+	return lsn, rose
+}
+
+// noteDurable needs t.mu.
+func (t *term) noteDurable() {
+	if lsn, rose := t.durableRose(); rose {
+		t.step(&core.Event{Kind: core.Durable, LSN: lsn})
+	}
+}
+
+// tick gives the core its Ticks, and sleeps while the shard is idle.
+func (t *term) tick() {
+	for t.timer.Wait() {
+		cores.Adjust()
+		t.mu.Lock()
+		t.ringsAt = 0
+		t.core.Pace(epochLength())
+		t.step(&core.Event{Kind: core.Tick})
+		t.unlock()
 	}
 }
 
@@ -111,58 +182,25 @@ func (t *term) sleep(d time.Duration) bool {
 	}
 }
 
-// dropBranches wakes everything that waits, once the term has ended.
+// dropBranches lets go of every branch, once the term has ended. Those with a Job under way let go of their backends themselves.
 func (t *term) dropBranches() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for b := range t.branches {
-		b.signal()
-	}
-	for _, next := range t.spare {
-		close(next)
-	}
-	t.spare = nil
-}
-
-// run is the go statement, but reuses a goroutine whose stack has already grown. It needs t.mu.
-func (t *term) run(job func()) {
-	if n := len(t.spare); n > 0 {
-		t.spare[n-1] <- job
-		t.spare = t.spare[:n-1]
-		return
-	}
-	go func() {
-		for next := make(chan func(), 1); job != nil; job = <-next {
-			job()
-			t.mu.Lock()
-			if len(t.spare) < maxSpare && t.ctx.Err() == nil {
-				t.spare = append(t.spare, next)
-			} else {
-				close(next)
-			}
-			t.mu.Unlock()
+	t.workers.dismiss()
+	for t.first != nil {
+		b := t.first
+		b.interrupt()
+		if !b.working && b.backend != nil {
+			b.backend.Close()
 		}
-	}()
-}
-
-// plannedFor reports whether r's statements fit the schema as it is now.
-func (t *term) plannedFor(r *shardwire.Request) bool {
-	return r.Schema == 0 || r.Schema == t.schema.Load()
-}
-
-// changeSchema runs a commit that raises the schema version. No statement
-// passes the version check from before it is visible until the version is read again.
-func (t *term) changeSchema(run func()) {
-	t.schemaChange.Lock()
-	defer t.schemaChange.Unlock()
-	t.schema.Store(0)
-	run()
-	if err := t.readSchema(); err != nil {
-		t.end(err)
+		b.close()
 	}
 }
 
-func (t *term) readSchema() error {
+// readSchema returns the schema version, after a commit that has changed it.
+func (t *term) readSchema() (uint64, error) {
+	t.reading.Lock()
+	defer t.reading.Unlock()
 	var version uint64
 	var roles string
 	err := t.db.QueryRow(t.ctx, `
@@ -170,13 +208,12 @@ func (t *term) readSchema() error {
 		                       (SELECT array_agg((oid, rolname) ORDER BY oid) FROM pg_roles))
 		FROM sluice.schema_version`).Scan(&version, &roles)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	// A backend keeps the role, and the defaults, that its name had when it started.
 	if roles != t.roles {
 		t.roles = roles
 		t.clients.Retire()
 	}
-	t.schema.Store(version)
-	return nil
+	return version, nil
 }

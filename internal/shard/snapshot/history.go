@@ -69,3 +69,6 @@ func (h *History) Len() int { return len(h.commits) }
 func (h *History) after(s timestamp.Timestamp) int {
 	return sort.Search(len(h.commits), func(i int) bool { return s.Less(h.commits[i].at) })
 }
+
+// Last returns the oldest timestamp that the last n commits can serve.
+func (h *History) Last(n int) timestamp.Timestamp { return h.commits[max(0, len(h.commits)-n)].at }

@@ -1,6 +1,6 @@
 // Package commit is the gateway's part in committing one attempt, with no I/O and no clock.
 //
-// The caller makes a Coordinator, carries out the Actions that each call returns, in order,
+// The caller starts a Coordinator, carries out the Actions that each call returns, in order,
 // and reports what comes back until Outcome is no longer Pending. Two rules keep commits atomic:
 //
 //   - The home is told to commit only after every participant has prepared, with a clock no
@@ -70,22 +70,24 @@ const (
 	gone
 )
 
-// Coordinator follows one commit.
+// Coordinator follows one commit. It must not be copied after Start.
 type Coordinator struct {
 	branches []state
 	phase    phase
 	clock    timestamp.Timestamp
 	ticked   bool
 	outcome  Outcome
+	few      [8]state
 }
 
 // Start begins the commit of that many branches. unsettled says that one reported Unsettled.
-func Start(branches int, unsettled bool) (*Coordinator, []Action) {
-	c := &Coordinator{branches: make([]state, branches)}
+func (c *Coordinator) Start(branches int, unsettled bool) []Action {
+	*c = Coordinator{}
+	c.branches = append(c.few[:0], make([]state, branches)...)
 	if unsettled && branches > 1 {
-		return c, c.ask(Home, shardwire.Settle)
+		return c.ask(Home, shardwire.Settle)
 	}
-	return c, c.advance()
+	return c.advance()
 }
 
 // Outcome returns Pending until nothing is left to do.

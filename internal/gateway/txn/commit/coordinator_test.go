@@ -111,7 +111,8 @@ func simulate(t *rapid.T) Outcome {
 		t: t, branches: rapid.IntRange(1, 4).Draw(t, "branches"), unsettled: rapid.Bool().Draw(t, "unsettled"),
 		running: map[int]shardwire.Then{}, settled: map[int]bool{}, ended: map[int]bool{}, proposals: map[int]timestamp.Timestamp{},
 	}
-	c, actions := Start(w.branches, w.unsettled)
+	c := new(Coordinator)
+	actions := c.Start(w.branches, w.unsettled)
 	for w.do(actions); c.Outcome() == Pending; {
 		var events []func()
 		for branch := range w.branches {

@@ -62,10 +62,11 @@ func reader(n int64, at Time, cells ...Cell) *Txn {
 	return t
 }
 
-// broken checks readers beside one transfer, which writes cells 0 and 1 from time 0 to 100.
+// broken checks readers beside one transfer, which writes cells 0 and 1 from time 0 to 100, and a write of cell 3 from 21 to 23.
 func broken(readers ...*Txn) (checks []Check) {
 	transfer := &Txn{N: 1, Keys: []int64{0, 1}, End: 100, Outcome: Committed}
-	h := History{Txns: append(readers, transfer), Final: map[int64][]int64{0: {1}, 1: {1}}}
+	write := &Txn{N: 9, Keys: []int64{3}, Start: 21, LastSent: 21, End: 23, Outcome: Committed}
+	h := History{Txns: append(readers, transfer, write), Final: map[int64][]int64{0: {1}, 1: {1}, 3: {9}}}
 	for _, violation := range h.Check().Violations {
 		checks = append(checks, violation.Check)
 	}
@@ -74,6 +75,7 @@ func broken(readers ...*Txn) (checks []Check) {
 
 func TestOrderInTime(t *testing.T) {
 	sees, lacks, other := Cell{0, 1, 1}, Cell{Key: 1}, Cell{Key: 2}
+	changed := Cell{Key: 3} // whoever has read it cannot move past the write
 	for name, c := range map[string]struct {
 		readers []*Txn
 		want    []Check
@@ -82,8 +84,9 @@ func TestOrderInTime(t *testing.T) {
 		"a read lacks what an earlier one saw":          {[]*Txn{reader(2, 20, sees), reader(3, 40, lacks)}, []Check{RealTime}},
 		"a read lacks what an open transaction saw":     {[]*Txn{reader(2, 10, other, sees, other, other), reader(3, 35, lacks)}, []Check{RealTime}},
 		"a read lacks what was acknowledged":            {[]*Txn{reader(2, 110, lacks)}, []Check{RealTime}},
-		"a snapshot lacks what an older one will show":  {[]*Txn{reader(2, 10, other, other, other, sees), reader(3, 25, lacks, other)}, []Check{RealTime}},
-		"a lone read lacks what an older one will show": {[]*Txn{reader(2, 10, other, other, other, sees), reader(3, 25, lacks)}, []Check{StrictOrder}},
+		"a snapshot lacks what an older one will show":  {[]*Txn{reader(2, 10, changed, other, other, sees), reader(3, 25, lacks, other)}, []Check{RealTime}},
+		"a lone read lacks what an older one will show": {[]*Txn{reader(2, 10, changed, other, other, sees), reader(3, 25, lacks)}, []Check{StrictOrder}},
+		"a snapshot moves while nothing seen changes":   {[]*Txn{reader(2, 10, other, other, other, sees), reader(3, 25, lacks, other)}, nil},
 		"a snapshot shows half a transfer":              {[]*Txn{reader(2, 20, sees, lacks)}, []Check{Snapshot}},
 	} {
 		if got := broken(c.readers...); !slices.Equal(got, c.want) {

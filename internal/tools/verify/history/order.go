@@ -126,11 +126,12 @@ func (c *checker) addSnapshots(g *graph, t *Txn) {
 	own := map[int64]bool{}
 	for i, s := range t.Statements {
 		if i == 0 || t.PerStatement {
-			from := t.Start
+			// A transaction's one snapshot may move forward with each of its statements.
+			from, until := t.Start, t.Statements[len(t.Statements)-1].Answered
 			if t.PerStatement {
-				from = s.Sent
+				from, until = s.Sent, s.Answered
 			}
-			snapshot := g.add(event{txn: t, from: from, until: s.Answered, lone: t.PerStatement && s.Expected == 1})
+			snapshot := g.add(event{txn: t, from: from, until: until, lone: t.PerStatement && s.Expected == 1})
 			if hasPrevious {
 				g.edges = append(g.edges, edge{from: previous, to: snapshot, reason: inOrder})
 			}

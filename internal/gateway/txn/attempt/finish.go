@@ -1,0 +1,361 @@
+package attempt
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/crashpoint"
+	"github.com/sluicedb/sluice/internal/gateway/txn/commit"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/timestamp"
+)
+
+// rollbackPatience is how long the end of a transaction waits for a shard to let go of its locks.
+const rollbackPatience = time.Second
+
+// committer turns a commit.Coordinator's actions into Requests.
+type committer struct {
+	coordinator commit.Coordinator
+	// members are the branches in the Coordinator's order. It is nil until the commit has begun.
+	members []*Stream
+	// fused says that the Requests bring the last wave's statements.
+	fused bool
+	// tick was asked for after the client's COMMIT arrived.
+	tick timestamp.Timestamp
+	// home is the branch that should decide, if that matters.
+	home *Stream
+	// cause says why it aborted, and interruption why the home was asked to stop.
+	cause, interruption error
+	// doubt is the error for a commit that has or may have happened, unless the caller has been told of success.
+	doubt error
+	// asked says that the caller has called Commit.
+	asked bool
+
+	oneMember [1]*Stream
+}
+
+func (m *committer) begun() bool { return m.members != nil }
+
+func (m *committer) pending() bool { return m.begun() && m.coordinator.Outcome() == commit.Pending }
+
+// DecideOn makes a shard the home of the commit that follows, for a branch that PostgreSQL cannot prepare.
+func (a *Attempt) DecideOn(shard int) { a.commit.home = a.branchOn(shard) }
+
+// Recorder returns the shard on which Commit would have to open a branch, only to write the outcome row.
+func (a *Attempt) Recorder() (shard int, needed bool) {
+	joined := slices.ContainsFunc(a.streams, func(s *Stream) bool { return s.joins })
+	if joined || !a.options.Flags.Has(shardwire.Record) || a.level == Bare || a.commit.begun() {
+		return 0, false
+	}
+	if len(a.streams) > 0 {
+		return a.streams[0].Shard, true // the transaction depends on that one anyway
+	}
+	return int(a.id.Session % uint64(a.env.Shards())), true
+}
+
+// Recorded reports whether any attempt of the transaction has asked a shard to commit.
+func (a *Attempt) Recorded() bool { return a.history.recorded }
+
+// Commit ends the attempt, once every Run has been read or dropped. Result tells how.
+func (a *Attempt) Commit() {
+	if a.doomed {
+		a.result = ErrFailed
+		return
+	}
+	m := &a.commit
+	m.asked = true
+	a.doomed = true
+	a.view.retired = true
+	a.goTo(ending)
+	if a.failure != nil {
+		m.cause = ErrFailed
+	} else if !m.begun() {
+		m.cause = a.beginCommit()
+	}
+	a.advance()
+}
+
+func (a *Attempt) beginCommit() error {
+	members := a.commit.oneMember[:0]
+	durable := a.options.Flags.Has(shardwire.Record)
+	for _, s := range a.streams {
+		if err := s.unfit(); err != nil {
+			return err
+		}
+		if s.joins {
+			members = append(members, s)
+			durable = durable || s.durable
+		}
+	}
+	if shard, needed := a.Recorder(); needed {
+		if s := a.branchOn(shard); s != nil && a.options.ReadOnly {
+			a.close(s)
+		}
+		s, err := a.ensureBranch(shard, false)
+		if err != nil {
+			return err
+		}
+		members = append(members, s)
+	}
+	if len(members) > 0 && durable {
+		a.coordinate(members, slices.ContainsFunc(members, func(s *Stream) bool { return s.unsettled }))
+	}
+	return nil
+}
+
+// fuse begins the commit with a transaction's last wave, and reports whether it could.
+func (a *Attempt) fuse(r *Run) bool {
+	calls := r.wave.calls
+	if !r.wave.last || !r.Commit || !r.Alone || !a.decidesAlone(calls) && !a.preparesAtOnce(r) {
+		return false
+	}
+	members := a.commit.oneMember[:0]
+	for _, c := range calls {
+		members = append(members, c.stream)
+		c.stream.call = c
+		a.await(c)
+	}
+	a.commit.fused = true
+	a.coordinate(members, false)
+	return true
+}
+
+// decidesAlone reports whether the wave's one branch is the only one with anything to commit.
+func (a *Attempt) decidesAlone(calls []*Call) bool {
+	c := calls[0]
+	if len(calls) > 1 || !c.stream.branch || !c.changes && !c.stream.durable {
+		return false
+	}
+	return !slices.ContainsFunc(a.streams, func(s *Stream) bool { return s != c.stream && (s.joins || s.busy() || s.unfit() != nil) })
+}
+
+// preparesAtOnce reports whether a wave is a whole transaction whose participants can prepare before the home has run.
+// Nothing in it may depend on a snapshot or wait for the commit, and any surprise is met by an attempt that does not fuse.
+func (a *Attempt) preparesAtOnce(r *Run) bool {
+	w := &r.wave
+	if !r.opens || w.from > 0 || w.sight == shared || !a.mayGamble() || (a.flags | a.options.Flags).Has(shardwire.Deferrable|shardwire.Prompt) {
+		return false
+	}
+	for i := range r.Statements {
+		s := &r.Statements[i]
+		// What the gateway makes of a statement's parts must not fail once they have committed.
+		combined := !r.standsAlone(i) && (!s.Access.Blind || s.Access.Keys.All)
+		if s.Effect != shardwire.Writes || !s.Access.Proved || !s.exempt() || combined || s.copiesIn() {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(w.calls, func(c *Call) bool { return !c.stream.branch })
+}
+
+func (a *Attempt) coordinate(members []*Stream, unsettled bool) {
+	m := &a.commit
+	// The home lets go of its rows a durable write sooner, so it is where others wait.
+	if i := slices.Index(members, m.home); i > 0 {
+		members[commit.Home], members[i] = members[i], members[commit.Home]
+	}
+	m.members = members
+	a.history.recorded = true
+	crashpoint.Reach("gateway-commit-begun")
+	if m.tick.IsZero() {
+		a.askTick() // it comes while the participants prepare
+	}
+	a.do(m.coordinator.Start(len(members), unsettled))
+	if !m.tick.IsZero() {
+		a.do(m.coordinator.Ticked(m.tick))
+	}
+}
+
+func (a *Attempt) do(actions []commit.Action) {
+	m := &a.commit
+	for _, action := range actions {
+		s := m.members[action.Branch]
+		switch action.Verb {
+		case commit.Request:
+			a.askMember(s, action)
+		case commit.Decide:
+			crashpoint.Reach("gateway-commit-decided")
+			a.tell(s, action.Decision)
+		case commit.HangUp:
+			if m.coordinator.Outcome() == commit.Aborted {
+				a.rollBack(s)
+			} else {
+				a.close(s)
+			}
+		case commit.Resolve:
+			crashpoint.Reach("gateway-commit-resolving")
+			a.env.Resolve(s.Shard, s.term, a.id, max(a.retryTimeout(), DefaultRetryTimeout))
+		}
+	}
+}
+
+func (a *Attempt) askMember(s *Stream, action commit.Action) {
+	m := &a.commit
+	if !m.pending() {
+		return // a member asked just before was already gone
+	}
+	c := s.call
+	if !m.fused {
+		c = &Call{stream: s, shard: s.Shard}
+	}
+	home := m.members[commit.Home]
+	r := &c.request
+	r.Then, r.Clock = action.Then, action.Clock
+	r.Home, r.HomeTerm = uint32(home.Shard), home.term
+	if action.Then == shardwire.Commit {
+		crashpoint.Reach("gateway-commit-all-prepared")
+		if len(m.members) > 1 {
+			r.Flags = r.Flags&^shardwire.Starting | shardwire.Record
+		}
+		if m.fused {
+			c.Run.released = c.Run.wave.to
+			defer crashpoint.Reach("gateway-commit-carried")
+		}
+	}
+	a.send(c)
+}
+
+func (a *Attempt) tell(s *Stream, d shardwire.Decision) {
+	switch {
+	case s.ended:
+		a.abandon(s)
+	case d.Committed:
+		s.port.SendLast(d)
+		a.drop(s)
+	default:
+		s.port.Send(d)
+		a.rollBack(s)
+	}
+}
+
+// voted reports the end of a member's Request to the Coordinator.
+func (a *Attempt) voted(c *Call, done *shardwire.Done) {
+	m := &a.commit
+	member := slices.Index(m.members, c.stream)
+	if member < 0 || !m.pending() {
+		return
+	}
+	if m.fused && c.Err != nil && len(m.members) > 1 && member != commit.Home && !IsRestart(c.Err) {
+		// The client must get the results of the statements before that one, and the home has not run its own.
+		c.Err = Restart("the transaction failed on one of its shards")
+		a.history.cautious = true
+	}
+	if done.Missed && c.Err != nil {
+		a.history.cautious = true
+	}
+	m.cause = cmp.Or(m.cause, c.Err)
+	if m.fused && c.Err != nil && member != commit.Home {
+		c.Run.err = cmp.Or(c.Run.err, c.Err)
+	}
+	if c.request.Then == shardwire.Prepare {
+		crashpoint.Reach("gateway-commit-one-prepared")
+	}
+	a.do(m.coordinator.Answered(member, done.Failure, done.Commit))
+	a.noteOutcome()
+}
+
+// Resolved takes the home's answer about a commit whose Done was lost.
+func (a *Attempt) Resolved(r shardwire.Resolution) {
+	m := &a.commit
+	if !m.pending() {
+		return
+	}
+	c := m.members[commit.Home].call
+	a.do(m.coordinator.Resolved(r))
+	a.noteOutcome()
+	done := shardwire.Done{Failure: shardwire.Unknown}
+	switch r.Fate {
+	case shardwire.Committed:
+		c.Err, c.Stored = nil, r.Rows
+		done.Failure = shardwire.None
+	case shardwire.Undecided:
+		c.Err = m.doubt
+	}
+	a.finish(c, &done)
+	a.advance()
+}
+
+func (a *Attempt) noteOutcome() {
+	m := &a.commit
+	switch m.coordinator.Outcome() {
+	case commit.Pending:
+		return
+	case commit.Committed:
+		m.cause = nil
+		a.env.Committed(len(m.members))
+		crashpoint.Reach("gateway-commit-told")
+	case commit.Unknown:
+		m.doubt = a.env.Unknown("shard " + strconv.Itoa(m.members[commit.Home].Shard) + " did not answer the commit")
+		m.cause = m.doubt
+	}
+	a.ticking = false
+	a.deadline = 0
+}
+
+// recallCommit aborts a commit that the home has not been told of, and else asks the home to stop.
+func (a *Attempt) recallCommit(cause error) {
+	m := &a.commit
+	if !m.pending() {
+		return
+	}
+	home := m.members[commit.Home]
+	switch {
+	case m.coordinator.Recallable():
+		m.cause = cmp.Or(m.cause, cause)
+		a.do(m.coordinator.Interrupt())
+		a.noteOutcome()
+	case home.Running() != nil:
+		m.interruption = cause
+		home.port.Send(shardwire.Cancel{}) // it may still be running statements or deferred constraints
+	}
+}
+
+// Interrupt reports whether the caller may fail the transaction with cause.
+// If not, the home has been told to commit, and only its answer can tell whether it was stopped.
+func (a *Attempt) Interrupt(cause error) bool {
+	m := &a.commit
+	if !m.begun() || m.coordinator.Recallable() || m.coordinator.Outcome() == commit.Aborted || m.members[commit.Home].call.state == behind {
+		return true
+	}
+	a.recallCommit(cause)
+	return false
+}
+
+// Abort rolls the attempt back on all shards. Once that has ended, Doubt tells whether it came too late.
+func (a *Attempt) Abort(cause error) {
+	a.stop(cause)
+	if !a.doomed {
+		a.failure, a.doomed = cause, true
+		a.view.retired = true
+		a.goTo(ending)
+	}
+	if m := &a.commit; m.fused && m.pending() {
+		a.await(m.members[commit.Home].call)
+	}
+	a.advance()
+}
+
+// Doubt returns an 08007 if the attempt has or may have committed, and Commit has not succeeded.
+func (a *Attempt) Doubt() error { return a.commit.doubt }
+
+// endStreams follows the decision. Branches outside the commit go last, since what they hold must outlast it.
+func (a *Attempt) endStreams() {
+	m := &a.commit
+	if m.begun() && m.coordinator.Outcome() == commit.Committed && !m.asked {
+		m.doubt = a.env.Unknown("the commit could no longer be stopped")
+	}
+	a.result = m.cause
+	if errors.Is(m.cause, ErrStaleSchema) {
+		a.result = Restart(m.cause.Error())
+	}
+	a.failure = cmp.Or(a.failure, a.result, error(ErrEnded))
+	for len(a.streams) > 0 {
+		a.rollBack(a.streams[len(a.streams)-1])
+	}
+	a.goTo(leaving)
+	if len(a.leavers) > 0 {
+		a.deadline = a.env.Now() + rollbackPatience
+	}
+}

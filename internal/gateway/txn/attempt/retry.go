@@ -1,0 +1,261 @@
+package attempt
+
+import (
+	"cmp"
+	"hash/maphash"
+	"slices"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/txid"
+)
+
+const (
+	firstBackoff = time.Millisecond
+	maxBackoff   = 100 * time.Millisecond
+	// minPatience lets a healthy cluster answer even when sluice.retry_timeout is next to nothing.
+	minPatience = time.Second
+	// maxTurns is the most rows that a transaction remembers for its retries.
+	maxTurns = 1024
+)
+
+// history is what a transaction's attempts pass on to each other, and to the rerun that follows a 40001.
+type history struct {
+	age uint64
+	// tries counts the attempts before this one, and until is set by the first failure that could be retried.
+	tries int
+	until time.Duration
+	// asked has the rows that any attempt has named. fought has those over which it, or the run before it, has lost.
+	asked, fought []turn
+	// full is a row whose queue had no room for an attempt that held others.
+	full turn
+	// contended says that the last attempt ended in a conflict or a deadlock.
+	contended bool
+	// cautious rules out the shortcuts that rely on a retry.
+	cautious bool
+	recorded bool
+	// restarted says that the client was told to run the transaction again, and opening stands for its first statement.
+	restarted bool
+	opening   uint64
+
+	// toTake has the turns that Queue has yet to take, and queued says that this attempt has taken some.
+	toTake  []turn
+	guessed bool
+	queued  bool
+}
+
+// turn is a row's place in the one order in which attempts queue for several.
+type turn struct {
+	shard int
+	row   shardwire.Row
+}
+
+func (a turn) compare(b turn) int {
+	return cmp.Or(cmp.Compare(a.shard, b.shard), cmp.Compare(a.row, b.row))
+}
+
+func inOrder(turns []turn) []turn {
+	slices.SortFunc(turns, turn.compare)
+	return slices.Compact(turns)
+}
+
+// begin keeps the age and the lost rows of a transaction that the client may be running again.
+func (h *history) begin(env Env) {
+	last := *h
+	*h = history{}
+	if cap(last.asked) <= 16 {
+		h.asked = last.asked[:0]
+	}
+	h.age, _ = env.Oracle()
+	if last.restarted {
+		h.age, h.fought, h.opening = last.age, last.fought, last.opening
+	}
+}
+
+func (h *history) ask(s *Statement) {
+	if row := s.Turn(); row != 0 && len(h.asked) < maxTurns {
+		h.asked = append(h.asked, turn{s.Shard, row})
+	}
+}
+
+// noteContention learns from an answer which row is fought over.
+func (a *Attempt) noteContention(c *Call, done *shardwire.Done) {
+	h, row := &a.history, turn{c.shard, done.Row}
+	if done.Failure == shardwire.None || done.Failure == shardwire.Behind {
+		if c.stream.branch && !a.commit.begun() {
+			a.commit.home = c.stream
+		}
+		return
+	}
+	if len(h.fought) < maxTurns && !slices.Contains(h.fought, row) {
+		h.fought = append(h.fought, row)
+	}
+	if c.Run == nil && done.Failure == shardwire.Conflict {
+		h.full = row
+	}
+}
+
+var openingSeed = maphash.MakeSeed()
+
+func openingOf(s *Statement) uint64 {
+	sum := maphash.String(openingSeed, s.SQL) + uint64(s.Access.Row)
+	for _, key := range s.Access.Keys.Hashes {
+		sum += key
+	}
+	return sum
+}
+
+// PlanTurns comes before an attempt's first Send, and returns the shards on which it should first Queue, if any.
+// A retry takes all its rows, one shard after another and before its snapshot, so it can neither deadlock nor
+// conflict over them. A rerun can only guess: it takes those that it lost.
+func (a *Attempt) PlanTurns(b *Batch) (shards []int) {
+	h := &a.history
+	if h.tries == 0 && !b.Commit {
+		if opening := openingOf(&b.Statements[0]); opening != h.opening {
+			h.opening, h.fought = opening, nil
+		}
+	}
+	h.guessed = h.tries == 0
+	switch {
+	case h.queued:
+		return nil
+	case h.guessed && b.Commit:
+		h.fought = nil
+		return nil
+	case h.guessed:
+		h.toTake = inOrder(slices.Clone(h.fought))
+	default:
+		h.asked = inOrder(h.asked)
+		h.toTake = inOrder(slices.Concat(h.asked, h.fought, h.keyTurns(b)))
+	}
+	if !b.spansShards() && !slices.ContainsFunc(h.toTake, func(t turn) bool { return !b.names(t) }) {
+		return nil // the shard queues the Request itself, and then moves the snapshot up
+	}
+	// Where a queue was full, only an attempt that holds nothing may join it.
+	if i := slices.IndexFunc(h.toTake, func(t turn) bool { return t.shard == h.full.shard }); i > 0 && h.full.row != 0 {
+		h.toTake = slices.Concat(h.toTake[i:], h.toTake[:i])
+	}
+	for _, t := range h.toTake {
+		shards = append(shards, t.shard)
+	}
+	return slices.Compact(shards)
+}
+
+func (b *Batch) names(t turn) bool {
+	return slices.ContainsFunc(b.Statements, func(s Statement) bool { return s.Shard == t.shard && s.Turn() == t.row })
+}
+
+// keyTurns gives the retry of a contended batch turns for its writes that name no single row: one for
+// each shard key or, where those are unknown, for the shard. They are coarser than the rows' locks, so only
+// a batch that commits may have them, as it cannot keep others waiting on its client.
+func (h *history) keyTurns(b *Batch) (turns []turn) {
+	const wholeShard = 1
+	if !h.contended || !b.Commit {
+		return nil
+	}
+	for i := range b.Statements {
+		s := &b.Statements[i]
+		if s.Turn() != 0 || s.Blind() || !s.Changes() || len(turns) >= maxTurns {
+			continue
+		}
+		if s.Access.Keys.All || !s.Access.Proved {
+			turns = append(turns, turn{s.Shard, wholeShard})
+			continue
+		}
+		for _, key := range s.Access.Keys.Hashes {
+			turns = append(turns, turn{s.Shard, shardwire.Row(key | wholeShard)})
+		}
+	}
+	return turns
+}
+
+// Queue takes the turns that PlanTurns has chosen. Result tells how it went.
+func (a *Attempt) Queue() {
+	a.result = nil
+	a.goTo(queueing)
+	a.advance()
+}
+
+func (a *Attempt) takeNextTurns() error {
+	h := &a.history
+	if len(h.toTake) == 0 {
+		a.goTo(free)
+		return nil
+	}
+	a.goTo(queueing)
+	var r shardwire.Request
+	if !h.queued {
+		r.Flags = a.startingFlag()
+	}
+	if h.guessed {
+		r.Flags |= shardwire.Guessed
+	}
+	h.queued = true
+	shard := h.toTake[0].shard
+	for len(h.toTake) > 0 && h.toTake[0].shard == shard {
+		r.Turns = append(r.Turns, h.toTake[0].row)
+		h.toTake = h.toTake[1:]
+	}
+	s, err := a.ensureBranch(shard, false)
+	if err == nil {
+		a.errand(s, r)
+	}
+	return err
+}
+
+// Tries returns how many attempts of the transaction came before this one.
+func (a *Attempt) Tries() int { return a.history.tries }
+
+// mayRetry reports whether a failure now would surely be retried.
+func (a *Attempt) mayRetry() bool {
+	return a.env.Replayable() && a.history.until == 0 && a.retryTimeout() >= minPatience
+}
+
+// mayGamble reports whether the attempt may take a shortcut that a surprise turns into a retry.
+func (a *Attempt) mayGamble() bool {
+	h := &a.history
+	early := h.until == 0 || h.until-a.env.Now() > a.retryTimeout()/2
+	return !h.cautious && early && a.env.Replayable() && a.retryTimeout() >= minPatience && len(a.savepoints.open) == 0
+}
+
+func (a *Attempt) retryTimeout() time.Duration {
+	return cmp.Or(a.options.RetryTimeout, DefaultRetryTimeout)
+}
+
+// Patience returns how long the transaction may still wait for a node that does not answer.
+func (a *Attempt) Patience() time.Duration {
+	if a.history.until == 0 || !a.env.Replayable() {
+		return max(a.retryTimeout(), minPatience)
+	}
+	return max(a.history.until-a.env.Now(), minPatience)
+}
+
+// Backoff is the retry rule. It follows Abort, and reports whether another attempt may be made. If so,
+// that should first wait for about pause, and must begin within left. Call Again or GiveUp next.
+func (a *Attempt) Backoff(restart *RestartError) (pause, left time.Duration, ok bool) {
+	h, now := &a.history, a.env.Now()
+	if h.until == 0 {
+		h.until = now + a.retryTimeout()
+	}
+	if restart.Cause == Permanent || a.commit.doubt != nil || !a.env.Replayable() || h.until-now < firstBackoff {
+		return 0, 0, false
+	}
+	// A retry that queues for its rows needs no pause, unless that has failed before.
+	if restart.Cause == Outage || h.tries > 0 {
+		pause = min(firstBackoff<<min(h.tries, 10), maxBackoff)
+	}
+	return pause, h.until - now, true
+}
+
+// Again begins the transaction's next attempt.
+func (a *Attempt) Again(o *Options, restart *RestartError) {
+	h := &a.history
+	h.tries++
+	h.contended = restart.Cause == Contention
+	h.queued = false
+	a.options = *o
+	a.reset(txid.Attempt{ID: a.id.ID, N: a.id.N + 1})
+}
+
+// GiveUp notes that the client has been told to run the transaction again.
+func (a *Attempt) GiveUp() { a.history.restarted = a.started }

@@ -1,0 +1,176 @@
+package attempt
+
+import (
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+const (
+	// MaxSavepoints is the most savepoints that may be open at once.
+	MaxSavepoints = 10_000
+	// cancelGrace lets a statement on another shard of a failed batch get past its SAVEPOINT
+	// before it is cancelled, since the branch could not be rewound otherwise.
+	cancelGrace = 100 * time.Millisecond
+)
+
+// savepoints reach a branch only once a statement follows them there.
+type savepoints struct {
+	open       []savepoint
+	lastSerial uint64
+}
+
+// savepoint goes by its depth on a branch. The serial tells it from earlier ones at that depth.
+type savepoint struct {
+	name   string
+	serial uint64
+}
+
+func (p *savepoints) depthOf(name string) (int, error) {
+	for depth, s := range slices.Backward(p.open) {
+		if s.name == name {
+			return depth, nil
+		}
+	}
+	return 0, sqlerr.New("3B001", "savepoint %q does not exist", name)
+}
+
+// Savepoint sets a savepoint, and sends nothing.
+func (a *Attempt) Savepoint(name string) error {
+	p := &a.savepoints
+	if a.failure != nil {
+		return ErrFailed
+	}
+	if len(p.open) == MaxSavepoints {
+		return sqlerr.New(sqlerr.CodeLimit, "a transaction may have at most %d savepoints open", MaxSavepoints)
+	}
+	p.lastSerial++
+	p.open = append(p.open, savepoint{name, p.lastSerial})
+	return nil
+}
+
+// Release forgets a savepoint and all later ones.
+func (a *Attempt) Release(name string) error {
+	if a.failure != nil {
+		return ErrFailed
+	}
+	depth, err := a.savepoints.depthOf(name)
+	if err == nil {
+		a.savepoints.open = a.savepoints.open[:depth]
+	}
+	return err
+}
+
+// RollbackTo begins to undo the work since a savepoint, and the failure if there was one. Result tells how it went.
+func (a *Attempt) RollbackTo(name string) error {
+	depth, err := a.savepoints.depthOf(name)
+	if err != nil {
+		return err
+	}
+	if a.doomed {
+		return a.failure
+	}
+	a.savepoints.open = a.savepoints.open[:depth+1]
+	a.result = nil
+	a.goTo(quiescing)
+	for _, s := range a.streams {
+		if s.branch && s.busy() {
+			a.await(s.call)
+			a.deadline = a.env.Now() + cancelGrace
+		}
+	}
+	a.advance()
+	return nil
+}
+
+// cancelDropped stops the statements of a failed batch. Those of an open result are left to be buffered.
+func (a *Attempt) cancelDropped() {
+	for _, c := range a.awaited {
+		if c.state == sent && c.Run != nil && c.Run.dropped {
+			c.stream.port.Send(shardwire.Cancel{})
+		}
+	}
+}
+
+func (a *Attempt) rewindBranches() error {
+	for _, c := range a.awaited {
+		if IsRestart(c.Err) {
+			return c.Err
+		}
+	}
+	a.goTo(rewinding)
+	depth := len(a.savepoints.open) - 1
+	for _, s := range slices.Clone(a.streams) {
+		switch {
+		case !s.branch || a.stage != rewinding:
+		case depth < len(s.savepoints) && s.savepoints[depth] == a.savepoints.open[depth].serial:
+			s.savepoints = s.savepoints[:depth+1]
+			statement := savepointStatement("ROLLBACK TO", depth)
+			statement.Options = shardwire.Rewinds
+			a.errand(s, shardwire.Request{Statements: []shardwire.Statement{statement}, View: a.plainView(s)})
+		case s.failure != nil:
+			return Restart("a statement failed before its savepoint was set")
+		}
+	}
+	a.releaseHolds(nil)
+	return nil
+}
+
+// plainView is for Blind statements on a branch. It leaves the branch's kind as it is, or makes it native.
+func (a *Attempt) plainView(s *Stream) shardwire.View {
+	if s.kind == imported {
+		return shardwire.View{Mode: shardwire.Exact, At: a.view.at}
+	}
+	return shardwire.View{Mode: shardwire.Latest}
+}
+
+func savepointStatement(verb string, depth int) shardwire.Statement {
+	return shardwire.Statement{
+		SQL:    verb + " s" + strconv.Itoa(depth),
+		Effect: shardwire.Writes,
+		Access: shardwire.Access{Proved: true, Blind: true, Traceless: true, NoCode: true},
+	}
+}
+
+// catchUp returns the statements that give a branch the transaction's savepoints, and their serials.
+func (p *savepoints) catchUp(s *Stream) (statements []shardwire.Statement, serials []uint64) {
+	same := 0
+	for same < len(s.savepoints) && same < len(p.open) && s.savepoints[same] == p.open[same].serial {
+		same++
+	}
+	if same < len(s.savepoints) {
+		statements = append(statements, savepointStatement("RELEASE", same))
+	}
+	for depth := same; depth < len(p.open); depth++ {
+		statements = append(statements, savepointStatement("SAVEPOINT", depth))
+	}
+	if statements == nil {
+		return nil, nil
+	}
+	serials = make([]uint64, len(p.open))
+	for depth, open := range p.open {
+		serials[depth] = open.serial
+	}
+	return statements, serials
+}
+
+// addSavepoints puts those statements ahead of a call's own.
+func (a *Attempt) addSavepoints(c *Call) {
+	if prefix, serials := a.savepoints.catchUp(c.stream); prefix != nil {
+		c.Prefix, c.savepoints = len(prefix), serials
+		c.request.Statements = append(prefix, c.request.Statements...)
+	}
+}
+
+// sendSavepoints runs them in Requests of their own, so that the next Request's first statement is the wave's.
+func (a *Attempt) sendSavepoints(branches []*Stream) {
+	for _, s := range branches {
+		if statements, serials := a.savepoints.catchUp(s); statements != nil && a.stage == holding {
+			request := shardwire.Request{Statements: statements, View: a.plainView(s), Flags: a.run.Flags & shardwire.Bulk}
+			a.errand(s, request).savepoints = serials
+		}
+	}
+}

@@ -1,0 +1,375 @@
+package attempt
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/timestamp"
+)
+
+// Stream is one shardwire stream: a branch, or a single Request that holds nothing.
+type Stream struct {
+	Shard int
+
+	port   Port
+	term   uint64
+	branch bool
+	kind   branchKind
+	// base is the snapshot of an imported branch.
+	base timestamp.Timestamp
+	// holds says that a statement may have left something, and private in which tables.
+	holds   bool
+	private shardwire.Tables
+	// These are as the shard has reported them. durable stands for HasXid and Drew.
+	joins, durable, unsettled bool
+	// held says that the shard holds commits back for the attempt.
+	held bool
+	// failure is the error after which the branch takes only a rollback to a savepoint.
+	failure error
+	// savepoints are the serials of those set on the backend, outermost first.
+	savepoints []uint64
+
+	call *Call // the latest
+	// ended says that nothing more can be sent, and lost why, unless the attempt itself ended the stream.
+	ended bool
+	lost  error
+}
+
+// branchKind is what a branch's first statements have made it. See package shardwire.
+type branchKind byte
+
+const (
+	unbegun branchKind = iota
+	imported
+	native
+)
+
+// Call is one Request and its answer. Its exported fields do not change once it has Finished.
+type Call struct {
+	// Run is nil for an errand, which has none of a Batch's statements.
+	Run *Run
+	// First and Last are the indexes of its first and last statement in the Run.
+	First, Last int
+	// Prefix counts the savepoint statements that come before those.
+	Prefix int
+	// Err is its failure.
+	Err error
+	// Stored has the rows that were stored with a commit whose answer was lost.
+	Stored shardwire.Rows
+	// Completed is for the caller to count the statements that the shard has ended, up to Prefix at least.
+	Completed int
+
+	request      shardwire.Request
+	oneStatement [1]shardwire.Statement
+	stream       *Stream
+	shard        int
+	state        callState
+	failure      shardwire.Failure
+	// changes and sees sum up the statements. apart says that they must stay off the branch.
+	changes, sees, apart bool
+	heard, victim        bool
+	// missed says that a statement found no row at the snapshot at. While behind, at is where it has to move.
+	missed bool
+	at     timestamp.Timestamp
+	// savepoints are the branch's once the Prefix has run.
+	savepoints []uint64
+}
+
+type callState byte
+
+const (
+	planned callState = iota
+	sent
+	// behind has run nothing, and waits for the snapshot to move.
+	behind
+	finished
+)
+
+// Finished reports whether the call has ended, well or not.
+func (c *Call) Finished() bool { return c.state == finished }
+
+// Commits reports whether the call prepares or commits its branch.
+func (c *Call) Commits() bool { return c.request.Then >= shardwire.Prepare }
+
+// Matters reports whether the transaction needs the call's end even if nobody wants its rows.
+func (c *Call) Matters() bool {
+	return c.request.Then != shardwire.Release || c.request.View.Mode == shardwire.Movable
+}
+
+// Large reports whether the call was expected to have a large result.
+func (c *Call) Large() bool { return c.request.Flags.Has(shardwire.Bulk | shardwire.Large) }
+
+// Port returns where the call's credit and COPY data go.
+func (c *Call) Port() Port { return c.stream.port }
+
+func (c *Call) copiesIn() bool { return c.Run.Statements[c.Last].copiesIn() }
+
+// Running returns the call that the shard is answering, or nil.
+func (s *Stream) Running() *Call {
+	if s.ended || !s.busy() {
+		return nil
+	}
+	return s.call
+}
+
+func (s *Stream) busy() bool { return s.call != nil && s.call.state == sent }
+
+func (s *Stream) mayHold() bool { return s.holds || s.busy() && s.call.changes }
+
+// unfit returns why a branch can take no statements, or nil.
+func (s *Stream) unfit() error {
+	if s.lost != nil {
+		return ShardLost(s.Shard, s.lost)
+	}
+	return s.failure
+}
+
+// neededBy reports whether a statement could miss anything, or wait for the branch itself, if it ran elsewhere.
+func (s *Stream) neededBy(statement *Statement) bool {
+	access := &statement.Access
+	return statement.Changes() || s.holds && (!access.Proved || access.Recalls || access.Reads&s.private != 0 || s.private == shardwire.AllTables)
+}
+
+// Reached reports whether the attempt has a branch on a shard.
+func (a *Attempt) Reached(shard int) bool { return a.branchOn(shard) != nil }
+
+// Lost returns the error of a branch on one of the shards that held something and is gone, or nil.
+func (a *Attempt) Lost(shards []int) error {
+	for _, s := range a.streams {
+		if s.lost != nil && slices.Contains(shards, s.Shard) {
+			return ShardLost(s.Shard, s.lost)
+		}
+	}
+	return nil
+}
+
+// RunningOn returns the shards that have a Request to answer.
+func (a *Attempt) RunningOn() (shards []int) {
+	for _, s := range a.streams {
+		if s.busy() {
+			shards = append(shards, s.Shard)
+		}
+	}
+	return shards
+}
+
+// HasStreams reports whether the attempt may hold anything on any shard.
+func (a *Attempt) HasStreams() bool { return len(a.streams) > 0 }
+
+func (a *Attempt) branchOn(shard int) *Stream {
+	for _, s := range a.streams {
+		if s.branch && s.Shard == shard {
+			return s
+		}
+	}
+	return nil
+}
+
+func (a *Attempt) ensureBranch(shard int, bulk bool) (*Stream, error) {
+	if s := a.branchOn(shard); s != nil {
+		return s, s.unfit()
+	}
+	return a.openStream(shard, bulk, true)
+}
+
+func (a *Attempt) openStream(shard int, bulk, branch bool) (s *Stream, err error) {
+	s = &Stream{Shard: shard, branch: branch}
+	s.port, s.term, err = a.env.Open(s, bulk)
+	if err != nil {
+		return nil, ShardLost(shard, err)
+	}
+	a.streams = append(a.streams, s)
+	return s, nil
+}
+
+// errand sends a Request whose rows, if any, are of no interest. The operation waits for it, and fails with it.
+func (a *Attempt) errand(s *Stream, r shardwire.Request) *Call {
+	c := &Call{request: r, stream: s, shard: s.Shard}
+	a.await(c)
+	a.send(c)
+	return c
+}
+
+// send adds what every Request of the attempt carries.
+func (a *Attempt) send(c *Call) {
+	s, r, o := c.stream, &c.request, &a.options
+	if c.state == finished {
+		return // an earlier call of its wave has failed
+	}
+	r.Term, r.Attempt, r.Age = s.term, a.id, a.history.age
+	r.Role, r.Settings, r.LockTimeout = o.Role, o.Settings, o.LockTimeout
+	r.Clock = timestamp.Max(r.Clock, a.env.Clock())
+	r.Flags |= a.flags | o.Flags
+	if a.view.anchor == locking && r.Then == shardwire.Keep {
+		r.Flags |= shardwire.Postponed
+		r.Settings = a.view.settings
+	}
+	if o.ReadOnly && (len(r.Statements) > 0 || r.Then == shardwire.Keep) {
+		r.Flags |= shardwire.ReadOnly
+	}
+	s.call, c.state = c, sent
+	s.held = r.Flags.Has(shardwire.Hold | shardwire.KeepsHold)
+	a.searches = nil
+	if s.ended {
+		c.Err = ShardLost(s.Shard, cmp.Or(s.lost, error(ErrEnded)))
+		a.finish(c, &shardwire.Done{Failure: shardwire.Unavailable})
+		return
+	}
+	s.port.Send(r)
+}
+
+// Answered takes the Done of a stream's Running call. The caller has raised the Env's Clock by it.
+func (a *Attempt) Answered(s *Stream, done *shardwire.Done) {
+	c := s.Running()
+	if c == nil {
+		return
+	}
+	then := c.request.Then
+	ends := done.Failure.Ends(then) || then == shardwire.Prepare && done.Failure == shardwire.None && !done.Joins
+	if done.Row != 0 {
+		a.noteContention(c, done)
+	}
+	if ends {
+		a.drop(s)
+		s.port.Close()
+	}
+	// The input of a COPY is not kept, so it cannot be sent again.
+	if done.Failure == shardwire.Behind && a.stage == running && c.Run == a.run && !c.copiesIn() {
+		c.state, c.at = behind, done.Floor
+	} else {
+		c.Err = a.explain(c, done, ends)
+		s.noteEffects(c, done)
+		a.conclude(c, done)
+	}
+	a.advance()
+}
+
+// Closed takes the end of a stream that the attempt may not have expected.
+func (a *Attempt) Closed(s *Stream, why error) {
+	if i := slices.Index(a.leavers, s); i >= 0 {
+		a.leavers = slices.Delete(a.leavers, i, i+1)
+		a.advance()
+	}
+	if s.ended {
+		return
+	}
+	s.ended, s.lost = true, why
+	s.port.Close()
+	if !s.mayHold() && !s.held {
+		a.drop(s) // another can take its place
+	}
+	if s.busy() {
+		s.call.Err = ShardLost(s.Shard, why)
+		a.conclude(s.call, &shardwire.Done{Failure: shardwire.Unknown})
+	}
+	a.advance()
+}
+
+// conclude finishes a call, unless it is a commit whose outcome the home has yet to tell.
+func (a *Attempt) conclude(c *Call, done *shardwire.Done) {
+	if c.request.Then == shardwire.Commit && done.Failure == shardwire.Unknown {
+		a.voted(c, done)
+	} else {
+		a.finish(c, done)
+	}
+}
+
+// finish is the one way for a call to end. Its Err is set by now.
+func (a *Attempt) finish(c *Call, done *shardwire.Done) {
+	c.state, c.failure = finished, done.Failure
+	a.Heard(c)
+	a.learn(c, done)
+	if c.request.Then >= shardwire.Settle {
+		a.voted(c, done)
+	}
+	switch {
+	case c.Run == nil:
+		if c.Err != nil && slices.Contains(a.awaited, c) && a.stage != quiescing {
+			a.stop(c.Err)
+		}
+	case c.Err != nil:
+		if c.Run == a.run {
+			a.noteFailure(c)
+		}
+		a.env.Wake(true)
+	case c.Last < c.Run.released:
+		a.env.Wake(false)
+	}
+}
+
+func (s *Stream) noteEffects(c *Call, done *shardwire.Done) {
+	r := &c.request
+	s.joins = s.joins || done.Joins
+	s.durable = s.durable || done.HasXid || done.Drew
+	s.unsettled = s.unsettled || done.Unsettled
+	ranNothing := done.Failure == shardwire.StaleSchema || done.Failure == shardwire.Behind
+	if len(r.Statements) == 0 || r.Flags.Has(shardwire.Hold) || ranNothing {
+		return
+	}
+	s.failure = c.Err
+	if c.savepoints != nil && c.Completed >= c.Prefix {
+		s.savepoints = c.savepoints
+	}
+	if s.kind == unbegun {
+		s.kind = native
+		if mode := r.View.Mode; mode == shardwire.Exact || mode == shardwire.Movable {
+			s.kind = imported
+			s.base = timestamp.Max(r.View.At, done.At)
+		}
+	}
+	for i := range r.Statements {
+		statement := &r.Statements[i]
+		if !statement.Changes() {
+			continue
+		}
+		s.holds = true
+		s.private |= statement.Access.Writes | statement.Access.Locks
+		if !statement.Access.Proved || !statement.Access.Traceless {
+			s.private = shardwire.AllTables
+		}
+	}
+}
+
+// drop forgets a stream, on which nothing more will be sent.
+func (a *Attempt) drop(s *Stream) {
+	s.ended = true
+	if i := slices.Index(a.streams, s); i >= 0 {
+		a.streams = slices.Delete(a.streams, i, i+1)
+	}
+}
+
+// close ends a stream, which rolls back a branch that has not prepared.
+func (a *Attempt) close(s *Stream) {
+	if !s.ended {
+		s.port.Close()
+	}
+	a.abandon(s)
+}
+
+// rollBack is close for a branch whose locks must be gone before the client hears of it.
+// Otherwise NOWAIT or SKIP LOCKED in its next transaction could meet them.
+func (a *Attempt) rollBack(s *Stream) {
+	if s.ended || !s.mayHold() {
+		a.close(s)
+		return
+	}
+	s.port.Send(shardwire.Rollback{})
+	a.leavers = append(a.leavers, s)
+	a.abandon(s)
+}
+
+func (a *Attempt) abandon(s *Stream) {
+	a.drop(s)
+	if c := s.call; s.busy() && c.request.Then != shardwire.Commit {
+		c.Err = cmp.Or(a.commit.cause, a.failure, error(ErrClosed))
+		a.finish(c, &shardwire.Done{Failure: shardwire.Unavailable})
+	}
+}
+
+func (a *Attempt) forgetLeavers() {
+	for _, s := range a.leavers {
+		s.port.Close()
+	}
+	a.leavers = nil
+}

@@ -1,0 +1,358 @@
+package attempt
+
+import (
+	"slices"
+
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/timestamp"
+)
+
+// maxSeen is how many statements a view lists. Past that it notes only their shards.
+const maxSeen = 256
+
+// view is the state of the cluster that the attempt sees or, at READ COMMITTED, its current statement.
+type view struct {
+	// at is the snapshot, and floor what the lock rule makes later statements see as well.
+	at, floor timestamp.Timestamp
+	// late leaves the snapshot to the first statement that needs one.
+	late bool
+	// anchor follows a transaction that starts with LOCK TABLE, and settings are those that it locked with.
+	anchor   anchor
+	settings shardwire.Settings
+	// stale says that the floor must first be raised to a fresh tick.
+	stale bool
+	// unshared says that the current statement has used a shard's own snapshot, which no later step can share.
+	unshared bool
+	// retired says that no later Request will need the snapshot.
+	retired bool
+	// read says that a statement was not exempt, and missed that one found no row.
+	read, missed bool
+
+	// seen has what must be unchanged for the snapshot to move. Its keys point into hashes.
+	seen   []sighting
+	hashes []uint64
+}
+
+type sighting struct {
+	shard  int
+	access shardwire.Access
+}
+
+// sight says how a wave's statements come to see one state of the cluster.
+type sight byte
+
+const (
+	// own needs no agreement: each statement sees its shard's latest state.
+	own sight = iota
+	// unneeded is REPEATABLE READ before the snapshot.
+	unneeded
+	// shared is the snapshot of the transaction or, at READ COMMITTED, of the statement.
+	shared
+)
+
+// emptied keeps a little memory for the next view.
+func (v *view) emptied() view {
+	if cap(v.seen) > 4 || cap(v.hashes) > 16 {
+		return view{}
+	}
+	return view{seen: v.seen[:0], hashes: v.hashes[:0]}
+}
+
+func (v *view) postponed() bool { return v.late && v.at.IsZero() }
+
+func (v *view) floored() bool { return v.at.Less(v.floor) }
+
+func (v *view) see(shard int, access shardwire.Access) {
+	if len(v.seen) >= maxSeen {
+		access = shardwire.Access{}
+	}
+	if !access.Proved && slices.ContainsFunc(v.seen, func(s sighting) bool { return s.shard == shard && !s.access.Proved }) {
+		return
+	}
+	from := len(v.hashes)
+	v.hashes = append(v.hashes, access.Keys.Hashes...)
+	access.Keys.Hashes = slices.Clip(v.hashes[from:])
+	v.seen = append(v.seen, sighting{shard, access})
+}
+
+// note adds what a call has seen, or may have if it is still running.
+func (v *view) note(c *Call, missed bool) {
+	for i := range c.request.Statements {
+		if s := &c.request.Statements[i]; !s.Blind() && (missed || !s.Pins()) {
+			v.see(c.shard, s.Access)
+		}
+	}
+}
+
+func (v *view) seenOn(shard int) (seen []shardwire.Access) {
+	for _, s := range v.seen {
+		if s.shard == shard {
+			seen = append(seen, s.access)
+		}
+	}
+	return seen
+}
+
+// Pinned returns the snapshot that may still reach a shard, or zero.
+func (a *Attempt) Pinned() timestamp.Timestamp {
+	if a.view.retired {
+		return timestamp.Timestamp{}
+	}
+	return a.view.at
+}
+
+// Needed reports why the attempt has needed a snapshot: for a statement that is not exempt, or for one that found no row.
+func (a *Attempt) Needed() (read, missed bool) { return a.view.read, a.view.missed }
+
+// SeeCommitted applies the lock rule to a lock that was taken elsewhere: later statements
+// see everything that has been committed by now, or the transaction restarts.
+func (a *Attempt) SeeCommitted() {
+	a.view.stale = a.level == RepeatableRead && !a.view.at.IsZero()
+}
+
+// Heard notes that a call's shard has taken its snapshot.
+func (a *Attempt) Heard(c *Call) {
+	if c.heard || c.Run == nil {
+		return
+	}
+	c.heard = true
+	r := c.Run
+	r.wave.unheard--
+	if r.wave.unheard == 0 && r.Alone && (r.wave.last || a.level == ReadCommitted && !r.More) {
+		a.view.retired = true
+	}
+}
+
+func (a *Attempt) chooseSight(r *Run) error {
+	w := &r.wave
+	switch {
+	case a.level == ReadCommitted:
+		return a.chooseCommittedSight(r)
+	case a.level != RepeatableRead || !a.started:
+		w.sight = own
+		return nil
+	}
+	exempt := r.stepsWhile(w.from, (*Statement).exempt) >= w.to
+	a.view.read = a.view.read || !exempt
+	if exempt && a.view.postponed() {
+		w.sight = unneeded
+		return nil
+	}
+	w.sight = shared
+	if exempt || !a.view.late || len(a.view.seen) > 0 || !r.Alone {
+		return nil
+	}
+	// Any new snapshot will do. Native branches can see it together only if they hold commits back meanwhile.
+	if parts := r.statements(); slices.ContainsFunc(parts, func(s Statement) bool { return s.Shard != parts[0].Shard }) {
+		for i := range parts {
+			s := a.branchOn(parts[i].Shard)
+			if s != nil && s.kind == native && !parts[i].exempt() && !a.runsApart(r, &parts[i]) && !slices.Contains(w.gated, s) {
+				w.gated = append(w.gated, s)
+			}
+		}
+	}
+	return nil
+}
+
+// runsApart reports whether a statement goes on a stream of its own, although its shard may have a branch.
+// There it can import any snapshot, while a branch is bound to the one that it began with, or to the latest.
+func (a *Attempt) runsApart(r *Run, s *Statement) bool {
+	if r.wave.sight != shared {
+		return false
+	}
+	branch := a.branchOn(s.Shard)
+	if a.level == ReadCommitted {
+		return !s.Blind() && (branch == nil || !branch.held && !slices.Contains(r.wave.gated, branch))
+	}
+	if branch == nil || branch.kind == unbegun || branch.kind == imported && branch.base == a.view.at && !a.view.floored() && !a.view.stale {
+		return false
+	}
+	return !slices.ContainsFunc(r.statements(), func(other Statement) bool { return other.Shard == s.Shard && branch.neededBy(&other) })
+}
+
+func (a *Attempt) needsTick(w *wave) bool {
+	return w.sight == shared && (a.view.at.IsZero() || a.view.stale)
+}
+
+// takeTick puts a tick that the wave has asked for to its uses.
+func (a *Attempt) takeTick(r *Run) {
+	v, tick := &a.view, a.tick
+	if tick.IsZero() {
+		return
+	}
+	a.tick = timestamp.Timestamp{}
+	switch {
+	case r.wave.sight != shared:
+	case v.at.IsZero():
+		v.at = tick
+	case v.stale:
+		v.floor = timestamp.Max(v.floor, tick)
+		v.stale = false
+	}
+	if r.Commit {
+		a.commit.tick = tick // the whole batch came before it
+	}
+}
+
+// viewFor returns the View that a call runs with.
+func (a *Attempt) viewFor(c *Call) shardwire.View {
+	v, w := &a.view, &c.Run.wave
+	switch {
+	case a.level == Bare:
+		return shardwire.View{Mode: shardwire.Bare}
+	case a.level == ReadCommitted && c.stream.held:
+		return shardwire.View{Mode: shardwire.Given, At: v.at}
+	case a.level == ReadCommitted && c.apart:
+		return shardwire.View{Mode: shardwire.Exact, At: v.at}
+	case a.level == ReadCommitted || w.sight == own || !c.sees && !c.stream.branch:
+		return shardwire.View{Mode: shardwire.Latest}
+	case w.sight == unneeded:
+		return shardwire.View{Mode: shardwire.Late}
+	}
+	view := shardwire.View{Mode: shardwire.Exact, At: v.at}
+	if v.floored() {
+		view.Floor = v.floor
+	}
+	if a.mayMove(c) && a.holdsAllSeen(c) {
+		view.Mode, view.Seen = shardwire.Movable, v.seenOn(c.shard)
+	}
+	return view
+}
+
+// mayMove reports whether a call at REPEATABLE READ could need a later snapshot.
+func (a *Attempt) mayMove(c *Call) bool {
+	return c.sees && (c.changes || a.view.floored() || c.stream.kind == native)
+}
+
+// holdsAllSeen reports whether c's shard can check by itself that the snapshot may move.
+func (a *Attempt) holdsAllSeen(c *Call) bool {
+	return len(c.Run.wave.calls) == 1 &&
+		!slices.ContainsFunc(a.view.seen, func(s sighting) bool { return s.shard != c.shard }) &&
+		!slices.ContainsFunc(a.streams, (*Stream).busy)
+}
+
+// floats reports whether c's answer may change the view, so that nothing else can be sent before it.
+func (a *Attempt) floats(c *Call) bool {
+	if a.level != RepeatableRead {
+		return false
+	}
+	// The Floor of a COPY is not waited for, since its input has yet to come.
+	return a.mayMove(c) || c.changes && !c.copiesIn()
+}
+
+// learn takes what an answer says of the view.
+func (a *Attempt) learn(c *Call, done *shardwire.Done) {
+	v := &a.view
+	if a.level != RepeatableRead || c.Run == nil || done.Failure == shardwire.Behind {
+		return
+	}
+	v.floor = timestamp.Max(v.floor, done.Floor)
+	v.missed = v.missed || done.Missed
+	c.missed, c.at = done.Missed, timestamp.Max(c.request.View.At, done.At)
+	switch mode := c.request.View.Mode; {
+	case mode == shardwire.Movable:
+		v.at = timestamp.Max(v.at, done.At)
+	case mode == shardwire.Late && done.Missed:
+		// That is only the shard's clock, which may lack what others have committed elsewhere.
+		v.at = timestamp.Max(v.at, done.At)
+		v.stale = true
+	}
+	if w := &c.Run.wave; done.Failure != shardwire.StaleSchema && (!w.last || len(w.calls) > 1 || !c.Run.Alone) {
+		v.note(c, done.Missed)
+	}
+}
+
+// move checks that the snapshot can move to where the calls that are behind need it.
+func (a *Attempt) move(w *wave) error {
+	v := &a.view
+	w.moves++
+	if a.level != RepeatableRead || w.moves > maxMoves {
+		return conflict("the statement's rows kept changing before it could take its snapshot")
+	}
+	for _, c := range w.calls {
+		if c.state == behind {
+			w.target = timestamp.Max(w.target, c.at)
+		}
+	}
+	for _, s := range a.streams {
+		if s.busy() && s.call.Run != nil {
+			v.note(s.call, true)
+		}
+	}
+	a.goTo(moving)
+	var checked []int
+	for _, s := range v.seen {
+		if slices.Contains(checked, s.shard) {
+			continue
+		}
+		checked = append(checked, s.shard)
+		if err := a.check(s.shard, v.seenOn(s.shard), v.at, w.target); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// check has a shard confirm that what was seen at one timestamp is the same at a later one.
+func (a *Attempt) check(shard int, seen []shardwire.Access, at, upTo timestamp.Timestamp) error {
+	s, err := a.openStream(shard, false, false)
+	if err == nil {
+		a.errand(s, shardwire.Request{View: shardwire.View{Mode: shardwire.Exact, At: at, Floor: upTo, Seen: seen}, Then: shardwire.Release})
+	}
+	return err
+}
+
+// resendBehind follows the checks of a move.
+func (a *Attempt) resendBehind() {
+	w := &a.run.wave
+	a.view.at = timestamp.Max(a.view.at, w.target)
+	a.goTo(running)
+	for _, c := range w.calls {
+		if c.state != behind {
+			continue
+		}
+		if c.stream.ended && !c.stream.branch {
+			s, err := a.openStream(c.shard, c.request.Flags.Has(shardwire.Bulk), false)
+			if err != nil {
+				a.stop(err)
+				return
+			}
+			c.stream = s
+		}
+		c.request.View = a.viewFor(c)
+		a.await(c)
+		a.send(c)
+	}
+}
+
+// needsVouching reports whether a statement of the wave may find no row while another shard's takes
+// a lock. Finding none is right only if it still holds once that lock's earlier holders have committed.
+func (a *Attempt) needsVouching(w *wave) bool {
+	if a.level != RepeatableRead || len(w.calls) < 2 || a.commit.fused {
+		return false
+	}
+	return slices.ContainsFunc(w.calls[0].Run.statements(), func(s Statement) bool { return s.Pins() })
+}
+
+func (a *Attempt) vouch(w *wave) error {
+	v := &a.view
+	if w.sight == unneeded && !v.at.IsZero() {
+		v.at = timestamp.Max(v.at, a.env.Clock()) // no row that the wave has locked is newer
+	}
+	upTo := timestamp.Max(v.at, v.floor)
+	for _, c := range w.calls {
+		if !c.missed || !c.at.Less(upTo) {
+			continue
+		}
+		var pinned []shardwire.Access
+		for i := range c.request.Statements {
+			if s := &c.request.Statements[i]; s.Pins() {
+				pinned = append(pinned, s.Access)
+			}
+		}
+		if err := a.check(c.shard, pinned, c.at, upTo); err != nil {
+			return err
+		}
+	}
+	return nil
+}

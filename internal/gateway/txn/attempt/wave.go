@@ -1,0 +1,304 @@
+package attempt
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/timestamp"
+)
+
+// maxMoves is how often one wave may move the snapshot. A row's turn makes one move enough, but a busy table keeps changing.
+const maxMoves = 3
+
+func (a *Attempt) startWave(r *Run) {
+	a.goTo(clearing)
+	a.run = r
+	a.tick = timestamp.Timestamp{}
+	a.view.retired = false
+	r.wave = wave{from: r.wave.to, calls: r.oneIndex[:0]}
+	r.wave.to = a.cutWave(r)
+	r.wave.last = r.wave.to == len(r.Statements) && len(a.savepoints.open) == 0 && (r.Commit || a.single && !r.More)
+	a.advance()
+}
+
+// cutWave returns the end of the statements that can run at once.
+func (a *Attempt) cutWave(r *Run) (to int) {
+	switch from := r.wave.from; {
+	case a.level == ReadCommitted:
+		to = a.cutCommitted(r)
+	case a.level != RepeatableRead:
+		return len(r.Statements)
+	case a.view.postponed() && r.stepsWhile(from, (*Statement).exempt) > from:
+		return r.stepsWhile(from, (*Statement).exempt)
+	default:
+		to = r.untilLockMatters(from)
+	}
+	for to < len(r.Statements) && r.Statements[to].Joined {
+		to++
+	}
+	return to
+}
+
+// untilLockMatters returns the first statement that may have to see the earlier holders of a lock on another
+// shard. It must wait to hear who they were. Within one Request, the shard applies the lock rule itself.
+func (r *Run) untilLockMatters(from int) int {
+	const none, several = -1, -2
+	locked, counted := none, from
+	for i := from; i < len(r.Statements); i++ {
+		for ; counted < r.parts[i].step; counted++ {
+			if s := &r.Statements[counted]; s.locks() && locked == none {
+				locked = s.Shard
+			} else if s.locks() && locked != s.Shard {
+				locked = several
+			}
+		}
+		if s := &r.Statements[i]; !s.exempt() && locked != none && locked != s.Shard {
+			return r.parts[i].step
+		}
+	}
+	return len(r.Statements)
+}
+
+// stepsWhile returns the end of the SQL statements from i on whose parts all pass a test.
+func (r *Run) stepsWhile(i int, test func(*Statement) bool) int {
+	for ; i < len(r.Statements); i++ {
+		if !test(&r.Statements[i]) {
+			return r.parts[i].step
+		}
+	}
+	return i
+}
+
+// clearWay waits for the earlier calls that are in the wave's way, and ends the holds of an earlier statement.
+func (a *Attempt) clearWay() error {
+	r := a.run
+	if a.failure != nil {
+		return ErrFailed
+	}
+	if a.view.anchor == locking && !r.LocksTables {
+		a.holdForAnchor()
+		return nil
+	}
+	if a.view.anchor == locking && a.options.Settings != a.view.settings {
+		return errSettingsBetweenLocks
+	}
+	a.goTo(planning)
+	if a.level == ReadCommitted && r.beginsStatement() {
+		a.view = a.view.emptied()
+		a.releaseHolds(nil)
+	}
+	if len(a.streams) == 0 {
+		return nil
+	}
+	for _, parts := range [][]Statement{r.statements(), r.Later} {
+		for i := range parts {
+			a.clearShard(parts[i].Shard)
+		}
+	}
+	return nil
+}
+
+// beginsStatement is false for a later step of a statement, and for a description, which may come between two steps.
+func (r *Run) beginsStatement() bool {
+	parts := r.statements()
+	return !parts[0].Joined && slices.ContainsFunc(parts, func(s Statement) bool { return !s.describes() })
+}
+
+// clearShard waits for the branch's call, and for the oldest cursors beyond the session's share of backends.
+func (a *Attempt) clearShard(shard int) {
+	room := shardwire.MaxSessionBackends - 2 // the wave may need the branch and a stream beside it
+	for _, s := range slices.Backward(a.streams) {
+		if s.Shard != shard || !s.busy() {
+			continue
+		}
+		if !s.branch {
+			room--
+		}
+		if (s.branch || room < 0) && !slices.Contains(a.awaited, s.call) {
+			a.await(s.call)
+		}
+	}
+}
+
+// planWave gives each statement its call and each call its stream, and asks for the timestamps that they need.
+func (a *Attempt) planWave() error {
+	r, w := a.run, &a.run.wave
+	a.goTo(stamping)
+	if err := a.chooseSight(r); err != nil {
+		return err
+	}
+	for i := w.from; i < w.to; i++ {
+		a.assign(r, i)
+	}
+	for _, c := range w.calls {
+		if err := a.route(c); err != nil {
+			return err
+		}
+	}
+	switch {
+	case len(w.gated) > 0:
+		a.goTo(holding)
+		a.sendSavepoints(w.gated)
+	case a.needsTick(w) || a.wouldLockInVain(r):
+		a.askTick()
+	}
+	return nil
+}
+
+// wouldLockInVain reports whether r is about to take the attempt's first locks while no commit could get its tick.
+func (a *Attempt) wouldLockInVain(r *Run) bool {
+	_, silent := a.env.Oracle()
+	return silent && r.changes() && !slices.ContainsFunc(a.streams, func(s *Stream) bool { return s.holds })
+}
+
+// assign adds statement i to its shard's call, or to a second one if it runs apart from the branch.
+func (a *Attempt) assign(r *Run, i int) {
+	s, w := &r.Statements[i], &r.wave
+	apart := a.runsApart(r, s)
+	var c *Call
+	if at := slices.IndexFunc(w.calls, func(c *Call) bool { return c.shard == s.Shard && c.apart == apart }); at >= 0 {
+		c = w.calls[at]
+		r.parts[c.Last].next = i
+	} else {
+		c = &r.oneCall
+		if i > 0 {
+			c = new(Call)
+		}
+		c.Run, c.First = r, i
+		c.shard, c.apart = s.Shard, apart
+		c.request.Statements = c.oneStatement[:0]
+		w.calls = append(w.calls, c)
+	}
+	c.Last = i
+	c.changes = c.changes || s.Changes()
+	c.sees = c.sees || !s.Blind()
+	c.request.Statements = append(c.request.Statements, s.Statement)
+	r.parts[i].call = c
+}
+
+// route gives a call its stream: the branch, or one that ends with the answer.
+func (a *Attempt) route(c *Call) (err error) {
+	r := c.Run
+	s := a.branchOn(c.shard)
+	// A description must not decide the kind of a branch that only holds turns.
+	if c.apart || s != nil && s.kind == unbegun && !c.changes && !c.sees && !s.held && !slices.Contains(r.wave.gated, s) {
+		s = nil
+	}
+	if s != nil {
+		err = s.unfit()
+	} else {
+		s, err = a.openStream(c.shard, r.Flags.Has(shardwire.Bulk), c.changes && a.level != Bare)
+	}
+	c.stream = s
+	return err
+}
+
+// sendWave fills in the Requests, and sends them or hands them to the commit.
+func (a *Attempt) sendWave() {
+	r, w := a.run, &a.run.wave
+	a.takeTick(r)
+	a.goTo(running)
+	flags := r.Flags&(shardwire.Bulk|shardwire.Large) | a.waitFlags(r)
+	for _, c := range w.calls {
+		req := &c.request
+		req.Schema, req.Times, req.Flags = r.Schema, r.Times, flags
+		req.View = a.viewFor(c)
+		if w.last || !c.stream.branch {
+			req.Flags |= shardwire.Whole
+		}
+		if c.stream.branch {
+			a.addSavepoints(c)
+		} else {
+			req.Then = shardwire.Release
+		}
+	}
+	a.passHolds(r)
+	w.unheard = len(w.calls)
+	if a.fuse(r) {
+		return
+	}
+	floats := len(a.awaited) > 0 || slices.ContainsFunc(w.calls, a.floats)
+	for _, c := range w.calls {
+		a.await(c)
+		a.send(c)
+	}
+	if !a.needsVouching(w) {
+		r.released = w.to
+	}
+	if !floats && a.run == r {
+		a.goTo(free)
+	}
+}
+
+// waitFlags returns the flags that say how a wave's Requests wait.
+func (a *Attempt) waitFlags(r *Run) (flags shardwire.Flags) {
+	if !a.env.Replayable() {
+		return 0
+	}
+	if r.opens && r.wave.from == 0 && !a.history.queued {
+		flags = a.startingFlag()
+		// Waiting on several shards at once, in no order, is how batches deadlock.
+		if len(r.wave.calls) > 1 && a.history.tries == 0 && a.mayRetry() {
+			flags |= shardwire.NoWait
+		}
+	}
+	if a.retryTimeout() >= minPatience {
+		flags |= shardwire.Fresh
+	}
+	return flags
+}
+
+func (a *Attempt) startingFlag() shardwire.Flags {
+	if a.options.Role == "" {
+		return 0
+	}
+	return shardwire.Starting
+}
+
+// judgeWave follows the last answer of a wave that could affect the snapshot.
+func (a *Attempt) judgeWave() error {
+	w := &a.run.wave
+	for _, c := range w.calls {
+		if c.state == behind {
+			return a.move(w)
+		}
+	}
+	a.goTo(vouching)
+	if a.needsVouching(w) {
+		return a.vouch(w)
+	}
+	return nil
+}
+
+func (a *Attempt) endWave() {
+	if r := a.run; r.released < r.wave.to {
+		r.released = r.wave.to
+		a.env.Wake(false)
+	}
+	a.goTo(free)
+}
+
+// noteFailure follows the failure of a call in the running wave.
+func (a *Attempt) noteFailure(c *Call) {
+	switch r := c.Run; {
+	case IsRestart(c.Err):
+		a.stop(c.Err)
+	case r.released < r.wave.to && !a.commit.fused:
+		r.released = r.wave.to // the transaction fails, so its results need no vouching
+	}
+}
+
+// cancelUnsent fails the calls of a Run that no shard has.
+func (a *Attempt) cancelUnsent(r *Run, cause error) {
+	for _, c := range r.wave.calls {
+		if c.state != planned && c.state != behind {
+			continue
+		}
+		c.Err = cmp.Or(c.Err, cause)
+		a.finish(c, &shardwire.Done{Failure: shardwire.Behind})
+		if s := c.stream; s != nil && !s.branch {
+			a.close(s)
+		}
+	}
+}

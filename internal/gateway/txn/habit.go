@@ -1,0 +1,68 @@
+package txn
+
+import (
+	"hash/maphash"
+	"sync/atomic"
+)
+
+const (
+	// trusted is how many commits must have done without a snapshot before interactive transactions leave theirs till later.
+	trusted = 16
+	// After one has needed its snapshot, that many commits pass before the next try. A wrong guess costs
+	// a pipeline a silent retry. It can cost an interactive transaction a 40001, if it reads a busy table that it has written.
+	pipelineDistrust, interactiveDistrust = 64, 4096
+)
+
+// habit counts the commits in a row that needed no snapshot, among transactions with the same
+// first statement. Statements may share one, which only makes them more careful.
+type habit struct {
+	score atomic.Int32
+	// threshold is the score from which the snapshot is left till later, and distrust the fall after a mistake.
+	threshold, distrust int32
+}
+
+// habits has a table for interactive transactions, and one for those that come as one batch.
+type habits struct {
+	seed                  maphash.Seed
+	interactive, pipeline [4096]habit
+}
+
+func newHabits() *habits {
+	h := &habits{seed: maphash.MakeSeed()}
+	for i := range h.interactive {
+		h.interactive[i].threshold, h.interactive[i].distrust = trusted, interactiveDistrust
+		h.pipeline[i].distrust = pipelineDistrust
+	}
+	return h
+}
+
+// consultHabit reports whether a transaction that opens with b will probably never need a snapshot.
+func (t *Txn) consultHabit(b *Batch) bool {
+	level := t.options.Level
+	if level != RepeatableRead && (level != ReadCommitted || !b.Commit) || !b.Statements[0].Changes() || !b.Exempt() {
+		return false
+	}
+	all := t.manager.habits
+	table := &all.interactive
+	if b.Commit {
+		table = &all.pipeline
+	}
+	t.habit = &table[maphash.String(all.seed, b.Statements[0].SQL)%uint64(len(table))]
+	return t.habit.score.Load() >= t.habit.threshold
+}
+
+// noteHabit follows the end of an attempt.
+func (t *Txn) noteHabit(committed bool) {
+	h := t.habit
+	if h == nil {
+		return
+	}
+	t.habit = nil
+	read, missed := t.core.Needed()
+	switch {
+	case read || missed && h.threshold == 0:
+		h.score.Store(-h.distrust)
+	case committed && h.score.Load() < h.threshold:
+		h.score.Add(1)
+	}
+}

@@ -1,0 +1,184 @@
+package commit
+
+import (
+	"slices"
+
+	"github.com/sluicedb/sluice/internal/shard/wal"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/timestamp"
+)
+
+// Findings is what PostgreSQL has told of a Sight's statements so far.
+type Findings struct {
+	// Empty lists, by position, those that matched no row.
+	Empty []int
+	// Locks is set if PostgreSQL was asked.
+	Locks *Locks
+}
+
+// Recheck follows the statements, and says whether their results so far are right. It raises Floor by the locks that they took.
+func (l *Ledger) Recheck(s *Sight, f Findings) Verdict {
+	if s.Mode == shardwire.Bare {
+		return Go
+	}
+	if (s.Way == Tentative || s.Lapsed) && !l.sawOneState(s) {
+		s.Reason = "the statement could not take its snapshot in time"
+		return Again
+	}
+	for i := range s.parts {
+		p, missed := &s.parts[i], slices.Contains(f.Empty, i)
+		if p.blind {
+			continue
+		}
+		if s.Way == Native {
+			if v := l.recheckNative(s, p, missed, i); v != Go {
+				return v
+			}
+		} else if p.pins && missed && l.lacks(s.Base, &p.Touch, s.target()) {
+			return s.conflict("the transaction's snapshot lacks a commit that it has to see")
+		}
+	}
+	if s.repeatable() {
+		return l.applyLockRule(s, f)
+	}
+	return Go
+}
+
+// sawOneState reports whether statements that took PostgreSQL's own snapshot, with no gate, surely saw one that will do.
+// If the state floats, they may have seen one later commit or not. Of two, PostgreSQL may have shown only the later.
+func (l *Ledger) sawOneState(s *Sight) bool {
+	if !s.floats() {
+		return l.lastRead(s, never).IsZero()
+	}
+	var seen *Entry
+	for e := range l.log.after(s.At) {
+		if !s.reads(e) {
+			continue
+		}
+		if seen != nil {
+			return false
+		}
+		seen = e
+	}
+	if s.At.Less(l.log.forgotten) {
+		return false
+	}
+	return seen == nil || !slices.ContainsFunc(l.pending, func(e *Entry) bool { return e != seen && e.Blocks(seen.At) && s.reads(e) })
+}
+
+// recheckNative covers what PostgreSQL does at READ COMMITTED after it has taken a statement's snapshot.
+func (l *Ledger) recheckNative(s *Sight, p *part, missed bool, position int) Verdict {
+	if l.overtaken(s, p) {
+		return s.conflict("a row to be locked may have been moved to another shard by a concurrent update")
+	}
+	// It follows a row to its latest version, and gives each statement inside a function a new snapshot.
+	followed := p.targets() & p.Reads
+	if p.code {
+		followed = p.Reads
+	}
+	exact := s.repeatable() || s.Mode == shardwire.Late && missed
+	if exact && !l.log.lastChange(&p.Touch, followed, s.At, never).IsZero() {
+		return s.conflict("could not serialize access due to concurrent update")
+	}
+	// While an earlier statement ran, a commit that is not visible here may have been acknowledged.
+	if p.pins && missed && position > 0 && s.Mode == shardwire.Latest {
+		late := func(e *Entry) bool {
+			return e.Participant && e.Serial > s.arrival.serial && e.Changes(&p.Touch, p.Reads)
+		}
+		if slices.ContainsFunc(l.pending, late) || l.releasedSince(s, late) {
+			s.Reason = "a row was being committed while the statement looked for it"
+			return Again
+		}
+	}
+	return Go
+}
+
+// overtaken reports whether a commit may have moved a row from under p. A row leaves a shard by a DELETE,
+// and a statement that meets it afterwards would pass over it, where one server follows it to its new key.
+func (l *Ledger) overtaken(s *Sight, p *part) bool {
+	return p.targets() != 0 && l.releasedSince(s, func(e *Entry) bool { return e.movesFrom(&p.Touch) })
+}
+
+// releasedSince reports whether an entry that may have become visible while the statements ran passes a test.
+func (l *Ledger) releasedSince(s *Sight, test func(*Entry) bool) bool {
+	for e := range l.log.after(s.At) {
+		if e.released > s.released && test(e) {
+			return true
+		}
+	}
+	return false
+}
+
+// applyLockRule raises Floor to the commits of the earlier holders of the locks just taken,
+// and checks the statements that ran after a lock. One that runs code may have read after its own.
+func (l *Ledger) applyLockRule(s *Sight, f Findings) Verdict {
+	var floor timestamp.Timestamp
+	for i := range s.parts {
+		p, before := &s.parts[i], floor
+		floor = timestamp.Max(floor, l.log.lastHolder(&p.Touch, nil, s.At))
+		if f.Locks != nil && p.meetsLocks {
+			held := f.Locks.touch()
+			floor = timestamp.Max(floor, l.log.lastHolder(&held, f.Locks.Advisory, s.At))
+		}
+		if p.code && (p.Locks != 0 || f.Locks != nil && f.Locks.Any()) {
+			before = floor
+		}
+		exempt := p.blind || p.pins && !slices.Contains(f.Empty, i)
+		if !exempt && l.mayLack(s, p, before) {
+			return s.conflict("the transaction's snapshot lacks what the last holder of a lock has committed")
+		}
+	}
+	s.Floor = timestamp.Max(s.Floor, floor)
+	return Go
+}
+
+// mayLack reports whether what p has read may differ at floor.
+func (l *Ledger) mayLack(s *Sight, p *part, floor timestamp.Timestamp) bool {
+	return s.At.Less(floor) && (!l.log.lastChange(&p.Touch, p.Reads, s.At, floor).IsZero() ||
+		slices.ContainsFunc(l.pending, func(e *Entry) bool { return e.Blocks(floor) && e.Changes(&p.Touch, p.Reads) }))
+}
+
+// Exposure is what an answer may reveal. Commits are visible in PostgreSQL before they are durable.
+type Exposure struct {
+	// sight is nil if it may reveal anything.
+	sight    *Sight
+	released uint64
+}
+
+// Expose returns the exposure of what s's statements have shown so far. With nil, it is that of any answer.
+func (l *Ledger) Expose(s *Sight) Exposure { return Exposure{s, l.log.len} }
+
+// Reveals returns how far the WAL must be durable before an answer may leave. If
+// that is not known yet, it returns an entry: ask again when that has changed.
+func (l *Ledger) Reveals(x Exposure) (lsn wal.LSN, await *Entry) {
+	for _, e := range l.unsure {
+		if e.released > x.released || x.sight != nil && !x.sight.mayShow(e) {
+			continue
+		}
+		if e.State == Landing {
+			return lsn, e
+		}
+		lsn = max(lsn, e.lsn)
+	}
+	return lsn, nil
+}
+
+// mayShow knows that an import hides later commits from reads, but not from constraints and locks.
+func (s *Sight) mayShow(e *Entry) bool {
+	for i := range s.parts {
+		p := &s.parts[i]
+		tables := p.targets() | p.Refers
+		if s.Base == nil || !s.Base.At.Less(e.At) {
+			tables |= p.Reads
+		}
+		if e.Changes(&p.Touch, tables) || e.writes&p.Refers != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// Durable notes that the WAL is durable up to lsn.
+func (l *Ledger) Durable(lsn wal.LSN) {
+	l.unsure = slices.DeleteFunc(l.unsure, func(e *Entry) bool { return e.State == Landed && e.lsn <= lsn })
+}

@@ -1,0 +1,311 @@
+package commit
+
+import (
+	"slices"
+
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/timestamp"
+)
+
+// Way is how statements get their snapshot from PostgreSQL.
+type Way byte
+
+const (
+	// Native takes PostgreSQL's own, behind a gate.
+	Native Way = iota
+	// Imported takes one that the ledger builds.
+	Imported
+	// Tentative takes PostgreSQL's own with no gate, for a read that can run again.
+	Tentative
+)
+
+// Verdict says what to do with some statements, or with their results.
+type Verdict byte
+
+const (
+	// Go runs them, or passes their results on.
+	Go Verdict = iota
+	// Wait asks again when Sight.Awaited has changed.
+	Wait
+	// Behind runs nothing: the snapshot must first move up to Sight.Floor.
+	Behind
+	// Again throws the results away. The statements may be undone and looked at afresh.
+	Again
+	// Conflict ends the attempt, for Sight.Reason.
+	Conflict
+)
+
+// Sight follows some statements that go to a backend together, from Look through Await and See to Recheck.
+// These decide all that the statements wait for, which state they see, and whether they did see it.
+type Sight struct {
+	// View is the Request's. The ledger sets At where there is none, moves it, and raises Floor.
+	shardwire.View
+	// Way may change from Tentative to Imported.
+	Way Way
+	// Base is set once the branch has imported.
+	Base *Base
+	// Lasting says that later statements may use the snapshot that these import.
+	Lasting bool
+	// Owner goes into Gate, which See closes if the statements need one. The caller opens it
+	// once they have their snapshot. If it has to do so sooner, it says Lapsed.
+	Owner  any
+	Gate   *Gate
+	Lapsed bool
+
+	Awaited *Entry
+	Reason  string
+
+	parts []part
+	// arrival is the moment of Look.
+	arrival struct {
+		serial uint64
+		at     timestamp.Timestamp
+	}
+	// goal is where At is going, once chosen. If optional, the statements may do without the move.
+	goal     timestamp.Timestamp
+	optional bool
+	// released is the length of the log when See said Go.
+	released uint64
+	onePart  [1]part
+}
+
+// part is one statement of a Sight.
+type part struct {
+	Touch
+	// blind needs no snapshot, and pins none if it finds its row.
+	blind, pins bool
+	// code may take further snapshots, or locks, as it goes.
+	code bool
+	// meetsLocks acts on a lock without waiting for it.
+	meetsLocks bool
+}
+
+func (p *part) sees() bool { return !p.blind && !p.pins }
+
+// Look fills in s, whose exported fields the caller has set, for the given statements.
+func (l *Ledger) Look(s *Sight, statements []shardwire.Statement) {
+	s.parts = s.onePart[:0]
+	for i := range statements {
+		st := &statements[i]
+		s.parts = append(s.parts, part{
+			Touch: TouchOf(st), blind: st.Blind(), pins: st.Pins(), code: st.Effect == shardwire.RunsCode,
+			meetsLocks: st.Changes() && (st.Access.Skips || !st.Access.Proved && !st.Access.Lockless),
+		})
+	}
+	l.Observe(s.target())
+	s.arrival.serial, s.arrival.at = l.serial, l.advance()
+	if s.floats() {
+		s.At = s.arrival.at
+	}
+}
+
+// floats reports whether the statements see the shard's latest state, whatever its timestamp.
+func (s *Sight) floats() bool {
+	return s.Mode == shardwire.Latest || s.Mode == shardwire.Late || s.Mode == shardwire.Bare
+}
+
+func (s *Sight) repeatable() bool { return s.Mode == shardwire.Exact || s.Mode == shardwire.Movable }
+
+// target is the latest timestamp whose commits the statements may have to see.
+func (s *Sight) target() timestamp.Timestamp { return timestamp.Max(s.At, s.Floor) }
+
+// follows reports whether a client may have been told of e's commit before the statements arrived.
+func (s *Sight) follows(e *Entry) bool {
+	return e.Participant && e.Serial <= s.arrival.serial && e.pushed.Less(s.arrival.at)
+}
+
+func (s *Sight) wait(e *Entry) Verdict {
+	s.Awaited = e
+	return Wait
+}
+
+func (s *Sight) conflict(reason string) Verdict {
+	s.Reason = reason
+	return Conflict
+}
+
+// reads reports whether e may have written what a statement that is not blind reads.
+func (s *Sight) reads(e *Entry) bool {
+	for i := range s.parts {
+		if p := &s.parts[i]; !p.blind && e.Changes(&p.Touch, p.Reads) {
+			return true
+		}
+	}
+	return false
+}
+
+// needs reports whether the statements' snapshot must show e, if e belongs in it. One that later
+// statements will use must also show the last holders of the locks that these take.
+func (s *Sight) needs(e *Entry) bool {
+	importing := s.Lasting && s.Way == Imported && s.Base == nil
+	return s.reads(e) || importing && slices.ContainsFunc(s.parts, func(p part) bool { return e.heldLockOf(&p.Touch) })
+}
+
+// Await says Wait while a commit is pending that the statements must see, and then Go. It holds nobody up.
+func (l *Ledger) Await(s *Sight) Verdict {
+	target := s.target()
+	for _, e := range l.pending {
+		follows := s.follows(e)
+		if (e.Blocks(target) || follows && s.floats()) && s.needs(e) {
+			return s.wait(e)
+		}
+		if follows && slices.ContainsFunc(s.parts, func(p part) bool { return p.meetsLocks && e.MayBlock(&p.Touch) }) {
+			return s.wait(e)
+		}
+	}
+	return Go
+}
+
+// Acknowledged returns a commit on any key that a client may have been told of, and that a Lasting
+// import would lack, or nil. It is worth a short wait, since a later statement on its keys would fail.
+func (l *Ledger) Acknowledged(s *Sight) *Entry {
+	if !s.Lasting || s.Way != Imported || s.Base != nil {
+		return nil
+	}
+	for _, e := range l.pending {
+		if e.Participant && e.State == Landing && e.Blocks(s.At) {
+			return e
+		}
+	}
+	return nil
+}
+
+// See settles At and Way. It follows Await, when the statements could run at once, and is repeated after Wait.
+func (l *Ledger) See(s *Sight, statements []shardwire.Statement) Verdict {
+	if s.goal.IsZero() {
+		if v := l.aim(s); v != Go {
+			return v
+		}
+		if s.Way == Native && s.Mode != shardwire.Bare && slices.ContainsFunc(s.parts, func(p part) bool { return p.sees() && p.Reads != 0 }) {
+			s.Gate = l.Hold(s.Owner, statements)
+			s.Gate.Admit(s.goal)
+		}
+	}
+	if s.At.Less(s.goal) {
+		if v := l.move(s); v != Go {
+			return v
+		}
+	}
+	s.released = l.log.len
+	return Go
+}
+
+// aim picks the goal: the lowest timestamp from At on whose state the statements can be made to see.
+func (l *Ledger) aim(s *Sight) Verdict {
+	s.goal = s.At
+	if s.Way == Tentative && !s.floats() && !l.lastRead(s, never).IsZero() {
+		s.Way = Imported
+	}
+	switch {
+	case s.Base != nil:
+		for i := range s.parts {
+			if p := &s.parts[i]; p.sees() && l.lacks(s.Base, &p.Touch, s.target()) {
+				return s.conflict("the transaction's snapshot lacks a commit that it has to see")
+			}
+		}
+	case s.Way != Imported || s.floats():
+		s.goal = timestamp.Max(s.At, l.lastRead(s, never))
+	default:
+		l.aimImport(s)
+	}
+	if s.Way == Imported && l.SchemaChangedAfter(s.oldest()) && slices.ContainsFunc(s.parts, part.unknownCode) {
+		return s.conflict("the schema has changed since the transaction's snapshot")
+	}
+	if s.At.Less(s.goal) && !s.floats() && s.Mode != shardwire.Movable {
+		s.Floor = timestamp.Max(s.Floor, s.goal)
+		return Behind
+	}
+	return Go
+}
+
+// unknownCode may read a table that was truncated or rewritten since, which an older snapshot finds empty.
+func (p part) unknownCode() bool { return p.code && !p.blind && p.Reads == shardwire.AllTables }
+
+func (s *Sight) oldest() timestamp.Timestamp {
+	if s.Base != nil {
+		return s.Base.At
+	}
+	return s.goal
+}
+
+// aimImport needs no move for reading, except by the lock rule. But PostgreSQL fails a write to a row that has changed since the import.
+func (l *Ledger) aimImport(s *Sight) {
+	var helpful timestamp.Timestamp
+	for i := range s.parts {
+		p := &s.parts[i]
+		if p.sees() && !l.log.lastChange(&p.Touch, p.Reads, s.At, s.Floor).IsZero() {
+			s.goal = s.Floor
+		}
+		if p.blind || s.Mode != shardwire.Movable && !p.pins {
+			continue
+		}
+		helpful = timestamp.Max(helpful, l.log.lastChange(&p.Touch, p.targets(), s.At, never))
+		if s.Mode == shardwire.Movable {
+			helpful = timestamp.Max(helpful, l.log.lastHolder(&p.Touch, nil, s.At))
+		}
+	}
+	if s.Mode != shardwire.Movable && !l.rowChanged(s) {
+		return // the change may have been to another row, and the gateway may be unable to move
+	}
+	s.optional = s.goal == s.At
+	if s.At.Less(helpful) {
+		s.goal = timestamp.Max(helpful, s.Floor)
+	}
+}
+
+// rowChanged reports whether a commit after At has named the very row that a statement pins.
+func (l *Ledger) rowChanged(s *Sight) bool {
+	for e := range l.log.after(s.At) {
+		for i := range s.parts {
+			p := &s.parts[i]
+			if p.pins && slices.ContainsFunc(e.touches, func(t Touch) bool { return t.Row == p.Row && t.Writes != 0 }) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// lastRead returns the latest change, above At and up to to, to what the statements read, or zero.
+func (l *Ledger) lastRead(s *Sight, to timestamp.Timestamp) (last timestamp.Timestamp) {
+	for i := range s.parts {
+		if p := &s.parts[i]; !p.blind {
+			last = timestamp.Max(last, l.log.lastChange(&p.Touch, p.Reads, s.At, to))
+		}
+	}
+	return last
+}
+
+// move takes At up to the goal, if all that the attempt has seen is the same there.
+func (l *Ledger) move(s *Sight) Verdict {
+	for _, e := range l.pending {
+		if e.Blocks(s.goal) && s.needs(e) {
+			return s.wait(e)
+		}
+	}
+	switch v := l.Check(s, s.goal); {
+	case v == Go:
+		s.At = s.goal
+	case v == Conflict && s.optional:
+		s.goal = s.At
+	default:
+		return v
+	}
+	return Go
+}
+
+// Check says Go if all in Seen is unchanged from At up to a later timestamp.
+func (l *Ledger) Check(s *Sight, to timestamp.Timestamp) Verdict {
+	for i := range s.Seen {
+		t := touchOf(&s.Seen[i])
+		if !l.log.lastChange(&t, t.Reads, s.At, to).IsZero() {
+			return s.conflict("what the transaction has read was changed by a concurrent one")
+		}
+		for _, e := range l.pending {
+			if e.Blocks(to) && e.Changes(&t, t.Reads) {
+				return s.wait(e)
+			}
+		}
+	}
+	return Go
+}

@@ -1,0 +1,210 @@
+package commit
+
+import (
+	"slices"
+
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+// maxTouches is the most touches that a Footprint tells apart.
+const maxTouches = 64
+
+var allKeys = shardwire.Keys{All: true}
+
+// Touch is a statement's Access, with the worst put in for whatever was not proved.
+type Touch struct {
+	Keys                         shardwire.Keys
+	Reads, Writes, Locks, Refers shardwire.Tables
+	// Row is set only if no other row is touched.
+	Row shardwire.Row
+	// Inserts says that Writes only adds rows, Exclusive that Locks are whole tables, and Moves that rows leave the shard.
+	Inserts, Exclusive, Moves bool
+	// filter, if set, stands in for Keys.
+	filter *KeyFilter
+}
+
+// Everything reads and writes all that a shard has.
+var Everything = Touch{Keys: allKeys, Reads: shardwire.AllTables, Writes: shardwire.AllTables}
+
+// TouchOf returns what s may touch. The locks of a statement that is not Proved are left to Locks.
+func TouchOf(s *shardwire.Statement) Touch {
+	if s.Options&shardwire.Describe != 0 {
+		return Touch{}
+	}
+	t := touchOf(&s.Access)
+	if !s.Changes() {
+		t.Writes, t.Locks, t.Refers = 0, 0, 0
+	}
+	return t
+}
+
+func touchOf(a *shardwire.Access) Touch {
+	if !a.Proved {
+		return Everything
+	}
+	t := Touch{
+		Keys: a.Keys, Reads: a.Reads, Writes: a.Writes, Locks: a.Locks, Refers: a.Refers,
+		Inserts: a.Blind, Exclusive: a.Exclusive,
+	}
+	if a.Pointed {
+		t.Row = a.Row
+	}
+	return t
+}
+
+// targets returns the tables in which t may wait for a row.
+func (t *Touch) targets() shardwire.Tables { return t.Writes | t.Locks }
+
+func (t *Touch) sharesKeys(other *Touch) bool {
+	if t.filter != nil {
+		return t.filter.overlaps(other.Keys)
+	}
+	return t.Keys.Overlaps(other.Keys)
+}
+
+func (t *Touch) sharesRows(other *Touch) bool {
+	return !t.Row.Differs(other.Row) && t.sharesKeys(other)
+}
+
+// changes reports whether t may write what other touches in the given tables.
+func (t *Touch) changes(other *Touch, tables shardwire.Tables) bool {
+	return t.Writes&tables != 0 && t.sharesRows(other)
+}
+
+// heldLockOf reports whether t may have held a lock that taker takes, without changing the locked row. A
+// changed row needs no such rule: whoever locks it under an older snapshot fails, or moves past the change.
+func (t *Touch) heldLockOf(taker *Touch) bool {
+	taken := taker.Locks
+	if !taker.Inserts || t.Exclusive {
+		taken |= taker.Writes
+	}
+	return t.Locks&taken != 0 && t.sharesRows(taker) ||
+		t.Refers&taker.Locks != 0 && t.sharesKeys(taker) ||
+		taker.Exclusive && t.Writes&taker.Locks != 0
+}
+
+// Locks is what PostgreSQL says a transaction holds, after statements that were not Proved.
+type Locks struct {
+	// Advisory has a hash of each advisory lock.
+	Advisory []uint64
+	// Rows says that it may have locked rows without changing them, and Tables that it has kept writers from a table.
+	Rows, Tables bool
+}
+
+// Any reports whether anything is held.
+func (l *Locks) Any() bool { return l.Rows || l.Tables || len(l.Advisory) > 0 }
+
+func (l *Locks) touch() Touch {
+	if !l.Rows && !l.Tables {
+		return Touch{}
+	}
+	return Touch{Keys: allKeys, Locks: shardwire.AllTables, Exclusive: l.Tables}
+}
+
+// Footprint is what a transaction has written and locked on a shard.
+type Footprint struct {
+	touches []Touch
+	// writes and locks sum the touches up, so that most comparisons end at once.
+	writes, locks shardwire.Tables
+	advisory      []uint64
+	// anyAdvisory says that its advisory locks are not known.
+	anyAdvisory bool
+}
+
+// Add widens f by a statement's touch.
+func (f *Footprint) Add(t Touch) {
+	if t.Writes|t.Locks|t.Refers == 0 {
+		return
+	}
+	f.writes |= t.Writes
+	f.locks |= t.Locks | t.Refers
+	if len(f.touches) < maxTouches {
+		f.touches = append(f.touches, t)
+		return
+	}
+	last := &f.touches[maxTouches-1]
+	keys := shardwire.Keys{All: last.Keys.All, Hashes: slices.Clip(last.Keys.Hashes)}
+	keys.Add(t.Keys)
+	*last = Touch{
+		Keys: keys, Writes: last.Writes | t.Writes, Locks: last.Locks | t.Locks, Refers: last.Refers | t.Refers,
+		Exclusive: last.Exclusive || t.Exclusive, Moves: last.Moves || t.Moves,
+	}
+}
+
+// AddLocks widens f by all the locks that its transaction holds now.
+func (f *Footprint) AddLocks(l *Locks) {
+	f.Add(l.touch())
+	f.advisory = l.Advisory
+}
+
+// HoldsLocks reports whether f may have locks that need no xid: on whole tables, or advisory ones.
+func (f *Footprint) HoldsLocks() bool {
+	return len(f.advisory) > 0 || f.anyAdvisory || slices.ContainsFunc(f.touches, func(t Touch) bool { return t.Exclusive })
+}
+
+// Widened returns f for a transaction that may have changed anything.
+func (f *Footprint) Widened() Footprint {
+	wide := Footprint{advisory: f.advisory}
+	wide.Add(Touch{Keys: allKeys, Writes: shardwire.AllTables, Locks: f.locks, Exclusive: f.HoldsLocks()})
+	return wide
+}
+
+// WithoutWrites returns f for a transaction that turned out to write nothing.
+func (f *Footprint) WithoutWrites() Footprint {
+	locks := Footprint{advisory: f.advisory}
+	for _, t := range f.touches {
+		t.Writes = 0
+		locks.Add(t)
+	}
+	return locks
+}
+
+// Changes reports whether f may have written what t touches in the given tables.
+func (f *Footprint) Changes(t *Touch, tables shardwire.Tables) bool {
+	if f.writes&tables == 0 {
+		return false
+	}
+	for i := range f.touches {
+		if f.touches[i].changes(t, tables) {
+			return true
+		}
+	}
+	return false
+}
+
+// changesAny reports whether f may have written what any of the touches reads.
+func (f *Footprint) changesAny(touches []Touch) bool {
+	for i := range touches {
+		if f.Changes(&touches[i], touches[i].Reads) {
+			return true
+		}
+	}
+	return false
+}
+
+// heldLockOf is Touch.heldLockOf for all of f.
+func (f *Footprint) heldLockOf(taker *Touch) bool {
+	if f.locks&taker.targets() == 0 && !taker.Exclusive {
+		return false
+	}
+	for i := range f.touches {
+		if f.touches[i].heldLockOf(taker) {
+			return true
+		}
+	}
+	return false
+}
+
+func (f *Footprint) heldAdvisory(locks []uint64) bool {
+	return slices.ContainsFunc(locks, func(lock uint64) bool { return f.anyAdvisory || slices.Contains(f.advisory, lock) })
+}
+
+// MayBlock reports whether a statement that touches t may have to wait for f's locks.
+func (f *Footprint) MayBlock(t *Touch) bool {
+	unknown := t.Reads == shardwire.AllTables
+	return f.Changes(t, t.targets()|t.Refers) || f.heldLockOf(t) || f.locks&t.Refers != 0 || unknown && f.HoldsLocks()
+}
+
+func (f *Footprint) movesFrom(t *Touch) bool {
+	return slices.ContainsFunc(f.touches, func(own Touch) bool { return own.Moves && own.changes(t, t.targets()) })
+}

@@ -1,0 +1,188 @@
+package core
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/shard/waits"
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+const (
+	// Work that holds backends elsewhere gives up sooner, which breaks cycles of waits for backends.
+	begunPatience    = 2 * time.Second
+	startingPatience = 5 * time.Second
+	// gridlockPatience is for work that holds an awaited turn, or backends elsewhere, when this shard has
+	// none left. Those who have them may be waiting for it, and no probe follows such a cycle.
+	gridlockPatience = 50 * time.Millisecond
+	// roleMinimum is how many backends a role can count on, however many other roles keep.
+	roleMinimum = 4
+)
+
+// class ranks demands for a backend. Each leaves a part of the backends to those before it.
+type class byte
+
+const (
+	// reading ends with its Request.
+	reading class = iota
+	// begun holds something already.
+	begun
+	starting
+	// bulk is a long transfer. Those together get a quarter.
+	bulk
+	classes
+)
+
+// shares counts who has the clients' backends. Which backend serves whom is the pool's affair.
+type shares struct {
+	size, used, bulk int
+	sessions         map[uint64]int
+	roles            map[string]*int
+}
+
+// share is a branch's place among them.
+type share struct {
+	held  bool
+	class class
+	role  *int
+}
+
+func newShares(size int) shares {
+	return shares{size: size, sessions: map[uint64]int{}, roles: map[string]*int{}}
+}
+
+func (s *shares) limit(k class) int {
+	switch k {
+	case reading:
+		return s.size - s.size/16 // the rest are for shared reads
+	case begun:
+		return s.size - s.size/8
+	}
+	return s.size - s.size/4
+}
+
+// ladenLimit is how many may wait for one row while they keep backends. It is low only when backends are short.
+func (s *shares) ladenLimit() int {
+	if s.used > s.size/2 {
+		return max(s.size/16, 2)
+	}
+	return max(s.size/2, 2)
+}
+
+func (s *shares) admits(b *Branch) bool {
+	r, k := b.Request, b.share.class
+	if held := s.roles[r.Role]; k == starting && (held == nil || *held < min(roleMinimum, s.size/16)) {
+		k = begun
+	}
+	return s.used < s.limit(k) && (k != bulk || s.bulk < max(s.size/4, 1)) &&
+		s.sessions[r.Attempt.Session] < shardwire.MaxSessionBackends
+}
+
+func (s *shares) take(b *Branch) {
+	r := b.Request
+	if s.roles[r.Role] == nil {
+		s.roles[strings.Clone(r.Role)] = new(int)
+	}
+	b.share.held, b.share.role = true, s.roles[r.Role]
+	s.count(b, 1)
+}
+
+func (s *shares) count(b *Branch, n int) {
+	s.used += n
+	*b.share.role += n
+	if b.share.class == bulk {
+		s.bulk += n
+	}
+	session := b.Request.Attempt.Session
+	if s.sessions[session] += n; s.sessions[session] == 0 {
+		delete(s.sessions, session)
+	}
+}
+
+func backendResource(k class) waits.Resource {
+	return waits.Resource{Kind: waits.Backend, ID: uint64(k)}
+}
+
+func (b *Branch) classify() class {
+	r := b.Request
+	switch {
+	case r.Flags.Has(shardwire.Bulk):
+		return bulk
+	case r.Then == shardwire.Release && !r.Changes():
+		return reading
+	case r.Flags.Has(shardwire.Starting) && !b.turns.waited: // else others wait for its turn
+		return starting
+	}
+	return begun
+}
+
+// takeShare reports whether b may have a backend now. If not it waits, or it fails with the Failure returned.
+func (c *Core) takeShare(b *Branch) (bool, *Failure) {
+	r := b.Request
+	if b.share.held || r.Role == "" { // the superuser has backends of its own
+		return true, nil
+	}
+	if b.wait.On.Kind != waits.Backend {
+		b.share.class = b.classify()
+		// Those who wait were not admitted either, so this overtakes none that could go.
+		if c.shares.admits(b) {
+			c.shares.take(b)
+			return true, nil
+		}
+		c.join(b, backendResource(b.share.class))
+	}
+	patience := startingPatience
+	if b.share.class == begun {
+		patience = begunPatience
+	}
+	// It differs among attempts, so that those in a cycle do not all give up together.
+	gridlock := gridlockPatience + time.Duration((r.Attempt.Session+uint64(r.Attempt.N)*37)%200)*time.Millisecond
+	holdsElsewhere := r.Then != shardwire.Release && (b.share.class == begun || r.Flags.Has(shardwire.NoWait))
+	switch waited := c.now - b.wait.Since; {
+	case waited >= patience && r.Flags.Has(shardwire.Starting):
+		return false, overloaded("no backend came free on a shard")
+	case waited >= patience, waited >= gridlock && (holdsElsewhere || c.isAwaited(b)):
+		return false, Restart(shardwire.Unavailable, "no backend came free on a shard")
+	}
+	c.waits.SetAlarm(&b.wait, min(c.now+gridlock, b.wait.Since+patience))
+	return false, nil
+}
+
+// leaveShare gives up b's place, if it has one, to the first that may have it.
+func (c *Core) leaveShare(b *Branch) {
+	if !b.share.held {
+		return
+	}
+	b.share.held = false
+	c.shares.count(b, -1)
+	if *b.share.role == 0 && len(c.shares.roles) > c.shares.size {
+		delete(c.shares.roles, b.Request.Role)
+	}
+	for k := range classes {
+		for c.shares.used < c.shares.limit(min(k, begun)) {
+			queue := c.waits.Queue(backendResource(k))
+			i := slices.IndexFunc(queue, func(w *waits.Waiter[*Branch]) bool { return c.shares.admits(w.Owner) })
+			if i < 0 {
+				break
+			}
+			next := queue[i].Owner
+			c.leaveWait(next)
+			c.shares.take(next)
+			c.wake(next)
+		}
+	}
+}
+
+// queued returns how long the oldest demand for a backend, long transfers aside, has been waiting.
+func (c *Core) queued() (longest time.Duration) {
+	if c.shares.used < c.shares.limit(starting) {
+		return 0
+	}
+	for k := range bulk {
+		if queue := c.waits.Queue(backendResource(k)); len(queue) > 0 {
+			longest = max(longest, c.now-queue[0].Since)
+		}
+	}
+	return longest
+}

@@ -1,0 +1,128 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/shard/commit"
+	"github.com/sluicedb/sluice/internal/shard/waits"
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+// Only a new wait can close a cycle, so each starts one search, and repeats it ever less often in case a
+// probe met a wait that was not known yet. A search skips those ahead in a queue: it costs one message for each holder.
+const (
+	firstSearch   = 10 * time.Millisecond
+	slowestSearch = 500 * time.Millisecond
+	// slowestInspection bounds how long a statement may have waited for a lock before that is known.
+	slowestInspection = 100 * time.Millisecond
+)
+
+// search is what is known of a wait for other branches.
+type search struct {
+	// blockers hold the locks that the backend waited for at the last look.
+	blockers []*Branch
+	// next is when to search again.
+	next time.Duration
+	last shardwire.Probe
+}
+
+// watch looks after a running Job, at its alarm or when it is cancelled.
+func (c *Core) watch(b *Branch) {
+	switch {
+	case b.purpose > forFinishing || b.wait.On == epochResource:
+	case b.canceled || b.failure != nil:
+		c.emit(Interrupt, b) // PostgreSQL ignores a signal that comes between two messages
+		c.waits.SetAlarm(&b.wait, c.now+firstSearch)
+	default:
+		c.emit(Inspect, b)
+		c.recall(b, firstSearch, slowestInspection, 0)
+	}
+}
+
+func (c *Core) inspected(b *Branch, seen *Inspection) {
+	if b.state != running || b.purpose > forFinishing {
+		return
+	}
+	c.inspectGate(b, seen)
+	blockers := slices.DeleteFunc(seen.Blockers, func(other *Branch) bool { return other == b })
+	if seen.ByPrepared {
+		blockers = append(blockers, c.preparedBlockers(b)...)
+	}
+	if slices.ContainsFunc(blockers, func(other *Branch) bool { return !slices.Contains(b.search.blockers, other) }) {
+		b.search.next = c.now
+	}
+	b.search.blockers = blockers
+	committing := func(other *Branch) bool { return other.entry != nil && other.entry.State < commit.Landing }
+	if b.Request.Flags.Has(shardwire.Holding) && b.failure == nil && slices.ContainsFunc(blockers, committing) {
+		b.failure = heldBack(0)
+		c.watch(b)
+	} else if len(blockers) > 0 {
+		c.search(b)
+	}
+}
+
+// preparedBlockers returns the prepared branches that b may be waiting for, since PostgreSQL does not say which.
+func (c *Core) preparedBlockers(b *Branch) (blockers []*Branch) {
+	touches := []commit.Touch{commit.Everything} // a deferred trigger may touch anything
+	if !b.Job.Settle {
+		touches = touches[:0]
+		for i := range b.Job.Statements {
+			touches = append(touches, commit.TouchOf(&b.Job.Statements[i]))
+		}
+	}
+	for _, e := range c.Ledger.Pending() {
+		if e.Participant && slices.ContainsFunc(touches, func(t commit.Touch) bool { return e.MayBlock(&t) }) {
+			blockers = append(blockers, c.committing[e])
+		}
+	}
+	return blockers
+}
+
+// search starts a search for a cycle through b's wait, if one is due.
+func (c *Core) search(b *Branch) {
+	if c.now < b.search.next {
+		return
+	}
+	b.search.next = c.now + min(max((c.now-b.since)/2, firstSearch), slowestSearch)
+	r := b.Request
+	if alone := r.Flags.Has(shardwire.Starting) && r.Then == shardwire.Commit; alone && b.state == queuing && !b.txn.open && len(b.turns.held) == 0 {
+		return
+	}
+	c.searches++
+	// The time tells this search from those of the same attempt on other shards.
+	c.forward(b, shardwire.Probe{Origin: r.Attempt, Age: r.Age, Round: c.searches<<32 + uint64(c.now)})
+}
+
+// forward passes a probe to the gateways of the branches that b waits for.
+func (c *Core) forward(b *Branch, p shardwire.Probe) {
+	if b.search.last == p {
+		return
+	}
+	b.search.last = p
+	for _, other := range c.blockers(b) {
+		// One that has its decision waits for no lock.
+		if !other.hungUp && other.state != ended && (other.entry == nil || other.entry.State == commit.Proposed) {
+			c.Counts.Probes++
+			*c.out = append(*c.out, Effect{Kind: SendProbe, Branch: other, Probe: p})
+		}
+	}
+}
+
+// blockers returns the branches that b waits for, without those that wait for another of them.
+func (c *Core) blockers(b *Branch) []*Branch {
+	if b.wait.On.Kind == waits.Row {
+		return []*Branch{c.turns[shardwire.Row(b.wait.On.ID)].holder}
+	}
+	all := b.search.blockers
+	if len(all) < 2 {
+		return all
+	}
+	among := make(map[*Branch]bool, len(all))
+	for _, other := range all {
+		among[other] = true
+	}
+	return slices.DeleteFunc(slices.Clone(all), func(other *Branch) bool {
+		return slices.ContainsFunc(other.search.blockers, func(ahead *Branch) bool { return among[ahead] })
+	})
+}

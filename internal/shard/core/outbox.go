@@ -1,0 +1,235 @@
+package core
+
+import (
+	"time"
+
+	"github.com/sluicedb/sluice/internal/shard/commit"
+	"github.com/sluicedb/sluice/internal/shard/waits"
+	"github.com/sluicedb/sluice/internal/shard/wal"
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+const (
+	// outboxPatience is how long an answer waits for a standby or for the lease. It outlasts an election.
+	outboxPatience = 5 * time.Second
+	leasePoll      = 2 * time.Millisecond
+)
+
+var (
+	standbyResource = waits.Resource{Kind: waits.Standby}
+	leaseResource   = waits.Resource{Kind: waits.Lease}
+)
+
+// outbox is what a branch's next message waits for.
+type outbox struct {
+	// exposure counts if exposed. Once the ledger has said what it reveals, that is part of needs.
+	exposure commit.Exposure
+	exposed  bool
+	needs    wal.LSN
+	since    time.Duration
+	// rows says that the message is a running Job's rows, and last that it ends the stream.
+	rows, last bool
+}
+
+// expose makes b's next message wait for what its statements may have shown or, with a nil sight, for all that is visible.
+func (c *Core) expose(b *Branch, sight *commit.Sight) {
+	b.outbox.exposure, b.outbox.exposed = c.Ledger.Expose(sight), true
+}
+
+// mayLeave reports whether b's message may leave now. If not, b waits.
+func (c *Core) mayLeave(b *Branch) bool {
+	o := &b.outbox
+	deadline := o.since + outboxPatience
+	if o.exposed {
+		lsn, landing := c.Ledger.Reveals(o.exposure)
+		o.needs = max(o.needs, lsn)
+		if landing != nil {
+			c.join(b, entryResource(landing))
+			c.waits.SetAlarm(&b.wait, deadline)
+			return false
+		}
+		o.exposed = false
+	}
+	switch {
+	case o.needs > c.durable:
+		c.want(o.needs)
+		if c.isAwaited(b) {
+			c.hurry()
+		}
+		if b.wait.On != standbyResource {
+			c.leaveWait(b)
+			c.waits.Join(&b.wait, standbyResource, uint64(o.needs), c.now) // in the order in which they come due
+		}
+		c.waits.SetAlarm(&b.wait, deadline)
+	case !c.config.Leased():
+		c.join(b, leaseResource)
+		c.recall(b, leasePoll, 20*leasePoll, deadline)
+	default:
+		return true
+	}
+	return false
+}
+
+// overdue returns why a message that may not leave yet should be given up, or nil.
+func (c *Core) overdue(b *Branch) *Failure {
+	switch {
+	case b.canceled:
+		return Cancellation()
+	case c.now-b.outbox.since >= outboxPatience:
+		return Restart(shardwire.NotPrimary, "the shard's primary cannot reach its standbys")
+	}
+	return nil
+}
+
+func (c *Core) raiseDurable(lsn wal.LSN) {
+	if lsn <= c.durable {
+		return
+	}
+	c.durable = lsn
+	c.Ledger.Durable(lsn)
+	for _, w := range c.waits.Queue(standbyResource) {
+		if w.Owner.outbox.needs > lsn {
+			break
+		}
+		c.wake(w.Owner)
+	}
+}
+
+// produced handles rows that a running Job wants to send.
+func (c *Core) produced(b *Branch) {
+	if b.Result.Outputs > 0 {
+		c.openSightGate(b)
+	}
+	if b.failure == nil {
+		f, again := c.judge(b)
+		if b.failure = f; again {
+			b.failure = conflict(b.sight.Reason, 0)
+		}
+	}
+	b.outbox = outbox{rows: true, since: c.now}
+	c.expose(b, b.exposed())
+	c.wake(b)
+}
+
+// exposed returns the Sight of all the Request's statements so far, or nil if they had several.
+func (b *Branch) exposed() *commit.Sight {
+	if b.runs > 1 {
+		return nil
+	}
+	return &b.sight
+}
+
+func (c *Core) passRows(b *Branch) {
+	switch {
+	case !b.outbox.rows:
+		return
+	case b.failure == nil && c.mayLeave(b):
+		b.sentRows = true
+		c.emit(Pass, b)
+	default:
+		if b.failure == nil {
+			b.failure = c.overdue(b)
+		}
+		if b.failure == nil {
+			return
+		}
+		c.emit(Drop, b)
+	}
+	b.outbox = outbox{}
+	c.leaveWait(b)
+	if b.canceled || b.failure != nil {
+		c.watch(b)
+	} else {
+		c.recall(b, firstSearch, slowestInspection, 0)
+	}
+}
+
+// post puts the Request's answer in the outbox.
+func (c *Core) post(b *Branch) bool {
+	o := &b.outbox
+	o.since, o.needs = c.now, b.Result.LSN
+	b.Result.LSN = 0
+	switch f := b.failure; {
+	case f != nil && f.Kind == shardwire.Failed && b.runs > 0:
+		c.expose(b, nil) // constraints look past any snapshot
+	case f != nil:
+		b.DropsRows = true
+	case b.entry == nil && b.runs > 0: // a commit's own position covers all that it has seen
+		c.expose(b, b.exposed())
+	}
+	if o.last || !b.txn.open {
+		c.leaveShare(b)
+	}
+	if o.last {
+		c.leaveTurns(b)
+	}
+	return c.enter(b, answering)
+}
+
+// answer sends the Request's Done, once it may leave.
+func (c *Core) answer(b *Branch) bool {
+	o, r := &b.outbox, b.Request
+	switch {
+	case b.hungUp || b.gid != nil && b.entry != nil && b.entry.State == commit.Aborted:
+		return c.afterAnswer(b) // nobody waits for it
+	case b.DropsRows && !o.exposed && o.needs == 0: // it tells nothing of the data
+	case c.mayLeave(b):
+	case r == nil:
+		if c.overdue(b) == nil {
+			return false
+		}
+		return c.afterAnswer(b)
+	case b.entry != nil && b.failure == nil:
+		if c.now-o.since < outboxPatience {
+			return false
+		}
+		b.failure, b.DropsRows, o.last = Unknown(), true, true
+	default:
+		f := c.overdue(b)
+		if f == nil {
+			return false
+		}
+		b.DropsRows, b.runs = true, 0
+		return c.fail(b, f)
+	}
+	if r == nil {
+		c.emit(AnswerQuery, b)
+	} else {
+		c.fillDone(b)
+		c.emit(Answer, b)
+	}
+	return c.afterAnswer(b)
+}
+
+func (c *Core) afterAnswer(b *Branch) bool {
+	b.hungUp = b.hungUp || b.outbox.last
+	if b.gid != nil {
+		return c.enter(b, prepared)
+	}
+	return c.enter(b, idle)
+}
+
+func (c *Core) fillDone(b *Branch) {
+	done, t, s := &b.Done, &b.txn, &b.sight
+	if b.failure != nil {
+		*done = b.failure.Done()
+	} else {
+		done.Row = b.turns.contested
+	}
+	done.Clock, done.Schema, done.Queued = c.Ledger.Clock(), c.version(), c.queued()
+	done.Joins = t.joins() || b.gid != nil
+	done.HasXid, done.Drew = t.work.Xid != 0, t.drew
+	done.Unsettled, done.Missed = t.unsettled, b.missed
+	if b.entry != nil {
+		done.Commit = b.entry.At
+	}
+	if mode := b.Request.View.Mode; mode == shardwire.Movable || mode == shardwire.Late && b.missed {
+		done.At = s.At
+	}
+	if b.looked && s.At.Less(s.Floor) {
+		done.Floor = s.Floor
+	}
+}
+
+// Last reports whether the Answer just asked for ends the stream.
+func (b *Branch) Last() bool { return b.outbox.last }

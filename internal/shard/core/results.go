@@ -1,0 +1,245 @@
+package core
+
+import (
+	"slices"
+
+	"github.com/sluicedb/sluice/internal/shard/commit"
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+const (
+	// maxUndone bounds how often one Request is undone and run again.
+	maxUndone = 4
+	// maxFreshReruns is how many attempts are given up only to get a snapshot that follows their first lock.
+	maxFreshReruns = 16
+)
+
+// purpose says why a Job runs, and so what follows it.
+type purpose byte
+
+const (
+	forStatements purpose = iota
+	// forFinishing settles, or prepares.
+	forFinishing
+	// forUndoing takes back the Request's statements.
+	forUndoing
+	// forAnswering rolls back ahead of a last answer, and forEnding with none to come.
+	forAnswering
+	forEnding
+	// forLanding commits, or finishes what was prepared.
+	forLanding
+	forResolving
+)
+
+func (c *Core) run(b *Branch, why purpose, job Job) {
+	if job.Statements == nil {
+		job.Watched = -1
+	}
+	job.ChangesSchema = b.txn.work.ChangesSchema
+	b.Job, b.Result = job, Result{Gathered: b.Result.Gathered}
+	b.purpose, b.checked, b.bound, b.search = why, 0, false, search{}
+	c.enter(b, running)
+	if !c.board(b) {
+		c.start(b)
+	}
+}
+
+func (c *Core) start(b *Branch) {
+	if b.purpose <= forFinishing {
+		c.waits.SetAlarm(&b.wait, c.now+firstSearch)
+	}
+	c.emit(Run, b)
+}
+
+func (c *Core) ran(b *Branch) {
+	result, t := &b.Result, &b.txn
+	c.noteFlush(b)
+	wasOpen := t.open
+	t.open = result.Open
+	t.work.Xid = max(t.work.Xid, result.Xid)
+	t.drew = t.drew || result.Drew
+	if result.Locks != nil {
+		t.work.AddLocks(result.Locks)
+	}
+	if !t.open {
+		t.base = nil
+		c.leaveShare(b)
+	}
+	if b.Job.End == Prepare && result.Ended {
+		b.gid = b.Job.GID
+	}
+	b.search = search{}
+	c.wake(b)
+	switch b.purpose {
+	case forStatements:
+		c.ranStatements(b, wasOpen)
+	case forFinishing:
+		c.ranFinish(b)
+	case forUndoing:
+		c.undid(b)
+	case forAnswering:
+		c.rolledBack(b)
+		c.post(b)
+	case forEnding:
+		c.rolledBack(b)
+		c.end(b)
+	case forLanding:
+		c.landed(b)
+	case forResolving:
+		c.readOutcome(b)
+	}
+}
+
+func (c *Core) ranStatements(b *Branch, wasOpen bool) {
+	r, result := b.Request, &b.Result
+	lost := wasOpen && !result.Open && b.Job.End == Stay
+	if lost && (result.Failure == nil || result.Failure.Kind == shardwire.Failed) {
+		result.Failure = Restart(shardwire.Unavailable, "the shard lost its connection to PostgreSQL")
+	}
+	if b.Job.Begin == BeginBare && result.Mark != nil {
+		c.Ledger.AddMark(result.Mark) // its commits have bypassed the ledger
+	}
+	if r.Rewinds() && b.next == 0 {
+		b.txn.failed = false
+		c.leaveTurns(b) // PostgreSQL has let go of some rows, and which is not known
+	}
+	for i := range b.Job.Statements {
+		if s := &b.Job.Statements[i]; s.Options&shardwire.Moves != 0 && !slices.Contains(result.Empty, i) {
+			moved := commit.TouchOf(s)
+			moved.Moves = true
+			b.txn.work.Add(moved)
+		}
+	}
+	c.openSightGate(b)
+	again := result.Again
+	if b.failure == nil && !again && (result.Failure == nil || result.Failure.Kind == shardwire.Failed) {
+		b.failure, again = c.judge(b)
+	}
+	switch {
+	case result.Failure != nil && result.Failure.Kind == shardwire.Unknown:
+		c.ranFinish(b)
+	case b.failure != nil && b.failure.Kind == shardwire.SchemaChanged:
+		c.undo(b, staleSchema(), b.failure)
+	case again:
+		b.Quick = false
+		c.undo(b, nil, conflict(b.sight.Reason, 0))
+	case b.failure != nil:
+		b.DropsRows = true
+		c.fail(b, b.failure)
+	case result.Failure != nil:
+		c.fail(b, result.Failure)
+	default:
+		c.succeeded(b)
+	}
+}
+
+// judge says whether the output of the Job's statements so far is right. If not, it may do to run them again.
+func (c *Core) judge(b *Branch) (f *Failure, again bool) {
+	r, s, result := b.Request, &b.sight, &b.Result
+	// Once a statement has output it holds its locks, so later changes of the schema cannot affect it.
+	if b.checked < result.Outputs && r.View.Mode != shardwire.Bare && !c.plannedFor(r) {
+		return schemaChanged(), false
+	}
+	b.checked = result.Outputs
+	switch c.Ledger.Recheck(s, result.Findings) {
+	case commit.Again:
+		return nil, true
+	case commit.Conflict:
+		return conflict(s.Reason, b.fought()), false
+	}
+	return nil, false
+}
+
+// fought names what the Job's statements may have had to wait for, so that a rerun can queue there.
+func (b *Branch) fought() shardwire.Row {
+	if locks := b.Result.Locks; locks != nil && len(locks.Advisory) > 0 {
+		return shardwire.RowOf(0, slices.Min(locks.Advisory))
+	}
+	for i := range b.Job.Statements {
+		s := &b.Job.Statements[i]
+		if s.Turn() != 0 {
+			return s.Turn()
+		}
+		if waitsUnnamed(*s) {
+			hash := uint64(s.Access.Locks) * 0x9e3779b97f4a7c15 >> 8
+			for _, key := range s.Access.Keys.Hashes {
+				hash ^= key
+			}
+			return shardwire.RowOf(0, hash)
+		}
+	}
+	return 0
+}
+
+// waitsUnnamed reports whether s reads, and may wait for a lock that has no turn.
+func waitsUnnamed(s shardwire.Statement) bool {
+	a := &s.Access
+	return s.Changes() && !a.Blind && !a.Skips && !s.Pins() && (a.Locks != 0 || !a.Proved && !a.Lockless)
+}
+
+func (c *Core) succeeded(b *Branch) {
+	r, s := b.Request, &b.sight
+	for _, i := range b.Result.Empty {
+		statement := &b.Job.Statements[i]
+		b.missed = b.missed || statement.Pins()
+		if row := statement.Turn(); slices.Contains(b.turns.single, row) {
+			c.returnTurn(b, row)
+		}
+	}
+	if t := &b.txn; t.postponed && !r.Flags.Has(shardwire.Postponed) {
+		t.base, t.postponed = &commit.Base{At: s.At}, false
+	}
+	rerunIsCheap := r.Flags.Has(shardwire.Fresh) && s.Lasting && s.Base != nil && r.Attempt.N < maxFreshReruns
+	switch {
+	case b.missed && r.View.Mode == shardwire.Late && r.Then >= shardwire.Prepare:
+		c.fail(b, conflict("a statement found no row, and so needs a snapshot", 0))
+	case rerunIsCheap && s.At.Less(s.Floor) && r.View.Floor.Less(s.Floor) && slices.ContainsFunc(b.Job.Statements, waitsUnnamed):
+		c.fail(b, conflict("the transaction's snapshot is older than the last holder of a lock", b.fought()))
+	case b.gid != nil:
+		c.ranFinish(b)
+	default:
+		b.next = b.end
+		c.beginRun(b)
+	}
+}
+
+// undo takes back all of the Request's statements. It then fails with undone or, if that is nil, runs them again.
+// If they cannot be taken back, it fails with otherwise.
+func (c *Core) undo(b *Branch, undone, otherwise *Failure) bool {
+	r := b.Request
+	b.DropsRows = true
+	b.undone++
+	copies := r.Statements[len(r.Statements)-1].Options&shardwire.CopiesIn != 0
+	if b.sentRows || copies || b.gid != nil || b.undone > maxUndone || !b.began && b.savepoint == 0 {
+		return c.fail(b, otherwise)
+	}
+	b.failure = undone
+	switch {
+	case !b.txn.open:
+		b.Result.Failure = nil
+		c.undid(b)
+		return true
+	case b.began:
+		c.run(b, forUndoing, Job{End: Rollback})
+	default:
+		c.run(b, forUndoing, Job{End: Undo, Savepoint: b.savepoint})
+	}
+	return false
+}
+
+func (c *Core) undid(b *Branch) {
+	if b.began && !b.txn.open {
+		b.txn = transaction{work: commit.Work{Attempt: b.Request.Attempt, ChangesSchema: b.txn.work.ChangesSchema}}
+	} else if b.Result.Failure != nil || !b.txn.open {
+		b.failure = schemaChanged()
+	}
+	if b.failure != nil {
+		c.fail(b, b.failure)
+		return
+	}
+	c.Counts.Reruns++
+	c.emit(Drop, b)
+	b.next, b.began, b.savepoint, b.missed, b.DropsRows = 0, false, 0, false, false
+	b.runs, b.Result.Gathered = 0, 0
+	c.beginRun(b)
+}

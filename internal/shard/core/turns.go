@@ -1,0 +1,218 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/shard/commit"
+	"github.com/sluicedb/sluice/internal/shard/waits"
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+// A branch queues for a row here before it goes to PostgreSQL. It then takes no new backend while it waits, and
+// its snapshot can still move. Turns only order work: PostgreSQL's row locks still decide what is correct.
+
+// guessLease is the longest that a turn taken ahead of its statement keeps others from the row, or a guess keeps its own branch waiting.
+const guessLease = time.Second
+
+// turn is a row that some branch holds.
+type turn struct {
+	holder *Branch
+	// laden counts the waiters that keep backends meanwhile, here or on other shards.
+	laden int
+}
+
+// turns is a branch's part in them.
+type turns struct {
+	held []shardwire.Row
+	// ahead are those that no statement has named yet. They are safe until aheadUntil.
+	ahead      []shardwire.Row
+	aheadUntil time.Duration
+	// single are those that the running Request took for just one statement, and taken counts all that it has dealt with.
+	single []shardwire.Row
+	taken  int
+	// laden is as for a turn, and waited says that it has had to wait for one.
+	laden, waited bool
+	// contested is the one with the longest queue of those that it waited for.
+	contested shardwire.Row
+}
+
+func rowResource(row shardwire.Row) waits.Resource {
+	return waits.Resource{Kind: waits.Row, ID: uint64(row)}
+}
+
+func (c *Core) waiting(row shardwire.Row) []*waits.Waiter[*Branch] {
+	return c.waits.Queue(rowResource(row))
+}
+
+func (c *Core) beginTurns(b *Branch) {
+	slices.Sort(b.Request.Turns)
+	b.turns.taken, b.turns.single = 0, b.turns.single[:0]
+	c.enter(b, queuing)
+}
+
+// takeTurns takes the Request's own turns in their global order, then the statements' in the order in which PostgreSQL would lock the rows.
+func (c *Core) takeTurns(b *Branch) bool {
+	r, own := b.Request, &b.turns
+	if b.canceled {
+		return c.fail(b, Cancellation())
+	}
+	// A branch that holds commits back must not wait for their turns.
+	for ; own.taken < len(r.Turns)+len(r.Statements) && b.hold == nil; own.taken++ {
+		row, ahead := b.turnAt(own.taken)
+		switch holder := c.turns[row].holder; {
+		case row == 0:
+		case holder == nil:
+			c.grant(b, row)
+		case holder == b && !ahead:
+			own.single = without(own.single, row)
+			own.ahead = without(own.ahead, row)
+		case holder == b:
+		case ahead && r.Flags.Has(shardwire.Guessed) && c.now-b.since >= guessLease:
+			c.leaveWait(b)
+		default:
+			return c.queue(b, row, holder)
+		}
+	}
+	if len(r.Statements) == 0 && r.View.At.Less(r.View.Floor) && len(r.View.Seen) > 0 {
+		return c.beginCheck(b)
+	}
+	return c.beginRun(b)
+}
+
+// turnAt returns the nth turn that the Request needs, and whether it is taken ahead of any statement.
+func (b *Branch) turnAt(n int) (shardwire.Row, bool) {
+	r := b.Request
+	if n < len(r.Turns) {
+		return r.Turns[n], true
+	}
+	return r.Statements[n-len(r.Turns)].Turn(), false
+}
+
+// grant gives b the turn that it is trying to take.
+func (c *Core) grant(b *Branch, row shardwire.Row) {
+	own := &b.turns
+	c.turns[row] = turn{holder: b, laden: c.turns[row].laden}
+	own.held = append(own.held, row)
+	if _, ahead := b.turnAt(own.taken); ahead {
+		own.ahead = append(own.ahead, row)
+		own.aheadUntil = c.now + guessLease
+	} else {
+		own.single = append(own.single, row)
+	}
+}
+
+// queue waits for a busy turn, or fails.
+func (c *Core) queue(b *Branch, row shardwire.Row, holder *Branch) bool {
+	r := b.Request
+	if b.wait.On != rowResource(row) {
+		if f := c.joinQueue(b, row, holder); f != nil {
+			return c.fail(b, f)
+		}
+	}
+	var deadline time.Duration
+	if r.LockTimeout > 0 {
+		deadline = b.wait.Since + r.LockTimeout
+	}
+	switch {
+	case deadline != 0 && c.now >= deadline:
+		return c.fail(b, lockTimeout())
+	case r.Flags.Has(shardwire.Holding) && holder.entry != nil:
+		return c.fail(b, heldBack(row))
+	case holder.state != queuing && c.now > holder.turns.aheadUntil && slices.Contains(holder.turns.ahead, row):
+		c.returnTurn(holder, row)
+		c.wake(b)
+	default:
+		c.search(b)
+	}
+	c.recall(b, firstSearch, slowestSearch, deadline)
+	return false
+}
+
+func (c *Core) joinQueue(b *Branch, row shardwire.Row, holder *Branch) *Failure {
+	r, t := b.Request, c.turns[row]
+	*c.out = append(*c.out, Effect{Kind: Collide, Branch: b, Other: holder, Row: row})
+	laden := len(r.Statements) > 0 && (b.txn.open || !r.Flags.Has(shardwire.Starting))
+	switch {
+	case r.Flags.Has(shardwire.NoWait) && !b.mayAwait(holder):
+		return conflict("a row is being changed by a concurrent transaction", row)
+	case laden && t.laden >= c.shares.ladenLimit():
+		return conflict("too many transactions that hold other rows are waiting for one", row)
+	}
+	c.join(b, rowResource(row))
+	if laden {
+		t.laden++
+		c.turns[row] = t
+	}
+	b.turns.laden, b.turns.waited = laden, true
+	c.Counts.TurnWaits++
+	// One that holds nothing, or takes its turns in order, seldom closes a cycle.
+	b.search = search{next: c.now + firstSearch}
+	if laden || len(r.Statements) > 0 && len(b.turns.held) > 0 {
+		b.search.next = c.now
+	}
+	return nil
+}
+
+// mayAwait reports whether even NoWait should wait for holder: it is letting go, or its commit belongs in the snapshot.
+func (b *Branch) mayAwait(holder *Branch) bool {
+	if e := holder.entry; e != nil {
+		return b.Request.View.Mode == shardwire.Late || e.State > commit.Proposed || e.Blocks(b.Request.View.At)
+	}
+	return holder.hungUp
+}
+
+// leaveQueue is for leaveWait.
+func (c *Core) leaveQueue(b *Branch) {
+	if b.turns.laden {
+		row := shardwire.Row(b.wait.On.ID)
+		t := c.turns[row]
+		t.laden--
+		c.turns[row] = t
+		b.turns.laden = false
+	}
+}
+
+// pass gives a turn to the oldest that waits for it.
+func (c *Core) pass(row shardwire.Row) {
+	queue := c.waiting(row)
+	if len(queue) == 0 {
+		delete(c.turns, row)
+		return
+	}
+	next := queue[0].Owner
+	if len(queue) > len(c.waiting(next.turns.contested)) {
+		next.turns.contested = row
+	}
+	c.Counts.TurnWaited += c.now - next.wait.Since
+	c.leaveWait(next)
+	c.grant(next, row)
+	next.turns.taken++
+	c.wake(next)
+}
+
+func (c *Core) leaveTurns(b *Branch) {
+	own := &b.turns
+	for _, row := range own.held {
+		c.pass(row)
+	}
+	own.held, own.ahead, own.single = own.held[:0], nil, nil
+}
+
+// returnTurn gives back a turn whose row b has not locked.
+func (c *Core) returnTurn(b *Branch, row shardwire.Row) {
+	own := &b.turns
+	own.held = without(own.held, row)
+	own.ahead = without(own.ahead, row)
+	own.single = without(own.single, row)
+	c.pass(row)
+}
+
+// isAwaited reports whether anyone waits for one of b's turns.
+func (c *Core) isAwaited(b *Branch) bool {
+	return slices.ContainsFunc(b.turns.held, func(row shardwire.Row) bool { return len(c.waiting(row)) > 0 })
+}
+
+func without(rows []shardwire.Row, row shardwire.Row) []shardwire.Row {
+	return slices.DeleteFunc(rows, func(other shardwire.Row) bool { return other == row })
+}

@@ -1,0 +1,133 @@
+package primary
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/link"
+	"github.com/sluicedb/sluice/internal/notable"
+	"github.com/sluicedb/sluice/internal/shard/core"
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+const (
+	// maxCalls bounds the resolutions and lookups that pile up while replication stalls. Callers try again.
+	maxCalls = 16384
+	// callPatience bounds a call's wait for the lease, or for a standby.
+	callPatience = 5 * time.Second
+	leasePoll    = 2 * time.Millisecond
+)
+
+var (
+	errNotPrimary    = errors.New("this node is not the shard's primary")
+	forcedResolution = notable.New(slog.LevelInfo, "a prepared transaction was resolved without its gateway")
+)
+
+// handleCall answers a call from the serving term. An answer is current only if the lease still holds after it was read.
+func handleCall[Q, A any](s *Service, mux *link.Mux, method string, f func(*term, context.Context, Q) (A, error)) {
+	link.HandleCall(mux, method, func(ctx context.Context, q Q) (A, error) {
+		var none A
+		t := s.serving.Load()
+		if t == nil {
+			return none, errNotPrimary
+		}
+		defer t.calls.Add(-1)
+		if t.calls.Add(1) > maxCalls {
+			return none, errors.New("too many calls are waiting on this shard")
+		}
+		answer, err := f(t, ctx, q)
+		if err == nil && !t.confirm(ctx) {
+			return none, errNotPrimary
+		}
+		return answer, err
+	})
+}
+
+// confirm waits for the lease, and reports whether it holds.
+func (t *term) confirm(ctx context.Context) bool {
+	for began := time.Now(); !t.Leased(); {
+		if ctx.Err() != nil || time.Since(began) > callPatience || !t.sleep(leasePoll) {
+			return false
+		}
+	}
+	return t.ctx.Err() == nil
+}
+
+// resolve is the home's answer to a participant or a gateway.
+func (t *term) resolve(ctx context.Context, q shardwire.Resolve) (shardwire.Resolution, error) {
+	t.mu.Lock()
+	b := t.newBranch(&branch{ended: make(chan struct{})})
+	t.step(&core.Event{Kind: core.Queried, Branch: &b.Branch, Resolve: &q})
+	t.unlock()
+	select {
+	case <-b.ended:
+		if b.resolved {
+			return b.Resolution, nil
+		}
+	case <-ctx.Done():
+		t.report(core.Event{Kind: core.HungUp, Branch: &b.Branch})
+	case <-t.ctx.Done():
+	}
+	return shardwire.Resolution{}, errNotPrimary
+}
+
+// ask asks a branch's home about it, once.
+func (t *term) ask(b *branch, home uint32, q shardwire.Resolve) {
+	e := core.Event{Kind: core.Answered, Branch: &b.Branch}
+	defer func() { t.report(e) }()
+	changed := t.config.Topology.Changed()
+	addr, _, ok := t.config.Topology.Primary(int(home))
+	if !ok {
+		return
+	}
+	// A paused home never answers, so a change of primary ends the call.
+	ctx, cancel := context.WithCancel(t.ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-changed:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	var r shardwire.Resolution
+	if err := t.config.Dialer.Call(ctx, addr, shardwire.MethodResolve, q, &r); err != nil {
+		slog.Debug("the home did not answer", "transaction", q.Attempt.ID.String(), "home", home, "error", err)
+		return
+	}
+	if q.Force {
+		forcedResolution.Log(q.Attempt.ID, "attempt", q.Attempt.N, "home", home, "committed", r.Fate == shardwire.Committed)
+	}
+	e.Resolution = &r
+}
+
+// lookup answers once the rows that it has found or written are durable. Lookups that wait for that together share one flush.
+func (s *Service) lookup(t *term, ctx context.Context, q shardwire.Lookup) (shardwire.Findings, error) {
+	turns := s.reading
+	if q.Fence {
+		turns = s.fencing
+	}
+	if err := turns.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	findings, err := t.outcomes.Lookup(q)
+	turns.Release(1)
+	if err != nil || !slices.ContainsFunc(findings, func(f shardwire.Finding) bool { return f != shardwire.FoundNothing }) {
+		return findings, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callPatience)
+	defer cancel()
+	return findings, t.Log.Sync(ctx)
+}
+
+func (t *term) pin(_ context.Context, pins shardwire.Pins) (struct{}, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, at := range pins {
+		t.core.Ledger.Pin(at, t.now()+shardwire.PinLease)
+	}
+	return struct{}{}, nil
+}

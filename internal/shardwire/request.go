@@ -1,0 +1,228 @@
+package shardwire
+
+import (
+	"time"
+
+	"github.com/sluicedb/sluice/internal/timestamp"
+	"github.com/sluicedb/sluice/internal/txid"
+)
+
+// Request asks a shard to take turns, run statements and perhaps finish.
+type Request struct {
+	// Term is the primary's term as the gateway knows it.
+	Term uint64
+	// Schema is the version that the statements were planned for. Zero skips the check.
+	Schema uint64
+	// Clock is the highest timestamp that the gateway has seen.
+	Clock   timestamp.Timestamp
+	Attempt txid.Attempt
+	// Age is the tick, or any earlier one, at which the transaction's first attempt began.
+	// Lower is older; Attempt.Key breaks ties.
+	Age uint64
+	// Role is the PostgreSQL role that logged in. Empty is the node's own superuser.
+	Role string
+	// Settings are the session's. They, the role and each statement's SQL cross a link only once.
+	Settings Settings
+	// Times, unless zero, is what the statements' code gets when it asks for the time.
+	Times Times
+	// LockTimeout, unless zero, ends each wait for a turn with SQLSTATE 55P03.
+	LockTimeout time.Duration
+	View        View
+	Flags       Flags
+	// Turns are taken in ascending order, and then the statements' own in their order, before anything runs.
+	// One that no statement has named within a second is given up.
+	Turns      []Row
+	Statements []Statement
+	Then       Then
+	// Home and HomeTerm name the deciding shard, for Prepare.
+	Home     uint32
+	HomeTerm uint64
+}
+
+// Settings is a list of settings as name, NUL, value, NUL, with lower-case names in ascending order.
+type Settings string
+
+// Times says when the transaction began and when the statement arrived, in Unix microseconds.
+type Times struct{ Transaction, Statement uint64 }
+
+// View says which state of the shard a Request's statements see.
+type View struct {
+	Mode Mode
+	At   timestamp.Timestamp
+	// Floor, if above At, is the latest commit that the lock rule makes the attempt see.
+	Floor timestamp.Timestamp
+	// Seen is what the attempt has seen on this shard. It counts under Movable, and in a check.
+	Seen []Access
+}
+
+// Mode is the kind of a View.
+type Mode byte
+
+const (
+	// Latest is READ COMMITTED on one shard. Each statement sees every commit that anyone
+	// knew of when the one before it ended. A write waits for a row and goes on.
+	Latest Mode = iota
+	// Given is READ COMMITTED with the snapshot at At. A write waits for a row and goes on.
+	Given
+	// Late is REPEATABLE READ before the attempt has a snapshot. Every statement must be Blind, or Pointed and
+	// lock its row. One that finds no row has seen the state at Done.At, and Done.Missed says so.
+	// With Prepare or Commit it fails the Request with Conflict as well.
+	Late
+	// Exact is REPEATABLE READ at At.
+	Exact
+	// Movable is Exact, but the node may move At up while Seen is unchanged.
+	Movable
+	// Bare runs one statement outside a transaction block, such as VACUUM.
+	Bare
+)
+
+// Then says what follows a Request's statements if they all succeed.
+type Then byte
+
+const (
+	// Keep leaves the branch open.
+	Keep Then = iota
+	// Release rolls back and ends the stream.
+	Release
+	// Settle runs whatever commit would otherwise run that may block or fail, and keeps the branch.
+	Settle
+	// Prepare settles and prepares the branch, if it joins.
+	Prepare
+	// Commit settles, and commits with an outcome row if the branch has an xid or the Request has Record.
+	Commit
+)
+
+// Flags qualify a Request. Those marked "first" count in the Request with a stream's first statements.
+type Flags uint32
+
+const (
+	// ReadOnly (first) begins the backend's transaction READ ONLY.
+	ReadOnly Flags = 1 << iota
+	// Native (first) begins a native branch under Exact and Movable too.
+	Native
+	// Postponed marks LOCK TABLE, under Late, on a branch that has run nothing else. PostgreSQL then takes no
+	// snapshot. The first Request without the flag must be Exact and read everything: its snapshot becomes the branch's.
+	Postponed
+	// Bulk (first) marks a long transfer, which gets a capped share of backends.
+	Bulk
+	// Starting marks an attempt that holds nothing on other shards and has shown the client nothing. It yields
+	// backends to work already begun, and may be refused as Overloaded. Only others find a row's queue full.
+	Starting
+	// Fresh says that the attempt has shown the client nothing, so that a Conflict costs only a silent retry.
+	Fresh
+	// Record makes Commit write an outcome row even without an xid.
+	Record
+	// NoWait fails with Conflict in place of waiting for a turn.
+	NoWait
+	// Guessed says that no statement may follow for the Request's Turns. It waits at
+	// most a second for them, and then goes on without those that it has not got.
+	Guessed
+	// Hold holds back commits on what the Request's statements read. They are not run.
+	Hold
+	// KeepsHold leaves this shard's hold in place for a later Request.
+	KeepsHold
+	// Holding says that some shard holds commits back for a later step of the attempt. A wait
+	// for a transaction that has begun to commit then fails with Conflict, since it may never end.
+	Holding
+	// Deferrable says that the schema has deferrable constraints, so a branch that writes must settle.
+	Deferrable
+	// ChangesSchema marks the branch as one that raises the schema version.
+	ChangesSchema
+	// SessionLocks marks a branch that keeps session-level advisory locks. Their next holders
+	// see what was committed up to the Clock of the Request that gives them up.
+	SessionLocks
+	// Whole says that no later Request of this branch has statements, so
+	// its snapshot need not wait for commits on other keys.
+	Whole
+	// Prompt has each statement's end reported as it comes, not with the next one's output.
+	Prompt
+	// Large marks a result that is likely to be large. Gateways admit those apart, and shards ignore it.
+	Large
+)
+
+// Has reports whether any of the given flags is set.
+func (f Flags) Has(flags Flags) bool { return f&flags != 0 }
+
+// Statement is one SQL statement with its parameters.
+type Statement struct {
+	SQL string
+	// ParamTypes are type OIDs as this shard knows them; zero leaves a type to PostgreSQL.
+	ParamTypes []uint32
+	// Bind is the body of a Bind message after its two names: parameter formats,
+	// values and result formats. Empty means no parameters and text results.
+	Bind    []byte
+	Effect  Effect
+	Options Options
+	Access  Access
+}
+
+// Effect is what a statement may do besides returning rows.
+type Effect byte
+
+const (
+	// Reads changes nothing and runs no user code, so the node may run it twice.
+	Reads Effect = iota
+	// Writes may write or lock rows, or hold anything else until the transaction ends.
+	Writes
+	// RunsCode is Writes that may also run users' functions. The branch must settle.
+	RunsCode
+)
+
+// Options qualify a Statement.
+type Options byte
+
+const (
+	// Describe answers with ParameterDescription and RowDescription or NoData, and runs nothing.
+	Describe Options = 1 << iota
+	// WithRowDescription sends RowDescription or NoData before the statement's rows.
+	WithRowDescription
+	// Once keeps the statement out of the backend's cache of prepared statements.
+	Once
+	// Privileged has the node add its token as one more parameter, of type bytea, after those in
+	// Bind. Functions that change Sluice's own tables pass it to sluice.authorize.
+	Privileged
+	// Rewinds marks ROLLBACK TO SAVEPOINT. It must be the first statement of its Request.
+	Rewinds
+	// CopiesIn marks COPY FROM STDIN, which must be the last statement of its Request.
+	// The gateway may send CopyData right behind the Request.
+	CopiesIn
+	// Moves marks a DELETE whose rows will be inserted again under other keys.
+	Moves
+	// Literal says that the parameters were constants in the client's text, for which PostgreSQL would plan each time.
+	Literal
+)
+
+// Changes reports whether s may leave anything in its transaction.
+func (s *Statement) Changes() bool { return s.Effect != Reads && s.Options&Describe == 0 }
+
+// Blind reports whether s needs no snapshot, whatever it finds.
+func (s *Statement) Blind() bool { return s.Access.Blind || s.Options&Describe != 0 }
+
+// Pins reports whether s locks the one row that it depends on, and so is exempt if it finds it.
+func (s *Statement) Pins() bool {
+	return s.Changes() && s.Access.Proved && s.Access.Pointed && !s.Access.Blind && s.Access.Row != 0
+}
+
+// Turn returns the row for which s queues, or zero. A Blind statement that is not
+// Proved may name an advisory lock in place of a row.
+func (s *Statement) Turn() Row {
+	if !s.Changes() || s.Access.Blind && s.Access.Proved {
+		return 0
+	}
+	return s.Access.Row
+}
+
+// Changes reports whether any of r's statements may leave anything in its transaction.
+func (r *Request) Changes() bool {
+	for i := range r.Statements {
+		if r.Statements[i].Changes() {
+			return true
+		}
+	}
+	return false
+}
+
+// Rewinds reports whether r begins with ROLLBACK TO SAVEPOINT.
+func (r *Request) Rewinds() bool {
+	return len(r.Statements) > 0 && r.Statements[0].Options&Rewinds != 0
+}

@@ -1,0 +1,56 @@
+# The shard's core: one machine, and one place that decides what is seen
+
+## The problem
+
+A primary was a goroutine for each branch, with 16 flags, and a watchdog that scanned them all every 10 ms. What a statement saw was decided in seven files, and each shortcut was taken unless someone had thought to forbid it. The simulation ran none of that code. Every snapshot fault found so far lay there:
+
+| Fault | Cause |
+| --- | --- |
+| A pipelined `READ COMMITTED` statement missed an acknowledged commit. | A request waited for commits once, before its first statement. |
+| A keyed write and a snapshot saw two commits in opposite orders. | A write that named a row was taken to read nothing else. |
+| "Lock, count, insert" oversold, and a migration lost writes. | Nothing knew that a lock has earlier holders. |
+| A lock was lost in a restart, and its transaction committed. | Only branches with an xid took part in the commit. |
+
+The core is now a function from events to effects, and the ledger's `See` and `Recheck` hold all the rules of visibility. A statement touches everything unless the planner has proved less.
+
+## What the ledger remembers
+
+| Option | Verdict |
+| --- | --- |
+| The last commit timestamp of each of 4,096 slots of keys, as before | It cannot say "changed between *a* and *b*", only "changed since *a*". It knows neither tables nor rows. Under the lock rule, two orders in different districts of one warehouse would restart each other. |
+| Slots for (table, key) and for rows | A row has as many names as its table has unique keys, and a statement may name none. Two slots that differ prove nothing. |
+| **A log of the last 8,192 commits, with what each touched** | Chosen. It answers for an interval, and compares rows only when both are named by the same unique key. A question costs the commits since its snapshot, which for a young transaction are a few dozen. What leaves the log raises bounds by table and by key, so an old snapshot errs toward a restart. |
+
+## Locks that the planner cannot see
+
+Stored code may take any lock. Assuming that it does makes every such statement the successor of every commit, so that it conflicts for ever on a busy shard. Taking "now" as the last holder's commit has the same fault. So after a statement that is not proved, the node reads `pg_lock_status()` for its backend. That names advisory locks exactly, and shows whether rows or tables were locked at all. It cannot tell `FOR UPDATE` from a foreign key's check, which is why the planner says `Lockless` separately from `Proved`.
+
+A row that its last holder *changed* needs no rule: PostgreSQL fails the lock under an older snapshot. Counting only holders that did not change the row is what keeps the rule out of the main job.
+
+## Native snapshots
+
+PostgreSQL makes commits visible in an order a little different from their timestamps. A statement on a transaction's own backend cannot run again, so checking afterwards would mean 40001 at `READ COMMITTED`.
+
+| Option | Verdict |
+| --- | --- |
+| Wait for decided commits first, as before | Two that are decided afterwards can still appear in the wrong order. |
+| Land overlapping commits in timestamp order while the statement runs | One long scan would serialise a shard's commits, and a dead home would stop them all. |
+| **Hold overlapping commits until the statement has its snapshot** | Chosen. A query has it at `BindComplete`. For a write, its first output tells, or `pg_stat_activity` once a commit has waited 2 ms. |
+
+The same gate serves a late snapshot's reads and a statement across shards. The gateway's `Hold` used to be what made such a statement right, so it could not be given up without failing the statement. Now it only makes success likely, and lapses after a second.
+
+A gap is left: at `READ COMMITTED`, the second and later statements *inside* a volatile function take their snapshots with the gate open. They see the shard as PostgreSQL shows it.
+
+## Waits
+
+Every waiter used to probe all its blockers every 40 ms, and `pg_blocking_pids` lists all who are ahead in a queue. 80 waiters took a node to 1.7 GiB. We first wanted each transaction to pass on only the youngest origin that it had seen. That fails on paper: a younger transaction waiting *outside* a cycle silences the cycle's own probe. What was built starts a search only at a new wait, repeats it ever less often, and skips blockers that wait for another blocker of the same waiter. 100 waiters in one queue cost 100 probes.
+
+A new branch used to wait up to 25 ms for commits on any key, so a lone client with a slow disk met its own last commit. It now waits only for participants whose decision has come, since no other commit can have been acknowledged.
+
+## Old snapshots
+
+A million commits of history lasted 86 s under load. Twelve hours would take gigabytes in any encoding, and a branch on every shard would cost each old reader a backend there. So gateways name their old snapshots every 5 s, and the ledger keeps just those views.
+
+## A prepared transaction's keys
+
+After a failover they were forgotten, so one dead home stopped a whole shard. A row in a table would be invisible until the commit. The name has room: it now ends in the tables and a 384-bit Bloom filter of the keys. With 8 keys, about one other key in 4,000 is held up by mistake.

@@ -1,0 +1,90 @@
+package transactions
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+// Each buyer locks, counts and inserts against a quota. The lock and the rows lie on different shards, or on one.
+func TestLockProtectsACount(t *testing.T) {
+	const buyers, quota = 8, 4
+	for name, c := range map[string]struct {
+		lock []string
+		// works says that nobody may have to start again.
+		works bool
+	}{
+		"advisory":          {[]string{"SELECT pg_advisory_xact_lock(77)"}, true},
+		"table":             {[]string{"LOCK @t"}, true},
+		"row":               {[]string{"SELECT FROM @t WHERE id = @0 FOR UPDATE"}, true},
+		"row, by an update": {[]string{add(0, 1)}, true},
+		"row, unnamed":      {[]string{"SELECT FROM @t WHERE id = @0 AND n >= 0 OR false FOR UPDATE"}, false},
+		"row, after a read": {[]string{"SELECT FROM @t WHERE id = @0", "SELECT FROM @t WHERE id = @0 FOR UPDATE"}, false},
+		"in a function":     {[]string{"SELECT @t_take()"}, false},
+		"after a count":     {[]string{"SELECT count(*) FROM @t_sold", "SELECT pg_advisory_xact_lock(77)"}, false},
+	} {
+		for _, key := range []string{"@0", "@1"} {
+			t.Run(name+" "+key, func(t *testing.T) {
+				s := setUp(t, withTurns)
+				s.do("CREATE TABLE @t_sold (gig int, buyer int); SELECT create_distributed_table('@t_sold', 'gig')")
+				s.do("CREATE FUNCTION @t_take() RETURNS void LANGUAGE sql AS 'SELECT pg_advisory_xact_lock(77)'")
+				var restarts atomic.Int64
+				var all sync.WaitGroup
+				for n := range buyers {
+					buyer := s.another(n % 2)
+					all.Go(func() {
+						for !buyer.buy(c.lock, key, quota) {
+							restarts.Add(1)
+						}
+					})
+				}
+				all.Wait()
+				s.want("SELECT count(*) FROM @t_sold", fmt.Sprint(quota), "")
+				if c.works && restarts.Load() > 0 {
+					t.Errorf("%d buyers had to start again", restarts.Load())
+				}
+			})
+		}
+	}
+}
+
+// buy reports false after a 40001.
+func (s *session) buy(lock []string, key string, quota int) bool {
+	var code string
+	step := func(sql string) (rows string) {
+		if code == "" {
+			rows, code = s.send(sql)
+		}
+		return rows
+	}
+	step("BEGIN")
+	for _, sql := range lock {
+		step(sql)
+	}
+	if sold, _ := twoInts(step("SELECT count(*) FROM @t_sold WHERE gig = " + key)); sold < quota {
+		step("INSERT INTO @t_sold VALUES (" + key + ", 0)")
+	}
+	step("COMMIT")
+	if code != "" && code != "40001" {
+		s.T.Errorf("a buyer got %s", code)
+	}
+	if code != "" {
+		s.send("ROLLBACK")
+	}
+	return code != "40001"
+}
+
+func TestMigrationSeesWhatWasCommittedWhileItWaited(t *testing.T) {
+	s := setUp(t, withTurns)
+	writer, watcher := s.another(1), s.another(1)
+	writer.do("BEGIN;" + add(0, 5) + "; INSERT INTO @t VALUES (5000, 7)")
+	s.do("BEGIN")
+	altered := start(func() { s.want("ALTER TABLE @t ADD cents int", "", "") })
+	watcher.awaitBlocked()
+	writer.do("COMMIT")
+	altered()
+	s.do("UPDATE @t SET cents = n * 100")
+	s.do("ALTER TABLE @t DROP n")
+	s.want("COMMIT; SELECT sum(cents), count(cents) FROM @t", "1200|4", "")
+}
