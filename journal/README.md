@@ -26,6 +26,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [moving-rows](moving-rows.md) | What bounds exports, COPY and logins? |
 | | [statements-of-several-steps](statements-of-several-steps.md) | How do a statement's steps agree on snapshot and locks? |
 | | [stored-code](stored-code.md) | How do functions get one time, and stay on one shard? |
+| | [classes](classes.md) | How does the analysis of SQL and stored code fail closed? |
 | | [shard-key-hash](shard-key-hash.md) | How do all spellings of a key reach one shard? |
 | Schema | [catalog](catalog.md) | How does a gateway keep a whole, current copy of the schema? |
 | | [sequences](sequences.md) | How do serial values stay unique across shards? |
