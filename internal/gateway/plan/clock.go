@@ -58,14 +58,14 @@ func (b *builder) checkTextTimes(q *scope.Query) error {
 }
 
 // convertsUnseen reports whether a node may make times of text without a cast that shows it.
-func (b *builder) convertsUnseen(n *pg.Node) bool {
+func (s source) convertsUnseen(n *pg.Node) bool {
 	call := n.GetFuncCall()
 	if call == nil {
 		return n.GetRangeTableFunc() != nil || n.GetJsonTable() != nil || n.GetJsonFuncExpr() != nil
 	}
 	schema, name := tree.Name(call.Funcname)
 	return strings.HasPrefix(name, "json") && strings.Contains(name, "_record") ||
-		slices.ContainsFunc(b.catalog.Functions(b.path, schema, name), func(f *catalog.Function) bool {
+		slices.ContainsFunc(s.catalog.Functions(s.path, schema, name), func(f *catalog.Function) bool {
 			return !f.Builtin() && f.Volatility != catalog.Immutable
 		})
 }

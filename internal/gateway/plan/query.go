@@ -118,6 +118,7 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	q.spread.source, q.NeedsLiterals = s, slices.ContainsFunc(a.bound.Tables, storesIntervalFields)
 	q.Locks, q.AsksTime, q.Reached, q.Unsettled = a.locks(), a.asksTime, a.reached(q.Relations), a.unsettled()
 	q.Access, q.Row = a.access()
+	q.Repeatable = a.repeatable()
 	if a.foreign {
 		if q.Describe, err = a.describable(); err != nil {
 			return nil, err
