@@ -62,6 +62,16 @@ func TestSeedStaysWithItsSession(t *testing.T) {
 	}
 }
 
+func TestExtensionsSettingStaysWithItsSession(t *testing.T) {
+	s := newSession(t, `CREATE EXTENSION IF NOT EXISTS pg_trgm; CREATE TABLE bounds (id int PRIMARY KEY, bound real);
+		SELECT create_distributed_table('bounds', 'id'); INSERT INTO bounds SELECT generate_series(1, 4), 0`)
+	s.Run("UPDATE bounds SET bound = set_limit(0.75) WHERE id = 1")
+	newSession(t).Want("0.3", "UPDATE bounds SET bound = show_limit() WHERE id = 1 RETURNING bound")
+	s.Want("0.75", "SELECT DISTINCT show_limit() FROM bounds")
+	s.Run("SELECT set_limit(0.5)")
+	s.Want("0.5", "SELECT DISTINCT show_limit() FROM bounds")
+}
+
 func TestTemporaryTableLeavesOthersFreeToSizeBuffers(t *testing.T) {
 	const temporary = "BEGIN; CREATE TEMPORARY TABLE scratch ON COMMIT DROP AS SELECT 1 AS n; COMMIT"
 	newSession(t, temporary)

@@ -83,7 +83,6 @@ type Backend struct {
 	importFile *importFile
 
 	// These belong to the pool.
-	class     Class
 	epoch     uint64
 	idleSince time.Time
 }

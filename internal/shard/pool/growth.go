@@ -43,25 +43,23 @@ func (p *Pool) mayConnect(t *Ticket) bool {
 
 // grow connects for the demands that have waited long enough.
 func (p *Pool) grow() {
-	for class := range classes {
-		for _, t := range p.waiting[class] {
-			if !p.admits(class) || p.connecting == maxConnecting || p.open == p.size && len(p.idle) == 0 {
-				break
-			}
-			if t.covered {
-				continue
-			}
-			if !p.mayConnect(t) {
-				p.growLater()
-				break
-			}
-			if p.open == p.size {
-				p.closeIdle(0) // it does not suit
-			}
-			t.covered = true
-			p.open, p.connecting = p.open+1, p.connecting+1
-			go p.connect(t, p.epoch)
+	for _, t := range p.waiting {
+		if p.connecting == maxConnecting || p.open == p.size && len(p.idle) == 0 {
+			return
 		}
+		if t.covered {
+			continue
+		}
+		if !p.mayConnect(t) {
+			p.growLater()
+			return
+		}
+		if p.open == p.size {
+			p.closeIdle(0) // it does not suit
+		}
+		t.covered = true
+		p.open, p.connecting = p.open+1, p.connecting+1
+		go p.connect(t, p.epoch)
 	}
 }
 

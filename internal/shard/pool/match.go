@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// maxOvertaken is how many demands of a class may be passed over for a later one that a free backend suits.
+// maxOvertaken is how many demands may be passed over for a later one that a free backend suits.
 const maxOvertaken = 64
 
 // maxMisled bounds Pool.misled, in which a session that has ended leaves its entry.
@@ -59,8 +59,7 @@ func (p *Pool) takeIdle(d Demand) *Backend {
 	if best != nil {
 		p.removeIdle(slices.Index(p.idle, best))
 		delete(p.misled, d.Session)
-		best.class = d.Class
-		p.busy[d.Class]++
+		p.busy++
 	}
 	return best
 }
@@ -97,28 +96,23 @@ func (p *Pool) offer(b *Backend) {
 			p.private++
 		}
 	}
-	for class := range classes {
-		if !p.serve(class) {
-			break
-		}
-	}
+	p.serve()
 	p.grow()
 }
 
-// serve lends idle backends to the waiting demands that they suit. Using a backend as it is beats replacing
-// it for the head of the queue, but only until that has waited long. Then serve returns false.
-func (p *Pool) serve(class Class) bool {
-	for i := 0; i < min(len(p.waiting[class]), maxOvertaken) && len(p.idle) > 0 && p.admits(class); {
-		t := p.waiting[class][i]
+// serve lends idle backends to the waiting demands that they suit. Using a backend as it
+// is beats replacing it for the head of the queue, but only until that has waited long.
+func (p *Pool) serve() {
+	for i := 0; i < min(len(p.waiting), maxOvertaken) && len(p.idle) > 0; {
+		t := p.waiting[i]
 		switch t.backend = p.takeIdle(t.Demand); {
 		case t.backend != nil:
 			p.dequeue(t)
 			p.answered = append(p.answered, t)
 		case !t.covered && p.connecting < maxConnecting && time.Since(t.since) > stuckAfter:
-			return false
+			return
 		default:
 			i++
 		}
 	}
-	return true
 }

@@ -7,19 +7,6 @@ import (
 	"time"
 )
 
-// Class ranks demands for a backend.
-type Class byte
-
-const (
-	// Begun is work that holds something elsewhere. It goes first, and may use the whole pool.
-	Begun Class = iota
-	// Starting is a new transaction. It leaves a quarter of the pool to work already begun.
-	Starting
-	// Bulk is a long transfer. Those together get a quarter of the pool.
-	Bulk
-	classes
-)
-
 const idleLimit = time.Minute
 
 // Pool shares a bounded number of backends among all sessions. Only Wait blocks.
@@ -32,9 +19,9 @@ type Pool struct {
 	mu         sync.Mutex
 	idle       []*Backend // most recently used last
 	private    int        // how many of those are private
-	waiting    [classes][]*Ticket
+	waiting    []*Ticket
 	answered   []*Ticket // to be told once mu is released
-	busy       [classes]int
+	busy       int
 	open       int // including those still connecting
 	connecting int
 	growth     *time.Timer // nil unless set
@@ -52,7 +39,6 @@ type Demand struct {
 	Schema uint64
 	// Session is zero for work that is no one session's.
 	Session uint64
-	Class   Class
 	// Fresh asks for a backend on which no other session has run stored code. A change
 	// of schema needs that: functions that are compiled already would keep the old types.
 	Fresh bool
@@ -79,9 +65,6 @@ func New(ctx context.Context, server *Server, size int, settings map[string]stri
 func (p *Pool) Take(d Demand) *Backend {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !p.admits(d.Class) {
-		return nil
-	}
 	return p.takeIdle(d)
 }
 
@@ -91,13 +74,11 @@ func (p *Pool) Request(d Demand, granted func(*Backend, error)) *Ticket {
 	t := &Ticket{Demand: d, granted: granted, since: time.Now()}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.admits(d.Class) {
-		if b := p.takeIdle(d); b != nil {
-			go granted(b, nil)
-			return t
-		}
+	if b := p.takeIdle(d); b != nil {
+		go granted(b, nil)
+		return t
 	}
-	p.waiting[d.Class] = append(p.waiting[d.Class], t)
+	p.waiting = append(p.waiting, t)
 	p.grow()
 	return t
 }
@@ -140,7 +121,7 @@ func (p *Pool) Put(b *Backend) {
 	}
 	p.mu.Lock()
 	defer p.unlock()
-	p.busy[b.class]--
+	p.busy--
 	p.lastPut = time.Now()
 	p.offer(b)
 }
@@ -178,47 +159,23 @@ func (p *Pool) Shrink() {
 func (p *Pool) Usage() (open, busy, waiting int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for class := range classes {
-		busy, waiting = busy+p.busy[class], waiting+len(p.waiting[class])
-	}
-	return p.open, busy, waiting
+	return p.open, p.busy, len(p.waiting)
 }
 
-// Queued returns how long the oldest demand, long transfers aside, has been waiting.
-func (p *Pool) Queued() (longest time.Duration) {
+// Queued returns how long the oldest demand has been waiting.
+func (p *Pool) Queued() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, queue := range p.waiting[:Bulk] {
-		if len(queue) > 0 {
-			longest = max(longest, time.Since(queue[0].since))
-		}
+	if len(p.waiting) == 0 {
+		return 0
 	}
-	return longest
-}
-
-// Exhausted reports whether a demand of this class can be met only by a backend coming free.
-func (p *Pool) Exhausted(class Class) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return !p.admits(class) || p.open == p.size && len(p.idle) == 0
-}
-
-func (p *Pool) admits(class Class) bool {
-	reserve := p.size / 4
-	inUse := p.busy[Begun] + p.busy[Starting] + p.busy[Bulk]
-	switch class {
-	case Starting:
-		return inUse < p.size-reserve
-	case Bulk:
-		return p.busy[Bulk] < reserve
-	}
-	return true
+	return time.Since(p.waiting[0].since)
 }
 
 func (p *Pool) dequeue(t *Ticket) (found bool) {
-	i := slices.Index(p.waiting[t.Class], t)
+	i := slices.Index(p.waiting, t)
 	if i >= 0 {
-		p.waiting[t.Class] = slices.Delete(p.waiting[t.Class], i, i+1)
+		p.waiting = slices.Delete(p.waiting, i, i+1)
 	}
 	return i >= 0
 }

@@ -119,7 +119,7 @@ func (b *branch) getBackend() *core.Failure {
 	default:
 		b.pool = t.clients
 	}
-	demand := pool.Demand{Profile: b.profile, Schema: r.Schema, Session: r.Attempt.Session, Fresh: b.Job.ChangesSchema}
+	demand := pool.Demand{Profile: b.profile, Schema: cmp.Or(r.Schema, t.schema.Load()), Session: r.Attempt.Session, Fresh: b.Job.ChangesSchema}
 	if b.backend = b.pool.Take(demand); b.backend == nil {
 		if f := b.awaitBackend(demand); f != nil {
 			return f

@@ -45,6 +45,8 @@ type term struct {
 	// reading guards roles, which sums up the roles as they were at the last change of the schema.
 	reading sync.Mutex
 	roles   string
+	// schema is the version last read, for requests that name none.
+	schema atomic.Uint64
 
 	mu      sync.Mutex
 	core    *core.Core
@@ -215,5 +217,6 @@ func (t *term) readSchema() (uint64, error) {
 		t.roles = roles
 		t.clients.Retire()
 	}
+	t.schema.Store(version)
 	return version, nil
 }
