@@ -26,6 +26,7 @@ type Conn struct {
 	read, write transfer
 	// gathered, if not nil, takes what is written during WriteAll. It is guarded by write.
 	gathered []byte
+	onFull   func()
 }
 
 // transfer is one direction's call in progress. It lives in the Conn so that a call allocates nothing.
@@ -49,12 +50,27 @@ func Wrap(conn net.Conn) net.Conn {
 	}
 	c := &Conn{Conn: conn, raw: raw}
 	c.read.attempt = func(fd uintptr) bool { return c.read.call(syscall.SYS_RECVFROM, fd, 0) }
-	c.write.attempt = func(fd uintptr) bool { return c.write.call(syscall.SYS_SENDTO, fd, syscall.MSG_NOSIGNAL) }
+	c.write.attempt = func(fd uintptr) bool {
+		ready := c.write.call(syscall.SYS_SENDTO, fd, syscall.MSG_NOSIGNAL)
+		if !ready {
+			c.mayBlock()
+		}
+		return ready
+	}
 	return c
 }
 
 // SyscallConn implements syscall.Conn.
 func (c *Conn) SyscallConn() (syscall.RawConn, error) { return c.raw, nil }
+
+// OnFull has f called by a Write that may block, before it does. WriteAll of several buffers, or of many bytes, does not call it.
+func (c *Conn) OnFull(f func()) { c.onFull = f }
+
+func (c *Conn) mayBlock() {
+	if c.onFull != nil {
+		c.onFull()
+	}
+}
 
 // call reports false if the socket is not ready.
 func (t *transfer) call(trap, fd, flags uintptr) bool {
@@ -101,6 +117,7 @@ func (c *Conn) Write(p []byte) (int, error) {
 		return c.gather(p)
 	}
 	if len(p) == 0 || len(p) > quickBytes {
+		c.mayBlock()
 		return c.Conn.Write(p)
 	}
 	t.buffer = p
@@ -108,6 +125,7 @@ func (c *Conn) Write(p []byte) (int, error) {
 	if err != nil || n == len(p) {
 		return n, err
 	}
+	c.mayBlock()
 	rest, err := c.Conn.Write(p[n:])
 	return n + rest, err
 }

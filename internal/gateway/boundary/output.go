@@ -2,7 +2,7 @@
 // whether a transaction may be replayed.
 //
 // Every byte for a client passes through its Output. Output.send is the only
-// code that writes to the socket, and it marks the transaction exposed before
+// code that writes to the socket: a session keeps only the Client, which cannot. It marks the transaction exposed before
 // it hands over any of its results. Only Begin, for the next transaction,
 // starts without the mark, and Rewind refuses while it is set.
 //
@@ -59,7 +59,9 @@ type replies struct {
 
 // NewOutput returns the Output for a client that has logged in.
 func (b *Budget) NewOutput(conn net.Conn) *Output {
-	return &Output{socket: newSocket(conn), unsent: b.NewQueue(), limit: DefaultResultBuffer}
+	o := &Output{unsent: b.NewQueue(), limit: DefaultResultBuffer}
+	o.socket.init(conn)
+	return o
 }
 
 // SetLimit sets sluice.result_buffer.

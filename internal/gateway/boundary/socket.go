@@ -1,12 +1,10 @@
 package boundary
 
 import (
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
 	"runtime"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -29,9 +27,10 @@ var ErrClientGone = errors.New("the client's connection is lost")
 
 // socket writes to a client and notices when it has stopped reading.
 type socket struct {
-	conn net.Conn
-	raw  syscall.RawConn // nil if conn has none
-	err  error
+	Client
+	err error
+	// unwatched is set during a send for which the timer is not running yet.
+	unwatched bool
 	// streamed counts the bytes of large writes since the last turn.
 	streamed int64
 	onStall  func(resumed <-chan struct{})
@@ -46,28 +45,21 @@ type socket struct {
 // It must return soon after it has received from resumed, and saves a stack by returning earlier.
 func (o *Output) OnStall(f func(resumed <-chan struct{})) { o.socket.onStall = f }
 
-// newSocket keeps the kernel from holding megabytes for each stalled reader, outside any
+// init keeps the kernel from holding megabytes for each stalled reader, outside any
 // budget. Bytes in flight are not limited, so a distant client is no slower for it.
-func newSocket(conn net.Conn) socket {
-	s := socket{conn: conn}
-	if secured, ok := conn.(*tls.Conn); ok {
-		conn = secured.NetConn()
+func (s *socket) init(conn net.Conn) {
+	s.Client = newClient(conn)
+	s.control(func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, kernelUnsent) })
+	if s.bare != nil {
+		s.bare.OnFull(s.watch)
 	}
-	if tcp, ok := conn.(syscall.Conn); ok {
-		if raw, err := tcp.SyscallConn(); err == nil {
-			s.raw = raw
-			_ = raw.Control(func(fd uintptr) {
-				_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, kernelUnsent)
-			})
-		}
-	}
-	return s
 }
 
 // awaitRoom waits until a write will not block, which it would do holding two buffers. It reports whether it had to.
 func (s *socket) awaitRoom() (waited bool) {
-	if s.raw != nil {
-		_ = s.raw.Write(func(fd uintptr) bool { // the write meets any error again
+	if s.bare != nil {
+		raw, _ := s.bare.SyscallConn()        // cannot fail
+		_ = raw.Write(func(fd uintptr) bool { // the write meets any error again
 			ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, 0)
 			full := ready == 0 && err == nil
 			waited = waited || full
@@ -107,9 +99,15 @@ func (s *socket) sendAll(q *Queue) {
 
 func (s *socket) send(q *Queue) error {
 	if s.err == nil && q.Len() > 0 {
-		s.watch()
+		// A small write nearly never blocks, and tells when it does.
+		s.unwatched = true
+		if s.bare == nil || q.Len() > smallChunk || len(q.segments) > 1 || q.startsOnDisk() {
+			s.watch()
+		}
 		s.sendAll(q)
-		if !s.timer.Stop() {
+		watched := !s.unwatched
+		s.unwatched = false
+		if watched && !s.timer.Stop() {
 			s.resumed <- struct{}{}
 			<-s.handed
 			s.limit.Stop()
@@ -120,7 +118,12 @@ func (s *socket) send(q *Queue) error {
 	return s.err
 }
 
+// watch starts the timer for a send that may block.
 func (s *socket) watch() {
+	if !s.unwatched {
+		return
+	}
+	s.unwatched = false
 	if s.timer != nil {
 		s.timer.Reset(stallAfter)
 		return
@@ -130,7 +133,7 @@ func (s *socket) watch() {
 }
 
 func (s *socket) stalled() {
-	s.limit = time.AfterFunc(StallLimit, func() { _ = s.conn.Close() })
+	s.limit = time.AfterFunc(StallLimit, s.Close)
 	if s.onStall != nil {
 		s.onStall(s.resumed)
 	}

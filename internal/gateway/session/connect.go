@@ -26,53 +26,62 @@ const (
 	loginTimeout = time.Minute
 )
 
-// connect takes a new connection through login, and starts its session.
+// connect takes a new connection through login, and starts its session. That gets only the boundary's Client.
 func (srv *Server) connect(conn net.Conn) {
-	s := &session{server: srv, conn: conn, key: login.Key{Secret: uint32(random())}}
-	s.guard(func() error {
-		_ = conn.SetDeadline(time.Now().Add(loginTimeout))
-		err := s.login()
-		if e, refused := errors.AsType[*sqlerr.Error](err); refused {
-			loginFailures.Inc()
-			slog.Debug("login refused", "client", s.client, "role", s.user, "error", e.Message)
-			return fatal{e}
-		}
-		if err != nil {
+	s := &session{server: srv, key: login.Key{Secret: uint32(random())}}
+	_ = conn.SetDeadline(time.Now().Add(loginTimeout))
+	err := s.guard(func() (err error) {
+		if s.client, err = srv.config.Gate.ClientAddr(conn); err != nil {
 			return err
 		}
-		return s.serve()
+		var startup login.Startup
+		if conn, startup, err = srv.config.Gate.Greet(conn); err != nil {
+			return err
+		}
+		return s.login(conn, startup)
 	})
+	if e, refused := errors.AsType[*sqlerr.Error](err); refused {
+		loginFailures.Inc()
+		slog.Debug("login refused", "client", s.client, "role", s.user, "error", e.Message)
+		err = fatal{e}
+	}
+	switch {
+	case err == nil:
+		s.retire(s.guard(s.serve))
+	case s.conn != nil:
+		s.shutDown(err)
+	default: // there is no transaction and no boundary
+		_ = conn.SetWriteDeadline(time.Now().Add(lastWords))
+		_, _ = conn.Write(farewell(err))
+		_ = conn.Close()
+		srv.connections.Add(-1)
+	}
 }
 
-// guard runs a part of the session's life, and ends the session unless that returns errRest.
-// A panic ends only this session.
-func (s *session) guard(part func() error) {
-	var err error
+// retire is the end of a session's goroutine, and of the session unless it is resting.
+func (s *session) retire(cause error) {
+	if errors.Is(cause, errRest) {
+		go s.rest()
+		return
+	}
+	s.shutDown(cause)
+}
+
+// guard runs a part of the session's life. A panic ends only this session.
+func (s *session) guard(part func() error) (err error) {
 	defer func() {
 		if p := recover(); p != nil {
 			panics.Inc()
 			slog.Error("session panicked", "transaction", s.id, "panic", p, "stack", string(debug.Stack()))
 			// No error is sent: a commit may be under way, and a lost connection is what tells the client to ask.
-			err = nil
-		}
-		if errors.Is(err, errRest) {
-			go s.rest()
-		} else {
-			s.shutDown(err)
+			err = fatal{}
 		}
 	}()
-	err = part()
+	return part()
 }
 
-func (s *session) login() (err error) {
+func (s *session) login(conn net.Conn, startup login.Startup) error {
 	srv := s.server
-	if s.client, err = srv.config.Gate.ClientAddr(s.conn); err != nil {
-		return err
-	}
-	var startup login.Startup
-	if s.conn, startup, err = srv.config.Gate.Greet(s.conn); err != nil {
-		return err
-	}
 	if key := startup.Cancel; key != nil {
 		if other := srv.session(key.PID); other != nil && subtle.ConstantTimeEq(int32(other.key.Secret), int32(key.Secret)) == 1 {
 			other.interrupt(errCanceled)
@@ -86,7 +95,7 @@ func (s *session) login() (err error) {
 		srv.confirmCatalog(context.Background()) // the password may just have changed
 	}()
 	var role *catalog.Role
-	accepted, err := srv.config.Gate.Authenticate(s.conn, startup, func() string {
+	accepted, err := srv.config.Gate.Authenticate(conn, startup, func() string {
 		<-confirmed
 		if role = srv.config.Schema.Current().Role(s.user); role == nil || !role.ValidUntil.IsZero() && !time.Now().Before(role.ValidUntil) {
 			return ""
@@ -97,7 +106,7 @@ func (s *session) login() (err error) {
 		return err
 	}
 	s.userOID = role.OID
-	s.equip()
+	s.equip(conn)
 	s.work.held = append(s.work.held, accepted...)
 	if err := s.welcome(startup, role); err != nil {
 		_ = s.flush() // drivers expect to hear first that the password was right
@@ -109,9 +118,10 @@ func (s *session) login() (err error) {
 }
 
 // equip gives the session what it needs to handle messages, and starts its first batch.
-func (s *session) equip() {
+func (s *session) equip(conn net.Conn) {
 	config := &s.server.config
-	s.out, s.replay.input = config.Budget.NewOutput(s.conn), config.Budget.NewInput(config.Limits.KeptInput)
+	s.out, s.replay.input = config.Budget.NewOutput(conn), config.Budget.NewInput(config.Limits.KeptInput)
+	s.conn = s.out.Client()
 	s.txn = config.Txns.NewTxn(s.out, s.replay.input)
 	s.env = execute.Env{Txn: s.txn, Role: s.user, Host: host{s}}
 	s.env.Context, s.monitor.cancel = context.WithCancelCause(context.Background())
@@ -119,7 +129,7 @@ func (s *session) equip() {
 	s.reader.Init(s.conn, &s.server.reading)
 	s.monitor.connected = time.Now()
 	s.startBatch()
-	_ = s.conn.SetDeadline(time.Time{})
+	_ = conn.SetDeadline(time.Time{})
 }
 
 // welcome decides whether an authenticated client gets a session, and with which settings.
@@ -176,7 +186,7 @@ func (s *session) shutDown(cause error) {
 		if p := recover(); p != nil {
 			slog.Error("session panicked while closing", "transaction", s.id, "panic", p, "stack", string(debug.Stack()))
 		}
-		_ = s.conn.Close()
+		s.conn.Close()
 		s.server.unregister(s)
 		s.server.connections.Add(-1)
 	}()
@@ -188,16 +198,7 @@ func (s *session) shutDown(cause error) {
 	}
 	m.mu.Unlock()
 	s.listener.Keep(nil)
-	_ = s.conn.SetWriteDeadline(time.Now().Add(lastWords))
-
-	var farewell []byte
-	if f, _ := errors.AsType[fatal](cause); f.reason != nil {
-		farewell = appendReport(nil, 'E', "FATAL", f.reason)
-	}
-	if s.out == nil { // not logged in, so there is no transaction and no boundary
-		_, _ = s.conn.Write(farewell)
-		return
-	}
+	s.conn.LimitWrites(lastWords)
 	defer s.out.Close()
 	s.txn.Resume()
 	s.txn.Interrupt(errCanceled) // so that closing a portal waits for nothing
@@ -211,7 +212,15 @@ func (s *session) shutDown(cause error) {
 	s.replay.input.Reset()
 	s.reader.Release()
 	m.cancel(nil)
-	if farewell != nil && s.out.Result(farewell) == nil {
+	if last := farewell(cause); last != nil && s.out.Result(last) == nil {
 		_ = s.out.Flush()
 	}
+}
+
+// farewell returns the last message for a client whose session ends with cause, if there is one.
+func farewell(cause error) []byte {
+	if f, _ := errors.AsType[fatal](cause); f.reason != nil {
+		return appendReport(nil, 'E', "FATAL", f.reason)
+	}
+	return nil
 }

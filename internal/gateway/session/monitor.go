@@ -3,14 +3,10 @@ package session
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/txid"
@@ -82,7 +78,7 @@ func (s *session) interruptLocked(cause error) {
 	case m.closed || isFatal(m.cause):
 		return
 	case isFatal(cause):
-		_ = s.conn.SetWriteDeadline(time.Now().Add(lastWords))
+		s.conn.LimitWrites(lastWords)
 	case !m.active:
 		return
 	}
@@ -95,7 +91,7 @@ func (s *session) interruptLocked(cause error) {
 // pokeLocked wakes the session if it is waiting for its client.
 func (s *session) pokeLocked() {
 	s.monitor.poked.Store(true)
-	_ = s.conn.SetReadDeadline(time.Unix(1, 0))
+	s.conn.Wake()
 }
 
 // attend does what a poke was for.
@@ -103,7 +99,7 @@ func (s *session) attend() error {
 	m := &s.monitor
 	m.mu.Lock()
 	m.poked.Store(false)
-	_ = s.conn.SetReadDeadline(time.Time{})
+	s.conn.Woken()
 	cause := m.cause
 	m.mu.Unlock()
 
@@ -141,33 +137,10 @@ func (s *session) mayRest() bool {
 
 // rest waits until there is input or a poke, on a new goroutine's small stack and with no buffer. Then the session goes on.
 func (s *session) rest() {
-	if raw, err := s.rawConn(); err == nil && !s.monitor.poked.Load() {
-		_ = raw.Read(func(fd uintptr) bool { // the next read meets any error again
-			var b [1]byte
-			_, _, err := syscall.Recvfrom(int(fd), b[:], syscall.MSG_PEEK)
-			return !errors.Is(err, syscall.EAGAIN)
-		})
+	if !s.monitor.poked.Load() {
+		s.conn.AwaitInput()
 	}
-	s.guard(s.serve)
-}
-
-func (s *session) rawConn() (syscall.RawConn, error) {
-	conn := s.conn
-	if encrypted, ok := conn.(*tls.Conn); ok {
-		conn = encrypted.NetConn()
-	}
-	return conn.(syscall.Conn).SyscallConn()
-}
-
-// hungUp reports whether the client has closed its side of the connection.
-func (s *session) hungUp() (closed bool) {
-	if raw, err := s.rawConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) {
-			ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
-			closed = ready > 0
-		})
-	}
-	return closed
+	s.retire(s.guard(s.serve))
 }
 
 // clearInterrupt drops an interruption that has been reported or came too late.
@@ -318,7 +291,7 @@ func (s *session) inspect(now time.Time) {
 	switch {
 	case open && now.Sub(m.began) > limits.TransactionAge:
 		s.interruptLocked(fatalf("25P04", "terminating connection because its transaction is older than the gateway's limit of %v", limits.TransactionAge))
-	case m.active && now.Sub(m.since) > abandonAfter && s.hungUp():
+	case m.active && now.Sub(m.since) > abandonAfter && s.conn.HungUp():
 		s.interruptLocked(fatal{})
 	case m.active:
 	case open && now.Sub(m.since) > limits.IdleInTransaction:

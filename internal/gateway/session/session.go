@@ -38,7 +38,7 @@ import (
 
 type session struct {
 	server *Server
-	conn   net.Conn
+	conn   *boundary.Client
 	client net.Addr
 	key    login.Key
 	// user is the present name of the role that logged in. Other sessions may read only its OID.

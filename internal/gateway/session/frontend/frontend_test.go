@@ -55,8 +55,6 @@ func TestReaderSplitsAnyStream(t *testing.T) {
 			}
 			refused, _ := errors.AsType[*Refused](err)
 			switch {
-			case len(want) > limit && errors.Is(err, ErrFraming): // a timeout while dropping it
-				return
 			case len(want) > limit && refused != nil && refused.Type == want.Type():
 			case len(want) > limit || err != nil || !bytes.Equal(got, want):
 				t.Fatalf("message of %d bytes: got %d bytes and %v", len(want), len(got), err)

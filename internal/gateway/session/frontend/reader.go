@@ -51,6 +51,9 @@ type Reader struct {
 	r, w    int
 	charged int64
 	small   []byte
+	// refused is the message being dropped, of which missing bytes have yet to come.
+	refused *Refused
+	missing int64
 }
 
 // Init makes r read from source.
@@ -70,7 +73,7 @@ func (r *Reader) Rest() bool {
 
 // Next returns the next message. After a timeout of the source it may be called again.
 func (r *Reader) Next() (pgwire.Message, error) {
-	for {
+	for r.refused == nil {
 		unread := r.buf[r.r:r.w]
 		size := pgwire.HeaderSize
 		if len(unread) >= size {
@@ -83,7 +86,9 @@ func (r *Reader) Next() (pgwire.Message, error) {
 			}
 		}
 		if reason := r.makeRoom(size); reason != nil {
-			return nil, r.drop(size, reason)
+			r.refused, r.missing = &Refused{Type: r.buf[r.r], Reason: reason}, int64(size-len(unread))
+			r.Release()
+			break
 		}
 		n, err := r.source.Read(r.buf[r.w:])
 		r.w += n
@@ -91,6 +96,7 @@ func (r *Reader) Next() (pgwire.Message, error) {
 			return nil, err
 		}
 	}
+	return nil, r.drop()
 }
 
 // Unread returns the input that is at hand behind the last message. It is valid until the next call of Next.
@@ -130,14 +136,14 @@ func (r *Reader) moveTo(buf []byte) {
 	r.buf, r.w = buf, n
 }
 
-// drop reads past the message at the front of the buffer.
-func (r *Reader) drop(size int, reason *sqlerr.Error) error {
-	refused := &Refused{Type: r.buf[r.r], Reason: reason}
-	missing := size - (r.w - r.r)
-	r.Release()
-	if _, err := io.CopyN(io.Discard, r.source, int64(missing)); err != nil {
-		return errors.Join(ErrFraming, errors.New(err.Error())) // not a timeout: the place in the stream is lost
+// drop reads past a refused message.
+func (r *Reader) drop() error {
+	n, err := io.CopyN(io.Discard, r.source, r.missing)
+	if r.missing -= n; err != nil {
+		return err
 	}
+	refused := r.refused
+	r.refused = nil
 	return refused
 }
 
