@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
@@ -14,7 +16,7 @@ import (
 type Config struct {
 	// Memory is the most bytes held in chunks and stream windows: 64 MiB by default.
 	Memory int64
-	// Spill is the most bytes on disk: 32 GiB by default.
+	// Spill is the most bytes on disk, if that has the room: 32 GiB by default.
 	Spill int64
 	// Dir holds the spill file, which has no name: the system's temporary directory by default.
 	Dir string
@@ -24,6 +26,8 @@ const (
 	// Most results fit a small chunk, so thousands of waiting sessions cost little.
 	smallChunk = 1 << 10
 	largeChunk = 32 << 10
+	// measureEvery is how far the spill file grows between two looks at its disk, which others may be filling too.
+	measureEvery = 1 << 20
 )
 
 var (
@@ -39,6 +43,8 @@ type Budget struct {
 	everSpilled  atomic.Int64
 	earlyFlushes atomic.Int64
 	file         *os.File
+	// room is how large the file may become, as of its last growth.
+	room atomic.Int64
 
 	mu   sync.Mutex
 	end  int64   // of the file's blocks
@@ -55,7 +61,18 @@ func NewBudget(c Config) (*Budget, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create the spill file: %w", err)
 	}
-	return &Budget{config: c, file: file}, nil
+	b := &Budget{config: c, file: file}
+	return b, b.measureRoom()
+}
+
+// measureRoom needs b.mu, once b is in use.
+func (b *Budget) measureRoom() error {
+	var disk unix.Statfs_t
+	if err := unix.Fstatfs(int(b.file.Fd()), &disk); err != nil {
+		return diskError(err)
+	}
+	b.room.Store(min(b.config.Spill, b.end+int64(disk.Bavail)*disk.Bsize))
+	return nil
 }
 
 // Size returns Config.Memory.
@@ -78,7 +95,7 @@ func (b *Budget) Usage() Usage {
 }
 
 // Scarce reports whether what is left should be kept for transactions already begun.
-func (b *Budget) Scarce() bool { return b.spilled.Load() > b.config.Spill/4*3 }
+func (b *Budget) Scarce() bool { return b.spilled.Load() > b.room.Load()/4*3 }
 
 // Reserve takes n bytes of memory for a large transfer, if that leaves a quarter for small ones.
 func (b *Budget) Reserve(n int) bool { return b.reserve(n, b.config.Memory/4*3) }
@@ -118,11 +135,16 @@ func (b *Budget) freeChunk(c []byte) {
 func (b *Budget) block() (offset int64, err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if len(b.free) == 0 && (b.end%measureEvery == 0 || b.end+largeChunk > b.room.Load()) {
+		if err := b.measureRoom(); err != nil {
+			return 0, err
+		}
+	}
 	switch n := len(b.free); {
 	case n > 0:
 		offset, b.free = b.free[n-1], b.free[:n-1]
-	case b.end+largeChunk > b.config.Spill:
-		return 0, sqlerr.New("53400", "the gateway's %d MiB of disk for buffered results is used up", b.config.Spill>>20)
+	case b.end+largeChunk > b.room.Load():
+		return 0, sqlerr.New("53400", "the gateway's %d MiB of disk for buffered results is used up", b.room.Load()>>20)
 	default:
 		offset, b.end = b.end, b.end+largeChunk
 	}

@@ -13,7 +13,7 @@ func TestAFloodOfShapesKeepsTheCostliest(t *testing.T) {
 	shapes.Record(&slow, "slow", 3*time.Second, true)
 	shapes.Record(&cheap, "cheap", 1, false)
 	for i := range 10 * maxShapes {
-		shapes.Record(new(Slot), strconv.Itoa(i), time.Millisecond, false)
+		shapes.Record(new(Slot), "t"+strconv.Itoa(i), time.Millisecond, false)
 	}
 	shapes.Record(&cheap, "cheap", 2*time.Second, false)
 

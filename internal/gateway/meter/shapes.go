@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/sluicedb/sluice/internal/gateway/sqltext"
 )
 
 const (
@@ -16,7 +18,7 @@ const (
 	maxText = 1024
 )
 
-// Shapes sums the time spent in each statement shape. The zero value is ready for concurrent use.
+// Shapes sums the time spent in each statement shape, which keeps no constant. The zero value is ready for concurrent use.
 type Shapes struct {
 	mu     sync.Mutex
 	byText map[string]*shape
@@ -34,7 +36,7 @@ type Slot struct{ shape atomic.Pointer[shape] }
 func (s *Shapes) Record(slot *Slot, text string, took time.Duration, failed bool) {
 	sums := slot.shape.Load()
 	if sums == nil || sums.forgotten.Load() {
-		sums = s.find(text[:min(len(text), maxText)])
+		sums = s.find(sqltext.Redact(text, maxText))
 		slot.shape.Store(sums)
 	}
 	sums.calls.Add(1)

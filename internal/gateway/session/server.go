@@ -111,6 +111,7 @@ type Server struct {
 	draining atomic.Bool
 	// connections counts sessions and logins under way, and refused those turned away for their number.
 	connections, refused atomic.Int64
+	maxConnections       int64
 
 	mu       sync.Mutex
 	sessions map[uint32]*session // by pid
@@ -119,11 +120,16 @@ type Server struct {
 // NewServer returns a Server, once the oracle and a shard have answered.
 func NewServer(ctx context.Context, config Config) (*Server, error) {
 	config.Limits = config.Limits.withDefaults()
+	sessions, connections, err := fitFiles(config.Limits.Sessions, config.Shards.Count())
+	if err != nil {
+		return nil, err
+	}
+	config.Limits.Sessions = sessions
 	srv := &Server{
 		config: config, executor: execute.New(config.Shards), ddl: ddl.NewRunner(config.Txns), locks: advisory.NewKeeper(config.Txns),
 		hub:      notify.NewHub(config.Txns, config.Shards.Count()),
 		reading:  frontend.Limits{Message: int(config.Limits.MessageBytes), Total: 4 * config.Limits.MessageBytes},
-		defaults: map[string]string{}, sessions: map[uint32]*session{},
+		defaults: map[string]string{}, sessions: map[uint32]*session{}, maxConnections: int64(connections),
 	}
 	if _, err := config.Oracle.Tick(ctx); err != nil {
 		return nil, fmt.Errorf("reach the oracle: %w", err)
@@ -201,10 +207,10 @@ func (srv *Server) accept(listener net.Listener) {
 		switch {
 		case errors.Is(err, net.ErrClosed):
 			return
-		case err != nil: // most often the limit on open files, which passes
+		case err != nil: // the machine is short of files or memory, which passes
 			slog.Warn("cannot accept a client", "error", err)
 			time.Sleep(100 * time.Millisecond)
-		case srv.connections.Add(1) > 2*int64(srv.config.Limits.Sessions)+1000:
+		case srv.connections.Add(1) > srv.maxConnections:
 			srv.connections.Add(-1) // too many even to be told so
 			_ = conn.Close()
 		default:

@@ -190,7 +190,7 @@ func (s *session) dispatch(m pgwire.Message) error {
 	case 'd', 'c', 'f':
 		return nil // the rest of a COPY that has failed
 	case 'F':
-		return sqlerr.Unsupported("Call the function in a SELECT.", "the function call protocol is not supported")
+		return s.functionCall(body)
 	case kindRefused:
 		if s.handling == 'd' {
 			return nil

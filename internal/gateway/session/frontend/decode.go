@@ -177,3 +177,16 @@ func DecodeExecute(body []byte) (portal []byte, limit int, err error) {
 	portal, limit = c.text(), max(0, c.int32())
 	return portal, limit, c.end()
 }
+
+// DecodeFunctionCall decodes the body of a FunctionCall. It gives the rest as the Arguments of a Bind, in new memory.
+func DecodeFunctionCall(body []byte) (oid uint32, a Arguments, err error) {
+	c := cursor{rest: body}
+	oid = uint32(c.int32())
+	values := c.take(len(c.rest) - 2)
+	resultFormat := c.take(2)
+	if err := c.end(); err != nil {
+		return 0, Arguments{}, err
+	}
+	a, err = DecodeArguments(pgwire.AppendFormats(bytes.Clone(values), resultFormat))
+	return oid, a, err
+}

@@ -79,6 +79,7 @@ func FuzzDecode(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte) {
 		_, _ = DecodeText(body)
 		_, _ = DecodeParse(body)
+		_, _, _ = DecodeFunctionCall(body)
 		_, _, _ = DecodeTarget(body)
 		_, _, _ = DecodeExecute(body)
 		_, _, raw, err := DecodeBind(body)
