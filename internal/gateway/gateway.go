@@ -23,6 +23,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/session/login"
 	"github.com/sluicedb/sluice/internal/gateway/shards"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/hugepages"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/oracle"
 	"github.com/sluicedb/sluice/internal/meta/topology"
@@ -110,6 +111,7 @@ func Run(ctx context.Context, cfg Config) error {
 	background.Go(func() { _ = nodes.Run(links) }) // both return only nil
 	background.Go(func() { _ = clock.Run(links) })
 	background.Go(func() { cores.Follow(links) })
+	background.Go(func() { hugepages.Keep(links) })
 	background.Go(func() { limitMemory(links, baseMemory+uint64(budget.Size())) })
 	slog.Info("waiting for the meta nodes and a shard", "meta", cfg.MetaAddrs)
 	if _, err := nodes.Await(ctx); err != nil {
