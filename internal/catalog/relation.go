@@ -69,7 +69,8 @@ type Relation struct {
 	Policies, Checks []string
 	// ClockInReads says that a view's query or a policy itself asks for the time, and ClockInWrites that a check or a trigger's condition does.
 	ClockInReads, ClockInWrites bool
-	// Fingerprint changes with the definition, the indexes, the placement and the storage files.
+	// Fingerprint changes with the definition, the unique indexes, the placement and the storage files.
+	// Other indexes do not count: an older snapshot gets no cached plan, and PostgreSQL knows which it may use.
 	Fingerprint uint64
 	// Storage changes when the relation is truncated or rewritten.
 	Storage uint32

@@ -129,3 +129,53 @@ func TestLargeObjectsHaveRights(t *testing.T) {
 	s.Want("t|kept", "SELECT lomacl IS NOT NULL, obj_description(oid, 'pg_largeobject') FROM pg_largeobject_metadata WHERE oid = 424242")
 	s.Run("SELECT lo_unlink(424242)")
 }
+
+// The update leaves a row version that only the old snapshot sees, and that the new index lacks.
+func TestANewIndexLeavesAnOpenReaderAlone(t *testing.T) {
+	s, old := begin(t), open(t, 1)
+	k := s.keyOn(1)
+	s.RunEach("CREATE TABLE t (k int, c int) WITH (fillfactor = 50)", "SELECT create_distributed_table('t', 'k')",
+		fmt.Sprintf("INSERT INTO t SELECT %d, generate_series(1, 5000)", k), "ANALYZE t")
+	read := fmt.Sprintf("SELECT count(*) FROM t WHERE k = %d AND c = 1", k)
+	old.Want("1", "BEGIN READ ONLY; "+read)
+	s.RunEach("UPDATE t SET c = -1 WHERE c = 1", "CREATE INDEX ON t (c)")
+	for range 8 {
+		s.Want("0", "BEGIN; "+read+"; COMMIT")
+	}
+	old.Want("1", read)
+	old.Want("1", "SELECT count(*) FROM t WHERE c = 1; COMMIT")
+}
+
+// Each migration waits for a writer, whose row it must then find. Some have an older snapshot, which may restart them.
+func TestDDLMissesNoRowCommittedWhileItWaited(t *testing.T) {
+	s, migrator := begin(t), open(t, 1)
+	const distribute, copies = "SELECT create_distributed_table('t', 'k')", "SELECT create_reference_table('t')"
+	for _, c := range []struct{ place, migrate, check, want, code string }{
+		{distribute, "ALTER TABLE t ADD w int; UPDATE t SET w = v; ALTER TABLE t DROP v", "SELECT count(w) FROM t", "20", ""},
+		{distribute, "ALTER TABLE t RENAME TO u; CREATE TABLE t AS TABLE u; DROP TABLE u", "SELECT count(*) FROM t", "20", ""},
+		{distribute, "ALTER TABLE t ADD id serial", "SELECT count(DISTINCT id) FROM t", "20", ""},
+		{distribute, "ALTER TABLE t ADD CHECK (v < 20)", "SELECT count(*) FROM t", "20", "23514"},
+		{"SELECT", distribute, "SELECT count(*) FROM t JOIN probe USING (k)", "20", ""},
+		{"SELECT", copies, "SELECT count(*) FROM t JOIN probe USING (k)", "20", ""},
+		{copies, "ALTER TABLE t ADD r float8 DEFAULT random()", "SELECT count(DISTINCT r) FROM t, probe", "20", ""},
+	} {
+		for _, start := range []string{"BEGIN", "BEGIN; SELECT count(*) FROM probe"} {
+			s.RunEach("DROP TABLE IF EXISTS t, probe", "CREATE TABLE t (k int, v int)", c.place, "INSERT INTO t SELECT g, g FROM generate_series(1, 10) g",
+				"CREATE TABLE probe AS SELECT generate_series(1, 20) AS k", "SELECT create_distributed_table('probe', 'k')",
+				"BEGIN", "INSERT INTO t SELECT g, g FROM generate_series(11, 20) g")
+			migrator.Run(start)
+			id, done := migrator.ID(), migrator.Start(c.migrate+"; COMMIT")
+			open(t, 0).AwaitBlocked(id)
+			s.Run("COMMIT")
+			_, err := done()
+			migrator.Run("ROLLBACK")
+			if code := testcluster.SQLState(err); code == "40001" && start != "BEGIN" {
+				continue
+			} else if code != c.code {
+				t.Errorf("%s; %s: got %v", start, c.migrate, err)
+			} else {
+				s.Want(c.want, c.check)
+			}
+		}
+	}
+}

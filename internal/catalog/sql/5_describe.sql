@@ -164,8 +164,7 @@ BEGIN
     'ClockInWrites', (SELECT true FROM (SELECT conbin::text FROM pg_constraint WHERE conrelid = target
       UNION ALL SELECT tgqual::text FROM pg_trigger WHERE tgrelid = target) AS s (e) WHERE sluice.reads_clock(e) LIMIT 1),
     'Storage', c.relfilenode::bigint));
-  RETURN d || jsonb_build_object('Fingerprint', hashtextextended(concat(d, ARRAY(
-    SELECT (relfilenode, indisvalid) FROM pg_index JOIN pg_class i ON i.oid = indexrelid WHERE indrelid = target ORDER BY i.oid)), 0) & 9223372036854775807);
+  RETURN d || jsonb_build_object('Fingerprint', hashtextextended(d::text, 0) & 9223372036854775807);
 END $$;
 
 CREATE FUNCTION sluice.describe_function(target oid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
