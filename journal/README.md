@@ -29,7 +29,9 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [classes](classes.md) | How does the analysis of SQL and stored code fail closed? |
 | | [shard-key-hash](shard-key-hash.md) | How do all spellings of a key reach one shard? |
 | Schema | [catalog](catalog.md) | How does a gateway keep a whole, current copy of the schema? |
-| | [sequences](sequences.md) | How do serial values stay unique across shards? |
+| | [sequences](sequences.md) | How do serial values stay in order across shards, in triggers too? |
+| | [upgrades](upgrades.md) | How does a new release change the catalog under prepared transactions? |
+| | [ddl-locks](ddl-locks.md) | How does DDL wait for a table without aborting its users? |
 | | [backups](backups.md) | How does placement get into `pg_dump`'s output? |
 | Clients | [sessions](sessions.md) | How are pipelines queued, and idle sessions kept small? |
 | | [transaction-ids](transaction-ids.md) | Which transactions use up an id, and how does an id stay secret and stopped? |

@@ -36,4 +36,4 @@ Waiters poll, since a waiting backend has a snapshot, for which the holder's `CR
 
 ## Order of interleaved ids
 
-Keeping shards' sequences in step takes a visit to one shard for each insert, or ids made from the time, which do not fit `integer` and break `setval(max(id))`. Neither is cheap, so the manual states the limit.
+Keeping shards' sequences in step takes a visit to one shard for each insert, or ids made from the time, which do not fit `integer` and break `setval(max(id))`. Neither is cheap, so the first release only stated the limit. The visit is now [made](sequences.md).

@@ -2,19 +2,51 @@
 
 ## Problem
 
-`serial` and identity values must be unique across shards, also when they are the shard key, and after `setval`, `RESTART`, a failover or a restore into a cluster of another size. The options below were weighed by reasoning; only the chosen one was built.
+At first a sequence behind a distributed table's ordinary column was *interleaved*: shard i of n gave i, i+n, and so on. That cost nothing, and was wrong in four ways. After 1,000 inserts on one key, `ORDER BY id DESC` gave an old row, and polling with `id > last_seen` missed three rows of four. The multiplied increment showed in the catalog, so `LIKE` and each restore multiplied it again. `pg_sequences` showed one shard's part. And `setval` had to be DDL.
 
-| Option | For | Against |
+A value drawn after another was acknowledged must be the larger. That takes one counter. The hard part is that a trigger on shard 3 needs its value in mid-statement, from an unmodified PostgreSQL.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| The gateway spells out `nextval` and runs it on shard 0, in the transaction | Measured below, as "spelled". Every insert becomes a two-shard commit, and triggers get nothing. Kept for statements of several rows on several shards, where it also gives the rows' order. |
+| Gateways or nodes cache blocks | No order. |
+| Reserve a block before each statement | Nobody knows how many values a trigger will want, and an overrun shows only afterwards. |
+| Stay interleaved, and raise each shard past a shared mark before and after each statement | Two round trips, sparse values, and the increment stays wrong. |
+| **The backend calls out** | Chosen. One mechanism serves `INSERT`, `MERGE`, `COPY`, views, triggers and functions, with no rewriting and so no extra rights. The draw happens where PostgreSQL's would, so after any lock that the statement waited for. |
+
+Only the first and the last were built.
+
+## How
+
+`nextval` is a built-in, and PostgreSQL calls those by OID without reading `pg_proc`. But the planner does read it, and inlines a SQL body. So the body is replaced in place, and defaults that were stored earlier need no change. It must not be strict, or it is not inlined. On shard 0 the same trick makes `nextval` take an xid, which ended the reuse of committed values after a failover however the call is hidden.
+
+On other shards the body asks the node through `dblink`, over a socket on which the node speaks just enough of the protocol. Both nodes keep one request under way for each sequence, and gather the rest. A request never joins one that has begun, which keeps the order. Shard 0 answers once the sequence's WAL record is on two disks. One record covers 32 values, so a lone client waits for that once in 32 inserts. A statement that draws many values fetches an eighth of its count so far at once.
+
+**An identity calls no function.** The first plan was a `BEFORE` trigger that replaces the local value. It cannot tell a drawn value from a given one: comparing with `currval` fails when a function in the same row inserts into the same table. So on other shards the column is stored with a default, and turned back into an identity only while DDL that names its table runs. Shard 0 describes each statement on such a table, which keeps the errors of `GENERATED ALWAYS`, except in stored code.
+
+**A sequence that the transaction has made or locked** is out of the node's reach, and migrations do that all the time. Its plain inserts are spelled. For stored code the sequence is interleaved for one statement, which is safe because nobody else can use it (`gateway/loan`).
+
+Two things were found by tests. Inserts in one pipeline ran on their shards at once and came out as 131, 132, 129, 130, so a batch now ends before a drawing statement for another shard. And a sequence of Sluice's own, which counted `setval` calls, showed up in `pg_sequences`; the node now notices a reset by the values going back. That misses one case: a reset, then uncommitted draws on shard 0 past the node's last value within the same 32, then a failover before any commit there.
+
+`CACHE` is set to 1. A backend's cache was thrown away whenever the backend changed sessions, so `CACHE 20` gave 1, 21, 41.
+
+## Cost
+
+Four shards of three in memory, PostgreSQL 15.18, prepared autocommit inserts with random keys, two alternating runs of 3 s. The machine was shared and overloaded (load 30 on 32 cores), so only the ratios mean anything. CPU is that of all the cluster's processes.
+
+| One row | 1 client, ms | 32 clients, rows/s | 32 clients, µs of CPU a row |
+| --- | --- | --- | --- |
+| interleaved (388c4e5) | 3.0, 2.6 | 4,837, 8,485 | 898, 814 |
+| id given by the client | 2.2, 2.9 | 5,532, 4,447 | 621, 1,067 |
+| **called out** | 6.2, 5.0 | 3,437, 2,779 | 1,558, 2,136 |
+| spelled | 8.1, 3.4 | 1,392, 2,085 | 3,378, 2,559 |
+
+| Many rows | interleaved | now |
 | --- | --- | --- |
-| All values from shard 0 | Exactly PostgreSQL's behaviour. | A value is only safe once shard 0 has replicated it, so every insert commits on shard 0 too. A trigger on another shard cannot get one at all. |
-| Gateways cache blocks from shard 0 | Few visits to shard 0. | Triggers still cannot get one, every `INSERT` and `COPY` must be rewritten, and `setval` must reach all caches. |
-| A separate range for each shard | No coordination. | `setval(max(id))`, which ORMs run after loading data, moves shard 0 into another shard's range. `integer` has too few values to split. |
-| Interleaved: shard i of n gives i, i+n, ... | No coordination, and the value is replicated with its row. Values stay small. | No order across shards. A key's value is needed before its shard is known. |
+| `VALUES` of 20 rows on two keys | 3.7, 3.0 ms | 13.9, 16.5 ms |
+| `COPY` of 200,000 | 0.23, 0.20 s | 0.56, 0.59 s |
+| `INSERT ... SELECT` of 200,000, within shards | 0.27, 0.22 s | 1.11, 1.04 s |
 
-## Decision
-
-Both the first and the last, by use. A sequence behind a shard key or a reference table needs a visit to some shard before the insert anyway, so it stays on shard 0 and gives 1, 2, 3. A sequence behind any other column of a distributed table is interleaved, so the common `(tenant, id)` table inserts on one shard.
-
-`setval` on an interleaved sequence cannot be PostgreSQL's own: between setting shard 0 and realigning it, a concurrent insert would take a value from another shard's series. It runs as DDL, under the lock that `ALTER SEQUENCE` takes against `nextval`.
-
-One idea was dropped: exhausting the unused copies of shard 0's sequences, so that a stray `nextval` elsewhere fails. `ALTER SEQUENCE ... MAXVALUE` would then fail on those copies. The scan of function bodies refuses such calls instead.
+So the order about doubles a small insert. In one run the extra 670 µs were 325 in the inserting backend, 120 in its node, 70 in shard 0's node and 90 in its PostgreSQL, with the rest spread over other processes. Not tried: a binary message in place of the JSON call, and drawing for a whole pipeline or `VALUES` at the gateway in one call.

@@ -53,8 +53,8 @@ type Catalog struct {
 	Shards    int
 	// Deferrable says that some constraint is deferrable.
 	Deferrable bool
-	// Interleaved says that some sequence is; see Relation.Interleaved.
-	Interleaved bool
+	// SharesSequences says that some sequence is Shared.
+	SharesSequences bool
 	// Hidden and HiddenFootprint are what any statement may do through the checks of domains.
 	Hidden          Effects
 	HiddenFootprint Footprint

@@ -109,7 +109,7 @@ func (c *Catalog) functionUsage(f *Function) Usage {
 // needsShardZero reports whether a column's default cannot be computed on the shard of its row.
 func (c *Catalog) needsShardZero(r *Relation, column Column) bool {
 	if sequence := c.relationByOID[column.Sequence]; sequence != nil {
-		return !sequence.Interleaved || column.Name == r.KeyColumn().Name
+		return !sequence.Shared || column.Name == r.KeyColumn().Name
 	}
 	return strings.Contains(column.Default, "(") && c.Analyze(column.Default).Reach != Anywhere
 }

@@ -60,8 +60,8 @@ type Relation struct {
 	RowSecurity, Deferrable, Rules bool
 	// ColumnGrants says that some role has rights on single columns.
 	ColumnGrants bool
-	// Interleaved marks a sequence that other shards than 0 draw from; see Relation.DrawsAnywhere.
-	Interleaved bool
+	// Shared marks a sequence that other shards than 0 draw from; see Relation.DrawsAnywhere.
+	Shared bool
 	// Reads and Calls are the OIDs of the relations and users' functions that a view's query
 	// or a table's policies use. Computes are the functions in constraints, indexes and generated columns.
 	Reads, Calls, Computes []uint32

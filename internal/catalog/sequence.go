@@ -14,7 +14,7 @@ func (c *Catalog) markSharedSequences() {
 	for _, r := range c.relations {
 		for i := range r.Columns {
 			if sequence := c.relationByOID[r.Columns[i].Sequence]; sequence != nil && r.DrawsAnywhere(&r.Columns[i]) {
-				sequence.Interleaved, c.Interleaved = true, true
+				sequence.Shared, c.SharesSequences = true, true
 			}
 		}
 	}

@@ -94,6 +94,7 @@ func TestStoredCodeDrawsInOrder(t *testing.T) {
 		s.Want(fmt.Sprint(step+1), "SELECT add(%d, %[1]d)", step+1)
 	}
 	s.inStep(20)
+	s.refuses("CREATE OR REPLACE FUNCTION add(who int, step int) RETURNS int LANGUAGE sql AS 'INSERT INTO t (k, n) OVERRIDING USER VALUE VALUES (who, 1) RETURNING id'")
 }
 
 func TestATransactionDrawsFromTheSequencesThatItHolds(t *testing.T) {

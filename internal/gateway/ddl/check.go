@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"errors"
 	"regexp"
 	"slices"
@@ -15,7 +16,7 @@ import (
 // check refuses a schema that shards cannot serve, and warns of tables that
 // cannot be written until others have been distributed too.
 func (c *change) check() error {
-	if err := c.checkDomainDefault(); err != nil {
+	if err := cmp.Or(c.checkDomainDefault(), c.checkOverrides()); err != nil {
 		return err
 	}
 	placed := slices.ContainsFunc(c.after.Relations(), c.newlySpread)
@@ -48,6 +49,19 @@ func (c *change) check() error {
 		if spread && f.Implicit && f.Reach != catalog.Anywhere {
 			return sqlerr.Unsupported("Let it read reference tables only.",
 				"function %s is called by an operator, cast, aggregate or domain, and so must be able to run on any shard", f.Name)
+		}
+	}
+	return nil
+}
+
+var overridesUser = regexp.MustCompile(`(?i)\boverriding\s+user\s+value\b`)
+
+// checkOverrides refuses stored code that asks to have its values ignored. Only shard 0 knows which columns are identities.
+func (c *change) checkOverrides() error {
+	for _, f := range c.after.UserFunctions() {
+		old := slices.ContainsFunc(c.before.Functions(nil, f.Schema, f.Name), func(was *catalog.Function) bool { return was.Source == f.Source && was.Reach == f.Reach })
+		if !old && f.Reach == catalog.OneKey && overridesUser.MatchString(f.Source) {
+			return sqlerr.Unsupported("Leave the identity column out of the statement.", "function %s cannot use OVERRIDING USER VALUE on a distributed table", f.Name)
 		}
 	}
 	return nil

@@ -21,7 +21,7 @@ func (r *Run) lend() (err error) {
 }
 
 func (r *Run) mayNeedLoan(s *Statement) bool {
-	if c := r.env.Catalog; !c.Changed || !c.Interleaved || c.Shards == 1 || s.Pauses {
+	if c := r.env.Catalog; !c.Changed || !c.SharesSequences || c.Shards == 1 || s.Pauses {
 		return false
 	}
 	return !accessOf(s.Plan).NoCode
@@ -42,7 +42,7 @@ func accessOf(p *plan.Plan) shardwire.Access {
 // overtakes reports whether the batch's last statement could draw from a sequence before an earlier one has, on another shard.
 func (r *Run) overtakes() bool {
 	last := len(r.jobs) - 1
-	if !r.env.Catalog.Interleaved || !accessOf(r.jobs[last].statement.Plan).Draws {
+	if !r.env.Catalog.SharesSequences || !accessOf(r.jobs[last].statement.Plan).Draws {
 		return false
 	}
 	for i := last - 1; i >= 0; i-- {

@@ -116,7 +116,7 @@ func (s source) checkCall(n *pg.Node) error {
 		return sqlerr.Unsupported("Derive values from a hash, such as hashint8(id).", "setseed is not supported, because sessions share backends")
 	case name == "pg_export_snapshot":
 		return errSharedSnapshot
-	case s.catalog.Interleaved && (name == "lastval" || name == "currval" && !s.namesPlainSequence(n.GetFuncCall().Args)):
+	case s.catalog.SharesSequences && (name == "lastval" || name == "currval" && !s.namesPlainSequence(n.GetFuncCall().Args)):
 		return sqlerr.Unsupported("Use INSERT ... RETURNING.", "%s cannot know which shard's sequence gave the last value", name)
 	}
 	return nil
@@ -135,7 +135,7 @@ func (s source) namesPlainSequence(args []*pg.Node) bool {
 	}
 	if tree.Builtin(arg) != "pg_get_serial_sequence" {
 		r := s.relationNamed(arg)
-		return r != nil && !r.Interleaved
+		return r != nil && !r.Shared
 	}
 	of := append(slices.Clone(arg.GetFuncCall().Args), nil, nil)
 	table := s.relationNamed(of[0])
@@ -143,5 +143,5 @@ func (s source) namesPlainSequence(args []*pg.Node) bool {
 		return false
 	}
 	i := table.ColumnIndex(of[1].GetAConst().GetSval().GetSval())
-	return i >= 0 && !s.interleaves(&table.Columns[i])
+	return i >= 0 && !s.drawsShared(&table.Columns[i])
 }
