@@ -106,21 +106,24 @@ func (t *term) ask(b *branch, home uint32, q shardwire.Resolve) {
 
 // lookup answers once the rows that it has found or written are durable. Lookups that wait for that together share one flush.
 func (s *Service) lookup(t *term, ctx context.Context, q shardwire.Lookup) (shardwire.Findings, error) {
-	turns := s.reading
-	if q.Fence {
-		turns = s.fencing
-	}
-	if err := turns.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	findings, err := t.outcomes.Lookup(q)
-	turns.Release(1)
+	findings, err := s.find(t, ctx, q)
 	if err != nil || !slices.ContainsFunc(findings, func(f shardwire.Finding) bool { return f != shardwire.FoundNothing }) {
 		return findings, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, callPatience)
 	defer cancel()
 	return findings, t.Log.Sync(ctx)
+}
+
+func (s *Service) find(t *term, ctx context.Context, q shardwire.Lookup) (shardwire.Findings, error) {
+	if q.Fence {
+		return t.fences.write(q, t.outcomes.Lookup)
+	}
+	if err := s.reading.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.reading.Release(1)
+	return t.outcomes.Lookup(q)
 }
 
 func (t *term) pin(_ context.Context, pins shardwire.Pins) (struct{}, error) {

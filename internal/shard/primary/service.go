@@ -67,7 +67,7 @@ type Service struct {
 	config  Config
 	serving atomic.Pointer[term]
 	// Lookups take turns, so that a burst starts no backends and leaves connections to resolution.
-	reading, fencing *semaphore.Weighted
+	reading *semaphore.Weighted
 	// past sums the counts of earlier terms.
 	past atomic.Pointer[counts]
 }
@@ -80,7 +80,7 @@ func New(config Config) *Service {
 	if config.MaxBackends == 0 {
 		config.MaxBackends = DefaultMaxBackends
 	}
-	s := &Service{config: config, reading: semaphore.NewWeighted(2), fencing: semaphore.NewWeighted(1)}
+	s := &Service{config: config, reading: semaphore.NewWeighted(2)}
 	s.past.Store(countsOf(core.Counts{}, &lanes{}))
 	_ = prometheus.Register(s) // it fails only for a process's second Service
 	return s

@@ -29,6 +29,7 @@ type term struct {
 	token  []byte
 	began  time.Time
 
+	fences fences
 	// Commits, resolution and lookups have connections of their own, so clients cannot starve them.
 	clients   *pool.Pool
 	internal  *pool.Pool // gateways' statements as the superuser

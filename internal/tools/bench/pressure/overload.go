@@ -19,7 +19,7 @@ import (
 
 // Commands returns the scenarios.
 func Commands() []*cobra.Command {
-	return []*cobra.Command{overloadCommand(), hotRowCommand(), deadlockCommand(), stallCommand()}
+	return []*cobra.Command{overloadCommand(), hotRowCommand(), crowdCommand(), deadlockCommand(), stallCommand()}
 }
 
 // change returns a transaction of steps whose outcome is recorded.
