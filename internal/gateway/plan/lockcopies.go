@@ -64,6 +64,12 @@ type copyLock struct {
 // lockCopies runs a query with the names of the reference rows that it locks as further columns, and then locks those on all shards.
 func (b *builder) lockCopies(bound *scope.Statement, last bool) (fragment, error) {
 	s := bound.Root.Select
+	for _, t := range bound.Root.Sources {
+		unread := func(name string) bool { return !t.Fields[t.Relation.ColumnIndex(name)].Column.Used }
+		if b.locksCopies(t) && slices.ContainsFunc(rowName(t.Relation), unread) && !b.borrow(t.Relation, "SELECT") {
+			return fragment{}, sqlerr.Unsupported("Select its primary key too.", "the copies of %s are locked by primary key, which this role may not be allowed to read", t.Relation.Name)
+		}
+	}
 	locks, hidden := b.addRowNames(bound.Root)
 	// Each step that only locks can have a snapshot of its own, and so wait for as long as it must.
 	afresh := last && len(b.steps) == 0 && b.caller.ReadsCommitted

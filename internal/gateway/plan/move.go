@@ -90,8 +90,8 @@ var errVolatileKey = sqlerr.Unsupported("Get the new key with a SELECT first.", 
 // keepShards does an UPDATE of the shard key in place, and refuses it at the first row that would have to move.
 func (b *builder) keepShards(bound *scope.Statement) (fragment, error) {
 	q, r := bound.Root, bound.Root.Target.Relation
-	// Reading the old key brings in the policies for SELECT.
-	if r.RowSecurity && !slices.ContainsFunc(q.Target.Fields, func(f scope.Field) bool { return f.Column.Used }) {
+	// Reading the old key brings in the rights and policies for SELECT.
+	if (r.RowSecurity || b.caller.Restricted) && !slices.ContainsFunc(q.Target.Fields, func(f scope.Field) bool { return f.Column.Used }) {
 		return fragment{}, errUnfit
 	}
 	for _, key := range b.assignedKeys(bound, q) {

@@ -14,7 +14,7 @@ import (
 // A rewrite that does otherwise must guard both ways. It calls checkOriginal, so that it allows no more than
 // the statement would. And it calls borrow, so that a caller who lacks what only the rewrite needs gets another plan.
 
-// Right is a privilege on a whole relation, as GRANT names it.
+// Right is a privilege on a whole relation, as GRANT names it. UPDATE is only for locking rows, so that of any column will do.
 type Right struct{ Schema, Relation, Privilege string }
 
 // borrow notes rights that a rewrite needs and the statement may not. It reports false if the rewrite must not be used.

@@ -85,7 +85,7 @@ func (b *builder) changeByKey(bound *scope.Statement) (fragment, error) {
 	}
 	// The first step is subject to the policies and rights of SELECT and UPDATE, whatever the statement is.
 	if r.RowSecurity || !b.borrow(r, "SELECT", "UPDATE") {
-		return fragment{}, sqlerr.Unsupported(refusal.Hint, "%s, which takes the rights to read and update all of it", refusal.Message)
+		return fragment{}, sqlerr.Unsupported(refusal.Hint, "%s, which takes the rights to read and lock all its rows", refusal.Message)
 	}
 	if err := b.checkOriginal(); err != nil {
 		return fragment{}, err

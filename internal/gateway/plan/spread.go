@@ -245,7 +245,7 @@ func (s source) isComposite(oid uint32) bool {
 var errSetsAcrossShards = sqlerr.Unsupported("Confine the statement to one shard key. Against recursion a trigger can use pg_trigger_depth().",
 	"a function or trigger that changes a setting cannot run on several shards")
 
-var errKeyedCall = sqlerr.Unsupported("Give its key as a constant or parameter, and use only rows with that key in the statement.",
+var errKeyedCall = sqlerr.Unsupported("Give its key as a constant or parameter, and use only rows with that key in the statement. To call it for a few rows, select their keys first.",
 	"a function that stays on one key's shard cannot be given that shard here")
 
 // checkColumns makes sure that the client gets the columns that it was promised.

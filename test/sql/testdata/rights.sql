@@ -51,6 +51,16 @@ GRANT SELECT (cash), UPDATE (cash) ON till TO author
 SET ROLE author
 SELECT cash FROM till ORDER BY cash FOR UPDATE
 RESET ROLE
+GRANT SELECT ON till TO author
+GRANT SELECT (fee), UPDATE (fee) ON tariff TO author
+SET ROLE author
+SELECT k FROM till ORDER BY k LIMIT 2 FOR UPDATE
+refused: SELECT fee FROM tariff FOR UPDATE
+RESET ROLE
+REVOKE UPDATE ON till FROM author
+SET ROLE author
+error: SELECT k FROM till WHERE cash < 0 ORDER BY k LIMIT 2 FOR UPDATE
+RESET ROLE
 REVOKE ALL ON till FROM author
 
 -- A view has its owner's rights, whoever reads it.
