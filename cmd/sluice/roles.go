@@ -77,6 +77,7 @@ own PostgreSQL. To replace a lost member, start a node under that member's name.
 	flags := cmd.Flags()
 	flags.IntVar(&c.Shard, "shard", 0, "the shard's `number`, from 0")
 	flags.StringVar(&c.PostgresAddr, "pg-addr", "", "the `host:port` at which the shard's other members reach this one's PostgreSQL")
+	flags.StringVar(&c.Zone, "zone", "", "the `name` of the zone or rack that this machine may fail with; primaries are spread over zones")
 	postgresBinFlag(flags, &c.PostgresBin)
 	flags.AddFlagSet(shardTuning(&c))
 	require(cmd, "data-dir", "shard", "pg-addr")

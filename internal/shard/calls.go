@@ -25,6 +25,7 @@ const (
 type Status struct {
 	Name  string `json:"name"`
 	Shard int    `json:"shard"`
+	Zone  string `json:"zone,omitempty"`
 	PID   int    `json:"pid"`
 	// PostgresPID is the postmaster's, or 0 while PostgreSQL is not running.
 	PostgresPID int `json:"postgres_pid"`
@@ -67,6 +68,10 @@ func (n *node) mux() *link.Mux {
 	link.HandleCall(mux, methodSwitch, n.takeOver)
 	link.HandleCall(mux, methodYield, n.yield)
 	link.HandleCall(mux, methodExcuse, n.answerExcuse)
+	link.HandleCall(mux, methodSuccessors, n.answerSuccessors)
+	link.HandleCall(mux, methodMove, n.answerMove)
+	link.HandleCall(mux, methodOffer, n.answerOffer)
+	link.HandleCall(mux, methodPing, func(_ context.Context, none struct{}) (struct{}, error) { return none, nil })
 	link.HandleCall(mux, methodTrial, n.answerTrial)
 	link.HandleCall(mux, methodReplay, n.answerReplay)
 	link.HandleCall(mux, methodTrouble, n.answerTrouble)
@@ -84,7 +89,7 @@ func (n *node) isMember(addr string) bool {
 }
 
 func (n *node) answerStatus(context.Context, struct{}) (Status, error) {
-	status := Status{Name: n.Name, Shard: n.Shard, PID: os.Getpid(), State: "starting", InDoubt: n.service.Stats().InDoubt}
+	status := Status{Name: n.Name, Shard: n.Shard, Zone: n.Zone, PID: os.Getpid(), State: "starting", InDoubt: n.service.Stats().InDoubt}
 	needs := n.needs()
 	// This looks at a disk, which must not happen under the lock.
 	if started, _ := n.current(); started != (election.Status{}) {
@@ -119,6 +124,8 @@ func (n *node) answerStatus(context.Context, struct{}) (Status, error) {
 func (n *node) takeOver(ctx context.Context, _ struct{}) (none struct{}, err error) {
 	ctx, cancel := context.WithTimeout(ctx, switchTime)
 	defer cancel()
+	n.pin()
+	defer n.pin()
 	before, _ := n.current()
 	switch {
 	case before.Serving:

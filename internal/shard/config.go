@@ -20,6 +20,8 @@ type Config struct {
 	Addr string
 	// PostgresAddr is the host:port at which the shard's other members reach this one's PostgreSQL.
 	PostgresAddr string
+	// Zone names the machines that may fail together with this one. It may be empty.
+	Zone string
 	// ListenHost is the interface to listen on, if not the host of Addr and PostgresAddr.
 	ListenHost string
 	// Meta lists the meta nodes' addresses.

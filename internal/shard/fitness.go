@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"sync"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/shard/election"
+	"github.com/sluicedb/sluice/internal/shard/placement"
 	"github.com/sluicedb/sluice/internal/shard/primary"
 	"github.com/sluicedb/sluice/internal/shard/wal"
 	"github.com/sluicedb/sluice/internal/timestamp"
@@ -44,7 +44,8 @@ var (
 
 // fitness is what a node keeps of this across its terms.
 type fitness struct {
-	tryingDisk sync.Mutex
+	// diskTrials holds a token while a trial write is under way.
+	diskTrials chan struct{}
 	// These belong to the examination, of which one runs at a time.
 	steppedDown time.Duration
 	doublings   int
@@ -195,6 +196,7 @@ func (n *node) stepDown(to int, t trouble) bool {
 		return false
 	}
 	n.doublings, n.steppedDown = min(n.doubled()+1, maxDoublings), alarm.Now()
+	n.setBack(placement.AfterSlowness)
 	n.handle(step)
 	n.setProblem("stepped down: " + reasons[t])
 	// The log may be on the disk that hangs, so it comes last.
@@ -207,9 +209,8 @@ func (n *node) answerTrial(ctx context.Context, t trouble) (none struct{}, err e
 	if t == noMeta {
 		return none, n.tryMeta(ctx)
 	}
-	if status, _ := n.current(); status.Term == 0 || !n.tryingDisk.TryLock() {
+	if status, _ := n.current(); status.Term == 0 {
 		return none, errors.New("this member's disk is not ready")
 	}
-	defer n.tryingDisk.Unlock()
-	return none, n.postgres.TryDisk()
+	return none, n.tryDisk(ctx)
 }

@@ -35,12 +35,21 @@ func (n *node) awaitReplay(ctx context.Context, member int) error {
 	return n.postgres.AwaitReplay(ctx, member)
 }
 
-// awaitLongTransactions returns when none is open, or patience has run out.
+// awaitLongTransactions returns when none is open, or patience has run out. One that
+// holds no backend here counts too, since a new primary could not give it its snapshot.
 func (n *node) awaitLongTransactions(ctx context.Context, patience time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for {
-		if open, _ := n.postgres.HasTransactionOlderThan(ctx, longTransaction); !open || !rest(ctx, upkeepInterval) {
+		earlier, err := n.service.Oracle().Tick(ctx)
+		if err != nil || !rest(ctx, longTransaction) {
+			return
+		}
+		oldest, _ := n.service.Oracle().Horizon(ctx) // it fails only when ctx ends
+		if oldest.Less(earlier) {
+			continue
+		}
+		if open, _ := n.postgres.HasTransactionOlderThan(ctx, longTransaction); !open {
 			return
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 
 	"github.com/sluicedb/sluice/internal/datadir"
+	"github.com/sluicedb/sluice/internal/shard/placement"
 )
 
 const (
@@ -26,6 +27,8 @@ type identity struct {
 	Name    string `json:"name"`
 	// Incarnation is that of the last node that ran here.
 	Incarnation uint64 `json:"incarnation"`
+	// Setbacks counts the restarts, so that a machine that keeps failing is given no primaries.
+	Setbacks placement.Setbacks `json:"setbacks,omitzero"`
 }
 
 // home is a node's directory.
@@ -73,7 +76,7 @@ func (h *home) load() error {
 	case found.Shard != h.Shard || found.Name != h.Name:
 		return fmt.Errorf("it belongs to member %q of shard %d", found.Name, found.Shard)
 	}
-	h.Incarnation = found.Incarnation
+	h.Incarnation, h.Setbacks = found.Incarnation, found.Setbacks
 	return nil
 }
 

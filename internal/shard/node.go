@@ -24,6 +24,7 @@ import (
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/shard/election"
+	"github.com/sluicedb/sluice/internal/shard/placement"
 	"github.com/sluicedb/sluice/internal/shard/postgres"
 	"github.com/sluicedb/sluice/internal/shard/primary"
 )
@@ -67,6 +68,9 @@ type node struct {
 	failedTerms int
 	// collation describes one whose version here is not the data's.
 	collation string
+	setbacks  placement.Setbacks
+	// pinnedUntil keeps this primary where an operator has put it.
+	pinnedUntil time.Duration
 }
 
 // Run runs a shard node until ctx ends, and stops its PostgreSQL before it
@@ -94,6 +98,7 @@ func run(ctx context.Context, config Config, newService func(*node) service) err
 	background, stop := context.WithCancel(context.WithoutCancel(ctx))
 	group, background := errgroup.WithContext(background)
 	n := &node{Config: config, ctx: background, dialer: link.NewDialer(config.Secret), changed: make(chan struct{})}
+	n.diskTrials = make(chan struct{}, 1)
 	defer n.dialer.Close()
 	n.topology = topology.NewClient(config.Meta, n.dialer)
 	n.service = newService(n)
@@ -144,7 +149,7 @@ func (n *node) live(ctx context.Context, install postgres.Install, home *home) e
 	n.mu.Lock()
 	n.postgres, n.id, n.size = server, id, layout.Replicas
 	n.member = election.New((*env)(n), id, n.size, record, alarm.Now())
-	n.timer = timer
+	n.timer, n.setbacks = timer, home.Setbacks
 	n.mu.Unlock()
 	go func() {
 		for rang := true; rang; rang = timer.Wait() {
@@ -164,6 +169,12 @@ func (n *node) live(ctx context.Context, install postgres.Install, home *home) e
 	observer.Go(func() { fail(n.observe(observing)) })
 	go n.keepUp(ctx)
 	go n.checkUp(ctx)
+	if n.size > 1 {
+		go n.watchPace(ctx)
+	}
+	if n.size > 1 && n.Shard == 0 {
+		go n.spread(ctx)
+	}
 	if _, err = n.await(ctx, func(s election.Status) bool { return s.Replaced }); err != nil {
 		return context.Cause(ctx)
 	}

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/shard/election"
+	"github.com/sluicedb/sluice/internal/shard/placement"
 )
 
 var errTermOver = errors.New("a later term has begun")
@@ -42,7 +44,7 @@ func (n *node) update(ctx context.Context, shard topology.Shard, change func(*to
 
 // enrol gives this node the member's next incarnation, and waits until the shard has all its members.
 func (n *node) enrol(ctx context.Context, home *home, size int) (election.ID, election.Record, error) {
-	self := topology.Member{Name: n.Name, Addr: n.Addr, PostgresAddr: n.PostgresAddr}
+	self := topology.Member{Name: n.Name, Addr: n.Addr, PostgresAddr: n.PostgresAddr, Zone: n.Zone}
 	isSelf := func(m topology.Member) bool { return m.Name == n.Name }
 	led := false
 	shard, err := n.topology.Read(ctx, n.Shard)
@@ -68,6 +70,9 @@ func (n *node) enrol(ctx context.Context, home *home, size int) (election.ID, el
 		return election.ID{}, election.Record{}, err
 	}
 	home.Incarnation = self.Incarnation
+	if self.Incarnation > 1 {
+		home.Setbacks.Add(time.Now(), placement.AfterOutage)
+	}
 	if err := home.save(); err != nil {
 		slog.Warn("cannot write "+identityFile, "error", err) // a member with a full disk must still start
 	}

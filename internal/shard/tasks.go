@@ -15,6 +15,7 @@ import (
 	"github.com/sluicedb/sluice/internal/crashpoint"
 	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/shard/election"
+	"github.com/sluicedb/sluice/internal/shard/placement"
 	"github.com/sluicedb/sluice/internal/shard/postgres"
 	"github.com/sluicedb/sluice/internal/shard/primary"
 	"github.com/sluicedb/sluice/internal/shard/wal"
@@ -184,6 +185,8 @@ func (n *node) lead(ctx context.Context, task election.Task) error {
 	if errors.Is(context.Cause(ctx), errHandover) {
 		n.postgres.HandOver(handoverTime)
 		crashpoint.Reach("handed-over")
+	} else {
+		n.setBack(placement.AfterOutage)
 	}
 	n.postgres.Stop(0)
 	return group.Wait()

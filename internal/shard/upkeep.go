@@ -145,17 +145,10 @@ func (n *node) interrupt(status election.Status, cause error) bool {
 
 // standbys asks the other members how they are, and leaves out those that do not answer.
 func (n *node) standbys(ctx context.Context) map[int]Status {
-	answers := map[int]Status{}
-	for i := range n.size {
-		if i == n.id.Index {
-			continue
-		}
-		asking, cancel := context.WithTimeout(ctx, time.Second)
-		if status, err := AskStatus(asking, n.dialer, n.peer(i).Addr); err == nil {
-			answers[i] = status
-		}
-		cancel()
-	}
+	answers := askEach(ctx, n.members(), func(ctx context.Context, i int) (Status, error) {
+		return AskStatus(ctx, n.dialer, n.peer(i).Addr)
+	})
+	delete(answers, n.id.Index)
 	return answers
 }
 

@@ -38,6 +38,8 @@ type Options struct {
 	Shards, Replicas, Gateways int
 	// ShardFlags and GatewayFlags are further flags, each "--name=value".
 	ShardFlags, GatewayFlags []string
+	// Hosts gives nodes, by name, other loopback addresses, and so other machines.
+	Hosts map[string]string
 	// CrashPoints builds the nodes with crash points, for CrashAt.
 	CrashPoints bool
 }
@@ -116,7 +118,7 @@ func Prepare(options Options) (*Cluster, error) {
 	spec := local.Spec{
 		Shards: cmp.Or(options.Shards, 3), Replicas: cmp.Or(options.Replicas, 1), Gateways: cmp.Or(options.Gateways, 2),
 		ShardFlags:   append([]string{"--shared-buffers=32MB", "--max-wal-mb=128"}, options.ShardFlags...),
-		GatewayFlags: options.GatewayFlags,
+		GatewayFlags: options.GatewayFlags, Hosts: options.Hosts,
 	}
 	c := &Cluster{}
 	if spec.Port, c.releasePorts, err = ports.Reserve(spec.Ports()); err != nil {

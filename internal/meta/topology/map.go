@@ -41,6 +41,8 @@ type Member struct {
 	Addr string `json:"addr"`
 	// PostgresAddr takes replication connections.
 	PostgresAddr string `json:"postgres_addr"`
+	// Zone names the machines that may fail together.
+	Zone string `json:"zone,omitempty"`
 	// Incarnation rises each time a node starts under this name. Earlier ones no longer count.
 	Incarnation uint64 `json:"incarnation,omitempty"`
 }

@@ -41,7 +41,7 @@ func (m *Member) hearLeader(from ID, msg Message) {
 	m.granted = msg.Asked
 	// A leader that can send but not hear has no lease, and is no sign of life.
 	if msg.Leased {
-		m.suspectAt = m.now + Patience
+		m.suspectAt = m.now + m.patienceWith(msg.Late)
 	}
 	if msg.Serving {
 		m.fruitless, m.unfitUntil, m.lastServed = 0, 0, m.term
@@ -116,7 +116,7 @@ func (m *Member) gossip() {
 	for i, p := range m.others {
 		msg := Message{From: m.id, State: common}
 		if m.role == Leader {
-			msg.Asked, msg.Admission = m.now, p.admission
+			msg.Asked, msg.Late, msg.Admission = m.now, m.late.worst, p.admission
 			if p.Term < m.term || p.Join.Number == 0 {
 				msg.History = m.history
 			}

@@ -61,6 +61,8 @@ type Member struct {
 	full, leaving bool
 	sequence      uint64
 	beatAt        time.Duration
+	wakeAt        time.Duration
+	late          lateness
 }
 
 // termState is forgotten with each new term.
@@ -114,7 +116,7 @@ type grant struct {
 // New starts a member of a shard of the given size. The record must be one in
 // which the meta nodes had just stored id. Times must be positive, and count suspension.
 func New(env Env, id ID, size int, record Record, now time.Duration) *Member {
-	m := &Member{env: env, id: id, size: size, now: now, term: record.Term, lastServed: record.Served, roster: record.Roster}
+	m := &Member{env: env, id: id, size: size, now: now, wakeAt: now, term: record.Term, lastServed: record.Served, roster: record.Roster}
 	// One that led had waited its grants out, and has made none since.
 	if size > 1 && record.Term > 0 && !record.Led {
 		m.grant.until = now + grantTime // an earlier incarnation may just have granted one
@@ -128,12 +130,14 @@ func (m *Member) Handle(now time.Duration, e Event) {
 	if gap := now - m.now; gap > stallTime && !m.suspects() {
 		m.suspectAt += gap - Heartbeat
 	}
+	m.late.note(now, now-m.wakeAt)
 	m.now = now
 	e.apply(m)
 	m.elect()
 	m.lead()
 	m.drive()
 	m.gossip()
+	m.wakeAt = m.Wake()
 }
 
 // Wake returns when the member next needs a Tick.

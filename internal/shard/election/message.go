@@ -86,6 +86,8 @@ type Message struct {
 	State
 	// Asked is a leader's request for a lease: the time on its own clock.
 	Asked time.Duration `json:",omitzero"`
+	// Late is how late a leader has lately woken.
+	Late time.Duration `json:",omitzero"`
 	// History comes from a promoted leader until the recipient asks to join.
 	History *wal.History `json:",omitzero"`
 }

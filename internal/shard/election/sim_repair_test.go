@@ -76,3 +76,20 @@ func TestMemberThatFailsToServeLeavesTheNextTermToOthers(t *testing.T) {
 		}
 	})
 }
+
+func TestLeaderThatIsShortOfProcessorTimeStays(t *testing.T) {
+	searchCalm(t, func(w *world) {
+		leader, term := w.primary(), w.record.Term
+		for stall := 400 * time.Millisecond; stall < 2*time.Second; stall += 100 * time.Millisecond {
+			w.pause(leader, stall)
+			w.run(stall + 20*time.Millisecond + w.upTo(time.Second))
+		}
+		if w.record.Term != term {
+			w.fail("an election took place")
+		}
+		w.pause(leader, time.Minute)
+		if w.run(Patience + maxAllowance + 400*time.Millisecond); w.record.Served != term+1 {
+			w.fail("once it stopped for good, it was not replaced in time")
+		}
+	})
+}

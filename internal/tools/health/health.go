@@ -44,8 +44,9 @@ const probeLimit = 2 * time.Second
 type Report struct {
 	DSNs []string `json:"dsns"`
 	// InDoubt counts transactions that have been prepared for over a second.
-	InDoubt int    `json:"in_doubt"`
-	Nodes   []Node `json:"nodes"`
+	InDoubt int       `json:"in_doubt"`
+	Nodes   []Node    `json:"nodes"`
+	Shared  []Sharing `json:"shared,omitempty"`
 }
 
 // Node is one node's part of a Report.
@@ -69,6 +70,7 @@ type Node struct {
 // Member is what only a shard node has.
 type Member struct {
 	Shard        int    `json:"shard"`
+	Zone         string `json:"zone,omitempty"`
 	Primary      bool   `json:"primary"`
 	CaughtUp     bool   `json:"caught_up"`
 	Term         uint64 `json:"term"`
@@ -89,6 +91,7 @@ func (r *Report) Probe(ctx context.Context, dialer *link.Dialer) {
 	}
 	probing.Wait()
 	r.reconcile()
+	r.Shared = r.findSharing()
 }
 
 // reconcile corrects what members say of themselves before they have heard of their shard's
@@ -125,7 +128,7 @@ func (n *Node) Probe(ctx context.Context, dialer *link.Dialer) {
 		var s shard.Status
 		if s, err = shard.AskStatus(ctx, dialer, n.Addr); err == nil {
 			n.PID, n.State, n.Healthy, n.Problem = s.PID, s.State, (s.Primary || s.CaughtUp) && !s.Unsound, s.Problem
-			n.Member = &Member{s.Shard, s.Primary, s.CaughtUp, s.Term, s.PostgresPID, n.PostgresAddr, s.InDoubt, s.Unsound}
+			n.Member = &Member{s.Shard, s.Zone, s.Primary, s.CaughtUp, s.Term, s.PostgresPID, n.PostgresAddr, s.InDoubt, s.Unsound}
 		}
 	case Meta:
 		var s meta.Status
@@ -203,12 +206,19 @@ func (r Report) Print(w io.Writer) error {
 		if n.Member != nil && n.Term != 0 {
 			state += fmt.Sprintf(", term %d", n.Term)
 		}
+		if n.Member != nil && n.Zone != "" {
+			state += ", zone " + n.Zone
+		}
 		if n.Problem != "" {
 			state += ": " + n.Problem
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", n.Name, n.Role, n.Addr, pid, healthy, state)
 	}
-	fmt.Fprintf(table, "\nTransactions in doubt: %d\n", r.InDoubt)
+	fmt.Fprintln(table)
+	for _, shared := range r.Shared {
+		fmt.Fprintln(table, shared)
+	}
+	fmt.Fprintf(table, "Transactions in doubt: %d\n", r.InDoubt)
 	for _, dsn := range r.DSNs {
 		fmt.Fprintln(table, dsn)
 	}

@@ -38,7 +38,7 @@ func Remote(ctx context.Context, metaAddrs []string, key secret.Secret) (Report,
 	}
 	for i, s := range known.Shards {
 		for _, m := range s.Members {
-			report.Nodes = append(report.Nodes, Node{Name: m.Name, Role: Shard, Addr: m.Addr, Member: &Member{Shard: i, PostgresAddr: m.PostgresAddr}})
+			report.Nodes = append(report.Nodes, Node{Name: m.Name, Role: Shard, Addr: m.Addr, Member: &Member{Shard: i, Zone: m.Zone, PostgresAddr: m.PostgresAddr}})
 		}
 		for range known.Replicas - len(s.Members) {
 			report.Nodes = append(report.Nodes, Node{Name: fmt.Sprintf("shard-%d-?", i), Role: Shard, State: "never started", Member: &Member{Shard: i}})

@@ -1,0 +1,178 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/shard/election"
+	"github.com/sluicedb/sluice/internal/shard/placement"
+	"github.com/sluicedb/sluice/internal/shard/wal"
+)
+
+// A primary that commits can still be in a slow zone, or on a slow disk. It
+// compares its pace with that of the standbys on other machines.
+const (
+	methodPing  = "member.ping"
+	methodOffer = "member.offer"
+
+	// A primary measures every paceInterval while it commits or seems slow, and else every idlePaceInterval.
+	paceInterval     = time.Second
+	idlePaceInterval = 5 * time.Second
+	// slowRounds is how many times in a row a standby must be much quicker.
+	slowRounds = 4
+	// slowPatience bounds each step of the handover, since clients suffer meanwhile.
+	slowPatience = 2 * time.Second
+	// measureTime bounds one measurement.
+	measureTime = 500 * time.Millisecond
+)
+
+// watchPace runs until ctx ends.
+func (n *node) watchPace(ctx context.Context) {
+	var quicker [election.MaxMembers]int // the rounds in a row, for each standby
+	var measured time.Duration
+	var committed wal.LSN
+	for rest(ctx, paceInterval) {
+		log := n.leadingLog()
+		if log == nil || len(n.elsewhere()) == 0 {
+			clear(quicker[:])
+			continue
+		}
+		before := committed
+		committed = log.Durable()
+		if committed == before && slices.Max(quicker[:]) == 0 && alarm.Now() < measured+idlePaceInterval {
+			continue
+		}
+		measured = alarm.Now()
+		own := n.pace(ctx)
+		var offers map[int]placement.Pace
+		if own.MaybeSlow() {
+			offers = n.offers(ctx)
+		}
+		for i := range quicker {
+			quicker[i]++
+			if pace, ok := offers[i]; !ok || !own.MuchSlowerThan(pace) {
+				quicker[i] = 0
+			}
+		}
+		// Shards try their standbys in different orders, so that a slow zone's primaries do not all go to one other.
+		for i := range n.size - 1 {
+			if to := (n.id.Index + 1 + (i+n.Shard)%2) % n.size; quicker[to] >= slowRounds {
+				n.makeWay(ctx, to, own, offers[to])
+				clear(quicker[:])
+			}
+		}
+	}
+}
+
+func (n *node) makeWay(ctx context.Context, to int, own, theirs placement.Pace) {
+	slog.Warn("handing over to a much quicker member", "successor", n.peer(to).Name,
+		"network", own.Network, "disk", own.Disk, "its_network", theirs.Network, "its_disk", theirs.Disk)
+	n.awaitLongTransactions(ctx, slowPatience)
+	preparing, cancel := context.WithTimeout(ctx, slowPatience)
+	defer cancel()
+	_ = n.prepareHandover(preparing, to) // it only shortens the handover
+	n.setBack(placement.AfterSlowness)
+	// Unlike a Yield, this keeps a member whose log ends beyond the others' out of the election.
+	n.handle(election.StepDown{To: to})
+}
+
+// members returns the indexes of all.
+func (n *node) members() []int { return []int{0, 1, 2}[:n.size] }
+
+// elsewhere returns the members that are on another machine, or in another zone.
+func (n *node) elsewhere() []int {
+	return slices.DeleteFunc(n.members(), func(i int) bool { return siteOf(n.peer(i)) == siteOf(n.peer(n.id.Index)) })
+}
+
+// offers returns the pace of each standby elsewhere that could take over now.
+func (n *node) offers(ctx context.Context) map[int]placement.Pace {
+	return askEach(ctx, slices.DeleteFunc(n.elsewhere(), func(i int) bool { return !n.canYield(i) }),
+		func(ctx context.Context, i int) (pace placement.Pace, err error) {
+			err = n.dialer.Call(ctx, n.peer(i).Addr, methodOffer, struct{}{}, &pace)
+			return pace, err
+		})
+}
+
+func (n *node) answerOffer(ctx context.Context, _ struct{}) (placement.Pace, error) {
+	if !n.welcomesPrimary() {
+		return placement.Pace{}, errors.New("this member has been in trouble lately")
+	}
+	return n.pace(ctx), nil
+}
+
+func (n *node) pace(ctx context.Context) placement.Pace {
+	var pace placement.Pace
+	var measuring sync.WaitGroup
+	measuring.Go(func() { pace.Disk = quickest(ctx, n.tryDisk) })
+	trips := askEach(ctx, n.members(), func(ctx context.Context, i int) (time.Duration, error) {
+		return quickest(ctx, func(ctx context.Context) error {
+			return n.dialer.Call(ctx, n.peer(i).Addr, methodPing, struct{}{}, &struct{}{})
+		}), nil
+	})
+	measuring.Wait()
+	pace.Queueing = trips[n.id.Index]
+	delete(trips, n.id.Index)
+	pace.Network = slices.Min(slices.Collect(maps.Values(trips)))
+	return pace
+}
+
+// quickest times a few tries, since a slow path is never quick and a busy one sometimes is. A failure counts as measureTime.
+func quickest(ctx context.Context, try func(context.Context) error) time.Duration {
+	const tries, quickEnough = 3, time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, measureTime)
+	defer cancel()
+	least := measureTime
+	for i := 0; i < tries && least > quickEnough && ctx.Err() == nil; i++ {
+		began := alarm.Now()
+		if try(ctx) == nil {
+			least = min(least, alarm.Now()-began)
+		}
+	}
+	return least
+}
+
+// tryDisk returns when ctx ends even if the disk hangs, and then fails until that write has ended.
+func (n *node) tryDisk(ctx context.Context) error {
+	select {
+	case n.diskTrials <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	written := make(chan error, 1)
+	go func() {
+		written <- n.postgres.TryDisk()
+		<-n.diskTrials
+	}()
+	select {
+	case err := <-written:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// askEach asks all at once, and leaves out the members that fail or take over a second.
+func askEach[T any](ctx context.Context, members []int, ask func(context.Context, int) (T, error)) map[int]T {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	answers := map[int]T{}
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for _, i := range members {
+		asking.Go(func() {
+			if answer, err := ask(ctx, i); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				answers[i] = answer
+			}
+		})
+	}
+	asking.Wait()
+	return answers
+}

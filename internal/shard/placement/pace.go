@@ -1,0 +1,63 @@
+package placement
+
+import "time"
+
+// Pace is how long the two waits of a commit would take on a member.
+type Pace struct {
+	// Network is a round trip to the nearest other member, and Disk a durable write.
+	Network, Disk time.Duration
+	// Queueing is a round trip to the member itself, which only a lack of processor time makes long.
+	Queueing time.Duration
+}
+
+// slack is a difference in pace that is never worth a switch.
+const slack = 10 * time.Millisecond
+
+func (p Pace) total() time.Duration { return p.Network + p.Disk }
+
+// net leaves out what a busy processor explains, generously: the load would follow the primary.
+func (p Pace) net() time.Duration { return p.total() - 4*p.Queueing }
+
+// MaybeSlow reports whether any standby could be quick enough for MuchSlowerThan.
+func (p Pace) MaybeSlow() bool { return p.MuchSlowerThan(Pace{}) }
+
+// MuchSlowerThan reports whether a primary should make way for a standby.
+func (p Pace) MuchSlowerThan(standby Pace) bool { return p.net() > 2*standby.total()+slack }
+
+// AboutAsQuickAs reports whether a standby may take over from a primary for the sake of an even spread.
+func (p Pace) AboutAsQuickAs(primary Pace) bool {
+	return p.net() <= primary.total()+primary.total()/2+slack/2
+}
+
+// How long a member is given no primary after its first setback.
+const (
+	AfterOutage   = 10 * time.Second
+	AfterSlowness = 30 * time.Second
+
+	maxDoublings = 4
+	// forgetTime is how long a member must then do well for its setbacks to be forgotten.
+	forgetTime = 5 * time.Minute
+)
+
+// Setbacks is a member's record of outages and slowness. The zero value has none.
+type Setbacks struct {
+	Count int       `json:"count"`
+	Until time.Time `json:"until"`
+}
+
+// Add doubles the wait for each recent setback.
+func (s *Setbacks) Add(now time.Time, wait time.Duration) {
+	if now.After(s.Until.Add(forgetTime)) {
+		s.Count = 0
+	}
+	if until := now.Add(wait << min(s.Count, maxDoublings)); s.Over(now) || until.After(s.Until) {
+		s.Until = until
+	}
+	s.Count++
+}
+
+// Over reports whether the member may be given a primary. A wait that only a jump of the clock explains is over.
+func (s Setbacks) Over(now time.Time) bool {
+	left := s.Until.Sub(now)
+	return left <= 0 || left > AfterSlowness<<maxDoublings
+}

@@ -1,0 +1,172 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/meta/topology"
+	"github.com/sluicedb/sluice/internal/shard/election"
+	"github.com/sluicedb/sluice/internal/shard/placement"
+)
+
+// The primary of shard 0 spreads all primaries, so that no two plans cross. It keeps
+// nothing from one round to the next, and asks nobody while the topology shows them even.
+const (
+	methodSuccessors = "member.successors"
+	methodMove       = "member.move"
+
+	spreadInterval = 2 * time.Second
+	// askTime bounds the questions of a round.
+	askTime = 5 * time.Second
+	// pinTime is how long a primary stays where an operator has put it.
+	pinTime = time.Minute
+)
+
+func siteOf(m topology.Member) placement.Site { return placement.SiteOf(m.Addr, m.Zone) }
+
+// spread runs until ctx ends.
+func (n *node) spread(ctx context.Context) {
+	var even int64
+	for rest(ctx, spreadInterval) {
+		layout := n.topology.Current()
+		if status, _ := n.current(); !status.Serving || layout.Revision == even {
+			continue
+		}
+		shards, addrs := servedShards(layout)
+		if placement.Plan(shards) == nil {
+			even = layout.Revision
+			continue
+		}
+		n.askSuccessors(ctx, shards, addrs)
+		n.makeMoves(ctx, placement.Plan(shards), addrs)
+	}
+}
+
+// servedShards returns the shards that have primaries, as if every standby could take over, and the primaries' addresses.
+func servedShards(layout *topology.Map) (shards []placement.Shard, addrs []string) {
+	for _, record := range layout.Shards {
+		primary, ok := record.Member(record.Primary)
+		if !ok {
+			continue
+		}
+		var shard placement.Shard
+		for i, member := range record.Members {
+			shard.Members = append(shard.Members, siteOf(member))
+			if member == primary {
+				shard.Primary = i
+			} else {
+				shard.Able = append(shard.Able, i)
+			}
+		}
+		shards = append(shards, shard)
+		addrs = append(addrs, primary.Addr)
+	}
+	return shards, addrs
+}
+
+func (n *node) askSuccessors(ctx context.Context, shards []placement.Shard, addrs []string) {
+	ctx, cancel := context.WithTimeout(ctx, askTime)
+	defer cancel()
+	var asking sync.WaitGroup
+	for i := range shards {
+		asking.Go(func() {
+			var able []int
+			_ = n.dialer.Call(ctx, addrs[i], methodSuccessors, struct{}{}, &able) // a primary that does not answer stays
+			shards[i].Able = slices.DeleteFunc(shards[i].Able, func(member int) bool { return !slices.Contains(able, member) })
+		})
+	}
+	asking.Wait()
+}
+
+// makeMoves returns when all have ended.
+func (n *node) makeMoves(ctx context.Context, moves []placement.Move, addrs []string) {
+	ctx, cancel := context.WithTimeout(ctx, switchTime)
+	defer cancel()
+	makeMove := func(move placement.Move) {
+		if err := n.dialer.Call(ctx, addrs[move.Shard], methodMove, move.To, &struct{}{}); err != nil {
+			slog.Info("a primary was not moved", "addr", addrs[move.Shard], "error", err)
+		}
+	}
+	var moving sync.WaitGroup
+	for _, move := range moves {
+		if addrs[move.Shard] == n.Addr {
+			// This one makes another node the planner, which must not begin while moves are under way.
+			defer makeMove(move)
+		} else {
+			moving.Go(func() { makeMove(move) })
+		}
+	}
+	moving.Wait()
+}
+
+// answerSuccessors returns the standbys to which this primary would hand over for the sake of an even spread.
+func (n *node) answerSuccessors(ctx context.Context, _ struct{}) (able []int, _ error) {
+	n.mu.Lock()
+	stays := !n.status.Serving || alarm.Now() < n.pinnedUntil
+	n.mu.Unlock()
+	if stays {
+		return nil, nil
+	}
+	var own placement.Pace
+	var measuring sync.WaitGroup
+	measuring.Go(func() { own = n.pace(ctx) })
+	offers := n.offers(ctx)
+	measuring.Wait()
+	for i, pace := range offers {
+		if pace.AboutAsQuickAs(own) {
+			able = append(able, i)
+		}
+	}
+	return able, nil
+}
+
+func (n *node) answerMove(ctx context.Context, to int) (none struct{}, err error) {
+	if !n.canYield(to) {
+		return none, errors.New("the member cannot take over")
+	}
+	// A checkpoint may take long, and should not use up a pause between exports.
+	if err := n.postgres.Checkpoint(ctx); err != nil {
+		return none, err
+	}
+	n.awaitLongTransactions(ctx, exportPatience)
+	if able, _ := n.answerSuccessors(ctx, none); !slices.Contains(able, to) {
+		return none, errors.New("the member can no longer take over")
+	}
+	slog.Info("handing over, to spread the primaries", "successor", n.peer(to).Name)
+	if _, err := n.yield(ctx, to); err != nil {
+		return none, err
+	}
+	// A plan that missed this shard would be made for the wrong counts.
+	ctx, cancel := context.WithTimeout(ctx, askTime)
+	defer cancel()
+	_, err = n.await(ctx, func(s election.Status) bool { return s.Serving || s.Task == election.Follow && s.CaughtUp })
+	return none, err
+}
+
+func (n *node) pin() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.pinnedUntil = alarm.Now() + pinTime
+}
+
+// setBack keeps primaries from being moved to this member for a while.
+func (n *node) setBack(wait time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.setbacks.Add(time.Now(), wait)
+}
+
+// welcomesPrimary reports whether this standby is in no trouble, and has been in none lately.
+func (n *node) welcomesPrimary() bool {
+	if n.needs().any() != nil {
+		return false
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.status.Task == election.Follow && n.status.CaughtUp && n.collation == "" && n.setbacks.Over(time.Now())
+}
