@@ -26,7 +26,8 @@ func (n *node) checkUp(ctx context.Context) {
 		status, _ := n.current()
 		changed := status != last
 		last = status
-		if !status.Serving && !(status.CaughtUp && status.Task == election.Follow) || !changed && alarm.Now() < due {
+		atWork := status.Serving || status.CaughtUp && status.Task == election.Follow
+		if !atWork || !changed && alarm.Now() < due {
 			continue
 		}
 		began := alarm.Now()
@@ -48,10 +49,10 @@ func (n *node) checkOnce(ctx context.Context) {
 	n.collation = collation
 }
 
-// adoptCollations keeps a new primary from using indexes that another machine's libraries sorted.
-// They may be locked by prepared transactions, so it runs once those are being resolved.
-func (n *node) adoptCollations(ctx context.Context) error {
-	changed, err := n.postgres.ChangedCollation(ctx, database)
+// checkBeforeServing keeps a new primary from using files that have lost rows, or indexes that another machine's
+// libraries sorted. Those may be locked by prepared transactions, so it runs once these are being resolved.
+func (n *node) checkBeforeServing(ctx context.Context) error {
+	changed, err := n.postgres.CheckUp(ctx, database)
 	if err != nil || changed == "" {
 		return err
 	}

@@ -209,7 +209,7 @@ func (n *node) serve(ctx context.Context, group *errgroup.Group, task election.T
 	barrier := time.Since(began) - promoted
 	ready := func() {
 		group.Go(func() error {
-			if err := n.adoptCollations(ctx); err != nil {
+			if err := n.checkBeforeServing(ctx); err != nil {
 				return err
 			}
 			if err := n.publish(ctx, task.Term); err != nil {

@@ -9,7 +9,9 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
-// CheckUp looks for lost files, which then show in Damage, and returns what ChangedCollation does.
+// CheckUp looks for lost files, which then show in Damage. It fails with ErrDamaged if rows are missing that no
+// statement would miss. It also describes one collation whose version here is not the recorded one, if there is any.
+// PostgreSQL must have replayed all the WAL that it had when it started.
 func (s *Server) CheckUp(ctx context.Context, database string) (changedCollation string, err error) {
 	p := s.running.Load()
 	if p == nil {
@@ -23,30 +25,19 @@ func (s *Server) CheckUp(ctx context.Context, database string) (changedCollation
 		return "", err
 	}
 	defer conn.Close(ctx)
-	name, err := lostFile(ctx, conn)
-	if err != nil {
+	now, lost, err := s.findLosses(ctx, conn, *p.inventory.Load())
+	switch {
+	case err != nil:
 		return "", err
+	case lost.hollow != "":
+		sign := "it has lost the rows in " + lost.hollow
+		p.log.noteDamage(sign)
+		return "", errors.Join(fmt.Errorf("%w: %s", ErrDamaged, sign), s.write(hollowMark, sign, true))
+	case lost.missing != "":
+		p.log.noteDamage("it lacks " + lost.missing)
 	}
-	if name != "" {
-		p.log.noteDamage("it lacks " + name)
-	}
+	p.inventory.Store(&now)
 	return firstValue(ctx, conn, selectChanged)
-}
-
-// lostFile returns the path of a relation that has no file, if there is one.
-func lostFile(ctx context.Context, conn *pgconn.PgConn) (string, error) {
-	const sql = `SELECT min(path) FROM pg_class, pg_relation_filepath(oid) path
-		WHERE relpersistence = 'p' AND (pg_stat_file(path, true)).size IS NULL`
-	first, err := firstValue(ctx, conn, sql)
-	if first == "" {
-		return "", err
-	}
-	// The query takes no locks, so it can meet a relation that has just been dropped or rewritten.
-	again, err := firstValue(ctx, conn, "SELECT pg_sleep(1);"+sql)
-	if again != first {
-		return "", err
-	}
-	return first, nil
 }
 
 // HasTransactionOlderThan looks at the transactions of clients, and not at the node's own.

@@ -19,16 +19,6 @@ const selectChanged = `SELECT format('%s was %s, and is %s here', collname, coll
 //go:embed collations.sql
 var adoptCollations string
 
-// ChangedCollation describes one collation whose version on this machine is not the recorded one, if there is any.
-func (s *Server) ChangedCollation(ctx context.Context, database string) (string, error) {
-	conn, err := s.connectTo(ctx, database, "")
-	if err != nil {
-		return "", err
-	}
-	defer conn.Close(ctx)
-	return firstValue(ctx, conn, selectChanged)
-}
-
 // AdoptCollations has a primary rebuild the indexes that other versions sorted, and record its own versions.
 func (s *Server) AdoptCollations(ctx context.Context, database string) error {
 	conn, err := s.connectTo(ctx, database, "")

@@ -58,11 +58,12 @@ type process struct {
 	// programs are those that it was started from.
 	programs proven
 	// retired means that the next Fence restarts it.
-	retired atomic.Bool
+	retired   atomic.Bool
+	inventory atomic.Pointer[inventory]
 }
 
 // launch starts the postmaster on the configuration as written.
-func (s *Server) launch(programs proven, limits map[string]string) (*process, error) {
+func (s *Server) launch(programs proven, files inventory, limits map[string]string) (*process, error) {
 	log, err := newLogReader()
 	if err != nil {
 		return nil, err
@@ -70,6 +71,7 @@ func (s *Server) launch(programs proven, limits map[string]string) (*process, er
 	cmd := s.command(context.Background(), syscall.SIGQUIT, "postgres", "-D", inherited+dataDir, "--config-file="+inherited+configFile)
 	cmd.Stderr = log.input
 	p := &process{log: log, exited: make(chan struct{}), freezes: make(chan struct{}), limits: limits, programs: programs}
+	p.inventory.Store(&files)
 	started := make(chan error)
 	go func() {
 		runtime.LockOSThread() // for Pdeathsig

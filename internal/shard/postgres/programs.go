@@ -21,16 +21,24 @@ var ErrUnusable = errors.New("this member cannot serve")
 
 // stamp changes when the server's program is replaced. It is zero while there is none.
 type stamp struct {
-	inode   uint64
-	changed syscall.Timespec
+	inode    uint64
+	modified syscall.Timespec
 }
 
 func (i Install) stamp() stamp {
-	var file syscall.Stat_t
-	if syscall.Stat(filepath.Join(i.Bin, "postgres"), &file) != nil {
-		return stamp{}
-	}
-	return stamp{file.Ino, file.Ctim}
+	file := i.stat()
+	return stamp{file.Ino, file.Mtim}
+}
+
+// age goes by the inode's last change, since a package brings its files' times of modification with it.
+func (i Install) age() time.Duration {
+	changed := i.stat().Ctim
+	return time.Since(time.Unix(changed.Unix())).Abs()
+}
+
+func (i Install) stat() (file syscall.Stat_t) {
+	_ = syscall.Stat(filepath.Join(i.Bin, "postgres"), &file) // the proof reports a missing program
+	return file
 }
 
 func (i Install) digest() (string, error) {
@@ -91,7 +99,7 @@ func (s *Server) NeedsRestart(ctx context.Context) error {
 	if installed == s.refused.stamp && time.Now().Before(s.refused.until) {
 		return s.refused.err
 	}
-	if age := time.Since(time.Unix(installed.changed.Unix())); age.Abs() < unpackTime {
+	if s.Install.age() < unpackTime {
 		return nil
 	}
 	if _, err := s.prove(ctx); err != nil {
@@ -207,5 +215,5 @@ func (s *Server) startScratch(ctx context.Context) (*process, error) {
 	if err := errors.Join(s.configure(map[string]string{"fsync": "off", "max_prepared_transactions": "0"}), s.writeAccess()); err != nil {
 		return nil, err
 	}
-	return s.launch(proven{}, nil)
+	return s.launch(proven{}, inventory{}, nil)
 }

@@ -119,3 +119,37 @@ func TestLostFilesAreDamage(t *testing.T) {
 	must(a.CheckUp(a.ctx, "postgres"))
 	check(a.Damage())
 }
+
+func TestFileThatReplayMadeAnewIsDamage(t *testing.T) {
+	for _, stopped := range []bool{false, true} {
+		a, b := pair(t, options(t), options(t))
+		a.sql("CREATE TABLE t AS SELECT generate_series(1, 1000) v; CREATE TABLE renewed (v int)")
+		a.sql("CHECKPOINT")
+		check(b.follow(a, 2))
+		b.Stop(cleanStop)
+		b.fence()
+		a.sql("TRUNCATE renewed; CREATE TABLE later (v int)")
+		check(b.follow(a, 2))
+		must(b.CheckUp(b.ctx, "postgres"))
+		check(b.Damage())
+
+		if b.fence(); stopped {
+			b.Stop(0)
+		}
+		check(b.root.Remove(dataDir + "/" + a.sql("SELECT pg_relation_filepath('t')")))
+		a.sql("INSERT INTO t VALUES (0)")
+		b.fence()
+		check(b.follow(a, 2))
+		if b.sql("SELECT count(*) FROM t") == "1001" {
+			t.Fatal("no rows were lost, so this test no longer tests anything")
+		}
+		if _, err := b.CheckUp(b.ctx, "postgres"); !errors.Is(err, ErrDamaged) {
+			t.Errorf("stopped %v: the checkup gave %v", stopped, err)
+		}
+		b.Stop(0)
+		b.damage.Store(nil)
+		if _, err := b.Fence(b.ctx); !errors.Is(err, ErrDamaged) {
+			t.Errorf("stopped %v: a restart gave %v", stopped, err)
+		}
+	}
+}

@@ -37,9 +37,10 @@ import (
 // Entries of the server's directory.
 const (
 	dataDir     = "data"
-	partialDir  = "data.partial" // being made or removed
-	completeDir = "data.new"     // whole, and about to replace dataDir
-	rewindMark  = "rewinding"    // while this exists, dataDir counts as empty
+	partialDir  = "data.partial"             // being made or removed
+	completeDir = "data.new"                 // whole, and about to replace dataDir
+	rewindMark  = "rewinding"                // while this exists, dataDir counts as empty
+	hollowMark  = dataDir + "/sluice_hollow" // says what dataDir has silently lost
 	runDir      = "run"
 	configFile  = "postgresql.conf"
 	accessFile  = "pg_hba.conf"

@@ -27,6 +27,9 @@ func (s *Server) Fence(ctx context.Context) (wal.Position, error) {
 }
 
 func (s *Server) fence(ctx context.Context) (wal.Position, error) {
+	if sign, err := s.root.ReadFile(hollowMark); err == nil {
+		return wal.Position{}, fmt.Errorf("%w: %s", ErrDamaged, sign)
+	}
 	if p := s.running.Load(); p != nil && p.retired.Load() {
 		s.Stop(cleanStop)
 	}
@@ -143,7 +146,11 @@ func (s *Server) start(ctx context.Context, settings map[string]string) (*proces
 	if err != nil {
 		return nil, err
 	}
-	return s.launch(programs, limits)
+	files, err := s.inventoryBeforeReplay(c)
+	if err != nil {
+		return nil, err
+	}
+	return s.launch(programs, files, limits)
 }
 
 // dropSlotFiles removes the slots of an earlier term, which would hold WAL back and admit its standbys.
