@@ -14,6 +14,8 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [cores](cores.md) | Why does a node keep to as few cores as it can? |
 | | [failover](failover.md) | How is a primary replaced in a second, with one disk in doubt? |
 | | [replication](replication.md) | Who sends the WAL, and when? |
+| | [upgrades-and-damage](upgrades-and-damage.md) | How does a member cope with other programs, other libraries and lost files? |
+| | [placement](placement.md) | Who moves primaries, and what keeps them from flapping? |
 | Meta nodes | [oracle](oracle.md) | Do ticks come from a leased leader or a leaderless register? |
 | | [meta-restarts](meta-restarts.md) | How does etcd restart on a disk that may be old? |
 | Transactions | [boundary](boundary.md) | What keeps a replay from following a result? |
