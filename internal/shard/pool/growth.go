@@ -22,6 +22,9 @@ const (
 	// roomy is the idle share of the machine above which there is no rest. Demands
 	// then wait because transactions keep their backends over slow round trips.
 	roomy = 0.25
+	// In a full pool, a backend that suits is likely to come free sooner than one could be replaced, and one
+	// that was just used to be needed again. So a demand waits for replaceDelay, unless one has been idle that long.
+	replaceDelay = 20 * time.Millisecond
 	// stuckAfter without a backend coming free means that waiting will not help.
 	stuckAfter = 30 * time.Millisecond
 )
@@ -32,6 +35,8 @@ var backendsStarted = promauto.NewCounter(prometheus.CounterOpts{Name: "sluice_b
 func (p *Pool) mayConnect(t *Ticket) bool {
 	now := time.Now()
 	switch {
+	case p.open == p.size:
+		return now.Sub(t.since) > replaceDelay || now.Sub(p.idle[0].idleSince) > replaceDelay
 	case p.open < eagerBackends || len(p.idle) > 0: // an idle one does not suit
 		return true
 	case now.Sub(t.since) < growthDelay:
