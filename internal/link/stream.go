@@ -13,12 +13,15 @@ type Message interface {
 
 // Handler receives one stream's messages, in order, on the link's reading goroutine.
 type Handler interface {
-	// Receive must not block, and must copy what it keeps of payload.
+	// Receive must not block, and must copy what it keeps of payload unless IsOwn.
 	Receive(kind Kind, payload []byte)
 	// Closed comes last: with nil if the peer ended the stream, else with an
 	// ErrBroken. It need not come once this side has ended the stream.
 	Closed(err error)
 }
+
+// IsOwn reports whether a payload is so large that it came in memory of its own, which its Handler may keep.
+func IsOwn(payload []byte) bool { return len(payload) > keptBuffer }
 
 // Stream is an ordered exchange of messages that either side may end.
 // Its methods are safe for concurrent use, and do nothing once it has ended.

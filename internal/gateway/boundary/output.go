@@ -110,8 +110,11 @@ func (o *Output) Reply(messages []byte) error {
 	return nil
 }
 
+// castagnoli is the checksum that processors compute without a table.
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
 func (r *replies) add(p []byte) {
-	r.size, r.sum = r.size+int64(len(p)), crc32.Update(r.sum, crc32.IEEETable, p)
+	r.size, r.sum = r.size+int64(len(p)), crc32.Update(r.sum, castagnoli, p)
 }
 
 // Result adds any other whole messages, and sends once a buffer limit is passed.

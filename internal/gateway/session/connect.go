@@ -211,6 +211,7 @@ func (s *session) shutDown(cause error) {
 	s.freeStores()
 	s.replay.input.Reset()
 	s.reader.Release()
+	s.reader.Settle()
 	m.cancel(nil)
 	if last := farewell(cause); last != nil && s.out.Result(last) == nil {
 		_ = s.out.Flush()

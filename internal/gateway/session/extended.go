@@ -84,7 +84,7 @@ func (s *session) bind(body []byte) error {
 	if st.shape != nil {
 		p.bind = textBind(st.shape.Values, args.ResultFormats)
 	} else {
-		p.bind = bytes.Clone(raw)
+		p.bind = s.reader.Keep(raw)
 	}
 	p.formats = p.bind[len(p.bind)-len(args.ResultFormats):]
 	if err := s.addPortal(p); err != nil {

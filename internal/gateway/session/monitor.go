@@ -217,6 +217,7 @@ func (s *session) showStatement(sql string, deadline time.Time) {
 func (s *session) endBatch(ready bool) {
 	s.work.release()
 	s.work = nil
+	s.reader.Settle()
 	s.txn.Idle()
 	m := &s.monitor
 	m.mu.Lock()

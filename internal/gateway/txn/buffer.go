@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"sync"
 
+	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/pgwire"
 )
 
@@ -49,8 +50,13 @@ func copyRows(messages []byte) *buffer {
 	if len(messages) == 0 {
 		return nil
 	}
-	b := newBuffer(len(messages))
-	copy(b.bytes, messages)
+	var b *buffer
+	if link.IsOwn(messages) {
+		b = &buffer{bytes: messages}
+	} else {
+		b = newBuffer(len(messages))
+		copy(b.bytes, messages)
+	}
 	for m, rest := pgwire.Cut(messages); m != nil && (m.Type() == 'D' || m.Type() == 'd'); m, rest = pgwire.Cut(rest) {
 		messages = rest
 	}

@@ -46,7 +46,7 @@ func TestReaderSplitsAnyStream(t *testing.T) {
 			source.data = append(source.data, messages[i]...)
 		}
 		var r Reader
-		limits := &Limits{Message: limit, Total: 2 * limit}
+		limits := &Limits{Message: limit, Total: 3 * limit}
 		r.Init(source, limits)
 		for _, want := range messages {
 			got, err := r.Next()
@@ -60,7 +60,8 @@ func TestReaderSplitsAnyStream(t *testing.T) {
 				t.Fatalf("message of %d bytes: got %d bytes and %v", len(want), len(got), err)
 			}
 		}
-		if _, err := r.Next(); err == nil || limits.used.Load() != 0 || len(r.buf) != smallSize {
+		_, err := r.Next()
+		if r.Settle(); err == nil || limits.used.Load() != 0 || len(r.buf) != smallSize {
 			t.Fatalf("at the end: error %v, %d bytes charged, a buffer of %d", err, limits.used.Load(), len(r.buf))
 		}
 	})
@@ -103,4 +104,27 @@ func FuzzDecode(f *testing.F) {
 			t.Fatalf("got %v, want %v", again, raw)
 		}
 	})
+}
+
+func TestALongMessageCountsUntilItHasRun(t *testing.T) {
+	long := pgwire.Append(nil, 'B', make([]byte, 3*pooledSize))
+	limits := &Limits{Message: len(long), Total: int64(len(long)) * 3 / 2}
+	var first, second Reader
+	first.Init(bytes.NewReader(pgwire.Append(bytes.Clone(long), 'S', nil)), limits)
+	second.Init(bytes.NewReader(bytes.Repeat(long, 2)), limits)
+	for range 2 {
+		if _, err := first.Next(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, err := second.Next(); err == nil {
+		t.Error("there was room beside a message that is still running")
+	}
+	first.Settle()
+	if _, err := second.Next(); err != nil {
+		t.Error(err)
+	}
+	if second.Settle(); limits.used.Load() != 0 {
+		t.Errorf("%d bytes stay charged to idle sessions", limits.used.Load())
+	}
 }

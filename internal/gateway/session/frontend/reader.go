@@ -6,6 +6,7 @@
 package frontend
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"sync"
@@ -18,6 +19,8 @@ import (
 const (
 	smallSize  = 2 << 10
 	pooledSize = 64 << 10
+	// growth is how many times as large as its bytes so far the buffer for a long message may be.
+	growth = 8
 )
 
 var pool = sync.Pool{New: func() any { return new([pooledSize]byte) }}
@@ -29,7 +32,7 @@ var ErrFraming = errors.New("invalid message length")
 type Limits struct {
 	// Message is the size of the longest message.
 	Message int
-	// Total is the most that messages longer than a pooled buffer take together.
+	// Total is the most that messages longer than a pooled buffer take together, while they are read or run.
 	Total int64
 
 	used atomic.Int64
@@ -49,7 +52,8 @@ type Reader struct {
 	limits  *Limits
 	buf     []byte // small, pooled or made for one long message
 	r, w    int
-	charged int64
+	// charged is the size of a buffer made for one message. running is that of the last, whose statement may still need it.
+	charged, running int64
 	small   []byte
 	// refused is the message being dropped, of which missing bytes have yet to come.
 	refused *Refused
@@ -99,6 +103,29 @@ func (r *Reader) Next() (pgwire.Message, error) {
 	return nil, r.drop()
 }
 
+// Keep returns part of the last message in memory that the caller may keep.
+func (r *Reader) Keep(part []byte) []byte {
+	if r.charged > 0 && len(part) > len(r.buf)/2 { // that buffer is never used again
+		return part
+	}
+	return bytes.Clone(part)
+}
+
+// Settle says that the statements so far have ended, so that their long messages no longer count against the limit.
+func (r *Reader) Settle() {
+	if r.charged > 0 && r.r == r.w {
+		r.Release()
+	}
+	r.dropRunning()
+}
+
+func (r *Reader) dropRunning() {
+	if r.running > 0 {
+		r.limits.used.Add(-r.running)
+		r.running = 0
+	}
+}
+
 // Unread returns the input that is at hand behind the last message. It is valid until the next call of Next.
 func (r *Reader) Unread() []byte { return r.buf[r.r:r.w] }
 
@@ -115,12 +142,16 @@ func (r *Reader) makeRoom(size int) *sqlerr.Error {
 		r.Release()
 	case size > pooledSize && have == len(r.buf) && have >= pooledSize:
 		// The buffer grows with what has arrived, so a false length costs little.
-		grown := int64(min(size, 4*have))
+		grown := int64(size)
+		for grown > growth*int64(have) {
+			grown = (grown + growth - 1) / growth
+		}
 		if r.limits.used.Add(grown) > r.limits.Total {
 			r.limits.used.Add(-grown)
 			return sqlerr.New("53200", "the gateway has no memory left for long messages")
 		}
 		r.moveTo(make([]byte, grown))
+		r.dropRunning()
 		r.charged = grown
 	case len(r.buf) == smallSize && (filled || size > smallSize):
 		r.moveTo(pool.Get().(*[pooledSize]byte)[:])
@@ -150,8 +181,8 @@ func (r *Reader) drop() error {
 // Release forgets unread input and gives back any borrowed buffer.
 func (r *Reader) Release() {
 	if r.charged > 0 {
-		r.limits.used.Add(-r.charged)
-		r.charged = 0
+		r.dropRunning()
+		r.charged, r.running = 0, r.charged
 	} else if len(r.buf) == pooledSize {
 		pool.Put((*[pooledSize]byte)(r.buf))
 	}
