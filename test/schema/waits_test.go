@@ -3,6 +3,7 @@ package schema_test
 import (
 	"fmt"
 	"net/url"
+	"strings"
 	"testing"
 
 	"github.com/sluicedb/sluice/test/testcluster"
@@ -178,4 +179,14 @@ func TestDDLMissesNoRowCommittedWhileItWaited(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestCopyTakesNoTimeFromShardsClocks(t *testing.T) {
+	s := begin(t)
+	s.RunEach("CREATE TABLE t (k int, note text, at timestamptz)", "SELECT create_distributed_table('t', 'k')")
+	_, err := s.PgConn().CopyFrom(t.Context(), strings.NewReader("1\tnow\t2020-01-01\n"), "COPY t FROM STDIN")
+	testcluster.Check(t, err)
+	_, err = s.PgConn().CopyFrom(t.Context(), strings.NewReader("1\ta\tnow\n2\tb\tnow\n"), "COPY t FROM STDIN")
+	testcluster.WantError(t, err, "0A000")
+	s.Want("1", "SELECT count(*) FROM t")
 }

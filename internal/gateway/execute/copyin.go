@@ -91,14 +91,18 @@ func (c *copyIn) planRouting(j *job) (err error) {
 		if c.copies = true; config.Format.Default != nil {
 			return sqlerr.Unsupported("Leave the column out of the column list.", "COPY into a reference table cannot take the DEFAULT option")
 		}
-		config.Check = checkClock
 		for i := range relation.Columns {
 			column := &relation.Columns[i]
 			if at := slices.Index(c.plan.Columns, column.Name); at < 0 && column.Default != "" {
 				c.defaulted, config.Filled = append(c.defaulted, column), append(config.Filled, column.Name)
-			} else if at >= 0 && !f.Binary && c.run.env.Catalog.ReadsClock(column.Type) {
-				config.Checked = append(config.Checked, at)
 			}
+		}
+	}
+	// A key such as "now" is read once, and replaced.
+	config.Check = checkClock
+	for at, name := range c.plan.Columns {
+		if i := relation.ColumnIndex(name); i >= 0 && at != config.KeyField && relation.Spread() && !f.Binary && c.run.env.Catalog.ReadsClock(relation.Columns[i].Type) {
+			config.Checked = append(config.Checked, at)
 		}
 	}
 	if err := c.fixDefaults(&config); err != nil || len(c.defaulted)+len(config.Checked)+len(config.Fixed) == 0 {

@@ -28,10 +28,10 @@ func (e *execution) checkDateStyle(step *plan.Step) error {
 	return err
 }
 
-// checkClock refuses a value that the copies of a reference table would each read from their own clocks.
+// checkClock refuses a value that shards would each read from their own clocks.
 func checkClock(value []byte) error {
 	if catalog.MentionsClock(value) {
-		return sqlerr.Unsupported("Use now() or CURRENT_DATE, or give the time itself.", "each copy of a reference table would read %q at another time", value)
+		return sqlerr.Unsupported("Use now() or CURRENT_DATE, or give the time itself.", "each shard would read %q at another time", value)
 	}
 	return nil
 }

@@ -38,7 +38,7 @@ GRANT CREATE ON SCHEMA roles TO newcomer
 SET ROLE newcomer
 CREATE MATERIALIZED VIEW bait AS TABLE salary WITH NO DATA
 RESET ROLE
-refused: REFRESH MATERIALIZED VIEW bait
+error: REFRESH MATERIALIZED VIEW bait
 
 -- Policies that read other tables, and views.
 CREATE TABLE members (k int, who text)
