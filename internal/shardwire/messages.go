@@ -88,7 +88,7 @@ type Done struct {
 	Failure Failure
 	// Error is the body of an ErrorResponse that explains Failure.
 	Error []byte
-	// Row is what was fought over: a Conflict's row or lock or, on success, the most
+	// Row is what was fought over: a Conflict's row, lock or place in a full queue or, on success, the most
 	// wanted row that the branch had to wait for. A rerun can queue for it first.
 	Row Row
 	// Clock is the shard's clock, and Schema its schema version, or zero while that is changing.

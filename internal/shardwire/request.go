@@ -114,8 +114,8 @@ const (
 	Record
 	// NoWait fails with Conflict in place of waiting for a turn.
 	NoWait
-	// Guessed says that no statement may follow for the Request's Turns. It waits at
-	// most a second for them, and then goes on without those that it has not got.
+	// Guessed says that no statement may follow for the Request's Turns. It goes on
+	// without a turn that has not changed hands for a second.
 	Guessed
 	// Hold holds back commits on what the Request's statements read. They are not run.
 	Hold

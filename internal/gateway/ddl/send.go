@@ -56,6 +56,9 @@ func (c *change) part(s shardwire.Statement, shard int, joined bool) txn.Stateme
 	s.Effect = shardwire.RunsCode
 	s.Options |= shardwire.Once
 	s.Access.Blind = shard != 0 || s.SQL != c.SQL || !c.runsQuery()
+	if c.runsQuery() {
+		s.Access.Writes = shardwire.AllTables // it does more than lock, so the snapshot is not left till later
+	}
 	if c.Tree.GetLockStmt() != nil && s.SQL == c.SQL {
 		s.Access.Traceless, s.Access.NoCode = true, true
 	}

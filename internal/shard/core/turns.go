@@ -12,12 +12,24 @@ import (
 // A branch queues for a row here before it goes to PostgreSQL. It then takes no new backend while it waits, and
 // its snapshot can still move. Turns only order work: PostgreSQL's row locks still decide what is correct.
 
-// guessLease is the longest that a turn taken ahead of its statement keeps others from the row, or a guess keeps its own branch waiting.
-const guessLease = time.Second
+const (
+	// guessLease is the longest that a turn taken ahead of its statement keeps others from the row,
+	// and that a guess waits in a queue that does not move.
+	guessLease = time.Second
+	// passes is how many of those sent back from a row's full queue may be on their way to it again. With
+	// one, the row would stand idle while that transaction repeats its earlier statements.
+	passes = 8
+)
+
+// passFor names a turn that stands for a place in a row's queue. Its number is low, so that it is taken before any row.
+func passFor(row shardwire.Row, session uint64) shardwire.Row {
+	return (row>>32)*passes + shardwire.Row(session%passes) + 1
+}
 
 // turn is a row that some branch holds.
 type turn struct {
 	holder *Branch
+	since  time.Duration
 	// laden counts the waiters that keep backends meanwhile, here or on other shards.
 	laden int
 }
@@ -68,7 +80,7 @@ func (c *Core) takeTurns(b *Branch) bool {
 			own.single = without(own.single, row)
 			own.ahead = without(own.ahead, row)
 		case holder == b:
-		case ahead && r.Flags.Has(shardwire.Guessed) && c.now-b.since >= guessLease:
+		case ahead && r.Flags.Has(shardwire.Guessed) && c.now-max(b.since, c.turns[row].since) >= guessLease:
 			c.leaveWait(b)
 		default:
 			return c.queue(b, row, holder)
@@ -92,7 +104,7 @@ func (b *Branch) turnAt(n int) (shardwire.Row, bool) {
 // grant gives b the turn that it is trying to take.
 func (c *Core) grant(b *Branch, row shardwire.Row) {
 	own := &b.turns
-	c.turns[row] = turn{holder: b, laden: c.turns[row].laden}
+	c.turns[row] = turn{holder: b, since: c.now, laden: c.turns[row].laden}
 	own.held = append(own.held, row)
 	if _, ahead := b.turnAt(own.taken); ahead {
 		own.ahead = append(own.ahead, row)
@@ -132,12 +144,13 @@ func (c *Core) queue(b *Branch, row shardwire.Row, holder *Branch) bool {
 func (c *Core) joinQueue(b *Branch, row shardwire.Row, holder *Branch) *Failure {
 	r, t := b.Request, c.turns[row]
 	*c.out = append(*c.out, Effect{Kind: Collide, Branch: b, Other: holder, Row: row})
+	pass := passFor(row, r.Attempt.Session)
 	laden := len(r.Statements) > 0 && (b.txn.open || !r.Flags.Has(shardwire.Starting))
 	switch {
 	case r.Flags.Has(shardwire.NoWait) && !b.mayAwait(holder):
 		return conflict("a row is being changed by a concurrent transaction", row)
-	case laden && t.laden >= c.shares.ladenLimit():
-		return conflict("too many transactions that hold other rows are waiting for one", row)
+	case laden && t.laden >= c.shares.ladenLimit() && !slices.Contains(b.turns.held, pass):
+		return conflict("too many transactions that hold other rows are waiting for one", pass)
 	}
 	c.join(b, rowResource(row))
 	if laden {

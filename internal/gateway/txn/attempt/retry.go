@@ -27,8 +27,6 @@ type history struct {
 	until time.Duration
 	// asked has the rows that any attempt has named. fought has those over which it, or the run before it, has lost.
 	asked, fought []turn
-	// full is a row whose queue had no room for an attempt that held others.
-	full turn
 	// contended says that the last attempt ended in a conflict or a deadlock.
 	contended bool
 	// cautious rules out the shortcuts that rely on a retry.
@@ -90,9 +88,6 @@ func (a *Attempt) noteContention(c *Call, done *shardwire.Done) {
 	if len(h.fought) < maxTurns && !slices.Contains(h.fought, row) {
 		h.fought = append(h.fought, row)
 	}
-	if c.Run == nil && done.Failure == shardwire.Conflict {
-		h.full = row
-	}
 }
 
 var openingSeed = maphash.MakeSeed()
@@ -130,10 +125,6 @@ func (a *Attempt) PlanTurns(b *Batch) (shards []int) {
 	}
 	if !b.spansShards() && !slices.ContainsFunc(h.toTake, func(t turn) bool { return !b.names(t) }) {
 		return nil // the shard queues the Request itself, and then moves the snapshot up
-	}
-	// Where a queue was full, only an attempt that holds nothing may join it.
-	if i := slices.IndexFunc(h.toTake, func(t turn) bool { return t.shard == h.full.shard }); i > 0 && h.full.row != 0 {
-		h.toTake = slices.Concat(h.toTake[i:], h.toTake[:i])
 	}
 	for _, t := range h.toTake {
 		shards = append(shards, t.shard)
