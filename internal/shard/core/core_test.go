@@ -152,9 +152,12 @@ func TestOnlyThoseThatKeepBackendsFindAQueueFull(t *testing.T) {
 	for range 4 {
 		r.client().send(shardwire.Request{}, update(1)).expectWaiting()
 	}
-	if row := r.client().send(shardwire.Request{}, update(1)).expect(shardwire.Conflict).Row; row != update(1).Access.Row {
-		t.Errorf("the full queue is named %x", row)
-	}
+	refused := r.client().send(shardwire.Request{}, update(1))
+	pass := refused.expect(shardwire.Conflict).Row
+	rerun := r.client()
+	rerun.attempt.Session = refused.attempt.Session
+	rerun.send(shardwire.Request{Turns: []shardwire.Row{pass}}).expect(shardwire.None)
+	rerun.send(shardwire.Request{}, update(1)).expectWaiting()
 	r.client().send(shardwire.Request{Turns: []shardwire.Row{update(1).Access.Row}}).expectWaiting()
 	r.client().send(shardwire.Request{Flags: shardwire.Starting}, update(1)).expectWaiting()
 }
