@@ -75,8 +75,11 @@ func (r *Request) Decode(payload []byte, texts link.Heard) error {
 	return d.finish()
 }
 
-func (a *Access) bits() [11]*bool {
-	return [...]*bool{&a.Proved, &a.Traceless, &a.NoCode, &a.Blind, &a.Pointed, &a.Keys.All, &a.Lockless, &a.Skips, &a.Exclusive, &a.Draws, &a.Recalls}
+func (a *Access) bits() [12]*bool {
+	return [...]*bool{
+		&a.Proved, &a.Traceless, &a.NoCode, &a.Blind, &a.Pointed, &a.Repeatable, &a.Lockless,
+		&a.Keys.All, &a.Skips, &a.Exclusive, &a.Draws, &a.Recalls,
+	}
 }
 
 func appendAccess(b []byte, a *Access) []byte {

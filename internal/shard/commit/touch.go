@@ -139,7 +139,12 @@ func (f *Footprint) AddLocks(l *Locks) {
 
 // HoldsLocks reports whether f may have locks that need no xid: on whole tables, or advisory ones.
 func (f *Footprint) HoldsLocks() bool {
-	return len(f.advisory) > 0 || f.anyAdvisory || slices.ContainsFunc(f.touches, func(t Touch) bool { return t.Exclusive })
+	return len(f.advisory) > 0 || f.anyAdvisory || f.LocksTables()
+}
+
+// LocksTables reports whether f may have locks on whole tables.
+func (f *Footprint) LocksTables() bool {
+	return slices.ContainsFunc(f.touches, func(t Touch) bool { return t.Exclusive })
 }
 
 // Widened returns f for a transaction that may have changed anything.

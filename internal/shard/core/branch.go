@@ -68,12 +68,13 @@ type Branch struct {
 
 	state state
 	// since is when it entered that state.
-	since   time.Duration
-	wait    waits.Waiter[*Branch]
-	age     uint64
-	woken   bool
-	counted bool
-	hungUp  bool
+	since    time.Duration
+	wait     waits.Waiter[*Branch]
+	age      uint64
+	woken    bool
+	counted  bool
+	excludes bool
+	hungUp   bool
 	// epoch is the one that started its Job, or zero.
 	epoch uint64
 
@@ -192,6 +193,17 @@ func (c *Core) refuse(b *Branch) *Failure {
 	return nil
 }
 
+// exclude notes whether b may have locked a table against readers.
+func (c *Core) exclude(b *Branch, may bool) {
+	switch {
+	case may && !b.excludes:
+		c.excluding++
+	case !may && b.excludes:
+		c.excluding--
+	}
+	b.excludes = may
+}
+
 // noteUnlocks comes before anything that may give up a session's advisory locks.
 func (c *Core) noteUnlocks(b *Branch) {
 	if b.Request != nil && b.Request.Flags.Has(shardwire.SessionLocks) && b.txn.work.HoldsLocks() {
@@ -266,6 +278,7 @@ func (c *Core) end(b *Branch) {
 	c.openGate(b)
 	c.leaveTurns(b)
 	c.leaveShare(b)
+	c.exclude(b, false)
 	if b.txn.work.ChangesSchema {
 		c.changing--
 	}

@@ -57,6 +57,8 @@ type Core struct {
 	schema uint64
 	// changing counts the open branches that change the schema, and landing those whose commit may be visible already.
 	changing, landing int
+	// excluding counts the branches that may have locked a table against readers.
+	excluding int
 }
 
 // New returns the Core of a term that starts with the given ledger.

@@ -61,6 +61,9 @@ func (c *Core) ran(b *Branch) {
 	if result.Locks != nil {
 		t.work.AddLocks(result.Locks)
 	}
+	if b.Job.WantsLocks && result.Failure == nil {
+		c.exclude(b, t.work.LocksTables())
+	}
 	if !t.open {
 		t.base = nil
 		c.leaveShare(b)

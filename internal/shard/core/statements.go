@@ -211,6 +211,7 @@ func (c *Core) runStatements(b *Branch) bool {
 		job.WantsLocks = t.note(&job.Statements[i], r.Flags) || job.WantsLocks
 	}
 	// A query keeps its snapshot until the next statement, and a branch of session locks must rest without one.
+	c.exclude(b, job.WantsLocks || t.work.LocksTables())
 	job.WantsXid = t.changed && t.work.Xid == 0 && !r.Flags.Has(shardwire.SessionLocks)
 	switch {
 	case job.Begin == BeginBare || job.Begin == BeginShared || r.Flags.Has(shardwire.Postponed):
@@ -250,7 +251,8 @@ func (c *Core) chooseBegin(b *Branch, job *Job) *Failure {
 	case r.View.Mode == shardwire.Bare:
 		job.Begin = BeginBare
 	case s.Way == commit.Tentative:
-		job.Begin = BeginShared
+		job.Begin, job.Stamp = BeginShared, s.Stamp()
+		job.MayRecall = c.excluding == 0 && c.changing == 0
 	case r.Flags.Has(shardwire.Postponed):
 		job.Begin, t.postponed = BeginPostponed, true
 	case s.Way == commit.Native:

@@ -81,7 +81,7 @@ func New(config Config) *Service {
 		config.MaxBackends = DefaultMaxBackends
 	}
 	s := &Service{config: config, reading: semaphore.NewWeighted(2)}
-	s.past.Store(countsOf(core.Counts{}, &lanes{}))
+	s.past.Store(countsOf(core.Counts{}, &lanes{}, 0))
 	_ = prometheus.Register(s) // it fails only for a process's second Service
 	return s
 }
