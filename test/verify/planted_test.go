@@ -71,6 +71,14 @@ var plantedBugs = []plantedBug{{
 	"internal/shard/replicate/schedule.go", "if s.alone {", "if s.alone || s.durable > 0 {",
 	"--shards 2 --faults primary-without-standbys --count 2 --seed 1", []history.Check{history.LostWrite},
 }, {
+	"a commit that was not flushed is taken for one that was",
+	"internal/shard/primary/pipeline.go", "p.rows.bytes, !job.Unflushed)", "p.rows.bytes, false)",
+	"--shards 2 --faults kill-primary --count 4 --seed 1", []history.Check{history.LostWrite},
+}, {
+	"a read is answered from the cache after its keys have changed",
+	"internal/shard/primary/cache.go", "!t.core.Ledger.Untouched(&s.Access, c.stamp)", "false",
+	twoShards, []history.Check{history.RealTime},
+}, {
 	"a small result is not stored with its commit",
 	"internal/shard/primary/pipeline.go", "job.At, p.rows.bytes,", "job.At, nil,",
 	lostReplies, []history.Check{history.StrayError},

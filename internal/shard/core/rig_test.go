@@ -28,6 +28,7 @@ type rig struct {
 	xid    uint64
 	lsn    wal.LSN
 	probes int
+	wants  []wal.LSN
 }
 
 // client is one stream, with what the core has asked for it.
@@ -65,6 +66,9 @@ func (r *rig) step(e Event) {
 	for _, effect := range effects {
 		if effect.Kind == EndTerm {
 			r.Fatalf("the term ended: %v", effect.Cause)
+		}
+		if effect.Kind == Want {
+			r.wants = append(r.wants, effect.LSN)
 		}
 		if effect.Branch == nil {
 			continue
@@ -130,7 +134,7 @@ func (c *client) finishJob() {
 	}
 	if job.End == Prepare || job.End == Commit || job.End == CommitPrepared {
 		r.lsn++
-		result.LSN, result.Mark = r.lsn, r.mark()
+		result.LSN, result.Mark, result.Flushed = r.lsn, r.mark(), !job.Unflushed
 	}
 	c.event(Ran)
 }

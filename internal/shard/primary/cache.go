@@ -3,7 +3,6 @@ package primary
 import (
 	"bytes"
 	"hash/maphash"
-	"os"
 	"slices"
 	"strings"
 
@@ -19,8 +18,6 @@ const (
 	// maxCached bounds a slot's text, parameters and rows together.
 	maxCached = 4 << 10
 )
-
-var noCache = os.Getenv("NOCACHE") != ""
 
 // cache needs t.mu.
 type cache struct {
@@ -55,7 +52,7 @@ func (c *cached) answers(b *branch, hash uint64) bool {
 // recall gives b the result of its read, and reports whether the cache has it.
 func (t *term) recall(b *branch) bool {
 	s := &b.Job.Statements[0]
-	if !s.Access.Repeatable || !b.Job.MayRecall || noCache {
+	if !s.Access.Repeatable || !b.Job.MayRecall {
 		return false
 	}
 	hash := t.cache.hash(s)

@@ -2,6 +2,10 @@ package primary
 
 import (
 	"log/slog"
+	"maps"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
 
 	"github.com/sluicedb/sluice/internal/shard/core"
 )
@@ -60,29 +64,45 @@ func (i *inspector) work() {
 	i.looking = false
 }
 
+// lockWait is what PostgreSQL says of one backend.
+type lockWait struct {
+	PID         int
+	HasSnapshot bool
+	// Event is the kind of lock that it waits for, if it has Blockers.
+	Event    string
+	Blockers []int
+}
+
 func (t *term) askAbout(batch map[int]inspection) error {
-	pids := make([]int, 0, len(batch))
-	for pid := range batch {
-		pids = append(pids, pid)
-	}
 	// Whoever extends a table or holds a page lets go without waiting for any transaction, so such a wait is in no cycle.
 	rows, _ := t.db.Query(t.ctx, `
-		SELECT pid, backend_xmin IS NOT NULL,
+		SELECT pid, backend_xmin IS NOT NULL, coalesce(wait_event, ''),
 			CASE WHEN wait_event_type = 'Lock' AND wait_event NOT IN ('extend', 'page') THEN pg_blocking_pids(pid) END
-		FROM pg_stat_get_activity(NULL) WHERE pid = ANY ($1)`, pids)
-	defer rows.Close()
-	for rows.Next() {
-		var pid int
-		var hasSnapshot bool
-		var blockers []int
-		if err := rows.Scan(&pid, &hasSnapshot, &blockers); err != nil {
-			return err
+		FROM pg_stat_get_activity(NULL) WHERE pid = ANY ($1) OR wait_event = 'transactionid'`, slices.Collect(maps.Keys(batch)))
+	found, err := pgx.CollectRows(rows, pgx.RowToStructByPos[lockWait])
+	awaitsHolder := map[int][]int{}
+	for _, w := range found {
+		if w.Event == "transactionid" {
+			awaitsHolder[w.PID] = w.Blockers
 		}
-		seen := batch[pid]
-		seen.HasSnapshot, seen.pids = hasSnapshot, blockers
-		batch[pid] = seen
 	}
-	return rows.Err()
+	for _, w := range found {
+		seen, wanted := batch[w.PID]
+		if !wanted {
+			continue
+		}
+		seen.HasSnapshot, seen.Blocked = w.HasSnapshot, len(w.Blockers) > 0
+		for _, pid := range w.Blockers {
+			if w.Event == "tuple" {
+				// A row's queue forms anew with each version, so two looks at it could show a cycle that never was. Only its holder lasts.
+				seen.pids = append(seen.pids, awaitsHolder[pid]...)
+			} else {
+				seen.pids = append(seen.pids, pid)
+			}
+		}
+		batch[w.PID] = seen
+	}
+	return err
 }
 
 // inspected needs t.mu.
@@ -91,7 +111,6 @@ func (t *term) inspected(seen *inspection) {
 	if b.job.serial != seen.job || b.job.executing == nil {
 		return
 	}
-	seen.Blocked = len(seen.pids) > 0
 	for _, pid := range seen.pids {
 		if other := t.byPID[pid]; other != nil {
 			seen.Blockers = append(seen.Blockers, &other.Branch)

@@ -1,0 +1,82 @@
+package core
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+const epoch = 5 * time.Millisecond
+
+// busyRig has company enough for epochs, one of which has just begun.
+func busyRig(t *testing.T) *rig {
+	r := newRig(t, 64)
+	r.core.Pace(epoch)
+	for key := range uint64(epochCompany) {
+		r.client().send(shardwire.Request{}, update(100+key)).run()
+	}
+	r.autocommit(update(200))
+	r.wants = nil
+	return r
+}
+
+func (r *rig) commitUnflushed(key uint64) *client {
+	c := r.client().send(committing, update(key))
+	c.finishJob()
+	if !c.Job.Unflushed {
+		r.Fatal("the home's commit waits for the disk")
+	}
+	c.finishJob()
+	return c
+}
+
+func TestOneFlushAndOneTripServeAnEpoch(t *testing.T) {
+	r := busyRig(t)
+	home := r.commitUnflushed(1)
+	first, second := r.client().send(preparing, update(2)), r.client().send(preparing, update(3))
+	first.expectWaiting()
+	r.pass(epoch)
+	if first.finishJob(); len(r.wants) > 0 {
+		t.Errorf("the WAL was asked for up to %v before the epoch's end", r.wants)
+	}
+	second.finishJob()
+	home.expectWaiting()
+	if !slices.Contains(r.wants, r.lsn) {
+		t.Errorf("the WAL was asked for up to %v, and ends at %v", r.wants, r.lsn)
+	}
+	r.replicate()
+	for _, c := range []*client{home, first, second} {
+		c.expect(shardwire.None)
+	}
+}
+
+func TestAPrepareThatWaitsForALockDoesNotKeepCommitsFromTheDisk(t *testing.T) {
+	r := busyRig(t)
+	r.commitUnflushed(1)
+	r.client().send(preparing, update(2))
+	if r.pass(2 * epoch); !slices.Contains(r.wants, r.lsn) {
+		t.Errorf("the WAL was asked for up to %v, and ends at %v", r.wants, r.lsn)
+	}
+}
+
+func TestARowThatOthersWaitForHurriesTheEpoch(t *testing.T) {
+	r := busyRig(t)
+	holder := r.client().send(shardwire.Request{}, update(1)).run()
+	r.client().send(shardwire.Request{}, update(1))
+	holder.send(preparing).expectWaiting()
+	if r.pass(hurriedEpoch); !holder.running {
+		t.Error("the holder still waits to prepare")
+	}
+}
+
+func TestALoneClientWaitsForNoEpoch(t *testing.T) {
+	r := newRig(t, 64)
+	r.core.Pace(epoch)
+	for key := range uint64(3) {
+		if c := r.client().send(committing, update(key)).run(); c.Job.Unflushed {
+			t.Error("its commit was left to an epoch")
+		}
+	}
+}
