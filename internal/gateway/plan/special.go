@@ -80,6 +80,9 @@ func (s source) specialSelect(node *pg.Node) (Statement, error) {
 }
 
 func isGatewayView(v *pg.RangeVar) bool {
+	if v.GetRelname() == PreparedStatements {
+		return v.Schemaname == "" || v.Schemaname == "pg_catalog"
+	}
 	return v.GetSchemaname() == "sluice" && Views[v.Relname] != nil
 }
 

@@ -2,8 +2,17 @@ package plan
 
 import "github.com/jackc/pgx/v5/pgtype"
 
-// Views has the columns of the gateway's views in schema sluice, whose rows the session supplies.
+// PreparedStatements is PostgreSQL's view, which would show a backend's statements in place of the session's.
+const PreparedStatements = "pg_prepared_statements"
+
+const regtypeArrayOID = 2211
+
+// Views has the columns of the views whose rows the session supplies: that one, and the gateway's in schema sluice.
 var Views = map[string][]Column{
+	PreparedStatements: {
+		{"name", pgtype.TextOID}, {"statement", pgtype.TextOID}, {"prepare_time", pgtype.TimestamptzOID},
+		{"parameter_types", regtypeArrayOID}, {"from_sql", pgtype.BoolOID},
+	},
 	"stats":    {{"name", pgtype.TextOID}, {"value", pgtype.Int8OID}},
 	"latency":  {{"up_to_ms", pgtype.Float8OID}, {"transactions", pgtype.Int8OID}},
 	"restarts": {{"cause", pgtype.TextOID}, {"silent_retries", pgtype.Int8OID}, {"restarts_sent", pgtype.Int8OID}},

@@ -1,15 +1,18 @@
 package session
 
 import (
+	"cmp"
 	"fmt"
+	"strconv"
 	"strings"
 
+	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
 // prepare runs PREPARE.
-func (s *session) prepare(p *plan.Prepare) error {
+func (s *session) prepare(p *plan.Prepare, source string) error {
 	var types []uint32
 	if len(p.Types) > 0 {
 		casts := make([]string, len(p.Types))
@@ -27,6 +30,7 @@ func (s *session) prepare(p *plan.Prepare) error {
 	}
 	st, err := s.newStatement(p.SQL, "", types, nil)
 	if err == nil {
+		st.source = source
 		err = s.addStatement(p.Name, st)
 	}
 	return withoutPosition(err)
@@ -40,6 +44,23 @@ func withoutPosition(err error) error {
 	e := *sqlerr.From(err)
 	e.Position = 0
 	return &e
+}
+
+// preparedView serves pg_prepared_statements.
+func (s *session) preparedView() (records []record) {
+	for name, st := range s.statements.named {
+		types := make([]string, len(st.params))
+		for i, oid := range st.params {
+			types[i] = strconv.FormatUint(uint64(oid), 10)
+			if t := s.env.Catalog.TypeByOID(oid); t != nil { // its OID differs from shard to shard
+				types[i] = catalog.Quote(t.Schema) + "." + catalog.Quote(t.Name)
+			}
+		}
+		records = append(records, record{
+			"name": name, "statement": cmp.Or(st.source, st.text), "prepare_time": st.made, "parameter_types": types, "from_sql": st.source != "",
+		})
+	}
+	return records
 }
 
 // deallocate runs DEALLOCATE. An empty name means all.

@@ -97,7 +97,7 @@ func (s *session) command(p *portal) error {
 	case *plan.Discard:
 		tag, err = "DISCARD "+st.What, s.discard(p, st.What)
 	case *plan.Prepare:
-		tag, err = "PREPARE", s.prepare(st)
+		tag, err = "PREPARE", s.prepare(st, p.statement.text)
 	case *plan.Deallocate:
 		tag, err = orAll("DEALLOCATE", st.Name), s.deallocate(st.Name)
 	case *plan.Close:

@@ -39,6 +39,10 @@ type statement struct {
 	catalog *catalog.Catalog
 	path    catalog.Path
 
+	// made is when a named statement was, and source is the PREPARE that made it, if one did.
+	made   time.Time
+	source string
+
 	// described says that params and row are known, and may not change. row is nil if there are no rows.
 	described bool
 	params    []uint32
@@ -71,7 +75,7 @@ func (ss *statements) put(name string, st *statement) {
 		return
 	}
 	if old := ss.named[name]; old != nil {
-		ss.bytes -= len(name) + len(old.text)
+		ss.bytes -= len(name) + len(old.text) + len(old.source)
 		delete(ss.named, name)
 	}
 	if st != nil {
@@ -79,7 +83,7 @@ func (ss *statements) put(name string, st *statement) {
 			ss.named = map[string]*statement{}
 		}
 		ss.named[name] = st
-		ss.bytes += len(name) + len(st.text)
+		ss.bytes += len(name) + len(st.text) + len(st.source)
 	}
 }
 
@@ -110,6 +114,7 @@ func (s *session) addStatement(name string, st *statement) error {
 		e.Hint = "Close or DEALLOCATE those that are no longer needed."
 		return e
 	}
+	st.made = s.work.arrived
 	s.setStatement(name, st)
 	s.work.noteParsed(st)
 	return nil

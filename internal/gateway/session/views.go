@@ -95,6 +95,8 @@ func (s *session) view(name string) (records []record, err error) {
 			records = append(records, record{"name": stat.Name, "value": stat.Value})
 		}
 		return records, nil
+	case plan.PreparedStatements:
+		return s.preparedView(), nil
 	case "latency":
 		return latencyView(), nil
 	case "restarts":

@@ -25,3 +25,5 @@ EXECUTE timed (12, date '2031-03-01', '{}')
 PREPARE shorts (short[]) AS SELECT $1::text
 EXECUTE shorts (ARRAY['ab', 'c'])
 error: EXECUTE shorts (ARRAY['abcd'])
+SELECT name, statement, parameter_types, from_sql, prepare_time <= clock_timestamp() FROM pg_prepared_statements WHERE from_sql ORDER BY name
+SELECT count(*) FROM pg_catalog.pg_prepared_statements p WHERE p.name = 'bare'

@@ -48,13 +48,13 @@ func (r *Refused) Error() string { return r.Reason.Error() }
 
 // Reader splits a client's stream into messages.
 type Reader struct {
-	source  io.Reader
-	limits  *Limits
-	buf     []byte // small, pooled or made for one long message
-	r, w    int
+	source io.Reader
+	limits *Limits
+	buf    []byte // small, pooled or made for one long message
+	r, w   int
 	// charged is the size of a buffer made for one message. running is that of the last, whose statement may still need it.
 	charged, running int64
-	small   []byte
+	small            []byte
 	// refused is the message being dropped, of which missing bytes have yet to come.
 	refused *Refused
 	missing int64
