@@ -43,6 +43,7 @@ CREATE FUNCTION price() RETURNS text LANGUAGE plpgsql AS $$
 CREATE FUNCTION due() RETURNS float8 LANGUAGE plpgsql AS $$ BEGIN RETURN extract(epoch FROM timestamptz '05/06/2031 12:00'); END $$;
 CREATE FUNCTION mark(v text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN set_config('market.mark', v, false); END $$;
 CREATE FUNCTION visit(shop text) RETURNS text LANGUAGE sql RETURN set_config('market.shop', shop, true);
+CREATE FUNCTION stumble() RETURNS int LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config('market.stumbled', 'yes', true); RAISE 'oops'; END $$;
 GRANT USAGE ON SCHEMA east, west, clerk TO PUBLIC;
 GRANT ALL ON ALL TABLES IN SCHEMA east, west, clerk TO PUBLIC; GRANT ALL ON goods TO PUBLIC`
 
@@ -64,6 +65,7 @@ var (
 		"SELECT price FROM prices",
 		"SELECT current_user, session_user, timestamptz '01/02/2031 08:00'",
 		"SELECT current_setting('market.mark', true) IS NULL, current_setting('market.extra', true) IS NULL",
+		"SELECT current_setting('market.stumbled', true) IS NULL",
 		"SELECT current_setting('market.mark', true), current_setting('application_name'), current_setting('lock_timeout')",
 		"SELECT public.mark('#')",
 		"SELECT public.visit('shop' || # % 4)",
@@ -147,16 +149,20 @@ func compareSessions(t *testing.T, schema string) {
 	for range *steps {
 		i := r.IntN(len(twins))
 		w := twins[i]
-		localMeaning := false
-		if r.IntN(4) > 0 {
-			w.run(w.statement(r, "SET "))
-		} else {
+		leaves := r.IntN(12) == 0
+		switch n := r.IntN(40); {
+		case n == 0: // This defines a setting of which the gateway never hears. No later session may find it.
+			w.run("SELECT public.stumble()")
+			leaves = true
+		case n < 10:
 			was := w.compiled
 			w.run(w.transaction(r))
-			localMeaning = w.compiled && !was
+			// If it compiled under a local setting, it would go on with stale types on PostgreSQL.
+			leaves = leaves || w.compiled && !was
+		default:
+			w.run(w.statement(r, "SET "))
 		}
-		// A session that may have compiled under a local setting would go on with stale types on PostgreSQL.
-		if localMeaning || r.IntN(12) == 0 {
+		if leaves {
 			testcluster.Check(t, errors.Join(w.shared.Close(t.Context()), w.alone.Close(t.Context())))
 			twins[i] = connect()
 		}
