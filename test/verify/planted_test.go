@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/shard/postgres"
 	"github.com/sluicedb/sluice/internal/tools/verify/history"
 	"github.com/sluicedb/sluice/test/testcluster"
 )
@@ -25,6 +26,13 @@ type plantedBug struct {
 }
 
 const twoShards = "--shards 2 --replicas 1 --faults none --duration 3s --bulk-mb 0 "
+
+const threeShards = "--shards 3 --replicas 1 --faults none --duration 15s --bulk-mb 0 "
+
+const lostTails = "--faults lag-both-and-kill --bulk-mb 0"
+
+// futureStates is a bug only on PostgreSQL 17 and later.
+const futureStates = "a rewind or a copy loses a prepared transaction"
 
 const lostReplies = "--shards 2 --faults lose-links --count 3 --bulk-mb 0"
 
@@ -126,6 +134,62 @@ var plantedBugs = []plantedBug{{
 	"COPY drops the rows of bulk loads",
 	"internal/gateway/execute/copyin.go", "i < to && err == nil;", `i < to && err == nil && !(len(data) > 1902 && data[len(data)-1902] == '\t' && data[len(data)-2] == '.');`,
 	twoShards + "--bulk-mb 4", []history.Check{history.Rows},
+}, {
+	"a snapshot may lack the commit of a lock's last holder",
+	"internal/shard/commit/log.go", "if t.targets() == 0 && len(advisory) == 0 {", "if true {",
+	twoShards, []history.Check{history.LockRule},
+}, {
+	"a snapshot may lack the commit of an advisory lock's last holder",
+	"internal/shard/commit/log.go", " || e.heldAdvisory(advisory)", "",
+	twoShards, []history.Check{history.LockRule},
+}, {
+	"a migration goes on with the snapshot from before its lock",
+	"internal/shard/commit/recheck.go", "return l.applyLockRule(s, f)", "return Go",
+	threeShards, []history.Check{history.LostWrite},
+}, {
+	"a snapshot moves though what it has shown has changed",
+	"internal/shard/commit/see.go", "for i := range s.Seen {", "for i := range s.Seen[:0] {",
+	twoShards, []history.Check{history.Snapshot},
+}, {
+	"a READ COMMITTED pipeline looks for commits only at its start",
+	"internal/shard/core/statements.go", "b.end = b.next + max(i, 1)", "_ = i",
+	threeShards, []history.Check{history.RealTime},
+}, {
+	"a write that reads takes its snapshot with no gate",
+	"internal/shard/commit/see.go", "return p.sees() && p.Reads != 0", "return false",
+	threeShards, []history.Check{history.Snapshot},
+}, {
+	"a row is taken to keep the key that it was inserted with",
+	"internal/gateway/plan/query.go", " || t.Relation.WritesRoam && t == t.Query.Target", "",
+	threeShards, []history.Check{history.Snapshot},
+}, {
+	"a drawn value leaves before the sequence's record is durable",
+	"internal/shard/core/branch.go", "WantsLSN: b.txn.drew && kind == shardwire.None", "WantsLSN: false",
+	"--shards 1 --count 12 " + lostTails, []history.Check{history.Sequence},
+}, {
+	"a commit is answered before it is durable",
+	"internal/shard/core/outbox.go", "o.since, o.needs = c.now, b.Result.LSN", "o.since, o.needs = c.now, 0; c.want(b.Result.LSN)",
+	"--shards 2 --count 3 " + lostTails, []history.Check{history.LostWrite},
+}, {
+	"a read shows a commit before it is durable",
+	"internal/shard/commit/recheck.go", "lsn = max(lsn, e.lsn)", "",
+	"--shards 2 --count 3 " + lostTails, []history.Check{history.DirtyRead},
+}, {
+	futureStates,
+	"internal/shard/postgres/recovery.go", "len(files) == 0 || s.Install.Version < 17", "len(files) >= 0",
+	"--shards 2 --faults in-doubt --count 6 --bulk-mb 0", []history.Check{history.LostWrite},
+}, {
+	"a silent retry leaves out a NOTIFY",
+	"internal/gateway/session/replay.go", "case s.started():", "case s.started() && s.out.Exposed():",
+	threeShards, []history.Check{history.Notifications},
+}, {
+	"notifications come in the order of their sessions",
+	"internal/gateway/notify/read.go", "if len(commits) > 1 {", "if false {",
+	twoShards, []history.Check{history.Notifications},
+}, {
+	"a driver's own query uses up an id",
+	"internal/gateway/session/ids.go", "case *plan.Begin, *plan.CopyIn,", "case *plan.Show, *plan.Begin, *plan.CopyIn,",
+	twoShards, []history.Check{history.WrongLookup},
 }}
 
 // overlay returns a file with which the go command sees the bug, without touching the checkout.
@@ -178,6 +242,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		t.Run(bug.name, func(t *testing.T) {
 			if testing.Short() || i > 0 && !*long {
 				t.Skip("needs -long")
+			}
+			if install, err := postgres.Find(""); bug.name == futureStates && err == nil && install.Version < 17 {
+				t.Skip("needs PostgreSQL 17 or later in SLUICE_PG_BIN")
 			}
 			program := bug.build(t)
 			testcluster.Lengthen(t, func(factor int) error {

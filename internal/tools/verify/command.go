@@ -53,7 +53,7 @@ func Command() *cobra.Command {
 strike it, and check the record against each promise.
 
 Partitions and full disks happen inside namespaces made for the run, and need root
-and iproute2. Without root they are left out.
+and iproute2. Without root they are left out. "all" is every fault but long-cut.
 
 Faults: ` + strings.Join(names, ", ") + ".",
 		Example: `  sluice verify --duration 5m
@@ -116,6 +116,9 @@ func (o *options) chooseKinds() error {
 	if o.spec.Replicas == 1 {
 		lacking |= faults.NeedsReplicas
 	}
+	if o.spec.Shards == 1 {
+		lacking |= faults.NeedsTwoShards
+	}
 	if os.Geteuid() != 0 {
 		lacking |= faults.NeedsSandbox
 	}
@@ -124,7 +127,7 @@ func (o *options) chooseKinds() error {
 		before := len(o.kinds)
 		exact := slices.ContainsFunc(faults.Kinds, func(k faults.Kind) bool { return k.Name == name })
 		for _, kind := range faults.Kinds {
-			switch chosen := name == "all" || kind.Name == name || !exact && strings.HasPrefix(kind.Name, name); {
+			switch chosen := name == "all" && kind.Needs&faults.NeedsMinutes == 0 || kind.Name == name || !exact && strings.HasPrefix(kind.Name, name); {
 			case chosen && kind.Needs&lacking == 0:
 				o.kinds = append(o.kinds, kind)
 			case chosen:
@@ -132,11 +135,11 @@ func (o *options) chooseKinds() error {
 			}
 		}
 		if len(o.kinds) == before && name != "none" {
-			return fmt.Errorf("there is no fault %q, or it needs root or three replicas; see --help", name)
+			return fmt.Errorf("there is no fault %q, or it needs root, two shards or three replicas; see --help", name)
 		}
 	}
 	if len(leftOut) > 0 && !o.sandboxed {
-		fmt.Fprintln(o.log, "left out, for want of root or three replicas:", strings.Join(leftOut, ", "))
+		fmt.Fprintln(o.log, "left out, for want of root, two shards or three replicas:", strings.Join(leftOut, ", "))
 	}
 	return nil
 }

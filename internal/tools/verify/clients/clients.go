@@ -52,10 +52,14 @@ type Load struct {
 	loading    atomic.Bool
 	served     []atomic.Int64 // by shard
 
-	mu      sync.Mutex
-	txns    []*history.Txn
-	lookups []history.Lookup
-	beats   [][]history.Time
+	listening     sync.WaitGroup
+	stopListening context.CancelFunc
+
+	mu        sync.Mutex
+	listeners []history.Listener
+	txns      []*history.Txn
+	lookups   []history.Lookup
+	beats     [][]history.Time
 }
 
 // Prepare creates and fills the tables.
@@ -69,7 +73,10 @@ func Prepare(ctx context.Context, config Config) (*Load, error) {
 	l.generations = max(int64((config.Duration+time.Minute)/generationLife), l.exportGenerations())
 	l.beats = make([][]history.Time, layout.Shards)
 	l.served = make([]atomic.Int64, layout.Shards)
-	err = l.dataset().Prepare(ctx, l.env)
+	if err := l.dataset().Prepare(ctx, l.env); err != nil {
+		return nil, err
+	}
+	err = l.env.Exec(ctx, storedCode...)
 	l.began = time.Now()
 	return l, err
 }
@@ -108,14 +115,10 @@ func (l *Load) Run(ctx context.Context) {
 	for _, w := range l.workers {
 		group.Go(func() { w.run(ctx) })
 	}
-	group.Go(func() { l.newWorker(l.Clients).migrate(ctx) })
-	group.Go(func() { l.newWorker(l.Clients + 1).lockRows(ctx) })
-	if l.BulkMB > 0 {
-		group.Go(func() { l.newWorker(l.Clients + 2).loadBulk(ctx) })
+	for i, job := range l.specialists() {
+		group.Go(func() { job(l.newWorker(l.Clients+i), ctx) })
 	}
-	for i := range len(l.Servers) * len(paddings) {
-		group.Go(func() { l.newWorker(l.Clients+3+i).writeAlone(ctx, i%len(l.Servers), paddings[i/len(l.Servers)]) })
-	}
+	l.startListeners(ctx)
 	for i := range l.Exporters {
 		group.Go(func() { l.export(ctx, i) })
 	}
@@ -128,6 +131,23 @@ func (l *Load) Run(ctx context.Context) {
 		group.Go(func() { l.beat(ctx, shard) })
 	}
 	group.Wait()
+}
+
+// specialists returns the jobs of the clients that do only one thing.
+func (l *Load) specialists() []func(*worker, context.Context) {
+	jobs := []func(*worker, context.Context){(*worker).migrate, (*worker).drainInbox, (*worker).lockRows, (*worker).draw}
+	for range sellers {
+		jobs = append(jobs, (*worker).sell)
+	}
+	if l.BulkMB > 0 {
+		jobs = append(jobs, (*worker).loadBulk)
+	}
+	for gateway := range l.Servers {
+		for _, padding := range paddings {
+			jobs = append(jobs, func(w *worker, ctx context.Context) { w.writeAlone(ctx, gateway, padding) })
+		}
+	}
+	return jobs
 }
 
 func (l *Load) record(txns ...*history.Txn) {

@@ -47,6 +47,8 @@ type step struct {
 	undone bool
 	// rows is how many rows a bulk load or a lock is for.
 	rows int64
+	// note completes the record of a statement that returns no cells.
+	note func(*history.Statement, client.Result)
 	// input is for a COPY, which is a batch of its own.
 	input func([]byte) []byte
 }
@@ -63,7 +65,7 @@ func (w *worker) play(conn *client.Conn, script []step) {
 			before()
 		}
 		for _, s := range batch {
-			if s.ends && (len(s.txn.Keys) > 1 || len(s.txn.Keys) == 1 && s.txn.Keys[0] >= firstShared) {
+			if s.ends && isTarget(s.txn) {
 				w.committing.Store(s.txn)
 			}
 		}
@@ -81,6 +83,11 @@ func (w *worker) play(conn *client.Conn, script []step) {
 		time.Sleep(batch[n-1].pause)
 		script = script[n:]
 	}
+}
+
+// isTarget reports whether t writes several shards, and only cells that can be read.
+func isTarget(t *history.Txn) bool {
+	return (len(t.Keys) > 1 || len(t.Keys) == 1 && t.Keys[0] >= firstShared) && slices.Max(t.Keys) < firstUnread
 }
 
 // noteBatch records the replies to a batch, which have just come.
@@ -153,15 +160,20 @@ func (w *worker) note(s step, result client.Result, sent, answered history.Time)
 	record := history.Statement{Sent: sent, Answered: answered, Complete: result.Complete, Expected: 1}
 	var asked func(key int64) bool
 	switch s.statement {
-	case readCell, readShared, readCopy, readEntry:
+	case readCell, readShared, readCopy, readEntry, readRekeyed:
 		asked = func(key int64) bool { return key == s.args[0] }
+	case readPair:
+		record.OneShard, record.Expected, asked = true, 2, func(key int64) bool { return slices.Contains(s.args, key) }
+	case writeAndRead:
+		notePair(s, result, record)
+		fallthrough
 	case writeCell, writePadded:
 		record.Write, asked = true, func(key int64) bool { return key == s.args[2] }
 	case writeShared:
 		record.Write, asked = true, func(key int64) bool { return key == s.args[1] }
 	case insertThree: // whose rows must come in the order of VALUES
 		record.Write, record.Expected, asked = true, 3, func(key int64) bool { return record.Rows <= 3 && key == s.args[record.Rows] }
-	case insertOne:
+	case insertOne, insertRekeyed, insertInbox, insertTicket:
 		record.Write, record.Rows = true, result.Count
 		record.Cells = []history.Cell{{Key: s.args[1], Version: 1, Writer: int32(s.txn.N)}}
 	case copyEntries:
@@ -192,7 +204,13 @@ func (w *worker) note(s step, result client.Result, sent, answered history.Time)
 		}
 		result.Rows = nil
 	default:
-		return
+		if s.note == nil {
+			return
+		}
+		if record.Rows = int64(len(result.Rows)); result.Complete || record.Rows > 0 {
+			s.note(&record, result)
+		}
+		result.Rows = nil
 	}
 	for _, row := range result.Rows {
 		cell := cellOf(row)
@@ -224,7 +242,7 @@ func checkNextID(conn *client.Conn, t *history.Txn, want string) {
 
 // takeID gives id to the transaction that a step ends, unless that is a lone read. It returns the session's next id.
 func takeID(end step, id string) string {
-	if strings.HasPrefix(end.statement.String(), "SELECT") {
+	if strings.HasPrefix(end.statement.String(), "SELECT") && len(end.txn.Keys) == 0 {
 		return id
 	}
 	end.txn.ID = id

@@ -13,15 +13,19 @@ import (
 	"github.com/sluicedb/sluice/internal/tools/verify/history"
 )
 
-// Cells lie in three tables, and a key says which:
+// Cells lie in several tables, and a key says which:
 //
 //   - verify_cells is distributed, and holds the keys below firstShared;
 //   - verify_shared is a reference table;
 //   - verify_entries is distributed and starts empty. Each row with a key is one version of
-//     that cell. No key is unique there, so that a row loaded twice stays to be found.
+//     that cell. No key is unique there, so that a row loaded twice stays to be found;
+//   - verify_rekeyed is like it, but a trigger gives each row its key;
+//   - those from firstUnread on are read only at the end: tickets, numbered rows and the inbox.
 const (
-	firstShared = 1 << 40
-	firstEntry  = 1 << 50
+	firstShared  = 1 << 40
+	firstEntry   = 1 << 50
+	firstRekeyed = 1 << 51
+	firstUnread  = 1 << 52
 
 	sharedPerGeneration = 4
 	maxEntries          = 16 // of one transaction
@@ -41,16 +45,44 @@ func (l *Load) dataset() *drive.Dataset {
 			AppendRow: func(b []byte, id int64) []byte { return drive.AppendInts(b, id, 0) },
 		}
 	}
+	sharedStalls := counters("verify_shared_stalls", "sales")
+	sharedStalls.Key = ""
 	return &drive.Dataset{Name: "verify", Tables: []drive.Table{
 		cells("verify_cells", "id", 0, l.generations*l.width),
 		cells("verify_shared", "", firstShared, l.generations*sharedPerGeneration),
 		{Name: "verify_entries", Key: "id", Columns: "id bigint NOT NULL, writer bigint NOT NULL, padding text"},
 		{Name: "verify_bulk", Key: "id", Columns: "id bigint NOT NULL, writer bigint NOT NULL, padding text"},
+		{Name: "verify_rekeyed", Key: "id", Columns: "id bigint NOT NULL, writer bigint NOT NULL, target bigint NOT NULL"},
+		{Name: "verify_inbox", Key: "id", Columns: "id bigint NOT NULL, writer bigint NOT NULL"},
+		{Name: "verify_numbered", Key: "id", Columns: "id bigint NOT NULL, writer bigint NOT NULL, drawn bigserial"},
+		{Name: "verify_tickets", Key: "place", Columns: "place bigint NOT NULL, stall bigint NOT NULL, id bigint NOT NULL, writer bigint NOT NULL"},
+		{Name: "verify_door", Key: "id", Columns: "id bigint"},
+		counters("verify_stalls", "sales"),
+		sharedStalls,
 		counters("verify_locked", "locks"),
 		counters("verify_beats", "beats"),
 		counters("verify_altered", "w0"),
-	}, Indexes: []string{"CREATE INDEX ON verify_entries (id)"}}
+	}, Indexes: []string{"CREATE INDEX ON verify_entries (id)", "CREATE INDEX ON verify_rekeyed (id)", "CREATE INDEX ON verify_tickets (stall)"}}
 }
+
+var storedCode = []string{
+	`CREATE OR REPLACE FUNCTION verify_rekey() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.id := NEW.target; RETURN NEW; END'`,
+	`CREATE TRIGGER rekey BEFORE INSERT ON verify_rekeyed FOR EACH ROW EXECUTE FUNCTION verify_rekey()`,
+	`CREATE OR REPLACE FUNCTION verify_draw() RETURNS bigint LANGUAGE plpgsql AS $$BEGIN RETURN nextval('verify_numbered_drawn_seq'); END$$`,
+	`CREATE OR REPLACE FUNCTION verify_sell(here bigint, wanted bigint, ticket bigint, seller bigint) RETURNS bigint LANGUAGE plpgsql AS $$
+	DECLARE
+		sold bigint;
+	BEGIN
+		PERFORM FROM verify_stalls WHERE id = here FOR UPDATE;
+		SELECT count(*) INTO sold FROM verify_tickets WHERE place = here AND stall = wanted;
+		INSERT INTO verify_tickets VALUES (here, wanted, ticket, seller);
+		RETURN sold;
+	END$$`,
+}
+
+// One statement reads them all, so that a row in two tables counts twice.
+const selectEntries = `SELECT id, writer FROM verify_entries UNION ALL SELECT id, writer FROM verify_rekeyed
+	UNION ALL SELECT id, writer FROM verify_inbox UNION ALL SELECT id, writer FROM verify_numbered UNION ALL SELECT id, writer FROM verify_tickets`
 
 // keyOn returns the lowest key that lies on a shard.
 func (l *Load) keyOn(shard int) (key int64) {
@@ -68,7 +100,9 @@ func (l *Load) Finish(ctx context.Context) (*history.History, error) {
 	last.submit(ctx, &last.home, last.alone("read of the schema", step{statement: readAltered}))
 	last.home.Close()
 
-	h := &history.History{Txns: l.txns, Lookups: l.lookups}
+	stuck := l.dismissListeners(ctx)
+
+	h := &history.History{Txns: l.txns, Lookups: l.lookups, Listeners: l.listeners, Stuck: stuck}
 	read := func(sql string, want int64) (lists map[int64][]int64, err error) {
 		var rows int64
 		err = l.env.Retry(ctx, 0, func(c *client.Conn) (err error) {
@@ -81,7 +115,7 @@ func (l *Load) Finish(ctx context.Context) (*history.History, error) {
 		return lists, err
 	}
 	cells, err1 := read("SELECT id, writers FROM verify_cells", l.generations*l.width)
-	entries, err2 := read("SELECT id, writer FROM verify_entries", 0)
+	entries, err2 := read(selectEntries, 0)
 	err := errors.Join(err1, err2)
 	for shard := 0; shard < l.env.Layout.Shards && err == nil; shard++ {
 		var lists map[int64][]int64

@@ -13,13 +13,20 @@ import (
 )
 
 const (
-	maxSpan = 8
-	maxRuns = 8
+	maxSpan      = 8
+	maxRuns      = 8
+	unaskedEvery = 32
 	// In one generation of hotEvery all clients fight over a few cells.
 	hotEvery = 5
 	// homeEvery is how often a client goes back to its own gateway, so that one that was restarted gets load again.
 	homeEvery = 2 * time.Second
 )
+
+// unasked are queries that drivers and pools send after a client has noted its next id.
+var unasked = []string{
+	"SELECT 1", "SHOW transaction_isolation", "SELECT typname FROM pg_catalog.pg_type WHERE oid = 20",
+	"SET application_name = 'verify'", "SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *",
+}
 
 // worker is one client, with a second session on another gateway.
 type worker struct {
@@ -75,7 +82,7 @@ func (w *worker) followGeneration() {
 
 func (w *worker) act(ctx context.Context) {
 	first, end := w.current*w.width, (w.current+1)*w.width
-	switch percent := w.rand.IntN(100); {
+	switch percent := w.rand.IntN(125); {
 	case percent < 30:
 		script := w.anyWrite(percent)
 		if w.submit(ctx, &w.home, script) && w.rand.IntN(2) == 0 {
@@ -104,8 +111,22 @@ func (w *worker) act(ctx context.Context) {
 		w.submit(ctx, &w.home, w.alone("sum", step{statement: sumRange, args: []int64{first, end}}))
 	case percent < 96:
 		w.submit(ctx, &w.home, w.alone("read of the schema", step{statement: readAltered}))
-	default:
+	case percent < 100:
 		w.submit(ctx, &w.home, w.alone("scan", step{statement: readRange, args: []int64{first, end}}))
+	case percent < 104:
+		w.submit(ctx, &w.home, w.reread())
+	case percent < 108:
+		w.submit(ctx, &w.home, w.readAfterWait())
+	case percent < 111:
+		w.submit(ctx, &w.home, w.writeThatReads())
+	case percent < 114:
+		w.submit(ctx, &w.home, w.alone("autocommit read of two", w.pair()))
+	case percent < 118:
+		w.submit(ctx, &w.home, w.announce())
+	case percent < 122:
+		w.submit(ctx, &w.home, w.post())
+	default:
+		w.submit(ctx, &w.home, w.numbered())
 	}
 }
 
@@ -116,7 +137,11 @@ func (w *worker) submit(ctx context.Context, session *client.Session, script []s
 		return false
 	}
 	var txns []*history.Txn
-	id, start := string(conn.TransactionID()), w.Now()
+	id := string(conn.TransactionID())
+	if w.rand.IntN(unaskedEvery) == 0 {
+		_, _ = conn.Query(unasked[w.rand.IntN(len(unasked))]) // even one that fails uses up no id
+	}
+	start := w.Now()
 	for _, s := range script {
 		if s.ends {
 			s.txn.Gateway, s.txn.Start = session.At, start
@@ -167,13 +192,15 @@ func (w *worker) newTxn(kind string) *history.Txn {
 // alone runs a read in autocommit.
 func (w *worker) alone(kind string, s step) []step {
 	s.txn, s.ends = w.newTxn(kind), true
-	s.txn.PerStatement = slices.Contains([]*client.Statement{readCell, readShared, readCopy, readEntry}, s.statement)
+	s.txn.PerStatement = slices.Contains([]*client.Statement{readCell, readShared, readCopy, readEntry, readRekeyed, readPair}, s.statement)
 	return []step{s}
 }
 
 // read reads one cell, from whichever table holds it.
 func (w *worker) read(key int64) step {
 	switch {
+	case key >= firstRekeyed:
+		return step{statement: readRekeyed, args: []int64{key}}
 	case key >= firstEntry:
 		return step{statement: readEntry, args: []int64{key}}
 	case key < firstShared:
@@ -198,6 +225,8 @@ func (w *worker) anyWrite(choice int) []step {
 		return w.wideWrite(pipelined)
 	case choice < 11:
 		return rolledBack(w.transfer(pipelined))
+	case choice < 14:
+		return w.rekeyed(pipelined)
 	}
 	return w.transfer(pipelined)
 }

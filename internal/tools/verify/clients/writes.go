@@ -33,6 +33,9 @@ var (
 	insertOne   = client.NewStatement("INSERT INTO verify_entries (id, writer) VALUES ($2, $1)")
 	readEntry   = client.NewStatement("SELECT $1::bigint, count(*), coalesce(max(writer), 0), 0 FROM verify_entries WHERE id = $1")
 
+	insertRekeyed = client.NewStatement("INSERT INTO verify_rekeyed (id, writer, target) VALUES ($3, $1, $2)")
+	readRekeyed   = client.NewStatement(strings.Replace(readEntry.String(), "verify_entries", "verify_rekeyed", 1))
+
 	// A migration puts its number into the name of a column and into every row. These two are only sent as literal text.
 	renameColumn = client.NewStatement("ALTER TABLE verify_altered RENAME w$1 TO w$2")
 	fillColumn   = client.NewStatement("UPDATE verify_altered SET w$1 = $1")
@@ -108,6 +111,19 @@ func (w *worker) load(autocommit bool) []step {
 	cell := w.cells(1)[0]
 	t.Keys = append(slices.Clip(t.Keys), cell)
 	return w.explicit(t, false, []step{{statement: writeCell, args: []int64{t.N, 0, cell}}, s})
+}
+
+// rekeyed inserts a row under one key, which a trigger changes to another of the same shard.
+func (w *worker) rekeyed(pipelined bool) []step {
+	t := w.newTxn("insert whose key a trigger changes")
+	t.Keys = append(w.cells(1), firstRekeyed+t.N)
+	given := t.Keys[1] + 1
+	for w.env.Layout.ShardOf(given) != w.env.Layout.ShardOf(t.Keys[1]) {
+		given++
+	}
+	return w.explicit(t, pipelined, []step{
+		{statement: writeCell, args: []int64{t.N, 0, t.Keys[0]}}, {statement: insertRekeyed, args: []int64{t.N, t.Keys[1], given}},
+	})
 }
 
 // batch sends single-row inserts and then reads, all at once, which lets a gateway run them on several shards together.

@@ -32,6 +32,9 @@ type Needs byte
 const (
 	NeedsReplicas Needs = 1 << iota
 	NeedsSandbox
+	NeedsTwoShards
+	// NeedsMinutes keeps a kind out of "all".
+	NeedsMinutes
 )
 
 // Kinds lists every kind of fault.
@@ -73,6 +76,18 @@ var single = []Kind{
 	{"old-disk", NeedsReplicas, oldDisk(isMember)},
 	{"old-meta-disk", 0, oldDisk(isMeta)},
 	{"full-disk", NeedsSandbox, fullDisk},
+	{"damage-member", NeedsReplicas, damage(isMember, memberHarms)},
+	{"damage-meta", 0, damage(isMeta, metaHarms)},
+	{"freeze-receiver", NeedsReplicas, freezeReceivers(1, false)},
+	{"freeze-receivers", NeedsReplicas, freezeReceivers(2, false)},
+	{"lag-one-and-kill", NeedsReplicas, freezeReceivers(1, true)},
+	{"lag-both-and-kill", NeedsReplicas, freezeReceivers(2, true)},
+	{"in-doubt-rewind", NeedsReplicas | NeedsTwoShards, rejoinInDoubt(false)},
+	{"in-doubt-copy", NeedsReplicas | NeedsTwoShards, rejoinInDoubt(true)},
+	{"zone-kill", NeedsReplicas, killZone},
+	{"zone-pause", NeedsReplicas, pauseZone},
+	{"zone-cut", NeedsReplicas | NeedsSandbox, cutZone},
+	{"long-cut", NeedsReplicas | NeedsSandbox | NeedsMinutes, longCut},
 }
 
 type (
@@ -141,7 +156,7 @@ func killTwice(ctx context.Context, j *Injector) error {
 	if err := j.kill(first.Name); err != nil {
 		return err
 	}
-	standbys := j.names(func(n health.Node) bool { return isStandby(n) && n.Shard == first.Shard })
+	standbys := j.standbysOf(first)
 	second := standbys[j.Rand.IntN(len(standbys))]
 	waiting, cancel := context.WithTimeout(ctx, time.Duration(100+j.Rand.IntN(3000))*time.Millisecond)
 	defer cancel()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/tools/client"
+	"github.com/sluicedb/sluice/internal/tools/verify/history"
 )
 
 // The faults here last until their shard serves again, so mending them cannot hide a shard that is stuck.
@@ -33,10 +34,11 @@ func loseLinks(ctx context.Context, j *Injector) error {
 	return errors.Join(err, j.Sandbox.mend())
 }
 
-func (j *Injector) awaitService(ctx context.Context) {
-	struck := j.load.Now()
-	if !j.await(ctx, serviceLimit, func() bool { return j.load.Served(j.fault.Shard) > struck }) && ctx.Err() == nil {
-		j.Stuck = append(j.Stuck, fmt.Sprintf("shard %d committed nothing for %v after %s of %v", j.fault.Shard, serviceLimit, j.fault.Kind, j.fault.Nodes))
+func (j *Injector) awaitService(ctx context.Context) { j.awaitShard(ctx, j.fault.Shard, j.load.Now()) }
+
+func (j *Injector) awaitShard(ctx context.Context, shard int, struck history.Time) {
+	if !j.await(ctx, serviceLimit, func() bool { return j.load.Served(shard) > struck }) && ctx.Err() == nil {
+		j.Stuck = append(j.Stuck, fmt.Sprintf("shard %d committed nothing for %v after %s of %v", shard, serviceLimit, j.fault.Kind, j.fault.Nodes))
 	}
 }
 

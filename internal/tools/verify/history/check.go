@@ -28,6 +28,9 @@ const (
 	NeedlessRestart Check = "needless-restart"
 	WrongLookup     Check = "lookup"
 	Locks           Check = "locks"
+	LockRule        Check = "lock-rule"
+	Sequence        Check = "sequence"
+	Notifications   Check = "notifications"
 	Dropped         Check = "connection"
 	StrayError      Check = "errors"
 	Recovery        Check = "recovery"
@@ -52,6 +55,9 @@ var Promises = []struct {
 	{NeedlessRestart, "40001 comes only after a result, or after the time for silent retries"},
 	{WrongLookup, "ids count up by one, and an outcome lookup is right and never changes"},
 	{Locks, "a transaction's locks are gone when its client hears of its end"},
+	{LockRule, "whoever takes a lock sees what its earlier holders committed"},
+	{Sequence, "a value drawn after another was acknowledged is the larger, and none is committed twice"},
+	{Notifications, "a listener hears of each commit that notifies once, and in order"},
 	{Dropped, "trouble elsewhere never drops or hangs a client's connection"},
 	{StrayError, "clients get only the errors that they are told to expect"},
 	{Recovery, "no node stops unasked, and all of it recovers once the faults end"},
@@ -88,11 +94,16 @@ type checker struct {
 	Verdict
 	byNumber map[int64]*Txn
 	lookups  map[int64][]Lookup
+	// heard has when any listener first heard of a transaction.
+	heard map[int64]Time
 }
 
 // Check checks the record against every promise.
 func (h *History) Check() Verdict {
-	c := &checker{h, Verdict{Examined: map[Check]int{}, Broken: map[Check]int{}}, make(map[int64]*Txn, len(h.Txns)), map[int64][]Lookup{}}
+	c := &checker{
+		History: h, Verdict: Verdict{Examined: map[Check]int{}, Broken: map[Check]int{}},
+		byNumber: make(map[int64]*Txn, len(h.Txns)), lookups: map[int64][]Lookup{}, heard: firstHeard(h.Listeners),
+	}
 	generations := map[int64][]*Txn{}
 	for _, t := range h.Txns {
 		c.byNumber[t.N] = t
@@ -104,6 +115,9 @@ func (h *History) Check() Verdict {
 	c.checkFinalLists()
 	c.checkCopies()
 	c.checkSchema()
+	c.checkSales()
+	c.checkSequence()
+	c.checkListeners()
 	for _, generation := range slices.Sorted(maps.Keys(generations)) {
 		for _, t := range generations[generation] {
 			c.checkWrites(t)
@@ -222,7 +236,7 @@ func (c *checker) checkStatements(t *Txn) {
 		c.Examined[Rows]++
 		if s.Repeated > 0 || s.Misplaced > 0 || s.Rows > s.Expected || s.Complete && s.Rows < s.Expected {
 			c.broke(Rows, t, "%v got %d of %d rows, %d of them repeated and %d misplaced", t, s.Rows, s.Expected, s.Repeated, s.Misplaced)
-		} else if s.Complete && !s.Write && s.Expected > 1 && s.Marks == nil {
+		} else if s.Complete && !s.Write && s.Expected > 1 && s.Marks == nil && !s.OneShard {
 			if c.Examined[TornSum]++; s.Sum != 0 {
 				c.broke(TornSum, t, "%v summed the balances to %d", t, s.Sum)
 			}

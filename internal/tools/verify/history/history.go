@@ -36,6 +36,8 @@ type History struct {
 	Txns    []*Txn   `json:"transactions"`
 	Lookups []Lookup `json:"lookups"`
 	Faults  []Fault  `json:"faults"`
+	// Listeners has one entry for each connection that listened for notifications.
+	Listeners []Listener `json:"listeners"`
 	// Final holds the list of each cell that was written.
 	Final map[int64][]int64 `json:"final"`
 	// Copies holds, for each shard, the lists in its copy of the reference table.
@@ -69,6 +71,10 @@ type Txn struct {
 	Savepoints bool `json:"savepoints,omitempty"`
 	// Alters says that it changes the schema too. Such transactions run one after another.
 	Alters bool `json:"alters,omitempty"`
+	// Notifies says that it sends its number as a notification.
+	Notifies bool `json:"notifies,omitempty"`
+	// Sale is set if it takes a stall's lock, counts that stall's tickets, and adds one.
+	Sale *Sale `json:"sale,omitempty"`
 
 	Start Time `json:"start"`
 	// LastSent is when its last batch was sent, and End when that was answered or given up.
@@ -80,6 +86,29 @@ type Txn struct {
 	// Code is the SQLSTATE that ended it, or LostConnection, and Error the message.
 	Code  string `json:"code,omitempty"`
 	Error string `json:"error,omitempty"`
+}
+
+// Sale is the selling of one ticket.
+type Sale struct {
+	Stall int64 `json:"stall"`
+	// Counted is how many tickets it found under the lock, or -1 if its client was not told.
+	Counted int64 `json:"counted"`
+}
+
+// Listener is what one connection heard.
+type Listener struct {
+	Gateway int `json:"gateway"`
+	// From is when its LISTEN was answered.
+	From  Time    `json:"from"`
+	Heard []Heard `json:"heard"`
+	// Finished says that it stayed until a notification that was sent after every other.
+	Finished bool `json:"finished"`
+}
+
+// Heard is one notification.
+type Heard struct {
+	Txn int64 `json:"txn"`
+	At  Time  `json:"at"`
 }
 
 // Statement is a statement of which the client received some result.
@@ -97,6 +126,10 @@ type Statement struct {
 	Misplaced int64 `json:"misplaced,omitempty"`
 	// Sum is the total balance of whole generations. Every write leaves that at zero.
 	Sum int64 `json:"sum,omitempty"`
+	// OneShard says that it names a few cells, which all lie on one shard.
+	OneShard bool `json:"one_shard,omitempty"`
+	// Drawn is a value that it got from the sequence.
+	Drawn int64 `json:"drawn,omitempty"`
 	// Marks are the transactions whose changes of the schema it shows as the latest, on any shard.
 	Marks []int64 `json:"marks,omitempty"`
 	// Complete is false if an error cut the result short.

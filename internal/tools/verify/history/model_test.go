@@ -42,6 +42,14 @@ const (
 	doubtsTooSoon        bug = "sends 08007 without waiting for the home"
 	doubtsForNothing     bug = "sends 08007 though nothing failed"
 	refusesLate          bug = "sends 53300 in the middle of a transaction"
+	missesLastHolder     bug = "counts under a lock without its last holder's row"
+	countsUncommitted    bug = "counts a row that never commits"
+	drawsAgain           bug = "gives a committed value again"
+	drawsFromCache       bug = "gives values out of order"
+	dropsNotification    bug = "drops a notification"
+	notifiesTwice        bug = "delivers a notification twice"
+	notifiesOutOfOrder   bug = "delivers notifications out of order"
+	notifiesOfFailure    bug = "delivers the notification of a transaction that failed"
 	leavesPrepared       bug = "leaves a transaction prepared"
 )
 
@@ -60,6 +68,9 @@ type model struct {
 	pending [modelCells]*modelTxn
 	// schemas has the transactions that changed the schema, in order.
 	schemas []int64
+	// sold counts the tickets of the only stall, and drawn is the sequence's last value.
+	sold, drawn int64
+	heard       []Heard
 }
 
 type modelTxn struct {
@@ -90,6 +101,7 @@ func runModel(seed uint64, planted bug) *History {
 	if planted == leavesPrepared {
 		m.Stuck = []string{"1 transaction stayed prepared"}
 	}
+	m.Listeners = []Listener{{Heard: m.heard, Finished: true}}
 	m.Copies = []map[int64][]int64{{0: m.Final[0]}, {0: m.Final[0]}}
 	if planted == skipsACopy {
 		m.Copies[1][0] = m.Final[0][1:]
@@ -199,6 +211,8 @@ func (m *model) conflict(t *modelTxn) bool {
 	switch {
 	case m.slips(keepsFailedSchema):
 		t.Alters, m.schemas = true, append(m.schemas, t.N)
+	case m.slips(notifiesOfFailure):
+		t.Notifies, m.heard = true, append(m.heard, Heard{t.N, t.End})
 	case m.slips(leaksDeadlock):
 		t.Code = "40P01"
 	case m.slips(refusesLate):
@@ -237,14 +251,51 @@ func (m *model) commit(t *modelTxn) bool {
 	if t.N > m.schemas[len(m.schemas)-1] && m.random.IntN(4) == 0 {
 		t.Alters, m.schemas = true, append(m.schemas, t.N)
 	}
+	m.sell(t)
+	m.draw(t)
+	m.notify(t)
 	m.report(t)
 	return false
+}
+
+func (m *model) sell(t *modelTxn) {
+	t.Sale = &Sale{Counted: m.sold}
+	if m.slips(missesLastHolder) {
+		t.Sale.Counted--
+	} else if m.bug == countsUncommitted {
+		t.Sale.Counted++
+	}
+	m.sold++
+}
+
+func (m *model) draw(t *modelTxn) {
+	if !m.slips(drawsAgain) {
+		m.drawn += 2
+	}
+	s := Statement{Sent: t.LastSent, Answered: t.End, Rows: 1, Expected: 1, Complete: true, Drawn: m.drawn}
+	if m.slips(drawsFromCache) {
+		s.Drawn -= 3
+	}
+	t.Statements = append(t.Statements, s)
+}
+
+func (m *model) notify(t *modelTxn) {
+	t.Notifies = true
+	switch h := (Heard{t.N, t.End + time.Minute}); {
+	case m.slips(dropsNotification):
+	case m.slips(notifiesTwice):
+		m.heard = append(m.heard, h, h)
+	case m.slips(notifiesOutOfOrder):
+		m.heard = slices.Insert(m.heard, max(len(m.heard)-1, 0), h)
+	default:
+		m.heard = append(m.heard, h)
+	}
 }
 
 // report decides what the client of a commit hears.
 func (m *model) report(t *modelTxn) {
 	lookup := Lookup{Txn: t.N, Asked: t.End, Answered: t.End + time.Microsecond, Answer: string(Committed)}
-	switch last := &t.Statements[len(t.Statements)-1]; {
+	switch last := &t.Statements[len(t.Statements)-2]; { // the one before its draw
 	case m.slips(commitsAfterError):
 		t.Outcome, t.Code, t.Error = Aborted, "40001", "restart transaction: failover"
 	case m.slips(replaysAfterExposure) && last.Write && last.Cells[0].Version > 1:

@@ -19,7 +19,7 @@ import (
 // Under one snapshot a write also counts as reading the version that it
 // replaces, which rules out lost updates. The sequence exists unless these form a cycle.
 //
-// A read of one cell on a snapshot of its own is promised less. It must show
+// A read of one shard on a snapshot of its own is promised less. It must show
 // every commit that was acknowledged or seen before it began, but it does not ask
 // the oracle, so it may lack an unfinished commit that an older snapshot will
 // show. Only the StrictOrder check puts it after everything that was over.
@@ -39,7 +39,7 @@ type event struct {
 	txn         *Txn
 	commit      bool
 	from, until Time
-	// lone marks a read of one cell on a snapshot of its own.
+	// lone marks a read of one shard on a snapshot of its own.
 	lone bool
 }
 
@@ -112,6 +112,9 @@ func (c *checker) knownCommitted(t *Txn) Time {
 	if t.Outcome == Committed {
 		known = t.End
 	}
+	if at, ok := c.heard[t.N]; ok && at > t.LastSent {
+		known = min(known, at)
+	}
 	for _, lookup := range c.lookups[t.N] {
 		// A commit cannot be known before it is sent; the lookup check reports an answer that says so.
 		if lookup.Answer == string(Committed) && lookup.Answered > t.LastSent {
@@ -131,7 +134,7 @@ func (c *checker) addSnapshots(g *graph, t *Txn) {
 			if t.PerStatement {
 				from, until = s.Sent, s.Answered
 			}
-			snapshot := g.add(event{txn: t, from: from, until: until, lone: t.PerStatement && s.Expected == 1})
+			snapshot := g.add(event{txn: t, from: from, until: until, lone: t.PerStatement && (s.Expected == 1 || s.OneShard)})
 			if hasPrevious {
 				g.edges = append(g.edges, edge{from: previous, to: snapshot, reason: inOrder})
 			}
