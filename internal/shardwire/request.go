@@ -30,7 +30,6 @@ type Request struct {
 	View        View
 	Flags       Flags
 	// Turns are taken in ascending order, and then the statements' own in their order, before anything runs.
-	// One that no statement has named within a second is given up.
 	Turns      []Row
 	Statements []Statement
 	Then       Then
@@ -115,7 +114,7 @@ const (
 	// NoWait fails with Conflict in place of waiting for a turn.
 	NoWait
 	// Guessed says that no statement may follow for the Request's Turns. It goes on
-	// without a turn that has not changed hands for a second.
+	// without a turn that has not changed hands for a second, and gives up one that no statement has named within a second.
 	Guessed
 	// Hold holds back commits on what the Request's statements read. They are not run.
 	Hold

@@ -14,14 +14,15 @@ import (
 // open does what comes before an attempt's first statements: it queues for rows, and is admitted.
 func (t *Txn) open(r *Run) error {
 	b := &r.core.Batch
+	late, contested := t.consultHabit(b)
 	var queues []int
-	if err := t.start(func() { queues = t.core.PlanTurns(b) }); err != nil {
+	if err := t.start(func() { queues = t.core.PlanTurns(b, contested) }); err != nil {
 		return err
 	}
 	first := t.core.Tries() == 0
 	claim := admit.Retry
 	switch {
-	case first && queues == nil:
+	case first && (queues == nil || b.Commit):
 		claim = admit.New
 	case first:
 		// A rerun waits for its row first. That takes nothing from a shard, however many do so.
@@ -37,7 +38,7 @@ func (t *Txn) open(r *Run) error {
 			return err
 		}
 	}
-	r.core.Late = t.consultHabit(b)
+	r.core.Late = late
 	t.startedAt = time.Now()
 	return t.admit(b, admit.Holding)
 }

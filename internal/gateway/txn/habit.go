@@ -11,12 +11,17 @@ const (
 	// After one has needed its snapshot, that many commits pass before the next try. A wrong guess costs
 	// a pipeline a silent retry. It can cost an interactive transaction a 40001, if it reads a busy table that it has written.
 	pipelineDistrust, interactiveDistrust = 64, 4096
+	// crowded is the crowding from which a pipeline takes its rows in order at once. That costs a round
+	// trip for each shard, while meeting a busy row costs the work done on all the others.
+	crowded = 1024 / 8
 )
 
 // habit counts the commits in a row that needed no snapshot, among transactions with the same
 // first statement. Statements may share one, which only makes them more careful.
 type habit struct {
 	score atomic.Int32
+	// crowding is the recent share of them, in 1/1024, that met a busy row in their first attempt.
+	crowding atomic.Int32
 	// threshold is the score from which the snapshot is left till later, and distrust the fall after a mistake.
 	threshold, distrust int32
 }
@@ -36,11 +41,12 @@ func newHabits() *habits {
 	return h
 }
 
-// consultHabit reports whether a transaction that opens with b will probably never need a snapshot.
-func (t *Txn) consultHabit(b *Batch) bool {
+// consultHabit reports whether a transaction that opens with b will probably never need a snapshot, and whether it may well meet a busy row.
+func (t *Txn) consultHabit(b *Batch) (late, contested bool) {
 	level := t.options.Level
-	if level != RepeatableRead && (level != ReadCommitted || !b.Commit) || !b.Statements[0].Changes() || !b.Exempt() {
-		return false
+	t.habit = nil
+	if b.Commit && len(b.Statements) == 1 && level != RepeatableRead || !b.Commit && (level != RepeatableRead || !b.Statements[0].Changes() || !b.Exempt()) {
+		return false, false
 	}
 	all := t.manager.habits
 	table := &all.interactive
@@ -48,7 +54,7 @@ func (t *Txn) consultHabit(b *Batch) bool {
 		table = &all.pipeline
 	}
 	t.habit = &table[maphash.String(all.seed, b.Statements[0].SQL)%uint64(len(table))]
-	return t.habit.score.Load() >= t.habit.threshold
+	return t.habit.score.Load() >= t.habit.threshold, b.Commit && t.habit.crowding.Load() >= crowded
 }
 
 // noteHabit follows the end of an attempt.
@@ -58,6 +64,11 @@ func (t *Txn) noteHabit(committed bool) {
 		return
 	}
 	t.habit = nil
+	if was := h.crowding.Load(); t.core.Collided() {
+		h.crowding.Store(was + (1024-was)/64)
+	} else if was > 0 && t.core.Tries() == 0 {
+		h.crowding.Store(was - (was+63)/64)
+	}
 	read, missed := t.core.Needed()
 	switch {
 	case read || missed && h.threshold == 0:

@@ -86,7 +86,7 @@ func (c *Core) search(b *Branch) {
 	}
 	b.search.next = c.now + min(max((c.now-b.since)/2, firstSearch), slowestSearch)
 	r := b.Request
-	if alone := r.Flags.Has(shardwire.Starting) && r.Then == shardwire.Commit; alone && b.state == queuing && !b.txn.open && len(b.turns.held) == 0 {
+	if alone := r.Flags.Has(shardwire.Starting) && (r.Then == shardwire.Commit || len(r.Statements) == 0); alone && b.state == queuing && !b.txn.open && len(b.turns.held) == 0 {
 		return
 	}
 	c.searches++

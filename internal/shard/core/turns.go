@@ -13,7 +13,7 @@ import (
 // its snapshot can still move. Turns only order work: PostgreSQL's row locks still decide what is correct.
 
 const (
-	// guessLease is the longest that a turn taken ahead of its statement keeps others from the row,
+	// guessLease is the longest that a guessed turn keeps others from the row,
 	// and that a guess waits in a queue that does not move.
 	guessLease = time.Second
 	// passes is how many of those sent back from a row's full queue may be on their way to it again. With
@@ -37,7 +37,7 @@ type turn struct {
 // turns is a branch's part in them.
 type turns struct {
 	held []shardwire.Row
-	// ahead are those that no statement has named yet. They are safe until aheadUntil.
+	// ahead are the guesses that no statement has named yet. They are safe until aheadUntil.
 	ahead      []shardwire.Row
 	aheadUntil time.Duration
 	// single are those that the running Request took for just one statement, and taken counts all that it has dealt with.
@@ -106,11 +106,12 @@ func (c *Core) grant(b *Branch, row shardwire.Row) {
 	own := &b.turns
 	c.turns[row] = turn{holder: b, since: c.now, laden: c.turns[row].laden}
 	own.held = append(own.held, row)
-	if _, ahead := b.turnAt(own.taken); ahead {
+	switch _, ahead := b.turnAt(own.taken); {
+	case !ahead:
+		own.single = append(own.single, row)
+	case b.Request.Flags.Has(shardwire.Guessed):
 		own.ahead = append(own.ahead, row)
 		own.aheadUntil = c.now + guessLease
-	} else {
-		own.single = append(own.single, row)
 	}
 }
 

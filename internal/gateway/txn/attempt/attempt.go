@@ -40,6 +40,8 @@ type Env interface {
 
 	// Open starts a stream to the primary of s.Shard. Its messages go to Answered and Probed, and its end to Closed.
 	Open(s *Stream, bulk bool) (port Port, term uint64, err error)
+	// Answered returns the latest Call.SentAt among the successful calls on the link that carries s, or zero.
+	Answered(s *Stream) time.Duration
 	// AskTick asks the oracle. The answer goes to Ticked, with serial.
 	AskTick(serial uint64)
 	// Resolve asks a home with Force. The answer, or Undecided if none comes within patience, goes to Resolved.
@@ -109,6 +111,7 @@ const (
 	holding
 	gating
 	stamping
+	confirming
 	running
 	moving
 	vouching
@@ -134,7 +137,7 @@ type try struct {
 	// level is Autocommit only until started, and single says that it was.
 	level           Level
 	started, single bool
-	wrote           bool
+	wrote, collided bool
 	// flags has those that hold for all later Requests, once a batch had them.
 	flags shardwire.Flags
 
@@ -243,6 +246,8 @@ func (a *Attempt) advance() {
 		case gating:
 			a.gateAtSnapshot()
 		case stamping:
+			err = a.takeSnapshot()
+		case confirming:
 			a.sendWave()
 		case running:
 			err = a.judgeWave()

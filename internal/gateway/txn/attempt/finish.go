@@ -209,8 +209,10 @@ func (a *Attempt) askMember(s *Stream, action commit.Action) {
 		if len(m.members) > 1 {
 			r.Flags = r.Flags&^shardwire.Starting | shardwire.Record
 		}
-		if m.fused {
+		if m.fused && len(m.members) == 1 {
 			c.Run.released = c.Run.wave.to
+		}
+		if m.fused {
 			defer crashpoint.Reach("gateway-commit-carried")
 		}
 	}
@@ -237,8 +239,8 @@ func (a *Attempt) voted(c *Call, done *shardwire.Done) {
 	if member < 0 || !m.pending() {
 		return
 	}
-	if m.fused && c.Err != nil && len(m.members) > 1 && member != commit.Home && !IsRestart(c.Err) {
-		// The client must get the results of the statements before that one, and the home has not run its own.
+	if m.fused && c.Err != nil && len(m.members) > 1 && m.interruption == nil && !IsRestart(c.Err) {
+		// The client must get the results of the statements before that one, and only a commit vouches for those.
 		c.Err = Restart("the transaction failed on one of its shards")
 		a.history.cautious = true
 	}
@@ -246,9 +248,6 @@ func (a *Attempt) voted(c *Call, done *shardwire.Done) {
 		a.history.cautious = true
 	}
 	m.cause = cmp.Or(m.cause, c.Err)
-	if m.fused && c.Err != nil && member != commit.Home {
-		c.Run.err = cmp.Or(c.Run.err, c.Err)
-	}
 	if c.request.Then == shardwire.Prepare {
 		crashpoint.Reach("gateway-commit-one-prepared")
 	}
@@ -290,8 +289,22 @@ func (a *Attempt) noteOutcome() {
 		m.doubt = a.env.Unknown("shard " + strconv.Itoa(m.members[commit.Home].Shard) + " did not answer the commit")
 		m.cause = m.doubt
 	}
+	if m.fused && len(m.members) > 1 {
+		m.release(m.members[commit.Home].call.Run)
+		a.env.Wake(m.cause != nil)
+	}
 	a.ticking = false
 	a.deadline = 0
+}
+
+// release ends the withholding of results that came with the votes. If a participant
+// was given up meanwhile, the home's statements may have seen what followed.
+func (m *committer) release(r *Run) {
+	if m.cause == nil {
+		r.released = r.wave.to
+	} else {
+		r.err = cmp.Or(r.err, m.cause)
+	}
 }
 
 // recallCommit aborts a commit that the home has not been told of, and else asks the home to stop.

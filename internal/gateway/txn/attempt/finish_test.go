@@ -98,7 +98,7 @@ func TestRetryTakesItsRowsInOrderAndDecidesWhereItWaited(t *testing.T) {
 	s.answer(1, shardwire.Done{Failure: shardwire.Conflict, Row: 6})
 	_, cause := r.Released()
 	s.retry(cause)
-	s.PlanTurns(&Batch{Statements: statements, Commit: true})
+	s.PlanTurns(&Batch{Statements: statements, Commit: true}, false)
 	s.Queue()
 	s.expect("0: turns[9]")
 	s.succeed(0)
@@ -112,7 +112,7 @@ func TestRetryTakesItsRowsInOrderAndDecidesWhereItWaited(t *testing.T) {
 func TestRerunQueuesFirstForTheRowThatItLost(t *testing.T) {
 	for opening, want := range map[shardwire.Row]int{4: 1, 3: 0} {
 		s := newScript(t, ReadCommitted)
-		s.PlanTurns(&Batch{Statements: []Statement{update(0, 4)}})
+		s.PlanTurns(&Batch{Statements: []Statement{update(0, 4)}}, false)
 		s.ran(update(0, 4))
 		s.batch(update(1, 5))
 		s.answer(1, shardwire.Done{Failure: shardwire.Conflict, Row: 5})
@@ -122,7 +122,7 @@ func TestRerunQueuesFirstForTheRowThatItLost(t *testing.T) {
 		age := s.history.age
 		s.now += time.Second
 		s.Begin(&s.given)
-		if shards := s.PlanTurns(&Batch{Statements: []Statement{update(0, opening)}}); len(shards) != want || s.history.age != age {
+		if shards := s.PlanTurns(&Batch{Statements: []Statement{update(0, opening)}}, false); len(shards) != want || s.history.age != age {
 			t.Errorf("a transaction that opens with row %d queues on shards %v, at age %d after %d", opening, shards, s.history.age, age)
 		}
 	}
@@ -142,4 +142,14 @@ func TestEachSearchIsPassedOnOnce(t *testing.T) {
 	if len(s.log) != searches {
 		t.Errorf("%d searches were passed on %d times", searches, len(s.log))
 	}
+}
+
+func TestFusedResultsAreShownOnlyAfterTheCommit(t *testing.T) {
+	s := newScript(t, RepeatableRead)
+	r := s.pipeline(update(0, 5), update(1, 6))
+	s.ticked(10)
+	s.succeed(1)
+	s.wantReleased(r, 0, "")
+	s.answer(0, shardwire.Done{Failure: shardwire.Fenced})
+	s.wantReleased(r, 0, "40001")
 }

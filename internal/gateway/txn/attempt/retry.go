@@ -79,6 +79,7 @@ func (h *history) ask(s *Statement) {
 // noteContention learns from an answer which row is fought over.
 func (a *Attempt) noteContention(c *Call, done *shardwire.Done) {
 	h, row := &a.history, turn{c.shard, done.Row}
+	a.collided = true
 	if done.Failure == shardwire.None || done.Failure == shardwire.Behind {
 		if c.stream.branch && !a.commit.begun() {
 			a.commit.home = c.stream
@@ -102,21 +103,24 @@ func openingOf(s *Statement) uint64 {
 
 // PlanTurns comes before an attempt's first Send, and returns the shards on which it should first Queue, if any.
 // A retry takes all its rows, one shard after another and before its snapshot, so it can neither deadlock nor
-// conflict over them. A rerun can only guess: it takes those that it lost.
-func (a *Attempt) PlanTurns(b *Batch) (shards []int) {
+// conflict over them. So does a whole transaction that is likely to be contested. A rerun can only guess: it takes those that it lost.
+func (a *Attempt) PlanTurns(b *Batch, contested bool) (shards []int) {
 	h := &a.history
 	if h.tries == 0 && !b.Commit {
 		if opening := openingOf(&b.Statements[0]); opening != h.opening {
 			h.opening, h.fought = opening, nil
 		}
 	}
-	h.guessed = h.tries == 0
+	h.guessed = h.tries == 0 && !b.Commit
 	switch {
 	case h.queued:
 		return nil
-	case h.guessed && b.Commit:
+	case h.tries == 0 && b.Commit:
 		h.fought = nil
-		return nil
+		if !contested || a.options.Level == ReadCommitted && !b.Exempt() {
+			return nil
+		}
+		h.toTake = inOrder(b.turns())
 	case h.guessed:
 		h.toTake = inOrder(slices.Clone(h.fought))
 	default:
@@ -130,6 +134,15 @@ func (a *Attempt) PlanTurns(b *Batch) (shards []int) {
 		shards = append(shards, t.shard)
 	}
 	return slices.Compact(shards)
+}
+
+func (b *Batch) turns() (turns []turn) {
+	for i := range b.Statements {
+		if s := &b.Statements[i]; s.Turn() != 0 {
+			turns = append(turns, turn{s.Shard, s.Turn()})
+		}
+	}
+	return turns
 }
 
 func (b *Batch) names(t turn) bool {
@@ -193,6 +206,9 @@ func (a *Attempt) takeNextTurns() error {
 	}
 	return err
 }
+
+// Collided reports whether the transaction's first attempt is this one, and has met a busy row.
+func (a *Attempt) Collided() bool { return a.collided && a.history.tries == 0 }
 
 // Tries returns how many attempts of the transaction came before this one.
 func (a *Attempt) Tries() int { return a.history.tries }

@@ -3,6 +3,7 @@ package attempt
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/timestamp"
@@ -11,9 +12,12 @@ import (
 // Stream is one shardwire stream: a branch, or a single Request that holds nothing.
 type Stream struct {
 	Shard int
+	// Link is the Env's own.
+	Link any
 
 	port   Port
 	term   uint64
+	bulk   bool
 	branch bool
 	kind   branchKind
 	// base is the snapshot of an imported branch.
@@ -29,6 +33,9 @@ type Stream struct {
 	failure error
 	// savepoints are the serials of those set on the backend, outermost first.
 	savepoints []uint64
+
+	// confirms is the branch about which this stream asks.
+	confirms *Stream
 
 	call *Call // the latest
 	// ended says that nothing more can be sent, and lost why, unless the attempt itself ended the stream.
@@ -53,6 +60,8 @@ type Call struct {
 	First, Last int
 	// Prefix counts the savepoint statements that come before those.
 	Prefix int
+	// SentAt is when its Request last left.
+	SentAt time.Duration
 	// Err is its failure.
 	Err error
 	// Stored has the rows that were stored with a commit whose answer was lost.
@@ -174,7 +183,7 @@ func (a *Attempt) ensureBranch(shard int, bulk bool) (*Stream, error) {
 }
 
 func (a *Attempt) openStream(shard int, bulk, branch bool) (s *Stream, err error) {
-	s = &Stream{Shard: shard, branch: branch}
+	s = &Stream{Shard: shard, bulk: bulk, branch: branch}
 	s.port, s.term, err = a.env.Open(s, bulk)
 	if err != nil {
 		return nil, ShardLost(shard, err)
@@ -209,6 +218,7 @@ func (a *Attempt) send(c *Call) {
 		r.Flags |= shardwire.ReadOnly
 	}
 	s.call, c.state = c, sent
+	c.SentAt = a.env.Now()
 	s.held = r.Flags.Has(shardwire.Hold | shardwire.KeepsHold)
 	a.searches = nil
 	if s.ended {
@@ -224,6 +234,9 @@ func (a *Attempt) Answered(s *Stream, done *shardwire.Done) {
 	c := s.Running()
 	if c == nil {
 		return
+	}
+	if c.Run != nil {
+		c.Run.wave.answeredLast = s
 	}
 	then := c.request.Then
 	ends := done.Failure.Ends(then) || then == shardwire.Prepare && done.Failure == shardwire.None && !done.Joins

@@ -142,13 +142,16 @@ func (a *Attempt) chooseSight(r *Run) error {
 	if exempt || !a.view.late || len(a.view.seen) > 0 || !r.Alone {
 		return nil
 	}
-	// Any new snapshot will do. Native branches can see it together only if they hold commits back meanwhile.
-	if parts := r.statements(); slices.ContainsFunc(parts, func(s Statement) bool { return s.Shard != parts[0].Shard }) {
-		for i := range parts {
-			s := a.branchOn(parts[i].Shard)
-			if s != nil && s.kind == native && !parts[i].exempt() && !a.runsApart(r, &parts[i]) && !slices.Contains(w.gated, s) {
-				w.gated = append(w.gated, s)
-			}
+	// Any new snapshot will do. A native branch that cannot move there by itself holds commits back meanwhile.
+	parts := r.statements()
+	spans := slices.ContainsFunc(parts, func(s Statement) bool { return s.Shard != parts[0].Shard })
+	for i := range parts {
+		s := a.branchOn(parts[i].Shard)
+		if s == nil || s.kind != native || parts[i].exempt() || a.runsApart(r, &parts[i]) {
+			continue
+		}
+		if (spans || a.holdsBeside(s)) && !slices.Contains(w.gated, s) {
+			w.gated = append(w.gated, s)
 		}
 	}
 	return nil
@@ -213,7 +216,8 @@ func (a *Attempt) viewFor(c *Call) shardwire.View {
 	if v.floored() {
 		view.Floor = v.floor
 	}
-	if a.mayMove(c) && a.holdsAllSeen(c) {
+	// A result that may be large cannot wait for confirmLocks.
+	if a.mayMove(c) && a.holdsAllSeen(c) && (c.exempt() || !a.holdsBeside(c.stream)) {
 		view.Mode, view.Seen = shardwire.Movable, v.seenOn(c.shard)
 	}
 	return view
@@ -280,6 +284,9 @@ func (a *Attempt) move(w *wave) error {
 		}
 	}
 	a.goTo(moving)
+	if err := a.confirmLocks(nil); err != nil {
+		return err
+	}
 	var checked []int
 	for _, s := range v.seen {
 		if slices.Contains(checked, s.shard) {
@@ -323,36 +330,4 @@ func (a *Attempt) resendBehind() {
 		a.await(c)
 		a.send(c)
 	}
-}
-
-// needsVouching reports whether a statement of the wave may find no row while another shard's takes
-// a lock. Finding none is right only if it still holds once that lock's earlier holders have committed.
-func (a *Attempt) needsVouching(w *wave) bool {
-	if a.level != RepeatableRead || len(w.calls) < 2 || a.commit.fused {
-		return false
-	}
-	return slices.ContainsFunc(w.calls[0].Run.statements(), func(s Statement) bool { return s.Pins() })
-}
-
-func (a *Attempt) vouch(w *wave) error {
-	v := &a.view
-	if w.sight == unneeded && !v.at.IsZero() {
-		v.at = timestamp.Max(v.at, a.env.Clock()) // no row that the wave has locked is newer
-	}
-	upTo := timestamp.Max(v.at, v.floor)
-	for _, c := range w.calls {
-		if !c.missed || !c.at.Less(upTo) {
-			continue
-		}
-		var pinned []shardwire.Access
-		for i := range c.request.Statements {
-			if s := &c.request.Statements[i]; s.Pins() {
-				pinned = append(pinned, s.Access)
-			}
-		}
-		if err := a.check(c.shard, pinned, c.at, upTo); err != nil {
-			return err
-		}
-	}
-	return nil
 }

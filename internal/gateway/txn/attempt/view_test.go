@@ -61,7 +61,7 @@ func TestReadAfterALockWaitsToHearOfItsHolders(t *testing.T) {
 	s.answer(0, shardwire.Done{Floor: at(20)})
 	s.succeed(2)
 	s.Continue(r)
-	s.expect("1: movable at=10 floor=20 [read] release")
+	s.expect("1: exact at=10 floor=20 [read] release")
 }
 
 func TestReadLeavesABranchThatCannotSeeTheFloor(t *testing.T) {
@@ -71,9 +71,10 @@ func TestReadLeavesABranchThatCannotSeeTheFloor(t *testing.T) {
 	s.answer(0, shardwire.Done{At: at(10), Floor: at(20)})
 	s.log = nil
 	s.batch(read(0, tableB))
-	s.answer(0, shardwire.Done{At: at(20)})
+	s.answer(0, shardwire.Done{Failure: shardwire.Behind, Floor: at(20)})
+	s.succeed(0)
 	s.batch(read(0, tableA))
-	s.expect("0: movable at=10 floor=20 [read] release", "0: exact at=20 [read]")
+	s.expect("0: exact at=10 floor=20 [read] release", "0: exact at=20 [read] release", "0: exact at=20 [read]")
 }
 
 func TestMissIsShownOnlyOnceItHoldsAtTheFloor(t *testing.T) {
@@ -172,4 +173,37 @@ func TestLeadingTableLocksAreFollowedByASnapshotThatLasts(t *testing.T) {
 	s.succeed(1)
 	s.batch(read(0, tableA))
 	s.expect("0: late [lock]", "tick", "0: hold", "0: exact at=10 [SELECT]", "1: exact at=10 [read] release", "0: exact at=10 [read]")
+}
+
+// The first row's shard has been quiet for long enough to have failed over, and another transaction may have changed both rows.
+func TestLaterStateIsShownOnlyWhileEarlierLocksStand(t *testing.T) {
+	for name, late := range map[string]bool{"late": true, "moved": false} {
+		for verdict, code := range map[shardwire.Failure]string{shardwire.None: "", shardwire.NotPrimary: "40001"} {
+			t.Run(name+code, func(t *testing.T) {
+				s := newScript(t, RepeatableRead)
+				s.start(&Run{Batch: Batch{Statements: []Statement{update(0, 5)}}, Late: late})
+				s.ticked(10)
+				s.succeed(0)
+				r := s.batch(update(1, 6))
+				s.log = nil
+				s.now += takeover
+				s.answer(1, shardwire.Done{At: at(20)})
+				s.expect("0: release")
+				s.wantReleased(r, 0, "")
+				s.answer(0, shardwire.Done{Failure: verdict})
+				s.wantReleased(r, map[string]int{"": 1}[code], code)
+			})
+		}
+	}
+}
+
+func TestLateSnapshotIsNotTakenOverALostLock(t *testing.T) {
+	s := newScript(t, RepeatableRead)
+	s.start(&Run{Batch: Batch{Statements: []Statement{update(0, 5)}}, Late: true})
+	s.succeed(0)
+	s.Closed(s.ports[0].stream, ErrEnded)
+	r := s.batch(read(1, tableB))
+	s.ticked(10)
+	s.expect("0: late [update]", "tick")
+	s.wantReleased(r, 0, "40001")
 }

@@ -194,10 +194,20 @@ func (a *Attempt) route(c *Call) (err error) {
 	return err
 }
 
+// takeSnapshot follows the timestamps that a wave has asked for.
+func (a *Attempt) takeSnapshot() error {
+	r, renewed := a.run, !a.tick.IsZero()
+	a.takeTick(r)
+	a.goTo(confirming)
+	if renewed && r.wave.sight == shared {
+		return a.confirmLocks(nil)
+	}
+	return nil
+}
+
 // sendWave fills in the Requests, and sends them or hands them to the commit.
 func (a *Attempt) sendWave() {
 	r, w := a.run, &a.run.wave
-	a.takeTick(r)
 	a.goTo(running)
 	flags := r.Flags&(shardwire.Bulk|shardwire.Large) | a.waitFlags(r)
 	for _, c := range w.calls {
@@ -218,12 +228,13 @@ func (a *Attempt) sendWave() {
 	if a.fuse(r) {
 		return
 	}
-	floats := len(a.awaited) > 0 || slices.ContainsFunc(w.calls, a.floats)
+	w.withheld = a.needsVouching(w)
+	floats := w.withheld || len(a.awaited) > 0 || slices.ContainsFunc(w.calls, a.floats)
 	for _, c := range w.calls {
 		a.await(c)
 		a.send(c)
 	}
-	if !a.needsVouching(w) {
+	if !w.withheld {
 		r.released = w.to
 	}
 	if !floats && a.run == r {
@@ -265,14 +276,14 @@ func (a *Attempt) judgeWave() error {
 		}
 	}
 	a.goTo(vouching)
-	if a.needsVouching(w) {
+	if w.withheld {
 		return a.vouch(w)
 	}
 	return nil
 }
 
 func (a *Attempt) endWave() {
-	if r := a.run; r.released < r.wave.to {
+	if r := a.run; r.wave.withheld {
 		r.released = r.wave.to
 		a.env.Wake(false)
 	}
@@ -284,8 +295,8 @@ func (a *Attempt) noteFailure(c *Call) {
 	switch r := c.Run; {
 	case IsRestart(c.Err):
 		a.stop(c.Err)
-	case r.released < r.wave.to && !a.commit.fused:
-		r.released = r.wave.to // the transaction fails, so its results need no vouching
+	case r.wave.withheld && c.First == r.wave.from && c.Last == c.First:
+		r.released = r.wave.to // no result comes before that error, which must not wait for other shards
 	}
 }
 
