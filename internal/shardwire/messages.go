@@ -108,7 +108,7 @@ type Done struct {
 	Unsettled bool
 	// Missed says that a statement which Pins found no row, and so is not exempt.
 	Missed bool
-	// Queued is how long the oldest demand for a backend has been waiting.
+	// Queued is how long the oldest demand for a backend has been waiting, among those like this one.
 	// Waits for turns and locks do not count: they are no sign of overload.
 	Queued time.Duration
 	// Strain says how short of processor time the node is.

@@ -174,12 +174,13 @@ func (c *Core) leaveShare(b *Branch) {
 	}
 }
 
-// queued returns how long the oldest demand for a backend, long transfers aside, has been waiting.
-func (c *Core) queued() (longest time.Duration) {
+// queued returns how long the oldest demand for a backend has been waiting, of those that b would have to follow.
+// A read does not count the writers, who may only be waiting for backends that wait for a lock.
+func (c *Core) queued(b *Branch) (longest time.Duration) {
 	if c.shares.used < c.shares.limit(starting) {
 		return 0
 	}
-	for k := range bulk {
+	for k := range min(b.share.class+1, bulk) {
 		if queue := c.waits.Queue(backendResource(k)); len(queue) > 0 {
 			longest = max(longest, c.now-queue[0].Since)
 		}

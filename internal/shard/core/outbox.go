@@ -216,7 +216,7 @@ func (c *Core) fillDone(b *Branch) {
 	} else {
 		done.Row = b.turns.contested
 	}
-	done.Clock, done.Schema, done.Queued = c.Ledger.Clock(), c.version(), c.queued()
+	done.Clock, done.Schema, done.Queued = c.Ledger.Clock(), c.version(), c.queued(b)
 	done.Joins = t.joins() || b.gid != nil
 	done.HasXid, done.Drew = t.work.Xid != 0, t.drew
 	done.Unsettled, done.Missed = t.unsettled, b.missed

@@ -42,6 +42,8 @@ type Demand struct {
 	// Fresh asks for a backend on which no other session has run stored code. A change
 	// of schema needs that: functions that are compiled already would keep the old types.
 	Fresh bool
+	// Brief says that the backend will soon come back. It goes ahead of others, which may each need one started and keep it.
+	Brief bool
 }
 
 // Ticket is a place in the queue for a backend.
@@ -78,7 +80,11 @@ func (p *Pool) Request(d Demand, granted func(*Backend, error)) *Ticket {
 		go granted(b, nil)
 		return t
 	}
-	p.waiting = append(p.waiting, t)
+	place := len(p.waiting)
+	if d.Brief {
+		place = p.briefs()
+	}
+	p.waiting = slices.Insert(p.waiting, place, t)
 	p.grow()
 	return t
 }
@@ -162,14 +168,26 @@ func (p *Pool) Usage() (open, busy, waiting int) {
 	return p.open, p.busy, len(p.waiting)
 }
 
-// Queued returns how long the oldest demand has been waiting.
-func (p *Pool) Queued() time.Duration {
+// Queued returns how long the oldest demand has been waiting, among the Brief or among the others.
+func (p *Pool) Queued(brief bool) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if len(p.waiting) == 0 {
+	first := 0
+	if !brief {
+		first = p.briefs()
+	}
+	if first == len(p.waiting) || p.waiting[first].Brief != brief {
 		return 0
 	}
-	return time.Since(p.waiting[0].since)
+	return time.Since(p.waiting[first].since)
+}
+
+// briefs returns how many Brief demands lead the queue.
+func (p *Pool) briefs() (n int) {
+	for n < len(p.waiting) && p.waiting[n].Brief {
+		n++
+	}
+	return n
 }
 
 func (p *Pool) dequeue(t *Ticket) (found bool) {

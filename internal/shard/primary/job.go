@@ -122,7 +122,9 @@ func (b *branch) getBackend() *core.Failure {
 	default:
 		b.pool = t.clients
 	}
-	demand := pool.Demand{Profile: b.profile, Schema: cmp.Or(r.Schema, t.schema.Load()), Session: r.Attempt.Session, Fresh: b.Job.ChangesSchema}
+	demand := pool.Demand{Profile: b.profile, Schema: cmp.Or(r.Schema, t.schema.Load()), Session: r.Attempt.Session}
+	demand.Fresh = b.Job.ChangesSchema
+	demand.Brief = b.Job.End == core.Rollback && !r.Flags.Has(shardwire.Bulk)
 	if b.backend = b.pool.Take(demand); b.backend == nil {
 		if f := b.awaitBackend(demand); f != nil {
 			return f

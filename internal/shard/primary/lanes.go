@@ -173,7 +173,7 @@ func (l *lane) nextBatch(w *batch) bool {
 }
 
 func (t *term) laneBackend(key laneKey) *pool.Backend {
-	demand := pool.Demand{Profile: key.profile, Schema: key.schema}
+	demand := pool.Demand{Profile: key.profile, Schema: key.schema, Brief: true}
 	backend, err := t.clients.Wait(demand)
 	if err != nil {
 		return nil

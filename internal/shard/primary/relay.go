@@ -37,7 +37,7 @@ func (x *relay) run() {
 		t.mu.Unlock()
 	}
 	if x.head != nil {
-		go x.branch.pump(backend, x.head, backend.Detach(), x.pumped)
+		go x.pump(backend, x.head, backend.Detach(), x.pumped)
 	} else {
 		backend.Send()
 	}
