@@ -16,6 +16,7 @@ const (
 	// gridlockPatience is for work that holds an awaited turn, or backends elsewhere, when this shard has
 	// none left. Those who have them may be waiting for it, and no probe follows such a cycle.
 	gridlockPatience = 50 * time.Millisecond
+	flowWindow       = 50 * time.Millisecond
 	// roleMinimum is how many backends a role can count on, however many other roles keep.
 	roleMinimum = 4
 )
@@ -39,6 +40,8 @@ type shares struct {
 	size, used, bulk int
 	sessions         map[uint64]int
 	roles            map[string]*int
+	// freed is when a writer last gave one up.
+	freed time.Duration
 }
 
 // share is a branch's place among them.
@@ -155,6 +158,9 @@ func (c *Core) leaveShare(b *Branch) {
 		return
 	}
 	b.share.held = false
+	if b.share.class != reading {
+		c.shares.freed = c.now
+	}
 	c.shares.count(b, -1)
 	if *b.share.role == 0 && len(c.shares.roles) > c.shares.size {
 		delete(c.shares.roles, b.Request.Role)
@@ -174,10 +180,15 @@ func (c *Core) leaveShare(b *Branch) {
 	}
 }
 
+// Flowing reports whether backends have lately come free from work like b's. If not, those who
+// have them are waiting for locks or for their clients, and a queue is no sign of overload.
+func (c *Core) Flowing(b *Branch) bool {
+	return b.share.class == reading || c.now-c.shares.freed < flowWindow
+}
+
 // queued returns how long the oldest demand for a backend has been waiting, of those that b would have to follow.
-// A read does not count the writers, who may only be waiting for backends that wait for a lock.
 func (c *Core) queued(b *Branch) (longest time.Duration) {
-	if c.shares.used < c.shares.limit(starting) {
+	if c.shares.used < c.shares.limit(starting) || !c.Flowing(b) {
 		return 0
 	}
 	for k := range min(b.share.class+1, bulk) {

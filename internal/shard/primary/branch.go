@@ -144,7 +144,9 @@ func (b *branch) answer() {
 	if !b.DropsRows {
 		done.Rows = b.rows.bytes
 	}
-	done.Queued = max(done.Queued, b.t.lanes.queued, b.t.clients.Queued(b.Request.Then == shardwire.Release))
+	if t := b.t; t.core.Flowing(&b.Branch) {
+		done.Queued = max(done.Queued, t.lanes.queued, t.clients.Queued(b.Request.Then == shardwire.Release))
+	}
 	done.Strain = strain.Now()
 	if b.Last() {
 		b.stream.SendLast(done)
