@@ -11,7 +11,6 @@ import (
 
 // A checkup looks for what would otherwise show only once a client, or a failover, depends on it.
 const (
-	database        = "sluice"
 	checkupInterval = 20 * time.Second
 	checkupTime     = time.Minute
 	// checkupShare stretches the interval for a catalog so large that a checkup takes long.
@@ -39,7 +38,7 @@ func (n *node) checkUp(ctx context.Context) {
 func (n *node) checkOnce(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, checkupTime)
 	defer cancel()
-	collation, err := n.postgres.CheckUp(ctx, database)
+	collation, err := n.postgres.CheckUp(ctx)
 	if err != nil {
 		slog.Debug("no checkup", "error", err) // a standby does not always take connections
 		return
@@ -52,13 +51,13 @@ func (n *node) checkOnce(ctx context.Context) {
 // checkBeforeServing keeps a new primary from using files that have lost rows, or indexes that another machine's
 // libraries sorted. Those may be locked by prepared transactions, so it runs once these are being resolved.
 func (n *node) checkBeforeServing(ctx context.Context) error {
-	changed, err := n.postgres.CheckUp(ctx, database)
+	changed, err := n.postgres.CheckUp(ctx)
 	if err != nil || changed == "" {
 		return err
 	}
 	slog.Warn("rebuilding the indexes of collations whose libraries have changed", "example", changed)
 	n.setProblem("it rebuilds indexes before it serves: collation " + changed)
-	return n.postgres.AdoptCollations(ctx, database)
+	return n.postgres.AdoptCollations(ctx)
 }
 
 func (n *node) setProblem(problem string) {

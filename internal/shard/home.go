@@ -11,7 +11,7 @@ import (
 	"path/filepath"
 
 	"github.com/sluicedb/sluice/internal/datadir"
-	"github.com/sluicedb/sluice/internal/shard/placement"
+	"github.com/sluicedb/sluice/internal/placement"
 )
 
 const (

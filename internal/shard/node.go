@@ -23,8 +23,8 @@ import (
 	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/topology"
+	"github.com/sluicedb/sluice/internal/placement"
 	"github.com/sluicedb/sluice/internal/shard/election"
-	"github.com/sluicedb/sluice/internal/shard/placement"
 	"github.com/sluicedb/sluice/internal/shard/postgres"
 	"github.com/sluicedb/sluice/internal/shard/primary"
 )
@@ -127,7 +127,7 @@ func (n *node) live(ctx context.Context, install postgres.Install, home *home) e
 		return fmt.Errorf("there is no shard %d: the cluster has shards 0 to %d", n.Shard, len(layout.Shards)-1)
 	}
 	server, err := postgres.Open(ctx, postgres.Options{
-		Install: install, Dir: filepath.Join(n.Dir, "postgres"), Secret: n.Secret,
+		Install: install, Database: "sluice", Dir: filepath.Join(n.Dir, "postgres"), Secret: n.Secret,
 		Listen: n.listenAddr(n.PostgresAddr), Encrypt: !postgres.IsLoopback(n.PostgresAddr), Replicated: layout.Replicas > 1,
 		SharedBuffers: n.SharedBuffers, MaxWALMB: n.MaxWALMB, MaxConnections: n.MaxBackends + ownBackends, Settings: n.Settings,
 	})

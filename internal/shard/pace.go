@@ -4,14 +4,13 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/placement"
 	"github.com/sluicedb/sluice/internal/shard/election"
-	"github.com/sluicedb/sluice/internal/shard/placement"
 	"github.com/sluicedb/sluice/internal/shard/wal"
 )
 
@@ -24,12 +23,8 @@ const (
 	// A primary measures every paceInterval while it commits or seems slow, and else every idlePaceInterval.
 	paceInterval     = time.Second
 	idlePaceInterval = 5 * time.Second
-	// slowRounds is how many times in a row a standby must be much quicker.
-	slowRounds = 4
 	// slowPatience bounds each step of the handover, since clients suffer meanwhile.
 	slowPatience = 2 * time.Second
-	// measureTime bounds one measurement.
-	measureTime = 500 * time.Millisecond
 )
 
 // watchPace runs until ctx ends.
@@ -62,7 +57,7 @@ func (n *node) watchPace(ctx context.Context) {
 		}
 		// Shards try their standbys in different orders, so that a slow zone's primaries do not all go to one other.
 		for i := range n.size - 1 {
-			if to := (n.id.Index + 1 + (i+n.Shard)%2) % n.size; quicker[to] >= slowRounds {
+			if to := (n.id.Index + 1 + (i+n.Shard)%2) % n.size; quicker[to] >= placement.SlowRounds {
 				n.makeWay(ctx, to, own, offers[to])
 				clear(quicker[:])
 			}
@@ -107,34 +102,17 @@ func (n *node) answerOffer(ctx context.Context, _ struct{}) (placement.Pace, err
 }
 
 func (n *node) pace(ctx context.Context) placement.Pace {
-	var pace placement.Pace
-	var measuring sync.WaitGroup
-	measuring.Go(func() { pace.Disk = quickest(ctx, n.tryDisk) })
-	trips := askEach(ctx, n.members(), func(ctx context.Context, i int) (time.Duration, error) {
-		return quickest(ctx, func(ctx context.Context) error {
-			return n.dialer.Call(ctx, n.peer(i).Addr, methodPing, struct{}{}, &struct{}{})
-		}), nil
-	})
-	measuring.Wait()
-	pace.Queueing = trips[n.id.Index]
-	delete(trips, n.id.Index)
-	pace.Network = slices.Min(slices.Collect(maps.Values(trips)))
-	return pace
-}
-
-// quickest times a few tries, since a slow path is never quick and a busy one sometimes is. A failure counts as measureTime.
-func quickest(ctx context.Context, try func(context.Context) error) time.Duration {
-	const tries, quickEnough = 3, time.Millisecond
-	ctx, cancel := context.WithTimeout(ctx, measureTime)
-	defer cancel()
-	least := measureTime
-	for i := 0; i < tries && least > quickEnough && ctx.Err() == nil; i++ {
-		began := alarm.Now()
-		if try(ctx) == nil {
-			least = min(least, alarm.Now()-began)
-		}
+	disk := make(chan time.Duration)
+	go func() { disk <- placement.Quickest(ctx, n.tryDisk) }()
+	var group []string
+	for i := range n.size {
+		group = append(group, n.peer(i).Addr)
 	}
-	return least
+	pace := placement.MeasureNetwork(ctx, n.Addr, group, func(ctx context.Context, addr string) error {
+		return n.dialer.Call(ctx, addr, methodPing, struct{}{}, &struct{}{})
+	})
+	pace.Disk = <-disk
+	return pace
 }
 
 // tryDisk returns when ctx ends even if the disk hangs, and then fails until that write has ended.

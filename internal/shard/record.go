@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/meta/topology"
+	"github.com/sluicedb/sluice/internal/placement"
 	"github.com/sluicedb/sluice/internal/shard/election"
-	"github.com/sluicedb/sluice/internal/shard/placement"
 )
 
 var errTermOver = errors.New("a later term has begun")

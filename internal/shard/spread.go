@@ -10,8 +10,8 @@ import (
 
 	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/meta/topology"
+	"github.com/sluicedb/sluice/internal/placement"
 	"github.com/sluicedb/sluice/internal/shard/election"
-	"github.com/sluicedb/sluice/internal/shard/placement"
 )
 
 // The primary of shard 0 spreads all primaries, so that no two plans cross. It keeps

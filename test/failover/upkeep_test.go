@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"net/http"
@@ -132,6 +133,17 @@ func TestDamagedMemberCopiesAnew(t *testing.T) {
 			s.remove(s.primary, table)
 			return s.primary, table
 		},
+		"a primary reads a bad page": func(s *scene, table string) (health.Node, string) {
+			s.must(s.switchTo(s.first)) // which restarts the old primary's PostgreSQL, with nothing in its buffers
+			cluster.Heal(s.t)
+			file, err := os.OpenFile(filepath.Join(dataOf(s.primary), table), os.O_WRONLY, 0)
+			s.must(err)
+			_, err = file.WriteAt([]byte{8}, 8184) // the row's value
+			s.must(errors.Join(err, file.Close()))
+			s.must(s.switchTo(s.primary))
+			cluster.Session(s.t, 0).Want("7", "SELECT v FROM cold")
+			return s.primary, table
+		},
 		"a standby loses a table": func(s *scene, table string) (health.Node, string) {
 			s.remove(s.first, table)
 			return s.first, table
@@ -174,7 +186,7 @@ func (s *scene) remove(n health.Node, file string) {
 }
 
 // directly connects to the clients' database on a member, as its superuser.
-func directly(t *testing.T, n health.Node) testcluster.Session {
+func directly(t testing.TB, n health.Node) testcluster.Session {
 	port := n.PostgresAddr[strings.LastIndexByte(n.PostgresAddr, ':')+1:]
 	return testcluster.Dial(t, fmt.Sprintf("host=%s/../run port=%s user=postgres dbname=sluice", dataOf(n), port))
 }

@@ -142,6 +142,31 @@ func TestPrimaryFarFromItsStandbysMakesWay(t *testing.T) {
 	m.expectRest(quiet)
 }
 
+func TestOracleFarFromTheOthersMakesWay(t *testing.T) {
+	t.Parallel()
+	c := testcluster.New(t, testcluster.Options{Shards: 1, Gateways: 1})
+	var delays [3]atomic.Int64
+	for _, n := range c.Nodes() {
+		if n.Role == health.Meta {
+			testcluster.Check(t, c.Start(n.Name, "--listen-host=127.0.2.1"))
+			forward(t, n.Addr, "127.0.2.1", &delays[machineOf(n.Name)])
+			forward(t, n.PeerAddr, "127.0.2.1", new(atomic.Int64))
+		}
+	}
+	c.Heal(t)
+	first, _ := c.Status(t.Context()).Oracle()
+	for i := range delays {
+		if i != machineOf(first.Name) {
+			delays[i].Store(int64(30 * time.Millisecond))
+		}
+	}
+	testcluster.Eventually(t, "another oracle", func() bool {
+		now, ok := c.Status(t.Context()).Oracle()
+		return ok && now.Name != first.Name
+	})
+	c.Session(t, 0).Run("CREATE TABLE t ()")
+}
+
 // forward passes connections for addr on to the same port of host, and holds up what is sent there.
 func forward(t *testing.T, addr, host string, delay *atomic.Int64) {
 	listener, err := net.Listen("tcp", addr)

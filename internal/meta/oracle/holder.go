@@ -68,8 +68,18 @@ func (s *Server) Run(ctx context.Context) error {
 			continue
 		}
 		if t := s.claim(ctx); t != nil {
-			s.hold(ctx, t)
+			holding, resign := context.WithCancel(ctx)
+			far := make(chan bool, 1)
+			go func() {
+				far <- s.watchDistance(holding)
+				resign()
+			}()
+			s.hold(holding, t)
+			resign()
 			s.release(context.WithoutCancel(ctx), t.epoch)
+			if <-far {
+				time.Sleep(asideTime)
+			}
 		}
 	}
 	return nil

@@ -12,7 +12,7 @@ import (
 // CheckUp looks for lost files, which then show in Damage. It fails with ErrDamaged if rows are missing that no
 // statement would miss. It also describes one collation whose version here is not the recorded one, if there is any.
 // PostgreSQL must have replayed all the WAL that it had when it started.
-func (s *Server) CheckUp(ctx context.Context, database string) (changedCollation string, err error) {
+func (s *Server) CheckUp(ctx context.Context) (changedCollation string, err error) {
 	p := s.running.Load()
 	if p == nil {
 		return "", errors.New("PostgreSQL is not running")
@@ -20,7 +20,7 @@ func (s *Server) CheckUp(ctx context.Context, database string) (changedCollation
 	if name := s.lostPart(); name != "" {
 		p.log.noteDamage("it lacks " + name)
 	}
-	conn, err := s.connectTo(ctx, database, "")
+	conn, err := s.connectTo(ctx, s.Database, "")
 	if err != nil {
 		return "", err
 	}
@@ -38,6 +38,22 @@ func (s *Server) CheckUp(ctx context.Context, database string) (changedCollation
 	}
 	p.inventory.Store(&now)
 	return firstValue(ctx, conn, selectChanged)
+}
+
+// checkReplay makes a fenced standby's first checkup, since after another restart nothing would show what its replay has made anew.
+func (s *Server) checkReplay(ctx context.Context) error {
+	p := s.running.Load()
+	if state, _ := p.log.current(); p.checked || !state.readable {
+		return nil
+	}
+	p.checked = true
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second) // the WAL may end while a catalog is locked
+	defer cancel()
+	// Other failures show later. A new shard does not have its database yet.
+	if _, err := s.CheckUp(ctx); errors.Is(err, ErrDamaged) {
+		return err
+	}
+	return nil
 }
 
 // HasTransactionOlderThan looks at the transactions of clients, and not at the node's own.

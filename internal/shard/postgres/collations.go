@@ -20,8 +20,8 @@ const selectChanged = `SELECT format('%s was %s, and is %s here', collname, coll
 var adoptCollations string
 
 // AdoptCollations has a primary rebuild the indexes that other versions sorted, and record its own versions.
-func (s *Server) AdoptCollations(ctx context.Context, database string) error {
-	conn, err := s.connectTo(ctx, database, "")
+func (s *Server) AdoptCollations(ctx context.Context) error {
+	conn, err := s.connectTo(ctx, s.Database, "")
 	if err != nil {
 		return err
 	}

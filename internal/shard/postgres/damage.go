@@ -21,8 +21,8 @@ type entry struct {
 var fileCodes = []string{"58P01", "58030", "42501", "42809", "XX001", "XX002"}
 
 var (
-	// storage matches where PostgreSQL reads its data's own files. A client can raise any code and text, but not from there.
-	storage = regexp.MustCompile(`, (md|bufmgr|bufpage|slru|relmapper|nbtpage|hashutil|gistutil|basebackup|miscinit)\.c:|^LOCATION:  ReadTwoPhaseFile`)
+	// storage is where PostgreSQL reads its data's own files. A client can raise any code and text, but not from there.
+	storage = []string{"md.c", "bufmgr.c", "bufpage.c", "slru.c", "relmapper.c", "nbtpage.c", "hashutil.c", "gistutil.c", "basebackup.c", "miscinit.c"}
 	// elsewhere matches where it reads files that a new copy would not replace.
 	elsewhere = regexp.MustCompile(`, (dfmgr|pqcomm|hba|dsm_impl|pg_shmem|sysv_shmem|guc|guc-file)\.c:`)
 	// lostDatabase matches the failures to open a database that have other codes. No client can raise their severity.
@@ -42,10 +42,17 @@ func (e entry) showsDamage(location string) bool {
 		return false
 	case e.source == "postmaster" || e.source == "startup" || e.source == "checkpointer":
 		return !elsewhere.MatchString(location) && !strings.HasPrefix(e.text, "WARNING:")
-	case e.code == "42501": // also a role's lack of rights
-		return storage.MatchString(location) && strings.HasSuffix(e.text, "Permission denied")
 	}
-	return storage.MatchString(location)
+	_, place, _ := strings.Cut(location, ", ")
+	file, _, _ := strings.Cut(place, ":")
+	return IsDamage(e.code, file, e.text)
+}
+
+// IsDamage reports whether a backend's error, raised in the given source file, is of a fault in the data's files.
+func IsDamage(code, source, message string) bool {
+	const insufficientPrivilege = "42501" // also a role's lack of rights
+	return slices.Contains(fileCodes, code) && slices.Contains(storage, source) &&
+		(code != insufficientPrivilege || strings.HasSuffix(message, "Permission denied"))
 }
 
 // Damage returns the first sign that the data directory is damaged, from then until it is replaced.

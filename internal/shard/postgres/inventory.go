@@ -53,15 +53,10 @@ func (s *Server) takeInventory(settled uint32) (inventory, error) {
 }
 
 // inventoryBeforeReplay is that of a stopped server.
-func (s *Server) inventoryBeforeReplay(c control) (inventory, error) {
-	if s.exists(dataDir + "/backup_label") {
-		return inventory{}, nil // replay has yet to make the files that came during the copy
-	}
-	settled, _ := strconv.ParseUint(c["Latest checkpoint's oldestActiveXID"], 10, 32)
-	if settled == 0 {
-		settled, _ = parseFullXid(c["Latest checkpoint's NextXID"])
-	}
-	return s.takeInventory(uint32(settled))
+func (s *Server) inventoryBeforeReplay(ctx context.Context, c control) (inventory, error) {
+	// Without the checkpoint, which older releases of pg_rewind leave to be streamed, the inventory covers nothing.
+	start, _ := s.startingCheckpoint(ctx, c)
+	return s.takeInventory(cmp.Or(start.oldestRunning, uint32(start.nextXid)))
 }
 
 // covers reports whether the files that a transaction made must be in the inventory.

@@ -53,6 +53,8 @@ type process struct {
 	freezes chan struct{}
 	// promoted means that it may no longer be a standby.
 	promoted bool
+	// checked means that a Fence has looked for lost files.
+	checked bool
 	// limits are the settings that had to be raised for it to start.
 	limits map[string]string
 	// programs are those that it was started from.

@@ -61,12 +61,12 @@ func (s *Server) dropFutureStates(ctx context.Context, c control) error {
 	if err != nil || len(files) == 0 || s.Install.Version < 17 {
 		return err
 	}
-	next, err := s.startingXid(ctx, c)
+	start, err := s.startingCheckpoint(ctx, c)
 	if err != nil {
 		return err
 	}
 	for _, file := range files {
-		if xid, parseErr := strconv.ParseUint(file.Name(), 16, 64); parseErr == nil && xid >= next {
+		if xid, parseErr := strconv.ParseUint(file.Name(), 16, 64); parseErr == nil && xid >= start.nextXid {
 			err = cmp.Or(err, s.root.Remove(stateDir+"/"+file.Name()))
 		}
 	}
@@ -75,29 +75,44 @@ func (s *Server) dropFutureStates(ctx context.Context, c control) error {
 
 var (
 	labelledCheckpoint = regexp.MustCompile(`(?s)\(file ([0-9A-F]{8}).*?CHECKPOINT LOCATION: (\S+)`)
-	checkpointXid      = regexp.MustCompile(`; xid (\d+:\d+);`)
+	checkpointXids     = regexp.MustCompile(`; xid (\d+:\d+);.* oldest running xid (\d+);`)
 )
 
-// startingXid returns the next xid as of the checkpoint where recovery will start.
-func (s *Server) startingXid(ctx context.Context, c control) (uint64, error) {
-	label, err := s.root.ReadFile(dataDir + "/backup_label")
-	if errors.Is(err, fs.ErrNotExist) {
-		return parseFullXid(c["Latest checkpoint's NextXID"])
-	}
-	checkpoint := labelledCheckpoint.FindStringSubmatch(string(label))
-	if checkpoint == nil {
-		return 0, errors.Join(fmt.Errorf("%w: its backup label names no checkpoint", ErrDamaged), err)
-	}
-	record, err := s.run(ctx, "pg_waldump", "--path="+inherited+walDir, "--timeline=0x"+checkpoint[1], "--start="+checkpoint[2], "--limit=1")
-	xid := checkpointXid.FindStringSubmatch(record)
-	if xid == nil {
-		return 0, cmp.Or(ctx.Err(), errors.Join(fmt.Errorf("%w: its WAL lacks the checkpoint at %s", ErrDamaged, checkpoint[2]), err))
-	}
-	return parseFullXid(xid[1])
+// checkpoint is what one says of transactions.
+type checkpoint struct {
+	nextXid uint64
+	// oldestRunning is zero in a checkpoint at a shutdown.
+	oldestRunning uint32
 }
 
-func parseFullXid(text string) (uint64, error) {
-	var epoch, xid uint64
-	_, err := fmt.Sscanf(text, "%d:%d", &epoch, &xid)
-	return epoch<<32 | xid, err
+// startingCheckpoint returns the one where recovery will start. After a copy or a rewind, that is not the control file's.
+func (s *Server) startingCheckpoint(ctx context.Context, c control) (checkpoint, error) {
+	label, err := s.root.ReadFile(dataDir + "/backup_label")
+	if errors.Is(err, fs.ErrNotExist) {
+		return parseCheckpoint(c["Latest checkpoint's NextXID"], c["Latest checkpoint's oldestActiveXID"])
+	}
+	place := labelledCheckpoint.FindStringSubmatch(string(label))
+	if place == nil {
+		return checkpoint{}, errors.Join(fmt.Errorf("%w: its backup label names no checkpoint", ErrDamaged), err)
+	}
+	timeline, _ := strconv.ParseUint(place[1], 16, 32)
+	at, _ := wal.ParseLSN(place[2])
+	// Given only the directory, pg_waldump would trip over an empty segment that a rewind has left.
+	args := []string{"--start=" + place[2], "--limit=1", inherited + segmentFile(timeline, at)}
+	if next := segmentFile(timeline, at+wal.SegmentSize); s.exists(next) {
+		args = append(args, inherited+next) // the record may end there
+	}
+	record, err := s.run(ctx, "pg_waldump", args...)
+	xids := checkpointXids.FindStringSubmatch(record)
+	if xids == nil {
+		return checkpoint{}, cmp.Or(ctx.Err(), errors.Join(fmt.Errorf("%w: its WAL lacks the checkpoint at %s", ErrDamaged, place[2]), err))
+	}
+	return parseCheckpoint(xids[1], xids[2])
+}
+
+func parseCheckpoint(nextXid, oldestRunning string) (c checkpoint, err error) {
+	var epoch uint64
+	_, err = fmt.Sscanf(nextXid+" "+oldestRunning, "%d:%d %d", &epoch, &c.nextXid, &c.oldestRunning)
+	c.nextXid |= epoch << 32
+	return c, err
 }

@@ -74,9 +74,9 @@ func TestOnlyFaultsInTheFilesCountAsDamage(t *testing.T) {
 	page := must(a.root.ReadFile(path))
 
 	for sign, spoil := range map[string]func() error{
-		"page":                func() error { return a.write(path, string(page[:len(page)-1])+"x", false) },
-		"could not open file": func() error { return a.root.Remove(path) },
-		"Permission denied":   func() error { return a.root.Chmod(path, 0) },
+		"page":              func() error { return a.write(path, string(page[:len(page)-1])+"x", false) },
+		"it lacks":          func() error { return a.root.Remove(path) },
+		"Permission denied": func() error { return a.root.Chmod(path, 0) },
 	} {
 		check(a.write(path, string(page), false))
 		check(spoil())
@@ -102,7 +102,7 @@ func TestLostFilesAreDamage(t *testing.T) {
 		check(a.root.Rename(dataDir+"/"+name, "lost"))
 		_, err := a.Fence(a.ctx)
 		if err == nil {
-			_, _ = a.CheckUp(a.ctx, "postgres")
+			_, _ = a.CheckUp(a.ctx)
 			check(a.running.Load().log.mark(a.ctx))
 			err = a.Damage()
 		}
@@ -116,7 +116,7 @@ func TestLostFilesAreDamage(t *testing.T) {
 		}
 	}
 	a.fence()
-	must(a.CheckUp(a.ctx, "postgres"))
+	must(a.CheckUp(a.ctx))
 	check(a.Damage())
 }
 
@@ -130,7 +130,7 @@ func TestFileThatReplayMadeAnewIsDamage(t *testing.T) {
 		b.fence()
 		a.sql("TRUNCATE renewed; CREATE TABLE later (v int)")
 		check(b.follow(a, 2))
-		must(b.CheckUp(b.ctx, "postgres"))
+		must(b.CheckUp(b.ctx))
 		check(b.Damage())
 
 		if b.fence(); stopped {
@@ -143,7 +143,7 @@ func TestFileThatReplayMadeAnewIsDamage(t *testing.T) {
 		if b.sql("SELECT count(*) FROM t") == "1001" {
 			t.Fatal("no rows were lost, so this test no longer tests anything")
 		}
-		if _, err := b.CheckUp(b.ctx, "postgres"); !errors.Is(err, ErrDamaged) {
+		if _, err := b.CheckUp(b.ctx); !errors.Is(err, ErrDamaged) {
 			t.Errorf("stopped %v: the checkup gave %v", stopped, err)
 		}
 		b.Stop(0)
@@ -151,5 +151,24 @@ func TestFileThatReplayMadeAnewIsDamage(t *testing.T) {
 		if _, err := b.Fence(b.ctx); !errors.Is(err, ErrDamaged) {
 			t.Errorf("stopped %v: a restart gave %v", stopped, err)
 		}
+	}
+}
+
+func TestCopyOfADamagedPrimaryIsRefused(t *testing.T) {
+	a, b := pair(t, options(t), options(t))
+	a.sql("CREATE TABLE t AS SELECT generate_series(1, 1000) v")
+	// This session keeps the file open, and so goes on writing.
+	writer := a.session()
+	must(query(a.ctx, writer, "INSERT INTO t VALUES (0); CHECKPOINT"))
+	check(a.root.Remove(dataDir + "/" + a.sql("SELECT pg_relation_filepath('t')")))
+	upstream, _ := b.admittedBy(a, 2)
+	check(b.Copy(b.ctx, upstream))
+	if b.fence(); !errors.Is(b.Damage(), ErrDamaged) {
+		t.Error("the copy lacks a file, and passed for whole")
+	}
+	must(query(a.ctx, writer, "INSERT INTO t VALUES (0)"))
+	check(b.follow(a, 2))
+	if _, err := b.CheckUp(b.ctx); !errors.Is(err, ErrDamaged) {
+		t.Errorf("after replay had made the file anew, the checkup gave %v", err)
 	}
 }

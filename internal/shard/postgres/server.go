@@ -69,6 +69,8 @@ type Options struct {
 	SharedBuffers  string
 	MaxWALMB       int
 	MaxConnections int
+	// Database is the clients'.
+	Database string
 	// Settings are the operator's, each "name=value".
 	Settings []string
 }

@@ -57,6 +57,9 @@ func (s *Server) fence(ctx context.Context) (wal.Position, error) {
 	if err != nil {
 		return at, err
 	}
+	if err := s.checkReplay(ctx); err != nil {
+		return at, err
+	}
 	files, err := s.listWAL()
 	if err != nil {
 		return at, err
@@ -146,7 +149,7 @@ func (s *Server) start(ctx context.Context, settings map[string]string) (*proces
 	if err != nil {
 		return nil, err
 	}
-	files, err := s.inventoryBeforeReplay(c)
+	files, err := s.inventoryBeforeReplay(ctx, c)
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/shard/core"
 	"github.com/sluicedb/sluice/internal/shard/pool"
+	"github.com/sluicedb/sluice/internal/shard/postgres"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
@@ -27,6 +28,9 @@ func classify(err error) *core.Failure {
 		return core.Restart(shardwire.Conflict, e.Message)
 	case e.Code == "53300" || strings.HasPrefix(e.Code, "57P") || lostStatement(e) || lostHolder(e):
 		return core.Restart(shardwire.Unavailable, e.Message)
+	case postgres.IsDamage(e.Code, e.File, e.Message):
+		// The node has read the same error in the log, and hands over.
+		return core.Restart(shardwire.Unavailable, "a file on the shard is damaged: "+e.Message)
 	}
 	// Trouble on a shard must not end the client's session.
 	e.Severity, e.SeverityUnlocalized = "ERROR", "ERROR"

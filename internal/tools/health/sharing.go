@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/sluicedb/sluice/internal/shard/placement"
+	"github.com/sluicedb/sluice/internal/placement"
 )
 
 // Sharing names a machine or a zone whose failure would stop some shards, since each has two members or more there.

@@ -77,6 +77,8 @@ var single = []Kind{
 	{"old-meta-disk", 0, oldDisk(isMeta)},
 	{"full-disk", NeedsSandbox, fullDisk},
 	{"damage-member", NeedsReplicas, damage(isMember, memberHarms)},
+	{"damage-primary", NeedsReplicas, loseTable(isPrimary)},
+	{"damage-standby", NeedsReplicas, loseTable(isStandby)},
 	{"damage-meta", 0, damage(isMeta, metaHarms)},
 	{"freeze-receiver", NeedsReplicas, freezeReceivers(1, false)},
 	{"freeze-receivers", NeedsReplicas, freezeReceivers(2, false)},

@@ -10,6 +10,9 @@ type Pace struct {
 	Queueing time.Duration
 }
 
+// SlowRounds is how many times in a row another must be much quicker before a leader makes way.
+const SlowRounds = 4
+
 // slack is a difference in pace that is never worth a switch.
 const slack = 10 * time.Millisecond
 

@@ -3,7 +3,7 @@
 //
 // Nothing here may flap. A plan has moves only if they make the spread more
 // even, a primary is left at a greater slowness than keeps one from coming, and
-// a member that keeps failing waits longer each time. The package does no I/O.
+// a member that keeps failing waits longer each time. Callers bring the I/O.
 package placement
 
 import (

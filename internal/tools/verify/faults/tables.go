@@ -1,0 +1,53 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/tools/health"
+)
+
+// noticeLimit is how long a member may take to find that a file has gone.
+const noticeLimit = time.Minute
+
+// anyTable picks the file of one of the clients' tables or indexes that has contents.
+func (j *Injector) anyTable(node string) (string, error) {
+	// Five digits are those of the clients' database, and of what was made in it.
+	files, err := filepath.Glob(filepath.Join(j.Cluster.NodeDir(node), "postgres/data/base/?????/[0-9][0-9][0-9][0-9][0-9]"))
+	files = slices.DeleteFunc(files, func(file string) bool { return !hasContents(file) })
+	if len(files) == 0 {
+		return "", errors.Join(fmt.Errorf("%s has no tables", node), err)
+	}
+	return files[j.Rand.IntN(len(files))], nil
+}
+
+func hasContents(file string) bool {
+	info, err := os.Stat(file)
+	return err == nil && info.Size() > 0
+}
+
+// loseTable removes the file of a table or index under a running member, and waits until it is back or its table is gone.
+func loseTable(sort suits) injection {
+	return func(ctx context.Context, j *Injector) error {
+		n := j.pick(sort)
+		file, err := j.anyTable(n.Name)
+		if err != nil {
+			return err
+		}
+		if err := os.RemoveAll(file); err != nil {
+			return err
+		}
+		relative, err := filepath.Rel(j.Cluster.NodeDir(n.Name), file)
+		group := j.names(func(o health.Node) bool { return isMember(o) && o.Shard == n.Shard })
+		has := func(name string) bool { return hasContents(filepath.Join(j.Cluster.NodeDir(name), relative)) }
+		if !j.await(ctx, noticeLimit, func() bool { return has(n.Name) || !slices.ContainsFunc(group, has) }) && ctx.Err() == nil {
+			j.Stuck = append(j.Stuck, fmt.Sprintf("%s still lacks %s after %v", n.Name, relative, noticeLimit))
+		}
+		return err
+	}
+}
