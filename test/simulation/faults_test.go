@@ -1,0 +1,130 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+)
+
+// faults strike between any two steps, until the schedule's share is used up or its clients have ended.
+type faults struct {
+	left int
+	// over says that nothing more goes wrong.
+	over bool
+}
+
+// misfortune is a chance that only faulty schedules take.
+func (w *world) misfortune(p float64) bool { return !w.faults.over && w.chance(p) }
+
+// someTime is how long a fault lasts, or goes unnoticed. The longest outlast the timeouts of both machines.
+func (w *world) someTime() time.Duration {
+	return w.upTo(oneOf(w, time.Millisecond, time.Millisecond, 10*time.Millisecond, 10*time.Millisecond, 100*time.Millisecond, w.shape.outage))
+}
+
+func (w *world) mayStrike() {
+	if w.faults.left == 0 || !w.misfortune(w.shape.faultRate) {
+		return
+	}
+	w.faults.left--
+	w.counts[struck]++
+	n, g := oneOf(w, w.primaries...), w.IntN(len(w.gateways))
+	switch d := w.someTime(); w.IntN(12) {
+	case 0, 1, 2:
+		w.failOver(n, true)
+	case 3:
+		w.pause(&n.process, d)
+		w.failOver(n, false)
+	case 4:
+		w.crashGateway(g)
+	case 5:
+		if c := w.gateways[g].links[n.shard]; c != nil {
+			w.logf("FAULT gateway %d loses its link to shard %d", g, n.shard)
+			c.cut()
+		}
+	case 6:
+		w.logf("FAULT gateway %d pauses for %v", g, d)
+		w.pause(&w.gateways[g].process, d)
+	case 7:
+		w.logf("FAULT shard %d pauses for %v", n.shard, d)
+		w.pause(&n.process, d)
+	case 8:
+		w.logf("FAULT the standby of shard %d stalls for %v", n.shard, d)
+		w.pause(&n.replication, d)
+		if w.chance(0.5) {
+			w.after(&n.process, w.upTo(d), func() { w.failOver(n, true) })
+		}
+	case 9:
+		w.logf("FAULT shard %d has no lease for %v", n.shard, d)
+		n.leasedFrom = max(n.leasedFrom, w.now+d)
+	case 10:
+		w.logf("FAULT the oracle pauses for %v", d)
+		w.pause(&w.oracle, d)
+	default:
+		n.killBackend()
+	}
+}
+
+// failOver starts a shard's next term, which may lack all that the standby did not have. A deposed node that has not crashed goes on for a while.
+func (w *world) failOver(n *node, crashes bool) {
+	if n.deposed {
+		return
+	}
+	kept := oneOf(w, int(n.replicated), int(n.replicated)+w.IntN(int(n.db.lsn()-n.replicated)+1))
+	w.logf("FAULT shard %d fails over, with %d of %d records; crashed %v", n.shard, kept, n.db.lsn(), crashes)
+	w.counts[lostRecords] += int(n.db.lsn()) - kept
+	n.deposed = true
+	w.deposed = append(w.deposed, n)
+	w.primaries[n.shard] = w.startTerm(n.shard, n.term+1, n.db.log[:kept], w.someTime())
+	for _, x := range n.db.active {
+		w.noteUnlocked(x)
+	}
+	if crashes {
+		n.die()
+	} else {
+		w.after(&w.outside, w.someTime()+w.someTime(), n.die)
+	}
+}
+
+func (n *node) die() {
+	n.dead = true
+	for _, c := range n.conns {
+		c.cut()
+	}
+}
+
+func (n *node) endTerm(cause error) {
+	if !n.lostBackend {
+		n.broke(protocol, "shard %d ends its term for no fault: %v", n.shard, cause)
+	}
+	n.failOver(n, true)
+	n.die()
+}
+
+func (n *node) killBackend() {
+	open := slices.DeleteFunc(slices.Clone(n.branches), func(b *branch) bool { return b.backend == nil })
+	if len(open) == 0 {
+		return
+	}
+	b := oneOf(n.world, open...)
+	n.logf("FAULT %s loses its backend", b)
+	b.killed, n.lostBackend = true, true
+	if b.job == nil {
+		b.dropWork()
+	} else {
+		b.job.wake()
+	}
+}
+
+func (w *world) crashGateway(i int) {
+	w.logf("FAULT gateway %d crashes", i)
+	g := w.gateways[i]
+	g.dead = true
+	w.gateways[i] = w.newGateway()
+	for _, c := range g.links {
+		if c != nil {
+			c.cut()
+		}
+	}
+	for _, s := range g.sessions {
+		w.connect(s.client)
+	}
+}

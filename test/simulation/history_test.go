@@ -1,0 +1,242 @@
+package simulation
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/gateway/shards"
+	"github.com/sluicedb/sluice/internal/gateway/txn/attempt"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/txid"
+)
+
+// history is what clients sent and were told, and what PostgreSQL did. It has none of the machines' timestamps.
+// Its times are moments, which count events in the order in which they happened.
+type history struct {
+	moments      int
+	ops          []*op
+	results      []*result
+	transactions []*transaction
+	tries        map[txid.Attempt]*try
+	// violations has the first one of each check.
+	violations map[check]string
+	counts     counts
+}
+
+type transaction struct {
+	script
+	id    txid.ID
+	tries []*try
+	// committedBy is the moment at which someone was first told so, and aborted says that someone was told the opposite.
+	committedBy int
+	aborted     bool
+	// err is what its client was told, and lookups what others were.
+	err     error
+	lookups []shards.Outcome
+}
+
+// try is one attempt.
+type try struct {
+	*transaction
+	id txid.Attempt
+	// ran has the last run of each op in PostgreSQL. results are those that the gateway took in, in order.
+	ran     map[*op]*result
+	results []*result
+	// undone were rolled back to a savepoint.
+	undone []*op
+	// hinted are the versions that errors have told the client of.
+	hinted []*write
+	// These are the moments of its start, of its COMMIT, and at which it first lost a row's lock.
+	began, commitSent, unlocked int
+	// committed is set at the end, if its outcome row is there.
+	committed bool
+}
+
+// result is one run of an op.
+type result struct {
+	op *op
+	by *try
+	// saw has the versions in its snapshot, with deletions, and reached those that it followed them to.
+	saw, reached, wrote []*write
+	locks               []grant
+	inner               []*result
+	// sent is the moment at which the client sent the op, and shown that at which it got this, or zero.
+	sent, shown int
+	// final says that its trip has not ended the transaction with an error.
+	final bool
+}
+
+type grant struct {
+	lock
+	moment int
+}
+
+// empty reports whether its command tag counts no row.
+func (r *result) empty() bool {
+	found := r.reached
+	if r.op.verb == read {
+		found = r.saw
+	}
+	return r.op.searches() && !slices.ContainsFunc(found, func(w *write) bool { return !w.deletes })
+}
+
+// flat returns the statements that r stands for.
+func (r *result) flat() []*result {
+	if r.inner != nil {
+		return r.inner
+	}
+	return []*result{r}
+}
+
+func (h *history) moment() int {
+	h.moments++
+	return h.moments
+}
+
+func (w *world) broke(c check, format string, args ...any) {
+	if w.violations[c] == "" {
+		w.violations[c] = fmt.Sprintf(format, args...)
+		w.logf("BROKEN %s: %s", c, w.violations[c])
+	}
+}
+
+// register returns the number that stands for r in a stream's rows.
+func (h *history) register(r *result) int {
+	h.results = append(h.results, r)
+	return len(h.results)
+}
+
+func appendResult(rows shardwire.Rows, number int, large bool) shardwire.Rows {
+	if large {
+		rows = append(rows, make([]byte, shardwire.MaxStoredRows)...)
+	}
+	return binary.BigEndian.AppendUint32(rows, uint32(number))
+}
+
+func (h *history) readResults(rows shardwire.Rows) (results []*result) {
+	for word := range slices.Chunk(rows, 4) {
+		if number := binary.BigEndian.Uint32(word); number != 0 {
+			results = append(results, h.results[number-1])
+		}
+	}
+	return results
+}
+
+// newTransaction runs a script again, or else a new one.
+func (w *world) newTransaction(id txid.ID, again *script, fresh func(*world) script) *transaction {
+	txn := &transaction{id: id}
+	if again != nil {
+		txn.script = *again
+	} else {
+		txn.script = fresh(w)
+	}
+	w.transactions = append(w.transactions, txn)
+	w.logf("%s is %+v", txn, txn.script)
+	return txn
+}
+
+func (h *history) newTry(txn *transaction, id txid.Attempt) *try {
+	t := &try{transaction: txn, id: id, began: h.moment(), ran: map[*op]*result{}}
+	txn.tries, h.tries[id] = append(txn.tries, t), t
+	return t
+}
+
+func (w *world) noteRan(r *result) {
+	if r.op != nil {
+		r.by.ran[r.op] = r
+		w.logRan(r)
+	}
+}
+
+// noteUnlocked follows the rollback of a transaction in PostgreSQL.
+func (h *history) noteUnlocked(x *xact) {
+	var t *try
+	if x.gid != nil {
+		t = h.tries[x.gid.Attempt]
+	} else {
+		t = h.tries[x.owner.Request.Attempt]
+	}
+	if x.xid != 0 && t.unlocked == 0 {
+		t.unlocked = h.moment()
+	}
+}
+
+func (h *history) noteShown(t *try) {
+	for _, r := range t.results {
+		if r.shown == 0 {
+			r.shown = h.moment()
+		}
+	}
+}
+
+// noteError records an error that a client gets, after the results before it.
+func (w *world) noteError(t *try, err error) {
+	w.noteShown(t)
+	switch e := sqlerr.From(err); e.Code {
+	case duplicateKey:
+		number, _ := strconv.Atoi(e.Detail)
+		t.hinted = append(t.hinted, w.results[number-1].reached...)
+	case sqlerr.CodeCanceled, sqlerr.CodeUnknown, sqlerr.CodeOverloaded, attempt.ErrEnded.Code, "55P03":
+	default:
+		w.broke(protocol, "%s fails with %v", t, err)
+	}
+}
+
+func (w *world) noteTold(txn *transaction, err error, took time.Duration) {
+	txn.err = err
+	switch {
+	case err == nil:
+		w.counts[committed]++
+		w.noteCommitted(txn)
+	case sqlerr.From(err).Code == sqlerr.CodeUnknown:
+		w.counts[unknown]++
+	default:
+		w.counts[failed]++
+		txn.aborted = true
+	}
+	if w.counts[struck] == 0 && took > stall {
+		w.counts[stalled]++
+		w.logf("%s has stalled for %v", txn, took)
+	}
+}
+
+const stall = 3 * time.Second
+
+func (h *history) noteCommitted(txn *transaction) {
+	if txn.committedBy == 0 {
+		txn.committedBy = h.moment()
+	}
+}
+
+func (w *world) noteLookup(txn *transaction, outcome shards.Outcome) {
+	w.logf("a lookup of %s says %s", txn, outcome)
+	w.counts[lookedUp]++
+	txn.lookups = append(txn.lookups, outcome)
+}
+
+// counts shows that the schedules reach what they are meant to.
+type counts [countKinds]int
+
+const (
+	committed = iota
+	failed
+	unknown
+	retried
+	rewound
+	settled
+	lookedUp
+	moved
+	struck
+	lostRecords
+	stalled
+	countKinds
+)
+
+var countNames = [countKinds]string{
+	"commits", "errors", "unknown outcomes", "silent retries", "rollbacks to savepoints", "commits settled after a lost answer",
+	"lookups", "snapshots moved by a shard", "faults", "WAL records lost", "stalls",
+}

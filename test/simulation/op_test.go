@@ -1,0 +1,140 @@
+package simulation
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/sluicedb/sluice/internal/gateway/txn/attempt"
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+type verb byte
+
+const (
+	read verb = iota
+	// lockRows is SELECT FOR UPDATE.
+	lockRows
+	update
+	remove
+	insert
+	lockAdvisory
+	lockTable
+	// callCode calls a function that runs the body's statements.
+	callCode
+)
+
+var verbs = [...]string{"read", "lock rows", "update", "delete", "insert", "lock advisory", "lock table", "call"}
+
+// op is one shard's part of a client's statement.
+type op struct {
+	id    int
+	verb  verb
+	shard int
+	// row says which rows it touches. Its key, or its number, may be all.
+	row  rowID
+	mode mode
+	body []*op
+	// joined continues the statement before it. unproved hides its Access, and large has too many rows to store with a commit.
+	joined, unproved, large bool
+	// step is one of several in its statement, for which the planner names no row.
+	step bool
+}
+
+func (o *op) String() string { return fmt.Sprint(verbs[o.verb], " ", o.row) }
+
+func (r rowID) String() string {
+	return fmt.Sprintf("%s[%d,%d]", [...]string{"accounts", "tickets", "notifications", "outcomes", "advisory"}[r.table], r.key, r.n)
+}
+
+func (o *op) writes() bool { return o.verb == update || o.verb == remove || o.verb == insert }
+
+// searches reports whether its result depends on a snapshot.
+func (o *op) searches() bool { return o.verb <= remove }
+
+func (o *op) pointed() bool { return o.row.key != all && o.row.n != all }
+
+func (o *op) covers(row rowID) bool {
+	return row.table == o.row.table && (o.row.key == all || o.row.key == row.key) && (o.row.n == all || o.row.n == row.n)
+}
+
+func wholeTable(t table) rowID { return rowID{t, all, all} }
+
+func (o *op) tableLock() lock {
+	l := lock{wholeTable(o.row.table), accessShare}
+	if o.verb == lockRows {
+		l.mode = rowShare
+	} else if o.writes() {
+		l.mode = rowExclusive
+	}
+	return l
+}
+
+func (o *op) bind() []byte { return binary.BigEndian.AppendUint32(nil, uint32(o.id)) }
+
+func mix(n int) uint64 { return uint64(n+1) * 0x9e3779b97f4a7c15 }
+
+func (r rowID) hash() uint64 { return mix(r.n<<16+r.key<<4+int(r.table)) >> 8 }
+
+// access is what the planner proves of such a statement.
+func (o *op) access() shardwire.Access {
+	a := shardwire.Access{Traceless: true, NoCode: o.verb != callCode, Blind: !o.searches() && o.verb != callCode}
+	if o.pointed() && o.verb != callCode && !o.step {
+		a.Row = shardwire.RowOf(0, o.row.hash())
+	}
+	a.Proved = !o.unproved && o.verb != lockAdvisory && o.verb != lockTable
+	a.Pointed = a.Proved && a.Row != 0
+	if a.Keys.All = !a.Proved || o.row.key == all; !a.Keys.All {
+		a.Keys.Hashes = []uint64{mix(o.row.key)}
+	}
+	for _, part := range append([]*op{o}, o.body...) {
+		table := shardwire.Table(uint32(part.row.table))
+		if part.searches() {
+			a.Reads |= table
+		}
+		if part.writes() {
+			a.Writes |= table
+		}
+		if part.verb == lockRows {
+			a.Locks |= table
+		}
+	}
+	a.Lockless = a.Proved && a.Locks == 0
+	return a
+}
+
+func (o *op) statement() attempt.Statement {
+	s := shardwire.Statement{SQL: verbs[o.verb], Bind: o.bind(), Effect: shardwire.Writes, Access: o.access()}
+	switch o.verb {
+	case read:
+		s.Effect = shardwire.Reads
+	case callCode, lockTable:
+		s.Effect = shardwire.RunsCode
+	}
+	return attempt.Statement{Statement: s, Shard: o.shard, Joined: o.joined}
+}
+
+// trip is what a client sends at once. Several batches are the steps of one statement.
+type trip struct {
+	batches [][]*op
+	// commits has the COMMIT follow in the same trip.
+	commits bool
+	// guarded is run inside a savepoint, to which it goes back after an error, or anyway if undone.
+	guarded, undone bool
+}
+
+func (t *trip) ops() []*op { return slices.Concat(t.batches...) }
+
+func (t *trip) plan(i int) attempt.Batch {
+	b := attempt.Batch{Schema: schemaVersion, More: i+1 < len(t.batches), LocksTables: t.batches[i][0].verb == lockTable}
+	b.Commit = t.commits && !b.More
+	for _, o := range t.batches[i] {
+		b.Statements = append(b.Statements, o.statement())
+	}
+	for _, o := range slices.Concat(t.batches[i+1:]...) {
+		if s := o.statement(); !s.Blind() {
+			b.Later = append(b.Later, s)
+		}
+	}
+	return b
+}

@@ -1,0 +1,355 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/sluicedb/sluice/internal/gateway/txn/attempt"
+)
+
+// order asks whether one order of all commits and snapshots explains what the clients saw. It is a graph
+// of what must come before what, and each check adds its own edges: the first to close a cycle is broken.
+type order struct {
+	*truth
+	world   *world
+	moments []*point
+	commits map[*try]*point
+	points  []*point
+}
+
+// point is a commit, a snapshot or a moment.
+type point struct {
+	kind string
+	of   *try
+	op   *op
+	next []edge
+}
+
+type edge struct {
+	to *point
+	by check
+}
+
+func (p *point) before(later *point, by check) {
+	if p != nil && later != nil && p != later {
+		p.next = append(p.next, edge{later, by})
+	}
+}
+
+func (o *order) add(kind string, of *try, op *op) *point {
+	p := &point{kind: kind, of: of, op: op}
+	o.points = append(o.points, p)
+	return p
+}
+
+func (w *world) checkOrder(t *truth) {
+	o := &order{truth: t, world: w, commits: map[*try]*point{}}
+	var tries []*try
+	for _, txn := range w.transactions {
+		tries = append(tries, txn.tries...)
+	}
+	for i := range w.moments + 1 {
+		o.moments = append(o.moments, o.add("", nil, nil))
+		o.moments[max(i-1, 0)].before(o.moments[i], realTime)
+	}
+	for _, try := range tries {
+		if try.committed && try.writes() != nil {
+			o.addCommit(try)
+		}
+	}
+	for _, row := range t.rows {
+		for i, write := range t.versions[row][1:] {
+			o.commits[t.versions[row][i].by].before(o.commits[write.by], snapshots)
+		}
+	}
+	for _, try := range tries {
+		o.addSnapshots(try)
+		o.addLockRule(try, tries)
+		o.checkOwnWrites(try)
+	}
+	checks := []check{snapshots, realTime, lockRule}
+	for i, c := range checks {
+		if cycle := o.cycle(checks[:i+1]); cycle != "" {
+			w.broke(c, "no order explains this: %s", cycle)
+			return
+		}
+	}
+}
+
+func (o *order) addCommit(t *try) {
+	commit := o.add("commit", t, nil)
+	o.commits[t] = commit
+	o.moments[t.commitSent].before(commit, realTime)
+	if t.committedBy != 0 {
+		commit.before(o.moments[t.committedBy], realTime)
+	}
+}
+
+// observe puts a snapshot after the writers of what r saw of some rows, and before their next writers.
+func (o *order) observe(snapshot *point, r *result, rows []rowID, by check) {
+	seen := r.observed()
+	for _, row := range rows {
+		later := o.versions[row]
+		if i := slices.IndexFunc(seen, func(w *write) bool { return w.row == row }); i >= 0 {
+			if seen[i].by == r.by {
+				continue
+			}
+			o.commits[seen[i].by].before(snapshot, by)
+			later = later[slices.Index(later, seen[i]):]
+			later = slices.DeleteFunc(slices.Clone(later), func(w *write) bool { return w.by == seen[i].by })
+		}
+		if len(later) > 0 && later[0].by == nil {
+			o.world.broke(snapshots, "%s does not see %v, which was always there", r.by, row)
+		} else if len(later) > 0 {
+			snapshot.before(o.commits[later[0].by], by)
+		}
+	}
+}
+
+// searched returns the rows that r has looked for, whether or not they were there yet.
+func (o *order) searched(r *result) (rows []rowID) {
+	for _, row := range o.rows {
+		if r.op.searches() && r.op.covers(row) && row.key%o.world.shape.shards == r.op.shard {
+			rows = append(rows, row)
+		}
+	}
+	return rows
+}
+
+// sight is what one snapshot has to explain.
+type sight struct {
+	result *result
+	rows   []rowID
+}
+
+// sights splits one of a client's statements into those that each have one snapshot at READ COMMITTED.
+// A write follows its row, and inside a function nothing holds commits back, so there each row has its own.
+// The last is the statement's.
+func (o *order) sights(parts []*result) (all [][]sight) {
+	var shared []sight
+	for _, r := range parts {
+		for _, inner := range r.flat() {
+			rows := o.searched(inner)
+			if inner == r && (!r.op.pointed() || r.op.verb == read) {
+				shared = append(shared, sight{r, rows})
+				continue
+			}
+			for i := range rows {
+				all = append(all, []sight{{inner, rows[i : i+1]}})
+			}
+		}
+	}
+	return append(all, shared)
+}
+
+// statements groups what a client was shown.
+func (t *try) statements() (all [][]*result) {
+	for _, r := range t.shown() {
+		if !r.op.joined || all == nil {
+			all = append(all, nil)
+		}
+		all[len(all)-1] = append(all[len(all)-1], r)
+	}
+	return all
+}
+
+func (o *order) addSnapshots(t *try) {
+	statements := t.statements()
+	if t.level == attempt.RepeatableRead && statements != nil {
+		o.addRepeatable(t)
+		return
+	}
+	var last *point
+	for _, parts := range statements {
+		end := o.add("end", t, parts[0].op)
+		var snapshot *point
+		for _, sights := range o.sights(parts) {
+			snapshot = o.add("snapshot", t, parts[0].op)
+			for _, s := range sights {
+				o.observe(snapshot, s.result, s.rows, snapshots)
+			}
+			last.before(snapshot, snapshots)
+			o.moments[parts[0].sent].before(snapshot, realTime)
+			snapshot.before(end, snapshots)
+		}
+		for _, r := range parts {
+			for _, write := range r.reached {
+				if write.by != t {
+					o.commits[write.by].before(end, snapshots)
+					o.commits[o.inserter(write)].before(snapshot, snapshots)
+				}
+			}
+		}
+		end.before(o.moments[parts[len(parts)-1].shown], realTime)
+		last = end
+	}
+	last.before(o.commits[t], snapshots)
+}
+
+// inserter returns who made the row of which w is a version. A statement follows only the rows that are in its snapshot.
+func (o *order) inserter(w *write) *try {
+	versions := o.versions[w.row]
+	i := slices.Index(versions, w)
+	for i > 0 && !versions[i-1].deletes {
+		i--
+	}
+	return versions[i].by
+}
+
+// doomed reports whether t was shown a result after it had lost a row's lock. It cannot commit, but is
+// not told at once, and meanwhile the rows that it has locked or inserted may have changed.
+func (t *try) doomed() bool {
+	return !t.committed && t.unlocked != 0 && slices.ContainsFunc(t.results, func(r *result) bool { return r.shown > t.unlocked })
+}
+
+// addRepeatable gives all of t one snapshot, which may have been taken at any time until its last result.
+func (o *order) addRepeatable(t *try) {
+	shown := t.shown()
+	snapshot, last := o.add("snapshot", t, nil), shown[len(shown)-1].shown
+	o.moments[t.began].before(snapshot, realTime)
+	snapshot.before(o.moments[last], realTime)
+	snapshot.before(o.commits[t], snapshots)
+	doomed := t.doomed()
+	for _, r := range shown {
+		for _, part := range r.flat() {
+			if !doomed || !part.op.pointed() || part.reached == nil {
+				o.observe(snapshot, part, o.searched(part), snapshots)
+			}
+			for _, write := range slices.Concat(part.observed(), part.reached) {
+				if write.by != t {
+					o.commits[write.by].before(o.moments[r.shown], realTime)
+				}
+			}
+			for _, write := range part.reached {
+				if write.by != t && !doomed {
+					o.commits[write.by].before(snapshot, snapshots)
+				}
+			}
+		}
+	}
+}
+
+// addLockRule requires that what follows a lock is also right at some point after the commits of its earlier holders.
+// Rows may leave before a function's locks are known, if its batch then fails.
+func (o *order) addLockRule(t *try, tries []*try) {
+	var holders []*point
+	for _, parts := range t.statements() {
+		var taken []*point
+		for _, r := range parts {
+			known := slices.Clip(holders)
+			for _, part := range r.flat() {
+				for _, row := range o.searched(part) {
+					if known == nil || !r.final || t.doomed() && part.reached != nil {
+						break
+					}
+					later := o.add("sight after a lock", t, part.op)
+					o.observe(later, part, []rowID{row}, lockRule)
+					for _, holder := range known {
+						wrote := slices.ContainsFunc(o.versions[row], func(w *write) bool { return w.by == holder.of })
+						if wrote || part == r || t.level == attempt.RepeatableRead { // see sights
+							holder.before(later, lockRule)
+						}
+					}
+				}
+				if !slices.Contains(t.undone, r.op) {
+					earlier := o.earlierHolders(part, tries)
+					known, taken = append(known, earlier...), append(taken, earlier...)
+				}
+			}
+		}
+		holders = append(holders, taken...)
+	}
+	for _, holder := range holders {
+		holder.before(o.commits[t], lockRule)
+	}
+}
+
+// earlierHolders leaves out the weak lock that any statement has on its table, and an insert's on its new row.
+// A plain read holds nothing once it has ended, and nor does a statement that found no row.
+func (o *order) earlierHolders(r *result, tries []*try) (commits []*point) {
+	for _, own := range r.locks {
+		ownRow := slices.ContainsFunc(r.reached, func(w *write) bool { return w.row == own.on && w.by == r.by })
+		if own.mode < exclusive || r.op.verb == insert || ownRow {
+			continue
+		}
+		precedes := func(other grant) bool {
+			return other.moment < own.moment && other.mode > accessShare && other.conflicts(own.lock)
+		}
+		holds := func(other *result) bool {
+			return slices.ContainsFunc(other.flat(), func(part *result) bool {
+				return !part.empty() && slices.ContainsFunc(part.locks, precedes)
+			})
+		}
+		for _, other := range tries {
+			if other != r.by && o.commits[other] != nil && slices.ContainsFunc(other.effective(), holds) {
+				commits = append(commits, o.commits[other])
+			}
+		}
+	}
+	return commits
+}
+
+func (o *order) checkOwnWrites(t *try) {
+	var own []*write
+	for _, r := range t.shown() {
+		for _, part := range r.flat() {
+			for i, mine := range own {
+				latest := !slices.ContainsFunc(own[i+1:], func(later *write) bool { return later.row == mine.row })
+				looked := part.op.searches() && part.op.covers(mine.row) && mine.row.key%o.world.shape.shards == part.op.shard
+				sees := slices.Contains(part.saw, mine)
+				if slices.Contains(t.undone, r.op) { // it may see a later one, which is gone too
+					sees = slices.ContainsFunc(part.saw, func(w *write) bool { return w.row == mine.row && w.by == t })
+				}
+				if latest && looked && !sees {
+					o.world.broke(snapshots, "%s does not see its own write of %v", t, mine.row)
+				}
+			}
+			if !slices.Contains(t.undone, r.op) {
+				own = append(own, part.wrote...)
+			}
+		}
+	}
+}
+
+// cycle describes a cycle among the edges of some checks, or returns nothing.
+func (o *order) cycle(checks []check) string {
+	var path []*point
+	open, done := map[*point]bool{}, map[*point]bool{}
+	var visit func(*point) bool
+	visit = func(p *point) bool {
+		if open[p] {
+			path = path[slices.Index(path, p):]
+			return true
+		}
+		if done[p] {
+			return false
+		}
+		open[p], path = true, append(path, p)
+		for _, e := range p.next {
+			if slices.Contains(checks, e.by) && visit(e.to) {
+				return true
+			}
+		}
+		open[p], done[p], path = false, true, path[:len(path)-1]
+		return false
+	}
+	if !slices.ContainsFunc(o.points, visit) {
+		return ""
+	}
+	var words []string
+	for _, p := range path {
+		words = append(words, p.String())
+	}
+	return strings.Join(slices.Compact(words), " < ") + " < the first"
+}
+
+func (p *point) String() string {
+	switch {
+	case p.of == nil:
+		return "time passes"
+	case p.op == nil:
+		return fmt.Sprintf("%s's %s", p.of, p.kind)
+	}
+	return fmt.Sprintf("%s's %s (%v)", p.of, p.kind, p.op)
+}

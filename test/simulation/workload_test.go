@@ -1,0 +1,220 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/gateway/txn/attempt"
+)
+
+// shape is what a seed chooses for its whole schedule. A schedule that has few kinds of work,
+// or one slow part, reaches corners that an even mix would not.
+type shape struct {
+	shards, keys, backends int
+	// The usual times of a message, a step in PostgreSQL, a flush, a goroutine's wake-up and a client's pause.
+	network, work, disk, wakeUp, thinking time.Duration
+	epoch, outage                         time.Duration
+	// The chances that a delay is much longer, that rows leave early, that a snapshot is left
+	// till later, that a transaction is cancelled or looked up, and that a step has a fault.
+	jitter, streaming, late, meddling, faultRate float64
+	levels                                       []attempt.Level
+	workloads                                    []workload
+}
+
+func (w *world) chooseShape() shape {
+	const us, ms = time.Microsecond, time.Millisecond
+	s := shape{
+		shards: oneOf(w, 1, 2, 2, 2, 3, 3), keys: oneOf(w, 2, 3, 4, 6), backends: oneOf(w, 4, 64, 64, 64),
+		network: oneOf(w, 20*us, 100*us, 500*us), work: oneOf(w, 10*us, 50*us, 300*us), disk: oneOf(w, 50*us, 500*us),
+		wakeUp: oneOf(w, us, 50*us), thinking: oneOf(w, 10*us, 300*us, 2*ms),
+		epoch: oneOf(w, 0, ms, 4*ms), outage: oneOf(w, 100*ms, 100*ms, 2*time.Second, 12*time.Second),
+		jitter: oneOf(w, 0.02, 0.1, 0.2), streaming: oneOf(w, 0, 0.02, 0.3), late: oneOf(w, 0, 0.5, 1),
+		meddling: oneOf(w, 0, 0.05, 0.2), faultRate: oneOf(w, 0.001, 0.004),
+	}
+	for range 3 {
+		s.levels = append(s.levels, oneOf(w, attempt.RepeatableRead, attempt.RepeatableRead, attempt.ReadCommitted))
+	}
+	for range 2 + w.IntN(4) {
+		s.workloads = append(s.workloads, oneOf(w, workloads...))
+	}
+	return s
+}
+
+// script is a transaction as its client would write it.
+type script struct {
+	level            attempt.Level
+	prefersCommitted bool
+	lockTimeout      time.Duration
+	trips            []trip
+	rollsBack        bool
+}
+
+// statement is the parts of one SQL statement.
+type statement []*op
+
+// workload returns the statements of a transaction.
+type workload func(*world) []statement
+
+var workloads = []workload{transfer, transfer, audit, audit, sale, sale, storedSale, readThenWrite, openOrClose, sweep, notify, anything}
+
+func (w *world) key() int { return w.IntN(w.shape.keys) }
+
+func account(key int) rowID { return rowID{accounts, key, 0} }
+
+func ticketsOf(key int) rowID { return rowID{tickets, key, all} }
+
+func (w *world) newRow(t table, key int) rowID { return rowID{t, key, w.moment()} }
+
+// do returns a statement on the shard of a row's key, or on all.
+func (w *world) do(v verb, row rowID) (parts statement) {
+	for shard := range w.shape.shards {
+		if row.key == all || row.key%w.shape.shards == shard {
+			o := &op{id: len(w.ops), verb: v, shard: shard, row: row, joined: parts != nil, large: w.chance(0.05)}
+			w.ops, parts = append(w.ops, o), append(parts, o)
+		}
+	}
+	return parts
+}
+
+// transfer takes its accounts in any order, and so deadlocks.
+func transfer(w *world) (list []statement) {
+	for _, key := range w.Perm(w.shape.keys)[:min(2+w.IntN(2), w.shape.keys)] {
+		list = append(list, w.do(update, account(key)))
+	}
+	if w.chance(0.3) {
+		list = append(list, w.do(insert, w.newRow(tickets, w.key())))
+	}
+	return list
+}
+
+func (w *world) anyRead() statement {
+	key := w.key()
+	s := w.do(read, oneOf(w, account(key), account(key), ticketsOf(key), wholeTable(accounts), wholeTable(tickets)))
+	s[0].unproved = w.chance(0.05)
+	return s
+}
+
+func audit(w *world) (list []statement) {
+	for range 1 + w.IntN(4) {
+		list = append(list, w.anyRead())
+	}
+	return list
+}
+
+// anyLock may be on a shard where its transaction does nothing else.
+func (w *world) anyLock() statement {
+	switch key := w.IntN(2); w.IntN(6) {
+	case 0, 1:
+		return w.do(lockRows, account(key))
+	case 2:
+		return w.do(update, account(key))
+	case 3, 4:
+		return w.do(lockAdvisory, rowID{advisory, key, 0})
+	}
+	s, mode := w.do(lockTable, wholeTable(oneOf(w, accounts, tickets))), oneOf(w, exclusive, accessExclusive)
+	for _, o := range s {
+		o.mode = mode
+	}
+	return s
+}
+
+// sale is "lock, count, insert".
+func sale(w *world) (list []statement) {
+	event := w.IntN(2)
+	if w.chance(0.3) {
+		list = append(list, w.anyRead())
+	}
+	count := w.do(read, oneOf(w, ticketsOf(event), ticketsOf(event), wholeTable(tickets)))
+	return append(list, w.anyLock(), count, w.do(insert, w.newRow(tickets, event)))
+}
+
+// storedSale does the same inside a function.
+func storedSale(w *world) (list []statement) {
+	event := w.IntN(2)
+	call := w.do(callCode, account(event))
+	lock := w.do(lockRows, account(event))
+	if call[0].unproved = w.chance(0.5); call[0].unproved && w.chance(0.5) {
+		lock = w.do(lockAdvisory, rowID{advisory, event, 0})
+	}
+	call[0].body = slices.Concat(lock, w.do(read, ticketsOf(event)), w.do(insert, w.newRow(tickets, event)))
+	if w.chance(0.3) {
+		list = append(list, oneOf(w, w.anyRead(), w.do(update, account(w.key()))))
+	}
+	return append(list, call)
+}
+
+// readThenWrite has to move its snapshot, or fail.
+func readThenWrite(w *world) []statement {
+	return []statement{w.anyRead(), w.do(update, account(w.key())), w.anyRead()}[:2+w.IntN(2)]
+}
+
+// openOrClose makes other statements find no row, or a duplicate.
+func openOrClose(w *world) []statement {
+	return append([]statement{w.do(oneOf(w, insert, insert, remove), account(w.key()))}, transfer(w)[:w.IntN(2)]...)
+}
+
+func sweep(w *world) []statement {
+	rows := oneOf(w, wholeTable(accounts), ticketsOf(w.key()))
+	return append(audit(w)[:w.IntN(2)], w.do(oneOf(w, update, update, lockRows), rows))
+}
+
+// notify has an effect that returns nothing, ahead of statements that are often retried.
+func notify(w *world) []statement {
+	return append([]statement{w.do(insert, w.newRow(notifications, w.key()))}, transfer(w)...)
+}
+
+func anything(w *world) (list []statement) {
+	for range 2 + w.IntN(4) {
+		from := oneOf(w, transfer, audit, sale, storedSale, openOrClose, sweep)(w)
+		list = append(list, oneOf(w, from...))
+	}
+	return list
+}
+
+// anyScript sends some workload's statements one at a time, all at once, or in between.
+func anyScript(w *world) script {
+	statements := oneOf(w, w.shape.workloads...)(w)
+	s := script{level: oneOf(w, w.shape.levels...), rollsBack: w.chance(0.05)}
+	if w.chance(0.05) {
+		s.lockTimeout = w.upTo(5*time.Millisecond) + 1
+	}
+	if one := oneOf(w, statements...); w.chance(0.15) && one[0].verb != lockTable {
+		return script{level: attempt.Autocommit, prefersCommitted: w.chance(0.5), trips: []trip{{batches: w.inSteps(one), commits: true}}}
+	}
+	together, guards := oneOf(w, 0, 0.5, 1), w.chance(0.15)
+	for i, parts := range statements {
+		batches := w.inSteps(parts)
+		alone := len(batches) > 1 || parts[0].verb == lockTable
+		if i > 0 && !alone && w.chance(together) && s.trips[len(s.trips)-1].takesMore() {
+			last := s.trips[len(s.trips)-1].batches
+			last[0] = append(last[0], parts...)
+			continue
+		}
+		guarded := guards && w.chance(0.5)
+		s.trips = append(s.trips, trip{batches: batches, guarded: guarded, undone: guarded && w.chance(0.5)})
+	}
+	last := &s.trips[len(s.trips)-1]
+	last.commits = !s.rollsBack && !last.guarded && last.batches[0][0].verb != lockTable && w.chance(max(together, 0.2))
+	return s
+}
+
+func (t *trip) takesMore() bool { return len(t.batches) == 1 && t.batches[0][0].verb != lockTable }
+
+// inSteps may turn a read into the first step of a statement such as a join, or INSERT ... SELECT.
+func (w *world) inSteps(first statement) [][]*op {
+	if first[0].verb != read || !w.chance(0.1) {
+		return [][]*op{slices.Clone(first)}
+	}
+	second := oneOf(w, w.anyRead(), w.do(update, account(w.key())), w.do(insert, w.newRow(tickets, w.key())))
+	second[0].joined = true
+	for _, o := range slices.Concat(first, second) {
+		o.step = true
+	}
+	return [][]*op{first, second}
+}
+
+// lastScript touches every row. It must commit, once the faults and the other clients have ended.
+func lastScript(w *world) script {
+	ops := slices.Concat(w.do(update, wholeTable(accounts)), w.do(read, wholeTable(tickets)), w.do(read, wholeTable(notifications)))
+	return script{trips: []trip{{batches: [][]*op{ops}, commits: true}}}
+}
