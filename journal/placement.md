@@ -18,7 +18,7 @@ Single moves get stuck: machines that lead 3, 2 and 1 may need the first to give
 
 Commit latency mixes load with place, and a standby has none to compare. So both measure the same two things: a round trip to the nearest other member, and a durable write. In a slow zone both neighbours are far, while each of the others has a near one.
 
-A saturated primary measures everything as slow, and its load would follow it. So each figure is the least of three tries, and four times a round trip to the node itself is taken off. A primary leaves at 2× + 10 ms and comes at 1.5× + 5 ms; a property test shows that no pair of paces does both. Members on one machine are never compared.
+A saturated primary measures everything as slow, and its load would follow it. So each figure is the least of three tries, and four times a round trip to the node itself is taken off. A primary leaves at 2× + 10 ms and comes at 1.5× + 5 ms; a property test shows that no pair of paces does both. Members on one machine are never compared. The oracle uses the same rule, since every transaction waits for a tick.
 
 The test kernel has no `netem`, so the real-cluster test delays links in a proxy. A capped disk has been tested only as figures.
 
@@ -30,4 +30,4 @@ In the test, a machine's three members return while a transaction stays open, an
 
 ## A busy machine
 
-With a primary and its PostgreSQL confined to one core beside 30, 100 or 250 spinning processes for 35 s, the first of the three runs had an election. A longer fixed patience would slow every failover. A starved process wakes late by varying amounts before it is silent for long, and a paused one does not, so the leader reports its worst recent lateness and standbys add four times that, up to 1.4 s. In the simulation a leader then survives stalls that grow to 1.9 s. The real runs were not repeated, since one election in three runs could not show a difference.
+With a primary and its PostgreSQL confined to one core beside 30, 100 or 250 spinning processes for 35 s, the first of the three runs had an election. A longer fixed patience would slow every failover. A starved process wakes late by varying amounts before it is silent for long, and a paused one does not, so the leader reports its recent lateness and standbys add four times that, up to 1.4 s. Taking the worst case made a failover after any earlier pause take 2.6 s in place of 1.1, so it is the second worst. In the simulation a leader then survives stalls that grow to 1.9 s. The real runs were not repeated, since one election in three runs could not show a difference.

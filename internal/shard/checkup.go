@@ -48,16 +48,24 @@ func (n *node) checkOnce(ctx context.Context) {
 	n.collation = collation
 }
 
-// checkBeforeServing keeps a new primary from using files that have lost rows, or indexes that another machine's
-// libraries sorted. Those may be locked by prepared transactions, so it runs once these are being resolved.
-func (n *node) checkBeforeServing(ctx context.Context) error {
-	changed, err := n.postgres.CheckUp(ctx)
-	if err != nil || changed == "" {
-		return err
+// checkBeforeServing keeps a new primary from using files that have lost rows, or indexes that another machine's libraries
+// sorted. It looks while the term starts. Those indexes may be locked by prepared transactions, so finish must wait until these are being resolved.
+func (n *node) checkBeforeServing(ctx context.Context) (finish func() error) {
+	var changed string
+	checked := make(chan error, 1)
+	go func() {
+		var err error
+		changed, err = n.postgres.CheckUp(ctx)
+		checked <- err
+	}()
+	return func() error {
+		if err := <-checked; err != nil || changed == "" {
+			return err
+		}
+		slog.Warn("rebuilding the indexes of collations whose libraries have changed", "example", changed)
+		n.setProblem("it rebuilds indexes before it serves: collation " + changed)
+		return n.postgres.AdoptCollations(ctx)
 	}
-	slog.Warn("rebuilding the indexes of collations whose libraries have changed", "example", changed)
-	n.setProblem("it rebuilds indexes before it serves: collation " + changed)
-	return n.postgres.AdoptCollations(ctx)
 }
 
 func (n *node) setProblem(problem string) {

@@ -202,6 +202,7 @@ func (n *node) serve(ctx context.Context, group *errgroup.Group, task election.T
 	crashpoint.Reach("promoted")
 	n.handle(election.Promoted{History: history})
 	promoted := time.Since(began)
+	finishCheck := n.checkBeforeServing(ctx)
 	if err := n.postgres.Barrier(ctx, task.Term); err != nil {
 		return err
 	}
@@ -209,7 +210,7 @@ func (n *node) serve(ctx context.Context, group *errgroup.Group, task election.T
 	barrier := time.Since(began) - promoted
 	ready := func() {
 		group.Go(func() error {
-			if err := n.checkBeforeServing(ctx); err != nil {
+			if err := finishCheck(); err != nil {
 				return err
 			}
 			if err := n.publish(ctx, task.Term); err != nil {

@@ -116,7 +116,7 @@ func (m *Member) gossip() {
 	for i, p := range m.others {
 		msg := Message{From: m.id, State: common}
 		if m.role == Leader {
-			msg.Asked, msg.Late, msg.Admission = m.now, m.late.worst, p.admission
+			msg.Asked, msg.Late, msg.Admission = m.now, m.late.repeated(), p.admission
 			if p.Term < m.term || p.Join.Number == 0 {
 				msg.History = m.history
 			}

@@ -13,17 +13,29 @@ const (
 	maxAllowance = 1400 * time.Millisecond
 )
 
-// lateness is how late a member has woken at worst, within about lateMemory.
-type lateness struct{ worst, at time.Duration }
+// lateness holds the two times within lateMemory that a member woke most behind time.
+type lateness [2]struct{ by, at time.Duration }
 
-func (l *lateness) note(now, late time.Duration) {
-	if late >= l.worst || now > l.at+lateMemory {
-		*l = lateness{max(late, 0), now}
+func (l *lateness) note(now, by time.Duration) {
+	for i := range l {
+		if now > l[i].at+lateMemory {
+			l[i].by = 0
+		}
+	}
+	least := &l[0]
+	if l[1].by < least.by {
+		least = &l[1]
+	}
+	if by > least.by {
+		least.by, least.at = by, now
 	}
 }
 
+// repeated is the lesser of the two, since a single pause says nothing of the load.
+func (l *lateness) repeated() time.Duration { return min(l[0].by, l[1].by) }
+
 // patienceWith returns how long to wait for a leader that has been this late.
 func (m *Member) patienceWith(leaderLate time.Duration) time.Duration {
-	late := max(leaderLate, m.late.worst) - punctual
+	late := max(leaderLate, m.late.repeated()) - punctual
 	return Patience + min(max(4*late, 0), maxAllowance)
 }

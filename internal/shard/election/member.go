@@ -219,7 +219,7 @@ func (m *Member) promise(term uint64) {
 		p := &m.peers[i]
 		p.lease, p.admitting, p.admission = 0, false, Admission{}
 	}
-	m.suspectAt, m.retryAt = m.now+Patience, 0
+	m.suspectAt, m.retryAt, m.late = m.now+Patience, 0, lateness{}
 	// Each skipped term leaves a file on every member, so failing elections slow down.
 	m.fruitless++
 	m.campaignAt = m.now + backoff(m.fruitless-2)

@@ -93,3 +93,16 @@ func TestLeaderThatIsShortOfProcessorTimeStays(t *testing.T) {
 		}
 	})
 }
+
+func TestOnePauseDoesNotSlowTheNextFailover(t *testing.T) {
+	searchCalm(t, func(w *world) {
+		w.pause(w.anyNode(), w.upTo(3*time.Second))
+		w.run(5 * time.Second)
+		w.settle()
+		term := w.record.Term
+		w.pause(w.primary(), time.Minute)
+		if w.run(Patience + 400*time.Millisecond); w.record.Served != term+1 {
+			w.fail("the failover was slow")
+		}
+	})
+}

@@ -21,7 +21,10 @@ func (s *Server) CheckUp(ctx context.Context) (changedCollation string, err erro
 		p.log.noteDamage("it lacks " + name)
 	}
 	conn, err := s.connectTo(ctx, s.Database, "")
-	if err != nil {
+	const noSuchDatabase = "3D000"
+	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.Code == noSuchDatabase {
+		return "", nil // a new shard has none yet
+	} else if err != nil {
 		return "", err
 	}
 	defer conn.Close(ctx)
@@ -49,7 +52,7 @@ func (s *Server) checkReplay(ctx context.Context) error {
 	p.checked = true
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second) // the WAL may end while a catalog is locked
 	defer cancel()
-	// Other failures show later. A new shard does not have its database yet.
+	// Other failures show later.
 	if _, err := s.CheckUp(ctx); errors.Is(err, ErrDamaged) {
 		return err
 	}
