@@ -1,7 +1,11 @@
 package failover
 
 import (
+	"io"
+	"net/http"
+	"regexp"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -46,21 +50,52 @@ func TestACommitThatWasNotReplicatedIsNeverRevealed(t *testing.T) {
 func TestAReadOnItsOwnBackendWaitsForACommitThatHasItsTimestamp(t *testing.T) {
 	cluster.Heal(t)
 	writer, reader := cluster.Session(t, 0), cluster.Session(t, 0)
+	prober := cluster.Session(t, 0)
 	writer.Run("DROP TABLE IF EXISTS items; CREATE TABLE items (n int); INSERT INTO items VALUES (0)")
-	reader.Run("BEGIN ISOLATION LEVEL READ COMMITTED; INSERT INTO items VALUES (0); SELECT sum(n) FROM items")
 	writer.Run("BEGIN; UPDATE items SET n = 1")
-	primary := cluster.Primary(t, 0)
-	postgres := behindSluice(t, primary)
-	receivers := freezeReceivers(t, primary)
+	backend := reader.Int("SELECT pid FROM pg_stat_activity WHERE backend_xid IS NOT NULL AND usename = current_user")
+	reader.Run("BEGIN ISOLATION LEVEL READ COMMITTED; INSERT INTO items VALUES (0); SELECT sum(n) FROM items")
+	if !slices.Contains(cluster.PostgresPIDs(cluster.Primary(t, 0).Name), backend) {
+		t.Fatalf("process %d is not one of the primary's backends", backend)
+	}
+	// The node gives the commit its timestamp, and the frozen backend keeps it from becoming visible.
+	testcluster.Check(t, local.Signal(syscall.SIGSTOP, backend))
 	committed := writer.Start("COMMIT")
-	awaitOrEnd(postgres, "SELECT count(*) = 1 FROM pg_stat_activity WHERE backend_xid IS NOT NULL AND usename = 'sluice'")
+	awaitTimestamp(t, prober)
 	read := reader.Start("SELECT sum(n) FROM items")
 	time.Sleep(200 * time.Millisecond) // a read that comes later is right anyway
-	testcluster.Check(t, local.Signal(syscall.SIGCONT, receivers...))
+	testcluster.Check(t, local.Signal(syscall.SIGCONT, backend))
 	// On a slow machine the primary may step down first.
 	if sum, err := read(); sum != "1" && testcluster.SQLState(err) != "40001" {
 		t.Errorf("the read gave %q, %v", sum, err)
 	}
 	_, _ = committed()
 	reader.Run("ROLLBACK")
+}
+
+var commitWaits = regexp.MustCompile(`"wait_for_commit".*`)
+
+// awaitTimestamp returns once a commit on items keeps new snapshots waiting.
+func awaitTimestamp(t *testing.T, prober testcluster.Session) {
+	metrics := "http://" + cluster.Primary(t, 0).HTTPAddr + "/metrics"
+	waits := func() string {
+		response, err := http.Get(metrics)
+		testcluster.Check(t, err)
+		defer response.Body.Close()
+		page, err := io.ReadAll(response.Body)
+		testcluster.Check(t, err)
+		return string(commitWaits.Find(page))
+	}
+	before := waits()
+	done := make(chan struct{})
+	t.Cleanup(func() { <-done })
+	var stop atomic.Bool
+	defer stop.Store(true)
+	go func() {
+		defer close(done)
+		for !stop.Load() {
+			_, _ = prober.Try("BEGIN; TABLE items; COMMIT")
+		}
+	}()
+	testcluster.Eventually(t, "a wait for the commit", func() bool { return waits() != before })
 }

@@ -109,7 +109,7 @@ type progress struct {
 	// began says that this Request began the transaction, savepoint which one can undo it otherwise, and undone how often that was done.
 	began             bool
 	savepoint, undone int
-	// runs counts the Jobs with statements.
+	// runs counts the Jobs with statements or deferred triggers.
 	runs                        int
 	sentRows, delivered, missed bool
 	bound                       bool

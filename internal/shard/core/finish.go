@@ -17,7 +17,9 @@ func (c *Core) finish(b *Branch) bool {
 		return c.fail(b, Cancellation())
 	case t.open && t.unsettled || r.Then == shardwire.Prepare && t.open && t.joins():
 		var job Job
-		t.settle(&job)
+		if t.settle(&job); job.Settle {
+			b.runs++ // a deferred constraint's error tells of other commits, as a statement's does
+		}
 		job.WantsXid = t.work.Xid == 0
 		if r.Then == shardwire.Prepare && t.joins() {
 			c.addPrepare(b, &job)
