@@ -155,8 +155,12 @@ var plantedBugs = []plantedBug{{
 	"internal/shard/core/statements.go", "b.end = b.next + max(i, 1)", "_ = i",
 	threeShards, []history.Check{history.RealTime},
 }, {
-	"a write that reads takes its snapshot with no gate",
+	"a statement takes a shard's own snapshot with no gate",
 	"internal/shard/commit/see.go", "return p.sees() && p.Reads != 0", "return false",
+	threeShards, []history.Check{history.TornSum},
+}, {
+	"a write that reads does not wait for a commit that has its timestamp",
+	"internal/shard/commit/see.go", "(e.Blocks(target) || follows", "(e.Blocks(target) && (s.Way != Native || !s.floats() || e.State != Decided) || follows",
 	threeShards, []history.Check{history.Snapshot},
 }, {
 	"a row is taken to keep the key that it was inserted with",

@@ -8,7 +8,11 @@ import (
 	"github.com/sluicedb/sluice/internal/tools/verify/history"
 )
 
-const drawEvery = 10 * time.Millisecond
+const (
+	// One draw in 32 writes the sequence's record and waits for a standby. The other drawer goes on meanwhile.
+	drawers   = 2
+	drawEvery = 8 * time.Millisecond
+)
 
 var (
 	drawPlainly    = client.NewStatement("SELECT nextval('verify_numbered_drawn_seq')")

@@ -60,10 +60,9 @@ func (w *worker) readAfterWait() []step {
 	})
 }
 
-// writeThatReads is an autocommit write by key that also reads two cells of its shard.
-func (w *worker) writeThatReads() []step {
+// writeThatReads is an autocommit write of the last of some cells on one shard, which also reads the first two.
+func (w *worker) writeThatReads(keys []int64) []step {
 	t := w.newTxn("autocommit write that reads")
-	keys := w.neighbours()
 	t.Keys, t.PerStatement = slices.Clone(keys[len(keys)-1:]), true
 	return []step{{txn: t, statement: writeAndRead, args: []int64{t.N, 0, t.Keys[0], keys[0], keys[1]}, ends: true}}
 }

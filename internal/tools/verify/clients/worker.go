@@ -118,7 +118,7 @@ func (w *worker) act(ctx context.Context) {
 	case percent < 108:
 		w.submit(ctx, &w.home, w.readAfterWait())
 	case percent < 111:
-		w.submit(ctx, &w.home, w.writeThatReads())
+		w.submit(ctx, &w.home, w.writeThatReads(w.neighbours()))
 	case percent < 114:
 		w.submit(ctx, &w.home, w.alone("autocommit read of two", w.pair()))
 	case percent < 118:
