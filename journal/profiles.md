@@ -32,14 +32,14 @@ The figures are processor time of the shard node and its PostgreSQL, in µs a tr
 
 Design 2 starts a backend for most transactions as soon as there are more tenants than backends, which costs 40 times the work. A role or a schema for each tenant is too common for that.
 
-The first form of design 3 let a backend change its settings until it had run stored code. We guessed that this would be enough. It is not: such applications have triggers too. So we asked what outlasts `DISCARD PLANS`. For traceless code it is only the declarations of PL/pgSQL functions, and these differ between paths only if they hold a name that several schemas have. `sluice.compiles_alike()` looks for one, once for each schema version. If there is none, backends move freely. If there is, they are bound to a path and role, at the price in the table.
+The first form of design 3 let a backend change its settings until it had run stored code. We guessed that this would be enough. It is not: such applications have triggers too. So we asked what outlasts `DISCARD PLANS`. For traceless code it is only the declarations of PL/pgSQL functions, and these differ between paths only if they hold a name that several schemas have. `sluice.declared_schemas()` looks for one, once for each schema version. If there is none, backends move freely. If there is, they are bound to a path and role, at the price in the table.
 
-One gap is accepted. If a declared type's name is unique but not on a session's path, PostgreSQL fails the call, and a backend that has compiled the function runs it.
+That left a gap: if a declared type is unique but out of a session's reach, PostgreSQL fails the call, and a backend that had compiled the function ran it. So the same query lists the schemas that declarations need. The pool presumes that a new path and role reach them, asks once when it first lends such a backend, and remembers the answer. Asking before lending would have started a backend for each new tenant.
 
 ## What a history must also cover
 
 - **A path that changes inside a transaction**, which by then has its backend. If others have compiled code there and the schema is not portable, the transaction restarts, and its session's next demand gets a backend without code. Refusing every such change was the alternative, but most are harmless.
-- **DDL** asks for a backend without others' code, since `ALTER TABLE` and then a call would meet the old types. If the transaction has written before its DDL, it already has its backend, and may meet them. So may a pooled connection to PostgreSQL.
+- **DDL** asks for a backend without others' code, since `ALTER TABLE` and then a call would meet the old types. If the transaction has written before its DDL, it already has its backend. Restarting it would give migrations a 40001 that their tools do not retry. Instead it rewrites the PL/pgSQL functions' rows in `pg_proc` unchanged, since PostgreSQL compiles a function again when its row is new.
 - **`currval`.** `DISCARD SEQUENCES` goes before the first statement that draws or recalls, when another session drew last. It rides in the same pipeline.
 - **A private backend is still reset** after each transaction that may have left something. That is not for other sessions. Without it an advisory lock would outlive its use, and an answer would depend on whether the pool had needed the room.
 - **Changes inside a transaction are local**, so the backend is back at known settings however the transaction ends. That saved the reset that used to follow them.
@@ -51,13 +51,15 @@ A session kept its role's name, so a new role of that name lent it its rights. T
 
 `NOLOGIN` broke open sessions, since each new backend logs in. Logging in as the superuser and switching would let stored code switch back. Lifting the flag around each login needs three commits, and a crash between them would leave the role able to log in. So on the shards a role that ever had `LOGIN` keeps it, a table says that it is barred, and `pg_roles` is redefined to show that.
 
+`REVOKE CONNECT ... FROM PUBLIC` succeeded and did nothing, since the grant was the superuser's. PUBLIC now has two grants: the default role's, which counts at login and can be revoked, and the superuser's, which lets backends start.
+
 ## Defaults
 
 Each member had its own `--pg-setting timezone`, so two copies of one reference row could differ. We weighed refusing such settings, which breaks working clusters, and sending all of them with every request. Instead they stay out of PostgreSQL's configuration. A member lists them in one custom setting, a gateway reads one member's list, and its sessions start with those values, checked like any other.
 
 `ALTER DATABASE ... SET` is kept out of PostgreSQL's catalog too, where the node's own connections would obey it. A plain `pg_dump` omits database settings, but not a schema's security label, so a label holds a copy.
 
-A setting that names a dropped text search configuration cannot be given to a new backend at all. PostgreSQL would fail only the statements that use it; we refuse all, until `RESET`.
+A setting that names a dropped text search configuration cannot be given to a new backend at all. PostgreSQL fails only the statements that use it, so the backend gets a configuration whose parser raises that error. Listing those statements in the gateway would have missed functions and triggers.
 
 ## Plans for literals
 

@@ -74,3 +74,26 @@ func TestNoLoginStopsOnlyNewSessions(t *testing.T) {
 	admin.Want("t|t|f", shown)
 	testcluster.Dial(t, dsnOf(t, cluster, 1, "porter")).Want("8", "SELECT count(*) FROM crates")
 }
+
+func TestRevokeConnectStopsOnlyNewSessions(t *testing.T) {
+	c := testcluster.Start(t, crowded)
+	admin := c.Session(t, 0)
+	admin.Run(`CREATE TABLE gates (id int PRIMARY KEY); SELECT create_distributed_table('gates', 'id'); INSERT INTO gates SELECT generate_series(1, 8);
+		CREATE ROLE staff; CREATE ROLE usher LOGIN PASSWORD 'usher' IN ROLE staff; GRANT SELECT ON gates TO usher`)
+	open := testcluster.Dial(t, dsnOf(t, c, 0, "usher"))
+	for _, step := range []struct{ change, login string }{
+		{"REVOKE CONNECT ON DATABASE sluice FROM PUBLIC", "28000"}, {"GRANT CONNECT ON DATABASE sluice TO staff", ""},
+		{"REVOKE staff FROM usher", "28000"}, {"GRANT CONNECT ON DATABASE sluice TO PUBLIC", ""}, {"REVOKE ALL ON DATABASE sluice FROM PUBLIC", "28000"},
+	} {
+		admin.RunEach(step.change, "ALTER ROLE staff NOCREATEDB") // shards close their backends when a role changes
+		open.Want("8", "SELECT count(*) FROM gates")
+		conn, err := pgconn.Connect(t.Context(), dsnOf(t, c, 1, "usher"))
+		if err == nil {
+			testcluster.Check(t, conn.Close(t.Context()))
+		}
+		if testcluster.SQLState(err) != step.login {
+			t.Errorf("a login after %s: %v", step.change, err)
+		}
+	}
+	c.Session(t, 1).Want("8", "SELECT count(*) FROM gates")
+}

@@ -30,10 +30,13 @@ func TestSetConfigWithComputedArguments(t *testing.T) {
 	s.Want("x", "SHOW yard.a")
 }
 
-func TestSettingThatNamesADroppedObjectCanBeReset(t *testing.T) {
+func TestDroppedTextSearchConfigurationFailsOnlyItsUses(t *testing.T) {
 	s := newSession(t, "CREATE TEXT SEARCH CONFIGURATION gone (COPY = simple)", "SET default_text_search_config = gone")
 	newSession(t, "DROP TEXT SEARCH CONFIGURATION gone")
-	s.Fails("0A000", "SELECT to_tsvector('cats')")
+	s.Fails("42704", "SELECT to_tsvector('cats')", "SELECT 'cats' @@ 'cat'")
+	s.Want("'cat':1; public.gone", "SELECT to_tsvector('english', 'cats'); SHOW default_text_search_config")
+	newSession(t, "CREATE TEXT SEARCH CONFIGURATION gone (COPY = simple)")
+	s.Want("'cats':1", "SELECT to_tsvector('cats')")
 	s.RunEach("SET work_mem = '5MB'", "RESET default_text_search_config")
 	s.Want("'cat':1", "SELECT to_tsvector('cats')")
 }

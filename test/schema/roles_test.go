@@ -77,7 +77,7 @@ func TestTheDefaultRoleGainsNoRights(t *testing.T) {
 		"ALTER DATABASE postgres SET work_mem = 99", "ALTER DATABASE sluice SET session_replication_role = replica", "SET session_replication_role = replica",
 		"DELETE FROM sluice.outcomes", "UPDATE sluice.schema_version SET changing = 'roles'", "SELECT * FROM sluice.objects", "SELECT sluice.changes(0)",
 		"SELECT sluice.record_commit('', 1, 1, 1, 1, 1, 1, NULL)", "SELECT sluice.begin_change('roles', '', '')", "SELECT sluice.begin_move(NULL)",
-		"SELECT sluice.lock_schema(0, '')", "SELECT sluice.lend_role_rights(true)", "SELECT sluice.put_label('pg_class', 1, 0, 'reference')",
+		"SELECT sluice.lock_schema(0, '')", "SELECT sluice.recompile('')", "SELECT sluice.lend_role_rights(true)", "SELECT sluice.put_label('pg_class', 1, 0, 'reference')",
 		"SELECT sluice.set_clock('1,1', '')", "SET backtrace_functions = '1,1'", "SELECT sluice.replace_body('', '', '')", "SELECT sluice.node_tree('<>')",
 		"CREATE TABLE sluice.mine ()", "DROP EVENT TRIGGER sluice_guard_ddl", "DROP EXTENSION plpgsql CASCADE",
 	} {
@@ -91,4 +91,10 @@ func TestTheDefaultRoleGainsNoRights(t *testing.T) {
 	// PostgreSQL lets a role change its own defaults, even from a function.
 	s.RunEach("SELECT run(1, 'ALTER ROLE sluice SET synchronous_commit = off')")
 	own.Session(t, 0).Want("on", "SELECT current_setting('synchronous_commit')")
+
+	// A default of the database must reach no backend, and may not be set on one shard alone.
+	const weaken = "ALTER DATABASE sluice SET synchronous_commit = off"
+	s.Fails("42501", "SELECT run(1, '"+weaken+"')", "DO $$ BEGIN CREATE TABLE x (); EXECUTE '"+weaken+"'; END $$")
+	s.RunEach(weaken, "CREATE ROLE newcomer") // after which shards start new backends
+	own.Session(t, 0).Want("on; 0", "SELECT setting FROM pg_settings WHERE name = 'synchronous_commit'; SELECT count(*) FROM pg_db_role_setting WHERE setrole = 0")
 }

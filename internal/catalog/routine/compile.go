@@ -118,11 +118,32 @@ func withPlainVariables(body string, words []Word) string {
 
 // isSubfield reports whether the dot at i leads to c or a later part of "a.b.c :=". It is read as an element of a.b, which the parser can tell.
 func isSubfield(words []Word, i int) bool {
-	end := i
+	start, end := i-1, i
+	for At(words, start-1).Is(".") {
+		start -= 2
+	}
 	for At(words, end).Is(".") && At(words, end+1).Name {
 		end += 2
 	}
-	return end > i && At(words, i-2).Is(".") && At(words, end).Is(":=")
+	return end > i && start < i-1 && slices.ContainsFunc([]string{":=", "=", "["}, At(words, end).Is) && startsStatement(words, start)
+}
+
+// startsStatement reports whether word i is the first of a statement, and not of a branch of a CASE expression.
+func startsStatement(words []Word, i int) bool {
+	if !slices.ContainsFunc([]string{";", "begin", "loop", "then", "else"}, At(words, i-1).Is) {
+		return false
+	}
+	for cases := 0; i < len(words) && !words[i].Is(";"); i++ {
+		switch {
+		case words[i].Is("case"):
+			cases++
+		case words[i].Is("end") && cases == 0:
+			return false
+		case words[i].Is("end"):
+			cases--
+		}
+	}
+	return true
 }
 
 // isAlias reports whether word i starts ALIAS FOR, and is not a table's name before FOR UPDATE or its kin.

@@ -27,6 +27,8 @@ var places = []string{
 	"BEGIN RAISE NOTICE '%%', %s; END", "BEGIN RAISE USING HINT = %s; END", "BEGIN PERFORM %s; END", "BEGIN CALL p(%s); END",
 	"BEGIN OPEN c FOR SELECT %s; END", "BEGIN MOVE ABSOLUTE %s FROM c; END", "BEGIN EXECUTE 'DROP TABLE t' USING %s; END",
 	"BEGIN EXECUTE 'DROP TABLE ' || %s; END", "BEGIN EXCEPTION WHEN OTHERS THEN own := %s; END",
+	"DECLARE t things; BEGIN t.b.c = %s; IF true THEN t.b.d.e = CASE WHEN true THEN 1 END; ELSE t.b.f[1] = 2; END IF; END",
+	"DECLARE t things; BEGIN LOOP t.b.c[%s] := 1; END LOOP; END",
 	"BEGIN SELECT CASE WHEN true THEN comment LIKE %s END INTO own; END",
 }
 

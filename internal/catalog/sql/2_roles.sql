@@ -48,7 +48,8 @@ CREATE VIEW sluice.role_descriptions AS
 SELECT 'u' || r.oid AS key, jsonb_strip_nulls(jsonb_build_object(
   'Name', rolname,
   'CanLogin', rolcanlogin AND r.oid NOT IN (SELECT role FROM sluice.role_logins WHERE barred)
-    AND has_database_privilege(r.oid, current_database(), 'CONNECT'),
+    AND EXISTS (SELECT FROM pg_database, aclexplode(datacl) WHERE datname = current_database() AND privilege_type = 'CONNECT'
+      AND CASE grantee WHEN 0 THEN pg_get_userbyid(grantor) <> 'postgres' ELSE pg_has_role(r.oid, grantee, 'USAGE') END),
   'Verifier', CASE WHEN rolpassword LIKE 'SCRAM-SHA-256$%' THEN rolpassword END,
   'ValidUntil', CASE WHEN rolvaliduntil < '9999-01-01' THEN greatest(rolvaliduntil, 'epoch') END,
   'Settings', (SELECT jsonb_object_agg(lower(split_part(s, '=', 1)), substr(s, strpos(s, '=') + 1) ORDER BY role, database)

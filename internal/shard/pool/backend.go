@@ -50,8 +50,9 @@ type Server struct {
 
 	imports imports
 	costly  costly
-	// examined is the last schema version that was checked for being portable, and portableAt the last that was.
-	examined, portableAt atomic.Uint64
+	// examined is the last schema version whose declarations were read.
+	examined atomic.Uint64
+	declared atomic.Pointer[declarations]
 }
 
 // Backend is one connection to PostgreSQL.

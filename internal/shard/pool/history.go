@@ -30,15 +30,29 @@ type compiled struct {
 	schema  uint64
 	// session is the only one that has run any, or else zero.
 	session uint64
+	// moved says that some has run under another search path or role than profile's.
+	moved bool
 }
 
-// holdsUnder reports whether functions would compile under p as they did. Portable says that names make no difference.
-func (c *compiled) holdsUnder(p *Profile, portable bool) bool {
-	return c.profile.compiling == p.compiling && (portable || c.profile.naming == p.naming)
+func (c *compiled) ranOnlyUnder(p *Profile) bool { return !c.moved && c.profile.naming == p.naming }
+
+// holdsUnder reports whether functions would compile under p as they did. If that is not known, it returns presumed.
+func (c *compiled) holdsUnder(p *Profile, declared *declarations, presumed bool) bool {
+	if c.profile.compiling != p.compiling {
+		return false
+	}
+	if c.ranOnlyUnder(p) {
+		return true
+	}
+	reached, known := declared.reachedBy(p)
+	return reached || !known && presumed
 }
+
+// isOwn reports whether the backend, with all its code, is one session's.
+func (h *history) isOwn(session uint64) bool { return h.private && h.code.session == session }
 
 // serves reports whether a session would find nothing that another has left.
-func (h *history) serves(d Demand, portable bool) bool {
+func (h *history) serves(d Demand, declared *declarations) bool {
 	if h.private && h.owner != d.Session {
 		return false
 	}
@@ -47,10 +61,10 @@ func (h *history) serves(d Demand, portable bool) bool {
 			return false
 		}
 	}
-	if h.code == nil || h.private && h.code.session == d.Session {
+	if h.code == nil || h.isOwn(d.Session) {
 		return true
 	}
-	return !d.Fresh && h.code.schema == d.Schema && h.code.holdsUnder(d.Profile, portable)
+	return !d.Fresh && h.code.schema == d.Schema && h.code.holdsUnder(d.Profile, declared, true) // Adopt confirms it
 }
 
 // outdated reports whether no demand for this schema version, or a later one, can be served.
@@ -68,19 +82,20 @@ func (h *history) define(p *Profile) {
 }
 
 // misleads reports whether other sessions have compiled code here that may not hold under p.
-func (h *history) misleads(session uint64, p *Profile, portable bool) bool {
-	return h.code != nil && h.code.session != session && !h.code.holdsUnder(p, portable)
+func (h *history) misleads(session uint64, p *Profile, declared *declarations) bool {
+	return h.code != nil && h.code.session != session && !h.code.holdsUnder(p, declared, false)
 }
 
 // record notes that a statement of d's session runs, under p's settings.
-func (h *history) record(d Demand, p *Profile, c Conduct, portable bool) {
+func (h *history) record(d Demand, p *Profile, c Conduct, declared *declarations) {
 	mixed := false
 	switch {
 	case c.NoCode:
 	case h.code == nil:
-		h.code = &compiled{p, d.Schema, d.Session}
+		h.code = &compiled{profile: p, schema: d.Schema, session: d.Session}
 	default:
-		mixed = !h.code.holdsUnder(p, portable)
+		h.code.moved = !h.code.ranOnlyUnder(p)
+		mixed = h.code.profile.compiling != p.compiling || h.code.moved && declared == nil
 		if h.code.session != d.Session {
 			h.code.session = 0
 		}

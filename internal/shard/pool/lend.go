@@ -16,7 +16,7 @@ type loan struct {
 	touched []string
 	// traced says that a statement has run that may have left anything behind.
 	traced bool
-	// misled says that checkCompiled has failed.
+	// misled says that queueCheck's statement has failed.
 	misled bool
 }
 
@@ -25,7 +25,7 @@ type loan struct {
 func (b *Backend) Adopt(d Demand) error {
 	b.loan = loan{Demand: d, current: d.Profile}
 	if b.lasting.naming != d.Profile.naming && !d.Fresh {
-		b.learnPortable(d.Schema)
+		b.learnDeclarations(d.Schema)
 	}
 	if s := &b.statements; s.full() || s.suspect || d.Schema > s.schema {
 		if len(s.users) > 0 || s.full() {
@@ -34,26 +34,29 @@ func (b *Backend) Adopt(d Demand) error {
 			b.QueueOnce("DEALLOCATE ALL")
 		}
 		s.schema, s.suspect = d.Schema, false
+		if _, set := d.Profile.values[textSearchConfig]; set { // it may have been dropped, or made again
+			b.queueValues(d.Profile, []string{textSearchConfig}, false)
+		}
 	}
 	if b.lasting.settings != d.Profile.settings {
 		b.queueValues(d.Profile, d.Profile.differences(b.lasting), false)
 	}
 	b.queueUnfold()
 	if len(b.out) == 0 {
-		return nil
+		return b.confirmReach()
 	}
 	if _, err := b.Run(); err != nil {
 		b.Close()
 		if b.history.private { // its past may be in the way, as temporary tables are of temp_buffers
-			return errReplaced
+			return ErrUnfit
 		}
 		return explainSetting(err)
 	}
 	b.lasting = d.Profile
-	return nil
+	return b.confirmReach()
 }
 
-var errReplaced = errors.New("the backend must be replaced")
+const textSearchConfig = "default_text_search_config"
 
 // explainSetting rewords PostgreSQL's refusal of a value that it once accepted.
 func explainSetting(err error) error {
@@ -88,9 +91,9 @@ func union(a, b []string) []string {
 // queueValues queues a statement for each of the named settings, which gives it p's value.
 func (b *Backend) queueValues(p *Profile, names []string, local bool) int {
 	b.history.define(p)
-	sql := "SELECT pg_catalog.set_config($1, $2, false)"
+	isLocal := []byte{0}
 	if local {
-		sql = "SELECT pg_catalog.set_config($1, $2, true)"
+		isLocal[0] = 1
 	}
 	queue := func(name string) {
 		// NULL resets. That leaves a custom setting empty, and gives an extension's its default.
@@ -98,7 +101,11 @@ func (b *Backend) queueValues(p *Profile, names []string, local bool) int {
 		if text, ok := p.values[name]; ok && (text != "" || !isCustom(name)) {
 			value = append([]byte{}, text...)
 		}
-		b.QueueOwn(sql, []byte(name), value)
+		sql := "SELECT pg_catalog.set_config($1, $2, $3)"
+		if name == textSearchConfig {
+			sql = "SELECT pg_catalog.set_config($1, sluice.text_search_config($2), $3)"
+		}
+		b.QueueOwn(sql, []byte(name), value, isLocal)
 	}
 	for _, name := range names {
 		if name != "role" {
@@ -150,9 +157,9 @@ func (b *Backend) Replan() error {
 // Admit must precede each of a user's statements. It returns the number of statements that it has queued.
 func (b *Backend) Admit(c Conduct) (queued int) {
 	l := &b.loan
-	portable := b.server.portable(l.Schema)
-	if !c.NoCode && b.history.misleads(l.Session, l.current, portable) {
-		b.QueueOwn(checkCompiled)
+	declared := b.server.declarationsAt(l.Schema)
+	if !c.NoCode && b.history.misleads(l.Session, l.current, declared) {
+		b.queueCheck(declared)
 		queued++
 	}
 	if (c.Draws || c.Recalls) && b.nextDrawer != l.Session { // or currval could give another session's value
@@ -160,7 +167,7 @@ func (b *Backend) Admit(c Conduct) (queued int) {
 		b.QueueOwn(discardSequences)
 		queued++
 	}
-	b.history.record(l.Demand, l.current, c, portable)
+	b.history.record(l.Demand, l.current, c, declared)
 	l.traced = l.traced || !c.Traceless
 	return queued
 }

@@ -25,7 +25,7 @@ const (
 
 func (b *Backend) fit(d Demand) fit {
 	switch {
-	case b.role != d.Profile.role || !b.history.serves(d, b.server.portable(d.Schema)):
+	case b.role != d.Profile.role || !b.history.serves(d, b.server.declarationsAt(d.Schema)):
 		return unfit
 	case b.history.private:
 		return own

@@ -20,6 +20,8 @@ type Profile struct {
 	// These spell out the settings under which statements are parsed, those that a plan
 	// may hold, those that decide what a name refers to, and PL/pgSQL's own.
 	parsing, planning, naming, compiling string
+	// reach is naming with the role that logged in.
+	reach string
 }
 
 // NewProfile copies its arguments.
@@ -32,7 +34,7 @@ func NewProfile(role string, settings shardwire.Settings) *Profile {
 		value, rest, _ = strings.Cut(rest, "\x00")
 		p.add(name, value, &planning)
 	}
-	p.planning = planning.String()
+	p.planning, p.reach = planning.String(), p.role+"\x00"+p.naming
 	return p
 }
 

@@ -2,6 +2,7 @@ package primary
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -131,6 +132,11 @@ func (b *branch) getBackend() *core.Failure {
 		}
 	}
 	err := b.backend.Adopt(demand)
+	if errors.Is(err, pool.ErrUnfit) {
+		b.pool.Put(b.backend)
+		b.backend = nil
+		return b.getBackend()
+	}
 	if err == nil && b.Job.OldSchema {
 		err = b.backend.Replan()
 	}

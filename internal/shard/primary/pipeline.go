@@ -135,8 +135,16 @@ func (p *pipeline) queueBegin() *core.Failure {
 func (p *pipeline) queueStatements() *core.Failure {
 	r, job, backend := p.Request, &p.Job, p.backend
 	untimed := job.Statements != nil && r.Times.Transaction != 0
+	recompiled := false
 	for i := range job.Statements {
 		s := &job.Statements[i]
+		if s.Options&shardwire.Rewinds != 0 {
+			recompiled = false
+		} else if job.ChangesSchema && !recompiled && backend.HasOthersCode() {
+			backend.QueueOwn("SELECT sluice.recompile($1)", p.t.token)
+			p.skip(1)
+			recompiled = true
+		}
 		if untimed && s.Options&shardwire.Rewinds == 0 {
 			told := fmt.Appendf(nil, "%d,%d,%d,%d,%d", r.Times.Transaction, r.Times.Statement, r.Term, r.Attempt.Session, r.Attempt.Seq)
 			backend.QueueOwn("SELECT sluice.set_clock($1, $2)", told, p.t.token)

@@ -47,3 +47,17 @@ WITH own AS (
 )
 INSERT INTO pg_init_privs SELECT object, class, 0, 'i', acl FROM own
 WHERE acl IS NOT NULL AND NOT EXISTS (SELECT FROM pg_init_privs WHERE (objoid, classoid, objsubid) = (object, class, 0));
+
+-- PUBLIC gets its rights on the database from the default role, which can then revoke them. The superuser's
+-- grant of CONNECT stays, since open sessions go on needing new backends. It does not count at login.
+DO $$
+DECLARE
+  acl aclitem[] := (SELECT datacl FROM pg_database WHERE datname = 'sluice');
+BEGIN
+  IF acl @> '=T/postgres'::aclitem THEN
+    REVOKE TEMPORARY ON DATABASE sluice FROM PUBLIC;
+    PERFORM set_config('role', pg_get_userbyid(min(grantee)), true) FROM aclexplode(acl) WHERE is_grantable AND grantor = 'postgres'::regrole;
+    GRANT CONNECT, TEMPORARY ON DATABASE sluice TO PUBLIC;
+    RESET ROLE;
+  END IF;
+END $$;
