@@ -53,3 +53,23 @@ That first version shrank a nest only when it had an idle core. On a full machin
 | That, with all nests run to 93% | 27,400 to 33,500; 343 to 391 | 55,300 to 61,500; 112 to 130 |
 
 The last row would look best in a table of work for each busy core. It gets there by making clients queue while half the machine is idle, so it was left out.
+
+## A starved gateway
+
+With three replicas the main job's p99 was over 100 ms at two thirds of the closed loop's rate, with a fifth of the cores idle. A bare `Sync`, which the gateway answers by itself, took tens of milliseconds at p99, so the queue was in the gateway. Its one thread shared a core with backends and got about 0.8 of it. That never looked like 95% busy, so it never got a second thread. Gateways and meta nodes now count the time for which their threads were ready and waiting too.
+
+Each variant ran twice, in random order, on each of ten 8-core virtual machines: 5 shards of 3 and one gateway on 6 cores, 1,500 sessions, 7 s, at a share of that machine's own closed loop. The machines' speeds differed twofold and drifted, so like runs' medians differ by a quarter. CPU is relative to the mean of a table's runs.
+
+| at 65% of the closed loop | single-shard p99, ms | multi-shard p99, ms | CPU |
+| --- | --- | --- | --- |
+| as it was | 90 | 183 | 0.97 |
+| **threads for 1.5 × (running + waiting)** | 29 | 71 | 1.03 |
+| that, without nests | 40 | 96 | 1.05 |
+| without nests | 125 | 288 | 1.01 |
+| gateway and oracle at nice −10, which needs root | 68 | 151 | 0.98 |
+| about 24 backends a shard, from over 100 | 59 | 131 | 0.97 |
+| scheduler slices of 8 ms | 59 | 134 | 0.98 |
+
+At 72%, factors of 1, 1.5 and 3 gave 114, 126 and 152 ms, so we took 1.25. The same rule on primaries' nodes gave 136. A cap of 24 backends added nothing there (110), and one of 12 caused refusals in 11 runs of 20.
+
+Our first guess was priorities, and it was wrong. In an earlier round of ten runs each, where the unchanged system gave 133 to 169 ms, taking the nodes out of the batch class gave 194, PostgreSQL at nice 5 gave 163, both 297, and slices of 0.5 ms 271. Every preemption splits a batch. Running without the export changed nothing (139).

@@ -110,9 +110,9 @@ func Adjust() {
 	due.Store(int64(at + period))
 	load, idle := last.renew(at)
 	latest.Store(&load)
-	wanted := load.Running
+	wanted := load.wanted(nested != nil)
 	if int64(at) < spreadUntil.Load() {
-		wanted *= headroom
+		wanted = max(wanted, headroom*load.Running)
 	}
 	if threads != nil && threads.fit(wanted) {
 		runtime.GOMAXPROCS(threads.now)

@@ -24,6 +24,16 @@ func TestThreadsFollowTheLoad(t *testing.T) {
 	}
 }
 
+func TestAStarvedGatewayGetsAnotherThread(t *testing.T) {
+	starved := Load{Running: 0.7, Waiting: 0.3}
+	for nested, want := range map[bool]int{false: 2, true: 1} {
+		count := threadCount{now: 1, most: 8}
+		if count.fit(starved.wanted(nested)); count.now != want {
+			t.Errorf("nested %v: %d threads, want %d", nested, count.now, want)
+		}
+	}
+}
+
 // settle runs nests on one machine, each spreading its demand evenly, and returns the last period's idle shares.
 func settle(machine int, nests []*nest, demands []float64, periods int) (idle []float64) {
 	for range periods {

@@ -23,6 +23,17 @@ type Load struct {
 	Spare float64
 }
 
+// wanted returns how many threads the process could keep busy. On a crowded machine a thread gets only its share of
+// one processor, so it never looks fully used while everything queues behind it. That is no reason for more
+// threads in a nest, where they would only take turns from the backends that they wait for.
+func (l Load) wanted(nested bool) float64 {
+	const margin = 1.25
+	if nested || l.Waiting == 0 {
+		return l.Running
+	}
+	return margin * (l.Running + l.Waiting)
+}
+
 // sample holds totals since the start: the process's times, and the idle time of each of All.
 type sample struct {
 	at, running time.Duration
