@@ -125,6 +125,12 @@ func TestFailoverAndRewind(t *testing.T) {
 
 	fenced := b.fence()
 	a.sql("INSERT INTO t VALUES ('lost')")
+	// WAL leaves at once only if somebody waits for it.
+	pushing, stopPushing := context.WithTimeout(a.ctx, 500*time.Millisecond)
+	defer stopPushing()
+	if a.Log().Sync(pushing) == nil {
+		t.Fatal("a fenced standby acknowledged a commit")
+	}
 	if again := b.fence(); again != fenced {
 		t.Fatalf("a fenced standby moved from %v to %v", fenced, again)
 	}
@@ -274,6 +280,7 @@ func TestReplicationOffLoopbackIsEncrypted(t *testing.T) {
 	check(b.follow(a, 2))
 	check(b.checkpointOn(b.ctx, a.Listen))
 	check(a.Barrier(a.ctx, 2))
+	b.expect("SELECT conninfo ~ 'sslmode=require' AND conninfo ~ 'channel_binding=require' FROM pg_stat_wal_receiver", "t")
 	conn := must(pgconn.Connect(a.ctx, endpoint(a.Listen)+" password="+a.password()))
 	defer conn.Close(a.ctx)
 	if version := conn.Conn().(*tls.Conn).ConnectionState().Version; version != tls.VersionTLS13 {

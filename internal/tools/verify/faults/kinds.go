@@ -84,6 +84,7 @@ var single = []Kind{
 	{"freeze-receivers", NeedsReplicas, freezeReceivers(2, false)},
 	{"lag-one-and-kill", NeedsReplicas, freezeReceivers(1, true)},
 	{"lag-both-and-kill", NeedsReplicas, freezeReceivers(2, true)},
+	{"lag-and-lose-disk", NeedsReplicas, loseDiskBesideLag},
 	{"in-doubt-rewind", NeedsReplicas | NeedsTwoShards, rejoinInDoubt(false)},
 	{"in-doubt-copy", NeedsReplicas | NeedsTwoShards, rejoinInDoubt(true)},
 	{"zone-kill", NeedsReplicas, killZone},

@@ -59,6 +59,23 @@ func freezeReceivers(count int, lose bool) injection {
 	}
 }
 
+// loseDiskBesideLag leaves the latest commits on one disk, whose node is paused. The primary comes back
+// empty, and it and the standby that is behind must not form a majority.
+func loseDiskBesideLag(ctx context.Context, j *Injector) error {
+	primary := j.pick(isPrimary)
+	standbys := j.standbysOf(primary)
+	i := j.Rand.IntN(len(standbys))
+	behind, ahead := standbys[i:i+1], j.Cluster.PID(standbys[1-i])
+	j.fault.Nodes = append(j.fault.Nodes, behind[0], standbys[1-i])
+	frozen := j.receivers(behind...)
+	err := local.Signal(syscall.SIGSTOP, frozen...)
+	j.hold(ctx, 200, 1000)
+	err = errors.Join(err, local.Signal(syscall.SIGSTOP, ahead), j.kill(primary.Name), j.signalStill(syscall.SIGKILL, frozen, behind))
+	err = errors.Join(err, empty(j.Cluster.NodeDir(primary.Name)), j.start(primary.Name))
+	j.hold(ctx, 2000, 5000)
+	return errors.Join(err, local.Signal(syscall.SIGCONT, ahead))
+}
+
 // signalStill signals those of the frozen receivers that their nodes have not replaced meanwhile.
 func (j *Injector) signalStill(signal syscall.Signal, frozen []int, standbys []string) error {
 	return local.Signal(signal, slices.DeleteFunc(j.receivers(standbys...), func(pid int) bool { return !slices.Contains(frozen, pid) })...)
