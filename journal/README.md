@@ -11,6 +11,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [lanes](lanes.md) | How do quick reads share a backend? |
 | | [profiles](profiles.md) | Which sessions may share a backend, and its plans? |
 | | [wake-ups](wake-ups.md) | What do threads and system calls cost a statement? |
+| | [keyed-path](keyed-path.md) | Where does a gateway's time go for a keyed statement, and what can a session save? |
 | | [cores](cores.md) | Why does a node keep to as few cores as it can? |
 | | [failover](failover.md) | How is a primary replaced in a second, with one disk in doubt? |
 | | [replication](replication.md) | Who sends the WAL, and when? |

@@ -70,3 +70,17 @@ Other load on the machine was falling, which flatters both rows towards the righ
 A cursor's client is not blocked but away, so now the gateway also fetches ahead between its batches. At `READ COMMITTED` that frees the snapshot: 1,582 updates a second over five minutes, against 1,437 just before with no cursor. At `REPEATABLE READ` the transaction may read again at that snapshot, so the versions must stay. Letting go anyway, and giving a later statement 40001, was only reasoned about. It would fail a dump that reads one table after another, every time.
 
 What exports do to the main job is in [admission.md](admission.md#exports).
+
+## Long arrays, rows and parameters
+
+These lie outside the budget. The figures are a gateway's peak resident size in MiB, from about 100, in one run each on a busy machine.
+
+| | Before | After | What changed |
+| --- | --- | --- | --- |
+| `= ANY (ARRAY[...])` of a million integers | 1,887, in 53 s | 135, in 3 s | The planner parses one item and a parameter, as for `IN`. |
+| One row of 200 MB | 468 | 293 | The link's buffer is kept, not copied. |
+| Six sessions with a row of 100 MB each | 497 | 451 | The same. |
+| Eight rows of 60 MB, sorted, on four shards | 625 | 469 | The same. |
+| Four sessions with a parameter of 100 MB each | 2,163 | 1,680 | The portal keeps the reader's buffer, which grows in fewer steps. |
+
+A parameter is still held twice, by its portal and by the link, and the collector doubles that. It now counts against the limit for long messages until it has run, so the sum has a bound. A row still passes whole. Streaming one in pieces would need every reader of rows (merging, gathering, converting) to work on pieces, and was not built.

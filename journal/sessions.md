@@ -47,6 +47,10 @@ Asking a shard at each Parse would add a round trip to every statement of psycop
 
 The parser is 17's. From `kwlist.h` and `scan.l` of each branch, 13 words that are plain names in 15 are keywords that cannot name a function in 17, `E'\v'` changed its meaning in 17, and 16 added numbers such as `0x1F`. The other 18 new keywords are unreserved, and change nothing. Linking four parsers was not tried, since their C symbols and tree types clash. Quoting the 13 words would move every position in the tree. So the second letter becomes `$` for the parser, and is put back in the tree.
 
+## Rows that left during a failover
+
+Transactions sent in one trip still got a few 40001s, "link broken", while nodes failed. The guess was the 500 ms rule, and it held: with a primary stopped, `BEGIN; SELECT; SELECT; COMMIT` sent the first shard's row after 500 ms, and could then not be retried when the second shard's link broke. Now due rows leave only if the shards being waited for answer a call. `TestRowsStayWhileAShardFailsOver` gives that very error when this check is taken out.
+
 ## Cursors and formats
 
 A cursor must start at DECLARE, or it would see later writes. But drivers such as pgx choose binary results at each FETCH. If no row has been fetched, nothing has been written and the transaction has one snapshot, the query is started again in the wanted formats. Otherwise shard 0 converts the rows, as parameters of a VALUES list. Converting in Go would have meant a second implementation of every type's output.

@@ -4,6 +4,15 @@ package shardwire
 // nothing on its backend. Without that, the backend could serve no other session afterwards.
 var Harmless = Access{Traceless: true, NoCode: true}
 
+// OnlyCatalogs returns a for a statement that reads no table but the catalogs. It then waits only for commits that may have changed those.
+func (a Access) OnlyCatalogs() Access {
+	a.Proved, a.Keys, a.Reads = true, Keys{All: true}, catalogs
+	return a
+}
+
+// catalogs is in AllTables, which DDL writes, and stands for no table of Table's.
+const catalogs Tables = 1 << 63
+
 // Traces returns only what a says of the backend. It suits a helping statement that evaluates a part of a's.
 func (a Access) Traces() Access {
 	return Access{Traceless: a.Traceless, NoCode: a.NoCode, Draws: a.Draws, Recalls: a.Recalls}

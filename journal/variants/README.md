@@ -12,6 +12,7 @@ Each patch turns Sluice into a design that it was measured against. Check out th
 | [cheaper-bookkeeping](cheaper-bookkeeping.patch), [backends-by-statement](backends-by-statement.patch), [reads-wait-for-company](reads-wait-for-company.patch) | 949a3d8 | [wake-ups](../wake-ups.md) |
 | [nests-for-gateways](nests-for-gateways.patch) | 949a3d8 | [cores](../cores.md) |
 | [contention](contention.patch) | bdc032d | [contention](../contention.md) |
+| [borrowed-stacks](borrowed-stacks.patch) | 61fd3c8 | [keyed-path](../keyed-path.md) |
 | [hot-rows](hot-rows.patch) | 3a171f4 | [hot-rows](../hot-rows.md) |
 | [blind-retry](blind-retry.patch) | 04cac9c | [admission](../admission.md) |
 | [export-write-behind](export-write-behind.patch) | 536090c | [moving-rows](../moving-rows.md) |

@@ -67,9 +67,9 @@ func (c *Cache) read(ctx context.Context) (*catalog.Catalog, error) {
 	if known == nil {
 		known = catalog.New(0, 0, catalog.Contents{Prover: confine.Prover{}})
 	}
-	// With all keys, the read waits for DDL whose commit has reached other shards already.
+	// The read waits for DDL whose commit has reached other shards already.
 	query := shardwire.Statement{
-		SQL: catalog.ChangesSQL, Bind: pgwire.TextBind(strconv.FormatUint(known.Revision(), 10)),
+		SQL: catalog.ChangesSQL, Bind: pgwire.TextBind(strconv.FormatUint(known.Revision(), 10)), Access: shardwire.Access{}.OnlyCatalogs(),
 	}
 	messages, err := c.shards.ReadAny(ctx, query)
 	if err != nil {

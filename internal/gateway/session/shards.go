@@ -67,12 +67,15 @@ func (s *session) describeOnShard(st *statement) ([]uint32, pgwire.Message, erro
 	return d.ParamTypes, d.Row, nil
 }
 
-// ask runs a statement on a shard, outside the transaction, and rolls it back. Once the transaction
+// ask runs a statement that names no user's table on a shard, outside the transaction, and rolls it back. Once the transaction
 // has changed the schema, only it knows the roles and types, so the statement runs there, with its settings.
 func (s *session) ask(shard int, v *settings.Values, st shardwire.Statement) ([]byte, error) {
 	if s.tx.private != nil && !s.tx.failed {
 		s.join(s.level())
 		return s.env.Ask(0, st)
+	}
+	if st.Access.NoCode {
+		st.Access = st.Access.OnlyCatalogs()
 	}
 	request := shardwire.Request{Role: s.user, Settings: v.Backend, Statements: []shardwire.Statement{st}}
 	messages, _, err := s.server.config.Shards.ReadWithin(s.env.Context, s.env.Patience, shard, request)
