@@ -53,7 +53,7 @@ Four shards of one member and one gateway on 8 cores of an idle machine, with TL
 | COPY out | 423, 457, 413 | 373, 426, 392 |
 | a cursor, 1,000 at a time | 1,107, 1,131, 1,008 | 1,100, 1,209, 1,188 |
 
-Literal reads cost the gateway the same in both, 64 to 71 µs, so that loss lies on the shards.
+Literal reads cost the gateway the same in both, 64 to 71 µs, so that loss seems to lie on the shards.
 
 ## What is left
 
