@@ -87,6 +87,7 @@ func (s *Stream) detach(k *sender) {
 	s.change(func() {
 		if place := &s.places[k.member]; place.sender == k {
 			place.sender = nil
+			place.leftBehind = uint64(s.schedule.flushed-s.schedule.standbys[k.member].Flushed) > s.config.KeptBytes/2
 			s.schedule.detach(k.member)
 		}
 	})

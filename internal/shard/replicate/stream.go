@@ -48,10 +48,10 @@ type Stream struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	timer  *alarm.Alarm
-	// flushes wakes the flusher.
-	flushes   chan struct{}
-	durable   atomic.Uint64
-	onDurable atomic.Pointer[func(wal.LSN)]
+	// flushes wakes the flusher, and segments says that the log has entered another.
+	flushes, segments chan struct{}
+	durable           atomic.Uint64
+	onDurable         atomic.Pointer[func(wal.LSN)]
 
 	mu       sync.Mutex
 	schedule schedule
@@ -68,6 +68,8 @@ type place struct {
 	slot   string
 	sender *sender // nil unless attached
 	watch  watch
+	// leftBehind says that its connection broke when it was far behind. It then has a moment to connect again.
+	leftBehind bool
 }
 
 // Start begins a term's Stream, which lasts until Close.
@@ -76,7 +78,7 @@ func Start(config Config) (*Stream, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Stream{config: config, timer: timer, ringsAt: never, flushes: make(chan struct{}, 1)}
+	s := &Stream{config: config, timer: timer, ringsAt: never, flushes: make(chan struct{}, 1), segments: make(chan struct{}, 1)}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	s.schedule.alone = config.Alone
 	go s.keepTime()
@@ -162,7 +164,11 @@ func (s *Stream) Drain(ctx context.Context, end wal.LSN) error {
 func (s *Stream) change(f func()) (rose bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	segment := s.schedule.flushed / wal.SegmentSize
 	f()
+	if s.schedule.flushed/wal.SegmentSize != segment {
+		signal(s.segments)
+	}
 	now := alarm.Now()
 	fed, next := s.schedule.feed(now)
 	for i, yes := range fed {

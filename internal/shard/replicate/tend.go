@@ -20,13 +20,14 @@ func (s *Stream) tend() {
 	for pulse := alarm.Pulse(); ; {
 		select {
 		case <-soon:
+		case <-s.segments:
 		case <-pulse:
 			pulse = alarm.Pulse()
 			s.examine()
-			s.release(&released)
 		case <-s.ctx.Done():
 			return
 		}
+		s.release(&released)
 		s.mu.Lock()
 		known := s.schedule.flushed
 		s.mu.Unlock()
@@ -64,7 +65,8 @@ func (s *Stream) release(released *[members]wal.LSN) {
 	kept := wal.LSN(s.config.KeptBytes)
 	for i, k := range now.standbys {
 		act, position := s.config.Primary.Release, k.Flushed
-		if !k.attached && places[i].watch.receiving >= awayPulses && now.flushed > k.Flushed+kept {
+		away := !k.attached && (!places[i].leftBehind || places[i].watch.receiving >= awayPulses)
+		if away && now.flushed > k.Flushed+kept {
 			act, position = s.config.Primary.Abandon, now.flushed-kept
 		}
 		if position/wal.SegmentSize == released[i]/wal.SegmentSize {
