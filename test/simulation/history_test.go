@@ -199,8 +199,7 @@ func (w *world) noteTold(txn *transaction, err error, took time.Duration) {
 		txn.aborted = true
 	}
 	if w.counts[struck] == 0 && took > stall {
-		w.counts[stalled]++
-		w.logf("%s has stalled for %v", txn, took)
+		w.logf("%s has stalled for %v: %v", txn, took, err)
 	}
 }
 

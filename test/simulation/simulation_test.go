@@ -32,6 +32,7 @@ import (
 var (
 	schedules = flag.Int("schedules", 3000, "how many schedules to run")
 	firstSeed = flag.Uint64("first", 1, "the seed of the first")
+	until     = flag.String("until", "", "stop at the first schedule that breaks this check")
 	onlySeed  = flag.Uint64("seed", 0, "run only this schedule, and print its trace")
 )
 
@@ -124,7 +125,7 @@ func TestSchedulesKeepEveryPromise(t *testing.T) {
 	var mu sync.Mutex
 	var sum counts
 	broken := map[check]int{}
-	inParallel(n, func(i int) {
+	inParallel(n, func(i int) (more bool) {
 		seed := *firstSeed + uint64(i)
 		w := simulate(seed, nil)
 		mu.Lock()
@@ -137,6 +138,7 @@ func TestSchedulesKeepEveryPromise(t *testing.T) {
 				t.Errorf("-seed %d breaks %s: %s", seed, c, what)
 			}
 		}
+		return broken[check(*until)] == 0
 	})
 	for _, c := range slices.Sorted(maps.Keys(broken)) {
 		t.Logf("%d of %d schedules break %s", broken[c], n, c)
@@ -146,12 +148,12 @@ func TestSchedulesKeepEveryPromise(t *testing.T) {
 	}
 }
 
-func inParallel(n int, f func(int)) {
+func inParallel(n int, f func(int) (more bool)) {
 	var workers sync.WaitGroup
 	for first := range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for i := first; i < n; i += runtime.GOMAXPROCS(0) {
-				f(i)
+			for i := first; i < n && f(i); {
+				i += runtime.GOMAXPROCS(0)
 			}
 		})
 	}

@@ -1,0 +1,132 @@
+package simulation
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+var long = flag.Bool("long", false, "build and run every planted bug, not only the first few")
+
+// edit replaces a text that occurs once in a file under internal/.
+type edit struct{ file, old, new string }
+
+const (
+	coreDir    = "shard/core/"
+	ledgerDir  = "shard/commit/"
+	attemptDir = "gateway/txn/attempt/"
+	// alwaysPlanted is how many of the bugs are run without -long.
+	alwaysPlanted = 2
+)
+
+var plantedBugs = []struct {
+	name     string
+	caughtBy check
+	edit
+}{
+	{"a branch that only holds locks stays out of the commit", lockRule,
+		edit{coreDir + "branch.go", "|| t.work.HoldsLocks() ||", "||"}},
+	{"a commit is acknowledged before it is durable", durability,
+		edit{coreDir + "outbox.go", "case o.needs > c.durable:", "case o.needs > c.durable && b.entry == nil:"}},
+	{"a read leaves before what it saw is durable", revelation,
+		edit{coreDir + "outbox.go", "case b.entry == nil && b.runs > 0:", "case false:"}},
+	{"an error leaves before what it saw is durable", revelation,
+		edit{coreDir + "outbox.go", "c.expose(b, nil) // constraints", "// constraints"}},
+	{"a vote leaves before it is durable", atomicity,
+		edit{coreDir + "outbox.go", "case o.needs > c.durable:", "case o.needs > c.durable && b.gid == nil:"}},
+	{"a home tells of a commit before it is durable", atomicity,
+		edit{coreDir + "resolution.go", "c.expose(b, nil)", ""}},
+	{"a deposed primary goes on answering", realTime,
+		edit{coreDir + "outbox.go", "case !c.config.Leased():", "case false:"}},
+	{"a shard moves a snapshot unchecked", snapshots,
+		edit{ledgerDir + "see.go", "switch v := l.Check(s, s.goal); {", "switch v := Go; {"}},
+	{"a gateway moves a snapshot unchecked", snapshots,
+		edit{attemptDir + "view.go", "if slices.Contains(checked, s.shard) {", "if true {"}},
+	{"a gateway forgets the floor that a lock has raised", lockRule,
+		edit{attemptDir + "view.go", "v.floor = timestamp.Max(v.floor, done.Floor)", ""}},
+	{"a read does not wait for an acknowledged commit", realTime,
+		edit{ledgerDir + "see.go", "|| follows && s.floats())", ")"}},
+	{"a gate holds nothing back", snapshots,
+		edit{ledgerDir + "gate.go", "return g.upTo.Less(e.At) &&", "return false &&"}},
+	{"an import shows later commits", snapshots,
+		edit{"shard/snapshot/history.go", "view.Hide(h.commits[i].xid)", ""}},
+	{"an import takes running transactions as finished", builtSnapshot,
+		edit{"shard/snapshot/mark.go", "return xid < m.xmax && !running", "return xid < m.xmax || running"}},
+	{"a lost branch is replaced without its effects", atomicity,
+		edit{attemptDir + "stream.go", "if !s.mayHold() && !s.held {", "if !s.held {"}},
+	{"a rerun on a shard skips the statements that it has undone", protocol,
+		edit{coreDir + "results.go", "b.next, b.began, b.savepoint, b.missed, b.DropsRows = 0,", "b.next, b.began, b.savepoint, b.missed, b.DropsRows = b.end,"}},
+	{"an exposed attempt is replayed", replays,
+		edit{attemptDir + "retry.go", "|| a.commit.doubt != nil || !a.env.Replayable()", "|| a.commit.doubt != nil"}},
+	{"a home commits an attempt that it has given up", atomicity,
+		edit{ledgerDir + "home.go", "ok && w.Attempt.N <= last.N {", "ok && w.Attempt.N < last.N {"}},
+	{"a commit whose answer is lost counts as aborted", durability,
+		edit{"gateway/txn/commit/coordinator.go", "case c.phase == committing && failure == shardwire.Unknown:", "case false:"}},
+	{"one fence makes a lookup say aborted", lookups,
+		edit{"gateway/shards/outcome.go", "case t.fenced == shards:", "case t.fenced > 0:"}},
+	{"probes are not passed on", progress,
+		edit{attemptDir + "probe.go", "other.port.Send(p)", ""}},
+	{"nobody asks the standby for the WAL of a quiet epoch", progress,
+		edit{coreDir + "epochs.go", "if e.flying == 0 || overdue {", "if overdue {"}},
+}
+
+// source returns the file's path, and its text with the edit.
+func (e edit) source(t *testing.T) (path, text string) {
+	path, err := filepath.Abs("../../internal/" + e.file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	source, err := os.ReadFile(path)
+	if err != nil || strings.Count(string(source), e.old) != 1 {
+		t.Fatalf("%s no longer has %q just once, so make this edit anew (%v)", e.file, e.old, err)
+	}
+	return path, strings.Replace(string(source), e.old, e.new, 1)
+}
+
+// simulate runs schedules with the edit, which the go command sees through an overlay.
+func (e edit) simulate(t *testing.T, flags ...string) (output string, err error) {
+	path, text := e.source(t)
+	dir := t.TempDir()
+	changed, overlay := filepath.Join(dir, "changed.go"), filepath.Join(dir, "overlay.json")
+	mapping, _ := json.Marshal(map[string]any{"Replace": map[string]string{path: changed}})
+	if err := errors.Join(os.WriteFile(overlay, mapping, 0o644), os.WriteFile(changed, []byte(text), 0o644)); err != nil {
+		t.Fatal(err)
+	}
+	args := append([]string{"test", "-overlay", overlay, "-vet=off", "-count=1", ".", "-run", "TestSchedules"}, flags...)
+	out, err := exec.Command("go", args...).CombinedOutput()
+	return string(out), err
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	for i, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			if bug.source(t); testing.Short() || i >= alwaysPlanted && !*long {
+				t.Skip("it still applies, and runs with -long")
+			}
+			output, _ := bug.simulate(t, "-schedules", "50000", "-until", string(bug.caughtBy))
+			for line := range strings.Lines(output) {
+				if strings.Contains(line, " breaks "+string(bug.caughtBy)+":") {
+					t.Log(strings.TrimSpace(line))
+					return
+				}
+			}
+			t.Errorf("the check of %s found nothing:\n%s", bug.caughtBy, output)
+		})
+	}
+}
+
+// No schedule has enough commits to fill the ledger's log, after which it goes by upper bounds.
+func TestALedgerThatForgetsKeepsEveryPromise(t *testing.T) {
+	shortLog := edit{ledgerDir + "log.go", "const logSize = 8192", "const logSize = 2"}
+	if shortLog.source(t); !*long {
+		t.Skip("runs with -long")
+	}
+	if output, err := shortLog.simulate(t, "-schedules", flag.Lookup("schedules").Value.String()); err != nil {
+		t.Error(output)
+	}
+}
