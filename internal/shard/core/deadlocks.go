@@ -72,7 +72,7 @@ func (c *Core) preparedBlockers(b *Branch) (blockers []*Branch) {
 		}
 	}
 	for _, e := range c.Ledger.Pending() {
-		if e.Participant && slices.ContainsFunc(touches, func(t commit.Touch) bool { return e.MayBlock(&t) }) {
+		if e.Participant && (e.LocksTables() || slices.ContainsFunc(touches, func(t commit.Touch) bool { return e.MayBlock(&t) })) {
 			blockers = append(blockers, c.committing[e])
 		}
 	}

@@ -91,6 +91,9 @@ func (c *Core) bound(b *Branch) {
 
 // inspectGate opens the gate of a running statement, if PostgreSQL's word allows it or waiting is no use.
 func (c *Core) inspectGate(b *Branch, seen *Inspection) {
+	if seen.Blocked && !b.Request.Flags.Has(shardwire.KeepsHold) {
+		c.openGate(b) // it is there for the Request's later statements, and may stop the commit that this one waits for
+	}
 	// Code takes a snapshot for each of its statements, and at REPEATABLE READ all must be the same.
 	rereads := b.sight.Gate != nil && b.Job.Statements[0].Effect == shardwire.RunsCode && b.sight.Mode >= shardwire.Exact
 	switch {

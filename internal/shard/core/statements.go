@@ -125,6 +125,7 @@ func (c *Core) awaitSchema(b *Branch) bool {
 	switch {
 	case i >= 0:
 		c.openSightGate(b)
+		c.openGate(b)
 		b.looked, b.awaited = false, false
 		return c.follow(b, pending[i])
 	case b.next > 0:
