@@ -93,7 +93,8 @@ type Run struct {
 	Owner any
 	// Alone says that no other Run has results left to fetch.
 	Alone bool
-	// Late, in a transaction's first Run, says that transactions like it have made only exempt statements.
+	// Late, in a transaction's first Run, says that transactions like it have not read on a branch that began with exempt statements.
+	// Such branches then import no snapshot, and if the transaction begins with one, it takes none until it reads.
 	Late bool
 
 	parts []part
@@ -208,7 +209,12 @@ func (a *Attempt) open(r *Run) {
 	if whole && r.Late && a.level == ReadCommitted && r.spansShards() && !r.ChecksKeys {
 		a.level = RepeatableRead
 	}
-	a.view.late = a.level == RepeatableRead && (r.Statements[0].onlyLocks() || r.Late && (whole || !r.Commit && !a.single))
+	if a.level != RepeatableRead {
+		return
+	}
+	first := &r.Statements[0]
+	a.view.lean = r.Late && (whole || !r.Commit && !a.single)
+	a.view.late = first.onlyLocks() || a.view.lean && first.exempt() && first.Changes()
 	if a.view.late && r.LocksTables {
 		a.view.anchor, a.view.settings = locking, a.options.Settings
 	}

@@ -20,6 +20,8 @@ type Stream struct {
 	bulk   bool
 	branch bool
 	kind   branchKind
+	// beganExempt says that its first statements needed no snapshot.
+	beganExempt bool
 	// base is the snapshot of an imported branch.
 	base timestamp.Timestamp
 	// holds says that a statement may have left something, and private in which tables.
@@ -326,7 +328,7 @@ func (s *Stream) noteEffects(c *Call, done *shardwire.Done) {
 	}
 	if s.kind == unbegun {
 		s.kind = native
-		if mode := r.View.Mode; mode == shardwire.Exact || mode == shardwire.Movable {
+		if mode := r.View.Mode; (mode == shardwire.Exact || mode == shardwire.Movable) && !r.Flags.Has(shardwire.Native) {
 			s.kind = imported
 			s.base = timestamp.Max(r.View.At, done.At)
 		}

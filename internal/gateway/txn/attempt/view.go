@@ -16,6 +16,8 @@ type view struct {
 	at, floor timestamp.Timestamp
 	// late leaves the snapshot to the first statement that needs one.
 	late bool
+	// lean lets a branch that begins with exempt statements do without an import.
+	lean bool
 	// anchor follows a transaction that starts with LOCK TABLE, and settings are those that it locked with.
 	anchor   anchor
 	settings shardwire.Settings
@@ -25,7 +27,7 @@ type view struct {
 	unshared bool
 	// retired says that no later Request will need the snapshot.
 	retired bool
-	// read says that a statement was not exempt, and missed that one found no row.
+	// read says that such a branch went on to a statement that is not exempt, and missed that one found no row.
 	read, missed bool
 
 	// seen has what must be unchanged for the snapshot to move. Its keys point into hashes.
@@ -101,7 +103,7 @@ func (a *Attempt) Pinned() timestamp.Timestamp {
 	return a.view.at
 }
 
-// Needed reports why the attempt has needed a snapshot: for a statement that is not exempt, or for one that found no row.
+// Needed reports what would make Run.Late a mistake: a read on a branch that began with exempt statements, or a row not found.
 func (a *Attempt) Needed() (read, missed bool) { return a.view.read, a.view.missed }
 
 // SeeCommitted applies the lock rule to a lock that was taken elsewhere: later statements
@@ -133,7 +135,6 @@ func (a *Attempt) chooseSight(r *Run) error {
 		return nil
 	}
 	exempt := r.stepsWhile(w.from, (*Statement).exempt) >= w.to
-	a.view.read = a.view.read || !exempt
 	if exempt && a.view.postponed() {
 		w.sight = unneeded
 		return nil
@@ -221,6 +222,24 @@ func (a *Attempt) viewFor(c *Call) shardwire.View {
 		view.Mode, view.Seen = shardwire.Movable, v.seenOn(c.shard)
 	}
 	return view
+}
+
+// importFlag returns Native for a call that may begin its branch without an import.
+func (a *Attempt) importFlag(c *Call) shardwire.Flags {
+	s := c.stream
+	if !s.branch || a.level != RepeatableRead {
+		return 0
+	}
+	exempt := c.exempt()
+	if s.kind != unbegun {
+		a.view.read = a.view.read || s.beganExempt && !exempt
+		return 0
+	}
+	s.beganExempt = exempt
+	if exempt && a.view.lean {
+		return shardwire.Native
+	}
+	return 0
 }
 
 // mayMove reports whether a call at REPEATABLE READ could need a later snapshot.

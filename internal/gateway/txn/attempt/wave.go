@@ -212,7 +212,7 @@ func (a *Attempt) sendWave() {
 	flags := r.Flags&(shardwire.Bulk|shardwire.Large) | a.waitFlags(r)
 	for _, c := range w.calls {
 		req := &c.request
-		req.Schema, req.Times, req.Flags = r.Schema, r.Times, flags
+		req.Schema, req.Times, req.Flags = r.Schema, r.Times, flags|a.importFlag(c)
 		req.View = a.viewFor(c)
 		if w.last || !c.stream.branch {
 			req.Flags |= shardwire.Whole
