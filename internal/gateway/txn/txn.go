@@ -74,9 +74,7 @@ type Txn struct {
 	interrupt atomic.Pointer[error]
 	// troubled says that a call of this attempt may have failed.
 	troubled atomic.Bool
-	// pinned is the tick of attempt.Pinned, and deadline is attempt.Deadline, for the Manager.
-	pinned   atomic.Uint64
-	deadline atomic.Int64
+	*notice
 
 	mu   sync.Mutex
 	core attempt.Attempt
@@ -211,5 +209,8 @@ func (t *Txn) result() (result error) {
 // Close rolls back and frees the Txn.
 func (t *Txn) Close() {
 	_ = t.Rollback() // nobody is left to tell
-	t.manager.forget(t)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.manager.board.remove(t.notice)
+	t.notice = new(notice) // late events must not write on another session's
 }
