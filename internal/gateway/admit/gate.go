@@ -46,6 +46,8 @@ type Claim byte
 const (
 	// New waits, and may be refused.
 	New Claim = iota
+	// Reading is New, except that it passes while reads find room on the shard. Shards keep backends for them.
+	Reading
 	// Retry waits ahead of the new, and is never refused. If all retries came back at once after a
 	// failover, they would take all backends and then wait for each other's.
 	Retry
@@ -85,9 +87,17 @@ func newGate(budget *boundary.Budget, shards int, maxDelay time.Duration, b boun
 	return g
 }
 
-// Report takes a shard's queueing delay, and the strain on it or on the way to it.
-func (g *Gate) Report(shard int, delay time.Duration, level strain.Level) {
-	g.lines[shard].report(delay, level == strain.Saturated)
+// Report takes the queueing delay that a read or another request met, and the strain on its shard or on the way there.
+func (g *Gate) Report(shard int, read bool, delay time.Duration, level strain.Level) {
+	l := &g.lines[shard]
+	if read {
+		l.reads.report(delay)
+	} else {
+		l.others.report(delay)
+	}
+	if saturated := level == strain.Saturated; saturated != l.saturated.Load() {
+		l.saturated.Store(saturated)
+	}
 }
 
 // Excuse keeps refusals from beginning for a while. It is for work that has waited for a

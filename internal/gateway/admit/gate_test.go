@@ -22,6 +22,7 @@ type shard struct {
 	silent bool
 	// processors makes it show only as strain.
 	processors bool
+	claim      Claim
 
 	mu      sync.Mutex
 	took    []time.Duration
@@ -34,7 +35,7 @@ func (s *shard) transactAt(place *Place) {
 	defer place.Leave()
 	began := time.Now()
 	var err error
-	if verdict := s.gate.Enter(place, s.number, New); verdict != nil {
+	if verdict := s.gate.Enter(place, s.number, s.claim); verdict != nil {
 		err = <-verdict
 	}
 	if err == nil {
@@ -45,9 +46,9 @@ func (s *shard) transactAt(place *Place) {
 		<-s.workers
 		switch {
 		case s.processors && delay > 0:
-			s.gate.Report(s.number, 0, strain.Saturated)
+			s.gate.Report(s.number, s.claim == Reading, 0, strain.Saturated)
 		case !s.silent:
-			s.gate.Report(s.number, delay, strain.Easy)
+			s.gate.Report(s.number, s.claim == Reading, delay, strain.Easy)
 		}
 	}
 	s.mu.Lock()
@@ -304,7 +305,7 @@ func TestScatteredQueuesAreNoOverload(t *testing.T) {
 				if (int(time.Since(began)/interval)+i)%16 == 0 {
 					delay = 2 * target
 				}
-				gate.Report(i%shards, delay, strain.Easy)
+				gate.Report(i%shards, false, delay, strain.Easy)
 			})
 			time.Sleep(time.Second / rate)
 		}
@@ -328,5 +329,21 @@ func TestCongestedShardsShareNoWindow(t *testing.T) {
 			t.Errorf("beside a congested shard: %d refused, %.2f used, and a p99 of %v", other.refused, used, p99)
 		}
 		beside.Wait()
+	})
+}
+
+func TestReadsPassWritersThatWaitForBackends(t *testing.T) {
+	withShards(t, func(t *testing.T, writers, readers *shard) {
+		readers.number, readers.claim = writers.number, Reading
+		writers.service = 200 * time.Millisecond
+		var beside sync.WaitGroup
+		beside.Go(func() { writers.offer(5, 8*time.Second) })
+		if _, p99 := readers.offer(0.5, 5*time.Second); readers.refused > 0 || p99 > 2*readers.service {
+			t.Errorf("%d reads were refused, and their p99 was %v", readers.refused, p99)
+		}
+		beside.Wait()
+		if used, p99 := readers.offer(3, 20*time.Second); used < 0.95 || readers.refused == 0 {
+			t.Errorf("too many reads: %.2f used, p99 %v, %d refused", used, p99, readers.refused)
+		}
 	})
 }

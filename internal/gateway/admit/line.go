@@ -16,9 +16,8 @@ const (
 
 // line is the way to one shard: its window, and the queues before it.
 type line struct {
-	// least is one more than the shortest delay reported in this interval, or zero.
-	least     atomic.Int64
-	saturated atomic.Bool
+	reads, others delays
+	saturated     atomic.Bool
 	// pressure ranks the lines, as of the last interval.
 	pressure atomic.Int64
 
@@ -30,6 +29,8 @@ type line struct {
 	// Each session waits in at most one place, so the limit on sessions bounds the queues.
 	queue, retries []*Place
 	newestFirst    bool
+	// readsCongested is as window.congested, for the congestion that reads have met.
+	readsCongested int
 }
 
 // Place is an attempt's place at a Gate, or past it. The zero value is neither.
@@ -66,21 +67,27 @@ func (p *Place) Leave() {
 	*p = Place{refusedIn: p.refusedIn}
 }
 
+// delays holds one more than the shortest delay reported in this interval, or zero.
+type delays struct{ least atomic.Int64 }
+
 // report takes no lock. A lost race between two reports does no harm.
-func (l *line) report(delay time.Duration, saturated bool) {
-	if least := l.least.Load(); least == 0 || int64(delay)+1 < least {
-		l.least.Store(int64(delay) + 1)
+func (d *delays) report(delay time.Duration) {
+	if least := d.least.Load(); least == 0 || int64(delay)+1 < least {
+		d.least.Store(int64(delay) + 1)
 	}
-	if saturated != l.saturated.Load() {
-		l.saturated.Store(saturated)
-	}
+}
+
+// end reports whether the interval had any reports, and whether a queue stood for all of it.
+func (d *delays) end() (heard, stood bool) {
+	least := d.least.Swap(0)
+	return least != 0, time.Duration(least-1) > target
 }
 
 func (l *line) enter(p *Place, claim Claim) <-chan error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	p.line = l
-	if claim == Holding || !l.full() {
+	if claim == Holding || claim == Reading && l.readsCongested == 0 || !l.full() {
 		l.pass(p)
 		return nil
 	}
@@ -154,13 +161,20 @@ func (d *demand) add(other demand) {
 func (l *line) tick(s *shedding, maxDelay time.Duration) (d demand) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	least := l.least.Swap(0)
-	heard := least != 0
-	stood := heard && (time.Duration(least-1) > target || l.saturated.Load())
+	readsHeard, readsStood := l.reads.end()
+	othersHeard, othersStood := l.others.end()
+	heard := readsHeard || othersHeard
+	readsStood = readsStood || heard && l.saturated.Load()
+	stood := readsStood || othersStood
 	overloaded := s.phase != orderly
 	// Under overload, neither a lull in the reports nor a shard's silence may let the crowd in.
 	if overloaded && l.waiting() > 0 && l.congested > 0 {
 		l.congested = memory
+		readsStood = readsStood || l.readsCongested > 0
+	}
+	l.readsCongested = max(l.readsCongested-1, 0)
+	if readsStood {
+		l.readsCongested = memory
 	}
 	l.adjust(stood, l.waiting() > 0 && (heard || !overloaded))
 	l.now++

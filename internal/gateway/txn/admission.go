@@ -22,6 +22,8 @@ func (t *Txn) open(r *Run) error {
 	first := t.core.Tries() == 0
 	claim := admit.Retry
 	switch {
+	case first && (t.options.Level == Autocommit || t.options.ReadOnly) && !b.Changes() && !b.More && !isLarge(b):
+		claim = admit.Reading
 	case first && (queues == nil || b.Commit):
 		claim = admit.New
 	case first:
@@ -42,6 +44,8 @@ func (t *Txn) open(r *Run) error {
 	t.startedAt = time.Now()
 	return t.admit(b, admit.Holding)
 }
+
+func isLarge(b *Batch) bool { return b.Flags.Has(shardwire.Bulk | shardwire.Large) }
 
 func (t *Txn) queue(on []int) error {
 	t.manager.orderedAttempts.Add(1)
@@ -64,10 +68,10 @@ func (t *Txn) admit(b *Batch, claim admit.Claim) error {
 	}
 	gate := t.manager.config.Gate
 	var err error
-	if claim == admit.New && gate.Full() {
+	if claim <= admit.Reading && gate.Full() {
 		err = t.block(max(t.options.RetryTimeout, DefaultRetryTimeout), gate.AwaitRoom)
 	}
-	if b.Flags.Has(shardwire.Bulk | shardwire.Large) {
+	if isLarge(b) {
 		gate = t.manager.bulk
 	}
 	if err == nil {
@@ -100,8 +104,8 @@ func (t *Txn) awaitVerdict(verdict <-chan error) error {
 // report tells admission what an answer says of its shard. A gateway that is short of processors congests every shard.
 func (m *Manager) report(shard int, c *attempt.Call, done *shardwire.Done) {
 	level := max(done.Strain, strain.Now())
-	m.config.Gate.Report(shard, done.Queued, level)
-	m.bulk.Report(shard, done.Queued, level)
+	m.config.Gate.Report(shard, c.OnlyReads(), done.Queued, level)
+	m.bulk.Report(shard, c.OnlyReads(), done.Queued, level)
 	if !c.Large() {
 		m.pacer.Report(level)
 	}

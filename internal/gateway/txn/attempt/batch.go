@@ -69,7 +69,8 @@ func (b *Batch) Runs() bool {
 	return slices.ContainsFunc(b.Statements, func(s Statement) bool { return !s.describes() })
 }
 
-func (b *Batch) changes() bool {
+// Changes reports whether any statement may write or lock.
+func (b *Batch) Changes() bool {
 	return slices.ContainsFunc(b.Statements, func(s Statement) bool { return s.Changes() })
 }
 
@@ -205,7 +206,7 @@ func (a *Attempt) open(r *Run) {
 		a.level = a.autocommitLevel(&r.Batch)
 	}
 	// A whole transaction of keyed writes and inserts locks all that it sees, so both levels give the same.
-	whole := r.Commit && !a.single && a.mayGamble() && r.Exempt() && r.changes()
+	whole := r.Commit && !a.single && a.mayGamble() && r.Exempt() && r.Changes()
 	if whole && r.Late && a.level == ReadCommitted && r.spansShards() && !r.ChecksKeys {
 		a.level = RepeatableRead
 	}
@@ -223,7 +224,7 @@ func (a *Attempt) open(r *Run) {
 // autocommitLevel gives a statement its shard's own snapshot where that is enough, and else one for all shards.
 func (a *Attempt) autocommitLevel(b *Batch) Level {
 	sees := slices.ContainsFunc(b.Statements, func(s Statement) bool { return !s.Blind() })
-	writes := b.changes() || slices.ContainsFunc(b.Later, func(s Statement) bool { return s.Changes() })
+	writes := b.Changes() || slices.ContainsFunc(b.Later, func(s Statement) bool { return s.Changes() })
 	if !b.More && (len(b.Statements) == 1 || !sees) || writes && a.options.PrefersReadCommitted {
 		return ReadCommitted
 	}

@@ -69,7 +69,7 @@ func (a *Attempt) chooseCommittedSight(r *Run) error {
 	}
 	seeing = append(seeing, r.Later...)
 	goesOn := w.to == len(r.Statements) && r.More
-	if len(seeing) == 1 && !(goesOn && a.imports(&seeing[0])) {
+	if len(seeing) == 1 && (!goesOn || !a.imports(&seeing[0])) {
 		v.unshared = true
 		return nil
 	}

@@ -108,6 +108,9 @@ func (c *Call) Matters() bool {
 	return c.request.Then != shardwire.Release || c.request.View.Mode == shardwire.Movable
 }
 
+// OnlyReads reports whether the call leaves nothing on its shard.
+func (c *Call) OnlyReads() bool { return c.request.Then == shardwire.Release && !c.changes }
+
 // Large reports whether the call was expected to have a large result.
 func (c *Call) Large() bool { return c.request.Flags.Has(shardwire.Bulk | shardwire.Large) }
 

@@ -149,7 +149,7 @@ func (a *Attempt) planWave() error {
 // wouldLockInVain reports whether r is about to take the attempt's first locks while no commit could get its tick.
 func (a *Attempt) wouldLockInVain(r *Run) bool {
 	_, silent := a.env.Oracle()
-	return silent && r.changes() && !slices.ContainsFunc(a.streams, func(s *Stream) bool { return s.holds })
+	return silent && r.Changes() && !slices.ContainsFunc(a.streams, func(s *Stream) bool { return s.holds })
 }
 
 // assign adds statement i to its shard's call, or to a second one if it runs apart from the branch.
