@@ -10,24 +10,12 @@ import (
 	"github.com/sluicedb/sluice/internal/timestamp"
 )
 
-const (
-	// sweepPeriod is how often the oracle's client calls sweep.
-	sweepPeriod = 100 * time.Millisecond
-	// Asks for ticks are spaced by maxSpacing once there are busyAsks in a period. But that
-	// must stay a small part, 1/spacingShare, of the time between one session's asks.
-	maxSpacing   = time.Millisecond
-	busyAsks     = 100
-	spacingShare = 25
-)
-
 // notice is what a Txn tells the Manager without a lock.
 type notice struct {
 	// pinned is the tick of attempt.Pinned, and deadline is attempt.Deadline.
 	pinned   atomic.Uint64
 	deadline atomic.Int64
-	// asks counts the ticks asked for since the last sweep.
-	asks atomic.Int32
-	txn  *Txn // guarded by board.mu
+	txn      *Txn // guarded by board.mu
 }
 
 // board keeps the notices side by side. Visiting each Txn instead took a cache miss for every session, ten times a second.
@@ -72,7 +60,6 @@ type survey struct {
 	oldest uint64
 	// overdue have passed their deadline, and aged have a snapshot from before the given tick.
 	overdue, aged []*Txn
-	asks, askers  int
 }
 
 func (b *board) survey(now time.Duration, agedBefore uint64) (s survey) {
@@ -83,10 +70,6 @@ func (b *board) survey(now time.Duration, agedBefore uint64) (s survey) {
 			n := &page[i]
 			if deadline := n.deadline.Load(); deadline != 0 && deadline <= int64(now) {
 				s.overdue = append(s.overdue, n.txn)
-			}
-			if n.asks.Load() > 0 {
-				s.asks += int(n.asks.Swap(0))
-				s.askers++
 			}
 			tick := n.pinned.Load()
 			if tick != 0 && (s.oldest == 0 || tick < s.oldest) {
@@ -100,8 +83,8 @@ func (b *board) survey(now time.Duration, agedBefore uint64) (s survey) {
 	return s
 }
 
-// sweep returns the oldest snapshot in use. It also serves as every
-// attempt's timer, since their deadlines are distant and seldom reached.
+// sweep runs ten times a second, and returns the oldest snapshot in use.
+// It also serves as every attempt's timer, since their deadlines are distant and seldom reached.
 func (m *Manager) sweep() timestamp.Timestamp {
 	var agedBefore uint64
 	if last := m.config.Oracle.Last().Elapsed(); time.Since(m.board.pinnedAt) >= shardwire.PinAfter {
@@ -119,20 +102,7 @@ func (m *Manager) sweep() timestamp.Timestamp {
 	if pins = slices.DeleteFunc(pins, timestamp.Timestamp.IsZero); len(pins) > 0 {
 		m.config.Shards.Pin(pins)
 	}
-	m.config.Oracle.Space(s.spacing())
 	return timestamp.Timestamp{Tick: s.oldest}
-}
-
-// spacing lets a crowd share its trips to the oracle, while a few clients that wait for each tick are not slowed.
-func (s *survey) spacing() time.Duration {
-	if s.asks < busyAsks {
-		return 0
-	}
-	between := sweepPeriod * time.Duration(s.askers) / time.Duration(s.asks)
-	if between < spacingShare*maxSpacing {
-		return 0
-	}
-	return maxSpacing
 }
 
 func (t *Txn) expire() {

@@ -31,10 +31,7 @@ func (e *env) Shards() int                { return e.manager.config.Shards.Count
 func (e *env) Clock() timestamp.Timestamp { return e.manager.config.Shards.Clock() }
 func (e *env) Replayable() bool           { return e.replayable }
 
-func (e *env) AskTick(serial uint64) {
-	e.asks.Add(1)
-	e.manager.config.Oracle.Notify(e, serial)
-}
+func (e *env) AskTick(serial uint64) { e.manager.config.Oracle.Notify(e, serial) }
 
 func (e *env) Oracle() (last uint64, silent bool) {
 	oracle := e.manager.config.Oracle

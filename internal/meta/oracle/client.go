@@ -29,8 +29,6 @@ type Client struct {
 	oldest atomic.Pointer[func() timestamp.Timestamp]
 	// silent counts the beats for which the ask on the way has gone unanswered.
 	silent atomic.Int64
-	// spacing is the least time between asks that Notify causes.
-	spacing atomic.Int64
 
 	mu      sync.Mutex
 	nodes   []*node
@@ -38,10 +36,6 @@ type Client struct {
 	ask     ask     // the latest sent
 	sent    *Ticket // waits for the answer to ask
 	waiting *Ticket // goes out when sent is answered
-	// sentAt is when the latest ask left, and spacer sends the next if that has to wait.
-	sentAt time.Time
-	spacer *time.Timer
-	spaced bool
 	// following counts the calls of Follow.
 	following int
 }
@@ -87,11 +81,7 @@ func (t *Ticket) Wait(ctx context.Context) (timestamp.Timestamp, error) {
 func (c *Client) Ask() *Ticket {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	ticket := c.next()
-	if c.sent == nil {
-		c.sendWaiting()
-	}
-	return ticket
+	return c.next()
 }
 
 // Notify is Ask for a caller that has no goroutine to wait with. The listener gets serial back with the tick.
@@ -100,11 +90,7 @@ func (c *Client) Notify(listener Listener, serial uint64) {
 	defer c.mu.Unlock()
 	ticket := c.next()
 	ticket.waiters = append(ticket.waiters, waiter{listener, serial})
-	c.sendWhenDue()
 }
-
-// Space makes the asks of Notify at least that far apart, so that more callers share each.
-func (c *Client) Space(d time.Duration) { c.spacing.Store(int64(d)) }
 
 // Silence returns for how long the oracle has not answered. It needs Run.
 func (c *Client) Silence() time.Duration { return time.Duration(c.silent.Load()) * beat }
@@ -206,36 +192,14 @@ func (c *Client) next() *Ticket {
 	if c.waiting == nil {
 		c.waiting = &Ticket{done: make(chan struct{})}
 	}
-	return c.waiting
-}
-
-func (c *Client) sendWhenDue() {
-	if c.sent != nil || c.waiting == nil || c.spaced {
-		return
-	}
-	var early time.Duration
-	if spacing := time.Duration(c.spacing.Load()); spacing > 0 {
-		early = spacing - time.Since(c.sentAt)
-	}
-	if early <= 0 {
+	ticket := c.waiting
+	if c.sent == nil {
 		c.sendWaiting()
-		return
 	}
-	c.spaced = true
-	if c.spacer != nil {
-		c.spacer.Reset(early)
-		return
-	}
-	c.spacer = time.AfterFunc(early, func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.spaced = false
-		c.sendWhenDue()
-	})
+	return ticket
 }
 
 func (c *Client) sendWaiting() {
-	c.sentAt = time.Now()
 	c.sent, c.waiting = c.waiting, nil
 	c.ask.round++
 	if c.holder != nil {
@@ -287,8 +251,9 @@ func (c *Client) answered(from *node, a *answer) *Ticket {
 	c.silent.Store(0)
 	ticket.tick, ticket.horizon = a.tick, a.horizon
 	close(ticket.done)
-	c.sent = nil
-	c.sendWhenDue()
+	if c.sent = nil; c.waiting != nil {
+		c.sendWaiting()
+	}
 	return ticket
 }
 
