@@ -111,7 +111,7 @@ const (
 	Fresh
 	// Record makes Commit write an outcome row even without an xid.
 	Record
-	// NoWait fails with Conflict in place of waiting for a turn.
+	// NoWait fails with Conflict in place of waiting more than a moment for a turn.
 	NoWait
 	// Guessed says that no statement may follow for the Request's Turns. It goes on
 	// without a turn that has not changed hands for a second, and gives up one that no statement has named within a second.

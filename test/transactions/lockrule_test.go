@@ -88,3 +88,26 @@ func TestMigrationSeesWhatWasCommittedWhileItWaited(t *testing.T) {
 	s.do("ALTER TABLE @t DROP n")
 	s.want("COMMIT; SELECT sum(cents), count(cents) FROM @t", "1200|4", "")
 }
+
+// The first attempt's snapshot is older than the table's lock, and writers keep coming.
+func TestMigrationThatBeginsWithAWriteGetsThroughWriters(t *testing.T) {
+	s := setUp(t, withTurns)
+	s.do("CREATE TABLE @t_log (k int PRIMARY KEY, n int); SELECT create_distributed_table('@t_log', 'k'); INSERT INTO @t_log VALUES (@0, 0)")
+	var over atomic.Bool
+	var writers sync.WaitGroup
+	for shard := range shards {
+		writer := s.another(1)
+		writers.Go(func() {
+			for !over.Load() {
+				writer.send("BEGIN;" + add(shard, 1) + "; SELECT pg_sleep(0.01); COMMIT")
+			}
+		})
+	}
+	for i := range 3 {
+		column := fmt.Sprint("copy", i)
+		s.want(fmt.Sprintf(`BEGIN; UPDATE @t_log SET n = n + 1 WHERE k = @0; ALTER TABLE @t ADD %[1]s int; UPDATE @t SET %[1]s = n;
+			SELECT count(*) FROM @t WHERE %[1]s = n; COMMIT`, column), "3", "")
+	}
+	over.Store(true)
+	writers.Wait()
+}

@@ -1,10 +1,10 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
-	"github.com/sluicedb/sluice/internal/shard/commit"
 	"github.com/sluicedb/sluice/internal/shard/waits"
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
@@ -16,6 +16,8 @@ const (
 	// guessLease is the longest that a guessed turn keeps others from the row,
 	// and that a guess waits in a queue that does not move.
 	guessLease = time.Second
+	// briefWait is how long NoWait waits. That outlasts a commit, and giving up wastes the work done on other shards.
+	briefWait = 30 * time.Millisecond
 	// passes is how many of those sent back from a row's full queue may be on their way to it again. With
 	// one, the row would stand idle while that transaction repeats its earlier statements.
 	passes = 8
@@ -130,6 +132,11 @@ func (c *Core) queue(b *Branch, row shardwire.Row, holder *Branch) bool {
 	switch {
 	case deadline != 0 && c.now >= deadline:
 		return c.fail(b, lockTimeout())
+	case r.Flags.Has(shardwire.NoWait) && c.now-b.since >= briefWait:
+		return c.fail(b, conflict("a row is being changed by a concurrent transaction", row))
+	case r.Flags.Has(shardwire.NoWait):
+		c.waits.SetAlarm(&b.wait, min(b.since+briefWait, cmp.Or(deadline, b.since+briefWait)))
+		return false // it needs no search, since it breaks any cycle by giving up
 	case r.Flags.Has(shardwire.Holding) && holder.entry != nil:
 		return c.fail(b, heldBack(row))
 	case holder.state != queuing && c.now > holder.turns.aheadUntil && slices.Contains(holder.turns.ahead, row):
@@ -147,10 +154,7 @@ func (c *Core) joinQueue(b *Branch, row shardwire.Row, holder *Branch) *Failure 
 	*c.out = append(*c.out, Effect{Kind: Collide, Branch: b, Other: holder, Row: row})
 	pass := passFor(row, r.Attempt.Session)
 	laden := len(r.Statements) > 0 && (b.txn.open || !r.Flags.Has(shardwire.Starting))
-	switch {
-	case r.Flags.Has(shardwire.NoWait) && !b.mayAwait(holder):
-		return conflict("a row is being changed by a concurrent transaction", row)
-	case laden && t.laden >= c.shares.ladenLimit() && !slices.Contains(b.turns.held, pass):
+	if laden && t.laden >= c.shares.ladenLimit() && !slices.Contains(b.turns.held, pass) {
 		return conflict("too many transactions that hold other rows are waiting for one", pass)
 	}
 	c.join(b, rowResource(row))
@@ -166,14 +170,6 @@ func (c *Core) joinQueue(b *Branch, row shardwire.Row, holder *Branch) *Failure 
 		b.search.next = c.now
 	}
 	return nil
-}
-
-// mayAwait reports whether even NoWait should wait for holder: it is letting go, or its commit belongs in the snapshot.
-func (b *Branch) mayAwait(holder *Branch) bool {
-	if e := holder.entry; e != nil {
-		return b.Request.View.Mode == shardwire.Late || e.State > commit.Proposed || e.Blocks(b.Request.View.At)
-	}
-	return holder.hungUp
 }
 
 // leaveQueue is for leaveWait.

@@ -32,6 +32,8 @@ type history struct {
 	// cautious rules out the shortcuts that rely on a retry.
 	cautious bool
 	recorded bool
+	// altered says that an attempt, or the run before this one, came to change the schema.
+	altered bool
 	// restarted says that the client was told to run the transaction again, and opening stands for its first statement.
 	restarted bool
 	opening   uint64
@@ -66,7 +68,8 @@ func (h *history) begin(env Env) {
 	}
 	h.age, _ = env.Oracle()
 	if last.restarted {
-		h.age, h.fought, h.opening = last.age, last.fought, last.opening
+		h.age, h.opening = last.age, last.opening
+		h.fought, h.altered = last.fought, last.altered
 	}
 }
 
@@ -108,7 +111,8 @@ func (a *Attempt) PlanTurns(b *Batch, contested bool) (shards []int) {
 	h := &a.history
 	if h.tries == 0 && !b.Commit {
 		if opening := openingOf(&b.Statements[0]); opening != h.opening {
-			h.opening, h.fought = opening, nil
+			h.opening = opening
+			h.fought, h.altered = nil, false
 		}
 	}
 	h.guessed = h.tries == 0 && !b.Commit
@@ -116,7 +120,7 @@ func (a *Attempt) PlanTurns(b *Batch, contested bool) (shards []int) {
 	case h.queued:
 		return nil
 	case h.tries == 0 && b.Commit:
-		h.fought = nil
+		h.fought, h.altered = nil, false
 		if !contested || a.options.Level == ReadCommitted && !b.Exempt() {
 			return nil
 		}
@@ -258,6 +262,7 @@ func (a *Attempt) Backoff(restart *RestartError) (pause, left time.Duration, ok 
 func (a *Attempt) Again(o *Options, restart *RestartError) {
 	h := &a.history
 	h.tries++
+	h.altered = h.altered || a.flags.Has(shardwire.ChangesSchema)
 	h.contended = restart.Cause == Contention
 	h.queued = false
 	a.options = *o
@@ -265,4 +270,8 @@ func (a *Attempt) Again(o *Options, restart *RestartError) {
 }
 
 // GiveUp notes that the client has been told to run the transaction again.
-func (a *Attempt) GiveUp() { a.history.restarted = a.started }
+func (a *Attempt) GiveUp() {
+	h := &a.history
+	h.restarted = a.started
+	h.altered = h.altered || a.flags.Has(shardwire.ChangesSchema)
+}

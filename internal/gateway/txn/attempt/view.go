@@ -224,7 +224,7 @@ func (a *Attempt) viewFor(c *Call) shardwire.View {
 	return view
 }
 
-// importFlag returns Native for a call that may begin its branch without an import.
+// importFlag returns Native for a call that is to begin its branch without an import.
 func (a *Attempt) importFlag(c *Call) shardwire.Flags {
 	s := c.stream
 	if !s.branch || a.level != RepeatableRead {
@@ -236,7 +236,8 @@ func (a *Attempt) importFlag(c *Call) shardwire.Flags {
 		return 0
 	}
 	s.beganExempt = exempt
-	if exempt && a.view.lean {
+	// DDL waits for its table's writers, and a branch that has imported before that can never see their commits.
+	if exempt && a.view.lean || a.history.altered {
 		return shardwire.Native
 	}
 	return 0
