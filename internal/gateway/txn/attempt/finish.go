@@ -112,6 +112,10 @@ func (a *Attempt) fuse(r *Run) bool {
 	if !r.wave.last || !r.Commit || !r.Alone || !a.decidesAlone(calls) && !a.preparesAtOnce(r) {
 		return false
 	}
+	// Before the snapshot, a statement that finds no row fails the commit that it came with.
+	if r.wave.sight == unneeded && !a.mayGamble() && slices.ContainsFunc(r.statements(), func(s Statement) bool { return s.Pins() }) {
+		return false
+	}
 	members := a.commit.oneMember[:0]
 	for _, c := range calls {
 		members = append(members, c.stream)

@@ -153,3 +153,11 @@ func TestFusedResultsAreShownOnlyAfterTheCommit(t *testing.T) {
 	s.answer(0, shardwire.Done{Failure: shardwire.Fenced})
 	s.wantReleased(r, 0, "40001")
 }
+
+func TestStatementThatMayMissIsFusedOnlyWhileARetryIsSilent(t *testing.T) {
+	s := newScript(t, RepeatableRead)
+	s.ran(lock(0))
+	s.exposed = true
+	s.pipeline(update(0, 5))
+	s.expect("0: late [update]")
+}
