@@ -7,6 +7,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | Shards | [storage](storage.md) | Why unmodified PostgreSQL, behind a node of our own? |
 | | [snapshots](snapshots.md) | How do separate servers show one snapshot? |
 | | [commit](commit.md) | Who decides a commit, and what does its record cost? |
+| | [attempt](attempt.md) | When does a snapshot move, a pipeline fuse with its commit, and a retry queue? |
 | | [shard-core](shard-core.md) | What does a statement see, whose locks does it follow, and where is that decided? |
 | | [lanes](lanes.md) | How do quick reads share a backend? |
 | | [profiles](profiles.md) | Which sessions may share a backend, and its plans? |

@@ -14,6 +14,7 @@ Each patch turns Sluice into a design that it was measured against. Check out th
 | [contention](contention.patch) | bdc032d | [contention](../contention.md) |
 | [borrowed-stacks](borrowed-stacks.patch) | 61fd3c8 | [keyed-path](../keyed-path.md) |
 | [hot-rows](hot-rows.patch) | 3a171f4 | [hot-rows](../hot-rows.md) |
+| [attempt-switches](attempt-switches.patch) | 020e8b5 | [attempt](../attempt.md) |
 | [blind-retry](blind-retry.patch) | 04cac9c | [admission](../admission.md) |
 | [export-write-behind](export-write-behind.patch) | 536090c | [moving-rows](../moving-rows.md) |
 | [one-profile-for-life](one-profile-for-life.patch), [literals-keep-plans](literals-keep-plans.patch), [literals-always-planned](literals-always-planned.patch) | d86e894 | [profiles](../profiles.md) |
