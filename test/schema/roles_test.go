@@ -70,13 +70,16 @@ func TestTheDefaultRoleGainsNoRights(t *testing.T) {
 	s.RunEach("CREATE FUNCTION run(k int, q text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN EXECUTE q; RETURN 'ran'; END $$", "CREATE TABLE t (k int)")
 	s.refuses("SELECT run(1, 'CREATE TABLE lone ()')", "SELECT run(1, 'CREATE INDEX ON t (k)')", "SELECT run(1, 'SELECT create_reference_table(''t'')')")
 	s.Want("ran", "SELECT run(1, 'SELECT 1')")
+	if _, err := s.Try("SELECT run(1, $q$INSERT INTO sluice.commits VALUES ('', 1, 1, 1, 1, 1, 1, NULL)$q$)"); testcluster.SQLState(err) != "23502" {
+		t.Errorf("an outcome row without the token: got %v, want it refused for its missing key", err)
+	}
 	for _, sql := range []string{
 		"ALTER ROLE sluice SUPERUSER", "ALTER ROLE sluice REPLICATION", "ALTER ROLE sluice BYPASSRLS", "GRANT postgres TO sluice", "SET ROLE postgres",
 		"GRANT pg_write_all_data TO sluice", "GRANT pg_read_all_data TO sluice", "GRANT pg_signal_backend TO sluice",
 		"GRANT pg_execute_server_program TO sluice", "CREATE ROLE helper IN ROLE pg_read_server_files",
 		"ALTER DATABASE postgres SET work_mem = 99", "ALTER DATABASE sluice SET session_replication_role = replica", "SET session_replication_role = replica",
 		"DELETE FROM sluice.outcomes", "UPDATE sluice.schema_version SET changing = 'roles'", "SELECT * FROM sluice.objects", "SELECT sluice.changes(0)",
-		"SELECT sluice.record_commit('', 1, 1, 1, 1, 1, 1, NULL)", "SELECT sluice.begin_change('roles', '', '')", "SELECT sluice.begin_move(NULL)",
+		"TABLE sluice.commits", "DELETE FROM sluice.commits", "SELECT sluice.begin_change('roles', '', '')", "SELECT sluice.begin_move(NULL)",
 		"SELECT sluice.lock_schema(0, '')", "SELECT sluice.recompile('')", "SELECT sluice.lend_role_rights(true)", "SELECT sluice.put_label('pg_class', 1, 0, 'reference')",
 		"SELECT sluice.set_clock('1,1', '')", "SET backtrace_functions = '1,1'", "SELECT sluice.replace_body('', '', '')", "SELECT sluice.node_tree('<>')",
 		"CREATE TABLE sluice.mine ()", "DROP EVENT TRIGGER sluice_guard_ddl", "DROP EXTENSION plpgsql CASCADE",

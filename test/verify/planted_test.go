@@ -80,7 +80,7 @@ var plantedBugs = []plantedBug{{
 	"--shards 2 --faults primary-without-standbys --count 2 --seed 1", []history.Check{history.LostWrite},
 }, {
 	"a commit that was not flushed is taken for one that was",
-	"internal/shard/primary/pipeline.go", "p.rows.bytes, !job.Unflushed)", "p.rows.bytes, false)",
+	"internal/shard/primary/pipeline.go", "commitUnflushed, commitFlushed)", "commitUnflushed, commitUnflushed)",
 	"--shards 2 --faults kill-primary --count 4 --seed 1", []history.Check{history.LostWrite},
 }, {
 	"a read is answered from the cache after its keys have changed",
@@ -88,7 +88,7 @@ var plantedBugs = []plantedBug{{
 	twoShards, []history.Check{history.RealTime},
 }, {
 	"a small result is not stored with its commit",
-	"internal/shard/primary/pipeline.go", "job.At, p.rows.bytes,", "job.At, nil,",
+	"internal/shard/primary/pipeline.go", "job.At, p.rows.bytes)", "job.At, nil)",
 	lostReplies, []history.Check{history.StrayError},
 }, {
 	"a commit does not wait for its large result's receipt",

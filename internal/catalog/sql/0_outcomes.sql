@@ -6,14 +6,13 @@ BEGIN
     END IF;
 END $$;
 
-CREATE FUNCTION sluice.record_commit(bytea, bigint, bigint, bigint, bigint, integer, integer, bytea)
-RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS $$
-BEGIN
-    IF (pg_catalog.sha256($1) OPERATOR(pg_catalog.=) '\x:TOKEN_HASH') IS NOT TRUE THEN
-        PERFORM sluice.authorize($1);
-    END IF;
-    INSERT INTO sluice.outcomes VALUES ($2, $3, $4, $5, $6, $7, $8);
-END $$;
+-- Every commit inserts its outcome row here, as the session's role. A rule has its owner's rights and is planned
+-- with the statement, which costs far less than calling a function. Without the token the row has no key, and is refused.
+CREATE VIEW sluice.commits AS SELECT NULL::bytea AS token, session, seq, tick, counter, issued, attempt, result FROM sluice.outcomes WHERE false;
+CREATE RULE record AS ON INSERT TO sluice.commits DO INSTEAD INSERT INTO sluice.outcomes VALUES (
+    CASE WHEN pg_catalog.sha256(NEW.token) OPERATOR(pg_catalog.=) '\x:TOKEN_HASH' THEN NEW.session END,
+    NEW.seq, NEW.tick, NEW.counter, NEW.issued, NEW.attempt, NEW.result);
+GRANT INSERT ON sluice.commits TO PUBLIC;
 
 -- A signal would make a commit visible before it is replicated.
 REVOKE EXECUTE ON FUNCTION pg_cancel_backend(integer), pg_terminate_backend(integer, bigint) FROM PUBLIC;

@@ -27,20 +27,13 @@ import (
 const purgePages = 1024
 
 // QueueRecord queues the outcome row on the backend that is about to commit.
-// It fails with a unique violation if the id is fenced. It also settles whether
-// the commit waits for the local disk, whatever users' code has set.
-func QueueRecord(b *pool.Backend, token []byte, a txid.Attempt, at timestamp.Timestamp, result shardwire.Rows, flush bool) {
-	wait := []byte("off")
-	if flush {
-		wait = []byte("local")
-	}
+// It fails with a unique violation if the id is fenced.
+func QueueRecord(b *pool.Backend, token []byte, a txid.Attempt, at timestamp.Timestamp, result shardwire.Rows) {
 	var v [40]byte
 	for i, n := range [...]uint64{a.Session, a.Seq, at.Tick, at.Counter, uint64(a.Issued)<<32 | uint64(a.N)} {
 		binary.BigEndian.PutUint64(v[8*i:], n)
 	}
-	b.QueueOwn(`SELECT sluice.record_commit($1::pg_catalog.bytea, $2::bigint, $3::bigint, $4::bigint, $5::bigint, $6::integer, $7::integer, $8::pg_catalog.bytea),
-		pg_catalog.set_config('synchronous_commit', $9, true)`,
-		token, v[:8], v[8:16], v[16:24], v[24:32], v[32:36], v[36:], result, wait)
+	b.QueueOwn("INSERT INTO sluice.commits VALUES ($1, $2, $3, $4, $5, $6, $7, $8)", token, v[:8], v[8:16], v[16:24], v[24:32], v[32:36], v[36:], result)
 }
 
 // Store reads and maintains the outcome table on the node's own connections.

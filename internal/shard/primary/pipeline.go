@@ -18,6 +18,10 @@ const (
 	beginNative           = "BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE"
 	beginNativeReadOnly   = "BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY"
 
+	// One of these comes just before each commit, whatever users' code has set.
+	commitFlushed   = "SET LOCAL synchronous_commit = local"
+	commitUnflushed = "SET LOCAL synchronous_commit = off"
+
 	selectXid    = "SELECT pg_catalog.pg_current_xact_id_if_assigned()"
 	selectNewXid = "SELECT pg_catalog.pg_current_xact_id()"
 
@@ -240,8 +244,9 @@ func (p *pipeline) queueEnd() {
 		p.own(givesFlushed, selectFlushed)
 	case core.Commit:
 		crashpoint.Reach("home-before-decide")
-		outcome.QueueRecord(p.backend, p.t.token, p.Request.Attempt, job.At, p.rows.bytes, !job.Unflushed)
+		outcome.QueueRecord(p.backend, p.t.token, p.Request.Attempt, job.At, p.rows.bytes)
 		p.skip(1)
+		p.own(ignored, pick(job.Unflushed, commitUnflushed, commitFlushed))
 		p.own(ends, "COMMIT")
 		if job.Unflushed {
 			p.own(givesLogged, selectMarkLogged)
