@@ -84,7 +84,7 @@ var plantedBugs = []plantedBug{{
 	"--shards 2 --faults kill-primary --count 4 --seed 1", []history.Check{history.LostWrite},
 }, {
 	"a read is answered from the cache after its keys have changed",
-	"internal/shard/primary/cache.go", "!t.core.Ledger.Untouched(&s.Access, c.stamp)", "false",
+	"internal/shard/primary/cache.go", "!t.core.Ledger.Untouched(&s.Access, kept.stamp)", "false",
 	twoShards, []history.Check{history.RealTime},
 }, {
 	"a small result is not stored with its commit",

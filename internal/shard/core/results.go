@@ -54,7 +54,10 @@ func (c *Core) start(b *Branch) {
 func (c *Core) ran(b *Branch) {
 	result, t := &b.Result, &b.txn
 	c.noteFlush(b)
-	wasOpen := t.open
+	keeps := b.Job.End == Stay && b.Job.Begin != BeginBare && b.Job.Begin != BeginShared
+	if keeps && !result.Open && (result.Failure == nil || t.open && result.Failure.Kind == shardwire.Failed) {
+		result.Failure = Restart(shardwire.Unavailable, "the shard lost its connection to PostgreSQL")
+	}
 	t.open = result.Open
 	t.work.Xid = max(t.work.Xid, result.Xid)
 	t.drew = t.drew || result.Drew
@@ -75,7 +78,7 @@ func (c *Core) ran(b *Branch) {
 	c.wake(b)
 	switch b.purpose {
 	case forStatements:
-		c.ranStatements(b, wasOpen)
+		c.ranStatements(b)
 	case forFinishing:
 		c.ranFinish(b)
 	case forUndoing:
@@ -93,12 +96,8 @@ func (c *Core) ran(b *Branch) {
 	}
 }
 
-func (c *Core) ranStatements(b *Branch, wasOpen bool) {
+func (c *Core) ranStatements(b *Branch) {
 	r, result := b.Request, &b.Result
-	lost := wasOpen && !result.Open && b.Job.End == Stay
-	if lost && (result.Failure == nil || result.Failure.Kind == shardwire.Failed) {
-		result.Failure = Restart(shardwire.Unavailable, "the shard lost its connection to PostgreSQL")
-	}
 	if b.Job.Begin == BeginBare && result.Mark != nil {
 		c.Ledger.AddMark(result.Mark) // its commits have bypassed the ledger
 	}

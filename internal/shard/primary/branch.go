@@ -1,7 +1,6 @@
 package primary
 
 import (
-	"bytes"
 	"sync"
 
 	"github.com/sluicedb/sluice/internal/crashpoint"
@@ -18,7 +17,11 @@ type branch struct {
 	t *term
 	// stream is nil for what an earlier term left prepared, and for a Resolve, which has ended.
 	stream *link.Stream
+	inlet  *inlet
 	ended  chan struct{}
+	// request is the first, and statement has room for its first.
+	request   shardwire.Request
+	statement [1]shardwire.Statement
 
 	// These need t.mu.
 	prev, next *branch
@@ -34,6 +37,7 @@ type branch struct {
 	lane           *lane
 	batch          *batch
 	quickness      *int
+	cacheHash      uint64
 
 	// working says that a worker has the fields below. Otherwise they need t.mu.
 	working bool
@@ -64,76 +68,6 @@ func (t *term) newBranch(b *branch) *branch {
 	t.first = b
 	return b
 }
-
-// Receive implements link.Handler.
-func (b *branch) Receive(kind link.Kind, payload []byte) {
-	t := b.t
-	e, err := b.decode(kind, payload)
-	t.mu.Lock()
-	defer t.unlock()
-	switch {
-	case err != nil:
-		b.stream.Conn().Close()
-	case b.closed:
-	case kind == shardwire.KindCredit:
-		var credit shardwire.Credit
-		if credit.Decode(payload) != nil {
-			b.stream.Conn().Close()
-		}
-		b.credit += int(credit)
-		b.wake.ring()
-	case kind == shardwire.KindCopyData:
-		b.input = append(b.input, bytes.Clone(payload))
-		b.pumpWake.ring()
-	case kind == shardwire.KindRequest:
-		b.accept(&e)
-	default:
-		t.step(&e)
-	}
-}
-
-func (b *branch) decode(kind link.Kind, payload []byte) (e core.Event, err error) {
-	e.Branch = &b.Branch
-	switch kind {
-	case shardwire.KindRequest:
-		e.Kind, e.Request = core.Requested, new(shardwire.Request)
-		err = e.Request.Decode(bytes.Clone(payload), b.stream.Conn().Heard())
-	case shardwire.KindCancel:
-		e.Kind = core.Canceled
-	case shardwire.KindRollback:
-		e.Kind = core.HungUp
-	case shardwire.KindReceipt:
-		e.Kind = core.Receipted
-	case shardwire.KindDecision:
-		e.Kind = core.Decided
-		err = e.Decision.Decode(payload)
-	case shardwire.KindProbe:
-		e.Kind = core.Probed
-		err = e.Probe.Decode(payload)
-	case shardwire.KindCredit, shardwire.KindCopyData:
-	default:
-		err = shardwire.ErrMalformed
-	}
-	return e, err
-}
-
-func (b *branch) accept(e *core.Event) {
-	t := b.t
-	if t.ctx.Err() != nil {
-		done := core.NotPrimary().Done()
-		b.stream.SendLast(&done)
-		return
-	}
-	if b.Request == nil {
-		t.newBranch(b)
-		b.Quick = t.lanes.admits(b, e.Request)
-	}
-	b.credit, b.input = shardwire.Window, nil
-	t.step(e)
-}
-
-// Closed implements link.Handler.
-func (b *branch) Closed(error) { b.Receive(shardwire.KindRollback, nil) }
 
 // answer and the functions below carry out effects, and need t.mu.
 func (b *branch) answer() {
@@ -207,8 +141,13 @@ func (b *branch) close() {
 	}
 	if b.stream != nil {
 		b.stream.Close()
+		b.inlet.branch = nil
 	} else if b.ended != nil {
 		close(b.ended)
+	}
+	// Nothing else ever points to a branch whose only Job was a shared read. Those are most of all.
+	if b.job.serial == 1 && b.Job.Begin == core.BeginShared && b.Done.Failure == shardwire.None && !b.Result.Again && t.ctx.Err() == nil {
+		t.finished = append(t.finished, b)
 	}
 }
 

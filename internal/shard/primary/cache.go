@@ -22,14 +22,14 @@ const (
 // cache needs t.mu.
 type cache struct {
 	seed maphash.Seed
-	// asked has the hash of the last read that missed each slot. Only one that comes twice is kept, as most never do.
-	asked [cacheSlots]uint32
+	// tags has a part of the hash of what each slot holds, and of the last read that missed it.
+	// Only one that comes twice is kept, as most never do.
+	tags  [cacheSlots]struct{ kept, asked uint32 }
 	slots [cacheSlots]*cached
 	hits  uint64
 }
 
 type cached struct {
-	hash       uint64
 	profile    *pool.Profile
 	schema     uint64
 	sql        string
@@ -39,50 +39,53 @@ type cached struct {
 	stamp      commit.Stamp
 }
 
-func (c *cache) hash(s *shardwire.Statement) uint64 {
-	return maphash.String(c.seed, s.SQL) ^ maphash.Bytes(c.seed, s.Bind)
+func (c *cached) answers(b *branch) bool {
+	s := &b.Job.Statements[0]
+	return c != nil && c.profile == b.profile && c.schema == b.Request.Schema && c.options == s.Options &&
+		c.sql == s.SQL && bytes.Equal(c.bind, s.Bind) && slices.Equal(c.types, s.ParamTypes)
 }
 
-func (c *cached) answers(b *branch, hash uint64) bool {
-	s := &b.Job.Statements[0]
-	return c != nil && c.hash == hash && c.profile == b.profile && c.schema == b.Request.Schema && c.options == s.Options &&
-		c.sql == s.SQL && bytes.Equal(c.bind, s.Bind) && slices.Equal(c.types, s.ParamTypes)
+func (b *branch) cachePlace() (slot int, tag uint32) {
+	return int(b.cacheHash % cacheSlots), uint32(b.cacheHash >> 32)
 }
 
 // recall gives b the result of its read, and reports whether the cache has it.
 func (t *term) recall(b *branch) bool {
-	s := &b.Job.Statements[0]
-	if !s.Access.Repeatable || !b.Job.MayRecall {
+	c, s := &t.cache, &b.Job.Statements[0]
+	if !s.Access.Repeatable {
 		return false
 	}
-	hash := t.cache.hash(s)
-	c := t.cache.slots[hash%cacheSlots]
-	if !c.answers(b, hash) || !t.core.Ledger.Untouched(&s.Access, c.stamp) {
+	b.cacheHash = maphash.String(c.seed, s.SQL) ^ maphash.Bytes(c.seed, s.Bind)
+	slot, tag := b.cachePlace()
+	if c.tags[slot].kept != tag || !b.Job.MayRecall {
 		return false
 	}
-	t.cache.hits++
-	b.rows.bytes, b.Result.Outputs = c.rows, 1
+	kept := c.slots[slot]
+	if !kept.answers(b) || !t.core.Ledger.Untouched(&s.Access, kept.stamp) {
+		return false
+	}
+	c.hits++
+	b.rows.bytes, b.Result.Outputs = kept.rows, 1
 	return true
 }
 
 // remember offers the cache the rows of b's read. Those that it keeps never change, since answers in the outbox share them.
 func (t *term) remember(b *branch, rows []byte) {
-	s := &b.Job.Statements[0]
-	if !s.Access.Repeatable || len(s.SQL)+len(s.Bind)+len(rows) > maxCached || !t.core.Ledger.Untouched(&s.Access, b.Job.Stamp) {
+	c, s := &t.cache, &b.Job.Statements[0]
+	if !s.Access.Repeatable || len(s.SQL)+len(s.Bind)+len(rows) > maxCached {
 		return
 	}
-	hash := t.cache.hash(s)
-	slot, asked := &t.cache.slots[hash%cacheSlots], &t.cache.asked[hash%cacheSlots]
-	switch {
-	case (*slot).answers(b, hash):
-	case *asked != uint32(hash>>32):
-		*asked = uint32(hash >> 32)
+	slot, tag := b.cachePlace()
+	if tags := &c.tags[slot]; tags.kept != tag && tags.asked != tag {
+		tags.asked = tag
 		return
-	default:
-		*slot = &cached{
-			hash: hash, profile: b.profile, schema: b.Request.Schema, sql: strings.Clone(s.SQL),
+	}
+	if !c.slots[slot].answers(b) {
+		c.tags[slot].kept = tag
+		c.slots[slot] = &cached{
+			profile: b.profile, schema: b.Request.Schema, sql: strings.Clone(s.SQL),
 			options: s.Options, types: slices.Clone(s.ParamTypes), bind: bytes.Clone(s.Bind),
 		}
 	}
-	(*slot).rows, (*slot).stamp = slices.Clip(bytes.Clone(rows)), b.Job.Stamp
+	c.slots[slot].rows, c.slots[slot].stamp = slices.Clip(bytes.Clone(rows)), b.Job.Stamp
 }

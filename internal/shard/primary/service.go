@@ -95,7 +95,7 @@ func (s *Service) Register(mux *link.Mux) {
 			stream.SendLast(&done)
 			return ignore{}
 		}
-		return &branch{t: t, stream: stream}
+		return &inlet{t: t, stream: stream}
 	})
 	handleCall(s, mux, shardwire.MethodResolve, (*term).resolve)
 	handleCall(s, mux, shardwire.MethodActivity, (*term).activity)

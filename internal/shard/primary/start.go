@@ -139,7 +139,7 @@ func (t *term) startCore() error {
 	}
 	h.from = start
 	t.outcomes, t.holders = store, []*holder{h}
-	config := core.Config{Term: t.Number, Schema: schema, Backends: t.config.MaxBackends, Leased: t.Leased}
+	config := core.Config{Term: t.Number, Schema: schema, Backends: t.config.MaxBackends, Leased: t.leased}
 	t.core = core.New(config, commit.NewLedger(start, h.mark, watermark))
 	if t.timer, err = alarm.New(); err != nil {
 		return err

@@ -59,6 +59,10 @@ type term struct {
 	// ringsAt is when the timer is set for, or zero.
 	ringsAt time.Duration
 
+	// leaseSeen says that the lease has held since mu was taken, which is after all that its holder answers with was read.
+	leaseSeen bool
+	// finished are branches to be used again once mu is released.
+	finished []*branch
 	// first leads the list of the branches that have not ended.
 	first *branch
 	// byPID has those that keep a backend.
@@ -74,6 +78,12 @@ type term struct {
 }
 
 func (t *term) now() time.Duration { return time.Since(t.began) }
+
+// leased needs t.mu. It spares a batch's answers a system call each.
+func (t *term) leased() bool {
+	t.leaseSeen = t.leaseSeen || t.Leased()
+	return t.leaseSeen
+}
 
 // report tells the core of an event.
 func (t *term) report(e core.Event) {

@@ -29,6 +29,12 @@ func (t *term) unlock() {
 	}
 	clear(w.ready)
 	w.ready = w.ready[:0]
+	for _, b := range t.finished {
+		spareBranches.Put(b)
+	}
+	clear(t.finished)
+	t.finished = t.finished[:0]
+	t.leaseSeen = false
 	t.mu.Unlock()
 }
 
