@@ -4,6 +4,7 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -104,6 +105,7 @@ func (b *Backend) judgeLiterals() {
 func (b *Backend) processorTime() time.Duration {
 	clock := ^int32(b.pid)<<3 | 2 // what clock_getcpuclockid computes
 	var t unix.Timespec
-	_ = unix.ClockGettime(clock, &t)
+	// An ordinary system call would wake Go's monitor thread for each pipeline.
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, uintptr(clock), uintptr(unsafe.Pointer(&t)), 0)
 	return time.Duration(t.Nano())
 }
