@@ -44,3 +44,9 @@ The main job at scale 0.02 on 8 shards of 3 and ten cores, 400 sessions in a clo
 - **A frozen receiver hung the next election**, since fencing waited for it to exit. We met this when the tests began to freeze receivers in place of senders. Fencing now restarts a PostgreSQL with a frozen part.
 - **A log that ends within a record** looks like hung replay, for up to the 15 s until PostgreSQL next writes one. The primary writes a record after 2 s.
 - Standbys used to ask their own PostgreSQL whether they had caught up. One that has replayed into a transaction of over 64 subtransactions takes no connections, so it never did. They now ask the primary, which has their reports anyway.
+
+## What showed only at full size
+
+- **Messages ended within records.** On 64 shards, standbys logged "incorrect resource manager data checksum" every few seconds, restarted their receivers and went on. The bytes were right. Replay takes a record whose start has been flushed for whole up to the end of its page, and PostgreSQL's sender therefore cuts long messages only at pages. Ours cut at 128 KiB from wherever it stood. No small test sent that much at once to a standby that was replaying.
+- **A rejoining member lost its slot at once.** A new slot reaches back to the last checkpoint, which on a just-promoted standby was already further than the limit. The limit now counts from the admission.
+- We had given an absent member 2 s before dropping its slot, so a burst could keep more than the limit. Now only a standby that was far behind when its connection broke gets that grace.

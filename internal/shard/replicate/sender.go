@@ -103,7 +103,7 @@ func (k *sender) send(ctx context.Context) error {
 		var message []byte
 		switch {
 		case from < offered:
-			size := min(offered-from, maxPiece, wal.SegmentSize-from%wal.SegmentSize)
+			size := pieceEnd(from, offered) - from
 			head := appendData(buffer, from, offered, int(size))
 			message = head[:len(head)+int(size)]
 			if err := log.read(message[len(head):], from); err != nil {
@@ -124,6 +124,12 @@ func (k *sender) send(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// pieceEnd returns where a message that begins at from ends. Replay takes a record that has begun to
+// arrive for whole up to the end of its page, so a message may end only where a flush did or a page does.
+func pieceEnd(from, flushed wal.LSN) wal.LSN {
+	return min(flushed, from-from%wal.PageSize+maxPiece, from-from%wal.SegmentSize+wal.SegmentSize)
 }
 
 // listen takes the standby's reports.

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"pgregory.net/rapid"
+
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shard/wal"
 )
@@ -23,6 +25,18 @@ func FuzzReports(f *testing.F) {
 		}
 		if report, _, err := decodeReport(message); report != (Progress{}) && (err != nil || message.Body()[0] != 'r') {
 			t.Errorf("%q gave %v, %v", message, report, err)
+		}
+	})
+}
+
+func TestAMessageEndsOnlyAtAFlushOrAPage(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		from := wal.LSN(rapid.Uint64Range(0, 3*wal.SegmentSize).Draw(t, "from"))
+		flushed := from + wal.LSN(rapid.Uint64Range(1, wal.SegmentSize).Draw(t, "more"))
+		end := pieceEnd(from, flushed)
+		fits := end > from && end <= min(flushed, from+maxPiece) && (end-1)/wal.SegmentSize == from/wal.SegmentSize
+		if !fits || end != flushed && end%wal.PageSize != 0 {
+			t.Fatalf("it ends at %v", end)
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -68,6 +69,8 @@ type place struct {
 	slot   string
 	sender *sender // nil unless attached
 	watch  watch
+	// since is where the log ended when the term began, or the member was admitted. Its slot may hold older WAL.
+	since wal.LSN
 	// leftBehind says that its connection broke when it was far behind. It then has a moment to connect again.
 	leftBehind bool
 }
@@ -172,6 +175,7 @@ func (s *Stream) change(f func()) (rose bool) {
 	now := alarm.Now()
 	fed, next := s.schedule.feed(now)
 	for i, yes := range fed {
+		s.places[i].since = cmp.Or(s.places[i].since, s.schedule.flushed)
 		if yes {
 			s.places[i].sender.offer(s.schedule.standbys[i].offered)
 		}

@@ -66,7 +66,7 @@ func (s *Stream) release(released *[members]wal.LSN) {
 	for i, k := range now.standbys {
 		act, position := s.config.Primary.Release, k.Flushed
 		away := !k.attached && (!places[i].leftBehind || places[i].watch.receiving >= awayPulses)
-		if away && now.flushed > k.Flushed+kept {
+		if away && now.flushed > max(k.Flushed, places[i].since)+kept {
 			act, position = s.config.Primary.Abandon, now.flushed-kept
 		}
 		if position/wal.SegmentSize == released[i]/wal.SegmentSize {
