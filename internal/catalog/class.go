@@ -39,12 +39,13 @@ var classes = map[string]class{
 	"clock":  {Effects: Effects{Clock: true}},
 	"varies": {Effects: Effects{Varies: true}},
 	// Equal notifications from the copies of a reference table count as one.
-	"notify": {Effects: Effects{Writes: true, Clock: true}},
+	"notify": {Effects: Effects{Writes: true, Stores: true, Clock: true}},
 	// These answer from one server's catalogs or state. Those among them that change a server need a superuser.
 	"catalog": {reach: ShardZero, Effects: Effects{Varies: true}},
 	"draws":   {reach: ShardZero, Effects: Effects{Writes: true, Varies: true, Draws: true}},
 	"recalls": {reach: ShardZero, Effects: Effects{Varies: true, Recalls: true}},
 	"object":  {reach: ShardZero, Effects: changesShardZero},
+	"stores":  {reach: ShardZero, Effects: Effects{Writes: true, Stores: true, Varies: true, Unbounded: true}},
 	// A transaction's id is a lock too: it stands for the transaction only while its branch on shard 0 lives.
 	"lock":      {reach: ShardZero, Effects: Effects{Writes: true, Varies: true, Unbounded: true, Holds: true}},
 	"session":   {reach: ShardZero, Effects: Effects{Writes: true, Varies: true, Unbounded: true, Holds: true, Traces: true}},

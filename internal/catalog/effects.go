@@ -11,6 +11,8 @@ import (
 type Effects struct {
 	// Writes says that it may write or lock rows, or change the session's state.
 	Writes bool
+	// Stores says that it may commit something that is in no table: a notification, or a change of a large object.
+	Stores bool
 	// Varies says that shards may give different results for the same arguments, as for random().
 	Varies bool
 	// Clock says that it may ask for the transaction's time, which the shard must then be told.
@@ -32,6 +34,7 @@ type Effects struct {
 // Add widens e to cover other too.
 func (e *Effects) Add(other Effects) {
 	e.Writes = e.Writes || other.Writes
+	e.Stores = e.Stores || other.Stores
 	e.Varies = e.Varies || other.Varies
 	e.Clock = e.Clock || other.Clock
 	e.Draws = e.Draws || other.Draws

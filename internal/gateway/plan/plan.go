@@ -73,6 +73,8 @@ type Query struct {
 	Effect shardwire.Effect
 	// Modifies says that this is a writing statement, whose commit is recorded even if it matches no row.
 	Modifies bool
+	// Stores says that it may send a notification or change a large object.
+	Stores bool
 	// NeedsLiterals says that parameters cannot stand in for the statement's quoted literals:
 	// a column of a type like "interval hour" reads '1' as an hour, but as a second from a parameter.
 	NeedsLiterals bool

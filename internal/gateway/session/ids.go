@@ -43,7 +43,7 @@ func (s *session) usesID(p *plan.Plan) bool {
 	case *plan.Call:
 		return st.Function == "transaction_id"
 	case *plan.Query:
-		return st.Modifies || st.Whole != nil && slices.ContainsFunc(st.Whole.Args, isTransactionID)
+		return st.Modifies || st.Stores || st.Whole != nil && slices.ContainsFunc(st.Whole.Args, isTransactionID)
 	case *plan.Explain:
 		return st.Analyze && s.usesID(st.Plan)
 	case *plan.Execute:
@@ -75,8 +75,9 @@ func (s *session) scriptUsesID() bool {
 
 // chooseID returns the id under which a transaction goes to the shards, and the number of its first attempt.
 func (s *session) chooseID() (txid.ID, uint32) {
-	// Until it commits, a transaction may yet get a statement that writes.
-	if s.spent || !s.tx.committing {
+	// In the extended protocol, a transaction may get a statement that writes until it commits.
+	onlyReads := !s.spent && (s.tx.committing || s.handling == 'Q' && !s.scriptUsesID())
+	if !onlyReads {
 		return s.id, s.attempts
 	}
 	s.unlisted++
@@ -92,8 +93,13 @@ func (s *session) claimID(p *plan.Plan) error {
 		return nil
 	}
 	s.spent = true
-	if s.runsUnlisted() {
-		return txn.Restart("the schema has changed, and the statement now writes")
+	return s.checkID()
+}
+
+// checkID restarts a transaction that was taken for a reader, before a change of schema or search path showed that it writes.
+func (s *session) checkID() error {
+	if s.spent && s.runsUnlisted() {
+		return txn.Restart("it began as a reader, and has come to a statement that writes")
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -99,7 +100,7 @@ func (s *session) join(level txn.Level) {
 
 // commit runs what is queued and commits.
 func (s *session) commit() error {
-	if err := s.subscribe(); err != nil {
+	if err := cmp.Or(s.checkID(), s.subscribe()); err != nil {
 		return err
 	}
 	// The commit may travel with the statements only if no portal has work left that could fail.
