@@ -2,9 +2,10 @@
 // whether a transaction may be replayed.
 //
 // Every byte for a client passes through its Output. Output.send is the only
-// code that writes to the socket: a session keeps only the Client, which cannot. It marks the transaction exposed before
+// code that writes to the socket, and it marks the transaction exposed before
 // it hands over any of its results. Only Begin, for the next transaction,
-// starts without the mark, and Rewind refuses while it is set.
+// starts without the mark, and Rewind refuses while it is set. A session
+// keeps only the connection's Client, which has no way to write.
 //
 // Buffers draw on one Budget for the gateway, and move to disk when its memory
 // is used up. Nothing in Output looks at the Budget's state, so load never
