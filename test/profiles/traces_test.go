@@ -89,3 +89,30 @@ func TestSequencesLastValueStaysWithItsSession(t *testing.T) {
 	second.Want("1; 1", "SELECT nextval('slips'); SELECT currval('slips')")
 	second.Fails("0A000", "SELECT nextval('slips'); SELECT currval('stubs')")
 }
+
+func TestSequencesLastValueIsNeverOutdated(t *testing.T) {
+	s := newSession(t, "CREATE SEQUENCE chits")
+	recall := func(want string) {
+		t.Helper()
+		if got, err := s.Try("SELECT currval('chits')"); err != nil {
+			testcluster.WantError(t, err, "0A000")
+		} else if got != want {
+			t.Errorf("currval is %s, want %s", got, want)
+		}
+	}
+	// While another session holds the backend that was used last, this one draws on the other.
+	for range 3 {
+		s.Run("SELECT nextval('chits')")
+		other := newSession(t, "BEGIN", "SELECT pg_advisory_xact_lock(77)")
+		last := s.Run("SELECT nextval('chits')")
+		other.Run("COMMIT")
+		recall(last)
+	}
+	for _, discard := range []string{"DISCARD SEQUENCES", "DISCARD ALL"} {
+		s.RunEach("SELECT nextval('chits')", discard)
+		recall("an error")
+	}
+	s.Fails("0A000", "BEGIN; SELECT nextval('chits'); DISCARD SEQUENCES; SELECT lastval()")
+	s.Run("ROLLBACK")
+	s.Fails("0A000", "SELECT pg_listening_channels()")
+}

@@ -129,13 +129,18 @@ func (s *session) discard(from *portal, what string) error {
 	switch what {
 	case "TEMP":
 		return s.discardTemporary()
-	case "PLANS", "SEQUENCES":
+	case "SEQUENCES":
+		return s.discardSequences()
+	case "PLANS":
 		return nil // no session has any of its own on a backend
 	}
 	if s.inBlock() || s.tx.queried {
 		return sqlerr.New("25001", "DISCARD ALL cannot run inside a transaction block")
 	}
 	if err := s.closeCursor(from, ""); err != nil {
+		return err
+	}
+	if err := s.discardSequences(); err != nil {
 		return err
 	}
 	s.settings.ResetAll()

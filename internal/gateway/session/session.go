@@ -80,6 +80,8 @@ type session struct {
 	// skipping drops messages up to the next Sync, after an error in the extended protocol.
 	skipping bool
 	copying  bool
+	// drew says that it may have called nextval since it last discarded the values.
+	drew bool
 
 	monitor   monitor
 	stopwatch stopwatch

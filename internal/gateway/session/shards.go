@@ -25,6 +25,7 @@ func (s *session) admit(st *statement) error {
 	if !tx.queried {
 		tx.queried, tx.first = true, cat
 	}
+	s.noteDraws(st.plan)
 	if mayWrite(st.plan) {
 		tx.writes++
 	}

@@ -50,6 +50,7 @@ type Server struct {
 
 	imports imports
 	costly  costly
+	drawers drawers
 	// examined is the last schema version whose declarations were read.
 	examined atomic.Uint64
 	declared atomic.Pointer[declarations]
@@ -78,8 +79,8 @@ type Backend struct {
 	// folded are the settings that its plans may hold, once it is no longer unfolding.
 	folded    string
 	unfolding bool
-	// drawer is the session whose values currval gives, and nextDrawer the one after what is queued.
-	drawer, nextDrawer uint64
+	// stretch is the one whose values currval gives, and nextStretch the one after what is queued (draws.go).
+	stretch, nextStretch uint64
 
 	importFile *importFile
 
@@ -213,7 +214,7 @@ func (b *Backend) Next() (pgwire.Message, error) {
 		b.pid = int(binary.BigEndian.Uint32(m.Body()))
 	case 'Z':
 		b.status = m.Body()[0]
-		b.nextDrawer = b.drawer
+		b.nextStretch = b.stretch
 		b.statements.synced()
 		b.judgeLiterals()
 	}

@@ -18,6 +18,8 @@ type loan struct {
 	traced bool
 	// misled says that queueCheck's statement has failed.
 	misled bool
+	// stretch is zero until a statement draws or recalls.
+	stretch uint64
 }
 
 // Adopt gives an idle backend the settings of the demand for which it was taken,
@@ -142,7 +144,7 @@ func (b *Backend) completed(tag []byte) {
 	case discardPlans + "\x00":
 		b.unfolding = false
 	case discardSequences + "\x00":
-		b.drawer = b.nextDrawer
+		b.stretch = b.nextStretch
 	}
 }
 
@@ -162,10 +164,8 @@ func (b *Backend) Admit(c Conduct) (queued int) {
 		b.queueCheck(declared)
 		queued++
 	}
-	if (c.Draws || c.Recalls) && b.nextDrawer != l.Session { // or currval could give another session's value
-		b.nextDrawer = l.Session
-		b.QueueOwn(discardSequences)
-		queued++
+	if c.Draws || c.Recalls {
+		queued += b.queueDraws()
 	}
 	b.history.record(l.Demand, l.current, c, declared)
 	l.traced = l.traced || !c.Traceless

@@ -1,0 +1,26 @@
+package session
+
+import (
+	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+// noteDraws remembers that a backend may have values for the session's currval.
+func (s *session) noteDraws(p *plan.Plan) {
+	if q, ok := p.Statement.(*plan.Query); ok && q.Access.Draws {
+		s.drew = true
+	}
+}
+
+// discardSequences makes currval forget those values. Only the backend on which the session last drew gives any, and this counts as a draw.
+func (s *session) discardSequences() error {
+	if !s.drew {
+		return nil
+	}
+	s.join(s.level())
+	access := shardwire.Access{Proved: true, Traceless: true, NoCode: true, Draws: true}
+	_, err := s.env.Ask(0, shardwire.Statement{SQL: "DISCARD SEQUENCES", Bind: pgwire.TextBind(), Effect: shardwire.Writes, Access: access})
+	s.drew = err != nil
+	return err
+}
