@@ -31,3 +31,7 @@ Go reads only spellings whose meaning no setting changes, and declines the rest:
 A property test stores generated values in real columns, under odd `DateStyle`, `TimeZone` and `bytea_output`, and compares the two hashes. 7,500 inputs for each of 20 column types on PostgreSQL 15, and 2,500 on 18, showed no difference.
 
 One guess was wrong. To give an invalid key in COPY its proper error and line number, a PL/pgSQL function tries the conversion and returns NULL on failure. Written as `RETURN` inside the exception block it caught nothing, because the returned value is converted after the block has ended. It now assigns first.
+
+## `citext`
+
+It hashes as `lower(text)`, which is how the extension compares. The gateway lowers ASCII itself and leaves the rest to PostgreSQL, whose C library need not agree with Go. A comparison with plain PostgreSQL found two faults in the first form. The shard's `lower` took the collation "C" from a parameter of type `name`, and left `Ĉ` alone. And `text` becomes `citext` without a rewrite, which was the only sign by which a key's change of type had been noticed.

@@ -146,6 +146,7 @@ func New(version uint64, shards int, contents Contents) *Catalog {
 	for _, r := range contents.Roles {
 		c.roles[r.Name], c.roleByOID[r.OID] = r, r
 	}
+	c.markCaseless()
 	c.derive()
 	return c
 }

@@ -45,7 +45,7 @@ func (c *Catalog) KeyType(f *Function) shardkey.Type {
 func (c *Catalog) HashedAs(oid uint32) shardkey.Type {
 	t := c.TypeByOID(oid)
 	if t == nil || t.Kind != Domain {
-		return shardkey.Type{OID: oid, Modifier: -1, Enum: t != nil && t.Kind == Enum}
+		return shardkey.Type{OID: oid, Modifier: -1, Enum: t != nil && t.Kind == Enum, Caseless: t.isCitext()}
 	}
 	base := c.HashedAs(t.Element)
 	if t.Modifier != nil && base.Family() != shardkey.String {

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/hex"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 )
 
 // spaces are the characters that PostgreSQL's input functions skip around a value.
@@ -12,6 +14,17 @@ const spaces = " \t\n\r\v\f"
 // readString drops trailing spaces for every string type, since char(n) ignores
 // them and an assignment to varchar(n) may cut some off.
 func readString(data []byte) ([]byte, bool) { return bytes.TrimRight(data, " "), true }
+
+// readCaseless leaves all but ASCII to PostgreSQL, whose tables of letters need not be Go's.
+func readCaseless(buf, data []byte) ([]byte, bool) {
+	for _, c := range data {
+		if c >= utf8.RuneSelf {
+			return nil, false
+		}
+		buf = append(buf, byte(unicode.ToLower(rune(c))))
+	}
+	return readString(buf)
+}
 
 func readUUID(buf []byte, v Value) ([]byte, bool) {
 	var id [16]byte

@@ -6,6 +6,7 @@
 //
 //	integers, numeric     decimal digits without trailing fractional zeros: 5, -0.25
 //	text, varchar, char   the string in UTF-8 without trailing spaces
+//	citext                the same in lower case
 //	enums                 the label, as a string
 //	uuid                  lower case, with four hyphens
 //	date, timestamps      2024-02-29, or 2024-02-29 13:00:00.5 unless at midnight; in UTC if zoned
@@ -46,6 +47,8 @@ type Type struct {
 	// Modifier is atttypmod, or a domain's typtypmod. Zero is a real modifier; -1 is none.
 	Modifier int32
 	Enum     bool
+	// Caseless marks citext, whose OID is not fixed.
+	Caseless bool `json:",omitempty"`
 }
 
 // Family is a set of types whose equal values hash alike. A join on two keys
@@ -63,12 +66,16 @@ const (
 	Instant
 	Boolean
 	Bytes
+	Caseless
 )
 
 // Family returns the family of t.
 func (t Type) Family() Family {
-	if t.Enum {
+	switch {
+	case t.Enum:
 		return Enum
+	case t.Caseless:
+		return Caseless
 	}
 	return FamilyOf(t.OID)
 }
@@ -123,7 +130,7 @@ func (t Type) canonical(buf []byte, v Value) ([]byte, bool) {
 	family := t.Family()
 	if v.OID == 0 || v.OID == pgtype.UnknownOID {
 		v.OID = t.OID
-	} else if FamilyOf(v.OID) != family && v.OID != t.OID {
+	} else if from := FamilyOf(v.OID); from != family && v.OID != t.OID && (family != Caseless || from != String) {
 		return nil, false
 	}
 	switch family {
@@ -131,6 +138,8 @@ func (t Type) canonical(buf []byte, v Value) ([]byte, bool) {
 		return t.number(buf, v)
 	case String, Enum:
 		return readString(v.Data)
+	case Caseless:
+		return readCaseless(buf, v.Data)
 	case UUID:
 		return readUUID(buf, v)
 	case LocalTime, Instant:

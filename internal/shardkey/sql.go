@@ -82,6 +82,10 @@ func (t Type) HashQuery(binary bool) (sql string, element uint32) {
 	} else if (t.Family() == LocalTime || t.Family() == Instant) && t.Modifier >= 0 {
 		value = fmt.Sprintf("%s::%s(%d)", value, name, t.Modifier)
 	}
-	return `SELECT sluice.key_hash(v), pg_catalog.to_json(v) #>> '{}' FROM (SELECT ` + value +
+	hashed := "v"
+	if t.Caseless {
+		hashed = `pg_catalog.lower(v COLLATE pg_catalog."default")`
+	}
+	return `SELECT sluice.key_hash(` + hashed + `), pg_catalog.to_json(v) #>> '{}' FROM (SELECT ` + value +
 		` AS v FROM pg_catalog.unnest($1::` + array + `[]) input OFFSET 0) keys`, element
 }

@@ -131,6 +131,7 @@ DECLARE
   g record;
   guard oid;
 BEGIN
+  PERFORM sluice.hash_citext();
   IF NOT EXISTS (SELECT FROM sluice.labels WHERE classoid = 'pg_proc'::regclass)
     AND NOT EXISTS (SELECT FROM pg_trigger WHERE NOT tgisinternal OR tgfoid = 'sluice.misplaced'::regproc) THEN
     RETURN;

@@ -93,7 +93,7 @@ func (c *change) checkPlacement(old, r *catalog.Relation) error {
 	}
 	switch key := r.KeyColumn(); {
 	case key.Base.Family() == shardkey.None:
-		return sqlerr.Unsupported("Use an integer, numeric, text, uuid, enum, date, timestamp, boolean or bytea column.",
+		return sqlerr.Unsupported("Use an integer, numeric, text, citext, uuid, enum, date, timestamp, boolean or bytea column.",
 			"column %s cannot be a shard key, because its type is %s", key.Name, key.TypeName)
 	case key.Nondeterministic:
 		return sqlerr.Unsupported("Use a deterministic collation.", "column %s cannot be a shard key, because its collation lets different strings be equal", key.Name)

@@ -70,7 +70,7 @@ func (c *change) tableRepairs(old, r *catalog.Relation) (steps []func() error) {
 			steps = append(steps, func() error { return c.refill(r, column) })
 		}
 	}
-	if retyped {
+	if retyped || old.KeyColumn().Base.Caseless != r.KeyColumn().Base.Caseless { // text becomes citext without a rewrite
 		steps = append(steps, func() error { return c.verifyPlacement(r) })
 	}
 	return steps

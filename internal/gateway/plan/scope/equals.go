@@ -20,7 +20,8 @@ func findOverloads(cat *catalog.Catalog, path catalog.Path) (found overloads) {
 			switch oid := cat.BaseType(argument.Type); {
 			case slices.Contains(polymorphic, oid):
 				operands = append(operands, 0)
-			case shardkey.FamilyOf(oid) != shardkey.None, cat.TypeByOID(oid) != nil && cat.TypeByOID(oid).Kind == catalog.Enum:
+			case shardkey.FamilyOf(oid) != shardkey.None, cat.TypeByOID(oid) != nil && cat.TypeByOID(oid).Kind == catalog.Enum,
+				cat.HashedAs(oid).Caseless && (f.Name != "citext_eq" || f.Language != "c"):
 				operands = append(operands, oid)
 			}
 		}
