@@ -18,6 +18,14 @@ Drivers mostly send binary parameters and leave their types to PostgreSQL, so th
 
 It could scrape `/metrics`, but that port is optional, has no login, and is not in the topology. It could use a link, but gateways listen on none. So it reads the same SQL views that an operator can. The price is a login: `top` needs the password if that has changed, and cannot start on a gateway that is full.
 
+## Statistics of the whole cluster
+
+Gateways listen for no links, so one cannot ask the others for their sums. They could push them to a shard every few seconds, but then a reading is stale, a reset loses what follows it, and a busy gateway sends up to 2 MB each time. Instead each keeps one call open to shard 0's node, which hands it questions (`internal/rollcall`). That costs a message each 5 s. The price is that the view needs shard 0, so the gateway's own part is a view too.
+
+For tables we kept PostgreSQL's names, since monitoring tools know those. The gateway sums the shards' rows as JSON and has shard 0 read them with the view's own row type, which fits every version's columns.
+
+`pg_monitor` stays refused: it shows one server's settings and backends. A role name that the operator creates needs no change to a cluster's roles or dumps.
+
 ## Logs
 
 One failover can restart thousands of transactions. Each kind of event therefore has its own allowance, so that restarts cannot crowd out the one unknown commit.

@@ -16,6 +16,8 @@ type Role struct {
 	Name string
 	// CanLogin says that the role has LOGIN and may connect to the database.
 	CanLogin bool
+	// Monitors says that it has the rights of a role named sluice_monitor.
+	Monitors bool
 	// Verifier is "SCRAM-SHA-256$iterations:salt$storedkey:serverkey", or empty if there is no usable password.
 	Verifier string
 	// ValidUntil is when the password expires, or zero.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/link"
+	"github.com/sluicedb/sluice/internal/rollcall"
 	"github.com/sluicedb/sluice/internal/shard/election"
 )
 
@@ -76,6 +77,7 @@ func (n *node) mux() *link.Mux {
 	link.HandleCall(mux, methodReplay, n.answerReplay)
 	link.HandleCall(mux, methodTrouble, n.answerTrouble)
 	n.service.Register(mux)
+	rollcall.Register(mux)
 	return mux
 }
 

@@ -13,7 +13,7 @@ CREATE FUNCTION sluice.lend_role_rights(createrole boolean) RETURNS void LANGUAG
 $$;
 
 CREATE FUNCTION sluice.collect_role_rights() RETURNS void LANGUAGE sql AS $$
-  SELECT sluice.refuse(format('membership in role %I cannot be granted', r.rolname), 'It reaches past Sluice to a single server. Grant privileges on objects instead.')
+  SELECT sluice.refuse(format('membership in role %I cannot be granted', r.rolname), 'It reaches past Sluice to a single server. Grant privileges on objects instead, or for monitoring a role that you name sluice_monitor.')
     FROM pg_auth_members m JOIN pg_authid r ON r.oid = m.roleid
     WHERE m.member >= 16384 AND (r.rolsuper OR r.rolreplication OR r.oid < 16384 AND r.rolname <> 'pg_stat_scan_tables');
   WITH admins AS (UPDATE pg_authid SET rolcreaterole = false WHERE rolcreaterole AND NOT rolsuper RETURNING oid)
@@ -50,6 +50,7 @@ SELECT 'u' || r.oid AS key, jsonb_strip_nulls(jsonb_build_object(
   'CanLogin', rolcanlogin AND r.oid NOT IN (SELECT role FROM sluice.role_logins WHERE barred)
     AND EXISTS (SELECT FROM pg_database, aclexplode(datacl) WHERE datname = current_database() AND privilege_type = 'CONNECT'
       AND CASE grantee WHEN 0 THEN pg_get_userbyid(grantor) <> 'postgres' ELSE pg_has_role(r.oid, grantee, 'USAGE') END),
+  'Monitors', (SELECT true FROM pg_authid m WHERE m.rolname = 'sluice_monitor' AND pg_has_role(r.oid, m.oid, 'USAGE')),
   'Verifier', CASE WHEN rolpassword LIKE 'SCRAM-SHA-256$%' THEN rolpassword END,
   'ValidUntil', CASE WHEN rolvaliduntil < '9999-01-01' THEN greatest(rolvaliduntil, 'epoch') END,
   'Settings', (SELECT jsonb_object_agg(lower(split_part(s, '=', 1)), substr(s, strpos(s, '=') + 1) ORDER BY role, database)

@@ -1,9 +1,12 @@
 package execute
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -20,8 +23,46 @@ type explained struct {
 	Shards []int  `json:"Shards"`
 	SQL    string `json:"SQL,omitempty"`
 	Actual string `json:"Actual,omitempty"`
-	// lines are the plan on the first of the shards.
+	// Spread is set if the step was timed on several shards.
+	Spread *spread `json:"Execution Times,omitempty"`
+	// lines are the plan on the slowest of the shards, or else on the first.
 	lines []string
+}
+
+// spread compares the shards' times for a step, in milliseconds.
+type spread struct {
+	SlowestShard int `json:"Slowest Shard"`
+	Slowest      float64
+	Median       float64
+	Fastest      float64
+}
+
+// shardPlan is one shard's answer to EXPLAIN.
+type shardPlan struct {
+	shard int
+	lines []string
+}
+
+// executionTime matches in all of EXPLAIN's formats. It ends the plan, so the last match is not from a string in it.
+var executionTime = regexp.MustCompile(`Execution[ -]Time"?[:>] ?([0-9.]+)`)
+
+// took returns the plan's execution time, or -1 if it has none.
+func (p shardPlan) took() float64 {
+	matches := executionTime.FindAllStringSubmatch(strings.Join(p.lines[max(len(p.lines)-1, 0):], ""), -1)
+	if matches == nil {
+		return -1
+	}
+	ms, _ := strconv.ParseFloat(matches[len(matches)-1][1], 64) // PostgreSQL wrote it
+	return ms
+}
+
+// keep chooses among the shards' plans.
+func (e *explained) keep(plans []shardPlan) {
+	slices.SortStableFunc(plans, func(a, b shardPlan) int { return cmp.Compare(b.took(), a.took()) })
+	slowest, fastest := plans[0], plans[len(plans)-1]
+	if e.lines = slowest.lines; len(plans) > 1 && fastest.took() >= 0 {
+		e.Spread = &spread{slowest.shard, slowest.took(), plans[len(plans)/2].took(), fastest.took()}
+	}
 }
 
 // fixed is a result that is known whole.
@@ -83,8 +124,8 @@ func (r *Run) addExplain(j *job, explain *plan.Explain) error {
 	return err
 }
 
-// explain asks for each step's plan. With ANALYZE the earlier steps then run plainly,
-// since their rows are needed, and the last runs under EXPLAIN on all its shards.
+// explain asks for each step's plan. With ANALYZE the last runs under EXPLAIN on all its shards. The earlier
+// ones must run plainly, since their rows are needed, so they have actual plans only if they can run twice.
 func (e *execution) explain(explain *plan.Explain) ([]explained, error) {
 	if e.hashes != nil {
 		e.prefix = explain.Prefix
@@ -95,7 +136,8 @@ func (e *execution) explain(explain *plan.Explain) ([]explained, error) {
 	var steps []explained
 	for i, step := range e.steps {
 		last := i == len(e.steps)-1
-		if e.prefix = explain.Prefix; explain.Analyze && !last {
+		executes := explain.Analyze && (last || step.Effect == shardwire.Reads)
+		if e.prefix = explain.Prefix; explain.Analyze && !executes {
 			e.prefix = "EXPLAIN (FORMAT " + explain.Format + ") "
 		}
 		shown := explained{Action: action(step, last)}
@@ -103,7 +145,7 @@ func (e *execution) explain(explain *plan.Explain) ([]explained, error) {
 			shown.SQL = step.SQL
 		}
 		parts, err := e.addStep(step, nil)
-		if shown, err = e.show(shown, parts, explain.Analyze && last, err); err != nil {
+		if shown, err = e.show(shown, parts, executes, err); err != nil {
 			return nil, err
 		}
 		if e.prefix = ""; !explain.Analyze || last {
@@ -120,7 +162,7 @@ func (e *execution) explain(explain *plan.Explain) ([]explained, error) {
 	return steps, nil
 }
 
-// show sends the parts that were just added, or only the first unless they execute, and keeps the first one's plan.
+// show sends the parts that were just added, or only the first unless they execute, and keeps one plan.
 func (e *execution) show(shown explained, parts *partSet, executes bool, err error) (explained, error) {
 	if err != nil {
 		return shown, err
@@ -136,16 +178,15 @@ func (e *execution) show(shown explained, parts *partSet, executes bool, err err
 		r.parts[0].Effect, r.parts[0].Access.Row, r.parts[0].Access.Blind = min(r.parts[0].Effect, shardwire.Writes), 0, true
 	}
 	err = r.send(txn.Batch{More: true})
+	plans := make([]shardPlan, len(r.parts))
 	for i := 0; i < len(r.parts) && err == nil; i++ {
-		err = e.each((&partSet{run: r, from: i, to: i + 1}).rows(true), func(row [][]byte) {
-			if i == 0 {
-				shown.lines = append(shown.lines, string(row[0]))
-			}
-		})
+		plans[i].shard = r.parts[i].Shard
+		err = e.each((&partSet{run: r, from: i, to: i + 1}).rows(true), func(row [][]byte) { plans[i].lines = append(plans[i].lines, string(row[0])) })
 	}
 	if err != nil {
 		return shown, err
 	}
+	shown.keep(plans)
 	return shown, r.endBatch()
 }
 
@@ -190,6 +231,9 @@ func render(steps []explained, format string, shards int) ([]string, error) {
 		}
 		if lines = append(lines, title); step.SQL != "" {
 			lines = append(lines, "  SQL: "+step.SQL)
+		}
+		if s := step.Spread; s != nil {
+			lines = append(lines, fmt.Sprintf("  Slowest: shard %d in %.3f ms (median %.3f ms, fastest %.3f ms), with this plan:", s.SlowestShard, s.Slowest, s.Median, s.Fastest))
 		}
 		for _, line := range step.lines {
 			lines = append(lines, "  "+line)

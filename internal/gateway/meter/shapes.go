@@ -2,6 +2,7 @@ package meter
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -69,6 +70,16 @@ func (s *Shapes) find(text string) *shape {
 	return sums
 }
 
+// Reset forgets every shape.
+func (s *Shapes) Reset() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, sums := range s.byText {
+		sums.forgotten.Store(true)
+	}
+	clear(s.byText)
+}
+
 // Timing is one shape's sums.
 type Timing struct {
 	Text            string
@@ -87,6 +98,18 @@ func (s *Shapes) sorted() (timings []Timing) {
 	for text, sums := range s.byText {
 		timings = append(timings, Timing{text, sums.calls.Load(), sums.failures.Load(), time.Duration(sums.total.Load()), time.Duration(sums.longest.Load())})
 	}
-	slices.SortFunc(timings, func(a, b Timing) int { return cmp.Compare(b.Total, a.Total) })
+	slices.SortFunc(timings, mostTimeFirst)
 	return timings
+}
+
+func mostTimeFirst(a, b Timing) int { return cmp.Compare(b.Total, a.Total) }
+
+// Merge sums the timings that have the same text, and returns those with the most total time first.
+func Merge(timings []Timing) []Timing {
+	sums := map[string]Timing{}
+	for _, t := range timings {
+		sum := sums[t.Text]
+		sums[t.Text] = Timing{t.Text, sum.Calls + t.Calls, sum.Failures + t.Failures, sum.Total + t.Total, max(sum.Longest, t.Longest)}
+	}
+	return slices.SortedFunc(maps.Values(sums), mostTimeFirst)
 }

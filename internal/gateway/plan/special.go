@@ -13,10 +13,14 @@ import (
 )
 
 // gatewayFunctions has the number of arguments of each function that a Call can name.
-var gatewayFunctions = map[string]int{"transaction_id": 0, "transaction_outcome": 1, "cancel_session": 1, "terminate_session": 1, "unlock_all": 0}
+var gatewayFunctions = map[string]int{
+	"transaction_id": 0, "transaction_outcome": 1, "cancel_session": 1, "terminate_session": 1, "unlock_all": 0, "reset_statements": 0, "reset_tables": 0,
+}
 
 // signalFunctions are PostgreSQL's names for some of them. Pools call the last to reset a session.
-var signalFunctions = map[string]string{"pg_cancel_backend": "cancel_session", "pg_terminate_backend": "terminate_session", "pg_advisory_unlock_all": "unlock_all"}
+var signalFunctions = map[string]string{
+	"pg_stat_reset": "reset_tables", "pg_cancel_backend": "cancel_session", "pg_terminate_backend": "terminate_session", "pg_advisory_unlock_all": "unlock_all",
+}
 
 func (s source) changesSchema(n *pg.Node) bool {
 	name := tree.Builtin(n)

@@ -86,6 +86,9 @@ func (a *analysis) supplied(node *pg.Node) *pg.Node {
 			return &pg.Node{Node: &pg.Node_TypeCast{TypeCast: &pg.TypeCast{Arg: a.fixClock(constant), TypeName: n.TypeCast.TypeName}}}
 		}
 	case *pg.Node_RangeVar:
+		if namesTableStatistics(n.RangeVar) {
+			return a.summedStatistics(n.RangeVar)
+		}
 		if v := n.RangeVar; isGatewayView(v) {
 			a.foreign = true
 			var columns []string

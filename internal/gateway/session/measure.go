@@ -1,17 +1,16 @@
 package session
 
 import (
-	"cmp"
 	"context"
 	"math"
-	"strings"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/gateway/meter"
+	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
-// surveyLimit is how long sluice.lock_waits waits for the shards.
+// surveyLimit is how long a view waits for other nodes.
 const surveyLimit = 5 * time.Second
 
 // measure counts a statement that has run since the given meter.Now, and returns the present one.
@@ -45,36 +44,24 @@ func (s *session) restartsView() (records []record) {
 	return records
 }
 
-// needOperator guards the views that show all roles' statements.
-func (s *session) needOperator(view string) error {
-	if s.path.role != operator {
+// needMonitor guards the views that show all roles' statements.
+func (s *session) needMonitor(view string) error {
+	if !s.monitors() {
 		return sqlerr.New("42501", "permission denied for view %s", view)
 	}
 	return nil
 }
 
-func (s *session) statementsView() (records []record, err error) {
-	if err := s.needOperator("statements"); err != nil {
-		return nil, err
-	}
-	for _, t := range s.server.shapes.Timings() {
-		records = append(records, record{
-			"query": strings.ToValidUTF8(t.Text, ""), "calls": t.Calls, "failures": t.Failures, "total_ms": milliseconds(t.Total),
-			"mean_ms": milliseconds(t.Total / time.Duration(max(t.Calls, 1))), "max_ms": milliseconds(t.Longest),
-		})
-	}
-	return records, nil
-}
-
 func (s *session) lockWaitsView() (records []record, err error) {
-	if err := s.needOperator("lock_waits"); err != nil {
+	if err := s.needMonitor("lock_waits"); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(s.env.Context, surveyLimit)
-	defer cancel()
-	all, err := s.server.config.Shards.Survey(ctx)
-	if err != nil {
-		return nil, cmp.Or(context.Cause(s.env.Context), error(sqlerr.New("08006", "%v", err)))
+	var all []shardwire.Activity
+	if err := s.survey(func(ctx context.Context) (err error) {
+		all, err = s.server.config.Shards.Survey(ctx)
+		return err
+	}); err != nil {
+		return nil, err
 	}
 	for shard, activity := range all {
 		for _, w := range activity.Waits {

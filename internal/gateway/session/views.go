@@ -24,6 +24,8 @@ var functions = map[string]struct{ argument, result uint32 }{
 	"cancel_session":      {pgtype.Int4OID, pgtype.BoolOID},
 	"terminate_session":   {pgtype.Int4OID, pgtype.BoolOID},
 	"unlock_all":          {0, voidOID},
+	"reset_statements":    {0, voidOID},
+	"reset_tables":        {0, voidOID},
 }
 
 const voidOID = 2278
@@ -36,6 +38,8 @@ func (s *session) call(p *portal, c *plan.Call) (any, error) {
 	case "unlock_all":
 		s.unlockAll()
 		return "", nil
+	case "reset_statements", "reset_tables":
+		return "", s.reset(c.Function)
 	case "transaction_id":
 		s.join(s.level())
 		s.txn.Record()
@@ -85,6 +89,12 @@ func (s *session) oversees(other *session) bool {
 	return s.path.role == operator || role != nil && role.OID == other.userOID
 }
 
+// monitors reports whether the session may see all roles' statements.
+func (s *session) monitors() bool {
+	role := s.env.Catalog.Role(s.path.role)
+	return s.path.role == operator || role != nil && role.Monitors
+}
+
 // record is a row of one of the gateway's views, by column name.
 type record = map[string]any
 
@@ -101,8 +111,8 @@ func (s *session) view(name string) (records []record, err error) {
 		return latencyView(), nil
 	case "restarts":
 		return s.restartsView(), nil
-	case "statements":
-		return s.statementsView()
+	case "statements", "gateway_statements":
+		return s.statementsView(name)
 	case "lock_waits":
 		return s.lockWaitsView()
 	}
@@ -121,7 +131,7 @@ func (s *session) sessionsView(name string) (records []record) {
 		}
 		record := map[string]any{"pid": int32(other.key.PID), "role": nameOf(s.env.Catalog, other.userOID, ""), "application_name": a.application, "state": a.state()}
 		// An id is enough to abort a transaction, and a statement may hold secrets.
-		if s.oversees(other) {
+		if s.oversees(other) || s.monitors() {
 			record["client_addr"], record["connected"], record["state_change"] = other.client.String(), a.connected, a.since
 			record["transaction_id"], record["query"] = a.id.String(), shorten(a.query)
 			record["isolation"], record["started"], record["silent_retries"] = a.isolation, a.began, int32(a.retries)
@@ -164,6 +174,9 @@ func (s *session) viewRows(name string) (values [][]any, err error) {
 type host struct{ *session }
 
 func (h host) View(name string) ([]byte, error) {
+	if plan.IsTableStatistics(name) {
+		return h.tableStatistics(name)
+	}
 	records, err := h.view(name)
 	if err != nil {
 		return nil, err
