@@ -99,6 +99,7 @@ func (n *node) carry(e *core.Effect) {
 		b.job = &job{task: n.spawn(&n.process, b.runJob)}
 	case core.Interrupt:
 		b.interrupt()
+	case core.Slow: // it only concerns lanes and processors
 	case core.Inspect:
 		b.inspect()
 	case core.Pass, core.Drop:

@@ -35,9 +35,18 @@ func (c *Core) watch(b *Branch) {
 		c.emit(Interrupt, b) // PostgreSQL ignores a signal that comes between two messages
 		c.waits.SetAlarm(&b.wait, c.now+firstSearch)
 	default:
-		c.emit(Inspect, b)
+		c.emit(Slow, b)
+		if c.now-b.since >= slowestInspection || b.Job.Settle || slices.ContainsFunc(b.Job.Statements, likelyToWait) {
+			c.emit(Inspect, b)
+		}
 		c.recall(b, firstSearch, slowestInspection, 0)
 	}
+}
+
+// likelyToWait reports whether a slow run of s is likely to be a wait for a lock. On a
+// busy shard most are waits for a processor, and asking PostgreSQL would only add to those.
+func likelyToWait(s shardwire.Statement) bool {
+	return s.Changes() && (!s.Access.Proved || s.Access.Exclusive || !s.Pins() && !s.Access.Blind && !s.Access.Skips)
 }
 
 func (c *Core) inspected(b *Branch, seen *Inspection) {

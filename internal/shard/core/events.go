@@ -75,6 +75,8 @@ const (
 	Run EffectKind = iota
 	// Interrupt cancels the Job's statement, if one is running. It is repeated until Ran.
 	Interrupt
+	// Slow says that the Job has been running for a while. It comes again, and needs no answer.
+	Slow
 	// Inspect asks PostgreSQL about the Job's backend. It may be ignored, and comes again.
 	Inspect
 	// Pass sends the rows that the Branch has gathered, and Drop throws them away, with all that a running Job still brings.

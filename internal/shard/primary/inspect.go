@@ -24,16 +24,20 @@ type inspection struct {
 	pids   []int
 }
 
-// inspect needs t.mu.
+// slow and inspect need t.mu.
+func (b *branch) slow() {
+	if b.lane != nil {
+		b.t.rescue(b)
+	} else if b.job.executing != nil {
+		b.job.executing.Roam() // a long statement gains nothing from being near the node
+	}
+}
+
 func (b *branch) inspect() {
 	t, backend := b.t, b.job.executing
-	if b.lane != nil {
-		t.rescue(b)
-	}
 	if backend == nil || b.credit <= 0 {
 		return
 	}
-	backend.Roam() // a long statement gains nothing from being near the node
 	i := &t.inspector
 	if i.wanted == nil {
 		i.wanted = map[int]inspection{}

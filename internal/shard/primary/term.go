@@ -131,6 +131,8 @@ func (t *term) carry(e *core.Effect) {
 		b.start()
 	case core.Interrupt:
 		b.interrupt()
+	case core.Slow:
+		b.slow()
 	case core.Inspect:
 		b.inspect()
 	case core.Pass, core.Drop:
