@@ -9,6 +9,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [commit](commit.md) | Who decides a commit, and what does its record cost? |
 | | [attempt](attempt.md) | When does a snapshot move, a pipeline fuse with its commit, and a retry queue? |
 | | [shard-core](shard-core.md) | What does a statement see, whose locks does it follow, and where is that decided? |
+| | [epochs](epochs.md) | What do epochs, a cache of reads and a cheaper outcome row save? |
 | | [lanes](lanes.md) | How do quick reads share a backend? |
 | | [profiles](profiles.md) | Which sessions may share a backend, and its plans? |
 | | [wake-ups](wake-ups.md) | What do threads and system calls cost a statement? |

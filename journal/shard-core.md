@@ -45,6 +45,10 @@ A gap is left: at `READ COMMITTED`, the second and later statements *inside* a v
 
 Every waiter used to probe all its blockers every 40 ms, and `pg_blocking_pids` lists all who are ahead in a queue. 80 waiters took a node to 1.7 GiB. We first wanted each transaction to pass on only the youngest origin that it had seen. That fails on paper: a younger transaction waiting *outside* a cycle silences the cycle's own probe. What was built starts a search only at a new wait, repeats it ever less often, and skips blockers that wait for another blocker of the same waiter. 100 waiters in one queue cost 100 probes.
 
+That version found deadlocks that did not exist, about once in eight runs of five sessions on one reference row. A row's queue in PostgreSQL forms anew with each version, so two looks a millisecond apart showed A behind B and B behind A. A waiter for a tuple lock now counts only the row's holder.
+
+With 150 sessions waiting for four rows, reads of another table still had a p99 of 1 s. We blamed the pool, where they queued behind writers that each needed a new backend, and letting them go first changed nothing. The node had reported the writers' wait as queueing delay, the gateway had narrowed its window, and the waiters had filled it. A delay is now reported only while backends do come free. That gave 11 and 14 ms.
+
 A new branch used to wait up to 25 ms for commits on any key, so a lone client with a slow disk met its own last commit. It now waits only for participants whose decision has come, since no other commit can have been acknowledged.
 
 ## Old snapshots

@@ -12,7 +12,7 @@ import (
 )
 
 // The cache answers a quick read with the rows of the same read before it, if no commit has touched its keys since.
-// It stands in for PostgreSQL only: the core still waits, rechecks and holds the answer as for any other read.
+// It stands in for PostgreSQL only: the core still waits, rechecks and holds the answer as for any other read. See journal/epochs.md.
 const (
 	cacheSlots = 8192
 	// maxCached bounds a slot's text, parameters and rows together.

@@ -1,0 +1,42 @@
+# Epochs, a cache of reads, and what else the new core was made to save
+
+All figures are server CPU for each statement of the main job, with three members a shard. Unless a row says otherwise, two clusters of 3 shards ran at the same time on a *busy* 32-core virtual machine, each offered 6,000 statements a second for 8 s, with fsync on. Two equal builds then differ by 1 to 2%, and a whole run by 20% from the next.
+
+## Flushes
+
+A checkout causes over five flushes of the WAL. Each puts a backend to sleep, and most cost a trip to a standby.
+
+| Way to gather them | Against | Change in each pair of runs |
+| --- | --- | --- |
+| Epochs of 5 ms | nothing | -7.3%, -7.6% |
+| Epochs of 5 ms, with a `commit_delay` of 0.3 ms | a `commit_delay` of 2 ms | -4.5%, -0.5% |
+| The same | epochs alone | -1.4%, +0.7% |
+| Epochs of 10 ms | 5 ms | -5.8%, -2.8%, for 6 to 9 ms on the median of multi-shard transactions |
+| Epochs of up to 6 ms, as built; 8 shards on 10 quiet cores, 400 sessions in a closed loop, one run each | nothing | 329 µs against 370, and 25,900 statements a second against 22,900 |
+
+In an epoch the home commits with `synchronous_commit = off`, and the node starts all waiting `PREPARE`s and `COMMIT PREPARED`s together, since those flush whatever the setting. When they have ended it asks once for the standby. Nothing else changed: the outbox already held every answer until its position was durable.
+
+`commit_delay` gets most of that with no code. It lost because it cannot follow the load, and because a backend sleeps through it with its row locks. Epochs cost latency too, so their length follows idle processor time: none above 40% idle, 6 ms below 15%. A shard with fewer than four branches never waits, and an epoch that keeps a row from a waiter lasts 1 ms.
+
+Our first runs showed no gain, and even a loss of 4%. Other work had saturated the machine, and commits that queue for a processor gather by themselves. Runs on noisy 8-core machines at 72% load showed none either. So the gain is real only near the knee, and with a few thousand statements a second on each shard.
+
+## Reads
+
+**A cache of keyed reads** gains 1 to 1.5%, less than the 4% that we expected. The events that are browsed most are also sold most, so only 30% of browses hit in short runs, and a fifth of all quick reads. It is exact: the planner says that the statement depends on nothing but its rows, the ledger that no commit has touched its keys, and the core that nobody may have locked a table against readers. It stays because it is small, and a workload that reads more than this one gains more.
+
+**Reads that wait for company** (`reads-ride-together` in [variants](variants/README.md)) were to show what one dispatcher could gain by chaining work on backends that are awake. Waiting 2 ms took backends' context switches from 1.54 to 1.42 a statement, and changed CPU by -0.3%, +1.7% and -3.4%. That is all that chaining could save on reads, so the dispatcher was not built.
+
+**Using a read's branch again**, with one look at the lease for a whole batch, took the node from 14 and 17 µs to 12 and 14 on point reads. A branch is 2 KB, and allocating and collecting them had been 18% of the node's profile.
+
+## The outcome row
+
+Leaving it out, which is unsafe, saved 3.7, 7.4 and 7.2%: more than it used to, since the rest has shrunk. It was a `SELECT` that called a PL/pgSQL function with the superuser's rights. A plain `INSERT` had been turned down because any role could then forge rows. A rule on a view gives both: it has its owner's rights, checks the token, and is planned into the statement. That saved 3.3%, -0.6% and 3.3%.
+
+## Not built
+
+| Idea | Why not |
+| --- | --- |
+| An event loop in the node | Half of the node's time is the kernel's sending and waking, which a loop keeps. Go's scheduler and the reads that find nothing are about 6% of the node, which is a fifth of the whole. |
+| Statements and the home's commit in one write | The timestamp would precede the locks, so a decided commit could wait for a lock while readers wait for it. |
+| No import where PostgreSQL's own snapshot is the same | It is the same only on the first statement's keys. Later statements would restart where PostgreSQL does not. |
+| Marks on demand | A mark rides in the same `SELECT` as the position in the WAL, which is needed anyway. |
