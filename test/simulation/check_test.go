@@ -29,6 +29,10 @@ const (
 	builtSnapshot check = "built snapshot"
 	// progress: everything ends once the faults do, and leaves nothing behind.
 	progress check = "progress"
+	// promptness: with nothing wrong, no cycle of waits is left to a timeout.
+	promptness check = "promptness"
+	// schemas: no statement runs on a table that has changed since it was planned.
+	schemas check = "schemas"
 	// protocol: neither machine panics, or gives the other, PostgreSQL or a client what it cannot use.
 	protocol check = "protocol"
 )
@@ -167,6 +171,9 @@ func (w *world) checkRevealed(t *truth, try *try) {
 	for _, r := range try.shown() {
 		for _, part := range r.flat() {
 			revealed = append(append(revealed, part.observed()...), part.reached...)
+			if part.planned < part.altered {
+				w.broke(schemas, "%s was shown %v, planned for version %d of %d", try, part.op, part.planned, part.altered)
+			}
 		}
 	}
 	for _, write := range revealed {

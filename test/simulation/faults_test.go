@@ -3,7 +3,13 @@ package simulation
 import (
 	"slices"
 	"time"
+
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/timestamp"
 )
+
+// leastTakeover is the least time that a lease, an election and a promotion take.
+const leastTakeover = 100 * time.Millisecond
 
 // faults strike between any two steps, until the schedule's share is used up or its clients have ended.
 type faults struct {
@@ -27,7 +33,7 @@ func (w *world) mayStrike() {
 	w.faults.left--
 	w.counts[struck]++
 	n, g := oneOf(w, w.primaries...), w.IntN(len(w.gateways))
-	switch d := w.someTime(); w.IntN(12) {
+	switch d := w.someTime(); w.IntN(13) {
 	case 0, 1, 2:
 		w.failOver(n, true)
 	case 3:
@@ -58,6 +64,8 @@ func (w *world) mayStrike() {
 	case 10:
 		w.logf("FAULT the oracle pauses for %v", d)
 		w.pause(&w.oracle, d)
+	case 11:
+		n.trim()
 	default:
 		n.killBackend()
 	}
@@ -73,10 +81,16 @@ func (w *world) failOver(n *node, crashes bool) {
 	w.counts[lostRecords] += int(n.db.lsn()) - kept
 	n.deposed = true
 	w.deposed = append(w.deposed, n)
-	w.primaries[n.shard] = w.startTerm(n.shard, n.term+1, n.db.log[:kept], w.someTime())
-	for _, x := range n.db.active {
-		w.noteUnlocked(x)
+	delay := w.someTime()
+	if w.chance(0.5) {
+		delay += leastTakeover
+	} else {
+		// No real one is this quick, but commits must not depend on that.
+		for _, x := range n.db.active {
+			w.noteUnlocked(x)
+		}
 	}
+	w.primaries[n.shard] = w.startTerm(n.shard, n.term+1, n.db.log[:kept], delay)
 	if crashes {
 		n.die()
 	} else {
@@ -97,6 +111,20 @@ func (n *node) endTerm(cause error) {
 	}
 	n.failOver(n, true)
 	n.die()
+}
+
+// trim forgets old snapshots, except those that some gateway has pinned.
+func (n *node) trim() {
+	if !n.serving() {
+		return
+	}
+	n.logf("FAULT shard %d trims its history", n.shard)
+	for _, s := range oneOf(n.world, n.gateways...).sessions {
+		if at := s.core.Pinned(); !at.IsZero() {
+			n.core.Ledger.Pin(at, n.now+shardwire.PinLease)
+		}
+	}
+	n.core.Ledger.Trim(n.now, timestamp.Timestamp{}, 1+n.IntN(2))
 }
 
 func (n *node) killBackend() {

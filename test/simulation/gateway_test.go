@@ -19,10 +19,13 @@ type gateway struct {
 	links    []*conn
 	clock    timestamp.Timestamp
 	lastTick uint64
+	schema   uint64
 	sessions []*session
 }
 
-func (w *world) newGateway() *gateway { return &gateway{links: make([]*conn, w.shape.shards)} }
+func (w *world) newGateway() *gateway {
+	return &gateway{links: make([]*conn, w.shape.shards), schema: 1}
+}
 
 // linked returns the link to a shard, or nil if there is none and the shard has no primary.
 func (s *session) linked(shard int) *conn {
@@ -36,6 +39,12 @@ func (s *session) linked(shard int) *conn {
 	c := &conn{world: s.world, node: n, near: side{on: &g.process}, far: side{on: &n.process}}
 	g.links[shard], n.conns = c, append(n.conns, c)
 	return c
+}
+
+// reloadCatalog follows a stale schema.
+func (s *session) reloadCatalog() {
+	s.sleep(s.about(s.shape.network))
+	s.gateway.schema = s.primaries[0].db.schema(alterations)
 }
 
 // env is a session as its attempt.Attempt sees it.

@@ -66,8 +66,12 @@ type result struct {
 	inner               []*result
 	// sent is the moment at which the client sent the op, and shown that at which it got this, or zero.
 	sent, shown int
+	// planned is the schema version that it was planned for, and altered that at which its table had last changed.
+	planned, altered uint64
 	// final says that its trip has not ended the transaction with an error.
 	final bool
+	// fetched says that it comes from a cursor, which was opened before the results ahead of it.
+	fetched bool
 }
 
 type grant struct {
@@ -152,15 +156,12 @@ func (w *world) noteRan(r *result) {
 	}
 }
 
-// noteUnlocked follows the rollback of a transaction in PostgreSQL.
+// noteUnlocked follows a loss of locks that the gateway cannot know of in time: with a backend, or a link that the node gives up first.
 func (h *history) noteUnlocked(x *xact) {
-	var t *try
-	if x.gid != nil {
-		t = h.tries[x.gid.Attempt]
-	} else {
-		t = h.tries[x.owner.Request.Attempt]
+	if x.owner == nil || x.xid == 0 {
+		return
 	}
-	if x.xid != 0 && t.unlocked == 0 {
+	if t := h.tries[x.owner.Request.Attempt]; t.unlocked == 0 {
 		t.unlocked = h.moment()
 	}
 }
@@ -198,12 +199,13 @@ func (w *world) noteTold(txn *transaction, err error, took time.Duration) {
 		w.counts[failed]++
 		txn.aborted = true
 	}
-	if w.counts[struck] == 0 && took > stall {
-		w.logf("%s has stalled for %v: %v", txn, took, err)
+	if calm := w.counts[struck] == 0 && w.shape.jitter == 0 && w.shape.backends > fewBackends && w.shape.meddling == 0; calm && took > stall {
+		w.broke(promptness, "%s has taken %v, with nothing wrong", txn, took)
 	}
 }
 
-const stall = 3 * time.Second
+// stall is less than the timeouts that end a wait which nothing else would.
+const stall = 900 * time.Millisecond
 
 func (h *history) noteCommitted(txn *transaction) {
 	if txn.committedBy == 0 {
@@ -231,11 +233,12 @@ const (
 	moved
 	struck
 	lostRecords
-	stalled
+	replanned
+	recalled
 	countKinds
 )
 
 var countNames = [countKinds]string{
 	"commits", "errors", "unknown outcomes", "silent retries", "rollbacks to savepoints", "commits settled after a lost answer",
-	"lookups", "snapshots moved by a shard", "faults", "WAL records lost", "stalls",
+	"lookups", "snapshots moved by a shard", "faults", "WAL records lost", "batches planned again", "reads from the cache",
 }

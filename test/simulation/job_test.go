@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"encoding/binary"
 	"slices"
 	"strconv"
 	"time"
@@ -49,6 +48,11 @@ func (b *branch) disturbance() *core.Failure {
 
 func (b *branch) runJob(*task) {
 	job, result := &b.Job, &b.Result
+	if b.recall() {
+		b.job = nil
+		b.report(core.Event{Kind: core.Ran})
+		return
+	}
 	b.work()
 	switch job.Begin {
 	case core.BeginOwn:
@@ -98,11 +102,37 @@ func (b *branch) runShared() {
 	b.begin()
 	b.job.executing = true
 	b.Result.Again = b.runStatement(0) != nil || b.chance(0.05)
+	b.work()
 	b.endXact()
 	b.backend = nil
 	if b.Result.Again {
 		b.rows, b.Result.Outputs, b.Result.Empty = nil, 0, nil
+	} else if r := b.readResults(b.rows)[0]; r.op != nil {
+		b.cache[r.op.row] = cached{r, b.Job.Stamp}
 	}
+}
+
+type cached struct {
+	*result
+	stamp commit.Stamp
+}
+
+// recall answers a shared read with the last one's rows, if the ledger allows it.
+func (b *branch) recall() bool {
+	if b.Job.Begin != core.BeginShared || !b.Job.MayRecall {
+		return false
+	}
+	s := &b.Job.Statements[0]
+	o := b.opOf(s)
+	c := b.cache[o.row]
+	if c.result == nil || c.planned != b.Request.Schema || !b.core.Ledger.Untouched(&s.Access, c.stamp) {
+		return false
+	}
+	r := &result{op: o, by: b.tries[b.Request.Attempt], saw: c.saw, planned: c.planned, altered: b.db.schema(o.row.table)}
+	b.noteRan(r)
+	b.rows, b.Result.Outputs = appendResult(nil, b.register(r), false), 1
+	b.counts[recalled]++
+	return true
 }
 
 func (b *branch) runPipeline() {
@@ -161,7 +191,7 @@ func (b *branch) runStatements() *core.Failure {
 
 // runStatement adds a statement's result to the rows, as its number in the history.
 func (b *branch) runStatement(position int) (f *core.Failure) {
-	s, r := &b.Job.Statements[position], &result{by: b.tries[b.Request.Attempt]}
+	s, r := &b.Job.Statements[position], &result{by: b.tries[b.Request.Attempt], planned: b.Request.Schema}
 	bound := func() {
 		if position == b.Job.Watched {
 			j := b.job
@@ -174,7 +204,7 @@ func (b *branch) runStatement(position int) (f *core.Failure) {
 	case b.backend.failed && s.Options&shardwire.Rewinds == 0:
 		f = sqlFailure("25P02", "current transaction is aborted")
 	case len(s.Bind) > 0:
-		r.op = b.ops[binary.BigEndian.Uint32(s.Bind)]
+		r.op = b.opOf(s)
 		f = b.execute(r, bound)
 	case s.SQL == "SELECT":
 		b.takeSnapshot()
@@ -300,6 +330,9 @@ func (b *branch) commit(x *xact, flushes bool) {
 	if flushes {
 		result.LSN = b.db.flushed
 	}
+	if b.Job.ChangesSchema {
+		result.Schema = b.db.schema(alterations)
+	}
 }
 
 func (b *branch) runOwn() {
@@ -317,7 +350,6 @@ func (b *branch) runOwn() {
 		b.db.logEnd(x, false)
 		b.flush()
 		b.db.end(x, false)
-		b.noteUnlocked(x)
 		result.Ended = true
 	}
 }

@@ -13,8 +13,6 @@ import (
 	"github.com/sluicedb/sluice/internal/txid"
 )
 
-const schemaVersion = 1
-
 // node is one term of a shard's primary. It carries out a core.Core's effects, and decides nothing.
 type node struct {
 	*world
@@ -27,6 +25,7 @@ type node struct {
 	ringsAt  time.Duration
 	conns    []*conn
 	branches []*branch
+	cache    map[rowID]cached
 
 	// replication runs the standby's side. Replicated is how far the standby has the WAL, and durable how far the node knows so.
 	replication         process
@@ -40,7 +39,7 @@ type node struct {
 
 // startTerm gives a shard a new primary, which has this much of the WAL.
 func (w *world) startTerm(shard int, term uint64, log []record, delay time.Duration) *node {
-	n := &node{world: w, shard: shard, term: term, db: recoverFrom(log)}
+	n := &node{world: w, shard: shard, term: term, db: recoverFrom(log), cache: map[rowID]cached{}}
 	n.replicated = n.db.lsn() // a term serves only once its standby has caught up
 	w.after(&n.process, delay, func() { w.askTick(&n.process, n.start) })
 	return n
@@ -48,7 +47,7 @@ func (w *world) startTerm(shard int, term uint64, log []record, delay time.Durat
 
 func (n *node) start(tick timestamp.Timestamp) {
 	n.logf("shard %d starts term %d at %v", n.shard, n.term, tick)
-	config := core.Config{Term: n.term, Schema: schemaVersion, Backends: n.shape.backends, Leased: n.leased}
+	config := core.Config{Term: n.term, Schema: n.db.schema(alterations), Backends: n.shape.backends, Leased: n.leased}
 	n.core = core.New(config, commit.NewLedger(tick, n.db.mark(), 0))
 	n.core.Pace(n.shape.epoch)
 	for _, x := range slices.Clone(n.db.active) {

@@ -20,11 +20,13 @@ const (
 	insert
 	lockAdvisory
 	lockTable
+	// alter is ALTER TABLE, by one who has the schema's lock.
+	alter
 	// callCode calls a function that runs the body's statements.
 	callCode
 )
 
-var verbs = [...]string{"read", "lock rows", "update", "delete", "insert", "lock advisory", "lock table", "call"}
+var verbs = [...]string{"read", "lock rows", "update", "delete", "insert", "lock advisory", "lock table", "alter", "call"}
 
 // op is one shard's part of a client's statement.
 type op struct {
@@ -44,10 +46,13 @@ type op struct {
 func (o *op) String() string { return fmt.Sprint(verbs[o.verb], " ", o.row) }
 
 func (r rowID) String() string {
-	return fmt.Sprintf("%s[%d,%d]", [...]string{"accounts", "tickets", "notifications", "outcomes", "advisory"}[r.table], r.key, r.n)
+	return fmt.Sprintf("%s[%d,%d]", [...]string{"accounts", "tickets", "notifications", "outcomes", "alterations", "advisory"}[r.table], r.key, r.n)
 }
 
 func (o *op) writes() bool { return o.verb == update || o.verb == remove || o.verb == insert }
+
+// utility reports whether it is sent by itself.
+func (o *op) utility() bool { return o.verb == lockTable || o.verb == alter }
 
 // searches reports whether its result depends on a snapshot.
 func (o *op) searches() bool { return o.verb <= remove }
@@ -72,6 +77,8 @@ func (o *op) tableLock() lock {
 
 func (o *op) bind() []byte { return binary.BigEndian.AppendUint32(nil, uint32(o.id)) }
 
+func (h *history) opOf(s *shardwire.Statement) *op { return h.ops[binary.BigEndian.Uint32(s.Bind)] }
+
 func mix(n int) uint64 { return uint64(n+1) * 0x9e3779b97f4a7c15 }
 
 func (r rowID) hash() uint64 { return mix(r.n<<16+r.key<<4+int(r.table)) >> 8 }
@@ -82,7 +89,7 @@ func (o *op) access() shardwire.Access {
 	if o.pointed() && o.verb != callCode && !o.step {
 		a.Row = shardwire.RowOf(0, o.row.hash())
 	}
-	a.Proved = !o.unproved && o.verb != lockAdvisory && o.verb != lockTable
+	a.Proved = !o.unproved && o.verb != lockAdvisory && o.verb != lockTable && o.verb != alter
 	a.Pointed = a.Proved && a.Row != 0
 	if a.Keys.All = !a.Proved || o.row.key == all; !a.Keys.All {
 		a.Keys.Hashes = []uint64{mix(o.row.key)}
@@ -108,7 +115,7 @@ func (o *op) statement() attempt.Statement {
 	switch o.verb {
 	case read:
 		s.Effect = shardwire.Reads
-	case callCode, lockTable:
+	case callCode, lockTable, alter:
 		s.Effect = shardwire.RunsCode
 	}
 	return attempt.Statement{Statement: s, Shard: o.shard, Joined: o.joined}
@@ -121,14 +128,21 @@ type trip struct {
 	commits bool
 	// guarded is run inside a savepoint, to which it goes back after an error, or anyway if undone.
 	guarded, undone bool
+	// cursor is a read whose results are taken only at the transaction's end.
+	cursor bool
 }
 
 func (t *trip) ops() []*op { return slices.Concat(t.batches...) }
 
-func (t *trip) plan(i int) attempt.Batch {
-	b := attempt.Batch{Schema: schemaVersion, More: i+1 < len(t.batches), LocksTables: t.batches[i][0].verb == lockTable}
+// plan returns batch i from one of its statements on.
+func (t *trip) plan(i, from int, schema uint64) attempt.Batch {
+	ops := t.batches[i][from:]
+	b := attempt.Batch{Schema: schema, More: i+1 < len(t.batches), LocksTables: ops[0].verb == lockTable, Pauses: t.cursor}
 	b.Commit = t.commits && !b.More
-	for _, o := range t.batches[i] {
+	if ops[0].verb == alter {
+		b.Schema, b.Flags = 0, shardwire.ChangesSchema
+	}
+	for _, o := range ops {
 		b.Statements = append(b.Statements, o.statement())
 	}
 	for _, o := range slices.Concat(t.batches[i+1:]...) {

@@ -240,7 +240,7 @@ func (o *order) addLockRule(t *try, tries []*try) {
 			known := slices.Clip(holders)
 			for _, part := range r.flat() {
 				for _, row := range o.searched(part) {
-					if known == nil || !r.final || t.doomed() && part.reached != nil {
+					if known == nil || !r.final || r.fetched || t.doomed() && part.reached != nil {
 						break
 					}
 					later := o.add("sight after a lock", t, part.op)
@@ -301,7 +301,7 @@ func (o *order) checkOwnWrites(t *try) {
 				if slices.Contains(t.undone, r.op) { // it may see a later one, which is gone too
 					sees = slices.ContainsFunc(part.saw, func(w *write) bool { return w.row == mine.row && w.by == t })
 				}
-				if latest && looked && !sees {
+				if latest && looked && !sees && !r.fetched {
 					o.world.broke(snapshots, "%s does not see its own write of %v", t, mine.row)
 				}
 			}

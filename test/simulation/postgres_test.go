@@ -32,6 +32,8 @@ const (
 	tickets
 	notifications
 	outcomes
+	// alterations has a row for each change of the schema.
+	alterations
 	// advisory holds no rows, and only names locks.
 	advisory
 )
@@ -51,6 +53,7 @@ type write struct {
 	by      *try
 	deletes bool
 	outcome *commit.Outcome
+	alters  table
 }
 
 type version struct {
@@ -234,6 +237,22 @@ func (db *database) successor(v version) (version, bool) {
 		return versions[i], true
 	}
 	return version{}, false
+}
+
+// schema returns the version at which a table last changed or, for alterations, the present one.
+func (db *database) schema(t table) uint64 {
+	version, changed := uint64(1), uint64(1)
+	for _, r := range db.log {
+		for _, w := range r.writes {
+			if w.row.table != alterations || !r.commits || db.find(nil, db.snapshot(), w.row).write != w {
+				continue
+			}
+			if version++; t == alterations || t == w.alters {
+				changed = version
+			}
+		}
+	}
+	return changed
 }
 
 // mark is pg_current_snapshot().

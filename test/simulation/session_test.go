@@ -3,11 +3,9 @@ package simulation
 import (
 	"cmp"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/gateway/txn/attempt"
-	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
@@ -22,7 +20,8 @@ type session struct {
 	options attempt.Options
 	ringsAt time.Duration
 
-	try *try
+	try    *try
+	cursor *run
 	// answers has the results of each call that have come, and exposed says that the client has seen one.
 	answers  map[*attempt.Call][]*result
 	exposed  bool
@@ -38,9 +37,16 @@ func (s *session) transact(txn *transaction) error {
 		s.options, s.try = begun, s.newTry(txn, s.core.ID())
 		err := s.attempt(txn)
 		s.logf("%s ends: %v", s.try, err)
+		if s.cursor != nil {
+			s.core.Drop(&s.cursor.Run)
+			s.cursor = nil
+		}
 		restart, ok := errors.AsType[*attempt.RestartError](err)
 		if !ok {
 			return err
+		}
+		if restart.Cause == attempt.Transient {
+			s.reloadCatalog()
 		}
 		pause, _, again := s.core.Backoff(restart)
 		if !again {
@@ -67,6 +73,9 @@ func (s *session) attempt(txn *transaction) error {
 			s.sleep(s.about(s.shape.thinking))
 		}
 	}
+	if err := s.fetch(); err != nil {
+		return s.abort(err)
+	}
 	if txn.rollsBack {
 		return s.abort(attempt.ErrEnded)
 	}
@@ -78,6 +87,15 @@ func (s *session) attempt(txn *transaction) error {
 	}
 	s.endTrip()
 	return nil
+}
+
+func (s *session) fetch() error {
+	r := s.cursor
+	if r == nil {
+		return nil
+	}
+	s.cursor = nil
+	return s.giveUp(r, s.read(r))
 }
 
 func (s *session) endTrip() {
@@ -164,147 +182,4 @@ func (s *session) makeTrip(trip *trip) error {
 		s.counts[rewound]++
 	}
 	return cmp.Or(s.start(func() { refused = s.core.Release(name) }), refused)
-}
-
-func (s *session) runBatches(trip *trip) error {
-	sent := s.moment()
-	if trip.commits {
-		s.try.commitSent = sent
-	}
-	for i := range trip.batches {
-		if err := s.runBatch(trip, i, sent); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (s *session) runBatch(trip *trip, i, sent int) error {
-	ops := trip.batches[i]
-	run := &attempt.Run{Batch: trip.plan(i), Alone: true}
-	if slices.ContainsFunc(ops, (*op).writes) {
-		s.options.Flags |= shardwire.Record
-	}
-	s.awaitPrimaries(ops)
-	if !s.core.Started() {
-		if err := s.open(run); err != nil {
-			return err
-		}
-	}
-	var refused error
-	if err := cmp.Or(s.start(func() { refused = s.core.Send(run) }), refused); err != nil {
-		return err
-	}
-	err := s.read(run, sent)
-	if err != nil {
-		if !s.core.Fail(err) {
-			s.core.Abort(err)
-		}
-		s.core.Drop(run)
-	}
-	return err
-}
-
-func (s *session) awaitPrimaries(ops []*op) {
-	const poll = 20 * time.Millisecond
-	for !s.core.HasStreams() && slices.ContainsFunc(ops, func(o *op) bool { return s.linked(o.shard) == nil }) {
-		s.sleep(poll)
-	}
-}
-
-// open queues for rows, and guesses whether the transaction will need a snapshot.
-func (s *session) open(run *attempt.Run) error {
-	if s.core.PlanTurns(&run.Batch, run.Commit && s.chance(0.3)) != nil {
-		if err := cmp.Or(s.operate(s.core.Queue), s.core.Result()); err != nil {
-			return err
-		}
-	}
-	// Statements share habits, so any may be given the guess.
-	run.Late = (run.Commit || s.options.Level == attempt.RepeatableRead && run.Statements[0].Changes() && run.Exempt()) && s.chance(s.shape.late)
-	return nil
-}
-
-// read takes in a Run's results, wave by wave.
-func (s *session) read(run *attempt.Run, sent int) error {
-	for from := 0; from < len(run.Statements); {
-		var to int
-		var failure error
-		if from > 0 {
-			failure = s.start(func() { s.core.Continue(run) })
-		}
-		if failure != nil {
-			return failure
-		}
-		err := s.wait(func() bool {
-			to, failure = run.Released()
-			return to > from || failure != nil
-		})
-		if err != nil || to == from {
-			return cmp.Or(err, failure)
-		}
-		if err := s.readWave(run, from, to, sent); err != nil {
-			return err
-		}
-		from = to
-	}
-	return nil
-}
-
-func (s *session) readWave(run *attempt.Run, from, to, sent int) error {
-	// ends lists the results that each call has brought, which a commit's may have to get from its outcome row.
-	ends := func(c *attempt.Call) []*result {
-		stored := s.readResults(c.Stored)
-		return slices.Concat(s.answers[c], stored[min(c.Prefix-c.Completed, len(stored)):])
-	}
-	// fails returns the error that stops statement i. One in a later statement waits its turn, unless it is a restart.
-	fails := func(i int) error {
-		for j := from; j < to; j++ {
-			c := run.Call(j)
-			lacks := len(ends(c)) <= position(run, j) || j == c.Last && !c.Commits()
-			if c.Finished() && c.Err != nil && lacks && (attempt.IsRestart(c.Err) || run.Step(j) <= run.Step(i)) {
-				return c.Err
-			}
-		}
-		return nil
-	}
-	for i := from; i < to; i++ {
-		c, taken := run.Call(i), false
-		err := s.wait(func() bool {
-			if results := ends(c); !taken && len(results) > position(run, i) {
-				taken = true
-				s.take(results[position(run, i)], run.Statements[i], sent)
-			}
-			return c.Finished() || taken && i < c.Last || fails(i) != nil
-		})
-		if ended := taken && (i < c.Last || c.Finished() && (c.Err == nil || c.Commits())); err == nil && ended {
-			continue
-		}
-		if err = cmp.Or(err, fails(i)); err == nil {
-			s.broke(protocol, "%s has no result for statement %d, and no error", s.try, i)
-			err = attempt.ErrFailed
-		}
-		return err
-	}
-	return nil
-}
-
-// position returns statement i's place in its call.
-func position(run *attempt.Run, i int) (n int) {
-	for j := run.Call(i).First; j != i; j = run.Following(j) {
-		n++
-	}
-	return n
-}
-
-// take gives the client a result, at once if the gateway's buffer happens to be full.
-func (s *session) take(r *result, statement attempt.Statement, sent int) {
-	if r.op == nil || !slices.Equal(r.op.bind(), statement.Bind) || r.by != s.try {
-		s.broke(protocol, "%s got the result of another statement", s.try)
-		return
-	}
-	r.sent = sent
-	s.try.results = append(s.try.results, r)
-	if s.chance(s.shape.streaming) {
-		s.show()
-	}
 }

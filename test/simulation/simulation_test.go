@@ -62,6 +62,9 @@ func simulate(seed uint64, trace io.Writer) (w *world) {
 	if !w.runOut() {
 		return w
 	}
+	for _, g := range w.gateways {
+		g.schema = w.primaries[0].db.schema(alterations)
+	}
 	w.addClient(1, lastScript)
 	if !w.runOut() {
 		return w

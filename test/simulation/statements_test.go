@@ -45,7 +45,9 @@ func (b *branch) abort() {
 func (b *branch) endXact() {
 	if be := b.backend; be != nil && be.xact != nil {
 		b.db.end(be.xact, false)
-		b.noteUnlocked(be.xact)
+		if b.killed || b.stream.side.deaf {
+			b.noteUnlocked(be.xact)
+		}
 		be.xact = nil
 	}
 }
@@ -125,10 +127,15 @@ func (b *branch) execute(r *result, bound func()) *core.Failure {
 		return b.lock(r, lock{o.row, o.mode})
 	}
 	b.takeSnapshot() // the planner's
+	if o.verb == alter {
+		bound()
+		return b.alter(r)
+	}
 	if o.verb != callCode && o.verb != lockAdvisory {
 		if f := b.lock(r, o.tableLock()); f != nil {
 			return f
 		}
+		r.altered = b.db.schema(o.row.table)
 	}
 	b.work()
 	s := b.takeSnapshot()
@@ -150,9 +157,17 @@ func (b *branch) execute(r *result, bound func()) *core.Failure {
 	return b.search(r, s)
 }
 
+func (b *branch) alter(r *result) *core.Failure {
+	f := b.lock(r, lock{r.op.row, accessExclusive})
+	if f == nil {
+		b.put(r, &write{row: rowID{alterations, b.shard, b.moment()}, by: r.by, alters: r.op.row.table})
+	}
+	return f
+}
+
 func (b *branch) callCode(r *result) *core.Failure {
 	for _, o := range r.op.body {
-		inner := &result{op: o, by: r.by}
+		inner := &result{op: o, by: r.by, planned: r.planned}
 		r.inner = append(r.inner, inner)
 		if f := b.execute(inner, func() {}); f != nil {
 			return f

@@ -23,7 +23,7 @@ func (t *try) String() string {
 func (w *write) String() string { return fmt.Sprintf("%v by %v, deleted %v", w.row, w.by, w.deletes) }
 
 func (t trip) String() string {
-	return fmt.Sprintf("%v commits=%v guarded=%v undone=%v;", t.batches, t.commits, t.guarded, t.undone)
+	return fmt.Sprintf("%v commits=%v guarded=%v undone=%v cursor=%v;", t.batches, t.commits, t.guarded, t.undone, t.cursor)
 }
 
 func (s script) String() string {

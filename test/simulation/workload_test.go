@@ -21,14 +21,17 @@ type shape struct {
 	workloads                                    []workload
 }
 
+// fewBackends is less than the clients can want at once.
+const fewBackends = 4
+
 func (w *world) chooseShape() shape {
 	const us, ms = time.Microsecond, time.Millisecond
 	s := shape{
-		shards: oneOf(w, 1, 2, 2, 2, 3, 3), keys: oneOf(w, 2, 3, 4, 6), backends: oneOf(w, 4, 64, 64, 64),
+		shards: oneOf(w, 1, 2, 2, 2, 3, 3), keys: oneOf(w, 2, 3, 4, 6), backends: oneOf(w, fewBackends, 64, 64, 64),
 		network: oneOf(w, 20*us, 100*us, 500*us), work: oneOf(w, 10*us, 50*us, 300*us), disk: oneOf(w, 50*us, 500*us),
 		wakeUp: oneOf(w, us, 50*us), thinking: oneOf(w, 10*us, 300*us, 2*ms),
 		epoch: oneOf(w, 0, ms, 4*ms), outage: oneOf(w, 100*ms, 100*ms, 2*time.Second, 12*time.Second),
-		jitter: oneOf(w, 0.02, 0.1, 0.2), streaming: oneOf(w, 0, 0.02, 0.3), late: oneOf(w, 0, 0.5, 1),
+		jitter: oneOf(w, 0, 0.02, 0.1, 0.2, 0.2), streaming: oneOf(w, 0, 0.02, 0.3), late: oneOf(w, 0, 0.5, 1),
 		meddling: oneOf(w, 0, 0.05, 0.2), faultRate: oneOf(w, 0.001, 0.004),
 	}
 	for range 3 {
@@ -55,7 +58,7 @@ type statement []*op
 // workload returns the statements of a transaction.
 type workload func(*world) []statement
 
-var workloads = []workload{transfer, transfer, audit, audit, sale, sale, storedSale, readThenWrite, openOrClose, sweep, notify, anything}
+var workloads = []workload{transfer, transfer, audit, audit, sale, sale, storedSale, readThenWrite, openOrClose, sweep, notify, anything, migration}
 
 func (w *world) key() int { return w.IntN(w.shape.keys) }
 
@@ -163,6 +166,14 @@ func notify(w *world) []statement {
 	return append([]statement{w.do(insert, w.newRow(notifications, w.key()))}, transfer(w)...)
 }
 
+func migration(w *world) []statement {
+	if w.chance(0.5) {
+		return anything(w)
+	}
+	const schemaLock = 6 // on shard 0, however many there are
+	return []statement{w.do(lockAdvisory, rowID{advisory, schemaLock, 0}), w.do(alter, wholeTable(oneOf(w, accounts, tickets)))}
+}
+
 func anything(w *world) (list []statement) {
 	for range 2 + w.IntN(4) {
 		from := oneOf(w, transfer, audit, sale, storedSale, openOrClose, sweep)(w)
@@ -178,27 +189,34 @@ func anyScript(w *world) script {
 	if w.chance(0.05) {
 		s.lockTimeout = w.upTo(5*time.Millisecond) + 1
 	}
-	if one := oneOf(w, statements...); w.chance(0.15) && one[0].verb != lockTable {
+	if one := oneOf(w, statements...); w.chance(0.15) && !one[0].utility() {
 		return script{level: attempt.Autocommit, prefersCommitted: w.chance(0.5), trips: []trip{{batches: w.inSteps(one), commits: true}}}
 	}
 	together, guards := oneOf(w, 0, 0.5, 1), w.chance(0.15)
 	for i, parts := range statements {
 		batches := w.inSteps(parts)
-		alone := len(batches) > 1 || parts[0].verb == lockTable
+		alone := len(batches) > 1 || parts[0].utility()
 		if i > 0 && !alone && w.chance(together) && s.trips[len(s.trips)-1].takesMore() {
 			last := s.trips[len(s.trips)-1].batches
 			last[0] = append(last[0], parts...)
 			continue
 		}
-		guarded := guards && w.chance(0.5)
+		guarded := guards && parts[0].verb != alter && w.chance(0.5)
 		s.trips = append(s.trips, trip{batches: batches, guarded: guarded, undone: guarded && w.chance(0.5)})
 	}
+	if first := &s.trips[0]; len(s.trips) > 1 && s.level == attempt.RepeatableRead && !guards && first.onlyReads() {
+		first.cursor = w.chance(0.3)
+	}
 	last := &s.trips[len(s.trips)-1]
-	last.commits = !s.rollsBack && !last.guarded && last.batches[0][0].verb != lockTable && w.chance(max(together, 0.2))
+	last.commits = !s.rollsBack && !s.trips[0].cursor && !last.guarded && !last.batches[0][0].utility() && w.chance(max(together, 0.2))
 	return s
 }
 
-func (t *trip) takesMore() bool { return len(t.batches) == 1 && t.batches[0][0].verb != lockTable }
+func (t *trip) onlyReads() bool {
+	return len(t.batches) == 1 && !slices.ContainsFunc(t.batches[0][1:], func(o *op) bool { return !o.joined }) && t.batches[0][0].verb == read
+}
+
+func (t *trip) takesMore() bool { return len(t.batches) == 1 && !t.batches[0][0].utility() }
 
 // inSteps may turn a read into the first step of a statement such as a join, or INSERT ... SELECT.
 func (w *world) inSteps(first statement) [][]*op {
