@@ -31,6 +31,8 @@ const (
 	progress check = "progress"
 	// promptness: with nothing wrong, no cycle of waits is left to a timeout.
 	promptness check = "promptness"
+	// solitude: and a lone client is never told to restart.
+	solitude check = "solitude"
 	// schemas: no statement runs on a table that has changed since it was planned.
 	schemas check = "schemas"
 	// protocol: neither machine panics, or gives the other, PostgreSQL or a client what it cannot use.
@@ -143,7 +145,7 @@ func (w *world) checkEffects(t *truth, try *try) {
 			w.broke(atomicity, "%s has committed without one of its statements", try)
 		}
 		for _, r := range try.results {
-			if try.ran[r.op] != r {
+			if r.op.verb != read && try.ran[r.op] != r {
 				w.broke(atomicity, "%s was given a result of %v that it did not commit", try, r.op)
 			}
 		}

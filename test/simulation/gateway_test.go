@@ -24,7 +24,7 @@ type gateway struct {
 }
 
 func (w *world) newGateway() *gateway {
-	return &gateway{links: make([]*conn, w.shape.shards), schema: 1}
+	return &gateway{links: make([]*conn, w.shape.shards), schema: 1, clock: timestamp.Timestamp{Tick: w.lastTick}}
 }
 
 // linked returns the link to a shard, or nil if there is none and the shard has no primary.

@@ -199,8 +199,14 @@ func (w *world) noteTold(txn *transaction, err error, took time.Duration) {
 		w.counts[failed]++
 		txn.aborted = true
 	}
-	if calm := w.counts[struck] == 0 && w.shape.jitter == 0 && w.shape.backends > fewBackends && w.shape.meddling == 0; calm && took > stall {
+	if w.counts[struck] > 0 || w.shape.meddling > 0 || w.shape.jitter > 0 || w.shape.backends == fewBackends {
+		return
+	}
+	if took > stall {
 		w.broke(promptness, "%s has taken %v, with nothing wrong", txn, took)
+	}
+	if w.shape.clients == 1 && attempt.IsRestart(err) && w.primaries[0].db.schema(alterations) == 1 {
+		w.broke(solitude, "%s is alone, and fails with %v", txn, err)
 	}
 }
 

@@ -56,8 +56,8 @@ func simulate(seed uint64, trace io.Writer) (w *world) {
 		}
 	}()
 	w.setUp()
-	for range 2 + w.IntN(5) {
-		w.addClient(2+w.IntN(5), anyScript)
+	for range w.shape.clients {
+		w.addClient(w.shape.transactions, anyScript)
 	}
 	if !w.runOut() {
 		return w
@@ -86,7 +86,7 @@ func rethrow() {
 func (w *world) setUp() {
 	w.shape = w.chooseShape()
 	w.faults.left = oneOf(w, 0, 1, 3, 6)
-	w.faults.over = w.faults.left == 0
+	w.faults.over = w.faults.left == 0 || w.shape.faultRate == 0
 	w.logf("%+v", w.shape)
 	for shard := range w.shape.shards {
 		load := record{xid: 3, commits: true}
@@ -96,6 +96,9 @@ func (w *world) setUp() {
 			}
 		}
 		w.primaries = append(w.primaries, w.startTerm(shard, 1, []record{load}, 0))
+	}
+	for len(w.queue) > 0 {
+		w.step()
 	}
 	w.gateways = []*gateway{w.newGateway(), w.newGateway()}
 }

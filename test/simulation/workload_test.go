@@ -11,6 +11,7 @@ import (
 // or one slow part, reaches corners that an even mix would not.
 type shape struct {
 	shards, keys, backends int
+	clients, transactions  int
 	// The usual times of a message, a step in PostgreSQL, a flush, a goroutine's wake-up and a client's pause.
 	network, work, disk, wakeUp, thinking time.Duration
 	epoch, outage                         time.Duration
@@ -33,6 +34,11 @@ func (w *world) chooseShape() shape {
 		epoch: oneOf(w, 0, ms, 4*ms), outage: oneOf(w, 100*ms, 100*ms, 2*time.Second, 12*time.Second),
 		jitter: oneOf(w, 0, 0.02, 0.1, 0.2, 0.2), streaming: oneOf(w, 0, 0.02, 0.3), late: oneOf(w, 0, 0.5, 1),
 		meddling: oneOf(w, 0, 0.05, 0.2), faultRate: oneOf(w, 0.001, 0.004),
+	}
+	s.clients, s.transactions = 2+w.IntN(5), 2+w.IntN(5)
+	if w.chance(0.05) {
+		s.clients, s.transactions, s.backends = 1, 30, 64
+		s.jitter, s.meddling, s.faultRate, s.streaming = 0, 0, 0, 0
 	}
 	for range 3 {
 		s.levels = append(s.levels, oneOf(w, attempt.RepeatableRead, attempt.RepeatableRead, attempt.ReadCommitted))
@@ -58,7 +64,10 @@ type statement []*op
 // workload returns the statements of a transaction.
 type workload func(*world) []statement
 
-var workloads = []workload{transfer, transfer, audit, audit, sale, sale, storedSale, readThenWrite, openOrClose, sweep, notify, anything, migration}
+var workloads = []workload{
+	transfer, transfer, audit, audit, sale, sale, storedSale, lockedUpdate,
+	readThenWrite, openOrClose, sweep, notify, anything, migration,
+}
 
 func (w *world) key() int { return w.IntN(w.shape.keys) }
 
@@ -129,6 +138,11 @@ func sale(w *world) (list []statement) {
 	}
 	count := w.do(read, oneOf(w, ticketsOf(event), ticketsOf(event), wholeTable(tickets)))
 	return append(list, w.anyLock(), count, w.do(insert, w.newRow(tickets, event)))
+}
+
+// lockedUpdate may find no row under its lock.
+func lockedUpdate(w *world) []statement {
+	return []statement{w.anyLock(), w.do(update, account(w.key()))}
 }
 
 // storedSale does the same inside a function.
@@ -204,7 +218,9 @@ func anyScript(w *world) script {
 		guarded := guards && parts[0].verb != alter && w.chance(0.5)
 		s.trips = append(s.trips, trip{batches: batches, guarded: guarded, undone: guarded && w.chance(0.5)})
 	}
-	if first := &s.trips[0]; len(s.trips) > 1 && s.level == attempt.RepeatableRead && !guards && first.onlyReads() {
+	// An open cursor has a backend of its own, so its transaction would deadlock with itself over a table's lock.
+	plain := !guards && !slices.ContainsFunc(statements, func(s statement) bool { return s[0].utility() })
+	if first := &s.trips[0]; len(s.trips) > 1 && s.level == attempt.RepeatableRead && plain && first.onlyReads() {
 		first.cursor = w.chance(0.3)
 	}
 	last := &s.trips[len(s.trips)-1]
