@@ -20,6 +20,7 @@ type run struct {
 
 func (s *session) runBatches(trip *trip) error {
 	sent := s.moment()
+	s.try.tripSent = sent
 	if trip.commits {
 		s.try.commitSent = sent
 	}

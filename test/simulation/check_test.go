@@ -169,7 +169,10 @@ func (t *try) shown() []*result {
 }
 
 func (w *world) checkRevealed(t *truth, try *try) {
-	revealed := slices.Clone(try.hinted)
+	var revealed []*write
+	for _, r := range try.hints {
+		revealed = append(append(revealed, r.saw...), r.reached...)
+	}
 	for _, r := range try.shown() {
 		for _, part := range r.flat() {
 			revealed = append(append(revealed, part.observed()...), part.reached...)

@@ -48,10 +48,10 @@ type try struct {
 	results []*result
 	// undone were rolled back to a savepoint.
 	undone []*op
-	// hinted are the versions that errors have told the client of.
-	hinted []*write
-	// These are the moments of its start, of its COMMIT, and at which it first lost a row's lock.
-	began, commitSent, unlocked int
+	// hints are what constraints have found, and their errors have told the client.
+	hints []*result
+	// These are the moments of its start, its latest trip and its COMMIT, and that at which it first lost a row's lock.
+	began, tripSent, commitSent, unlocked int
 	// committed is set at the end, if its outcome row is there.
 	committed bool
 }
@@ -178,9 +178,11 @@ func (h *history) noteShown(t *try) {
 func (w *world) noteError(t *try, err error) {
 	w.noteShown(t)
 	switch e := sqlerr.From(err); e.Code {
-	case duplicateKey:
+	case duplicateKey, missingParent:
 		number, _ := strconv.Atoi(e.Detail)
-		t.hinted = append(t.hinted, w.results[number-1].reached...)
+		r := w.results[number-1]
+		r.sent, r.shown = t.tripSent, w.moment()
+		t.hints = append(t.hints, r)
 	case sqlerr.CodeCanceled, sqlerr.CodeUnknown, sqlerr.CodeOverloaded, attempt.ErrEnded.Code, "55P03":
 	default:
 		w.broke(protocol, "%s fails with %v", t, err)

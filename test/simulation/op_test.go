@@ -41,6 +41,8 @@ type op struct {
 	joined, unproved, large bool
 	// step is one of several in its statement, for which the planner names no row.
 	step bool
+	// parent reads the account that an insert's foreign key names.
+	parent *op
 }
 
 func (o *op) String() string { return fmt.Sprint(verbs[o.verb], " ", o.row) }
@@ -106,6 +108,9 @@ func (o *op) access() shardwire.Access {
 			a.Locks |= table
 		}
 	}
+	if o.parent != nil {
+		a.Refers = shardwire.Table(uint32(accounts))
+	}
 	a.Lockless = a.Proved && a.Locks == 0
 	return a
 }
@@ -144,6 +149,7 @@ func (t *trip) plan(i, from int, schema uint64) attempt.Batch {
 	}
 	for _, o := range ops {
 		b.Statements = append(b.Statements, o.statement())
+		b.ChecksKeys = b.ChecksKeys || o.parent != nil
 	}
 	for _, o := range slices.Concat(t.batches[i+1:]...) {
 		if s := o.statement(); !s.Blind() {

@@ -66,6 +66,7 @@ func (w *world) checkOrder(t *truth) {
 	for _, try := range tries {
 		o.addSnapshots(try)
 		o.addLockRule(try, tries)
+		o.addMissingParents(try)
 		o.checkOwnWrites(try)
 	}
 	checks := []check{snapshots, realTime, lockRule}
@@ -224,6 +225,29 @@ func (o *order) addRepeatable(t *try) {
 			for _, write := range part.reached {
 				if write.by != t && !doomed {
 					o.commits[write.by].before(snapshot, snapshots)
+				}
+			}
+		}
+	}
+}
+
+// addMissingParents requires that a foreign key's error is right at some point no earlier than the client's snapshot.
+func (o *order) addMissingParents(t *try) {
+	for _, r := range t.hints {
+		if r.op == nil {
+			continue
+		}
+		look := o.add("check of a foreign key", t, r.op)
+		o.observe(look, r, o.searched(r), realTime)
+		if t.level != attempt.RepeatableRead {
+			o.moments[r.sent].before(look, realTime)
+			continue
+		}
+		o.moments[t.began].before(look, realTime)
+		for _, earlier := range t.shown() {
+			for _, write := range earlier.observed() {
+				if earlier.shown < r.shown && write.by != t {
+					o.commits[write.by].before(look, realTime)
 				}
 			}
 		}

@@ -150,7 +150,10 @@ func (b *branch) execute(r *result, bound func()) *core.Failure {
 	case lockAdvisory:
 		return b.lock(r, lock{o.row, exclusive})
 	case insert:
-		return b.insert(r, &write{row: o.row, by: r.by})
+		if f := b.insert(r, &write{row: o.row, by: r.by}); f != nil || o.parent == nil {
+			return f
+		}
+		return b.checkKey(o.parent, r.by)
 	case callCode:
 		return b.callCode(r)
 	}
@@ -244,7 +247,18 @@ func (b *branch) insert(r *result, w *write) *core.Failure {
 	return nil
 }
 
-const duplicateKey = "23505"
+// checkKey looks for a parent row. It does not wait for one that is being inserted. Its lock is not modelled.
+func (b *branch) checkKey(parent *op, by *try) *core.Failure {
+	r := &result{op: parent, by: by}
+	if f := b.search(r, b.takeSnapshot()); f != nil || !r.empty() {
+		return f
+	}
+	f := sqlFailure(missingParent, "the key is not present")
+	f.Err.Detail = strconv.Itoa(b.register(r))
+	return f
+}
+
+const duplicateKey, missingParent = "23505", "23503"
 
 func (b *branch) put(r *result, w *write) {
 	b.db.put(b.backend.xact, w)

@@ -66,7 +66,7 @@ type workload func(*world) []statement
 
 var workloads = []workload{
 	transfer, transfer, audit, audit, sale, sale, storedSale, lockedUpdate,
-	readThenWrite, openOrClose, sweep, notify, anything, migration,
+	readThenWrite, openOrClose, adoption, sweep, notify, anything, migration,
 }
 
 func (w *world) key() int { return w.IntN(w.shape.keys) }
@@ -168,6 +168,18 @@ func readThenWrite(w *world) []statement {
 // openOrClose makes other statements find no row, or a duplicate.
 func openOrClose(w *world) []statement {
 	return append([]statement{w.do(oneOf(w, insert, insert, remove), account(w.key()))}, transfer(w)[:w.IntN(2)]...)
+}
+
+// adoption inserts a parent row, or a child of the last one, which may or may not have committed.
+func adoption(w *world) []statement {
+	other := w.do(update, account(w.key()))
+	if w.lastParent.n == 0 || w.chance(0.4) {
+		w.lastParent = w.newRow(accounts, w.key())
+		return []statement{other, w.do(insert, w.lastParent)}
+	}
+	child := w.do(insert, w.newRow(tickets, w.lastParent.key))
+	child[0].parent = w.do(read, w.lastParent)[0]
+	return []statement{other, w.do(oneOf(w, read, update), w.lastParent), child}[w.IntN(3):]
 }
 
 func sweep(w *world) []statement {

@@ -30,6 +30,7 @@ type world struct {
 	primaries, deposed []*node
 	gateways           []*gateway
 	clients            int
+	lastParent         rowID
 
 	faults faults
 	history
