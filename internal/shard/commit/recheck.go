@@ -129,6 +129,9 @@ func (l *Ledger) applyLockRule(s *Sight, f Findings) Verdict {
 		}
 	}
 	s.Floor = timestamp.Max(s.Floor, floor)
+	if s.Base != nil {
+		s.Base.reach = timestamp.Max(s.Base.reach, s.target())
+	}
 	return Go
 }
 

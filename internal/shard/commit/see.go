@@ -134,11 +134,21 @@ func (s *Sight) reads(e *Entry) bool {
 	return false
 }
 
+// refersTo reports whether e may have added a row that a statement's foreign key names.
+func (s *Sight) refersTo(e *Entry) bool {
+	for i := range s.parts {
+		if parents := s.parts[i].parents(); e.Changes(&parents, parents.Reads) {
+			return true
+		}
+	}
+	return false
+}
+
 // needs reports whether the statements' snapshot must show e, if e belongs in it. One that later
 // statements will use must also show the last holders of the locks that these take.
 func (s *Sight) needs(e *Entry) bool {
 	importing := s.Lasting && s.Way == Imported && s.Base == nil
-	return s.reads(e) || importing && slices.ContainsFunc(s.parts, func(p part) bool { return e.heldLockOf(&p.Touch) })
+	return s.reads(e) || s.refersTo(e) || importing && slices.ContainsFunc(s.parts, func(p part) bool { return e.heldLockOf(&p.Touch) })
 }
 
 // Await says Wait while a commit is pending that the statements must see, and then Go. It holds nobody up.

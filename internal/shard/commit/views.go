@@ -16,6 +16,8 @@ type Base struct {
 	At timestamp.Timestamp
 	// skipped were pending and may belong in it, but it does not show them.
 	skipped []*Entry
+	// reach is the latest timestamp whose commits the branch's statements have had to see.
+	reach timestamp.Timestamp
 }
 
 type pin struct {
@@ -78,6 +80,15 @@ func (l *Ledger) HistoryLen() int { return l.history.Len() }
 
 // SchemaChangedAfter reports whether the schema has changed since the snapshot at s.
 func (l *Ledger) SchemaChangedAfter(s timestamp.Timestamp) bool { return s.Less(l.schemaAt) }
+
+// LacksParents reports whether a foreign key of what a branch has written may name a row that it should see, and that b does not show.
+func (l *Ledger) LacksParents(b *Base, f *Footprint) bool {
+	return slices.ContainsFunc(f.touches, func(t Touch) bool {
+		parents := t.parents()
+		return l.lacks(b, &parents, b.reach) ||
+			slices.ContainsFunc(l.pending, func(e *Entry) bool { return e.Blocks(b.reach) && e.Changes(&parents, parents.Reads) })
+	})
+}
 
 // lacks reports whether b may differ from the snapshot at s on what t reads. All that belongs in that must have landed.
 func (l *Ledger) lacks(b *Base, t *Touch, s timestamp.Timestamp) bool {

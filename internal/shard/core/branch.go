@@ -239,6 +239,10 @@ func (c *Core) rest(b *Branch) bool {
 
 // fail makes f the Request's answer. The statements' rows so far go with it only if it is PostgreSQL's own error.
 func (c *Core) fail(b *Branch, f *Failure) bool {
+	const foreignKeyViolation = "23503"
+	if t := &b.txn; f.Err.Code == foreignKeyViolation && t.base != nil && c.Ledger.LacksParents(t.base, &t.work.Footprint) {
+		f = conflict("the transaction's snapshot may lack a row that a foreign key names", 0)
+	}
 	b.failure = f
 	c.Counts.Failures++
 	return c.conclude(b)
