@@ -120,7 +120,7 @@ func (s *session) open(run *attempt.Run) error {
 		}
 	}
 	// Statements share habits, so any may be given the guess.
-	run.Late = (run.Commit || s.options.Level == attempt.RepeatableRead && run.Statements[0].Changes() && run.Exempt()) && s.chance(s.shape.late)
+	run.Late = (run.Commit || s.options.Level == attempt.RepeatableRead) && s.chance(s.shape.late)
 	return nil
 }
 

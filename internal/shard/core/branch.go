@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/shard/commit"
@@ -242,6 +243,10 @@ func (c *Core) fail(b *Branch, f *Failure) bool {
 	const foreignKeyViolation = "23503"
 	if t := &b.txn; f.Err.Code == foreignKeyViolation && t.base != nil && c.Ledger.LacksParents(t.base, &t.work.Footprint) {
 		f = conflict("the transaction's snapshot may lack a row that a foreign key names", 0)
+	}
+	if f.Kind == shardwire.Failed && b.runs > 0 {
+		// The results before the error are shown, and so must fit the snapshot.
+		b.missed = b.missed || slices.ContainsFunc(b.Result.Empty, func(i int) bool { return b.Job.Statements[i].Pins() })
 	}
 	b.failure = f
 	c.Counts.Failures++
