@@ -61,8 +61,8 @@ func MentionsClock[T string | []byte](text T) bool { return routine.MentionsCloc
 func (c *Catalog) readsOwnClock(code *routine.Code, f *Function) string {
 	for _, t := range code.ClockTexts {
 		times, others := c.countTypes(code, f, t)
-		// The words for days are common as text, and a shard reads them as the gateway would but for a moment at midnight.
-		if isNow := strings.EqualFold(strings.TrimSpace(t.Text), "now"); times > 0 && others == 0 || isNow && (times > 0 || others == 0) {
+		// A backend keeps such a constant for as long as the function's plan, so even 'today' could be another session's.
+		if isWord := routine.IsClockWord(t.Text); times > 0 && others == 0 || isWord && (times > 0 || others == 0) {
 			return fmt.Sprintf("has the constant %q, which a shard may read as a time from its own clock", t.Text)
 		}
 	}
@@ -112,6 +112,13 @@ func (c *Catalog) countTypes(code *routine.Code, f *Function, t routine.ClockTex
 
 func (c *Catalog) namesTime(name string) bool {
 	return slices.Contains(routine.TimeTypes, name) || slices.ContainsFunc(c.types, func(t *Type) bool { return t.Name == name && c.OnlyTimes(t.OID) })
+}
+
+// mayCastToTime reports whether code may cast text to a time, which shards do with the transaction's clock.
+func (c *Catalog) mayCastToTime(code *routine.Code) bool {
+	casts := func(name string) bool { return name != "date" && c.namesTime(name) }
+	return slices.ContainsFunc(code.Types, func(t routine.Name) bool { return casts(t.Name) }) ||
+		slices.ContainsFunc(code.Calls, func(call routine.Call) bool { return !call.Field && casts(call.Name.Name) })
 }
 
 // Piece is a part of a value's text.

@@ -41,9 +41,14 @@ type use struct {
 	relation *Relation
 	touch    Touch
 	kinds    Write
+	// excludes is routine.Table's Excludes.
+	excludes bool
 }
 
-func (how use) of(r *Relation) use { return use{r, how.touch, how.kinds} }
+func (how use) of(r *Relation) use {
+	how.relation = r
+	return how
+}
 
 func (u *Usage) widen(reach Reach, why string) {
 	if reach > u.Reach {
@@ -72,7 +77,7 @@ func (c *Catalog) AnalyzeQuery(view *Relation) Usage {
 // AnalyzeUse tells what a use of a relation may do, with all that it sets off. Kinds are its writes. The defaults of its own columns are left out.
 func (c *Catalog) AnalyzeUse(r *Relation, touch Touch, kinds Write) Usage {
 	u := Usage{named: r}
-	c.useRelation(&u, use{r, touch, kinds})
+	c.useRelation(&u, use{relation: r, touch: touch, kinds: kinds})
 	return u
 }
 
@@ -91,7 +96,7 @@ func (c *Catalog) usage(code *routine.Code, types []uint32) Usage {
 		Writes: code.Writes, Notices: code.Notices, Holds: code.LocksTables, Unbounded: code.LocksTables || code.DDL,
 		Varies: code.SystemColumns || code.Samples != nil || slices.ContainsFunc(code.ClockTexts, func(t routine.ClockText) bool { return t.Type != "text" }),
 		// A write may use any default.
-		Clock:  code.Writes || code.ClockKeywords,
+		Clock:  code.Writes || code.ClockKeywords || c.mayCastToTime(code),
 		Traces: code.Sets != nil || code.DDL,
 	}
 	if code.Unshared != "" {
@@ -158,6 +163,7 @@ func (c *Catalog) useTable(u *Usage, code *routine.Code, t routine.Table) {
 	case code.LocksRows:
 		how.touch |= Locks
 	}
+	how.excludes = t.Excludes
 	for _, r := range c.tablesNamed(t) {
 		c.useRelation(u, how.of(r))
 		u.Varies = u.Varies || code.Unordered && r.Kind == Reference // each copy has its own physical order
@@ -251,6 +257,8 @@ func (c *Catalog) useRelation(u *Usage, how use) {
 		u.widen(Unknown, "uses the distributed table "+r.Name)
 	case r.Kind == Reference && written:
 		u.widen(Unknown, "writes the reference table "+r.Name)
+	case r.Kind == Reference && how.excludes && c.ReferrerOf(r) != nil:
+		u.widen(Unknown, "would lock one copy of the reference table "+r.Name+", to which "+c.ReferrerOf(r).Name+" refers on every shard")
 	case r.Kind == Plain || r.Kind == Sequence:
 		u.widen(ShardZero, "")
 	}
@@ -270,8 +278,9 @@ func (c *Catalog) useRelation(u *Usage, how use) {
 func (c *Catalog) useSelects(u *Usage, how use) {
 	r, inner := how.relation, use{touch: Reads}
 	if r.Kind == View {
-		inner = use{touch: Reads | how.touch, kinds: how.kinds}
+		inner = use{touch: Reads | how.touch, kinds: how.kinds, excludes: how.excludes}
 	}
+	inner.excludes = inner.excludes || slices.ContainsFunc(r.selects.Tables, func(t routine.Table) bool { return t.Excludes })
 	if r.selects.LocksRows {
 		inner.touch |= Locks
 		u.Writes = true
@@ -339,7 +348,7 @@ func (c *Catalog) useWritten(u *Usage, r *Relation, kinds Write) {
 		switch {
 		case other.cascadesFrom(r, kinds):
 			u.Clock, u.Further = u.Clock || other.setsDefaults(), true
-			c.useRelation(u, use{other, Reads | Writes, Update | Delete})
+			c.useRelation(u, use{relation: other, touch: Reads | Writes, kinds: Update | Delete})
 		case kinds != Insert && slices.ContainsFunc(other.ForeignKeys, func(k ForeignKey) bool { return k.Parent == r.OID }):
 			u.Footprint.Add(Footprint{other.OID: Refers})
 		}
@@ -362,7 +371,17 @@ func (c *Catalog) useDefaults(u *Usage, r *Relation) {
 
 // readsShardZero reports whether code needs shard 0's copy of a reference table: the one that has the locks, the system columns and the samples.
 func readsShardZero(code *routine.Code) bool {
-	return code.LocksRows || code.SystemColumns || code.Samples != nil
+	return code.LocksRows || code.LocksTables || code.SystemColumns || code.Samples != nil
+}
+
+// ReferrerOf returns a distributed table that has a foreign key to parent, if shards other than 0 check that. Otherwise it returns nil.
+func (c *Catalog) ReferrerOf(parent *Relation) *Relation {
+	for _, r := range c.relations {
+		if c.Shards > 1 && r.Kind == Distributed && slices.ContainsFunc(r.ForeignKeys, func(k ForeignKey) bool { return k.Parent == parent.OID }) {
+			return r
+		}
+	}
+	return nil
 }
 
 // cascadesFrom reports whether a foreign key's action can carry a write to parent over to r.

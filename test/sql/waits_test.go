@@ -105,11 +105,12 @@ func TestReferenceRowsAreLockedInOneOrder(t *testing.T) {
 func TestSortedRowsAreLockedInOrder(t *testing.T) {
 	a, b := connect(t), connect(t)
 	a.table("wallets", 8)
-	for _, limit := range []string{"", "LIMIT 8"} {
+	a.table("owners", 8)
+	for _, rest := range []string{"ORDER BY k", "ORDER BY k LIMIT 8", "JOIN owners USING (k) ORDER BY k", "WHERE k IN (SELECT k FROM owners) ORDER BY k"} {
 		for held := 1; held < 8; held += 3 {
 			a.Run(readCommitted+"; SELECT FROM wallets WHERE k = %d FOR UPDATE", held)
 			b.Run(readCommitted + "; SELECT 1")
-			result := b.start("SELECT k FROM wallets ORDER BY k " + limit + " FOR UPDATE")
+			result := b.start("SELECT k FROM wallets " + rest + " FOR UPDATE")
 			a.Run("SELECT FROM wallets WHERE k > %d FOR UPDATE NOWAIT", held)
 			a.Run("UPDATE wallets SET n = n + 1 WHERE k = %d; COMMIT", held)
 			b.await(result, "1; 2; 3; 4; 5; 6; 7; 8")

@@ -37,6 +37,11 @@ func MentionsClock[T string | []byte](text T) bool {
 	return false
 }
 
+// IsClockWord reports whether text is one of those words and nothing else.
+func IsClockWord(text string) bool {
+	return slices.Contains([]string{"now", "today", "tomorrow", "yesterday"}, strings.ToLower(strings.TrimSpace(text)))
+}
+
 var otherWords = regexp.MustCompile(`\pL[\pL/_]*`)
 
 // MayBeClock is MentionsClock less prose. Beside such a word a time has only digits, AM or PM, and a zone, unless it is in an array, range or row.
@@ -97,9 +102,9 @@ func (r clockReader) note(m proto.Message) {
 			t.Beside = r.step.Targets[0]
 		}
 		r.found(t, n.Val)
-		r.found(t, constantBranches(n.Val.GetCaseExpr())...)
+		r.found(t, textBranches(n.Val.GetCaseExpr())...)
 	case *pg.CaseExpr:
-		r.found(ClockText{Type: "text"}, constantBranches(n)...)
+		r.found(ClockText{Type: "text"}, textBranches(n)...)
 		for _, when := range n.Args {
 			r.found(ClockText{Beside: variableOf(n.Arg)}, when.GetCaseWhen().Expr)
 		}
@@ -133,16 +138,22 @@ func variableOf(n *pg.Node) Variable {
 	return Variable{Name: name.Name}
 }
 
-// constantBranches returns the results of a CASE if all are constants, which makes them text.
-func constantBranches(c *pg.CaseExpr) (results []*pg.Node) {
+// textBranches returns the results of a CASE if they are text: if all are constants, or one is surely text.
+func textBranches(c *pg.CaseExpr) (results []*pg.Node) {
 	for _, when := range c.GetArgs() {
 		results = append(results, when.GetCaseWhen().Result)
 	}
 	results = append(results, c.GetDefresult())
-	if slices.ContainsFunc(results, func(n *pg.Node) bool { return n != nil && n.GetAConst() == nil }) {
+	if slices.ContainsFunc(results, func(n *pg.Node) bool { return n != nil && n.GetAConst() == nil }) && !slices.ContainsFunc(results, isText) {
 		return nil
 	}
 	return results
+}
+
+func isText(n *pg.Node) bool {
+	call := nameOf(n.GetFuncCall().GetFuncname()).Name
+	return call == "to_char" || slices.Contains(textFunctions, call) ||
+		nameOf(n.GetAExpr().GetName()).Name == "||" || nameOf(n.GetTypeCast().GetTypeName().GetNames()).Name == "text"
 }
 
 func (r clockReader) found(t ClockText, nodes ...*pg.Node) {

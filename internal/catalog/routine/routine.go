@@ -85,6 +85,8 @@ type Name struct{ Schema, Name string }
 type Table struct {
 	Name
 	Written, Inserted bool
+	// Excludes says that its statement is LOCK or has FOR UPDATE, which keep out rows that would refer to this table's.
+	Excludes bool
 	// Given lists the columns for which an insert surely has values.
 	Given []string
 }

@@ -75,16 +75,24 @@ func Condition(definition string) *Code {
 func (c *Code) addTree(root *pg.Node, step Step) {
 	c.scalars = functionSources(root)
 	times := clockReader{Code: c, step: step, seen: map[*pg.A_Const]bool{}}
+	earlier, excludes := len(c.Tables), false
 	walk(root.ProtoReflect(), func(m proto.Message) {
 		c.note(m)
 		times.note(m)
 		switch n := m.(type) {
+		case *pg.LockStmt:
+			excludes = true
+		case *pg.LockingClause:
+			excludes = excludes || n.Strength == pg.LockClauseStrength_LCS_FORUPDATE
 		case *pg.String:
 			step.Names = append(step.Names, n.Sval)
 		case *pg.RangeVar:
 			step.Names = append(step.Names, n.Relname)
 		}
 	})
+	for i := earlier; i < len(c.Tables); i++ {
+		c.Tables[i].Excludes = excludes
+	}
 	slices.Sort(step.Names)
 	step.Names = slices.Clone(slices.Compact(step.Names))
 	c.Steps = append(c.Steps, step)

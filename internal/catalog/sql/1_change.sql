@@ -33,6 +33,7 @@ BEGIN
   IF :SHARD <> 0 AND (kind = 'block' OR statement <> '') THEN
     PERFORM sluice.show_identities(CASE WHEN kind <> 'block' THEN statement END);
   END IF;
+  PERFORM sluice.show_caches();
   IF kind <> 'statement' THEN
     -- A block runs users' code, which could use CREATEROLE before reconcile checks what it did.
     PERFORM sluice.lend_role_rights(kind = 'roles');
@@ -74,6 +75,7 @@ END $$;
 CREATE FUNCTION sluice.end_change(token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
   PERFORM sluice.authorize(token);
+  PERFORM sluice.hide_caches();
   UPDATE sluice.schema_version SET changing = NULL;
 END $$;
 

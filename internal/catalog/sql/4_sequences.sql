@@ -106,11 +106,32 @@ BEGIN
   rising := s.seqincrement > 0;
 END $$;
 
--- Follows each DDL statement. A cache would be lost whenever a session changes backends, and dummies must never run out.
+-- Follows each DDL statement. Dummies must never run out.
 CREATE FUNCTION sluice.settle_sequences() RETURNS void LANGUAGE sql AS $$
-  UPDATE pg_sequence SET seqcache = 1, seqcycle = seqcycle OR :SHARD <> 0 WHERE seqcache <> 1 OR NOT seqcycle AND :SHARD <> 0;
+  SELECT sluice.hide_caches();
+  UPDATE pg_sequence SET seqcycle = true WHERE NOT seqcycle AND :SHARD <> 0;
   SELECT sluice.hide_identities() WHERE :SHARD <> 0;
 $$;
+
+-- A cache would be lost whenever a session changes backends. So CACHE is 1, except while DDL runs, which may copy or change it.
+CREATE FUNCTION sluice.hide_caches() RETURNS void LANGUAGE sql AS $$
+  INSERT INTO sluice.sequence_caches SELECT seqrelid, seqcache FROM pg_sequence WHERE seqcache <> 1;
+  UPDATE pg_sequence SET seqcache = 1 WHERE seqcache <> 1;
+$$;
+CREATE FUNCTION sluice.show_caches() RETURNS void LANGUAGE sql AS $$
+  WITH shown AS (DELETE FROM sluice.sequence_caches RETURNING *) UPDATE pg_sequence SET seqcache = size FROM shown WHERE seqrelid = sequence;
+$$;
+
+-- The gateway reads these in place of their namesakes in pg_catalog, so that clients and dumps see what was declared.
+CREATE VIEW sluice.pg_sequence AS
+SELECT seqrelid, seqtypid, seqstart, seqincrement, seqmax, seqmin, coalesce(size, seqcache) AS seqcache, seqcycle
+FROM pg_sequence LEFT JOIN sluice.sequence_caches ON sequence = seqrelid;
+CREATE VIEW sluice.pg_sequences AS
+SELECT schemaname, sequencename, sequenceowner, data_type, start_value, min_value, max_value, increment_by, cycle,
+  coalesce((SELECT size FROM sluice.sequence_caches JOIN pg_class c ON c.oid = sequence JOIN pg_namespace n ON n.oid = relnamespace
+    WHERE (nspname, relname) = (schemaname, sequencename)), cache_size) AS cache_size, last_value
+FROM pg_sequences;
+GRANT SELECT ON sluice.pg_sequence, sluice.pg_sequences TO PUBLIC;
 
 -- An identity column draws from its sequence without calling any function. So on shards other than 0, a distributed
 -- table's identity is replaced by a default, and a label remembers its kind. The bytes are those of a little-endian machine.

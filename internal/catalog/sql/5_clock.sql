@@ -27,6 +27,36 @@ CREATE FUNCTION sluice.fix_clock(input text, moment timestamptz) RETURNS text LA
     '\mnow\M', replace(to_json(moment) #>> '{}', 'T', ' '), 'gi'), '\mtoday\M', to_char(moment::date, 'YYYYMMDD'), 'gi'),
     '\mtomorrow\M', to_char(moment::date + 1, 'YYYYMMDD'), 'gi'), '\myesterday\M', to_char(moment::date - 1, 'YYYYMMDD'), 'gi') END;
 
+-- PostgreSQL would cast text to a time with the type's input function. These casts do the same after fix_clock, in
+-- statements, views and bodies alike. A function must have its type's name, or timestamptz(text) would cease to work.
+-- That rules out date: with a date(text), date($1) would take its parameter for text.
+DO $$
+DECLARE
+  type name;
+  source name;
+BEGIN
+  FOREACH type IN ARRAY '{time, timetz, timestamp, timestamptz}'::name[] LOOP
+    EXECUTE format('CREATE OR REPLACE FUNCTION pg_catalog.%I(text) RETURNS %1$s LANGUAGE sql STABLE PARALLEL SAFE
+      RETURN %1$s_in(textout(sluice.fix_clock($1, now())), 0, -1)', type);
+    FOREACH source IN ARRAY '{text, varchar}'::name[] LOOP
+      CONTINUE WHEN EXISTS (SELECT FROM pg_cast WHERE (castsource, casttarget) = (source::regtype, type::regtype));
+      EXECUTE format('CREATE CAST (%s AS %s) WITH FUNCTION pg_catalog.%2$I(text)', source, type);
+      EXECUTE format('ALTER EXTENSION plpgsql ADD CAST (%s AS %s)', source, type);
+    END LOOP;
+  END LOOP;
+END $$;
+
+-- Lets JSON pass unless it matches a pattern, which finds a field that is a time and mentions the clock.
+CREATE FUNCTION sluice.timeless(document anyelement, pattern text) RETURNS anyelement LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+BEGIN
+  IF document::pg_catalog.text OPERATOR(pg_catalog.~*) pattern THEN
+    PERFORM sluice.refuse('this JSON has a time that a shard would take from its own clock', 'Give the time itself, or read the field as text and cast that.');
+  END IF;
+  RETURN document;
+END $$;
+CREATE FUNCTION sluice.timeless_json(json, text) RETURNS json LANGUAGE sql STABLE PARALLEL SAFE RETURN sluice.timeless($1, $2);
+CREATE FUNCTION sluice.timeless_jsonb(jsonb, text) RETURNS jsonb LANGUAGE sql STABLE PARALLEL SAFE RETURN sluice.timeless($1, $2);
+
 -- CURRENT_TIMESTAMP and its kin are no functions. In a stored expression each gets wrapped in one of these, which
 -- ignores it. The call is marked as an implicit cast, so that the expression still prints as it was written.
 -- A precision is a second argument, which is where PostgreSQL looks for a cast's modifier.
@@ -114,5 +144,5 @@ BEGIN
 END $$;
 
 CREATE FUNCTION sluice.reads_clock(expression text) RETURNS boolean LANGUAGE sql STABLE
-  RETURN expression ~ format('SQLVALUEFUNCTION :op [0-8] |:funcid (%s|%s|%s|%s|%s) ', 'now'::regproc::oid, 'transaction_timestamp'::regproc::oid,
-    'statement_timestamp'::regproc::oid, 'age(timestamp)'::regprocedure::oid, 'age(timestamptz)'::regprocedure::oid);
+  RETURN expression ~ format('SQLVALUEFUNCTION :op [0-8] |:funcid (%s) ', array_to_string('{now(), transaction_timestamp(), statement_timestamp(),
+    age(timestamp), age(timestamptz), \"time\"(text), timetz(text), \"timestamp\"(text), timestamptz(text)}'::regprocedure[]::oid[], '|'));

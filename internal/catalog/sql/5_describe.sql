@@ -219,7 +219,7 @@ BEGIN
     'Operators', (SELECT jsonb_agg(jsonb_build_object('Schema', nspname, 'Name', oprname, 'Call', call) ORDER BY o.oid)
       FROM pg_operator o JOIN pg_namespace n ON n.oid = oprnamespace JOIN calls ON function = oprcode WHERE o.oid >= 16384),
     'Casts', (SELECT jsonb_agg(jsonb_build_object('From', castsource::bigint, 'To', casttarget::bigint, 'Explicit', castcontext = 'e', 'Call', call) ORDER BY oid)
-      FROM pg_cast JOIN calls ON function = castfunc WHERE oid >= 16384)));
+      FROM pg_cast JOIN calls ON function = castfunc WHERE greatest(castsource, casttarget) >= 16384)));
 END $$;
 
 -- The relations and types that a statement on tables may have changed. The age of a row that this transaction wrote is at most 0.

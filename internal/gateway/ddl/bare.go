@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"strconv"
 	"strings"
@@ -24,7 +25,7 @@ func (c *change) runBare() error {
 	case *pg.Node_IndexStmt:
 		return c.buildIndex(n.IndexStmt)
 	case *pg.Node_DropStmt:
-		err = c.dropIndex(n.DropStmt)
+		return c.dropIndex(n.DropStmt)
 	case *pg.Node_VacuumStmt:
 		if err = c.runOn(c.all()); err == nil && !hasOption(n.VacuumStmt.Options, "full") {
 			return c.conclude(func(own *change) error { return own.do(first, sql("SELECT pg_catalog.pg_current_xact_id()")) })
@@ -181,15 +182,24 @@ func (c *change) dropIndex(s *pg.DropStmt) error {
 	name := found.value()
 	if name == "" || len(s.Objects) > 1 || s.Behavior == pg.DropBehavior_DROP_CASCADE {
 		// With IF EXISTS this removes what a build that lost its gateway has left on the other shards.
-		return c.runOn(c.all())
+		if err := c.runOn(c.all()); err != nil {
+			return err
+		}
+		return c.publish()
 	}
+	// From here on something has changed, so the client's id reads as committed and the statement cannot be retried.
 	invalidate := []shardwire.Statement{privileged("invalidate_index", name)}
-	err = c.aside(txn.Options{Level: txn.ReadCommitted}, func(own *change) error { return own.apply(single, invalidate, invalidate) })
-	if err != nil {
+	if err := c.conclude(func(own *change) error { return own.apply(single, invalidate, invalidate) }); err != nil {
 		return err
 	}
-	if err := c.do(c.others(), sql("DROP INDEX CONCURRENTLY IF EXISTS "+name)); err != nil {
-		return err
+	if err = c.do(c.others(), sql("DROP INDEX CONCURRENTLY IF EXISTS "+name)); err == nil {
+		err = c.runOn(first)
 	}
-	return c.runOn(first)
+	if err == nil {
+		err = c.aside(txn.Options{Level: txn.ReadCommitted}, (*change).raiseVersion)
+	}
+	if _, own := errors.AsType[*sqlerr.Error](err); err != nil && (!own || sqlerr.From(err).Code == sqlerr.CodeRestart) {
+		return sqlerr.New("55000", "the index %s is invalid, and may be left on some shards; drop it again: %v", name, err)
+	}
+	return err
 }

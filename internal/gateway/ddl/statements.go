@@ -23,6 +23,9 @@ func (c *change) onlyPlain(names []*pg.Node) bool {
 }
 
 func (c *change) lockTables(s *pg.LockStmt) error {
+	if c.Alone {
+		return sqlerr.New("25P01", "LOCK TABLE can only be used in transaction blocks")
+	}
 	if c.onlyPlain(s.Relations) {
 		return c.runOn(first)
 	}

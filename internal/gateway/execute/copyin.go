@@ -53,7 +53,7 @@ func (r *Run) addCopyIn(j *job, p *plan.CopyIn) error {
 	}
 	r.env.Txn.Record()
 	j.result, j.continues, j.changed = c, true, true
-	if c.relation == nil || r.env.Catalog.Shards == 1 && p.Supplied == nil {
+	if c.relation == nil || r.env.Catalog.Shards == 1 && p.Supplied == nil && !slices.ContainsFunc(p.Columns, c.readsClock) {
 		return nil
 	}
 	return c.planRouting(j)
@@ -101,7 +101,7 @@ func (c *copyIn) planRouting(j *job) (err error) {
 	// A key such as "now" is read once, and replaced.
 	config.Check = checkClock
 	for at, name := range c.plan.Columns {
-		if i := relation.ColumnIndex(name); i >= 0 && at != config.KeyField && relation.Spread() && !f.Binary && c.run.env.Catalog.ReadsClock(relation.Columns[i].Type) {
+		if at != config.KeyField && c.readsClock(name) {
 			config.Checked = append(config.Checked, at)
 		}
 	}
@@ -116,6 +116,12 @@ func (c *copyIn) planRouting(j *job) (err error) {
 	}
 	c.router, err = copyin.NewRouter(config, c)
 	return err
+}
+
+// readsClock reports whether the input for a column may be a time such as "now".
+func (c *copyIn) readsClock(column string) bool {
+	i := c.relation.ColumnIndex(column)
+	return i >= 0 && !c.plan.Format.Binary && c.run.env.Catalog.ReadsClock(c.relation.Columns[i].Type)
 }
 
 // serverVersion returns the shards' server_version_num.

@@ -31,7 +31,7 @@ func (e *execution) checkDateStyle(step *plan.Step) error {
 // checkClock refuses a value that shards would each read from their own clocks.
 func checkClock(value []byte) error {
 	if catalog.MentionsClock(value) {
-		return sqlerr.Unsupported("Use now() or CURRENT_DATE, or give the time itself.", "each shard would read %q at another time", value)
+		return sqlerr.Unsupported("Use now() or CURRENT_DATE, or give the time itself.", "a shard would read %q from its own clock", value)
 	}
 	return nil
 }

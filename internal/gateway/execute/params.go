@@ -3,7 +3,11 @@ package execute
 import (
 	"encoding/binary"
 	"math"
+	"strconv"
 
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
@@ -35,6 +39,18 @@ func (p *params) parse(bind []byte) error {
 		return sqlerr.New(sqlerr.CodeProtocol, "bind message has %d parameter formats but %d parameters", n, len(p.values))
 	}
 	return nil
+}
+
+// isObjectNumber reports whether parameter i, from 0, may be the id of a user's object.
+func (p *params) isObjectNumber(i int) bool {
+	if i >= len(p.values) || p.values[i] == nil {
+		return false
+	}
+	if oid := typeAt(p.types, i); p.valueFormats.Binary(i) && oid != pgtype.TextOID && oid != pgtype.VarcharOID {
+		return true
+	}
+	id, err := strconv.ParseUint(string(p.values[i]), 10, 32)
+	return err == nil && id >= catalog.FirstUserOID
 }
 
 // typeAt returns the type of parameter i, from 0, or zero if it is not known.

@@ -14,6 +14,9 @@ func (r *Run) addQuery(j *job, p *plan.Plan, q *plan.Query, first bool) (added b
 	if q, err = r.settle(j, p, q, first); q == nil {
 		return false, err
 	}
+	if slices.ContainsFunc(q.ObjectParams, r.params.isObjectNumber) {
+		return false, plan.ErrObjectNumber
+	}
 	if j.shape != nil && j.shape.bulky.Load() {
 		r.flags |= shardwire.Bulk
 	}

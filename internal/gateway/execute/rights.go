@@ -2,6 +2,7 @@ package execute
 
 import (
 	"encoding/json"
+	"slices"
 	"sync/atomic"
 
 	"github.com/sluicedb/sluice/internal/gateway/plan"
@@ -44,7 +45,7 @@ func (r *Run) program(j *job, p *plan.Plan, q *plan.Query, method plan.Method, f
 		known.Store(program)
 		return program, nil
 	}
-	if err := r.check(program.Check, q.Access.Traces()); err != nil {
+	if err := r.check(program.Check, q); err != nil {
 		return nil, err
 	}
 	granted, err := r.hasRights(j.shape, program)
@@ -56,7 +57,7 @@ func (r *Run) program(j *job, p *plan.Plan, q *plan.Query, method plan.Method, f
 }
 
 // check runs a Program's Check, if it has one.
-func (r *Run) check(sql string, access shardwire.Access) error {
+func (r *Run) check(sql string, q *plan.Query) error {
 	if sql == "" {
 		return nil
 	}
@@ -64,7 +65,15 @@ func (r *Run) check(sql string, access shardwire.Access) error {
 	for i := range args {
 		args[i] = r.params.argument(i)
 	}
-	_, err := r.askAside(sql, args, access)
+	// Only on shard 0 can a materialized view be filled.
+	shard := r.asideShard()
+	if slices.ContainsFunc(q.Relations, func(oid uint32) bool {
+		relation := r.env.Catalog.RelationByOID(oid)
+		return relation != nil && relation.Materialized
+	}) {
+		shard = 0
+	}
+	_, err := r.askAside(shard, sql, args, q.Access.Traces())
 	return withoutPosition(err)
 }
 
@@ -80,7 +89,7 @@ func (r *Run) hasRights(s *shape, program *plan.Program) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	messages, err := r.askAside("SELECT sluice.has_rights($1)", []argument{{value: rights}}, shardwire.Harmless)
+	messages, err := r.askAside(r.asideShard(), "SELECT sluice.has_rights($1)", []argument{{value: rights}}, shardwire.Harmless)
 	if err != nil {
 		return false, err
 	}
@@ -95,12 +104,15 @@ func (r *Run) hasRights(s *shape, program *plan.Program) (bool, error) {
 	return false, sqlerr.New(sqlerr.CodeInternal, "a shard did not say what rights the role has")
 }
 
-// askAside runs a statement that reads no rows of users' tables, without giving the transaction a snapshot.
-func (r *Run) askAside(sql string, args []argument, access shardwire.Access) ([]byte, error) {
-	shard := 0
-	if len(r.env.Catalog.Temporary) == 0 {
-		shard = r.env.anyShard()
+func (r *Run) asideShard() int {
+	if len(r.env.Catalog.Temporary) > 0 {
+		return 0
 	}
+	return r.env.anyShard()
+}
+
+// askAside runs a statement that reads no rows of users' tables, without giving the transaction a snapshot.
+func (r *Run) askAside(shard int, sql string, args []argument, access shardwire.Access) ([]byte, error) {
 	s := shardwire.Statement{SQL: sql, Access: access}
 	s.Bind, s.ParamTypes = encodeBind(args, nil)
 	s.ParamTypes = typesOn(r.env.Catalog, shard, s.ParamTypes)

@@ -16,6 +16,9 @@ import (
 // shows reports whether a call leaves a trace, even if its result is dropped.
 func (t traits) shows() bool { return t.writes || t.effects.Notices }
 
+// silent is movable for an expression whose further runs would not be seen either.
+func (t traits) silent() bool { return t.movable() && !t.shows() }
+
 // checkEagerCalls refuses if one of the steps from a given one on, which were made for a subquery, calls a writing function that PostgreSQL might not reach.
 func (b *builder) checkEagerCalls(bound *scope.Statement, q *scope.Query, from int) error {
 	if slices.ContainsFunc(b.steps[from:], func(s *Step) bool { return b.acting[s] }) && !runsToEnd(bound, q) {

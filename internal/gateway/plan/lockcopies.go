@@ -42,11 +42,9 @@ func (a *analysis) checkReferenceLocks() error {
 		if !a.locksReference(t) || a.locksCopies(t) || !tree.Any(a.node, forUpdate) {
 			continue
 		}
-		for _, other := range a.catalog.Relations() {
-			if other.Kind == catalog.Distributed && slices.ContainsFunc(other.ForeignKeys, func(k catalog.ForeignKey) bool { return k.Parent == t.Relation.OID }) {
-				return sqlerr.Unsupported("Give the table a primary key, and name it in the FROM clause of the query that has FOR UPDATE.",
-					"this lock on %s would not keep out rows of %s that refer to it", t.Relation.Name, other.Name)
-			}
+		if other := a.catalog.ReferrerOf(t.Relation); other != nil {
+			return sqlerr.Unsupported("Give the table a primary key, and name it in the FROM clause of the query that has FOR UPDATE.",
+				"this lock on %s would not keep out rows of %s that refer to it", t.Relation.Name, other.Name)
 		}
 	}
 	return nil

@@ -31,27 +31,68 @@ func waitsForLocks(s *pg.SelectStmt) bool {
 
 // canClaim reports whether the query stands for rows of one table, which can be looked at twice.
 func (t *tail) canClaim() bool {
-	q := t.bound.Root
-	return len(t.steps) == 0 && len(t.bound.Queries) == 1 && len(q.Sources) == 1 && q.Sources[0].Key() != nil && !q.Open &&
-		q.Sources[0].Node.GetRangeTableSample() == nil && t.traits(q.Select.WhereClause).movable() && !t.traits(q.Select).writes &&
-		!slices.ContainsFunc(q.Select.SortClause, func(n *pg.Node) bool { return q.Expr(n.GetSortBy().Node) == nil }) && t.borrow(q.Sources[0].Relation, "SELECT", "UPDATE") // it reads system columns, and may never come to lock
+	return len(t.bound.Queries) == 1 && len(t.bound.Root.Sources) == 1 && t.canList(t.bound.Root.Sources[0])
 }
 
-func (t *tail) claim(f fragment, final *pg.SelectStmt, claim *Claim) (fragment, error) {
-	s, table := t.bound.Root.Select, t.bound.Root.Sources[0]
+// canList reports whether the rows that the query would lock in a table can be listed first.
+func (t *tail) canList(table *scope.Source) bool {
+	q := t.bound.Root
+	return len(t.steps) == 0 && table.Key() != nil && !q.Open && table.Node.GetRangeTableSample() == nil &&
+		t.traits(q.Select.WhereClause).movable() && !t.traits(q.Select).writes &&
+		!slices.ContainsFunc(q.Select.SortClause, func(n *pg.Node) bool { return q.Expr(n.GetSortBy().Node) == nil }) &&
+		t.borrow(table.Relation, "SELECT", "UPDATE") // it reads system columns, and may never come to lock
+}
+
+// lockInOrder takes the locks of a sorted join by a Claim, so that the query itself then waits for none.
+func (t *tail) lockInOrder(f fragment) error {
+	q := t.bound.Root
+	i := slices.IndexFunc(q.Sources, func(table *scope.Source) bool { return table.Locked && table.Key() != nil })
+	locksInside := slices.ContainsFunc(t.bound.Tables, func(table *scope.Source) bool { return table.Locked && table.Query != q })
+	if i < 0 || locksInside || q.Select.WithClause != nil || !t.traits(q.Select).silent() || !t.canList(q.Sources[i]) {
+		return nil
+	}
+	lock := tree.Query([]*pg.Node{tree.Target("sluice_locked", tree.Int(1))}, q.Select.FromClause...)
+	lock.WhereClause, lock.LockingClause = q.Select.WhereClause, q.Select.LockingClause
+	for _, item := range q.Select.SortClause {
+		by := tree.Clone(item)
+		by.GetSortBy().Node = tree.Expr("COALESCE($1)", q.Expr(item.GetSortBy().Node)) // a constant must not pass for a position
+		lock.SortClause = append(lock.SortClause, by)
+	}
+	f.node = tree.Clone(tree.Node(lock))
+	if err := t.keepCandidates(&f, q.Sources[i]); err != nil {
+		return err
+	}
+	if _, err := t.receive(t.newName(), f); err != nil {
+		return err
+	}
+	t.steps[0].Claim = &Claim{InOrder: true}
+	return nil
+}
+
+// keepCandidates makes a Claim's first two steps, and confines a query to the rows of a table that they deal to it.
+func (t *tail) keepCandidates(f *fragment, table *scope.Source) error {
+	s := f.node.GetSelectStmt()
 	column := func(name string) *pg.Node { return tree.Ref(table.Name, name) }
 	version := tree.Expr("pg_catalog.concat($1, $2, $3)", column("tableoid"), column("ctid"), column("xmin"))
 	candidates, err := t.listCandidates(f.step.Route, version, column("ctid"), column(table.NameOf(table.Key())))
 	if err != nil {
-		return f, err
+		return err
 	}
 	for i, own := range []*pg.Node{version, column("ctid")} {
 		among := tree.Expr("$1 = ANY (ARRAY(SELECT))", own)
 		among.GetAExpr().Rexpr.GetSubLink().Subselect = tree.Node(tree.Query([]*pg.Node{tree.Target("", candidates.ref(i))}, candidates.table()))
 		s.WhereClause = tree.And(s.WhereClause, among)
 	}
-	s.LimitCount, s.LimitOption = nil, pg.LimitOption_LIMIT_OPTION_DEFAULT
 	f.step.Deal = &Deal{Step: candidates.step, Column: 2, Type: table.Key().Type}
+	return nil
+}
+
+func (t *tail) claim(f fragment, final *pg.SelectStmt, claim *Claim) (fragment, error) {
+	s := t.bound.Root.Select
+	if err := t.keepCandidates(&f, t.bound.Root.Sources[0]); err != nil {
+		return f, err
+	}
+	s.LimitCount, s.LimitOption = nil, pg.LimitOption_LIMIT_OPTION_DEFAULT
 	in, err := t.receive(t.newName(), f)
 	if err != nil {
 		return f, err

@@ -58,7 +58,7 @@ func (b *builder) moveRows(bound *scope.Statement) (fragment, error) {
 			columns, remove.ReturningList = append(columns, column), append(remove.ReturningList, tree.Target("", value))
 		}
 	}
-	if !b.traits(key).movable() {
+	if !b.traits(key).silent() {
 		return fragment{}, errVolatileKey
 	}
 	remove.ReturningList = append(remove.ReturningList, storedKey(r, tree.Clone(key)))
@@ -98,7 +98,7 @@ func (b *builder) keepShards(bound *scope.Statement) (fragment, error) {
 		if key == nil || key.GetSetToDefault() != nil {
 			return fragment{}, errUnfit
 		}
-		if !b.traits(key).movable() {
+		if !b.traits(key).silent() {
 			return fragment{}, errVolatileKey
 		}
 	}

@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"context"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -138,11 +139,62 @@ func (a *analysis) supplyConversions(node *pg.Node) (found bool) {
 		if call := n.GetFuncCall(); len(call.GetArgs()) == 1 && a.isText(call.Args[0]) && a.catalog.OnlyTimes(a.typeNamed(tree.Name(call.Funcname))) {
 			found, call.Args[0] = true, a.fixClock(call.Args[0])
 		}
+		found = a.guardRecords(n) || found
 		subquery := n.GetRangeSubselect().GetSubquery()
 		return subquery == nil || !slices.ContainsFunc(a.views, func(v scope.View) bool { return tree.Equal(subquery, v.Definition, nil) })
 	})
 	return found
 }
+
+// mayCastToTime reports whether a node may be one of the casts of text to a time for which a shard must be told the clock.
+func (a *analysis) mayCastToTime(n *pg.Node) bool {
+	operand := a.convertedToTime(n)
+	oid := a.typeNamed(tree.Name(slices.Concat(n.GetTypeCast().GetTypeName().GetNames(), n.GetFuncCall().GetFuncname())))
+	if operand == nil || oid == pgtype.DateOID || !a.catalog.OnlyTimes(oid) {
+		return false
+	}
+	for operand.GetTypeCast() != nil && operand.GetTypeCast().TypeName.ArrayBounds == nil && !a.isText(operand) {
+		operand = operand.GetTypeCast().Arg
+	}
+	schema, name := tree.Name(operand.GetFuncCall().GetFuncname())
+	column := a.bound.Columns[operand.GetColumnRef()]
+	return operand.GetParamRef() == nil && operand.GetAConst() == nil && (schema != "sluice" || name != "fix_clock") && (column == nil || !catalog.IsTime(column.Type.OID))
+}
+
+// guardRecords makes json_to_record and its kin refuse a time that mentions the clock, if the record's fields are known.
+func (a *analysis) guardRecords(n *pg.Node) bool {
+	var fields []string
+	call := n
+	if from := n.GetRangeFunction(); len(from.GetFunctions()) == 1 {
+		call = from.Functions[0].GetList().Items[0]
+		for _, column := range from.Coldeflist {
+			if a.catalog.ReadsClock(a.typeNamed(tree.Name(column.GetColumnDef().TypeName.Names))) {
+				fields = append(fields, regexp.QuoteMeta(column.GetColumnDef().Colname))
+			}
+		}
+	}
+	form, args := recordFunction.FindStringSubmatch(tree.Builtin(call)), call.GetFuncCall().GetArgs()
+	if form == nil || len(args) == 0 {
+		return false
+	}
+	schema, name := tree.Name(args[0].GetTypeCast().GetTypeName().GetNames())
+	if r := a.catalog.Relation(a.path, schema, name); r != nil && call == n {
+		for _, column := range r.Columns {
+			if a.catalog.OnlyTimes(column.Type) {
+				fields = append(fields, regexp.QuoteMeta(column.Name))
+			}
+		}
+	}
+	if fields == nil {
+		return false
+	}
+	pattern := `"(` + strings.Join(fields, "|") + `)"\s*:\s*(\[[^]]*|"[^"]*)\m(now|today|tomorrow|yesterday)\M`
+	document := &args[min(len(args), 2)-1]
+	*document = tree.Expr("sluice.timeless_"+form[1]+"($1, $2)", *document, pg.MakeAConstStrNode(pattern, 0))
+	return true
+}
+
+var recordFunction = regexp.MustCompile(`^(jsonb?)_(to|populate)_record(set)?$`)
 
 // isText reports whether an expression is surely a string.
 func (a *analysis) isText(expr *pg.Node) bool {

@@ -98,7 +98,7 @@ func holds(outer, inner *pg.SelectStmt) bool {
 // mayDiffer reports whether shards with the same rows could get different results from a subquery.
 // Each copy of a table has its own physical order, which LIMIT, windows and many aggregates reveal.
 func (b *builder) mayDiffer(sub *scope.Query) bool {
-	return !b.traits(sub.Node()).movable() || sub.Tables() != nil && slices.ContainsFunc(sub.Queries(), revealsOrder)
+	return !b.traits(sub.Node()).silent() || sub.Tables() != nil && slices.ContainsFunc(sub.Queries(), revealsOrder)
 }
 
 func revealsOrder(q *scope.Query) bool {
@@ -177,7 +177,7 @@ func (b *builder) scatter(p place, node *pg.Node) (fragment, error) {
 	}
 	unsteady := tree.Any(node, func(n *pg.Node) bool {
 		function := n.GetRangeFunction()
-		return function != nil && (b.traits(function).varies || b.traits(function).writes) && !tree.Any(function, func(n *pg.Node) bool { return n.GetColumnRef() != nil })
+		return function != nil && (b.traits(function).varies || b.traits(function).shows()) && !tree.Any(function, func(n *pg.Node) bool { return n.GetColumnRef() != nil })
 	})
 	if unsteady || b.traits(node).shardZero {
 		return fragment{}, errOnlyShardZero

@@ -78,6 +78,8 @@ type Query struct {
 	// NeedsLiterals says that parameters cannot stand in for the statement's quoted literals:
 	// a column of a type like "interval hour" reads '1' as an hour, but as a second from a parameter.
 	NeedsLiterals bool
+	// ObjectParams are the parameters, from 0, that name objects, and so must not be numbers.
+	ObjectParams []int
 	// Access is what is proved of the whole statement, less the values of its keys. Row, if not nil, names the row of Access.Row.
 	Access shardwire.Access
 	Row    *Turn

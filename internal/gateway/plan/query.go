@@ -76,6 +76,7 @@ func (s source) analyze(node *pg.Node) (*analysis, error) {
 		a.effect, a.modifies = shardwire.RunsCode, a.modifies || t.userCode
 	}
 	a.noteCode(t)
+	a.asksTime = a.asksTime || tree.Any(node, a.mayCastToTime)
 	if t.refusal == nil && t.keyed != nil {
 		t.refusal = a.checkKeyCollations()
 	}
@@ -119,6 +120,9 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	q.Locks, q.AsksTime, q.Reached, q.Unsettled = a.locks(), a.asksTime, a.reached(q.Relations), a.unsettled()
 	q.Access, q.Row = a.access()
 	q.Repeatable = a.repeatable()
+	if q.ObjectParams, err = a.objectParams(); err != nil {
+		return nil, err
+	}
 	if a.foreign {
 		if q.Describe, err = a.describable(); err != nil {
 			return nil, err

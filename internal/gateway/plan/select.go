@@ -135,6 +135,11 @@ func (b *builder) pushDown(p place, last bool) (fragment, error) {
 	if (locks || inOrder) && !sets && counted && final.LimitOption != pg.LimitOption_LIMIT_OPTION_WITH_TIES && t.canClaim() {
 		return t.claim(f, final, &Claim{Limit: limit, Offset: offset, InOrder: inOrder})
 	}
+	if inOrder && !limited {
+		if err := t.lockInOrder(f); err != nil {
+			return f, err
+		}
+	}
 	// Each shard would call a function for its own first rows, and in its own order. Calls that stay with their keys are independent.
 	if calls := b.traits(f.node); calls.shows() && (limited || s.SortClause != nil && calls.keyed == nil) {
 		return f, errUnfit

@@ -89,6 +89,9 @@ func (a *analysis) supplied(node *pg.Node) *pg.Node {
 		if namesTableStatistics(n.RangeVar) {
 			return a.summedStatistics(n.RangeVar)
 		}
+		if declared := declaredCaches(n.RangeVar); declared != nil {
+			return declared
+		}
 		if v := n.RangeVar; isGatewayView(v) {
 			a.foreign = true
 			var columns []string

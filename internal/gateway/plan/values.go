@@ -2,7 +2,6 @@ package plan
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -106,10 +105,8 @@ func (b *builder) noteOIDs(f fragment, columns []Column) error {
 
 // readsOIDs reports whether a statement may take a number for the id of an object on its own shard.
 func (b *builder) readsOIDs(bound *scope.Statement) bool {
-	namesObject := func(c *scope.Column) bool {
-		return c.Definition != nil && strings.HasPrefix(strings.TrimPrefix(builtinTypes()[c.Definition.Base.OID], "_"), "reg")
-	}
+	holdsObject := func(c *scope.Column) bool { return c.Definition != nil && namesObject(c.Definition.Base.OID) }
 	return b.traits(bound.Root.Node()).oids || slices.ContainsFunc(bound.Tables, func(t *scope.Source) bool {
-		return slices.ContainsFunc(t.Fields, func(f scope.Field) bool { return namesObject(f.Column) && (f.Column.Used || t == t.Query.Target) })
+		return slices.ContainsFunc(t.Fields, func(f scope.Field) bool { return holdsObject(f.Column) && (f.Column.Used || t == t.Query.Target) })
 	})
 }

@@ -2,6 +2,7 @@ package primary
 
 import (
 	"errors"
+	"regexp"
 	"strings"
 
 	"github.com/sluicedb/sluice/internal/shard/core"
@@ -32,10 +33,16 @@ func classify(err error) *core.Failure {
 		// The node has read the same error in the log, and hands over.
 		return core.Restart(shardwire.Unavailable, "a file on the shard is damaged: "+e.Message)
 	}
+	// Dynamic SQL can ask for a statement's parameters to be quoted, and the token may be one. They come last.
+	if at := quotedParameters.FindStringIndex(e.Where); at != nil {
+		e.Where = e.Where[:at[0]]
+	}
 	// Trouble on a shard must not end the client's session.
 	e.Severity, e.SeverityUnlocalized = "ERROR", "ERROR"
 	return &core.Failure{Kind: shardwire.Failed, Err: e}
 }
+
+var quotedParameters = regexp.MustCompile(`\n?(unnamed portal|portal "[^"]*") with parameters: `)
 
 // commitFailure refines f, which classify made of an error in the outcome row, a COMMIT or a PREPARE.
 func commitFailure(e *sqlerr.Error, f *core.Failure) *core.Failure {

@@ -179,6 +179,8 @@ func (p *proof) checkTables(bound *scope.Statement) string {
 		}
 		switch {
 		case r == nil:
+		case table == table.Query.Target && r.Kind == catalog.Distributed && givesIdentity(r, table.Query):
+			return "gives a value to a column of " + r.Name + " that is GENERATED ALWAYS"
 		case r.Kind == catalog.View || r.Through != nil:
 			return "changes the view " + r.Name
 		case table == table.Query.Target && table.Query.Write.GetInsertStmt() != nil:

@@ -32,6 +32,8 @@ var own = map[string]rule{
 	"exit_on_error":                       {"off", only("off", "Close the connection from the client.")},
 	"transform_null_equals":               {"off", only("off", "Write IS NULL.")},
 	"array_nulls":                         {"on", only("on", `Quote the element: "NULL".`)},
+	"log_parameter_max_length_on_error":   {"0", noParameters},
+	"debug_print_plan":                    {"off", only("off", "Use EXPLAIN.")},
 	"synchronous_commit":                  {"on", synchronous},
 }
 
@@ -77,6 +79,17 @@ func only(allowed, hint string) func(name, value string) (string, error) {
 		}
 		return v, err
 	}
+}
+
+// noParameters keeps a step's parameters out of errors, as debug_print_plan's rule keeps them out of notices.
+// They hold gathered rows that the role may not see, and the token.
+func noParameters(name, value string) (string, error) {
+	if n, ok := byteSizes.parse(value); !ok {
+		return "", invalid(name, value)
+	} else if n != 0 {
+		return "", sqlerr.Unsupported("Log the parameters in the client.", "%s must be 0", name)
+	}
+	return "0", nil
 }
 
 // synchronous accepts the weaker levels and keeps "on": a client that allows a commit to be lost is not harmed if it is not.

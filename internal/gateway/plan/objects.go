@@ -1,0 +1,137 @@
+package plan
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgtype"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
+	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// Clients know objects by shard 0's ids, and each shard has its own. So beside a table
+// that is on other shards, regclass and its kin may come from names and become names, but not numbers.
+
+// ErrObjectNumber refuses such a conversion.
+var ErrObjectNumber = sqlerr.Unsupported("Use the object's name, as in 'orders'::regclass or tableoid::regclass::text.",
+	"object ids differ between shards, so none can be given or read as a number here")
+
+// objectParams refuses the conversions that a statement shows. It returns the parameters, from 0, that must not be numbers.
+func (a *analysis) objectParams() (params []int, err error) {
+	if a.catalog.Shards == 1 || !slices.ContainsFunc(a.bound.Tables, func(t *scope.Source) bool {
+		return t.Relation != nil && t.Relation.Spread() && t.Relation != catalog.Sizes
+	}) {
+		return nil, nil
+	}
+	takesObject := func(n *pg.Node) {
+		for cast := n.GetTypeCast(); cast != nil && isString(a.castType(n)); cast = n.GetTypeCast() {
+			n = cast.Arg
+		}
+		if number := int(n.GetParamRef().GetNumber()); number > 0 && number <= a.params {
+			params = append(params, number-1)
+		} else if a.isNumber(n) && !a.isObject(n) {
+			err = ErrObjectNumber
+		}
+	}
+	tree.Walk(a.node, func(n *pg.Node) bool {
+		switch e, cast := n.GetAExpr(), n.GetTypeCast(); {
+		case cast != nil && namesObject(a.castType(n)):
+			takesObject(cast.Arg)
+		case cast != nil && isNumberType(a.castType(n)) && a.isObject(cast.Arg):
+			err = ErrObjectNumber
+		case e != nil && a.isObject(e.Lexpr):
+			for _, other := range append([]*pg.Node{e.Rexpr}, e.Rexpr.GetList().GetItems()...) {
+				takesObject(other)
+			}
+		case e != nil && a.isObject(e.Rexpr):
+			takesObject(e.Lexpr)
+		}
+		return true
+	})
+	for _, q := range a.bound.Queries {
+		for _, value := range storedObjects(q) {
+			takesObject(value)
+		}
+	}
+	return params, err
+}
+
+// storedObjects returns what a write stores in columns of regclass and its kin, on shards other than 0.
+func storedObjects(q *scope.Query) (values []*pg.Node) {
+	if q.Target == nil || q.Target.Relation == nil || !q.Target.Relation.Spread() {
+		return nil
+	}
+	r := q.Target.Relation
+	for _, set := range assignments(q.Write) {
+		if i := r.ColumnIndex(set.column); i >= 0 && namesObject(r.Columns[i].Base.OID) {
+			values = append(values, set.value)
+		}
+	}
+	insert := q.Write.GetInsertStmt()
+	if insert == nil {
+		return values
+	}
+	width, _ := insertWidth(q)
+	for i, c := range insertColumns(q, width) {
+		if !namesObject(c.Base.OID) {
+			continue
+		}
+		for _, row := range valuesOf(insert) {
+			values = append(values, row.Items[min(i, len(row.Items)-1)])
+		}
+		if i < len(q.Operands[0].Outputs) {
+			values = append(values, q.Operands[0].Outputs[i].Expr)
+		}
+	}
+	return values
+}
+
+func (a *analysis) castType(n *pg.Node) uint32 {
+	return a.catalog.BaseType(a.typeNamed(tree.Name(n.GetTypeCast().GetTypeName().GetNames())))
+}
+
+// isObject reports whether an expression surely has the id that its shard gives an object.
+func (a *analysis) isObject(n *pg.Node) bool {
+	if c := a.bound.Columns[n.GetColumnRef()]; c != nil && c.Definition != nil {
+		return namesObject(c.Type.OID) && c.Source.Relation.Spread()
+	} else if c != nil && c.Expr() != nil {
+		return a.isObject(c.Expr())
+	}
+	_, column := tree.Name(n.GetColumnRef().GetFields())
+	return column == "tableoid" || n.GetTypeCast() != nil && namesObject(a.castType(n)) && !a.readsCatalog(n) || tree.Builtin(n) == "pg_typeof"
+}
+
+// readsCatalog reports whether an expression uses a column of a table on shard 0 alone.
+func (a *analysis) readsCatalog(expr *pg.Node) bool {
+	return tree.Any(expr, func(n *pg.Node) bool {
+		c := a.bound.Columns[n.GetColumnRef()]
+		return n.GetColumnRef() != nil && c != nil && c.Source.Table != nil && c.Source.Kind() == catalog.Plain
+	})
+}
+
+// isNumber reports whether an expression is surely a number, other than a built-in object's id or one that stays on shard 0.
+func (a *analysis) isNumber(n *pg.Node) bool {
+	if constant := n.GetAConst(); constant != nil {
+		return constant.GetIval().GetIval() >= catalog.FirstUserOID || constant.GetFval() != nil || isDigits(constant.GetSval().GetSval())
+	}
+	if c := a.bound.Columns[n.GetColumnRef()]; c != nil && c.Definition != nil {
+		return isNumberType(c.Type.OID) && c.Source.Relation.Spread()
+	} else if c != nil && c.Expr() != nil {
+		return a.isNumber(c.Expr())
+	}
+	return n.GetTypeCast() != nil && isNumberType(a.castType(n)) && !a.readsCatalog(n)
+}
+
+// isDigits reports whether regclass and its kin would read text as an id.
+func isDigits(text string) bool { return text != "" && strings.Trim(text, "0123456789") == "" }
+
+func isNumberType(oid uint32) bool { return isInteger(oid) || oid == pgtype.OIDOID }
+
+// namesObject reports whether a type is regclass or one of its kin, or an array of those.
+func namesObject(oid uint32) bool {
+	return strings.HasPrefix(strings.TrimPrefix(builtinTypes()[oid], "_"), "reg")
+}
