@@ -46,11 +46,19 @@ func sluiceDSN() string {
 type pair struct {
 	t             *testing.T
 	sluice, plain *pgconn.PgConn
+	// another opens a further pair in the same schema.
+	another func() *pair
 }
 
 // connect opens a pair of sessions in a new schema.
 func connect(t *testing.T, sluice, plain, schema string) *pair {
-	p := &pair{t: t}
+	p := open(t, sluice, plain, schema)
+	p.both(fmt.Sprintf("DROP SCHEMA IF EXISTS %[1]s CASCADE; CREATE SCHEMA %[1]s", schema))
+	return p
+}
+
+func open(t *testing.T, sluice, plain, schema string) *pair {
+	p := &pair{t: t, another: func() *pair { return open(t, sluice, plain, schema) }}
 	for dsn, conn := range map[string]**pgconn.PgConn{sluice: &p.sluice, plain: &p.plain} {
 		var err error
 		if *conn, err = pgconn.Connect(t.Context(), dsn); err != nil {
@@ -58,7 +66,6 @@ func connect(t *testing.T, sluice, plain, schema string) *pair {
 		}
 		t.Cleanup(func() { _ = (*conn).Conn().Close() })
 	}
-	p.both(fmt.Sprintf("DROP SCHEMA IF EXISTS %[1]s CASCADE; CREATE SCHEMA %[1]s", schema))
 	p.both("SET search_path = " + schema + "; SET TimeZone = 'America/New_York'")
 	return p
 }
@@ -108,7 +115,9 @@ func (a answer) String() string {
 func (a answer) equals(b answer) bool {
 	if a.err != nil || b.err != nil {
 		// Which of several bad rows is met first depends on the plan.
-		badRow := func(e *pgconn.PgError) bool { return e.Code >= "21" && e.Code < "24" }
+		badRow := func(e *pgconn.PgError) bool {
+			return e.Code >= "21" && e.Code < "24" || strings.HasPrefix(e.Message, "new row violates row-level security")
+		}
 		return a.err != nil && b.err != nil && (a.err.Code == b.err.Code || badRow(a.err) && badRow(b.err))
 	}
 	return a.columns == b.columns && a.tag == b.tag && slices.Equal(a.modifiers, b.modifiers) && slices.Equal(a.rows, b.rows)

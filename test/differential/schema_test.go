@@ -58,6 +58,7 @@ type table struct {
 var (
 	customers = &table{"customers", []column{{"k", bigint}, {"name", text}, {"region", integer}, {"balance", numeric}, {"joined", date}, {"mood", mood}, {"score", float}}, 1, "distributed", 20}
 	orders    = &table{"orders", []column{{"k", bigint}, {"id", integer}, {"item", integer}, {"price", numeric}, {"at", instant}, {"paid", boolean}, {"parts", array}, {"doc", jsonb}}, 2, "distributed", 40}
+	items     = &table{"items", []column{{"id", integer}, {"name", text}, {"price", numeric}, {"k", bigint}}, 1, "reference", 7}
 	tables    = []*table{
 		customers, orders,
 		{"tags", []column{{"name", text}, {"k", bigint}, {"n", integer}}, 0, "distributed", 15},
@@ -65,7 +66,7 @@ var (
 		{"days", []column{{"day", date}, {"k", bigint}}, 0, "distributed", 6},
 		{"shelves", []column{{"label", word}, {"id", integer}, {"k", bigint}, {"spot", place}, {"price", numeric}}, 2, "distributed", 20},
 		{"visits", []column{{"k", bigint}, {"label", word}, {"n", integer}}, 0, "distributed", 15},
-		{"items", []column{{"id", integer}, {"name", text}, {"price", numeric}, {"k", bigint}}, 1, "reference", 7},
+		items,
 		{"memos", []column{{"id", integer}, {"k", bigint}, {"name", text}}, 1, "plain", 6},
 	}
 	relations = append([]*table{

@@ -29,10 +29,24 @@ const (
 	maxRefused = 0.25
 )
 
+// A workload prepares a schema, and returns a function that compares some statements in it and says how many.
+type workload func(p *pair, schema string) func(*generator, *tally) int
+
 func TestStatements(t *testing.T) {
+	onClusters(t, "s", func(p *pair, _ string) func(*generator, *tally) int {
+		p.createSchema()
+		return func(g *generator, seen *tally) int {
+			p.reload(g.Rand)
+			return p.round(g, seen)
+		}
+	})
+}
+
+// onClusters runs a workload on clusters of several sizes, in schemas whose names start with prefix.
+func onClusters(t *testing.T, prefix string, w workload) {
 	plain := reference.DSN(t)
 	if *existing != "" {
-		compareStatements(t, *existing, plain, 0, *statements)
+		compareStatements(t, *existing, plain, prefix, w, 0, *statements)
 		return
 	}
 	for _, shards := range []int{1, 3, 8} {
@@ -42,7 +56,7 @@ func TestStatements(t *testing.T) {
 			if shards != 3 {
 				c = testcluster.Start(t, testcluster.Options{Shards: shards, Gateways: 1})
 			}
-			compareStatements(t, c.DSNs()[0], plain, shards, *statements/3)
+			compareStatements(t, c.DSNs()[0], plain, prefix, w, shards, *statements/3)
 		})
 	}
 }
@@ -54,21 +68,23 @@ type tally struct {
 	// refusals holds the statements refused with each message.
 	refusals    map[string][]string
 	differences []string
+	// schema keeps one session's DDL from restarting another's statement of several steps.
+	schema sync.RWMutex
 }
 
-func compareStatements(t *testing.T, sluice, plain string, shards, count int) {
+func compareStatements(t *testing.T, sluice, plain, prefix string, w workload, shards, count int) {
 	seen := &tally{refusals: map[string][]string{}}
 	t.Run("sessions", func(t *testing.T) {
 		for worker := range *workers {
 			t.Run(fmt.Sprint(worker), func(t *testing.T) {
-				p := connect(t, sluice, plain, fmt.Sprintf("s%d_%d", shards, worker))
-				p.createSchema()
+				schema := fmt.Sprintf("%s%d_%d", prefix, shards, worker)
+				p := connect(t, sluice, plain, schema)
+				compare := w(p, schema)
 				t.Parallel()
 				r := rand.New(rand.NewPCG(*seed, uint64(shards<<16|worker)))
 				g := &generator{Rand: r, values: r, types: pgtype.NewMap(), mendedSets: p.plain.ParameterStatus("server_version") >= "18"}
 				for n := 0; n < count / *workers; {
-					p.reload(g.Rand)
-					n += p.round(g, seen)
+					n += compare(g, seen)
 				}
 			})
 		}

@@ -122,16 +122,7 @@ CREATE FUNCTION sluice.show_caches() RETURNS void LANGUAGE sql AS $$
   WITH shown AS (DELETE FROM sluice.sequence_caches RETURNING *) UPDATE pg_sequence SET seqcache = size FROM shown WHERE seqrelid = sequence;
 $$;
 
--- The gateway reads these in place of their namesakes in pg_catalog, so that clients and dumps see what was declared.
-CREATE VIEW sluice.pg_sequence AS
-SELECT seqrelid, seqtypid, seqstart, seqincrement, seqmax, seqmin, coalesce(size, seqcache) AS seqcache, seqcycle
-FROM pg_sequence LEFT JOIN sluice.sequence_caches ON sequence = seqrelid;
-CREATE VIEW sluice.pg_sequences AS
-SELECT schemaname, sequencename, sequenceowner, data_type, start_value, min_value, max_value, increment_by, cycle,
-  coalesce((SELECT size FROM sluice.sequence_caches JOIN pg_class c ON c.oid = sequence JOIN pg_namespace n ON n.oid = relnamespace
-    WHERE (nspname, relname) = (schemaname, sequencename)), cache_size) AS cache_size, last_value
-FROM pg_sequences;
-GRANT SELECT ON sluice.pg_sequence, sluice.pg_sequences TO PUBLIC;
+GRANT SELECT ON sluice.sequence_caches TO PUBLIC;
 
 -- An identity column draws from its sequence without calling any function. So on shards other than 0, a distributed
 -- table's identity is replaced by a default, and a label remembers its kind. The bytes are those of a little-endian machine.

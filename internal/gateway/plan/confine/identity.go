@@ -10,7 +10,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
 )
 
-// givesIdentity reports whether a write may give a GENERATED ALWAYS column a value that PostgreSQL would reject or ignore.
+// givesIdentity reports whether a write may give a GENERATED ALWAYS column a value that PostgreSQL would reject.
 // Only shard 0 knows the column as an identity, so the others would store it.
 func givesIdentity(r *catalog.Relation, q *scope.Query) bool {
 	insert := q.Write.GetInsertStmt()
@@ -43,8 +43,7 @@ func givesIdentity(r *catalog.Relation, q *scope.Query) bool {
 // insertsIdentity is givesIdentity for one row of values, and the columns that the statement names for them.
 func insertsIdentity(r *catalog.Relation, override pg.OverridingKind, names, values []*pg.Node) bool {
 	for i, c := range r.Columns {
-		ignored := c.Identity != "" && override == pg.OverridingKind_OVERRIDING_USER_VALUE
-		if !ignored && (c.Identity != "a" || override == pg.OverridingKind_OVERRIDING_SYSTEM_VALUE) {
+		if c.Identity != "a" || override != pg.OverridingKind_OVERRIDING_NOT_SET {
 			continue
 		}
 		if names != nil {
