@@ -120,7 +120,7 @@ func TestRepeatable(t *testing.T) {
 		"SELECT random() FROM trail": false, "SELECT now() FROM trail": false, "SELECT age(to_timestamp(v)) FROM trail": false,
 		"SELECT xmin FROM trail": false, "SELECT v::text::date FROM trail": false, "SELECT next_id()": false, "TABLE pg_class": false,
 		"SELECT v FROM trail FOR SHARE": false, "SELECT v FROM trail TABLESAMPLE system (5)": false, "SELECT current_setting('a.b')": false,
-		"SELECT v::text::regclass FROM trail": false, "DELETE FROM trail RETURNING v": false, "SELECT to_timestamp(v) < 'today' FROM trail": false,
+		"SELECT 'trail'::regclass FROM trail": false, "DELETE FROM trail RETURNING v": false, "SELECT to_timestamp(v) < 'today' FROM trail": false,
 	} {
 		p, err := New(c, testPath, sql)
 		if err != nil || p.Statement.(*Query).Repeatable != want {
