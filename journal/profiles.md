@@ -41,6 +41,7 @@ That left a gap: if a declared type is unique but out of a session's reach, Post
 - **A path that changes inside a transaction**, which by then has its backend. If others have compiled code there and the schema is not portable, the transaction restarts, and its session's next demand gets a backend without code. Refusing every such change was the alternative, but most are harmless.
 - **DDL** asks for a backend without others' code, since `ALTER TABLE` and then a call would meet the old types. If the transaction has written before its DDL, it already has its backend. Restarting it would give migrations a 40001 that their tools do not retry. Instead it rewrites the PL/pgSQL functions' rows in `pg_proc` unchanged, since PostgreSQL compiles a function again when its row is new.
 - **`currval`.** `DISCARD SEQUENCES` goes before the first statement that draws or recalls, when another session drew last. It rides in the same pipeline. That was not enough: a session that drew on one backend and then on another could get the older value from the first. So only the backend of its latest draw keeps its values.
+- **A function that is declared `IMMUTABLE` and reads a table**, the clock or a random number. PostgreSQL folds its result into plans, where a new session found the value from before an `UPDATE`. A statement that may call one drops the backend's plans first. Making such backends private would cost a new backend for most calls.
 - **A private backend is still reset** after each transaction that may have left something. That is not for other sessions. Without it an advisory lock would outlive its use, and an answer would depend on whether the pool had needed the room.
 - **Changes inside a transaction are local**, so the backend is back at known settings however the transaction ends. That saved the reset that used to follow them.
 - **The queue.** A freed backend goes to the first demand that it suits, not the head. Otherwise two roles in one full queue replace a backend at every turn. The head stops being passed after 30 ms. That was not enough once the core admitted no more demands than there are backends, since each then found one free backend, usually another role's. So a full pool waits 20 ms before it replaces one that was just used. With three login roles and 36 clients on eight backends, a shard started 740 to 1,040 backends in five seconds before, and 90 to 240 after. Transactions a second went from 500 and 580 to 1,100 and 5,400, against 3,300 to 5,100 with one role, on a busy machine.

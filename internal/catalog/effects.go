@@ -29,6 +29,8 @@ type Effects struct {
 	Notices bool
 	// Code says that it runs a stored function.
 	Code bool
+	// Folds says that it may call a function that is declared IMMUTABLE and is not, whose result a plan would keep.
+	Folds bool
 }
 
 // Add widens e to cover other too.
@@ -45,6 +47,7 @@ func (e *Effects) Add(other Effects) {
 	e.AnyTable = e.AnyTable || other.AnyTable
 	e.Notices = e.Notices || other.Notices
 	e.Code = e.Code || other.Code
+	e.Folds = e.Folds || other.Folds
 }
 
 // Touch is a set of the ways to use a relation's rows.

@@ -70,6 +70,7 @@ var DistributionFunctions = []string{"create_distributed_table", "create_referen
 func (c *Catalog) functionUsage(f *Function) Usage {
 	u := c.usage(f.code, c.TypesIn(nil, []*Function{f}))
 	u.Code = u.Code || !f.Aggregate
+	u.Folds = u.Folds || f.Volatility == Immutable && !f.Aggregate && (u.Rows || u.Dynamic || len(u.Footprint) > 0 || u.Varies || u.Clock)
 	u.Traces = u.Traces || f.Configures // a backend never forgets the name of a custom setting
 	if why := c.readsOwnClock(f.code, f); why != "" {
 		u.Reach, u.Why, f.hint = Unknown, why, "Use now() or CURRENT_DATE. If it is meant as text, cast it to text."

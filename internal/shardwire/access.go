@@ -27,6 +27,8 @@ type Access struct {
 	Lockless bool
 	// Draws says that the statement may call nextval or setval, and Recalls currval or lastval.
 	Draws, Recalls bool
+	// Folds says that a plan may hold a result that can change, so that none may be used again.
+	Folds bool
 	// Repeatable says that it is a plain read whose rows depend only on its parameters, the role, the settings, the schema and the rows in Reads.
 	Repeatable bool
 

@@ -75,10 +75,10 @@ func (r *Request) Decode(payload []byte, texts link.Heard) error {
 	return d.finish()
 }
 
-func (a *Access) bits() [12]*bool {
+func (a *Access) bits() [13]*bool {
 	return [...]*bool{
 		&a.Proved, &a.Traceless, &a.NoCode, &a.Blind, &a.Pointed, &a.Repeatable, &a.Lockless,
-		&a.Keys.All, &a.Skips, &a.Exclusive, &a.Draws, &a.Recalls,
+		&a.Keys.All, &a.Skips, &a.Exclusive, &a.Draws, &a.Recalls, &a.Folds,
 	}
 }
 

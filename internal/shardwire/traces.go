@@ -15,5 +15,5 @@ const catalogs Tables = 1 << 63
 
 // Traces returns only what a says of the backend. It suits a helping statement that evaluates a part of a's.
 func (a Access) Traces() Access {
-	return Access{Traceless: a.Traceless, NoCode: a.NoCode, Draws: a.Draws, Recalls: a.Recalls}
+	return Access{Traceless: a.Traceless, NoCode: a.NoCode, Draws: a.Draws, Recalls: a.Recalls, Folds: a.Folds}
 }

@@ -1,6 +1,7 @@
 package profiles_test
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/sluicedb/sluice/test/testcluster"
@@ -44,5 +45,31 @@ func TestDeclaredTypeMustBeWithinReach(t *testing.T) {
 		session("SET search_path = mint; SET ROLE outsider").Fails("42501", "SELECT public.qualified()")
 		session("SET search_path = mint").Want("1|2", both)
 		session("SET search_path = mint").Fails("42704", "DELETE FROM public.tills; SET LOCAL search_path = other; "+both)
+	}
+}
+
+func TestFalselyImmutableResultsStayOutOfOthersPlans(t *testing.T) {
+	newSession(t, `CREATE TABLE dials (n int); SELECT create_reference_table('dials'); INSERT INTO dials VALUES (0);
+		CREATE TABLE meters (id int PRIMARY KEY); SELECT create_distributed_table('meters', 'id'); INSERT INTO meters SELECT generate_series(1, 6);
+		CREATE FUNCTION dial() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT n FROM dials';
+		CREATE FUNCTION caller() RETURNS text LANGUAGE sql IMMUTABLE AS $$ SELECT current_setting('application_name') $$;
+		CREATE FUNCTION drawn() RETURNS float8 LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN random(); END';
+		CREATE FUNCTION through_dial() RETURNS int LANGUAGE plpgsql STABLE AS 'BEGIN RETURN dial(); END'`)
+	seen := map[string]bool{}
+	for n := range 4 {
+		want := strconv.Itoa(n)
+		newSession(t, "SET application_name = '"+want+"'").Want(want, "SELECT caller()")
+	}
+	for n := range 4 {
+		want := strconv.Itoa(n)
+		s := newSession(t, "UPDATE dials SET n = "+want)
+		s.Want(want, "SELECT dial()")
+		s.Want(want, "SELECT through_dial()")
+		s.Want(want, "SELECT max(dial()) FROM meters")
+		s.Want(want, "SELECT DISTINCT through_dial() FROM meters ORDER BY 1")
+		seen[s.Run("SELECT drawn()")] = true
+	}
+	if len(seen) != 4 {
+		t.Errorf("four sessions drew %v", seen)
 	}
 }

@@ -123,7 +123,7 @@ func (a *analysis) reached(named []uint32) []uint32 {
 // tablesAccess returns what follows from the statement's reach alone.
 func (a *analysis) tablesAccess() shardwire.Access {
 	r := a.reach
-	access := shardwire.Access{Proved: !r.Unbounded, Traceless: !r.Traces, NoCode: !r.Code, Draws: r.Draws, Recalls: r.Recalls}
+	access := shardwire.Access{Proved: !r.Unbounded, Traceless: !r.Traces, NoCode: !r.Code, Draws: r.Draws, Recalls: r.Recalls, Folds: r.Folds}
 	sets := map[catalog.Touch]*shardwire.Tables{
 		catalog.Reads: &access.Reads, catalog.Writes: &access.Writes, catalog.Locks: &access.Locks, catalog.Refers: &access.Refers,
 	}

@@ -79,6 +79,8 @@ type Backend struct {
 	// folded are the settings that its plans may hold, once it is no longer unfolding.
 	folded    string
 	unfolding bool
+	// discards counts the DISCARD PLANS in this pipeline that have yet to complete.
+	discards int
 	// stretch is the one whose values currval gives, and nextStretch the one after what is queued (draws.go).
 	stretch, nextStretch uint64
 
@@ -214,7 +216,7 @@ func (b *Backend) Next() (pgwire.Message, error) {
 		b.pid = int(binary.BigEndian.Uint32(m.Body()))
 	case 'Z':
 		b.status = m.Body()[0]
-		b.nextStretch = b.stretch
+		b.nextStretch, b.discards = b.stretch, 0
 		b.statements.synced()
 		b.judgeLiterals()
 	}

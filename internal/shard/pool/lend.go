@@ -129,8 +129,13 @@ func (b *Backend) queueUnfold() int {
 		return 0
 	}
 	b.unfolding = true
-	b.QueueOwn(discardPlans)
+	b.queueDiscard()
 	return 1
+}
+
+func (b *Backend) queueDiscard() {
+	b.discards++
+	b.QueueOwn(discardPlans)
 }
 
 const (
@@ -142,7 +147,8 @@ const (
 func (b *Backend) completed(tag []byte) {
 	switch string(tag) {
 	case discardPlans + "\x00":
-		b.unfolding = false
+		b.discards--
+		b.unfolding = b.unfolding && b.discards > 0
 	case discardSequences + "\x00":
 		b.stretch = b.nextStretch
 	}
@@ -151,7 +157,7 @@ func (b *Backend) completed(tag []byte) {
 // Replan drops the backend's plans, at once. A transaction whose snapshot is older than the last change
 // of schema needs that before it begins: only the planner checks that an index holds all of a snapshot's rows.
 func (b *Backend) Replan() error {
-	b.QueueOwn(discardPlans)
+	b.queueDiscard()
 	_, err := b.Run()
 	return err
 }
@@ -162,6 +168,10 @@ func (b *Backend) Admit(c Conduct) (queued int) {
 	declared := b.server.declarationsAt(l.Schema)
 	if !c.NoCode && b.history.misleads(l.Session, l.current, declared) {
 		b.queueCheck(declared)
+		queued++
+	}
+	if c.Folds {
+		b.queueDiscard()
 		queued++
 	}
 	if c.Draws || c.Recalls {

@@ -7,7 +7,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
-// passing are the settings that leave no mark on what is parsed, planned or compiled under them.
+// passing are the settings that leave no mark on what is parsed or compiled under them.
 var passing = []string{"application_name", "client_min_messages", "lock_timeout", "maintenance_work_mem", "work_mem"}
 
 // Profile is the role that a session logged in as, with all its settings. It is immutable.
@@ -40,10 +40,10 @@ func NewProfile(role string, settings shardwire.Settings) *Profile {
 
 func (p *Profile) add(name, value string, planning *strings.Builder) {
 	p.values[name] = value
+	planning.WriteString(name + "\x00" + value + "\x00") // a function that claims to be immutable may read any
 	if slices.Contains(passing, name) {
 		return
 	}
-	planning.WriteString(name + "\x00" + value + "\x00")
 	if isCustom(name) {
 		p.customs = append(p.customs, name)
 		return
