@@ -85,7 +85,7 @@ func TestRevokeConnectStopsOnlyNewSessions(t *testing.T) {
 		{"REVOKE CONNECT ON DATABASE sluice FROM PUBLIC", "28000"}, {"GRANT CONNECT ON DATABASE sluice TO staff", ""},
 		{"REVOKE staff FROM usher", "28000"}, {"GRANT CONNECT ON DATABASE sluice TO PUBLIC", ""}, {"REVOKE ALL ON DATABASE sluice FROM PUBLIC", "28000"},
 	} {
-		admin.RunEach(step.change, "ALTER ROLE staff NOCREATEDB") // shards close their backends when a role changes
+		admin.RunEach(step.change, "ALTER ROLE staff NOINHERIT") // shards close their backends when a role changes
 		open.Want("8", "SELECT count(*) FROM gates")
 		conn, err := pgconn.Connect(t.Context(), dsnOf(t, c, 1, "usher"))
 		if err == nil {

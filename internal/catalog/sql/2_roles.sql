@@ -31,15 +31,18 @@ $$;
 DO $$
 DECLARE
   declared constant text := '(rolcanlogin AND pg_authid.oid NOT IN (SELECT role FROM sluice.role_logins WHERE barred))';
+  patience constant text := current_setting('lock_timeout');
   v regclass;
 BEGIN
   SET LOCAL allow_system_table_mods = on;
+  -- LOCK NOWAIT would also lock pg_authid. After a crash, recovery would keep that lock, and let nobody log in.
+  SET LOCAL lock_timeout = '1ms';
   FOREACH v IN ARRAY '{pg_roles, pg_shadow, pg_group}'::regclass[] LOOP
     CONTINUE WHEN pg_get_viewdef(v) LIKE '%role_logins%';
-    EXECUTE format('LOCK TABLE %s NOWAIT', v);
     EXECUTE format('CREATE OR REPLACE VIEW %s AS %s', v, regexp_replace(pg_get_viewdef(v), '(pg_authid\.)?rolcanlogin',
       declared || CASE v WHEN 'pg_roles'::regclass THEN ' AS rolcanlogin' ELSE '' END));
   END LOOP;
+  PERFORM set_config('lock_timeout', patience, true);
 EXCEPTION WHEN lock_not_available THEN
   NULL; -- A prepared transaction has read one, and cannot end before the shard serves. The next upgrade tries again.
 END $$;
