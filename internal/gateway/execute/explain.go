@@ -107,6 +107,9 @@ func (r *Run) addExplain(j *job, explain *plan.Explain) error {
 	if err != nil {
 		return err
 	}
+	if query.Access.Folds && query.Modifies && !explain.Analyze {
+		return sqlerr.Unsupported("Declare the function STABLE or VOLATILE.", "a writing statement cannot be explained if it calls a function that is falsely declared IMMUTABLE")
+	}
 	if explain.Analyze {
 		r.record(query)
 	}
