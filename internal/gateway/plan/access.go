@@ -44,7 +44,29 @@ func (a *analysis) noteCode(t traits) {
 			a.noteDefaults(table.Relation, defaulted(table.Query))
 		}
 	}
+	a.reach.Stores = a.reach.Stores || writesRows(a.reach.Effects, a.reach.footprint) // as a policy's function may
 	a.noteHidden()
+}
+
+func writesRows(e catalog.Effects, footprint catalog.Footprint) bool {
+	for _, touch := range footprint {
+		if touch&catalog.Writes != 0 {
+			return true
+		}
+	}
+	return e.Writes && e.AnyTable
+}
+
+// mayCheckDomains reports whether a statement that writes no column can give a value the type of a user's domain.
+func (a *analysis) mayCheckDomains() bool {
+	return a.reach.Code || tree.Any(a.node, func(n *pg.Node) bool {
+		names := slices.Concat(n.GetTypeCast().GetTypeName().GetNames(), n.GetColumnDef().GetTypeName().GetNames(), n.GetFuncCall().GetFuncname())
+		if names == nil {
+			return false
+		}
+		schema, name := tree.Name(names)
+		return a.catalog.Type(a.path, schema, name) != nil
+	})
 }
 
 func touchOf(table *scope.Source) (catalog.Touch, catalog.Write) {
@@ -99,7 +121,9 @@ func (a *analysis) noteDefaults(r *catalog.Relation, applies func(*catalog.Colum
 
 // noteHidden adds the checks of domains, and draws the conclusions.
 func (a *analysis) noteHidden() {
-	a.reach.Add(a.catalog.Hidden)
+	hidden := a.catalog.Hidden
+	hidden.Stores = (hidden.Stores || writesRows(hidden, a.catalog.HiddenFootprint)) && a.mayCheckDomains()
+	a.reach.Add(hidden)
 	a.reach.footprint.Add(a.catalog.HiddenFootprint)
 	a.reach.further = a.reach.further || len(a.catalog.HiddenFootprint) > 0
 	a.asksTime = a.asksTime || a.reach.Clock

@@ -73,7 +73,7 @@ type Query struct {
 	Effect shardwire.Effect
 	// Modifies says that this is a writing statement, whose commit is recorded even if it matches no row.
 	Modifies bool
-	// Stores says that it may send a notification or change a large object.
+	// Stores says that it may leave something to commit: rows, through any code that it sets off, a notification or a large object.
 	Stores bool
 	// NeedsLiterals says that parameters cannot stand in for the statement's quoted literals:
 	// a column of a type like "interval hour" reads '1' as an hour, but as a second from a parameter.

@@ -46,6 +46,8 @@ func (s *session) usesID(p *plan.Plan) bool {
 		return st.Modifies || st.Stores || st.Whole != nil && slices.ContainsFunc(st.Whole.Args, isTransactionID)
 	case *plan.Explain:
 		return st.Analyze && s.usesID(st.Plan)
+	case *plan.Declare:
+		return s.textUsesID(st.SQL)
 	case *plan.Execute:
 		target := s.statements.named[st.Name]
 		if target == nil {
@@ -80,8 +82,24 @@ func (s *session) chooseID() (txid.ID, uint32) {
 	if !onlyReads {
 		return s.id, s.attempts
 	}
+	return s.nextUnlisted(), 0
+}
+
+func (s *session) nextUnlisted() txid.ID {
 	s.unlisted++
-	return txid.ID{Key: s.id.Unlisted(s.unlisted), Issued: s.id.Issued}, 0
+	return txid.ID{Key: s.id.Unlisted(s.unlisted), Issued: s.id.Issued}
+}
+
+// spareID precedes a commit. A transaction that turned out only to read gives the announced id back,
+// since one that has locked a row or drawn a value gets an outcome row too.
+func (s *session) spareID() {
+	if !s.inTxn || s.spent || s.runsUnlisted() {
+		return
+	}
+	s.attempts = s.txn.Attempt().N + 1
+	s.begun.ID = s.nextUnlisted()
+	s.txn.Rename(s.begun.ID)
+	s.monitor.running.Store(s.begun.ID.Seq)
 }
 
 // runsUnlisted reports whether the shards know the transaction by an id that clients are not told.
@@ -107,8 +125,6 @@ func (s *session) checkID() error {
 // leaveTxn notes that the shards have ended the transaction.
 func (s *session) leaveTxn() {
 	if s.inTxn && !s.runsUnlisted() {
-		// A reader that got an outcome row, by locking a row say, has made the id useless for another.
-		s.spent = s.spent || s.txn.Recorded()
 		s.attempts = s.txn.Attempt().N + 1
 	}
 	s.inTxn = false

@@ -103,6 +103,7 @@ func (s *session) commit() error {
 	if err := cmp.Or(s.checkID(), s.subscribe()); err != nil {
 		return err
 	}
+	s.spareID()
 	// The commit may travel with the statements only if no portal has work left that could fail.
 	s.tx.committing = true
 	ran := len(s.work.queue) > 0

@@ -101,11 +101,12 @@ func (t *Txn) Attempt() txid.Attempt { return t.core.ID() }
 // Started reports whether a statement has been sent, after which the level cannot change.
 func (t *Txn) Started() bool { return t.core.Started() }
 
-// Recorded reports whether any attempt has asked a shard to commit, and so may have left an outcome row.
-func (t *Txn) Recorded() bool {
+// Rename makes the transaction commit under another id. Call it before Commit, and before any Batch that says Commit.
+func (t *Txn) Rename(id txid.ID) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.core.Recorded()
+	t.begun.ID, t.options.ID = id, id
+	t.core.Rename(id)
 }
 
 // Reached reports whether the transaction has a branch on a shard.

@@ -11,6 +11,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/txn/commit"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/timestamp"
+	"github.com/sluicedb/sluice/internal/txid"
 )
 
 // rollbackPatience is how long the end of a transaction waits for a shard to let go of its locks.
@@ -56,8 +57,9 @@ func (a *Attempt) Recorder() (shard int, needed bool) {
 	return int(a.id.Session % uint64(a.env.Shards())), true
 }
 
-// Recorded reports whether any attempt of the transaction has asked a shard to commit.
-func (a *Attempt) Recorded() bool { return a.history.recorded }
+// Rename gives the transaction another id before its commit begins. Shards go by the id in a branch's last Request,
+// and nothing durable has one before the Request that prepares or commits.
+func (a *Attempt) Rename(id txid.ID) { a.id.ID, a.options.ID = id, id }
 
 // Commit ends the attempt, once every Run has been read or dropped. Result tells how.
 func (a *Attempt) Commit() {
@@ -161,7 +163,6 @@ func (a *Attempt) coordinate(members []*Stream, unsettled bool) {
 		members[commit.Home], members[i] = members[i], members[commit.Home]
 	}
 	m.members = members
-	a.history.recorded = true
 	crashpoint.Reach("gateway-commit-begun")
 	if m.tick.IsZero() {
 		a.askTick() // it comes while the participants prepare

@@ -31,7 +31,6 @@ type history struct {
 	contended bool
 	// cautious rules out the shortcuts that rely on a retry.
 	cautious bool
-	recorded bool
 	// altered says that an attempt, or the run before this one, came to change the schema.
 	altered bool
 	// restarted says that the client was told to run the transaction again, and opening stands for its first statement.
