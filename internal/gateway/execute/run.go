@@ -218,7 +218,9 @@ func (r *Run) nextBatch() error {
 			break
 		}
 		for i := j.from; i < len(r.parts) && j.statement.Literal; i++ {
-			r.parts[i].Options |= shardwire.Literal
+			if !r.parts[i].Access.Pointed { // a look-up by a unique key has one plan for all values
+				r.parts[i].Options |= shardwire.Literal
+			}
 		}
 		r.unsent++
 		pauses, continues = j.statement.Pauses, j.continues
