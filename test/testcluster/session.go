@@ -121,10 +121,11 @@ func (s Session) Await(want, sql string, args ...any) {
 }
 
 // AwaitBlocked returns once the transaction with the given id waits for a lock or a turn.
-// It goes by the id's series, since a lone statement that does not write runs under another number.
+// A lone statement that does not write runs under an unlisted number of the id's series.
 func (s Session) AwaitBlocked(id string) {
 	s.T.Helper()
-	s.Await("t", "SELECT count(*) > 0 FROM sluice.lock_waits WHERE split_part(transaction_id, '-', 2) = '%s'", strings.Split(id, "-")[1])
+	s.Await("t", `SELECT count(*) > 0 FROM sluice.lock_waits WHERE transaction_id = '%s'
+		OR split_part(transaction_id, '-', 2) = '%s' AND split_part(transaction_id, '-', 3)::bigint > 2 ^ 39`, id, strings.Split(id, "-")[1])
 }
 
 // Start is Try beside the test, and returns a way to wait for it.
