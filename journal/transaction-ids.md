@@ -10,7 +10,11 @@ Three faults showed in 0.1.0. Every Query or Execute used up an id, so JDBC's un
 | Those whose plan may take an xid | asyncpg's look-up of types calls `set_config`, and an ORM draws from a sequence before it inserts. Both would take the noted id. |
 | Those with `BEGIN`, a write or `transaction_id()` (chosen) | Readers that lock rows or draw values still commit, and need a key for that. |
 
-Such readers run under *unlisted* numbers, the upper half of the session's series. That is only possible when the whole transaction is known as it starts, since the shards know it by its id from then on. In a Query the later statements can be looked at. `SET search_path` or `PREPARE` in between may still turn one into a write, and the transaction is then retried silently under the announced id. In the extended protocol the rest may not have arrived, so such a transaction runs under the announced id, and uses it up only if it wrote or got an outcome row. Its attempts' numbers go on counting, so that no shard sees one attempt twice.
+Such readers run under *unlisted* numbers, the upper half of the session's series. They start under one if the whole transaction is known by then. In a Query the later statements can be looked at. `SET search_path` or `PREPARE` in between may still turn one into a write, and the transaction is then retried silently under the announced id. In the extended protocol the rest may not have arrived, so such a transaction starts under the announced id. Its attempts' numbers go on counting, so that no shard sees one attempt twice.
+
+At first it then used the id up if it got an outcome row, as `nextval` and `FOR UPDATE` do. A silent retry under an unlisted number cannot mend that, since a Flush has shown the rows. Nor can a rollback in place of the commit, since a drawn value must be on two disks. But nothing durable holds the id before the request that prepares or commits, and every request carries it. So a reader is renamed just before its commit.
+
+A write that runs unlisted reads as `aborted`, so every way to write must be seen in the plan. A test of 21 ways in seven framings covers that. Reading the planner showed two that were missed: a policy's function, and a domain's check. The test also found that such a check ran on any shard while no table was distributed, so that its write to a plain table was lost.
 
 A client that pipelines and then loses its connection predicts from what it sent. If a skipped `INSERT` did not count, the next batch would commit under the id of the failed one. So messages that are dropped after an error are still read, and text that cannot be planned is judged by its keywords.
 

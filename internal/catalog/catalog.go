@@ -58,6 +58,8 @@ type Catalog struct {
 	// Hidden and HiddenFootprint are what any statement may do through the checks of domains.
 	Hidden          Effects
 	HiddenFootprint Footprint
+	// HiddenOnZero says that one of them uses shard 0's tables, as it may while no table is spread.
+	HiddenOnZero bool
 	// UnfitDomain, if not nil, has a check that shards cannot run.
 	UnfitDomain *Type
 	// Collated says that some type is; see Type.Collated.

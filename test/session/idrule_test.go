@@ -64,7 +64,9 @@ func TestReadersThatCommitUseNoID(t *testing.T) {
 }
 
 func TestHiddenWritesReadAsCommitted(t *testing.T) {
-	c := connect(t, 1)
+	// The domain's check is allowed only while no table is distributed.
+	plain := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1})
+	c := plain.Session(t, 0)
 	c.Run(`create role hidden_writer; grant hidden_writer to sluice;
 		create schema hidden authorization hidden_writer; set search_path = hidden; set role hidden_writer;
 		create table log (n int);
@@ -82,8 +84,7 @@ func TestHiddenWritesReadAsCommitted(t *testing.T) {
 		create view over_guarded as table guarded;
 		create function reads_guarded() returns bigint language sql stable as 'select count(*) from hidden.guarded';
 		create domain checked int check (note(value))`)
-	defer c.Run("reset role; drop schema hidden cascade; drop role hidden_writer")
-	w := dial(t, cluster.DSNs()[0])
+	w := dial(t, plain.DSNs()[0])
 	w.play("Q %", "set search_path = hidden; set role hidden_writer; prepare writes as select note(1); prepare takes(bool) as select $1")
 	for name, framing := range framings {
 		for _, sql := range []string{
@@ -93,7 +94,7 @@ func TestHiddenWritesReadAsCommitted(t *testing.T) {
 			"call noting()", "do 'begin perform note(1); end'", "explain analyze table guarded",
 			"execute writes", "execute takes(note(1))",
 			"copy (select note(1)) to stdout", "copy (insert into log values (1) returning n) to stdout",
-			"declare held cursor with hold for select note(1)",
+			"declare held cursor with hold for table guarded",
 			"select set_config('application_name', note(1)::text, false)",
 			"select pg_advisory_lock(note(1, 78))",
 		} {
