@@ -136,6 +136,25 @@ BEGIN
   UPDATE pg_class SET relname = relname WHERE oid IN (TABLE unbound);
 END $$;
 
+-- Whether an expression that this transaction has stored holds a constant that PostgreSQL took from this backend's clock.
+-- Its type may have rounded it up.
+CREATE FUNCTION sluice.has_frozen_clock(token bytea) RETURNS boolean LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  RETURN EXISTS (SELECT FROM (
+    SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE age(xmin) <= 0
+    UNION ALL SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE oid >= 16384 AND age(xmin) <= 0
+    UNION ALL SELECT pg_get_indexdef(indexrelid) FROM pg_index WHERE indexrelid >= 16384 AND age(xmin) <= 0
+    UNION ALL SELECT concat(pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid)) FROM pg_policy WHERE age(xmin) <= 0
+    UNION ALL SELECT pg_get_triggerdef(oid) FROM pg_trigger WHERE tgqual IS NOT NULL AND age(xmin) <= 0
+    UNION ALL SELECT pg_get_ruledef(oid) FROM pg_rewrite WHERE oid >= 16384 AND age(xmin) <= 0
+    UNION ALL SELECT concat(pg_get_function_arguments(oid), pg_get_function_sqlbody(oid)) FROM pg_proc
+      WHERE pronamespace IN (SELECT oid FROM sluice.user_schemas) AND age(xmin) <= 0
+    UNION ALL SELECT pg_get_expr(relpartbound, 0) FROM pg_class WHERE relispartition AND age(xmin) <= 0
+  ) AS stored (definition)
+  WHERE strpos(definition, to_char(backend_now(), 'HH24:MI:SS')) > 0 OR strpos(definition, to_char(backend_now() + '0.5 s', 'HH24:MI:SS')) > 0);
+END $$;
+
 -- A body that is kept as text is rewritten by the gateway.
 CREATE FUNCTION sluice.replace_body(before text, after text, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN

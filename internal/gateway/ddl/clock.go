@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
@@ -56,6 +57,43 @@ func (c *change) refuseClockWords(owner string) error {
 		return nil
 	}
 	return sqlerr.Unsupported("Use now() or CURRENT_DATE, or give the time itself.", "each shard would fix another time in the definition of %s", owner)
+}
+
+var nowWord = regexp.MustCompile(`(?i)'[^']*\bnow\b[^'(]*'`)
+
+// checkFrozenClock covers 'now' in all other stored expressions. Only PostgreSQL knows whether it took that for a time.
+func (c *change) checkFrozenClock() error {
+	if !nowWord.MatchString(c.SQL) {
+		return nil
+	}
+	frozen, err := c.ask(privileged("has_frozen_clock"))
+	if err != nil || frozen.value() != "t" {
+		return err
+	}
+	return sqlerr.Unsupported("Use now(), or give the time itself.", "each shard would fix another time for 'now' in this definition")
+}
+
+// checkBounds refuses a partition's bound that shards would compute differently.
+func (c *change) checkBounds() error {
+	bounds := []*pg.PartitionBoundSpec{c.Tree.GetCreateStmt().GetPartbound()}
+	for _, cmd := range c.Tree.GetAlterTableStmt().GetCmds() {
+		bounds = append(bounds, cmd.GetAlterTableCmd().GetDef().GetPartitionCmd().GetBound())
+	}
+	for _, bound := range bounds {
+		for _, value := range slices.Concat(bound.GetListdatums(), bound.GetLowerdatums(), bound.GetUpperdatums()) {
+			if value.GetAConst() != nil || value.GetColumnRef() != nil {
+				continue
+			}
+			query, err := selectOf(value)
+			if err != nil {
+				return err
+			}
+			if u := c.before.Analyze(query); u.Varies || u.Reach != catalog.Anywhere {
+				return sqlerr.Unsupported("Give the value itself, or compute it from now().", "shards might compute different bounds for this partition")
+			}
+		}
+	}
+	return nil
 }
 
 // unbindChecks lets a check on CURRENT_TIMESTAMP or its kin merge with the same check of a parent or child.

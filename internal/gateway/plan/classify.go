@@ -107,7 +107,7 @@ func (s source) classify(node *pg.Node) (Statement, error) {
 	case *pg.Node_PrepareStmt:
 		return s.prepare(n.PrepareStmt)
 	case *pg.Node_ExecuteStmt:
-		return s.execute(n.ExecuteStmt), nil
+		return s.execute(n.ExecuteStmt)
 	case *pg.Node_DeallocateStmt:
 		return &Deallocate{n.DeallocateStmt.Name}, nil
 	case *pg.Node_DeclareCursorStmt:

@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
@@ -107,7 +108,13 @@ func (s source) prepare(p *pg.PrepareStmt) (Statement, error) {
 	return prepare, nil
 }
 
-func (s source) execute(e *pg.ExecuteStmt) Statement {
+func (s source) execute(e *pg.ExecuteStmt) (Statement, error) {
+	if tree.Any(e, func(n *pg.Node) bool { return n.GetSubLink() != nil }) {
+		return nil, sqlerr.Unsupported("Get its value first.", "cannot use subquery in EXECUTE parameter")
+	}
+	if tree.Any(e, s.isAggregate) {
+		return nil, sqlerr.New("42803", "aggregate functions are not allowed in EXECUTE parameters")
+	}
 	execute := &Execute{Name: e.Name}
 	for i, text := range s.list(s.find(s.first(), "(")) {
 		arg := Expression{SQL: text}
@@ -116,7 +123,13 @@ func (s source) execute(e *pg.ExecuteStmt) Statement {
 		}
 		execute.Args = append(execute.Args, arg)
 	}
-	return execute
+	return execute, nil
+}
+
+func (s source) isAggregate(n *pg.Node) bool {
+	schema, name := tree.Name(n.GetFuncCall().GetFuncname())
+	functions := s.catalog.Functions(s.path, schema, name)
+	return functions != nil && !slices.ContainsFunc(functions, func(f *catalog.Function) bool { return !f.Aggregate })
 }
 
 // The bits of DeclareCursorStmt.Options.

@@ -64,10 +64,6 @@ func (b *builder) supplySubquery(p place, q *scope.Query) error {
 	if isLink(q.Select) && tree.IsSetOperation(q.Parent.Select) && slices.Contains(q.Parent.Operands, q) && !p.scattered {
 		return b.supplyPlace(p, q)
 	}
-	// PostgreSQL neither runs a WITH query that nothing uses, nor checks its rights.
-	if q.Target == nil && slices.ContainsFunc(p.bound.CTEs, func(c *scope.CTE) bool { return c.Query == q && len(c.Uses) == 0 }) {
-		return nil
-	}
 	tables := q.Tables()
 	if q.Dependent || q.Locked || isValuesOfInsert(q) || slices.ContainsFunc(tables, p.partition.Covers) {
 		return b.supplyPlace(p, q)

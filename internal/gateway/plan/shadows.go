@@ -22,9 +22,14 @@ func (s source) isShadowedOperator(path catalog.Path, name string) bool {
 	return slices.ContainsFunc(s.catalog.OperatorFunctions(path, "", name), s.catalog.MayShadow)
 }
 
+// beforeBuiltins returns the schemas that the search path puts before pg_catalog.
+func (s source) beforeBuiltins() catalog.Path {
+	return s.path[:max(0, slices.Index(s.path, "pg_catalog"))]
+}
+
 // checkShadows refuses to rewrite a statement under a search path that hides what rewrites, or the definitions of views, rely on.
 func (s source) checkShadows() error {
-	before := s.path[:max(0, slices.Index(s.path, "pg_catalog"))]
+	before := s.beforeBuiltins()
 	if len(before) == 0 {
 		return nil
 	}

@@ -103,6 +103,7 @@ func (a *analysis) supplied(node *pg.Node) *pg.Node {
 		}
 	case *pg.Node_FuncCall:
 		switch name := tree.Builtin(node); {
+		case len(n.FuncCall.Funcname) == 1 && a.isShadowed(a.beforeBuiltins(), name): // as tests do to now()
 		case name == "current_setting" && len(n.FuncCall.Args) > 0:
 			v, _ := valueOf(n.FuncCall.Args[0])
 			if setting := strings.ToLower(v.Text); slices.Contains(gatewaySettings, setting) {

@@ -108,12 +108,31 @@ func (s source) addCall(t *traits, call *pg.FuncCall) {
 	if s.needsSum(&pg.Node{Node: &pg.Node_FuncCall{FuncCall: call}}) {
 		t.refusal = sqlerr.Unsupported("Call it in a select list, with one argument.", "this call of %s would see one shard", name)
 	}
+	if showsOwnServer(name, call) {
+		t.varies, t.shardZero = true, true
+	}
 	for _, f := range s.catalog.Candidates(s.path, schema, name, len(call.Args)) {
 		s.addFunction(t, f)
 		if f.Reach == catalog.OneKey {
 			t.keyed = append(t.keyed, s.keyedCall(f, call))
 		}
 	}
+}
+
+var (
+	// idFunctions are pure when PostgreSQL calls them for a type, but their results show the ids of users' types and enum values.
+	idFunctions = []string{"hashenum", "hashenumextended", "hash_array", "hash_array_extended", "hash_record", "hash_record_extended", "array_send", "record_send"}
+	// serverSettings differ between shards.
+	serverSettings = []string{"port", "listen_addresses", "cluster_name"}
+)
+
+// showsOwnServer reports whether a call of a function that is classed as pure may still give each shard its own result.
+func showsOwnServer(name string, call *pg.FuncCall) bool {
+	if name == "current_setting" && len(call.Args) > 0 {
+		setting, _ := valueOf(call.Args[0])
+		return slices.Contains(serverSettings, strings.ToLower(setting.Text))
+	}
+	return slices.Contains(idFunctions, name)
 }
 
 // addUnnamed adds the functions behind operators or casts.

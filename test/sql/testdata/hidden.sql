@@ -29,6 +29,40 @@ refused: SELECT day_or_today(NULL)
 CREATE FUNCTION caption(d date) RETURNS text LANGUAGE plpgsql AS $$BEGIN RETURN CASE WHEN d = current_date THEN 'today' ELSE to_char(d, 'YYYY') END; END$$
 SELECT caption(current_date), caption('2020-01-01')
 
+-- Its clock and its dice, when DDL fixes a value.
+refused: CREATE VIEW frozen AS SELECT k, 'now'::timestamptz FROM t
+refused: CREATE FUNCTION frozen(at timestamp DEFAULT 'now') RETURNS timestamp RETURN at
+refused: ALTER TABLE stamps ADD CHECK (at < 'now')
+CREATE VIEW worded AS SELECT k, 'now' AS word, 'now'::text::timestamptz = now() AS same FROM t
+TABLE worded
+CREATE TABLE parted (k int, at timestamptz) PARTITION BY RANGE (at)
+sluice: SELECT create_distributed_table('parted', 'k')
+refused: CREATE TABLE part PARTITION OF parted FOR VALUES FROM ('now') TO (MAXVALUE)
+refused: CREATE TABLE part PARTITION OF parted FOR VALUES FROM (CURRENT_TIMESTAMP) TO (MAXVALUE)
+refused: CREATE TABLE part PARTITION OF parted FOR VALUES FROM (to_timestamp(random())) TO (MAXVALUE)
+BEGIN
+CREATE TABLE part PARTITION OF parted FOR VALUES FROM (now()) TO (now() + interval '1 us')
+INSERT INTO parted SELECT k, now() FROM t
+COMMIT
+
+-- A user's now() that the search path puts first.
+CREATE SCHEMA mocked
+CREATE FUNCTION mocked.now() RETURNS timestamptz LANGUAGE sql RETURN timestamptz '2001-01-01'
+SET search_path = mocked, pg_catalog, hidden
+SELECT k, now(), pg_catalog.now() > now() FROM t
+SET search_path = hidden
+DROP SCHEMA mocked CASCADE
+
+-- Its port, and its ids for enum values.
+CREATE TYPE mood AS ENUM ('sad', 'glad')
+CREATE TABLE copied (id int PRIMARY KEY, v text)
+sluice: SELECT create_reference_table('copied')
+INSERT INTO copied VALUES (1, current_setting('port')), (2, hashenum('sad'::mood))
+UPDATE copied SET v = v || array_send(ARRAY['sad'::mood])
+SELECT count(DISTINCT v || k * 0) FROM t, copied
+PREPARE echo (bigint) AS SELECT $1
+refused: EXECUTE echo ((SELECT 1))
+
 -- Its object ids.
 UPDATE t SET source = 'stamps'
 UPDATE t SET source = $1 WHERE k = 2 with timed
@@ -91,3 +125,6 @@ error: LOCK t
 SELECT a.k, b.g FROM t a JOIN t b USING (k) WHERE a.k < 9 ORDER BY b.g DESC, 1 FOR UPDATE OF a
 SELECT k FROM t WHERE EXISTS (SELECT FROM event WHERE event.k = t.k) OR g = 1 ORDER BY k DESC FOR UPDATE
 DROP TABLE event
+
+-- A WITH query that nothing uses must not send the last step to every shard.
+SELECT id, (WITH unused AS (TABLE t) SELECT count(*) FROM t WHERE g = id) FROM copied
