@@ -56,7 +56,7 @@ The last row would look best in a table of work for each busy core. It gets ther
 
 ## A starved gateway
 
-With three replicas the main job's p99 was over 100 ms at two thirds of the closed loop's rate, with a fifth of the cores idle. A bare `Sync`, which the gateway answers by itself, took tens of milliseconds at p99, so the queue was in the gateway. Its one thread shared a core with backends and got about 0.8 of it. That never looked like 95% busy, so it never got a second thread. Gateways and meta nodes now count the time for which their threads were ready and waiting too.
+With three replicas the main job's p99 was over 100 ms at two thirds of the closed loop's rate, with a fifth of the cores idle. A bare `Sync`, which the gateway answers by itself, took tens of milliseconds at p99, so the queue was in the gateway. Its one thread shared a core with backends and got about 0.8 of it. That never looked like 95% busy, so it never got a second thread. Gateways and meta nodes now count the time for which their threads were ready and waiting too, and keep a quarter in hand.
 
 Each variant ran twice, in random order, on each of ten 8-core virtual machines: 5 shards of 3 and one gateway on 6 cores, 1,500 sessions, 7 s, at a share of that machine's own closed loop. The machines' speeds differed twofold and drifted, so like runs' medians differ by a quarter. CPU is relative to the mean of a table's runs.
 

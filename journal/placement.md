@@ -31,3 +31,7 @@ In the test, a machine's three members return while a transaction stays open, an
 ## A busy machine
 
 With a primary and its PostgreSQL confined to one core beside 30, 100 or 250 spinning processes for 35 s, the first of the three runs had an election. A longer fixed patience would slow every failover. A starved process wakes late by varying amounts before it is silent for long, and a paused one does not, so the leader reports its recent lateness and standbys add four times that, up to 1.4 s. Taking the worst case made a failover after any earlier pause take 2.6 s in place of 1.1, so it is the second worst. In the simulation a leader then survives stalls that grow to 1.9 s. The real runs were not repeated, since one election in three runs could not show a difference.
+
+## On 20 machines
+
+After a zone's cut had healed, the spread moved primaries whose third member was still being rewound. Each new term broke that rewind, and seven members copied their shards instead. A primary now stays while a member rejoins.

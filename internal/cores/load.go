@@ -28,7 +28,7 @@ type Load struct {
 // threads in a nest, where they would only take turns from the backends that they wait for.
 func (l Load) wanted(nested bool) float64 {
 	const margin = 1.25
-	if nested || l.Waiting == 0 {
+	if nested {
 		return l.Running
 	}
 	return margin * (l.Running + l.Waiting)

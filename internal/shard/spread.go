@@ -107,7 +107,7 @@ func (n *node) makeMoves(ctx context.Context, moves []placement.Move, addrs []st
 // answerSuccessors returns the standbys to which this primary would hand over for the sake of an even spread.
 func (n *node) answerSuccessors(ctx context.Context, _ struct{}) (able []int, _ error) {
 	n.mu.Lock()
-	stays := !n.status.Serving || alarm.Now() < n.pinnedUntil
+	stays := !n.status.Serving || alarm.Now() < n.pinnedUntil || n.member.Rejoining()
 	n.mu.Unlock()
 	if stays {
 		return nil, nil

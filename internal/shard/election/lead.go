@@ -43,6 +43,16 @@ func (m *Member) CanYield(index int) bool {
 	return m.current(p) && p.Trusted && p.Attached && !p.Unable && !p.Full
 }
 
+// Rejoining reports whether another member is being rewound or copied, or is catching up. A new term would begin that anew.
+func (m *Member) Rejoining() bool {
+	for _, p := range m.others {
+		if m.current(p) && p.Join.Number > 0 && !p.Attached {
+			return true
+		}
+	}
+	return false
+}
+
 func (y Yield) apply(m *Member) {
 	if m.CanYield(y.To) {
 		m.resigning, m.successor = true, ID{y.To, m.roster[y.To]}
