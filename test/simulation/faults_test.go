@@ -84,10 +84,14 @@ func (w *world) failOver(n *node, crashes bool) {
 	delay := w.someTime()
 	if w.chance(0.5) {
 		delay += leastTakeover
-	} else {
-		// No real one is this quick, but commits must not depend on that.
-		for _, x := range n.db.active {
-			w.noteUnlocked(x)
+	}
+	for _, b := range n.branches {
+		if b.backend == nil {
+			continue
+		}
+		w.tries[b.Request.Attempt].deposed = true
+		if delay < leastTakeover { // no real one is this quick, but commits must not depend on that
+			b.noteUnlocked()
 		}
 	}
 	w.primaries[n.shard] = w.startTerm(n.shard, n.term+1, n.db.log[:kept], delay)

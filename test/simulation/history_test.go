@@ -50,8 +50,11 @@ type try struct {
 	undone []*op
 	// hints are what constraints have found, and their errors have told the client.
 	hints []*result
-	// These are the moments of its start, its latest trip and its COMMIT, and that at which it first lost a row's lock.
-	began, tripSent, commitSent, unlocked int
+	// These are the moments of its start, its latest trip and its COMMIT.
+	began, tripSent, commitSent int
+	// unlocked has the moment at which it lost its locks on a shard, unbeknown to its gateway. deposed says that a failover took some.
+	unlocked map[int]int
+	deposed bool
 	// committed is set at the end, if its outcome row is there.
 	committed bool
 }
@@ -144,7 +147,7 @@ func (w *world) newTransaction(id txid.ID, again *script, fresh func(*world) scr
 }
 
 func (h *history) newTry(txn *transaction, id txid.Attempt) *try {
-	t := &try{transaction: txn, id: id, began: h.moment(), ran: map[*op]*result{}}
+	t := &try{transaction: txn, id: id, began: h.moment(), ran: map[*op]*result{}, unlocked: map[int]int{}}
 	txn.tries, h.tries[id] = append(txn.tries, t), t
 	return t
 }
@@ -156,13 +159,11 @@ func (w *world) noteRan(r *result) {
 	}
 }
 
-// noteUnlocked follows a loss of locks that the gateway cannot know of in time: with a backend, or a link that the node gives up first.
-func (h *history) noteUnlocked(x *xact) {
-	if x.owner == nil || x.xid == 0 {
-		return
-	}
-	if t := h.tries[x.owner.Request.Attempt]; t.unlocked == 0 {
-		t.unlocked = h.moment()
+// noteUnlocked follows a loss of locks that the gateway cannot know of in time: by an
+// error, with a backend, or with a link that the node gives up first.
+func (b *branch) noteUnlocked() {
+	if t := b.tries[b.Request.Attempt]; t.unlocked[b.shard] == 0 {
+		t.unlocked[b.shard] = b.moment()
 	}
 }
 
@@ -204,11 +205,19 @@ func (w *world) noteTold(txn *transaction, err error, took time.Duration) {
 	if w.counts[struck] > 0 || w.shape.meddling > 0 || w.shape.jitter > 0 || w.shape.backends == fewBackends {
 		return
 	}
-	if took > stall {
+	if took > stall && w.counts[heldInCycle] == 0 {
 		w.broke(promptness, "%s has taken %v, with nothing wrong", txn, took)
 	}
 	if w.shape.clients == 1 && attempt.IsRestart(err) && w.primaries[0].db.schema(alterations) == 1 {
 		w.broke(solitude, "%s is alone, and fails with %v", txn, err)
+	}
+}
+
+// noteBlocked excuses the one cycle that is left to a timeout. No probe follows a wait for a
+// commit, which the holder of a lock may be in while a statement of several steps holds that commit back.
+func (b *branch) noteBlocked(holder *branch) {
+	if b.Request.Flags.Has(shardwire.Holding) && holder.Request.Then < shardwire.Settle && b.now-b.job.began > stall/2 {
+		b.counts[heldInCycle]++
 	}
 }
 
@@ -243,10 +252,11 @@ const (
 	lostRecords
 	replanned
 	recalled
+	heldInCycle
 	countKinds
 )
 
 var countNames = [countKinds]string{
 	"commits", "errors", "unknown outcomes", "silent retries", "rollbacks to savepoints", "commits settled after a lost answer",
-	"lookups", "snapshots moved by a shard", "faults", "WAL records lost", "batches planned again", "reads from the cache",
+	"lookups", "snapshots moved by a shard", "faults", "WAL records lost", "batches planned again", "reads from the cache", "long waits while holding commits back",
 }

@@ -14,6 +14,7 @@ import (
 // job is a core.Job under way. It fills in the Result as package primary would.
 type job struct {
 	*task
+	began time.Duration
 	// executing says that its statements may be interrupted and inspected.
 	executing, interrupted bool
 	bound, hasSnapshot     bool
@@ -385,6 +386,7 @@ func (b *branch) inspect() {
 				seen.Blocked, seen.ByPrepared = true, seen.ByPrepared || x.gid != nil
 				if x.owner != nil {
 					seen.Blockers = append(seen.Blockers, &x.owner.Branch)
+					b.noteBlocked(x.owner)
 				}
 			}
 		}

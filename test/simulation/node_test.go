@@ -95,7 +95,7 @@ func (n *node) carry(e *core.Effect) {
 	switch e.Kind {
 	case core.Run:
 		b.logJob()
-		b.job = &job{task: n.spawn(&n.process, b.runJob)}
+		b.job = &job{task: n.spawn(&n.process, b.runJob), began: n.now}
 	case core.Interrupt:
 		b.interrupt()
 	case core.Slow: // it only concerns lanes and processors

@@ -198,10 +198,11 @@ func (o *order) inserter(w *write) *try {
 	return versions[i].by
 }
 
-// doomed reports whether t was shown a result after it had lost a row's lock. It cannot commit, but is
-// not told at once, and meanwhile the rows that it has locked or inserted may have changed.
-func (t *try) doomed() bool {
-	return !t.committed && t.unlocked != 0 && slices.ContainsFunc(t.results, func(r *result) bool { return r.shown > t.unlocked })
+// lapsed reports whether r had locked rows, and its client was shown a result after those locks were
+// lost. Its transaction cannot commit, but is not told at once, and meanwhile the rows may have changed.
+func (r *result) lapsed() bool {
+	t, lost := r.by, r.by.unlocked[r.op.shard]
+	return r.reached != nil && !t.committed && lost != 0 && slices.ContainsFunc(t.results, func(r *result) bool { return r.shown > lost })
 }
 
 // addRepeatable gives all of t one snapshot, which may have been taken at any time until its last result.
@@ -211,10 +212,9 @@ func (o *order) addRepeatable(t *try) {
 	o.moments[t.began].before(snapshot, realTime)
 	snapshot.before(o.moments[last], realTime)
 	snapshot.before(o.commits[t], snapshots)
-	doomed := t.doomed()
 	for _, r := range shown {
 		for _, part := range r.flat() {
-			if !doomed || !part.op.pointed() || part.reached == nil {
+			if !part.lapsed() || !part.op.pointed() {
 				o.observe(snapshot, part, o.searched(part), snapshots)
 			}
 			for _, write := range slices.Concat(part.observed(), part.reached) {
@@ -223,7 +223,7 @@ func (o *order) addRepeatable(t *try) {
 				}
 			}
 			for _, write := range part.reached {
-				if write.by != t && !doomed {
+				if write.by != t && !part.lapsed() {
 					o.commits[write.by].before(snapshot, snapshots)
 				}
 			}
@@ -257,6 +257,9 @@ func (o *order) addMissingParents(t *try) {
 // addLockRule requires that what follows a lock is also right at some point after the commits of its earlier holders.
 // Rows may leave before a function's locks are known, if its batch then fails.
 func (o *order) addLockRule(t *try, tries []*try) {
+	if !t.committed && (t.deposed || len(t.unlocked) > 0) {
+		return // others may have had its locks since
+	}
 	var holders []*point
 	for _, parts := range t.statements() {
 		var taken []*point
@@ -264,7 +267,7 @@ func (o *order) addLockRule(t *try, tries []*try) {
 			known := slices.Clip(holders)
 			for _, part := range r.flat() {
 				for _, row := range o.searched(part) {
-					if known == nil || !r.final || r.fetched || t.doomed() && part.reached != nil {
+					if known == nil || !r.final || r.fetched {
 						break
 					}
 					later := o.add("sight after a lock", t, part.op)
