@@ -20,6 +20,7 @@ type client struct {
 
 func (w *world) addClient(transactions int, script func(*world) script) {
 	w.clients++
+	w.lastEnd = w.now
 	w.connect(&client{id: txid.ID{Key: txid.Key{Session: uint64(w.moment())}}, left: transactions, script: script})
 }
 
@@ -45,9 +46,8 @@ func (s *session) serve() {
 		txn := s.newTransaction(c.id, again, c.script)
 		c.pending, again = txn, nil
 		s.meddle(txn)
-		began := s.now
 		err := s.transact(txn)
-		s.noteTold(txn, err, s.now-began)
+		s.noteTold(txn, err)
 		if err == nil || sqlerr.From(err).Code != sqlerr.CodeUnknown {
 			c.pending = nil
 		}

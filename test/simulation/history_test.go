@@ -25,6 +25,8 @@ type history struct {
 	// violations has the first one of each check.
 	violations map[check]string
 	counts     counts
+	// lastEnd is when an attempt last ended, or a client came.
+	lastEnd time.Duration
 }
 
 type transaction struct {
@@ -54,7 +56,7 @@ type try struct {
 	began, tripSent, commitSent int
 	// unlocked has the moment at which it lost its locks on a shard, unbeknown to its gateway. deposed says that a failover took some.
 	unlocked map[int]int
-	deposed bool
+	deposed  bool
 	// committed is set at the end, if its outcome row is there.
 	committed bool
 }
@@ -190,7 +192,7 @@ func (w *world) noteError(t *try, err error) {
 	}
 }
 
-func (w *world) noteTold(txn *transaction, err error, took time.Duration) {
+func (w *world) noteTold(txn *transaction, err error) {
 	txn.err = err
 	switch {
 	case err == nil:
@@ -202,15 +204,18 @@ func (w *world) noteTold(txn *transaction, err error, took time.Duration) {
 		w.counts[failed]++
 		txn.aborted = true
 	}
-	if w.counts[struck] > 0 || w.shape.meddling > 0 || w.shape.jitter > 0 || w.shape.backends == fewBackends {
-		return
-	}
-	if took > stall && w.counts[heldInCycle] == 0 {
-		w.broke(promptness, "%s has taken %v, with nothing wrong", txn, took)
-	}
 	if w.shape.clients == 1 && attempt.IsRestart(err) && w.primaries[0].db.schema(alterations) == 1 {
 		w.broke(solitude, "%s is alone, and fails with %v", txn, err)
 	}
+}
+
+// noteEnded follows each attempt.
+func (w *world) noteEnded(t *try, err error) {
+	w.logf("%s ends: %v", t, err)
+	if still := w.now - w.lastEnd; w.shape.calm && still > stall && w.counts[heldInCycle] == 0 {
+		w.broke(promptness, "no attempt has ended for %v before %s, with nothing wrong", still, t)
+	}
+	w.lastEnd = w.now
 }
 
 // noteBlocked excuses the one cycle that is left to a timeout. No probe follows a wait for a

@@ -36,7 +36,7 @@ func (s *session) transact(txn *transaction) error {
 	for {
 		s.options, s.try = begun, s.newTry(txn, s.core.ID())
 		err := s.attempt(txn)
-		s.logf("%s ends: %v", s.try, err)
+		s.noteEnded(s.try, err)
 		if s.cursor != nil {
 			s.core.Drop(&s.cursor.Run)
 			s.cursor = nil

@@ -18,27 +18,28 @@ type shape struct {
 	// The chances that a delay is much longer, that rows leave early, that a snapshot is left
 	// till later, that a transaction is cancelled or looked up, and that a step has a fault.
 	jitter, streaming, late, meddling, faultRate float64
-	levels                                       []attempt.Level
-	workloads                                    []workload
+	// calm has no faults, no long delays and backends to spare.
+	calm      bool
+	levels    []attempt.Level
+	workloads []workload
 }
-
-// fewBackends is less than the clients can want at once.
-const fewBackends = 4
 
 func (w *world) chooseShape() shape {
 	const us, ms = time.Microsecond, time.Millisecond
 	s := shape{
-		shards: oneOf(w, 1, 2, 2, 2, 3, 3), keys: oneOf(w, 2, 3, 4, 6), backends: oneOf(w, fewBackends, 64, 64, 64),
+		shards: oneOf(w, 1, 2, 2, 2, 3, 3), keys: oneOf(w, 2, 3, 4, 6), backends: oneOf(w, 4, 64, 64, 64),
 		network: oneOf(w, 20*us, 100*us, 500*us), work: oneOf(w, 10*us, 50*us, 300*us), disk: oneOf(w, 50*us, 500*us),
 		wakeUp: oneOf(w, us, 50*us), thinking: oneOf(w, 10*us, 300*us, 2*ms),
 		epoch: oneOf(w, 0, ms, 4*ms), outage: oneOf(w, 100*ms, 100*ms, 2*time.Second, 12*time.Second),
-		jitter: oneOf(w, 0, 0.02, 0.1, 0.2, 0.2), streaming: oneOf(w, 0, 0.02, 0.3), late: oneOf(w, 0, 0.5, 1),
+		jitter: oneOf(w, 0.02, 0.1, 0.2), streaming: oneOf(w, 0, 0.02, 0.3), late: oneOf(w, 0, 0.5, 1),
 		meddling: oneOf(w, 0, 0.05, 0.2), faultRate: oneOf(w, 0.001, 0.004),
 	}
 	s.clients, s.transactions = 2+w.IntN(5), 2+w.IntN(5)
-	if w.chance(0.05) {
-		s.clients, s.transactions, s.backends = 1, 30, 64
-		s.jitter, s.meddling, s.faultRate, s.streaming = 0, 0, 0, 0
+	if s.calm = w.chance(0.2); s.calm {
+		s.backends, s.jitter, s.meddling, s.faultRate = 64, 0, 0, 0
+	}
+	if s.calm && w.chance(0.2) {
+		s.clients, s.transactions, s.streaming = 1, 30, 0
 	}
 	for range 3 {
 		s.levels = append(s.levels, oneOf(w, attempt.RepeatableRead, attempt.RepeatableRead, attempt.ReadCommitted))
@@ -179,7 +180,9 @@ func adoption(w *world) []statement {
 	}
 	child := w.do(insert, w.newRow(tickets, w.lastParent.key))
 	child[0].parent = w.do(read, w.lastParent)[0]
-	return []statement{other, w.do(oneOf(w, read, update), w.lastParent), child}[w.IntN(3):]
+	look := w.do(oneOf(w, read, update), w.lastParent)
+	sibling := w.do(insert, w.newRow(notifications, w.lastParent.key)) // it begins the branch, and waits for nothing
+	return oneOf(w, []statement{child}, []statement{look, child}, []statement{other, look, child}, []statement{sibling, child})
 }
 
 func sweep(w *world) []statement {
