@@ -34,9 +34,9 @@ func (w *world) mayStrike() {
 	w.counts[struck]++
 	n, g := oneOf(w, w.primaries...), w.IntN(len(w.gateways))
 	switch d := w.someTime(); w.IntN(13) {
-	case 0, 1, 2:
+	case 0, 1:
 		w.failOver(n, true)
-	case 3:
+	case 2, 3:
 		w.pause(&n.process, d)
 		w.failOver(n, false)
 	case 4:
@@ -97,8 +97,11 @@ func (w *world) failOver(n *node, crashes bool) {
 	w.primaries[n.shard] = w.startTerm(n.shard, n.term+1, n.db.log[:kept], delay)
 	if crashes {
 		n.die()
-	} else {
-		w.after(&w.outside, w.someTime()+w.someTime(), n.die)
+		return
+	}
+	w.after(&w.outside, w.someTime()+oneOf(w, 0, 5*leastTakeover), n.die)
+	if c := oneOf(w, w.gateways...).links[n.shard]; c != nil && w.chance(0.5) {
+		c.cut() // one gateway hears of it sooner
 	}
 }
 

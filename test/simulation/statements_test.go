@@ -234,7 +234,11 @@ func (b *branch) change(r *result, v version) *core.Failure {
 // insert checks the unique key against the latest state, whatever the snapshot.
 func (b *branch) insert(r *result, w *write) *core.Failure {
 	l := lock{w.row, exclusive}
-	if f := b.awaitLock(l, nil); f != nil {
+	settled := func() bool { // a lock alone does not make the check wait
+		versions := b.db.rows[w.row]
+		return len(versions) > 0 && versions[len(versions)-1].live() && versions[len(versions)-1].xact.committed != 0
+	}
+	if f := b.awaitLock(l, settled); f != nil {
 		return f
 	}
 	if v := b.db.find(b.backend.xact, b.db.snapshot(), w.row); v.live() {
