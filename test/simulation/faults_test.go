@@ -34,9 +34,9 @@ func (w *world) mayStrike() {
 	w.counts[struck]++
 	n, g := oneOf(w, w.primaries...), w.IntN(len(w.gateways))
 	switch d := w.someTime(); w.IntN(13) {
-	case 0, 1:
+	case 0, 1, 2:
 		w.failOver(n, true)
-	case 2, 3:
+	case 3:
 		w.pause(&n.process, d)
 		w.failOver(n, false)
 	case 4:
@@ -100,9 +100,23 @@ func (w *world) failOver(n *node, crashes bool) {
 		return
 	}
 	w.after(&w.outside, w.someTime()+oneOf(w, 0, 5*leastTakeover), n.die)
-	if c := oneOf(w, w.gateways...).links[n.shard]; c != nil && w.chance(0.5) {
-		c.cut() // one gateway hears of it sooner
+}
+
+// mayOversleep has a shard with some of the session's locks fail over while its client thinks. Only other gateways notice.
+func (s *session) mayOversleep() {
+	n := oneOf(s.world, s.primaries...)
+	if s.faults.left == 0 || !s.core.Reached(n.shard) || !s.misfortune(0.05) {
+		return
 	}
+	s.faults.left--
+	s.counts[struck]++
+	s.failOver(n, false)
+	for _, g := range s.gateways {
+		if c := g.links[n.shard]; c != nil && g != s.gateway {
+			c.cut()
+		}
+	}
+	s.sleep(3 * leastTakeover)
 }
 
 func (n *node) die() {

@@ -70,7 +70,8 @@ func (s *session) attempt(txn *transaction) error {
 		}
 		if !trip.commits {
 			s.endTrip()
-			s.think()
+			s.mayOversleep()
+			s.sleep(s.about(s.shape.thinking))
 		}
 	}
 	if err := s.fetch(); err != nil {
@@ -87,14 +88,6 @@ func (s *session) attempt(txn *transaction) error {
 	}
 	s.endTrip()
 	return nil
-}
-
-// think may outlast a failover.
-func (s *session) think() {
-	if s.misfortune(0.05) {
-		s.sleep(s.upTo(4 * leastTakeover))
-	}
-	s.sleep(s.about(s.shape.thinking))
 }
 
 func (s *session) fetch() error {
