@@ -45,7 +45,9 @@ func newHabits() *habits {
 func (t *Txn) consultHabit(b *Batch) (late, contested bool) {
 	level := t.options.Level
 	t.habit = nil
-	if b.Commit && len(b.Statements) == 1 && level != RepeatableRead || !b.Commit && (level != RepeatableRead || t.options.ReadOnly) {
+	whole := b.Commit && (len(b.Statements) > 1 || level == RepeatableRead)
+	writesFirst := !b.Commit && level == RepeatableRead && b.Statements[0].Changes() && b.Exempt()
+	if !whole && !writesFirst {
 		return false, false
 	}
 	all := t.manager.habits

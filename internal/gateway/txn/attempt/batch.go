@@ -95,7 +95,7 @@ type Run struct {
 	// Alone says that no other Run has results left to fetch.
 	Alone bool
 	// Late, in a transaction's first Run, says that transactions like it have not read on a branch that began with exempt statements.
-	// Such branches then import no snapshot, and if the transaction begins with one, it takes none until it reads.
+	// If it begins with such statements, it then takes no snapshot until it reads.
 	Late bool
 
 	parts []part
@@ -214,8 +214,8 @@ func (a *Attempt) open(r *Run) {
 		return
 	}
 	first := &r.Statements[0]
-	a.view.lean = r.Late && (whole || !r.Commit && !a.single)
-	a.view.late = first.onlyLocks() || a.view.lean && first.exempt() && first.Changes()
+	habitual := r.Late && (whole || !r.Commit && !a.single)
+	a.view.late = first.onlyLocks() || habitual && first.exempt() && first.Changes()
 	if a.view.late && r.LocksTables {
 		a.view.anchor, a.view.settings = locking, a.options.Settings
 	}

@@ -16,8 +16,6 @@ type view struct {
 	at, floor timestamp.Timestamp
 	// late leaves the snapshot to the first statement that needs one.
 	late bool
-	// lean lets a branch that begins with exempt statements do without an import.
-	lean bool
 	// anchor follows a transaction that starts with LOCK TABLE, and settings are those that it locked with.
 	anchor   anchor
 	settings shardwire.Settings
@@ -237,7 +235,7 @@ func (a *Attempt) importFlag(c *Call) shardwire.Flags {
 	}
 	s.beganExempt = exempt
 	// DDL waits for its table's writers, and a branch that has imported before that can never see their commits.
-	if exempt && a.view.lean || a.history.altered {
+	if a.history.altered {
 		return shardwire.Native
 	}
 	return 0
