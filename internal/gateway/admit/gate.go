@@ -1,7 +1,7 @@
 // Package admit decides when an attempt may start. It never stops one that has.
 //
 // Shards report how long work has queued for their backends, and whether their processors are
-// saturated. A Gate has one window for each shard, which narrows while that shard is congested.
+// saturated, in which case the round trips to them show the queue. A Gate has one window for each shard, which narrows while that shard is congested.
 // Attempts that do not fit wait here, where they hold nothing. Only when a crowd has a long wait
 // ahead, and does not shrink, are the overdue refused. Refusing on arrival would be quicker,
 // but clients then return so fast that refusals take all the CPU.
@@ -87,15 +87,30 @@ func newGate(budget *boundary.Budget, shards int, maxDelay time.Duration, b boun
 	return g
 }
 
-// Report takes the queueing delay that a read or another request met, and the strain on its shard or on the way there.
-func (g *Gate) Report(shard int, read bool, delay time.Duration, level strain.Level) {
+// Sample is what one answer says of its shard.
+type Sample struct {
+	// Read says that the request left nothing behind.
+	Read bool
+	// Queued is how long such requests have been waiting for a backend.
+	Queued time.Duration
+	// Trip is the time from the request to its answer, or zero if that says nothing of the shard's load.
+	Trip time.Duration
+	// Strain is that on the shard, or on the way there.
+	Strain strain.Level
+}
+
+// Report takes no lock. A lost race between two reports does no harm.
+func (g *Gate) Report(shard int, s Sample) {
 	l := &g.lines[shard]
-	if read {
-		l.reads.report(delay)
+	if s.Read {
+		l.reads.report(s.Queued)
 	} else {
-		l.others.report(delay)
+		l.others.report(s.Queued)
 	}
-	if saturated := level == strain.Saturated; saturated != l.saturated.Load() {
+	if s.Trip > 0 {
+		l.trips.report(s.Trip)
+	}
+	if saturated := s.Strain == strain.Saturated; saturated != l.saturated.Load() {
 		l.saturated.Store(saturated)
 	}
 }

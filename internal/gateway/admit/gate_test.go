@@ -46,9 +46,9 @@ func (s *shard) transactAt(place *Place) {
 		<-s.workers
 		switch {
 		case s.processors && delay > 0:
-			s.gate.Report(s.number, s.claim == Reading, 0, strain.Saturated)
+			s.gate.Report(s.number, Sample{Read: s.claim == Reading, Trip: delay + s.service, Strain: strain.Saturated})
 		case !s.silent:
-			s.gate.Report(s.number, s.claim == Reading, delay, strain.Easy)
+			s.gate.Report(s.number, Sample{Read: s.claim == Reading, Queued: delay, Trip: delay + s.service})
 		}
 	}
 	s.mu.Lock()
@@ -305,7 +305,7 @@ func TestScatteredQueuesAreNoOverload(t *testing.T) {
 				if (int(time.Since(began)/interval)+i)%16 == 0 {
 					delay = 2 * target
 				}
-				gate.Report(i%shards, false, delay, strain.Easy)
+				gate.Report(i%shards, Sample{Queued: delay})
 			})
 			time.Sleep(time.Second / rate)
 		}
@@ -344,6 +344,33 @@ func TestReadsPassWritersThatWaitForBackends(t *testing.T) {
 		beside.Wait()
 		if used, p99 := readers.offer(3, 20*time.Second); used < 0.95 || readers.refused == 0 {
 			t.Errorf("too many reads: %.2f used, p99 %v, %d refused", used, p99, readers.refused)
+		}
+	})
+}
+
+// Transactions of several quick trips keep the processors saturated, and nothing queues.
+func TestSaturationWithoutDelayHoldsNothingUp(t *testing.T) {
+	withShards(t, func(t *testing.T, s, _ *shard) {
+		var all sync.WaitGroup
+		var waited atomic.Int64
+		for i := range 6000 {
+			all.Go(func() {
+				var place Place
+				defer place.Leave()
+				if verdict := s.gate.Enter(&place, 0, New); verdict != nil {
+					if <-verdict; i >= 3000 {
+						waited.Add(1)
+					}
+				}
+				for range 20 {
+					time.Sleep(2 * time.Millisecond)
+					s.gate.Report(0, Sample{Trip: 2 * time.Millisecond, Strain: strain.Saturated})
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		if all.Wait(); waited.Load() > 0 {
+			t.Errorf("%d waited at the gate", waited.Load())
 		}
 	})
 }

@@ -7,16 +7,13 @@ import (
 	"time"
 )
 
-const (
-	// target is the queueing delay that keeps a shard busy without making it slow.
-	target = 10 * time.Millisecond
-	// lifetime is for how many intervals an attempt counts. One that lasts longer is mostly waiting.
-	lifetime = 40
-)
+// lifetime is for how many intervals an attempt counts. One that lasts longer is mostly waiting.
+const lifetime = 40
 
 // line is the way to one shard: its window, and the queues before it.
 type line struct {
 	reads, others delays
+	trips         trips
 	saturated     atomic.Bool
 	// pressure ranks the lines, as of the last interval.
 	pressure atomic.Int64
@@ -65,22 +62,6 @@ func (p *Place) Leave() {
 		*p.queue = slices.Delete(*p.queue, i, i+1)
 	}
 	*p = Place{refusedIn: p.refusedIn}
-}
-
-// delays holds one more than the shortest delay reported in this interval, or zero.
-type delays struct{ least atomic.Int64 }
-
-// report takes no lock. A lost race between two reports does no harm.
-func (d *delays) report(delay time.Duration) {
-	if least := d.least.Load(); least == 0 || int64(delay)+1 < least {
-		d.least.Store(int64(delay) + 1)
-	}
-}
-
-// end reports whether the interval had any reports, and whether a queue stood for all of it.
-func (d *delays) end() (heard, stood bool) {
-	least := d.least.Swap(0)
-	return least != 0, time.Duration(least-1) > target
 }
 
 func (l *line) enter(p *Place, claim Claim) <-chan error {
@@ -164,7 +145,9 @@ func (l *line) tick(s *shedding, maxDelay time.Duration) (d demand) {
 	readsHeard, readsStood := l.reads.end()
 	othersHeard, othersStood := l.others.end()
 	heard := readsHeard || othersHeard
-	readsStood = readsStood || heard && l.saturated.Load()
+	// Saturation alone is what a shard at its best rate looks like, and slow trips alone are slow statements or locks.
+	slow := l.trips.end()
+	readsStood = readsStood || slow && l.saturated.Load()
 	stood := readsStood || othersStood
 	overloaded := s.phase != orderly
 	// Under overload, neither a lull in the reports nor a shard's silence may let the crowd in.

@@ -103,10 +103,13 @@ func (t *Txn) awaitVerdict(verdict <-chan error) error {
 
 // report tells admission what an answer says of its shard. A gateway that is short of processors congests every shard.
 func (m *Manager) report(shard int, c *attempt.Call, done *shardwire.Done) {
-	level := max(done.Strain, strain.Now())
-	m.config.Gate.Report(shard, c.OnlyReads(), done.Queued, level)
-	m.bulk.Report(shard, c.OnlyReads(), done.Queued, level)
+	s := admit.Sample{Read: c.OnlyReads(), Queued: done.Queued, Strain: max(done.Strain, strain.Now())}
+	if waitedForRow := done.Row != 0; !waitedForRow && !c.Large() {
+		s.Trip = time.Since(epoch) - c.SentAt
+	}
+	m.config.Gate.Report(shard, s)
+	m.bulk.Report(shard, s)
 	if !c.Large() {
-		m.pacer.Report(level)
+		m.pacer.Report(s.Strain)
 	}
 }

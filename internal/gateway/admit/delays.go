@@ -1,0 +1,58 @@
+package admit
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// target is the queueing delay that keeps a shard busy without making it slow.
+	target = 10 * time.Millisecond
+	// drift is how far the unloaded round trip may rise in an interval, so that a primary which has moved away is not blamed for long.
+	drift = 20 * time.Microsecond
+)
+
+// delays holds one more than the shortest delay reported in this interval, or zero.
+type delays struct{ least atomic.Int64 }
+
+func (d *delays) report(delay time.Duration) {
+	if least := d.least.Load(); least == 0 || int64(delay)+1 < least {
+		d.least.Store(int64(delay) + 1)
+	}
+}
+
+// end reports whether the interval had any reports, and whether a queue stood for all of it.
+func (d *delays) end() (heard, stood bool) {
+	least := d.least.Swap(0)
+	return least != 0, time.Duration(least-1) > target
+}
+
+// trips estimates the queueing for processors, which nobody can report. Their mean
+// is used, since a scheduler lets a few requests through at once however many wait.
+type trips struct {
+	shortest   delays
+	sum, count atomic.Int64
+	// unloaded is the shortest of late. Only end uses it.
+	unloaded time.Duration
+}
+
+func (t *trips) report(trip time.Duration) {
+	t.shortest.report(trip)
+	t.sum.Add(int64(trip))
+	t.count.Add(1)
+}
+
+// end reports whether the interval's round trips took much longer than they need to.
+func (t *trips) end() (slow bool) {
+	least := time.Duration(t.shortest.least.Swap(0))
+	sum, count := t.sum.Swap(0), t.count.Swap(0)
+	if least == 0 || count == 0 {
+		return false
+	}
+	if t.unloaded == 0 || least < t.unloaded+drift {
+		t.unloaded = least
+	} else {
+		t.unloaded += drift
+	}
+	return time.Duration(sum/count)-t.unloaded > target
+}
