@@ -291,6 +291,10 @@ func (a *Attempt) move(w *wave) error {
 	if a.level != RepeatableRead || w.moves > maxMoves {
 		return conflict("the statement's rows kept changing before it could take its snapshot")
 	}
+	// PostgreSQL has let go of a failed branch's rows, so they no longer count as unchanged.
+	if len(a.savepoints.open) == 0 && slices.ContainsFunc(a.streams, func(s *Stream) bool { return s.failure != nil }) {
+		return conflict("a row has changed, and a later statement has failed")
+	}
 	for _, c := range w.calls {
 		if c.state == behind {
 			w.target = timestamp.Max(w.target, c.at)
