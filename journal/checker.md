@@ -70,3 +70,75 @@ Seeds 600 to 604 and 606 ran 23 minutes each, with 1,823 faults and 6,571,646 tr
 - **603 and 604 failed `snapshot`.** A READ COMMITTED read on a transaction's own backend lacked a commit that had its timestamp, after the session had seen a later one. We first took this for the anomaly that `strict-order` excuses. The check was left as it is, and since 9b43f7b [such reads wait](snapshots.md).
 
 With both fixes, those three seeds passed 136 faults and 609,388 transactions; no machines could be had for more. At the old rate, a run of that size would pass five times in six without the second fix, and a seed does not repeat the timing. The fix's own test failed three times of three without it, and passed three of three with it.
+
+## Long runs of the first core
+
+| run | commit | faults | transactions | result |
+| --- | --- | --- | --- | --- |
+| seeds 603 to 605, 195 s each | 9b43f7b | 136 | 609,388 | every promise held |
+| seeds 620 to 626, 700 s each | 667a098 | 1,087 | 3,922,663 | every promise held |
+| seven machines, with `--dsn`, 15 minutes | 22925f0 | 65 | 773,101 | every promise held |
+| built with `-race`, 12 minutes | 22925f0 | 159 | 111,341 | every promise held, and no race |
+
+The first two rows are `sluice verify` with every kind of fault, on 2 to 4 shards. Odd seeds used PostgreSQL 18, and even ones 15. The first ran on one shared 32-core machine, and the second on 8-core machines.
+
+**No one commit has yet passed 1,000 faults and five million transactions.** Longer runs of 22925f0 [failed three times](#the-runs-of-22925f0), and led to the fixes in 667a098 and 9b43f7b. The second is for a `snapshot` failure that came twice in 6.6 million transactions, so the first row is too short to show that it is gone. The evidence for that fix is a test in `test/failover`, which fails without it. By reasoning, [a narrower gap](snapshots.md) remains, and `sluice verify` could still fail on it.
+
+The seven machines had 34 losses of power, which drop unsynced writes, 24 partitions and 7 clock jumps of an hour. Sixteen of the losses took all three members of a shard at once, and eight of those every meta node too.
+
+On 22925f0, `test/simulation` and `internal/shard/election` each passed with `-schedules 100000`.
+
+What a fault cost others on that core:
+
+| case | measured |
+| --- | --- |
+| A killed gateway's locks are free after | 25 ms at the median, 44 ms at worst |
+| A paused gateway's locks are free after | 3.3 s at the median, 3.4 s at worst |
+| From a kill of shard 0's primary to its next commit | 0.95 s at the median, 1.17 s at worst |
+| p99 on other shards, before and meanwhile | 22 ms and 22 ms |
+| The same for another shard | 0.90 s and 1.02 s; 22 ms and 23 ms |
+
+The first two rows are of four faults each, on an overloaded 32-core machine: `go test ./test/audit -run none -bench . -benchtime 4x`. The others are of ten kills each, with that benchmark's load on seven 8-core virtual machines, whose tunnelled network gave a median of 10 ms. The load is 400 transactions a second on 3 shards of 3, while 160 other sessions wait for the lost shard. With the whole cluster and its clients confined to four cores, p99 rose from 10 to 40 ms and from 16 to 35 ms (eight faults each), so the aim of at most double is missed there. [Failover](../docs/failover.md#how-long-it-takes) has the times of that shard itself.
+
+## Checking the second core
+
+The core, replication, ids and sequences had been rewritten, and the promises had grown. Most new checks needed no new kind of record. A ticket, a row in a migrated table and a row whose key a trigger changes are all cells with one version, so the old checks judge them. Three needed rules of their own:
+
+- **The lock rule.** Sellers of one stall that took effect must have counted 0, 1, 2 and so on. A limit of tickets would notice a stale count only at the last one.
+- **Sequences.** Only committed values count as given, since PostgreSQL too may give an uncommitted one again after a crash.
+- **Notifications.** We thought of adding a listener's order to the graph, and dropped it: a read of one shard is not promised to fit that order. It is compared with real time and with each cell's list. Hearing of a commit counts as knowing it, which checks that the sender's rows can be read.
+
+### The moving snapshot
+
+A REPEATABLE READ snapshot used to lie between the transaction's start and its first answer, and may now lie anywhere up to its last. That gives up only what the contract does. There is still one event for it, which must explain every read and every replaced version, also of a transaction that never commits. That last part found the one wrong answer below, and a build whose snapshots move regardless is caught in 3 s.
+
+### What it found
+
+- **Half a transaction, seen by one that was doomed.** A transfer had locked a row on a shard that then failed over. Another wrote that row and a second one. The first transfer's next statement moved its snapshot, since a locked row counts as unchanged, and returned the second row. Only its COMMIT got 40001. It came once in 179,000 transactions, and once in 41,000 across a planned switch. Excusing transactions that end in 40001 was tempting, but a client may act on rows before it commits. The gateway now confirms its locks first.
+- **An error that told of a commit which was then lost.** Found by reading: a Request with no statements skipped the outbox, and a COMMIT with a deferred unique constraint is one. Of 18 ways to learn of a commit that were then tried under frozen receivers, only that one failed.
+- **Migrations that starve.** A pipeline that reads or writes before its DDL was retried for all 10 s, and held other DDL up meanwhile. It is allowed to end in 40001. But so few migrations then committed that the `schema` check missed its planted bug, so such migrations are now sent in steps.
+- **`LOCK TABLE` in doubt stops its participant's whole shard**, as DDL does. `in-doubt-rewind` first waited for a commit as the sign of a new primary, and failed on this. That sign was wrong for a load with DDL, so it asks for the status.
+
+### Planted bugs that taught something
+
+- A pipeline that looks for commits only at its start was not found in 36,000 commits. The window between a participant's acknowledged commit and its landing is a millisecond, and a second commit must fit into it. Five sessions now play that scene, with a READ COMMITTED statement holding the first commit back for 200 ms. It was then found in 15 s.
+- Sequences took four tries. We took out the wait that follows a draw with no xid, then the outbox for such answers, and blamed the load each time. `EXPLAIN` showed that the planner gives a draw an xid, so it is an ordinary commit, and the code that we broke is a second line of defence.
+- A bug that reveals undurable DDL leaves a gateway with a schema that no shard has, and the final lists cannot be read. Those bugs spare DDL, or end with a restart.
+- Without a stored result or a receipt, the new gateway hangs where the old one gave an error, so `connection` catches those two.
+
+### Tests that had become weaker
+
+When PostgreSQL stopped waiting for standbys, three tests still passed and no longer tested their subject. A read that must wait for a commit with a timestamp found that commit visible already; its backend is now frozen instead, and the test fails without the wait. A fenced standby could not have moved in any case, since nobody asked for its WAL. And the test of TLS looked at a connection of its own, not at the receiver's.
+
+### Runs
+
+All on eight cores of a machine with a load of 50 to 120, which gave 200 to 600 transactions a second.
+
+| seed | build | PostgreSQL | faults | transactions | result |
+| --- | --- | --- | --- | --- | --- |
+| 701 | 845b4ef | 15 | 59 | 179,103 | `snapshot`: the doomed reader |
+| 2 | before ea873e7 | 17 | 22 | 40,808 | the same |
+| 702 | before ea873e7 | 15 | 61 | 111,269 | held |
+| 703 | ea873e7 | 18 | 44 | 50,118 | held |
+| 704 | d5139c5 | 15 | 77 | 118,032 | held, with a long cut |
+| 705 | a5d826c | 17 | 35 | 59,128 | `recovery`: `LOCK TABLE` in doubt |
