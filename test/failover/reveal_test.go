@@ -75,7 +75,7 @@ func TestNoAnswerTellsOfACommitThatIsThenLost(t *testing.T) {
 			if lost && (answer == w.sign || testcluster.SQLState(err) == w.sign) {
 				t.Errorf("%s gave %q, %v", w.ask, answer, err)
 			}
-			sessions[i].Run("ROLLBACK")
+			sessions[i].Run("ROLLBACK; TABLE told_child") // a gateway that had kept the lost schema could run nothing
 		}
 	}
 }

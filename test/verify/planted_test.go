@@ -77,7 +77,8 @@ var plantedBugs = []plantedBug{{
 }, {
 	"commits do not wait for a standby",
 	"internal/shard/replicate/schedule.go", "if s.alone {", "if s.alone || s.durable > 0 {",
-	"--shards 2 --faults primary-without-standbys --count 2 --seed 1", []history.Check{history.LostWrite},
+	// With this seed kill-all comes second. A gateway that has read a schema which was then lost serves nothing until it restarts.
+	"--shards 1 --faults lag-both-and-kill,kill-all --count 2 --seed 1", []history.Check{history.LostWrite},
 }, {
 	"a commit that was not flushed is taken for one that was",
 	"internal/shard/primary/pipeline.go", "commitUnflushed, commitFlushed)", "commitUnflushed, commitUnflushed)",
@@ -89,11 +90,11 @@ var plantedBugs = []plantedBug{{
 }, {
 	"a small result is not stored with its commit",
 	"internal/shard/primary/pipeline.go", "job.At, p.rows.bytes)", "job.At, nil)",
-	lostReplies, []history.Check{history.StrayError},
+	lostReplies, []history.Check{history.Dropped},
 }, {
 	"a commit does not wait for its large result's receipt",
 	"internal/shard/core/finish.go", "c.emit(Deliver, b)", "c.emit(Deliver, b); return c.enter(b, deciding)",
-	lostReplies, []history.Check{history.StrayError},
+	lostReplies, []history.Check{history.Dropped},
 }, {
 	"rollbacks are not awaited",
 	"internal/gateway/txn/attempt/stream.go", "if s.ended || !s.mayHold() {", "if true {",
@@ -168,15 +169,15 @@ var plantedBugs = []plantedBug{{
 	threeShards, []history.Check{history.Snapshot},
 }, {
 	"a drawn value leaves before the sequence's record is durable",
-	"internal/shard/core/branch.go", "WantsLSN: b.txn.drew && kind == shardwire.None", "WantsLSN: false",
-	"--shards 1 --count 12 " + lostTails, []history.Check{history.Sequence},
+	"internal/shard/core/outbox.go", "b.Result.LSN = 0", "if b.Result.LSN = 0; b.txn.drew { c.want(o.needs); o.needs = 0 }",
+	"--shards 1 --count 6 " + lostTails, []history.Check{history.Sequence},
 }, {
 	"a commit is answered before it is durable",
 	"internal/shard/core/outbox.go", "o.since, o.needs = c.now, b.Result.LSN", "o.since, o.needs = c.now, 0; c.want(b.Result.LSN)",
 	"--shards 2 --count 3 " + lostTails, []history.Check{history.LostWrite},
 }, {
 	"a read shows a commit before it is durable",
-	"internal/shard/commit/recheck.go", "lsn = max(lsn, e.lsn)", "",
+	"internal/shard/commit/recheck.go", "lsn = max(lsn, e.lsn)", "if e.ChangesSchema { lsn = max(lsn, e.lsn) }",
 	"--shards 2 --count 3 " + lostTails, []history.Check{history.DirtyRead},
 }, {
 	futureStates,

@@ -135,10 +135,7 @@ func (l *Load) Run(ctx context.Context) {
 
 // specialists returns the jobs of the clients that do only one thing.
 func (l *Load) specialists() []func(*worker, context.Context) {
-	jobs := []func(*worker, context.Context){(*worker).migrate, (*worker).drainInbox, (*worker).lockRows, (*worker).stage}
-	for range drawers {
-		jobs = append(jobs, (*worker).draw)
-	}
+	jobs := []func(*worker, context.Context){(*worker).migrate, (*worker).drainInbox, (*worker).lockRows, (*worker).stage, (*worker).draw}
 	for range sellers {
 		jobs = append(jobs, (*worker).sell)
 	}

@@ -8,11 +8,7 @@ import (
 	"github.com/sluicedb/sluice/internal/tools/verify/history"
 )
 
-const (
-	// One draw in 32 writes the sequence's record and waits for a standby. The other drawer goes on meanwhile.
-	drawers   = 2
-	drawEvery = 8 * time.Millisecond
-)
+const drawEvery = 5 * time.Millisecond
 
 var (
 	drawPlainly    = client.NewStatement("SELECT nextval('verify_numbered_drawn_seq')")
@@ -22,7 +18,7 @@ var (
 
 func noteDrawn(record *history.Statement, result client.Result) { record.Drawn = result.Int() }
 
-// draw takes values and writes nothing, so no commit of its own makes them durable.
+// draw takes values in transactions that write no row.
 func (w *worker) draw(ctx context.Context) {
 	w.repeat(ctx, 0, drawEvery, func() {
 		if w.rand.IntN(2) == 0 {

@@ -25,12 +25,22 @@ func (w *worker) post() []step {
 	return w.explicit(t, false, []step{{statement: insertInbox, args: []int64{t.N, t.Keys[0]}, pause: pause}})
 }
 
+func noRows(record *history.Statement, _ client.Result) { record.Write, record.Expected = true, 0 }
+
+// migration puts a statement before or after some DDL. One that comes first fixes the snapshot too early, and
+// a pipeline would then be retried for seconds, while other changes of the schema wait. So that is sent in steps.
+func (w *worker) migration(t *history.Txn, other step, ddl ...step) []step {
+	if w.rand.IntN(2) == 0 {
+		return w.explicit(t, false, append([]step{other}, ddl...))
+	}
+	return w.explicit(t, w.rand.IntN(2) == 0, append(ddl, other))
+}
+
 // drainInbox runs a migration that alters a table, copies its rows and destroys them.
 // A row that committed while it waited for its lock, and that it does not see, is lost.
 func (w *worker) drainInbox(ctx context.Context) {
 	w.repeat(ctx, 1, drainEvery, func() {
-		noRows := func(record *history.Statement, _ client.Result) { record.Write, record.Expected = true, 0 }
-		steps := []step{w.read(w.cells(1)[0]), {statement: alterInbox, note: noRows}, {statement: copyInbox, note: noRows}, {statement: emptyInbox, note: noRows}}
-		w.submit(ctx, &w.home, w.explicit(w.newTxn("migration beside writers"), w.rand.IntN(2) == 0, steps[w.rand.IntN(2):]))
+		steps := []step{{statement: alterInbox, note: noRows}, {statement: copyInbox, note: noRows}, {statement: emptyInbox, note: noRows}}
+		w.submit(ctx, &w.home, w.migration(w.newTxn("migration beside writers"), w.read(w.cells(1)[0]), steps...))
 	})
 }

@@ -150,11 +150,11 @@ func (w *worker) migrate(ctx context.Context) {
 		if w.submit(ctx, &w.home, look) && len(look[0].txn.Statements[0].Marks) == 1 {
 			t := w.newTxn("migration")
 			t.Keys, t.Alters = w.cells(1), true
-			w.submit(ctx, &w.home, w.explicit(t, w.rand.IntN(2) == 0, []step{
-				{statement: writeCell, args: []int64{t.N, 0, t.Keys[0]}},
-				{statement: renameColumn, args: []int64{look[0].txn.Statements[0].Marks[0], t.N}},
-				{statement: fillColumn, args: []int64{t.N}},
-			}))
+			w.submit(ctx, &w.home, w.migration(t,
+				step{statement: writeCell, args: []int64{t.N, 0, t.Keys[0]}},
+				step{statement: renameColumn, args: []int64{look[0].txn.Statements[0].Marks[0], t.N}, note: noRows},
+				step{statement: fillColumn, args: []int64{t.N}, note: noRows},
+			))
 			w.submit(ctx, &w.other, w.alone("read of the schema", step{statement: readAltered}))
 		}
 		w.home.Close()

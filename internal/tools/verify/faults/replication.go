@@ -117,7 +117,16 @@ func (j *Injector) diverge(ctx context.Context, primary health.Node) error {
 	err := local.Signal(syscall.SIGSTOP, frozen...)
 	j.hold(ctx, 300, 500)
 	err = errors.Join(err, j.kill(primary.Name), j.signalStill(syscall.SIGKILL, frozen, standbys))
-	j.awaitService(ctx)
+	// A commit would not do as the sign: what is in doubt may be DDL, which holds up the whole shard.
+	replaced := j.await(ctx, rejoinLimit, func() bool {
+		asking, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		_, ok := j.Cluster.Status(asking).Primary(primary.Shard)
+		return ok
+	})
+	if !replaced && ctx.Err() == nil {
+		j.Stuck = append(j.Stuck, fmt.Sprintf("%s had no successor after %v", primary.Name, rejoinLimit))
+	}
 	return err
 }
 
