@@ -48,6 +48,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [many-machines](many-machines.md) | What showed only on separate machines? |
 | | [observing](observing.md) | How is every statement timed at almost no cost? |
 | Checking | [checker](checker.md) | How is a recorded history judged? |
+| | [second-look](second-look.md) | What did an independent check of the SQL layer find? |
 | | [ci](ci.md) | How does CI fit 15 minutes on two cores? |
 
 Designs that were built and lost are kept as [patches](variants/README.md). The [leaderless oracle](oracle) is a program of its own, and so is the [comparison of other SQL](gaps) with Citus and PostgreSQL.

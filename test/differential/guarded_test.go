@@ -259,8 +259,8 @@ func (g *generator) withEffects() statement {
 		s = append(s, column{"c." + c.name, c.kind})
 	}
 	sql := pick(g, effects...)
-	if strings.Contains(sql, "{w}") {
-		sql = strings.Replace(sql, "{w}", g.where(s), 1)
+	if before, after, ok := strings.Cut(sql, "{w}"); ok { // where may add parameters
+		sql = before + g.where(s) + after
 	}
 	g.sql = g.fill(strings.ReplaceAll(sql, "{f}", pick(g, "mark", "post")))
 	return g.statement

@@ -110,12 +110,35 @@ func (c *copyIn) planRouting(j *job) (err error) {
 	}
 	if added := slices.Concat(config.Fixed, config.Filled); len(added) > 0 {
 		j.rewritten = true
+		if err := c.checkFillRights(added); err != nil {
+			return err
+		}
 		if c.sql, err = withLeadingColumns(c.sql, added, c.plan.Columns); err != nil {
 			return err
 		}
 	}
 	c.router, err = copyin.NewRouter(config, c)
 	return err
+}
+
+// checkFillRights refuses a role that may insert the input's columns, but not those that the gateway adds.
+func (c *copyIn) checkFillRights(added []string) error {
+	if !c.relation.ColumnGrants {
+		return nil
+	}
+	rights := func(columns []string) (all []plan.Right) {
+		for _, name := range columns {
+			all = append(all, plan.FillRight(c.relation, name))
+		}
+		return all
+	}
+	if granted, err := c.run.askRights(rights(added)); granted || err != nil {
+		return err
+	}
+	if granted, err := c.run.askRights(rights(c.plan.Columns)); !granted || err != nil {
+		return err // PostgreSQL will deny it
+	}
+	return plan.FillRefusal(rights(added)[0])
 }
 
 // readsClock reports whether the input for a column may be a time such as "now".

@@ -85,7 +85,15 @@ func (r *Run) hasRights(s *shape, program *plan.Program) (bool, error) {
 	if granted, ok := s.granted.Load(who); ok {
 		return granted.(bool), nil
 	}
-	rights, err := json.Marshal(program.Rights)
+	granted, err := r.askRights(program.Rights)
+	if err == nil {
+		s.granted.Store(who, granted)
+	}
+	return granted, err
+}
+
+func (r *Run) askRights(wanted []plan.Right) (bool, error) {
+	rights, err := json.Marshal(wanted)
 	if err != nil {
 		return false, err
 	}
@@ -96,9 +104,7 @@ func (r *Run) hasRights(s *shape, program *plan.Program) (bool, error) {
 	for m, rest := pgwire.Cut(messages); m != nil; m, rest = pgwire.Cut(rest) {
 		if m.Type() == dataRow {
 			row, _, _ := pgwire.CutValues(nil, m.Body())
-			granted := string(row[0]) == "t"
-			s.granted.Store(who, granted)
-			return granted, nil
+			return string(row[0]) == "t", nil
 		}
 	}
 	return false, sqlerr.New(sqlerr.CodeInternal, "a shard did not say what rights the role has")

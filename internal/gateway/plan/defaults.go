@@ -32,7 +32,8 @@ func (a *analysis) explicitDefault(r *catalog.Relation, c *catalog.Column) (*pg.
 		t = a.traits(withoutDraws(expr))
 	}
 	// To spell a default out takes the right to insert into its column. So the shard is told the time instead.
-	if supplied && (drawn || r.ColumnGrants) && !isKey && r.Kind != catalog.Reference && a.onlyTime(expr) {
+	copiesAgree := r.Kind != catalog.Reference || r.ColumnGrants && !tree.Any(defaultExpr(c), a.castsClockText)
+	if supplied && (drawn || r.ColumnGrants) && !isKey && copiesAgree && a.onlyTime(expr) {
 		supplied, a.asksTime = false, true
 	}
 	if t.writes {
@@ -131,6 +132,9 @@ func (a *analysis) spellDefaults(r *catalog.Relation, given []*catalog.Column, r
 		}
 		if position < 0 {
 			names, values = append(names, tree.Target(c.Name, nil)), append(values, expr)
+		}
+		if position < 0 && r.ColumnGrants {
+			a.filled = append(a.filled, FillRight(r, c.Name))
 		}
 	}
 	return names, values, identity, nil

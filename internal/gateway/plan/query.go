@@ -25,6 +25,8 @@ type analysis struct {
 	rewritten, foreign bool
 	// leavesNumbers says that an INSERT of several rows leaves a column to its sequence.
 	leavesNumbers bool
+	// filled are the rights that it takes to spell out defaults, in tables that have grants on columns.
+	filled []Right
 	// sets are the settings that its code may change.
 	sets  []catalog.Setting
 	reach reach
@@ -162,7 +164,7 @@ func (a *analysis) mustSpread() (bool, error) {
 	if err := a.checkReferenceLocks(); err != nil {
 		return false, err
 	}
-	return slices.ContainsFunc(a.bound.Tables, a.locksCopies) || a.rewritten && a.takesViewsApart(a.node), nil
+	return a.filled != nil || slices.ContainsFunc(a.bound.Tables, a.locksCopies) || a.rewritten && a.takesViewsApart(a.node), nil
 }
 
 func (a *analysis) roams() bool {

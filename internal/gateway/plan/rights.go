@@ -14,8 +14,34 @@ import (
 // A rewrite that does otherwise must guard both ways. It calls checkOriginal, so that it allows no more than
 // the statement would. And it calls borrow, so that a caller who lacks what only the rewrite needs gets another plan.
 
-// Right is a privilege on a whole relation, as GRANT names it. UPDATE is only for locking rows, so that of any column will do.
-type Right struct{ Schema, Relation, Privilege string }
+// Right is a privilege as GRANT names it, on a whole relation unless Column is set. UPDATE is only for locking rows, so that of any column will do.
+type Right struct {
+	Schema, Relation, Privilege string
+	Column                      string `json:",omitempty"`
+}
+
+// FillRight is the right that it takes to spell out a column's default.
+func FillRight(r *catalog.Relation, column string) Right {
+	return Right{Schema: r.Schema, Relation: r.Name, Privilege: "INSERT", Column: column}
+}
+
+// FillRefusal is the error for a role that lacks a FillRight.
+func FillRefusal(right Right) error {
+	return sqlerr.Unsupported("Grant the role INSERT on the columns of the shard key, and on those that have defaults.",
+		"Sluice must compute defaults of %s before the rows go to their shards, and this role may not insert into those columns", right.Relation)
+}
+
+// borrowFilled is borrow for the columns that the statement leaves out, and that steps name.
+func (b *builder) borrowFilled() error {
+	if b.filled == nil {
+		return nil
+	}
+	if b.caller.Restricted {
+		return FillRefusal(b.filled[0])
+	}
+	b.rights = append(b.rights, b.filled...)
+	return nil
+}
 
 // borrow notes rights that a rewrite needs and the statement may not. It reports false if the rewrite must not be used.
 func (b *builder) borrow(r *catalog.Relation, privileges ...string) bool {
@@ -23,7 +49,7 @@ func (b *builder) borrow(r *catalog.Relation, privileges ...string) bool {
 		return false
 	}
 	for _, privilege := range privileges {
-		if right := (Right{r.Schema, r.Name, privilege}); !slices.Contains(b.rights, right) {
+		if right := (Right{Schema: r.Schema, Relation: r.Name, Privilege: privilege}); !slices.Contains(b.rights, right) {
 			b.rights = append(b.rights, right)
 		}
 	}

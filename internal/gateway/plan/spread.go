@@ -203,6 +203,9 @@ func (b *builder) survey() error {
 	if b.sets != nil {
 		return errSetsAcrossShards
 	}
+	if err := b.borrowFilled(); err != nil {
+		return err
+	}
 	b.keepsDomains = b.domainsMatter()
 	// A user's type brings its collations along, be it in a cast, a function's result or a column.
 	b.collated = b.catalog.Collated && b.traits(b.node).userCode || tree.Any(b.node, func(n *pg.Node) bool {

@@ -128,3 +128,29 @@ DROP TABLE event
 
 -- A WITH query that nothing uses must not send the last step to every shard.
 SELECT id, (WITH unused AS (TABLE t) SELECT count(*) FROM t WHERE g = id) FROM copied
+
+-- The defaults that the gateway spells out, to a role that may insert only into other columns.
+CREATE TABLE noted (note text, at timestamptz DEFAULT now(), day date DEFAULT current_date)
+sluice: SELECT create_reference_table('noted')
+CREATE TABLE keyed (id uuid DEFAULT gen_random_uuid(), note text, secret text)
+sluice: SELECT create_distributed_table('keyed', 'id')
+CREATE ROLE hidden_clerk
+GRANT hidden_clerk TO CURRENT_USER
+GRANT USAGE ON SCHEMA hidden TO hidden_clerk
+GRANT INSERT (note) ON noted, keyed TO hidden_clerk
+BEGIN
+SET LOCAL ROLE hidden_clerk
+INSERT INTO noted (note) VALUES ('a'), ('b')
+RESET ROLE
+SELECT count(*) FROM t, noted WHERE at = now() AND day = current_date
+COMMIT
+INSERT INTO keyed (note) VALUES ('a'), ('b')
+SET ROLE hidden_clerk
+refused: INSERT INTO keyed (note) VALUES ('a')
+error: INSERT INTO noted (at) VALUES (now())
+RESET ROLE
+GRANT INSERT (id) ON keyed TO hidden_clerk
+SET ROLE hidden_clerk
+INSERT INTO keyed (note) VALUES ('c'), ('d')
+RESET ROLE
+SELECT note FROM keyed

@@ -1,0 +1,42 @@
+# A second look at the SQL layer
+
+After [classes](classes.md) and [exact rewrites](exact-rewrites.md), the layer was checked afresh in three ways: the known cases again, about 900 new statements by hand against a plain PostgreSQL, and a wider generator.
+
+## What the hand-written statements found
+
+Bodies held up: 30 ways to smuggle another key into a function were all refused. So did gathered values and rights on tables. The faults were where nobody had thought of a *place*, not of a rule.
+
+| Place | Fault |
+| --- | --- |
+| An error's context | `log_parameter_max_length_on_error` is open to every role, and quoted a step's parameters: gathered rows of columns that the role may not read. The token is a parameter too. |
+| DDL | `'now'` was refused in defaults, but frozen by each shard in views, checks, bounds, generated columns and arguments' defaults. |
+| A subquery that only raises a notice | It ran on every shard. |
+| The check of a view's rights | It went to any shard, and failed there while a materialized view was being filled. |
+| `hashenum`, `array_send` | They are pure, yet show a shard's object ids. The copies of a reference table diverged. |
+| `now()` | A user's own, first in the search path, was replaced by the gateway's. |
+
+Cutting the parameters out of errors at the node was the first idea, and is not enough: `GET DIAGNOSTICS ... PG_CONTEXT` hands the same text to a function in the same step. So the setting is refused, and the cut remains for dynamic SQL.
+
+## The clock, by casts after all
+
+[Classes](classes.md#what-stays-open) rejected casts in `pg_cast`, because `date(t)` would stop being a cast. A function named like its type keeps that syntax working. For `date` it would also make `date($1)` take its parameter as text, so `date` stays out; it can only be wrong at midnight. The other four types now read the transaction's time in views, bodies and arrays, with no rewriting. PL/pgSQL's assignments would need the cast to be an assignment cast, and then `INSERT` would accept text that PostgreSQL rejects. They stay open, as do views that were stored before the upgrade.
+
+For DDL we do not predict which constants are times. Shard 0 runs the statement, and is asked whether any new definition now holds its own clock's second.
+
+## Sorted locks on a join
+
+A Claim returns the rows that it locks, and a join has several rows for one version. Naming a result by all its tables' versions would return a row twice once an unlocked partner changed. So the Claim only takes the locks, in order, and the query then runs as before and waits for nothing. That costs a second run of the join.
+
+## Column grants
+
+A spelled-out default needs the right to its column. For `now()` the shard is told the time instead, now on reference tables too. A `serial` or random shard key has to travel in the statement. A hidden view with its owner's rights could carry it, but would change whose policies apply and stand in the way of DDL. It was not built, and such a role is refused.
+
+## The generator
+
+`TestGuardedStatements` runs the old generator's statements as a role with random table and column rights, among random policies, triggers and views' owners. A tenth call writing functions, and three in a hundred wait for a second session. After each write it compares the tables and every copy. A statement that waited may also give the answer of one that began just after the commit.
+
+On 388c4e5 it found 32 differences in 3,140 statements: calls past a `LIMIT`, merged calls, subqueries never reached, a function that saw a write in `WITH`, and a wait on a reference row.
+
+It also caught a fix of ours within 25,000 statements. An unused `WITH` query was gathered, and so needed rights that PostgreSQL does not check. Leaving it in place made the last step look as if it read a distributed table, and all shards answered. The fix was taken back. The generator sets aside a denial for a table that PostgreSQL's plan does not have.
+
+DDL in one session made another's `READ COMMITTED` statements of several steps fail with 40001, though it concerned other tables. That is still so, and the generator keeps the two apart.
