@@ -22,7 +22,7 @@ Our first runs showed no gain, and even a loss of 4%. Other work had saturated t
 
 ## Reads
 
-**A cache of keyed reads** gains 1 to 1.5%, less than the 4% that we expected. The events that are browsed most are also sold most, so only 30% of browses hit in short runs, and a fifth of all quick reads. It is exact: the planner says that the statement depends on nothing but its rows, the ledger that no commit has touched its keys, and the core that nobody may have locked a table against readers. It stays because it is small, and a workload that reads more than this one gains more.
+**A cache of keyed reads** gains 1 to 1.5%, less than the 4% that we expected. The events that are browsed most are also sold most, so only about a third of browses hit in short runs, and a fifth of all quick reads. It is exact: the planner says that the statement depends on nothing but its rows, the ledger that no commit has touched its keys, and the core that nobody may have locked a table against readers. It stays because it is small, and a workload that reads more than this one gains more.
 
 **Reads that wait for company** (`reads-ride-together` in [variants](variants/README.md)) were to show what one dispatcher could gain by chaining work on backends that are awake. Waiting 2 ms took backends' context switches from 1.54 to 1.42 a statement, and changed CPU by -0.3%, +1.7% and -3.4%. That is all that chaining could save on reads, so the dispatcher was not built.
 

@@ -30,6 +30,8 @@ const (
 	checking
 	// running waits for a Job, after which it goes on as the Job's purpose says.
 	running
+	// parked has undone its statements, and waits for a lock on a table.
+	parked
 	// finishing starts what follows the statements.
 	finishing
 	// delivering waits until the gateway has the results that must outlive the node.
@@ -114,6 +116,7 @@ type progress struct {
 	runs                        int
 	sentRows, delivered, missed bool
 	bound                       bool
+	parking                     parking
 	outbox                      outbox
 	search                      search
 }
@@ -288,6 +291,7 @@ func (c *Core) end(b *Branch) {
 	c.leaveTurns(b)
 	c.leaveShare(b)
 	c.exclude(b, false)
+	c.unpark(b)
 	if b.txn.work.ChangesSchema {
 		c.changing--
 	}

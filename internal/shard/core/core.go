@@ -145,6 +145,8 @@ func (c *Core) step(b *Branch) bool {
 		return c.check(b)
 	case running:
 		c.passRows(b)
+	case parked:
+		return c.park(b)
 	case finishing:
 		return c.finish(b)
 	case delivering:

@@ -258,3 +258,29 @@ func TestAnOldSnapshotIsJudgedByTableAndKeyOnceTheLogHasMovedOn(t *testing.T) {
 	check(access(accounts, 3)).expect(shardwire.None)
 	check(access(tickets, 1)).expect(shardwire.None)
 }
+
+func TestThoseBehindALockOnATableKeepNoBackend(t *testing.T) {
+	r := newRig(t, 4)
+	alter := r.client().send(shardwire.Request{}, shardwire.Statement{Effect: shardwire.RunsCode, Access: shardwire.Access{Blind: true}}).run()
+	meetLock := func(request shardwire.Request) *client {
+		c := r.client().send(request, read(accounts, 1))
+		r.step(Event{Kind: Inspected, Branch: &c.Branch, Inspection: &Inspection{Blocked: true, OnTable: true, Blockers: []*Branch{&alter.Branch}}})
+		c.running, c.Result = false, Result{Failure: Cancellation(), Open: true}
+		c.event(Ran)
+		c.run().expectWaiting()
+		return c
+	}
+	var readers []*client
+	for range 10 {
+		readers = append(readers, meetLock(releasing))
+	}
+	hasty := meetLock(shardwire.Request{Then: shardwire.Release, LockTimeout: 50 * time.Millisecond})
+	r.autocommit(insertTicket(1))
+	r.pass(50 * time.Millisecond)
+	hasty.expect(shardwire.Failed)
+	alter.event(HungUp)
+	alter.run()
+	for _, c := range readers {
+		c.run().expect(shardwire.None)
+	}
+}

@@ -31,12 +31,12 @@ type search struct {
 func (c *Core) watch(b *Branch) {
 	switch {
 	case b.purpose > forFinishing || b.wait.On == epochResource:
-	case b.canceled || b.failure != nil:
+	case b.canceled || b.failure != nil || b.parking.wanted:
 		c.emit(Interrupt, b) // PostgreSQL ignores a signal that comes between two messages
 		c.waits.SetAlarm(&b.wait, c.now+firstSearch)
 	default:
 		c.emit(Slow, b)
-		if c.now-b.since >= slowestInspection || b.Job.Settle || slices.ContainsFunc(b.Job.Statements, likelyToWait) {
+		if c.now-b.since >= slowestInspection || c.excluding > 0 || b.Job.Settle || slices.ContainsFunc(b.Job.Statements, likelyToWait) {
 			c.emit(Inspect, b)
 		}
 		c.recall(b, firstSearch, slowestInspection, 0)
@@ -68,6 +68,9 @@ func (c *Core) inspected(b *Branch, seen *Inspection) {
 		c.watch(b)
 	} else if len(blockers) > 0 {
 		c.search(b)
+		if seen.OnTable && !b.parking.wanted && b.mayPark() {
+			c.beginParking(b, blockers)
+		}
 	}
 }
 

@@ -64,7 +64,9 @@ type Inspection struct {
 	WasBound, HasSnapshot bool
 	// Blocked says that it waits for a lock: of the Blockers or, if ByPrepared, of some prepared transaction.
 	Blocked, ByPrepared bool
-	Blockers            []*Branch
+	// OnTable says that the lock is on a whole table.
+	OnTable  bool
+	Blockers []*Branch
 }
 
 // EffectKind says what to do.

@@ -74,6 +74,9 @@ func (c *Core) ran(b *Branch) {
 	if b.Job.End == Prepare && result.Ended {
 		b.gid = b.Job.GID
 	}
+	if result.Failure != nil || b.Request != nil && b.Request.Rewinds() {
+		c.unpark(b)
+	}
 	b.search = search{}
 	c.wake(b)
 	switch b.purpose {
@@ -113,6 +116,11 @@ func (c *Core) ranStatements(b *Branch) {
 		}
 	}
 	c.openSightGate(b)
+	if b.interruptedToPark() {
+		b.undone-- // it may come to that any number of times
+		c.undo(b, nil, result.Failure)
+		return
+	}
 	again := result.Again
 	if b.failure == nil && !again && (result.Failure == nil || result.Failure.Kind == shardwire.Failed) {
 		b.failure, again = c.judge(b)
@@ -243,5 +251,9 @@ func (c *Core) undid(b *Branch) {
 	c.emit(Drop, b)
 	b.next, b.began, b.savepoint, b.missed, b.DropsRows = 0, false, 0, false, false
 	b.runs, b.Result.Gathered = 0, 0
-	c.beginRun(b)
+	if b.parking.wanted {
+		c.enter(b, parked)
+	} else {
+		c.beginRun(b)
+	}
 }

@@ -96,6 +96,7 @@ func (t *term) askAbout(batch map[int]inspection) error {
 			continue
 		}
 		seen.HasSnapshot, seen.Blocked = w.HasSnapshot, len(w.Blockers) > 0
+		seen.OnTable = w.Event == "relation"
 		for _, pid := range w.Blockers {
 			if w.Event == "tuple" {
 				// A row's queue forms anew with each version, so two looks at it could show a cycle that never was. Only its holder lasts.
