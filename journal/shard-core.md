@@ -49,6 +49,8 @@ That version found deadlocks that did not exist, about once in eight runs of fiv
 
 With 150 sessions waiting for four rows, reads of another table still had a p99 of 1 s. We blamed the pool, where they queued behind writers that each needed a new backend, and letting them go first changed nothing. The node had reported the writers' wait as queueing delay, the gateway had narrowed its window, and the waiters had filled it. A delay is now reported only while backends do come free. That gave 11 and 14 ms.
 
+Reserves were not enough against an `ALTER TABLE`, since readers wait behind it too: of 300 sessions behind one, 178 got 40001, and another table's client waited 5 s. A first request that meets such a lock is now undone, and waits in the node with no backend. All 300 then succeeded, and the bystander's p99 was 10 ms.
+
 A new branch used to wait up to 25 ms for commits on any key, so a lone client with a slow disk met its own last commit. It now waits only for participants whose decision has come, since no other commit can have been acknowledged.
 
 ## Old snapshots

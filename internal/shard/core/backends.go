@@ -65,9 +65,11 @@ func (s *shares) limit(k class) int {
 	return s.size - s.size/4
 }
 
+func (s *shares) short() bool { return s.used > s.size/2 }
+
 // ladenLimit is how many may wait for one row while they keep backends. It is low only when backends are short.
 func (s *shares) ladenLimit() int {
-	if s.used > s.size/2 {
+	if s.short() {
 		return max(s.size/16, 2)
 	}
 	return max(s.size/2, 2)

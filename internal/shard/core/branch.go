@@ -30,7 +30,7 @@ const (
 	checking
 	// running waits for a Job, after which it goes on as the Job's purpose says.
 	running
-	// parked has undone its statements, and waits for a lock on a table.
+	// parked has undone its statements, and waits for a lock.
 	parked
 	// finishing starts what follows the statements.
 	finishing

@@ -68,7 +68,7 @@ func (c *Core) inspected(b *Branch, seen *Inspection) {
 		c.watch(b)
 	} else if len(blockers) > 0 {
 		c.search(b)
-		if seen.OnTable && !b.parking.wanted && b.mayPark() {
+		if (seen.OnTable || c.shares.short() && c.now-b.since >= firstUnpark) && !b.parking.wanted && b.mayPark() {
 			c.beginParking(b, blockers)
 		}
 	}

@@ -9,17 +9,17 @@ import (
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
-// Everyone who uses a table queues behind an ALTER TABLE, and would soon have all the backends. So a Request
-// that has begun its transaction and meets a lock on a table is undone, and waits here without one.
+// Everyone who uses a table queues behind an ALTER TABLE, and would soon have all the backends. So a Request that has begun
+// its transaction and meets a lock on a table is undone, and waits here without one. While backends are short, so is one that waits long for rows.
 const (
-	// It tries again when a branch lets go of such locks, and otherwise at growing intervals.
+	// It tries again when a branch lets go of locks, and otherwise at growing intervals.
 	firstUnpark   = 100 * time.Millisecond
 	slowestUnpark = 2 * time.Second
 )
 
-var tableResource = waits.Resource{Kind: waits.TableLock}
+var lockResource = waits.Resource{Kind: waits.Lock}
 
-// parking is a Request's wait for a table.
+// parking is a Request's wait for a lock in PostgreSQL.
 type parking struct {
 	// wanted says that the Job is being interrupted for that.
 	wanted bool
@@ -55,7 +55,7 @@ func (b *Branch) interruptedToPark() bool {
 	return b.parking.wanted
 }
 
-// park waits for the table, once the Request has been undone.
+// park waits for the lock, once the Request has been undone.
 func (c *Core) park(b *Branch) bool {
 	p := &b.parking
 	var deadline time.Duration
@@ -73,7 +73,7 @@ func (c *Core) park(b *Branch) bool {
 	}
 	p.wanted = false // so that it tries again when it is woken
 	b.search.blockers = p.blockers
-	c.join(b, tableResource)
+	c.join(b, lockResource)
 	retry := c.now + min(max((c.now-p.since)/2, firstUnpark), slowestUnpark)
 	if deadline != 0 {
 		retry = min(retry, deadline)
@@ -82,9 +82,9 @@ func (c *Core) park(b *Branch) bool {
 	return false
 }
 
-// unpark is for when b may have let go of locks on tables, or of its place in their queues.
+// unpark is for when b may have let go of locks, or of its place in their queues.
 func (c *Core) unpark(b *Branch) {
-	for _, w := range c.waits.Queue(tableResource) {
+	for _, w := range c.waits.Queue(lockResource) {
 		if slices.Contains(w.Owner.parking.blockers, b) {
 			c.wake(w.Owner)
 		}

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/shard/commit"
@@ -66,7 +67,7 @@ func (c *Core) Waits(now time.Duration) (list []shardwire.Wait) {
 			}
 		default:
 			for _, holder := range c.blockers(b) {
-				add("lock", holder.attempt().ID, b.since)
+				add("lock", holder.attempt().ID, cmp.Or(b.parking.since, b.since))
 			}
 		}
 	}

@@ -18,8 +18,8 @@ const (
 	Nothing Kind = iota
 	// Row is a row's turn.
 	Row
-	// TableLock is the end of some lock on a table.
-	TableLock
+	// Lock is the end of some lock in PostgreSQL.
+	Lock
 	// Commit is a change in a commit under way.
 	Commit
 	// Gate is a statement's leave for a commit to become visible.
