@@ -73,3 +73,17 @@ func TestStatisticsCoverTheCluster(t *testing.T) {
 	admin.Run("REVOKE sluice_monitor FROM watcher")
 	watcher.Fails("42501", "SELECT count(*) FROM sluice.statements")
 }
+
+func TestExplainAnalyzeOfSeveralStepsAtReadCommitted(t *testing.T) {
+	s := cluster.Session(t, 0)
+	s.Run(`CREATE TABLE lanes (id int PRIMARY KEY, n int); SELECT create_distributed_table('lanes', 'id');
+		INSERT INTO lanes SELECT n, n FROM generate_series(1, 9) n`)
+	for _, first := range []string{"SELECT 1", "UPDATE lanes SET n = n"} {
+		s.RunEach("BEGIN ISOLATION LEVEL READ COMMITTED", first,
+			"EXPLAIN ANALYZE SELECT * FROM lanes WHERE n > (SELECT avg(n) FROM lanes) AND n < (SELECT max(n) FROM lanes)",
+			"EXPLAIN ANALYZE SELECT * FROM lanes ORDER BY n LIMIT 2 FOR UPDATE",
+			"EXPLAIN ANALYZE UPDATE lanes SET n = n + 10 WHERE n < (SELECT avg(n) FROM lanes)")
+		s.Want("85", "SELECT sum(n) FROM lanes")
+		s.Run("ROLLBACK")
+	}
+}

@@ -139,7 +139,7 @@ func (e *execution) explain(explain *plan.Explain) ([]explained, error) {
 	var steps []explained
 	for i, step := range e.steps {
 		last := i == len(e.steps)-1
-		executes := explain.Analyze && (last || step.Effect == shardwire.Reads)
+		executes := explain.Analyze && (last || step.Effect == shardwire.Reads && !step.Afresh)
 		if e.prefix = explain.Prefix; explain.Analyze && !executes {
 			e.prefix = "EXPLAIN (FORMAT " + explain.Format + ") "
 		}
@@ -147,8 +147,12 @@ func (e *execution) explain(explain *plan.Explain) ([]explained, error) {
 		if !step.Verbatim {
 			shown.SQL = step.SQL
 		}
+		if executes && !last {
+			e.run.later = e.announce(e.steps[i:])
+		}
 		parts, err := e.addStep(step, nil)
-		if shown, err = e.show(shown, parts, executes, err); err != nil {
+		shown, err = e.show(shown, parts, executes, err)
+		if e.run.later = nil; err != nil {
 			return nil, err
 		}
 		if e.prefix = ""; !explain.Analyze || last {
