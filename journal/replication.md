@@ -50,3 +50,9 @@ The main job at scale 0.02 on 8 shards of 3 and ten cores, 400 sessions in a clo
 - **Messages ended within records.** On 64 shards, standbys logged "incorrect resource manager data checksum" every few seconds, restarted their receivers and went on. The bytes were right. Replay takes a record whose start has been flushed for whole up to the end of its page, and PostgreSQL's sender therefore cuts long messages only at pages. Ours cut at 128 KiB from wherever it stood. No small test sent that much at once to a standby that was replaying.
 - **A rejoining member lost its slot at once.** A new slot reaches back to the last checkpoint, which on a just-promoted standby was already further than the limit. The limit now counts from the admission.
 - We had given an absent member 2 s before dropping its slot, so a burst could keep more than the limit. Now only a standby that was far behind when its connection broke gets that grace.
+
+## The tail: new segments
+
+About 0.5% of waits for a standby took over 20 ms, four times the share of slow local flushes. One cause is that a receiver fills and syncs a new 4 MiB segment before it writes to it: 8 ms on an idle disk, right after the primary has paid the same. Both standbys reach that point together, so sending to the other does not help. `min_wal_size` now equals `max_wal_size`, so segments that have been made are always recycled. That does nothing for a young cluster's first two checkpoints, and we have not measured it by itself.
+
+We nearly had the node make segments ahead of PostgreSQL. It is unsafe: a checkpoint that recycles a segment checks that the name is free, syncs, and only then renames, so it could replace a file of ours that had meanwhile been written to.

@@ -175,6 +175,8 @@ func (s *Server) base() map[string]string {
 	all := maps.Clone(tuned)
 	all["shared_buffers"] = cmp.Or(s.SharedBuffers, defaultSharedBuffers)
 	all["max_wal_size"] = fmt.Sprint(maxWAL, "MB")
+	// Making a segment holds up all commits for milliseconds, and then again on the standby, so those that were made are kept.
+	all["min_wal_size"] = all["max_wal_size"]
 	all["max_connections"] = strconv.Itoa(s.MaxConnections)
 	all["max_prepared_transactions"] = strconv.Itoa(maxPrepared)
 	all["port"], all["listen_addresses"] = s.port, ""
