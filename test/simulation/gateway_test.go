@@ -3,6 +3,7 @@ package simulation
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/gateway/shards"
@@ -41,8 +42,11 @@ func (s *session) linked(shard int) *conn {
 	return c
 }
 
-// reloadCatalog follows a stale schema.
+// reloadCatalog follows a stale schema. A deposed primary can say that without a lease, but cannot give the catalog.
 func (s *session) reloadCatalog() {
+	if slices.ContainsFunc(s.gateway.links, func(c *conn) bool { return c != nil && c.node.deposed && !c.near.down }) {
+		s.sleep(callPatience)
+	}
 	s.sleep(s.about(s.shape.network))
 	s.gateway.schema = s.primaries[0].db.schema(alterations)
 }

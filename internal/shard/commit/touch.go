@@ -21,8 +21,6 @@ type Touch struct {
 	Inserts, Exclusive, Moves bool
 	// filter, if set, stands in for Keys.
 	filter *KeyFilter
-	// seeksParents looks only for whether rows are there, so no write of one row by its key concerns it.
-	seeksParents bool
 }
 
 // Everything reads and writes all that a shard has.
@@ -70,12 +68,12 @@ func (t *Touch) sharesRows(other *Touch) bool {
 
 // changes reports whether t may write what other touches in the given tables.
 func (t *Touch) changes(other *Touch, tables shardwire.Tables) bool {
-	return t.Writes&tables != 0 && t.sharesRows(other) && (!other.seeksParents || t.Inserts || t.Row == 0)
+	return t.Writes&tables != 0 && t.sharesRows(other)
 }
 
 // parents returns what t's checks of foreign keys read. PostgreSQL makes them wait for
-// a row that is being deleted, but they miss one that is being inserted.
-func (t *Touch) parents() Touch { return Touch{Keys: t.Keys, Reads: t.Refers, seeksParents: true} }
+// a row that is being deleted, but they miss one that is being inserted or given the key.
+func (t *Touch) parents() Touch { return Touch{Keys: t.Keys, Reads: t.Refers} }
 
 // heldLockOf reports whether t may have held a lock that taker takes, without changing the locked row. A
 // changed row needs no such rule: whoever locks it under an older snapshot fails, or moves past the change.

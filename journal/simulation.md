@@ -1,0 +1,62 @@
+# What does a simulation of the real machines find?
+
+## The problem
+
+The first simulation had a gateway and a shard of its own, and shared only the ledger and the coordinator with the product. Visibility was decided in files that it never ran, and that is where the wrong answers were. Once the core had become two state machines without I/O, a simulation could run all that decides.
+
+## The design
+
+`test/simulation` runs `core.Core` and `attempt.Attempt`, and sends their messages through the real codec. It models PostgreSQL, the oracle, the network and clients. The two drivers are stood in for by code that only carries effects out.
+
+- **PostgreSQL** has versions of rows, row, table and advisory locks, savepoints, native and imported snapshots, prepared transactions and a WAL. A failover replays any prefix of the WAL that holds what the standby had, and uses the lost xids again. The WAL goes to the standby only as far as the core has asked, so a forgotten `Want` stops everything. There is no deadlock detector, so probes must find every cycle.
+- **Clients and backends are coroutines** (`iter.Pull`) under one queue of events. They read from top to bottom, and a fault can fall between any two steps. A schedule takes about 5 ms of CPU on a busy machine.
+- **A seed first picks a shape:** 2 to 5 of the workloads, and the speeds of network, disk, backends and clients. One schedule in five is calm, with no faults and no long delays.
+- **The checker never sees a timestamp.** It builds a graph of what must precede what, among commits, snapshots and moments of real time, and looks for a cycle. A snapshot that has moved needs no rule of its own: it is one point, anywhere between the transaction's start and its last result. Replaying commits in timestamp order would have been shorter, but would take the machines' word for the very thing in doubt.
+
+## What it found
+
+No schedule lost or split a commit, or got a wrong lookup. The faults were all in what a statement sees, or waits for.
+
+| Fault | How it showed | Remedy |
+| --- | --- | --- |
+| **A child inserted just after its parent's commit failed with 23503.** A participant shows a commit after the client has heard of it. An insert is Blind and so waited for nothing, and PostgreSQL's check does not wait for a row that is being inserted. | Seen by reading `Await` while asking what the model lacked. A real cluster failed on the 9th try. With foreign keys modelled, 3 of 3,000 schedules did. | Statements wait for pending commits on the tables that they refer to, on their keys. On an import that may lack the parent, 23503 becomes 40001. |
+| **A lone client got 40001, after 10 s of retries,** for an advisory lock, an `UPDATE` of a missing row and `COMMIT` in one trip. The lock postpones the snapshot on every attempt, and a commit that travels with a miss is refused. | 1 of 20,000 schedules, as a stall. That suggested the check that a lone client never restarts, which finds it within a few hundred seeds. | The commit travels with such a statement only if a retry would do otherwise. |
+| **`UPDATE 0` was shown beside rows of a later snapshot.** A shard did not report a miss if a later statement of the same Request failed, so the gateway moved the snapshot past it. | 8 of 30,000 | The miss is reported with the error. |
+| **Others' commits stood still for a second,** in three cycles through a hold: its own statement waited for a row of the commit held back, or for its change of the schema, or as a plain read for its prepared table lock. | 4 in two runs of 20,000 | The hold opens in the first two, and the blocker is known in the third. |
+| A first Job that lost its transaction without an error was acknowledged, and half a transfer committed. | 22 of 20,000, but by a mistake in the model: the real driver always has an error. | The core now checks that too. |
+
+The first remedy for foreign keys ignored updates of one row by its key, to spare hot parents. But such an update can assign another unique key, so it waits for those too.
+
+## Wrong guesses
+
+Most early failures were the simulation's own:
+
+- It took a plain read for a holder of its table's lock. A read on a stream of its own lets go at once.
+- It began a snapshot at the first result shown, although a statement that failed inside a savepoint had taken it earlier.
+- It let a later step of a statement name its row, which the planner never does. If it did, that step could see a row inserted after the statement's snapshot.
+- It made an insert wait for a row that was only locked. PostgreSQL fails it at once.
+- It let a gateway reload its catalog at once while it still talked to a deposed primary, which gave a busy loop of stale schemas in 1 of 100,000 schedules.
+- It limited each transaction's time, and so blamed honest chains of deadlocks. It now looks for a time in which no attempt ends at all.
+
+Deferred triggers looked like a hole in the lock rule, since they take their locks after the last check. They are refused, so there is none. Whoever allows them must check again after Settle.
+
+## What it excuses
+
+These are known, and the checker lets each pass in one marked place or by a choice of workloads.
+
+- A transaction that has lost its locks on a shard may still be shown a later state of the rows that it locked there. That takes a dead backend, a link that the node gives up first, or an error in a later statement of the same batch. It never commits. Nor does the lock rule hold for a transaction that fails after losing locks.
+- At READ COMMITTED, a read inside a function sees commits in PostgreSQL's order. Two readers can see two unrelated commits in opposite orders.
+- For the lock rule, a statement that found no row holds nothing, and an insert takes nothing.
+- Rows of a function may leave before its locks are known. If they break the lock rule, the same trip ends in 40001.
+- A statement of several steps holds commits back. If it waits for a lock whose holder waits for such a commit, only the hold's limit of a second ends that.
+- A transaction that locks a table while it has a cursor open on it deadlocks with itself.
+
+With 4 backends a shard, some cycles through the wait for a backend took their full 5 s. Calm schedules have 64, so nothing checks that.
+
+It does not model elections (`internal/shard/election` has its own simulation), the retention of outcomes, `COPY`, credit, sequences, rows that move between shards, `SKIP LOCKED`, sessions' advisory locks, deferred constraints, or the lock that a foreign key takes. The session decides what a retry replays, so a notification is here only an insert that returns nothing. Faults in the drivers are left to `sluice verify`.
+
+## Evidence
+
+On 429533a, 100,000 schedules passed: 1.35 million commits, 200,000 silent retries, 41,000 snapshots moved by a shard, 98,000 faults, 25,000 commits settled after a lost answer and 91,000 lookups. `-long` also runs the schedules with a ledger that remembers only two commits, since none fills the real one.
+
+`planted_test.go` has 29 bugs, and at least one for each check. Each is an edit of one line, built through an overlay. Most are caught within 2,000 seeds. Two need over 10,000: a read that does not wait for an acknowledged commit, and locks lost in a failover that nobody confirms. The second needed a fault aimed at it, a failover while a client thinks, after 50,000 schedules of random ones had missed it.
