@@ -236,7 +236,10 @@ func (b plantedBug) build(t *testing.T) (program string) {
 // Running every bug takes long, but one that no longer fits the source must not go unnoticed until then.
 func TestEveryPlantedBugStillApplies(t *testing.T) {
 	for _, bug := range plantedBugs {
-		t.Run(bug.name, func(t *testing.T) { bug.goBuild(t, bug.overlay(t), "./"+filepath.Dir(bug.file)) })
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			bug.goBuild(t, bug.overlay(t), "./"+filepath.Dir(bug.file))
+		})
 	}
 }
 
