@@ -55,6 +55,28 @@ Four shards of one member and one gateway on 8 cores of an idle machine, with TL
 
 Literal reads cost the gateway the same in both, 64 to 71 µs, so that loss seems to lie on the shards.
 
+## Following those losses up
+
+These runs were on hosts that other work crowded, so rates varied up to fourfold and only CPU time says anything.
+
+**Literal reads.** We suspected the fresh plans that a slow run buys ([profiles](profiles.md)). That was not confirmed: on a later build PostgreSQL spent 17 to 24 µs on a literal read and 18 to 23 on a prepared one, where planning would have shown. A look-up by a unique key is now exempt all the same, since it has one plan for all values, and so saves the reading of the backend's clock. Then, in three alternating runs, PostgreSQL's µs a read were 44, 37 and 39, against 38, 38 and 40 for 388c4e5. The first loss stays unexplained, and rates are still to be compared on an idle machine.
+
+**Eight reads, and cursors.** Those runs showed no loss. A pipeline cost all processes 1,285, 946 and 902 µs, against 1,434, 1,056 and 1,220. A cursor over 500,000 rows took 205 to 408 ms, against 279 to 620.
+
+**An insert with a serial column** is a real loss ([sequences](sequences.md)). Three clusters of four single shards ran side by side, with 16 clients, for three rounds of 3 s.
+
+| | Rows a second | µs a row: gateway, nodes, PostgreSQL (first round) |
+| --- | --- | --- |
+| 388c4e5 | 3,533, 2,823, 1,549 | 111, 176, 280 |
+| values in order | 1,363, 1,233, 664 | 206, 581, 896 |
+| with the three changes below | 1,440, 1,286, 709 | 197, 549, 801 |
+
+The one backend that draws for other shards took 58% of shard 0's PostgreSQL, and planned a query for each draw. The inserting backend planned another. Both are now kept, and the nodes' two sockets no longer wake Go's monitor thread. Together that is 7 to 9% of the CPU. The rest is spread thinly over the six more messages that a draw takes, and PL/pgSQL, which is half of the inserting backend's time. Only a draw that the gateway makes for all its sessions at once, before it sends the statement, would remove those. It was not built.
+
+**COPY with a serial column** took 345 and 486 ms for 200,000 rows, against 123 and 133. `sluice.next_value` alone costs 4.9 to 5.7 µs a row, where an empty PL/pgSQL function costs 0.6. Without its `SET search_path` it costs 4.0, which is not worth qualifying each operator. The rest is keeping its state as text in a setting.
+
+**A `VALUES` of 20 rows** on 20 keys is about 1.5 times as slow, in 6.5, 4.9 and 6.5 ms against 4.4, 3.4 and 4.2. It draws on shard 0 first, in a step of its own.
+
 ## What is left
 
 More than half of the time is the kernel and the scheduler, for one message to each side. Only fewer messages on links would change that, and gathering them on a beat lengthens the tail.

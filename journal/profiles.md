@@ -76,4 +76,4 @@ The main job at 4,000 statements a second on four shards, three alternating roun
 
 Always planning costs the shards 14%, though only one session in five sends literals. The middle way is within the noise. A run of over 2 ms buys one fresh plan for each 20 µs that it took, so time lost to bad plans stays a fraction of time spent planning. It counts the backend's processor time: on the clock, overload would make every statement look slow, and add planning just then.
 
-We did not exempt statements by their form, such as those that name a shard key, since a shard key can be as skewed as any column. The price of measuring is that a statement which has been quick so far can get one bad run.
+Only a look-up by a unique key is exempt. A shard key can be as skewed as any column. The price of measuring is that a statement which has been quick so far can get one bad run.

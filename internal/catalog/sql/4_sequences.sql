@@ -28,7 +28,7 @@ BEGIN
     RAISE insufficient_privilege USING MESSAGE = 'permission denied for sequence ' || target;
   END IF;
   -- A copy that does not cycle has been lent values of its own. The gateway numbers a new column again.
-  IF (SELECT NOT seqcycle OR sluice.changing() IS NOT NULL FROM pg_sequence WHERE seqrelid = target) THEN
+  IF NOT (pg_sequence_parameters(target)).cycle_option OR EXISTS (SELECT FROM sluice.schema_version WHERE changing IS NOT NULL) THEN
     RETURN ARRAY[dummy, 0, 1];
   END IF;
   IF ('sluice' = ANY (sluice.dblink_connections())) IS NOT TRUE THEN
@@ -93,17 +93,16 @@ BEGIN
   RETURN nextval(target);
 END $$;
 
--- Shard 0's node draws up to so many values for other shards. The last WAL record, for this file, covers the values up to logged.
-CREATE FUNCTION sluice.draw_values(target regclass, wanted bigint, OUT drawn bigint[], OUT file oid, OUT logged text, OUT rising boolean) LANGUAGE plpgsql AS $$
+-- Shard 0's node draws up to so many values for other shards.
+CREATE FUNCTION sluice.draw_values(target regclass, wanted bigint) RETURNS bigint[] LANGUAGE plpgsql AS $$
 DECLARE
   first bigint := sluice.backend_nextval(target);
-  s pg_sequence := (SELECT q FROM pg_sequence q WHERE seqrelid = target);
-  room numeric := div(CASE WHEN s.seqincrement > 0 THEN s.seqmax ELSE s.seqmin END::numeric - first, s.seqincrement);
 BEGIN
-  drawn := first || ARRAY(SELECT sluice.backend_nextval(target) FROM generate_series(1, least(wanted - 1, room)::integer));
-  EXECUTE format('SELECT last_value + log_cnt * $1::numeric FROM %s', target) INTO logged USING s.seqincrement;
-  file := pg_relation_filenode(target);
-  rising := s.seqincrement > 0;
+  IF wanted = 1 THEN
+    RETURN ARRAY[first];
+  END IF;
+  RETURN first || ARRAY(SELECT sluice.backend_nextval(target) FROM pg_sequence_parameters(target) s, generate_series(1,
+    least(wanted - 1, div(CASE WHEN s.increment > 0 THEN s.maximum_value ELSE s.minimum_value END::numeric - first, s.increment))::integer));
 END $$;
 
 -- Follows each DDL statement. Dummies must never run out.

@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"github.com/sluicedb/sluice/internal/socket"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
@@ -50,7 +51,7 @@ func openDesk(ctx context.Context, dataDir string, values *batcher) error {
 
 func accept(ctx context.Context, listener net.Listener, values *batcher) {
 	for ctx.Err() == nil {
-		conn, err := listener.Accept()
+		conn, err := acceptLocal(listener)
 		if err != nil {
 			time.Sleep(retryPause) // as when the node is out of files
 			continue
@@ -61,6 +62,14 @@ func accept(ctx context.Context, listener net.Listener, values *batcher) {
 			_ = converse(pgproto3.NewBackend(conn, conn), values) // the backend reports a broken connection
 		}()
 	}
+}
+
+func acceptLocal(listener net.Listener) (*socket.Local, error) {
+	conn, err := listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return socket.TakeLocal(conn)
 }
 
 func converse(wire *pgproto3.Backend, values *batcher) error {

@@ -3,13 +3,16 @@ package sequence
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"sync"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"github.com/sluicedb/sluice/internal/socket"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
@@ -20,6 +23,11 @@ const (
 	remembered = 4096
 
 	codeExhausted = "2200H"
+
+	// selectPosition reads up to which value the last WAL record reaches. It takes a name as PostgreSQL
+	// has quoted it. A function would have to plan this for each draw, which costs more than all the rest.
+	selectPosition = `SELECT pg_relation_filenode(s.tableoid), (last_value + log_cnt * p.increment::numeric)::text, p.increment > 0
+		FROM %s s, pg_sequence_parameters(s.tableoid) p`
 )
 
 // source draws from shard 0's sequences.
@@ -54,7 +62,10 @@ func openSource(ctx context.Context, term Term) (*source, error) {
 	config.ConnConfig.RuntimeParams = map[string]string{
 		"search_path": "pg_catalog", "synchronous_commit": "off", "lock_timeout": "50ms", "plan_cache_mode": "force_generic_plan",
 	}
-	config.ConnConfig.DialFunc = func(ctx context.Context, _, _ string) (net.Conn, error) { return term.Dial(ctx) }
+	config.ConnConfig.DialFunc = func(ctx context.Context, _, _ string) (net.Conn, error) {
+		conn, err := term.Dial(ctx)
+		return socket.Wrap(conn), err
+	}
 	db, err := pgxpool.NewWithConfig(ctx, config)
 	if err != nil {
 		return nil, err
@@ -67,7 +78,12 @@ func openSource(ctx context.Context, term Term) (*source, error) {
 // exhaustion is final: a sequence that is locked or missing may belong to DDL that is committing.
 func (s *source) draw(ctx context.Context, name string, count int) (values []int64, err error) {
 	var at position
-	err = s.db.QueryRow(ctx, `SELECT * FROM sluice.draw_values($1::text::regclass, $2)`, name, count).Scan(&values, &at.file, &at.logged, &at.rising)
+	var batch pgx.Batch
+	batch.Queue(`SELECT sluice.draw_values($1::text::regclass, $2)`, name, count).
+		QueryRow(func(row pgx.Row) error { return row.Scan(&values) })
+	batch.Queue(fmt.Sprintf(selectPosition, name)).
+		QueryRow(func(row pgx.Row) error { return row.Scan(&at.file, &at.logged, &at.rising) })
+	err = s.db.SendBatch(ctx, &batch).Close()
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.Code == codeExhausted {
 		return nil, sqlerr.New(e.Code, "%s", e.Message)
 	} else if err != nil {
