@@ -15,6 +15,9 @@ BEGIN
     LOOP
       BEGIN
         DELETE FROM pg_depend WHERE (classid, objid) = (o.classid, o.objid) AND deptype = 'e';
+        -- From PostgreSQL 17 on, a view's row type and the array of that are members too.
+        DELETE FROM pg_depend USING pg_type t WHERE o.type = 'view' AND typrelid = o.objid
+          AND classid = 'pg_type'::regclass AND objid IN (t.oid, typarray) AND deptype = 'e';
         EXECUTE format('DROP %s %s', o.type, o.identity);
         dropped := true;
       EXCEPTION WHEN dependent_objects_still_exist OR lock_not_available THEN
