@@ -53,6 +53,7 @@ I thought that this could also replace the special case for a leading `LOCK TABL
 
 - **Fusing saves about 3% of the processor time**, and a quarter to a half of a pipeline's p99.
 - **Late snapshots save no time that these runs can show.** I had expected over 10%. The moving snapshot has already removed most restarts, and an import is cheap beside a prepare. They are kept for the last few restarts.
+- **Importing nothing in transactions that read first (commit 38a4967) gained nothing either.** `write --sessions 128` took 414, 394 and 394 µs with it, and 394, 417 and 382 without.
 - **Spacing the asks for ticks by 1 ms (commit 020e8b5) lost.** The meta nodes went from 9.3 to between 7 and 8.5 µs, the gateways did not move, and every commit waited longer.
 
 A gateway's profile at that point: system calls 42%, of which writes to clients were 20 and to links 16. Packages `txn` and `attempt` took about 15%, with encoding and their allocations. So the rest of the way to the floor is not in this machine. Pooling its `Run`, which is over half of the bytes allocated, would save under 1% of the total, and was left.
@@ -92,6 +93,25 @@ In the first seconds all 3,000 start at once, and a bystander's write can wait 4
 ## Admission
 
 Each shard has one window and one lock, and rivals, convoys and the shared window are gone. Behind 300 idle writers a point read then waited up to 1.2 s at the gate, although its shard had backends in reserve. Reads now pass a full window unless reads themselves queue: the longest took 35 ms.
+
+The gate then turned out to make the main job's tail. Windows narrowed whenever the processors were saturated, and that is where the best rate lies. On the 10 quiet cores, offering 20,000 statements a second:
+
+| three runs of 4 s | multi-shard p99, ms |
+| --- | --- |
+| Narrow on saturation, down to 20 ms of the recent rate | over 1% refused, 811, 109 |
+| The same, down to 60 ms | 3,113, 557, 1,180 |
+| Never narrow | 103, 88, 62 |
+| *Later, with gateways that take more threads:* narrow on saturation | 83, 74, 40 |
+| Narrow only if the mean round trip is also 10 ms over the shortest (kept) | 59, 50, 48 |
+
+I expected a higher floor to be the cure, since small windows for each shard cannot lend each other room. It was no better. The last two rows alternated, and overlap, so the gain there is likely and not proved.
+
+With that rule a closed loop of 2,500 sessions kept 93, 125 and 108% of the goodput of 400, and one of the three runs had refusals. What is still poor:
+
+- A closed loop gathers at whichever window is narrowest. With 2,500 sessions the median was about 25 ms, and the p99 about 1.5 s.
+- On four cores shared with other work, 2,500 sessions were refused 10,000 times a second, and kept only 52 to 70% of the goodput of 400. A refused client is back at once, and refusing costs the gateway nearly as much as serving.
+
+The step in load, the exports and the tenfold overload of [388c4e5](contention-388c4e5.md) were not run again, and nothing here was run with added network delay.
 
 ## Lookups
 
