@@ -35,6 +35,7 @@ Flags are remembered, and apply to each node from its next start.`,
 	flags.IntVar(&spec.Port, "port", local.Defaults.Port, "the first gateway's port; the cluster's other ports follow it")
 	postgresBinFlag(flags, &spec.PostgresBin)
 	forShards, forGateways := shardTuning(new(shard.Config)), gatewayTuning(new(gateway.Config))
+	forShards.AddFlagSet(archiveFlags(new(shard.Config)))
 	flags.AddFlagSet(forShards)
 	flags.AddFlagSet(forGateways)
 
@@ -54,16 +55,21 @@ Flags are remembered, and apply to each node from its next start.`,
 		if err != nil {
 			return err
 		}
-		if err := cluster.Up(cmd.Context()); err != nil {
-			return err
-		}
-		fmt.Fprintf(cmd.ErrOrStderr(), "The cluster in %s serves, with %d shards of %d. Connect to any gateway:\n", *dir, cluster.Spec.Shards, cluster.Spec.Replicas)
-		for _, dsn := range cluster.DSNs() {
-			fmt.Fprintln(cmd.OutOrStdout(), dsn)
-		}
-		return nil
+		return serve(cmd, cluster, *dir)
 	}
 	return cmd
+}
+
+// serve starts a cluster, and says how to connect.
+func serve(cmd *cobra.Command, cluster *local.Cluster, dir string) error {
+	if err := cluster.Up(cmd.Context()); err != nil {
+		return err
+	}
+	fmt.Fprintf(cmd.ErrOrStderr(), "The cluster in %s serves, with %d shards of %d. Connect to any gateway:\n", dir, cluster.Spec.Shards, cluster.Spec.Replicas)
+	for _, dsn := range cluster.DSNs() {
+		fmt.Fprintln(cmd.OutOrStdout(), dsn)
+	}
+	return nil
 }
 
 // given returns, as arguments, the flags on the command line that are among wanted.

@@ -51,7 +51,7 @@ func rootCommand() *cobra.Command {
 			root.AddCommand(command)
 		}
 	}
-	group("A cluster on this machine:", upCommand(), downCommand())
+	group("A cluster on this machine:", upCommand(), downCommand(), restoreCommand())
 	group("One node of a cluster on many machines:", secretCommand(), metaCommand(), shardCommand(), gatewayCommand())
 	group("Any cluster:", statusCommand(), topCommand(), switchCommand(), forgetCommand())
 	group("Load and check:", bench.Command(), verify.Command())

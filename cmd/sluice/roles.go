@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/sluicedb/sluice/internal/archive"
 	"github.com/sluicedb/sluice/internal/datadir"
 	"github.com/sluicedb/sluice/internal/gateway"
 	"github.com/sluicedb/sluice/internal/meta"
@@ -49,6 +50,7 @@ port after that of its --addr, for etcd.`,
 	})
 	cmd.Flags().IntVar(&c.Layout.Shards, "shards", 0, "the number of shards, fixed when the cluster first starts")
 	cmd.Flags().IntVar(&c.Layout.Replicas, "replicas", 3, "the members of each shard: 3, or 1 for no redundancy")
+	ignoreArchive(cmd)
 	require(cmd, "data-dir", "shards")
 	return cmd
 }
@@ -80,6 +82,7 @@ own PostgreSQL. To replace a lost member, start a node under that member's name.
 	flags.StringVar(&c.Zone, "zone", "", "the `name` of the zone or rack that this machine may fail with; primaries are spread over zones")
 	postgresBinFlag(flags, &c.PostgresBin)
 	flags.AddFlagSet(shardTuning(&c))
+	flags.AddFlagSet(archiveFlags(&c))
 	require(cmd, "data-dir", "shard", "pg-addr")
 	return cmd
 }
@@ -97,6 +100,18 @@ func shardTuning(c *shard.Config) *pflag.FlagSet {
 	flags.IntVar(&c.MaxBackends, "max-backends", 0, "the most PostgreSQL backends that serve clients on a shard (default 128)")
 	retentionFlag(flags, &c.Retention)
 	return flags
+}
+
+func archiveFlags(c *shard.Config) *pflag.FlagSet {
+	flags := pflag.NewFlagSet("archive", pflag.ContinueOnError)
+	flags.Var(&c.Archive, "archive", "keep base backups and WAL in this directory, which all shard nodes must share")
+	flags.DurationVar(&c.ArchiveKeep, "archive-keep", 0, "how far back the archive reaches (default 168h)")
+	return flags
+}
+
+// ignoreArchive lets all kinds of node be started with the same --archive.
+func ignoreArchive(cmd *cobra.Command) {
+	cmd.Flags().Var(new(archive.Dir), "archive", "the cluster's archive, which only shard nodes use")
 }
 
 func retentionFlag(flags *pflag.FlagSet, retention *time.Duration) {
@@ -129,6 +144,7 @@ you need. On SIGTERM a gateway takes no new clients and lets open transactions f
 	})
 	cmd.Flag("data-dir").Usage = "the `directory` for results that spill to disk (default: the temporary directory)"
 	cmd.Flags().AddFlagSet(gatewayTuning(&c))
+	ignoreArchive(cmd)
 	return cmd
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/rollcall"
+	"github.com/sluicedb/sluice/internal/shard/backup"
 	"github.com/sluicedb/sluice/internal/shard/election"
 )
 
@@ -46,6 +47,8 @@ type Status struct {
 	InDoubt int `json:"in_doubt"`
 	// Problem is the last failure that the member has not yet got over.
 	Problem string `json:"problem,omitempty"`
+	// Archive is set by the primary of shard 0, if it has one.
+	Archive *backup.Progress `json:"archive,omitempty"`
 }
 
 // AskStatus returns the status of the shard node at addr.
@@ -76,6 +79,7 @@ func (n *node) mux() *link.Mux {
 	link.HandleCall(mux, methodTrial, n.answerTrial)
 	link.HandleCall(mux, methodReplay, n.answerReplay)
 	link.HandleCall(mux, methodTrouble, n.answerTrouble)
+	n.registerArchiving(mux)
 	n.service.Register(mux)
 	rollcall.Register(mux)
 	return mux
@@ -119,6 +123,7 @@ func (n *node) answerStatus(context.Context, struct{}) (Status, error) {
 		status.Unsound = true
 		status.Problem = "no member has the shard's data: put a member's latest directory back"
 	}
+	n.describeArchive(&status)
 	return status, nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/archive"
 	"github.com/sluicedb/sluice/internal/secret"
 )
 
@@ -43,6 +44,9 @@ type Config struct {
 	MaxBackends int
 	// Retention is how long transaction outcomes are kept. Zero means the default.
 	Retention time.Duration
+	// Archive, unless empty, takes base backups and WAL, and keeps them for ArchiveKeep. Zero means the default.
+	Archive     archive.Dir
+	ArchiveKeep time.Duration
 }
 
 // listenAddr returns where to listen in order to be reached at addr.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/datadir"
 	"github.com/sluicedb/sluice/internal/placement"
+	"github.com/sluicedb/sluice/internal/secret"
 )
 
 const (
@@ -48,14 +49,15 @@ func openHome(config Config) (*home, error) {
 	if err != nil {
 		return nil, err
 	}
-	cluster := hex.EncodeToString(config.Secret.Derive("cluster id")[:8])
-	h := &home{dir, identity{Format: homeFormat, Cluster: cluster, Shard: config.Shard, Name: config.Name}}
+	h := &home{dir, identity{Format: homeFormat, Cluster: clusterID(config.Secret), Shard: config.Shard, Name: config.Name}}
 	if err := h.load(); err != nil {
 		h.close()
 		return nil, fmt.Errorf("directory %s: %w", config.Dir, err)
 	}
 	return h, nil
 }
+
+func clusterID(key secret.Secret) string { return hex.EncodeToString(key.Derive("cluster id")[:8]) }
 
 func (h *home) close() { _ = h.dir.Close() }
 

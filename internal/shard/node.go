@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -24,6 +25,7 @@ import (
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/placement"
+	"github.com/sluicedb/sluice/internal/shard/backup"
 	"github.com/sluicedb/sluice/internal/shard/election"
 	"github.com/sluicedb/sluice/internal/shard/postgres"
 	"github.com/sluicedb/sluice/internal/shard/primary"
@@ -54,6 +56,8 @@ type node struct {
 	full        atomic.Bool
 	fitness
 	upkeep upkeep
+	// shipper is set while this member serves and has an archive.
+	shipper atomic.Pointer[backup.Shipper]
 
 	mu      sync.Mutex
 	member  *election.Member // nil until all members have registered
@@ -89,6 +93,10 @@ func run(ctx context.Context, config Config, newService func(*node) service) err
 		return err
 	}
 	defer home.close()
+	if config.Archive != "" {
+		// Only here, so that a file system that goes away later is missed. Archiving reports a failure.
+		go os.MkdirAll(string(config.Archive), 0o700) //nolint:errcheck // see above
+	}
 	listener, err := net.Listen("tcp", config.listenAddr(config.Addr))
 	if err != nil {
 		return err
@@ -129,7 +137,7 @@ func (n *node) live(ctx context.Context, install postgres.Install, home *home) e
 	server, err := postgres.Open(ctx, postgres.Options{
 		Install: install, Database: "sluice", Dir: filepath.Join(n.Dir, "postgres"), Secret: n.Secret,
 		Listen: n.listenAddr(n.PostgresAddr), Encrypt: !postgres.IsLoopback(n.PostgresAddr), Replicated: layout.Replicas > 1,
-		SharedBuffers: n.SharedBuffers, MaxWALMB: n.MaxWALMB, MaxConnections: n.MaxBackends + ownBackends, Settings: n.Settings,
+		SharedBuffers: n.SharedBuffers, MaxWALMB: n.MaxWALMB, Archived: n.Archive != "", MaxConnections: n.MaxBackends + ownBackends, Settings: n.Settings,
 	})
 	if err != nil {
 		return err

@@ -219,6 +219,7 @@ func (n *node) serve(ctx context.Context, group *errgroup.Group, task election.T
 			crashpoint.Reach("published")
 			n.handle(election.Serving{})
 			slog.Info("serving", "term", task.Term, "promotion", promoted, "barrier", barrier, "start", time.Since(began)-promoted-barrier)
+			n.startArchiving(ctx, history)
 			n.prepareForRejoins(ctx, task.Term)
 			return nil
 		})

@@ -90,6 +90,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} holds over 8 GiB of results on disk."
           description: Some client is not reading. Find it in sluice.sessions before spill-size is reached.
+      - alert: SluiceArchiveBehind
+        expr: sluice_archive_age_seconds > 60
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The latest restorable point is over a minute old.
+          description: sluice status says why. Commits go on, but what is committed now could not be restored.
       - alert: SluiceGatewayBug
         expr: increase(sluice_session_panics_total[10m]) + increase(sluice_gateway_early_flushes_total[10m]) > 0
         labels: {severity: warning}

@@ -55,6 +55,7 @@ func NewServer(addr string, nodes func() []string, records store.Store, dialer *
 		return &asker{server: s, stream: stream}
 	})
 	link.HandleCall(mux, callLease, s.answerLease)
+	link.HandleCall(mux, callAdvance, s.advance)
 	link.HandleCall(mux, callPace, s.answerPace)
 	return s
 }

@@ -53,6 +53,8 @@ type Core struct {
 	// durable is how far the WAL is durable.
 	durable wal.LSN
 	epochs  epochs
+	// pausedUntil holds all commits back.
+	pausedUntil time.Duration
 
 	schema uint64
 	// changing counts the open branches that change the schema, and landing those whose commit may be visible already.
@@ -79,6 +81,8 @@ func (c *Core) Step(now time.Duration, e *Event, out *Effects) {
 		}
 	case e.Kind == Durable:
 		c.raiseDurable(e.LSN)
+	case e.Kind == Paused:
+		c.pause(e.Until)
 	case b.state != ended:
 		c.apply(b, e)
 	}

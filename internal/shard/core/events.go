@@ -1,6 +1,8 @@
 package core
 
 import (
+	"time"
+
 	"github.com/sluicedb/sluice/internal/shard/commit"
 	"github.com/sluicedb/sluice/internal/shard/snapshot"
 	"github.com/sluicedb/sluice/internal/shard/wal"
@@ -16,6 +18,8 @@ const (
 	Tick EventKind = iota
 	// Durable says that the WAL is durable up to LSN.
 	Durable
+	// Paused says that no commit may become visible before Until. Zero ends a pause.
+	Paused
 
 	// Requested brings a Request, which must not change afterwards. A stream's first comes with a new Branch.
 	Requested
@@ -56,6 +60,7 @@ type Event struct {
 	GID        *commit.GID
 	Xid        uint64
 	LSN        wal.LSN
+	Until      time.Duration
 }
 
 // Inspection is what PostgreSQL says of a running Job's backend.

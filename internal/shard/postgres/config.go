@@ -183,9 +183,11 @@ func (s *Server) base() map[string]string {
 	if s.Install.Version >= 18 {
 		all["io_method"] = "sync" // three processes fewer, and point reads gain nothing from them
 	}
+	if s.Replicated || s.Archived {
+		all["wal_keep_size"] = fmt.Sprint(maxWAL/4, "MB")
+	}
 	if s.Replicated {
 		all["wal_log_hints"] = "on" // for pg_rewind
-		all["wal_keep_size"] = fmt.Sprint(maxWAL/4, "MB")
 		// The term's Stream lets go of what is kept for a member that is away. A standby
 		// that is only slower than a bulk write may fall behind by half the disk's room.
 		free, _ := s.freeBytes()

@@ -64,7 +64,9 @@ type Options struct {
 	Listen  string
 	Encrypt bool
 	// Replicated is false in a shard of one member.
-	Replicated     bool
+	Replicated bool
+	// Archived keeps some old WAL for the archive, in a shard of one too.
+	Archived       bool
 	Secret         secret.Secret
 	SharedBuffers  string
 	MaxWALMB       int
@@ -232,6 +234,9 @@ var amongClients = map[string]string{
 	"search_path": "pg_catalog", "role": "none", "statement_timeout": "0", "lock_timeout": "0",
 	"default_transaction_read_only": "off", "default_transaction_isolation": "read committed",
 }
+
+// OwnSettings returns the settings for a superuser's connection to the clients' database.
+func OwnSettings() map[string]string { return maps.Clone(amongClients) }
 
 func (s *Server) connectTo(ctx context.Context, database, replication string) (*pgconn.PgConn, error) {
 	config, err := pgconn.ParseConfig("host=/local port=5432 user=postgres sslmode=disable target_session_attrs=any")

@@ -101,6 +101,8 @@ func (s *Service) Register(mux *link.Mux) {
 	handleCall(s, mux, shardwire.MethodActivity, (*term).activity)
 	handleCall(s, mux, shardwire.MethodLookup, s.lookup)
 	handleCall(s, mux, shardwire.MethodPin, (*term).pin)
+	handleCall(s, mux, MethodPause, (*term).pauseCommits)
+	handleCall(s, mux, MethodCut, (*term).cut)
 }
 
 type ignore struct{}

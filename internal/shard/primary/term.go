@@ -73,6 +73,7 @@ type term struct {
 	inspector inspector
 	profiles  map[profileKey]*pool.Profile
 	heat      heat.Counter
+	pause     pause
 	holders   []*holder // oldest first
 	bare      int       // statements running outside a transaction block
 }

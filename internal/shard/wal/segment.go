@@ -7,6 +7,8 @@ const (
 	SegmentSize = 4 << 20
 	// PageSize is that of the log's pages, each of which begins with a header.
 	PageSize = 8 << 10
+
+	pageHeader, segmentHeader = 24, 40
 )
 
 // SegmentName returns the name of the file that holds a position.
@@ -16,7 +18,7 @@ func SegmentName(timeline uint64, at LSN) string {
 
 // RecordEnd returns where the record ends that begins at start and has the given length.
 func RecordEnd(start LSN, length uint32) LSN {
-	const pageHeader, segmentHeader, alignment = 24, 40, 8
+	const alignment = 8
 	end := start
 	for left := (LSN(length) + alignment - 1) &^ (alignment - 1); left > 0; {
 		if end%SegmentSize == 0 {
@@ -29,4 +31,23 @@ func RecordEnd(start LSN, length uint32) LSN {
 		left -= part
 	}
 	return end
+}
+
+// SegmentName returns the name of the file that holds a position of this history.
+// The segment in which a timeline begins is that timeline's from its first byte.
+func (h *History) SegmentName(at LSN) string {
+	for _, f := range h.Forks {
+		if at/SegmentSize < f.At/SegmentSize {
+			return SegmentName(f.Timeline, at)
+		}
+	}
+	return SegmentName(h.Timeline, at)
+}
+
+// EndBefore returns where the last record ends, given where the next will begin.
+func EndBefore(next LSN) LSN {
+	if offset := next % PageSize; offset == pageHeader || next%SegmentSize == segmentHeader {
+		return next - offset
+	}
+	return next
 }

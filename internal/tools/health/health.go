@@ -18,6 +18,7 @@ import (
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta"
 	"github.com/sluicedb/sluice/internal/shard"
+	"github.com/sluicedb/sluice/internal/shard/backup"
 	"github.com/sluicedb/sluice/internal/shard/election"
 )
 
@@ -47,6 +48,8 @@ type Report struct {
 	InDoubt int       `json:"in_doubt"`
 	Nodes   []Node    `json:"nodes"`
 	Shared  []Sharing `json:"shared,omitempty"`
+	// Archive is nil unless shard 0 has a primary with an archive.
+	Archive *backup.Progress `json:"archive,omitempty"`
 }
 
 // Node is one node's part of a Report.
@@ -79,6 +82,8 @@ type Member struct {
 	InDoubt      int    `json:"in_doubt"`
 	// Unsound means that the member could not serve as it is.
 	Unsound bool `json:"unsound,omitempty"`
+
+	archive *backup.Progress
 }
 
 // Probe asks all nodes whose State is still empty, at once, and fills in their answers.
@@ -92,6 +97,9 @@ func (r *Report) Probe(ctx context.Context, dialer *link.Dialer) {
 	probing.Wait()
 	r.reconcile()
 	r.Shared = r.findSharing()
+	if first, ok := r.Primary(0); ok {
+		r.Archive = first.archive
+	}
 }
 
 // reconcile corrects what members say of themselves before they have heard of their shard's
@@ -128,7 +136,7 @@ func (n *Node) Probe(ctx context.Context, dialer *link.Dialer) {
 		var s shard.Status
 		if s, err = shard.AskStatus(ctx, dialer, n.Addr); err == nil {
 			n.PID, n.State, n.Healthy, n.Problem = s.PID, s.State, (s.Primary || s.CaughtUp) && !s.Unsound, s.Problem
-			n.Member = &Member{s.Shard, s.Zone, s.Primary, s.CaughtUp, s.Term, s.PostgresPID, n.PostgresAddr, s.InDoubt, s.Unsound}
+			n.Member = &Member{s.Shard, s.Zone, s.Primary, s.CaughtUp, s.Term, s.PostgresPID, n.PostgresAddr, s.InDoubt, s.Unsound, s.Archive}
 		}
 	case Meta:
 		var s meta.Status
@@ -217,6 +225,9 @@ func (r Report) Print(w io.Writer) error {
 	fmt.Fprintln(table)
 	for _, shared := range r.Shared {
 		fmt.Fprintln(table, shared)
+	}
+	if r.Archive != nil {
+		fmt.Fprintln(table, r.Archive)
 	}
 	fmt.Fprintf(table, "Transactions in doubt: %d\n", r.InDoubt)
 	for _, dsn := range r.DSNs {

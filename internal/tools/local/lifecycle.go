@@ -30,6 +30,9 @@ const (
 // Up starts the nodes that are down, and returns once the cluster serves.
 // Frozen nodes are left alone. If a cluster that was all down fails to start, Up stops it again.
 func (c *Cluster) Up(ctx context.Context) error {
+	if err := c.checkFinished(); err != nil {
+		return err
+	}
 	started, err := c.up(ctx)
 	// A node that was killed a moment before may still have seemed to run.
 	if stop, ok := errors.AsType[*stopped](err); ok && !slices.Contains(started, stop.node) {

@@ -1,0 +1,109 @@
+package archive
+
+import (
+	"archive/tar"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/sluicedb/sluice/internal/shard/wal"
+)
+
+const baseDir = "base"
+
+// Base describes a base backup: a tar file of a data directory, without WAL.
+type Base struct {
+	Name  string    `json:"name"`
+	Taken time.Time `json:"taken"`
+	// Timeline and Start say where its recovery begins.
+	Timeline uint64  `json:"timeline"`
+	Start    wal.LSN `json:"start"`
+}
+
+// BaseName returns a new name, which sorts after those of base backups begun earlier in the log.
+func BaseName(term uint64, at wal.LSN) string {
+	return unique(fmt.Sprintf("%08X%016X", term, uint64(at))) + ".tar.zst"
+}
+
+// PutBase stores the tar file that take writes.
+func (s Shard) PutBase(name string, take func(io.Writer) error) (Base, error) {
+	base := Base{Name: name, Taken: time.Now().UTC().Truncate(time.Second)}
+	err := put(s.path(baseDir, name), os.Rename, func(file io.Writer) error {
+		compressed, err := zstd.NewWriter(file, quick...)
+		if err != nil {
+			return err
+		}
+		out, in := io.Pipe()
+		taken := make(chan error, 1)
+		go func() {
+			err := take(in)
+			_ = in.CloseWithError(err)
+			taken <- err
+		}()
+		stream := io.TeeReader(out, compressed)
+		if err = base.readLabel(stream); err == nil {
+			_, err = io.Copy(io.Discard, stream)
+		}
+		_ = out.Close()
+		if takeErr := <-taken; err == nil {
+			err = takeErr
+		}
+		return errors.Join(err, compressed.Close())
+	})
+	return base, err
+}
+
+// readLabel finds where recovery begins in a tar file.
+func (b *Base) readLabel(stream io.Reader) error {
+	files := tar.NewReader(stream)
+	for {
+		header, err := files.Next()
+		if err != nil {
+			return err
+		}
+		if header.Name != "backup_label" {
+			continue
+		}
+		var start string
+		if _, err := fmt.Fscanf(files, "START WAL LOCATION: %s (file %8X", &start, &b.Timeline); err != nil {
+			return fmt.Errorf("the backup label: %w", err)
+		}
+		b.Start, err = wal.ParseLSN(start)
+		return err
+	}
+}
+
+// FindBase returns an error unless the base backup's file is there.
+func (s Shard) FindBase(base Base) error {
+	_, err := os.Stat(s.path(baseDir, base.Name))
+	return err
+}
+
+// ReadBase passes a base backup's files to unpack. They are sound only if it returns nil.
+func (s Shard) ReadBase(base Base, unpack func(*tar.Reader) error) error {
+	file, err := os.Open(s.path(baseDir, base.Name))
+	if err != nil {
+		return fmt.Errorf("a base backup is missing: %w", err)
+	}
+	defer file.Close()
+	stream, err := zstd.NewReader(file)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	counted := &io.LimitedReader{R: stream, N: 1 << 62}
+	if err = unpack(tar.NewReader(counted)); err == nil {
+		_, err = io.Copy(io.Discard, counted) // the checksum comes last
+	}
+	if err == nil && counted.N == 1<<62 {
+		err = io.ErrUnexpectedEOF // an empty file passes for an empty tar file
+	}
+	if err != nil {
+		return fmt.Errorf("unpack base backup %s: %w", file.Name(), err)
+	}
+	return nil
+}

@@ -1,0 +1,75 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/shard/wal"
+)
+
+// Prune removes what no restore to the horizon or later needs. The latest point always stays.
+func (d Dir) Prune(horizon time.Time) error {
+	latest, err := d.Latest()
+	if errors.Is(err, ErrNoPoint) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	files, err := names(d.path(pointsDir))
+	if err != nil || len(files) == 0 {
+		return err
+	}
+	later, _ := slices.BinarySearch(files, horizon.UTC().Format(nameTime))
+	first := max(later-1, 0)
+	var oldest []Point
+	for ; first >= 0; first-- {
+		if oldest, err = readPoints(d.path(pointsDir, files[first])); err != nil {
+			return err
+		}
+		if len(oldest) > 0 {
+			break
+		}
+	}
+	if first < 0 {
+		return fmt.Errorf("%s is damaged", d.path(pointsDir, files[0]))
+	}
+	// Points go first, so that none is ever listed without its files.
+	if err := removeIn(d.path(pointsDir), func(name string) bool { return name < files[first] }); err != nil {
+		return err
+	}
+	for shard, place := range latest.Shards {
+		base := place.Base
+		for _, p := range oldest {
+			base.Name, base.Start = min(base.Name, p.Shards[shard].Base.Name), min(base.Start, p.Shards[shard].Base.Start)
+		}
+		err = errors.Join(err, d.Shard(shard).prune(base))
+	}
+	return err
+}
+
+// prune removes what precedes a base backup.
+func (s Shard) prune(base Base) error {
+	const timelineDigits = 8
+	start := wal.SegmentName(0, base.Start)[timelineDigits:]
+	return errors.Join(
+		removeIn(s.path(baseDir), func(name string) bool { return name < base.Name }),
+		removeIn(s.path(walDir), func(name string) bool {
+			segment, _, _ := strings.Cut(name, ".")
+			return len(segment) == timelineDigits+len(start) && segment[timelineDigits:] < start
+		}),
+	)
+}
+
+func removeIn(dir string, old func(name string) bool) error {
+	files, err := names(dir)
+	for _, name := range files {
+		if err == nil && old(name) {
+			err = os.RemoveAll(dir + "/" + name)
+		}
+	}
+	return err
+}

@@ -1,0 +1,141 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/sluicedb/sluice/internal/archive"
+	"github.com/sluicedb/sluice/internal/link"
+	"github.com/sluicedb/sluice/internal/shard/backup"
+	"github.com/sluicedb/sluice/internal/shard/election"
+	"github.com/sluicedb/sluice/internal/shard/primary"
+	"github.com/sluicedb/sluice/internal/shard/wal"
+)
+
+const methodBase = "archive.base"
+
+// cutter is set while this process is the primary of shard 0, and has an archive.
+var cutter atomic.Pointer[backup.Cutter]
+
+var _ = promauto.NewGaugeFunc(prometheus.GaugeOpts{
+	Name: "sluice_archive_age_seconds", Help: "The age of the latest restorable point, on the primary of shard 0 if it has an archive. Else 0.",
+}, func() float64 {
+	if c := cutter.Load(); c != nil {
+		return c.Progress().Age
+	}
+	return 0
+})
+
+// baseRequest asks a member for a base backup of a term.
+type baseRequest struct {
+	Term uint64
+	Name string
+}
+
+func (n *node) registerArchiving(mux *link.Mux) {
+	link.HandleCall(mux, methodBase, n.answerBase)
+	link.HandleCall(mux, backup.MethodReady, func(_ context.Context, none struct{}) (struct{}, error) {
+		shipper, err := n.currentShipper()
+		if err != nil {
+			return none, err
+		}
+		return none, shipper.Ready()
+	})
+	link.HandleCall(mux, backup.MethodSecure, func(ctx context.Context, cut primary.Cut) (archive.Place, error) {
+		shipper, err := n.currentShipper()
+		if err != nil {
+			return archive.Place{}, err
+		}
+		return shipper.Secure(ctx, cut)
+	})
+}
+
+func (n *node) currentShipper() (*backup.Shipper, error) {
+	if shipper := n.shipper.Load(); shipper != nil {
+		return shipper, nil
+	}
+	if n.Archive == "" {
+		return nil, fmt.Errorf("%s was started without --archive", n.Name)
+	}
+	return nil, fmt.Errorf("%s is not serving", n.Name)
+}
+
+// startArchiving feeds the archive, if there is one, until the term ends.
+func (n *node) startArchiving(ctx context.Context, history wal.History) {
+	log := n.postgres.Log()
+	if n.Archive == "" || log == nil {
+		return
+	}
+	keep := cmp.Or(n.ArchiveKeep, backup.DefaultKeep)
+	shipper := &backup.Shipper{
+		Dir: n.Archive, Shard: n.Shard, Keep: keep, History: history, Postgres: n.postgres, Log: log,
+		Label: archive.Label{Cluster: clusterID(n.Secret), Shards: len(n.topology.Current().Shards), Replicas: n.size, Postgres: n.postgres.Install.Version},
+		TakeBase: func(ctx context.Context, name string) (archive.Base, error) {
+			return n.orderBase(ctx, baseRequest{history.Timeline, name})
+		},
+	}
+	shipper.Start(ctx)
+	n.shipper.Store(shipper)
+	context.AfterFunc(ctx, func() { n.shipper.CompareAndSwap(shipper, nil) })
+	if n.Shard == 0 {
+		c := &backup.Cutter{Dir: n.Archive, Keep: keep, Topology: n.topology, Dialer: n.dialer}
+		c.Start(ctx, shipper)
+		cutter.Store(c)
+		context.AfterFunc(ctx, func() { cutter.CompareAndSwap(c, nil) })
+	}
+}
+
+// orderBase has a standby take a base backup, and takes it here if none can.
+func (n *node) orderBase(ctx context.Context, request baseRequest) (base archive.Base, err error) {
+	for step := 1; step < n.size; step++ {
+		member := (n.id.Index + step) % n.size
+		if err = n.awaitReplay(ctx, member); err == nil {
+			err = n.dialer.Call(ctx, n.peer(member).Addr, methodBase, request, &base)
+		}
+		if err == nil {
+			// A member may have been given another directory.
+			err = n.Archive.Shard(n.Shard).FindBase(base)
+		}
+		if err == nil || ctx.Err() != nil {
+			return base, err
+		}
+		slog.Info("a standby took no base backup", "member", n.peer(member).Name, "error", err)
+	}
+	return n.answerBase(ctx, request)
+}
+
+func (n *node) answerBase(ctx context.Context, request baseRequest) (archive.Base, error) {
+	inTerm := func() error {
+		status, _ := n.current()
+		if n.Archive == "" || status.Term != request.Term || status.Task != election.Follow && !status.Serving {
+			return errors.New("this member has no archive, or is not part of that term")
+		}
+		return nil
+	}
+	if err := inTerm(); err != nil {
+		return archive.Base{}, err
+	}
+	return n.Archive.Shard(n.Shard).PutBase(request.Name, func(w io.Writer) error {
+		return cmp.Or(n.postgres.WriteBase(ctx, w), inTerm())
+	})
+}
+
+// describeArchive adds how archiving goes to a status.
+func (n *node) describeArchive(status *Status) {
+	if c := cutter.Load(); c != nil {
+		status.Archive = new(c.Progress())
+	}
+	if shipper := n.shipper.Load(); shipper != nil && status.Problem == "" {
+		if err := shipper.Problem(); err != nil {
+			status.Problem = "archiving fails: " + err.Error()
+		}
+	}
+}

@@ -1,0 +1,312 @@
+// Package backup feeds the archive. Each shard's primary has a Shipper, which copies its WAL there and has base
+// backups taken. That of shard 0 also has a Cutter, which publishes consistent points of the whole cluster.
+//
+// Only durable WAL is archived, and every later term's history contains that. Nothing here keeps WAL or makes
+// a commit wait for the archive: if the WAL is gone before it was copied, the shard begins again with a base backup.
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/archive"
+	"github.com/sluicedb/sluice/internal/shard/postgres"
+	"github.com/sluicedb/sluice/internal/shard/primary"
+	"github.com/sluicedb/sluice/internal/shard/replicate"
+	"github.com/sluicedb/sluice/internal/shard/wal"
+)
+
+// DefaultKeep is how far back a cluster can be restored.
+const DefaultKeep = 7 * 24 * time.Hour
+
+const (
+	// basesPerKeep is how many base backups are taken in that time.
+	basesPerKeep = 7
+	// interval is the time between two points.
+	interval = time.Second
+	// maxBasePause is the longest wait after base backups that failed.
+	maxBasePause = 5 * time.Minute
+)
+
+var errNoBase = errors.New("no base backup has been finished yet")
+
+// Shipper archives one term of one shard.
+type Shipper struct {
+	Dir      archive.Dir
+	Label    archive.Label
+	Shard    int
+	Keep     time.Duration
+	History  wal.History
+	Postgres *postgres.Server
+	Log      *replicate.Stream
+	// TakeBase has some member store a base backup that begins at the last checkpoint or later.
+	TakeBase func(ctx context.Context, name string) (archive.Base, error)
+
+	// requests has a value when a point waits for its WAL.
+	requests chan struct{}
+	// These belong to Run.
+	next    wal.LSN
+	segment *archive.Segment
+
+	mu    sync.Mutex
+	state state
+	// changed is closed after each round of shipping.
+	changed chan struct{}
+}
+
+// state is what a Shipper has achieved. Its zero value has not opened the archive.
+type state struct {
+	// The archive has all the WAL from since to shipped.
+	since, shipped wal.LSN
+	// base is the newest that this WAL continues, and consistent a position at which its files are.
+	base             archive.Base
+	consistent       wal.LSN
+	failure, noBases error
+}
+
+// Start begins to archive, until ctx ends. Nobody waits for that, since an archive can hang.
+func (s *Shipper) Start(ctx context.Context) {
+	s.requests, s.changed = make(chan struct{}, 1), make(chan struct{})
+	go s.run(ctx)
+	go s.keepBases(ctx)
+}
+
+func (s *Shipper) update(change func(*state)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	change(&s.state)
+	close(s.changed)
+	s.changed = make(chan struct{})
+}
+
+func (s *Shipper) current() (state, <-chan struct{}) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.state, s.changed
+}
+
+// Problem returns the failure that the Shipper has not yet got over, or nil.
+func (s *Shipper) Problem() error {
+	now, _ := s.current()
+	return cmp.Or(now.failure, now.noBases)
+}
+
+// Ready returns why the shard cannot be part of a point now, or nil.
+func (s *Shipper) Ready() error {
+	now, _ := s.current()
+	return now.ready()
+}
+
+func (s state) ready() error {
+	if s.failure == nil && s.base.Name == "" {
+		return cmp.Or(s.noBases, errNoBase)
+	}
+	return s.failure
+}
+
+// Secure returns once the shard can be restored to a cut.
+func (s *Shipper) Secure(ctx context.Context, cut primary.Cut) (archive.Place, error) {
+	if cut.Term != s.History.Timeline {
+		return archive.Place{}, replicate.ErrEnded
+	}
+	if err := s.Log.Await(ctx, cut.LSN); err != nil {
+		return archive.Place{}, err
+	}
+	select {
+	case s.requests <- struct{}{}:
+	default:
+	}
+	for {
+		now, changed := s.current()
+		if err := now.ready(); err != nil {
+			return archive.Place{}, err
+		}
+		if cut.LSN < now.consistent {
+			return archive.Place{}, errors.New("a base backup has overtaken the point")
+		}
+		if cut.LSN <= now.shipped {
+			return archive.Place{Timeline: cut.Term, LSN: cut.LSN, Base: now.base}, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return archive.Place{}, context.Cause(ctx)
+		}
+	}
+}
+
+func (s *Shipper) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		err := s.round(ctx)
+		if errors.Is(err, fs.ErrNotExist) {
+			s.next = 0 // the archive has lost files, so open it again
+		}
+		s.update(func(now *state) {
+			if err != nil && now.failure == nil && ctx.Err() == nil {
+				slog.Warn("cannot archive WAL", "error", err)
+			}
+			now.failure = err
+		})
+		select {
+		case <-s.requests:
+		case <-time.After(2 * interval):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *Shipper) round(ctx context.Context) error {
+	if s.next == 0 {
+		if err := s.open(); err != nil {
+			return err
+		}
+	}
+	if now, _ := s.current(); now.base.Name != "" {
+		if err := s.Dir.Shard(s.Shard).FindBase(now.base); err != nil {
+			return err
+		}
+	}
+	for end := s.Log.Durable(); s.next < end; {
+		err := s.ship(ctx, end)
+		if errors.Is(err, postgres.ErrNoWAL) {
+			slog.Warn("WAL was removed before it was archived, so there are no points until the next base backup", "error", err)
+			s.begin(s.Log.Durable(), archive.Base{})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// open goes on from the archive's latest point, if there is one.
+func (s *Shipper) open() error {
+	part, err := s.Dir.Claim(s.Label, s.Shard)
+	if err != nil {
+		return err
+	}
+	latest, err := s.Dir.Latest()
+	if err != nil && !errors.Is(err, archive.ErrNoPoint) {
+		return err
+	}
+	var place archive.Place
+	if err == nil {
+		place = latest.Shards[s.Shard]
+	}
+	// A new cluster may have been given an old one's secret.
+	if old, err := part.History(place.Timeline); err == nil && old.System != s.History.System {
+		return s.Dir.Foreign()
+	}
+	if err := part.PutHistory(s.History); err != nil {
+		return err
+	}
+	log, err := part.Log()
+	if err != nil {
+		return err
+	}
+	ancestor := s.History.Contains(wal.Position{System: s.History.System, Timeline: place.Timeline, LSN: place.LSN})
+	if !ancestor || part.FindBase(place.Base) != nil || !log.Spans(s.History, place.Base.Start, place.LSN) {
+		s.begin(s.Log.Durable(), archive.Base{})
+		return nil
+	}
+	// Earlier terms have gone on archiving while some other shard allowed no points.
+	for {
+		if _, err := log.Read(s.History.SegmentName(place.LSN), wal.SegmentSize); err != nil {
+			break
+		}
+		place.LSN += wal.SegmentSize
+	}
+	s.begin(place.LSN, place.Base)
+	return nil
+}
+
+// begin starts to copy with the segment that holds a position. The base backup, if any, has all the WAL up to there.
+func (s *Shipper) begin(at wal.LSN, base archive.Base) {
+	s.next, s.segment = at-at%wal.SegmentSize, nil
+	s.update(func(now *state) { *now = state{since: s.next, shipped: s.next, base: base} })
+}
+
+// ship copies WAL up to end, or the end of a segment.
+func (s *Shipper) ship(ctx context.Context, end wal.LSN) error {
+	name := s.History.SegmentName(s.next)
+	data := make([]byte, min(end-s.next, wal.SegmentSize-s.next%wal.SegmentSize))
+	err := s.Postgres.ReadWAL(name, s.next, data)
+	// After the term the files may be rewound.
+	if err = cmp.Or(ctx.Err(), err); err != nil {
+		return err
+	}
+	if s.segment == nil {
+		s.segment = s.Dir.Shard(s.Shard).NewSegment(name)
+	}
+	if err := s.segment.Add(data); err != nil {
+		return err
+	}
+	if s.next += wal.LSN(len(data)); s.next%wal.SegmentSize == 0 {
+		s.segment = nil
+	}
+	s.update(func(now *state) { now.shipped = s.next })
+	return nil
+}
+
+// keepBases has a base backup taken whenever there is none, or the last is old.
+func (s *Shipper) keepBases(ctx context.Context) {
+	for pause := interval; ctx.Err() == nil; {
+		now, changed := s.current()
+		if now.since == 0 || now.failure != nil || time.Since(now.base.Taken) < s.Keep/basesPerKeep {
+			select {
+			case <-changed:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		err := s.renewBase(ctx)
+		if err == nil || ctx.Err() != nil {
+			pause = interval
+		} else {
+			slog.Warn("cannot take a base backup", "error", err)
+			s.update(func(now *state) { now.noBases = fmt.Errorf("cannot take a base backup: %w", err) })
+			pause = min(2*pause, maxBasePause)
+		}
+		sleep(ctx, pause)
+	}
+}
+
+func (s *Shipper) renewBase(ctx context.Context) error {
+	if err := s.Postgres.Checkpoint(ctx); err != nil {
+		return err
+	}
+	base, err := s.TakeBase(ctx, archive.BaseName(s.History.Timeline, s.Log.Durable()))
+	if err != nil {
+		return err
+	}
+	// No member's files are ahead of the log as it is now.
+	if err := s.Log.Sync(ctx); err != nil {
+		return err
+	}
+	consistent := s.Log.Durable()
+	s.update(func(now *state) {
+		if base.Start < now.since {
+			err = errors.New("it begins before the WAL in the archive")
+			return
+		}
+		now.base, now.consistent, now.noBases = base, consistent, nil
+		slog.Info("base backup archived", "name", base.Name, "took", time.Since(base.Taken).Round(time.Second))
+	})
+	return err
+}
+
+// sleep reports false if ctx ended first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,134 @@
+package postgres
+
+import (
+	"archive/tar"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"runtime"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/sluicedb/sluice/internal/shard/wal"
+)
+
+// ErrNoWAL is wrapped by the error for WAL that this member does not have.
+var ErrNoWAL = errors.New("this member lacks WAL segment")
+
+// ReadWAL fills p from the named segment, beginning at a position in it.
+func (s *Server) ReadWAL(name string, from wal.LSN, p []byte) error {
+	const addressOffset = 8 // in the header of a page
+	var address [8]byte
+	file, err := s.root.Open(walDir + "/" + name)
+	if err == nil {
+		defer file.Close()
+		_, err = file.ReadAt(p, int64(from%wal.SegmentSize))
+	}
+	if err == nil {
+		_, err = file.ReadAt(address[:], addressOffset)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, io.EOF) {
+		return err
+	}
+	// PostgreSQL renames an old segment and overwrites it.
+	if err != nil || wal.LSN(binary.NativeEndian.Uint64(address[:])) != from-from%wal.SegmentSize || !s.exists(walDir+"/"+name) {
+		return fmt.Errorf("%w %s", ErrNoWAL, name)
+	}
+	return nil
+}
+
+// WriteBase writes a base backup of the running server as a tar file, without WAL. It fails on a page whose checksum is wrong.
+func (s *Server) WriteBase(ctx context.Context, w io.Writer) error {
+	runtime.LockOSThread() // for Pdeathsig
+	defer runtime.UnlockOSThread()
+	var log bytes.Buffer
+	cmd := s.command(ctx, syscall.SIGKILL, "pg_basebackup", "--host="+inherited+runDir, "--port="+s.port, "--username=postgres",
+		"--pgdata=-", "--format=tar", "--wal-method=none", "--checkpoint=fast", "--no-manifest", "--no-password")
+	cmd.Stdout, cmd.Stderr = w, &log
+	if err := cmd.Run(); err != nil {
+		return fmt.Errorf("pg_basebackup: %w: %.1000s", err, bytes.TrimSpace(log.Bytes()))
+	}
+	return nil
+}
+
+// Unpack makes the data directory of a server that has none from a base backup.
+func (s *Server) Unpack(files *tar.Reader) error {
+	if err := s.mkdir(dataDir); err != nil {
+		return err
+	}
+	for {
+		header, err := files.Next()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		switch name := path.Join(dataDir, header.Name); {
+		case !fs.ValidPath(path.Clean(header.Name)):
+			err = fmt.Errorf("%q lies outside the data directory", header.Name)
+		case header.Typeflag == tar.TypeDir:
+			err = s.mkdir(name)
+		case header.Typeflag == tar.TypeReg:
+			err = s.create(name, files)
+		default:
+			err = fmt.Errorf("%q is neither a file nor a directory", header.Name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Server) mkdir(name string) error {
+	return cmp.Or(s.root.MkdirAll(name, 0o700), s.give(name))
+}
+
+func (s *Server) create(name string, content io.Reader) error {
+	file, err := s.root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(file, content)
+	return errors.Join(err, file.Close(), s.give(name))
+}
+
+// AddWAL gives a stopped server the start of a segment. The rest is empty, which ends recovery.
+func (s *Server) AddWAL(name string, start []byte) error {
+	return s.create(walDir+"/"+name, io.MultiReader(bytes.NewReader(start), bytes.NewReader(make([]byte, wal.SegmentSize-len(start)))))
+}
+
+// Revive replays all the WAL of an unpacked base backup, which must end at the given
+// position of a history, and leaves PostgreSQL running as the primary of the next timeline.
+func (s *Server) Revive(ctx context.Context, history wal.History, end wal.LSN) error {
+	for timeline := uint64(2); timeline <= history.Timeline; timeline++ {
+		if err := s.write(historyFile(timeline), history.File(timeline), false); err != nil {
+			return err
+		}
+	}
+	if err := unix.Syncfs(int(s.dir.Fd())); err != nil {
+		return err
+	}
+	at, err := s.Fence(ctx)
+	// Each start takes on the limits that replay has found raised.
+	for errors.Is(err, errPaused) {
+		at, err = s.Fence(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	if want := (wal.Position{System: history.System, Timeline: history.Timeline, LSN: end}); at != want {
+		return fmt.Errorf("replay ended at %s, in WAL segment %s, and not at %s", at, history.SegmentName(at.LSN), want)
+	}
+	ctx, cancel := s.Watch(ctx)
+	defer cancel(nil)
+	_, err = s.Promote(ctx, at, at.Timeline+1)
+	return err
+}

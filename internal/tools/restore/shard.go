@@ -1,0 +1,161 @@
+package restore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/sluicedb/sluice/internal/archive"
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/datadir"
+	"github.com/sluicedb/sluice/internal/secret"
+	"github.com/sluicedb/sluice/internal/shard/commit"
+	"github.com/sluicedb/sluice/internal/shard/outcome"
+	"github.com/sluicedb/sluice/internal/shard/postgres"
+	"github.com/sluicedb/sluice/internal/shard/wal"
+)
+
+const (
+	// connections is enough for this package. Replay raises it to what the old cluster had.
+	connections = 16
+	// stopTime is allowed for the last checkpoint. Without it the first start only takes longer.
+	stopTime = 10 * time.Minute
+)
+
+// shard is a recovered PostgreSQL that only this process can reach.
+type shard struct {
+	server    *postgres.Server
+	db        *pgxpool.Pool
+	outcomes  *outcome.Store
+	watermark uint32
+}
+
+func (s *shard) close() {
+	if s.db != nil {
+		s.db.Close()
+	}
+	if s.server != nil {
+		s.server.Close()
+	}
+}
+
+// recover brings a shard's first member to its place in the point.
+func (j *job) recover(ctx context.Context, number int, s *shard) error {
+	part, place := j.archive.Shard(number), j.point.Shards[number]
+	history, err := part.History(place.Timeline)
+	if err != nil {
+		return fmt.Errorf("read a timeline's history: %w", err)
+	}
+	dir, node := j.firstMember(number)
+	release, err := datadir.Claim(dir, fmt.Sprint("shard ", number), "member.json")
+	if err != nil {
+		return err
+	}
+	defer release()
+	s.server, err = postgres.Open(ctx, postgres.Options{
+		Install: j.install, Database: "sluice", Dir: filepath.Join(dir, "postgres"), Secret: j.cluster.Secret,
+		Listen: node.PeerAddr, MaxConnections: connections,
+	})
+	if err != nil {
+		return err
+	}
+	if err := part.ReadBase(place.Base, s.server.Unpack); err != nil {
+		return err
+	}
+	if err := s.fetchWAL(ctx, part, place, history); err != nil {
+		return err
+	}
+	if err := s.server.Revive(ctx, history, place.LSN); err != nil {
+		return err
+	}
+	return s.connect(context.WithoutCancel(ctx))
+}
+
+// fetchWAL gives the server its log up to the place, and not a byte more.
+func (s *shard) fetchWAL(ctx context.Context, part archive.Shard, place archive.Place, history wal.History) error {
+	log, err := part.Log()
+	if err != nil {
+		return err
+	}
+	for at := place.Base.Start - place.Base.Start%wal.SegmentSize; at < place.LSN; at += wal.SegmentSize {
+		name := history.SegmentName(at)
+		data, err := log.Read(name, int(min(place.LSN-at, wal.SegmentSize)))
+		if err = cmp.Or(ctx.Err(), err); err != nil {
+			return err
+		}
+		if err := s.server.AddWAL(name, data); err != nil {
+			return err
+		}
+		// The base backup's checkpoint is looked for under its own timeline, also in the segment where that ended.
+		if own := wal.SegmentName(place.Base.Timeline, at); own < name && history.Contains(wal.Position{System: history.System, Timeline: place.Base.Timeline, LSN: at}) {
+			if err := s.server.AddWAL(own, data); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *shard) connect(ctx context.Context) error {
+	config, err := pgxpool.ParseConfig("host=127.0.0.1 port=5432 sslmode=disable user=postgres dbname=sluice target_session_attrs=any pool_max_conns=4")
+	if err != nil {
+		return err
+	}
+	config.ConnConfig.RuntimeParams = postgres.OwnSettings()
+	config.ConnConfig.DialFunc = func(ctx context.Context, _, _ string) (net.Conn, error) { return s.server.Dial(ctx) }
+	if s.db, err = pgxpool.NewWithConfig(ctx, config); err != nil {
+		return err
+	}
+	s.outcomes, s.watermark, err = outcome.Open(ctx, s.db)
+	return err
+}
+
+// finishPrepared commits the prepared transactions that their homes had committed at the point, and rolls the rest back.
+func (s *shard) finishPrepared(ctx context.Context, all []shard) error {
+	rows, _ := s.db.Query(ctx, "SELECT gid FROM pg_prepared_xacts")
+	names, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		gid, err := commit.ParseGID(name)
+		if err != nil {
+			return err
+		}
+		row, err := all[gid.Home].outcomes.Read(gid.Attempt.ID)
+		// The watermark never passes a branch that has voted.
+		if neverVoted := errors.Is(err, commit.ErrExpired) && gid.Attempt.Issued < s.watermark; err != nil && !neverVoted {
+			return fmt.Errorf("the outcome of %s cannot be told at this point, so choose another: %w", gid.Attempt, err)
+		}
+		verb := "ROLLBACK"
+		if row != nil && !row.Fence && row.N == gid.Attempt.N {
+			verb = "COMMIT"
+		}
+		if _, err := s.db.Exec(ctx, verb+" PREPARED "+catalog.Literal(name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// renew makes the shard the new cluster's, and stops it. Every id of the old cluster expires.
+func (s *shard) renew(ctx context.Context, key secret.Secret, clock time.Duration) error {
+	if err := s.outcomes.SetWatermark(uint32(clock / time.Second)); err != nil {
+		return err
+	}
+	_, err := s.db.Exec(ctx, fmt.Sprintf("ALTER ROLE sluice PASSWORD %s; ALTER ROLE postgres PASSWORD %s",
+		catalog.Literal(key.Password("sluice")), catalog.Literal(key.Password("replication"))))
+	if err != nil {
+		return err
+	}
+	s.db.Close()
+	s.server.Stop(stopTime)
+	return nil
+}
