@@ -38,6 +38,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [upgrades](upgrades.md) | How does a new release change the catalog under prepared transactions? |
 | | [ddl-locks](ddl-locks.md) | How does DDL wait for a table without aborting its users? |
 | | [backups](backups.md) | How does placement get into `pg_dump`'s output? |
+| | [archive](archive.md) | How are separate logs cut at one moment, and restored? |
 | Clients | [sessions](sessions.md) | How are pipelines queued, and idle sessions kept small? |
 | | [transaction-ids](transaction-ids.md) | Which transactions use up an id, and how does an id stay secret and stopped? |
 | | [applications](applications.md) | What did other people's ORMs and job queues need? |

@@ -55,7 +55,13 @@ Flags are remembered, and apply to each node from its next start.`,
 		if err != nil {
 			return err
 		}
-		return serve(cmd, cluster, *dir)
+		if err := serve(cmd, cluster, *dir); err != nil {
+			return err
+		}
+		if cluster.Archives() {
+			fmt.Fprintln(cmd.ErrOrStderr(), cluster.AwaitPoint(cmd.Context()))
+		}
+		return nil
 	}
 	return cmd
 }

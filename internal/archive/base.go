@@ -2,6 +2,7 @@ package archive
 
 import (
 	"archive/tar"
+	"bufio"
 	"errors"
 	"fmt"
 	"io"
@@ -95,12 +96,13 @@ func (s Shard) ReadBase(base Base, unpack func(*tar.Reader) error) error {
 		return err
 	}
 	defer stream.Close()
-	counted := &io.LimitedReader{R: stream, N: 1 << 62}
-	if err = unpack(tar.NewReader(counted)); err == nil {
-		_, err = io.Copy(io.Discard, counted) // the checksum comes last
+	buffered := bufio.NewReader(stream)
+	// An empty file would pass for an empty tar file.
+	if _, err = buffered.Peek(1); err == nil {
+		err = unpack(tar.NewReader(buffered))
 	}
-	if err == nil && counted.N == 1<<62 {
-		err = io.ErrUnexpectedEOF // an empty file passes for an empty tar file
+	if err == nil {
+		_, err = io.Copy(io.Discard, buffered) // the checksum comes last
 	}
 	if err != nil {
 		return fmt.Errorf("unpack base backup %s: %w", file.Name(), err)

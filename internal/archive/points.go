@@ -88,6 +88,12 @@ func (w *Publisher) Publish(p Point) error {
 	if err != nil && !errors.Is(err, ErrNoPoint) {
 		return err
 	}
+	// The publisher may have been paused, and deposed, since it took the point.
+	for shard, place := range latest.Shards {
+		if own := p.Shards[shard]; own.Timeline < place.Timeline || own.LSN < place.LSN {
+			return errors.New("the archive already has a later point")
+		}
+	}
 	p.Time, p.Previous = p.Time.UTC(), latest.Time
 	// After a clock has gone back, a later time is the safe one: a restore then holds less.
 	if !p.Time.After(p.Previous) {
@@ -108,9 +114,6 @@ func (w *Publisher) Publish(p Point) error {
 // Find returns the last point at or before a moment, and refuses if a later such point may have been lost.
 func (d Dir) Find(moment time.Time) (Point, error) {
 	latest, noLatest := d.Latest()
-	if noLatest == nil && !latest.Time.After(moment) {
-		return latest, nil
-	}
 	points, err := d.pointsAround(moment)
 	if err != nil {
 		return Point{}, err
@@ -121,8 +124,10 @@ func (d Dir) Find(moment time.Time) (Point, error) {
 	slices.SortFunc(points, func(a, b Point) int { return a.Time.Compare(b.Time) })
 	next := slices.IndexFunc(points, func(p Point) bool { return p.Time.After(moment) })
 	switch {
-	case next < 0:
+	case next < 0 && noLatest != nil:
 		return Point{}, noLatest
+	case next < 0:
+		return points[len(points)-1], nil
 	case next == 0:
 		return Point{}, fmt.Errorf("the archive has no point at or before %s: the first in %s is at %s",
 			Stamp(moment), d.path(pointsDir), Stamp(points[0].Time))

@@ -94,8 +94,8 @@ func run(ctx context.Context, config Config, newService func(*node) service) err
 	}
 	defer home.close()
 	if config.Archive != "" {
-		// Only here, so that a file system that goes away later is missed. Archiving reports a failure.
-		go os.MkdirAll(string(config.Archive), 0o700) //nolint:errcheck // see above
+		// It is made only here, so that its loss is noticed. A network file system can hang.
+		go os.MkdirAll(string(config.Archive), 0o700) //nolint:errcheck // archiving reports a missing directory
 	}
 	listener, err := net.Listen("tcp", config.listenAddr(config.Addr))
 	if err != nil {

@@ -94,7 +94,8 @@ func (c *Cutter) Start(ctx context.Context, own *Shipper) {
 	go c.publish(ctx, own.Label, span)
 	go func() {
 		for sleep(ctx, span) {
-			if _, owned := c.latest(own.Label); !owned {
+			now, _ := own.current()
+			if _, owned := c.latest(own.Label); !owned || now.since == 0 {
 				continue
 			}
 			if err := c.Dir.Prune(time.Now().Add(-c.Keep)); err != nil {

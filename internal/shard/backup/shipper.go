@@ -142,7 +142,11 @@ func (s *Shipper) Secure(ctx context.Context, cut primary.Cut) (archive.Place, e
 }
 
 func (s *Shipper) run(ctx context.Context) {
-	for ctx.Err() == nil {
+	for asked := false; ctx.Err() == nil; {
+		// WAL that no point or commit waits for may not be known to be durable.
+		if !asked && s.Log.Sync(ctx) != nil {
+			return
+		}
 		err := s.round(ctx)
 		if errors.Is(err, fs.ErrNotExist) {
 			s.next = 0 // the archive has lost files, so open it again
@@ -155,7 +159,9 @@ func (s *Shipper) run(ctx context.Context) {
 		})
 		select {
 		case <-s.requests:
+			asked = true
 		case <-time.After(2 * interval):
+			asked = false
 		case <-ctx.Done():
 		}
 	}
@@ -198,10 +204,14 @@ func (s *Shipper) open() error {
 	var place archive.Place
 	if err == nil {
 		place = latest.Shards[s.Shard]
-	}
-	// A new cluster may have been given an old one's secret.
-	if old, err := part.History(place.Timeline); err == nil && old.System != s.History.System {
-		return s.Dir.Foreign()
+		// A new cluster may have been given an old one's secret, or old copies of its disks.
+		system := s.History.System
+		if old, err := part.History(place.Timeline); err == nil {
+			system = old.System
+		}
+		if !s.History.Contains(wal.Position{System: system, Timeline: place.Timeline, LSN: place.LSN}) {
+			return s.Dir.Foreign()
+		}
 	}
 	if err := part.PutHistory(s.History); err != nil {
 		return err
@@ -210,8 +220,7 @@ func (s *Shipper) open() error {
 	if err != nil {
 		return err
 	}
-	ancestor := s.History.Contains(wal.Position{System: s.History.System, Timeline: place.Timeline, LSN: place.LSN})
-	if !ancestor || part.FindBase(place.Base) != nil || !log.Spans(s.History, place.Base.Start, place.LSN) {
+	if place.Base.Name == "" || part.FindBase(place.Base) != nil || !log.Spans(s.History, place.Base.Start, place.LSN) {
 		s.begin(s.Log.Durable(), archive.Base{})
 		return nil
 	}
