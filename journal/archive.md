@@ -1,0 +1,46 @@
+# Archive and restore
+
+## Problem
+
+A mistaken `DELETE` could not be undone, and the only backup was one serial dump. PostgreSQL can restore one log to a time, but that is no state of the cluster: a home's commit may be in while a participant's prepare is not. A tick does not help, since commits reach the log in another order than their timestamps.
+
+## The cut
+
+All but the last were weighed by reasoning, and not built.
+
+| Option | Why not |
+| --- | --- |
+| Restore each shard to a time, and mend afterwards | A missing prepare cannot be made up, and a commit cannot be taken back. |
+| Read all positions twice, and keep them if nothing committed between | Never succeeds under load. |
+| Hold decisions, drain them, read positions, let go | Three rounds: a home that is let go first could make a participant commit before that one has read its position. |
+| **Hold every commit before it is sent to PostgreSQL, `COMMIT PREPARED` too** | Chosen. Two rounds, and nothing to drain. |
+
+Once all shards have paused, each reads the end of its log and carries on. Take any moment between the two rounds. Every commit in the cut was let go before it, so all that it rests on was logged before it, and every position is read after it. A commit that is still in flight may be in or out, since nothing in the cut can have seen it. That moment is also the point's time, which makes both promises about time exact.
+
+A pause lapses after 200 ms, and then its cut is refused. A round before it asks each primary whether it could archive, so a dead shard or a full archive causes no pause at all. The answer leaves under the lease, so no later term was committing meanwhile.
+
+## The WAL
+
+`archive_command` would wait for whole segments, or need one switched each second, keeps WAL without bound while it fails, and would archive WAL that a failover then discards. Packaged tools build on it. The node already knows which bytes are durable, and those are in every later history. So the primary copies exactly those, and a successor goes on from the latest point with the WAL that it kept as a standby. No slot holds anything: a gap costs a base backup and never the disk.
+
+A restore gives PostgreSQL the log up to the point and not a byte more, so it needs no recovery target. It then compares where replay ended with the point.
+
+## The new cluster
+
+Prepared transactions are finished before any node runs. Left to the nodes, they would race with the purge of outcomes, and the watermark could not be raised first.
+
+An id from after the cut has no row, and a lookup would fence it and say `aborted`. The old cluster may go on issuing ids, so no fixed limit covers them. The new clock starts 180 days ahead of the old one, with the watermark there. Ids from before the cut expire too: keeping them would mean rewriting a day of outcome rows.
+
+## What went wrong
+
+- A shard of one knows its log is durable only as far as some commit has asked. The first test lost a segment to the checkpoints of its own first base backup. The shipper now syncs when no point has asked.
+- A time that is behind the latest point's is moved up, for clocks that go back. That would have relabelled the old point of a paused and deposed primary as the newest. Positions are now compared first.
+- With the pause taken out, restores to random moments still passed, since shards answer within a millisecond of each other. `TestNoCutFollowsACommitSinceItsPause` fails on that.
+
+## Figures
+
+Two shards of three, in memory, on a 32-core machine with a load average of 60 to 190.
+
+Through twelve failovers (paused, stopped, and killed with the disk lost), 50 restores to random moments all passed. The point was at most 1.7 s before the moment.
+
+Not measured: the time to restore 20 GB, and the cost on a quiet machine.
