@@ -133,7 +133,7 @@ func (a *Attempt) chooseSight(r *Run) error {
 		return nil
 	}
 	exempt := r.stepsWhile(w.from, (*Statement).exempt) >= w.to
-	if exempt && a.view.postponed() {
+	if exempt && a.view.postponed() && !a.pinsInParallel(r) {
 		w.sight = unneeded
 		return nil
 	}
@@ -154,6 +154,15 @@ func (a *Attempt) chooseSight(r *Run) error {
 		}
 	}
 	return nil
+}
+
+// pinsInParallel reports whether a wave locks rows on several shards, and is not fused with its commit. An error on one
+// shard frees the rows there, and without a snapshot the others could then show what their next writer did.
+func (a *Attempt) pinsInParallel(r *Run) bool {
+	parts := r.statements()
+	spans := slices.ContainsFunc(parts, func(s Statement) bool { return s.Shard != parts[0].Shard })
+	fuses := r.wave.last && r.Commit && r.Alone && a.preparesAtOnce(r)
+	return spans && !fuses && slices.ContainsFunc(parts, func(s Statement) bool { return s.Pins() })
 }
 
 // runsApart reports whether a statement goes on a stream of its own, although its shard may have a branch.

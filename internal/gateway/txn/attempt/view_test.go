@@ -207,3 +207,12 @@ func TestLateSnapshotIsNotTakenOverALostLock(t *testing.T) {
 	s.expect("0: late [update]", "tick")
 	s.wantReleased(r, 0, "40001")
 }
+
+func TestRowsAreLockedInParallelOnlyUnderASnapshot(t *testing.T) {
+	s := newScript(t, RepeatableRead)
+	s.start(&Run{Batch: Batch{Statements: []Statement{update(1, 5)}}, Late: true})
+	s.succeed(1)
+	s.batch(update(0, 6), insert(1))
+	s.ticked(10)
+	s.expect("1: late [update]", "tick", "0: exact at=10 [update]", "1: exact at=10 [insert]")
+}

@@ -36,9 +36,6 @@ func (a *Attempt) holdsBeside(s *Stream) bool {
 // shard's took a lock is right only if it would still find none after that lock's earlier holders.
 func (a *Attempt) vouch(w *wave) error {
 	v := &a.view
-	if w.sight == unneeded && !v.at.IsZero() {
-		v.at = timestamp.Max(v.at, a.env.Clock()) // no row that the wave has locked is newer
-	}
 	upTo := timestamp.Max(v.at, v.floor)
 	moved := w.sight == unneeded
 	for _, c := range w.calls {

@@ -29,6 +29,8 @@ func (a *Attempt) cutWave(r *Run) (to int) {
 		to = a.cutCommitted(r)
 	case a.level != RepeatableRead:
 		return len(r.Statements)
+	case a.view.postponed() && r.stepsWhile(from, (*Statement).onlyLocks) > from:
+		return r.stepsWhile(from, (*Statement).onlyLocks)
 	case a.view.postponed() && r.stepsWhile(from, (*Statement).exempt) > from:
 		return r.stepsWhile(from, (*Statement).exempt)
 	default:
