@@ -109,9 +109,12 @@ func TestHiddenWritesReadAsCommitted(t *testing.T) {
 				t.Errorf("%s, %s: reads as %s", name, sql, got)
 			}
 			id = w.id
-			if w.play("Q %", "close all; select pg_advisory_unlock_all(); select count(*)::int from log"); w.id != id {
-				t.Fatalf("a read has used up %s", id)
+			if failure := w.play("Q %", "close all; select pg_advisory_unlock_all(); select count(*)::int from log"); failure != "" || w.id != id {
+				t.Fatalf("%s, %s: after a read (error %q) the id is %s, want %s", name, sql, failure, w.id, id)
 			}
 		}
 	}
+	id := w.id
+	w.play("Q %", "select * from guarded where false")
+	c.Want("committed", "select sluice.transaction_outcome('%s')", id)
 }

@@ -57,7 +57,7 @@ func (r *Run) addQuery(j *job, p *plan.Plan, q *plan.Query, first bool) (added b
 }
 
 func (r *Run) record(q *plan.Query) {
-	if q.Modifies {
+	if q.Modifies || q.Stores {
 		r.env.Txn.Record()
 		r.checksKeys = r.checksKeys || slices.ContainsFunc(q.Relations, func(oid uint32) bool {
 			table := r.env.Catalog.RelationByOID(oid)

@@ -5,7 +5,6 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -94,14 +93,4 @@ func (s source) returnsSets(targets []*pg.Node) (found bool) {
 		return n.GetSelectStmt() == nil
 	})
 	return found
-}
-
-// writesRows covers the code that a statement does not name, such as a policy's.
-func (r *reach) writesRows() bool {
-	for _, touch := range r.footprint {
-		if touch&catalog.Writes != 0 {
-			return true
-		}
-	}
-	return false
 }
