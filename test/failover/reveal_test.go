@@ -41,8 +41,7 @@ func TestNoAnswerTellsOfACommitThatIsThenLost(t *testing.T) {
 	} {
 		cluster.Heal(t)
 		writer := cluster.Session(t, 0)
-		writer.Run(`DROP TABLE IF EXISTS told, told_later, told_child, told_new CASCADE;
-			CREATE TABLE told (k int PRIMARY KEY); CREATE TABLE told_child (k int REFERENCES told);
+		writer.Run(`CREATE TABLE told (k int PRIMARY KEY); CREATE TABLE told_child (k int REFERENCES told);
 			CREATE TABLE told_later (k int UNIQUE DEFERRABLE INITIALLY DEFERRED); CREATE VIEW told_view AS TABLE told;
 			CREATE OR REPLACE FUNCTION told_max() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN max(k) FROM told; END';
 			INSERT INTO told VALUES (0)`)
@@ -77,5 +76,7 @@ func TestNoAnswerTellsOfACommitThatIsThenLost(t *testing.T) {
 			}
 			sessions[i].Run("ROLLBACK; TABLE told_child") // a gateway that had kept the lost schema could run nothing
 		}
+		// A deferrable constraint anywhere adds a step to the commits of later tests.
+		writer.Run("DROP TABLE IF EXISTS told, told_later, told_child, told_new CASCADE")
 	}
 }
