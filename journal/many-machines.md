@@ -88,3 +88,48 @@ That still opens links between most pairs of shards in time, and an idle link is
 ## Power loss
 
 The same machines ran 6 shards of 3 under `sluice verify --dsn` for 330 s, through 27 faults: power cut on one machine (8), on all four at once (3), one-way partitions (8), a full partition (1), pauses (4), and clocks moved by three days (3). A power cut dropped every write that had not been synced. All checks held over 250,204 transactions with 71,292 acknowledged commits.
+
+## The rebuilt core on 20 machines
+
+The ten-minute run gave 124,000 statements/s with 15% refused, where the first core had given about 96,000 in a run of seven minutes and 130,600 in one of five. Those were other machines, and these differ twofold, so we claim no gain here.
+
+- **We suspected the gateways and were wrong.** A median browse took 10 to 16 ms at 70,000/s. But a bare TCP handshake, which no process of ours touches, took 3 to 21 ms from the clients, the same as a gateway's answer to its first packet. The tunnels between the machines are the latency.
+- **Where the processors went**, on one machine at 110,000/s: clients' backends 31%, shard nodes 18%, the nodes' own backends 6%, receivers and replay 6%, tunnels and kernel threads 16%, idle 23%. It had about 450 client backends, a quarter of them under 20 s old, and page faults were a fifteenth of their time. Slow round trips keep backends for long, so there are many and each is cold.
+- **The hottest sellers' rows** still cannot keep up: at 110,000/s nothing was refused, but 533 checkouts of 153,000 waited until their clients gave up.
+- **Slow machines caused switches.** 11 primaries left machines that had lost up to 3.5 of their 8 cores to other tenants. Under load a clean shutdown rarely fits its 200 ms, so each then needed a rewind.
+- Two faults of the new WAL sender showed only here: see [replication](replication.md#what-showed-only-at-full-size).
+
+## From 8 to 280 shards, on the first core
+
+These have not been measured again.
+
+Each shard got 150 statements/s, 700 sessions and a tenth of its full data. Gateways shared the shards' machines. At so low a rate few wake-ups are shared, so compare these columns only with each other. Commit 01e38d0; where there are two figures, the second is from a run on 4c39a7b.
+
+| | 8 shards | 64 shards | 280 shards |
+| --- | --- | --- | --- |
+| Server machines, gateways, sessions | 3, 3, 5,700 | 5, 23, 45,700 | 20, 100, 200,000 |
+| Time | 20 s | 30 s | 40 s, 20 s |
+| Goodput | 1,175 | 9,550 | 41,600, 42,400 |
+| Per busy core | 504 | 557 | 493, 531 |
+| Single-shard p50 and p99, ms | 4.3, 28 | 8.7, 139 | 40 and 2,950, 27 and 1,110 |
+| Oracle: ticks a second, and its node's cores | 370, 0.07 | 2,800, 0.14 | 7,000 and 0.30, 3,600 and 0.17 |
+| etcd: writes a second | 1 | 1 | 1 |
+| Largest meta node, MiB | 53 | 93 | 390, 530 |
+| Gateways' links to primaries | 24 | 1,472 | 28,000 |
+| Goroutines of shard nodes, for each shard | 180 | 410 | 1,360, 1,270 |
+| From nothing to every node healthy | not timed | 12 s | 28 s |
+
+The machines of the 280 shards were about 75% busy, and most exports there missed their pace. In the 40 s run a gateway and a primary were killed at 25 s. Goodput in the next seconds was 40, 41, 32, 36, 37 and 40 thousand, and 0.5% of the run's transactions were refused. Idle, those 943 nodes and their PostgreSQL took 5.3 cores.
+
+Medians on the idle clusters, from one client, in ms:
+
+| | 8 shards | 64 shards | 280 shards |
+| --- | --- | --- | --- |
+| Point read | 5.6 | 4.7 | 4.2 |
+| `count(*)` over all shards | 6.8 | 7.9 | 18 |
+| Update of a reference table | 22 | 27 | 57 |
+| `CREATE TABLE` | 51 | 113 | 204 |
+| `ALTER TABLE ADD` | 44 | 72 | 140 |
+| Lookup of a committed transaction | 5.3 | 4.9 | 13 |
+| Lookup of an aborted one | 14 | 27 | 47 |
+| `sluice status`, once | 69 | 171 | 367 |
