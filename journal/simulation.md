@@ -44,7 +44,7 @@ Deferred triggers looked like a hole in the lock rule, since they take their loc
 
 These are known, and the checker lets each pass in one marked place or by a choice of workloads.
 
-- A transaction that has lost its locks on a shard may still be shown a later state of the rows that it locked there. That takes a dead backend, or a link that the node gives up first. It never commits. The checker also excuses an error in a later statement of the same batch, which the gateway now guards against. Nor does the lock rule hold for a transaction that fails after losing locks.
+- A transaction that has lost its locks on a shard may still be shown a later state of the rows that it locked there. That takes a dead backend, or a link that the node gives up first. It never commits. Nor does the lock rule hold for a transaction that fails after losing locks.
 - At READ COMMITTED, a read inside a function sees commits in PostgreSQL's order. Two readers can see two unrelated commits in opposite orders.
 - For the lock rule, a statement that found no row holds nothing, and an insert takes nothing.
 - Rows of a function may leave before its locks are known. If they break the lock rule, the same trip ends in 40001.

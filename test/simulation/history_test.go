@@ -161,8 +161,8 @@ func (w *world) noteRan(r *result) {
 	}
 }
 
-// noteUnlocked follows a loss of locks that the gateway cannot know of in time: by an
-// error, with a backend, or with a link that the node gives up first.
+// noteUnlocked follows a loss of locks that the gateway cannot know of in time:
+// with a backend, or with a link that the node gives up first.
 func (b *branch) noteUnlocked() {
 	if t := b.tries[b.Request.Attempt]; t.unlocked[b.shard] == 0 {
 		t.unlocked[b.shard] = b.moment()

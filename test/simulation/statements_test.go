@@ -45,7 +45,7 @@ func (b *branch) abort() {
 func (b *branch) endXact() {
 	if be := b.backend; be != nil && be.xact != nil {
 		b.db.end(be.xact, false)
-		if be.failed || b.killed || b.stream.side.deaf {
+		if b.killed || b.stream.side.deaf {
 			b.noteUnlocked()
 		}
 		be.xact = nil
