@@ -96,7 +96,12 @@ func (b *builder) receive(name string, f fragment) (input, error) {
 		// Describing does not tell collations, but a branch that never runs lends them.
 		// Without OFFSET, PostgreSQL can flatten this inside a subquery and then not run it again when an outer value changes.
 		union := tree.Select("SELECT * FROM t WHERE false UNION ALL SELECT OFFSET 0")
-		union.Larg.FromClause, union.Rarg = []*pg.Node{tree.Subquery(onlyColumns(tree.Clone(original)), name)}, rows
+		lender := onlyColumns(tree.Clone(original))
+		if slices.ContainsFunc(b.views, func(v scope.View) bool { return tree.Equal(tree.Node(lender), v.Definition, nil) }) {
+			// Put back as the view, it would need the right to every column.
+			lender.LimitCount, lender.LimitOption = tree.Int(0), pg.LimitOption_LIMIT_OPTION_COUNT
+		}
+		union.Larg.FromClause, union.Rarg = []*pg.Node{tree.Subquery(lender, name)}, rows
 		rows = union
 	}
 	b.inputs[name], b.received = rows, in

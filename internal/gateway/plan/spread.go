@@ -267,6 +267,9 @@ func (b *builder) checkColumns(f fragment, want []Column) error {
 // as it was. Last says that its rows go to the client, so that the gateway can merge and count them.
 func (b *builder) plan(node *pg.Node, last bool) (fragment, error) {
 	node = tree.Clone(node)
+	if err := b.emptyUnused(node); err != nil {
+		return fragment{}, err
+	}
 	if err := b.dissolveWith(node); err != nil {
 		return fragment{}, err
 	}

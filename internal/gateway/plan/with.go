@@ -51,6 +51,23 @@ func (b *builder) dissolveWith(node *pg.Node) error {
 	return nil
 }
 
+// emptyUnused takes the tables out of subqueries' WITH queries that nothing uses. PostgreSQL neither runs those nor checks their rights.
+func (b *builder) emptyUnused(node *pg.Node) error {
+	if !tree.Any(node, func(n *pg.Node) bool { return n != node && n.GetSelectStmt().GetWithClause() != nil }) {
+		return nil
+	}
+	bound, err := b.bind(node)
+	if err != nil {
+		return err
+	}
+	for _, cte := range bound.CTEs {
+		if len(cte.Uses) == 0 && cte.Query.Target == nil {
+			cte.Definition.Ctequery, cte.Definition.Aliascolnames = tree.Node(tree.Query(nil)), nil
+		}
+	}
+	return nil
+}
+
 func (b *builder) replaceUses(bound *scope.Statement, cte *scope.CTE) error {
 	contents, err := b.dissolve(bound, cte)
 	if err != nil {

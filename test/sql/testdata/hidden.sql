@@ -154,3 +154,11 @@ SET ROLE hidden_clerk
 INSERT INTO keyed (note) VALUES ('c'), ('d')
 RESET ROLE
 SELECT note FROM keyed
+
+-- Nor does it need rights. A gathered view needs none to the columns that are not used, even beside a collation.
+CREATE VIEW pairs AS SELECT k, g, note FROM t, noted
+GRANT SELECT (k, g) ON pairs, t TO hidden_clerk
+SET ROLE hidden_clerk
+SELECT k, (WITH unused AS (TABLE keyed) SELECT count(*) FROM t b WHERE b.g = a.k) FROM t a
+SELECT 'a' COLLATE "C", count(*) FROM t LEFT JOIN pairs p ON p.g = t.k
+RESET ROLE
