@@ -222,6 +222,32 @@ func TestOutageAndDamage(t *testing.T) {
 	}
 }
 
+func TestAFullArchiveStopsNoCommit(t *testing.T) {
+	archive := t.TempDir()
+	if err := syscall.Mount("archive", archive, "tmpfs", 0, "size=24m"); err != nil {
+		t.Skip("needs to mount a small disk:", err)
+	}
+	t.Cleanup(func() { _ = syscall.Unmount(archive, syscall.MNT_DETACH) })
+	c := archived{testcluster.Start(t, testcluster.Options{Shards: 1, Gateways: 1, ShardFlags: []string{"--archive=" + archive}}), archive}
+	conn := c.Session(t, 0)
+	c.awaitPoint(t)
+	ballast := filepath.Join(archive, "ballast")
+	if os.WriteFile(ballast, make([]byte, 24<<20), 0o600) == nil {
+		t.Fatal("the disk is not full")
+	}
+	conn.Run("CREATE TABLE notes AS SELECT md5(n::text) FROM generate_series(1, 20000) n")
+	testcluster.Eventually(t, "status says why", func() bool { return strings.Contains(c.Primary(t, 0).Problem, "no space left") })
+	conn.Run("INSERT INTO notes VALUES ('last')")
+
+	// A transaction that is open at the point has more subtransactions than a standby can keep track of.
+	conn.Run("BEGIN; CREATE TABLE half (n int);" + strings.Repeat("SAVEPOINT s; INSERT INTO notes VALUES ('open');", 100))
+	testcluster.Check(t, os.Remove(ballast))
+	at := c.awaitPoint(t)
+	conn.Run("COMMIT")
+	conn, _ = c.restore(t, stamp(at), 1)
+	conn.Want("20001|", "SELECT count(*), to_regclass('half') FROM notes")
+}
+
 func TestOldBackupsAreRemoved(t *testing.T) {
 	c := start(t, 1, 1, "--archive-keep=4s")
 	conn := c.Session(t, 0)
