@@ -43,4 +43,16 @@ Two shards of three, in memory, on a 32-core machine with a load average of 60 t
 
 Through twelve failovers (paused, stopped, and killed with the disk lost), 50 restores to random moments all passed. The point was at most 1.7 s before the moment.
 
-Not measured: the time to restore 20 GB, and the cost on a quiet machine.
+Two clusters ran the ticket sale side by side at 3,000 statements a second, four times for 15 s:
+
+| | With an archive | Without |
+| --- | --- | --- |
+| Server CPU a statement, µs | 666, 651, 621, 651 | 648, 653, 610, 650 |
+| Single-shard p99, ms | 19, 51, 39, 43 | 24, 36, 39, 41 |
+| Multi-shard p99, ms | 47, 107, 92, 105 | 49, 87, 91, 110 |
+
+In three earlier pairs, run one after the other and each right after a restart, two runs with an archive had a p99 of 0.5 and 1 s, and none without. The load average rose to 190 meanwhile. Six later runs did not show it, and the cause is not known.
+
+Restoring 1.2 GB, all of it from WAL, took 18 s until the cluster served, with one member a shard. Replay was 3 s of that.
+
+Not measured: the time to restore 20 GB, the cost on a quiet machine, and a network file system.
