@@ -51,7 +51,7 @@ Two clusters ran the ticket sale side by side at 3,000 statements a second, four
 | Single-shard p99, ms | 19, 51, 39, 43 | 24, 36, 39, 41 |
 | Multi-shard p99, ms | 47, 107, 92, 105 | 49, 87, 91, 110 |
 
-In three earlier pairs, run one after the other and each right after a restart, two runs with an archive had a p99 of 0.5 and 1 s, and none without. The load average rose to 190 meanwhile. Six later runs did not show it, and the cause is not known.
+In three earlier pairs, run one after the other and each right after a restart, two runs with an archive had a p99 of 0.5 and 1 s, and none without. The load average rose to 190 meanwhile. Repeated side by side, that test gave a p99 of over a second without an archive too, so it was probably the machine. In its two calmer pairs the single-shard p99 was 176 against 80 ms, and 59 against 49.
 
 Restoring 1.2 GB, all of it from WAL, took 18 s until the cluster served, with one member a shard. Replay was 3 s of that.
 
