@@ -1,6 +1,6 @@
 # Epochs, a cache of reads, and what else the new core was made to save
 
-All figures are server CPU for each statement of the main job, with three members a shard. Unless a row says otherwise, two clusters of 3 shards ran at the same time on a *busy* 32-core virtual machine, each offered 6,000 statements a second for 8 s, with fsync on. Two equal builds then differ by 1 to 2%, and a whole run by 20% from the next.
+All figures are server CPU for each statement of the main job, with three members a shard. Unless a row says otherwise, two clusters of 3 shards ran at the same time on a *busy* 32-core virtual machine, each offered 6,000 statements a second for 8 s, with fsync on. Processes that a change does not touch then differ by 1 to 3%, and a whole run by 20% from the next.
 
 ## Flushes
 
@@ -19,6 +19,18 @@ In an epoch the home commits with `synchronous_commit = off`, and the node start
 `commit_delay` gets most of that with no code. It lost because it cannot follow the load, and because a backend sleeps through it with its row locks. Epochs cost latency too, so their length follows idle processor time: none above 40% idle, 6 ms below 15%. A shard with fewer than four branches never waits, and an epoch that keeps a row from a waiter lasts 1 ms.
 
 Our first runs showed no gain, and even a loss of 4%. Other work had saturated the machine, and commits that queue for a processor gather by themselves. Runs on noisy 8-core machines at 72% load showed none either. So the gain is real only near the knee, and with a few thousand statements a second on each shard.
+
+## The tail
+
+We timed every state of every branch on 8 shards of 3, on 10 quiet cores at 18,000 statements a second, for 8 s after a warm-up.
+
+| | Multi-shard p99, ms | Waits in the outbox over 20 ms, of 43,000 |
+| --- | --- | --- |
+| As it was | 73, 58, 75, 172, 98 | 162, 265, 136, 456, 283 |
+| A transaction over 15 ms old hurries the epoch (`old-transactions-hurry`) | 104, 60, 80 | 424, 215, 208 |
+| That, and standbys with `wal_init_zero` off; one run | 53 | 2 |
+
+Hurrying made 40% more epochs and no gain that stands out from the noise, so it was left out. The slow waits were both standbys filling a new segment at once, so they no longer do. Until segments are recycled, each of a standby's flushes then also writes the file's metadata. That did not show: a wait in the outbox took 3.1 ms on average either way.
 
 ## Reads
 

@@ -53,6 +53,6 @@ The main job at scale 0.02 on 8 shards of 3 and ten cores, 400 sessions in a clo
 
 ## The tail: new segments
 
-About 0.5% of waits for a standby took over 20 ms, four times the share of slow local flushes. One cause is that a receiver fills and syncs a new 4 MiB segment before it writes to it: 8 ms on an idle disk, right after the primary has paid the same. Both standbys reach that point together, so sending to the other does not help. `min_wal_size` now equals `max_wal_size`, so segments that have been made are always recycled. That does nothing for a young cluster's first two checkpoints, and we have not measured it by itself.
+About 0.5% of waits for a standby took over 20 ms, four times the share of slow local flushes. One cause is that a receiver fills and syncs a new 4 MiB segment before it writes to it: 8 ms on an idle disk, right after the primary has paid the same. Both standbys reach that point together, so sending to the other does not help. `min_wal_size` now equals `max_wal_size`, so segments that have been made are always recycled. That does nothing for a young cluster's first two checkpoints, and we have not measured it by itself. For those, standbys [fill no segments](epochs.md#the-tail).
 
 We nearly had the node make segments ahead of PostgreSQL. It is unsafe: a checkpoint that recycles a segment checks that the name is free, syncs, and only then renames, so it could replace a file of ours that had meanwhile been written to.

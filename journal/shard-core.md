@@ -13,6 +13,8 @@ A primary was a goroutine for each branch, with 16 flags, and a watchdog that sc
 
 The core is now a function from events to effects, and the ledger's `See` and `Recheck` hold all the rules of visibility. A statement touches everything unless the planner has proved less.
 
+We had hoped for less code, and missed: with the lock rule, moving snapshots, the outbox, epochs and the cache, it is about 7,600 lines where the old one was 4,100.
+
 ## What the ledger remembers
 
 | Option | Verdict |

@@ -80,9 +80,9 @@ var plantedBugs = []plantedBug{{
 	// With this seed kill-all comes second. A gateway that has read a schema which was then lost serves nothing until it restarts.
 	"--shards 1 --faults lag-both-and-kill,kill-all --count 2 --seed 1", []history.Check{history.LostWrite},
 }, {
-	"a commit that was not flushed is taken for one that was",
-	"internal/shard/primary/pipeline.go", "commitUnflushed, commitFlushed)", "commitUnflushed, commitUnflushed)",
-	"--shards 2 --faults kill-primary --count 4 --seed 1", []history.Check{history.LostWrite},
+	"answers do not wait in the outbox",
+	"internal/shard/core/outbox.go", "case o.needs > c.durable:", "case o.needs > c.durable && b.entry == nil:",
+	"--shards 2 --faults primary-without-standbys --count 2 --seed 1", []history.Check{history.LostWrite},
 }, {
 	"a read is answered from the cache after its keys have changed",
 	"internal/shard/primary/cache.go", "!t.core.Ledger.Untouched(&s.Access, kept.stamp)", "false",

@@ -150,6 +150,8 @@ func (s *Server) streaming(upstream Upstream, application string) map[string]str
 		// A stream costs little to begin again, and after a cut TCP would wait long before it tried the old one.
 		"primary_conninfo":  conninfo(upstream.Addr, application) + " keepalives_idle=1 keepalives_interval=1 tcp_user_timeout=3000",
 		"primary_slot_name": upstream.Slot.String(),
+		// Both standbys would fill each new segment with zeros at the same moment, while commits wait. See journal/epochs.md.
+		"wal_init_zero": "off",
 	}
 }
 
