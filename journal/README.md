@@ -1,6 +1,6 @@
 # Journal
 
-One entry for each design decision: the problem, what was tried, and the figures. The manual is in [docs](../docs).
+One entry for each design decision: the problem, what was tried, and the figures. An entry whose design has since changed says so in its first line. The manual is in [docs](../docs).
 
 | Area | Entry | Question |
 | --- | --- | --- |
@@ -32,6 +32,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [statements-of-several-steps](statements-of-several-steps.md) | How do a statement's steps agree on snapshot and locks? |
 | | [stored-code](stored-code.md) | How do functions get one time, and stay on one shard? |
 | | [classes](classes.md) | How does the analysis of SQL and stored code fail closed? |
+| | [exact-rewrites](exact-rewrites.md) | How does a rewritten statement keep its rights, side effects and locks? |
 | | [shard-key-hash](shard-key-hash.md) | How do all spellings of a key reach one shard? |
 | Schema | [catalog](catalog.md) | How does a gateway keep a whole, current copy of the schema? |
 | | [sequences](sequences.md) | How do serial values stay in order across shards, in triggers too? |
@@ -44,12 +45,13 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [applications](applications.md) | What did other people's ORMs and job queues need? |
 | Measuring | [benchmark](benchmark.md) | How was the ticket sale made measurable? |
 | | [baseline](baseline.md) | What did the first working version do? |
-| | [exact-rewrites](exact-rewrites.md) | How does a rewritten statement keep its rights, side effects and locks? |
+| | [contention-388c4e5](contention-388c4e5.md) | What did the first release do under contention and overload? |
 | | [gaps](gaps.md) | Which SQL outside the main job was slow, and which still is? |
 | | [many-machines](many-machines.md) | What showed only on separate machines? |
 | | [observing](observing.md) | How is every statement timed at almost no cost? |
 | Checking | [checker](checker.md) | How is a recorded history judged? |
-| | [second-look](second-look.md) | What did an independent check of the SQL layer find? |
+| | [simulation](simulation.md) | What does a simulation of the real state machines find? |
+| | [second-look](second-look.md) | What did a fresh check of the SQL layer find? |
 | | [ci](ci.md) | How does CI fit 15 minutes on two cores? |
 
 Designs that were built and lost are kept as [patches](variants/README.md). The [leaderless oracle](oracle) is a program of its own, and so is the [comparison of other SQL](gaps) with Citus and PostgreSQL.

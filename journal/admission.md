@@ -1,5 +1,7 @@
 # Admission: wait at the gateway, and refuse late
 
+*The shared window and the limit on convoys are gone. Each shard now has one window: see [attempt](attempt.md#admission).*
+
 Method and noise are as in [contention.md](contention.md): single short runs on a busy machine.
 
 ## The problem

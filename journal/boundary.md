@@ -1,5 +1,7 @@
 # The retry boundary
 
+*The boundary stands. Aborts and retries are now decided in [the attempt](attempt.md), and a lost result is [stored with its outcome](failover.md#the-result-of-a-commit-whose-reply-is-lost).*
+
 This entry is reasoning, checked by tests. No alternative was built.
 
 ## The problem

@@ -1,5 +1,7 @@
 # The catalog and schema versions
 
+*The scan of functions' bodies for names gave way to [parsing them](classes.md#bodies).*
+
 ## Problem
 
 A gateway plans from a copy of the schema. The copy must never be half of one version and half of another, it must include a transaction's own uncommitted DDL, and keeping it must be cheap, because a migration runs hundreds of statements in a row.

@@ -69,7 +69,7 @@ Seeds 600 to 604 and 606 ran 23 minutes each, with 1,823 faults and 6,571,646 tr
 - **605 failed `recovery`.** A primary [could not restart](failover.md#a-primary-that-could-not-restart). Fixed in 667a098.
 - **603 and 604 failed `snapshot`.** A READ COMMITTED read on a transaction's own backend lacked a commit that had its timestamp, after the session had seen a later one. We first took this for the anomaly that `strict-order` excuses. The check was left as it is, and since 9b43f7b [such reads wait](snapshots.md).
 
-With both fixes, those three seeds passed 136 faults and 609,388 transactions; no machines could be had for more. At the old rate, a run of that size would pass five times in six without the second fix, and a seed does not repeat the timing. The fix's own test failed three times of three without it, and passed three of three with it.
+With both fixes, those three seeds passed 136 faults and 609,388 transactions. At the old rate, a run of that size would pass five times in six without the second fix, and a seed does not repeat the timing. The fix's own test failed three times of three without it, and passed three of three with it.
 
 ## Long runs of the first core
 
@@ -110,7 +110,7 @@ The core, replication, ids and sequences had been rewritten, and the promises ha
 
 ### The moving snapshot
 
-A REPEATABLE READ snapshot used to lie between the transaction's start and its first answer, and may now lie anywhere up to its last. That gives up only what the contract does. There is still one event for it, which must explain every read and every replaced version, also of a transaction that never commits. That last part found the one wrong answer below, and a build whose snapshots move regardless is caught in 3 s.
+A REPEATABLE READ snapshot used to lie between the transaction's start and its first answer, and may now lie anywhere up to its last. That gives up only what the [guarantees](../docs/guarantees.md) do. There is still one event for it, which must explain every read and every replaced version, also of a transaction that never commits. That last part found the one wrong answer below, and a build whose snapshots move regardless is caught in 3 s.
 
 ### What it found
 

@@ -1,5 +1,7 @@
 # Commit: the home decides, the gateway carries
 
+*The protocol stands. Since then a pipeline [travels with its prepare](attempt.md), and [flushes are gathered and the outcome row is cheaper](epochs.md).*
+
 ## The problem
 
 A multi-shard commit must be atomic, cheap, and never stranded by a gateway's crash. Its outcome must be there to look up. For comparison, we saw Vitess leave prepared branches for 15 minutes after its gateway was killed, and it needs five durable rounds for a commit.

@@ -1,5 +1,7 @@
 # Contention: queue for turns, in one order
 
+*Turns remain. The forecast of hot rows is gone, and snapshots now move: see [attempt](attempt.md) and [shard-core](shard-core.md).*
+
 ## The problem
 
 Under snapshot isolation, of two transactions that change one row the later must start again. If it simply does, it meets the next one. With eight rows on eight shards, taken in any order, they also deadlock in ways that no single PostgreSQL sees.

@@ -1,5 +1,7 @@
 # Hot rows: fewer at once, and the losers first
 
+*The limit on each kind of transaction is gone. A snapshot that moves, and places in a row's queue, replaced it: see [attempt](attempt.md).*
+
 ## The problem
 
 With the [first design](contention.md), 256 clients that made skewed 8-shard transfers in random order had a median of 30 ms and a p99 of 4 s or more. Only reruns queued, so the lucky ran on while the rest waited five seconds. At `READ COMMITTED` they made 50 to 73 commits a second. And a transaction that read first and then updated a busy row never committed.

@@ -1,5 +1,7 @@
 # Lanes: native snapshots and batches for quick reads
 
+*Lanes remain. The slots of key hashes that judged their reads gave way to [a log of commits](shard-core.md#what-the-ledger-remembers).*
+
 ## The problem
 
 Half of the main job's statements are short reads. Done the general way, each is `BEGIN`, an import, the read and `ROLLBACK` on a backend of its own, with a file write before it. And waking a backend costs more than the read.

@@ -1,5 +1,7 @@
 # On separate machines
 
+*Most sections are about the first release. Its shared window of admission and its WAL senders are gone: see [attempt](attempt.md#admission) and [replication](replication.md).*
+
 [Scale](../docs/scale.md) has the current figures.
 
 ## 12 shards

@@ -1,5 +1,7 @@
 # Snapshots: a real one, with later commits hidden
 
+*Snapshots are still built this way. Which commits a statement waits for is now decided in [the shard's core](shard-core.md), which also closed the gap in the last paragraph.*
+
 ## The problem
 
 A transaction must be able to reach a second shard late and read it as of its own start, without readers holding up commits. With each shard's own snapshot, four in five sums over concurrent transfers were wrong in our first throwaway program. `sluice verify` shows the same on the product: with the import taken out, 267 sums were torn within 2 s.

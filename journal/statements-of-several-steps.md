@@ -1,5 +1,7 @@
 # Statements of several steps: snapshots, locks and the clock
 
+*A hold now covers only the statement's tables and keys, and a step may wait for a lock: see [shard-core](shard-core.md#native-snapshots). Sorted locks are in [exact-rewrites](exact-rewrites.md#waits).*
+
 Only the chosen designs were built. The others were reasoned about.
 
 ## One snapshot at READ COMMITTED

@@ -1,5 +1,7 @@
 # Storage: unmodified PostgreSQL behind a node of our own
 
+*The choice stands. Since then members [learn the snapshot format](upgrades-and-damage.md#the-snapshot-format) from their server, and [a rule inserts the outcome row](epochs.md#the-outcome-row).*
+
 ## The problem
 
 Users want PostgreSQL's SQL, types and tools, and they want two things that no router over PostgreSQL gives: one snapshot across shards, and a commit's outcome by id. The storage choice decides whether those are possible at all.
