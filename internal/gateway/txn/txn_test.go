@@ -60,10 +60,13 @@ func TestLostCommitIsSettledWithTheHome(t *testing.T) {
 }
 
 func TestNoReplayAfterACarriedCommit(t *testing.T) {
-	s := newStage(t, Autocommit, nil)
-	r := must(s.Send(final(write(0))))
-	defer r.Close()
-	must(r.Next(0))
+	s, arrived := newStage(t, Autocommit, nil), make(chan struct{})
+	s.answer(func(*peer, *shardwire.Request) bool {
+		close(arrived)
+		return false
+	})
+	defer must(s.Send(final(write(0)))).Close()
+	<-arrived // until then the attempt may be waiting for its tick, and can still be retried
 	s.want("08007", s.Retry(Restart("the caller's own trouble")))
 }
 
@@ -134,6 +137,7 @@ func TestStaleSchema(t *testing.T) {
 	}{
 		"nothing ran":               {final(write(0)), false},
 		"only a read ran":           {final(read(0), read(1)), false},
+		"a read beside the write":   {final(write(0), read(1)), false},
 		"another shard has written": {batch(write(0), joined(write(1))), true},
 	} {
 		t.Run(name, func(t *testing.T) {
