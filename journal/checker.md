@@ -142,3 +142,9 @@ All on eight cores of a machine with a load of 50 to 120, which gave 200 to 600 
 | 703 | ea873e7 | 18 | 44 | 50,118 | held |
 | 704 | d5139c5 | 15 | 77 | 118,032 | held, with a long cut |
 | 705 | a5d826c | 17 | 35 | 59,128 | `recovery`: `LOCK TABLE` in doubt |
+| 706 | b15da85 | 18 | 44 | 44,394 | held |
+| 707 | fd65ac7 | 17 | 85 | 108,511 | held |
+| 708 | fd65ac7 | 15 | 93 | 111,200 | held |
+| 709 | a4eb7ff | 16 | 22 | 32,971 | held |
+
+The most on one build is 178 faults and 219,711 transactions, far from the aim of 1,000 and five million. The doomed reader came about once in 100,000 transactions, and has not come in the 524,000 since its fix.
