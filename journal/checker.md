@@ -132,7 +132,7 @@ When PostgreSQL stopped waiting for standbys, three tests still passed and no lo
 
 ### Runs
 
-All on eight cores of a machine with a load of 50 to 120, which gave 200 to 600 transactions a second.
+All on eight cores of a machine with a load of 50 to 120, which gave each run 140 to 600 transactions a second.
 
 | seed | build | PostgreSQL | faults | transactions | result |
 | --- | --- | --- | --- | --- | --- |
