@@ -248,6 +248,11 @@ func (a *analysis) namedRow() *Turn {
 		q.Write.GetMergeStmt() != nil {
 		return nil
 	}
+	return a.uniqueRow(table)
+}
+
+// uniqueRow returns the row of a table whose whole unique key the conditions give, or nil.
+func (a *analysis) uniqueRow(table *scope.Source) *Turn {
 	known := a.knownColumns(table)
 	for i, unique := range table.Relation.Unique {
 		h := fnv.New64a()

@@ -123,7 +123,7 @@ type Turn struct {
 	// Seed stands for the table and the unique key. Hash the values into it.
 	Seed   uint64
 	Values []Key
-	// Unique is the position of the key among the table's. It is set in Query.Row.
+	// Unique is the position of the key among the table's.
 	Unique int
 }
 

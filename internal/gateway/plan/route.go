@@ -1,8 +1,6 @@
 package plan
 
 import (
-	"fmt"
-	"hash/fnv"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -166,21 +164,7 @@ func (a *analysis) turn() *Turn {
 	if table == nil || table.Relation == nil || a.effect == shardwire.Reads || q.Write.GetMergeStmt() != nil {
 		return nil
 	}
-	known := a.knownColumns(table)
-	for _, unique := range table.Relation.Unique {
-		h := fnv.New64a()
-		fmt.Fprint(h, table.Relation.OID, unique.Name)
-		turn := &Turn{Seed: h.Sum64()}
-		for _, name := range unique.Columns {
-			if key, ok := known[name]; ok {
-				turn.Values = append(turn.Values, key)
-			}
-		}
-		if unique.Exact && len(turn.Values) == len(unique.Columns) {
-			return turn
-		}
-	}
-	return nil
+	return a.uniqueRow(table)
 }
 
 // knownColumns returns the columns that have one known value in the rows that a statement locks.
