@@ -44,15 +44,12 @@ var clientDefaults = map[string]string{
 
 var asSuperuser = pool.Demand{Profile: pool.NewProfile(superuser, "")}
 
-// finishingDefaults skip the wait for a standby: a decision that is lost can be asked for again.
-var finishingDefaults = map[string]string{"synchronous_commit": "local"}
-
 func (t *term) start() error {
 	server := &pool.Server{Dial: t.Dial, DataDir: t.DataDir, Database: database}
 	t.token = t.config.Secret.Derive("shard token")
 	t.clients = pool.New(t.ctx, server, t.config.MaxBackends, clientDefaults)
 	t.internal = pool.New(t.ctx, server, internalBackends, clientDefaults)
-	t.finishing = pool.New(t.ctx, server, finishingBackends, finishingDefaults)
+	t.finishing = pool.New(t.ctx, server, finishingBackends, nil)
 	t.holding = pool.New(t.ctx, server, maxHolders+1, nil)
 	t.byPID, t.profiles = map[int]*branch{}, map[profileKey]*pool.Profile{}
 	t.lanes = lanes{byKey: map[laneKey]*lane{}, quickness: map[string]*int{}}
