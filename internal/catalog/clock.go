@@ -25,6 +25,12 @@ var dateTypes = []uint32{
 
 var timeOfDayTypes = []uint32{pgtype.TimeOID, pgtype.TimetzOID, pgtype.TimeArrayOID, pgtype.TimetzArrayOID}
 
+// timeNames are the types to which shards cast text with the transaction's time.
+var timeNames = map[uint32]string{
+	pgtype.TimeOID: "time", pgtype.TimetzOID: "timetz", pgtype.TimestampOID: "timestamp", pgtype.TimestamptzOID: "timestamptz",
+	pgtype.DaterangeOID: "daterange", pgtype.TsrangeOID: "tsrange", pgtype.TstzrangeOID: "tstzrange",
+}
+
 // IsTime is ReadsClock for built-in types alone.
 func IsTime(oid uint32) bool {
 	return oid >= pgtype.DateOID && (slices.Contains(dateTypes, oid) || slices.Contains(timeOfDayTypes, oid))

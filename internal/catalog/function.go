@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"slices"
+	"strconv"
 
 	"github.com/sluicedb/sluice/internal/catalog/routine"
 )
@@ -134,12 +135,17 @@ func (f *Function) read() {
 		return
 	}
 	header := routine.Header{Name: f.Name, Arguments: slices.Clone(f.Names), Outputs: f.HasOutputs || f.Outputs != nil}
+	header.Types, header.Result = map[string]string{}, timeNames[f.Result]
 	for i, a := range f.Arguments {
 		position := f.Position(i+1) - 1
 		for len(header.Arguments) <= position {
 			header.Arguments = append(header.Arguments, "")
 		}
 		header.Arguments[position] = a.Name
+		header.Types["$"+strconv.Itoa(position+1)] = a.TypeName
+		if a.Name != "" {
+			header.Types[a.Name] = a.TypeName
+		}
 	}
 	header.Cursors = f.Cursors
 	body, further, language := f.Source, "", f.Language

@@ -76,6 +76,13 @@ func (c *Catalog) functionUsage(f *Function) Usage {
 		u.Reach, u.Why, f.hint = Unknown, why, "Use now() or CURRENT_DATE. If it is meant as text, cast it to text."
 		return u
 	}
+	if f.code.NumbersObjects && c.Shards > 1 {
+		if u.Reach > ShardZero || f.Declared {
+			u.Reach, u.Why, f.hint = Unknown, "takes a number for an object's id, which differs between shards", "Use the object's name, as in 'orders'::regclass."
+			return u
+		}
+		u.widen(ShardZero, "")
+	}
 	if u.DDL {
 		// This never goes back, or a cycle of calls might not settle.
 		if f.leavesShardZero = f.leavesShardZero || u.Reach > ShardZero; f.leavesShardZero {

@@ -55,6 +55,11 @@ type Code struct {
 	// ClockTexts are its constants that may be read as a time from the clock.
 	ClockTexts []ClockText
 
+	// NumbersObjects says that it takes a number for the id of an object.
+	NumbersObjects bool
+
+	header      Header
+	conversions []conversion
 	// ddl and notifies have the text of those statements.
 	ddl, notifies []string
 	// unread is the target of the INSERT that is being walked, if that reads none of its rows.
@@ -115,14 +120,18 @@ type Header struct {
 	Cursors []int
 	// Outputs says that some arguments are results.
 	Outputs bool
+	// Types has the types of the input arguments, by name and as $1. Result is the result's type, if that is a time.
+	Types  map[string]string
+	Result string
 }
 
 // Function reads a function's body, and further SQL that a call may run, such as the arguments' defaults.
 func Function(h Header, language, body, further string) *Code {
-	c := &Code{Variables: map[string][]string{}, Labels: []string{h.Name}, ColumnsWin: language != "plpgsql"}
+	c := &Code{Variables: map[string][]string{}, Labels: []string{h.Name}, ColumnsWin: language != "plpgsql", header: h}
 	switch language {
 	case "plpgsql":
 		c.readBlock(h, body)
+		c.findConversions()
 	case "sql":
 		c.readSQL(body)
 	default:

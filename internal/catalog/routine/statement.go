@@ -177,6 +177,8 @@ func (c *Code) note(m proto.Message) {
 		for _, operator := range Operators(n) {
 			c.Operators = add(c.Operators, operator)
 		}
+	case *pg.TypeCast:
+		c.NumbersObjects = c.NumbersObjects || c.numbersObject(n)
 	case *pg.TypeName:
 		c.Types = add(c.Types, nameOf(n.Names))
 	case *pg.RangeTableSample:

@@ -34,10 +34,14 @@ DO $$
 DECLARE
   type name;
   source name;
+  input text;
 BEGIN
-  FOREACH type IN ARRAY '{time, timetz, timestamp, timestamptz}'::name[] LOOP
+  FOREACH type IN ARRAY '{time, timetz, timestamp, timestamptz, daterange, tsrange, tstzrange}'::name[] LOOP
+    -- A range's input function cannot be called by name, but a cast from bpchar still uses it.
+    input := CASE WHEN type LIKE '%range' THEN 'sluice.fix_clock($1, now())::bpchar::' || type
+      ELSE type || '_in(textout(sluice.fix_clock($1, now())), 0, -1)' END;
     EXECUTE format('CREATE OR REPLACE FUNCTION pg_catalog.%I(text) RETURNS %1$s LANGUAGE sql STABLE PARALLEL SAFE
-      RETURN %1$s_in(textout(sluice.fix_clock($1, now())), 0, -1)', type);
+      RETURN %2$s', type, input);
     FOREACH source IN ARRAY '{text, varchar}'::name[] LOOP
       CONTINUE WHEN EXISTS (SELECT FROM pg_cast WHERE (castsource, casttarget) = (source::regtype, type::regtype));
       EXECUTE format('CREATE CAST (%s AS %s) WITH FUNCTION pg_catalog.%2$I(text)', source, type);
@@ -164,4 +168,5 @@ END $$;
 
 CREATE FUNCTION sluice.reads_clock(expression text) RETURNS boolean LANGUAGE sql STABLE
   RETURN expression ~ format('SQLVALUEFUNCTION :op [0-8] |:funcid (%s) ', array_to_string('{now(), transaction_timestamp(), statement_timestamp(),
-    age(timestamp), age(timestamptz), \"time\"(text), timetz(text), \"timestamp\"(text), timestamptz(text)}'::regprocedure[]::oid[], '|'));
+    age(timestamp), age(timestamptz), \"time\"(text), timetz(text), \"timestamp\"(text), timestamptz(text),
+    daterange(text), tsrange(text), tstzrange(text)}'::regprocedure[]::oid[], '|'));

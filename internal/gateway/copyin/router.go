@@ -70,7 +70,7 @@ type Config struct {
 	Fixed       []string
 	FixedValues [][]byte
 	// Check may refuse the value of each field in Checked.
-	Check   func(value []byte) error
+	Check   func(field int, value []byte) error
 	Checked []int
 }
 
@@ -242,7 +242,7 @@ func (r *Router) route(data []byte, found row) error {
 	}
 	for _, n := range r.config.Checked {
 		f, _ := r.fields.read(data[:found.body], n)
-		if err := r.config.Check(f.value); err != nil {
+		if err := r.config.Check(n, f.value); err != nil {
 			return r.reject(err, r.line)
 		}
 	}

@@ -99,9 +99,17 @@ func (c *copyIn) planRouting(j *job) (err error) {
 		}
 	}
 	// A key such as "now" is read once, and replaced.
-	config.Check = checkClock
+	objects := make([]bool, len(c.plan.Columns))
+	config.Check = func(at int, value []byte) error {
+		if objects[at] {
+			return checkObject(value, c.plan.Format.Binary)
+		}
+		return checkClock(value)
+	}
 	for at, name := range c.plan.Columns {
-		if at != config.KeyField && c.readsClock(name) {
+		i := relation.ColumnIndex(name)
+		objects[at] = i >= 0 && relation.Spread() && c.run.env.Catalog.Shards > 1 && plan.NamesObject(relation.Columns[i].Base.OID)
+		if at != config.KeyField && (objects[at] || c.readsClock(name)) {
 			config.Checked = append(config.Checked, at)
 		}
 	}

@@ -39,7 +39,7 @@ func (a *analysis) objectParams() (params []int, err error) {
 	}
 	tree.Walk(a.node, func(n *pg.Node) bool {
 		switch e, cast := n.GetAExpr(), n.GetTypeCast(); {
-		case cast != nil && namesObject(a.castType(n)):
+		case cast != nil && NamesObject(a.castType(n)):
 			takesObject(cast.Arg)
 		case cast != nil && isNumberType(a.castType(n)) && a.isObject(cast.Arg):
 			err = ErrObjectNumber
@@ -67,7 +67,7 @@ func storedObjects(q *scope.Query) (values []*pg.Node) {
 	}
 	r := q.Target.Relation
 	for _, set := range assignments(q.Write) {
-		if i := r.ColumnIndex(set.column); i >= 0 && namesObject(r.Columns[i].Base.OID) {
+		if i := r.ColumnIndex(set.column); i >= 0 && NamesObject(r.Columns[i].Base.OID) {
 			values = append(values, set.value)
 		}
 	}
@@ -77,7 +77,7 @@ func storedObjects(q *scope.Query) (values []*pg.Node) {
 	}
 	width, _ := insertWidth(q)
 	for i, c := range insertColumns(q, width) {
-		if !namesObject(c.Base.OID) {
+		if !NamesObject(c.Base.OID) {
 			continue
 		}
 		for _, row := range valuesOf(insert) {
@@ -97,12 +97,12 @@ func (a *analysis) castType(n *pg.Node) uint32 {
 // isObject reports whether an expression surely has the id that its shard gives an object.
 func (a *analysis) isObject(n *pg.Node) bool {
 	if c := a.bound.Columns[n.GetColumnRef()]; c != nil && c.Definition != nil {
-		return namesObject(c.Type.OID) && c.Source.Relation.Spread()
+		return NamesObject(c.Type.OID) && c.Source.Relation.Spread()
 	} else if c != nil && c.Expr() != nil {
 		return a.isObject(c.Expr())
 	}
 	_, column := tree.Name(n.GetColumnRef().GetFields())
-	return column == "tableoid" || n.GetTypeCast() != nil && namesObject(a.castType(n)) && !a.readsCatalog(n) || tree.Builtin(n) == "pg_typeof"
+	return column == "tableoid" || n.GetTypeCast() != nil && NamesObject(a.castType(n)) && !a.readsCatalog(n) || tree.Builtin(n) == "pg_typeof"
 }
 
 // readsCatalog reports whether an expression uses a column of a table on shard 0 alone.
@@ -123,7 +123,32 @@ func (a *analysis) isNumber(n *pg.Node) bool {
 	} else if c != nil && c.Expr() != nil {
 		return a.isNumber(c.Expr())
 	}
-	return n.GetTypeCast() != nil && isNumberType(a.castType(n)) && !a.readsCatalog(n)
+	if a.readsCatalog(n) {
+		return false
+	}
+	if _, operator := tree.Name(n.GetAExpr().GetName()); slices.Contains([]string{"+", "-", "*", "/", "%"}, operator) {
+		return slices.ContainsFunc([]*pg.Node{n.GetAExpr().Lexpr, n.GetAExpr().Rexpr}, func(operand *pg.Node) bool {
+			return operand.GetAConst().GetIval() != nil || operand != nil && a.isNumber(operand)
+		})
+	}
+	return n.GetTypeCast() != nil && isNumberType(a.castType(n)) || slices.ContainsFunc(choices(n), func(choice *pg.Node) bool {
+		return choice != nil && a.isNumber(choice) && !a.isObject(choice)
+	})
+}
+
+// choices returns the operands of an expression that gives one of them, or an array of them.
+func choices(n *pg.Node) []*pg.Node {
+	if slices.Contains([]string{"abs", "min", "max"}, tree.Builtin(n)) {
+		return n.GetFuncCall().GetArgs()
+	}
+	if n.GetAExpr().GetKind() == pg.A_Expr_Kind_AEXPR_NULLIF {
+		return []*pg.Node{n.GetAExpr().Lexpr}
+	}
+	all := slices.Concat(n.GetCoalesceExpr().GetArgs(), n.GetMinMaxExpr().GetArgs(), n.GetAArrayExpr().GetElements())
+	for _, when := range n.GetCaseExpr().GetArgs() {
+		all = append(all, when.GetCaseWhen().Result)
+	}
+	return append(all, n.GetCaseExpr().GetDefresult())
 }
 
 // isDigits reports whether regclass and its kin would read text as an id.
@@ -131,7 +156,7 @@ func isDigits(text string) bool { return text != "" && strings.Trim(text, "01234
 
 func isNumberType(oid uint32) bool { return isInteger(oid) || oid == pgtype.OIDOID }
 
-// namesObject reports whether a type is regclass or one of its kin, or an array of those.
-func namesObject(oid uint32) bool {
+// NamesObject reports whether a type is regclass or one of its kin, or an array of those.
+func NamesObject(oid uint32) bool {
 	return strings.HasPrefix(strings.TrimPrefix(builtinTypes()[oid], "_"), "reg")
 }

@@ -105,7 +105,7 @@ func (b *builder) noteOIDs(f fragment, columns []Column) error {
 
 // readsOIDs reports whether a statement may take a number for the id of an object on its own shard.
 func (b *builder) readsOIDs(bound *scope.Statement) bool {
-	holdsObject := func(c *scope.Column) bool { return c.Definition != nil && namesObject(c.Definition.Base.OID) }
+	holdsObject := func(c *scope.Column) bool { return c.Definition != nil && NamesObject(c.Definition.Base.OID) }
 	return b.traits(bound.Root.Node()).oids || slices.ContainsFunc(bound.Tables, func(t *scope.Source) bool {
 		return slices.ContainsFunc(t.Fields, func(f scope.Field) bool { return holdsObject(f.Column) && (f.Column.Used || t == t.Query.Target) })
 	})

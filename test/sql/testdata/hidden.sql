@@ -28,6 +28,20 @@ CREATE FUNCTION day_or_today(d date) RETURNS bool LANGUAGE plpgsql AS $$BEGIN RE
 refused: SELECT day_or_today(NULL)
 CREATE FUNCTION caption(d date) RETURNS text LANGUAGE plpgsql AS $$BEGIN RETURN CASE WHEN d = current_date THEN 'today' ELSE to_char(d, 'YYYY') END; END$$
 SELECT caption(current_date), caption('2020-01-01')
+CREATE FUNCTION assigned(x text, doc jsonb) RETURNS bool LANGUAGE plpgsql STABLE AS $$DECLARE a timestamp with time zone := x; b timestamp(6); c time; copy text;
+ BEGIN b := doc ->> 'at'; copy := x; IF true THEN c = coalesce(copy, ''); END IF; RETURN a = now() AND b = localtimestamp AND c = localtime AND copy = x; END$$
+CREATE FUNCTION returned(text) RETURNS timestamptz LANGUAGE plpgsql STABLE AS 'BEGIN RETURN $1; END'
+SELECT count(*) FROM t WHERE assigned(word, doc)
+SELECT count(*) FROM t WHERE returned(word) = now()
+SELECT returned('now') = now(), returned(NULL), returned('2020-01-02 03:04+05')
+error: SELECT returned('never')
+DO $$DECLARE x text := 'now'; at timestamptz; BEGIN at := x; ASSERT at = now(); END$$
+CREATE VIEW spans AS SELECT k, ('[' || word || ',)')::tstzrange AS during FROM t
+SELECT count(*) FROM spans WHERE lower(during) = now()
+CREATE FUNCTION span(varchar) RETURNS tsrange LANGUAGE sql STABLE AS 'SELECT $1::tsrange'
+SELECT count(*) FROM t WHERE upper(span('(,' || word || ']')) = localtimestamp
+SELECT span('empty'), span(NULL), daterange('[2020-01-01,2020-01-03]'), daterange('[2020-01-01,2020-01-03]'::text)
+error: SELECT span('never')
 
 -- Its clock and its dice, when DDL fixes a value.
 refused: CREATE VIEW frozen AS SELECT k, 'now'::timestamptz FROM t
@@ -75,6 +89,16 @@ refused: SELECT source::oid FROM t WHERE k = 2
 refused: SELECT k FROM t WHERE source = 17000
 refused: SELECT (g + 17000)::oid::regclass FROM t
 refused: SELECT 't'::regclass::oid FROM t WHERE k = 2
+refused: UPDATE t SET source = g + 17000
+refused: SELECT (16000 + 1000)::regclass FROM t
+refused: SELECT k FROM t WHERE source = coalesce(NULL, abs(g))
+refused: UPDATE t SET source = CASE WHEN g = 1 THEN 17000 END
+SELECT coalesce(source, 'stamps')::regclass::text FROM t WHERE source = CASE WHEN g = 1 THEN 'stamps'::regclass ELSE source END
+CREATE FUNCTION name_of(id bigint) RETURNS text LANGUAGE sql STABLE AS 'SELECT id::regclass::text'
+CREATE TABLE ids AS SELECT oid::bigint AS id FROM pg_class WHERE relname = 'spans'
+SELECT name_of(id + g * 0) FROM t, ids
+CREATE FUNCTION mark(key int) RETURNS void LANGUAGE sql AS 'UPDATE t SET source = 17000::regclass WHERE k = key'
+refused: SELECT mark(2)
 
 -- The parameters of a step.
 refused: SET log_parameter_max_length_on_error = -1
@@ -162,3 +186,12 @@ SET ROLE hidden_clerk
 SELECT k, (WITH unused AS (TABLE keyed) SELECT count(*) FROM t b WHERE b.g = a.k) FROM t a
 SELECT 'a' COLLATE "C", count(*) FROM t LEFT JOIN pairs p ON p.g = t.k
 RESET ROLE
+
+-- What its backend has drawn.
+CREATE SEQUENCE tickets
+BEGIN
+SELECT nextval('tickets')
+SELECT currval('tickets')
+DISCARD SEQUENCES
+refused: SELECT currval('tickets')
+ROLLBACK

@@ -1,0 +1,33 @@
+package routine
+
+import (
+	"slices"
+	"strconv"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+)
+
+// firstUserOID is where ids begin to differ between shards.
+const firstUserOID = 16384
+
+var objectTypes = []string{
+	"regclass", "regcollation", "regconfig", "regdictionary", "regnamespace", "regoper", "regoperator", "regproc", "regprocedure", "regrole", "regtype",
+}
+
+// numbersObject reports whether a cast makes regclass or its kin of a constant id, or of an argument that is an integer.
+// One of the type oid is left out, since triggers pass on their own shard's ids in those.
+func (c *Code) numbersObject(cast *pg.TypeCast) bool {
+	if !slices.Contains(objectTypes, nameOf(cast.TypeName.Names).Name) {
+		return false
+	}
+	operand := cast.Arg
+	for operand.GetTypeCast() != nil {
+		operand = operand.GetTypeCast().Arg
+	}
+	if constant := operand.GetAConst(); constant != nil {
+		id, _ := strconv.Atoi(constant.GetSval().GetSval())
+		return max(id, int(constant.GetIval().GetIval())) >= firstUserOID || constant.GetFval() != nil
+	}
+	v := variableOf(operand)
+	return v.Field == "" && slices.Contains([]string{"integer", "bigint"}, c.header.Types[v.Name])
+}
