@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -68,11 +69,40 @@ func (c *Catalog) readsOwnClock(code *routine.Code, f *Function) string {
 	for _, t := range code.ClockTexts {
 		times, others := c.countTypes(code, f, t)
 		// A backend keeps such a constant for as long as the function's plan, so even 'today' could be another session's.
-		if isWord := routine.IsClockWord(t.Text); times > 0 && others == 0 || isWord && (times > 0 || others == 0) {
+		if isWord := routine.IsClockWord(t.Text); times > 0 && others == 0 || isWord && (times > 0 || others == 0) || c.fillsRow(code, t) {
 			return fmt.Sprintf("has the constant %q, which a shard may read as a time from its own clock", t.Text)
 		}
 	}
 	return ""
+}
+
+// RecordFunction matches the names of json_to_record and its kin.
+var RecordFunction = regexp.MustCompile(`^(jsonb?)_(to|populate)_record(set)?$`)
+
+var clockField = regexp.MustCompile(`(?i)"\s*:\s*"(now|today|tomorrow|yesterday)"`)
+
+// fillsRow reports whether a constant may give a row a time from the clock, through a cast or as JSON.
+func (c *Catalog) fillsRow(code *routine.Code, t routine.ClockText) bool {
+	if clockField.MatchString(t.Text) {
+		return slices.ContainsFunc(code.Calls, func(call routine.Call) bool { return RecordFunction.MatchString(call.Name.Name) }) &&
+			slices.ContainsFunc(code.Types, func(name routine.Name) bool { return c.namesTime(name.Name) || c.timedRow(name.Name) != nil })
+	}
+	row := c.timedRow(t.Type)
+	if row == nil {
+		return false
+	}
+	pieces, _ := c.CutAtClock(row.OID, t.Text)
+	return slices.ContainsFunc(pieces, func(p Piece) bool { return p.Clock })
+}
+
+// timedRow returns a composite type of this name that holds a time, or nil.
+func (c *Catalog) timedRow(name string) *Type {
+	for _, t := range c.types {
+		if t.Name == name && t.Kind == Composite && c.ReadsClock(t.OID) {
+			return t
+		}
+	}
+	return nil
 }
 
 // countTypes counts the types that the code suggests for a constant: those that read the clock, and the others.

@@ -173,7 +173,7 @@ func (a *analysis) guardRecords(n *pg.Node) bool {
 			}
 		}
 	}
-	form, args := recordFunction.FindStringSubmatch(tree.Builtin(call)), call.GetFuncCall().GetArgs()
+	form, args := catalog.RecordFunction.FindStringSubmatch(tree.Builtin(call)), call.GetFuncCall().GetArgs()
 	if form == nil || len(args) == 0 {
 		return false
 	}
@@ -193,8 +193,6 @@ func (a *analysis) guardRecords(n *pg.Node) bool {
 	*document = tree.Expr("sluice.timeless_"+form[1]+"($1, $2)", *document, pg.MakeAConstStrNode(pattern, 0))
 	return true
 }
-
-var recordFunction = regexp.MustCompile(`^(jsonb?)_(to|populate)_record(set)?$`)
 
 // isText reports whether an expression is surely a string.
 func (a *analysis) isText(expr *pg.Node) bool {

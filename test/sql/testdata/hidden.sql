@@ -42,6 +42,15 @@ CREATE FUNCTION span(varchar) RETURNS tsrange LANGUAGE sql STABLE AS 'SELECT $1:
 SELECT count(*) FROM t WHERE upper(span('(,' || word || ']')) = localtimestamp
 SELECT span('empty'), span(NULL), daterange('[2020-01-01,2020-01-03]'), daterange('[2020-01-01,2020-01-03]'::text)
 error: SELECT span('never')
+CREATE TYPE remark AS (at timestamptz, note text)
+CREATE FUNCTION row_now() RETURNS timestamptz LANGUAGE plpgsql AS $$BEGIN RETURN ('(now,a)'::remark).at; END$$
+refused: SELECT row_now()
+CREATE FUNCTION row_note() RETURNS text LANGUAGE plpgsql AS $$BEGIN RETURN ('(epoch,now)'::remark).note; END$$
+SELECT row_note()
+CREATE FUNCTION json_now() RETURNS timestamptz LANGUAGE sql AS $$SELECT at FROM json_to_record('{"at": "now"}') AS r (at timestamptz)$$
+refused: SELECT json_now()
+CREATE FUNCTION json_note() RETURNS text LANGUAGE sql AS $$SELECT note FROM json_to_record('{"note": "now"}') AS r (note text)$$
+SELECT json_note()
 
 -- Its clock and its dice, when DDL fixes a value.
 refused: CREATE VIEW frozen AS SELECT k, 'now'::timestamptz FROM t
