@@ -36,7 +36,8 @@ func TestNoAnswerTellsOfACommitThatIsThenLost(t *testing.T) {
 			{"", "SELECT count(*) FROM pg_class WHERE relname = 'told_new'", "1"},
 			{"", "SELECT to_regclass('told_new')", "told_new"},
 			{"", "SELECT 'told_new'::regclass", "told_new"},
-			{"", "CREATE TABLE told_new (k int)", "42P07"},
+			// After the failover this succeeds, and the other witnesses must not find its table.
+			{"", "BEGIN; CREATE TABLE told_new (k int); ROLLBACK", "42P07"},
 		},
 	} {
 		cluster.Heal(t)
