@@ -168,6 +168,9 @@ func (l *Ledger) Reveals(x Exposure) (lsn wal.LSN, await *Entry) {
 
 // mayShow knows that an import hides later commits from reads, but not from constraints and locks.
 func (s *Sight) mayShow(e *Entry) bool {
+	if e.ChangesSchema {
+		return true // names are looked up past any snapshot, by statements that read no table too
+	}
 	for i := range s.parts {
 		p := &s.parts[i]
 		tables := p.targets() | p.Refers
