@@ -34,15 +34,19 @@ BEGIN
   IF ('sluice' = ANY (sluice.dblink_connections())) IS NOT TRUE THEN
     PERFORM sluice.dblink_connect('sluice', 'host=/proc/self/cwd/pg_stat_tmp port=1 user=sluice');
   END IF;
-  -- The node answers NULL every so often, since dblink cannot be cancelled while it waits.
+  -- The node answers NULL every so often, since older releases of dblink cannot be cancelled while they wait.
   WHILE answer IS NULL LOOP
     SELECT a.answer INTO answer FROM sluice.dblink('sluice', question) AS a (answer text);
     question := 'wait';
   END LOOP;
   RETURN answer;
-EXCEPTION WHEN connection_exception THEN
+-- A cancel leaves its question unanswered on the connection, and dblink then fails with an internal error.
+EXCEPTION WHEN connection_exception OR query_canceled OR internal_error THEN
   IF 'sluice' = ANY (sluice.dblink_connections()) THEN
     PERFORM sluice.dblink_disconnect('sluice');
+  END IF;
+  IF SQLSTATE = '57014' THEN
+    RAISE;
   END IF;
   RAISE serialization_failure USING MESSAGE = 'PostgreSQL lost its connection to the shard node';
 END $$;
