@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/sluicedb/sluice/internal/tools/health"
 )
@@ -31,6 +34,28 @@ func hasContents(file string) bool {
 	return err == nil && info.Size() > 0
 }
 
+// isOrphan reports that a member's catalog surely has no such file. A crash leaves
+// behind those of the transactions that it ends, and nothing misses them.
+func (j *Injector) isOrphan(ctx context.Context, n health.Node, file string) bool {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	config, err := pgconn.ParseConfig("host=127.0.0.1 user=postgres dbname=sluice sslmode=disable")
+	if err != nil {
+		return false
+	}
+	_, port, _ := net.SplitHostPort(n.PostgresAddr)
+	config.DialFunc = func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "unix", filepath.Join(j.Cluster.NodeDir(n.Name), "postgres/run/.s.PGSQL."+port))
+	}
+	conn, err := pgconn.ConnectConfig(ctx, config)
+	if err != nil {
+		return false
+	}
+	defer conn.Close(ctx)
+	found := conn.ExecParams(ctx, "SELECT 1 FROM pg_class WHERE relfilenode = $1", [][]byte{[]byte(file)}, nil, nil, nil).Read()
+	return found.Err == nil && len(found.Rows) == 0
+}
+
 // loseTable removes the file of a table or index under a running member, and waits until it is back or its table is gone.
 func loseTable(sort suits) injection {
 	return func(ctx context.Context, j *Injector) error {
@@ -39,7 +64,7 @@ func loseTable(sort suits) injection {
 		if err != nil {
 			return err
 		}
-		if err := os.RemoveAll(file); err != nil {
+		if err := os.RemoveAll(file); err != nil || j.isOrphan(ctx, n, filepath.Base(file)) {
 			return err
 		}
 		relative, err := filepath.Rel(j.Cluster.NodeDir(n.Name), file)
