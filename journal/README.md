@@ -44,6 +44,8 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [transaction-ids](transaction-ids.md) | Which transactions use up an id, and how does an id stay secret and stopped? |
 | | [applications](applications.md) | What did other people's ORMs and job queues need? |
 | Measuring | [benchmark](benchmark.md) | How was the ticket sale made measurable? |
+| | [roofline](roofline.md) | How far is the main job from its floor, and what did each change gain? |
+| | [first-core-figures](first-core-figures.md) | How did 0.1.0 compare with Citus? |
 | | [baseline](baseline.md) | What did the first working version do? |
 | | [contention-388c4e5](contention-388c4e5.md) | What did the first release do under contention and overload? |
 | | [gaps](gaps.md) | Which SQL outside the main job was slow, and which still is? |

@@ -148,3 +148,19 @@ All on eight cores of a machine with a load of 50 to 120, which gave each run 14
 | 709 | a4eb7ff | 16 | 22 | 32,971 | held |
 
 The most on one build is 178 faults and 219,711 transactions, far from the aim of 1,000 and five million. The doomed reader came about once in 100,000 transactions, and has not come in the 524,000 since its fix.
+
+### Long runs on separate machines
+
+One `sluice verify` with 48 clients and all faults on each machine of 8 cores.
+
+| build | runs | faults | transactions | result |
+| --- | --- | --- | --- | --- |
+| 90aa5b4 | 12 of 10 min | 1,320 | 3.64 million | held |
+| 2882342 | 24 of 9 min | 2,167 | 6.19 million | 19 held; see below |
+
+No run found a wrong answer or a lost write.
+
+- One `errors`: an insert of a serial failed with XX000, "another command is already in progress". Recent releases of dblink can be cancelled, which left a question unanswered on the backend's connection to its node. The connection is now dropped on a cancel, and `TestACancelledDrawLeavesItsBackendAbleToDraw` fails without that.
+- Four `recovery`: a member still lacked a removed file after a minute. In the three that could be examined, the file was in no catalog: a crash had left it behind from an unfinished transaction, so nothing missed it. The fault now expects a file back unless the member's catalog surely lacks it. The fourth's other members had no such file left to look at.
+
+Separately, the main job ran on three machines through eight losses of power with unsynced writes dropped, six of them in two losses of all three at once. Before one of those a member had been cut off for 5 s. Every acknowledged order was present.
