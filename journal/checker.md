@@ -157,6 +157,7 @@ One `sluice verify` with 48 clients and all faults on each machine of 8 cores.
 | --- | --- | --- | --- | --- |
 | 90aa5b4 | 12 of 10 min | 1,320 | 3.64 million | held |
 | 2882342 | 24 of 9 min | 2,167 | 6.19 million | 19 held; see below |
+| fe46723, after those fixes | 24 of 5 min, on the same seeds | 1,310 | 3.31 million | held |
 
 No run found a wrong answer or a lost write.
 

@@ -52,7 +52,7 @@ func (j *Injector) isOrphan(ctx context.Context, n health.Node, file string) boo
 		return false
 	}
 	defer conn.Close(ctx)
-	found := conn.ExecParams(ctx, "SELECT 1 FROM pg_class WHERE relfilenode = $1", [][]byte{[]byte(file)}, nil, nil, nil).Read()
+	found := conn.ExecParams(ctx, "SELECT 1 FROM pg_class WHERE pg_relation_filenode(oid) = $1", [][]byte{[]byte(file)}, nil, nil, nil).Read()
 	return found.Err == nil && len(found.Rows) == 0
 }
 
@@ -64,13 +64,15 @@ func loseTable(sort suits) injection {
 		if err != nil {
 			return err
 		}
-		if err := os.RemoveAll(file); err != nil || j.isOrphan(ctx, n, filepath.Base(file)) {
+		if err := os.RemoveAll(file); err != nil {
 			return err
 		}
 		relative, err := filepath.Rel(j.Cluster.NodeDir(n.Name), file)
 		group := j.names(func(o health.Node) bool { return isMember(o) && o.Shard == n.Shard })
 		has := func(name string) bool { return hasContents(filepath.Join(j.Cluster.NodeDir(name), relative)) }
-		if !j.await(ctx, noticeLimit, func() bool { return has(n.Name) || !slices.ContainsFunc(group, has) }) && ctx.Err() == nil {
+		mended := j.await(ctx, noticeLimit, func() bool { return has(n.Name) || !slices.ContainsFunc(group, has) })
+		// The catalog is asked last, since the transaction that made the file may not have ended before.
+		if !mended && !j.isOrphan(ctx, n, filepath.Base(file)) && ctx.Err() == nil {
 			j.Stuck = append(j.Stuck, fmt.Sprintf("%s still lacks %s after %v", n.Name, relative, noticeLimit))
 		}
 		return err
