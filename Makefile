@@ -42,9 +42,10 @@ test-postgres-%:
 	bin=$$(scripts/get-postgres $*) && SLUICE_PG_BIN=$$bin go test -count=1 -vet=off ./internal/shard/postgres ./test/verify \
 		-run 'Proof|PreparedTransactionSurvives|Truncated|Damage$$|PromisesHoldWhileNodesFail'
 
+# The linter's cache holds paths, so one shared with another checkout reports that one's files.
 lint: $(LINTER)
 	go vet ./...
-	$(LINTER) run --allow-parallel-runners
+	GOLANGCI_LINT_CACHE="$(CURDIR)/bin/lint-cache" $(LINTER) run --allow-parallel-runners
 
 # Building the linter takes a small machine three minutes, so a ready one comes first.
 bin/linter/bin/golangci-lint:
