@@ -15,6 +15,7 @@ package admit
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -59,7 +60,9 @@ const (
 type Gate struct {
 	budget   *boundary.Budget
 	maxDelay time.Duration
-	lines    []line // by shard
+	bounds   bounds
+	// lines is by shard. It only grows, under mu.
+	lines atomic.Pointer[[]*line]
 	// ticking says that the end of the interval is scheduled.
 	ticking atomic.Bool
 
@@ -76,15 +79,29 @@ func NewGate(budget *boundary.Budget, shards int, maxDelay time.Duration) *Gate 
 
 // NewBulk returns a Gate for large results, so that short transactions do not queue behind them.
 func (g *Gate) NewBulk() *Gate {
-	return newGate(g.budget, len(g.lines), bulkPatience*g.maxDelay, bounds{floor: 8, rest: 16})
+	return newGate(g.budget, len(*g.lines.Load()), bulkPatience*g.maxDelay, bounds{floor: 8, rest: 16})
 }
 
 func newGate(budget *boundary.Budget, shards int, maxDelay time.Duration, b bounds) *Gate {
-	g := &Gate{budget: budget, maxDelay: maxDelay, lines: make([]line, shards)}
-	for i := range g.lines {
-		g.lines[i].window = newWindow(b)
-	}
+	g := &Gate{budget: budget, maxDelay: maxDelay, bounds: b}
+	g.lines.Store(new([]*line))
+	g.line(shards - 1)
 	return g
+}
+
+// line returns a shard's line. A shard that a split has added gets one when it is first named.
+func (g *Gate) line(shard int) *line {
+	if lines := *g.lines.Load(); shard < len(lines) {
+		return lines[shard]
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	lines := slices.Clip(*g.lines.Load())
+	for len(lines) <= shard {
+		lines = append(lines, &line{window: newWindow(g.bounds)})
+	}
+	g.lines.Store(&lines)
+	return lines[shard]
 }
 
 // Sample is what one answer says of its shard.
@@ -101,7 +118,7 @@ type Sample struct {
 
 // Report takes no lock. A lost race between two reports does no harm.
 func (g *Gate) Report(shard int, s Sample) {
-	l := &g.lines[shard]
+	l := g.line(shard)
 	if s.Read {
 		l.reads.report(s.Queued)
 	} else {
@@ -141,7 +158,7 @@ func (g *Gate) AwaitRoom(ctx context.Context) error {
 
 // Narrower returns whichever of two shards has less room. An attempt that starts on several enters there.
 func (g *Gate) Narrower(a, b int) int {
-	if g.lines[b].pressure.Load() > g.lines[a].pressure.Load() {
+	if g.line(b).pressure.Load() > g.line(a).pressure.Load() {
 		return b
 	}
 	return a
@@ -150,7 +167,7 @@ func (g *Gate) Narrower(a, b int) int {
 // Enter admits an attempt to a shard and returns nil, or returns a channel that
 // will admit or refuse it. Whatever happens, the caller must Leave.
 func (g *Gate) Enter(p *Place, shard int, claim Claim) <-chan error {
-	verdict := g.lines[shard].enter(p, claim)
+	verdict := g.line(shard).enter(p, claim)
 	g.keepTicking()
 	return verdict
 }
@@ -167,8 +184,8 @@ func (g *Gate) tick() {
 	defer g.mu.Unlock()
 	g.ticking.Store(false) // first, so that an attempt that enters meanwhile is not left without a tick
 	var all demand
-	for i := range g.lines {
-		all.add(g.lines[i].tick(&g.shedding, g.maxDelay))
+	for _, l := range *g.lines.Load() {
+		all.add(l.tick(&g.shedding, g.maxDelay))
 	}
 	intervals := float64(all.waiting) / max(all.capacity, 0.01)
 	g.shedding.advance(all.waiting, intervals*float64(interval)/float64(g.maxDelay))
@@ -185,8 +202,7 @@ type State struct{ Limit, Flying, Waiting int }
 
 // State returns the present state.
 func (g *Gate) State() (state State) {
-	for i := range g.lines {
-		l := &g.lines[i]
+	for _, l := range *g.lines.Load() {
 		l.mu.Lock()
 		state.Limit += l.limit
 		state.Flying += l.flying
