@@ -21,7 +21,7 @@ func (r *Request) Append(b []byte) []byte { return r.AppendWith(b, nil) }
 func (r *Request) AppendWith(b []byte, texts *link.Texts) []byte {
 	b = appendNumbers(b, r.Term, r.Schema, r.Age, uint64(r.Flags), uint64(r.Then), uint64(r.Home), r.HomeTerm)
 	b = appendNumbers(b, r.Times.Transaction, r.Times.Statement, uint64(r.LockTimeout), uint64(r.View.Mode))
-	b = appendTimestamps(b, r.Clock, r.View.At, r.View.Floor)
+	b = appendTimestamps(b, r.Clock, r.View.At, r.View.Floor, r.View.Sure)
 	b = appendAttempt(b, r.Attempt)
 	b = appendKnown(b, r.Role, texts)
 	b = appendKnown(b, string(r.Settings), texts)
@@ -58,6 +58,7 @@ func (r *Request) Decode(payload []byte, texts link.Heard) error {
 	r.Clock = d.timestamp()
 	r.View.At = d.timestamp()
 	r.View.Floor = d.timestamp()
+	r.View.Sure = d.timestamp()
 	r.Attempt = d.attempt()
 	r.Role = d.known(texts)
 	r.Settings = Settings(d.known(texts))
@@ -102,8 +103,8 @@ func (d *decoder) access() Access {
 // Kind implements link.Message.
 func (*Done) Kind() link.Kind { return KindDone }
 
-func (m *Done) bits() [5]*bool {
-	return [...]*bool{&m.Joins, &m.HasXid, &m.Drew, &m.Unsettled, &m.Missed}
+func (m *Done) bits() [6]*bool {
+	return [...]*bool{&m.Joins, &m.HasXid, &m.Drew, &m.Unsettled, &m.Missed, &m.Recent}
 }
 
 // Append implements link.Message.

@@ -43,6 +43,11 @@
 // and sends the Request again with that as At. A check is a Request without statements whose View has
 // At, Floor and Seen. It needs no backend, and fails with Conflict if anything in Seen has changed.
 //
+// Exempt statements count on their locks, which a branch can lose unnoticed: with its backend, its link or its primary.
+// Whoever then changes its rows commits later than the Clock and At of its last successful Request. So before an attempt
+// is shown a later state than that, the branch gets a Request with Confirm and a Clock that is high enough.
+// Under Late there is no At to go by, and Done.Recent tells.
+//
 // # The lock rule
 //
 // Done.Floor is no earlier than the commit of any earlier holder of the locks that the Request took,

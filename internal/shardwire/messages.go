@@ -108,6 +108,8 @@ type Done struct {
 	Unsettled bool
 	// Missed says that a statement which Pins found no row, and so is not exempt.
 	Missed bool
+	// Recent says that a statement under Late may have seen a commit later than View.Sure.
+	Recent bool
 	// Queued is how long the oldest demand for a backend has been waiting, among those like this one.
 	// Waits for turns and locks do not count: they are no sign of overload.
 	Queued time.Duration

@@ -50,6 +50,8 @@ type View struct {
 	At   timestamp.Timestamp
 	// Floor, if above At, is the latest commit that the lock rule makes the attempt see.
 	Floor timestamp.Timestamp
+	// Sure, under Late, is the timestamp up to which the attempt's other branches surely keep their rows. It is zero if there are none.
+	Sure timestamp.Timestamp
 	// Seen is what the attempt has seen on this shard. It counts under Movable, and in a check.
 	Seen []Access
 }
@@ -137,6 +139,8 @@ const (
 	Prompt
 	// Large marks a result that is likely to be large. Gateways admit those apart, and shards ignore it.
 	Large
+	// Confirm asks, in place of statements, whether the branch's backend still has its transaction.
+	Confirm
 )
 
 // Has reports whether any of the given flags is set.

@@ -8,8 +8,8 @@ import (
 	"github.com/sluicedb/sluice/internal/timestamp"
 )
 
-// leastTakeover is the least time that a lease, an election and a promotion take.
-const leastTakeover = 100 * time.Millisecond
+// takeover is about what a lease, an election and a promotion take. Some take no time, since nothing may depend on that.
+const takeover = 100 * time.Millisecond
 
 // faults strike between any two steps, until the schedule's share is used up or its clients have ended.
 type faults struct {
@@ -67,7 +67,7 @@ func (w *world) mayStrike() {
 	case 11:
 		n.trim()
 	default:
-		n.killBackend()
+		n.killBackend(func(*branch) bool { return true })
 	}
 }
 
@@ -83,26 +83,17 @@ func (w *world) failOver(n *node, crashes bool) {
 	w.deposed = append(w.deposed, n)
 	delay := w.someTime()
 	if w.chance(0.5) {
-		delay += leastTakeover
-	}
-	for _, b := range n.branches {
-		if b.backend == nil {
-			continue
-		}
-		w.tries[b.Request.Attempt].deposed = true
-		if delay < leastTakeover { // no real one is this quick, but commits must not depend on that
-			b.noteUnlocked()
-		}
+		delay += takeover
 	}
 	w.primaries[n.shard] = w.startTerm(n.shard, n.term+1, n.db.log[:kept], delay)
 	if crashes {
 		n.die()
 		return
 	}
-	w.after(&w.outside, w.someTime()+oneOf(w, 0, 5*leastTakeover), n.die)
+	w.after(&w.outside, w.someTime()+oneOf(w, 0, 5*takeover), n.die)
 }
 
-// mayOversleep has a shard with some of the session's locks fail over while its client thinks. Only other gateways notice.
+// mayOversleep has a shard with some of the session's locks fail over, or lose their backend, while its client thinks. Only other gateways notice.
 func (s *session) mayOversleep() {
 	n := oneOf(s.world, s.primaries...)
 	if s.faults.left == 0 || !s.core.Reached(n.shard) || !s.misfortune(0.05) {
@@ -110,13 +101,18 @@ func (s *session) mayOversleep() {
 	}
 	s.faults.left--
 	s.counts[struck]++
+	if s.chance(0.5) {
+		n.killBackend(func(b *branch) bool { return b.Request.Attempt == s.try.id })
+		s.sleep(s.someTime())
+		return
+	}
 	s.failOver(n, false)
 	for _, g := range s.gateways {
 		if c := g.links[n.shard]; c != nil && g != s.gateway {
 			c.cut()
 		}
 	}
-	s.sleep(3 * leastTakeover)
+	s.sleep(3 * takeover)
 }
 
 func (n *node) die() {
@@ -148,8 +144,8 @@ func (n *node) trim() {
 	n.core.Ledger.Trim(n.now, timestamp.Timestamp{}, 1+n.IntN(2))
 }
 
-func (n *node) killBackend() {
-	open := slices.DeleteFunc(slices.Clone(n.branches), func(b *branch) bool { return b.backend == nil })
+func (n *node) killBackend(eligible func(*branch) bool) {
+	open := slices.DeleteFunc(slices.Clone(n.branches), func(b *branch) bool { return b.backend == nil || !eligible(b) })
 	if len(open) == 0 {
 		return
 	}

@@ -76,11 +76,8 @@ func (e env) Open(s *attempt.Stream, _ bool) (attempt.Port, uint64, error) {
 	if c == nil {
 		return nil, 0, link.ErrBroken
 	}
-	s.Link = c
 	return c.open(receiver{e.session, s}), c.node.term, nil
 }
-
-func (env) Answered(s *attempt.Stream) time.Duration { return s.Link.(*conn).answered }
 
 func (e env) Resolve(home int, term uint64, id txid.Attempt, patience time.Duration) {
 	q, until := shardwire.Resolve{Attempt: id, Term: term, Clock: e.gateway.clock, Force: true}, e.now+patience
@@ -139,9 +136,6 @@ func (r receiver) Receive(kind link.Kind, payload []byte) {
 		var done shardwire.Done
 		err = done.Decode(payload)
 		r.gateway.clock = timestamp.Max(timestamp.Max(r.gateway.clock, done.Clock), timestamp.Max(done.At, done.Commit))
-		if l := r.stream.Link.(*conn); done.Failure == shardwire.None {
-			l.answered = max(l.answered, c.SentAt)
-		}
 		r.deliver(c, done.Rows)
 		r.core.Answered(r.stream, &done)
 	default:

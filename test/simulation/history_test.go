@@ -54,9 +54,6 @@ type try struct {
 	hints []*result
 	// These are the moments of its start, its latest trip and its COMMIT.
 	began, tripSent, commitSent int
-	// unlocked has the moment at which it lost its locks on a shard, unbeknown to its gateway. deposed says that a failover took some.
-	unlocked map[int]int
-	deposed  bool
 	// committed is set at the end, if its outcome row is there.
 	committed bool
 }
@@ -149,7 +146,7 @@ func (w *world) newTransaction(id txid.ID, again *script, fresh func(*world) scr
 }
 
 func (h *history) newTry(txn *transaction, id txid.Attempt) *try {
-	t := &try{transaction: txn, id: id, began: h.moment(), ran: map[*op]*result{}, unlocked: map[int]int{}}
+	t := &try{transaction: txn, id: id, began: h.moment(), ran: map[*op]*result{}}
 	txn.tries, h.tries[id] = append(txn.tries, t), t
 	return t
 }
@@ -158,14 +155,6 @@ func (w *world) noteRan(r *result) {
 	if r.op != nil {
 		r.by.ran[r.op] = r
 		w.logRan(r)
-	}
-}
-
-// noteUnlocked follows a loss of locks that the gateway cannot know of in time:
-// with a backend, or with a link that the node gives up first.
-func (b *branch) noteUnlocked() {
-	if t := b.tries[b.Request.Attempt]; t.unlocked[b.shard] == 0 {
-		t.unlocked[b.shard] = b.moment()
 	}
 }
 

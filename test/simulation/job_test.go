@@ -261,7 +261,7 @@ func (b *branch) runEnd() *core.Failure {
 	switch {
 	case b.killed:
 		return lostConnection()
-	case be.failed && job.End != core.Rollback && job.End != core.Undo:
+	case be.failed && job.End != core.Rollback && job.End != core.Undo && !b.Request.Flags.Has(shardwire.Confirm):
 		return sqlFailure("25P02", "current transaction is aborted")
 	}
 	if job.WantsLocks {

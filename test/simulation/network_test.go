@@ -15,8 +15,6 @@ type conn struct {
 	node *node
 	// near is the gateway's side, and far the node's.
 	near, far side
-	// answered is for attempt.Env.
-	answered time.Duration
 }
 
 type side struct {

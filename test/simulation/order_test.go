@@ -198,13 +198,6 @@ func (o *order) inserter(w *write) *try {
 	return versions[i].by
 }
 
-// lapsed reports whether r had locked rows, and its client was shown a result after those locks were
-// lost. Its transaction cannot commit, but is not told at once, and meanwhile the rows may have changed.
-func (r *result) lapsed() bool {
-	t, lost := r.by, r.by.unlocked[r.op.shard]
-	return r.reached != nil && !t.committed && lost != 0 && slices.ContainsFunc(t.results, func(r *result) bool { return r.shown > lost })
-}
-
 // addRepeatable gives all of t one snapshot, which may have been taken at any time until its last result.
 func (o *order) addRepeatable(t *try) {
 	shown := t.shown()
@@ -214,16 +207,14 @@ func (o *order) addRepeatable(t *try) {
 	snapshot.before(o.commits[t], snapshots)
 	for _, r := range shown {
 		for _, part := range r.flat() {
-			if !part.lapsed() || !part.op.pointed() {
-				o.observe(snapshot, part, o.searched(part), snapshots)
-			}
+			o.observe(snapshot, part, o.searched(part), snapshots)
 			for _, write := range slices.Concat(part.observed(), part.reached) {
 				if write.by != t {
 					o.commits[write.by].before(o.moments[r.shown], realTime)
 				}
 			}
 			for _, write := range part.reached {
-				if write.by != t && !part.lapsed() {
+				if write.by != t {
 					o.commits[write.by].before(snapshot, snapshots)
 				}
 			}
@@ -257,9 +248,6 @@ func (o *order) addMissingParents(t *try) {
 // addLockRule requires that what follows a lock is also right at some point after the commits of its earlier holders.
 // Rows may leave before a function's locks are known, if its batch then fails.
 func (o *order) addLockRule(t *try, tries []*try) {
-	if !t.committed && (t.deposed || len(t.unlocked) > 0) {
-		return // others may have had its locks since
-	}
 	var holders []*point
 	for _, parts := range t.statements() {
 		var taken []*point

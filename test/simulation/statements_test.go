@@ -45,9 +45,6 @@ func (b *branch) abort() {
 func (b *branch) endXact() {
 	if be := b.backend; be != nil && be.xact != nil {
 		b.db.end(be.xact, false)
-		if b.killed || b.stream.side.deaf {
-			b.noteUnlocked()
-		}
 		be.xact = nil
 	}
 }

@@ -42,9 +42,7 @@ const (
 type Link struct {
 	*link.Conn
 	Term uint64
-	// Answered is for the link's users to note when the primary last showed that it serves.
-	Answered atomic.Int64
-	addr     string
+	addr string
 }
 
 // Cluster is a gateway's view of the shards.

@@ -50,13 +50,8 @@ func (e *env) Open(s *attempt.Stream, bulk bool) (attempt.Port, uint64, error) {
 	if l == nil {
 		return nil, 0, link.ErrBroken
 	}
-	s.Link = l
 	port, err := l.Open(&receiver{(*Txn)(e), s})
 	return port, l.Term, err
-}
-
-func (*env) Answered(s *attempt.Stream) time.Duration {
-	return time.Duration(s.Link.(*shards.Link).Answered.Load())
 }
 
 // Resolve heeds no Interrupt, because the home's answer is worth more to the client than 08007.
@@ -146,9 +141,6 @@ func (r *receiver) done(c *attempt.Call, payload []byte) error {
 	}
 	m := r.txn.manager
 	m.config.Shards.Observe(timestamp.Max(done.Clock, timestamp.Max(done.At, done.Commit)))
-	if l := r.stream.Link.(*shards.Link); done.Failure == shardwire.None && int64(c.SentAt) > l.Answered.Load() {
-		l.Answered.Store(int64(c.SentAt)) // only the link's own goroutine writes it
-	}
 	m.report(r.stream.Shard, c, &done)
 	deliver(c, copyRows(done.Rows))
 	r.txn.core.Answered(r.stream, &done)

@@ -44,6 +44,13 @@ func (l *Ledger) Recheck(s *Sight, f Findings) Verdict {
 	return Go
 }
 
+// SawRecent reports whether statements under Late, which have run, may have seen a commit later than Sure.
+func (l *Ledger) SawRecent(s *Sight) bool {
+	return !s.Sure.IsZero() && slices.ContainsFunc(s.parts, func(p part) bool {
+		return !p.blind && !l.log.lastChange(&p.Touch, p.Reads, s.Sure, never).IsZero()
+	})
+}
+
 // sawOneState reports whether statements that took PostgreSQL's own snapshot, with no gate, surely saw one that will do.
 // If the state floats, they may have seen one later commit or not. Of two, PostgreSQL may have shown only the later.
 func (l *Ledger) sawOneState(s *Sight) bool {

@@ -115,7 +115,7 @@ type progress struct {
 	// runs counts the Jobs with statements or deferred triggers.
 	runs                        int
 	sentRows, delivered, missed bool
-	bound                       bool
+	bound, recent               bool
 	parking                     parking
 	outbox                      outbox
 	search                      search
@@ -170,6 +170,9 @@ func (c *Core) accept(b *Branch, r *shardwire.Request) {
 	case r.Flags.Has(shardwire.Hold):
 		c.closeGate(b)
 		c.conclude(b)
+	case r.Flags.Has(shardwire.Confirm) && b.txn.open:
+		c.continueHold(b)
+		c.run(b, forFinishing, Job{}) // only a reply shows that the backend lives
 	default:
 		c.continueHold(b)
 		c.beginTurns(b)

@@ -219,7 +219,7 @@ func (c *Core) fillDone(b *Branch) {
 	done.Clock, done.Schema, done.Queued = c.Ledger.Clock(), c.version(), c.queued(b)
 	done.Joins = t.joins() || b.gid != nil
 	done.HasXid, done.Drew = t.work.Xid != 0, t.drew
-	done.Unsettled, done.Missed = t.unsettled, b.missed
+	done.Unsettled, done.Missed, done.Recent = t.unsettled, b.missed, b.recent
 	if b.entry != nil {
 		done.Commit = b.entry.At
 	}

@@ -19,7 +19,7 @@ type purpose byte
 
 const (
 	forStatements purpose = iota
-	// forFinishing settles, or prepares.
+	// forFinishing settles, prepares or confirms.
 	forFinishing
 	// forUndoing takes back the Request's statements.
 	forUndoing
@@ -116,6 +116,7 @@ func (c *Core) ranStatements(b *Branch) {
 		}
 	}
 	c.openSightGate(b)
+	b.recent = b.recent || c.Ledger.SawRecent(&b.sight)
 	if b.interruptedToPark() {
 		b.undone-- // it may come to that any number of times
 		c.undo(b, nil, result.Failure)

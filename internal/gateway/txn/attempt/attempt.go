@@ -40,8 +40,6 @@ type Env interface {
 
 	// Open starts a stream to the primary of s.Shard. Its messages go to Answered and Probed, and its end to Closed.
 	Open(s *Stream, bulk bool) (port Port, term uint64, err error)
-	// Answered returns the latest Call.SentAt among the successful calls on the link that carries s, or zero.
-	Answered(s *Stream) time.Duration
 	// AskTick asks the oracle. The answer goes to Ticked, with serial.
 	AskTick(serial uint64)
 	// Resolve asks a home with Force. The answer, or Undecided if none comes within patience, goes to Resolved.
@@ -155,7 +153,11 @@ type try struct {
 	tick     timestamp.Timestamp
 	deadline time.Duration
 	result   error
+	// unconfirmed is for confirmLocks, when it has to wait for a busy branch and begin again.
+	unconfirmed timestamp.Timestamp
 
+	// lost is the error with which a branch that held something has ended.
+	lost error
 	// failure is set from an error until RollbackTo or the end. doomed says that no savepoint helps.
 	failure error
 	doomed  bool
@@ -228,6 +230,12 @@ func (a *Attempt) Awaited() iter.Seq[*Call] {
 func (a *Attempt) advance() {
 	for a.stage != free && !a.waits() {
 		var err error
+		if !a.unconfirmed.IsZero() {
+			if err = a.confirmLocks(a.unconfirmed); err != nil {
+				a.stop(err)
+			}
+			continue
+		}
 		switch a.stage {
 		case queueing:
 			err = a.takeNextTurns()
@@ -289,7 +297,7 @@ func (a *Attempt) waits() bool {
 func (a *Attempt) goTo(next stage) {
 	clear(a.awaited)
 	a.awaited = a.awaited[:0]
-	a.deadline = 0
+	a.deadline, a.unconfirmed = 0, timestamp.Timestamp{}
 	a.stage = next
 	if next == free {
 		a.run = nil

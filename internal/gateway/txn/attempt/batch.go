@@ -128,9 +128,8 @@ type wave struct {
 	last bool
 	// unheard counts the calls whose shards have not answered at all.
 	unheard int
-	// withheld keeps its results back until they have been vouched for. answeredLast has sent the latest of them.
-	withheld     bool
-	answeredLast *Stream
+	// withheld keeps its results back until they have been vouched for.
+	withheld bool
 	// gated lists the branches that are to hold commits back for the wave's statement.
 	gated []*Stream
 	// moves counts how often the wave has been Behind, and target is where the snapshot is moving.

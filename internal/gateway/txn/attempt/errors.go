@@ -102,7 +102,7 @@ func (e *ShardError) Unwrap() error { return e.Err }
 func (a *Attempt) explain(c *Call, done *shardwire.Done, ends bool) error {
 	switch done.Failure {
 	case shardwire.None:
-		return c.stream.confirmed()
+		return nil
 	case shardwire.Behind:
 		return conflict("the statement could not take one snapshot on all its shards in time")
 	case shardwire.StaleSchema:

@@ -104,6 +104,11 @@ func (a *Attempt) beginCommit() error {
 	}
 	if len(members) > 0 && durable {
 		a.coordinate(members, slices.ContainsFunc(members, func(s *Stream) bool { return s.unsettled }))
+		return nil
+	}
+	// There is nothing to commit, but success also says that the locks were held throughout.
+	for _, s := range members {
+		a.confirm(s, timestamp.Timestamp{})
 	}
 	return nil
 }
@@ -363,6 +368,11 @@ func (a *Attempt) endStreams() {
 	m := &a.commit
 	if m.begun() && m.coordinator.Outcome() == commit.Committed && !m.asked {
 		m.doubt = a.env.Unknown("the commit could no longer be stopped")
+	}
+	for _, c := range a.awaited {
+		if c.request.Flags.Has(shardwire.Confirm) {
+			m.cause = cmp.Or(m.cause, c.Err)
+		}
 	}
 	a.result = m.cause
 	if errors.Is(m.cause, ErrStaleSchema) {

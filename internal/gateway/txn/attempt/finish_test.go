@@ -76,7 +76,8 @@ func TestLocksAloneCommitNothing(t *testing.T) {
 	s.batch(lock(0))
 	s.answer(0, shardwire.Done{Joins: true})
 	s.Commit()
-	s.expect("0: latest [lock]", "0: Rollback")
+	s.succeed(0)
+	s.expect("0: latest [lock]", "0: confirm", "0: Rollback")
 	s.leave()
 	s.wantCode("", s.Result())
 }

@@ -18,20 +18,19 @@ import (
 // script plays the shards and the oracle for one Attempt, a message at a time, and logs its effects.
 type script struct {
 	Attempt
-	t        *testing.T
-	given    Options
-	now      time.Duration
-	answered time.Duration
-	silent   bool
-	exposed  bool
-	clock    timestamp.Timestamp
-	serial   uint64
-	ports    []*port
-	log      []string
+	t       *testing.T
+	given   Options
+	now     time.Duration
+	silent  bool
+	exposed bool
+	clock   timestamp.Timestamp
+	serial  uint64
+	ports   []*port
+	log     []string
 }
 
 func newScript(t *testing.T, level Level) *script {
-	s := &script{t: t, now: time.Second, answered: time.Second, given: Options{ID: txid.ID{Key: txid.Key{Session: 7}}, Level: level, Role: "app"}}
+	s := &script{t: t, now: time.Second, given: Options{ID: txid.ID{Key: txid.Key{Session: 7}}, Level: level, Role: "app"}}
 	s.Init((*scriptEnv)(s))
 	s.Begin(&s.given)
 	return s
@@ -39,15 +38,14 @@ func newScript(t *testing.T, level Level) *script {
 
 type scriptEnv script
 
-func (e *scriptEnv) Now() time.Duration             { return e.now }
-func (*scriptEnv) Shards() int                      { return 3 }
-func (e *scriptEnv) Clock() timestamp.Timestamp     { return e.clock }
-func (e *scriptEnv) Oracle() (uint64, bool)         { return uint64(e.now), e.silent }
-func (e *scriptEnv) Replayable() bool               { return !e.exposed }
-func (e *scriptEnv) Answered(*Stream) time.Duration { return e.answered }
-func (*scriptEnv) Wake(bool)                        {}
-func (*scriptEnv) Committed(int)                    {}
-func (*scriptEnv) Unknown(why string) error         { return sqlerr.New(sqlerr.CodeUnknown, "%s", why) }
+func (e *scriptEnv) Now() time.Duration         { return e.now }
+func (*scriptEnv) Shards() int                  { return 3 }
+func (e *scriptEnv) Clock() timestamp.Timestamp { return e.clock }
+func (e *scriptEnv) Oracle() (uint64, bool)     { return uint64(e.now), e.silent }
+func (e *scriptEnv) Replayable() bool           { return !e.exposed }
+func (*scriptEnv) Wake(bool)                    {}
+func (*scriptEnv) Committed(int)                {}
+func (*scriptEnv) Unknown(why string) error     { return sqlerr.New(sqlerr.CodeUnknown, "%s", why) }
 
 func (e *scriptEnv) AskTick(serial uint64) {
 	e.serial = serial
@@ -99,6 +97,7 @@ func describe(r *shardwire.Request) string {
 	holds := r.Flags.Has(shardwire.Hold)
 	add(r.Turns != nil, "turns%v", r.Turns)
 	add(holds, "hold")
+	add(r.Flags.Has(shardwire.Confirm), "confirm")
 	add(r.Statements != nil && !holds, "%s", []string{"latest", "given", "late", "exact", "movable", "bare"}[r.View.Mode])
 	add(!r.View.At.IsZero(), "at=%d", r.View.At.Tick)
 	add(!r.View.Floor.IsZero(), "floor=%d", r.View.Floor.Tick)

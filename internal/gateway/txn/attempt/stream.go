@@ -12,8 +12,6 @@ import (
 // Stream is one shardwire stream: a branch, or a single Request that holds nothing.
 type Stream struct {
 	Shard int
-	// Link is the Env's own.
-	Link any
 
 	port   Port
 	term   uint64
@@ -36,8 +34,8 @@ type Stream struct {
 	// savepoints are the serials of those set on the backend, outermost first.
 	savepoints []uint64
 
-	// confirms is the branch about which this stream asks.
-	confirms *Stream
+	// sure is the timestamp up to which nobody else can have changed the rows that it holds.
+	sure timestamp.Timestamp
 
 	call *Call // the latest
 	// ended says that nothing more can be sent, and lost why, unless the attempt itself ended the stream.
@@ -83,6 +81,8 @@ type Call struct {
 	// missed says that a statement found no row at the snapshot at. While behind, at is where it has to move.
 	missed bool
 	at     timestamp.Timestamp
+	// recent is its Done's Recent.
+	recent bool
 	// savepoints are the branch's once the Prefix has run.
 	savepoints []uint64
 }
@@ -240,9 +240,6 @@ func (a *Attempt) Answered(s *Stream, done *shardwire.Done) {
 	if c == nil {
 		return
 	}
-	if c.Run != nil {
-		c.Run.wave.answeredLast = s
-	}
 	then := c.request.Then
 	ends := done.Failure.Ends(then) || then == shardwire.Prepare && done.Failure == shardwire.None && !done.Joins
 	if done.Row != 0 {
@@ -257,6 +254,9 @@ func (a *Attempt) Answered(s *Stream, done *shardwire.Done) {
 		c.state, c.at = behind, done.Floor
 	} else {
 		c.Err = a.explain(c, done, ends)
+		if ends && s.holds {
+			a.lost = cmp.Or(a.lost, c.Err)
+		}
 		s.noteEffects(c, done)
 		a.conclude(c, done)
 	}
@@ -322,9 +322,13 @@ func (s *Stream) noteEffects(c *Call, done *shardwire.Done) {
 	s.durable = s.durable || done.HasXid || done.Drew
 	s.unsettled = s.unsettled || done.Unsettled
 	ranNothing := done.Failure == shardwire.StaleSchema || done.Failure == shardwire.Behind
+	if r.Flags.Has(shardwire.Confirm) {
+		s.noteSure(r, done)
+	}
 	if len(r.Statements) == 0 || r.Flags.Has(shardwire.Hold) || ranNothing {
 		return
 	}
+	s.noteSure(r, done)
 	s.failure = c.Err
 	if c.savepoints != nil && c.Completed >= c.Prefix {
 		s.savepoints = c.savepoints

@@ -218,7 +218,7 @@ func (a *Attempt) viewFor(c *Call) shardwire.View {
 	case a.level == ReadCommitted || w.sight == own || !c.sees && !c.stream.branch:
 		return shardwire.View{Mode: shardwire.Latest}
 	case w.sight == unneeded:
-		return shardwire.View{Mode: shardwire.Late}
+		return shardwire.View{Mode: shardwire.Late, Sure: a.sureBeside(c.stream)}
 	}
 	view := shardwire.View{Mode: shardwire.Exact, At: v.at}
 	if v.floored() {
@@ -280,6 +280,7 @@ func (a *Attempt) learn(c *Call, done *shardwire.Done) {
 	v.floor = timestamp.Max(v.floor, done.Floor)
 	v.missed = v.missed || done.Missed
 	c.missed, c.at = done.Missed, timestamp.Max(c.request.View.At, done.At)
+	c.recent = done.Recent
 	switch mode := c.request.View.Mode; {
 	case mode == shardwire.Movable:
 		v.at = timestamp.Max(v.at, done.At)
@@ -315,7 +316,7 @@ func (a *Attempt) move(w *wave) error {
 		}
 	}
 	a.goTo(moving)
-	if err := a.confirmLocks(nil); err != nil {
+	if err := a.confirmLocks(w.target); err != nil {
 		return err
 	}
 	var checked []int

@@ -21,10 +21,11 @@ func TestSnapshotMovesOnlyIfOtherShardsVouch(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newScript(t, RepeatableRead)
 			s.ran(read(0, tableB))
-			s.ran(update(2, 4)) // a row that it has locked needs no check
+			s.ran(update(2, 4)) // a row that it has locked needs only its lock
 			r := s.batch(update(1, 5))
 			s.answer(1, shardwire.Done{Failure: shardwire.Behind, Floor: at(20)})
-			s.expect("1: exact at=10 [update]", "0: at=10 floor=20 seen=1 release")
+			s.expect("1: exact at=10 [update]", "2: confirm", "0: at=10 floor=20 seen=1 release")
+			s.succeed(2)
 			s.answer(0, shardwire.Done{Failure: verdict})
 			if verdict == shardwire.None {
 				s.expect("1: exact at=20 [update]")
@@ -72,9 +73,9 @@ func TestReadLeavesABranchThatCannotSeeTheFloor(t *testing.T) {
 	s.log = nil
 	s.batch(read(0, tableB))
 	s.answer(0, shardwire.Done{Failure: shardwire.Behind, Floor: at(20)})
-	s.succeed(0)
+	s.succeed(0, 0)
 	s.batch(read(0, tableA))
-	s.expect("0: exact at=10 floor=20 [read] release", "0: exact at=20 [read] release", "0: exact at=20 [read]")
+	s.expect("0: exact at=10 floor=20 [read] release", "0: confirm", "0: exact at=20 [read] release", "0: exact at=20 [read]")
 }
 
 func TestMissIsShownOnlyOnceItHoldsAtTheFloor(t *testing.T) {
@@ -99,7 +100,8 @@ func TestLeadingLockComesBeforeTheSnapshot(t *testing.T) {
 	s.answer(0, shardwire.Done{Clock: at(31)})
 	s.succeed(1)
 	s.ticked(30)
-	s.expect("tick", "0: hold", "1: hold", "0: exact at=31 [sweep]", "1: exact at=31 [sweep]")
+	s.succeed(0, 1)
+	s.expect("tick", "0: hold", "1: hold", "0: confirm keeps-hold", "1: confirm keeps-hold", "0: exact at=31 [sweep]", "1: exact at=31 [sweep]")
 }
 
 func TestLateMissIsFollowedByAFreshTick(t *testing.T) {
@@ -175,7 +177,7 @@ func TestLeadingTableLocksAreFollowedByASnapshotThatLasts(t *testing.T) {
 	s.expect("0: late [lock]", "tick", "0: hold", "0: exact at=10 [SELECT]", "1: exact at=10 [read] release", "0: exact at=10 [read]")
 }
 
-// The first row's shard has been quiet for long enough to have failed over, and another transaction may have changed both rows.
+// The first row's shard may have failed over, and another transaction may have changed both rows.
 func TestLaterStateIsShownOnlyWhileEarlierLocksStand(t *testing.T) {
 	for name, late := range map[string]bool{"late": true, "moved": false} {
 		for verdict, code := range map[shardwire.Failure]string{shardwire.None: "", shardwire.NotPrimary: "40001"} {
@@ -186,15 +188,24 @@ func TestLaterStateIsShownOnlyWhileEarlierLocksStand(t *testing.T) {
 				s.succeed(0)
 				r := s.batch(update(1, 6))
 				s.log = nil
-				s.now += takeover
-				s.answer(1, shardwire.Done{At: at(20)})
-				s.expect("0: release")
+				s.answer(1, shardwire.Done{At: at(20), Recent: late})
+				s.expect("0: confirm")
 				s.wantReleased(r, 0, "")
 				s.answer(0, shardwire.Done{Failure: verdict})
 				s.wantReleased(r, map[string]int{"": 1}[code], code)
 			})
 		}
 	}
+}
+
+func TestRowThatNobodyHasChangedLatelyNeedsNoConfirmation(t *testing.T) {
+	s := newScript(t, RepeatableRead)
+	s.start(&Run{Batch: Batch{Statements: []Statement{update(0, 5)}}, Late: true})
+	s.succeed(0)
+	r := s.batch(update(1, 6))
+	s.answer(1, shardwire.Done{Clock: at(20)})
+	s.expect("0: late [update]", "1: late [update]")
+	s.wantReleased(r, 1, "")
 }
 
 func TestLateSnapshotIsNotTakenOverALostLock(t *testing.T) {
@@ -214,5 +225,6 @@ func TestRowsAreLockedInParallelOnlyUnderASnapshot(t *testing.T) {
 	s.succeed(1)
 	s.batch(update(0, 6), insert(1))
 	s.ticked(10)
-	s.expect("1: late [update]", "tick", "0: exact at=10 [update]", "1: exact at=10 [insert]")
+	s.succeed(1)
+	s.expect("1: late [update]", "tick", "1: confirm", "0: exact at=10 [update]", "1: exact at=10 [insert]")
 }

@@ -198,11 +198,11 @@ func (a *Attempt) route(c *Call) (err error) {
 
 // takeSnapshot follows the timestamps that a wave has asked for.
 func (a *Attempt) takeSnapshot() error {
-	r, renewed := a.run, !a.tick.IsZero()
+	r := a.run
 	a.takeTick(r)
 	a.goTo(confirming)
-	if renewed && r.wave.sight == shared {
-		return a.confirmLocks(nil)
+	if r.wave.sight == shared {
+		return a.confirmLocks(a.view.at)
 	}
 	return nil
 }
