@@ -3,24 +3,39 @@ package link
 import (
 	"context"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/singleflight"
 
 	"github.com/sluicedb/sluice/internal/secret"
 )
 
-// Dialer keeps one link to each address, opened on demand and again after it breaks.
+// idleLimit keeps nodes that seldom talk, as two shards do, from all being linked to each other in the end.
+const idleLimit = 30 * time.Second
+
+// Dialer keeps one link to each address. It opens that on demand, and closes it when it has long been idle.
 type Dialer struct {
 	// KeepHeard applies Conn.KeepHeard to each link. Set it before the first.
 	KeepHeard bool
 
-	key     secret.Secret
-	conns   sync.Map // address to *Conn
-	dialing singleflight.Group
+	key       secret.Secret
+	idleLimit time.Duration
+	dialing   singleflight.Group
+
+	mu    sync.Mutex
+	links map[string]*kept
+}
+
+type kept struct {
+	*Conn
+	// used says that the link has been handed out since the last look at it.
+	used bool
 }
 
 // NewDialer returns a Dialer with no links.
-func NewDialer(key secret.Secret) *Dialer { return &Dialer{key: key} }
+func NewDialer(key secret.Secret) *Dialer {
+	return &Dialer{key: key, idleLimit: idleLimit, links: map[string]*kept{}}
+}
 
 // Conn returns the link to addr.
 func (d *Dialer) Conn(ctx context.Context, addr string) (*Conn, error) {
@@ -33,9 +48,7 @@ func (d *Dialer) Conn(ctx context.Context, addr string) (*Conn, error) {
 		}
 		c, err := Dial(context.WithoutCancel(ctx), addr, d.key)
 		if err == nil {
-			if d.conns.Store(addr, c); d.KeepHeard {
-				c.KeepHeard()
-			}
+			d.keep(addr, c)
 		}
 		return c, err
 	})
@@ -48,10 +61,46 @@ func (d *Dialer) Conn(ctx context.Context, addr string) (*Conn, error) {
 }
 
 func (d *Dialer) open(addr string) *Conn {
-	if c, ok := d.conns.Load(addr); ok && c.(*Conn).Err() == nil {
-		return c.(*Conn)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	k := d.links[addr]
+	if k == nil || k.Err() != nil {
+		return nil
 	}
-	return nil
+	k.used = true
+	return k.Conn
+}
+
+func (d *Dialer) keep(addr string, c *Conn) {
+	if d.KeepHeard {
+		c.KeepHeard()
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	k := &kept{Conn: c, used: true}
+	d.links[addr] = k
+	time.AfterFunc(d.idleLimit, func() { d.expire(addr, k) })
+}
+
+// expire closes and forgets a link, unless it is in use.
+func (d *Dialer) expire(addr string, k *kept) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if k.used || k.hasStreams() {
+		k.used = false
+		time.AfterFunc(d.idleLimit, func() { d.expire(addr, k) })
+		return
+	}
+	k.Close()
+	if d.links[addr] == k {
+		delete(d.links, addr)
+	}
+}
+
+func (c *Conn) hasStreams() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.streams) > 0
 }
 
 // Call makes a Call on the link to addr.
@@ -65,7 +114,9 @@ func (d *Dialer) Call(ctx context.Context, addr, method string, request, respons
 
 // Close breaks all links.
 func (d *Dialer) Close() {
-	for _, c := range d.conns.Range {
-		c.(*Conn).Close()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, k := range d.links {
+		k.Close()
 	}
 }
