@@ -3,6 +3,7 @@ package topology
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
 	"sync/atomic"
@@ -15,8 +16,10 @@ const (
 	// hedgeDelay is how long a call waits for one meta node before it asks the next as well.
 	hedgeDelay = 250 * time.Millisecond
 	retryDelay = 50 * time.Millisecond
-	// watchPause gathers a burst of changes into one answer.
-	watchPause = 10 * time.Millisecond
+	// A pause gathers a burst of changes into one answer. Both the watchers and the bursts grow with
+	// the cluster, so the pause does too, or the meta nodes' answers would grow with its square.
+	watchPause         = 10 * time.Millisecond
+	watchPausePerShard = 400 * time.Microsecond
 )
 
 // Client reads and changes the topology. Its calls try all meta nodes until
@@ -49,8 +52,8 @@ func (c *Client) Run(ctx context.Context) error {
 		if addrs := c.Metas(); c.watch(ctx, addrs[at%len(addrs)]) != nil {
 			at++
 			time.Sleep(retryDelay)
-		} else if c.Current() != before {
-			time.Sleep(watchPause)
+		} else if now := c.Current(); now != before {
+			time.Sleep(max(watchPause, time.Duration(len(now.Shards))*watchPausePerShard))
 		}
 	}
 	return nil
@@ -96,6 +99,32 @@ func (c *Client) Await(ctx context.Context) (*Map, error) {
 // Primary is Current().Primary.
 func (c *Client) Primary(shard int) (addr string, term uint64, ok bool) {
 	return c.Current().Primary(shard)
+}
+
+// CallPrimary makes a call on a shard's primary. A paused one never answers, so the call ends with its term.
+func (c *Client) CallPrimary(ctx context.Context, shard int, method string, request, response any) error {
+	seen := c.watched.Load()
+	addr, term, ok := seen.Primary(shard)
+	if !ok {
+		return errors.New("it has no primary")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for {
+			select {
+			case <-seen.replaced:
+			case <-ctx.Done():
+				return
+			}
+			seen = c.watched.Load()
+			if _, now, serves := seen.Primary(shard); !serves || now != term {
+				return
+			}
+		}
+	}()
+	return c.dialer.Call(ctx, addr, method, request, response)
 }
 
 // Fetch returns one meta node's copy of the topology, without Run.

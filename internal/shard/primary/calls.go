@@ -78,23 +78,8 @@ func (t *term) resolve(ctx context.Context, q shardwire.Resolve) (shardwire.Reso
 func (t *term) ask(b *branch, home uint32, q shardwire.Resolve) {
 	e := core.Event{Kind: core.Answered, Branch: &b.Branch}
 	defer func() { t.report(e) }()
-	changed := t.config.Topology.Changed()
-	addr, _, ok := t.config.Topology.Primary(int(home))
-	if !ok {
-		return
-	}
-	// A paused home never answers, so a change of primary ends the call.
-	ctx, cancel := context.WithCancel(t.ctx)
-	defer cancel()
-	go func() {
-		select {
-		case <-changed:
-			cancel()
-		case <-ctx.Done():
-		}
-	}()
 	var r shardwire.Resolution
-	if err := t.config.Dialer.Call(ctx, addr, shardwire.MethodResolve, q, &r); err != nil {
+	if err := t.config.Topology.CallPrimary(t.ctx, int(home), shardwire.MethodResolve, q, &r); err != nil {
 		slog.Debug("the home did not answer", "transaction", q.Attempt.ID.String(), "home", home, "error", err)
 		return
 	}

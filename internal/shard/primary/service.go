@@ -38,7 +38,6 @@ type Config struct {
 	Shard    int
 	Topology *topology.Client
 	Oracle   *oracle.Client
-	Dialer   *link.Dialer
 	Secret   secret.Secret
 	// Retention is how long outcomes can be looked up.
 	Retention time.Duration

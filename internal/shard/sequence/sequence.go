@@ -39,7 +39,6 @@ type Term struct {
 type Service struct {
 	Shard    int
 	Topology *topology.Client
-	Dialer   *link.Dialer
 
 	source atomic.Pointer[batcher]
 }
@@ -104,21 +103,8 @@ func (s *Service) askShardZero(ctx context.Context, name string, count int) ([]i
 }
 
 func (s *Service) call(ctx context.Context, q question) (a answer, err error) {
-	changed := s.Topology.Changed()
-	addr, _, ok := s.Topology.Primary(0)
-	if !ok {
-		return a, errors.New("it has no primary")
-	}
-	// A paused node never answers, so a change of primary ends the call.
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	go func() {
-		select {
-		case <-changed:
-			cancel()
-		case <-ctx.Done():
-		}
-	}()
-	err = s.Dialer.Call(ctx, addr, method, q, &a)
+	err = s.Topology.CallPrimary(ctx, 0, method, q, &a)
 	return a, err
 }
