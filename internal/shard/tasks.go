@@ -21,7 +21,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/wal"
 )
 
-// handoverTime is how long a primary that resigns may take to shut down cleanly, which spares it a rewind.
+// handoverTime is how long a primary that resigns waits for its standbys to take the end of its log, or without any, for a clean shutdown.
 const handoverTime = 200 * time.Millisecond
 
 var errHandover = errors.New("handing over")
@@ -182,14 +182,27 @@ func (n *node) lead(ctx context.Context, task election.Task) error {
 	}
 	<-term.Done()
 	over.Store(true)
-	if errors.Is(context.Cause(ctx), errHandover) {
-		n.postgres.HandOver(handoverTime)
-		crashpoint.Reach("handed-over")
-	} else {
+	n.endTerm(ctx)
+	return group.Wait()
+}
+
+// endTerm stops the primary's PostgreSQL. The context is that of its task.
+func (n *node) endTerm(ctx context.Context) {
+	planned := errors.Is(context.Cause(ctx), errHandover)
+	if !planned {
 		n.setBack(placement.AfterOutage)
 	}
-	n.postgres.Stop(0)
-	return group.Wait()
+	switch deposed := ctx.Err() != nil && !planned; {
+	case deposed:
+		n.postgres.Stop(0)
+	case n.size > 1:
+		n.postgres.HandOver(handoverTime)
+		crashpoint.Reach("handed-over")
+	case planned:
+		n.postgres.Stop(handoverTime)
+	default:
+		n.postgres.Stop(0)
+	}
 }
 
 func (n *node) serve(ctx context.Context, group *errgroup.Group, task election.Task, leased func() bool) error {

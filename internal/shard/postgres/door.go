@@ -25,7 +25,8 @@ func (s *Server) newDoor() (*door, error) {
 	if err != nil {
 		return nil, err
 	}
-	credentials, err := client.GetStoredCredentialsWithError(scram.KeyFactors{Salt: rand.Text(), Iters: 4096})
+	// The password is too random to guess, so stretching it would only lengthen each failover.
+	credentials, err := client.GetStoredCredentialsWithError(scram.KeyFactors{Salt: rand.Text(), Iters: 1})
 	if err != nil {
 		return nil, err
 	}

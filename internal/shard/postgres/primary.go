@@ -145,7 +145,7 @@ func (s *Server) AwaitReplay(ctx context.Context, member int) error {
 	return log.AwaitProgress(ctx, func(m int, p replicate.Progress) bool { return m == member && p.Replayed >= end })
 }
 
-// Checkpoint writes out PostgreSQL's dirty pages, so that a clean shutdown soon after is quick.
+// Checkpoint writes out PostgreSQL's dirty pages, so that a restart soon after is quick.
 func (s *Server) Checkpoint(ctx context.Context) error {
 	conn, err := s.connect(ctx, "")
 	if err != nil {

@@ -2,7 +2,6 @@ package postgres
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -65,40 +64,16 @@ func (s *Server) closeLog() {
 	}
 }
 
-// HandOver stops a primary, cleanly if that takes less than patience, and gives
-// its standbys as long again to take all its log. That spares it a rewind.
+// HandOver stops a primary at once, and gives its standbys as long as patience to take
+// all that it wrote. That spares it a rewind, without the checkpoint of a clean shutdown.
 func (s *Server) HandOver(patience time.Duration) {
 	defer s.closeLog()
-	s.halt(patience)
-	log := s.log.Load()
-	if log == nil {
-		return
+	s.halt(0)
+	if log := s.Log(); log != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), patience)
+		defer cancel()
+		_ = log.Drain(ctx)
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
-	defer cancel()
-	_ = log.stream.Drain(ctx, s.cleanEnd(ctx, log.term))
-}
-
-// cleanEnd returns the end of the last record of a primary that shut down cleanly, or else zero.
-func (s *Server) cleanEnd(ctx context.Context, term uint64) wal.LSN {
-	c, err := s.readControl(ctx)
-	if err != nil || c["Database cluster state"] != "shut down" {
-		return 0
-	}
-	start, err := wal.ParseLSN(c.checkpoint())
-	if err != nil {
-		return 0
-	}
-	segment, err := s.root.Open(segmentFile(term, start))
-	if err != nil {
-		return 0
-	}
-	defer segment.Close()
-	var length [4]byte // the first field of a record, which no page boundary cuts
-	if _, err := segment.ReadAt(length[:], int64(start%wal.SegmentSize)); err != nil {
-		return 0
-	}
-	return wal.RecordEnd(start, binary.NativeEndian.Uint32(length[:]))
 }
 
 // Flush implements replicate.Primary. A commit is the only way in which SQL can flush the log.

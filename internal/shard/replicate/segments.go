@@ -48,6 +48,21 @@ func (r *segments) read(p []byte, from wal.LSN) error {
 	return err
 }
 
+// pages reads a stopped server's log, which may not be in memory.
+func (r *segments) pages() wal.Pages {
+	page := make([]byte, wal.PageSize)
+	return func(start wal.LSN) []byte {
+		offset := start % wal.SegmentSize
+		if r.open(start-offset) != nil {
+			return nil
+		}
+		if _, err := r.file.ReadAt(page, int64(offset)); err != nil {
+			return nil
+		}
+		return page
+	}
+}
+
 func (r *segments) open(start wal.LSN) error {
 	if r.file != nil && r.start == start {
 		return nil

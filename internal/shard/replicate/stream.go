@@ -143,12 +143,17 @@ func (s *Stream) Sync(ctx context.Context) error {
 	return s.Await(ctx, flushed)
 }
 
-// Drain sends every attached standby the log up to end, or as far as it is known
-// to be flushed, and waits for their answers. PostgreSQL may have stopped.
-func (s *Stream) Drain(ctx context.Context, end wal.LSN) error {
+// Drain sends every attached standby all the log that a stopped PostgreSQL has left, and waits for their answers.
+// The last of it may not be flushed, so nothing may be answered on the strength of Durable from now on.
+func (s *Stream) Drain(ctx context.Context) error {
+	s.mu.Lock()
+	known := s.schedule.flushed
+	s.mu.Unlock()
+	log := segments{dir: s.config.Dir, timeline: s.config.Timeline}
+	defer log.close()
+	end := wal.End(log.pages(), known)
 	s.change(func() {
 		s.schedule.noteFlushed(end)
-		end = s.schedule.flushed
 		for i := range s.schedule.standbys {
 			s.schedule.standbys[i].fedAt = -lazyTime
 		}

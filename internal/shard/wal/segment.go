@@ -16,23 +16,6 @@ func SegmentName(timeline uint64, at LSN) string {
 	return fmt.Sprintf("%08X%08X%08X", timeline, uint32(at>>32), uint32(at)/SegmentSize)
 }
 
-// RecordEnd returns where the record ends that begins at start and has the given length.
-func RecordEnd(start LSN, length uint32) LSN {
-	const alignment = 8
-	end := start
-	for left := (LSN(length) + alignment - 1) &^ (alignment - 1); left > 0; {
-		if end%SegmentSize == 0 {
-			end += segmentHeader
-		} else if end%PageSize == 0 {
-			end += pageHeader
-		}
-		part := min(left, PageSize-end%PageSize)
-		end += part
-		left -= part
-	}
-	return end
-}
-
 // SegmentName returns the name of the file that holds a position of this history.
 // The segment in which a timeline begins is that timeline's from its first byte.
 func (h *History) SegmentName(at LSN) string {
