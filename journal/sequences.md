@@ -22,13 +22,13 @@ Only the first and the last were built.
 
 `nextval` is a built-in, and PostgreSQL calls those by OID without reading `pg_proc`. But the planner does read it, and inlines a SQL body. So the body is replaced in place, and defaults that were stored earlier need no change. It must not be strict, or it is not inlined. On shard 0 the same trick makes `nextval` take an xid, which ended the reuse of committed values after a failover however the call is hidden.
 
-On other shards the body asks the node through `dblink`, over a socket on which the node speaks just enough of the protocol. Both nodes keep one request under way for each sequence, and gather the rest. A request never joins one that has begun, which keeps the order. Shard 0 answers once the sequence's WAL record is on two disks. One record covers 32 values, so a lone client waits for that once in 32 inserts. A statement that draws many values fetches an eighth of its count so far at once.
+On other shards the body asks the node through `dblink`, over a socket on which the node speaks just enough of the protocol. Both nodes keep one request under way for each sequence, and gather the rest. A request never joins one that has begun, which keeps the order. Shard 0 answers once the sequence's WAL record is on two disks. One record covers 32 values, so a lone client on a quiet shard waits for that once in 32 inserts. A statement that draws many values fetches an eighth of its count so far at once.
 
 **An identity calls no function.** The first plan was a `BEFORE` trigger that replaces the local value. It cannot tell a drawn value from a given one: comparing with `currval` fails when a function in the same row inserts into the same table. So on other shards the column is stored with a default, and turned back into an identity only while DDL that names its table runs. Shard 0 describes each statement on such a table, which keeps the errors of `GENERATED ALWAYS`, except in stored code.
 
 **A sequence that the transaction has made or locked** is out of the node's reach, and migrations do that all the time. Its plain inserts are spelled. For stored code the sequence is interleaved for one statement, which is safe because nobody else can use it (`gateway/loan`).
 
-Two things were found by tests. Inserts in one pipeline ran on their shards at once and came out as 131, 132, 129, 130, so a batch now ends before a drawing statement for another shard. And a sequence of Sluice's own, which counted `setval` calls, showed up in `pg_sequences`; the node now notices a reset by the values going back. That misses one case: a reset, then uncommitted draws on shard 0 past the node's last value within the same 32, then a failover before any commit there.
+Two things were found by tests. Inserts in one pipeline ran on their shards at once and came out as 131, 132, 129, 130, so a batch now ends before a drawing statement for another shard. And a sequence of Sluice's own, which counted `setval` calls, showed up in `pg_sequences`; the node then noticed a reset by the values going back. That missed a reset followed by uncommitted draws on shard 0 up to the node's last value, and `TestNoValueComesAgainAfterSetvalWentBack` got a committed value twice. The sequence then looks exactly as it did before, so no test on it can be right. A lock or a mark left by `setval` had races or made it wait. So a draw now waits for all of shard 0's WAL, unless that is durable already.
 
 `CACHE` is set to 1. A backend's cache was thrown away whenever the backend changed sessions, so `CACHE 20` gave 1, 21, 41.
 

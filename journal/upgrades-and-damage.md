@@ -32,6 +32,8 @@ Copying 15.20 over a copy of 15.18 under the ticket sale (2 shards, 1,000 statem
 
 Refusing a member whose library differs would leave no way to upgrade a system: rebuilding needs a primary on the new library. So such a member leads last, and rebuilds before it serves. It does that after prepared transactions are taken up, since they hold locks that `REINDEX` needs. It records its versions for unused collations too, or an index made later would carry the old number.
 
+PostgreSQL records no version for `upper`, `lower` and the like. The C library's version would miss a distribution's backports, and musl has none, so the node keeps a digest of what the library answers for every character. The postmaster loads the locale itself, or an upgrade would give later backends another under a running primary. Which functions ask about letters cannot be listed safely, so every expression that does more than compare is rebuilt.
+
 ## Damage
 
 A client can raise any SQLSTATE and text, so neither may start a copy. The log is now verbose, and an error counts only with a source location in PostgreSQL's storage code. Faults that replication would carry to every member, such as a missing TOAST chunk, do not count: a copy would not mend them.
@@ -39,6 +41,22 @@ A client can raise any SQLSTATE and text, so neither may start a copy. The log i
 A missing file is not always an error. Replay makes it anew with empty pages, and the table then reads as shorter. A saved list of files would misjudge restored copies and tables whose creation a power loss undid. Instead each checkup lists the files, and a relation whose catalog row is older than the previous list must still have the same ones; the first list is taken before replay. The first version condemned every new cluster, because `CREATE DATABASE` copies its template's old xids. Since a false alarm on all members would stop a shard, a changed file must also have empty pages.
 
 A member that PostgreSQL cannot recover used to block the election after a full restart. It now counts as the one lost disk. The simulation found the case that must still wait: beside an empty member, the damaged one may hold the only copy of a write.
+
+## Files that shrink
+
+A file cut at a page's end is a smaller table to PostgreSQL, and vacuum cuts files in just that way. All options but the last were only reasoned about.
+
+| Option | Why not |
+| --- | --- |
+| Compare with `pg_class.relpages` | It is 0 until the first vacuum, and a crash between a truncation and its update would condemn all three members at once. |
+| Turn vacuum's truncation off | Only table by table before 18, and space would never come back. |
+| Compare with the other members | A shard of one has none, and their sizes differ by empty pages. |
+| Save sizes every few seconds | A loss of power takes back unsynced growth, on all members at once. |
+| **Save synced sizes after each checkpoint, and ask the WAL why a file has shrunk** | Replay restores whatever came later, so one measurement for each checkpoint is enough. |
+
+A dropped relation is excused by the catalog, which is cheap. Anything else needs a record since the measurement's checkpoint, which `pg_waldump` looks for from the newest segment back. The same rule covers two-phase files and the commit log. If that WAL is gone the file is excused, since a false alarm would come on every member. The suspects are saved before replay, which may make a file long again with empty pages.
+
+Left open: a node that dies in the milliseconds between a checkpoint and its measurement has only the one before. Zeroed pages within a file would take a scan of all data, since PostgreSQL leaves such pages too.
 
 ## Rewinding while a member is away
 

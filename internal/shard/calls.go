@@ -110,7 +110,7 @@ func (n *node) answerStatus(context.Context, struct{}) (Status, error) {
 	status.Term, status.State = n.status.Term, n.status.Task.String()
 	status.Primary, status.CaughtUp = n.status.Serving, n.status.CaughtUp
 	if n.collation != "" && status.Problem == "" && !status.Primary {
-		status.Problem = "it would rebuild indexes before it served: collation " + n.collation
+		status.Problem = "it would rebuild indexes before it served: " + n.collation
 	}
 	if err := cmp.Or(n.unsound, needs.any()); err != nil {
 		status.Problem = err.Error()

@@ -2,11 +2,15 @@ package shard
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/shard/election"
+	"github.com/sluicedb/sluice/internal/shard/postgres"
 )
 
 // A checkup looks for what would otherwise show only once a client, or a failover, depends on it.
@@ -20,16 +24,23 @@ const (
 // checkUp runs until ctx ends.
 func (n *node) checkUp(ctx context.Context) {
 	var last election.Status
-	var due time.Duration
+	var due, sizesDue time.Duration
 	for rest(ctx, upkeepInterval) {
 		status, _ := n.current()
 		changed := status != last
 		last = status
 		atWork := status.Serving || status.CaughtUp && status.Task == election.Follow
-		if !atWork || !changed && alarm.Now() < due {
+		if !atWork {
 			continue
 		}
 		began := alarm.Now()
+		if began >= sizesDue {
+			changed = n.postgres.FilesShrank() || changed
+			sizesDue = began + min(checkupShare*(alarm.Now()-began), checkupInterval)
+		}
+		if !changed && began < due {
+			continue
+		}
 		n.checkOnce(ctx)
 		due = alarm.Now() + min(max(checkupInterval, checkupShare*(alarm.Now()-began)), 3*checkupInterval)
 	}
@@ -38,14 +49,32 @@ func (n *node) checkUp(ctx context.Context) {
 func (n *node) checkOnce(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, checkupTime)
 	defer cancel()
-	collation, err := n.postgres.CheckUp(ctx)
+	collation, err := n.examineData(ctx)
+	if status, _ := n.current(); errors.Is(err, postgres.ErrDamaged) && status.Task == election.Lead {
+		slog.Warn("stopping, since answers could lack rows", "reason", err)
+		n.interrupt(status, err)
+	}
 	if err != nil {
 		slog.Debug("no checkup", "error", err) // a standby does not always take connections
 		return
 	}
+	if collation == postgres.Unrecorded {
+		collation = "" // no member knows better
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.collation = collation
+}
+
+func (n *node) examineData(ctx context.Context) (changedCollation string, err error) {
+	var both errgroup.Group // a new primary waits for them
+	both.Go(func() (err error) {
+		changedCollation, err = n.postgres.ChangedCollation(ctx)
+		return err
+	})
+	filesErr := n.postgres.CheckUp(ctx)
+	err = errors.Join(filesErr, both.Wait())
+	return changedCollation, err
 }
 
 // checkBeforeServing keeps a new primary from using files that have lost rows, or indexes that another machine's libraries
@@ -55,15 +84,17 @@ func (n *node) checkBeforeServing(ctx context.Context) (finish func() error) {
 	checked := make(chan error, 1)
 	go func() {
 		var err error
-		changed, err = n.postgres.CheckUp(ctx)
+		changed, err = n.examineData(ctx)
 		checked <- err
 	}()
 	return func() error {
 		if err := <-checked; err != nil || changed == "" {
 			return err
 		}
-		slog.Warn("rebuilding the indexes of collations whose libraries have changed", "example", changed)
-		n.setProblem("it rebuilds indexes before it serves: collation " + changed)
+		if changed != postgres.Unrecorded {
+			slog.Warn("rebuilding the indexes that depend on libraries which have changed", "example", changed)
+			n.setProblem("it rebuilds indexes before it serves: " + changed)
+		}
 		return n.postgres.AdoptCollations(ctx)
 	}
 }

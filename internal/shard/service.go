@@ -47,7 +47,7 @@ func (s primaryService) Serve(ctx context.Context, term primary.Term) error {
 	defer ticking.Wait()
 	defer cancel()
 	ticking.Go(func() { s.oracle.Follow(ctx) })
-	err := s.sequences.Start(ctx, sequence.Term{DataDir: term.DataDir, Dial: term.Dial, Sync: term.Log.Sync, Leased: term.Leased})
+	err := s.sequences.Start(ctx, sequence.Term{DataDir: term.DataDir, Dial: term.Dial, Log: term.Log, Leased: term.Leased})
 	if err != nil {
 		return err
 	}

@@ -187,8 +187,7 @@ func (s *scene) remove(n health.Node, file string) {
 
 // directly connects to the clients' database on a member, as its superuser.
 func directly(t testing.TB, n health.Node) testcluster.Session {
-	port := n.PostgresAddr[strings.LastIndexByte(n.PostgresAddr, ':')+1:]
-	return testcluster.Dial(t, fmt.Sprintf("host=%s/../run port=%s user=postgres dbname=sluice", dataOf(n), port))
+	return testcluster.Dial(t, cluster.SocketDSN(n))
 }
 
 // Another library is played by a collation whose locale and recorded version are changed under its indexes.

@@ -10,50 +10,70 @@ import (
 )
 
 // CheckUp looks for lost files, which then show in Damage. It fails with ErrDamaged if rows are missing that no
-// statement would miss. It also describes one collation whose version here is not the recorded one, if there is any.
-// PostgreSQL must have replayed all the WAL that it had when it started.
-func (s *Server) CheckUp(ctx context.Context) (changedCollation string, err error) {
+// statement would miss. PostgreSQL must have replayed all the WAL that it had when it started.
+func (s *Server) CheckUp(ctx context.Context) error {
 	p := s.running.Load()
 	if p == nil {
-		return "", errors.New("PostgreSQL is not running")
+		return errNotRunning
 	}
 	if name := s.lostPart(); name != "" {
 		p.log.noteDamage("it lacks " + name)
 	}
 	conn, err := s.connectTo(ctx, s.Database, "")
-	const noSuchDatabase = "3D000"
-	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.Code == noSuchDatabase {
-		return "", nil // a new shard has none yet
+	if lacksDatabase(err) {
+		return nil
 	} else if err != nil {
-		return "", err
+		return err
 	}
 	defer conn.Close(ctx)
 	now, lost, err := s.findLosses(ctx, conn, *p.inventory.Load())
+	if err != nil {
+		return err
+	}
+	if lost.hollow != "" {
+		err = s.markHollow(lost.hollow)
+	} else {
+		lost.hollow, err = s.findCutFile(ctx, conn)
+	}
 	switch {
-	case err != nil:
-		return "", err
 	case lost.hollow != "":
-		sign := "it has lost the rows in " + lost.hollow
-		p.log.noteDamage(sign)
-		return "", errors.Join(fmt.Errorf("%w: %s", ErrDamaged, sign), s.write(hollowMark, sign, true))
+		p.log.noteDamage(hollowSign + lost.hollow)
+		return errors.Join(fmt.Errorf("%w: %s", ErrDamaged, hollowSign+lost.hollow), err)
+	case err != nil:
+		return err
 	case lost.missing != "":
 		p.log.noteDamage("it lacks " + lost.missing)
 	}
 	p.inventory.Store(&now)
-	return firstValue(ctx, conn, selectChanged)
+	return nil
 }
 
+var errNotRunning = errors.New("PostgreSQL is not running")
+
+// lacksDatabase reports whether a connection failed because the shard is so new that it has none.
+func lacksDatabase(err error) bool {
+	const noSuchDatabase = "3D000"
+	refusal, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && refusal.Code == noSuchDatabase
+}
+
+const hollowSign = "it has lost the rows in "
+
+// markHollow makes every later Fence fail.
+func (s *Server) markHollow(file string) error { return s.write(hollowMark, hollowSign+file, true) }
+
 // checkReplay makes a fenced standby's first checkup, since after another restart nothing would show what its replay has made anew.
+// It makes another if a file has shrunk.
 func (s *Server) checkReplay(ctx context.Context) error {
 	p := s.running.Load()
-	if state, _ := p.log.current(); p.checked || !state.readable {
+	if state, _ := p.log.current(); !state.readable || p.checked && !s.FilesShrank() {
 		return nil
 	}
 	p.checked = true
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second) // the WAL may end while a catalog is locked
 	defer cancel()
 	// Other failures show later.
-	if _, err := s.CheckUp(ctx); errors.Is(err, ErrDamaged) {
+	if err := s.CheckUp(ctx); errors.Is(err, ErrDamaged) {
 		return err
 	}
 	return nil

@@ -32,7 +32,6 @@ var tuned = map[string]string{
 	"autovacuum_naptime":         "30s",
 	"wal_sender_timeout":         "10s",
 	"wal_receiver_timeout":       "10s",
-	"log_checkpoints":            "off",
 	"log_min_error_statement":    "panic", // statements hold users' data
 	"log_timezone":               "UTC",
 	"timezone":                   "UTC",
@@ -64,6 +63,7 @@ var fixed = map[string]string{
 	"unix_socket_directories":      inherited + runDir,
 	"unix_socket_permissions":      "0700",
 	"lc_messages":                  "C",
+	"log_checkpoints":              "on",
 	"log_destination":              "stderr",
 	"logging_collector":            "off",
 	"log_min_messages":             "warning",
@@ -91,10 +91,11 @@ func ParseSettings(settings []string) (map[string]string, error) {
 			return nil, fmt.Errorf("PostgreSQL setting %q is not of the form name=value", setting)
 		}
 		name := strings.ToLower(match[1])
-		if _, isFixed := fixed[name]; isFixed || reserved.MatchString(name) {
+		value := strings.TrimSpace(match[2])
+		if wanted, isFixed := fixed[name]; isFixed && value != wanted || reserved.MatchString(name) {
 			return nil, fmt.Errorf("PostgreSQL setting %s cannot be changed: Sluice's guarantees depend on it", name)
 		}
-		parsed[name] = strings.TrimSpace(match[2])
+		parsed[name] = value
 	}
 	return parsed, nil
 }

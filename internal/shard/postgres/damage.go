@@ -22,7 +22,7 @@ var fileCodes = []string{"58P01", "58030", "42501", "42809", "XX001", "XX002"}
 
 var (
 	// storage is where PostgreSQL reads its data's own files. A client can raise any code and text, but not from there.
-	storage = []string{"md.c", "bufmgr.c", "bufpage.c", "slru.c", "relmapper.c", "nbtpage.c", "hashutil.c", "gistutil.c", "basebackup.c", "miscinit.c"}
+	storage = []string{"md.c", "bufmgr.c", "bufpage.c", "slru.c", "relmapper.c", "nbtpage.c", "hashutil.c", "gistutil.c", "basebackup.c", "miscinit.c", "twophase.c"}
 	// elsewhere matches where it reads files that a new copy would not replace.
 	elsewhere = regexp.MustCompile(`, (dfmgr|pqcomm|hba|dsm_impl|pg_shmem|sysv_shmem|guc|guc-file)\.c:`)
 	// lostDatabase matches the failures to open a database that have other codes. No client can raise their severity.

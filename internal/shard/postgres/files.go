@@ -37,15 +37,28 @@ func (s *Server) rename(from, to string) error {
 	if err := s.root.Rename(from, to); err != nil {
 		return err
 	}
-	return s.syncDir(path.Dir(to))
+	return s.sync(path.Dir(to))
 }
 
-func (s *Server) syncDir(name string) error {
-	dir, err := s.root.Open(name)
+// sync takes a file or a directory.
+func (s *Server) sync(name string) error {
+	file, err := s.root.Open(name)
 	if err != nil {
 		return err
 	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return errors.Join(file.Sync(), file.Close())
 }
 
 func (s *Server) list(dir string) ([]fs.DirEntry, error) { return fs.ReadDir(s.root.FS(), dir) }
+
+// names is a cheaper list, in no order. A directory that has gone is empty.
+func (s *Server) names(dir string) ([]string, error) {
+	file, err := s.root.Open(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return file.Readdirnames(0)
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -119,7 +120,7 @@ func (b *batches) run(ctx context.Context) {
 		for !b.paused && sleep(ctx, batchTime) {
 			b.paused = true
 			// What was received may end within a record.
-			row, err = b.query("SELECT pg_wal_replay_pause() WHERE pg_last_wal_replay_lsn() + 8192 >= '" + received.String() + "'")
+			row, err = b.query(fmt.Sprintf("SELECT pg_wal_replay_pause() WHERE pg_last_wal_replay_lsn() + %d >= '%s'", wal.PageSize, received))
 			if err != nil {
 				return
 			}

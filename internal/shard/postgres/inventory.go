@@ -126,7 +126,7 @@ func (s *Server) lacksPages(name string, size uint64) bool {
 		return size > 0 && errors.Is(err, fs.ErrNotExist)
 	}
 	defer file.Close()
-	var page [8 << 10]byte
+	var page [pageSize]byte
 	for range size / uint64(len(page)) {
 		if _, err := io.ReadFull(file, page[:]); err != nil || page == [len(page)]byte{} {
 			return true

@@ -36,6 +36,8 @@ type progress struct {
 	// marks counts the node's own marks in the log, and waits the times since
 	// the last one that recovery ran out of WAL with no receiver running.
 	marks, waits int
+	// checkpoints counts those that have ended, and restartpoints.
+	checkpoints int
 	// awaited is the end of what recovery lacked at the last of those times.
 	awaited wal.LSN
 	// trouble is why streaming cannot go on as it is configured, since the last mark.
@@ -160,6 +162,13 @@ func (p *progress) note(pid int, source, text string) {
 			p.trouble = errors.New(text)
 		}
 		return
+	case "checkpointer":
+		if has("point complete:") {
+			p.checkpoints++
+		}
+		if !strings.HasPrefix(text, "PANIC:") {
+			return
+		}
 	case "postmaster":
 		p.readable = p.readable || has("ready to accept read-only connections")
 		p.writable = p.writable || has("ready to accept connections")
@@ -219,7 +228,7 @@ func (r *logReader) exitReason() error {
 
 // routine matches what PostgreSQL says at every start, reload and end of its WAL.
 var routine = regexp.MustCompile(`^(WARNING:  specified neither|LOG:  (parameter "|received SIGHUP|listening on|` +
-	`invalid (record length|magic number)|unexpected pageaddr|entering standby|recovery has paused|fetching timeline))`)
+	`invalid (record length|magic number)|unexpected pageaddr|entering standby|recovery has paused|(check|restart)point starting|recovery restart point|fetching timeline))`)
 
 // relay copies lines to the node's log. In each period it passes a text once,
 // and only so many: a standby retries twenty times a second, and clients can cause any number of errors.

@@ -49,6 +49,8 @@ type process struct {
 	log *logReader
 	// exited is closed once the postmaster has gone.
 	exited chan struct{}
+	// succeeded is set before that.
+	succeeded bool
 	// freezes has a value now and then, while the postmaster stays frozen.
 	freezes chan struct{}
 	// promoted means that it may no longer be a standby.
@@ -62,6 +64,8 @@ type process struct {
 	// retired means that the next Fence restarts it.
 	retired   atomic.Bool
 	inventory atomic.Pointer[inventory]
+	// letters is what its C library knows of letters, once that has been asked.
+	letters atomic.Pointer[string]
 }
 
 // launch starts the postmaster on the configuration as written.
@@ -71,6 +75,8 @@ func (s *Server) launch(programs proven, files inventory, limits map[string]stri
 		return nil, err
 	}
 	cmd := s.command(context.Background(), syscall.SIGQUIT, "postgres", "-D", inherited+dataDir, "--config-file="+inherited+configFile)
+	// With this the postmaster loads the locale itself, so that an upgrade cannot give later backends another.
+	cmd.Env = append(cmd.Env, "LC_ALL=", "LC_CTYPE="+ctypeLocale)
 	cmd.Stderr = log.input
 	p := &process{log: log, exited: make(chan struct{}), freezes: make(chan struct{}), limits: limits, programs: programs}
 	p.inventory.Store(&files)
@@ -83,7 +89,7 @@ func (s *Server) launch(programs proven, files inventory, limits map[string]stri
 		p.Process = cmd.Process
 		if started <- err; err == nil {
 			p.attend()
-			_ = cmd.Wait()
+			p.succeeded = cmd.Wait() == nil
 			close(p.exited)
 		}
 	}()
@@ -176,6 +182,9 @@ func (s *Server) halt(patience time.Duration) {
 	_ = p.Kill()
 	<-p.exited
 	_ = s.Damage() // which keeps the signs in its log
+	if patience > 0 && p.succeeded {
+		_ = s.saveExtents(p) // the one before still holds
+	}
 	s.running.Store(nil)
 	_ = s.endLeftovers(context.Background()) // the next start tries again, and reports
 }

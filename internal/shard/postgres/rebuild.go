@@ -46,7 +46,7 @@ func (s *Server) Discard() error {
 }
 
 func (s *Server) unmark() error {
-	return errors.Join(s.root.RemoveAll(rewindMark), s.syncDir("."))
+	return errors.Join(s.root.RemoveAll(rewindMark), s.sync("."))
 }
 
 // make has a program fill a new directory, which then takes the data directory's place.
@@ -67,7 +67,7 @@ func (s *Server) make(ctx context.Context, program string, args ...string) error
 }
 
 // initOptions sort text by its bytes, which is the fastest order and the only one that no library update can change.
-var initOptions = []string{"--username=postgres", "--no-instructions", "--encoding=UTF8", "--locale=C", "--lc-ctype=C.UTF-8", "--data-checksums"}
+var initOptions = []string{"--username=postgres", "--no-instructions", "--encoding=UTF8", "--locale=C", "--lc-ctype=" + ctypeLocale, "--data-checksums"}
 
 // Init makes a shard's first data directory.
 func (s *Server) Init(ctx context.Context) error {
@@ -107,7 +107,7 @@ func (s *Server) Rewind(ctx context.Context, upstream Upstream) error {
 	if err != nil {
 		return err
 	}
-	if !s.exists(dataDir + "/backup_label") {
+	if !s.exists(labelFile) {
 		return errors.New("pg_rewind found nothing to do")
 	}
 	crashpoint.Reach("rewind-copied")

@@ -56,7 +56,7 @@ func clearRecoveryPoint(file []byte, point wal.LSN) error {
 // starts, as after a rewind or a copy. PostgreSQL 17 and 18 mean to, but look under the wrong name. They then
 // skip the PREPARE record, since its file exists, and the prepared transaction is lost.
 func (s *Server) dropFutureStates(ctx context.Context, c control) error {
-	const stateDir = dataDir + "/pg_twophase"
+	const stateDir = dataDir + "/" + preparedDir
 	files, err := s.list(stateDir)
 	if err != nil || len(files) == 0 || s.Install.Version < 17 {
 		return err
@@ -70,7 +70,7 @@ func (s *Server) dropFutureStates(ctx context.Context, c control) error {
 			err = cmp.Or(err, s.root.Remove(stateDir+"/"+file.Name()))
 		}
 	}
-	return cmp.Or(err, s.syncDir(stateDir))
+	return cmp.Or(err, s.sync(stateDir))
 }
 
 var (
@@ -87,7 +87,7 @@ type checkpoint struct {
 
 // startingCheckpoint returns the one where recovery will start. After a copy or a rewind, that is not the control file's.
 func (s *Server) startingCheckpoint(ctx context.Context, c control) (checkpoint, error) {
-	label, err := s.root.ReadFile(dataDir + "/backup_label")
+	label, err := s.root.ReadFile(labelFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		return parseCheckpoint(c["Latest checkpoint's NextXID"], c["Latest checkpoint's oldestActiveXID"])
 	}

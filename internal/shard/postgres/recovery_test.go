@@ -102,7 +102,7 @@ func TestLostFilesAreDamage(t *testing.T) {
 		check(a.root.Rename(dataDir+"/"+name, "lost"))
 		_, err := a.Fence(a.ctx)
 		if err == nil {
-			_, _ = a.CheckUp(a.ctx)
+			_ = a.CheckUp(a.ctx)
 			check(a.running.Load().log.mark(a.ctx))
 			err = a.Damage()
 		}
@@ -116,7 +116,7 @@ func TestLostFilesAreDamage(t *testing.T) {
 		}
 	}
 	a.fence()
-	must(a.CheckUp(a.ctx))
+	check(a.CheckUp(a.ctx))
 	check(a.Damage())
 }
 
@@ -130,7 +130,7 @@ func TestFileThatReplayMadeAnewIsDamage(t *testing.T) {
 		b.fence()
 		a.sql("TRUNCATE renewed; CREATE TABLE later (v int)")
 		check(b.follow(a, 2))
-		must(b.CheckUp(b.ctx))
+		check(b.CheckUp(b.ctx))
 		check(b.Damage())
 
 		if b.fence(); stopped {
@@ -143,7 +143,7 @@ func TestFileThatReplayMadeAnewIsDamage(t *testing.T) {
 		if b.sql("SELECT count(*) FROM t") == "1001" {
 			t.Fatal("no rows were lost, so this test no longer tests anything")
 		}
-		if _, err := b.CheckUp(b.ctx); !errors.Is(err, ErrDamaged) {
+		if err := b.CheckUp(b.ctx); !errors.Is(err, ErrDamaged) {
 			t.Errorf("stopped %v: the checkup gave %v", stopped, err)
 		}
 		b.Stop(0)
@@ -168,7 +168,7 @@ func TestCopyOfADamagedPrimaryIsRefused(t *testing.T) {
 	}
 	must(query(a.ctx, writer, "INSERT INTO t VALUES (0)"))
 	check(b.follow(a, 2))
-	if _, err := b.CheckUp(b.ctx); !errors.Is(err, ErrDamaged) {
+	if err := b.CheckUp(b.ctx); !errors.Is(err, ErrDamaged) {
 		t.Errorf("after replay had made the file anew, the checkup gave %v", err)
 	}
 }

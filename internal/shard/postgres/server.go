@@ -41,6 +41,7 @@ const (
 	completeDir = "data.new"                 // whole, and about to replace dataDir
 	rewindMark  = "rewinding"                // while this exists, dataDir counts as empty
 	hollowMark  = dataDir + "/sluice_hollow" // says what dataDir has silently lost
+	labelFile   = dataDir + "/backup_label"  // left by a copy or a rewind, until replay begins
 	runDir      = "run"
 	configFile  = "postgresql.conf"
 	accessFile  = "pg_hba.conf"
@@ -89,6 +90,7 @@ type Server struct {
 	log       atomic.Pointer[termLog] // nil unless promoted
 	closePort func()
 	damage    atomic.Pointer[string]
+	extents   extents
 
 	proving sync.Mutex
 	proven  proven
@@ -222,6 +224,13 @@ func (s *Server) Removed() bool { return !s.exists(runDir) }
 // Dial reaches PostgreSQL's local socket, where any role logs in without a password.
 func (s *Server) Dial(ctx context.Context) (net.Conn, error) {
 	return new(net.Dialer).DialContext(ctx, "unix", fmt.Sprintf("/proc/self/fd/%d/%s/.s.PGSQL.%s", s.dir.Fd(), runDir, s.port))
+}
+
+// SocketDSN is how another process logs in as the superuser of a Server with the given Dir and Listen.
+func SocketDSN(dir, listen string) string {
+	_, port, _ := net.SplitHostPort(listen)
+	quote := strings.NewReplacer(`'`, `\'`, `\`, `\\`)
+	return fmt.Sprintf("host='%s' port=%s user=postgres", quote.Replace(filepath.Join(dir, runDir)), port)
 }
 
 // connect logs in to the local PostgreSQL as its superuser, whatever the environment says.

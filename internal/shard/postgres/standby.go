@@ -131,6 +131,9 @@ func (s *Server) start(ctx context.Context, settings map[string]string) (*proces
 	if err != nil {
 		return nil, err
 	}
+	if err := s.measureBeforeReplay(ctx); err != nil {
+		return nil, err
+	}
 	if err := s.forgetPromotion(c); err != nil {
 		return nil, err
 	}
@@ -153,7 +156,12 @@ func (s *Server) start(ctx context.Context, settings map[string]string) (*proces
 	if err != nil {
 		return nil, err
 	}
-	return s.launch(programs, files, limits)
+	p, err := s.launch(programs, files, limits)
+	if err != nil {
+		return nil, err
+	}
+	go s.saveAtCheckpoints(p)
+	return p, nil
 }
 
 // dropSlotFiles removes the slots of an earlier term, which would hold WAL back and admit its standbys.

@@ -51,7 +51,7 @@ func (s *Server) forget(files walFiles, above uint64) error {
 			}
 		}
 	}
-	return s.syncDir(walDir)
+	return s.sync(walDir)
 }
 
 func (s *Server) readHistory(system, timeline uint64) (wal.History, error) {

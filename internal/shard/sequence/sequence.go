@@ -14,6 +14,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/topology"
+	"github.com/sluicedb/sluice/internal/shard/wal"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
@@ -24,13 +25,19 @@ const (
 	retryPause = 20 * time.Millisecond
 )
 
+// Log is a primary's WAL.
+type Log interface {
+	// Sync waits until all that PostgreSQL has logged is durable.
+	Sync(context.Context) error
+	Durable() wal.LSN
+}
+
 // Term is what a primary lends to the Service.
 type Term struct {
 	DataDir string
 	// Dial reaches the local PostgreSQL.
 	Dial func(context.Context) (net.Conn, error)
-	// Sync waits until all that PostgreSQL has logged is durable.
-	Sync func(context.Context) error
+	Log  Log
 	// Leased reports that no later term can have begun.
 	Leased func() bool
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -39,15 +38,7 @@ func hasContents(file string) bool {
 func (j *Injector) isOrphan(ctx context.Context, n health.Node, file string) bool {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
-	config, err := pgconn.ParseConfig("host=127.0.0.1 user=postgres dbname=sluice sslmode=disable")
-	if err != nil {
-		return false
-	}
-	_, port, _ := net.SplitHostPort(n.PostgresAddr)
-	config.DialFunc = func(ctx context.Context, _, _ string) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, "unix", filepath.Join(j.Cluster.NodeDir(n.Name), "postgres/run/.s.PGSQL."+port))
-	}
-	conn, err := pgconn.ConnectConfig(ctx, config)
+	conn, err := pgconn.Connect(ctx, j.Cluster.SocketDSN(n))
 	if err != nil {
 		return false
 	}
