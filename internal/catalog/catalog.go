@@ -17,6 +17,8 @@ package catalog
 import (
 	"slices"
 	"strings"
+
+	"github.com/sluicedb/sluice/internal/shardkey"
 )
 
 // Name is the name of an object within a schema.
@@ -50,7 +52,9 @@ type Catalog struct {
 	Changed bool
 	// Temporary lists the transaction's temporary tables. Like system catalogs they are on shard 0, and are no Relations.
 	Temporary []TemporaryTable
-	Shards    int
+	// Shards counts the shards, and Ranges says which owns a key.
+	Shards int
+	Ranges *shardkey.Ranges
 	// Deferrable says that some constraint is deferrable.
 	Deferrable bool
 	// SharesSequences says that some sequence is Shared.
@@ -112,7 +116,7 @@ func (c *Catalog) WithTemporary(tables []TemporaryTable) *Catalog {
 // New builds a catalog from copies of the contents, and derives the fields that depend on other objects.
 func New(version uint64, shards int, contents Contents) *Catalog {
 	c := &Catalog{
-		Version: version, Shards: shards, prover: contents.Prover,
+		Version: version, Shards: shards, Ranges: shardkey.EvenRanges(shards), prover: contents.Prover,
 		relationNamed: make(map[Name]*Relation, len(contents.Relations)),
 		relationByOID: make(map[uint32]*Relation, len(contents.Relations)),
 		bareNamed:     make(map[string][]*Relation, len(contents.Relations)),

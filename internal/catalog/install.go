@@ -38,6 +38,7 @@ const firstStep = "1_first.sql"
 
 // Site is what the scripts need to know about the shard.
 type Site struct {
+	// Shards is how many the cluster began with. These two count only until the shard has sluice.layout.
 	Shard, Shards int
 	// Token opens the privileged functions, and Password is that of the default role.
 	Token    []byte
@@ -69,7 +70,7 @@ func (in installer) install() error {
 			return fmt.Errorf("a later release of Sluice has upgraded this shard (step %s); run that release", step)
 		}
 	}
-	code := shardkey.SQL(in.Shards) + in.read("sql", namesIn("sql")...)
+	code := in.read("sql/install", "layout.sql") + shardkey.SQL() + in.read("sql", namesIn("sql")...)
 	digest := fmt.Sprintf("%x", sha256.Sum256([]byte(code+strings.Join(steps, " "))))
 	if digest == installed {
 		return nil

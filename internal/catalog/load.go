@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+
+	"github.com/sluicedb/sluice/internal/shardkey"
 )
 
 // format is the version of the descriptions in sluice.objects.
@@ -20,7 +22,8 @@ const ChangesSQL = `SELECT sluice.changes($1::pg_catalog.int8)`
 type changes struct {
 	Format   int
 	Revision uint64
-	Shards   int
+	// Starts has the start of each shard's range.
+	Starts []uint32
 	// Keys lists all objects if any was dropped, and Changed describes those that are new or different.
 	Keys    []string
 	Changed map[string]json.RawMessage
@@ -65,7 +68,8 @@ func (c *Catalog) Apply(encoded []byte, private bool) (*Catalog, error) {
 	}
 	contents := contentsOf(objects)
 	contents.Prover = c.prover
-	next := New(in.Revision, in.Shards, contents)
+	next := New(in.Revision, len(in.Starts), contents)
+	next.Ranges = shardkey.NewRanges(in.Starts)
 	next.objects, next.revision = objects, in.Revision
 	if private {
 		next.Version, next.Private, next.Changed = c.Version, true, true

@@ -22,7 +22,7 @@ import (
 )
 
 // MaxShards is the most shards that a cluster can have.
-const MaxShards = 4096
+const MaxShards = topology.MaxShards
 
 const callStatus = "meta.status"
 

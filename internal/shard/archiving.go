@@ -77,7 +77,7 @@ func (n *node) startArchiving(ctx context.Context, history wal.History) {
 	keep := cmp.Or(n.ArchiveKeep, backup.DefaultKeep)
 	shipper := &backup.Shipper{
 		Dir: n.Archive, Shard: n.Shard, Keep: keep, History: history, Postgres: n.postgres, Log: log,
-		Label: archive.Label{Cluster: clusterID(n.Secret), Shards: len(n.topology.Current().Shards), Replicas: n.size, Postgres: n.postgres.Install.Version},
+		Label: archive.Label{Cluster: clusterID(n.Secret), Shards: n.topology.Current().Founded, Replicas: n.size, Postgres: n.postgres.Install.Version},
 		TakeBase: func(ctx context.Context, name string) (archive.Base, error) {
 			return n.orderBase(ctx, baseRequest{history.Timeline, name})
 		},

@@ -16,7 +16,7 @@ import (
 var errTermOver = errors.New("a later term has begun")
 
 // record returns the watched copy of the shard's record.
-func (n *node) record() topology.Shard { return n.topology.Current().Shards[n.Shard] }
+func (n *node) record() topology.Shard { return n.topology.Current().Record(n.Shard) }
 
 func electionRecord(shard topology.Shard) election.Record {
 	record := election.Record{Term: shard.Term, Served: shard.Served}

@@ -37,9 +37,6 @@ func Sum(canonical []byte) uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
-// Shard returns which of so many shards owns hash.
-func Shard(hash uint64, shards int) int { return int((hash >> 32) * uint64(shards) >> 32) }
-
 // Type is the type of a key column, with domains resolved to their base type.
 type Type struct {
 	// OID is the base type's OID. It is ignored for an enum.

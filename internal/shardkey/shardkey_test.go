@@ -34,7 +34,7 @@ func TestHashesNeverChange(t *testing.T) {
 			t.Errorf("%q as type %d hashes to %x, %v; want %x", c.text, c.oid, hash, ok, c.hash)
 		}
 	}
-	if got := []int{shardkey.Shard(0, 7), shardkey.Shard(0xef2d127de37b942b, 8), shardkey.Shard(1<<64-1, 7)}; !slices.Equal(got, []int{0, 7, 6}) {
+	if got := []int{shardkey.EvenRanges(7).Shard(0), shardkey.EvenRanges(8).Shard(0xef2d127de37b942b), shardkey.EvenRanges(7).Shard(1<<64 - 1)}; !slices.Equal(got, []int{0, 7, 6}) {
 		t.Errorf("shards are %v", got)
 	}
 }
@@ -89,7 +89,8 @@ func open(t *testing.T) database {
 	}
 	// Unusual settings must not matter.
 	setup := `SET DateStyle = 'SQL, DMY'; SET TimeZone = 'Asia/Kolkata'; SET bytea_output = escape;
-		CREATE SCHEMA sluice; CREATE TYPE mood AS ENUM ('sad', 'ok ', 'é');` + shardkey.SQL(7)
+		CREATE SCHEMA sluice; CREATE TYPE mood AS ENUM ('sad', 'ok ', 'é');
+		CREATE FUNCTION sluice.shard_of_hash(v bigint) RETURNS integer RETURN (((v >> 32) & 4294967295) * 7) >> 32;` + shardkey.SQL()
 	if _, err := conn.Exec(t.Context(), setup).ReadAll(); err != nil {
 		t.Fatal(err)
 	}
@@ -147,7 +148,7 @@ func (db database) compare(t *rapid.T, column shardkey.Type, v shardkey.Value) (
 			return read // any shard rejects it
 		}
 		want, shard := binary.BigEndian.Uint64(row[0]), int(binary.BigEndian.Uint32(row[1]))
-		if shardkey.Shard(want, 7) != shard {
+		if shardkey.EvenRanges(7).Shard(want) != shard {
 			t.Fatalf("hash %x is on shard %d in SQL", want, shard)
 		}
 		if got, ok := column.Hash(v); ok {

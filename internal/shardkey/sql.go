@@ -28,18 +28,16 @@ var canonicalSQL = [][2]string{
 //
 //	sluice.key_text(value) text      the canonical text
 //	sluice.key_hash(value) bigint    the hash, with its top bit as the sign
-//	sluice.shard_of(value) integer   the shard, among so many
+//	sluice.shard_of(value) integer   the shard, by sluice.shard_of_hash(bigint), which must exist
 //
 // A domain over an enum must be cast to the enum, or to text.
-func SQL(shards int) string {
+func SQL() string {
 	var b strings.Builder
 	const traits = "LANGUAGE sql STABLE PARALLEL SAFE"
 	// RETURN binds every name now, so search_path cannot change a hash.
 	fmt.Fprintf(&b, `CREATE FUNCTION sluice.text_hash(v text) RETURNS bigint %[1]s
   RETURN coalesce(('x' || encode(substr(sha256(convert_to(v, 'UTF8')), 1, 8), 'hex'))::bit(64)::bigint, 0);
-CREATE FUNCTION sluice.shard_of_hash(v bigint) RETURNS integer %[1]s
-  RETURN ((((v >> 32) & 4294967295) * %[2]d) >> 32)::integer;
-`, traits, shards)
+`, traits)
 	for _, c := range canonicalSQL {
 		fmt.Fprintf(&b, `CREATE FUNCTION sluice.key_text(v %[2]s) RETURNS text %[1]s RETURN %[3]s;
 CREATE FUNCTION sluice.key_hash(v %[2]s) RETURNS bigint %[1]s RETURN sluice.text_hash(sluice.key_text(v));

@@ -65,6 +65,8 @@ type Lookup struct {
 	IDs []txid.ID
 	// Fence durably stops each id without a row from committing on this shard.
 	Fence bool
+	// Shards is how many are asked. If this one has split since, it answers FoundSplit, and all must be asked again.
+	Shards int
 }
 
 // Finding is what one shard has for one id.
@@ -76,6 +78,7 @@ const (
 	FoundCommit
 	FoundFence
 	FoundExpired
+	FoundSplit
 )
 
 // Findings answers Lookup, in the order of its ids.

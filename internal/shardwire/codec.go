@@ -19,7 +19,7 @@ func (r *Request) Append(b []byte) []byte { return r.AppendWith(b, nil) }
 
 // AppendWith implements link.Wordy.
 func (r *Request) AppendWith(b []byte, texts *link.Texts) []byte {
-	b = appendNumbers(b, r.Term, r.Schema, r.Age, uint64(r.Flags), uint64(r.Then), uint64(r.Home), r.HomeTerm)
+	b = appendNumbers(b, r.Term, r.Schema, uint64(r.Shards), r.Age, uint64(r.Flags), uint64(r.Then), uint64(r.Home), r.HomeTerm)
 	b = appendNumbers(b, r.Times.Transaction, r.Times.Statement, uint64(r.LockTimeout), uint64(r.View.Mode))
 	b = appendTimestamps(b, r.Clock, r.View.At, r.View.Floor, r.View.Sure)
 	b = appendAttempt(b, r.Attempt)
@@ -50,7 +50,7 @@ func (r *Request) AppendWith(b []byte, texts *link.Texts) []byte {
 func (r *Request) Decode(payload []byte, texts link.Heard) error {
 	d := decoder{rest: payload}
 	*r = Request{
-		Term: d.number(), Schema: d.number(), Age: d.number(), Flags: Flags(d.number()), Then: Then(d.number()),
+		Term: d.number(), Schema: d.number(), Shards: int(d.number()), Age: d.number(), Flags: Flags(d.number()), Then: Then(d.number()),
 		Home: uint32(d.number()), HomeTerm: d.number(), Times: Times{d.number(), d.number()},
 		LockTimeout: time.Duration(d.number()), Statements: r.Statements[:0],
 	}
@@ -76,10 +76,10 @@ func (r *Request) Decode(payload []byte, texts link.Heard) error {
 	return d.finish()
 }
 
-func (a *Access) bits() [13]*bool {
+func (a *Access) bits() [14]*bool {
 	return [...]*bool{
 		&a.Proved, &a.Traceless, &a.NoCode, &a.Blind, &a.Pointed, &a.Repeatable, &a.Lockless,
-		&a.Keys.All, &a.Skips, &a.Exclusive, &a.Draws, &a.Recalls, &a.Folds,
+		&a.Keys.All, &a.Skips, &a.Exclusive, &a.Draws, &a.Recalls, &a.Folds, &a.Keys.Borders,
 	}
 }
 

@@ -13,6 +13,8 @@ type Request struct {
 	Term uint64
 	// Schema is the version that the statements were planned for. Zero skips the check.
 	Schema uint64
+	// Shards, unless zero, is how many shards the statement is run on in all. A shard that has split since refuses it.
+	Shards int
 	// Clock is the highest timestamp that the gateway has seen.
 	Clock   timestamp.Timestamp
 	Attempt txid.Attempt

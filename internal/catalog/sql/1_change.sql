@@ -30,7 +30,7 @@ BEGIN
   PERFORM sluice.authorize(token);
   UPDATE sluice.schema_version SET version = version + 1, changing = kind, relayed = '[]',
     digest = CASE WHEN kind IN ('block', 'relay') THEN sluice.digest() END;
-  IF :SHARD <> 0 AND (kind = 'block' OR statement <> '') THEN
+  IF sluice.own_shard() <> 0 AND (kind = 'block' OR statement <> '') THEN
     PERFORM sluice.show_identities(CASE WHEN kind <> 'block' THEN statement END);
   END IF;
   PERFORM sluice.show_caches();

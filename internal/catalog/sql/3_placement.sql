@@ -163,8 +163,8 @@ BEGIN
       EXECUTE format('DROP TRIGGER %I ON %s', g.tgname, g.relation);
       CONTINUE;
     END IF;
-    EXECUTE format('CREATE TRIGGER %I AFTER INSERT OR UPDATE ON %s FOR EACH ROW WHEN (sluice.shard_of(NEW.%I::%s) <> :SHARD) EXECUTE FUNCTION sluice.misplaced()',
-      g.tgname, g.relation, g.attname, format_type((sluice.base_type(g.atttypid, -1)).base, -1));
+    EXECUTE format('CREATE TRIGGER %I AFTER INSERT OR UPDATE ON %s FOR EACH ROW WHEN (sluice.shard_of(NEW.%I::%s) <> %s) EXECUTE FUNCTION sluice.misplaced()',
+      g.tgname, g.relation, g.attname, format_type((sluice.base_type(g.atttypid, -1)).base, -1), sluice.own_shard());
     UPDATE pg_trigger SET tgisinternal = true WHERE tgrelid = g.relation AND tgname = g.tgname RETURNING oid INTO guard;
     -- The guard must not stand in the way of ALTER COLUMN.
     DELETE FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid = guard AND deptype = 'n';

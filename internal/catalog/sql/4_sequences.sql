@@ -73,15 +73,18 @@ END $$;
 
 -- The planner puts these bodies in place of the built-in functions, whose OIDs stay. It would not if they were strict.
 -- With an xid, shard 0 takes part in the commit, so a failover cannot give a committed value again.
-CREATE OR REPLACE FUNCTION pg_catalog.nextval(regclass) RETURNS bigint LANGUAGE sql
-  RETURN sluice.next_value($1, NULL);
-DO $$
+CREATE FUNCTION sluice.define_nextval() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  IF :SHARD = 0 THEN
+  IF sluice.own_shard() = 0 THEN
     CREATE OR REPLACE FUNCTION pg_catalog.nextval(regclass) RETURNS bigint LANGUAGE sql
       RETURN CASE WHEN pg_current_xact_id() IS NOT NULL THEN sluice.backend_nextval($1) END;
+  ELSE
+    CREATE OR REPLACE FUNCTION pg_catalog.nextval(regclass) RETURNS bigint LANGUAGE sql
+      RETURN sluice.next_value($1, NULL);
   END IF;
 END $$;
+REVOKE EXECUTE ON FUNCTION sluice.define_nextval FROM PUBLIC;
+SELECT sluice.define_nextval();
 
 CREATE OR REPLACE FUNCTION pg_catalog.setval(regclass, bigint, boolean) RETURNS bigint LANGUAGE sql
   RETURN CASE WHEN pg_current_xact_id() IS NOT NULL THEN sluice.backend_setval($1, $2, $3) END;
@@ -112,8 +115,8 @@ END $$;
 -- Follows each DDL statement. Dummies must never run out.
 CREATE FUNCTION sluice.settle_sequences() RETURNS void LANGUAGE sql AS $$
   SELECT sluice.hide_caches();
-  UPDATE pg_sequence SET seqcycle = true WHERE NOT seqcycle AND :SHARD <> 0;
-  SELECT sluice.hide_identities() WHERE :SHARD <> 0;
+  UPDATE pg_sequence SET seqcycle = true WHERE NOT seqcycle AND sluice.own_shard() <> 0;
+  SELECT sluice.hide_identities() WHERE sluice.own_shard() <> 0;
 $$;
 
 -- A cache would be lost whenever a session changes backends. So CACHE is 1, except while DDL runs, which may copy or change it.
@@ -220,8 +223,8 @@ DECLARE
   s record;
 BEGIN
   PERFORM sluice.authorize(token);
-  FOR s IN SELECT *, value::numeric + :SHARD * seqincrement AS first FROM jsonb_each_text(next) JOIN pg_sequence ON seqrelid = key::regclass LOOP
-    EXECUTE format('ALTER SEQUENCE %s INCREMENT %s %s', s.key, s.seqincrement * :SHARDS, CASE WHEN :SHARD <> 0 THEN 'NO CYCLE' END);
+  FOR s IN SELECT *, value::numeric + sluice.own_shard() * seqincrement AS first FROM jsonb_each_text(next) JOIN pg_sequence ON seqrelid = key::regclass LOOP
+    EXECUTE format('ALTER SEQUENCE %s INCREMENT %s %s', s.key, s.seqincrement * sluice.shard_count(), CASE WHEN sluice.own_shard() <> 0 THEN 'NO CYCLE' END);
     PERFORM setval(s.seqrelid, least(greatest(s.first, s.seqmin), s.seqmax)::bigint, s.first NOT BETWEEN s.seqmin AND s.seqmax);
   END LOOP;
 END $$;
@@ -232,7 +235,7 @@ DECLARE
 BEGIN
   PERFORM sluice.authorize(token);
   FOR s IN SELECT q.* FROM jsonb_array_elements_text(names) name JOIN pg_sequence q ON seqrelid = name::regclass LOOP
-    EXECUTE format('ALTER SEQUENCE %s INCREMENT %s %s', s.seqrelid::regclass, s.seqincrement / :SHARDS, CASE WHEN :SHARD <> 0 THEN 'CYCLE' END);
+    EXECUTE format('ALTER SEQUENCE %s INCREMENT %s %s', s.seqrelid::regclass, s.seqincrement / sluice.shard_count(), CASE WHEN sluice.own_shard() <> 0 THEN 'CYCLE' END);
   END LOOP;
   RETURN sluice.last_values(names, token);
 END $$;

@@ -14,7 +14,7 @@ SELECT part::regclass, name FROM sluice.labels JOIN pg_class t ON t.oid = objoid
   UNION ALL SELECT indexrelid, sluice.size_name(indexrelid) FROM pg_index WHERE indrelid = t.oid) AS parts (part, name)
 WHERE classoid = 'pg_class'::regclass AND label = 'shard key';
 
-CREATE VIEW sluice.sizes AS SELECT :SHARD AS shard,
+CREATE VIEW sluice.sizes AS SELECT sluice.own_shard() AS shard,
   (SELECT jsonb_object_agg(name, pg_relation_size(part)) FROM sluice.spread_storage) AS pg_relation_size,
   (SELECT jsonb_object_agg(name, pg_table_size(part)) FROM sluice.spread_storage) AS pg_table_size,
   (SELECT jsonb_object_agg(name, pg_indexes_size(part)) FROM sluice.spread_storage) AS pg_indexes_size,

@@ -59,7 +59,7 @@ type Config struct {
 	Format Format
 	// Table is the table's name, for errors.
 	Table  string
-	Shards int
+	Ranges *shardkey.Ranges
 	// Columns counts the input's fields. KeyField is the key's index among them, or -1.
 	Columns, KeyField int
 	Key               shardkey.Type
@@ -110,7 +110,7 @@ type lane struct {
 
 // NewRouter returns a Router that sends rows to target.
 func NewRouter(config Config, target Target) (*Router, error) {
-	r := &Router{config: config, target: target, lanes: make([]lane, config.Shards)}
+	r := &Router{config: config, target: target, lanes: make([]lane, config.Ranges.Len())}
 	format := &r.config.Format
 	r.wantsHeader = format.Header || format.Kind == Binary
 	charset, err := charsetOf(format.Encoding)
@@ -289,7 +289,7 @@ func (r *Router) send(hash uint64, data []byte, found row, line int64) error {
 		r.widened = r.prepend(r.widened[:0], data, r.config.FixedValues)
 		data = r.widened
 	}
-	shard := shardkey.Shard(hash, len(r.lanes))
+	shard := r.config.Ranges.Shard(hash)
 	l := &r.lanes[shard]
 	if !l.started {
 		r.start(l)

@@ -49,7 +49,7 @@ func testConfig(kind Kind) Config {
 	if kind == CSV {
 		format = Format{Kind: kind, Delimiter: ',', Quote: '"', Escape: '"', CSVEndMarker: true}
 	}
-	return Config{Format: format, Table: "t", Shards: 8, Columns: 2, Key: shardkey.Type{OID: pgtype.Int8OID, Modifier: -1}}
+	return Config{Format: format, Table: "t", Ranges: shardkey.EvenRanges(8), Columns: 2, Key: shardkey.Type{OID: pgtype.Int8OID, Modifier: -1}}
 }
 
 func feed(config Config, target Target, input []byte, piece int) (*Router, error) {

@@ -19,6 +19,8 @@ type change struct {
 	before, after *catalog.Catalog
 	// locked says that the transaction holds the DDL lock, and unchecked that batches name no schema version.
 	locked, unchecked bool
+	// shards is how many the client's statement set out to reach. Until it has the lock, a split could add one.
+	shards int
 	// makesShell says that the statement creates its table or materialized view without rows.
 	makesShell bool
 	// scope, if set, is what the statement may change, where its tree does not tell.

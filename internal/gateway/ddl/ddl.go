@@ -78,7 +78,7 @@ func (r *Runner) Run(s Statement) (Result, error) {
 	if err := admit(s.Tree); err != nil {
 		return Result{}, err
 	}
-	c := &change{Statement: s, runner: r, before: s.Catalog, after: s.Catalog}
+	c := &change{Statement: s, runner: r, before: s.Catalog, after: s.Catalog, shards: s.Catalog.Shards}
 	if err := c.run(); err != nil {
 		return Result{}, err
 	}

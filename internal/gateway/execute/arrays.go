@@ -10,6 +10,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shardkey"
 )
 
 // longArray is the size, in bytes, from which an array parameter is worth planning for.
@@ -31,13 +32,13 @@ type division struct {
 
 // divide deals out the elements of arrays as those of the key's go. It returns nil
 // unless all are plain lists of one length, and every key can be hashed and is not NULL.
-func (p *params) divide(key *plan.Key, arrays []int, shards int) *division {
+func (p *params) divide(key *plan.Key, arrays []int, ranges *shardkey.Ranges) *division {
 	hashes, ok := p.appendHashes(nil, key)
 	if !ok || len(hashes) == 0 {
 		return nil
 	}
-	d := &division{values: make([][][]byte, shards), hashes: hashes}
-	d.owners, d.targets = deal(hashes, shards)
+	d := &division{values: make([][][]byte, ranges.Len()), hashes: hashes}
+	d.owners, d.targets = deal(hashes, ranges)
 	for shard := range d.values {
 		d.values[shard] = slices.Clone(p.values)
 	}
@@ -46,7 +47,7 @@ func (p *params) divide(key *plan.Key, arrays []int, shards int) *division {
 		if p.valueFormats.Binary(n - 1) {
 			divide = divideBinary
 		}
-		shares := make([][]byte, shards)
+		shares := make([][]byte, ranges.Len())
 		if !isPlainArray(typeAt(p.types, n-1)) || !divide(shares, p.values[n-1], d.owners) {
 			return nil
 		}

@@ -70,7 +70,7 @@ func (e *execution) claim(c *plan.Claim) error {
 func (e *execution) sameShard(rows [][][]byte, deal *plan.Deal) int {
 	shardOf := func(row [][]byte) (int, bool) {
 		hash, ok := deal.Type.Hash(shardkey.Value{Data: row[deal.Column]})
-		return shardkey.Shard(hash, e.run.env.Catalog.Shards), ok
+		return e.run.env.Catalog.Ranges.Shard(hash), ok
 	}
 	first, known := shardOf(rows[0])
 	n := 1

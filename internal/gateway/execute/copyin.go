@@ -14,6 +14,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shardkey"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
@@ -61,7 +62,7 @@ func (r *Run) addCopyIn(j *job, p *plan.CopyIn) error {
 
 func (c *copyIn) planRouting(j *job) (err error) {
 	f, relation := &c.plan.Format, c.relation
-	config := copyin.Config{Table: relation.Name, Shards: 1, KeyField: -1, Columns: len(c.plan.Columns), Format: copyin.Format{
+	config := copyin.Config{Table: relation.Name, Ranges: shardkey.EvenRanges(1), KeyField: -1, Columns: len(c.plan.Columns), Format: copyin.Format{
 		Delimiter: f.Delimiter, Quote: f.Quote, Escape: f.Escape, Null: f.Null, Default: f.Default, Header: f.Header,
 		ForceNull: f.ForceNull, ForceNotNull: f.ForceNotNull, Encoding: f.Encoding,
 	}}
@@ -78,7 +79,7 @@ func (c *copyIn) planRouting(j *job) (err error) {
 	case catalog.Distributed:
 		key := relation.KeyColumn()
 		c.defaulted, config.KeyHasDefault = []*catalog.Column{key}, key.Default != ""
-		config.Shards, config.Key, config.KeyField = len(c.partOf), key.Base, slices.Index(c.plan.Columns, key.Name)
+		config.Ranges, config.Key, config.KeyField = c.run.env.Catalog.Ranges, key.Base, slices.Index(c.plan.Columns, key.Name)
 		if config.KeyField < 0 {
 			config.Filled = []string{key.Name}
 		} else if c.plan.Numbered != nil {

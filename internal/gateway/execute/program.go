@@ -169,7 +169,7 @@ func (e *execution) addStep(step *plan.Step, results pgwire.Formats) (*partSet, 
 	parts.copies = step.Copies
 	var shares *division
 	if key := step.Divided; key != nil {
-		shares = e.run.params.divide(key, []int{key.Param}, e.run.env.Catalog.Shards)
+		shares = e.run.params.divide(key, []int{key.Param}, e.run.env.Catalog.Ranges)
 	}
 	for i, t := range e.targets(step) {
 		if shares != nil {
@@ -195,7 +195,7 @@ func (e *execution) addDealt(step *plan.Step, results pgwire.Formats) (*partSet,
 	if err != nil {
 		return nil, err
 	}
-	owners, targets := deal(hashes, shards)
+	owners, targets := deal(hashes, e.run.env.Catalog.Ranges)
 	if step.Deal.AndRoute {
 		targets = e.run.resolve(&step.Route)
 	} else if len(targets) == 0 {

@@ -89,7 +89,7 @@ func (p *params) appendHashes(hashes []uint64, key *plan.Key) (_ []uint64, ok bo
 
 // resolve returns the shards of a route in ascending order. They are valid until the next call.
 func (r *Run) resolve(route *plan.Route) []target {
-	shards, start := r.env.Catalog.Shards, len(r.hashes)
+	ranges, start := r.env.Catalog.Ranges, len(r.hashes)
 	r.targets = r.targets[:0]
 	everywhere := route.All
 	for i := 0; i < len(route.Keys) && !everywhere; i++ {
@@ -98,12 +98,12 @@ func (r *Run) resolve(route *plan.Route) []target {
 		everywhere = !ok
 	}
 	if everywhere {
-		for shard := range shards {
+		for shard := range ranges.Len() {
 			r.targets = append(r.targets, target{shard, shardwire.Keys{All: true}})
 		}
 		return r.targets
 	}
-	r.targets = appendTargets(r.targets, r.hashes[start:], shards)
+	r.targets = appendTargets(r.targets, r.hashes[start:], ranges)
 	switch {
 	case route.First:
 		if len(r.targets) == 0 || r.targets[0].shard != 0 {
@@ -118,19 +118,24 @@ func (r *Run) resolve(route *plan.Route) []target {
 	return r.targets
 }
 
-// appendTargets sorts hashes, and appends the shards that own them.
-func appendTargets(targets []target, hashes []uint64, shards int) []target {
+// appendTargets sorts hashes, and appends the shards that own them, in ascending order.
+func appendTargets(targets []target, hashes []uint64, ranges *shardkey.Ranges) []target {
 	slices.Sort(hashes)
+	first, previous := len(targets), 0
 	for hashes = slices.Compact(hashes); len(hashes) > 0; {
-		t, n := target{shard: shardkey.Shard(hashes[0], shards)}, 1
-		for n < len(hashes) && shardkey.Shard(hashes[n], shards) == t.shard {
+		t, position, n := target{shard: ranges.Shard(hashes[0])}, ranges.Position(hashes[0]), 1
+		for n < len(hashes) && ranges.Position(hashes[n]) == position {
 			n++
+		}
+		if len(targets) > first && position == previous+1 {
+			t.keys.Borders, targets[len(targets)-1].keys.Borders = true, true
 		}
 		if t.keys.All = n > shardwire.MaxKeys; !t.keys.All {
 			t.keys.Hashes = hashes[:n:n]
 		}
-		targets, hashes = append(targets, t), hashes[n:]
+		targets, hashes, previous = append(targets, t), hashes[n:], position
 	}
+	slices.SortFunc(targets[first:], func(a, b target) int { return a.shard - b.shard })
 	return targets
 }
 

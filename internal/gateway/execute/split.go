@@ -20,7 +20,7 @@ func (e *execution) splitHashes() []uint64 {
 		return nil
 	}
 	if split.Arrays != nil {
-		if e.division = r.params.divide(&split.Keys[0], split.Arrays, r.env.Catalog.Shards); e.division == nil {
+		if e.division = r.params.divide(&split.Keys[0], split.Arrays, r.env.Catalog.Ranges); e.division == nil {
 			return nil
 		}
 		return e.division.hashes
@@ -36,12 +36,12 @@ func (e *execution) splitHashes() []uint64 {
 }
 
 // deal returns the shard of each hash, and the shards that have any.
-func deal(hashes []uint64, shards int) (owners []int, targets []target) {
+func deal(hashes []uint64, ranges *shardkey.Ranges) (owners []int, targets []target) {
 	owners = make([]int, len(hashes))
 	for i, hash := range hashes {
-		owners[i] = shardkey.Shard(hash, shards)
+		owners[i] = ranges.Shard(hash)
 	}
-	return owners, appendTargets(nil, slices.Clone(hashes), shards)
+	return owners, appendTargets(nil, slices.Clone(hashes), ranges)
 }
 
 // addSplit appends an INSERT for each shard's rows or, if need be, for each run of consecutive rows on one shard.
@@ -50,7 +50,7 @@ func (e *execution) addSplit() (*partSet, error) {
 		return e.addDivided()
 	}
 	r, split := e.run, e.query.Split
-	owners, targets := deal(e.hashes, r.env.Catalog.Shards)
+	owners, targets := deal(e.hashes, r.env.Catalog.Ranges)
 	parts, byRuns := e.newParts(owners), e.needsRuns()
 	var shares [][]int
 	shareOf := map[int]int{}

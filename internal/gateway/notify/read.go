@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -22,7 +23,7 @@ var readSQL = `WITH new AS (
 		UNION ALL SELECT * FROM sluice.notifications WHERE term <= $1::int8
 			AND xid >= pg_snapshot_xmin($2::pg_snapshot) AND NOT pg_visible_in_snapshot(xid, $2::pg_snapshot)
 	), heard AS (SELECT * FROM new WHERE channel IN (SELECT json_array_elements_text($3::json)))
-	SELECT json_build_object('Term', sluice.told(3), 'Snapshot', pg_current_snapshot(), 'TooMany', too_many, 'Rows', CASE WHEN NOT too_many THEN
+	SELECT json_build_object('Shards', sluice.shard_count(), 'Term', sluice.told(3), 'Snapshot', pg_current_snapshot(), 'TooMany', too_many, 'Rows', CASE WHEN NOT too_many THEN
 		(SELECT json_agg(json_build_object('Session', session, 'Seq', seq, 'Sent', (extract(epoch FROM sent) * 1e6)::int8, 'Channel', channel, 'Payload', payload)) FROM heard) END)
 	FROM (SELECT coalesce(sum(octet_length(payload) + ` + strconv.Itoa(overhead) + `), 0) > ` + strconv.Itoa(maxBacklog) + ` FROM heard) AS size (too_many)`
 
@@ -48,6 +49,8 @@ func (r row) sender() sender { return sender{int64(r.Session), int64(r.Seq)} }
 // sender is a transaction as sluice.outcomes names it.
 type sender struct{ Session, Seq int64 }
 
+var errSplit = errors.New("a shard has been split")
+
 type reader struct {
 	txns   *txn.Manager
 	shards int
@@ -64,11 +67,15 @@ func (r *reader) read(ctx context.Context, channels []string) ([]Notification, e
 	names, _ := json.Marshal(append([]string{}, channels...)) // cannot fail
 	answers, err := askAll[struct {
 		position
+		Shards  int
 		TooMany bool
 		Rows    []row
 	}](t, r.shards, readSQL, func(shard int) []byte {
 		if r.seen == nil {
 			return pgwire.TextBind(never, never+":"+never+":", "[]")
+		}
+		if shard >= len(r.seen) { // a new shard starts without notifications
+			return pgwire.TextBind("0", "1:1:", string(names))
 		}
 		return pgwire.TextBind(r.seen[shard].Term, r.seen[shard].Snapshot, string(names))
 	})
@@ -77,6 +84,10 @@ func (r *reader) read(ctx context.Context, channels []string) ([]Notification, e
 	for _, a := range answers {
 		if rows, seen = append(rows, a.Rows...), append(seen, a.position); a.TooMany {
 			err = errBacklog
+		}
+		if a.Shards > r.shards {
+			r.shards = a.Shards
+			return nil, errSplit
 		}
 	}
 	if err == nil {

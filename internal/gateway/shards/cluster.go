@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,13 +46,19 @@ type Link struct {
 	addr string
 }
 
+// peer is what a Cluster has for one shard.
+type peer struct {
+	links   [lanes]atomic.Pointer[Link]
+	lookups lookupQueue
+}
+
 // Cluster is a gateway's view of the shards.
 type Cluster struct {
 	topology *topology.Client
 	key      secret.Secret
-	links    [][lanes]atomic.Pointer[Link]
 	dialing  singleflight.Group
-	lookups  []*lookupQueue // by shard
+	// peers is by shard. It only grows, under mu.
+	peers atomic.Pointer[[]*peer]
 
 	mu    sync.Mutex
 	clock timestamp.Timestamp
@@ -59,18 +66,37 @@ type Cluster struct {
 
 // New returns a Cluster with no links yet. The topology must have loaded.
 func New(t *topology.Client, key secret.Secret) *Cluster {
-	c := &Cluster{topology: t, key: key, links: make([][lanes]atomic.Pointer[Link], len(t.Current().Shards))}
-	for shard := range c.Count() {
-		send := func(batch shardwire.Lookup) (shardwire.Findings, error) { return c.lookUp(shard, batch) }
-		c.lookups = append(c.lookups, &lookupQueue{send: send})
-	}
+	c := &Cluster{topology: t, key: key}
+	c.peers.Store(new([]*peer))
+	c.Grow(t.Current().Settled())
 	return c
+}
+
+// Grow notes that the cluster has at least so many shards. A catalog may tell that before the topology does.
+func (c *Cluster) Grow(count int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	peers := slices.Clip(*c.peers.Load())
+	for shard := len(peers); shard < count; shard++ {
+		send := func(batch shardwire.Lookup) (shardwire.Findings, error) { return c.lookUp(shard, batch) }
+		peers = append(peers, &peer{lookups: lookupQueue{send: send}})
+	}
+	c.peers.Store(&peers)
+}
+
+// peer takes a shard that some catalog has named.
+func (c *Cluster) peer(shard int) *peer {
+	if shard >= c.Count() {
+		c.Grow(shard + 1)
+	}
+	return (*c.peers.Load())[shard]
 }
 
 // Run follows the topology until ctx ends.
 func (c *Cluster) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed := c.topology.Changed()
+		c.Grow(c.topology.Current().Settled())
 		c.closeLinks(c.deposed)
 		select {
 		case <-changed:
@@ -81,9 +107,9 @@ func (c *Cluster) Run(ctx context.Context) {
 }
 
 func (c *Cluster) closeLinks(unwanted func(shard int, l *Link) bool) {
-	for shard := range c.links {
+	for shard, p := range *c.peers.Load() {
 		for lane := range lanes {
-			if l := c.links[shard][lane].Load(); l != nil && unwanted(shard, l) {
+			if l := p.links[lane].Load(); l != nil && unwanted(shard, l) {
 				l.Close()
 			}
 		}
@@ -95,12 +121,12 @@ func (c *Cluster) deposed(shard int, l *Link) bool {
 	return !ok || term != l.Term || addr != l.addr
 }
 
-// Count returns the number of shards.
-func (c *Cluster) Count() int { return len(c.links) }
+// Count returns the number of shards. It may lag behind a split.
+func (c *Cluster) Count() int { return len(*c.peers.Load()) }
 
 // Linked returns the link to a shard's primary, or nil if none is open.
 func (c *Cluster) Linked(shard int, lane Lane) *Link {
-	l := c.links[shard][lane].Load()
+	l := c.peer(shard).links[lane].Load()
 	if l == nil {
 		return nil
 	}
@@ -158,12 +184,12 @@ func (c *Cluster) Link(ctx context.Context, shard int, lane Lane) (*Link, error)
 
 func (c *Cluster) dial(shard int, lane Lane, addr string, term uint64) <-chan singleflight.Result {
 	return c.dialing.DoChan(fmt.Sprint(shard, lane, term), func() (any, error) {
-		slot := &c.links[shard][lane]
+		slot := &c.peer(shard).links[lane]
 		old := slot.Load()
 		if old != nil && old.Term >= term && old.Err() == nil {
 			return nil, nil
 		}
-		conn, direct, err := dialPrimary(addr, c.topology.Current().Shards[shard].Members, c.key)
+		conn, direct, err := dialPrimary(addr, c.topology.Current().Record(shard).Members, c.key)
 		if err != nil {
 			return nil, err
 		}
@@ -182,7 +208,7 @@ func (c *Cluster) dial(shard int, lane Lane, addr string, term uint64) <-chan si
 func (c *Cluster) install(shard int, lane Lane, old, l *Link) {
 	l.KeepHeard()
 	// Checking after the store leaves no gap in which Run could miss the link.
-	if !c.links[shard][lane].CompareAndSwap(old, l) || c.deposed(shard, l) {
+	if !c.peer(shard).links[lane].CompareAndSwap(old, l) || c.deposed(shard, l) {
 		l.Close()
 	}
 }

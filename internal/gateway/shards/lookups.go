@@ -19,6 +19,8 @@ type question struct {
 	ctx   context.Context
 	id    txid.ID
 	fence bool
+	// shards is how many are asked.
+	shards int
 	// findings has room for one from each shard.
 	findings chan shardwire.Finding
 }
@@ -61,7 +63,7 @@ func (l *lookupQueue) take() (batch []*question) {
 	for _, q := range l.waiting {
 		switch {
 		case q.ctx.Err() != nil:
-		case batch == nil || q.fence == batch[0].fence && len(batch) < shardwire.MaxLookup:
+		case batch == nil || q.fence == batch[0].fence && q.shards == batch[0].shards && len(batch) < shardwire.MaxLookup:
 			batch = append(batch, q)
 		default:
 			rest = append(rest, q)
@@ -74,7 +76,7 @@ func (l *lookupQueue) take() (batch []*question) {
 
 // ask answers the whole batch, or returns it.
 func (l *lookupQueue) ask(batch []*question) (unanswered []*question) {
-	lookup := shardwire.Lookup{Fence: batch[0].fence}
+	lookup := shardwire.Lookup{Fence: batch[0].fence, Shards: batch[0].shards}
 	for _, q := range batch {
 		lookup.IDs = append(lookup.IDs, q.id)
 	}

@@ -81,19 +81,24 @@ func (c *Cluster) Outcome(ctx context.Context, id txid.ID) (Outcome, error) {
 
 // poll asks every shard, and returns as soon as their findings prove an outcome, or all have answered.
 func (c *Cluster) poll(ctx context.Context, id txid.ID, fence bool) (Outcome, error) {
-	q := &question{ctx: ctx, id: id, fence: fence, findings: make(chan shardwire.Finding, c.Count())}
-	for _, queue := range c.lookups {
-		queue.add(q)
+	peers := *c.peers.Load()
+	q := &question{ctx: ctx, id: id, fence: fence, shards: len(peers), findings: make(chan shardwire.Finding, len(peers))}
+	for _, p := range peers {
+		p.lookups.add(q)
 	}
 	var tally Tally
-	for range c.Count() {
+	for range peers {
 		select {
 		case finding := <-q.findings:
+			if finding == shardwire.FoundSplit {
+				c.Grow(len(peers) + 1)
+				return c.poll(ctx, id, fence)
+			}
 			tally.Add(finding)
 		case <-ctx.Done():
 			return "", context.Cause(ctx)
 		}
-		if outcome := tally.Outcome(c.Count()); outcome != "" {
+		if outcome := tally.Outcome(len(peers)); outcome != "" {
 			return outcome, nil
 		}
 	}

@@ -46,9 +46,10 @@ func (c *Cluster) ReadAny(ctx context.Context, s shardwire.Statement) (shardwire
 		rows shardwire.Rows
 		err  error
 	}
-	answers := make(chan answer, c.Count())
+	count := c.Count()
+	answers := make(chan answer, count)
 	for shard, wait := 0, headStart; ; shard, wait = shard+1, min(2*wait, time.Second) {
-		if shard < c.Count() {
+		if shard < count {
 			go func() {
 				rows, _, err := c.Read(ctx, shard, shardwire.Request{Statements: []shardwire.Statement{s}})
 				answers <- answer{rows, err}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/gateway/shards"
 	"github.com/sluicedb/sluice/internal/gateway/txn/attempt"
+	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
@@ -71,7 +72,7 @@ func (t *Txn) link(b *Batch) error {
 	for _, parts := range [][]Statement{b.Statements, b.Later} {
 		for i := range parts {
 			shard := parts[i].Shard
-			if shard < 0 || shard >= cluster.Count() {
+			if shard < 0 || shard >= topology.MaxShards {
 				return sqlerr.New(sqlerr.CodeInternal, "there is no shard %d", shard)
 			}
 			if cluster.Linked(shard, lane) == nil && !slices.Contains(missing, shard) {

@@ -137,7 +137,7 @@ func (c *Client) Fetch(ctx context.Context) (*Map, error) {
 	return new(Map).with(all), nil
 }
 
-// Read returns a shard's record as it was at some moment during the call.
+// Read returns a shard's record as it was at some moment during the call. The shard that the next split would make has one too.
 func (c *Client) Read(ctx context.Context, shard int) (Shard, error) {
 	return call[Shard](ctx, c, callRead, shard)
 }

@@ -13,7 +13,9 @@ type Map struct {
 	Revision int64
 	// Replicas is the number of members that each shard should have.
 	Replicas int
-	// Shards has an entry for every shard, also for one that no member has joined.
+	// Founded is how many shards the cluster began with.
+	Founded int
+	// Shards has an entry for every shard, also for one that no member has joined or that a split is still making.
 	Shards   []Shard
 	Gateways []Gateway
 }
@@ -30,6 +32,7 @@ type Shard struct {
 	Served uint64 `json:"served,omitempty"`
 	// Members are sorted by name. There are fewer than Replicas until all have registered.
 	Members []Member `json:"members"`
+	Origin  Origin   `json:"origin,omitzero"`
 	// Revision identifies this version of the record, for Swap.
 	Revision int64 `json:"revision,omitempty"`
 }
@@ -64,6 +67,14 @@ func (s Shard) Member(name string) (Member, bool) {
 	return Member{}, false
 }
 
+// Record returns a shard's record, or the zero one if there is no such shard.
+func (m *Map) Record(shard int) Shard {
+	if shard < 0 || shard >= len(m.Shards) {
+		return Shard{}
+	}
+	return m.Shards[shard]
+}
+
 // Primary returns the link address of a shard's primary, if it has one, and the shard's term.
 func (m *Map) Primary(shard int) (addr string, term uint64, ok bool) {
 	if shard < 0 || shard >= len(m.Shards) {
@@ -85,17 +96,24 @@ type changes struct {
 	Metas []string `json:"metas"`
 }
 
-// Layout is the size of a cluster, fixed when it first starts.
+// Layout is the size of a cluster when it first starts. Splits add shards beyond it.
 type Layout struct {
 	Shards   int `json:"shards"`
 	Replicas int `json:"replicas"`
 }
 
 func (m *Map) with(c changes) *Map {
-	next := &Map{Revision: c.Revision, Replicas: c.Layout.Replicas, Shards: make([]Shard, c.Layout.Shards), Gateways: m.Gateways}
+	count := max(c.Layout.Shards, len(m.Shards))
+	for i := range c.Shards {
+		count = max(count, i+1)
+	}
+	next := &Map{Revision: c.Revision, Replicas: c.Layout.Replicas, Founded: c.Layout.Shards, Shards: make([]Shard, count), Gateways: m.Gateways}
 	copy(next.Shards, m.Shards)
 	for i, s := range c.Shards {
 		next.Shards[i] = s
+	}
+	if count > 0 && next.Shards[count-1].Origin.Stage == Abandoned {
+		next.Shards = next.Shards[:count-1]
 	}
 	if c.Gateways != nil {
 		next.Gateways = c.Gateways

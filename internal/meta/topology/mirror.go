@@ -75,6 +75,12 @@ func (m *mirror) watermark(shard int) uint32 {
 	return m.watermarks[shard]
 }
 
+func (m *mirror) origin(shard int) Origin {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.shards[shard].Origin
+}
+
 // await returns the changes after a revision, waiting for one until ctx ends.
 func (m *mirror) await(ctx context.Context, since int64) changes {
 	for {

@@ -69,7 +69,7 @@ func (s *Server) Run(ctx context.Context) error {
 	for ; ctx.Err() == nil; time.Sleep(retryDelay) {
 		_, err := store.Update(ctx, s.store, keyLayout, func(stored *Layout, revision int64) (bool, error) {
 			if revision != 0 && *stored != s.layout {
-				return false, Refusal(fmt.Sprintf("the cluster has %d shards of %d members, and cannot start with %d of %d",
+				return false, Refusal(fmt.Sprintf("the cluster began with %d shards of %d members, and cannot start with %d of %d",
 					stored.Shards, stored.Replicas, s.layout.Shards, s.layout.Replicas))
 			}
 			*stored = s.layout
@@ -104,6 +104,9 @@ func (s *Server) swap(ctx context.Context, r swapRequest) (answer swapReply, err
 		if matches && r.Next.Term < stored.Term {
 			return false, Refusal("a shard's term cannot go back")
 		}
+		if r.Shard >= s.layout.Shards && r.Next.Origin.Stage == "" {
+			return false, noShard(r.Shard)
+		}
 		*stored = storedShard{r.Next, r.Writer}
 		stored.Revision = 0
 		return matches, nil
@@ -115,6 +118,8 @@ func (s *Server) register(ctx context.Context, r registerRequest) (Shard, error)
 	return s.updateShard(ctx, r.Shard, func(stored *storedShard, _ int64) (bool, error) {
 		_, known := stored.Member(r.Member.Name)
 		switch {
+		case !s.exists(r.Shard, stored.Origin):
+			return false, noShard(r.Shard)
 		case r.Member.Name == "" || r.Member.Addr == "":
 			return false, Refusal("a member needs a name and an address")
 		case known:
@@ -130,7 +135,7 @@ func (s *Server) register(ctx context.Context, r registerRequest) (Shard, error)
 }
 
 func (s *Server) updateShard(ctx context.Context, shard int, change func(*storedShard, int64) (bool, error)) (Shard, error) {
-	if err := s.checkShard(shard); err != nil {
+	if err := s.checkShard(ctx, shard); err != nil {
 		return Shard{}, err
 	}
 	record, err := store.Update(ctx, s.store, keyShard+strconv.Itoa(shard), change)
@@ -146,13 +151,6 @@ func decodeShard(r store.Record) (Shard, error) {
 	return shard, err
 }
 
-func (s *Server) checkShard(shard int) error {
-	if shard < 0 || shard >= s.layout.Shards {
-		return Refusal(fmt.Sprintf("there is no shard %d: the cluster has shards 0 to %d", shard, s.layout.Shards-1))
-	}
-	return nil
-}
-
 // putGateway keeps a gateway without an address to mean that it was forgotten.
 func (s *Server) putGateway(ctx context.Context, gateway Gateway) (struct{}, error) {
 	_, err := store.Update(ctx, s.store, keyGateway+gateway.Name, func(stored *Gateway, revision int64) (bool, error) {
@@ -165,8 +163,12 @@ func (s *Server) putGateway(ctx context.Context, gateway Gateway) (struct{}, err
 
 // publishWatermark may answer from the mirror: watermarks only rise, so a stale one is merely low.
 func (s *Server) publishWatermark(ctx context.Context, r watermarkRequest) (uint32, error) {
-	if err := s.checkShard(r.Shard); err != nil {
+	count, err := s.count(ctx)
+	if err != nil {
 		return 0, err
+	}
+	if r.Shard < 0 || r.Shard >= count {
+		return 0, noShard(r.Shard)
 	}
 	if s.mirror.watermark(r.Shard) < r.Issued {
 		_, err := store.Update(ctx, s.store, keyWatermark+strconv.Itoa(r.Shard), func(stored *uint32, _ int64) (bool, error) {
@@ -179,7 +181,7 @@ func (s *Server) publishWatermark(ctx context.Context, r watermarkRequest) (uint
 		}
 	}
 	lowest := r.Issued
-	for shard := range s.layout.Shards {
+	for shard := range count {
 		if shard != r.Shard {
 			lowest = min(lowest, s.mirror.watermark(shard))
 		}

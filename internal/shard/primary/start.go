@@ -112,7 +112,7 @@ func (t *term) install() error {
 	if err != nil {
 		return err
 	}
-	site := catalog.Site{Shard: t.config.Shard, Shards: len(cluster.Shards), Token: t.token, Password: t.config.Secret.Password("sluice")}
+	site := catalog.Site{Shard: t.config.Shard, Shards: cluster.Founded, Token: t.token, Password: t.config.Secret.Password("sluice")}
 	return catalog.Install(t.ctx, t.db, site)
 }
 

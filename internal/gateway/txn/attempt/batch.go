@@ -41,6 +41,8 @@ type Batch struct {
 	Statements []Statement
 	// Schema is the catalog version that they were planned for. Zero skips the check.
 	Schema uint64
+	// Shards is for a statement that must reach all shards, and names no Schema; see shardwire.Request.
+	Shards int
 	// Flags may hold shardwire.Bulk, Large, Deferrable, ChangesSchema and SessionLocks.
 	Flags shardwire.Flags
 	// Times is for statements that may ask a shard for the time.

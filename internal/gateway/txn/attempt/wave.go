@@ -214,7 +214,7 @@ func (a *Attempt) sendWave() {
 	flags := r.Flags&(shardwire.Bulk|shardwire.Large) | a.waitFlags(r)
 	for _, c := range w.calls {
 		req := &c.request
-		req.Schema, req.Times, req.Flags = r.Schema, r.Times, flags|a.importFlag(c)
+		req.Schema, req.Shards, req.Times, req.Flags = r.Schema, r.Shards, r.Times, flags|a.importFlag(c)
 		req.View = a.viewFor(c)
 		if w.last || !c.stream.branch {
 			req.Flags |= shardwire.Whole

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/bits"
 	"strconv"
+	"sync/atomic"
 
 	"github.com/sluicedb/sluice/internal/shardkey"
 	"github.com/sluicedb/sluice/internal/tools/client"
@@ -24,6 +25,11 @@ const plainShards = 8
 type Layout struct {
 	System string `json:"system"`
 	Shards int    `json:"shards"`
+	// Starts has the start of each shard's range. Without it the ranges are even.
+	Starts []uint32 `json:"starts,omitempty"`
+
+	// ranges is made when first needed.
+	ranges atomic.Value
 }
 
 // ShardOf returns the shard of a bigint key, which must not be negative.
@@ -31,8 +37,15 @@ func (l *Layout) ShardOf(key int64) int {
 	if l.System == Citus {
 		return min(int((hashInt8(key)^1<<31)/uint32(min(1<<32/uint64(l.Shards), 1<<32-1))), l.Shards-1)
 	}
+	ranges, made := l.ranges.Load().(*shardkey.Ranges)
+	if !made {
+		if ranges = shardkey.EvenRanges(l.Shards); l.Starts != nil {
+			ranges = shardkey.NewRanges(l.Starts)
+		}
+		l.ranges.Store(ranges)
+	}
 	var text [20]byte
-	return shardkey.Shard(shardkey.Sum(strconv.AppendInt(text[:0], key, 10)), l.Shards)
+	return ranges.Shard(shardkey.Sum(strconv.AppendInt(text[:0], key, 10)))
 }
 
 // hashInt8 is PostgreSQL's hashint8: the last round of Bob Jenkins's lookup3 on one word.
@@ -59,14 +72,20 @@ func Discover(ctx context.Context, servers client.Servers) (*Layout, error) {
 		if err != nil {
 			return nil, fmt.Errorf("counting the shards: %w", err)
 		}
-		layout := &Layout{Sluice, int(result.Int())}
+		layout := &Layout{System: Sluice, Shards: int(result.Int())}
+		// Release 0.1.0 has no such table, and no splits. Any other failure shows in the comparison.
+		if result, err := conn.Query("SELECT unnest(starts) FROM sluice.layout"); err == nil {
+			for _, row := range result.Rows {
+				layout.Starts = append(layout.Starts, uint32(row.Int(0)))
+			}
+		}
 		return layout, layout.compare(conn, "sluice.shard_of(g)", func(key int64) int64 { return int64(layout.ShardOf(key)) })
 	}
 	result, err := conn.Query("SELECT current_setting('citus.shard_count') FROM pg_extension WHERE extname = 'citus'")
 	if err != nil || len(result.Rows) == 0 {
-		return &Layout{PostgreSQL, plainShards}, err
+		return &Layout{System: PostgreSQL, Shards: plainShards}, err
 	}
-	layout := &Layout{Citus, int(result.Int())}
+	layout := &Layout{System: Citus, Shards: int(result.Int())}
 	return layout, layout.compare(conn, "hashint8(g)", func(key int64) int64 { return int64(int32(hashInt8(key))) })
 }
 
