@@ -15,61 +15,59 @@ CREATE FUNCTION sluice.backend_setval(regclass, bigint, boolean) RETURNS bigint 
 CREATE FUNCTION sluice.dblink_connect(text, text) RETURNS text LANGUAGE c STRICT AS '$libdir/dblink', 'dblink_connect';
 CREATE FUNCTION sluice.dblink_disconnect(text) RETURNS text LANGUAGE c STRICT AS '$libdir/dblink', 'dblink_disconnect';
 CREATE FUNCTION sluice.dblink_connections() RETURNS text[] LANGUAGE c AS '$libdir/dblink', 'dblink_get_connections';
-CREATE FUNCTION sluice.dblink(text, text) RETURNS SETOF record LANGUAGE c STRICT AS '$libdir/dblink', 'dblink_record';
+CREATE FUNCTION sluice.dblink_exec(text, text) RETURNS text LANGUAGE c STRICT AS '$libdir/dblink', 'dblink_exec';
 
--- Gets up to so many values from shard 0, as {first, step, count}. Only whoever may use the sequence can have drawn the dummy.
-CREATE FUNCTION sluice.fetch_values(target regclass, dummy bigint, wanted bigint) RETURNS bigint[] LANGUAGE plpgsql SECURITY DEFINER
-  SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
+-- Gets a value from shard 0. Only whoever may use the sequence can have drawn the dummy. To a statement that has drawn
+-- many, the node gives a run of values, which is kept in a setting until the statement ends, as {next, step, count, statement}.
+-- PL/pgSQL compiles each expression that it reaches anew in every transaction, so the usual way has few, and no query.
+CREATE FUNCTION sluice.fetch_value(target regclass, dummy bigint) RETURNS bigint LANGUAGE plpgsql STRICT SECURITY DEFINER
+  SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  question text := format('%s %s', wanted, target);
-  answer text;
-BEGIN
-  IF currval(target) IS DISTINCT FROM dummy THEN
-    RAISE insufficient_privilege USING MESSAGE = 'permission denied for sequence ' || target;
-  END IF;
-  -- A copy that does not cycle has been lent values of its own. The gateway numbers a new column again.
-  IF NOT (pg_sequence_parameters(target)).cycle_option OR EXISTS (SELECT FROM sluice.schema_version WHERE changing IS NOT NULL) THEN
-    RETURN ARRAY[dummy, 0, 1];
-  END IF;
-  IF ('sluice' = ANY (sluice.dblink_connections())) IS NOT TRUE THEN
-    PERFORM sluice.dblink_connect('sluice', 'host=/proc/self/cwd/pg_stat_tmp port=1 user=sluice');
-  END IF;
-  -- The node answers NULL every so often, since older releases of dblink cannot be cancelled while they wait.
-  WHILE answer IS NULL LOOP
-    SELECT a.answer INTO answer FROM sluice.dblink('sluice', question) AS a (answer text);
-    question := 'wait';
-  END LOOP;
-  RETURN answer;
--- A cancel leaves its question unanswered on the connection, and dblink then fails with an internal error.
-EXCEPTION WHEN connection_exception OR query_canceled OR internal_error THEN
-  IF 'sluice' = ANY (sluice.dblink_connections()) THEN
-    PERFORM sluice.dblink_disconnect('sluice');
-  END IF;
-  IF SQLSTATE = '57014' THEN
-    RAISE;
-  END IF;
-  RAISE serialization_failure USING MESSAGE = 'PostgreSQL lost its connection to the shard node';
-END $$;
-
--- nextval on a shard other than 0. A statement that has drawn many values fetches an eighth as many at once,
--- and keeps them in a setting until it ends, as {next, step, count, drawn, statement}.
-CREATE FUNCTION sluice.next_value(target regclass, dummy bigint) RETURNS bigint LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-  setting text := 'sluice_drawn.s' || target::oid;
   statement bigint := date_part('epoch', backend_statement_timestamp()) * 1000000;
-  kept bigint[] := nullif(current_setting(setting, true), '');
+  run bigint[] := nullif(current_setting('sluice_drawn.s' || target::oid::text, true), '');
+  unused text;
 BEGIN
-  IF target IS NULL THEN
-    RETURN NULL;
-  ELSIF kept[5] IS DISTINCT FROM statement THEN
-    kept := ARRAY[0, 0, 0, 0, statement];
+  IF (run[4] = statement AND run[3] > 0) IS NOT TRUE THEN
+    IF currval(target) <> dummy THEN
+      RAISE insufficient_privilege USING MESSAGE = 'permission denied for sequence ' || target;
+    ELSIF NOT (pg_sequence_parameters(target)).cycle_option THEN
+      RETURN dummy; -- this copy has been lent values of its own
+    ELSIF pg_current_xact_id_if_assigned() IS NOT NULL THEN
+      PERFORM FROM sluice.schema_version WHERE changing IS NOT NULL;
+      IF FOUND THEN
+        RETURN dummy; -- the gateway numbers a new column again
+      END IF;
+    END IF;
+    BEGIN
+      IF ('sluice' = ANY (sluice.dblink_connections())) IS NOT TRUE THEN
+        PERFORM sluice.dblink_connect('sluice', 'host=/proc/self/cwd/pg_stat_tmp port=1 user=sluice');
+      END IF;
+      run := sluice.dblink_exec('sluice', statement::text || ' ' || target::text);
+      -- The node answers with no values every so often, since older releases of dblink cannot be cancelled while they wait.
+      WHILE run[1] IS NULL LOOP
+        run := sluice.dblink_exec('sluice', 'wait');
+      END LOOP;
+    -- A cancel leaves its question unanswered on the connection, and dblink then fails with an internal error.
+    EXCEPTION WHEN connection_exception OR query_canceled OR internal_error THEN
+      IF 'sluice' = ANY (sluice.dblink_connections()) THEN
+        PERFORM sluice.dblink_disconnect('sluice');
+      END IF;
+      IF SQLSTATE = '57014' THEN
+        RAISE;
+      END IF;
+      RAISE serialization_failure USING MESSAGE = 'PostgreSQL lost its connection to the shard node';
+    END;
+    IF run[3] = 1 THEN
+      RETURN run[1];
+    END IF;
   END IF;
-  IF kept[3] = 0 THEN
-    kept := sluice.fetch_values(target, coalesce(dummy, sluice.backend_nextval(target)), greatest(1, kept[4] / 8)) || kept[4:5];
-  END IF;
-  setting := set_config(setting, ARRAY[kept[1] + least(kept[3] - 1, 1) * kept[2], kept[2], kept[3] - 1, kept[4] + 1, statement]::text, true);
-  RETURN kept[1];
+  unused := set_config('sluice_drawn.s' || target::oid::text, ARRAY[run[1] + least(run[3] - 1, 1) * run[2], run[2], run[3] - 1, statement]::text, true);
+  RETURN run[1];
 END $$;
+
+-- nextval on a shard other than 0. An identity brings its own dummy.
+CREATE FUNCTION sluice.next_value(target regclass, dummy bigint) RETURNS bigint LANGUAGE sql
+  RETURN sluice.fetch_value(target, coalesce(dummy, sluice.backend_nextval(target)));
 
 -- The planner puts these bodies in place of the built-in functions, whose OIDs stay. It would not if they were strict.
 -- With an xid, shard 0 takes part in the commit, so a failover cannot give a committed value again.
@@ -111,6 +109,9 @@ BEGIN
   RETURN first || ARRAY(SELECT sluice.backend_nextval(target) FROM pg_sequence_parameters(target) s, generate_series(1,
     least(wanted - 1, div(CASE WHEN s.increment > 0 THEN s.maximum_value ELSE s.minimum_value END::numeric - first, s.increment))::integer));
 END $$;
+
+-- It then reads the position of their WAL record from the sequence's page.
+CREATE FUNCTION sluice.raw_page(text, bigint) RETURNS bytea LANGUAGE c STRICT AS '$libdir/pageinspect', 'get_raw_page_1_9';
 
 -- Follows each DDL statement. Dummies must never run out.
 CREATE FUNCTION sluice.settle_sequences() RETURNS void LANGUAGE sql AS $$

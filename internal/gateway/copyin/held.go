@@ -11,7 +11,17 @@ import (
 const (
 	maxHeldBytes = 8 << 20
 	maxHeldRows  = 50_000
+	// numberedRows are few enough that the shards are still busy with the last when the next are ready.
+	numberedRows = 16_000
 )
+
+// Numberer is a Target that may be able to give defaults without ending the round.
+type Numberer interface {
+	// Numbers reports whether Number is worth trying.
+	Numbers() bool
+	// Number is Defaults in mid-round, or returns nil. It never gets the input's last row.
+	Number(rows int) []Computed
+}
 
 // need is what PostgreSQL must compute before a row can be sent.
 type need byte
@@ -39,6 +49,11 @@ type heldRow struct {
 }
 
 func (r *Router) hold(data []byte, h heldRow) error {
+	if n := len(r.held.rows); len(r.held.data) >= maxHeldBytes || n >= maxHeldRows || n == numberedRows && r.numberer() != nil {
+		if err := r.releaseBy(r.numberer()); err != nil {
+			return err
+		}
+	}
 	h.line = r.line
 	if h.need == needsKey {
 		h.key.value = bytes.Clone(h.key.value)
@@ -46,17 +61,23 @@ func (r *Router) hold(data []byte, h heldRow) error {
 		h.key.value = nil
 	}
 	r.held.data, r.held.rows = append(r.held.data, data...), append(r.held.rows, h)
-	if len(r.held.data) < maxHeldBytes && len(r.held.rows) < maxHeldRows {
-		return nil
+	return nil
+}
+
+func (r *Router) numberer() Numberer {
+	if n, ok := r.target.(Numberer); ok && n.Numbers() {
+		return n
 	}
-	return r.release()
+	return nil
 }
 
 // release has PostgreSQL compute what the held rows need, and sends them.
-func (r *Router) release() error {
+func (r *Router) release() error { return r.releaseBy(nil) }
+
+func (r *Router) releaseBy(numberer Numberer) error {
 	data, rows := r.held.data, r.held.rows
 	r.held.data, r.held.rows = data[:0], rows[:0]
-	computed, err := r.compute(rows)
+	computed, err := r.compute(rows, numberer)
 	if err != nil {
 		return err
 	}
@@ -89,7 +110,7 @@ func (r *Router) release() error {
 }
 
 // compute returns, for each kind of need, the answers in the order of the rows.
-func (r *Router) compute(rows []heldRow) (computed [needsDefaults + 1][]Computed, err error) {
+func (r *Router) compute(rows []heldRow, numberer Numberer) (computed [needsDefaults + 1][]Computed, err error) {
 	var keys [][]byte
 	defaults := 0
 	for _, h := range rows {
@@ -98,6 +119,11 @@ func (r *Router) compute(rows []heldRow) (computed [needsDefaults + 1][]Computed
 		}
 		if h.need == needsDefaults || h.filled {
 			defaults++
+		}
+	}
+	if numberer != nil && len(keys) == 0 && defaults > 0 {
+		if computed[needsDefaults] = numberer.Number(defaults); computed[needsDefaults] != nil {
+			return computed, nil
 		}
 	}
 	if r.open && len(keys)+defaults > 0 {

@@ -30,6 +30,7 @@ type copyIn struct {
 	copies bool
 	// defaulted are the columns whose defaults the Router may ask for.
 	defaulted []*catalog.Column
+	numbering numbering
 
 	// partOf maps a shard to its part in the open round.
 	partOf    []int

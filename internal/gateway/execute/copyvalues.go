@@ -44,6 +44,7 @@ func (c *copyIn) Defaults(rows int) ([]copyin.Computed, error) {
 			hash = "sluice.key_hash(c0::pg_catalog.text)"
 		}
 	}
+	c.numbering.allowed = true // or else this fails the COPY
 	return c.evaluate(c.defaulted, hash, rows)
 }
 
@@ -96,12 +97,36 @@ func (c *copyIn) evaluate(columns []*catalog.Column, hash string, rows int) (com
 	sql := fmt.Sprintf("SELECT %s, %s FROM (SELECT %s FROM pg_catalog.generate_series(1, $1::pg_catalog.int4) OFFSET 0) defaults"+
 		" WHERE (SELECT pg_catalog.pg_current_xact_id() IS NOT NULL)",
 		hash, strings.Join(outer, ", "), strings.Join(inner, ", "))
+	var table valueTable
+	table.reset(rows, len(columns))
 	err = c.ask(sql, []argument{{value: strconv.AppendInt(nil, int64(rows), 10)}}, results, c.plan.Effect, c.plan.Access.Traces(), func(row [][]byte) {
-		result := copyin.Computed{Hash: parseHash(row[0])}
-		for _, value := range row[1:] {
-			result.Values = append(result.Values, bytes.Clone(value))
-		}
-		computed = append(computed, result)
+		table.add(parseHash(row[0]), row[1:])
 	})
-	return computed, err
+	return table.rows, err
+}
+
+// valueTable holds computed rows in a few allocations.
+type valueTable struct {
+	rows   []copyin.Computed
+	values [][]byte
+	bytes  []byte
+}
+
+func (t *valueTable) reset(rows, columns int) {
+	const usualSize = 8
+	t.rows = slices.Grow(t.rows[:0], rows)
+	t.values = slices.Grow(t.values[:0], rows*columns)
+	t.bytes = slices.Grow(t.bytes[:0], rows*columns*usualSize)
+}
+
+// add copies the values.
+func (t *valueTable) add(hash uint64, values [][]byte) {
+	for _, value := range values {
+		if value != nil {
+			t.bytes = append(t.bytes, value...)
+			value = t.bytes[len(t.bytes)-len(value):]
+		}
+		t.values = append(t.values, value)
+	}
+	t.rows = append(t.rows, copyin.Computed{Hash: hash, Values: t.values[len(t.values)-len(values):]})
 }

@@ -101,15 +101,31 @@ func (c *Client) Primary(shard int) (addr string, term uint64, ok bool) {
 	return c.Current().Primary(shard)
 }
 
-// CallPrimary makes a call on a shard's primary. A paused one never answers, so the call ends with its term.
+// CallPrimary makes a call on a shard's primary.
 func (c *Client) CallPrimary(ctx context.Context, shard int, method string, request, response any) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tenure, err := c.Tenure(ctx, shard)
+	if err != nil {
+		return err
+	}
+	return c.dialer.Call(tenure, tenure.Addr, method, request, response)
+}
+
+// Tenure is a context for what is asked of a primary. A paused one never answers, so it ends with that one's term.
+type Tenure struct {
+	context.Context
+	Addr string
+}
+
+// Tenure returns that of a shard's present primary. It also ends with ctx.
+func (c *Client) Tenure(ctx context.Context, shard int) (*Tenure, error) {
 	seen := c.watched.Load()
 	addr, term, ok := seen.Primary(shard)
 	if !ok {
-		return errors.New("it has no primary")
+		return nil, errors.New("it has no primary")
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	go func() {
 		defer cancel()
 		for {
@@ -124,7 +140,7 @@ func (c *Client) CallPrimary(ctx context.Context, shard int, method string, requ
 			}
 		}
 	}()
-	return c.dialer.Call(ctx, addr, method, request, response)
+	return &Tenure{ctx, addr}, nil
 }
 
 // Fetch returns one meta node's copy of the topology, without Run.

@@ -3,20 +3,16 @@ package sequence
 import (
 	"context"
 	"sync"
+
+	"github.com/sluicedb/sluice/internal/draw"
 )
 
 // maxBatch is the most values in one fetch.
 const maxBatch = 1 << 16
 
-// drawn is what one request got: at least one value, or an error.
-type drawn struct {
-	values []int64
-	err    error
-}
-
 type request struct {
 	count  int
-	answer chan drawn
+	answer func(draw.Answer)
 }
 
 // batcher keeps one fetch under way for each sequence. A request never joins a
@@ -31,9 +27,9 @@ type batcher struct {
 	waiting map[string][]request
 }
 
-// ask requests up to count values.
-func (b *batcher) ask(name string, count int) <-chan drawn {
-	r := request{min(max(count, 1), maxBatch), make(chan drawn, 1)}
+// ask requests up to count values. answer is called once, and must not block.
+func (b *batcher) ask(name string, count int, answer func(draw.Answer)) {
+	r := request{min(max(count, 1), maxBatch), answer}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	queue, running := b.waiting[name]
@@ -41,7 +37,6 @@ func (b *batcher) ask(name string, count int) <-chan drawn {
 	if !running {
 		go b.serve(name)
 	}
-	return r.answer
 }
 
 func (b *batcher) serve(name string) {
@@ -53,7 +48,7 @@ func (b *batcher) serve(name string) {
 		values, err := b.fetch(b.ctx, name, min(total, maxBatch))
 		for len(batch) > 0 && (len(values) > 0 || err != nil) {
 			n := min(batch[0].count, len(values))
-			batch[0].answer <- drawn{values[:n], err}
+			batch[0].answer(draw.Answer{Values: values[:n], Err: err})
 			batch, values = batch[1:], values[n:]
 		}
 	}

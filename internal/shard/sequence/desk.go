@@ -7,29 +7,30 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
-	"github.com/jackc/pgx/v5/pgtype"
 
+	"github.com/sluicedb/sluice/internal/draw"
 	"github.com/sluicedb/sluice/internal/socket"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
 const (
-	// The socket is where sluice.fetch_values looks for it. Only PostgreSQL's user can enter that directory, and copies leave out its contents.
+	// The socket is where sluice.fetch_value looks for it. Only PostgreSQL's user can enter that directory, and copies leave out its contents.
 	socketDir  = "pg_stat_tmp"
 	socketName = ".s.PGSQL.1"
 	// maxSilence is how long a backend may wait before it is let to look for a cancel.
 	maxSilence = 50 * time.Millisecond
-	// maxQuestion is far above a count and a quoted name.
+	// maxQuestion is far above a number and a quoted name.
 	maxQuestion = 4096
+	// A statement gets this share of what it has had already, so that it leaves at most that many unused.
+	aheadShare = 8
 )
 
 // openDesk answers the local backends, in as much of PostgreSQL's protocol as dblink needs.
-// A query is "COUNT NAME", or "wait" to go on waiting. Its one value is {first, step, count}, or NULL for "not yet".
+// A query is "STATEMENT NAME", or "wait" to go on waiting. Its command tag is {first,step,count}, or {} for "not yet".
 func openDesk(ctx context.Context, dataDir string, values *batcher) error {
 	// The directory's own path may be too long for a socket.
 	dir, err := os.Open(filepath.Join(dataDir, socketDir))
@@ -80,7 +81,7 @@ func converse(wire *pgproto3.Backend, values *batcher) error {
 	wire.Send(&pgproto3.AuthenticationOk{})
 	wire.Send(&pgproto3.ParameterStatus{Name: "client_encoding", Value: "UTF8"})
 	wire.Send(&pgproto3.BackendKeyData{SecretKey: make([]byte, 4)})
-	var pending <-chan drawn
+	v := visitor{values: values, answers: make(chan draw.Answer, 1), silence: time.NewTimer(maxSilence), given: map[string]int{}}
 	for {
 		wire.Send(&pgproto3.ReadyForQuery{TxStatus: 'I'})
 		if err := wire.Flush(); err != nil {
@@ -91,27 +92,56 @@ func converse(wire *pgproto3.Backend, values *batcher) error {
 		if !ok {
 			return errors.Join(err, errors.New("expected a query"))
 		}
-		number, name, _ := strings.Cut(query.String, " ")
-		if count, err := strconv.Atoi(number); err == nil {
-			pending = values.ask(name, count)
+		if statement, name, asks := strings.Cut(query.String, " "); asks {
+			v.ask(statement, name)
 		}
-		select {
-		case got := <-pending:
-			reply(wire, got)
-		case <-time.After(maxSilence):
-			sendValue(wire, nil)
-		}
+		wire.Send(v.await())
 	}
 }
 
-func reply(wire *pgproto3.Backend, got drawn) {
-	if got.err != nil {
-		e := sqlerr.From(got.err)
-		wire.Send(&pgproto3.ErrorResponse{Severity: "ERROR", Code: e.Code, Message: e.Message})
-		return
+// visitor is one backend at the desk.
+type visitor struct {
+	values  *batcher
+	answers chan draw.Answer
+	silence *time.Timer
+	// name is the sequence that it asked for last, and waiting says that it has not had the answer.
+	name    string
+	waiting bool
+	// given counts each sequence's values that the statement has had.
+	statement string
+	given     map[string]int
+}
+
+func (v *visitor) ask(statement, name string) {
+	if statement != v.statement {
+		v.statement = statement
+		clear(v.given)
 	}
-	step, count := firstRun(got.values)
-	sendValue(wire, fmt.Appendf(nil, "{%d,%d,%d}", got.values[0], step, count))
+	if v.waiting {
+		v.answers = make(chan draw.Answer, 1) // the last question was cancelled, and its values are too old
+	}
+	v.name, v.waiting = name, true
+	answers := v.answers
+	v.values.ask(name, v.given[name]/aheadShare, func(got draw.Answer) { answers <- got })
+}
+
+func (v *visitor) await() pgproto3.BackendMessage {
+	v.silence.Reset(maxSilence)
+	defer v.silence.Stop()
+	var got draw.Answer
+	select {
+	case got = <-v.answers:
+		v.waiting = false
+	case <-v.silence.C:
+		return &pgproto3.CommandComplete{CommandTag: []byte("{}")}
+	}
+	if got.Err != nil {
+		e := sqlerr.From(got.Err)
+		return &pgproto3.ErrorResponse{Severity: "ERROR", Code: e.Code, Message: e.Message}
+	}
+	step, count := firstRun(got.Values)
+	v.given[v.name] += count
+	return &pgproto3.CommandComplete{CommandTag: fmt.Appendf(nil, "{%d,%d,%d}", got.Values[0], step, count)}
 }
 
 // firstRun measures the evenly spaced values at the start. Others that drew at the same time may have broken the series.
@@ -124,10 +154,4 @@ func firstRun(values []int64) (step int64, count int) {
 		count++
 	}
 	return step, count
-}
-
-func sendValue(wire *pgproto3.Backend, value []byte) {
-	wire.Send(&pgproto3.RowDescription{Fields: []pgproto3.FieldDescription{{Name: []byte("answer"), DataTypeOID: pgtype.TextOID, DataTypeSize: -1, TypeModifier: -1}}})
-	wire.Send(&pgproto3.DataRow{Values: [][]byte{value}})
-	wire.Send(&pgproto3.CommandComplete{CommandTag: []byte("SELECT 1")})
 }

@@ -9,9 +9,11 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/draw"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/shard/wal"
@@ -19,9 +21,8 @@ import (
 )
 
 const (
-	method = "sequence.draw"
 	// patience outlasts a failover of shard 0. It also ends a deadlock with DDL that holds the sequence there.
-	patience   = 3 * time.Second
+	patience   = draw.Patience
 	retryPause = 20 * time.Millisecond
 )
 
@@ -46,37 +47,23 @@ type Term struct {
 type Service struct {
 	Shard    int
 	Topology *topology.Client
+	Dialer   *link.Dialer
 
 	source atomic.Pointer[batcher]
+
+	mu     sync.Mutex
+	tenure *topology.Tenure
 }
 
-type question struct {
-	Name  string
-	Count int
-}
-
-// answer has values, or an error that asking again would not mend.
-type answer struct {
-	Values []int64
-	Error  *sqlerr.Error
-}
-
-// Register makes mux deliver other shards' questions to s.
+// Register makes mux deliver other nodes' questions to s.
 func (s *Service) Register(mux *link.Mux) {
-	link.HandleCall(mux, method, func(ctx context.Context, q question) (answer, error) {
+	draw.Handle(mux, func(q draw.Question, reply func(draw.Answer)) {
 		source := s.source.Load()
 		if source == nil {
-			return answer{}, errors.New("this node is not the primary of shard 0")
+			reply(draw.Answer{Err: errors.New("this node is not the primary of shard 0")})
+			return
 		}
-		select {
-		case got := <-source.ask(q.Name, q.Count):
-			if e, ok := errors.AsType[*sqlerr.Error](got.err); ok {
-				return answer{Error: e}, nil
-			}
-			return answer{Values: got.values}, got.err
-		case <-ctx.Done():
-			return answer{}, ctx.Err()
-		}
+		source.ask(q.Name, q.Count, reply)
 	})
 }
 
@@ -97,21 +84,34 @@ func (s *Service) Start(ctx context.Context, term Term) error {
 
 func (s *Service) askShardZero(ctx context.Context, name string, count int) ([]int64, error) {
 	for deadline := time.Now().Add(patience); ; time.Sleep(retryPause) {
-		a, err := s.call(ctx, question{name, count})
-		switch {
-		case err == nil && a.Error != nil:
-			return nil, a.Error
-		case err == nil:
-			return a.Values, nil
-		case ctx.Err() != nil || time.Now().After(deadline):
-			return nil, sqlerr.New(sqlerr.CodeRestart, "shard 0 gave no value of sequence %s: %v", name, err)
+		got := s.call(ctx, draw.Question{Name: name, Count: count})
+		if _, final := errors.AsType[*sqlerr.Error](got.Err); final || got.Err == nil {
+			return got.Values, got.Err
+		}
+		if ctx.Err() != nil || time.Now().After(deadline) {
+			return nil, sqlerr.New(sqlerr.CodeRestart, "shard 0 gave no value of sequence %s: %v", name, got.Err)
 		}
 	}
 }
 
-func (s *Service) call(ctx context.Context, q question) (a answer, err error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	err = s.Topology.CallPrimary(ctx, 0, method, q, &a)
-	return a, err
+func (s *Service) call(ctx context.Context, q draw.Question) draw.Answer {
+	tenure, err := s.shardZero(ctx)
+	if err != nil {
+		return draw.Answer{Err: err}
+	}
+	conn, err := s.Dialer.Conn(tenure, tenure.Addr)
+	if err != nil {
+		return draw.Answer{Err: err}
+	}
+	return draw.Ask(tenure, conn, q)
+}
+
+// shardZero returns the tenure of shard 0's primary. One serves all draws, until it or ctx ends.
+func (s *Service) shardZero(ctx context.Context) (_ *topology.Tenure, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.tenure == nil || s.tenure.Err() != nil {
+		s.tenure, err = s.Topology.Tenure(ctx, 0)
+	}
+	return s.tenure, err
 }

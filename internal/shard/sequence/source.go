@@ -2,6 +2,7 @@ package sequence
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"net"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"github.com/sluicedb/sluice/internal/draw"
 	"github.com/sluicedb/sluice/internal/shard/wal"
 	"github.com/sluicedb/sluice/internal/socket"
 	"github.com/sluicedb/sluice/internal/sqlerr"
@@ -18,8 +20,6 @@ import (
 const (
 	// sourceBackends is how many sequences can be drawn from at one moment.
 	sourceBackends = 4
-
-	codeExhausted = "2200H"
 )
 
 // source draws from shard 0's sequences.
@@ -53,19 +53,19 @@ func openSource(ctx context.Context, term Term) (*source, error) {
 // draw returns values that no later primary can give again. Of PostgreSQL's errors, only
 // exhaustion is final: a sequence that is locked or missing may belong to DDL that is committing.
 func (s *source) draw(ctx context.Context, name string, count int) (values []int64, err error) {
-	var next string
+	var header []byte
 	var batch pgx.Batch
 	batch.Queue(`SELECT sluice.draw_values($1::text::regclass, $2)`, name, count).
 		QueryRow(func(row pgx.Row) error { return row.Scan(&values) })
-	batch.Queue(`SELECT pg_current_wal_insert_lsn()::text`).
-		QueryRow(func(row pgx.Row) error { return row.Scan(&next) })
+	batch.Queue(`SELECT substr(sluice.raw_page($1, 0), 1, 8)`, name).
+		QueryRow(func(row pgx.Row) error { return row.Scan(&header) })
 	err = s.db.SendBatch(ctx, &batch).Close()
-	if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.Code == codeExhausted {
+	if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.Code == draw.CodeExhausted {
 		return nil, sqlerr.New(e.Code, "%s", e.Message)
 	} else if err != nil {
 		return nil, errors.New(err.Error())
 	}
-	if err := s.awaitDurable(ctx, next); err != nil {
+	if err := s.awaitDurable(ctx, header); err != nil {
 		return nil, err
 	}
 	if !s.Leased() {
@@ -74,12 +74,12 @@ func (s *source) draw(ctx context.Context, name string, count int) (values []int
 	return values, nil
 }
 
-// awaitDurable waits for all the WAL before the given position. One record covers 32 values, but nothing in
-// a sequence shows which record that is: after setval has gone back, a new one can look just like a durable one.
-func (s *source) awaitDurable(ctx context.Context, next string) error {
-	position, err := wal.ParseLSN(next)
-	if err != nil || wal.EndBefore(position) <= s.Log.Durable() {
-		return err
+// awaitDurable waits for the last WAL record of a sequence, given the start of its page. One record covers 32 values.
+// Only the page shows which record that is: after setval has gone back, a new one can look just like a durable one.
+func (s *source) awaitDurable(ctx context.Context, header []byte) error {
+	high, low := binary.NativeEndian.Uint32(header), binary.NativeEndian.Uint32(header[4:])
+	if wal.LSN(high)<<32|wal.LSN(low) <= s.Log.Durable() {
+		return nil
 	}
 	return s.Log.Sync(ctx)
 }

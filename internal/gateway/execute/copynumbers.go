@@ -1,0 +1,103 @@
+package execute
+
+import (
+	"encoding/binary"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/draw"
+	"github.com/sluicedb/sluice/internal/gateway/copyin"
+	"github.com/sluicedb/sluice/internal/gateway/shards"
+	"github.com/sluicedb/sluice/internal/shardkey"
+)
+
+// numbering lets a long COPY take its serial values from shard 0's node, while the shards go on copying.
+// The transaction itself draws for the first rows, which checks the role's rights, and for the last, which sets currval.
+type numbering struct {
+	allowed, failed bool
+	table           valueTable
+}
+
+var (
+	onlyDraws    = regexp.MustCompile(`^(sluice\.|pg_catalog\.)?nextval\('([^']|'')*'::regclass\)$`)
+	integerSizes = map[uint32]int{pgtype.Int2OID: 2, pgtype.Int4OID: 4, pgtype.Int8OID: 8}
+)
+
+// Numbers implements copyin.Numberer. The node cannot reach a sequence that the transaction has made or changed.
+func (c *copyIn) Numbers() bool {
+	cat := c.run.env.Catalog
+	if c.numbering.failed || cat.Changed || len(c.defaulted) == 0 {
+		return false
+	}
+	for i, column := range c.defaulted {
+		shares := slices.ContainsFunc(c.defaulted[:i], func(other *catalog.Column) bool { return other.Sequence == column.Sequence })
+		if shares || integerSizes[column.Type] == 0 || !onlyDraws.MatchString(column.Default) || cat.RelationByOID(column.Sequence) == nil {
+			return false
+		}
+	}
+	return true
+}
+
+// Number implements copyin.Numberer. After any trouble the transaction draws the rest, and meets the error if there is one.
+func (c *copyIn) Number(rows int) []copyin.Computed {
+	if !c.numbering.allowed {
+		return nil
+	}
+	columns := make([][]int64, len(c.defaulted))
+	for i, column := range c.defaulted {
+		if columns[i] = c.draw(column, rows); columns[i] == nil {
+			c.numbering.failed = true
+			return nil
+		}
+	}
+	table, isBinary := &c.numbering.table, c.plan.Format.Binary
+	table.reset(rows, len(columns))
+	keyed := !c.copies && c.defaulted[0] == c.relation.KeyColumn()
+	values := make([][]byte, len(columns))
+	for row := range rows {
+		for i, column := range c.defaulted {
+			values[i] = appendInteger(values[i][:0], columns[i][row], column.Type, isBinary)
+		}
+		var hash uint64
+		if keyed {
+			hash, _ = c.defaulted[0].Base.Hash(shardkey.Value{Data: values[0], Binary: isBinary}) // it fits its type
+		}
+		table.add(hash, values)
+	}
+	return table.rows
+}
+
+// draw returns so many values that fit the column, or nil.
+func (c *copyIn) draw(column *catalog.Column, count int) (values []int64) {
+	env := &c.run.env
+	name := env.Catalog.RelationByOID(column.Sequence).QualifiedName()
+	for len(values) < count {
+		l := c.run.x.cluster.Linked(0, shards.Short)
+		if l == nil {
+			return nil
+		}
+		got := draw.Ask(env.Context, l.Conn, draw.Question{Name: name, Count: count - len(values)})
+		if got.Err != nil {
+			return nil
+		}
+		values = append(values, got.Values...)
+	}
+	spare := 64 - 8*integerSizes[column.Type]
+	if slices.ContainsFunc(values, func(v int64) bool { return v<<spare>>spare != v }) {
+		return nil
+	}
+	return values
+}
+
+func appendInteger(b []byte, v int64, oid uint32, isBinary bool) []byte {
+	if !isBinary {
+		return strconv.AppendInt(b, v, 10)
+	}
+	var whole [8]byte
+	binary.BigEndian.PutUint64(whole[:], uint64(v))
+	return append(b, whole[8-integerSizes[oid]:]...)
+}
