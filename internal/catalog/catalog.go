@@ -62,6 +62,8 @@ type Catalog struct {
 	// Hidden and HiddenFootprint are what any statement may do through the checks of domains.
 	Hidden          Effects
 	HiddenFootprint Footprint
+	// DomainsStore says that one of them may write rows, or store anything else.
+	DomainsStore bool
 	// HiddenOnZero says that one of them uses shard 0's tables, as it may while no table is spread.
 	HiddenOnZero bool
 	// UnfitDomain, if not nil, has a check that shards cannot run.

@@ -21,6 +21,8 @@ type Effects struct {
 	Draws, Recalls bool
 	// Holds says that it may take a lock that is on no row, and that lasts only as long as the shard's branch.
 	Holds bool
+	// Excludes says that this may be a lock on a whole table.
+	Excludes bool
 	// Traces says that it may leave something on its backend that outlasts the transaction.
 	Traces bool
 	// Unbounded says that it may use or lock something that no Footprint can list, and AnyTable that this may be any table.
@@ -42,12 +44,23 @@ func (e *Effects) Add(other Effects) {
 	e.Draws = e.Draws || other.Draws
 	e.Recalls = e.Recalls || other.Recalls
 	e.Holds = e.Holds || other.Holds
+	e.Excludes = e.Excludes || other.Excludes
 	e.Traces = e.Traces || other.Traces
 	e.Unbounded = e.Unbounded || other.Unbounded
 	e.AnyTable = e.AnyTable || other.AnyTable
 	e.Notices = e.Notices || other.Notices
 	e.Code = e.Code || other.Code
 	e.Folds = e.Folds || other.Folds
+}
+
+// WritesRows reports whether code with these effects and that footprint may change rows.
+func (e Effects) WritesRows(footprint Footprint) bool {
+	for _, touch := range footprint {
+		if touch&Writes != 0 {
+			return true
+		}
+	}
+	return e.Writes && e.AnyTable
 }
 
 // Touch is a set of the ways to use a relation's rows.

@@ -139,5 +139,6 @@ func (c *Catalog) deriveHidden() {
 			c.UnfitDomain = t
 		}
 	}
+	c.DomainsStore = c.Hidden.Stores || c.Hidden.WritesRows(c.HiddenFootprint)
 	c.Hidden.Varies = false // a check changes no value
 }

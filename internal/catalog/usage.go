@@ -93,7 +93,8 @@ func (c *Catalog) dynamicReach() Reach {
 func (c *Catalog) usage(code *routine.Code, types []uint32) Usage {
 	u := Usage{DDL: code.DDL, Dynamic: code.Dynamic != "", Sets: code.Sets, Syntax: code.Syntax}
 	u.Effects = Effects{
-		Writes: code.Writes, Notices: code.Notices, Holds: code.LocksTables, Unbounded: code.LocksTables || code.DDL,
+		Writes: code.Writes, Notices: code.Notices, Holds: code.LocksTables,
+		Excludes: code.LocksTables || code.DDL, Unbounded: code.LocksTables || code.DDL,
 		Varies: code.SystemColumns || code.Samples != nil || slices.ContainsFunc(code.ClockTexts, func(t routine.ClockText) bool { return t.Type != "text" }),
 		// A write may use any default.
 		Clock:  code.Writes || code.ClockKeywords || c.mayCastToTime(code),

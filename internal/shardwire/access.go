@@ -25,6 +25,8 @@ type Access struct {
 	Exclusive bool
 	// Lockless says that it takes no lock but by writing rows and checking foreign keys, and that Draws is right. It counts without Proved too.
 	Lockless bool
+	// Shares says that it keeps nobody from a whole table, and that Locks is complete. It counts without Proved too.
+	Shares bool
 	// Draws says that the statement may call nextval or setval, and Recalls currval or lastval.
 	Draws, Recalls bool
 	// Folds says that a plan may hold a result that can change, so that none may be used again.

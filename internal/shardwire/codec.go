@@ -76,10 +76,10 @@ func (r *Request) Decode(payload []byte, texts link.Heard) error {
 	return d.finish()
 }
 
-func (a *Access) bits() [14]*bool {
+func (a *Access) bits() [15]*bool {
 	return [...]*bool{
 		&a.Proved, &a.Traceless, &a.NoCode, &a.Blind, &a.Pointed, &a.Repeatable, &a.Lockless,
-		&a.Keys.All, &a.Skips, &a.Exclusive, &a.Draws, &a.Recalls, &a.Folds, &a.Keys.Borders,
+		&a.Keys.All, &a.Skips, &a.Exclusive, &a.Draws, &a.Recalls, &a.Folds, &a.Keys.Borders, &a.Shares,
 	}
 }
 

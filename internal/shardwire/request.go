@@ -208,6 +208,12 @@ func (s *Statement) Pins() bool {
 	return s.Changes() && s.Access.Proved && s.Access.Pointed && !s.Access.Blind && s.Access.Row != 0
 }
 
+// Rereads reports whether s may take further snapshots as it goes, as each query of a volatile function does at READ COMMITTED.
+func (s *Statement) Rereads() bool { return s.Effect == RunsCode || !s.Access.NoCode }
+
+// HidesLocks reports whether only PostgreSQL can tell which locks s takes.
+func (s *Statement) HidesLocks() bool { return s.Changes() && !s.Access.Proved && !s.Access.Lockless }
+
 // Turn returns the row for which s queues, or zero. A Blind statement that is not
 // Proved may name an advisory lock in place of a row.
 func (s *Statement) Turn() Row {

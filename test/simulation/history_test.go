@@ -70,8 +70,6 @@ type result struct {
 	sent, shown int
 	// planned is the schema version that it was planned for, and altered that at which its table had last changed.
 	planned, altered uint64
-	// final says that its trip has not ended the transaction with an error.
-	final bool
 	// fetched says that it comes from a cursor, which was opened before the results ahead of it.
 	fetched bool
 }

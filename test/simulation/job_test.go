@@ -108,7 +108,7 @@ func (b *branch) runShared() {
 	b.backend = nil
 	if b.Result.Again {
 		b.rows, b.Result.Outputs, b.Result.Empty = nil, 0, nil
-	} else if r := b.readResults(b.rows)[0]; r.op != nil {
+	} else if r := b.readResults(b.rows)[0]; r.op != nil && r.op.verb == read {
 		b.cache[r.op.row] = cached{r, b.Job.Stamp}
 	}
 }
@@ -126,7 +126,7 @@ func (b *branch) recall() bool {
 	s := &b.Job.Statements[0]
 	o := b.opOf(s)
 	c := b.cache[o.row]
-	if c.result == nil || c.planned != b.Request.Schema || !b.core.Ledger.Untouched(&s.Access, c.stamp) {
+	if c.result == nil || o.verb != read || c.planned != b.Request.Schema || !b.core.Ledger.Untouched(&s.Access, c.stamp) {
 		return false
 	}
 	r := &result{op: o, by: b.tries[b.Request.Attempt], saw: c.saw, planned: c.planned, altered: b.db.schema(o.row.table)}

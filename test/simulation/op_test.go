@@ -112,15 +112,16 @@ func (o *op) access() shardwire.Access {
 		a.Refers = shardwire.Table(uint32(accounts))
 	}
 	a.Lockless = a.Proved && a.Locks == 0
+	a.Shares = !o.utility()
 	return a
 }
 
 func (o *op) statement() attempt.Statement {
 	s := shardwire.Statement{SQL: verbs[o.verb], Bind: o.bind(), Effect: shardwire.Writes, Access: o.access()}
-	switch o.verb {
-	case read:
+	switch {
+	case o.verb == read, o.verb == callCode && s.Access.Writes|s.Access.Locks == 0:
 		s.Effect = shardwire.Reads
-	case callCode, lockTable, alter:
+	case o.verb == callCode, o.utility():
 		s.Effect = shardwire.RunsCode
 	}
 	return attempt.Statement{Statement: s, Shard: o.shard, Joined: o.joined}

@@ -125,19 +125,16 @@ type sight struct {
 }
 
 // sights splits one of a client's statements into those that each have one snapshot at READ COMMITTED.
-// A write follows its row, and inside a function nothing holds commits back, so there each row has its own.
-// The last is the statement's.
+// A write follows its row, and each query inside a function has its own. The last is the statement's.
 func (o *order) sights(parts []*result) (all [][]sight) {
 	var shared []sight
 	for _, r := range parts {
 		for _, inner := range r.flat() {
 			rows := o.searched(inner)
-			if inner == r && (!r.op.pointed() || r.op.verb == read) {
-				shared = append(shared, sight{r, rows})
-				continue
-			}
-			for i := range rows {
-				all = append(all, []sight{{inner, rows[i : i+1]}})
+			if s := (sight{inner, rows}); inner == r && (!r.op.pointed() || r.op.verb == read) {
+				shared = append(shared, s)
+			} else if rows != nil {
+				all = append(all, []sight{s})
 			}
 		}
 	}
@@ -246,7 +243,6 @@ func (o *order) addMissingParents(t *try) {
 }
 
 // addLockRule requires that what follows a lock is also right at some point after the commits of its earlier holders.
-// Rows may leave before a function's locks are known, if its batch then fails.
 func (o *order) addLockRule(t *try, tries []*try) {
 	var holders []*point
 	for _, parts := range t.statements() {
@@ -255,16 +251,13 @@ func (o *order) addLockRule(t *try, tries []*try) {
 			known := slices.Clip(holders)
 			for _, part := range r.flat() {
 				for _, row := range o.searched(part) {
-					if known == nil || !r.final || r.fetched {
+					if known == nil || r.fetched {
 						break
 					}
 					later := o.add("sight after a lock", t, part.op)
 					o.observe(later, part, []rowID{row}, lockRule)
 					for _, holder := range known {
-						wrote := slices.ContainsFunc(o.versions[row], func(w *write) bool { return w.by == holder.of })
-						if wrote || part == r || t.level == attempt.RepeatableRead { // see sights
-							holder.before(later, lockRule)
-						}
+						holder.before(later, lockRule)
 					}
 				}
 				if !slices.Contains(t.undone, r.op) {

@@ -69,7 +69,7 @@ func (s *session) attempt(txn *transaction) error {
 			return s.abort(err)
 		}
 		if !trip.commits {
-			s.endTrip()
+			s.show()
 			s.mayOversleep()
 			s.sleep(s.about(s.shape.thinking))
 		}
@@ -86,7 +86,7 @@ func (s *session) attempt(txn *transaction) error {
 	if err := cmp.Or(s.operate(s.core.Commit), s.core.Result()); err != nil {
 		return s.abort(err)
 	}
-	s.endTrip()
+	s.show()
 	return nil
 }
 
@@ -97,13 +97,6 @@ func (s *session) fetch() error {
 	}
 	s.cursor = nil
 	return s.giveUp(r, s.read(r))
-}
-
-func (s *session) endTrip() {
-	s.show()
-	for _, r := range s.try.results {
-		r.final = true
-	}
 }
 
 func (s *session) show() {

@@ -66,7 +66,7 @@ type statement []*op
 type workload func(*world) []statement
 
 var workloads = []workload{
-	transfer, transfer, audit, audit, sale, sale, storedSale, lockedUpdate,
+	transfer, transfer, audit, audit, sale, sale, storedSale, storedAudit, lockedUpdate,
 	readThenWrite, openOrClose, adoption, sweep, notify, anything, migration,
 }
 
@@ -159,6 +159,21 @@ func storedSale(w *world) (list []statement) {
 		list = append(list, oneOf(w, w.anyRead(), w.do(update, account(w.key()))))
 	}
 	return append(list, call)
+}
+
+// storedAudit reads one shard several times inside a volatile function, which may also wait for a row.
+func storedAudit(w *world) []statement {
+	key := w.key()
+	onShard := func(s statement) *op { return s[key%w.shape.shards] }
+	call := onShard(w.do(callCode, wholeTable(accounts)))
+	call.joined, call.unproved = false, w.chance(0.3)
+	for range 2 + w.IntN(3) {
+		call.body = append(call.body, onShard(w.do(read, wholeTable(oneOf(w, accounts, accounts, tickets)))))
+		if w.chance(0.2) {
+			call.body = append(call.body, w.do(lockRows, account(key))...)
+		}
+	}
+	return append(transfer(w)[:w.IntN(2)], statement{call})
 }
 
 // readThenWrite has to move its snapshot, or fail.

@@ -28,6 +28,7 @@ func TestNoLaterStateFollowsALostLock(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := setUp(t, withTurns)
 			other := s.another(1)
+			s.do(c.next) // or its description would be asked of the lost branch
 			for range c.habit {
 				s.do(first)
 				s.do("COMMIT")

@@ -44,22 +44,17 @@ func (a *analysis) noteCode(t traits) {
 			a.noteDefaults(table.Relation, defaulted(table.Query))
 		}
 	}
-	a.reach.Stores = a.reach.Stores || writesRows(a.reach.Effects, a.reach.footprint) // as a policy's function may
+	a.reach.Stores = a.reach.Stores || a.reach.WritesRows(a.reach.footprint) // as a policy's function may
 	a.noteHidden()
-}
-
-func writesRows(e catalog.Effects, footprint catalog.Footprint) bool {
-	for _, touch := range footprint {
-		if touch&catalog.Writes != 0 {
-			return true
-		}
-	}
-	return e.Writes && e.AnyTable
 }
 
 // mayCheckDomains reports whether a statement that writes no column can give a value the type of a user's domain.
 func (a *analysis) mayCheckDomains() bool {
-	return a.reach.Code || tree.Any(a.node, func(n *pg.Node) bool {
+	// Such a column gives its type to a parameter or a constant, as in col @> $1, or takes it in json_populate_record.
+	hasUsersType := func(table *scope.Source) bool {
+		return table.Relation != nil && slices.ContainsFunc(table.Relation.Columns, func(c catalog.Column) bool { return a.catalog.TypeByOID(c.Type) != nil })
+	}
+	return a.reach.Code || slices.ContainsFunc(a.bound.Tables, hasUsersType) || tree.Any(a.node, func(n *pg.Node) bool {
 		names := slices.Concat(n.GetTypeCast().GetTypeName().GetNames(), n.GetColumnDef().GetTypeName().GetNames(), n.GetFuncCall().GetFuncname())
 		if names == nil {
 			return false
@@ -122,7 +117,7 @@ func (a *analysis) noteDefaults(r *catalog.Relation, applies func(*catalog.Colum
 // noteHidden adds the checks of domains, and draws the conclusions.
 func (a *analysis) noteHidden() {
 	hidden := a.catalog.Hidden
-	hidden.Stores = (hidden.Stores || writesRows(hidden, a.catalog.HiddenFootprint)) && a.mayCheckDomains()
+	hidden.Stores = a.catalog.DomainsStore && a.mayCheckDomains()
 	a.reach.Add(hidden)
 	a.reach.footprint.Add(a.catalog.HiddenFootprint)
 	a.reach.further = a.reach.further || len(a.catalog.HiddenFootprint) > 0
@@ -159,6 +154,7 @@ func (a *analysis) tablesAccess() shardwire.Access {
 		}
 	}
 	access.Lockless = !r.Holds && access.Locks == 0 && !r.AnyTable
+	access.Shares = !r.Excludes && !r.AnyTable
 	return access
 }
 

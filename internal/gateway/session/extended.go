@@ -156,7 +156,7 @@ func (s *session) execute(body []byte) error {
 		return nil
 	}
 	s.open()
-	s.spent = s.spent || s.usesID(p.statement.plan)
+	s.spent = s.spent || s.usesID(p.statement)
 	switch {
 	case s.tx.failed && !endsFailure(p.statement.plan):
 		return errFailedBlock

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
 	"github.com/sluicedb/sluice/internal/gateway/sqltext"
@@ -36,7 +37,14 @@ type skipped struct{ statements, portals map[string]bool }
 var errSeriesEnded error = fatalf("57P01", "terminating connection because it is %d days old", txid.SeriesLife/(24*time.Hour))
 
 // usesID reports whether a statement uses up its transaction's id.
-func (s *session) usesID(p *plan.Plan) bool {
+func (s *session) usesID(st *statement) bool { return s.planUsesID(st.plan) || s.checksWrite(st.types) }
+
+// checksWrite reports whether parameters of these declared types may run a domain's check that writes.
+func (s *session) checksWrite(types []uint32) bool {
+	return s.env.Catalog.DomainsStore && slices.ContainsFunc(types, func(oid uint32) bool { return oid >= catalog.FirstUserOID })
+}
+
+func (s *session) planUsesID(p *plan.Plan) bool {
 	switch st := p.Statement.(type) {
 	case *plan.Begin, *plan.CopyIn, *plan.DDL, *plan.Notify:
 		return true
@@ -45,7 +53,7 @@ func (s *session) usesID(p *plan.Plan) bool {
 	case *plan.Query:
 		return st.Modifies || st.Stores || st.Whole != nil && slices.ContainsFunc(st.Whole.Args, isTransactionID)
 	case *plan.Explain:
-		return st.Analyze && s.usesID(st.Plan)
+		return st.Analyze && s.planUsesID(st.Plan)
 	case *plan.Declare:
 		return s.textUsesID(st.SQL)
 	case *plan.Execute:
@@ -54,7 +62,7 @@ func (s *session) usesID(p *plan.Plan) bool {
 			return false
 		}
 		_, nested := target.plan.Statement.(*plan.Execute)
-		return !nested && s.usesID(target.plan)
+		return !nested && s.usesID(target)
 	}
 	return false
 }
@@ -67,7 +75,7 @@ func (s *session) textUsesID(sql string) bool {
 	if err != nil {
 		return sqltext.Changes(sql)
 	}
-	return s.usesID(p)
+	return s.planUsesID(p)
 }
 
 // scriptUsesID reports whether one of a Query's statements that have not begun uses up an id.
@@ -106,8 +114,8 @@ func (s *session) spareID() {
 func (s *session) runsUnlisted() bool { return s.inTxn && s.begun.ID.Key != s.id.Key }
 
 // claimID is called for each statement that goes to the shards, whose plan may have changed since it was queued.
-func (s *session) claimID(p *plan.Plan) error {
-	if !s.usesID(p) {
+func (s *session) claimID(st *statement) error {
+	if !s.usesID(st) {
 		return nil
 	}
 	s.spent = true
@@ -168,13 +176,13 @@ func (s *session) noteSkipped(m pgwire.Message) {
 	switch body := m.Body(); m.Type() {
 	case 'P':
 		if parse, err := frontend.DecodeParse(body); err == nil {
-			s.skipStatement(string(parse.Name), s.textUsesID(string(parse.SQL)))
+			s.skipStatement(string(parse.Name), s.textUsesID(string(parse.SQL)) || s.checksWrite(parse.Types))
 		}
 	case 'B':
 		if portal, statement, _, err := frontend.DecodeBind(body); err == nil {
 			uses, known := s.skippedNames().statements[string(statement)]
 			if st := s.statements.get(string(statement)); !known && st != nil {
-				uses = s.usesID(st.plan)
+				uses = s.usesID(st)
 			}
 			s.skipPortal(string(portal), uses)
 		}
@@ -182,7 +190,7 @@ func (s *session) noteSkipped(m pgwire.Message) {
 		if name, _, err := frontend.DecodeExecute(body); err == nil {
 			uses, known := s.skippedNames().portals[string(name)]
 			if p := s.portal(name); !known && p != nil {
-				uses = s.usesID(p.statement.plan)
+				uses = s.usesID(p.statement)
 			}
 			s.spent = uses
 		}

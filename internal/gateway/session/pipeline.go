@@ -314,7 +314,7 @@ func (s *session) failStep(st *step, cause error) {
 	w.held = w.held[:max(end, w.emitted)]
 	for _, c := range s.replay.journal[st.changes:] {
 		if undone := s.statements.get(c.name); undone != nil {
-			s.skipStatement(c.name, s.usesID(undone.plan))
+			s.skipStatement(c.name, s.usesID(undone))
 		}
 	}
 	s.undo(st.changes)

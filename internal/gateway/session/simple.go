@@ -73,7 +73,7 @@ func (s *session) runScript() error {
 			s.spent = s.spent || s.textUsesID(part.Text)
 			return err
 		}
-		s.spent = s.spent || s.usesID(st.plan)
+		s.spent = s.spent || s.usesID(st)
 		p := &portal{statement: st}
 		if st.shape != nil {
 			p.bind = textBind(st.shape.Values, nil)

@@ -178,7 +178,7 @@ func (l *Ledger) Learn(e *Entry, r shardwire.Resolution, asked timestamp.Timesta
 // Release makes a Decided entry Landing, or returns a gate that keeps it from becoming visible.
 func (l *Ledger) Release(e *Entry) *Gate {
 	for _, g := range l.gates {
-		if g.Stops(e) {
+		if l.stops(g, e) {
 			return g
 		}
 	}

@@ -14,6 +14,8 @@ type Findings struct {
 	Empty []int
 	// Locks is set if PostgreSQL was asked.
 	Locks *Locks
+	// Raised says that one has failed with an error that may tell of what it read. Its locks went with it.
+	Raised bool
 }
 
 // Recheck follows the statements, and says whether their results so far are right. It raises Floor by the locks that they took.
@@ -21,7 +23,12 @@ func (l *Ledger) Recheck(s *Sight, f Findings) Verdict {
 	if s.Mode == shardwire.Bare {
 		return Go
 	}
-	if (s.Way == Tentative || s.Lapsed) && !l.sawOneState(s) {
+	if s.Disordered {
+		s.Reason = "commits could not be kept in order while the statement's functions ran"
+		return Again
+	}
+	// Behind a gate that is ajar, any moment will do for a snapshot that floats.
+	if (s.Way == Tentative || s.Lapsed && !(s.floats() && s.Roves())) && !l.sawOneState(s) {
 		s.Reason = "the statement could not take its snapshot in time"
 		return Again
 	}
@@ -80,7 +87,7 @@ func (l *Ledger) recheckNative(s *Sight, p *part, missed bool, position int) Ver
 	}
 	// It follows a row to its latest version, and gives each statement inside a function a new snapshot.
 	followed := p.targets() & p.Reads
-	if p.code {
+	if p.rereads {
 		followed = p.Reads
 	}
 	exact := s.repeatable() || s.Mode == shardwire.Late && missed
@@ -130,6 +137,9 @@ func (l *Ledger) applyLockRule(s *Sight, f Findings) Verdict {
 		if p.code && (p.Locks != 0 || f.Locks != nil && f.Locks.Any()) {
 			before = floor
 		}
+		if f.Raised && p.hidden != nil {
+			before = timestamp.Max(floor, l.lastPossibleHolder(p.hidden, s.At))
+		}
 		exempt := p.blind || p.pins && !slices.Contains(f.Empty, i)
 		if !exempt && l.mayLack(s, p, before) {
 			return s.conflict("the transaction's snapshot lacks what the last holder of a lock has committed")
@@ -140,6 +150,15 @@ func (l *Ledger) applyLockRule(s *Sight, f Findings) Verdict {
 		s.Base.reach = timestamp.Max(s.Base.reach, s.target())
 	}
 	return Go
+}
+
+// lastPossibleHolder is lastHolder for all the locks that a statement which is not Proved could have taken.
+func (l *Ledger) lastPossibleHolder(a *shardwire.Access, from timestamp.Timestamp) timestamp.Timestamp {
+	could := Touch{Keys: allKeys, Locks: a.Locks}
+	if !a.Shares {
+		could.Locks, could.Exclusive = shardwire.AllTables, true
+	}
+	return l.log.lastHolder(&could, []uint64{everyAdvisory}, from)
 }
 
 // mayLack reports whether what p has read may differ at floor.

@@ -48,9 +48,10 @@ type Sight struct {
 	Lasting bool
 	// Owner goes into Gate, which See closes if the statements need one. The caller opens it
 	// once they have their snapshot. If it has to do so sooner, it says Lapsed.
-	Owner  any
-	Gate   *Gate
-	Lapsed bool
+	// The gate of code at READ COMMITTED is only set ajar, until the code ends. If that cannot last, the caller says Disordered.
+	Owner              any
+	Gate               *Gate
+	Lapsed, Disordered bool
 
 	Awaited *Entry
 	Reason  string
@@ -74,8 +75,10 @@ type part struct {
 	Touch
 	// blind needs no snapshot, and pins none if it finds its row.
 	blind, pins bool
-	// code may take further snapshots, or locks, as it goes.
-	code bool
+	// code may take locks as it goes, and rereads further snapshots.
+	code, rereads bool
+	// hidden, unless nil, is the Access of a statement whose locks only PostgreSQL can tell.
+	hidden *shardwire.Access
 	// meetsLocks acts on a lock without waiting for it.
 	meetsLocks bool
 }
@@ -88,9 +91,12 @@ func (l *Ledger) Look(s *Sight, statements []shardwire.Statement) {
 	for i := range statements {
 		st := &statements[i]
 		s.parts = append(s.parts, part{
-			Touch: TouchOf(st), blind: st.Blind(), pins: st.Pins(), code: st.Effect == shardwire.RunsCode,
-			meetsLocks: st.Changes() && (st.Access.Skips || !st.Access.Proved && !st.Access.Lockless),
+			Touch: TouchOf(st), blind: st.Blind(), pins: st.Pins(), code: st.Effect == shardwire.RunsCode, rereads: st.Rereads(),
+			meetsLocks: st.Changes() && st.Access.Skips || st.HidesLocks(),
 		})
+		if st.HidesLocks() {
+			s.parts[i].hidden = &st.Access
+		}
 	}
 	l.Observe(s.target())
 	s.arrival.serial, s.arrival.at = l.serial, l.advance()
@@ -105,6 +111,11 @@ func (s *Sight) floats() bool {
 }
 
 func (s *Sight) repeatable() bool { return s.Mode == shardwire.Exact || s.Mode == shardwire.Movable }
+
+// Roves reports whether the statements may go on to see later states than the one that they begin with.
+func (s *Sight) Roves() bool {
+	return !s.repeatable() && slices.ContainsFunc(s.parts, func(p part) bool { return p.rereads && p.sees() })
+}
 
 // target is the latest timestamp whose commits the statements may have to see.
 func (s *Sight) target() timestamp.Timestamp { return timestamp.Max(s.At, s.Floor) }

@@ -204,8 +204,13 @@ func (f *Footprint) heldLockOf(taker *Touch) bool {
 	return false
 }
 
+// everyAdvisory stands for the hashes of all advisory locks.
+const everyAdvisory = 0
+
 func (f *Footprint) heldAdvisory(locks []uint64) bool {
-	return slices.ContainsFunc(locks, func(lock uint64) bool { return f.anyAdvisory || slices.Contains(f.advisory, lock) })
+	return slices.ContainsFunc(locks, func(lock uint64) bool {
+		return f.anyAdvisory || slices.Contains(f.advisory, lock) || lock == everyAdvisory && len(f.advisory) > 0
+	})
 }
 
 // MayBlock reports whether a statement that touches t may have to wait for f's locks.

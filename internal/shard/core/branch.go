@@ -119,6 +119,8 @@ type progress struct {
 	parking                     parking
 	outbox                      outbox
 	search                      search
+	// inFile is when its commit first waited at a gate that was ajar, or zero.
+	inFile time.Duration
 }
 
 // transaction is what the branch has on its backend.

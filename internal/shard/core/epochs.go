@@ -41,7 +41,7 @@ func (j *Job) flushes() bool { return j.End == Prepare || j.End == CommitPrepare
 
 // board makes b's Job wait for the next epoch, and reports whether it does.
 func (c *Core) board(b *Branch) bool {
-	if !b.Job.flushes() || !c.paced() {
+	if !b.Job.flushes() || !c.paced() || b.entry != nil && c.Ledger.InFile(b.entry) {
 		return false
 	}
 	c.join(b, epochResource)

@@ -43,7 +43,11 @@ func Cancellation() *Failure {
 	return failed(sqlerr.CodeCanceled, "canceling statement due to user request")
 }
 
-func lockTimeout() *Failure { return failed("55P03", "canceling statement due to lock timeout") }
+const codeLockNotAvailable = "55P03"
+
+func lockTimeout() *Failure {
+	return failed(codeLockNotAvailable, "canceling statement due to lock timeout")
+}
 
 func failed(code, message string) *Failure {
 	return &Failure{Kind: shardwire.Failed, Err: sqlerr.New(code, "%s", message)}

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/shard/commit"
@@ -56,19 +57,38 @@ func (c *Core) openSightGate(b *Branch) {
 	}
 }
 
-// lapse opens a gate before its time. The ledger then finds out whether that did harm.
-func (c *Core) lapse(g *commit.Gate) {
-	b := g.Owner.(*Branch)
-	if g == b.hold {
-		c.openGate(b)
-		return
+// easeSightGate is for when b's statements have their first snapshot, and go on running.
+func (c *Core) easeSightGate(b *Branch) {
+	switch g := b.sight.Gate; {
+	case g == nil || g.Ajar():
+	case b.sight.Roves():
+		g.SetAjar()
+		c.wakeAll(gateResource)
+	default:
+		c.openSightGate(b)
 	}
-	b.sight.Lapsed = true
-	c.openSightGate(b)
+}
+
+// lapse gives a gate up before its time. The ledger then finds out whether that did harm.
+func (c *Core) lapse(g *commit.Gate) {
+	switch b := g.Owner.(*Branch); {
+	case g == b.hold:
+		c.openGate(b)
+	case g.Ajar():
+		b.sight.Disordered = true
+		c.openSightGate(b)
+	default:
+		b.sight.Lapsed = true
+		c.easeSightGate(b)
+	}
 }
 
 // awaitGate makes b's commit wait for a gate, and has the gate opened as soon as it can be.
 func (c *Core) awaitGate(b *Branch, g *commit.Gate) {
+	if g.Ajar() {
+		c.awaitOrder(b, g)
+		return
+	}
 	c.join(b, gateResource)
 	waited := c.now - b.wait.Since
 	if waited >= holdLimit {
@@ -81,10 +101,31 @@ func (c *Core) awaitGate(b *Branch, g *commit.Gate) {
 	c.recall(b, snapshotPoll, 20*snapshotPoll, b.wait.Since+holdLimit)
 }
 
+// awaitOrder makes b's commit wait for those that may be earlier. A home that is slow to decide is asked to commit later.
+func (c *Core) awaitOrder(b *Branch, g *commit.Gate) {
+	b.inFile = cmp.Or(b.inFile, c.now)
+	if c.now-b.inFile >= holdLimit {
+		c.lapse(g)
+		c.wake(b)
+		return
+	}
+	var last *commit.Entry
+	for e := range c.Ledger.Ahead(g, b.entry) {
+		if owner := c.committing[e]; e.State == commit.Proposed && c.now >= owner.entered+pushAfter {
+			c.ask(owner, false)
+		}
+		if last == nil || last.At.Less(e.At) {
+			last = e
+		}
+	}
+	c.join(b, entryResource(last))
+	c.recall(b, snapshotPoll, askRetry, b.inFile+holdLimit)
+}
+
 // bound notes that the gated statement has its plan. A query has its snapshot by then, and a write takes it next.
 func (c *Core) bound(b *Branch) {
 	b.bound = true
-	if s := &b.Job.Statements[b.Job.Watched]; s.Effect != shardwire.RunsCode && commit.TouchOf(s).Writes == 0 {
+	if s := &b.Job.Statements[b.Job.Watched]; !s.Rereads() && commit.TouchOf(s).Writes == 0 {
 		c.openSightGate(b)
 	}
 }
@@ -95,11 +136,11 @@ func (c *Core) inspectGate(b *Branch, seen *Inspection) {
 		c.openGate(b) // it is there for the Request's later statements, and may stop the commit that this one waits for
 	}
 	// Code takes a snapshot for each of its statements, and at REPEATABLE READ all must be the same.
-	rereads := b.sight.Gate != nil && b.Job.Statements[0].Effect == shardwire.RunsCode && b.sight.Mode >= shardwire.Exact
+	rereads := b.sight.Gate != nil && b.Job.Statements[0].Rereads() && b.sight.Mode >= shardwire.Exact
 	switch {
-	case b.sight.Gate == nil:
+	case b.sight.Gate == nil || b.sight.Gate.Ajar():
 	case seen.WasBound && seen.HasSnapshot && (seen.Blocked || !rereads):
-		c.openSightGate(b)
+		c.easeSightGate(b)
 	case seen.Blocked && !b.bound:
 		c.lapse(b.sight.Gate) // the lock's holder may be what the gate keeps waiting
 	}

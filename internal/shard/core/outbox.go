@@ -98,7 +98,7 @@ func (c *Core) raiseDurable(lsn wal.LSN) {
 // produced handles rows that a running Job wants to send.
 func (c *Core) produced(b *Branch) {
 	if b.Result.Outputs > 0 {
-		c.openSightGate(b)
+		c.easeSightGate(b)
 	}
 	if b.failure == nil {
 		f, again := c.judge(b)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/shard/commit"
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
 const (
@@ -152,6 +153,9 @@ func (c *Core) judge(b *Branch) (f *Failure, again bool) {
 		return schemaChanged(), false
 	}
 	b.checked = result.Outputs
+	if f := result.Failure; f != nil {
+		result.Raised = f.Err.Code != sqlerr.CodeCanceled && f.Err.Code != codeLockNotAvailable
+	}
 	switch c.Ledger.Recheck(s, result.Findings) {
 	case commit.Again:
 		return nil, true

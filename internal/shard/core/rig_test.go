@@ -167,7 +167,7 @@ func (c *client) expectWaiting() {
 }
 
 func access(tables shardwire.Tables, key uint64) shardwire.Access {
-	return shardwire.Access{Proved: true, Keys: shardwire.Keys{Hashes: []uint64{key}}, Reads: tables}
+	return shardwire.Access{Proved: true, NoCode: true, Keys: shardwire.Keys{Hashes: []uint64{key}}, Reads: tables}
 }
 
 func read(tables shardwire.Tables, key uint64) shardwire.Statement {

@@ -32,7 +32,22 @@ func (c *Core) beginRun(b *Branch) bool {
 			b.end = b.next + max(i, 1)
 		}
 	}
+	if r.View.Mode == shardwire.Exact || r.View.Mode == shardwire.Movable {
+		b.end = b.next + untilLocksMatter(r.Statements[b.next:b.end])
+	}
 	return c.enter(b, looking)
+}
+
+// untilLocksMatter returns how many statements can run before PostgreSQL must be asked for their locks.
+// Later ones could send rows that the lock rule forbids, or fail and take the locks with them.
+func untilLocksMatter(statements []shardwire.Statement) int {
+	hider := slices.IndexFunc(statements, func(s shardwire.Statement) bool { return s.HidesLocks() })
+	for i := hider; hider >= 0 && i < len(statements); i++ {
+		if !statements[i].Blind() {
+			return max(i, hider+1)
+		}
+	}
+	return len(statements)
 }
 
 // way returns how b's statements get their snapshot, unless the ledger knows better.
@@ -157,6 +172,9 @@ func (c *Core) follow(b *Branch, e *commit.Entry) bool {
 		return c.fail(b, Restart(shardwire.Unavailable, "a commit on the same keys is still in doubt"))
 	case c.join(b, entryResource(e)):
 		c.Counts.CommitWaits++
+	}
+	if b.hold != nil && e.State == commit.Decided && b.hold.Stops(e) {
+		c.openGate(b) // or each would wait for the other
 	}
 	if len(b.turns.held) > 0 && owner.wait.On == epochResource {
 		c.hurry()
@@ -285,7 +303,7 @@ func (t *transaction) note(s *shardwire.Statement, flags shardwire.Flags) (unkno
 	t.drew = t.drew || s.Access.Draws
 	t.ranCode = t.ranCode || s.Effect == shardwire.RunsCode
 	t.unsettled = t.unsettled || s.Effect == shardwire.RunsCode || flags.Has(shardwire.Deferrable)
-	return !s.Access.Proved && !s.Access.Lockless
+	return s.HidesLocks()
 }
 
 // settle keeps held cursors and deferred triggers from running inside COMMIT, where they could block.

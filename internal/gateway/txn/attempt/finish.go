@@ -116,7 +116,7 @@ func (a *Attempt) beginCommit() error {
 // fuse begins the commit with a transaction's last wave, and reports whether it could.
 func (a *Attempt) fuse(r *Run) bool {
 	calls := r.wave.calls
-	if !r.wave.last || !r.Commit || !r.Alone || !a.decidesAlone(calls) && !a.preparesAtOnce(r) {
+	if !r.wave.last || !r.Commit || !r.Alone || !a.decidesAlone(calls) && !a.preparesAtOnce(r) || a.readsUnderHiddenLocks(r) {
 		return false
 	}
 	// Before the snapshot, a statement that finds no row fails the commit that it came with.

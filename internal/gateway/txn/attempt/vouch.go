@@ -7,16 +7,26 @@ import (
 	"github.com/sluicedb/sluice/internal/timestamp"
 )
 
-// needsVouching reports whether a wave's results are right only if other shards say so afterwards.
+// needsVouching reports whether a wave's results are right only if some shard says so afterwards.
 func (a *Attempt) needsVouching(w *wave) bool {
 	if a.level != RepeatableRead {
 		return false
+	}
+	if a.readsUnderHiddenLocks(w.calls[0].Run) {
+		return true
 	}
 	if c := w.calls[0]; len(w.calls) == 1 {
 		mode := c.request.View.Mode
 		return c.sees && (mode == shardwire.Late || mode == shardwire.Movable) && a.holdsBeside(c.stream)
 	}
 	return slices.ContainsFunc(w.calls[0].Run.statements(), func(s Statement) bool { return s.Pins() })
+}
+
+// readsUnderHiddenLocks reports whether a wave has code whose rows may break the lock rule, which its shard learns only at the end.
+func (a *Attempt) readsUnderHiddenLocks(r *Run) bool {
+	parts := r.statements()
+	return a.level == RepeatableRead && !parts[len(parts)-1].copiesIn() &&
+		slices.ContainsFunc(parts, func(s Statement) bool { return s.HidesLocks() && !s.Blind() })
 }
 
 func (c *Call) exempt() bool {
