@@ -30,13 +30,15 @@ type class struct {
 
 var (
 	changesShardZero = Effects{Writes: true, Varies: true, Unbounded: true}
-	anything         = Effects{Writes: true, Varies: true, Clock: true, Draws: true, Recalls: true, Traces: true, Unbounded: true, AnyTable: true, Code: true}
+	asksSession      = Effects{Clock: true, Session: true}
+	anything         = Effects{Writes: true, Varies: true, Clock: true, Session: true, Draws: true, Recalls: true, Traces: true, Unbounded: true, AnyTable: true, Code: true}
 )
 
 var classes = map[string]class{
 	// The result follows from the arguments, the settings and the definitions that every shard has.
 	"pure":   {},
 	"clock":  {Effects: Effects{Clock: true}},
+	"told":   {Effects: asksSession},
 	"varies": {Effects: Effects{Varies: true}},
 	// Equal notifications from the copies of a reference table count as one.
 	"notify": {Effects: Effects{Writes: true, Stores: true, Clock: true}},

@@ -53,6 +53,9 @@ func (c *Catalog) ReadsClock(oid uint32) bool {
 	return c.holds(oid, dateTypes) || c.holds(oid, timeOfDayTypes)
 }
 
+// Holds reports whether values of a type are, or can contain, one of these built-in types.
+func (c *Catalog) Holds(oid uint32, builtins ...uint32) bool { return c.holds(oid, builtins) }
+
 func (c *Catalog) holds(oid uint32, builtins []uint32) bool {
 	t := c.TypeByOID(oid)
 	if t == nil {

@@ -17,6 +17,8 @@ type Effects struct {
 	Varies bool
 	// Clock says that it may ask for the transaction's time, which the shard must then be told.
 	Clock bool
+	// Session says that it may ask for what only the gateway knows of the session. That is told with the Clock.
+	Session bool
 	// Draws says that it may call nextval or setval, and Recalls currval or lastval.
 	Draws, Recalls bool
 	// Holds says that it may take a lock that is on no row, and that lasts only as long as the shard's branch.
@@ -41,6 +43,7 @@ func (e *Effects) Add(other Effects) {
 	e.Stores = e.Stores || other.Stores
 	e.Varies = e.Varies || other.Varies
 	e.Clock = e.Clock || other.Clock
+	e.Session = e.Session || other.Session
 	e.Draws = e.Draws || other.Draws
 	e.Recalls = e.Recalls || other.Recalls
 	e.Holds = e.Holds || other.Holds

@@ -17,6 +17,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/crashpoint"
 	"github.com/sluicedb/sluice/internal/shardkey"
 )
@@ -174,6 +175,7 @@ func (in installer) read(dir string, names ...string) string {
 	return strings.NewReplacer(
 		":PRIVILEGED", "SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off SET max_parallel_workers_per_gather = 0",
 		":SHARDS", strconv.Itoa(in.Shards), ":SHARD", strconv.Itoa(in.Shard), ":FORMAT", strconv.Itoa(format),
+		":SESSION_SETTINGS", Literal("{"+strings.Join(routine.SessionSettings, ",")+"}"),
 		":TOKEN_HASH", fmt.Sprintf("%x", sha256.Sum256(in.Token)), ":PASSWORD", Literal(in.Password),
 	).Replace(sql.String())
 }

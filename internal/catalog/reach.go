@@ -76,6 +76,10 @@ func (c *Catalog) functionUsage(f *Function) Usage {
 		u.Reach, u.Why, f.hint = Unknown, why, "Use now() or CURRENT_DATE. If it is meant as text, cast it to text."
 		return u
 	}
+	if f.code.Shows != "" {
+		u.Reach, u.Why, f.hint = Unknown, showsBackend(f.code), "Use current_setting."
+		return u
+	}
 	if f.code.NumbersObjects && c.Shards > 1 {
 		if u.Reach > ShardZero || f.Declared {
 			u.Reach, u.Why, f.hint = Unknown, "takes a number for an object's id, which differs between shards", "Use the object's name, as in 'orders'::regclass."

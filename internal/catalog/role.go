@@ -14,8 +14,8 @@ type Role struct {
 	// OID is the role's on shard 0. Its name may change, or pass to another role.
 	OID  uint32 `json:"-"`
 	Name string
-	// CanLogin says that the role has LOGIN and may connect to the database.
-	CanLogin bool
+	// CanLogin says that the role has LOGIN, and NoConnect that it lacks CONNECT on the database.
+	CanLogin, NoConnect bool
 	// Monitors says that it has the rights of a role named sluice_monitor.
 	Monitors bool
 	// Verifier is "SCRAM-SHA-256$iterations:salt$storedkey:serverkey", or empty if there is no usable password.

@@ -64,7 +64,14 @@ func (c *Catalog) Analyze(source string) Usage {
 	if why := c.readsOwnClock(code, nil); why != "" && !code.ColumnsWin {
 		u.widen(Unknown, why)
 	}
+	if code.Shows != "" {
+		u.widen(Unknown, showsBackend(code))
+	}
 	return u
+}
+
+func showsBackend(code *routine.Code) string {
+	return "would get a backend's own value from SHOW " + code.Shows
 }
 
 // AnalyzeQuery tells what the query of a view or materialized view may do.
@@ -99,6 +106,9 @@ func (c *Catalog) usage(code *routine.Code, types []uint32) Usage {
 		// A write may use any default.
 		Clock:  code.Writes || code.ClockKeywords || c.mayCastToTime(code),
 		Traces: code.Sets != nil || code.DDL,
+	}
+	if code.AsksSession {
+		u.Add(asksSession)
 	}
 	if code.Unshared != "" {
 		u.widen(Unknown, code.Unshared)
@@ -305,6 +315,9 @@ func (c *Catalog) useExpressions(u *Usage, code *routine.Code, view bool) {
 		u.Add(anything)
 		u.widen(c.dynamicReach(), "uses a definition that "+code.Dynamic)
 	}
+	if code.AsksSession {
+		u.Add(asksSession)
+	}
 	u.Sets = AddSettings(u.Sets, code.Sets)
 	for _, f := range c.unnamedCalls(code) {
 		if view || !f.Builtin() || f.Reach != ShardZero || f.Writes {
@@ -361,6 +374,9 @@ func (c *Catalog) useWritten(u *Usage, r *Relation, kinds Write) {
 
 // useDefaults takes in the effects of defaults. Where they can run is checked column by column.
 func (c *Catalog) useDefaults(u *Usage, r *Relation) {
+	if r.defaults.AsksSession {
+		u.Add(asksSession)
+	}
 	for _, f := range c.calledBy(r.defaults) {
 		effects := f.Effects
 		effects.Varies = false

@@ -25,6 +25,7 @@ func (r *Request) AppendWith(b []byte, texts *link.Texts) []byte {
 	b = appendAttempt(b, r.Attempt)
 	b = appendKnown(b, r.Role, texts)
 	b = appendKnown(b, string(r.Settings), texts)
+	b = appendKnown(b, r.Times.Session, nil)
 	b = appendList(b, r.Turns)
 	b = appendNumbers(b, uint64(len(r.View.Seen)))
 	for i := range r.View.Seen {
@@ -51,7 +52,7 @@ func (r *Request) Decode(payload []byte, texts link.Heard) error {
 	d := decoder{rest: payload}
 	*r = Request{
 		Term: d.number(), Schema: d.number(), Shards: int(d.number()), Age: d.number(), Flags: Flags(d.number()), Then: Then(d.number()),
-		Home: uint32(d.number()), HomeTerm: d.number(), Times: Times{d.number(), d.number()},
+		Home: uint32(d.number()), HomeTerm: d.number(), Times: Times{Transaction: d.number(), Statement: d.number()},
 		LockTimeout: time.Duration(d.number()), Statements: r.Statements[:0],
 	}
 	r.View.Mode = Mode(d.number())
@@ -62,6 +63,7 @@ func (r *Request) Decode(payload []byte, texts link.Heard) error {
 	r.Attempt = d.attempt()
 	r.Role = d.known(texts)
 	r.Settings = Settings(d.known(texts))
+	r.Times.Session = d.known(texts)
 	r.Turns = decodeList[Row](&d)
 	for n := d.count(); n > 0 && !d.bad; n-- {
 		r.View.Seen = append(r.View.Seen, d.access())

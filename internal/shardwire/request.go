@@ -44,7 +44,11 @@ type Request struct {
 type Settings string
 
 // Times says when the transaction began and when the statement arrived, in Unix microseconds.
-type Times struct{ Transaction, Statement uint64 }
+type Times struct {
+	Transaction, Statement uint64
+	// Session is hexadecimal digits that the node passes on to sluice.session_value, or is empty.
+	Session string
+}
 
 // View says which state of the shard a Request's statements see.
 type View struct {

@@ -82,8 +82,8 @@ func TestRevokeConnectStopsOnlyNewSessions(t *testing.T) {
 		CREATE ROLE staff; CREATE ROLE usher LOGIN PASSWORD 'usher' IN ROLE staff; GRANT SELECT ON gates TO usher`)
 	open := testcluster.Dial(t, dsnOf(t, c, 0, "usher"))
 	for _, step := range []struct{ change, login string }{
-		{"REVOKE CONNECT ON DATABASE sluice FROM PUBLIC", "28000"}, {"GRANT CONNECT ON DATABASE sluice TO staff", ""},
-		{"REVOKE staff FROM usher", "28000"}, {"GRANT CONNECT ON DATABASE sluice TO PUBLIC", ""}, {"REVOKE ALL ON DATABASE sluice FROM PUBLIC", "28000"},
+		{"REVOKE CONNECT ON DATABASE sluice FROM PUBLIC", "42501"}, {"GRANT CONNECT ON DATABASE sluice TO staff", ""},
+		{"REVOKE staff FROM usher", "42501"}, {"GRANT CONNECT ON DATABASE sluice TO PUBLIC", ""}, {"REVOKE ALL ON DATABASE sluice FROM PUBLIC", "42501"},
 	} {
 		admin.RunEach(step.change, "ALTER ROLE staff NOINHERIT") // shards close their backends when a role changes
 		open.Want("8", "SELECT count(*) FROM gates")

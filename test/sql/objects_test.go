@@ -20,6 +20,8 @@ func TestCopyTakesObjectsByName(t *testing.T) {
 	}
 	const binaryRow = "PGCOPY\n\xff\r\n\x00" + "\x00\x00\x00\x00\x00\x00\x00\x00" + "\x00\x03" +
 		"\x00\x00\x00\x04\x00\x00\x00\x01" + "\x00\x00\x00\x04\x00\x00\x50\x00" + "\xff\xff\xff\xff" + "\xff\xff"
+	const binaryArray = "PGCOPY\n\xff\r\n\x00" + "\x00\x00\x00\x00\x00\x00\x00\x00" + "\x00\x03" + "\x00\x00\x00\x04\x00\x00\x00\x02" + "\xff\xff\xff\xff" +
+		"\x00\x00\x00\x1c" + "\x00\x00\x00\x01\x00\x00\x00\x00\x00\x00\x08\x9d\x00\x00\x00\x01\x00\x00\x00\x01" + "\x00\x00\x00\x04\x00\x00\x50\x00" + "\xff\xff"
 	for _, table := range []string{"named_spread", "named_copies", "named_plain"} {
 		for _, try := range []struct {
 			format, input string
@@ -29,6 +31,7 @@ func TestCopyTakesObjectsByName(t *testing.T) {
 			{"text", "1\t17000\t{}\n", true},
 			{"csv", "1,,\"{pg_class,17000}\"\n", true},
 			{"binary", binaryRow, true},
+			{"binary", binaryArray, true},
 		} {
 			_, err := c.CopyFrom(t.Context(), strings.NewReader(try.input), "COPY "+table+" FROM STDIN (FORMAT "+try.format+")")
 			e, _ := errors.AsType[*pgconn.PgError](err)

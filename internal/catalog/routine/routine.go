@@ -55,6 +55,9 @@ type Code struct {
 	// ClockTexts are its constants that may be read as a time from the clock.
 	ClockTexts []ClockText
 
+	// AsksSession says that it may read one of the SessionSettings. Shows, if set, is one that it reads with SHOW.
+	AsksSession bool
+	Shows       string
 	// NumbersObjects says that it takes a number for the id of an object.
 	NumbersObjects bool
 

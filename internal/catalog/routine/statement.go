@@ -23,7 +23,9 @@ var ddlVerbs = []string{"create", "alter", "drop", "grant", "revoke", "comment",
 func (c *Code) addStatement(node *pg.Node, step Step) {
 	switch n := node.Node.(type) {
 	case *pg.Node_SelectStmt, *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_MergeStmt,
-		*pg.Node_ExplainStmt, *pg.Node_VariableShowStmt:
+		*pg.Node_ExplainStmt:
+	case *pg.Node_VariableShowStmt:
+		c.noteShow(n.VariableShowStmt)
 	case *pg.Node_CallStmt, *pg.Node_ConstraintsSetStmt, *pg.Node_VacuumStmt:
 		c.Writes = true
 	case *pg.Node_LockStmt:
@@ -174,6 +176,7 @@ func (c *Code) note(m proto.Message) {
 	case *pg.A_Indirection:
 		c.noteFields(n.Indirection, false)
 	case *pg.Node:
+		c.AsksSession = c.AsksSession || AsksSession(n)
 		for _, operator := range Operators(n) {
 			c.Operators = add(c.Operators, operator)
 		}

@@ -47,12 +47,16 @@ EXCEPTION WHEN lock_not_available THEN
   NULL; -- A prepared transaction has read one, and cannot end before the shard serves. The next upgrade tries again.
 END $$;
 
+-- Whether a role, or 0 for PUBLIC, has CONNECT. The superuser's grant to PUBLIC is only for the backends of open sessions.
+CREATE FUNCTION sluice.may_connect(role oid) RETURNS boolean LANGUAGE sql STABLE PARALLEL SAFE
+  RETURN EXISTS (SELECT FROM pg_database, aclexplode(datacl) WHERE datname = current_database() AND privilege_type = 'CONNECT'
+    AND CASE WHEN grantee = 0 THEN pg_get_userbyid(grantor) <> 'postgres' ELSE role <> 0 AND pg_has_role(role, grantee, 'USAGE') END);
+
 CREATE VIEW sluice.role_descriptions AS
 SELECT 'u' || r.oid AS key, jsonb_strip_nulls(jsonb_build_object(
   'Name', rolname,
-  'CanLogin', rolcanlogin AND r.oid NOT IN (SELECT role FROM sluice.role_logins WHERE barred)
-    AND EXISTS (SELECT FROM pg_database, aclexplode(datacl) WHERE datname = current_database() AND privilege_type = 'CONNECT'
-      AND CASE grantee WHEN 0 THEN pg_get_userbyid(grantor) <> 'postgres' ELSE pg_has_role(r.oid, grantee, 'USAGE') END),
+  'CanLogin', rolcanlogin AND r.oid NOT IN (SELECT role FROM sluice.role_logins WHERE barred),
+  'NoConnect', nullif(NOT sluice.may_connect(r.oid), false),
   'Monitors', (SELECT true FROM pg_authid m WHERE m.rolname = 'sluice_monitor' AND pg_has_role(r.oid, m.oid, 'USAGE')),
   'Verifier', CASE WHEN rolpassword LIKE 'SCRAM-SHA-256$%' THEN rolpassword END,
   'ValidUntil', CASE WHEN rolvaliduntil < '9999-01-01' THEN greatest(rolvaliduntil, 'epoch') END,

@@ -42,3 +42,33 @@ BEGIN
     WHERE lower(split_part(s, '=', 1)) NOT IN (SELECT lower(split_part(g, '=', 1)) FROM unnest(given) AS g)) INTO given;
   INSERT INTO pg_db_role_setting SELECT database.oid, 0, given WHERE given <> '{}';
 END $$;
+
+-- has_database_privilege, less the CONNECT that only backends have. As for nextval, the planner puts these bodies in place of the built-in functions.
+CREATE FUNCTION sluice.backend_database_privilege(name, text, text) RETURNS boolean LANGUAGE internal STABLE STRICT PARALLEL SAFE AS 'has_database_privilege_name_name';
+CREATE FUNCTION sluice.backend_database_privilege(name, oid, text) RETURNS boolean LANGUAGE internal STABLE STRICT PARALLEL SAFE AS 'has_database_privilege_name_id';
+CREATE FUNCTION sluice.backend_database_privilege(oid, text, text) RETURNS boolean LANGUAGE internal STABLE STRICT PARALLEL SAFE AS 'has_database_privilege_id_name';
+CREATE FUNCTION sluice.backend_database_privilege(oid, oid, text) RETURNS boolean LANGUAGE internal STABLE STRICT PARALLEL SAFE AS 'has_database_privilege_id_id';
+
+CREATE FUNCTION sluice.database_privilege(role anyelement, database anycompatible, privileges text) RETURNS boolean
+LANGUAGE plpgsql STABLE STRICT PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  granted boolean := sluice.backend_database_privilege(role, database, privileges);
+  named boolean := pg_typeof(role) = 'name'::regtype;
+  grantee oid := coalesce((SELECT oid FROM pg_roles WHERE CASE WHEN named THEN rolname::text ELSE oid::text END = role::text), 0);
+BEGIN
+  IF granted IS NOT TRUE OR sluice.may_connect(grantee) OR (SELECT rolsuper FROM pg_roles WHERE oid = grantee)
+    OR NOT EXISTS (SELECT FROM pg_database WHERE datname = current_database() AND database::text IN (datname::text, oid::text)) THEN
+    RETURN granted;
+  END IF;
+  RETURN EXISTS (SELECT FROM string_to_table(privileges, ',') AS p WHERE p !~* '^\s*connect\s*$' AND sluice.backend_database_privilege(role, database, p));
+END $$;
+
+DO $$
+DECLARE
+  arguments text;
+BEGIN
+  FOREACH arguments IN ARRAY ARRAY['name, text', 'name, oid', 'oid, text', 'oid, oid', 'text', 'oid'] LOOP
+    EXECUTE format('CREATE OR REPLACE FUNCTION pg_catalog.has_database_privilege(%s, text) RETURNS boolean LANGUAGE sql STABLE PARALLEL SAFE
+      RETURN sluice.database_privilege(%s)', arguments, CASE WHEN arguments LIKE '%,%' THEN '$1, $2, $3' ELSE 'current_user, $1, $2' END);
+  END LOOP;
+END $$;

@@ -4,14 +4,16 @@
 -- Any role can change a custom setting, and so could forge the time that an audit trigger records. backtrace_functions
 -- is a string that all may read and only a superuser may set, and a list of numbers in it has no effect. They are the
 -- transaction's and the statement's time in microseconds, the primary's term, and the transaction's session and number.
+-- A sixth part, in hexadecimal digits, is for session_value.
 CREATE FUNCTION sluice.set_clock(numbers text, token bytea) RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS $$
 BEGIN
   -- An assignment, unlike PERFORM, needs no executor.
   numbers := CASE WHEN sluice.authorize(token) IS NOT NULL THEN pg_catalog.set_config('backtrace_functions', numbers, true) END;
 END $$;
 
+CREATE FUNCTION sluice.backend_setting(text, boolean) RETURNS text LANGUAGE internal STABLE STRICT PARALLEL SAFE AS 'show_config_by_name_missing_ok';
 CREATE FUNCTION sluice.told(part integer) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE
-  RETURN nullif(split_part(current_setting('backtrace_functions'), ',', part), '');
+  RETURN nullif(split_part(sluice.backend_setting('backtrace_functions', false), ',', part), '');
 CREATE FUNCTION sluice.clock(part integer) RETURNS timestamptz LANGUAGE sql STABLE PARALLEL SAFE
   RETURN timestamptz 'epoch' + sluice.told(part)::bigint * interval '1 microsecond';
 CREATE FUNCTION pg_catalog.now() RETURNS timestamptz LANGUAGE sql STABLE PARALLEL SAFE RETURN coalesce(sluice.clock(1), backend_now());

@@ -8,7 +8,7 @@ BEGIN
     RAISE invalid_parameter_value USING MESSAGE = 'channel name too long';
   ELSIF octet_length($2) >= 8000 THEN
     RAISE invalid_parameter_value USING MESSAGE = 'payload string too long';
-  ELSIF sluice.told(3) IS NULL OR current_setting('transaction_read_only')::boolean THEN
+  ELSIF sluice.told(3) IS NULL OR sluice.backend_setting('transaction_read_only', false)::boolean THEN
     PERFORM sluice.refuse('a notification cannot be sent from here', 'Send it from a statement, function or trigger, in a transaction that may write.');
   END IF;
   INSERT INTO sluice.notifications

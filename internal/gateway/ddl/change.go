@@ -61,7 +61,7 @@ func (c *change) runOn(shards []int) error {
 	if err != nil {
 		return err
 	}
-	c.messages, c.tag = append(c.messages, r.messages...), r.tag
+	c.messages, c.tag = append(c.messages, c.withoutSkipped(r.messages)...), r.tag
 	return c.do(shards[1:], c.own())
 }
 

@@ -76,9 +76,13 @@ func (e *Env) anyShard() int {
 	return e.near - 1
 }
 
-// Times returns the running statement's times, as shards take them.
-func (e *Env) Times() shardwire.Times {
-	return shardwire.Times{Transaction: uint64(e.Host.TransactionTime().UnixMicro()), Statement: uint64(e.Host.StatementTime().UnixMicro())}
+// Times returns the running statement's times, as shards take them, and if asked the session's values.
+func (e *Env) Times(withSession bool) shardwire.Times {
+	times := shardwire.Times{Transaction: uint64(e.Host.TransactionTime().UnixMicro()), Statement: uint64(e.Host.StatementTime().UnixMicro())}
+	if withSession {
+		times.Session = e.Host.Session()
+	}
+	return times
 }
 
 // Host is what only the session knows.
@@ -89,6 +93,8 @@ type Host interface {
 	View(name string) ([]byte, error)
 	BackendPID() string
 	Setting(name string) string
+	// Session returns shardwire.Times.Session.
+	Session() string
 	TransactionID() string
 	TransactionTime() time.Time
 	StatementTime() time.Time
@@ -96,7 +102,7 @@ type Host interface {
 
 // Statement is a plan with its parameters.
 type Statement struct {
-	// Plan holds a *plan.Query, *plan.Show, *plan.Explain or *plan.CopyIn.
+	// Plan holds a *plan.Query, *plan.Explain or *plan.CopyIn.
 	Plan *plan.Plan
 	// ParamTypes are the types that the client declared. Zero, or a short list, leaves a type to PostgreSQL.
 	ParamTypes []uint32

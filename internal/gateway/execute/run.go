@@ -242,7 +242,7 @@ func (r *Run) send(b txn.Batch) (err error) {
 		for i := range r.parts {
 			r.parts[i].Options |= shardwire.Once
 		}
-		r.times = r.env.Times()
+		r.times = r.env.Times(true)
 	}
 	if b.Times = r.times; r.env.Catalog.Deferrable {
 		b.Flags |= shardwire.Deferrable
@@ -276,14 +276,12 @@ func (r *Run) clear() {
 func (r *Run) add(j *job, first bool) (added bool, err error) {
 	s := j.statement
 	if s.Plan.AsksTime() {
-		r.times = r.env.Times()
+		r.times = r.env.Times(r.times.Session != "" || s.Plan.AsksSession())
 	}
 	var query *plan.Query
 	switch statement := s.Plan.Statement.(type) {
 	case *plan.Query:
 		query = statement
-	case *plan.Show:
-		query = statement.Query
 	case *plan.Explain:
 		if !first {
 			return false, nil

@@ -95,13 +95,13 @@ func (s source) classify(node *pg.Node) (Statement, error) {
 	case *pg.Node_ExplainStmt:
 		return s.explain(n.ExplainStmt)
 	case *pg.Node_ConstraintsSetStmt:
-		return s.utility("SET CONSTRAINTS", Route{All: true}, shardwire.Writes), nil
+		return s.setConstraints(), nil
 	case *pg.Node_TransactionStmt:
 		return transaction(n.TransactionStmt)
 	case *pg.Node_VariableSetStmt:
 		return set(n.VariableSetStmt)
 	case *pg.Node_VariableShowStmt:
-		return &Show{strings.ToLower(n.VariableShowStmt.Name), s.utility("SHOW", Route{First: true}, shardwire.Reads)}, nil
+		return &Show{strings.ToLower(n.VariableShowStmt.Name)}, nil
 	case *pg.Node_DiscardStmt:
 		return &Discard{strings.TrimPrefix(n.DiscardStmt.Target.String(), "DISCARD_")}, nil
 	case *pg.Node_PrepareStmt:
@@ -137,14 +137,12 @@ func (s source) block(node *pg.Node, code string) (Statement, error) {
 	return &DDL{Tree: node, Sets: u.Sets}, checkSettings(u.Sets)
 }
 
-func (s source) utility(command string, route Route, effect shardwire.Effect) *Query {
-	step := &Step{SQL: s.sql, Verbatim: true, Route: route, Effect: effect, Copies: route.All}
-	// SET CONSTRAINTS runs the checks that were deferred, which may look at any table.
-	access := shardwire.Access{Proved: true, Traceless: true, NoCode: true, Blind: true, Lockless: true}
-	if route.All {
-		access.Keys.All, access.Refers = true, shardwire.AllTables
-	}
-	return &Query{Describe: s.sql, Command: command, Effect: effect, Whole: step, Access: access}
+func (s source) setConstraints() *Query {
+	step := &Step{SQL: s.sql, Verbatim: true, Route: Route{All: true}, Effect: shardwire.Writes, Copies: true}
+	// It runs the checks that were deferred, which may look at any table.
+	access := shardwire.Access{Proved: true, Traceless: true, NoCode: true, Blind: true, Lockless: true, Refers: shardwire.AllTables}
+	access.Keys.All = true
+	return &Query{Describe: s.sql, Command: "SET CONSTRAINTS", Effect: shardwire.Writes, Whole: step, Access: access}
 }
 
 func (s source) explain(e *pg.ExplainStmt) (Statement, error) {

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"cmp"
 	"context"
 	"regexp"
 	"slices"
@@ -15,7 +14,6 @@ import (
 	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
-	"github.com/sluicedb/sluice/internal/gateway/sqltext"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
@@ -246,13 +244,9 @@ func (q *Query) Settled(paramTypes []uint32) *Query {
 func (q *Query) Settle(ctx context.Context, d Describer, paramTypes []uint32) (_ *Query, err error) {
 	defer contain(&err)
 	s := q.spread.source
-	statements, err := sqltext.Parse(cmp.Or(s.abridged.sql, s.sql))
+	node, err := s.parseQuery()
 	if err != nil {
 		return nil, err
-	}
-	node := statements[0].Stmt
-	if copyOut := node.GetCopyStmt(); copyOut != nil {
-		node = s.copiedQuery(copyOut)
 	}
 	b := &builder{ctx: ctx, describer: d, caller: Caller{ParamTypes: paramTypes}}
 	if b.analysis, err = s.analyze(node); err != nil {
@@ -262,7 +256,7 @@ func (q *Query) Settle(ctx context.Context, d Describer, paramTypes []uint32) (_
 		return nil, err
 	}
 	types := map[*pg.A_Const]uint32{}
-	if err := b.askTypes(b.groupClockTexts(), types); err != nil {
+	if err := b.askTypes(b.groupConstants(b.clockTexts), types); err != nil {
 		return nil, err
 	}
 	settled := source{catalog: s.catalog, path: s.path, sql: s.sql, times: make([]uint32, len(b.clockTexts))}
@@ -284,9 +278,9 @@ func (q *Query) Settle(ctx context.Context, d Describer, paramTypes []uint32) (_
 	return p.Statement.(*Query), nil
 }
 
-// groupClockTexts returns the nodes of the clockTexts. Those at the same place in equal
+// groupConstants returns the nodes of some constants. Those at the same place in equal
 // expressions are in one group, since GROUP BY and DISTINCT must still find them equal.
-func (b *builder) groupClockTexts() (groups [][]*pg.Node) {
+func (b *builder) groupConstants(constants []*pg.A_Const) (groups [][]*pg.Node) {
 	type place struct {
 		expr  *pg.Node
 		index int
@@ -299,7 +293,7 @@ func (b *builder) groupClockTexts() (groups [][]*pg.Node) {
 		}
 		index := 0
 		tree.Walk(expr, func(n *pg.Node) bool {
-			if n.GetAConst() == nil || !slices.Contains(b.clockTexts, n.GetAConst()) {
+			if n.GetAConst() == nil || !slices.Contains(constants, n.GetAConst()) {
 				return true
 			}
 			i := -1

@@ -56,11 +56,22 @@ func (p *Plan) AsksTime() bool {
 	return false
 }
 
+// AsksSession reports whether they must also be told what only the gateway knows of the session.
+func (p *Plan) AsksSession() bool {
+	switch s := p.Statement.(type) {
+	case *Query:
+		return s.AsksSession
+	case *Explain:
+		return s.Plan.AsksSession()
+	}
+	return p.AsksTime()
+}
+
 // Statement is implemented by *Query, *CopyIn, *Explain and *DDL, which run on shards,
 // and by the types in session.go, which the session answers itself.
 type Statement interface{ statement() }
 
-// Query is SELECT, INSERT, UPDATE, DELETE, MERGE, COPY TO, CALL, SHOW or SET CONSTRAINTS.
+// Query is SELECT, INSERT, UPDATE, DELETE, MERGE, COPY TO, CALL or SET CONSTRAINTS.
 type Query struct {
 	// Describe is what to describe on shard 0, for the client and for the types of its
 	// parameters. It is Plan.SQL, unless that uses the gateway's own views or functions.
@@ -87,8 +98,10 @@ type Query struct {
 	Repeatable bool
 	// Unsettled says that it has text such as 'now', or a field that may be a call, which only PostgreSQL can tell. Run what Settle returns instead.
 	Unsettled bool
-	// AsksTime says that code or a stored expression may ask a shard for the transaction's time.
-	AsksTime bool
+	// AsksTime says that code or a stored expression may ask a shard for the transaction's time, and AsksSession for the session's values too.
+	AsksTime, AsksSession bool
+	// WritesInWith says that it is a SELECT that has INSERT, UPDATE, DELETE or MERGE in it.
+	WritesInWith bool
 	// Locking is set for a SELECT that locks the rows which it returns, or calls a writing function for each. It is the most that it can return, or Unlimited.
 	Locking int64
 	// Sets are the settings that its functions may change, on the one shard that runs it.

@@ -78,7 +78,7 @@ func (s source) analyze(node *pg.Node) (*analysis, error) {
 		a.effect, a.modifies = shardwire.RunsCode, a.modifies || t.userCode
 	}
 	a.noteCode(t)
-	a.asksTime = a.asksTime || tree.Any(node, a.mayCastToTime)
+	a.asksTime = a.asksTime || a.reach.Session || tree.Any(node, a.mayCastToTime)
 	if t.refusal == nil && t.keyed != nil {
 		t.refusal = a.checkKeyCollations()
 	}
@@ -121,7 +121,8 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	q.spread.source, q.NeedsLiterals = s, slices.ContainsFunc(a.bound.Tables, storesIntervalFields)
 	q.Locks, q.AsksTime, q.Reached, q.Unsettled = a.locks(), a.asksTime, a.reached(q.Relations), a.unsettled()
 	q.Access, q.Row = a.access()
-	q.Repeatable = a.repeatable()
+	q.Repeatable, q.AsksSession = a.repeatable(), a.reach.Session
+	q.WritesInWith = q.Command == "SELECT" && slices.ContainsFunc(a.bound.Queries, func(q *scope.Query) bool { return q.Target != nil })
 	if q.ObjectParams, err = a.objectParams(); err != nil {
 		return nil, err
 	}

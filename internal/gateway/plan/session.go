@@ -52,11 +52,7 @@ type Set struct {
 type ResetAll struct{}
 
 // Show is SHOW. Name is in lower case, and may be "all".
-type Show struct {
-	Name string
-	// Query asks a shard, for settings that the session does not answer itself.
-	Query *Query
-}
+type Show struct{ Name string }
 
 // Discard is DISCARD. What is "ALL", "PLANS", "SEQUENCES" or "TEMP".
 type Discard struct{ What string }

@@ -8,6 +8,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
 )
 
@@ -106,7 +107,7 @@ func (a *analysis) supplied(node *pg.Node) *pg.Node {
 		case len(n.FuncCall.Funcname) == 1 && a.isShadowed(a.beforeBuiltins(), name): // as tests do to now()
 		case name == "current_setting" && len(n.FuncCall.Args) > 0:
 			v, _ := valueOf(n.FuncCall.Args[0])
-			if setting := strings.ToLower(v.Text); slices.Contains(gatewaySettings, setting) {
+			if setting := strings.ToLower(v.Text); slices.Contains(routine.SessionSettings, setting) {
 				return tree.Expr("$1::text", a.param(Arg{Source: Setting, View: setting}))
 			}
 		case a.needsSum(node):
@@ -126,13 +127,6 @@ func (a *analysis) supplied(node *pg.Node) *pg.Node {
 		}
 	}
 	return nil
-}
-
-var gatewaySettings = []string{
-	"transaction_isolation", "transaction_read_only", "transaction_deferrable",
-	"default_transaction_isolation", "default_transaction_read_only", "default_transaction_deferrable",
-	"statement_timeout", "transaction_timeout", "idle_in_transaction_session_timeout", "idle_session_timeout",
-	"client_encoding", "sluice.result_buffer", "sluice.retry_timeout", "sluice.transaction_id",
 }
 
 var clockTypes = map[string]string{

@@ -74,6 +74,9 @@ func (s source) traits(m proto.Message) traits {
 		for _, o := range routine.Operators(node) {
 			s.addUnnamed(&t, s.catalog.OperatorFunctions(s.path, o.Schema, o.Name))
 		}
+		if routine.AsksSession(node) {
+			t.clock, t.effects.Clock, t.effects.Session = true, true, true
+		}
 		switch n := node.Node.(type) {
 		case *pg.Node_FuncCall:
 			s.addCall(&t, n.FuncCall)

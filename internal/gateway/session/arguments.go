@@ -54,7 +54,7 @@ func (s *session) resolve(p *portal, e *plan.Execute) error {
 		wrong.Detail = fmt.Sprintf("Expected %d parameters but got %d.", len(target.params), len(e.Args))
 		return wrong
 	}
-	if err := s.revalidate(target); err != nil {
+	if err := s.reuse(target); err != nil {
 		return withoutPosition(err)
 	}
 	if values, ok := constants(e.Args, target.params); ok {

@@ -28,7 +28,7 @@ const (
 
 // connect takes a new connection through login, and starts its session. That gets only the boundary's Client.
 func (srv *Server) connect(conn net.Conn) {
-	s := &session{server: srv, key: login.Key{Secret: uint32(random())}}
+	s := &session{server: srv, local: conn.LocalAddr(), key: login.Key{Secret: uint32(random())}}
 	_ = conn.SetDeadline(time.Now().Add(loginTimeout))
 	err := s.guard(func() (err error) {
 		if s.client, err = srv.config.Gate.ClientAddr(conn); err != nil {
@@ -139,6 +139,10 @@ func (s *session) welcome(startup login.Startup, role *catalog.Role) error {
 		return sqlerr.New("28000", `role "%s" is not permitted to log in`, s.user)
 	case startup.Database != database:
 		return sqlerr.New("3D000", `database "%s" does not exist`, startup.Database)
+	case role.NoConnect:
+		e := sqlerr.New("42501", `permission denied for database "%s"`, database)
+		e.Detail = "User does not have CONNECT privilege."
+		return e
 	case s.server.draining.Load():
 		return sqlerr.New("57P03", "the gateway is shutting down")
 	case !s.server.register(s):

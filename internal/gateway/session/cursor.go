@@ -19,8 +19,10 @@ func (s *session) cursorQuery(d *plan.Declare, types []uint32) (*statement, erro
 	if err != nil {
 		return nil, err
 	}
-	if q, ok := st.plan.Statement.(*plan.Query); ok && q.Modifies && q.Locking == 0 {
+	if q, ok := st.plan.Statement.(*plan.Query); ok && q.WritesInWith {
 		return nil, sqlerr.New(sqlerr.CodeUnsupported, "DECLARE CURSOR must not contain data-modifying statements in WITH")
+	} else if ok && q.Modifies && q.Locking == 0 {
+		return nil, sqlerr.Unsupported("Call the function in a plain SELECT.", "this cursor would call a writing function before its rows are fetched")
 	}
 	if err := s.describeFirst(st); err != nil {
 		return nil, err

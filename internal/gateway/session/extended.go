@@ -74,7 +74,7 @@ func (s *session) bind(body []byte) error {
 	case s.tx.failed && !endsFailure(st.plan):
 		return errFailedBlock
 	}
-	if err := s.revalidate(st); err != nil {
+	if err := s.reuse(st); err != nil {
 		return st.locate(err)
 	}
 	if n, row := args.ResultFormats.Len(), s.rowOf(st); n > 1 && row != nil && n != columnCount(row) {

@@ -35,7 +35,7 @@ func (s *session) fixTypes(st *statement) error {
 	if dependsOnSchema(st.plan) {
 		s.confirmCatalog()
 	}
-	if err := s.revalidate(st); err != nil {
+	if err := s.reuse(st); err != nil {
 		return err
 	}
 	st.paramsKnown, st.unsure = true, st.unsure && !s.work.confirmed

@@ -130,8 +130,6 @@ func (s *session) checkReadOnly(p *plan.Plan) error {
 			return nil
 		}
 		return s.checkReadOnly(st.Plan)
-	case *plan.Show:
-		return nil
 	case *plan.CopyIn:
 		command = "COPY FROM"
 	}

@@ -30,10 +30,6 @@ func (s *session) run(p *portal, limit int, simple bool) error {
 			return err
 		}
 		return s.takeOver(st.Sets, new(0))
-	case *plan.Show:
-		if st.Name == "all" {
-			return s.enqueue(p, limit, simple)
-		}
 	case *plan.Execute:
 		if err := s.resolve(p, st); err != nil {
 			return err
@@ -166,9 +162,13 @@ func (s *session) answer(p *portal, limit int, simple bool) error {
 	tag := "SELECT 1"
 	switch kind := st.plan.Statement.(type) {
 	case *plan.Show:
+		if tag = "SHOW"; kind.Name == "all" {
+			values, err = s.showAll()
+			break
+		}
 		var value string
 		value, err = s.show(kind.Name)
-		tag, values = "SHOW", [][]any{{value}}
+		values = [][]any{{value}}
 	case *plan.SetConfig:
 		values, err = s.setConfig(p, kind)
 		tag = "SELECT " + strconv.Itoa(len(values))

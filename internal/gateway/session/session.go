@@ -39,8 +39,9 @@ import (
 type session struct {
 	server *Server
 	conn   *boundary.Client
-	client net.Addr
-	key    login.Key
+	// client and local are the ends of the connection.
+	client, local net.Addr
+	key           login.Key
 	// user is the present name of the role that logged in. Other sessions may read only its OID.
 	user    string
 	userOID uint32

@@ -48,17 +48,8 @@ func (s *session) describeOnShard(st *statement) ([]uint32, pgwire.Message, erro
 	if d := s.server.executor.Described(&s.env, st.plan, st.types); d != nil {
 		return d.ParamTypes, d.Row, nil
 	}
-	s.stopAhead()
-	if s.started() {
-		// The question goes through the transaction, which it may fail, so it must keep its place.
-		if !s.work.running {
-			if err := s.runQueue(); err != nil {
-				return nil, nil, err
-			}
-		}
-		s.join(s.level())
-	} else if !s.inTxn {
-		s.txn.Begin(txn.Options{}) // or the executor would ask through the transaction that has ended
+	if err := s.prepareToAsk(); err != nil {
+		return nil, nil, err
 	}
 	s.startDescribing(st.text)
 	d, err := s.server.executor.Describe(&s.env, st.plan, st.types)
@@ -66,6 +57,23 @@ func (s *session) describeOnShard(st *statement) ([]uint32, pgwire.Message, erro
 		return nil, nil, err
 	}
 	return d.ParamTypes, d.Row, nil
+}
+
+// prepareToAsk comes before the executor has a shard describe a statement.
+func (s *session) prepareToAsk() error {
+	s.stopAhead()
+	if s.started() {
+		// The question goes through the transaction, which it may fail, so it must keep its place.
+		if !s.work.running {
+			if err := s.runQueue(); err != nil {
+				return err
+			}
+		}
+		s.join(s.level())
+	} else if !s.inTxn {
+		s.txn.Begin(txn.Options{}) // or the executor would ask through the transaction that has ended
+	}
+	return nil
 }
 
 // ask runs a statement that names no user's table on a shard, outside the transaction, and rolls it back. Once the transaction
@@ -139,7 +147,7 @@ func (s *session) runDDL(st *step, d *plan.DDL, alone bool) error {
 	args, _ := frontend.DecodeArguments(p.bind) // checked when it was bound
 	statement := ddl.Statement{
 		Statement: shardwire.Statement{SQL: p.statement.sql, ParamTypes: p.statement.types, Bind: p.bind},
-		Tree:      d.Tree, Txn: s.txn, Options: s.begun, Catalog: s.env.Catalog, Path: s.path.schemas, Times: s.env.Times(),
+		Tree:      d.Tree, Txn: s.txn, Options: s.begun, Catalog: s.env.Catalog, Path: s.path.schemas, Times: s.env.Times(true),
 		Alone: alone && !s.script.several, Lapsed: s.tx.lapsed,
 		Query: func(cat *catalog.Catalog, role, sql string) ([]byte, error) {
 			s.useCatalog(cat)
@@ -174,17 +182,22 @@ func (s *session) runDDL(st *step, d *plan.DDL, alone bool) error {
 
 // actAs changes the current role until the function returned is called.
 func (s *session) actAs(role string) (restore func()) {
-	was := s.settings.Current
 	var oid uint32
 	if r := s.env.Catalog.Role(role); r != nil {
 		oid = r.OID
 	}
+	return s.useSettings(s.settings.Current.WithRole(role, oid))
+}
+
+// useSettings changes the current settings until the function returned is called.
+func (s *session) useSettings(other *settings.Values) (restore func()) {
+	was := s.settings.Current
 	use := func(v *settings.Values) {
 		s.settings.Current = v
 		s.adopt()
 		s.txn.SetSettings(v.Backend)
 	}
-	use(was.WithRole(role, oid))
+	use(other)
 	return func() { use(was) }
 }
 

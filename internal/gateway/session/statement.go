@@ -11,6 +11,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/session/settings"
 	"github.com/sluicedb/sluice/internal/gateway/sqltext"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
@@ -38,6 +39,10 @@ type statement struct {
 	plan    *plan.Plan
 	catalog *catalog.Catalog
 	path    catalog.Path
+
+	// parsedUnder are the settings under which its literals count. respelled says that sql has them in a form that needs none.
+	parsedUnder *settings.Values
+	respelled   bool
 
 	// made is when a named statement was, and source is the PREPARE that made it, if one did.
 	made   time.Time
@@ -174,7 +179,7 @@ func (s *session) catchUp(tries int) error {
 
 // newStatement plans a statement. If shape is given, it is used to share the plan with statements that differ in constants.
 func (s *session) newStatement(text, before string, types []uint32, shape *sqltext.Shape) (*statement, error) {
-	st := &statement{text: text, before: before, sql: text, types: types, epoch: s.replay.epoch}
+	st := &statement{text: text, before: before, sql: text, types: types, epoch: s.replay.epoch, parsedUnder: s.settings.Current}
 	if shape != nil {
 		if s.server.shaper.Shape(text, shape); len(shape.Values) > 0 {
 			st.sql, st.types, st.shape = shape.SQL, shape.Types, shape
@@ -257,6 +262,14 @@ func (s *session) describeCurrent(st *statement) (params []uint32, row pgwire.Me
 			return nil, nil, err
 		}
 	}
+}
+
+// reuse makes a prepared statement ready to be bound or described.
+func (s *session) reuse(st *statement) error {
+	if err := s.keepLiterals(st); err != nil {
+		return err
+	}
+	return s.revalidate(st)
 }
 
 // revalidate plans a statement again if the catalog or search path has changed.

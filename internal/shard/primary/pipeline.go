@@ -150,7 +150,7 @@ func (p *pipeline) queueStatements() *core.Failure {
 			recompiled = true
 		}
 		if untimed && s.Options&shardwire.Rewinds == 0 {
-			told := fmt.Appendf(nil, "%d,%d,%d,%d,%d", r.Times.Transaction, r.Times.Statement, r.Term, r.Attempt.Session, r.Attempt.Seq)
+			told := fmt.Appendf(nil, "%d,%d,%d,%d,%d,%s", r.Times.Transaction, r.Times.Statement, r.Term, r.Attempt.Session, r.Attempt.Seq, r.Times.Session)
 			backend.QueueOwn("SELECT sluice.set_clock($1, $2)", told, p.t.token)
 			p.skip(1)
 			untimed = false

@@ -2,6 +2,7 @@ package settings
 
 import (
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -128,15 +129,36 @@ var (
 	byteSizes    = units{{"GB", 1 << 30}, {"MB", 1 << 20}, {"kB", 1 << 10}, {"B", 1}, {"GiB", 1 << 30}, {"MiB", 1 << 20}, {"KiB", 1 << 10}}
 )
 
+// number matches what C's strtod reads if there is a point or an exponent, and else what strtol reads in the base that the digits show.
+var number = regexp.MustCompile(`^[-+]?(?:((?:\d+\.\d*|\.\d+)(?:[eE][-+]?\d+)?|\d+[eE][-+]?\d+)|0[xX][[:xdigit:]]+|0[0-7]*|\d+)`)
+
+// parse reads a quantity as PostgreSQL does, to which 010 is eight.
 func (us units) parse(text string) (float64, bool) {
+	if text == "0" { // most are, and each change of settings reads them all
+		return 0, true
+	}
 	text = strings.TrimSpace(text)
-	end := strings.LastIndexAny(text, "0123456789.") + 1
-	n, err := strconv.ParseFloat(text[:end], 64)
-	suffix := strings.TrimSpace(text[end:])
-	for _, u := range us {
-		if u.name == suffix || suffix == "" && u.size == 1 {
-			return math.RoundToEven(n * u.size), err == nil
+	found := number.FindStringSubmatch(text)
+	if found == nil {
+		return 0, false
+	}
+	n, err := strconv.ParseFloat(found[0], 64)
+	if found[1] == "" {
+		var whole int64
+		whole, err = strconv.ParseInt(found[0], 0, 64)
+		n = float64(whole)
+	}
+	suffix := strings.TrimSpace(text[len(found[0]):])
+	for i, u := range us {
+		if u.name != suffix && (suffix != "" || u.size != 1) {
+			continue
 		}
+		n *= u.size
+		// A fraction of a unit counts in whole numbers of the next smaller one.
+		if suffix != "" && i+1 < len(us) && us[i+1].size < u.size {
+			n = math.RoundToEven(n/us[i+1].size) * us[i+1].size
+		}
+		return math.RoundToEven(n), err == nil
 	}
 	return 0, false
 }

@@ -1,0 +1,48 @@
+-- What only the gateway knows of a session: the settings that it enforces itself, and the ends of the connection. It sends them
+-- with the clock, to statements that may ask. As for nextval, the planner puts these bodies in place of the built-in functions.
+
+CREATE FUNCTION sluice.session_value(name text) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE
+  RETURN convert_from(decode(sluice.told(6), 'hex'), 'UTF8')::json ->> lower(name COLLATE "C");
+
+CREATE FUNCTION sluice.is_session_setting(name text) RETURNS boolean LANGUAGE sql IMMUTABLE PARALLEL SAFE
+  RETURN lower(name COLLATE "C") = ANY (:SESSION_SETTINGS::text[]);
+
+-- For a constant name the planner leaves only one branch.
+CREATE FUNCTION sluice.setting(name text, missing_ok boolean) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE
+  RETURN CASE WHEN sluice.is_session_setting(name) THEN coalesce(sluice.session_value(name), sluice.backend_setting(name, missing_ok))
+    ELSE sluice.backend_setting(name, missing_ok) END;
+
+-- A body that used its argument twice would not always be put in place.
+CREATE OR REPLACE FUNCTION pg_catalog.current_setting(text) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE RETURN sluice.setting($1, false);
+CREATE OR REPLACE FUNCTION pg_catalog.current_setting(text, boolean) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE RETURN sluice.setting($1, $2);
+
+CREATE OR REPLACE FUNCTION pg_catalog.inet_client_addr() RETURNS inet LANGUAGE sql STABLE PARALLEL SAFE RETURN sluice.session_value('client address')::inet;
+CREATE OR REPLACE FUNCTION pg_catalog.inet_client_port() RETURNS integer LANGUAGE sql STABLE PARALLEL SAFE RETURN sluice.session_value('client port')::integer;
+CREATE OR REPLACE FUNCTION pg_catalog.inet_server_addr() RETURNS inet LANGUAGE sql STABLE PARALLEL SAFE RETURN sluice.session_value('server address')::inet;
+CREATE OR REPLACE FUNCTION pg_catalog.inet_server_port() RETURNS integer LANGUAGE sql STABLE PARALLEL SAFE RETURN sluice.session_value('server port')::integer;
+
+-- A setting as pg_settings has it, with a duration in milliseconds.
+CREATE FUNCTION sluice.listed_setting(name text, unit text, backend text) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE
+  RETURN CASE WHEN NOT sluice.is_session_setting(name) OR sluice.told(6) IS NULL THEN backend
+    WHEN unit = 'ms' THEN (extract(epoch FROM sluice.session_value(name)::interval) * 1000)::bigint::text
+    ELSE sluice.session_value(name) END;
+
+DO $$
+DECLARE
+  patience constant text := current_setting('lock_timeout');
+  definition constant text := pg_get_viewdef('pg_settings');
+BEGIN
+  IF definition NOT LIKE '%listed_setting%' THEN
+    SET LOCAL allow_system_table_mods = on;
+    SET LOCAL lock_timeout = '1ms';
+    EXECUTE 'CREATE OR REPLACE VIEW pg_settings AS '
+      || regexp_replace(definition, '(a\.)?setting,', 'sluice.listed_setting(a.name, a.unit, a.setting) AS setting,');
+    PERFORM set_config('lock_timeout', patience, true);
+  END IF;
+EXCEPTION WHEN lock_not_available THEN
+  NULL; -- A prepared transaction has read it, and cannot end before the shard serves. The next upgrade tries again.
+END $$;
+
+-- Spells a value so that it reads the same under any DateStyle, IntervalStyle and TimeZone.
+CREATE FUNCTION sluice.spell(anyelement) RETURNS text LANGUAGE sql STABLE SET datestyle = 'ISO' SET intervalstyle = 'iso_8601'
+  AS 'SELECT $1::pg_catalog.text';

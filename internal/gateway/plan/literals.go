@@ -1,0 +1,71 @@
+package plan
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgtype"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+	"github.com/sluicedb/sluice/internal/gateway/sqltext"
+)
+
+// Literal is a quoted constant whose value depends on the settings under which it is read.
+type Literal struct {
+	// Start and End are its place in the statement's text.
+	Start, End int
+	Text       string
+	Type       uint32
+}
+
+// Literals returns the statement's dates, times and intervals, in order. Its arguments are as for Spread.
+func (q *Query) Literals(ctx context.Context, d Describer, paramTypes []uint32) (found []Literal, err error) {
+	defer contain(&err)
+	whole := q.spread.source
+	s := source{catalog: whole.catalog, path: whole.path, sql: whole.sql, params: sqltext.Params(whole.sql)}
+	node, err := s.parseQuery()
+	if err != nil {
+		return nil, err
+	}
+	var constants []*pg.A_Const
+	tree.Walk(node, func(n *pg.Node) bool {
+		if text := n.GetAConst().GetSval().GetSval(); strings.ContainsAny(text, "0123456789") && !catalog.MentionsClock(text) {
+			constants = append(constants, n.GetAConst())
+		}
+		return true
+	})
+	b := &builder{ctx: ctx, describer: d, caller: Caller{ParamTypes: paramTypes}}
+	if b.analysis, err = s.analyze(node); err != nil {
+		return nil, err
+	}
+	types := map[*pg.A_Const]uint32{}
+	if err := b.askTypes(b.groupConstants(constants), types); err != nil {
+		return nil, err
+	}
+	for _, constant := range constants {
+		text, oid := constant.GetSval().Sval, types[constant]
+		// IntervalStyle only decides how far a minus reaches.
+		if s.catalog.ReadsClock(oid) || s.catalog.Holds(oid, pgtype.IntervalOID, pgtype.IntervalArrayOID) && strings.Contains(text, "-") {
+			token := sqltext.Scan(s.sql, int(constant.Location))
+			found = append(found, Literal{Start: token.Start, End: token.End, Text: text, Type: oid})
+		}
+	}
+	slices.SortFunc(found, func(a, b Literal) int { return a.Start - b.Start })
+	return found, nil
+}
+
+// parseQuery returns a new tree of the statement, or of its query if it is COPY TO.
+func (s source) parseQuery() (*pg.Node, error) {
+	statements, err := sqltext.Parse(cmp.Or(s.abridged.sql, s.sql))
+	if err != nil {
+		return nil, err
+	}
+	if copyOut := statements[0].Stmt.GetCopyStmt(); copyOut != nil {
+		return s.copiedQuery(copyOut), nil
+	}
+	return statements[0].Stmt, nil
+}
