@@ -56,3 +56,16 @@ In three earlier pairs, run one after the other and each right after a restart, 
 Restoring 1.2 GB, all of it from WAL, took 18 s until the cluster served, with one member a shard. Replay was 3 s of that.
 
 Not measured: the time to restore 20 GB, the cost on a quiet machine, and a network file system.
+
+## In an object store
+
+An object cannot grow, and a WAL segment or a file of points grows every second. The first three were only reasoned about.
+
+| Option | Why not |
+| --- | --- |
+| Write the whole file again | A quiet shard would send half a segment every second. |
+| An object for each addition | A restore of a quiet shard would fetch 86,400 objects for a day. |
+| Write the last 64 KiB again, under the same name | A request that timed out can land after its successor, and take back what was acknowledged. |
+| **The same, under a new name each time, and delete the one before** | Chosen. One more request a second, and no object of the log is ever replaced. |
+
+Only `latest` is replaced, and an older one there does no harm, since the files of points list it too. The library is minio-go, given static keys: a default chain of providers would also ask a metadata address for a role.

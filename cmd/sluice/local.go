@@ -35,7 +35,8 @@ Flags are remembered, and apply to each node from its next start.`,
 	flags.IntVar(&spec.Port, "port", local.Defaults.Port, "the first gateway's port; the cluster's other ports follow it")
 	postgresBinFlag(flags, &spec.PostgresBin)
 	forShards, forGateways := shardTuning(new(shard.Config)), gatewayTuning(new(gateway.Config))
-	forShards.AddFlagSet(archiveFlags(new(shard.Config)))
+	var archiving shard.Config
+	forShards.AddFlagSet(archiveFlags(&archiving))
 	flags.AddFlagSet(forShards)
 	flags.AddFlagSet(forGateways)
 
@@ -48,6 +49,9 @@ Flags are remembered, and apply to each node from its next start.`,
 			}
 		}
 		if err := refuseNegative(flags); err != nil {
+			return err
+		}
+		if err := archiving.Archive.CheckCredentials(); err != nil {
 			return err
 		}
 		spec.ShardFlags, spec.GatewayFlags = given(flags, forShards), given(flags, forGateways)

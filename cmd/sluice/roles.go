@@ -104,7 +104,7 @@ func shardTuning(c *shard.Config) *pflag.FlagSet {
 
 func archiveFlags(c *shard.Config) *pflag.FlagSet {
 	flags := pflag.NewFlagSet("archive", pflag.ContinueOnError)
-	flags.Var(&c.Archive, "archive", "keep base backups and WAL in this directory, which all shard nodes must share")
+	flags.Var(&c.Archive, "archive", "keep base backups and WAL in this directory, which all shard nodes must share, or at s3://BUCKET/PATH")
 	flags.DurationVar(&c.ArchiveKeep, "archive-keep", 0, "how far back the archive reaches (default 168h)")
 	return flags
 }

@@ -24,8 +24,8 @@ func check(t rapid.TB, err error) {
 
 func TestOnlyADirectoryOfOneCluster(t *testing.T) {
 	var dir Dir
-	if err := dir.Set("s3://bucket/path"); err == nil || !strings.Contains(err.Error(), "must be a directory") {
-		t.Errorf("an object store: %v", err)
+	if err := dir.Set("ftp://host/path"); err == nil || !strings.Contains(err.Error(), "must be a directory") {
+		t.Errorf("another kind of URL: %v", err)
 	}
 	check(t, dir.Set(t.TempDir()))
 	for _, cluster := range []string{"one", "one", "two"} {

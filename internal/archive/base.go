@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -33,26 +32,19 @@ func BaseName(term uint64, at wal.LSN) string {
 // PutBase stores the tar file that take writes.
 func (s Shard) PutBase(name string, take func(io.Writer) error) (Base, error) {
 	base := Base{Name: name, Taken: time.Now().UTC().Truncate(time.Second)}
-	err := put(s.path(baseDir, name), os.Rename, func(file io.Writer) error {
+	err := s.store.write(s.path(baseDir, name), func(file io.Writer) error {
 		compressed, err := zstd.NewWriter(file, quick...)
 		if err != nil {
 			return err
 		}
-		out, in := io.Pipe()
-		taken := make(chan error, 1)
-		go func() {
-			err := take(in)
-			_ = in.CloseWithError(err)
-			taken <- err
-		}()
-		stream := io.TeeReader(out, compressed)
-		if err = base.readLabel(stream); err == nil {
-			_, err = io.Copy(io.Discard, stream)
-		}
-		_ = out.Close()
-		if takeErr := <-taken; err == nil {
-			err = takeErr
-		}
+		err = pipe(take, func(files io.Reader) error {
+			stream := io.TeeReader(files, compressed)
+			if err := base.readLabel(stream); err != nil {
+				return err
+			}
+			_, err := io.Copy(io.Discard, stream)
+			return err
+		})
 		return errors.Join(err, compressed.Close())
 	})
 	return base, err
@@ -80,15 +72,15 @@ func (b *Base) readLabel(stream io.Reader) error {
 
 // FindBase returns an error unless the base backup's file is there.
 func (s Shard) FindBase(base Base) error {
-	_, err := os.Stat(s.path(baseDir, base.Name))
-	return err
+	return s.store.find(s.path(baseDir, base.Name))
 }
 
 // ReadBase passes a base backup's files to unpack. They are sound only if it returns nil.
 func (s Shard) ReadBase(base Base, unpack func(*tar.Reader) error) error {
-	file, err := os.Open(s.path(baseDir, base.Name))
+	path := s.path(baseDir, base.Name)
+	file, err := s.store.open(path)
 	if err != nil {
-		return fmt.Errorf("a base backup is missing: %w", err)
+		return fmt.Errorf("a base backup is missing or out of reach: %w", err)
 	}
 	defer file.Close()
 	stream, err := zstd.NewReader(file)
@@ -105,7 +97,7 @@ func (s Shard) ReadBase(base Base, unpack func(*tar.Reader) error) error {
 		_, err = io.Copy(io.Discard, buffered) // the checksum comes last
 	}
 	if err != nil {
-		return fmt.Errorf("unpack base backup %s: %w", file.Name(), err)
+		return fmt.Errorf("unpack base backup %s: %w", path, err)
 	}
 	return nil
 }

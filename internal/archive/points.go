@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
-	"os"
 	"slices"
 	"time"
 
@@ -44,9 +43,13 @@ func (p Point) line() []byte {
 	return fmt.Appendf(nil, "%08x %s\n", crc32.ChecksumIEEE(text), text)
 }
 
-// readPoints returns the sound points of a file.
-func readPoints(path string) (points []Point, err error) {
-	file, err := os.ReadFile(path)
+// readPoints returns the sound points of a file in pointsDir.
+func (d Dir) readPoints(name string) ([]Point, error) {
+	file, err := d.store().readGrown(d.path(pointsDir, name))
+	return parsePoints(file), err
+}
+
+func parsePoints(file []byte) (points []Point) {
 	for line := range bytes.Lines(file) {
 		sum, text, _ := bytes.Cut(bytes.TrimSpace(line), []byte(" "))
 		var p Point
@@ -54,7 +57,7 @@ func readPoints(path string) (points []Point, err error) {
 			points = append(points, p)
 		}
 	}
-	return points, err
+	return points
 }
 
 // ErrNoPoint is wrapped by the error for an archive that does not say what its newest point is.
@@ -62,10 +65,11 @@ var ErrNoPoint = errors.New("the archive names no latest point")
 
 // Latest returns the newest point.
 func (d Dir) Latest() (Point, error) {
-	points, err := readPoints(d.path(latestFile))
+	file, err := d.store().read(d.path(latestFile))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return Point{}, err
 	}
+	points := parsePoints(file)
 	if len(points) == 0 {
 		return Point{}, fmt.Errorf("%w: %s is missing or damaged", ErrNoPoint, d.path(latestFile))
 	}
@@ -100,7 +104,7 @@ func (w *Publisher) Publish(p Point) error {
 		p.Time = p.Previous.Add(time.Microsecond)
 	}
 	if p.Time.Sub(w.began) >= w.Span {
-		w.file, w.began = growing{path: w.Dir.path(pointsDir, unique(p.Time.Format(nameTime)))}, p.Time
+		w.file, w.began = w.Dir.store().grow(w.Dir.path(pointsDir, unique(p.Time.Format(nameTime)))), p.Time
 	}
 	if err := w.file.add(p.line()); err != nil {
 		if errors.Is(err, fs.ErrNotExist) {
@@ -108,7 +112,7 @@ func (w *Publisher) Publish(p Point) error {
 		}
 		return err
 	}
-	return put(w.Dir.path(latestFile), os.Rename, content(p.line()))
+	return w.Dir.store().replace(w.Dir.path(latestFile), p.line())
 }
 
 // Find returns the last point at or before a moment, and refuses if a later such point may have been lost.
@@ -140,7 +144,7 @@ func (d Dir) Find(moment time.Time) (Point, error) {
 
 // pointsAround reads files until it has a point on each side of a moment.
 func (d Dir) pointsAround(moment time.Time) (points []Point, err error) {
-	files, err := names(d.path(pointsDir))
+	files, err := d.store().names(d.path(pointsDir))
 	if err != nil {
 		return nil, err
 	}
@@ -148,7 +152,7 @@ func (d Dir) pointsAround(moment time.Time) (points []Point, err error) {
 	slices.Reverse(files[:later])
 	for _, side := range [][]string{files[:later], files[later:]} {
 		for _, name := range side {
-			found, err := readPoints(d.path(pointsDir, name))
+			found, err := d.readPoints(name)
 			if err != nil {
 				return nil, err
 			}

@@ -3,7 +3,6 @@ package archive
 import (
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -19,7 +18,7 @@ func (d Dir) Prune(horizon time.Time) error {
 	} else if err != nil {
 		return err
 	}
-	files, err := names(d.path(pointsDir))
+	files, err := d.store().names(d.path(pointsDir))
 	if err != nil || len(files) == 0 {
 		return err
 	}
@@ -27,7 +26,7 @@ func (d Dir) Prune(horizon time.Time) error {
 	first := max(later-1, 0)
 	var oldest []Point
 	for ; first >= 0; first-- {
-		if oldest, err = readPoints(d.path(pointsDir, files[first])); err != nil {
+		if oldest, err = d.readPoints(files[first]); err != nil {
 			return err
 		}
 		if len(oldest) > 0 {
@@ -38,7 +37,7 @@ func (d Dir) Prune(horizon time.Time) error {
 		return fmt.Errorf("%s is damaged", d.path(pointsDir, files[0]))
 	}
 	// Points go first, so that none is ever listed without its files.
-	if err := removeIn(d.path(pointsDir), func(name string) bool { return name < files[first] }); err != nil {
+	if err := removeIn(d.store(), d.path(pointsDir), func(name string) bool { return name < files[first] }); err != nil {
 		return err
 	}
 	for shard, place := range latest.Shards {
@@ -56,19 +55,19 @@ func (s Shard) prune(base Base) error {
 	const timelineDigits = 8
 	start := wal.SegmentName(0, base.Start)[timelineDigits:]
 	return errors.Join(
-		removeIn(s.path(baseDir), func(name string) bool { return name < base.Name }),
-		removeIn(s.path(walDir), func(name string) bool {
+		removeIn(s.store, s.path(baseDir), func(name string) bool { return name < base.Name }),
+		removeIn(s.store, s.path(walDir), func(name string) bool {
 			segment, _, _ := strings.Cut(name, ".")
 			return len(segment) == timelineDigits+len(start) && segment[timelineDigits:] < start
 		}),
 	)
 }
 
-func removeIn(dir string, old func(name string) bool) error {
-	files, err := names(dir)
+func removeIn(s store, dir string, old func(name string) bool) error {
+	files, err := s.names(dir)
 	for _, name := range files {
 		if err == nil && old(name) {
-			err = os.RemoveAll(dir + "/" + name)
+			err = s.remove(dir + "/" + name)
 		}
 	}
 	return err

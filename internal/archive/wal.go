@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 
@@ -60,7 +59,7 @@ type Segment struct{ file growing }
 
 // NewSegment begins a copy of the named segment.
 func (s Shard) NewSegment(name string) *Segment {
-	return &Segment{growing{path: s.path(walDir, unique(name))}}
+	return &Segment{s.store.grow(s.path(walDir, unique(name)))}
 }
 
 // Add durably adds the segment's next bytes. After an error it may be called again.
@@ -71,13 +70,13 @@ func historyName(timeline uint64) string { return fmt.Sprintf("%08X.history", ti
 // PutHistory stores a timeline's history.
 func (s Shard) PutHistory(history wal.History) error {
 	text, _ := json.Marshal(history)
-	return put(s.path(walDir, historyName(history.Timeline)), os.Rename, content(encodePiece(text)))
+	return s.store.replace(s.path(walDir, historyName(history.Timeline)), encodePiece(text))
 }
 
 // History reads a timeline's history.
 func (s Shard) History(timeline uint64) (history wal.History, err error) {
 	path := s.path(walDir, historyName(timeline))
-	file, err := os.ReadFile(path)
+	file, err := s.store.read(path)
 	if err == nil && (json.Unmarshal(decodePieces(file), &history) != nil || history.Timeline != timeline) {
 		err = fmt.Errorf("%s is damaged", path)
 	}
@@ -92,7 +91,7 @@ type Log struct {
 
 // Log lists the shard's WAL.
 func (s Shard) Log() (Log, error) {
-	files, err := names(s.path(walDir))
+	files, err := s.store.names(s.path(walDir))
 	return Log{s, files}, err
 }
 
@@ -118,7 +117,7 @@ func (l Log) Read(name string, size int) ([]byte, error) {
 	problem := fmt.Errorf("WAL segment %s is missing", l.shard.path(walDir, name))
 	for _, copyName := range l.copies(name) {
 		path := l.shard.path(walDir, copyName)
-		file, err := os.ReadFile(path)
+		file, err := l.shard.store.readGrown(path)
 		if err != nil {
 			problem = err
 			continue

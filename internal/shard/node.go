@@ -93,7 +93,7 @@ func run(ctx context.Context, config Config, newService func(*node) service) err
 		return err
 	}
 	defer home.close()
-	if config.Archive != "" {
+	if config.Archive != "" && !config.Archive.InBucket() {
 		// It is made only here, so that its loss is noticed. A network file system can hang.
 		go os.MkdirAll(string(config.Archive), 0o700) //nolint:errcheck // archiving reports a missing directory
 	}

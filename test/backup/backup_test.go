@@ -31,7 +31,10 @@ type archived struct {
 }
 
 func start(t *testing.T, shards, replicas int, flags ...string) archived {
-	archive := filepath.Join(t.TempDir(), "archive")
+	return startAt(t, filepath.Join(t.TempDir(), "archive"), shards, replicas, flags...)
+}
+
+func startAt(t *testing.T, archive string, shards, replicas int, flags ...string) archived {
 	options := testcluster.Options{Shards: shards, Replicas: replicas, Gateways: 1, ShardFlags: append(flags, "--archive="+archive)}
 	return archived{testcluster.Start(t, options), archive}
 }
@@ -96,12 +99,18 @@ func (c archived) files(t *testing.T, pattern string) []string {
 
 func stamp(t time.Time) string { return t.Format(time.RFC3339Nano) }
 
+// keepFourMinutes gives a base backup every 34 s.
+const keepFourMinutes = "--archive-keep=4m"
+
 func TestRestoresUnderTransfersAndFailovers(t *testing.T) {
+	restoreUnderTransfers(t, start(t, 2, 3, keepFourMinutes))
+}
+
+func restoreUnderTransfers(t *testing.T, c archived) {
 	faults, moments := 2, 2
 	if *restores > 0 {
 		faults, moments = 12, *restores
 	}
-	c := start(t, 2, 3, "--archive-keep=4m") // a base backup every 34 s
 	b := openBank(t, c.Cluster)
 	first := c.awaitPoint(t)
 	random := rand.New(rand.NewPCG(*seed, 0))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/sluicedb/sluice/internal/archive"
 	"github.com/sluicedb/sluice/internal/catalog"
@@ -25,6 +26,8 @@ import (
 const (
 	// connections is enough for this package. Replay raises it to what the old cluster had.
 	connections = 16
+	// segmentsAtOnce hides an object store's latency.
+	segmentsAtOnce = 8
 	// stopTime is allowed for the last checkpoint. Without it the first start only takes longer.
 	stopTime = 10 * time.Minute
 )
@@ -84,23 +87,27 @@ func (s *shard) fetchWAL(ctx context.Context, part archive.Shard, place archive.
 	if err != nil {
 		return err
 	}
-	for at := place.Base.Start - place.Base.Start%wal.SegmentSize; at < place.LSN; at += wal.SegmentSize {
-		name := history.SegmentName(at)
-		data, err := log.Read(name, int(min(place.LSN-at, wal.SegmentSize)))
-		if err = cmp.Or(ctx.Err(), err); err != nil {
+	fetches, fetching := errgroup.WithContext(ctx)
+	fetches.SetLimit(segmentsAtOnce)
+	for at := place.Base.Start - place.Base.Start%wal.SegmentSize; at < place.LSN && fetching.Err() == nil; at += wal.SegmentSize {
+		fetches.Go(func() error { return s.fetchSegment(log, place, history, at) })
+	}
+	return cmp.Or(fetches.Wait(), ctx.Err())
+}
+
+func (s *shard) fetchSegment(log archive.Log, place archive.Place, history wal.History, at wal.LSN) error {
+	name := history.SegmentName(at)
+	data, err := log.Read(name, int(min(place.LSN-at, wal.SegmentSize)))
+	if err != nil {
+		return err
+	}
+	// The base backup's checkpoint is looked for under its own timeline, also in the segment where that ended.
+	if own := wal.SegmentName(place.Base.Timeline, at); own < name && history.Contains(wal.Position{System: history.System, Timeline: place.Base.Timeline, LSN: at}) {
+		if err := s.server.AddWAL(own, data); err != nil {
 			return err
-		}
-		if err := s.server.AddWAL(name, data); err != nil {
-			return err
-		}
-		// The base backup's checkpoint is looked for under its own timeline, also in the segment where that ended.
-		if own := wal.SegmentName(place.Base.Timeline, at); own < name && history.Contains(wal.Position{System: history.System, Timeline: place.Base.Timeline, LSN: at}) {
-			if err := s.server.AddWAL(own, data); err != nil {
-				return err
-			}
 		}
 	}
-	return nil
+	return s.server.AddWAL(name, data)
 }
 
 func (s *shard) connect(ctx context.Context) error {

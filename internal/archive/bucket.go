@@ -1,0 +1,226 @@
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+)
+
+const (
+	bucketScheme    = "s3://"
+	defaultEndpoint = "https://s3.amazonaws.com"
+
+	// requestTime bounds all but a base backup's transfer.
+	requestTime = 2 * time.Minute
+	// tries is low because archiving tries again by itself, and shows the error meanwhile.
+	tries = 3
+	// uploadPart is held in memory. An upload has at most 10,000.
+	uploadPart = 64 << 20
+)
+
+// completeURL checks a URL, and adds what the environment says of the store, so that it names one place in any process.
+func completeURL(text string) (string, error) {
+	location, err := url.Parse(text)
+	if err != nil || location.User != nil || location.Fragment != "" {
+		return "", errors.New("the form is s3://BUCKET/PATH?endpoint=URL&region=NAME, with the keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	}
+	if err := s3utils.CheckValidBucketName(location.Host); err != nil {
+		return "", err
+	}
+	options, err := url.ParseQuery(location.RawQuery)
+	if err != nil {
+		return "", err
+	}
+	for name := range options {
+		if name != "endpoint" && name != "region" {
+			return "", fmt.Errorf("an archive's URL takes endpoint and region, and not %q", name)
+		}
+	}
+	given := cmp.Or(options.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), defaultEndpoint)
+	endpoint, err := url.Parse(strings.TrimSuffix(given, "/"))
+	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.Host == "" || endpoint.String() != endpoint.Scheme+"://"+endpoint.Host {
+		return "", fmt.Errorf("the endpoint must be like https://HOST:PORT, not %q", given)
+	}
+	query := "?endpoint=" + endpoint.String()
+	if region := cmp.Or(options.Get("region"), os.Getenv("AWS_REGION")); region != "" {
+		query += "&region=" + url.QueryEscape(region)
+	}
+	return bucketScheme + location.Host + strings.TrimRight(location.EscapedPath(), "/") + query, nil
+}
+
+// bucket is the store of an archive in an S3-compatible service.
+type bucket struct {
+	name   string
+	client func() (*minio.Client, error)
+}
+
+// buckets has one for each Dir, which keeps its connections.
+var buckets sync.Map
+
+func openBucket(d Dir) *bucket {
+	b := &bucket{}
+	b.name, _, _ = strings.Cut(strings.TrimPrefix(d.path(), bucketScheme), "/")
+	b.client = sync.OnceValues(func() (*minio.Client, error) { return connect(d) })
+	known, _ := buckets.LoadOrStore(d, b)
+	return known.(*bucket)
+}
+
+// connect takes keys from the environment, and looks for them nowhere else.
+func connect(d Dir) (*minio.Client, error) {
+	id, key := os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
+	if id == "" || key == "" {
+		return nil, errors.New("an archive in an object store needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment")
+	}
+	location, err := url.Parse(string(d))
+	if err != nil {
+		return nil, err
+	}
+	scheme, host, _ := strings.Cut(location.Query().Get("endpoint"), "://")
+	return minio.New(host, &minio.Options{
+		Creds:      credentials.NewStaticV4(id, key, os.Getenv("AWS_SESSION_TOKEN")),
+		Secure:     scheme == "https",
+		Region:     location.Query().Get("region"),
+		MaxRetries: tries,
+	})
+}
+
+// request is work on one key.
+type request func(ctx context.Context, client *minio.Client, key string) error
+
+func (b *bucket) do(verb, path string, work request) error {
+	ctx, cancel := context.WithTimeout(context.Background(), requestTime)
+	defer cancel()
+	return b.doWithin(ctx, verb, path, work)
+}
+
+func (b *bucket) doWithin(ctx context.Context, verb, path string, work request) error {
+	client, err := b.client()
+	if err != nil {
+		return err
+	}
+	key, err := url.PathUnescape(strings.TrimPrefix(path, bucketScheme+b.name+"/"))
+	if err == nil {
+		err = work(ctx, client, key)
+	}
+	if err == nil {
+		return nil
+	}
+	switch minio.ToErrorResponse(err).Code {
+	case minio.NoSuchKey:
+		err = fs.ErrNotExist
+	case minio.PreconditionFailed:
+		err = fs.ErrExist
+	}
+	return &fs.PathError{Op: verb, Path: path, Err: err}
+}
+
+func (b *bucket) prepare(...string) error { return nil }
+
+func (b *bucket) create(path string, data []byte) error {
+	var options minio.PutObjectOptions
+	options.SetMatchETagExcept("*")
+	return b.put(path, data, options)
+}
+
+func (b *bucket) replace(path string, data []byte) error {
+	return b.put(path, data, minio.PutObjectOptions{})
+}
+
+func (b *bucket) put(path string, data []byte, options minio.PutObjectOptions) error {
+	options.SendContentMd5 = true
+	return b.do("write", path, func(ctx context.Context, client *minio.Client, key string) error {
+		_, err := client.PutObject(ctx, b.name, key, bytes.NewReader(data), int64(len(data)), options)
+		return err
+	})
+}
+
+func (b *bucket) read(path string) (data []byte, err error) {
+	err = b.do("read", path, func(ctx context.Context, client *minio.Client, key string) error {
+		body, _, _, err := minio.Core{Client: client}.GetObject(ctx, b.name, key, minio.GetObjectOptions{})
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		data, err = io.ReadAll(body)
+		return err
+	})
+	return data, err
+}
+
+func (b *bucket) write(path string, fill func(io.Writer) error) error {
+	return b.doWithin(context.Background(), "write", path, func(ctx context.Context, client *minio.Client, key string) error {
+		return pipe(fill, func(content io.Reader) error {
+			_, err := client.PutObject(ctx, b.name, key, content, -1, minio.PutObjectOptions{PartSize: uploadPart, SendContentMd5: true})
+			return err
+		})
+	})
+}
+
+func (b *bucket) open(path string) (body io.ReadCloser, err error) {
+	err = b.doWithin(context.Background(), "read", path, func(ctx context.Context, client *minio.Client, key string) error {
+		body, _, _, err = minio.Core{Client: client}.GetObject(ctx, b.name, key, minio.GetObjectOptions{})
+		return err
+	})
+	return body, err
+}
+
+func (b *bucket) find(path string) error {
+	return b.do("find", path, func(ctx context.Context, client *minio.Client, key string) error {
+		_, err := client.StatObject(ctx, b.name, key, minio.StatObjectOptions{})
+		return err
+	})
+}
+
+// names lists a growing file, which is a folder here, as one entry.
+func (b *bucket) names(dir string) (names []string, err error) {
+	err = b.doWithin(context.Background(), "list", dir, func(ctx context.Context, client *minio.Client, key string) error {
+		for object := range client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: key + "/"}) {
+			if object.Err != nil {
+				return object.Err
+			}
+			// Some consoles make an empty object for a folder.
+			if name := strings.Trim(strings.TrimPrefix(object.Key, key), "/"); name != "" {
+				names = append(names, name)
+			}
+		}
+		return nil
+	})
+	slices.Sort(names)
+	return names, err
+}
+
+func (b *bucket) remove(path string) error {
+	parts, err := b.names(path)
+	if err != nil {
+		return err
+	}
+	if len(parts) == 0 {
+		return b.removeObject(path)
+	}
+	for _, part := range parts {
+		if err := b.removeObject(path + "/" + part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *bucket) removeObject(path string) error {
+	return b.do("remove", path, func(ctx context.Context, client *minio.Client, key string) error {
+		return client.RemoveObject(ctx, b.name, key, minio.RemoveObjectOptions{})
+	})
+}

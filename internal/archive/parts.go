@@ -1,0 +1,106 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// An object cannot grow. So a growing file is a folder of parts, and its last part is written again with each
+// addition until it has partSize bytes. A part is named by its offset and a version, and the highest version counts:
+// under one name, a request that had timed out could still replace a later one.
+const (
+	partSize   = 64 << 10
+	partName   = "%012x-%08x"
+	partsAtOne = 16 // read at once
+)
+
+// objects is what a growing file needs of a bucket.
+type objects interface {
+	replace(path string, data []byte) error
+	read(path string) ([]byte, error)
+	names(dir string) ([]string, error)
+	removeObject(path string) error
+}
+
+func (b *bucket) grow(path string) growing              { return &growingParts{objects: b, dir: path} }
+func (b *bucket) readGrown(path string) ([]byte, error) { return readParts(b, path) }
+
+type growingParts struct {
+	objects objects
+	dir     string
+	// last is the content of the part at offset, which is stored at lastPath unless it is empty.
+	last     []byte
+	lastPath string
+	offset   int
+	version  int
+}
+
+func (g *growingParts) add(data []byte) error {
+	g.version++
+	path, content := g.dir+"/"+fmt.Sprintf(partName, g.offset, g.version), slices.Concat(g.last, data)
+	if err := g.objects.replace(path, content); err != nil {
+		return err
+	}
+	if len(g.last) > 0 {
+		_ = g.objects.removeObject(g.lastPath) // or else it goes with its folder
+	}
+	g.last, g.lastPath = content, path
+	if len(content) >= partSize {
+		g.last = nil
+		g.offset += len(content)
+	}
+	return nil
+}
+
+// readParts returns a growing file up to its first missing part. One that is being replaced is not missing.
+func readParts(o objects, dir string) ([]byte, error) {
+	var data []byte
+	for try := 1; ; try++ {
+		names, err := o.names(dir)
+		if err != nil {
+			return nil, err
+		}
+		if len(names) == 0 {
+			return nil, &fs.PathError{Op: "read", Path: dir, Err: fs.ErrNotExist}
+		}
+		data, err = appendParts(data, o, dir, names)
+		if !errors.Is(err, fs.ErrNotExist) || try == tries {
+			return data, err
+		}
+	}
+}
+
+// appendParts adds those that continue data. It may return some together with an error.
+func appendParts(data []byte, o objects, dir string, names []string) ([]byte, error) {
+	var offsets []int
+	newest := map[int]string{}
+	for _, name := range names {
+		var offset, version int
+		if _, err := fmt.Sscanf(strings.Replace(name, "-", " ", 1), "%x %x", &offset, &version); err == nil && offset >= len(data) {
+			offsets = append(offsets, offset)
+			newest[offset] = name
+		}
+	}
+	offsets = slices.Compact(offsets)
+	contents := make([][]byte, len(offsets))
+	var reads errgroup.Group
+	reads.SetLimit(partsAtOne)
+	for i, offset := range offsets {
+		reads.Go(func() (err error) {
+			contents[i], err = o.read(dir + "/" + newest[offset])
+			return err
+		})
+	}
+	err := reads.Wait()
+	for i, offset := range offsets {
+		if offset == len(data) {
+			data = append(data, contents[i]...)
+		}
+	}
+	return data, err
+}
