@@ -75,7 +75,7 @@ func serve(cmd *cobra.Command, cluster *local.Cluster, dir string) error {
 	if err := cluster.Up(cmd.Context()); err != nil {
 		return err
 	}
-	fmt.Fprintf(cmd.ErrOrStderr(), "The cluster in %s serves, with %d shards of %d. Connect to any gateway:\n", dir, cluster.Spec.Shards, cluster.Spec.Replicas)
+	fmt.Fprintf(cmd.ErrOrStderr(), "The cluster in %s serves, with %d shards of %d. Connect to any gateway:\n", dir, cluster.Shards(), cluster.Spec.Replicas)
 	for _, dsn := range cluster.DSNs() {
 		fmt.Fprintln(cmd.OutOrStdout(), dsn)
 	}

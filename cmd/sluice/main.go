@@ -53,7 +53,7 @@ func rootCommand() *cobra.Command {
 	}
 	group("A cluster on this machine:", upCommand(), downCommand(), restoreCommand())
 	group("One node of a cluster on many machines:", secretCommand(), metaCommand(), shardCommand(), gatewayCommand())
-	group("Any cluster:", statusCommand(), topCommand(), switchCommand(), forgetCommand())
+	group("Any cluster:", statusCommand(), topCommand(), switchCommand(), splitCommand(), forgetCommand())
 	group("Load and check:", bench.Command(), verify.Command())
 	return root
 }

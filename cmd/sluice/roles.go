@@ -48,7 +48,7 @@ port after that of its --addr, for etcd.`,
 		c.Name, c.Addr, c.Listen, c.MetaAddrs, c.Dir, c.Secret = n.name, n.addr, n.listenAddr(), n.metaAddrs, n.dir, n.secret
 		return n.runStateful(health.Meta, "a meta node", "etcd-*", func() error { return meta.Run(ctx, c) })
 	})
-	cmd.Flags().IntVar(&c.Layout.Shards, "shards", 0, "the number of shards, fixed when the cluster first starts")
+	cmd.Flags().IntVar(&c.Layout.Shards, "shards", 0, "the number of shards that the cluster begins with; splits do not change it")
 	cmd.Flags().IntVar(&c.Layout.Replicas, "replicas", 3, "the members of each shard: 3, or 1 for no redundancy")
 	ignoreArchive(cmd)
 	require(cmd, "data-dir", "shards")

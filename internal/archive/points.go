@@ -94,7 +94,7 @@ func (w *Publisher) Publish(p Point) error {
 	}
 	// The publisher may have been paused, and deposed, since it took the point.
 	for shard, place := range latest.Shards {
-		if own := p.Shards[shard]; own.Timeline < place.Timeline || own.LSN < place.LSN {
+		if shard >= len(p.Shards) || p.Shards[shard].Timeline < place.Timeline || p.Shards[shard].LSN < place.LSN {
 			return errors.New("the archive already has a later point")
 		}
 	}

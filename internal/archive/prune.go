@@ -43,6 +43,10 @@ func (d Dir) Prune(horizon time.Time) error {
 	for shard, place := range latest.Shards {
 		base := place.Base
 		for _, p := range oldest {
+			if shard >= len(p.Shards) { // it was split off later, so all that it has may be needed
+				base = Base{}
+				break
+			}
 			base.Name, base.Start = min(base.Name, p.Shards[shard].Base.Name), min(base.Start, p.Shards[shard].Base.Start)
 		}
 		err = errors.Join(err, d.Shard(shard).prune(base))

@@ -14,6 +14,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/archive"
 	"github.com/sluicedb/sluice/internal/link"
+	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/shard/backup"
 	"github.com/sluicedb/sluice/internal/shard/election"
 	"github.com/sluicedb/sluice/internal/shard/primary"
@@ -72,6 +73,12 @@ func (n *node) currentShipper() (*backup.Shipper, error) {
 func (n *node) startArchiving(ctx context.Context, history wal.History) {
 	log := n.postgres.Log()
 	if n.Archive == "" || log == nil {
+		return
+	}
+	// A split may yet be given up.
+	settled, stop := n.until(ctx, nil, func() bool { return n.record().Origin.Stage == topology.Done || n.Shard < n.topology.Current().Founded })
+	defer stop(nil)
+	if <-settled.Done(); ctx.Err() != nil {
 		return
 	}
 	keep := cmp.Or(n.ArchiveKeep, backup.DefaultKeep)

@@ -43,6 +43,9 @@ type Status struct {
 	Unsound bool `json:"unsound,omitempty"`
 	// Restarting means that the member waits for its turn to restart PostgreSQL.
 	Restarting bool `json:"restarting,omitempty"`
+	// Forming means that a split has yet to give the shard any keys. Copied is how many bytes of the parent a copy has so far.
+	Forming bool  `json:"forming,omitempty"`
+	Copied  int64 `json:"copied,omitempty"`
 	// InDoubt counts the transactions that have been prepared for over a second.
 	InDoubt int `json:"in_doubt"`
 	// Problem is the last failure that the member has not yet got over.
@@ -80,6 +83,7 @@ func (n *node) mux() *link.Mux {
 	link.HandleCall(mux, methodReplay, n.answerReplay)
 	link.HandleCall(mux, methodTrouble, n.answerTrouble)
 	n.registerArchiving(mux)
+	n.registerSplit(mux)
 	n.service.Register(mux)
 	rollcall.Register(mux)
 	return mux
@@ -96,6 +100,7 @@ func (n *node) isMember(addr string) bool {
 
 func (n *node) answerStatus(context.Context, struct{}) (Status, error) {
 	status := Status{Name: n.Name, Shard: n.Shard, Zone: n.Zone, PID: os.Getpid(), State: "starting", InDoubt: n.service.Stats().InDoubt}
+	n.describeYouth(&status)
 	needs := n.needs()
 	// This looks at a disk, which must not happen under the lock.
 	if started, _ := n.current(); started != (election.Status{}) {

@@ -20,7 +20,7 @@ const (
 	identityFile = "member.json"
 )
 
-// identity says whose directory this is. Safety rests on nothing in it: it only catches mistakes.
+// identity says whose directory this is. It catches mistakes, and copies that a split has given up.
 type identity struct {
 	Format  int    `json:"format"`
 	Cluster string `json:"cluster"`
@@ -28,6 +28,8 @@ type identity struct {
 	Name    string `json:"name"`
 	// Incarnation is that of the last node that ran here.
 	Incarnation uint64 `json:"incarnation"`
+	// Attempt is that of the split which made the data, if one did.
+	Attempt uint64 `json:"attempt,omitempty"`
 	// Setbacks counts the restarts, so that a machine that keeps failing is given no primaries.
 	Setbacks placement.Setbacks `json:"setbacks,omitzero"`
 }
@@ -78,7 +80,7 @@ func (h *home) load() error {
 	case found.Shard != h.Shard || found.Name != h.Name:
 		return fmt.Errorf("it belongs to member %q of shard %d", found.Name, found.Shard)
 	}
-	h.Incarnation, h.Setbacks = found.Incarnation, found.Setbacks
+	h.Incarnation, h.Attempt, h.Setbacks = found.Incarnation, found.Attempt, found.Setbacks
 	return nil
 }
 

@@ -10,6 +10,7 @@ package shard
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -55,7 +56,10 @@ type node struct {
 	leasedUntil atomic.Int64
 	full        atomic.Bool
 	fitness
-	upkeep upkeep
+	upkeep    upkeep
+	parenting parenting
+	// youth is nil in a shard that the cluster began with.
+	youth atomic.Pointer[youth]
 	// shipper is set while this member serves and has an archive.
 	shipper atomic.Pointer[backup.Shipper]
 
@@ -80,7 +84,14 @@ type node struct {
 // Run runs a shard node until ctx ends, and stops its PostgreSQL before it
 // returns. It waits for the meta nodes if they are not up yet, and registers
 // its own name and addresses with them.
-func Run(ctx context.Context, config Config) error { return run(ctx, config, newPrimary) }
+func Run(ctx context.Context, config Config) error {
+	for {
+		if err := run(ctx, config, newPrimary); !errors.Is(err, errVoid) {
+			return err
+		}
+		slog.Info("starting afresh", "reason", errVoid)
+	}
+}
 
 func run(ctx context.Context, config Config, newService func(*node) service) error {
 	config.MaxBackends = cmp.Or(config.MaxBackends, primary.DefaultMaxBackends)
@@ -126,17 +137,17 @@ func run(ctx context.Context, config Config, newService func(*node) service) err
 }
 
 // live takes part in the shard until ctx ends, another node replaces this one, or its directory is deleted.
-func (n *node) live(ctx context.Context, install postgres.Install, home *home) error {
+func (n *node) live(ctx context.Context, install postgres.Install, home *home) (err error) {
 	layout, err := n.topology.Await(ctx)
 	if err != nil {
 		return err
 	}
-	if n.Shard < 0 || n.Shard >= len(layout.Shards) {
-		return fmt.Errorf("there is no shard %d: the cluster has shards 0 to %d", n.Shard, len(layout.Shards)-1)
+	if n.Shard < 0 || n.Shard > len(layout.Shards) {
+		return fmt.Errorf("there is no shard %d: the cluster has shards 0 to %d, and a split would add shard %d", n.Shard, len(layout.Shards)-1, len(layout.Shards))
 	}
 	server, err := postgres.Open(ctx, postgres.Options{
 		Install: install, Database: "sluice", Dir: filepath.Join(n.Dir, "postgres"), Secret: n.Secret,
-		Listen: n.listenAddr(n.PostgresAddr), Encrypt: !postgres.IsLoopback(n.PostgresAddr), Replicated: layout.Replicas > 1,
+		Listen: n.listenAddr(n.PostgresAddr), Encrypt: !postgres.IsLoopback(n.PostgresAddr), Replicated: layout.Replicas > 1, Splittable: true,
 		SharedBuffers: n.SharedBuffers, MaxWALMB: n.MaxWALMB, Archived: n.Archive != "", MaxConnections: n.MaxBackends + ownBackends, Settings: n.Settings,
 	})
 	if err != nil {
@@ -148,7 +159,22 @@ func (n *node) live(ctx context.Context, install postgres.Install, home *home) e
 		return err
 	}
 	defer timer.Close()
+	origin, err := n.awaitOrigin(ctx, server, home)
+	if err != nil {
+		return err
+	}
+	attempt, endAttempt := n.until(ctx, errVoid, func() bool { return n.record().Origin.Attempt != origin.Attempt })
+	defer endAttempt(nil)
+	defer func() {
+		if errors.Is(context.Cause(attempt), errVoid) {
+			err = errVoid
+		}
+	}()
+	ctx = attempt
 	id, record, err := n.enrol(ctx, home, layout.Replicas)
+	if err == nil && origin.Stage == topology.Copying {
+		record, err = n.trailParent(ctx, server, origin, id.Index)
+	}
 	if err != nil {
 		return err
 	}

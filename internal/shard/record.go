@@ -53,7 +53,11 @@ func (n *node) enrol(ctx context.Context, home *home, size int) (election.ID, el
 	}
 	if err == nil {
 		shard, err = n.update(ctx, shard, func(shard *topology.Shard) error {
-			last := &shard.Members[slices.IndexFunc(shard.Members, isSelf)]
+			at := slices.IndexFunc(shard.Members, isSelf)
+			if at < 0 {
+				return errVoid
+			}
+			last := &shard.Members[at]
 			// Otherwise a replaced node that is restarted would push its replacement out again.
 			if last.Addr != n.Addr && home.Incarnation != 0 && home.Incarnation < last.Incarnation {
 				return fmt.Errorf("%s has moved to %s: to move it here, start it on an empty directory", n.Name, last.Addr)

@@ -8,6 +8,7 @@ import (
 	"github.com/sluicedb/sluice/internal/meta/oracle"
 	"github.com/sluicedb/sluice/internal/shard/primary"
 	"github.com/sluicedb/sluice/internal/shard/sequence"
+	"github.com/sluicedb/sluice/internal/split"
 )
 
 // service is what a node does for gateways while it leads.
@@ -15,6 +16,7 @@ type service interface {
 	Register(*link.Mux)
 	Serve(context.Context, primary.Term) error
 	Stats() primary.Stats
+	SplitState(context.Context) (split.State, error)
 	Oracle() *oracle.Client
 }
 

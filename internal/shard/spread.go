@@ -49,7 +49,7 @@ func (n *node) spread(ctx context.Context) {
 
 // servedShards returns the shards that have primaries, as if every standby could take over, and the primaries' addresses.
 func servedShards(layout *topology.Map) (shards []placement.Shard, addrs []string) {
-	for _, record := range layout.Shards {
+	for _, record := range layout.Shards[:layout.Settled()] {
 		primary, ok := record.Member(record.Primary)
 		if !ok {
 			continue

@@ -230,9 +230,11 @@ func (n *node) serve(ctx context.Context, group *errgroup.Group, task election.T
 				return err
 			}
 			crashpoint.Reach("published")
+			n.parenting.history.Store(&history)
 			n.handle(election.Serving{})
 			slog.Info("serving", "term", task.Term, "promotion", promoted, "barrier", barrier, "start", time.Since(began)-promoted-barrier)
-			n.startArchiving(ctx, history)
+			go n.tendChild(ctx, task.Term)
+			go n.startArchiving(ctx, history)
 			n.prepareForRejoins(ctx, task.Term)
 			return nil
 		})

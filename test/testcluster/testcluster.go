@@ -36,6 +36,8 @@ import (
 // Options describes a cluster. The zero value is 3 shards of 1 member, and 2 gateways.
 type Options struct {
 	Shards, Replicas, Gateways int
+	// Splits is for how many further shards ports are kept.
+	Splits int
 	// ShardFlags and GatewayFlags are further flags, each "--name=value".
 	ShardFlags, GatewayFlags []string
 	// Hosts gives nodes, by name, other loopback addresses, and so other machines.
@@ -121,7 +123,7 @@ func Prepare(options Options) (*Cluster, error) {
 		GatewayFlags: options.GatewayFlags, Hosts: options.Hosts,
 	}
 	c := &Cluster{}
-	if spec.Port, c.releasePorts, err = ports.Reserve(spec.Ports()); err != nil {
+	if spec.Port, c.releasePorts, err = ports.Reserve(spec.Ports() + 3*spec.Replicas*options.Splits); err != nil {
 		return nil, err
 	}
 	if c.Dir, err = os.MkdirTemp("", "sluice-test-"); err != nil {

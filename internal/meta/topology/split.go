@@ -30,6 +30,8 @@ type Origin struct {
 	Stage  Stage `json:"stage"`
 	// Attempt rises whenever the members' copies become worthless.
 	Attempt uint64 `json:"attempt"`
+	// Reported says that a run of the command has seen the split through. Until then another run only finishes it.
+	Reported bool `json:"reported,omitempty"`
 }
 
 // Forming reports whether the shard is not yet known to own any rows.

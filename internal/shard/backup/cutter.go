@@ -142,7 +142,7 @@ func (c *Cutter) publish(ctx context.Context, own archive.Label, span time.Durat
 // ready returns the primaries once all have answered, so that a shard that is down holds up no other.
 func (c *Cutter) ready(ctx context.Context) ([]string, error) {
 	layout := c.Topology.Current()
-	addrs := make([]string, len(layout.Shards))
+	addrs := make([]string, layout.Settled())
 	for shard := range addrs {
 		var ok bool
 		if addrs[shard], _, ok = layout.Primary(shard); !ok {
@@ -167,6 +167,9 @@ func (c *Cutter) take(ctx context.Context, addrs []string) (archive.Point, error
 		return point, err
 	}
 	for _, cut := range cuts {
+		if cut.Shards > len(cuts) {
+			return point, errors.New("a split has just committed")
+		}
 		point.Tick = max(point.Tick, cut.Tick)
 	}
 	return point, onAll(ctx, addrs, secureTime, func(ctx context.Context, shard int) error {

@@ -202,7 +202,7 @@ func (s *Shipper) open() error {
 		return err
 	}
 	var place archive.Place
-	if err == nil {
+	if s.Shard < len(latest.Shards) {
 		place = latest.Shards[s.Shard]
 		// A new cluster may have been given an old one's secret, or old copies of its disks.
 		system := s.History.System

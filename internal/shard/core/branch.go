@@ -297,6 +297,7 @@ func (c *Core) end(b *Branch) {
 	c.leaveShare(b)
 	c.exclude(b, false)
 	c.unpark(b)
+	c.unseal(b)
 	if b.txn.work.ChangesSchema {
 		c.changing--
 	}

@@ -26,6 +26,7 @@ type Config struct {
 	Term uint64
 	// Schema is the schema version at the term's start.
 	Schema uint64
+	Layout Layout
 	// Backends is how many may run clients' statements.
 	Backends int
 	// Leased reports that no later term can have begun. It must be cheap.
@@ -55,6 +56,7 @@ type Core struct {
 	epochs  epochs
 	// pausedUntil holds all commits back.
 	pausedUntil time.Duration
+	split       splitting
 
 	schema uint64
 	// changing counts the open branches that change the schema, and landing those whose commit may be visible already.
@@ -66,7 +68,7 @@ type Core struct {
 // New returns the Core of a term that starts with the given ledger.
 func New(config Config, ledger *commit.Ledger) *Core {
 	return &Core{
-		Ledger: ledger, config: config, schema: config.Schema, shares: newShares(config.Backends),
+		Ledger: ledger, config: config, schema: config.Schema, shares: newShares(config.Backends), split: splitting{Layout: config.Layout},
 		turns: map[shardwire.Row]turn{}, committing: map[*commit.Entry]*Branch{},
 	}
 }
@@ -83,6 +85,8 @@ func (c *Core) Step(now time.Duration, e *Event, out *Effects) {
 		c.raiseDurable(e.LSN)
 	case e.Kind == Paused:
 		c.pause(e.Until)
+	case e.Kind == Swept:
+		c.swept(e.Split.Mark)
 	case b.state != ended:
 		c.apply(b, e)
 	}
@@ -126,6 +130,8 @@ func (c *Core) apply(b *Branch, e *Event) {
 		c.answered(b, e.Resolution)
 	case Recovered:
 		c.recover(b, e.GID, e.Xid)
+	case Sealed:
+		c.seal(b, e.Split.Layout)
 	case Queried:
 		c.query(b, e.Resolve)
 	}

@@ -20,6 +20,8 @@ const (
 	Durable
 	// Paused says that no commit may become visible before Until. Zero ends a pause.
 	Paused
+	// Swept says that the strays of a Split have been deleted.
+	Swept
 
 	// Requested brings a Request, which must not change afterwards. A stream's first comes with a new Branch.
 	Requested
@@ -34,6 +36,8 @@ const (
 	Queried
 	// Recovered brings the GID and Xid of what an earlier term left prepared, with a new Branch.
 	Recovered
+	// Sealed says that the Branch makes a Split, and that no other may begin to write until it ends.
+	Sealed
 
 	// Bound says that PostgreSQL has bound the Job's Watched statement.
 	Bound
@@ -58,6 +62,7 @@ type Event struct {
 	Resolution *shardwire.Resolution
 	Inspection *Inspection
 	GID        *commit.GID
+	Split      *Split
 	Xid        uint64
 	LSN        wal.LSN
 	Until      time.Duration
@@ -105,6 +110,8 @@ const (
 	Want
 	// Collide says that the Branch found Row's turn with Other, for operators to see.
 	Collide
+	// Sweep deletes the strays that a split has left, and leads to Swept.
+	Sweep
 	// EndTerm ends the term, for Cause.
 	EndTerm
 )

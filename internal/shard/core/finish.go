@@ -177,6 +177,7 @@ func (c *Core) landed(b *Branch) {
 	}
 	if result.Ended {
 		c.Ledger.Land(e, result.Mark, result.LSN)
+		c.splitLanded(b)
 	} else {
 		c.Ledger.Abort(e)
 	}

@@ -94,6 +94,9 @@ func (c *Core) look(b *Branch) bool {
 	if b.canceled {
 		return c.fail(b, Cancellation())
 	}
+	if held, f := c.awaitSplit(b); held || f != nil {
+		return f != nil && c.fail(b, f)
+	}
 	if !b.looked {
 		c.beginLook(b)
 	}
@@ -255,6 +258,9 @@ func (c *Core) runStatements(b *Branch) bool {
 
 func (c *Core) chooseBegin(b *Branch, job *Job) *Failure {
 	r, s, t := b.Request, &b.sight, &b.txn
+	if t.base != nil && c.showsStrays(r, t.base.At) {
+		return SnapshotGone()
+	}
 	if t.open {
 		if b.next == 0 && c.changing > 0 && !t.work.ChangesSchema && t.base == nil && r.Schema != 0 && !r.Rewinds() {
 			// The statements may have to wait for that change, and then be planned again.
@@ -278,7 +284,7 @@ func (c *Core) chooseBegin(b *Branch, job *Job) *Failure {
 		job.Begin = BeginNative
 	default:
 		view, base, ok := c.Ledger.Snapshot(s.At)
-		if !ok {
+		if !ok || c.showsStrays(r, s.At) {
 			return SnapshotGone()
 		}
 		c.Counts.Imports++

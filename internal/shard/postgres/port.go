@@ -35,7 +35,7 @@ var startReplication = regexp.MustCompile(`^START_REPLICATION SLOT "(\w+)" ([0-9
 
 // openPort starts to answer the other members, until Close.
 func (s *Server) openPort(context.Context) error {
-	if !s.Replicated {
+	if !s.Replicated && !s.Splittable {
 		return nil
 	}
 	door, err := s.newDoor()

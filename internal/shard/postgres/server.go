@@ -66,6 +66,8 @@ type Options struct {
 	Encrypt bool
 	// Replicated is false in a shard of one member.
 	Replicated bool
+	// Splittable lets the members of a new shard follow, in a shard of one too.
+	Splittable bool
 	// Archived keeps some old WAL for the archive, in a shard of one too.
 	Archived       bool
 	Secret         secret.Secret

@@ -27,6 +27,7 @@ type branch struct {
 	prev, next *branch
 	closed     bool
 	resolved   bool
+	evicted    bool // by a seal
 	credit     int
 	input      [][]byte // CopyData not yet written
 	job        job

@@ -92,6 +92,13 @@ func (t *term) ask(b *branch, home uint32, q shardwire.Resolve) {
 // lookup answers once the rows that it has found or written are durable. Lookups that wait for that together share one flush.
 func (s *Service) lookup(t *term, ctx context.Context, q shardwire.Lookup) (shardwire.Findings, error) {
 	findings, err := s.find(t, ctx, q)
+	// A child has the fences that were written before its parent was sealed, and must be asked for any other.
+	switch layout, sealed := t.layout(); {
+	case sealed:
+		return nil, errSealed
+	case q.Shards != 0 && q.Shards < layout.Shards:
+		return slices.Repeat(shardwire.Findings{shardwire.FoundSplit}, len(q.IDs)), nil
+	}
 	if err != nil || !slices.ContainsFunc(findings, func(f shardwire.Finding) bool { return f != shardwire.FoundNothing }) {
 		return findings, err
 	}

@@ -26,6 +26,8 @@ type Cut struct {
 	LSN  wal.LSN
 	// Tick is no lower than that of any commit up to there.
 	Tick uint64
+	// Shards is how many a point with this cut must have at least.
+	Shards int
 }
 
 // pause is the last one that was asked for. It needs t.mu.
@@ -56,6 +58,10 @@ func (t *term) cut(_ context.Context, cut uint64) (Cut, error) {
 	if err != nil {
 		return Cut{}, err
 	}
+	layout, sealed := t.core.Layout()
+	if sealed {
+		return Cut{}, errSealed
+	}
 	lsn, err := wal.ParseLSN(next)
-	return Cut{Term: t.Number, LSN: wal.EndBefore(lsn), Tick: t.core.Ledger.Clock().Tick}, err
+	return Cut{Term: t.Number, LSN: wal.EndBefore(lsn), Tick: t.core.Ledger.Clock().Tick, Shards: layout.Shards}, err
 }

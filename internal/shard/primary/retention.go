@@ -25,6 +25,10 @@ func (t *term) expireOutcomes() {
 }
 
 func (t *term) expire() error {
+	// A later attempt at the split may begin with a lower watermark.
+	if t.config.Topology.Current().Record(t.config.Shard).Origin.Forming() {
+		return nil
+	}
 	now, err := t.config.Oracle.Tick(t.ctx)
 	before := now.Elapsed() - t.config.Retention - t.config.Retention/retentionSlack
 	if err != nil || before < time.Second {

@@ -25,6 +25,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/replicate"
 	"github.com/sluicedb/sluice/internal/shard/snapshot"
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/split"
 )
 
 // The defaults for Config.
@@ -81,7 +82,8 @@ func New(config Config) *Service {
 	}
 	s := &Service{config: config, reading: semaphore.NewWeighted(2)}
 	s.past.Store(countsOf(core.Counts{}, &lanes{}, 0))
-	_ = prometheus.Register(s) // it fails only for a process's second Service
+	prometheus.Unregister(s)   // that of a node which has started afresh
+	_ = prometheus.Register(s) // it cannot fail now
 	return s
 }
 
@@ -100,6 +102,7 @@ func (s *Service) Register(mux *link.Mux) {
 	handleCall(s, mux, shardwire.MethodActivity, (*term).activity)
 	handleCall(s, mux, shardwire.MethodLookup, s.lookup)
 	handleCall(s, mux, shardwire.MethodPin, (*term).pin)
+	handleCall(s, mux, split.MethodSeal, (*term).seal)
 	handleCall(s, mux, MethodPause, (*term).pauseCommits)
 	handleCall(s, mux, MethodCut, (*term).cut)
 }

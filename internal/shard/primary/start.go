@@ -63,6 +63,7 @@ func (t *term) start() error {
 		{"make room for snapshot files", func() error { return server.PrepareImports(t.ctx) }},
 		{"create the database", t.createDatabase},
 		{"install schema sluice", t.install},
+		{"check whose data this is", t.assume},
 		{"start the core", t.startCore},
 		{"recover prepared transactions", t.recoverPrepared},
 	} {
@@ -74,6 +75,9 @@ func (t *term) start() error {
 	go t.rotateHolders()
 	go t.expireOutcomes()
 	go t.expireNotifications()
+	if layout, _ := t.layout(); layout.Strays {
+		go t.sweepStrays()
+	}
 	return nil
 }
 
@@ -121,6 +125,10 @@ func (t *term) startCore() error {
 	if err != nil {
 		return err
 	}
+	layout, err := t.readLayout()
+	if err != nil {
+		return err
+	}
 	store, watermark, err := outcome.Open(t.ctx, t.db)
 	if err != nil {
 		return err
@@ -136,7 +144,7 @@ func (t *term) startCore() error {
 	}
 	h.from = start
 	t.outcomes, t.holders = store, []*holder{h}
-	config := core.Config{Term: t.Number, Schema: schema, Backends: t.config.MaxBackends, Leased: t.leased}
+	config := core.Config{Term: t.Number, Schema: schema, Layout: layout, Backends: t.config.MaxBackends, Leased: t.leased}
 	t.core = core.New(config, commit.NewLedger(start, h.mark, watermark))
 	if t.timer, err = alarm.New(); err != nil {
 		return err

@@ -39,6 +39,7 @@ type term struct {
 	outcomes  *outcome.Store
 
 	calls atomic.Int32
+	sweep sweep
 
 	// maxView is the longest in-progress list that PostgreSQL imports.
 	maxView int
@@ -157,6 +158,8 @@ func (t *term) carry(e *core.Effect) {
 		}
 	case core.Collide:
 		t.heat.Collide(e.Row, b.Request, e.Other.Request)
+	case core.Sweep:
+		go t.sweepStrays()
 	case core.EndTerm:
 		t.end(e.Cause)
 	}

@@ -32,6 +32,8 @@ const (
 	Standby
 	// Lease is the node's proof that it is still the primary.
 	Lease
+	// Split is the end of a split's seal, or of the deletion that follows it.
+	Split
 )
 
 // Resource is one thing to wait for.

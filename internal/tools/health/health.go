@@ -82,6 +82,8 @@ type Member struct {
 	InDoubt      int    `json:"in_doubt"`
 	// Unsound means that the member could not serve as it is.
 	Unsound bool `json:"unsound,omitempty"`
+	// Forming means that a split has yet to give the member's shard any keys.
+	Forming bool `json:"forming,omitempty"`
 
 	archive *backup.Progress
 }
@@ -117,7 +119,7 @@ func (r *Report) reconcile() {
 	}
 	for i := range r.Nodes {
 		n := &r.Nodes[i]
-		if n.Member != nil && (n.Term < latest[n.Shard] || n.Term == served[n.Shard] && !n.Primary && n.State != election.Follow.String()) {
+		if n.Member != nil && !n.Forming && (n.Term < latest[n.Shard] || n.Term == served[n.Shard] && !n.Primary && n.State != election.Follow.String()) {
 			n.Primary, n.CaughtUp, n.Healthy = false, false, false
 		}
 	}
@@ -135,8 +137,8 @@ func (n *Node) Probe(ctx context.Context, dialer *link.Dialer) {
 	case Shard:
 		var s shard.Status
 		if s, err = shard.AskStatus(ctx, dialer, n.Addr); err == nil {
-			n.PID, n.State, n.Healthy, n.Problem = s.PID, s.State, (s.Primary || s.CaughtUp) && !s.Unsound, s.Problem
-			n.Member = &Member{s.Shard, s.Zone, s.Primary, s.CaughtUp, s.Term, s.PostgresPID, n.PostgresAddr, s.InDoubt, s.Unsound, s.Archive}
+			n.PID, n.State, n.Healthy, n.Problem = s.PID, s.State, (s.Primary || s.CaughtUp || s.Forming) && !s.Unsound, s.Problem
+			n.Member = &Member{s.Shard, s.Zone, s.Primary, s.CaughtUp, s.Term, s.PostgresPID, n.PostgresAddr, s.InDoubt, s.Unsound, s.Forming, s.Archive}
 		}
 	case Meta:
 		var s meta.Status

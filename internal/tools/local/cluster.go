@@ -41,9 +41,8 @@ type Cluster struct {
 	// Env adds "NAME=value" to the environment of the nodes started from now on.
 	Env []string
 
-	dir   string // as the user wrote it
-	root  string // absolute
-	nodes []Node
+	dir  string // as the user wrote it
+	root string // absolute
 }
 
 type savedSpec struct {
@@ -80,7 +79,7 @@ func Open(dir string) (*Cluster, error) {
 func newCluster(dir string, spec Spec, key secret.Secret) (*Cluster, error) {
 	root, err1 := filepath.Abs(dir)
 	program, err2 := os.Executable()
-	return &Cluster{Spec: spec, Secret: key, Program: program, dir: dir, root: root, nodes: spec.nodes()}, errors.Join(err1, err2)
+	return &Cluster{Spec: spec, Secret: key, Program: program, dir: dir, root: root}, errors.Join(err1, err2)
 }
 
 // Create returns the cluster in dir, which it makes if there is none. It starts nothing.
@@ -97,9 +96,10 @@ func Create(dir string, spec Spec) (*Cluster, error) {
 		}
 	case err != nil:
 		return nil, err
-	case spec.over(c.Spec).shape() != c.Spec.shape():
+	case spec.over(c.Spec).shape() != c.Spec.shape() && spec.over(c.Spec).shape() != c.grown(c.Shards()).shape():
 		return nil, fmt.Errorf("the cluster in %s was made with %s, which cannot change; leave these flags out, or choose another --dir", dir, c.Spec.shape())
 	default:
+		spec.Shards = 0 // it may be the number after splits
 		c.Spec = spec.over(c.Spec)
 	}
 	// The choice is saved, since the data would not open with a newer PostgreSQL installed later.
@@ -118,7 +118,7 @@ func Create(dir string, spec Spec) (*Cluster, error) {
 
 // prepare checks the ports first, so that a failure leaves nothing that would pin them.
 func (c *Cluster) prepare() error {
-	for _, n := range c.nodes {
+	for _, n := range c.Nodes() {
 		if err := n.checkPorts(); errors.Is(err, errTaken) {
 			return fmt.Errorf("%w; this cluster needs ports %d to %d, so choose another --port", err, c.Spec.Port, c.Spec.Port+c.Spec.Ports()-1)
 		}
@@ -138,7 +138,7 @@ func (c *Cluster) path(names ...string) string {
 }
 
 // Nodes returns all nodes: gateways, shard nodes, meta nodes.
-func (c *Cluster) Nodes() []Node { return slices.Clone(c.nodes) }
+func (c *Cluster) Nodes() []Node { return c.grown(c.Shards()).nodes() }
 
 // NodeDir returns the absolute path of a node's data.
 func (c *Cluster) NodeDir(name string) string { return c.path(name) }
@@ -170,8 +170,9 @@ func (c *Cluster) withRole(role health.Role) []Node {
 }
 
 func (c *Cluster) node(name string) (Node, error) {
-	if i := slices.IndexFunc(c.nodes, func(n Node) bool { return n.Name == name }); i >= 0 {
-		return c.nodes[i], nil
+	nodes := c.Nodes()
+	if i := slices.IndexFunc(nodes, func(n Node) bool { return n.Name == name }); i >= 0 {
+		return nodes[i], nil
 	}
 	return Node{}, fmt.Errorf("the cluster in %s has no node %q", c.dir, name)
 }

@@ -38,7 +38,7 @@ func (c *Cluster) Up(ctx context.Context) error {
 	if stop, ok := errors.AsType[*stopped](err); ok && !slices.Contains(started, stop.node) {
 		_, err = c.up(ctx)
 	}
-	if err != nil && len(started) == len(c.nodes) {
+	if err != nil && len(started) == len(c.Nodes()) {
 		return errors.Join(err, c.Down())
 	}
 	return err
@@ -49,7 +49,7 @@ func (c *Cluster) up(ctx context.Context) (started []Node, err error) {
 		return started, err
 	}
 	limit := serveLimit
-	if slices.ContainsFunc(c.nodes, func(n Node) bool { return c.process(n.Name).frozen }) {
+	if slices.ContainsFunc(c.Nodes(), func(n Node) bool { return c.process(n.Name).frozen }) {
 		limit = settleLimit // the cluster may be unable to serve until they wake
 	}
 	if err := c.await(ctx, limit, c.serving); err != nil {
@@ -73,7 +73,7 @@ func (e *stopped) Error() string {
 
 // startMissing returns the nodes that it set out to start.
 func (c *Cluster) startMissing() ([]Node, error) {
-	unlock, err := c.lock()
+	unlock, err := lock(c.root)
 	if err != nil {
 		return nil, err
 	}
@@ -93,7 +93,7 @@ func (c *Cluster) AwaitHealthy(ctx context.Context) error {
 
 // Down stops every node. The data stays.
 func (c *Cluster) Down() error {
-	unlock, err := c.lock()
+	unlock, err := lock(c.root)
 	if err != nil {
 		return err
 	}
@@ -105,9 +105,9 @@ func (c *Cluster) Down() error {
 	return err
 }
 
-// lock makes concurrent runs of up and down take turns.
-func (c *Cluster) lock() (unlock func(), err error) {
-	dir, err := os.Open(c.root)
+// lock makes concurrent commands take turns. The cluster's directory is locked to start or stop nodes, and its secret's file to split.
+func lock(path string) (unlock func(), err error) {
+	dir, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
@@ -123,7 +123,7 @@ func (c *Cluster) Status(ctx context.Context) health.Report {
 
 func (c *Cluster) status(ctx context.Context, dialer *link.Dialer) health.Report {
 	report := health.Report{DSNs: c.DSNs()}
-	for _, n := range c.nodes {
+	for _, n := range c.Nodes() {
 		p := c.process(n.Name)
 		node := health.Node{Name: n.Name, Role: n.Role, PID: p.pid, Addr: n.Addr, HTTPAddr: n.HTTPAddr, Dir: filepath.Join(c.dir, n.Name)}
 		if n.Role == health.Shard {
@@ -157,11 +157,12 @@ func (c *Cluster) await(ctx context.Context, limit time.Duration, lacking func(h
 	dialer := link.NewDialer(c.Secret)
 	defer dialer.Close()
 	lastHope := time.Now()
-	for deadline := time.Now().Add(limit); ; time.Sleep(statusInterval + time.Duration(len(c.nodes))*time.Millisecond) {
+	for deadline := time.Now().Add(limit); ; time.Sleep(statusInterval + time.Duration(len(c.Nodes()))*time.Millisecond) {
 		report := c.status(context.WithoutCancel(ctx), dialer) // or an interrupt would blame the nodes
-		for i, n := range report.Nodes {
+		for _, n := range report.Nodes {
 			if n.State == health.Down {
-				return &stopped{c.nodes[i], c.LogFile(n.Name)}
+				node, _ := c.node(n.Name) // an abandoned split may just have removed it
+				return &stopped{node, c.LogFile(n.Name)}
 			}
 		}
 		cause := c.hopeless(report)
@@ -200,8 +201,9 @@ func (c *Cluster) serving(r health.Report) error {
 	if _, ok := r.Oracle(); !ok {
 		return errors.New("the meta nodes have no quorum")
 	}
-	for shard := range c.Spec.Shards {
-		if _, ok := r.Primary(shard); !ok {
+	for shard := range c.Shards() {
+		forming := slices.ContainsFunc(r.Nodes, func(n health.Node) bool { return n.Member != nil && n.Shard == shard && n.Forming })
+		if _, ok := r.Primary(shard); !ok && !forming {
 			return fmt.Errorf("shard %d has no primary", shard)
 		}
 	}

@@ -1,0 +1,39 @@
+package ddl
+
+import (
+	"context"
+	"math/rand/v2"
+	"strconv"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/timestamp"
+	"github.com/sluicedb/sluice/internal/txid"
+)
+
+// Split makes one attempt at the transaction that gives half of a shard's range to child, which must be the
+// next number. It calls fork just before it commits, and the parent decides. See package split.
+func (r *Runner) Split(ctx context.Context, now timestamp.Timestamp, parent, child int, fork func(txid.Key) error) error {
+	id := txid.ID{Key: txid.Key{Session: rand.Uint64()}, Issued: uint32(now.Elapsed() / time.Second)}
+	t := r.txns.NewTxn(nil, nil)
+	defer t.Close()
+	defer context.AfterFunc(ctx, func() { t.Interrupt(context.Cause(ctx)) })()
+	t.Begin(txn.Options{ID: id, Level: txn.ReadCommitted})
+	t.Record()
+
+	old := catalog.New(0, child, catalog.Contents{})
+	c := &change{Statement: Statement{Txn: t}, before: old, after: old, locked: true}
+	statement := privileged("split_shard", strconv.Itoa(parent), strconv.Itoa(child))
+	if err := c.do(first, statement); err != nil {
+		return err
+	}
+	if err := c.do(c.others(), statement); err != nil {
+		return err
+	}
+	if err := fork(id.Key); err != nil {
+		return err
+	}
+	t.DecideOn(parent)
+	return t.Commit()
+}

@@ -1,0 +1,119 @@
+package core
+
+import (
+	"github.com/sluicedb/sluice/internal/shard/snapshot"
+	"github.com/sluicedb/sluice/internal/shard/waits"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/timestamp"
+)
+
+var splitResource = waits.Resource{Kind: waits.Split}
+
+// Layout is a shard's place among the others.
+type Layout struct {
+	// Shards is their number at the term's start, or after this shard's own last split.
+	Shards int
+	// Strays says that the Distributed tables still have rows that a split gave to another shard.
+	Strays      bool
+	Distributed shardwire.Tables
+}
+
+// Split is for the events Sealed and Swept.
+type Split struct {
+	// Layout is the shard's once the Sealed branch has committed.
+	Layout Layout
+	// Mark shows that the strays have been Swept.
+	Mark *snapshot.Mark
+}
+
+// splitting is how far a split of this shard has come.
+type splitting struct {
+	Layout
+	// sealer is the branch that changes the ranges to give next. No other may begin to write while it lasts.
+	sealer *Branch
+	next   Layout
+	// sweptAt is the last timestamp whose snapshot may show strays, which are deleted outside the ledger.
+	sweptAt timestamp.Timestamp
+}
+
+// Layout returns the shard's layout, and whether a sealed branch may be about to change it.
+func (c *Core) Layout() (layout Layout, sealed bool) { return c.split.Layout, c.split.sealer != nil }
+
+// MaySeal reports whether b changes the schema, and waits for its next Request.
+func (b *Branch) MaySeal() bool {
+	return b.state == idle && !b.hungUp && b.txn.open && b.txn.work.ChangesSchema
+}
+
+// Writes reports whether b may hold rows or tables, or commit any. A seal is tight once no other branch does.
+func (b *Branch) Writes() bool {
+	return b.gid != nil || b.txn.changed && !b.Request.Flags.Has(shardwire.SessionLocks)
+}
+
+func (c *Core) seal(b *Branch, next Layout) { c.split.sealer, c.split.next = b, next }
+
+// splitLanded follows a commit, which may be that of a split.
+func (c *Core) splitLanded(b *Branch) {
+	if b == c.split.sealer {
+		c.split.Layout = c.split.next
+		c.emit(Sweep, nil)
+	}
+}
+
+// unseal follows the end of a branch.
+func (c *Core) unseal(b *Branch) {
+	if b == c.split.sealer {
+		c.split.sealer = nil
+		c.wakeAll(splitResource)
+	}
+}
+
+func (c *Core) swept(mark *snapshot.Mark) {
+	c.split.Strays, c.split.sweptAt = false, c.Ledger.AddMark(mark)
+	c.Ledger.Observe(c.split.sweptAt.Next())
+	c.wakeAll(splitResource)
+}
+
+// awaitSplit makes b's statements wait for a split, and reports whether they do. It may give a Failure instead.
+func (c *Core) awaitSplit(b *Branch) (held bool, f *Failure) {
+	r, s := b.Request, &c.split
+	switch {
+	case r.Shards != 0 && r.Shards < s.Shards:
+		return false, Restart(shardwire.SchemaChanged, "a shard has been split")
+	case s.sealer != nil && !b.txn.changed && r.Changes() && !r.Flags.Has(shardwire.SessionLocks):
+	case !s.Strays || !c.plannedFor(r) || !c.meetsStrays(r):
+		return false, nil
+	case b.txn.work.LocksTables():
+		return false, conflict("the transaction's locks are in the way of a split", 0)
+	}
+	c.openSightGate(b)
+	c.openGate(b)
+	b.looked, b.awaited = false, false
+	c.join(b, splitResource)
+	c.waits.ClearAlarm(&b.wait)
+	return true, nil
+}
+
+// showsStrays reports whether r's statements could meet strays in an imported snapshot, although they have been swept since.
+func (c *Core) showsStrays(r *shardwire.Request, at timestamp.Timestamp) bool {
+	return !c.split.sweptAt.IsZero() && !c.split.sweptAt.Less(at) && c.meetsStrays(r)
+}
+
+// meetsStrays is false only for statements that are proved to keep to this shard's own keys.
+func (c *Core) meetsStrays(r *shardwire.Request) bool {
+	// The gateway's own reads are of Sluice's tables.
+	if r.Role == "" && !r.Changes() || r.Flags.Has(shardwire.SessionLocks) {
+		return false
+	}
+	for i := range r.Statements {
+		s := &r.Statements[i]
+		switch a := &s.Access; {
+		case s.Options&shardwire.Describe != 0:
+		case a.Blind && (a.Proved || a.Row != 0): // the latter only takes an advisory lock
+		case !a.Proved:
+			return true
+		case (a.Keys.All || a.Keys.Borders) && (a.Reads|a.Writes|a.Locks)&c.split.Distributed != 0:
+			return true
+		}
+	}
+	return false
+}

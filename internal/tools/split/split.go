@@ -1,0 +1,274 @@
+// Package split drives the steps of package internal/split on a running cluster.
+//
+// It keeps no state of its own. If it dies the cluster serves on, and the same command goes on from where things stand.
+package split
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/crashpoint"
+	"github.com/sluicedb/sluice/internal/link"
+	"github.com/sluicedb/sluice/internal/meta/topology"
+	"github.com/sluicedb/sluice/internal/secret"
+	steps "github.com/sluicedb/sluice/internal/split"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+const (
+	// metaTime is how long the meta nodes may take to answer at first.
+	metaTime = 30 * time.Second
+	// askTime bounds one question about progress.
+	askTime = 10 * time.Second
+	// lookPause is the time between two of them.
+	lookPause = 100 * time.Millisecond
+	// maxBackoff is the longest wait after an attempt that held writes back in vain.
+	maxBackoff = 30 * time.Second
+)
+
+// Options describe a split.
+type Options struct {
+	Meta   []string
+	Secret secret.Secret
+	Shard  int
+	// Progress gets a line whenever there is news.
+	Progress io.Writer
+	// Recruit, if set, starts the new shard's nodes. Otherwise the operator does.
+	Recruit func(child int) error
+}
+
+// Result describes a finished split.
+type Result struct {
+	Child int
+	// Pause is the longest that this run held the shard's writes back.
+	Pause time.Duration
+}
+
+// job is one run of the command.
+type job struct {
+	Options
+	Result
+	dialer   *link.Dialer
+	topology *topology.Client
+	progress progress
+	// failures counts the attempts that sealed the parent in vain.
+	failures int
+}
+
+func start(ctx context.Context, o Options) (j *job, stop func(), err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	j = &job{Options: o, dialer: link.NewDialer(o.Secret), progress: progress{out: o.Progress}}
+	j.topology = topology.NewClient(o.Meta, j.dialer)
+	go j.topology.Run(ctx) //nolint:errcheck // it returns only nil
+	stop = func() {
+		cancel()
+		j.dialer.Close()
+	}
+	waiting, cancelWait := context.WithTimeout(ctx, metaTime)
+	defer cancelWait()
+	if _, err = j.topology.Await(waiting); err != nil {
+		stop()
+	}
+	return j, stop, err
+}
+
+// Run splits a shard, or finishes a split of it that was interrupted, and returns once both halves serve all statements.
+func Run(ctx context.Context, o Options) (Result, error) {
+	j, stop, err := start(ctx, o)
+	if err != nil {
+		return Result{}, err
+	}
+	defer stop()
+	if err := j.begin(ctx); err != nil {
+		return j.Result, err
+	}
+	crashpoint.Reach("split-begun")
+	if j.Recruit != nil {
+		err = j.Recruit(j.Child)
+	}
+	if err == nil {
+		err = j.commit(ctx)
+	}
+	if err == nil {
+		err = j.finish(ctx)
+	}
+	if err != nil && !errors.Is(err, errAbandoned) {
+		err = fmt.Errorf("%w\nThe cluster serves on. Finish with `sluice split %d`, or give up with `sluice split %[2]d --abandon`", err, j.Shard)
+	}
+	return j.Result, err
+}
+
+// latest returns the record of the last split if no run has seen that through, and else the next free one.
+func (j *job) latest(ctx context.Context) (topology.Shard, error) {
+	layout := j.topology.Current()
+	for j.Child = max(layout.Settled()-1, layout.Founded); ; j.Child++ {
+		record, err := j.topology.Read(ctx, j.Child)
+		origin := record.Origin
+		if err != nil || origin.Stage != topology.Done || origin.Parent == j.Shard && !origin.Reported {
+			return record, err
+		}
+	}
+}
+
+// begin finds or makes the child's record.
+func (j *job) begin(ctx context.Context) error {
+	for {
+		record, err := j.latest(ctx)
+		if err != nil {
+			return err
+		}
+		if j.Shard < 0 || j.Shard >= j.Child {
+			return fmt.Errorf("there is no shard %d: the cluster has shards 0 to %d", j.Shard, j.Child-1)
+		}
+		if origin := record.Origin; origin.Parent == j.Shard && (origin.Forming() || origin.Stage == topology.Done) {
+			j.progress.say("Going on with the split of shard %d into shards %[1]d and %d.", j.Shard, j.Child)
+			return nil
+		}
+		if record, err = steps.Begin(record, j.Shard); err != nil {
+			return err
+		}
+		if err := j.rehearse(ctx); err != nil {
+			return err
+		}
+		if _, swapped, err := j.topology.Swap(ctx, j.Child, record); swapped || err != nil {
+			j.progress.say("Splitting shard %d into shards %[1]d and %d.", j.Shard, j.Child)
+			return err
+		}
+	}
+}
+
+var errAbandoned = errors.New("the split has been abandoned")
+
+// commit makes attempts until the record says that one has committed.
+func (j *job) commit(ctx context.Context) error {
+	for {
+		record, err := j.topology.Read(ctx, j.Child)
+		if err != nil {
+			return err
+		}
+		pause := lookPause
+		switch origin := record.Origin; {
+		case origin.Stage == topology.Abandoned || origin.Parent != j.Shard:
+			return errAbandoned
+		case origin.Stage == topology.Done:
+			return nil
+		case origin.Stage == topology.Forked:
+			pause /= 10
+		case j.caughtUp(ctx, record):
+			err = j.attempt(ctx, record)
+		}
+		if refused(err) {
+			return explain(err)
+		} else if err != nil && ctx.Err() == nil {
+			pause = min(time.Second<<min(j.failures, 5)/2, maxBackoff)
+			j.progress.say("An attempt failed, and will be repeated: %v.", err)
+		}
+		if err := sleep(ctx, pause); err != nil {
+			return err
+		}
+	}
+}
+
+func refused(err error) bool { return err != nil && sqlerr.From(err).Code == sqlerr.CodeUnsupported }
+
+func explain(refusal error) error {
+	e := sqlerr.From(refusal)
+	return fmt.Errorf("%s. %s", e.Message, e.Hint)
+}
+
+// finish waits until both halves have deleted each other's rows, and notes that the split has been seen through.
+func (j *job) finish(ctx context.Context) error {
+	for !j.swept(ctx) {
+		if err := sleep(ctx, lookPause); err != nil {
+			return err
+		}
+	}
+	crashpoint.Reach("split-swept")
+	record, err := j.topology.Read(ctx, j.Child)
+	for err == nil && !record.Origin.Reported {
+		record.Origin.Reported = true
+		record, _, err = j.topology.Swap(ctx, j.Child, record)
+	}
+	return err
+}
+
+// Spare returns the number of the newest or next shard, and whether no split is using it.
+func Spare(ctx context.Context, o Options) (child int, spare bool, err error) {
+	j, stop, err := start(ctx, o)
+	if err != nil {
+		return 0, false, err
+	}
+	defer stop()
+	record, err := j.latest(ctx)
+	return j.Child, record.Origin.Stage == topology.Abandoned, err
+}
+
+// Abandon gives up a split that has not committed.
+func Abandon(ctx context.Context, o Options) error {
+	j, stop, err := start(ctx, o)
+	if err != nil {
+		return err
+	}
+	defer stop()
+	for {
+		record, err := j.latest(ctx)
+		if err != nil {
+			return err
+		}
+		switch {
+		case record.Origin.Stage == "" || record.Origin.Parent != j.Shard:
+			return fmt.Errorf("shard %d is not being split", j.Shard)
+		case record.Origin.Stage == topology.Abandoned:
+			return nil
+		}
+		record, err = steps.Abandon(record)
+		switch {
+		case errors.Is(err, steps.ErrUndecided):
+			j.progress.say("Waiting for the primary of shard %d to tell whether the split has committed.", j.Shard)
+			err = sleep(ctx, lookPause)
+		case err == nil:
+			_, _, err = j.topology.Swap(ctx, j.Child, record)
+		default:
+			err = fmt.Errorf("%w, and cannot be undone: `sluice split %d` sees it through", err, j.Shard)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// askPrimary puts a question to a shard's primary, and gives up if that changes.
+func (j *job) askPrimary(ctx context.Context, shard int, method string, question, answer any) error {
+	addr, term, ok := j.topology.Primary(shard)
+	if !ok {
+		return fmt.Errorf("shard %d has no primary", shard)
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTime)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for changed := j.topology.Changed(); j.topology.Current().Record(shard).Term == term; changed = j.topology.Changed() {
+			select {
+			case <-changed:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	if err := j.dialer.Call(ctx, addr, method, question, answer); err != nil {
+		return fmt.Errorf("shard %d: %w", shard, err)
+	}
+	return nil
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
