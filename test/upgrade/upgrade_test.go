@@ -55,7 +55,7 @@ var contents = []string{
 }
 
 func TestAClusterOfTheLastReleaseOpensWhole(t *testing.T) {
-	c := testcluster.New(t, testcluster.Options{Shards: 3, Gateways: 2, CrashPoints: true})
+	c := testcluster.New(t, testcluster.Options{Shards: 3, Gateways: 2, Splits: 1, CrashPoints: true})
 	startRelease(t, c)
 	old := c.Session(t, 0)
 	committed := old.ID()
@@ -94,6 +94,17 @@ func TestAClusterOfTheLastReleaseOpensWhole(t *testing.T) {
 	t.Run("roles", func(t *testing.T) { rolesHold(t, c) })
 	t.Run("work goes on", func(t *testing.T) { workGoesOn(c.Session(t, 0)) })
 	t.Run("as a new cluster", func(t *testing.T) { equalsNewCluster(t, c) })
+	t.Run("split", func(t *testing.T) {
+		s := c.Session(t, 0)
+		before := answers(s, contents)
+		_, err := c.Split(t.Context(), 0, t.Output())
+		testcluster.Check(t, err)
+		if after := answers(s, contents); !slices.Equal(after, before) {
+			t.Errorf("the contents were\n%q\nand are\n%q", before, after)
+		}
+		s.Want("committed", "SELECT sluice.transaction_outcome('%s')", committed)
+		s.Want("4", "SELECT count(DISTINCT sluice.shard_of(id)) FROM customer")
+	})
 }
 
 // startRelease starts the cluster with the last release's own command.

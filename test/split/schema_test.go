@@ -1,0 +1,151 @@
+package split_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+// keyOn returns a number below 1000 that lies on a shard once 1 has become 2.
+func keyOn(s testcluster.Session, shard int) int {
+	return s.Int("SELECT min(g) FROM generate_series(1, 999) g WHERE (sluice.key_hash(g) < 0)::int = %d", shard)
+}
+
+func TestTheChildOfShardZeroIsAnOrdinaryShard(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Splits: 1})
+	s, holder, listener := c.Session(t, 0), c.Session(t, 1), c.Session(t, 1)
+	s.RunEach(
+		"CREATE EXTENSION citext", "CREATE TYPE mood AS ENUM ('sad', 'glad')",
+		"CREATE TABLE log (line text)", "INSERT INTO log VALUES ('a'), ('a')", "CREATE MATERIALIZED VIEW lines AS SELECT * FROM log",
+		"SELECT lo_from_bytea(4242, 'large')",
+		"CREATE TABLE kinds (id int PRIMARY KEY)", "SELECT create_reference_table('kinds')", "INSERT INTO kinds VALUES (1), (2)",
+		"CREATE TABLE users (id int PRIMARY KEY, n bigint GENERATED ALWAYS AS IDENTITY, m mood, kind int REFERENCES kinds)",
+		"SELECT create_distributed_table('users', 'id')",
+		"CREATE TABLE posts (id int REFERENCES users ON DELETE RESTRICT, day int) PARTITION BY RANGE (day)",
+		"CREATE TABLE early PARTITION OF posts FOR VALUES FROM (0) TO (9)", "SELECT create_distributed_table('posts', 'id')",
+		"CREATE TABLE names (name citext PRIMARY KEY)", "SELECT create_distributed_table('names', 'name')",
+		"CREATE FUNCTION forbid() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN RAISE 'deleted'; END$$",
+		"CREATE TRIGGER keep BEFORE DELETE ON names FOR EACH ROW EXECUTE FUNCTION forbid()",
+		"CREATE FUNCTION redirect() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.id := coalesce(-NEW.day, NEW.id); RETURN NEW; END$$",
+		"CREATE TABLE notes (id int, day int)", "SELECT create_distributed_table('notes', 'id')",
+		"CREATE TRIGGER redirect BEFORE INSERT ON notes FOR EACH ROW EXECUTE FUNCTION redirect()",
+		"INSERT INTO users (id, m, kind) SELECT g, 'sad', 1 FROM generate_series(1, 999) g", "INSERT INTO posts SELECT id, 1 FROM users",
+		"INSERT INTO names SELECT 'Name' || g FROM generate_series(1, 999) g",
+	)
+	low, high := keyOn(s, 0), keyOn(s, 1)
+
+	s.Run("ALTER TABLE names ENABLE ALWAYS TRIGGER keep")
+	if out, err := trySplit(c, 0); err == nil || !strings.Contains(out, "trigger keep of public.names would fire") || c.Shards() != 1 {
+		t.Fatalf("a split that would fire a trigger: %s", out)
+	}
+	s.Run("ALTER TABLE names ENABLE TRIGGER keep")
+
+	holder.Run("SELECT pg_advisory_lock(7)")
+	listener.Run("LISTEN news")
+	s.Run("NOTIFY news, 'before'")
+	unused := holder.ID()
+	s.Want("aborted", "SELECT sluice.transaction_outcome('%s')", unused)
+	split(t, c, 0)
+
+	s.Want("999|999|999", "SELECT (SELECT count(*) FROM users), (SELECT count(*) FROM posts), (SELECT count(*) FROM names)")
+	s.Want("0|1", "SELECT sluice.shard_of(%d), sluice.shard_of(%d)", low, high)
+	for i := range 20 {
+		s.Want("1", "SELECT count(*) FROM names WHERE name = 'NAME%d'", i+1)
+	}
+	s.Fails("23505", fmt.Sprintf("INSERT INTO users (id) VALUES (%d)", high))
+	s.Want("f", "SELECT pg_try_advisory_lock(7)")
+	_, err := holder.Try("SELECT sluice.transaction_id() FROM users WHERE id = %d FOR UPDATE", high)
+	testcluster.WantError(t, err, "40001")
+
+	// Values are drawn on shard 0, in order.
+	last := s.Int("SELECT last_value FROM users_n_seq")
+	for i := range 20 {
+		s.Want(fmt.Sprint(last+1+i), "INSERT INTO users (id) VALUES (%d) RETURNING n", 1000+i)
+	}
+	if got := testcluster.Value[string](t, s.Conn, "UPDATE users SET m = $1 WHERE id = $2 RETURNING m::text", "glad", high); got != "glad" {
+		t.Errorf("an enum came back as %s", got)
+	}
+	// Each half guards its own range.
+	s.Run("INSERT INTO notes VALUES (%d, NULL), (%d, NULL)", low, high)
+	s.Fails("0A000", fmt.Sprintf("INSERT INTO notes VALUES (%d, -%d)", low, high), fmt.Sprintf("INSERT INTO notes VALUES (%d, -%d)", high, low))
+
+	behind(t, c, 1).Want("0|0|f", "SELECT (SELECT count(*) FROM log), (SELECT count(*) FROM pg_largeobject), relispopulated FROM pg_class WHERE relname = 'lines'")
+	s.Want("2|2|large", "SELECT (SELECT count(*) FROM log), (SELECT count(*) FROM lines), convert_from(lo_get(4242), 'UTF8')")
+	s.RunEach("TRUNCATE log", "REFRESH MATERIALIZED VIEW lines", "CREATE UNIQUE INDEX ON log (line)", "CREATE UNIQUE INDEX ON lines (line)",
+		"CREATE TYPE pair AS (a int, b mood)", "ALTER TABLE users ADD p pair, ADD s serial", "DELETE FROM kinds WHERE id = 2", "SELECT create_distributed_table('log', 'line')")
+	s.Want("1019", "SELECT count(DISTINCT s) FROM users")
+
+	s.Run("SELECT pg_notify('news', 'after') FROM users WHERE id = %d", high)
+	for _, want := range []string{"before", "after"} {
+		ctx, cancel := context.WithTimeout(t.Context(), testcluster.Patience)
+		defer cancel()
+		if got, err := listener.WaitForNotification(ctx); err != nil || got.Payload != want {
+			t.Fatalf("heard %v, %v, want %s", got, err, want)
+		}
+	}
+}
+
+func TestNothingMeetsTheOtherHalfsRows(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Splits: 1})
+	s, old, writer, during := c.Session(t, 0), c.Session(t, 1), c.Session(t, 1), c.Session(t, 0)
+	s.RunEach(
+		"CREATE TABLE kinds (id int PRIMARY KEY)", "SELECT create_reference_table('kinds')", "INSERT INTO kinds VALUES (1), (2)",
+		"CREATE TABLE t (id int PRIMARY KEY, v int REFERENCES kinds)", "SELECT create_distributed_table('t', 'id')",
+		"INSERT INTO t SELECT g, 1 FROM generate_series(1, 999) g", "CREATE VIEW total AS SELECT count(*) FROM t", "CREATE TABLE plain (a int)",
+	)
+	low, high := keyOn(s, 0), keyOn(s, 1)
+	s.Run("UPDATE t SET v = 2 WHERE id = %d", high)
+	for range 3 {
+		s.Want("2", "SELECT v FROM t WHERE id = %d", high) // the shard keeps this read
+	}
+	old.Want("999", "BEGIN; SELECT count(*) FROM t")
+	writer.Run("BEGIN; UPDATE t SET v = 2 WHERE id = %d", low)
+
+	// This keeps the parent from finishing its deletion.
+	obstacle := behind(t, c, 0)
+	obstacle.Run("BEGIN; SELECT FROM public.t WHERE id = %d FOR SHARE", high)
+	finished := make(chan error)
+	go func() {
+		_, err := trySplit(c, 0)
+		finished <- err
+	}()
+	obstacle.Await("t", "SELECT strays FROM sluice.layout")
+
+	writer.Fails("40001", "COMMIT")
+	s.Run("UPDATE t SET v = 1 WHERE id = %d", high)
+	s.Want("1; 1; 2; 0", "SELECT v FROM t WHERE id = %d; SELECT v FROM t WHERE id = %d; SELECT count(*) FROM kinds; SELECT count(*) FROM plain", high, low)
+	during.Want("1", "BEGIN; SELECT v FROM t WHERE id = %d FOR UPDATE", low)
+	during.Want("1", "SELECT count(*) FROM t WHERE id = %d", low)
+
+	waiting := map[string]string{
+		"SELECT count(*) FROM t": "999", "TABLE total": "999", "DELETE FROM kinds WHERE id = 2": "DELETE 1",
+		fmt.Sprintf("SELECT count(*) FROM t WHERE id IN (%d, %d)", low, high): "2",
+		"BEGIN ISOLATION LEVEL READ COMMITTED; SELECT sum(v) FROM t; COMMIT":  "999",
+	}
+	answers := map[string]func() (string, error){}
+	for sql := range waiting {
+		answers[sql] = c.Session(t, 0).Start(sql)
+	}
+	s.Run("SET statement_timeout = '300ms'")
+	s.Fails("57014", "SELECT count(*) FROM t", "CREATE INDEX ON t (v)")
+	time.Sleep(100 * time.Millisecond)
+	obstacle.Run("ROLLBACK")
+	for sql, want := range waiting {
+		if got, err := answers[sql](); got != want {
+			t.Errorf("%s gave %s, %v, want %s", sql, got, err, want)
+		}
+	}
+	testcluster.Check(t, <-finished)
+
+	// Their snapshots still show the deleted rows.
+	old.Fails("40001", "SELECT count(*) FROM t")
+	if got, err := during.Try("SELECT count(*) FROM t"); got != "999" && testcluster.SQLState(err) != "40001" {
+		t.Errorf("a snapshot from before the deletion counts %s, %v", got, err)
+	}
+}
