@@ -46,11 +46,12 @@ func TestASplitOutlivesItsCommandAtEachStep(t *testing.T) {
 			t.Fatalf("the command did not die at %s: %s", step, out)
 		}
 		b.work()
-		if out, err := trySplit(c, i+1); i < 3 && !strings.Contains(out, fmt.Sprintf("shard %d is being split", i)) {
-			t.Fatalf("a second split after %s: %s, %v", step, out, err)
-		} else if i < 3 {
-			split(t, c, i)
+		if committed := i >= 3; !committed {
+			if out, _ := trySplit(c, i+1); !strings.Contains(out, fmt.Sprintf("shard %d is being split", i)) {
+				t.Fatalf("a second split after %s: %s", step, out)
+			}
 		}
+		split(t, c, i)
 	}
 	b.close(2 + len(commandSteps))
 }

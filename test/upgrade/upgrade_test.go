@@ -96,6 +96,7 @@ func TestAClusterOfTheLastReleaseOpensWhole(t *testing.T) {
 	t.Run("as a new cluster", func(t *testing.T) { equalsNewCluster(t, c) })
 	t.Run("split", func(t *testing.T) {
 		s := c.Session(t, 0)
+		contents := slices.Replace(slices.Clone(contents), 1, 2, "SELECT * FROM customer ORDER BY id") // placed names the shards
 		before := answers(s, contents)
 		_, err := c.Split(t.Context(), 0, t.Output())
 		testcluster.Check(t, err)

@@ -35,7 +35,7 @@ func run(t *testing.T, program, flags string) (report verify.Report, output stri
 		}
 	})
 	file := filepath.Join(dir, "report.json")
-	args := append([]string{"verify", "--dir", dir, "--json", file, "--port", strconv.Itoa(ports.For(t, 60))}, strings.Fields(flags)...)
+	args := append([]string{"verify", "--dir", dir, "--json", file, "--port", strconv.Itoa(ports.For(t, 80))}, strings.Fields(flags)...)
 	out, failure := exec.Command(program, args...).CombinedOutput()
 	encoded, err := os.ReadFile(file)
 	if err == nil {

@@ -56,7 +56,7 @@ BEGIN
   END LOOP;
   PERFORM sluice.guard_placement();
   IF parent = 0 THEN
-    PERFORM sluice.define_nextval(), sluice.settle_sequences();
+    PERFORM sluice.define_nextval(), sluice.settle_sequences(), sluice.guard_object_ids();
   END IF;
 END $$;
 

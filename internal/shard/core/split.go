@@ -111,7 +111,7 @@ func (c *Core) meetsStrays(r *shardwire.Request) bool {
 		case a.Blind && (a.Proved || a.Row != 0): // the latter only takes an advisory lock
 		case !a.Proved:
 			return true
-		case (a.Keys.All || a.Keys.Borders) && (a.Reads|a.Writes|a.Locks)&c.split.Distributed != 0:
+		case (a.Keys.All || a.Keys.Borders) && (a.Reads|a.Writes|a.Locks|a.Refers)&c.split.Distributed != 0:
 			return true
 		}
 	}

@@ -31,7 +31,8 @@ func (c *Cluster) grown(shards int) Spec {
 	return spec
 }
 
-func (c *Cluster) membersOf(shard int) []Node {
+// Members returns the nodes of a shard, which need not exist yet.
+func (c *Cluster) Members(shard int) []Node {
 	return slices.DeleteFunc(c.grown(shard+1).nodes(), func(n Node) bool { return n.Role != health.Shard || n.Shard != shard })
 }
 
@@ -51,18 +52,23 @@ func (c *Cluster) recruit(shard int) error {
 		return err
 	}
 	defer unlock()
-	down := slices.DeleteFunc(c.membersOf(shard), func(n Node) bool { return c.process(n.Name).alive })
-	if err := c.grown(shard + 1).check(); err != nil {
-		return err
-	}
+	down := slices.DeleteFunc(c.Members(shard), func(n Node) bool { return c.process(n.Name).alive })
 	if err := c.clear(down...); err != nil {
 		return err
 	}
-	err = c.setShards(max(c.Shards(), shard+1))
+	err = c.AddShard(shard)
 	for i := 0; i < len(down) && err == nil; i++ {
 		err = c.spawn(down[i], nil)
 	}
 	return err
+}
+
+// AddShard makes the members of the shard that a split adds nodes of the cluster, and does not start them.
+func (c *Cluster) AddShard(shard int) error {
+	if err := c.grown(shard + 1).check(); err != nil {
+		return err
+	}
+	return c.setShards(max(c.Shards(), shard+1))
 }
 
 // AbandonSplit gives up a split that has not committed, and removes the nodes that it started.
@@ -83,7 +89,7 @@ func (c *Cluster) AbandonSplit(ctx context.Context, shard int, progress io.Write
 	if err != nil || !spare || c.Shards() <= child {
 		return err
 	}
-	members := c.membersOf(child)
+	members := c.Members(child)
 	if err := c.end(syscall.SIGKILL, members); err != nil {
 		return err
 	}

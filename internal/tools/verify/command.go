@@ -29,13 +29,15 @@ type options struct {
 	dir, json               string
 	dsns, faults            []string
 	duration                time.Duration
-	count                   int
+	count, splits           int
 	clients, exporters      int
 	bulkMB                  int
 	seed                    uint64
 	keep, strict, sandboxed bool
 
-	kinds    []faults.Kind
+	kinds []faults.Kind
+	// parents are the shards that the faults may split.
+	parents  []int
 	out, log io.Writer
 }
 
@@ -71,6 +73,7 @@ Faults: ` + strings.Join(names, ", ") + ".",
 	f := cmd.Flags()
 	f.DurationVar(&o.duration, "duration", time.Minute, "how long to go on injecting faults")
 	f.IntVar(&o.count, "count", 0, "stop after this many faults")
+	f.IntVar(&o.splits, "splits", 2, "the most shards that the shard-split faults add, up to three times --shards")
 	f.StringSliceVar(&o.faults, "faults", []string{"all"}, "the faults to inject: names, beginnings of names such as kill, all or none")
 	f.Uint64Var(&o.seed, "seed", 0, "seed of the faults and the load (default: a new one)")
 	f.IntVar(&o.clients, "clients", 24, "clients that run short transactions")
@@ -94,8 +97,8 @@ Faults: ` + strings.Join(names, ", ") + ".",
 }
 
 func (o *options) run(ctx context.Context) error {
-	if o.clients < 1 || o.exporters < 0 || o.bulkMB < 0 || o.bulkMB > 1000 || o.count < 0 || o.duration <= 0 || o.duration > 48*time.Hour {
-		return errors.New("--clients, --exporters, --bulk-mb, --count or --duration is out of range")
+	if o.clients < 1 || o.exporters < 0 || o.bulkMB < 0 || o.bulkMB > 1000 || o.count < 0 || o.splits < 0 || o.duration <= 0 || o.duration > 48*time.Hour {
+		return errors.New("--clients, --exporters, --bulk-mb, --count, --splits or --duration is out of range")
 	}
 	if o.seed == 0 {
 		o.seed = uint64(rand.Uint32())
@@ -104,6 +107,9 @@ func (o *options) run(ctx context.Context) error {
 		if err := o.chooseKinds(); err != nil {
 			return err
 		}
+	}
+	if slices.ContainsFunc(o.kinds, faults.Kind.Splits) {
+		o.parents = faults.PlanSplits(o.seed, o.spec.Shards, o.splits)
 	}
 	if !o.sandboxed && slices.ContainsFunc(o.kinds, func(k faults.Kind) bool { return k.Needs&faults.NeedsSandbox != 0 }) {
 		return o.restartInSandbox(ctx)

@@ -48,7 +48,7 @@ func (o *options) verify(ctx context.Context) (err error) {
 		return err
 	}
 	load, err := clients.Prepare(ctx, clients.Config{
-		Servers: servers, Seed: o.seed, Clients: o.clients, Exporters: o.exporters, BulkMB: o.bulkMB, Duration: o.duration,
+		Servers: servers, Seed: o.seed, Clients: o.clients, Exporters: o.exporters, BulkMB: o.bulkMB, Duration: o.duration, Splits: o.parents,
 	})
 	if err != nil {
 		return err
@@ -61,14 +61,18 @@ func (o *options) verify(ctx context.Context) (err error) {
 }
 
 func (o *options) newCluster(dir string) (*faults.Injector, error) {
-	injector := &faults.Injector{Kinds: o.kinds, Rand: rand.New(rand.NewPCG(o.seed, 1<<63)), Log: o.log}
+	injector := &faults.Injector{Kinds: o.kinds, Splits: o.parents, Rand: rand.New(rand.NewPCG(o.seed, 1<<63)), Log: o.log}
 	if err := os.Chmod(dir, 0o755); err != nil { // PostgreSQL may run as another user
 		return nil, err
 	}
 	cluster, err := local.Create(dir, o.spec)
 	if err == nil && o.sandboxed {
 		var hosts map[string]string
-		if injector.Sandbox, hosts, err = faults.NewSandbox(cluster.Nodes()); err == nil {
+		nodes := cluster.Nodes()
+		for i := range o.parents {
+			nodes = append(nodes, cluster.Members(cluster.Shards()+i)...)
+		}
+		if injector.Sandbox, hosts, err = faults.NewSandbox(nodes); err == nil {
 			_, err = local.Create(dir, local.Spec{Hosts: hosts})
 		}
 		if err == nil {
@@ -102,6 +106,9 @@ func (o *options) judge(ctx context.Context, dir string, load *clients.Load, inj
 	fmt.Fprintf(o.log, "checking %d transactions\n", load.Count())
 	if injector != nil {
 		injector.Settle(ctx)
+		if made := injector.Cluster.Shards() - injector.Cluster.Spec.Shards; made > 0 {
+			fmt.Fprintf(o.log, "%d splits were made\n", made)
+		}
 		for _, problem := range injector.Stuck {
 			fmt.Fprintln(o.log, problem)
 		}

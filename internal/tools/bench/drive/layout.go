@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/bits"
+	"slices"
 	"strconv"
 	"sync/atomic"
 
@@ -46,6 +47,24 @@ func (l *Layout) ShardOf(key int64) int {
 	}
 	var text [20]byte
 	return ranges.Shard(shardkey.Sum(strconv.AppendInt(text[:0], key, 10)))
+}
+
+// After returns the layout that follows splits of the given shards.
+func (l *Layout) After(splits []int) *Layout {
+	if len(splits) == 0 {
+		return l
+	}
+	starts := slices.Clone(l.Starts)
+	for _, parent := range splits {
+		end := uint64(1 << 32)
+		for _, start := range starts {
+			if start > starts[parent] {
+				end = min(end, uint64(start))
+			}
+		}
+		starts = append(starts, uint32((uint64(starts[parent])+end)/2))
+	}
+	return &Layout{System: l.System, Shards: len(starts), Starts: starts}
 }
 
 // hashInt8 is PostgreSQL's hashint8: the last round of Bob Jenkins's lookup3 on one word.

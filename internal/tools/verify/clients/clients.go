@@ -28,6 +28,8 @@ const (
 
 // Config describes the load.
 type Config struct {
+	// Splits lists the shards that may be split during the run, in order.
+	Splits  []int
 	Servers client.Servers
 	Seed    uint64
 	// Clients run short transactions, and Exporters stream large results.
@@ -68,6 +70,8 @@ func Prepare(ctx context.Context, config Config) (*Load, error) {
 	if err != nil {
 		return nil, err
 	}
+	// Keys that end on one shard are together all along, and on that shard from when it exists.
+	layout = layout.After(config.Splits)
 	l := &Load{Config: config, env: &drive.Env{Servers: config.Servers, Layout: layout, Reload: true, Log: io.Discard}}
 	l.width = int64(cellsPerShard * max(layout.Shards, 4))
 	l.generations = max(int64((config.Duration+time.Minute)/generationLife), l.exportGenerations())

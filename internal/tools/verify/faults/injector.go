@@ -46,8 +46,10 @@ type Injector struct {
 	// Sandbox is nil where no chosen kind of fault needs one.
 	Sandbox *Sandbox
 	Kinds   []Kind
-	Rand    *rand.Rand
-	Log     io.Writer
+	// Splits lists the shards that faults may split, in order.
+	Splits []int
+	Rand   *rand.Rand
+	Log    io.Writer
 
 	// Faults, Crashes and Stuck are for the history.
 	Faults         []history.Fault

@@ -38,7 +38,7 @@ const (
 )
 
 // Kinds lists every kind of fault.
-var Kinds = slices.Concat(single, overlapping)
+var Kinds = slices.Concat(single, splits, overlapping)
 
 var single = []Kind{
 	{"kill-primary", 0, killOne(isPrimary)},

@@ -35,7 +35,7 @@ func (j *Injector) strikeZone(sort suits) (inside, outside []string) {
 // awaitAllShards notes any shard that does not commit again while the fault lasts.
 func (j *Injector) awaitAllShards(ctx context.Context) {
 	struck := j.load.Now()
-	for shard := 0; shard < j.Cluster.Spec.Shards && len(j.Stuck) == 0; shard++ {
+	for shard := 0; shard < j.Cluster.Shards() && len(j.Stuck) == 0; shard++ {
 		j.awaitShard(ctx, shard, struck)
 	}
 }
