@@ -35,11 +35,7 @@ type Move struct{ Shard, To int }
 // Plan returns the moves that spread primaries as evenly over machines as they can be,
 // and then over zones. It has one move at most for each shard, and none once they are made.
 func Plan(shards []Shard) []Move {
-	p := planner{shards: shards, machines: map[Site]int{}, zones: map[string]int{}}
-	for _, s := range shards {
-		p.primaries = append(p.primaries, s.Primary)
-		p.count(s.Members[s.Primary], 1)
-	}
+	p := newPlanner(shards)
 	for chain := p.bestChain(); chain != nil; chain = p.bestChain() {
 		for _, move := range chain {
 			p.count(p.siteOf(move.Shard), -1)
@@ -56,12 +52,39 @@ func Plan(shards []Shard) []Move {
 	return moves
 }
 
+// Even reports whether a Plan would have no moves, at far less cost.
+func Even(shards []Shard) bool { return newPlanner(shards).bestChain() == nil }
+
+// Settles reports whether the moves leave nothing to gain, even once every member is able to take over.
+func Settles(shards []Shard, moves []Move) bool {
+	after := slices.Clone(shards)
+	for _, move := range moves {
+		after[move.Shard].Primary = move.To
+	}
+	for i := range after {
+		after[i].Able = nil
+		for member := range after[i].Members {
+			after[i].Able = append(after[i].Able, member)
+		}
+	}
+	return Even(after)
+}
+
 type planner struct {
 	shards    []Shard
 	primaries []int
 	// machines and zones count their primaries.
 	machines map[Site]int
 	zones    map[string]int
+}
+
+func newPlanner(shards []Shard) *planner {
+	p := &planner{shards: shards, machines: map[Site]int{}, zones: map[string]int{}}
+	for _, s := range shards {
+		p.primaries = append(p.primaries, s.Primary)
+		p.count(s.Members[s.Primary], 1)
+	}
+	return p
 }
 
 func (p *planner) siteOf(shard int) Site { return p.shards[shard].Members[p.primaries[shard]] }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -15,7 +16,7 @@ import (
 )
 
 // The primary of shard 0 spreads all primaries, so that no two plans cross. It keeps
-// nothing from one round to the next, and asks nobody while the topology shows them even.
+// no plan from one round to the next, and asks nobody while the topology shows them even.
 const (
 	methodSuccessors = "member.successors"
 	methodMove       = "member.move"
@@ -23,6 +24,8 @@ const (
 	spreadInterval = 2 * time.Second
 	// askTime bounds the questions of a round.
 	askTime = 5 * time.Second
+	// returnPatience is how long a plan waits for a member that it would give a primary.
+	returnPatience = 45 * time.Second
 	// pinTime is how long a primary stays where an operator has put it.
 	pinTime = time.Minute
 )
@@ -32,18 +35,25 @@ func siteOf(m topology.Member) placement.Site { return placement.SiteOf(m.Addr, 
 // spread runs until ctx ends.
 func (n *node) spread(ctx context.Context) {
 	var even int64
+	// unevenSince is zero while the spread is even, or this member does not plan.
+	var unevenSince time.Duration
 	for rest(ctx, spreadInterval) {
 		layout := n.topology.Current()
 		if status, _ := n.current(); !status.Serving || layout.Revision == even {
+			unevenSince = 0
 			continue
 		}
 		shards, addrs := servedShards(layout)
-		if placement.Plan(shards) == nil {
-			even = layout.Revision
+		if placement.Even(shards) {
+			even, unevenSince = layout.Revision, 0
 			continue
 		}
+		unevenSince = cmp.Or(unevenSince, alarm.Now())
 		n.askSuccessors(ctx, shards, addrs)
-		n.makeMoves(ctx, placement.Plan(shards), addrs)
+		// Moves that only make do without some member would be undone when that is back.
+		if moves := placement.Plan(shards); placement.Settles(shards, moves) || alarm.Now() > unevenSince+returnPatience {
+			n.makeMoves(ctx, moves, addrs)
+		}
 	}
 }
 
