@@ -21,7 +21,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/wal"
 )
 
-// handoverTime is how long a primary that resigns waits for its standbys to take the end of its log, or without any, for a clean shutdown.
+// handoverTime is how long a primary that resigns waits for a clean shutdown, and for its standbys to take the end of its log.
 const handoverTime = 200 * time.Millisecond
 
 var errHandover = errors.New("handing over")
@@ -145,16 +145,16 @@ func (n *node) perform(ctx context.Context, task election.Task) (at wal.Position
 	case election.Follow:
 		err = n.postgres.Follow(ctx, upstream, func(ctx context.Context) error { return n.watchStandby(ctx, task, upstream.Slot) })
 	case election.Rejoin:
-		err = n.rejoin(ctx, upstream, task.Diverged)
+		err = n.rejoin(ctx, upstream, task)
 	case election.Copy:
 		err = n.postgres.Copy(ctx, upstream)
 	}
 	return at, err
 }
 
-func (n *node) rejoin(ctx context.Context, upstream postgres.Upstream, diverged bool) error {
-	if diverged {
-		err := n.postgres.Rewind(ctx, upstream)
+func (n *node) rejoin(ctx context.Context, upstream postgres.Upstream, task election.Task) error {
+	if task.Diverged {
+		err := n.postgres.Rewind(ctx, upstream, task.Fork)
 		if err == nil || ctx.Err() != nil || errors.Is(err, postgres.ErrNoUpstream) {
 			return err
 		}
@@ -192,17 +192,23 @@ func (n *node) endTerm(ctx context.Context) {
 	if !planned {
 		n.setBack(placement.AfterOutage)
 	}
-	switch deposed := ctx.Err() != nil && !planned; {
-	case deposed:
+	if deposed := ctx.Err() != nil && !planned; deposed {
 		n.postgres.Stop(0)
-	case n.size > 1:
-		n.postgres.HandOver(handoverTime)
-		crashpoint.Reach("handed-over")
-	case planned:
-		n.postgres.Stop(handoverTime)
-	default:
-		n.postgres.Stop(0)
+		return
 	}
+	// A clean shutdown takes longer than none, but shortens the restart. Clients wait for that only if the election needs this member.
+	var patience time.Duration
+	if planned && !n.othersCanElect() {
+		patience = handoverTime
+	}
+	n.postgres.HandOver(patience, handoverTime)
+	crashpoint.Reach("handed-over")
+}
+
+func (n *node) othersCanElect() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.member.OthersCanElect()
 }
 
 func (n *node) serve(ctx context.Context, group *errgroup.Group, task election.Task, leased func() bool) error {

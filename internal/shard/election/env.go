@@ -56,6 +56,8 @@ type Task struct {
 	Target   wal.LSN
 	// Diverged means that the data is sound but lies off the leader's history, so a rewind may do.
 	Diverged bool
+	// Fork is a position up to which such data is known to share that history.
+	Fork wal.LSN
 }
 
 // Event is something that happened to a Member.

@@ -86,13 +86,16 @@ func (s StepDown) apply(m *Member) {
 
 // abstains reports whether this member withholds its report, so as not to win again
 // with a log that nobody else has. It does that only while the others can do without it.
-func (m *Member) abstains() bool {
+func (m *Member) abstains() bool { return m.now < m.unfitUntil && m.OthersCanElect() }
+
+// OthersCanElect reports whether an election would need no report from this member.
+func (m *Member) OthersCanElect() bool {
 	for _, p := range m.others {
 		if m.now >= p.staleAt || !p.Trusted || p.Unable || p.Unfit {
 			return false
 		}
 	}
-	return m.now < m.unfitUntil
+	return m.size > 1
 }
 
 func (p Promoted) apply(m *Member) {

@@ -85,6 +85,9 @@ func (m *Member) attach() Task {
 		m.join = Join{Number: m.joins, Discard: m.stale || diverged}
 	}
 	task := Task{Leader: m.leader, Target: m.admission.Target, Diverged: diverged}
+	if diverged {
+		task.Fork = m.history.ForkFrom(*m.fenced)
+	}
 	switch {
 	case m.admission.Number != m.join.Number:
 		return Task{}

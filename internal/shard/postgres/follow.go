@@ -67,7 +67,8 @@ const (
 
 // batchReplay runs until ctx ends, and reports whether replay is surely not left paused.
 func (s *Server) batchReplay(ctx context.Context, p *process) (resumed bool) {
-	for ctx.Err() == nil {
+	// A new primary waits for its standbys to replay their way onto its timeline, so they begin with no pause.
+	for sleep(ctx, 2*alarm.Period) {
 		var conn *pgconn.PgConn
 		// A standby takes no connections while a transaction has over 64 subtransactions.
 		_, err := p.log.await(ctx, func(state progress) bool { return state.readable })
@@ -82,7 +83,6 @@ func (s *Server) batchReplay(ctx context.Context, p *process) (resumed bool) {
 				return false
 			}
 		}
-		sleep(ctx, alarm.Period)
 	}
 	return true
 }

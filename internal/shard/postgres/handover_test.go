@@ -16,7 +16,7 @@ func TestAPrimaryThatHandsOverNeedsNoRewind(t *testing.T) {
 		must(query(a.ctx, writer, "BEGIN; INSERT INTO t SELECT repeat(n::text, 50) FROM generate_series(1, 5000) n"))
 		writer.Exec(a.ctx, "INSERT INTO t SELECT generate_series(1, 10000000)::text")
 	}
-	a.HandOver(time.Minute)
+	a.HandOver(0, time.Minute)
 	history := b.promote(3)
 	b.expect("SELECT string_agg(v, '') FROM t", "nobody waited for this")
 	if at := a.fence(); !history.Contains(at) {

@@ -116,6 +116,7 @@ func (s *Server) relay(member, local net.Conn, startup *pgproto3.StartupMessage)
 	}()
 	messages := pgproto3.NewBackend(member, nil)
 	messages.SetMaxBodyLen(maxMessage)
+	application := startup.Parameters["application_name"]
 	var message pgproto3.FrontendMessage = startup
 	for {
 		encoded, err := message.Encode(nil)
@@ -128,12 +129,13 @@ func (s *Server) relay(member, local net.Conn, startup *pgproto3.StartupMessage)
 		if err != nil {
 			return streamRequest{}, errors.Join(err, local.Close())
 		}
-		if request, ok := s.forStream(message, startup.Parameters["application_name"]); ok {
+		if request, ok := s.forStream(message, application); ok {
 			// A receiver asks only once it has read every earlier answer.
 			_ = local.Close()
 			<-answered
 			return request, nil
 		}
+		message = hideSegments(message, application)
 	}
 }
 

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/jackc/pgx/v5/pgconn"
-
 	"github.com/sluicedb/sluice/internal/crashpoint"
 )
 
@@ -84,58 +82,4 @@ func (s *Server) Init(ctx context.Context) error {
 func (s *Server) Copy(ctx context.Context, upstream Upstream) error {
 	return s.make(ctx, "pg_basebackup", "--dbname="+conninfo(upstream.Addr, "copy"), "--slot="+upstream.Slot.String(),
 		"--wal-method=stream", "--checkpoint=fast", "--status-interval=1", "--no-manifest", "--no-password")
-}
-
-// ErrNoUpstream is wrapped by the error of a rewind that could not begin, and has left the data as it was.
-var ErrNoUpstream = errors.New("the primary does not answer")
-
-// Rewind brings a fenced standby that has diverged back onto upstream's
-// history. If it fails, the data may count as empty from then on.
-func (s *Server) Rewind(ctx context.Context, upstream Upstream) error {
-	// pg_rewind takes the ends of both logs from control files.
-	if _, err := s.settle(ctx); err != nil {
-		return err
-	}
-	if err := s.checkpointOn(ctx, upstream.Addr); err != nil {
-		return fmt.Errorf("%w: %w", ErrNoUpstream, err)
-	}
-	if err := s.write(rewindMark, "", true); err != nil {
-		return err
-	}
-	crashpoint.Reach("rewind-marked")
-	_, err := s.run(ctx, "pg_rewind", "--target-pgdata="+inherited+dataDir, "--source-server="+conninfo(upstream.Addr, "rewind"), "--no-ensure-shutdown")
-	if err != nil {
-		return err
-	}
-	if !s.exists(labelFile) {
-		return errors.New("pg_rewind found nothing to do")
-	}
-	crashpoint.Reach("rewind-copied")
-	// The files are whole only after some of upstream's WAL. While they count
-	// as empty, the standby streams under a name whose acknowledgements do not count.
-	p, err := s.start(ctx, s.streaming(upstream, "rewind"))
-	if err != nil {
-		return err
-	}
-	ctx, cancel := p.streams(ctx)
-	defer cancel(nil)
-	if _, err := p.log.await(ctx, func(state progress) bool { return state.consistent }); err != nil {
-		s.Stop(0)
-		return err
-	}
-	return s.unmark()
-}
-
-func (s *Server) checkpointOn(ctx context.Context, addr string) error {
-	config, err := pgconn.ParseConfig(endpoint(addr))
-	if err != nil {
-		return err
-	}
-	config.Password, config.RuntimeParams = s.password(), nil
-	conn, err := pgconn.ConnectConfig(ctx, config)
-	if err != nil {
-		return err
-	}
-	_, err = query(ctx, conn, "CHECKPOINT")
-	return errors.Join(err, conn.Close(ctx))
 }

@@ -145,7 +145,7 @@ func TestFailoverAndRewind(t *testing.T) {
 		t.Fatalf("history %+v, old primary at %v, fork at %v", history, at, fenced)
 	}
 	upstream, _ := a.admittedBy(b, 7)
-	check(a.Rewind(a.ctx, upstream))
+	check(a.Rewind(a.ctx, upstream, fenced.LSN))
 	a.fence()
 	check(a.follow(b, 7))
 	check(b.Barrier(b.ctx, 7))

@@ -64,13 +64,13 @@ func (s *Server) closeLog() {
 	}
 }
 
-// HandOver stops a primary at once, and gives its standbys as long as patience to take
-// all that it wrote. That spares it a rewind, without the checkpoint of a clean shutdown.
-func (s *Server) HandOver(patience time.Duration) {
+// HandOver is Stop for a primary, which then gives its standbys as long as sending to take
+// all that it wrote. That spares it a rewind, whether or not it has shut down cleanly.
+func (s *Server) HandOver(patience, sending time.Duration) {
 	defer s.closeLog()
-	s.halt(0)
+	s.halt(patience)
 	if log := s.Log(); log != nil {
-		ctx, cancel := context.WithTimeout(context.Background(), patience)
+		ctx, cancel := context.WithTimeout(context.Background(), sending)
 		defer cancel()
 		_ = log.Drain(ctx)
 	}

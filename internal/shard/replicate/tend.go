@@ -96,8 +96,9 @@ func (s *Stream) AwaitReplay(ctx context.Context, slot string, target wal.LSN) e
 }
 
 // AwaitTrouble returns once the standby that was admitted under slot is stuck, and says how.
+// Time before the call does not count: a standby that has been cut off made no progress either.
 func (s *Stream) AwaitTrouble(ctx context.Context, slot string) (string, error) {
-	for {
+	for pulses := 1; ; pulses++ {
 		select {
 		case <-alarm.Pulse():
 		case <-ctx.Done():
@@ -105,7 +106,7 @@ func (s *Stream) AwaitTrouble(ctx context.Context, slot string) (string, error) 
 		case <-s.ctx.Done():
 			return "", ErrEnded
 		}
-		if trouble, err := s.trouble(slot); trouble != "" || err != nil {
+		if trouble, err := s.trouble(slot); trouble != "" && pulses >= stuckPulses || err != nil {
 			return trouble, err
 		}
 	}

@@ -67,6 +67,16 @@ func (h *History) Contains(p Position) bool {
 	return p.Timeline == h.Timeline
 }
 
+// ForkFrom returns where this history left p's timeline, or zero if it was never on that.
+func (h *History) ForkFrom(p Position) LSN {
+	for _, f := range h.Forks {
+		if f.Timeline == p.Timeline && h.System == p.System {
+			return f.At
+		}
+	}
+	return 0
+}
+
 // ParseForks reads a timeline history file.
 func ParseForks(file string) ([]Fork, error) {
 	var forks []Fork
