@@ -10,7 +10,7 @@ type Pace struct {
 	Queueing time.Duration
 }
 
-// SlowRounds is how many times in a row another must be much quicker before a leader makes way.
+// SlowRounds is for how many measurements in a row a leader must be slow before it makes way.
 const SlowRounds = 4
 
 // slack is a difference in pace that is never worth a switch.
@@ -30,6 +30,24 @@ func (p Pace) MuchSlowerThan(standby Pace) bool { return p.net() > 2*standby.tot
 // AboutAsQuickAs reports whether a standby may take over from a primary for the sake of an even spread.
 func (p Pace) AboutAsQuickAs(primary Pace) bool {
 	return p.net() <= primary.total()+primary.total()/2+slack/2
+}
+
+// Paces are a member's last SlowRounds measurements.
+type Paces []Pace
+
+// With adds a measurement.
+func (p Paces) With(pace Pace) Paces { return append(p[max(0, len(p)-SlowRounds+1):], pace) }
+
+// Best returns the least of each part, since noise only ever adds to one. It needs all the rounds.
+func (p Paces) Best() (best Pace, ok bool) {
+	if len(p) < SlowRounds {
+		return best, false
+	}
+	best = p[0]
+	for _, pace := range p[1:] {
+		best = Pace{min(best.Network, pace.Network), min(best.Disk, pace.Disk), min(best.Queueing, pace.Queueing)}
+	}
+	return best, true
 }
 
 // How long a member is given no primary after its first setback.

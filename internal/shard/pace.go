@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/cores"
 	"github.com/sluicedb/sluice/internal/placement"
 	"github.com/sluicedb/sluice/internal/shard/election"
 	"github.com/sluicedb/sluice/internal/shard/wal"
@@ -29,40 +30,60 @@ const (
 
 // watchPace runs until ctx ends.
 func (n *node) watchPace(ctx context.Context) {
-	var quicker [election.MaxMembers]int // the rounds in a row, for each standby
+	var slow slowness
 	var measured time.Duration
 	var committed wal.LSN
 	for rest(ctx, paceInterval) {
 		log := n.leadingLog()
 		if log == nil || len(n.elsewhere()) == 0 {
-			clear(quicker[:])
+			slow = slowness{}
 			continue
 		}
 		before := committed
 		committed = log.Durable()
-		if committed == before && slices.Max(quicker[:]) == 0 && alarm.Now() < measured+idlePaceInterval {
+		if committed == before && slow.own == nil && alarm.Now() < measured+idlePaceInterval {
 			continue
 		}
 		measured = alarm.Now()
 		own := n.pace(ctx)
-		var offers map[int]placement.Pace
-		if own.MaybeSlow() {
-			offers = n.offers(ctx)
+		if !own.MaybeSlow() || crowdsItself() {
+			slow = slowness{}
+			continue
 		}
-		for i := range quicker {
-			quicker[i]++
-			if pace, ok := offers[i]; !ok || !own.MuchSlowerThan(pace) {
-				quicker[i] = 0
-			}
-		}
+		slow.add(own, n.offers(ctx))
 		// Shards try their standbys in different orders, so that a slow zone's primaries do not all go to one other.
 		for i := range n.size - 1 {
-			if to := (n.id.Index + 1 + (i+n.Shard)%2) % n.size; quicker[to] >= placement.SlowRounds {
-				n.makeWay(ctx, to, own, offers[to])
-				clear(quicker[:])
+			to := (n.id.Index + 1 + (i+n.Shard)%2) % n.size
+			own, _ := slow.own.Best()
+			if theirs, ok := slow.standbys[to].Best(); ok && own.MuchSlowerThan(theirs) {
+				n.makeWay(ctx, to, own, theirs)
+				slow = slowness{}
 			}
 		}
 	}
+}
+
+// slowness holds the rounds in a row in which the primary has seemed slow.
+type slowness struct {
+	own      placement.Paces
+	standbys [election.MaxMembers]placement.Paces
+}
+
+func (s *slowness) add(own placement.Pace, offers map[int]placement.Pace) {
+	s.own = s.own.With(own)
+	for i := range s.standbys {
+		if pace, ok := offers[i]; ok {
+			s.standbys[i] = s.standbys[i].With(pace)
+		} else {
+			s.standbys[i] = nil
+		}
+	}
+}
+
+// crowdsItself reports whether the machine is full, and largely of this primary's own work, which would follow it to another.
+func crowdsItself() bool {
+	load := cores.Latest()
+	return load.Spare < 0.2 && load.Running+load.Guests > 0.4*float64(cores.All.Count())
 }
 
 func (n *node) makeWay(ctx context.Context, to int, own, theirs placement.Pace) {
