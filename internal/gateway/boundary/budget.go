@@ -28,6 +28,8 @@ const (
 	largeChunk = 32 << 10
 	// measureEvery is how far the spill file grows between two looks at its disk, which others may be filling too.
 	measureEvery = 1 << 20
+	// ahead is how much of the disk the file takes before it is needed, so that work under way survives the disk's filling.
+	ahead = 32 << 20
 )
 
 var (
@@ -46,9 +48,10 @@ type Budget struct {
 	// room is how large the file may become, as of its last growth.
 	room atomic.Int64
 
-	mu   sync.Mutex
-	end  int64   // of the file's blocks
-	free []int64 // offsets of unused blocks below end
+	mu    sync.Mutex
+	end   int64   // of the file's blocks
+	taken int64   // from the disk
+	free  []int64 // offsets of unused blocks below end
 }
 
 // NewBudget returns an unused Budget.
@@ -71,7 +74,13 @@ func (b *Budget) measureRoom() error {
 	if err := unix.Fstatfs(int(b.file.Fd()), &disk); err != nil {
 		return diskError(err)
 	}
-	b.room.Store(min(b.config.Spill, b.end+int64(disk.Bavail)*disk.Bsize))
+	b.taken = max(b.taken, b.end)
+	room := min(b.config.Spill, b.taken+int64(disk.Bavail)*disk.Bsize)
+	// If this fails, writes can still take the room.
+	if wanted := min(b.end+ahead, room); wanted > b.taken && unix.Fallocate(int(b.file.Fd()), 0, b.taken, wanted-b.taken) == nil {
+		b.taken = wanted
+	}
+	b.room.Store(room)
 	return nil
 }
 
@@ -153,12 +162,11 @@ func (b *Budget) block() (offset int64, err error) {
 }
 
 func (b *Budget) freeBlock(offset int64) {
-	const keptFile = 16 << 20
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.free = append(b.free, offset)
-	if b.spilled.Add(-largeChunk) == 0 && b.end > keptFile && b.file.Truncate(0) == nil {
-		b.end, b.free = 0, nil
+	if b.spilled.Add(-largeChunk) == 0 && b.end > ahead && b.file.Truncate(ahead) == nil {
+		b.end, b.taken, b.free = 0, ahead, nil
 	}
 }
 

@@ -36,6 +36,10 @@ var tuned = map[string]string{
 	"log_timezone":               "UTC",
 	"timezone":                   "UTC",
 	"default_text_search_config": "pg_catalog.english",
+	// Backends must not depend on files in /dev/shm, which is small in a container and which systemd may empty.
+	// What this much memory does not hold is mapped from the data directory.
+	"min_dynamic_shared_memory":  "32MB",
+	"dynamic_shared_memory_type": "mmap",
 	// No backend runs SERIALIZABLE, and at the default these tables take 17 MB more.
 	"max_pred_locks_per_transaction": "10",
 	// A standby refuses to start with less of these than its primary had.

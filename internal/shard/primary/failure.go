@@ -56,9 +56,10 @@ func commitFailure(e *sqlerr.Error, f *core.Failure) *core.Failure {
 	return f
 }
 
-// lostHolder reports that an import found its holder gone, as when PostgreSQL is dying.
+// lostHolder reports that an import found its holder gone, as when PostgreSQL is dying, or its file just removed.
 func lostHolder(e *sqlerr.Error) bool {
-	return e.Code == "55000" && e.Routine == "SetTransactionSnapshot"
+	return e.Code == "55000" && e.Routine == "SetTransactionSnapshot" ||
+		(e.Code == "22023" || e.Code == "42704") && e.Routine == "ImportSnapshot" && e.Where == ""
 }
 
 // lostStatement reports that a user's function has deallocated what the node had prepared.

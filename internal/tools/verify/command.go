@@ -29,7 +29,7 @@ type options struct {
 	dir, json               string
 	dsns, faults            []string
 	duration                time.Duration
-	count, splits           int
+	count, splits, restores int
 	clients, exporters      int
 	bulkMB                  int
 	seed                    uint64
@@ -74,6 +74,7 @@ Faults: ` + strings.Join(names, ", ") + ".",
 	f.DurationVar(&o.duration, "duration", time.Minute, "how long to go on injecting faults")
 	f.IntVar(&o.count, "count", 0, "stop after this many faults")
 	f.IntVar(&o.splits, "splits", 2, "the most shards that the shard-split faults add, up to three times --shards")
+	f.IntVar(&o.restores, "restores", 0, "keep an archive, and afterwards restore to this many random moments and check each")
 	f.StringSliceVar(&o.faults, "faults", []string{"all"}, "the faults to inject: names, beginnings of names such as kill, all or none")
 	f.Uint64Var(&o.seed, "seed", 0, "seed of the faults and the load (default: a new one)")
 	f.IntVar(&o.clients, "clients", 24, "clients that run short transactions")
@@ -99,6 +100,9 @@ Faults: ` + strings.Join(names, ", ") + ".",
 func (o *options) run(ctx context.Context) error {
 	if o.clients < 1 || o.exporters < 0 || o.bulkMB < 0 || o.bulkMB > 1000 || o.count < 0 || o.splits < 0 || o.duration <= 0 || o.duration > 48*time.Hour {
 		return errors.New("--clients, --exporters, --bulk-mb, --count, --splits or --duration is out of range")
+	}
+	if o.restores < 0 || o.restores > 0 && len(o.dsns) > 0 {
+		return errors.New("--restores must not be negative, and cannot go with --dsn")
 	}
 	if o.seed == 0 {
 		o.seed = uint64(rand.Uint32())

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -18,6 +19,9 @@ import (
 // verify makes one run. Its directory is removed unless there is something to look into.
 func (o *options) verify(ctx context.Context) (err error) {
 	dir, err := os.MkdirTemp(o.dir, "sluice-verify-")
+	if err == nil {
+		dir, err = filepath.Abs(dir)
+	}
 	if err != nil {
 		return err
 	}
@@ -62,8 +66,12 @@ func (o *options) verify(ctx context.Context) (err error) {
 
 func (o *options) newCluster(dir string) (*faults.Injector, error) {
 	injector := &faults.Injector{Kinds: o.kinds, Splits: o.parents, Rand: rand.New(rand.NewPCG(o.seed, 1<<63)), Log: o.log}
+	injector.Needed = []string{dir, o.spec.PostgresBin, os.Getenv("SLUICE_PG_BIN")}
 	if err := os.Chmod(dir, 0o755); err != nil { // PostgreSQL may run as another user
 		return nil, err
+	}
+	if o.restores > 0 {
+		o.spec.ShardFlags = append(o.spec.ShardFlags, "--archive="+string(archiveIn(dir)), fmt.Sprint("--archive-keep=", o.archiveKeep()))
 	}
 	cluster, err := local.Create(dir, o.spec)
 	if err == nil && o.sandboxed {
@@ -82,7 +90,7 @@ func (o *options) newCluster(dir string) (*faults.Injector, error) {
 	if err != nil {
 		return nil, err
 	}
-	injector.Cluster = cluster
+	injector.Cluster, injector.Needed = cluster, append(injector.Needed, cluster.Program)
 	return injector, nil
 }
 
@@ -104,6 +112,7 @@ func (o *options) stress(ctx context.Context, load *clients.Load, injector *faul
 
 func (o *options) judge(ctx context.Context, dir string, load *clients.Load, injector *faults.Injector) error {
 	fmt.Fprintf(o.log, "checking %d transactions\n", load.Count())
+	end := load.Now()
 	if injector != nil {
 		injector.Settle(ctx)
 		if made := injector.Cluster.Shards() - injector.Cluster.Spec.Shards; made > 0 {
@@ -122,6 +131,14 @@ func (o *options) judge(ctx context.Context, dir string, load *clients.Load, inj
 	}
 	if h.OutsideFaults = injector == nil; injector != nil {
 		h.Faults, h.Crashes, h.Stuck = injector.Faults, injector.Crashes, append(h.Stuck, injector.Stuck...)
+	}
+	if o.restores > 0 {
+		if err := injector.Cluster.Down(); err != nil {
+			return err
+		}
+		if err := o.restoreAll(ctx, dir, load, h, end); err != nil {
+			h.Stuck = append(h.Stuck, err.Error())
+		}
 	}
 	report := newReport(o.seed, h, load.Outage, o.strict)
 	report.print(o.out)

@@ -85,8 +85,10 @@ const selectEntries = `SELECT id, writer FROM verify_entries UNION ALL SELECT id
 	UNION ALL SELECT id, writer FROM verify_inbox UNION ALL SELECT id, writer FROM verify_numbered UNION ALL SELECT id, writer FROM verify_tickets`
 
 // keyOn returns the lowest key that lies on a shard.
-func (l *Load) keyOn(shard int) (key int64) {
-	for key < l.width && l.env.Layout.ShardOf(key) != shard {
+func (l *Load) keyOn(shard int) int64 { return l.keyIn(l.env.Layout, shard) }
+
+func (l *Load) keyIn(layout *drive.Layout, shard int) (key int64) {
+	for key < l.width && layout.ShardOf(key) != shard {
 		key++
 	}
 	return key
@@ -103,9 +105,27 @@ func (l *Load) Finish(ctx context.Context) (*history.History, error) {
 	stuck := l.dismissListeners(ctx)
 
 	h := &history.History{Txns: l.txns, Lookups: l.lookups, Listeners: l.listeners, Stuck: stuck}
+	return h, l.readFinal(ctx, l.env, h)
+}
+
+// ReadRestored reads the lists of a cluster that was restored from this load's.
+func (l *Load) ReadRestored(ctx context.Context, servers client.Servers) (history.Restore, error) {
+	layout, err := drive.Discover(ctx, servers)
+	if err != nil {
+		return history.Restore{}, err
+	}
+	var h history.History
+	err = l.readFinal(ctx, &drive.Env{Servers: servers, Layout: layout}, &h)
+	if err == nil && len(h.Stuck) > 0 {
+		err = errors.New(h.Stuck[0])
+	}
+	return history.Restore{Lists: h.Final, Copies: h.Copies}, err
+}
+
+func (l *Load) readFinal(ctx context.Context, env *drive.Env, h *history.History) error {
 	read := func(sql string, want int64) (lists map[int64][]int64, err error) {
 		var rows int64
-		err = l.env.Retry(ctx, 0, func(c *client.Conn) (err error) {
+		err = env.Retry(ctx, 0, func(c *client.Conn) (err error) {
 			lists, rows, err = readLists(c, sql)
 			return err
 		})
@@ -117,18 +137,18 @@ func (l *Load) Finish(ctx context.Context) (*history.History, error) {
 	cells, err1 := read("SELECT id, writers FROM verify_cells", l.generations*l.width)
 	entries, err2 := read(selectEntries, 0)
 	err := errors.Join(err1, err2)
-	for shard := 0; shard < l.env.Layout.Shards && err == nil; shard++ {
+	for shard := 0; shard < env.Layout.Shards && err == nil; shard++ {
 		var lists map[int64][]int64
-		lists, err = read(fmt.Sprint("SELECT s.id, s.writers FROM verify_shared s, verify_cells c WHERE c.id = ", l.keyOn(shard)), l.generations*sharedPerGeneration)
+		lists, err = read(fmt.Sprint("SELECT s.id, s.writers FROM verify_shared s, verify_cells c WHERE c.id = ", l.keyIn(env.Layout, shard)), l.generations*sharedPerGeneration)
 		h.Copies = append(h.Copies, lists)
 	}
 	if err != nil {
-		return nil, errors.Join(errors.New("the final lists could not be read"), err)
+		return errors.Join(errors.New("the final lists could not be read"), err)
 	}
 	h.Final = cells
 	maps.Copy(h.Final, entries)
 	maps.Copy(h.Final, h.Copies[0])
-	return h, nil
+	return nil
 }
 
 // readLists runs a query for keys, each with a writer or an array of them.

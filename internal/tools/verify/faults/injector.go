@@ -45,7 +45,9 @@ type Injector struct {
 	Cluster *local.Cluster
 	// Sandbox is nil where no chosen kind of fault needs one.
 	Sandbox *Sandbox
-	Kinds   []Kind
+	// Needed are paths that members use. They stay in sight of one that gets a /dev/shm of its own.
+	Needed []string
+	Kinds  []Kind
 	// Splits lists the shards that faults may split, in order.
 	Splits []int
 	Rand   *rand.Rand
@@ -60,6 +62,7 @@ type Injector struct {
 	status     health.Report   // from just before it
 	stopped    map[string]bool // nodes that it gave a reason to stop
 	smallDisks []string
+	mounts     []string
 	meanwhile  func() // a second fault, for the next hold
 }
 
@@ -68,11 +71,23 @@ func (j *Injector) Start(ctx context.Context) error {
 	j.stopped = map[string]bool{}
 	for _, n := range j.Cluster.Nodes() {
 		j.stopped[n.Name] = true
-		if j.Sandbox != nil && (n.Role == health.Shard && n.Shard == 0 || n.Role == health.Meta) {
+		if j.Sandbox == nil {
+			continue
+		}
+		if n.Role == health.Shard && n.Shard == 0 || n.Role == health.Meta {
 			j.smallDisks = append(j.smallDisks, n.Name)
-			if err := j.Sandbox.mountDisk(j.Cluster.NodeDir(n.Name)); err != nil {
-				return err
-			}
+		}
+		if slices.Contains(j.smallDisks, n.Name) || n.Name == spiller {
+			j.mounts = append(j.mounts, j.Cluster.NodeDir(n.Name))
+		}
+		if n.Role == health.Shard {
+			j.mounts = append(j.mounts, j.memoryOf(n.Name))
+		}
+	}
+	for i, dir := range j.mounts {
+		if err := j.Sandbox.mountDisk(dir); err != nil {
+			j.mounts = j.mounts[:i]
+			return err
 		}
 	}
 	return j.recover(ctx)
@@ -209,7 +224,17 @@ func (j *Injector) start(name string) error {
 	if j.Sandbox == nil {
 		return j.Cluster.Start(name)
 	}
-	return j.Sandbox.within(name, func() error { return j.Cluster.Start(name) })
+	return j.Sandbox.within(name, func() error {
+		if name == spiller && j.hasKind("full-spill") {
+			return j.Cluster.Start(name, spillerBuffer)
+		}
+		if memory := j.memoryOf(name); slices.Contains(j.mounts, memory) {
+			if err := replaceMemory(memory, j.Needed); err != nil {
+				return err
+			}
+		}
+		return j.Cluster.Start(name)
+	})
 }
 
 func (j *Injector) kill(names ...string) error {
@@ -222,8 +247,8 @@ func (j *Injector) kill(names ...string) error {
 // Stop stops the cluster, and frees the disks that are in memory.
 func (j *Injector) Stop() error {
 	err := j.Cluster.Down()
-	for _, name := range j.smallDisks {
-		err = errors.Join(err, syscall.Unmount(j.Cluster.NodeDir(name), syscall.MNT_DETACH))
+	for _, dir := range j.mounts {
+		err = errors.Join(err, syscall.Unmount(dir, syscall.MNT_DETACH))
 	}
 	return err
 }

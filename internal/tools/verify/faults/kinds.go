@@ -76,6 +76,14 @@ var single = []Kind{
 	{"old-disk", NeedsReplicas, oldDisk(isMember)},
 	{"old-meta-disk", 0, oldDisk(isMeta)},
 	{"full-disk", NeedsSandbox, fullDisk},
+	{"full-spill", NeedsSandbox, fullSpill},
+	{"full-shm", NeedsSandbox, fullMemory},
+	{"empty-shm", NeedsSandbox, emptyMemory},
+	{"no-files-gateway", 0, noFiles(isGateway)},
+	{"no-files-primary", 0, noFiles(isPrimary)},
+	{"no-files-standby", NeedsReplicas, noFiles(isStandby)},
+	{"no-files-oracle", 0, noFiles(isOracle)},
+	{"damage-table", NeedsReplicas, cutTable},
 	{"damage-member", NeedsReplicas, damage(isMember, memberHarms)},
 	{"damage-primary", NeedsReplicas, loseTable(isPrimary)},
 	{"damage-standby", NeedsReplicas, loseTable(isStandby)},
@@ -277,10 +285,7 @@ func fullDisk(ctx context.Context, j *Injector) error {
 		return slices.Contains(j.smallDisks, n.Name) && (!leader || isPrimary(n) || isOracle(n))
 	})
 	j.stopped[n.Name] = true // a node that cannot write may give up
-	dir := j.Cluster.NodeDir(n.Name)
-	err := j.Sandbox.fillDisk(dir)
-	j.hold(ctx, 2000, 6000)
-	return errors.Join(err, resizeDisk(dir, smallDisk))
+	return j.holdFull(ctx, j.Cluster.NodeDir(n.Name))
 }
 
 // empty keeps the directory itself, which may be a mount point.

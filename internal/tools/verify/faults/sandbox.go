@@ -1,10 +1,12 @@
 package faults
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"syscall"
@@ -135,7 +137,43 @@ func (s *Sandbox) mountDisk(dir string) error {
 	return unix.Mount("tmpfs", dir, "tmpfs", 0, smallDisk+",mode=755")
 }
 
-// fillDisk shrinks such a file system to what it holds.
+// replaceMemory gives the calling thread, and the processes that it starts, dir as their /dev/shm.
+// The needed paths that lie in the machine's own stay where they are.
+func replaceMemory(dir string, needed []string) error {
+	const memory = "/dev/shm"
+	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
+		return err
+	}
+	if err := os.Chmod(dir, os.ModeSticky|0o777); err != nil {
+		return err
+	}
+	for _, path := range needed {
+		rest, inside := strings.CutPrefix(path, memory+"/")
+		if !inside {
+			continue
+		}
+		top, _, _ := strings.Cut(rest, "/")
+		if err := bind(filepath.Join(memory, top), filepath.Join(dir, top)); err != nil {
+			return err
+		}
+	}
+	return bind(dir, memory)
+}
+
+func bind(from, to string) error {
+	info, err := os.Stat(from)
+	if err != nil {
+		return err
+	}
+	if info.IsDir() {
+		err = os.MkdirAll(to, 0o755)
+	} else if _, err = os.Stat(to); err != nil {
+		err = os.WriteFile(to, nil, 0o600)
+	}
+	return cmp.Or(err, unix.Mount(from, to, "", unix.MS_BIND|unix.MS_REC, ""))
+}
+
+// fillDisk shrinks such a file system to what it holds, or to one block, since zero means no limit.
 func (s *Sandbox) fillDisk(dir string) (err error) {
 	const attempts = 100 // it may grow between the two calls
 	for range attempts {
@@ -143,7 +181,7 @@ func (s *Sandbox) fillDisk(dir string) (err error) {
 		if err := unix.Statfs(dir, &stat); err != nil {
 			return err
 		}
-		if err = resizeDisk(dir, fmt.Sprint("nr_blocks=", stat.Blocks-stat.Bfree)); err == nil {
+		if err = resizeDisk(dir, fmt.Sprint("nr_blocks=", max(stat.Blocks-stat.Bfree, 1))); err == nil {
 			return nil
 		}
 	}

@@ -69,3 +69,26 @@ func loseTable(sort suits) injection {
 		return err
 	}
 }
+
+// cutTable restarts a member with a table's or index's file cut at a page's end. Half the time its whole shard
+// restarts, so that it could be elected. Replay may mend the file, and otherwise the member must copy anew.
+func cutTable(_ context.Context, j *Injector) error {
+	n := j.pick(isMember)
+	if j.Rand.IntN(2) == 0 {
+		j.fault.Nodes = j.names(func(o health.Node) bool { return isMember(o) && o.Shard == n.Shard })
+	}
+	if err := j.kill(j.fault.Nodes...); err != nil {
+		return err
+	}
+	file, err := j.anyTable(n.Name)
+	if err != nil {
+		return err
+	}
+	info, err := os.Stat(file)
+	if err != nil {
+		return err
+	}
+	const page = 8 << 10
+	j.fault.Parts = []string{fmt.Sprint(filepath.Base(file), " of ", n.Name)}
+	return os.Truncate(file, j.Rand.Int64N(max(info.Size()/page, 1))*page)
+}

@@ -127,6 +127,9 @@ func (h *History) Check() Verdict {
 		}
 		c.checkOrder(generations[generation])
 	}
+	for _, r := range h.Restores {
+		c.checkRestore(r)
+	}
 	c.Examined[Recovery] = len(h.Faults) + 1
 	for _, problem := range slices.Concat(h.Crashes, h.Stuck) {
 		c.broke(Recovery, nil, "%s", problem)

@@ -42,6 +42,8 @@ type History struct {
 	Final map[int64][]int64 `json:"final"`
 	// Copies holds, for each shard, the lists in its copy of the reference table.
 	Copies []map[int64][]int64 `json:"copies"`
+	// Restores are those made from the run's archive.
+	Restores []Restore `json:"restores"`
 	// OutsideFaults says that others may have injected faults that are not in Faults.
 	OutsideFaults bool `json:"outside_faults"`
 	// Crashes describes nodes that stopped unasked, and Stuck what did not recover after the faults ended.
