@@ -257,7 +257,7 @@ func (r *Run) send(b txn.Batch) (err error) {
 // endBatch closes the batch, which frees r.parts for the next.
 func (r *Run) endBatch() (err error) {
 	if r.batch != nil {
-		err = r.batch.Close()
+		err = r.batch.Free()
 	}
 	clear(r.parts)
 	r.batch, r.parts, r.flags = nil, r.parts[:0], 0

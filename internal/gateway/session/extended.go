@@ -80,7 +80,7 @@ func (s *session) bind(body []byte) error {
 	if n, row := args.ResultFormats.Len(), s.rowOf(st); n > 1 && row != nil && n != columnCount(row) {
 		return sqlerr.New(sqlerr.CodeProtocol, "bind message has %d result formats but query has %d columns", n, columnCount(row))
 	}
-	p := &portal{name: string(portalName), statement: st}
+	p := s.work.newPortal(string(portalName), st)
 	if st.shape != nil {
 		p.bind = textBind(st.shape.Values, args.ResultFormats)
 	} else {

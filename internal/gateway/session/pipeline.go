@@ -59,6 +59,8 @@ type workspace struct {
 	tag  []byte
 	// shapes has one Shape for each statement of a Query that is in the queue, and perhaps spare ones.
 	shapes []*sqltext.Shape
+	// retired portals are spare from the next batch on.
+	retired, spare []*portal
 }
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
@@ -68,6 +70,10 @@ func (w *workspace) release() {
 		clear(w.parsed)
 		w.lastBound, w.last, w.sending, w.parsed = nil, step{}, layout{}, w.parsed[:0]
 		w.asked, w.confirmed = false, false
+		for _, p := range w.retired {
+			*p = portal{}
+		}
+		w.retired, w.spare = w.retired[:0], append(w.spare, w.retired...)
 		workspaces.Put(w)
 	}
 }

@@ -31,6 +31,25 @@ type portal struct {
 	settings *settings.Values
 }
 
+func (w *workspace) newPortal(name string, st *statement) *portal {
+	n := len(w.spare)
+	if n == 0 {
+		return &portal{name: name, statement: st}
+	}
+	p := w.spare[n-1]
+	w.spare = w.spare[:n-1]
+	p.name, p.statement = name, st
+	return p
+}
+
+// retire says that nothing will refer to p after this batch. It must be said only once.
+func (w *workspace) retire(p *portal) {
+	const maxSpare = 32
+	if len(w.spare)+len(w.retired) < maxSpare {
+		w.retired = append(w.retired, p)
+	}
+}
+
 func (p *portal) layout() layout { return layout{p.statement, p.formats} }
 
 func (p *portal) busy() bool { return p.rows.run != nil }
@@ -87,7 +106,10 @@ func (s *session) closePortal(p *portal) error {
 			return err
 		}
 	}
-	s.portals = slices.DeleteFunc(s.portals, func(other *portal) bool { return other == p })
+	if i := slices.Index(s.portals, p); i >= 0 {
+		s.portals = slices.Delete(s.portals, i, i+1)
+		s.work.retire(p)
+	}
 	return p.rows.close()
 }
 
@@ -98,6 +120,7 @@ func (s *session) dropPortals(from int) {
 			return false
 		}
 		_ = p.rows.close()
+		s.work.retire(p)
 		return true
 	})
 }

@@ -74,7 +74,8 @@ func (s *session) runScript() error {
 			return err
 		}
 		s.spent = s.spent || s.usesID(st)
-		p := &portal{statement: st}
+		p := s.work.newPortal("", st)
+		s.work.retire(p)
 		if st.shape != nil {
 			p.bind = textBind(st.shape.Values, nil)
 		} else if err := checkNoParams(st); err != nil {

@@ -25,6 +25,7 @@ func (t *Txn) Commit() error {
 	}
 	t.place.Leave()
 	t.noteHabit(true)
+	t.reuse.giveBack()
 	return nil
 }
 

@@ -28,6 +28,10 @@ type Run struct {
 	paced bool
 	due   time.Time
 
+	// freed says that the caller will not use it again, and earlier is the transaction's Run before it.
+	freed   bool
+	earlier *Run
+
 	oneResult [1]result
 	oneAnswer [1]*answer
 }

@@ -46,7 +46,8 @@ func (t *Txn) Send(b Batch) (*Run, error) {
 }
 
 func (t *Txn) newRun(b Batch) *Run {
-	r := &Run{txn: t}
+	r := t.reuse.take()
+	r.txn = t
 	r.core.Batch, r.core.Owner = b, r
 	r.results, r.answers = r.oneResult[:], r.oneAnswer[:0]
 	if len(b.Statements) != 1 {

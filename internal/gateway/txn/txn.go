@@ -68,6 +68,7 @@ type Txn struct {
 	habit *habit
 	// active has the Runs with results still on shards or unsent.
 	active []*Run
+	reuse  reuse
 	// resume is set from Idle until Resume.
 	resume func()
 
@@ -88,7 +89,7 @@ type Txn struct {
 func (t *Txn) Begin(o Options) {
 	_ = t.Rollback() // the caller has ended the last one, and dealt with this error
 	t.begun, t.options = o, o
-	t.habit = nil
+	t.habit, t.reuse = nil, reuse{}
 	t.troubled.Store(false)
 	t.mu.Lock()
 	defer t.unlock()
