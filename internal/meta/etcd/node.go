@@ -69,7 +69,7 @@ func NewNode(c Config, mux *link.Mux) (*Node, error) {
 	return n, nil
 }
 
-// Run starts a member, and another whenever that one is lost, until ctx ends or the disk fails.
+// Run starts a member, and another whenever that one is lost, until ctx ends or the disk or the listener fails.
 func (n *Node) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		m, err := n.awaitStart(ctx)
@@ -80,6 +80,9 @@ func (n *Node) Run(ctx context.Context) error {
 		n.state.Store(&state{Phase: running})
 		err = n.supervise(ctx, m)
 		n.member.Store(nil)
+		if errors.Is(err, errDeaf) {
+			return err
+		}
 		m.stop()
 		if ctx.Err() == nil {
 			slog.Warn("left etcd", "reason", err)
@@ -161,6 +164,7 @@ func (n *Node) supervise(ctx context.Context, m *member) error {
 			}
 		}
 	}()
+	deaf := watchListener(ctx, m.Peers[0].Addr().String())
 	ticker := time.NewTicker(2 * pollInterval)
 	defer ticker.Stop()
 	for lastQuorum, ready := time.Now(), caughtUp; ; {
@@ -169,6 +173,8 @@ func (n *Node) supervise(ctx context.Context, m *member) error {
 			return ctx.Err()
 		case <-m.Server.StopNotify():
 			return errRemoved
+		case <-deaf:
+			return errDeaf
 		case <-ready:
 			ready = nil
 			m.caughtUp.Store(true)

@@ -78,19 +78,24 @@ func (j *Injector) Start(ctx context.Context) error {
 			j.smallDisks = append(j.smallDisks, n.Name)
 		}
 		if slices.Contains(j.smallDisks, n.Name) || n.Name == spiller {
-			j.mounts = append(j.mounts, j.Cluster.NodeDir(n.Name))
-		}
-		if n.Role == health.Shard {
-			j.mounts = append(j.mounts, j.memoryOf(n.Name))
-		}
-	}
-	for i, dir := range j.mounts {
-		if err := j.Sandbox.mountDisk(dir); err != nil {
-			j.mounts = j.mounts[:i]
-			return err
+			if err := j.mount(j.Cluster.NodeDir(n.Name)); err != nil {
+				return err
+			}
 		}
 	}
 	return j.recover(ctx)
+}
+
+// mount puts a directory in memory, unless it is there.
+func (j *Injector) mount(dir string) error {
+	if slices.Contains(j.mounts, dir) {
+		return nil
+	}
+	if err := j.Sandbox.mountDisk(dir); err != nil {
+		return err
+	}
+	j.mounts = append(j.mounts, dir)
+	return nil
 }
 
 // Run injects faults until there have been so many, if count is not 0, or until
@@ -224,12 +229,18 @@ func (j *Injector) start(name string) error {
 	if j.Sandbox == nil {
 		return j.Cluster.Start(name)
 	}
+	member := slices.ContainsFunc(j.Cluster.Nodes(), func(n local.Node) bool { return n.Name == name && n.Role == health.Shard })
+	if member {
+		if err := j.mount(j.memoryOf(name)); err != nil {
+			return err
+		}
+	}
 	return j.Sandbox.within(name, func() error {
 		if name == spiller && j.hasKind("full-spill") {
 			return j.Cluster.Start(name, spillerBuffer)
 		}
-		if memory := j.memoryOf(name); slices.Contains(j.mounts, memory) {
-			if err := replaceMemory(memory, j.Needed); err != nil {
+		if member {
+			if err := replaceMemory(j.memoryOf(name), j.Needed); err != nil {
 				return err
 			}
 		}

@@ -1,0 +1,53 @@
+package etcd
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"time"
+)
+
+// After one failure to accept, as when descriptors run out, etcd's listener takes no peer ever again. The member
+// looks well until another needs to join. It cannot be stopped either, so the process has to end.
+var errDeaf = errors.New("etcd takes no more connections from the other meta nodes")
+
+const (
+	knockInterval = time.Second
+	maxKnocks     = 3
+)
+
+// watchListener closes the channel once the listener at addr has stopped accepting.
+func watchListener(ctx context.Context, addr string) <-chan struct{} {
+	deaf := make(chan struct{})
+	go func() {
+		for unanswered := 0; unanswered < maxKnocks; {
+			if ignoresKnock(addr) {
+				unanswered++
+				continue
+			}
+			unanswered = 0
+			select {
+			case <-time.After(knockInterval):
+			case <-ctx.Done():
+				return
+			}
+		}
+		close(deaf)
+	}()
+	return deaf
+}
+
+// ignoresKnock sends what is not TLS, which a listener that works hangs up on.
+func ignoresKnock(addr string) bool {
+	conn, err := net.DialTimeout("tcp", addr, knockInterval)
+	if err != nil {
+		return os.IsTimeout(err) // its queue is full
+	}
+	defer conn.Close()
+	_ = conn.SetDeadline(time.Now().Add(knockInterval))
+	if _, err = conn.Write([]byte("knock")); err == nil {
+		_, err = conn.Read(make([]byte, 1))
+	}
+	return os.IsTimeout(err)
+}
