@@ -67,7 +67,10 @@ type Gate struct {
 	ticking atomic.Bool
 
 	mu       sync.Mutex
+	ticked   time.Time
 	shedding shedding
+	// mean is how many sessions each line that is short of processors had in the last interval.
+	mean float64
 }
 
 // NewGate returns the Gate for a cluster of that many shards. It also holds new transactions
@@ -84,6 +87,7 @@ func (g *Gate) NewBulk() *Gate {
 
 func newGate(budget *boundary.Budget, shards int, maxDelay time.Duration, b bounds) *Gate {
 	g := &Gate{budget: budget, maxDelay: maxDelay, bounds: b}
+	g.shedding.delay = float64(maxDelay) / float64(interval)
 	g.lines.Store(new([]*line))
 	g.line(shards - 1)
 	return g
@@ -127,8 +131,8 @@ func (g *Gate) Report(shard int, s Sample) {
 	if s.Trip > 0 {
 		l.trips.report(s.Trip)
 	}
-	if saturated := s.Strain == strain.Saturated; saturated != l.saturated.Load() {
-		l.saturated.Store(saturated)
+	if level := uint32(s.Strain); level != l.strain.Load() {
+		l.strain.Store(level)
 	}
 }
 
@@ -183,16 +187,29 @@ func (g *Gate) tick() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.ticking.Store(false) // first, so that an attempt that enters meanwhile is not left without a tick
+	// A gateway that is short of processors comes late.
+	now := time.Now()
+	span := min(max(float64(now.Sub(g.ticked))/float64(interval), 1), lifetime)
+	g.ticked = now
 	var all demand
+	var busy bool
+	var saturated, sessions int
 	for _, l := range *g.lines.Load() {
-		all.add(l.tick(&g.shedding, g.maxDelay))
+		st := l.tick(g, span)
+		all.add(st.demand)
+		busy = busy || st.busy
+		if st.saturated {
+			saturated++
+			sessions += st.sessions
+		}
 	}
-	intervals := float64(all.waiting) / max(all.capacity, 0.01)
-	g.shedding.advance(all.waiting, intervals*float64(interval)/float64(g.maxDelay))
+	g.mean = float64(sessions) / float64(max(saturated, 1))
+	g.shedding.advance(all)
 	if g.shedding.phase == refusing {
+		g.mean = 0     // no queue is long, so the windows need no weights
 		cores.Spread() // or each step of an admitted transaction would wait behind the refusals
 	}
-	if all.busy || !g.shedding.atRest() {
+	if busy || !g.shedding.atRest() {
 		g.keepTicking()
 	}
 }

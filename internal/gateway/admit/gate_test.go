@@ -153,8 +153,9 @@ func TestClosedLoopIsFair(t *testing.T) {
 		var clients sync.WaitGroup
 		for range 1000 {
 			clients.Go(func() {
+				var place Place
 				for range 150 {
-					s.transact()
+					s.transactAt(&place)
 				}
 			})
 		}

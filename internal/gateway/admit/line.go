@@ -5,27 +5,41 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/sluicedb/sluice/internal/strain"
 )
 
-// lifetime is for how many intervals an attempt counts. One that lasts longer is mostly waiting.
-const lifetime = 40
+const (
+	// An attempt that lasts outlier times as long as is usual mostly waits, for a row or for its client, and
+	// must not keep others out. So it stops counting then, within these numbers of intervals.
+	outlier                    = 4
+	shortestLifetime, lifetime = 4, 40
+	// strainLag is after how many intervals a new load shows in the strain.
+	strainLag = 8
+	// heaviest bounds a line's weight.
+	heaviest = 4
+)
 
 // line is the way to one shard: its window, and the queues before it.
 type line struct {
 	reads, others delays
 	trips         trips
-	saturated     atomic.Bool
+	strain        atomic.Uint32 // the latest strain.Level
 	// pressure ranks the lines, as of the last interval.
 	pressure atomic.Int64
 
 	mu sync.Mutex
 	window
-	// now numbers the interval, and admitted splits those in flight by theirs.
-	now      int
-	admitted [lifetime]int
+	// now numbers the interval, and admitted splits those in flight by theirs, from oldest on.
+	now, oldest int
+	admitted    [lifetime]int
 	// Each session waits in at most one place, so the limit on sessions bounds the queues.
 	queue, retries []*Place
 	newestFirst    bool
+	// These are for this interval's demand.
+	arrived, served, returned int
+	// pressed counts the intervals in a row that have ended with some waiting.
+	pressed int
 	// readsCongested is as window.congested, for the congestion that reads have met.
 	readsCongested int
 }
@@ -33,13 +47,14 @@ type line struct {
 // Place is an attempt's place at a Gate, or past it. The zero value is neither.
 type Place struct {
 	line     *line
-	counted  bool
+	passed   bool
 	admitted int // the interval
 	since    time.Time
 	queue    *[]*Place
 	verdict  chan error // nil unless it is waiting
-	// refusedIn outlasts Leave, since a session uses one Place for all its transactions.
+	// These outlast Leave, since a session uses one Place for all its transactions. servedAt is zero unless the last one waited.
 	refusedIn int
+	servedAt  time.Time
 }
 
 // Held reports whether p has entered a Gate and not left.
@@ -51,32 +66,44 @@ func (p *Place) Leave() {
 	if l == nil {
 		return
 	}
+	next := Place{refusedIn: p.refusedIn}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if p.counted && l.now-p.admitted < lifetime {
-		l.count(p.admitted, -1)
+	switch {
+	case p.passed:
 		l.ended++
-		l.serve()
-	} else if p.verdict != nil {
+		if !p.since.IsZero() {
+			l.served++
+			next.servedAt = time.Now()
+		}
+		if p.admitted >= l.oldest {
+			l.count(p.admitted, -1)
+			l.serve()
+		}
+	case p.verdict != nil:
 		i := slices.Index(*p.queue, p)
 		*p.queue = slices.Delete(*p.queue, i, i+1)
 	}
-	*p = Place{refusedIn: p.refusedIn}
+	*p = next
 }
 
 func (l *line) enter(p *Place, claim Claim) <-chan error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	p.line = l
+	if !p.servedAt.IsZero() && time.Since(p.servedAt) < straightBack {
+		l.returned++
+	}
 	if claim == Holding || claim == Reading && l.readsCongested == 0 || !l.full() {
 		l.pass(p)
 		return nil
 	}
 	p.since = time.Now()
 	p.verdict = make(chan error, 1)
-	p.queue = &l.queue
-	if claim == Retry {
-		p.queue = &l.retries
+	p.queue = &l.retries
+	if claim != Retry {
+		p.queue = &l.queue
+		l.arrived++
 	}
 	*p.queue = append(*p.queue, p)
 	return p.verdict
@@ -85,7 +112,7 @@ func (l *line) enter(p *Place, claim Claim) <-chan error {
 func (l *line) waiting() int { return len(l.queue) + len(l.retries) }
 
 func (l *line) pass(p *Place) {
-	p.counted = true
+	p.passed = true
 	p.admitted = l.now
 	l.count(l.now, 1)
 }
@@ -123,33 +150,66 @@ func (p *Place) answer(verdict error) {
 	p.verdict = nil
 }
 
-// demand is what lines tell their Gate at the end of an interval.
-type demand struct {
-	// waiting and capacity count only at congested shards. Other waits are for locks or a failover.
-	waiting  int
-	capacity float64
+// tick moves the window by what the shard has reported, and admits or refuses those that wait.
+func (l *line) tick(g *Gate, span float64) (st status) {
+	s := &g.shedding
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	st.sessions = l.flying + len(l.queue)
+	l.measure(span)
+	l.moveWindow(s.phase != orderly || s.crowded, g.mean)
+	l.age()
+	if l.congested > 0 && len(l.queue) > 0 {
+		st.demand = demand{waiting: len(l.queue), arrived: float64(l.arrived) / span, rate: l.rate, capacity: l.capacity, record: l.record}
+	}
+	st.served, st.returned = l.served, l.returned
+	st.saturated = l.congested > 0 && strain.Level(l.strain.Load()) == strain.Saturated
+	l.arrived, l.served, l.returned = 0, 0, 0
+	patience := time.Duration(s.patience()) * g.maxDelay
+	// A queue that will soon be served is no overload, even if one was left at its bottom.
+	for s.phase == refusing && l.congested > 0 && l.overdue(patience) && float64(len(l.queue)) > l.capacity*s.delay/2 {
+		s.refuse(&l.queue[0].refusedIn)
+		l.queue[0].answer(ErrCongested)
+	}
+	l.newestFirst = s.phase != orderly && !l.overdue(patience)
+	l.serve()
+	l.pressure.Store(int64(l.congested + l.waiting()))
+	st.busy = l.flying > 0 || l.congested > 0 || l.capacity > 0.1
+	return st
+}
+
+func (l *line) overdue(patience time.Duration) bool {
+	return len(l.queue) > 0 && time.Since(l.queue[0].since) > patience
+}
+
+// status is what a line tells its Gate at the end of an interval.
+type status struct {
+	demand
+	// sessions counts those that wait or are in flight, and saturated says that they are short of processors.
+	sessions  int
+	saturated bool
 	// busy says that another interval must follow.
 	busy bool
 }
 
-func (d *demand) add(other demand) {
-	d.waiting += other.waiting
-	d.capacity += other.capacity
-	d.busy = d.busy || other.busy
-}
-
-// tick moves the window by what the shard has reported, and admits or refuses those that wait.
-func (l *line) tick(s *shedding, maxDelay time.Duration) (d demand) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
+// moveWindow takes the mean of the sessions at the lines that are short of processors.
+func (l *line) moveWindow(overloaded bool, mean float64) {
 	readsHeard, readsStood := l.reads.end()
 	othersHeard, othersStood := l.others.end()
 	heard := readsHeard || othersHeard
 	// Saturation alone is what a shard at its best rate looks like, and slow trips alone are slow statements or locks.
-	slow := l.trips.end()
-	readsStood = readsStood || slow && l.saturated.Load()
-	stood := readsStood || othersStood
-	overloaded := s.phase != orderly
+	slow, level := l.trips.end(), strain.Level(l.strain.Load())
+	saturated := level == strain.Saturated
+	readsStood = readsStood || slow && saturated
+	if l.pressed++; l.waiting() == 0 {
+		l.pressed = 0
+	}
+	r := ample
+	if readsStood || othersStood {
+		r = none
+	} else if (slow || !heard) && (l.pressed < strainLag || max(level, strain.Now()) >= strain.Busy) {
+		r = doubtful
+	}
 	// Under overload, neither a lull in the reports nor a shard's silence may let the crowd in.
 	if overloaded && l.waiting() > 0 && l.congested > 0 {
 		l.congested = memory
@@ -159,20 +219,22 @@ func (l *line) tick(s *shedding, maxDelay time.Duration) (d demand) {
 	if readsStood {
 		l.readsCongested = memory
 	}
-	l.adjust(stood, l.waiting() > 0 && (heard || !overloaded))
-	l.now++
-	l.count(l.now, -l.admitted[l.now%lifetime])
-	l.newestFirst = overloaded
-
-	if l.congested > 0 && len(l.queue) > 0 {
-		d = demand{waiting: len(l.queue), capacity: l.capacity}
-		for s.phase == refusing && len(l.queue) > 0 && time.Since(l.queue[0].since) > maxDelay {
-			s.refuse(&l.queue[0].refusedIn)
-			l.queue[0].answer(ErrCongested)
-		}
+	// Saturated shards may share their processors. With equal windows, all sessions would then gather at the most wanted.
+	weight := 1.0
+	if saturated && mean > 0 {
+		weight = min(max(float64(l.flying+len(l.queue))/mean, 1), heaviest)
 	}
-	l.serve()
-	l.pressure.Store(int64(l.congested + l.waiting()))
-	d.busy = l.flying > 0 || l.congested > 0 || l.capacity > 0.1
-	return d
+	l.adjust(r, l.waiting() > 0 && (heard || !overloaded), weight)
+}
+
+// age begins the next interval, and stops counting the attempts that have lasted too long.
+func (l *line) age() {
+	l.now++
+	life := lifetime
+	if usual := float64(l.flying) / max(l.rate, 0.01); usual*outlier < lifetime {
+		life = max(int(usual*outlier), shortestLifetime)
+	}
+	for ; l.oldest <= l.now-life; l.oldest++ {
+		l.count(l.oldest, -l.admitted[l.oldest%lifetime])
+	}
 }

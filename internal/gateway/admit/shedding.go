@@ -1,15 +1,18 @@
 package admit
 
 const (
-	// A pool of clients that each wait for their answer cannot overload anything, and many such clients treat a refusal
-	// as fatal. So a crowd may wait for any time, and a throng for crowdPatience. Patience is in multiples of the Gate's delay.
-	crowd, throng                 = 400, 1024
-	crowdPatience, throngPatience = 10, 2
-	// lasting is for how many intervals a surge must fail to shrink before anyone is refused.
+	// A crowd may wait for any time. So may a throng for closedPatience, in multiples of the Gate's delay, if its loop is closed.
+	crowd, throng  = 400, 2048
+	closedPatience = 20
+	// longWait, in the same unit, is when one that has been passed over is served first, or refused in a closed loop.
+	longWait = 10
+	// lasting is for how many intervals an overload must fail to shrink before anyone is refused.
 	lasting = 40
+	// outrunWeight is for how many of those an interval counts if an open loop has outrun shards at full speed.
+	outrunWeight = 10
 	// warmUp is for how many intervals an excuse holds.
 	warmUp = 200
-	// spell is for how many intervals refusals go on. Another follows if a crowd of sessions was refused in it.
+	// spell is for how many intervals refusals go on. Another follows if they are still needed.
 	spell = 80
 )
 
@@ -25,13 +28,42 @@ const (
 	refusing
 )
 
+// demand is what lines tell their Gate at the end of an interval.
+type demand struct {
+	// These count only at congested shards. Other waits are for locks or a failover. arrived is how many
+	// began to wait in the interval, and the rates are the windows'.
+	waiting                         int
+	arrived, rate, capacity, record float64
+	// served counts the attempts that ended after a wait, and returned the sessions that came straight back from such a one.
+	served, returned int
+}
+
+func (d *demand) add(other demand) {
+	d.waiting += other.waiting
+	d.arrived += other.arrived
+	d.rate += other.rate
+	d.capacity += other.capacity
+	d.record += other.record
+	d.served += other.served
+	d.returned += other.returned
+}
+
+// outruns tells overload from a stall, in which the queue grows because the shards are far below their usual rate.
+func (d *demand) outruns() bool {
+	return d.rate > d.record/2 && d.arrived > 1.5*d.record
+}
+
 // shedding tells lasting overload from a backlog that will drain. It has no clock and no lock.
 type shedding struct {
+	// delay is the Gate's, in intervals.
+	delay float64
 	phase phase
-	// age counts the intervals of a surge in which it did not shrink, and then those of a spell.
+	loop  loop
+	// age counts the intervals of an overload in which it did not shrink, and then those of a spell.
 	age int
-	// depth is the recent mean of how many wait.
-	depth float64
+	// depth is the recent mean of how many wait, and crowded says that more than a crowd do now.
+	depth   float64
+	crowded bool
 	// spells numbers them from 1, and refused counts the sessions that this one has refused.
 	spells, refused int
 	// excused and recovering count down the intervals since an excuse and since refusals.
@@ -45,33 +77,76 @@ func (s *shedding) excuse() {
 	}
 }
 
-// advance ends an interval. backlog is how long it would take to serve those that wait, in multiples of the Gate's delay.
-func (s *shedding) advance(waiting int, backlog float64) {
-	s.excused, s.recovering = max(s.excused-1, 0), max(s.recovering-1, 0)
-	s.depth += (float64(waiting) - s.depth) / 16
+// advance ends an interval.
+func (s *shedding) advance(d demand) {
+	s.excused = max(s.excused-1, 0)
+	s.recovering = max(s.recovering-1, 0)
+	s.depth += (float64(d.waiting) - s.depth) / 4
+	s.crowded = d.waiting > crowd
+	s.loop.observe(d.served, d.returned, d.waiting > crowd/4 || s.phase == refusing)
+	if s.excused == 0 {
+		s.loop.forget()
+	}
+	if s.phase == refusing {
+		s.continueSpell(d)
+		return
+	}
+	s.phase = orderly
+	if s.loop.open() && d.waiting > crowd/4 && s.backlog(d.waiting, d) >= 0.5 {
+		s.phase = surging
+	}
 	switch {
-	case s.phase == refusing:
-		if s.age, s.recovering = s.age+1, warmUp; s.age >= spell && s.refused > crowd {
-			s.beginSpell()
-		} else if s.age >= spell {
-			s.phase, s.age = orderly, 0
-		}
-	case waiting <= crowd/4 || backlog < throngPatience:
-		s.phase, s.age = orderly, 0
-	case waiting <= crowd || waiting <= throng && backlog < crowdPatience:
-		if s.phase, s.age = orderly, 0; float64(waiting) > 1.5*s.depth {
-			s.phase = surging // it is growing fast
-		}
+	case !s.overloads(d.waiting, d):
+		s.age = 0
 	case s.age >= lasting && s.excused == 0:
+		s.loop.presumeOpen() // only quick refusals can show whether it is
 		s.beginSpell()
-	default:
-		if s.phase = surging; float64(waiting) >= 0.97*s.depth {
-			s.age++
-		}
+	case s.loop.open() && d.outruns():
+		s.age += outrunWeight
+	case float64(d.waiting) >= 0.99*s.depth:
+		s.age++
 	}
 }
 
-func (s *shedding) beginSpell() { s.phase, s.age, s.spells, s.refused = refusing, 0, s.spells+1, 0 }
+// backlog returns how long it would take to serve that many, in multiples of the Gate's delay.
+func (s *shedding) backlog(sessions int, d demand) float64 {
+	return float64(sessions) / max(d.capacity, 0.01) / s.delay
+}
+
+// overloads reports whether that many sessions are too many to let wait.
+func (s *shedding) overloads(sessions int, d demand) bool {
+	patience := float64(closedPatience)
+	if s.loop.open() || sessions > throng {
+		patience = 1
+	}
+	return sessions > crowd && s.backlog(sessions, d) >= patience
+}
+
+func (s *shedding) beginSpell() {
+	s.phase, s.age, s.refused = refusing, 0, 0
+	s.spells++
+}
+
+func (s *shedding) continueSpell(d demand) {
+	s.age++
+	s.recovering = warmUp
+	switch {
+	case s.age < spell:
+	case s.loop.open() && s.refused > crowd/4, s.overloads(s.refused, d):
+		s.beginSpell()
+	default:
+		s.phase, s.age = orderly, 0
+	}
+}
+
+// patience returns after how many of the Gate's delays one that waits is overdue.
+// A closed loop's refusals come slowly, or they would take the processors from its transactions.
+func (s *shedding) patience() int {
+	if s.phase == refusing && s.loop.open() {
+		return 1
+	}
+	return longWait
+}
 
 // refuse counts a refusal of a session, given the last spell that refused it.
 func (s *shedding) refuse(last *int) {
@@ -81,4 +156,6 @@ func (s *shedding) refuse(last *int) {
 }
 
 // atRest reports whether advance has nothing left to count down.
-func (s *shedding) atRest() bool { return s.phase == orderly && s.excused == 0 && s.recovering == 0 }
+func (s *shedding) atRest() bool {
+	return s.phase == orderly && s.excused == 0 && s.recovering == 0 && !s.loop.open()
+}

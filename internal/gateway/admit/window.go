@@ -7,8 +7,8 @@ const (
 	interval = 25 * time.Millisecond
 	// memory is for how many intervals after congestion a limit grows in small steps.
 	memory = 20
-	// fading halves the remembered capacity in under a second.
-	fading = 0.98
+	// These halve the remembered capacity in under a second, and the record in nine.
+	fading, slowFading = 0.98, 0.998
 )
 
 // bounds say how a limit may move.
@@ -25,33 +25,57 @@ type bounds struct {
 type window struct {
 	bounds
 	limit, flying int
-	// ended counts the transactions that ended in this interval. rate is its recent mean, and capacity the recent peak of that.
-	ended          int
-	rate, capacity float64
+	// peak is the most in flight of late.
+	peak float64
+	// ended counts the transactions that ended in this interval. rate is its recent mean, and capacity and record are peaks of that.
+	ended                  int
+	rate, capacity, record float64
 	// congested is for how many more intervals the last congestion is remembered.
 	congested int
 }
 
 func newWindow(b bounds) window { return window{bounds: b, limit: b.rest} }
 
-// adjust ends an interval, in which a queue stood behind the window or not. waiting says that some wait before it.
-func (w *window) adjust(stood, waiting bool) {
-	w.rate += (float64(w.ended) - w.rate) / 4
-	w.capacity, w.ended = max(w.rate, w.capacity*fading), 0
+// measure ends an interval that has lasted span times as long as it should.
+func (w *window) measure(span float64) {
+	w.rate += (float64(w.ended)/span - w.rate) / 4
+	w.ended = 0
+	w.peak = max(float64(w.flying), w.peak*fading)
+	w.capacity = max(w.rate, w.capacity*fading)
+	w.record = max(w.rate, w.record*slowFading)
+}
+
+// room is what an interval has shown of a shard.
+type room byte
+
+const (
+	// none means that a queue stood.
+	none room = iota
+	// doubtful means that answers were slow or missing while processors may have been busy, as when backends are being started.
+	doubtful
+	ample
+)
+
+// adjust moves the limit. waiting says that some wait before the window, and weight multiplies the least limit.
+func (w *window) adjust(r room, waiting bool, weight float64) {
 	w.congested = max(w.congested-1, 0)
 	switch pressed := waiting && w.full(); {
-	case stood:
-		w.limit, w.congested = min(w.limit, w.flying)*7/8, memory
+	case r == none:
+		w.limit = min(w.limit, w.flying*7/8) // no faster than attempts end
+		w.congested = memory
+	case pressed && r == doubtful:
+		w.limit++
 	case pressed && (w.congested > 0 || !w.leaps):
 		w.limit += w.limit/16 + 1
 	case pressed:
 		w.limit += w.limit / 4 // those in flight wait for something other than capacity, such as locks
 	case w.congested == 0:
-		w.limit = max(w.rest, min(w.limit, 2*w.flying))
+		w.limit = max(w.rest, min(w.limit, int(2*w.peak)))
 	}
 	// By Little's law this many are prompt at full speed. A backlog that takes long
 	// to drain would otherwise leave a limit at which the cluster stands partly idle.
-	w.limit = max(w.limit, w.floor, int(w.capacity*float64(w.prompt)/float64(interval)))
+	least := max(float64(w.floor), w.capacity*float64(w.prompt)/float64(interval))
+	w.limit = max(w.limit, int(weight*least))
 }
 
 func (w *window) full() bool { return w.flying >= w.limit }
