@@ -1,9 +1,11 @@
 package pressure
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,6 +29,9 @@ type crowd struct {
 	hot, cold, bystanders int
 	pause, straggle       time.Duration
 	readFirst             bool
+	// held has the times from a transaction's first answer about its hot row to that of its commit, while measuring is set.
+	held      drive.Histogram
+	measuring atomic.Bool
 }
 
 func crowdCommand() *cobra.Command {
@@ -58,8 +63,25 @@ func (w *crowd) Workload(ctx context.Context, env *drive.Env) (*drive.Workload, 
 		return w.join(s.Rand, balances, inCrowd, 0)
 	})
 	work.Kinds = []drive.Kind{{Name: "crowd", MultiShard: true}, {Name: "bystander, read"}, {Name: "bystander, write"}, {Name: "straggler", MultiShard: true}}
+	work.Beside = append(work.Beside, func(ctx context.Context) { w.watchHotRows(ctx, env) })
 	work.Check = func(ctx context.Context) error { return balances.Check(ctx, env) }
 	return work, err
+}
+
+// watchHotRows compares the hot rows' commits with what they could have had, if each were always held.
+func (w *crowd) watchHotRows(ctx context.Context, env *drive.Env) {
+	w.held = drive.Histogram{}
+	w.measuring.Store(client.Sleep(ctx, time.Until(env.Start)))
+	<-ctx.Done()
+	w.measuring.Store(false)
+	if w.held.Count() == 0 {
+		return
+	}
+	rate := float64(w.held.Count()) / time.Since(env.Start).Seconds()
+	held := float64(w.held.Quantile(0.5))
+	env.Observe("hot_commits_a_second", rate)
+	env.Observe("hot_row_held_ms", held)
+	env.Observe("hot_rows_use_percent", 100*rate*held/1000/float64(w.hot))
 }
 
 func (w *crowd) coldRow(random *rand.Rand) int64 {
@@ -84,27 +106,42 @@ func (w *crowd) join(random *rand.Rand, balances *micro.Balances, kind int, dela
 		steps = append(steps, drive.NewStep(micro.Add, w.coldRow(random), 1))
 	}
 	hot := random.Int64N(int64(w.hot))
-	steps = append(steps, drive.NewStep(micro.Add, hot, 1))
-	t := change(balances, steps, func(c *client.Conn) error {
-		_, err := c.Do(w.Begin())
-		for i := 0; i < len(steps) && err == nil; i++ {
-			if i == w.cold {
-				time.Sleep(delay)
-			}
-			if i == w.cold && w.readFirst {
-				err = micro.Read(c, hot)
-				time.Sleep(w.pause)
-			}
-			if err == nil {
-				err = steps[i].Run(c)
+	cold, last := steps, drive.NewStep(micro.Add, hot, 1)
+	t := change(balances, append(steps, last), func(c *client.Conn) error {
+		if _, err := c.Do(w.Begin()); err != nil {
+			return err
+		}
+		for _, step := range cold {
+			if err := step.Run(c); err != nil {
+				return err
 			}
 			time.Sleep(w.pause)
 		}
-		if err == nil {
-			_, err = c.Do(client.Commit)
-		}
-		return err
+		time.Sleep(delay)
+		return w.finish(c, hot, last)
 	})
 	t.Kind = kind
 	return t
+}
+
+// finish changes the hot row and commits.
+func (w *crowd) finish(c *client.Conn, hot int64, step drive.Step) error {
+	var reached time.Time
+	if w.readFirst {
+		if err := micro.Read(c, hot); err != nil {
+			return err
+		}
+		reached = time.Now()
+		time.Sleep(w.pause)
+	}
+	if err := step.Run(c); err != nil {
+		return err
+	}
+	reached = cmp.Or(reached, time.Now())
+	time.Sleep(w.pause)
+	_, err := c.Do(client.Commit)
+	if err == nil && w.measuring.Load() {
+		w.held.Add(time.Since(reached))
+	}
+	return err
 }
