@@ -105,8 +105,8 @@ func (d *decoder) access() Access {
 // Kind implements link.Message.
 func (*Done) Kind() link.Kind { return KindDone }
 
-func (m *Done) bits() [6]*bool {
-	return [...]*bool{&m.Joins, &m.HasXid, &m.Drew, &m.Unsettled, &m.Missed, &m.Recent}
+func (m *Done) bits() [7]*bool {
+	return [...]*bool{&m.Joins, &m.HasXid, &m.Drew, &m.Unsettled, &m.Missed, &m.Recent, &m.Short}
 }
 
 // Append implements link.Message.

@@ -110,6 +110,8 @@ type Done struct {
 	Missed bool
 	// Recent says that a statement under Late may have seen a commit later than View.Sure.
 	Recent bool
+	// Short says that the branch keeps a backend, and that the shard has few left.
+	Short bool
 	// Queued is how long the oldest demand for a backend has been waiting, among those like this one.
 	// Waits for turns and locks do not count: they are no sign of overload.
 	Queued time.Duration

@@ -143,6 +143,8 @@ const (
 	Whole
 	// Prompt has each statement's end reported as it comes, not with the next one's output.
 	Prompt
+	// Crowding says that one of the attempt's branches has reported Short. It finds a row's queue full sooner.
+	Crowding
 	// Large marks a result that is likely to be large. Gateways admit those apart, and shards ignore it.
 	Large
 	// Confirm asks, in place of statements, whether the branch's backend still has its transaction.

@@ -67,9 +67,9 @@ func (s *shares) limit(k class) int {
 
 func (s *shares) short() bool { return s.used > s.size/2 }
 
-// ladenLimit is how many may wait for one row while they keep backends. It is low only when backends are short.
-func (s *shares) ladenLimit() int {
-	if s.short() {
+// ladenLimit is how many may wait for one row while they keep backends. It is low only when backends are short, here or where they keep them.
+func (s *shares) ladenLimit(r *shardwire.Request) int {
+	if s.short() || r.Flags.Has(shardwire.Crowding) {
 		return max(s.size/16, 2)
 	}
 	return max(s.size/2, 2)

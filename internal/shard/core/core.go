@@ -117,6 +117,7 @@ func (c *Core) apply(b *Branch, e *Event) {
 	case Decided:
 		c.decided(b, e.Decision)
 	case Probed:
+		c.urge(b)
 		c.forward(b, e.Probe)
 	case Bound:
 		c.bound(b)

@@ -98,7 +98,9 @@ func (c *Core) search(b *Branch) {
 	}
 	b.search.next = c.now + min(max((c.now-b.since)/2, firstSearch), slowestSearch)
 	r := b.Request
-	if alone := r.Flags.Has(shardwire.Starting) && (r.Then == shardwire.Commit || len(r.Statements) == 0); alone && b.state == queuing && !b.txn.open && len(b.turns.held) == 0 {
+	alone := r.Flags.Has(shardwire.Starting) && (r.Then == shardwire.Commit || len(r.Statements) == 0)
+	// One that holds nothing closes no cycle. If it is next, its probe still urges the holder on.
+	if alone && b.state == queuing && !b.txn.open && len(b.turns.held) == 0 && c.waits.Queue(b.wait.On)[0] != &b.wait {
 		return
 	}
 	c.searches++

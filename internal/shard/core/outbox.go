@@ -217,6 +217,7 @@ func (c *Core) fillDone(b *Branch) {
 		done.Row = b.turns.contested
 	}
 	done.Clock, done.Schema, done.Queued = c.Ledger.Clock(), c.version(), c.queued(b)
+	done.Short = b.share.held && c.shares.short()
 	done.Joins = t.joins() || b.gid != nil
 	done.HasXid, done.Drew = t.work.Xid != 0, t.drew
 	done.Unsettled, done.Missed, done.Recent = t.unsettled, b.missed, b.recent

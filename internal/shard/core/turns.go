@@ -34,6 +34,9 @@ type turn struct {
 	since  time.Duration
 	// laden counts the waiters that keep backends meanwhile, here or on other shards.
 	laden int
+	// urgent are the waiters that others wait for in turn, and jumped says that the holder was one.
+	urgent []*Branch
+	jumped bool
 }
 
 // turns is a branch's part in them.
@@ -45,8 +48,8 @@ type turns struct {
 	// single are those that the running Request took for just one statement, and taken counts all that it has dealt with.
 	single []shardwire.Row
 	taken  int
-	// laden is as for a turn, and waited says that it has had to wait for one.
-	laden, waited bool
+	// laden and urgent are as for a turn, and waited says that it has had to wait for one.
+	laden, urgent, waited bool
 	// contested is the one with the longest queue of those that it waited for.
 	contested shardwire.Row
 }
@@ -82,7 +85,7 @@ func (c *Core) takeTurns(b *Branch) bool {
 			own.single = without(own.single, row)
 			own.ahead = without(own.ahead, row)
 		case holder == b:
-		case ahead && r.Flags.Has(shardwire.Guessed) && c.now-max(b.since, c.turns[row].since) >= guessLease:
+		case ahead && r.Flags.Has(shardwire.Guessed) && c.now-max(b.since, c.lastMove(row)) >= guessLease:
 			c.leaveWait(b)
 		default:
 			return c.queue(b, row, holder)
@@ -92,6 +95,15 @@ func (c *Core) takeTurns(b *Branch) bool {
 		return c.beginCheck(b)
 	}
 	return c.beginRun(b)
+}
+
+// lastMove returns when a turn last changed hands, or the one that its holder waits for.
+func (c *Core) lastMove(row shardwire.Row) time.Duration {
+	t := c.turns[row]
+	if on := t.holder.wait.On; on.Kind == waits.Row {
+		return max(t.since, c.turns[shardwire.Row(on.ID)].since)
+	}
+	return t.since
 }
 
 // turnAt returns the nth turn that the Request needs, and whether it is taken ahead of any statement.
@@ -106,7 +118,9 @@ func (b *Branch) turnAt(n int) (shardwire.Row, bool) {
 // grant gives b the turn that it is trying to take.
 func (c *Core) grant(b *Branch, row shardwire.Row) {
 	own := &b.turns
-	c.turns[row] = turn{holder: b, since: c.now, laden: c.turns[row].laden}
+	t := c.turns[row]
+	t.holder, t.since = b, c.now
+	c.turns[row] = t
 	own.held = append(own.held, row)
 	switch _, ahead := b.turnAt(own.taken); {
 	case !ahead:
@@ -154,7 +168,11 @@ func (c *Core) joinQueue(b *Branch, row shardwire.Row, holder *Branch) *Failure 
 	*c.out = append(*c.out, Effect{Kind: Collide, Branch: b, Other: holder, Row: row})
 	pass := passFor(row, r.Attempt.Session)
 	laden := len(r.Statements) > 0 && (b.txn.open || !r.Flags.Has(shardwire.Starting))
-	if laden && t.laden >= c.shares.ladenLimit() && !slices.Contains(b.turns.held, pass) {
+	if laden && t.laden >= c.shares.ladenLimit(r) && !slices.Contains(b.turns.held, pass) {
+		// One that has read the row cannot outlast another's change to it, so a place in the queue would not help its rerun.
+		if slices.ContainsFunc(r.View.Seen, func(seen shardwire.Access) bool { return seen.Row == row }) {
+			pass = row
+		}
 		return conflict("too many transactions that hold other rows are waiting for one", pass)
 	}
 	c.join(b, rowResource(row))
@@ -172,25 +190,45 @@ func (c *Core) joinQueue(b *Branch, row shardwire.Row, holder *Branch) *Failure 
 	return nil
 }
 
-// leaveQueue is for leaveWait.
-func (c *Core) leaveQueue(b *Branch) {
-	if b.turns.laden {
-		row := shardwire.Row(b.wait.On.ID)
-		t := c.turns[row]
-		t.laden--
-		c.turns[row] = t
-		b.turns.laden = false
+// urge lets b, for which another transaction waits, go ahead in its queue. Otherwise one
+// row's backlog would spread to every row that its waiters hold. See journal/overload.md.
+func (c *Core) urge(b *Branch) {
+	if b.wait.On.Kind != waits.Row || b.turns.urgent {
+		return
 	}
+	row := shardwire.Row(b.wait.On.ID)
+	t := c.turns[row]
+	t.urgent = append(t.urgent, b)
+	c.turns[row] = t
+	b.turns.urgent = true
 }
 
-// pass gives a turn to the oldest that waits for it.
+// leaveQueue is for leaveWait.
+func (c *Core) leaveQueue(b *Branch) {
+	row := shardwire.Row(b.wait.On.ID)
+	t := c.turns[row]
+	if b.turns.laden {
+		t.laden--
+	}
+	if b.turns.urgent {
+		t.urgent = slices.DeleteFunc(t.urgent, func(other *Branch) bool { return other == b })
+	}
+	c.turns[row] = t
+	b.turns.laden, b.turns.urgent = false, false
+}
+
+// pass gives a turn to the oldest that waits for it or, every other time, to an urgent one.
 func (c *Core) pass(row shardwire.Row) {
 	queue := c.waiting(row)
 	if len(queue) == 0 {
 		delete(c.turns, row)
 		return
 	}
-	next := queue[0].Owner
+	next, t := queue[0].Owner, c.turns[row]
+	if t.jumped = !t.jumped && len(t.urgent) > 0; t.jumped {
+		next = slices.MinFunc(t.urgent, func(a, b *Branch) int { return cmp.Compare(a.age, b.age) })
+	}
+	c.turns[row] = t
 	if len(queue) > len(c.waiting(next.turns.contested)) {
 		next.turns.contested = row
 	}

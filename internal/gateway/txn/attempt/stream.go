@@ -257,6 +257,9 @@ func (a *Attempt) Answered(s *Stream, done *shardwire.Done) {
 		if ends && s.holds {
 			a.lost = cmp.Or(a.lost, c.Err)
 		}
+		if done.Short {
+			a.flags |= shardwire.Crowding
+		}
 		s.noteEffects(c, done)
 		a.conclude(c, done)
 	}
