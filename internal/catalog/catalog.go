@@ -55,6 +55,8 @@ type Catalog struct {
 	// Shards counts the shards, and Ranges says which owns a key.
 	Shards int
 	Ranges *shardkey.Ranges
+	// Halves are the two shards of the last split, while they may have each other's rows.
+	Halves []int
 	// Deferrable says that some constraint is deferrable.
 	Deferrable bool
 	// SharesSequences says that some sequence is Shared.

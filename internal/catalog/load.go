@@ -24,6 +24,7 @@ type changes struct {
 	Revision uint64
 	// Starts has the start of each shard's range.
 	Starts []uint32
+	Halves []int
 	// Keys lists all objects if any was dropped, and Changed describes those that are new or different.
 	Keys    []string
 	Changed map[string]json.RawMessage
@@ -69,7 +70,7 @@ func (c *Catalog) Apply(encoded []byte, private bool) (*Catalog, error) {
 	contents := contentsOf(objects)
 	contents.Prover = c.prover
 	next := New(in.Revision, len(in.Starts), contents)
-	next.Ranges = shardkey.NewRanges(in.Starts)
+	next.Ranges, next.Halves = shardkey.NewRanges(in.Starts), in.Halves
 	next.objects, next.revision = objects, in.Revision
 	if private {
 		next.Version, next.Private, next.Changed = c.Version, true, true

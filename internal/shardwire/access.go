@@ -34,6 +34,9 @@ type Access struct {
 	// Repeatable says that it is a plain read whose rows depend only on its parameters, the role, the settings, the schema and the rows in Reads.
 	Repeatable bool
 
+	// Sifted says that it skips the rows of other shards' keys, which a split leaves for a while.
+	Sifted bool
+
 	// Keys are the shard keys of the rows that it touches in distributed tables.
 	Keys Keys
 	// Reads has the tables that it searches, the targets of UPDATE, DELETE and FOR UPDATE among them.

@@ -8,7 +8,8 @@
 //  3. Once the members have replayed all of the parent's log, Fork lets them elect a primary.
 //  4. When that serves, the transaction commits. That is the split, and the only decision.
 //  5. The parent's primary Settles the record by what its own data says.
-//  6. Each half deletes the other's rows, its strays. Statements that could meet one wait for that.
+//  6. Each half deletes the other's rows, its strays. Until then statements that could meet one
+//     are rewritten to skip them, or else wait.
 //
 // No gateway knows of the child before step 4, so until then any failure costs only the copies.
 // Each change is a compare-and-swap from a record that was read before the facts that it rests on.

@@ -3,9 +3,9 @@ package split_test
 import (
 	"context"
 	"fmt"
+	"io"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/sluicedb/sluice/test/testcluster"
 )
@@ -97,10 +97,11 @@ func TestNothingMeetsTheOtherHalfsRows(t *testing.T) {
 	s.RunEach(
 		"CREATE TABLE kinds (id int PRIMARY KEY)", "SELECT create_reference_table('kinds')", "INSERT INTO kinds VALUES (1), (2)",
 		"CREATE TABLE t (id int PRIMARY KEY, v int REFERENCES kinds)", "SELECT create_distributed_table('t', 'id')",
-		"INSERT INTO t SELECT g, 1 FROM generate_series(1, 999) g", "CREATE VIEW total AS SELECT count(*) FROM t", "CREATE TABLE plain (a int)",
+		"INSERT INTO t SELECT g, 1 FROM generate_series(1, 999) g", "CREATE VIEW visible AS TABLE t",
+		"CREATE TABLE copied (LIKE t)", "SELECT create_distributed_table('copied', 'id')", "CREATE TABLE plain (a int)",
 	)
 	low, high := keyOn(s, 0), keyOn(s, 1)
-	s.Run("UPDATE t SET v = 2 WHERE id = %d", high)
+	s.Run("UPDATE t SET v = 2 WHERE id = %d", high) // as the parent keeps it
 	for range 3 {
 		s.Want("2", "SELECT v FROM t WHERE id = %d", high) // the shard keeps this read
 	}
@@ -123,18 +124,33 @@ func TestNothingMeetsTheOtherHalfsRows(t *testing.T) {
 	during.Want("1", "BEGIN; SELECT v FROM t WHERE id = %d FOR UPDATE", low)
 	during.Want("1", "SELECT count(*) FROM t WHERE id = %d", low)
 
-	waiting := map[string]string{
-		"SELECT count(*) FROM t": "999", "TABLE total": "999", "DELETE FROM kinds WHERE id = 2": "DELETE 1",
-		fmt.Sprintf("SELECT count(*) FROM t WHERE id IN (%d, %d)", low, high): "2",
-		"BEGIN ISOLATION LEVEL READ COMMITTED; SELECT sum(v) FROM t; COMMIT":  "999",
+	// These skip the parent's stale row, on which some would fail.
+	s.Run("SET statement_timeout = '10s'")
+	for sql, want := range map[string]string{
+		"SELECT count(*) FROM t WHERE 1 / (2 - v) = 1":                                              "999",
+		fmt.Sprintf("SELECT count(*) FROM t WHERE id IN (%d, %d)", low, high):                       "2",
+		"BEGIN ISOLATION LEVEL READ COMMITTED; SELECT sum(v) FROM t; COMMIT":                        "999",
+		"SELECT count(*) FROM t a FULL JOIN t b (key, w) ON a.id = key AND 1 / (2 - w) = 1":         "999",
+		"SELECT count(*) FROM t a WHERE NOT EXISTS (SELECT FROM t WHERE id = a.id AND v = 1)":       "0",
+		"SELECT k.id, count(t.id) FROM kinds k LEFT JOIN t ON v = k.id GROUP BY 1 ORDER BY 1":       "1|999; 2|0",
+		"SELECT count(*) FROM (SELECT id, v FROM public.t GROUP BY id UNION ALL SELECT * FROM t) u": "1998",
+		"SELECT id FROM t WHERE v = 2 FOR UPDATE":                                                   "",
+		"DELETE FROM t WHERE v = 2": "DELETE 0",
+		"BEGIN; INSERT INTO copied SELECT * FROM t; SELECT count(*), sum(v) FROM copied; ROLLBACK": "999|999",
+	} {
+		s.Want(want, "%s", sql)
 	}
+	if tag, err := s.PgConn().CopyTo(t.Context(), io.Discard, "COPY t TO STDOUT"); tag.RowsAffected() != 999 {
+		t.Errorf("COPY gave %v, %v", tag, err)
+	}
+
+	waiting := map[string]string{"SELECT count(*) FROM visible": "999", "DELETE FROM kinds WHERE id = 2": "DELETE 1", "UPDATE copied SET v = 1": "UPDATE 0"}
 	answers := map[string]func() (string, error){}
 	for sql := range waiting {
 		answers[sql] = c.Session(t, 0).Start(sql)
 	}
 	s.Run("SET statement_timeout = '300ms'")
-	s.Fails("57014", "SELECT count(*) FROM t", "CREATE INDEX ON t (v)")
-	time.Sleep(100 * time.Millisecond)
+	s.Fails("57014", "SELECT count(*) FROM visible", "CREATE INDEX ON t (v)")
 	obstacle.Run("ROLLBACK")
 	for sql, want := range waiting {
 		if got, err := answers[sql](); got != want {

@@ -4,10 +4,10 @@
 
 CREATE FUNCTION sluice.changes(since bigint) RETURNS json LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN (SELECT json_build_object('Format', :FORMAT, 'Starts', (SELECT starts FROM sluice.layout), 'Revision', v.version,
+  RETURN (SELECT json_build_object('Format', :FORMAT, 'Starts', l.starts, 'Halves', l.halves, 'Revision', v.version,
     'Keys', (SELECT json_agg(key) FROM sluice.objects WHERE v.dropped > since),
     'Changed', (SELECT json_object_agg(key, description) FROM sluice.objects o WHERE v.version > since AND o.version > since))
-  FROM sluice.schema_version v);
+  FROM sluice.schema_version v, sluice.layout l);
 END $$;
 
 CREATE VIEW sluice.user_schemas AS

@@ -13,7 +13,7 @@ BEGIN
     PERFORM sluice.refuse(format('the range of shard %s is too narrow to split', parent), 'The rows of one key always stay together.');
   END IF;
   UPDATE sluice.schema_version SET version = version + 1;
-  UPDATE sluice.layout SET starts = starts || (first + beyond) / 2, strays = strays OR shard IN (parent, child);
+  UPDATE sluice.layout SET starts = starts || (first + beyond) / 2, halves = ARRAY[parent, child], strays = strays OR shard IN (parent, child);
   -- The child has its parent's OIDs.
   UPDATE sluice.objects SET version = (SELECT version FROM sluice.schema_version),
     description = jsonb_set(description, '{OIDs}', (description -> 'OIDs') || (description -> 'OIDs' -> parent))
@@ -39,6 +39,23 @@ BEGIN
   PERFORM FROM sluice.schema_version FOR UPDATE;
   PERFORM sluice.check_split(parent);
   PERFORM sluice.split_layout(parent, child);
+END $$;
+
+-- The command runs this on every shard once the rows are deleted. It only spares scans a condition.
+CREATE FUNCTION sluice.end_split(shards integer, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  UPDATE sluice.schema_version SET version = version + 1;
+  UPDATE sluice.layout SET halves = '{}' WHERE cardinality(starts) = shards;
+  IF NOT FOUND THEN
+    PERFORM sluice.refuse('another split has committed since', 'It will end both.');
+  END IF;
+END $$;
+
+-- That condition. Its cost makes PostgreSQL test it first, so that no user's expression can fail on another shard's row.
+CREATE FUNCTION sluice.owns(key anyelement) RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE COST 0.001 AS $$
+BEGIN
+  RETURN sluice.shard_of(key) OPERATOR(pg_catalog.=) sluice.own_shard();
 END $$;
 
 -- The child runs this on its copy, which ends before that transaction's commit.

@@ -84,6 +84,10 @@ func (c *change) lockThen(statements ...shardwire.Statement) ([][]reply, error) 
 	if c.locked = true; had {
 		return c.send(first, statements...)
 	}
+	// DDL waits on the halves of a split until they are tidy, and must not keep tables locked on shard 0 meanwhile.
+	if err := c.do(c.before.Halves, sql("SELECT")); err != nil {
+		return nil, err
+	}
 	replies, err := c.send(first, append([]shardwire.Statement{privileged("lock_schema", c.since())}, statements...)...)
 	if err != nil {
 		return nil, err

@@ -8,6 +8,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/timestamp"
 	"github.com/sluicedb/sluice/internal/txid"
 )
@@ -15,6 +16,19 @@ import (
 // Split makes one attempt at the transaction that gives half of a shard's range to child, which must be the
 // next number. It calls fork just before it commits, and the parent decides. See package split.
 func (r *Runner) Split(ctx context.Context, now timestamp.Timestamp, parent, child int, fork func(txid.Key) error) error {
+	statement := privileged("split_shard", strconv.Itoa(parent), strconv.Itoa(child))
+	return r.changeLayout(ctx, now, child, statement, func(t *txn.Txn, key txid.Key) error {
+		t.DecideOn(parent)
+		return fork(key)
+	})
+}
+
+// EndSplit makes one attempt to tell gateways that none of so many shards has another's rows.
+func (r *Runner) EndSplit(ctx context.Context, now timestamp.Timestamp, shards int) error {
+	return r.changeLayout(ctx, now, shards, privileged("end_split", strconv.Itoa(shards)), func(*txn.Txn, txid.Key) error { return nil })
+}
+
+func (r *Runner) changeLayout(ctx context.Context, now timestamp.Timestamp, shards int, s shardwire.Statement, beforeCommit func(*txn.Txn, txid.Key) error) error {
 	id := txid.ID{Key: txid.Key{Session: rand.Uint64()}, Issued: uint32(now.Elapsed() / time.Second)}
 	t := r.txns.NewTxn(nil, nil)
 	defer t.Close()
@@ -22,18 +36,16 @@ func (r *Runner) Split(ctx context.Context, now timestamp.Timestamp, parent, chi
 	t.Begin(txn.Options{ID: id, Level: txn.ReadCommitted})
 	t.Record()
 
-	old := catalog.New(0, child, catalog.Contents{})
+	old := catalog.New(0, shards, catalog.Contents{})
 	c := &change{Statement: Statement{Txn: t}, before: old, after: old, locked: true}
-	statement := privileged("split_shard", strconv.Itoa(parent), strconv.Itoa(child))
-	if err := c.do(first, statement); err != nil {
+	if err := c.do(first, s); err != nil {
 		return err
 	}
-	if err := c.do(c.others(), statement); err != nil {
+	if err := c.do(c.others(), s); err != nil {
 		return err
 	}
-	if err := fork(id.Key); err != nil {
+	if err := beforeCommit(t, id.Key); err != nil {
 		return err
 	}
-	t.DecideOn(parent)
 	return t.Commit()
 }

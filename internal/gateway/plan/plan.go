@@ -20,6 +20,7 @@ package plan
 
 import (
 	"math"
+	"sync"
 	"sync/atomic"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -125,6 +126,7 @@ type Query struct {
 
 	spread         spreader
 	settled        atomic.Pointer[settledQuery]
+	sifted         sync.Map // by a step's text
 	writesIdentity bool
 }
 

@@ -107,7 +107,7 @@ func (c *Core) meetsStrays(r *shardwire.Request) bool {
 	for i := range r.Statements {
 		s := &r.Statements[i]
 		switch a := &s.Access; {
-		case s.Options&shardwire.Describe != 0:
+		case s.Options&shardwire.Describe != 0 || a.Sifted:
 		case a.Blind && (a.Proved || a.Row != 0): // the latter only takes an advisory lock
 		case !a.Proved:
 			return true

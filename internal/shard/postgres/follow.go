@@ -111,7 +111,8 @@ func (b *batches) run(ctx context.Context) {
 			return
 		}
 		received, _ := wal.ParseLSN(row[0])
-		busy := received >= before+busyBytes
+		// A pause in the first round would hold up the change of timeline that a new primary waits for.
+		busy := before != 0 && received >= before+busyBytes
 		before = received
 		if !busy {
 			sleep(ctx, 2*alarm.Period)

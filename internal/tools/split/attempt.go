@@ -18,11 +18,17 @@ import (
 	"github.com/sluicedb/sluice/internal/meta/oracle"
 	"github.com/sluicedb/sluice/internal/meta/topology"
 	steps "github.com/sluicedb/sluice/internal/split"
+	"github.com/sluicedb/sluice/internal/timestamp"
 	"github.com/sluicedb/sluice/internal/txid"
 )
 
-// transact runs the split's transaction, for which this process is a gateway with one session.
+// transact runs the split's transaction.
 func (j *job) transact(ctx context.Context, fork func(txid.Key) error) error {
+	return j.asGateway(ctx, func(r *ddl.Runner, now timestamp.Timestamp) error { return r.Split(ctx, now, j.Shard, j.Child, fork) })
+}
+
+// asGateway runs work for which this process is a gateway with one session.
+func (j *job) asGateway(ctx context.Context, work func(*ddl.Runner, timestamp.Timestamp) error) error {
 	budget, err := boundary.NewBudget(boundary.Config{})
 	if err != nil {
 		return err
@@ -40,7 +46,7 @@ func (j *job) transact(ctx context.Context, fork func(txid.Key) error) error {
 	if err != nil {
 		return err
 	}
-	return ddl.NewRunner(txns).Split(ctx, now, j.Shard, j.Child, fork)
+	return work(ddl.NewRunner(txns), now)
 }
 
 // rehearse runs the transaction up to the fork, so that a split that would be refused copies nothing.

@@ -91,7 +91,7 @@ func (j *job) swept(ctx context.Context) bool {
 		}
 	}
 	if states != nil && j.progress.due() {
-		j.progress.say("Deleting each half's rows from the other, which scans wait for: %s.", strings.Join(states, "; "))
+		j.progress.say("Deleting each half's rows from the other: %s.", strings.Join(states, "; "))
 	}
 	return states == nil
 }

@@ -11,11 +11,13 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/crashpoint"
+	"github.com/sluicedb/sluice/internal/gateway/ddl"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/secret"
 	steps "github.com/sluicedb/sluice/internal/split"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/timestamp"
 )
 
 const (
@@ -187,6 +189,13 @@ func (j *job) finish(ctx context.Context) error {
 		}
 	}
 	crashpoint.Reach("split-swept")
+	end := func(r *ddl.Runner, now timestamp.Timestamp) error { return r.EndSplit(ctx, now, j.Child+1) }
+	for err := j.asGateway(ctx, end); err != nil && !refused(err); err = j.asGateway(ctx, end) {
+		if err := sleep(ctx, lookPause); err != nil {
+			return err
+		}
+		j.progress.say("Waiting to tell the gateways: %v.", err)
+	}
 	record, err := j.topology.Read(ctx, j.Child)
 	for err == nil && !record.Origin.Reported {
 		record.Origin.Reported = true
