@@ -17,6 +17,7 @@ package catalog
 import (
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/sluicedb/sluice/internal/shardkey"
 )
@@ -91,6 +92,9 @@ type Catalog struct {
 	roleByOID     map[uint32]*Role
 	hooks         Hooks
 	operatorNamed map[string][]Operator
+	// fields and fired are made when first needed; see indexFields and indexTriggers.
+	fields func() map[string][]uint32
+	fired  func() map[uint32][]*Relation
 	// spread says that some table is distributed or a reference table.
 	spread bool
 	// objects are the decoded rows of sluice.objects, which later versions share.
@@ -156,6 +160,7 @@ func New(version uint64, shards int, contents Contents) *Catalog {
 	for _, r := range contents.Roles {
 		c.roles[r.Name], c.roleByOID[r.OID] = r, r
 	}
+	c.fields, c.fired = sync.OnceValue(c.indexFields), sync.OnceValue(c.indexTriggers)
 	c.markCaseless()
 	c.derive()
 	return c

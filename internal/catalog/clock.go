@@ -26,10 +26,15 @@ var dateTypes = []uint32{
 
 var timeOfDayTypes = []uint32{pgtype.TimeOID, pgtype.TimetzOID, pgtype.TimeArrayOID, pgtype.TimetzArrayOID}
 
+var scalarTimes = []uint32{pgtype.DateOID, pgtype.TimeOID, pgtype.TimetzOID, pgtype.TimestampOID, pgtype.TimestamptzOID}
+
 // timeNames are the types to which shards cast text with the transaction's time.
 var timeNames = map[uint32]string{
-	pgtype.TimeOID: "time", pgtype.TimetzOID: "timetz", pgtype.TimestampOID: "timestamp", pgtype.TimestamptzOID: "timestamptz",
+	pgtype.DateOID: "date", pgtype.TimeOID: "time", pgtype.TimetzOID: "timetz", pgtype.TimestampOID: "timestamp", pgtype.TimestamptzOID: "timestamptz",
+	pgtype.DateArrayOID: "_date", pgtype.TimeArrayOID: "_time", pgtype.TimetzArrayOID: "_timetz",
+	pgtype.TimestampArrayOID: "_timestamp", pgtype.TimestamptzArrayOID: "_timestamptz",
 	pgtype.DaterangeOID: "daterange", pgtype.TsrangeOID: "tsrange", pgtype.TstzrangeOID: "tstzrange",
+	pgtype.DatemultirangeOID: "datemultirange", pgtype.TsmultirangeOID: "tsmultirange", pgtype.TstzmultirangeOID: "tstzmultirange",
 }
 
 // IsTime is ReadsClock for built-in types alone.
@@ -79,15 +84,12 @@ func (c *Catalog) readsOwnClock(code *routine.Code, f *Function) string {
 	return ""
 }
 
-// RecordFunction matches the names of json_to_record and its kin.
-var RecordFunction = regexp.MustCompile(`^(jsonb?)_(to|populate)_record(set)?$`)
-
 var clockField = regexp.MustCompile(`(?i)"\s*:\s*"(now|today|tomorrow|yesterday)"`)
 
 // fillsRow reports whether a constant may give a row a time from the clock, through a cast or as JSON.
 func (c *Catalog) fillsRow(code *routine.Code, t routine.ClockText) bool {
 	if clockField.MatchString(t.Text) {
-		return slices.ContainsFunc(code.Calls, func(call routine.Call) bool { return RecordFunction.MatchString(call.Name.Name) }) &&
+		return slices.ContainsFunc(code.Calls, func(call routine.Call) bool { return routine.RecordFunction.MatchString(call.Name.Name) }) &&
 			slices.ContainsFunc(code.Types, func(name routine.Name) bool { return c.namesTime(name.Name) || c.timedRow(name.Name) != nil })
 	}
 	row := c.timedRow(t.Type)
@@ -150,13 +152,13 @@ func (c *Catalog) countTypes(code *routine.Code, f *Function, t routine.ClockTex
 }
 
 func (c *Catalog) namesTime(name string) bool {
-	return slices.Contains(routine.TimeTypes, name) || slices.ContainsFunc(c.types, func(t *Type) bool { return t.Name == name && c.OnlyTimes(t.OID) })
+	return slices.ContainsFunc(c.typesNamed(routine.TypeRef{Name: name}), c.OnlyTimes)
 }
 
 // mayCastToTime reports whether code may cast text to a time, which shards do with the transaction's clock.
-func (c *Catalog) mayCastToTime(code *routine.Code) bool {
+func (c *Catalog) mayCastToTime(code *routine.Code, f *Function) bool {
 	casts := func(name string) bool { return name != "date" && c.namesTime(name) }
-	return slices.ContainsFunc(code.Types, func(t routine.Name) bool { return casts(t.Name) }) ||
+	return typing{c, code, f}.castsToDate() || slices.ContainsFunc(code.Types, func(t routine.Name) bool { return casts(t.Name) }) ||
 		slices.ContainsFunc(code.Calls, func(call routine.Call) bool { return !call.Field && casts(call.Name.Name) })
 }
 

@@ -3,6 +3,7 @@ package catalog
 import (
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/sluicedb/sluice/internal/catalog/routine"
 )
@@ -52,8 +53,9 @@ type Function struct {
 	Cursors []int
 	// HasOutputs says that some argument is a result.
 	HasOutputs bool
-	// Result is the type of the result.
+	// Result is the type of the result, and Types has those of all arguments.
 	Result uint32
+	Types  []uint32
 	// Configures says that it has a SET clause for a setting that is not PostgreSQL's own.
 	Configures bool
 	// Defaults is how many of the last Arguments have a default.
@@ -80,12 +82,19 @@ type Function struct {
 	// ChangesSchema says that it holds DDL and uses no rows beyond shard 0's. A call is then DDL, like a DO block.
 	ChangesSchema bool `json:"-"`
 
+	// TakesIDs says that it may make regclass or its kin of an argument that is an oid.
+	TakesIDs bool `json:"-"`
+
 	// usesRows and leavesShardZero describe its statements other than DDL.
 	usesRows, leavesShardZero bool
 
 	why, hint string
 	code      *routine.Code
-	rebound   string
+	// wanted is the body that shards should have, and guarded says that it checks some text for 'now'.
+	wanted                  string
+	guarded, numbersObjects bool
+	// blind says where it cannot check that.
+	blind string
 	// arity is the number of a built-in's arguments, or -1 for any.
 	arity int
 }
@@ -135,7 +144,7 @@ func (f *Function) read() {
 		return
 	}
 	header := routine.Header{Name: f.Name, Arguments: slices.Clone(f.Names), Outputs: f.HasOutputs || f.Outputs != nil}
-	header.Types, header.Result = map[string]string{}, timeNames[f.Result]
+	header.Types = map[string]string{}
 	for i, a := range f.Arguments {
 		position := f.Position(i+1) - 1
 		for len(header.Arguments) <= position {
@@ -150,7 +159,7 @@ func (f *Function) read() {
 	header.Cursors = f.Cursors
 	body, further, language := f.Source, "", f.Language
 	if f.BodyLength > 0 && !f.Aggregate {
-		body, further = f.Source[:f.BodyLength], f.Source[f.BodyLength:]
+		body, further = routine.Unguarded(f.Source[:f.BodyLength]), f.Source[f.BodyLength:]
 	}
 	if f.Aggregate {
 		language = "sql"
@@ -159,17 +168,23 @@ func (f *Function) read() {
 	if f.BodyLength == 0 || f.Aggregate || !f.code.NeedsRebinding() {
 		return
 	}
-	if f.rebound = f.code.Rebind(body, language); f.rebound != body {
-		f.code = routine.Function(header, language, f.rebound, further)
+	if rebound := f.code.Rebind(body, language); rebound != body {
+		f.code = routine.Function(header, language, rebound, further)
 	}
 }
 
-// Rebound returns the function's body, and what Rebind makes of it.
-func (f *Function) Rebound() (body, rebound string) {
-	if f.rebound == "" {
-		return "", ""
+// Rebound returns the body that shards should have in place of the function's, if that is another.
+func (f *Function) Rebound() (body string, differs bool) {
+	return f.wanted, f.wanted != "" && f.wanted != f.Source[:f.BodyLength]
+}
+
+// Signature returns the function's name and arguments, as regprocedure takes them.
+func (f *Function) Signature() string {
+	var types []string
+	for _, a := range f.Arguments {
+		types = append(types, a.TypeName)
 	}
-	return f.Source[:f.BodyLength], f.rebound
+	return Name{f.Schema, f.Name}.String() + "(" + strings.Join(types, ", ") + ")"
 }
 
 // Rebind makes a block, statement or expression use the transaction's time, and Sluice's notifications.

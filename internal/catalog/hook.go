@@ -130,7 +130,7 @@ func (c *Catalog) deriveHidden() {
 		if t.code == nil {
 			continue
 		}
-		u := c.usage(t.code, []uint32{t.OID})
+		u := c.usage(t.code, nil, []uint32{t.OID})
 		c.Hidden.Add(u.Effects)
 		c.Hidden.Clock = c.Hidden.Clock || t.Clock
 		c.HiddenFootprint.Add(u.Footprint)

@@ -34,10 +34,11 @@ func (f *Function) Refusal() *sqlerr.Error {
 func (c *Catalog) deriveReach() {
 	for _, f := range c.functions {
 		if f.code != nil {
+			c.deriveValues(f)
 			continue
 		}
 		class, listed := extensionClasses()[f.Name]
-		if !listed {
+		if !listed && f.Language != "internal" { // CREATE TYPE makes such functions, to construct ranges
 			class = foreign
 		}
 		class.apply(f, c.spread)
@@ -47,6 +48,20 @@ func (c *Catalog) deriveReach() {
 		for _, f := range c.functions {
 			changed = f.code != nil && f.widen(c.functionUsage(f)) || changed
 		}
+	}
+}
+
+// deriveValues finds what a function does with times and with objects' ids.
+func (c *Catalog) deriveValues(f *Function) {
+	t := typing{c, f.code, f}
+	f.numbersObjects, f.TakesIDs = t.numbersObjects(), t.takesIDs()
+	if f.BodyLength > 0 && !f.Aggregate {
+		guards := t.guards()
+		f.wanted, f.guarded, f.blind = guards.Body(), guards.Any(), t.convertsBlindly()
+	} else {
+		f.guarded = slices.ContainsFunc(f.code.Casts, func(cast routine.Cast) bool {
+			return slices.ContainsFunc(c.typesNamed(cast.To), c.ReadsClock) && t.mayGiveText(cast.Operand, nil)
+		})
 	}
 }
 
@@ -68,19 +83,24 @@ func (f *Function) widen(u Usage) bool {
 var DistributionFunctions = []string{"create_distributed_table", "create_reference_table", "create_distributed_function", "undistribute_table"}
 
 func (c *Catalog) functionUsage(f *Function) Usage {
-	u := c.usage(f.code, c.TypesIn(nil, []*Function{f}))
+	u := c.usage(f.code, f, c.TypesIn(nil, []*Function{f}))
 	u.Code = u.Code || !f.Aggregate
 	u.Folds = u.Folds || f.Volatility == Immutable && !f.Aggregate && (u.Rows || u.Dynamic || len(u.Footprint) > 0 || u.Varies || u.Clock)
+	u.Clock = u.Clock || f.guarded
 	u.Traces = u.Traces || f.Configures // a backend never forgets the name of a custom setting
 	if why := c.readsOwnClock(f.code, f); why != "" {
 		u.Reach, u.Why, f.hint = Unknown, why, "Use now() or CURRENT_DATE. If it is meant as text, cast it to text."
+		return u
+	}
+	if f.blind != "" {
+		u.Reach, u.Why, f.hint = Unknown, f.blind, "Cast each field by itself, as in ROW(a, b::timestamptz)."
 		return u
 	}
 	if f.code.Shows != "" {
 		u.Reach, u.Why, f.hint = Unknown, showsBackend(f.code), "Use current_setting."
 		return u
 	}
-	if f.code.NumbersObjects && c.Shards > 1 {
+	if f.numbersObjects && c.Shards > 1 {
 		if u.Reach > ShardZero || f.Declared {
 			u.Reach, u.Why, f.hint = Unknown, "takes a number for an object's id, which differs between shards", "Use the object's name, as in 'orders'::regclass."
 			return u

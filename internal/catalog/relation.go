@@ -241,8 +241,9 @@ type Type struct {
 	Element uint32
 	// Modifier is the one that a domain gives its base, if any.
 	Modifier *int32
-	// Fields are the types of a composite's fields.
-	Fields []uint32
+	// Fields are the types of a composite's fields, and FieldNames their names.
+	Fields     []uint32
+	FieldNames []string
 	// Checks has the expressions of a domain's checks.
 	Checks []string
 	// Clock says that a domain's check asks for the time.

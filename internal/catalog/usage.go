@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -59,9 +60,9 @@ func (u *Usage) widen(reach Reach, why string) {
 // Analyze tells what a PL/pgSQL block, a statement or an expression may do.
 func (c *Catalog) Analyze(source string) Usage {
 	code := routine.Read(source)
-	u := c.usage(code, nil)
+	u := c.usage(code, nil, nil)
 	u.Varies = u.Varies || code.ClockKeywords // only stored code is bound to the transaction's time
-	if why := c.readsOwnClock(code, nil); why != "" && !code.ColumnsWin {
+	if why := cmp.Or(c.readsOwnClock(code, nil), typing{c, code, nil}.convertsBlindly()); why != "" && !code.ColumnsWin {
 		u.widen(Unknown, why)
 	}
 	if code.Shows != "" {
@@ -96,15 +97,15 @@ func (c *Catalog) dynamicReach() Reach {
 	return ShardZero
 }
 
-// usage covers code in which values of these types occur unnamed.
-func (c *Catalog) usage(code *routine.Code, types []uint32) Usage {
+// usage covers code in which values of these types occur unnamed. f is its function, if it has one.
+func (c *Catalog) usage(code *routine.Code, f *Function, types []uint32) Usage {
 	u := Usage{DDL: code.DDL, Dynamic: code.Dynamic != "", Sets: code.Sets, Syntax: code.Syntax}
 	u.Effects = Effects{
 		Writes: code.Writes, Notices: code.Notices, Holds: code.LocksTables,
 		Excludes: code.LocksTables || code.DDL, Unbounded: code.LocksTables || code.DDL,
 		Varies: code.SystemColumns || code.Samples != nil || slices.ContainsFunc(code.ClockTexts, func(t routine.ClockText) bool { return t.Type != "text" }),
 		// A write may use any default.
-		Clock:  code.Writes || code.ClockKeywords || c.mayCastToTime(code),
+		Clock:  code.Writes || code.ClockKeywords || c.mayCastToTime(code, f),
 		Traces: code.Sets != nil || code.DDL,
 	}
 	if code.AsksSession {

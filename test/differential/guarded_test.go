@@ -161,10 +161,6 @@ func (w *world) compare(g *generator, seen *tally, s statement, writes ...*table
 		want = run(w.plain)
 	}
 	seen.count(s, got)
-	if w.foldedAway(s, got, want) {
-		w.t.Logf("needs a right to a table that PostgreSQL's plan leaves out: %v", s)
-		return false
-	}
 	small := true
 	if got.equals(want) && writes != nil { // even after an error or refusal, which must have changed nothing
 		got, want = w.run(w.rival.sluice, contents(writes)), w.run(w.rival.plain, contents(writes))
@@ -175,20 +171,6 @@ func (w *world) compare(g *generator, seen *tally, s statement, writes ...*table
 		seen.differ(w.report(begin, s, got, want))
 	}
 	return got.equals(want) && small
-}
-
-// foldedAway reports whether the cluster wanted the right to a relation that PostgreSQL's planner had dropped, as from a branch of CASE.
-func (w *world) foldedAway(s statement, got, want answer) bool {
-	if got.err == nil || want.err != nil || !strings.HasPrefix(got.err.Message, "permission denied for ") {
-		return false
-	}
-	name := got.err.Message[strings.LastIndex(got.err.Message, " ")+1:]
-	if name == "sales" || name == "totals" {
-		name = "orders"
-	}
-	s.sql, s.results = "EXPLAIN "+s.sql, nil
-	plan := w.run(w.plain, s)
-	return plan.err == nil && !strings.Contains(strings.Join(plan.rows, ""), name)
 }
 
 func (w *world) report(begin string, s statement, got, want answer) string {

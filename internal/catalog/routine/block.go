@@ -15,11 +15,12 @@ type block struct {
 	datums []any
 }
 
-func (c *Code) readBlock(h Header, body string) {
+// readBlock reports whether the parser took the body.
+func (c *Code) readBlock(h Header, body string) bool {
 	function, err := c.compile(h, body)
 	if err != nil {
 		c.unreadable(err)
-		return
+		return false
 	}
 	b := block{Code: c}
 	b.datums, _ = function["datums"].([]any)
@@ -35,6 +36,7 @@ func (c *Code) readBlock(h Header, body string) {
 			c.spoil(Variable{Name: label}) // label.x may have been taken for a variable, and be a field
 		}
 	}
+	return true
 }
 
 // unwrap splits {"PLpgSQL_kind": {...}}.

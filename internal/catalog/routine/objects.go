@@ -10,14 +10,15 @@ import (
 // firstUserOID is where ids begin to differ between shards.
 const firstUserOID = 16384
 
-var objectTypes = []string{
+// ObjectTypes are regclass and its kin.
+var ObjectTypes = []string{
 	"regclass", "regcollation", "regconfig", "regdictionary", "regnamespace", "regoper", "regoperator", "regproc", "regprocedure", "regrole", "regtype",
 }
 
 // numbersObject reports whether a cast makes regclass or its kin of a constant id, or of an argument that is an integer.
 // One of the type oid is left out, since triggers pass on their own shard's ids in those.
 func (c *Code) numbersObject(cast *pg.TypeCast) bool {
-	if !slices.Contains(objectTypes, nameOf(cast.TypeName.Names).Name) {
+	if !slices.Contains(ObjectTypes, nameOf(cast.TypeName.Names).Name) {
 		return false
 	}
 	operand := cast.Arg

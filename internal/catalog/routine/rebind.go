@@ -22,15 +22,12 @@ var itemOpeners = []string{"select", "returning", "distinct", "all", ",", "(", "
 
 // NeedsRebinding reports whether Rebind may change the code's text.
 func (c *Code) NeedsRebinding() bool {
-	return c.ClockKeywords || c.notifies != nil || c.ClockTexts != nil || c.conversions != nil
+	return c.ClockKeywords || c.notifies != nil || c.ClockTexts != nil
 }
 
 // Rebind rewrites the parts of the code's text that would get past the functions which shards replace: CURRENT_TIMESTAMP, its kin and
 // casts of 'now' to use now(), and NOTIFY to use pg_notify. The result means the same to any PostgreSQL, and a second call leaves it alone.
 func (c *Code) Rebind(source, language string) string {
-	if c.conversions != nil {
-		source = c.withCasts(source)
-	}
 	words, _ := Words(source)
 	r := rebinder{source: source, words: words}
 	ddl, notifies := allWords(c.ddl), allWords(c.notifies)

@@ -61,8 +61,11 @@ type Code struct {
 	// NumbersObjects says that it takes a number for the id of an object.
 	NumbersObjects bool
 
-	header      Header
-	conversions []conversion
+	Values
+
+	header Header
+	// body is the text that was read.
+	body string
 	// ddl and notifies have the text of those statements.
 	ddl, notifies []string
 	// unread is the target of the INSERT that is being walked, if that reads none of its rows.
@@ -123,18 +126,19 @@ type Header struct {
 	Cursors []int
 	// Outputs says that some arguments are results.
 	Outputs bool
-	// Types has the types of the input arguments, by name and as $1. Result is the result's type, if that is a time.
-	Types  map[string]string
-	Result string
+	// Types has the types of the input arguments, by name and as $1.
+	Types map[string]string
 }
 
 // Function reads a function's body, and further SQL that a call may run, such as the arguments' defaults.
 func Function(h Header, language, body, further string) *Code {
-	c := &Code{Variables: map[string][]string{}, Labels: []string{h.Name}, ColumnsWin: language != "plpgsql", header: h}
+	c := &Code{Variables: map[string][]string{}, Labels: []string{h.Name}, ColumnsWin: language != "plpgsql", header: h, body: body}
+	c.Declared = map[string][]TypeRef{}
 	switch language {
 	case "plpgsql":
-		c.readBlock(h, body)
-		c.findConversions()
+		if c.readBlock(h, body) {
+			c.findFlows()
+		}
 	case "sql":
 		c.readSQL(body)
 	default:
@@ -153,6 +157,14 @@ func Read(source string) *Code {
 		source = "SELECT " + source
 	}
 	return Function(Header{}, language, source, "")
+}
+
+// Statement returns the tree of one statement, or nil.
+func Statement(sql string) *pg.Node {
+	if parsed, err := sqltext.Parse(sql); err == nil && len(parsed) == 1 {
+		return parsed[0].Stmt
+	}
+	return nil
 }
 
 // SQL reads statements.

@@ -80,6 +80,7 @@ func (c *Code) addTree(root *pg.Node, step Step) {
 	earlier, excludes := len(c.Tables), false
 	walk(root.ProtoReflect(), func(m proto.Message) {
 		c.note(m)
+		c.Values.note(m)
 		times.note(m)
 		switch n := m.(type) {
 		case *pg.LockStmt:

@@ -23,46 +23,6 @@ CREATE FUNCTION pg_catalog.statement_timestamp() RETURNS timestamptz LANGUAGE sq
 CREATE OR REPLACE FUNCTION pg_catalog.age(timestamptz) RETURNS interval LANGUAGE sql STABLE STRICT PARALLEL SAFE RETURN age(now()::date::timestamptz, $1);
 CREATE OR REPLACE FUNCTION pg_catalog.age(timestamp) RETURNS interval LANGUAGE sql STABLE STRICT PARALLEL SAFE RETURN age(now()::date::timestamp, $1);
 
--- Spells out the words that date and time input would take from this backend's clock.
-CREATE FUNCTION sluice.fix_clock(input text, moment timestamptz) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE
-  RETURN CASE WHEN input COLLATE "C" !~* 'now|tod|tom|yes' THEN input ELSE regexp_replace(regexp_replace(regexp_replace(regexp_replace(input,
-    '\mnow\M', replace(to_json(moment) #>> '{}', 'T', ' '), 'gi'), '\mtoday\M', to_char(moment::date, 'YYYYMMDD'), 'gi'),
-    '\mtomorrow\M', to_char(moment::date + 1, 'YYYYMMDD'), 'gi'), '\myesterday\M', to_char(moment::date - 1, 'YYYYMMDD'), 'gi') END;
-
--- PostgreSQL would cast text to a time with the type's input function. These casts do the same after fix_clock, in
--- statements, views and bodies alike. A function must have its type's name, or timestamptz(text) would cease to work.
--- That rules out date: with a date(text), date($1) would take its parameter for text.
-DO $$
-DECLARE
-  type name;
-  source name;
-  input text;
-BEGIN
-  FOREACH type IN ARRAY '{time, timetz, timestamp, timestamptz, daterange, tsrange, tstzrange}'::name[] LOOP
-    -- A range's input function cannot be called by name, but a cast from bpchar still uses it.
-    input := CASE WHEN type LIKE '%range' THEN 'sluice.fix_clock($1, now())::bpchar::' || type
-      ELSE type || '_in(textout(sluice.fix_clock($1, now())), 0, -1)' END;
-    EXECUTE format('CREATE OR REPLACE FUNCTION pg_catalog.%I(text) RETURNS %1$s LANGUAGE sql STABLE PARALLEL SAFE
-      RETURN %2$s', type, input);
-    FOREACH source IN ARRAY '{text, varchar}'::name[] LOOP
-      CONTINUE WHEN EXISTS (SELECT FROM pg_cast WHERE (castsource, casttarget) = (source::regtype, type::regtype));
-      EXECUTE format('CREATE CAST (%s AS %s) WITH FUNCTION pg_catalog.%2$I(text)', source, type);
-      EXECUTE format('ALTER EXTENSION plpgsql ADD CAST (%s AS %s)', source, type);
-    END LOOP;
-  END LOOP;
-END $$;
-
--- Lets JSON pass unless it matches a pattern, which finds a field that is a time and mentions the clock.
-CREATE FUNCTION sluice.timeless(document anyelement, pattern text) RETURNS anyelement LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
-BEGIN
-  IF document::pg_catalog.text OPERATOR(pg_catalog.~*) pattern THEN
-    PERFORM sluice.refuse('this JSON has a time that a shard would take from its own clock', 'Give the time itself, or read the field as text and cast that.');
-  END IF;
-  RETURN document;
-END $$;
-CREATE FUNCTION sluice.timeless_json(json, text) RETURNS json LANGUAGE sql STABLE PARALLEL SAFE RETURN sluice.timeless($1, $2);
-CREATE FUNCTION sluice.timeless_jsonb(jsonb, text) RETURNS jsonb LANGUAGE sql STABLE PARALLEL SAFE RETURN sluice.timeless($1, $2);
-
 -- CURRENT_TIMESTAMP and its kin are no functions. In a stored expression each gets wrapped in one of these, which
 -- ignores it. The call is marked as an implicit cast, so that the expression still prints as it was written.
 -- A precision is a second argument, which is where PostgreSQL looks for a cast's modifier.
@@ -98,26 +58,29 @@ BEGIN
     tree := regexp_replace(tree, format('\{%s\(%s(?: \{CONST [^}]*\})?\) :location -1\}|%2$s', call, keyword),
       '{' || call || '(\1\2' || digits || ') :location -1}', 'g');
   END LOOP;
-  RETURN sluice.node_tree(textout(tree));
+  RETURN sluice.node_tree(textout(sluice.with_guards(tree)));
 END $$;
 
--- Applies with_clock to the expressions that this transaction has stored.
-CREATE FUNCTION sluice.bind_clock() RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION sluice.is_users(schema oid, function name) RETURNS boolean LANGUAGE sql STABLE
+  RETURN schema <> 'pg_catalog'::regnamespace AND (schema <> to_regnamespace('sluice') OR function ^@ 'default_');
+
+-- Applies with_clock to the expressions that were stored at most so many transactions ago.
+CREATE FUNCTION sluice.bind_expressions(oldest integer) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-  keyword CONSTANT text := 'SQLVALUEFUNCTION :op [0-8] ';
+  keyword CONSTANT text := 'SQLVALUEFUNCTION :op [0-8] |' || sluice.conversions_pattern();
   place record;
 BEGIN
   FOR place IN SELECT catalog, field, owner, id FROM (
-    SELECT 'pg_attrdef', 'adbin', adrelid, oid, adbin FROM pg_attrdef WHERE age(xmin) <= 0
-    UNION ALL SELECT 'pg_constraint', 'conbin', conrelid, oid, conbin FROM pg_constraint WHERE oid >= 16384 AND age(xmin) <= 0
-    UNION ALL SELECT 'pg_policy', 'polqual', polrelid, oid, polqual FROM pg_policy WHERE age(xmin) <= 0
-    UNION ALL SELECT 'pg_policy', 'polwithcheck', polrelid, oid, polwithcheck FROM pg_policy WHERE age(xmin) <= 0
-    UNION ALL SELECT 'pg_trigger', 'tgqual', tgrelid, oid, tgqual FROM pg_trigger WHERE age(xmin) <= 0
-    UNION ALL SELECT 'pg_rewrite', 'ev_action', ev_class, oid, ev_action FROM pg_rewrite WHERE oid >= 16384 AND age(xmin) <= 0
-    UNION ALL SELECT 'pg_rewrite', 'ev_qual', ev_class, oid, ev_qual FROM pg_rewrite WHERE oid >= 16384 AND age(xmin) <= 0
-    UNION ALL SELECT 'pg_proc', 'prosqlbody', 0, oid, prosqlbody FROM pg_proc WHERE oid >= 16384 AND age(xmin) <= 0
-    UNION ALL SELECT 'pg_proc', 'proargdefaults', 0, oid, proargdefaults FROM pg_proc WHERE oid >= 16384 AND age(xmin) <= 0
-    UNION ALL SELECT 'pg_type', 'typdefaultbin', 0, oid, typdefaultbin FROM pg_type WHERE oid >= 16384 AND age(xmin) <= 0
+    SELECT 'pg_attrdef', 'adbin', adrelid, oid, adbin FROM pg_attrdef WHERE age(xmin) <= oldest
+    UNION ALL SELECT 'pg_constraint', 'conbin', conrelid, oid, conbin FROM pg_constraint WHERE oid >= 16384 AND age(xmin) <= oldest
+    UNION ALL SELECT 'pg_policy', 'polqual', polrelid, oid, polqual FROM pg_policy WHERE age(xmin) <= oldest
+    UNION ALL SELECT 'pg_policy', 'polwithcheck', polrelid, oid, polwithcheck FROM pg_policy WHERE age(xmin) <= oldest
+    UNION ALL SELECT 'pg_trigger', 'tgqual', tgrelid, oid, tgqual FROM pg_trigger WHERE age(xmin) <= oldest
+    UNION ALL SELECT 'pg_rewrite', 'ev_action', ev_class, oid, ev_action FROM pg_rewrite WHERE oid >= 16384 AND age(xmin) <= oldest
+    UNION ALL SELECT 'pg_rewrite', 'ev_qual', ev_class, oid, ev_qual FROM pg_rewrite WHERE oid >= 16384 AND age(xmin) <= oldest
+    UNION ALL SELECT 'pg_proc', 'prosqlbody', 0, oid, prosqlbody FROM pg_proc WHERE oid >= 16384 AND sluice.is_users(pronamespace, proname) AND age(xmin) <= oldest
+    UNION ALL SELECT 'pg_proc', 'proargdefaults', 0, oid, proargdefaults FROM pg_proc WHERE oid >= 16384 AND sluice.is_users(pronamespace, proname) AND age(xmin) <= oldest
+    UNION ALL SELECT 'pg_type', 'typdefaultbin', 0, oid, typdefaultbin FROM pg_type WHERE oid >= 16384 AND age(xmin) <= oldest
   ) AS stored (catalog, field, owner, id, expression)
   WHERE CASE WHEN expression::text ~ keyword THEN sluice.with_clock(expression)::text <> expression::text END
   LOOP
@@ -128,14 +91,14 @@ BEGIN
 END $$;
 
 -- PostgreSQL merges a check with an inherited one only if their trees are equal. So this unwraps the checks of one name in a
--- table and its descendants, just before a statement that may repeat them. bind_clock follows that statement.
+-- table and its descendants, just before a statement that may repeat them. bind_expressions follows that statement.
 CREATE FUNCTION sluice.unbind_check(relation text, check_name text, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
   PERFORM sluice.authorize(token);
   WITH RECURSIVE family (member) AS (
     SELECT to_regclass(relation)::oid UNION SELECT inhrelid FROM pg_inherits JOIN family ON inhparent = member
   ), unbound AS (
-    UPDATE pg_constraint SET conbin = sluice.node_tree(textout(regexp_replace(conbin::text,
+    UPDATE pg_constraint SET conbin = sluice.node_tree(textout(regexp_replace(sluice.without_guards(conbin::text),
       '\{FUNCEXPR [^{]*\((\{SQLVALUEFUNCTION :op [0-8] [^}]*\})(?: \{CONST [^}]*\})?\) :location -1\}', '\1', 'g')))
     WHERE conrelid IN (TABLE family) AND conname = check_name::name AND contype = 'c' RETURNING conrelid
   )
@@ -162,13 +125,8 @@ BEGIN
 END $$;
 
 -- A body that is kept as text is rewritten by the gateway.
-CREATE FUNCTION sluice.replace_body(before text, after text, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+CREATE FUNCTION sluice.replace_body(signature text, body text, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
   PERFORM sluice.authorize(token);
-  UPDATE pg_proc SET prosrc = after WHERE oid >= 16384 AND prosrc = before;
+  UPDATE pg_proc SET prosrc = body WHERE oid >= 16384 AND oid = to_regprocedure(signature);
 END $$;
-
-CREATE FUNCTION sluice.reads_clock(expression text) RETURNS boolean LANGUAGE sql STABLE
-  RETURN expression ~ format('SQLVALUEFUNCTION :op [0-8] |:funcid (%s) ', array_to_string('{now(), transaction_timestamp(), statement_timestamp(),
-    age(timestamp), age(timestamptz), \"time\"(text), timetz(text), \"timestamp\"(text), timestamptz(text),
-    daterange(text), tsrange(text), tstzrange(text)}'::regprocedure[]::oid[], '|'));

@@ -46,7 +46,7 @@ UNION ALL
 SELECT 't', t.oid, hashtid(t.ctid)::bigint + t.xmin::text::bigint + CASE
   WHEN typtype = 'e' THEN (SELECT coalesce(sum(hashtext(enumlabel)), 0) FROM pg_enum WHERE enumtypid = t.oid)
   WHEN typtype = 'd' THEN (SELECT coalesce(sum(oid::bigint), 0)::bigint FROM pg_constraint WHERE contypid = t.oid)
-  WHEN typtype = 'c' THEN (SELECT coalesce(sum((atttypid::bigint + attcollation::bigint) * attnum), 0)::bigint FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0)
+  WHEN typtype = 'c' THEN (SELECT coalesce(sum((atttypid::bigint + attcollation::bigint + hashtext(attname)) * attnum), 0)::bigint FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0)
   ELSE 0 END
 FROM pg_type t WHERE t.oid >= 16384 AND typnamespace = ANY (ARRAY(SELECT oid FROM sluice.user_schemas));
 
@@ -177,6 +177,7 @@ BEGIN
     'ReturnsCursor', 'refcursor'::regtype::oid = ANY (prorettype || ARRAY(SELECT t FROM unnest(proallargtypes, proargmodes) AS a (t, m) WHERE m <> 'i')),
     'Procedure', prokind = 'p', 'Outputs', (SELECT array_agg(n ORDER BY n) FROM unnest(proargmodes) WITH ORDINALITY AS a (mode, n) WHERE mode = 'o'),
     'Names', proargnames, 'HasOutputs', proargmodes && '{o,b,t}', 'Result', prorettype::bigint,
+    'Types', ARRAY(SELECT unnest(coalesce(proallargtypes, proargtypes::oid[]))::bigint),
     'Cursors', (SELECT array_agg(n - 1) FROM unnest(coalesce(proallargtypes, proargtypes::oid[])) WITH ORDINALITY AS a (t, n) WHERE t = 'refcursor'::regtype),
     'Configures', (SELECT true FROM unnest(proconfig) AS c (setting) WHERE split_part(setting, '=', 1) LIKE '%.%' LIMIT 1),
     'Defaults', pronargdefaults, 'Variadic', provariadic <> 0,
@@ -201,6 +202,7 @@ BEGIN
       WHEN 'm' THEN (SELECT rngtypid FROM pg_range WHERE rngmultitypid = target) ELSE typelem END::bigint,
     'Modifier', nullif(typtypmod, -1),
     'Fields', (SELECT array_agg(atttypid::bigint ORDER BY attnum) FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped),
+    'FieldNames', (SELECT array_agg(attname ORDER BY attnum) FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped),
     'Checks', (SELECT array_agg(pg_get_expr(conbin, 0) ORDER BY conname) FROM pg_constraint WHERE contypid = target AND contype = 'c'),
     'Clock', (SELECT true FROM pg_constraint WHERE contypid = target AND sluice.reads_clock(conbin::text) LIMIT 1),
     'Collated', typcollation NOT IN (0, 100) OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = typrelid AND attcollation NOT IN (0, 100)),

@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
@@ -108,7 +109,7 @@ func (c *change) unbindChecks() error {
 	var names []string
 	tree.Walk(c.Tree, func(n *pg.Node) bool {
 		if check := n.GetConstraint(); check.GetContype() == pg.ConstrType_CONSTR_CHECK && check.Conname != "" &&
-			tree.Any(check.RawExpr, func(n *pg.Node) bool { return n.GetSqlvalueFunction() != nil }) {
+			tree.Any(check.RawExpr, c.mayBeWrapped) {
 			names = append(names, check.Conname)
 		}
 		return tables != nil
@@ -128,4 +129,14 @@ func (c *change) unbindChecks() error {
 		}
 	}
 	return c.do(c.all(), statements...)
+}
+
+// mayBeWrapped reports whether a node is one that shards may put in a call of their own when they store it.
+func (c *change) mayBeWrapped(n *pg.Node) bool {
+	if cast := n.GetTypeCast(); cast != nil {
+		schema, name := tree.Name(cast.TypeName.Names)
+		t := c.before.Type(c.Path, schema, name)
+		return t != nil && c.before.ReadsClock(t.OID) || cast.TypeName.ArrayBounds != nil && strings.HasSuffix(name, "range")
+	}
+	return n.GetSqlvalueFunction() != nil || n.GetJsonFuncExpr() != nil || routine.RecordFunction.MatchString(tree.Builtin(n))
 }

@@ -9,16 +9,15 @@ import (
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/loan"
+	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
 // repair does what running the same statement on every shard leaves undone.
 func (c *change) repair() error {
 	var steps, tables []func() error
-	for _, f := range c.after.UserFunctions() {
-		if body, rebound := f.Rebound(); body != rebound {
-			steps = append(steps, func() error { return c.do(c.all(), privileged("replace_body", body, rebound)) })
-		}
+	if bodies := newBodies(c.after); bodies != nil {
+		steps = append(steps, func() error { return c.do(c.all(), bodies...) })
 	}
 	for _, r := range c.after.Relations() {
 		if old := c.before.RelationByOID(r.OID); old != nil && old.Fingerprint != r.Fingerprint && r.Spread() && !r.Partitioned {
@@ -44,6 +43,16 @@ func (c *change) repair() error {
 		return err
 	}
 	return c.learn(changes)
+}
+
+// newBodies returns what gives functions the bodies that use the transaction's time.
+func newBodies(cat *catalog.Catalog) (statements []shardwire.Statement) {
+	for _, f := range cat.UserFunctions() {
+		if body, differs := f.Rebound(); differs {
+			statements = append(statements, privileged("replace_body", f.Signature(), body))
+		}
+	}
+	return statements
 }
 
 func (c *change) tableRepairs(old, r *catalog.Relation) (steps []func() error) {

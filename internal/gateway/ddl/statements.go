@@ -55,10 +55,10 @@ func (c *change) truncate(s *pg.TruncateStmt) error {
 // runBlock runs a DO block, which stays on shard 0 if it holds no DDL.
 func (c *change) runBlock(s *pg.DoStmt) error {
 	source := tree.BlockSource(s)
-	if bound := catalog.Rebind(source, "plpgsql"); bound != source {
+	u := c.before.Analyze(catalog.Rebind(source, "plpgsql"))
+	if bound := c.before.GuardBlock(source); bound != source {
 		source, c.SQL = bound, "DO "+catalog.Literal(bound)
 	}
-	u := c.before.Analyze(source)
 	if u.DDL || u.Dynamic && u.Reach <= catalog.ShardZero {
 		return c.runCode(source)
 	}

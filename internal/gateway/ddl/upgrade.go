@@ -7,6 +7,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/crashpoint"
+	"github.com/sluicedb/sluice/internal/gateway/plan/confine"
 	"github.com/sluicedb/sluice/internal/gateway/shards"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/meta/oracle"
@@ -67,6 +68,18 @@ func (c *change) upgrade() error {
 	changes, err := c.ask(privileged("describe_changes", "0", "any"))
 	if err != nil {
 		return err
+	}
+	described, err := catalog.New(0, c.before.Shards, catalog.Contents{Prover: confine.Prover{}}).Apply([]byte(changes.value()), true)
+	if err != nil {
+		return err
+	}
+	if bodies := newBodies(described); bodies != nil {
+		if err := c.do(c.all(), bodies...); err != nil {
+			return err
+		}
+		if changes, err = c.ask(privileged("describe_changes", "0", "any")); err != nil {
+			return err
+		}
 	}
 	return c.do(c.others(), privileged("copy_changes", changes.value()))
 }

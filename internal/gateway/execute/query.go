@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -16,6 +17,11 @@ func (r *Run) addQuery(j *job, p *plan.Plan, q *plan.Query, first bool) (added b
 	}
 	if slices.ContainsFunc(q.ObjectParams, r.params.isObjectNumber) {
 		return false, plan.ErrObjectNumber
+	}
+	for _, i := range q.TimeParams {
+		if types := j.statement.ParamTypes; i < len(types) && i < len(r.params.values) && plan.IsString(types[i]) && routine.MayBeClock(string(r.params.values[i])) {
+			return false, catalog.OwnClockRefusal(string(r.params.values[i]))
+		}
 	}
 	if j.shape != nil && j.shape.bulky.Load() {
 		r.flags |= shardwire.Bulk

@@ -125,7 +125,7 @@ func (r *Run) Next() (messages []byte, last bool, err error) {
 		if isSampled(j.statement.Plan) && hasPosition(r.err) {
 			r.err = r.x.relocate(&r.env, j.statement.Plan, r.err)
 		} else {
-			r.err = j.explain(r.err)
+			r.err = r.checkDenial(j, j.explain(r.err))
 		}
 		return nil, false, r.err
 	}
@@ -210,7 +210,7 @@ func (r *Run) nextBatch() error {
 		j := &r.jobs[n]
 		added, err := r.add(j, n == 0)
 		if err != nil && n == 0 {
-			return j.explain(err)
+			return r.checkDenial(j, j.explain(err))
 		}
 		// A later statement's error will come again, after the results before it.
 		if err != nil || !added || r.overtakes() {

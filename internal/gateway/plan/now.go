@@ -2,7 +2,6 @@ package plan
 
 import (
 	"context"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -89,7 +88,7 @@ func (s source) typeNamed(schema, name string) uint32 {
 
 // supplyClockTexts is supply for the constants that are known to be times. It reports whether there was any.
 func (a *analysis) supplyClockTexts(node *pg.Node) (found bool) {
-	found = a.supplyConversions(node)
+	found = a.guardConversions(node)
 	var constants []*pg.Node
 	tree.Walk(node, func(n *pg.Node) bool {
 		if routine.MayBeClock(n.GetAConst().GetSval().GetSval()) {
@@ -119,108 +118,8 @@ func (a *analysis) supplyClockTexts(node *pg.Node) (found bool) {
 	return found
 }
 
-// textOperators and textFunctions give text.
-var (
-	textOperators = []string{"->>", "#>>"}
-	textFunctions = []string{
-		"btrim", "ltrim", "rtrim", "concat", "concat_ws", "format", "replace", "regexp_replace", "split_part", "left", "right", "substr",
-		"current_setting", "json_extract_path_text", "jsonb_extract_path_text",
-	}
-)
-
-// supplyConversions is supply for casts to a time of text that comes from rows, which may hold 'now' too. Views stay as they are.
-func (a *analysis) supplyConversions(node *pg.Node) (found bool) {
-	tree.Walk(node, func(n *pg.Node) bool {
-		if cast := n.GetTypeCast(); cast != nil && a.isText(cast.Arg) && a.catalog.OnlyTimes(a.typeNamed(tree.Name(cast.TypeName.Names))) {
-			found, cast.Arg = true, a.fixClock(cast.Arg)
-		}
-		if call := n.GetFuncCall(); len(call.GetArgs()) == 1 && a.isText(call.Args[0]) && a.catalog.OnlyTimes(a.typeNamed(tree.Name(call.Funcname))) {
-			found, call.Args[0] = true, a.fixClock(call.Args[0])
-		}
-		found = a.guardRecords(n) || found
-		subquery := n.GetRangeSubselect().GetSubquery()
-		return subquery == nil || !slices.ContainsFunc(a.views, func(v scope.View) bool { return tree.Equal(subquery, v.Definition, nil) })
-	})
-	return found
-}
-
-// mayCastToTime reports whether a node may be one of the casts of text to a time for which a shard must be told the clock.
-func (a *analysis) mayCastToTime(n *pg.Node) bool {
-	operand := a.convertedToTime(n)
-	oid := a.typeNamed(tree.Name(slices.Concat(n.GetTypeCast().GetTypeName().GetNames(), n.GetFuncCall().GetFuncname())))
-	if operand == nil || oid == pgtype.DateOID || !a.catalog.OnlyTimes(oid) {
-		return false
-	}
-	for operand.GetTypeCast() != nil && operand.GetTypeCast().TypeName.ArrayBounds == nil && !a.isText(operand) {
-		operand = operand.GetTypeCast().Arg
-	}
-	schema, name := tree.Name(operand.GetFuncCall().GetFuncname())
-	column := a.bound.Columns[operand.GetColumnRef()]
-	return operand.GetParamRef() == nil && operand.GetAConst() == nil && (schema != "sluice" || name != "fix_clock") && (column == nil || !catalog.IsTime(column.Type.OID))
-}
-
-// guardRecords makes json_to_record and its kin refuse a time that mentions the clock, if the record's fields are known.
-func (a *analysis) guardRecords(n *pg.Node) bool {
-	var fields []string
-	call := n
-	if from := n.GetRangeFunction(); len(from.GetFunctions()) == 1 {
-		call = from.Functions[0].GetList().Items[0]
-		for _, column := range from.Coldeflist {
-			if a.catalog.ReadsClock(a.typeNamed(tree.Name(column.GetColumnDef().TypeName.Names))) {
-				fields = append(fields, regexp.QuoteMeta(column.GetColumnDef().Colname))
-			}
-		}
-	}
-	form, args := catalog.RecordFunction.FindStringSubmatch(tree.Builtin(call)), call.GetFuncCall().GetArgs()
-	if form == nil || len(args) == 0 {
-		return false
-	}
-	schema, name := tree.Name(args[0].GetTypeCast().GetTypeName().GetNames())
-	if r := a.catalog.Relation(a.path, schema, name); r != nil && call == n {
-		for _, column := range r.Columns {
-			if a.catalog.OnlyTimes(column.Type) {
-				fields = append(fields, regexp.QuoteMeta(column.Name))
-			}
-		}
-	}
-	if fields == nil {
-		return false
-	}
-	pattern := `"(` + strings.Join(fields, "|") + `)"\s*:\s*(\[[^]]*|"[^"]*)\m(now|today|tomorrow|yesterday)\M`
-	document := &args[min(len(args), 2)-1]
-	*document = tree.Expr("sluice.timeless_"+form[1]+"($1, $2)", *document, pg.MakeAConstStrNode(pattern, 0))
-	return true
-}
-
-// isText reports whether an expression is surely a string.
-func (a *analysis) isText(expr *pg.Node) bool {
-	switch n := expr.GetNode().(type) {
-	case *pg.Node_ColumnRef:
-		c := a.bound.Columns[n.ColumnRef]
-		return c != nil && (isString(c.Type.OID) || a.isText(c.Expr()))
-	case *pg.Node_TypeCast:
-		return n.TypeCast.TypeName.ArrayBounds == nil && isString(a.catalog.BaseType(a.typeNamed(tree.Name(n.TypeCast.TypeName.Names))))
-	case *pg.Node_AExpr:
-		_, operator := tree.Name(n.AExpr.Name)
-		if n.AExpr.Kind == pg.A_Expr_Kind_AEXPR_NULLIF || operator == "||" {
-			return a.isText(n.AExpr.Lexpr)
-		}
-		return slices.Contains(textOperators, operator)
-	case *pg.Node_CoalesceExpr:
-		return slices.ContainsFunc(n.CoalesceExpr.Args, a.isText)
-	case *pg.Node_CaseExpr:
-		return a.isText(n.CaseExpr.Defresult) || slices.ContainsFunc(n.CaseExpr.Args, func(when *pg.Node) bool { return a.isText(when.GetCaseWhen().Result) })
-	case *pg.Node_FuncCall:
-		name := tree.Builtin(expr)
-		if (name == "lower" || name == "upper" || name == "min" || name == "max") && len(n.FuncCall.Args) == 1 {
-			return a.isText(n.FuncCall.Args[0])
-		}
-		return slices.Contains(textFunctions, name)
-	}
-	return false
-}
-
-func isString(oid uint32) bool {
+// IsString reports whether a type is text, varchar or char.
+func IsString(oid uint32) bool {
 	return oid == pgtype.TextOID || oid == pgtype.VarcharOID || oid == pgtype.BPCharOID
 }
 

@@ -22,33 +22,50 @@ var ErrObjectNumber = sqlerr.Unsupported("Use the object's name, as in 'orders':
 
 // objectParams refuses the conversions that a statement shows. It returns the parameters, from 0, that must not be numbers.
 func (a *analysis) objectParams() (params []int, err error) {
-	if a.catalog.Shards == 1 || !slices.ContainsFunc(a.bound.Tables, func(t *scope.Source) bool {
+	spread := func(t *scope.Source) bool {
 		return t.Relation != nil && t.Relation.Spread() && t.Relation != catalog.Sizes
-	}) {
+	}
+	if a.catalog.Shards == 1 || !slices.ContainsFunc(a.bound.Tables, spread) && a.traits(a.node).keyed == nil {
 		return nil, nil
 	}
 	takesObject := func(n *pg.Node) {
-		for cast := n.GetTypeCast(); cast != nil && isString(a.castType(n)); cast = n.GetTypeCast() {
+		for cast := n.GetTypeCast(); cast != nil && IsString(a.castType(n)); cast = n.GetTypeCast() {
 			n = cast.Arg
 		}
 		if number := int(n.GetParamRef().GetNumber()); number > 0 && number <= a.params {
 			params = append(params, number-1)
-		} else if a.isNumber(n) && !a.isObject(n) {
+		} else if !a.isObject(n) && (a.isNumber(n) || a.hasID(n)) {
+			err = ErrObjectNumber
+		}
+	}
+	compared := func(other *pg.Node) {
+		if takesObject(other); a.computesNumber(other) {
 			err = ErrObjectNumber
 		}
 	}
 	tree.Walk(a.node, func(n *pg.Node) bool {
+		_, operator := tree.Name(n.GetAExpr().GetName())
 		switch e, cast := n.GetAExpr(), n.GetTypeCast(); {
 		case cast != nil && NamesObject(a.castType(n)):
 			takesObject(cast.Arg)
 		case cast != nil && isNumberType(a.castType(n)) && a.isObject(cast.Arg):
 			err = ErrObjectNumber
+		case operator == "||":
 		case e != nil && a.isObject(e.Lexpr):
 			for _, other := range append([]*pg.Node{e.Rexpr}, e.Rexpr.GetList().GetItems()...) {
-				takesObject(other)
+				compared(other)
 			}
 		case e != nil && a.isObject(e.Rexpr):
-			takesObject(e.Lexpr)
+			compared(e.Lexpr)
+		case n.GetSubLink().GetTestexpr() != nil && a.isObject(n.GetSubLink().Testexpr):
+			compared(n)
+		}
+		for _, f := range a.userFunctions(n) {
+			for i, arg := range n.GetFuncCall().Args[:min(len(f.Arguments), len(n.GetFuncCall().Args))] {
+				if NamesObject(f.Arguments[i].Type) || f.TakesIDs && a.catalog.IsID(f.Arguments[i].Type) {
+					takesObject(arg)
+				}
+			}
 		}
 		return true
 	})
@@ -58,6 +75,48 @@ func (a *analysis) objectParams() (params []int, err error) {
 		}
 	}
 	return params, err
+}
+
+// userFunctions returns the users' functions that a node may call by name.
+func (s source) userFunctions(n *pg.Node) []*catalog.Function {
+	if n.GetFuncCall() == nil {
+		return nil
+	}
+	schema, name := tree.Name(n.GetFuncCall().Funcname)
+	return slices.DeleteFunc(slices.Clone(s.catalog.Functions(s.path, schema, name)), (*catalog.Function).Builtin)
+}
+
+// hasID reports whether an expression may draw on a client's oid. Shards refuse the other numbers themselves.
+func (a *analysis) hasID(expr *pg.Node) bool {
+	isSource := func(n *pg.Node) bool {
+		if c := a.bound.Columns[n.GetColumnRef()]; c != nil && c.Definition != nil {
+			return a.catalog.IsID(c.Type.OID) && c.Source.Relation.Spread()
+		}
+		return n.GetTypeCast() != nil && a.catalog.IsID(a.castType(n)) && !a.readsCatalog(n) ||
+			slices.ContainsFunc(a.userFunctions(n), func(f *catalog.Function) bool { return a.catalog.IsID(f.Result) })
+	}
+	return expr != nil && tree.Any(expr, func(n *pg.Node) bool {
+		c := a.bound.Columns[n.GetColumnRef()]
+		return isSource(n) || c != nil && c.Source.Table == nil && tree.Any(a.node, isSource)
+	})
+}
+
+// computesNumber reports whether what is compared with an object is a call or a subquery that may give a number.
+func (a *analysis) computesNumber(n *pg.Node) bool {
+	if n == nil || a.isObject(n) || a.readsCatalog(n) {
+		return false
+	}
+	if query := n.GetSubLink().GetSubselect().GetSelectStmt(); query != nil {
+		return len(query.TargetList) != 1 || a.isNumber(query.TargetList[0].GetResTarget().Val) && !a.isObject(query.TargetList[0].GetResTarget().Val) ||
+			a.computesNumber(query.TargetList[0].GetResTarget().Val)
+	}
+	if functions := a.userFunctions(n); len(functions) > 0 {
+		return slices.ContainsFunc(functions, func(f *catalog.Function) bool { return !NamesObject(f.Result) })
+	}
+	if operands := choices(n); len(operands) > 0 && operands[0] != nil || n.GetFuncCall() == nil {
+		return slices.ContainsFunc(operands, a.computesNumber)
+	}
+	return !strings.HasPrefix(tree.Builtin(n), "to_reg")
 }
 
 // storedObjects returns what a write stores in columns of regclass and its kin, on shards other than 0.
@@ -138,7 +197,7 @@ func (a *analysis) isNumber(n *pg.Node) bool {
 
 // choices returns the operands of an expression that gives one of them, or an array of them.
 func choices(n *pg.Node) []*pg.Node {
-	if slices.Contains([]string{"abs", "min", "max"}, tree.Builtin(n)) {
+	if slices.Contains([]string{"abs", "min", "max", "unnest", "array_agg"}, tree.Builtin(n)) {
 		return n.GetFuncCall().GetArgs()
 	}
 	if n.GetAExpr().GetKind() == pg.A_Expr_Kind_AEXPR_NULLIF {

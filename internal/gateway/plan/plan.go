@@ -92,6 +92,8 @@ type Query struct {
 	NeedsLiterals bool
 	// ObjectParams are the parameters, from 0, that name objects, and so must not be numbers.
 	ObjectParams []int
+	// TimeParams are those that are cast to a time, and so must not be text that reads the clock.
+	TimeParams []int
 	// Access is what is proved of the whole statement, less the values of its keys. Row, if not nil, names the row of Access.Row.
 	Access shardwire.Access
 	Row    *Turn

@@ -57,24 +57,30 @@ func (b *builder) borrow(r *catalog.Relation, privileges ...string) bool {
 }
 
 // checkOriginal has PostgreSQL check the rights of the client's own statement before any step runs.
-func (b *builder) checkOriginal() error {
-	const explain = "EXPLAIN (COSTS OFF) "
+func (b *builder) checkOriginal() (err error) {
 	if b.check != "" {
 		return nil
 	}
 	if b.foreign {
 		return sqlerr.Unsupported("Get the values of schema sluice with a SELECT of their own.", "the rights of this statement cannot be checked across shards")
 	}
-	statements, err := sqltext.Parse(cmp.Or(b.abridged.sql, b.sql))
+	b.check, err = b.rightsProbe()
+	return err
+}
+
+// RightsProbe returns a statement that needs the same rights as the client's, takes the same parameters, and runs nothing.
+func (q *Query) RightsProbe() (string, error) { return q.spread.source.rightsProbe() }
+
+func (s source) rightsProbe() (string, error) {
+	const explain = "EXPLAIN (COSTS OFF) "
+	statements, err := sqltext.Parse(cmp.Or(s.abridged.sql, s.sql))
 	if err != nil {
-		return err
+		return "", err
 	}
 	copyOut := statements[0].Stmt.GetCopyStmt()
 	if copyOut == nil {
-		b.check = explain + b.sql
-		return nil
+		return explain + s.sql, nil
 	}
-	sql, err := tree.Print(b.copiedQuery(copyOut))
-	b.check = explain + sql
-	return err
+	sql, err := tree.Print(s.copiedQuery(copyOut))
+	return explain + sql, err
 }

@@ -157,6 +157,7 @@ func (s source) addFunction(t *traits, f *catalog.Function) {
 	t.userCode = t.userCode || !f.Builtin()
 	t.joinsCommit = t.joinsCommit || f.Draws || f.Holds
 	t.clock = t.clock || f.Clock
+	t.oids = t.oids || f.TakesIDs || slices.ContainsFunc(f.Arguments, func(a catalog.Argument) bool { return NamesObject(a.Type) })
 	t.sets = catalog.AddSettings(t.sets, f.Sets)
 	t.shardZero = t.shardZero || s.catalog.NamesTemporary(f)
 	if f.ReturnsCursor {

@@ -61,6 +61,7 @@ func (b *builder) printStep(node *pg.Node) (*Step, error) {
 	if len(b.views) == 0 {
 		return b.step(node)
 	}
+	b.guardConversions(node)
 	parts := tree.Any(node, b.isBehindView)
 	// Rows that an earlier step has gathered from a view may not have passed its conditions yet.
 	if (parts || b.check != "") && slices.ContainsFunc(b.views, func(v scope.View) bool { return v.Relation.Barrier }) {
@@ -215,7 +216,7 @@ func (a *analysis) checkViews(s *pg.SelectStmt) {
 func (a *analysis) rightsCheck(view *catalog.Relation) *pg.Node {
 	var columns []string
 	for _, v := range a.views {
-		if v.Relation == view && scope.ViewBehind(v.Name) < 0 {
+		if v.Relation == view && scope.ViewBehind(v.Name) < 0 && !v.Unused {
 			for _, name := range v.UsedColumns() {
 				columns = append(columns, catalog.Quote(name))
 			}

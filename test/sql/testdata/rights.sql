@@ -157,3 +157,20 @@ CREATE FUNCTION upper(text) RETURNS text LANGUAGE sql IMMUTABLE RETURN 'leaked'
 TABLE digest
 SET search_path = rights
 RESET ROLE
+
+-- A subquery that PostgreSQL drops needs no right there, so a step's lack of it is a refusal.
+RESET ROLE
+CREATE TABLE dropped_hidden (k int)
+CREATE TABLE dropped_shown (k int, n int)
+sluice: SELECT create_distributed_table('dropped_hidden', 'k'), create_distributed_table('dropped_shown', 'k')
+CREATE VIEW dropped_sums AS SELECT n, sum(k) AS k FROM dropped_shown GROUP BY n
+CREATE ROLE dropped_reader
+GRANT USAGE ON SCHEMA rights TO dropped_reader
+GRANT SELECT ON dropped_shown TO dropped_reader
+GRANT SELECT (n) ON dropped_sums TO dropped_reader
+sluice: GRANT dropped_reader TO sluice
+SET ROLE dropped_reader
+refused: SELECT CASE WHEN 1 > 1 THEN (SELECT max(k) FROM dropped_hidden) END FROM dropped_shown
+error: SELECT CASE WHEN 2 > 1 THEN (SELECT max(k) FROM dropped_hidden) END FROM dropped_shown
+WITH unused AS (SELECT k FROM dropped_sums) SELECT count(*) FROM dropped_sums WHERE n > 0
+RESET ROLE

@@ -26,6 +26,9 @@ func BindInputs(cat *catalog.Catalog, path catalog.Path, node *pg.Node, inputs m
 	for _, q := range b.Queries {
 		b.link(q)
 	}
+	if b.err == nil {
+		b.markUnusedViews()
+	}
 	return b.Statement, b.err
 }
 

@@ -47,8 +47,19 @@ type View struct {
 	Definition *pg.Node
 	// Name is how the statement, or the view around this one, named it.
 	Name *pg.RangeVar
+	// Unused says that it is named in a WITH query that nothing uses, whose rights PostgreSQL does not check.
+	Unused bool
 
 	source *Source
+}
+
+func (s *Statement) markUnusedViews() {
+	for i, v := range s.Views {
+		for q := v.source.Query; q != nil; q = q.Parent {
+			isUnused := func(cte *CTE) bool { return cte.Query == q && len(cte.Uses) == 0 && q.Target == nil }
+			s.Views[i].Unused = s.Views[i].Unused || slices.ContainsFunc(s.CTEs, isUnused)
+		}
+	}
 }
 
 // UsedColumns returns the names of the view's columns that the statement refers to.

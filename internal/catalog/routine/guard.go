@@ -1,0 +1,192 @@
+package routine
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// Guards put a check before a conversion that may read the shard's clock. They depend on the types in the
+// schema, so each is marked with the text that it replaces, and they are all made anew after any DDL.
+// In a statement, Sluice's function is behind an IF, so that any PostgreSQL can run the code on other values.
+
+// Guards collects the changes to one body.
+type Guards struct {
+	code  *Code
+	edits []edit
+}
+
+type edit struct {
+	start, end int
+	text       string
+}
+
+var (
+	guardMarks = regexp.MustCompile(`(?s)/\*sluice ([^*]*)\*/.*?/\*sluice\*/`)
+	toComment  = strings.NewReplacer("%", "%25", "*", "%2A")
+	ofComment  = strings.NewReplacer("%25", "%", "%2A", "*")
+)
+
+// Unguarded returns a body as it was before it got guards.
+func Unguarded(body string) string {
+	return guardMarks.ReplaceAllStringFunc(body, func(guard string) string {
+		return ofComment.Replace(strings.TrimSuffix(guardMarks.FindStringSubmatch(guard)[1], " "))
+	})
+}
+
+// NewGuards starts on the code's body.
+func (c *Code) NewGuards() *Guards { return &Guards{code: c} }
+
+// Any reports whether there is a guard.
+func (g *Guards) Any() bool { return g.edits != nil }
+
+// Body returns the body with its guards. Each line keeps its number.
+func (g *Guards) Body() string {
+	slices.SortStableFunc(g.edits, func(a, b edit) int { return a.start - b.start })
+	var out strings.Builder
+	done := 0
+	for _, e := range g.edits {
+		if e.start < done { // it is inside a target that has been moved
+			continue
+		}
+		fmt.Fprintf(&out, "%s/*sluice %s */%s/*sluice*/", g.code.body[done:e.start], toComment.Replace(g.code.body[e.start:e.end]), e.text)
+		done = e.end
+	}
+	return out.String() + g.code.body[done:]
+}
+
+func (g *Guards) insert(at int, text string) { g.edits = append(g.edits, edit{at, at, text}) }
+
+// insertFirst is insert for the end of something inside what has a guard already.
+func (g *Guards) insertFirst(at int, text string) {
+	g.edits = slices.Insert(g.edits, 0, edit{at, at, text})
+}
+
+const mayBeClock = "::pg_catalog.text COLLATE pg_catalog.\"C\" ~* 'now|tod|tom|yes'"
+
+// choice gives value to a statement such as "v :=" or "RETURN", through a function if the condition holds.
+func choice(condition, statement, function, value, targetType string) string {
+	return fmt.Sprintf("IF %s THEN %s sluice.%s(%s, %s); ELSE %[2]s %[4]s; END IF", condition, statement, function, value, targetType)
+}
+
+// typeOf returns SQL for the type of a target, or of the variable's field in which it lies.
+func (g *Guards) typeOf(t Target) string {
+	parts := 2
+	if slices.Contains(g.code.Labels, t.Path[0]) {
+		parts = 3
+	}
+	var names []string
+	for _, name := range t.Path[:min(parts, len(t.Path))] {
+		if !strings.HasPrefix(name, "$") {
+			name = quote(name)
+		}
+		names = append(names, name)
+	}
+	return "pg_catalog.pg_typeof(" + strings.Join(names, ".") + ")"
+}
+
+// parentheses returns what makes a flow's expression, which may have FROM and other clauses, into one value.
+func parentheses(f Flow) (open, shut string) {
+	if soleExpression(f.Source) == nil {
+		return "(SELECT ", ")"
+	}
+	return "", ""
+}
+
+// Expression guards an Assignment or a Return. The latter needs SQL for the result's type.
+func (g *Guards) Expression(f Flow, resultType string) {
+	statement, targetType := oneLine(f.keyword), resultType
+	if t := f.Targets[0]; f.Kind == Assignment {
+		statement, targetType = oneLine(g.code.body[t.start:t.end])+" :=", g.typeOf(t)
+	}
+	open, shut := parentheses(f)
+	g.edits = append(g.edits, edit{f.start, f.inner, "DECLARE sluice_value record; BEGIN sluice_value := ROW(" + open})
+	g.insert(f.end, shut+"); "+choice("sluice_value"+mayBeClock, statement, "timely", "sluice_value.f1", targetType)+"; END")
+}
+
+// Default guards the value in a declaration, given SQL for the variable's type.
+func (g *Guards) Default(f Flow, targetType string) {
+	open, shut := parentheses(f)
+	g.insert(f.inner, "sluice.timely("+open)
+	g.insert(f.end, shut+", "+targetType+")")
+}
+
+// Cast is Default for a value that is surely text, and a type to which shards cast that with the transaction's time.
+func (g *Guards) Cast(f Flow, typeName string) {
+	open, shut := parentheses(f)
+	g.insert(f.inner, "CAST("+open)
+	g.insert(f.end, shut+" AS pg_catalog."+typeName+")")
+}
+
+// Columns guards some targets of Into or a Loop, by position. Each gets its value by way of text, or of a record if it is the whole row.
+func (g *Guards) Columns(f Flow, positions []int, row bool) {
+	var declarations, assignments string
+	for _, i := range positions {
+		t, value := f.Targets[i], fmt.Sprintf("sluice_value%d", i+1)
+		declared, function, condition := "pg_catalog.text", "relayed", value+mayBeClock+" OR pg_catalog.current_setting('datestyle') NOT LIKE 'ISO%'"
+		if row {
+			declared, function, condition = "record", "timely", value+mayBeClock
+		} else if f.sliced {
+			declared, function, condition = "pg_catalog.text[]", "timely", value+mayBeClock
+		}
+		declarations += value + " " + declared + "; "
+		assignments += choice(condition, oneLine(g.code.body[t.start:t.end])+" :=", function, value, g.typeOf(t)) + "; "
+	}
+	g.insert(f.start, "DECLARE "+declarations+"BEGIN ")
+	for _, i := range positions {
+		g.edits = append(g.edits, edit{f.Targets[i].start, f.Targets[i].end, fmt.Sprintf("sluice_value%d", i+1)})
+	}
+	switch {
+	case f.Kind == Into:
+		g.insert(f.end, "; "+assignments+"END")
+	case f.keyword == "for": // without rows it makes its targets NULL
+		g.insert(f.inner, " "+assignments)
+		g.insert(f.end, "; IF NOT FOUND THEN "+assignments+"END IF; END")
+	default:
+		g.insert(f.inner, " "+assignments)
+		g.insert(f.end, "; END")
+	}
+}
+
+// RecordFunction matches the names of json_to_record and its kin.
+var RecordFunction = regexp.MustCompile(`^(jsonb?)_(to|populate)_record(set)?$`)
+
+// Documents guards what json_to_record, XMLTABLE and their kin read. It comes after the guards of flows. Fields is as for
+// sluice.timeless, given the function's name and, if the call shows it, the name of its row's type. It is empty where no time is read.
+func (g *Guards) Documents(fields func(function, rowType string) string) {
+	words, _ := Words(g.code.body)
+	r := flowReader{g.code, words}
+	for i, w := range words {
+		form := RecordFunction.FindStringSubmatch(w.Text)
+		if !r.is(i+1, "(") || form == nil && !r.is(i, "xmltable", "json_table", "json_value", "json_query") {
+			continue
+		}
+		guard, first, rowType := "timeless", i+2, ""
+		switch {
+		case form != nil && form[2] == "populate":
+			if first = r.find(first, ",", ")") + 1; r.is(first-3, "::") || r.is(first-3, ".") && r.is(first-5, "::") {
+				rowType = r.at(first - 2).Text
+			}
+			fallthrough
+		case form != nil:
+			guard += "_" + form[1]
+		case w.Text == "xmltable":
+			if guard, first = "timeless_xml", r.find(first, "passing")+1; r.is(first, "by") {
+				first += 2
+			}
+		}
+		if r.is(first+1, "=>", ":=") {
+			first += 2
+		}
+		last := r.find(first, ",", ")") - 1
+		if form == nil {
+			last = r.find(first, ",", ")", "columns", "by", "format") - 1
+		}
+		untyped := last == first && strings.HasSuffix(r.at(first).Text, "'")
+		if list := fields(w.Text, rowType); list != "" && last >= first && !untyped {
+			g.insert(r.at(first).Start, "sluice."+guard+"(")
+			g.insertFirst(r.at(last).End, ", "+literal(list)+")")
+		}
+	}
+}

@@ -1,0 +1,218 @@
+-- The input functions of dates and times take 'now', 'today', 'tomorrow' and 'yesterday' from the backend's own clock. They are too
+-- hot to be replaced, so each other way from text to a time gets the transaction's time or is refused: casts and stored
+-- expressions here, bodies in package routine, and constants and parameters in the gateway.
+
+-- Spells out those words.
+CREATE FUNCTION sluice.fix_clock(input text, moment timestamptz) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE
+  RETURN CASE WHEN input COLLATE "C" !~* 'now|tod|tom|yes' THEN input ELSE regexp_replace(regexp_replace(regexp_replace(regexp_replace(input,
+    '\mnow\M', replace(to_json(moment) #>> '{}', 'T', ' '), 'gi'), '\mtoday\M', to_char(moment::date, 'YYYYMMDD'), 'gi'),
+    '\mtomorrow\M', to_char(moment::date + 1, 'YYYYMMDD'), 'gi'), '\myesterday\M', to_char(moment::date - 1, 'YYYYMMDD'), 'gi') END;
+
+CREATE FUNCTION sluice.text_chars(text) RETURNS sluice.chars LANGUAGE internal IMMUTABLE STRICT PARALLEL SAFE AS 'textout';
+
+-- Casts that call the input function after fix_clock. Where a function has its type's name, timestamptz(text) goes on working.
+DO $$
+DECLARE
+  type regtype;
+  source regtype;
+  from_text text;
+  function text;
+BEGIN
+  FOREACH type IN ARRAY '{date, time, timetz, timestamp, timestamptz, date[], time[], timetz[], timestamp[], timestamptz[],
+    daterange, tsrange, tstzrange, datemultirange, tsmultirange, tstzmultirange}'::regtype[]
+  LOOP
+    SELECT CASE WHEN typname ~ '^(time|daterange|ts(tz)?range)' THEN format('pg_catalog.%I', typname) ELSE format('sluice."cast %s"', oid) END
+      INTO from_text FROM pg_type WHERE oid = type;
+    EXECUTE format('CREATE OR REPLACE FUNCTION %s(text) RETURNS %s LANGUAGE sql STABLE PARALLEL SAFE
+      RETURN sluice.text_chars(sluice.fix_clock($1, now()))::%2$s', from_text, type);
+    FOREACH source IN ARRAY '{text, varchar, bpchar, name}'::regtype[] LOOP
+      function := from_text || '(text)';
+      IF source IN ('bpchar'::regtype, 'name'::regtype) THEN
+        function := format('sluice."cast %s"(%s)', type::oid, source);
+        EXECUTE format('CREATE OR REPLACE FUNCTION %s RETURNS %s LANGUAGE sql STABLE PARALLEL SAFE RETURN %s($1::text)', function, type, from_text);
+      END IF;
+      CONTINUE WHEN EXISTS (SELECT FROM pg_cast WHERE (castsource, casttarget) = (source, type));
+      EXECUTE format('CREATE CAST (%s AS %s) WITH FUNCTION %s', source, type, function);
+      EXECUTE format('ALTER EXTENSION plpgsql ADD CAST (%s AS %s)', source, type);
+    END LOOP;
+  END LOOP;
+END $$;
+CREATE FUNCTION pg_catalog.date(sluice.date_text) RETURNS date LANGUAGE sql STABLE PARALLEL SAFE RETURN $1::text::date;
+
+-- What a type holds: 'times' for a time, or a domain, array or range of them, 'rows' if a time is among its fields, and else NULL.
+CREATE FUNCTION sluice.times_in(type oid) RETURNS text LANGUAGE plpgsql STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  t pg_type := (SELECT t FROM pg_type t WHERE oid = type);
+BEGIN
+  RETURN CASE WHEN type = ANY ('{date, time, timetz, timestamp, timestamptz}'::regtype[]::oid[]) THEN 'times'
+    WHEN t.typtype = 'd' THEN sluice.times_in(t.typbasetype)
+    WHEN t.typtype IN ('r', 'm') THEN (SELECT sluice.times_in(rngsubtype) FROM pg_range WHERE type IN (rngtypid, rngmultitypid))
+    WHEN t.typcategory = 'A' THEN sluice.times_in(t.typelem)
+    WHEN t.typtype = 'c' THEN (SELECT 'rows' FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0 AND sluice.times_in(atttypid) IS NOT NULL LIMIT 1) END;
+END $$;
+
+-- Whether a field or element in some text starts as a time from the clock would.
+CREATE FUNCTION sluice.mentions_clock(text) RETURNS boolean LANGUAGE sql IMMUTABLE PARALLEL SAFE
+  RETURN $1 COLLATE "C" ~* '(^|[[({,">])[\s\d:.+\\-]*([ap]m\s*)?(now|today|tomorrow|yesterday)\M';
+
+-- No function can catch this.
+CREATE FUNCTION sluice.refuse_own_clock() RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+BEGIN
+  RAISE assert_failure USING SCHEMA = 'sluice', MESSAGE = 'this text has a time that a shard would take from its own clock',
+    HINT = 'Give the time itself, or read the field as text and cast that.';
+END $$;
+
+CREATE FUNCTION sluice.type_named(schema name, type name) RETURNS regtype LANGUAGE sql STABLE PARALLEL SAFE
+  RETURN (SELECT t.oid FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE (nspname, typname) = (schema, type));
+
+-- Returns a value that is about to be converted to a type, with the transaction's time in place of those words.
+-- A target that is NULL may be any type.
+CREATE FUNCTION sluice.timely(value anyelement, target regtype) RETURNS anyelement LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+BEGIN
+  IF value::pg_catalog.text COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) 'now|tod|tom|yes' THEN
+    RETURN sluice.settle_clock(value, target);
+  END IF;
+  RETURN value;
+END $$;
+
+CREATE FUNCTION sluice.settle_clock(value anyelement, target regtype) RETURNS anyelement
+LANGUAGE plpgsql STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  source "char" := (SELECT CASE WHEN oid = 'record'::regtype THEN 'C' ELSE typcategory END FROM pg_type WHERE oid = pg_typeof(value));
+  wanted text := CASE WHEN target IS NULL THEN 'rows' ELSE sluice.times_in(target) END;
+  row_type oid := (SELECT typrelid FROM pg_type WHERE oid = (sluice.base_type(target, -1)).base);
+BEGIN
+  IF wanted IS NULL OR pg_typeof(value) = target THEN
+    RETURN value;
+  ELSIF wanted = 'times' AND source = 'S' AND sluice.told(1) IS NOT NULL THEN
+    RETURN sluice.fix_clock(value::text, now());
+  ELSIF source = 'C' AND row_type <> 0 THEN
+    -- PL/pgSQL converts a row field by field.
+    PERFORM sluice.refuse_own_clock() FROM json_each_text(to_json(value)) WITH ORDINALITY AS given (name, content, n)
+      JOIN (SELECT atttypid, row_number() OVER (ORDER BY attnum) AS n FROM pg_attribute WHERE attrelid = row_type AND attnum > 0 AND NOT attisdropped) fields USING (n)
+      WHERE sluice.times_in(atttypid) IS NOT NULL AND sluice.mentions_clock(content);
+  ELSIF sluice.mentions_clock(value::text) THEN
+    PERFORM sluice.refuse_own_clock();
+  END IF;
+  RETURN value;
+END $$;
+
+-- timely for a value that has been made into text on its way. Other styles print a zone's abbreviation, which may be read as another's.
+CREATE FUNCTION sluice.relayed(value text, target regtype) RETURNS text LANGUAGE plpgsql STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF current_setting('datestyle') NOT LIKE 'ISO%' AND value ~ '\d [A-Z]{2}' AND sluice.times_in(target) IS NOT NULL THEN
+    RAISE assert_failure USING SCHEMA = 'sluice', MESSAGE = 'a function passes a time on as text, which needs DateStyle ISO', HINT = 'SET DateStyle = ISO';
+  END IF;
+  RETURN sluice.timely(value, target);
+END $$;
+
+-- Lets a document pass unless it gives one of these fields a time from the clock. The list is an array as text. In it
+-- * stands for any field of that name in a table or type, and ** for any value at all.
+CREATE FUNCTION sluice.timeless(document anyelement, fields sluice.note) RETURNS anyelement LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+BEGIN
+  IF document::pg_catalog.text COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) 'now|tod|tom|yes'
+    AND sluice.fills_clock(document::pg_catalog.text, fields::pg_catalog.text[]) AND sluice.refuse_own_clock() THEN
+    RETURN NULL;
+  END IF;
+  RETURN document;
+END $$;
+
+CREATE FUNCTION sluice.fills_clock(document text, fields text[]) RETURNS boolean LANGUAGE sql STABLE PARALLEL SAFE
+  RETURN CASE WHEN '**' = ANY (fields) THEN sluice.mentions_clock(document) ELSE EXISTS (
+    SELECT FROM regexp_matches(document COLLATE "C", '("(?:[^"\\]|\\.)*")\s*:\s*(\[[^]{]*|"(?:[^"\\]|\\.)*)', 'g') AS m, LATERAL (SELECT m[1]::json #>> '{}') AS k (key)
+    WHERE m[2] ~* '\m(now|today|tomorrow|yesterday)\M' AND (key = ANY (fields) OR '*' = ANY (fields)
+      AND EXISTS (SELECT FROM pg_attribute WHERE attrelid >= 16384 AND attname = key AND sluice.times_in(atttypid) IS NOT NULL))) END;
+
+CREATE FUNCTION sluice.timeless_json(json, sluice.note) RETURNS json LANGUAGE sql STABLE PARALLEL SAFE RETURN sluice.timeless($1, $2);
+CREATE FUNCTION sluice.timeless_jsonb(jsonb, sluice.note) RETURNS jsonb LANGUAGE sql STABLE PARALLEL SAFE RETURN sluice.timeless($1, $2);
+CREATE FUNCTION sluice.timeless_xml(xml, sluice.note) RETURNS xml LANGUAGE sql STABLE PARALLEL SAFE RETURN sluice.timeless($1, $2);
+CREATE FUNCTION sluice.timely_text(anyelement, sluice.note) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE
+  AS 'SELECT sluice.timely($1::pg_catalog.text, $2::pg_catalog.oid)';
+
+-- In a stored expression, the operand of each such conversion is put in a call of one of those four. The call is marked as an implicit cast, so that it does not print.
+
+-- The node that starts at a position of a tree.
+CREATE FUNCTION sluice.node_at(tree text, start integer) RETURNS text LANGUAGE sql IMMUTABLE
+  RETURN (SELECT substr(tree, start, size::integer) FROM (
+    SELECT n, sum(length(piece) + 1) OVER w AS size, sum(length(piece) - length(replace(piece, '{', '')) - 1) OVER w AS depth
+    FROM string_to_table(regexp_replace(substr(tree, start), '\\.', '__', 'g'), '}') WITH ORDINALITY AS p (piece, n) WINDOW w AS (ORDER BY n)
+  ) ends WHERE depth = 0 ORDER BY n LIMIT 1);
+
+-- The bytes are those of a little-endian machine.
+CREATE FUNCTION sluice.guard_node(guard regproc, operand text, note text) RETURNS text LANGUAGE sql STABLE
+  RETURN (SELECT format('{FUNCEXPR :funcid %s :funcresulttype %s :funcretset false :funcvariadic false :funcformat 2 :funccollid %s :inputcollid 100 :args (%s '
+      '{CONST :consttype %s :consttypmod -1 :constcollid 100 :constlen -1 :constbyval false :constisnull false :location -1 :constvalue %s [ %s ]}) :location -1}',
+      oid, prorettype, CASE prorettype WHEN 'text'::regtype THEN 100 ELSE 0 END, operand, 'sluice.note'::regtype::oid, size, (
+        SELECT string_agg(CASE WHEN i < 4 THEN (size << 2 >> i * 8) & 255 ELSE get_byte(bytes, i - 4) END::text, ' ' ORDER BY i) FROM generate_series(0, size - 1) i))
+    FROM pg_proc, convert_to(note, 'UTF8') AS bytes, LATERAL (SELECT length(bytes) + 4) AS s (size) WHERE oid = guard);
+
+CREATE FUNCTION sluice.guards_pattern() RETURNS text LANGUAGE sql STABLE
+  RETURN format('\{FUNCEXPR :funcid (?:%s) [^{]*', array_to_string('{sluice.timeless_json, sluice.timeless_jsonb, sluice.timeless_xml, sluice.timely_text}'::regproc[]::oid[], '|'));
+
+CREATE FUNCTION sluice.without_guards(tree text) RETURNS text LANGUAGE sql STABLE
+  RETURN regexp_replace(regexp_replace(tree, sluice.guards_pattern(), '', 'g'),
+    format(' \{CONST :consttype %s [^}]*\}\) :location -1\}', 'sluice.note'::regtype::oid), '', 'g');
+
+-- The fields that json_to_record and its kin may have to make times of, as timeless takes them, or NULL.
+CREATE FUNCTION sluice.time_fields(tree text, result oid) RETURNS text LANGUAGE sql STABLE
+  RETURN (SELECT array_agg(DISTINCT field)::text FROM (
+    SELECT '*', result
+    UNION ALL SELECT unnest(ARRAY[regexp_replace(names[n], '\\(.)', '\1', 'g'), CASE sluice.times_in(type::oid) WHEN 'rows' THEN '*' END]), type::oid
+    FROM regexp_matches(tree, ':funccolnames \(((?:[^)\\]|\\.)*)\) :funccoltypes \(o ([\d ]+)\)', 'g') AS list,
+      LATERAL (SELECT ARRAY(SELECT m[1] FROM regexp_matches(list[1], '"((?:[^ \\]|\\.)*)"', 'g') AS m)) AS l (names),
+      string_to_table(list[2], ' ') WITH ORDINALITY AS t (type, n)
+    WHERE result = 'record'::regtype
+  ) AS fields (field, type) WHERE field IS NOT NULL AND sluice.times_in(type) IS NOT NULL);
+
+-- Matches the start of each node that may convert text.
+CREATE FUNCTION sluice.conversions_pattern() RETURNS text LANGUAGE sql STABLE
+  RETURN format('\{(COERCEVIAIO|TABLEFUNC|JSONEXPR|FUNCEXPR :funcid (%s)) ', array_to_string('{"date(sluice.date_text)",
+    json_to_record(json), json_to_recordset(json), "json_populate_record(anyelement, json, boolean)", "json_populate_recordset(anyelement, json, boolean)",
+    jsonb_to_record(jsonb), jsonb_to_recordset(jsonb), "jsonb_populate_record(anyelement, jsonb)", "jsonb_populate_recordset(anyelement, jsonb)"}'::regprocedure[]::oid[], '|'));
+
+CREATE FUNCTION sluice.with_guards(stored text) RETURNS text LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  -- date(text) is marked as the cast that it stands for, and so prints as one.
+  tree text := regexp_replace(sluice.without_guards(stored), format('(:funcid %s [^{]*:funcformat) 0', 'date(sluice.date_text)'::regprocedure::oid), '\1 1', 'g');
+  pattern CONSTANT text := sluice.conversions_pattern();
+  start integer := regexp_instr(tree, pattern);
+  node text;
+  function name;
+  guard regproc;
+  note text;
+  place integer;
+  operand text;
+BEGIN
+  WHILE start > 0 LOOP
+    node := sluice.node_at(tree, start);
+    function := (SELECT proname FROM pg_proc WHERE oid = substring(node FROM '^\{FUNCEXPR :funcid (\d+)')::oid);
+    place := regexp_instr(node, '.\{', 1, 1, 1) - 1;
+    note := NULL;
+    IF node ^@ '{COERCEVIAIO' THEN
+      guard := 'sluice.timely_text';
+      SELECT type INTO note FROM substring(node FROM ':resulttype (\d+) [^{}]*\}$') AS type WHERE sluice.times_in(type::oid) IS NOT NULL;
+    ELSIF function ^@ 'json' THEN
+      guard := 'sluice.timeless_' || split_part(function, '_', 1);
+      note := sluice.time_fields(tree, substring(node FROM ':funcresulttype (\d+)')::oid);
+      IF function LIKE '%populate%' THEN
+        place := place + length(sluice.node_at(node, place)) + 1;
+      END IF;
+    ELSIF function IS NULL AND node !~ '^\{TABLEFUNC :functype 1' THEN -- each column of JSON_TABLE is a JSONEXPR
+      guard := CASE WHEN node ^@ '{JSONEXPR' THEN 'sluice.timeless_jsonb' ELSE 'sluice.timeless_xml' END;
+      place := regexp_instr(node, ':(docexpr|formatted_expr) ', 1, 1, 1);
+      SELECT '{**}' INTO note FROM regexp_matches(node, ':(?:typid|coltypes \(o) ([\d ]*\d)', 'g') AS m, string_to_table(m[1], ' ') AS type
+        WHERE sluice.times_in(type::oid) IS NOT NULL;
+    END IF;
+    IF note IS NOT NULL THEN
+      operand := sluice.node_at(node, place);
+      tree := overlay(tree PLACING sluice.guard_node(guard, operand, note) FROM start + place - 1 FOR length(operand));
+    END IF;
+    start := regexp_instr(tree, pattern, start + 1);
+  END LOOP;
+  RETURN tree;
+END $$;
+
+CREATE FUNCTION sluice.reads_clock(expression text) RETURNS boolean LANGUAGE sql STABLE
+  RETURN expression ~ format('SQLVALUEFUNCTION :op [0-8] |:funcid (%s) ', array_to_string('{now(), transaction_timestamp(), statement_timestamp(),
+    age(timestamp), age(timestamptz), date(sluice.date_text), "sluice.timely_text(anyelement, sluice.note)"}'::regprocedure[]::oid[] || ARRAY(
+      SELECT DISTINCT castfunc FROM pg_cast WHERE castsource IN (19, 25, 1042) AND castfunc >= 16384 AND casttarget < 16384 ORDER BY 1), '|'));
