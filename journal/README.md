@@ -54,6 +54,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | Checking | [checker](checker.md) | How is a recorded history judged? |
 | | [simulation](simulation.md) | What does a simulation of the real state machines find? |
 | | [second-look](second-look.md) | What did a fresh check of the SQL layer find? |
+| | [conversions](conversions.md) | How do `now` and object ids stay right where no statement shows their type? |
 | | [ci](ci.md) | How does CI fit 15 minutes on two cores? |
 
 Designs that were built and lost are kept as [patches](variants/README.md). The [leaderless oracle](oracle) is a program of its own, and so is the [comparison of other SQL](gaps) with Citus and PostgreSQL.

@@ -50,7 +50,9 @@ Refusing `txid_current()` would break audit triggers on plain tables. It is clas
 
 The same walk gives each function and table its effects and the tables that it reads, writes, locks and refers to. That is the `Access` which shards are told, and the list of relations that an old snapshot is checked against. A trigger counts only for the kinds of write that fire it, and a cascade only for its own action. Otherwise every `UPDATE` of a table with `ON DELETE CASCADE` below it would lose its place in the row's queue. A trigger that may assign the key, or return another row, touches all keys. So does one that uses other distributed tables, though most stay on their row's key; proving that was not tried.
 
-## What stays open
+## What stayed open
+
+*Closed since: see [conversions](conversions.md).*
 
 Text that holds `now` and becomes a time while a view, a body, `json_to_record` or `COPY` runs still reads the shard's clock. So does `'today'` in a body where nothing shows its type, which differs only across midnight.
 

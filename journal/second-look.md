@@ -21,7 +21,7 @@ Cutting the parameters out of errors at the node was the first idea, and is not 
 
 [Classes](classes.md#what-stays-open) rejected casts in `pg_cast`, because `date(t)` would stop being a cast. A function named like its type keeps that syntax working. For `date` it would also make `date($1)` take its parameter as text, so `date` stays out; it can only be wrong at midnight. The other four types now read the transaction's time in views, bodies and arrays, with no rewriting. PL/pgSQL's assignments would need the cast to be an assignment cast, and then `INSERT` would accept text that PostgreSQL rejects. They stay open, as do views that were stored before the upgrade.
 
-Later the plainest assignments were closed from the other side: where the declarations show that the value is text and the variable or result a time, the body gets a cast. Refusing was no option, since `at := doc ->> 'at'` is ordinary. Ranges got casts too, which go through `bpchar` because `range_in` cannot be called by name. The price is that `daterange($1)` works, where PostgreSQL finds no such function. `SELECT INTO` and fields of rows stay open.
+Later the plainest assignments were closed from the other side: where the declarations show that the value is text and the variable or result a time, the body gets a cast. Refusing was no option, since `at := doc ->> 'at'` is ordinary. Ranges got casts too, which go through `bpchar` because `range_in` cannot be called by name. The price is that `daterange($1)` works, where PostgreSQL finds no such function. `SELECT INTO` and fields of rows stayed open until [conversions](conversions.md).
 
 For DDL we do not predict which constants are times. Shard 0 runs the statement, and is asked whether any new definition now holds its own clock's second.
 

@@ -1,6 +1,6 @@
 # Stored code: one clock, and one shard
 
-*Bodies are no longer scanned for words, but [parsed and classed](classes.md). A view that is taken apart now has [its owner's rights](exact-rewrites.md#rights).*
+*Bodies are no longer scanned for words, but [parsed and classed](classes.md). Text that becomes a time is [guarded](conversions.md). A view that is taken apart now has [its owner's rights](exact-rewrites.md#rights).*
 
 Functions, triggers, policies and checks run inside a shard, where the gateway cannot rewrite them for each call. That gave two wrong answers. Only the chosen designs were built; the others were reasoned about.
 

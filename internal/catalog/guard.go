@@ -58,7 +58,7 @@ func (t typing) guardExpression(g *routine.Guards, f routine.Flow) {
 	target, types := f.Targets[0], t.targetTypes(f.Targets[0])
 	// A record's field has the type that some query gave it.
 	computed := len(target.Path) == 2 && slices.Contains(t.variable(target.Path[0], 0), pgtype.RecordOID) && slices.Contains(t.code.Aliases, target.Path[1])
-	i := slices.IndexFunc(types, func(oid uint32) bool { return t.ReadsClock(oid) || isPolymorphic(oid) })
+	i := slices.IndexFunc(types, func(oid uint32) bool { return t.ReadsClock(oid) || isPolymorphic(oid) && t.hasString(f.Source) })
 	if i < 0 && !computed {
 		return
 	}
@@ -113,6 +113,15 @@ func (t typing) hasType(expr *pg.Node, target []uint32) bool {
 		types = t.ref(expr, false)
 	}
 	return slices.Equal(types, target) && (len(types) == 1 || expr.GetColumnRef() != nil)
+}
+
+// hasString reports whether a statement has a value that is a string whatever the function's arguments are.
+func (t typing) hasString(statement *pg.Node) bool {
+	isString := func(oid uint32) bool { return oid == pgtype.TextOID || oid == pgtype.VarcharOID || oid == pgtype.BPCharOID }
+	return statement != nil && tree.Any(statement, func(n *pg.Node) bool {
+		_, name := tree.Name(slices.Concat(n.GetAExpr().GetName(), n.GetTypeCast().GetTypeName().GetNames()))
+		return slices.Contains([]string{"->>", "#>>", "text", "varchar"}, name) || slices.ContainsFunc(t.ref(n, true), isString)
+	})
 }
 
 // isText reports whether a statement's one column is surely a string.

@@ -31,6 +31,8 @@ const shop = `
 	CREATE FUNCTION log_order() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO audit (customer) VALUES (NEW.customer); RETURN NULL; END $$;
 	CREATE TRIGGER logged AFTER INSERT ON orders FOR EACH ROW EXECUTE FUNCTION log_order();
 	CREATE VIEW placed AS SELECT id, sluice.shard_of(id) AS shard FROM customer;
+	CREATE FUNCTION read_time(word text) RETURNS timestamptz LANGUAGE plpgsql AS $$ DECLARE t timestamptz; BEGIN SELECT word INTO t; RETURN t; END $$;
+	CREATE VIEW timed AS SELECT ('now' || left(id::text, 0))::timestamptz AS cast_time, read_time('now' || left(id::text, 0)) FROM customer;
 	GRANT SELECT ON orders TO clerk;
 	INSERT INTO country (name) VALUES ('a'), ('b');
 	INSERT INTO customer (country) SELECT 1 + g % 2 FROM generate_series(1, 30) g;
@@ -91,6 +93,7 @@ func TestAClusterOfTheLastReleaseOpensWhole(t *testing.T) {
 		s.Want(want, "SELECT sluice.transaction_outcome('%s')", id)
 	}
 	s.Want("20|60|60", "SELECT (SELECT count(*) FROM late), (SELECT count(*) FROM orders), (SELECT count(*) FROM audit)")
+	s.Want("30", "SELECT count(*) FROM timed WHERE cast_time = now() AND read_time = now()")
 	t.Run("roles", func(t *testing.T) { rolesHold(t, c) })
 	t.Run("work goes on", func(t *testing.T) { workGoesOn(c.Session(t, 0)) })
 	t.Run("as a new cluster", func(t *testing.T) { equalsNewCluster(t, c) })

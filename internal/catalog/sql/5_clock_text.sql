@@ -69,7 +69,7 @@ CREATE FUNCTION sluice.type_named(schema name, type name) RETURNS regtype LANGUA
 -- A target that is NULL may be any type.
 CREATE FUNCTION sluice.timely(value anyelement, target regtype) RETURNS anyelement LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
-  IF value::pg_catalog.text COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) 'now|tod|tom|yes' THEN
+  IF value::pg_catalog.text COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) '\m(now|today|tomorrow|yesterday)\M' THEN
     RETURN sluice.settle_clock(value, target);
   END IF;
   RETURN value;
@@ -110,7 +110,7 @@ END $$;
 -- * stands for any field of that name in a table or type, and ** for any value at all.
 CREATE FUNCTION sluice.timeless(document anyelement, fields sluice.note) RETURNS anyelement LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
-  IF document::pg_catalog.text COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) 'now|tod|tom|yes'
+  IF document::pg_catalog.text COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) '\m(now|today|tomorrow|yesterday)\M'
     AND sluice.fills_clock(document::pg_catalog.text, fields::pg_catalog.text[]) AND sluice.refuse_own_clock() THEN
     RETURN NULL;
   END IF;
