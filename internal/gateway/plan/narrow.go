@@ -42,6 +42,12 @@ func (n narrower) condition(table *scope.Source) (condition *pg.Node, few bool) 
 	matches := n.bound.Matches(table)
 	for _, m := range matches {
 		other := m.Other.Source
+		if other.Subquery != nil {
+			if in := amongLimited(table, matches, other); in != nil {
+				return tree.And(condition, in), true
+			}
+			continue
+		}
 		if n.seen[other] || other.Node.GetRangeTableSample() != nil || n.mayRecheck(other, n.gathered) {
 			continue
 		}
@@ -59,12 +65,45 @@ func (n narrower) condition(table *scope.Source) (condition *pg.Node, few bool) 
 
 // among says that a row of a table has all its matches with one row of a query.
 func among(table *scope.Source, matches []scope.Match, values *pg.SelectStmt) *pg.Node {
+	for _, m := range matches {
+		values.TargetList = append(values.TargetList, tree.Target("", tree.Ref(m.Other.Source.Name, m.Other.Source.NameOf(m.Other))))
+	}
+	return ownColumnsIn(table, matches, values)
+}
+
+// amongLimited is among for a subquery with LIMIT whose rows have been gathered, as ORMs write to fetch one
+// row with its relations. It takes all the gathered rows, of which the subquery keeps some. It may return nil.
+func amongLimited(table *scope.Source, matches []scope.Match, limited *scope.Source) *pg.Node {
+	s := limited.Subquery.Select
+	if !tree.IsLimited(s) || limited.Open || len(s.TargetList) != len(limited.Fields) ||
+		len(s.FromClause) != 1 || s.FromClause[0].GetRangeVar().GetSchemaname() != scope.InputSchema {
+		return nil
+	}
+	input, values := s.FromClause[0].GetRangeVar().Relname, tree.Query(nil, tree.Clone(s.FromClause[0]))
+	var used []scope.Match
+	for _, m := range matches {
+		if m.Other.Source != limited {
+			continue
+		}
+		at := slices.IndexFunc(limited.Fields, func(f scope.Field) bool { return f.Column == m.Other })
+		output := s.TargetList[at].GetResTarget().Val
+		if name := output.GetColumnRef().GetFields(); len(name) == 2 && name[0].GetString_().GetSval() == input && name[1].GetString_() != nil {
+			used = append(used, m)
+			values.TargetList = append(values.TargetList, tree.Target("", tree.Clone(output)))
+		}
+	}
+	if used == nil {
+		return nil
+	}
+	return ownColumnsIn(table, used, values)
+}
+
+func ownColumnsIn(table *scope.Source, matches []scope.Match, values *pg.SelectStmt) *pg.Node {
 	in := tree.Expr("ROW() IN (SELECT)")
 	link := in.GetSubLink()
 	row := link.Testexpr.GetRowExpr()
 	for _, m := range matches {
 		row.Args = append(row.Args, tree.Ref(table.Name, table.NameOf(m.Own)))
-		values.TargetList = append(values.TargetList, tree.Target("", tree.Ref(m.Other.Source.Name, m.Other.Source.NameOf(m.Other))))
 	}
 	if link.Subselect = tree.Node(values); len(matches) == 1 {
 		link.Testexpr = row.Args[0]

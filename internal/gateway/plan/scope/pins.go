@@ -315,14 +315,14 @@ func (b *binder) linkOutput(q *Query, o *Output, c *Column, outward, inward bool
 	}
 }
 
-// Match says that a table's rows matter only if a column of theirs equals a column of some row of another table.
+// Match says that a table's rows matter only if a column of theirs equals a column of some row of another table, or of a subquery in FROM.
 type Match struct{ Own, Other *Column }
 
 // Matches returns what is known of that kind about a table.
 func (s *Statement) Matches(table *Source) []Match {
 	var matches []Match
 	for _, l := range s.links {
-		if other := l.from[0]; len(l.from) == 1 && l.to.Source == table && other.Definition != nil && other.Source != table {
+		if other := l.from[0]; len(l.from) == 1 && l.to.Source == table && (other.Definition != nil || other.Source.Subquery != nil) && other.Source != table {
 			matches = append(matches, Match{l.to, other})
 		}
 	}
