@@ -7,6 +7,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/sluicedb/sluice/internal/gateway/shards"
+	"github.com/sluicedb/sluice/internal/link"
+	"github.com/sluicedb/sluice/internal/meta/topology"
+	"github.com/sluicedb/sluice/internal/txid"
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
@@ -163,5 +167,46 @@ func TestNothingMeetsTheOtherHalfsRows(t *testing.T) {
 	old.Fails("40001", "SELECT count(*) FROM t")
 	if got, err := during.Try("SELECT count(*) FROM t"); got != "999" && testcluster.SQLState(err) != "40001" {
 		t.Errorf("a snapshot from before the deletion counts %s, %v", got, err)
+	}
+}
+
+// CREATE INDEX CONCURRENTLY goes from shard to shard without the schema's lock.
+func TestAnIndexBuiltAcrossASplitIsOnEveryShard(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Splits: 1})
+	s, obstacle := c.Session(t, 0), behind(t, c, 1)
+	s.RunEach("CREATE TABLE t (id int)", "SELECT create_distributed_table('t', 'id')")
+	obstacle.Run("BEGIN; LOCK public.t IN ROW EXCLUSIVE MODE")
+	built := s.Start("CREATE UNIQUE INDEX CONCURRENTLY once ON t (id)")
+	behind(t, c, 1).Await("1", "SELECT count(*) FROM pg_stat_progress_create_index")
+	split(t, c, 0)
+	obstacle.Run("ROLLBACK")
+	_, err := built()
+	testcluster.Check(t, err)
+	for shard := range 3 {
+		behind(t, c, shard).Want("t", "SELECT indisvalid FROM pg_index WHERE indexrelid = 'public.once'::regclass")
+	}
+}
+
+func TestALookupThatDoesNotKnowOfASplitFindsTheChild(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Splits: 1})
+	dialer := link.NewDialer(c.Secret)
+	defer dialer.Close()
+	records := topology.NewClient(c.MetaAddrs(), dialer)
+	go records.Run(t.Context()) //nolint:errcheck // it returns only nil
+	_, err := records.Await(t.Context())
+	testcluster.Check(t, err)
+	stale := shards.New(records, c.Secret) // without Run, it keeps the count that it began with
+
+	s := c.Session(t, 0)
+	s.RunEach("CREATE TABLE t (id int)", "SELECT create_distributed_table('t', 'id')")
+	high := keyOn(s, 1)
+	split(t, c, 0)
+	id, err := txid.Parse(s.ID())
+	testcluster.Check(t, err)
+	s.Run("INSERT INTO t VALUES (%d)", high)
+	if outcome, err := stale.Outcome(t.Context(), id); outcome != shards.Committed {
+		t.Errorf("a commit on the child reads as %q, %v", outcome, err)
 	}
 }

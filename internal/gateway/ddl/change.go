@@ -19,7 +19,7 @@ type change struct {
 	before, after *catalog.Catalog
 	// locked says that the transaction holds the DDL lock, and unchecked that batches name no schema version.
 	locked, unchecked bool
-	// shards is how many the client's statement set out to reach. Until it has the lock, a split could add one.
+	// shards is how many the statement set out to reach, until the lock tells. A split could add one meanwhile.
 	shards int
 	// makesShell says that the statement creates its table or materialized view without rows.
 	makesShell bool
@@ -81,7 +81,7 @@ func (c *change) lockThen(statements ...shardwire.Statement) ([][]reply, error) 
 	}
 	c.Txn.Record()
 	had := c.locked || c.before.Changed
-	if c.locked = true; had {
+	if c.locked, c.shards = true, 0; had {
 		return c.send(first, statements...)
 	}
 	// DDL waits on the halves of a split until they are tidy, and must not keep tables locked on shard 0 meanwhile.

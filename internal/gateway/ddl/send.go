@@ -91,7 +91,7 @@ func (c *change) start(parts []txn.Statement) (*txn.Run, error) {
 	} else if !c.unchecked {
 		batch.Schema, c.unchecked = c.before.Version, true
 	}
-	if !c.locked && batch.Schema == 0 {
+	if batch.Schema == 0 {
 		batch.Shards = c.shards
 	}
 	if c.before.Deferrable || c.after.Deferrable {

@@ -3,6 +3,7 @@ package ddl
 import (
 	"context"
 	"log/slog"
+	"strconv"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/catalog"
@@ -20,11 +21,16 @@ import (
 // new scripts. It is one DDL transaction, so it follows any that the last release left in doubt.
 func (r *Runner) Upgrade(ctx context.Context, cluster *shards.Cluster, clock *oracle.Client) error {
 	for {
-		messages, err := cluster.ReadAny(ctx, sql("SELECT FROM sluice.release WHERE installed <> described"))
+		messages, err := cluster.ReadAny(ctx, sql("SELECT sluice.shard_count() FROM sluice.release WHERE installed <> described"))
 		if err != nil {
 			return err
 		}
-		if outdated, err := pgwire.Rows(messages); err != nil || len(outdated) == 0 {
+		outdated, err := pgwire.Rows(messages)
+		if err != nil || len(outdated) == 0 {
+			return err
+		}
+		count, err := strconv.Atoi(string(outdated[0][0]))
+		if err != nil {
 			return err
 		}
 		now, err := clock.Tick(ctx)
@@ -33,7 +39,7 @@ func (r *Runner) Upgrade(ctx context.Context, cluster *shards.Cluster, clock *or
 		}
 		slog.Info("upgrading the catalog")
 		// The stored descriptions may be of another format, so they are not read.
-		c := &change{runner: r, before: catalog.New(0, cluster.Count(), catalog.Contents{})}
+		c := &change{runner: r, before: catalog.New(0, count, catalog.Contents{})}
 		c.Options.ID.Issued = uint32(now.Elapsed() / time.Second)
 		err = c.aside(txn.Options{Level: txn.ReadCommitted}, (*change).upgrade)
 		if err != nil && !passes(err) {
@@ -50,7 +56,7 @@ func passes(err error) bool {
 
 func (c *change) upgrade() error {
 	c.Txn.Record()
-	c.locked = true
+	c.locked, c.shards = true, c.before.Shards
 	local := []shardwire.Statement{privileged("begin_change", string(single), ""), privileged("upgrade"), privileged("end_change")}
 	if err := c.do(first, local...); err != nil {
 		return err

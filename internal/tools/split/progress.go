@@ -14,7 +14,8 @@ import (
 
 const (
 	// maxLag is how far behind the members may be when the parent is sealed, which adds to the pause.
-	maxLag = 200 * time.Millisecond
+	// Each look that finds them further behind adds lagStep, since distance and slow disks count too.
+	maxLag, lagStep = 200 * time.Millisecond, 20 * time.Millisecond
 	// quietTime is the least time between two lines about a step under way.
 	quietTime = time.Second
 )
@@ -46,9 +47,13 @@ func (j *job) caughtUp(ctx context.Context, record topology.Shard) bool {
 	began := time.Now()
 	_, err := j.replay(ctx, record)
 	lag := time.Since(began)
-	switch {
-	case err == nil && lag <= maxLag:
+	if err == nil && lag <= min(maxLag+time.Duration(j.lagging)*lagStep, steps.SealLimit/4) {
 		return true
+	}
+	if err == nil {
+		j.lagging++
+	}
+	switch {
 	case !j.progress.due():
 	case err == nil:
 		j.progress.say("The new members are %.1f s behind.", lag.Seconds())

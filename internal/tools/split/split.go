@@ -4,6 +4,7 @@
 package split
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,8 @@ const (
 	askTime = 10 * time.Second
 	// lookPause is the time between two of them.
 	lookPause = 100 * time.Millisecond
+	// recruitPause keeps a node that cannot run from being started in a tight loop.
+	recruitPause = 3 * time.Second
 	// maxBackoff is the longest wait after an attempt that held writes back in vain.
 	maxBackoff = 30 * time.Second
 )
@@ -38,7 +41,7 @@ type Options struct {
 	Shard  int
 	// Progress gets a line whenever there is news.
 	Progress io.Writer
-	// Recruit, if set, starts the new shard's nodes. Otherwise the operator does.
+	// Recruit, if set, starts those of the new shard's nodes that are down. Otherwise the operator does.
 	Recruit func(child int) error
 }
 
@@ -53,11 +56,14 @@ type Result struct {
 type job struct {
 	Options
 	Result
-	dialer   *link.Dialer
-	topology *topology.Client
-	progress progress
+	dialer    *link.Dialer
+	topology  *topology.Client
+	progress  progress
+	recruited time.Time
 	// failures counts the attempts that sealed the parent in vain.
 	failures int
+	// lagging counts the looks that found the members too far behind.
+	lagging int
 }
 
 func start(ctx context.Context, o Options) (j *job, stop func(), err error) {
@@ -88,12 +94,7 @@ func Run(ctx context.Context, o Options) (Result, error) {
 		return j.Result, err
 	}
 	crashpoint.Reach("split-begun")
-	if j.Recruit != nil {
-		err = j.Recruit(j.Child)
-	}
-	if err == nil {
-		err = j.commit(ctx)
-	}
+	err = j.commit(ctx)
 	if err == nil {
 		err = j.finish(ctx)
 	}
@@ -161,6 +162,10 @@ func (j *job) commit(ctx context.Context) error {
 			pause /= 10
 		case j.caughtUp(ctx, record):
 			err = j.attempt(ctx, record)
+		default:
+			if err := j.recruit(); err != nil {
+				return err
+			}
 		}
 		if refused(err) {
 			return explain(err)
@@ -174,6 +179,14 @@ func (j *job) commit(ctx context.Context) error {
 	}
 }
 
+func (j *job) recruit() error {
+	if j.Recruit == nil || time.Since(j.recruited) < recruitPause {
+		return nil
+	}
+	j.recruited = time.Now()
+	return j.Recruit(j.Child)
+}
+
 func refused(err error) bool { return err != nil && sqlerr.From(err).Code == sqlerr.CodeUnsupported }
 
 func explain(refusal error) error {
@@ -184,7 +197,7 @@ func explain(refusal error) error {
 // finish waits until both halves have deleted each other's rows, and notes that the split has been seen through.
 func (j *job) finish(ctx context.Context) error {
 	for !j.swept(ctx) {
-		if err := sleep(ctx, lookPause); err != nil {
+		if err := cmp.Or(j.recruit(), sleep(ctx, lookPause)); err != nil {
 			return err
 		}
 	}
