@@ -65,10 +65,11 @@ func (b *branch) start() {
 // work implements task: it runs the Job, and tells the core.
 func (b *branch) work() {
 	t, job, result := b.t, &b.Job, &b.Result
-	started := time.Now()
+	var started time.Time
 	if job.End == core.ReadOutcome {
 		b.readOutcome()
 	} else if result.Failure = b.getBackend(); result.Failure == nil {
+		started = time.Now() // or no read would seem quick while there is a queue, which only lanes can clear
 		b.runPipeline()
 	}
 	b.completeResult()
