@@ -49,9 +49,12 @@ func (s primaryService) Serve(ctx context.Context, term primary.Term) error {
 	defer ticking.Wait()
 	defer cancel()
 	ticking.Go(func() { s.oracle.Follow(ctx) })
-	err := s.sequences.Start(ctx, sequence.Term{DataDir: term.DataDir, Dial: term.Dial, Log: term.Log, Leased: term.Leased})
-	if err != nil {
-		return err
+	awaitBarrier := term.AwaitBarrier
+	term.AwaitBarrier = func() error {
+		if err := awaitBarrier(); err != nil {
+			return err
+		}
+		return s.sequences.Start(ctx, sequence.Term{DataDir: term.DataDir, Dial: term.Dial, Log: term.Log, Leased: term.Leased})
 	}
 	return s.Service.Serve(ctx, term)
 }

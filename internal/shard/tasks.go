@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -222,11 +223,17 @@ func (n *node) serve(ctx context.Context, group *errgroup.Group, task election.T
 	n.handle(election.Promoted{History: history})
 	promoted := time.Since(began)
 	finishCheck := n.checkBeforeServing(ctx)
-	if err := n.postgres.Barrier(ctx, task.Term); err != nil {
-		return err
-	}
-	crashpoint.Reach("barrier-committed")
-	barrier := time.Since(began) - promoted
+	// The service starts while the standbys attach.
+	var barrier time.Duration
+	awaitBarrier := sync.OnceValue(func() error {
+		if err := n.postgres.Barrier(ctx, task.Term); err != nil {
+			return err
+		}
+		crashpoint.Reach("barrier-committed")
+		barrier = time.Since(began) - promoted
+		return nil
+	})
+	group.Go(awaitBarrier)
 	ready := func() {
 		group.Go(func() error {
 			if err := finishCheck(); err != nil {
@@ -247,7 +254,7 @@ func (n *node) serve(ctx context.Context, group *errgroup.Group, task election.T
 	}
 	return n.service.Serve(ctx, primary.Term{
 		Number: task.Term, DataDir: n.postgres.DataDir(), Snapshots: n.postgres.Snapshots(),
-		Log: n.postgres.Log(), Dial: n.postgres.Dial, Leased: leased, Ready: ready,
+		Log: n.postgres.Log(), Dial: n.postgres.Dial, Leased: leased, AwaitBarrier: awaitBarrier, Ready: ready,
 	})
 }
 

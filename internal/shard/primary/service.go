@@ -46,7 +46,7 @@ type Config struct {
 	MaxBackends int
 }
 
-// Term is one run of PostgreSQL as the primary, after its barrier has replicated.
+// Term is one run of PostgreSQL as the primary.
 type Term struct {
 	Number  uint64
 	DataDir string
@@ -58,6 +58,9 @@ type Term struct {
 	Dial func(context.Context) (net.Conn, error)
 	// Leased reports that no later term can have begun. It must be cheap.
 	Leased func() bool
+	// AwaitBarrier returns once the term's barrier has replicated. Until then its
+	// history may yet be lost, so nothing read from it may leave the node.
+	AwaitBarrier func() error
 	// Ready is called once requests are being served.
 	Ready func()
 }

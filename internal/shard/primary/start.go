@@ -65,6 +65,7 @@ func (t *term) start() error {
 		{"install schema sluice", t.install},
 		{"check whose data this is", t.assume},
 		{"start the core", t.startCore},
+		{"await the barrier", t.AwaitBarrier},
 		{"recover prepared transactions", t.recoverPrepared},
 	} {
 		if err := step.run(); err != nil {
