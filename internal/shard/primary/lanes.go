@@ -31,9 +31,6 @@ const (
 	// maxQuickTexts and maxQuickText bound the statements remembered.
 	maxQuickTexts = 4096
 	maxQuickText  = 4096
-	// trustTime is for how long a new primary takes each statement for quick until it proves slow.
-	// The reads that waited for it come all at once, before it could learn from any.
-	trustTime = 2 * time.Second
 )
 
 var maxLaneWorkers = runtime.NumCPU()
@@ -43,16 +40,9 @@ type lanes struct {
 	byKey map[laneKey]*lane
 	// quickness says, by SQL text, how many more slow runs a statement is allowed.
 	quickness map[string]*int
-	// trusted has the statements that were taken for quick, and is nil once trustUntil has passed.
-	trusted    map[string]bool
-	trustUntil time.Time
 	// queued is how long the first read in the lane being answered has waited.
 	queued         time.Duration
 	reads, batches uint64
-}
-
-func newLanes() lanes {
-	return lanes{byKey: map[laneKey]*lane{}, quickness: map[string]*int{}, trusted: map[string]bool{}, trustUntil: time.Now().Add(trustTime)}
 }
 
 type laneKey struct {
@@ -94,24 +84,11 @@ func (l *lanes) admits(b *branch, r *shardwire.Request) bool {
 		return false
 	}
 	sql := r.Statements[0].SQL
-	if l.trusted != nil {
-		l.trust(sql)
-	}
 	if b.quickness = l.quickness[sql]; b.quickness != nil && *b.quickness <= 0 {
 		delete(l.quickness, sql)
 		return false
 	}
 	return b.quickness != nil
-}
-
-func (l *lanes) trust(sql string) {
-	switch {
-	case time.Now().After(l.trustUntil) || len(l.trusted) >= maxQuickTexts:
-		l.trusted = nil
-	case !l.trusted[sql]:
-		sql = strings.Clone(sql)
-		l.trusted[sql], l.quickness[sql] = true, new(quickRuns)
-	}
 }
 
 // learn notes how a read did on its own.

@@ -52,7 +52,7 @@ func (t *term) start() error {
 	t.finishing = pool.New(t.ctx, server, finishingBackends, nil)
 	t.holding = pool.New(t.ctx, server, maxHolders+1, nil)
 	t.byPID, t.profiles = map[int]*branch{}, map[profileKey]*pool.Profile{}
-	t.lanes = newLanes()
+	t.lanes = lanes{byKey: map[laneKey]*lane{}, quickness: map[string]*int{}}
 	t.inspector.t = t
 	t.cache.seed = maphash.MakeSeed()
 
