@@ -117,7 +117,9 @@ func (t typing) hasType(expr *pg.Node, target []uint32) bool {
 
 // hasString reports whether a statement has a value that is a string whatever the function's arguments are.
 func (t typing) hasString(statement *pg.Node) bool {
-	isString := func(oid uint32) bool { return oid == pgtype.TextOID || oid == pgtype.VarcharOID || oid == pgtype.BPCharOID }
+	isString := func(oid uint32) bool {
+		return oid == pgtype.TextOID || oid == pgtype.VarcharOID || oid == pgtype.BPCharOID
+	}
 	return statement != nil && tree.Any(statement, func(n *pg.Node) bool {
 		_, name := tree.Name(slices.Concat(n.GetAExpr().GetName(), n.GetTypeCast().GetTypeName().GetNames()))
 		return slices.Contains([]string{"->>", "#>>", "text", "varchar"}, name) || slices.ContainsFunc(t.ref(n, true), isString)

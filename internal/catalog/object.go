@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -64,20 +65,43 @@ func (t typing) hasClientID() bool {
 }
 
 func (t typing) comparesWithNumber(operands [2]*pg.Node) bool {
-	isInteger := func(oid uint32) bool { return oid == pgtype.Int4OID || oid == pgtype.Int8OID }
-	for i, n := range operands {
-		other := operands[1-i]
-		isObject := n.GetColumnRef() != nil && (isOwnID(n) || !slices.ContainsFunc(t.ref(n, true), func(oid uint32) bool { return !t.HoldsObjects(oid) }) && t.ref(n, true) != nil)
-		if isObject && (other.GetAConst().GetIval().GetIval() >= FirstUserOID || slices.ContainsFunc(t.ref(other, true), isInteger)) {
-			return true
-		}
+	return t.isObject(operands[0]) && t.mayBeNumber(operands[1]) || t.isObject(operands[1]) && t.mayBeNumber(operands[0])
+}
+
+// isObject reports whether an expression surely has the id that its shard gives an object.
+func (t typing) isObject(n *pg.Node) bool {
+	types := t.ref(n, true)
+	if _, name := tree.Name(n.GetTypeCast().GetTypeName().GetNames()); name != "" {
+		types = t.typesNamed(routine.TypeRef{Name: name})
 	}
-	return false
+	return isOwnID(n) || types != nil && !slices.ContainsFunc(types, func(oid uint32) bool { return !t.HoldsObjects(oid) })
+}
+
+// mayBeNumber is for what is compared with an object. An oid is left to hasClientID.
+func (t typing) mayBeNumber(n *pg.Node) bool {
+	_, name := tree.Name(n.GetFuncCall().GetFuncname())
+	switch operands := slices.Concat(n.GetList().GetItems(), n.GetAArrayExpr().GetElements(), n.GetCoalesceExpr().GetArgs(), outputs(n.GetSubLink().GetSubselect())); {
+	case operands != nil:
+		return slices.ContainsFunc(operands, t.mayBeNumber)
+	case n.GetAConst() != nil:
+		return n.GetAConst().GetIval().GetIval() >= FirstUserOID || n.GetAConst().GetFval() != nil
+	case t.functionNamed[name] != nil:
+		return slices.ContainsFunc(t.functionNamed[name], func(f *Function) bool { return !t.HoldsObjects(f.Result) })
+	case n.GetColumnRef() != nil || n.GetParamRef() != nil:
+		return !isOwnID(n) && slices.ContainsFunc(t.ref(n, true), func(oid uint32) bool { return oid == pgtype.Int4OID || oid == pgtype.Int8OID })
+	}
+	return !t.isObject(n) && !strings.HasPrefix(name, "to_reg") && name != "pg_typeof"
+}
+
+// readsAsID reports whether a cast shows an object's id.
+func (t typing) readsAsID(cast routine.Cast) bool {
+	return cast.To.Name == "oid" && !isOwnID(cast.Operand) && t.isObject(cast.Operand)
 }
 
 // numbersObjects reports whether a function may take a number for the id of an object.
 func (t typing) numbersObjects() bool {
-	return t.code.NumbersObjects || slices.ContainsFunc(t.code.Comparisons, t.comparesWithNumber) || t.hasClientID() && t.namesObjects()
+	return t.code.NumbersObjects || slices.ContainsFunc(t.code.Comparisons, t.comparesWithNumber) ||
+		slices.ContainsFunc(t.code.Casts, t.readsAsID) || t.hasClientID() && t.namesObjects()
 }
 
 // takesIDs reports whether a function may make an object of an argument that is an oid.

@@ -137,13 +137,13 @@ func (a *analysis) guardTable(n *pg.Node) bool {
 	default:
 		return false
 	}
-	if guard == "timeless" && ((*document).GetAConst() != nil || (*document).GetParamRef() != nil) { // which may have no type yet
-		guard = "timeless_jsonb"
-	}
 	readsTime := tree.Any(n, func(column *pg.Node) bool {
 		types := []*pg.TypeName{column.GetRangeTableFuncCol().GetTypeName(), column.GetJsonTableColumn().GetTypeName(), column.GetJsonFuncExpr().GetOutput().GetTypeName()}
 		return slices.ContainsFunc(types, func(t *pg.TypeName) bool { return t != nil && a.timeFields("", t) != nil })
 	})
+	if readsTime && guard == "timeless" && ((*document).GetAConst() != nil || (*document).GetParamRef() != nil) { // which may have no type yet
+		*document = tree.Cast(*document, "pg_catalog", "jsonb")
+	}
 	return readsTime && guardDocument(document, guard, []string{catalog.AnyValue})
 }
 

@@ -2,8 +2,8 @@ package session
 
 import (
 	"errors"
+	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
@@ -16,7 +16,10 @@ import (
 // PostgreSQL reads a prepared statement's literals when it parses it, and a shard reads them at each run. So once a
 // setting that they depend on has changed, they are read under the old settings and spelled so that it cannot matter.
 
-var readingSettings = []string{"datestyle", "intervalstyle", "timezone", "timezone_abbreviations"}
+var (
+	readingSettings = []string{"datestyle", "intervalstyle", "timezone", "timezone_abbreviations"}
+	openingQuote    = regexp.MustCompile(`'|\$[^\s$]*\$`)
+)
 
 // keepLiterals comes before a prepared statement is bound or described.
 func (s *session) keepLiterals(st *statement) error {
@@ -33,7 +36,7 @@ func (s *session) keepLiterals(st *statement) error {
 	case st.respelled || !slices.ContainsFunc(readingSettings, func(name string) bool { return !s.sameSetting(name, st.parsedUnder, now) }):
 		return nil
 	}
-	if _, isQuery := st.plan.Statement.(*plan.Query); !isQuery || !strings.Contains(st.text, "'") && !strings.Contains(st.text, "$$") {
+	if _, isQuery := st.plan.Statement.(*plan.Query); !isQuery || !openingQuote.MatchString(st.text) {
 		return nil
 	}
 	if err := s.runQueue(); err != nil {

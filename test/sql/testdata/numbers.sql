@@ -32,6 +32,10 @@ CREATE FUNCTION by_id(key int, object oid) RETURNS text LANGUAGE sql AS 'SELECT 
 CREATE FUNCTION by_column(key int) RETURNS text LANGUAGE sql AS 'SELECT id::regclass::text FROM t WHERE k = key'
 CREATE FUNCTION by_number(key int) RETURNS boolean LANGUAGE sql AS 'SELECT source = n FROM t WHERE k = key'
 CREATE FUNCTION by_name(key int) RETURNS boolean LANGUAGE sql AS $$ SELECT source = 't'::regclass FROM t WHERE k = key $$
+CREATE FUNCTION by_call(key int) RETURNS boolean LANGUAGE sql AS 'SELECT source = (SELECT number() + 0) FROM t WHERE k = key'
+CREATE FUNCTION shown(key int) RETURNS oid LANGUAGE sql AS $$ SELECT 't'::regclass::oid FROM t WHERE k = key $$
+refused: SELECT by_call(1)
+refused: SELECT shown(1)
 refused: SELECT by_id(1, 17000)
 refused: SELECT by_column(1)
 refused: SELECT by_number(1)
