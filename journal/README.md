@@ -19,6 +19,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [replication](replication.md) | Who sends the WAL, and when? |
 | | [upgrades-and-damage](upgrades-and-damage.md) | How does a member cope with other programs, other libraries and lost files? |
 | | [placement](placement.md) | Who moves primaries, and what keeps them from flapping? |
+| | [split](split.md) | How does a shard become two, with one decision and no wrong scan? |
 | Meta nodes | [oracle](oracle.md) | Do ticks come from a leased leader or a leaderless register? |
 | | [meta-restarts](meta-restarts.md) | How does etcd restart on a disk that may be old? |
 | Transactions | [boundary](boundary.md) | What keeps a replay from following a result? |
