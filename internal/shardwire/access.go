@@ -34,7 +34,7 @@ type Access struct {
 	// Repeatable says that it is a plain read whose rows depend only on its parameters, the role, the settings, the schema and the rows in Reads.
 	Repeatable bool
 
-	// Sifted says that it skips the rows of other shards' keys, which a split leaves for a while.
+	// Sifted says that it keeps away from the rows of other shards' keys, which a split leaves for a while.
 	Sifted bool
 
 	// Keys are the shard keys of the rows that it touches in distributed tables.

@@ -103,6 +103,7 @@ func TestNothingMeetsTheOtherHalfsRows(t *testing.T) {
 		"CREATE TABLE t (id int PRIMARY KEY, v int REFERENCES kinds)", "SELECT create_distributed_table('t', 'id')",
 		"INSERT INTO t SELECT g, 1 FROM generate_series(1, 999) g", "CREATE VIEW visible AS TABLE t",
 		"CREATE TABLE copied (LIKE t)", "SELECT create_distributed_table('copied', 'id')", "CREATE TABLE plain (a int)",
+		"CREATE FUNCTION v_of(key int) RETURNS int LANGUAGE plpgsql AS $$BEGIN RETURN (SELECT v FROM t WHERE id = key); END$$",
 	)
 	low, high := keyOn(s, 0), keyOn(s, 1)
 	s.Run("UPDATE t SET v = 2 WHERE id = %d", high) // as the parent keeps it
@@ -144,6 +145,7 @@ func TestNothingMeetsTheOtherHalfsRows(t *testing.T) {
 	} {
 		s.Want(want, "%s", sql)
 	}
+	s.Want("1; 1", "SELECT v_of(%d); SELECT v_of(%d)", low, high)
 	if tag, err := s.PgConn().CopyTo(t.Context(), io.Discard, "COPY t TO STDOUT"); tag.RowsAffected() != 999 {
 		t.Errorf("COPY gave %v, %v", tag, err)
 	}

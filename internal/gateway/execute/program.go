@@ -224,11 +224,7 @@ func (e *execution) addPart(parts *partSet, s txn.Statement, t target) {
 func (e *execution) part(s txn.Statement, t target) txn.Statement {
 	s.Shard, s.Joined, e.joined = t.shard, e.joined, true
 	s.Access = t.accessFor(s.Access)
-	if a := &s.Access; slices.Contains(e.run.env.Catalog.Halves, t.shard) && !a.Blind && (a.Keys.All || a.Keys.Borders) {
-		if sifted, ok := e.query.Sift(s.SQL); ok {
-			s.SQL, a.Sifted, e.job.rewritten = sifted, true, true
-		}
-	}
+	e.job.rewritten = e.run.sift(e.query, &s, t) || e.job.rewritten
 	s.ParamTypes = typesOn(e.run.env.Catalog, t.shard, s.ParamTypes)
 	return s
 }

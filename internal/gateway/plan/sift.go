@@ -10,7 +10,18 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
 	"github.com/sluicedb/sluice/internal/gateway/sqltext"
+	"github.com/sluicedb/sluice/internal/shardwire"
 )
+
+// KeepsKeys reports whether the statement, with its code, uses only rows of the keys by which it is routed. Code that stays on
+// one key is proved or declared to. A trigger that changes a key is checked only after the row has met the table's indexes.
+func (q *Query) KeepsKeys() bool {
+	cat := q.spread.source.catalog
+	return cat != nil && !slices.ContainsFunc(q.Reached, func(oid uint32) bool {
+		r := cat.RelationByOID(oid)
+		return q.Effect != shardwire.Reads && r != nil && r.Kind == catalog.Distributed && cat.TriggersChange(r, r.KeyColumn().Name)
+	})
+}
 
 // Sift returns the text of one of q's steps, changed to skip the rows that a split has left on the wrong shard.
 // It reports false if the step could meet such rows in some other way. The shard then has it wait until they are deleted.
