@@ -103,6 +103,10 @@ func TestNothingMeetsTheOtherHalfsRows(t *testing.T) {
 		"CREATE TABLE t (id int PRIMARY KEY, v int REFERENCES kinds)", "SELECT create_distributed_table('t', 'id')",
 		"INSERT INTO t SELECT g, 1 FROM generate_series(1, 999) g", "CREATE VIEW visible AS TABLE t",
 		"CREATE TABLE copied (LIKE t)", "SELECT create_distributed_table('copied', 'id')", "CREATE TABLE plain (a int)",
+		"CREATE TABLE loaded (id int)", "SELECT create_distributed_table('loaded', 'id')",
+		"CREATE TABLE watched (id int)", "SELECT create_distributed_table('watched', 'id')",
+		"CREATE FUNCTION watch() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN PERFORM FROM t WHERE id = NEW.id; RETURN NEW; END$$",
+		"CREATE TRIGGER watch BEFORE INSERT ON watched FOR EACH ROW EXECUTE FUNCTION watch()",
 		"CREATE FUNCTION v_of(key int) RETURNS int LANGUAGE plpgsql AS $$BEGIN RETURN (SELECT v FROM t WHERE id = key); END$$",
 	)
 	low, high := keyOn(s, 0), keyOn(s, 1)
@@ -146,6 +150,9 @@ func TestNothingMeetsTheOtherHalfsRows(t *testing.T) {
 		s.Want(want, "%s", sql)
 	}
 	s.Want("1; 1", "SELECT v_of(%d); SELECT v_of(%d)", low, high)
+	if _, err := s.PgConn().CopyFrom(t.Context(), strings.NewReader(fmt.Sprintf("%d\n%d\n", low, high)), "COPY loaded FROM STDIN"); err != nil {
+		t.Error(err)
+	}
 	if tag, err := s.PgConn().CopyTo(t.Context(), io.Discard, "COPY t TO STDOUT"); tag.RowsAffected() != 999 {
 		t.Errorf("COPY gave %v, %v", tag, err)
 	}
@@ -155,7 +162,10 @@ func TestNothingMeetsTheOtherHalfsRows(t *testing.T) {
 	for sql := range waiting {
 		answers[sql] = c.Session(t, 0).Start(sql)
 	}
+	s.Run("INSERT INTO watched VALUES (%d)", low)
 	s.Run("SET statement_timeout = '300ms'")
+	_, err := s.PgConn().CopyFrom(t.Context(), strings.NewReader(fmt.Sprintln(low)), "COPY watched FROM STDIN")
+	testcluster.WantError(t, err, "57014")
 	s.Fails("57014", "SELECT count(*) FROM visible", "CREATE INDEX ON t (v)")
 	obstacle.Run("ROLLBACK")
 	for sql, want := range waiting {

@@ -10,7 +10,7 @@ import (
 // sift spares a part of q the wait for a split's deletion, if it can be kept from the other half's rows. It reports whether it changed the text.
 func (r *Run) sift(q *plan.Query, s *txn.Statement, t target) (rewritten bool) {
 	switch {
-	case !slices.Contains(r.env.Catalog.Halves, t.shard) || s.Access.Blind:
+	case !slices.Contains(r.env.Catalog.Halves, t.shard) || s.Access.Blind || q == nil: // COPY FROM has no query
 	case !t.keys.All && !t.keys.Borders:
 		s.Access.Sifted = t.keys.Hashes != nil && q.KeepsKeys()
 	default:
