@@ -224,7 +224,9 @@ func (e *execution) addPart(parts *partSet, s txn.Statement, t target) {
 func (e *execution) part(s txn.Statement, t target) txn.Statement {
 	s.Shard, s.Joined, e.joined = t.shard, e.joined, true
 	s.Access = t.accessFor(s.Access)
-	e.job.rewritten = e.run.sift(e.query, &s, t) || e.job.rewritten
+	if e.run.sift(e.query, &s, t) {
+		e.job.rewritten = true
+	}
 	s.ParamTypes = typesOn(e.run.env.Catalog, t.shard, s.ParamTypes)
 	return s
 }
