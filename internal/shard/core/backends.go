@@ -38,17 +38,19 @@ const (
 // shares counts who has the clients' backends. Which backend serves whom is the pool's affair.
 type shares struct {
 	size, used, bulk int
-	sessions         map[uint64]int
-	roles            map[string]*int
-	// freed is when a writer last gave one up.
+	// whole counts those of transactions that came with their commit, and so never wait for their clients.
+	whole    int
+	sessions map[uint64]int
+	roles    map[string]*int
+	// freed is when a writer last gave up one that any other could have.
 	freed time.Duration
 }
 
 // share is a branch's place among them.
 type share struct {
-	held  bool
-	class class
-	role  *int
+	held, whole bool
+	class       class
+	role        *int
 }
 
 func newShares(size int) shares {
@@ -80,6 +82,9 @@ func (s *shares) admits(b *Branch) bool {
 	if held := s.roles[r.Role]; k == starting && (held == nil || *held < min(roleMinimum, s.size/16)) {
 		k = begun
 	}
+	if b.share.whole && s.whole < s.size/32 {
+		k = reading // a few go on, however many backends idle transactions keep
+	}
 	return s.used < s.limit(k) && (k != bulk || s.bulk < max(s.size/4, 1)) &&
 		s.sessions[r.Attempt.Session] < shardwire.MaxSessionBackends
 }
@@ -98,6 +103,9 @@ func (s *shares) count(b *Branch, n int) {
 	*b.share.role += n
 	if b.share.class == bulk {
 		s.bulk += n
+	}
+	if b.share.whole {
+		s.whole += n
 	}
 	session := b.Request.Attempt.Session
 	if s.sessions[session] += n; s.sessions[session] == 0 {
@@ -130,6 +138,7 @@ func (c *Core) takeShare(b *Branch) (bool, *Failure) {
 	}
 	if b.wait.On.Kind != waits.Backend {
 		b.share.class = b.classify()
+		b.share.whole = r.Then >= shardwire.Prepare && b.share.class != bulk
 		// Those who wait were not admitted either, so this overtakes none that could go.
 		if c.shares.admits(b) {
 			c.shares.take(b)
@@ -160,7 +169,7 @@ func (c *Core) leaveShare(b *Branch) {
 		return
 	}
 	b.share.held = false
-	if b.share.class != reading {
+	if b.share.class != reading && (!b.share.whole || c.shares.whole > c.shares.size/32) {
 		c.shares.freed = c.now
 	}
 	c.shares.count(b, -1)
@@ -168,7 +177,7 @@ func (c *Core) leaveShare(b *Branch) {
 		delete(c.shares.roles, b.Request.Role)
 	}
 	for k := range classes {
-		for c.shares.used < c.shares.limit(min(k, begun)) {
+		for c.shares.used < c.shares.limit(reading) {
 			queue := c.waits.Queue(backendResource(k))
 			i := slices.IndexFunc(queue, func(w *waits.Waiter[*Branch]) bool { return c.shares.admits(w.Owner) })
 			if i < 0 {
@@ -188,12 +197,16 @@ func (c *Core) Flowing(b *Branch) bool {
 	return b.share.class == reading || c.now-c.shares.freed < flowWindow
 }
 
-// queued returns how long the oldest demand for a backend has been waiting, of those that b would have to follow.
+// queued returns how long the oldest demand for a backend has been waiting, of those that a new transaction like b's would follow.
 func (c *Core) queued(b *Branch) (longest time.Duration) {
 	if c.shares.used < c.shares.limit(starting) || !c.Flowing(b) {
 		return 0
 	}
-	for k := range min(b.share.class+1, bulk) {
+	last := starting
+	if b.share.class == reading {
+		last = reading
+	}
+	for k := range last + 1 {
 		if queue := c.waits.Queue(backendResource(k)); len(queue) > 0 {
 			longest = max(longest, c.now-queue[0].Since)
 		}
