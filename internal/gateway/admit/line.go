@@ -216,15 +216,15 @@ func (l *line) moveWindow(overloaded bool, mean float64) {
 		readsStood = readsStood || l.readsCongested > 0
 	}
 	l.readsCongested = max(l.readsCongested-1, 0)
-	if readsStood {
-		l.readsCongested = memory
-	}
 	// Saturated shards may share their processors. With equal windows, all sessions would then gather at the most wanted.
 	weight := 1.0
 	if saturated && mean > 0 {
 		weight = min(max(float64(l.flying+len(l.queue))/mean, 1), heaviest)
 	}
 	l.adjust(r, l.waiting() > 0 && (heard || !overloaded), weight)
+	if readsStood && l.congested > 0 {
+		l.readsCongested = memory
+	}
 }
 
 // age begins the next interval, and stops counting the attempts that have lasted too long.

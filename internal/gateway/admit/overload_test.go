@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -107,5 +108,39 @@ func TestThoseWhoWaitForARowLeaveTheWindowToOthers(t *testing.T) {
 			t.Errorf("%d were served, of 2,000 that could be", served)
 		}
 		waiters.Wait()
+	})
+}
+
+// Transactions of five trips take 70% of the shard, which then stops for 40 ms.
+func TestAShortPausePassesWithNoQueueAtTheGate(t *testing.T) {
+	withShards(t, func(t *testing.T, s, _ *shard) {
+		s.workers = make(chan struct{}, 4)
+		var all sync.WaitGroup
+		all.Go(func() { s.stall(cap(s.workers), 40*time.Millisecond) })
+		var waited atomic.Int64
+		for i := range 4000 {
+			all.Go(func() {
+				var place Place
+				defer place.Leave()
+				if verdict := s.gate.Enter(&place, 0, New); verdict != nil {
+					if <-verdict; i > 1000 {
+						waited.Add(1)
+					}
+				}
+				for range 5 {
+					sent := time.Now()
+					s.workers <- struct{}{}
+					delay := time.Since(sent)
+					time.Sleep(280 * time.Microsecond)
+					<-s.workers
+					s.gate.Report(0, Sample{Queued: delay, Trip: time.Since(sent)})
+					time.Sleep(2 * time.Millisecond)
+				}
+			})
+			time.Sleep(500 * time.Microsecond)
+		}
+		if all.Wait(); waited.Load() > 0 {
+			t.Errorf("%d waited at the gate", waited.Load())
+		}
 	})
 }

@@ -5,6 +5,10 @@ import "time"
 const (
 	// interval is how often the limits move. A queue must stand for a whole one to count.
 	interval = 25 * time.Millisecond
+	// onset is for how many in a row it must stand to begin congestion. A shorter one follows any pause, as for a disk.
+	onset = 3
+	// hiccup is the pause whose arrivals fit an uncongested window, in multiples of bounds.prompt.
+	hiccup = 5
 	// memory is for how many intervals after congestion a limit grows in small steps.
 	memory = 20
 	// These halve the remembered capacity in under a second, and the record in nine.
@@ -30,8 +34,8 @@ type window struct {
 	// ended counts the transactions that ended in this interval. rate is its recent mean, and capacity and record are peaks of that.
 	ended                  int
 	rate, capacity, record float64
-	// congested is for how many more intervals the last congestion is remembered.
-	congested int
+	// congested is for how many more intervals the last congestion is remembered, and standing for how many a queue has stood.
+	congested, standing int
 }
 
 func newWindow(b bounds) window { return window{bounds: b, limit: b.rest} }
@@ -59,23 +63,30 @@ const (
 // adjust moves the limit. waiting says that some wait before the window, and weight multiplies the least limit.
 func (w *window) adjust(r room, waiting bool, weight float64) {
 	w.congested = max(w.congested-1, 0)
+	if w.standing++; r != none {
+		w.standing = 0
+	}
+	// By Little's law this many are prompt at full speed.
+	prompt := w.capacity * float64(w.prompt) / float64(interval)
+	open := max(w.rest, int(hiccup*prompt))
 	switch pressed := waiting && w.full(); {
-	case r == none:
+	case r == none && (w.congested > 0 || w.standing >= onset):
 		w.limit = min(w.limit, w.flying*7/8) // no faster than attempts end
 		w.congested = memory
-	case pressed && r == doubtful:
+	case pressed && r != ample:
 		w.limit++
-	case pressed && (w.congested > 0 || !w.leaps):
-		w.limit += w.limit/16 + 1
-	case pressed:
+	case pressed && w.leaps && w.congested == 0:
 		w.limit += w.limit / 4 // those in flight wait for something other than capacity, such as locks
+	case pressed, w.congested > 0 && r == ample && w.limit < open:
+		w.limit += w.limit/16 + 1
 	case w.congested == 0:
-		w.limit = max(w.rest, min(w.limit, int(2*w.peak)))
+		w.limit = min(w.limit, int(2*w.peak))
 	}
-	// By Little's law this many are prompt at full speed. A backlog that takes long
-	// to drain would otherwise leave a limit at which the cluster stands partly idle.
-	least := max(float64(w.floor), w.capacity*float64(w.prompt)/float64(interval))
-	w.limit = max(w.limit, int(weight*least))
+	if w.congested == 0 {
+		w.limit = max(w.limit, open)
+	}
+	// A backlog that takes long to drain would otherwise leave a limit at which the cluster stands partly idle.
+	w.limit = max(w.limit, int(weight*max(float64(w.floor), prompt)))
 }
 
 func (w *window) full() bool { return w.flying >= w.limit }
