@@ -3,7 +3,8 @@
 // Waking a thread on an idle processor costs more than most statements do, and it starts with
 // cold caches. Linux and Go both spread work as widely as they can, so a node undoes that: it
 // starts with one Go thread and adds more while they are busy. A primary also keeps itself and
-// its backends together, in a nest of processors that grows while others are idle.
+// its backends together, in a nest of processors that grows while others are idle. A busy
+// gateway on a crowded machine takes seats, which are processors that nests keep off.
 //
 // Only speed depends on any of this, so errors are dropped. The state is the process's own.
 // Callers of Adjust do the work, at most once a period, so an idle process does none.
@@ -40,10 +41,12 @@ var (
 	home    atomic.Pointer[Set]
 	latest  atomic.Pointer[Load]
 
-	mu      sync.Mutex
-	last    sample
-	threads *threadCount // nil outside a node
-	nested  *nest        // nil unless gathered
+	mu         sync.Mutex
+	last       sample
+	threads    *threadCount // nil outside a node
+	nested     *nest        // nil unless gathered
+	seated     *seats       // nil outside a gateway
+	seatClaims = sync.OnceValue(newSocketClaims)
 )
 
 // Init makes this process a node. It joins Linux's batch class, as will the PostgreSQL that it starts. A process
@@ -67,12 +70,22 @@ func Gather(number int) (scatter func()) {
 	mu.Lock()
 	defer mu.Unlock()
 	nested = newNest(number, All.Count())
-	move(nested.set(All))
+	move(setOf(nested.cores))
 	return func() {
 		mu.Lock()
 		defer mu.Unlock()
 		nested = nil
 		move(All)
+	}
+}
+
+// TakeSeats lets the process take seats when it needs them. It must not Gather.
+func TakeSeats() {
+	mu.Lock()
+	defer mu.Unlock()
+	if threads != nil {
+		seated = &seats{claims: seatClaims()}
+		home.Store(All)
 	}
 }
 
@@ -110,15 +123,45 @@ func Adjust() {
 	due.Store(int64(at + period))
 	load, idle := last.renew(at)
 	latest.Store(&load)
-	wanted := load.wanted(nested != nil)
-	if int64(at) < spreadUntil.Load() {
-		wanted = max(wanted, headroom*load.Running)
+	if seated != nil {
+		seated.fit(load, len(idle))
 	}
-	if threads != nil && threads.fit(wanted) {
+	if threads != nil && fitThreads(load, int64(at) < spreadUntil.Load()) {
 		runtime.GOMAXPROCS(threads.now)
 	}
-	if nested != nil && nested.fit(idle, load.Running+load.Guests) {
-		move(nested.set(All))
+	if nested != nil {
+		yielded := nested.yield(idle, seatClaims().taken)
+		if nested.fit(idle, load.Running+load.Guests) || yielded {
+			move(setOf(nested.cores))
+		}
+	}
+	if seated != nil {
+		sitDown()
+	}
+}
+
+// fitThreads reports whether their number has changed.
+func fitThreads(load Load, spread bool) bool {
+	wanted := load.wanted(nested != nil)
+	switch {
+	case spread:
+		return threads.fit(max(wanted, headroom*load.Running))
+	case seated == nil || len(seated.cores) == 0:
+		return threads.fit(wanted)
+	}
+	before := threads.now
+	threads.now = min(seated.thrift.fit(load, before, len(seated.cores)), threads.most)
+	return threads.now != before
+}
+
+// sitDown keeps the process on its seats, if there is one for each thread.
+func sitDown() {
+	place := All
+	if len(seated.cores) >= threads.now {
+		place = setOf(seated.cores)
+	}
+	if *place != *home.Load() {
+		move(place)
 	}
 }
 

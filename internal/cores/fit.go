@@ -69,6 +69,35 @@ func (n *nest) fit(idle []float64, used float64) bool {
 	return len(n.cores) != size
 }
 
+// yield swaps the nest's processors that are seats for the idlest others, and reports whether
+// there were any. It makes the seats that the nest might grow to look busy.
+func (n *nest) yield(idle []float64, isSeat func(core int) bool) (moved bool) {
+	for c := firstSeat(len(idle)); c < len(idle); c++ {
+		if idle[c] > roomy && isSeat(c) {
+			idle[c] = 0
+		}
+	}
+	for _, c := range slices.Clone(n.cores) {
+		if c < firstSeat(len(idle)) || !isSeat(c) {
+			continue
+		}
+		moved = true
+		n.cores = slices.DeleteFunc(n.cores, func(own int) bool { return own == c })
+		best := -1
+		for other := range idle {
+			if (best < 0 || idle[other] > idle[best]) && !slices.Contains(n.cores, other) && !isSeat(other) {
+				best = other
+			}
+		}
+		if best >= 0 {
+			n.cores = append(n.cores, best)
+		} else if len(n.cores) == 0 {
+			n.cores = append(n.cores, c)
+		}
+	}
+	return moved
+}
+
 // grow adds the nearest processors that have room, since neighbours tend to share a cache.
 func (n *nest) grow(idle []float64, count int) {
 	for step := 1; step < len(idle) && count > 0; step++ {
@@ -78,10 +107,10 @@ func (n *nest) grow(idle []float64, count int) {
 	}
 }
 
-// set returns the nest as a part of machine.
-func (n *nest) set(machine *Set) *Set {
-	ids, set := members(machine), new(Set)
-	for _, c := range n.cores {
+// setOf returns some processors, numbered from zero, as a part of All.
+func setOf(cores []int) *Set {
+	ids, set := members(All), new(Set)
+	for _, c := range cores {
 		set.Set(ids[c])
 	}
 	return set

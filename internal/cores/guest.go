@@ -12,7 +12,9 @@ import (
 type Guest struct {
 	pid   int
 	place atomic.Pointer[Set]
-	ran   time.Duration // needs mu
+	// called says that it has had work since its clock was last read.
+	called atomic.Bool
+	ran    time.Duration // needs mu
 }
 
 var guests sync.Map // the keys are those that have not left
@@ -28,7 +30,10 @@ func Invite(pid int) *Guest {
 func (g *Guest) Leave() { guests.Delete(g) }
 
 // Call brings the guest into the nest.
-func (g *Guest) Call() { g.runOn(home.Load()) }
+func (g *Guest) Call() {
+	g.called.Store(true)
+	g.runOn(home.Load())
+}
 
 // Free lets the guest run anywhere until the next Call.
 func (g *Guest) Free() { g.runOn(nil) }
@@ -47,11 +52,13 @@ func (g *Guest) runOn(nest *Set) {
 func guestTime() (total time.Duration) {
 	for key := range guests.Range {
 		g := key.(*Guest)
-		var t unix.Timespec
+		if !g.called.Swap(false) && g.place.Load() != nil {
+			continue // work that lasts is set free, so this one is idle
+		}
 		// This is the clock that clock_getcpuclockid gives.
-		if unix.ClockGettime(^int32(g.pid)<<3|2, &t) == nil {
-			total += time.Duration(t.Nano()) - g.ran
-			g.ran = time.Duration(t.Nano())
+		if ran, ok := cpuTime(^int32(g.pid)<<3 | 2); ok {
+			total += ran - g.ran
+			g.ran = ran
 		}
 	}
 	return total

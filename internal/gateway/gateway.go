@@ -110,6 +110,7 @@ func Run(ctx context.Context, cfg Config) error {
 	nodes, clock := topology.NewClient(cfg.MetaAddrs, dialer), oracle.NewClient(cfg.MetaAddrs, dialer)
 	background.Go(func() { _ = nodes.Run(links) }) // both return only nil
 	background.Go(func() { _ = clock.Run(links) })
+	cores.TakeSeats()
 	background.Go(func() { cores.Follow(links) })
 	background.Go(func() { hugepages.Keep(links) })
 	background.Go(func() { limitMemory(links, baseMemory+uint64(budget.Size())) })

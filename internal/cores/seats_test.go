@@ -1,0 +1,94 @@
+package cores
+
+import (
+	"os"
+	"slices"
+	"testing"
+)
+
+type listedClaims map[int]bool
+
+func (l listedClaims) take(core int) bool {
+	was := l[core]
+	l[core] = true
+	return !was
+}
+
+func (l listedClaims) release(core int)    { delete(l, core) }
+func (l listedClaims) taken(core int) bool { return l[core] }
+
+func TestSeatsFollowTheLoad(t *testing.T) {
+	claimed := listedClaims{9: true}
+	s := seats{claims: claimed}
+	for _, step := range []struct {
+		load Load
+		want []int
+	}{
+		{Load{Running: 0.8, Spare: 0.7}, nil},
+		{Load{Running: 0.2}, nil},
+		{Load{Running: 0.8}, []int{8}},
+		{Load{Running: 1.1}, []int{8}},
+		{Load{Running: 9}, []int{8, 7, 6, 5}},
+		{Load{Running: 1.2}, []int{8, 7}},
+		{Load{Running: 0.2, Spare: 0.4}, []int{8}},
+		{Load{Running: 0.8, Spare: 0.7}, nil},
+	} {
+		for range 20 {
+			s.fit(step.load, 10)
+		}
+		if !slices.Equal(s.cores, step.want) || len(claimed) != 1+len(step.want) {
+			t.Fatalf("the seats are %v and the claims %v after %+v", s.cores, claimed, step)
+		}
+	}
+}
+
+// spend runs a gateway with one seat whose work takes so many processors on one thread, and a quarter of one more for each
+// further thread. It returns the periods for which it was short of threads, and how many it has at the end.
+func spend(t *thrift, threads int, demand float64, periods int) (short, left int) {
+	for range periods {
+		running := min(demand+0.25*float64(threads-1), float64(threads))
+		if running < demand {
+			short++
+		}
+		threads = t.fit(Load{Running: running, Waiting: float64(threads - 1)}, threads, 1)
+	}
+	return short, threads
+}
+
+func TestASeatedGatewayFindsTheFewestThreads(t *testing.T) {
+	var th thrift
+	if short, threads := spend(&th, 8, 0.9, 20); short > 0 || threads != 1 {
+		t.Errorf("work for one thread has %d, and was short for %d periods", threads, short)
+	}
+	if short, threads := spend(&th, 1, 1.04, 6000); short > 60 || threads != 2 {
+		t.Errorf("a little more has %d, and was short for %d periods of 6,000", threads, short)
+	}
+	if _, threads := spend(&th, 2, 0.5, longestCalm+trialPeriods+2*calmPeriods); threads != 1 {
+		t.Errorf("%d threads stay", threads)
+	}
+}
+
+func TestANestKeepsOffSeats(t *testing.T) {
+	claimed := listedClaims{2: true, 3: true}
+	n := &nest{cores: []int{3}}
+	for range 20 {
+		idle := []float64{0.01, 0.02, 0.9, 0.9}
+		n.yield(idle, claimed.taken)
+		if n.fit(idle, 3); !slices.Equal(n.cores, []int{1}) {
+			t.Fatalf("the nest is %v", n.cores)
+		}
+	}
+}
+
+func TestOneProcessAtATimeHoldsASeat(t *testing.T) {
+	first, second := newSocketClaims(), newSocketClaims()
+	// No machine has this processor, so no node beside the test can have claimed it.
+	first.ids, second.ids = []int{-os.Getpid()}, []int{-os.Getpid()}
+	if second.taken(0) || !first.take(0) || !second.taken(0) || second.take(0) {
+		t.Fatal("a claim is not seen, or not exclusive")
+	}
+	if first.release(0); second.taken(0) || !second.take(0) {
+		t.Fatal("a claim outlasts its release")
+	}
+	second.release(0)
+}
