@@ -10,8 +10,11 @@ import (
 
 const (
 	// baseMemory is what a gateway aims to stay under, apart from its buffers.
-	baseMemory  = 352 << 20
-	memoryEvery = 250 * time.Millisecond
+	baseMemory = 352 << 20
+	// garbagePercent is GOGC. A collection takes a quarter of a thread for a quarter of a second, which every
+	// transaction of that moment feels. So under load they come as seldom as the aim allows. See journal/keyed-path.md.
+	garbagePercent = 800
+	memoryEvery    = 250 * time.Millisecond
 	// A gateway is quiet once it has allocated under quietBytes in each of quietChecks in a row.
 	// That outlasts the time after which idle sessions give back their stacks.
 	quietBytes, quietChecks = 1 << 20, 12
@@ -19,11 +22,14 @@ const (
 	worthFreeing = 64 << 20
 )
 
-// limitMemory has the collector work harder near aim, where by itself it would let garbage grow as large as
-// what is live. The limit gives way to what is live, since a fixed one would then have it run all the time.
+// limitMemory has the collector rest until memory nears aim, and work harder
+// from there. The limit gives way to what is live, since a fixed one would then have it run all the time.
 func limitMemory(ctx context.Context, aim uint64) {
 	if os.Getenv("GOMEMLIMIT") != "" {
 		return
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(garbagePercent)
 	}
 	needs := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"},
