@@ -21,7 +21,7 @@ type Access struct {
 	Pointed bool
 	// Skips marks SKIP LOCKED and NOWAIT.
 	Skips bool
-	// Exclusive says that Locks are locks on whole tables, as from LOCK TABLE. Keys is then All.
+	// Exclusive says that Locks are locks on whole tables, as from LOCK TABLE or DDL. Keys is then All.
 	Exclusive bool
 	// Lockless says that it takes no lock but by writing rows and checking foreign keys, and that Draws is right. It counts without Proved too.
 	Lockless bool

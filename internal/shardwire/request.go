@@ -149,6 +149,9 @@ const (
 	Large
 	// Confirm asks, in place of statements, whether the branch's backend still has its transaction.
 	Confirm
+	// Joint says that other Requests run beside it, or run other steps of its statement.
+	// It may then name an earlier Schema, if only other tables have changed since.
+	Joint
 )
 
 // Has reports whether any of the given flags is set.
@@ -220,10 +223,10 @@ func (s *Statement) Rereads() bool { return s.Effect == RunsCode || !s.Access.No
 // HidesLocks reports whether only PostgreSQL can tell which locks s takes.
 func (s *Statement) HidesLocks() bool { return s.Changes() && !s.Access.Proved && !s.Access.Lockless }
 
-// Turn returns the row for which s queues, or zero. A Blind statement that is not
-// Proved may name an advisory lock in place of a row.
+// Turn returns the row for which s queues, or zero. A Blind statement that is
+// Exclusive, or not Proved, may name some other lock in place of a row.
 func (s *Statement) Turn() Row {
-	if !s.Changes() || s.Access.Blind && s.Access.Proved {
+	if !s.Changes() || s.Access.Blind && s.Access.Proved && !s.Access.Exclusive {
 		return 0
 	}
 	return s.Access.Row

@@ -65,6 +65,8 @@ func (o *op) covers(row rowID) bool {
 	return row.table == o.row.table && (o.row.key == all || o.row.key == row.key) && (o.row.n == all || o.row.n == row.n)
 }
 
+func (t table) set() shardwire.Tables { return shardwire.Table(uint32(t) + 1) }
+
 func wholeTable(t table) rowID { return rowID{t, all, all} }
 
 func (o *op) tableLock() lock {
@@ -97,7 +99,7 @@ func (o *op) access() shardwire.Access {
 		a.Keys.Hashes = []uint64{mix(o.row.key)}
 	}
 	for _, part := range append([]*op{o}, o.body...) {
-		table := shardwire.Table(uint32(part.row.table))
+		table := part.row.table.set()
 		if part.searches() {
 			a.Reads |= table
 		}
@@ -109,9 +111,15 @@ func (o *op) access() shardwire.Access {
 		}
 	}
 	if o.parent != nil {
-		a.Refers = shardwire.Table(uint32(accounts))
+		a.Refers = accounts.set()
 	}
 	a.Lockless = a.Proved && a.Locks == 0
+	if table := o.row.table.set(); o.utility() && !o.unproved {
+		a.Proved, a.Exclusive, a.Locks = true, true, table
+		if o.verb == alter {
+			a.Writes = table
+		}
+	}
 	a.Shares = !o.utility()
 	return a
 }

@@ -85,6 +85,8 @@ var plantedBugs = []struct {
 		edit{ledgerDir + "stamps.go", "t.Reads) <= since", "t.Reads) <= since+1"}},
 	{"a change of the schema that a statement has waited for goes unnoticed", schemas,
 		edit{coreDir + "results.go", "if b.checked < result.Outputs &&", "if false &&"}},
+	{"a statement of several parts passes over any change of the schema", schemas,
+		edit{coreDir + "schema.go", "return missed &&", "return false && missed &&"}},
 	{"locks that were lost still count as unchanged rows", snapshots,
 		edit{attemptDir + "confirm.go", "case !s.holds || !s.sure.Less(upTo):", "case true:"}},
 	{"a branch is confirmed without a word from its backend", snapshots,

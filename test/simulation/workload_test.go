@@ -215,7 +215,11 @@ func migration(w *world) []statement {
 		return anything(w)
 	}
 	const schemaLock = 6 // on shard 0, however many there are
-	return []statement{w.do(lockAdvisory, rowID{advisory, schemaLock, 0}), w.do(alter, wholeTable(oneOf(w, accounts, tickets)))}
+	ddl, unproved := w.do(alter, wholeTable(oneOf(w, accounts, tickets))), w.chance(0.5)
+	for _, o := range ddl {
+		o.unproved = unproved
+	}
+	return []statement{w.do(lockAdvisory, rowID{advisory, schemaLock, 0}), ddl}
 }
 
 func anything(w *world) (list []statement) {

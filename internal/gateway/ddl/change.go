@@ -21,6 +21,12 @@ type change struct {
 	locked, unchecked bool
 	// shards is how many the statement set out to reach, until the lock tells. A split could add one meanwhile.
 	shards int
+	// took has the locks that it has added on shard 0.
+	took []Lock
+	// narrow says that the shards are told which tables it concerns, and not left to assume the worst (extent.go).
+	narrow bool
+	// rowless says that the statement is a DO block with DDL that uses no rows.
+	rowless bool
 	// makesShell says that the statement creates its table or materialized view without rows.
 	makesShell bool
 	// scope, if set, is what the statement may change, where its tree does not tell.
@@ -55,15 +61,19 @@ func (c *change) own() shardwire.Statement {
 	return shardwire.Statement{SQL: s.SQL, ParamTypes: s.ParamTypes, Bind: s.Bind, Options: s.Options & shardwire.WithRowDescription}
 }
 
-// runOn runs the client's statement, which changes no schema. Shard 0 goes first, so that such statements lock in one order.
+// runOn runs the client's statement, which changes no schema. The first shard goes first, so that such statements lock in one order.
 func (c *change) runOn(shards []int) error {
-	r, err := c.ask(c.own())
+	replies, err := c.send(shards[:1], c.own())
 	if err != nil {
 		return err
 	}
+	r := replies[0][0]
 	c.messages, c.tag = append(c.messages, c.withoutSkipped(r.messages)...), r.tag
 	return c.do(shards[1:], c.own())
 }
+
+// schemaTurn lets a retry queue for the DDL lock before it takes its snapshot.
+var schemaTurn = shardwire.RowOf(0, 1<<55)
 
 // lock takes the cluster's DDL lock, which lasts until the transaction ends, and brings c.before up to date.
 func (c *change) lock() error {
@@ -88,7 +98,9 @@ func (c *change) lockThen(statements ...shardwire.Statement) ([][]reply, error) 
 	if err := c.do(c.before.Halves, sql("SELECT")); err != nil {
 		return nil, err
 	}
-	replies, err := c.send(first, append([]shardwire.Statement{privileged("lock_schema", c.since())}, statements...)...)
+	lock := privileged("lock_schema", c.since())
+	lock.Access.Row = schemaTurn
+	replies, err := c.send(first, append([]shardwire.Statement{lock}, statements...)...)
 	if err != nil {
 		return nil, err
 	}
@@ -174,6 +186,9 @@ func (c *change) apply(k kind, onFirst, onOthers []shardwire.Statement) error {
 		if err := c.learnTypes(types, replies[len(replies)-1]); err != nil {
 			return err
 		}
+	}
+	if err := c.declareExtent(); err != nil {
+		return err
 	}
 	if err := c.repair(); err != nil {
 		return err

@@ -19,6 +19,7 @@ import (
 // shard. Other code runs on shard 0, where the plain tables are, and the DDL that it ran is relayed to the rest.
 func (c *change) runCode(source string) error {
 	u := c.before.Analyze(source)
+	c.rowless = u.DDL && !u.Rows && !u.Dynamic
 	switch allowed, err := c.hasRights(u.CallsDDL || u.Dynamic); {
 	case err != nil:
 		return err
@@ -35,6 +36,7 @@ func (c *change) runCode(source string) error {
 	}
 	switch {
 	case u.Rows || u.Dynamic:
+		c.rowless = false
 		if err := staysOnShardZero(u); err != nil {
 			return err
 		}

@@ -54,6 +54,8 @@ type Result struct {
 	Catalog *catalog.Catalog
 	// Dropped are those of Statement.Lapsed that the statement dropped.
 	Dropped []string
+	// Locks are those that it added on tables. They are set after an error too.
+	Locks []Lock
 }
 
 // Runner runs DDL for all of a gateway's sessions.
@@ -80,9 +82,9 @@ func (r *Runner) Run(s Statement) (Result, error) {
 	}
 	c := &change{Statement: s, runner: r, before: s.Catalog, after: s.Catalog, shards: s.Catalog.Shards}
 	if err := c.run(); err != nil {
-		return Result{}, err
+		return Result{Locks: c.took}, err
 	}
-	return Result{Messages: append(c.messages, c.tag...), Catalog: c.after, Dropped: c.dropped}, nil
+	return Result{Messages: append(c.messages, c.tag...), Catalog: c.after, Dropped: c.dropped, Locks: c.took}, nil
 }
 
 func (c *change) run() error {
@@ -98,6 +100,7 @@ func (c *change) run() error {
 	if handled, err := c.runTemporary(); handled {
 		return err
 	}
+	c.narrow = c.mayKeepToTables()
 	switch n := c.Tree.Node.(type) {
 	case *pg.Node_LockStmt:
 		return c.lockTables(n.LockStmt)

@@ -3,6 +3,7 @@ package ddl
 import (
 	"encoding/json"
 	"slices"
+	"time"
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -14,7 +15,7 @@ import (
 
 const (
 	// lockPatience is how long DDL keeps a table on some shards while it waits for it on others.
-	lockPatience = "50ms"
+	lockPatience = 50 * time.Millisecond
 	// politeRounds is how often DDL lets go. Steady traffic always has the table somewhere, so in the end it must insist.
 	politeRounds = 3
 )
@@ -25,11 +26,8 @@ var (
 	release   = sql("RELEASE sluice_ddl")
 )
 
-// tableLock is an element of what sluice.strong_locks gives and sluice.take_locks takes.
-type tableLock struct {
-	OID        uint32
-	Name, Mode string
-}
+// tableLock is an element of what sluice.take_locks takes.
+type tableLock struct{ Name, Mode string }
 
 // mayLockElsewhere reports whether the statement could need tables that are in use on the other shards.
 func (c *change) mayLockElsewhere() bool {
@@ -40,18 +38,18 @@ func (c *change) mayLockElsewhere() bool {
 
 // runFirst runs a statement's part on shard 0, and returns once the tables that it locked there are locked on all shards.
 func (c *change) runFirst(statements []shardwire.Statement) ([][]reply, error) {
+	held, opening := privileged("strong_locks"), savepoint
 	if !c.mayLockElsewhere() {
-		return c.lockThen(statements...)
+		opening = sql("SELECT")
 	}
-	held := privileged("strong_locks")
-	replies, err := c.lockThen(slices.Concat([]shardwire.Statement{savepoint, held}, statements, []shardwire.Statement{held})...)
+	replies, err := c.lockThen(slices.Concat([]shardwire.Statement{opening, held}, statements, []shardwire.Statement{held})...)
 	if err != nil {
 		return nil, err
 	}
 	last := len(replies) - 1
 	locks, err := c.newLocks(replies[1][0], replies[last][0])
-	if err != nil {
-		return nil, err
+	if err != nil || opening.SQL != savepoint.SQL {
+		return replies[2:last], err
 	}
 	if locks == "" {
 		return replies[2:last], c.do(first, release)
@@ -72,21 +70,27 @@ func (c *change) runFirst(statements []shardwire.Statement) ([][]reply, error) {
 	return c.send(first, statements...)
 }
 
-// newLocks returns, for sluice.take_locks, the locks that a statement added on tables that have rows on other shards.
+// newLocks notes the locks that a statement added. It returns, for sluice.take_locks, those on tables that have rows on other shards.
 func (c *change) newLocks(before, after reply) (string, error) {
-	var had, has, added []tableLock
+	var had, has []Lock
 	if err := json.Unmarshal([]byte(before.value()), &had); err != nil {
 		return "", err
 	}
 	if err := json.Unmarshal([]byte(after.value()), &has); err != nil {
 		return "", err
 	}
-	old := make(map[tableLock]bool, len(had))
+	old := make(map[Lock]bool, len(had))
 	for _, l := range had {
 		old[l] = true
 	}
+	var added []tableLock
 	for _, l := range has {
-		if r := c.before.RelationByOID(l.OID); r != nil && r.Spread() && !old[l] {
+		r := c.before.RelationByOID(l.OID)
+		if r == nil || old[l] {
+			continue
+		}
+		c.took = append(c.took, l)
+		if r.Spread() {
 			added = append(added, tableLock{Name: r.QualifiedName(), Mode: l.Mode})
 		}
 	}
@@ -98,7 +102,7 @@ func (c *change) newLocks(before, after reply) (string, error) {
 
 // tryLocks returns a shard that did not give the locks in time, or -1.
 func (c *change) tryLocks(shards []int, locks string) (busy int, err error) {
-	replies, err := c.send(shards, privileged("take_locks", locks, lockPatience))
+	replies, err := c.send(shards, privileged("take_locks", locks, lockPatience.String()))
 	if err != nil {
 		return 0, err
 	}

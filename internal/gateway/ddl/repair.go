@@ -27,6 +27,7 @@ func (c *change) repair() error {
 	if len(steps)+len(tables) == 0 {
 		return nil
 	}
+	c.narrow = false
 	if len(tables) > 0 {
 		steps = append(steps, func() error {
 			return c.do(c.all(), privileged("begin_change", string(single), ""), privileged("begin_move"))

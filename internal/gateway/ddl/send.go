@@ -2,7 +2,6 @@ package ddl
 
 import (
 	"errors"
-	"slices"
 	"strings"
 
 	"github.com/sluicedb/sluice/internal/catalog"
@@ -59,8 +58,10 @@ func (c *change) part(s shardwire.Statement, shard int, joined bool) txn.Stateme
 	if c.runsQuery() {
 		s.Access.Writes = shardwire.AllTables // it does more than lock, so the snapshot is not left till later
 	}
-	if c.Tree.GetLockStmt() != nil && s.SQL == c.SQL {
-		s.Access.Traceless, s.Access.NoCode = true, true
+	if lock := c.Tree.GetLockStmt(); lock != nil {
+		s.Access = c.lockAccess(lock)
+	} else if c.narrow && !s.Access.Proved {
+		s.Access.Proved, s.Access.Exclusive, s.Access.Keys.All, s.Access.Draws = true, true, true, true
 	}
 	if shard != 0 && len(s.ParamTypes) > 0 {
 		types := make([]uint32, len(s.ParamTypes))
@@ -74,7 +75,7 @@ func (c *change) part(s shardwire.Statement, shard int, joined bool) txn.Stateme
 
 // runsQuery reports whether the client's statement may read rows, which the transaction's snapshot must then decide.
 func (c *change) runsQuery() bool {
-	return c.Tree.GetDoStmt() != nil || c.Tree.GetCreateTableAsStmt() != nil || c.Tree.GetRefreshMatViewStmt() != nil ||
+	return c.Tree.GetDoStmt() != nil && !c.rowless || c.Tree.GetCreateTableAsStmt() != nil || c.Tree.GetRefreshMatViewStmt() != nil ||
 		c.Tree.GetSelectStmt().GetIntoClause() != nil
 }
 
@@ -82,7 +83,7 @@ func (c *change) runsQuery() bool {
 // txn.ErrStaleSchema promises that the statement had no effect, and none once the schema is locked.
 func (c *change) start(parts []txn.Statement) (*txn.Run, error) {
 	batch := txn.Batch{Statements: parts}
-	batch.LocksTables = c.Tree.GetLockStmt() != nil && !slices.ContainsFunc(parts, func(s txn.Statement) bool { return s.SQL != c.SQL })
+	batch.LocksTables = c.Tree.GetLockStmt() != nil
 	if !batch.LocksTables && c.Options.Level != txn.Bare {
 		batch.Times = c.Times
 	}

@@ -22,16 +22,6 @@ func (c *change) onlyPlain(names []*pg.Node) bool {
 	})
 }
 
-func (c *change) lockTables(s *pg.LockStmt) error {
-	if c.Alone {
-		return sqlerr.New("25P01", "LOCK TABLE can only be used in transaction blocks")
-	}
-	if c.onlyPlain(s.Relations) {
-		return c.runOn(first)
-	}
-	return c.runOn(c.all())
-}
-
 // truncate counts as DDL, because a snapshot from before it would find the table empty.
 func (c *change) truncate(s *pg.TruncateStmt) error {
 	if err := c.lock(); err != nil {

@@ -34,6 +34,7 @@ type replay struct {
 		handling byte
 	}
 	locks lockHistory
+	ahead locksAhead
 	// keeping is false once the transaction is exposed.
 	keeping bool
 	// epoch counts the checkpoints, taken or not.

@@ -22,6 +22,9 @@ func (s *session) admit(st *statement) error {
 	if err := cmp.Or(s.claimID(st), s.checkReadOnly(st.plan), s.checkEncoding(st.plan)); err != nil {
 		return err
 	}
+	if err := s.lockAhead(); err != nil {
+		return err
+	}
 	if !tx.queried {
 		tx.queried, tx.first = true, cat
 	}
@@ -162,6 +165,7 @@ func (s *session) runDDL(st *step, d *plan.DDL, alone bool) error {
 	}
 	before := s.tx.private
 	result, err := s.server.ddl.Run(statement)
+	s.replay.ahead.note(result.Locks)
 	if s.tx.private = before; err != nil {
 		s.adopt()
 		return err

@@ -90,7 +90,7 @@ func (s *session) join(level txn.Level) {
 		s.begun.Level, s.begun.ReadOnly = level, s.tx.readOnly
 		s.txn.SetMode(level, s.tx.readOnly)
 	}
-	s.begun.Settings, s.begun.RetryTimeout = v.Backend, v.RetryTimeout
+	s.begun.Settings, s.begun.RetryTimeout, s.begun.LockTimeout = v.Backend, v.RetryTimeout, v.LockTimeout
 	s.begun.Role = s.user
 	s.txn.SetRole(s.user)
 	s.txn.SetSettings(v.Backend)

@@ -68,7 +68,11 @@ func (g *GID) Cover(f *Footprint) {
 
 func (g *GID) footprint() Footprint {
 	f := Footprint{anyAdvisory: true}
-	f.Add(Touch{filter: &g.Keys, Writes: g.Tables, Locks: g.Tables, Refers: g.Tables, Exclusive: true})
+	writes := g.Tables
+	if !g.ChangesSchema {
+		writes &^= shardwire.Catalogs
+	}
+	f.Add(Touch{filter: &g.Keys, Writes: writes, Locks: g.Tables, Refers: g.Tables, Exclusive: true})
 	return f
 }
 

@@ -79,7 +79,7 @@ type part struct {
 	code, rereads bool
 	// hidden, unless nil, is the Access of a statement whose locks only PostgreSQL can tell.
 	hidden *shardwire.Access
-	// meetsLocks acts on a lock without waiting for it.
+	// meetsLocks may act on a lock without waiting for it, or name a table that DDL has just made.
 	meetsLocks bool
 }
 
@@ -92,7 +92,7 @@ func (l *Ledger) Look(s *Sight, statements []shardwire.Statement) {
 		st := &statements[i]
 		s.parts = append(s.parts, part{
 			Touch: TouchOf(st), blind: st.Blind(), pins: st.Pins(), code: st.Effect == shardwire.RunsCode, rereads: st.Rereads(),
-			meetsLocks: st.Changes() && st.Access.Skips || st.HidesLocks(),
+			meetsLocks: st.Changes() && (st.Access.Skips || st.Access.Exclusive) || st.HidesLocks(),
 		})
 		if st.HidesLocks() {
 			s.parts[i].hidden = &st.Access

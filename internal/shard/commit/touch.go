@@ -23,8 +23,8 @@ type Touch struct {
 	filter *KeyFilter
 }
 
-// Everything reads and writes all that a shard has.
-var Everything = Touch{Keys: allKeys, Reads: shardwire.AllTables, Writes: shardwire.AllTables}
+// Everything reads all that a shard has, and writes all but its catalogs.
+var Everything = Touch{Keys: allKeys, Reads: shardwire.AllTables, Writes: shardwire.AllTables &^ shardwire.Catalogs}
 
 // TouchOf returns what s may touch. The locks of a statement that is not Proved are left to Locks.
 func TouchOf(s *shardwire.Statement) Touch {
@@ -151,11 +151,26 @@ func (f *Footprint) LocksTables() bool {
 	return slices.ContainsFunc(f.touches, func(t Touch) bool { return t.Exclusive })
 }
 
-// Widened returns f for a transaction that may have changed anything.
-func (f *Footprint) Widened() Footprint {
+// Altering returns f for a transaction that has changed the schema. If one of its statements was not Proved, that may be any change.
+func (f *Footprint) Altering() Footprint {
 	wide := Footprint{advisory: f.advisory}
-	wide.Add(Touch{Keys: allKeys, Writes: shardwire.AllTables, Locks: f.locks, Exclusive: f.HoldsLocks()})
+	if f.writes&Everything.Writes == Everything.Writes {
+		wide.Add(Touch{Keys: allKeys, Writes: shardwire.AllTables, Locks: f.locks, Exclusive: f.HoldsLocks()})
+		return wide
+	}
+	for _, t := range f.touches {
+		wide.Add(t)
+	}
+	// A statement that names a table which its gateway does not know reads Table(0).
+	wide.Add(Touch{Keys: allKeys, Writes: shardwire.Catalogs | shardwire.Table(0)})
 	return wide
+}
+
+// Concerns reports whether f, which Altering gave, may have changed what a statement's plan rests on.
+func (f *Footprint) Concerns(s shardwire.Statement) bool {
+	a := &s.Access
+	unknown := !a.Proved || !a.NoCode || a.Exclusive || s.Options&shardwire.Describe != 0 || f.writes == shardwire.AllTables
+	return unknown || f.writes&(a.Reads|a.Writes|a.Locks|a.Refers) != 0
 }
 
 // WithoutWrites returns f for a transaction that turned out to write nothing.
@@ -216,7 +231,8 @@ func (f *Footprint) heldAdvisory(locks []uint64) bool {
 // MayBlock reports whether a statement that touches t may have to wait for f's locks.
 func (f *Footprint) MayBlock(t *Touch) bool {
 	unknown := t.Reads == shardwire.AllTables
-	return f.Changes(t, t.targets()|t.Refers) || f.heldLockOf(t) || f.locks&t.Refers != 0 || unknown && f.HoldsLocks()
+	// Its plain reads have locked their tables too, and are in no footprint.
+	return t.Exclusive || f.Changes(t, t.targets()|t.Refers) || f.heldLockOf(t) || f.locks&t.Refers != 0 || unknown && f.HoldsLocks()
 }
 
 func (f *Footprint) movesFrom(t *Touch) bool {

@@ -59,6 +59,9 @@ type Core struct {
 	split       splitting
 
 	schema uint64
+	// changes are the latest commits that changed it, and remembered the version before the first of them.
+	changes    []schemaChange
+	remembered uint64
 	// changing counts the open branches that change the schema, and landing those whose commit may be visible already.
 	changing, landing int
 	// excluding counts the branches that may have locked a table against readers.
@@ -68,7 +71,7 @@ type Core struct {
 // New returns the Core of a term that starts with the given ledger.
 func New(config Config, ledger *commit.Ledger) *Core {
 	return &Core{
-		Ledger: ledger, config: config, schema: config.Schema, shares: newShares(config.Backends), split: splitting{Layout: config.Layout},
+		Ledger: ledger, config: config, schema: config.Schema, remembered: config.Schema, shares: newShares(config.Backends), split: splitting{Layout: config.Layout},
 		turns: map[shardwire.Row]turn{}, committing: map[*commit.Entry]*Branch{},
 	}
 }
@@ -238,13 +241,3 @@ func (c *Core) emit(kind EffectKind, b *Branch) {
 }
 
 func (c *Core) endTerm(cause error) { *c.out = append(*c.out, Effect{Kind: EndTerm, Cause: cause}) }
-
-// version returns the schema version, or zero while a commit that changes it is landing.
-func (c *Core) version() uint64 {
-	if c.landing > 0 {
-		return 0
-	}
-	return c.schema
-}
-
-func (c *Core) plannedFor(r *shardwire.Request) bool { return r.Schema == 0 || r.Schema == c.version() }

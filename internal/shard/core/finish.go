@@ -50,7 +50,7 @@ func (c *Core) addPrepare(b *Branch, job *Job) {
 func (b *Branch) work() commit.Work {
 	work := b.txn.work
 	if work.ChangesSchema {
-		work.Footprint = work.Widened()
+		work.Footprint = work.Altering()
 	}
 	return work
 }
@@ -147,7 +147,7 @@ func (c *Core) land(b *Branch) bool {
 		return false
 	}
 	if e.ChangesSchema {
-		c.landing++
+		c.beginChange(e)
 	}
 	// The commit is in the ledger's log, so the next in line can look at it while it lands.
 	c.leaveTurns(b)
@@ -172,8 +172,7 @@ func (c *Core) landed(b *Branch) {
 		return
 	}
 	if e.ChangesSchema {
-		c.landing--
-		c.schema = max(c.schema, result.Schema)
+		c.endChange(e, result.Schema)
 	}
 	if result.Ended {
 		c.Ledger.Land(e, result.Mark, result.LSN)

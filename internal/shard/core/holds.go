@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"math/bits"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/shard/commit"
@@ -125,7 +126,13 @@ func (c *Core) awaitOrder(b *Branch, g *commit.Gate) {
 // bound notes that the gated statement has its plan. A query has its snapshot by then, and a write takes it next.
 func (c *Core) bound(b *Branch) {
 	b.bound = true
-	if s := &b.Job.Statements[b.Job.Watched]; !s.Rereads() && commit.TouchOf(s).Writes == 0 {
+	s := &b.Job.Statements[b.Job.Watched]
+	writes := commit.TouchOf(s).Writes
+	// It holds its tables' locks, so later DDL cannot affect it. Only code and cascades go on to other tables.
+	if !s.Rereads() && bits.OnesCount64(uint64(writes)) <= 1 && c.plannedFor(b.Request) {
+		b.checked = max(b.checked, b.Job.Watched+1)
+	}
+	if !s.Rereads() && writes == 0 {
 		c.openSightGate(b)
 	}
 }

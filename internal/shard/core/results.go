@@ -152,7 +152,7 @@ func (c *Core) judge(b *Branch) (f *Failure, again bool) {
 	if b.checked < result.Outputs && r.View.Mode != shardwire.Bare && !c.plannedFor(r) {
 		return schemaChanged(), false
 	}
-	b.checked = result.Outputs
+	b.checked = max(b.checked, result.Outputs)
 	if f := result.Failure; f != nil {
 		result.Raised = f.Err.Code != sqlerr.CodeCanceled && f.Err.Code != codeLockNotAvailable
 	}

@@ -108,6 +108,8 @@ func (c *Core) meetsStrays(r *shardwire.Request) bool {
 		s := &r.Statements[i]
 		switch a := &s.Access; {
 		case s.Options&shardwire.Describe != 0 || a.Sifted:
+		case a.Exclusive && a.Blind:
+			return true
 		case a.Blind && (a.Proved || a.Row != 0): // the latter only takes an advisory lock
 		case !a.Proved:
 			return true

@@ -238,8 +238,6 @@ func (c *Core) runStatements(b *Branch) bool {
 	switch {
 	case job.Begin == BeginBare || job.Begin == BeginShared || r.Flags.Has(shardwire.Postponed):
 		job.WantsLocks, job.WantsXid = false, false
-	case t.postponed:
-		job.WantsLocks = true // asking sooner would have taken the snapshot
 	case b.end < len(r.Statements) || r.Then == shardwire.Keep:
 	case r.Then == shardwire.Release:
 		if !t.changed {

@@ -253,7 +253,7 @@ func (a *Attempt) TakeBack(r *Run, step int) bool {
 		return false
 	}
 	for _, c := range r.wave.calls {
-		ran := c.request.Then != shardwire.Release && c.failure != shardwire.StaleSchema
+		ran := c.request.Then != shardwire.Release && c.failure != shardwire.StaleSchema && (c.changes || c.Commits())
 		if ran && (c.Last >= step || c.request.Flags.Has(shardwire.Whole)) {
 			return false
 		}

@@ -350,7 +350,7 @@ func (s *Stream) noteEffects(c *Call, done *shardwire.Done) {
 		}
 		s.holds = true
 		s.private |= statement.Access.Writes | statement.Access.Locks
-		if !statement.Access.Proved || !statement.Access.Traceless {
+		if !statement.Access.Proved || !statement.Access.Traceless || statement.Access.Exclusive {
 			s.private = shardwire.AllTables
 		}
 	}

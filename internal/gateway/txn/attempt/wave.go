@@ -212,6 +212,9 @@ func (a *Attempt) sendWave() {
 	r, w := a.run, &a.run.wave
 	a.goTo(running)
 	flags := r.Flags&(shardwire.Bulk|shardwire.Large) | a.waitFlags(r)
+	if len(w.calls) > 1 || r.More || r.Statements[w.from].Joined {
+		flags |= shardwire.Joint
+	}
 	for _, c := range w.calls {
 		req := &c.request
 		req.Schema, req.Shards, req.Times, req.Flags = r.Schema, r.Shards, r.Times, flags|a.importFlag(c)

@@ -27,11 +27,10 @@ func (w *worker) post() []step {
 
 func noRows(record *history.Statement, _ client.Result) { record.Write, record.Expected = true, 0 }
 
-// migration puts a statement before or after some DDL. One that comes first fixes the snapshot too early, and
-// a pipeline would then be retried for seconds, while other changes of the schema wait. So that is sent in steps.
+// migration puts a statement before or after some DDL.
 func (w *worker) migration(t *history.Txn, other step, ddl ...step) []step {
 	if w.rand.IntN(2) == 0 {
-		return w.explicit(t, false, append([]step{other}, ddl...))
+		return w.explicit(t, w.rand.IntN(2) == 0, append([]step{other}, ddl...))
 	}
 	return w.explicit(t, w.rand.IntN(2) == 0, append(ddl, other))
 }

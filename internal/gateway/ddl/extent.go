@@ -1,0 +1,106 @@
+package ddl
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+// A shard takes DDL to lock and change everything, so that all its statements wait while that commit is in doubt, and
+// all its writers count as earlier holders of the locks. DDL on ordinary tables says instead which tables it concerns.
+
+// onTables returns the Access of a statement that locks and changes whole tables, and needs no snapshot.
+func onTables(locks, writes shardwire.Tables) shardwire.Access {
+	return shardwire.Access{Proved: true, Blind: true, Exclusive: true, Keys: shardwire.Keys{All: true}, Locks: locks, Writes: writes}
+}
+
+// standsApart reports whether r is a table whose rows no statement reaches under another table's name.
+func standsApart(r *catalog.Relation) bool {
+	return r.Kind != catalog.View && r.Parent == 0 && !r.HasHeirs() && !r.Partitioned
+}
+
+// mayKeepToTables reports whether the statement is of a kind that changes nothing but tables, and calls no user's function.
+func (c *change) mayKeepToTables() bool {
+	drop := c.Tree.GetDropStmt()
+	switch c.Tree.Node.(type) {
+	case *pg.Node_AlterTableStmt, *pg.Node_IndexStmt, *pg.Node_CreateStmt, *pg.Node_TruncateStmt:
+	case *pg.Node_DropStmt:
+		if drop.RemoveType != pg.ObjectType_OBJECT_TABLE && drop.RemoveType != pg.ObjectType_OBJECT_INDEX || drop.Behavior == pg.DropBehavior_DROP_CASCADE {
+			return false
+		}
+	default:
+		return false
+	}
+	// Operators, casts and domains call functions that the text does not name.
+	if slices.ContainsFunc(c.before.UserFunctions(), func(f *catalog.Function) bool { return f.Implicit && f.Writes }) {
+		return false
+	}
+	return !tree.Any(c.Tree, func(n *pg.Node) bool {
+		if call := n.GetFuncCall(); call != nil {
+			schema, name := tree.Name(call.Funcname)
+			return slices.ContainsFunc(c.before.Functions(c.Path, schema, name), func(f *catalog.Function) bool { return !f.Builtin() || f.Holds })
+		}
+		return n.GetAlterTableCmd().GetBehavior() == pg.DropBehavior_DROP_CASCADE
+	})
+}
+
+// declareExtent follows a narrow statement, and tells the shards what it has locked and changed.
+func (c *change) declareExtent() error {
+	if !c.narrow {
+		return nil
+	}
+	declaration := sql("SELECT")
+	declaration.Access, c.narrow = c.extent()
+	return c.do(c.all(), declaration)
+}
+
+// extent returns the statement's Access, or one that proves nothing and false.
+func (c *change) extent() (shardwire.Access, bool) {
+	var locks, writes shardwire.Tables
+	var concerned []*catalog.Relation
+	for _, l := range c.took {
+		locks |= shardwire.Table(l.OID)
+		concerned = append(concerned, c.before.RelationByOID(l.OID))
+	}
+	if named := c.relation(c.Tree.GetAlterTableStmt().GetRelation()); named != nil {
+		concerned = append(concerned, named)
+	}
+	for _, r := range c.after.Relations() {
+		old := c.before.RelationByOID(r.OID)
+		if old == nil && slices.ContainsFunc(c.before.Relations(), func(other *catalog.Relation) bool { return other.Name == r.Name }) {
+			return shardwire.Access{}, false // it may hide that one on some search path
+		}
+		if old == nil || old.Fingerprint != r.Fingerprint {
+			concerned = append(concerned, r)
+		}
+	}
+	for _, r := range c.before.Relations() {
+		if c.after.RelationByOID(r.OID) == nil {
+			concerned = append(concerned, r)
+		}
+	}
+	for _, r := range concerned {
+		if !standsApart(r) || c.mayRunCode(r) {
+			return shardwire.Access{}, false
+		}
+		writes |= shardwire.Table(r.OID)
+	}
+	return onTables(locks, writes), true
+}
+
+// mayRunCode reports whether DDL on r may set off a function that changes anything.
+func (c *change) mayRunCode(r *catalog.Relation) bool {
+	writes := func(oid uint32) bool {
+		f := c.after.FunctionByOID(oid)
+		return f == nil || f.Writes
+	}
+	return slices.ContainsFunc(r.Computes, writes) ||
+		slices.ContainsFunc(r.Triggers, func(t catalog.Trigger) bool { return t.On&catalog.Truncate != 0 }) ||
+		slices.ContainsFunc(r.Columns, func(column catalog.Column) bool {
+			return column.Type >= catalog.FirstUserOID && column.Default != "" && c.after.Analyze(column.Default).Writes // a domain's
+		})
+}

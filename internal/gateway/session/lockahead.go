@@ -1,0 +1,64 @@
+package session
+
+import (
+	"slices"
+
+	"github.com/sluicedb/sluice/internal/gateway/ddl"
+	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// maxLocksAhead bounds the locks that a replay takes first. Any others are taken by the DDL itself.
+const maxLocksAhead = 256
+
+// locksAhead has the tables that a transaction's DDL has locked in its earlier attempts. A snapshot from before such a
+// lock lacks the commits of the writers that it waited for, on every attempt. So a replay begins with LOCK TABLE.
+type locksAhead struct {
+	tables []ddl.Lock
+	// refused says that the role may not lock one of them by itself.
+	refused bool
+}
+
+func (a *locksAhead) note(locks []ddl.Lock) {
+	for _, l := range locks {
+		if len(a.tables) < maxLocksAhead && !slices.Contains(a.tables, l) {
+			a.tables = append(a.tables, l)
+		}
+	}
+}
+
+// lockAhead comes before each statement, and takes those locks ahead of an attempt's first.
+func (s *session) lockAhead() error {
+	a := &s.replay.ahead
+	if a.tables == nil || a.refused || !s.inTxn || s.txn.Started() || s.begun.Level != txn.RepeatableRead {
+		return nil
+	}
+	for _, l := range a.tables {
+		err := s.lockTable(l.SQL(s.env.Catalog))
+		if err != nil && sqlerr.From(err).Code == "42501" {
+			a.refused = true
+			return txn.Restart("its tables could not be locked ahead of its snapshot")
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *session) lockTable(sql string) error {
+	if sql == "" {
+		return nil
+	}
+	p, err := s.server.plans.Plan(s.env.Catalog, s.path.schemas, sql)
+	if err != nil {
+		return err
+	}
+	_, err = s.server.ddl.Run(ddl.Statement{
+		Statement: shardwire.Statement{SQL: sql}, Tree: p.Statement.(*plan.DDL).Tree,
+		Txn: s.txn, Options: s.begun, Catalog: s.env.Catalog, Path: s.path.schemas,
+	})
+	return err
+}
