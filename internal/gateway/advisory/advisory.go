@@ -14,6 +14,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -62,37 +63,35 @@ type Keeper struct {
 // NewKeeper returns a Keeper.
 func NewKeeper(txns *txn.Manager) *Keeper { return &Keeper{txns: txns} }
 
-// Locks are one session's. They are not safe for concurrent use.
+// Locks are one session's.
 type Locks struct {
 	keeper *Keeper
+	// mu guards the rest against the timer, which ends lingering.
+	mu    sync.Mutex
+	timer *time.Timer
 	// txn is open while locks are held. It is nil if there are none, or they were lost.
 	txn  *txn.Txn
 	held Held
 }
 
-// Held counts how often a session has taken each of its locks. PostgreSQL has each once.
+// Held counts how often a session has taken each of its locks. PostgreSQL has each once. One that lingers counts zero.
 type Held map[Lock]int
 
 // Held returns a copy of the counts, which is never nil.
-func (l *Locks) Held() Held { return maps.Clone(l.held) }
-
-// Holds reports whether the session has every one of these locks.
-func (l *Locks) Holds(all Held) bool {
-	for lock := range all {
-		if l.held[lock] == 0 {
-			return false
-		}
-	}
-	return true
+func (l *Locks) Held() Held {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return maps.Clone(l.held)
 }
 
-// ReturnTo undoes the calls since Held gave earlier, if the session has had those locks throughout.
+// ReturnTo undoes the calls since Held gave earlier, once Keep has vouched for those locks.
 func (l *Locks) ReturnTo(earlier Held) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	for lock := range l.held {
-		if l.held[lock] = max(earlier[lock], 1); earlier[lock] == 0 {
-			l.Unlock(lock)
-		}
+		l.held[lock] = earlier[lock]
 	}
+	l.letGo()
 }
 
 // NewLocks returns a session's Locks, which it must end with UnlockAll.
@@ -101,13 +100,21 @@ func (k *Keeper) NewLocks() *Locks { return &Locks{keeper: k, held: Held{}} }
 // Lock takes a lock, and reports whether it got it. With wait, it tries until ctx ends or the LockTimeout has passed.
 // The options are the session's.
 func (l *Locks) Lock(ctx context.Context, o txn.Options, lock Lock, wait bool) (bool, error) {
-	if err := l.Confirm(); err != nil {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if err := l.confirm(); err != nil {
 		return false, err
 	}
-	if l.held[lock] == 0 && len(l.held) == maxLocks {
+	if _, has := l.held[lock]; has && l.txn != nil {
+		l.held[lock]++
+		l.linger()
+		return true, nil
+	}
+	l.letGo() // the holder of this one may be waiting for them
+	if len(l.held) == maxLocks {
 		return false, sqlerr.New(sqlerr.CodeLimit, "a session may hold at most %d advisory locks", maxLocks)
 	}
-	for began, pause := time.Now(), firstPause; l.held[lock] == 0; pause = min(2*pause, maxPause) {
+	for began, pause := time.Now(), firstPause; ; pause = min(2*pause, maxPause) {
 		got, err := l.try(o, lock)
 		switch {
 		case got || !wait || err != nil:
@@ -121,8 +128,6 @@ func (l *Locks) Lock(ctx context.Context, o txn.Options, lock Lock, wait bool) (
 			return false, context.Cause(ctx)
 		}
 	}
-	l.held[lock]++
-	return true, nil
 }
 
 func (l *Locks) try(o txn.Options, lock Lock) (got bool, err error) {
@@ -145,17 +150,24 @@ func (l *Locks) try(o txn.Options, lock Lock) (got bool, err error) {
 	return false, err
 }
 
-// Unlock undoes one Lock, and reports whether the session still had the lock.
-func (l *Locks) Unlock(lock Lock) bool {
+// Unlock undoes one Lock, and reports whether the session still had the lock. With linger, others get it only at LetGo.
+func (l *Locks) Unlock(lock Lock, linger bool) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	if l.held[lock] == 0 {
 		return false
 	}
-	if l.held[lock] > 1 {
-		l.held[lock]--
-		return l.Confirm() == nil
+	if l.held[lock] == 1 && !linger {
+		return l.release(lock)
 	}
-	had := l.txn != nil
-	if had {
+	had := l.confirm() == nil
+	l.held[lock]--
+	l.linger()
+	return had
+}
+
+func (l *Locks) release(lock Lock) (had bool) {
+	if l.txn != nil {
 		_, err := l.ask(lock.call("pg_advisory_unlock"))
 		had = err == nil
 	}
@@ -165,9 +177,18 @@ func (l *Locks) Unlock(lock Lock) bool {
 	return had
 }
 
-// UnlockAll releases every lock, and returns once others can take them. l may be nil, here and in Confirm.
-func (l *Locks) UnlockAll() {
+// UnlockAll releases every lock and, without linger, returns once others can take them. l may be nil, here and in Confirm.
+func (l *Locks) UnlockAll(linger bool) {
 	if l == nil {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if linger {
+		for lock := range l.held {
+			l.held[lock] = 0
+		}
+		l.linger()
 		return
 	}
 	if l.txn != nil {
@@ -179,14 +200,26 @@ func (l *Locks) UnlockAll() {
 
 // Confirm asks shard 0 whether the session's locks, if it has any, still stand.
 func (l *Locks) Confirm() error {
-	if l == nil || len(l.held) == 0 {
+	if l == nil {
 		return nil
 	}
-	if l.txn == nil {
-		return errLost
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.confirm()
+}
+
+func (l *Locks) confirm() error {
+	for _, count := range l.held {
+		if count == 0 {
+			continue
+		}
+		if l.txn == nil {
+			return errLost
+		}
+		_, err := l.ask("SELECT")
+		return err
 	}
-	_, err := l.ask("SELECT")
-	return err
+	return nil
 }
 
 func (l *Locks) open(o txn.Options) {

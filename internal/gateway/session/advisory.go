@@ -27,6 +27,7 @@ type lockHistory struct {
 // lock takes a lock. The transaction then sees all that its earlier holders committed.
 func (s *session) lock(lock advisory.Lock, wait bool) (bool, error) {
 	s.noteLocks()
+	s.keepLocks() // or one of them could lapse, and be taken anew unnoticed
 	v := s.settings.Current
 	options := txn.Options{ID: s.id, Role: s.user, Settings: v.Backend, RetryTimeout: v.RetryTimeout, LockTimeout: v.LockTimeout}
 	got, err := s.locks.Lock(s.env.Context, options, lock, wait)
@@ -37,23 +38,35 @@ func (s *session) lock(lock advisory.Lock, wait bool) (bool, error) {
 }
 
 // unlock runs a call that releases locks, and returns its result.
-func (s *session) unlock(call func() bool) bool {
+func (s *session) unlock(call func(linger bool) bool) bool {
 	h := &s.replay.locks
 	if h.repeated < len(h.released) {
 		h.repeated++
 		return h.released[h.repeated-1]
 	}
-	if h.before == nil && !s.started() && s.replay.keeping && s.replay.input.Complete() {
-		had := call()
+	replayable := s.replay.keeping && s.replay.input.Complete()
+	if h.before == nil && !s.started() && replayable {
+		had := call(false)
 		h.released, h.repeated = append(h.released, had), h.repeated+1
 		return had
 	}
 	s.noteLocks()
-	had := call()
-	if !s.locks.Holds(h.before) {
-		s.replay.input.Bar() // what ran under that lock cannot run under it again
+	return call(replayable && !s.out.Exposed() && len(h.before) > 0)
+}
+
+// keepLocks rules out a replay if others may have had a lock that the attempt began with,
+// since what ran under it cannot run under it again. Otherwise those that linger stay for now.
+func (s *session) keepLocks() {
+	if before := s.replay.locks.before; before != nil && !s.locks.Keep(before) {
+		s.replay.input.Bar()
 	}
-	return had
+}
+
+// letLocksGo comes when the locks that the session has released can be of no use to a replay.
+func (s *session) letLocksGo() {
+	if s.replay.locks.before != nil {
+		s.locks.LetGo()
+	}
 }
 
 func (s *session) noteLocks() {
@@ -73,8 +86,8 @@ func (s *session) rewindLocks() {
 
 func (s *session) unlockAll() {
 	s.needLocks()
-	s.unlock(func() bool {
-		s.locks.UnlockAll()
+	s.unlock(func(linger bool) bool {
+		s.locks.UnlockAll(linger)
 		return true
 	})
 }
@@ -136,7 +149,7 @@ func (s *session) advisoryLock(p *portal, a *plan.AdvisoryLock) (any, error) {
 	if !a.Unlock {
 		return s.lock(lock, !a.Try)
 	}
-	if s.unlock(func() bool { return s.locks.Unlock(lock) }) {
+	if s.unlock(func(linger bool) bool { return s.locks.Unlock(lock, linger) }) {
 		return true, nil
 	}
 	mode := "ExclusiveLock"

@@ -210,7 +210,7 @@ func (s *session) shutDown(cause error) {
 		_ = p.rows.close()
 	}
 	s.txn.Close()
-	s.locks.UnlockAll()
+	s.locks.UnlockAll(false)
 	s.portals = nil
 	s.freeStores()
 	s.replay.input.Reset()

@@ -71,6 +71,7 @@ func (s *session) checkpoint() {
 
 // forgetCheckpoint frees what only a replay would have needed.
 func (s *session) forgetCheckpoint() {
+	s.letLocksGo()
 	r := &s.replay
 	if r.behind() {
 		r.input.Discard(r.next)

@@ -220,6 +220,7 @@ func (s *session) recover(cause error) error {
 	case errors.Is(cause, boundary.ErrDiverged):
 		cause = s.abandonReplay()
 	case s.inTxn:
+		s.keepLocks()
 		if cause = s.txn.Retry(cause); cause == nil {
 			return s.restore()
 		}
@@ -305,6 +306,7 @@ func (s *session) pause(ready bool) error {
 
 // flush ends a batch as far as the retry boundary is concerned. The queue must be empty.
 func (s *session) flush() error {
+	s.letLocksGo()
 	err := s.emit()
 	if err == nil {
 		err = s.out.Flush()
