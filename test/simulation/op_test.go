@@ -148,6 +148,12 @@ type trip struct {
 
 func (t *trip) ops() []*op { return slices.Concat(t.batches...) }
 
+// silent reports whether t has only a NOTIFY, which has no result.
+func (t *trip) silent() bool {
+	ops := t.ops()
+	return len(ops) == 1 && ops[0].row.table == notifications && ops[0].verb == insert
+}
+
 // plan returns batch i from one of its statements on.
 func (t *trip) plan(i, from int, schema uint64) attempt.Batch {
 	ops := t.batches[i][from:]

@@ -31,6 +31,8 @@ var plantedBugs = []struct {
 }{
 	{"a branch that only holds locks stays out of the commit", lockRule,
 		edit{coreDir + "branch.go", "|| t.work.HoldsLocks() ||", "||"}},
+	{"a replay begins after a statement that had no result", atomicity,
+		edit{attemptDir + "attempt.go", "Undoes() bool { return a.started }", "Undoes() bool { return false }"}},
 	{"a commit is acknowledged before it is durable", durability,
 		edit{coreDir + "outbox.go", "case o.needs > c.durable:", "case o.needs > c.durable && b.entry == nil:"}},
 	{"a read leaves before what it saw is durable", revelation,
@@ -99,6 +101,10 @@ var plantedBugs = []struct {
 		edit{coreDir + "holds.go", "if seen.Blocked && !b.Request.Flags.Has(shardwire.KeepsHold) {", "if false {"}},
 	{"probes are not passed on", progress,
 		edit{attemptDir + "probe.go", "other.port.Send(p)", ""}},
+	{"a commit in an epoch is answered before it is flushed", durability,
+		edit{coreDir + "finish.go", "c.Counts.Commits++", "if b.Job.Unflushed { c.want(result.LSN); result.LSN = 0 }"}},
+	{"a prepare waits for an epoch that nobody has planned", progress,
+		edit{coreDir + "epochs.go", "c.planEpoch(c.epochs.length)", ""}},
 	{"nobody asks the standby for the WAL of a quiet epoch", progress,
 		edit{coreDir + "epochs.go", "if e.flying == 0 || overdue {", "if overdue {"}},
 }

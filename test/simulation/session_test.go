@@ -26,12 +26,15 @@ type session struct {
 	answers  map[*attempt.Call][]*result
 	exposed  bool
 	canceled bool
+	// replayFrom is the trip with which another attempt begins.
+	replayFrom int
 }
 
 // transact runs a transaction, with its silent retries, and returns what the client is told.
 func (s *session) transact(txn *transaction) error {
 	begun := attempt.Options{ID: txn.id, Level: txn.level, PrefersReadCommitted: txn.prefersCommitted, Role: "app", LockTimeout: txn.lockTimeout}
 	s.exposed, s.canceled, s.answers = false, false, map[*attempt.Call][]*result{}
+	s.replayFrom = 0
 	s.core.Begin(&begun)
 	for {
 		s.options, s.try = begun, s.newTry(txn, s.core.ID())
@@ -63,13 +66,13 @@ func (s *session) transact(txn *transaction) error {
 }
 
 func (s *session) attempt(txn *transaction) error {
-	for i := range txn.trips {
+	for i := s.replayFrom; i < len(txn.trips); i++ {
 		trip := &txn.trips[i]
 		if err := s.makeTrip(trip); err != nil {
 			return s.abort(err)
 		}
 		if !trip.commits {
-			s.show()
+			s.endTrip(i)
 			s.mayOversleep()
 			s.sleep(s.about(s.shape.thinking))
 		}
@@ -97,6 +100,15 @@ func (s *session) fetch() error {
 	}
 	s.cursor = nil
 	return s.giveUp(r, s.read(r))
+}
+
+// endTrip sends the results, if there are any. If not, it moves the start of a replay past the trip where it may.
+func (s *session) endTrip(i int) {
+	if !s.try.trips[i].silent() {
+		s.show()
+	} else if !s.core.Undoes() {
+		s.replayFrom = i + 1
+	}
 }
 
 func (s *session) show() {

@@ -34,6 +34,9 @@ const lostTails = "--faults lag-both-and-kill --bulk-mb 0"
 // futureStates is a bug only on PostgreSQL 17 and later.
 const futureStates = "a rewind or a copy loses a prepared transaction"
 
+// unflushedCommits shows only in epochs, which an idle machine would not have.
+const unflushedCommits = "a commit in an epoch is answered before it is flushed"
+
 const lostReplies = "--shards 2 --faults lose-links --count 3 --bulk-mb 0"
 
 // The first is planted in every run of the tests, and the others with -long.
@@ -176,6 +179,10 @@ var plantedBugs = []plantedBug{{
 	"internal/shard/core/outbox.go", "o.since, o.needs = c.now, b.Result.LSN", "o.since, o.needs = c.now, 0; c.want(b.Result.LSN)",
 	"--shards 2 --count 3 " + lostTails, []history.Check{history.LostWrite},
 }, {
+	unflushedCommits,
+	"internal/shard/core/finish.go", "c.Counts.Commits++", "if c.Counts.Commits++; b.Job.Unflushed { c.want(result.LSN); result.LSN = 0 }",
+	"--shards 2 --count 3 " + lostTails, []history.Check{history.LostWrite},
+}, {
 	"a read shows a commit before it is durable",
 	"internal/shard/commit/recheck.go", "lsn = max(lsn, e.lsn)", "if e.ChangesSchema { lsn = max(lsn, e.lsn) }",
 	"--shards 2 --count 3 " + lostTails, []history.Check{history.DirtyRead},
@@ -185,7 +192,7 @@ var plantedBugs = []plantedBug{{
 	"--shards 2 --faults in-doubt --count 6 --bulk-mb 0", []history.Check{history.LostWrite},
 }, {
 	"a silent retry leaves out a NOTIFY",
-	"internal/gateway/session/replay.go", "case s.started():", "case s.started() && s.out.Exposed():",
+	"internal/gateway/txn/attempt/attempt.go", "Undoes() bool { return a.started }", "Undoes() bool { return false }",
 	threeShards, []history.Check{history.Notifications},
 }, {
 	"notifications come in the order of their sessions",
@@ -199,23 +206,29 @@ var plantedBugs = []plantedBug{{
 
 // overlay returns a file with which the go command sees the bug, without touching the checkout.
 func (b plantedBug) overlay(t *testing.T) string {
-	root, err := filepath.Abs("../..")
-	if err != nil {
-		t.Fatal(err)
+	dir := t.TempDir()
+	replaced := map[string]string{}
+	b.plant(t, dir, replaced)
+	if b.name == unflushedCommits {
+		plantedBug{file: "internal/shard/primary/pace.go", old: "min(max(share, 0), 1)", new: "min(max(share, 1), 1)"}.plant(t, dir, replaced)
 	}
-	source, err := os.ReadFile(filepath.Join(root, b.file))
+	overlay := filepath.Join(dir, "overlay.json")
+	mapping, _ := json.Marshal(map[string]any{"Replace": replaced})
+	// PostgreSQL may be started through the program, as another user.
+	testcluster.Check(t, errors.Join(os.Chmod(dir, 0o755), os.Chmod(filepath.Dir(dir), 0o755), os.WriteFile(overlay, mapping, 0o644)))
+	return overlay
+}
+
+// plant writes the changed file into dir, and notes which one it replaces.
+func (b plantedBug) plant(t *testing.T, dir string, replaced map[string]string) {
+	path, err := filepath.Abs("../../" + b.file)
+	testcluster.Check(t, err)
+	source, err := os.ReadFile(path)
 	if err != nil || strings.Count(string(source), b.old) != 1 {
 		t.Fatalf("%s no longer has %q just once, so plant this bug anew (%v)", b.file, b.old, err)
 	}
-	dir := t.TempDir()
-	changed, overlay := filepath.Join(dir, "changed.go"), filepath.Join(dir, "overlay.json")
-	mapping, _ := json.Marshal(map[string]any{"Replace": map[string]string{filepath.Join(root, b.file): changed}})
-	// PostgreSQL may be started through the program, as another user.
-	if err := errors.Join(os.Chmod(dir, 0o755), os.Chmod(filepath.Dir(dir), 0o755), os.WriteFile(overlay, mapping, 0o644),
-		os.WriteFile(changed, []byte(strings.Replace(string(source), b.old, b.new, 1)), 0o644)); err != nil {
-		t.Fatal(err)
-	}
-	return overlay
+	replaced[path] = filepath.Join(dir, filepath.Base(path))
+	testcluster.Check(t, os.WriteFile(replaced[path], []byte(strings.Replace(string(source), b.old, b.new, 1)), 0o644))
 }
 
 func (b plantedBug) goBuild(t *testing.T, overlay string, args ...string) {

@@ -57,7 +57,7 @@ func (s *session) checkpoint() {
 	case s.tx.failed || s.tx.open && s.out.Exposed():
 		s.forgetCheckpoint()
 		return
-	case s.started():
+	case s.inTxn && s.txn.Undoes():
 		return
 	}
 	s.forgetCheckpoint()

@@ -99,6 +99,9 @@ func (t *Txn) Begin(o Options) {
 // Attempt returns the id of the current or last attempt.
 func (t *Txn) Attempt() txid.Attempt { return t.core.ID() }
 
+// Undoes reports whether a retry would undo anything that has been sent.
+func (t *Txn) Undoes() bool { return t.core.Undoes() }
+
 // Started reports whether a statement has been sent, after which the level cannot change.
 func (t *Txn) Started() bool { return t.core.Started() }
 

@@ -197,6 +197,9 @@ func (a *Attempt) ID() txid.Attempt { return a.id }
 // Doomed, it changes only in the caller's own operations, never with an event.
 func (a *Attempt) Started() bool { return a.started }
 
+// Undoes reports whether another attempt would undo anything that has been sent, with or without a result. A replay may then not begin after it.
+func (a *Attempt) Undoes() bool { return a.started }
+
 // Level returns the level that a Started attempt runs at, which is never Autocommit.
 func (a *Attempt) Level() Level { return a.level }
 
