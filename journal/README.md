@@ -53,6 +53,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [many-machines](many-machines.md) | What showed only on separate machines? |
 | | [observing](observing.md) | How is every statement timed at almost no cost? |
 | Checking | [checker](checker.md) | How is a recorded history judged? |
+| | [excuses](excuses.md) | How were lost locks and the queries inside functions made right, without slowing keyed statements? |
 | | [simulation](simulation.md) | What does a simulation of the real state machines find? |
 | | [second-look](second-look.md) | What did a fresh check of the SQL layer find? |
 | | [conversions](conversions.md) | How do `now` and object ids stay right where no statement shows their type? |

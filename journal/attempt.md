@@ -32,11 +32,11 @@ I thought that this could also replace the special case for a leading `LOCK TABL
 
 | assumption | how it failed | now |
 | --- | --- | --- |
-| A row that the attempt has locked cannot change | Its shard failed over. Another transaction changed that row and a second one, and the client saw half of it before its 40001. `sluice verify` met that about once in 40,000 transactions. | Before a later state is shown, each other branch must have been heard from within 100 ms, or is asked. Asking always would double an interactive checkout's messages. Under load the links' other traffic answers for free. |
+| A row that the attempt has locked cannot change | Its shard failed over. Another transaction changed that row and a second one, and the client saw half of it before its 40001. `sluice verify` met that about once in 40,000 transactions. | Before a later commit is shown, each other branch [is asked](excuses.md#lost-locks). Asking always would double an interactive checkout's messages. |
 | A fused pipeline's rows can be read as they come | A lookup fenced it, its participant rolled back, and the home's statements saw what followed. | They are withheld until the commit, and any error is met again by an attempt that does not fuse. |
 | An error cannot harm the results before it | PostgreSQL frees a branch's rows at its error, while an earlier statement of the batch may still be waiting on another shard. | A failed branch stops any move, and a batch that locks rows on several shards takes its snapshot unless it is fused. |
 | A missed row only costs a retry | After a leading advisory lock every retry was late too, and missed again. The simulation found it. | Such a statement is fused only while a retry can change course. |
-| A retry helps a migration that began with a write | Its branches had imported before the DDL's lock was granted, on every attempt. | The retry of a transaction that changed the schema imports nothing. |
+| A retry helps a migration that began with a write | Its branches had imported before the DDL's lock was granted, on every attempt. | The retry of a transaction that changed the schema imports nothing, and [locks its tables first](ddl-locks.md#a-migration-that-reads-first). |
 
 ## What each shortcut gains
 

@@ -13,7 +13,34 @@ In PostgreSQL a transaction that has a table may use it again while `ALTER TABLE
 | Poll until the holders are gone | The deadlock detector and `lock_timeout` do not see that wait. |
 | **Read the locks that shard 0 took** | Chosen. Its work is done twice if another shard is busy. |
 
-Shard 0 runs the statement in a savepoint. The other shards get 50 ms for the same locks. If one fails, all roll back, and the DDL queues on that shard alone, in an ordinary wait. Those who queue behind it there may hold the table elsewhere, so steady traffic could keep it out for ever: after three rounds it holds on, as it used to. `LOCK TABLE` does not do this yet.
+Shard 0 runs the statement in a savepoint. The other shards get 50 ms for the same locks. If one fails, all roll back, and the DDL queues on that shard alone, in an ordinary wait. Those who queue behind it there may hold the table elsewhere, so steady traffic could keep it out for ever: after three rounds it holds on, as it used to. `LOCK TABLE` does the same, but with `SET LOCAL lock_timeout` and a savepoint of the gateway's, since a function call would take the snapshot that must follow the lock.
+
+## A migration that reads first
+
+`SELECT ...; ALTER TABLE t ...; UPDATE t ...` in one batch took its snapshot, waited for the writers of `t`, and then had to see their commits. The snapshot could not move, since the first read was of a busy table too. Every attempt went that way, about 70 in 10 s.
+
+| Option | Against |
+| --- | --- |
+| Hold commits back from the snapshot until the lock | The lock's holders are among them. |
+| Also lock what the first statements read | It stops writers that PostgreSQL would not stop, and needs rights. |
+| **The retry begins with `LOCK TABLE` on what the DDL locked last time** | Chosen. One retry was enough in every run of the test. |
+
+The schema lock also has a turn now, so a retry queues behind other DDL before its snapshot.
+
+That did nothing for a `DO` block, which I had not expected. Its body counted as reading everything, so any commit on shard 0 failed it, before its locks were even known. A block that uses no rows now needs no snapshot. One that does use rows can still starve.
+
+## Which tables DDL concerns
+
+To a shard, DDL and `LOCK TABLE` wrote everything. In doubt they stopped the shard. And a statement across shards restarted whenever it met the old version on one shard and the new on another: 2 to 11% of them, beside a loop of DDL on another table.
+
+A shard cannot work the tables out from its own locks, since its OIDs are not shard 0's, and `GRANT` or `CREATE FUNCTION` change what statements do without locking any table. So the gateway declares them, from shard 0's new locks and the difference of the catalogs. It does so only for five kinds of statement, on tables without partitions or heirs, where no user's function can write and no new name can hide an old one.
+
+Declaring alone made the restarts more common, because statements no longer waited for the DDL's commit to land everywhere. So the parts of a statement now pass over versions that changed only other tables. Then none restarted. Two other ways were weighed:
+
+| Option | Against |
+| --- | --- |
+| A savepoint around every write across shards at `READ COMMITTED` | It covers all DDL, but costs a subtransaction for each statement, and PostgreSQL slows down past 64. |
+| Have the shards that ran undo their part | They have a savepoint only if the DDL had reached them, and only for the last step. |
 
 ## The schema lock
 

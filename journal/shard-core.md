@@ -41,7 +41,7 @@ PostgreSQL makes commits visible in an order a little different from their times
 
 The same gate serves a late snapshot's reads and a statement across shards. The gateway's `Hold` used to be what made such a statement right, so it could not be given up without failing the statement. Now it only makes success likely, and lapses after a second.
 
-A gap is left: at `READ COMMITTED`, the second and later statements *inside* a volatile function take their snapshots with the gate open. They see the shard as PostgreSQL shows it.
+At first the second and later statements *inside* a volatile function took their snapshots with the gate open. It now [stays ajar](excuses.md#queries-inside-a-function).
 
 ## Waits
 

@@ -23,6 +23,7 @@ No schedule lost or split a commit, or got a wrong lookup. The faults were all i
 | **A lone client got 40001, after 10 s of retries,** for an advisory lock, an `UPDATE` of a missing row and `COMMIT` in one trip. The lock postpones the snapshot on every attempt, and a commit that travels with a miss is refused. | 1 of 20,000 schedules, as a stall. That suggested the check that a lone client never restarts, which finds it within a few hundred seeds. | The commit travels with such a statement only if a retry would do otherwise. |
 | **`UPDATE 0` was shown beside rows of a later snapshot.** A shard did not report a miss if a later statement of the same Request failed, so the gateway moved the snapshot past it. | 8 of 30,000 | The miss is reported with the error. |
 | **Others' commits stood still for a second,** in three cycles through a hold: its own statement waited for a row of the commit held back, or for its change of the schema, or as a plain read for its prepared table lock. | 4 in two runs of 20,000 | The hold opens in the first two, and the blocker is known in the third. |
+| **A statement waited a second for a commit that its own hold kept back.** It might take any lock, so it waited for an acknowledged commit, which was later than its snapshot. | 1 of 20,000, once functions read more | The hold opens. |
 | A first Job that lost its transaction without an error was acknowledged, and half a transfer committed. | 22 of 20,000, but by a mistake in the model: the real driver always has an error. | The core now checks that too. |
 
 The first remedy for foreign keys ignored updates of one row by its key, to spare hot parents. But such an update can assign another unique key, so it waits for those too.
@@ -42,18 +43,15 @@ Deferred triggers looked like a hole in the lock rule, since they take their loc
 
 ## What it excuses
 
-These are known, and the checker lets each pass in one marked place or by a choice of workloads.
+These are known, and the checker lets each pass in one marked place or by a choice of workloads. It once excused three wrong answers as well, which [are now fixed](excuses.md).
 
-- A transaction that has lost its locks on a shard may still be shown a later state of the rows that it locked there. That takes a dead backend, or a link that the node gives up first. It never commits. Nor does the lock rule hold for a transaction that fails after losing locks.
-- At READ COMMITTED, a read inside a function sees commits in PostgreSQL's order. Two readers can see two unrelated commits in opposite orders.
 - For the lock rule, a statement that found no row holds nothing, and an insert takes nothing.
-- Rows of a function may leave before its locks are known. If they break the lock rule, the same trip ends in 40001.
 - A statement of several steps holds commits back. If it waits for a lock whose holder waits for such a commit, only the hold's limit of a second ends that.
 - A transaction that locks a table while it has a cursor open on it deadlocks with itself.
 
 With 4 backends a shard, some cycles through the wait for a backend took their full 5 s. Calm schedules have 64, so nothing checks that.
 
-It does not model elections (`internal/shard/election` has its own simulation), the retention of outcomes, `COPY`, credit, sequences, rows that move between shards, `SKIP LOCKED`, sessions' advisory locks, deferred constraints, or the lock that a foreign key takes. The session decides what a retry replays, so a notification is here only an insert that returns nothing. Faults in the drivers are left to `sluice verify`.
+It does not model elections (`internal/shard/election` has its own simulation), the retention of outcomes, `COPY`, credit, sequences, rows that move between shards, `SKIP LOCKED`, sessions' advisory locks, deferred constraints, or the lock that a foreign key takes. A notification is here an insert that has no result, and the attempt says whether a replay may begin after it. Faults in the drivers are left to `sluice verify`.
 
 ## Evidence
 
