@@ -79,6 +79,9 @@ const AllTables = ^Tables(0)
 // a partition or an inheriting table goes by the root of its tree.
 func Table(oid uint32) Tables { return 1 << (oid % 61) }
 
+// UnknownTables stands for those that the gateway's catalog lacks: system tables, temporary ones, and any that DDL has just made.
+const UnknownTables Tables = 1 << 62
+
 // MaxKeys is the most key hashes that Keys lists.
 const MaxKeys = 256
 

@@ -32,7 +32,7 @@ func (s *session) createOther(tables ...string) {
 		set := func(table string) shardwire.Tables {
 			return shardwire.Table(uint32(s.int("SELECT '" + table + "'::regclass::oid")))
 		}
-		taken := shardwire.Table(0)
+		var taken shardwire.Tables
 		for _, table := range tables {
 			taken |= set(table)
 		}

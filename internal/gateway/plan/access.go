@@ -176,7 +176,7 @@ func (a *analysis) access() (shardwire.Access, *Turn) {
 	access.Keys.All = a.roams() || !access.Proved
 	for _, table := range a.bound.Tables {
 		if table.Relation == nil { // a temporary table may have any default, and a system view any function
-			access.Reads |= shardwire.Table(0)
+			access.Reads |= shardwire.UnknownTables
 			access.Traceless = access.Traceless && !a.isTemporary(table.Table)
 			access.Proved = access.Proved && !a.isTemporary(table.Table)
 		}

@@ -161,8 +161,7 @@ func (f *Footprint) Altering() Footprint {
 	for _, t := range f.touches {
 		wide.Add(t)
 	}
-	// A statement that names a table which its gateway does not know reads Table(0).
-	wide.Add(Touch{Keys: allKeys, Writes: shardwire.Catalogs | shardwire.Table(0)})
+	wide.Add(Touch{Keys: allKeys, Writes: shardwire.Catalogs | shardwire.UnknownTables})
 	return wide
 }
 
