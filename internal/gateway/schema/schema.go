@@ -20,6 +20,7 @@ import (
 // Reader reads some shard's latest state as the node's superuser. *shards.Cluster is one.
 type Reader interface {
 	ReadAny(ctx context.Context, s shardwire.Statement) (shardwire.Rows, error)
+	Read(ctx context.Context, shard int, r shardwire.Request) (shardwire.Rows, uint64, error)
 }
 
 // Cache holds the newest catalog that the gateway has read. It is safe for concurrent use.
@@ -72,6 +73,16 @@ func (c *Cache) read(ctx context.Context) (*catalog.Catalog, error) {
 		SQL: catalog.ChangesSQL, Bind: pgwire.TextBind(strconv.FormatUint(known.Revision(), 10)), Access: shardwire.Access{}.OnlyCatalogs(),
 	}
 	messages, err := c.shards.ReadAny(ctx, query)
+	next, err := apply(known, messages, err)
+	if err != nil || next == known || next.Revision() > 1 {
+		return next, err
+	}
+	// Until the first DDL each shard describes itself, and one whose setup was repeated has other OIDs than shard 0.
+	messages, _, err = c.shards.Read(ctx, 0, shardwire.Request{Statements: []shardwire.Statement{query}})
+	return apply(known, messages, err)
+}
+
+func apply(known *catalog.Catalog, messages shardwire.Rows, err error) (*catalog.Catalog, error) {
 	if err != nil {
 		return nil, err
 	}
