@@ -35,7 +35,7 @@ To a shard, DDL and `LOCK TABLE` wrote everything. In doubt they stopped the sha
 
 A shard cannot work the tables out from its own locks, since its OIDs are not shard 0's, and `GRANT` or `CREATE FUNCTION` change what statements do without locking any table. So the gateway declares them, from shard 0's new locks and the difference of the catalogs. It does so only for five kinds of statement, on tables without partitions or heirs, where no user's function can write and no new name can hide an old one.
 
-Declaring alone made the restarts more common, because statements no longer waited for the DDL's commit to land everywhere. So the parts of a statement now pass over versions that changed only other tables. Then none restarted. Two other ways were weighed:
+Declaring alone made the restarts more common, because statements no longer waited for the DDL's commit to land everywhere. So the parts of a statement now pass over versions that changed only other tables. Then none restarted, except on a table whose OID fell on the bit that also stood for unknown tables. Those now have their own. Two other ways were weighed:
 
 | Option | Against |
 | --- | --- |

@@ -17,6 +17,8 @@ Whoever changes a row after its lock is lost commits above the clock that the sh
 
 The question goes to the backend itself, as an empty pipeline. It costs a round trip where a snapshot moves, and where a transaction writes on one shard and then takes its snapshot to read on another.
 
+In 20 s of the main job, at 0.003 of its size on 8 shards of an overloaded machine, 60,000 statements with 1,692 interactive checkouts asked it 58 times. Both the small size and the slow machine make rows collide more often.
+
 The same reading found that a transaction with only a lost advisory lock committed without an error, since it had nothing to commit. It now asks too.
 
 ## Queries inside a function
