@@ -148,8 +148,8 @@ var boundaryCases = map[string]func(*testing.T, *stage){
 	"after work under an older advisory lock, since released": func(_ *testing.T, s *stage) {
 		s.send("Q select pg_advisory_lock(7)", "Q "+first+"; select pg_advisory_unlock(7); "+contested)
 		s.conflict()
-		s.expect("T", "D ", "C SELECT 1", "Z I", "C UPDATE 8", "T", "D t", "C SELECT 1", restart, "Z I")
-		s.wantCounts(0, 1)
+		s.expect("T", "D ", "C SELECT 1", "Z I", "C UPDATE 8", "T", "D t", "C SELECT 1", "T", "D 101", "C UPDATE 1", "Z I")
+		s.wantCounts(1, 0)
 	},
 	"in a pipeline after an earlier commit": func(t *testing.T, s *stage) {
 		id := s.id
