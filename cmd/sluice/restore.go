@@ -47,6 +47,7 @@ a new secret and no archive of its own. The old cluster and its archive are not 
 			return err
 		}
 		o.Spec.ShardFlags, o.Spec.GatewayFlags = given(flags, forShards), given(flags, forGateways)
+		clearClientVariables()
 		slog.SetLogLoggerLevel(slog.LevelWarn) // an error says what went wrong in PostgreSQL
 		cluster, at, err := restore.Run(cmd.Context(), o)
 		if err != nil {

@@ -60,8 +60,10 @@ func (c archived) tryRestore(t *testing.T, to string, replicas int) (dir, output
 	t.Cleanup(release)
 	dir = t.TempDir()
 	t.Cleanup(func() { _ = exec.Command(c.Program, "down", "--dir", dir).Run() })
-	out, err := exec.Command(c.Program, "restore", "--archive", c.archive, "--to", to, "--dir", dir,
-		fmt.Sprint("--port=", port), fmt.Sprint("--replicas=", replicas), "--gateways=1", "--shared-buffers=32MB").CombinedOutput()
+	restore := exec.Command(c.Program, "restore", "--archive", c.archive, "--to", to, "--dir", dir,
+		fmt.Sprint("--port=", port), fmt.Sprint("--replicas=", replicas), "--gateways=1", "--shared-buffers=32MB")
+	restore.Env = append(os.Environ(), "PGCHANNELBINDING=require") // which is meant for psql
+	out, err := restore.CombinedOutput()
 	return dir, string(out), err
 }
 

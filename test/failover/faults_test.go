@@ -154,6 +154,7 @@ var outages = []struct {
 }{
 	{"node killed", (*scene).killPrimary},
 	{"postmaster killed", func(s *scene) { s.must(local.Signal(syscall.SIGKILL, s.primary.PostgresPID)) }},
+	{"postmaster told to stop", func(s *scene) { s.must(local.Signal(syscall.SIGTERM, s.primary.PostgresPID)) }},
 	{"node paused", func(s *scene) { s.must(cluster.Signal(s.primary.Name, syscall.SIGSTOP)) }},
 	{"PostgreSQL paused", func(s *scene) { s.signal(syscall.SIGSTOP, s.primary) }},
 	{"replication blocked", func(s *scene) { freezeReceivers(s.t, s.primary) }},

@@ -275,11 +275,7 @@ func (s *Server) writeExtents(redo wal.LSN, files map[string]extent) error {
 
 // saveAtCheckpoints runs until the process exits.
 func (s *Server) saveAtCheckpoints(p *process) {
-	ctx, cancel := context.WithCancel(context.Background())
-	go func() {
-		<-p.exited
-		cancel()
-	}()
+	ctx := p.lifetime()
 	for seen := -1; ; {
 		state, err := p.log.await(ctx, func(state progress) bool { return state.consistent && state.checkpoints > seen })
 		if err != nil {

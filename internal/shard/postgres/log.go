@@ -33,6 +33,7 @@ type progress struct {
 	readable   bool // takes connections as a standby
 	writable   bool
 	paused     bool // replay has stopped until a restart
+	closing    bool // it takes no connections, and waits for those that it has to end
 	// marks counts the node's own marks in the log, and waits the times since
 	// the last one that recovery ran out of WAL with no receiver running.
 	marks, waits int
@@ -171,6 +172,7 @@ func (p *progress) note(pid int, source, text string) {
 		}
 	case "postmaster":
 		p.readable = p.readable || has("ready to accept read-only connections")
+		p.closing = p.closing || has("received smart shutdown request")
 		p.writable = p.writable || has("ready to accept connections")
 	default:
 		if !strings.HasPrefix(text, "PANIC:") {

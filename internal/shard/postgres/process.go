@@ -124,6 +124,23 @@ func (p *process) attend() {
 	}
 }
 
+// lifetime returns a context that ends when the postmaster has gone.
+func (p *process) lifetime() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	go func() {
+		<-p.exited
+		cancel()
+	}()
+	return ctx
+}
+
+// hurryShutdown ends a postmaster that has got SIGTERM. It would wait for ever for the node's connections, and take no others.
+func (p *process) hurryShutdown() {
+	if _, err := p.log.await(p.lifetime(), func(state progress) bool { return state.closing }); err == nil {
+		_ = p.Signal(syscall.SIGQUIT)
+	}
+}
+
 func (p *process) alive() bool {
 	select {
 	case <-p.exited:

@@ -161,6 +161,7 @@ func (s *Server) start(ctx context.Context, settings map[string]string) (*proces
 		return nil, err
 	}
 	go s.saveAtCheckpoints(p)
+	go p.hurryShutdown()
 	return p, nil
 }
 
