@@ -282,3 +282,18 @@ func TestOldBackupsAreRemoved(t *testing.T) {
 	conn, _ = c.restore(t, stamp(oldest), 1)
 	conn.Want("1", "SELECT n FROM notes")
 }
+
+func TestAnArchiveThatIsOnlySlowLeavesNoGap(t *testing.T) {
+	store := startObjectStore(t)
+	c := store.archive(1, 1, "--max-wal-mb=32")
+	conn := c.Session(t, 0)
+	c.awaitPoint(t)
+	testcluster.Check(t, store.server.Process.Signal(syscall.SIGSTOP))
+	fill(conn)
+	testcluster.Dial(t, c.SocketDSN(c.Primary(t, 0))).Run("CHECKPOINT")
+	testcluster.Check(t, store.server.Process.Signal(syscall.SIGCONT))
+	c.awaitPoint(t)
+	if bases := store.keys("shard-0/base/"); len(bases) != 1 {
+		t.Errorf("base backups %v, want no second", bases)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/archive"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/topology"
@@ -93,7 +94,7 @@ func (c *Cutter) Start(ctx context.Context, own *Shipper) {
 	span := max(c.Keep/filesPerKeep, interval)
 	go c.publish(ctx, own.Label, span)
 	go func() {
-		for sleep(ctx, span) {
+		for alarm.Sleep(ctx, span) {
 			now, _ := own.current()
 			if _, owned := c.latest(own.Label); !owned || now.since == 0 {
 				continue
@@ -118,7 +119,7 @@ func (c *Cutter) publish(ctx context.Context, own archive.Label, span time.Durat
 	latest, _ := c.latest(own)
 	c.note(latest, nil)
 	publisher := archive.Publisher{Dir: c.Dir, Span: span}
-	for pause := retryPause; sleep(ctx, pause); {
+	for pause := retryPause; alarm.Sleep(ctx, pause); {
 		addrs, err := c.ready(ctx)
 		if err != nil {
 			c.note(time.Time{}, err)

@@ -1,8 +1,8 @@
 // Package backup feeds the archive. Each shard's primary has a Shipper, which copies its WAL there and has base
 // backups taken. That of shard 0 also has a Cutter, which publishes consistent points of the whole cluster.
 //
-// Only durable WAL is archived, and every later term's history contains that. Nothing here keeps WAL or makes
-// a commit wait for the archive: if the WAL is gone before it was copied, the shard begins again with a base backup.
+// Only durable WAL is archived, and every later term's history contains that. No commit waits for the archive, and
+// WAL is kept for it only while it works: if the WAL is gone before it was copied, the shard begins again with a base backup.
 package backup
 
 import (
@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/archive"
 	"github.com/sluicedb/sluice/internal/shard/postgres"
 	"github.com/sluicedb/sluice/internal/shard/primary"
@@ -53,6 +54,8 @@ type Shipper struct {
 	// These belong to Run.
 	next    wal.LSN
 	segment *archive.Segment
+	// keeping says that PostgreSQL keeps WAL for the archive.
+	keeping bool
 
 	mu    sync.Mutex
 	state state
@@ -148,6 +151,9 @@ func (s *Shipper) run(ctx context.Context) {
 			return
 		}
 		err := s.round(ctx)
+		if err != nil && s.keeping && s.Postgres.ReleaseFromArchive(ctx, s.History.Timeline) == nil {
+			s.keeping = false
+		}
 		if errors.Is(err, fs.ErrNotExist) {
 			s.next = 0 // the archive has lost files, so open it again
 		}
@@ -260,7 +266,11 @@ func (s *Shipper) ship(ctx context.Context, end wal.LSN) error {
 		s.segment = nil
 	}
 	s.update(func(now *state) { now.shipped = s.next })
-	return nil
+	if s.keeping && s.segment != nil {
+		return nil
+	}
+	s.keeping = true
+	return s.Postgres.KeepForArchive(ctx, s.History.Timeline, s.next)
 }
 
 // keepBases has a base backup taken whenever there is none, or the last is old.
@@ -282,7 +292,7 @@ func (s *Shipper) keepBases(ctx context.Context) {
 			s.update(func(now *state) { now.noBases = fmt.Errorf("cannot take a base backup: %w", err) })
 			pause = min(2*pause, maxBasePause)
 		}
-		sleep(ctx, pause)
+		alarm.Sleep(ctx, pause)
 	}
 }
 
@@ -308,14 +318,4 @@ func (s *Shipper) renewBase(ctx context.Context) error {
 		slog.Info("base backup archived", "name", base.Name, "took", time.Since(base.Taken).Round(time.Second))
 	})
 	return err
-}
-
-// sleep reports false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

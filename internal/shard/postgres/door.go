@@ -11,6 +11,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/xdg-go/scram"
+
+	"github.com/sluicedb/sluice/internal/sasl"
 )
 
 // door logs in the shard's other members: by SCRAM, and off loopback within TLS, to which the login is bound.
@@ -72,7 +74,7 @@ func (d *door) admit(conn net.Conn) (net.Conn, *pgproto3.StartupMessage, error) 
 		if !encrypted && !IsLoopback(conn.RemoteAddr().String()) {
 			return conn, nil, errors.New("connections from other machines need TLS")
 		}
-		return conn, first, d.authenticate(peer, encrypted)
+		return conn, first, d.authenticate(conn, encrypted)
 	}
 	return conn, nil, fmt.Errorf("this port does not take a %T", first)
 }
@@ -93,43 +95,17 @@ func (c smallRecords) Write(b []byte) (written int, err error) {
 	return written, nil
 }
 
-func (d *door) authenticate(peer *pgproto3.Backend, encrypted bool) error {
-	errLogin := errors.New("password authentication failed: the members' cluster secrets differ")
-	mechanisms, conversation := []string{"SCRAM-SHA-256"}, d.scram.NewConversation()
+func (d *door) authenticate(conn net.Conn, encrypted bool) error {
+	conversation := d.scram.NewConversation()
 	if encrypted {
-		mechanisms = append(mechanisms, "SCRAM-SHA-256-PLUS")
 		conversation = d.scram.NewConversationWithChannelBindingRequired(d.binding)
 	}
-	first, err := ask[*pgproto3.SASLInitialResponse](peer, pgproto3.AuthTypeSASL, &pgproto3.AuthenticationSASL{AuthMechanisms: mechanisms})
-	if err != nil {
+	final, err := sasl.Converse(conn, conversation, encrypted)
+	if errors.Is(err, sasl.ErrRefused) {
+		return fmt.Errorf("%w: the members' cluster secrets differ", err)
+	} else if err != nil {
 		return err
 	}
-	challenge, err := conversation.Step(string(first.Data))
-	if err != nil {
-		return errLogin
-	}
-	proof, err := ask[*pgproto3.SASLResponse](peer, pgproto3.AuthTypeSASLContinue, &pgproto3.AuthenticationSASLContinue{Data: []byte(challenge)})
-	if err != nil {
-		return err
-	}
-	signature, err := conversation.Step(string(proof.Data))
-	if err != nil || !conversation.Valid() {
-		return errLogin
-	}
-	peer.Send(&pgproto3.AuthenticationSASLFinal{Data: []byte(signature)})
-	return peer.Flush()
-}
-
-// ask sends one step of a login, and returns the answer.
-func ask[Answer pgproto3.FrontendMessage](peer *pgproto3.Backend, step uint32, question pgproto3.BackendMessage) (answer Answer, err error) {
-	peer.Send(question)
-	if err := errors.Join(peer.SetAuthType(step), peer.Flush()); err != nil {
-		return answer, err
-	}
-	message, err := peer.Receive()
-	answer, ok := message.(Answer)
-	if err == nil && !ok {
-		err = fmt.Errorf("unexpected %T during the login", message)
-	}
-	return answer, err
+	_, err = conn.Write(final)
+	return err
 }

@@ -68,7 +68,7 @@ const (
 // batchReplay runs until ctx ends, and reports whether replay is surely not left paused.
 func (s *Server) batchReplay(ctx context.Context, p *process) (resumed bool) {
 	// A new primary waits for its standbys to replay their way onto its timeline, so they begin with no pause.
-	for sleep(ctx, 2*alarm.Period) {
+	for alarm.Sleep(ctx, 2*alarm.Period) {
 		var conn *pgconn.PgConn
 		// A standby takes no connections while a transaction has over 64 subtransactions.
 		_, err := p.log.await(ctx, func(state progress) bool { return state.readable })
@@ -115,10 +115,10 @@ func (b *batches) run(ctx context.Context) {
 		busy := before != 0 && received >= before+busyBytes
 		before = received
 		if !busy {
-			sleep(ctx, 2*alarm.Period)
+			alarm.Sleep(ctx, 2*alarm.Period)
 			continue
 		}
-		for !b.paused && sleep(ctx, batchTime) {
+		for !b.paused && alarm.Sleep(ctx, batchTime) {
 			b.paused = true
 			// What was received may end within a record.
 			row, err = b.query(fmt.Sprintf("SELECT pg_wal_replay_pause() WHERE pg_last_wal_replay_lsn() + %d >= '%s'", wal.PageSize, received))
@@ -127,7 +127,7 @@ func (b *batches) run(ctx context.Context) {
 			}
 			b.paused = row != nil
 		}
-		sleep(ctx, restTime)
+		alarm.Sleep(ctx, restTime)
 	}
 }
 
@@ -136,14 +136,4 @@ func (b *batches) query(sql string) ([]string, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), answerTime)
 	defer cancel()
 	return query(ctx, b.conn, sql)
-}
-
-// sleep reports false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

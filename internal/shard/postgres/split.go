@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/shard/wal"
 )
 
@@ -44,7 +45,7 @@ func (s *Server) AwaitOwnReplay(ctx context.Context, target wal.LSN) error {
 		if err != nil || row != nil {
 			return err
 		}
-		if !sleep(ctx, pause) {
+		if !alarm.Sleep(ctx, pause) {
 			return context.Cause(ctx)
 		}
 	}

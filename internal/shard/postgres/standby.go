@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/shard/wal"
 )
 
@@ -99,7 +100,7 @@ func (s *Server) detach(ctx context.Context, p *process) error {
 	ctx, cancel := p.watch(ctx)
 	defer cancel(nil)
 	go func() {
-		for sleep(ctx, 100*time.Millisecond) {
+		for alarm.Sleep(ctx, 100*time.Millisecond) {
 			if p.partFrozen() {
 				cancel(errFrozen)
 			}

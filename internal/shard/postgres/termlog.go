@@ -100,6 +100,27 @@ func (l *termLog) Abandon(ctx context.Context, member int, before wal.LSN) error
 	return err
 }
 
+// KeepForArchive keeps a term's WAL from a position on, within the limit on all slots.
+func (s *Server) KeepForArchive(ctx context.Context, term uint64, from wal.LSN) error {
+	return s.tend(ctx, term, fmt.Sprintf(`SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = 'archive' AND restart_lsn IS NULL;
+		SELECT pg_create_physical_replication_slot('archive', true) WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = 'archive');
+		SELECT pg_replication_slot_advance(slot_name, '%[1]s') FROM pg_replication_slots WHERE slot_name = 'archive' AND restart_lsn < '%[1]s';`, from))
+}
+
+// ReleaseFromArchive undoes KeepForArchive.
+func (s *Server) ReleaseFromArchive(ctx context.Context, term uint64) error {
+	return s.tend(ctx, term, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = 'archive';")
+}
+
+func (s *Server) tend(ctx context.Context, term uint64, statements string) error {
+	log := s.log.Load()
+	if log == nil || log.term != term {
+		return replicate.ErrEnded
+	}
+	_, err := log.tender.position(ctx, term, statements)
+	return err
+}
+
 // keptConn is a connection that is made when it is first needed and then kept,
 // since starting a backend takes long on a machine that is merely busy.
 type keptConn struct {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/notable"
 	"github.com/sluicedb/sluice/internal/shard/core"
@@ -49,7 +50,7 @@ func handleCall[Q, A any](s *Service, mux *link.Mux, method string, f func(*term
 // confirm waits for the lease, and reports whether it holds.
 func (t *term) confirm(ctx context.Context) bool {
 	for began := time.Now(); !t.Leased(); {
-		if ctx.Err() != nil || time.Since(began) > callPatience || !t.sleep(leasePoll) {
+		if ctx.Err() != nil || time.Since(began) > callPatience || !alarm.Sleep(t.ctx, leasePoll) {
 			return false
 		}
 	}

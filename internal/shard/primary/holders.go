@@ -181,7 +181,7 @@ func (t *term) rotateHolders() {
 // awaitRotation reports whether the term is still going when it is time to look again.
 func (t *term) awaitRotation(resting bool) bool {
 	if !resting {
-		return t.sleep(rotation)
+		return alarm.Sleep(t.ctx, rotation)
 	}
 	select {
 	case <-alarm.Pulse():

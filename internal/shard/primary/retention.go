@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
@@ -17,7 +18,7 @@ const (
 // expireOutcomes raises this shard's watermark and purges below the lowest of all.
 func (t *term) expireOutcomes() {
 	interval := max(t.config.Retention/purgesPerRetention, time.Second)
-	for pause := min(interval, time.Minute); t.sleep(pause); pause = interval {
+	for pause := min(interval, time.Minute); alarm.Sleep(t.ctx, pause); pause = interval {
 		if err := t.expire(); err != nil && t.ctx.Err() == nil {
 			slog.Warn("outcomes were not purged", "error", err)
 		}
@@ -53,7 +54,7 @@ func (t *term) expire() error {
 // expireNotifications deletes the notifications that had been committed one period earlier.
 func (t *term) expireNotifications() {
 	var before *string
-	for t.sleep(shardwire.NotificationsKept) {
+	for alarm.Sleep(t.ctx, shardwire.NotificationsKept) {
 		err := t.db.QueryRow(t.ctx, `WITH purged AS (DELETE FROM sluice.notifications WHERE pg_visible_in_snapshot(xid, $1::text::pg_snapshot))
 			SELECT pg_current_snapshot()::text`, before).Scan(&before)
 		if err != nil && t.ctx.Err() == nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/crashpoint"
 	"github.com/sluicedb/sluice/internal/shard/core"
 	"github.com/sluicedb/sluice/internal/split"
@@ -34,7 +35,7 @@ func (t *term) seal(_ context.Context, q split.Seal) (none struct{}, err error) 
 	lapse := func() { t.report(core.Event{Kind: core.HungUp, Branch: &sealer.Branch}) }
 	time.AfterFunc(split.SealLimit, lapse)
 	for began := time.Now(); t.endWriters(sealer, time.Since(began) > sealGrace) > 0; {
-		if time.Since(began) > drainLimit || !t.sleep(sealPoll) {
+		if time.Since(began) > drainLimit || !alarm.Sleep(t.ctx, sealPoll) {
 			lapse()
 			return none, errors.New("its open transactions did not end in time")
 		}
@@ -88,7 +89,7 @@ func (s *Service) SplitState(ctx context.Context) (split.State, error) {
 	}
 	layout, sealed := t.layout()
 	for ; sealed; layout, sealed = t.layout() {
-		if !t.sleep(sealPoll) {
+		if !alarm.Sleep(t.ctx, sealPoll) {
 			return split.State{}, errNotPrimary
 		}
 	}

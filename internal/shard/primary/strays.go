@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/crashpoint"
 	"github.com/sluicedb/sluice/internal/shard/core"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -54,7 +55,7 @@ func (t *term) readLayout() (layout core.Layout, err error) {
 func (t *term) sweepStrays() {
 	began := time.Now()
 	for err := t.sweepOnce(); err != nil; err = t.sweepOnce() {
-		if !t.sleep(time.Second) {
+		if !alarm.Sleep(t.ctx, time.Second) {
 			return
 		}
 		slog.Warn("cannot delete the rows of the split's other half", "error", err)

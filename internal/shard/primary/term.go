@@ -192,16 +192,6 @@ func (t *term) tick() {
 	}
 }
 
-// sleep reports whether the term is still going after d.
-func (t *term) sleep(d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-t.ctx.Done():
-		return false
-	}
-}
-
 // dropBranches lets go of every branch, once the term has ended. Those with a Job under way let go of their backends themselves.
 func (t *term) dropBranches() {
 	t.mu.Lock()

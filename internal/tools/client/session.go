@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
@@ -79,7 +80,7 @@ func (s *Session) Conn(ctx context.Context) (*Conn, error) {
 		if err == nil {
 			return s.conn, nil
 		}
-		if strings.HasPrefix(Code(err), "28") || !Sleep(ctx, retryPause) { // class 28 is a wrong login
+		if strings.HasPrefix(Code(err), "28") || !alarm.Sleep(ctx, retryPause) { // class 28 is a wrong login
 			return nil, err
 		}
 	}
@@ -128,21 +129,8 @@ func (s *Session) Lookup(ctx context.Context, id string) (string, error) {
 			return "", fmt.Errorf("the lookup of %s returned %d rows", id, len(result.Rows))
 		case !conn.lost && code != sqlerr.CodeUnknown && code != sqlerr.CodeOverloaded && code != sqlerr.CodeRestart:
 			return "", err
-		case !Sleep(ctx, retryPause):
+		case !alarm.Sleep(ctx, retryPause):
 			return "", err
 		}
 	}
-}
-
-// Sleep waits for d, and returns false if ctx ends first.
-func Sleep(ctx context.Context, d time.Duration) bool {
-	if d > 0 {
-		timer := time.NewTimer(d)
-		defer timer.Stop()
-		select {
-		case <-timer.C:
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/tools/client"
 	"github.com/sluicedb/sluice/internal/tools/local"
 	"github.com/sluicedb/sluice/internal/tools/verify/clients"
@@ -102,7 +103,7 @@ func (o *options) stress(ctx context.Context, load *clients.Load, injector *faul
 	defer running.Wait()
 	defer stop()
 	if injector == nil {
-		client.Sleep(ctx, o.duration)
+		alarm.Sleep(ctx, o.duration)
 		return nil
 	}
 	// Clients that wait on a frozen or broken cluster are let go by stopping it.

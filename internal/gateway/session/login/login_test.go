@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/sluicedb/sluice/internal/sasl"
 	"github.com/sluicedb/sluice/internal/secret"
 )
 
@@ -43,7 +44,7 @@ func FuzzLogin(f *testing.F) {
 	for _, m := range []pgproto3.FrontendMessage{
 		&pgproto3.GSSEncRequest{},
 		&pgproto3.StartupMessage{ProtocolVersion: 3<<16 | 2, Parameters: map[string]string{"user": "u", "options": "-c a=b", "_pq_.x": "1"}},
-		&pgproto3.SASLInitialResponse{AuthMechanism: mechanism, Data: []byte("n,,n=,r=abc")},
+		&pgproto3.SASLInitialResponse{AuthMechanism: sasl.Mechanism, Data: []byte("n,,n=,r=abc")},
 		&pgproto3.SASLResponse{Data: []byte("c=biws,r=abc,p=AAAA")},
 	} {
 		input, _ = m.Encode(input)
@@ -54,7 +55,7 @@ func FuzzLogin(f *testing.F) {
 		if err != nil || startup.Cancel != nil {
 			return
 		}
-		if _, err := gate.Authenticate(conn, startup, func() string { return mechanism + "$4096:AAAA$AAAA:AAAA" }); err == nil {
+		if _, err := gate.Authenticate(conn, startup, func() string { return sasl.Mechanism + "$4096:AAAA$AAAA:AAAA" }); err == nil {
 			t.Fatal("logged in")
 		}
 	})

@@ -3,8 +3,7 @@ package login
 import (
 	"crypto/tls"
 	"encoding/base64"
-	"encoding/binary"
-	"io"
+	"errors"
 	"net"
 	"strconv"
 	"strings"
@@ -12,13 +11,8 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/xdg-go/scram"
 
-	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/sasl"
 	"github.com/sluicedb/sluice/internal/sqlerr"
-)
-
-const (
-	mechanism      = "SCRAM-SHA-256"
-	boundMechanism = mechanism + "-PLUS"
 )
 
 // Authenticate has the client prove that it knows the password behind verifier, which is
@@ -38,57 +32,24 @@ func (g *Gate) Authenticate(conn net.Conn, startup Startup, verifier func() stri
 	if err != nil {
 		return nil, err
 	}
-	offer, conversation := mechanism+"\x00\x00", server.NewConversation()
-	if _, encrypted := conn.(*tls.Conn); encrypted && binding.IsSupported() {
-		offer, conversation = boundMechanism+"\x00"+offer, server.NewConversationWithChannelBinding(binding)
+	_, encrypted := conn.(*tls.Conn)
+	bound, conversation := encrypted && binding.IsSupported(), server.NewConversation()
+	if bound {
+		conversation = server.NewConversationWithChannelBinding(binding)
 	}
-
-	body, err := exchange(conn, pgproto3.AuthTypeSASL, offer)
-	if err != nil {
-		return nil, err
-	}
-	var first pgproto3.SASLInitialResponse
-	if first.Decode(body) != nil || first.AuthMechanism != mechanism && first.AuthMechanism != boundMechanism {
-		return nil, sqlerr.New(sqlerr.CodeProtocol, "client selected an invalid SASL authentication mechanism")
-	}
-	challenge, err := conversation.Step(string(first.Data))
-	if err != nil {
-		return nil, sqlerr.New(sqlerr.CodeProtocol, "malformed SCRAM message: %v", err)
-	}
-	if body, err = exchange(conn, pgproto3.AuthTypeSASLContinue, challenge); err != nil {
-		return nil, err
-	}
-	signature, err := conversation.Step(string(body))
-	if err != nil || !conversation.Valid() || !usable {
+	final, err := sasl.Converse(conn, conversation, bound)
+	if errors.Is(err, sasl.ErrRefused) || err == nil && !usable {
 		return nil, sqlerr.New("28P01", `password authentication failed for user "%s"`, user)
-	}
-	return appendAuth(appendAuth(nil, pgproto3.AuthTypeSASLFinal, signature), pgproto3.AuthTypeOk, ""), nil
-}
-
-func appendAuth(b []byte, step uint32, data string) []byte {
-	b, start := pgwire.Begin(b, 'R')
-	return pgwire.End(append(binary.BigEndian.AppendUint32(b, step), data...), start)
-}
-
-// exchange sends an authentication request and returns the body of the answer.
-func exchange(conn net.Conn, step uint32, data string) ([]byte, error) {
-	if _, err := conn.Write(appendAuth(nil, step, data)); err != nil {
+	} else if err != nil {
 		return nil, err
 	}
-	var kind [1]byte
-	if _, err := io.ReadFull(conn, kind[:]); err != nil {
-		return nil, err
-	}
-	if kind[0] != 'p' {
-		return nil, sqlerr.New(sqlerr.CodeProtocol, "expected SASL response, got message type %d", kind[0])
-	}
-	return readPacket(conn)
+	return sasl.AppendStep(final, pgproto3.AuthTypeOk, ""), nil
 }
 
 // parseVerifier reads "SCRAM-SHA-256$iterations:salt$stored key:server key".
 func parseVerifier(verifier string) (scram.StoredCredentials, bool) {
 	parts := strings.FieldsFunc(verifier, func(r rune) bool { return r == '$' || r == ':' })
-	if len(parts) != 5 || parts[0] != mechanism {
+	if len(parts) != 5 || parts[0] != sasl.Mechanism {
 		return scram.StoredCredentials{}, false
 	}
 	iterations, err := strconv.Atoi(parts[1])

@@ -9,18 +9,15 @@ import (
 	"bytes"
 	"crypto/tls"
 	"encoding/binary"
-	"io"
 	"net"
 	"strings"
 
 	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/sasl"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
 const (
-	// maxPacket is PostgreSQL's own limit on a startup packet, and ample for SCRAM.
-	maxPacket = 10000
-
 	codeCancel = 80877102
 	codeTLS    = 80877103
 	codeGSS    = 80877104
@@ -56,7 +53,7 @@ func (g *Gate) Greet(conn net.Conn) (net.Conn, Startup, error) {
 		encrypted = true
 	}
 	for {
-		packet, err := readPacket(conn)
+		packet, err := sasl.ReadPacket(conn)
 		if err != nil {
 			return conn, Startup{}, err
 		}
@@ -85,21 +82,6 @@ func (g *Gate) Greet(conn net.Conn) (net.Conn, Startup, error) {
 			return conn, Startup{}, err
 		}
 	}
-}
-
-// readPacket reads a length that counts itself, and at least four bytes behind it.
-func readPacket(conn io.Reader) ([]byte, error) {
-	var length [4]byte
-	if _, err := io.ReadFull(conn, length[:]); err != nil {
-		return nil, err
-	}
-	n := binary.BigEndian.Uint32(length[:])
-	if n < 8 || n > maxPacket {
-		return nil, sqlerr.New(sqlerr.CodeProtocol, "invalid length of startup packet")
-	}
-	packet := make([]byte, n-4)
-	_, err := io.ReadFull(conn, packet)
-	return packet, err
 }
 
 // negotiation tells a client that asked for more that it gets protocol 3.0 without extensions.

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/tools/client"
 )
 
@@ -21,7 +22,7 @@ func (n *network) sample(ctx context.Context, servers client.Servers, timeout ti
 	for at := 0; ctx.Err() == nil; at++ {
 		session := client.Session{Servers: servers, At: at, Timeout: timeout}
 		conn, err := session.Conn(ctx)
-		for i := 0; client.Sleep(ctx, sampleInterval) && err == nil && i < 50; i++ {
+		for i := 0; alarm.Sleep(ctx, sampleInterval) && err == nil && i < 50; i++ {
 			began := time.Now()
 			if _, err = conn.Send(); err == nil {
 				n.samples[n.taken.Load()%uint64(len(n.samples))].Store(int64(time.Since(began)))

@@ -3,6 +3,7 @@ package drive
 import (
 	"context"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/tools/client"
 )
 
@@ -28,7 +29,7 @@ func (e *Env) Repeat(ctx context.Context, name string, server int, work func(*cl
 			return
 		case ctx.Err() == nil:
 			e.Count(name+"_restarts", 1)
-			client.Sleep(ctx, refusalBackoff)
+			alarm.Sleep(ctx, refusalBackoff)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/tools/client"
 )
 
@@ -117,7 +118,7 @@ func (r *run) setClock(ctx context.Context) error {
 	r.env.Start = now.Add(wait + r.options.Warmup)
 	r.end = r.env.Start.Add(r.options.Duration)
 	r.drained = r.end.Add(drainTime)
-	client.Sleep(ctx, wait)
+	alarm.Sleep(ctx, wait)
 	return nil
 }
 
@@ -236,7 +237,7 @@ func (r *run) record(t *Transaction, end ending, scheduled time.Time) {
 
 func (r *run) showProgress(ctx context.Context) {
 	for i := range r.seconds {
-		if !client.Sleep(ctx, time.Until(r.env.Start.Add(time.Duration(i+1)*time.Second))) {
+		if !alarm.Sleep(ctx, time.Until(r.env.Start.Add(time.Duration(i+1)*time.Second))) {
 			return
 		}
 		s := &r.seconds[i]

@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/tools/client"
 	"github.com/sluicedb/sluice/internal/tools/local"
 )
@@ -198,7 +199,7 @@ func (e *Env) Retry(ctx context.Context, server int, work func(*client.Conn) err
 		stop := context.AfterFunc(ctx, conn.Interrupt)
 		err = work(conn)
 		stop()
-		if err == nil || classify(err) == unexpected || attempt == attempts || !client.Sleep(ctx, 100*time.Millisecond) {
+		if err == nil || classify(err) == unexpected || attempt == attempts || !alarm.Sleep(ctx, 100*time.Millisecond) {
 			return err
 		}
 		_ = conn.Rollback() // a failure loses the connection, and the next attempt makes another

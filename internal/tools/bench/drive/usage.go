@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/tools/client"
 )
 
@@ -33,14 +34,14 @@ type Usage struct {
 // watchServers returns at the end of the measured time.
 func (r *run) watchServers(ctx context.Context) Usage {
 	usage := Usage{CPU: map[string]float64{}, Stats: map[string]map[string]int64{}}
-	client.Sleep(ctx, time.Until(r.env.Start))
+	alarm.Sleep(ctx, time.Until(r.env.Start))
 	var stats sync.WaitGroup
 	var before map[string]map[string]int64
 	stats.Go(func() { before = r.readStats(ctx) })
 	roles := r.options.roles
 	first, clientFirst := treeCPU(roles), ownCPU()
 	latest := map[int]float64{}
-	for i := 1; i <= len(r.seconds) && client.Sleep(ctx, time.Until(r.env.Start.Add(time.Duration(i)*time.Second))); i++ {
+	for i := 1; i <= len(r.seconds) && alarm.Sleep(ctx, time.Until(r.env.Start.Add(time.Duration(i)*time.Second))); i++ {
 		usage.GatewayMemory = max(usage.GatewayMemory, largestGateway(roles))
 		if i%cpuEvery == 0 || i == len(r.seconds) {
 			// A node that was killed keeps the last figure seen.

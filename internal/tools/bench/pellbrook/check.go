@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/tools/bench/drive"
 	"github.com/sluicedb/sluice/internal/tools/client"
 )
@@ -26,7 +27,7 @@ func (s *sale) check(ctx context.Context) error {
 	if s.env.Process == 0 {
 		checks = append(checks, s.checkBooks, s.checkHolds, s.sumBalances)
 		if s.env.Processes > 1 {
-			client.Sleep(ctx, stragglers)
+			alarm.Sleep(ctx, stragglers)
 		}
 	}
 	for _, check := range checks {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/tools/bench/drive"
 	"github.com/sluicedb/sluice/internal/tools/client"
 )
@@ -115,7 +116,7 @@ func (e *exporter) take(r *round, row client.Row) error {
 func (s *sale) audit(ctx context.Context, every time.Duration) {
 	next := s.env.Start
 	s.env.Repeat(ctx, "audit", len(client.ExportForms), func(c *client.Conn) error {
-		if !client.Sleep(ctx, time.Until(next)) {
+		if !alarm.Sleep(ctx, time.Until(next)) {
 			return nil
 		}
 		began := time.Now()

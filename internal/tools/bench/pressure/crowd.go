@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/tools/bench/drive"
 	"github.com/sluicedb/sluice/internal/tools/bench/micro"
 	"github.com/sluicedb/sluice/internal/tools/client"
@@ -71,7 +72,7 @@ func (w *crowd) Workload(ctx context.Context, env *drive.Env) (*drive.Workload, 
 // watchHotRows compares the hot rows' commits with what they could have had, if each were always held.
 func (w *crowd) watchHotRows(ctx context.Context, env *drive.Env) {
 	w.held = drive.Histogram{}
-	w.measuring.Store(client.Sleep(ctx, time.Until(env.Start)))
+	w.measuring.Store(alarm.Sleep(ctx, time.Until(env.Start)))
 	<-ctx.Done()
 	w.measuring.Store(false)
 	if w.held.Count() == 0 {

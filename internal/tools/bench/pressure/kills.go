@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/tools/bench/drive"
-	"github.com/sluicedb/sluice/internal/tools/client"
 	"github.com/sluicedb/sluice/internal/tools/health"
 )
 
@@ -60,7 +60,7 @@ type watch struct {
 }
 
 func (w *watch) run() error {
-	for client.Sleep(w.ctx, watchEvery) {
+	for alarm.Sleep(w.ctx, watchEvery) {
 		at := time.Since(w.env.Start)
 		switch {
 		case w.gatewayAt > 0 && at > w.gatewayAt:

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/tools/bench/drive"
 	"github.com/sluicedb/sluice/internal/tools/bench/micro"
@@ -47,7 +48,7 @@ func (s *stall) Workload(ctx context.Context, env *drive.Env) (*drive.Workload, 
 	}
 	conns, err := s.connect(ctx, env)
 	work.Beside = append(work.Beside, func(measured context.Context) {
-		client.Sleep(measured, time.Until(env.Start))
+		alarm.Sleep(measured, time.Until(env.Start))
 		var readers sync.WaitGroup
 		for i, c := range conns {
 			readers.Go(func() {
@@ -111,7 +112,7 @@ func (s *stall) askAndStall(measured context.Context, env *drive.Env, c *client.
 			return fmt.Errorf("the result ended well with %d of %d rows", rows, want)
 		case client.Code(err) != sqlerr.CodeOverloaded:
 			return err
-		case !client.Sleep(measured, backoff+time.Duration(id%100)*backoff/100):
+		case !alarm.Sleep(measured, backoff+time.Duration(id%100)*backoff/100):
 			return nil
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/tools/client"
 	"github.com/sluicedb/sluice/internal/tools/verify/history"
 )
@@ -36,7 +37,7 @@ func (l *Load) startListeners(ctx context.Context) {
 	ctx, l.stopListening = context.WithCancel(context.WithoutCancel(ctx))
 	for gateway := range l.Servers {
 		l.listening.Go(func() {
-			for !l.listen(ctx, gateway) && client.Sleep(ctx, lockEvery) {
+			for !l.listen(ctx, gateway) && alarm.Sleep(ctx, lockEvery) {
 			}
 		})
 	}
@@ -79,7 +80,7 @@ func (l *Load) dismissListeners(ctx context.Context) (stuck []string) {
 	defer cancel()
 	defer context.AfterFunc(waiting, l.stopListening)()
 	go func() {
-		for ok := true; ok; ok = client.Sleep(waiting, time.Second) {
+		for ok := true; ok; ok = alarm.Sleep(waiting, time.Second) {
 			_ = l.env.Exec(waiting, "NOTIFY verify, '"+farewell+"'") // if all fail, the listeners are stuck
 		}
 	}()

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/tools/bench/drive"
 	"github.com/sluicedb/sluice/internal/tools/client"
 )
@@ -38,7 +39,7 @@ var (
 func (w *worker) repeat(ctx context.Context, gateway int, pause time.Duration, act func()) {
 	for ctx.Err() == nil {
 		w.home, w.other = w.session(gateway), w.session(gateway+1)
-		for until := w.Now() + homeEvery; w.Now() < until && client.Sleep(ctx, pause); {
+		for until := w.Now() + homeEvery; w.Now() < until && alarm.Sleep(ctx, pause); {
 			w.followGeneration()
 			act()
 		}
@@ -99,7 +100,7 @@ func (w *worker) loadBulk(ctx context.Context) {
 		w.loading.Store(false)
 		count := []step{w.read(t.Keys[0]), {statement: sumBulk, args: []int64{t.N}, rows: 2*half + 1}}
 		for ctx.Err() == nil && !w.submit(ctx, &w.other, w.atLevel(w.newTxn("count of a bulk load"), false, false, count)) {
-			client.Sleep(ctx, lockEvery)
+			alarm.Sleep(ctx, lockEvery)
 		}
 		w.submit(ctx, &w.home, w.alone("TRUNCATE", step{statement: emptyBulk}))
 	})

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/tools/client"
 )
 
@@ -32,7 +33,7 @@ type scene struct {
 
 // stage plays one scene after another, each transaction in a session of its own.
 func (w *worker) stage(ctx context.Context) {
-	for round := 0; client.Sleep(ctx, sceneEvery); round++ {
+	for round := 0; alarm.Sleep(ctx, sceneEvery); round++ {
 		if w.followGeneration(); len(w.byShard) < 2 || w.current%hotEvery == hotEvery-1 {
 			continue
 		}

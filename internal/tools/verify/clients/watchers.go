@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/tools/bench/drive"
 	"github.com/sluicedb/sluice/internal/tools/client"
 	"github.com/sluicedb/sluice/internal/tools/verify/history"
@@ -43,7 +44,7 @@ func (l *Load) probe(ctx context.Context, gateway int) {
 	random := l.random(-1 - gateway)
 	for ctx.Err() == nil {
 		session := l.session(gateway)
-		for until := l.Now() + homeEvery; l.Now() < until && client.Sleep(ctx, probeEvery); {
+		for until := l.Now() + homeEvery; l.Now() < until && alarm.Sleep(ctx, probeEvery); {
 			if t := l.workers[random.IntN(len(l.workers))].writing.Load(); t != nil {
 				l.lookUp(ctx, &session, *t)
 			}
@@ -66,7 +67,7 @@ func (l *Load) lookUpAgain(ctx context.Context) {
 func (l *Load) beat(ctx context.Context, shard int) {
 	key, session := l.keyOn(shard), l.session(shard)
 	defer session.Close()
-	for client.Sleep(ctx, beatEvery) {
+	for alarm.Sleep(ctx, beatEvery) {
 		if conn, err := session.Conn(ctx); err == nil {
 			sent := l.Now()
 			if result, err := conn.Do(beatOnce, key); err == nil && result.Count == 1 {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/tools/bench/drive"
 	"github.com/sluicedb/sluice/internal/tools/client"
 )
@@ -142,7 +143,7 @@ func (w *worker) batch() []step {
 
 // migrate changes the schema over and over, each time through the next gateway, and together with a cell.
 func (w *worker) migrate(ctx context.Context) {
-	for round := 0; client.Sleep(ctx, migrateEvery); round++ {
+	for round := 0; alarm.Sleep(ctx, migrateEvery); round++ {
 		w.followGeneration()
 		w.home, w.other = w.session(round), w.session(round+1)
 		w.home.Literal = true

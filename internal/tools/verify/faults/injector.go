@@ -18,7 +18,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/sluicedb/sluice/internal/tools/client"
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/tools/health"
 	"github.com/sluicedb/sluice/internal/tools/local"
 	"github.com/sluicedb/sluice/internal/tools/verify/history"
@@ -115,7 +115,7 @@ func (j *Injector) Run(ctx context.Context, load Load, until history.Time, count
 			return nil
 		}
 	}
-	client.Sleep(ctx, until-load.Now())
+	alarm.Sleep(ctx, until-load.Now())
 	return nil
 }
 
@@ -176,8 +176,8 @@ func (j *Injector) Settle(ctx context.Context) {
 	if len(j.Stuck) == 0 {
 		j.awaitHealthy(ctx)
 	}
-	client.Sleep(ctx, 1200*time.Millisecond) // a transaction counts as in doubt after a second
-	for deadline := time.Now().Add(inDoubtLimit); client.Sleep(ctx, 100*time.Millisecond); {
+	alarm.Sleep(ctx, 1200*time.Millisecond) // a transaction counts as in doubt after a second
+	for deadline := time.Now().Add(inDoubtLimit); alarm.Sleep(ctx, 100*time.Millisecond); {
 		if inDoubt := j.Cluster.Status(ctx).InDoubt; inDoubt == 0 {
 			return
 		} else if time.Now().After(deadline) {
@@ -194,7 +194,7 @@ func (j *Injector) hold(ctx context.Context, least, most int) {
 		j.meanwhile, wait = nil, wait/3
 		defer second()
 	}
-	client.Sleep(ctx, wait)
+	alarm.Sleep(ctx, wait)
 }
 
 // strike notes a node as a victim of the fault, and returns its name.

@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/sluicedb/sluice/internal/tools/client"
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/tools/health"
 	"github.com/sluicedb/sluice/internal/tools/local"
 )
@@ -171,7 +171,7 @@ func killTwice(ctx context.Context, j *Injector) error {
 	second := standbys[j.Rand.IntN(len(standbys))]
 	waiting, cancel := context.WithTimeout(ctx, time.Duration(100+j.Rand.IntN(3000))*time.Millisecond)
 	defer cancel()
-	for client.Sleep(waiting, 10*time.Millisecond) {
+	for alarm.Sleep(waiting, 10*time.Millisecond) {
 		if successor, ok := j.Cluster.Status(waiting).Primary(first.Shard); ok {
 			second = successor.Name
 			break

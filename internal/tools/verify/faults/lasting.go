@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/sluicedb/sluice/internal/tools/client"
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/tools/verify/history"
 )
 
@@ -44,7 +44,7 @@ func (j *Injector) awaitShard(ctx context.Context, shard int, struck history.Tim
 
 func (j *Injector) await(ctx context.Context, limit time.Duration, done func() bool) bool {
 	for until := j.load.Now() + limit; !done(); {
-		if !client.Sleep(ctx, 5*time.Millisecond) || j.load.Now() > until {
+		if !alarm.Sleep(ctx, 5*time.Millisecond) || j.load.Now() > until {
 			return false
 		}
 	}

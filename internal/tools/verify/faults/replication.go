@@ -10,9 +10,9 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/shard"
-	"github.com/sluicedb/sluice/internal/tools/client"
 	"github.com/sluicedb/sluice/internal/tools/health"
 	"github.com/sluicedb/sluice/internal/tools/local"
 )
@@ -138,7 +138,7 @@ func (j *Injector) promote(ctx context.Context, name string) {
 	defer dialer.Close()
 	addr := j.status.Nodes[slices.IndexFunc(j.status.Nodes, func(n health.Node) bool { return n.Name == name })].Addr
 	for shard.Switch(ctx, dialer, addr) != nil {
-		if !client.Sleep(ctx, 200*time.Millisecond) {
+		if !alarm.Sleep(ctx, 200*time.Millisecond) {
 			fmt.Fprintf(j.Log, "%s did not become the primary within %v\n", name, rejoinLimit)
 			return
 		}

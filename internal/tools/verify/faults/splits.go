@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/topology"
-	"github.com/sluicedb/sluice/internal/tools/client"
 	"github.com/sluicedb/sluice/internal/tools/health"
 	splitting "github.com/sluicedb/sluice/internal/tools/split"
 )
@@ -107,7 +107,7 @@ func (j *Injector) awaitStep(ctx context.Context, s *underWay) {
 	dialer := link.NewDialer(s.Secret)
 	defer dialer.Close()
 	records := topology.NewClient(s.Meta, dialer)
-	for client.Sleep(ctx, 10*time.Millisecond) {
+	for alarm.Sleep(ctx, 10*time.Millisecond) {
 		if record, _ := records.Read(ctx, s.child); record.Origin.Stage == topology.Forked || record.Origin.Stage == topology.Done {
 			break
 		}
