@@ -38,7 +38,7 @@ The reader of assignments goes by words, since the parser gives no positions. To
 
 ## The session's values
 
-`current_setting('transaction_isolation')` in a function gave the backend's value, and `inet_client_addr()` NULL. [Stored code](stored-code.md#settings) had rejected replacing `current_setting` as too slow for policies. But an inlined `CASE` on a constant name folds to the built-in call, so only planning pays. The values travel with the clock, to statements whose code may ask.
+`current_setting('transaction_isolation')` in a function gave the backend's value, and `inet_client_addr()` NULL. [Stored code](stored-code.md#settings) had rejected replacing `current_setting` as too slow for policies. But an inlined `CASE` on a constant name folds to the built-in call, so only planning pays: 0.049 ms against 0.006 for `SELECT current_setting('app.t')`, the least of 200 on a very busy machine. With the test in a function of its own it was 0.064. The values travel with the clock, to statements whose code may ask.
 
 ## Prepared literals
 
@@ -47,3 +47,11 @@ Keeping a backend's prepared statement for each session's settings would end sha
 ## Rights to a dropped subquery
 
 PostgreSQL checks no rights for a subquery that its planner folds away, and a step that gathers it got 42501. The generator used to set those aside, and then found one in `COPY` that it could not. Predicting the planner is hopeless, so after such an error shard 0 is asked to explain the client's own statement. If it may, the error becomes 0A000. The generator now excuses nothing of this kind.
+
+## Checks
+
+| Check | Result |
+| --- | --- |
+| The generator with rights, triggers and waits on 388c4e5, seed 802 | 25 differences in 2,502 statements: calls past a `LIMIT`, merged calls, subqueries never reached, writes in `WITH` and waits. |
+| The same just before this work, seed 801 on 1, 3 and 8 shards | 2 differences in 90,248, both needless 42501s: the one above, and a view's column that only an unused `WITH` query named. It took 50 minutes of processor time. |
+| The 22 TPC-H queries, written from memory, on 60,000 synthetic line items and 4 shards | PostgreSQL's answers with no, two and five reference tables. |

@@ -84,13 +84,19 @@ func (c *Catalog) readsOwnClock(code *routine.Code, f *Function) string {
 	return ""
 }
 
-var clockField = regexp.MustCompile(`(?i)"\s*:\s*"(now|today|tomorrow|yesterday)"`)
+var (
+	clockField = regexp.MustCompile(`(?i)"\s*:\s*"(now|today|tomorrow|yesterday)"`)
+	clockPair  = regexp.MustCompile(`(?i)=>\s*"?(now|today|tomorrow|yesterday)\b`)
+)
 
-// fillsRow reports whether a constant may give a row a time from the clock, through a cast or as JSON.
+// fillsRow reports whether a constant may give a row a time from the clock, through a cast or as a document.
 func (c *Catalog) fillsRow(code *routine.Code, t routine.ClockText) bool {
 	if clockField.MatchString(t.Text) {
-		return slices.ContainsFunc(code.Calls, func(call routine.Call) bool { return routine.RecordFunction.MatchString(call.Name.Name) }) &&
+		return (code.ReadsRecords() || code.Fields != nil) &&
 			slices.ContainsFunc(code.Types, func(name routine.Name) bool { return c.namesTime(name.Name) || c.timedRow(name.Name) != nil })
+	}
+	if clockPair.MatchString(t.Text) && code.ReadsRecords() {
+		return true
 	}
 	row := c.timedRow(t.Type)
 	if row == nil {

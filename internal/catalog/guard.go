@@ -33,7 +33,7 @@ func (t typing) guards() *routine.Guards {
 			t.guardExpression(g, f)
 		}
 	}
-	if t.code.Fields != nil || slices.ContainsFunc(t.code.Calls, func(call routine.Call) bool { return routine.RecordFunction.MatchString(call.Name.Name) }) {
+	if t.code.Fields != nil || t.code.ReadsRecords() {
 		g.Documents(t.timeFields)
 	}
 	return g

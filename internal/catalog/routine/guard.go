@@ -149,8 +149,14 @@ func (g *Guards) Columns(f Flow, positions []int, row bool) {
 	}
 }
 
-// RecordFunction matches the names of json_to_record and its kin.
-var RecordFunction = regexp.MustCompile(`^(jsonb?)_(to|populate)_record(set)?$`)
+// RecordFunction matches the names of json_to_record and its kin, hstore's too.
+var RecordFunction = regexp.MustCompile(`^(?:(jsonb?)_)?(to|populate)_record(set)?$`)
+
+// RecordOperator is hstore's operator for populate_record.
+const RecordOperator = "#="
+
+// RecordGuard returns the name of the function that guards the documents of a match of RecordFunction.
+func RecordGuard(form []string) string { return strings.TrimSuffix("timeless_"+form[1], "_") }
 
 // Documents guards what json_to_record, XMLTABLE and their kin read. It comes after the guards of flows. Fields is as for
 // sluice.timeless, given the function's name and, if the call shows it, the name of its row's type. It is empty where no time is read.
@@ -158,6 +164,9 @@ func (g *Guards) Documents(fields func(function, rowType string) string) {
 	words, _ := Words(g.code.body)
 	r := flowReader{g.code, words}
 	for i, w := range words {
+		if w.Is(RecordOperator) {
+			g.document(r, i+1, r.operandEnd(i+1), "timeless", fields("populate_record", ""))
+		}
 		form := RecordFunction.FindStringSubmatch(w.Text)
 		if !r.is(i+1, "(") || form == nil && !r.is(i, "xmltable", "json_table", "json_value", "json_query") {
 			continue
@@ -170,7 +179,7 @@ func (g *Guards) Documents(fields func(function, rowType string) string) {
 			}
 			fallthrough
 		case form != nil:
-			guard += "_" + form[1]
+			guard = RecordGuard(form)
 		case w.Text == "xmltable":
 			if guard, first = "timeless_xml", r.find(first, "passing")+1; r.is(first, "by") {
 				first += 2
@@ -183,10 +192,40 @@ func (g *Guards) Documents(fields func(function, rowType string) string) {
 		if form == nil {
 			last = r.find(first, ",", ")", "columns", "by", "format") - 1
 		}
-		untyped := last == first && strings.HasSuffix(r.at(first).Text, "'")
-		if list := fields(w.Text, rowType); list != "" && last >= first && !untyped {
-			g.insert(r.at(first).Start, "sluice."+guard+"(")
-			g.insertFirst(r.at(last).End, ", "+literal(list)+")")
+		g.document(r, first, last, guard, fields(w.Text, rowType))
+	}
+}
+
+// document guards the words from first to last. A constant has no type for a polymorphic guard, and the catalog looks at it.
+func (g *Guards) document(r flowReader, first, last int, guard, fields string) {
+	if untyped := guard == "timeless" && last == first && strings.HasSuffix(r.at(first).Text, "'"); fields != "" && last >= first && !untyped {
+		g.insert(r.at(first).Start, "sluice."+guard+"(")
+		g.insertFirst(r.at(last).End, ", "+literal(fields)+")")
+	}
+}
+
+// operandEnd returns the last word of an operand that is a name, a call or in parentheses, with any casts.
+func (r flowReader) operandEnd(i int) int {
+	for {
+		switch {
+		case r.is(i, "case"):
+			i = r.find(i, "end")
+		case r.is(i, "(", "["):
+			i = r.find(i+1, ")", "]")
+		}
+		switch {
+		case r.is(i+1, ".", "::"):
+			i += 2
+		case r.is(i+1, "(", "["):
+			i++
+		default:
+			return i
 		}
 	}
+}
+
+// ReadsRecords reports whether the code has a RecordFunction or the RecordOperator.
+func (c *Code) ReadsRecords() bool {
+	return slices.ContainsFunc(c.Calls, func(call Call) bool { return RecordFunction.MatchString(call.Name.Name) }) ||
+		slices.ContainsFunc(c.Operators, func(o Name) bool { return o.Name == RecordOperator })
 }

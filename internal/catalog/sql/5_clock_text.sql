@@ -106,7 +106,7 @@ BEGIN
   RETURN sluice.timely(value, target);
 END $$;
 
--- Lets a document pass unless it gives one of these fields a time from the clock. The list is an array as text. In it
+-- Lets a document or an hstore pass unless it gives one of these fields a time from the clock. The list is an array as text. In it
 -- * stands for any field of that name in a table or type, and ** for any value at all.
 CREATE FUNCTION sluice.timeless(document anyelement, fields sluice.note) RETURNS anyelement LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
@@ -119,7 +119,8 @@ END $$;
 
 CREATE FUNCTION sluice.fills_clock(document text, fields text[]) RETURNS boolean LANGUAGE sql STABLE PARALLEL SAFE
   RETURN CASE WHEN '**' = ANY (fields) THEN sluice.mentions_clock(document) ELSE EXISTS (
-    SELECT FROM regexp_matches(document COLLATE "C", '("(?:[^"\\]|\\.)*")\s*:\s*(\[[^]{]*|"(?:[^"\\]|\\.)*)', 'g') AS m, LATERAL (SELECT m[1]::json #>> '{}') AS k (key)
+    SELECT FROM regexp_matches(document COLLATE "C", '("(?:[^"\\]|\\.)*")\s*(?::|=>)\s*(\[[^]{]*|"(?:[^"\\]|\\.)*)', 'g') AS m,
+      LATERAL (SELECT regexp_replace(substr(m[1], 2, length(m[1]) - 2), '\\(.)', '\1', 'g')) AS k (key)
     WHERE m[2] ~* '\m(now|today|tomorrow|yesterday)\M' AND (key = ANY (fields) OR '*' = ANY (fields)
       AND EXISTS (SELECT FROM pg_attribute WHERE attrelid >= 16384 AND attname = key AND sluice.times_in(atttypid) IS NOT NULL))) END;
 
@@ -129,7 +130,7 @@ CREATE FUNCTION sluice.timeless_xml(xml, sluice.note) RETURNS xml LANGUAGE sql S
 CREATE FUNCTION sluice.timely_text(anyelement, sluice.note) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE
   AS 'SELECT sluice.timely($1::pg_catalog.text, $2::pg_catalog.oid)';
 
--- In a stored expression, the operand of each such conversion is put in a call of one of those four. The call is marked as an implicit cast, so that it does not print.
+-- In a stored expression, the operand of each such conversion is put in a call of one of those. The call is marked as an implicit cast, so that it does not print.
 
 -- The node that starts at a position of a tree.
 CREATE FUNCTION sluice.node_at(tree text, start integer) RETURNS text LANGUAGE sql IMMUTABLE
@@ -138,16 +139,17 @@ CREATE FUNCTION sluice.node_at(tree text, start integer) RETURNS text LANGUAGE s
     FROM string_to_table(regexp_replace(substr(tree, start), '\\.', '__', 'g'), '}') WITH ORDINALITY AS p (piece, n) WINDOW w AS (ORDER BY n)
   ) ends WHERE depth = 0 ORDER BY n LIMIT 1);
 
--- The bytes are those of a little-endian machine.
-CREATE FUNCTION sluice.guard_node(guard regproc, operand text, note text) RETURNS text LANGUAGE sql STABLE
+-- result is the type that a polymorphic guard gives. The bytes are those of a little-endian machine.
+CREATE FUNCTION sluice.guard_node(guard regproc, result oid, operand text, note text) RETURNS text LANGUAGE sql STABLE
   RETURN (SELECT format('{FUNCEXPR :funcid %s :funcresulttype %s :funcretset false :funcvariadic false :funcformat 2 :funccollid %s :inputcollid 100 :args (%s '
       '{CONST :consttype %s :consttypmod -1 :constcollid 100 :constlen -1 :constbyval false :constisnull false :location -1 :constvalue %s [ %s ]}) :location -1}',
-      oid, prorettype, CASE prorettype WHEN 'text'::regtype THEN 100 ELSE 0 END, operand, 'sluice.note'::regtype::oid, size, (
+      oid, coalesce(result, prorettype), CASE prorettype WHEN 'text'::regtype THEN 100 ELSE 0 END, operand, 'sluice.note'::regtype::oid, size, (
         SELECT string_agg(CASE WHEN i < 4 THEN (size << 2 >> i * 8) & 255 ELSE get_byte(bytes, i - 4) END::text, ' ' ORDER BY i) FROM generate_series(0, size - 1) i))
     FROM pg_proc, convert_to(note, 'UTF8') AS bytes, LATERAL (SELECT length(bytes) + 4) AS s (size) WHERE oid = guard);
 
 CREATE FUNCTION sluice.guards_pattern() RETURNS text LANGUAGE sql STABLE
-  RETURN format('\{FUNCEXPR :funcid (?:%s) [^{]*', array_to_string('{sluice.timeless_json, sluice.timeless_jsonb, sluice.timeless_xml, sluice.timely_text}'::regproc[]::oid[], '|'));
+  RETURN format('\{FUNCEXPR :funcid (?:%s) [^{]*', array_to_string(
+    '{sluice.timeless, sluice.timeless_json, sluice.timeless_jsonb, sluice.timeless_xml, sluice.timely_text}'::regproc[]::oid[], '|'));
 
 CREATE FUNCTION sluice.without_guards(tree text) RETURNS text LANGUAGE sql STABLE
   RETURN regexp_replace(regexp_replace(tree, sluice.guards_pattern(), '', 'g'),
@@ -166,7 +168,8 @@ CREATE FUNCTION sluice.time_fields(tree text, result oid) RETURNS text LANGUAGE 
 
 -- Matches the start of each node that may convert text.
 CREATE FUNCTION sluice.conversions_pattern() RETURNS text LANGUAGE sql STABLE
-  RETURN format('\{(COERCEVIAIO|TABLEFUNC|JSONEXPR|FUNCEXPR :funcid (%s)) ', array_to_string('{"date(sluice.date_text)",
+  RETURN format('\{(COERCEVIAIO|TABLEFUNC|JSONEXPR|(FUNCEXPR :funcid|OPEXPR :opno \d+ :opfuncid) (%s)) ', array_to_string(
+    ARRAY(SELECT oid FROM pg_proc WHERE proname = 'populate_record' AND prosrc = 'hstore_populate_record') || '{"date(sluice.date_text)",
     json_to_record(json), json_to_recordset(json), "json_populate_record(anyelement, json, boolean)", "json_populate_recordset(anyelement, json, boolean)",
     jsonb_to_record(jsonb), jsonb_to_recordset(jsonb), "jsonb_populate_record(anyelement, jsonb)", "jsonb_populate_recordset(anyelement, jsonb)"}'::regprocedure[]::oid[], '|'));
 
@@ -179,21 +182,23 @@ DECLARE
   node text;
   function name;
   guard regproc;
+  hstore oid;
   note text;
   place integer;
   operand text;
 BEGIN
   WHILE start > 0 LOOP
     node := sluice.node_at(tree, start);
-    function := (SELECT proname FROM pg_proc WHERE oid = substring(node FROM '^\{FUNCEXPR :funcid (\d+)')::oid);
+    SELECT proname, CASE proname WHEN 'populate_record' THEN proargtypes[1] END INTO function, hstore
+      FROM pg_proc WHERE oid = substring(node FROM '^\{[^{]*funcid (\d+)')::oid;
     place := regexp_instr(node, '.\{', 1, 1, 1) - 1;
     note := NULL;
     IF node ^@ '{COERCEVIAIO' THEN
       guard := 'sluice.timely_text';
       SELECT type INTO note FROM substring(node FROM ':resulttype (\d+) [^{}]*\}$') AS type WHERE sluice.times_in(type::oid) IS NOT NULL;
-    ELSIF function ^@ 'json' THEN
-      guard := 'sluice.timeless_' || split_part(function, '_', 1);
-      note := sluice.time_fields(tree, substring(node FROM ':funcresulttype (\d+)')::oid);
+    ELSIF function LIKE '%record%' THEN
+      guard := concat('sluice.timeless', '_' || substring(function FROM '^jsonb?'));
+      note := sluice.time_fields(tree, substring(node FROM 'resulttype (\d+)')::oid);
       IF function LIKE '%populate%' THEN
         place := place + length(sluice.node_at(node, place)) + 1;
       END IF;
@@ -205,7 +210,7 @@ BEGIN
     END IF;
     IF note IS NOT NULL THEN
       operand := sluice.node_at(node, place);
-      tree := overlay(tree PLACING sluice.guard_node(guard, operand, note) FROM start + place - 1 FOR length(operand));
+      tree := overlay(tree PLACING sluice.guard_node(guard, hstore, operand, note) FROM start + place - 1 FOR length(operand));
     END IF;
     start := regexp_instr(tree, pattern, start + 1);
   END LOOP;

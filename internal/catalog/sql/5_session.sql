@@ -4,12 +4,10 @@
 CREATE FUNCTION sluice.session_value(name text) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE
   RETURN convert_from(decode(sluice.told(6), 'hex'), 'UTF8')::json ->> lower(name COLLATE "C");
 
-CREATE FUNCTION sluice.is_session_setting(name text) RETURNS boolean LANGUAGE sql IMMUTABLE PARALLEL SAFE
-  RETURN lower(name COLLATE "C") = ANY (:SESSION_SETTINGS::text[]);
-
 -- For a constant name the planner leaves only one branch.
 CREATE FUNCTION sluice.setting(name text, missing_ok boolean) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE
-  RETURN CASE WHEN sluice.is_session_setting(name) THEN coalesce(sluice.session_value(name), sluice.backend_setting(name, missing_ok))
+  RETURN CASE WHEN lower(name COLLATE "C") = ANY (:SESSION_SETTINGS::text[])
+    THEN coalesce(sluice.session_value(name), sluice.backend_setting(name, missing_ok))
     ELSE sluice.backend_setting(name, missing_ok) END;
 
 -- A body that used its argument twice would not always be put in place.
@@ -23,7 +21,7 @@ CREATE OR REPLACE FUNCTION pg_catalog.inet_server_port() RETURNS integer LANGUAG
 
 -- A setting as pg_settings has it, with a duration in milliseconds.
 CREATE FUNCTION sluice.listed_setting(name text, unit text, backend text) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE
-  RETURN CASE WHEN NOT sluice.is_session_setting(name) OR sluice.told(6) IS NULL THEN backend
+  RETURN CASE WHEN name <> ALL (:SESSION_SETTINGS::text[]) OR sluice.told(6) IS NULL THEN backend
     WHEN unit = 'ms' THEN (extract(epoch FROM sluice.session_value(name)::interval) * 1000)::bigint::text
     ELSE sluice.session_value(name) END;
 

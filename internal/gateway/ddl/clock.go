@@ -138,5 +138,6 @@ func (c *change) mayBeWrapped(n *pg.Node) bool {
 		t := c.before.Type(c.Path, schema, name)
 		return t != nil && c.before.ReadsClock(t.OID) || cast.TypeName.ArrayBounds != nil && strings.HasSuffix(name, "range")
 	}
-	return n.GetSqlvalueFunction() != nil || n.GetJsonFuncExpr() != nil || routine.RecordFunction.MatchString(tree.Builtin(n))
+	_, name := tree.Name(slices.Concat(n.GetFuncCall().GetFuncname(), n.GetAExpr().GetName()))
+	return n.GetSqlvalueFunction() != nil || n.GetJsonFuncExpr() != nil || name == routine.RecordOperator || routine.RecordFunction.MatchString(name)
 }

@@ -105,13 +105,34 @@ func (a *analysis) guardRecord(n *pg.Node) (found bool) {
 		}
 		return found
 	}
+	if _, operator := tree.Name(n.GetAExpr().GetName()); operator == routine.RecordOperator {
+		return a.guardHstore(&n.GetAExpr().Rexpr)
+	}
 	return a.guardCall(n, nil)
 }
 
-func (a *analysis) guardCall(call *pg.Node, fields []string) bool {
-	form, args := routine.RecordFunction.FindStringSubmatch(tree.Builtin(call)), call.GetFuncCall().GetArgs()
-	if form == nil || len(args) == 0 {
+func (a *analysis) guardHstore(pairs **pg.Node) bool {
+	if (*pairs).GetAConst() != nil && !mentionsClock(*pairs) {
 		return false
+	}
+	if (*pairs).GetAConst() != nil || (*pairs).GetParamRef() != nil { // which may have no type yet
+		for _, t := range a.catalog.Types() {
+			if t.Name == "hstore" {
+				*pairs = tree.Cast(*pairs, t.Schema, t.Name)
+			}
+		}
+	}
+	return guardDocument(pairs, "timeless", []string{catalog.AnyField})
+}
+
+func (a *analysis) guardCall(call *pg.Node, fields []string) bool {
+	_, name := tree.Name(call.GetFuncCall().GetFuncname())
+	form, args := routine.RecordFunction.FindStringSubmatch(name), call.GetFuncCall().GetArgs()
+	if form == nil || len(args) == 0 || slices.ContainsFunc(a.userFunctions(call), func(f *catalog.Function) bool { return f.Body() != nil }) {
+		return false
+	}
+	if form[1] == "" {
+		return a.guardHstore(&args[len(args)-1])
 	}
 	if base := args[0].GetTypeCast(); form[2] == "populate" && (base == nil || a.timeFields("", base.TypeName) != nil) {
 		fields = append(fields, catalog.AnyField)
@@ -120,7 +141,7 @@ func (a *analysis) guardCall(call *pg.Node, fields []string) bool {
 	if named := (*document).GetNamedArgExpr(); named != nil {
 		document = &named.Arg
 	}
-	return guardDocument(document, "timeless_"+form[1], fields)
+	return guardDocument(document, routine.RecordGuard(form), fields)
 }
 
 // guardTable covers XMLTABLE, JSON_TABLE and JSON_VALUE, whose paths may lead to any value.

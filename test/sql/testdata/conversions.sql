@@ -83,3 +83,19 @@ SELECT prosrc FROM pg_proc WHERE oid = 'plain'::regproc
 CREATE TABLE parent (w text CONSTRAINT timed CHECK ((w::event).at IS NOT NULL))
 CREATE TABLE child (CONSTRAINT timed CHECK ((w::event).at IS NOT NULL)) INHERITS (parent)
 refused: INSERT INTO child VALUES ('(x,' || chr(110) || 'ow)')
+
+-- hstore fills rows too.
+CREATE EXTENSION hstore
+CREATE TABLE stamped (k int, word text, at timestamptz)
+CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW := NEW #= hstore(TG_ARGV[0], NEW.word) #= 'k=>1'::conversions.hstore; RETURN NEW; END $$
+CREATE TRIGGER stamp BEFORE INSERT ON stamped FOR EACH ROW EXECUTE FUNCTION stamp('at')
+CREATE VIEW restamped AS SELECT (s #= hstore('at', word)).at, (populate_record(s, hstore('word', word))).word FROM stamped s
+INSERT INTO stamped VALUES (1, '2020-01-02') RETURNING *
+SELECT *, (NULL::event #= 'note=>now, at=>2020-01-02').*, populate_record(NULL::event, $1) FROM restamped with note=>now
+refused: INSERT INTO stamped VALUES (1, 'now')
+UPDATE stamped SET word = 'now'
+refused: SELECT * FROM restamped
+SELECT (populate_record(s, hstore('word', word))).word FROM stamped s
+refused: SELECT populate_record(s, hstore('at', word)) FROM stamped s
+refused: SELECT NULL::event #= 'at=>now'
+DROP EXTENSION hstore CASCADE
