@@ -38,7 +38,7 @@ var (
 
 	started = time.Now()
 	due     atomic.Int64
-	home    atomic.Pointer[Set]
+	place   atomic.Pointer[Set]
 	latest  atomic.Pointer[Load]
 
 	mu         sync.Mutex
@@ -46,7 +46,8 @@ var (
 	threads    *threadCount // nil outside a node
 	nested     *nest        // nil unless gathered
 	seated     *seats       // nil outside a gateway
-	seatClaims = sync.OnceValue(newSocketClaims)
+	seatClaims = sync.OnceValue(func() claims { return newSocketClaims("seat") })
+	homeClaims = sync.OnceValue(func() claims { return newSocketClaims("home") })
 )
 
 // Init makes this process a node. It joins Linux's batch class, as will the PostgreSQL that it starts. A process
@@ -65,15 +66,16 @@ func Init() {
 }
 
 // Gather keeps the process in a nest until scatter is called. It must start no other process meanwhile,
-// which would inherit the nest. Nodes that share a machine should give different numbers.
+// which would inherit the nest. The number says where to look for room first.
 func Gather(number int) (scatter func()) {
 	mu.Lock()
 	defer mu.Unlock()
-	nested = newNest(number, All.Count())
+	nested = newNest(number, All.Count(), homeClaims(), seatClaims())
 	move(setOf(nested.cores))
 	return func() {
 		mu.Lock()
 		defer mu.Unlock()
+		nested.leave()
 		nested = nil
 		move(All)
 	}
@@ -85,7 +87,7 @@ func TakeSeats() {
 	defer mu.Unlock()
 	if threads != nil {
 		seated = &seats{claims: seatClaims()}
-		home.Store(All)
+		place.Store(All)
 	}
 }
 
@@ -130,10 +132,8 @@ func Adjust() {
 		runtime.GOMAXPROCS(threads.now)
 	}
 	if nested != nil {
-		yielded := nested.yield(idle, seatClaims().taken)
-		if nested.fit(idle, load.Running+load.Guests) || yielded {
-			move(setOf(nested.cores))
-		}
+		nested.fit(idle, load.Running+load.Guests)
+		moveIfNew(setOf(nested.cores))
 	}
 	if seated != nil {
 		sitDown()
@@ -156,19 +156,41 @@ func fitThreads(load Load, spread bool) bool {
 
 // sitDown keeps the process on its seats, if there is one for each thread.
 func sitDown() {
-	place := All
+	set := All
 	if len(seated.cores) >= threads.now {
-		place = setOf(seated.cores)
+		set = setOf(seated.cores)
 	}
-	if *place != *home.Load() {
-		move(place)
+	moveIfNew(set)
+}
+
+func moveIfNew(to *Set) {
+	if *to != *place.Load() {
+		move(to)
 	}
 }
 
 func move(to *Set) {
-	home.Store(to)
+	place.Store(to)
 	// A thread that starts during the first pass may inherit the old set.
 	for range 2 {
 		eachThread(func(id int) { _ = unix.SchedSetaffinity(id, to) })
 	}
+}
+
+// setOf returns some processors, numbered from zero, as a part of All.
+func setOf(cores []int) *Set {
+	ids, set := members(All), new(Set)
+	for _, c := range cores {
+		set.Set(ids[c])
+	}
+	return set
+}
+
+func members(s *Set) (ids []int) {
+	for id, count := 0, s.Count(); len(ids) < count; id++ {
+		if s.IsSet(id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }

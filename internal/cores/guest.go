@@ -32,7 +32,7 @@ func (g *Guest) Leave() { guests.Delete(g) }
 // Call brings the guest into the nest.
 func (g *Guest) Call() {
 	g.called.Store(true)
-	g.runOn(home.Load())
+	g.runOn(place.Load())
 }
 
 // Free lets the guest run anywhere until the next Call.

@@ -19,14 +19,6 @@ type seats struct {
 	thrift thrift
 }
 
-// claims is how the processes of one machine know of each other's seats.
-type claims interface {
-	// take reports false if the processor is claimed already.
-	take(core int) bool
-	release(core int)
-	taken(core int) bool
-}
-
 // firstSeat returns the lowest processor that may be a seat. Half of a machine always stays for nests.
 func firstSeat(machine int) int {
 	if machine < fewestProcessors {

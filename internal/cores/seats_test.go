@@ -70,18 +70,17 @@ func TestASeatedGatewayFindsTheFewestThreads(t *testing.T) {
 
 func TestANestKeepsOffSeats(t *testing.T) {
 	claimed := listedClaims{2: true, 3: true}
-	n := &nest{cores: []int{3}}
+	n := newNest(3, 4, listedClaims{}, listedClaims{})
+	n.cores, n.seats = append(n.cores, 2), claimed
 	for range 20 {
-		idle := []float64{0.01, 0.02, 0.9, 0.9}
-		n.yield(idle, claimed.taken)
-		if n.fit(idle, 3); !slices.Equal(n.cores, []int{1}) {
+		if n.fit([]float64{0.01, 0.02, 0.9, 0.9}, 3); !slices.Equal(n.cores, []int{0}) {
 			t.Fatalf("the nest is %v", n.cores)
 		}
 	}
 }
 
 func TestOneProcessAtATimeHoldsASeat(t *testing.T) {
-	first, second := newSocketClaims(), newSocketClaims()
+	first, second := newSocketClaims("seat"), newSocketClaims("seat")
 	// No machine has this processor, so no node beside the test can have claimed it.
 	first.ids, second.ids = []int{-os.Getpid()}, []int{-os.Getpid()}
 	if second.taken(0) || !first.take(0) || !second.taken(0) || second.take(0) {

@@ -51,7 +51,7 @@ func settle(machine int, nests []*nest, demands []float64, periods int) (idle []
 }
 
 func TestANestFollowsTheLoad(t *testing.T) {
-	n := newNest(3, 32)
+	n := newNest(3, 32, listedClaims{}, listedClaims{})
 	for _, step := range []struct {
 		demand        float64
 		periods, want int
@@ -64,8 +64,9 @@ func TestANestFollowsTheLoad(t *testing.T) {
 
 func TestNestsSpreadOverAMachine(t *testing.T) {
 	var nests []*nest
+	homes := listedClaims{}
 	for shard := range 8 {
-		nests = append(nests, newNest(shard, 16))
+		nests = append(nests, newNest(shard, 16, homes, listedClaims{}))
 	}
 	if idle := settle(16, nests, slices.Repeat([]float64{0.7}, 8), 1); slices.Min(idle) < cramped {
 		t.Errorf("two nests began on one processor: %v", idle)
@@ -76,8 +77,33 @@ func TestNestsSpreadOverAMachine(t *testing.T) {
 	}
 }
 
+func TestNestsShareABusyMachineEvenly(t *testing.T) {
+	var nests []*nest
+	homes, seats := listedClaims{}, listedClaims{}
+	for shard := range 8 {
+		nests = append(nests, newNest(shard, 10, homes, seats))
+	}
+	seats[8], seats[9] = true, true
+	idle := settle(10, nests, slices.Repeat([]float64{0.8}, 8), 50)
+	if slices.Min(idle) < cramped || idle[8]+idle[9] < 2 || len(homes) != 8 {
+		t.Errorf("the idle shares are %v, and the homes %v", idle, homes)
+	}
+}
+
+func TestANestThatSharesItsHomeMovesToOneThatComesFree(t *testing.T) {
+	homes := listedClaims{}
+	first, second, third := newNest(0, 2, homes, nil), newNest(1, 2, homes, nil), newNest(2, 2, homes, nil)
+	if third.cores[0] != first.cores[0] {
+		t.Fatalf("the homes are %v", homes)
+	}
+	second.leave()
+	if third.fit([]float64{0, 0}, 0.5); third.cores[0] != second.cores[0] || len(homes) != 2 {
+		t.Errorf("the nest is %v, and the homes %v", third.cores, homes)
+	}
+}
+
 func TestANestDoesNotSpreadOverAFullMachine(t *testing.T) {
-	n := newNest(0, 16)
+	n := newNest(0, 16, listedClaims{}, listedClaims{})
 	for period := range 200 {
 		idle := make([]float64, 16)
 		idle[period%16] = 1
@@ -98,8 +124,8 @@ func TestScatterGivesBackEveryProcessor(t *testing.T) {
 		})
 	}
 	scatter := Gather(1)
-	if want(home.Load()); home.Load().Count() != 1 {
-		t.Errorf("the nest began on %v", members(home.Load()))
+	if want(place.Load()); place.Load().Count() != 1 {
+		t.Errorf("the nest began on %v", members(place.Load()))
 	}
 	scatter()
 	want(All)
