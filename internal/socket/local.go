@@ -22,6 +22,8 @@ type Local struct {
 	rawSocket, rawPoller syscall.RawConn
 	read, write          transfer
 	receive, transmit    func(fd uintptr)
+	// question is for the next Read to write.
+	question []byte
 }
 
 // TakeLocal takes over conn, and closes it.
@@ -55,12 +57,26 @@ func TakeLocal(conn net.Conn) (*Local, error) {
 	l.receive = func(fd uintptr) { l.read.call(syscall.SYS_RECVFROM, fd, syscall.MSG_DONTWAIT) }
 	l.transmit = func(fd uintptr) { l.write.call(syscall.SYS_SENDTO, fd, syscall.MSG_DONTWAIT|syscall.MSG_NOSIGNAL) }
 	l.read.attempt = func(uintptr) bool {
+		if question := l.question; question != nil {
+			l.question = nil
+			if _, err := l.Write(question); err == nil {
+				return false
+			}
+			l.shutDown() // the read below must not wait
+		}
 		if l.rawSocket.Control(l.receive) != nil {
 			l.read.errno = syscall.EBADF
 		}
 		return l.read.errno != syscall.EAGAIN
 	}
 	return l, nil
+}
+
+// Ask is Read of the answer to a question, which it writes first. A Read after a Write would begin
+// with a call that finds nothing, since Go forgets what it knew of the socket whenever a read begins.
+func (l *Local) Ask(question, p []byte) (int, error) {
+	l.question = question
+	return l.Read(p)
 }
 
 func (l *Local) Read(p []byte) (int, error) {
@@ -92,6 +108,10 @@ func (l *Local) Write(p []byte) (n int, err error) {
 
 // Close also ends a Read or Write that is under way.
 func (l *Local) Close() error {
-	_ = l.rawSocket.Control(func(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_RDWR) })
+	l.shutDown()
 	return errors.Join(l.poller.Close(), l.socket.Close())
+}
+
+func (l *Local) shutDown() {
+	_ = l.rawSocket.Control(func(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_RDWR) })
 }

@@ -67,6 +67,7 @@ type Backend struct {
 	in         []byte
 	start, end int // the unread part of in
 	out        []byte
+	unsent     bool // Send has left out for the next read to write
 	status     byte // from the last ReadyForQuery
 	broken     bool
 
@@ -174,7 +175,7 @@ func (b *Backend) Write(messages []byte) {
 	}
 }
 
-// Send writes what is queued, for the backend to run beside the node.
+// Send has the backend run what is queued, beside the node. That begins only with the next call of Next or Push.
 func (b *Backend) Send() {
 	if b.guest != nil {
 		b.guest.Call()
@@ -183,8 +184,21 @@ func (b *Backend) Send() {
 		go b.Write(b.Detach())
 		return
 	}
-	b.Write(b.out)
-	b.out = b.out[:0]
+	b.unsent = len(b.out) > 0
+}
+
+// Push writes what Send has left, for a caller that is about to wait for something else.
+func (b *Backend) Push() {
+	if b.unsent {
+		b.Write(b.takeUnsent())
+	}
+}
+
+func (b *Backend) takeUnsent() (messages []byte) {
+	if b.unsent {
+		messages, b.out, b.unsent = b.out, b.out[:0], false
+	}
+	return messages
 }
 
 // Buffered reports whether Next can return without reading.
@@ -240,7 +254,7 @@ func (b *Backend) fill() error {
 	case b.start > 0:
 		copy(b.in, unread)
 	}
-	n, err := b.conn.Read(b.in[len(unread):])
+	n, err := b.conn.Ask(b.takeUnsent(), b.in[len(unread):])
 	b.start, b.end = 0, len(unread)+n
 	if errors.Is(err, io.EOF) {
 		return io.ErrUnexpectedEOF

@@ -7,7 +7,11 @@ import (
 	"time"
 )
 
-const idleLimit = time.Minute
+const (
+	idleLimit = time.Minute
+	// One in warmShare of a pool's backends outlasts that, since starting them takes a burst's processor time just when it is short.
+	warmShare = 8
+)
 
 // Pool shares a bounded number of backends among all sessions. Only Wait blocks.
 type Pool struct {
@@ -152,11 +156,11 @@ func (p *Pool) Retire() {
 	}
 }
 
-// Shrink closes the backends that have long been idle, except for one.
+// Shrink closes the backends that have long been idle, except for a few.
 func (p *Pool) Shrink() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for len(p.idle) > 1 && time.Since(p.idle[0].idleSince) > idleLimit {
+	for len(p.idle) > max(1, p.size/warmShare) && time.Since(p.idle[0].idleSince) > idleLimit {
 		p.closeIdle(0)
 	}
 }

@@ -61,6 +61,7 @@ func (x *relay) run() {
 func (x *relay) read() {
 	for {
 		if x.due() {
+			x.backend.Push()
 			x.flush()
 		}
 		m, err := x.backend.Next()
