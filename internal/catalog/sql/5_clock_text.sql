@@ -149,7 +149,8 @@ CREATE FUNCTION sluice.guard_node(guard regproc, result oid, operand text, note 
 
 CREATE FUNCTION sluice.guards_pattern() RETURNS text LANGUAGE sql STABLE
   RETURN format('\{FUNCEXPR :funcid (?:%s) [^{]*', array_to_string(
-    '{sluice.timeless, sluice.timeless_json, sluice.timeless_jsonb, sluice.timeless_xml, sluice.timely_text}'::regproc[]::oid[], '|'));
+    '{"sluice.timeless(anyelement, sluice.note)", "sluice.timeless_json(json, sluice.note)", "sluice.timeless_jsonb(jsonb, sluice.note)",
+    "sluice.timeless_xml(xml, sluice.note)", "sluice.timely_text(anyelement, sluice.note)"}'::regprocedure[]::oid[], '|'));
 
 CREATE FUNCTION sluice.without_guards(tree text) RETURNS text LANGUAGE sql STABLE
   RETURN regexp_replace(regexp_replace(tree, sluice.guards_pattern(), '', 'g'),
