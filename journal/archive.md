@@ -55,7 +55,13 @@ In three earlier pairs, run one after the other and each right after a restart, 
 
 Restoring 1.2 GB, all of it from WAL, took 18 s until the cluster served, with one member a shard. Replay was 3 s of that.
 
-Not measured: the time to restore 20 GB, the cost on a quiet machine, and a network file system.
+Restoring 20.0 GB on four shards of one member, 1 GB of it from WAL, took 97 s until the cluster served. The archive had 4.6 GB, on the same disk and not in the cache, and the load average was 130 to 180.
+
+`sluice verify --restores 50`, on three shards of three through 30 kills, pauses and lost disks, found every restore right. The point was at most 1.9 s before the moment. A restore is not put into the checker's order of snapshots: of two commits under way it may hold either, whichever a reader of the old cluster saw first.
+
+The guide to moving in was followed on Roundcube's schema and on Zabbix's with its initial data, and all 17 and 173 tables came out equal. That showed that a key without the shard key is refused only after all rows are loaded, hence the rehearsal.
+
+Not measured: the cost on a quiet machine, a network file system, and any object store but MinIO on loopback.
 
 ## In an object store
 

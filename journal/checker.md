@@ -165,3 +165,18 @@ No run found a wrong answer or a lost write.
 - Four `recovery`: a member still lacked a removed file after a minute. In the three that could be examined, the file was in no catalog: a crash had left it behind from an unfinished transaction, so nothing missed it. The fault now expects a file back unless the member's catalog surely lacks it. The fourth's other members had no such file left to look at.
 
 Separately, the main job ran on three machines through eight losses of power with unsynced writes dropped, six of them in two losses of all three at once. Before one of those a member had been cut off for 5 s. Every acknowledged order was present.
+
+## Running out
+
+Faults that take a resource away found four defects in their first minutes, where programs written for single cases had all passed.
+
+| Fault | What broke | Remedy |
+| --- | --- | --- |
+| `full-spill` | The disk filled between two looks at it, and an export under way got 58030. | The spill file takes 32 MiB ahead of need. |
+| `empty-shm` | PostgreSQL's statistics had grown into `/dev/shm`, so no backend could start again, while the member passed for healthy. | Its dynamic memory comes from the main segment, and then from the data directory. |
+| `full-shm` | A snapshot file that went between its write and its import gave the client 22023. | That is a restart. |
+| `no-files-oracle` | Nothing, until a later fault needed a meta node to rejoin. After one failed `accept`, etcd's TLS listener returns that error for ever. | The node knocks at its own port every second, and exits after three knocks in a row that nobody takes. |
+
+The last looked at first like an effect of `full-disk`, which had come before it in both runs. A meta node may now exit under `no-files-oracle` without failing the run, as under `full-disk`, since etcd itself ends the process when it cannot list its log.
+
+After those fixes, two runs of 150 faults that damage files or exhaust resources held every promise, through 320,454 transactions on two shards of three.

@@ -21,7 +21,7 @@ func noFiles(sort suits) injection {
 			j.stopped[n.Name] = true
 			defer j.await(ctx, 6*time.Second, func() bool { return j.Cluster.PID(n.Name) == 0 })
 		}
-		j.fault.Gateways = nil        // its clients must keep their connections
+		j.fault.Gateways = nil // its clients must keep their connections
 		if pid == 0 {
 			return nil // which would mean this process
 		}
