@@ -27,6 +27,7 @@ func TestNothingThatBreaksTheLockRuleComesBeforeItsRestart(t *testing.T) {
 		"a large result with a commit": {"", "SELECT @t_count(100000); COMMIT"},
 		"a later statement's error":    {"", "SELECT @t_count(1); SELECT 1 / (count(*) - count(*)) FROM @t_sold"},
 		"a read before an error":       {"", "SELECT pg_advisory_xact_lock(78); SELECT count(*) FROM @t_sold; SELECT 1 / (count(*) - count(*)) FROM @t_sold"},
+		"a block's error":              {"IF sold = 0 THEN RAISE 'nothing was sold'; END IF;", "DO 'BEGIN PERFORM @t_count(1); END'"},
 		"the function's own error":     {"IF sold = 0 THEN RAISE 'nothing was sold'; END IF;", "SELECT @t_count(1)"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -46,7 +47,8 @@ func TestFunctionsOwnErrorStandsBesideThoseWhoTakeNoLock(t *testing.T) {
 	s.sell("RAISE 'closed';")
 	s.want("BEGIN; SELECT count(*) FROM @t_sold", "0", "")
 	s.another(1).do("INSERT INTO @t_sold VALUES (1)")
-	s.want("SELECT @t_count(1)", "", "P0001")
+	s.want("SAVEPOINT a; SELECT @t_count(1)", "", "P0001")
+	s.want("ROLLBACK TO a; DO 'BEGIN PERFORM @t_count(1); END'", "", "P0001")
 }
 
 // Two rows on shard 0 count up, one of them in commits across shards, which that shard shows later than their timestamps say.

@@ -26,7 +26,7 @@ func (c *change) runCode(source string) error {
 	case !allowed && (u.DDL || c.Tree.GetDoStmt() == nil):
 		return sqlerr.New("42501", "permission denied to change the schema")
 	case !allowed:
-		return c.runPlain()
+		return c.runPlain(u)
 	}
 	if err := c.lock(); err != nil {
 		return err

@@ -56,13 +56,20 @@ func (c *change) runBlock(s *pg.DoStmt) error {
 		return sqlerr.Unsupported("Run its statements from the client, or put them in a function declared with create_distributed_function.",
 			"this DO block cannot run on one shard: it %s", u.Why)
 	}
-	return c.runPlain()
+	return c.runPlain(u)
 }
 
 // runPlain runs code on shard 0, where any DDL in it is refused.
-func (c *change) runPlain() error {
+func (c *change) runPlain(u catalog.Usage) error {
 	c.Txn.Record()
 	part := c.part(c.own(), 0, false)
+	// Or the lock rule would turn its errors into restarts whenever anyone writes on shard 0.
+	part.Access.Shares = !u.Excludes && !u.AnyTable
+	for _, touch := range u.Footprint {
+		if touch&catalog.Locks != 0 {
+			part.Access.Locks = shardwire.AllTables
+		}
+	}
 	run, err := c.start([]txn.Statement{part})
 	if err != nil {
 		return err

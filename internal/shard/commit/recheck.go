@@ -28,7 +28,8 @@ func (l *Ledger) Recheck(s *Sight, f Findings) Verdict {
 		return Again
 	}
 	// Behind a gate that is ajar, any moment will do for a snapshot that floats.
-	if (s.Way == Tentative || s.Lapsed && !(s.floats() && s.Roves())) && !l.sawOneState(s) {
+	lapsed := s.Lapsed && (!s.floats() || !s.Roves())
+	if (s.Way == Tentative || lapsed) && !l.sawOneState(s) {
 		s.Reason = "the statement could not take its snapshot in time"
 		return Again
 	}
