@@ -119,9 +119,7 @@ func (j *Injector) diverge(ctx context.Context, primary health.Node) error {
 	err = errors.Join(err, j.kill(primary.Name), j.signalStill(syscall.SIGKILL, frozen, standbys))
 	// A commit would not do as the sign: what is in doubt may be DDL, which holds up the whole shard.
 	replaced := j.await(ctx, rejoinLimit, func() bool {
-		asking, cancel := context.WithTimeout(ctx, time.Second)
-		defer cancel()
-		_, ok := j.Cluster.Status(asking).Primary(primary.Shard)
+		_, ok := j.Cluster.Status(ctx).Primary(primary.Shard)
 		return ok
 	})
 	if !replaced && ctx.Err() == nil {
