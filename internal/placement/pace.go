@@ -18,8 +18,11 @@ const slack = 10 * time.Millisecond
 
 func (p Pace) total() time.Duration { return p.Network + p.Disk }
 
-// net leaves out what a busy processor explains, generously: the load would follow the primary.
-func (p Pace) net() time.Duration { return p.total() - 4*p.Queueing }
+// busyDisk is how long a sound disk may take over a write for seconds on end, as behind a checkpoint.
+const busyDisk = 30 * time.Millisecond
+
+// net leaves out what a busy processor and disk explain, generously: the load would follow the primary.
+func (p Pace) net() time.Duration { return p.total() - 4*p.Queueing - min(p.Disk, busyDisk) }
 
 // MaybeSlow reports whether any standby could be quick enough for MuchSlowerThan.
 func (p Pace) MaybeSlow() bool { return p.MuchSlowerThan(Pace{}) }

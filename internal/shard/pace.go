@@ -24,8 +24,8 @@ const (
 	// A primary measures every paceInterval while it commits or seems slow, and else every idlePaceInterval.
 	paceInterval     = time.Second
 	idlePaceInterval = 5 * time.Second
-	// slowPatience bounds each step of the handover, since clients suffer meanwhile.
-	slowPatience = 2 * time.Second
+	// slowPatience is short for long transactions, since all other clients suffer meanwhile.
+	slowPatience = 1500 * time.Millisecond
 )
 
 // watchPace runs until ctx ends.
@@ -46,7 +46,7 @@ func (n *node) watchPace(ctx context.Context) {
 		}
 		measured = alarm.Now()
 		own := n.pace(ctx)
-		if !own.MaybeSlow() || crowdsItself() {
+		if !own.MaybeSlow() || crowdsItself() || !n.bothStandbysFollow() {
 			slow = slowness{}
 			continue
 		}
@@ -80,6 +80,11 @@ func (s *slowness) add(own placement.Pace, offers map[int]placement.Pace) {
 	}
 }
 
+// bothStandbysFollow reports whether commits could do without this member. If not, they would wait for it as a standby too.
+func (n *node) bothStandbysFollow() bool {
+	return !slices.ContainsFunc(n.members(), func(i int) bool { return i != n.id.Index && !n.canYield(i) })
+}
+
 // crowdsItself reports whether the machine is full, and largely of this primary's own work, which would follow it to another.
 func crowdsItself() bool {
 	load := cores.Latest()
@@ -89,10 +94,8 @@ func crowdsItself() bool {
 func (n *node) makeWay(ctx context.Context, to int, own, theirs placement.Pace) {
 	slog.Warn("handing over to a much quicker member", "successor", n.peer(to).Name,
 		"network", own.Network, "disk", own.Disk, "its_network", theirs.Network, "its_disk", theirs.Disk)
+	// There is no checkpoint first, which on a slow disk would stop all commits.
 	n.awaitLongTransactions(ctx, slowPatience)
-	preparing, cancel := context.WithTimeout(ctx, slowPatience)
-	defer cancel()
-	_ = n.prepareHandover(preparing, to) // it only shortens the handover
 	n.setBack(placement.AfterSlowness)
 	// Unlike a Yield, this keeps a member whose log ends beyond the others' out of the election.
 	n.handle(election.StepDown{To: to})
