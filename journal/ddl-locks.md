@@ -25,6 +25,8 @@ Shard 0 runs the statement in a savepoint. The other shards get 50 ms for the sa
 | Also lock what the first statements read | It stops writers that PostgreSQL would not stop, and needs rights. |
 | **The retry begins with `LOCK TABLE` on what the DDL locked last time** | Chosen. One retry was enough in every run of the test. |
 
+`LOCK TABLE` fixes the snapshot on all shards, so it is used only if a lock had come after the snapshot. Under `sluice verify` a migration with `RENAME` still starved. I blamed that fixed snapshot, and was wrong. A shard could not tell which tables the DDL had locked, so it made the migration see all writers' commits, and some of those ran code that might have written any table. With `RENAME` among the statements that [declare their tables](#which-tables-ddl-concerns), none of 88 migrations took over 2.6 s on an overloaded machine. Other DDL beside such code can still starve.
+
 The schema lock also has a turn now, so a retry queues behind other DDL before its snapshot.
 
 That did nothing for a `DO` block, which I had not expected. Its body counted as reading everything, so any commit on shard 0 failed it, before its locks were even known. A block that uses no rows now needs no snapshot. One that does use rows can still starve.
@@ -33,7 +35,7 @@ That did nothing for a `DO` block, which I had not expected. Its body counted as
 
 To a shard, DDL and `LOCK TABLE` wrote everything. In doubt they stopped the shard. And a statement across shards restarted whenever it met the old version on one shard and the new on another: 2 to 11% of them, beside a loop of DDL on another table.
 
-A shard cannot work the tables out from its own locks, since its OIDs are not shard 0's, and `GRANT` or `CREATE FUNCTION` change what statements do without locking any table. So the gateway declares them, from shard 0's new locks and the difference of the catalogs. It does so only for five kinds of statement, on tables without partitions or heirs, where no user's function can write and no new name can hide an old one.
+A shard cannot work the tables out from its own locks, since its OIDs are not shard 0's, and `GRANT` or `CREATE FUNCTION` change what statements do without locking any table. So the gateway declares them, from shard 0's new locks and the difference of the catalogs. It does so only for six kinds of statement, on tables without partitions or heirs, where no user's function can write and no new name can hide an old one.
 
 Declaring alone made the restarts more common, because statements no longer waited for the DDL's commit to land everywhere. So the parts of a statement now pass over versions that changed only other tables. Then none restarted, except on a table whose OID fell on the bit that also stood for unknown tables. Those now have their own. Two other ways were weighed:
 

@@ -39,6 +39,17 @@ func TestMigrationInOneBatchGetsThroughWritersOfAllThatItTouches(t *testing.T) {
 	}
 }
 
+// Its snapshot comes after the lock, and has to move for the last statement.
+func TestMigrationThatEndsWithBusyRowsGetsThrough(t *testing.T) {
+	s := setUp(t, withTurns)
+	s.do("CREATE TABLE @t_busy (k int, n int); SELECT create_distributed_table('@t_busy', 'k'); INSERT INTO @t_busy VALUES (@1, 0)")
+	const busy = "UPDATE @t_busy SET n = n + 1 WHERE k = @1"
+	defer s.beside("BEGIN;"+add(0, 1), "BEGIN;"+add(1, 1), busy+"; BEGIN; SELECT pg_sleep(0.01)")()
+	for i := range 5 {
+		s.want(fmt.Sprintf("BEGIN; ALTER TABLE @t ADD c%d int; ALTER TABLE @t RENAME c%[1]d TO d%[1]d; UPDATE @t SET d%[1]d = n; %s; COMMIT", i, busy), "", "")
+	}
+}
+
 func TestLockTableLetsAHolderGoOnToOtherShards(t *testing.T) {
 	for _, level := range []string{"REPEATABLE READ", "READ COMMITTED"} {
 		holder := setUp(t, withTurns)

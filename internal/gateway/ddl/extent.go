@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -28,6 +29,10 @@ func (c *change) mayKeepToTables() bool {
 	drop := c.Tree.GetDropStmt()
 	switch c.Tree.Node.(type) {
 	case *pg.Node_AlterTableStmt, *pg.Node_IndexStmt, *pg.Node_CreateStmt, *pg.Node_TruncateStmt:
+	case *pg.Node_RenameStmt:
+		if c.relation(c.Tree.GetRenameStmt().Relation) == nil {
+			return false
+		}
 	case *pg.Node_DropStmt:
 		if drop.RemoveType != pg.ObjectType_OBJECT_TABLE && drop.RemoveType != pg.ObjectType_OBJECT_INDEX || drop.Behavior == pg.DropBehavior_DROP_CASCADE {
 			return false
@@ -66,12 +71,13 @@ func (c *change) extent() (shardwire.Access, bool) {
 		locks |= shardwire.Table(l.OID)
 		concerned = append(concerned, c.before.RelationByOID(l.OID))
 	}
-	if named := c.relation(c.Tree.GetAlterTableStmt().GetRelation()); named != nil {
+	if named := c.relation(cmp.Or(c.Tree.GetAlterTableStmt().GetRelation(), c.Tree.GetRenameStmt().GetRelation())); named != nil {
 		concerned = append(concerned, named)
 	}
 	for _, r := range c.after.Relations() {
 		old := c.before.RelationByOID(r.OID)
-		if old == nil && slices.ContainsFunc(c.before.Relations(), func(other *catalog.Relation) bool { return other.Name == r.Name }) {
+		newlyNamed := old == nil || old.Name != r.Name || old.Schema != r.Schema
+		if newlyNamed && slices.ContainsFunc(c.before.Relations(), func(other *catalog.Relation) bool { return other.Name == r.Name }) {
 			return shardwire.Access{}, false // it may hide that one on some search path
 		}
 		if old == nil || old.Fingerprint != r.Fingerprint {

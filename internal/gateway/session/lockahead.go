@@ -17,11 +17,12 @@ const maxLocksAhead = 256
 // lock lacks the commits of the writers that it waited for, on every attempt. So a replay begins with LOCK TABLE.
 type locksAhead struct {
 	tables []ddl.Lock
-	// refused says that the role may not lock one of them by itself.
-	refused bool
+	// needed says that one was taken under a snapshot, and refused that the role may not lock one of them by itself.
+	needed, refused bool
 }
 
-func (a *locksAhead) note(locks []ddl.Lock) {
+func (a *locksAhead) note(locks []ddl.Lock, underSnapshot bool) {
+	a.needed = a.needed || underSnapshot && locks != nil
 	for _, l := range locks {
 		if len(a.tables) < maxLocksAhead && !slices.Contains(a.tables, l) {
 			a.tables = append(a.tables, l)
@@ -32,7 +33,7 @@ func (a *locksAhead) note(locks []ddl.Lock) {
 // lockAhead comes before each statement, and takes those locks ahead of an attempt's first.
 func (s *session) lockAhead() error {
 	a := &s.replay.ahead
-	if a.tables == nil || a.refused || !s.inTxn || s.txn.Started() || s.begun.Level != txn.RepeatableRead {
+	if !a.needed || a.refused || !s.inTxn || s.txn.Started() || s.begun.Level != txn.RepeatableRead {
 		return nil
 	}
 	for _, l := range a.tables {

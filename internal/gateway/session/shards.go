@@ -165,7 +165,7 @@ func (s *session) runDDL(st *step, d *plan.DDL, alone bool) error {
 	}
 	before := s.tx.private
 	result, err := s.server.ddl.Run(statement)
-	s.replay.ahead.note(result.Locks)
+	s.replay.ahead.note(result.Locks, s.txn.HasSnapshot())
 	if s.tx.private = before; err != nil {
 		s.adopt()
 		return err

@@ -99,6 +99,9 @@ func (t *Txn) Begin(o Options) {
 // Attempt returns the id of the current or last attempt.
 func (t *Txn) Attempt() txid.Attempt { return t.core.ID() }
 
+// HasSnapshot reports whether the attempt has taken a snapshot that later statements may use.
+func (t *Txn) HasSnapshot() bool { return t.pinned.Load() != 0 }
+
 // Undoes reports whether a retry would undo anything that has been sent.
 func (t *Txn) Undoes() bool { return t.core.Undoes() }
 
