@@ -54,4 +54,5 @@ PostgreSQL checks no rights for a subquery that its planner folds away, and a st
 | --- | --- |
 | The generator with rights, triggers and waits on 388c4e5, seed 802 | 25 differences in 2,502 statements: calls past a `LIMIT`, merged calls, subqueries never reached, writes in `WITH` and waits. |
 | The same just before this work, seed 801 on 1, 3 and 8 shards | 2 differences in 90,248, both needless 42501s: the one above, and a view's column that only an unused `WITH` query named. It took 50 minutes of processor time. |
+| After it, at e1b0f74: seed 801 again, and seed 804 of the plain generator | No difference in 60,000 and in 120,183. The shorter run need not reach the two statements above, so `rights.sql` has one of each kind. |
 | The 22 TPC-H queries, written from memory, on 60,000 synthetic line items and 4 shards | PostgreSQL's answers with no, two and five reference tables. |

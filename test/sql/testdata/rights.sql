@@ -171,6 +171,7 @@ GRANT SELECT (n) ON dropped_sums TO dropped_reader
 sluice: GRANT dropped_reader TO sluice
 SET ROLE dropped_reader
 refused: SELECT CASE WHEN 1 > 1 THEN (SELECT max(k) FROM dropped_hidden) END FROM dropped_shown
+refused: COPY (SELECT CASE WHEN 1 > 1 THEN (SELECT max(k) FROM dropped_hidden) END FROM dropped_shown) TO STDOUT
 error: SELECT CASE WHEN 2 > 1 THEN (SELECT max(k) FROM dropped_hidden) END FROM dropped_shown
 WITH unused AS (SELECT k FROM dropped_sums) SELECT count(*) FROM dropped_sums WHERE n > 0
 RESET ROLE
