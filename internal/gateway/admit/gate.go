@@ -32,7 +32,7 @@ const (
 	// bulkPatience multiplies that for large results.
 	bulkPatience = 600
 	// burst is how many attempts a gateway at rest lets in at once, over all shards.
-	burst = 128
+	burst = 64
 )
 
 // The refusals.
