@@ -26,6 +26,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [contention](contention.md) | How do transactions queue for contested rows? |
 | | [hot-rows](hot-rows.md) | What bounds transactions on a few hot rows, and who waits? |
 | | [admission](admission.md) | Where does new work wait under overload, and when is it refused? |
+| | [overload](overload.md) | How are closed loops told from open ones, and what keeps one saturated row from slowing the others? |
 | | [memory](memory.md) | How do 20,000 result buffers fit one budget? |
 | SQL | [planner](planner.md) | How is nearly any statement run without a second SQL engine? |
 | | [merging-and-final-steps](merging-and-final-steps.md) | Which last steps does the gateway do, and which does PostgreSQL? |

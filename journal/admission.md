@@ -1,6 +1,6 @@
 # Admission: wait at the gateway, and refuse late
 
-*The shared window and the limit on convoys are gone. Each shard now has one window: see [attempt](attempt.md#admission).*
+*The shared window and the limit on convoys are gone. Each shard now has one window: see [attempt](attempt.md#admission). When refusals begin is in [overload](overload.md).*
 
 Method and noise are as in [contention.md](contention.md): single short runs on a busy machine.
 

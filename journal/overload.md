@@ -1,0 +1,71 @@
+# Overload: ask whether the clients come back
+
+Who waits, who is refused, and what does one saturated row cost the others? The rules before these are in [admission](admission.md) and [attempt](attempt.md#admission).
+
+Runs are on virtual machines of 8 cores, with the servers and the delay rig on 6 and the client on 2, and the data in memory. A machine's speed drifted by up to half within minutes, so only alternating runs are compared, and most figures are single runs of 6 to 20 s. Six runs of one step in load gave a p99 of 231 to 430 ms.
+
+## One row's backlog
+
+On 160 cores the main job had a p99 of seconds with nothing refused. Hot events were suspected, but no transaction locks an event. It is the sellers. The busiest gets 27 credits a second at full size, and an interactive checkout holds that row for about ten round trips. So it saturates at about 5 ms a trip. Only one checkout in 300 wants it, though, which cannot move a p99.
+
+`pellbrook --scale 0.001 --rate 6000` on 8 shards, behind 20 ms of the rig, saturates one seller. It showed three ways in which that spreads.
+
+**Through other rows.** A checkout holds a second busy seller while it waits for the first one's whole backlog, so both soon have the same backlog. The search for deadlocks already tells a waiter that somebody waits for it. Such a waiter now gets every other turn, which costs no message, and at worst doubles the others' wait.
+
+| two pairs | waiting on the saturated row's shard | on the others | p99 of all that were admitted |
+| --- | --- | --- | --- |
+| Oldest first | 201, 177 | 254, 171 | 6.8, 1.7 s |
+| Every other turn to one that is waited for (kept) | 146, 155 | 27, 1 | 1.1, 1.5 s |
+
+It also gave 8-shard transfers 5 and 12% more on 100 rows a shard, and 3 and 35% more under Zipf 0.99.
+
+**Through backends.** A row's queue was full only by the backends of its own shard. With `--max-backends 48` its waiters took all those of the hottest event's shard, where 337 then queued. A branch now learns that its shard is short, and tells the shard where it waits. With that and the next change nothing queued there, and the median of a hold fell from 614 to 352 ms.
+
+**Through the window.** A waiter kept its place for a second, and a saturated shard's window has eight. It now loses it after four times the usual time in flight. In the model, ten waiters a second cost 31% of the goodput before, and under 5% now. Without saturated rows it changes nothing: 12,400 statements a second against 11,700.
+
+Those who want the saturated row still wait, for 20 s in these runs. Only fewer round trips would help them.
+
+## Closed and open loops
+
+The earlier verdict was that the two look the same from a gateway, so only the size of the crowd could decide. That refused a closed loop of 2,500 sessions 12,000 times a second, and was a second late for a step in load. But they differ until the open loop runs out of sessions: in a closed one, whoever was served is back at once.
+
+| 8 shards of three, two pairs | 400 sessions | 2,500 | refused in 8 s |
+| --- | --- | --- | --- |
+| By the size of the crowd | 9,294, 10,198 | 7,162, 6,386 | 97,833, 91,865 |
+| By whether they come back | 10,029, 8,307 | 10,597, 9,746 | 0, 0 |
+
+| what I tried | how it failed |
+| --- | --- |
+| Count arrivals that follow a pause | A pool that starts together looks open. Refused sessions return in waves, which looked open too. Only those that were served after a wait count now. |
+| Believe the present interval alone | An open loop that filled its sessions before it was judged looked closed for good: admitted transactions took 1.7 s at the median. The verdict now lasts two seconds, over 2,048 waiting are overload anyway, and refusals always begin quick, to find out. |
+| Refuse early when arrivals pass the recent rate | So they do after any stall. They must pass the best rate of the last ten seconds, while the shards are near it. |
+| Go on refusing while anyone is refused | One burst kept a few refusals going for 20 s, with nearly half the cores idle. A spell now needs 100, and a queue that is served within 50 ms loses nobody. |
+
+## Windows
+
+| change | gain by itself |
+| --- | --- |
+| A saturated shard's least window grows with its share of the sessions, up to fourfold | 2,500 sessions: p99 on one shard from 2,654 to 844 ms, and the median from 52 to 369. Before, all gathered at the most wanted shard. |
+| No leaps for 200 ms, nor while processors are busy and answers slow | Step in load: p99 from 819 and 631 ms to 279 and 324. Windows had tripled while backends were being started, before the strain showed. |
+| Half as many let in at once by a gateway at rest | The same: from 451 and 369 ms to 352 and 319. |
+| An uncongested window holds 100 ms of the rate, and a queue must stand for 75 ms | In the model, a pause of 40 ms at 70% load made 99 wait at the gate, and now none. |
+| Decreases follow what is in flight, and rates allow for a late timer | Not measured alone. The trace showed intervals of 200 ms counted as 25. |
+@NARROW@
+
+Without spare threads while refusing, the step's p99 was 332 and 283 ms, which is no worse. They stay for what they [gave on 24 cores](admission.md#ten-times-the-load-on-cores-enough), where some were idle.
+
+## What a refusal costs
+
+About 130 µs of a gateway on these machines. System calls are 37% of it, and routing the statements 10%. Refusing at `BEGIN` would save the `ROLLBACK`, a quarter, but a client that had sent more batches would then run them outside any transaction. So where gateways share cores with shards, nine refusals for each commit cost about a third of the goodput, and only slower refusals can lower that.
+
+## A crowd that reads first
+
+`crowd --read-first` restarted 12 times for each commit. A rerun waited for a place in the row's queue, but places moved so seldom that it gave up after a second, and ran into the full queue again. A place now counts as moving while its row does, and one that has read the row queues for the row itself. That made it one restart for each commit, and 112 hot commits a second in place of 72. The row is then held from the rerun's start, which allows 58% of what its own holding time would.
+
+## Idle writers
+
+Behind 300 idle writers on a shard, reads went on, but an autocommit write was refused after 5 s. Four backends are now kept for transactions that come whole. Of 412 such writes none failed.
+
+## Rows that left during a failover
+
+The [earlier fix](sessions.md#rows-that-left-during-a-failover) holds. In 100 s of `sluice verify` with primaries killed, paused and cut off, none of 14,626 transactions sent in one trip got "link broken". One got 40001 for a changed schema after its first rows had left, and the rest of the 40001s were asked for by lookups.
