@@ -123,7 +123,7 @@ func Adjust() {
 	}
 	defer mu.Unlock()
 	due.Store(int64(at + period))
-	load, idle := last.renew(at)
+	load, idle := last.renew(at, nested)
 	latest.Store(&load)
 	if seated != nil {
 		seated.fit(load, len(idle))

@@ -134,9 +134,9 @@ func TestScatterGivesBackEveryProcessor(t *testing.T) {
 func TestKernelCountsThisProcess(t *testing.T) {
 	defer Invite(os.Getpid()).Leave()
 	var s sample
-	s.renew(time.Second)
+	s.renew(time.Second, nil)
 	for began := time.Now(); ; {
-		if load, idle := s.renew(s.at + time.Second); load.Running > 0 && load.Guests > 0 && len(idle) == All.Count() && s.idle[0] > 0 {
+		if load, idle := s.renew(s.at+time.Second, nil); load.Running > 0 && load.Guests > 0 && len(idle) == All.Count() && s.idle[0] > 0 {
 			return
 		}
 		if time.Since(began) > time.Minute {

@@ -16,7 +16,7 @@ type Load struct {
 	Running, Waiting float64
 	// Guests is Running for the guests.
 	Guests float64
-	// Spare is the share of the time for which All were idle.
+	// Spare is the share of the time for which All were idle, leaving out the gateways' seats if the process keeps off those.
 	Spare float64
 }
 
@@ -41,7 +41,8 @@ type sample struct {
 }
 
 // renew takes a new sample, and returns the load since the old one and the idle share of each processor.
-func (s *sample) renew(at time.Duration) (load Load, idle []float64) {
+// n is the process's nest, or nil.
+func (s *sample) renew(at time.Duration, n *nest) (load Load, idle []float64) {
 	if s.kernel == nil {
 		s.kernel = openKernelTimes()
 	}
@@ -52,8 +53,8 @@ func (s *sample) renew(at time.Duration) (load Load, idle []float64) {
 	load.Guests = share(guestTime())
 	for i := range s.idle {
 		idle[i] = min(1, share(now.idle[i]-s.idle[i]))
-		load.Spare += idle[i] / float64(len(idle))
 	}
+	load.Spare = spare(idle, n)
 	if load.Spare < crowded && load.Running > 0.02 {
 		if now.waiting = s.kernel.waiting(); s.waiting != 0 {
 			load.Waiting = share(now.waiting - s.waiting)
@@ -61,4 +62,16 @@ func (s *sample) renew(at time.Duration) (load Load, idle []float64) {
 	}
 	*s = now
 	return load, idle
+}
+
+// spare returns the mean idle share of the processors that a process may use.
+func spare(idle []float64, n *nest) float64 {
+	var sum, usable float64
+	for c, share := range idle {
+		if n == nil || !n.isSeat(c) {
+			sum += share
+			usable++
+		}
+	}
+	return sum / max(usable, 1)
 }

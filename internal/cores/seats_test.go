@@ -91,3 +91,11 @@ func TestOneProcessAtATimeHoldsASeat(t *testing.T) {
 	}
 	second.release(0)
 }
+
+func TestAnIdleSeatIsNoRoomForANest(t *testing.T) {
+	idle := []float64{0, 0, 0, 1}
+	n := newNest(0, len(idle), listedClaims{}, listedClaims{3: true})
+	if nested, other := spare(idle, n), spare(idle, nil); nested != 0 || other != 0.25 {
+		t.Errorf("a nest has %v to spare, and another process %v", nested, other)
+	}
+}

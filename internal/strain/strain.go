@@ -29,7 +29,7 @@ func Now() Level { return level(cores.Latest(), cores.MaxThreads) }
 func level(load cores.Load, threads int) Level {
 	used := load.Running / float64(threads)
 	switch waits := load.Waiting > 0.05; {
-	case used > 0.9 || waits && load.Waiting > 2*load.Running && load.Spare < 1.0/8:
+	case used > 0.9 || waits && load.Waiting > 2*load.Running && load.Spare < 1.0/6:
 		return Saturated
 	case used > 0.7 || waits && load.Waiting > load.Running/2:
 		return Busy
