@@ -50,7 +50,9 @@ The earlier verdict was that the two look the same from a gateway, so only the s
 | Half as many let in at once by a gateway at rest | The same: from 451 and 369 ms to 352 and 319. |
 | An uncongested window holds 100 ms of the rate, and a queue must stand for 75 ms | In the model, a pause of 40 ms at 70% load made 99 wait at the gate, and now none. |
 | Decreases follow what is in flight, and rates allow for a late timer | Not measured alone. The trace showed intervals of 200 ms counted as 25. |
-@NARROW@
+| An attempt on several congested shards enters at the first, and not at the longest queue ([variant](variants/first-congested.patch)) | Not kept. It was run only while a fault hid saturation, and admitted transactions then took 0.4 to 3 s at the median, against 0.2 to 0.4. |
+| Weights while refusing too | Not kept. 8-shard transfers at three times the peak: 91 and 79% of it against 83 and 93%, with a p99 of 375 ms against 155. |
+| A primary leaves the gateways' [processors](cores.md) out of its idle time | The same load: p99 from 1,573 and 999 ms to 156 and 154. Their idle time had hidden saturation. |
 
 Without spare threads while refusing, the step's p99 was 332 and 283 ms, which is no worse. They stay for what they [gave on 24 cores](admission.md#ten-times-the-load-on-cores-enough), where some were idle.
 

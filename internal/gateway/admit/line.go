@@ -207,7 +207,7 @@ func (l *line) moveWindow(overloaded bool, mean float64) {
 	r := ample
 	if readsStood || othersStood {
 		r = none
-	} else if (slow || !heard) && (l.pressed < strainLag || max(level, strain.Now()) >= strain.Busy) {
+	} else if l.pressed > 0 && l.pressed < strainLag || (slow || !heard) && max(level, strain.Now()) >= strain.Busy {
 		r = doubtful
 	}
 	// Under overload, neither a lull in the reports nor a shard's silence may let the crowd in.

@@ -55,7 +55,7 @@ type room byte
 const (
 	// none means that a queue stood.
 	none room = iota
-	// doubtful means that answers were slow or missing while processors may have been busy, as when backends are being started.
+	// doubtful means that the load is too new to judge, or that answers were slow or missing while processors were busy.
 	doubtful
 	ample
 )
@@ -80,9 +80,9 @@ func (w *window) adjust(r room, waiting bool, weight float64) {
 	case pressed, w.congested > 0 && r == ample && w.limit < open:
 		w.limit += w.limit/16 + 1
 	case w.congested == 0:
-		w.limit = min(w.limit, int(2*w.peak))
+		w.limit = min(w.limit, max(open, int(2*w.peak)))
 	}
-	if w.congested == 0 {
+	if w.congested == 0 && !waiting { // a crowd's first quick reads say nothing of its writes
 		w.limit = max(w.limit, open)
 	}
 	// A backlog that takes long to drain would otherwise leave a limit at which the cluster stands partly idle.
