@@ -133,13 +133,17 @@ func (c *Cluster) status(ctx context.Context, dialer *link.Dialer) health.Report
 		case !p.alive:
 			node.State = health.Down
 		case p.frozen:
-			if node.State = health.Frozen; node.Member != nil {
-				node.PostgresPID = c.postmaster(n.Name, p.pid)
-			}
+			node.State = health.Frozen
 		}
 		report.Nodes = append(report.Nodes, node)
 	}
 	report.Probe(ctx, dialer)
+	// This reads all of /proc, which on a busy machine could use up the probes' time.
+	for _, n := range report.Nodes {
+		if n.State == health.Frozen && n.Member != nil {
+			n.PostgresPID = c.postmaster(n.Name, n.PID)
+		}
+	}
 	return report
 }
 
