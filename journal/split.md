@@ -1,0 +1,82 @@
+# Splitting a shard
+
+## Problem
+
+The number of shards was compiled into the hash, the SQL functions, the guards and the gateways' arrays, so more shards meant a dump and a restore. A split has to move half a shard under load, with one moment at which ownership changes, and no scan may count a row twice.
+
+## The map
+
+Each shard stores where every shard's range starts, and compiles that into `sluice.shard_of`. Gateways read it with the catalog. So a split is one change of the schema, and the version that every request already names invalidates plans and kept reads. A second version number, kept by the meta nodes, would have left `shard_of` stale on the other shards. Looking a hash up among 16 ranges takes 9 ns (`BenchmarkShard`, on a busy machine), beside 110 ns for the hash.
+
+Shards keep their numbers, and the child takes the next. Prepared transactions name their home by number, and ids name none, so neither changed.
+
+## Moving the rows
+
+Only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| Logical replication | It misses DDL, and the parent must still delete. |
+| Move thin slices of the range, each in an ordinary transaction | No stray rows ever. But finding a slice needs an index on the hash, each slice changes the schema, and one large key is one long pause. |
+| Commit first, and promote the child afterwards | The parent's half hardly pauses, but the step that cannot be undone comes before the one that can fail. |
+| **A physical copy, promoted while the parent's writes are held, and then the commit** | Chosen. Copying, electing and committing were all there already. |
+
+The child's members follow PostgreSQL's own sender, and not the node's, so that their acknowledgements cannot count. They may then get WAL that a failover discards, which costs them a new copy.
+
+**The parent is the home of the split's transaction.** The hold on its writes is then a property of one open branch: it ends with that branch, needs nothing on disk, and after a failover the commit is in the log or is not. With another home, a recovered parent would have had to hold blind inserts for a prepared transaction. The record on the meta nodes only follows: the parent's primary writes down what its data says. A command that dies therefore strands nothing.
+
+Prepared transactions are drained before the fork, so the child inherits none. Transactions whose home is the parent need no draining, since it goes on answering for them. Reads are never held.
+
+An attempt that fails after the fork voids the copies. They may be on a timeline whose number the parent takes later, so each directory notes its attempt, and terms never go back. Both halves keep one system identifier. A member rewinds only from its own shard's leader, and a primary refuses data whose stored shard number is neither its own nor its parent's.
+
+## Stray rows
+
+Until it has deleted them, each half has a stale copy of the other's rows. The shard's core lets a statement through only if it is known to keep away from them, and has any other wait. The deletion bypasses the ledger, so such a statement also gets a restart if its snapshot is older than the deletion's end.
+
+At first every scan waited (b7de10a). Now the gateway rewrites most, replacing `t` with `t JOIN (SELECT) ON sluice.owns(t.key)`. A subquery would have lost the primary key for `GROUP BY`, and the system columns. The function's cost is set so low that PostgreSQL tests it first, or `1 / v` could fail on a row that the other half has since mended. Row security would have covered views too, but it refuses `COPY FROM` and keeps indexes from operators that are not leakproof.
+
+| Splitting 3 million rows (310 MB), one run each | Longest keyed write | Longest scan of a small table | Deletion |
+| --- | --- | --- | --- |
+| Scans wait | 0.41 s | 5.6 s | 5.7 s |
+| Scans skip | 0.33 s | 0.12 s | 5.1 s |
+
+Generated statements were compared with plain PostgreSQL on a cluster that rewrote every scan: 2,000, with no difference. That cluster had no strays, so the filter's completeness rests on the cases in `TestNothingMeetsTheOtherHalfsRows`.
+
+## What else had to know
+
+| Trap | Answer |
+| --- | --- |
+| `WHERE key IN (a, b)` goes to both halves with one text, and each sees only its own key in the `Access`. | The gateway marks a statement that also names a neighbouring range. |
+| A gateway that has not heard of the child fences the old shards, and says `aborted` of a commit on the child. | A lookup says how many shards it asks, and a parent that has split says to ask again. Under the seal it answers none, since the child would lack that fence. |
+| `CREATE INDEX CONCURRENTLY` and `LOCK` go from shard to shard without a schema version. | They carry the count too. |
+| Purging takes the lowest watermark. | The child counts from its record's first moment, and publishes none until it is settled. |
+| The archive could take a point after the commit and without the child. | A cut says how many shards it needs. |
+| A child of shard 0 has its plain tables, its `nextval` and its identities. | It redefines them before it serves, and deletes the rest with the strays. Running all the scripts again would have lengthened the pause, so they no longer hold the shard's number. |
+
+## What went wrong
+
+- The first test for strays ignored the tables that a statement only checks foreign keys in. Deleting a reference row then failed on a stale row that referred to it.
+- The child's barrier took either 100 or 300 ms. A standby paused its replay in its first round, to gather a batch, just as it had to change timelines. Every failover could pay that.
+- The rewriting hook assumed that every statement has a query and a job. `COPY FROM` has neither, and for one commit every load failed.
+
+## Figures
+
+All on a 32-core machine that other work kept at a load average of 60 to 170, with data in memory and PostgreSQL 15.
+
+The main job ran at `--scale 0.005 --rate 2000` with 200 sessions, four exports and an audit every 2 s, while 8 shards of three became 16.
+
+| | Writes paused, s | All eight took | Restarts that clients saw | Checks |
+| --- | --- | --- | --- | --- |
+| b7de10a | 0.36 to 1.15 | 41 s | 5 in 133,000 | held |
+| With the barrier mended | 0.19 to 0.36 | 27 s | 1 in 110,000 | held |
+
+Of a pause of 0.26 s, about 0.1 s is the child's barrier, 0.05 s its start and 0.02 s its promotion. The job does not record whether a restarted transaction had shown a result. `TestSplitsUnderLoadShowClientsNothing` allows its clients no error at all, and `sluice verify` checks each 40001.
+
+This makes six splits, most with a fault at a random step:
+
+```sh
+sluice verify --shards 2 --splits 6 --count 6 --duration 10m --clients 8 --exporters 1 --bulk-mb 4 \
+    --faults shard-split,shard-split-fault,shard-split-fault,shard-split-fault,shard-split-interrupt
+```
+
+Not measured: real disks, several machines, and shards of many gigabytes. The deletion runs at about 60 MB a second, and DDL waits for all of it.
