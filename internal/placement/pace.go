@@ -24,8 +24,8 @@ const busyDisk = 30 * time.Millisecond
 // net leaves out what a busy processor and disk explain, generously: the load would follow the primary.
 func (p Pace) net() time.Duration { return p.total() - 4*p.Queueing - min(p.Disk, busyDisk) }
 
-// MaybeSlow reports whether any standby could be quick enough for MuchSlowerThan.
-func (p Pace) MaybeSlow() bool { return p.MuchSlowerThan(Pace{}) }
+// MaybeSlow reports whether any standby could be quick enough for MuchSlowerThan, with the queueing of a better round.
+func (p Pace) MaybeSlow() bool { return Pace{Network: p.Network, Disk: p.Disk}.MuchSlowerThan(Pace{}) }
 
 // MuchSlowerThan reports whether a primary should make way for a standby.
 func (p Pace) MuchSlowerThan(standby Pace) bool { return p.net() > 2*standby.total()+slack }
