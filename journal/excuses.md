@@ -32,6 +32,8 @@ At `READ COMMITTED` each query of a volatile function takes PostgreSQL's own sna
 | Always land commits in order | Two commits that flush together become visible in either order, so this gives up group commit. |
 | **Closed at first, as before, and then in order** | Chosen. A quick statement costs what it did. Only while a slow or blocked one runs do the commits on what it reads go one at a time, outside epochs. |
 
+One schedule in 100,000 showed what that lacked. A lock's holder that had changed nothing which the function reads passed the closed gate, while an earlier commit still waited there. The function got the lock, and missed that commit. So its gate stops the holders of its locks too.
+
 I had thought that only functions which write were affected. One that only reads has the effect `Reads`, so its gate opened at `BindComplete`, at `REPEATABLE READ` too, where a branch without an import could then see two states in one call. The gate now goes by whether any stored code runs.
 
 ## Rows ahead of the lock rule

@@ -24,6 +24,7 @@ No schedule lost or split a commit, or got a wrong lookup. The faults were all i
 | **`UPDATE 0` was shown beside rows of a later snapshot.** A shard did not report a miss if a later statement of the same Request failed, so the gateway moved the snapshot past it. | 8 of 30,000 | The miss is reported with the error. |
 | **Others' commits stood still for a second,** in three cycles through a hold: its own statement waited for a row of the commit held back, or for its change of the schema, or as a plain read for its prepared table lock. | 4 in two runs of 20,000 | The hold opens in the first two, and the blocker is known in the third. |
 | **A statement waited a second for a commit that its own hold kept back.** It might take any lock, so it waited for an acknowledged commit, which was later than its snapshot. | 1 of 20,000, once functions read more | The hold opens. |
+| **A deadlock was never broken.** Its victim's Cancel arrived just after the Request had ended as Behind. The call was sent again, still marked as cancelled. | 1 of 100,000 | The mark is cleared. |
 | A first Job that lost its transaction without an error was acknowledged, and half a transfer committed. | 22 of 20,000, but by a mistake in the model: the real driver always has an error. | The core now checks that too. |
 
 The first remedy for foreign keys ignored updates of one row by its key, to spare hot parents. But such an update can assign another unique key, so it waits for those too.

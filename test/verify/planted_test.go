@@ -180,7 +180,7 @@ var plantedBugs = []plantedBug{{
 	"--shards 2 --count 3 " + lostTails, []history.Check{history.LostWrite},
 }, {
 	unflushedCommits,
-	"internal/shard/core/finish.go", "c.Counts.Commits++", "if c.Counts.Commits++; b.Job.Unflushed { c.want(result.LSN); result.LSN = 0 }",
+	"internal/shard/core/finish.go", "c.Counts.Commits++", "if c.Counts.Commits++; b.Job.Unflushed && !e.ChangesSchema { c.want(result.LSN); result.LSN = 0 }",
 	"--shards 2 --count 3 " + lostTails, []history.Check{history.LostWrite},
 }, {
 	"a read shows a commit before it is durable",

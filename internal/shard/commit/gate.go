@@ -15,11 +15,15 @@ type Gate struct {
 	Owner   any
 	touches []Touch
 	upTo    timestamp.Timestamp
-	ajar    bool
+	// roves says that the statements may read again after they have waited for a lock.
+	roves, ajar bool
 }
 
-// Stops reports whether e must not become visible while g is closed.
-func (g *Gate) Stops(e *Entry) bool { return g.upTo.Less(e.At) && e.changesAny(g.touches) }
+// Stops reports whether e must not become visible while g is closed. That goes for the
+// holder of a lock too, if what follows the lock must then see all the commits before the holder's.
+func (g *Gate) Stops(e *Entry) bool {
+	return g.upTo.Less(e.At) && (e.changesAny(g.touches) || g.roves && slices.ContainsFunc(g.touches, func(t Touch) bool { return e.MayBlock(&t) }))
+}
 
 // Admit lets the commits up to s through g, and no later ones from now on.
 func (g *Gate) Admit(s timestamp.Timestamp) { g.upTo = s }

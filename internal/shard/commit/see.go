@@ -199,6 +199,7 @@ func (l *Ledger) See(s *Sight, statements []shardwire.Statement) Verdict {
 		}
 		if s.Way == Native && s.Mode != shardwire.Bare && slices.ContainsFunc(s.parts, func(p part) bool { return p.sees() && p.Reads != 0 }) {
 			s.Gate = l.Hold(s.Owner, statements)
+			s.Gate.roves = s.Roves()
 			s.Gate.Admit(s.goal)
 		}
 	}

@@ -228,3 +228,17 @@ func TestRowsAreLockedInParallelOnlyUnderASnapshot(t *testing.T) {
 	s.succeed(1)
 	s.expect("1: late [update]", "tick", "1: confirm", "0: exact at=10 [update]", "1: exact at=10 [insert]")
 }
+
+func TestVictimWhoseCancelCameTooLateCanBeOneAgain(t *testing.T) {
+	s := newScript(t, RepeatableRead)
+	s.ran(update(0, 4))
+	s.batch(update(1, 5), insert(2))
+	s.succeed(2)
+	deadlock := func() { s.Probed(s.branchOn(0), shardwire.Probe{Origin: s.ID()}) }
+	deadlock()
+	s.answer(1, shardwire.Done{Failure: shardwire.Behind, Floor: at(20)})
+	s.succeed(0, 2)
+	s.log = nil
+	deadlock()
+	s.expect("1: Cancel")
+}
