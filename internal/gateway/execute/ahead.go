@@ -20,21 +20,28 @@ import (
 // minAhead is the number of statements from which that pays for its savepoint.
 const minAhead = 3
 
-// evaluatesRows reports whether the steps are those of such an INSERT. Neither reads a table or runs a user's code.
-func (e *execution) evaluatesRows() bool {
-	return len(e.steps) == 2 && e.query.Whole.Route.All && e.steps[0].Blind && e.steps[1].Blind && e.steps[1].Deal != nil && e.steps[1].Deal.OfValues
+// evaluatesRows reports whether steps are those of such an INSERT. Neither reads a table or runs a user's code.
+func evaluatesRows(steps []*plan.Step) bool {
+	return len(steps) == 2 && steps[0].Blind && steps[1].Blind && steps[1].Deal != nil && steps[1].Deal.OfValues
+}
+
+// alike returns the next statement, and those after it that differ only in their parameters.
+func (r *Run) alike() []Statement {
+	rest := r.statements[r.unsent:]
+	if n := slices.IndexFunc(rest, func(s Statement) bool { return s.Plan != rest[0].Plan || !slices.Equal(s.ParamTypes, rest[0].ParamTypes) }); n >= 0 {
+		return rest[:n]
+	}
+	return rest
 }
 
 // lookAhead runs the first step of e's statement, which is the first of its batch, and of those like it that follow.
 // If any fails, each is left to run alone, so that the error comes in its place.
 func (r *Run) lookAhead(e *execution) error {
-	own, alike := e.job.statement, r.statements[r.unsent:]
-	if _, tried := r.ahead[own]; tried || !e.evaluatesRows() {
+	own := e.job.statement
+	if _, tried := r.ahead[own]; tried || !evaluatesRows(e.steps) {
 		return nil
 	}
-	if n := slices.IndexFunc(alike, func(s Statement) bool { return s.Plan != own.Plan || !slices.Equal(s.ParamTypes, own.ParamTypes) }); n >= 0 {
-		alike = alike[:n]
-	}
+	alike := r.alike()
 	if len(alike) < minAhead {
 		return nil
 	}
@@ -65,7 +72,7 @@ func (r *Run) lookAhead(e *execution) error {
 func (r *Run) evaluateAll(like *execution, statements []Statement) ([]*execution, error) {
 	all, parts := make([]*execution, len(statements)), make([]*partSet, len(statements))
 	for i := range statements {
-		all[i] = &execution{run: r, job: like.job, query: like.query, tables: []*table{new(table)}}
+		all[i] = &execution{run: r, job: like.job, query: like.query, steps: like.steps, tables: []*table{new(table)}}
 		err := cmp.Or(r.params.parse(statements[i].Bind), all[i].checkDateStyle(like.steps[0]))
 		if err == nil {
 			parts[i], err = all[i].addStep(like.steps[0], nil)

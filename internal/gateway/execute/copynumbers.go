@@ -16,7 +16,8 @@ import (
 )
 
 // numbering lets a long COPY take its serial values from shard 0's node, while the shards go on copying.
-// The transaction itself draws for the first rows, which checks the role's rights, and for the last, which sets currval.
+// The transaction itself draws for the first rows, which checks the role's rights and takes an xid on shard 0.
+// It also draws for the last, which sets currval.
 type numbering struct {
 	allowed, failed bool
 	table           valueTable
@@ -80,7 +81,7 @@ func (c *copyIn) draw(column *catalog.Column, count int) (values []int64) {
 		if l == nil {
 			return nil
 		}
-		got := draw.Ask(env.Context, l.Conn, draw.Question{Name: name, Count: count - len(values)})
+		got := draw.Ask(env.Context, l.Conn, draw.Question{Name: name, Count: count - len(values), Hasty: true})
 		if got.Err != nil {
 			return nil
 		}

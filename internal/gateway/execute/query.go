@@ -29,7 +29,8 @@ func (r *Run) addQuery(j *job, p *plan.Plan, q *plan.Query, first bool) (added b
 	if j.shape != nil && j.shape.large.Load() {
 		r.flags |= shardwire.Large
 	}
-	if targets := r.whole(q); targets != nil && r.relays(j, q.Whole) && !needsCursor(j.statement, q) {
+	numbered := r.mayNumberAhead(j, q)
+	if targets := r.whole(q); targets != nil && !numbered && r.relays(j, q.Whole) && !needsCursor(j.statement, q) {
 		r.record(q)
 		t, s := targets[0], j.statement
 		r.parts = append(r.parts, txn.Statement{Shard: t.shard, Statement: shardwire.Statement{
@@ -46,7 +47,11 @@ func (r *Run) addQuery(j *job, p *plan.Plan, q *plan.Query, first bool) (added b
 	if ready, err := r.needShape(j, first); !ready || err != nil {
 		return false, err
 	}
-	e, err := r.choose(j, p, q, first)
+	choose := r.choose
+	if numbered {
+		choose = r.chooseNumbered
+	}
+	e, err := choose(j, p, q, first)
 	if e == nil || err != nil {
 		return false, err
 	}
@@ -103,20 +108,26 @@ func (r *Run) choose(j *job, p *plan.Plan, q *plan.Query, first bool) (*executio
 	if program == nil || err != nil {
 		return nil, err
 	}
-	if e.steps = program.Steps; first {
+	if e.steps = program.Steps; first && q.Whole.Route.All {
 		if err := r.lookAhead(e); err != nil {
 			return nil, err
 		}
 	}
-	if ahead := r.ahead[j.statement]; ahead != nil {
-		if e.tables, e.notices = ahead.tables, ahead.notices; e.tables[0].readsKeys(e.steps[1].Deal) {
-			return e, nil
+	return e.withRowsAhead(first), nil
+}
+
+// withRowsAhead gives e the rows that lookAhead has for it. It returns nil if e still takes round trips, and is not the first of its batch.
+func (e *execution) withRowsAhead(first bool) *execution {
+	if ahead := e.run.ahead[e.job.statement]; ahead != nil {
+		e.steps, e.tables, e.notices = ahead.steps, ahead.tables, ahead.notices
+		if e.tables[0].readsKeys(e.steps[1].Deal) {
+			return e
 		}
 	}
 	if !first && (len(e.steps) > 1 || e.steps[0].Copies) {
-		return nil, nil
+		return nil
 	}
-	return e, nil
+	return e
 }
 
 // typesOn returns the OIDs that a shard has for shard 0's types.

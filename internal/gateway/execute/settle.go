@@ -39,11 +39,16 @@ func (p prober) Describe(ctx context.Context, sql string, paramTypes []uint32) (
 	if err == nil {
 		return description, t.Release(savepoint)
 	}
-	if code := sqlerr.From(err).Code; code == sqlerr.CodeUnsupported || strings.HasPrefix(code, "42") {
+	if isAboutText(sqlerr.From(err)) {
 		if err := t.RollbackTo(savepoint); err != nil {
 			return description, err
 		}
 	}
 	// Release fails only if the transaction has, and then err says why.
 	return description, cmp.Or(err, t.Release(savepoint))
+}
+
+// isAboutText reports whether an error rejects a statement, and says nothing of the transaction or the shards.
+func isAboutText(e *sqlerr.Error) bool {
+	return e.Code == sqlerr.CodeUnsupported || strings.HasPrefix(e.Code, "42")
 }

@@ -23,6 +23,8 @@ type shape struct {
 	embedsOIDs bool
 	// program is kept if every role can use it, and committedProgram is the same for READ COMMITTED.
 	program, committedProgram atomic.Pointer[plan.Program]
+	// numbering is the Program for an INSERT whose serial values are drawn ahead. It has no steps if they cannot be.
+	numbering atomic.Pointer[plan.Program]
 	// granted says of each grantee whether it has the Program's Rights.
 	granted sync.Map
 	// bulky says that the last result passed bulkResult, so the next is likely an export too. large is the same for largeResult.

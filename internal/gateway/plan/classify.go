@@ -74,6 +74,8 @@ type source struct {
 	casts casts
 	// spreads says that the statement is being planned for several shards.
 	spreads bool
+	// numbersFirst is the Caller's.
+	numbersFirst bool
 }
 
 func (s source) classify(node *pg.Node) (Statement, error) {

@@ -162,7 +162,8 @@ func (a *analysis) fillDefaults(q *scope.Query, width int) error {
 	if err := checkOverride(r, insert.Override); err != nil || given == nil {
 		return err
 	}
-	names, values, identity, err := a.spellDefaults(r, given, rows, hasOrder(q) && !fillsParts(insert))
+	ordered := hasOrder(q) || len(rows) == 1 && a.numbersFirst
+	names, values, identity, err := a.spellDefaults(r, given, rows, ordered && !fillsParts(insert))
 	if identity {
 		insert.Override = pg.OverridingKind_OVERRIDING_SYSTEM_VALUE
 	}

@@ -42,7 +42,7 @@ func (q *Query) Spread(ctx context.Context, d Describer, caller Caller) (*Progra
 	}
 	for _, p := range known {
 		if slices.Equal(p.caller.ParamTypes, caller.ParamTypes) && p.caller.ReadsCommitted == caller.ReadsCommitted &&
-			p.caller.Restricted == caller.Restricted && p.caller.Method == caller.Method {
+			p.caller.Restricted == caller.Restricted && p.caller.Method == caller.Method && p.caller.NumbersFirst == caller.NumbersFirst {
 			return p.program, nil
 		}
 	}
@@ -124,7 +124,7 @@ func (b *builder) build(s source) error {
 	if copyOut != nil {
 		node = s.copiedQuery(copyOut)
 	}
-	s.spreads = true
+	s.spreads, s.numbersFirst = true, b.caller.NumbersFirst
 	if b.analysis, err = s.analyze(node); err != nil {
 		return err
 	}

@@ -27,6 +27,8 @@ type Caller struct {
 	// Restricted asks for a Program without Rights.
 	Restricted bool
 	Method     Method
+	// NumbersFirst has the first step draw the serial values of a lone row too, as it does those of several.
+	NumbersFirst bool
 }
 
 // Method says what to assume about the numbers of rows, which the planner cannot know. A read

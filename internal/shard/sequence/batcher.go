@@ -27,6 +27,10 @@ type batcher struct {
 	waiting map[string][]request
 }
 
+func newBatcher(ctx context.Context, fetch func(context.Context, string, int) ([]int64, error)) *batcher {
+	return &batcher{ctx: ctx, fetch: fetch, waiting: map[string][]request{}}
+}
+
 // ask requests up to count values. answer is called once, and must not block.
 func (b *batcher) ask(name string, count int, answer func(draw.Answer)) {
 	r := request{min(max(count, 1), maxBatch), answer}

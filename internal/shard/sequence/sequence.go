@@ -49,34 +49,40 @@ type Service struct {
 	Topology *topology.Client
 	Dialer   *link.Dialer
 
-	source atomic.Pointer[batcher]
+	source atomic.Pointer[sources]
 
 	mu     sync.Mutex
 	tenure *topology.Tenure
 }
 
+// sources are shard 0's, for one term.
+type sources struct{ durable, hasty *batcher }
+
 // Register makes mux deliver other nodes' questions to s.
 func (s *Service) Register(mux *link.Mux) {
 	draw.Handle(mux, func(q draw.Question, reply func(draw.Answer)) {
 		source := s.source.Load()
-		if source == nil {
+		switch {
+		case source == nil:
 			reply(draw.Answer{Err: errors.New("this node is not the primary of shard 0")})
-			return
+		case q.Hasty:
+			source.hasty.ask(q.Name, q.Count, reply)
+		default:
+			source.durable.ask(q.Name, q.Count, reply)
 		}
-		source.ask(q.Name, q.Count, reply)
 	})
 }
 
 // Start serves until ctx ends, which is with the term.
 func (s *Service) Start(ctx context.Context, term Term) error {
 	if s.Shard != 0 {
-		return openDesk(ctx, term.DataDir, &batcher{ctx: ctx, fetch: s.askShardZero, waiting: map[string][]request{}})
+		return openDesk(ctx, term.DataDir, newBatcher(ctx, s.askShardZero))
 	}
 	source, err := openSource(ctx, term)
 	if err != nil {
 		return err
 	}
-	b := &batcher{ctx: ctx, fetch: source.draw, waiting: map[string][]request{}}
+	b := &sources{durable: source.batcher(ctx, false), hasty: source.batcher(ctx, true)}
 	s.source.Store(b)
 	context.AfterFunc(ctx, func() { s.source.CompareAndSwap(b, nil) })
 	return nil

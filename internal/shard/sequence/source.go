@@ -50,9 +50,16 @@ func openSource(ctx context.Context, term Term) (*source, error) {
 	return &source{Term: term, db: db}, nil
 }
 
-// draw returns values that no later primary can give again. Of PostgreSQL's errors, only
+// batcher returns one that draws for questions of one kind.
+func (s *source) batcher(ctx context.Context, hasty bool) *batcher {
+	return newBatcher(ctx, func(ctx context.Context, name string, count int) ([]int64, error) {
+		return s.draw(ctx, name, count, hasty)
+	})
+}
+
+// draw returns values that, unless hasty, no later primary can give again. Of PostgreSQL's errors, only
 // exhaustion is final: a sequence that is locked or missing may belong to DDL that is committing.
-func (s *source) draw(ctx context.Context, name string, count int) (values []int64, err error) {
+func (s *source) draw(ctx context.Context, name string, count int, hasty bool) (values []int64, err error) {
 	var header []byte
 	var batch pgx.Batch
 	batch.Queue(`SELECT sluice.draw_values($1::text::regclass, $2)`, name, count).
@@ -65,7 +72,10 @@ func (s *source) draw(ctx context.Context, name string, count int) (values []int
 	} else if err != nil {
 		return nil, errors.New(err.Error())
 	}
-	if err := s.awaitDurable(ctx, header); err != nil {
+	if !hasty {
+		err = s.awaitDurable(ctx, header)
+	}
+	if err != nil {
 		return nil, err
 	}
 	if !s.Leased() {
