@@ -3,6 +3,8 @@ package cores
 const (
 	// A seated gateway gets another thread after this many periods in a row without a pause. A collection takes fewer.
 	fullPeriods = 3
+	// It also does after this many in which it never paused but had to share its seats.
+	starvedPeriods = 15
 	// threadCost is the share of a processor that goes into waking one more thread, and into smaller batches.
 	threadCost = 0.3
 	// A try with one thread less has failed if that comes back within trialPeriods. The next waits twice as long, up to longestCalm.
@@ -12,7 +14,7 @@ const (
 // thrift chooses GOMAXPROCS for a gateway that has seats. Its cost for each statement falls as its
 // threads get busier, so the load does not tell whether one less would do. Only a try does.
 type thrift struct {
-	full, calm int
+	full, starved, calm int
 	// patience is the calm that a try needs beyond calmPeriods, and trial counts down the last try.
 	patience, trial int
 }
@@ -21,11 +23,11 @@ type thrift struct {
 func (t *thrift) fit(load Load, threads, seats int) int {
 	t.count(load, float64(threads), threads <= seats)
 	switch {
-	case t.full >= fullPeriods:
+	case t.full >= fullPeriods || t.starved >= starvedPeriods:
 		if t.trial > 0 {
 			t.patience = min(2*t.patience+calmPeriods, longestCalm)
 		}
-		t.full, t.calm, t.trial = 0, 0, 0
+		t.full, t.starved, t.calm, t.trial = 0, 0, 0, 0
 		return threads + (threads+1)/2
 	case t.calm >= calmPeriods+t.patience:
 		t.trial = trialPeriods
@@ -38,13 +40,12 @@ func (t *thrift) fit(load Load, threads, seats int) int {
 }
 
 func (t *thrift) count(load Load, threads float64, seated bool) {
-	// A thread without a seat always waits a lot, and so would each further one.
-	full := load.Running > 0.9*threads
-	if seated {
-		full = load.Running+load.Waiting > 0.98*threads
-	}
-	if t.full++; !full {
+	if t.full++; load.Running < 0.94*threads {
 		t.full = 0
+	}
+	// A thread without a seat always waits a lot, and so would each further one.
+	if t.starved++; !seated || load.Running+load.Waiting < 0.98*threads {
+		t.starved = 0
 	}
 	if t.calm++; threads == 1 || load.Running > threads-1+threadCost {
 		t.calm = 0

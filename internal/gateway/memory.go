@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/sluicedb/sluice/internal/cores"
 )
 
 const (
@@ -18,6 +20,8 @@ const (
 	// A gateway is quiet once it has allocated under quietBytes in each of quietChecks in a row.
 	// That outlasts the time after which idle sessions give back their stacks.
 	quietBytes, quietChecks = 1 << 20, 12
+	// Thousands of statements a second allocate less than that, so it must also use under quietLoad of a processor.
+	quietLoad = 0.1
 	// worthFreeing is how much it must have allocated since it last gave memory back.
 	worthFreeing = 64 << 20
 )
@@ -67,7 +71,7 @@ func (l *lull) begins() bool {
 	sample := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
 	metrics.Read(sample)
 	before := l.allocated
-	if l.allocated, l.checks = sample[0].Value.Uint64(), l.checks+1; l.allocated-before > quietBytes {
+	if l.allocated, l.checks = sample[0].Value.Uint64(), l.checks+1; l.allocated-before > quietBytes || cores.Latest().Running > quietLoad {
 		l.checks = 0
 	}
 	if l.checks < quietChecks || l.allocated-l.freedAt < worthFreeing {

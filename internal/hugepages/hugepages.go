@@ -18,6 +18,9 @@ import (
 const (
 	size  = 2 << 20
 	every = 3 * time.Second
+	// restFactor is how many times as long as a page took is left to others. A node often
+	// has one thread and one processor, and a pass in one go stalled it for tens of milliseconds.
+	restFactor, longestRest = 50, 100 * time.Millisecond
 )
 
 // Keep does that until ctx ends. Where the kernel cannot, before Linux 6.1 say, nothing changes.
@@ -25,14 +28,14 @@ func Keep(ctx context.Context) {
 	for ticks := time.Tick(every); ; {
 		select {
 		case <-ticks:
-			collapse()
+			collapse(ctx)
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-func collapse() {
+func collapse(ctx context.Context) {
 	self, err := procfs.Self()
 	if err != nil {
 		return
@@ -43,8 +46,14 @@ func collapse() {
 			continue
 		}
 		for at := (m.StartAddr + size - 1) &^ (size - 1); at+size <= m.EndAddr; at += size {
+			began := time.Now()
 			if nearlyFull(at) {
 				_, _, _ = unix.Syscall(unix.SYS_MADVISE, at, size, unix.MADV_COLLAPSE) // cheap if it is huge already
+			}
+			select {
+			case <-time.After(min(restFactor*time.Since(began), longestRest)):
+			case <-ctx.Done():
+				return
 			}
 		}
 	}

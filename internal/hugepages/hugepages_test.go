@@ -22,7 +22,7 @@ func TestOnlyFullRegionsAreFilled(t *testing.T) {
 	if err := unix.Madvise(half, unix.MADV_DONTNEED); err != nil {
 		t.Fatal(err)
 	}
-	collapse()
+	collapse(t.Context())
 	if !nearlyFull(start+skip) || nearlyFull(start+skip+size) || memory[skip+1] != byte(skip+1) {
 		t.Error("a full region must keep its bytes, and one that is half given back must stay so")
 	}
