@@ -17,10 +17,11 @@ const (
 
 // Numberer is a Target that may be able to give defaults without ending the round.
 type Numberer interface {
-	// Numbers reports whether Number is worth trying.
+	// Numbers reports whether Number will be worth trying once Defaults has been called.
 	Numbers() bool
-	// Number is Defaults in mid-round, or returns nil. It never gets the input's last row.
-	Number(rows int) []Computed
+	// Number starts on what Defaults would give, or returns nil. The result is awaited before any other
+	// call for defaults, and is nil if that has failed. It never gets the input's last row.
+	Number(rows int) (await func() []Computed)
 }
 
 // need is what PostgreSQL must compute before a row can be sent.
@@ -36,6 +37,8 @@ const (
 type heldRows struct {
 	data []byte
 	rows []heldRow
+	// numbers, unless nil, awaits their defaults.
+	numbers func() []Computed
 }
 
 type heldRow struct {
@@ -49,10 +52,8 @@ type heldRow struct {
 }
 
 func (r *Router) hold(data []byte, h heldRow) error {
-	if n := len(r.held.rows); len(r.held.data) >= maxHeldBytes || n >= maxHeldRows || n == numberedRows && r.numberer() != nil {
-		if err := r.releaseBy(r.numberer()); err != nil {
-			return err
-		}
+	if err := r.makeRoom(); err != nil {
+		return err
 	}
 	h.line = r.line
 	if h.need == needsKey {
@@ -64,23 +65,61 @@ func (r *Router) hold(data []byte, h heldRow) error {
 	return nil
 }
 
-func (r *Router) numberer() Numberer {
-	if n, ok := r.target.(Numberer); ok && n.Numbers() {
-		return n
+// makeRoom passes the held rows on, if there are enough of them.
+func (r *Router) makeRoom() error {
+	count := len(r.held.rows)
+	full := len(r.held.data) >= maxHeldBytes || count >= maxHeldRows
+	if !full && count != numberedRows {
+		return nil
+	}
+	if numberer, ok := r.target.(Numberer); ok && r.config.Filled != nil && numberer.Numbers() {
+		return r.number(numberer)
+	}
+	if full {
+		return r.release()
 	}
 	return nil
 }
 
-// release has PostgreSQL compute what the held rows need, and sends them.
-func (r *Router) release() error { return r.releaseBy(nil) }
-
-func (r *Router) releaseBy(numberer Numberer) error {
-	data, rows := r.held.data, r.held.rows
-	r.held.data, r.held.rows = data[:0], rows[:0]
-	computed, err := r.compute(rows, numberer)
+// number has the held rows' defaults drawn while the rows before them are sent, and those after them are read.
+func (r *Router) number(numberer Numberer) error {
+	computed, err := r.compute(&r.numbered)
 	if err != nil {
 		return err
 	}
+	if keys, defaults := needs(r.held.rows); len(keys) == 0 && defaults > 0 {
+		r.held.numbers = numberer.Number(defaults)
+	}
+	if err := r.sendHeld(&r.numbered, computed); err != nil {
+		return err
+	}
+	if r.held.numbers == nil {
+		return r.release()
+	}
+	r.held, r.numbered = r.numbered, r.held
+	return nil
+}
+
+// release has PostgreSQL compute what the held rows need, and sends them.
+func (r *Router) release() error {
+	for _, held := range []*heldRows{&r.numbered, &r.held} {
+		computed, err := r.compute(held)
+		if err == nil {
+			err = r.sendHeld(held, computed)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// answers has, for each kind of need, what was computed in the order of the rows.
+type answers [needsDefaults + 1][]Computed
+
+func (r *Router) sendHeld(held *heldRows, computed answers) error {
+	data, rows := held.data, held.rows
+	*held = heldRows{data: data[:0], rows: rows[:0]}
 	var rekeyed, widened []byte
 	for _, h := range rows {
 		out := data[:h.size]
@@ -109,11 +148,10 @@ func (r *Router) releaseBy(numberer Numberer) error {
 	return nil
 }
 
-// compute returns, for each kind of need, the answers in the order of the rows.
-func (r *Router) compute(rows []heldRow, numberer Numberer) (computed [needsDefaults + 1][]Computed, err error) {
-	var keys [][]byte
-	defaults := 0
-	for _, h := range rows {
+// needs returns the keys that rows need read, and how many of them need defaults.
+func needs(rows []heldRow) (keys [][]byte, defaults int) {
+	for i := range rows {
+		h := &rows[i]
 		if h.need == needsKey {
 			keys = append(keys, h.key.value)
 		}
@@ -121,11 +159,16 @@ func (r *Router) compute(rows []heldRow, numberer Numberer) (computed [needsDefa
 			defaults++
 		}
 	}
-	if numberer != nil && len(keys) == 0 && defaults > 0 {
-		if computed[needsDefaults] = numberer.Number(defaults); computed[needsDefaults] != nil {
+	return keys, defaults
+}
+
+func (r *Router) compute(held *heldRows) (computed answers, err error) {
+	if held.numbers != nil {
+		if computed[needsDefaults] = held.numbers(); computed[needsDefaults] != nil {
 			return computed, nil
 		}
 	}
+	keys, defaults := needs(held.rows)
 	if r.open && len(keys)+defaults > 0 {
 		err = r.endRound()
 	}

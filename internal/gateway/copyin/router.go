@@ -91,7 +91,8 @@ type Router struct {
 	wantsHeader bool
 	ended       bool
 
-	held heldRows
+	// numbered are rows before the held ones, whose defaults are on their way.
+	held, numbered heldRows
 	// widened is the last row with the FixedValues before it.
 	widened []byte
 

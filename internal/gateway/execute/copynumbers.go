@@ -44,17 +44,34 @@ func (c *copyIn) Numbers() bool {
 }
 
 // Number implements copyin.Numberer. After any trouble the transaction draws the rest, and meets the error if there is one.
-func (c *copyIn) Number(rows int) []copyin.Computed {
-	if !c.numbering.allowed {
+func (c *copyIn) Number(rows int) func() []copyin.Computed {
+	if !c.numbering.allowed || c.numbering.failed {
 		return nil
 	}
-	columns := make([][]int64, len(c.defaulted))
-	for i, column := range c.defaulted {
-		if columns[i] = c.draw(column, rows); columns[i] == nil {
-			c.numbering.failed = true
+	// A COPY that fails does not wait for this goroutine, which therefore leaves the Run alone.
+	env, cluster, drawn := c.run.env, c.run.x.cluster, make(chan [][]int64, 1)
+	go func() {
+		var columns [][]int64
+		for _, column := range c.defaulted {
+			values := drawFor(&env, cluster, column, rows)
+			if values == nil {
+				break
+			}
+			columns = append(columns, values)
+		}
+		drawn <- columns
+	}()
+	return func() []copyin.Computed {
+		columns := <-drawn
+		if c.numbering.failed = len(columns) < len(c.defaulted); c.numbering.failed {
 			return nil
 		}
+		return c.spell(columns, rows)
 	}
+}
+
+// spell puts drawn values in the input's format. The result is valid until the next call.
+func (c *copyIn) spell(columns [][]int64, rows int) []copyin.Computed {
 	table, isBinary := &c.numbering.table, c.plan.Format.Binary
 	table.reset(rows, len(columns))
 	keyed := !c.copies && c.defaulted[0] == c.relation.KeyColumn()
@@ -72,12 +89,11 @@ func (c *copyIn) Number(rows int) []copyin.Computed {
 	return table.rows
 }
 
-// draw returns so many values that fit the column, or nil.
-func (c *copyIn) draw(column *catalog.Column, count int) (values []int64) {
-	env := &c.run.env
+// drawFor returns so many values that fit the column, or nil.
+func drawFor(env *Env, cluster *shards.Cluster, column *catalog.Column, count int) (values []int64) {
 	name := env.Catalog.RelationByOID(column.Sequence).QualifiedName()
 	for len(values) < count {
-		l := c.run.x.cluster.Linked(0, shards.Short)
+		l := cluster.Linked(0, shards.Short)
 		if l == nil {
 			return nil
 		}

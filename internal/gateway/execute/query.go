@@ -108,7 +108,7 @@ func (r *Run) choose(j *job, p *plan.Plan, q *plan.Query, first bool) (*executio
 	if program == nil || err != nil {
 		return nil, err
 	}
-	if e.steps = program.Steps; first && q.Whole.Route.All {
+	if e.steps = program.Steps; first && q.Whole != nil && q.Whole.Route.All {
 		if err := r.lookAhead(e); err != nil {
 			return nil, err
 		}
