@@ -28,7 +28,10 @@ func evaluatesRows(steps []*plan.Step) bool {
 // alike returns the next statement, and those after it that differ only in their parameters.
 func (r *Run) alike() []Statement {
 	rest := r.statements[r.unsent:]
-	if n := slices.IndexFunc(rest, func(s Statement) bool { return s.Plan != rest[0].Plan || !slices.Equal(s.ParamTypes, rest[0].ParamTypes) }); n >= 0 {
+	differs := func(s Statement) bool {
+		return s.Plan != rest[0].Plan || !slices.Equal(s.ParamTypes, rest[0].ParamTypes)
+	}
+	if n := slices.IndexFunc(rest, differs); n >= 0 {
 		return rest[:n]
 	}
 	return rest

@@ -31,21 +31,20 @@ func (r *Run) mayNumberAhead(j *job, q *plan.Query) bool {
 // chooseNumbered is choose for such a statement.
 func (r *Run) chooseNumbered(j *job, p *plan.Plan, q *plan.Query, first bool) (*execution, error) {
 	e := &execution{run: r, job: j, query: q}
-	if r.ahead[j.statement] != nil {
-		return e.withRowsAhead(first), nil
-	}
-	if !first {
-		return nil, nil
-	}
-	program, err := r.numbering(j, p, q)
-	if err != nil {
-		return nil, err
-	}
-	e.steps = program.Steps
-	if err := r.lookAhead(e); err != nil {
-		return nil, err
-	}
 	if r.ahead[j.statement] == nil {
+		if !first {
+			return nil, nil
+		}
+		program, err := r.numbering(j, p, q)
+		if err != nil {
+			return nil, err
+		}
+		e.steps = program.Steps
+		if err := r.lookAhead(e); err != nil {
+			return nil, err
+		}
+	}
+	if j.numbered = r.ahead[j.statement] != nil; !j.numbered {
 		return r.choose(j, p, q, first)
 	}
 	return e.withRowsAhead(first), nil

@@ -77,6 +77,8 @@ type job struct {
 	changed bool
 	// continues says that result sends further batches.
 	continues bool
+	// numbered says that its serial values have been drawn already.
+	numbered bool
 	// locksAhead says that the statement pauses, and yet locks all its rows at once.
 	locksAhead bool
 	// describes says that the RowDescription is still to be given.

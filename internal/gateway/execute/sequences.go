@@ -42,17 +42,19 @@ func accessOf(p *plan.Plan) shardwire.Access {
 // overtakes reports whether the batch's last statement could draw from a sequence before an earlier one has, on another shard.
 func (r *Run) overtakes() bool {
 	last := len(r.jobs) - 1
-	if !r.env.Catalog.SharesSequences || !accessOf(r.jobs[last].statement.Plan).Draws {
+	if !r.env.Catalog.SharesSequences || !r.jobs[last].draws() {
 		return false
 	}
 	for i := last - 1; i >= 0; i-- {
-		if accessOf(r.jobs[i].statement.Plan).Draws {
+		if r.jobs[i].draws() {
 			both := slices.Concat(r.parts[r.jobs[i].from:r.jobs[i+1].from], r.parts[r.jobs[last].from:])
 			return slices.ContainsFunc(both, func(part txn.Statement) bool { return part.Shard != both[0].Shard })
 		}
 	}
 	return false
 }
+
+func (j *job) draws() bool { return !j.numbered && accessOf(j.statement.Plan).Draws }
 
 // reclaim ends the loan. After an error the rollback does that.
 func (r *Run) reclaim() error {
