@@ -3,8 +3,10 @@ package cores
 // A gateway on a crowded machine takes seats: processors that nests keep off. Every statement passes it twice,
 // and Linux gives it no more of a processor than any one backend, however many threads it has.
 const (
-	// A seat is taken for a thread that is this busy, and kept while it is that busy.
-	earnsSeat, keepsSeat = 0.3, 0.15
+	// A seat is taken for a thread that is this busy, and leaves at most that share of the machine idle.
+	earnsSeat, mostWasted = 0.3, 0.07
+	// It is kept while the thread is less busy by up to this much.
+	leeway = 0.15
 	// Seats are taken on a machine that has less than this to spare, and given up on one that has more than that.
 	filling, deserted = 0.45, 0.6
 	// A smaller machine has no processor to set aside.
@@ -30,14 +32,15 @@ func firstSeat(machine int) int {
 // fit takes or gives up at most one seat.
 func (s *seats) fit(load Load, machine int) {
 	count := float64(len(s.cores))
-	if s.calm++; count == 0 || load.Running > count-1+keepsSeat && load.Spare < deserted {
+	earns := max(earnsSeat, 1-mostWasted*float64(machine))
+	if s.calm++; count == 0 || load.Running > count-1+earns-leeway && load.Spare < deserted {
 		s.calm = 0
 	}
 	switch {
 	case s.calm >= calmPeriods:
 		s.claims.release(s.cores[len(s.cores)-1])
 		s.cores = s.cores[:len(s.cores)-1]
-	case load.Running > count+earnsSeat && load.Spare < filling:
+	case load.Running > count+earns && load.Spare < filling:
 		for c := machine - 1; c >= firstSeat(machine); c-- {
 			if s.claims.take(c) {
 				s.cores = append(s.cores, c)

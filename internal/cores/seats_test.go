@@ -99,3 +99,12 @@ func TestAnIdleSeatIsNoRoomForANest(t *testing.T) {
 		t.Errorf("a nest has %v to spare, and another process %v", nested, other)
 	}
 }
+
+func TestASmallMachineGivesNoSeatThatWouldBeHalfIdle(t *testing.T) {
+	for running, want := range map[float64]int{0.45: 0, 0.7: 1} {
+		s := seats{claims: listedClaims{}}
+		if s.fit(Load{Running: running}, 6); len(s.cores) != want {
+			t.Errorf("%d seats for %v of a processor", len(s.cores), running)
+		}
+	}
+}
