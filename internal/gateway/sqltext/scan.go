@@ -173,6 +173,13 @@ func scanString(s string, start, quote int, backslashes bool) Token {
 
 func closeQuote(s string, open int, backslashes bool) (end int, closed bool) {
 	for i := open + 1; i < len(s); i++ {
+		if !backslashes {
+			plain := strings.IndexByte(s[i:], s[open])
+			if plain < 0 {
+				break
+			}
+			i += plain
+		}
 		switch {
 		case s[i] == '\\' && backslashes, s[i] == s[open] && at(s, i+1) == s[open]:
 			i++
