@@ -18,6 +18,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -37,6 +38,8 @@ const (
 	ownBackends = 64
 	// stopTime is how long each step of a node's shutdown may take before it is cut short.
 	stopTime = 3 * time.Second
+	// portPatience is how long a node that starts afresh waits for a port, which a connection may have been given meanwhile.
+	portPatience = 2 * time.Minute
 	// diskInterval is the time between two looks at the free space.
 	diskInterval = time.Second
 )
@@ -85,11 +88,17 @@ type node struct {
 // returns. It waits for the meta nodes if they are not up yet, and registers
 // its own name and addresses with them.
 func Run(ctx context.Context, config Config) error {
+	var afresh time.Time
 	for {
-		if err := run(ctx, config, newPrimary); !errors.Is(err, errVoid) {
+		switch err := run(ctx, config, newPrimary); {
+		case errors.Is(err, errVoid):
+			slog.Info("starting afresh", "reason", err)
+			afresh = time.Now()
+		case errors.Is(err, syscall.EADDRINUSE) && time.Since(afresh) < portPatience && rest(ctx, alarm.Period):
+			slog.Warn("waiting for a port", "error", err)
+		default:
 			return err
 		}
-		slog.Info("starting afresh", "reason", errVoid)
 	}
 }
 
