@@ -56,6 +56,6 @@ It does not model elections (`internal/shard/election` has its own simulation), 
 
 ## Evidence
 
-On 78567ce, 100,000 schedules passed: 1.35 million commits, 200,000 silent retries, 41,000 snapshots moved by a shard, 98,000 faults, 25,000 commits settled after a lost answer and 91,000 lookups. `-long` also runs the schedules with a ledger that remembers only two commits, since none fills the real one.
+On 1516f00, 100,000 schedules passed: 1.37 million commits, 198,000 silent retries, 43,000 snapshots moved by a shard, 97,000 faults, 22,000 commits settled after a lost answer and 91,000 lookups. `-long` also runs the schedules with a ledger that remembers only two commits, since none fills the real one.
 
-`planted_test.go` has 29 bugs, and at least one for each check. Each is an edit of one line, built through an overlay. Most are caught within 2,000 seeds. Two need over 10,000: a read that does not wait for an acknowledged commit, and locks lost in a failover that nobody confirms. The second needed a fault aimed at it, a failover while a client thinks, after 50,000 schedules of random ones had missed it.
+`planted_test.go` has 39 bugs, and at least one for each check. Each is an edit of one line, built through an overlay. Most are caught within 2,000 seeds. A few need over 10,000, such as a read that does not wait for an acknowledged commit. Lost locks needed a fault aimed at them, a failover or a killed backend while a client thinks, after 50,000 schedules of random ones had missed them.

@@ -39,12 +39,12 @@ func TestMigrationInOneBatchGetsThroughWritersOfAllThatItTouches(t *testing.T) {
 	}
 }
 
-// Its snapshot comes after the lock, and has to move for the last statement.
+// Its snapshot comes after the lock. The last statement's row is nearly always locked, so only its turn gets it through.
 func TestMigrationThatEndsWithBusyRowsGetsThrough(t *testing.T) {
 	s := setUp(t, withTurns)
-	s.do("CREATE TABLE @t_busy (k int, n int); SELECT create_distributed_table('@t_busy', 'k'); INSERT INTO @t_busy VALUES (@1, 0)")
+	s.do("CREATE TABLE @t_busy (k int PRIMARY KEY, n int); SELECT create_distributed_table('@t_busy', 'k'); INSERT INTO @t_busy VALUES (@1, 0)")
 	const busy = "UPDATE @t_busy SET n = n + 1 WHERE k = @1"
-	defer s.beside("BEGIN;"+add(0, 1), "BEGIN;"+add(1, 1), busy+"; BEGIN; SELECT pg_sleep(0.01)")()
+	defer s.beside("BEGIN;"+add(0, 1), "BEGIN;"+add(1, 1), "BEGIN;"+busy+"; SELECT pg_sleep(0.01)")()
 	for i := range 5 {
 		s.want(fmt.Sprintf("BEGIN; ALTER TABLE @t ADD c%d int; ALTER TABLE @t RENAME c%[1]d TO d%[1]d; UPDATE @t SET d%[1]d = n; %s; COMMIT", i, busy), "", "")
 	}
