@@ -5,13 +5,14 @@ import (
 
 	"github.com/sluicedb/sluice/internal/shard/waits"
 	"github.com/sluicedb/sluice/internal/shard/wal"
+	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
 // A flush of the WAL, with its trip to a standby, costs more than a short transaction. So a busy shard flushes in epochs.
 // The home commits without a flush, which frees its rows and its backend at once. PREPARE and COMMIT PREPARED always
 // flush, so they wait for the next epoch and go together. The outbox holds the answers until all of that is durable.
 const (
-	// hurriedEpoch is the length of an epoch that keeps a row from those who are waiting for it.
+	// hurriedEpoch is the length of an epoch for which a pressed branch waits.
 	hurriedEpoch = time.Millisecond
 	// epochCompany is how many branches must be under way for a wait to be of any use.
 	epochCompany = 4
@@ -46,10 +47,15 @@ func (c *Core) board(b *Branch) bool {
 	}
 	c.join(b, epochResource)
 	c.planEpoch(c.epochs.length)
-	if c.isAwaited(b) {
+	if c.pressed(b) {
 		c.hurry()
 	}
 	return true
+}
+
+// pressed reports whether b should not wait long for an epoch: others wait for its rows, or its client has waited long.
+func (c *Core) pressed(b *Branch) bool {
+	return c.isAwaited(b) || b.Request != nil && b.Request.Flags.Has(shardwire.Pressed) && b.Job.End != CommitPrepared
 }
 
 // hurry brings the next epoch forward, if anything waits for it.

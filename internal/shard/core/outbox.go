@@ -53,7 +53,7 @@ func (c *Core) mayLeave(b *Branch) bool {
 	switch {
 	case o.needs > c.durable:
 		c.want(o.needs)
-		if c.isAwaited(b) {
+		if c.pressed(b) {
 			c.hurry()
 		}
 		if b.wait.On != standbyResource {

@@ -138,6 +138,8 @@ type try struct {
 	wrote, collided bool
 	// flags has those that hold for all later Requests, once a batch had them.
 	flags shardwire.Flags
+	// trips counts the Runs.
+	trips int
 
 	view       view
 	streams    []*Stream

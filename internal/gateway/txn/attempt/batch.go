@@ -165,6 +165,7 @@ func (r *Run) statements() []Statement { return r.Statements[r.wave.from:r.wave.
 
 // Send starts a Run that has statements.
 func (a *Attempt) Send(r *Run) error {
+	a.trips++
 	if a.failure != nil || a.commit.begun() {
 		return ErrFailed
 	}

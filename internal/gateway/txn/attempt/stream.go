@@ -214,7 +214,7 @@ func (a *Attempt) send(c *Call) {
 	r.Term, r.Attempt, r.Age = s.term, a.id, a.history.age
 	r.Role, r.Settings, r.LockTimeout = o.Role, o.Settings, o.LockTimeout
 	r.Clock = timestamp.Max(r.Clock, a.env.Clock())
-	r.Flags |= a.flags | o.Flags
+	r.Flags |= a.flags | o.Flags | a.haste()
 	if a.view.anchor == locking && r.Then == shardwire.Keep {
 		r.Flags |= shardwire.Postponed
 		r.Settings = a.view.settings
@@ -232,6 +232,18 @@ func (a *Attempt) send(c *Call) {
 		return
 	}
 	s.port.Send(r)
+}
+
+// haste ranks the attempt by the round trips that it has made, which unlike its age do not grow with the load.
+func (a *Attempt) haste() shardwire.Flags {
+	const few, many = 3, 10
+	switch {
+	case a.trips >= many:
+		return shardwire.Pressed
+	case a.trips <= few && a.stage == running && !a.collided:
+		return shardwire.Patient
+	}
+	return 0
 }
 
 // Answered takes the Done of a stream's Running call. The caller has raised the Env's Clock by it.
