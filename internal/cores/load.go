@@ -32,13 +32,6 @@ func (l Load) wanted(nested bool) float64 {
 	return margin * (l.Running + min(l.Waiting, l.Running))
 }
 
-// Trade returns how long work may wait to save processor time: nothing while more than
-// roomy of the machine is idle, and up to longest as that falls to tight.
-func (l Load) Trade(longest time.Duration, roomy, tight float64) time.Duration {
-	share := (roomy - l.Spare) / (roomy - tight)
-	return time.Duration(float64(longest) * min(max(share, 0), 1))
-}
-
 // sample holds totals since the start: the process's times, and the idle time of each of All.
 type sample struct {
 	kernel      *kernelTimes

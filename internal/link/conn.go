@@ -2,7 +2,7 @@
 // authenticated connection.
 //
 // Sending never blocks: frames are appended to a buffer, and one goroutine
-// writes out whatever has gathered, so a busy link coalesces by itself (and see beat.go).
+// writes out whatever has gathered, so a busy link coalesces without timers.
 // Protocols that send much must therefore bring their own credits. Handlers
 // run on the link's reading goroutine and must not block.
 //
@@ -64,11 +64,8 @@ type Conn struct {
 	spare   []byte
 	wrote   bool
 
-	mu     sync.Mutex
-	unsent []byte
-	// woken says that the writer knows of unsent, and held counts the frames before that.
-	woken   bool
-	held    int
+	mu      sync.Mutex
+	unsent  []byte
 	sent    Texts
 	streams map[uint32]*Stream
 	lastID  uint32
@@ -121,6 +118,7 @@ func (c *Conn) appendFrame(id uint32, flags byte, m Message) {
 		return
 	}
 	at := len(c.unsent)
+	idle := at == 0
 	b := append(c.unsent, make([]byte, headerSize)...)
 	if wordy, ok := m.(Wordy); ok {
 		c.sent.begin()
@@ -138,17 +136,11 @@ func (c *Conn) appendFrame(id uint32, flags byte, m Message) {
 	c.unsent = b
 	if len(b) > maxUnsent {
 		c.failLocked(errors.New("the peer does not keep up"))
-	} else if !c.woken && !c.holdBack(m) {
-		c.wakeWriter()
-	}
-}
-
-// wakeWriter needs c.mu.
-func (c *Conn) wakeWriter() {
-	c.woken = true
-	select {
-	case c.wake <- struct{}{}:
-	default:
+	} else if idle {
+		select {
+		case c.wake <- struct{}{}:
+		default:
+		}
 	}
 }
 
@@ -171,7 +163,7 @@ func (c *Conn) writeLoop() {
 func (c *Conn) flush() {
 	c.mu.Lock()
 	out := c.unsent
-	c.unsent, c.woken, c.held = c.spare, false, 0
+	c.unsent = c.spare
 	c.mu.Unlock()
 	if c.wrote = true; len(out) > 0 {
 		if err := socket.WriteAll(c.socket, out); err != nil {

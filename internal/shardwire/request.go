@@ -147,9 +147,7 @@ const (
 	Crowding
 	// Large marks a result that is likely to be large. Gateways admit those apart, and shards ignore it.
 	Large
-	// Patient marks an attempt's first round trips, and Pressed all that follow many. Under
-	// load the former wait a little for company, and the latter, being the slowest, never do.
-	Patient
+	// Pressed marks an attempt that has made many round trips. Such are the slowest, so epochs are cut short for them.
 	Pressed
 	// Confirm asks, in place of statements, whether the branch's backend still has its transaction.
 	Confirm
@@ -250,6 +248,3 @@ func (r *Request) Changes() bool {
 func (r *Request) Rewinds() bool {
 	return len(r.Statements) > 0 && r.Statements[0].Options&Rewinds != 0
 }
-
-// CanWait implements link.Patient.
-func (r *Request) CanWait() bool { return r.Flags.Has(Patient) }

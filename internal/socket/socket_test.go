@@ -99,3 +99,28 @@ func TestCloseEndsABlockedLocalReadAndWrite(t *testing.T) {
 		t.Error("a call on a closed socket succeeded")
 	}
 }
+
+func TestAskMissesNoAnswer(t *testing.T) {
+	asker, echo := localPair(t)
+	go func() { _, _ = io.Copy(echo, echo) }()
+	answer := make([]byte, 1)
+	for i := range 10_000 {
+		if n, err := asker.Ask([]byte{byte(i)}, answer); n != 1 || err != nil || answer[0] != byte(i) {
+			t.Fatalf("question %d got %v, %v", i, answer[:n], err)
+		}
+	}
+}
+
+func TestAskReadsThePeersLastWords(t *testing.T) {
+	asker, peer := localPair(t)
+	if _, err := peer.Write([]byte("bye")); err != nil || peer.Close() != nil {
+		t.Fatal(err)
+	}
+	answer := make([]byte, 8)
+	if n, err := asker.Ask([]byte("there?"), answer); string(answer[:n]) != "bye" {
+		t.Errorf("got %q, %v", answer[:n], err)
+	}
+	if _, err := asker.Ask([]byte("there?"), answer); err == nil {
+		t.Error("a closed peer gives no error")
+	}
+}

@@ -80,3 +80,14 @@ func TestALoneClientWaitsForNoEpoch(t *testing.T) {
 		}
 	}
 }
+
+func TestALongTransactionHurriesTheEpoch(t *testing.T) {
+	for flags, want := range map[shardwire.Flags]bool{0: false, shardwire.Pressed: true} {
+		r, request := busyRig(t), preparing
+		request.Flags |= flags
+		c := r.client().send(request, update(1))
+		if r.pass(hurriedEpoch); c.running != want {
+			t.Errorf("with flags %b the prepare runs: %v", flags, c.running)
+		}
+	}
+}

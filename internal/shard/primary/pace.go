@@ -15,4 +15,7 @@ const (
 )
 
 // epochLength returns the length that suits the latest load.
-func epochLength() time.Duration { return cores.Latest().Trade(longestEpoch, roomy, tight) }
+func epochLength() time.Duration {
+	share := (roomy - cores.Latest().Spare) / (roomy - tight)
+	return time.Duration(float64(longestEpoch) * min(max(share, 0), 1))
+}

@@ -205,6 +205,9 @@ func (a *Attempt) errand(s *Stream, r shardwire.Request) *Call {
 	return c
 }
 
+// manyTrips is counted in place of an age, which under overload every attempt would reach. See journal/tail.md.
+const manyTrips = 10
+
 // send adds what every Request of the attempt carries.
 func (a *Attempt) send(c *Call) {
 	s, r, o := c.stream, &c.request, &a.options
@@ -214,7 +217,10 @@ func (a *Attempt) send(c *Call) {
 	r.Term, r.Attempt, r.Age = s.term, a.id, a.history.age
 	r.Role, r.Settings, r.LockTimeout = o.Role, o.Settings, o.LockTimeout
 	r.Clock = timestamp.Max(r.Clock, a.env.Clock())
-	r.Flags |= a.flags | o.Flags | a.haste()
+	r.Flags |= a.flags | o.Flags
+	if a.trips >= manyTrips {
+		r.Flags |= shardwire.Pressed
+	}
 	if a.view.anchor == locking && r.Then == shardwire.Keep {
 		r.Flags |= shardwire.Postponed
 		r.Settings = a.view.settings
@@ -232,18 +238,6 @@ func (a *Attempt) send(c *Call) {
 		return
 	}
 	s.port.Send(r)
-}
-
-// haste ranks the attempt by the round trips that it has made, which unlike its age do not grow with the load.
-func (a *Attempt) haste() shardwire.Flags {
-	const few, many = 3, 10
-	switch {
-	case a.trips >= many:
-		return shardwire.Pressed
-	case a.trips <= few && a.stage == running && !a.collided:
-		return shardwire.Patient
-	}
-	return 0
 }
 
 // Answered takes the Done of a stream's Running call. The caller has raised the Env's Clock by it.
