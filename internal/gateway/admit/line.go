@@ -164,6 +164,8 @@ func (l *line) tick(g *Gate, span float64) (st status) {
 	}
 	st.served, st.returned = l.served, l.returned
 	st.saturated = l.congested > 0 && strain.Level(l.strain.Load()) == strain.Saturated
+	// A new queue that grows fast may be the start of an overload, which takes longer to judge.
+	sudden := l.pressed < 2*strainLag && float64(l.arrived)/span > 1.5*l.record && l.overdue(g.maxDelay/2)
 	l.arrived, l.served, l.returned = 0, 0, 0
 	patience := time.Duration(s.patience()) * g.maxDelay
 	// A queue that will soon be served is no overload, even if one was left at its bottom.
@@ -171,7 +173,7 @@ func (l *line) tick(g *Gate, span float64) (st status) {
 		s.refuse(&l.queue[0].refusedIn)
 		l.queue[0].answer(ErrCongested)
 	}
-	l.newestFirst = s.phase != orderly && !l.overdue(patience)
+	l.newestFirst = (s.phase != orderly || sudden) && !l.overdue(patience)
 	l.serve()
 	l.pressure.Store(int64(l.congested + l.waiting()))
 	st.busy = l.flying > 0 || l.congested > 0 || l.capacity > 0.1

@@ -21,11 +21,12 @@ type loop struct {
 	left int
 }
 
-// observe takes one interval's counts, which prove nothing unless many have had to wait.
-func (l *loop) observe(served, returned int, many bool) {
+// observe takes one interval's counts. They prove nothing unless many wait and more are
+// pressing in, since a closed loop's sessions come back late while processors are short.
+func (l *loop) observe(served, returned int, pressing bool) {
 	l.served += (float64(served) - l.served) / 8
 	l.returned += (float64(returned) - l.returned) / 8
-	if !many || l.served < 0.25 || l.returned >= l.served/4 {
+	if !pressing || l.served < 0.25 || l.returned >= l.served/4 {
 		l.signs = 0
 	} else if l.signs++; l.signs >= proof {
 		l.presumeOpen()

@@ -83,7 +83,8 @@ func (s *shedding) advance(d demand) {
 	s.recovering = max(s.recovering-1, 0)
 	s.depth += (float64(d.waiting) - s.depth) / 4
 	s.crowded = d.waiting > crowd
-	s.loop.observe(d.served, d.returned, d.waiting > crowd/4 || s.phase == refusing)
+	many := d.waiting > crowd/4 || s.phase == refusing
+	s.loop.observe(d.served, d.returned, many && d.arrived > d.rate)
 	if s.excused == 0 {
 		s.loop.forget()
 	}
