@@ -2,8 +2,8 @@
 //
 // Shards report how long work has queued for their backends, and whether their processors are
 // saturated, in which case the round trips to them show the queue. A Gate has one window for each shard, which narrows while that shard is congested.
-// Attempts that do not fit wait here, where they hold nothing. Only when a crowd has a long wait
-// ahead, and does not shrink, are the overdue refused. Refusing on arrival would be quicker,
+// Attempts that do not fit wait here, where they hold nothing. Only when a crowd has a long wait ahead, and
+// does not shrink, are the overdue refused: soon in an open loop, and late in a closed one. Refusing on arrival would be quicker,
 // but clients then return so fast that refusals take all the CPU.
 //
 // Slow statements and waits for locks never narrow a window by themselves, since turning others

@@ -5,19 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/sluicedb/sluice/internal/strain"
-)
-
-const (
-	// An attempt that lasts outlier times as long as is usual mostly waits, for a row or for its client, and
-	// must not keep others out. So it stops counting then, within these numbers of intervals.
-	outlier                    = 4
-	shortestLifetime, lifetime = 4, 40
-	// strainLag is after how many intervals a new load shows in the strain.
-	strainLag = 8
-	// heaviest bounds a line's weight.
-	heaviest = 4
 )
 
 // line is the way to one shard: its window, and the queues before it.
@@ -148,95 +135,4 @@ func (p *Place) answer(verdict error) {
 	}
 	p.verdict <- verdict
 	p.verdict = nil
-}
-
-// tick moves the window by what the shard has reported, and admits or refuses those that wait.
-func (l *line) tick(g *Gate, span float64) (st status) {
-	s := &g.shedding
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	st.sessions = l.flying + len(l.queue)
-	l.measure(span)
-	l.moveWindow(s.phase != orderly || s.crowded, g.mean)
-	l.age()
-	if l.congested > 0 && len(l.queue) > 0 {
-		st.demand = demand{waiting: len(l.queue), arrived: float64(l.arrived) / span, rate: l.rate, capacity: l.capacity, record: l.record}
-	}
-	st.served, st.returned = l.served, l.returned
-	st.saturated = l.congested > 0 && strain.Level(l.strain.Load()) == strain.Saturated
-	// A new queue that grows fast may be the start of an overload, which takes longer to judge.
-	sudden := l.pressed < 2*strainLag && float64(l.arrived)/span > 1.5*l.record && l.overdue(g.maxDelay/2)
-	l.arrived, l.served, l.returned = 0, 0, 0
-	patience := time.Duration(s.patience()) * g.maxDelay
-	// A queue that will soon be served is no overload, even if one was left at its bottom.
-	for s.phase == refusing && l.congested > 0 && l.overdue(patience) && float64(len(l.queue)) > l.capacity*s.delay/2 {
-		s.refuse(&l.queue[0].refusedIn)
-		l.queue[0].answer(ErrCongested)
-	}
-	l.newestFirst = (s.phase != orderly || sudden) && !l.overdue(patience)
-	l.serve()
-	l.pressure.Store(int64(l.congested + l.waiting()))
-	st.busy = l.flying > 0 || l.congested > 0 || l.capacity > 0.1
-	return st
-}
-
-func (l *line) overdue(patience time.Duration) bool {
-	return len(l.queue) > 0 && time.Since(l.queue[0].since) > patience
-}
-
-// status is what a line tells its Gate at the end of an interval.
-type status struct {
-	demand
-	// sessions counts those that wait or are in flight, and saturated says that they are short of processors.
-	sessions  int
-	saturated bool
-	// busy says that another interval must follow.
-	busy bool
-}
-
-// moveWindow takes the mean of the sessions at the lines that are short of processors.
-func (l *line) moveWindow(overloaded bool, mean float64) {
-	readsHeard, readsStood := l.reads.end()
-	othersHeard, othersStood := l.others.end()
-	heard := readsHeard || othersHeard
-	// Saturation alone is what a shard at its best rate looks like, and slow trips alone are slow statements or locks.
-	slow, level := l.trips.end(), strain.Level(l.strain.Load())
-	saturated := level == strain.Saturated
-	readsStood = readsStood || slow && saturated
-	if l.pressed++; l.waiting() == 0 {
-		l.pressed = 0
-	}
-	r := ample
-	if readsStood || othersStood {
-		r = none
-	} else if l.pressed > 0 && l.pressed < strainLag || (slow || !heard) && max(level, strain.Now()) >= strain.Busy {
-		r = doubtful
-	}
-	// Under overload, neither a lull in the reports nor a shard's silence may let the crowd in.
-	if overloaded && l.waiting() > 0 && l.congested > 0 {
-		l.congested = memory
-		readsStood = readsStood || l.readsCongested > 0
-	}
-	l.readsCongested = max(l.readsCongested-1, 0)
-	// Saturated shards may share their processors. With equal windows, all sessions would then gather at the most wanted.
-	weight := 1.0
-	if saturated && mean > 0 {
-		weight = min(max(float64(l.flying+len(l.queue))/mean, 1), heaviest)
-	}
-	l.adjust(r, l.waiting() > 0 && (heard || !overloaded), weight)
-	if readsStood && l.congested > 0 {
-		l.readsCongested = memory
-	}
-}
-
-// age begins the next interval, and stops counting the attempts that have lasted too long.
-func (l *line) age() {
-	l.now++
-	life := lifetime
-	if usual := float64(l.flying) / max(l.rate, 0.01); usual*outlier < lifetime {
-		life = max(int(usual*outlier), shortestLifetime)
-	}
-	for ; l.oldest <= l.now-life; l.oldest++ {
-		l.count(l.oldest, -l.admitted[l.oldest%lifetime])
-	}
 }
