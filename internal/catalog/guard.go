@@ -40,13 +40,19 @@ func (t typing) guards() *routine.Guards {
 }
 
 func (t typing) targetTypes(target routine.Target) []uint32 {
-	if target.Path != nil {
-		return t.path(target.Path, 0)
-	}
-	if t.f != nil {
+	switch {
+	case target.Path == nil && t.f == nil:
+		return nil
+	case target.Path == nil:
 		return []uint32{t.f.Result}
+	case target.Declaration != nil && len(target.Path) == 1:
+		return t.declared(*target.Declaration, 0)
+	case target.Declaration != nil && len(target.Path) == 2 && !slices.Contains(t.code.Labels, target.Path[0]):
+		if types := t.fieldOf(t.declared(*target.Declaration, 0), target.Path[1]); types != nil {
+			return types
+		}
 	}
-	return nil
+	return t.path(target.Path, 0)
 }
 
 func (t typing) isRow(oid uint32) bool {
@@ -73,8 +79,10 @@ func (t typing) guardExpression(g *routine.Guards, f routine.Flow) {
 		g.Expression(f, "")
 	case f.Kind == routine.Return:
 		g.Expression(f, t.typeSQL(types[i]))
-	case len(types) == 1 && slices.Contains(scalarTimes, types[0]) && t.isText(f.Source) && !t.code.Declared[target.Path[0]][0].Array:
+	case len(types) == 1 && slices.Contains(scalarTimes, types[0]) && t.isText(f.Source) && !target.Declaration.Array && target.Declaration.Like == nil:
 		g.Cast(f, timeNames[types[0]])
+	case slices.ContainsFunc(types, func(oid uint32) bool { return oid != types[i] && !t.ReadsClock(oid) }):
+		g.Default(f, "NULL") // the variable may be text, which must stay as it is
 	default:
 		g.Default(f, t.typeSQL(types[i]))
 	}
@@ -142,10 +150,13 @@ func (t typing) guardColumns(g *routine.Guards, f routine.Flow) {
 		return t.ReadsClock(oid) && (columns == nil || i < len(columns) && (t.mayGiveText(columns[i], f.Source) || t.isRow(oid) && !t.hasType(columns[i], []uint32{oid})))
 	}
 	first := f.Targets[0].Path
-	types := t.path(first, 0)
+	types := t.targetTypes(f.Targets[0])
 	if len(f.Targets) == 1 && (len(first) == 1 || len(first) == 2 && slices.Contains(t.code.Labels, first[0])) && slices.ContainsFunc(types, t.isRow) {
 		fills := func(oid uint32) bool {
 			row := t.TypeByOID(t.BaseType(oid))
+			if len(columns) == 1 && t.isArrayOf(columns[0], row.Name) {
+				return false
+			}
 			for i, field := range row.Fields {
 				if converts(i, field) || t.ReadsClock(field) && f.Kind == routine.Loop && len(columns) == 1 { // FOREACH takes whole rows
 					return !selectsRow(f.Source, row.Name)
@@ -160,13 +171,20 @@ func (t typing) guardColumns(g *routine.Guards, f routine.Flow) {
 	}
 	var positions []int
 	for i, target := range f.Targets {
-		if slices.ContainsFunc(t.path(target.Path, 0), func(oid uint32) bool { return converts(i, oid) || isPolymorphic(oid) && t.isText(f.Source) }) {
+		if slices.ContainsFunc(t.targetTypes(target), func(oid uint32) bool { return converts(i, oid) || isPolymorphic(oid) && t.isText(f.Source) }) {
 			positions = append(positions, i)
 		}
 	}
 	if positions != nil {
 		g.Columns(f, positions, false)
 	}
+}
+
+// isArrayOf reports whether an expression is a variable that holds rows of this name.
+func (t typing) isArrayOf(expr *pg.Node, row string) bool {
+	arrays := t.typesNamed(routine.TypeRef{Name: row, Array: true})
+	types := t.ref(expr, false)
+	return types != nil && !slices.ContainsFunc(types, func(oid uint32) bool { return t.isRow(oid) || !slices.Contains(arrays, oid) })
 }
 
 // selectsRow reports whether a statement gives all columns of one table and nothing else.

@@ -100,12 +100,7 @@ const maxLikes = 8
 // variable returns the types of the variables and arguments of a name.
 func (t typing) variable(name string, depth int) (oids []uint32) {
 	for _, ref := range t.code.Declared[name] {
-		switch {
-		case ref.Like == nil:
-			oids = append(oids, t.typesNamed(ref)...)
-		case depth < maxLikes:
-			oids = append(oids, t.path(ref.Like, depth+1)...)
-		}
+		oids = append(oids, t.declared(ref, depth)...)
 	}
 	if t.f == nil {
 		return oids
@@ -121,6 +116,35 @@ func (t typing) variable(name string, depth int) (oids []uint32) {
 	if isTriggerRow(name) {
 		for _, r := range t.triggerRows() {
 			oids = append(oids, t.typesNamed(routine.TypeRef{Name: r.Name})...)
+		}
+	}
+	return oids
+}
+
+// declared returns the types that a declaration may mean.
+func (t typing) declared(ref routine.TypeRef, depth int) []uint32 {
+	switch n := len(ref.Like); {
+	case n == 0:
+		return t.typesNamed(ref)
+	case depth >= maxLikes:
+		return nil
+	case n > 1 && t.variable(ref.Like[n-2], depth+1) == nil && !slices.Contains(t.code.Labels, ref.Like[0]):
+		if column := t.fieldOf(t.typesNamed(routine.TypeRef{Name: ref.Like[n-2]}), ref.Like[n-1]); column != nil {
+			return column
+		}
+	}
+	return t.path(ref.Like, depth+1)
+}
+
+// fieldOf returns the types of a field in these rows, or nil if one of the types is no known row.
+func (c *Catalog) fieldOf(rows []uint32, name string) (oids []uint32) {
+	for _, oid := range rows {
+		row := c.TypeByOID(c.BaseType(oid))
+		if row == nil {
+			return nil
+		}
+		if i := slices.Index(row.FieldNames, name); i >= 0 {
+			oids = append(oids, row.Fields[i])
 		}
 	}
 	return oids

@@ -1,6 +1,7 @@
 package routine
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -40,8 +41,10 @@ type Flow struct {
 // Target is a variable or a part of one.
 type Target struct {
 	// Path has the names before any subscript.
-	Path       []string
-	start, end int
+	Path []string
+	// Declaration is the type of the variable that Path begins with, if a block around the place declares it.
+	Declaration *TypeRef
+	start, end  int
 }
 
 // TypeRef is a type as code names it.
@@ -59,6 +62,8 @@ func typeRef(t *pg.TypeName) TypeRef {
 type flowReader struct {
 	*Code
 	words []Word
+	// blocks has the variables of each block that is open, from the outermost.
+	blocks []map[string]*TypeRef
 }
 
 func (r flowReader) at(i int) Word { return At(r.words, i) }
@@ -89,7 +94,7 @@ func (r flowReader) text(i, end int) string {
 
 func (c *Code) findFlows() {
 	words, _ := Words(c.body)
-	r := flowReader{c, words}
+	r := flowReader{Code: c, words: words}
 	declaring := false
 	for i := 0; i < len(words); {
 		target, after := r.target(i)
@@ -97,8 +102,14 @@ func (c *Code) findFlows() {
 		case r.is(i, "#", "<<"):
 			i += 3
 		case r.is(i, "declare", "begin"):
+			if !declaring {
+				r.blocks = append(r.blocks, map[string]*TypeRef{})
+			}
 			declaring = r.is(i, "declare")
 			i++
+		case r.is(i, "end") && !r.is(i+1, "if", "loop", "case") && len(r.blocks) > 0:
+			r.blocks = r.blocks[:len(r.blocks)-1]
+			i = end + 1
 		case declaring:
 			r.declaration(i, end)
 			i = end + 1
@@ -125,6 +136,9 @@ func (c *Code) findFlows() {
 // target reads a variable with its fields and subscripts, and returns the word after it.
 func (r flowReader) target(i int) (t Target, after int) {
 	t = Target{Path: []string{r.at(i).Text}, start: r.at(i).Start}
+	for _, variables := range r.blocks {
+		t.Declaration = cmp.Or(variables[t.Path[0]], t.Declaration)
+	}
 	for after = i + 1; r.is(after, "."); after += 2 {
 		t.Path = append(t.Path, r.at(after+1).Text)
 	}
@@ -162,7 +176,7 @@ func (r flowReader) declaration(i, end int) {
 	name := r.at(i).Text
 	if r.is(i+1, "alias") {
 		original, _ := r.target(i + 3)
-		r.Declared[name] = append(r.Declared[name], TypeRef{Like: original.Path})
+		r.declare(name, TypeRef{Like: original.Path})
 		return
 	}
 	if cursor := r.find(i+1, "cursor", ";", ":=", "=", "default"); r.is(cursor, "cursor") {
@@ -178,8 +192,14 @@ func (r flowReader) declaration(i, end int) {
 	if r.is(first, "constant") {
 		first++
 	}
-	r.Declared[name] = append(r.Declared[name], r.typeOf(first, min(value, r.find(first, "collate", "not"))))
-	r.expression(Flow{Kind: Default, Targets: []Target{{Path: []string{name}}}}, i, value+1, end)
+	declared := r.typeOf(first, min(value, r.find(first, "collate", "not")))
+	r.declare(name, declared)
+	r.expression(Flow{Kind: Default, Targets: []Target{{Path: []string{name}, Declaration: &declared}}}, i, value+1, end)
+}
+
+func (r flowReader) declare(name string, t TypeRef) {
+	r.Declared[name] = append(r.Declared[name], t)
+	r.blocks[len(r.blocks)-1][name] = &t
 }
 
 // typeOf reads the type in the words from i up to end. One that it cannot read has no name.

@@ -162,7 +162,7 @@ func RecordGuard(form []string) string { return strings.TrimSuffix("timeless_"+f
 // sluice.timeless, given the function's name and, if the call shows it, the name of its row's type. It is empty where no time is read.
 func (g *Guards) Documents(fields func(function, rowType string) string) {
 	words, _ := Words(g.code.body)
-	r := flowReader{g.code, words}
+	r := flowReader{Code: g.code, words: words}
 	for i, w := range words {
 		if w.Is(RecordOperator) {
 			g.document(r, i+1, r.operandEnd(i+1), "timeless", fields("populate_record", ""))

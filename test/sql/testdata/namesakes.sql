@@ -1,0 +1,18 @@
+-- A variable that is no time keeps its value, though another variable or a column of its name is one.
+CREATE TABLE t (k int PRIMARY KEY, note text, due text, n numeric, at timestamptz)
+CREATE TABLE other (due date, n date)
+sluice: SELECT create_distributed_table('t', 'k')
+INSERT INTO t SELECT g, 'now or tomorrow', 'today', 1.5, '2020-01-02' FROM generate_series(1, 8) g
+CREATE FUNCTION outer_text(w text) RETURNS text LANGUAGE plpgsql AS $$ DECLARE v text := w; BEGIN DECLARE v date; BEGIN v := '2020-01-01'; END; RETURN v; END $$
+CREATE FUNCTION like_column(w text) RETURNS text LANGUAGE plpgsql AS $$ DECLARE v t.due%TYPE := w; BEGIN RETURN v; END $$
+CREATE FUNCTION rounded(key int) RETURNS text LANGUAGE plpgsql AS $$ DECLARE v int; r t; BEGIN
+ DECLARE v date; BEGIN IF true THEN NULL; END IF; END;
+ SELECT x, x INTO v, r.k FROM (SELECT n AS x FROM t WHERE k = key) s; RETURN v + r.k; END $$
+CREATE FUNCTION inner_time(w text) RETURNS boolean LANGUAGE plpgsql AS $$ DECLARE v text; BEGIN <<b>> DECLARE v timestamptz; BEGIN
+ LOOP EXIT; END LOOP; CASE WHEN true THEN BEGIN NULL; END; END CASE; SELECT lower(w) INTO v; RETURN v = now(); END b; END $$
+SELECT outer_text(note), like_column(due), rounded(k), inner_time(left(note, 3)) FROM t
+
+-- An array of rows may have NULLs.
+CREATE FUNCTION each_note(rows t[]) RETURNS text LANGUAGE plpgsql AS $$ DECLARE r t; notes text := ''; BEGIN
+ FOREACH r IN ARRAY rows LOOP notes := notes || coalesce(r.note, '-'); END LOOP; RETURN notes; END $$
+SELECT each_note(ARRAY[t, NULL, t]) FROM t
