@@ -4,9 +4,14 @@
 CREATE FUNCTION sluice.session_value(name text) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE
   RETURN convert_from(decode(sluice.told(6), 'hex'), 'UTF8')::json ->> lower(name COLLATE "C");
 
+-- Whether the running code has given one of those settings a value of its own. The node itself sets the transaction's modes.
+CREATE FUNCTION sluice.set_by_code(setting_name text) RETURNS boolean LANGUAGE sql STABLE PARALLEL SAFE
+  RETURN lower(setting_name COLLATE "C") ~ 'timeout$'
+    AND EXISTS (SELECT FROM pg_show_all_settings() s WHERE s.name = lower(setting_name COLLATE "C") AND s.source = 'session');
+
 -- For a constant name the planner leaves only one branch.
 CREATE FUNCTION sluice.setting(name text, missing_ok boolean) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE
-  RETURN CASE WHEN lower(name COLLATE "C") = ANY (:SESSION_SETTINGS::text[])
+  RETURN CASE WHEN lower(name COLLATE "C") = ANY (:SESSION_SETTINGS::text[]) AND NOT sluice.set_by_code(name)
     THEN coalesce(sluice.session_value(name), sluice.backend_setting(name, missing_ok))
     ELSE sluice.backend_setting(name, missing_ok) END;
 
@@ -21,7 +26,7 @@ CREATE OR REPLACE FUNCTION pg_catalog.inet_server_port() RETURNS integer LANGUAG
 
 -- A setting as pg_settings has it, with a duration in milliseconds.
 CREATE FUNCTION sluice.listed_setting(name text, unit text, backend text) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE
-  RETURN CASE WHEN name <> ALL (:SESSION_SETTINGS::text[]) OR sluice.told(6) IS NULL THEN backend
+  RETURN CASE WHEN name <> ALL (:SESSION_SETTINGS::text[]) OR sluice.told(6) IS NULL OR sluice.set_by_code(name) THEN backend
     WHEN unit = 'ms' THEN (extract(epoch FROM sluice.session_value(name)::interval) * 1000)::bigint::text
     ELSE sluice.session_value(name) END;
 

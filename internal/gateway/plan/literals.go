@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"context"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -20,6 +21,18 @@ type Literal struct {
 	Start, End int
 	Text       string
 	Type       uint32
+	// Query spells the value so that no setting matters. It takes Text as a parameter of that Type.
+	Query string
+}
+
+// laterField matches an interval with a leading minus and a second field. IntervalStyle only decides whether the minus reaches that.
+var laterField = regexp.MustCompile(`^[\s@]*-\s*[\d.][\d:.-]*[^\d:.-]+[\d.]`)
+
+func (s source) dependsOnSettings(oid uint32, text string) bool {
+	if s.catalog.BaseType(oid) == pgtype.IntervalOID {
+		return laterField.MatchString(text)
+	}
+	return s.catalog.ReadsClock(oid) || s.catalog.Holds(oid, pgtype.IntervalOID, pgtype.IntervalArrayOID) && strings.Contains(text, "-")
 }
 
 // Literals returns the statement's dates, times and intervals, in order. Its arguments are as for Spread.
@@ -32,7 +45,11 @@ func (q *Query) Literals(ctx context.Context, d Describer, paramTypes []uint32) 
 		return nil, err
 	}
 	var constants []*pg.A_Const
+	modified := map[*pg.A_Const]*pg.Node{}
 	tree.Walk(node, func(n *pg.Node) bool {
+		if cast := n.GetTypeCast(); cast.GetTypeName().GetTypmods() != nil {
+			modified[cast.Arg.GetAConst()] = tree.Clone(n)
+		}
 		if text := n.GetAConst().GetSval().GetSval(); strings.ContainsAny(text, "0123456789") && !catalog.MentionsClock(text) {
 			constants = append(constants, n.GetAConst())
 		}
@@ -48,11 +65,19 @@ func (q *Query) Literals(ctx context.Context, d Describer, paramTypes []uint32) 
 	}
 	for _, constant := range constants {
 		text, oid := constant.GetSval().Sval, types[constant]
-		// IntervalStyle only decides how far a minus reaches.
-		if s.catalog.ReadsClock(oid) || s.catalog.Holds(oid, pgtype.IntervalOID, pgtype.IntervalArrayOID) && strings.Contains(text, "-") {
-			token := sqltext.Scan(s.sql, int(constant.Location))
-			found = append(found, Literal{Start: token.Start, End: token.End, Text: text, Type: oid})
+		if !s.dependsOnSettings(oid, text) {
+			continue
 		}
+		token := sqltext.Scan(s.sql, int(constant.Location))
+		l := Literal{Start: token.Start, End: token.End, Text: text, Type: oid, Query: "SELECT sluice.spell($1)"}
+		// Fields such as DAY TO HOUR say how a constant is read, but not a parameter.
+		if cast := modified[constant]; cast != nil && oid == pgtype.IntervalOID {
+			l.Type = pgtype.TextOID
+			if l.Query, err = tree.Deparse(tree.Node(tree.Select("SELECT sluice.spell($1)", cast))); err != nil {
+				return nil, err
+			}
+		}
+		found = append(found, l)
 	}
 	slices.SortFunc(found, func(a, b Literal) int { return a.Start - b.Start })
 	return found, nil

@@ -96,7 +96,7 @@ func (s *session) respell(st *statement) error {
 
 func (s *session) spell(l plan.Literal) (string, error) {
 	messages, err := s.ask(0, s.settings.Current, shardwire.Statement{
-		SQL: "SELECT sluice.spell($1)", ParamTypes: []uint32{l.Type}, Bind: pgwire.TextBind(l.Text), Effect: shardwire.Reads, Access: shardwire.Harmless,
+		SQL: l.Query, ParamTypes: []uint32{l.Type}, Bind: pgwire.TextBind(l.Text), Effect: shardwire.Reads, Access: shardwire.Harmless,
 	})
 	if err != nil {
 		return "", err

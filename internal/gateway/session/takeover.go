@@ -14,15 +14,19 @@ func (s *session) takeOver(sets []catalog.Setting, shard *int) error {
 	if err := s.runQueue(); err != nil {
 		return err
 	}
-	var reads []string
+	var reads, resets []string
 	for _, set := range sets {
 		read := "pg_catalog.current_setting(" + catalog.Literal(set.Name) + ", true)"
 		if settings.IsOwn(set.Name) { // the backend has its own value until the code sets one
-			read = "(SELECT " + read + " FROM pg_catalog.pg_settings WHERE name = " + catalog.Literal(set.Name) + " AND source = 'session')"
+			ifSet := " FROM pg_catalog.pg_settings WHERE name = " + catalog.Literal(set.Name) + " AND source = 'session')"
+			read = "(SELECT " + read + ifSet
+			if strings.HasSuffix(set.Name, "timeout") { // or the backend would go on enforcing it, whatever the session sets next
+				resets = append(resets, "(SELECT pg_catalog.set_config(name, NULL, false)"+ifSet)
+			}
 		}
 		reads = append(reads, read)
 	}
-	messages, err := s.env.Ask(*shard, shardwire.Statement{SQL: "SELECT " + strings.Join(reads, ", "), Effect: shardwire.RunsCode})
+	messages, err := s.env.Ask(*shard, shardwire.Statement{SQL: "SELECT " + strings.Join(append(reads, resets...), ", "), Effect: shardwire.RunsCode})
 	if err != nil {
 		return err
 	}

@@ -62,3 +62,28 @@ BEGIN
 CREATE FUNCTION add() RETURNS int LANGUAGE sql AS 'INSERT INTO trail (port) VALUES (1) RETURNING 1'
 refused: DECLARE c CURSOR FOR SELECT add()
 ROLLBACK
+
+-- An interval's fields say how its text is read.
+RESET intervalstyle
+PREPARE spans AS SELECT interval '-1' day, interval '-2' year, interval '-1 2' day to hour, '-1 2:03'::interval minute to second, interval '-1day 2hours', interval '-1-2'
+SET intervalstyle = sql_standard
+EXECUTE spans
+PREPARE standard AS SELECT interval '-1 2' day to hour, interval '-3' hour
+RESET intervalstyle
+EXECUTE standard
+
+-- Code sees the timeouts that it has set itself.
+CREATE FUNCTION patient() RETURNS text LANGUAGE sql SET statement_timeout = 0 AS $$ SELECT current_setting('statement_timeout') $$
+CREATE FUNCTION hasty() RETURNS text LANGUAGE plpgsql AS $$ BEGIN SET LOCAL statement_timeout = '50s'; RETURN current_setting('statement_timeout'); END $$
+CREATE FUNCTION asking() RETURNS text LANGUAGE sql AS $$ SELECT current_setting('statement_timeout') $$
+SET statement_timeout = '2min'
+BEGIN
+SELECT patient(), asking()
+SELECT hasty()
+SELECT asking()
+SET LOCAL statement_timeout = '3min'
+SELECT asking() FROM generate_series(1, 2)
+SELECT DISTINCT asking() FROM days
+COMMIT
+SELECT asking()
+RESET statement_timeout
