@@ -78,15 +78,19 @@ func (c *copyIn) planRouting(j *job) (err error) {
 	}
 	switch relation.Kind {
 	case catalog.Distributed:
+		numbered, err := c.numberedColumns()
+		if err != nil {
+			return err
+		}
 		key := relation.KeyColumn()
 		c.defaulted, config.KeyHasDefault = []*catalog.Column{key}, key.Default != ""
 		config.Ranges, config.Key, config.KeyField = c.run.env.Catalog.Ranges, key.Base, slices.Index(c.plan.Columns, key.Name)
 		if config.KeyField < 0 {
 			config.Filled = []string{key.Name}
-		} else if c.plan.Numbered != nil {
+		} else if numbered != nil {
 			c.defaulted = nil
 		}
-		for _, name := range c.plan.Numbered {
+		for _, name := range numbered {
 			c.defaulted, config.Filled = append(c.defaulted, &relation.Columns[relation.ColumnIndex(name)]), append(config.Filled, name)
 		}
 	case catalog.Reference:
@@ -131,24 +135,36 @@ func (c *copyIn) planRouting(j *job) (err error) {
 	return err
 }
 
+// numberedColumns returns the columns that shard 0 fills from their sequences.
+func (c *copyIn) numberedColumns() ([]string, error) {
+	if c.plan.MayNumber == nil {
+		return c.plan.Numbered, nil
+	}
+	if granted, err := c.run.askRights(c.fillRights(c.plan.MayNumber)); !granted || err != nil {
+		return c.plan.Numbered, err
+	}
+	return slices.Concat(c.plan.Numbered, c.plan.MayNumber), nil
+}
+
+func (c *copyIn) fillRights(columns []string) (all []plan.Right) {
+	for _, name := range columns {
+		all = append(all, plan.FillRight(c.relation, name))
+	}
+	return all
+}
+
 // checkFillRights refuses a role that may insert the input's columns, but not those that the gateway adds.
 func (c *copyIn) checkFillRights(added []string) error {
 	if !c.relation.ColumnGrants {
 		return nil
 	}
-	rights := func(columns []string) (all []plan.Right) {
-		for _, name := range columns {
-			all = append(all, plan.FillRight(c.relation, name))
-		}
-		return all
-	}
-	if granted, err := c.run.askRights(rights(added)); granted || err != nil {
+	if granted, err := c.run.askRights(c.fillRights(added)); granted || err != nil {
 		return err
 	}
-	if granted, err := c.run.askRights(rights(c.plan.Columns)); !granted || err != nil {
+	if granted, err := c.run.askRights(c.fillRights(c.plan.Columns)); !granted || err != nil {
 		return err // PostgreSQL will deny it
 	}
-	return plan.FillRefusal(rights(added)[0])
+	return plan.FillRefusal(c.fillRights(added)[0])
 }
 
 // readsClock reports whether the input for a column may be a time such as "now".

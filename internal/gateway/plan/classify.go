@@ -74,8 +74,8 @@ type source struct {
 	casts casts
 	// spreads says that the statement is being planned for several shards.
 	spreads bool
-	// numbersFirst is the Caller's.
-	numbersFirst bool
+	// numbersFirst and restricted are the Caller's.
+	numbersFirst, restricted bool
 }
 
 func (s source) classify(node *pg.Node) (Statement, error) {

@@ -112,9 +112,13 @@ func (s source) copyIn(c *pg.CopyStmt) (Statement, error) {
 func (a *analysis) copyDefault(in *CopyIn, r *catalog.Relation, c *catalog.Column) error {
 	expr, err := a.explicitDefault(r, c)
 	// A DEFAULT marker for the key needs the router's one way to ask for defaults.
-	if r.DrawsAnywhere(c) && (expr != nil || numbersRows(r, c)) && in.Format.Default == nil {
+	switch {
+	case !r.DrawsAnywhere(c) || in.Format.Default != nil:
+	case expr != nil || !r.ColumnGrants:
 		in.Numbered, expr = append(in.Numbered, c.Name), defaultExpr(c)
 		a.supply(expr)
+	case !a.supply(defaultExpr(c)):
+		in.MayNumber = append(in.MayNumber, c.Name)
 	}
 	if err != nil || !tree.Any(expr, func(n *pg.Node) bool { return n.GetParamRef() != nil }) {
 		return err

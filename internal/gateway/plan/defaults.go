@@ -70,8 +70,9 @@ func (a *analysis) spellDefault(r *catalog.Relation, c *catalog.Column, keyword 
 }
 
 // numbersRows reports whether a column's values should be drawn in one place, in the order of the rows, if those go to several shards.
-func numbersRows(r *catalog.Relation, c *catalog.Column) bool {
-	return r.DrawsAnywhere(c) && !r.ColumnGrants
+// That takes the right to insert into the column.
+func (s source) numbersRows(r *catalog.Relation, c *catalog.Column) bool {
+	return r.DrawsAnywhere(c) && (!r.ColumnGrants || !s.restricted)
 }
 
 // hasOrder reports whether the rows of an INSERT come in an order that its author can count on.
@@ -117,7 +118,7 @@ func (a *analysis) spellDefaults(r *catalog.Relation, given []*catalog.Column, r
 		if err != nil {
 			return nil, nil, false, err
 		}
-		if expr == nil && ordered && numbersRows(r, c) {
+		if expr == nil && ordered && a.numbersRows(r, c) {
 			if a.leavesNumbers = true; a.spreads {
 				expr, a.effect = defaultExpr(c), shardwire.RunsCode
 				a.supply(expr)

@@ -159,6 +159,8 @@ type CopyIn struct {
 	AsksTime bool
 	// Numbered names the columns that shard 0 fills from their sequences, in the order of the input.
 	Numbered []string
+	// MayNumber has more of them, for a role that may insert into those columns.
+	MayNumber []string
 	// Supplied has, by column, the defaults that use what only the gateway knows, such as the transaction's time.
 	Supplied map[string]SuppliedDefault
 }

@@ -124,7 +124,7 @@ func (b *builder) build(s source) error {
 	if copyOut != nil {
 		node = s.copiedQuery(copyOut)
 	}
-	s.spreads, s.numbersFirst = true, b.caller.NumbersFirst
+	s.spreads, s.numbersFirst, s.restricted = true, b.caller.NumbersFirst, b.caller.Restricted
 	if b.analysis, err = s.analyze(node); err != nil {
 		return err
 	}
