@@ -47,6 +47,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [applications](applications.md) | What did other people's ORMs and job queues need? |
 | Measuring | [benchmark](benchmark.md) | How was the ticket sale made measurable? |
 | | [roofline](roofline.md) | How far is the main job from its floor, and what did each change gain? |
+| | [tail](tail.md) | What makes the main job's p99, and which ways of scheduling lost? |
 | | [first-core-figures](first-core-figures.md) | How did 0.1.0 compare with Citus? |
 | | [baseline](baseline.md) | What did the first working version do? |
 | | [contention-388c4e5](contention-388c4e5.md) | What did the first release do under contention and overload? |

@@ -17,7 +17,7 @@ const (
 // nest is some of a machine's processors, which are numbered from zero.
 //
 // The first is its home, which it claims so that a machine's nests have different ones for as long as they last.
-// Idle times alone cannot part two nests on a busy machine. See journal/cores.md.
+// Idle times alone cannot part two nests on a busy machine. See journal/tail.md.
 type nest struct {
 	cores   []int
 	machine int

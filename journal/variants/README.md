@@ -18,6 +18,7 @@ Each patch turns Sluice into a design that it was measured against. Check out th
 | [hot-rows](hot-rows.patch) | 3a171f4 | [hot-rows](../hot-rows.md) |
 | [attempt-switches](attempt-switches.patch) | 020e8b5 | [attempt](../attempt.md) |
 | [blind-retry](blind-retry.patch) | 04cac9c | [admission](../admission.md) |
+| [dispatcher-and-rounds](dispatcher-and-rounds.patch) | 8e91720 | [tail](../tail.md) |
 | [export-write-behind](export-write-behind.patch) | 536090c | [moving-rows](../moving-rows.md) |
 | [one-profile-for-life](one-profile-for-life.patch), [literals-keep-plans](literals-keep-plans.patch), [literals-always-planned](literals-always-planned.patch) | d86e894 | [profiles](../profiles.md) |
 
