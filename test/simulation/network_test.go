@@ -4,10 +4,14 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/link"
+	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
 // callPatience is how long a caller waits before it tries again, while its first call may still arrive.
 const callPatience = 200 * time.Millisecond
+
+// lateDecision outlasts a participant's patience, after which it asks the home.
+const lateDecision = 60 * time.Millisecond
 
 // conn is a link between a gateway and a node. As with TCP, each direction delivers a prefix of what was sent, in order.
 type conn struct {
@@ -61,6 +65,10 @@ func (e *end) send(m link.Message, last bool) {
 	}
 	c, to := e.conn, e.peer.side
 	to.due = max(to.due, c.now+c.about(c.shape.network))
+	// Others then know of a commit that one of its shards does not show yet.
+	if kind == shardwire.KindDecision && c.chance(c.shape.jitter) {
+		to.due += c.upTo(lateDecision)
+	}
 	c.after(to.on, to.due-c.now, func() { e.peer.deliver(kind, payload, last) })
 }
 

@@ -138,6 +138,9 @@ func sale(w *world) (list []statement) {
 		list = append(list, w.anyRead())
 	}
 	count := w.do(read, oneOf(w, ticketsOf(event), ticketsOf(event), wholeTable(tickets)))
+	if w.chance(0.15) { // it fails with a duplicate, and PostgreSQL no longer tells of its lock
+		return append(list, w.do(lockAdvisory, rowID{advisory, event, 0}), count, w.do(insert, account(event)))
+	}
 	return append(list, w.anyLock(), count, w.do(insert, w.newRow(tickets, event)))
 }
 
