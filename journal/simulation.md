@@ -56,6 +56,6 @@ It does not model elections (`internal/shard/election` has its own simulation), 
 
 ## Evidence
 
-On 1516f00, 100,000 schedules passed: 1.37 million commits, 198,000 silent retries, 43,000 snapshots moved by a shard, 97,000 faults, 22,000 commits settled after a lost answer and 91,000 lookups. `-long` also runs the schedules with a ledger that remembers only two commits, since none fills the real one.
+On c5ef54c, 100,000 schedules passed: 1.35 million commits, 197,000 silent retries, 41,000 snapshots moved by a shard, 97,000 faults, 22,000 commits settled after a lost answer and 91,000 lookups. `-long` also runs the schedules with a ledger that remembers only two commits, since none fills the real one.
 
-`planted_test.go` has 39 bugs, and at least one for each check. Each is an edit of one line, built through an overlay. Most are caught within 2,000 seeds. A few need over 10,000, such as a read that does not wait for an acknowledged commit. Lost locks needed a fault aimed at them, a failover or a killed backend while a client thinks, after 50,000 schedules of random ones had missed them.
+`planted_test.go` has 39 bugs, and at least one for each check. Each is an edit of one line, built through an overlay. The last is caught at seed 12,916. Three had slipped past 50,000 when workloads were added, until decisions were sometimes delayed and some sales made to fail after their lock. Lost locks needed a fault aimed at them, a failover or a killed backend while a client thinks, after 50,000 schedules of random ones had missed them.
