@@ -82,7 +82,7 @@ func (a *analysis) guardConversions(node *pg.Node) (found bool) {
 
 func (a *analysis) guardCast(n *pg.Node) bool {
 	operand, oid, array := a.castOf(n)
-	if !a.mayCastToTime(n) || a.catalog.CastsWithClock(oid, array) || isOwnCall(*operand, "timely") || (*operand).GetAArrayExpr() != nil && a.catalog.OnlyTimes(oid) {
+	if !a.mayCastToTime(n) || a.catalog.CastsWithClock(oid, array) && !a.hasUsersType(*operand) || isOwnCall(*operand, "timely") || (*operand).GetAArrayExpr() != nil && a.catalog.OnlyTimes(oid) {
 		return false
 	}
 	target := tree.Expr("'pg_catalog.timestamptz'")
@@ -91,6 +91,14 @@ func (a *analysis) guardCast(n *pg.Node) bool {
 	}
 	*operand = tree.Expr("sluice.timely($1, $2)", *operand, target)
 	return true
+}
+
+// hasUsersType reports whether a column or cast has a type such as citext, for which shards have no casts to times.
+func (a *analysis) hasUsersType(n *pg.Node) bool {
+	if c := a.bound.Columns[n.GetColumnRef()]; c != nil {
+		return a.catalog.BaseType(c.Type.OID) >= catalog.FirstUserOID || c.Expr() != nil && a.hasUsersType(c.Expr())
+	}
+	return n.GetTypeCast() != nil && a.castType(n) >= catalog.FirstUserOID
 }
 
 // guardRecord covers json_to_record and its kin.

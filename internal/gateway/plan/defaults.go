@@ -217,7 +217,7 @@ var errFillsParts = sqlerr.Unsupported("Give whole columns their values.", "this
 func (a *analysis) typeLiterals(from *scope.Query, columns []*catalog.Column) error {
 	for i, o := range from.Outputs {
 		if i < len(columns) && (tree.IsUntyped(o.Expr) || o.Expr.GetParamRef() != nil) {
-			cast, err := a.castTo(tree.Detach(o.Expr), columns[i].Type)
+			cast, err := a.castFor(tree.Detach(o.Expr), columns[i])
 			if err != nil {
 				return err
 			}

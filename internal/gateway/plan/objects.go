@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
@@ -19,6 +20,9 @@ import (
 // ErrObjectNumber refuses such a conversion.
 var ErrObjectNumber = sqlerr.Unsupported("Use the object's name, as in 'orders'::regclass or tableoid::regclass::text.",
 	"object ids differ between shards, so none can be given or read as a number here")
+
+// readsIDs matches the built-in functions that show the number of an object which they are given.
+var readsIDs = regexp.MustCompile(`^(hashoid(extended)?|oid(send|out|larger|smaller)|reg\w+send|int8|int4)$`)
 
 // objectParams refuses the conversions that a statement shows. It returns the parameters, from 0, that must not be numbers.
 func (a *analysis) objectParams() (params []int, err error) {
@@ -50,6 +54,10 @@ func (a *analysis) objectParams() (params []int, err error) {
 			takesObject(cast.Arg)
 		case cast != nil && isNumberType(a.castType(n)) && a.isObject(cast.Arg):
 			err = ErrObjectNumber
+		case readsIDs.MatchString(tree.Builtin(n)) && slices.ContainsFunc(n.GetFuncCall().Args, a.isObject):
+			err = ErrObjectNumber
+		case a.mixesObjects(choices(n)):
+			err = ErrObjectNumber
 		case operator == "||":
 		case e != nil && a.isObject(e.Lexpr):
 			for _, other := range append([]*pg.Node{e.Rexpr}, e.Rexpr.GetList().GetItems()...) {
@@ -75,6 +83,12 @@ func (a *analysis) objectParams() (params []int, err error) {
 		}
 	}
 	return params, err
+}
+
+// mixesObjects reports whether a choice among some operands makes an oid of an object.
+func (a *analysis) mixesObjects(operands []*pg.Node) bool {
+	isObject := func(n *pg.Node) bool { return n != nil && a.isObject(n) }
+	return slices.ContainsFunc(operands, isObject) && slices.ContainsFunc(operands, func(n *pg.Node) bool { return !isObject(n) && a.hasID(n) })
 }
 
 // userFunctions returns the users' functions that a node may call by name.

@@ -62,7 +62,7 @@ func (b *builder) newValues(q *scope.Query) (columns []*catalog.Column, values [
 		if set.value.GetSetToDefault() != nil {
 			set.value = defaultExpr(c)
 		}
-		if set.value, err = b.castTo(set.value, c.Type); err != nil {
+		if set.value, err = b.castFor(set.value, c); err != nil {
 			return nil, nil, err
 		}
 		columns, values = append(columns, c), append(values, set.value)

@@ -171,7 +171,7 @@ func (b *builder) typeValues(insert *pg.InsertStmt, columns []*catalog.Column) (
 				value = defaultExpr(columns[i])
 			}
 			var err error
-			if row.Items[i], err = b.castTo(value, columns[i].Type); err != nil {
+			if row.Items[i], err = b.castFor(value, columns[i]); err != nil {
 				return nil, err
 			}
 		}
