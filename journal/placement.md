@@ -20,7 +20,7 @@ Commit latency mixes load with place, and a standby has none to compare. So both
 
 A saturated primary measures everything as slow, and its load would follow it. So each figure is the least of three tries, and four times a round trip to the node itself is taken off. A primary leaves at 2× + 10 ms and comes at 1.5× + 5 ms; a property test shows that no pair of paces does both. Members on one machine are never compared. The oracle uses the same rule, since every transaction waits for a tick.
 
-The test kernel has no `netem`, so the real-cluster test delays links in a proxy. A capped disk has been tested only as figures.
+The test kernel has no `netem`, so the real-cluster test delays links in a proxy. What real delays and capped disks then showed is in [recovery-time](recovery-time.md#leaving-a-slow-zone-or-disk).
 
 ## Waiting for exports
 

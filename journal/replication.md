@@ -37,7 +37,7 @@ The main job at scale 0.02 on 8 shards of 3 and ten cores, 400 sessions in a clo
 
 ## What went wrong, and what the change needed besides
 
-- **A clean handover lost its point.** PostgreSQL's senders outlive the shutdown checkpoint and deliver it; ours knew nothing of it, so every switch would have ended in a rewind. The node now reads that record's place from the control file and its length from the log, and drains both standbys.
+- **A clean handover lost its point.** PostgreSQL's senders outlive the shutdown checkpoint and deliver it; ours knew nothing of it, so every switch would have ended in a rewind. The node now reads that record's place from the control file and its length from the log, and drains both standbys. [Later](recovery-time.md#handing-over-without-a-checkpoint) it learnt to do without the shutdown.
 - **A recycled segment.** PostgreSQL renames an old segment and overwrites it, and a receiver acknowledges whatever it is sent. As in PostgreSQL's sender, each read is followed by a check that the file still has its name.
 - **A receiver's first report** is its replay position, not something that it was sent. Reports are clamped to what their connection has sent.
 - **Slots.** Our first idea was to drag an absent member's slot along at the limit. That keeps the limit's worth of WAL for ever, for a member that must copy anyway, and the test of the WAL bound caught it (17 files of 16). The slot is now dropped. A member that streams is never dropped until it is half the disk behind, so one bulk statement no longer cuts off both standbys. Slowing the writer would be better still, but SQL has no way to slow one running statement.
