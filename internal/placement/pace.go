@@ -31,8 +31,10 @@ func (p Pace) MaybeSlow() bool { return Pace{Network: p.Network, Disk: p.Disk}.M
 func (p Pace) MuchSlowerThan(standby Pace) bool { return p.net() > 2*standby.total()+slack }
 
 // AboutAsQuickAs reports whether a standby may take over from a primary for the sake of an even spread.
+// The networks are also compared alone: a busy disk or processor on either side would hide a slow zone.
 func (p Pace) AboutAsQuickAs(primary Pace) bool {
-	return p.net() <= primary.total()+primary.total()/2+slack/2
+	about := func(d time.Duration) time.Duration { return d + d/2 + slack/2 }
+	return p.net() <= about(primary.total()) && p.Network-p.Queueing <= about(primary.Network)
 }
 
 // Paces are a member's last SlowRounds measurements.
