@@ -124,6 +124,9 @@ func Adjust() {
 	defer mu.Unlock()
 	due.Store(int64(at + period))
 	load, idle := last.renew(at, nested)
+	if seated != nil {
+		load.Delay = seated.queue.delay()
+	}
 	latest.Store(&load)
 	if seated != nil {
 		seated.fit(load, len(idle))

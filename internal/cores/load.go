@@ -14,6 +14,8 @@ type Load struct {
 	// Running is the mean number of threads that ran, and Waiting of those that
 	// were ready to. Waiting is zero unless the machine is crowded.
 	Running, Waiting float64
+	// Delay is how long a goroutine waited for a thread. Only a gateway measures it.
+	Delay time.Duration
 	// Guests is Running for the guests.
 	Guests float64
 	// Spare is the share of the time for which All were idle, leaving out the gateways' seats if the process keeps off those.

@@ -19,6 +19,7 @@ type seats struct {
 	calm   int
 	claims claims
 	thrift thrift
+	queue  goQueue
 }
 
 // firstSeat returns the lowest processor that may be a seat. Half of a machine always stays for nests.

@@ -4,6 +4,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 )
 
 type listedClaims map[int]bool
@@ -105,6 +106,19 @@ func TestASmallMachineGivesNoSeatThatWouldBeHalfIdle(t *testing.T) {
 		s := seats{claims: listedClaims{}}
 		if s.fit(Load{Running: running}, 6); len(s.cores) != want {
 			t.Errorf("%d seats for %v of a processor", len(s.cores), running)
+		}
+	}
+}
+
+func TestOnlyQueueingEarnsABusyGatewayAThread(t *testing.T) {
+	for delay, want := range map[time.Duration]int{300 * time.Microsecond: 1, 5 * time.Millisecond: 2} {
+		var th thrift
+		threads := 1
+		for range fullPeriods {
+			threads = th.fit(Load{Running: 0.95, Waiting: 1, Delay: delay}, threads, 1)
+		}
+		if threads != want {
+			t.Errorf("%d threads at a delay of %v", threads, delay)
 		}
 	}
 }

@@ -1,10 +1,12 @@
 package cores
 
+import "time"
+
 const (
-	// A seated gateway gets another thread after this many periods in a row without a pause. A collection takes fewer.
-	fullPeriods = 3
-	// It also does after this many in which it never paused but had to share its seats.
-	starvedPeriods = 15
+	// A seated gateway gets another thread after this many periods in a row in which
+	// it never paused, or its goroutines queued for longDelay. A collection takes fewer.
+	fullPeriods = 4
+	longDelay   = 2 * time.Millisecond
 	// threadCost is the share of a processor that goes into waking one more thread, and into smaller batches.
 	threadCost = 0.3
 	// A try with one thread less has failed if that comes back within trialPeriods. The next waits twice as long, up to longestCalm.
@@ -14,7 +16,7 @@ const (
 // thrift chooses GOMAXPROCS for a gateway that has seats. Its cost for each statement falls as its
 // threads get busier, so the load does not tell whether one less would do. Only a try does.
 type thrift struct {
-	full, starved, calm int
+	full, calm int
 	// patience is the calm that a try needs beyond calmPeriods, and trial counts down the last try.
 	patience, trial int
 }
@@ -23,11 +25,11 @@ type thrift struct {
 func (t *thrift) fit(load Load, threads, seats int) int {
 	t.count(load, float64(threads), threads <= seats)
 	switch {
-	case t.full >= fullPeriods || t.starved >= starvedPeriods:
+	case t.full >= fullPeriods:
 		if t.trial > 0 {
 			t.patience = min(2*t.patience+calmPeriods, longestCalm)
 		}
-		t.full, t.starved, t.calm, t.trial = 0, 0, 0, 0
+		t.full, t.calm, t.trial = 0, 0, 0
 		return threads + (threads+1)/2
 	case t.calm >= calmPeriods+t.patience:
 		t.trial = trialPeriods
@@ -40,12 +42,14 @@ func (t *thrift) fit(load Load, threads, seats int) int {
 }
 
 func (t *thrift) count(load Load, threads float64, seated bool) {
-	if t.full++; load.Running < 0.94*threads {
-		t.full = 0
+	// Batches shrink until they nearly fill a thread, so that alone says little.
+	full := load.Running > 0.985*threads
+	// Where a thread has no seat, goroutines queue behind it however many others there are.
+	if queued := load.Delay > longDelay; queued && (seated || load.Running > 0.8*threads) {
+		full = true
 	}
-	// A thread without a seat always waits a lot, and so would each further one.
-	if t.starved++; !seated || load.Running+load.Waiting < 0.98*threads {
-		t.starved = 0
+	if t.full++; !full {
+		t.full = 0
 	}
 	if t.calm++; threads == 1 || load.Running > threads-1+threadCost {
 		t.calm = 0
