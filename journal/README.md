@@ -15,6 +15,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [wake-ups](wake-ups.md) | What do threads and system calls cost a statement? |
 | | [keyed-path](keyed-path.md) | Where does a gateway's time go for a keyed statement, and what can a session save? |
 | | [cores](cores.md) | Why does a node keep to as few cores as it can? |
+| | [seats](seats.md) | Why did a busy gateway wait for processors, and get slower with each thread? |
 | | [failover](failover.md) | How is a primary replaced in a second, with one disk in doubt? |
 | | [replication](replication.md) | Who sends the WAL, and when? |
 | | [upgrades-and-damage](upgrades-and-damage.md) | How does a member cope with other programs, other libraries and lost files? |

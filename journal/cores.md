@@ -72,4 +72,4 @@ Each variant ran twice, in random order, on each of ten 8-core virtual machines:
 
 At 72%, factors of 1, 1.5 and 3 gave 114, 126 and 152 ms, so we took 1.25. The same rule on primaries' nodes gave 136. A cap of 24 backends added nothing there (110), and one of 12 caused refusals in 11 runs of 20.
 
-Our first guess was priorities, and it was wrong. In an earlier round of ten runs each, where the unchanged system gave 133 to 169 ms, taking the nodes out of the batch class gave 194, PostgreSQL at nice 5 gave 163, both 297, and slices of 0.5 ms 271. Every preemption splits a batch. Running without the export changed nothing (139).
+[Seats](seats.md) have since replaced that rule for a busy gateway, and explain the following. Our first guess was priorities, and it was wrong. In an earlier round of ten runs each, where the unchanged system gave 133 to 169 ms, taking the nodes out of the batch class gave 194, PostgreSQL at nice 5 gave 163, both 297, and slices of 0.5 ms 271. Every preemption splits a batch. Running without the export changed nothing (139).

@@ -71,11 +71,68 @@ These runs were on hosts that other work crowded, so rates varied up to fourfold
 | values in order | 1,363, 1,233, 664 | 206, 581, 896 |
 | with the three changes below | 1,440, 1,286, 709 | 197, 549, 801 |
 
-The one backend that draws for other shards took 58% of shard 0's PostgreSQL, and planned a query for each draw. The inserting backend planned another. Both are now kept, and the nodes' two sockets no longer wake Go's monitor thread. Together that is 7 to 9% of the CPU. The rest is spread thinly over the six more messages that a draw takes, and PL/pgSQL, which is half of the inserting backend's time. Only a draw that the gateway makes for all its sessions at once, before it sends the statement, would remove those. It was not built.
+The one backend that draws for other shards took 58% of shard 0's PostgreSQL, and planned a query for each draw. The inserting backend planned another. Both are now kept, and the nodes' two sockets no longer wake Go's monitor thread. Together that is 7 to 9% of the CPU. The rest is spread thinly over the six more messages that a draw takes, and PL/pgSQL, which is half of the inserting backend's time. [Sequences](sequences.md#a-second-pass) has what was done about this and the next two.
 
 **COPY with a serial column** took 345 and 486 ms for 200,000 rows, against 123 and 133. `sluice.next_value` alone costs 4.9 to 5.7 µs a row, where an empty PL/pgSQL function costs 0.6. Without its `SET search_path` it costs 4.0, which is not worth qualifying each operator. The rest is keeping its state as text in a setting.
 
 **A `VALUES` of 20 rows** on 20 keys is about 1.5 times as slow, in 6.5, 4.9 and 6.5 ms against 4.4, 3.4 and 4.2. It draws on shard 0 first, in a step of its own.
+
+## A second pass: counting
+
+The main job with 2,500 sessions on an 8-core virtual machine, where a statement cost the gateways 105 to 135 µs. That machine is slow, and has no counters for cache misses.
+
+| For one statement | Before | After | Least possible |
+| --- | --- | --- | --- |
+| `sendto` | 1.9 | the same | 1.3 to clients, since BEGIN and COMMIT are trips too |
+| `recvfrom` | 3.2 | the same | 1.9 |
+| `epoll_pwait`, `futex` | 0.35, 0.2 | | |
+| Allocations, and their bytes | 10.6, 2,300 | 7 to 9, 850 to 1,050 | 0 |
+| Threads | 6 | 1 | 1 |
+
+With one thread, system calls take 51% of the time: 24 for writes to clients, 14 for writes to links, 7 for `epoll_pwait` and 5 for reads. A quarter of that is the interrupt that wakes the receiver's processor. So a gateway that did nothing else would cost half of ours, which is about the skeleton's share. No function in the other half reaches 1.5%.
+
+| Change | Its own gain | |
+| --- | --- | --- |
+| [Seats, and one thread](seats.md) | 10 to 30% of the gateway's time, of which the shards pay part back | kept |
+| Runs and portals are used again | Allocating fell from 4.8 to 2.8% of the profile, and collecting from 4.2 to about 2% | kept |
+| `GOGC=800`, under the limit that was there | A fifth as many cycles or fewer. At 400, side by side, 2 and 5% of the time, and no change in the tail that a noisy machine could show | kept |
+| Sessions yield before they write, so that a turn does all its work and then all its writes ([patch](variants/gateway-turns.patch)) | 4 and 8% worse | lost |
+| That, with turns at least 0.4 or 1 ms apart | 1 to 11% worse | lost |
+| Go's profile-guided optimization, from this very profile | 0.98, 1.08, 1.02 and 1.04 times the time, side by side, and minutes more to build | lost |
+
+The two kinds of turn ran beside an unchanged gateway on a cluster that was just over its capacity, and served fewer statements, which counts against them a little. They stand in for an event loop. I had expected that code run back to back would be much warmer, and it was not. Nor is the cost in idle sessions' memory, as the first pass had it: with 100 sessions in place of 1,500 a statement took 105 µs against 110. So the loop was not built. At best it would remove the empty reads and the hand-offs, about 7% of a gateway and under 2% of the cluster.
+
+**A collection** of 22 MB took 40 to 80 ms of processor time, spread over 85 to 150 ms. A gateway has one thread, so every transaction of that moment felt it, and a cycle came every two or three seconds.
+
+**Less garbage broke something.** A gateway gave its memory back after three seconds of allocating under 4 MB a second. Now 3,500 statements a second did that, and the trace showed forced collections under load. It must now be nearly idle as well.
+
+**Huge pages** took 1.9% of a young gateway's time, all in one go every three seconds, on the processor that its one thread needs. They are now asked for one at a time, with rests.
+
+## Interfaces, again
+
+Four shards of three and one gateway on 6 cores of that machine, against 388c4e5 in turn, with `pgbench` and `psql`. The figures are operations a second, in two or three runs of 2 s or less.
+
+| | 388c4e5 | Now |
+| --- | --- | --- |
+| Point reads, 32 clients: prepared | 27,700, 29,500, 34,400 | 30,100, 37,600, 27,000 |
+| parsed each time | 29,800, 25,200, 36,900 | 31,000, 27,900, 33,200 |
+| as literal text | 27,100, 29,100, 31,000 | 28,500, 33,300, 27,700 |
+| One client: a point read | 3,080, 2,940, 2,510 | 2,630, 2,520, 2,340 |
+| a transaction that reads, updates and inserts | 218, 217, 251 | 214, 255, 209 |
+| Pipelines of 100: reads | 267, 292 | 206, 256 |
+| inserts | 73, 86 | 92, 76 |
+| updates | 68, 55 | 57, 56 |
+| 100 inserts in one text | 139, 106 | 128, 109 |
+| `VALUES` of 1,000 rows; `IN` of 1,000 keys | 85, 65; 173, 172 | 55, 92; 192, 166 |
+| COPY in: 10 rows; thousands of rows in a long one | 61, 73; 1,380, 2,000, 1,560 | 65, 81; 1,560, 1,700, 1,220 |
+| Thousands of rows out: COPY | 5,340, 5,610, 6,290 | 5,240, 5,010, 5,390 |
+| `SELECT` | 2,770, 3,120, 2,650 | 2,740, 2,820, 2,540 |
+| a cursor, 1,000 at a time | 840, 1,170 | 1,000, 1,000 |
+| Rows from a cursor, one at a time | 5,340, 6,650 | 5,440, 4,370 |
+| Logins | 158, 142, 151 | 176, 137, 143 |
+| A statement with a constant of 300 KB | 96, 94, 97 | 85, 80, 83 |
+
+One client's point read is about 13% slower, and three quarters of its extra processor time lie outside the gateway. A third of the gateway's time for the long constant went into finding its end byte by byte, which was mended after these runs. The worst gap by far was a pipeline of inserts with a serial column, at a twentieth of its old speed. That is in [sequences](sequences.md), with the other figures for serials.
 
 ## What is left
 

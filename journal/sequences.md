@@ -49,4 +49,26 @@ Four shards of three in memory, PostgreSQL 15.18, prepared autocommit inserts wi
 | `COPY` of 200,000 | 0.23, 0.20 s | 0.56, 0.59 s |
 | `INSERT ... SELECT` of 200,000, within shards | 0.27, 0.22 s | 1.11, 1.04 s |
 
-So the order about doubles a small insert. In one run the extra 670 µs were 325 in the inserting backend, 120 in its node, 70 in shard 0's node and 90 in its PostgreSQL, with the rest spread over other processes. Not tried: a binary message in place of the JSON call, and drawing for a whole pipeline or `VALUES` at the gateway in one call.
+So the order about doubles a small insert. In one run the extra 670 µs were 325 in the inserting backend, 120 in its node, 70 in shard 0's node and 90 in its PostgreSQL, with the rest spread over other processes.
+
+## A second pass
+
+Four shards of three on 6 cores of a slow virtual machine, with fsync. Three clusters took turns, three times.
+
+| | 388c4e5 | Before | After |
+| --- | --- | --- | --- |
+| Single rows, 16 clients: rows/s | 3,630, 4,130, 3,560 | 2,280, 2,760, 2,350 | 2,630, 2,790, 2,660 |
+| µs of CPU a row | 1,120, 960, 1,090 | 1,660, 1,370, 1,590 | 1,360, 1,290, 1,380 |
+| the same without a serial | 1,130, 1,010, 1,040 | 820, 800, 800 | 760, 770, 780 |
+| Pipelines of 100 rows a second | 170, 162, 178 | 9, 9, 9 | 91, 81, 101 |
+| COPY, thousands of rows a second | 1,330, 1,230, 1,670 | 520, 630, 650 | 650, 680, 660 |
+
+**Drawing at the gateway, before the statement is sent, was not built.** It would remove nearly all of the cost, and it is not exact. PostgreSQL draws after it has the table's lock. Programs count on that: after `LOCK TABLE t IN SHARE MODE`, no row can appear later with an id below `max(id)`, and a `setval` under a lock binds every insert that waited. A value drawn beforehand breaks both. Mending that takes a lease for each table that `LOCK` must wait out, and so a new kind of deadlock. The multi-row forms that draw on shard 0 first do have this gap.
+
+**A single row** now costs its backend a few expressions and no query. PL/pgSQL compiles each expression anew in every transaction, so their number matters more than what they do. `dblink_exec` returns the command tag, which spares a function scan, and the node counts a statement's draws, which spares a setting. Nodes ask shard 0 in binary. Together the extra cost fell from about 730 to 570 µs. What is left is six wake-ups.
+
+**Durability** had just been changed to wait for all of shard 0's WAL, since after `setval` a new record can look like a durable one. Under load that is a flush for each draw. The sequence's page has the position of its own last record, and `pageinspect` can read that. So a draw again waits once in 32 values, at the price of a second standard library.
+
+**A pipeline** was the worst case, and nobody had timed it: each insert waited for the one before, and then for its value. Now the first runs as ever, which takes the table's lock. The rest have their rows evaluated on shard 0 in one trip, as those with a serial key already did. The first version gave only 30 a second, because the rule that ends a batch before a drawing statement still applied. A pipeline that alternates between statements, or has `ON CONFLICT`, is as slow as before.
+
+**COPY** ended its round on all shards for each 50,000 values. Now only its first and last rows are numbered in the transaction, which checks the rights and sets `currval`. The others get values from shard 0's node while the shards go on copying, with no wait for the disk, since the commit has one. On a faster machine, without replicas, 200,000 rows took 392 and 487 ms against 576 and 806, where 388c4e5 took 358 and 321. In the table above it gained only a tenth. Overlapping the draws with the sending gave a tenth of its own (600,000 to 660,000), far less than I expected. `nextval` itself takes 0.4 µs in the one backend that draws, about as long as the gateway takes to route a row.

@@ -15,6 +15,7 @@ Each patch turns Sluice into a design that it was measured against. Check out th
 | [nests-for-gateways](nests-for-gateways.patch) | 949a3d8 | [cores](../cores.md) |
 | [contention](contention.patch) | bdc032d | [contention](../contention.md) |
 | [borrowed-stacks](borrowed-stacks.patch) | 61fd3c8 | [keyed-path](../keyed-path.md) |
+| [gateway-turns](gateway-turns.patch) | 44b7a1a | [seats](../seats.md), [keyed-path](../keyed-path.md) |
 | [hot-rows](hot-rows.patch) | 3a171f4 | [hot-rows](../hot-rows.md) |
 | [attempt-switches](attempt-switches.patch) | 020e8b5 | [attempt](../attempt.md) |
 | [blind-retry](blind-retry.patch) | 04cac9c | [admission](../admission.md) |
