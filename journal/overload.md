@@ -23,6 +23,8 @@ It also gave 8-shard transfers 5 and 12% more on 100 rows a shard, and 3 and 35%
 
 **Through the window.** A waiter kept its place for a second, and a saturated shard's window has eight. It now loses it after four times the usual time in flight. In the model, ten waiters a second cost 31% of the goodput before, and under 5% now. Without saturated rows it changes nothing: 12,400 statements a second against 11,700.
 
+All three together, at `--scale 0.0005 --rate 4500` with the default backends: 249 waited on the other shards before, and 61 and 140 after. The worst second's p99 went from 18 s to 3.4 and 6.4. Transactions other than checkouts were hardly touched either way, so the last two matter only once backends or processors are short.
+
 Those who want the saturated row still wait, for 20 s in these runs. Only fewer round trips would help them.
 
 ## Closed and open loops
@@ -38,6 +40,7 @@ The earlier verdict was that the two look the same from a gateway, so only the s
 | --- | --- |
 | Count arrivals that follow a pause | A pool that starts together looks open. Refused sessions return in waves, which looked open too. Only those that were served after a wait count now. |
 | Believe the present interval alone | An open loop that filled its sessions before it was judged looked closed for good: admitted transactions took 1.7 s at the median. The verdict now lasts two seconds, over 2,048 waiting are overload anyway, and refusals always begin quick, to find out. |
+| Believe any four intervals in which few came back | At a cold start on the rig they come back late. Two runs in three began with 5,000 to 12,000 refusals, and kept 76 and 82% of the goodput of 400. More must now be arriving than are served, and then none of four runs did. |
 | Refuse early when arrivals pass the recent rate | So they do after any stall. They must pass the best rate of the last ten seconds, while the shards are near it. |
 | Go on refusing while anyone is refused | One burst kept a few refusals going for 20 s, with nearly half the cores idle. A spell now needs 100, and a queue that is served within 50 ms loses nobody. |
 
@@ -49,6 +52,8 @@ The earlier verdict was that the two look the same from a gateway, so only the s
 | No leaps for 200 ms, nor while processors are busy and answers slow | Step in load: p99 from 819 and 631 ms to 279 and 324. Windows had tripled while backends were being started, before the strain showed. |
 | Half as many let in at once by a gateway at rest | The same: from 451 and 369 ms to 352 and 319. |
 | An uncongested window holds 100 ms of the rate, and a queue must stand for 75 ms | In the model, a pause of 40 ms at 70% load made 99 wait at the gate, and now none. |
+| Quick answers open no window while a crowd is new | Windows at a closed loop's start peaked at about 300 in place of 800. Its first reads had passed for capacity. |
+| A new queue that grows fast is served newest first, before the loop is judged | Step in load: from 295, 287 and 356 ms to 213, 174 and 242. For every new queue, it raised a closed loop's p99 in the model to 848 ms, where 512 is fair. |
 | Decreases follow what is in flight, and rates allow for a late timer | Not measured alone. The trace showed intervals of 200 ms counted as 25. |
 | An attempt on several congested shards enters at the first, and not at the longest queue ([variant](variants/first-congested.patch)) | Not kept. It was run only while a fault hid saturation, and admitted transactions then took 0.4 to 3 s at the median, against 0.2 to 0.4. |
 | Weights while refusing too | Not kept. 8-shard transfers at three times the peak: 91 and 79% of it against 83 and 93%, with a p99 of 375 ms against 155. |
@@ -56,9 +61,23 @@ The earlier verdict was that the two look the same from a gateway, so only the s
 
 Without spare threads while refusing, the step's p99 was 332 and 283 ms, which is no worse. They stay for what they [gave on 24 cores](admission.md#ten-times-the-load-on-cores-enough), where some were idle.
 
+## Beside earlier builds
+
+| 4 shards of three | 388c4e5 | before these rules | now |
+| --- | --- | --- | --- |
+| A step to 300%, admitted p99 in ms | 451, with no primary killed | 360, 778, 721 | 164, 209 |
+| Its refusals' p99 | 1,556 | 1,524, 1,786, 1,917 | 565, 565 |
+| `crowd`, hot commits a second | 145, with 1,230 refused | not comparable | 293, with none |
+
+These did not alternate, and 388c4e5 ran on the other machine.
+
+## Exports
+
+Four at full speed raise the main job's p99 3.5 to 5.6 times here, against an aim of 1.5. At their least pace they take 1.8 of 6 cores, and the main job alone has nearly that tail when it fills the cores as far. The least pace is what the main job demands of them, so pacing has nothing left to give. A [lower priority](admission.md#idle-priority-for-their-backends-built-and-taken-out) might, and was not tried again.
+
 ## What a refusal costs
 
-About 130 µs of a gateway on these machines. System calls are 37% of it, and routing the statements 10%. Refusing at `BEGIN` would save the `ROLLBACK`, a quarter, but a client that had sent more batches would then run them outside any transaction. So where gateways share cores with shards, nine refusals for each commit cost about a third of the goodput, and only slower refusals can lower that.
+About 130 µs of a gateway on these machines. System calls are 37% of it, and routing the statements 10%. Refusing at `BEGIN` would save the `ROLLBACK`, a quarter, but a client that had sent more batches would then run them outside any transaction. So where gateways share cores with shards, nine refusals for each commit cost about a third of the goodput, and only slower refusals can lower that. At three times the load the bound is rather the least window, which leaves some cores idle.
 
 ## A crowd that reads first
 
@@ -67,6 +86,8 @@ About 130 µs of a gateway on these machines. System calls are 37% of it, and ro
 ## Idle writers
 
 Behind 300 idle writers on a shard, reads went on, but an autocommit write was refused after 5 s. Four backends are now kept for transactions that come whole. Of 412 such writes none failed.
+
+Waiters for a range of rows are not solved at every size. With 300 nobody gets an error. With 1,000, over half of them fail, before these changes and after, probably because each keeps a backend for 100 ms whenever it tries again.
 
 ## Rows that left during a failover
 
