@@ -61,7 +61,7 @@ Generated statements were compared with plain PostgreSQL on a cluster that rewro
 
 ## Figures
 
-All on a 32-core machine that other work kept at a load average of 60 to 170, with data in memory and PostgreSQL 15.
+PostgreSQL 15. Unless marked quiet, the figures here and above are from a 32-core machine that other work kept at a load average of 60 to 170, with data in memory.
 
 The main job ran at `--scale 0.005 --rate 2000` with 200 sessions, four exports and an audit every 2 s, while 8 shards of three became 16.
 
@@ -69,8 +69,9 @@ The main job ran at `--scale 0.005 --rate 2000` with 200 sessions, four exports 
 | --- | --- | --- | --- | --- |
 | b7de10a | 0.36 to 1.15 | 41 s | 5 in 133,000 | held |
 | With the barrier mended | 0.19 to 0.36 | 27 s | 1 in 110,000 | held |
+| 3422c0e, `--scale 0.01`, on a quiet 8-core virtual machine with a disk | 0.18 to 0.40 | 27 s | 0 in 99,000 | held |
 
-Of a pause of 0.26 s, about 0.1 s is the child's barrier, 0.05 s its start and 0.02 s its promotion. The job does not record whether a restarted transaction had shown a result. `TestSplitsUnderLoadShowClientsNothing` allows its clients no error at all, and `sluice verify` checks each 40001.
+No run held its p99 to 50 ms: in the last it was 65 ms for one shard and 360 ms for several. Of a pause of 0.26 s, about 0.1 s is the child's barrier, 0.05 s its start and 0.02 s its promotion. The job does not record whether a restarted transaction had shown a result. `TestSplitsUnderLoadShowClientsNothing` allows its clients no error at all, and `sluice verify` checks each 40001.
 
 This makes six splits, most with a fault at a random step:
 
@@ -79,4 +80,8 @@ sluice verify --shards 2 --splits 6 --count 6 --duration 10m --clients 8 --expor
     --faults shard-split,shard-split-fault,shard-split-fault,shard-split-fault,shard-split-interrupt
 ```
 
-Not measured: real disks, several machines, and shards of many gigabytes. The deletion runs at about 60 MB a second, and DDL waits for all of it.
+At 819163b, 36 seeds of that on quiet 8-core machines made 216 splits under 749,000 transactions, and every promise held. In the undisturbed splits, a run's longest gap between two commits on the parent was 0.33 to 1.18 s, and over a second in three runs. That gap also includes the load's own DDL.
+
+An earlier series had the cluster's ports in the range that the kernel gives to connections. One node that started afresh after a failed attempt found its port taken, and exited. It now waits for the port.
+
+Not measured: a cluster on several machines, and shards of many gigabytes. The deletion runs at about 60 MB a second, and DDL waits for all of it.
