@@ -144,8 +144,11 @@ func TestNothingMeetsTheOtherHalfsRows(t *testing.T) {
 		"SELECT k.id, count(t.id) FROM kinds k LEFT JOIN t ON v = k.id GROUP BY 1 ORDER BY 1":       "1|999; 2|0",
 		"SELECT count(*) FROM (SELECT id, v FROM public.t GROUP BY id UNION ALL SELECT * FROM t) u": "1998",
 		"SELECT id FROM t WHERE v = 2 FOR UPDATE":                                                   "",
-		"DELETE FROM t WHERE v = 2": "DELETE 0",
-		"BEGIN; INSERT INTO copied SELECT * FROM t; SELECT count(*), sum(v) FROM copied; ROLLBACK": "999|999",
+		"SELECT count(*) FROM t TABLESAMPLE bernoulli (100)":                                        "999",
+		"SELECT count(t) FROM ONLY t NATURAL JOIN t u":                                              "999",
+		"WITH t AS (SELECT * FROM t) SELECT count(*) FROM t":                                        "999",
+		"DELETE FROM t WHERE v = 2":                                                                 "DELETE 0",
+		"BEGIN; INSERT INTO copied SELECT * FROM t; SELECT count(*), sum(v) FROM copied; ROLLBACK":  "999|999",
 	} {
 		s.Want(want, "%s", sql)
 	}
@@ -157,7 +160,12 @@ func TestNothingMeetsTheOtherHalfsRows(t *testing.T) {
 		t.Errorf("COPY gave %v, %v", tag, err)
 	}
 
-	waiting := map[string]string{"SELECT count(*) FROM visible": "999", "DELETE FROM kinds WHERE id = 2": "DELETE 1", "UPDATE copied SET v = 1": "UPDATE 0"}
+	waiting := map[string]string{
+		"SELECT count(*) FROM visible":   "999",
+		"SELECT count(xmin) FROM t":      "999",
+		"DELETE FROM kinds WHERE id = 2": "DELETE 1",
+		"UPDATE copied SET v = 1":        "UPDATE 0",
+	}
 	answers := map[string]func() (string, error){}
 	for sql := range waiting {
 		answers[sql] = c.Session(t, 0).Start(sql)

@@ -85,6 +85,8 @@ func siftTable(table *scope.Source, name string) bool {
 		return table != table.Query.Target // foreign keys would lead from it to rows of any key
 	case r.ColumnGrants: // the role may not be allowed to read the key
 		return false
+	case table.System != nil && table != table.Query.Target: // a join hides system columns
+		return false
 	}
 	key := tree.Ref(table.Name, table.Fields[r.Key].Name)
 	if r.KeyColumn().Base.Enum {
