@@ -3,7 +3,6 @@ package session
 import (
 	"context"
 	"fmt"
-	"path/filepath"
 	"strconv"
 	"testing"
 
@@ -32,11 +31,7 @@ func TestIDsOutliveTheRetention(t *testing.T) {
 func TestFencesLeaveNotificationsInOrder(t *testing.T) {
 	sender, listener := connect(t, 0), connect(t, 1)
 	listener.Run("listen heralds")
-	sockets, _ := filepath.Glob(filepath.Join(cluster.NodeDir(cluster.Primary(t, 2).Name), "postgres/run/.s.PGSQL.*[0-9]"))
-	if len(sockets) != 1 {
-		t.Fatalf("shard 2 has the sockets %q", sockets)
-	}
-	last := testcluster.Dial(t, fmt.Sprintf("host=%s port=%s user=postgres dbname=sluice", filepath.Dir(sockets[0]), filepath.Ext(sockets[0])[1:]))
+	last := testcluster.Dial(t, cluster.SocketDSN(cluster.Primary(t, 2)))
 	sender.Run("create table heralds (n int)") // on shard 0
 	defer sender.Run("drop table heralds")
 	const count = 40

@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
@@ -166,9 +165,7 @@ func split(t *testing.T, c *testcluster.Cluster, shard int, flags ...string) {
 
 // behind connects to a shard's PostgreSQL, past Sluice.
 func behind(t *testing.T, c *testcluster.Cluster, shard int) testcluster.Session {
-	primary := c.Primary(t, shard)
-	_, port, _ := strings.Cut(primary.PostgresAddr, ":")
-	return testcluster.Dial(t, fmt.Sprintf("host=%s port=%s user=postgres dbname=sluice", filepath.Join(c.NodeDir(primary.Name), "postgres", "run"), port))
+	return testcluster.Dial(t, c.SocketDSN(c.Primary(t, shard)))
 }
 
 func TestSplitsUnderLoadShowClientsNothing(t *testing.T) {
