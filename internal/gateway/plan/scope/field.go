@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
@@ -24,7 +25,7 @@ func (b *binder) fieldCall(f *frame, node *pg.Node) {
 		return
 	}
 	switch s := f.source(fields[len(fields)-2]); {
-	case s == nil || s.field(name) != nil || slices.Contains(systemColumns, name):
+	case s == nil || s.field(name) != nil || slices.Contains(routine.SystemColumns, name):
 	case s.Open:
 		b.doubt(node, tree.Star(s.Name), name)
 	case b.takesRow(name):

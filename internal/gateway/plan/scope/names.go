@@ -6,10 +6,9 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
 )
-
-var systemColumns = []string{"ctid", "xmin", "xmax", "cmin", "cmax", "tableoid"}
 
 // exprs binds expressions, any of which may be nil.
 func (b *binder) exprs(f *frame, nodes ...*pg.Node) {
@@ -152,7 +151,7 @@ func (f *frame) column(name string) (c *Column, open *Source) {
 			open = s
 		}
 	}
-	if slices.Contains(systemColumns, name) {
+	if slices.Contains(routine.SystemColumns, name) {
 		for _, s := range f.sources {
 			if s.Table != nil {
 				return s.column(name), nil
@@ -212,7 +211,7 @@ func (s *Source) column(name string) *Column {
 			s.unlisted = map[string]*Column{}
 		}
 		s.unlisted[name] = &Column{Source: s}
-		if s.Table != nil && slices.Contains(systemColumns, name) {
+		if s.Table != nil && slices.Contains(routine.SystemColumns, name) {
 			s.System = append(s.System, name)
 		} else if name == "" || !s.Open {
 			s.useAll()
