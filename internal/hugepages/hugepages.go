@@ -13,6 +13,8 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/sluicedb/sluice/internal/alarm"
 )
 
 const (
@@ -50,9 +52,7 @@ func collapse(ctx context.Context) {
 			if nearlyFull(at) {
 				_, _, _ = unix.Syscall(unix.SYS_MADVISE, at, size, unix.MADV_COLLAPSE) // cheap if it is huge already
 			}
-			select {
-			case <-time.After(min(restFactor*time.Since(began), longestRest)):
-			case <-ctx.Done():
+			if !alarm.Sleep(ctx, min(restFactor*time.Since(began), longestRest)) {
 				return
 			}
 		}

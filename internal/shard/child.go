@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/crashpoint"
 	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/shard/election"
@@ -89,10 +90,7 @@ func (n *node) trailParent(ctx context.Context, server *postgres.Server, origin 
 		if err := n.trailTerm(copying, server, origin, index); err != nil && copying.Err() == nil {
 			slog.Warn("cannot follow the parent", "parent", origin.Parent, "error", err)
 			n.youth.Store(&youth{state: fmt.Sprintf("cannot follow shard %d: %v", origin.Parent, err), attempt: origin.Attempt})
-			select {
-			case <-time.After(trailPause):
-			case <-copying.Done():
-			}
+			alarm.Sleep(copying, trailPause)
 		}
 	}
 	shard := n.record()

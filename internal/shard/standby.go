@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/shard/election"
 	"github.com/sluicedb/sluice/internal/shard/postgres"
 	"github.com/sluicedb/sluice/internal/shard/replicate"
@@ -42,9 +43,7 @@ func (n *node) watchStandby(ctx context.Context, task election.Task, slot postgr
 // askLeader asks until it has an answer. If the leader is gone, the election ends ctx.
 func (n *node) askLeader(ctx context.Context, leader election.ID, method string, question, answer any) error {
 	for n.dialer.Call(ctx, n.peer(leader.Index).Addr, method, question, answer) != nil {
-		select {
-		case <-time.After(askPause):
-		case <-ctx.Done():
+		if !alarm.Sleep(ctx, askPause) {
 			return context.Cause(ctx)
 		}
 	}

@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/cores"
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
 	"github.com/sluicedb/sluice/internal/sqlerr"
@@ -151,9 +152,7 @@ func (g *Gate) Full() bool { return g.budget.Scarce() }
 // AwaitRoom waits until the gateway's buffers can take another transaction.
 func (g *Gate) AwaitRoom(ctx context.Context) error {
 	for g.Full() {
-		select {
-		case <-time.After(DefaultMaxDelay):
-		case <-ctx.Done():
+		if !alarm.Sleep(ctx, DefaultMaxDelay) {
 			return ErrFull
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -122,9 +123,7 @@ func (l *Locks) Lock(ctx context.Context, o txn.Options, lock Lock, wait bool) (
 		case o.LockTimeout > 0 && time.Since(began) > o.LockTimeout:
 			return false, sqlerr.New("55P03", "canceling statement due to lock timeout")
 		}
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
+		if !alarm.Sleep(ctx, pause) {
 			return false, context.Cause(ctx)
 		}
 	}

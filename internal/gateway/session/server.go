@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/gateway/advisory"
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
 	"github.com/sluicedb/sluice/internal/gateway/ddl"
@@ -280,13 +281,9 @@ func (srv *Server) aging(id txid.ID) bool {
 
 // followCatalog keeps an idle gateway's catalog current, for the logins and descriptions that cannot confirm it in time.
 func (srv *Server) followCatalog(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(followEvery):
-			_, _ = srv.config.Schema.Refresh(ctx) // the next round tries again
-		}
+	for alarm.Sleep(ctx, followEvery) {
+		_, _ = srv.config.Schema.Refresh(ctx) // the next round tries again
+
 	}
 }
 

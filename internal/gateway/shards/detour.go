@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/secret"
@@ -28,9 +29,7 @@ func dialPrimary(addr string, members []topology.Member, key secret.Secret) (con
 	defer cancel()
 	results := make(chan dialed)
 	try := func(via, onward string, after time.Duration) {
-		select {
-		case <-time.After(after):
-		case <-ctx.Done():
+		if !alarm.Sleep(ctx, after) {
 			return
 		}
 		conn, err := link.DialThrough(ctx, via, onward, key)

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
 	"github.com/sluicedb/sluice/internal/gateway/shards"
 	"github.com/sluicedb/sluice/internal/gateway/txn/attempt"
@@ -75,9 +76,7 @@ func (t *Txn) backOff(restart *attempt.RestartError, pause, left time.Duration) 
 	cluster := t.manager.config.Shards
 	return t.block(left, func(ctx context.Context) error {
 		was := cluster.Linked(restart.Shard, shards.Short)
-		select {
-		case <-time.After(pause/2 + rand.N(pause)):
-		case <-ctx.Done():
+		if !alarm.Sleep(ctx, pause/2+rand.N(pause)) {
 			return restart
 		}
 		if restart.Cause != attempt.Outage {

@@ -6,6 +6,8 @@ import (
 	"net"
 	"os"
 	"time"
+
+	"github.com/sluicedb/sluice/internal/alarm"
 )
 
 // After one failure to accept, as when descriptors run out, etcd's listener takes no peer ever again. The member
@@ -27,9 +29,7 @@ func watchListener(ctx context.Context, addr string) <-chan struct{} {
 				continue
 			}
 			unanswered = 0
-			select {
-			case <-time.After(knockInterval):
-			case <-ctx.Done():
+			if !alarm.Sleep(ctx, knockInterval) {
 				return
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/placement"
 )
 
@@ -21,9 +22,7 @@ const (
 // watchDistance returns true when this node should make way, or false when ctx ends.
 func (s *Server) watchDistance(ctx context.Context) bool {
 	for rounds := 0; rounds < placement.SlowRounds; {
-		select {
-		case <-time.After(paceInterval):
-		case <-ctx.Done():
+		if !alarm.Sleep(ctx, paceInterval) {
 			return false
 		}
 		rounds++

@@ -155,9 +155,7 @@ func (s *Server) hold(ctx context.Context, t *tenure) {
 
 	go s.raiseCeiling(ctx, t, resign)
 	for pause := time.Duration(0); ; pause = renewInterval {
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
+		if !alarm.Sleep(ctx, pause) {
 			return
 		}
 		s.mu.Lock()

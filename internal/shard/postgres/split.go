@@ -4,9 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
-	"time"
 
-	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/shard/wal"
 )
 
@@ -40,15 +38,10 @@ func (s *Server) AwaitOwnReplay(ctx context.Context, target wal.LSN) error {
 		return err
 	}
 	defer conn.Close(ctx)
-	for pause := time.Millisecond; ; pause = min(pause+pause/4, 100*time.Millisecond) {
+	return poll(ctx, func() (bool, error) {
 		row, err := query(ctx, conn, fmt.Sprintf("SELECT 1 WHERE pg_last_wal_replay_lsn() >= '%s'", target))
-		if err != nil || row != nil {
-			return err
-		}
-		if !alarm.Sleep(ctx, pause) {
-			return context.Cause(ctx)
-		}
-	}
+		return row != nil, err
+	})
 }
 
 // ReleaseChildren keeps no more WAL for a child's members: for all, or else for those that are away and far behind.

@@ -4,13 +4,13 @@
 package split
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/crashpoint"
 	"github.com/sluicedb/sluice/internal/gateway/ddl"
 	"github.com/sluicedb/sluice/internal/link"
@@ -173,8 +173,8 @@ func (j *job) commit(ctx context.Context) error {
 			pause = min(time.Second<<min(j.failures, 5)/2, maxBackoff)
 			j.progress.say("An attempt failed, and will be repeated: %v.", err)
 		}
-		if err := sleep(ctx, pause); err != nil {
-			return err
+		if !alarm.Sleep(ctx, pause) {
+			return context.Cause(ctx)
 		}
 	}
 }
@@ -197,15 +197,18 @@ func explain(refusal error) error {
 // finish waits until both halves have deleted each other's rows, and notes that the split has been seen through.
 func (j *job) finish(ctx context.Context) error {
 	for !j.swept(ctx) {
-		if err := cmp.Or(j.recruit(), sleep(ctx, lookPause)); err != nil {
+		if err := j.recruit(); err != nil {
 			return err
+		}
+		if !alarm.Sleep(ctx, lookPause) {
+			return context.Cause(ctx)
 		}
 	}
 	crashpoint.Reach("split-swept")
 	end := func(r *ddl.Runner, now timestamp.Timestamp) error { return r.EndSplit(ctx, now, j.Child+1) }
 	for err := j.asGateway(ctx, end); err != nil && !refused(err); err = j.asGateway(ctx, end) {
-		if err := sleep(ctx, lookPause); err != nil {
-			return err
+		if !alarm.Sleep(ctx, lookPause) {
+			return context.Cause(ctx)
 		}
 		j.progress.say("Waiting to tell the gateways: %v.", err)
 	}
@@ -217,7 +220,7 @@ func (j *job) finish(ctx context.Context) error {
 	return err
 }
 
-// Spare returns the number of the newest or next shard, and whether no split is using it.
+// Spare returns the number of the newest or next shard, and whether its split has been abandoned.
 func Spare(ctx context.Context, o Options) (child int, spare bool, err error) {
 	j, stop, err := start(ctx, o)
 	if err != nil {
@@ -250,7 +253,8 @@ func Abandon(ctx context.Context, o Options) error {
 		switch {
 		case errors.Is(err, steps.ErrUndecided):
 			j.progress.say("Waiting for the primary of shard %d to tell whether the split has committed.", j.Shard)
-			err = sleep(ctx, lookPause)
+			alarm.Sleep(ctx, lookPause)
+			err = context.Cause(ctx)
 		case err == nil:
 			_, _, err = j.topology.Swap(ctx, j.Child, record)
 		default:
@@ -264,33 +268,10 @@ func Abandon(ctx context.Context, o Options) error {
 
 // askPrimary puts a question to a shard's primary, and gives up if that changes.
 func (j *job) askPrimary(ctx context.Context, shard int, method string, question, answer any) error {
-	addr, term, ok := j.topology.Primary(shard)
-	if !ok {
-		return fmt.Errorf("shard %d has no primary", shard)
-	}
 	ctx, cancel := context.WithTimeout(ctx, askTime)
 	defer cancel()
-	go func() {
-		defer cancel()
-		for changed := j.topology.Changed(); j.topology.Current().Record(shard).Term == term; changed = j.topology.Changed() {
-			select {
-			case <-changed:
-			case <-ctx.Done():
-				return
-			}
-		}
-	}()
-	if err := j.dialer.Call(ctx, addr, method, question, answer); err != nil {
+	if err := j.topology.CallPrimary(ctx, shard, method, question, answer); err != nil {
 		return fmt.Errorf("shard %d: %w", shard, err)
 	}
 	return nil
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }
