@@ -53,7 +53,7 @@ END $$;
 
 -- Whether a field or element in some text starts as a time from the clock would.
 CREATE FUNCTION sluice.mentions_clock(text) RETURNS boolean LANGUAGE sql IMMUTABLE PARALLEL SAFE
-  RETURN $1 COLLATE "C" ~* '(^|[[({,">])[\s\d:.+\\-]*([ap]m\s*)?(now|today|tomorrow|yesterday)\M';
+  RETURN $1 COLLATE "C" ~* '(^|[[({,">])([\s\d:.+-]|\\+[tnr]?)*([ap]m\s*)?(now|today|tomorrow|yesterday)\M';
 
 -- No function can catch this.
 CREATE FUNCTION sluice.refuse_own_clock() RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
@@ -69,10 +69,15 @@ CREATE FUNCTION sluice.type_named(schema name, type name) RETURNS regtype LANGUA
 -- A target that is NULL may be any type.
 CREATE FUNCTION sluice.timely(value anyelement, target regtype) RETURNS anyelement LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
-  IF value::pg_catalog.text COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) '\m(now|today|tomorrow|yesterday)\M' THEN
-    RETURN sluice.settle_clock(value, target);
+  IF (value::pg_catalog.text COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) '\m(now|today|tomorrow|yesterday)\M') IS NOT TRUE THEN
+    RETURN value;
   END IF;
-  RETURN value;
+  -- Rows often hold prose, and the catalog is slow to ask.
+  IF pg_catalog.pg_typeof(value) OPERATOR(pg_catalog.=) target
+    OR pg_catalog.pg_typeof(value) OPERATOR(pg_catalog.=) 'pg_catalog.record'::pg_catalog.regtype AND NOT sluice.mentions_clock(value::pg_catalog.text) THEN
+    RETURN value;
+  END IF;
+  RETURN sluice.settle_clock(value, target);
 END $$;
 
 CREATE FUNCTION sluice.settle_clock(value anyelement, target regtype) RETURNS anyelement
@@ -82,7 +87,7 @@ DECLARE
   wanted text := CASE WHEN target IS NULL THEN 'rows' ELSE sluice.times_in(target) END;
   row_type oid := (SELECT typrelid FROM pg_type WHERE oid = (sluice.base_type(target, -1)).base);
 BEGIN
-  IF wanted IS NULL OR pg_typeof(value) = target THEN
+  IF wanted IS NULL THEN
     RETURN value;
   ELSIF wanted = 'times' AND source = 'S' AND sluice.told(1) IS NOT NULL THEN
     RETURN sluice.fix_clock(value::text, now());
@@ -110,7 +115,8 @@ END $$;
 -- * stands for any field of that name in a table or type, and ** for any value at all.
 CREATE FUNCTION sluice.timeless(document anyelement, fields sluice.note) RETURNS anyelement LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
-  IF document::pg_catalog.text COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) '\m(now|today|tomorrow|yesterday)\M'
+  IF document::pg_catalog.text COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) '(\m|\\[tnr])(now|today|tomorrow|yesterday)\M'
+    AND (fields::pg_catalog.text OPERATOR(pg_catalog.!~) '^\{"?\*"?\}$' OR sluice.mentions_clock(document::pg_catalog.text))
     AND sluice.fills_clock(document::pg_catalog.text, fields::pg_catalog.text[]) AND sluice.refuse_own_clock() THEN
     RETURN NULL;
   END IF;
@@ -119,9 +125,9 @@ END $$;
 
 CREATE FUNCTION sluice.fills_clock(document text, fields text[]) RETURNS boolean LANGUAGE sql STABLE PARALLEL SAFE
   RETURN CASE WHEN '**' = ANY (fields) THEN sluice.mentions_clock(document) ELSE EXISTS (
-    SELECT FROM regexp_matches(document COLLATE "C", '("(?:[^"\\]|\\.)*")\s*(?::|=>)\s*(\[[^]{]*|"(?:[^"\\]|\\.)*)', 'g') AS m,
+    SELECT FROM regexp_matches(document COLLATE "C", '("(?:[^"\\]|\\.)*")\s*(?::|=>)\s*(\[(?:[][\s,]|null|"(?:[^"\\]|\\.)*"(?!\s*:))*|"(?:[^"\\]|\\.)*)', 'g') AS m,
       LATERAL (SELECT regexp_replace(substr(m[1], 2, length(m[1]) - 2), '\\(.)', '\1', 'g')) AS k (key)
-    WHERE m[2] ~* '\m(now|today|tomorrow|yesterday)\M' AND (key = ANY (fields) OR '*' = ANY (fields)
+    WHERE m[2] ~* '(\m|\\[tnr])(now|today|tomorrow|yesterday)\M' AND (key = ANY (fields) OR '*' = ANY (fields) AND sluice.mentions_clock(m[2])
       AND EXISTS (SELECT FROM pg_attribute WHERE attrelid >= 16384 AND attname = key AND sluice.times_in(atttypid) IS NOT NULL))) END;
 
 CREATE FUNCTION sluice.timeless_json(json, sluice.note) RETURNS json LANGUAGE sql STABLE PARALLEL SAFE RETURN sluice.timeless($1, $2);

@@ -16,3 +16,9 @@ SELECT outer_text(note), like_column(due), rounded(k), inner_time(left(note, 3))
 CREATE FUNCTION each_note(rows t[]) RETURNS text LANGUAGE plpgsql AS $$ DECLARE r t; notes text := ''; BEGIN
  FOREACH r IN ARRAY rows LOOP notes := notes || coalesce(r.note, '-'); END LOOP; RETURN notes; END $$
 SELECT each_note(ARRAY[t, NULL, t]) FROM t
+
+-- Prose is no time, even under the name of one. A time is found behind an escape, and deep in an array.
+SELECT r.due FROM t, jsonb_populate_record(NULL::t, jsonb_build_object('due', 'not before ' || due)) r
+refused: SELECT r.a FROM t, jsonb_to_record(jsonb_build_object('a', chr(9) || due)) r (a date)
+refused: SELECT r.a FROM t, jsonb_to_record(jsonb_build_object('a', ARRAY[['2020-01-01'], [due]])) r (a date[])
+refused: SELECT r.b FROM t, jsonb_to_record(jsonb_build_object('a', ARRAY['x'], 'b', due)) r (a text[], b date)
