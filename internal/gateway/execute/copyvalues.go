@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgtype"
+
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/copyin"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
@@ -40,7 +42,7 @@ func isTime(t shardkey.Type) bool {
 func (c *copyIn) Defaults(rows int) ([]copyin.Computed, error) {
 	hash := "0"
 	if !c.copies && c.defaulted[0] == c.relation.KeyColumn() {
-		if hash = "sluice.key_hash(c0)"; c.defaulted[0].Base.Enum {
+		if hash = "sluice.key_hash(c0::" + c.defaulted[0].TypeName + ")"; c.defaulted[0].Base.Enum {
 			hash = "sluice.key_hash(c0::pg_catalog.text)"
 		}
 	}
@@ -78,6 +80,12 @@ func (c *copyIn) defaultOf(column *catalog.Column) string {
 	})
 }
 
+// uncut names the types whose length a cast would enforce by cutting a value. COPY rejects such a value, as an assignment would.
+var uncut = map[uint32]string{
+	pgtype.VarcharOID: "pg_catalog.varchar", pgtype.BPCharOID: "pg_catalog.bpchar", pgtype.BitOID: `pg_catalog."bit"`, pgtype.VarbitOID: "pg_catalog.varbit",
+	pgtype.VarcharArrayOID: "pg_catalog.varchar[]", pgtype.BPCharArrayOID: "pg_catalog.bpchar[]",
+}
+
 // evaluate computes the columns' defaults for so many rows, and an expression over them for each row's hash.
 func (c *copyIn) evaluate(columns []*catalog.Column, hash string, rows int) (computed []copyin.Computed, err error) {
 	defer c.run.release(c.run.gathered)
@@ -86,7 +94,7 @@ func (c *copyIn) evaluate(columns []*catalog.Column, hash string, rows int) (com
 	var inner, outer []string
 	for i, column := range columns {
 		name := "c" + strconv.Itoa(i)
-		inner = append(inner, fmt.Sprintf("(%s)::%s AS %s", c.defaultOf(column), column.TypeName, name))
+		inner = append(inner, fmt.Sprintf("(%s)::%s AS %s", c.defaultOf(column), cmp.Or(uncut[column.Base.OID], column.TypeName), name))
 		if isTime(column.Base) && !isBinary {
 			// Under some DateStyles a time zone's abbreviation reads back as another zone.
 			name = "pg_catalog.to_json(" + name + ") #>> '{}'"
