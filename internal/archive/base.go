@@ -10,7 +10,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/sluicedb/sluice/internal/shard/wal"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 const baseDir = "base"

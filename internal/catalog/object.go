@@ -8,7 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog/routine"
-	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
 // Shards other than 0 refuse a number for regclass and its kin (sql/5_objects.sql), unless it has the type oid.

@@ -18,7 +18,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/backup"
 	"github.com/sluicedb/sluice/internal/shard/election"
 	"github.com/sluicedb/sluice/internal/shard/primary"
-	"github.com/sluicedb/sluice/internal/shard/wal"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 const methodBase = "archive.base"

@@ -12,8 +12,8 @@ import (
 	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/shard/election"
 	"github.com/sluicedb/sluice/internal/shard/postgres"
-	"github.com/sluicedb/sluice/internal/shard/wal"
 	"github.com/sluicedb/sluice/internal/split"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // This file is a member's life before its shard has been split off another; see package split.

@@ -10,8 +10,8 @@ import (
 	"github.com/sluicedb/sluice/internal/placement"
 	"github.com/sluicedb/sluice/internal/shard/election"
 	"github.com/sluicedb/sluice/internal/shard/primary"
-	"github.com/sluicedb/sluice/internal/shard/wal"
 	"github.com/sluicedb/sluice/internal/timestamp"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // A primary can hold its lease and yet be of no use. It examines itself at each

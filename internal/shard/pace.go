@@ -12,7 +12,7 @@ import (
 	"github.com/sluicedb/sluice/internal/cores"
 	"github.com/sluicedb/sluice/internal/placement"
 	"github.com/sluicedb/sluice/internal/shard/election"
-	"github.com/sluicedb/sluice/internal/shard/wal"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // A primary that commits can still be in a slow zone, or on a slow disk. It

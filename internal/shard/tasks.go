@@ -19,7 +19,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/election"
 	"github.com/sluicedb/sluice/internal/shard/postgres"
 	"github.com/sluicedb/sluice/internal/shard/primary"
-	"github.com/sluicedb/sluice/internal/shard/wal"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // handoverTime is how long a primary that resigns waits for a clean shutdown, and for its standbys to take the end of its log.

@@ -3,8 +3,8 @@ package split
 import (
 	"time"
 
-	"github.com/sluicedb/sluice/internal/shard/wal"
 	"github.com/sluicedb/sluice/internal/txid"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // The calls that a primary answers.

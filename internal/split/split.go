@@ -20,7 +20,7 @@ import (
 	"fmt"
 
 	"github.com/sluicedb/sluice/internal/meta/topology"
-	"github.com/sluicedb/sluice/internal/shard/wal"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // The reasons why a record cannot take a step.

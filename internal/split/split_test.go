@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"github.com/sluicedb/sluice/internal/meta/topology"
-	"github.com/sluicedb/sluice/internal/shard/wal"
 	"github.com/sluicedb/sluice/internal/split"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // world has a child's record, and a parent whose seals end at any time.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/shard/commit"
 	"github.com/sluicedb/sluice/internal/shard/snapshot"
-	"github.com/sluicedb/sluice/internal/shard/wal"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // database models one run of PostgreSQL: versions of rows, locks, transactions and a WAL.

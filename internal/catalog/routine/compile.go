@@ -11,7 +11,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/sluicedb/sluice/internal/gateway/sqltext"
+	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
 // pg_query runs PL/pgSQL's grammar without a catalog. So it takes a variable of a table's row type for one without fields,

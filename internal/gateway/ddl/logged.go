@@ -3,7 +3,7 @@ package ddl
 import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
 // makeLogged takes UNLOGGED out of the statement. It only permits PostgreSQL

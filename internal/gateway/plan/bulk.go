@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/sluicedb/sluice/internal/catalog"
-	"github.com/sluicedb/sluice/internal/gateway/sqltext"
+	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
 // minBulkRows is the number of rows from which VALUES is abridged.

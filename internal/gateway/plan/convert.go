@@ -8,7 +8,7 @@ import (
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
-	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
 // Text in rows may hold 'now' too. Shards cast it to the built-in times with the clock that they are told. Any other way

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/sluicedb/sluice/internal/gateway/sqltext"
+	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
 // These are the numbers of items from which an IN list and an ARRAY[...] are abridged.

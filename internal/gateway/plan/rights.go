@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"github.com/sluicedb/sluice/internal/catalog"
-	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
-	"github.com/sluicedb/sluice/internal/gateway/sqltext"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/sqltext"
+	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
 // Most steps use the statement's own tables in the statement's own way, so PostgreSQL checks the same rights.

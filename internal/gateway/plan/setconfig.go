@@ -3,7 +3,7 @@ package plan
 import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
 // SetConfig is a SELECT of nothing but calls of set_config. Its row holds the new values, as text.

@@ -3,7 +3,7 @@ package plan
 import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
 // summedLocation marks a call that summedSize has dealt with.

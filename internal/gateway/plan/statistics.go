@@ -6,7 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
+	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
 var tableStatistics = regexp.MustCompile(`^pg_stat(io)?_(user|all)_(tables|indexes)$`)

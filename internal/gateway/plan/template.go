@@ -4,7 +4,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/sluicedb/sluice/internal/gateway/sqltext"
+	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
 // template is SQL text cut at its parameters, so that they can be numbered afresh.

@@ -9,11 +9,11 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/execute"
 	"github.com/sluicedb/sluice/internal/gateway/meter"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
-	"github.com/sluicedb/sluice/internal/gateway/sqltext"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
 // The queue runs once it has this many steps, or they and the held replies have this many bytes.

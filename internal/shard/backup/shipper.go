@@ -20,7 +20,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/postgres"
 	"github.com/sluicedb/sluice/internal/shard/primary"
 	"github.com/sluicedb/sluice/internal/shard/replicate"
-	"github.com/sluicedb/sluice/internal/shard/wal"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // DefaultKeep is how far back a cluster can be restored.

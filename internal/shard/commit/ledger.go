@@ -19,10 +19,10 @@ import (
 	"slices"
 
 	"github.com/sluicedb/sluice/internal/shard/snapshot"
-	"github.com/sluicedb/sluice/internal/shard/wal"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/timestamp"
 	"github.com/sluicedb/sluice/internal/txid"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // The reasons why an attempt may not commit.

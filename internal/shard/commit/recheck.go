@@ -3,9 +3,9 @@ package commit
 import (
 	"slices"
 
-	"github.com/sluicedb/sluice/internal/shard/wal"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/timestamp"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // Findings is what PostgreSQL has told of a Sight's statements so far.

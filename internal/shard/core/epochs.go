@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/shard/waits"
-	"github.com/sluicedb/sluice/internal/shard/wal"
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // A flush of the WAL, with its trip to a standby, costs more than a short transaction. So a busy shard flushes in epochs.

@@ -5,9 +5,9 @@ import (
 
 	"github.com/sluicedb/sluice/internal/shard/commit"
 	"github.com/sluicedb/sluice/internal/shard/snapshot"
-	"github.com/sluicedb/sluice/internal/shard/wal"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/timestamp"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // EventKind says what has happened.

@@ -3,7 +3,7 @@ package election
 import (
 	"time"
 
-	"github.com/sluicedb/sluice/internal/shard/wal"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // Env is all that a Member can do to the world. No method may block or call the Member.

@@ -3,7 +3,7 @@ package election
 import (
 	"time"
 
-	"github.com/sluicedb/sluice/internal/shard/wal"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 const (

@@ -3,7 +3,7 @@ package election
 import (
 	"time"
 
-	"github.com/sluicedb/sluice/internal/shard/wal"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // MaxMembers is the size of a shard with redundancy. The only other size is 1.

@@ -3,7 +3,7 @@ package election
 import (
 	"time"
 
-	"github.com/sluicedb/sluice/internal/shard/wal"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // work is the state of the local PostgreSQL and of the task on it.

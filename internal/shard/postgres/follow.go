@@ -11,7 +11,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/crashpoint"
-	"github.com/sluicedb/sluice/internal/shard/wal"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // ErrStuck means that a standby's primary sees it make no progress.

@@ -15,7 +15,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/sluicedb/sluice/internal/shard/wal"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // The failures that only a new copy of the data mends.

@@ -14,8 +14,8 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/sluicedb/sluice/internal/shard/replicate"
-	"github.com/sluicedb/sluice/internal/shard/wal"
 	"github.com/sluicedb/sluice/internal/socket"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // The node, not PostgreSQL, listens at the address that the other members know.

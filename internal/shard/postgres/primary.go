@@ -10,7 +10,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/crashpoint"
 	"github.com/sluicedb/sluice/internal/shard/replicate"
-	"github.com/sluicedb/sluice/internal/shard/wal"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // Watch returns a context that also ends, with the reason as its cause, when the running PostgreSQL exits or freezes.

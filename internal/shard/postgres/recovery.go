@@ -11,7 +11,7 @@ import (
 	"regexp"
 	"strconv"
 
-	"github.com/sluicedb/sluice/internal/shard/wal"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // This file mends two faults of PostgreSQL's own recovery, in a stopped server's files.

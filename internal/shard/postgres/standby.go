@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/alarm"
-	"github.com/sluicedb/sluice/internal/shard/wal"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // cleanStop is how long a standby may take to shut down when something depends on its doing so cleanly.

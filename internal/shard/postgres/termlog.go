@@ -11,7 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/sluicedb/sluice/internal/shard/replicate"
-	"github.com/sluicedb/sluice/internal/shard/wal"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // termLog is a primary's WAL during one term: its replicate.Stream, and what that needs of PostgreSQL.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/shard/core"
-	"github.com/sluicedb/sluice/internal/shard/wal"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // The two calls that take a cut. Each names it by a random number. MethodCut answers with a Cut.

@@ -12,8 +12,8 @@ import (
 	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/shard/pool"
 	"github.com/sluicedb/sluice/internal/shard/snapshot"
-	"github.com/sluicedb/sluice/internal/shard/wal"
 	"github.com/sluicedb/sluice/internal/timestamp"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 const (

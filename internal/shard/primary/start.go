@@ -16,7 +16,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/core"
 	"github.com/sluicedb/sluice/internal/shard/outcome"
 	"github.com/sluicedb/sluice/internal/shard/pool"
-	"github.com/sluicedb/sluice/internal/shard/wal"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 const (

@@ -14,7 +14,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/heat"
 	"github.com/sluicedb/sluice/internal/shard/outcome"
 	"github.com/sluicedb/sluice/internal/shard/pool"
-	"github.com/sluicedb/sluice/internal/shard/wal"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // tickGrain gathers alarms that are close together into one wake-up.

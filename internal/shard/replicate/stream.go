@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/alarm"
-	"github.com/sluicedb/sluice/internal/shard/wal"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // ErrEnded means that the Stream's term is over.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/alarm"
-	"github.com/sluicedb/sluice/internal/shard/wal"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // bulkPause is the time between two looks at a log that grows fast with no commit.

@@ -16,8 +16,8 @@ import (
 	"github.com/sluicedb/sluice/internal/draw"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/topology"
-	"github.com/sluicedb/sluice/internal/shard/wal"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 const (

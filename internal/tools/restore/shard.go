@@ -20,7 +20,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/commit"
 	"github.com/sluicedb/sluice/internal/shard/outcome"
 	"github.com/sluicedb/sluice/internal/shard/postgres"
-	"github.com/sluicedb/sluice/internal/shard/wal"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/catalog/routine"
-	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
 	"github.com/sluicedb/sluice/internal/shardkey"
+	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
 // A row may hold the text 'now'. If a trigger of a reference table made a time of it, each copy would use its own clock.

@@ -6,8 +6,8 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
-	"github.com/sluicedb/sluice/internal/gateway/plan/tree"
-	"github.com/sluicedb/sluice/internal/gateway/sqltext"
+	"github.com/sluicedb/sluice/internal/sqltext"
+	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
 // through returns what a write to a view changes, if the view selects from one distributed table and needs nothing but each row. Else it returns nil.
