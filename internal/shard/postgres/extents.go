@@ -1,14 +1,11 @@
 package postgres
 
 import (
-	"context"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"log/slog"
 	"maps"
 	"path"
 	"regexp"
@@ -24,9 +21,6 @@ import (
 // PostgreSQL takes a file that was cut short or zeroed for a smaller table, and a missing two-phase file for
 // a transaction that was never prepared. So the node measures the files, again and again, and notes each one
 // that has shrunk. PostgreSQL shrinks files too, and shrunk.go tells its doing from damage.
-//
-// Replay restores all that came after the last checkpoint. So one measurement is saved after each checkpoint,
-// and that is enough to find what was lost while the node was down.
 
 const (
 	extentsFile = dataDir + "/sluice_extents"
@@ -207,121 +201,4 @@ func (s *Server) redo() (wal.LSN, error) {
 		return 0, fmt.Errorf("%w: its control file is too short", ErrDamaged)
 	}
 	return wal.LSN(binary.NativeEndian.Uint64(file[offset:])), nil
-}
-
-// measureBeforeReplay compares a stopped server's files with the saved measurement.
-func (s *Server) measureBeforeReplay(ctx context.Context) error {
-	e := &s.extents
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.measurement = measurement{Files: map[string]extent{}, Shrunk: map[string]uint64{}}
-	e.changed = map[string]unix.StatxTimestamp{}
-	e.saved = measurement{}
-	if s.exists(labelFile) {
-		return s.root.RemoveAll(extentsFile) // a copy or a rewind has brought another member's
-	}
-	text, err := s.root.ReadFile(extentsFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		return s.measure(anyFile)
-	} else if err != nil {
-		return err
-	}
-	if err := json.Unmarshal(text, &e.saved); err != nil {
-		return fmt.Errorf("%w: %s: %w", ErrDamaged, extentsFile, err)
-	}
-	e.Redo, e.Since = e.saved.Redo, e.saved.Since
-	maps.Copy(e.Files, e.saved.Files)
-	maps.Copy(e.Shrunk, e.saved.Shrunk)
-	if err := s.measure(anyFile); err != nil || len(e.Shrunk) == 0 {
-		return err
-	}
-	// Only relations need the catalog to be judged.
-	lost := maps.Clone(e.Shrunk)
-	maps.DeleteFunc(lost, func(name string, _ uint64) bool { return isRelationFile(name) })
-	if err := s.removeLogged(ctx, lost, e.Since); err != nil {
-		return err
-	}
-	if len(lost) > 0 {
-		return fmt.Errorf("%w: %s", ErrDamaged, hollowSign+firstName(lost))
-	}
-	maps.DeleteFunc(e.Shrunk, func(name string, _ uint64) bool { return !isRelationFile(name) })
-	return s.saveShrunk() // replay may make the files longer again
-}
-
-// saveShrunk saves which files are still to be judged, and forgets the saved extents of those that have shrunk.
-func (s *Server) saveShrunk() error {
-	e := &s.extents
-	for name, saved := range e.saved.Files {
-		if now := e.Files[name]; now.Pages < saved.Pages || saved.Written && !now.Written {
-			delete(e.saved.Files, name)
-		}
-	}
-	return s.writeExtents(e.saved.Redo, e.saved.Files)
-}
-
-func (s *Server) writeExtents(redo wal.LSN, files map[string]extent) error {
-	e := &s.extents
-	saved := measurement{Redo: redo, Files: files, Shrunk: maps.Clone(e.Shrunk), Since: e.Since}
-	text, err := json.Marshal(saved)
-	if err != nil {
-		return err
-	}
-	if err := s.write(extentsFile, string(text), true); err != nil {
-		return err
-	}
-	e.saved = saved
-	return nil
-}
-
-// saveAtCheckpoints runs until the process exits.
-func (s *Server) saveAtCheckpoints(p *process) {
-	ctx := p.lifetime()
-	for seen := -1; ; {
-		state, err := p.log.await(ctx, func(state progress) bool { return state.consistent && state.checkpoints > seen })
-		if err != nil {
-			return
-		}
-		seen = state.checkpoints
-		if err := s.saveExtents(p); err != nil && ctx.Err() == nil {
-			slog.Warn("cannot save the sizes of PostgreSQL's files", "error", err)
-		}
-	}
-}
-
-// saveExtents saves a measurement if there has been a checkpoint since the last. Once p is gone, the files may be others.
-func (s *Server) saveExtents(p *process) error {
-	e := &s.extents
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if redo, err := s.redo(); err != nil || redo == e.saved.Redo || s.running.Load() != p {
-		return err
-	}
-	if err := s.measure(anyFile); err != nil {
-		return err
-	}
-	redo, files := e.Redo, maps.Clone(e.Files)
-	// A loss of power must not take back what is saved. The checkpoint has left little to write.
-	unsynced := map[string]bool{}
-	for name, now := range files {
-		if now != e.saved.Files[name] {
-			unsynced[name] = true
-			unsynced[path.Dir(name)] = true
-		}
-	}
-	e.mu.Unlock()
-	err := s.syncFiles(unsynced)
-	e.mu.Lock()
-	if err != nil || s.running.Load() != p || redo < e.saved.Redo {
-		return err
-	}
-	return s.writeExtents(redo, files)
-}
-
-func (s *Server) syncFiles(names map[string]bool) error {
-	for name := range names {
-		if err := s.sync(path.Join(dataDir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	return nil
 }

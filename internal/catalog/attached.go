@@ -1,0 +1,170 @@
+package catalog
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/sluicedb/sluice/internal/catalog/routine"
+)
+
+// Using a relation also runs what is attached to it: a view's query, policies, defaults, triggers and foreign keys.
+
+func (c *Catalog) useRelation(u *Usage, how use) {
+	if u.seen[how] {
+		return
+	}
+	if u.seen == nil {
+		u.seen = map[use]bool{}
+	}
+	u.seen[how] = true
+	r, written := how.relation, how.kinds != 0
+	if r.Partitioned && how.kinds&Update != 0 {
+		how.kinds |= Insert | Delete // a row may move to another partition
+	}
+	u.Footprint.Add(Footprint{r.OID: how.touch})
+	u.Rows = true
+	u.Clock = u.Clock || r.ClockInReads || written && (r.ClockInWrites || r.Rules || r.Kind == View)
+	u.Code = u.Code || len(r.Computes) > 0 // planning may evaluate part of an index's expression
+	switch {
+	case r.Kind == Distributed:
+		u.widen(Unknown, "uses the distributed table "+r.Name)
+	case r.Kind == Reference && written:
+		u.widen(Unknown, "writes the reference table "+r.Name)
+	case r.Kind == Reference && how.excludes && c.ReferrerOf(r) != nil:
+		u.widen(Unknown, "would lock one copy of the reference table "+r.Name+", to which "+c.ReferrerOf(r).Name+" refers on every shard")
+	case r.Kind == Plain || r.Kind == Sequence:
+		u.widen(ShardZero, "")
+	}
+	if r.Materialized {
+		return
+	}
+	c.useSelects(u, how)
+	for _, oid := range r.heirs {
+		c.useRelation(u, how.of(c.relationByOID[oid]))
+	}
+	if written {
+		c.useWritten(u, r, how.kinds)
+	}
+}
+
+// useSelects covers a view's query, or a table's policies.
+func (c *Catalog) useSelects(u *Usage, how use) {
+	r, inner := how.relation, use{touch: Reads}
+	if r.Kind == View {
+		inner = use{touch: Reads | how.touch, kinds: how.kinds, excludes: how.excludes}
+	}
+	inner.excludes = inner.excludes || slices.ContainsFunc(r.selects.Tables, func(t routine.Table) bool { return t.Excludes })
+	if r.selects.LocksRows {
+		inner.touch |= Locks
+		u.Writes = true
+	}
+	for _, oid := range r.Reads {
+		if read := c.relationByOID[oid]; read != nil {
+			u.Further = true
+			c.useRelation(u, inner.of(read))
+		}
+	}
+	c.useFunctions(u, r.Calls)
+	c.useExpressions(u, r.selects, r.Kind == View)
+	if r.Kind == View && (readsShardZero(r.selects) || slices.ContainsFunc(r.selects.Tables, isSystemTable)) {
+		u.widen(ShardZero, "")
+	}
+}
+
+// useExpressions covers the unnamedCalls of stored expressions. Outside a view, a built-in that only reads catalogs runs beside the row.
+func (c *Catalog) useExpressions(u *Usage, code *routine.Code, view bool) {
+	if code.Dynamic != "" {
+		u.Add(anything)
+		u.widen(c.dynamicReach(), "uses a definition that "+code.Dynamic)
+	}
+	if code.AsksSession {
+		u.Add(asksSession)
+	}
+	u.Sets = AddSettings(u.Sets, code.Sets)
+	for _, f := range c.unnamedCalls(code) {
+		if view || !f.Builtin() || f.Reach != ShardZero || f.Writes {
+			u.call(f)
+		}
+	}
+}
+
+func (c *Catalog) useFunctions(u *Usage, functions []uint32) {
+	for _, oid := range functions {
+		if f := c.functionByOID[oid]; f != nil {
+			u.call(f)
+		}
+	}
+}
+
+// useWritten covers what only a write sets off.
+func (c *Catalog) useWritten(u *Usage, r *Relation, kinds Write) {
+	if r.Rules {
+		u.Add(anything)
+	}
+	c.useFunctions(u, r.Computes)
+	c.useExpressions(u, r.checks, false)
+	for _, condition := range r.conditions {
+		c.useExpressions(u, condition, false)
+	}
+	for _, t := range r.Triggers {
+		if t.On&kinds != 0 {
+			c.useFunctions(u, []uint32{t.Function})
+		}
+		if f := c.functionByOID[t.Function]; f != nil && r.Spread() && c.usesPlain(f) {
+			u.pending = "writes " + r.Name + ", whose trigger " + t.Name + " uses a table that is on shard 0 alone"
+		}
+	}
+	if u.named != r && kinds&(Insert|Update) != 0 {
+		c.useDefaults(u, r)
+	}
+	for _, k := range r.ForeignKeys {
+		u.Footprint.Add(Footprint{k.Parent: Refers})
+	}
+	for _, other := range c.relations {
+		switch {
+		case other.cascadesFrom(r, kinds):
+			u.Clock, u.Further = u.Clock || other.setsDefaults(), true
+			c.useRelation(u, use{relation: other, touch: Reads | Writes, kinds: Update | Delete})
+		case kinds != Insert && slices.ContainsFunc(other.ForeignKeys, func(k ForeignKey) bool { return k.Parent == r.OID }):
+			u.Footprint.Add(Footprint{other.OID: Refers})
+		}
+	}
+	if c.hasLooseKey(r) {
+		u.widen(Unknown, "writes "+r.Name+", whose foreign keys no shard can check")
+	}
+}
+
+// useDefaults takes in the effects of defaults. Where they can run is checked column by column.
+func (c *Catalog) useDefaults(u *Usage, r *Relation) {
+	if r.defaults.AsksSession {
+		u.Add(asksSession)
+	}
+	for _, f := range c.calledBy(r.defaults) {
+		effects := f.Effects
+		effects.Varies = false
+		u.Add(effects)
+		u.Footprint.Add(f.Footprint)
+		u.Further = u.Further || len(f.Footprint) > 0
+	}
+}
+
+// ReferrerOf returns a distributed table that has a foreign key to parent, if shards other than 0 check that. Otherwise it returns nil.
+func (c *Catalog) ReferrerOf(parent *Relation) *Relation {
+	for _, r := range c.relations {
+		if c.Shards > 1 && r.Kind == Distributed && slices.ContainsFunc(r.ForeignKeys, func(k ForeignKey) bool { return k.Parent == parent.OID }) {
+			return r
+		}
+	}
+	return nil
+}
+
+// cascadesFrom reports whether a foreign key's action can carry a write to parent over to r.
+func (r *Relation) cascadesFrom(parent *Relation, kinds Write) bool {
+	return slices.ContainsFunc(r.ForeignKeys, func(k ForeignKey) bool {
+		return k.Parent == parent.OID && (kinds&Delete != 0 && strings.ContainsAny(k.OnDelete, "cnd") || kinds&Update != 0 && strings.ContainsAny(k.OnUpdate, "cnd"))
+	})
+}
+
+func (r *Relation) setsDefaults() bool {
+	return slices.ContainsFunc(r.ForeignKeys, func(k ForeignKey) bool { return k.OnDelete == "d" || k.OnUpdate == "d" })
+}
