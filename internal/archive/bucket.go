@@ -187,20 +187,25 @@ func (b *bucket) find(path string) error {
 
 // names lists a growing file, which is a folder here, as one entry.
 func (b *bucket) names(dir string) (names []string, err error) {
-	err = b.doWithin(context.Background(), "list", dir, func(ctx context.Context, client *minio.Client, key string) error {
-		for object := range client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: key + "/"}) {
-			if object.Err != nil {
-				return object.Err
-			}
-			// Some consoles make an empty object for a folder.
-			if name := strings.Trim(strings.TrimPrefix(object.Key, key), "/"); name != "" {
-				names = append(names, name)
-			}
-		}
-		return nil
+	err = b.do("list", dir, func(ctx context.Context, client *minio.Client, key string) error {
+		names, err = b.list(ctx, client, key)
+		return err
 	})
-	slices.Sort(names)
 	return names, err
+}
+
+func (b *bucket) list(ctx context.Context, client *minio.Client, key string) (names []string, err error) {
+	for object := range client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: key + "/"}) {
+		if object.Err != nil {
+			return nil, object.Err
+		}
+		// Some consoles make an empty object for a folder.
+		if name := strings.Trim(strings.TrimPrefix(object.Key, key), "/"); name != "" {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names, ctx.Err() // the listing may end early without an error of its own
 }
 
 func (b *bucket) remove(path string) error {
