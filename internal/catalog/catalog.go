@@ -16,20 +16,17 @@ package catalog
 
 import (
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/sluicedb/sluice/internal/shardkey"
+	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
 // Name is the name of an object within a schema.
 type Name struct{ Schema, Name string }
 
 // String returns the name as SQL, qualified and quoted.
-func (n Name) String() string { return Quote(n.Schema) + "." + Quote(n.Name) }
-
-// Quote returns an identifier as SQL.
-func Quote(identifier string) string { return `"` + strings.ReplaceAll(identifier, `"`, `""`) + `"` }
+func (n Name) String() string { return sqltext.Quote(n.Schema) + "." + sqltext.Quote(n.Name) }
 
 // Contents is what a Catalog is built from. Tests may fill in only what they need.
 type Contents struct {

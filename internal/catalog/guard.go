@@ -9,6 +9,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog/routine"
+	"github.com/sluicedb/sluice/internal/sqltext"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
@@ -99,7 +100,7 @@ func (t typing) typeSQL(oid uint32) string {
 		return "NULL"
 	}
 	row := t.TypeByOID(oid)
-	return "sluice.type_named(" + Literal(row.Schema) + ", " + Literal(row.Name) + ")"
+	return "sluice.type_named(" + sqltext.Literal(row.Schema) + ", " + sqltext.Literal(row.Name) + ")"
 }
 
 // hasType reports whether an expression is NULL, or a row that surely has its target's type.

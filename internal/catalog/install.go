@@ -20,6 +20,7 @@ import (
 	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/crashpoint"
 	"github.com/sluicedb/sluice/internal/shardkey"
+	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
 // The scripts in sql define functions, views and rights. Edit them in place: whenever their text differs from
@@ -175,12 +176,7 @@ func (in installer) read(dir string, names ...string) string {
 	return strings.NewReplacer(
 		":PRIVILEGED", "SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off SET max_parallel_workers_per_gather = 0",
 		":SHARDS", strconv.Itoa(in.Shards), ":SHARD", strconv.Itoa(in.Shard), ":FORMAT", strconv.Itoa(format),
-		":SESSION_SETTINGS", Literal("{"+strings.Join(routine.SessionSettings, ",")+"}"),
-		":TOKEN_HASH", fmt.Sprintf("%x", sha256.Sum256(in.Token)), ":PASSWORD", Literal(in.Password),
+		":SESSION_SETTINGS", sqltext.Literal("{"+strings.Join(routine.SessionSettings, ",")+"}"),
+		":TOKEN_HASH", fmt.Sprintf("%x", sha256.Sum256(in.Token)), ":PASSWORD", sqltext.Literal(in.Password),
 	).Replace(sql.String())
-}
-
-// Literal returns a string as SQL, whatever standard_conforming_strings says.
-func Literal(s string) string {
-	return "E'" + strings.NewReplacer(`\`, `\\`, `'`, `''`).Replace(s) + "'"
 }

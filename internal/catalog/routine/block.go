@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
 // errorLevel is the level of RAISE EXCEPTION.
@@ -76,7 +78,7 @@ func typeOf(variable node) string {
 func (b block) isRow(name string) bool {
 	return slices.ContainsFunc(b.datums, func(datum any) bool {
 		_, v := unwrap(datum)
-		return typeOf(v) == fieldType+quote(name)
+		return typeOf(v) == fieldType+sqltext.Quote(name)
 	})
 }
 
@@ -111,8 +113,8 @@ func (b block) initialize(_ string, v node) {
 	if v["isconst"] != nil && value == "" || v["cursor_explicit_expr"] != nil {
 		b.spoil(variable)
 	}
-	if words, _ := Words(value); typeOf(v) == quote(AliasType) && len(words) > 0 {
-		b.add("SELECT "+quote(variable.Name), Variable{Name: words[len(words)-1].Text})
+	if words, _ := Words(value); typeOf(v) == sqltext.Quote(AliasType) && len(words) > 0 {
+		b.add("SELECT "+sqltext.Quote(variable.Name), Variable{Name: words[len(words)-1].Text})
 	}
 	b.add(query(v["cursor_explicit_expr"]))
 }

@@ -67,7 +67,7 @@ func (c *Code) compile(h Header, body string) (function node, err error) {
 	// Only the parser knows which dotted names are assigned to, and it tells of one at a time.
 	for rows := dottedNames(words); ; {
 		var output string
-		if output, err = pg.ParsePlPgSqlToJSON("CREATE FUNCTION " + quote(cmp.Or(h.Name, "block")) + result + " LANGUAGE plpgsql AS " + literal(source)); err == nil {
+		if output, err = pg.ParsePlPgSqlToJSON("CREATE FUNCTION " + sqltext.Quote(cmp.Or(h.Name, "block")) + result + " LANGUAGE plpgsql AS " + sqltext.Literal(source)); err == nil {
 			return decode(output)
 		}
 		row := unknownRow(err, rows)
@@ -97,14 +97,14 @@ func withPlainVariables(body string, words []Word) string {
 		case w.Start < done:
 			continue
 		case w.Name && w.Keyword && strings.HasPrefix("record", w.Text): // the parser takes any such type for record
-			text = quote(w.Text)
+			text = sqltext.Quote(w.Text)
 		case w.Name && w.Keyword && sqltext.IsNameToShards(body, w.Start):
-			text = quote(w.Text)
+			text = sqltext.Quote(w.Text)
 		case w.Is(".") && isSubfield(words, i):
 			text = "[0]"
 			w.End = words[i+1].End
 		case isAlias(words, i):
-			text = quote(AliasType)
+			text = sqltext.Quote(AliasType)
 		case isAlias(words, i-1):
 			text = ":="
 		default:
@@ -172,7 +172,7 @@ func withArguments(h Header, block string) string {
 func withFields(row string, fields []string, block string) string {
 	types := map[string]string{}
 	for _, field := range fields {
-		types[field] = fieldType + quote(row)
+		types[field] = fieldType + sqltext.Quote(row)
 	}
 	return enclose(row, types, block)
 }
@@ -180,11 +180,11 @@ func withFields(row string, fields []string, block string) string {
 func enclose(label string, types map[string]string, block string) string {
 	var out strings.Builder
 	if label != "" {
-		out.WriteString("<< " + quote(label) + " >> ")
+		out.WriteString("<< " + sqltext.Quote(label) + " >> ")
 	}
 	out.WriteString("DECLARE ")
 	for _, name := range slices.Sorted(maps.Keys(types)) {
-		out.WriteString(quote(name) + " " + types[name] + "; ")
+		out.WriteString(sqltext.Quote(name) + " " + types[name] + "; ")
 	}
 	return out.String() + "BEGIN " + block + "; END"
 }

@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
 // Guards put a check before a conversion that may read the shard's clock. They depend on the types in the
@@ -79,7 +81,7 @@ func (g *Guards) typeOf(t Target) string {
 	var names []string
 	for _, name := range t.Path[:min(parts, len(t.Path))] {
 		if !strings.HasPrefix(name, "$") {
-			name = quote(name)
+			name = sqltext.Quote(name)
 		}
 		names = append(names, name)
 	}
@@ -200,7 +202,7 @@ func (g *Guards) Documents(fields func(function, rowType string) string) {
 func (g *Guards) document(r flowReader, first, last int, guard, fields string) {
 	if untyped := guard == "timeless" && last == first && strings.HasSuffix(r.at(first).Text, "'"); fields != "" && last >= first && !untyped {
 		g.insert(r.at(first).Start, "sluice."+guard+"(")
-		g.insertFirst(r.at(last).End, ", "+literal(fields)+")")
+		g.insertFirst(r.at(last).End, ", "+sqltext.Literal(fields)+")")
 	}
 }
 

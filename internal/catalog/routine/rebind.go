@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
 // clockTypes has the type of CURRENT_TIMESTAMP and each of its kin.
@@ -84,7 +86,7 @@ func notifyCall(notify []Word, language string) string {
 	if At(notify, 2).Is(",") {
 		payload = At(notify, 3).Text
 	}
-	return fmt.Sprintf("%s pg_catalog.pg_notify(%s, %s)", verb, literal(At(notify, 1).Text), payload)
+	return fmt.Sprintf("%s pg_catalog.pg_notify(%s, %s)", verb, sqltext.Literal(At(notify, 1).Text), payload)
 }
 
 // clock returns what takes the place of the words from i to last, or "" if they do not read the clock.

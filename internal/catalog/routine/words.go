@@ -58,9 +58,3 @@ func FoldCase(identifier string) string {
 		return r
 	}, identifier)
 }
-
-func quote(identifier string) string { return `"` + strings.ReplaceAll(identifier, `"`, `""`) + `"` }
-
-func literal(s string) string {
-	return "E'" + strings.NewReplacer(`\`, `\\`, `'`, `''`).Replace(s) + "'"
-}

@@ -79,13 +79,13 @@ func repeats(noted reply) (statements []shardwire.Statement, err error) {
 		if parsed, err := sqltext.Parse(ddl.SQL); err != nil || len(parsed) != 1 {
 			return nil, sqlerr.Unsupported("Give EXECUTE one statement at a time.", "this DDL cannot be repeated on the other shards: %s", ddl.SQL)
 		}
-		statements = append(statements, sql("DO "+catalog.Literal(fmt.Sprintf(`
+		statements = append(statements, sql("DO "+sqltext.Literal(fmt.Sprintf(`
 			DECLARE path pg_catalog.text := pg_catalog.current_setting('search_path');
 			BEGIN
 				PERFORM pg_catalog.set_config('search_path', %s, true);
 				EXECUTE %s;
 				PERFORM pg_catalog.set_config('search_path', path, true);
-			END`, catalog.Literal(ddl.Path), catalog.Literal(ddl.SQL)))))
+			END`, sqltext.Literal(ddl.Path), sqltext.Literal(ddl.SQL)))))
 	}
 	return statements, nil
 }

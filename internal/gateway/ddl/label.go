@@ -6,9 +6,9 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/sqltext"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
@@ -56,7 +56,7 @@ func labelCall(s *pg.SecLabelStmt) (shardwire.Statement, error) {
 func qualified(parts []string) string {
 	quoted := make([]string, len(parts))
 	for i, part := range parts {
-		quoted[i] = catalog.Quote(part)
+		quoted[i] = sqltext.Quote(part)
 	}
 	return strings.Join(quoted, ".")
 }

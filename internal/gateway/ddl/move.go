@@ -12,6 +12,7 @@ import (
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
 // moveChunk is how many bytes of rows are collected for a shard before they are sent.
@@ -19,7 +20,7 @@ const moveChunk = 32 << 10
 
 // shardOf returns the SQL for the shard of a row of r.
 func shardOf(r *catalog.Relation) string {
-	key := catalog.Quote(r.KeyColumn().Name)
+	key := sqltext.Quote(r.KeyColumn().Name)
 	if r.KeyColumn().Base.Enum {
 		key += "::pg_catalog.text"
 	}
@@ -67,7 +68,7 @@ func (c *change) copyOut(r *catalog.Relation) error {
 	var columns []string
 	for _, column := range r.Columns {
 		if !column.Generated {
-			columns = append(columns, catalog.Quote(column.Name))
+			columns = append(columns, sqltext.Quote(column.Name))
 		}
 	}
 	list, target := strings.Join(columns, ", "), "-1"

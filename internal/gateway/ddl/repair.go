@@ -11,6 +11,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/loan"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
 // repair does what running the same statement on every shard leaves undone.
@@ -95,7 +96,7 @@ func (c *change) renumber(r *catalog.Relation, column catalog.Column, sequence *
 	if err != nil {
 		return err
 	}
-	if err := c.do(c.others(), sql(fmt.Sprintf("UPDATE ONLY %s SET %s = DEFAULT", r.QualifiedName(), catalog.Quote(column.Name)))); err != nil {
+	if err := c.do(c.others(), sql(fmt.Sprintf("UPDATE ONLY %s SET %s = DEFAULT", r.QualifiedName(), sqltext.Quote(column.Name)))); err != nil {
 		return err
 	}
 	return lent.Return()
@@ -120,7 +121,7 @@ func (c *change) refill(r *catalog.Relation, column catalog.Column) error {
 	if err != nil {
 		return err
 	}
-	return c.do(c.all(), sql(fmt.Sprintf("UPDATE ONLY %s SET %s = %s", r.QualifiedName(), catalog.Quote(column.Name), value.value())))
+	return c.do(c.all(), sql(fmt.Sprintf("UPDATE ONLY %s SET %s = %s", r.QualifiedName(), sqltext.Quote(column.Name), value.value())))
 }
 
 // verifyPlacement refuses a change of type that gave a row a key of another shard.

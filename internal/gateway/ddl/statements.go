@@ -11,6 +11,7 @@ import (
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/sqltext"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
@@ -47,7 +48,7 @@ func (c *change) runBlock(s *pg.DoStmt) error {
 	source := tree.BlockSource(s)
 	u := c.before.Analyze(catalog.Rebind(source, "plpgsql"))
 	if bound := c.before.GuardBlock(source); bound != source {
-		source, c.SQL = bound, "DO "+catalog.Literal(bound)
+		source, c.SQL = bound, "DO "+sqltext.Literal(bound)
 	}
 	if u.DDL || u.Dynamic && u.Reach <= catalog.ShardZero {
 		return c.runCode(source)

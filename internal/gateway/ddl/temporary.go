@@ -8,6 +8,7 @@ import (
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/sqltext"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
@@ -68,7 +69,7 @@ func (c *change) defineTemporary(s shardwire.Statement) error {
 		}
 		_, function := tree.Name(n.GetFuncCall().GetFuncname())
 		subtype := n.GetAlterTableCmd().GetSubtype()
-		return function != "" && needsOtherShards(catalog.Quote(function)+"()") || subtype == pg.AlterTableType_AT_AddInherit ||
+		return function != "" && needsOtherShards(sqltext.Quote(function)+"()") || subtype == pg.AlterTableType_AT_AddInherit ||
 			n.GetSqlvalueFunction() != nil && n.GetSqlvalueFunction().Op <= pg.SQLValueFunctionOp_SVFOP_LOCALTIMESTAMP_N
 	}) {
 		return sqlerr.Unsupported("Use now() for the time, and leave out INHERITS and functions that use distributed tables.", "this definition of a temporary table is not supported")

@@ -15,6 +15,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardkey"
+	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
 // These are the values that PostgreSQL must compute before a COPY's rows can go to their shards.
@@ -76,7 +77,7 @@ func (c *copyIn) defaultOf(column *catalog.Column) string {
 	}
 	return supplied.Expression(func(arg plan.Arg) string {
 		a, _ := c.argument(arg, nil) // only a view can fail, and a default holds no query
-		return catalog.Literal(string(a.value))
+		return sqltext.Literal(string(a.value))
 	})
 }
 

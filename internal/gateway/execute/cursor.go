@@ -5,11 +5,11 @@ import (
 	"math"
 	"strconv"
 
-	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
 // declared is the result of a query that locks rows and is read in portions. Other results read ahead,
@@ -42,7 +42,7 @@ func (e *execution) canDeclare() bool {
 }
 
 func (e *execution) declare() (result, error) {
-	r, c := e.run, &declared{execution: e, name: catalog.Quote(rand.Text())}
+	r, c := e.run, &declared{execution: e, name: sqltext.Quote(rand.Text())}
 	e.prefix, e.job.continues = "DECLARE "+c.name+" NO SCROLL CURSOR FOR ", true
 	parts, err := e.addStep(e.steps[0], nil)
 	if err != nil {

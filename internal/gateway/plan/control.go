@@ -8,6 +8,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/sqltext"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
@@ -96,7 +97,7 @@ func quoteIfNeeded(name string) string {
 			return name
 		}
 	}
-	return catalog.Quote(name)
+	return sqltext.Quote(name)
 }
 
 func (s source) prepare(p *pg.PrepareStmt) (Statement, error) {

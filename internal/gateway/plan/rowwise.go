@@ -8,6 +8,7 @@ import (
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/sqltext"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
@@ -95,7 +96,7 @@ func (b *builder) changeByKey(bound *scope.Statement) (fragment, error) {
 		return fragment{}, err
 	}
 	primary := r.Unique[0].Columns
-	found := tree.Select("SELECT FOR UPDATE OF " + catalog.Quote(q.Target.Name))
+	found := tree.Select("SELECT FOR UPDATE OF " + sqltext.Quote(q.Target.Name))
 	found.WithClause, found.FromClause, found.WhereClause = c.with, append([]*pg.Node{tree.Table(c.table)}, c.from...), c.where
 	once := tree.Query([]*pg.Node{tree.Target("", tree.Star("sluice_rows"))}, tree.Subquery(found, "sluice_rows"))
 	for i, name := range primary {

@@ -12,6 +12,7 @@ import (
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/sqltext"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
@@ -166,7 +167,7 @@ func (b *builder) readBehindView(n *pg.Node) error {
 func (b *builder) readAs(role string, name *pg.RangeVar, r *catalog.Relation, used []bool) *pg.Node {
 	var shown, read, types []string
 	for i, c := range r.Columns {
-		column := catalog.Quote(c.Name)
+		column := sqltext.Quote(c.Name)
 		if !used[i] {
 			shown = append(shown, "NULL AS "+column)
 			continue
@@ -218,7 +219,7 @@ func (a *analysis) rightsCheck(view *catalog.Relation) *pg.Node {
 	for _, v := range a.views {
 		if v.Relation == view && scope.ViewBehind(v.Name) < 0 && !v.Unused {
 			for _, name := range v.UsedColumns() {
-				columns = append(columns, catalog.Quote(name))
+				columns = append(columns, sqltext.Quote(name))
 			}
 		}
 	}

@@ -5,12 +5,12 @@ import (
 	"regexp"
 	"slices"
 
-	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/session/settings"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
 // PostgreSQL reads a prepared statement's literals when it parses it, and a shard reads them at each run. So once a
@@ -84,7 +84,7 @@ func (s *session) respell(st *statement) error {
 		if err != nil {
 			return err
 		}
-		next.sql = next.sql[:l.Start] + " " + catalog.Literal(spelled) + next.sql[l.End:]
+		next.sql = next.sql[:l.Start] + " " + sqltext.Literal(spelled) + next.sql[l.End:]
 	}
 	if err := s.planStatement(&next); err != nil {
 		return err

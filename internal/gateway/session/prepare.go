@@ -6,9 +6,9 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
 // prepare runs PREPARE.
@@ -53,7 +53,7 @@ func (s *session) preparedView() (records []record) {
 		for i, oid := range st.params {
 			types[i] = strconv.FormatUint(uint64(oid), 10)
 			if t := s.env.Catalog.TypeByOID(oid); t != nil { // its OID differs from shard to shard
-				types[i] = catalog.Quote(t.Schema) + "." + catalog.Quote(t.Name)
+				types[i] = sqltext.Quote(t.Schema) + "." + sqltext.Quote(t.Name)
 			}
 		}
 		records = append(records, record{

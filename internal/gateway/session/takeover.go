@@ -7,6 +7,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/session/settings"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
 // takeOver runs the queue, whose last step may change settings on a shard's backend, and makes those changes the session's.
@@ -16,9 +17,9 @@ func (s *session) takeOver(sets []catalog.Setting, shard *int) error {
 	}
 	var reads, resets []string
 	for _, set := range sets {
-		read := "pg_catalog.current_setting(" + catalog.Literal(set.Name) + ", true)"
+		read := "pg_catalog.current_setting(" + sqltext.Literal(set.Name) + ", true)"
 		if settings.IsOwn(set.Name) { // the backend has its own value until the code sets one
-			ifSet := " FROM pg_catalog.pg_settings WHERE name = " + catalog.Literal(set.Name) + " AND source = 'session')"
+			ifSet := " FROM pg_catalog.pg_settings WHERE name = " + sqltext.Literal(set.Name) + " AND source = 'session')"
 			read = "(SELECT " + read + ifSet
 			if strings.HasSuffix(set.Name, "timeout") { // or the backend would go on enforcing it, whatever the session sets next
 				resets = append(resets, "(SELECT pg_catalog.set_config(name, NULL, false)"+ifSet)

@@ -14,12 +14,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sluicedb/sluice/internal/archive"
-	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/datadir"
 	"github.com/sluicedb/sluice/internal/secret"
 	"github.com/sluicedb/sluice/internal/shard/commit"
 	"github.com/sluicedb/sluice/internal/shard/outcome"
 	"github.com/sluicedb/sluice/internal/shard/postgres"
+	"github.com/sluicedb/sluice/internal/sqltext"
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
@@ -145,7 +145,7 @@ func (s *shard) finishPrepared(ctx context.Context, all []shard) error {
 		if row != nil && !row.Fence && row.N == gid.Attempt.N {
 			verb = "COMMIT"
 		}
-		if _, err := s.db.Exec(ctx, verb+" PREPARED "+catalog.Literal(name)); err != nil {
+		if _, err := s.db.Exec(ctx, verb+" PREPARED "+sqltext.Literal(name)); err != nil {
 			return err
 		}
 	}
@@ -158,7 +158,7 @@ func (s *shard) renew(ctx context.Context, key secret.Secret, clock time.Duratio
 		return err
 	}
 	_, err := s.db.Exec(ctx, fmt.Sprintf("ALTER ROLE sluice PASSWORD %s; ALTER ROLE postgres PASSWORD %s",
-		catalog.Literal(key.Password("sluice")), catalog.Literal(key.Password("replication"))))
+		sqltext.Literal(key.Password("sluice")), sqltext.Literal(key.Password("replication"))))
 	if err != nil {
 		return err
 	}
