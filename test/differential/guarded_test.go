@@ -160,6 +160,9 @@ func (w *world) compare(g *generator, seen *tally, s statement, writes ...*table
 	if !got.refused() {
 		want = run(w.plain)
 	}
+	if got.err != nil && want.err != nil && !got.equals(want) && w.oneRowRaises(s, got.err) {
+		want = got
+	}
 	seen.count(s, got)
 	small := true
 	if got.equals(want) && writes != nil { // even after an error or refusal, which must have changed nothing
@@ -171,6 +174,21 @@ func (w *world) compare(g *generator, seen *tally, s statement, writes ...*table
 		seen.differ(w.report(begin, s, got, want))
 	}
 	return got.equals(want) && small
+}
+
+// oneRowRaises reports whether PostgreSQL gives just that error for some row of a MERGE's source. It may take the rows in any order.
+func (w *world) oneRowRaises(s statement, e *pgconn.PgError) bool {
+	before, after, isMerge := strings.Cut(s.sql, mergeSourceEnd)
+	for row := 0; isMerge && row < maxRows; row++ {
+		s.sql = fmt.Sprintf("%s%s ORDER BY c1 LIMIT 1 OFFSET %d%s", before, mergeSourceEnd, row, after)
+		w.must(w.plain, "BEGIN")
+		alone := w.run(w.plain, s)
+		w.must(w.plain, "ROLLBACK")
+		if alone.err != nil && alone.err.Code == e.Code && alone.err.Message == e.Message {
+			return true
+		}
+	}
+	return false
 }
 
 func (w *world) report(begin string, s statement, got, want answer) string {

@@ -2,12 +2,9 @@ package differential
 
 import (
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
-
-	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
 // A rival holds one of holds while the clerk, at READ COMMITTED, runs one of waiters. None depends on the order of rows or joins.
@@ -82,11 +79,6 @@ func (w *world) compareWait(g *generator, seen *tally) bool {
 	})
 	seen.count(s, got)
 	if got.refused() || got.equals(want) || got.equals(later()) {
-		return true
-	}
-	// docs/sql.md allows this one, where an earlier step waits for a transaction that is committing.
-	if got.err != nil && got.err.Code == sqlerr.CodeRestart && strings.Contains(got.err.Message, "holds back the commit") {
-		w.t.Logf("restarted while another held %s: %v", hold, s)
 		return true
 	}
 	seen.differ(w.report("while another held "+hold+":", s, got, want))

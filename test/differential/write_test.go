@@ -95,6 +95,8 @@ func (g *generator) delete(t *table) string {
 	return "DELETE FROM " + target + g.joined(" USING ", s) + g.returning(s)
 }
 
+const mergeSourceEnd = ") q WHERE c1 IS NOT NULL"
+
 // merge joins on the primary key, to a source that has each key once.
 func (g *generator) merge(t *table) string {
 	if t.unique != 1 {
@@ -102,7 +104,7 @@ func (g *generator) merge(t *table) string {
 	}
 	target, s := g.alias(t)
 	key, c := t.columns[0], pick(g, t.columns[1:]...)
-	source := "(SELECT DISTINCT c1 FROM (" + g.query(nil, []*kind{key.kind}).sql + ") q WHERE c1 IS NOT NULL) s"
+	source := "(SELECT DISTINCT c1 FROM (" + g.query(nil, []*kind{key.kind}).sql + mergeSourceEnd + ") s"
 	if g.chance(30) {
 		source = "(VALUES (" + g.constant(key.kind, false) + ")) s (c1)"
 	}

@@ -2,6 +2,7 @@ package execute
 
 import (
 	"math"
+	"slices"
 
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/pgwire"
@@ -21,54 +22,123 @@ func (e *execution) claim(c *plan.Claim) error {
 		return err
 	}
 	const most = math.MaxInt32
-	wanted := int(min(w.limit, most) + min(w.skip, most))
-	if w.limit == 0 {
-		wanted = 0
+	k := &claimer{execution: e, Claim: c, latest: e.run.env.Txn.ReadsCommitted(), lock: *e.steps[2], locked: new(table)}
+	k.lock.Blind = k.latest
+	if w.limit != 0 {
+		k.wanted = int(min(w.limit, most) + min(w.skip, most))
 	}
-	latest := e.run.env.Txn.ReadsCommitted()
-	lock := *e.steps[2]
-	lock.Blind = latest
-	locked, tried := new(table), map[string]bool{}
-	for more := true; more; {
-		e.tables, e.joined, e.candidates = nil, e.joined && !latest, int64(wanted+2*len(tried)+spareCandidates)
-		for _, step := range e.steps[:2] {
-			if err := e.gather(step, nil); err != nil {
-				return err
-			}
+	if c.Ranked && !c.Skips && k.latest {
+		err = k.fromOneList()
+	} else {
+		err = k.fromAnyList()
+	}
+	e.tables, e.joined = append(e.tables, k.locked), !k.latest
+	return err
+}
+
+// candidate is a row of a Claim's second step.
+type candidate = [][]byte
+
+// claimer is a Claim under way.
+type claimer struct {
+	*execution
+	*plan.Claim
+	// latest says that each step sees a later state than the one before.
+	latest bool
+	lock   plan.Step
+	wanted int
+	locked *table
+}
+
+// fromAnyList keeps what it has locked when it needs a new list.
+func (k *claimer) fromAnyList() error {
+	tried := map[string]bool{}
+	for {
+		rest, cut, err := k.list(k.wanted + 2*len(tried) + spareCandidates)
+		if err != nil {
+			return err
 		}
-		more = int64(e.tables[1].rows) == e.candidates
-		for rest := untried(e.tables[1], tried); len(rest) > 0 && locked.rows < wanted; {
-			n, before := min(len(rest), wanted-locked.rows), locked.rows
-			if c.InOrder {
-				n = e.sameShard(rest[:n], lock.Deal)
-			}
-			e.tables[1] = new(table)
-			for _, row := range rest[:n] {
-				e.tables[1].add(row)
-				tried[versionOf(row)] = true
-			}
-			rest, e.job.changed = rest[n:], true
-			parts, err := e.addDealt(&lock, nil)
-			if err == nil {
-				err = e.drain(parts, locked.add)
-			}
+		rest = slices.DeleteFunc(rest, func(row candidate) bool { return tried[versionOf(row)] })
+		stale := false
+		for len(rest) > 0 && k.locked.rows < k.wanted && !stale {
+			n, missed, err := k.lockFirst(rest)
 			if err != nil {
 				return err
 			}
-			if locked.rows < before+n && !c.Skips {
-				more = true // a newer version of the row may qualify
-				break
+			for _, row := range rest[:n] {
+				tried[versionOf(row)] = true
 			}
+			rest, stale = rest[n:], missed && !k.Skips // a newer version of the row may qualify
 		}
-		more = more && locked.rows < wanted
+		if k.locked.rows >= k.wanted || !cut && !stale {
+			return nil
+		}
 	}
-	e.tables, e.joined = append(e.tables, locked), !latest
-	return nil
+}
+
+// fromOneList starts over with each list that it goes by. The first rows of two states, put together, could leave out a row that is among the first in both.
+func (k *claimer) fromOneList() error {
+	size := k.wanted + spareCandidates
+	rest, cut, err := k.list(size)
+	for err == nil && k.locked.rows < k.wanted && (len(rest) > 0 || cut) {
+		if len(rest) == 0 {
+			size, k.locked = 2*size, new(table)
+			rest, cut, err = k.list(size)
+			continue
+		}
+		n, missed, err := k.lockFirst(rest)
+		if err != nil {
+			return err
+		}
+		tried := rest[:n]
+		if rest = rest[n:]; !missed {
+			continue
+		}
+		// A row that has not changed was hidden by a policy, and the old list still holds.
+		fresh, freshCut, err := k.list(size)
+		if err != nil {
+			return err
+		}
+		if !containsAll(fresh, tried) {
+			rest, cut, k.locked = fresh, freshCut, new(table)
+		}
+	}
+	return err
+}
+
+// list returns the first candidates, and whether there may be more.
+func (k *claimer) list(size int) (rows []candidate, cut bool, err error) {
+	k.tables, k.joined, k.candidates = nil, k.joined && !k.latest, int64(size)
+	for _, step := range k.steps[:2] {
+		if err := k.gather(step, nil); err != nil {
+			return nil, false, err
+		}
+	}
+	rows = rowsOf(k.tables[1])
+	return rows, len(rows) == size, nil
+}
+
+// lockFirst tries as many of the first rows as it may at once. It returns how many, and whether it missed any.
+func (k *claimer) lockFirst(rows []candidate) (n int, missed bool, err error) {
+	before := k.locked.rows
+	n = min(len(rows), k.wanted-before)
+	if k.InOrder {
+		n = k.sameShard(rows[:n], k.lock.Deal)
+	}
+	k.tables[1], k.job.changed = new(table), true
+	for _, row := range rows[:n] {
+		k.tables[1].add(row)
+	}
+	parts, err := k.addDealt(&k.lock, nil)
+	if err == nil {
+		err = k.drain(parts, k.locked.add)
+	}
+	return n, k.locked.rows < before+n, err
 }
 
 // sameShard returns how many of the first rows are sure to lie on one shard.
-func (e *execution) sameShard(rows [][][]byte, deal *plan.Deal) int {
-	shardOf := func(row [][]byte) (int, bool) {
+func (e *execution) sameShard(rows []candidate, deal *plan.Deal) int {
+	shardOf := func(row candidate) (int, bool) {
 		hash, ok := deal.Type.Hash(shardkey.Value{Data: row[deal.Column]})
 		return e.run.env.Catalog.Ranges.Shard(hash), ok
 	}
@@ -83,9 +153,17 @@ func (e *execution) sameShard(rows [][][]byte, deal *plan.Deal) int {
 }
 
 // versionOf tells a candidate from those of all shards.
-func versionOf(row [][]byte) string { return string(row[0]) + " " + string(row[2]) }
+func versionOf(row candidate) string { return string(row[0]) + " " + string(row[2]) }
 
-func untried(candidates *table, tried map[string]bool) (rows [][][]byte) {
+func containsAll(list, rows []candidate) bool {
+	listed := make(map[string]bool, len(list))
+	for _, row := range list {
+		listed[versionOf(row)] = true
+	}
+	return !slices.ContainsFunc(rows, func(row candidate) bool { return !listed[versionOf(row)] })
+}
+
+func rowsOf(candidates *table) (rows []candidate) {
 	columns := make([][]byte, len(candidates.columns))
 	for i := range columns {
 		columns[i] = candidates.columns[i].elements()
@@ -95,9 +173,7 @@ func untried(candidates *table, tried map[string]bool) (rows [][][]byte) {
 		for i := range row {
 			row[i], columns[i], _ = pgwire.CutValue(columns[i])
 		}
-		if !tried[versionOf(row)] {
-			rows = append(rows, row)
-		}
+		rows = append(rows, row)
 	}
 	return rows
 }

@@ -23,6 +23,8 @@ type Claim struct {
 	Skips bool
 	// InOrder says that no row may be locked while an earlier one is waited for. Those who lock in one order rely on that not to deadlock.
 	InOrder bool
+	// Ranked says that the order decides which rows are returned.
+	Ranked bool
 }
 
 func waitsForLocks(s *pg.SelectStmt) bool {

@@ -134,7 +134,21 @@ func (b *builder) changeByKey(bound *scope.Statement) (fragment, error) {
 	}
 	// The rows are locked, so any snapshot from now on shows them as they are.
 	step := Step{Route: route, Copies: r.Kind == catalog.Reference, Blind: r.Kind == catalog.Distributed && !r.RunsCode}
+	// Copies must agree on one. If it can be a new one, the first step waits for locks without holding back their holders' commits.
+	step.Afresh = step.Copies && b.caller.ReadsCommitted && !b.readsLater(q.Target, node)
 	return fragment{node: node, scattered: true, step: step}, nil
+}
+
+// readsLater reports whether anything may read a table once changeByKey has found its rows: the rest of the statement, or code that the write runs.
+func (b *builder) readsLater(target *scope.Source, write *pg.Node) bool {
+	if slices.ContainsFunc(b.bound.CTEs, func(c *scope.CTE) bool { return c.Query.Target != nil }) {
+		return true
+	}
+	f := b.newFootprint()
+	f.addTable(target)
+	f.addCalls(write)
+	f.addCode(f.used, b.catalog.HiddenFootprint)
+	return len(f.used)+len(f.usedAfter) > 0
 }
 
 // sameValue compares two values of a column, with an operator that no user can have replaced if the type is built in.

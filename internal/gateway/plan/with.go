@@ -51,7 +51,8 @@ func (b *builder) dissolveWith(node *pg.Node) error {
 	return nil
 }
 
-// emptyUnused takes the tables out of subqueries' WITH queries that nothing uses. PostgreSQL neither runs those nor checks their rights.
+// emptyUnused takes the tables out of subqueries' WITH queries that nothing uses. PostgreSQL does not run those,
+// and checks their rights only if its planner drops the subquery around them, so it is asked.
 func (b *builder) emptyUnused(node *pg.Node) error {
 	if !tree.Any(node, func(n *pg.Node) bool { return n != node && n.GetSelectStmt().GetWithClause() != nil }) {
 		return nil
@@ -63,6 +64,9 @@ func (b *builder) emptyUnused(node *pg.Node) error {
 	for _, cte := range bound.CTEs {
 		if len(cte.Uses) == 0 && cte.Query.Target == nil {
 			cte.Definition.Ctequery, cte.Definition.Aliascolnames = tree.Node(tree.Query(nil)), nil
+			if err := b.checkOriginal(); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -148,7 +148,8 @@ func (c *Core) inspectGate(b *Branch, seen *Inspection) {
 	case b.sight.Gate == nil || b.sight.Gate.Ajar():
 	case seen.WasBound && seen.HasSnapshot && (seen.Blocked || !rereads):
 		c.easeSightGate(b)
-	case seen.Blocked && !b.bound:
-		c.lapse(b.sight.Gate) // the lock's holder may be what the gate keeps waiting
+	case seen.Blocked && seen.OnTable && !b.bound:
+		// The lock's holder may be what the gate keeps waiting. Whoever waits for a row is past planning, though Bound may not have been read yet.
+		c.lapse(b.sight.Gate)
 	}
 }

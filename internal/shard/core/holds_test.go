@@ -20,3 +20,23 @@ func TestFunctionGetsItsLockOnlyAfterTheCommitsBeforeItsHolders(t *testing.T) {
 	seller.run().expect(shardwire.None)
 	holder.run().expect(shardwire.None)
 }
+
+// PostgreSQL's word that a statement waits may overtake the news that it has its plan.
+func TestGateOutlastsWaitForRowThatIsSeenBeforeBound(t *testing.T) {
+	for _, onTable := range []bool{false, true} {
+		r := newRig(t, 16)
+		holder := r.client().send(shardwire.Request{}, insertTicket(1)).run()
+		update := shardwire.Statement{Effect: shardwire.Writes, Access: access(tickets, 1)}
+		waiter := r.client().send(shardwire.Request{}, update)
+		holder.send(committing).expectWaiting()
+		r.step(Event{Kind: Inspected, Branch: &waiter.Branch, Inspection: &Inspection{HasSnapshot: true, Blocked: true, OnTable: onTable}})
+		if waiter.sight.Lapsed != onTable {
+			t.Fatalf("waiting for a table: %t, lapsed: %t", onTable, waiter.sight.Lapsed)
+		}
+		if !onTable {
+			r.step(Event{Kind: Bound, Branch: &waiter.Branch})
+			r.step(Event{Kind: Inspected, Branch: &waiter.Branch, Inspection: &Inspection{WasBound: true, HasSnapshot: true, Blocked: true}})
+		}
+		holder.run().expect(shardwire.None)
+	}
+}

@@ -204,3 +204,9 @@ SELECT currval('tickets')
 DISCARD SEQUENCES
 refused: SELECT currval('tickets')
 ROLLBACK
+
+-- PostgreSQL does check them if its planner drops the subquery around them.
+SET ROLE hidden_clerk
+error: SELECT count(*) FROM (WITH unused AS (TABLE keyed) SELECT DISTINCT g FROM t) s WHERE false
+error: SELECT a.k FROM t a LEFT JOIN (WITH unused AS (TABLE keyed) SELECT g FROM t GROUP BY g) s ON s.g = a.k
+RESET ROLE
