@@ -382,6 +382,7 @@ func (b *branch) inspect() {
 		t.sleep(b.about(b.shape.work))
 		seen.HasSnapshot = j.hasSnapshot
 		if j.wants != nil {
+			seen.OnTable = j.wants.on == wholeTable(j.wants.on.table)
 			for _, x := range b.db.blockers(b.backend.xact, *j.wants) {
 				seen.Blocked, seen.ByPrepared = true, seen.ByPrepared || x.gid != nil
 				if x.owner != nil {
