@@ -44,3 +44,35 @@ It also caught a fix of ours within 25,000 statements. An unused `WITH` query wa
 On the new code, before those two fixes, 96,481 statements on 4 shards gave 10 differences, all of those two kinds. About 3% were refused. The machine was overloaded, and a million did not fit the time.
 
 DDL in one session made another's `READ COMMITTED` statements of several steps fail with 40001, though it concerned other tables. That is still so, and the generator keeps the two apart.
+
+## A third look, after the guards
+
+Someone who had written none of it ran about 2,000 new statements on a cluster of three shards that had been split twice, beside plain PostgreSQL and, for stored code, 388c4e5. Unequal ranges made no difference anywhere, nor did 700 random joins to subqueries with `LIMIT`, or a dump and restore. The faults were of three kinds.
+
+**A cast is not an assignment.** Rows that are computed before they are sent get a cast to their columns' types. A table of 90 values for 31 columns, through six such plans, found where the two differ.
+
+| Value | PostgreSQL | Sluice gave |
+| --- | --- | --- |
+| `'3'` for `interval day` | 3 days | 0, since it was read as seconds and then cut |
+| `ROW(1, 'abcd')` with a field of `varchar(3)` | 22001 | `abc` |
+| `'N-' \|\| nextval(...)`, too long, as a default in `COPY` | 22001 | the first characters, and so duplicates |
+| `interval '-1' day` in a prepared statement, after `SET timezone` | -1 day | 0 |
+
+**A guess that is safe for one use is not for another.** All variables and columns of one name counted as one. That is right for "may this be a time?", but a declaration's guard then treated the variable as a time, and replaced the word `today` in a text. A target now has its own declaration, and where its type is still in doubt the guard refuses. Likewise one role's column grant had turned off the numbering of rows for all roles, and the session's `statement_timeout` hid the one that a function had just set.
+
+**The guards' slow path was the usual one.** Prose often has `now` in it. For 40,000 such rows, in one run each on a busy machine:
+
+| | 388c4e5 | Before | After |
+| --- | --- | --- | --- |
+| `v := ROW(...)` in a function | 36 ms | 2,263 ms | 248 ms |
+| `jsonb_populate_record` | 39 ms | 2,721 ms | 187 ms |
+| `jsonb_to_record` with a time | 31 ms | 545 ms | 723 ms, its path unchanged |
+
+The catalog is now asked only if some field starts as a time would. So `Monday today` in a document passes, as it did in a row.
+
+What stays open:
+
+- Rows are numbered shard by shard if the role may insert only into other columns, or if the statement fills parts of a column, as in `INSERT INTO t (k, a[3])`. A row that has both a default and a written `nextval` of one sequence may get the two values in the other order.
+- A shard reads `now` from its own clock if the word is broken up by escapes or quotes, as in `n\u006fw` in `json`; if `GET STACKED DIAGNOSTICS` gives it to a time; or if a statement calls an input function such as `timestamptz_in` by name.
+- A guarded `INTO` goes by way of text, so an interval of a day or more fails for a `time`, where PostgreSQL drops the days. A guarded `FOREACH` fails at a NULL row unless its array is a variable.
+- An error about bad input shows the text with the time in place of `now`.

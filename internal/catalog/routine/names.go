@@ -48,6 +48,7 @@ func (v *Values) note(m proto.Message) {
 		}
 	case *pg.A_Expr:
 		if operator := nameOf(n.Name).Name; operator == "=" || operator == "<>" {
+			n.Lexpr, n.Rexpr = besideOwnID(n.Lexpr, n.Rexpr), besideOwnID(n.Rexpr, n.Lexpr)
 			v.Comparisons = append(v.Comparisons, [2]*pg.Node{n.Lexpr, n.Rexpr})
 		}
 	case *pg.ColumnDef:

@@ -32,3 +32,15 @@ func (c *Code) numbersObject(cast *pg.TypeCast) bool {
 	v := variableOf(operand)
 	return v.Field == "" && slices.Contains([]string{"integer", "bigint"}, c.header.Types[v.Name])
 }
+
+// besideOwnID leaves out the last cast of 'orders'::regclass::oid if that is compared with TG_RELID. Both are the shard's own ids.
+func besideOwnID(operand, other *pg.Node) *pg.Node {
+	toID := operand.GetTypeCast()
+	if variableOf(other) != (Variable{Name: "tg_relid"}) || toID.GetArg().GetTypeCast() == nil {
+		return operand
+	}
+	if nameOf(toID.TypeName.Names).Name == "oid" && nameOf(toID.Arg.GetTypeCast().TypeName.Names).Name == "regclass" {
+		return toID.Arg
+	}
+	return operand
+}

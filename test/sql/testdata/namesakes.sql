@@ -22,3 +22,8 @@ SELECT r.due FROM t, jsonb_populate_record(NULL::t, jsonb_build_object('due', 'n
 refused: SELECT r.a FROM t, jsonb_to_record(jsonb_build_object('a', chr(9) || due)) r (a date)
 refused: SELECT r.a FROM t, jsonb_to_record(jsonb_build_object('a', ARRAY[['2020-01-01'], [due]])) r (a date[])
 refused: SELECT r.b FROM t, jsonb_to_record(jsonb_build_object('a', ARRAY['x'], 'b', due)) r (a text[], b date)
+
+-- A trigger may ask which table it is on.
+CREATE FUNCTION which() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.note := (TG_RELID = 't'::regclass::oid) AND ('other'::regclass::oid <> TG_RELID); RETURN NEW; END $$
+CREATE TRIGGER which BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION which()
+UPDATE t SET n = 2 RETURNING note
