@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 )
 
 func TestParsedLiteralsOutliveASetting(t *testing.T) {
@@ -46,6 +47,53 @@ func TestTextParameterIsNotCastToAShardsTime(t *testing.T) {
 		}
 		if code != want {
 			t.Errorf("%q gave the error %q", value, code)
+		}
+	}
+}
+
+func TestPreparedMoneyIsNotReadUnderAnotherLocale(t *testing.T) {
+	c := connect(t)
+	c.RunEach("SET lc_monetary = 'C'", "PREPARE price AS SELECT '1.50'::money::numeric", "PREPARE label AS SELECT '1.50'", "SET timezone = 'Asia/Tokyo'")
+	c.Want("1.50", "EXECUTE price")
+	c.Run("SET lc_monetary = 'C.utf8'")
+	c.Fails("0A000", "EXECUTE price")
+	c.Want("1.50", "EXECUTE label")
+	c.Run("SET lc_monetary = 'C'")
+	c.Want("1.50", "EXECUTE price")
+}
+
+func TestPortalIsNotReadUnderLaterSettings(t *testing.T) {
+	for set, want := range map[string]string{"timezone = 'Asia/Tokyo'": "0A000", "search_path = pg_catalog": "0A000", "work_mem = '5MB'": "86400"} {
+		c := connect(t)
+		c.RunEach("SET timezone = 'UTC'", "BEGIN")
+		f := c.PgConn().Frontend()
+		f.Send(&pgproto3.Parse{Query: "SELECT extract(epoch FROM $1::timestamptz)::int"})
+		f.Send(&pgproto3.Bind{DestinationPortal: "early", Parameters: [][]byte{[]byte("1970-01-02")}})
+		f.Send(&pgproto3.Parse{Query: "SET " + set})
+		f.Send(&pgproto3.Bind{})
+		f.Send(&pgproto3.Execute{})
+		f.Send(&pgproto3.Execute{Portal: "early"})
+		f.Send(&pgproto3.Sync{})
+		if err := f.Flush(); err != nil {
+			t.Fatal(err)
+		}
+		got := ""
+		for ready := false; !ready; {
+			m, err := f.Receive()
+			if err != nil {
+				t.Fatal(err)
+			}
+			switch m := m.(type) {
+			case *pgproto3.DataRow:
+				got = string(m.Values[0])
+			case *pgproto3.ErrorResponse:
+				got = m.Code
+			case *pgproto3.ReadyForQuery:
+				ready = true
+			}
+		}
+		if got != want {
+			t.Errorf("after SET %s: got %s, want %s", set, got, want)
 		}
 	}
 }

@@ -21,9 +21,13 @@ type Literal struct {
 	Start, End int
 	Text       string
 	Type       uint32
-	// Query spells the value so that no setting matters. It takes Text as a parameter of that Type.
+	// Query, if set, spells the value so that no setting of dates and times matters. It takes Text as a parameter of that Type.
 	Query string
+	// Money says that it has an amount, which depends on lc_monetary in any spelling.
+	Money bool
 }
+
+const moneyOID, moneyArrayOID = 790, 791
 
 // laterField matches an interval with a leading minus and a second field. IntervalStyle only decides whether the minus reaches that.
 var laterField = regexp.MustCompile(`^[\s@]*-\s*[\d.][\d:.-]*[^\d:.-]+[\d.]`)
@@ -35,7 +39,7 @@ func (s source) dependsOnSettings(oid uint32, text string) bool {
 	return s.catalog.ReadsClock(oid) || s.catalog.Holds(oid, pgtype.IntervalOID, pgtype.IntervalArrayOID) && strings.Contains(text, "-")
 }
 
-// Literals returns the statement's dates, times and intervals, in order. Its arguments are as for Spread.
+// Literals returns the statement's dates, times, intervals and amounts of money, in order. Its arguments are as for Spread.
 func (q *Query) Literals(ctx context.Context, d Describer, paramTypes []uint32) (found []Literal, err error) {
 	defer contain(&err)
 	whole := q.spread.source
@@ -65,11 +69,15 @@ func (q *Query) Literals(ctx context.Context, d Describer, paramTypes []uint32) 
 	}
 	for _, constant := range constants {
 		text, oid := constant.GetSval().Sval, types[constant]
+		money := s.catalog.Holds(oid, moneyOID, moneyArrayOID)
 		if !s.dependsOnSettings(oid, text) {
+			if money {
+				found = append(found, Literal{Money: true})
+			}
 			continue
 		}
 		token := sqltext.Scan(s.sql, int(constant.Location))
-		l := Literal{Start: token.Start, End: token.End, Text: text, Type: oid, Query: "SELECT sluice.spell($1)"}
+		l := Literal{Start: token.Start, End: token.End, Text: text, Type: oid, Query: "SELECT sluice.spell($1)", Money: money}
 		// Fields such as DAY TO HOUR say how a constant is read, but not a parameter.
 		if cast := modified[constant]; cast != nil && oid == pgtype.IntervalOID {
 			l.Type = pgtype.TextOID

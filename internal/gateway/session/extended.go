@@ -86,6 +86,7 @@ func (s *session) bind(body []byte) error {
 	} else {
 		p.bind = s.reader.Keep(raw)
 	}
+	p.boundUnder = s.settings.Current
 	p.formats = p.bind[len(p.bind)-len(args.ResultFormats):]
 	if err := s.addPortal(p); err != nil {
 		return err
@@ -162,6 +163,8 @@ func (s *session) execute(body []byte) error {
 		return errFailedBlock
 	case p.started:
 		return s.resume(p, limit)
+	case s.mayReadOtherwise(p):
+		return errSetAfterBind
 	}
 	return s.run(p, limit, false)
 }

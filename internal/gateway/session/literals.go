@@ -10,6 +10,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
@@ -17,23 +18,51 @@ import (
 // setting that they depend on has changed, they are read under the old settings and spelled so that it cannot matter.
 
 var (
-	readingSettings = []string{"datestyle", "intervalstyle", "timezone", "timezone_abbreviations"}
+	readingSettings = []string{"datestyle", "intervalstyle", "timezone", "timezone_abbreviations", "lc_monetary"}
 	openingQuote    = regexp.MustCompile(`'|\$[^\s$]*\$`)
+
+	errSetAfterBind = sqlerr.Unsupported("Change the setting before the portal is bound.", "a setting that decides what this portal means has changed since it was bound")
+	errMoneyChanged = sqlerr.Unsupported("Prepare the statement again.", "lc_monetary has changed since this statement, which has an amount of money, was prepared")
 )
 
 // keepLiterals comes before a prepared statement is bound or described.
 func (s *session) keepLiterals(st *statement) error {
+	if err := s.respellIfNeeded(st); err != nil {
+		return err
+	}
+	if st.hasMoney && !s.sameSetting("lc_monetary", st.parsedUnder, s.settings.Current) {
+		return errMoneyChanged
+	}
+	return nil
+}
+
+// mayReadOtherwise reports whether a shard, which gets a portal only at its first Execute, may find other values or names in it than it had at Bind.
+func (s *session) mayReadOtherwise(p *portal) bool {
+	st, now := p.statement, s.settings.Current
+	if _, isQuery := st.plan.Statement.(*plan.Query); !isQuery || p.boundUnder == nil || p.boundUnder == now {
+		return false
+	}
+	hasValues := len(st.clientParams()) > 0 || openingQuote.MatchString(st.text)
+	return hasValues && !s.readAlike(p.boundUnder, now) || !s.sameSetting("search_path", p.boundUnder, now)
+}
+
+func (s *session) readAlike(a, b *settings.Values) bool {
+	return !slices.ContainsFunc(readingSettings, func(name string) bool { return !s.sameSetting(name, a, b) })
+}
+
+func (s *session) respellIfNeeded(st *statement) error {
 	now := s.settings.Current
 	switch {
 	case st.parsedUnder == now && !st.respelled:
 		return nil
 	case !slices.Equal(st.path, s.path.schemas): // PostgreSQL parses it again too
 		if st.respelled {
-			st.sql, st.respelled, st.catalog = st.text, false, nil
+			st.sql, st.catalog = st.text, nil
+			st.respelled, st.hasMoney = false, false
 		}
 		st.parsedUnder = now
 		return nil
-	case st.respelled || !slices.ContainsFunc(readingSettings, func(name string) bool { return !s.sameSetting(name, st.parsedUnder, now) }):
+	case st.respelled || s.readAlike(st.parsedUnder, now):
 		return nil
 	}
 	if _, isQuery := st.plan.Statement.(*plan.Query); !isQuery || !openingQuote.MatchString(st.text) {
@@ -80,6 +109,10 @@ func (s *session) respell(st *statement) error {
 		return err
 	}
 	for _, l := range slices.Backward(literals) {
+		next.hasMoney = next.hasMoney || l.Money
+		if l.Query == "" {
+			continue
+		}
 		spelled, err := s.spell(l)
 		if err != nil {
 			return err

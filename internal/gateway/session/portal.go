@@ -29,6 +29,8 @@ type portal struct {
 	// writes and settings are the transaction's when the portal was started.
 	writes   int
 	settings *settings.Values
+	// boundUnder are the settings at its Bind message.
+	boundUnder *settings.Values
 }
 
 func (w *workspace) newPortal(name string, st *statement) *portal {

@@ -43,6 +43,8 @@ type statement struct {
 	// parsedUnder are the settings under which its literals count. respelled says that sql has them in a form that needs none.
 	parsedUnder *settings.Values
 	respelled   bool
+	// hasMoney says that one is an amount of money, which has no such form. It is known once they are respelled.
+	hasMoney bool
 
 	// made is when a named statement was, and source is the PREPARE that made it, if one did.
 	made   time.Time
