@@ -16,7 +16,7 @@ var errDeaf = errors.New("etcd takes no more connections from the other meta nod
 
 const (
 	knockInterval = time.Second
-	maxKnocks     = 3
+	maxKnocks     = 5
 )
 
 // watchListener closes the channel once the listener at addr has stopped accepting.
@@ -24,7 +24,7 @@ func watchListener(ctx context.Context, addr string) <-chan struct{} {
 	deaf := make(chan struct{})
 	go func() {
 		for unanswered := 0; unanswered < maxKnocks; {
-			if ignoresKnock(addr) {
+			if ignoresKnock(addr) && answersPromptly() {
 				unanswered++
 				continue
 			}
@@ -36,6 +36,23 @@ func watchListener(ctx context.Context, addr string) <-chan struct{} {
 		close(deaf)
 	}()
 	return deaf
+}
+
+// answersPromptly reports whether a listener of this process would, so that a starved one is not taken for deaf.
+func answersPromptly() bool {
+	const prompt = 50 * time.Millisecond
+	control, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return false
+	}
+	defer control.Close()
+	go func() {
+		if conn, err := control.Accept(); err == nil {
+			go conn.Close() //nolint:errcheck // the knock only waits for it
+		}
+	}()
+	began := time.Now()
+	return !ignoresKnock(control.Addr().String()) && time.Since(began) < prompt
 }
 
 // ignoresKnock sends what is not TLS, which a listener that works hangs up on.
