@@ -129,6 +129,7 @@ func run(ctx context.Context, config Config, newService func(*node) service) err
 	n.diskTrials = make(chan struct{}, 1)
 	defer n.dialer.Close()
 	n.topology = topology.NewClient(config.Meta, n.dialer)
+	n.topology.SetPatient(true) // until it leads
 	n.service = newService(n)
 	group.Go(func() error { return n.topology.Run(background) })
 	group.Go(func() error { return link.Serve(background, listener, config.Secret, n.mux()) })

@@ -169,6 +169,8 @@ func (n *node) rejoin(ctx context.Context, upstream postgres.Upstream, task elec
 
 // lead is one term as the primary. PostgreSQL never outlives it: a restart reuses transaction ids.
 func (n *node) lead(ctx context.Context, task election.Task) error {
+	n.topology.SetPatient(false)
+	defer n.topology.SetPatient(true)
 	var over atomic.Bool
 	watched, cancel := n.postgres.Watch(ctx)
 	defer cancel(nil)

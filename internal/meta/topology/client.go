@@ -20,6 +20,8 @@ const (
 	// the cluster, so the pause does too, or the meta nodes' answers would grow with its square.
 	watchPause         = 10 * time.Millisecond
 	watchPausePerShard = 400 * time.Microsecond
+	// patientPausePerShard is long enough that most of a shard's changes in one election come as one.
+	patientPausePerShard = 10 * time.Millisecond
 )
 
 // Client reads and changes the topology. Its calls try all meta nodes until
@@ -29,6 +31,9 @@ type Client struct {
 	dialer    *link.Dialer
 	preferred atomic.Int64 // the meta node that answered last
 	watched   atomic.Pointer[version]
+	patient   atomic.Bool
+	// hurried ends a pause when patient has changed.
+	hurried chan struct{}
 }
 
 type version struct {
@@ -38,7 +43,7 @@ type version struct {
 
 // NewClient returns a client of the meta nodes at the given link addresses.
 func NewClient(metaAddrs []string, dialer *link.Dialer) *Client {
-	c := &Client{dialer: dialer}
+	c := &Client{dialer: dialer, hurried: make(chan struct{}, 1)}
 	c.addrs.Store(&metaAddrs)
 	c.preferred.Store(int64(mathrand.Int32()))
 	c.watched.Store(&version{&Map{}, make(chan struct{})})
@@ -53,10 +58,31 @@ func (c *Client) Run(ctx context.Context) error {
 			at++
 			time.Sleep(retryDelay)
 		} else if now := c.Current(); now != before {
-			time.Sleep(max(watchPause, time.Duration(len(now.Shards))*watchPausePerShard))
+			c.pause(ctx, len(now.Shards))
 		}
 	}
 	return nil
+}
+
+// SetPatient lets the watched copy lag further in a burst of changes. It is for a node that routes nothing by it.
+func (c *Client) SetPatient(patient bool) {
+	c.patient.Store(patient)
+	select {
+	case c.hurried <- struct{}{}:
+	default:
+	}
+}
+
+func (c *Client) pause(ctx context.Context, shards int) {
+	perShard := watchPausePerShard
+	if c.patient.Load() {
+		perShard = patientPausePerShard
+	}
+	select {
+	case <-time.After(max(watchPause, time.Duration(shards)*perShard)):
+	case <-c.hurried:
+	case <-ctx.Done():
+	}
 }
 
 func (c *Client) watch(ctx context.Context, addr string) error {
