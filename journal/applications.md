@@ -2,7 +2,7 @@
 
 ## Problem
 
-Tests written beside the code share its assumptions. So the same programs ran against Sluice (4 shards) and one PostgreSQL 15, and their output was compared: Knex (tenants with uuid keys), Sequelize (a social graph), TypeORM (a ledger), Drizzle, ActiveRecord, GORM, golang-migrate (time series), goose, the job queues pg-boss, Graphile Worker and River, and about 100 statements by hand. The differences were all refusals, but for `drizzle-kit` noticing the increment of an interleaved sequence. The programs were throwaway. What they found is in `test/schema`.
+Tests written beside the code share its assumptions. So the same programs ran against Sluice (4 shards) and one PostgreSQL 15, and their output was compared: Knex (tenants with uuid keys), Sequelize (a social graph), TypeORM (a ledger), Drizzle, ActiveRecord, GORM, golang-migrate (time series), goose, the job queues pg-boss, Graphile Worker and River, and about 100 single statements. The differences were all refusals, but for `drizzle-kit` noticing the increment of an interleaved sequence. The programs were throwaway. What they found is in `test/schema`.
 
 | Refused | What became of it |
 | --- | --- |

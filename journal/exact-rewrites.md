@@ -1,6 +1,6 @@
 # Rewrites that nobody can tell from the statement
 
-A million generated statements agreed with PostgreSQL, and then about twenty hand-written ones did not. The generator had one role, no side effects and one session. Each rewrite had been argued correct for the *rows* of a pure query, and for nothing else. So we went through them again with four questions: whose rights, how many calls, which names, and what happens after a wait.
+A million generated statements agreed with PostgreSQL, and then about twenty that were written one by one did not. The generator had one role, no side effects and one session. Each rewrite had been argued correct for the *rows* of a pure query, and for nothing else. So we went through them again with four questions: whose rights, how many calls, which names, and what happens after a wait.
 
 Only the chosen designs were built. The others were reasoned about. Times are from a machine that was busy, at a load of 10 to 80 on 32 cores.
 

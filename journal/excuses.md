@@ -38,6 +38,6 @@ I had thought that only functions which write were affected. One that only reads
 
 ## Rows ahead of the lock rule
 
-Which locks a function took is asked after it has run. Its rows could have left by then. The contract allows rows before a 40001, so this looked harmless. But if a later statement of the batch failed, or the function itself, the locks were gone before anyone asked, and no 40001 came at all: the client got a stale count, or "nothing was sold" when something was.
+Which locks a function took is asked after it has run. Its rows could have left by then. The guarantees allow rows before a 40001, so this looked harmless. But if a later statement of the batch failed, or the function itself, the locks were gone before anyone asked, and no 40001 came at all: the client got a stale count, or "nothing was sold" when something was.
 
 Such a statement now ends its pipeline on the shard, and its rows wait at the gateway for the answer. For an error I found no way to learn the locks, since even an exception handler runs after they are released. So the shard assumes every lock that the code could take. That can give a needless 40001 where others take other advisory locks all the time. Only code that may lock a table counts plain writers as holders, or every error on a busy shard would be one.

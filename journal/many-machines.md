@@ -79,7 +79,7 @@ Our first explanation was that each of those transactions kept a backend on shar
 
 A participant asks the home when a statement waits over 30 ms for a decision. Statements that had stopped waiting still counted, so on this network a fifth of all prepared branches asked (969 of 5,271 a second at 280 shards). Without those it is a tenth (546 of 5,204; 01e38d0).
 
-That still opens links between most pairs of shards in time, and an idle link is never closed. Judging by goroutines, about half of the 78,000 were open after a minute. It is the one cost that we saw grow with the square of the cluster. Asking through the gateway would avoid it, but a stalled gateway is the very case that the question is for. Not built: closing idle links.
+That still opens links between most pairs of shards in time, and an idle link was never closed. Judging by goroutines, about half of the 78,000 were open after a minute. It is the one cost that we saw grow with the square of the cluster. Asking through the gateway would avoid it, but a stalled gateway is the very case that the question is for. Idle links have since come to be closed, after 30 to 60 s.
 
 ## Not explained
 

@@ -1,6 +1,6 @@
 # A second look at the SQL layer
 
-After [classes](classes.md) and [exact rewrites](exact-rewrites.md), the layer was checked afresh in three ways: the known cases again, about 900 new statements by hand against a plain PostgreSQL, and a wider generator.
+After [classes](classes.md) and [exact rewrites](exact-rewrites.md), the layer was checked afresh in three ways: the known cases again, about 900 new statements, written one by one, against a plain PostgreSQL, and a wider generator.
 
 ## What the hand-written statements found
 
@@ -19,7 +19,7 @@ Cutting the parameters out of errors at the node was the first idea, and is not 
 
 ## The clock, by casts after all
 
-[Classes](classes.md#what-stays-open) rejected casts in `pg_cast`, because `date(t)` would stop being a cast. A function named like its type keeps that syntax working. For `date` it would also make `date($1)` take its parameter as text, so `date` stays out; it can only be wrong at midnight. The other four types now read the transaction's time in views, bodies and arrays, with no rewriting. PL/pgSQL's assignments would need the cast to be an assignment cast, and then `INSERT` would accept text that PostgreSQL rejects. They stay open, as do views that were stored before the upgrade.
+[Classes](classes.md#what-stayed-open) rejected casts in `pg_cast`, because `date(t)` would stop being a cast. A function named like its type keeps that syntax working. For `date` it would also make `date($1)` take its parameter as text, so `date` stays out; it can only be wrong at midnight. The other four types now read the transaction's time in views, bodies and arrays, with no rewriting. PL/pgSQL's assignments would need the cast to be an assignment cast, and then `INSERT` would accept text that PostgreSQL rejects. They stayed open, as did views that were stored before the upgrade, until the [guards](conversions.md).
 
 Later the plainest assignments were closed from the other side: where the declarations show that the value is text and the variable or result a time, the body gets a cast. Refusing was no option, since `at := doc ->> 'at'` is ordinary. Ranges got casts too, which go through `bpchar` because `range_in` cannot be called by name. The price is that `daterange($1)` works, where PostgreSQL finds no such function. `SELECT INTO` and fields of rows stayed open until [conversions](conversions.md).
 

@@ -39,7 +39,7 @@ A proof made declarations mostly needless: the catalog tries each argument in tu
 
 `EXECUTE` is the loss: generic history triggers build their INSERT from the table's name. The target could be a plain or reference table, where no guard would notice the row.
 
-A later review, which ran hand-written procedures against plain PostgreSQL, found three calls that reached the wrong shard: `CALL` counts output arguments, `t.name` is a call when `t` has no such column, and a variable's type can round a key. All three gave silently wrong rows, and none is of a kind that the generator writes.
+A later check, which compared procedures written for it with plain PostgreSQL, found three calls that reached the wrong shard: `CALL` counts output arguments, `t.name` is a call when `t` has no such column, and a variable's type can round a key. All three gave silently wrong rows, and none is of a kind that the generator writes.
 
 ## Views and sizes
 

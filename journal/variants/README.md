@@ -24,6 +24,8 @@ Each patch turns Sluice into a design that it was measured against. Check out th
 | [export-write-behind](export-write-behind.patch) | 536090c | [moving-rows](../moving-rows.md) |
 | [one-profile-for-life](one-profile-for-life.patch), [literals-keep-plans](literals-keep-plans.patch), [literals-always-planned](literals-always-planned.patch) | d86e894 | [profiles](../profiles.md) |
 
+[time-input.sql](time-input.sql) is a script and no patch. Its figures are in [conversions](../conversions.md).
+
 ## Method
 
 This is how the patches for da2364b were run, and `no-outcome-rows` in the form that it has in that commit. The others' entries give their own.
