@@ -283,7 +283,6 @@ func (srv *Server) aging(id txid.ID) bool {
 func (srv *Server) followCatalog(ctx context.Context) {
 	for alarm.Sleep(ctx, followEvery) {
 		_, _ = srv.config.Schema.Refresh(ctx) // the next round tries again
-
 	}
 }
 
