@@ -23,6 +23,15 @@ func (q *Query) KeepsKeys() bool {
 	})
 }
 
+// AvoidsDistributed reports whether the statement, with all that it sets off, uses no distributed table and has no DDL.
+func (q *Query) AvoidsDistributed() bool {
+	cat := q.spread.source.catalog
+	return cat != nil && q.Access.Shares && !slices.ContainsFunc(q.Reached, func(oid uint32) bool {
+		r := cat.RelationByOID(oid)
+		return r != nil && r.Kind == catalog.Distributed
+	})
+}
+
 // Sift returns the text of one of q's steps, changed to skip the rows that a split has left on the wrong shard.
 // It reports false if the step could meet such rows in some other way. The shard then has it wait until they are deleted.
 func (q *Query) Sift(sql string) (string, bool) {
