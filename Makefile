@@ -24,7 +24,7 @@ test-packages:
 	scripts/install-packages sysbench python3-django python3-sqlalchemy python3-alembic python3-psycopg2
 	command -v javac >/dev/null || scripts/install-packages default-jdk-headless
 	command -v npm >/dev/null || scripts/install-packages nodejs npm
-	scripts/get-minio >/dev/null
+	scripts/get-minio >/dev/null || { echo "Without MinIO, the tests of an archive in a bucket cannot run." >&2; [ -z "$$CI" ]; }
 	npm ci --silent --prefix test/session/testdata/drivers
 
 # The end-to-end tests build the program themselves, which Go's test cache cannot see.
