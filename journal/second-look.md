@@ -72,7 +72,9 @@ The catalog is now asked only if some field starts as a time would. So `Monday t
 
 What stays open:
 
-- Rows are numbered shard by shard if the role may insert only into other columns, or if the statement fills parts of a column, as in `INSERT INTO t (k, a[3])`. A row that has both a default and a written `nextval` of one sequence may get the two values in the other order.
+- Rows are numbered shard by shard if the role may insert only into other columns, if the default is a domain's, or if the statement fills parts of a column, as in `INSERT INTO t (k, a[3])`. A row that has both a default and a written `nextval` of one sequence may get the two values in the other order.
 - A shard reads `now` from its own clock if the word is broken up by escapes or quotes, as in `n\u006fw` in `json`; if `GET STACKED DIAGNOSTICS` gives it to a time; or if a statement calls an input function such as `timestamptz_in` by name.
 - A guarded `INTO` goes by way of text, so an interval of a day or more fails for a `time`, where PostgreSQL drops the days. A guarded `FOREACH` fails at a NULL row unless its array is a variable.
+- Two refusals that 388c4e5 did not have: a label such as `RETURN QUERY SELECT 'Today', ...`, which needs `::text`; and an `INSERT` of several rows with a time and a `serial` under a `DateStyle` other than ISO, since numbering gathers them.
+- At `READ COMMITTED` a volatile function that only reads keeps its statement's snapshot, where PostgreSQL takes one for each query.
 - An error about bad input shows the text with the time in place of `now`.

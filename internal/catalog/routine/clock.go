@@ -103,6 +103,10 @@ func (r clockReader) note(m proto.Message) {
 		}
 		r.found(t, n.Val)
 		r.found(t, textBranches(n.Val.GetCaseExpr())...)
+	case *pg.SelectStmt:
+		r.noteUnion(n)
+	case *pg.CoalesceExpr:
+		r.found(ClockText{Beside: variableOf(n.Args[0])}, n.Args...)
 	case *pg.CaseExpr:
 		r.found(ClockText{Type: "text"}, textBranches(n)...)
 		for _, when := range n.Args {
@@ -124,7 +128,55 @@ func (r clockReader) noteOperands(e *pg.A_Expr) {
 		r.found(ClockText{Type: "text"}, e.Lexpr, e.Rexpr)
 		return
 	}
-	r.found(ClockText{Beside: variableOf(e.Lexpr)}, append([]*pg.Node{e.Rexpr}, e.Rexpr.GetList().GetItems()...)...)
+	if elements := e.Rexpr.GetAArrayExpr().GetElements(); allConstants(elements) {
+		r.found(ClockText{Type: "text"}, elements...)
+	}
+	r.found(ClockText{Beside: variableOf(typeGiver(e.Lexpr))}, append([]*pg.Node{e.Rexpr}, e.Rexpr.GetList().GetItems()...)...)
+}
+
+// typeGiver looks through lower and upper, which give text for text, and a time for a range of times.
+func typeGiver(n *pg.Node) *pg.Node {
+	if call := n.GetFuncCall(); len(call.GetArgs()) == 1 && slices.Contains([]string{"lower", "upper"}, nameOf(call.Funcname).Name) {
+		return typeGiver(call.Args[0])
+	}
+	return n
+}
+
+// noteUnion finds the columns of a set operation that have only constants, such as a report's labels. Those are text.
+func (r clockReader) noteUnion(s *pg.SelectStmt) {
+	if s.Larg == nil {
+		return
+	}
+	operands := operandsOf(s)
+	for i := range operands[0].TargetList {
+		var column []*pg.Node
+		for _, operand := range operands {
+			if items := operand.TargetList; i < len(items) && !slices.ContainsFunc(items[:i], expands) {
+				column = append(column, items[i].GetResTarget().Val)
+			}
+		}
+		if len(column) == len(operands) && allConstants(column) {
+			r.found(ClockText{Type: "text"}, column...)
+		}
+	}
+}
+
+func operandsOf(s *pg.SelectStmt) []*pg.SelectStmt {
+	if s.Larg == nil {
+		return []*pg.SelectStmt{s}
+	}
+	return append(operandsOf(s.Larg), operandsOf(s.Rarg)...)
+}
+
+// expands reports whether an item of a select list may stand for several columns.
+func expands(item *pg.Node) bool {
+	value := item.GetResTarget().Val
+	parts := slices.Concat(value.GetColumnRef().GetFields(), value.GetAIndirection().GetIndirection())
+	return slices.ContainsFunc(parts, func(n *pg.Node) bool { return n.GetAStar() != nil })
+}
+
+func allConstants(nodes []*pg.Node) bool {
+	return !slices.ContainsFunc(nodes, func(n *pg.Node) bool { return n.GetAConst() == nil })
 }
 
 func variableOf(n *pg.Node) Variable {

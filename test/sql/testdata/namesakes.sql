@@ -27,3 +27,15 @@ refused: SELECT r.b FROM t, jsonb_to_record(jsonb_build_object('a', ARRAY['x'], 
 CREATE FUNCTION which() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.note := (TG_RELID = 't'::regclass::oid) AND ('other'::regclass::oid <> TG_RELID); RETURN NEW; END $$
 CREATE TRIGGER which BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION which()
 UPDATE t SET n = 2 RETURNING note
+
+-- A function may have such a word where it is surely text.
+CREATE FUNCTION periods() RETURNS TABLE (label text, days int) LANGUAGE sql AS $$ SELECT 'today', 1 UNION ALL SELECT 'yesterday', 2 UNION ALL SELECT 'week', 7 $$
+CREATE FUNCTION recent(period text) RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN
+ RETURN lower(period) = 'today' OR period = ANY (ARRAY['now', 'yesterday']) OR coalesce(period, 'tomorrow') = 'x'; END $$
+SELECT label, recent(upper(label)) FROM periods()
+CREATE FUNCTION starts(during daterange) RETURNS boolean LANGUAGE sql AS $$ SELECT lower(during) = 'today' $$
+CREATE FUNCTION either(day date) RETURNS date LANGUAGE sql AS $$ SELECT coalesce(day, 'today') $$
+CREATE FUNCTION mixed(day date) RETURNS TABLE (n int, d date) LANGUAGE sql AS $$ SELECT 1, 'today' UNION ALL SELECT 2, day $$
+refused: SELECT starts('[2020-01-01,)')
+refused: SELECT either(NULL)
+refused: SELECT * FROM mixed(NULL)
