@@ -75,11 +75,13 @@ func TestClockWordsLeaveCopiesEqual(t *testing.T) {
 		check(value, p.run(p.sluice, statement{sql: "UPDATE r SET " + column + " = $1", extended: true, params: [][]byte{[]byte(value)}}), true)
 		check(value, p.copyIn(p.sluice, "COPY r (id, "+column+") FROM STDIN", []byte("2\t"+strings.ReplaceAll(value, `\`, `\\`)+"\n"), 5), true)
 	}
-	for _, expr := range []string{
-		"v::timestamptz", "timestamptz(v)", "parse(v)", "('n' || 'ow')::timestamptz", "(ROW(v, v)::note).at",
-		"(jsonb_populate_record(NULL::note, jsonb_build_object('at', v))).at",
-	} {
+	for _, expr := range []string{"v::timestamptz", "timestamptz(v)", "parse(v)", "('n' || 'ow')::timestamptz", "(ROW(v, v)::note).at"} {
 		check(expr, p.run(p.sluice, statement{sql: "UPDATE r SET at = " + expr}), false)
+	}
+	// Equal copies are not enough here: a document's "now" would be shard 0's time, not the transaction's.
+	document := p.run(p.sluice, statement{sql: "UPDATE r SET at = (jsonb_populate_record(NULL::note, jsonb_build_object('at', v))).at"})
+	if check("a document", document, true); document.err == nil {
+		t.Error(`a document's "now" was not refused`)
 	}
 	// Words in text, and casts among times, are not held against a write that cannot be evaluated first.
 	for _, set := range []string{"v = 'call now'", "v = concat('see you ', r.id, ' tomorrow!')", "at = (r.at + interval '1 day')::date"} {
