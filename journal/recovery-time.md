@@ -64,6 +64,11 @@ Three shards on machines of one core, saturated for 70 s, moved no primary.
 | What grew | Now |
 | --- | --- |
 | Any change of the topology ended every call to a home or to shard 0. With hundreds of shards changing, a call could be ended for ever. | It ends only with that shard's term. |
-| Every node watches every shard, so a zone's failure costs the meta nodes the square of the cluster in answers. | A watcher pauses 0.4 ms for each shard between answers, which bounds their rate. The records sent still grow with the square: about 70 MB when a third of 280 shards fail over, by reckoning. |
+| Every node watches every shard, so a zone's failure costs the meta nodes the square of the cluster in answers. | A watcher pauses 0.4 ms for each shard between answers, and a standby 10 ms, which bounds their rate. The records sent still grow with the square: about 50 MB when a third of 280 shards fail over, by reckoning. |
 | Shards that had asked each other once stayed linked. | A link that is idle for 30 to 60 s closes. |
 | The planner made a whole plan every 2 s while a machine was down: 0.14 s at 280 shards, on shard 0's one thread. | It first looks for a single gain. |
+
+We started 280 shards of 3 as processes on three machines of 8 cores, far more than they can carry.
+
+- The first try never came up. Two meta nodes, starved beside 280 runs of `initdb`, took their own etcd for deaf and ended themselves. A knock now counts only if a listener made for the purpose answers promptly.
+- The second was whole and even after six minutes. Every shard is founded by its first member, so one machine made all 280, and then 190 moves at once swamped another: 35 of its primaries stepped down. A machine now takes part in 12 at a time, which was not measured again. Founding by turns was not built.

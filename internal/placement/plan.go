@@ -70,6 +70,23 @@ func Settles(shards []Shard, moves []Move) bool {
 	return Even(after)
 }
 
+// maxAtOnce is how many moves a machine takes part in at a time. A hundred starved it, and its primaries stepped down.
+const maxAtOnce = 12
+
+// FirstRound returns those of the moves that may be made together. A later plan has the rest.
+func FirstRound(shards []Shard, moves []Move) (round []Move) {
+	busy := map[Site]int{}
+	for _, move := range moves {
+		s := shards[move.Shard]
+		if from, to := s.Members[s.Primary], s.Members[move.To]; busy[from] < maxAtOnce && busy[to] < maxAtOnce {
+			busy[from]++
+			busy[to]++
+			round = append(round, move)
+		}
+	}
+	return round
+}
+
 type planner struct {
 	shards    []Shard
 	primaries []int

@@ -33,3 +33,19 @@ func BenchmarkPlan(b *testing.B) {
 		Plan(shards)
 	}
 }
+
+func TestRoundsAreSmallAndEndEven(t *testing.T) {
+	shards := make([]Shard, 280)
+	for i := range shards {
+		shards[i] = Shard{Members: []Site{{Machine: "a"}, {Machine: "b"}, {Machine: "c"}}, Able: []int{0, 1, 2}}
+	}
+	for !Even(shards) {
+		round := FirstRound(shards, Plan(shards))
+		if len(round) == 0 || len(round) > maxAtOnce {
+			t.Fatalf("a round has %d moves from one machine", len(round))
+		}
+		for _, move := range round {
+			shards[move.Shard].Primary = move.To
+		}
+	}
+}

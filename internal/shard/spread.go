@@ -52,7 +52,7 @@ func (n *node) spread(ctx context.Context) {
 		n.askSuccessors(ctx, shards, addrs)
 		// Moves that only make do without some member would be undone when that is back.
 		if moves := placement.Plan(shards); placement.Settles(shards, moves) || alarm.Now() > unevenSince+returnPatience {
-			n.makeMoves(ctx, moves, addrs)
+			n.makeMoves(ctx, placement.FirstRound(shards, moves), addrs)
 		}
 	}
 }
