@@ -39,12 +39,12 @@ func TestFirstRowsThatPolicyLetsLock(t *testing.T) {
 
 func TestVolatileWriteToReferenceTableWaitsForRow(t *testing.T) {
 	a, b := connect(t), connect(t)
-	a.halls("awaited")
-	a.Run("BEGIN; UPDATE awaited SET n = 10 WHERE id = 1")
+	a.halls("drawn")
+	a.Run("BEGIN; UPDATE drawn SET n = 10 WHERE id = 1")
 	b.Run(readCommitted + "; SELECT 1")
-	result := b.start("UPDATE awaited SET n = n + 1 + (0 * random())::int WHERE id = 1 RETURNING n")
+	result := b.start("UPDATE drawn SET n = n + 1 + (0 * random())::int WHERE id = 1 RETURNING n")
 	a.Run("COMMIT")
 	b.await(result, "11")
 	b.Run("COMMIT")
-	a.Want("11", "SELECT DISTINCT n FROM awaited_show JOIN awaited ON id = hall")
+	a.Want("11", "SELECT DISTINCT n FROM drawn_show JOIN drawn ON id = hall")
 }
