@@ -60,6 +60,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [excuses](excuses.md) | How were lost locks and the queries inside functions made right, without slowing keyed statements? |
 | | [simulation](simulation.md) | What does a simulation of the real state machines find? |
 | | [second-look](second-look.md) | What did a fresh check of the SQL layer find? |
+| | [million](million.md) | What did a million statements with rights, triggers and waits find? |
 | | [conversions](conversions.md) | How do `now` and object ids stay right where no statement shows their type? |
 | | [ci](ci.md) | How does CI fit 15 minutes on two cores? |
 

@@ -41,7 +41,7 @@ On 388c4e5 it found 32 differences in 3,140 statements: calls past a `LIMIT`, me
 
 It also caught a fix of ours within 25,000 statements. An unused `WITH` query was gathered, and so needed rights that PostgreSQL does not check. Leaving it in place made the last step look as if it read a distributed table, and all shards answered. It is now emptied instead. The generator also found that a gathered view, beside a collation, needed the right to all its columns. It sets aside a denial for a table that PostgreSQL's plan does not have.
 
-On the new code, before those two fixes, 96,481 statements on 4 shards gave 10 differences, all of those two kinds. About 3% were refused. The machine was overloaded, and a million did not fit the time.
+On the new code, before those two fixes, 96,481 statements on 4 shards gave 10 differences, all of those two kinds. About 3% were refused. The machine was overloaded, and a million did not fit the time; [that came later](million.md).
 
 DDL in one session made another's `READ COMMITTED` statements of several steps fail with 40001, though it concerned other tables. That is still so, and the generator keeps the two apart.
 
