@@ -15,7 +15,8 @@ func (s *Server) exists(name string) bool {
 
 // write replaces a file in one step. If durable, it also survives a loss of power.
 func (s *Server) write(name, text string, durable bool) error {
-	temporary := name + ".tmp"
+	// PostgreSQL's copies skip files with this prefix. They could not read this one until it is given away.
+	temporary := path.Join(path.Dir(name), "pgsql_tmp."+path.Base(name))
 	file, err := s.root.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
