@@ -106,7 +106,11 @@ func (l *line) shed(s *shedding, delay time.Duration, arrived float64) {
 	patience := time.Duration(s.patience()) * delay
 	// A queue that will soon be served is no overload, even if one was left at its bottom.
 	short := int(l.capacity * s.delay / 2)
-	for s.phase == refusing && l.congested > 0 && len(l.queue) > short && l.overdue(patience) {
+	// Each interval refuses its share, early if need be. Otherwise a closed loop's sessions would stay
+	// in the bunches in which they came, and between two bunches even the newest would have waited long.
+	share := len(l.queue) * int(interval) / int(patience)
+	for s.phase == refusing && l.congested > 0 && len(l.queue) > short && (l.overdue(patience) || share > 0 && l.overdue(delay)) {
+		share--
 		s.refuse(&l.queue[0].refusedIn)
 		l.queue[0].answer(ErrCongested)
 	}
