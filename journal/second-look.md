@@ -68,13 +68,17 @@ Someone who had written none of it ran about 2,000 new statements on a cluster o
 | `jsonb_populate_record` | 39 ms | 2,721 ms | 187 ms |
 | `jsonb_to_record` with a time | 31 ms | 545 ms | 723 ms, its path unchanged |
 
-The catalog is now asked only if some field starts as a time would. So `Monday today` in a document passes, as it did in a row.
+The catalog is now asked only if some field starts as a time would. A weekday or a common zone may come first, as in `Monday today`.
+
+**Numbering.** A role that may not name its `serial` column cannot be sent values. Refusing its inserts of several rows was the cheap way, but leaving out `id` is the usual reason for a column grant. So each run of rows on one shard is a statement of its own, and the next waits for it. That is a round trip for nearly every row with random keys, and was not timed. It is refused where something could tell the statements apart, such as an `AFTER` trigger. A lone row is now evaluated in the order of the table's columns, as PostgreSQL does; `INSERT (c, k, b)` had swapped two draws.
+
+**Other DateStyles.** An insert's own times travel in ISO style, in a second program that only such sessions get. A guarded `INTO` passes if its text prints again as itself and no other moment does: Moscow kept `MSK` when its clocks went back in 2014. Under `German, MDY` a date prints day first and is read month first, so that is refused.
 
 What stays open:
 
-- Rows are numbered shard by shard if the role may insert only into other columns, if the default is a domain's, or if the statement fills parts of a column, as in `INSERT INTO t (k, a[3])`. A row that has both a default and a written `nextval` of one sequence may get the two values in the other order.
-- A shard reads `now` from its own clock if the word is broken up by escapes or quotes, as in `n\u006fw` in `json`; if `GET STACKED DIAGNOSTICS` gives it to a time; or if a statement calls an input function such as `timestamptz_in` by name.
-- A guarded `INTO` goes by way of text, so an interval of a day or more fails for a `time`, where PostgreSQL drops the days. A guarded `FOREACH` fails at a NULL row unless its array is a variable.
-- Two refusals that 388c4e5 did not have: a label such as `RETURN QUERY SELECT 'Today', ...`, which needs `::text`; and an `INSERT` of several rows with a time and a `serial` under a `DateStyle` other than ISO, since numbering gathers them.
+- If a role may not name a column, and one row has both its default and a written `nextval`, the default draws last. So it does for any role if the other draw is inside a function.
+- A shard reads `now` from its own clock if XML breaks the word up, as in `&#110;ow`; if it follows a digit with no space; or, in a row or a document for `jsonb_populate_record`, after a zone's abbreviation other than the commonest.
+- A guarded `INTO` goes by way of text, so an interval that is negative or has days is refused for a `time`, and one of 24 to 25 hours is not wrapped round. A guarded `FOREACH` fails at a NULL row unless its array is a variable.
+- Refusals that 388c4e5 did not have: a cursor's time argument from a record's aliased field, which needs a cast; an ordered `INSERT ... SELECT` from a distributed table with a time and a `serial` under a `DateStyle` other than ISO; and those that the changelog lists.
 - At `READ COMMITTED` a volatile function that only reads keeps its statement's snapshot, where PostgreSQL takes one for each query.
 - An error about bad input shows the text with the time in place of `now`.

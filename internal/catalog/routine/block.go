@@ -183,7 +183,7 @@ func (b block) statement(kind string, s node) (read []string) {
 		b.addExecute("SELECT " + query(s["query"]))
 		b.spoil(into...)
 	case "stmt_return_query", "stmt_open":
-		b.add(query(s["query"]))
+		b.addStep(Step{SQL: query(s["query"]), Query: true})
 		if s["dynquery"] != nil {
 			b.addExecute("SELECT " + query(s["dynquery"]))
 		}

@@ -142,6 +142,13 @@ func typeGiver(n *pg.Node) *pg.Node {
 	return n
 }
 
+// noteLabels finds the constants that are whole columns of a query.
+func (r clockReader) noteLabels(s *pg.SelectStmt) {
+	for _, item := range s.GetTargetList() {
+		r.found(ClockText{Type: "text"}, item.GetResTarget().Val)
+	}
+}
+
 // noteUnion finds the columns of a set operation that have only constants, such as a report's labels. Those are text.
 func (r clockReader) noteUnion(s *pg.SelectStmt) {
 	if s.Larg == nil {

@@ -217,7 +217,7 @@ func (r flowReader) typeOf(i, end int) TypeRef {
 	return TypeRef{}
 }
 
-// statement reads RETURN, or one that may have INTO.
+// statement reads RETURN, GET STACKED DIAGNOSTICS, or one that may have INTO.
 func (r flowReader) statement(i, end int) {
 	if r.is(i, "return") {
 		inner := i + 1
@@ -227,6 +227,15 @@ func (r flowReader) statement(i, end int) {
 		if !r.is(i+1, "query") {
 			r.expression(Flow{Kind: Return, Targets: []Target{{}}, keyword: r.text(i, inner)}, i, inner, end)
 		}
+		return
+	}
+	if r.is(i, "get") && r.is(i+1, "stacked") {
+		f := Flow{Kind: Into, start: r.at(i).Start, end: r.at(end - 1).End}
+		for item := i + 3; item < end; item = r.find(item, ",", ";") + 1 {
+			target, _ := r.target(item)
+			f.Targets = append(f.Targets, target)
+		}
+		r.Flows = append(r.Flows, f)
 		return
 	}
 	for into := i + 1; into < end && !r.is(i, "import"); into++ {

@@ -65,7 +65,11 @@ func (g *Guards) insertFirst(at int, text string) {
 	g.edits = slices.Insert(g.edits, 0, edit{at, at, text})
 }
 
-const mayBeClock = "::pg_catalog.text COLLATE pg_catalog.\"C\" ~* 'now|tod|tom|yes'"
+const (
+	mayBeClock = `::pg_catalog.text COLLATE pg_catalog."C" ~* 'now|tod|tom|yes|[a-z][\\"]+[a-z]'`
+	// mayBeInterval is true of the intervals that cannot be read as a time of day.
+	mayBeInterval = ` COLLATE pg_catalog."C" ~ '^(-?\d+ (year|mon|day)|(-\d+|2[5-9]|[3-9]\d|\d{3,}):\d\d:\d\d)'`
+)
 
 // choice gives value to a statement such as "v :=" or "RETURN", through a function if the condition holds.
 func choice(condition, statement, function, value, targetType string) string {
@@ -126,7 +130,7 @@ func (g *Guards) Columns(f Flow, positions []int, row bool) {
 	var declarations, assignments string
 	for _, i := range positions {
 		t, value := f.Targets[i], fmt.Sprintf("sluice_value%d", i+1)
-		declared, function, condition := "pg_catalog.text", "relayed", value+mayBeClock+" OR pg_catalog.current_setting('datestyle') NOT LIKE 'ISO%'"
+		declared, function, condition := "pg_catalog.text", "relayed", value+mayBeClock+" OR "+value+mayBeInterval+" OR pg_catalog.current_setting('datestyle') NOT LIKE 'ISO%'"
 		if row {
 			declared, function, condition = "record", "timely", value+mayBeClock
 		} else if f.sliced {

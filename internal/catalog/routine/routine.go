@@ -84,6 +84,8 @@ type Step struct {
 	Targets []Variable
 	// Returned marks the expression of RETURN.
 	Returned bool
+	// Query marks a statement whose columns get no types from outside, so that a constant among them is text.
+	Query bool
 }
 
 // Variable is a variable, or a field of one.
@@ -180,7 +182,7 @@ func SQL(statements ...string) *Code {
 func (c *Code) readSQL(body string) {
 	statements, err := sqltext.Parse("CREATE FUNCTION f() " + body)
 	if err != nil || statements[0].Stmt.GetCreateFunctionStmt().GetSqlBody() == nil {
-		c.add(body)
+		c.addStep(Step{SQL: body, Query: c.header.Name != ""})
 		return
 	}
 	c.addParsed(statements[0].Stmt.GetCreateFunctionStmt().SqlBody)

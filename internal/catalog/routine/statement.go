@@ -77,6 +77,9 @@ func Condition(definition string) *Code {
 func (c *Code) addTree(root *pg.Node, step Step) {
 	c.scalars = functionSources(root)
 	times := clockReader{Code: c, step: step, seen: map[*pg.A_Const]bool{}}
+	if step.Query {
+		times.noteLabels(root.GetSelectStmt())
+	}
 	earlier, excludes := len(c.Tables), false
 	walk(root.ProtoReflect(), func(m proto.Message) {
 		c.note(m)

@@ -2,9 +2,50 @@
 -- hot to be replaced, so each other way from text to a time gets the transaction's time or is refused: casts and stored
 -- expressions here, bodies in package routine, and constants and parameters in the gateway.
 
+-- Text without the escapes and quotes inside its words, which JSON, arrays, ranges and rows remove before a time is read.
+CREATE FUNCTION sluice.unescaped(input text) RETURNS text LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  code text;
+BEGIN
+  FOR code IN SELECT DISTINCT m[1] FROM regexp_matches(input COLLATE "C", '\\u00(20|[46][1-9a-f]|[57][0-9a])', 'gi') AS m LOOP
+    input := replace(input, '\u00' || code, chr(get_byte(decode(code, 'hex'), 0)));
+  END LOOP;
+  RETURN regexp_replace(input COLLATE "C", '([a-z])[\\"]+(?=[a-z])', '\1', 'gi');
+END $$;
+
+CREATE FUNCTION sluice.has_escapes(text) RETURNS boolean LANGUAGE sql IMMUTABLE PARALLEL SAFE
+  RETURN $1 COLLATE "C" ~* '\\u00(20|[4-7])|[a-z][\\"]+[a-z]';
+
+CREATE FUNCTION sluice.starts_clock(text) RETURNS boolean LANGUAGE sql IMMUTABLE PARALLEL SAFE
+  RETURN $1 COLLATE "C" ~* ('(^|[[({,">])([\s\d:.+-]|\\+[tnr]?|([ap]m|at|on|allballs|utc|gmt|z|zulu|[ecmp][sd]t|[cew]es?t|[a-z]+/[a-z_/]+|'
+    '(sun|mon|tues?|wed(nes|s)?|thu(rs?)?|fri|sat(ur)?)(day)?)(?![a-z]))*(now|today|tomorrow|yesterday)\M');
+
+-- Whether a field or element in some text starts as a time from the clock would.
+CREATE FUNCTION sluice.mentions_clock(text) RETURNS boolean LANGUAGE sql IMMUTABLE PARALLEL SAFE
+  RETURN sluice.starts_clock($1) OR sluice.has_escapes($1) AND sluice.starts_clock(sluice.unescaped($1));
+
+-- No function can catch this.
+CREATE FUNCTION sluice.refuse_own_clock() RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+BEGIN
+  RAISE assert_failure USING SCHEMA = 'sluice', MESSAGE = 'this text has a time that a shard would take from its own clock',
+    HINT = 'Give the time itself, or read the field as text and cast that.';
+END $$;
+
+-- Refuses the text of some times if one of those words is broken up in it.
+CREATE FUNCTION sluice.unbroken(input text) RETURNS text LANGUAGE plpgsql STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  word CONSTANT text := '\m(now|today|tomorrow|yesterday)\M';
+BEGIN
+  IF regexp_count(sluice.unescaped(input), word, 1, 'i') > regexp_count(input, word, 1, 'i') THEN
+    PERFORM sluice.refuse_own_clock();
+  END IF;
+  RETURN input;
+END $$;
+
 -- Spells out those words.
 CREATE FUNCTION sluice.fix_clock(input text, moment timestamptz) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE
-  RETURN CASE WHEN input COLLATE "C" !~* 'now|tod|tom|yes' THEN input ELSE regexp_replace(regexp_replace(regexp_replace(regexp_replace(input,
+  RETURN CASE WHEN input COLLATE "C" !~* 'now|tod|tom|yes|[a-z][\\"]+[a-z]' THEN input ELSE regexp_replace(regexp_replace(regexp_replace(regexp_replace(
+    CASE WHEN sluice.has_escapes(input) THEN sluice.unbroken(input) ELSE input END,
     '\mnow\M', replace(to_json(moment) #>> '{}', 'T', ' '), 'gi'), '\mtoday\M', to_char(moment::date, 'YYYYMMDD'), 'gi'),
     '\mtomorrow\M', to_char(moment::date + 1, 'YYYYMMDD'), 'gi'), '\myesterday\M', to_char(moment::date - 1, 'YYYYMMDD'), 'gi') END;
 
@@ -51,17 +92,6 @@ BEGIN
     WHEN t.typtype = 'c' THEN (SELECT 'rows' FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0 AND sluice.times_in(atttypid) IS NOT NULL LIMIT 1) END;
 END $$;
 
--- Whether a field or element in some text starts as a time from the clock would.
-CREATE FUNCTION sluice.mentions_clock(text) RETURNS boolean LANGUAGE sql IMMUTABLE PARALLEL SAFE
-  RETURN $1 COLLATE "C" ~* '(^|[[({,">])([\s\d:.+-]|\\+[tnr]?)*([ap]m\s*)?(now|today|tomorrow|yesterday)\M';
-
--- No function can catch this.
-CREATE FUNCTION sluice.refuse_own_clock() RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
-BEGIN
-  RAISE assert_failure USING SCHEMA = 'sluice', MESSAGE = 'this text has a time that a shard would take from its own clock',
-    HINT = 'Give the time itself, or read the field as text and cast that.';
-END $$;
-
 CREATE FUNCTION sluice.type_named(schema name, type name) RETURNS regtype LANGUAGE sql STABLE PARALLEL SAFE
   RETURN (SELECT t.oid FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE (nspname, typname) = (schema, type));
 
@@ -69,7 +99,7 @@ CREATE FUNCTION sluice.type_named(schema name, type name) RETURNS regtype LANGUA
 -- A target that is NULL may be any type.
 CREATE FUNCTION sluice.timely(value anyelement, target regtype) RETURNS anyelement LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
-  IF (value::pg_catalog.text COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) '\m(now|today|tomorrow|yesterday)\M') IS NOT TRUE THEN
+  IF (value::pg_catalog.text COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) '\m(now|today|tomorrow|yesterday)\M|[a-z][\\"]+[a-z]') IS NOT TRUE THEN
     RETURN value;
   END IF;
   -- Rows often hold prose, and the catalog is slow to ask.
@@ -102,10 +132,32 @@ BEGIN
   RETURN value;
 END $$;
 
--- timely for a value that has been made into text on its way. Other styles print a zone's abbreviation, which may be read as another's.
+-- Whether some text is what exactly one moment prints as, and is read as that moment. A zone's abbreviation may be read as another's,
+-- and a zone may keep its abbreviation when its clocks go back.
+CREATE FUNCTION sluice.reads_back(value text) RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  moment timestamptz;
+BEGIN
+  IF value !~ '^(\d\d[./]\d\d[./]\d{4} [\d:.]{8,}|\w{3} \w+ \w+ [\d:.]{8,} \d{4}) [A-Z]+$'
+    OR NOT EXISTS (SELECT FROM pg_timezone_abbrevs WHERE abbrev = substring(value FROM '\w+$')) THEN
+    RETURN false;
+  END IF;
+  moment := value;
+  RETURN moment::text = value AND NOT EXISTS (
+    SELECT FROM unnest(ARRAY[moment - interval '24 hours', moment + interval '24 hours']) AS near,
+      LATERAL (SELECT moment + (extract(timezone FROM moment) - extract(timezone FROM near)) * interval '1 second') AS t (twin)
+    WHERE twin <> moment AND twin::text = value);
+END $$;
+
+-- timely for a value that has been made into text on its way. Styles other than ISO need not read back as the same time.
 CREATE FUNCTION sluice.relayed(value text, target regtype) RETURNS text LANGUAGE plpgsql STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  IF current_setting('datestyle') NOT LIKE 'ISO%' AND value ~ '\d [A-Z]{2}' AND sluice.times_in(target) IS NOT NULL THEN
+  IF value ~ '^(-?\d+ (year|mon|day)|(-\d+|2[5-9]|[3-9]\d|\d{3,}):\d\d:\d\d)' AND (sluice.base_type(target, -1)).base = 'time'::regtype THEN
+    RAISE assert_failure USING SCHEMA = 'sluice', MESSAGE = 'a function passes an interval on as text, which cannot be read as a time of day',
+      HINT = 'Cast it to time in the query.';
+  END IF;
+  IF (current_setting('datestyle') NOT LIKE 'ISO%' AND value ~ '\d [A-Z]{2}' AND NOT sluice.reads_back(value)
+    OR current_setting('datestyle') IN ('German, MDY', 'German, YMD') AND value ~ '\d\d\.\d\d\.\d{4}') AND sluice.times_in(target) IS NOT NULL THEN
     RAISE assert_failure USING SCHEMA = 'sluice', MESSAGE = 'a function passes a time on as text, which needs DateStyle ISO', HINT = 'SET DateStyle = ISO';
   END IF;
   RETURN sluice.timely(value, target);
@@ -118,6 +170,11 @@ BEGIN
   IF document::pg_catalog.text COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) '(\m|\\[tnr])(now|today|tomorrow|yesterday)\M'
     AND (fields::pg_catalog.text OPERATOR(pg_catalog.!~) '^\{"?\*"?\}$' OR sluice.mentions_clock(document::pg_catalog.text))
     AND sluice.fills_clock(document::pg_catalog.text, fields::pg_catalog.text[]) AND sluice.refuse_own_clock() THEN
+    RETURN NULL;
+  END IF;
+  -- A line break between two words is too common to be worth the look.
+  IF document::pg_catalog.text COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) '\\u00(20|[4-7])|[a-z]\\[\\"]+[a-z]'
+    AND sluice.fills_clock(sluice.unescaped(document::pg_catalog.text), fields::pg_catalog.text[]) AND sluice.refuse_own_clock() THEN
     RETURN NULL;
   END IF;
   RETURN document;

@@ -14,7 +14,7 @@ func (r *Run) mayNumberAhead(j *job, q *plan.Query) bool {
 	if !q.Access.Draws || r.unsent == 0 || q.Command != "INSERT" || !q.Access.NoCode || q.Spreads || !cat.SharesSequences || cat.Shards == 1 {
 		return false
 	}
-	if q.Whole == nil || len(q.Whole.Route.Keys) != 1 || q.Whole.Route.All || !q.Whole.Blind || q.Unsettled {
+	if q.Whole == nil || len(q.Whole.Route.Keys) != 1 || q.Whole.Route.All || !q.Whole.Blind || q.Unsettled || !writesISO(r.env.Settings) {
 		return false
 	}
 	if rows, tried := r.ahead[j.statement]; tried {

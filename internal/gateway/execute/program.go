@@ -68,6 +68,12 @@ func (e *execution) start() (result, error) {
 			return nil, err
 		}
 	}
+	if step.Deal != nil && step.Deal.InRuns && step.CopyOut == nil && step.Encode == nil && !step.CountOnly && e.prefix == "" {
+		var err error
+		if dealt, err = e.insertRuns(step); err != nil {
+			return nil, err
+		}
+	}
 	if folded := e.fold(step.Fold); folded != nil {
 		e.job.continues = true // the next statement starts a batch of its own
 		return folded, nil
@@ -122,9 +128,7 @@ func (e *execution) visibleColumns(step *plan.Step) int {
 // finish puts together what turns the parts' rows into the client's.
 func (e *execution) finish(step *plan.Step, parts *partSet) (_ *combined, err error) {
 	r, c := e.run, &combined{parts: parts, command: e.query.Command, notices: e.notices}
-	if shape := e.job.shape; shape.embedsOIDs && len(r.params.resultFormats) > 0 {
-		parts.oids = &oidFixer{catalog: r.env.Catalog, columns: shape.Columns, formats: r.params.resultFormats}
-	}
+	e.fixOIDs(parts)
 	switch {
 	case step.CopyOut != nil:
 		c.rows = copyout.NewJoin(parts.any, parts.from, parts.to-parts.from, step.CopyOut)
@@ -146,6 +150,13 @@ func (e *execution) finish(step *plan.Step, parts *partSet) (_ *combined, err er
 		c.rows = copyout.NewEncoder(c.rows.Next, step.Encode)
 	}
 	return c, err
+}
+
+// fixOIDs prepares parts whose rows go to the client.
+func (e *execution) fixOIDs(parts *partSet) {
+	if r, shape := e.run, e.job.shape; shape.embedsOIDs && len(r.params.resultFormats) > 0 {
+		parts.oids = &oidFixer{catalog: r.env.Catalog, columns: shape.Columns, formats: r.params.resultFormats}
+	}
 }
 
 func (e *execution) newParts(owners []int) *partSet {
@@ -196,6 +207,9 @@ func (e *execution) addDealt(step *plan.Step, results pgwire.Formats) (*partSet,
 		return nil, err
 	}
 	owners, targets := deal(hashes, e.run.env.Catalog.Ranges)
+	if step.Deal.Draws && len(targets) > 1 {
+		return nil, errUnnumbered
+	}
 	if step.Deal.AndRoute {
 		targets = e.run.resolve(&step.Route)
 	} else if len(targets) == 0 {

@@ -21,11 +21,12 @@ type grantee struct {
 // It returns nil if that takes round trips, and the statement is not the first of its batch.
 func (r *Run) program(j *job, p *plan.Plan, q *plan.Query, method plan.Method, first bool) (*plan.Program, error) {
 	caller := plan.Caller{ParamTypes: j.shape.ParamTypes, ReadsCommitted: r.env.Txn.ReadsCommitted(), Method: method}
+	caller.SpellsDates = q.Command == "INSERT" && !writesISO(r.env.Settings)
 	known := &j.shape.program
 	if caller.ReadsCommitted {
 		known = &j.shape.committedProgram
 	}
-	if method != plan.Hopeful {
+	if method != plan.Hopeful || caller.SpellsDates {
 		known = new(atomic.Pointer[plan.Program])
 	}
 	if program := known.Load(); program != nil || !first {

@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -45,11 +46,16 @@ func (a *analysis) explicitDefault(r *catalog.Relation, c *catalog.Column) (*pg.
 	return nil, t.refusal
 }
 
+func isDraw(n *pg.Node) bool {
+	_, name := tree.Name(n.GetFuncCall().GetFuncname())
+	return name == "nextval"
+}
+
 // withoutDraws returns a copy of an expression that has no call of nextval.
 func withoutDraws(expr *pg.Node) *pg.Node {
 	expr = tree.Clone(expr)
 	tree.Walk(expr, func(n *pg.Node) bool {
-		if _, name := tree.Name(n.GetFuncCall().GetFuncname()); name == "nextval" {
+		if isDraw(n) {
 			n.Node = tree.Expr("NULL").Node
 		}
 		return true
@@ -69,11 +75,17 @@ func (a *analysis) spellDefault(r *catalog.Relation, c *catalog.Column, keyword 
 	return err
 }
 
-// numbersRows reports whether a column's values should be drawn in one place, in the order of the rows, if those go to several shards.
-// That takes the right to insert into the column.
-func (s source) numbersRows(r *catalog.Relation, c *catalog.Column) bool {
-	return r.DrawsAnywhere(c) && (!r.ColumnGrants || !s.restricted)
+// numbersRows reports whether a column's values must be drawn in the order of the rows, if those go to several shards.
+// A domain's default has no Sequence.
+func numbersRows(r *catalog.Relation, c *catalog.Column) bool {
+	return r.DrawsAnywhere(c) || r.Kind == catalog.Distributed && strings.Contains(c.Default, "nextval(")
 }
+
+// mayFill reports whether the caller is taken to have the right to insert into every column.
+func (s source) mayFill(r *catalog.Relation) bool { return !r.ColumnGrants || !s.restricted }
+
+// shardsNumber reports whether rows that have an order must be left to get their numbers on their shards.
+func (a *analysis) shardsNumber(r *catalog.Relation) bool { return a.leavesNumbers && !a.mayFill(r) }
 
 // hasOrder reports whether the rows of an INSERT come in an order that its author can count on.
 func hasOrder(q *scope.Query) bool {
@@ -118,8 +130,8 @@ func (a *analysis) spellDefaults(r *catalog.Relation, given []*catalog.Column, r
 		if err != nil {
 			return nil, nil, false, err
 		}
-		if expr == nil && ordered && a.numbersRows(r, c) {
-			if a.leavesNumbers = true; a.spreads {
+		if expr == nil && ordered && numbersRows(r, c) {
+			if a.leavesNumbers = true; a.spreads && a.mayFill(r) {
 				expr, a.effect = defaultExpr(c), shardwire.RunsCode
 				a.supply(expr)
 			}
@@ -163,8 +175,9 @@ func (a *analysis) fillDefaults(q *scope.Query, width int) error {
 	if err := checkOverride(r, insert.Override); err != nil || given == nil {
 		return err
 	}
-	ordered := hasOrder(q) || len(rows) == 1 && a.numbersFirst
-	names, values, identity, err := a.spellDefaults(r, given, rows, ordered && !fillsParts(insert))
+	// The draws of a lone row have an order too.
+	ordered := hasOrder(q) || len(rows) == 1 && !fillsParts(insert) && (a.numbersFirst || tree.Any(insert.SelectStmt, isDraw))
+	names, values, identity, err := a.spellDefaults(r, given, rows, ordered)
 	if identity {
 		insert.Override = pg.OverridingKind_OVERRIDING_SYSTEM_VALUE
 	}

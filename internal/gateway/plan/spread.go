@@ -42,7 +42,8 @@ func (q *Query) Spread(ctx context.Context, d Describer, caller Caller) (*Progra
 	}
 	for _, p := range known {
 		if slices.Equal(p.caller.ParamTypes, caller.ParamTypes) && p.caller.ReadsCommitted == caller.ReadsCommitted &&
-			p.caller.Restricted == caller.Restricted && p.caller.Method == caller.Method && p.caller.NumbersFirst == caller.NumbersFirst {
+			p.caller.Restricted == caller.Restricted && p.caller.Method == caller.Method && p.caller.NumbersFirst == caller.NumbersFirst &&
+			p.caller.SpellsDates == caller.SpellsDates {
 			return p.program, nil
 		}
 	}

@@ -72,7 +72,7 @@ func (b *builder) insertInPlace(bound *scope.Statement) (fragment, error) {
 	p, ok := b.choosePartition(bound, slices.DeleteFunc(from.ResultPartitions(), func(p scope.Partition) bool {
 		return key >= len(from.Outputs) || !from.Outputs[key].Holds(func(c *scope.Column) bool { return p.HoldsKey(c) && storesUnchanged(c.Type, q.Target.Key().Type) })
 	}))
-	if !ok {
+	if !ok || b.shardsNumber(q.Target.Relation) {
 		return fragment{}, errUnfit
 	}
 	return b.scatter(place{bound: bound, scattered: true, partition: p}, q.Write)
@@ -124,6 +124,7 @@ func (b *builder) insertGathered(bound *scope.Statement) (fragment, error) {
 	var err error
 	ofValues := valuesOf(insert) != nil
 	if ofValues {
+		columns = inEvaluationOrder(q.Target.Relation, valuesOf(insert), columns)
 		columns, err = b.typeValues(insert, columns)
 	} else {
 		err = b.typeLiterals(q.Operands[0], columns)
@@ -137,16 +138,78 @@ func (b *builder) insertGathered(bound *scope.Statement) (fragment, error) {
 		key := tree.Ref(inputColumn(slices.Index(columns, r.KeyColumn())))
 		rows.TargetList = append(rows.TargetList, storedKey(r, key))
 	}
-	in, err := b.gather(tree.Node(rows))
+	in, err := b.gatherRows(rows)
 	if err != nil {
 		return fragment{}, err
 	}
 	insert.WithClause = nil
-	f, err := b.insertInput(q.Target.Relation, insert, columns, in)
-	if f.step.Deal != nil {
-		f.step.Deal.OfValues = ofValues
+	r := q.Target.Relation
+	f, err := b.insertInput(r, insert, columns, in)
+	if deal := f.step.Deal; deal != nil {
+		deal.OfValues = ofValues
+		if b.shardsNumber(r) {
+			deal.Draws, deal.InRuns, deal.InPieces = true, b.insertsInRuns(r, insert), false
+		}
 	}
 	return f, err
+}
+
+// inEvaluationOrder sorts a lone row's values by the table's columns, as PostgreSQL does. It returns the columns in their new order.
+func inEvaluationOrder(r *catalog.Relation, rows []*pg.List, columns []*catalog.Column) []*catalog.Column {
+	if len(rows) != 1 {
+		return columns
+	}
+	sorted, values := slices.Clone(columns), slices.Clone(rows[0].Items)
+	slices.SortFunc(sorted, func(a, b *catalog.Column) int { return r.ColumnIndex(a.Name) - r.ColumnIndex(b.Name) })
+	for i, c := range sorted {
+		rows[0].Items[i] = values[slices.Index(columns, c)]
+	}
+	return sorted
+}
+
+// gatherRows is gather for the rows of an INSERT, which heeds Caller.SpellsDates.
+func (b *builder) gatherRows(rows *pg.SelectStmt) (input, error) {
+	if !b.caller.SpellsDates {
+		return b.gather(tree.Node(rows))
+	}
+	columns, err := b.describe(tree.Node(rows))
+	if err != nil {
+		return input{}, err
+	}
+	var targets []*pg.Node
+	for i, c := range columns {
+		value := tree.Ref(inputColumn(i))
+		if b.catalog.HoldsDates(c.Type) {
+			value = tree.Expr("sluice.spell($1)", value)
+		}
+		targets = append(targets, tree.Target("", value))
+	}
+	in, err := b.gather(tree.Node(tree.Query(targets, tree.Subquery(rows, "sluice_dates", inputColumns(len(columns))...))))
+	if err != nil {
+		return input{}, err
+	}
+	for i, c := range columns {
+		if targets[i] = tree.Target("", tree.Ref(inputColumn(i))); b.catalog.HoldsDates(c.Type) {
+			if targets[i].GetResTarget().Val, err = b.fromText(tree.Ref(inputColumn(i)), c.Type, nil); err != nil {
+				return input{}, err
+			}
+		}
+	}
+	b.inputs[in.name] = tree.Query(targets, tree.Subquery(b.inputs[in.name], in.name, inputColumns(len(columns))...))
+	in.columns = columns
+	b.received = in
+	return in, nil
+}
+
+// insertsInRuns reports whether nothing in an INSERT waits for its last row, or could tell that its first rows were another statement's.
+func (b *builder) insertsInRuns(r *catalog.Relation, insert *pg.InsertStmt) bool {
+	reads := func(n *pg.Node) bool { return n.GetSubLink() != nil || b.userFunctions(n) != nil }
+	waits := func(table *catalog.Relation) bool {
+		return b.root(table) == b.root(r) && (slices.ContainsFunc(table.Triggers, func(t catalog.Trigger) bool { return !t.Row || !t.Before }) ||
+			slices.ContainsFunc(table.ForeignKeys, func(k catalog.ForeignKey) bool { return k.Parent == table.OID || k.Parent == b.root(r).OID }))
+	}
+	return insert.OnConflictClause.GetAction() != pg.OnConflictAction_ONCONFLICT_UPDATE && !slices.ContainsFunc(b.catalog.Relations(), waits) &&
+		!slices.ContainsFunc(insert.ReturningList, func(item *pg.Node) bool { return tree.Any(item, reads) })
 }
 
 // storedKey is a column with the key as the table will store it, after any rounding.

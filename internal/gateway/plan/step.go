@@ -29,6 +29,8 @@ type Caller struct {
 	Method     Method
 	// NumbersFirst has the first step draw the serial values of a lone row too, as it does those of several.
 	NumbersFirst bool
+	// SpellsDates has an INSERT's dates travel in ISO style, which the session does not print.
+	SpellsDates bool
 }
 
 // Method says what to assume about the numbers of rows, which the planner cannot know. A read
@@ -200,6 +202,9 @@ type Deal struct {
 	Numbered bool
 	// InPieces says that running the step on one share of the rows after another has the same effect.
 	InPieces bool
+	// Draws says that shards number the rows, so that each row must be inserted before the next shard's.
+	// InRuns says that a statement for each run of rows on one shard has the same effect, which allows that.
+	Draws, InRuns bool
 	// OfValues says that the rows are those of VALUES, and so no more than the client sent.
 	OfValues bool
 	// AndRoute says that the step's Route names the shards to run on, which cover those of the rows.

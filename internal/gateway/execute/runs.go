@@ -1,0 +1,45 @@
+package execute
+
+import (
+	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// A role that may not insert into a serial column cannot be sent its values. So the shards draw them, and take turns.
+
+var errUnnumbered = sqlerr.Unsupported("Grant INSERT on the column that has the sequence, or insert the rows of one shard key at a time.",
+	"this role's rows cannot be numbered in their order across shards")
+
+// insertRuns inserts each run of rows that have one shard, but for the last, which it leaves as the step's source.
+// It returns how many rows that took. What they return waits for the client among the notices.
+func (e *execution) insertRuns(step *plan.Step) (inserted int64, err error) {
+	source := e.tables[step.Deal.Step]
+	hashes, err := e.hashColumn(source.column(step.Deal.Column), step.Deal.Type)
+	if err != nil {
+		return 0, err
+	}
+	owners, _ := deal(hashes, e.run.env.Catalog.Ranges)
+	runOf, last := make([]int, len(owners)), 0
+	for i := 1; i < len(owners); i++ {
+		if owners[i] != owners[i-1] {
+			last++
+		}
+		runOf[i] = last
+	}
+	runs := source.divide(runOf, last+1)
+	for i := range last {
+		e.tables[step.Deal.Step], e.job.changed = &runs[i], true
+		parts, err := e.addDealt(step, e.resultFormats(step))
+		if err != nil {
+			return 0, err
+		}
+		e.fixOIDs(parts)
+		if err := e.drain(parts, func(row [][]byte) { e.notices = pgwire.AppendRow(e.notices, row...) }); err != nil {
+			return 0, err
+		}
+		inserted += parts.count
+	}
+	e.tables[step.Deal.Step] = &runs[last]
+	return inserted, nil
+}
