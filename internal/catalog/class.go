@@ -59,6 +59,7 @@ var classes = map[string]class{
 		why: "would tell of one shard's transactions only", hint: "Use sluice.transaction_id() and sluice.transaction_outcome(), or mark rows when they have been read.",
 	},
 	"storage": {alone: true, Effects: changesShardZero, why: "would work on one shard only", hint: "Use VACUUM or ANALYZE."},
+	// Only a call by name is refused. Where PostgreSQL calls these by itself, the text has had its guard.
 	"input":   {reach: Unknown, Effects: Effects{Varies: true}, why: "may read a time from a shard's own clock", hint: "Cast the text instead."},
 	"backend": {reach: Unknown, Effects: anything, why: "acts on a backend, which sessions share", hint: "Do without it."},
 }

@@ -213,7 +213,8 @@ func (t typing) convertsBlindly() string {
 		}
 	}
 	for i, name := range t.code.CursorArguments {
-		if slices.ContainsFunc(t.variable(name, 0), t.ReadsClock) && slices.ContainsFunc(t.code.Steps, func(s routine.Step) bool { return t.opensWithText(s, name) }) {
+		if t.code.OpensBlindly && slices.ContainsFunc(t.variable(name, 0), t.ReadsClock) &&
+			slices.ContainsFunc(t.code.Steps, func(s routine.Step) bool { return t.opensWithText(s, name) }) {
 			return "may give text to argument " + strconv.Itoa(i+1) + " of a cursor, which is a time"
 		}
 	}

@@ -14,7 +14,7 @@ import (
 // FlowKind is the statement of a Flow.
 type FlowKind byte
 
-// The kinds of Flow. A Default is that of a declaration, and a Loop is FOR or FOREACH.
+// The kinds of Flow. A Default is that of a declaration, or a cursor's argument, and a Loop is FOR or FOREACH.
 const (
 	Assignment FlowKind = iota
 	Return
@@ -53,6 +53,8 @@ type TypeRef struct {
 	Array bool
 	// Like, if set, is the column or variable whose type it is.
 	Like []string
+	// arguments are those of a cursor.
+	arguments []Target
 }
 
 func typeRef(t *pg.TypeName) TypeRef {
@@ -180,11 +182,17 @@ func (r flowReader) declaration(i, end int) {
 		return
 	}
 	if cursor := r.find(i+1, "cursor", ";", ":=", "=", "default"); r.is(cursor, "cursor") {
+		var arguments []Target
 		for last := cursor + 1; r.is(last, "(", ","); {
 			first := last + 1
 			last = r.find(first, ",", ")")
-			r.Declared[r.at(first).Text] = append(r.Declared[r.at(first).Text], r.typeOf(first+1, last))
-			r.CursorArguments = append(r.CursorArguments, r.at(first).Text)
+			argument, declared := r.at(first).Text, r.typeOf(first+1, last)
+			r.Declared[argument] = append(r.Declared[argument], declared)
+			r.CursorArguments = append(r.CursorArguments, argument)
+			arguments = append(arguments, Target{Path: []string{argument}, Declaration: &declared})
+		}
+		if arguments != nil {
+			r.blocks[len(r.blocks)-1][name] = &TypeRef{arguments: arguments}
 		}
 		return
 	}
@@ -195,6 +203,33 @@ func (r flowReader) declaration(i, end int) {
 	declared := r.typeOf(first, min(value, r.find(first, "collate", "not")))
 	r.declare(name, declared)
 	r.expression(Flow{Kind: Default, Targets: []Target{{Path: []string{name}, Declaration: &declared}}}, i, value+1, end)
+}
+
+// open reads the arguments of a cursor whose name may be word i. They are converted as the defaults of declarations are.
+func (r flowReader) open(i int) {
+	cursor, last := r.target(i)
+	if !r.is(last, "(") {
+		return
+	}
+	if len(cursor.Path) > 1 || cursor.Declaration == nil || cursor.Declaration.arguments == nil {
+		r.OpensBlindly = r.OpensBlindly || len(cursor.Path) > 1 || cursor.Declaration != nil
+		return
+	}
+	arguments := cursor.Declaration.arguments
+	for n := 0; r.is(last, "(", ","); n++ {
+		first, position := last+1, n
+		last = r.find(first, ",", ")")
+		if r.is(first+1, ":=", "=>") {
+			position = slices.IndexFunc(arguments, func(t Target) bool { return t.Path[0] == r.at(first).Text })
+			first += 2
+		}
+		// A constant has no type for a guard.
+		if constant := soleExpression(Statement("SELECT " + r.text(first, last))).GetAConst(); constant != nil {
+			r.OpensBlindly = r.OpensBlindly || MentionsClock(constant.GetSval().GetSval())
+		} else if position >= 0 && position < len(arguments) {
+			r.expression(Flow{Kind: Default, Targets: arguments[position : position+1]}, first, first, last)
+		}
+	}
 }
 
 func (r flowReader) declare(name string, t TypeRef) {
@@ -217,7 +252,7 @@ func (r flowReader) typeOf(i, end int) TypeRef {
 	return TypeRef{}
 }
 
-// statement reads RETURN, GET STACKED DIAGNOSTICS, or one that may have INTO.
+// statement reads RETURN, OPEN, GET STACKED DIAGNOSTICS, or one that may have INTO.
 func (r flowReader) statement(i, end int) {
 	if r.is(i, "return") {
 		inner := i + 1
@@ -228,6 +263,9 @@ func (r flowReader) statement(i, end int) {
 			r.expression(Flow{Kind: Return, Targets: []Target{{}}, keyword: r.text(i, inner)}, i, inner, end)
 		}
 		return
+	}
+	if r.is(i, "open") {
+		r.open(i + 1)
 	}
 	if r.is(i, "get") && r.is(i+1, "stacked") {
 		f := Flow{Kind: Into, start: r.at(i).Start, end: r.at(end - 1).End}
@@ -261,6 +299,7 @@ func (r flowReader) loop(i int) (opens int) {
 	if opens = r.find(in, "loop"); r.find(in, "..") < opens {
 		return opens
 	}
+	r.open(in + 1)
 	f := Flow{Kind: Loop, Targets: targets, keyword: r.at(i).Text, sliced: r.is(after, "slice"), start: r.at(i).Start, inner: r.at(opens).End}
 	if r.is(i-1, ">>") {
 		f.start = r.at(i - 3).Start

@@ -16,6 +16,8 @@ type Values struct {
 	// Declared has the types of all variables of each name. CursorArguments names those that belong to cursors.
 	Declared        map[string][]TypeRef
 	CursorArguments []string
+	// OpensBlindly says that some cursor may get an argument that is not among the Flows.
+	OpensBlindly bool
 	// Casts include the calls with one argument, which may be casts.
 	Casts []Cast
 	// Comparisons are the operands of each = and <>.

@@ -31,14 +31,15 @@ BEGIN
     HINT = 'Give the time itself, or read the field as text and cast that.';
 END $$;
 
--- Refuses the text of some times if one of those words is broken up in it.
-CREATE FUNCTION sluice.unbroken(input text) RETURNS text LANGUAGE plpgsql STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
+-- Joins those words where an array or range has broken them up. Their quotes move to the end, so that they still pair off.
+CREATE FUNCTION sluice.unbroken(input text) RETURNS text LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  word CONSTANT text := '\m(now|today|tomorrow|yesterday)\M';
+  pattern CONSTANT text := '\m(?:' || regexp_replace('now|today|tomorrow|yesterday', '(?<=\w)(?=\w)', '"*\\\\?', 'g') || ')\M';
+  word text;
 BEGIN
-  IF regexp_count(sluice.unescaped(input), word, 1, 'i') > regexp_count(input, word, 1, 'i') THEN
-    PERFORM sluice.refuse_own_clock();
-  END IF;
+  FOR word IN SELECT DISTINCT m[1] FROM regexp_matches(input COLLATE "C", pattern, 'gi') AS m WHERE input ~ '^\s*[[({]' LOOP
+    input := replace(input, word, translate(word, '\"', '') || regexp_replace(word, '[^"]', '', 'g'));
+  END LOOP;
   RETURN input;
 END $$;
 
@@ -152,7 +153,7 @@ END $$;
 -- timely for a value that has been made into text on its way. Styles other than ISO need not read back as the same time.
 CREATE FUNCTION sluice.relayed(value text, target regtype) RETURNS text LANGUAGE plpgsql STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  IF value ~ '^(-?\d+ (year|mon|day)|(-\d+|2[5-9]|[3-9]\d|\d{3,}):\d\d:\d\d)' AND (sluice.base_type(target, -1)).base = 'time'::regtype THEN
+  IF value ~ '^(-?\d+ (year|mon|day)|(-\d+|24(?!:00:00$)|2[5-9]|[3-9]\d|\d{3,}):\d\d:\d\d)' AND (sluice.base_type(target, -1)).base = 'time'::regtype THEN
     RAISE assert_failure USING SCHEMA = 'sluice', MESSAGE = 'a function passes an interval on as text, which cannot be read as a time of day',
       HINT = 'Cast it to time in the query.';
   END IF;
