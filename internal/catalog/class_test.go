@@ -62,7 +62,7 @@ func TestEveryFunctionHasAClass(t *testing.T) {
 			t.Errorf("%s is listed as %s, and has the volatility %s and the kind %s, and returns a set: %v", name, l.Traits, volatility, kind, returnsSet)
 		case l.Class == "pure" && volatility == "v" && !isTrigger(name):
 			t.Errorf("%s is volatile, and listed as pure", name)
-		case unnamed && l.Class != "pure" && !(l.Class == "input" && strings.HasSuffix(name, "_in")) && !namesObjects(name):
+		case unnamed && l.Class != "pure" && (l.Class != "input" || !strings.HasSuffix(name, "_in")) && !namesObjects(name):
 			t.Errorf("%s is called by an operator, cast, type or aggregate, and is of the class %s", name, l.Class)
 		}
 	}

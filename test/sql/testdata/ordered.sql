@@ -46,3 +46,6 @@ INSERT INTO t (k, v) VALUES (1, 'a'), (1, 'z') ON CONFLICT (k, v) DO UPDATE SET 
 refused: INSERT INTO t (k, v) VALUES (1, 'p'), (2, 'q'), (3, 'r'), (4, 's') ON CONFLICT (k, v) DO UPDATE SET v = 'b'
 error: INSERT INTO t (k, v) VALUES (2, 'lost'), (3, 'lost'), (4, 'lost'), (5, 'lost'), (1, 'd')
 SELECT * FROM t
+RESET ROLE
+-- While these exist, lastval() is refused in other scripts too.
+DROP TABLE d, two, t, days
