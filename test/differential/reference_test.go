@@ -83,6 +83,9 @@ func TestClockWordsLeaveCopiesEqual(t *testing.T) {
 	if check("a document", document, true); document.err == nil {
 		t.Error(`a document's "now" was not refused`)
 	}
+	check("a document's prose", p.run(p.sluice, statement{
+		sql: "UPDATE r SET note = jsonb_populate_record(NULL::note, jsonb_build_object('body', v, 'at', '2020-01-02'))",
+	}), false)
 	// Words in text, and casts among times, are not held against a write that cannot be evaluated first.
 	for _, set := range []string{"v = 'call now'", "v = concat('see you ', r.id, ' tomorrow!')", "at = (r.at + interval '1 day')::date"} {
 		check(set, p.run(p.sluice, statement{sql: "INSERT INTO r VALUES (1) ON CONFLICT (id) DO UPDATE SET " + set, extended: true}), false)
