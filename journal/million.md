@@ -28,7 +28,7 @@ The answer is that of a statement which began just after the commit. Rows that t
 
 ## 40001 where PostgreSQL waits
 
-The two messages differed, and our first guess was that the one-second limit on holds had passed on a starved machine. A loop of 3,000 hand-written meetings on one machine showed nothing. So for this search alone, seven in ten statements were made to wait, the rival committed within 8 ms, and nodes logged why they gave up a gate.
+The two messages differed, and our first guess was that the one-second limit on holds had passed on a starved machine. A loop of 3,000 scripted meetings on one machine showed nothing. So for this search alone, seven in ten statements were made to wait, the rival committed within 8 ms, and nodes logged why they gave up a gate.
 
 The failures whose logs we read had one cause, and took under 200 ms. A gate is given up if its statement is blocked before it has a plan, since the lock's holder may be waiting at the gate. But PostgreSQL's word that a statement waits for a *row* comes on another connection than its BindComplete, and can be read first. Only a wait for a table now counts.
 
