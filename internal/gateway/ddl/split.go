@@ -38,7 +38,9 @@ func (r *Runner) changeLayout(ctx context.Context, now timestamp.Timestamp, shar
 
 	old := catalog.New(0, shards, catalog.Contents{})
 	c := &change{Statement: Statement{Txn: t}, before: old, after: old, locked: true}
-	if err := c.do(first, s); err != nil {
+	queued := s
+	queued.Access.Row = schemaTurn // or a steady run of DDL, which has that turn, would always get the lock first
+	if err := c.do(first, queued); err != nil {
 		return err
 	}
 	if err := c.do(c.others(), s); err != nil {

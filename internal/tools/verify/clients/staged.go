@@ -39,6 +39,9 @@ func (w *worker) stage(ctx context.Context) {
 		}
 		shard := w.rand.IntN(len(w.byShard))
 		near, far := w.byShard[shard], w.byShard[(shard+1)%len(w.byShard)]
+		if len(near) < 4 || len(far) < 2 {
+			continue // a half of a split shard can have fewer in one generation
+		}
 		s := scene{w, near[0], near[1], near[2], near[3], far[0], far[1]}
 		scripts := s.latePipeline()
 		if round%2 == 0 {
