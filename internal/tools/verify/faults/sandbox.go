@@ -48,6 +48,10 @@ func NewSandbox(nodes []local.Node) (*Sandbox, map[string]string, error) {
 	}
 	s := &Sandbox{hosts: map[string]string{}, namespaces: map[string]*os.File{}}
 	err := errors.Join(ip("link set lo up", "address add "+routerHost+" dev lo"), os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0))
+	// A namespace inherits this setting, with which the router would not answer a node that it has not yet called.
+	for _, links := range []string{"all", "default"} {
+		err = errors.Join(err, os.WriteFile("/proc/sys/net/ipv4/conf/"+links+"/arp_ignore", []byte("0"), 0))
+	}
 	for i := 0; i < len(nodes) && err == nil; i++ {
 		err = s.addHost(nodes[i].Name)
 	}
