@@ -101,6 +101,15 @@ The ten-minute run gave 124,000 statements/s with 15% refused, where the first c
 - **Slow machines caused switches.** 11 primaries left machines that had lost up to 3.5 of their 8 cores to other tenants. Under load a clean shutdown rarely fits its 200 ms, so each then needed a rewind.
 - Two faults of the new WAL sender showed only here: see [replication](replication.md#what-showed-only-at-full-size).
 
+## 280 shards on 355 small machines
+
+The figures are in [scale](../docs/scale.md#280-shards). What they leave open:
+
+- **Overload feeds itself.** 70,000/s were meant, but one of 12 client processes missed the start. Gateways' machines had 41.6 cores busy and 18.2 stolen of 70, while members had 165 of 282 busy and the meta nodes 2.1. Clients restarted 1.5 million transactions. With fewer gateways than the rate needs, admission did not keep the rest quick.
+- **Overload moves primaries.** Nine handed over to a standby that looked much quicker, one stepped down, and about seven more leaderships ended. Fifty moves then evened them again. On one core, a busy primary looks slow beside an idle standby; we did not confirm that as the cause. At 22,400/s none moved.
+- **A stall before the kill.** At 22,400/s, 505 transactions were abandoned in seconds 29 to 39. The same rate for each shard at 64 shards abandoned none. Not explained.
+- Busy cores for members, gateways and meta nodes were 85.8, 28.3 and 2.4 at 280 shards, and 17.9, 6.0 and 1.2 at 64.
+
 ## From 8 to 280 shards, on the first core
 
 These have not been measured again.
