@@ -19,10 +19,16 @@ var (
 
 // neighbours returns the cells of one shard, in random order but for one that is being committed, which comes first.
 func (w *worker) neighbours() []int64 {
-	target := w.targets()[0]
-	if target >= firstShared {
-		target = w.cells(1)[0]
+	if target := w.targets()[0]; target < firstShared {
+		if keys := w.around(target); len(keys) > 1 {
+			return keys
+		}
 	}
+	return w.around(w.cells(1)[0])
+}
+
+// around returns target, and the cells of this generation on its shard. After a split there may be none.
+func (w *worker) around(target int64) []int64 {
 	keys := []int64{target}
 	for key := w.current * w.width; key < (w.current+1)*w.width && len(keys) < maxSpan; key++ {
 		if key != target && w.env.Layout.ShardOf(key) == w.env.Layout.ShardOf(target) {

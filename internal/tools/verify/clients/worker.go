@@ -71,7 +71,8 @@ func (w *worker) followGeneration() {
 			shard := w.env.Layout.ShardOf(key)
 			w.byShard[shard] = append(w.byShard[shard], key)
 		}
-		w.byShard = slices.DeleteFunc(w.byShard, func(keys []int64) bool { return len(keys) == 0 })
+		// A half of a split shard can be left without the pair that scripts need.
+		w.byShard = slices.DeleteFunc(w.byShard, func(keys []int64) bool { return len(keys) < 2 })
 		for i, keys := range w.byShard {
 			if generation%hotEvery == hotEvery-1 {
 				w.byShard[i] = keys[:min(len(keys), maxSpan/len(w.byShard)+1)]
