@@ -180,3 +180,7 @@ Faults that take a resource away found four defects in their first minutes, wher
 The last looked at first like an effect of `full-disk`, which had come before it in both runs. A meta node may now exit under `no-files-oracle` without failing the run, as under `full-disk`, since etcd itself ends the process when it cannot list its log.
 
 After those fixes, two runs of 150 faults that damage files or exhaust resources held every promise, through 320,454 transactions on two shards of three.
+
+## Splits that hung on other machines
+
+The first long run with splits among all faults failed on each of 24 machines: 22 splits never ended, and twice the checker's clients crashed. The same seeds passed on ours. I guessed that a steady run of DDL kept the schema's lock from the split, and gave the split its place in that queue. That is right in itself, but it was not the cause. Those machines set `arp_ignore`, which the checker's namespaces inherit, so its router never answered a node that it had not yet called. The crashes came from scripts that assumed several cells on every shard, which half a shard may lack. The next run met one more of those.

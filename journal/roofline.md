@@ -1,5 +1,7 @@
 # How far is the main job from its floor?
 
+The dispatcher and the tail, which end this entry as open questions, are followed up in [tail](tail.md).
+
 ## The floor
 
 Two throw-away prototypes priced it before the core was rebuilt. One was a skeleton of gateway, node and oracle that kept two-phase commit, outcome rows, fsync and a standby, and left out planning, roles, failover and every bound. The other patched replication in the product. On 8 shards of 3 and ten cores the skeleton ran the closed loop at 2.4× the first core, and about 4× at a p99 of 50 ms. A statement's warm executor work is only 23 µs. The rest is wake-ups: a trivial statement costs a backend 3.6 µs in a batch, 15 alone, and about 100 after a pause of 1 ms.

@@ -76,3 +76,7 @@ Only the changes in CPU time stand out from the error by themselves. The first t
 ## What is left
 
 Page faults take about 7% of the backends' time, since each process maps the shared buffers by itself, 64 KiB at a time. Huge pages would end that, but only the machine's owner can reserve them, and PostgreSQL's mapping is not aligned for transparent ones.
+
+The ten-minute run is the real gap. 14,500 statements/s holds for ten seconds at a small scale, but over ten minutes at scale 0.125 the multi-shard p99 was 135 ms, with a quarter of the cores idle. That run has checkpoints, ten audits, 24 exports and a hot set that moves, and was not traced. Trace it first.
+
+At that scale the closed loop is 1.4× 388c4e5's, which is no better than the 1.6× measured at smaller scales before these changes. They removed collapses, and did not raise the ceiling. Opening the gate wider does not either: with windows of at least 200 the rate fell by 3%, and by 9% with 1,200 sessions.
