@@ -31,8 +31,6 @@ type Access struct {
 	Draws, Recalls bool
 	// Folds says that a plan may hold a result that can change, so that none may be used again.
 	Folds bool
-	// Repeatable says that it is a plain read whose rows depend only on its parameters, the role, the settings, the schema and the rows in Reads.
-	Repeatable bool
 
 	// Sifted says that it keeps away from the rows of other shards' keys, which a split leaves for a while.
 	Sifted bool

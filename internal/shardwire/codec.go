@@ -78,9 +78,9 @@ func (r *Request) Decode(payload []byte, texts link.Heard) error {
 	return d.finish()
 }
 
-func (a *Access) bits() [16]*bool {
+func (a *Access) bits() [15]*bool {
 	return [...]*bool{
-		&a.Proved, &a.Traceless, &a.NoCode, &a.Blind, &a.Pointed, &a.Repeatable, &a.Lockless,
+		&a.Proved, &a.Traceless, &a.NoCode, &a.Blind, &a.Pointed, &a.Lockless,
 		&a.Keys.All, &a.Skips, &a.Exclusive, &a.Draws, &a.Recalls, &a.Folds, &a.Keys.Borders, &a.Sifted, &a.Shares,
 	}
 }

@@ -243,12 +243,11 @@ const (
 	struck
 	lostRecords
 	replanned
-	recalled
 	heldInCycle
 	countKinds
 )
 
 var countNames = [countKinds]string{
 	"commits", "errors", "unknown outcomes", "silent retries", "rollbacks to savepoints", "commits settled after a lost answer",
-	"lookups", "snapshots moved by a shard", "faults", "WAL records lost", "batches planned again", "reads from the cache", "long waits while holding commits back",
+	"lookups", "snapshots moved by a shard", "faults", "WAL records lost", "batches planned again", "long waits while holding commits back",
 }

@@ -49,11 +49,6 @@ func (b *branch) disturbance() *core.Failure {
 
 func (b *branch) runJob(*task) {
 	job, result := &b.Job, &b.Result
-	if b.recall() {
-		b.job = nil
-		b.report(core.Event{Kind: core.Ran})
-		return
-	}
 	b.work()
 	switch job.Begin {
 	case core.BeginOwn:
@@ -108,32 +103,7 @@ func (b *branch) runShared() {
 	b.backend = nil
 	if b.Result.Again {
 		b.rows, b.Result.Outputs, b.Result.Empty = nil, 0, nil
-	} else if r := b.readResults(b.rows)[0]; r.op != nil && r.op.verb == read {
-		b.cache[r.op.row] = cached{r, b.Job.Stamp}
 	}
-}
-
-type cached struct {
-	*result
-	stamp commit.Stamp
-}
-
-// recall answers a shared read with the last one's rows, if the ledger allows it.
-func (b *branch) recall() bool {
-	if b.Job.Begin != core.BeginShared || !b.Job.MayRecall {
-		return false
-	}
-	s := &b.Job.Statements[0]
-	o := b.opOf(s)
-	c := b.cache[o.row]
-	if c.result == nil || o.verb != read || c.planned != b.Request.Schema || !b.core.Ledger.Untouched(&s.Access, c.stamp) {
-		return false
-	}
-	r := &result{op: o, by: b.tries[b.Request.Attempt], saw: c.saw, planned: c.planned, altered: b.db.schema(o.row.table)}
-	b.noteRan(r)
-	b.rows, b.Result.Outputs = appendResult(nil, b.register(r), false), 1
-	b.counts[recalled]++
-	return true
 }
 
 func (b *branch) runPipeline() {

@@ -25,7 +25,6 @@ type node struct {
 	ringsAt  time.Duration
 	conns    []*conn
 	branches []*branch
-	cache    map[rowID]cached
 
 	// replication runs the standby's side. Replicated is how far the standby has the WAL, and durable how far the node knows so.
 	replication         process
@@ -39,7 +38,7 @@ type node struct {
 
 // startTerm gives a shard a new primary, which has this much of the WAL.
 func (w *world) startTerm(shard int, term uint64, log []record, delay time.Duration) *node {
-	n := &node{world: w, shard: shard, term: term, db: recoverFrom(log), cache: map[rowID]cached{}}
+	n := &node{world: w, shard: shard, term: term, db: recoverFrom(log)}
 	n.replicated = n.db.lsn() // a term serves only once its standby has caught up
 	w.after(&n.process, delay, func() { w.askTick(&n.process, n.start) })
 	return n

@@ -83,8 +83,6 @@ var plantedBugs = []struct {
 		edit{ledgerDir + "see.go", "|| s.refersTo(e) ||", "||"}},
 	{"a foreign key misses a parent that an import lacks", realTime,
 		edit{coreDir + "branch.go", "f.Err.Code == foreignKeyViolation &&", "false &&"}},
-	{"the cache ignores commits", realTime,
-		edit{ledgerDir + "stamps.go", "t.Reads) <= since", "t.Reads) <= since+1"}},
 	{"a change of the schema that a statement has waited for goes unnoticed", schemas,
 		edit{coreDir + "results.go", "if b.checked < result.Outputs &&", "if false &&"}},
 	{"a statement of several parts passes over any change of the schema", schemas,

@@ -37,7 +37,6 @@ func (r *Run) addQuery(j *job, p *plan.Plan, q *plan.Query, first bool) (added b
 			SQL: q.Whole.SQL, ParamTypes: typesOn(r.env.Catalog, t.shard, s.ParamTypes), Bind: s.Bind,
 			Effect: q.Whole.Effect, Access: t.accessFor(r.access(q, q.Whole)),
 		}})
-		r.parts[len(r.parts)-1].Access.Repeatable = q.Repeatable
 		j.rewritten = r.sift(q, &r.parts[len(r.parts)-1], t) || j.rewritten
 		if r.params.searchesMany(q) {
 			r.parts[len(r.parts)-1].Options |= shardwire.Once

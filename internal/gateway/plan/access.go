@@ -195,25 +195,6 @@ func (a *analysis) access() (shardwire.Access, *Turn) {
 	return access, row
 }
 
-// repeatable proves Query.Repeatable.
-func (a *analysis) repeatable() bool {
-	t := a.traits(a.node)
-	if a.effect != shardwire.Reads || a.reach.Effects != (catalog.Effects{}) || a.extra != nil || a.clockTexts != nil || a.bound.Doubts != nil || !t.movable() || t.oids {
-		return false
-	}
-	for _, table := range a.bound.Tables {
-		r := table.Relation
-		if r == nil || r == catalog.Sizes || r.Kind == catalog.Sequence || r.RowSecurity || table.System != nil || table.Node.GetRangeTableSample() != nil {
-			return false
-		}
-	}
-	// Text in a row may read the clock, and some settings tell of the backend or the transaction.
-	return !tree.Any(a.node, func(n *pg.Node) bool {
-		operand := a.convertedToTime(n)
-		return operand != nil && operand.GetParamRef() == nil || a.convertsUnseen(n) || tree.Builtin(n) == "current_setting"
-	})
-}
-
 // advisoryKey names the lock of a statement that does nothing but wait for an exclusive advisory lock, so that it can queue as for a row.
 func (a *analysis) advisoryKey() *Turn {
 	targets := a.node.GetSelectStmt().GetTargetList()

@@ -112,19 +112,3 @@ func TestAccess(t *testing.T) {
 		}
 	}
 }
-
-func TestRepeatable(t *testing.T) {
-	c := codeCatalog()
-	for sql, want := range map[string]bool{
-		"SELECT v + 1, lower(v::text), $2::date FROM trail WHERE k = $1": true, "SELECT count(*) FROM trail JOIN notes USING (k)": true,
-		"SELECT random() FROM trail": false, "SELECT now() FROM trail": false, "SELECT age(to_timestamp(v)) FROM trail": false,
-		"SELECT xmin FROM trail": false, "SELECT v::text::date FROM trail": false, "SELECT next_id()": false, "TABLE pg_class": false,
-		"SELECT v FROM trail FOR SHARE": false, "SELECT v FROM trail TABLESAMPLE system (5)": false, "SELECT current_setting('a.b')": false,
-		"SELECT 'trail'::regclass FROM trail": false, "DELETE FROM trail RETURNING v": false, "SELECT to_timestamp(v) < 'today' FROM trail": false,
-	} {
-		p, err := New(c, testPath, sql)
-		if err != nil || p.Statement.(*Query).Repeatable != want {
-			t.Errorf("%s: repeatable is not %v (%v)", sql, want, err)
-		}
-	}
-}

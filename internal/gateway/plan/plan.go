@@ -97,8 +97,6 @@ type Query struct {
 	// Access is what is proved of the whole statement, less the values of its keys. Row, if not nil, names the row of Access.Row.
 	Access shardwire.Access
 	Row    *Turn
-	// Repeatable says that it only reads, and that its rows follow from its parameters, the role, the settings, the schema and the tables in Access.Reads.
-	Repeatable bool
 	// Unsettled says that it has text such as 'now', or a field that may be a call, which only PostgreSQL can tell. Run what Settle returns instead.
 	Unsettled bool
 	// AsksTime says that code or a stored expression may ask a shard for the transaction's time, and AsksSession for the session's values too.

@@ -23,8 +23,6 @@ type log struct {
 	start, forgotten timestamp.Timestamp
 	writes, locks    bounds
 	advisory         timestamp.Timestamp
-	// written covers all commits, for reads that are kept and used again.
-	written stamps
 }
 
 func (g *log) add(e *Entry, clock timestamp.Timestamp) {
@@ -34,9 +32,6 @@ func (g *log) add(e *Entry, clock timestamp.Timestamp) {
 		g.forget(old)
 	}
 	g.ring[g.len%logSize] = e
-	for i := range e.touches {
-		g.written.raise(&e.touches[i], Stamp(g.len))
-	}
 }
 
 func (g *log) forget(e *Entry) {

@@ -179,9 +179,6 @@ type Job struct {
 	View     snapshot.View
 	// OldSchema says that View is older than the schema, so that no plan cached since may be used.
 	OldSchema bool
-	// Stamp is when a shared read was let go. MayRecall says that it would wait for no lock, so that an earlier result may do.
-	Stamp     commit.Stamp
-	MayRecall bool
 	// Savepoint, unless zero, numbers one to set before the Statements, or to go back to.
 	Savepoint  int
 	Statements []shardwire.Statement

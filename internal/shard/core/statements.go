@@ -274,8 +274,7 @@ func (c *Core) chooseBegin(b *Branch, job *Job) *Failure {
 	case r.View.Mode == shardwire.Bare:
 		job.Begin = BeginBare
 	case s.Way == commit.Tentative:
-		job.Begin, job.Stamp = BeginShared, s.Stamp()
-		job.MayRecall = c.excluding == 0 && c.changing == 0
+		job.Begin = BeginShared
 	case r.Flags.Has(shardwire.Postponed):
 		job.Begin, t.postponed = BeginPostponed, true
 	case s.Way == commit.Native:

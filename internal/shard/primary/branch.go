@@ -38,7 +38,6 @@ type branch struct {
 	lane           *lane
 	batch          *batch
 	quickness      *int
-	cacheHash      uint64
 
 	// working says that a worker has the fields below. Otherwise they need t.mu.
 	working bool

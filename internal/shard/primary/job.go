@@ -45,9 +45,6 @@ func (b *branch) start() {
 		b.profile = t.profileOf(b.Request)
 	}
 	switch {
-	case b.Job.Begin == core.BeginShared && t.recall(b):
-		t.following = append(t.following, core.Event{Kind: core.Ran, Branch: &b.Branch})
-		return
 	case b.Job.Begin == core.BeginShared:
 		t.joinLane(b)
 		return

@@ -258,7 +258,6 @@ func (l *lane) answer(w *batch) {
 		if b.Result.Again = i >= len(w.ends); !b.Result.Again {
 			b.rows.bytes, b.Result.Outputs = w.rows[start:w.ends[i]:w.ends[i]], 1
 			start = w.ends[i]
-			t.remember(b, b.rows.bytes)
 		}
 		t.step(&core.Event{Kind: core.Ran, Branch: &b.Branch})
 		b.rows.bytes = bytes.Clone(b.rows.bytes) // nil, unless they wait in the outbox

@@ -84,7 +84,7 @@ func New(config Config) *Service {
 		config.MaxBackends = DefaultMaxBackends
 	}
 	s := &Service{config: config, reading: semaphore.NewWeighted(2)}
-	s.past.Store(countsOf(core.Counts{}, &lanes{}, 0))
+	s.past.Store(countsOf(core.Counts{}, &lanes{}))
 	prometheus.Unregister(s)   // that of a node which has started afresh
 	_ = prometheus.Register(s) // it cannot fail now
 	return s

@@ -3,7 +3,6 @@ package primary
 import (
 	"context"
 	"fmt"
-	"hash/maphash"
 	"net"
 	"time"
 
@@ -54,7 +53,6 @@ func (t *term) start() error {
 	t.byPID, t.profiles = map[int]*branch{}, map[profileKey]*pool.Profile{}
 	t.lanes = lanes{byKey: map[laneKey]*lane{}, quickness: map[string]*int{}}
 	t.inspector.t = t
-	t.cache.seed = maphash.MakeSeed()
 
 	for _, step := range []struct {
 		name string

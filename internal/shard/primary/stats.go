@@ -82,12 +82,12 @@ type counts struct {
 func (t *term) counts() *counts {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return countsOf(t.core.Counts, &t.lanes, t.cache.hits)
+	return countsOf(t.core.Counts, &t.lanes)
 }
 
-func countsOf(c core.Counts, l *lanes, cached uint64) *counts {
+func countsOf(c core.Counts, l *lanes) *counts {
 	return &counts{turnWaited: c.TurnWaited, events: map[string]uint64{
-		"cached_read": cached, "lane_read": l.reads, "lane_batch": l.batches, "rerun": c.Reruns, "snapshot_import": c.Imports,
+		"lane_read": l.reads, "lane_batch": l.batches, "rerun": c.Reruns, "snapshot_import": c.Imports,
 		"wait_for_commit": c.CommitWaits, "wait_for_turn": c.TurnWaits, "probe": c.Probes,
 		"commit": c.Commits, "prepare": c.Prepares, "resolve_sent": c.Questions, "failure": c.Failures, "epoch": c.Epochs,
 	}}

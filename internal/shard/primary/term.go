@@ -70,7 +70,6 @@ type term struct {
 	byPID     map[int]*branch
 	workers   workers
 	lanes     lanes
-	cache     cache
 	inspector inspector
 	profiles  map[profileKey]*pool.Profile
 	heat      heat.Counter
