@@ -1,5 +1,7 @@
 # Epochs, a cache of reads, and what else the new core was made to save
 
+The cache of reads has since been deleted.
+
 All figures are server CPU for each statement of the main job, with three members a shard. Unless a row says otherwise, two clusters of 3 shards ran at the same time on a *busy* 32-core virtual machine, each offered 6,000 statements a second for 8 s, with fsync on. Processes that a change does not touch then differ by 1 to 3%, and a whole run by 20% from the next.
 
 ## Flushes
@@ -34,7 +36,7 @@ Hurrying made 40% more epochs and no gain that stands out from the noise, so it 
 
 ## Reads
 
-**A cache of keyed reads** gains 1 to 1.5%, less than the 4% that we expected. The events that are browsed most are also sold most, so only about a third of browses hit in short runs, and a fifth of all quick reads. It is exact: the planner says that the statement depends on nothing but its rows, the ledger that no commit has touched its keys, and the core that nobody may have locked a table against readers. It stays because it is small, and a workload that reads more than this one gains more.
+**A cache of keyed reads** gains 1 to 1.5%, less than the 4% that we expected. The events that are browsed most are also sold most, so only about a third of browses hit in short runs, and a fifth of all quick reads. It was meant to be exact: the planner said that the statement depends on nothing but its rows, the ledger that no commit had touched its keys, and the core that nobody may have locked a table against readers. It [lost updates](bugs/read-cache-loses-update.md) all the same, and is gone.
 
 **Reads that wait for company** (`reads-ride-together` in [variants](variants/README.md)) were to show what one dispatcher could gain by chaining work on backends that are awake. Waiting 2 ms took backends' context switches from 1.54 to 1.42 a statement, and changed CPU by -0.3%, +1.7% and -3.4%. That is all that chaining could save on reads, so the dispatcher was not built.
 

@@ -11,6 +11,7 @@ Each patch turns Sluice into a design that it was measured against. Check out th
 | [link-writes-each-frame](link-writes-each-frame.patch), [normal-scheduling](normal-scheduling.patch), [standard-sockets](standard-sockets.patch) | da2364b | [wake-ups](../wake-ups.md) |
 | [cheaper-bookkeeping](cheaper-bookkeeping.patch), [backends-by-statement](backends-by-statement.patch), [reads-wait-for-company](reads-wait-for-company.patch) | 949a3d8 | [wake-ups](../wake-ups.md) |
 | [reads-ride-together](reads-ride-together.patch), with `RIDES=3` | d4e8931 | [epochs](../epochs.md) |
+| [read-cache](read-cache.patch), which loses updates | 6af32b8 | [epochs](../epochs.md), [the bug](../bugs/read-cache-loses-update.md) |
 | [old-transactions-hurry](old-transactions-hurry.patch), with `PRESS=15ms` | 18064c6 | [epochs](../epochs.md) |
 | [nests-for-gateways](nests-for-gateways.patch) | 949a3d8 | [cores](../cores.md) |
 | [contention](contention.patch) | bdc032d | [contention](../contention.md) |

@@ -57,3 +57,11 @@ BEGIN
   -- This makes backends read the table's indexes again.
   UPDATE pg_class SET relname = relname WHERE oid = (SELECT indrelid FROM pg_index WHERE indexrelid = to_regclass(name));
 END $$;
+
+-- If this transaction has given a table a new file, as TRUNCATE does, the OIDs of that table and of its ancestors, four bytes each.
+-- A snapshot from before the transaction finds such a table empty. The node asks under the client's role.
+CREATE FUNCTION sluice.emptied(relation oid) RETURNS bytea LANGUAGE sql STABLE STRICT RETURN (
+  WITH RECURSIVE tree (member) AS (
+    SELECT oid FROM pg_class WHERE oid = relation AND relkind = 'r' AND relpersistence = 'p' AND relfilenode <> oid AND age(xmin) <= 0
+    UNION SELECT inhparent FROM pg_inherits JOIN tree ON inhrelid = member
+  ) SELECT string_agg(oidsend(member), '') FROM tree);

@@ -72,6 +72,9 @@ func (g *GID) footprint() Footprint {
 	if !g.ChangesSchema {
 		writes &^= shardwire.Catalogs
 	}
+	if writes&Everything.Writes == Everything.Writes { // as for any code that locks a table
+		f.emptied = writes
+	}
 	f.Add(Touch{filter: &g.Keys, Writes: writes, Locks: g.Tables, Refers: g.Tables, Exclusive: true})
 	return f
 }

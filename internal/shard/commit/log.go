@@ -20,9 +20,11 @@ type log struct {
 	ring [logSize]*Entry
 	len  uint64
 	// start is above all commits of earlier terms, and forgotten above all that have left the ring.
-	start, forgotten timestamp.Timestamp
-	writes, locks    bounds
-	advisory         timestamp.Timestamp
+	start, forgotten     timestamp.Timestamp
+	writes, locks, moves bounds
+	advisory             timestamp.Timestamp
+	// emptied has the last commit, remembered or not, that may have emptied each table for older snapshots.
+	emptied [64]timestamp.Timestamp
 }
 
 func (g *log) add(e *Entry, clock timestamp.Timestamp) {
@@ -32,6 +34,20 @@ func (g *log) add(e *Entry, clock timestamp.Timestamp) {
 		g.forget(old)
 	}
 	g.ring[g.len%logSize] = e
+	for rest := uint64(e.emptied); rest != 0; rest &= rest - 1 {
+		table := bits.TrailingZeros64(rest)
+		g.emptied[table] = timestamp.Max(g.emptied[table], e.At)
+	}
+}
+
+// emptiedAfter reports whether the snapshot at s may find one of the tables empty, for a commit that it does not show.
+func (g *log) emptiedAfter(tables shardwire.Tables, s timestamp.Timestamp) bool {
+	for rest := uint64(tables); rest != 0; rest &= rest - 1 {
+		if s.Less(g.emptied[bits.TrailingZeros64(rest)]) {
+			return true
+		}
+	}
+	return false
 }
 
 func (g *log) forget(e *Entry) {
@@ -40,6 +56,9 @@ func (g *log) forget(e *Entry) {
 		t := &e.touches[i]
 		g.writes.raise(t, t.Writes, e.At)
 		g.locks.raise(t, t.Locks|t.Refers, e.At)
+		if t.Moves {
+			g.moves.raise(t, t.Writes, e.At)
+		}
 	}
 	if len(e.advisory) > 0 || e.anyAdvisory {
 		g.advisory = timestamp.Max(g.advisory, e.At)

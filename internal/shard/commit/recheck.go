@@ -16,6 +16,8 @@ type Findings struct {
 	Locks *Locks
 	// Raised says that one has failed with an error that may tell of what it read. Its locks went with it.
 	Raised bool
+	// Settled is how many had all their tables' locks at an earlier Recheck, so that no later TRUNCATE can be of those tables.
+	Settled int
 }
 
 // Recheck follows the statements, and says whether their results so far are right. It raises Floor by the locks that they took.
@@ -32,6 +34,13 @@ func (l *Ledger) Recheck(s *Sight, f Findings) Verdict {
 	if (s.Way == Tentative || lapsed) && !l.sawOneState(s) {
 		s.Reason = "the statement could not take its snapshot in time"
 		return Again
+	}
+	if l.foundEmptied(s, f) {
+		s.Reason = "a table was truncated since the transaction's snapshot"
+		if s.floats() {
+			return Again
+		}
+		return Conflict
 	}
 	for i := range s.parts {
 		p, missed := &s.parts[i], slices.Contains(f.Empty, i)
@@ -50,6 +59,18 @@ func (l *Ledger) Recheck(s *Sight, f Findings) Verdict {
 		return l.applyLockRule(s, f)
 	}
 	return Go
+}
+
+// foundEmptied reports whether the statements may have met a table that code truncated after their snapshot, which then shows
+// neither its old rows nor its new ones. PostgreSQL's own snapshot follows a statement's locks, except for those that its code takes.
+func (l *Ledger) foundEmptied(s *Sight, f Findings) bool {
+	since := s.At
+	if s.Base != nil {
+		since = s.Base.At
+	}
+	return slices.ContainsFunc(s.parts[min(f.Settled, len(s.parts)):], func(p part) bool {
+		return (s.Base != nil || s.Way == Tentative && p.rereads) && l.log.emptiedAfter(p.Reads|p.Refers, since)
+	})
 }
 
 // SawRecent reports whether statements under Late, which have run, may have seen a commit later than Sure.
@@ -100,7 +121,7 @@ func (l *Ledger) recheckNative(s *Sight, p *part, missed bool, position int) Ver
 		late := func(e *Entry) bool {
 			return e.Participant && e.Serial > s.arrival.serial && e.Changes(&p.Touch, p.Reads)
 		}
-		if slices.ContainsFunc(l.pending, late) || l.releasedSince(s, late) {
+		if slices.ContainsFunc(l.pending, late) || l.releasedSince(s, late) || s.At.Less(l.log.writes.of(&p.Touch, p.Reads)) {
 			s.Reason = "a row was being committed while the statement looked for it"
 			return Again
 		}
@@ -111,10 +132,12 @@ func (l *Ledger) recheckNative(s *Sight, p *part, missed bool, position int) Ver
 // overtaken reports whether a commit may have moved a row from under p. A row leaves a shard by a DELETE,
 // and a statement that meets it afterwards would pass over it, where one server follows it to its new key.
 func (l *Ledger) overtaken(s *Sight, p *part) bool {
-	return p.targets() != 0 && l.releasedSince(s, func(e *Entry) bool { return e.movesFrom(&p.Touch) })
+	return p.targets() != 0 &&
+		(l.releasedSince(s, func(e *Entry) bool { return e.movesFrom(&p.Touch) }) || s.At.Less(l.log.moves.of(&p.Touch, p.targets())))
 }
 
 // releasedSince reports whether an entry that may have become visible while the statements ran passes a test.
+// It knows only the remembered entries, so its caller also asks the bounds of the others.
 func (l *Ledger) releasedSince(s *Sight, test func(*Entry) bool) bool {
 	for e := range l.log.after(s.At) {
 		if e.released > s.released && test(e) {

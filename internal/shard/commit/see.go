@@ -65,7 +65,7 @@ type Sight struct {
 	// goal is where At is going, once chosen. If optional, the statements may do without the move.
 	goal     timestamp.Timestamp
 	optional bool
-	// released is the length of the log when See said Go.
+	// released is the length of the log when the goal was chosen. Later entries may land at any time.
 	released uint64
 	onePart  [1]part
 }
@@ -208,13 +208,12 @@ func (l *Ledger) See(s *Sight, statements []shardwire.Statement) Verdict {
 			return v
 		}
 	}
-	s.released = l.log.len
 	return Go
 }
 
 // aim picks the goal: the lowest timestamp from At on whose state the statements can be made to see.
 func (l *Ledger) aim(s *Sight) Verdict {
-	s.goal = s.At
+	s.goal, s.released = s.At, l.log.len
 	if s.Way == Tentative && !s.floats() && !l.lastRead(s, never).IsZero() {
 		s.Way = Imported
 	}

@@ -93,6 +93,8 @@ type Locks struct {
 	Advisory []uint64
 	// Rows says that it may have locked rows without changing them, and Tables that it has kept writers from a table.
 	Rows, Tables bool
+	// Emptied has the tables that it has truncated.
+	Emptied shardwire.Tables
 }
 
 // Any reports whether anything is held.
@@ -113,6 +115,8 @@ type Footprint struct {
 	advisory      []uint64
 	// anyAdvisory says that its advisory locks are not known.
 	anyAdvisory bool
+	// emptied has the tables that its code may have truncated.
+	emptied shardwire.Tables
 }
 
 // Add widens f by a statement's touch.
@@ -139,6 +143,7 @@ func (f *Footprint) Add(t Touch) {
 func (f *Footprint) AddLocks(l *Locks) {
 	f.Add(l.touch())
 	f.advisory = l.Advisory
+	f.emptied |= l.Emptied
 }
 
 // HoldsLocks reports whether f may have locks that need no xid: on whole tables, or advisory ones.
@@ -153,7 +158,7 @@ func (f *Footprint) LocksTables() bool {
 
 // Altering returns f for a transaction that has changed the schema. If one of its statements was not Proved, that may be any change.
 func (f *Footprint) Altering() Footprint {
-	wide := Footprint{advisory: f.advisory}
+	wide := Footprint{advisory: f.advisory, emptied: f.emptied}
 	if f.writes&Everything.Writes == Everything.Writes {
 		wide.Add(Touch{Keys: allKeys, Writes: shardwire.AllTables, Locks: f.locks, Exclusive: f.HoldsLocks()})
 		return wide
@@ -168,8 +173,13 @@ func (f *Footprint) Altering() Footprint {
 // Concerns reports whether f, which Altering gave, may have changed what a statement's plan rests on.
 func (f *Footprint) Concerns(s shardwire.Statement) bool {
 	a := &s.Access
-	unknown := !a.Proved || !a.NoCode || a.Exclusive || s.Options&shardwire.Describe != 0 || f.writes == shardwire.AllTables
-	return unknown || f.writes&(a.Reads|a.Writes|a.Locks|a.Refers) != 0
+	return !a.NoCode || a.Exclusive || s.Options&shardwire.Describe != 0 || f.Alters(s)
+}
+
+// Alters reports whether f, which Altering gave, may have changed one of the tables that a statement reaches, or any code.
+func (f *Footprint) Alters(s shardwire.Statement) bool {
+	a := &s.Access
+	return !a.Proved || f.writes == shardwire.AllTables || f.writes&(a.Reads|a.Writes|a.Locks|a.Refers) != 0
 }
 
 // WithoutWrites returns f for a transaction that turned out to write nothing.

@@ -2,7 +2,6 @@ package core
 
 import (
 	"cmp"
-	"math/bits"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/shard/commit"
@@ -127,12 +126,11 @@ func (c *Core) awaitOrder(b *Branch, g *commit.Gate) {
 func (c *Core) bound(b *Branch) {
 	b.bound = true
 	s := &b.Job.Statements[b.Job.Watched]
-	writes := commit.TouchOf(s).Writes
-	// It holds its tables' locks, so later DDL cannot affect it. Only code and cascades go on to other tables.
-	if !s.Rereads() && bits.OnesCount64(uint64(writes)) <= 1 && c.plannedFor(b.Request) {
+	// It holds its tables' locks, so later DDL cannot affect it.
+	if !locksLate(s) && c.plannedFor(b.Request) {
 		b.checked = max(b.checked, b.Job.Watched+1)
 	}
-	if !s.Rereads() && writes == 0 {
+	if !s.Rereads() && commit.TouchOf(s).Writes == 0 {
 		c.openSightGate(b)
 	}
 }

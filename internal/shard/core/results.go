@@ -63,6 +63,9 @@ func (c *Core) ran(b *Branch) {
 	t.work.Xid = max(t.work.Xid, result.Xid)
 	t.drew = t.drew || result.Drew
 	if result.Locks != nil {
+		if t.work.ChangesSchema && !slices.ContainsFunc(b.Job.Statements, runsCode) {
+			result.Locks.Emptied = 0 // what DDL rewrites is a change of the schema, and known by table on every shard
+		}
 		t.work.AddLocks(result.Locks)
 	}
 	if b.Job.WantsLocks && result.Failure == nil {
@@ -99,6 +102,8 @@ func (c *Core) ran(b *Branch) {
 		c.readOutcome(b)
 	}
 }
+
+func runsCode(s shardwire.Statement) bool { return s.Effect == shardwire.RunsCode && !s.Blind() }
 
 func (c *Core) ranStatements(b *Branch) {
 	r, result := b.Request, &b.Result
@@ -147,16 +152,18 @@ func (c *Core) ranStatements(b *Branch) {
 
 // judge says whether the output of the Job's statements so far is right. If not, it may do to run them again.
 func (c *Core) judge(b *Branch) (f *Failure, again bool) {
-	r, s, result := b.Request, &b.sight, &b.Result
-	// Once a statement has output it holds its locks, so later changes of the schema cannot affect it.
-	if b.checked < result.Outputs && r.View.Mode != shardwire.Bare && !c.plannedFor(r) {
+	s, result := &b.sight, &b.Result
+	if !c.stillPlanned(b) {
 		return schemaChanged(), false
 	}
-	b.checked = max(b.checked, result.Outputs)
 	if f := result.Failure; f != nil {
 		result.Raised = f.Err.Code != sqlerr.CodeCanceled && f.Err.Code != codeLockNotAvailable
 	}
-	switch c.Ledger.Recheck(s, result.Findings) {
+	verdict := c.Ledger.Recheck(s, result.Findings)
+	if result.Settled = result.Outputs; result.Settled > 0 && locksLate(&b.Job.Statements[result.Settled-1]) {
+		result.Settled--
+	}
+	switch verdict {
 	case commit.Again:
 		return nil, true
 	case commit.Conflict:

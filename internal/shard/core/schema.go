@@ -1,6 +1,7 @@
 package core
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/sluicedb/sluice/internal/shard/commit"
@@ -45,11 +46,36 @@ func (c *Core) plannedFor(r *shardwire.Request) bool {
 	if r.Schema == 0 || r.Schema == c.version() {
 		return true
 	}
-	if !r.Flags.Has(shardwire.Joint) || r.Schema > c.schema || r.Schema < c.remembered {
-		return false
-	}
-	return !slices.ContainsFunc(c.changes, func(change schemaChange) bool {
+	return r.Flags.Has(shardwire.Joint) && !c.missed(r, func(e *commit.Entry) bool { return slices.ContainsFunc(r.Statements, e.Concerns) })
+}
+
+// missed reports whether a change that r was not planned for passes a test, or may have.
+func (c *Core) missed(r *shardwire.Request, test func(*commit.Entry) bool) bool {
+	return r.Schema > c.schema || r.Schema < c.remembered || slices.ContainsFunc(c.changes, func(change schemaChange) bool {
 		missed := change.version == 0 || change.version > r.Schema
-		return missed && slices.ContainsFunc(r.Statements, change.entry.Concerns)
+		return missed && test(change.entry)
 	})
+}
+
+// locksLate reports whether s may come to a table after its first output, as code, cascades and checks of foreign keys do.
+func locksLate(s *shardwire.Statement) bool {
+	t := commit.TouchOf(s)
+	return s.Rereads() || bits.OnesCount64(uint64(t.Writes)) > 1 || t.Refers != 0
+}
+
+// stillPlanned reports whether the output of b's Job so far comes from the schema that it was planned for.
+// A statement is checked in full at its first output. From then on, only a table that it has not locked yet can change under it.
+func (c *Core) stillPlanned(b *Branch) bool {
+	r, outputs := b.Request, b.Result.Outputs
+	checked := b.checked
+	b.checked = max(checked, outputs)
+	switch {
+	case r.View.Mode == shardwire.Bare || r.Schema == 0:
+		return true
+	case checked < outputs:
+		return c.plannedFor(r)
+	case checked == 0 || !locksLate(&b.Job.Statements[checked-1]):
+		return true
+	}
+	return !c.missed(r, func(e *commit.Entry) bool { return e.Alters(b.Job.Statements[checked-1]) })
 }

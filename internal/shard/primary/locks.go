@@ -1,21 +1,31 @@
 package primary
 
 import (
+	"encoding/binary"
 	"hash/fnv"
+	"slices"
 
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shard/core"
+	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
 // selectLocks lists the backend's advisory locks, and those on users' tables that do more than read. Its tag is null for the latter.
-const selectLocks = `SELECT mode, pg_catalog.oidsend(classid) OPERATOR(pg_catalog.||) pg_catalog.oidsend(objid) OPERATOR(pg_catalog.||) pg_catalog.int2send(objsubid)
+const selectLocks = `SELECT mode, pg_catalog.oidsend(classid) OPERATOR(pg_catalog.||) pg_catalog.oidsend(objid) OPERATOR(pg_catalog.||) pg_catalog.int2send(objsubid),
+	sluice.emptied(CASE WHEN mode OPERATOR(pg_catalog.=) 'AccessExclusiveLock' THEN relation END)
 	FROM pg_catalog.pg_lock_status() WHERE pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid()
 	AND (locktype OPERATOR(pg_catalog.=) 'advisory' OR relation OPERATOR(pg_catalog.>=) 16384 AND mode OPERATOR(pg_catalog.<>) 'AccessShareLock')`
 
-// noteLock adds a row of selectLocks to a Result.
-func noteLock(result *core.Result, row pgwire.Message) {
-	mode, tag := twoValues(row)
+// noteLock adds a row of selectLocks on some shard to a Result.
+func noteLock(result *core.Result, row pgwire.Message, shard int) {
+	mode, tag, emptied := threeValues(row)
 	locks := result.Locks
+	for oid := range slices.Chunk(emptied, 4) {
+		locks.Emptied |= shardwire.Table(binary.BigEndian.Uint32(oid))
+	}
+	if emptied != nil && shard != 0 {
+		locks.Emptied = shardwire.AllTables // claims name tables by shard 0's OIDs
+	}
 	if tag != nil {
 		hash := fnv.New64a()
 		_, _ = hash.Write(tag) // it never fails
@@ -27,15 +37,15 @@ func noteLock(result *core.Result, row pgwire.Message) {
 		locks.Rows = true
 	case "RowExclusiveLock": // nextval takes it too
 		result.Drew = true
-	case "ShareUpdateExclusiveLock":
 	default:
 		locks.Tables = true
 	}
 }
 
-// twoValues returns the first two values of a DataRow. One that is null or missing is nil.
-func twoValues(row pgwire.Message) (first, second []byte) {
+// threeValues returns the first three values of a DataRow. One that is null or missing is nil.
+func threeValues(row pgwire.Message) (first, second, third []byte) {
 	first, rest, _ := pgwire.CutValue(row.Body()[2:])
-	second, _, _ = pgwire.CutValue(rest)
-	return first, second
+	second, rest, _ = pgwire.CutValue(rest)
+	third, _, _ = pgwire.CutValue(rest)
+	return first, second, third
 }

@@ -146,13 +146,13 @@ func (x *relay) bound() {
 
 func (x *relay) ownRow(current step, m pgwire.Message) {
 	result := &x.Result
-	first, second := twoValues(m)
+	first, second, _ := threeValues(m)
 	switch {
 	case current == givesLocks:
 		if result.Locks == nil {
 			result.Locks = new(commit.Locks)
 		}
-		noteLock(result, m)
+		noteLock(result, m, x.t.config.Shard)
 	case len(first) != 8:
 	case current == givesXid:
 		result.Xid = binary.BigEndian.Uint64(first)

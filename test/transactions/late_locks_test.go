@@ -1,0 +1,79 @@
+package transactions
+
+import "testing"
+
+// plain makes @t_plain, a table on shard 0 with the rows (1, 0) to (100, 0).
+func (s *session) plain() {
+	s.do("CREATE TABLE @t_plain (id int PRIMARY KEY, n int); INSERT INTO @t_plain SELECT generate_series(1, 100), 0")
+}
+
+// behind sends a batch that has to wait for a change, which then commits.
+func (s *session) behind(change, batch string) (rows, code string) {
+	other := s.another(1)
+	s.do("BEGIN; " + change)
+	wait := start(func() { rows, code = other.send(batch) })
+	s.another(0).Await("t", "SELECT count(*) > 0 FROM sluice.lock_waits")
+	s.do("COMMIT")
+	wait()
+	return rows, code
+}
+
+func TestCodeThatHasSentOutputSeesTheDistributionThatItWaitsFor(t *testing.T) {
+	for name, call := range map[string]string{
+		"block":      "DO $$ BEGIN UPDATE @t_plain SET n = 1; END $$",
+		"notice":     "CALL @t_job()",
+		"in a block": "BEGIN; CALL @t_job(); COMMIT",
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := setUp(t, withTurns)
+			s.plain()
+			s.do("CREATE PROCEDURE @t_job() LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE 'starting'; UPDATE @t_plain SET n = 1; END $$")
+			// Planned again, the code is one that no single shard can run.
+			if _, code := s.behind("SELECT create_distributed_table('@t_plain', 'id')", call); code != "0A000" {
+				t.Errorf("the call ended with %q, and changed %s of 100 rows", code, s.do("SELECT sum(n) FROM @t_plain"))
+			}
+		})
+	}
+}
+
+func TestCodeThatHasSentOutputFindsTheRowsOfARewrittenTable(t *testing.T) {
+	s := setUp(t, withTurns)
+	s.do(`CREATE FUNCTION @t_get(k int) RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE 'get'; RETURN (SELECT n FROM @t WHERE id = k); END $$;
+		CREATE FUNCTION @t_add(k int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE 'add'; UPDATE @t SET n = n + 1 WHERE id = k; END $$`)
+	if rows, code := s.behind("ALTER TABLE @t ALTER n TYPE bigint", "SELECT @t_get(@1)"); rows != "0" || code != "" {
+		t.Errorf("the read gave %q, %q", rows, code)
+	}
+	if _, code := s.behind("ALTER TABLE @t ALTER n TYPE int", "BEGIN; SELECT @t_add(@1); COMMIT"); code != "" {
+		t.Errorf("the write gave %q", code)
+	}
+	s.want(values, "0 1 0", "")
+}
+
+func TestNoReaderFindsATableEmptyThatCodeHasRefilled(t *testing.T) {
+	for name, emptied := range map[string]string{"table": "@t_plain", "partition": "@t_part"} {
+		t.Run(name, func(t *testing.T) {
+			s := setUp(t, withTurns)
+			if name == "table" {
+				s.plain()
+			} else {
+				s.do(`CREATE TABLE @t_plain (id int, n int) PARTITION BY RANGE (id); CREATE TABLE @t_part PARTITION OF @t_plain DEFAULT;
+					INSERT INTO @t_plain SELECT generate_series(1, 100), 0`)
+			}
+			s.do("CREATE PROCEDURE @t_refill() LANGUAGE plpgsql AS $$ BEGIN TRUNCATE " + emptied + "; INSERT INTO @t_plain SELECT generate_series(1, 100), 0; END $$")
+			older, bystander := s.another(1), s.another(1)
+			older.do("BEGIN; " + values)
+			bystander.do("BEGIN; " + values)
+			s.do("CALL @t_refill()")
+			older.want("SELECT count(*) FROM @t_plain", "", "40001")
+			bystander.want(values, "0 0 0", "")
+			older.do("ROLLBACK")
+			bystander.do("COMMIT")
+
+			// The function comes to the table late, so the read cannot be put off until the lock is free.
+			s.do("CREATE FUNCTION @t_count() RETURNS bigint STABLE LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE 'count'; RETURN (SELECT count(*) FROM @t_plain); END $$")
+			if rows, code := s.behind("CALL @t_refill()", "SELECT @t_count()"); rows != "100" || code != "" {
+				t.Errorf("the read that waited gave %q, %q", rows, code)
+			}
+		})
+	}
+}
