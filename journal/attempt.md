@@ -13,7 +13,7 @@ Package `attempt` is one state machine. An operation moves through stages, and e
 | choice | what was taken | why |
 | --- | --- | --- |
 | Effects as a returned list, or an interface | An interface whose methods neither block nor call back | Opening a stream returns its term, which the very next Request needs. A list would have made that a second step. |
-| Who steps it | Whichever goroutine has the event | The session's goroutine used to wake for the tick and for each vote. Now it wakes once for a commit. |
+| Who steps it | Whichever goroutine has the event | The session's goroutine used to wake for the tick and for each vote. Then it woke once for a commit, until [a missed wake-up](bugs/copy-with-reading-trigger-hangs.md) made it wake after every step. |
 | Timers | None. The scan for the oldest snapshot also finds overdue attempts | Every deadline is 100 ms or more away, and almost none is reached. |
 
 That scan first visited each session's `Txn`, and took 2.7% of a gateway's processor time with 500 sessions, nearly all of it cache misses. The two words that it needs now lie side by side.

@@ -28,11 +28,7 @@ func (r *Run) checkDenial(j *job, err error) error {
 	// The transaction has failed, so this is asked outside it.
 	args, _ := frontend.DecodeArguments(j.statement.Bind) // checked when it was bound
 	bind := args.WithResultFormats(nil)
-	_, _, denied := r.x.cluster.ReadWithin(r.env.Context, r.env.Patience, 0, shardwire.Request{
-		Role: r.env.Role, Settings: r.env.Settings, Schema: r.env.Catalog.Version,
-		Statements: []shardwire.Statement{{SQL: probe, ParamTypes: j.statement.ParamTypes, Bind: bind, Options: shardwire.Once}},
-	})
-	if denied != nil {
+	if r.x.askAfterFailure(&r.env, shardwire.Statement{SQL: probe, ParamTypes: j.statement.ParamTypes, Bind: bind, Options: shardwire.Once}) != nil {
 		return err
 	}
 	return sqlerr.Unsupported("Leave out the subquery whose result is not used.", "across shards, this statement needs a right that it would not on one server: %s", e.Message)

@@ -58,15 +58,27 @@ func hasPosition(err error) bool {
 func (x *Executor) relocate(env *Env, p *plan.Plan, err error) error {
 	// The transaction has failed, and only it could see its own DDL.
 	if !env.Catalog.Private {
-		_, _, whole := x.cluster.ReadWithin(env.Context, env.Patience, 0, shardwire.Request{
-			Role: env.Role, Settings: env.Settings, Schema: env.Catalog.Version,
-			Statements: []shardwire.Statement{{SQL: p.SQL, Options: shardwire.Describe}},
-		})
-		if hasPosition(whole) {
+		if whole := x.askAfterFailure(env, shardwire.Statement{SQL: p.SQL, Options: shardwire.Describe}); hasPosition(whole) {
 			return whole
 		}
 	}
 	return withoutPosition(err)
+}
+
+// askAfterFailure returns shard 0's error for a statement outside the transaction. It gives up on a lock, which
+// a savepoint may have kept for the transaction itself, or for which no probe would see the transaction wait.
+func (x *Executor) askAfterFailure(env *Env, statement shardwire.Statement) error {
+	request := env.outside(statement)
+	request.LockTimeout = sharedPatience
+	_, _, err := x.cluster.ReadWithin(env.Context, env.Patience, 0, request)
+	return err
+}
+
+// outside returns the Request that runs a statement for the session, outside its transaction.
+func (e *Env) outside(statement shardwire.Statement) shardwire.Request {
+	return shardwire.Request{
+		Role: e.Role, Settings: e.Settings, LockTimeout: e.LockTimeout, Schema: e.Catalog.Version, Statements: []shardwire.Statement{statement},
+	}
 }
 
 // describedSQL returns the text that shard 0 describes for p.
@@ -116,9 +128,7 @@ func (d *Description) translate(cat *catalog.Catalog, shard int) {
 // have made the tables, or hold locks that another would wait for.
 func (x *Executor) askDescription(env *Env, shard int, statement shardwire.Statement) (rows []byte, err error) {
 	if !env.Txn.Started() {
-		rows, _, err = x.cluster.ReadWithin(env.Context, env.Patience, shard, shardwire.Request{
-			Role: env.Role, Settings: env.Settings, Schema: env.Catalog.Version, Statements: []shardwire.Statement{statement},
-		})
+		rows, _, err = x.cluster.ReadWithin(env.Context, env.Patience, shard, env.outside(statement))
 		return rows, err
 	}
 	return env.Ask(shard, statement)

@@ -57,9 +57,9 @@ type Env struct {
 	Role     string
 	Settings shardwire.Settings
 	Context  context.Context
-	// Patience is how long that may wait for shard 0 to serve.
-	Patience time.Duration
-	Host     Host
+	// Patience is how long that may wait for shard 0 to serve, and LockTimeout, unless zero, for a lock.
+	Patience, LockTimeout time.Duration
+	Host                  Host
 
 	// Last is the shard to which statements were last sent, if that was one.
 	Last int

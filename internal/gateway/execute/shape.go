@@ -84,10 +84,7 @@ func (x *Executor) sharedShape(env *Env, p *plan.Plan, declared []uint32) *shape
 		return nil
 	}
 	cat, declared := env.Catalog, slices.Clone(declared)
-	request := shardwire.Request{
-		Role: env.Role, Settings: env.Settings, Schema: cat.Version,
-		Statements: []shardwire.Statement{{SQL: describedSQL(p), ParamTypes: declared, Options: shardwire.Describe}},
-	}
+	request := env.outside(shardwire.Statement{SQL: describedSQL(p), ParamTypes: declared, Options: shardwire.Describe})
 	asked := x.describing.DoChan(fmt.Sprintf("%p %p %v", p, cat, declared), func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), sharedPatience)
 		defer cancel()

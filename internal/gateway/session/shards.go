@@ -89,7 +89,7 @@ func (s *session) ask(shard int, v *settings.Values, st shardwire.Statement) ([]
 	if st.Access.NoCode {
 		st.Access = st.Access.OnlyCatalogs()
 	}
-	request := shardwire.Request{Role: s.user, Settings: v.Backend, Statements: []shardwire.Statement{st}}
+	request := shardwire.Request{Role: s.user, Settings: v.Backend, LockTimeout: v.LockTimeout, Statements: []shardwire.Statement{st}}
 	messages, _, err := s.server.config.Shards.ReadWithin(s.env.Context, s.env.Patience, shard, request)
 	return messages, why(s.env.Context, err)
 }

@@ -71,6 +71,7 @@ func (a *answer) pump(want int) (rows []byte, progress bool, err error) {
 			rows = b.bytes
 		} else {
 			rows, err = a.split(b.bytes, want)
+			a.run.lost = cmp.Or(a.run.lost, err)
 		}
 		if rows != nil {
 			a.run.results[want].lent = b

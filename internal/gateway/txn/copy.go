@@ -32,7 +32,7 @@ func (r *Run) CopyEnd(i int) error {
 // awaitCopyCredit reports false if the Run has failed, or the shard wants no more input.
 func (r *Run) awaitCopyCredit(i int) bool {
 	t := r.txn
-	r.reach(i+1, forProgress)
+	r.reach(i + 1)
 	for r.err == nil {
 		a := r.results[i].answer
 		t.mu.Lock()

@@ -61,6 +61,8 @@ func (r *Run) stale(step int) error {
 		case err == nil, errors.Is(err, ErrStaleSchema):
 		case copying:
 			return restart
+		case a.over && !IsRestart(err) && r.core.Step(a.failedAt()) > step:
+			return restart // that error must come after this statement's result, and has failed its branch
 		default:
 			return err
 		}

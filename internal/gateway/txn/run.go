@@ -23,6 +23,8 @@ type Run struct {
 	unread   int
 	lastRead int
 	err      error
+	// lost is why rows could not be kept. That may have happened while another Run was read.
+	lost error
 	// moved counts the bytes taken from the shards. While paced, no more are taken before due.
 	moved int64
 	paced bool
@@ -47,8 +49,10 @@ func (r *Run) Next(i int) ([]byte, error) {
 		var progress bool
 		var err error
 		switch {
+		case r.lost != nil:
+			err = r.lost
 		case i >= r.readable:
-			err = r.nextWave(forBytes)
+			err = r.nextWave()
 		case res.ended && res.backlog.Len() == 0:
 			res.read = true
 			return nil, nil
@@ -80,7 +84,7 @@ func (r *Run) Tag(i int) []byte { return r.results[i].tag }
 // Ready waits for one of the statements from..to-1, all parts of one SQL statement, for which
 // Next will not wait. It returns -1 once Next has returned nil for all of them.
 func (r *Run) Ready(from, to int) (int, error) {
-	r.reach(to, forBytes)
+	r.reach(to)
 	for r.err == nil {
 		unread, progress := false, false
 		for n := range to - from {
@@ -114,14 +118,14 @@ func (r *Run) Ready(from, to int) (int, error) {
 }
 
 // reach makes the statements before to readable, unless the Run fails.
-func (r *Run) reach(to int, until waking) {
+func (r *Run) reach(to int) {
 	for r.err == nil && r.readable < to {
-		r.failIf(r.nextWave(until))
+		r.failIf(r.nextWave())
 	}
 }
 
 // nextWave buffers the rest of one wave, and waits until the next may be read.
-func (r *Run) nextWave(until waking) error {
+func (r *Run) nextWave() error {
 	t := r.txn
 	if r.readable > 0 {
 		if err := r.finishWave(); err != nil {
@@ -132,7 +136,7 @@ func (r *Run) nextWave(until waking) error {
 		}
 	}
 	var failure error
-	err := t.await(until, func() bool {
+	err := t.await(func() bool {
 		var released int
 		released, failure = r.core.Released()
 		if released > r.readable {
@@ -177,16 +181,7 @@ func (r *Run) finishWave() error {
 	return r.err
 }
 
-func (r *Run) pumpAll() (progress bool, err error) {
-	for _, a := range r.answers {
-		_, moved, err := a.pump(-1)
-		if err != nil {
-			return false, err
-		}
-		progress = progress || moved
-	}
-	return progress, nil
-}
+func (r *Run) pumpAll() (progress bool, err error) { return pumpEach(r.answers) }
 
 func (r *Run) allRead() bool { return r.unread == 0 && r.readable == len(r.results) }
 
@@ -204,7 +199,7 @@ func (r *Run) deactivate() {
 
 // Buffer fetches all results now, so that they stay readable after Commit (WITH HOLD).
 func (r *Run) Buffer() error {
-	r.reach(len(r.results), forBytes)
+	r.reach(len(r.results))
 	if r.err == nil {
 		r.failIf(r.finishWave())
 	}
@@ -232,7 +227,7 @@ func (r *Run) cutShort() error {
 	r.discardAll()
 	var err error
 	if r.readable == 0 {
-		err = r.nextWave(forProgress)
+		err = r.nextWave()
 	}
 	if err == nil && r.leavesWorkUndone() {
 		err = attempt.ErrFailed

@@ -38,11 +38,11 @@ func (e *env) Oracle() (last uint64, silent bool) {
 	return oracle.Last().Tick, oracle.Silence() >= oracleSilence
 }
 
+// Wake leaves the waking to Txn.unlock.
 func (e *env) Wake(failed bool) {
 	if failed {
 		e.troubled.Store(true)
 	}
-	(*Txn)(e).signal()
 }
 
 func (e *env) Open(s *attempt.Stream, bulk bool) (attempt.Port, uint64, error) {
@@ -118,14 +118,12 @@ func (r *receiver) Receive(kind link.Kind, payload []byte) {
 	case kind == shardwire.KindRows:
 		t.core.Heard(c)
 		deliver(c, rows)
-		t.signal()
 	case kind == shardwire.KindReceipt:
 		c.Port().Send(shardwire.Receipt{})
 	case kind == shardwire.KindCredit && c.Run != nil:
 		var credit shardwire.Credit
 		err = credit.Decode(payload)
 		answerOf(c).copyCredit += int(credit)
-		t.signal()
 	case kind == shardwire.KindDone:
 		err = r.done(c, payload)
 	}

@@ -11,7 +11,7 @@
 //     session's Output agrees to rewind.
 //
 // Whichever goroutine has an event steps the attempt, under Txn.mu. So a commit goes from shard
-// to shard on the links' goroutines, and the session's wakes only for rows or for the end.
+// to shard on the links' goroutines. The session's waits in Txn.wait alone, and wakes after every step.
 package txn
 
 import (
@@ -81,7 +81,6 @@ type Txn struct {
 	core attempt.Attempt
 	// replayable is as of the session's last step, since only its goroutine may ask the Output.
 	replayable bool
-	waking     waking
 	stopWait   context.CancelCauseFunc
 }
 
@@ -207,7 +206,7 @@ func (t *Txn) do(step func() error) error {
 
 // result waits for the end of an operation that has no Run.
 func (t *Txn) result() (result error) {
-	err := t.await(forProgress, func() bool {
+	err := t.await(func() bool {
 		result = t.core.Result()
 		return !t.core.Busy()
 	})

@@ -8,16 +8,6 @@ import (
 // A shard has servingPatience to show that it serves, and is asked again after servingPause.
 const servingPatience, servingPause = 250 * time.Millisecond, 20 * time.Millisecond
 
-// waking says what a wait should be woken for.
-type waking bool
-
-const (
-	// forProgress wakes as soon as the attempt has done what it was asked.
-	forProgress waking = true
-	// forBytes is for a caller that would next wait for an answer anyway.
-	forBytes waking = false
-)
-
 // Interrupt makes the running or next wait fail with cause, unless the commit is past recall.
 // It serves cancel requests and timeouts, from any goroutine.
 func (t *Txn) Interrupt(cause error) {
@@ -62,7 +52,8 @@ func (t *Txn) signal() {
 	}
 }
 
-// unlock follows every step of the attempt. It publishes what the Manager reads without the lock.
+// unlock follows every step of the attempt. It publishes what the Manager reads without the lock, and
+// wakes the session. Any step may be the one that it waits for, or may make the attempt wait for unread rows.
 func (t *Txn) unlock() {
 	if pinned := t.core.Pinned().Tick; pinned != t.pinned.Load() {
 		t.pinned.Store(pinned)
@@ -70,11 +61,8 @@ func (t *Txn) unlock() {
 	if deadline := int64(t.core.Deadline()); deadline != t.deadline.Load() {
 		t.deadline.Store(deadline)
 	}
-	if t.waking == forProgress && !t.core.Busy() {
-		t.waking = forBytes
-		t.signal()
-	}
 	t.mu.Unlock()
+	t.signal()
 }
 
 // start waits until the attempt is free, and has it take a step with the latest options.
@@ -88,7 +76,7 @@ func (t *Txn) start(step func()) error {
 			return nil
 		}
 		t.mu.Unlock()
-		if err := t.await(forProgress, t.isFree); err != nil {
+		if err := t.await(t.isFree); err != nil {
 			return err
 		}
 	}
@@ -96,53 +84,45 @@ func (t *Txn) start(step func()) error {
 
 func (t *Txn) isFree() bool { return !t.core.Busy() }
 
-// await waits until done, which runs under Txn.mu. Meanwhile it buffers the rows of calls that the attempt waits for.
-func (t *Txn) await(until waking, done func() bool) error {
-	for {
-		over, draining := t.poll(until, done)
-		if over {
-			return nil
-		}
-		progress, err := drain(draining)
-		if err == nil && !progress {
-			err = t.wait()
-		}
-		if err != nil {
+// await waits until done, which runs under Txn.mu.
+func (t *Txn) await(done func() bool) error {
+	for !t.holds(done) {
+		if err := t.wait(); err != nil {
 			return err
 		}
 	}
+	return nil
 }
 
 // awaitEnd is await for an attempt that is ending, which no Interrupt can speed up.
 func (t *Txn) awaitEnd() {
-	for {
-		over, draining := t.poll(forProgress, t.isFree)
-		if over {
-			return
-		}
-		if progress, _ := drain(draining); !progress { // their rows are discarded
+	for !t.holds(t.isFree) {
+		if progress, _ := t.drain(); !progress { // their rows are discarded
 			<-t.wake
 		}
 	}
 }
 
-func (t *Txn) poll(until waking, done func() bool) (over bool, draining []*answer) {
+func (t *Txn) holds(condition func() bool) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if done() {
-		t.waking = forBytes
-		return true, nil
-	}
-	t.waking = until && waking(t.core.Busy())
-	for c := range t.core.Awaited() {
-		if a := answerOf(c); a.inbox.first != nil {
-			draining = append(draining, a)
-		}
-	}
-	return false, draining
+	return condition()
 }
 
-func drain(answers []*answer) (progress bool, err error) {
+// drain buffers what has come for the calls that the attempt waits for. Without credit they would never end.
+func (t *Txn) drain() (progress bool, err error) {
+	var unread []*answer
+	t.mu.Lock()
+	for c := range t.core.Awaited() {
+		if a := answerOf(c); a.inbox.first != nil {
+			unread = append(unread, a)
+		}
+	}
+	t.mu.Unlock()
+	return pumpEach(unread)
+}
+
+func pumpEach(answers []*answer) (progress bool, err error) {
 	for _, a := range answers {
 		_, moved, err := a.pump(-1)
 		if err != nil {
@@ -153,10 +133,14 @@ func drain(answers []*answer) (progress bool, err error) {
 	return progress, nil
 }
 
-// wait returns when something may have happened. Rows of a reader that fall due meanwhile are sent.
+// wait is the one way to wait for shards, and returns when something may have happened.
+// Meanwhile it drains, and sends a reader's rows that fall due.
 func (t *Txn) wait() error {
 	if t.interrupt.Load() != nil {
 		return t.heedInterrupt()
+	}
+	if progress, err := t.drain(); progress {
+		return err
 	}
 	var due time.Time
 	if t.out != nil && !t.core.Wrote() {
