@@ -1,7 +1,6 @@
 package socket
 
 import (
-	"crypto/tls"
 	"io"
 	"net"
 )
@@ -22,7 +21,7 @@ var gatherBuffers = func() chan []byte {
 	return c
 }()
 
-// WriteAll writes buffers in few system calls, where TLS by itself makes one for each record of 16 KiB.
+// WriteAll writes buffers in few system calls, where TLS by itself makes one for each record.
 // The handshake must be over, and only one goroutine may write at a time. After an error the connection is of no use.
 func WriteAll(conn io.Writer, buffers ...[]byte) error {
 	size := 0
@@ -32,7 +31,7 @@ func WriteAll(conn io.Writer, buffers ...[]byte) error {
 	if c, ok := conn.(*Conn); ok && len(buffers) > 1 {
 		conn = c.Conn // only the bare socket takes all the buffers in one call
 	}
-	if secured, ok := conn.(*tls.Conn); ok && size > quickBytes {
+	if secured, ok := conn.(interface{ NetConn() net.Conn }); ok && size > quickBytes {
 		if c, ok := secured.NetConn().(*Conn); ok && c.startGathering() {
 			return c.endGathering(writeEach(conn, buffers))
 		}

@@ -1,6 +1,7 @@
 package boundary
 
 import (
+	"crypto/tls"
 	"errors"
 	"net"
 	"time"
@@ -21,6 +22,9 @@ type Client struct {
 func (o *Output) Client() *Client { return &o.socket.Client }
 
 func newClient(conn net.Conn) Client {
+	if secured, ok := conn.(*tls.Conn); ok {
+		conn = sockets.SmallRecords{Conn: secured}
+	}
 	for inner := conn; ; {
 		switch c := inner.(type) {
 		case *sockets.Conn:

@@ -154,7 +154,7 @@ func (q *Queue) sendSome(w io.Writer) error {
 	return err
 }
 
-// spilledPiece is one TLS record, which a socket that has room takes without blocking.
+// spilledPiece is what a socket that has room takes without blocking.
 const spilledPiece = 16 << 10
 
 // startsOnDisk must not be asked of an empty Queue.

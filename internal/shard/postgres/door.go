@@ -7,12 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/xdg-go/scram"
 
 	"github.com/sluicedb/sluice/internal/sasl"
+	"github.com/sluicedb/sluice/internal/socket"
 )
 
 // door logs in the shard's other members: by SCRAM, and off loopback within TLS, to which the login is bound.
@@ -56,7 +56,7 @@ func (d *door) admit(conn net.Conn) (net.Conn, *pgproto3.StartupMessage, error) 
 	const maxLoginMessage = 10000
 	peer := pgproto3.NewBackend(conn, conn)
 	peer.SetMaxBodyLen(maxLoginMessage)
-	_, encrypted := conn.(smallRecords)
+	_, encrypted := conn.(socket.SmallRecords)
 	first, err := peer.ReceiveStartupMessage()
 	if err != nil {
 		return conn, nil, err
@@ -69,7 +69,7 @@ func (d *door) admit(conn net.Conn) (net.Conn, *pgproto3.StartupMessage, error) 
 		if _, err := conn.Write([]byte{'S'}); err != nil {
 			return conn, nil, err
 		}
-		return d.admit(smallRecords{tls.Server(conn, d.tls)})
+		return d.admit(socket.SmallRecords{Conn: tls.Server(conn, d.tls)})
 	case *pgproto3.StartupMessage:
 		if !encrypted && !IsLoopback(conn.RemoteAddr().String()) {
 			return conn, nil, errors.New("connections from other machines need TLS")
@@ -77,22 +77,6 @@ func (d *door) admit(conn net.Conn) (net.Conn, *pgproto3.StartupMessage, error) 
 		return conn, first, d.authenticate(conn, encrypted)
 	}
 	return conn, nil, fmt.Errorf("this port does not take a %T", first)
-}
-
-// maxRecord is the largest TLS record that PostgreSQL sends. libpq may leave the end of a larger one
-// in OpenSSL's buffer and wait for the socket, so a standby or a copy would stall until more came.
-const maxRecord = 8 << 10
-
-type smallRecords struct{ net.Conn }
-
-func (c smallRecords) Write(b []byte) (written int, err error) {
-	for record := range slices.Chunk(b, maxRecord) {
-		n, err := c.Conn.Write(record)
-		if written += n; err != nil {
-			return written, err
-		}
-	}
-	return written, nil
 }
 
 func (d *door) authenticate(conn net.Conn, encrypted bool) error {

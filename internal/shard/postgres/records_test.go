@@ -23,7 +23,7 @@ func TestMembersGetNoLargerTLSRecordsThanPostgreSQLSends(t *testing.T) {
 	for read := 0; read < size; {
 		// A Read returns no more than one record.
 		n := must(conn.Read(buffer))
-		if read += n; n > maxRecord {
+		if read += n; n > 8<<10 {
 			t.Fatalf("a record had %d bytes", n)
 		}
 	}
