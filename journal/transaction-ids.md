@@ -27,3 +27,7 @@ Making the 64-bit session number random leaves 33 secret bits, since 31 are the 
 A session cannot change its series: a driver does not read the announcement while idle, and would look up the old key of a transaction that committed under the new. Carrying fences forward at each renewal would need a write on every shard for every idle session. So a fence is simply kept for a year longer than an outcome, and a session ends after a year. A fence is one short row a shard, and only a lookup that answers `aborted` makes one.
 
 For the same reason a client's spelling may be older than the retention while its commit is new. The lookup now goes by the row's own age.
+
+## Later faults
+
+An id that [a driver's resend](bugs/reprepare-pays-twice.md), [a deadline](bugs/deadline-id-reused.md), [a pooler](bugs/pgbouncer-session-stale-id.md) or [a day's idleness](bugs/idle-connection-id-expired.md) had parted from its request each has its own entry.

@@ -22,11 +22,20 @@ type client struct {
 }
 
 // connect returns a live connection. With several hosts in the DSN, any gateway will do.
-func (c *client) connect(ctx context.Context) (conn *pgx.Conn, err error) {
-	if c.conn == nil || c.conn.IsClosed() {
-		c.conn, err = pgx.Connect(ctx, c.dsn)
+func (c *client) connect(ctx context.Context) (*pgx.Conn, error) {
+	if c.conn != nil && !c.conn.IsClosed() {
+		return c.conn, nil
 	}
-	return c.conn, err
+	conn, err := pgx.Connect(ctx, c.dsn)
+	if err != nil {
+		return nil, err
+	}
+	// A pooler may repeat an old greeting. This uses up an id, so the gateway itself announces the next.
+	if _, err := conn.Exec(ctx, "START TRANSACTION; ROLLBACK"); err != nil {
+		return nil, errors.Join(err, conn.Close(ctx))
+	}
+	c.conn = conn
+	return conn, nil
 }
 
 // errUnknown says that the time ran out with a commit in doubt. Keep the id, and look it up later.
@@ -42,6 +51,9 @@ func (c *client) transact(ctx context.Context, work func(pgx.Tx) error) (id stri
 		// The id is known before anything is sent, so no failure can hide it.
 		id = conn.PgConn().ParameterStatus("sluice.transaction_id")
 		err = pgx.BeginFunc(ctx, conn, work)
+		if err != nil && ctx.Err() != nil {
+			_ = conn.Close(ctx) // the id may be unused, and must not pass to the next request
+		}
 		switch code := sqlState(err); {
 		case err == nil:
 			return id, nil

@@ -3,6 +3,7 @@ import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import org.postgresql.PGConnection;
 
 /**
@@ -27,7 +28,15 @@ public final class Transfer {
     /** Returns a live connection. With several hosts in the URL, any gateway will do. */
     private Connection connect() throws SQLException {
         if (conn == null || conn.isClosed()) {
-            conn = DriverManager.getConnection(url);
+            Connection fresh = DriverManager.getConnection(url);
+            // A pooler may repeat an old greeting. This uses up an id, so the gateway itself announces the next.
+            try (Statement renew = fresh.createStatement()) {
+                renew.execute("START TRANSACTION; ROLLBACK");
+            } catch (SQLException lost) {
+                fresh.close();
+                throw lost;
+            }
+            conn = fresh;
         }
         return conn;
     }
@@ -58,6 +67,11 @@ public final class Transfer {
                 } else if (committed(id)) {
                     return id;
                 }
+            } catch (RuntimeException deadline) {
+                if (id != null) {
+                    conn.close(); // the id may be unused, and must not pass to the next request
+                }
+                throw deadline;
             }
         }
         throw last;

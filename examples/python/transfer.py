@@ -28,7 +28,10 @@ class Client:
     def connect(self) -> Connection:
         """Returns a live connection. With several hosts in the DSN, any gateway will do."""
         if self.conn is None or self.conn.closed:
-            self.conn = psycopg.connect(self.dsn, autocommit=True)
+            conn = psycopg.connect(self.dsn, autocommit=True)
+            # A pooler may repeat an old greeting. This uses up an id, so the gateway itself announces the next.
+            conn.execute("START TRANSACTION; ROLLBACK")
+            self.conn = conn
         return self.conn
 
     def transact(self, work: Callable[[Connection], None]) -> str:
@@ -52,6 +55,9 @@ class Client:
                     raise
                 if self.committed(txid):
                     return txid
+            except BaseException:  # such as a deadline
+                conn.close()  # the id may be unused, and must not pass to the next request
+                raise
         raise RuntimeError(f"gave up after {MAX_TRIES} tries")
 
     def committed(self, txid: str) -> bool:

@@ -79,6 +79,8 @@ const (
 	FoundFence
 	FoundExpired
 	FoundSplit
+	// FoundOldCommit is FoundExpired for an id whose commit has not been purged yet.
+	FoundOldCommit
 )
 
 // Findings answers Lookup, in the order of its ids.

@@ -154,6 +154,8 @@ const (
 	// Joint says that other Requests run beside it, or run other steps of its statement.
 	// It may then name an earlier Schema, if only other tables have changed since.
 	Joint
+	// Resent makes Commit write an outcome row for the id before the attempt's too.
+	Resent
 )
 
 // Has reports whether any of the given flags is set.

@@ -69,6 +69,19 @@ type Attempt struct {
 	N uint32
 }
 
+// Previous returns the id before a's, with a number that none of its attempts has had.
+func (a Attempt) Previous() Attempt {
+	a.Seq, a.N = a.Seq-1, math.MaxInt32
+	return a
+}
+
+// Renewal returns the id under which a session commits the fact that it has renewed id, and only now begins to use it.
+// Those count down from the end of the series. ok is false for an unlisted id, which is never renewed.
+func (id ID) Renewal() (renewal ID, ok bool) {
+	number := id.Seq & numberMask
+	return ID{id.Unlisted(unlisted - 1 - number), id.Issued}, number < unlisted
+}
+
 // Append appends the text form of id to b: when it was issued, its series, and its number.
 func (id ID) Append(b []byte) []byte {
 	b = append(strconv.AppendUint(b, uint64(id.Issued), 16), '-')

@@ -4,8 +4,14 @@ import (
 	"io"
 
 	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
+	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
+
+func isCopyInput(m pgwire.Message) bool {
+	kind := m.Type()
+	return kind == 'd' || kind == 'c' || kind == 'f' || kind == kindRefused && m.Body()[0] == 'd'
+}
 
 // CopyData returns the next piece of a COPY's input, or io.EOF. It is valid until the next call.
 func (h host) CopyData() ([]byte, error) {

@@ -1,6 +1,8 @@
 package session
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -29,6 +31,11 @@ type ids struct {
 	born uint32
 	// skipped is nil unless the batch has failed.
 	skipped *skipped
+	// resent says that the transaction repeats the statement that is in refused.
+	refused *refused
+	resent  bool
+	// renewed says that id has had an earlier spelling, which the client may have noted.
+	renewed bool
 }
 
 // skipped says, of the statements and portals that a failed batch would have had, whether they use up an id.
@@ -141,11 +148,11 @@ func (s *session) leaveTxn() {
 
 // nextID follows a transaction. It moves on to the next id if this one is spent.
 func (s *session) nextID() {
-	if s.spent {
+	s.forgetRefusal()
+	if s.renewID(); s.spent {
 		s.id.Seq++
-		s.spent, s.attempts = false, 0
+		s.spent, s.attempts, s.renewed = false, 0, false
 	}
-	s.renewID()
 }
 
 // renewID keeps the announced id young, so that its outcome is kept for nearly the whole retention.
@@ -158,14 +165,50 @@ func (s *session) renewID() {
 		s.interrupt(errSeriesEnded)
 		return
 	}
-	s.id.Issued = now
+	s.id.Issued, s.renewed = now, true
+}
+
+// markRenewal lets a lookup by an earlier spelling of the id, which may have expired, learn that it was not used before now.
+// If this fails, such a lookup answers expired where it could have said aborted.
+func (s *session) markRenewal() {
+	s.renewed = false
+	renewal, _ := s.id.Renewal()
+	t := s.server.config.Txns.NewTxn(nil, nil)
+	defer t.Close()
+	ctx := s.env.Context
+	defer context.AfterFunc(ctx, func() { t.Interrupt(context.Cause(ctx)) })()
+	t.Begin(txn.Options{ID: renewal, RetryTimeout: time.Second})
+	t.Record()
+	_ = t.Commit()
 }
 
 // noteFailure follows a message whose handling has failed, for its own sake or for that of a queued statement.
-func (s *session) noteFailure(m pgwire.Message) {
-	if !s.spent { // or it may be a COPY, whose input has taken m's place
-		s.noteSkipped(m)
+func (s *session) noteFailure(m pgwire.Message, cause error) {
+	if s.spent { // it may be a COPY, whose input has taken m's place
+		return
 	}
+	// A request that gives up keeps its id to ask later, even if it has got no further than preparing its write.
+	if s.noteSkipped(m); errors.Is(cause, errCanceled) {
+		s.spent = s.spent || s.preparesWrite(m)
+	}
+}
+
+// preparesWrite reports whether m is a Parse, Bind or Describe of a statement that uses up an id.
+func (s *session) preparesWrite(m pgwire.Message) bool {
+	var name []byte
+	switch body := m.Body(); m.Type() {
+	case 'P':
+		parse, err := frontend.DecodeParse(body)
+		return err == nil && s.textUsesID(string(parse.SQL))
+	case 'B':
+		_, name, _, _ = frontend.DecodeBind(body)
+	case 'D':
+		_, name, _ = frontend.DecodeTarget(body)
+	default:
+		return false
+	}
+	st := s.statements.get(string(name))
+	return st != nil && s.usesID(st)
 }
 
 // noteSkipped follows a message that is dropped.

@@ -118,6 +118,7 @@ func (s *session) attend() error {
 		if err := s.out.Reply(s.appendIDStatus(nil)); err != nil {
 			return err
 		}
+		s.replay.state.reportedID = s.id
 	case !idle || s.listener == nil:
 		return nil
 	}

@@ -34,7 +34,10 @@ type step struct {
 
 // workspace is what a session needs only during a batch.
 type workspace struct {
+	// arrived is when it began or, once a transaction has ended in it, when the next message was handled.
 	arrived time.Time
+	// ended says that this message is still to come.
+	ended bool
 	// asked says that the batch has tried to refresh the catalog, and confirmed that it could.
 	asked, confirmed bool
 	// parsed are statements of this batch that were unsure.
@@ -69,7 +72,7 @@ func (w *workspace) release() {
 	if cap(w.held) <= 64<<10 && len(w.shapes) <= 16 {
 		clear(w.parsed)
 		w.lastBound, w.last, w.sending, w.parsed = nil, step{}, layout{}, w.parsed[:0]
-		w.asked, w.confirmed = false, false
+		w.asked, w.confirmed, w.ended = false, false, false
 		for _, p := range w.retired {
 			*p = portal{}
 		}
@@ -310,6 +313,7 @@ func (s *session) failStep(st *step, cause error) {
 		return
 	}
 	w := s.work
+	s.noteRefusal(st.portal.statement, st.portal.given, cause)
 	end := st.held
 	// PostgreSQL would have found these when it bound the portal.
 	if e := sqlerr.From(cause); e.Routine == routineRevalidate || inParameter(e) {

@@ -21,6 +21,8 @@ type portal struct {
 	// bind is the arguments of a Bind message. formats are the result formats among them.
 	bind    []byte
 	formats pgwire.Formats
+	// given is bind as the client sent it, or nil if the statement has no parameters of its own.
+	given   []byte
 	serial  int
 	started bool
 	rows    rows

@@ -57,7 +57,7 @@ func (s *session) checkpoint() {
 	case s.tx.failed || s.tx.open && s.out.Exposed():
 		s.forgetCheckpoint()
 		return
-	case s.inTxn && s.txn.Undoes():
+	case s.inTxn && s.txn.Undoes(), s.out.Replaying(): // the Output must remember the replies that the client has
 		return
 	}
 	s.forgetCheckpoint()
@@ -105,6 +105,7 @@ func (s *session) restore() error {
 	for _, p := range r.portals {
 		s.portals = append(s.portals, &p)
 	}
+	r.state.drew = r.state.drew || s.drew // no rollback takes values back
 	s.state, r.next, s.skipping, s.skipped = r.state, 0, false, nil
 	s.work.held, s.work.emitted = s.work.held[:0], 0
 	if s.spent && s.runsUnlisted() {
@@ -161,6 +162,9 @@ func (s *session) nextMessage() (pgwire.Message, error) {
 		return s.reread()
 	}
 	m, err := s.receive()
+	for err == nil && !s.copying && isCopyInput(m) {
+		m, err = s.receive() // the rest of a COPY that has failed, which begins no batch
+	}
 	if err == nil && r.keeping && !s.out.Exposed() {
 		r.input.Keep(m)
 		r.next = r.input.Len()

@@ -21,6 +21,7 @@ import (
 	"cmp"
 	"errors"
 	"net"
+	"time"
 
 	"github.com/sluicedb/sluice/internal/gateway/advisory"
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
@@ -73,16 +74,12 @@ type session struct {
 	// begun is what txn was begun with, if inTxn. A replay keeps both.
 	begun txn.Options
 	inTxn bool
-	// reportedID is the id that the client was last told.
-	reportedID txid.ID
 
 	// handling is the type of the message being handled.
 	handling byte
 	// skipping drops messages up to the next Sync, after an error in the extended protocol.
 	skipping bool
 	copying  bool
-	// drew says that it may have called nextval since it last discarded the values.
-	drew bool
 
 	monitor   monitor
 	stopwatch stopwatch
@@ -95,8 +92,11 @@ type state struct {
 	settings settings.State
 	tx       transaction
 	script   script
-	// reported is what the client's parameter statuses say.
-	reported *settings.Values
+	// reported and reportedID are what the client's parameter statuses say.
+	reported   *settings.Values
+	reportedID txid.ID
+	// drew says that the session may have called nextval since it last discarded the values.
+	drew bool
 	// executed counts the statements that have been begun. A replay gives each its old number.
 	executed uint64
 }
@@ -128,7 +128,7 @@ func (s *session) serve() error {
 			return err
 		}
 		if err = s.handle(m); err != nil && !isFatal(err) {
-			s.noteFailure(m)
+			s.noteFailure(m, err)
 		}
 		for ; err != nil; err = s.recover(err) {
 			if isFatal(err) {
@@ -141,6 +141,8 @@ func (s *session) serve() error {
 func (s *session) handle(m pgwire.Message) error {
 	if s.work == nil {
 		s.startBatch()
+	} else if s.work.ended {
+		s.work.arrived, s.work.ended = time.Now(), false
 	}
 	s.handling = m.Type()
 	if s.handling == kindRefused {
@@ -191,7 +193,7 @@ func (s *session) dispatch(m pgwire.Message) error {
 		}
 		return s.pause(false)
 	case 'd', 'c', 'f':
-		return nil // the rest of a COPY that has failed
+		return nil // kept for a COPY that a replay has seen fail sooner
 	case 'F':
 		return s.functionCall(body)
 	case kindRefused:

@@ -78,6 +78,9 @@ func (s *session) started() bool { return s.inTxn && s.txn.Started() }
 // join readies txn for a statement. The level counts only if this is the first.
 func (s *session) join(level txn.Level) {
 	v := s.settings.Current
+	if s.renewed && s.spent {
+		s.markRenewal()
+	}
 	if !s.inTxn {
 		id, attempt := s.chooseID()
 		s.begun = txn.Options{ID: id, FirstAttempt: attempt, Level: level, ReadOnly: s.tx.readOnly, Role: s.user, Settings: v.Backend}
@@ -96,6 +99,9 @@ func (s *session) join(level txn.Level) {
 	s.txn.SetSettings(v.Backend)
 	s.txn.SetRetryTimeout(v.RetryTimeout)
 	s.txn.SetLockTimeout(v.LockTimeout)
+	if s.resent && s.spent {
+		s.txn.Resend()
+	}
 }
 
 // commit runs what is queued and commits.
@@ -246,11 +252,13 @@ func (s *session) finish(commit, chain bool) error {
 	}
 	s.complete(tag)
 	s.nextID()
-	if chain {
-		s.open()
-		s.tx.block, s.tx.modes, s.spent = true, kept, true
+	if err := s.passCommit(); err != nil || !chain {
+		return err
 	}
-	return s.passCommit()
+	s.open()
+	s.tx.block, s.tx.modes, s.spent = true, kept, true
+	s.checkpoint()
+	return nil
 }
 
 // passCommit puts a transaction's end, and its replies, out of any replay's reach.
@@ -258,6 +266,7 @@ func (s *session) passCommit() error {
 	if s.emit() != nil {
 		return fatal{}
 	}
+	s.work.ended = true
 	s.checkpoint()
 	return nil
 }

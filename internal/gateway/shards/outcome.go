@@ -26,6 +26,8 @@ const (
 type Tally struct {
 	answered, fenced   int
 	committed, expired bool
+	// old says that the id has committed, but too long ago to be told.
+	old bool
 }
 
 // Add counts one shard's finding.
@@ -36,6 +38,8 @@ func (t *Tally) Add(f shardwire.Finding) {
 		t.committed = true
 	case shardwire.FoundExpired:
 		t.expired = true
+	case shardwire.FoundOldCommit:
+		t.expired, t.old = true, true
 	case shardwire.FoundFence:
 		t.fenced++
 	}
@@ -68,26 +72,33 @@ func (c *Cluster) Outcome(ctx context.Context, id txid.ID) (Outcome, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, LookupLimit, UnknownOutcome(id, "a shard has not answered"))
 	defer cancel()
 	// Looking is a read, while a fence is a durable write on every shard.
-	outcome, err := c.poll(ctx, id, false)
-	if outcome != "" || err != nil {
+	outcome, _, err := c.poll(ctx, id, false)
+	if outcome == Committed || err != nil {
 		return outcome, err
 	}
-	outcome, err = c.poll(ctx, id, true)
+	outcome, tally, err := c.poll(ctx, id, true)
 	if outcome == "" && err == nil {
 		return "", UnknownOutcome(id, "a shard has not fenced it")
 	}
-	return outcome, err
+	renewal, renewable := id.Renewal()
+	if outcome != Expired || tally.old || !renewable {
+		return outcome, err
+	}
+	// A commit is as young as the renewal before it. So if that is still kept, no purge can have taken the commit.
+	if renewed, _, err := c.poll(ctx, renewal, false); renewed != Committed {
+		return Expired, err
+	}
+	return Aborted, nil
 }
 
 // poll asks every shard, and returns as soon as their findings prove an outcome, or all have answered.
-func (c *Cluster) poll(ctx context.Context, id txid.ID, fence bool) (Outcome, error) {
+func (c *Cluster) poll(ctx context.Context, id txid.ID, fence bool) (outcome Outcome, tally Tally, err error) {
 	peers := *c.peers.Load()
 	q := &question{ctx: ctx, id: id, fence: fence, shards: len(peers), findings: make(chan shardwire.Finding, len(peers))}
 	for _, p := range peers {
 		p.lookups.add(q)
 	}
-	var tally Tally
-	for range peers {
+	for outcome == "" && tally.answered < len(peers) {
 		select {
 		case finding := <-q.findings:
 			if finding == shardwire.FoundSplit {
@@ -96,13 +107,11 @@ func (c *Cluster) poll(ctx context.Context, id txid.ID, fence bool) (Outcome, er
 			}
 			tally.Add(finding)
 		case <-ctx.Done():
-			return "", context.Cause(ctx)
+			return "", tally, context.Cause(ctx)
 		}
-		if outcome := tally.Outcome(len(peers)); outcome != "" {
-			return outcome, nil
-		}
+		outcome = tally.Outcome(len(peers))
 	}
-	return "", nil
+	return outcome, tally, nil
 }
 
 // lookUp sends one batch to a shard's primary.

@@ -161,6 +161,9 @@ func (t *Txn) SetPrompt(on bool) {
 // any INSERT, UPDATE, DELETE, COPY FROM or DDL, and for sluice.transaction_id().
 func (t *Txn) Record() { t.options.Flags |= shardwire.Record }
 
+// Resend makes the commit count for the id before the transaction's own too, whose transaction must have been aborted.
+func (t *Txn) Resend() { t.options.Flags |= shardwire.Resent }
+
 // SeeCommitted follows a lock that the session took outside the transaction. Later
 // statements see everything that has been committed by now, or the transaction restarts.
 func (t *Txn) SeeCommitted() {

@@ -101,12 +101,13 @@ func (s *Store) Lookup(q shardwire.Lookup) (shardwire.Findings, error) {
 	// A commit's own age counts: a client that has been idle for long may not have read that its id was renewed.
 	rows, _ := s.db.Query(s.ctx, `
 		SELECT CASE WHEN o.attempt IS NOT NULL AND greatest(o.issued, id.issued) >= r.watermark THEN $6::integer
+		            WHEN o.attempt IS NOT NULL THEN $8::integer
 		            WHEN id.issued < r.watermark THEN $4::integer
 		            WHEN o.seq IS NOT NULL THEN $5::integer ELSE $7::integer END
 		FROM sluice.retention r, `+ids+`
 		LEFT JOIN LATERAL (SELECT * FROM sluice.outcomes WHERE session = id.session AND seq = id.seq LIMIT 1) o ON true
 		ORDER BY n`, sessions, seqs, issued,
-		shardwire.FoundExpired, fenced, shardwire.FoundCommit, shardwire.FoundNothing)
+		shardwire.FoundExpired, fenced, shardwire.FoundCommit, shardwire.FoundNothing, shardwire.FoundOldCommit)
 	return pgx.CollectRows(rows, pgx.RowTo[shardwire.Finding])
 }
 

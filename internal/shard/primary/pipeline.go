@@ -244,6 +244,10 @@ func (p *pipeline) queueEnd() {
 		p.own(givesFlushed, selectFlushed)
 	case core.Commit:
 		crashpoint.Reach("home-before-decide")
+		if p.Request.Flags.Has(shardwire.Resent) {
+			outcome.QueueRecord(p.backend, p.t.token, p.Request.Attempt.Previous(), job.At, nil)
+			p.skip(1)
+		}
 		outcome.QueueRecord(p.backend, p.t.token, p.Request.Attempt, job.At, p.rows.bytes)
 		p.skip(1)
 		p.own(ignored, pick(job.Unflushed, commitUnflushed, commitFlushed))

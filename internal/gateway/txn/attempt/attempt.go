@@ -92,7 +92,7 @@ type Options struct {
 	RetryTimeout time.Duration
 	// LockTimeout, unless zero, bounds each wait for a row.
 	LockTimeout time.Duration
-	// Flags go with every Request. They may hold shardwire.Prompt and Record.
+	// Flags go with every Request. They may hold shardwire.Prompt, Record and Resent.
 	Flags shardwire.Flags
 }
 

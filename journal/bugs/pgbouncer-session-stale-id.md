@@ -1,0 +1,23 @@
+# Behind PgBouncer, the examples noted an old id
+
+Found by a model following the manual as a new team would.
+
+## How it showed
+
+In session mode, the Python example printed `committed` with an earlier client's id, and no money had moved.
+
+## Cause
+
+PgBouncer greets every client with the parameter statuses of its first login. It does pass on later announcements.
+
+## Fix
+
+The client notes the id before the gateway has heard of it, so no gateway can mend this. The examples and the manual now use up an id on each new connection, with `START TRANSACTION; ROLLBACK`, which reaches no shard. Asking `sluice.transaction_id()` inside the block was the other way, but that is a result, and would end silent retries.
+
+## Cost
+
+A round trip for each new connection. Programs that do not take this step stay wrong behind such a pooler.
+
+## Test
+
+`TestExamplesKnowTheirIDBehindAPooler` in `test/session`, with a proxy that repeats a greeting.
