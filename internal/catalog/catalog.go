@@ -18,6 +18,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/shardkey"
 	"github.com/sluicedb/sluice/internal/sqltext"
 )
@@ -179,9 +180,22 @@ func (c *Catalog) Types() []*Type { return c.types }
 func (c *Catalog) RelationByOID(oid uint32) *Relation { return c.relationByOID[oid] }
 
 // Relation finds a user's relation; schema is empty for an unqualified name. It returns nil for
-// a system catalog, an index or a name that does not exist, which are all matters for shard 0.
+// a temporary table, a system catalog, an index or a name that does not exist, which are all matters for shard 0.
 func (c *Catalog) Relation(path Path, schema, name string) *Relation {
+	if c.IsTemporary(schema, name) {
+		return nil
+	}
 	return find(c.relationNamed, path, schema, name)
+}
+
+// Named returns the relations of that name in all schemas. The caller must not change the slice.
+func (c *Catalog) Named(name string) []*Relation { return c.bareNamed[name] }
+
+// CodeMayName reports whether a function may use a table by this name alone.
+func (c *Catalog) CodeMayName(name string) bool {
+	return slices.ContainsFunc(c.functions, func(f *Function) bool {
+		return f.code != nil && (f.code.Dynamic != "" || slices.ContainsFunc(f.code.Tables, func(t routine.Table) bool { return t.Name == routine.Name{Name: name} }))
+	})
 }
 
 // Type finds a user's type, or returns nil.

@@ -38,7 +38,13 @@ type Path []string
 // DefaultSearchPath is the server's default for search_path.
 const DefaultSearchPath = `"$user", public`
 
-var pathElement = regexp.MustCompile(`"(?:[^"]|"")*"|[^\s,]+`)
+var pathElement = regexp.MustCompile(`"(?:[^"]|"")*"|[^\s\v,]+`)
+
+// MaxName is the length in bytes to which PostgreSQL cuts names.
+const MaxName = 63
+
+// cutName cuts a name between two characters, as PostgreSQL does wherever it reads one.
+func cutName(name string) string { return strings.ToValidUTF8(name[:min(len(name), MaxName)], "") }
 
 // Path resolves a value of search_path for a role.
 func (c *Catalog) Path(role, searchPath string) Path {
@@ -49,7 +55,7 @@ func (c *Catalog) Path(role, searchPath string) Path {
 		} else {
 			schema = routine.FoldCase(schema)
 		}
-		if schema == "$user" {
+		if schema = cutName(schema); schema == "$user" {
 			schema = role
 		}
 		if r := c.roles[role]; r == nil || !slices.Contains(r.Closed, schema) {

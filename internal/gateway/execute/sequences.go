@@ -3,6 +3,7 @@ package execute
 import (
 	"slices"
 
+	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/loan"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
@@ -39,22 +40,36 @@ func accessOf(p *plan.Plan) shardwire.Access {
 	return shardwire.Access{NoCode: true}
 }
 
-// overtakes reports whether the batch's last statement could draw from a sequence before an earlier one has, on another shard.
+// overtakes reports whether the batch's last statement could use a sequence out of turn, since one before it runs on another shard.
+// No rollback undoes a draw, so that must wait until all before it have their locks and have succeeded. A look must wait for their draws.
 func (r *Run) overtakes() bool {
-	last := len(r.jobs) - 1
-	if !r.env.Catalog.SharesSequences || !r.jobs[last].draws() {
-		return false
-	}
-	for i := last - 1; i >= 0; i-- {
-		if r.jobs[i].draws() {
-			both := slices.Concat(r.parts[r.jobs[i].from:r.jobs[i+1].from], r.parts[r.jobs[last].from:])
-			return slices.ContainsFunc(both, func(part txn.Statement) bool { return part.Shard != both[0].Shard })
+	last := &r.jobs[len(r.jobs)-1]
+	own := r.parts[last.from:]
+	for i := range r.jobs[:len(r.jobs)-1] {
+		if !last.draws() && (!r.jobs[i].draws() || !r.maySeeSequence(last)) {
+			continue
+		}
+		elsewhere := func(part txn.Statement) bool { return len(own) > 0 && part.Shard != own[0].Shard }
+		if slices.ContainsFunc(own, elsewhere) || slices.ContainsFunc(r.parts[r.jobs[i].from:r.jobs[i+1].from], elsewhere) {
+			return true
 		}
 	}
 	return false
 }
 
 func (j *job) draws() bool { return !j.numbered && accessOf(j.statement.Plan).Draws }
+
+// maySeeSequence reports whether a statement may read a sequence, also through PostgreSQL's own views and functions.
+func (r *Run) maySeeSequence(j *job) bool {
+	q, ok := j.statement.Plan.Statement.(*plan.Query)
+	if !ok || !q.Access.Proved || q.Access.Recalls || q.Access.Reads&shardwire.UnknownTables != 0 {
+		return true
+	}
+	return q.Command != "INSERT" && len(q.Relations) == 0 || slices.ContainsFunc(q.Reached, func(oid uint32) bool {
+		relation := r.env.Catalog.RelationByOID(oid)
+		return relation != nil && relation.Kind == catalog.Sequence
+	})
+}
 
 // reclaim ends the loan. After an error the rollback does that.
 func (r *Run) reclaim() error {

@@ -9,6 +9,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/sqltext"
@@ -28,7 +29,7 @@ func (s source) plan() (_ *Plan, err error) {
 		return nil, sqlerr.New("42P02", "there is no parameter $%d", s.params)
 	}
 	if q := s.abridgedQuery(); q != nil {
-		return &Plan{SQL: sql, Params: s.params, Statement: q}, nil
+		return s.newPlan(q, bareNames(routine.Statement(s.abridge().sql))), nil
 	}
 	statements, err := sqltext.Parse(sql)
 	if err != nil {
@@ -40,6 +41,7 @@ func (s source) plan() (_ *Plan, err error) {
 	if len(statements) > 1 {
 		return nil, sqlerr.New("42601", "cannot insert multiple commands into a prepared statement")
 	}
+	names := bareNames(statements[0].Stmt)
 	statement, err := s.classify(statements[0].Stmt)
 	if err != nil {
 		return nil, err
@@ -48,7 +50,7 @@ func (s source) plan() (_ *Plan, err error) {
 	case *Prepare, *DDL:
 		s.params = 0 // any $n in them belongs to what they define
 	}
-	return &Plan{SQL: sql, Params: s.params, Statement: statement}, nil
+	return s.newPlan(statement, names), nil
 }
 
 // contain turns a panic into an error. The planner walks trees that PostgreSQL has

@@ -38,6 +38,8 @@ type Plan struct {
 	Params int
 	// Statement is a pointer to one of this package's statement types.
 	Statement Statement
+	// Names are the tables that it names without a schema. Unfound are those that only a schema outside the search path has.
+	Names, Unfound []string
 	// Learned is for the executor, which keeps here what shards have said of the statement, for as long as the plan lives.
 	Learned atomic.Value
 	// Timed is where sessions sum the time that the statement takes.

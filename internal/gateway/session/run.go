@@ -22,14 +22,14 @@ func (s *session) run(p *portal, limit int, simple bool) error {
 		if err := s.enqueue(p, limit, simple); err != nil || st.Sets == nil {
 			return err
 		}
-		return s.takeOver(st.Sets, &s.env.Last)
+		return s.takeOver(p.statement.sql, st.Sets, &s.env.Last)
 	case *plan.Explain, *plan.CopyIn:
 		return s.enqueue(p, limit, simple)
 	case *plan.DDL:
 		if err := s.enqueueDDL(p, st, simple); err != nil || st.Sets == nil {
 			return err
 		}
-		return s.takeOver(st.Sets, new(0))
+		return s.takeOver(p.statement.sql, st.Sets, new(0))
 	case *plan.Execute:
 		if err := s.resolve(p, st); err != nil {
 			return err

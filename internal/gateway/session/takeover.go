@@ -11,7 +11,7 @@ import (
 )
 
 // takeOver runs the queue, whose last step may change settings on a shard's backend, and makes those changes the session's.
-func (s *session) takeOver(sets []catalog.Setting, shard *int) error {
+func (s *session) takeOver(sql string, sets []catalog.Setting, shard *int) error {
 	if err := s.runQueue(); err != nil {
 		return err
 	}
@@ -35,7 +35,7 @@ func (s *session) takeOver(sets []catalog.Setting, shard *int) error {
 	changed := false
 	for i := 0; err == nil && i < len(sets); i++ {
 		old, known := s.known(s.settings.Current, sets[i].Name)
-		if value := rows[0][i]; value != nil && (!known || old != string(value)) {
+		if value := rows[0][i]; value != nil && (!known || old != string(value) || s.makesLasting(sql, sets[i])) {
 			changed, err = true, s.change(sets[i].Name, new(string(value)), sets[i].Local)
 		}
 	}
@@ -45,4 +45,10 @@ func (s *session) takeOver(sets []catalog.Setting, shard *int) error {
 		_, err = s.env.Ask(*shard, shardwire.Statement{SQL: "SELECT", Effect: shardwire.RunsCode})
 	}
 	return err
+}
+
+// makesLasting reports whether a statement has given the session a value that it had for this transaction only.
+// PostgreSQL shows that to nobody before the commit, so the code must tell.
+func (s *session) makesLasting(sql string, set catalog.Setting) bool {
+	return !set.Local && s.settings.IsLocal(set.Name) && s.env.Catalog.SurelySets(sql, set)
 }

@@ -151,6 +151,13 @@ func (s *State) Set(name, value string, local bool) {
 	s.change(local, func(v *Values) *Values { return v.With(name, value) })
 }
 
+// IsLocal reports whether a setting will have another value after the commit.
+func (s *State) IsLocal(name string) bool {
+	now, isSet := s.Current.Get(name)
+	later, staysSet := s.session.Get(name)
+	return now != later || isSet != staysSet
+}
+
 // SetRole is Set for the current role.
 func (s *State) SetRole(name string, oid uint32, local bool) {
 	s.change(local, func(v *Values) *Values { return v.WithRole(name, oid) })

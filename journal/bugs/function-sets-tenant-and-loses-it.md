@@ -1,0 +1,27 @@
+# A function's setting was lost at the commit
+
+Found by a model testing rights.
+
+## How it showed
+
+After `SET LOCAL app.tenant = 2`, a function set 2 for the session. After the commit the session was tenant 1 again, and read that tenant's rows.
+
+## Cause
+
+The session takes over a value that differs from the one in force. This one did not.
+
+## Fix
+
+Taking over every value that code may have set was considered, and is worse. A trigger that sets a user only where none is set would then turn each `SET LOCAL` into the session's. Nor could a way be found to ask: PostgreSQL shows whether a value is local only by ending the transaction, and `pg_settings` leaves custom settings out.
+
+So in this one case the gateway reads the code. It takes the value over if the statement is sure to have set it: through calls and statements that no condition, handler or early return can pass over.
+
+**Still open:** code that sets it under a condition or in a trigger, to the very value that `SET LOCAL` has given. The value then ends with the transaction.
+
+## Cost
+
+Parsing the functions again, only when a local value meets code that may set the same one.
+
+## Test
+
+`TestCodeSetsForTheSessionWhatWasSetLocally` in `test/session`. `TestCodeSetsUnderAConditionWhatWasSetLocally` shows what is open.
