@@ -31,9 +31,9 @@ An attempt that fails after the fork voids the copies. They may be on a timeline
 
 ## Stray rows
 
-Until it has deleted them, each half has a stale copy of the other's rows. The shard's core lets a statement through only if it is known to keep away from them, and has any other wait. The deletion bypasses the ledger, so such a statement also gets a restart if its snapshot is older than the deletion's end.
+Until it has deleted them, each half has a stale copy of the other's rows. The shard's core lets a statement through only if the gateway has marked it as keeping away from them, or if it searches no table, and has any other wait. [Claims made for other purposes](bugs/claim-hits-strays.md) once counted too. The deletion bypasses the ledger, so such a statement also gets a restart if its snapshot is older than the deletion's end.
 
-At first every scan waited (b7de10a). Now the gateway rewrites most, replacing `t` with `t JOIN (SELECT) ON sluice.owns(t.key)`. A subquery would have lost the primary key for `GROUP BY`, and the system columns. The function's cost is set so low that PostgreSQL tests it first, or `1 / v` could fail on a row that the other half has since mended. Row security would have covered views too, but it refuses `COPY FROM` and keeps indexes from operators that are not leakproof.
+At first every scan waited (b7de10a). Now the gateway rewrites most, replacing `t` with `t JOIN (SELECT) ON sluice.owns(t.key, first, last)`, with [the range that it planned for](bugs/stream-across-second-split-skips-rows.md). A subquery would have lost the primary key for `GROUP BY`, and the system columns. The function's cost is set so low that PostgreSQL tests it first, or `1 / v` could fail on a row that the other half has since mended. Row security would have covered views too, but it refuses `COPY FROM` and keeps indexes from operators that are not leakproof.
 
 | Splitting 3 million rows (310 MB), one run each | Longest keyed write | Longest scan of a small table | Deletion |
 | --- | --- | --- | --- |
@@ -42,11 +42,13 @@ At first every scan waited (b7de10a). Now the gateway rewrites most, replacing `
 
 Generated statements were compared with plain PostgreSQL on a cluster that rewrote every scan: 2,000, with no difference. That cluster had no strays, so the filter's completeness rests on the cases in `TestNothingMeetsTheOtherHalfsRows`.
 
+The halves delete [complementary ranges](bugs/enum-cast-loses-rows.md), [without running users' code](bugs/deletion-never-ends.md), until one snapshot of each table finds no stray. The figures in this entry are from before that last pass was added.
+
 ## What else had to know
 
 | Trap | Answer |
 | --- | --- |
-| `WHERE key IN (a, b)` goes to both halves with one text, and each sees only its own key in the `Access`. | The gateway marks a statement that also names a neighbouring range. |
+| `WHERE key IN (a, b)` goes to both halves with one text, and each sees only its own key in the `Access`. | The gateway marks a statement that also names another shard's keys. |
 | A gateway that has not heard of the child fences the old shards, and says `aborted` of a commit on the child. | A lookup says how many shards it asks, and a parent that has split says to ask again. Under the seal it answers none, since the child would lack that fence. |
 | `CREATE INDEX CONCURRENTLY` and `LOCK` go from shard to shard without a schema version. | They carry the count too. |
 | Purging takes the lowest watermark. | The child counts from its record's first moment, and publishes none until it is settled. |

@@ -38,6 +38,12 @@ func (r *Ranges) Len() int { return len(r.owners) }
 // Shard returns the owner of hash.
 func (r *Ranges) Shard(hash uint64) int { return r.owners[r.Position(hash)] }
 
+// Bounds returns the first and the last top 32 bits that a shard owns.
+func (r *Ranges) Bounds(shard int) (first, last uint32) {
+	at := slices.Index(r.owners, shard)
+	return r.starts[at], r.starts[(at+1)%len(r.starts)] - 1
+}
+
 // Position returns how many ranges lie below that of hash.
 func (r *Ranges) Position(hash uint64) int {
 	top, at := uint32(hash>>32), 0

@@ -30,7 +30,7 @@ var canonicalSQL = [][2]string{
 //	sluice.key_hash(value) bigint    the hash, with its top bit as the sign
 //	sluice.shard_of(value) integer   the shard, by sluice.shard_of_hash(bigint), which must exist
 //
-// A domain over an enum must be cast to the enum, or to text.
+// Sluice's own statements pass their values through Type.Hashable.
 func SQL() string {
 	var b strings.Builder
 	const traits = "LANGUAGE sql STABLE PARALLEL SAFE"
@@ -44,16 +44,26 @@ CREATE FUNCTION sluice.key_hash(v %[2]s) RETURNS bigint %[1]s RETURN sluice.text
 CREATE FUNCTION sluice.shard_of(v %[2]s) RETURNS integer %[1]s RETURN sluice.shard_of_hash(sluice.key_hash(v));
 `, traits, c[0], c[1])
 	}
-	// A polymorphic function cannot use RETURN, so these qualify their names.
-	fmt.Fprintf(&b, `CREATE FUNCTION sluice.key_text(v anyenum) RETURNS text %[1]s AS 'SELECT sluice.key_text(v::pg_catalog.text)';
-CREATE FUNCTION sluice.key_hash(v anyenum) RETURNS bigint %[1]s AS 'SELECT sluice.key_hash(v::pg_catalog.text)';
-CREATE FUNCTION sluice.shard_of(v anyenum) RETURNS integer %[1]s AS 'SELECT sluice.shard_of(v::pg_catalog.text)';
+	// A polymorphic function cannot use RETURN, so these qualify their names. A cast to text could be a user's own.
+	fmt.Fprintf(&b, `CREATE FUNCTION sluice.enum_label(v anyelement) RETURNS text %[1]s AS 'SELECT CASE WHEN v IS NOT NULL THEN pg_catalog.concat(v) END';
+CREATE FUNCTION sluice.key_text(v anyenum) RETURNS text %[1]s AS 'SELECT sluice.key_text(sluice.enum_label(v))';
+CREATE FUNCTION sluice.key_hash(v anyenum) RETURNS bigint %[1]s AS 'SELECT sluice.key_hash(sluice.enum_label(v))';
+CREATE FUNCTION sluice.shard_of(v anyenum) RETURNS integer %[1]s AS 'SELECT sluice.shard_of(sluice.enum_label(v))';
 `, traits)
 	b.WriteString(`CREATE FUNCTION sluice.try_input(input bytea, encoding name, sample anyelement) RETURNS anyelement
   LANGUAGE plpgsql STABLE AS 'BEGIN sample := pg_catalog.convert_from(input, encoding); RETURN sample;
   EXCEPTION WHEN data_exception THEN RETURN NULL; END';
 `)
 	return b.String()
+}
+
+// Hashable returns a value of this type as an argument for those functions.
+// They take no domain over an enum, and a user's implicit cast would make a call with the enum ambiguous.
+func (t Type) Hashable(sql string) string {
+	if t.Enum {
+		return "sluice.enum_label(" + sql + ")"
+	}
+	return sql
 }
 
 var typeNames = map[uint32]string{

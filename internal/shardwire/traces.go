@@ -1,8 +1,8 @@
 package shardwire
 
-// Harmless is the Access of a gateway's own statement that runs no stored code and leaves
+// Harmless is the Access of a gateway's own statement that runs no stored code, reads no user's rows, and leaves
 // nothing on its backend. Without that, the backend could serve no other session afterwards.
-var Harmless = Access{Traceless: true, NoCode: true}
+var Harmless = Access{Traceless: true, NoCode: true, Sifted: true}
 
 // OnlyCatalogs returns a for a statement that reads no table but the catalogs. It then waits only for commits that may have changed those.
 func (a Access) OnlyCatalogs() Access {

@@ -44,11 +44,6 @@ func TestTheChildOfShardZeroIsAnOrdinaryShard(t *testing.T) {
 	low, high := keyOn(s, 0), keyOn(s, 1)
 
 	s.Run("ALTER TABLE names ENABLE ALWAYS TRIGGER keep")
-	if out, err := trySplit(c, 0); err == nil || !strings.Contains(out, "trigger keep of public.names would fire") || c.Shards() != 1 {
-		t.Fatalf("a split that would fire a trigger: %s", out)
-	}
-	s.Run("ALTER TABLE names ENABLE TRIGGER keep")
-
 	holder.Run("SELECT pg_advisory_lock(7)")
 	listener.Run("LISTEN news")
 	s.Run("NOTIFY news, 'before'")

@@ -123,6 +123,10 @@ BEGIN
   END LOOP;
 END $$;
 
+-- The SQL for the shard of a key of the given type.
+CREATE FUNCTION sluice.row_shard(key text, type oid) RETURNS text LANGUAGE sql STABLE
+  RETURN format(CASE WHEN (sluice.base_type(type, -1)).is_enum THEN 'sluice.shard_of(sluice.enum_label(%s))' ELSE 'sluice.shard_of(%s)' END, key);
+
 -- Rows that the gateway routes need no check. So only a table whose keys users' code can set gets a
 -- hidden trigger that checks each row's shard. It is named after the key's type, and replaced when that changes.
 -- Its name sorts before those of foreign keys' triggers, which would report a missing parent.
@@ -163,8 +167,8 @@ BEGIN
       EXECUTE format('DROP TRIGGER %I ON %s', g.tgname, g.relation);
       CONTINUE;
     END IF;
-    EXECUTE format('CREATE TRIGGER %I AFTER INSERT OR UPDATE ON %s FOR EACH ROW WHEN (sluice.shard_of(NEW.%I::%s) <> %s) EXECUTE FUNCTION sluice.misplaced()',
-      g.tgname, g.relation, g.attname, format_type((sluice.base_type(g.atttypid, -1)).base, -1), sluice.own_shard());
+    EXECUTE format('CREATE TRIGGER %I AFTER INSERT OR UPDATE ON %s FOR EACH ROW WHEN (%s <> %s) EXECUTE FUNCTION sluice.misplaced()',
+      g.tgname, g.relation, sluice.row_shard('NEW.' || quote_ident(g.attname), g.atttypid), sluice.own_shard());
     UPDATE pg_trigger SET tgisinternal = true WHERE tgrelid = g.relation AND tgname = g.tgname RETURNING oid INTO guard;
     -- The guard must not stand in the way of ALTER COLUMN.
     DELETE FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid = guard AND deptype = 'n';

@@ -21,23 +21,11 @@ BEGIN
   PERFORM sluice.compile_layout();
 END $$;
 
--- Refuses a split whose deletion would set off users' code.
-CREATE FUNCTION sluice.check_split(parent integer) RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-  PERFORM sluice.refuse(format('shard %s cannot be split, because %s %I of %s would fire as rows leave it', parent, kind, name, relation::regclass),
-      'Make it an ordinary one for now, with ENABLE in place of ENABLE ALWAYS or ENABLE REPLICA.')
-    FROM (SELECT 'trigger', tgname, tgrelid FROM pg_trigger WHERE tgenabled IN ('A', 'R') AND tgtype & 8 <> 0
-      UNION ALL SELECT 'rule', rulename, ev_class FROM pg_rewrite WHERE ev_enabled IN ('A', 'R') AND ev_type = '4') AS code (kind, name, relation)
-    LEFT JOIN sluice.labels ON objoid = relation AND classoid = 'pg_class'::regclass
-    WHERE label = 'shard key' OR label IS NULL AND parent = 0;
-END $$;
-
 -- The split's transaction runs this on every old shard.
 CREATE FUNCTION sluice.split_shard(parent integer, child integer, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
   PERFORM sluice.authorize(token);
   PERFORM FROM sluice.schema_version FOR UPDATE;
-  PERFORM sluice.check_split(parent);
   PERFORM sluice.split_layout(parent, child);
 END $$;
 
@@ -52,11 +40,15 @@ BEGIN
   END IF;
 END $$;
 
--- That condition. Its cost makes PostgreSQL test it first, so that no user's expression can fail on another shard's row.
-CREATE FUNCTION sluice.owns(key anyelement) RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE COST 0.001 AS $$
+-- That condition, with the range that the scan was planned for: a further split must not change it while the scan runs.
+-- Its cost makes PostgreSQL test it first, so that no user's expression can fail on another shard's row.
+CREATE FUNCTION sluice.owns(key anyelement, first bigint, last bigint) RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE COST 0.001 AS $$
 BEGIN
-  RETURN sluice.shard_of(key) OPERATOR(pg_catalog.=) sluice.own_shard();
+  RETURN sluice.hashes_within(sluice.key_hash(key), first, last);
 END $$;
+
+CREATE FUNCTION sluice.hashes_within(hash bigint, first bigint, last bigint) RETURNS boolean LANGUAGE sql IMMUTABLE PARALLEL SAFE
+  RETURN ((hash >> 32) - first) & 4294967295 <= last - first;
 
 -- The child runs this on its copy, which ends before that transaction's commit.
 CREATE FUNCTION sluice.become_shard(child integer) RETURNS void LANGUAGE plpgsql AS $$
@@ -77,26 +69,55 @@ BEGIN
   END IF;
 END $$;
 
--- The tables that may have another shard's rows, each with the condition for those. A child of shard 0 has copies of the plain tables too.
-CREATE FUNCTION sluice.stray_tables() RETURNS TABLE (name text, condition text, pages bigint) LANGUAGE sql AS $$
-  SELECT c.oid::regclass::text, CASE WHEN relation IS NULL THEN 'true'
-      ELSE format('sluice.shard_of(%I::%s) <> %s', attname, format_type((sluice.base_type(atttypid, -1)).base, -1), sluice.own_shard()) END,
-    pg_relation_size(c.oid) / current_setting('block_size')::bigint
+-- The tables that may have another shard's rows. A child of shard 0 has copies of the plain tables and materialized views too.
+CREATE FUNCTION sluice.stray_tables() RETURNS TABLE (target oid, pages bigint) LANGUAGE sql AS $$
+  SELECT c.oid, pg_relation_size(c.oid) / current_setting('block_size')::bigint
   FROM pg_class c JOIN sluice.user_schemas s ON s.oid = relnamespace LEFT JOIN sluice.shard_keys ON relation = c.oid
-  WHERE relkind = 'r' AND (relation IS NOT NULL OR sluice.own_shard() <> 0
+  WHERE relkind IN ('r', 'm') AND pg_relation_size(c.oid) > 0 AND (relation IS NOT NULL OR sluice.own_shard() <> 0
     AND NOT EXISTS (SELECT FROM sluice.labels WHERE objoid = c.oid AND classoid = 'pg_class'::regclass)
     AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e'));
 $$;
 
+-- The parent deletes the child's range, and the child all else. So a row that lay on the wrong shard stays on one half.
+CREATE FUNCTION sluice.stray_condition(target oid) RETURNS text LANGUAGE sql STABLE AS $$
+  SELECT coalesce((SELECT format('%s OPERATOR(pg_catalog.%s) %s', sluice.row_shard(quote_ident(attname), atttypid),
+      CASE WHEN shard = halves[1] THEN '=' ELSE '<>' END, CASE WHEN shard = halves[1] THEN halves[2] ELSE shard END)
+    FROM sluice.shard_keys, sluice.layout WHERE relation = target), 'true');
+$$;
+
+-- Deletes the strays in some pages of such a table, and returns their number. DDL waits for the deletion, so nobody could mend
+-- code that makes it fail. It therefore runs none: the table is shown to this transaction without whatever may call any.
+CREATE FUNCTION sluice.delete_strays(target oid, first bigint, beyond bigint) RETURNS bigint LANGUAGE plpgsql
+  SET session_replication_role = replica SET constraint_exclusion = off AS $$
+DECLARE
+  dressed pg_class;
+  statistics oid[];
+  deleted bigint;
+BEGIN
+  SET LOCAL synchronous_commit = off; -- end_sweep's commit flushes them all
+  SELECT * INTO dressed FROM pg_class WHERE oid = target AND (relhasrules
+    OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = target AND tgenabled IN ('A', 'R'))
+    OR EXISTS (SELECT FROM pg_index WHERE indrelid = target AND (indexprs IS NOT NULL OR indpred IS NOT NULL))
+    OR EXISTS (SELECT FROM pg_statistic_ext WHERE stxrelid = target AND stxexprs IS NOT NULL)) FOR UPDATE;
+  statistics := ARRAY(SELECT oid FROM pg_statistic_ext WHERE stxrelid = dressed.oid);
+  UPDATE pg_statistic_ext SET stxrelid = 0 WHERE oid = ANY (statistics);
+  UPDATE pg_class SET relkind = 'r', relhasrules = false, relhastriggers = false, relhasindex = false, relispopulated = true WHERE oid = dressed.oid;
+
+  deleted := sluice.run_as_owner(target, format($sql$WITH gone AS (DELETE FROM ONLY %s WHERE ctid OPERATOR(pg_catalog.>=) '(%s,0)'::pg_catalog.tid
+      AND ctid OPERATOR(pg_catalog.<) '(%s,0)'::pg_catalog.tid AND %s RETURNING 1) SELECT pg_catalog.count(*) FROM gone$sql$,
+    target::regclass, first, beyond, sluice.stray_condition(target)), 'pg_catalog');
+
+  UPDATE pg_statistic_ext SET stxrelid = target WHERE oid = ANY (statistics);
+  UPDATE pg_class SET relkind = dressed.relkind, relhasrules = dressed.relhasrules, relhastriggers = dressed.relhastriggers,
+    relhasindex = dressed.relhasindex, relispopulated = dressed.relispopulated WHERE oid = dressed.oid;
+  RETURN deleted;
+END $$;
+
 -- Follows the deletion from those tables, and removes the rest of what only shard 0 keeps.
 CREATE FUNCTION sluice.end_sweep() RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-  view regclass;
 BEGIN
   IF sluice.own_shard() <> 0 THEN
-    FOR view IN SELECT oid FROM pg_class WHERE relkind = 'm' AND relispopulated LOOP
-      EXECUTE format('REFRESH MATERIALIZED VIEW %s WITH NO DATA', view);
-    END LOOP;
+    UPDATE pg_class SET relispopulated = false WHERE relkind = 'm' AND relispopulated;
     -- lo_unlink would keep a lock on each.
     DELETE FROM pg_largeobject;
     DELETE FROM pg_largeobject_metadata;
@@ -106,4 +127,4 @@ BEGIN
   UPDATE sluice.layout SET strays = false;
 END $$;
 
-REVOKE EXECUTE ON FUNCTION sluice.split_layout, sluice.check_split, sluice.become_shard, sluice.stray_tables, sluice.end_sweep FROM PUBLIC;
+REVOKE EXECUTE ON FUNCTION sluice.split_layout, sluice.become_shard, sluice.stray_tables, sluice.stray_condition, sluice.delete_strays, sluice.end_sweep FROM PUBLIC;

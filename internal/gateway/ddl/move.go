@@ -20,11 +20,8 @@ const moveChunk = 32 << 10
 
 // shardOf returns the SQL for the shard of a row of r.
 func shardOf(r *catalog.Relation) string {
-	key := sqltext.Quote(r.KeyColumn().Name)
-	if r.KeyColumn().Base.Enum {
-		key += "::pg_catalog.text"
-	}
-	return "sluice.shard_of(" + key + ")"
+	key := r.KeyColumn()
+	return "sluice.shard_of(" + key.Base.Hashable(sqltext.Quote(key.Name)) + ")"
 }
 
 // move puts shard 0's rows of r where they belong. Holders are the shards that have rows

@@ -183,6 +183,7 @@ func (e *execution) show(shown explained, parts *partSet, executes bool, err err
 	if !executes {
 		r.parts = r.parts[:1]
 		r.parts[0].Effect, r.parts[0].Access.Row, r.parts[0].Access.Blind = min(r.parts[0].Effect, shardwire.Writes), 0, true
+		r.parts[0].Access.Sifted = true
 	}
 	err = r.send(txn.Batch{More: true})
 	plans := make([]shardPlan, len(r.parts))

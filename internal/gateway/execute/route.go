@@ -104,6 +104,9 @@ func (r *Run) resolve(route *plan.Route) []target {
 		return r.targets
 	}
 	r.targets = appendTargets(r.targets, r.hashes[start:], ranges)
+	for i := range r.targets {
+		r.targets[i].keys.Borders = len(r.targets) > 1
+	}
 	switch {
 	case route.First:
 		if len(r.targets) == 0 || r.targets[0].shard != 0 {
@@ -121,19 +124,16 @@ func (r *Run) resolve(route *plan.Route) []target {
 // appendTargets sorts hashes, and appends the shards that own them, in ascending order.
 func appendTargets(targets []target, hashes []uint64, ranges *shardkey.Ranges) []target {
 	slices.Sort(hashes)
-	first, previous := len(targets), 0
+	first := len(targets)
 	for hashes = slices.Compact(hashes); len(hashes) > 0; {
 		t, position, n := target{shard: ranges.Shard(hashes[0])}, ranges.Position(hashes[0]), 1
 		for n < len(hashes) && ranges.Position(hashes[n]) == position {
 			n++
 		}
-		if len(targets) > first && position == previous+1 {
-			t.keys.Borders, targets[len(targets)-1].keys.Borders = true, true
-		}
 		if t.keys.All = n > shardwire.MaxKeys; !t.keys.All {
 			t.keys.Hashes = hashes[:n:n]
 		}
-		targets, hashes, previous = append(targets, t), hashes[n:], position
+		targets, hashes = append(targets, t), hashes[n:]
 	}
 	slices.SortFunc(targets[first:], func(a, b target) int { return a.shard - b.shard })
 	return targets

@@ -10,17 +10,23 @@ import (
 // sift spares a part of q the wait for a split's deletion, if it can be kept from the other half's rows. It reports whether it changed the text.
 func (r *Run) sift(q *plan.Query, s *txn.Statement, t target) (rewritten bool) {
 	switch {
-	case !slices.Contains(r.env.Catalog.Halves, t.shard) || q == nil: // COPY FROM has no query
-	case q.AvoidsDistributed(): // the shard's sets of tables are too coarse to tell
+	case !r.mayHaveStrays(t.shard) || q == nil: // COPY FROM has no query
+	case q.AvoidsStrays(t.shard):
 		s.Access.Sifted = true
-	case s.Access.Blind:
 	case !t.keys.All && !t.keys.Borders:
-		s.Access.Sifted = t.keys.Hashes != nil && q.KeepsKeys()
+		s.Access.Sifted = q.KeepsKeys() && (t.keys.Hashes != nil || !q.Access.Keys.All)
 	default:
-		if sifted, ok := q.Sift(s.SQL); ok {
+		first, last := r.env.Catalog.Ranges.Bounds(t.shard)
+		if sifted, ok := q.Sift(s.SQL, first, last); ok {
 			s.SQL, s.Access.Sifted = sifted, true
 			return true
 		}
 	}
 	return false
+}
+
+// mayHaveStrays also covers the transaction's snapshot, which keeps them after the split has ended.
+func (r *Run) mayHaveStrays(shard int) bool {
+	now, first := r.env.Catalog, r.env.First
+	return slices.Contains(now.Halves, shard) || first != nil && (first.Shards != now.Shards || slices.Contains(first.Halves, shard))
 }

@@ -124,6 +124,8 @@ func (b *builder) keepShards(bound *scope.Statement) (fragment, error) {
 		if err != nil {
 			return f, err
 		}
+		hashable := r.KeyColumn().Base.Hashable("$1")
+		stored, old = tree.Expr(hashable, stored), tree.Expr(hashable, old)
 		key.Node = tree.Expr("CASE WHEN sluice.shard_of($1) = sluice.shard_of($2) THEN $3 WHEN $4 IS NULL THEN NULL END", stored, old, typed, refusal).Node
 	}
 	return f, nil

@@ -23,31 +23,38 @@ func (q *Query) KeepsKeys() bool {
 	})
 }
 
-// AvoidsDistributed reports whether the statement, with all that it sets off, uses no distributed table and has no DDL.
-func (q *Query) AvoidsDistributed() bool {
+// AvoidsStrays reports whether the statement, with all that it sets off, has no DDL and uses no table that can have strays on the shard.
+// A child of shard 0 has copies of the plain tables, to which a reference table's foreign keys lead.
+func (q *Query) AvoidsStrays(shard int) bool {
 	cat := q.spread.source.catalog
 	return cat != nil && q.Access.Shares && !slices.ContainsFunc(q.Reached, func(oid uint32) bool {
 		r := cat.RelationByOID(oid)
-		return r != nil && r.Kind == catalog.Distributed
+		return r != nil && (r.Kind == catalog.Distributed || r.Kind == catalog.Plain && shard != 0)
 	})
 }
 
-// Sift returns the text of one of q's steps, changed to skip the rows that a split has left on the wrong shard.
+// sifting is a step's text, and the top 32 bits of the first and last hash whose rows it is to see.
+type sifting struct {
+	sql         string
+	first, last uint32
+}
+
+// Sift returns the text of one of q's steps, changed to skip the rows that a split has left outside a shard's Bounds.
 // It reports false if the step could meet such rows in some other way. The shard then has it wait until they are deleted.
-func (q *Query) Sift(sql string) (string, bool) {
-	s := q.spread.source
+func (q *Query) Sift(sql string, first, last uint32) (string, bool) {
+	s, wanted := q.spread.source, sifting{sql, first, last}
 	if access := q.Access; s.catalog == nil || !access.Proved || !access.NoCode || access.Keys.All {
 		return "", false
 	}
-	sifted, known := q.sifted.Load(sql)
+	sifted, known := q.sifted.Load(wanted)
 	if !known {
-		sifted, _ = q.sifted.LoadOrStore(sql, s.sift(sql))
+		sifted, _ = q.sifted.LoadOrStore(wanted, s.sift(wanted))
 	}
 	return sifted.(string), sifted != ""
 }
 
-func (s source) sift(sql string) string {
-	statements, err := sqltext.Parse(sql)
+func (s source) sift(wanted sifting) string {
+	statements, err := sqltext.Parse(wanted.sql)
 	if err != nil || len(statements) != 1 {
 		return ""
 	}
@@ -71,7 +78,7 @@ func (s source) sift(sql string) string {
 		return ""
 	}
 	for i, table := range bound.Tables {
-		if !siftTable(table, "sluice sift "+strconv.Itoa(i)) {
+		if !wanted.siftTable(table, "sluice sift "+strconv.Itoa(i)) {
 			return ""
 		}
 	}
@@ -83,7 +90,7 @@ func (s source) sift(sql string) string {
 }
 
 // siftTable adds the condition for one table, if it needs one, and reports whether that is enough.
-func siftTable(table *scope.Source, name string) bool {
+func (s sifting) siftTable(table *scope.Source, name string) bool {
 	r, write := table.Relation, table.Query.Write
 	switch {
 	case r == nil:
@@ -91,17 +98,16 @@ func siftTable(table *scope.Source, name string) bool {
 	case r == catalog.Sizes || r.RowSecurity || r.Rules || r.Through != nil || r.Kind == catalog.View:
 		return false
 	case r.Kind != catalog.Distributed:
-		return table != table.Query.Target // foreign keys would lead from it to rows of any key
+		// Foreign keys would lead from a changed row to rows of any key.
+		insert := write.GetInsertStmt()
+		return table != table.Query.Target || insert != nil && insert.OnConflictClause == nil
 	case r.ColumnGrants: // the role may not be allowed to read the key
 		return false
 	case table.System != nil && table != table.Query.Target: // a join hides system columns
 		return false
 	}
-	key := tree.Ref(table.Name, table.Fields[r.Key].Name)
-	if r.KeyColumn().Base.Enum {
-		key = tree.Cast(key, "pg_catalog", "text")
-	}
-	owned := tree.Expr("sluice.owns($1)", key)
+	key := tree.Expr(r.KeyColumn().Base.Hashable("$1"), tree.Ref(table.Name, table.Fields[r.Key].Name))
+	owned := tree.Expr("sluice.owns($1, $2, $3)", key, bigint(s.first), bigint(s.last))
 	switch {
 	case table != table.Query.Target:
 		// A join with one empty row can stand wherever the table does, and leaves it its name and columns.
@@ -118,4 +124,8 @@ func siftTable(table *scope.Source, name string) bool {
 		return false
 	}
 	return true
+}
+
+func bigint(n uint32) *pg.Node {
+	return tree.Cast(pg.MakeAConstStrNode(strconv.FormatUint(uint64(n), 10), -1), "pg_catalog", "int8")
 }

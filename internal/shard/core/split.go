@@ -1,6 +1,8 @@
 package core
 
 import (
+	"slices"
+
 	"github.com/sluicedb/sluice/internal/shard/snapshot"
 	"github.com/sluicedb/sluice/internal/shard/waits"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -13,9 +15,8 @@ var splitResource = waits.Resource{Kind: waits.Split}
 type Layout struct {
 	// Shards is their number at the term's start, or after this shard's own last split.
 	Shards int
-	// Strays says that the Distributed tables still have rows that a split gave to another shard.
-	Strays      bool
-	Distributed shardwire.Tables
+	// Strays says that its tables still have rows that a split gave to another shard.
+	Strays bool
 }
 
 // Split is for the events Sealed and Swept.
@@ -80,7 +81,7 @@ func (c *Core) awaitSplit(b *Branch) (held bool, f *Failure) {
 	case r.Shards != 0 && r.Shards < s.Shards:
 		return false, Restart(shardwire.SchemaChanged, "a shard has been split")
 	case s.sealer != nil && !b.txn.changed && r.Changes() && !r.Flags.Has(shardwire.SessionLocks):
-	case !s.Strays || !c.plannedFor(r) || !c.meetsStrays(r):
+	case !s.Strays || !c.plannedFor(r) || !meetsStrays(r):
 		return false, nil
 	case b.txn.work.LocksTables():
 		return false, conflict("the transaction's locks are in the way of a split", 0)
@@ -89,33 +90,32 @@ func (c *Core) awaitSplit(b *Branch) (held bool, f *Failure) {
 	c.openGate(b)
 	b.looked, b.awaited = false, false
 	c.join(b, splitResource)
-	c.waits.ClearAlarm(&b.wait)
+	if r.LockTimeout == 0 {
+		c.waits.ClearAlarm(&b.wait)
+		return true, nil
+	}
+	deadline := b.wait.Since + r.LockTimeout
+	if c.now >= deadline {
+		return false, lockTimeout()
+	}
+	c.waits.SetAlarm(&b.wait, deadline)
 	return true, nil
 }
 
 // showsStrays reports whether r's statements could meet strays in an imported snapshot, although they have been swept since.
 func (c *Core) showsStrays(r *shardwire.Request, at timestamp.Timestamp) bool {
-	return !c.split.sweptAt.IsZero() && !c.split.sweptAt.Less(at) && c.meetsStrays(r)
+	return !c.split.sweptAt.IsZero() && !c.split.sweptAt.Less(at) && meetsStrays(r)
 }
 
-// meetsStrays is false only for statements that are proved to keep to this shard's own keys.
-func (c *Core) meetsStrays(r *shardwire.Request) bool {
+// meetsStrays is false only for statements that are Sifted, or that search no table. No other claim says where rows are.
+func meetsStrays(r *shardwire.Request) bool {
 	// The gateway's own reads are of Sluice's tables.
 	if r.Role == "" && !r.Changes() || r.Flags.Has(shardwire.SessionLocks) {
 		return false
 	}
-	for i := range r.Statements {
-		s := &r.Statements[i]
-		switch a := &s.Access; {
-		case s.Options&shardwire.Describe != 0 || a.Sifted:
-		case a.Exclusive && a.Blind:
-			return true
-		case a.Blind && (a.Proved || a.Row != 0): // the latter only takes an advisory lock
-		case !a.Proved:
-			return true
-		case (a.Keys.All || a.Keys.Borders) && (a.Reads|a.Writes|a.Locks|a.Refers)&c.split.Distributed != 0:
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(r.Statements, func(s shardwire.Statement) bool {
+		a := &s.Access
+		searches := !a.Proved || a.Exclusive || (a.Reads|a.Locks)&^shardwire.Catalogs != 0
+		return searches && !a.Sifted && s.Options&shardwire.Describe == 0
+	})
 }

@@ -3,6 +3,7 @@ package primary
 import (
 	"fmt"
 	"log/slog"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -12,7 +13,6 @@ import (
 	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/crashpoint"
 	"github.com/sluicedb/sluice/internal/shard/core"
-	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
 const (
@@ -41,13 +41,7 @@ func (t *term) assume() error {
 }
 
 func (t *term) readLayout() (layout core.Layout, err error) {
-	var oids []uint32
-	err = t.db.QueryRow(t.ctx, `SELECT cardinality(starts), strays,
-		ARRAY(SELECT (description ->> 'OID')::oid FROM sluice.objects WHERE key LIKE 'r%' AND description ->> 'Kind' = '1')
-		FROM sluice.layout`).Scan(&layout.Shards, &layout.Strays, &oids)
-	for _, oid := range oids {
-		layout.Distributed |= shardwire.Table(oid)
-	}
+	err = t.db.QueryRow(t.ctx, "SELECT cardinality(starts), strays FROM sluice.layout").Scan(&layout.Shards, &layout.Strays)
 	return layout, err
 }
 
@@ -63,14 +57,15 @@ func (t *term) sweepStrays() {
 	slog.Info("deleted the rows of the split's other half", "pages", t.sweep.pages.Load(), "took", time.Since(began))
 }
 
-// sweepOnce needs one pass: nothing writes or moves a stray.
+// strayTable is a row of sluice.stray_tables.
+type strayTable struct {
+	OID   uint32
+	Pages int64
+}
+
 func (t *term) sweepOnce() error {
-	type table struct {
-		Name, Condition string
-		Pages           int64
-	}
 	rows, _ := t.db.Query(t.ctx, "SELECT * FROM sluice.stray_tables()")
-	tables, err := pgx.CollectRows(rows, pgx.RowToStructByPos[table])
+	tables, err := pgx.CollectRows(rows, pgx.RowToStructByPos[strayTable])
 	if err != nil {
 		return err
 	}
@@ -81,21 +76,10 @@ func (t *term) sweepOnce() error {
 	t.sweep.swept.Store(0)
 	t.sweep.pages.Store(pages)
 
-	deleting, failed := errgroup.WithContext(t.ctx)
-	deleting.SetLimit(sweepers)
-	for _, table := range tables {
-		for page := int64(0); page < table.Pages && failed.Err() == nil; page += sweepPages {
-			deleting.Go(func() error {
-				// As a replica, it fires no trigger and checks no foreign key. The last commit flushes them all.
-				_, err := t.db.Exec(t.ctx, fmt.Sprintf(`SET LOCAL session_replication_role = replica; SET LOCAL synchronous_commit = off;
-					DELETE FROM ONLY %s WHERE ctid >= '(%d,0)' AND ctid < '(%d,0)' AND %s`, table.Name, page, page+sweepPages, table.Condition))
-				t.sweep.swept.Add(min(sweepPages, table.Pages-page))
-				crashpoint.Reach("split-half-swept")
-				return err
-			})
-		}
+	if err := t.sweepPiecemeal(tables); err != nil {
+		return err
 	}
-	if err := deleting.Wait(); err != nil {
+	if err := t.sweepWhole(tables); err != nil {
 		return err
 	}
 	if _, err := t.db.Exec(t.ctx, "SELECT sluice.end_sweep()"); err != nil {
@@ -106,4 +90,43 @@ func (t *term) sweepOnce() error {
 		t.report(core.Event{Kind: core.Swept, Split: &core.Split{Mark: mark}})
 	}
 	return err
+}
+
+func (t *term) sweepPiecemeal(tables []strayTable) error {
+	deleting, failed := errgroup.WithContext(t.ctx)
+	deleting.SetLimit(sweepers)
+	for _, table := range tables {
+		for page := int64(0); page < table.Pages && failed.Err() == nil; page += sweepPages {
+			deleting.Go(func() error {
+				_, err := t.deleteStrays(table, page, page+sweepPages)
+				t.sweep.swept.Add(min(sweepPages, table.Pages-page))
+				crashpoint.Reach("split-half-swept")
+				return err
+			})
+		}
+	}
+	return deleting.Wait()
+}
+
+// sweepWhole goes on until one snapshot of each table has no stray. A statement that was wrongly let through may have moved some.
+func (t *term) sweepWhole(tables []strayTable) error {
+	var deleting errgroup.Group
+	deleting.SetLimit(sweepers)
+	for _, table := range tables {
+		deleting.Go(func() error {
+			for {
+				deleted, err := t.deleteStrays(table, 0, math.MaxUint32)
+				if err != nil || deleted == 0 {
+					return err
+				}
+				slog.Warn("rows of the split's other half have moved", "table", table.OID, "rows", deleted)
+			}
+		})
+	}
+	return deleting.Wait()
+}
+
+func (t *term) deleteStrays(table strayTable, first, beyond int64) (deleted int64, err error) {
+	err = t.db.QueryRow(t.ctx, "SELECT sluice.delete_strays($1, $2, $3)", table.OID, first, beyond).Scan(&deleted)
+	return deleted, err
 }

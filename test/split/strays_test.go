@@ -1,0 +1,212 @@
+package split_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+// splitAndHold splits a shard, and keeps both halves from deleting any row until finish is called.
+func splitAndHold(t *testing.T, c *testcluster.Cluster, shard int) (finish func()) {
+	t.Helper()
+	gate, parent := filepath.Join(c.Dir, "gate"), behind(t, c, shard)
+	testcluster.Check(t, os.WriteFile(gate, nil, 0o644))
+	parent.Run(`ALTER FUNCTION sluice.stray_tables RENAME TO gated; CREATE FUNCTION sluice.stray_tables() RETURNS %s LANGUAGE plpgsql AS $$
+		BEGIN WHILE (pg_stat_file('%s', true)).size = 0 LOOP PERFORM pg_sleep(0.01); END LOOP; RETURN QUERY SELECT * FROM sluice.gated(); END $$`,
+		parent.Run("SELECT pg_get_function_result('sluice.stray_tables'::regproc)"), gate)
+	finished := make(chan error, 1)
+	go func() {
+		_, err := trySplit(c, shard)
+		finished <- err
+	}()
+	parent.Await("t", "SELECT strays FROM sluice.layout")
+	return func() {
+		testcluster.Check(t, os.Remove(gate))
+		testcluster.Check(t, <-finished)
+	}
+}
+
+func TestAClaimKeepsAwayFromStrays(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Splits: 1})
+	s := c.Session(t, 0)
+	s.RunEach("CREATE TABLE jobs (id int PRIMARY KEY, state text)",
+		"SELECT create_distributed_table('jobs', 'id')", "INSERT INTO jobs SELECT g, 'new' FROM generate_series(1, 500) g")
+	finish := splitAndHold(t, c, 0)
+	s.Want("UPDATE 500", "WITH c AS (SELECT id FROM jobs WHERE state = 'new' FOR UPDATE SKIP LOCKED) UPDATE jobs SET state = 'taken' FROM c WHERE jobs.id = c.id")
+	finish()
+	s.Want("500|500", "SELECT count(*), count(DISTINCT id) FROM jobs")
+}
+
+func TestAnUpdateThatNeedsShardZeroKeepsAwayFromStrays(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Splits: 1})
+	s := c.Session(t, 0)
+	s.RunEach("CREATE SEQUENCE tickets", "CREATE TABLE jobs (id int PRIMARY KEY, due bool, ticket bigint)",
+		"SELECT create_distributed_table('jobs', 'id')", "INSERT INTO jobs SELECT g, true FROM generate_series(1, 500) g")
+	finish := splitAndHold(t, c, 1)
+	s.Want("UPDATE 500", "UPDATE jobs SET ticket = nextval('tickets') WHERE due")
+	finish()
+	s.Want("500|500", "SELECT count(*), count(DISTINCT ticket) FROM jobs")
+}
+
+func TestCopiesOfPlainTablesAreStraysToo(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Splits: 1})
+	s := c.Session(t, 0)
+	s.RunEach("CREATE TABLE kinds (id int PRIMARY KEY)", "SELECT create_reference_table('kinds')", "INSERT INTO kinds VALUES (1), (2)",
+		"CREATE TABLE notes (kind int REFERENCES kinds ON UPDATE CASCADE)", "INSERT INTO notes VALUES (1), (2)")
+	finish := splitAndHold(t, c, 0)
+	s.RunEach("DELETE FROM notes WHERE kind = 2", "INSERT INTO kinds VALUES (3)", "SET lock_timeout = '200ms'")
+	s.Fails("55P03", "DELETE FROM kinds WHERE id = 2", "UPDATE kinds SET id = 4 WHERE id = 1", "CREATE TABLE later ()")
+	deleted := c.Session(t, 1).Start("DELETE FROM kinds WHERE id = 2")
+	finish()
+	if got, err := deleted(); got != "DELETE 1" {
+		t.Errorf("the deletion of a row that nothing refers to gave %s, %v", got, err)
+	}
+	behind(t, c, 1).Want("0", "SELECT count(*) FROM notes")
+}
+
+func TestTheDeletionGoesOnUntilItFindsNoStray(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Splits: 1})
+	s, mover := c.Session(t, 0), behind(t, c, 0)
+	s.RunEach("CREATE TABLE t (id int, pad text)", "SELECT create_distributed_table('t', 'id')", "INSERT INTO t SELECT g, repeat('x', 1000) FROM generate_series(1, 70) g")
+	finish := splitAndHold(t, c, 0)
+	mover.Run("BEGIN; UPDATE t SET pad = pad") // to pages that the table did not have
+	go func() {
+		behind(t, c, 0).Await("t", "SELECT count(*) > 0 FROM pg_locks WHERE NOT granted")
+		mover.Run("UPDATE t SET pad = pad;" + strings.Repeat("INSERT INTO t SELECT id, pad FROM t WHERE sluice.shard_of(id) = 1;", 6) + "COMMIT")
+	}()
+	finish()
+	s.Want("70", "SELECT count(*) FROM t")
+}
+
+func TestAStreamKeepsItsRowsAcrossASecondSplit(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Splits: 2})
+	s := c.Session(t, 0)
+	s.RunEach("CREATE TABLE docs (id int, body text)", "SELECT create_distributed_table('docs', 'id')",
+		"INSERT INTO docs SELECT g, repeat('x', 200000) FROM generate_series(1, 600) g")
+	finish := splitAndHold(t, c, 0)
+	s.RunEach("BEGIN", "DECLARE export CURSOR FOR TABLE docs", "FETCH 1 FROM export")
+	finish()
+	split(t, c, 0)
+	if rows, _, err := s.Rows("FETCH ALL FROM export"); len(rows) != 599 {
+		t.Errorf("the cursor gave %d more rows, and %v", len(rows), err)
+	}
+}
+
+// A snapshot from before the first deletion has strays of a range that is no longer the next.
+func TestAnOldSnapshotShowsNoStraysOfAnEarlierSplit(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Splits: 2})
+	s := c.Session(t, 0)
+	s.RunEach("CREATE TABLE t (id int)", "SELECT create_distributed_table('t', 'id')", "INSERT INTO t SELECT generate_series(1, 99)")
+	lowest, highest := s.Int("SELECT min(id) FROM t WHERE sluice.key_hash(id) >> 62 = 0"), keyOn(s, 1)
+	finish := splitAndHold(t, c, 0)
+	s.Want("99", "BEGIN; SELECT count(*) FROM t")
+	finish()
+	split(t, c, 0)
+	s.Want("2", "SELECT count(*) FROM t WHERE id IN (%d, %d)", lowest, highest)
+}
+
+func TestASecondSplitWaitsForTheFirstDeletion(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Splits: 2})
+	s, obstacle := c.Session(t, 0), behind(t, c, 0)
+	s.RunEach("CREATE TABLE t (id int)", "SELECT create_distributed_table('t', 'id')", "INSERT INTO t SELECT generate_series(1, 99)")
+	obstacle.Run("BEGIN; SELECT FROM public.t FOR SHARE")
+	ctx, interrupt := context.WithCancel(t.Context())
+	finished := make(chan error, 1)
+	go func() {
+		_, _ = c.Split(ctx, 0, io.Discard) // it is interrupted
+		_, err := c.Split(t.Context(), 1, io.Discard)
+		finished <- err
+	}()
+	obstacle.Await("t", "SELECT strays FROM sluice.layout")
+	behind(t, c, 1).Await("f", "SELECT strays FROM sluice.layout")
+	interrupt()
+	time.Sleep(10 * time.Second)
+	obstacle.Want("2", "SELECT cardinality(starts) FROM sluice.layout")
+	obstacle.Run("ROLLBACK")
+	testcluster.Check(t, <-finished)
+	s.Want("99|3", "SELECT count(*), count(DISTINCT sluice.shard_of(id)) FROM t")
+}
+
+func TestAnEnumIsHashedByItsLabelWhateverItsCasts(t *testing.T) {
+	t.Parallel()
+	for name, cast := range map[string]string{"function": "WITH FUNCTION shout", "implicit": "WITH INOUT AS IMPLICIT"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := testcluster.Start(t, testcluster.Options{Shards: 2, Splits: 1})
+			s := c.Session(t, 0)
+			labels := strings.Split("abcdefghijklmnopqrstuvwxyz", "")
+			s.Run(`CREATE TYPE letter AS ENUM ('%s'); CREATE DOMAIN initial AS letter;
+				CREATE FUNCTION shout(letter) RETURNS text LANGUAGE sql STABLE AS 'SELECT upper(concat($1))'; CREATE CAST (letter AS text) %s;
+				CREATE TABLE routed (k letter DEFAULT 'q', n int); SELECT create_distributed_table('routed', 'k');
+				CREATE TABLE moved (k initial, n int); INSERT INTO moved SELECT unnest(enum_range(NULL::letter)); INSERT INTO moved VALUES (NULL);
+				SELECT create_distributed_table('moved', 'k');
+				CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+				CREATE TABLE guarded (LIKE routed); SELECT create_distributed_table('guarded', 'k');
+				CREATE TRIGGER keep BEFORE INSERT ON guarded FOR EACH ROW EXECUTE FUNCTION keep()`, strings.Join(labels, "', '"), cast)
+			for _, label := range labels {
+				s.Run("INSERT INTO routed VALUES ('%s'); INSERT INTO guarded VALUES ('%[1]s')", label)
+			}
+			check := func() {
+				t.Helper()
+				s.Want("26; 27; 26", "SELECT count(*) FROM routed; SELECT count(*) FROM moved; SELECT count(*) FROM guarded")
+				for _, label := range labels {
+					s.Want("1; 1", "SELECT count(*) FROM routed WHERE k = '%s'; SELECT count(*) FROM moved WHERE k::letter = '%[1]s'", label)
+				}
+				for shard := range 2 {
+					behind(t, c, shard).Want("0", "SELECT count(*) FROM moved WHERE k IS NOT NULL AND sluice.shard_of(concat(k)) NOT IN (%d, 2 * (1 - %[1]d) + %[1]d)", shard)
+				}
+			}
+			check()
+			finish := splitAndHold(t, c, 0)
+			s.Want("26; 27", "SELECT count(*) FROM routed; SELECT count(*) FROM moved")
+			finish()
+			check()
+		})
+	}
+}
+
+func TestTheDeletionRunsNoUsersCode(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Splits: 2})
+	s := c.Session(t, 0)
+	s.RunEach(
+		"CREATE FUNCTION same(v int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN v; END'",
+		"CREATE FUNCTION forbid() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN RAISE 'a trigger ran as %', current_user; END$$",
+		"CREATE TABLE t (id int, v int CHECK (v >= same(0))) PARTITION BY RANGE (same(v + same(0)))", "CREATE TABLE part PARTITION OF t DEFAULT",
+		"SELECT create_distributed_table('t', 'id')", "INSERT INTO t SELECT g, g FROM generate_series(1, 99) g",
+		"CREATE TABLE plain AS SELECT 1 AS v", "CREATE MATERIALIZED VIEW kept AS TABLE plain",
+		"CREATE TRIGGER forbid BEFORE DELETE ON part FOR EACH ROW EXECUTE FUNCTION forbid()", "ALTER TABLE part ENABLE ALWAYS TRIGGER forbid",
+		"CREATE TRIGGER forbid BEFORE DELETE ON plain EXECUTE FUNCTION forbid()", "ALTER TABLE plain ENABLE REPLICA TRIGGER forbid",
+		"ALTER TABLE plain ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY", "REVOKE DELETE ON part FROM sluice",
+	)
+	for _, table := range []string{"part", "plain", "kept"} {
+		s.Run("CREATE INDEX ON %s ((v + same(1))) WHERE v > same(0); CREATE STATISTICS on_%[1]s ON (v + same(2)) FROM %[1]s", table)
+	}
+	s.Run("CREATE OR REPLACE FUNCTION same(v int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$BEGIN RAISE 'a function ran as %', current_user; END$$")
+	const catalog = `SELECT relname, relkind, relhasindex, relhastriggers, relhasrules, relforcerowsecurity, relacl, stxname
+		FROM pg_class c LEFT JOIN pg_statistic_ext ON stxrelid = c.oid WHERE relnamespace = 'public'::regnamespace ORDER BY 1`
+	before := behind(t, c, 0).Run(catalog)
+	for shard := range 2 {
+		split(t, c, shard)
+	}
+	s.Run("CREATE OR REPLACE FUNCTION same(v int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN v; END'")
+	s.Want("99; 1", "SELECT count(*) FROM t; SELECT count(*) FROM kept")
+	for shard := range 3 {
+		behind(t, c, shard).Want(before, catalog)
+		behind(t, c, shard).Want(fmt.Sprint(1-min(shard, 1)), "SELECT count(*) FROM plain")
+	}
+}
