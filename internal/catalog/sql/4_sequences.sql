@@ -18,50 +18,52 @@ CREATE FUNCTION sluice.dblink_connections() RETURNS text[] LANGUAGE c AS '$libdi
 CREATE FUNCTION sluice.dblink_exec(text, text) RETURNS text LANGUAGE c STRICT AS '$libdir/dblink', 'dblink_exec';
 
 -- Gets a value from shard 0. Only whoever may use the sequence can have drawn the dummy. To a statement that has drawn
--- many, the node gives a run of values, which is kept in a setting until the statement ends, as {next, step, count, statement}.
+-- many, the node gives a run of values, which is kept in a setting until the statement ends, as {first, step, count, statement, draws}.
+-- A block that fails puts settings back, so the place in the run is told by something that no rollback undoes: how often this
+-- transaction has read the copy's page, which each dummy takes once. Any other read only leaves a gap.
 -- PL/pgSQL compiles each expression that it reaches anew in every transaction, so the usual way has few, and no query.
 CREATE FUNCTION sluice.fetch_value(target regclass, dummy bigint) RETURNS bigint LANGUAGE plpgsql STRICT SECURITY DEFINER
   SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   statement bigint := date_part('epoch', backend_statement_timestamp()) * 1000000;
   run bigint[] := nullif(current_setting('sluice_drawn.s' || target::oid::text, true), '');
+  draws bigint := pg_stat_get_xact_blocks_fetched(target);
   unused text;
 BEGIN
-  IF (run[4] = statement AND run[3] > 0) IS NOT TRUE THEN
-    IF currval(target) <> dummy THEN
-      RAISE insufficient_privilege USING MESSAGE = 'permission denied for sequence ' || target;
-    ELSIF NOT (pg_sequence_parameters(target)).cycle_option THEN
-      RETURN dummy; -- this copy has been lent values of its own
-    ELSIF pg_current_xact_id_if_assigned() IS NOT NULL THEN
-      PERFORM FROM sluice.schema_version WHERE changing IS NOT NULL;
-      IF FOUND THEN
-        RETURN dummy; -- the gateway numbers a new column again
-      END IF;
-    END IF;
-    BEGIN
-      IF ('sluice' = ANY (sluice.dblink_connections())) IS NOT TRUE THEN
-        PERFORM sluice.dblink_connect('sluice', 'host=/proc/self/cwd/pg_stat_tmp port=1 user=sluice');
-      END IF;
-      run := sluice.dblink_exec('sluice', statement::text || ' ' || target::text);
-      -- The node answers with no values every so often, since older releases of dblink cannot be cancelled while they wait.
-      WHILE run[1] IS NULL LOOP
-        run := sluice.dblink_exec('sluice', 'wait');
-      END LOOP;
-    -- A cancel leaves its question unanswered on the connection, and dblink then fails with an internal error.
-    EXCEPTION WHEN connection_exception OR query_canceled OR internal_error THEN
-      IF 'sluice' = ANY (sluice.dblink_connections()) THEN
-        PERFORM sluice.dblink_disconnect('sluice');
-      END IF;
-      IF SQLSTATE = '57014' THEN
-        RAISE;
-      END IF;
-      RAISE serialization_failure USING MESSAGE = 'PostgreSQL lost its connection to the shard node';
-    END;
-    IF run[3] = 1 THEN
-      RETURN run[1];
+  IF run[4] = statement AND draws - run[5] BETWEEN 1 AND run[3] - 1 THEN
+    RETURN (run[1] + (draws - run[5])::numeric * run[2])::bigint;
+  ELSIF currval(target) <> dummy THEN
+    RAISE insufficient_privilege USING MESSAGE = 'permission denied for sequence ' || target;
+  ELSIF NOT (pg_sequence_parameters(target)).cycle_option THEN
+    RETURN dummy; -- this copy has been lent values of its own
+  ELSIF pg_current_xact_id_if_assigned() IS NOT NULL THEN
+    PERFORM FROM sluice.schema_version WHERE changing IS NOT NULL;
+    IF FOUND THEN
+      RETURN dummy; -- the gateway numbers a new column again
     END IF;
   END IF;
-  unused := set_config('sluice_drawn.s' || target::oid::text, ARRAY[run[1] + least(run[3] - 1, 1) * run[2], run[2], run[3] - 1, statement]::text, true);
+  BEGIN
+    IF ('sluice' = ANY (sluice.dblink_connections())) IS NOT TRUE THEN
+      PERFORM sluice.dblink_connect('sluice', 'host=/proc/self/cwd/pg_stat_tmp port=1 user=sluice');
+    END IF;
+    run := sluice.dblink_exec('sluice', statement::text || ' ' || target::text);
+    -- The node answers with no values every so often, since older releases of dblink cannot be cancelled while they wait.
+    WHILE run[1] IS NULL LOOP
+      run := sluice.dblink_exec('sluice', 'wait');
+    END LOOP;
+  -- A cancel leaves its question unanswered on the connection, and dblink then fails with an internal error.
+  EXCEPTION WHEN connection_exception OR query_canceled OR internal_error THEN
+    IF 'sluice' = ANY (sluice.dblink_connections()) THEN
+      PERFORM sluice.dblink_disconnect('sluice');
+    END IF;
+    IF SQLSTATE = '57014' THEN
+      RAISE;
+    END IF;
+    RAISE serialization_failure USING MESSAGE = 'PostgreSQL lost its connection to the shard node';
+  END;
+  IF run[3] > 1 THEN
+    unused := set_config('sluice_drawn.s' || target::oid::text, (run[1:3] || ARRAY[statement, draws])::text, true);
+  END IF;
   RETURN run[1];
 END $$;
 

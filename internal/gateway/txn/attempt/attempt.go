@@ -158,7 +158,8 @@ type try struct {
 	// unconfirmed is for confirmLocks, when it has to wait for a busy branch and begin again.
 	unconfirmed timestamp.Timestamp
 
-	// lost is the error with which a branch that held something has ended.
+	// lost is the error with which a branch that held something has ended. Its Run may have been given up, and so
+	// tell nobody. Nothing may then be sent, rewound or committed.
 	lost error
 	// failure is set from an error until RollbackTo or the end. doomed says that no savepoint helps.
 	failure error

@@ -81,6 +81,9 @@ func (a *Attempt) Commit() {
 }
 
 func (a *Attempt) beginCommit() error {
+	if a.lost != nil {
+		return a.lost
+	}
 	members := a.commit.oneMember[:0]
 	durable := a.options.Flags.Has(shardwire.Record)
 	for _, s := range a.streams {
@@ -116,7 +119,7 @@ func (a *Attempt) beginCommit() error {
 // fuse begins the commit with a transaction's last wave, and reports whether it could.
 func (a *Attempt) fuse(r *Run) bool {
 	calls := r.wave.calls
-	if !r.wave.last || !r.Commit || !r.Alone || !a.decidesAlone(calls) && !a.preparesAtOnce(r) || a.readsUnderHiddenLocks(r) {
+	if !r.wave.last || !r.Commit || !r.Alone || a.lost != nil || !a.decidesAlone(calls) && !a.preparesAtOnce(r) || a.readsUnderHiddenLocks(r) {
 		return false
 	}
 	// Before the snapshot, a statement that finds no row fails the commit that it came with.

@@ -96,6 +96,9 @@ func (a *Attempt) cancelDropped() {
 }
 
 func (a *Attempt) rewindBranches() error {
+	if a.lost != nil {
+		return a.lost
+	}
 	for _, c := range a.awaited {
 		if IsRestart(c.Err) {
 			return c.Err

@@ -192,7 +192,7 @@ func (a *Attempt) Answered(s *Stream, done *shardwire.Done) {
 		c.state, c.at = behind, done.Floor
 	} else {
 		c.Err = a.explain(c, done, ends)
-		if ends && s.holds {
+		if ends && s.branch && (s.holds || c.changes && IsRestart(c.Err)) {
 			a.lost = cmp.Or(a.lost, c.Err)
 		}
 		if done.Short {

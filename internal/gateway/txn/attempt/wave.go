@@ -127,6 +127,9 @@ func (a *Attempt) clearShard(shard int) {
 func (a *Attempt) planWave() error {
 	r, w := a.run, &a.run.wave
 	a.goTo(stamping)
+	if a.lost != nil {
+		return a.lost
+	}
 	if err := a.chooseSight(r); err != nil {
 		return err
 	}
