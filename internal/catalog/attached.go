@@ -21,6 +21,9 @@ func (c *Catalog) useRelation(u *Usage, how use) {
 	if r.Partitioned && how.kinds&Update != 0 {
 		how.kinds |= Insert | Delete // a row may move to another partition
 	}
+	if c.triggersSkip(r, how.kinds) {
+		how.touch |= Locks
+	}
 	u.Footprint.Add(Footprint{r.OID: how.touch})
 	u.Rows = true
 	u.Clock = u.Clock || r.ClockInReads || written && (r.ClockInWrites || r.Rules || r.Kind == View)
@@ -45,6 +48,14 @@ func (c *Catalog) useRelation(u *Usage, how use) {
 	if written {
 		c.useWritten(u, r, how.kinds)
 	}
+}
+
+// triggersSkip reports whether a trigger may leave a row unchanged that an UPDATE or DELETE has locked.
+func (c *Catalog) triggersSkip(r *Relation, kinds Write) bool {
+	return slices.ContainsFunc(r.Triggers, func(t Trigger) bool {
+		f, fired := c.functionByOID[t.Function], t.On&kinds&(Update|Delete)
+		return t.Before && t.Row && fired != 0 && (f == nil || f.code == nil || f.body.Skips(fired&Delete != 0))
+	})
 }
 
 // useSelects covers a view's query, or a table's policies.

@@ -41,7 +41,7 @@ var classes = map[string]class{
 	"told":   {Effects: asksSession},
 	"varies": {Effects: Effects{Varies: true}},
 	// Equal notifications from the copies of a reference table count as one.
-	"notify": {Effects: Effects{Writes: true, Stores: true, Clock: true}},
+	"notify": {Effects: Effects{Writes: true, Stores: true, Notifies: true, Clock: true}},
 	// These answer from one server's catalogs or state. Those among them that change a server need a superuser.
 	"catalog": {reach: ShardZero, Effects: Effects{Varies: true}},
 	"draws":   {reach: ShardZero, Effects: Effects{Writes: true, Varies: true, Draws: true}},

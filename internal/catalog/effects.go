@@ -13,6 +13,8 @@ type Effects struct {
 	Writes bool
 	// Stores says that it may commit something that is in no table: a notification, or a change of a large object.
 	Stores bool
+	// Notifies says that this may be a notification.
+	Notifies bool
 	// Varies says that shards may give different results for the same arguments, as for random().
 	Varies bool
 	// Clock says that it may ask for the transaction's time, which the shard must then be told.
@@ -41,6 +43,7 @@ type Effects struct {
 func (e *Effects) Add(other Effects) {
 	e.Writes = e.Writes || other.Writes
 	e.Stores = e.Stores || other.Stores
+	e.Notifies = e.Notifies || other.Notifies
 	e.Varies = e.Varies || other.Varies
 	e.Clock = e.Clock || other.Clock
 	e.Session = e.Session || other.Session

@@ -89,7 +89,8 @@ type Function struct {
 	usesRows, leavesShardZero bool
 
 	why, hint string
-	code      *routine.Code
+	// code is as it was read, and body also has what the procedures that it calls may assign.
+	code, body *routine.Code
 	// wanted is the body that shards should have, and guarded says that it checks some text for 'now'.
 	wanted                  string
 	guarded, numbersObjects bool
@@ -136,7 +137,7 @@ func (f *Function) Acts() bool {
 }
 
 // Body returns what the function's body holds, or nil for a compiled function.
-func (f *Function) Body() *routine.Code { return f.code }
+func (f *Function) Body() *routine.Code { return f.body }
 
 // read parses the function's code, as it will be once it has been rebound.
 func (f *Function) read() {

@@ -89,7 +89,7 @@ func (c *Catalog) TriggersChange(r *Relation, column string) bool {
 	return slices.ContainsFunc(r.heirs, func(oid uint32) bool { return c.TriggersChange(c.relationByOID[oid], column) }) ||
 		slices.ContainsFunc(r.Triggers, func(t Trigger) bool {
 			f := c.functionByOID[t.Function]
-			return t.Before && t.Row && t.On&(Insert|Update) != 0 && f != nil && (f.code == nil || f.code.Changes(column))
+			return t.Before && t.Row && t.On&(Insert|Update) != 0 && f != nil && (f.code == nil || f.body.Changes(column))
 		})
 }
 

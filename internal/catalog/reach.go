@@ -34,6 +34,10 @@ func (f *Function) Refusal() *sqlerr.Error {
 func (c *Catalog) deriveReach() {
 	for _, f := range c.functions {
 		if f.code != nil {
+			f.body = f.code
+			if slices.ContainsFunc(c.calledBy(f.code), func(g *Function) bool { return g.Procedure && (g.HasOutputs || g.Outputs != nil) }) {
+				f.body = f.code.WithOutputs()
+			}
 			c.deriveValues(f)
 			continue
 		}

@@ -175,6 +175,9 @@ func (c *Catalog) useTable(u *Usage, code *routine.Code, t routine.Table) {
 	case code.LocksRows:
 		how.touch |= Locks
 	}
+	if t.Locked {
+		how.touch |= Locks
+	}
 	how.excludes = t.Excludes
 	for _, r := range c.tablesNamed(t) {
 		c.useRelation(u, how.of(r))

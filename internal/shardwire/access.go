@@ -13,12 +13,16 @@ type Access struct {
 	// Traceless says that the statement leaves nothing on its backend that outlasts the
 	// transaction, except what Draws tells of. NoCode says that it runs no stored function at all.
 	Traceless, NoCode bool
-	// Blind says that no snapshot decides the result: INSERT of plain values, COPY FROM,
-	// DDL, LOCK, a call that only takes a lock, a step over gathered rows. It counts without Proved too.
+	// Blind says that no snapshot decides the result, nor what anything that it sets off does: INSERT of plain values,
+	// COPY FROM, DDL, LOCK, a call that only takes a lock, a step over gathered or locked rows. It counts without Proved too.
 	Blind bool
 	// Pointed says that the statement reads and changes no row but Row, and assigns
 	// no column of the unique key that names it. Checking a foreign key does not count as reading.
 	Pointed bool
+	// LocksRow says that it waits for the exclusive lock of Row, and holds that if it finds the row.
+	LocksRow bool
+	// Probes says that it may check another unique key than the one that names Row, and so learn of other rows.
+	Probes bool
 	// Skips marks SKIP LOCKED and NOWAIT.
 	Skips bool
 	// Exclusive says that Locks are locks on whole tables, as from LOCK TABLE or DDL. Keys is then All.
@@ -45,10 +49,11 @@ type Access struct {
 	Locks Tables
 	// Refers has the tables whose rows it may lock to check a foreign key.
 	Refers Tables
+	// Steady has those among Reads that must not be seen to change while it runs, at READ COMMITTED too.
+	// The code that a write to a reference table sets off reads them on every copy.
+	Steady Tables
 
-	// Row is the one row that it names by a unique key, or zero. A statement that may lock it queues for
-	// its turn (see Statement.Turn). So name a row only if the statement reads it without a lock, inserts
-	// it, or waits for its exclusive lock: not with Skips, and not FOR SHARE.
+	// Row is the one row that it names by a unique key, or zero.
 	Row Row
 }
 
@@ -76,6 +81,9 @@ const AllTables = ^Tables(0)
 // Table returns the set of the table that has this OID on shard 0. In an Access,
 // a partition or an inheriting table goes by the root of its tree.
 func Table(oid uint32) Tables { return 1 << (oid % 61) }
+
+// Notifications stands for the table in which they wait for their listeners.
+const Notifications Tables = 1 << 61
 
 // UnknownTables stands for those that the gateway's catalog lacks: system tables, temporary ones, and any that DDL has just made.
 const UnknownTables Tables = 1 << 62

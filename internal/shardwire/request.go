@@ -218,7 +218,7 @@ func (s *Statement) Blind() bool { return s.Access.Blind || s.Options&Describe !
 
 // Pins reports whether s locks the one row that it depends on, and so is exempt if it finds it.
 func (s *Statement) Pins() bool {
-	return s.Changes() && s.Access.Proved && s.Access.Pointed && !s.Access.Blind && s.Access.Row != 0
+	return s.Changes() && s.Access.LocksRow && s.Access.Proved && s.Access.Pointed && !s.Access.Blind && s.Access.Row != 0
 }
 
 // Rereads reports whether s may take further snapshots as it goes, as each query of a volatile function does at READ COMMITTED.
@@ -230,10 +230,10 @@ func (s *Statement) HidesLocks() bool { return s.Changes() && !s.Access.Proved &
 // Turn returns the row for which s queues, or zero. A Blind statement that is
 // Exclusive, or not Proved, may name some other lock in place of a row.
 func (s *Statement) Turn() Row {
-	if !s.Changes() || s.Access.Blind && s.Access.Proved && !s.Access.Exclusive {
-		return 0
+	if a := &s.Access; s.Changes() && (a.LocksRow || a.Blind && (a.Exclusive || !a.Proved)) {
+		return a.Row
 	}
-	return s.Access.Row
+	return 0
 }
 
 // Changes reports whether any of r's statements may leave anything in its transaction.

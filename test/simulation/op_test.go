@@ -113,6 +113,7 @@ func (o *op) access() shardwire.Access {
 	if o.parent != nil {
 		a.Refers = accounts.set()
 	}
+	a.LocksRow = a.Row != 0 && !a.Blind && a.Writes|a.Locks != 0
 	a.Lockless = a.Proved && a.Locks == 0
 	if table := o.row.table.set(); o.utility() && !o.unproved {
 		a.Proved, a.Exclusive, a.Locks = true, true, table

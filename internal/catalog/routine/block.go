@@ -249,6 +249,9 @@ func (b block) call(sql string) {
 		if !At(words, i+1).Is(".") {
 			b.spoil(Variable{Name: w.Text})
 		}
+		if i >= 2 && words[i-1].Is(".") {
+			b.passed = append(b.passed, Variable{words[i-2].Text, w.Text})
+		}
 	}
 }
 

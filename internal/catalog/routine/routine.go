@@ -66,6 +66,8 @@ type Code struct {
 	header Header
 	// body is the text that was read.
 	body string
+	// passed are the fields among the arguments of CALL.
+	passed []Variable
 	// ddl and notifies have the text of those statements.
 	ddl, notifies []string
 	// unread is the target of the INSERT that is being walked, if that reads none of its rows.
@@ -100,6 +102,8 @@ type Table struct {
 	Written, Inserted bool
 	// Excludes says that its statement is LOCK or has FOR UPDATE, which keep out rows that would refer to this table's.
 	Excludes bool
+	// Locked says that it is the target of an upsert with a condition, which locks the rows that it leaves as they are.
+	Locked bool
 	// Given lists the columns for which an insert surely has values.
 	Given []string
 }
@@ -247,6 +251,24 @@ func (c *Code) Changes(column string) bool {
 		return s.Returned && !returnsOwnRow(s) || slices.ContainsFunc(s.Targets, func(v Variable) bool {
 			return (v.Name == "new" || v.Name == "old") && (v.Field == "" || v.Field == column)
 		})
+	})
+}
+
+// WithOutputs returns the code as it is if a procedure that it calls has output arguments, and so may assign to the fields that it is given.
+func (c *Code) WithOutputs() *Code {
+	with := *c
+	with.Steps = append(slices.Clip(c.Steps), Step{Targets: c.passed})
+	return &with
+}
+
+// Skips reports whether a trigger may return NULL, and so leave its row as it is. A DELETE has no NEW.
+func (c *Code) Skips(deletes bool) bool {
+	return c.Dynamic != "" || c.Variables["new"] != nil || c.Variables["old"] != nil || slices.ContainsFunc(c.Steps, func(s Step) bool {
+		if words, _ := Words(s.SQL); s.Returned && len(words) > 1 { // the parser ends every body with a bare RETURN
+			has := func(word string) bool { return slices.ContainsFunc(words, func(w Word) bool { return w.Is(word) }) }
+			return !returnsOwnRow(s) || !has("old") && (deletes || !has("new"))
+		}
+		return slices.Contains(s.Targets, Variable{Name: "new"}) || slices.Contains(s.Targets, Variable{Name: "old"})
 	})
 }
 

@@ -154,6 +154,7 @@ func (c *Code) note(m proto.Message) {
 			c.unread = n.Relation
 		} else {
 			c.change(n.Relation)
+			c.Tables[len(c.Tables)-1].Locked = n.OnConflictClause.WhereClause != nil
 		}
 	case *pg.UpdateStmt:
 		c.change(n.Relation)

@@ -9,7 +9,8 @@ import (
 func (r *Run) access(q *plan.Query, step *plan.Step) shardwire.Access {
 	access := q.Access
 	if step != q.Whole {
-		access.Pointed, access.Blind = false, access.Blind || step.Blind
+		access.Pointed, access.Blind, access.Steady = false, access.Blind || step.Blind, step.Steady
+		access.Keys.All = access.Keys.All || step.AnyKey
 		if step.Effect == shardwire.Reads {
 			access.Writes, access.Locks, access.Refers = 0, 0, 0
 		}

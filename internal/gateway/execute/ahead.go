@@ -20,7 +20,7 @@ import (
 // minAhead is the number of statements from which that pays for its savepoint.
 const minAhead = 3
 
-// evaluatesRows reports whether steps are those of such an INSERT. Neither reads a table or runs a user's code.
+// evaluatesRows reports whether steps are those of such an INSERT. Neither reads a table.
 func evaluatesRows(steps []*plan.Step) bool {
 	return len(steps) == 2 && steps[0].Blind && steps[1].Blind && steps[1].Deal != nil && steps[1].Deal.OfValues
 }
@@ -41,7 +41,7 @@ func (r *Run) alike() []Statement {
 // If any fails, each is left to run alone, so that the error comes in its place.
 func (r *Run) lookAhead(e *execution) error {
 	own := e.job.statement
-	if _, tried := r.ahead[own]; tried || !evaluatesRows(e.steps) {
+	if _, tried := r.ahead[own]; tried || !e.query.Access.NoCode || !evaluatesRows(e.steps) {
 		return nil
 	}
 	alike := r.alike()

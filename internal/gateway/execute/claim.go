@@ -22,12 +22,11 @@ func (e *execution) claim(c *plan.Claim) error {
 		return err
 	}
 	const most = math.MaxInt32
-	k := &claimer{execution: e, Claim: c, latest: e.run.env.Txn.ReadsCommitted(), lock: *e.steps[2], locked: new(table)}
-	k.lock.Blind = k.latest
+	k := &claimer{execution: e, Claim: c, latest: e.run.env.Txn.ReadsCommitted(), lock: e.steps[2], locked: new(table)}
 	if w.limit != 0 {
 		k.wanted = int(min(w.limit, most) + min(w.skip, most))
 	}
-	if c.Ranked && !c.Skips && k.latest {
+	if c.OneList && k.latest {
 		err = k.fromOneList()
 	} else {
 		err = k.fromAnyList()
@@ -45,7 +44,7 @@ type claimer struct {
 	*plan.Claim
 	// latest says that each step sees a later state than the one before.
 	latest bool
-	lock   plan.Step
+	lock   *plan.Step
 	wanted int
 	locked *table
 }
@@ -129,7 +128,8 @@ func (k *claimer) lockFirst(rows []candidate) (n int, missed bool, err error) {
 	for _, row := range rows[:n] {
 		k.tables[1].add(row)
 	}
-	parts, err := k.addDealt(&k.lock, nil)
+	k.joined = k.joined && (k.lock.Blind || !k.latest) // the list's snapshot cannot be had on a branch any more
+	parts, err := k.addDealt(k.lock, nil)
 	if err == nil {
 		err = k.drain(parts, k.locked.add)
 	}

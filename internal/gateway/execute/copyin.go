@@ -243,9 +243,15 @@ func (c *copyIn) pump(write func([]byte) error, end func() error) error {
 
 func (c *copyIn) appendTag(b []byte) []byte { return appendTag(b, "COPY", c.count) }
 
+// beginRound lets the next parts take a snapshot of their own at READ COMMITTED. Nothing could hold commits back for as long as a COPY may last.
+func (c *copyIn) beginRound() {
+	c.joined = c.joined && (c.plan.Access.Blind || !c.run.env.Txn.ReadsCommitted())
+}
+
 // Open implements copyin.Target.
 func (c *copyIn) Open(shards []int) error {
 	r := c.run
+	c.beginRound()
 	if c.copies {
 		for shard := 1; shard < len(c.partOf); shard++ {
 			shards = append(shards, shard)

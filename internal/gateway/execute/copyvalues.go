@@ -108,7 +108,10 @@ func (c *copyIn) evaluate(columns []*catalog.Column, hash string, rows int) (com
 		hash, strings.Join(outer, ", "), strings.Join(inner, ", "))
 	var table valueTable
 	table.reset(rows, len(columns))
-	err = c.ask(sql, []argument{{value: strconv.AppendInt(nil, int64(rows), 10)}}, results, c.plan.Effect, c.plan.Access.Traces(), func(row [][]byte) {
+	access := c.plan.Access
+	access.Steady = 0 // the copies all get these values
+	c.beginRound()
+	err = c.ask(sql, []argument{{value: strconv.AppendInt(nil, int64(rows), 10)}}, results, c.plan.Effect, access, func(row [][]byte) {
 		table.add(parseHash(row[0]), row[1:])
 	})
 	return table.rows, err

@@ -77,7 +77,9 @@ func (c *declared) Next() ([]byte, error) {
 			return nil, err
 		}
 		if got < c.asked {
-			if _, err := c.run.env.Ask(c.left[0].Shard, c.command("CLOSE ").Statement); err != nil {
+			closing := c.command("CLOSE ")
+			closing.Access.Blind = true // a FETCH is not: it follows each row to its latest version, and runs the query's functions
+			if _, err := c.run.env.Ask(closing.Shard, closing.Statement); err != nil {
 				return nil, err
 			}
 			c.left, c.wanted = c.left[1:], max(c.wanted, c.asked-got)
@@ -89,7 +91,7 @@ func (c *declared) Next() ([]byte, error) {
 // command returns a statement for the cursor that is being read.
 func (c *declared) command(sql string) txn.Statement {
 	s := c.left[0]
-	s.SQL, s.Joined, s.Access.Blind = sql+c.name, false, true
+	s.SQL, s.Joined = sql+c.name, false
 	s.Bind, s.ParamTypes = encodeBind(nil, c.run.params.resultFormats)
 	return s
 }

@@ -214,7 +214,6 @@ func (r *Run) release(size int64) {
 // ask runs a helping query on shard 0, as part of the statement.
 func (e *execution) ask(sql string, args []argument, results pgwire.Formats, effect shardwire.Effect, access shardwire.Access, use func(row [][]byte)) error {
 	parts := e.newParts(nil)
-	access.Blind = true
 	s := txn.Statement{Statement: shardwire.Statement{SQL: sql, Effect: effect, Access: access}}
 	s.Bind, s.ParamTypes = encodeBind(args, results)
 	e.addPart(parts, s, target{})
@@ -232,7 +231,9 @@ func (e *execution) evaluateKeys(t shardkey.Type, keys [][]byte, binary bool, en
 	if !binary {
 		args = append(args, argument{value: []byte(encoding)})
 	}
-	return e.ask(sql, args, nil, shardwire.Reads, shardwire.Harmless, func(row [][]byte) { use(parseHash(row[0]), row[1]) })
+	access := shardwire.Harmless
+	access.Blind = true
+	return e.ask(sql, args, nil, shardwire.Reads, access, func(row [][]byte) { use(parseHash(row[0]), row[1]) })
 }
 
 // parseHash reads what sluice.key_hash returns.

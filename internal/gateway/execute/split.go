@@ -63,8 +63,7 @@ func (e *execution) addSplit() (*partSet, error) {
 	if byRuns {
 		parts.owners = nil
 	}
-	// At READ COMMITTED, ON CONFLICT sees the latest rows whatever the snapshot.
-	step := plan.Step{Effect: e.query.Effect, Blind: split.Blind || byRuns && r.env.Txn.ReadsCommitted()}
+	step := plan.Step{Effect: e.query.Effect, Blind: byRuns && split.BlindByLocks && r.env.Txn.ReadsCommitted()}
 	for _, rows := range shares {
 		step.SQL, step.Args = split.Statement(rows)
 		s, err := e.statement(&step, nil, r.params.resultFormats)

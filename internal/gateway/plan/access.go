@@ -1,17 +1,13 @@
 package plan
 
 import (
-	"hash/fnv"
 	"maps"
 	"slices"
-	"strconv"
 
-	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
-	"github.com/sluicedb/sluice/internal/shardkey"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
@@ -22,12 +18,25 @@ type reach struct {
 	footprint catalog.Footprint
 	// further says that code or a cascade uses rows.
 	further bool
+	// searches says that any of it, or the statement itself, may read rows.
+	searches bool
+}
+
+// mayRead reports whether something with these effects and that footprint may read rows.
+func mayRead(effects catalog.Effects, footprint catalog.Footprint) bool {
+	for _, touch := range footprint {
+		if touch&catalog.Reads != 0 {
+			return true
+		}
+	}
+	return effects.AnyTable || effects.Unbounded && effects.Code
 }
 
 func (r *reach) addTraits(t traits) {
 	r.Add(t.effects)
 	r.footprint.Add(t.footprint)
 	r.further = r.further || len(t.footprint) > 0 || t.catalogs
+	r.searches = r.searches || t.catalogs
 }
 
 // noteCode takes in what the statement's functions and tables may do.
@@ -36,10 +45,17 @@ func (a *analysis) noteCode(t traits) {
 	a.sets = t.sets
 	for _, table := range a.bound.Tables {
 		if table.Relation == nil {
+			a.reach.searches = true
 			continue
 		}
 		touch, kinds := touchOf(table)
+		if table == a.unsearched {
+			touch &^= catalog.Reads
+		}
 		a.noteUse(table.Relation, touch, kinds)
+		if view := table.Relation.Through; view != nil {
+			a.noteUse(view, catalog.Reads, 0)
+		}
 		if kinds != 0 {
 			a.noteDefaults(table.Relation, defaulted(table.Query))
 		}
@@ -50,6 +66,9 @@ func (a *analysis) noteCode(t traits) {
 
 // mayCheckDomains reports whether a statement that writes no column can give a value the type of a user's domain.
 func (a *analysis) mayCheckDomains() bool {
+	if a.bound == nil { // COPY
+		return true
+	}
 	// Such a column gives its type to a parameter or a constant, as in col @> $1, or takes it in json_populate_record.
 	hasUsersType := func(table *scope.Source) bool {
 		return table.Relation != nil && slices.ContainsFunc(table.Relation.Columns, func(c catalog.Column) bool { return a.catalog.TypeByOID(c.Type) != nil })
@@ -73,6 +92,8 @@ func touchOf(table *scope.Source) (catalog.Touch, catalog.Write) {
 		return catalog.Reads, 0
 	case insert != nil && insert.OnConflictClause == nil:
 		return catalog.Writes, catalog.Insert
+	case insert.GetOnConflictClause().GetWhereClause() != nil: // it locks the rows that it leaves as they are
+		return catalog.Reads | catalog.Writes | catalog.Locks, writeKinds(q.Write)
 	}
 	return catalog.Reads | catalog.Writes, writeKinds(q.Write)
 }
@@ -118,6 +139,7 @@ func (a *analysis) noteDefaults(r *catalog.Relation, applies func(*catalog.Colum
 func (a *analysis) noteHidden() {
 	hidden := a.catalog.Hidden
 	hidden.Stores = a.catalog.DomainsStore && a.mayCheckDomains()
+	a.reach.searches = a.reach.searches || mayRead(a.reach.Effects, a.reach.footprint) || mayRead(hidden, a.catalog.HiddenFootprint) && a.mayCheckDomains()
 	a.reach.Add(hidden)
 	a.reach.footprint.Add(a.catalog.HiddenFootprint)
 	a.reach.further = a.reach.further || len(a.catalog.HiddenFootprint) > 0
@@ -153,6 +175,9 @@ func (a *analysis) tablesAccess() shardwire.Access {
 			}
 		}
 	}
+	if r.Notifies {
+		access.Writes |= shardwire.Notifications
+	}
 	access.Lockless = !r.Holds && access.Locks == 0 && !r.AnyTable
 	access.Shares = !r.Excludes && !r.AnyTable
 	return access
@@ -168,104 +193,4 @@ func (s source) roots(oid uint32) (tables shardwire.Tables) {
 		tables |= s.roots(parent)
 	}
 	return tables | s.roots(r.Parent)
-}
-
-// access returns the statement's Access, and the row that it names.
-func (a *analysis) access() (shardwire.Access, *Turn) {
-	access := a.tablesAccess()
-	access.Keys.All = a.roams() || !access.Proved
-	for _, table := range a.bound.Tables {
-		if table.Relation == nil { // a temporary table may have any default, and a system view any function
-			access.Reads |= shardwire.UnknownTables
-			access.Traceless = access.Traceless && !a.isTemporary(table.Table)
-			access.Proved = access.Proved && !a.isTemporary(table.Table)
-		}
-	}
-	for _, q := range a.bound.Queries {
-		access.Skips = access.Skips || slices.ContainsFunc(q.Select.GetLockingClause(), func(n *pg.Node) bool {
-			return n.GetLockingClause().WaitPolicy != pg.LockWaitPolicy_LockWaitBlock
-		})
-	}
-	access.Blind = a.blind(a.bound) || a.node.GetInsertStmt() != nil && access.Proved && access.Reads == 0 && !a.traits(a.node).catalogs
-	if lock := a.advisoryKey(); lock != nil {
-		return access, lock
-	}
-	row := a.namedRow()
-	access.Pointed = row != nil && access.Proved && a.staysOnRow(row)
-	return access, row
-}
-
-// advisoryKey names the lock of a statement that does nothing but wait for an exclusive advisory lock, so that it can queue as for a row.
-func (a *analysis) advisoryKey() *Turn {
-	targets := a.node.GetSelectStmt().GetTargetList()
-	if len(targets) != 1 || tree.Builtin(targets[0].GetResTarget().Val) != "pg_advisory_xact_lock" || !tree.Equal(a.node, tree.Node(tree.Query(targets)), nil) {
-		return nil
-	}
-	args := targets[0].GetResTarget().Val.GetFuncCall().Args
-	lock := &Turn{Seed: uint64(len(args))}
-	for _, arg := range args {
-		v, known := a.value(arg)
-		if !known {
-			return nil
-		}
-		lock.Values = append(lock.Values, Key{Value: v, Column: shardkey.Type{OID: pgtype.Int8OID, Modifier: -1}})
-	}
-	return lock
-}
-
-// namedRow returns the one row that a statement reads without a lock, or locks for itself alone, if a unique key names it.
-func (a *analysis) namedRow() *Turn {
-	q := a.bound.Root
-	table := q.Target
-	if len(q.Sources) == 1 && q.Select != nil && !slices.ContainsFunc(q.Select.LockingClause, sharesOrSkips) {
-		table = q.Sources[0]
-	}
-	// A row has other names by way of a partition, and a parent's key does not hold for its heirs.
-	if table == nil || table.Relation == nil || table.Relation.Parent != 0 || table.Relation.HasHeirs() && !table.Relation.Partitioned ||
-		q.Write.GetMergeStmt() != nil {
-		return nil
-	}
-	return a.uniqueRow(table)
-}
-
-// uniqueRow returns the row of a table whose whole unique key the conditions give, or nil.
-func (a *analysis) uniqueRow(table *scope.Source) *Turn {
-	known := a.knownColumns(table)
-	for i, unique := range table.Relation.Unique {
-		h := fnv.New64a()
-		h.Write(strconv.AppendUint(nil, uint64(table.Relation.OID), 10))
-		row := &Turn{Seed: h.Sum64(), Unique: i}
-		for _, name := range unique.Columns {
-			if key, ok := known[name]; ok {
-				row.Values = append(row.Values, key)
-			}
-		}
-		if unique.Exact && len(row.Values) == len(unique.Columns) {
-			return row
-		}
-	}
-	return nil
-}
-
-func sharesOrSkips(n *pg.Node) bool {
-	lock := n.GetLockingClause()
-	return lock.WaitPolicy != pg.LockWaitPolicy_LockWaitBlock || lock.Strength < pg.LockClauseStrength_LCS_FORNOKEYUPDATE
-}
-
-// staysOnRow reports whether the statement uses no other row, and leaves this one its name.
-func (a *analysis) staysOnRow(row *Turn) bool {
-	if len(a.bound.Tables) != 1 || a.reach.further {
-		return false
-	}
-	r, write := a.bound.Tables[0].Relation, a.bound.Root.Write
-	if write == nil {
-		return true
-	}
-	if write.GetInsertStmt() != nil && len(r.Unique) > 1 { // it may meet a row under another key
-		return false
-	}
-	return r.Through == nil && !slices.ContainsFunc(r.Unique[row.Unique].Columns, func(name string) bool {
-		return a.catalog.TriggersChange(r, name) || r.Columns[r.ColumnIndex(name)].Generated ||
-			slices.ContainsFunc(assignments(write), func(set assignment) bool { return set.column == name })
-	})
 }

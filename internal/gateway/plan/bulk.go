@@ -6,8 +6,12 @@ import (
 	"strconv"
 	"strings"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/sqltext"
+	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
 // minBulkRows is the number of rows from which VALUES is abridged.
@@ -58,7 +62,25 @@ func (s source) bulkRows(t sqltext.Token) (rows bulkRows, ok bool) {
 		}
 		rows.last = t.End
 	}
-	return rows, n >= minBulkRows && slices.ContainsFunc(rows.columns, func(items []bulkItem) bool { return items != nil })
+	return rows, n >= minBulkRows && slices.ContainsFunc(rows.columns, func(items []bulkItem) bool { return items != nil }) &&
+		!slices.ContainsFunc(rows.second, s.hasActingSubquery)
+}
+
+// hasActingSubquery reports whether an expression has a subquery that each row must run for itself. One that is gathered runs only once.
+func (s source) hasActingSubquery(expression string) bool {
+	if !strings.Contains(expression, "(") {
+		return false
+	}
+	node := routine.Statement("SELECT " + expression)
+	if node == nil || !tree.Any(node, func(n *pg.Node) bool { return n.GetSubLink() != nil }) {
+		return false
+	}
+	if _, err := s.bind(node); err != nil { // which puts in the views
+		return true
+	}
+	return tree.Any(node, func(n *pg.Node) bool {
+		return n.GetRangeTableSample() != nil || n.GetSubLink() != nil && s.traits(n.GetSubLink().Subselect).acts()
+	})
 }
 
 // addRows returns the one row that stands for all but the first.

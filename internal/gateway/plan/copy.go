@@ -102,8 +102,7 @@ func (s source) copyIn(c *pg.CopyStmt) (Statement, error) {
 		return nil, sqlerr.Unsupported("Use INSERT.", "COPY cannot fire a trigger that changes a setting")
 	}
 	in.Relation, in.Effect = r.OID, a.effect
-	in.Access, in.Reached = a.tablesAccess(), a.reached(nil)
-	in.Access.Keys.All, in.Access.Blind = true, in.Access.Proved && in.Access.Reads == 0
+	in.Access, in.Reached = a.copyAccess(r), a.reached(nil)
 	in.AsksTime = a.asksTime || c.WhereClause != nil
 	return in, nil
 }

@@ -79,6 +79,7 @@ func (f *footprint) addTable(t *scope.Source) {
 	}
 	if t.Relation.Through != nil {
 		columns = nil // the view has its own names
+		f.addPolicies(t.Relation.Through)
 	}
 	f.addWrite(t.Relation.OID, writeKinds(t.Query.Write), columns)
 	for i := range t.Relation.Columns {

@@ -79,7 +79,7 @@ func (b *builder) lockCopies(bound *scope.Statement, last bool) (fragment, error
 		look.LockingClause = nil
 		found, err := b.gather(tree.Node(look))
 		if err == nil {
-			err = b.emitLocks(locks, found, Step{Route: Route{First: true}, Afresh: afresh, Blind: b.caller.ReadsCommitted})
+			err = b.emitLocks(locks, found, Step{Route: Route{First: true}, Afresh: afresh}, b.caller.ReadsCommitted)
 		}
 		if err != nil {
 			return fragment{}, err
@@ -95,7 +95,7 @@ func (b *builder) lockCopies(bound *scope.Statement, last bool) (fragment, error
 		return f, err
 	}
 	b.steps[start].Afresh = b.steps[start].Afresh || afresh
-	err = b.emitLocks(locks, rows, Step{Route: Route{All: true}, Copies: true, Afresh: afresh, Blind: b.caller.ReadsCommitted && !afresh})
+	err = b.emitLocks(locks, rows, Step{Route: Route{All: true}, Copies: true, Afresh: afresh}, b.caller.ReadsCommitted && !afresh)
 	return fragment{node: tree.Node(rows.query(len(rows.columns) - hidden))}, err
 }
 
@@ -132,7 +132,7 @@ func (b *builder) addRowNames(q *scope.Query) (locks []copyLock, added int) {
 }
 
 // emitLocks adds a step like the given one for each table.
-func (b *builder) emitLocks(locks []copyLock, rows input, like Step) error {
+func (b *builder) emitLocks(locks []copyLock, rows input, like Step, byLocks bool) error {
 	for _, lock := range locks {
 		named := tree.Query(nil, rows.table())
 		s := tree.Query(nil, tree.Table(lock.table))
@@ -143,7 +143,7 @@ func (b *builder) emitLocks(locks []copyLock, rows input, like Step) error {
 		}
 		s.WhereClause, s.LockingClause = tree.Expr("EXISTS (SELECT)"), lock.clauses
 		s.WhereClause.GetSubLink().Subselect = tree.Node(named)
-		if _, err := b.emit(fragment{node: tree.Node(s), scattered: true, step: like}); err != nil {
+		if _, err := b.emit(fragment{node: tree.Node(s), scattered: true, byLocks: byLocks, step: like}); err != nil {
 			return err
 		}
 	}

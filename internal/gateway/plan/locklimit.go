@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
+	"github.com/sluicedb/sluice/internal/shardkey"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
@@ -13,7 +14,7 @@ import (
 // Claim locks the rows of a query with LIMIT or ORDER BY, and no others. It takes three steps:
 //
 //  1. Each shard lists its first Candidates rows, without locks.
-//  2. One backend puts those in order. A row's columns are a name for its version, its ctid and its key.
+//  2. One backend puts those in order. A row's columns are a name for it, a value to look it up by and its key.
 //  3. Some of them, dealt to their shards, are locked and returned if they still qualify.
 //
 // The third is repeated on further rows until there are enough, and the first two when those run out.
@@ -23,12 +24,22 @@ type Claim struct {
 	Skips bool
 	// InOrder says that no row may be locked while an earlier one is waited for. Those who lock in one order rely on that not to deadlock.
 	InOrder bool
-	// Ranked says that the order decides which rows are returned.
-	Ranked bool
+	// OneList says that the rows must all come from one list: the order decides which are returned, or a later list could have a locked row under a new name.
+	OneList bool
 }
 
 func waitsForLocks(s *pg.SelectStmt) bool {
 	return !slices.ContainsFunc(s.LockingClause, func(n *pg.Node) bool { return n.GetLockingClause().WaitPolicy != pg.LockWaitPolicy_LockWaitBlock })
+}
+
+func skipsLocked(s *pg.SelectStmt) bool {
+	return slices.ContainsFunc(s.LockingClause, func(n *pg.Node) bool { return n.GetLockingClause().WaitPolicy == pg.LockWaitPolicy_LockWaitSkip })
+}
+
+func sharesKeysOnly(s *pg.SelectStmt) bool {
+	return !slices.ContainsFunc(s.LockingClause, func(n *pg.Node) bool {
+		return n.GetLockingClause().Strength != pg.LockClauseStrength_LCS_FORKEYSHARE
+	})
 }
 
 // canClaim reports whether the query stands for rows of one table, which can be looked at twice.
@@ -61,37 +72,55 @@ func (t *tail) lockInOrder(f fragment) error {
 		lock.SortClause = append(lock.SortClause, by)
 	}
 	f.node = tree.Clone(tree.Node(lock))
-	if err := t.keepCandidates(&f, q.Sources[i]); err != nil {
+	claim := &Claim{InOrder: true}
+	if err := t.keepCandidates(&f, q.Sources[i], claim); err != nil {
 		return err
 	}
 	if _, err := t.receive(t.newName(), f); err != nil {
 		return err
 	}
-	t.steps[0].Claim = &Claim{InOrder: true}
+	t.steps[0].Claim = claim
 	return nil
 }
 
 // keepCandidates makes a Claim's first two steps, and confines a query to the rows of a table that they deal to it.
-func (t *tail) keepCandidates(f *fragment, table *scope.Source) error {
+func (t *tail) keepCandidates(f *fragment, table *scope.Source, claim *Claim) error {
 	s := f.node.GetSelectStmt()
 	column := func(name string) *pg.Node { return tree.Ref(table.Name, name) }
-	version := tree.Expr("pg_catalog.concat($1, $2, $3)", column("tableoid"), column("ctid"), column("xmin"))
-	candidates, err := t.listCandidates(f.step.Route, version, column("ctid"), column(table.NameOf(table.Key())))
+	key := column(table.NameOf(table.Key()))
+	own := []*pg.Node{tree.Expr("pg_catalog.concat($1, $2, $3)", column("tableoid"), column("ctid"), column("xmin")), column("ctid")}
+	// FOR KEY SHARE lets others give a locked row a new version, though not a new unique key.
+	switch names := rowName(table.Relation); {
+	case !t.caller.ReadsCommitted || !sharesKeysOnly(s):
+	case names == nil || t.hasHeirs(table.Relation):
+		claim.OneList = true
+	default:
+		own = []*pg.Node{tree.Expr("pg_catalog.concat($1)", column("tableoid")), key, key}
+		for _, name := range names {
+			value := column(table.Fields[table.Relation.ColumnIndex(name)].Name)
+			own[0] = tree.Expr("pg_catalog.concat($1, ROW($2))", own[0], value)
+			if c := table.Relation.Columns[table.Relation.ColumnIndex(name)]; c.Name != table.Relation.KeyColumn().Name && c.Base.Family() != shardkey.None {
+				own[1] = value
+			}
+		}
+	}
+	candidates, err := t.listCandidates(f.step.Route, own[0], own[1], key)
 	if err != nil {
 		return err
 	}
-	for i, own := range []*pg.Node{version, column("ctid")} {
-		among := tree.Expr("$1 = ANY (ARRAY(SELECT))", own)
+	for i, value := range own {
+		among := tree.Expr("$1 = ANY (ARRAY(SELECT))", value)
 		among.GetAExpr().Rexpr.GetSubLink().Subselect = tree.Node(tree.Query([]*pg.Node{tree.Target("", candidates.ref(i))}, candidates.table()))
 		s.WhereClause = tree.And(s.WhereClause, among)
 	}
 	f.step.Deal = &Deal{Step: candidates.step, Column: 2, Type: table.Key().Type}
+	f.byLocks = t.caller.ReadsCommitted
 	return nil
 }
 
 func (t *tail) claim(f fragment, final *pg.SelectStmt, claim *Claim) (fragment, error) {
 	s := t.bound.Root.Select
-	if err := t.keepCandidates(&f, t.bound.Root.Sources[0]); err != nil {
+	if err := t.keepCandidates(&f, t.bound.Root.Sources[0], claim); err != nil {
 		return f, err
 	}
 	s.LimitCount, s.LimitOption = nil, pg.LimitOption_LIMIT_OPTION_DEFAULT
@@ -99,7 +128,7 @@ func (t *tail) claim(f fragment, final *pg.SelectStmt, claim *Claim) (fragment, 
 	if err != nil {
 		return f, err
 	}
-	claim.Skips = slices.ContainsFunc(s.LockingClause, func(n *pg.Node) bool { return n.GetLockingClause().WaitPolicy == pg.LockWaitPolicy_LockWaitSkip })
+	claim.Skips = skipsLocked(s)
 	t.steps[0].Claim = claim
 	t.finish(final, in)
 	return fragment{node: tree.Node(final)}, nil

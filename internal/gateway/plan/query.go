@@ -30,6 +30,8 @@ type analysis struct {
 	// sets are the settings that its code may change.
 	sets  []catalog.Setting
 	reach reach
+	// unsearched, unless nil, is a table that reach does not count as read by the statement itself.
+	unsearched *scope.Source
 	// clockTexts are the constants that may be times, until the statement is settled.
 	clockTexts []*pg.A_Const
 	// ownPID says that pg_backend_pid() is left to the backend, since the statement looks for it among backends.
@@ -131,7 +133,7 @@ func (s source) query(node *pg.Node) (*Query, error) {
 			return nil, err
 		}
 	}
-	route, blind := a.route(a.bound), a.blind(a.bound)
+	route := a.route(a.bound)
 	q.Whole = &Step{SQL: s.sql, Verbatim: true}
 	if a.joinCommit(node) || a.rewritten {
 		if q.Whole, err = a.print(node); err != nil {
@@ -141,7 +143,7 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	if q.Spreads, err = a.mustSpread(); err != nil {
 		return nil, err
 	}
-	q.Whole.Route, q.Whole.Effect, q.Whole.Blind = route, a.effect, blind
+	q.Whole.Route, q.Whole.Effect, q.Whole.Blind = route, a.effect, q.Access.Blind
 	q.Turn, q.Split, q.writesIdentity = a.turn(), a.split(q.Whole), a.writesIdentity()
 	if q.Split != nil && (q.Spreads || a.leavesNumbers || a.seesAllRows(a.bound.Root)) {
 		q.Split = nil
@@ -222,19 +224,6 @@ func (a *analysis) relations() []uint32 {
 	}
 	slices.Sort(oids)
 	return slices.Compact(oids)
-}
-
-// blind reports whether a statement's result depends on no snapshot.
-func (a *analysis) blind(bound *scope.Statement) bool {
-	node := bound.Root.Node()
-	if t := a.traits(node); t.userCode || t.catalogs {
-		return false
-	}
-	if insert := node.GetInsertStmt(); insert != nil {
-		r := bound.Root.Target.Relation
-		return len(bound.Tables) == 1 && insert.OnConflictClause == nil && r != nil && !r.RunsCode && !r.RowSecurity && r.Kind != catalog.View
-	}
-	return len(bound.Tables) == 0
 }
 
 // joinCommit makes a query that needs it take a transaction id, so that its shard takes

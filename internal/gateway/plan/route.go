@@ -197,13 +197,13 @@ func (a *analysis) split(whole *Step) *Split {
 	q := a.bound.Root
 	insert := q.Write.GetInsertStmt()
 	if valuesOf(insert) == nil {
-		return a.splitArrays(whole)
+		return a.splitArrays()
 	}
 	if len(valuesOf(insert)) < 2 || q.Target.Key() == nil || len(a.bound.Queries) > 2 || whole.Route.All || whole.Route.First ||
 		a.assignedKeys(a.bound, q) != nil || a.traits(a.node).keyed != nil {
 		return nil
 	}
-	split := &Split{Blind: whole.Blind, Updates: insert.OnConflictClause.GetAction() == pg.OnConflictAction_ONCONFLICT_UPDATE}
+	split := &Split{BlindByLocks: a.blindByLocks(a.bound), Updates: insert.OnConflictClause.GetAction() == pg.OnConflictAction_ONCONFLICT_UPDATE}
 	if split.Skips = conflictSkips(insert); len(insert.ReturningList) > 0 && a.triggerSkips(q.Target.Relation) {
 		return nil
 	}

@@ -133,7 +133,7 @@ func (b *builder) pushDown(p place, last bool) (fragment, error) {
 	locked := slices.ContainsFunc(p.bound.Tables, func(t *scope.Source) bool { return t.Locked })
 	locks, inOrder := locked && limit != nil, locked && s.SortClause != nil && waitsForLocks(s)
 	if (locks || inOrder) && !sets && counted && final.LimitOption != pg.LimitOption_LIMIT_OPTION_WITH_TIES && t.canClaim() {
-		return t.claim(f, final, &Claim{Limit: limit, Offset: offset, InOrder: inOrder, Ranked: limit != nil && s.SortClause != nil})
+		return t.claim(f, final, &Claim{Limit: limit, Offset: offset, InOrder: inOrder, OneList: limit != nil && s.SortClause != nil && !skipsLocked(s)})
 	}
 	if inOrder && !limited {
 		if err := t.lockInOrder(f); err != nil {

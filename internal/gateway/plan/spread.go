@@ -112,7 +112,9 @@ type fragment struct {
 	node *pg.Node
 	// scattered says that it runs on the shards that step names. Else one backend gives the whole result.
 	scattered bool
-	step      Step
+	// byLocks says that it is a step such as blindByLocks describes.
+	byLocks bool
+	step    Step
 }
 
 func (b *builder) build(s source) error {
@@ -168,11 +170,7 @@ func (b *builder) finish(copyOut *pg.CopyStmt, want []Column) error {
 	if err != nil {
 		return err
 	}
-	if claims {
-		// The locks were taken in an earlier step if the subquery has left this one.
-		rest, err := b.bind(tree.Clone(f.node))
-		f.step.Blind = f.step.Blind || err == nil && len(rest.Tables) == 1 && rest.Root.Target != nil
-	}
+	f.byLocks = f.byLocks || claims // an earlier step took the locks, if the subquery has left this one
 	last, err := b.emit(f)
 	if err != nil {
 		return err
@@ -300,7 +298,8 @@ func (b *builder) emit(f fragment) (*Step, error) {
 	if f.scattered && b.passesOIDs && b.readsOIDs(bound) {
 		return nil, errObjectIDs
 	}
-	step.Blind, b.acting[step] = step.Blind || b.blind(bound), t.shows()
+	b.exempt(step, bound, f.byLocks)
+	b.acting[step] = t.shows()
 	if t.writes || slices.ContainsFunc(bound.Queries, func(q *scope.Query) bool { return q.Target != nil || q.Select.GetLockingClause() != nil }) {
 		step.Effect = max(b.effect, shardwire.Writes)
 	}

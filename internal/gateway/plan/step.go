@@ -57,8 +57,9 @@ type Step struct {
 	Args     []Arg
 	Route    Route
 	Effect   shardwire.Effect
-	// Blind says that the step depends on no snapshot: it inserts plain VALUES, or works on gathered or locked rows alone.
-	Blind bool
+	// Blind and Steady are as in shardwire.Access, and AnyKey says that the step may give rows other keys than its Route has.
+	Blind, AnyKey bool
+	Steady        shardwire.Tables
 
 	// Afresh says that the earlier steps only took locks, so that at READ COMMITTED this one takes a new snapshot.
 	Afresh bool
@@ -227,8 +228,8 @@ type Split struct {
 	Keys []Key
 	// Arrays, if set, are the parameters with an element for each row. A shard gets the Whole statement, with its share of each.
 	Arrays []int
-	// Blind is as for a Step.
-	Blind bool
+	// BlindByLocks says that it needs no snapshot at READ COMMITTED, where ON CONFLICT meets the latest rows anyway.
+	BlindByLocks bool
 	// Skips says that ON CONFLICT may leave rows out of RETURNING, and Updates that it is DO UPDATE.
 	Skips, Updates bool
 

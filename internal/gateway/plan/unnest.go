@@ -21,7 +21,7 @@ type unnester struct {
 }
 
 // splitArrays returns the Split of an INSERT whose rows come as one array for each column, or nil.
-func (a *analysis) splitArrays(whole *Step) *Split {
+func (a *analysis) splitArrays() *Split {
 	q, u := a.bound.Root, &unnester{source: a.source}
 	insert := q.Write.GetInsertStmt()
 	if insert == nil || insert.WithClause != nil || q.Target.Key() == nil || len(a.bound.Tables) > 1 || a.assignedKeys(a.bound, q) != nil {
@@ -40,7 +40,7 @@ func (a *analysis) splitArrays(whole *Step) *Split {
 	if uses := paramUses(a.node); slices.ContainsFunc(u.params, func(n int) bool { return uses[n] > 1 }) {
 		return nil
 	}
-	return &Split{Keys: []Key{{columns[key].array, true, q.Target.Key().Type}}, Arrays: u.params, Blind: whole.Blind}
+	return &Split{Keys: []Key{{columns[key].array, true, q.Target.Key().Type}}, Arrays: u.params}
 }
 
 // query returns the columns of a query, or nil if it is not recognized.

@@ -127,8 +127,20 @@ func mergeClauses(write *pg.Node, command pg.CmdType) []*pg.MergeWhenClause {
 
 // assignedKeys returns the new values that SET or MERGE gives a distributed table's key. One that is not known is nil.
 func (s source) assignedKeys(bound *scope.Statement, q *scope.Query) []*pg.Node {
+	exprs := s.setKeys(bound, q)
+	for _, when := range mergeClauses(q.Write, pg.CmdType_CMD_INSERT) {
+		var expr *pg.Node
+		if i := slices.Index(namedColumns(q.Target.Relation, when.TargetList, len(when.Values)), q.Target.Relation.KeyColumn()); i >= 0 {
+			expr = when.Values[i]
+		}
+		exprs = append(exprs, expr)
+	}
+	return exprs
+}
+
+// setKeys is assignedKeys for SET alone.
+func (s source) setKeys(bound *scope.Statement, q *scope.Query) (exprs []*pg.Node) {
 	key := q.Target.Relation.KeyColumn().Name
-	var exprs []*pg.Node
 	for _, set := range assignments(q.Write) {
 		// A row in conflict has the key of the excluded row, because every unique index includes the key.
 		unchanged := bound.Columns[set.value.GetColumnRef()] == q.Target.Key() ||
@@ -136,13 +148,6 @@ func (s source) assignedKeys(bound *scope.Statement, q *scope.Query) []*pg.Node 
 		if set.column == key && !unchanged {
 			exprs = append(exprs, set.value)
 		}
-	}
-	for _, when := range mergeClauses(q.Write, pg.CmdType_CMD_INSERT) {
-		var expr *pg.Node
-		if i := slices.Index(namedColumns(q.Target.Relation, when.TargetList, len(when.Values)), q.Target.Relation.KeyColumn()); i >= 0 {
-			expr = when.Values[i]
-		}
-		exprs = append(exprs, expr)
 	}
 	return exprs
 }

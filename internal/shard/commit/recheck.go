@@ -116,6 +116,9 @@ func (l *Ledger) recheckNative(s *Sight, p *part, missed bool, position int) Ver
 	if exact && !l.log.lastChange(&p.Touch, followed, s.At, never).IsZero() {
 		return s.conflict("could not serialize access due to concurrent update")
 	}
+	if !l.log.lastChange(&p.Touch, p.steady, s.At, never).IsZero() {
+		return s.conflict("a table has changed while the copies of a reference table read it")
+	}
 	// While an earlier statement ran, a commit that is not visible here may have been acknowledged.
 	if p.pins && missed && position > 0 && s.Mode == shardwire.Latest {
 		late := func(e *Entry) bool {
@@ -227,7 +230,7 @@ func (s *Sight) mayShow(e *Entry) bool {
 		if s.Base == nil || !s.Base.At.Less(e.At) {
 			tables |= p.Reads
 		}
-		if e.Changes(&p.Touch, tables) || e.writes&p.Refers != 0 {
+		if e.Changes(&p.Touch, tables) || e.writes&p.Refers != 0 || p.probes && e.Changes(&Touch{Keys: p.Keys}, p.Writes) {
 			return true
 		}
 	}

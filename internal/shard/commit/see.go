@@ -77,6 +77,9 @@ type part struct {
 	blind, pins bool
 	// code may take locks as it goes, and rereads further snapshots.
 	code, rereads bool
+	// steady and probes are as in its Access.
+	steady shardwire.Tables
+	probes bool
 	// hidden, unless nil, is the Access of a statement whose locks only PostgreSQL can tell.
 	hidden *shardwire.Access
 	// meetsLocks may act on a lock without waiting for it, or name a table that DDL has just made.
@@ -93,6 +96,7 @@ func (l *Ledger) Look(s *Sight, statements []shardwire.Statement) {
 		s.parts = append(s.parts, part{
 			Touch: TouchOf(st), blind: st.Blind(), pins: st.Pins(), code: st.Effect == shardwire.RunsCode, rereads: st.Rereads(),
 			meetsLocks: st.Changes() && (st.Access.Skips || st.Access.Exclusive) || st.HidesLocks(),
+			steady:     st.Access.Steady, probes: st.Access.Probes,
 		})
 		if st.HidesLocks() {
 			s.parts[i].hidden = &st.Access
@@ -114,7 +118,7 @@ func (s *Sight) repeatable() bool { return s.Mode == shardwire.Exact || s.Mode =
 
 // Roves reports whether the statements may go on to see later states than the one that they begin with.
 func (s *Sight) Roves() bool {
-	return !s.repeatable() && slices.ContainsFunc(s.parts, func(p part) bool { return p.rereads && p.sees() })
+	return !s.repeatable() && slices.ContainsFunc(s.parts, func(p part) bool { return p.rereads && p.sees() && p.steady == 0 })
 }
 
 // target is the latest timestamp whose commits the statements may have to see.

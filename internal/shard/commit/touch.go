@@ -26,7 +26,7 @@ type Touch struct {
 // Everything reads all that a shard has, and writes all but its catalogs.
 var Everything = Touch{Keys: allKeys, Reads: shardwire.AllTables, Writes: shardwire.AllTables &^ shardwire.Catalogs}
 
-// TouchOf returns what s may touch. The locks of a statement that is not Proved are left to Locks.
+// TouchOf returns what s may touch. Further locks of a statement that is not Proved are left to Locks.
 func TouchOf(s *shardwire.Statement) Touch {
 	if s.Options&shardwire.Describe != 0 {
 		return Touch{}
@@ -40,7 +40,9 @@ func TouchOf(s *shardwire.Statement) Touch {
 
 func touchOf(a *shardwire.Access) Touch {
 	if !a.Proved {
-		return Everything
+		t := Everything
+		t.Locks = a.Locks // PostgreSQL's list does not show a row that a write has locked and left unchanged
+		return t
 	}
 	t := Touch{
 		Keys: a.Keys, Reads: a.Reads, Writes: a.Writes, Locks: a.Locks, Refers: a.Refers,

@@ -140,8 +140,8 @@ func (c *Core) inspectGate(b *Branch, seen *Inspection) {
 	if seen.Blocked && !b.Request.Flags.Has(shardwire.KeepsHold) {
 		c.openGate(b) // it is there for the Request's later statements, and may stop the commit that this one waits for
 	}
-	// Code takes a snapshot for each of its statements, and at REPEATABLE READ all must be the same.
-	rereads := b.sight.Gate != nil && b.Job.Statements[0].Rereads() && b.sight.Mode >= shardwire.Exact
+	// Code takes a snapshot for each of its statements, and at REPEATABLE READ, or on the copies of a table, all must be the same.
+	rereads := b.sight.Gate != nil && b.Job.Statements[0].Rereads() && (b.sight.Mode >= shardwire.Exact || b.Job.Statements[0].Access.Steady != 0)
 	switch {
 	case b.sight.Gate == nil || b.sight.Gate.Ajar():
 	case seen.WasBound && seen.HasSnapshot && (seen.Blocked || !rereads):

@@ -240,7 +240,7 @@ func read(shard int, table shardwire.Tables) Statement {
 
 // update names its row, and sweep does not.
 func update(shard int, row shardwire.Row) Statement {
-	return statement("update", shard, shardwire.Writes, shardwire.Access{Reads: tableA, Writes: tableA, Pointed: true, Row: row})
+	return statement("update", shard, shardwire.Writes, shardwire.Access{Reads: tableA, Writes: tableA, Pointed: true, LocksRow: true, Row: row})
 }
 
 func sweep(shard int) Statement {

@@ -1,0 +1,197 @@
+package plan
+
+import (
+	"hash/fnv"
+	"slices"
+	"strconv"
+
+	"github.com/jackc/pgx/v5/pgtype"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
+	"github.com/sluicedb/sluice/internal/shardkey"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqltext/tree"
+)
+
+// Shards spare some statements a snapshot, or a check of one. Every such exemption of a user's statement, and
+// of each of its steps, is granted in this file, and follows from the reach of the very text that is sent.
+
+// access returns the statement's Access, and the row that it names.
+func (a *analysis) access() (shardwire.Access, *Turn) {
+	access := a.tablesAccess()
+	access.Keys.All = a.roams() || !access.Proved
+	for _, table := range a.bound.Tables {
+		if table.Relation == nil { // a temporary table may have any default, and a system view any function
+			access.Reads |= shardwire.UnknownTables
+			access.Traceless = access.Traceless && !a.isTemporary(table.Table)
+			access.Proved = access.Proved && !a.isTemporary(table.Table)
+		}
+	}
+	for _, q := range a.bound.Queries {
+		access.Skips = access.Skips || slices.ContainsFunc(q.Select.GetLockingClause(), func(n *pg.Node) bool {
+			return n.GetLockingClause().WaitPolicy != pg.LockWaitPolicy_LockWaitBlock
+		})
+	}
+	access.Blind = a.blind()
+	if lock := a.advisoryKey(); lock != nil {
+		access.LocksRow = true
+		return access, lock
+	}
+	table, row := a.namedRow()
+	if row != nil {
+		access.LocksRow = table.Locked || table == a.bound.Root.Target
+		access.Pointed = access.Proved && a.staysOnRow(row)
+		access.Probes = a.probes(row)
+	}
+	return access, row
+}
+
+// copyAccess is access for COPY FROM.
+func (a *analysis) copyAccess(r *catalog.Relation) shardwire.Access {
+	access := a.tablesAccess()
+	access.Keys.All, access.Blind = true, access.Proved && !a.reach.searches
+	if r.Kind == catalog.Reference {
+		access.Steady = a.steady()
+	}
+	return access
+}
+
+// blind reports whether no snapshot decides what the statement does. A query that calls a user's function always gets one.
+func (a *analysis) blind() bool {
+	return !a.reach.searches && (a.bound.Root.Target != nil || !a.traits(a.node).userCode)
+}
+
+// part analyzes one step of the statement. Unsearched, unless nil, is a table that the step's own text is not taken to read.
+func (a *analysis) part(bound *scope.Statement, unsearched *scope.Source) *analysis {
+	part := &analysis{source: a.source, node: bound.Root.Node(), bound: bound, unsearched: unsearched}
+	part.noteCode(part.traits(part.node))
+	return part
+}
+
+// blindByLocks is blind for a step that finds, in its one table, only rows that an earlier step has locked, or takes them
+// as they are once it has their locks. That excuses the table, and not what triggers, policies and functions read.
+func (a *analysis) blindByLocks(bound *scope.Statement) bool {
+	return len(bound.Tables) == 1 && a.part(bound, bound.Tables[0]).blind()
+}
+
+// exempt fills in how a step's Access differs from the statement's.
+func (a *analysis) exempt(step *Step, bound *scope.Statement, byLocks bool) {
+	step.Blind = byLocks && a.blindByLocks(bound) || a.part(bound, nil).blind()
+	for _, q := range bound.Queries {
+		// The step's Route has the keys that rows had.
+		step.AnyKey = step.AnyKey || q.Target != nil && q.Target.Key() != nil && a.setKeys(bound, q) != nil
+	}
+	if step.Copies && bound.Root.Target != nil {
+		step.Steady = a.part(bound, bound.Root.Target).steady()
+	}
+}
+
+// steady returns Access.Steady for a write to a reference table. Without code, all that it reads comes from its first snapshot.
+func (a *analysis) steady() (tables shardwire.Tables) {
+	for oid, touch := range a.reach.footprint {
+		r := a.catalog.RelationByOID(oid)
+		if a.reach.Code && a.catalog.Shards > 1 && touch&catalog.Reads != 0 && r != nil && r.Kind == catalog.Reference {
+			tables |= a.roots(oid)
+		}
+	}
+	return tables
+}
+
+// advisoryKey names the lock of a statement that does nothing but wait for an exclusive advisory lock, so that it can queue as for a row.
+func (a *analysis) advisoryKey() *Turn {
+	targets := a.node.GetSelectStmt().GetTargetList()
+	if len(targets) != 1 || tree.Builtin(targets[0].GetResTarget().Val) != "pg_advisory_xact_lock" || !tree.Equal(a.node, tree.Node(tree.Query(targets)), nil) {
+		return nil
+	}
+	args := targets[0].GetResTarget().Val.GetFuncCall().Args
+	lock := &Turn{Seed: uint64(len(args))}
+	for _, arg := range args {
+		v, known := a.value(arg)
+		if !known {
+			return nil
+		}
+		lock.Values = append(lock.Values, Key{Value: v, Column: shardkey.Type{OID: pgtype.Int8OID, Modifier: -1}})
+	}
+	return lock
+}
+
+// namedRow returns the one row that a statement reads without a lock, or locks for itself alone, if a unique key names it, and its table.
+func (a *analysis) namedRow() (*scope.Source, *Turn) {
+	q := a.bound.Root
+	table := q.Target
+	if len(q.Sources) == 1 && q.Select != nil && !slices.ContainsFunc(q.Select.LockingClause, sharesOrSkips) {
+		table = q.Sources[0]
+	}
+	// A row has other names by way of a partition, and a parent's key does not hold for its heirs.
+	if table == nil || table.Relation == nil || table.Relation.Parent != 0 || table.Relation.HasHeirs() && !table.Relation.Partitioned ||
+		q.Write.GetMergeStmt() != nil {
+		return nil, nil
+	}
+	return table, a.uniqueRow(table)
+}
+
+// uniqueRow returns the row of a table whose whole unique key the conditions give, or nil.
+func (a *analysis) uniqueRow(table *scope.Source) *Turn {
+	known := a.knownColumns(table)
+	for i, unique := range table.Relation.Unique {
+		h := fnv.New64a()
+		h.Write(strconv.AppendUint(nil, uint64(table.Relation.OID), 10))
+		row := &Turn{Seed: h.Sum64(), Unique: i}
+		for _, name := range unique.Columns {
+			if key, ok := known[name]; ok {
+				row.Values = append(row.Values, key)
+			}
+		}
+		if unique.Exact && len(row.Values) == len(unique.Columns) {
+			return row
+		}
+	}
+	return nil
+}
+
+func sharesOrSkips(n *pg.Node) bool {
+	lock := n.GetLockingClause()
+	return lock.WaitPolicy != pg.LockWaitPolicy_LockWaitBlock || lock.Strength < pg.LockClauseStrength_LCS_FORNOKEYUPDATE
+}
+
+// staysOnRow reports whether the statement uses no other row, and leaves this one its name.
+func (a *analysis) staysOnRow(row *Turn) bool {
+	if len(a.bound.Tables) != 1 || a.reach.further {
+		return false
+	}
+	r, write := a.bound.Tables[0].Relation, a.bound.Root.Write
+	if write == nil {
+		return true
+	}
+	if write.GetInsertStmt() != nil && len(r.Unique) > 1 { // it may meet a row under another key
+		return false
+	}
+	return r.Through == nil && !a.mayAssign(r.Unique[row.Unique].Columns)
+}
+
+// probes reports whether a write may give its row a new entry in another unique index than the one that names it.
+func (a *analysis) probes(row *Turn) bool {
+	q := a.bound.Root
+	if q.Target == nil || q.Write.GetDeleteStmt() != nil {
+		return false
+	}
+	r := q.Target.Relation
+	for i, u := range r.Unique {
+		// The columns in a predicate or an expression are not listed.
+		if i != row.Unique && (!u.Exact || q.Write.GetInsertStmt() != nil || a.mayAssign(u.Columns)) {
+			return true
+		}
+	}
+	return r.HasHeirs() // which may have indexes of their own
+}
+
+// mayAssign reports whether a write may change any of these columns of its target.
+func (a *analysis) mayAssign(columns []string) bool {
+	r, sets := a.bound.Root.Target.Relation, assignments(a.bound.Root.Write)
+	return slices.ContainsFunc(columns, func(name string) bool {
+		return a.catalog.TriggersChange(r, name) || r.Columns[r.ColumnIndex(name)].Generated ||
+			slices.ContainsFunc(sets, func(set assignment) bool { return set.column == name })
+	})
+}
