@@ -42,6 +42,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [sequences](sequences.md) | How do serial values stay in order across shards, in triggers too? |
 | | [upgrades](upgrades.md) | How does a new release change the catalog under prepared transactions? |
 | | [ddl-locks](ddl-locks.md) | How does DDL wait for a table without aborting its users? |
+| | [commands](commands.md) | How does the gateway know what a migration did to a table's rows? |
 | | [backups](backups.md) | How does placement get into `pg_dump`'s output? |
 | | [archive](archive.md) | How are separate logs cut at one moment, and restored? |
 | Clients | [sessions](sessions.md) | How are pipelines queued, and idle sessions kept small? |

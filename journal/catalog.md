@@ -35,6 +35,8 @@ What remains is spread thin. Sluice's functions take about 11 ms a statement on 
 
 ## Going by the difference
 
+*Checks still do. Repairs of rows go by [notes of commands](commands.md).*
+
 The first plan was to inspect each statement's parse tree for things that shards cannot do. That needs a rule for every way to spell a unique index, and it cannot see into `DO`. So shard 0 runs the statement, and the gateway compares the catalog before and after. One rule then covers `CREATE UNIQUE INDEX`, `ADD CONSTRAINT`, `ATTACH PARTITION` and distributing a table that has the index already. The price is that a refused statement has done its work on shard 0 before it is rolled back.
 
 A `DO` block could take different paths on different shards, so each shard sums its schema by names. The first version compared whole sums and refused every block, since Sluice's own functions contain the shard's number. Comparing the change in the sum fixed that, and also tolerates an index left by an interrupted concurrent build.

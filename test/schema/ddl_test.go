@@ -98,8 +98,10 @@ func TestBlocks(t *testing.T) {
 	s.Want("1", "TABLE plain")
 	s.refuses("DO $$ BEGIN DELETE FROM t; END $$", "DO $$ BEGIN EXECUTE 'DELETE FROM ' || 't'; END $$",
 		"DO $$ BEGIN IF EXISTS (SELECT FROM t) THEN DROP TABLE t; END IF; END $$",
-		"DO $$ BEGIN CREATE TABLE x AS SELECT * FROM t; END $$",
-		"DO $$ BEGIN EXECUTE format('CREATE TABLE %I ()', gen_random_uuid()); END $$")
+		"DO $$ BEGIN CREATE TABLE x AS SELECT * FROM t; END $$")
+	// Every shard must have shard 0's name, or the drop fails there.
+	s.RunEach("DO $$ BEGIN EXECUTE format('CREATE TABLE %I ()', gen_random_uuid()); END $$")
+	s.RunEach("DROP TABLE " + s.RunEach("SELECT oid::regclass FROM pg_class WHERE relnamespace = current_schema::regnamespace AND length(relname) = 36"))
 	s.RunEach("CREATE FUNCTION make() RETURNS void LANGUAGE plpgsql AS $$ BEGIN CREATE TABLE lone (); END $$",
 		"CREATE FUNCTION run(k int, q text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE q; END $$", "SELECT create_distributed_function('run(int, text)', 'k')")
 	s.refuses("SELECT make() FROM t", "SELECT run(1, 'DELETE FROM t')",

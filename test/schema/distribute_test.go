@@ -153,7 +153,8 @@ func TestFunctionsThatMakePartitions(t *testing.T) {
 	s.RunEach("CALL more(3)", "DO $$ BEGIN PERFORM add(4); END $$", "INSERT INTO m SELECT g, 1 + g % 4 FROM generate_series(1, 20) g")
 	s.placed("m", "k", 20)
 	s.Want("5", "SELECT count(*) FROM first")
-	s.refuses("SELECT add(k) FROM m", "SELECT add(10 + (random() * 1e9)::int)", "UPDATE m SET day = add(9) WHERE k = 1")
+	s.refuses("SELECT add(k) FROM m", "UPDATE m SET day = add(9) WHERE k = 1")
+	s.Want("INSERT 0 20", "INSERT INTO m SELECT g, %d FROM generate_series(21, 40) g", s.Int("SELECT add(10 + (random() * 1e9)::int)"))
 }
 
 func TestCodeWithDDLAndRows(t *testing.T) {

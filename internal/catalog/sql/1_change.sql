@@ -28,8 +28,7 @@ END $$;
 CREATE FUNCTION sluice.begin_change(kind text, statement text, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
   PERFORM sluice.authorize(token);
-  UPDATE sluice.schema_version SET version = version + 1, changing = kind, relayed = '[]',
-    digest = CASE WHEN kind IN ('block', 'relay') THEN sluice.digest() END;
+  UPDATE sluice.schema_version SET version = version + 1, changing = kind;
   IF sluice.own_shard() <> 0 AND (kind = 'block' OR statement <> '') THEN
     PERFORM sluice.show_identities(CASE WHEN kind <> 'block' THEN statement END);
   END IF;
@@ -83,73 +82,30 @@ END $$;
 CREATE FUNCTION sluice.changing() RETURNS text LANGUAGE sql STABLE SECURITY DEFINER
   RETURN (SELECT changing FROM sluice.schema_version);
 
-CREATE FUNCTION sluice.note_ddl(sql text, path text) RETURNS void LANGUAGE sql SECURITY DEFINER BEGIN ATOMIC
-  UPDATE sluice.schema_version SET relayed = relayed || jsonb_build_object('SQL', sql, 'Path', path) WHERE changing = 'relay';
-END;
-
-CREATE FUNCTION sluice.relayed(token bytea) RETURNS jsonb LANGUAGE plpgsql :PRIVILEGED AS $$
-BEGIN
-  PERFORM sluice.authorize(token);
-  RETURN (SELECT relayed FROM sluice.schema_version);
-END $$;
-
--- This runs under the statement's search path, in order to read it, so it qualifies every name.
+-- This runs under the statement's search path, so it qualifies every name.
 CREATE FUNCTION sluice.guard_ddl() RETURNS event_trigger LANGUAGE plpgsql AS $$
 DECLARE
   stack pg_catalog.text;
 BEGIN
   GET DIAGNOSTICS stack = PG_CONTEXT;
-  PERFORM sluice.check_ddl(tg_tag, stack, pg_catalog.current_setting('search_path'));
+  PERFORM sluice.check_ddl(tg_tag, stack);
 END $$;
 
 -- Only the gateway can send a statement that no function called, and it sends DDL to all shards. DDL from a
--- function would change this shard alone, unless all shards run the same block, or the gateway relays the DDL to them.
-CREATE FUNCTION sluice.check_ddl(tag text, stack text, path text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-  sql text;
+-- function would change this shard alone, unless all shards run the same block, or the gateway repeats the DDL on them.
+CREATE FUNCTION sluice.check_ddl(tag text, stack text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   -- The superuser's DDL is that of Sluice's own functions, and of trusted extensions.
   IF (SELECT rolsuper FROM pg_roles WHERE rolname = current_user) THEN
     RETURN;
-  ELSIF sluice.changing() IN ('block', 'relay') THEN
+  ELSIF sluice.changing() = 'block' THEN
     IF tag IN ('CREATE TABLE AS', 'SELECT INTO', 'CREATE MATERIALIZED VIEW', 'REFRESH MATERIALIZED VIEW') THEN
       PERFORM sluice.refuse(tag || ' is not supported in a DO block', 'Run it as a statement of its own.');
-    ELSIF sluice.changing() = 'relay' THEN
-      sql := substring(split_part(stack, E'"\nPL/pgSQL function ', 1) FROM '^[^\n]*\nSQL statement "(.*)$');
-      IF sql IS NULL OR current_user <> sluice.actor() THEN
-        PERFORM sluice.refuse(tag || ' cannot be repeated on the other shards', 'Run it from PL/pgSQL as the role of the session, or as a statement of its own.');
-      END IF;
-      PERFORM sluice.note_ddl(sql, path);
+    ELSIF stack !~ '^[^\n]*\nSQL statement "' OR current_user <> sluice.actor() THEN
+      PERFORM sluice.bar_repeat(tag);
     END IF;
   -- Concurrent work on indexes cannot be bracketed, and temporary tables need not be.
   ELSIF strpos(stack, E'\n') > 0 OR sluice.changing() IS NULL AND tag NOT IN ('CREATE INDEX', 'DROP INDEX', 'REINDEX', 'CREATE TABLE', 'CREATE TABLE AS', 'ALTER TABLE', 'DROP TABLE') THEN
     PERFORM sluice.refuse(tag || ' inside a function would change one shard alone', 'Run it as a statement of its own, or in a DO block.');
   END IF;
-END $$;
-
--- A summary of what the running block changed, which is equal on all shards unless it took different paths.
-CREATE FUNCTION sluice.block_digest(token bytea) RETURNS numeric LANGUAGE plpgsql :PRIVILEGED AS $$
-BEGIN
-  PERFORM sluice.authorize(token);
-  RETURN (SELECT sluice.digest() - digest FROM sluice.schema_version);
-END $$;
-
--- A sum over the schema by names, since OIDs differ between shards.
-CREATE FUNCTION sluice.digest() RETURNS numeric LANGUAGE plpgsql AS $$
-BEGIN
-  RETURN (SELECT coalesce(sum(hashtextextended(line, 0)), 0) FROM (
-    SELECT concat_ws(' ', oid::regclass, relkind, relacl, relowner::regrole, relrowsecurity, pg_get_expr(relpartbound, 0)) FROM pg_class
-      WHERE oid >= 16384 AND relnamespace <> 'pg_toast'::regnamespace
-    UNION ALL SELECT concat_ws(' ', attrelid::regclass, attname, format_type(atttypid, atttypmod), attnotnull, atthasdef OR attidentity <> '')
-      FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
-      WHERE attrelid >= 16384 AND attnum > 0 AND NOT attisdropped AND relkind IN ('r', 'p', 'v', 'm', 'c')
-    UNION ALL SELECT concat_ws(' ', conrelid::regclass, conname, contype) FROM pg_constraint WHERE oid >= 16384
-    UNION ALL SELECT concat_ws(' ', tgrelid::regclass, tgname, tgenabled) FROM pg_trigger WHERE NOT tgisinternal
-    UNION ALL SELECT concat_ws(' ', polrelid::regclass, polname) FROM pg_policy
-    UNION ALL SELECT concat_ws(' ', oid::regprocedure, prosrc) FROM pg_proc WHERE oid >= 16384
-    UNION ALL SELECT oid::regtype::text FROM pg_type WHERE oid >= 16384
-    UNION ALL SELECT concat_ws(' ', enumtypid::regtype, enumlabel) FROM pg_enum
-    UNION ALL SELECT nspname::text FROM pg_namespace WHERE nspname !~ '^pg_'
-    UNION ALL SELECT concat_ws(' ', (pg_identify_object(classoid, objoid, objsubid)).identity, label) FROM sluice.labels
-  ) AS lines (line));
 END $$;

@@ -27,6 +27,12 @@ type change struct {
 	narrow bool
 	// rowless says that the statement is a DO block with DDL that uses no rows.
 	rowless bool
+	// relayed says that only shard 0 may run the block, and that the others repeat its commands.
+	relayed bool
+	// settings names those that its code may set.
+	settings []string
+	// notes are shard 0's, if the statement is one that takes any.
+	notes notes
 	// makesShell says that the statement creates its table or materialized view without rows.
 	makesShell bool
 	// scope, if set, is what the statement may change, where its tree does not tell.
@@ -47,8 +53,6 @@ const (
 	single kind = "statement"
 	// block runs code, which may take different paths on different shards.
 	block kind = "block"
-	// relayed runs code on shard 0 alone, which notes its DDL for the other shards.
-	relayed kind = "relay"
 	// roles has its role's right to create roles.
 	roles kind = "roles"
 	// database has the right to change the database's settings, if its role may grant CREATE on it.
@@ -142,17 +146,25 @@ func (c *change) everywhere(k kind) error {
 
 // apply changes the schema by running some statements on shard 0 and some on the other shards.
 func (c *change) apply(k kind, onFirst, onOthers []shardwire.Statement) error {
-	bracket := func(statements []shardwire.Statement) []shardwire.Statement {
-		return slices.Concat([]shardwire.Statement{privileged("begin_change", string(k), c.tableDefinition())}, statements,
-			[]shardwire.Statement{privileged("reconcile"), privileged("end_change")})
+	begin := privileged("begin_change", string(k), c.tableDefinition())
+	end := []shardwire.Statement{privileged("reconcile"), privileged("end_change")}
+	ownAt := 1 + c.answered
+	noted := k == block || c.mayFill()
+	if noted {
+		onFirst, ownAt = c.noting(onFirst), ownAt+1
 	}
-	replies, err := c.runFirst(append(bracket(onFirst), c.describe()))
+	replies, err := c.runFirst(slices.Concat([]shardwire.Statement{begin}, onFirst, end, []shardwire.Statement{c.describe()}))
 	if err != nil {
 		return err
 	}
 	if len(onFirst) > 0 {
-		own := replies[1+c.answered][0]
+		own := replies[ownAt][0]
 		c.messages, c.tag = append(c.messages, own.messages...), own.tag
+	}
+	if noted {
+		if c.notes, err = readNotes(replies[len(onFirst)][0]); err != nil {
+			return err
+		}
 	}
 	if err := c.learn(replies[len(replies)-1][0]); err != nil {
 		return err
@@ -160,27 +172,23 @@ func (c *change) apply(k kind, onFirst, onOthers []shardwire.Statement) error {
 	if err := c.check(); err != nil {
 		return err
 	}
-	if k == relayed {
-		noted, err := c.ask(privileged("relayed"))
-		if err == nil {
-			onOthers, err = repeats(noted)
-		}
-		if err != nil {
+	var rest []shardwire.Statement
+	switch {
+	case k == block:
+		if err := c.followBlock(begin, onOthers); err != nil {
 			return err
 		}
-		k = block
+	case noted:
+		rest = append([]shardwire.Statement{begin}, c.noting(onOthers)...)
+	default:
+		rest = append([]shardwire.Statement{begin}, onOthers...)
 	}
-	types, rest := c.newTypes(), append(bracket(onOthers), c.copies()...)
-	if types != nil {
+	types := c.newTypes()
+	if rest = slices.Concat(rest, end, c.copies()); types != nil {
 		rest = append(rest, privileged("type_oids", asJSON(typeNames(types))))
 	}
 	if replies, err = c.send(c.others(), rest...); err != nil {
 		return err
-	}
-	if k == block {
-		if err := c.compareShards(); err != nil {
-			return err
-		}
 	}
 	if types != nil {
 		if err := c.learnTypes(types, replies[len(replies)-1]); err != nil {
@@ -225,20 +233,6 @@ func (c *change) learn(changes reply) error {
 	return err
 }
 
-func (c *change) compareShards() error {
-	replies, err := c.send(c.all(), privileged("block_digest"))
-	if err != nil {
-		return err
-	}
-	for shard, r := range replies[0] {
-		if r.value() != replies[0][0].value() {
-			return sqlerr.Unsupported("Let the DDL depend on the system catalogs alone, or run it as plain statements.",
-				"the statement gave shard %d another schema than shard 0", shard)
-		}
-	}
-	return nil
-}
-
 // newTypes returns the types whose OIDs on other shards are not known yet.
 func (c *change) newTypes() (types []*catalog.Type) {
 	for _, t := range c.after.Types() {
@@ -278,7 +272,7 @@ func (c *change) learnTypes(types []*catalog.Type, others []reply) error {
 	return c.learn(r)
 }
 
-func asJSON[T []catalog.Name | [][]uint32 | []tableLock](value T) string {
+func asJSON[T []catalog.Name | [][]uint32 | []tableLock | []string | map[string]*string](value T) string {
 	text, _ := json.Marshal(value) // cannot fail for these types
 	return string(text)
 }

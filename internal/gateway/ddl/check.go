@@ -16,7 +16,7 @@ import (
 // check refuses a schema that shards cannot serve, and warns of tables that
 // cannot be written until others have been distributed too.
 func (c *change) check() error {
-	if err := cmp.Or(c.checkDomainDefault(), c.checkOverrides(), c.checkBounds()); err != nil {
+	if err := cmp.Or(c.checkDomainDefault(), c.checkOverrides(), c.checkBounds(), c.checkDetached()); err != nil {
 		return err
 	}
 	if err := c.checkFrozenClock(); err != nil {
@@ -118,54 +118,41 @@ func (c *change) checkContents(old, r *catalog.Relation) error {
 			return sqlerr.Unsupported("Use a table, and fill it with INSERT ... SELECT.", "materialized view %s cannot be computed on one shard: it %s", r.Name, u.Why)
 		}
 	}
-	if old == nil || old.Fingerprint == r.Fingerprint {
+	if old == nil {
 		return nil
 	}
 	if c.Tree.GetTruncateStmt() != nil && old.Storage != r.Storage {
 		return r.CheckWrite(catalog.Truncate, nil)
 	}
-	if r.Kind == catalog.Distributed && old.Storage != r.Storage && c.convertsByClock() {
-		return sqlerr.Unsupported("Use now() for the current time.", "the shards of %s would compute different values in USING", r.Name)
-	}
-	for _, expression := range c.computed(old, r) {
-		u := c.after.Analyze(expression)
-		if u.Reach > catalog.ShardZero || u.Reach == catalog.ShardZero && r.Kind == catalog.Distributed {
-			return sqlerr.Unsupported("Add the column without a default, and fill it with UPDATE.", "the shards of %s cannot compute %s", r.Name, expression)
+	return c.checkFills(old, r)
+}
+
+// checkDetached refuses to take a partition from a table to which a foreign key refers that no shard can check.
+func (c *change) checkDetached() error {
+	for _, old := range c.before.Relations() {
+		parent, r := c.after.RelationByOID(old.Parent), c.after.RelationByOID(old.OID)
+		detached := r != nil && r.Parent != old.Parent || r == nil && c.notes.Commands != nil
+		for ; detached && parent != nil && parent.Kind == catalog.Distributed; parent = c.after.RelationByOID(parent.Parent) {
+			if child := c.plainChild(parent); child != nil && parent.Partitioned {
+				return sqlerr.Unsupported("Distribute "+child.Name+" first, or drop its foreign key.",
+					"cannot detach %s, because no shard can check the foreign key from the plain table %s", old.Name, child.Name)
+			}
 		}
 	}
 	return nil
 }
 
-// computed returns the expressions, other than sequences, from which the statement computed values for r's rows.
-func (c *change) computed(old, r *catalog.Relation) (expressions []string) {
-	for _, column := range c.added(old, r) {
-		if column.Default != "" && column.Sequence == 0 {
-			expressions = append(expressions, column.Default)
+// plainChild returns a table that was plain and had a foreign key to parent, which it still has, or nil.
+func (c *change) plainChild(parent *catalog.Relation) *catalog.Relation {
+	refers := func(r *catalog.Relation) bool {
+		return r != nil && slices.ContainsFunc(r.ForeignKeys, func(k catalog.ForeignKey) bool { return k.Parent == parent.OID })
+	}
+	for _, r := range c.before.Relations() {
+		if r.Kind == catalog.Plain && refers(r) && refers(c.after.RelationByOID(r.OID)) {
+			return r
 		}
 	}
-	return append(expressions, c.conversions()...)
-}
-
-var usingClock = regexp.MustCompile(`(?i)\btype\b[^;]*\busing\b[^;]*\b(current_(time|date)|localtime)`)
-
-// convertsByClock reports whether a change of type would give all rows one time in PostgreSQL.
-func (c *change) convertsByClock() bool {
-	return c.Tree.GetDoStmt() != nil && usingClock.MatchString(c.SQL) || slices.ContainsFunc(c.conversions(), func(expression string) bool {
-		u := c.after.Analyze(expression)
-		return u.Varies && !u.Volatile
-	})
-}
-
-// conversions returns the statement's USING expressions.
-func (c *change) conversions() (expressions []string) {
-	for _, cmd := range c.commands(pg.AlterTableType_AT_AlterColumnType) {
-		if using := cmd.Def.GetColumnDef().GetRawDefault(); using != nil {
-			if text, err := selectOf(using); err == nil {
-				expressions = append(expressions, text)
-			}
-		}
-	}
-	return expressions
+	return nil
 }
 
 // commands returns the statement's ALTER TABLE subcommands of one kind.
@@ -176,20 +163,6 @@ func (c *change) commands(kind pg.AlterTableType) (found []*pg.AlterTableCmd) {
 		}
 	}
 	return found
-}
-
-// added returns the columns that the statement added to r.
-func (c *change) added(old, r *catalog.Relation) (columns []catalog.Column) {
-	if c.Tree.GetRenameStmt() != nil {
-		return nil
-	}
-	dropped := c.commands(pg.AlterTableType_AT_DropColumn)
-	for _, column := range r.Columns {
-		if old.ColumnIndex(column.Name) < 0 || slices.ContainsFunc(dropped, func(cmd *pg.AlterTableCmd) bool { return cmd.Name == column.Name }) {
-			columns = append(columns, column)
-		}
-	}
-	return columns
 }
 
 // relation finds a relation that the statement names, as it was before, or returns nil.

@@ -1,10 +1,10 @@
 package ddl
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -34,13 +34,16 @@ func (c *change) runCode(source string) error {
 	if u = c.before.Analyze(source); u.CallsDDL || u.Dynamic {
 		c.scope = "any"
 	}
+	for _, set := range u.Sets {
+		c.settings = append(c.settings, set.Name)
+	}
 	switch {
 	case u.Rows || u.Dynamic:
-		c.rowless = false
+		c.rowless, c.relayed = false, true
 		if err := staysOnShardZero(u); err != nil {
 			return err
 		}
-		if err := c.apply(relayed, []shardwire.Statement{c.own()}, nil); err != nil {
+		if err := c.apply(block, []shardwire.Statement{c.own()}, nil); err != nil {
 			return err
 		}
 		// It may have used a partition that it made itself.
@@ -69,23 +72,74 @@ func staysOnShardZero(u catalog.Usage) error {
 		"code that changes the schema may use the rows of plain tables only, and this %s", u.Why)
 }
 
-// repeats returns statements that do on another shard the DDL that shard 0 noted.
-func repeats(noted reply) (statements []shardwire.Statement, err error) {
-	var all []struct{ SQL, Path string }
-	if err := json.Unmarshal([]byte(noted.value()), &all); err != nil {
-		return nil, err
+// followBlock has the other shards do what a block did on shard 0. They run it too, if that used no rows and gives the same schema.
+// Otherwise they repeat shard 0's commands.
+func (c *change) followBlock(begin shardwire.Statement, statements []shardwire.Statement) error {
+	if c.before.Shards == 1 {
+		return nil
 	}
-	for _, ddl := range all {
-		if parsed, err := sqltext.Parse(ddl.SQL); err != nil || len(parsed) != 1 {
-			return nil, sqlerr.Unsupported("Give EXECUTE one statement at a time.", "this DDL cannot be repeated on the other shards: %s", ddl.SQL)
+	if c.relayed || c.notes.UsedPlain {
+		return c.repeatCommands(begin)
+	}
+	// PostgreSQL lets a transaction use a new enum's values only if no savepoint came between.
+	if slices.ContainsFunc(c.notes.Commands, func(done command) bool { return done.Tag == "ALTER TYPE" }) {
+		return c.followAlike(begin, statements)
+	}
+	if err := c.do(c.others(), begin); err != nil {
+		return err
+	}
+	err := c.followAlike(savepoint, statements)
+	if errors.Is(err, errSchemasDiffer) {
+		err = c.repeatCommands(rollBack)
+	}
+	if err != nil {
+		return err
+	}
+	return c.do(c.others(), release)
+}
+
+var errSchemasDiffer = sqlerr.Unsupported("Let the DDL depend on the system catalogs alone, or run it as plain statements.",
+	"the statement would give the shards different schemas or rights")
+
+// followAlike runs statements on the other shards, after an opening one, and checks that they changed what shard 0's block did.
+func (c *change) followAlike(opening shardwire.Statement, statements []shardwire.Statement) error {
+	replies, err := c.send(c.others(), append([]shardwire.Statement{opening}, c.noting(statements)...)...)
+	if err != nil {
+		return err
+	}
+	for _, r := range replies[len(replies)-1] {
+		if theirs, err := readNotes(r); err != nil {
+			return err
+		} else if theirs.Digest != c.notes.Digest {
+			return errSchemasDiffer
+		}
+	}
+	return nil
+}
+
+// repeatCommands runs on the other shards, each under its own settings, the commands that shard 0 noted.
+func (c *change) repeatCommands(opening shardwire.Statement) error {
+	if c.notes.Unrepeatable != "" {
+		return sqlerr.Unsupported("Run DDL from PL/pgSQL as the role of the session, or this as a statement of its own.",
+			"%s cannot be repeated on the other shards", c.notes.Unrepeatable)
+	}
+	var statements []shardwire.Statement
+	for _, grant := range c.notes.Grants {
+		statements = append(statements, sql(grant))
+	}
+	for _, done := range c.notes.Commands {
+		if parsed, err := sqltext.Parse(done.SQL); err != nil || len(parsed) != 1 {
+			return sqlerr.Unsupported("Give EXECUTE one statement at a time.", "this DDL cannot be repeated on the other shards: %s", done.SQL)
 		}
 		statements = append(statements, sql("DO "+sqltext.Literal(fmt.Sprintf(`
-			DECLARE path pg_catalog.text := pg_catalog.current_setting('search_path');
+			DECLARE command pg_catalog.text := %s; usual pg_catalog.jsonb := sluice.swap_settings(%s);
 			BEGIN
-				PERFORM pg_catalog.set_config('search_path', %s, true);
-				EXECUTE %s;
-				PERFORM pg_catalog.set_config('search_path', path, true);
-			END`, sqltext.Literal(ddl.Path), sqltext.Literal(ddl.SQL)))))
+				EXECUTE command;
+				PERFORM sluice.swap_settings(usual);
+			END`, sqltext.Literal(done.SQL), sqltext.Literal(asJSON(done.Settings))))))
 	}
-	return statements, nil
+	for _, revoke := range c.notes.Revokes {
+		statements = append(statements, sql(revoke))
+	}
+	return c.followAlike(opening, statements)
 }

@@ -7,10 +7,11 @@
 //  1. Shard 0 runs it, and describes the schema that results.
 //  2. The gateway compares that with the schema before, and refuses what shards cannot do right.
 //  3. The other shards run it.
-//  4. The gateway repairs what the difference calls for: it moves rows and numbers new columns.
+//  4. The gateway repairs what the shards could not do by themselves: it moves rows and numbers new columns.
 //
-// Going by the difference, not by the statement's text, covers DO blocks, CASCADE and
-// partitions alike. An error at any step fails the transaction, so nothing was changed.
+// Checks go by the difference, not by the statement's text, which covers DO blocks, CASCADE and partitions
+// alike. Rows are only changed for what shard 0 has noted that a command did (notes.go).
+// An error at any step fails the transaction, so nothing was changed.
 package ddl
 
 import (

@@ -3,7 +3,6 @@ package ddl
 import (
 	"bytes"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
-	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
@@ -28,22 +26,11 @@ func shardOf(r *catalog.Relation) string {
 // now; those on any but shard 0 are replaced. The table is locked on all shards.
 func (c *change) move(r *catalog.Relation, holders []int) error {
 	table := r.QualifiedName()
-	size, err := c.ask(sql("SELECT pg_catalog.pg_relation_size($1::pg_catalog.regclass)", table))
+	size, err := c.ask(sql(sizeSQL, table))
 	if err != nil || size.value() == "0" || c.after.Shards == 1 {
 		return err
 	}
-	if i := slices.IndexFunc(r.Triggers, func(t catalog.Trigger) bool { return t.Always }); i >= 0 {
-		return sqlerr.Unsupported("Disable the trigger for now.", "cannot move the rows of %s, because trigger %s would fire", r.Name, r.Triggers[i].Name)
-	}
-	// A snapshot from before the lock lacks the rows committed since. A rewrite reads
-	// the latest rows whatever the snapshot, and makes them this transaction's own.
-	rewrite := func(method string) error {
-		if c.Options.Level != txn.RepeatableRead {
-			return nil
-		}
-		return c.do(holders, sql("ALTER TABLE ONLY "+table+" SET ACCESS METHOD "+method))
-	}
-	if err := rewrite("sluice_moving"); err != nil {
+	if err := c.rewrite(r, holders, "sluice_moving"); err != nil {
 		return err
 	}
 	if err := c.do(holders[1:], sql("DELETE FROM ONLY "+table)); err != nil {
@@ -57,7 +44,16 @@ func (c *change) move(r *catalog.Relation, holders []int) error {
 			return err
 		}
 	}
-	return rewrite("heap")
+	return c.rewrite(r, holders, "heap")
+}
+
+// rewrite changes r's access method, if the transaction's snapshot may lack rows that were committed before it got the lock.
+// A rewrite reads the latest rows whatever the snapshot, and makes them this transaction's own.
+func (c *change) rewrite(r *catalog.Relation, shards []int, method string) error {
+	if c.Options.Level != txn.RepeatableRead {
+		return nil
+	}
+	return c.do(shards, sql("ALTER TABLE ONLY "+r.QualifiedName()+" SET ACCESS METHOD "+method))
 }
 
 // copyOut streams r's rows from shard 0 to the other shards. Each row comes with its shard, or -1 for all.

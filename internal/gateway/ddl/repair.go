@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strconv"
 
-	pg "github.com/pganalyze/pg_query_go/v6"
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/loan"
@@ -21,8 +21,11 @@ func (c *change) repair() error {
 		steps = append(steps, func() error { return c.do(c.all(), bodies...) })
 	}
 	for _, r := range c.after.Relations() {
-		if old := c.before.RelationByOID(r.OID); old != nil && old.Fingerprint != r.Fingerprint && r.Spread() && !r.Partitioned {
-			tables = append(tables, c.tableRepairs(old, r)...)
+		if old := c.before.RelationByOID(r.OID); old != nil && r.Spread() && !r.Partitioned {
+			if repairs := c.tableRepairs(old, r); repairs != nil {
+				tables = append(tables, func() error { return c.do(c.all(), privileged("quiet_table", r.QualifiedName())) })
+				tables = append(tables, repairs...)
+			}
 		}
 	}
 	if len(steps)+len(tables) == 0 {
@@ -33,7 +36,9 @@ func (c *change) repair() error {
 		steps = append(steps, func() error {
 			return c.do(c.all(), privileged("begin_change", string(single), ""), privileged("begin_move"))
 		})
-		steps = append(append(steps, tables...), func() error { return c.do(c.all(), privileged("end_move"), privileged("end_change")) })
+		steps = append(append(steps, tables...), func() error {
+			return c.do(c.all(), privileged("wake_tables"), privileged("end_move"), privileged("end_change"))
+		})
 	}
 	for _, step := range steps {
 		if err := step(); err != nil {
@@ -58,75 +63,99 @@ func newBodies(cat *catalog.Catalog) (statements []shardwire.Statement) {
 }
 
 func (c *change) tableRepairs(old, r *catalog.Relation) (steps []func() error) {
-	inBlock := c.Tree.GetDoStmt() != nil || c.scope != ""
-	retyped := old.Storage != r.Storage && (inBlock || len(c.commands(pg.AlterTableType_AT_AlterColumnType)) > 0)
-	added := c.added(old, r)
 	if !old.Spread() {
 		return append(steps, func() error { return c.move(r, first) })
 	}
+	fills := c.fills(r)
 	if r.Kind == catalog.Reference {
 		// Each shard computed the new values by itself, so shard 0's replace the others'.
-		varies := func(column catalog.Column) bool { return inBlock || c.after.Analyze(column.Default).Varies }
-		if retyped || slices.ContainsFunc(added, varies) {
+		if slices.ContainsFunc(fills, func(f fill) bool { return !f.constant }) {
 			steps = append(steps, func() error { return c.move(r, c.all()) })
 		}
 		return steps
 	}
-	for _, column := range added {
-		if sequence := c.after.RelationByOID(column.Sequence); sequence != nil {
-			steps = append(steps, func() error { return c.renumber(r, column, sequence) })
-		} else if u := c.after.Analyze(column.Default); u.Varies && old.Storage == r.Storage {
-			steps = append(steps, func() error { return c.shareDefault(r, column) })
-		} else if u.Varies && !u.Volatile {
-			steps = append(steps, func() error { return c.refill(r, column) })
+	for _, f := range fills {
+		switch {
+		case f.column == nil || !c.differs(f):
+		case f.sequence != nil:
+			steps = append(steps, func() error { return c.renumber(r, f) })
+		default:
+			steps = append(steps, func() error { return c.shareValue(r, f) })
 		}
 	}
-	if retyped || old.KeyColumn().Base.Caseless != r.KeyColumn().Base.Caseless { // text becomes citext without a rewrite
-		steps = append(steps, func() error { return c.verifyPlacement(r) })
+	// Some types become others without a rewrite, as text does citext.
+	was, is := old.KeyColumn().Base, r.KeyColumn().Base
+	rehashed := was.Family() != is.Family() || (was.OID == pgtype.BPCharOID) != (is.OID == pgtype.BPCharOID)
+	if converted := slices.ContainsFunc(fills, func(f fill) bool { return f.converts }); converted || rehashed {
+		steps = append(steps, func() error { return c.verifyPlacement(r, converted) })
 	}
 	return steps
 }
 
+// assign returns the statements that give all of a shard's rows a value in a new column, for sluice.as_owner.
+func assign(r *catalog.Relation, f fill, value string) string {
+	return fmt.Sprintf("UPDATE ONLY %s SET %s = %s; SELECT NULL", r.QualifiedName(), sqltext.Quote(f.column.Name), value)
+}
+
 // renumber replaces the dummies that the shards other than 0 have put into a new column.
-func (c *change) renumber(r *catalog.Relation, column catalog.Column, sequence *catalog.Relation) error {
+func (c *change) renumber(r *catalog.Relation, f fill) error {
 	if c.after.Shards == 1 {
 		return nil
 	}
-	lent, err := loan.PastDummies(c.Txn, c.after.Shards, sequence.QualifiedName())
+	lent, err := loan.PastDummies(c.Txn, c.after.Shards, f.sequence.QualifiedName())
 	if err != nil {
 		return err
 	}
-	if err := c.do(c.others(), sql(fmt.Sprintf("UPDATE ONLY %s SET %s = DEFAULT", r.QualifiedName(), sqltext.Quote(column.Name)))); err != nil {
+	value := f.expression
+	if f.kept {
+		value = "DEFAULT"
+	}
+	if _, err := c.under(f.settings, c.others(), privileged("draw_as_owner", r.QualifiedName(), f.sequence.QualifiedName(), assign(r, f, value))); err != nil {
 		return err
 	}
 	return lent.Return()
 }
 
-// shareDefault gives all shards' rows one value for a new column.
-func (c *change) shareDefault(r *catalog.Relation, column catalog.Column) error {
-	if column.Type >= catalog.FirstUserOID {
+// shareValue gives all shards' rows one value for a new column.
+func (c *change) shareValue(r *catalog.Relation, f fill) error {
+	if f.once && f.column.Type >= catalog.FirstUserOID {
 		return sqlerr.Unsupported("Add the column without a default, fill it with UPDATE, and then set the default.",
-			"the shards of %s would compute different values for %s", r.Name, column.Name)
+			"the shards of %s would compute different values for %s", r.Name, f.column.Name)
 	}
-	missing, err := c.ask(sql(fmt.Sprintf("SELECT ARRAY[(%s)::%s::pg_catalog.text]", catalog.Rebind(column.Default, "sql"), column.TypeName)))
+	replies, err := c.under(f.settings, first, sql(fmt.Sprintf(
+		"SELECT sluice.spell(ARRAY[v]), pg_catalog.quote_nullable(sluice.spell(v)) FROM (SELECT (%s)::%s::%s OFFSET 0) AS computed (v)",
+		catalog.Rebind(f.expression, "sql"), f.typeName, f.column.TypeName)))
 	if err != nil {
 		return err
 	}
-	return c.do(c.all(), privileged("set_missing_value", r.QualifiedName(), column.Name, missing.value()))
+	value := replies[0].row()
+	if f.once {
+		return c.do(c.all(), privileged("set_missing_value", r.QualifiedName(), f.column.Name, value[0]))
+	}
+	return c.do(c.all(), privileged("as_owner", r.QualifiedName(), assign(r, f, value[1])))
 }
 
-// refill is shareDefault for a table that the statement rewrote, so that each row holds its own shard's value.
-func (c *change) refill(r *catalog.Relation, column catalog.Column) error {
-	value, err := c.ask(sql(fmt.Sprintf("SELECT pg_catalog.quote_nullable((%s)::%s)", catalog.Rebind(column.Default, "sql"), column.TypeName)))
+// under runs a statement with the settings that a command had.
+func (c *change) under(settings map[string]*string, shards []int, s shardwire.Statement) ([]reply, error) {
+	const swap = "SELECT sluice.swap_settings($1)"
+	replies, err := c.send(shards, sql(swap, asJSON(settings)), s)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return c.do(c.all(), sql(fmt.Sprintf("UPDATE ONLY %s SET %s = %s", r.QualifiedName(), sqltext.Quote(column.Name), value.value())))
+	return replies[1], c.do(shards, sql(swap, replies[0][0].value()))
 }
 
 // verifyPlacement refuses a change of type that gave a row a key of another shard.
-func (c *change) verifyPlacement(r *catalog.Relation) error {
-	replies, err := c.send(c.all(), sql(fmt.Sprintf("SELECT pg_catalog.array_agg(DISTINCT %s) FROM ONLY %s", shardOf(r), r.QualifiedName())))
+func (c *change) verifyPlacement(r *catalog.Relation, rewritten bool) error {
+	if !rewritten {
+		for _, method := range []string{"sluice_moving", "heap"} {
+			if err := c.rewrite(r, c.all(), method); err != nil {
+				return err
+			}
+		}
+	}
+	replies, err := c.send(c.all(), privileged("as_owner", r.QualifiedName(),
+		fmt.Sprintf("SELECT pg_catalog.array_agg(DISTINCT %s)::pg_catalog.text FROM ONLY %s", shardOf(r), r.QualifiedName())))
 	if err != nil {
 		return err
 	}

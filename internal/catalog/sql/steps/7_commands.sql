@@ -1,0 +1,28 @@
+-- These have rows only between sluice.begin_notes and sluice.end_notes, so only the changing transaction sees any.
+
+-- The commands of DDL that have run, in order.
+CREATE TABLE sluice.commands (n integer PRIMARY KEY, note jsonb NOT NULL);
+
+-- How things stood when the notes began.
+CREATE TABLE sluice.outset (
+  -- The first two have the tables' indexes too.
+  plain oid[], distributed oid[], spread oid[], unexcused bigint,
+  settings jsonb, memberships jsonb, digest numeric, definitions text[]
+);
+
+-- How they stand now.
+CREATE TABLE sluice.progress (
+  commands integer NOT NULL DEFAULT 0,
+  -- How many commands are under way. One may run others, as CREATE EXTENSION does.
+  depth integer NOT NULL DEFAULT 0,
+  -- The tables, foreign keys and sequences as the present ALTER TABLE found them, and the use of rows as the last command left it.
+  tables jsonb, keys tid[], draws bigint, used jsonb,
+  used_plain boolean NOT NULL DEFAULT false,
+  unrepeatable text
+);
+
+-- It stays empty. It is scanned once for each scan of a distributed table that is excused, since only such a count outlasts a caught exception.
+CREATE TABLE sluice.tally ();
+
+-- What sluice.quiet_table has switched off.
+CREATE TABLE sluice.quieted (relation oid, triggers boolean, rules boolean, forced boolean);

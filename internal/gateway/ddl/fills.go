@@ -1,0 +1,259 @@
+package ddl
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/sqltext"
+	"github.com/sluicedb/sluice/internal/sqltext/tree"
+)
+
+// fill is one way in which a command gave values to the rows that a table had: by a new column's default, or by a change of type.
+// The schema that results does not tell. By then the column may have another name or default, and its name another column.
+type fill struct {
+	// expression computed the values, if any did, for a column of type typeName, under these settings.
+	expression, typeName string
+	settings             map[string]*string
+	// constant says that it surely has one value on all shards, and unknown that the command's text does not tell what it was.
+	constant, unknown bool
+	// converts marks a change of type, which read the columns with the numbers in uses.
+	converts bool
+	uses     []int
+
+	// number is that of a new column, and column what has become of it, unless it was dropped.
+	number int
+	column *catalog.Column
+	// kept says that the expression is still its default.
+	kept bool
+	// shared says that all of a shard's rows got one value, and once that this is still stored in the catalog.
+	shared, once bool
+	// draws says that the expression takes values from a sequence, which is sequence if that is known and still there.
+	draws    bool
+	sequence *catalog.Relation
+}
+
+// fills returns, in order, what the statement's commands have computed for r's rows.
+func (c *change) fills(r *catalog.Relation) (fills []fill) {
+	for _, done := range c.notes.Commands {
+		i := slices.IndexFunc(done.Tables, func(t filledTable) bool { return t.OID == r.OID })
+		if i < 0 {
+			continue
+		}
+		table, cmds := done.Tables[i], c.subcommands(done)
+		for _, cmd := range cmds {
+			if table.Rewritten && cmd.Subtype == pg.AlterTableType_AT_AlterColumnType {
+				fills = append(fills, c.conversion(table, cmd))
+			}
+		}
+		if table.Rewritten && cmds == nil {
+			fills = append(fills, fill{unknown: true, converts: true})
+		}
+		for _, added := range table.Added {
+			if table.Rewritten || added.Once { // or else the rows have NULL
+				fills = append(fills, c.addition(r, done, table.Names[added.Number-1], added))
+			}
+		}
+	}
+	return fills
+}
+
+// subcommands returns those of each ALTER TABLE in a command's text.
+func (c *change) subcommands(done command) (cmds []*pg.AlterTableCmd) {
+	statements := []*pg.RawStmt{{Stmt: c.Tree}}
+	if c.Tree.GetAlterTableStmt() == nil {
+		statements, _ = sqltext.Parse(done.SQL) // what cannot be read is unknown
+	}
+	for _, s := range statements {
+		for _, n := range s.Stmt.GetAlterTableStmt().GetCmds() {
+			cmds = append(cmds, n.GetAlterTableCmd())
+		}
+	}
+	return cmds
+}
+
+func (c *change) conversion(table filledTable, cmd *pg.AlterTableCmd) fill {
+	f := fill{converts: true}
+	using := cmd.Def.GetColumnDef().GetRawDefault()
+	if using == nil {
+		return f
+	}
+	using = tree.Clone(using)
+	tree.Walk(using, func(n *pg.Node) bool {
+		// A block may make a function for this alone, and drop it. The shards check what that one uses.
+		if call := n.GetFuncCall(); call != nil && table.Added == nil && c.isGone(call) {
+			n.Node = &pg.Node_RowExpr{RowExpr: &pg.RowExpr{Args: call.Args, RowFormat: pg.CoercionForm_COERCE_EXPLICIT_CALL}}
+		}
+		for _, name := range tree.Strings(n.GetColumnRef().GetFields()) {
+			f.uses = append(f.uses, 1+slices.Index(table.Names, name))
+		}
+		return true
+	})
+	f.expression, f.unknown = printed(using)
+	return f
+}
+
+// isGone reports whether a call is of a function that the statement has dropped.
+func (c *change) isGone(call *pg.FuncCall) bool {
+	_, name := tree.Name(call.Funcname)
+	return c.after.Functions(c.after.SchemasWith(name), "", name) == nil &&
+		slices.ContainsFunc(c.notes.Commands, func(done command) bool { return done.Tag == "DROP FUNCTION" })
+}
+
+func printed(expression *pg.Node) (text string, failed bool) {
+	query, err := selectOf(expression)
+	return strings.TrimPrefix(query, "SELECT "), err != nil
+}
+
+// addition returns the fill of a column that a command added under this name.
+func (c *change) addition(r *catalog.Relation, done command, name string, added addedColumn) fill {
+	f := fill{typeName: added.TypeName, settings: done.Settings, number: added.Number, shared: added.Once}
+	for _, now := range c.notes.Columns {
+		if now.Table == r.OID && now.Number == added.Number {
+			f.column, f.once, f.kept = &r.Columns[r.ColumnIndex(now.Name)], now.Once, now.Mark == added.Mark
+		}
+	}
+	var definitions []*pg.ColumnDef
+	for _, cmd := range c.subcommands(done) {
+		switch definition := cmd.Def.GetColumnDef(); cmd.Subtype {
+		case pg.AlterTableType_AT_AddColumn:
+			if definition.Colname == name {
+				definitions = append(definitions, definition)
+			}
+		case pg.AlterTableType_AT_ColumnDefault, pg.AlterTableType_AT_AddIdentity, pg.AlterTableType_AT_DropIdentity:
+			f.kept = f.kept && cmd.Name != name
+		}
+	}
+	if definitions == nil {
+		f.unknown = true
+		return f
+	}
+	given := defaultOf(definitions[0])
+	f.constant = added.Sequence == 0 && isConstant(given, added)
+	for _, other := range definitions[1:] {
+		f.constant = f.constant && isConstant(defaultOf(other), added)
+	}
+	switch {
+	case f.kept:
+		f.expression, f.sequence = f.column.Default, c.after.RelationByOID(f.column.Sequence)
+		f.draws = f.sequence != nil
+	case slices.ContainsFunc(definitions, func(d *pg.ColumnDef) bool { return !tree.Equal(defaultOf(d), given, nil) }):
+		f.unknown = true
+	case given != nil:
+		f.expression, f.unknown = printed(given)
+		f.expression = "(" + f.expression + ")::" + f.typeName
+		f.draws, f.sequence = c.drawnBy(given)
+	case added.Sequence != 0 && !added.Once:
+		if f.draws, f.sequence = true, c.after.RelationByOID(added.Sequence); f.sequence != nil {
+			f.expression = "pg_catalog.nextval(" + sqltext.Literal(f.sequence.QualifiedName()) + ")"
+		}
+	default:
+		f.expression = added.TypeDefault
+	}
+	return f
+}
+
+// defaultOf returns the expression after a column's DEFAULT, or nil.
+func defaultOf(definition *pg.ColumnDef) *pg.Node {
+	for _, n := range definition.Constraints {
+		if constraint := n.GetConstraint(); constraint.GetContype() == pg.ConstrType_CONSTR_DEFAULT {
+			return constraint.RawExpr
+		}
+	}
+	return nil
+}
+
+// isConstant reports whether a new column with this DEFAULT, or none, gets a value that is written out.
+func isConstant(given *pg.Node, added addedColumn) bool {
+	if given == nil {
+		return added.TypeDefault == ""
+	}
+	constant := cmp.Or(given.GetTypeCast().GetArg(), given).GetAConst()
+	return constant != nil && !catalog.MentionsClock(constant.GetSval().GetSval())
+}
+
+// drawnBy reports whether an expression calls nextval, and returns the sequence if it names just one.
+func (c *change) drawnBy(expression *pg.Node) (draws bool, sequence *catalog.Relation) {
+	var named []*catalog.Relation
+	tree.Walk(expression, func(n *pg.Node) bool {
+		if args := n.GetFuncCall().GetArgs(); tree.Builtin(n) == "nextval" && len(args) == 1 {
+			name := cmp.Or(args[0].GetTypeCast().GetArg(), args[0]).GetAConst().GetSval().GetSval()
+			named = append(named, c.onlySequence(name))
+		}
+		return true
+	})
+	if named = slices.Compact(named); len(named) == 1 {
+		sequence = named[0]
+	}
+	return named != nil, sequence
+}
+
+// onlySequence returns the sequence that a name means, as regclass reads it, or nil if that is not sure.
+func (c *change) onlySequence(name string) *catalog.Relation {
+	parsed, err := sqltext.Parse("TABLE " + name)
+	if err != nil || len(parsed) != 1 || len(parsed[0].Stmt.GetSelectStmt().GetFromClause()) != 1 {
+		return nil
+	}
+	named := parsed[0].Stmt.GetSelectStmt().FromClause[0].GetRangeVar()
+	if named.GetSchemaname() == "" && (c.scope != "" || slices.Contains(c.settings, "search_path")) {
+		return nil
+	}
+	return c.after.Relation(c.Path, named.GetSchemaname(), named.GetRelname())
+}
+
+// differs reports whether the shards of a distributed table have given a new column other values than one server would.
+func (c *change) differs(f fill) bool {
+	if f.draws || f.converts {
+		return f.draws
+	}
+	u := c.after.Analyze(f.expression)
+	return !f.constant && u.Varies && (f.shared || !u.Volatile)
+}
+
+// checkFills refuses values that the shards of a table cannot have computed rightly, and that no repair would mend.
+func (c *change) checkFills(old, r *catalog.Relation) error {
+	err := c.misfill(old, r)
+	if err == nil || c.Tree.GetAlterTableStmt() != nil {
+		return err
+	}
+	// A block may run all of a schema's migrations at once, on empty tables.
+	sizes, failure := c.send(c.others(), sql(sizeSQL, old.QualifiedName()))
+	if failure != nil {
+		return failure
+	}
+	own, failure := c.ask(sql(sizeSQL, r.QualifiedName()))
+	if failure != nil || !slices.ContainsFunc(append(sizes[0], own), func(size reply) bool { return size.value() != "0" }) {
+		return failure
+	}
+	return err
+}
+
+const sizeSQL = "SELECT pg_catalog.pg_relation_size($1::pg_catalog.regclass)"
+
+func (c *change) misfill(old, r *catalog.Relation) error {
+	const hint = "Add the column without a default, and fill it with UPDATE."
+	var unrepaired []int
+	for _, f := range c.fills(r) {
+		u := c.after.Analyze(f.expression)
+		switch {
+		case f.sequence == nil && u.Reach > catalog.ShardZero:
+			return sqlerr.Unsupported(hint, "the shards of %s cannot compute %s", r.Name, f.expression)
+		case old.Kind != catalog.Distributed:
+		case f.unknown || f.draws && f.sequence == nil && f.column != nil:
+			return sqlerr.Unsupported("Run the ALTER TABLE as a statement of its own.", "the shards of %s might compute different values for its rows", r.Name)
+		case !f.draws && u.Reach == catalog.ShardZero:
+			return sqlerr.Unsupported(hint, "the shards of %s cannot compute %s", r.Name, f.expression)
+		case f.converts && u.Varies && !u.Volatile:
+			return sqlerr.Unsupported("Use now() for the current time.", "the shards of %s would compute different values in USING", r.Name)
+		case slices.ContainsFunc(f.uses, func(number int) bool { return slices.Contains(unrepaired, number) }):
+			return sqlerr.Unsupported("Add the column in a statement of its own.", "USING cannot read a column of %s that the same block has numbered or given a time", r.Name)
+		case c.differs(f):
+			unrepaired = append(unrepaired, f.number)
+		}
+	}
+	return nil
+}

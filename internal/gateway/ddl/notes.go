@@ -1,0 +1,80 @@
+package ddl
+
+import (
+	"encoding/json"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+// notes say what a statement did on one shard. They are the result of sluice.end_notes.
+type notes struct {
+	Commands []command
+	// Columns are those that the commands added, as the statement left them.
+	Columns []struct {
+		Table uint32
+		Name  string
+		columnState
+	}
+
+	// The rest is for blocks. Digest sums up the changes to the schema.
+	Digest    string
+	UsedPlain bool
+	// Unrepeatable names something that the block did, and that its commands would not do again.
+	Unrepeatable string
+	// Grants and Revokes are statements that make its changes to memberships in roles.
+	Grants, Revokes []string
+}
+
+// command is one command of DDL.
+type command struct {
+	Tag string
+	// SQL is the text that it came from, which may hold other statements too. It is empty for the client's own statement.
+	SQL string
+	// Settings has the search path, the time zone, and all others that code had changed.
+	Settings map[string]*string
+	Tables   []filledTable
+}
+
+// filledTable is a table that a command gave columns or rewrote.
+type filledTable struct {
+	OID       uint32
+	Rewritten bool
+	// Names are those that the columns had then, by number from 1.
+	Names []string
+	Added []addedColumn
+}
+
+type columnState struct {
+	Number int
+	// Mark differs once the column has another default.
+	Mark string
+	// Once says that the older rows' value is stored once, in the catalog.
+	Once bool
+}
+
+// addedColumn is a new column as its command left it.
+type addedColumn struct {
+	columnState
+	TypeName, TypeDefault string
+	// Sequence is the one that a serial or identity column came with.
+	Sequence uint32
+}
+
+// mayFill reports whether the statement is one that can compute values for a table's rows.
+func (c *change) mayFill() bool {
+	return c.commands(pg.AlterTableType_AT_AddColumn) != nil || c.commands(pg.AlterTableType_AT_AlterColumnType) != nil
+}
+
+// noting returns the statements, and last one that gives their notes.
+func (c *change) noting(statements []shardwire.Statement) []shardwire.Statement {
+	begin := privileged("begin_notes", asJSON(append([]string{}, c.settings...)))
+	return slices.Concat([]shardwire.Statement{begin}, statements, []shardwire.Statement{privileged("end_notes")})
+}
+
+func readNotes(r reply) (n notes, err error) {
+	err = json.Unmarshal([]byte(r.value()), &n)
+	return n, err
+}
