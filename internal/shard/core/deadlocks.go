@@ -62,6 +62,10 @@ func (c *Core) inspected(b *Branch, seen *Inspection) {
 		b.search.next = c.now
 	}
 	b.search.blockers = blockers
+	if i := slices.IndexFunc(blockers, b.keepsFromTurn); i >= 0 {
+		c.wake(blockers[i]) // it goes on without the turn, and until then a search would find a cycle
+		return
+	}
 	committing := func(other *Branch) bool { return other.entry != nil && other.entry.State < commit.Landing }
 	if b.Request.Flags.Has(shardwire.Holding) && b.failure == nil && slices.ContainsFunc(blockers, committing) {
 		b.failure = heldBack(0)

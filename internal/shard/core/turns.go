@@ -85,6 +85,8 @@ func (c *Core) takeTurns(b *Branch) bool {
 			own.single = without(own.single, row)
 			own.ahead = without(own.ahead, row)
 		case holder == b:
+		case slices.Contains(holder.search.blockers, b):
+			c.leaveWait(b) // PostgreSQL has the holder wait for b, which may get the row there at once
 		case ahead && r.Flags.Has(shardwire.Guessed) && c.now-max(b.since, c.lastMove(row)) >= guessLease:
 			c.leaveWait(b)
 		default:
@@ -254,6 +256,11 @@ func (c *Core) returnTurn(b *Branch, row shardwire.Row) {
 	own.ahead = without(own.ahead, row)
 	own.single = without(own.single, row)
 	c.pass(row)
+}
+
+// keepsFromTurn reports whether other waits for one of b's turns.
+func (b *Branch) keepsFromTurn(other *Branch) bool {
+	return other.wait.On.Kind == waits.Row && slices.Contains(b.turns.held, shardwire.Row(other.wait.On.ID))
 }
 
 // isAwaited reports whether anyone waits for one of b's turns.
