@@ -1,5 +1,5 @@
-// Package wal names places in PostgreSQL's write-ahead log, and says how they
-// rank and whether one lies on the way to another. It does no I/O.
+// Package wal names places in PostgreSQL's write-ahead log, says how they rank and whether
+// one lies on the way to another, and verifies the log's records. It does no I/O of its own.
 package wal
 
 import (
@@ -75,6 +75,16 @@ func (h *History) ForkFrom(p Position) LSN {
 		}
 	}
 	return 0
+}
+
+// timelineAt returns the timeline on which the byte at a position was written.
+func (h *History) timelineAt(at LSN) uint64 {
+	for _, f := range h.Forks {
+		if at < f.At {
+			return f.Timeline
+		}
+	}
+	return h.Timeline
 }
 
 // ParseForks reads a timeline history file.

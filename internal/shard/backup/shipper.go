@@ -53,6 +53,7 @@ type Shipper struct {
 	requests chan struct{}
 	// These belong to Run.
 	next    wal.LSN
+	reader  *replicate.Reader // at next, or nil
 	segment *archive.Segment
 	// keeping says that PostgreSQL keeps WAL for the archive.
 	keeping bool
@@ -145,6 +146,7 @@ func (s *Shipper) Secure(ctx context.Context, cut primary.Cut) (archive.Place, e
 }
 
 func (s *Shipper) run(ctx context.Context) {
+	defer s.closeReader()
 	for asked := false; ctx.Err() == nil; {
 		// WAL that no point or commit waits for may not be known to be durable.
 		if !asked && s.Log.Sync(ctx) != nil {
@@ -185,12 +187,16 @@ func (s *Shipper) round(ctx context.Context) error {
 		}
 	}
 	for end := s.Log.Durable(); s.next < end; {
-		err := s.ship(ctx, end)
-		if errors.Is(err, postgres.ErrNoWAL) {
+		data, err := s.read(end)
+		if len(data) > 0 {
+			err = s.ship(ctx, data)
+		}
+		if errors.Is(err, wal.ErrGone) {
 			slog.Warn("WAL was removed before it was archived, so there are no points until the next base backup", "error", err)
 			s.begin(s.Log.Durable(), archive.Base{})
 		}
-		if err != nil {
+		if err != nil || len(data) == 0 {
+			s.closeReader()
 			return err
 		}
 	}
@@ -243,21 +249,42 @@ func (s *Shipper) open() error {
 
 // begin starts to copy with the segment that holds a position. The base backup, if any, has all the WAL up to there.
 func (s *Shipper) begin(at wal.LSN, base archive.Base) {
+	s.closeReader()
 	s.next, s.segment = at-at%wal.SegmentSize, nil
 	s.update(func(now *state) { *now = state{since: s.next, shipped: s.next, base: base} })
 }
 
-// ship copies WAL up to end, or the end of a segment.
-func (s *Shipper) ship(ctx context.Context, end wal.LSN) error {
-	name := s.History.SegmentName(s.next)
+// read returns the verified WAL from next to the last record before end, or to the end of a segment.
+func (s *Shipper) read(end wal.LSN) ([]byte, error) {
+	if s.reader == nil {
+		s.reader = s.Log.Reader(s.next)
+	}
 	data := make([]byte, min(end-s.next, wal.SegmentSize-s.next%wal.SegmentSize))
-	err := s.Postgres.ReadWAL(name, s.next, data)
-	// After the term the files may be rewound.
-	if err = cmp.Or(ctx.Err(), err); err != nil {
+	for filled := 0; ; {
+		n, err := s.reader.Read(data[filled:], end)
+		if err != nil {
+			return nil, err
+		}
+		if filled += n; n == 0 {
+			return data[:filled], nil
+		}
+	}
+}
+
+func (s *Shipper) closeReader() {
+	if s.reader != nil {
+		s.reader.Close()
+		s.reader = nil
+	}
+}
+
+// ship adds what read has returned to the archive.
+func (s *Shipper) ship(ctx context.Context, data []byte) error {
+	if err := ctx.Err(); err != nil {
 		return err
 	}
 	if s.segment == nil {
-		s.segment = s.Dir.Shard(s.Shard).NewSegment(name)
+		s.segment = s.Dir.Shard(s.Shard).NewSegment(s.History.SegmentName(s.next))
 	}
 	if err := s.segment.Add(data); err != nil {
 		return err

@@ -25,7 +25,7 @@ func (t TookTerm) apply(m *Member) {
 	m.taking = false
 	t.Record.apply(m)
 	if t.Won && t.Record.Term == m.term {
-		m.role = Candidate
+		m.role, m.tookAt = Candidate, m.now
 		m.suspectAt = m.now + Patience
 	} else {
 		m.campaignAt = max(m.campaignAt, m.now+Heartbeat/2)
@@ -73,7 +73,7 @@ func (m *Member) quorum(ok func(State) bool) []vote {
 
 func (m *Member) appoint() {
 	votes := m.quorum(func(s State) bool { return s.Reported })
-	if own := m.state(); votes == nil || m.chosen && !own.Reported && !own.Unable {
+	if own := m.state(); votes == nil || m.chosen && !own.Reported && !own.Unable && m.now < m.tookAt+successorTime {
 		return
 	}
 	best := votes[0]

@@ -94,6 +94,8 @@ type (
 	Serving struct{}
 	// CaughtUp says that a Follow task has replayed its Target.
 	CaughtUp struct{}
+	// Doubt says that the Fence under way may end before WAL that this member has acknowledged.
+	Doubt struct{}
 	// DiskFull says whether the disk is nearly full.
 	DiskFull bool
 	// Yield asks a leader to hand over to a member. It is ignored unless CanYield.

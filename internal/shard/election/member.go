@@ -22,6 +22,8 @@ const (
 	stallTime = 2 * Heartbeat
 	// hearingTime is how long after a grant has arrived a leader says that it hears.
 	hearingTime = Heartbeat + Heartbeat/2
+	// successorTime is how long a chosen successor waits for its own report, when it has enough of the others'.
+	successorTime = 3 * time.Second
 	// unfitTime is how long a member that stepped down leaves the election to the others.
 	unfitTime  = 5 * time.Second
 	maxBackoff = 5 * time.Second
@@ -74,6 +76,7 @@ type termState struct {
 	history *wal.History
 
 	// As the candidate:
+	tookAt time.Duration
 	winner ID
 	// lost means that a quorum has reported and none of it has the shard's data.
 	lost bool

@@ -18,9 +18,10 @@ const (
 	skipBarrier      bug = "the primary serves before its barrier"
 	sharedSlots      bug = "a replaced member keeps its slot"
 	discardAnyTime   bug = "a member discards the only other copy"
+	trustAnyRestart  bug = "a member stays trusted when its PostgreSQL restarts on a damaged log"
 )
 
-var plantedBugs = []bug{trustAnyDisk, forgetPromises, ignoreLeases, leakyFence, attachBeyondFork, skipBarrier, sharedSlots, discardAnyTime}
+var plantedBugs = []bug{trustAnyDisk, forgetPromises, ignoreLeases, leakyFence, attachBeyondFork, skipBarrier, sharedSlots, discardAnyTime, trustAnyRestart}
 
 type faults struct {
 	// spoilt is the node that started on an old, empty or damaged disk. There is one at a time, until the shard is whole again.
@@ -51,6 +52,8 @@ var faultKinds = []func(*world, *node){
 	func(_ *world, n *node) { n.later(0, func() { n.handle(Leave{}) }) },
 	func(_ *world, n *node) { n.disk.stranded = n.stream != nil },
 	(*world).spoilDisk,
+	(*world).cutLog,
+	func(w *world, n *node) { n.diskHangsUntil = w.now + w.upTo(5*time.Second) },
 	(*world).replace,
 	func(w *world, _ *node) { // the power fails
 		for _, n := range slices.Clone(w.nodes) {
@@ -108,7 +111,7 @@ func runFaults(seed uint64, planted bug) *world {
 }
 
 func (w *world) strike(fault func(*world, *node)) {
-	if w.spoilt != nil && w.healthy() {
+	if w.spoilt != nil && w.healthy() && !w.spoilt.disk.cut {
 		w.spoilt = nil
 	}
 	if len(w.nodes) == 0 {
@@ -168,6 +171,15 @@ func (w *world) spoilDisk(n *node) {
 	}
 	w.restart(n, &d)
 	w.spoilt = w.current[n.id.Index]
+}
+
+// cutLog damages a record, at which the replay of the next PostgreSQL ends. The node lives on.
+func (w *world) cutLog(n *node) {
+	if length := len(n.disk.log); w.maySpoil(n) && length > 1 {
+		n.crashPostgres()
+		n.disk.log, n.disk.cut = n.disk.log[:length-1-w.rand.IntN(min(length-1, 20))], true
+		w.spoilt = n
+	}
 }
 
 // replace starts a member on a new machine while the old one still runs, and may not hear of it.

@@ -20,6 +20,11 @@ type node struct {
 	dead, deaf, mute bool
 	side             int // of a partition; the meta nodes are on side 0
 	pausedUntil      time.Duration
+	diskHangsUntil   time.Duration
+
+	// Until the next Fence, wrote is the length of the log that it led, and unsure says that it crashed as a standby.
+	wrote  int
+	unsure bool
 }
 
 // start runs a member's next incarnation on the given disk.

@@ -25,6 +25,8 @@ type disk struct {
 	// Logs share memory. Only a primary appends to one, after taking its own copy.
 	log               []entry
 	damaged, stranded bool
+	// cut says that the log has lost its end, and that no Fence has looked at it since.
+	cut bool
 }
 
 func (d *disk) position() wal.Position {
@@ -73,7 +75,13 @@ func (n *node) write() {
 	n.disk.log = append(n.disk.log, entry{max(n.primaryOf, 1), n.entries})
 }
 
-func (n *node) stopPostgres() { n.server = server{disk: n.disk, task: n.task} }
+func (n *node) stopPostgres() {
+	if n.primaryOf != 0 {
+		n.wrote = len(n.disk.log)
+	}
+	n.unsure = n.unsure || n.stream != nil
+	n.server = server{disk: n.disk, task: n.task}
+}
 
 func (n *node) crashPostgres() {
 	n.log("%v loses PostgreSQL", n.id)
@@ -88,6 +96,8 @@ func (n *node) step(j *job, usual time.Duration, do func()) {
 	n.later(n.delay(usual), func() {
 		switch {
 		case n.task != j:
+		case n.now < n.diskHangsUntil:
+			n.later(n.diskHangsUntil-n.now, func() { n.step(j, usual, do) })
 		case n.chance(n.taskFailure):
 			n.finish(Finished{Failed: true})
 		default:
@@ -154,6 +164,13 @@ func (n *node) Start(task Task) {
 }
 
 func (n *node) fence() {
+	if n.bug != trustAnyRestart {
+		n.disk.damaged = n.disk.damaged || len(n.disk.log) < n.wrote
+		if n.unsure {
+			n.handle(Doubt{})
+		}
+	}
+	n.wrote, n.unsure, n.disk.cut = 0, false, false
 	if n.disk.damaged {
 		n.finish(Finished{Failed: true, Stale: true})
 		return
@@ -250,7 +267,7 @@ func (n *node) replicate(j *job) {
 	}
 	n.after(n.delay(60*time.Millisecond), func() { n.replicate(j) })
 	p := n.upstream(j)
-	if p == nil {
+	if p == nil || n.now < n.diskHangsUntil {
 		return
 	}
 	if n.disk.stranded {

@@ -112,6 +112,8 @@ func (CaughtUp) apply(m *Member) {
 	}
 }
 
+func (Doubt) apply(m *Member) { m.trusted = false }
+
 func (f Finished) apply(m *Member) {
 	task := m.task
 	m.task, m.join, m.admission, m.attached = Task{}, Join{}, Admission{}, false

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -19,31 +18,6 @@ import (
 
 	"github.com/sluicedb/sluice/internal/wal"
 )
-
-// ErrNoWAL is wrapped by the error for WAL that this member does not have.
-var ErrNoWAL = errors.New("this member lacks WAL segment")
-
-// ReadWAL fills p from the named segment, beginning at a position in it.
-func (s *Server) ReadWAL(name string, from wal.LSN, p []byte) error {
-	const addressOffset = 8 // in the header of a page
-	var address [8]byte
-	file, err := s.root.Open(walDir + "/" + name)
-	if err == nil {
-		defer file.Close()
-		_, err = file.ReadAt(p, int64(from%wal.SegmentSize))
-	}
-	if err == nil {
-		_, err = file.ReadAt(address[:], addressOffset)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, io.EOF) {
-		return err
-	}
-	// PostgreSQL renames an old segment and overwrites it.
-	if err != nil || wal.LSN(binary.NativeEndian.Uint64(address[:])) != from-from%wal.SegmentSize || !s.exists(walDir+"/"+name) {
-		return fmt.Errorf("%w %s", ErrNoWAL, name)
-	}
-	return nil
-}
 
 // WriteBase writes a base backup of the running server as a tar file, without WAL. It fails on a page whose checksum is wrong.
 func (s *Server) WriteBase(ctx context.Context, w io.Writer) error {

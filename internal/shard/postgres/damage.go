@@ -68,6 +68,20 @@ func (s *Server) Damage() error {
 	return nil
 }
 
+// condemn takes the member out of service and of all elections, until its data is replaced. It returns the damage.
+func (s *Server) condemn(sign string) error {
+	s.damage.CompareAndSwap(nil, &sign)
+	s.condemned.Store(true)
+	damage := fmt.Errorf("%w: %s", ErrDamaged, sign)
+	if p := s.running.Load(); p != nil {
+		select {
+		case p.condemned <- damage:
+		default:
+		}
+	}
+	return errors.Join(damage, s.write(hollowMark, sign, true))
+}
+
 // Explain adds to a failure the damage that PostgreSQL has just logged, if any.
 func (s *Server) Explain(ctx context.Context, failure error) error {
 	if p := s.running.Load(); p != nil {

@@ -21,6 +21,7 @@ var ErrStuck = errors.New("the standby is stuck")
 // PostgreSQL stays attached until the next Fence. If watch returns ErrStuck, it is stopped.
 func (s *Server) Follow(ctx context.Context, upstream Upstream, watch func(context.Context) error) error {
 	p := s.running.Load()
+	s.receiving = p
 	if err := s.reload(ctx, p, s.streaming(upstream, standbyName(upstream.Slot.Term))); err != nil {
 		return err
 	}
@@ -30,7 +31,7 @@ func (s *Server) Follow(ctx context.Context, upstream Upstream, watch func(conte
 	// A fence would wait for ever for replay that is paused.
 	if resumed := s.batchReplay(ctx, p); !resumed || errors.Is(context.Cause(ctx), ErrStuck) {
 		cancel(errors.New("replay could not be resumed"))
-		s.Stop(0)
+		s.stopStandby(0)
 	}
 	return context.Cause(ctx)
 }

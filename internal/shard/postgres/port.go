@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"regexp"
@@ -21,7 +20,8 @@ import (
 // The node, not PostgreSQL, listens at the address that the other members know.
 // It passes all that they send to the local socket, so PostgreSQL still makes base
 // backups, serves rewinds and sends earlier timelines. Only a standby's request
-// for the current timeline goes to the term's replicate.Stream instead.
+// for the current timeline goes to the term's replicate.Stream instead. What PostgreSQL
+// sends of the WAL is replaced on the way; see verified.go.
 
 const (
 	// maxCallers is far above the few connections that two members make.
@@ -98,19 +98,20 @@ func (s *Server) answerMember(ctx context.Context, conn net.Conn, door *door) er
 	return refuse(conn, "58P01", request.stream.Serve(conn, request.slot, request.start))
 }
 
-// streamRequest is a standby's request for the current timeline.
+// streamRequest is a request for WAL. Its zero value is any other.
 type streamRequest struct {
 	stream *replicate.Stream
 	slot   string
 	start  wal.LSN
 }
 
-// relay joins a member to the local PostgreSQL, until either hangs up or the member makes a streamRequest. It closes local.
+// relay joins a member to the local PostgreSQL, until either hangs up or a standby asks for the current timeline. It closes local.
 func (s *Server) relay(member, local net.Conn, startup *pgproto3.StartupMessage) (streamRequest, error) {
 	answered := make(chan struct{})
+	var answers verified
 	go func() {
 		defer close(answered)
-		if _, err := io.Copy(member, local); !errors.Is(err, net.ErrClosed) {
+		if err := answers.copy(member, local); !errors.Is(err, net.ErrClosed) {
 			_ = member.Close()
 		}
 	}()
@@ -129,28 +130,34 @@ func (s *Server) relay(member, local net.Conn, startup *pgproto3.StartupMessage)
 		if err != nil {
 			return streamRequest{}, errors.Join(err, local.Close())
 		}
-		if request, ok := s.forStream(message, application); ok {
+		request, isOwn := s.forStream(message, application)
+		if isOwn {
 			// A receiver asks only once it has read every earlier answer.
 			_ = local.Close()
 			<-answered
 			return request, nil
 		}
+		if _, isQuery := message.(*pgproto3.Query); isQuery {
+			answers.request.Store(&request)
+		}
 		message = hideSegments(message, application)
 	}
 }
 
-func (s *Server) forStream(message pgproto3.FrontendMessage, application string) (streamRequest, bool) {
+// forStream reads a request for WAL, and reports whether the term's Stream is to answer it.
+func (s *Server) forStream(message pgproto3.FrontendMessage, application string) (_ streamRequest, isOwn bool) {
 	query, isQuery := message.(*pgproto3.Query)
 	log := s.log.Load()
-	if !isQuery || log == nil || application != standbyName(log.term) {
+	if !isQuery || log == nil {
 		return streamRequest{}, false
 	}
 	match := startReplication.FindStringSubmatch(query.String)
-	if match == nil || match[3] != strconv.FormatUint(log.term, 10) {
+	if match == nil {
 		return streamRequest{}, false
 	}
 	start, err := wal.ParseLSN(match[2])
-	return streamRequest{log.stream, match[1], start}, err == nil
+	isOwn = err == nil && application == standbyName(log.term) && match[3] == strconv.FormatUint(log.term, 10)
+	return streamRequest{log.stream, match[1], start}, isOwn
 }
 
 // refuse tells the member why its connection ends, and returns that.

@@ -13,7 +13,7 @@ import (
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
-// Watch returns a context that also ends, with the reason as its cause, when the running PostgreSQL exits or freezes.
+// Watch returns a context that also ends, with the reason as its cause, when the running PostgreSQL exits or freezes, or is found damaged.
 func (s *Server) Watch(ctx context.Context) (context.Context, context.CancelCauseFunc) {
 	return s.running.Load().watch(ctx)
 }
@@ -45,7 +45,7 @@ func (s *Server) Promote(ctx context.Context, at wal.Position, term uint64) (wal
 	if err != nil {
 		return history, err
 	}
-	return history, s.openLog(term)
+	return history, s.openLog(history)
 }
 
 // Barrier commits a record through a standby. From then on all that this primary

@@ -55,6 +55,8 @@ type process struct {
 	succeeded bool
 	// freezes has a value now and then, while the postmaster stays frozen.
 	freezes chan struct{}
+	// condemned takes damage after which it must not go on.
+	condemned chan error
 	// promoted means that it may no longer be a standby.
 	promoted bool
 	// checked means that a Fence has looked for lost files.
@@ -80,7 +82,7 @@ func (s *Server) launch(programs proven, files inventory, limits map[string]stri
 	// With this the postmaster loads the locale itself, so that an upgrade cannot give later backends another.
 	cmd.Env = append(cmd.Env, "LC_ALL=", "LC_CTYPE="+ctypeLocale)
 	cmd.Stderr = log.input
-	p := &process{log: log, exited: make(chan struct{}), freezes: make(chan struct{}), limits: limits, programs: programs}
+	p := &process{log: log, exited: make(chan struct{}), freezes: make(chan struct{}), condemned: make(chan error, 1), limits: limits, programs: programs}
 	p.inventory.Store(&files)
 	started := make(chan error)
 	go func() {
@@ -238,7 +240,7 @@ func (s *Server) endLeftovers(ctx context.Context) error {
 
 var errFrozen = errors.New("PostgreSQL is frozen")
 
-// watch returns a context that also ends, with the reason as its cause, when PostgreSQL exits or freezes.
+// watch returns a context that also ends, with the reason as its cause, when PostgreSQL exits, freezes or is condemned.
 func (p *process) watch(ctx context.Context) (context.Context, context.CancelCauseFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	go func() {
@@ -248,6 +250,8 @@ func (p *process) watch(ctx context.Context) (context.Context, context.CancelCau
 			cancel(p.log.exitReason())
 		case <-p.freezes:
 			cancel(errFrozen)
+		case err := <-p.condemned:
+			cancel(err)
 		}
 	}()
 	return ctx, cancel

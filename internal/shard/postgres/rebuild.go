@@ -39,6 +39,8 @@ func (s *Server) Discard() error {
 		}
 	}
 	s.damage.Store(nil)
+	s.condemned.Store(false)
+	s.wrote.Store(nil)
 	crashpoint.Reach("data-discarded")
 	return errors.Join(s.root.RemoveAll(partialDir), s.unmark())
 }

@@ -78,6 +78,8 @@ type Options struct {
 	Database string
 	// Settings are the operator's, each "name=value".
 	Settings []string
+	// Doubt, if set, is called by a Fence whose position may lie before WAL that this member has acknowledged.
+	Doubt func()
 }
 
 // Server is one PostgreSQL and its files.
@@ -92,7 +94,10 @@ type Server struct {
 	log       atomic.Pointer[termLog] // nil unless promoted
 	closePort func()
 	damage    atomic.Pointer[string]
+	// condemned stands in for the hollowMark, which a bad disk may not take.
+	condemned atomic.Bool
 	extents   extents
+	owed
 
 	proving sync.Mutex
 	proven  proven

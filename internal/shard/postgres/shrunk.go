@@ -3,8 +3,11 @@ package postgres
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"maps"
 	"os/exec"
 	"path"
@@ -126,15 +129,30 @@ func (s *Server) segmentsSince(since wal.LSN) ([]wal.Position, error) {
 			if start+wal.SegmentSize <= since {
 				continue
 			}
-			if err := s.ReadWAL(name, start, nil); err == nil {
-				segments = append(segments, wal.Position{Timeline: timeline, LSN: start})
-			} else if !errors.Is(err, ErrNoWAL) {
+			if begun, err := s.isBegun(name, start); err != nil {
 				return nil, err
+			} else if begun {
+				segments = append(segments, wal.Position{Timeline: timeline, LSN: start})
 			}
 		}
 	}
 	slices.SortFunc(segments, func(a, b wal.Position) int { return cmp.Compare(a.LSN, b.LSN) })
 	return segments, nil
+}
+
+// isBegun reports whether a segment holds the WAL that its name says. PostgreSQL renames an old one and overwrites it.
+func (s *Server) isBegun(name string, start wal.LSN) (bool, error) {
+	const addressOffset = 8 // in the header of a page
+	var address [8]byte
+	file, err := s.root.Open(walDir + "/" + name)
+	if err == nil {
+		defer file.Close()
+		_, err = file.ReadAt(address[:], addressOffset)
+	}
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
+		return false, nil
+	}
+	return wal.LSN(binary.NativeEndian.Uint64(address[:])) == start, err
 }
 
 // managersOf returns the options with which pg_waldump shows the records that could explain these files.

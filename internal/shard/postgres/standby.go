@@ -12,14 +12,21 @@ import (
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
-// cleanStop is how long a standby may take to shut down when something depends on its doing so cleanly.
-const cleanStop = 10 * time.Minute
+const (
+	// cleanStop is how long a standby may take to shut down when something depends on its doing so cleanly.
+	cleanStop = 10 * time.Minute
+	// loginPatience is how long an election waits for a standby's answer, before it does without.
+	loginPatience = 2 * time.Second
+)
 
 // Fence leaves PostgreSQL running as a standby that receives nothing and has
 // replayed all the WAL it holds, and returns its position. Without data, it
 // returns the zero position. After an error PostgreSQL is stopped.
 func (s *Server) Fence(ctx context.Context) (wal.Position, error) {
 	at, err := s.fence(ctx)
+	if err == nil {
+		err = s.checkOwed(at)
+	}
 	if err != nil && ctx.Err() == nil {
 		err = s.Explain(ctx, err)
 		s.Stop(0)
@@ -31,15 +38,19 @@ func (s *Server) fence(ctx context.Context) (wal.Position, error) {
 	if sign, err := s.root.ReadFile(hollowMark); err == nil {
 		return wal.Position{}, fmt.Errorf("%w: %s", ErrDamaged, sign)
 	}
-	if p := s.running.Load(); p != nil && p.retired.Load() {
-		s.Stop(cleanStop)
+	if s.condemned.Load() {
+		return wal.Position{}, s.Damage()
 	}
 	p := s.running.Load()
 	if p != nil && (p.promoted || s.detach(ctx, p) != nil) {
 		if ctx.Err() != nil {
 			return wal.Position{}, ctx.Err()
 		}
-		s.Stop(0)
+		s.stopStandby(0)
+		p = nil
+	}
+	if p != nil && p.retired.Load() {
+		s.stopStandby(cleanStop)
 		p = nil
 	}
 	if p == nil {
@@ -225,28 +236,40 @@ func (s *Server) position(ctx context.Context) (wal.Position, error) {
 	if err != nil {
 		return wal.Position{}, err
 	}
-	if !state.readable {
-		// A standby takes no connections while its log ends within a
-		// transaction that had over 64 subtransactions at the last checkpoint.
-		return s.positionBlind(ctx)
+	// A standby takes no connections while its log ends within a transaction that had over 64 subtransactions
+	// at the last checkpoint. And a login waits until the promotion if the log ends while a catalog is locked.
+	if state.readable {
+		login, cancel := context.WithTimeout(watched, loginPatience)
+		defer cancel()
+		if at, err := s.askPosition(login, p); err == nil || watched.Err() != nil || login.Err() == nil {
+			return at, err
+		}
 	}
-	conn, err := s.connect(watched, "database")
+	return s.positionBlind(ctx, p)
+}
+
+func (s *Server) askPosition(ctx context.Context, p *process) (wal.Position, error) {
+	conn, err := s.connect(ctx, "database")
 	if err != nil {
 		return wal.Position{}, err
 	}
 	defer conn.Close(ctx)
-	system, err := query(watched, conn, "IDENTIFY_SYSTEM")
+	system, err := query(ctx, conn, "IDENTIFY_SYSTEM")
 	if err != nil {
 		return wal.Position{}, err
 	}
-	replayed, err := query(watched, conn, "SELECT pg_last_wal_replay_lsn()")
+	replayed, err := query(ctx, conn, "SELECT pg_last_wal_replay_lsn()")
 	if err != nil {
+		return wal.Position{}, err
+	}
+	if err := s.noteReceived(ctx, p, conn); err != nil {
 		return wal.Position{}, err
 	}
 	return parsePosition(system[0], system[1], replayed[0])
 }
 
-func (s *Server) positionBlind(ctx context.Context) (wal.Position, error) {
+func (s *Server) positionBlind(ctx context.Context, p *process) (wal.Position, error) {
+	s.noteReplayed(p)
 	// A server that began with crash recovery may have stopped recording its position in the control file.
 	s.Stop(cleanStop)
 	if err := s.recover(ctx); err != nil {
@@ -256,7 +279,14 @@ func (s *Server) positionBlind(ctx context.Context) (wal.Position, error) {
 	if err != nil {
 		return at, err
 	}
-	return at, s.recover(ctx)
+	if err := s.recover(ctx); err != nil {
+		return at, err
+	}
+	// Only the first inventory shows what replay has made anew. The next checkup that can log in goes by it.
+	restarted := s.running.Load()
+	restarted.inventory.Store(p.inventory.Load())
+	restarted.checked = true
+	return at, nil
 }
 
 // settle stops a fenced standby so that its control file holds its exact

@@ -1,9 +1,11 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"sync"
 	"time"
@@ -17,6 +19,7 @@ import (
 // termLog is a primary's WAL during one term: its replicate.Stream, and what that needs of PostgreSQL.
 type termLog struct {
 	term   uint64
+	server *Server
 	stream *replicate.Stream
 	dir    *os.File
 	// Flushes have a connection to themselves, since replies wait for them.
@@ -39,14 +42,15 @@ func (s *Server) logOf(term uint64) (*replicate.Stream, error) {
 	return nil, replicate.ErrEnded
 }
 
-func (s *Server) openLog(term uint64) error {
+func (s *Server) openLog(history wal.History) error {
 	dir, err := s.root.Open(walDir)
 	if err != nil {
 		return err
 	}
-	log := &termLog{term: term, dir: dir, flusher: keptConn{server: s}, tender: keptConn{server: s}}
+	log := &termLog{term: history.Timeline, server: s, dir: dir, flusher: keptConn{server: s}, tender: keptConn{server: s}}
 	log.stream, err = replicate.Start(replicate.Config{
-		Primary: log, Dir: dir, Timeline: term, Alone: !s.Replicated, KeptBytes: uint64(s.maxWALMB()) << 20,
+		Primary: log, Dir: dir, History: history, Version: s.Install.Version,
+		Alone: !s.Replicated, KeptBytes: uint64(s.maxWALMB()) << 20,
 	})
 	if err != nil {
 		return errors.Join(err, dir.Close())
@@ -58,6 +62,7 @@ func (s *Server) openLog(term uint64) error {
 func (s *Server) closeLog() {
 	if log := s.log.Swap(nil); log != nil {
 		log.stream.Close()
+		s.wrote.Store(&wal.Position{Timeline: log.term, LSN: log.stream.Written()})
 		log.flusher.close()
 		log.tender.close()
 		_ = log.dir.Close()
@@ -98,6 +103,23 @@ func (l *termLog) Abandon(ctx context.Context, member int, before wal.LSN) error
 	_, err := l.tender.position(ctx, l.term, fmt.Sprintf(`SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
 		WHERE starts_with(slot_name, '%s') AND NOT active AND restart_lsn < '%s';`, Slot{Member: member}.family(), before))
 	return err
+}
+
+// Needs implements replicate.Primary.
+func (l *termLog) Needs(at wal.LSN) bool { return l.server.needsWAL(at) }
+
+// Damaged implements replicate.Primary. It ends the term, for good, if other members have the log.
+// A member on its own would only replay up to the fault, so it leaves that behind with a checkpoint.
+func (l *termLog) Damaged(fault *wal.Fault) {
+	s := l.server
+	if s.Replicated {
+		s.condemn(fault.Error())
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), cleanStop)
+	defer cancel()
+	_, err := l.tender.position(ctx, l.term, "SELECT pg_switch_wal();")
+	slog.Warn("writing a checkpoint, so as not to need damaged WAL", "fault", fault, "error", cmp.Or(err, s.Checkpoint(ctx)))
 }
 
 // KeepForArchive keeps a term's WAL from a position on, within the limit on all slots.

@@ -2,8 +2,7 @@ package replicate
 
 import (
 	"errors"
-	"fmt"
-	"io/fs"
+	"io"
 	"os"
 	"unsafe"
 
@@ -16,69 +15,55 @@ import (
 // thread costs more to wake than such a read of pages just written does.
 const freshBytes = 64 << 10
 
-// segments reads one timeline's WAL, mostly in order.
-type segments struct {
-	dir      *os.File
-	timeline uint64
+// Segments reads the files of one history's WAL, mostly in order.
+type Segments struct {
+	Dir     *os.File
+	History wal.History
 
 	file  *os.File
+	inode uint64
 	start wal.LSN
-	name  string
-	// path is name as the kernel takes it.
+	// path is the file's name as the kernel takes it.
 	path *byte
+	stat unix.Statx_t
 }
 
-// read fills p with the log from a position on, which must lie within one segment.
-func (r *segments) read(p []byte, from wal.LSN) error {
+var errReplaced = errors.New("another file has taken its name")
+
+// ReadAt is that of a wal.Log.
+func (r *Segments) ReadAt(p []byte, from wal.LSN) error {
 	offset := from % wal.SegmentSize
 	err := r.open(from - offset)
 	if err == nil {
-		err = r.readAt(p, int64(offset))
+		err = r.readFile(p, int64(offset))
 	}
-	// PostgreSQL renames an old segment and overwrites it, so the bytes are right only if it still has its name.
 	if err == nil {
-		if _, _, errno := unix.RawSyscall(unix.SYS_FACCESSAT, r.dir.Fd(), uintptr(unsafe.Pointer(r.path)), unix.F_OK); errno != 0 {
-			err = errno
-		}
+		err = r.checkName()
 	}
-	if errors.Is(err, fs.ErrNotExist) {
-		// A standby's node knows these words, which are PostgreSQL's.
-		return fmt.Errorf("requested WAL segment %s has already been removed", r.name)
+	for _, loss := range [...]error{errReplaced, io.EOF, unix.ENOENT, unix.EIO, unix.EACCES, unix.EISDIR, unix.EUCLEAN, unix.EBADMSG} {
+		if errors.Is(err, loss) {
+			return &wal.Fault{At: from, What: "cannot be read from " + r.History.SegmentName(from) + ": " + loss.Error()}
+		}
 	}
 	return err
 }
 
-// pages reads a stopped server's log, which may not be in memory.
-func (r *segments) pages() wal.Pages {
-	page := make([]byte, wal.PageSize)
-	return func(start wal.LSN) []byte {
-		offset := start % wal.SegmentSize
-		if r.open(start-offset) != nil {
-			return nil
-		}
-		if _, err := r.file.ReadAt(page, int64(offset)); err != nil {
-			return nil
-		}
-		return page
-	}
-}
-
-func (r *segments) open(start wal.LSN) error {
+func (r *Segments) open(start wal.LSN) error {
 	if r.file != nil && r.start == start {
 		return nil
 	}
-	r.close()
-	r.start, r.name = start, wal.SegmentName(r.timeline, start)
-	fd, err := unix.Openat(int(r.dir.Fd()), r.name, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	r.Close()
+	name := r.History.SegmentName(start)
+	fd, err := unix.Openat(int(r.Dir.Fd()), name, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return err
 	}
-	r.file = os.NewFile(uintptr(fd), r.name)
-	r.path, err = unix.BytePtrFromString(r.name)
+	r.file, r.start, r.inode = os.NewFile(uintptr(fd), name), start, 0
+	r.path, err = unix.BytePtrFromString(name)
 	return err
 }
 
-func (r *segments) readAt(p []byte, offset int64) error {
+func (r *Segments) readFile(p []byte, offset int64) error {
 	if len(p) <= freshBytes {
 		n, _, errno := unix.RawSyscall6(unix.SYS_PREAD64, r.file.Fd(), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), uintptr(offset), 0, 0)
 		if errno == 0 && int(n) == len(p) {
@@ -89,7 +74,29 @@ func (r *segments) readAt(p []byte, offset int64) error {
 	return err
 }
 
-func (r *segments) close() {
+// checkName fails unless the open file is the one that recovery would read. PostgreSQL renames
+// an old segment and overwrites it, and silently makes a new one in place of one that is lost.
+func (r *Segments) checkName() error {
+	_, _, errno := unix.RawSyscall6(unix.SYS_STATX, r.Dir.Fd(), uintptr(unsafe.Pointer(r.path)), 0, unix.STATX_INO, uintptr(unsafe.Pointer(&r.stat)), 0)
+	if errno != 0 {
+		return errno
+	}
+	named := r.stat.Ino
+	if named == r.inode {
+		return nil
+	}
+	// Some file systems, such as overlays, give an open file a new number.
+	if err := unix.Statx(int(r.file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO, &r.stat); err != nil {
+		return err
+	}
+	if r.inode = r.stat.Ino; r.inode != named {
+		return errReplaced
+	}
+	return nil
+}
+
+// Close releases the open file, and leaves Dir open.
+func (r *Segments) Close() {
 	if r.file != nil {
 		_ = r.file.Close()
 		r.file = nil

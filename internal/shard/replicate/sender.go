@@ -15,12 +15,8 @@ import (
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
-const (
-	// maxPiece is the most WAL in one message, as in PostgreSQL's own sender.
-	maxPiece = 128 << 10
-	// maxReport is above the size of any message that a receiver sends.
-	maxReport = 256
-)
+// maxReport is above the size of any message that a receiver sends.
+const maxReport = 256
 
 // sender is one standby's connection, once it streams.
 type sender struct {
@@ -31,7 +27,9 @@ type sender struct {
 	wake   chan struct{}
 	// offered is how far it may send, and sent how far it has begun to.
 	offered, sent atomic.Uint64
-	pinged        atomic.Bool
+	// unverified is the Reader's.
+	unverified atomic.Uint64
+	pinged     atomic.Bool
 }
 
 func (k *sender) offer(upTo wal.LSN) {
@@ -95,24 +93,26 @@ func (s *Stream) detach(k *sender) {
 
 // send writes what is offered. It alone blocks on a slow standby.
 func (k *sender) send(ctx context.Context) error {
-	log := segments{dir: k.stream.config.Dir, timeline: k.stream.config.Timeline}
-	defer log.close()
-	buffer := make([]byte, 0, maxPiece+maxReport)
+	log := k.stream.Reader(wal.LSN(k.sent.Load()))
+	defer log.Close()
+	buffer := make([]byte, 0, MessageSize)
 	for {
-		from, offered := wal.LSN(k.sent.Load()), wal.LSN(k.offered.Load())
-		var message []byte
+		offered := wal.LSN(k.offered.Load())
+		message, err := log.AppendMessage(buffer, offered, offered)
+		if err != nil {
+			return err
+		}
+		k.unverified.Store(uint64(log.log.Unverified()))
+		k.sent.Store(uint64(log.At()))
 		switch {
-		case from < offered:
-			size := pieceEnd(from, offered) - from
-			head := appendData(buffer, from, offered, int(size))
-			message = head[:len(head)+int(size)]
-			if err := log.read(message[len(head):], from); err != nil {
-				return err
-			}
-			k.sent.Store(uint64(from + size))
+		case len(message) > 0:
 		case k.pinged.Swap(false):
-			message = appendKeepalive(buffer, from)
+			message = appendKeepalive(buffer, log.At())
 		default:
+			// A flush may end within a record, and somebody may wait for that position.
+			if log.At() < offered {
+				k.stream.Want(offered + 1)
+			}
 			select {
 			case <-k.wake:
 				continue
@@ -124,12 +124,6 @@ func (k *sender) send(ctx context.Context) error {
 			return err
 		}
 	}
-}
-
-// pieceEnd returns where a message that begins at from ends. Replay takes a record that has begun to
-// arrive for whole up to the end of its page, so a message may end only where a flush did or a page does.
-func pieceEnd(from, flushed wal.LSN) wal.LSN {
-	return min(flushed, from-from%wal.PageSize+maxPiece, from-from%wal.SegmentSize+wal.SegmentSize)
 }
 
 // listen takes the standby's reports.
@@ -153,6 +147,10 @@ func (k *sender) listen() error {
 		}
 		sent := wal.LSN(k.sent.Load())
 		report = Progress{Flushed: min(report.Flushed, sent), Replayed: min(report.Replayed, sent)}
+		// Only replay can vouch for those bytes, and so for any behind them.
+		if report.Replayed < wal.LSN(k.unverified.Load()) {
+			report.Flushed = min(report.Flushed, report.Replayed)
+		}
 		// A receiver also reports each write before it has flushed it.
 		if report.Flushed <= last.Flushed && report.Replayed <= last.Replayed {
 			continue
@@ -193,15 +191,6 @@ func decodeReport(m pgwire.Message) (report Progress, ping bool, err error) {
 	report.Flushed = wal.LSN(binary.BigEndian.Uint64(body[9:]))
 	report.Replayed = wal.LSN(binary.BigEndian.Uint64(body[17:]))
 	return report, body[33] != 0, nil
-}
-
-// appendData appends all of an XLogData message but its WAL. Its time is left zero, since only a view shows it.
-func appendData(b []byte, from, end wal.LSN, size int) []byte {
-	const fields = 1 + 3*8
-	b = binary.BigEndian.AppendUint32(append(b, 'd'), uint32(4+fields+size))
-	b = binary.BigEndian.AppendUint64(append(b, 'w'), uint64(from))
-	b = binary.BigEndian.AppendUint64(b, uint64(end))
-	return binary.BigEndian.AppendUint64(b, 0)
 }
 
 func appendKeepalive(b []byte, end wal.LSN) []byte {

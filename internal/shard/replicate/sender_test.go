@@ -3,12 +3,10 @@ package replicate
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
-
-	"pgregory.net/rapid"
 
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/wal"
@@ -29,18 +27,6 @@ func FuzzReports(f *testing.F) {
 	})
 }
 
-func TestAMessageEndsOnlyAtAFlushOrAPage(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		from := wal.LSN(rapid.Uint64Range(0, 3*wal.SegmentSize).Draw(t, "from"))
-		flushed := from + wal.LSN(rapid.Uint64Range(1, wal.SegmentSize).Draw(t, "more"))
-		end := pieceEnd(from, flushed)
-		fits := end > from && end <= min(flushed, from+maxPiece) && (end-1)/wal.SegmentSize == from/wal.SegmentSize
-		if !fits || end != flushed && end%wal.PageSize != 0 {
-			t.Fatalf("it ends at %v", end)
-		}
-	})
-}
-
 func TestARecycledSegmentIsNotSent(t *testing.T) {
 	dir, err := os.Open(t.TempDir())
 	if err != nil {
@@ -51,16 +37,22 @@ func TestARecycledSegmentIsNotSent(t *testing.T) {
 	if err := os.WriteFile(path, []byte("first second"), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	log := segments{dir: dir, timeline: 2}
-	defer log.close()
+	log := Segments{Dir: dir, History: wal.History{Timeline: 2}}
+	defer log.Close()
 	got := make([]byte, 6)
-	if err := log.read(got, wal.SegmentSize+6); err != nil || string(got) != "second" {
+	if err := log.ReadAt(got, wal.SegmentSize+6); err != nil || string(got) != "second" {
 		t.Fatalf("read %q, %v", got, err)
 	}
 	if err := os.Rename(path, path+"recycled"); err != nil {
 		t.Fatal(err)
 	}
-	if err := log.read(got, wal.SegmentSize); err == nil || !strings.Contains(err.Error(), "already been removed") {
-		t.Errorf("a renamed segment gave %v", err)
+	if _, isFault := errors.AsType[*wal.Fault](log.ReadAt(got, wal.SegmentSize)); !isFault {
+		t.Error("a renamed segment was read")
+	}
+	if err := os.WriteFile(path, []byte("first second"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, isFault := errors.AsType[*wal.Fault](log.ReadAt(got, wal.SegmentSize)); !isFault {
+		t.Error("a segment was read although another file has its name")
 	}
 }

@@ -29,14 +29,20 @@ type Primary interface {
 	Release(ctx context.Context, member int, upTo wal.LSN) error
 	// Abandon keeps no more WAL for a member, if it still needs any from before a position.
 	Abandon(ctx context.Context, member int, before wal.LSN) error
+	// Needs is that of a wal.Log.
+	Needs(wal.LSN) bool
+	// Damaged takes a fault in WAL that it needs.
+	Damaged(*wal.Fault)
 }
 
 // Config describes one term's Stream.
 type Config struct {
 	Primary Primary
 	// Dir is the directory of the WAL's segments.
-	Dir      *os.File
-	Timeline uint64
+	Dir     *os.File
+	History wal.History
+	// Version is PostgreSQL's major version.
+	Version int
 	// Alone means that the shard has no standbys.
 	Alone bool
 	// KeptBytes is how much WAL is kept for a member that is away.
@@ -111,6 +117,13 @@ func (s *Stream) Want(upTo wal.LSN) {
 	}
 }
 
+// Written returns how far the log is known to be on the primary's disk.
+func (s *Stream) Written() wal.LSN {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.schedule.flushed
+}
+
 // Durable returns how far the log is on two disks, or on the only member's.
 func (s *Stream) Durable() wal.LSN { return wal.LSN(s.durable.Load()) }
 
@@ -146,12 +159,9 @@ func (s *Stream) Sync(ctx context.Context) error {
 // Drain sends every attached standby all the log that a stopped PostgreSQL has left, and waits for their answers.
 // The last of it may not be flushed, so nothing may be answered on the strength of Durable from now on.
 func (s *Stream) Drain(ctx context.Context) error {
-	s.mu.Lock()
-	known := s.schedule.flushed
-	s.mu.Unlock()
-	log := segments{dir: s.config.Dir, timeline: s.config.Timeline}
-	defer log.close()
-	end := wal.End(log.pages(), known)
+	log, files := s.openLog()
+	defer files.Close()
+	end := log.End(s.Written())
 	s.change(func() {
 		s.schedule.noteFlushed(end)
 		for i := range s.schedule.standbys {

@@ -28,9 +28,7 @@ func (s *Stream) tend() {
 			return
 		}
 		s.release(&released)
-		s.mu.Lock()
-		known := s.schedule.flushed
-		s.mu.Unlock()
+		known := s.Written()
 		// A bulk write's WAL must leave as it comes, or its commit and all after it would wait for the lot.
 		soon = nil
 		if flushed, err := s.poll(s.ctx); err == nil && flushed >= known+lazyBytes/4 {
