@@ -139,7 +139,7 @@ func switchCommand() *cobra.Command {
 			return err
 		}
 		if !member.Primary {
-			if err := shard.Switch(ctx, link.NewDialer(t.secret), member.Addr); err != nil {
+			if err := shard.Switch(ctx, link.NewDialer(t.secret), member.Link()); err != nil {
 				return err
 			}
 		}

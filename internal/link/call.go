@@ -15,6 +15,8 @@ const (
 
 // Mux says what a listening node does with new streams. It must be complete before Serve.
 type Mux struct {
+	// Name is what a Named address must call this node.
+	Name string
 	// Relays, if set, reports whether a link may pass through this node to addr.
 	Relays func(addr string) bool
 

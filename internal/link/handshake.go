@@ -31,7 +31,7 @@ const (
 	acceptPause = 100 * time.Millisecond
 )
 
-// Dial opens a link to addr.
+// Dial opens a link to addr, which may be Named.
 func Dial(ctx context.Context, addr string, key secret.Secret) (*Conn, error) {
 	return DialThrough(ctx, addr, "", key)
 }
@@ -46,6 +46,10 @@ func DialThrough(ctx context.Context, relay, onward string, key secret.Secret) (
 }
 
 func connect(ctx context.Context, addr, onward string, key secret.Secret) (net.Conn, error) {
+	name, addr := SplitNamed(addr)
+	if onward == "" && name != "" {
+		onward = Named(name, "")
+	}
 	raw, err := (&net.Dialer{Timeout: handshakeTimeout}).DialContext(ctx, "tcp", addr)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrBroken, err)

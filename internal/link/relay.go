@@ -2,49 +2,65 @@ package link
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"math"
 	"net"
+	"strings"
 
 	"github.com/sluicedb/sluice/internal/secret"
 )
 
-// A handshake ends with a route: an address behind its length, which is zero for a link to the
-// listener itself. Otherwise the listener makes a handshake with the node there, sends one byte,
-// and from then on only copies. Pings therefore test the whole way.
+// A handshake ends with a route, behind its length. It is empty for a link to whoever listens. A Named
+// address without the host asks for the listener by its name, and any other for a relay: the listener then makes
+// a handshake with the node there, and from then on only copies. Pings therefore test the whole way.
+// The listener accepts a route with one byte, and refuses it by hanging up.
 
-var errNoRoute = errors.New("the node cannot relay to that address")
+var errNoRoute = errors.New("the node there is not the one that was asked for, or cannot relay to it")
 
-func askRoute(conn net.Conn, onward string) error {
-	if len(onward) > math.MaxUint8 {
+// Named returns an address that reaches only the node whose Mux has that name. Another node may take over a plain one.
+func Named(name, addr string) string { return name + "@" + addr }
+
+// SplitNamed undoes Named. The name of a plain address is empty.
+func SplitNamed(named string) (name, addr string) {
+	at := strings.LastIndexByte(named, '@')
+	return named[:max(at, 0)], named[at+1:]
+}
+
+func askRoute(conn net.Conn, route string) error {
+	if len(route) > math.MaxUint16 {
 		return errNoRoute
 	}
-	_, err := conn.Write(append([]byte{byte(len(onward))}, onward...))
-	if err == nil && onward != "" {
+	_, err := conn.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(route))), route...))
+	if err == nil && route != "" {
 		_, err = io.ReadFull(conn, make([]byte, 1))
+	}
+	if errors.Is(err, io.EOF) {
+		return errNoRoute
 	}
 	return err
 }
 
-// route reads a route, and returns the onward connection if it names one.
-func (m *Mux) route(ctx context.Context, conn net.Conn, key secret.Secret) (net.Conn, error) {
-	var size [1]byte
-	if _, err := io.ReadFull(conn, size[:]); err != nil || size[0] == 0 {
+// route reads a route, and returns the onward connection if it asks for one.
+func (m *Mux) route(ctx context.Context, conn net.Conn, key secret.Secret) (onward net.Conn, err error) {
+	var size [2]byte
+	if _, err := io.ReadFull(conn, size[:]); err != nil || size == [2]byte{} {
 		return nil, err
 	}
-	addr := make([]byte, size[0])
-	if _, err := io.ReadFull(conn, addr); err != nil {
+	route := make([]byte, binary.BigEndian.Uint16(size[:]))
+	if _, err := io.ReadFull(conn, route); err != nil {
 		return nil, err
 	}
-	if m.Relays == nil || !m.Relays(string(addr)) {
-		return nil, errNoRoute
+	if string(route) != Named(m.Name, "") {
+		if m.Relays == nil || !m.Relays(string(route)) {
+			return nil, errNoRoute
+		}
+		if onward, err = connect(ctx, string(route), "", key); err != nil {
+			return nil, errNoRoute
+		}
 	}
-	onward, err := connect(ctx, string(addr), "", key)
-	if err != nil {
-		return nil, errNoRoute
-	}
-	_, err = conn.Write(size[:])
+	_, err = conn.Write(size[:1])
 	return onward, err
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/link"
+	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/rollcall"
 	"github.com/sluicedb/sluice/internal/shard/backup"
 	"github.com/sluicedb/sluice/internal/shard/election"
@@ -69,6 +70,7 @@ func Switch(ctx context.Context, dialer *link.Dialer, addr string) error {
 
 func (n *node) mux() *link.Mux {
 	mux := link.NewMux()
+	mux.Name = topology.LinkName(n.Shard, n.Name)
 	mux.Relays = n.isMember
 	mux.Handle(kindElection, n.acceptPeer)
 	link.HandleCall(mux, methodStatus, n.answerStatus)

@@ -110,6 +110,7 @@ func (n *node) trailTerm(ctx context.Context, server *postgres.Server, origin to
 	if !ok {
 		return errors.New("it has no primary")
 	}
+	primary = primary.Named(origin.Parent)
 	ctx, stop := n.until(ctx, errTermOver, func() bool { return n.topology.Current().Record(origin.Parent).Term != parent.Term })
 	defer stop(nil)
 	var history wal.History

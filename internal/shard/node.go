@@ -156,7 +156,7 @@ func (n *node) live(ctx context.Context, install postgres.Install, home *home) (
 		return fmt.Errorf("there is no shard %d: the cluster has shards 0 to %d, and a split would add shard %d", n.Shard, len(layout.Shards)-1, len(layout.Shards))
 	}
 	server, err := postgres.Open(ctx, postgres.Options{
-		Install: install, Database: "sluice", Dir: filepath.Join(n.Dir, "postgres"), Secret: n.Secret,
+		Install: install, Database: "sluice", Dir: filepath.Join(n.Dir, "postgres"), Secret: n.Secret, Name: topology.LinkName(n.Shard, n.Name),
 		Listen: n.listenAddr(n.PostgresAddr), Encrypt: !postgres.IsLoopback(n.PostgresAddr), Replicated: layout.Replicas > 1, Splittable: true,
 		SharedBuffers: n.SharedBuffers, MaxWALMB: n.MaxWALMB, Archived: n.Archive != "", MaxConnections: n.MaxBackends + ownBackends, Settings: n.Settings,
 		Doubt: func() { n.handle(election.Doubt{}) },

@@ -132,7 +132,7 @@ func (n *node) pace(ctx context.Context) placement.Pace {
 	for i := range n.size {
 		group = append(group, n.peer(i).Addr)
 	}
-	pace := placement.MeasureNetwork(ctx, n.Addr, group, func(ctx context.Context, addr string) error {
+	pace := placement.MeasureNetwork(ctx, group[n.id.Index], group, func(ctx context.Context, addr string) error {
 		return n.dialer.Call(ctx, addr, methodPing, struct{}{}, &struct{}{})
 	})
 	pace.Disk = <-disk

@@ -46,7 +46,6 @@ func (n *node) acceptPeer(stream *link.Stream) link.Handler {
 
 func (p *peerLink) Receive(_ link.Kind, payload []byte) {
 	var e envelope
-	// A node of another shard may have taken over an address.
 	if json.Unmarshal(payload, &e) != nil || e.Shard != p.node.Shard || e.From.Index < 0 || e.From.Index >= election.MaxMembers {
 		return
 	}

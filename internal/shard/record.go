@@ -137,14 +137,14 @@ func (n *node) publish(ctx context.Context, term uint64) error {
 	return err
 }
 
-// peer returns the addresses of the member at index, which are empty until the watched copy has all members.
+// peer returns the named addresses of the member at index, which are empty until the watched copy has all members.
 func (n *node) peer(index int) topology.Member {
 	layout := n.topology.Current()
 	if uint(n.Shard) >= uint(len(layout.Shards)) {
 		return topology.Member{}
 	}
 	if members := layout.Shards[n.Shard].Members; len(members) == layout.Replicas && index < len(members) {
-		return members[index]
+		return members[index].Named(n.Shard)
 	}
 	return topology.Member{}
 }

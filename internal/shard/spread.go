@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/placement"
 	"github.com/sluicedb/sluice/internal/shard/election"
@@ -30,7 +31,10 @@ const (
 	pinTime = time.Minute
 )
 
-func siteOf(m topology.Member) placement.Site { return placement.SiteOf(m.Addr, m.Zone) }
+func siteOf(m topology.Member) placement.Site {
+	_, addr := link.SplitNamed(m.Addr)
+	return placement.SiteOf(addr, m.Zone)
+}
 
 // spread runs until ctx ends.
 func (n *node) spread(ctx context.Context) {
@@ -59,7 +63,7 @@ func (n *node) spread(ctx context.Context) {
 
 // servedShards returns the shards that have primaries, as if every standby could take over, and the primaries' addresses.
 func servedShards(layout *topology.Map) (shards []placement.Shard, addrs []string) {
-	for _, record := range layout.Shards[:layout.Settled()] {
+	for number, record := range layout.Shards[:layout.Settled()] {
 		primary, ok := record.Member(record.Primary)
 		if !ok {
 			continue
@@ -74,7 +78,7 @@ func servedShards(layout *topology.Map) (shards []placement.Shard, addrs []strin
 			}
 		}
 		shards = append(shards, shard)
-		addrs = append(addrs, primary.Addr)
+		addrs = append(addrs, primary.Named(number).Addr)
 	}
 	return shards, addrs
 }
@@ -104,7 +108,7 @@ func (n *node) makeMoves(ctx context.Context, moves []placement.Move, addrs []st
 	}
 	var moving sync.WaitGroup
 	for _, move := range moves {
-		if addrs[move.Shard] == n.Addr {
+		if addrs[move.Shard] == n.peer(n.id.Index).Addr {
 			// This one makes another node the planner, which must not begin while moves are under way.
 			defer makeMove(move)
 		} else {

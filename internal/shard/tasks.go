@@ -133,7 +133,7 @@ func (n *node) perform(ctx context.Context, task election.Task) (at wal.Position
 		if err != nil {
 			return at, err
 		}
-		upstream.Addr = shard.Members[task.Leader.Index].PostgresAddr
+		upstream.Addr = shard.Members[task.Leader.Index].Named(n.Shard).PostgresAddr
 	}
 	switch task.Kind {
 	case election.Fence:

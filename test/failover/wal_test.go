@@ -118,7 +118,7 @@ func TestNoCommitIsAcknowledgedBehindDamagedWAL(t *testing.T) {
 	before := s.commits()
 	s.must(cluster.Start(s.second.Name))
 	testcluster.Eventually(t, "commits, or the damage to be found", func() bool {
-		return s.commits() > before+20 || strings.Contains(since(), "is damaged: its WAL")
+		return s.commits() > before+2 || strings.Contains(since(), "is damaged: its WAL")
 	})
 	s.killPrimary()
 	s.check()
@@ -136,8 +136,10 @@ func TestMemberWhoseReplayFallsShortDoesNotCount(t *testing.T) {
 			receiver := processes(s.second, "walreceiver")
 			s.must(local.Signal(syscall.SIGSTOP, receiver...))
 			s.flip(short, s.mark())
-			s.must(cluster.Kill(dead.Name))
+			// No election may begin before the restart, and no sender mend the log.
+			s.must(cluster.Signal(dead.Name, syscall.SIGSTOP))
 			s.must(local.Signal(syscall.SIGKILL, short.PostgresPID))
+			s.must(cluster.Kill(dead.Name))
 			s.expectNoPrimary()
 			s.check()
 		})

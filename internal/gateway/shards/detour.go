@@ -18,7 +18,8 @@ const (
 	directEvery = 2 * time.Second
 )
 
-// dialPrimary opens a link to the primary at addr, through one of its standbys if need be.
+// dialPrimary opens a link to the primary at addr, through one of its standbys if need be. The link
+// names its far end, so it does not matter who passes it on.
 func dialPrimary(addr string, members []topology.Member, key secret.Secret) (conn *link.Conn, direct bool, err error) {
 	type dialed struct {
 		conn *link.Conn
@@ -43,8 +44,9 @@ func dialPrimary(addr string, members []topology.Member, key secret.Secret) (con
 	}
 	go try(addr, "", 0)
 	ways := 1
+	_, plain := link.SplitNamed(addr)
 	for _, member := range members {
-		if member.Addr != addr {
+		if member.Addr != plain {
 			ways++
 			go try(member.Addr, addr, detourAfter)
 		}

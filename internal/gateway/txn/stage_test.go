@@ -119,6 +119,7 @@ type peer struct {
 
 func scriptedShard(shard int) *link.Mux {
 	mux := link.NewMux()
+	mux.Name = topology.LinkName(shard, "a")
 	mux.Handle(shardwire.KindRequest, func(s *link.Stream) link.Handler {
 		script.Lock()
 		defer script.Unlock()

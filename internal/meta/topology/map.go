@@ -7,6 +7,12 @@
 // to one meta node and receives only the records that changed.
 package topology
 
+import (
+	"strconv"
+
+	"github.com/sluicedb/sluice/internal/link"
+)
+
 // Map is one version of the topology. Neither it nor its slices may be changed.
 type Map struct {
 	// Revision rises with each change. It is zero, and the map empty, until a meta node has answered.
@@ -50,6 +56,19 @@ type Member struct {
 	Incarnation uint64 `json:"incarnation,omitempty"`
 }
 
+// LinkName tells a member from all other nodes that have the cluster's secret.
+func LinkName(shard int, member string) string { return strconv.Itoa(shard) + "/" + member }
+
+// Named returns a member of the given shard with addresses at which no other node answers. Only those
+// may be dialled: a record outlives its node, and another shard's may take over its addresses.
+func (m Member) Named(shard int) Member {
+	if m.Addr != "" {
+		name := LinkName(shard, m.Name)
+		m.Addr, m.PostgresAddr = link.Named(name, m.Addr), link.Named(name, m.PostgresAddr)
+	}
+	return m
+}
+
 // Gateway is a gateway that has registered. It may have stopped since.
 type Gateway struct {
 	Name string `json:"name"`
@@ -75,14 +94,14 @@ func (m *Map) Record(shard int) Shard {
 	return m.Shards[shard]
 }
 
-// Primary returns the link address of a shard's primary, if it has one, and the shard's term.
+// Primary returns the named link address of a shard's primary, if it has one, and the shard's term.
 func (m *Map) Primary(shard int) (addr string, term uint64, ok bool) {
 	if shard < 0 || shard >= len(m.Shards) {
 		return "", 0, false
 	}
 	s := &m.Shards[shard]
 	primary, ok := s.Member(s.Primary)
-	return primary.Addr, s.Term, ok
+	return primary.Named(shard).Addr, s.Term, ok
 }
 
 // changes is what a watcher lacks to be at Revision.

@@ -3,6 +3,7 @@ package postgres
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"net"
@@ -11,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
@@ -106,6 +108,7 @@ func ParseSettings(settings []string) (map[string]string, error) {
 
 // Upstream is a primary, and the way in which a standby may stream from it.
 type Upstream struct {
+	// Addr may be named, as a link's may.
 	Addr string
 	Slot Slot
 }
@@ -133,14 +136,24 @@ func IsLoopback(addr string) bool {
 func (s *Server) password() string { return s.Secret.Password("replication") }
 
 // endpoint says how to reach another member's PostgreSQL. It has no password, since it shows on command lines and in the log.
-func endpoint(addr string) string {
+func endpoint(named string) string {
+	name, addr := link.SplitNamed(named)
 	host, port, _ := net.SplitHostPort(addr)
 	// Binding SCRAM to the TLS channel proves to each end that the other knows the secret.
 	security := "sslmode=require channel_binding=require"
 	if IsLoopback(addr) {
 		security = "sslmode=disable"
 	}
-	return fmt.Sprintf("host=%s port=%s user=postgres dbname=postgres connect_timeout=5 %s", host, port, security)
+	return fmt.Sprintf("host=%s port=%s user=%s dbname=postgres connect_timeout=5 %s", host, port, userFor(name), security)
+}
+
+// userFor returns the user by which a login asks for the member of that name. The two halves
+// of a split share their system's identifier, so PostgreSQL would take either's WAL for the other's.
+func userFor(name string) string {
+	if name == "" {
+		return "postgres"
+	}
+	return fmt.Sprintf("member_%.8x", sha256.Sum256([]byte(name)))
 }
 
 // conninfo is endpoint for PostgreSQL's own programs, which then notice within seconds that the peer is gone.
@@ -214,7 +227,7 @@ local   replication          postgres               trust
 
 // writeAccess writes the rules for logins here, and the password for this member's elsewhere.
 func (s *Server) writeAccess() error {
-	return cmp.Or(s.write(accessFile, accessRules, false), s.write(passFile, "*:*:*:postgres:"+s.password()+"\n", false))
+	return cmp.Or(s.write(accessFile, accessRules, false), s.write(passFile, "*:*:*:*:"+s.password()+"\n", false))
 }
 
 // checkSettings has PostgreSQL read the configuration, so that a mistake in it is not taken for a crash.

@@ -86,6 +86,10 @@ func (s *Server) answerMember(ctx context.Context, conn net.Conn, door *door) er
 	if err != nil {
 		return refuse(conn, "28000", err)
 	}
+	if user := startup.Parameters["user"]; user != userFor(s.Name) && user != userFor("") {
+		return refuse(conn, "28000", fmt.Errorf("%s has taken over the address of the member that was asked for", s.Name))
+	}
+	startup.Parameters["user"] = userFor("")
 	_ = conn.SetDeadline(time.Time{})
 	local, err := s.Dial(ctx)
 	if err != nil {

@@ -61,6 +61,8 @@ type Options struct {
 	Install Install
 	// Dir is created if it is missing. The caller keeps other nodes out of it.
 	Dir string
+	// Name is what a named address must call this member.
+	Name string
 	// Listen is the host:port for replication, and Encrypt says whether that needs TLS.
 	Listen  string
 	Encrypt bool

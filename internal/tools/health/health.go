@@ -17,6 +17,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta"
+	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/shard"
 	"github.com/sluicedb/sluice/internal/shard/backup"
 	"github.com/sluicedb/sluice/internal/shard/election"
@@ -125,6 +126,14 @@ func (r *Report) reconcile() {
 	}
 }
 
+// Link returns an address at which only this shard node answers, or any if its name is not known.
+func (n *Node) Link() string {
+	if n.Name == "" {
+		return n.Addr
+	}
+	return link.Named(topology.LinkName(n.Shard, n.Name), n.Addr)
+}
+
 // Probe asks the node at n.Addr, and fills in its answer.
 func (n *Node) Probe(ctx context.Context, dialer *link.Dialer) {
 	ctx, cancel := context.WithTimeout(ctx, probeLimit)
@@ -136,7 +145,7 @@ func (n *Node) Probe(ctx context.Context, dialer *link.Dialer) {
 		n.State, n.Healthy = "serving", err == nil
 	case Shard:
 		var s shard.Status
-		if s, err = shard.AskStatus(ctx, dialer, n.Addr); err == nil {
+		if s, err = shard.AskStatus(ctx, dialer, n.Link()); err == nil {
 			n.PID, n.State, n.Healthy, n.Problem = s.PID, s.State, (s.Primary || s.CaughtUp || s.Forming) && !s.Unsound, s.Problem
 			n.Member = &Member{s.Shard, s.Zone, s.Primary, s.CaughtUp, s.Term, s.PostgresPID, n.PostgresAddr, s.InDoubt, s.Unsound, s.Forming, s.Archive}
 		}

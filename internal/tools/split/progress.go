@@ -73,7 +73,7 @@ func (j *job) describeMembers(ctx context.Context, record topology.Shard) {
 	defer cancel()
 	var states []string
 	for _, member := range record.Members {
-		status, err := shard.AskStatus(ctx, j.dialer, member.Addr)
+		status, err := shard.AskStatus(ctx, j.dialer, member.Named(j.Child).Addr)
 		if err != nil {
 			status.State = "does not answer"
 		} else if status.Copied > 0 {

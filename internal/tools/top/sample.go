@@ -70,7 +70,7 @@ func (s *sampler) sample(ctx context.Context) sample {
 		case n.Member != nil && n.Primary:
 			asking.Go(func() {
 				var activity shardwire.Activity
-				if s.dialer.Call(ctx, n.Addr, shardwire.MethodActivity, struct{}{}, &activity) == nil {
+				if s.dialer.Call(ctx, n.Link(), shardwire.MethodActivity, struct{}{}, &activity) == nil {
 					mu.Lock()
 					defer mu.Unlock()
 					now.primaries[n.Name] = activity
