@@ -44,11 +44,10 @@ func findInWAL(n health.Node, text string) (path string, offset int) {
 	return path, offset
 }
 
-// flip changes one bit of text in a member's WAL, and returns a way to ask whether another member has got that.
+// flip changes one bit of text in WAL that a member has replayed, and returns a way to ask whether another member has got that.
 func (s *scene) flip(n health.Node, text string) (hasSpread func(health.Node) bool) {
-	var path string
-	var offset int
-	testcluster.Eventually(s.t, "the record on "+n.Name, func() bool { path, offset = findInWAL(n, text); return path != "" })
+	directly(s.t, n).Await("1", "SELECT count(*) FROM rows WHERE padding = '%s'", text)
+	path, offset := findInWAL(n, text)
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	s.must(err)
 	damaged := make([]byte, len(text)/2)
