@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -50,7 +51,8 @@ func (s *Server) noteReplayed(p *process) {
 
 // stopStandby is Stop for a server that may have followed a primary.
 func (s *Server) stopStandby(patience time.Duration) {
-	if p := s.running.Load(); p != nil && s.receiving == p && p.alive() && !p.frozen() {
+	if p := s.running.Load(); p != nil && s.receiving == p && p.alive() {
+		_ = p.Signal(syscall.SIGCONT) // a frozen postmaster could not answer
 		ctx, cancel := context.WithTimeout(context.Background(), loginPatience)
 		defer cancel()
 		if conn, err := s.connect(ctx, ""); err == nil {
