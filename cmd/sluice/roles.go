@@ -36,7 +36,7 @@ func (n *node) runStateful(role health.Role, owner, ownFiles string, run func() 
 
 func metaCommand() *cobra.Command {
 	var n node
-	var c meta.Config
+	c := meta.Config{Restart: restart}
 	cmd := n.command(&cobra.Command{
 		Use:   "meta",
 		Short: "Run a meta node: the topology and the timestamp oracle",

@@ -107,7 +107,8 @@ func Run(ctx context.Context, cfg Config) error {
 	defer background.Wait()
 	defer stopLinks()
 
-	nodes, clock := topology.NewClient(cfg.MetaAddrs, dialer), oracle.NewClient(cfg.MetaAddrs, dialer)
+	nodes := topology.NewClient(cfg.MetaAddrs, dialer)
+	clock := oracle.NewClient(cfg.MetaAddrs, dialer).FollowMoves(nodes.Metas)
 	background.Go(func() { _ = nodes.Run(links) }) // both return only nil
 	background.Go(func() { _ = clock.Run(links) })
 	cores.TakeSeats()

@@ -39,12 +39,14 @@ type Config struct {
 	Dir    string
 	Secret secret.Secret
 	Layout topology.Layout
+	// Restart is that of etcd.Config.
+	Restart func()
 }
 
 // Status is what a meta node says of itself.
 type Status struct {
 	Name string `json:"name"`
-	// Ready says that the node has caught up and is part of a quorum.
+	// Ready says that the node has caught up and is part of a quorum, and keeps up with it.
 	Ready  bool `json:"ready"`
 	Oracle bool `json:"oracle"`
 }
@@ -90,7 +92,7 @@ func Run(ctx context.Context, c Config) error {
 	defer dialer.Close()
 
 	node, err := etcd.NewNode(etcd.Config{
-		Addr: c.Addr, BoundAddr: listener.Addr().String(), Addrs: c.MetaAddrs, Dir: c.Dir, Secret: c.Secret, Dialer: dialer,
+		Addr: c.Addr, BoundAddr: listener.Addr().String(), Addrs: c.MetaAddrs, Dir: c.Dir, Secret: c.Secret, Dialer: dialer, Restart: c.Restart,
 	}, mux)
 	if err != nil {
 		return err
@@ -98,7 +100,7 @@ func Run(ctx context.Context, c Config) error {
 	records := topology.NewServer(c.Layout, node, node.Addrs, mux)
 	ticks := oracle.NewServer(c.Addr, node.Addrs, node, dialer, mux)
 	link.HandleCall(mux, callStatus, func(context.Context, struct{}) (Status, error) {
-		return Status{Name: c.Name, Ready: records.Ready(), Oracle: ticks.Holds()}, nil
+		return Status{Name: c.Name, Ready: records.Current(), Oracle: ticks.Holds()}, nil
 	})
 
 	group, ctx := errgroup.WithContext(ctx)

@@ -77,7 +77,7 @@ func TestMetaNode(t *testing.T) {
 		}
 		awaitMap(func(m *topology.Map) bool {
 			addr, term, _ := m.Primary(1)
-			return addr == "b:1" && term == 7
+			return addr == "1/b@b:1" && term == 7
 		})
 	})
 

@@ -27,7 +27,7 @@ type primaryService struct {
 }
 
 func newPrimary(n *node) service {
-	ticks := oracle.NewClient(n.Meta, n.dialer)
+	ticks := oracle.NewClient(n.Meta, n.dialer).FollowMoves(n.topology.Metas)
 	sequences := &sequence.Service{Shard: n.Shard, Topology: n.topology, Dialer: n.dialer}
 	return primaryService{oracle: ticks, sequences: sequences, Service: primary.New(primary.Config{
 		Shard: n.Shard, Topology: n.topology, Oracle: ticks, Secret: n.Secret,

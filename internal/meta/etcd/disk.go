@@ -35,7 +35,15 @@ func newestLog(root string) (dir string, end position, err error) {
 	entries, err := os.ReadDir(root)
 	for _, entry := range entries {
 		candidate := filepath.Join(root, entry.Name())
-		if !strings.HasPrefix(entry.Name(), memberPrefix) || !wal.Exist(etcddir.ToWALDir(candidate)) {
+		if !strings.HasPrefix(entry.Name(), memberPrefix) {
+			continue
+		}
+		// wal.Exist would take any failure for an empty directory, which is then removed.
+		files, err := os.ReadDir(etcddir.ToWALDir(candidate))
+		if err != nil && lacksDescriptors(err.Error()) {
+			return "", position{}, err
+		}
+		if !slices.ContainsFunc(files, func(file os.DirEntry) bool { return filepath.Ext(file.Name()) == ".wal" }) {
 			continue
 		}
 		log, _, p, err := openLog(candidate)

@@ -1,70 +1,39 @@
 package etcd
 
 import (
-	"context"
-	"errors"
+	"crypto/tls"
+	"log/slog"
 	"net"
-	"os"
+	"net/http"
 	"time"
 
-	"github.com/sluicedb/sluice/internal/alarm"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 )
 
-// After one failure to accept, as when descriptors run out, etcd's listener takes no peer ever again. The member
-// looks well until another needs to join. It cannot be stopped either, so the process has to end.
-var errDeaf = errors.New("etcd takes no more connections from the other meta nodes")
+// After one failure to accept, as when descriptors run out, etcd's own listener takes
+// no peer ever again. So the node serves etcd's handler with net/http, which tries again.
 
-const (
-	knockInterval = time.Second
-	maxKnocks     = 5
-)
-
-// watchListener closes the channel once the listener at addr has stopped accepting.
-func watchListener(ctx context.Context, addr string) <-chan struct{} {
-	deaf := make(chan struct{})
-	go func() {
-		for unanswered := 0; unanswered < maxKnocks; {
-			if ignoresKnock(addr) && answersPromptly() {
-				unanswered++
-				continue
-			}
-			unanswered = 0
-			if !alarm.Sleep(ctx, knockInterval) {
-				return
-			}
-		}
-		close(deaf)
-	}()
-	return deaf
+func listenForPeers(addr string, info transport.TLSInfo) (net.Listener, error) {
+	config, err := info.ServerConfig()
+	if err != nil {
+		return nil, err
+	}
+	config.NextProtos = nil // etcd's streams are HTTP/1
+	plain, err := transport.NewListenerWithOpts(addr, "http", transport.WithTimeout(rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout))
+	if err != nil {
+		return nil, err
+	}
+	return tls.NewListener(plain, config), nil
 }
 
-// answersPromptly reports whether a listener of this process would, so that a starved one is not taken for deaf.
-func answersPromptly() bool {
-	const prompt = 50 * time.Millisecond
-	control, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return false
+// servePeers returns a server that runs until it is closed.
+func (m *member) servePeers(listener net.Listener) *http.Server {
+	server := &http.Server{
+		Handler: etcdhttp.NewPeerHandler(m.GetLogger(), m.Server), ReadTimeout: 5 * time.Minute, //nolint:gosec // every read has a limit
+		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
-	defer control.Close()
-	go func() {
-		if conn, err := control.Accept(); err == nil {
-			go conn.Close() //nolint:errcheck // the knock only waits for it
-		}
-	}()
-	began := time.Now()
-	return !ignoresKnock(control.Addr().String()) && time.Since(began) < prompt
-}
-
-// ignoresKnock sends what is not TLS, which a listener that works hangs up on.
-func ignoresKnock(addr string) bool {
-	conn, err := net.DialTimeout("tcp", addr, knockInterval)
-	if err != nil {
-		return os.IsTimeout(err) // its queue is full
-	}
-	defer conn.Close()
-	_ = conn.SetDeadline(time.Now().Add(knockInterval))
-	if _, err = conn.Write([]byte("knock")); err == nil {
-		_, err = conn.Read(make([]byte, 1))
-	}
-	return os.IsTimeout(err)
+	go server.Serve(listener) //nolint:errcheck // it ends only when it is closed
+	return server
 }

@@ -2,14 +2,24 @@ package etcd
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
+	"strings"
+	"syscall"
 
 	"go.uber.org/zap/zapcore"
 )
 
 // slogCore passes etcd's log on to the node's. Even its errors are routine, as
 // members come and go, so all but what ends the process is logged for debugging.
-type slogCore struct{ logger *slog.Logger }
+type slogCore struct {
+	logger *slog.Logger
+	// restart is Config.Restart.
+	restart func()
+}
+
+// lacksDescriptors reads a text, since etcd does not always wrap errors.
+func lacksDescriptors(failure string) bool { return strings.Contains(failure, syscall.EMFILE.Error()) }
 
 func slogLevel(level zapcore.Level) slog.Level {
 	if level > zapcore.ErrorLevel {
@@ -30,11 +40,14 @@ func (c slogCore) Check(entry zapcore.Entry, checked *zapcore.CheckedEntry) *zap
 }
 
 func (c slogCore) With(fields []zapcore.Field) zapcore.Core {
-	return slogCore{c.logger.With(attributes(fields)...)}
+	return slogCore{c.logger.With(attributes(fields)...), c.restart}
 }
 
 func (c slogCore) Write(entry zapcore.Entry, fields []zapcore.Field) error {
 	c.logger.Log(context.Background(), slogLevel(entry.Level), "etcd: "+entry.Message, attributes(fields)...)
+	if entry.Level > zapcore.ErrorLevel && c.restart != nil && lacksDescriptors(entry.Message+fmt.Sprint(attributes(fields)...)) {
+		c.restart()
+	}
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
@@ -29,6 +30,8 @@ type member struct {
 	*embed.Etcd
 	dir      string
 	founder  bool
+	peers    *http.Server
+	purging  sync.WaitGroup
 	caughtUp atomic.Bool
 	admitMu  sync.Mutex // Raft drops a change of members while another is under way
 }
@@ -56,8 +59,7 @@ func (n *Node) startMember(dir string, others []string) (*member, error) {
 	c.AdvertisePeerUrls = []url.URL{peerURL(n.addr)}
 	host, _, _ := net.SplitHostPort(n.boundAddr)
 	_, port, _ := net.SplitHostPort(PeerAddr(n.addr))
-	c.ListenPeerUrls = []url.URL{{Scheme: "https", Host: net.JoinHostPort(host, port)}}
-	c.ListenClientUrls, c.AdvertiseClientUrls = nil, nil
+	c.ListenPeerUrls, c.ListenClientUrls, c.AdvertiseClientUrls = nil, nil, nil
 	c.PeerTLSInfo = transport.TLSInfo{
 		CertFile: n.certs.Certificate, KeyFile: n.certs.Key, TrustedCAFile: n.certs.Authority,
 		ClientCertAuth: true, SkipClientSANVerify: true, ServerName: secret.CertificateName,
@@ -78,14 +80,21 @@ func (n *Node) startMember(dir string, others []string) (*member, error) {
 	c.AutoCompactionMode, c.AutoCompactionRetention = embed.CompactorModeRevision, "1000"
 	// The state is small, so a newcomer is quicker to copy it than to replay a long log.
 	c.SnapshotCount, c.SnapshotCatchUpEntries = 500, 100
-	c.MaxWalFiles, c.MaxSnapFiles = 2, 2
-	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(slogCore{slog.Default()}))
+	c.MaxWalFiles, c.MaxSnapFiles = 0, 0 // see purge
+	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(slogCore{slog.Default(), n.restart}))
 
-	e, err := embed.StartEtcd(c)
+	listener, err := listenForPeers(net.JoinHostPort(host, port), c.PeerTLSInfo)
 	if err != nil {
 		return nil, fmt.Errorf("start etcd: %w", err)
 	}
+	e, err := embed.StartEtcd(c)
+	if err != nil {
+		_ = listener.Close()
+		return nil, fmt.Errorf("start etcd: %w", err)
+	}
 	m := &member{Etcd: e, dir: dir, founder: c.ForceNewCluster}
+	m.peers = m.servePeers(listener)
+	m.purge(&m.purging)
 	go m.watchForStalls()
 	return m, nil
 }
@@ -94,7 +103,9 @@ func (n *Node) startMember(dir string, others []string) (*member, error) {
 func (m *member) stop() {
 	defer time.AfterFunc(answerLimit, m.Server.HardStop).Stop()
 	m.Server.Stop()
+	_ = m.peers.Close()
 	m.Close()
+	m.purging.Wait()
 }
 
 func (m *member) hasLeader() bool { return m.Server.Lead() != 0 }

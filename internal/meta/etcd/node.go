@@ -36,6 +36,8 @@ type Config struct {
 	Dir             string
 	Secret          secret.Secret
 	Dialer          *link.Dialer
+	// Restart, if set, starts the process again. It is called when etcd is about to end that for want of a descriptor.
+	Restart func()
 }
 
 // Node keeps a member of etcd running.
@@ -46,6 +48,7 @@ type Node struct {
 	key             secret.Secret
 	certs           secret.CertificateFiles
 	dialer          *link.Dialer
+	restart         func()
 
 	addrs  atomic.Pointer[[]string]
 	state  atomic.Pointer[state]
@@ -60,7 +63,7 @@ func NewNode(c Config, mux *link.Mux) (*Node, error) {
 	}
 	n := &Node{
 		addr: c.Addr, boundAddr: c.BoundAddr, root: c.Dir, configured: slices.Sorted(slices.Values(c.Addrs)),
-		key: c.Secret, certs: certs, dialer: c.Dialer,
+		key: c.Secret, certs: certs, dialer: c.Dialer, restart: c.Restart,
 	}
 	n.addrs.Store(new(loadNodes(c.Dir, n.configured)))
 	n.state.Store(&state{Phase: starting})
@@ -69,10 +72,15 @@ func NewNode(c Config, mux *link.Mux) (*Node, error) {
 	return n, nil
 }
 
-// Run starts a member, and another whenever that one is lost, until ctx ends or the disk or the listener fails.
+// Run starts a member, and another whenever that one is lost, until ctx ends or the disk fails.
 func (n *Node) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		m, err := n.awaitStart(ctx)
+		if err != nil && lacksDescriptors(err.Error()) {
+			n.state.Store(&state{Phase: starting})
+			time.Sleep(pollInterval)
+			continue
+		}
 		if m == nil {
 			return err
 		}
@@ -80,9 +88,6 @@ func (n *Node) Run(ctx context.Context) error {
 		n.state.Store(&state{Phase: running})
 		err = n.supervise(ctx, m)
 		n.member.Store(nil)
-		if errors.Is(err, errDeaf) {
-			return err
-		}
 		m.stop()
 		if ctx.Err() == nil {
 			slog.Warn("left etcd", "reason", err)
@@ -98,7 +103,7 @@ func (n *Node) awaitStart(ctx context.Context) (*member, error) {
 	for complained := time.Now(); ctx.Err() == nil; time.Sleep(pollInterval) {
 		if n.state.Load().Phase != waiting {
 			newest, end, err := readDisk(n.root)
-			damaged := errors.Is(err, errDamaged)
+			damaged := errors.Is(err, errDamaged) && !lacksDescriptors(err.Error())
 			if damaged {
 				slog.Warn("taking the state from the other meta nodes", "reason", err)
 			} else if err != nil {
@@ -108,6 +113,12 @@ func (n *Node) awaitStart(ctx context.Context) (*member, error) {
 			n.state.Store(&state{Phase: waiting, Wait: rand.Text(), Log: end, Damaged: damaged})
 		}
 		current := n.survey(ctx)
+		if addrs, ok := current.nodesOfQuorum(n.addr); ok && !slices.Equal(addrs, n.Addrs()) {
+			if err := n.setAddrs(addrs); err != nil {
+				return nil, err
+			}
+			continue
+		}
 		err := fmt.Errorf("without a quorum all meta nodes must be up and list the same nodes; no answer from %v", current.absent())
 		if current.lostTooMuch() {
 			err = errors.New("more than one meta node is damaged or empty: put a directory back, or empty the damaged ones to go on from what is left")
@@ -164,7 +175,6 @@ func (n *Node) supervise(ctx context.Context, m *member) error {
 			}
 		}
 	}()
-	deaf := watchListener(ctx, m.Peers[0].Addr().String())
 	ticker := time.NewTicker(2 * pollInterval)
 	defer ticker.Stop()
 	for lastQuorum, ready := time.Now(), caughtUp; ; {
@@ -173,8 +183,6 @@ func (n *Node) supervise(ctx context.Context, m *member) error {
 			return ctx.Err()
 		case <-m.Server.StopNotify():
 			return errRemoved
-		case <-deaf:
-			return errDeaf
 		case <-ready:
 			ready = nil
 			m.caughtUp.Store(true)

@@ -41,9 +41,16 @@ func (n *Node) followMembers(m *member) error {
 	if len(addrs) != len(n.configured) || slices.Equal(addrs, n.Addrs()) || !slices.Contains(addrs, n.addr) {
 		return nil
 	}
-	n.addrs.Store(&addrs)
+	return n.setAddrs(addrs)
+}
+
+func (n *Node) setAddrs(addrs []string) error {
 	text, _ := json.Marshal(savedNodes{n.configured, addrs})
-	return datadir.WriteFile(filepath.Join(n.root, nodesFile), text, 0o600)
+	if err := datadir.WriteFile(filepath.Join(n.root, nodesFile), text, 0o600); err != nil {
+		return err
+	}
+	n.addrs.Store(&addrs)
+	return nil
 }
 
 // Addrs returns the link addresses of all meta nodes, sorted.

@@ -19,6 +19,7 @@ package etcd
 import (
 	"cmp"
 	"slices"
+	"strings"
 )
 
 // This file decides, without I/O, when a node joins, founds or gives up.
@@ -67,6 +68,16 @@ func (s survey) leader() (string, bool) {
 		}
 	}
 	return "", false
+}
+
+// nodesOfQuorum returns the meta nodes as a quorum knows them, if self is among those. Its own list may date from before a move.
+func (s survey) nodesOfQuorum(self string) ([]string, bool) {
+	for _, node := range s {
+		if addrs := strings.Split(node.Nodes, ","); node.Quorum && len(addrs) == len(s) && slices.Contains(addrs, self) {
+			return addrs, true
+		}
+	}
+	return nil, false
 }
 
 // founder returns the node that should found the cluster, if any should. Two

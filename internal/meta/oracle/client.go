@@ -36,6 +36,8 @@ type Client struct {
 	ask     ask     // the latest sent
 	sent    *Ticket // waits for the answer to ask
 	waiting *Ticket // goes out when sent is answered
+	// metas, if set, knows of meta nodes that have moved.
+	metas func() []string
 	// following counts the calls of Follow.
 	following int
 }
@@ -44,6 +46,15 @@ type Client struct {
 func NewClient(metaAddrs []string, dialer *link.Dialer) *Client {
 	c := &Client{dialer: dialer}
 	c.learn(metaAddrs)
+	return c
+}
+
+// FollowMoves has the client also ask the meta nodes that metas lists by then, whenever it looks for the holder.
+// Those that it knows tell of moves only when asked, and by then they may all be gone.
+func (c *Client) FollowMoves(metas func() []string) *Client {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.metas = metas
 	return c
 }
 
@@ -219,6 +230,9 @@ func (c *Client) learn(addrs []string) {
 }
 
 func (c *Client) askAll() {
+	if c.metas != nil {
+		c.learn(c.metas())
+	}
 	for _, n := range c.nodes {
 		if n.stream != nil {
 			n.stream.Send(&c.ask)

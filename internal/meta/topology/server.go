@@ -7,8 +7,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/store"
 )
@@ -21,7 +23,13 @@ const (
 	keyWatermark = keyPrefix + "watermark/"
 )
 
-var errUnavailable = errors.New("this meta node has no quorum")
+// proofInterval is the time between two proofs that a node is current.
+const proofInterval = 250 * time.Millisecond
+
+var (
+	errUnavailable = errors.New("this meta node has no quorum")
+	errBehind      = errors.New("this meta node does not keep up with the others")
+)
 
 // storedShard is a shard's record in the store.
 type storedShard struct {
@@ -35,6 +43,8 @@ type Server struct {
 	store  store.Store
 	metas  func() []string
 	mirror *mirror
+	// currentUntil is on the clock of alarm.Now.
+	currentUntil atomic.Int64
 }
 
 // NewServer returns a Server and adds its calls to mux. metas returns the addresses of all meta nodes.
@@ -64,8 +74,25 @@ func handle[Request, Value any](s *Server, mux *link.Mux, method string, f func(
 // Ready reports whether the Server answers calls.
 func (s *Server) Ready() bool { return s.store.Available() && s.mirror.loaded() }
 
+// Current reports whether the Server is Ready, and has lately been shown to lack no change.
+// A node whose disk hangs goes on believing in its quorum, while it applies nothing.
+func (s *Server) Current() bool { return s.Ready() && int64(alarm.Now()) < s.currentUntil.Load() }
+
+// prove reads from the store again and again. A read returns only once this node has applied all earlier changes.
+func (s *Server) prove(ctx context.Context) {
+	for ctx.Err() == nil {
+		pause := retryDelay
+		if _, err := s.store.Get(ctx, keyLayout); err == nil {
+			s.currentUntil.Store(int64(alarm.Now() + proofInterval + watchLimit))
+			pause = proofInterval
+		}
+		alarm.Sleep(ctx, pause)
+	}
+}
+
 // Run follows the store until ctx ends. It fails if the cluster was made with another layout.
 func (s *Server) Run(ctx context.Context) error {
+	go s.prove(ctx)
 	for ; ctx.Err() == nil; time.Sleep(retryDelay) {
 		_, err := store.Update(ctx, s.store, keyLayout, func(stored *Layout, revision int64) (bool, error) {
 			if revision != 0 && *stored != s.layout {
@@ -86,6 +113,9 @@ func (s *Server) Run(ctx context.Context) error {
 }
 
 func (s *Server) watch(ctx context.Context, since int64) (changes, error) {
+	if !s.Current() {
+		return changes{}, errBehind
+	}
 	ctx, cancel := context.WithTimeout(ctx, watchLimit)
 	defer cancel()
 	news := s.mirror.await(ctx, since)

@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,11 +15,6 @@ func noFiles(sort suits) injection {
 	return func(ctx context.Context, j *Injector) error {
 		n := j.pick(sort)
 		pid := j.Cluster.PID(n.Name)
-		if isMeta(n) {
-			// etcd may not get over it, and the node then exits within seconds.
-			j.stopped[n.Name] = true
-			defer j.await(ctx, 6*time.Second, func() bool { return j.Cluster.PID(n.Name) == 0 })
-		}
 		j.fault.Gateways = nil // its clients must keep their connections
 		if pid == 0 {
 			return nil // which would mean this process
