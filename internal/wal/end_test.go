@@ -37,7 +37,7 @@ func TestEndIgnoresThePagesOfARecycledSegment(t *testing.T) {
 		log.add(random, PageSize-pageHeader)
 	}
 	binary.NativeEndian.PutUint64(log.bytes[PageSize+pageAddress:], PageSize)
-	if got := log.open().End(testStart+100); got != testStart+PageSize {
+	if got := log.open().End(testStart + 100); got != testStart+PageSize {
 		t.Errorf("the log ends at %v", got)
 	}
 }

@@ -98,7 +98,9 @@ func (j *job) fork(ctx context.Context, record topology.Shard, transaction txid.
 	}
 	serves := make(chan error, len(record.Members))
 	for _, member := range record.Members {
-		go func() { serves <- j.dialer.Call(ctx, member.Named(j.Child).Addr, steps.MethodServe, target, &struct{}{}) }()
+		go func() {
+			serves <- j.dialer.Call(ctx, member.Named(j.Child).Addr, steps.MethodServe, target, &struct{}{})
+		}()
 	}
 	for range record.Members {
 		if err = <-serves; err == nil {
@@ -119,7 +121,9 @@ func (j *job) replay(ctx context.Context, record topology.Shard) (steps.Target, 
 	}
 	replaying, ctx := errgroup.WithContext(ctx)
 	for _, member := range record.Members {
-		replaying.Go(func() error { return j.dialer.Call(ctx, member.Named(j.Child).Addr, steps.MethodReplay, target, &struct{}{}) })
+		replaying.Go(func() error {
+			return j.dialer.Call(ctx, member.Named(j.Child).Addr, steps.MethodReplay, target, &struct{}{})
+		})
 	}
 	return target, replaying.Wait()
 }
