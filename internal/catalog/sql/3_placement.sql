@@ -127,16 +127,19 @@ END $$;
 CREATE FUNCTION sluice.row_shard(key text, type oid) RETURNS text LANGUAGE sql STABLE
   RETURN format(CASE WHEN (sluice.base_type(type, -1)).is_enum THEN 'sluice.shard_of(sluice.enum_label(%s))' ELSE 'sluice.shard_of(%s)' END, key);
 
--- Rows that the gateway routes need no check. So only a table whose keys users' code can set gets a
+-- Rows that the gateway routes need no check. So only a table whose keys users' code or a cascade can set gets a
 -- hidden trigger that checks each row's shard. It is named after the key's type, and replaced when that changes.
 -- Its name sorts before those of foreign keys' triggers, which would report a missing parent.
 CREATE FUNCTION sluice.guard_placement() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   g record;
   guard oid;
+  -- A trigger or a generated column can change the key that these refer to, though no statement names it.
+  cascaded oid[] := ARRAY(SELECT conrelid FROM pg_constraint JOIN sluice.shard_keys ON relation = conrelid AND attnum = ANY (conkey)
+    WHERE confupdtype IN ('n', 'd') OR confupdtype = 'c' AND confrelid NOT IN (SELECT relation FROM sluice.shard_keys));
 BEGIN
   PERFORM sluice.hash_citext();
-  IF NOT EXISTS (SELECT FROM sluice.labels WHERE classoid = 'pg_proc'::regclass)
+  IF cascaded = '{}' AND NOT EXISTS (SELECT FROM sluice.labels WHERE classoid = 'pg_proc'::regclass)
     AND NOT EXISTS (SELECT FROM pg_trigger WHERE NOT tgisinternal OR tgfoid = 'sluice.misplaced'::regproc) THEN
     RETURN;
   END IF;
@@ -158,7 +161,7 @@ BEGIN
       SELECT relation, ('Placement_sluice_' || atttypid)::name AS tgname, attname, atttypid
       FROM sluice.shard_keys JOIN pg_class c ON c.oid = relation AND relkind = 'r'
       WHERE EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgtype & 3 = 3 AND tgtype & 20 <> 0)
-        OR relation IN (SELECT oid FROM reached)
+        OR relation IN (SELECT oid FROM reached) OR relation = ANY (cascaded)
     ), present AS (SELECT tgrelid AS relation, tgname, oid FROM pg_trigger WHERE tgfoid = 'sluice.misplaced'::regproc)
     SELECT relation::regclass, tgname, attname, atttypid, oid FROM wanted FULL JOIN present USING (relation, tgname)
     WHERE attname IS NULL OR oid IS NULL
