@@ -18,7 +18,7 @@ A bound may lie within a record, at a page's end. The verifying reader tells an 
 
 The first plan was that any restart of PostgreSQL ends trust. Reading the existing tests ruled that out: every handover restarts the old primary's, and a fence restarts a standby whose receiver is frozen, so a switch with one member down, or blocked replication, would have needed all three. An existing test then caught a case that the second plan had missed: with both standbys frozen whole and the primary killed, nobody was elected. The node now wakes a frozen postmaster to ask it, before it ends it.
 
-**What is left.** A standby that takes no login cannot be asked what it flushed. It is held only to where its replay stood before its restart, so damage in the moment between its flush and its replay would go unseen there. And a primary whose node restarts too has forgotten its bound. It does not count until it has caught up, as before.
+**What is left.** A standby that takes no login cannot be asked what it flushed. It is held only to where its replay stood before its restart, so damage in the moment between its flush and its replay would go unseen there. If it also has to be stopped at once, as with a frozen receiver, it does not count. And a primary whose node restarts too has forgotten its bound. It does not count until it has caught up, as before.
 
 **Cost.** If a standby's PostgreSQL crashes and the primary fails before that has caught up again, the election needs all three members.
 
