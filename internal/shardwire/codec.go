@@ -23,6 +23,7 @@ func (r *Request) AppendWith(b []byte, texts *link.Texts) []byte {
 	b = appendNumbers(b, r.Times.Transaction, r.Times.Statement, uint64(r.LockTimeout), uint64(r.View.Mode))
 	b = appendTimestamps(b, r.Clock, r.View.At, r.View.Floor, r.View.Sure)
 	b = appendAttempt(b, r.Attempt)
+	b = appendNumbers(b, r.Guard.Session, r.Guard.Seq)
 	b = appendKnown(b, r.Role, texts)
 	b = appendKnown(b, string(r.Settings), texts)
 	b = appendKnown(b, r.Times.Session, nil)
@@ -61,6 +62,7 @@ func (r *Request) Decode(payload []byte, texts link.Heard) error {
 	r.View.Floor = d.timestamp()
 	r.View.Sure = d.timestamp()
 	r.Attempt = d.attempt()
+	r.Guard.Session, r.Guard.Seq = d.number(), d.number()
 	r.Role = d.known(texts)
 	r.Settings = Settings(d.known(texts))
 	r.Times.Session = d.known(texts)
@@ -194,12 +196,12 @@ func (Probe) Kind() link.Kind { return KindProbe }
 
 // Append implements link.Message.
 func (m Probe) Append(b []byte) []byte {
-	return appendNumbers(appendAttempt(b, m.Origin), m.Age, m.Round)
+	return appendNumbers(appendAttempt(b, m.Origin), m.Age, m.Round, pack([]*bool{&m.Passed}), uint64(m.Via))
 }
 
 // Decode fills m from payload.
 func (m *Probe) Decode(payload []byte) error {
 	d := decoder{rest: payload}
-	*m = Probe{Origin: d.attempt(), Age: d.number(), Round: d.number()}
+	*m = Probe{Origin: d.attempt(), Age: d.number(), Round: d.number(), Passed: d.number() != 0, Via: uint32(d.number())}
 	return d.finish()
 }

@@ -101,4 +101,7 @@
 // younger than the origin, it becomes the origin. Unless X has seen that origin in this round, the
 // probe is passed to every stream where X has a Request running. There it goes on to that Request's
 // blockers. Only the youngest in a cycle gets its own probe back.
+//
+// A session's advisory locks and its transaction count as one: a probe that either blocks goes on to where the session
+// waits. A session that waits for such a lock has no Request running, and names its blockers itself, by Via.
 package shardwire

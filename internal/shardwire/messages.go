@@ -146,6 +146,20 @@ type Probe struct {
 	Age    uint64
 	// Round differs for each search, so that none is passed on twice.
 	Round uint64
+	// Passed says that it has come through some wait other than the one that began the search.
+	Passed bool
+	// Via, unless zero, is a backend's process id. The node then sends the probe on that branch's stream.
+	Via uint32
+}
+
+// Through returns p as a waiting transaction passes it on. The youngest in a cycle
+// is its victim, so the search goes on as the waiter's own unless that is the older.
+func (p Probe) Through(waiter txid.Attempt, age uint64) Probe {
+	if !Older(age, waiter.Key, p.Age, p.Origin.Key) {
+		p.Origin, p.Age = waiter, age
+	}
+	p.Passed = true
+	return p
 }
 
 // Older reports whether the transaction with age a and key k is older than that with age b and key l.

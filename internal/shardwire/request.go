@@ -38,6 +38,8 @@ type Request struct {
 	// Home and HomeTerm name the deciding shard, for Prepare.
 	Home     uint32
 	HomeTerm uint64
+	// Guard, unless zero, names a transaction with SessionLocks. Commit fails with Conflict unless that has a live branch here.
+	Guard txid.Key
 }
 
 // Settings is a list of settings as name, NUL, value, NUL, with lower-case names in ascending order.

@@ -98,7 +98,7 @@ var plantedBugs = []struct {
 	{"a hold outlasts its statement's wait for a lock", promptness,
 		edit{coreDir + "holds.go", "if seen.Blocked && !b.Request.Flags.Has(shardwire.KeepsHold) {", "if false {"}},
 	{"probes are not passed on", progress,
-		edit{attemptDir + "probe.go", "other.port.Send(p)", ""}},
+		edit{attemptDir + "probe.go", "s.port.Send(p)", ""}},
 	{"a commit in an epoch is answered before it is flushed", durability,
 		edit{coreDir + "finish.go", "c.Counts.Commits++", "if b.Job.Unflushed { c.want(result.LSN); result.LSN = 0 }"}},
 	{"a prepare waits for an epoch that nobody has planned", progress,

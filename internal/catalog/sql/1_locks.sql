@@ -65,3 +65,8 @@ CREATE FUNCTION sluice.emptied(relation oid) RETURNS bytea LANGUAGE sql STABLE S
     SELECT oid FROM pg_class WHERE oid = relation AND relkind = 'r' AND relpersistence = 'p' AND relfilenode <> oid AND age(xmin) <= 0
     UNION SELECT inhparent FROM pg_inherits JOIN tree ON inhrelid = member
   ) SELECT string_agg(oidsend(member), '') FROM tree);
+
+-- The other backends that keep this one from an advisory lock, by holding it or by being ahead in its queue. It shows what pg_locks does.
+CREATE FUNCTION sluice.advisory_holders(key bigint[], shared boolean) RETURNS text LANGUAGE sql RETURN (
+  SELECT string_agg(pid::text, ' ') FROM pg_lock_status() WHERE locktype = 'advisory' AND pid <> pg_backend_pid() AND (NOT shared OR mode = 'ExclusiveLock')
+    AND key = CASE objsubid WHEN 1 THEN ARRAY[classid::bigint << 32 | objid::bigint] ELSE ARRAY[classid::integer, objid::integer]::bigint[] END);

@@ -3,7 +3,8 @@
 // The locks are PostgreSQL's own, on shard 0, so they also exclude transaction-level ones. A session
 // that holds any keeps a transaction of the gateway's open there, which writes nothing and has no
 // snapshot. Ending that transaction releases them all, also if the gateway or the primary dies.
-// Locks that end unasked are lost, and Confirm fails until the session has given them up.
+// Locks that end unasked are lost, and Confirm fails until the session has given them up. While
+// it holds any, shard 0 decides its commits, and refuses them once the locks are gone.
 //
 // A session waits by trying again. A backend that waited would use up the pool, and its snapshot
 // would deadlock with CREATE INDEX CONCURRENTLY in the migration that holds the lock.
@@ -14,6 +15,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -67,6 +69,10 @@ func NewKeeper(txns *txn.Manager) *Keeper { return &Keeper{txns: txns} }
 // Locks are one session's.
 type Locks struct {
 	keeper *Keeper
+	// session is the session's own transaction, and probes has those that it or the locks have blocked.
+	session *txn.Txn
+	probes  chan shardwire.Probe
+	lingers atomic.Bool
 	// mu guards the rest against the timer, which ends lingering.
 	mu    sync.Mutex
 	timer *time.Timer
@@ -88,7 +94,7 @@ func (l *Locks) Held() Held {
 // ReturnTo undoes the calls since Held gave earlier, once Keep has vouched for those locks.
 func (l *Locks) ReturnTo(earlier Held) {
 	l.mu.Lock()
-	defer l.mu.Unlock()
+	defer l.unlock()
 	for lock := range l.held {
 		l.held[lock] = earlier[lock]
 	}
@@ -96,13 +102,32 @@ func (l *Locks) ReturnTo(earlier Held) {
 }
 
 // NewLocks returns a session's Locks, which it must end with UnlockAll.
-func (k *Keeper) NewLocks() *Locks { return &Locks{keeper: k, held: Held{}} }
+func (k *Keeper) NewLocks(session *txn.Txn) *Locks {
+	l := &Locks{keeper: k, session: session, probes: make(chan shardwire.Probe, maxProbes), held: Held{}}
+	session.OnProbe(l.probed)
+	return l
+}
+
+// unlock releases l.mu after a change of the counts. The guard of locks that were lost stays, so that no commit passes.
+func (l *Locks) unlock() {
+	defer l.mu.Unlock()
+	switch {
+	case !l.holdsAny():
+		l.session.Guard(txid.Key{})
+	case l.txn != nil:
+		l.session.Guard(l.txn.Attempt().Key)
+	}
+}
+
+func (l *Locks) holdsAny() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(l.held)), func(count int) bool { return count > 0 })
+}
 
 // Lock takes a lock, and reports whether it got it. With wait, it tries until ctx ends or the LockTimeout has passed.
 // The options are the session's.
 func (l *Locks) Lock(ctx context.Context, o txn.Options, lock Lock, wait bool) (bool, error) {
 	l.mu.Lock()
-	defer l.mu.Unlock()
+	defer l.unlock()
 	if err := l.confirm(); err != nil {
 		return false, err
 	}
@@ -115,12 +140,19 @@ func (l *Locks) Lock(ctx context.Context, o txn.Options, lock Lock, wait bool) (
 	if len(l.held) == maxLocks {
 		return false, sqlerr.New(sqlerr.CodeLimit, "a session may hold at most %d advisory locks", maxLocks)
 	}
-	for began, pause := time.Now(), firstPause; ; pause = min(2*pause, maxPause) {
+	search := l.newSearch()
+	for pause := firstPause; ; pause = min(2*pause, maxPause) {
 		got, err := l.try(o, lock)
+		if !got && wait && err == nil {
+			err = l.search(search, lock)
+		}
+		if len(l.held) == 0 {
+			l.close()
+		}
 		switch {
 		case got || !wait || err != nil:
 			return got, err
-		case o.LockTimeout > 0 && time.Since(began) > o.LockTimeout:
+		case o.LockTimeout > 0 && time.Since(search.began) > o.LockTimeout:
 			return false, sqlerr.New("55P03", "canceling statement due to lock timeout")
 		}
 		if !alarm.Sleep(ctx, pause) {
@@ -143,16 +175,13 @@ func (l *Locks) try(o txn.Options, lock Lock) (got bool, err error) {
 		l.held[lock] = 1
 		return true, nil
 	}
-	if len(l.held) == 0 {
-		l.close()
-	}
 	return false, err
 }
 
 // Unlock undoes one Lock, and reports whether the session still had the lock. With linger, others get it only at LetGo.
 func (l *Locks) Unlock(lock Lock, linger bool) bool {
 	l.mu.Lock()
-	defer l.mu.Unlock()
+	defer l.unlock()
 	if l.held[lock] == 0 {
 		return false
 	}
@@ -182,7 +211,7 @@ func (l *Locks) UnlockAll(linger bool) {
 		return
 	}
 	l.mu.Lock()
-	defer l.mu.Unlock()
+	defer l.unlock()
 	if linger {
 		for lock := range l.held {
 			l.held[lock] = 0
@@ -208,22 +237,20 @@ func (l *Locks) Confirm() error {
 }
 
 func (l *Locks) confirm() error {
-	for _, count := range l.held {
-		if count == 0 {
-			continue
-		}
-		if l.txn == nil {
-			return errLost
-		}
-		_, err := l.ask("SELECT")
-		return err
+	switch {
+	case !l.holdsAny():
+		return nil
+	case l.txn == nil:
+		return errLost
 	}
-	return nil
+	_, err := l.ask("SELECT")
+	return err
 }
 
 func (l *Locks) open(o txn.Options) {
 	o.ID.Key, o.Level = txid.NewSeries(), txn.ReadCommitted
 	l.txn = l.keeper.txns.NewTxn(nil, nil)
+	l.txn.OnProbe(l.probedThroughLocks)
 	l.txn.Begin(o)
 	l.keeper.holders.Add(1)
 }

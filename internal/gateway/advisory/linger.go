@@ -9,7 +9,7 @@ import (
 // What ran under a lock can be replayed only if nobody else has had the lock since. So one that a session
 // releases may linger, until its batch is past replay. The client has not heard of the release by then.
 
-// lingerLimit ends a deadlock with those who wait for the lock, which no probe would find.
+// lingerLimit ends a deadlock with those who wait for the lock, which probes do not follow.
 const lingerLimit = 2 * time.Second
 
 // linger starts the timer, if any lock lingers.
@@ -26,6 +26,7 @@ func (l *Locks) linger() {
 		}
 	})
 	l.timer = timer
+	l.lingers.Store(true)
 }
 
 // Keep reports whether all of these locks are held or linger. None lapses until the next call.
@@ -61,5 +62,6 @@ func (l *Locks) stopTimer() {
 	if l.timer != nil {
 		l.timer.Stop()
 		l.timer = nil
+		l.lingers.Store(false)
 	}
 }

@@ -94,7 +94,7 @@ func (s *session) unlockAll() {
 
 func (s *session) needLocks() {
 	if s.locks == nil {
-		s.locks = s.server.locks.NewLocks()
+		s.locks = s.server.locks.NewLocks(s.txn)
 	}
 }
 

@@ -113,6 +113,9 @@ func (r *receiver) Receive(kind link.Kind, payload []byte) {
 		var p shardwire.Probe
 		if err = p.Decode(payload); err == nil {
 			t.core.Probed(s, p)
+			if t.onProbe != nil {
+				t.onProbe(p)
+			}
 		}
 	case c == nil:
 	case kind == shardwire.KindRows:

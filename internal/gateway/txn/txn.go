@@ -81,6 +81,7 @@ type Txn struct {
 	core attempt.Attempt
 	// replayable is as of the session's last step, since only its goroutine may ask the Output.
 	replayable bool
+	onProbe    func(shardwire.Probe)
 	stopWait   context.CancelCauseFunc
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/commit"
 	"github.com/sluicedb/sluice/internal/shard/waits"
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/txid"
 )
 
 const (
@@ -162,6 +163,9 @@ func (c *Core) accept(b *Branch, r *shardwire.Request) {
 	b.txn.work.Attempt = r.Attempt
 	c.Ledger.Observe(r.Clock)
 	c.noteUnlocks(b)
+	if r.Flags.Has(shardwire.SessionLocks) {
+		c.keepers[r.Attempt.Key] = b
+	}
 	if r.Flags.Has(shardwire.ChangesSchema) && !b.txn.work.ChangesSchema {
 		b.txn.work.ChangesSchema = true
 		c.changing++
@@ -218,6 +222,13 @@ func (c *Core) noteUnlocks(b *Branch) {
 	if b.Request != nil && b.Request.Flags.Has(shardwire.SessionLocks) && b.txn.work.HoldsLocks() {
 		c.Ledger.Unlock(&b.txn.work.Footprint)
 	}
+}
+
+// keeps reports whether the transaction with this key still has the advisory locks that it took here. Their
+// next holder comes after noteUnlocks, and so sees every commit that is decided while this is true.
+func (c *Core) keeps(key txid.Key) bool {
+	b := c.keepers[key]
+	return b != nil && !b.hungUp && b.txn.open && !b.txn.failed && b.failure == nil
 }
 
 // stop handles a Cancel, or the end of the stream.
@@ -298,6 +309,9 @@ func (c *Core) end(b *Branch) {
 	c.exclude(b, false)
 	c.unpark(b)
 	c.unseal(b)
+	if key := b.txn.work.Attempt.Key; c.keepers[key] == b {
+		delete(c.keepers, key)
+	}
 	if b.txn.work.ChangesSchema {
 		c.changing--
 	}

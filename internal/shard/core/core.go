@@ -18,6 +18,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/commit"
 	"github.com/sluicedb/sluice/internal/shard/waits"
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/txid"
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
@@ -48,8 +49,10 @@ type Core struct {
 	turns      map[shardwire.Row]turn
 	shares     shares
 	committing map[*commit.Entry]*Branch
-	branches   int
-	searches   uint64
+	// keepers has the branches with sessions' advisory locks.
+	keepers  map[txid.Key]*Branch
+	branches int
+	searches uint64
 
 	// durable is how far the WAL is durable.
 	durable wal.LSN
@@ -72,7 +75,7 @@ type Core struct {
 func New(config Config, ledger *commit.Ledger) *Core {
 	return &Core{
 		Ledger: ledger, config: config, schema: config.Schema, remembered: config.Schema, shares: newShares(config.Backends), split: splitting{Layout: config.Layout},
-		turns: map[shardwire.Row]turn{}, committing: map[*commit.Entry]*Branch{},
+		turns: map[shardwire.Row]turn{}, committing: map[*commit.Entry]*Branch{}, keepers: map[txid.Key]*Branch{},
 	}
 }
 
@@ -120,8 +123,7 @@ func (c *Core) apply(b *Branch, e *Event) {
 	case Decided:
 		c.decided(b, e.Decision)
 	case Probed:
-		c.urge(b)
-		c.forward(b, e.Probe)
+		c.probed(b, e.Probe, e.Via)
 	case Bound:
 		c.bound(b)
 	case Produced:

@@ -119,11 +119,25 @@ func (c *Core) forward(b *Branch, p shardwire.Probe) {
 	}
 	b.search.last = p
 	for _, other := range c.blockers(b) {
-		// One that has its decision waits for no lock.
-		if !other.hungUp && other.state != ended && (other.entry == nil || other.entry.State == commit.Proposed) {
-			c.Counts.Probes++
-			*c.out = append(*c.out, Effect{Kind: SendProbe, Branch: other, Probe: p})
-		}
+		c.sendProbe(other, p)
+	}
+}
+
+// probed takes a probe from b's gateway.
+func (c *Core) probed(b *Branch, p shardwire.Probe, via *Branch) {
+	if p.Via == 0 {
+		c.urge(b)
+		c.forward(b, p)
+	} else if p.Via = 0; via != nil {
+		c.sendProbe(via, p)
+	}
+}
+
+func (c *Core) sendProbe(to *Branch, p shardwire.Probe) {
+	// One that has its decision waits for no lock.
+	if !to.hungUp && to.state != ended && (to.entry == nil || to.entry.State == commit.Proposed) {
+		c.Counts.Probes++
+		*c.out = append(*c.out, Effect{Kind: SendProbe, Branch: to, Probe: p})
 	}
 }
 

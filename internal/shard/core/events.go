@@ -53,11 +53,13 @@ const (
 
 // Event is one input of Step. Its Kind says which fields count.
 type Event struct {
-	Kind       EventKind
-	Branch     *Branch
-	Request    *shardwire.Request
-	Decision   shardwire.Decision
-	Probe      shardwire.Probe
+	Kind     EventKind
+	Branch   *Branch
+	Request  *shardwire.Request
+	Decision shardwire.Decision
+	Probe    shardwire.Probe
+	// Via is the branch that the Probe names, if it has one.
+	Via        *Branch
 	Resolve    *shardwire.Resolve
 	Resolution *shardwire.Resolution
 	Inspection *Inspection

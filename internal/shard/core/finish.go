@@ -6,6 +6,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/shard/commit"
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/txid"
 )
 
 // finish does what the Request says should follow its statements.
@@ -123,6 +124,9 @@ func (c *Core) decide(b *Branch) bool {
 	if !c.mayLeave(b) {
 		f := c.overdue(b)
 		return f != nil && c.fail(b, f)
+	}
+	if guard := b.Request.Guard; guard != (txid.Key{}) && !c.keeps(guard) {
+		return c.fail(b, conflict("the session's advisory locks were lost", 0))
 	}
 	work := b.work()
 	if work.Xid == 0 {

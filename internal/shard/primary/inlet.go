@@ -94,6 +94,10 @@ func (b *branch) receive(e *core.Event, kind link.Kind, payload []byte) {
 		b.input = append(b.input, bytes.Clone(payload))
 		b.pumpWake.ring()
 		return
+	case shardwire.KindProbe:
+		if via := b.t.byPID[int(e.Probe.Via)]; via != nil {
+			e.Via = &via.Branch
+		}
 	case shardwire.KindRequest:
 		b.credit, b.input = shardwire.Window, nil
 	}

@@ -126,6 +126,8 @@ type Attempt struct {
 	history history
 	// ticks numbers the asks, so that an answer to an earlier attempt's is not mistaken.
 	ticks uint64
+	// guard outlasts transactions, as the locks do that it stands for.
+	guard txid.Key
 	try
 }
 

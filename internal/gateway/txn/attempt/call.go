@@ -32,7 +32,9 @@ type Call struct {
 	failure      shardwire.Failure
 	// changes and sees sum up the statements. apart says that they must stay off the branch.
 	changes, sees, apart bool
-	heard, victim        bool
+	heard                bool
+	// victim says why a deadlock has had it cancelled.
+	victim error
 	// missed says that a statement found no row at the snapshot at. While behind, at is where it has to move.
 	missed bool
 	at     timestamp.Timestamp

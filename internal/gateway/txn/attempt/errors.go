@@ -59,6 +59,11 @@ var Labels = [...]string{"other", "conflict", "deadlock", "unavailable", "snapsh
 func (e *RestartError) Error() string { return e.Err.Error() }
 func (e *RestartError) Unwrap() error { return e.Err }
 
+// Deadlock returns the error of a deadlock's victim.
+func Deadlock() error {
+	return &RestartError{Err: sqlerr.Restart("deadlock detected"), Cause: Contention, Label: LabelDeadlock}
+}
+
 // Restart returns an error that is replayed if it can be, and else reported as 40001.
 func Restart(reason string) error { return &RestartError{Err: sqlerr.Restart(reason)} }
 
@@ -142,8 +147,8 @@ func (a *Attempt) explainFailed(c *Call, e *sqlerr.Error) error {
 	switch {
 	case e.Code == sqlerr.CodeCanceled && a.commit.interruption != nil:
 		return a.commit.interruption
-	case e.Code == sqlerr.CodeCanceled && c.victim:
-		return &RestartError{Err: sqlerr.Restart("deadlock detected"), Cause: Contention, Label: LabelDeadlock}
+	case e.Code == sqlerr.CodeCanceled && c.victim != nil:
+		return c.victim
 	}
 	return &ShardError{e, c.shard}
 }

@@ -28,6 +28,8 @@ type committer struct {
 	tick timestamp.Timestamp
 	// home is the branch that should decide, if that matters.
 	home *Stream
+	// guard is for the home's Request.
+	guard txid.Key
 	// cause says why it aborted, and interruption why the home was asked to stop.
 	cause, interruption error
 	// doubt is the error for a commit that has or may have happened, unless the caller has been told of success.
@@ -105,6 +107,10 @@ func (a *Attempt) beginCommit() error {
 		}
 		members = append(members, s)
 	}
+	members, err := a.guardCommit(members)
+	if err != nil {
+		return err
+	}
 	if len(members) > 0 && durable {
 		a.coordinate(members, slices.ContainsFunc(members, func(s *Stream) bool { return s.unsettled }))
 		return nil
@@ -119,7 +125,7 @@ func (a *Attempt) beginCommit() error {
 // fuse begins the commit with a transaction's last wave, and reports whether it could.
 func (a *Attempt) fuse(r *Run) bool {
 	calls := r.wave.calls
-	if !r.wave.last || !r.Commit || !r.Alone || a.lost != nil || !a.decidesAlone(calls) && !a.preparesAtOnce(r) || a.readsUnderHiddenLocks(r) {
+	if !r.wave.last || !r.Commit || !r.Alone || a.lost != nil || a.guarded() || !a.decidesAlone(calls) && !a.preparesAtOnce(r) || a.readsUnderHiddenLocks(r) {
 		return false
 	}
 	// Before the snapshot, a statement that finds no row fails the commit that it came with.
@@ -150,7 +156,7 @@ func (a *Attempt) decidesAlone(calls []*Call) bool {
 // Nothing in it may depend on a snapshot or wait for the commit, and any surprise is met by an attempt that does not fuse.
 func (a *Attempt) preparesAtOnce(r *Run) bool {
 	w := &r.wave
-	if !r.opens || w.from > 0 || w.sight == shared || !a.mayGamble() || (a.flags | a.options.Flags).Has(shardwire.Deferrable|shardwire.Prompt) {
+	if a.guarded() || !r.opens || w.from > 0 || w.sight == shared || !a.mayGamble() || (a.flags | a.options.Flags).Has(shardwire.Deferrable|shardwire.Prompt) {
 		return false
 	}
 	for i := range r.Statements {
@@ -219,6 +225,7 @@ func (a *Attempt) askMember(s *Stream, action commit.Action) {
 	r.Home, r.HomeTerm = uint32(home.Shard), home.term
 	if action.Then == shardwire.Commit {
 		crashpoint.Reach("gateway-commit-all-prepared")
+		r.Guard = m.guard
 		if len(m.members) > 1 {
 			r.Flags = r.Flags&^shardwire.Starting | shardwire.Record
 		}

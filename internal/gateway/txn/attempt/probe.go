@@ -16,28 +16,35 @@ type search struct {
 
 // Probed takes a deadlock probe that one of the attempt's branches blocks.
 func (a *Attempt) Probed(s *Stream, p shardwire.Probe) {
-	if s.ended {
+	if !s.ended {
+		a.passProbe(p)
+	}
+}
+
+func (a *Attempt) passProbe(p shardwire.Probe) {
+	if p.Origin == a.id {
+		a.endWaits(Deadlock())
 		return
 	}
-	victim := p.Origin == a.id
-	if !shardwire.Older(a.history.age, a.id.Key, p.Age, p.Origin.Key) {
-		// The youngest in a cycle is its victim, so the search goes on as this attempt's own.
-		p.Origin, p.Age = a.id, a.history.age
-	}
+	p = p.Through(a.id, a.history.age)
 	this := search{p.Origin.Key, p.Round}
-	if _, passed := a.searches[this]; passed && !victim {
+	if _, passed := a.searches[this]; passed {
 		return
 	}
-	for _, other := range a.streams {
-		switch c := other.Running(); {
-		case c == nil:
-		case !victim:
+	for _, s := range a.streams {
+		if s.Running() != nil {
 			a.remember(this)
-			other.port.Send(p)
-		case !c.victim:
-			// Unlike closing the stream, Cancel is safe for a Request that carries the commit.
-			c.victim = true
-			other.port.Send(shardwire.Cancel{})
+			s.port.Send(p)
+		}
+	}
+}
+
+// endWaits fails the running calls with cause. Unlike closing its stream, Cancel is safe for a Request that carries the commit.
+func (a *Attempt) endWaits(cause error) {
+	for _, s := range a.streams {
+		if c := s.Running(); c != nil && c.victim == nil {
+			c.victim = cause
+			s.port.Send(shardwire.Cancel{})
 		}
 	}
 }

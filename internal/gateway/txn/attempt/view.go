@@ -359,7 +359,7 @@ func (a *Attempt) resendBehind() {
 			c.stream = s
 		}
 		c.request.View = a.viewFor(c)
-		c.victim = false // its Cancel came too late, and a new deadlock needs a new one
+		c.victim = nil // its Cancel came too late, and a new deadlock needs a new one
 		a.await(c)
 		a.send(c)
 	}

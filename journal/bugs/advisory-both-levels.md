@@ -1,0 +1,17 @@
+# A session waited for its own advisory lock
+
+**Still open in part:** `pg_try_advisory_xact_lock` of a key that the session holds at the session's level gives false, as does the reverse. PostgreSQL gives true.
+
+**Found by** a model reproducing what the manual admitted.
+
+**How it showed.** `pg_advisory_lock(1)` and then `pg_advisory_xact_lock(1)` never returned.
+
+**Cause.** The two levels live on two backends, which PostgreSQL takes for strangers. They cannot share one: it refuses to prepare a transaction that holds one key at both levels, and the session's locks would be lost with any conflict that ends the branch.
+
+**Fix, for the wait.** A [probe](advisory-deadlock.md) that comes straight back from the session's own locks ends the wait with 0A000. It never got an answer before. A lock that was released earlier in the same batch, and only lingers, is still waited for.
+
+**What is left to try.** The transaction-level functions could be replaced on shard 0 by ones that grant a key which the session holds, and the gateway would then keep that lock until the transaction ends. That would give PostgreSQL's answer to waits too. It does not cover the reverse order.
+
+**Cost.** None.
+
+**Tests.** `TestASessionDoesNotWaitForItsOwnAdvisoryLock` in `test/schema`. `TestATryOfASessionsOwnAdvisoryLockAtTheOtherLevel` is expected to fail.

@@ -1,0 +1,76 @@
+package schema_test
+
+import (
+	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+func TestADeadlockOfSessionLocksEndsOneWait(t *testing.T) {
+	a, b := begin(t), open(t, 1)
+	a.RunEach("SET sluice.retry_timeout = '1s'", "SELECT pg_advisory_lock(201)")
+	b.RunEach("SET sluice.retry_timeout = '1s'", "SELECT pg_advisory_lock(-2, 202)")
+	errs := make(chan error, 2)
+	for s, keys := range map[*testcluster.Session][2]string{&a.Session: {"201", "-2, 202"}, &b.Session: {"-2, 202", "201"}} {
+		go func() {
+			_, err := s.Try("SELECT pg_advisory_lock(%s)", keys[1])
+			errs <- err
+			if had, err := s.Try("SELECT pg_advisory_unlock(%s)", keys[0]); had != "t" {
+				t.Errorf("the lock that it held before gave %q, %v", had, err)
+			}
+			errs <- nil
+		}()
+	}
+	testcluster.WantError(t, <-errs, "40001")
+	for range 3 {
+		testcluster.Check(t, <-errs)
+	}
+}
+
+func TestADeadlockOfASessionLockAndARowIsFound(t *testing.T) {
+	a, b := begin(t), open(t, 0) // an age is the last tick that the gateway has seen
+	a.RunEach("CREATE TABLE t AS SELECT generate_series(1, 8) k, 0 v", "SELECT create_distributed_table('t', 'k')",
+		"SELECT pg_advisory_lock(203)", "BEGIN ISOLATION LEVEL READ COMMITTED", "SELECT FROM t")
+	b.RunEach("BEGIN", "UPDATE t SET v = 1")
+	id := a.ID()
+	update := a.Start("UPDATE t SET v = 2")
+	open(t, 0).AwaitBlocked(id)
+	b.Fails("40001", "SELECT pg_advisory_lock(203)") // it is the younger
+	_, err := update()
+	testcluster.Check(t, err)
+	a.RunEach("COMMIT")
+}
+
+func TestASessionDoesNotWaitForItsOwnAdvisoryLock(t *testing.T) {
+	s := begin(t)
+	s.RunEach("SELECT pg_advisory_lock(204)")
+	s.Fails("0A000", "SELECT pg_advisory_xact_lock(204)")
+	s.RunEach("SELECT pg_advisory_unlock(204); SELECT pg_advisory_xact_lock(204)", "BEGIN", "SELECT pg_advisory_xact_lock(204)")
+	s.Fails("0A000", "SELECT pg_advisory_lock(204)")
+}
+
+func TestATryOfASessionsOwnAdvisoryLockAtTheOtherLevel(t *testing.T) {
+	s := begin(t)
+	s.RunEach("SELECT pg_advisory_lock(205)")
+	testcluster.KnownBug(t, "advisory-both-levels", s.Run("SELECT pg_try_advisory_xact_lock(205)") == "f")
+}
+
+func TestWorkUnderWayDoesNotCommitOnceItsAdvisoryLockIsLost(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Replicas: 3, Gateways: 1})
+	holder, blocker, next := c.Session(t, 0), c.Session(t, 0), c.Session(t, 0)
+	key := next.Int("SELECT min(g) FROM generate_series(1, 100) g WHERE sluice.shard_of(g) = 1")
+	next.Run("CREATE TABLE runs (k int PRIMARY KEY, n int); SELECT create_distributed_table('runs', 'k'); INSERT INTO runs VALUES (%d, 0)", key)
+	holder.Run("SELECT pg_advisory_lock(1)")
+	holder.Want("UPDATE 1", "UPDATE runs SET n = 1 WHERE k = %d", key)
+
+	blocker.Run("BEGIN; SELECT FROM runs WHERE k = %d FOR UPDATE", key)
+	id := holder.ID()
+	update := holder.Start("UPDATE runs SET n = 2 WHERE k = %d", key)
+	next.AwaitBlocked(id)
+	testcluster.Check(t, c.Kill(c.Primary(t, 0).Name))
+	next.Run("SELECT pg_advisory_lock(1)")
+	blocker.Run("ROLLBACK")
+	_, err := update()
+	testcluster.WantError(t, err, "55000")
+	next.Want("1", "SELECT n FROM runs WHERE k = %d", key)
+}
