@@ -23,8 +23,8 @@ import (
 const (
 	// Rounds are minPause apart, or pausePerShard for each shard if that is longer.
 	minPause, pausePerShard = 25 * time.Millisecond, 2 * time.Millisecond
-	// maxBacklog is how many bytes of notifications may wait for one listener, or be read from one shard at once.
-	maxBacklog = 32 << 20
+	// maxBacklog is how many bytes of notifications may wait for one listener, and maxRead how many may be read from one shard at once.
+	maxBacklog, maxRead = 32 << 20, 128 << 20
 	// overhead is what a notification counts for besides its payload.
 	overhead = 128
 )
@@ -78,13 +78,13 @@ func (h *Hub) Run(ctx context.Context) {
 			if len(channels) == 0 {
 				h.reader.seen, lastRead = nil, time.Now()
 			}
-			found, err := h.reader.read(ctx, channels)
+			found, flooded, err := h.reader.read(ctx, channels)
 			if time.Since(lastRead) > shardwire.NotificationsKept*4/5 {
 				err = errMissed
 			} else if err == nil {
 				lastRead = time.Now()
 			}
-			h.finishRound(found, requests, err)
+			h.finishRound(found, flooded, requests, err)
 			pause = time.After(max(minPause, pausePerShard*time.Duration(h.reader.shards)))
 		}
 		select {
@@ -96,18 +96,23 @@ func (h *Hub) Run(ctx context.Context) {
 	}
 }
 
-func (h *Hub) finishRound(found []Notification, requests []*request, err error) {
+func (h *Hub) finishRound(found []Notification, flooded []string, requests []*request, err error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if err == errBacklog || err == errMissed { //nolint:errorlint // neither is wrapped
+	if err == errMissed { //nolint:errorlint // it is not wrapped
 		for _, listeners := range h.listeners {
 			for l := range listeners {
-				l.fail(sqlerr.From(err))
+				l.fail(errMissed)
 			}
 		}
 	}
 	if err != nil {
 		return
+	}
+	for _, channel := range flooded {
+		for l := range h.listeners[channel] {
+			l.fail(errBacklog)
+		}
 	}
 	for _, n := range found {
 		for l := range h.listeners[n.Channel] {

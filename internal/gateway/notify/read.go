@@ -18,14 +18,22 @@ import (
 
 // readSQL takes the term and snapshot of the last round, and the channels.
 // A later term may give out again the xids that a snapshot took for finished.
+// A transaction's equal notifications count as one. Where there are too many, the largest channels are left out.
 var readSQL = `WITH new AS (
 		SELECT * FROM sluice.notifications WHERE term > $1::int8
 		UNION ALL SELECT * FROM sluice.notifications WHERE term <= $1::int8
 			AND xid >= pg_snapshot_xmin($2::pg_snapshot) AND NOT pg_visible_in_snapshot(xid, $2::pg_snapshot)
-	), heard AS (SELECT * FROM new WHERE channel IN (SELECT json_array_elements_text($3::json)))
-	SELECT json_build_object('Shards', sluice.shard_count(), 'Term', sluice.told(3), 'Snapshot', pg_current_snapshot(), 'TooMany', too_many, 'Rows', CASE WHEN NOT too_many THEN
-		(SELECT json_agg(json_build_object('Session', session, 'Seq', seq, 'Sent', (extract(epoch FROM sent) * 1e6)::int8, 'Channel', channel, 'Payload', payload)) FROM heard) END)
-	FROM (SELECT coalesce(sum(octet_length(payload) + ` + strconv.Itoa(overhead) + `), 0) > ` + strconv.Itoa(maxBacklog) + ` FROM heard) AS size (too_many)`
+	), heard AS (
+		SELECT session, seq, min(sent) AS sent, channel, payload FROM new WHERE channel IN (SELECT json_array_elements_text($3::json))
+		GROUP BY session, seq, channel, payload
+	), flooded AS (
+		SELECT channel FROM (SELECT channel, size, sum(size) OVER (ORDER BY size) FROM
+			(SELECT channel, sum(octet_length(payload) + ` + strconv.Itoa(overhead) + `) FROM heard GROUP BY channel) AS sizes (channel, size)) AS sizes (channel, size, total)
+		WHERE size > ` + strconv.Itoa(maxBacklog) + ` OR total > ` + strconv.Itoa(maxRead) + `
+	)
+	SELECT json_build_object('Shards', sluice.shard_count(), 'Term', sluice.told(3), 'Snapshot', pg_current_snapshot(), 'Flooded', ARRAY(TABLE flooded), 'Rows',
+		(SELECT json_agg(json_build_object('Session', session, 'Seq', seq, 'Sent', (extract(epoch FROM sent) * 1e6)::int8, 'Channel', channel, 'Payload', payload))
+			FROM heard WHERE channel NOT IN (TABLE flooded)))`
 
 // commitsSQL finds the timestamps of the given transactions whose home is the shard. Other shards may have a lookup's fence for them.
 const commitsSQL = `SELECT coalesce(json_agg(json_build_object('Session', o.session, 'Seq', o.seq, 'Tick', tick, 'Counter', counter)), '[]')
@@ -58,8 +66,8 @@ type reader struct {
 	seen []position
 }
 
-// read makes one round. If it fails, the next finds the same notifications.
-func (r *reader) read(ctx context.Context, channels []string) ([]Notification, error) {
+// read makes one round, and also returns the channels that had too many to read. If it fails, the next finds the same notifications.
+func (r *reader) read(ctx context.Context, channels []string) (found []Notification, flooded []string, err error) {
 	t := r.txns.NewTxn(nil, nil)
 	defer t.Close()
 	defer context.AfterFunc(ctx, func() { t.Interrupt(context.Cause(ctx)) })()
@@ -68,7 +76,7 @@ func (r *reader) read(ctx context.Context, channels []string) ([]Notification, e
 	answers, err := askAll[struct {
 		position
 		Shards  int
-		TooMany bool
+		Flooded []string
 		Rows    []row
 	}](t, r.shards, readSQL, func(shard int) []byte {
 		if r.seen == nil {
@@ -82,22 +90,20 @@ func (r *reader) read(ctx context.Context, channels []string) ([]Notification, e
 	var rows []row
 	var seen []position
 	for _, a := range answers {
-		if rows, seen = append(rows, a.Rows...), append(seen, a.position); a.TooMany {
-			err = errBacklog
-		}
+		rows, seen, flooded = append(rows, a.Rows...), append(seen, a.position), append(flooded, a.Flooded...)
 		if a.Shards > r.shards {
 			r.shards = a.Shards
-			return nil, errSplit
+			return nil, nil, errSplit
 		}
 	}
 	if err == nil {
 		err = r.sort(t, rows)
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	r.seen = seen
-	return distinct(rows), nil
+	return distinct(rows), flooded, nil
 }
 
 // sort puts rows in the order of their commits, and of their sending within each.
