@@ -111,6 +111,30 @@ func TestUnseenReadsWaitForACommitThatMayBeAcknowledged(t *testing.T) {
 	})
 }
 
+func TestDeferredKeyWaitsForACommitThatMayBeAcknowledged(t *testing.T) {
+	s := setUp(t, withTurns)
+	key := s.neighbor(1)
+	s.do("CREATE TABLE @t_children (id int REFERENCES @t DEFERRABLE INITIALLY DEFERRED); SELECT create_distributed_table('@t_children', 'id')")
+	t.Cleanup(func() { s.do("DROP TABLE @t_children") }) // a deferrable constraint anywhere adds a step to later tests' commits
+	var commits []func()
+	for _, end := range []string{"COMMIT", "SELECT FROM @t WHERE id = @1; COMMIT"} {
+		child := s.another(1)
+		child.do("SET statement_timeout = '200ms'; SET sluice.retry_timeout = '1ms'")
+		child.do(fmt.Sprintf(readCommitted+"INSERT INTO @t_children VALUES (%d); SELECT FROM @t WHERE id = @1", key))
+		commits = append(commits, func() {
+			if _, code := child.send(end); code != "57014" && code != "40001" {
+				t.Errorf("%s gave %q", end, code)
+			}
+		})
+	}
+	s.inDoubt(fmt.Sprintf(add(0, 1)+"; INSERT INTO @t VALUES (%d, 0)", key), "shard-1-a", func() {
+		for _, commit := range commits {
+			commit()
+		}
+		commits = nil
+	})
+}
+
 func TestSnapshotDoesNotPassARowThatGotTheKey(t *testing.T) {
 	s := setUp(t, withTurns)
 	other, key := s.another(1), s.neighbor(0)

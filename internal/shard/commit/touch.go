@@ -136,7 +136,7 @@ func (f *Footprint) Add(t Touch) {
 	keys := shardwire.Keys{All: last.Keys.All, Hashes: slices.Clip(last.Keys.Hashes)}
 	keys.Add(t.Keys)
 	*last = Touch{
-		Keys: keys, Writes: last.Writes | t.Writes, Locks: last.Locks | t.Locks, Refers: last.Refers | t.Refers,
+		Keys: keys, Reads: last.Reads | t.Reads, Writes: last.Writes | t.Writes, Locks: last.Locks | t.Locks, Refers: last.Refers | t.Refers,
 		Exclusive: last.Exclusive || t.Exclusive, Moves: last.Moves || t.Moves,
 	}
 }
@@ -146,6 +146,16 @@ func (f *Footprint) AddLocks(l *Locks) {
 	f.Add(l.touch())
 	f.advisory = l.Advisory
 	f.emptied |= l.Emptied
+}
+
+// Deferred returns a statement that reads all that f's deferred constraints and triggers may.
+func (f *Footprint) Deferred() shardwire.Statement {
+	access := shardwire.Access{Proved: true}
+	for i := range f.touches {
+		access.Keys.Add(f.touches[i].Keys)
+		access.Reads |= f.touches[i].Reads | f.touches[i].Refers
+	}
+	return shardwire.Statement{Access: access}
 }
 
 // HoldsLocks reports whether f may have locks that need no xid: on whole tables, or advisory ones.

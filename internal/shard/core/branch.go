@@ -105,6 +105,8 @@ type progress struct {
 	// The statements from next up to end are being looked at or run, with sight.
 	next, end int
 	sight     commit.Sight
+	// deferred, unless nil, follows the wait of the transaction's deferred checks.
+	deferred *commit.Sight
 	// looked says that sight is theirs, and awaited that Await has said Go.
 	looked, awaited bool
 	purpose         purpose
@@ -137,7 +139,9 @@ type transaction struct {
 	drew            bool
 	ranCode         bool
 	unsettled       bool
-	savepoints      int
+	// defers says that an earlier Job may have left checks for the commit, which PostgreSQL makes on the latest rows.
+	defers     bool
+	savepoints int
 }
 
 func (t *transaction) joins() bool {

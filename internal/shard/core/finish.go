@@ -16,6 +16,8 @@ func (c *Core) finish(b *Branch) bool {
 	case r.Then == shardwire.Keep || r.Then == shardwire.Release:
 	case b.canceled:
 		return c.fail(b, Cancellation())
+	case t.open && t.defers && c.awaitsDeferred(b):
+		return c.follow(b, b.deferred.Awaited)
 	case t.open && t.unsettled || r.Then == shardwire.Prepare && t.open && t.joins():
 		var job Job
 		if t.settle(&job); job.Settle {
@@ -38,6 +40,15 @@ func (c *Core) finish(b *Branch) bool {
 		return c.enter(b, deciding)
 	}
 	return c.conclude(b)
+}
+
+// awaitsDeferred reports whether a commit is pending that the client may have been told of, and that deferred checks must therefore see.
+func (c *Core) awaitsDeferred(b *Branch) bool {
+	if b.deferred == nil {
+		b.deferred = &commit.Sight{}
+		c.Ledger.Look(b.deferred, []shardwire.Statement{b.txn.work.Deferred()})
+	}
+	return c.Ledger.Await(b.deferred) == commit.Wait
 }
 
 func (c *Core) addPrepare(b *Branch, job *Job) {

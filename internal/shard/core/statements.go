@@ -239,10 +239,12 @@ func (c *Core) runStatements(b *Branch) bool {
 	case job.Begin == BeginBare || job.Begin == BeginShared || r.Flags.Has(shardwire.Postponed):
 		job.WantsLocks, job.WantsXid = false, false
 	case b.end < len(r.Statements) || r.Then == shardwire.Keep:
+		t.defers = t.unsettled && t.base == nil && r.Flags.Has(shardwire.Deferrable)
 	case r.Then == shardwire.Release:
 		if !t.changed {
 			job.End = Rollback
 		}
+	case t.defers: // finish settles, once it has waited
 	default:
 		t.settle(&job)
 		if r.Then == shardwire.Prepare && r.Changes() && !job.WantsLocks {
@@ -312,5 +314,5 @@ func (t *transaction) note(s *shardwire.Statement, flags shardwire.Flags) (unkno
 // settle keeps held cursors and deferred triggers from running inside COMMIT, where they could block.
 func (t *transaction) settle(job *Job) {
 	job.Settle, job.RanCode = t.unsettled, t.ranCode
-	t.unsettled = false
+	t.unsettled, t.defers = false, false
 }
