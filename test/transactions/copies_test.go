@@ -52,6 +52,66 @@ func TestCopiesAgreeAfterOneOfThemWaited(t *testing.T) {
 	}
 }
 
+// Each DELETE has got further on another shard, so each copy passes over one of the two rows.
+func TestCopiesAgreeOnWhatAnUpsertPassesOver(t *testing.T) {
+	s := setUp(t, withTurns)
+	watcher := s.another(1)
+	s.do("CREATE TABLE @t_tags (id int PRIMARY KEY); SELECT create_reference_table('@t_tags'); INSERT INTO @t_tags VALUES (0), (1)")
+	s.do("CREATE TABLE @t_posts (id int, tag int REFERENCES @t_tags); SELECT create_distributed_table('@t_posts', 'id')")
+	var finish []func()
+	for tag := range 2 {
+		users, deleter := s.another(1), s.another(1)
+		users.do(fmt.Sprintf(readCommitted+"INSERT INTO @t_posts VALUES (@%d, %[1]d)", tag))
+		if tag == 1 {
+			users.do("INSERT INTO @t_posts VALUES (@2, 1)")
+		}
+		deleter.do(readCommitted)
+		id := deleter.ID()
+		deleted := start(func() { deleter.send(fmt.Sprintf("DELETE FROM @t_tags WHERE id = %d", tag)) })
+		watcher.AwaitBlocked(id)
+		finish = append(finish, func() {
+			users.do("ROLLBACK")
+			deleted()
+			deleter.do("COMMIT")
+		})
+	}
+	s.do(readCommitted)
+	id := s.ID()
+	inserted := start(func() { s.want("INSERT INTO @t_tags VALUES (0), (1) ON CONFLICT DO NOTHING", "", "") })
+	for shard, f := range finish {
+		watcher.Await("t", "SELECT count(*) > 0 FROM sluice.lock_waits WHERE transaction_id = '%s' AND shard = %d", id, 1-shard)
+		f()
+	}
+	inserted()
+	s.do("COMMIT")
+	s.wantEqualCopies("string_agg(p.id::text, ' ' ORDER BY p.id)", "@t_tags")
+}
+
+func TestCopiesDoNotGoByTheirOwnOrder(t *testing.T) {
+	s := setUp(t, withTurns).withRate()
+	s.do("CREATE TABLE @t_prices (id int PRIMARY KEY, rate int); SELECT create_reference_table('@t_prices')")
+	s.trigger("BEFORE INSERT OR UPDATE", "@t_prices", "SELECT rate INTO NEW.rate FROM @t_rates WHERE rate > 0; RETURN NEW")
+	s.do("INSERT INTO @t_rates VALUES (1), (2); ALTER TABLE @t_rates ADD PRIMARY KEY (rate)")
+	s.want("INSERT INTO @t_prices VALUES (1) RETURNING rate", "1", "")
+
+	// The UPDATE waits on shard 1 alone, so only there its row comes after the INSERT's.
+	holder, other := s.another(1), s.another(1)
+	s.do("CREATE TABLE @t_sales (id int, rate int REFERENCES @t_rates); SELECT create_distributed_table('@t_sales', 'id')")
+	holder.do("BEGIN; INSERT INTO @t_sales VALUES (@1, 1)")
+	s.do(readCommitted)
+	id := s.ID()
+	updated := start(func() { s.do("UPDATE @t_rates SET rate = 3 WHERE rate = 1") })
+	other.AwaitBlocked(id)
+	other.do("INSERT INTO @t_rates VALUES (4); DELETE FROM @t_rates WHERE rate = 2")
+	holder.do("ROLLBACK")
+	updated()
+	s.do("COMMIT; SET enable_indexscan = off; SET enable_bitmapscan = off")
+
+	s.want("INSERT INTO @t_prices VALUES (2)", "", "0A000")
+	s.want("UPDATE @t_prices SET rate = 0", "", "0A000")
+	s.wantEqualCopies("sum(p.rate)", "@t_prices")
+}
+
 func TestCopyIntoAReferenceTableSeesOneState(t *testing.T) {
 	s := setUp(t, withTurns).withPrices()
 	other := s.another(1)

@@ -2,9 +2,9 @@ package execute
 
 import (
 	"bytes"
-	"errors"
 	"strconv"
 
+	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
 )
@@ -35,6 +35,8 @@ type partSet struct {
 	// copies says that the parts write a reference table. rest are those that wait until shard 0 has finished.
 	copies bool
 	rest   []txn.Statement
+	// compared is plan.Step.Compared.
+	compared *plan.Comparison
 	// more says that further steps come after rest.
 	more bool
 	oids *oidFixer
@@ -149,43 +151,6 @@ func (s *inOrder) Next() ([]byte, error) {
 		}
 	}
 	return nil, nil
-}
-
-// copies gives shard 0's rows, and then sees the write through on the other shards.
-type copies struct {
-	parts *partSet
-	ended bool
-}
-
-func (c *copies) Next() ([]byte, error) {
-	p := c.parts
-	if c.ended {
-		return nil, nil
-	}
-	if messages, err := p.read(p.from); messages != nil || err != nil {
-		return messages, err
-	}
-	c.ended = true
-	r, others := p.run, partSet{run: p.run, from: p.from + 1, to: p.to}
-	var err error
-	if p.rest != nil {
-		if err = r.endBatch(); err == nil {
-			r.parts, others.from, others.to = append(r.parts, p.rest...), 0, len(p.rest)
-			err = r.send(txn.Batch{More: p.more})
-		}
-	}
-	for part := 0; err == nil && part >= 0; {
-		_, part, err = others.any()
-	}
-	if errors.Is(err, txn.ErrStaleSchema) {
-		return nil, errSchemaChanged()
-	}
-	for i := others.from; err == nil && i < others.to; i++ {
-		if !bytes.Equal(r.batch.Tag(i), p.tag) {
-			err = txn.Restart("the write matched different rows in the copies of a reference table")
-		}
-	}
-	return nil, err
 }
 
 func nonEmpty(b []byte) []byte {

@@ -169,6 +169,9 @@ func (e *execution) addStep(step *plan.Step, results pgwire.Formats) (*partSet, 
 	if step.Deal != nil {
 		return e.addDealt(step, results)
 	}
+	if step.Compared != nil && len(results) > 2 {
+		results = pgwire.AppendFormat(slices.Clone(results), false)
+	}
 	s, err := e.statement(step, e.tables, results)
 	if err == nil && step.Copies {
 		err = e.checkClockParams(step)
@@ -177,7 +180,7 @@ func (e *execution) addStep(step *plan.Step, results pgwire.Formats) (*partSet, 
 		return nil, err
 	}
 	parts := e.newParts(nil)
-	parts.copies = step.Copies
+	parts.copies, parts.compared = step.Copies, step.Compared
 	var shares *division
 	if key := step.Divided; key != nil {
 		shares = e.run.params.divide(key, []int{key.Param}, e.run.env.Catalog.Ranges)

@@ -176,7 +176,7 @@ func (b *builder) finish(copyOut *pg.CopyStmt, want []Column) error {
 		return err
 	}
 	combined := last.Order != nil || last.Limit != nil || last.Offset != nil
-	if !b.rewritten && tree.Equal(f.node, b.node, nil) && (copyOut == nil || !combined) {
+	if !b.rewritten && last.Compared == nil && tree.Equal(f.node, b.node, nil) && (copyOut == nil || !combined) {
 		last.SQL, last.Verbatim, last.Args = b.sql, true, nil
 	} else if err := cmp.Or(b.checkShadows(), b.checkColumns(f, want)); err != nil {
 		return err
@@ -308,6 +308,9 @@ func (b *builder) emit(f fragment) (*Step, error) {
 	}
 	if step.Deal != nil && step.Deal.Numbered {
 		f.node = numbered(f.node)
+	}
+	if step.Copies {
+		f.node = b.compare(step, bound)
 	}
 	printed, err := b.render(f.node)
 	if err != nil {

@@ -67,6 +67,8 @@ type Step struct {
 	// Copies says that every shard does the same to its own copy.
 	// Shard 0 goes first, and only its rows and count are used.
 	Copies bool
+	// Compared, if set, checks that they did.
+	Compared *Comparison
 	// Deal, if set, takes the place of Route.
 	Deal *Deal
 	// Within, if set, is a narrower Route that is known once the earlier steps have run.
