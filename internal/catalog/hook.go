@@ -139,6 +139,10 @@ func (c *Catalog) deriveHidden() {
 			c.UnfitDomain = t
 		}
 	}
+	// PostgreSQL calls an immutable function for a range type, an index or statistics, also where no plan could tell.
+	if slices.ContainsFunc(c.functions, func(f *Function) bool { return f.Volatility == Immutable && f.Sets != nil }) {
+		c.Hidden.Add(Effects{Traces: true, Code: true})
+	}
 	c.DomainsStore = c.Hidden.Stores || c.Hidden.WritesRows(c.HiddenFootprint)
 	c.Hidden.Varies = false // a check changes no value
 }

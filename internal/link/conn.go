@@ -64,8 +64,11 @@ type Conn struct {
 	spare   []byte
 	wrote   bool
 
-	mu      sync.Mutex
-	unsent  []byte
+	mu     sync.Mutex
+	unsent []byte
+	// loans belong into unsent, and have lent bytes.
+	loans   []loan
+	lent    int
 	sent    Texts
 	streams map[uint32]*Stream
 	lastID  uint32
@@ -107,7 +110,7 @@ func (c *Conn) failLocked(cause error) {
 		return
 	}
 	c.err = fmt.Errorf("%w: %s: %w", ErrBroken, c.socket.RemoteAddr(), cause)
-	c.unsent = nil
+	c.unsent, c.loans = nil, nil
 	close(c.done)
 	go c.socket.Close() //nolint:errcheck // closing TLS may block, and the link is lost either way
 }
@@ -118,23 +121,27 @@ func (c *Conn) appendFrame(id uint32, flags byte, m Message) {
 		return
 	}
 	at := len(c.unsent)
-	idle := at == 0
+	idle, lent := at == 0, 0
 	b := append(c.unsent, make([]byte, headerSize)...)
 	if wordy, ok := m.(Wordy); ok {
 		c.sent.begin()
 		b = slices.Insert(wordy.AppendWith(b, &c.sent), at, c.sent.definitions...)
 		at += len(c.sent.definitions)
+		for _, l := range c.sent.loans {
+			c.loans, lent = append(c.loans, loan{l.at + len(c.sent.definitions), l.bytes}), lent+len(l.bytes)
+		}
+		c.sent.loans = nil
 	} else if m != nil {
 		b = m.Append(b)
 	}
 	if m != nil {
 		b[at+8] = byte(m.Kind())
 	}
-	binary.BigEndian.PutUint32(b[at:], uint32(len(b)-at-headerSize))
+	binary.BigEndian.PutUint32(b[at:], uint32(len(b)+lent-at-headerSize))
 	binary.BigEndian.PutUint32(b[at+4:], id)
 	b[at+9] = flags
-	c.unsent = b
-	if len(b) > maxUnsent {
+	c.unsent, c.lent = b, c.lent+lent
+	if len(b)+c.lent > maxUnsent {
 		c.failLocked(errors.New("the peer does not keep up"))
 	} else if idle {
 		select {
@@ -162,13 +169,17 @@ func (c *Conn) writeLoop() {
 // flush needs c.writing.
 func (c *Conn) flush() {
 	c.mu.Lock()
-	out := c.unsent
-	c.unsent = c.spare
+	out, loans := c.unsent, c.loans
+	c.unsent, c.loans, c.lent = c.spare, nil, 0
 	c.mu.Unlock()
-	if c.wrote = true; len(out) > 0 {
-		if err := socket.WriteAll(c.socket, out); err != nil {
-			c.fail(err)
-		}
+	var err error
+	if c.wrote = true; loans != nil {
+		err = socket.WriteAll(c.socket, withLoans(out, loans)...)
+	} else if len(out) > 0 {
+		err = socket.WriteAll(c.socket, out)
+	}
+	if err != nil {
+		c.fail(err)
 	}
 	if c.spare = out[:0]; cap(c.spare) > keptBuffer {
 		c.spare = nil

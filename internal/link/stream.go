@@ -52,7 +52,7 @@ func (c *Conn) Open(h Handler) (*Stream, error) {
 // Conn returns the link that carries s.
 func (s *Stream) Conn() *Conn { return s.conn }
 
-// Send queues m. The caller may reuse m as soon as Send returns.
+// Send queues m. The caller may reuse m as soon as Send returns, but for what m lends (see Texts.Lend).
 func (s *Stream) Send(m Message) { s.send(m, 0) }
 
 // SendLast queues m and ends the stream.

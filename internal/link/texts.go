@@ -27,6 +27,32 @@ type Texts struct {
 	bytes   int
 	// definitions are the frames that must precede the message being encoded.
 	definitions []byte
+	// loans are the parts of that message which are not copied.
+	loans []loan
+}
+
+// loan is bytes that belong before an offset in a link's buffer.
+type loan struct {
+	at    int
+	bytes []byte
+}
+
+// Lend appends part to b, unless it is large: then the link sends it from where it lies, so it must never change again.
+func (t *Texts) Lend(b, part []byte) []byte {
+	if t == nil || len(part) <= keptBuffer {
+		return append(b, part...)
+	}
+	t.loans = append(t.loans, loan{len(b), part})
+	return b
+}
+
+// withLoans returns the pieces that make up a buffer and its loans.
+func withLoans(b []byte, loans []loan) (pieces [][]byte) {
+	from := 0
+	for _, l := range loans {
+		pieces, from = append(pieces, b[from:l.at], l.bytes), l.at
+	}
+	return append(pieces, b[from:])
 }
 
 // Number returns the number by which the peer will know text, or zero if it must be sent whole. A nil Texts always says zero.

@@ -40,7 +40,7 @@ func (r *Request) AppendWith(b []byte, texts *link.Texts) []byte {
 		} else {
 			b = appendKnown(b, s.SQL, texts)
 		}
-		b = appendText(b, s.Bind)
+		b = texts.Lend(appendNumbers(b, uint64(len(s.Bind))), s.Bind)
 		b = appendList(b, s.ParamTypes)
 		b = appendNumbers(b, uint64(s.Effect), uint64(s.Options))
 		b = appendAccess(b, &s.Access)

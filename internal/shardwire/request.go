@@ -158,6 +158,8 @@ const (
 	Joint
 	// Resent makes Commit write an outcome row for the id before the attempt's too.
 	Resent
+	// Pauses says that the rows may wait for a client that is idle. Unless its branch needs a backend anyway, it counts as Bulk does.
+	Pauses
 )
 
 // Has reports whether any of the given flags is set.
@@ -169,7 +171,7 @@ type Statement struct {
 	// ParamTypes are type OIDs as this shard knows them; zero leaves a type to PostgreSQL.
 	ParamTypes []uint32
 	// Bind is the body of a Bind message after its two names: parameter formats,
-	// values and result formats. Empty means no parameters and text results.
+	// values and result formats. Empty means no parameters and text results. It must never change once sent.
 	Bind    []byte
 	Effect  Effect
 	Options Options

@@ -56,3 +56,14 @@ func TestASerialIsDrawnAfterTheLockBeforeIt(t *testing.T) {
 		watcher.Want("holder; waiter", "select who from events order by n")
 	}
 }
+
+func TestACopyDrawsAfterItHasItsTable(t *testing.T) {
+	distribute(t, "events", "k int, n serial")
+	holder, w := connect(t, 0), dial(t, cluster.DSNs()[0])
+	holder.Run("begin; lock events in share row exclusive mode")
+	w.send("Q copy events (k) from stdin", "d 1", "d 2", "d 3", "d 4", "c")
+	connect(t, 1).AwaitBlocked(w.id)
+	holder.Run("insert into events values (0); commit")
+	w.until("Z")
+	holder.Want("0; 1; 2; 3; 4", "select k from events order by n")
+}

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/sluicedb/sluice/test/testcluster"
@@ -38,4 +39,40 @@ func TestCodeSetsUnderAConditionWhatWasSetLocally(t *testing.T) {
 	c := connect(t, 0)
 	c.RunEach("set app.tenant = 1", "begin", "set local app.tenant = 2", "do 'begin if true then set app.tenant = 2; end if; end'", "commit")
 	testcluster.KnownBug(t, "function-sets-tenant-and-loses-it", c.Run("show app.tenant") == "1")
+}
+
+func TestSettingsOfAReferenceTablesTriggerAreChecked(t *testing.T) {
+	c := connect(t, 0)
+	c.Run("create table switches (k int); select create_reference_table('switches')")
+	defer c.Run("rollback; drop table switches; drop function flip")
+	trigger := `create or replace function flip() returns trigger language plpgsql as $$begin SET; return new; end$$;
+		create or replace trigger flip before insert on switches for each row execute function flip()`
+	c.Run(strings.Replace(trigger, "SET", "set local app.switch = 'on'", 1))
+	c.Want("on", "begin; insert into switches values (1); show app.switch; commit")
+	c.Want("", "show app.switch")
+	c.Run("create table seen (k int); select create_distributed_table('seen', 'k'); insert into seen select generate_series(1, 30)")
+	defer c.Run("drop table seen")
+	c.Want("30", `begin; insert into switches values (1); set local app.switch = '';
+		select count(*) from seen where current_setting('app.switch') || k = k::text; commit`)
+	c.Run(strings.Replace(trigger, "SET", "set local debug_print_plan = on", 1))
+	c.Fails("0A000", "insert into switches values (2)", "explain analyze insert into switches values (2)")
+	w := dial(t, cluster.DSNs()[0])
+	w.send("Q copy switches from stdin", "d 2", "c")
+	if got := w.until("Z"); !strings.HasPrefix(got[len(got)-2], "E 0A000") {
+		t.Errorf("COPY gave %q", got)
+	}
+}
+
+// PostgreSQL calls such a function wherever it likes, so no plan names it.
+func TestAnImmutableFunctionLeavesNoSettingToOthers(t *testing.T) {
+	c := connect(t, 0)
+	c.Run(`create function gap(a int, b int) returns float8 language plpgsql immutable as
+			$$begin perform set_config('app.left', 'behind', false); return a - b; end$$;
+		create type span as range (subtype = int, subtype_diff = gap);
+		create table spans (s span); create index on spans using gist (s)`)
+	defer c.Run("drop table spans; drop type span; drop function gap")
+	for range 3 {
+		connect(t, 0).Run("insert into spans select span(i, i + 5) from generate_series(1, 2000) i")
+		connect(t, 0).Want("", "select current_setting('app.left', true) from spans limit 1")
+	}
 }

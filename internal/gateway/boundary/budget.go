@@ -106,6 +106,9 @@ func (b *Budget) Usage() Usage {
 // Scarce reports whether what is left should be kept for transactions already begun.
 func (b *Budget) Scarce() bool { return b.spilled.Load() > b.room.Load()/4*3 }
 
+// Ample reports whether there is room for rows that nobody has asked for yet. Those never make it Scarce.
+func (b *Budget) Ample() bool { return b.spilled.Load() <= b.room.Load()/2 }
+
 // Reserve takes n bytes of memory for a large transfer, if that leaves a quarter for small ones.
 func (b *Budget) Reserve(n int) bool { return b.reserve(n, b.config.Memory/4*3) }
 

@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -211,18 +212,30 @@ func (c *copyIn) Next() ([]byte, error) {
 		c.announced = true
 		return pgwire.AppendCopyResponse(nil, copyInResponse, c.plan.Format.Binary, len(c.plan.Columns)), nil
 	case c.finished:
-		return nil, nil
+		return c.run.env.Host.KeptNotices()
 	}
 	c.finished = true
-	if c.router != nil {
-		err := c.pump(c.router.Write, c.router.Close)
-		return c.notices, err
-	}
-	if err := c.Open([]int{0}); err != nil {
+	if err := cmp.Or(c.copyAll(), c.keepNotices()); err != nil {
 		return nil, err
 	}
-	err := c.pump(func(data []byte) error { return c.Write(0, data) }, c.Close)
-	return c.notices, err
+	return c.run.env.Host.KeptNotices()
+}
+
+func (c *copyIn) copyAll() error {
+	if c.router != nil {
+		return c.pump(c.router.Write, c.router.Close)
+	}
+	if err := c.Open([]int{0}); err != nil {
+		return err
+	}
+	return c.pump(func(data []byte) error { return c.Write(0, data) }, c.Close)
+}
+
+// keepNotices hands on the notices that helping queries have raised.
+func (c *copyIn) keepNotices() error {
+	notices := c.notices
+	c.notices = nil
+	return c.run.env.Host.KeepNotices(notices)
 }
 
 // pump passes the client's input to write, and then calls end.
@@ -285,18 +298,27 @@ func (c *copyIn) Close() error {
 			return c.locate(err)
 		}
 	}
+	if err := c.keepNotices(); err != nil {
+		return err
+	}
 	for i := range r.parts {
-		part, notices := &partSet{run: r, from: i, to: i + 1}, len(c.notices)
-		if err := c.each(part.rows(true), func([][]byte) {}); err != nil {
-			return c.locate(err)
+		part, counts := &partSet{run: r, from: i, to: i + 1}, !c.copies || i == 0
+		for {
+			notices, err := part.read(i)
+			if err == nil && counts {
+				err = r.env.Host.KeepNotices(notices)
+			}
+			if err != nil {
+				return c.locate(err)
+			}
+			if notices == nil {
+				break
+			}
 		}
-		if c.copies && i > 0 {
-			c.notices = c.notices[:notices]
-		} else {
+		if counts {
 			c.count += part.count
 		}
 	}
-	c.notices = nonEmpty(c.notices)
 	return r.endBatch()
 }
 

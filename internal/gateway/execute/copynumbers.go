@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"cmp"
 	"encoding/binary"
 	"regexp"
 	"slices"
@@ -12,7 +13,9 @@ import (
 	"github.com/sluicedb/sluice/internal/draw"
 	"github.com/sluicedb/sluice/internal/gateway/copyin"
 	"github.com/sluicedb/sluice/internal/gateway/shards"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/shardkey"
+	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
 // numbering lets a long COPY take its serial values from shard 0's node, while the shards go on copying.
@@ -27,6 +30,25 @@ var (
 	onlyDraws    = regexp.MustCompile(`^(sluice\.|pg_catalog\.)?nextval\('([^']|'')*'::regclass\)$`)
 	integerSizes = map[uint32]int{pgtype.Int2OID: 2, pgtype.Int4OID: 4, pgtype.Int8OID: 8}
 )
+
+// lockTable takes the COPY's lock on shard 0, so that no value is drawn while another transaction keeps writers out.
+// Unlike LOCK, describing an INSERT needs no right on the whole table.
+func (c *copyIn) lockTable() error {
+	r, all := c.run, target{0, shardwire.Keys{All: true}}
+	access := c.plan.Access
+	access.Blind = true
+	for _, s := range []shardwire.Statement{
+		{SQL: "INSERT INTO " + c.relation.QualifiedName() + " DEFAULT VALUES", Options: shardwire.Describe},
+		{SQL: "SELECT WHERE false"}, // a description alone begins no transaction
+	} {
+		s.Effect, s.Access = shardwire.Writes, access
+		r.parts = append(r.parts, c.part(txn.Statement{Statement: s}, all))
+	}
+	if err := r.send(txn.Batch{More: true}); err != nil {
+		return err
+	}
+	return cmp.Or(r.batch.Buffer(), r.endBatch())
+}
 
 // Numbers implements copyin.Numberer. The node cannot reach a sequence that the transaction has made or changed.
 func (c *copyIn) Numbers() bool {

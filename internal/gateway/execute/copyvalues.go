@@ -47,6 +47,11 @@ func (c *copyIn) Defaults(rows int) ([]copyin.Computed, error) {
 			hash = "sluice.key_hash(c0::pg_catalog.text)"
 		}
 	}
+	if !c.numbering.allowed && slices.ContainsFunc(c.defaulted, func(column *catalog.Column) bool { return column.Sequence != 0 }) {
+		if err := c.lockTable(); err != nil {
+			return nil, err
+		}
+	}
 	c.numbering.allowed = true // or else this fails the COPY
 	return c.evaluate(c.defaulted, hash, rows)
 }

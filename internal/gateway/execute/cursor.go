@@ -28,7 +28,7 @@ type declared struct {
 
 // ErrLocksAhead refuses a query whose rows are read in portions, but can only be locked all at once.
 var ErrLocksAhead = sqlerr.Unsupported("Fetch all rows at once, add a LIMIT, or name one shard key.",
-	"across shards, this query would lock rows before they are fetched")
+	"this query would lock rows, or call a writing function for them, before they are fetched")
 
 // needsCursor reports whether a statement may lock more rows than its first portion has.
 func needsCursor(s *Statement, q *plan.Query) bool { return s.Pauses && q.Locking > s.Portion }
@@ -38,7 +38,8 @@ func (e *execution) canDeclare() bool {
 	step := e.steps[0]
 	// At READ COMMITTED, cursors on several shards share no snapshot, and would pass over a row that moves to another key.
 	oneKey := !step.Route.All && len(step.Route.Keys) <= 1 && (step.Route.Keys == nil || !step.Route.Keys[0].Array)
-	return len(e.steps) == 1 && step.Order == nil && step.Limit == nil && step.Offset == nil && (oneKey || !e.run.env.Txn.ReadsCommitted())
+	// The session takes settings over only once.
+	return len(e.steps) == 1 && e.query.Sets == nil && step.Order == nil && step.Limit == nil && step.Offset == nil && (oneKey || !e.run.env.Txn.ReadsCommitted())
 }
 
 func (e *execution) declare() (result, error) {

@@ -89,6 +89,9 @@ func (e *Env) Times(withSession bool) shardwire.Times {
 type Host interface {
 	// CopyData returns the client's next piece of COPY input, valid until the next call, or io.EOF after the last.
 	CopyData() ([]byte, error)
+	// KeepNotices buffers a COPY's notices until its end, and KeptNotices returns the next of them, or nil.
+	KeepNotices(messages []byte) error
+	KeptNotices() ([]byte, error)
 	// View returns the rows of one of the gateway's views, as a JSON array of objects.
 	View(name string) ([]byte, error)
 	BackendPID() string

@@ -360,6 +360,11 @@ func (r *Run) Buffer() error {
 	return r.err
 }
 
+// Arrived reports whether the rest of the current statement's result has come from the shards, without an error.
+func (r *Run) Arrived() bool {
+	return r.err == nil && r.batch != nil && !r.jobs[r.current].continues && r.batch.Arrived()
+}
+
 // Close discards what is unread, and ends the use of r. It returns the error of an unread statement that writes.
 func (r *Run) Close() error {
 	err := r.endBatch()

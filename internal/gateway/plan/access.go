@@ -104,9 +104,10 @@ func (a *analysis) noteUse(r *catalog.Relation, touch catalog.Touch, kinds catal
 	a.reach.Add(u.Effects)
 	a.reach.footprint.Add(u.Footprint)
 	a.reach.further = a.reach.further || u.Further
-	// The copies of a reference table set the same on every shard.
-	if r.Kind != catalog.Reference || slices.ContainsFunc(u.Sets, func(s catalog.Setting) bool { return !s.Local }) {
+	if r.Kind != catalog.Reference || kinds == 0 || slices.ContainsFunc(u.Sets, func(s catalog.Setting) bool { return !s.Local }) {
 		a.sets = catalog.AddSettings(a.sets, u.Sets)
+	} else {
+		a.setsOnCopies = catalog.AddSettings(a.setsOnCopies, u.Sets)
 	}
 }
 

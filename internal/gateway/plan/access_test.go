@@ -49,7 +49,7 @@ func codeCatalog() *catalog.Catalog {
 	triggered("guarded", "PERFORM FROM parent WHERE k = NEW.k FOR UPDATE")
 	function("next_id", "RETURN nextval('s')")
 	function("take", "PERFORM pg_advisory_xact_lock(1)")
-	function("remember", "PERFORM set_config('app.x', '1', true)")
+	function("remember", "PERFORM set_config('app.x', '1', true)").Volatility = catalog.Volatile
 	return catalog.New(1, 4, contents)
 }
 

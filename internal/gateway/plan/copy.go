@@ -101,7 +101,7 @@ func (s source) copyIn(c *pg.CopyStmt) (Statement, error) {
 	if a.sets != nil {
 		return nil, sqlerr.Unsupported("Use INSERT.", "COPY cannot fire a trigger that changes a setting")
 	}
-	in.Relation, in.Effect = r.OID, a.effect
+	in.Relation, in.Effect, in.Sets = r.OID, a.effect, a.setsOnCopies
 	in.Access, in.Reached = a.copyAccess(r), a.reached(nil)
 	in.AsksTime = a.asksTime || c.WhereClause != nil
 	return in, nil

@@ -75,10 +75,25 @@ func isConstantItem(q *scope.Query, link *pg.SubLink) bool {
 	})
 }
 
-// writesForEachRow reports whether a query calls a writing function for rows of tables, so that a cursor must not read ahead.
+// writesForEachRow reports whether a query calls a writing function for its rows, so that a cursor must not read ahead.
 func (a *analysis) writesForEachRow() bool {
-	return a.effect != shardwire.Reads && a.node.GetSelectStmt() != nil && a.bound.Tables != nil && a.traits(a.node).writes &&
+	return a.effect != shardwire.Reads && a.node.GetSelectStmt() != nil && a.traits(a.node).writes &&
 		!slices.ContainsFunc(a.bound.Queries, func(q *scope.Query) bool { return q.Target != nil })
+}
+
+// writingRows returns how many of such a query's rows PostgreSQL makes at most before all of its writing is done.
+func (a *analysis) writingRows() int64 {
+	root, s := a.bound.Root, a.node.GetSelectStmt()
+	oneRow := s.FromClause == nil && s.ValuesLists == nil && !tree.IsSetOperation(s) || root.Aggregated() && s.GroupClause == nil
+	if oneRow && !a.returnsSets(s.TargetList) {
+		return 1
+	}
+	// A function in FROM runs to its end before it gives a row.
+	if len(s.FromClause) == 1 && s.FromClause[0].GetRangeFunction() != nil &&
+		!slices.ContainsFunc(append(slices.Clip(s.TargetList), s.WhereClause, s.HavingClause), func(n *pg.Node) bool { return n != nil && a.traits(n).writes }) {
+		return 1
+	}
+	return max(1, rowLimit(root))
 }
 
 // returnsSets reports whether a select list may make several rows of one.

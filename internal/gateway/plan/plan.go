@@ -107,8 +107,9 @@ type Query struct {
 	WritesInWith bool
 	// Locking is set for a SELECT that locks the rows which it returns, or calls a writing function for each. It is the most that it can return, or Unlimited.
 	Locking int64
-	// Sets are the settings that its functions may change, on the one shard that runs it.
-	Sets []catalog.Setting
+	// Sets are the settings that its functions may change, on the one shard that runs it or, with SetsOnCopies, on all.
+	Sets         []catalog.Setting
+	SetsOnCopies bool
 	// Locks has the distributed tables in which the statement may search for rows to lock or change.
 	Locks shardwire.Tables
 	// Relations are the OIDs, on shard 0, of the tables and views used.
@@ -146,6 +147,8 @@ type Turn struct {
 
 // CopyIn is COPY FROM STDIN.
 type CopyIn struct {
+	// Sets are the settings that a reference table's triggers may change.
+	Sets []catalog.Setting `json:",omitempty"`
 	// Relation is the table's OID on shard 0, or 0 if the catalog does not list it.
 	Relation uint32
 	// Reached is as for a Query.

@@ -27,9 +27,9 @@ type analysis struct {
 	leavesNumbers bool
 	// filled are the rights that it takes to spell out defaults, in tables that have grants on columns.
 	filled []Right
-	// sets are the settings that its code may change.
-	sets  []catalog.Setting
-	reach reach
+	// sets are the settings that its code may change, and setsOnCopies those that a reference table's may, on every shard alike.
+	sets, setsOnCopies []catalog.Setting
+	reach              reach
 	// unsearched, unless nil, is a table that reach does not count as read by the statement itself.
 	unsearched *scope.Source
 	// clockTexts are the constants that may be times, until the statement is settled.
@@ -148,18 +148,17 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	if q.Split != nil && (q.Spreads || a.leavesNumbers || a.seesAllRows(a.bound.Root)) {
 		q.Split = nil
 	}
-	if q.Sets = a.sets; q.Sets != nil {
-		q.Split = nil
-		return q, checkSettings(q.Sets)
-	}
 	if !a.modifies && locksRows(a.bound.Root) {
 		if q.Locking = max(1, rowLimit(a.bound.Root)); q.Turn != nil {
 			q.Locking = 1
 		}
 	} else if a.writesForEachRow() {
-		q.Locking = max(1, rowLimit(a.bound.Root))
+		q.Locking = a.writingRows()
 	}
-	return q, nil
+	if q.Sets, q.SetsOnCopies = catalog.AddSettings(a.sets, a.setsOnCopies), a.setsOnCopies != nil; q.Sets != nil {
+		q.Split = nil
+	}
+	return q, checkSettings(q.Sets)
 }
 
 // mustSpread reports whether a statement needs a Program even if all its rows are on one shard.

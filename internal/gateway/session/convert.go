@@ -1,11 +1,16 @@
 package session
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/session/settings"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
@@ -13,10 +18,21 @@ import (
 // One conversion takes about this many values or bytes.
 const convertValues, convertBytes = 4096, 256 << 10
 
-// converter changes the formats of a cursor's rows, for a FETCH that wants others than the
-// cursor was started with. Only PostgreSQL knows all types, so the rows go to it as parameters.
+// spellingSettings decide the text of spelledTypes, and of the types that hold dates.
+var (
+	spellingSettings = []string{"datestyle", "intervalstyle", "timezone", "bytea_output", "lc_monetary"}
+	spelledTypes     = []uint32{pgtype.IntervalOID, pgtype.IntervalArrayOID, pgtype.ByteaOID, pgtype.ByteaArrayOID, moneyOID, moneyArrayOID}
+)
+
+const moneyOID, moneyArrayOID = 790, 791
+
+// A paused portal's rows were made before they are fetched, when the client may want other formats, or
+// have other settings. They are then read under the settings that made them, and written under the present ones.
+
+// converter changes the formats of rows. Only PostgreSQL knows all types, so the rows go to it as parameters.
 type converter struct {
 	session *session
+	under   *settings.Values
 	sink    func([]byte) error
 	// types is nil if nothing needs converting.
 	types    []uint32
@@ -25,20 +41,67 @@ type converter struct {
 	rows     int
 }
 
-func sameFormats(p *portal, formats pgwire.Formats) bool {
+func sameFormats(p *portal, a, b pgwire.Formats) bool {
 	for i := range columnCount(p.statement.row) {
-		if p.formats.At(i) != formats.At(i) {
+		if a.At(i) != b.At(i) {
 			return false
 		}
 	}
 	return true
 }
 
-func (s *session) newConverter(cursor *portal, to pgwire.Formats, sink func([]byte) error) *converter {
-	c := &converter{session: s, sink: sink, from: cursor.formats, to: to}
-	if !sameFormats(cursor, to) {
-		for _, column := range columns(cursor.statement.row) {
+// unspelled returns formats with binary for the columns whose text depends on settings.
+func (s *session) unspelled(p *portal, formats pgwire.Formats) (all pgwire.Formats) {
+	cat := s.env.Catalog
+	for i, column := range columns(p.statement.row) {
+		all = pgwire.AppendFormat(all, formats.At(i) != 0 || cat.HoldsDates(column.DataTypeOID) || cat.Holds(column.DataTypeOID, spelledTypes...))
+	}
+	return all
+}
+
+// spellsExactly reports whether text reads back as the value that it was made from. A zone's abbreviation may not.
+func (s *session) spellsExactly() bool {
+	style, _ := s.known(s.settings.Current, "datestyle")
+	return strings.HasPrefix(style, "ISO")
+}
+
+// take gives sink up to want of a portal's rows, in the given formats and as the present settings spell them.
+func (s *session) take(p *portal, want int64, to pgwire.Formats, sink func([]byte) error) (int64, error) {
+	now, from := s.settings.Current, p.carried
+	if p.settings == nil { // the session has made the rows
+		from = p.formats
+	}
+	exact, then := from, cmp.Or(p.settings, now)
+	if then != now && slices.ContainsFunc(spellingSettings, func(name string) bool { return !s.sameSetting(name, then, now) }) {
+		exact = s.unspelled(p, from)
+	} else if sameFormats(p, from, to) {
+		return p.rows.take(want, sink)
+	}
+	write := s.newConverter(p, now, exact, to, sink)
+	read := s.newConverter(p, then, from, exact, write.add)
+	n, err := p.rows.take(want, read.add)
+	if err == nil {
+		err = read.flush()
+	}
+	if err == nil {
+		err = write.flush()
+	}
+	return n, err
+}
+
+func (s *session) newConverter(p *portal, under *settings.Values, from, to pgwire.Formats, sink func([]byte) error) *converter {
+	c := &converter{session: s, under: under, sink: sink, from: from, to: to}
+	if sameFormats(p, from, to) {
+		return c
+	}
+	for i, column := range columns(p.statement.row) {
+		switch {
+		case from.At(i) != to.At(i):
 			c.types = append(c.types, column.DataTypeOID)
+		case from.At(i) == 0: // the other columns pass as they are
+			c.types = append(c.types, pgtype.TextOID)
+		default:
+			c.types = append(c.types, pgtype.ByteaOID)
 		}
 	}
 	return c
@@ -84,16 +147,26 @@ func (c *converter) flush() error {
 	bind = append(binary.BigEndian.AppendUint16(bind, uint16(c.to.Len())), c.to...)
 	c.values, c.rows = c.values[:0], 0
 
-	s := c.session
 	statement := shardwire.Statement{SQL: string(sql) + ")", ParamTypes: types, Bind: bind, Options: shardwire.Once}
 	if !slices.ContainsFunc(c.types, func(oid uint32) bool { return oid >= catalog.FirstUserOID }) { // a domain's check may run anything
 		statement.Access = shardwire.Harmless
 	}
-	messages, err := s.ask(0, s.settings.Current, statement)
+	messages, err := c.ask(statement)
 	for m, rest := pgwire.Cut(messages); m != nil && err == nil; m, rest = pgwire.Cut(rest) {
 		if m.Type() == 'D' {
 			err = c.sink(m)
 		}
 	}
 	return err
+}
+
+// ask goes through a transaction that may hold a lock for which a domain's check would wait, or know types that others do not.
+func (c *converter) ask(statement shardwire.Statement) ([]byte, error) {
+	s := c.session
+	if s.tx.private == nil && (statement.Access.NoCode || !s.started()) {
+		return s.ask(0, c.under, statement)
+	}
+	defer s.useSettings(c.under)()
+	s.join(s.level())
+	return s.env.Ask(0, statement)
 }

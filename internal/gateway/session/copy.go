@@ -21,7 +21,7 @@ func (h host) CopyData() ([]byte, error) {
 		if err := s.out.Flush(); err != nil {
 			return nil, err
 		}
-		s.copying = true
+		s.copying, s.copied = true, true
 		s.monitor.poked.Store(true) // an interruption may have come already
 	}
 	for {
@@ -46,4 +46,27 @@ func (h host) CopyData() ([]byte, error) {
 			return nil, fatalf(sqlerr.CodeProtocol, "unexpected message type 0x%02X during COPY from stdin", m.Type())
 		}
 	}
+}
+
+// KeepNotices implements execute.Host. Sending them at once could block on a client that reads only when it has written all.
+func (h host) KeepNotices(messages []byte) error {
+	if len(messages) == 0 {
+		return nil
+	}
+	notices := &h.work.notices
+	if notices.store == nil {
+		notices.store = h.newStore()
+	}
+	return notices.store.Append(messages)
+}
+
+// KeptNotices implements execute.Host.
+func (h host) KeptNotices() ([]byte, error) {
+	notices := &h.work.notices
+	if notices.store == nil || notices.offset == notices.store.Len() {
+		return nil, nil
+	}
+	notices.pending = nil
+	err := notices.fill()
+	return notices.pending, err
 }

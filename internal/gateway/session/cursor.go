@@ -47,7 +47,7 @@ func (s *session) declare(from *portal, d *plan.Declare) error {
 	if err := s.addPortal(cursor); err != nil {
 		return err
 	}
-	if err := s.startCursor(cursor); err != nil {
+	if err := s.startCursor(cursor, formats); err != nil {
 		return err
 	}
 	return s.result(pgwire.AppendTag(nil, "DECLARE CURSOR"))
@@ -58,8 +58,8 @@ func (p *portal) setFormats(formats pgwire.Formats) {
 	p.bind, p.formats = args.WithResultFormats(formats), formats
 }
 
-// startCursor starts a portal outside the queue.
-func (s *session) startCursor(p *portal) error {
+// startCursor starts a portal outside the queue, for rows in the given formats.
+func (s *session) startCursor(p *portal, formats pgwire.Formats) error {
 	switch p.statement.plan.Statement.(type) {
 	case *plan.Query, *plan.Explain:
 	default:
@@ -70,7 +70,7 @@ func (s *session) startCursor(p *portal) error {
 			return err
 		}
 		s.join(s.level())
-		err := s.start(p, 0, true, false)
+		err := s.start(p, formats, 0, true, false)
 		if !errors.Is(err, txn.ErrStaleSchema) {
 			return err
 		}
@@ -89,7 +89,7 @@ func (s *session) startBound(writer *portal) error {
 		if err := s.runQueue(); err != nil {
 			return err
 		}
-		if err := s.startCursor(p); err != nil {
+		if err := s.startCursor(p, p.formats); err != nil {
 			return err
 		}
 	}
@@ -129,11 +129,7 @@ func (s *session) fetch(from *portal, f *plan.Fetch, limit int, simple bool) err
 		sink = from.rows.store.Append
 	}
 	s.work.sending = layout{cursor.statement, formats}
-	convert := s.newConverter(cursor, formats, sink)
-	n, err := cursor.rows.take(want, convert.add)
-	if err == nil {
-		err = convert.flush()
-	}
+	n, err := s.take(cursor, want, formats, sink)
 	if err != nil {
 		return err
 	}
@@ -150,7 +146,7 @@ func (s *session) fetch(from *portal, f *plan.Fetch, limit int, simple bool) err
 // prepareFetch has the cursor running and, where that is possible, yielding the wanted formats.
 func (s *session) prepareFetch(cursor *portal, formats pgwire.Formats) error {
 	// Under one snapshot, and with no write in between, the query gives the same rows again.
-	again := cursor.started && !cursor.held && cursor.rows.taken == 0 && !sameFormats(cursor, formats) &&
+	again := cursor.started && !cursor.held && cursor.rows.taken == 0 && !sameFormats(cursor, cursor.carried, formats) && s.spellsExactly() &&
 		s.level() == txn.RepeatableRead && cursor.writes == s.tx.writes && !mayWrite(cursor.statement.plan) &&
 		s.isCurrent(cursor.statement) && cursor.settings == s.settings.Current
 	switch {
@@ -158,10 +154,9 @@ func (s *session) prepareFetch(cursor *portal, formats pgwire.Formats) error {
 		if err := cursor.rows.close(); err != nil {
 			return err
 		}
-		cursor.setFormats(formats)
-		return s.startCursor(cursor)
+		return s.startCursor(cursor, formats)
 	case !cursor.started:
-		return s.startCursor(cursor)
+		return s.startCursor(cursor, formats)
 	case !cursor.rows.isOpen():
 		cursor.rows = rows{pending: pgwire.AppendTag(nil, "SELECT 0")}
 	}

@@ -2,15 +2,12 @@ package session
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
-	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
-	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/sqltext"
 	"github.com/sluicedb/sluice/internal/txid"
 )
@@ -31,15 +28,13 @@ type ids struct {
 	born uint32
 	// skipped is nil unless the batch has failed.
 	skipped *skipped
+	passed  passed
 	// resent says that the transaction repeats the statement that is in refused.
 	refused *refused
 	resent  bool
 	// renewed says that id has had an earlier spelling, which the client may have noted.
 	renewed bool
 }
-
-// skipped says, of the statements and portals that a failed batch would have had, whether they use up an id.
-type skipped struct{ statements, portals map[string]bool }
 
 var errSeriesEnded error = fatalf("57P01", "terminating connection because it is %d days old", txid.SeriesLife/(24*time.Hour))
 
@@ -76,14 +71,8 @@ func (s *session) planUsesID(p *plan.Plan) bool {
 
 func isTransactionID(a plan.Arg) bool { return a.Source == plan.TransactionID }
 
-// textUsesID is usesID for a statement that has not been planned, and perhaps cannot be.
-func (s *session) textUsesID(sql string) bool {
-	p, err := s.server.plans.Plan(s.env.Catalog, s.path.schemas, sql)
-	if err != nil {
-		return sqltext.Changes(sql)
-	}
-	return s.planUsesID(p)
-}
+// textUsesID is usesID for a statement that has not been planned.
+func (s *session) textUsesID(sql string) bool { return s.textPart(sql).uses }
 
 // scriptUsesID reports whether one of a Query's statements that have not begun uses up an id.
 func (s *session) scriptUsesID() bool {
@@ -149,10 +138,15 @@ func (s *session) leaveTxn() {
 // nextID follows a transaction. It moves on to the next id if this one is spent.
 func (s *session) nextID() {
 	s.forgetRefusal()
-	if s.renewID(); s.spent {
-		s.id.Seq++
+	used := s.passed.used
+	if s.spent {
+		used++
+	}
+	if s.renewID(); used > 0 {
+		s.id.Seq += used
 		s.spent, s.attempts, s.renewed = false, 0, false
 	}
+	s.passed = passed{}
 }
 
 // renewID keeps the announced id young, so that its outcome is kept for nearly the whole retention.
@@ -180,84 +174,4 @@ func (s *session) markRenewal() {
 	t.Begin(txn.Options{ID: renewal, RetryTimeout: time.Second})
 	t.Record()
 	_ = t.Commit()
-}
-
-// noteFailure follows a message whose handling has failed, for its own sake or for that of a queued statement.
-func (s *session) noteFailure(m pgwire.Message, cause error) {
-	if s.spent { // it may be a COPY, whose input has taken m's place
-		return
-	}
-	// A request that gives up keeps its id to ask later, even if it has got no further than preparing its write.
-	if s.noteSkipped(m); errors.Is(cause, errCanceled) {
-		s.spent = s.spent || s.preparesWrite(m)
-	}
-}
-
-// preparesWrite reports whether m is a Parse, Bind or Describe of a statement that uses up an id.
-func (s *session) preparesWrite(m pgwire.Message) bool {
-	var name []byte
-	switch body := m.Body(); m.Type() {
-	case 'P':
-		parse, err := frontend.DecodeParse(body)
-		return err == nil && s.textUsesID(string(parse.SQL))
-	case 'B':
-		_, name, _, _ = frontend.DecodeBind(body)
-	case 'D':
-		_, name, _ = frontend.DecodeTarget(body)
-	default:
-		return false
-	}
-	st := s.statements.get(string(name))
-	return st != nil && s.usesID(st)
-}
-
-// noteSkipped follows a message that is dropped.
-func (s *session) noteSkipped(m pgwire.Message) {
-	if s.spent {
-		return
-	}
-	switch body := m.Body(); m.Type() {
-	case 'P':
-		if parse, err := frontend.DecodeParse(body); err == nil {
-			s.skipStatement(string(parse.Name), s.textUsesID(string(parse.SQL)) || s.checksWrite(parse.Types))
-		}
-	case 'B':
-		if portal, statement, _, err := frontend.DecodeBind(body); err == nil {
-			uses, known := s.skippedNames().statements[string(statement)]
-			if st := s.statements.get(string(statement)); !known && st != nil {
-				uses = s.usesID(st)
-			}
-			s.skipPortal(string(portal), uses)
-		}
-	case 'E':
-		if name, _, err := frontend.DecodeExecute(body); err == nil {
-			uses, known := s.skippedNames().portals[string(name)]
-			if p := s.portal(name); !known && p != nil {
-				uses = s.usesID(p.statement)
-			}
-			s.spent = uses
-		}
-	case kindRefused:
-		// What is too long to read most likely carries data.
-		s.spent = body[0] != 'd'
-	}
-}
-
-func (s *session) skippedNames() *skipped {
-	if s.skipped == nil {
-		s.skipped = &skipped{map[string]bool{}, map[string]bool{}}
-	}
-	return s.skipped
-}
-
-func (s *session) skipStatement(name string, uses bool) {
-	if names := s.skippedNames().statements; name == "" || len(names) < maxSteps {
-		names[name] = uses
-	}
-}
-
-func (s *session) skipPortal(name string, uses bool) {
-	if names := s.skippedNames().portals; name == "" || len(names) < maxSteps {
-		names[name] = uses
-	}
 }

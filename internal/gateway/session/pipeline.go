@@ -55,6 +55,8 @@ type workspace struct {
 	boundAt   int
 
 	sending layout
+	// notices are those of the running COPY.
+	notices rows
 
 	batch []execute.Statement
 	// last is the step that runSteps left unfinished, and tag is its final message.
@@ -122,8 +124,16 @@ func (s *session) enqueue(p *portal, limit int, describe bool) error {
 	return nil
 }
 
-// checkReadOnly refuses writes where the shards would not: they learn the mode only with the first statement.
+// checkReadOnly refuses writes where the shards would not: they learn the mode only with a block's first statement.
 func (s *session) checkReadOnly(p *plan.Plan) error {
+	if d, ok := p.Statement.(*plan.DDL); ok && s.tx.readOnly && s.begun.Level == txn.Bare {
+		switch {
+		case d.Tree.GetIndexStmt() != nil:
+			return errReadOnly("CREATE INDEX")
+		case d.Tree.GetDropStmt() != nil:
+			return errReadOnly("DROP INDEX")
+		}
+	}
 	if !s.tx.readOnly || !s.tx.queried || s.begun.ReadOnly {
 		return nil
 	}
@@ -142,6 +152,10 @@ func (s *session) checkReadOnly(p *plan.Plan) error {
 	case *plan.CopyIn:
 		command = "COPY FROM"
 	}
+	return errReadOnly(command)
+}
+
+func errReadOnly(command string) error {
 	return sqlerr.New("25006", "cannot execute %s in a read-only transaction", command)
 }
 
@@ -204,7 +218,7 @@ func (s *session) runSome(steps []step, alone, thenCommit bool) (done int, err e
 			return 0, err
 		}
 	}
-	if alone {
+	if alone && !first.stopsWriting() { // which takes a shard several statements
 		s.join(txn.Autocommit)
 	} else {
 		s.join(s.level())
@@ -236,7 +250,7 @@ func (s *session) runSome(steps []step, alone, thenCommit bool) (done int, err e
 	s.txn.SetPrompt(n > 1 && (s.settings.Current.StatementTimeout > 0 || s.tx.writes == 0))
 	run := s.server.executor.Start(&s.env, w.batch, thenCommit && n == len(steps))
 	done, err = s.relay(run, steps[:n], began)
-	s.copying = false
+	s.copying, w.notices = false, rows{}
 	if closeErr := run.Close(); err == nil {
 		err = closeErr
 	}
@@ -322,7 +336,7 @@ func (s *session) failStep(st *step, cause error) {
 	w.held = w.held[:max(end, w.emitted)]
 	for _, c := range s.replay.journal[st.changes:] {
 		if undone := s.statements.get(c.name); undone != nil {
-			s.skipStatement(c.name, s.usesID(undone))
+			remember(s.skippedNames().statements, c.name, s.statementPart(undone))
 		}
 	}
 	s.undo(st.changes)

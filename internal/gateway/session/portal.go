@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strconv"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/gateway/execute"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
 	"github.com/sluicedb/sluice/internal/gateway/session/settings"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -31,6 +33,8 @@ type portal struct {
 	// writes and settings are the transaction's when the portal was started.
 	writes   int
 	settings *settings.Values
+	// carried are the formats in which the shards give its rows.
+	carried pgwire.Formats
 	// boundUnder are the settings at its Bind message.
 	boundUnder *settings.Values
 }
@@ -148,11 +152,18 @@ func (s *session) settlePortals() error {
 }
 
 // start sends a portal's statement to the shards and waits for its first rows.
-// From then on it sees no later work of the transaction. portion is how many rows will be read at once.
-func (s *session) start(p *portal, portion int, pauses, thenCommit bool) error {
+// From then on it sees no later work of the transaction. portion is how many rows will be read at once, likely in the given formats.
+func (s *session) start(p *portal, formats pgwire.Formats, portion int, pauses, thenCommit bool) error {
 	work := p.work(false)
 	work.Pauses, work.Portion = pauses, int64(portion)
-	if err := s.admit(p.statement); err != nil {
+	if p.carried = formats; !thenCommit && !s.spellsExactly() {
+		p.carried = s.unspelled(p, formats)
+	}
+	if !sameFormats(p, p.carried, p.formats) {
+		args, _ := frontend.DecodeArguments(p.bind) // checked when it was bound
+		work.Bind = args.WithResultFormats(p.carried)
+	}
+	if err := cmp.Or(s.storeArrived(), s.admit(p.statement)); err != nil {
 		return err
 	}
 	p.started, p.writes, p.settings = true, s.tx.writes, s.settings.Current
@@ -167,20 +178,27 @@ func (s *session) start(p *portal, portion int, pauses, thenCommit bool) error {
 	return err
 }
 
+// stopsWriting reports whether a step's limit keeps a SELECT from doing, for further rows, what would outlast its transaction.
+func (st *step) stopsWriting() bool {
+	q, ok := st.portal.statement.plan.Statement.(*plan.Query)
+	return ok && st.limit > 0 && q.Locking > int64(st.limit) && (q.Modifies || q.Stores || q.Access.Draws)
+}
+
 // runLimited runs the first Execute of a portal, with a row limit.
 func (s *session) runLimited(st *step, thenCommit bool) error {
 	p := st.portal
 	q, isQuery := p.statement.plan.Statement.(*plan.Query)
-	// Whatever the limit, a statement that writes runs to its end before it shows a row.
-	whole := !isQuery || q.Modifies
-	err := s.start(p, st.limit, !whole && !thenCommit, whole && thenCommit)
+	// Whatever the limit, INSERT, UPDATE and their kin run to their end before they show a row.
+	lazy := st.stopsWriting()
+	whole := !isQuery || q.Modifies && !lazy
+	err := s.start(p, p.formats, st.limit, lazy || !whole && !thenCommit, whole && thenCommit)
 	if err == nil && whole {
 		err = s.store(&p.rows)
 	}
 	if err != nil {
 		return err
 	}
-	last, err := p.portion(st.limit, func(messages []byte) error { return s.stepResult(st, messages) })
+	last, err := s.portion(p, st.limit, func(messages []byte) error { return s.stepResult(st, messages) })
 	s.work.tag = append(s.work.tag[:0], last...)
 	return err
 }
@@ -202,7 +220,7 @@ func (s *session) resume(p *portal, limit int) error {
 		}
 		return s.result(pgwire.AppendTag(nil, tag))
 	}
-	last, err := p.portion(limit, s.result)
+	last, err := s.portion(p, limit, s.result)
 	if err != nil {
 		return err
 	}
@@ -210,12 +228,12 @@ func (s *session) resume(p *portal, limit int) error {
 }
 
 // portion gives sink the rows for one Execute, and returns the message that ends them.
-func (p *portal) portion(limit int, sink func([]byte) error) (last []byte, err error) {
+func (s *session) portion(p *portal, limit int, sink func([]byte) error) (last []byte, err error) {
 	want := int64(math.MaxInt64)
 	if limit > 0 {
 		want = int64(limit)
 	}
-	n, err := p.rows.take(want, sink)
+	n, err := s.take(p, want, p.formats, sink)
 	switch {
 	case err != nil:
 		return nil, err

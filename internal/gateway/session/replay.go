@@ -107,6 +107,7 @@ func (s *session) restore() error {
 	}
 	r.state.drew = r.state.drew || s.drew // no rollback takes values back
 	s.state, r.next, s.skipping, s.skipped = r.state, 0, false, nil
+	s.passed = passed{}
 	s.work.held, s.work.emitted = s.work.held[:0], 0
 	if s.spent && s.runsUnlisted() {
 		s.leaveTxn() // to join again, under the announced id

@@ -31,7 +31,7 @@ func (s *session) noteRefusal(st *statement, arguments []byte, err error) {
 // resends reports whether p repeats a statement that the transaction before this one had refused.
 func (s *session) resends(p *portal) bool {
 	r := s.refused
-	if r == nil || r.key == s.id.Key || s.tx.block || p.statement.text != r.statement.text {
+	if r == nil || r.key.Seq+1 != s.id.Seq || s.tx.block || p.statement.text != r.statement.text {
 		return false
 	}
 	was, wasFormats := valuesOf(r.arguments)

@@ -120,6 +120,18 @@ func (s *session) store(r *rows) error {
 	}
 }
 
+// storeArrived moves the rows of portals that wait for no shard into the budget. Only a few others can be running.
+func (s *session) storeArrived() error {
+	for _, p := range s.portals {
+		if p.busy() && p.rows.run.Arrived() {
+			if err := s.store(&p.rows); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // freeStores frees the buffers that only a replay could have needed.
 func (s *session) freeStores() {
 	s.stores = slices.DeleteFunc(s.stores, func(q *boundary.Queue) bool {

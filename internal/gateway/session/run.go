@@ -19,17 +19,20 @@ func (s *session) run(p *portal, limit int, simple bool) error {
 		if err := s.fixNow(p); err != nil {
 			return err
 		}
-		if err := s.enqueue(p, limit, simple); err != nil || st.Sets == nil {
+		if err := s.enqueue(p, limit, simple); err != nil {
 			return err
 		}
-		return s.takeOver(p.statement.sql, st.Sets, &s.env.Last)
+		return s.takeOver(p.statement)
 	case *plan.Explain, *plan.CopyIn:
-		return s.enqueue(p, limit, simple)
-	case *plan.DDL:
-		if err := s.enqueueDDL(p, st, simple); err != nil || st.Sets == nil {
+		if err := s.enqueue(p, limit, simple); err != nil {
 			return err
 		}
-		return s.takeOver(p.statement.sql, st.Sets, new(0))
+		return s.takeOver(p.statement)
+	case *plan.DDL:
+		if err := s.enqueueDDL(p, st, simple); err != nil {
+			return err
+		}
+		return s.takeOver(p.statement)
 	case *plan.Execute:
 		if err := s.resolve(p, st); err != nil {
 			return err

@@ -79,7 +79,8 @@ type session struct {
 	handling byte
 	// skipping drops messages up to the next Sync, after an error in the extended protocol.
 	skipping bool
-	copying  bool
+	// copying says that a COPY is reading input, and copied that one has while this message was handled.
+	copying, copied bool
 
 	monitor   monitor
 	stopwatch stopwatch
@@ -144,7 +145,7 @@ func (s *session) handle(m pgwire.Message) error {
 	} else if s.work.ended {
 		s.work.arrived, s.work.ended = time.Now(), false
 	}
-	s.handling = m.Type()
+	s.handling, s.copied = m.Type(), false
 	if s.handling == kindRefused {
 		s.handling = m.Body()[0]
 	}
@@ -238,7 +239,8 @@ func (s *session) recover(cause error) error {
 		return fatal{sqlerr.From(err)}
 	}
 	s.executed = max(s.executed, s.stopwatch.statement) // a replay may have stopped short
-	s.spent = s.spent || s.scriptUsesID()
+	s.passAll(s.script.running)
+	s.passAll(s.script.rest)
 	s.script = script{}
 	switch s.handling {
 	case 'Q', 'S', 'F':
@@ -283,6 +285,7 @@ func (s *session) ready() error {
 		s.dropPortals(0)
 		s.nextID()
 	}
+	s.passed.spent = s.passed.spent && s.passed.block
 	s.script, s.single[0], s.skipped = script{}, sqltext.Statement{}, nil
 	if status == 'I' && s.listener != nil {
 		if err := cmp.Or(s.emit(), s.deliver()); err != nil {

@@ -12,9 +12,9 @@ import (
 // script is the Query message being run.
 type script struct {
 	text string
-	// rest are the statements not yet begun.
-	rest    []sqltext.Statement
-	several bool
+	// running has the statement that is being run, if any, and rest those not yet begun.
+	running, rest []sqltext.Statement
+	several       bool
 }
 
 // query handles a Query message.
@@ -31,7 +31,7 @@ func (s *session) query(body []byte) error {
 	}
 	text := string(raw)
 	statements := sqltext.Split(s.single[:0], text)
-	s.script = script{text, statements, len(statements) > 1}
+	s.script = script{text: text, rest: statements, several: len(statements) > 1}
 	if len(statements) == 0 {
 		s.reply('I')
 	}
@@ -66,11 +66,10 @@ func (s *session) runScript() error {
 			}
 		}
 		part := s.script.rest[0]
-		s.script.rest = s.script.rest[1:]
+		s.script.running, s.script.rest = s.script.rest[:1], s.script.rest[1:]
 		s.open()
 		st, err := s.newShaped(part.Text, s.script.text[:part.Offset], nil, s.work.nextShape())
 		if err != nil {
-			s.spent = s.spent || s.textUsesID(part.Text)
 			return err
 		}
 		s.spent = s.spent || s.usesID(st)
@@ -84,6 +83,7 @@ func (s *session) runScript() error {
 		if err := s.run(p, 0, true); err != nil {
 			return err
 		}
+		s.script.running = nil
 	}
 	return s.sync()
 }

@@ -266,7 +266,7 @@ func (s *session) passCommit() error {
 	if s.emit() != nil {
 		return fatal{}
 	}
-	s.work.ended = true
+	s.work.ended, s.script.running = true, nil
 	s.checkpoint()
 	return nil
 }

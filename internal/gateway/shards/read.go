@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/gateway/txn/attempt"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -37,8 +38,8 @@ func (c *Cluster) ReadWithin(ctx context.Context, patience time.Duration, shard 
 	return c.read(ctx, waiting, shard, r)
 }
 
-// ReadAny is Read, as the superuser, of something that every shard has. It asks shard 0, and
-// after ever longer waits the next shard too. The first answer counts.
+// ReadAny is Read, as the superuser, of something that every shard has. It asks shard 0, and after
+// ever longer waits one more shard, of those that show first that they serve. The first answer counts.
 func (c *Cluster) ReadAny(ctx context.Context, s shardwire.Statement) (shardwire.Rows, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -48,19 +49,44 @@ func (c *Cluster) ReadAny(ctx context.Context, s shardwire.Statement) (shardwire
 	}
 	count := c.Count()
 	answers := make(chan answer, count)
-	for shard, wait := 0, headStart; ; shard, wait = shard+1, min(2*wait, time.Second) {
-		if shard < count {
-			go func() {
-				rows, _, err := c.Read(ctx, shard, shardwire.Request{Statements: []shardwire.Statement{s}})
-				answers <- answer{rows, err}
-			}()
-		}
+	ask := func(shard int) {
+		rows, _, err := c.Read(ctx, shard, shardwire.Request{Statements: []shardwire.Statement{s}})
+		answers <- answer{rows, err}
+	}
+	go ask(0)
+	var serving <-chan int
+	for wait := headStart; ; wait = min(2*wait, time.Second) {
 		select {
 		case a := <-answers:
 			return a.rows, a.err
 		case <-time.After(wait):
 		}
+		if serving == nil {
+			serving = c.othersServing(ctx, count)
+		}
+		select {
+		case a := <-answers:
+			return a.rows, a.err
+		case shard := <-serving:
+			go ask(shard)
+		}
 	}
+}
+
+// othersServing gives each shard but the first, once it has shown that it serves.
+func (c *Cluster) othersServing(ctx context.Context, count int) <-chan int {
+	serving := make(chan int, count)
+	for shard := 1; shard < count; shard++ {
+		go func() {
+			for !c.Serve(ctx, []int{shard}) {
+				if !alarm.Sleep(ctx, headStart) {
+					return
+				}
+			}
+			serving <- shard
+		}()
+	}
+	return serving
 }
 
 func (c *Cluster) read(ctx, waiting context.Context, shard int, r shardwire.Request) (shardwire.Rows, uint64, error) {

@@ -197,6 +197,14 @@ func (r *Run) deactivate() {
 	}
 }
 
+// Arrived reports whether all statements have ended well on their shards.
+func (r *Run) Arrived() bool {
+	return r.err == nil && r.readable == len(r.results) && !slices.ContainsFunc(r.answers, func(a *answer) bool {
+		_, finished, failed := a.peek()
+		return !finished || failed
+	})
+}
+
 // Buffer fetches all results now, so that they stay readable after Commit (WITH HOLD).
 func (r *Run) Buffer() error {
 	r.reach(len(r.results))

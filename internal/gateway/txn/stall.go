@@ -17,6 +17,8 @@ const (
 	// long before the reader is done. Until they do, every update of a hot row is slower than the last.
 	longRead    = 5 * time.Second
 	longBacklog = 1 << 30
+	// idleAfter is how long a client may think before its cursors are fetched ahead.
+	idleAfter = 100 * time.Millisecond
 	// stalledLimit is how long a stalled reader keeps its backends when its results cannot be buffered.
 	stalledLimit = 10 * time.Second
 )
@@ -49,14 +51,13 @@ func (t *Txn) drainWhileStalled(resumed <-chan struct{}) {
 }
 
 // Idle says that the session is about to wait for its client, and will call only Interrupt before Resume.
-// Meanwhile the open cursors of an old reader are fetched ahead, so that the shards can let go of their snapshots.
-// That would gain nothing at REPEATABLE READ, where a later statement may need the snapshot, or after a write.
+// Meanwhile open cursors are fetched ahead, as for a blocked reader, so that the shards get their backends back.
 func (t *Txn) Idle() {
-	if len(t.active) == 0 || t.core.Wrote() || !t.ReadsCommitted() {
+	if len(t.active) == 0 {
 		return
 	}
 	resumed, handed := make(chan struct{}), make(chan struct{})
-	timer := time.AfterFunc(longRead-time.Since(t.startedAt), func() {
+	timer := time.AfterFunc(idleAfter, func() {
 		defer close(handed)
 		t.drainWhileIdle(resumed)
 	})
@@ -78,9 +79,9 @@ func (t *Txn) Resume() {
 
 func (t *Txn) drainWhileIdle(resumed <-chan struct{}) {
 	defer t.signal() // in place of any that this goroutine took
-	for len(t.active) > 0 {
-		pause := stalledAfter
-		if !t.manager.config.Budget.Scarce() && t.drainSome(longBacklog) {
+	for began := time.Now(); len(t.active) > 0; {
+		pause := stalledAfter / 8
+		if t.manager.config.Budget.Ample() && t.drainSome(min(t.backlogLimit(time.Since(began)), longBacklog)) {
 			pause = 0
 		}
 		if t.resumes(resumed, pause) {

@@ -120,7 +120,7 @@ func backendResource(k class) waits.Resource {
 func (b *Branch) classify() class {
 	r := b.Request
 	switch {
-	case r.Flags.Has(shardwire.Bulk):
+	case r.Flags.Has(shardwire.Bulk), r.Flags.Has(shardwire.Pauses) && r.Then == shardwire.Release:
 		return bulk
 	case r.Then == shardwire.Release && !r.Changes():
 		return reading

@@ -176,7 +176,8 @@ const (
 // Job is one pipeline for one backend, in the order of its fields. The
 // branch keeps the backend afterwards if, and only if, a transaction is open on it.
 type Job struct {
-	Begin    Begin
+	Begin Begin
+	// ReadOnly says that of the transaction which the Job begins, or commits.
 	ReadOnly bool
 	View     snapshot.View
 	// OldSchema says that View is older than the schema, so that no plan cached since may be used.

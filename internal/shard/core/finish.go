@@ -172,6 +172,8 @@ func (c *Core) land(b *Branch) bool {
 		job = Job{Begin: BeginOwn, End: CommitPrepared, GID: b.gid}
 	case !t.open || t.readOnly && e.Xid == 0:
 		job.Begin = BeginNative // there is nothing to keep, and the outcome row is a write
+	default:
+		job.ReadOnly = t.readOnly
 	}
 	c.run(b, forLanding, job)
 	return false

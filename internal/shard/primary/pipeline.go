@@ -103,6 +103,9 @@ func (b *branch) runPipeline() {
 
 func (p *pipeline) queueBegin() *core.Failure {
 	job, backend := &p.Job, p.backend
+	// A branch that may have to write its outcome row is read-only in a subtransaction, whose end lifts that.
+	nested := job.ReadOnly && job.Begin != core.Continue && job.Begin != core.BeginShared && p.Request.Then != shardwire.Release
+	readOnly := job.ReadOnly && !nested
 	switch job.Begin {
 	case core.Continue:
 		if job.Statements != nil && job.Statements[0].Options&shardwire.Rewinds == 0 {
@@ -115,11 +118,11 @@ func (p *pipeline) queueBegin() *core.Failure {
 		if backend.InTransaction() {
 			p.own(ignored, "ROLLBACK")
 		}
-		p.own(ignored, pick(job.ReadOnly, beginNativeReadOnly, beginNative))
+		p.own(ignored, pick(readOnly, beginNativeReadOnly, beginNative))
 	case core.BeginPostponed:
-		p.own(ignored, pick(job.ReadOnly, beginImportedReadOnly, beginImported))
+		p.own(ignored, pick(readOnly, beginImportedReadOnly, beginImported))
 	case core.BeginImported:
-		p.own(ignored, pick(job.ReadOnly, beginImportedReadOnly, beginImported))
+		p.own(ignored, pick(readOnly, beginImportedReadOnly, beginImported))
 		if err := backend.QueueImport(job.View.AppendFile(make([]byte, 0, 512), p.holder.source)); err != nil {
 			return core.Restart(shardwire.Unavailable, "the shard cannot write a snapshot file: "+err.Error())
 		}
@@ -132,6 +135,11 @@ func (p *pipeline) queueBegin() *core.Failure {
 		if _, err := backend.Run(); err != nil {
 			return classify(err)
 		}
+		return nil
+	}
+	if nested {
+		p.own(ignored, "SAVEPOINT read_only")
+		p.own(ignored, "SET TRANSACTION READ ONLY")
 	}
 	return nil
 }
@@ -244,6 +252,9 @@ func (p *pipeline) queueEnd() {
 		p.own(givesFlushed, selectFlushed)
 	case core.Commit:
 		crashpoint.Reach("home-before-decide")
+		if job.ReadOnly {
+			p.own(ignored, "RELEASE read_only")
+		}
 		if p.Request.Flags.Has(shardwire.Resent) {
 			outcome.QueueRecord(p.backend, p.t.token, p.Request.Attempt.Previous(), job.At, nil)
 			p.skip(1)

@@ -60,7 +60,10 @@ RESET datestyle
 
 BEGIN
 CREATE FUNCTION add() RETURNS int LANGUAGE sql AS 'INSERT INTO trail (port) VALUES (1) RETURNING 1'
-refused: DECLARE c CURSOR FOR SELECT add()
+DECLARE c CURSOR FOR SELECT add()
+SELECT count(*) FROM trail
+FETCH c
+SELECT count(*) FROM trail
 ROLLBACK
 
 -- An interval's fields say how its text is read.

@@ -34,6 +34,16 @@ func (s *Statement) onlyLocks() bool {
 	return s.Changes() && s.Access.Blind && (s.Access.Exclusive || !s.Access.Proved && !s.Access.Lockless && s.Access.Writes == 0)
 }
 
+// mayLockOut reports whether s may lock the whole of a table that a call reads.
+func (s *Statement) mayLockOut(c *Call) bool {
+	if own := &s.Access; !own.Proved {
+		return s.Changes() && !own.Shares && !own.Lockless
+	}
+	return s.Access.Exclusive && slices.ContainsFunc(c.request.Statements, func(reader shardwire.Statement) bool {
+		return !reader.Access.Proved || reader.Access.Reads&(s.Access.Locks|s.Access.Writes) != 0
+	})
+}
+
 // Batch is consecutive statements of one transaction. They go out together as far as the
 // level allows, in one Request for each shard.
 type Batch struct {

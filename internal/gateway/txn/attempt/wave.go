@@ -95,7 +95,7 @@ func (a *Attempt) clearWay() error {
 	}
 	for _, parts := range [][]Statement{r.statements(), r.Later} {
 		for i := range parts {
-			a.clearShard(parts[i].Shard)
+			a.clearShard(&parts[i])
 		}
 	}
 	return nil
@@ -107,17 +107,18 @@ func (r *Run) beginsStatement() bool {
 	return !parts[0].Joined && slices.ContainsFunc(parts, func(s Statement) bool { return !s.describes() })
 }
 
-// clearShard waits for the branch's call, and for the oldest cursors beyond the session's share of backends.
-func (a *Attempt) clearShard(shard int) {
+// clearShard waits for the calls on a statement's shard that are in its way: the branch's, the oldest cursors
+// beyond the session's share of backends, and those whose tables it may lock, since they run on other backends.
+func (a *Attempt) clearShard(next *Statement) {
 	room := shardwire.MaxSessionBackends - 2 // the wave may need the branch and a stream beside it
 	for _, s := range slices.Backward(a.streams) {
-		if s.Shard != shard || !s.busy() {
+		if s.Shard != next.Shard || !s.busy() {
 			continue
 		}
 		if !s.branch {
 			room--
 		}
-		if (s.branch || room < 0) && !slices.Contains(a.awaited, s.call) {
+		if (s.branch || room < 0 || next.mayLockOut(s.call)) && !slices.Contains(a.awaited, s.call) {
 			a.await(s.call)
 		}
 	}
@@ -215,6 +216,9 @@ func (a *Attempt) sendWave() {
 	r, w := a.run, &a.run.wave
 	a.goTo(running)
 	flags := r.Flags&(shardwire.Bulk|shardwire.Large) | a.waitFlags(r)
+	if r.Pauses && slices.ContainsFunc(r.statements(), func(s Statement) bool { return !s.Access.Pointed }) {
+		flags |= shardwire.Pauses
+	}
 	if len(w.calls) > 1 || r.More || r.Statements[w.from].Joined {
 		flags |= shardwire.Joint
 	}

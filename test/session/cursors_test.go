@@ -1,0 +1,77 @@
+package session
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+// PostgreSQL spells a row when it is fetched, under the settings of that moment.
+func TestCursorsFollowSettings(t *testing.T) {
+	plain := besidePostgres(t)
+	const values = `select n, date '2020-01-05', timestamptz '2020-01-05 10:00Z', array[timestamptz '2020-01-05 10:00Z'],
+		interval '-1 day -2 hours', 0.1::float8 + 0.2, 'x'::bytea from generate_series(1, 9) n`
+	const change = `Q set datestyle = 'German, DMY'; set timezone = 'Asia/Shanghai'; set intervalstyle = postgres;
+		set bytea_output = escape`
+	for _, first := range []string{
+		"Q set timezone = 'UTC'",
+		"Q set datestyle = 'SQL, MDY'; set timezone = 'Asia/Kolkata'; set intervalstyle = sql_standard",
+	} {
+		binary := []string{"P - fetch 1 from c", "b - -", "E -", "S"}
+		for _, lines := range [][]string{
+			append([]string{"Q declare c cursor with hold for " + values}, append(binary, "Q fetch 1 from c", change, "Q fetch 1 from c")...),
+			append([]string{"Q begin; declare c cursor for " + values + "; fetch 1 from c", change, "Q fetch 1 from c"}, binary...),
+			append([]string{"Q begin; declare c cursor for " + values}, append(binary, "Q fetch 1 from c")...),
+			{"Q begin", "P s " + values, "B p s", "E p 1", "S", change, "E p 1", "S"},
+		} {
+			compare(t, plain, append([]string{first}, lines...))
+		}
+	}
+}
+
+func fill(t *testing.T, table string, rows int) {
+	distribute(t, table, "k int primary key, pad text")
+	connect(t, 0).Run("insert into %s select k, repeat('x', 1000) from generate_series(1, %d) k", table, rows)
+}
+
+func TestIdleCursorsLeaveBackendsToOthers(t *testing.T) {
+	few := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1, ShardFlags: []string{"--max-backends=16"}})
+	c := few.Session(t, 0)
+	c.Run(`create table docs (k int primary key, pad text); select create_distributed_table('docs', 'k');
+		insert into docs select k, repeat('x', 1000) from generate_series(1, 1000) k`)
+	var readers []testcluster.Session
+	for range 24 {
+		readers = append(readers, few.Session(t, 0))
+		readers[len(readers)-1].Run("begin; declare c cursor for select k, pad from docs; fetch 1 from c")
+	}
+	c.Want("UPDATE 2", "update docs set pad = '' where k < 3")
+	for _, reader := range readers {
+		reader.Want("MOVE 999", "move all in c")
+	}
+}
+
+func TestUnreadRowsOfCursorsAreInTheBuffer(t *testing.T) {
+	const cursors, rows = 40, 60 // each shard's rows come without credit
+	fill(t, "docs", rows)
+	c := connect(t, 0)
+	held := func() int { return c.Stat("buffer_bytes") + c.Stat("spilled_bytes") }
+	before, batch := held(), "begin"
+	for i := range cursors {
+		batch += fmt.Sprintf("; declare c%d cursor for select * from docs order by k; fetch 1 from c%[1]d", i)
+	}
+	c.Run(batch)
+	if got := held() - before; got < cursors*rows*1000/2 {
+		t.Errorf("the buffer holds %d bytes more", got)
+	}
+	c.Want(fmt.Sprint("MOVE ", rows-1), "move all in c0")
+	c.Run("commit")
+}
+
+func TestALockBesideOwnCursor(t *testing.T) {
+	fill(t, "docs", 20000)
+	c := connect(t, 0)
+	c.Run("begin; declare c cursor for select * from docs; fetch 1 from c; lock docs")
+	c.Want("MOVE 19999", "move all in c")
+	c.Run("commit")
+}

@@ -1,0 +1,64 @@
+package session
+
+import (
+	"slices"
+	"strings"
+	"testing"
+)
+
+// PostgreSQL evaluates a SELECT only as far as its rows are fetched, whatever functions it calls.
+func TestARowLimitLimitsSideEffects(t *testing.T) {
+	distribute(t, "spread_jobs", "k int primary key, done bool")
+	c := connect(t, 0)
+	c.Run(`create table jobs (k int primary key, done bool); create sequence job_numbers;
+		create function finish(job int) returns int language sql as 'update jobs set done = true where k = job returning k';
+		create function finish_as(job int) returns int language sql as $$select set_config('app.job', 'x', true); select finish(job)$$;
+		create function finish_spread(job int) returns int language sql as 'update spread_jobs set done = true where k = job returning k';
+		select create_distributed_function('finish_spread(int)', 'job');
+		insert into jobs select generate_series(1, 50); insert into spread_jobs select generate_series(1, 50)`)
+	defer c.Run("drop table jobs; drop sequence job_numbers; drop function finish, finish_as, finish_spread")
+	const finished = "select (select count(done) from jobs) + (select count(done) from spread_jobs)"
+	for _, test := range []struct {
+		sql, count string
+		refused    bool
+	}{
+		{"select finish(k) from jobs", finished, false},
+		{"select finish(k) from generate_series(1, 50) k", finished, false},
+		{"select finish(generate_series(1, 50))", finished, false},
+		{"select finish(1)", finished, false},
+		{"select finish_spread(k) from spread_jobs", finished, false},
+		{"select nextval('job_numbers') from jobs", "select last_value from job_numbers", false},
+		{"select k from jobs where pg_try_advisory_xact_lock(k)", "select count(*) from pg_locks where locktype = 'advisory' and classid = 0 and objid <= 50", false},
+		{"select finish_as(k) from jobs", finished, true},
+	} {
+		for _, begin := range []string{"", "begin"} {
+			if begin == "" && strings.Contains(test.sql, "advisory") {
+				continue // the locks would be gone
+			}
+			c.Run("update jobs set done = null; update spread_jobs set done = null; select setval('job_numbers', 1, false)")
+			w := dial(t, cluster.DSNs()[0])
+			w.send("Q "+begin, "P - "+test.sql, "B - -", "E - 1", "S")
+			w.until("Z")
+			got := w.until("Z")
+			if refused := slices.ContainsFunc(got, func(m string) bool { return strings.HasPrefix(m, "E 0A000") }); refused != test.refused {
+				t.Errorf("%s; %s: got %q", begin, test.sql, got)
+			}
+			w.send("Q "+test.count, "Q rollback")
+			if count := w.until("Z"); !test.refused && count[1] != "D 1" {
+				t.Errorf("%s; %s: got %q, and then %q", begin, test.sql, got, count)
+			}
+			if w.until("Z"); test.refused {
+				c.Want("0", finished)
+			}
+		}
+	}
+}
+
+func TestACursorNotifiesOnlyForFetchedRows(t *testing.T) {
+	c := connect(t, 0)
+	c.Run("listen fetched")
+	c.RunEach("begin", "declare c cursor for select pg_notify('fetched', n::text) from generate_series(1, 9) n", "fetch 1 from c", "commit")
+	c.Run("notify fetched, 'end'")
+	hear(c, "1")
+	hear(c, "end")
+}
