@@ -52,4 +52,4 @@ Declaring alone made the restarts more common, because statements no longer wait
 
 ## Statements outside transactions
 
-`CREATE INDEX CONCURRENTLY` commits on each shard by itself, so its id read as `aborted`. A last small transaction now commits under that id, and if a lookup has fenced it the index is dropped. A drop cannot be undone in that way. It first marks the index invalid on all shards at once, and removes it from shard 0 last, so a failure leaves what PostgreSQL would. Its id then reads as `aborted`, although the index is invalid.
+`CREATE INDEX CONCURRENTLY` commits on each shard by itself, so its id read as `aborted`. A last small transaction now commits under that id, and if a lookup has fenced it the index is dropped. That transaction also [gives the index its name](bugs/concurrent-index-twice.md). A drop cannot be undone in that way. It first marks the index invalid on all shards at once, and removes it from shard 0 last, so a failure leaves what PostgreSQL would. Its id then reads as `aborted`, although the index is invalid.

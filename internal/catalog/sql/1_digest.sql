@@ -1,8 +1,8 @@
 -- Summaries by which the gateway checks that a block has changed the schema alike on all shards. They go by names, since OIDs differ.
 
--- The indexes that shards build one by one, outside any transaction.
+-- Whether an index has the name of one that shards build one by one; see sluice.scaffolds.
 CREATE FUNCTION sluice.is_scaffold(index name) RETURNS boolean LANGUAGE sql IMMUTABLE
-  RETURN index ~ '^sluice_building_|_cc(new|old)\d*$';
+  RETURN index ~ '^sluice_building_\d{1,10}_[0-9a-f]{8}$|_cc(new|old)\d*$';
 
 CREATE FUNCTION sluice.digest() RETURNS numeric LANGUAGE plpgsql AS $$
 BEGIN

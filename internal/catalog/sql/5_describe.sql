@@ -95,7 +95,8 @@ BEGIN
     WHERE (indcollation[n] IN (0, attcollation) OR (SELECT collisdeterministic FROM pg_collation WHERE oid = indcollation[n]))
       AND (NOT indisexclusion OR EXISTS (SELECT FROM pg_constraint JOIN pg_operator o ON o.oid = conexclop[n + 1]
         WHERE conrelid = target AND conindid = indexrelid AND oprname = '=' AND o.oid < 16384))) k
-  WHERE indrelid = target AND (indisunique OR indisexclusion));
+  WHERE indrelid = target AND (indisunique OR indisexclusion)
+    AND NOT (sluice.is_scaffold(relname) AND (relname ^@ 'sluice_building_' OR NOT indisvalid)));
 END $$;
 
 -- The users' relations or functions that the given objects depend on.

@@ -18,6 +18,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/advisory"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
@@ -60,10 +61,15 @@ type Result struct {
 }
 
 // Runner runs DDL for all of a gateway's sessions.
-type Runner struct{ txns *txn.Manager }
+type Runner struct {
+	txns  *txn.Manager
+	locks *advisory.Keeper
+}
 
 // NewRunner returns a Runner.
-func NewRunner(txns *txn.Manager) *Runner { return &Runner{txns: txns} }
+func NewRunner(txns *txn.Manager) *Runner {
+	return &Runner{txns: txns, locks: advisory.NewKeeper(txns)}
+}
 
 // Level returns the level for a statement that is a transaction by itself. It is
 // txn.Bare for those that cannot run in a transaction block, which Run refuses at any other level.

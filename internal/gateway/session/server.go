@@ -176,6 +176,7 @@ func (srv *Server) Serve(ctx context.Context, listener net.Listener, drain time.
 	accepting.Go(func() { srv.accept(listener) })
 	accepting.Go(func() { srv.followCatalog(ctx) })
 	accepting.Go(func() { srv.hub.Run(ctx) })
+	accepting.Go(func() { srv.ddl.Reap(ctx, srv.config.Shards, srv.config.Oracle) })
 	accepting.Go(func() { srv.config.Shards.AnswerGateways(ctx, srv.answerGateway) })
 	ticker := time.NewTicker(inspectEvery)
 	defer ticker.Stop()

@@ -1,0 +1,196 @@
+package ddl
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/sqltext/tree"
+)
+
+// buildIndex runs CREATE INDEX CONCURRENTLY. Shards build a scaffold, and one transaction then gives it the index's name on all.
+func (c *change) buildIndex(s *pg.IndexStmt) error {
+	table := c.relation(s.Relation)
+	if table == nil {
+		return c.buildOnUnknown(s)
+	}
+	if err := checkUniqueIndex(table, s); err != nil {
+		return err
+	}
+	owner, release := c.runner.newOwner()
+	defer release()
+	if err := c.awaitScaffolds(owner, table); err != nil {
+		return err
+	}
+	c.setTag("CREATE INDEX")
+	for {
+		name, taken, err := c.nameIndex(table, s)
+		if err != nil {
+			return err
+		}
+		if taken {
+			return c.skipIndex(s)
+		}
+		if err = c.buildAs(name, table, s); err == nil {
+			return nil
+		}
+		// Other DDL may have taken the name meanwhile.
+		if e, ok := errors.AsType[*sqlerr.Error](err); !ok || e.Code != "42P07" || s.Idxname != "" && !s.IfNotExists {
+			return err
+		}
+	}
+}
+
+// buildOnUnknown gives PostgreSQL's error for a table that the catalog lacks. Should that have just been made, all shards get the index.
+func (c *change) buildOnUnknown(s *pg.IndexStmt) error {
+	if _, err := c.ask(sql("SELECT")); err != nil { // it checks the schema's version
+		return err
+	}
+	plain := &pg.Node{Node: &pg.Node_IndexStmt{IndexStmt: tree.Clone(s)}}
+	plain.GetIndexStmt().Concurrent = false
+	text, err := tree.Deparse(plain)
+	if err != nil {
+		return err
+	}
+	options := c.concluding()
+	options.Role, options.Settings = c.Options.Role, c.Options.Settings
+	c.setTag("CREATE INDEX")
+	return c.aside(options, func(own *change) error {
+		return own.apply(single, []shardwire.Statement{sql(text)}, []shardwire.Statement{sql(text)})
+	})
+}
+
+// skipIndex answers for an index whose name is taken. Shard 0 is not asked, since it would build the index if that had been dropped by then.
+func (c *change) skipIndex(s *pg.IndexStmt) error {
+	if !s.IfNotExists {
+		return sqlerr.New("42P07", `relation "%s" already exists`, s.Idxname)
+	}
+	c.notify("NOTICE", "42P07", "", `relation "%s" already exists, skipping`, s.Idxname)
+	return c.recordOutcome()
+}
+
+// buildAs builds on shard 0 first. Its scaffold tells clients, and whoever clears up after a dead gateway, that others may exist.
+func (c *change) buildAs(name string, table *catalog.Relation, s *pg.IndexStmt) (err error) {
+	scaffold := catalog.Name{Schema: table.Schema, Name: scaffoldName(table)}
+	s = tree.Clone(s)
+	s.Idxname, s.IfNotExists = scaffold.Name, false
+	build := c.own()
+	if build.SQL, err = tree.Deparse(&pg.Node{Node: &pg.Node_IndexStmt{IndexStmt: s}}); err != nil {
+		return err
+	}
+	if err = c.do(first, build); err == nil {
+		err = c.do(c.others(), build)
+	}
+	if err == nil {
+		err = c.conclude(func(own *change) error { return own.publishIndex(scaffold, name) })
+	}
+	if err == nil {
+		return nil
+	}
+	c.clearAfter(err, table.OID)
+	if errors.Is(err, errIncomplete) {
+		return txn.Restart("a split or other DDL has come between the shards' builds of the index")
+	}
+	if e, ok := errors.AsType[*sqlerr.Error](err); ok {
+		for _, field := range []*string{&e.Message, &e.Detail, &e.ConstraintName} {
+			*field = strings.ReplaceAll(*field, scaffold.Name, name)
+		}
+	}
+	return err
+}
+
+var errIncomplete = errors.New("the shards do not all have the same index")
+
+// publishIndex gives a scaffold its name, if all the shards that there are now have built the same.
+func (c *change) publishIndex(scaffold catalog.Name, name string) error {
+	if err := c.lock(); err != nil {
+		return err
+	}
+	definitions, err := c.send(c.all(), privileged("publish_index", scaffold.String(), name))
+	if err != nil {
+		return err
+	}
+	if own := definitions[0][0].value(); own == "" || slices.ContainsFunc(definitions[0], func(r reply) bool { return r.value() != own }) {
+		return errIncomplete
+	}
+	return c.raiseVersion()
+}
+
+func checkUniqueIndex(table *catalog.Relation, s *pg.IndexStmt) error {
+	if !s.Unique || table.Kind != catalog.Distributed {
+		return nil
+	}
+	key := table.KeyColumn().Name
+	if slices.ContainsFunc(s.IndexParams, func(n *pg.Node) bool { return n.GetIndexElem().Name == key && n.GetIndexElem().Collation == nil }) {
+		return nil
+	}
+	return sqlerr.Unsupported("Add "+key+" to the index, or use a reference table.",
+		"the index does not compare the shard key %s for equality, so no shard can enforce it", key)
+}
+
+// maxIdentifier is the length in bytes to which PostgreSQL cuts names.
+const maxIdentifier = 63
+
+// nameIndex returns the index's name, making one up if the statement gives none, and whether shard 0 has that name already.
+func (c *change) nameIndex(table *catalog.Relation, s *pg.IndexStmt) (name string, taken bool, err error) {
+	stem := table.Name
+	for _, column := range slices.Concat(s.IndexParams, s.IndexIncludingParams) {
+		stem += "_" + cmp.Or(column.GetIndexElem().Name, "expr")
+	}
+	for suffix, n := "_idx", 1; ; suffix, n = "_idx"+strconv.Itoa(n), n+1 {
+		made := strings.ToValidUTF8(stem[:min(len(stem), maxIdentifier-len(suffix))], "") + suffix
+		name = cmp.Or(s.Idxname, made)
+		found, err := c.ask(sql("SELECT pg_catalog.to_regclass($1)", catalog.Name{Schema: table.Schema, Name: name}.String()))
+		if taken = found.value() != ""; err != nil || !taken || s.Idxname != "" {
+			return name, taken, err
+		}
+	}
+}
+
+// droppableSQL gives the full name of an index that DROP INDEX CONCURRENTLY would drop.
+const droppableSQL = `SELECT pg_catalog.format('%s.%I', relnamespace::pg_catalog.regnamespace, relname) FROM pg_catalog.pg_class c
+	WHERE oid = pg_catalog.to_regclass($1) AND relkind = 'i' AND NOT relispartition AND pg_catalog.pg_has_role(relowner, 'USAGE')
+		AND NOT EXISTS (SELECT FROM pg_catalog.pg_constraint WHERE conindid = c.oid)`
+
+// dropIndex first marks the index invalid on all shards, and drops it on shard 0 last. So after
+// a failure clients see what PostgreSQL would have left, and running the statement again ends the job.
+func (c *change) dropIndex(s *pg.DropStmt) error {
+	found, err := c.ask(sql(droppableSQL, qualified(tree.Strings(s.Objects[0].GetList().GetItems()))))
+	if err != nil {
+		return err
+	}
+	name := found.value()
+	if name == "" || len(s.Objects) > 1 || s.Behavior == pg.DropBehavior_DROP_CASCADE {
+		// With IF EXISTS this removes what an earlier release's build has left on the other shards.
+		if err := c.runOn(c.all()); err != nil {
+			return err
+		}
+		return c.publish()
+	}
+	// From here on something has changed, so the client's id reads as committed and the statement cannot be retried.
+	invalidate := []shardwire.Statement{privileged("invalidate_index", name)}
+	if err := c.conclude(func(own *change) error { return own.apply(single, invalidate, invalidate) }); err != nil {
+		return err
+	}
+	if err = c.dropScaffolds(0, name); err == nil {
+		err = c.do(c.others(), sql("DROP INDEX CONCURRENTLY IF EXISTS "+name))
+	}
+	if err == nil {
+		err = c.runOn(first)
+	}
+	if err == nil {
+		err = c.aside(txn.Options{Level: txn.ReadCommitted}, (*change).raiseVersion)
+	}
+	if _, own := errors.AsType[*sqlerr.Error](err); err != nil && (!own || sqlerr.From(err).Code == sqlerr.CodeRestart) {
+		return sqlerr.New("55000", "the index %s is invalid, and may be left on some shards; drop it again: %v", name, err)
+	}
+	return err
+}

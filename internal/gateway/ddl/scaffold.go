@@ -1,0 +1,188 @@
+package ddl
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/advisory"
+	"github.com/sluicedb/sluice/internal/gateway/shards"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/meta/oracle"
+	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// A scaffold is an index that shards are building or have failed to build, outside any transaction; see sluice.scaffolds.
+// A table's scaffolds belong to whoever holds an advisory lock on shard 0, which ends with its gateway. Losing the lock
+// unawares can only fail a build, since publishIndex checks every shard. Even an invalid unique index rejects rows, so none may stay.
+
+const (
+	// scaffoldLocks is the first key of those advisory locks. The second is the table's OID, or 0 for the reaper's own lock.
+	scaffoldLocks = 0x736c6963
+
+	// A failed statement waits so long for its scaffolds to be dropped, and leaves the rest to the reaper.
+	clearPatience, cancelledPatience = 30 * time.Second, time.Second
+	// The reaper looks at shard 0 every reapPause, and at all shards every fullReap times and after a split.
+	reapPause, fullReap, reapPatience = 5 * time.Second, 12, 10 * time.Minute
+)
+
+func scaffoldName(table *catalog.Relation) string {
+	return fmt.Sprintf("sluice_building_%d_%08x", table.OID, rand.Uint32())
+}
+
+// newOwner returns a holder of those locks. It is apart from the client's session, whose own locks it must not disturb.
+func (r *Runner) newOwner() (owner *advisory.Locks, release func()) {
+	unused := r.txns.NewTxn(nil, nil)
+	owner = r.locks.NewLocks(unused)
+	return owner, func() {
+		owner.UnlockAll(false)
+		unused.Close()
+	}
+}
+
+// ownScaffolds tries to get the lock on a table's scaffolds.
+func (c *change) ownScaffolds(owner *advisory.Locks, table uint32) (bool, error) {
+	options := txn.Options{Role: c.Options.Role}
+	options.ID.Issued = c.Options.ID.Issued
+	return owner.Lock(context.Background(), options, advisory.Lock{Key: fmt.Sprintf("%d, %d", scaffoldLocks, int32(table))}, false)
+}
+
+// awaitScaffolds waits for other builds on a table, as PostgreSQL does, and drops what earlier ones have left.
+func (c *change) awaitScaffolds(owner *advisory.Locks, table *catalog.Relation) error {
+	owns, err := c.ask(sql("SELECT pg_catalog.pg_has_role(relowner, 'USAGE') FROM pg_catalog.pg_class WHERE oid OPERATOR(pg_catalog.=) $1::pg_catalog.oid", fmt.Sprint(table.OID)))
+	if err != nil {
+		return err
+	}
+	if owns.value() == "f" {
+		return sqlerr.New("42501", "must be owner of table %s", table.Name)
+	}
+	for began := time.Now(); ; {
+		switch got, err := c.ownScaffolds(owner, table.OID); {
+		case err != nil:
+			return err
+		case got:
+			return c.dropScaffolds(table.OID, "")
+		case c.Options.LockTimeout > 0 && time.Since(began) > c.Options.LockTimeout:
+			return sqlerr.New("55P03", "canceling statement due to lock timeout")
+		}
+		// Cancels and timeouts end this wait.
+		if err := c.do(first, sql("SELECT pg_catalog.pg_sleep(0.05)")); err != nil {
+			return err
+		}
+	}
+}
+
+// clearAfter drops the scaffolds of a statement that has failed. Whatever kept it waiting may keep this waiting too.
+func (c *change) clearAfter(failure error, table uint32) {
+	patience := clearPatience
+	if code := sqlerr.From(failure).Code; code == "57014" || code == "55P03" {
+		patience = cancelledPatience
+	}
+	if sqlerr.From(failure).Code != sqlerr.CodeUnknown {
+		_ = c.clearWithin(context.Background(), patience, table) // the reaper drops the rest
+	}
+}
+
+// clearWithin drops the scaffolds of a table whose lock the caller has or, for table 0, those that REINDEX has left.
+func (c *change) clearWithin(ctx context.Context, patience time.Duration, table uint32) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, patience, sqlerr.New("55P03", "an unfinished index is still in use, and could not be dropped"))
+	defer cancel()
+	return c.aside(txn.Options{Level: txn.Bare}, func(own *change) error {
+		defer context.AfterFunc(ctx, func() { own.Txn.Interrupt(context.Cause(ctx)) })()
+		count, err := own.ask(sql("SELECT sluice.shard_count()"))
+		if err != nil {
+			return err
+		}
+		shards, err := strconv.Atoi(count.value())
+		if err != nil {
+			return err
+		}
+		own.before = catalog.New(0, shards, catalog.Contents{})
+		return own.dropScaffolds(table, "")
+	})
+}
+
+// dropScaffolds drops what sluice.list_scaffolds gives. Shard 0's go last, since those show that there is work left.
+func (c *change) dropScaffolds(table uint32, beside string) error {
+	found, err := c.send(c.all(), privileged("list_scaffolds", fmt.Sprint(table), beside))
+	if err != nil {
+		return err
+	}
+	for shard, r := range slices.Backward(found[0]) {
+		names, err := pgwire.Rows(r.messages)
+		for i := 0; i < len(names) && err == nil; i++ {
+			err = c.do([]int{shard}, sql("DROP INDEX CONCURRENTLY IF EXISTS "+string(names[i][0])))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Reap drops the scaffolds that nobody owns, until ctx ends.
+func (r *Runner) Reap(ctx context.Context, cluster *shards.Cluster, clock *oracle.Client) {
+	for round, known := 0, 0; ; round++ {
+		count := cluster.Count()
+		looked := count
+		if round%fullReap != 0 && count == known {
+			looked = 1
+		}
+		known = count
+		for shard := range looked {
+			if err := r.reap(ctx, cluster, clock, shard); err != nil && ctx.Err() == nil {
+				slog.Debug("could not drop unfinished indexes", "shard", shard, "error", err)
+			}
+		}
+		if !alarm.Sleep(ctx, reapPause) {
+			return
+		}
+	}
+}
+
+// reap clears the tables that have scaffolds on one shard.
+func (r *Runner) reap(ctx context.Context, cluster *shards.Cluster, clock *oracle.Client, shard int) error {
+	query := shardwire.Request{Statements: []shardwire.Statement{sql("SELECT DISTINCT built FROM sluice.scaffolds")}}
+	messages, _, err := cluster.ReadWithin(ctx, time.Second, shard, query)
+	if err != nil {
+		return err
+	}
+	tables, err := pgwire.Rows(messages)
+	if err != nil || len(tables) == 0 {
+		return err
+	}
+	now, err := clock.Tick(ctx)
+	if err != nil {
+		return err
+	}
+	c := &change{runner: r, before: catalog.New(0, 1, catalog.Contents{})}
+	c.Options.ID.Issued = uint32(now.Elapsed() / time.Second)
+	owner, release := r.newOwner()
+	defer release()
+	// One reaper at a time, since each takes backends that nodes keep for their own work.
+	if got, err := c.ownScaffolds(owner, 0); !got {
+		return err
+	}
+	for _, row := range tables {
+		table, err := strconv.ParseUint(string(row[0]), 10, 32)
+		if err != nil {
+			continue // a user's index may have such a name
+		}
+		got, err := c.ownScaffolds(owner, uint32(table))
+		if got {
+			err = c.clearWithin(ctx, reapPatience, uint32(table))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

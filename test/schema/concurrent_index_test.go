@@ -1,0 +1,84 @@
+package schema_test
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+// onShard opens a session on a shard's own PostgreSQL.
+func onShard(t *testing.T, c *testcluster.Cluster, shard int) testcluster.Session {
+	return testcluster.Dial(t, c.SocketDSN(c.Primary(t, shard)))
+}
+
+const indexesOf = "SELECT string_agg(relname || ' ' || indisvalid, ', ' ORDER BY relname) FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = '%s'::regclass"
+
+const waitingBuilds = "SELECT count(*) FROM pg_stat_progress_create_index WHERE phase LIKE 'waiting%%' AND relid = '%s'::regclass"
+
+func TestTwoSessionsBuildOneIndex(t *testing.T) {
+	a, b, c := begin(t), open(t, 1), open(t, 1)
+	a.RunEach("CREATE TABLE built (k int)", "SELECT create_distributed_table('built', 'k')")
+	table, obstacle := schemaOf(t)+".built", onShard(t, cluster, 1)
+	obstacle.Run("BEGIN; LOCK %s IN ROW EXCLUSIVE MODE", table)
+	first := a.Start("CREATE UNIQUE INDEX CONCURRENTLY once ON built (k)")
+	onShard(t, cluster, 1).Await("1", waitingBuilds, table)
+	second := b.Start("CREATE UNIQUE INDEX CONCURRENTLY once ON built (k)")
+	c.Run("SET lock_timeout = '1s'")
+	c.Fails("55P03", "CREATE UNIQUE INDEX CONCURRENTLY IF NOT EXISTS once ON built (k)")
+	obstacle.Run("ROLLBACK")
+	_, err := first()
+	testcluster.Check(t, err)
+	_, err = second()
+	testcluster.WantError(t, err, "42P07")
+	for shard := range cluster.Shards() {
+		onShard(t, cluster, shard).Want("once true", indexesOf, table)
+	}
+}
+
+func TestAFailedBuildNamesItsIndex(t *testing.T) {
+	s := begin(t)
+	s.RunEach("CREATE TABLE built (k int)", "SELECT create_distributed_table('built', 'k')", fmt.Sprintf("INSERT INTO built VALUES (%d), (%[1]d)", s.keyOn(1)))
+	_, err := s.Try("CREATE UNIQUE INDEX CONCURRENTLY once ON built (k)")
+	if e := testcluster.WantError(t, err, "23505"); e.Message != `could not create unique index "once"` || e.ConstraintName != "once" {
+		t.Errorf("got %+v", e)
+	}
+	s.Fails("42P01", "CREATE INDEX CONCURRENTLY ON missing (k)")
+}
+
+func TestADeadGatewaysIndexIsDropped(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 2})
+	s, obstacle := session{c.Session(t, 0)}, onShard(t, c, 1)
+	s.RunEach("CREATE TABLE t (k int)", "SELECT create_distributed_table('t', 'k')")
+	obstacle.Run("BEGIN; LOCK public.t IN ROW EXCLUSIVE MODE")
+	built := c.Session(t, 1).Start("CREATE UNIQUE INDEX CONCURRENTLY once ON t (k)")
+	onShard(t, c, 1).Await("1", waitingBuilds, "public.t")
+	testcluster.Check(t, c.Signal("gateway-1", syscall.SIGKILL))
+	if _, err := built(); err == nil {
+		t.Fatal("the build outlived its gateway")
+	}
+	obstacle.Run("ROLLBACK")
+	s.Run("CREATE UNIQUE INDEX IF NOT EXISTS once ON t (k)")
+	for shard := range 2 {
+		s.Fails("23505", fmt.Sprintf("INSERT INTO t VALUES (%d), (%[1]d)", s.keyOn(shard)))
+		onShard(t, c, shard).Await("once true", indexesOf, "public.t")
+	}
+}
+
+func TestAFailedReindexLeavesNothingThatOutlastsItsIndex(t *testing.T) {
+	s := begin(t)
+	s.RunEach("CREATE TABLE built (k int)", "SELECT create_distributed_table('built', 'k')")
+	table, obstacle := schemaOf(t)+".built", onShard(t, cluster, 1)
+	for _, drop := range []string{"DROP INDEX once", "DROP INDEX CONCURRENTLY once"} {
+		s.Run("CREATE UNIQUE INDEX once ON built (k)")
+		obstacle.Run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE %s", table)
+		rebuilt := s.Start("REINDEX INDEX CONCURRENTLY once")
+		onShard(t, cluster, 1).Await("1", waitingBuilds+" AND phase = 'waiting for old snapshots'", table)
+		testcluster.Check(t, s.PgConn().CancelRequest(t.Context()))
+		_, err := rebuilt()
+		testcluster.WantError(t, err, "57014")
+		obstacle.Run("ROLLBACK")
+		s.RunEach(drop, fmt.Sprintf("INSERT INTO built VALUES (%d), (%[1]d)", s.keyOn(1)), "DELETE FROM built")
+	}
+}
