@@ -1,7 +1,7 @@
 package postgres
 
 import (
-	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -14,6 +14,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/sluicedb/sluice/internal/wal"
 )
@@ -72,25 +74,36 @@ type logReader struct {
 
 const markLine = "sluice mark"
 
+// maxEntry is the longest that gets through. The kernel refuses a longer write, and PostgreSQL ignores that.
+const maxEntry = 128 << 10
+
+// newLogReader uses a socket that keeps each write whole. PostgreSQL writes an entry at once, and
+// in a pipe long writes would interleave, so that a line could begin within a client's text.
 func newLogReader() (*logReader, error) {
-	output, input, err := os.Pipe()
+	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, err
 	}
+	// The kernel doubles the size.
+	err = errors.Join(unix.SetNonblock(ends[0], true), unix.SetsockoptInt(ends[1], unix.SOL_SOCKET, unix.SO_SNDBUF, maxEntry/2))
+	output, input := os.NewFile(uintptr(ends[0]), "log"), os.NewFile(uintptr(ends[1]), "log")
+	if err != nil {
+		return nil, errors.Join(err, output.Close(), input.Close())
+	}
 	r := &logReader{input: input, ended: make(chan struct{}), changed: make(chan struct{})}
 	go func() {
+		const maxLine = 4096
 		defer close(r.ended)
 		defer output.Close()
-		lines, relay := bufio.NewReader(output), relay{}
-		for continued := false; ; {
-			line, more, err := lines.ReadLine()
+		for entry, relay := make([]byte, maxEntry), new(relay); ; {
+			n, err := output.Read(entry)
 			if err != nil {
 				return
 			}
-			if !continued {
-				r.read(string(line), &relay)
+			for line := range bytes.Lines(entry[:n]) {
+				line = bytes.TrimSuffix(line, []byte("\n"))
+				r.read(string(line[:min(len(line), maxLine)]), relay)
 			}
-			continued = more // the rest of an overlong line is dropped
 		}
 	}()
 	return r, nil
@@ -208,7 +221,7 @@ func (r *logReader) await(ctx context.Context, done func(progress) bool) (progre
 // mark writes a line into the log and waits to read it. What is counted from then on happened after the call began.
 func (r *logReader) mark(ctx context.Context) error {
 	before, _ := r.current()
-	if _, err := r.input.WriteString("\n" + markLine + "\n"); err != nil {
+	if _, err := r.input.WriteString(markLine + "\n"); err != nil {
 		return r.exitReason()
 	}
 	_, err := r.await(ctx, func(p progress) bool { return p.marks > before.marks })
