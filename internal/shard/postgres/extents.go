@@ -9,6 +9,7 @@ import (
 	"maps"
 	"path"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -26,8 +27,13 @@ const (
 	extentsFile = dataDir + "/sluice_extents"
 	commitDir   = "pg_xact"
 	preparedDir = "pg_twophase"
+	offsetsDir  = "pg_multixact/offsets"
+	membersDir  = "pg_multixact/members"
 	pageSize    = 8 << 10
 )
+
+// managers log what happens in the directories that hold no relations.
+var managers = map[string]string{commitDir: "CLOG", preparedDir: "Transaction", offsetsDir: "MultiXact", membersDir: "MultiXact"}
 
 // extent is how much a file that is not empty holds.
 type extent struct {
@@ -120,9 +126,7 @@ func (s *Server) measure(wanted func(name string) bool) error {
 	return nil
 }
 
-func isRelationFile(name string) bool {
-	return path.Dir(name) != commitDir && path.Dir(name) != preparedDir
-}
+func isRelationFile(name string) bool { return managers[path.Dir(name)] == "" }
 
 func isFirstSegment(name string) bool { return isRelationFile(name) && path.Ext(name) == "" }
 
@@ -131,7 +135,7 @@ func (s *Server) readExtents(wanted func(name string) bool) (map[string]extent, 
 	if err != nil {
 		return nil, err
 	}
-	dirs := []string{"global", commitDir, preparedDir}
+	dirs := append(slices.Collect(maps.Keys(managers)), "global")
 	for _, database := range databases {
 		if measuredDir.MatchString(database.Name()) {
 			dirs = append(dirs, "base/"+database.Name())

@@ -61,6 +61,8 @@ type process struct {
 	promoted bool
 	// checked means that a Fence has looked for lost files.
 	checked bool
+	// scrubbed means that its scrub has been started.
+	scrubbed bool
 	// limits are the settings that had to be raised for it to start.
 	limits map[string]string
 	// programs are those that it was started from.

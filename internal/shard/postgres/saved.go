@@ -26,6 +26,11 @@ func (s *Server) measureBeforeReplay(ctx context.Context) error {
 	e.measurement = measurement{Files: map[string]extent{}, Shrunk: map[string]uint64{}}
 	e.changed = map[string]unix.StatxTimestamp{}
 	e.saved = measurement{}
+	if s.exists(labelFile) || !s.exists(extentsFile) {
+		if err := s.root.RemoveAll(pagesFile); err != nil {
+			return err
+		}
+	}
 	if s.exists(labelFile) {
 		return s.root.RemoveAll(extentsFile) // a copy or a rewind has brought another member's
 	}

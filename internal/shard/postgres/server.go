@@ -99,6 +99,8 @@ type Server struct {
 	// condemned stands in for the hollowMark, which a bad disk may not take.
 	condemned atomic.Bool
 	extents   extents
+	// scrubbed means that some process has had a scrub.
+	scrubbed bool
 	owed
 
 	proving sync.Mutex

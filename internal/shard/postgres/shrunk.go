@@ -41,7 +41,7 @@ func (s *Server) findCutFile(ctx context.Context, conn *pgconn.PgConn) (string, 
 	if err != nil || len(judged) == 0 {
 		return "", err
 	}
-	suspects, err := withoutDropped(ctx, conn, judged)
+	suspects, err := amongRelations(ctx, conn, selectRelationFiles, judged)
 	if err != nil {
 		return "", err
 	}
@@ -70,8 +70,9 @@ func (s *Server) findCutFile(ctx context.Context, conn *pgconn.PgConn) (string, 
 
 func firstName(files map[string]uint64) string { return slices.Sorted(maps.Keys(files))[0] }
 
-func withoutDropped(ctx context.Context, conn *pgconn.PgConn, shrunk map[string]uint64) (map[string]uint64, error) {
-	result := conn.ExecParams(ctx, selectRelationFiles, nil, nil, nil, nil).Read()
+// amongRelations leaves out the files of relations that a query does not list.
+func amongRelations(ctx context.Context, conn *pgconn.PgConn, selectFiles string, shrunk map[string]uint64) (map[string]uint64, error) {
+	result := conn.ExecParams(ctx, selectFiles, nil, nil, nil, nil).Read()
 	relations := map[string]bool{}
 	for _, row := range result.Rows {
 		relations[string(row[0])] = true
@@ -159,8 +160,7 @@ func (s *Server) isBegun(name string, start wal.LSN) (bool, error) {
 func managersOf(suspects map[string]uint64) []string {
 	options := map[string]bool{}
 	for name := range suspects {
-		manager := map[string]string{commitDir: "CLOG", preparedDir: "Transaction"}[path.Dir(name)]
-		options["--rmgr="+cmp.Or(manager, "Storage")] = true
+		options["--rmgr="+cmp.Or(managers[path.Dir(name)], "Storage")] = true
 	}
 	return slices.Collect(maps.Keys(options))
 }
@@ -191,6 +191,7 @@ var (
 	// A file whose PREPARE is still to be replayed is no loss either.
 	twoPhaseRecord  = regexp.MustCompile(`desc: (?:COMMIT|ABORT)_PREPARED (\d+):|tx: +(\d+),.* desc: PREPARE `)
 	commitLogRecord = regexp.MustCompile(`^rmgr: CLOG .* desc: (?:TRUNCATE|ZEROPAGE page (\d+))`)
+	multiXactRecord = regexp.MustCompile(`^rmgr: MultiXact .* desc: (?:TRUNCATE_ID|ZERO_(?:OFF|MEM)_PAGE (\d+))`)
 )
 
 // explains reports whether a record makes PostgreSQL leave no more than so many pages in a file.
@@ -201,8 +202,11 @@ func explains(record, name string, left uint64) bool {
 	case preparedDir:
 		match := twoPhaseRecord.FindStringSubmatch(record)
 		return match != nil && match[1]+match[2] == fmt.Sprint(uint32(number))
-	case commitDir:
+	case commitDir, offsetsDir, membersDir:
 		match := commitLogRecord.FindStringSubmatch(record)
+		if path.Dir(name) != commitDir {
+			match = multiXactRecord.FindStringSubmatch(record)
+		}
 		return match != nil && (match[1] == "" || match[1] == fmt.Sprint(number*commitPages))
 	}
 	relation, suffix, _ := strings.Cut(name, ".")

@@ -27,6 +27,11 @@ func (s *Server) Fence(ctx context.Context) (wal.Position, error) {
 	if err == nil {
 		err = s.checkOwed(at)
 	}
+	if p := s.running.Load(); err == nil && p != nil {
+		if s.startScrub(ctx, p); s.condemned.Load() {
+			err = s.Damage()
+		}
+	}
 	if err != nil && ctx.Err() == nil {
 		err = s.Explain(ctx, err)
 		s.Stop(0)

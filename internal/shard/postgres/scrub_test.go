@@ -1,0 +1,137 @@
+package postgres
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/alarm"
+)
+
+// awaitScrub returns once a scrub has saved that all of a file's pages are written.
+func (m *member) awaitScrub(file string) {
+	check(poll(m.ctx, func() (bool, error) {
+		check(m.CheckUp(m.ctx))
+		saved := scrub{server: m.Server, files: map[string]*pageFile{}}
+		saved.load()
+		f, pages := saved.files[strings.TrimPrefix(file, dataDir+"/")], must(m.root.Stat(file)).Size()/pageSize
+		return f != nil && f.Pages == uint64(pages) && f.Chunks[0].Settled.Written == 1<<min(pages, chunkPages)-1, nil
+	}))
+}
+
+func (m *member) overwrite(name string, page int64, content []byte) {
+	file := must(m.root.OpenFile(name, os.O_WRONLY, 0))
+	must(file.WriteAt(content, page*pageSize))
+	check(file.Close())
+}
+
+func TestZeroedAndOutdatedPagesAreDamage(t *testing.T) {
+	for name, spoil := range map[string]func(m *member, file string, older []byte){
+		"zeros":         func(m *member, file string, _ []byte) { m.overwrite(file, 3, make([]byte, pageSize)) },
+		"an older copy": func(m *member, file string, older []byte) { m.overwrite(file, 0, older) },
+	} {
+		for state, stopped := range map[string]bool{" under a running server": false, " while the node is down": true} {
+			t.Run(name+state, func(t *testing.T) {
+				t.Parallel()
+				a := lonePrimary(t)
+				a.sql("CREATE TABLE t WITH (fillfactor = 40, autovacuum_enabled = off) AS SELECT generate_series(1, 1000) v")
+				a.checkpoint()
+				file := a.fileOf("t")
+				older := must(a.root.ReadFile(file))
+				a.sql("UPDATE t SET v = 0")
+				a.checkpoint()
+				// A scrub of its own makes sure that the one that is awaited saw the later pages.
+				a.Stop(0)
+				check(a.root.RemoveAll(pagesFile))
+				a.promote(3)
+				a.awaitScrub(file)
+				if stopped {
+					a.Close()
+					a = open(t, 0, a.Options)
+					spoil(a, file, older)
+					_, _ = a.Fence(a.ctx) // on a busy machine, the finding may come just after
+				} else {
+					spoil(a, file, older)
+				}
+				check(poll(a.ctx, func() (bool, error) { return a.FilesShrank() || a.Damage() != nil, nil }))
+				if _, err := a.Fence(a.ctx); !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "page ") {
+					t.Errorf("the fence gave %v", err)
+				}
+			})
+		}
+	}
+}
+
+func TestZeroedMultiXactFileIsDamage(t *testing.T) {
+	for _, dir := range []string{offsetsDir, membersDir} {
+		t.Run(dir, func(t *testing.T) {
+			t.Parallel()
+			a := lonePrimary(t)
+			a.sql("CREATE TABLE t AS SELECT 1 v")
+			a.sql("BEGIN; SELECT FROM t FOR KEY SHARE; SAVEPOINT s; UPDATE t SET v = 2; COMMIT")
+			a.checkpoint()
+			a.Stop(0)
+			a.zero(dataDir + "/" + dir + "/0000")
+			if _, err := a.Fence(a.ctx); !errors.Is(err, ErrDamaged) {
+				t.Errorf("the fence gave %v", err)
+			}
+		})
+	}
+}
+
+// scrubNow makes a whole pass with what a scrub remembers, at full speed.
+func (m *member) scrubNow(c *scrub) {
+	check(m.CheckUp(m.ctx))
+	c.process, c.busyUntil = m.running.Load(), alarm.Now()-time.Hour
+	clear(c.readAt)
+	c.round(m.ctx)
+	check(m.Damage())
+}
+
+// Vacuum shortens files that then grow again by empty pages, and replay makes pages and multixact files anew.
+func TestWhatPostgresClearsIsNoDamage(t *testing.T) {
+	a, b := pair(t, options(t), options(t))
+	a.sql("CREATE TABLE t (v int PRIMARY KEY) WITH (autovacuum_enabled = off); CREATE UNLOGGED TABLE u (v point); CREATE INDEX ON u USING gist (v)")
+	scrubs := map[*member]*scrub{}
+	for _, m := range []*member{a, b} {
+		scrubs[m] = &scrub{server: m.Server, files: map[string]*pageFile{}, readAt: map[string]time.Duration{}}
+	}
+	const fill = `INSERT INTO t SELECT generate_series(101, 20000); INSERT INTO u SELECT point(i, i) FROM generate_series(1, 2000) i;
+		BEGIN; SELECT FROM t FOR KEY SHARE; SAVEPOINT s; SELECT FROM t WHERE v < 200 FOR NO KEY UPDATE; COMMIT`
+	term, zeroed := uint64(2), false
+	for step := range 8 {
+		a.sql("DELETE FROM t WHERE v > 100")
+		a.sql("VACUUM t")
+		if step&1 != 0 {
+			a.checkpoint()
+		}
+		a.sql(fill)
+		if step&2 == 0 {
+			a.checkpoint()
+		}
+		check(b.follow(a, term))
+		zeroed = zeroed || step > 0 && a.lacksPages(strings.TrimPrefix(a.fileOf("t"), dataDir+"/"), 80*pageSize)
+		for m, c := range scrubs {
+			m.scrubNow(c)
+		}
+		if step%3 != 2 {
+			continue
+		}
+		term++
+		a.Stop(0)
+		b.Stop(0)
+		a.promote(term)
+		b.fence()
+		for m, c := range scrubs {
+			for _, f := range c.files {
+				f.restart()
+			}
+			m.scrubNow(c)
+		}
+	}
+	if !zeroed {
+		t.Error("no page was empty again, so this test no longer tests anything")
+	}
+}

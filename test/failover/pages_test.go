@@ -1,0 +1,64 @@
+package failover
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+// coldTable makes a table of 5,000 rows, and stops the primary once they are on its disk. Its scrub has seen none of them.
+func (s *scene) coldTable() (file string) {
+	cluster.Session(s.t, 0).Run(`DROP TABLE IF EXISTS cold; CREATE TABLE cold (v int) WITH (autovacuum_enabled = off);
+		INSERT INTO cold SELECT generate_series(1, 5000)`)
+	file = directly(s.t, s.primary).Run("SELECT pg_relation_filepath('cold')")
+	s.must(s.switchTo(s.first)) // which writes a checkpoint
+	cluster.Heal(s.t)
+	s.must(cluster.Kill(s.primary.Name))
+	s.remove(s.primary, "sluice_pages")
+	return file
+}
+
+func (s *scene) zeroPage(name string) {
+	file, err := os.OpenFile(filepath.Join(dataOf(s.primary), name), os.O_WRONLY, 0)
+	s.must(err)
+	_, err = file.WriteAt(make([]byte, 8192), 3*8192)
+	s.must(errors.Join(err, file.Close()))
+}
+
+func (s *scene) leadAgain() {
+	cluster.Heal(s.t)
+	s.must(s.switchTo(s.primary))
+	cluster.Heal(s.t)
+}
+
+func TestPrimaryWithAZeroedPageCopiesAnew(t *testing.T) {
+	s := newScene(t)
+	file := s.coldTable()
+	s.leadAgain()
+	testcluster.Eventually(t, "the scrub to have seen the table", func() bool {
+		saved, _ := os.ReadFile(filepath.Join(dataOf(s.primary), "sluice_pages"))
+		return bytes.Contains(saved, []byte(file))
+	})
+	s.zeroPage(file)
+	s.awaitFailover()
+	cluster.Session(t, 0).Want("5000", "SELECT count(*) FROM cold")
+	s.leadAgain()
+	cluster.Session(t, 0).Want("5000", "SELECT count(*) FROM cold")
+	s.check()
+}
+
+// PostgreSQL takes zeros for an empty page, and so does a scrub that has never seen the page otherwise.
+func TestPageThatIsZeroedBeforeTheScrubHasSeenIt(t *testing.T) {
+	s := newScene(t)
+	s.zeroPage(s.coldTable())
+	s.leadAgain()
+	session := cluster.Session(t, 0)
+	rows := session.Int("SELECT count(*) FROM cold")
+	session.Run("DROP TABLE cold")
+	s.check()
+	testcluster.KnownBug(t, "damaged-file", rows != 5000)
+}
