@@ -83,4 +83,4 @@ These lie outside the budget. The figures are a gateway's peak resident size in 
 | Eight rows of 60 MB, sorted, on four shards | 625 | 469 | The same. |
 | Four sessions with a parameter of 100 MB each | 2,163 | 1,680 | The portal keeps the reader's buffer, which grows in fewer steps. |
 
-A parameter is still held twice, by its portal and by the link, and the collector doubles that. It now counts against the limit for long messages until it has run, so the sum has a bound. A row still passes whole. Streaming one in pieces would need every reader of rows (merging, gathering, converting) to work on pieces, and was not built.
+A parameter was then still held twice, until [links learned to lend](bugs/gathered-rows-copied-for-each-shard.md). It counts against the limit for long messages until it has run, so the sum has a bound. A row still passes whole. Streaming one in pieces would need every reader of rows (merging, gathering, converting) to work on pieces, and was not built.

@@ -16,6 +16,8 @@ Taking over every value that code may have set was considered, and is worse. A t
 
 So in this one case the gateway reads the code. It takes the value over if the statement is sure to have set it: through calls and statements that no condition, handler or early return can pass over.
 
+A sibling was found by reading. If a shard's refusal had a statement planned again, and only the new plan set anything, nothing was taken over. That now restarts the transaction.
+
 **Still open:** code that sets it under a condition or in a trigger, to the very value that `SET LOCAL` has given. The value then ends with the transaction.
 
 ## Cost
@@ -24,4 +26,4 @@ Parsing the functions again, only when a local value meets code that may set the
 
 ## Test
 
-`TestCodeSetsForTheSessionWhatWasSetLocally` in `test/session`. `TestCodeSetsUnderAConditionWhatWasSetLocally` shows what is open.
+`TestCodeSetsForTheSessionWhatWasSetLocally` and `TestASettingOfAFunctionJustReplacedIsTakenOver` in `test/session`. `TestCodeSetsUnderAConditionWhatWasSetLocally` shows what is open.

@@ -28,4 +28,4 @@ One more outcome row for such a statement, and a flag in the Request.
 
 ## Test
 
-`TestTheNotedIDCoversAResentStatement` in `test/session`.
+`TestTheNotedIDCoversAResentStatement` in `test/session`, and `TestDriversThatResendKeepTheirID` with JDBC and asyncpg.

@@ -46,3 +46,10 @@ func TestTLSRecordsAreNoLargerThanPostgreSQLs(t *testing.T) {
 		rest = rest[header+size:]
 	}
 }
+
+func TestResultsOfManySizesReachPsycopg(t *testing.T) {
+	need(t, "/usr/lib/python3/dist-packages/psycopg")
+	if out, err := command(t, python, drivers+"sizes.py", cluster.DSNs()[0]+"?sslmode=require").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+}

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 
@@ -56,6 +57,24 @@ func TestTheNotedIDCoversAResentStatement(t *testing.T) {
 			w.send("Q insert into payments values (7)")
 			w.until("Z")
 			w.expect("C INSERT 0 1", "Z I")
+		})
+	}
+}
+
+func TestDriversThatResendKeepTheirID(t *testing.T) {
+	dsn := cluster.DSNs()[0]
+	for name, driver := range map[string]example{
+		"asyncpg": {"/usr/lib/python3/dist-packages/asyncpg", []string{python, drivers + "resend.py", dsn}},
+		"JDBC":    {jdbcJar, []string{"java", "-cp", jdbcJar, drivers + "Resend.java", jdbcURL(t, dsn)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			need(t, driver.needs)
+			distribute(t, "payments", "k int")
+			noted, err := command(t, driver.args...).Output()
+			testcluster.Check(t, err)
+			c := connect(t, 1)
+			c.Want("committed", "select sluice.transaction_outcome('%s')", bytes.TrimSpace(noted))
+			c.Want("1", "select count(*) from payments where k = 7")
 		})
 	}
 }

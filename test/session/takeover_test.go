@@ -1,6 +1,7 @@
 package session
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -74,5 +75,18 @@ func TestAnImmutableFunctionLeavesNoSettingToOthers(t *testing.T) {
 	for range 3 {
 		connect(t, 0).Run("insert into spans select span(i, i + 5) from generate_series(1, 2000) i")
 		connect(t, 0).Want("", "select current_setting('app.left', true) from spans limit 1")
+	}
+}
+
+// The gateway learns only from the shard that the function has changed, and has planned the statement as one that sets nothing.
+func TestASettingOfAFunctionJustReplacedIsTakenOver(t *testing.T) {
+	c, other := connect(t, 0), connect(t, 1)
+	defer other.Run("drop function choose")
+	c.Run("set app.tenant = none")
+	for tenant := range 3 {
+		other.Run("create or replace function choose() returns text language sql as $$select 'nobody'$$")
+		c.Run("select choose()")
+		other.Run("create or replace function choose() returns text language sql as $$select set_config('app.tenant', '%d', false)$$", tenant)
+		c.Want(fmt.Sprintf("%d; %[1]d", tenant), "begin isolation level read committed; select choose(); show app.tenant; commit")
 	}
 }

@@ -27,6 +27,8 @@ type step struct {
 	number uint64
 	// describe puts a RowDescription first, as a Query message wants.
 	describe bool
+	// sets says that its settings will be taken over.
+	sets bool
 	// held is where the replies before its results end, and bound is where its own BindComplete
 	// starts among them, or else held. changes is the length of the journal when it was queued.
 	held, bound, changes int
@@ -112,6 +114,7 @@ func (s *session) enqueue(p *portal, limit int, describe bool) error {
 		}
 	}
 	next := step{portal: p, limit: limit, number: s.executed, describe: describe, held: len(w.held), bound: len(w.held), changes: len(s.replay.journal)}
+	next.sets = maySet(p.statement.plan)
 	if w.lastBound == p {
 		next.bound = w.boundAt
 	}
@@ -209,6 +212,10 @@ func (s *session) runSome(steps []step, alone, thenCommit bool) (done int, err e
 	}
 	if err := s.revalidate(first.portal.statement); err != nil {
 		return 0, err
+	}
+	if !first.sets && maySet(first.portal.statement.plan) {
+		s.join(s.level())
+		return 0, txn.Restart("the schema has changed, and the statement now changes a setting")
 	}
 	if d, ok := first.portal.statement.plan.Statement.(*plan.DDL); ok {
 		return 0, s.runDDL(first, d, alone)

@@ -28,9 +28,14 @@ func setsOf(p *plan.Plan) (sets []catalog.Setting, everywhere bool) {
 	return nil, false
 }
 
+func maySet(p *plan.Plan) bool {
+	sets, _ := setsOf(p)
+	return sets != nil
+}
+
 // takeOver follows a queued statement. If that may change settings on backends, it runs it, and makes those changes the session's.
 func (s *session) takeOver(st *statement) error {
-	if sets, _ := setsOf(st.plan); sets == nil {
+	if !maySet(st.plan) {
 		return nil
 	}
 	if err := s.runQueue(); err != nil {
