@@ -83,6 +83,7 @@ func (n *node) mux() *link.Mux {
 	link.HandleCall(mux, methodPing, func(_ context.Context, none struct{}) (struct{}, error) { return none, nil })
 	link.HandleCall(mux, methodTrial, n.answerTrial)
 	link.HandleCall(mux, methodReplay, n.answerReplay)
+	link.HandleCall(mux, methodFlush, n.answerFlush)
 	link.HandleCall(mux, methodTrouble, n.answerTrouble)
 	n.registerArchiving(mux)
 	n.registerSplit(mux)

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/alarm"
@@ -18,7 +19,10 @@ import (
 const (
 	methodReplay  = "member.replay"
 	methodTrouble = "member.trouble"
+	methodFlush   = "member.flush"
 	askPause      = 50 * time.Millisecond
+	// flushPause is how old a standby's knowledge of its own acknowledgements may get.
+	flushPause = 100 * time.Millisecond
 )
 
 type standbyQuestion struct {
@@ -29,6 +33,11 @@ type standbyQuestion struct {
 // watchStandby tells the member when its standby has caught up, and returns if that then gets stuck.
 func (n *node) watchStandby(ctx context.Context, task election.Task, slot postgres.Slot) error {
 	question := standbyQuestion{Slot: slot.String(), Target: task.Target}
+	ctx, cancel := context.WithCancel(ctx)
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	defer cancel()
+	asking.Go(func() { n.followFlushes(ctx, task.Leader, slot) })
 	if err := n.askLeader(ctx, task.Leader, methodReplay, question, &struct{}{}); err != nil {
 		return err
 	}
@@ -38,6 +47,15 @@ func (n *node) watchStandby(ctx context.Context, task election.Task, slot postgr
 		return err
 	}
 	return fmt.Errorf("%w: %s", postgres.ErrStuck, trouble)
+}
+
+// followFlushes learns what this member has acknowledged, which a PostgreSQL that crashes could not tell it.
+func (n *node) followFlushes(ctx context.Context, leader election.ID, slot postgres.Slot) {
+	question := standbyQuestion{Slot: slot.String()}
+	for n.askLeader(ctx, leader, methodFlush, question, &question.Target) == nil {
+		n.postgres.Acknowledged(question.Target)
+		alarm.Sleep(ctx, flushPause)
+	}
 }
 
 // askLeader asks until it has an answer. If the leader is gone, the election ends ctx.
@@ -56,6 +74,14 @@ func (n *node) answerReplay(ctx context.Context, q standbyQuestion) (none struct
 		return none, replicate.ErrEnded
 	}
 	return none, log.AwaitReplay(ctx, q.Slot, q.Target)
+}
+
+func (n *node) answerFlush(ctx context.Context, q standbyQuestion) (wal.LSN, error) {
+	log := n.leadingLog()
+	if log == nil {
+		return 0, replicate.ErrEnded
+	}
+	return log.AwaitFlush(ctx, q.Slot, q.Target)
 }
 
 func (n *node) answerTrouble(ctx context.Context, q standbyQuestion) (string, error) {

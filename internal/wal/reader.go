@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -52,6 +53,39 @@ func (l *Log) End(known LSN) LSN {
 		}
 	}
 	return end
+}
+
+// GoesOn reports whether a log that was written in order shows traces of a whole record after end, where its replay has stopped.
+// Behind the true end lie zeros or a recycled segment's old pages, and perhaps the first pages of an unfinished record.
+func (l *Log) GoesOn(end LSN) bool {
+	c := cursor{log: l, fetch: l.pages(math.MaxUint64)}
+	_, err := c.seek(end - recordAlignment)
+	for err == nil && c.next() < end {
+		err = c.record()
+	}
+	previous := cmp.Or(c.previous, end)
+	c.moveTo(end)
+	fault, failed := errors.AsType[*Fault](c.record())
+	if !failed {
+		return true
+	}
+	from := fault.At
+	if from%PageSize != 0 {
+		from = end
+		// Each record names the start of the one before.
+		rest, _ := c.fetch(end)
+		for i := 0; i+recordAlignment <= len(rest) && end%PageSize != 0; i += recordAlignment {
+			if named := LSN(order.Uint64(rest[i:])); named == previous || named >= end && named < end+LSN(i) {
+				return true
+			}
+		}
+	}
+	for start := (from + PageSize - 1) / PageSize * PageSize; start <= from-from%SegmentSize+SegmentSize; start += PageSize {
+		if page, err := c.fetch(start); err == nil && LSN(order.Uint64(page[pageAddress:])) == start {
+			return true
+		}
+	}
+	return false
 }
 
 // Reader gives out a log in order, and no byte before its whole record has been verified. It keeps no

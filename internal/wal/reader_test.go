@@ -200,6 +200,31 @@ func TestWALThatRecoveryDoesNotNeedIsGoneAndNoDamage(t *testing.T) {
 	}
 }
 
+func TestGoesOnTellsDamageFromTheEnd(t *testing.T) {
+	for seed := range uint64(2000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		log := randomLog(random)
+		if log.open().GoesOn(log.end()) {
+			t.Fatalf("seed %d: a sound log goes on", seed)
+		}
+		last := random.IntN(len(log.ends) - 1)
+		end, next := log.ends[last], log.ends[last+1]
+		if cut := (next - 1) / PageSize * PageSize; seed%2 == 0 && cut > end {
+			if log.bytes = log.bytes[:cut-testStart]; log.open().GoesOn(end) {
+				t.Fatalf("seed %d: a log goes on whose last record is unfinished", seed)
+			}
+			continue
+		}
+		at := int(end-testStart) + random.IntN(int(next-end))
+		if log.padding[at] || at%PageSize < segmentHeader || last+2 == len(log.ends) && at-int(end-testStart) < recordHeader {
+			continue
+		}
+		if log.bytes[at] ^= 1 << random.IntN(8); !log.open().GoesOn(end) {
+			t.Fatalf("seed %d: a log ends at %v, with a flip at %v", seed, end, testStart+LSN(at))
+		}
+	}
+}
+
 // FuzzReader writes over a sound log. What is given out then must be sound, or have a valid checksum of its own.
 func FuzzReader(f *testing.F) {
 	f.Add(uint64(1), uint16(0), []byte{0xff})
@@ -219,7 +244,8 @@ func FuzzReader(f *testing.F) {
 				t.Fatalf("it gave out a wrong byte at %v", testStart+LSN(i))
 			}
 		}
-		if end := log.open().End(from); end < from {
+		end := log.open().End(from)
+		if log.open().GoesOn(end); end < from {
 			t.Errorf("the log ends at %v", end)
 		}
 	})

@@ -11,15 +11,15 @@ Found by a model testing commits under disk faults.
 | The member was | The bound | If replay ends before it |
 | --- | --- | --- |
 | The primary | How far its stream knew the log to be flushed | It is damaged: its files may be ahead of its log. |
-| A standby whose PostgreSQL still runs, or is stopped by its node | `pg_last_wal_receive_lsn()` | It does not count until it has caught up again. |
-| A standby whose PostgreSQL crashed | None is known | The same, always. |
+| A standby whose PostgreSQL still answers | `pg_last_wal_receive_lsn()` | It does not count until it has caught up again. |
+| Any other standby | What its primary last said that it had flushed, at most 100 ms ago | The same. Also if the WAL shows any trace of a whole record after replay's end. |
 
 A bound may lie within a record, at a page's end. The verifying reader tells an unfinished record from a bad one there.
 
-The first plan was that any restart of PostgreSQL ends trust. Reading the existing tests ruled that out: every handover restarts the old primary's, and a fence restarts a standby whose receiver is frozen, so a switch with one member down, or blocked replication, would have needed all three. An existing test then caught a case that the second plan had missed: with both standbys frozen whole and the primary killed, nobody was elected. The node now wakes a frozen postmaster to ask it, before it ends it.
+**Wrong turns.** The first plan was that any restart of PostgreSQL ends trust. But every handover restarts the old primary's, so a switch with one member down would have stopped the shard. The second kept that rule for a standby that could not be asked, and was in the main line for a quarter of an hour. It is airtight, and breaks the promise that two sound members serve: an existing test froze both standbys and killed the primary, and nobody was elected. Waking the postmaster to ask it mended that test, and then another met a standby that takes no logins. `sluice verify` kills both receivers with the primary, too. Hence the third row. Passing the stream through the standby's node would give an exact bound, at the price of a further hop in every commit.
 
-**What is left.** A standby that takes no login cannot be asked what it flushed. It is held only to where its replay stood before its restart, so damage in the moment between its flush and its replay would go unseen there. If it also has to be stopped at once, as with a frozen receiver, it does not count. And a primary whose node restarts too has forgotten its bound. It does not count until it has caught up, as before.
+**What is left.** If a standby's PostgreSQL crashes, and damage leaves no trace of records that it acknowledged in its last 100 ms while sparing all earlier ones, it still counts. And a primary whose node restarts too has forgotten its bound. It does not count until it has caught up, as before.
 
-**Cost.** If a standby's PostgreSQL crashes and the primary fails before that has caught up again, the election needs all three members.
+**Cost.** Up to ten calls a second from each standby while there are writes.
 
-**Tests.** `TestMemberWhoseReplayFallsShortDoesNotCount` in `test/failover`, for both roles. The election's simulation now cuts logs under a living node, and finds the old rule as a planted bug within 50 schedules.
+**Tests.** `TestMemberWhoseReplayFallsShortDoesNotCount` in `test/failover`, for both roles, and `TestStandbysWhosePostgreSQLCrashesWithThePrimaryElect`. `TestGoesOnTellsDamageFromTheEnd` in `internal/wal`. The election's simulation now cuts logs under a living node, and finds the old rule as a planted bug within 50 schedules.

@@ -9,8 +9,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/jackc/pgx/v5/pgconn"
-
 	"github.com/sluicedb/sluice/internal/tools/health"
 	"github.com/sluicedb/sluice/internal/tools/local"
 	"github.com/sluicedb/sluice/test/testcluster"
@@ -59,10 +57,4 @@ func TestANewMemberCatchesUpDuringATransactionOfManySavepoints(t *testing.T) {
 	testcluster.Check(t, os.RemoveAll(cluster.NodeDir(standby.Name)))
 	cluster.Heal(t)
 	job.Run("COMMIT")
-	// Until the next list of running transactions it could not be asked what it has flushed, which later tests count on.
-	directly(t, cluster.Primary(t, 0)).Run("CHECKPOINT")
-	testcluster.Eventually(t, "the standby to take connections", func() bool {
-		conn, err := pgconn.Connect(t.Context(), cluster.SocketDSN(standby))
-		return err == nil && conn.Close(t.Context()) == nil
-	})
 }

@@ -145,6 +145,15 @@ func TestMemberWhoseReplayFallsShortDoesNotCount(t *testing.T) {
 	}
 }
 
+func TestStandbysWhosePostgreSQLCrashesWithThePrimaryElect(t *testing.T) {
+	s := newScene(t)
+	s.must(cluster.Signal(s.primary.Name, syscall.SIGSTOP))
+	s.signal(syscall.SIGKILL, s.first, s.second)
+	s.killPrimary()
+	s.awaitFailover()
+	s.check()
+}
+
 // Autovacuum takes such a lock to shorten a catalog. A standby keeps it until it is promoted, and every login waits.
 func TestCrashWhileACatalogOfLoginsIsLocked(t *testing.T) {
 	for _, catalog := range []string{"pg_db_role_setting", "pg_authid", "pg_database"} {

@@ -22,9 +22,8 @@ type node struct {
 	pausedUntil      time.Duration
 	diskHangsUntil   time.Duration
 
-	// Until the next Fence, wrote is the length of the log that it led, and unsure says that it crashed as a standby.
-	wrote  int
-	unsure bool
+	// Until the next Fence, these are the length of the log when its PostgreSQL stopped as a primary, or as a standby.
+	wrote, received int
 }
 
 // start runs a member's next incarnation on the given disk.

@@ -79,7 +79,9 @@ func (n *node) stopPostgres() {
 	if n.primaryOf != 0 {
 		n.wrote = len(n.disk.log)
 	}
-	n.unsure = n.unsure || n.stream != nil
+	if n.stream != nil {
+		n.received = len(n.disk.log)
+	}
 	n.server = server{disk: n.disk, task: n.task}
 }
 
@@ -166,11 +168,11 @@ func (n *node) Start(task Task) {
 func (n *node) fence() {
 	if n.bug != trustAnyRestart {
 		n.disk.damaged = n.disk.damaged || len(n.disk.log) < n.wrote
-		if n.unsure {
+		if len(n.disk.log) < n.received {
 			n.handle(Doubt{})
 		}
 	}
-	n.wrote, n.unsure, n.disk.cut = 0, false, false
+	n.wrote, n.received, n.disk.cut = 0, 0, false
 	if n.disk.damaged {
 		n.finish(Finished{Failed: true, Stale: true})
 		return

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -27,11 +28,13 @@ func (s *Server) Follow(ctx context.Context, upstream Upstream, watch func(conte
 	}
 	crashpoint.Reach("standby-attached")
 	ctx, cancel := p.streams(ctx)
-	go func() { cancel(watch(ctx)) }()
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	watching.Go(func() { cancel(watch(ctx)) })
 	// A fence would wait for ever for replay that is paused.
 	if resumed := s.batchReplay(ctx, p); !resumed || errors.Is(context.Cause(ctx), ErrStuck) {
 		cancel(errors.New("replay could not be resumed"))
-		s.stopStandby(0)
+		s.Stop(0)
 	}
 	return context.Cause(ctx)
 }

@@ -40,7 +40,7 @@ func (s *Server) Discard() error {
 	}
 	s.damage.Store(nil)
 	s.condemned.Store(false)
-	s.wrote.Store(nil)
+	s.forgetOwed()
 	crashpoint.Reach("data-discarded")
 	return errors.Join(s.root.RemoveAll(partialDir), s.unmark())
 }

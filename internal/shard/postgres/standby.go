@@ -24,9 +24,6 @@ const (
 // returns the zero position. After an error PostgreSQL is stopped.
 func (s *Server) Fence(ctx context.Context) (wal.Position, error) {
 	at, err := s.fence(ctx)
-	if err == nil {
-		err = s.checkOwed(at)
-	}
 	if p := s.running.Load(); err == nil && p != nil {
 		if s.startScrub(ctx, p); s.condemned.Load() {
 			err = s.Damage()
@@ -46,16 +43,15 @@ func (s *Server) fence(ctx context.Context) (wal.Position, error) {
 	if s.condemned.Load() {
 		return wal.Position{}, s.Damage()
 	}
+	if p := s.running.Load(); p != nil && p.retired.Load() {
+		s.Stop(cleanStop)
+	}
 	p := s.running.Load()
 	if p != nil && (p.promoted || s.detach(ctx, p) != nil) {
 		if ctx.Err() != nil {
 			return wal.Position{}, ctx.Err()
 		}
-		s.stopStandby(0)
-		p = nil
-	}
-	if p != nil && p.retired.Load() {
-		s.stopStandby(cleanStop)
+		s.Stop(0)
 		p = nil
 	}
 	if p == nil {
@@ -87,6 +83,9 @@ func (s *Server) fence(ctx context.Context) (wal.Position, error) {
 			return at, err
 		}
 		return s.fence(ctx)
+	}
+	if err := s.checkOwed(at); err != nil {
+		return at, err
 	}
 	return at, cmp.Or(s.dropTornRecord(ctx, at), s.fillHistory(at, at.Timeline))
 }
@@ -274,7 +273,6 @@ func (s *Server) askPosition(ctx context.Context, p *process) (wal.Position, err
 }
 
 func (s *Server) positionBlind(ctx context.Context, p *process) (wal.Position, error) {
-	s.noteReplayed(p)
 	// A server that began with crash recovery may have stopped recording its position in the control file.
 	s.Stop(cleanStop)
 	if err := s.recover(ctx); err != nil {
