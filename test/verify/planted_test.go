@@ -87,9 +87,17 @@ var plantedBugs = []plantedBug{{
 	"internal/shard/core/outbox.go", "case o.needs > c.durable:", "case o.needs > c.durable && b.entry == nil:",
 	"--shards 2 --faults primary-without-standbys --count 2 --seed 1", []history.Check{history.LostWrite},
 }, {
-	"a read is answered from the cache after its keys have changed",
-	"internal/shard/primary/cache.go", "!t.core.Ledger.Untouched(&s.Access, kept.stamp)", "false",
-	twoShards, []history.Check{history.RealTime},
+	"a read that draws or notifies is taken for a row lock",
+	"internal/shardwire/request.go", "s.Access.LocksRow && s.Access.Proved", "s.Access.Proved",
+	threeShards, []history.Check{history.Snapshot},
+}, {
+	"an insert needs no snapshot, whatever its triggers and defaults read",
+	"internal/gateway/plan/exempt.go", "return !a.reach.searches && (", "return (!a.reach.searches || a.node.GetInsertStmt() != nil && len(a.bound.Tables) == 1) && (",
+	threeShards, []history.Check{history.LockRule},
+}, {
+	"a wait for one shard gives the others no credit",
+	"internal/gateway/txn/wait.go", "progress, err := t.drain(); progress {", "progress, err := false, error(nil); progress {",
+	threeShards, []history.Check{history.Dropped},
 }, {
 	"a small result is not stored with its commit",
 	"internal/shard/primary/pipeline.go", "job.At, p.rows.bytes)", "job.At, nil)",

@@ -9,6 +9,7 @@ import (
 	"context"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -80,7 +81,7 @@ func Prepare(ctx context.Context, config Config) (*Load, error) {
 	if err := l.dataset().Prepare(ctx, l.env); err != nil {
 		return nil, err
 	}
-	err = l.env.Exec(ctx, storedCode...)
+	err = l.env.Exec(ctx, slices.Concat(storedCode, countingCode)...)
 	l.began = time.Now()
 	return l, err
 }

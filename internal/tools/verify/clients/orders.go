@@ -46,7 +46,7 @@ func (w *worker) reread() []step {
 	t := w.newTxn("write between reads")
 	t.Keys = w.cells(1)
 	targets := w.targets()
-	read := w.read(targets[0])
+	read := w.readWithEffect(targets[0])
 	if w.rand.IntN(3) == 0 {
 		read = w.pair()
 	}

@@ -9,7 +9,9 @@ import (
 )
 
 const (
-	sellers   = 3
+	sellers = 3
+	// One sale in sortEvery reads many rows under its lock.
+	sortEvery = 20
 	sellEvery = 2 * time.Millisecond
 	// stallLife is how long all sellers work at one stall. The next has another kind of lock.
 	stallLife = 150 * time.Millisecond
@@ -59,8 +61,9 @@ func (w *worker) sale() []step {
 	t.Keys, t.Sale = []int64{firstUnread + t.N}, &history.Sale{Stall: stall, Counted: -1}
 	noteCount := func(_ *history.Statement, result client.Result) { t.Sale.Counted = result.Int() }
 
-	// Every other stall of a kind keeps its tickets beside its row, and the rest spread them over all shards.
-	beside := stall/kinds%2 == 0
+	// Stalls of a kind take turns: tickets beside the stall's row, tickets over all shards, stubs, and receipts.
+	layout := stall / kinds % 4
+	beside := layout == 0
 	count := step{statement: countAnywhere, args: []int64{stall}, note: noteCount}
 	insert := step{statement: insertTicket, args: []int64{t.N, t.Keys[0], stall, t.Keys[0]}}
 	if beside {
@@ -71,7 +74,14 @@ func (w *worker) sale() []step {
 	if way.Statement == lockDoor {
 		lock.args = nil
 	}
-	steps := []step{lock, count, insert}
+	steps, pipelined := []step{lock, count, insert}, w.rand.IntN(2) == 0
+	if layout >= 2 {
+		rest, copies := w.sellByCode(t, []countingTable{stubs, receipts}[layout-2], row, noteCount)
+		steps, pipelined = append(steps[:1], rest...), pipelined && !copies
+	}
+	if w.rand.IntN(sortEvery) == 0 {
+		steps = append(steps, w.sortedRead())
+	}
 	if beside && kind.name == "row" && w.rand.IntN(3) == 0 {
 		t.Kind += ", in a function"
 		steps = []step{{statement: sellInside, args: insert.args, note: noteCount}}
@@ -88,7 +98,7 @@ func (w *worker) sale() []step {
 		count.note = expectRows(1)
 		steps = append([]step{count}, steps...)
 	}
-	return w.explicit(t, w.rand.IntN(2) == 0, steps)
+	return w.explicit(t, pipelined, steps)
 }
 
 func expectRows(n int64) func(*history.Statement, client.Result) {

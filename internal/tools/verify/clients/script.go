@@ -160,7 +160,7 @@ func (w *worker) note(s step, result client.Result, sent, answered history.Time)
 	record := history.Statement{Sent: sent, Answered: answered, Complete: result.Complete, Expected: 1}
 	var asked func(key int64) bool
 	switch s.statement {
-	case readCell, readShared, readCopy, readEntry, readRekeyed:
+	case readCell, readAndDraw, readAndNotify, readShared, readCopy, readEntry, readRekeyed:
 		asked = func(key int64) bool { return key == s.args[0] }
 	case readPair:
 		record.OneShard, record.Expected, asked = true, 2, func(key int64) bool { return slices.Contains(s.args, key) }

@@ -329,7 +329,7 @@ func (w *worker) autocommitWrite(single bool) []step {
 func (w *worker) visit() []step {
 	var steps []step
 	for _, key := range append(w.targets(), w.cells(1)...) {
-		s := w.read(key)
+		s := w.readWithEffect(key)
 		s.pause = time.Duration(w.rand.IntN(3)) * time.Millisecond
 		if w.rand.IntN(1500) == 0 {
 			s.pause = time.Duration(w.rand.IntN(2500)) * time.Millisecond
