@@ -128,7 +128,7 @@ var plantedBugs = []plantedBug{{
 	eightShards + "--duration 5s", []history.Check{history.Snapshot},
 }, {
 	"a session now and then skips an id",
-	"internal/gateway/session/ids.go", "s.id.Seq++", "s.id.Seq += 1 + s.id.Seq%20/19",
+	"internal/gateway/session/ids.go", "s.id.Seq += used", "s.id.Seq += used + s.id.Seq%20/19",
 	twoShards, []history.Check{history.WrongLookup},
 }, {
 	"a guessed turn is never given back",
@@ -136,7 +136,7 @@ var plantedBugs = []plantedBug{{
 	twoShards, []history.Check{history.Dropped},
 }, {
 	"no standby relays for a gateway",
-	"internal/gateway/shards/detour.go", "if member.Addr != addr {", "if false {",
+	"internal/gateway/shards/detour.go", "if member.Addr != plain {", "if false {",
 	"--shards 2 --faults lose-links --count 1 --duration 60s", []history.Check{history.Recovery},
 }, {
 	"an election waits for the dead primary",

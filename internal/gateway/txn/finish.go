@@ -21,7 +21,9 @@ func (t *Txn) Commit() error {
 		if !IsRestart(err) {
 			t.place.Leave()
 		}
-		return cmp.Or(t.abort(err), err)
+		if err = cmp.Or(t.abort(err), err); !t.holds(t.core.Committed) {
+			return err
+		}
 	}
 	t.place.Leave()
 	t.noteHabit(true)

@@ -17,6 +17,7 @@ package attempt
 import (
 	"cmp"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/link"
@@ -347,6 +348,9 @@ func (a *Attempt) Fail(cause error) (rescuable bool) {
 	}
 	a.failure = cmp.Or(a.failure, cause)
 	a.stop(cause)
+	if slices.ContainsFunc(a.streams, (*Stream).busy) {
+		a.deadline = a.env.Now() + cancelGrace // the client may never return to its savepoint
+	}
 	return true
 }
 
@@ -380,7 +384,7 @@ func (a *Attempt) Expire() {
 	switch {
 	case a.ticking:
 		a.stop(FinalRestart("the timestamp oracle is unavailable"))
-	case a.stage == quiescing:
+	case a.stage == quiescing || a.stage == free:
 		a.cancelDropped()
 	case a.stage == leaving:
 		a.forgetLeavers()

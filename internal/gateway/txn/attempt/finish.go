@@ -349,11 +349,22 @@ func (a *Attempt) recallCommit(cause error) {
 // If not, the home has been told to commit, and only its answer can tell whether it was stopped.
 func (a *Attempt) Interrupt(cause error) bool {
 	m := &a.commit
-	if !m.begun() || m.coordinator.Recallable() || m.coordinator.Outcome() == commit.Aborted || m.members[commit.Home].call.state == behind {
+	if m.pending() && m.coordinator.Recallable() {
+		a.recallCommit(cause) // now, or a vote could pass the point of recall before the caller aborts
+		a.advance()
+		return true
+	}
+	if !m.begun() || m.coordinator.Outcome() == commit.Aborted || m.members[commit.Home].call.state == behind {
 		return true
 	}
 	a.recallCommit(cause)
 	return false
+}
+
+// Committed reports whether Commit was called and has succeeded, whatever its caller met while it waited.
+func (a *Attempt) Committed() bool {
+	m := &a.commit
+	return m.asked && m.begun() && m.coordinator.Outcome() == commit.Committed
 }
 
 // Abort rolls the attempt back on all shards. Once that has ended, Doubt tells whether it came too late.

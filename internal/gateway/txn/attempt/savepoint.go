@@ -88,9 +88,9 @@ func (a *Attempt) RollbackTo(name string) error {
 
 // cancelDropped stops the statements of a failed batch. Those of an open result are left to be buffered.
 func (a *Attempt) cancelDropped() {
-	for _, c := range a.awaited {
-		if c.state == sent && c.Run != nil && c.Run.dropped {
-			c.stream.port.Send(shardwire.Cancel{})
+	for _, s := range a.streams {
+		if c := s.Running(); c != nil && c.Run != nil && c.Run.dropped {
+			s.port.Send(shardwire.Cancel{})
 		}
 	}
 }

@@ -1,0 +1,58 @@
+package attempt
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+var errTimeout = sqlerr.New(sqlerr.CodeCanceled, "timeout")
+
+// committing has begun the commit of two inserts, and awaits shard 1's vote.
+func committing(t *testing.T) *script {
+	s := newScript(t, ReadCommitted)
+	s.ran(insert(0))
+	s.ran(insert(1))
+	s.Commit()
+	s.ticked(10)
+	s.expect("tick", "1: prepare")
+	return s
+}
+
+// The caller aborts only after it has let go of the attempt, so the last vote may come first.
+func TestACommitThatMayBeFailedIsNeverSentToItsHome(t *testing.T) {
+	s := committing(t)
+	if !s.Interrupt(errTimeout) {
+		t.Fatal("it is past recall")
+	}
+	s.succeed(1)
+	if slices.Contains(s.log, "0: commit") {
+		t.Fatalf("the attempt did %q", s.log)
+	}
+	s.Abort(errTimeout)
+	s.leave()
+	s.wantCode(sqlerr.CodeCanceled, s.Result())
+}
+
+func TestAFailedStatementIsStoppedBeforeItsSavepointIsReturnedTo(t *testing.T) {
+	s := newScript(t, ReadCommitted)
+	s.wantCode("", s.Savepoint("s"))
+	r := s.batch(update(0, 5))
+	s.log = nil
+	s.Fail(errTimeout)
+	s.Drop(r)
+	s.now += cancelGrace
+	s.Expire()
+	s.expect("0: Cancel")
+}
+
+func TestAnAbortThatComesTooLateLeavesTheCommitKnown(t *testing.T) {
+	s := committing(t)
+	s.succeed(1)
+	s.Abort(errTimeout)
+	s.succeed(0)
+	if !s.Committed() {
+		t.Error("its caller would report an error")
+	}
+}
