@@ -1,8 +1,12 @@
 package session
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/sluicedb/sluice/test/testcluster"
 )
 
 // A driver goes on sending a COPY's input after its error. That begins no batch.
@@ -56,5 +60,21 @@ func TestAReplayRestoresTheWholeSession(t *testing.T) {
 			other.Run("commit")
 			w.expect("C UPDATE 1", "T", "D 11", "C SELECT 1", "C UPDATE 1", "C COMMIT", "Z I")
 		})
+	}
+}
+
+// libpq sends a Sync behind the Execute, which a COPY swallows, and another behind its input.
+func TestACopyThatFailsAtOnceAnswersOneSync(t *testing.T) {
+	small := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1})
+	small.Session(t, 0).Run("create table venues (k int); select create_reference_table('venues')")
+	w := dial(t, small.DSNs()[0])
+	testcluster.Check(t, small.Kill(small.Primary(t, 1).Name))
+	for _, limit := range []string{"sluice.retry_timeout = '1s'", "sluice.retry_timeout = '1min'; set statement_timeout = '1s'"} {
+		w.send("Q set " + limit)
+		w.expect(append(slices.Repeat([]string{"C SET"}, 1+strings.Count(limit, ";")), "Z I")...)
+		w.send("X copy venues from stdin", "S")
+		w.until("G")
+		w.send("d 1", "c", "S", "Q begin; rollback")
+		w.expect("E", "Z I", "C BEGIN", "C ROLLBACK", "Z I")
 	}
 }

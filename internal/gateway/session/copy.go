@@ -1,8 +1,10 @@
 package session
 
 import (
+	"errors"
 	"io"
 
+	"github.com/sluicedb/sluice/internal/gateway/boundary"
 	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
@@ -46,6 +48,19 @@ func (h host) CopyData() ([]byte, error) {
 			return nil, fatalf(sqlerr.CodeProtocol, "unexpected message type 0x%02X during COPY from stdin", m.Type())
 		}
 	}
+}
+
+// endCopy follows a run of statements, of which a COPY is the last, and returns its error. A client that has been asked
+// for input counts on the COPY to swallow the Sync behind its Execute. So even one that has failed begins to read.
+func (s *session) endCopy(cause error) error {
+	if s.work.invited && !s.copying && s.handling == 'E' && !isFatal(cause) && !errors.Is(cause, boundary.ErrDiverged) {
+		s.clearInterrupt()
+		if _, err := (host{s}).CopyData(); isFatal(err) {
+			cause = err
+		}
+	}
+	s.copying, s.work.invited, s.work.notices = false, false, rows{}
+	return cause
 }
 
 // KeepNotices implements execute.Host. Sending them at once could block on a client that reads only when it has written all.

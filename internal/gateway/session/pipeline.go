@@ -57,7 +57,8 @@ type workspace struct {
 	boundAt   int
 
 	sending layout
-	// notices are those of the running COPY.
+	// invited says that the running COPY has asked for its input, and notices are those that it has raised.
+	invited bool
 	notices rows
 
 	batch []execute.Statement
@@ -257,10 +258,10 @@ func (s *session) runSome(steps []step, alone, thenCommit bool) (done int, err e
 	s.txn.SetPrompt(n > 1 && (s.settings.Current.StatementTimeout > 0 || s.tx.writes == 0))
 	run := s.server.executor.Start(&s.env, w.batch, thenCommit && n == len(steps))
 	done, err = s.relay(run, steps[:n], began)
-	s.copying, w.notices = false, rows{}
 	if closeErr := run.Close(); err == nil {
 		err = closeErr
 	}
+	err = s.endCopy(err)
 	if err != nil || n == len(steps) {
 		return done, err
 	}
@@ -306,6 +307,7 @@ func (s *session) stepResult(st *step, messages []byte) error {
 	s.work.sending = st.portal.layout()
 	// Descriptions are not results. Being short, they come whole and first.
 	if m, rest := pgwire.Cut(messages); m != nil && (m.Type() == 'T' || m.Type() == 'G') {
+		s.work.invited = m.Type() == 'G'
 		if err := s.send(m, s.out.Reply); err != nil || len(rest) == 0 {
 			return err
 		}
