@@ -30,7 +30,7 @@ Copying 15.20 over a copy of 15.18 under the ticket sale (2 shards, 1,000 statem
 
 ## Collations
 
-Refusing a member whose library differs would leave no way to upgrade a system: rebuilding needs a primary on the new library. So such a member leads last, and rebuilds before it serves. It does that after prepared transactions are taken up, since they hold locks that `REINDEX` needs. It records its versions for unused collations too, or an index made later would carry the old number.
+Refusing a member whose library differs would leave no way to upgrade a system: rebuilding needs a primary on the new library. So such a member leads last, and rebuilds before it serves. It does that once prepared transactions [are resolved](bugs/upgrade-in-doubt-reindex-hang.md), since they hold locks that `REINDEX` needs, and [gives up an index](bugs/upgrade-reindex-search-path.md) that cannot be rebuilt. It records its versions for unused collations too, or an index made later would carry the old number.
 
 PostgreSQL records no version for `upper`, `lower` and the like. The C library's version would miss a distribution's backports, and musl has none, so the node keeps a digest of what the library answers for every character. The postmaster loads the locale itself, or an upgrade would give later backends another under a running primary. Which functions ask about letters cannot be listed safely, so every expression that does more than compare is rebuilt.
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -91,6 +92,8 @@ func given(flags, wanted *pflag.FlagSet) (args []string) {
 		values := []string{flag.Value.String()}
 		if list, ok := flag.Value.(pflag.SliceValue); ok {
 			values = list.GetSlice()
+		} else if flag.Value.Type() == "ipNetSlice" { // it prints in brackets, and does not read them
+			values[0] = strings.Trim(values[0], "[]")
 		}
 		for _, value := range values {
 			args = append(args, "--"+flag.Name+"="+value)

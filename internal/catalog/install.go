@@ -45,6 +45,8 @@ type Site struct {
 	// Token opens the privileged functions, and Password is that of the default role.
 	Token    []byte
 	Password string
+	// MakeWay, if set, is called before anything is changed. It must end any prepared change of the schema, which may hold rows that the scripts write.
+	MakeWay func() error
 }
 
 // Install prepares a new shard, or brings an existing one up to this release. It needs the
@@ -76,6 +78,11 @@ func (in installer) install() error {
 	digest := fmt.Sprintf("%x", sha256.Sum256([]byte(code+strings.Join(steps, " "))))
 	if digest == installed {
 		return nil
+	}
+	if in.MakeWay != nil {
+		if err := in.MakeWay(); err != nil {
+			return err
+		}
 	}
 
 	missing := slices.DeleteFunc(slices.Clone(steps), func(step string) bool { return slices.Contains(done, step) })

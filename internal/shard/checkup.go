@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -79,15 +80,17 @@ func (n *node) examineData(ctx context.Context) (changedCollation string, err er
 
 // checkBeforeServing keeps a new primary from using files that have lost rows, or indexes that another machine's libraries
 // sorted. It looks while the term starts. Those indexes may be locked by prepared transactions, so finish must wait until these are being resolved.
-func (n *node) checkBeforeServing(ctx context.Context) (finish func() error) {
+func (n *node) checkBeforeServing(ctx context.Context) (sound func() bool, finish func() error) {
 	var changed string
+	var passed atomic.Bool
 	checked := make(chan error, 1)
 	go func() {
 		var err error
 		changed, err = n.examineData(ctx)
+		passed.Store(err == nil)
 		checked <- err
 	}()
-	return func() error {
+	return passed.Load, func() error {
 		if err := <-checked; err != nil || changed == "" {
 			return err
 		}

@@ -224,7 +224,7 @@ func (n *node) serve(ctx context.Context, group *errgroup.Group, task election.T
 	crashpoint.Reach("promoted")
 	n.handle(election.Promoted{History: history})
 	promoted := time.Since(began)
-	finishCheck := n.checkBeforeServing(ctx)
+	sound, finishCheck := n.checkBeforeServing(ctx)
 	// The service starts while the standbys attach.
 	var barrier time.Duration
 	awaitBarrier := sync.OnceValue(func() error {
@@ -256,7 +256,7 @@ func (n *node) serve(ctx context.Context, group *errgroup.Group, task election.T
 	}
 	return n.service.Serve(ctx, primary.Term{
 		Number: task.Term, DataDir: n.postgres.DataDir(), Snapshots: n.postgres.Snapshots(),
-		Log: n.postgres.Log(), Dial: n.postgres.Dial, Leased: leased, AwaitBarrier: awaitBarrier, Ready: ready,
+		Log: n.postgres.Log(), Dial: n.postgres.Dial, Leased: leased, AwaitBarrier: awaitBarrier, Sound: sound, Ready: ready,
 	})
 }
 

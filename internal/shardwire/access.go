@@ -95,10 +95,8 @@ const MaxKeys = 256
 // reference or plain tables, and overlaps only All. Scans have All, and so has whatever
 // writes or locks rows of a reference or plain table.
 type Keys struct {
-	All bool
-	// Borders says that the statement also names keys of the next range up or down, whose rows a split may have left here.
-	Borders bool
-	Hashes  []uint64
+	All    bool
+	Hashes []uint64
 }
 
 // Add widens k to hold other too.

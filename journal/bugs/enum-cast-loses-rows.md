@@ -6,7 +6,7 @@
 
 **Cause.** Gateways hash the label. Shards hashed `v::text`, which runs the user's cast. Each half deleted whatever did not hash to itself, so a row that hashed to a third shard went from both.
 
-**Fix.** Shards take the label from the type's output function, through `sluice.enum_label`. The guards on rows that triggers write, the filter of scans, and the check of an `UPDATE` of the key had the same fault. And the parent now deletes the child's range while the child deletes all else, so a row with a wrong hash, or one that an earlier release misplaced, stays on one half.
+**Fix.** Shards take the label from the type's output function, through `sluice.enum_label`. The guards on rows that triggers write, the filter of scans, `COPY` with a default key, and the check of an `UPDATE` of the key had the same fault. And the parent now deletes the child's range while the child deletes all else, so a row with a wrong hash, or one that an earlier release misplaced, stays on one half.
 
 **Cost.** None. A user's own call of `sluice.shard_of` with an enum that has an implicit cast to text is still ambiguous.
 

@@ -160,6 +160,9 @@ func TestAnEnumIsHashedByItsLabelWhateverItsCasts(t *testing.T) {
 			for _, label := range labels {
 				s.Run("INSERT INTO routed VALUES ('%s'); INSERT INTO guarded VALUES ('%[1]s')", label)
 			}
+			_, err := s.PgConn().CopyFrom(t.Context(), strings.NewReader("1\n"), "COPY routed (n) FROM STDIN")
+			testcluster.Check(t, err)
+			s.Want("DELETE 1", "DELETE FROM routed WHERE k = 'q' AND n = 1")
 			check := func() {
 				t.Helper()
 				s.Want("26; 27; 26", "SELECT count(*) FROM routed; SELECT count(*) FROM moved; SELECT count(*) FROM guarded")

@@ -12,11 +12,24 @@ import (
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
-// release is the commit whose clusters must open.
-const release = "388c4e5bdb"
+// The commits whose clusters must open.
+const first, last = "388c4e5bdb", "caab299922"
 
-// buildRelease builds that commit from the repository's history, with crash points.
-func buildRelease(t *testing.T) (program string) {
+// fromEach runs a test for each of those.
+func fromEach(t *testing.T, test func(t *testing.T, release string)) {
+	for _, release := range []string{first, last} {
+		t.Run(release, func(t *testing.T) { test(t, release) })
+	}
+}
+
+// programs has the releases that have been built. The tests run one at a time.
+var programs = map[string]string{}
+
+// buildRelease builds a commit from the repository's history, with crash points.
+func buildRelease(t *testing.T, release string) (program string) {
+	if built, ok := programs[release]; ok {
+		return built
+	}
 	root, err := filepath.Abs("../..")
 	testcluster.Check(t, err)
 	if exec.Command("git", "-C", root, "cat-file", "-e", release).Run() != nil && os.Getenv("CI") == "" {
@@ -28,14 +41,17 @@ func buildRelease(t *testing.T) (program string) {
 	run(t, root, "git", "archive", "-o", filepath.Join(dir, "source.tar"), release, "go.mod", "go.sum", "cmd", "internal")
 	run(t, dir, "tar", "xf", "source.tar")
 
-	// The release knows the snapshot files of its own day only. They are no part of what it stores.
-	view := filepath.Join(dir, "internal", "shard", "snapshot", "view.go")
-	source, err := os.ReadFile(view)
-	testcluster.Check(t, err)
-	testcluster.Check(t, os.WriteFile(view, bytes.Replace(source, []byte(`sof:1\nrec:0\n`), []byte(snapshotEnding(t)), 1), 0o644))
+	if release == first {
+		// It knows the snapshot files of its own day only. They are no part of what it stores.
+		view := filepath.Join(dir, "internal", "shard", "snapshot", "view.go")
+		source, err := os.ReadFile(view)
+		testcluster.Check(t, err)
+		testcluster.Check(t, os.WriteFile(view, bytes.Replace(source, []byte(`sof:1\nrec:0\n`), []byte(snapshotEnding(t)), 1), 0o644))
+	}
 
 	run(t, dir, "go", "build", "-buildvcs=false", "-ldflags=-w", "-tags", "crashpoints", "-o", "sluice", "./cmd/sluice")
-	return filepath.Join(dir, "sluice")
+	programs[release] = filepath.Join(dir, "sluice")
+	return programs[release]
 }
 
 // snapshotEnding returns, as Go text, how this PostgreSQL ends the file of a snapshot with too many subtransactions.

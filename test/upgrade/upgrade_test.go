@@ -1,4 +1,4 @@
-// Package upgrade checks that a cluster written by the last release opens whole.
+// Package upgrade checks that a cluster written by an earlier release opens whole.
 package upgrade
 
 import (
@@ -56,9 +56,11 @@ var contents = []string{
 	"SELECT objname, label FROM pg_seclabels WHERE objtype <> 'sequence' AND objname !~ '^late' ORDER BY 1",
 }
 
-func TestAClusterOfTheLastReleaseOpensWhole(t *testing.T) {
+func TestAClusterOfAnEarlierReleaseOpensWhole(t *testing.T) { fromEach(t, opensWhole) }
+
+func opensWhole(t *testing.T, release string) {
 	c := testcluster.New(t, testcluster.Options{Shards: 3, Gateways: 2, Splits: 1, CrashPoints: true})
-	startRelease(t, c)
+	startRelease(t, c, release)
 	old := c.Session(t, 0)
 	committed := old.ID()
 	old.Run(shop)
@@ -111,12 +113,12 @@ func TestAClusterOfTheLastReleaseOpensWhole(t *testing.T) {
 	})
 }
 
-// startRelease starts the cluster with the last release's own command.
-func startRelease(t *testing.T, c *testcluster.Cluster) {
-	program := buildRelease(t)
+// startRelease starts the cluster with a release's own command.
+func startRelease(t *testing.T, c *testcluster.Cluster, release string) {
+	program := buildRelease(t, release)
 	testcluster.Check(t, os.Remove(filepath.Join(c.Dir, "cluster.json")))
 	up := exec.CommandContext(t.Context(), program, "up", "--dir", c.Dir, "--port", strconv.Itoa(c.Spec.Port),
-		"--shards", "3", "--replicas", "1", "--gateways", "2")
+		"--shards", strconv.Itoa(c.Spec.Shards), "--replicas", "1", "--gateways", strconv.Itoa(c.Spec.Gateways))
 	up.Env = append(os.Environ(), c.Env...)
 	if out, err := up.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)

@@ -41,7 +41,7 @@ END $$;
 CREATE FUNCTION sluice.usual_path(target regclass) RETURNS text LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   RETURN (SELECT concat_ws(', ', coalesce((SELECT substr(s, length('search_path=') + 1) FROM sluice.role_settings, unnest(settings) s
-      WHERE role IN (0, relowner) AND s ^@ 'search_path=' ORDER BY role DESC, database DESC LIMIT 1), '"$user"'), relnamespace::regnamespace, 'public')
+      WHERE role IN (0, relowner) AND s ^@ 'search_path=' ORDER BY role DESC, database DESC LIMIT 1), '"$user", public'), relnamespace::regnamespace)
     FROM pg_class WHERE oid = target);
 END $$;
 REVOKE EXECUTE ON FUNCTION sluice.run_as_owner, sluice.usual_path FROM PUBLIC;

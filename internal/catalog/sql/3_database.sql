@@ -36,7 +36,7 @@ DECLARE
   given text[] := ARRAY(SELECT s FROM json_array_elements_text(settings) AS s WHERE s LIKE '_%=%');
 BEGIN
   PERFORM sluice.authorize(token);
-  PERFORM sluice.check_declaration(database.datdba, 'database ' || database.datname);
+  PERFORM sluice.check_declaration(database.datdba, 'database ' || database.datname, sluice.actor());
   WITH old AS (DELETE FROM pg_db_role_setting WHERE setrole = 0 AND setdatabase = database.oid RETURNING setconfig)
   SELECT given || ARRAY(SELECT s FROM old, unnest(setconfig) AS s
     WHERE lower(split_part(s, '=', 1)) NOT IN (SELECT lower(split_part(g, '=', 1)) FROM unnest(given) AS g)) INTO given;

@@ -16,23 +16,24 @@ CREATE FUNCTION sluice.put_label(class regclass, object oid, part integer, label
   INSERT INTO pg_seclabel VALUES (object, class, part, 'sluice', label);
 $$;
 
-CREATE FUNCTION sluice.check_declaration(owner oid, object text) RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION sluice.check_declaration(owner oid, object text, caller name) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   IF (SELECT changing FROM sluice.schema_version) IS NULL THEN
     PERFORM sluice.refuse('distribution cannot be changed from inside a function or a query', 'Call it from the client, or in a DO block.');
   END IF;
-  IF owner IS NULL OR NOT pg_has_role(sluice.actor(), owner, 'USAGE') THEN
+  IF pg_has_role(caller, owner, 'USAGE') IS NOT TRUE THEN
     RAISE insufficient_privilege USING MESSAGE = 'must be owner of ' || object;
   END IF;
 END $$;
 
 -- Makes a plain table distributed by key or, without one, a reference table. The gateway then moves its rows.
-CREATE FUNCTION sluice.place_table(target regclass, key text, restoring boolean DEFAULT false) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+CREATE FUNCTION sluice.place_table(target regclass, key text, restoring boolean DEFAULT false, caller sluice.caller DEFAULT current_user)
+RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 DECLARE
   relation pg_class := (SELECT c FROM pg_class c WHERE oid = target);
   part integer := 0;
 BEGIN
-  PERFORM sluice.check_declaration(relation.relowner, 'table ' || target);
+  PERFORM sluice.check_declaration(relation.relowner, 'table ' || target, caller);
   IF relation.relkind NOT IN ('r', 'p') THEN
     RAISE wrong_object_type USING MESSAGE = format('"%s" is not a table', relation.relname);
   END IF;
@@ -51,12 +52,12 @@ BEGIN
   PERFORM sluice.put_label('pg_class', target, part, CASE WHEN key IS NULL THEN 'reference' ELSE 'shard key' END);
 END $$;
 
-CREATE FUNCTION sluice.place_function(target regprocedure, key text) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+CREATE FUNCTION sluice.place_function(target regprocedure, key text, caller sluice.caller DEFAULT current_user) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 DECLARE
   routine pg_proc := (SELECT p FROM pg_proc p WHERE oid = target);
   argument integer := substring(key FROM '^\$(\d{1,3})$');
 BEGIN
-  PERFORM sluice.check_declaration(routine.proowner, 'function ' || target);
+  PERFORM sluice.check_declaration(routine.proowner, 'function ' || target, caller);
   argument := coalesce(argument, array_position(sluice.input_names(routine.proargnames, routine.proargmodes), key));
   IF key IS NOT NULL AND (argument BETWEEN 1 AND routine.pronargs) IS NOT TRUE THEN
     RAISE invalid_parameter_value USING MESSAGE = format('function %s has no argument "%s"', target, key);
@@ -71,7 +72,7 @@ CREATE FUNCTION sluice.input_names(names text[], modes "char"[]) RETURNS text[] 
 -- shard, so Citus's further arguments change nothing.
 CREATE FUNCTION pg_catalog.create_distributed_table(table_name regclass, distribution_column text,
   distribution_type text DEFAULT 'hash', colocate_with text DEFAULT 'default', shard_count integer DEFAULT NULL)
-RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF distribution_type IS DISTINCT FROM 'hash' OR distribution_column IS NULL THEN
     PERFORM sluice.refuse('tables can only be distributed by the hash of a column', 'Name a column, and leave distribution_type out.');
@@ -80,11 +81,11 @@ BEGIN
 END $$;
 
 CREATE FUNCTION pg_catalog.create_reference_table(table_name regclass) RETURNS void LANGUAGE sql
-  RETURN sluice.place_table(table_name, NULL);
+  RETURN sluice.place_table(table_name, NULL, false, current_user);
 
 CREATE FUNCTION pg_catalog.create_distributed_function(function_name regprocedure, distribution_arg_name text DEFAULT NULL,
   colocate_with text DEFAULT 'default', force_delegation boolean DEFAULT NULL) RETURNS void LANGUAGE sql
-  RETURN sluice.place_function(function_name, distribution_arg_name);
+  RETURN sluice.place_function(function_name, distribution_arg_name, current_user);
 
 -- Partitions and children get their parent's placement, and keep it when detached.
 CREATE FUNCTION sluice.inherit_placement() RETURNS void LANGUAGE plpgsql AS $$

@@ -244,11 +244,11 @@ BEGIN
 END $$;
 
 -- Release 388c4e5 multiplied some sequences' increments by the number of shards, and labelled them "interleaved STEP x SHARDS".
-CREATE FUNCTION sluice.restore_increment(target regclass, label text) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+CREATE FUNCTION sluice.restore_increment(target regclass, label text, caller sluice.caller DEFAULT current_user) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 DECLARE
   factors numeric[] := regexp_match(label, '^interleaved (-?\d+) x (\d+)$');
 BEGIN
-  PERFORM sluice.check_declaration((SELECT relowner FROM pg_class WHERE oid = target), 'sequence ' || target);
+  PERFORM sluice.check_declaration((SELECT relowner FROM pg_class WHERE oid = target), 'sequence ' || target, caller);
   IF (SELECT seqincrement FROM pg_sequence WHERE seqrelid = target) = factors[1] * factors[2] THEN
     EXECUTE format('ALTER SEQUENCE %s INCREMENT %s', target, factors[1]);
   END IF;

@@ -31,6 +31,9 @@ func (c *change) check() error {
 		}
 		grew := old == nil || len(r.Obstacles()) > len(old.Obstacles())
 		for _, o := range r.Obstacles() {
+			if inherited(old, r, o) {
+				continue
+			}
 			if !o.Passing || grew && !placed && r.Spread() && o.On&catalog.Insert != 0 && !hasObstacle(old, o) {
 				return sqlerr.Unsupported(o.Hint, "%s", o.Reason)
 			}
@@ -43,18 +46,7 @@ func (c *change) check() error {
 	if t := c.after.UnfitDomain; t != nil && c.before.UnfitDomain == nil {
 		return sqlerr.Unsupported("Let the check read reference tables only, and change nothing.", "the check of domain %s cannot run on every shard", t.Name)
 	}
-	spread := slices.ContainsFunc(c.after.Relations(), (*catalog.Relation).Spread)
-	for _, f := range c.after.UserFunctions() {
-		if f.Implicit && f.Sets != nil {
-			return sqlerr.Unsupported("Call the function by its name.",
-				"function %s is called by an operator, cast, aggregate or domain, and so cannot change a setting", f.Name)
-		}
-		if spread && f.Implicit && f.Reach != catalog.Anywhere {
-			return sqlerr.Unsupported("Let it read reference tables only.",
-				"function %s is called by an operator, cast, aggregate or domain, and so must be able to run on any shard", f.Name)
-		}
-	}
-	return nil
+	return checkImplicit(c.before, c.after)
 }
 
 var overridesUser = regexp.MustCompile(`(?i)\boverriding\s+user\s+value\b`)

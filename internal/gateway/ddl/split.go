@@ -40,7 +40,11 @@ func (r *Runner) changeLayout(ctx context.Context, now timestamp.Timestamp, shar
 	c := &change{Statement: Statement{Txn: t}, before: old, after: old, locked: true}
 	queued := s
 	queued.Access.Row = schemaTurn // or a steady run of DDL, which has that turn, would always get the lock first
-	if err := c.do(first, queued); err != nil {
+	run := func() error { return c.do(first, queued) }
+	if shards == 1 {
+		run = func() error { return c.leaveOneShard(queued) }
+	}
+	if err := run(); err != nil {
 		return err
 	}
 	if err := c.do(c.others(), s); err != nil {
@@ -50,4 +54,23 @@ func (r *Runner) changeLayout(ctx context.Context, now timestamp.Timestamp, shar
 		return err
 	}
 	return t.Commit()
+}
+
+// leaveOneShard runs the first split's statement, between two looks at the catalog.
+func (c *change) leaveOneShard(split shardwire.Statement) error {
+	look := privileged("lock_schema", "0")
+	look.Access.Row = schemaTurn
+	replies, err := c.send(first, look, split, look)
+	if err != nil {
+		return err
+	}
+	before, err := wholeCatalog(replies[0][0])
+	if err != nil {
+		return err
+	}
+	after, err := wholeCatalog(replies[2][0])
+	if err != nil {
+		return err
+	}
+	return checkSplit(before, after)
 }

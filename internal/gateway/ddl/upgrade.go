@@ -75,10 +75,11 @@ func (c *change) upgrade() error {
 	if err != nil {
 		return err
 	}
-	described, err := catalog.New(0, c.before.Shards, catalog.Contents{Prover: confine.Prover{}}).Apply([]byte(changes.value()), true)
+	described, err := wholeCatalog(changes)
 	if err != nil {
 		return err
 	}
+	logUnfit(described)
 	if bodies := newBodies(described); bodies != nil {
 		if err := c.do(c.all(), bodies...); err != nil {
 			return err
@@ -88,4 +89,9 @@ func (c *change) upgrade() error {
 		}
 	}
 	return c.do(c.others(), privileged("copy_changes", changes.value()))
+}
+
+// wholeCatalog reads the changes since version 0.
+func wholeCatalog(changes reply) (*catalog.Catalog, error) {
+	return catalog.New(0, 1, catalog.Contents{Prover: confine.Prover{}}).Apply([]byte(changes.value()), true)
 }

@@ -273,7 +273,7 @@ func (c *copyIn) Open(shards []int) error {
 	s := txn.Statement{Statement: shardwire.Statement{SQL: c.sql, Effect: c.plan.Effect, Access: c.plan.Access, Options: shardwire.CopiesIn | shardwire.Once}}
 	for i, shard := range shards {
 		c.partOf[shard] = i
-		r.parts = append(r.parts, c.part(s, target{shard, shardwire.Keys{All: true}}))
+		r.parts = append(r.parts, c.part(s, target{shard: shard, keys: shardwire.Keys{All: true}}))
 	}
 	return r.send(txn.Batch{More: true})
 }

@@ -34,7 +34,7 @@ var (
 // lockTable takes the COPY's lock on shard 0, so that no value is drawn while another transaction keeps writers out.
 // Unlike LOCK, describing an INSERT needs no right on the whole table.
 func (c *copyIn) lockTable() error {
-	r, all := c.run, target{0, shardwire.Keys{All: true}}
+	r, all := c.run, target{shard: 0, keys: shardwire.Keys{All: true}}
 	access := c.plan.Access
 	access.Blind = true
 	for _, s := range []shardwire.Statement{

@@ -43,9 +43,7 @@ func isTime(t shardkey.Type) bool {
 func (c *copyIn) Defaults(rows int) ([]copyin.Computed, error) {
 	hash := "0"
 	if !c.copies && c.defaulted[0] == c.relation.KeyColumn() {
-		if hash = "sluice.key_hash(c0::" + c.defaulted[0].TypeName + ")"; c.defaulted[0].Base.Enum {
-			hash = "sluice.key_hash(c0::pg_catalog.text)"
-		}
+		hash = "sluice.key_hash(" + c.defaulted[0].Base.Hashable("c0::"+c.defaulted[0].TypeName) + ")"
 	}
 	if !c.numbering.allowed && slices.ContainsFunc(c.defaulted, func(column *catalog.Column) bool { return column.Sequence != 0 }) {
 		if err := c.lockTable(); err != nil {

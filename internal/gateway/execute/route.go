@@ -18,6 +18,8 @@ import (
 type target struct {
 	shard int
 	keys  shardwire.Keys
+	// shared says that the step's text also names other shards' keys, whose rows a split may have left here.
+	shared bool
 }
 
 // value returns a constant or parameter, before any cast.
@@ -99,13 +101,13 @@ func (r *Run) resolve(route *plan.Route) []target {
 	}
 	if everywhere {
 		for shard := range ranges.Len() {
-			r.targets = append(r.targets, target{shard, shardwire.Keys{All: true}})
+			r.targets = append(r.targets, target{shard: shard, keys: shardwire.Keys{All: true}})
 		}
 		return r.targets
 	}
 	r.targets = appendTargets(r.targets, r.hashes[start:], ranges)
 	for i := range r.targets {
-		r.targets[i].keys.Borders = len(r.targets) > 1
+		r.targets[i].shared = len(r.targets) > 1
 	}
 	switch {
 	case route.First:

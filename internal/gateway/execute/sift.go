@@ -13,7 +13,7 @@ func (r *Run) sift(q *plan.Query, s *txn.Statement, t target) (rewritten bool) {
 	case !r.mayHaveStrays(t.shard) || q == nil: // COPY FROM has no query
 	case q.AvoidsStrays(t.shard):
 		s.Access.Sifted = true
-	case !t.keys.All && !t.keys.Borders:
+	case !t.keys.All && !t.shared:
 		s.Access.Sifted = q.KeepsKeys() && (t.keys.Hashes != nil || !q.Access.Keys.All)
 	default:
 		first, last := r.env.Catalog.Ranges.Bounds(t.shard)

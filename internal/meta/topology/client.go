@@ -138,6 +138,11 @@ func (c *Client) CallPrimary(ctx context.Context, shard int, method string, requ
 	return c.dialer.Call(tenure, tenure.Addr, method, request, response)
 }
 
+// CallMember makes a call on one of a shard's members.
+func (c *Client) CallMember(ctx context.Context, shard int, member Member, method string, request, response any) error {
+	return c.dialer.Call(ctx, member.Named(shard).Addr, method, request, response)
+}
+
 // Tenure is a context for what is asked of a primary. A paused one never answers, so it ends with that one's term.
 type Tenure struct {
 	context.Context

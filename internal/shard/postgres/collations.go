@@ -2,8 +2,6 @@ package postgres
 
 import (
 	"context"
-	_ "embed"
-	"fmt"
 	"unicode/utf8"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -26,8 +24,7 @@ const selectChanged = `SELECT format('collation %s was %s, and is %s here', coll
 		UNION SELECT unnest(indcollation) FROM pg_index)
 	AND collversion <> pg_collation_actual_version(oid) LIMIT 1`
 
-//go:embed collations.sql
-var adoptCollations string
+const selectLetters = `SELECT substring(obj_description(100, 'pg_collation') FROM '\(letters (.*)\)')`
 
 // ChangedCollation describes one way in which the libraries here are not those that built the indexes, if there is any.
 func (s *Server) ChangedCollation(ctx context.Context) (string, error) {
@@ -45,7 +42,7 @@ func (s *Server) ChangedCollation(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	recorded, err := firstValue(ctx, conn, `SELECT substring(obj_description(100, 'pg_collation') FROM '\(letters (.*)\)')`)
+	recorded, err := firstValue(ctx, conn, selectLetters)
 	switch {
 	case err != nil || recorded == here:
 		return "", err
@@ -77,21 +74,4 @@ func (s *Server) letters(ctx context.Context, conn *pgconn.PgConn) (string, erro
 	digest := string(result.Rows[0][0])
 	p.letters.Store(&digest)
 	return digest, nil
-}
-
-// AdoptCollations has a primary rebuild the indexes that other libraries built, and record its own.
-func (s *Server) AdoptCollations(ctx context.Context) error {
-	conn, err := s.connectTo(ctx, s.Database, "")
-	if err != nil {
-		return err
-	}
-	defer conn.Close(ctx)
-	letters, err := s.letters(ctx, conn)
-	if err != nil {
-		return err
-	}
-	if _, err = query(ctx, conn, "SET sluice.letters = '"+letters+"';"+adoptCollations); err != nil {
-		return fmt.Errorf("its collation libraries differ from those that sorted the data: %w", err)
-	}
-	return nil
 }

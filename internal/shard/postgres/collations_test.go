@@ -1,12 +1,32 @@
 package postgres
 
-import "testing"
+import (
+	"context"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+)
+
+func primaryWithCatalog(t *testing.T) *member {
+	a := lonePrimary(t)
+	a.sql("CREATE DATABASE sluice") // the scripts grant rights on it
+	config := must(pgxpool.ParseConfig("host=127.0.0.1 sslmode=disable user=postgres dbname=postgres"))
+	config.ConnConfig.DialFunc = func(ctx context.Context, _, _ string) (net.Conn, error) { return a.Dial(ctx) }
+	db := must(pgxpool.NewWithConfig(a.ctx, config))
+	defer db.Close()
+	check(catalog.Install(a.ctx, db, catalog.Site{Shards: 1}))
+	return a
+}
 
 const otherLetters = `COMMENT ON COLLATION pg_catalog."default" IS '(letters other)'`
 
 // Another C library is played by swapping upper and lower under an index.
 func TestIndexesThatDependOnLettersAreRebuilt(t *testing.T) {
-	a := lonePrimary(t)
+	a := primaryWithCatalog(t)
 	check(a.AdoptCollations(a.ctx))
 	a.sql(`CREATE EXTENSION citext; CREATE EXTENSION pg_trgm;
 		CREATE FUNCTION swedish(w text) RETURNS boolean IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN w < ''z'' COLLATE "sv-x-icu"; END';
@@ -39,7 +59,7 @@ func TestIndexesThatDependOnLettersAreRebuilt(t *testing.T) {
 }
 
 func TestRowsThatOtherLettersWouldMoveAreRefused(t *testing.T) {
-	a := lonePrimary(t)
+	a := primaryWithCatalog(t)
 	a.sql(`CREATE TABLE t (w text) PARTITION BY LIST (upper(w)); CREATE TABLE ta PARTITION OF t FOR VALUES IN ('A'); INSERT INTO t VALUES ('a');
 		CREATE TABLE model (w text) PARTITION BY LIST (lower(w))`)
 	check(a.AdoptCollations(a.ctx))
@@ -47,4 +67,24 @@ func TestRowsThatOtherLettersWouldMoveAreRefused(t *testing.T) {
 	if err := a.AdoptCollations(a.ctx); err == nil {
 		t.Error("a row is in the wrong partition, and the member would serve")
 	}
+}
+
+// A member with the old libraries may take over from one that has rebuilt only some indexes.
+func TestAnUnfinishedRebuildSuitsNoLibraries(t *testing.T) {
+	a := primaryWithCatalog(t)
+	check(a.AdoptCollations(a.ctx))
+	a.sql(`CREATE TABLE t (w text COLLATE "sv-x-icu"); CREATE INDEX ON t (upper(w));
+		UPDATE pg_collation SET collversion = 'old' WHERE collname = 'sv-x-icu';` + otherLetters)
+	must(query(a.ctx, a.session(), "BEGIN; LOCK t"))
+	ctx, cancel := context.WithCancel(a.ctx)
+	ended := make(chan error)
+	go func() { ended <- a.AdoptCollations(ctx) }()
+	for a.sql("SELECT count(*) FROM pg_locks WHERE NOT granted") == "0" {
+		time.Sleep(10 * time.Millisecond)
+	}
+	cancel()
+	if <-ended == nil {
+		t.Fatal("it has rebuilt an index of a locked table")
+	}
+	a.expect("SELECT collversion, ("+selectLetters+") FROM pg_collation WHERE collname = 'sv-x-icu'", "mixed,mixed")
 }

@@ -216,7 +216,7 @@ func (s *Server) base() map[string]string {
 	maps.Copy(all, withSessionDefaults(s.settings))
 	maps.Copy(all, fixed)
 	// A running server cannot load the libraries of a package that has replaced its own.
-	all["shared_preload_libraries"] = strings.TrimSuffix("plpgsql,libpqwalreceiver,"+all["shared_preload_libraries"], ",")
+	all["shared_preload_libraries"] = strings.TrimSuffix("plpgsql,libpqwalreceiver,dblink,pageinspect,"+all["shared_preload_libraries"], ",")
 	return all
 }
 

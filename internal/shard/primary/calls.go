@@ -59,6 +59,9 @@ func (t *term) confirm(ctx context.Context) bool {
 
 // resolve is the home's answer to a participant or a gateway.
 func (t *term) resolve(ctx context.Context, q shardwire.Resolve) (shardwire.Resolution, error) {
+	if !t.Sound() {
+		return shardwire.Resolution{}, errNotPrimary
+	}
 	t.mu.Lock()
 	b := t.newBranch(&branch{ended: make(chan struct{})})
 	t.step(&core.Event{Kind: core.Queried, Branch: &b.Branch, Resolve: &q})
@@ -79,8 +82,8 @@ func (t *term) resolve(ctx context.Context, q shardwire.Resolve) (shardwire.Reso
 func (t *term) ask(b *branch, home uint32, q shardwire.Resolve) {
 	e := core.Event{Kind: core.Answered, Branch: &b.Branch}
 	defer func() { t.report(e) }()
-	var r shardwire.Resolution
-	if err := t.config.Topology.CallPrimary(t.ctx, int(home), shardwire.MethodResolve, q, &r); err != nil {
+	r, err := t.askHome(int(home), q)
+	if err != nil {
 		slog.Debug("the home did not answer", "transaction", q.Attempt.ID.String(), "home", home, "error", err)
 		return
 	}

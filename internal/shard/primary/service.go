@@ -61,6 +61,8 @@ type Term struct {
 	// AwaitBarrier returns once the term's barrier has replicated. Until then its
 	// history may yet be lost, so nothing read from it may leave the node.
 	AwaitBarrier func() error
+	// Sound reports that the data has been checked. A resolution can be asked for before that, and must not come from files that have lost rows.
+	Sound func() bool
 	// Ready is called once requests are being served.
 	Ready func()
 }

@@ -116,6 +116,7 @@ func (t *term) install() error {
 		return err
 	}
 	site := catalog.Site{Shard: t.config.Shard, Shards: cluster.Founded, Token: t.token, Password: t.config.Secret.Password("sluice")}
+	site.MakeWay = t.finishSchemaChange
 	return catalog.Install(t.ctx, t.db, site)
 }
 
@@ -154,29 +155,5 @@ func (t *term) startCore() error {
 		defer t.unlock()
 		t.noteDurable()
 	})
-	return nil
-}
-
-// recoverPrepared enters what earlier terms left prepared, and has each home decide it.
-func (t *term) recoverPrepared() error {
-	type prepared struct {
-		GID string
-		Xid uint32
-	}
-	rows, _ := t.db.Query(t.ctx, `SELECT gid, transaction FROM pg_prepared_xacts`)
-	found, err := pgx.CollectRows(rows, pgx.RowToStructByPos[prepared])
-	if err != nil {
-		return err
-	}
-	t.mu.Lock()
-	defer t.unlock()
-	for _, p := range found {
-		gid, err := commit.ParseGID(p.GID)
-		if err != nil {
-			return err
-		}
-		b := t.newBranch(new(branch))
-		t.step(&core.Event{Kind: core.Recovered, Branch: &b.Branch, GID: &gid, Xid: t.holders[0].mark.Widen(p.Xid)})
-	}
 	return nil
 }

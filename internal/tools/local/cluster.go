@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/sluicedb/sluice/internal/datadir"
 	"github.com/sluicedb/sluice/internal/secret"
@@ -40,6 +41,8 @@ type Cluster struct {
 	Program string
 	// Env adds "NAME=value" to the environment of the nodes started from now on.
 	Env []string
+	// Patience, if not zero, replaces the five minutes for which Up waits without a sign of progress.
+	Patience time.Duration
 
 	dir  string // as the user wrote it
 	root string // absolute

@@ -2,6 +2,7 @@ package local
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +19,7 @@ import (
 )
 
 const (
-	// serveLimit is how long Up waits for the cluster to serve.
+	// serveLimit is how long Up waits for the cluster to serve, unless it sees progress.
 	serveLimit = 5 * time.Minute
 	// settleLimit is how much longer it waits for standbys, which may have much to copy.
 	settleLimit    = 30 * time.Second
@@ -48,7 +49,7 @@ func (c *Cluster) up(ctx context.Context) (started []Node, err error) {
 	if started, err = c.startMissing(); err != nil {
 		return started, err
 	}
-	limit := serveLimit
+	limit := cmp.Or(c.Patience, serveLimit)
 	if slices.ContainsFunc(c.Nodes(), func(n Node) bool { return c.process(n.Name).frozen }) {
 		limit = settleLimit // the cluster may be unable to serve until they wake
 	}
@@ -160,7 +161,7 @@ func (c *Cluster) postmaster(name string, parent int) int {
 func (c *Cluster) await(ctx context.Context, limit time.Duration, lacking func(health.Report) error) error {
 	dialer := link.NewDialer(c.Secret)
 	defer dialer.Close()
-	lastHope := time.Now()
+	lastHope, work := time.Now(), progress{}
 	for deadline := time.Now().Add(limit); ; time.Sleep(statusInterval + time.Duration(len(c.Nodes()))*time.Millisecond) {
 		report := c.status(context.WithoutCancel(ctx), dialer) // or an interrupt would blame the nodes
 		for _, n := range report.Nodes {
@@ -180,7 +181,10 @@ func (c *Cluster) await(ctx context.Context, limit time.Duration, lacking func(h
 			return cause
 		case ctx.Err() != nil:
 			return fmt.Errorf("%w: %w", ctx.Err(), lack)
-		case time.Now().After(deadline):
+		case time.Now().Before(deadline):
+		case work.advanced(c.awaited(report), limit):
+			deadline = time.Now().Add(limit)
+		default:
 			return fmt.Errorf("%w: %w (see %s)", context.DeadlineExceeded, lack, c.path("logs"))
 		}
 	}

@@ -32,7 +32,8 @@ type processInfo struct {
 	process
 	parent        int
 	alive, frozen bool
-	runs          bool // of the thread whose state was read
+	runs          bool          // of the thread whose state was read
+	worked        time.Duration // on a processor
 }
 
 func inspect(pid int) processInfo { return readStat(pid, fmt.Sprintf("/proc/%d/stat", pid)) }
@@ -41,12 +42,16 @@ func readStat(pid int, path string) (info processInfo) {
 	stat, _ := os.ReadFile(path)
 	open, end := bytes.IndexByte(stat, '('), bytes.LastIndexByte(stat, ')')
 	fields := strings.Fields(string(stat[end+1:]))
-	const state, parent, threads, started = 0, 1, 17, 19 // of the fields after the command, in proc(5)
+	const state, parent, user, system, threads, started = 0, 1, 11, 12, 17, 19 // of the fields after the command, in proc(5)
 	if open < 0 || len(fields) <= started {
 		return info
 	}
 	info.process = process{pid, bootID() + "/" + fields[started]}
 	info.parent, _ = strconv.Atoi(fields[parent])
+	for _, field := range []int{user, system} {
+		ticks, _ := strconv.Atoi(fields[field])
+		info.worked += time.Duration(ticks) * time.Second / 100 // USER_HZ
+	}
 	// A zombie's files and ports stay open until its last thread has gone.
 	info.alive = fields[state] != "Z" && fields[state] != "X" || fields[threads] != "1" && fields[threads] != "0"
 	info.frozen, info.runs = fields[state] == "T", !strings.Contains("TtZX", fields[state])
