@@ -14,7 +14,7 @@ Most of the work went into not raising false alarms, which could come on all thr
 - Replay puts older images over newer pages, so a scrub starts only after a fence, and keeps across a restart only the pages from before the redo point.
 - The first design let that saved set only grow. Thinking it through gave a false alarm: a page that is truncated away and written again between two readings keeps its mark, and a loss of power then takes back the unsynced write. The set is now made anew at each reading.
 - Only heaps, sequences and B-trees are judged. We could not convince ourselves that every other kind of index logs each page that it clears.
-- A chunk that has changed is read twice, since a read beside a write may get a mixture.
+- A read beside a write may get a mixture, so a position is learned only from a page that passes its checksum.
 
 **What is open.**
 

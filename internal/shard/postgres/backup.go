@@ -19,7 +19,7 @@ import (
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
-// WriteBase writes a base backup of the running server as a tar file, without WAL. It fails on a page whose checksum is wrong.
+// WriteBase writes a base backup of the running server as a tar file, without WAL. It fails if the server's files are damaged.
 func (s *Server) WriteBase(ctx context.Context, w io.Writer) error {
 	runtime.LockOSThread() // for Pdeathsig
 	defer runtime.UnlockOSThread()
@@ -30,7 +30,7 @@ func (s *Server) WriteBase(ctx context.Context, w io.Writer) error {
 	if err := cmd.Run(); err != nil {
 		return fmt.Errorf("pg_basebackup: %w: %.1000s", err, bytes.TrimSpace(log.Bytes()))
 	}
-	return nil
+	return s.vouch(ctx)
 }
 
 // Unpack makes the data directory of a server that has none from a base backup.

@@ -59,8 +59,8 @@ func lacksDatabase(err error) bool {
 
 const hollowSign = "it has lost the rows in "
 
-// markHollow makes every later Fence fail.
-func (s *Server) markHollow(file string) error { return s.write(hollowMark, hollowSign+file, true) }
+// markHollow ends a term, and makes every later Fence fail.
+func (s *Server) markHollow(file string) error { return s.markCondemned(hollowSign + file) }
 
 // checkReplay makes a fenced standby's first checkup, since after another restart nothing would show what its replay has made anew.
 // It makes another if a file has shrunk.

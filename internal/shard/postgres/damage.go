@@ -70,16 +70,19 @@ func (s *Server) Damage() error {
 
 // condemn takes the member out of service and of all elections, until its data is replaced. It returns the damage.
 func (s *Server) condemn(sign string) error {
+	return errors.Join(fmt.Errorf("%w: %s", ErrDamaged, sign), s.markCondemned(sign))
+}
+
+func (s *Server) markCondemned(sign string) error {
 	s.damage.CompareAndSwap(nil, &sign)
 	s.condemned.Store(true)
-	damage := fmt.Errorf("%w: %s", ErrDamaged, sign)
 	if p := s.running.Load(); p != nil {
 		select {
-		case p.condemned <- damage:
+		case p.condemned <- fmt.Errorf("%w: %s", ErrDamaged, sign):
 		default:
 		}
 	}
-	return errors.Join(damage, s.write(hollowMark, sign, true))
+	return s.write(hollowMark, sign, true)
 }
 
 // Explain adds to a failure the damage that PostgreSQL has just logged, if any.

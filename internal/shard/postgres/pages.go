@@ -1,6 +1,8 @@
 package postgres
 
 import (
+	"math"
+
 	"golang.org/x/sys/unix"
 
 	"github.com/sluicedb/sluice/internal/wal"
@@ -12,6 +14,9 @@ import (
 
 // chunkPages are remembered together, in 48 bytes.
 const chunkPages = 64
+
+// unknown stands for the position of a page that could not be read.
+const unknown = wal.LSN(math.MaxUint64)
 
 // noWitness takes the place of one that is beyond the end of its file.
 const noWitness = chunkPages
@@ -28,6 +33,9 @@ type sight struct {
 // note adds the pages whose positions lie before limit.
 func (s *sight) note(positions []wal.LSN, limit wal.LSN) {
 	for i, at := range positions {
+		if at == unknown {
+			s.Written &^= 1 << i // or a checkpoint would settle a page whose position was never seen
+		}
 		if at == 0 || at >= limit {
 			continue
 		}

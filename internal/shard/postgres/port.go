@@ -95,7 +95,7 @@ func (s *Server) answerMember(ctx context.Context, conn net.Conn, door *door) er
 	if err != nil {
 		return refuse(conn, "57P03", errors.New("PostgreSQL is not running"))
 	}
-	request, err := s.relay(conn, local, startup)
+	request, err := s.relay(ctx, conn, local, startup)
 	if err != nil {
 		return err
 	}
@@ -110,7 +110,7 @@ type streamRequest struct {
 }
 
 // relay joins a member to the local PostgreSQL, until either hangs up or a standby asks for the current timeline. It closes local.
-func (s *Server) relay(member, local net.Conn, startup *pgproto3.StartupMessage) (streamRequest, error) {
+func (s *Server) relay(ctx context.Context, member, local net.Conn, startup *pgproto3.StartupMessage) (streamRequest, error) {
 	answered := make(chan struct{})
 	var answers verified
 	go func() {
@@ -144,7 +144,11 @@ func (s *Server) relay(member, local net.Conn, startup *pgproto3.StartupMessage)
 		if _, isQuery := message.(*pgproto3.Query); isQuery {
 			answers.request.Store(&request)
 		}
-		message = hideSegments(message, application)
+		if message, err = s.answerVouch(ctx, hideSegments(message, application)); err != nil {
+			_ = local.Close()
+			<-answered
+			return streamRequest{}, refuse(member, "XX001", err)
+		}
 	}
 }
 

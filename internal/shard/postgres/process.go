@@ -61,8 +61,9 @@ type process struct {
 	promoted bool
 	// checked means that a Fence has looked for lost files.
 	checked bool
-	// scrubbed means that its scrub has been started.
-	scrubbed bool
+	// scrub is nil until a Fence has ended.
+	scrub        atomic.Pointer[scrub]
+	hasChecksums bool
 	// limits are the settings that had to be raised for it to start.
 	limits map[string]string
 	// programs are those that it was started from.

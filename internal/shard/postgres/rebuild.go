@@ -49,13 +49,17 @@ func (s *Server) unmark() error {
 	return errors.Join(s.root.RemoveAll(rewindMark), s.sync("."))
 }
 
-// make has a program fill a new directory, which then takes the data directory's place.
-func (s *Server) make(ctx context.Context, program string, args ...string) error {
+// make has a program fill a new directory, which takes the data directory's place if it passes a check.
+func (s *Server) make(ctx context.Context, check func() error, program string, args ...string) error {
 	s.Stop(0)
 	if err := cmp.Or(s.tidy(), s.writeAccess()); err != nil {
 		return err
 	}
-	if _, err := s.run(ctx, program, append(args, "--pgdata="+inherited+partialDir)...); err != nil {
+	_, err := s.run(ctx, program, append(args, "--pgdata="+inherited+partialDir)...)
+	if err == nil {
+		err = check()
+	}
+	if err != nil {
 		return errors.Join(err, s.root.RemoveAll(partialDir))
 	}
 	crashpoint.Reach("data-made")
@@ -77,11 +81,15 @@ func (s *Server) Init(ctx context.Context) error {
 	}
 	defer s.root.Remove(passwordFile) //nolint:errcheck // the directory is private
 	args := []string{"--pwfile=" + inherited + passwordFile, "--auth=scram-sha-256", fmt.Sprint("--wal-segsize=", segmentMB)}
-	return s.make(ctx, "initdb", append(args, initOptions...)...)
+	return s.make(ctx, ctx.Err, "initdb", append(args, initOptions...)...)
 }
 
-// Copy takes a base backup of upstream. Any present data stays until the copy is complete.
+// Copy takes a base backup of upstream. Any present data stays until the copy is complete, and vouched for.
 func (s *Server) Copy(ctx context.Context, upstream Upstream) error {
-	return s.make(ctx, "pg_basebackup", "--dbname="+conninfo(upstream.Addr, "copy"), "--slot="+upstream.Slot.String(),
+	return s.copy(ctx, upstream, func() error { return s.askVouch(ctx, upstream) })
+}
+
+func (s *Server) copy(ctx context.Context, upstream Upstream, check func() error) error {
+	return s.make(ctx, check, "pg_basebackup", "--dbname="+conninfo(upstream.Addr, "copy"), "--slot="+upstream.Slot.String(),
 		"--wal-method=stream", "--checkpoint=fast", "--status-interval=1", "--no-manifest", "--no-password")
 }

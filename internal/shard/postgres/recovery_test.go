@@ -162,7 +162,11 @@ func TestCopyOfADamagedPrimaryIsRefused(t *testing.T) {
 	must(query(a.ctx, writer, "INSERT INTO t VALUES (0); CHECKPOINT"))
 	check(a.root.Remove(dataDir + "/" + a.sql("SELECT pg_relation_filepath('t')")))
 	upstream, _ := b.admittedBy(a, 2)
-	check(b.Copy(b.ctx, upstream))
+	if err := b.Copy(b.ctx, upstream); err == nil {
+		t.Error("the primary vouched for the copy")
+	}
+	// The member finds it by itself too.
+	check(b.copy(b.ctx, upstream, b.ctx.Err))
 	if b.fence(); !errors.Is(b.Damage(), ErrDamaged) {
 		t.Error("the copy lacks a file, and passed for whole")
 	}

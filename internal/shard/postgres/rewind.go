@@ -118,15 +118,21 @@ func hideSegments(message pgproto3.FrontendMessage, application string) pgproto3
 }
 
 func (s *Server) checkpointOn(ctx context.Context, addr string) error {
+	_, err := s.queryOn(ctx, addr, "CHECKPOINT")
+	return err
+}
+
+// queryOn is query on another member.
+func (s *Server) queryOn(ctx context.Context, addr, sql string) ([]string, error) {
 	config, err := pgconn.ParseConfig(endpoint(addr))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	config.Password, config.RuntimeParams = s.password(), nil
 	conn, err := pgconn.ConnectConfig(ctx, config)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	_, err = query(ctx, conn, "CHECKPOINT")
-	return errors.Join(err, conn.Close(ctx))
+	defer conn.Close(ctx)
+	return query(ctx, conn, sql)
 }

@@ -7,12 +7,10 @@ import (
 	"encoding/binary"
 	"encoding/gob"
 	"errors"
-	"fmt"
 	"hash/crc32"
 	"io"
-	"log/slog"
+	"io/fs"
 	"maps"
-	"math"
 	"os"
 	"path"
 	"slices"
@@ -25,7 +23,7 @@ import (
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
-// The scrub reads the relations' files again and again, and compares their pages with what pages.go remembers.
+// The scrub reads the relations' files again and again, checks their pages, and compares them with what pages.go remembers.
 
 const (
 	pagesFile = dataDir + "/sluice_pages"
@@ -37,14 +35,7 @@ const (
 	firstScrub = time.Second
 	// rescrubTime is the least time between two readings of a file that has not changed.
 	rescrubTime = 20 * time.Second
-	// judgeTime bounds the search for an excuse.
-	judgeTime = time.Minute
 )
-
-// selectScrubbedFiles leaves out the kinds of index that may clear a page without logging it.
-const selectScrubbedFiles = selectRelationFiles + ` AND (relkind = 'S' OR relam IN (SELECT oid FROM pg_am WHERE amname IN ('heap', 'btree')))`
-
-var errInFlux = errors.New("the pages are being written")
 
 // scrub lasts for one run of PostgreSQL.
 type scrub struct {
@@ -57,18 +48,29 @@ type scrub struct {
 	// It may work while the clock is ahead of busyUntil. began is the start of the work that is not counted there yet.
 	busyUntil, began time.Duration
 	buffer           []byte
+	// requests brings those who want a whole pass at full speed, and waiting holds them until one begins.
+	requests chan chan<- error
+	waiting  []chan<- error
+	hurried  bool
+}
+
+func newScrub(s *Server, p *process) *scrub {
+	return &scrub{
+		server: s, process: p, files: map[string]*pageFile{}, readAt: map[string]time.Duration{},
+		busyUntil: alarm.Now(), buffer: make([]byte, chunkPages*pageSize), requests: make(chan chan<- error),
+	}
 }
 
 // startScrub takes a fenced standby. Before that, replay may still put older images over pages.
 func (s *Server) startScrub(ctx context.Context, p *process) {
-	if p.scrubbed {
+	if p.scrub.Load() != nil {
 		return
 	}
-	c := &scrub{server: s, process: p, files: map[string]*pageFile{}, readAt: map[string]time.Duration{}, busyUntil: alarm.Now()}
-	first := !s.scrubbed && s.exists(pagesFile)
-	if p.scrubbed, s.scrubbed = true, true; first {
+	c, first := newScrub(s, p), !s.scrubbed && s.exists(pagesFile)
+	if s.scrubbed = true; first {
 		c.busyUntil -= firstScrub * scrubShare
 	}
+	p.scrub.Store(c)
 	passed := make(chan struct{})
 	go c.run(p.lifetime(), passed)
 	if first {
@@ -82,33 +84,77 @@ func (s *Server) startScrub(ctx context.Context, p *process) {
 
 func (c *scrub) run(ctx context.Context, passed chan<- struct{}) {
 	c.load()
-	c.round(ctx)
-	for close(passed); ; c.round(ctx) {
+	_ = c.round(ctx) // PostgreSQL reports what it cannot read
+	for close(passed); ctx.Err() == nil; {
 		c.busyUntil = max(c.busyUntil, alarm.Now()-scrubBurst*scrubShare)
-		select {
-		case <-alarm.Pulse():
-		case <-ctx.Done():
-			return
+		c.rest(ctx, alarm.Pulse())
+		served := c.waiting
+		if c.waiting, c.hurried = nil, len(served) > 0; c.hurried {
+			clear(c.readAt)
 		}
+		err := c.round(ctx)
+		for _, answer := range served {
+			answer <- err
+		}
+	}
+}
+
+// hurry returns once every file of the latest measurement has been read.
+func (c *scrub) hurry(ctx context.Context) error {
+	answer := make(chan error, 1)
+	select {
+	case c.requests <- answer:
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-answer:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// rest waits until a channel is closed, unless somebody waits for the scrub.
+func (c *scrub) rest(ctx context.Context, until <-chan struct{}) {
+	if len(c.waiting) > 0 {
+		return
+	}
+	select {
+	case <-until:
+	case <-ctx.Done():
+	case answer := <-c.requests:
+		c.waiting = append(c.waiting, answer)
 	}
 }
 
 // pace counts the work since it last returned, and rests if that has used up the scrub's share.
 func (c *scrub) pace(ctx context.Context) error {
-	c.busyUntil += min(alarm.Now()-c.began, scrubBurst) * scrubShare // more than that is a stall
-	alarm.Sleep(ctx, c.busyUntil-alarm.Now())
+	select {
+	case answer := <-c.requests:
+		c.waiting = append(c.waiting, answer)
+	default:
+	}
+	if !c.hurried && len(c.waiting) == 0 {
+		c.busyUntil += min(alarm.Now()-c.began, scrubBurst) * scrubShare // more than that is a stall
+		for alarm.Now() < c.busyUntil && ctx.Err() == nil && len(c.waiting) == 0 {
+			c.rest(ctx, alarm.Pulse())
+		}
+	}
 	c.began = alarm.Now()
 	return ctx.Err()
 }
 
-// round reads each file that is due.
-func (c *scrub) round(ctx context.Context) {
+// round reads each file that is due, and returns the first failure.
+func (c *scrub) round(ctx context.Context) (failure error) {
 	c.began = alarm.Now()
 	for _, name := range c.due() {
+		if !c.hurried && len(c.waiting) > 0 {
+			break // the whole pass comes next
+		}
 		if err := c.read(ctx, name); errors.Is(err, ErrDamaged) || ctx.Err() != nil {
-			return
-		} else if err != nil {
-			slog.Debug("cannot scrub a file", "file", name, "error", err) // PostgreSQL reports what it cannot read
+			return err
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			failure = cmp.Or(failure, err)
 		}
 	}
 	if redo, err := c.server.redo(); err == nil && redo != c.redo {
@@ -120,7 +166,7 @@ func (c *scrub) round(ctx context.Context) {
 	if c.unsaved {
 		c.unsaved = c.save() != nil
 	}
-	_ = c.pace(ctx)
+	return cmp.Or(failure, c.pace(ctx))
 }
 
 // due goes by the latest measurement. The files that have changed come first.
@@ -170,98 +216,50 @@ func (c *scrub) read(ctx context.Context, name string) error {
 	f := cmp.Or(c.files[name], &pageFile{Since: redo})
 	c.files[name], c.readAt[name] = f, alarm.Now()
 	f.resize(stat.Size / pageSize)
-	whole := true
 	for i := range f.Chunks {
 		if err := c.pace(ctx); err != nil {
 			return err
 		}
-		if err := c.readChunk(ctx, name, file, i, redo); errors.Is(err, errInFlux) {
-			whole = false
+		if err := c.readChunk(ctx, name, file, i, redo); errors.Is(err, io.EOF) {
+			return nil // it has just shrunk, so its chunks still need the older Since
 		} else if err != nil {
 			return err
 		}
 	}
-	// A chunk that was passed over may still remember pages from before a truncation.
-	if whole {
-		f.Since, f.Changed = redo, stat.Ctime
-	}
+	f.Since, f.Changed = redo, stat.Ctime
 	return nil
 }
 
+// readChunk returns io.EOF after it has checked the pages of one that has become shorter.
 func (c *scrub) readChunk(ctx context.Context, name string, file *os.File, index int, redo wal.LSN) error {
-	f := c.files[name]
-	known := &f.Chunks[index]
-	positions, err := c.positions(file, index)
-	if err != nil {
-		return err
-	}
-	expected := min(chunkPages, int(f.Pages)-index*chunkPages)
-	if len(positions) < expected {
-		return errInFlux
-	}
-	positions = positions[:expected]
-	// A page that has changed since the redo point may also have been truncated away, so it is settled no longer.
-	next := chunk{seen: known.seen}
-	next.seen.note(positions, math.MaxUint64)
-	next.Settled.note(positions, redo)
-	page, lost := known.seen.lost(positions)
-	if !lost && next == *known {
-		return nil
-	}
-	// A read beside a write may get a mixture.
-	if again, err := c.positions(file, index); err != nil || len(again) < len(positions) || !slices.Equal(again[:len(positions)], positions) {
-		return cmp.Or(err, errInFlux)
-	}
-	if !lost {
-		c.unsaved = c.unsaved || next.Settled != known.Settled
-		*known = next
-		return nil
-	}
-	if err := c.judge(ctx, name, index*chunkPages+page, positions[page] == 0); err != nil {
-		return err
-	}
-	clear(f.Chunks)
-	c.unsaved = true
-	return nil
-}
-
-// positions returns those in the headers of a chunk's pages.
-func (c *scrub) positions(file *os.File, index int) (positions []wal.LSN, err error) {
-	if c.buffer == nil {
-		c.buffer = make([]byte, chunkPages*pageSize)
-	}
-	n, err := file.ReadAt(c.buffer, int64(index*len(c.buffer)))
-	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
-	}
+	f, first := c.files[name], index*chunkPages
+	n, short := file.ReadAt(c.buffer[:min(chunkPages, int(f.Pages)-first)*pageSize], int64(first)*pageSize)
+	positions := make([]wal.LSN, 0, chunkPages)
 	for page := range slices.Chunk(c.buffer[:n-n%pageSize], pageSize) {
-		positions = append(positions, wal.LSN(binary.NativeEndian.Uint32(page))<<32|wal.LSN(binary.NativeEndian.Uint32(page[4:])))
+		number := first + len(positions)
+		at := wal.LSN(binary.NativeEndian.Uint32(page))<<32 | wal.LSN(binary.NativeEndian.Uint32(page[4:]))
+		if !isReadable(page, uint32(firstBlock(name)+number), c.process.hasChecksums) {
+			if err := c.judgeUnreadable(ctx, name, file, number, page, redo); err != nil {
+				return err
+			}
+			at = unknown
+		}
+		positions = append(positions, at)
 	}
-	return positions, nil
-}
-
-// judge condemns the member for a page that has gone back, unless the catalog or the WAL excuses that.
-func (c *scrub) judge(ctx context.Context, name string, page int, zeroed bool) error {
-	s := c.server
-	ctx, cancel := context.WithTimeout(ctx, judgeTime)
-	defer cancel()
-	defer func() { c.began = alarm.Now() }() // it mostly waits
-	conn, err := s.connectTo(ctx, s.Database, "")
-	if err != nil {
-		return err
+	known := &f.Chunks[index]
+	if page, lost := known.seen.lost(positions); lost {
+		if err := c.judgeLoss(ctx, name, first+page, positions[page] == 0); err != nil {
+			return err
+		}
+		clear(f.Chunks)
+		c.unsaved = true
 	}
-	defer conn.Close(ctx)
-	suspects, err := amongRelations(ctx, conn, selectScrubbedFiles, map[string]uint64{name: uint64(page)})
-	if err == nil && zeroed {
-		err = s.removeLogged(ctx, suspects, c.files[name].Since)
-	}
-	if err = cmp.Or(err, ctx.Err()); err != nil || len(suspects) == 0 {
-		return err
-	}
-	if s.running.Load() != c.process {
-		return errNotRunning // the files may be others by now
-	}
-	return s.condemn(fmt.Sprintf("%spage %d of %s", hollowSign, page, name))
+	// A page that has changed since the redo point may also have been truncated away, so it is settled no longer.
+	var settled sight
+	settled.note(positions, redo)
+	known.seen.note(positions, unknown)
+	c.unsaved, known.Settled = c.unsaved || settled != known.Settled, settled
+	return short
 }
 
 // load starts from nothing if what was saved is not whole. It is not synced, since it can be learned again.

@@ -5,16 +5,13 @@ import (
 	"os"
 	"strings"
 	"testing"
-	"time"
-
-	"github.com/sluicedb/sluice/internal/alarm"
 )
 
 // awaitScrub returns once a scrub has saved that all of a file's pages are written.
 func (m *member) awaitScrub(file string) {
 	check(poll(m.ctx, func() (bool, error) {
 		check(m.CheckUp(m.ctx))
-		saved := scrub{server: m.Server, files: map[string]*pageFile{}}
+		saved := newScrub(m.Server, nil)
 		saved.load()
 		f, pages := saved.files[strings.TrimPrefix(file, dataDir+"/")], must(m.root.Stat(file)).Size()/pageSize
 		return f != nil && f.Pages == uint64(pages) && f.Chunks[0].Settled.Written == 1<<min(pages, chunkPages)-1, nil
@@ -84,9 +81,9 @@ func TestZeroedMultiXactFileIsDamage(t *testing.T) {
 // scrubNow makes a whole pass with what a scrub remembers, at full speed.
 func (m *member) scrubNow(c *scrub) {
 	check(m.CheckUp(m.ctx))
-	c.process, c.busyUntil = m.running.Load(), alarm.Now()-time.Hour
+	c.process, c.hurried = m.running.Load(), true
 	clear(c.readAt)
-	c.round(m.ctx)
+	check(c.round(m.ctx))
 	check(m.Damage())
 }
 
@@ -96,7 +93,7 @@ func TestWhatPostgresClearsIsNoDamage(t *testing.T) {
 	a.sql("CREATE TABLE t (v int PRIMARY KEY) WITH (autovacuum_enabled = off); CREATE UNLOGGED TABLE u (v point); CREATE INDEX ON u USING gist (v)")
 	scrubs := map[*member]*scrub{}
 	for _, m := range []*member{a, b} {
-		scrubs[m] = &scrub{server: m.Server, files: map[string]*pageFile{}, readAt: map[string]time.Duration{}}
+		scrubs[m] = newScrub(m.Server, nil)
 	}
 	const fill = `INSERT INTO t SELECT generate_series(101, 20000); INSERT INTO u SELECT point(i, i) FROM generate_series(1, 2000) i;
 		BEGIN; SELECT FROM t FOR KEY SHARE; SAVEPOINT s; SELECT FROM t WHERE v < 200 FOR NO KEY UPDATE; COMMIT`

@@ -101,6 +101,8 @@ type Server struct {
 	extents   extents
 	// scrubbed means that some process has had a scrub.
 	scrubbed bool
+	// vouching counts the copies that wait for a look at the files. Their slots are idle meanwhile, and must stay.
+	vouching atomic.Int64
 	owed
 
 	proving sync.Mutex

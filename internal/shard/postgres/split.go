@@ -46,6 +46,9 @@ func (s *Server) AwaitOwnReplay(ctx context.Context, target wal.LSN) error {
 
 // ReleaseChildren keeps no more WAL for a child's members: for all, or else for those that are away and far behind.
 func (s *Server) ReleaseChildren(ctx context.Context, term uint64, all bool) error {
+	if !all && s.vouching.Load() > 0 {
+		return nil
+	}
 	_, err := s.onSlots(ctx, Slot{Term: term}, fmt.Sprintf(`
 		PERFORM pg_terminate_backend(active_pid, 1000) FROM pg_replication_slots WHERE slot_name ~ '^member\d\d_' AND active AND %[1]t;
 		PERFORM pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name ~ '^member\d\d_'

@@ -176,6 +176,7 @@ func (s *Server) start(ctx context.Context, settings map[string]string) (*proces
 	if err != nil {
 		return nil, err
 	}
+	p.hasChecksums = c["Data page checksum version"] != "0"
 	go s.saveAtCheckpoints(p)
 	go p.hurryShutdown()
 	return p, nil

@@ -1,0 +1,68 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+)
+
+// pg_basebackup copies a short file or a zeroed page as it is, and checks no page whose header names a recent
+// position, as garbage does. So a copy counts only once its source has looked at all its files afterwards.
+// What was damaged when it was copied is damaged still, or has been written anew, and so is in the copy's WAL.
+
+// vouchQuery begins a member's request for that, which its node answers. The copy's slot follows.
+const vouchQuery = "VOUCH FOR "
+
+// vouch reads all the data at full speed, and fails if any is damaged.
+func (s *Server) vouch(ctx context.Context) error {
+	p := s.running.Load()
+	if p == nil || p.scrub.Load() == nil {
+		return errNotRunning
+	}
+	s.vouching.Add(1)
+	defer s.vouching.Add(-1)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(p.lifetime(), cancel)()
+	// A whole copy would be lost to a login that fails once.
+	const patience = 30 * time.Second
+	began := time.Now()
+	return poll(ctx, func() (bool, error) {
+		err := s.CheckUp(ctx)
+		if err == nil {
+			err = p.scrub.Load().hurry(ctx)
+		}
+		if damage := s.Damage(); damage != nil || time.Since(began) > patience {
+			return true, cmp.Or(damage, err)
+		}
+		return err == nil, nil
+	})
+}
+
+// answerVouch leaves any other message as it is. It turns a request into a
+// query for the slot, which is gone if this is no longer the server that was copied.
+func (s *Server) answerVouch(ctx context.Context, message pgproto3.FrontendMessage) (pgproto3.FrontendMessage, error) {
+	query, isQuery := message.(*pgproto3.Query)
+	if !isQuery || !strings.HasPrefix(query.String, vouchQuery) {
+		return message, nil
+	}
+	slot := strings.ReplaceAll(strings.TrimPrefix(query.String, vouchQuery), "'", "''")
+	return &pgproto3.Query{String: "SELECT 1 FROM pg_replication_slots WHERE slot_name = '" + slot + "'"}, s.vouch(ctx)
+}
+
+// askVouch returns once upstream has vouched for the copy that was just taken. Its error never says that this member is damaged.
+func (s *Server) askVouch(ctx context.Context, upstream Upstream) error {
+	row, err := s.queryOn(ctx, upstream.Addr, vouchQuery+upstream.Slot.String())
+	if err == nil && row == nil {
+		err = errors.New("it no longer has the copy's slot")
+	}
+	if err != nil {
+		return fmt.Errorf("the source does not vouch for the copy: %w", err)
+	}
+	return nil
+}

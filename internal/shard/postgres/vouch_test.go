@@ -1,0 +1,62 @@
+package postgres
+
+import (
+	"bytes"
+	"io"
+	"strings"
+	"testing"
+)
+
+// pg_basebackup itself takes each of these for sound.
+func TestNoCopyOfDamagedFilesCounts(t *testing.T) {
+	for name, spoil := range map[string]func(m *member, file string){
+		"a sector of garbage": func(m *member, file string) { m.overwrite(file, 3, bytes.Repeat([]byte{0x5a}, 512)) },
+		"a zeroed page":       func(m *member, file string) { m.overwrite(file, 3, make([]byte, pageSize)) },
+		"a cut":               func(m *member, file string) { m.cut(file, 2) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a, b := pair(t, options(t), options(t))
+			a.sql("CREATE TABLE t WITH (autovacuum_enabled = off) AS SELECT generate_series(1, 2000) v")
+			a.checkpoint()
+			check(a.WriteBase(a.ctx, io.Discard))
+			spoil(a, a.fileOf("t"))
+			upstream, _ := b.admittedBy(a, 2)
+			if err := b.Copy(b.ctx, upstream); err == nil || !strings.Contains(err.Error(), "is damaged") {
+				t.Errorf("a copy gave %v", err)
+			}
+			if err := a.WriteBase(a.ctx, io.Discard); err == nil {
+				t.Error("a base backup was taken")
+			}
+			b.fence() // on the data that it had
+		})
+	}
+}
+
+// A loss of power leaves such a page on the disk until the next checkpoint.
+func TestTornPageThatReplayHasMendedIsNoDamage(t *testing.T) {
+	a := lonePrimary(t)
+	a.sql("CREATE TABLE t WITH (autovacuum_enabled = off) AS SELECT generate_series(1, 2000) v")
+	a.checkpoint()
+	file := a.fileOf("t")
+	a.sql("DELETE FROM t WHERE v % 2 = 0")
+	a.Stop(0)
+	a.overwrite(file, 3, bytes.Repeat([]byte{0x5a}, 512))
+	a.fence()
+	if page := must(a.root.ReadFile(file))[3*pageSize:][:pageSize]; isReadable(page, 3, true) {
+		t.Fatal("the page has been written, so this test no longer tests anything")
+	}
+	check(a.vouch(a.ctx))
+	a.expect("SELECT count(*) FROM t", "1000")
+}
+
+func FuzzPage(f *testing.F) {
+	f.Add([]byte{14: 1, 16: 8}, uint32(0))
+	f.Fuzz(func(t *testing.T, start []byte, block uint32) {
+		page := make([]byte, pageSize)
+		copy(page, start)
+		if isReadable(page, block, true) && !isReadable(page, block, false) {
+			t.Error("a checksum made up for a wrong header")
+		}
+	})
+}
