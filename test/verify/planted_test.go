@@ -136,7 +136,7 @@ var plantedBugs = []plantedBug{{
 	twoShards, []history.Check{history.Dropped},
 }, {
 	"no standby relays for a gateway",
-	"internal/gateway/shards/detour.go", "if member.Addr != plain {", "if false {",
+	"internal/gateway/shards/detour.go", "if member.Addr != plain {", "if member.Addr != plain && false {",
 	"--shards 2 --faults lose-links --count 1 --duration 60s", []history.Check{history.Recovery},
 }, {
 	"an election waits for the dead primary",

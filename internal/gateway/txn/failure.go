@@ -3,7 +3,6 @@ package txn
 import (
 	"cmp"
 	"errors"
-	"slices"
 
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
@@ -44,8 +43,10 @@ func (r *Run) failure(step int) (progress bool, err error) {
 // stale returns ErrStaleSchema if the statements from step on can simply be sent again, and else a restart.
 func (r *Run) stale(step int) error {
 	restart := Restart(ErrStaleSchema.Error())
-	if slices.ContainsFunc(r.results[step:], func(res result) bool { return res.shown }) {
-		return restart
+	for i := step; i < len(r.results); i++ {
+		if r.results[i].shown { // a copy of the result would read its inbox, which the links write
+			return restart
+		}
 	}
 	for _, a := range r.answers {
 		if !a.call.Matters() {
