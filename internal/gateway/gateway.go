@@ -7,11 +7,13 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/cores"
@@ -71,13 +73,28 @@ type Config struct {
 	Ready func(check func() error)
 }
 
-// oraclePatience is for how long a gateway without the oracle stays ready. It outlasts a failover of the oracle.
-const oraclePatience = 10 * time.Second
+// patience is for how long a gateway without the oracle, or without any shard, stays ready. It outlasts a failover.
+const patience = 10 * time.Second
+
+func checkReady(clock *oracle.Client, cluster *shards.Cluster) error {
+	if silence := clock.Silence(); silence > patience {
+		return fmt.Errorf("the timestamp oracle has not answered for %v", silence)
+	}
+	if unserved := cluster.Unserved(); unserved > patience {
+		return fmt.Errorf("no shard has served this gateway for %v", unserved.Round(time.Second))
+	}
+	return nil
+}
 
 // Run serves clients until ctx ends, then drains: it closes idle sessions at
 // once and the others when their transactions end.
 func Run(ctx context.Context, cfg Config) error {
-	gate, err := login.NewGate(login.Config{CertFile: cfg.TLSCert, KeyFile: cfg.TLSKey, RequireTLS: cfg.RequireTLS, Proxies: cfg.Proxies, Secret: cfg.Secret})
+	var check atomic.Pointer[func() error]
+	check.Store(new(func() error { return errors.New(login.ErrStarting.Message) }))
+	gate, err := login.NewGate(login.Config{
+		CertFile: cfg.TLSCert, KeyFile: cfg.TLSKey, RequireTLS: cfg.RequireTLS, Proxies: cfg.Proxies, Secret: cfg.Secret,
+		Unready: func() error { return (*check.Load())() },
+	})
 	if err != nil {
 		return err
 	}
@@ -97,6 +114,8 @@ func Run(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("listen for clients: %w", err)
 	}
 	defer listener.Close()
+	open := sync.OnceFunc(session.TurnAway(listener.(*net.TCPListener), gate))
+	defer open()
 
 	// The links outlive ctx, since draining sessions need them.
 	links, stopLinks := context.WithCancel(context.WithoutCancel(ctx))
@@ -121,6 +140,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	cluster := shards.New(nodes, cfg.Secret)
 	background.Go(func() { cluster.Run(links) })
+	background.Go(func() { cluster.WatchService(links) })
 
 	txns := txn.NewManager(txn.Config{
 		Shards: cluster, Oracle: clock, Budget: budget,
@@ -142,13 +162,10 @@ func Run(ctx context.Context, cfg Config) error {
 		return unlessStopped(ctx, err)
 	}
 	slog.Info("serving clients", "addr", listener.Addr())
+	open()
+	check.Store(new(func() error { return checkReady(clock, cluster) }))
 	if cfg.Ready != nil {
-		cfg.Ready(func() error {
-			if silence := clock.Silence(); silence > oraclePatience {
-				return fmt.Errorf("the timestamp oracle has not answered for %v", silence)
-			}
-			return nil
-		})
+		cfg.Ready(*check.Load())
 	}
 	server.Serve(ctx, listener, cmp.Or(cfg.DrainTimeout, 5*time.Second))
 	return nil

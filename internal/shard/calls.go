@@ -13,6 +13,7 @@ import (
 	"github.com/sluicedb/sluice/internal/rollcall"
 	"github.com/sluicedb/sluice/internal/shard/backup"
 	"github.com/sluicedb/sluice/internal/shard/election"
+	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
 const (
@@ -42,6 +43,8 @@ type Status struct {
 	CaughtUp bool `json:"caught_up"`
 	// Unsound means that the member could not serve as it is, and Problem says why.
 	Unsound bool `json:"unsound,omitempty"`
+	// Isolated means that it has long been out of touch: as a primary with both standbys, else with any primary.
+	Isolated bool `json:"isolated,omitempty"`
 	// Restarting means that the member waits for its turn to restart PostgreSQL.
 	Restarting bool `json:"restarting,omitempty"`
 	// Forming means that a split has yet to give the shard any keys. Copied is how many bytes of the parent a copy has so far.
@@ -74,6 +77,7 @@ func (n *node) mux() *link.Mux {
 	mux.Relays = n.isMember
 	mux.Handle(kindElection, n.acceptPeer)
 	link.HandleCall(mux, methodStatus, n.answerStatus)
+	link.HandleCall(mux, shardwire.MethodServes, n.answerServes)
 	link.HandleCall(mux, methodSwitch, n.takeOver)
 	link.HandleCall(mux, methodYield, n.yield)
 	link.HandleCall(mux, methodExcuse, n.answerExcuse)
@@ -124,6 +128,9 @@ func (n *node) answerStatus(context.Context, struct{}) (Status, error) {
 		status.Problem = err.Error()
 	}
 	status.Unsound = cmp.Or(n.unsound, needs.damage, needs.unusable) != nil
+	if status.Isolated = n.status.Isolated; status.Isolated {
+		status.Problem = cmp.Or(status.Problem, isolation(n.status).Error())
+	}
 	if n.full.Load() {
 		status.Problem = "the disk is nearly full"
 	}
@@ -133,6 +140,23 @@ func (n *node) answerStatus(context.Context, struct{}) (Status, error) {
 	}
 	n.describeArchive(&status)
 	return status, nil
+}
+
+func isolation(status election.Status) error {
+	if status.Task == election.Lead {
+		return errors.New("it reaches no standby, and so answers nothing")
+	}
+	return errors.New("it is in touch with no primary")
+}
+
+func (n *node) answerServes(context.Context, struct{}) (none struct{}, err error) {
+	switch status, _ := n.current(); {
+	case status.Task != election.Lead:
+		err = errors.New("it is not the primary")
+	case status.Isolated:
+		err = isolation(status)
+	}
+	return none, err
 }
 
 // takeOver asks the primary to hand over to this member.

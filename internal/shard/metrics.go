@@ -17,7 +17,7 @@ var (
 
 func observeStatus(status election.Status) {
 	termGauge.Set(float64(status.Term))
-	for gauge, on := range map[prometheus.Gauge]bool{primaryGauge: status.Serving, caughtUpGauge: status.CaughtUp} {
+	for gauge, on := range map[prometheus.Gauge]bool{primaryGauge: status.Serving && !status.Isolated, caughtUpGauge: status.CaughtUp} {
 		setFlag(gauge, on)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/alarm"
@@ -30,7 +31,7 @@ type standbyQuestion struct {
 	Target wal.LSN
 }
 
-// watchStandby tells the member when its standby has caught up, and returns if that then gets stuck.
+// watchStandby tells the member when its standby has caught up, and returns if that gets stuck, before or after.
 func (n *node) watchStandby(ctx context.Context, task election.Task, slot postgres.Slot) error {
 	question := standbyQuestion{Slot: slot.String(), Target: task.Target}
 	ctx, cancel := context.WithCancel(ctx)
@@ -38,15 +39,23 @@ func (n *node) watchStandby(ctx context.Context, task election.Task, slot postgr
 	defer asking.Wait()
 	defer cancel()
 	asking.Go(func() { n.followFlushes(ctx, task.Leader, slot) })
-	if err := n.askLeader(ctx, task.Leader, methodReplay, question, &struct{}{}); err != nil {
-		return err
+	var caughtUp atomic.Bool
+	asking.Go(func() {
+		if n.askLeader(ctx, task.Leader, methodReplay, question, &struct{}{}) == nil {
+			caughtUp.Store(true)
+			n.handle(election.CaughtUp{})
+		}
+	})
+	for {
+		var trouble string
+		if err := n.askLeader(ctx, task.Leader, methodTrouble, question, &trouble); err != nil {
+			return err
+		}
+		// The primary does not hear from a standby that is still replaying an earlier timeline.
+		if caughtUp.Load() || !n.postgres.Replays(ctx) {
+			return fmt.Errorf("%w: %s", postgres.ErrStuck, trouble)
+		}
 	}
-	n.handle(election.CaughtUp{})
-	var trouble string
-	if err := n.askLeader(ctx, task.Leader, methodTrouble, question, &trouble); err != nil {
-		return err
-	}
-	return fmt.Errorf("%w: %s", postgres.ErrStuck, trouble)
 }
 
 // followFlushes learns what this member has acknowledged, which a PostgreSQL that crashes could not tell it.

@@ -216,7 +216,7 @@ func (e *execution) addDealt(step *plan.Step, results pgwire.Formats) (*partSet,
 	if step.Deal.AndRoute {
 		targets = e.run.resolve(&step.Route)
 	} else if len(targets) == 0 {
-		targets = []target{{shard: e.run.env.anyShard()}}
+		targets = []target{{shard: e.run.anyShard()}}
 	}
 	parts, shares, tables := e.newParts(owners), source.divide(owners, shards), slices.Clone(e.tables)
 	if parts.numbered = step.Deal.Numbered; parts.numbered && len(results) > 2 {

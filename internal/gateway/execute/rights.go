@@ -115,7 +115,7 @@ func (r *Run) asideShard() int {
 	if len(r.env.Catalog.Temporary) > 0 {
 		return 0
 	}
-	return r.env.anyShard()
+	return r.anyShard()
 }
 
 // askAside runs a statement that reads no rows of users' tables, without giving the transaction a snapshot.

@@ -116,11 +116,20 @@ func (r *Run) resolve(route *plan.Route) []target {
 		}
 		r.targets[0].keys = shardwire.Keys{All: true}
 	case len(r.targets) == 0:
-		r.targets = append(r.targets, target{shard: r.env.anyShard()})
+		r.targets = append(r.targets, target{shard: r.anyShard()})
 	case len(r.targets) == 1:
 		r.env.near = r.targets[0].shard + 1
 	}
 	return r.targets
+}
+
+// anyShard is the session's, unless that is out of service.
+func (r *Run) anyShard() int {
+	near := r.env.anyShard()
+	if shard := r.x.cluster.ServingFrom(near); shard < r.env.Catalog.Shards {
+		return shard
+	}
+	return near
 }
 
 // appendTargets sorts hashes, and appends the shards that own them, in ascending order.

@@ -50,6 +50,7 @@ type Link struct {
 type peer struct {
 	links   [lanes]atomic.Pointer[Link]
 	lookups lookupQueue
+	verdict verdict
 }
 
 // Cluster is a gateway's view of the shards.
@@ -59,6 +60,8 @@ type Cluster struct {
 	dialing  singleflight.Group
 	// peers is by shard. It only grows, under mu.
 	peers atomic.Pointer[[]*peer]
+	// unserved counts pulses, so that time for which the gateway was paused does not count.
+	unserved atomic.Int64
 
 	mu    sync.Mutex
 	clock timestamp.Timestamp
@@ -136,24 +139,6 @@ func (c *Cluster) Linked(shard int, lane Lane) *Link {
 	default:
 		return l
 	}
-}
-
-// FirstOrStandIn picks a shard for a question that any can answer: shard 0 if it is linked, else one from near on.
-func (c *Cluster) FirstOrStandIn(near int) int {
-	if c.Count() == 1 || c.Linked(0, Short) != nil {
-		return 0
-	}
-	// This starts a dial, and does not wait for it.
-	ended, end := context.WithCancel(context.Background())
-	end()
-	_, _ = c.Link(ended, 0, Short)
-	near = max(near, 1)
-	for i := range c.Count() {
-		if shard := (near + i) % c.Count(); c.Linked(shard, Short) != nil {
-			return shard
-		}
-	}
-	return near
 }
 
 // Link returns the link to a shard's primary, waiting through a failover until ctx ends.

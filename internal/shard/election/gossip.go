@@ -39,6 +39,9 @@ func (m *Member) hearLeader(from ID, msg Message) {
 	m.leader, m.chosen = from, false
 	m.grant = grant{from, m.term, m.now + grantTime}
 	m.granted = msg.Asked
+	if msg.Hears {
+		m.touchedAt = m.now
+	}
 	// A leader that can send but not hear has no lease, and is no sign of life.
 	if msg.Leased {
 		m.suspectAt = m.now + m.patienceWith(msg.Late)
@@ -117,6 +120,7 @@ func (m *Member) gossip() {
 		msg := Message{From: m.id, State: common}
 		if m.role == Leader {
 			msg.Asked, msg.Late, msg.Admission = m.now, m.late.repeated(), p.admission
+			msg.Hears = m.now < p.staleAt
 			if p.Term < m.term || p.Join.Number == 0 {
 				msg.History = m.history
 			}

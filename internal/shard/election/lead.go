@@ -4,8 +4,8 @@ import "time"
 
 // lead keeps the lease current and admits standbys.
 func (m *Member) lead() {
-	if m.role == Leader && m.leaving {
-		m.resigning = true
+	if m.role == Leader {
+		m.touchedAt, m.resigning = m.now, m.resigning || m.leaving
 	}
 	for i, p := range m.others {
 		if m.full {

@@ -24,6 +24,9 @@ const (
 	hearingTime = Heartbeat + Heartbeat/2
 	// successorTime is how long a chosen successor waits for its own report, when it has enough of the others'.
 	successorTime = 3 * time.Second
+	// A leader is isolated after loneTime without a lease. Another member is after lostTime without a leader that hears it.
+	loneTime = 3 * time.Second
+	lostTime = 10 * time.Second
 	// unfitTime is how long a member that stepped down leaves the election to the others.
 	unfitTime  = 5 * time.Second
 	maxBackoff = 5 * time.Second
@@ -49,6 +52,8 @@ type Member struct {
 	// floor is a position that the disk is known to have reached.
 	floor wal.Position
 	grant grant
+	// touchedAt is when it last led, or heard from a leader that hears it.
+	touchedAt time.Duration
 
 	suspectAt  time.Duration
 	campaignAt time.Duration
@@ -119,7 +124,7 @@ type grant struct {
 // New starts a member of a shard of the given size. The record must be one in
 // which the meta nodes had just stored id. Times must be positive, and count suspension.
 func New(env Env, id ID, size int, record Record, now time.Duration) *Member {
-	m := &Member{env: env, id: id, size: size, now: now, wakeAt: now, term: record.Term, lastServed: record.Served, roster: record.Roster}
+	m := &Member{env: env, id: id, size: size, now: now, wakeAt: now, touchedAt: now, term: record.Term, lastServed: record.Served, roster: record.Roster}
 	// One that led had waited its grants out, and has made none since.
 	if size > 1 && record.Term > 0 && !record.Led {
 		m.grant.until = now + grantTime // an earlier incarnation may just have granted one
@@ -169,6 +174,8 @@ type Status struct {
 	Leader ID
 	// CaughtUp means that the member is trusted, and attached if there is a leader.
 	CaughtUp bool
+	// Isolated means that it has long been of no use: as a leader for want of a standby, else for want of a leader.
+	Isolated bool
 	// DataLost means that this member's election found no copy of the shard's data.
 	DataLost bool
 	// Replaced means that a later incarnation has started, so this one should stop.
@@ -177,10 +184,19 @@ type Status struct {
 
 // Status returns the member's view of itself.
 func (m *Member) Status() Status {
+	isolated, heard := m.now > m.touchedAt+lostTime, false
+	if m.role == Leader {
+		isolated = !m.resigning && m.now-loneTime > max(m.lease(), m.appointedAt+LeaseTime)
+	}
+	for _, p := range m.others {
+		heard = heard || m.now < p.staleAt
+	}
+	// Without a leader it still counts toward an election, if anybody is there to hold one.
+	counts := m.role == Leader || !isolated || m.leader == ID{} && heard
 	return Status{
-		Term: m.term, Task: m.task.Kind, Leader: m.leader, DataLost: m.lost,
+		Term: m.term, Task: m.task.Kind, Leader: m.leader, DataLost: m.lost, Isolated: isolated,
 		Serving:  m.role == Leader && m.serving && !m.resigning,
-		CaughtUp: m.trusted && (m.leader == ID{} || m.attached),
+		CaughtUp: m.trusted && !m.unable && counts && (m.leader == ID{} || m.attached),
 		Replaced: m.roster[m.id.Index] > m.id.Incarnation,
 	}
 }

@@ -88,6 +88,8 @@ type Message struct {
 	Asked time.Duration `json:",omitzero"`
 	// Late is how late a leader has lately woken.
 	Late time.Duration `json:",omitzero"`
+	// Hears says that a leader has lately heard from the recipient.
+	Hears bool `json:",omitzero"`
 	// History comes from a promoted leader until the recipient asks to join.
 	History *wal.History `json:",omitzero"`
 }

@@ -39,6 +39,22 @@ func (s *Server) Follow(ctx context.Context, upstream Upstream, watch func(conte
 	return context.Cause(ctx)
 }
 
+// Replays reports whether a standby is seen to get further within a moment.
+func (s *Server) Replays(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, answerTime)
+	defer cancel()
+	conn, err := s.connect(ctx, "")
+	if err != nil {
+		return false
+	}
+	defer conn.Close(ctx)
+	before, err := firstValue(ctx, conn, "SELECT pg_last_wal_replay_lsn()")
+	return err == nil && nil == poll(ctx, func() (bool, error) {
+		now, err := firstValue(ctx, conn, "SELECT pg_last_wal_replay_lsn()")
+		return now != before, err
+	})
+}
+
 // streams returns a context that also ends, with the reason as its cause, when the standby cannot go on.
 func (p *process) streams(ctx context.Context) (context.Context, context.CancelCauseFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)

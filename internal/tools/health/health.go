@@ -3,6 +3,7 @@
 package health
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -141,12 +142,16 @@ func (n *Node) Probe(ctx context.Context, dialer *link.Dialer) {
 	var err error
 	switch n.Role {
 	case Gateway:
-		err = greet(ctx, n.Addr)
-		n.State, n.Healthy = "serving", err == nil
+		var refusal string
+		if refusal, err = greet(ctx, n.Addr); refusal != "" {
+			n.State, n.Problem = "not ready", refusal
+		} else {
+			n.State, n.Healthy = "serving", err == nil
+		}
 	case Shard:
 		var s shard.Status
 		if s, err = shard.AskStatus(ctx, dialer, n.Link()); err == nil {
-			n.PID, n.State, n.Healthy, n.Problem = s.PID, s.State, (s.Primary || s.CaughtUp || s.Forming) && !s.Unsound, s.Problem
+			n.PID, n.State, n.Healthy, n.Problem = s.PID, s.State, (s.Primary || s.CaughtUp || s.Forming) && !s.Unsound && !s.Isolated, s.Problem
 			n.Member = &Member{s.Shard, s.Zone, s.Primary, s.CaughtUp, s.Term, s.PostgresPID, n.PostgresAddr, s.InDoubt, s.Unsound, s.Forming, s.Archive}
 		}
 	case Meta:
@@ -170,22 +175,35 @@ func metaState(s meta.Status) string {
 	return "serving"
 }
 
-// greet sends the one request that a gateway answers without a login or a handshake.
-func greet(ctx context.Context, addr string) error {
+// greet sends the one request that a gateway answers without a login or a handshake. One that is not ready says why.
+func greet(ctx context.Context, addr string) (refusal string, err error) {
 	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
 	if err != nil {
-		return err
+		return "", err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	request, _ := new(pgproto3.GSSEncRequest).Encode(nil)
+	answer, first := bufio.NewReader(conn), []byte{0}
 	if _, err = conn.Write(request); err == nil {
-		_, err = conn.Read(request[:1])
+		first, err = answer.Peek(1)
+	}
+	if err == nil && first[0] == 'E' {
+		const maxRefusal = 4096
+		messages := pgproto3.NewFrontend(answer, conn)
+		messages.SetMaxBodyLen(maxRefusal)
+		var message pgproto3.BackendMessage
+		// Any other error, as for a missing PROXY header, comes from a gateway that serves.
+		const cannotConnect = "57P03"
+		message, err = messages.Receive()
+		if e, ok := message.(*pgproto3.ErrorResponse); ok && e.Code == cannotConnect {
+			refusal = e.Message
+		}
 	}
 	if ctx.Err() != nil {
-		return errors.New("no answer")
+		return "", errors.New("no answer")
 	}
-	return err
+	return refusal, err
 }
 
 // Node returns the node with the given name.

@@ -15,6 +15,7 @@ import (
 	"github.com/xdg-go/scram"
 
 	"github.com/sluicedb/sluice/internal/secret"
+	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
 // Config says how clients may connect.
@@ -25,6 +26,24 @@ type Config struct {
 	// Proxies are the networks whose connections begin with a header of the PROXY protocol.
 	Proxies []net.IPNet
 	Secret  secret.Secret
+	// Unready, if set, says why the gateway cannot serve now. Clients are then refused, so that they try another.
+	Unready func() error
+}
+
+// ErrStarting is PostgreSQL's refusal by a server that is not up yet.
+var ErrStarting = sqlerr.New(codeCannotConnect, "the database system is starting up")
+
+const codeCannotConnect = "57P03"
+
+// unready returns a refusal, or nil. Drivers go on to another host only if it comes before the login.
+func (g *Gate) unready() error {
+	if g.config.Unready == nil {
+		return nil
+	}
+	if err := g.config.Unready(); err != nil {
+		return sqlerr.New(codeCannotConnect, "%v", err)
+	}
+	return nil
 }
 
 // Gate holds what all of a gateway's logins share.

@@ -57,7 +57,12 @@ func (g *Gate) Greet(conn net.Conn) (net.Conn, Startup, error) {
 		if err != nil {
 			return conn, Startup{}, err
 		}
-		switch code := binary.BigEndian.Uint32(packet); {
+		code := binary.BigEndian.Uint32(packet)
+		// A request for GSSAPI is refused too, which is how `sluice status` asks.
+		if err := g.unready(); err != nil && code != codeTLS && code != codeCancel {
+			return conn, Startup{}, err
+		}
+		switch {
 		case code == codeTLS && !encrypted:
 			_, err = conn.Write([]byte{'S'})
 			conn, encrypted = tls.Server(conn, id.Config), true

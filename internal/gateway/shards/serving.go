@@ -1,0 +1,86 @@
+package shards
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/link"
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+// An open link does not show that a shard serves: a primary without standbys holds back every answer.
+// So a primary is asked, in the background and at most once a second, for as long as anybody wants to know.
+const (
+	probeInterval = time.Second
+	// probeTime lets a silent link break first. A probe that is only slow, as under overload, shows nothing.
+	probeTime = link.SilenceLimit + 2*time.Second
+)
+
+// verdict is what a shard's last probe found.
+type verdict struct {
+	doubted atomic.Bool
+	// nextProbe is on the clock of alarm.Now.
+	nextProbe atomic.Int64
+}
+
+// serves reports whether a shard is linked and was not last found out of service. It does not block.
+func (c *Cluster) serves(shard int) bool {
+	v, now := &c.peer(shard).verdict, alarm.Now()
+	if due := v.nextProbe.Load(); int64(now) >= due && v.nextProbe.CompareAndSwap(due, int64(now+probeTime+probeInterval)) {
+		go c.probe(shard, v)
+	}
+	return !v.doubted.Load() && c.Linked(shard, Short) != nil
+}
+
+func (c *Cluster) probe(shard int, v *verdict) {
+	ctx, cancel := context.WithTimeout(context.Background(), probeTime)
+	defer cancel()
+	if l, err := c.Link(ctx, shard, Short); err == nil {
+		if err := l.Call(ctx, shardwire.MethodServes, struct{}{}, &struct{}{}); ctx.Err() == nil {
+			v.doubted.Store(err != nil && l.Err() == nil)
+		}
+	}
+	v.nextProbe.Store(int64(alarm.Now() + probeInterval))
+}
+
+// ServingFrom picks a shard for work that any can do: near if that serves or none does, else the next that does.
+func (c *Cluster) ServingFrom(near int) int {
+	if c.Count() == 1 || c.serves(near) {
+		return near
+	}
+	for i := 1; i < c.Count(); i++ {
+		if shard := (near + i) % c.Count(); c.serves(shard) {
+			return shard
+		}
+	}
+	return near
+}
+
+// FirstOrStandIn picks a shard for a question that any can answer: shard 0 if it serves, else one from near on.
+func (c *Cluster) FirstOrStandIn(near int) int {
+	if c.Count() == 1 || c.serves(0) {
+		return 0
+	}
+	return c.ServingFrom(max(near, 1))
+}
+
+// WatchService keeps Unserved current until ctx ends. It asks only the shards up to the first that serves.
+func (c *Cluster) WatchService(ctx context.Context) {
+	for {
+		if c.serves(c.ServingFrom(0)) {
+			c.unserved.Store(0)
+		} else {
+			c.unserved.Add(1)
+		}
+		select {
+		case <-alarm.Pulse():
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// Unserved returns for how long WatchService has found no shard that serves.
+func (c *Cluster) Unserved() time.Duration { return time.Duration(c.unserved.Load()) * alarm.Period }
