@@ -126,6 +126,7 @@ func (c *Catalog) useCasts(u *Usage, code *routine.Code, types []uint32) {
 
 // deriveHidden finds what the checks of domains may do. Any statement may run one, wherever a value takes such a type.
 func (c *Catalog) deriveHidden() {
+	c.keepEmpty()
 	for _, t := range c.types {
 		if t.code == nil {
 			continue

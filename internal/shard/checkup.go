@@ -51,10 +51,7 @@ func (n *node) checkOnce(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, checkupTime)
 	defer cancel()
 	collation, err := n.examineData(ctx)
-	if status, _ := n.current(); errors.Is(err, postgres.ErrDamaged) && status.Task == election.Lead {
-		slog.Warn("stopping, since answers could lack rows", "reason", err)
-		n.interrupt(status, err)
-	}
+	n.stopIfHollow(err)
 	if err != nil {
 		slog.Debug("no checkup", "error", err) // a standby does not always take connections
 		return
@@ -65,6 +62,13 @@ func (n *node) checkOnce(ctx context.Context) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.collation = collation
+}
+
+func (n *node) stopIfHollow(err error) {
+	if status, _ := n.current(); errors.Is(err, postgres.ErrDamaged) && status.Task == election.Lead {
+		slog.Warn("stopping, since answers could lack rows", "reason", err)
+		n.interrupt(status, err)
+	}
 }
 
 func (n *node) examineData(ctx context.Context) (changedCollation string, err error) {
@@ -100,6 +104,16 @@ func (n *node) checkBeforeServing(ctx context.Context) (sound func() bool, finis
 		}
 		return n.postgres.AdoptCollations(ctx)
 	}
+}
+
+// vouch has nothing to look for on a shard's only member.
+func (n *node) vouch(ctx context.Context) error {
+	if n.size == 1 {
+		return nil
+	}
+	err := n.postgres.Vouch(ctx)
+	n.stopIfHollow(err)
+	return err
 }
 
 func (n *node) setProblem(problem string) {

@@ -133,6 +133,7 @@ func TestASecondSplitWaitsForTheFirstDeletion(t *testing.T) {
 	}()
 	obstacle.Await("t", "SELECT strays FROM sluice.layout")
 	behind(t, c, 1).Await("f", "SELECT strays FROM sluice.layout")
+	testcluster.Eventually(t, "the first split to be settled", func() bool { return !c.Primary(t, 1).Forming })
 	interrupt()
 	time.Sleep(10 * time.Second)
 	obstacle.Want("2", "SELECT cardinality(starts) FROM sluice.layout")

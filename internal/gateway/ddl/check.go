@@ -23,7 +23,7 @@ func (c *change) check() error {
 		return err
 	}
 	placed := slices.ContainsFunc(c.after.Relations(), c.newlySpread)
-	warned := map[string]bool{}
+	awaited, warned := c.makesAwaited(), map[string]bool{}
 	for _, r := range c.after.Relations() {
 		old := c.before.RelationByOID(r.OID)
 		if err := errors.Join(c.checkPlacement(old, r), c.checkContents(old, r), c.checkDefaults(old, r)); err != nil {
@@ -34,7 +34,8 @@ func (c *change) check() error {
 			if inherited(old, r, o) {
 				continue
 			}
-			if !o.Passing || grew && !placed && r.Spread() && o.On&catalog.Insert != 0 && !hasObstacle(old, o) {
+			stops := !o.Passing || grew && !placed && r.Spread() && o.On&catalog.Insert != 0 && !hasObstacle(old, o)
+			if stops && (!awaited || old == nil) {
 				return sqlerr.Unsupported(o.Hint, "%s", o.Reason)
 			}
 			if grew && !warned[o.Reason] && !hasObstacle(old, o) {
@@ -46,7 +47,21 @@ func (c *change) check() error {
 	if t := c.after.UnfitDomain; t != nil && c.before.UnfitDomain == nil {
 		return sqlerr.Unsupported("Let the check read reference tables only, and change nothing.", "the check of domain %s cannot run on every shard", t.Name)
 	}
+	if awaited {
+		return nil
+	}
 	return checkImplicit(c.before, c.after)
+}
+
+// makesAwaited reports whether the statement makes an empty table that code has been missing. That code could
+// not run before, so it may as well wait until the table is placed.
+func (c *change) makesAwaited() bool {
+	name := c.Tree.GetCreateStmt().GetRelation()
+	if name == nil {
+		return false
+	}
+	r := c.after.Relation(c.Path, name.Schemaname, name.Relname)
+	return r != nil && r.Parent == 0 && c.before.Awaits(r.Schema, r.Name)
 }
 
 var overridesUser = regexp.MustCompile(`(?i)\boverriding\s+user\s+value\b`)

@@ -30,7 +30,7 @@ func (s *Server) WriteBase(ctx context.Context, w io.Writer) error {
 	if err := cmd.Run(); err != nil {
 		return fmt.Errorf("pg_basebackup: %w: %.1000s", err, bytes.TrimSpace(log.Bytes()))
 	}
-	return s.vouch(ctx)
+	return s.Vouch(ctx)
 }
 
 // Unpack makes the data directory of a server that has none from a base backup.

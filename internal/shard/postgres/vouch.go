@@ -18,8 +18,8 @@ import (
 // vouchQuery begins a member's request for that, which its node answers. The copy's slot follows.
 const vouchQuery = "VOUCH FOR "
 
-// vouch reads all the data at full speed, and fails if any is damaged.
-func (s *Server) vouch(ctx context.Context) error {
+// Vouch reads all the data at full speed, and fails if any is damaged.
+func (s *Server) Vouch(ctx context.Context) error {
 	p := s.running.Load()
 	if p == nil || p.scrub.Load() == nil {
 		return errNotRunning
@@ -52,7 +52,7 @@ func (s *Server) answerVouch(ctx context.Context, message pgproto3.FrontendMessa
 		return message, nil
 	}
 	slot := strings.ReplaceAll(strings.TrimPrefix(query.String, vouchQuery), "'", "''")
-	return &pgproto3.Query{String: "SELECT 1 FROM pg_replication_slots WHERE slot_name = '" + slot + "'"}, s.vouch(ctx)
+	return &pgproto3.Query{String: "SELECT 1 FROM pg_replication_slots WHERE slot_name = '" + slot + "'"}, s.Vouch(ctx)
 }
 
 // askVouch returns once upstream has vouched for the copy that was just taken. Its error never says that this member is damaged.

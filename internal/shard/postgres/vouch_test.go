@@ -46,7 +46,7 @@ func TestTornPageThatReplayHasMendedIsNoDamage(t *testing.T) {
 	if page := must(a.root.ReadFile(file))[3*pageSize:][:pageSize]; isReadable(page, 3, true) {
 		t.Fatal("the page has been written, so this test no longer tests anything")
 	}
-	check(a.vouch(a.ctx))
+	check(a.Vouch(a.ctx))
 	a.expect("SELECT count(*) FROM t", "1000")
 }
 

@@ -63,6 +63,8 @@ type Term struct {
 	AwaitBarrier func() error
 	// Sound reports that the data has been checked. A resolution can be asked for before that, and must not come from files that have lost rows.
 	Sound func() bool
+	// Vouch looks at the data now, and fails if it lacks rows that another member may have.
+	Vouch func(context.Context) error
 	// Ready is called once requests are being served.
 	Ready func()
 }

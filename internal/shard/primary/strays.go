@@ -82,6 +82,10 @@ func (t *term) sweepOnce() error {
 	if err := t.sweepWhole(tables); err != nil {
 		return err
 	}
+	// Strays on a page that this disk has lost are still on the others.
+	if err := t.Vouch(t.ctx); err != nil {
+		return err
+	}
 	if _, err := t.db.Exec(t.ctx, "SELECT sluice.end_sweep()"); err != nil {
 		return err
 	}

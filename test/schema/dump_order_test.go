@@ -1,0 +1,34 @@
+package schema_test
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+// A dump makes tables in the order of their names, and each is plain until the next statement labels it.
+func TestADumpRestoresCodeThatReadsALaterReferenceTable(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1})
+	s := c.Session(t, 0)
+	s.Run(`CREATE SCHEMA app; CREATE TABLE app.words (word text); SELECT create_reference_table('app.words'); INSERT INTO app.words VALUES ('spam');
+		CREATE FUNCTION app.allowed(t text) RETURNS bool LANGUAGE sql STABLE AS 'SELECT NOT EXISTS (SELECT FROM app.words WHERE word = t)';
+		CREATE DOMAIN app.title AS text CHECK (app.allowed(VALUE));
+		CREATE TABLE app.posts (id int, title app.title, body text CHECK (app.allowed(body))); SELECT create_distributed_table('app.posts', 'id');
+		INSERT INTO app.posts SELECT g, 'hello', 'all' FROM generate_series(1, 20) g`)
+	dump := filepath.Join(t.TempDir(), "dump")
+	tool(t, nil, "pg_dump", "-f", dump, c.DSNs()[0])
+	s.Run("DROP SCHEMA app CASCADE")
+	tool(t, nil, "psql", "-Xq", "-v", "ON_ERROR_STOP=1", "-f", dump, c.DSNs()[0])
+	s.Want("20", "SELECT count(*) FROM app.posts, app.words")
+
+	// Until it is labelled, such a table stays empty, as it is on the other shards.
+	s.RunEach("DROP TABLE app.words", "CREATE TABLE app.words (word text)")
+	s.Fails("0A000", "INSERT INTO app.words VALUES ('spam')", "INSERT INTO app.posts VALUES (1, 'spam', 'all')")
+	s.RunEach("SELECT create_reference_table('app.words')", "INSERT INTO app.words VALUES ('spam')")
+	s.Fails("23514", "INSERT INTO app.posts VALUES (1, 'spam', 'all')")
+
+	// A namesake must not stop a table that works.
+	s.Run("CREATE OR REPLACE FUNCTION app.allowed(t text) RETURNS bool LANGUAGE sql STABLE SET search_path = app AS 'SELECT NOT EXISTS (SELECT FROM words WHERE word = t)'")
+	s.Fails("0A000", "CREATE TABLE public.words (word text)")
+}
