@@ -181,7 +181,7 @@ func TestABlocksRoleStatementsReachAllShards(t *testing.T) {
 	admin := begin(t)
 	admin.Run(`CREATE ROLE staff; CREATE USER lead PASSWORD 'lead'; CREATE USER leaver PASSWORD 'leaver'; GRANT staff TO lead WITH ADMIN OPTION;
 		CREATE TABLE d AS SELECT generate_series(1, 30) k; SELECT create_distributed_table('d', 'k'); GRANT SELECT ON d TO staff;
-		GRANT ALL ON SCHEMA %s TO PUBLIC; ALTER ROLE lead SET search_path = %[1]s; ALTER ROLE leaver SET search_path = %[1]s`, schemaOf(t))
+		GRANT ALL ON SCHEMA %s TO staff, lead, leaver; ALTER ROLE lead SET search_path = %[1]s; ALTER ROLE leaver SET search_path = %[1]s`, schemaOf(t))
 	lead, leaver := mustLogin(t, "lead", "lead"), mustLogin(t, "leaver", "leaver")
 	each := func(statement string) string {
 		return inBlock("EXECUTE format('" + statement + "', (TABLE names))")
