@@ -25,6 +25,10 @@ A pause lapses after 200 ms, and then its cut is refused. A round before it asks
 
 A restore gives PostgreSQL the log up to the point and not a byte more, so it needs no recovery target. It then compares where replay ended with the point.
 
+## What a point rests on
+
+At first shard 0's primary believed each shard, and any empty directory was a new archive. Now [an archive has an identity](bugs/archive-unmounted-unnoticed.md), [a term has one](bugs/old-disks-mix-into-archive.md), [each shard's files are looked for](bugs/archive-moved-points-unrestorable.md) before a point is published, and [a base backup must pass a checkup](bugs/damaged-standby-takes-backup.md). The figures below are from before that.
+
 ## The new cluster
 
 Prepared transactions are finished before any node runs. Left to the nodes, they would race with the purge of outcomes, and the watermark could not be raised first.

@@ -2,10 +2,11 @@
 // or in an S3-compatible store.
 //
 //	archive.json             whose it is
+//	identity                 which of that cluster's it is
 //	latest                   the newest point
 //	points/TIME.WRITER       points, one to a line
 //	shard-N/base/NAME        base backups
-//	shard-N/wal/NAME.WRITER  WAL segments and timeline histories
+//	shard-N/wal/NAME.WRITER  WAL segments, and each term's history and id
 //
 // A deposed primary may go on writing for a moment, so every file that grows has one writer, whose random name it bears.
 // Everything has a checksum. A point is published only once all that it needs is durable there.
@@ -18,7 +19,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 )
 
 const (
@@ -49,32 +49,6 @@ func (d Dir) Label() (label Label, err error) {
 		return label, fmt.Errorf("read the label of the archive in %s: %w", d, err)
 	}
 	return label, nil
-}
-
-// Claim makes an existing directory ready for one shard of a cluster, unless it is another cluster's.
-func (d Dir) Claim(label Label, shard int) (Shard, error) {
-	label.Format = format
-	found, err := d.Label()
-	if errors.Is(err, fs.ErrNotExist) {
-		text, _ := json.Marshal(label)
-		// Of two clusters only one wins.
-		if err = d.store().create(d.path(labelFile), text); err == nil || errors.Is(err, fs.ErrExist) {
-			found, err = d.Label()
-		}
-	}
-	if err != nil {
-		return Shard{}, err
-	}
-	if found != label {
-		return Shard{}, d.Foreign()
-	}
-	s := d.Shard(shard)
-	return s, s.store.prepare(s.path(baseDir), s.path(walDir), d.path(pointsDir))
-}
-
-// Foreign is the error for an archive that another cluster has written.
-func (d Dir) Foreign() error {
-	return fmt.Errorf("%s is the archive of another cluster: give this one an empty directory", d)
 }
 
 // unique adds a writer's name to a file's.

@@ -22,6 +22,13 @@ func check(t rapid.TB, err error) {
 	}
 }
 
+func publish(t rapid.TB, w *Publisher, p Point) time.Time {
+	t.Helper()
+	at, err := w.Publish(p)
+	check(t, err)
+	return at
+}
+
 func TestOnlyADirectoryOfOneCluster(t *testing.T) {
 	var dir Dir
 	if err := dir.Set("ftp://host/path"); err == nil || !strings.Contains(err.Error(), "must be a directory") {
@@ -31,7 +38,7 @@ func TestOnlyADirectoryOfOneCluster(t *testing.T) {
 	for _, cluster := range []string{"one", "one", "two"} {
 		label := label
 		label.Cluster = cluster
-		if _, err := dir.Claim(label, 0); (err == nil) != (cluster == "one") {
+		if _, err := dir.Claim(label); (err == nil) != (cluster == "one") {
 			t.Errorf("cluster %s: %v", cluster, err)
 		}
 	}
@@ -45,12 +52,12 @@ func TestFindNeverPassesOverALostPoint(t *testing.T) {
 		path, err := os.MkdirTemp(root, "")
 		check(t, err)
 		dir := Dir(path)
-		_, err = dir.Claim(label, 0)
+		_, err = dir.Prepare(0)
 		check(t, err)
 		publisher := Publisher{Dir: dir, Span: 3 * time.Second}
 		count := rapid.IntRange(1, 8).Draw(t, "points")
 		for i := range count {
-			check(t, publisher.Publish(Point{Time: epoch.Add(time.Duration(i) * time.Second), Tick: uint64(i)}))
+			publish(t, &publisher, Point{Time: epoch.Add(time.Duration(i) * time.Second), Tick: uint64(i)})
 		}
 		files, _ := filepath.Glob(dir.path(pointsDir, "*"))
 		harmed := rapid.SliceOfNDistinct(rapid.SampledFrom(append(files, dir.path(latestFile))), 0, 2, rapid.ID).Draw(t, "harmed")
@@ -76,26 +83,26 @@ func TestFindNeverPassesOverALostPoint(t *testing.T) {
 
 func TestAPointThatComesLateIsNotTakenForANewOne(t *testing.T) {
 	dir := Dir(t.TempDir())
-	_, err := dir.Claim(label, 0)
+	_, err := dir.Prepare(0)
 	check(t, err)
 	deposed, current, now := Publisher{Dir: dir, Span: time.Hour}, Publisher{Dir: dir, Span: time.Hour}, time.Now()
-	check(t, current.Publish(Point{Time: now, Shards: []Place{{Timeline: 3, LSN: 200}}}))
-	if deposed.Publish(Point{Time: now.Add(-time.Minute), Shards: []Place{{Timeline: 2, LSN: 100}}}) == nil {
+	publish(t, &current, Point{Time: now, Shards: []Place{{Timeline: 3, LSN: 200}}})
+	if _, err := deposed.Publish(Point{Time: now.Add(-time.Minute), Shards: []Place{{Timeline: 2, LSN: 100}}}); err == nil {
 		t.Error("it was published")
 	}
 	// A clock that has gone back is another matter.
-	check(t, current.Publish(Point{Time: now.Add(-time.Minute), Shards: []Place{{Timeline: 3, LSN: 300}}}))
+	publish(t, &current, Point{Time: now.Add(-time.Minute), Shards: []Place{{Timeline: 3, LSN: 300}}})
 	if found, err := dir.Find(now.Add(time.Second)); err != nil || found.Shards[0].LSN != 300 {
 		t.Errorf("got %v, %v", found, err)
 	}
 }
 
 func TestAShortCopyDoesNotHideAWholeOne(t *testing.T) {
-	shard, err := Dir(t.TempDir()).Claim(label, 0)
+	shard, err := Dir(t.TempDir()).Prepare(0)
 	check(t, err)
 	name := wal.SegmentName(2, 0)
 	for _, pieces := range [][]string{{"ab"}, {"ab", "cd", "ef"}, {"a"}} {
-		segment := shard.NewSegment(name)
+		segment := shard.NewSegment(wal.History{Timeline: 2}, 0)
 		for _, piece := range pieces {
 			check(t, segment.Add([]byte(piece)))
 		}

@@ -22,6 +22,8 @@ type Base struct {
 	// Timeline and Start say where its recovery begins.
 	Timeline uint64  `json:"timeline"`
 	Start    wal.LSN `json:"start"`
+	// Checked says that its member showed no damage, and that it was read back. The first releases did neither.
+	Checked bool `json:"checked,omitempty"`
 }
 
 // BaseName returns a new name, which sorts after those of base backups begun earlier in the log.
@@ -69,6 +71,14 @@ func (b *Base) readLabel(stream io.Reader) error {
 		return err
 	}
 }
+
+// CheckBase reads a base backup to its end.
+func (s Shard) CheckBase(base Base) error {
+	return s.ReadBase(base, func(*tar.Reader) error { return nil })
+}
+
+// Precedes reports whether a base backup needs anything that is removed once all points rest on another.
+func (b Base) Precedes(other Base) bool { return b.Name < other.Name || b.Start < other.Start }
 
 // FindBase returns an error unless the base backup's file is there.
 func (s Shard) FindBase(base Base) error {

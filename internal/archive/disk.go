@@ -41,6 +41,16 @@ func (disk) grow(path string) growing              { return &growingFile{path: p
 func (disk) readGrown(path string) ([]byte, error) { return os.ReadFile(path) }
 func (disk) remove(path string) error              { return os.RemoveAll(path) }
 
+// grownSize opens the file, since a network file system may answer from its cache otherwise.
+func (disk) grownSize(path string) (int64, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	return file.Seek(0, io.SeekEnd)
+}
+
 func (disk) names(dir string) ([]string, error) {
 	entries, err := os.ReadDir(dir)
 	list := make([]string, len(entries))
@@ -82,7 +92,7 @@ type growingFile struct {
 	size int64
 }
 
-// add opens the file anew each time, so that its removal is noticed.
+// add opens the file anew each time, so that its removal, or an older copy in its place, is noticed.
 func (g *growingFile) add(data []byte) error {
 	flags := os.O_WRONLY
 	if g.size == 0 {
@@ -92,7 +102,13 @@ func (g *growingFile) add(data []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt(data, g.size)
+	size, err := file.Seek(0, io.SeekEnd)
+	if err == nil && size < g.size {
+		err = cutShort(g.path)
+	}
+	if err == nil {
+		_, err = file.WriteAt(data, g.size)
+	}
 	err = errors.Join(err, file.Sync(), file.Close())
 	if err == nil && g.size == 0 {
 		err = datadir.Sync(filepath.Dir(g.path))

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"strings"
 
@@ -29,6 +30,23 @@ type objects interface {
 
 func (b *bucket) grow(path string) growing              { return &growingParts{objects: b, dir: path} }
 func (b *bucket) readGrown(path string) ([]byte, error) { return readParts(b, path) }
+
+// grownSize counts up to the first missing part.
+func (b *bucket) grownSize(dir string) (size int64, err error) {
+	sizes, err := b.entries(dir)
+	for _, name := range slices.Sorted(maps.Keys(sizes)) {
+		if offset, ok := partOffset(name); ok && int64(offset) <= size {
+			size = int64(offset) + sizes[name]
+		}
+	}
+	return size, err
+}
+
+func partOffset(name string) (offset int, ok bool) {
+	var version int
+	_, err := fmt.Sscanf(strings.Replace(name, "-", " ", 1), "%x %x", &offset, &version)
+	return offset, err == nil
+}
 
 type growingParts struct {
 	objects objects
@@ -80,8 +98,7 @@ func appendParts(data []byte, o objects, dir string, names []string) ([]byte, er
 	var offsets []int
 	newest := map[int]string{}
 	for _, name := range names {
-		var offset, version int
-		if _, err := fmt.Sscanf(strings.Replace(name, "-", " ", 1), "%x %x", &offset, &version); err == nil && offset >= len(data) {
+		if offset, ok := partOffset(name); ok && offset >= len(data) {
 			offsets = append(offsets, offset)
 			newest[offset] = name
 		}

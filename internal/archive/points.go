@@ -86,8 +86,18 @@ type Publisher struct {
 	began time.Time
 }
 
-// Publish adds a point.
-func (w *Publisher) Publish(p Point) error {
+// ErrOldBase is Publish's error for a point whose base backup may be removed at any moment.
+var ErrOldBase = errors.New("the point rests on an older base backup than the one before")
+
+// Publish adds a point, and returns the time under which it is found.
+func (w *Publisher) Publish(p Point) (time.Time, error) {
+	if err := w.publish(&p); err != nil {
+		return time.Time{}, err
+	}
+	return p.Time, nil
+}
+
+func (w *Publisher) publish(p *Point) error {
 	latest, err := w.Dir.Latest()
 	if err != nil && !errors.Is(err, ErrNoPoint) {
 		return err
@@ -96,6 +106,9 @@ func (w *Publisher) Publish(p Point) error {
 	for shard, place := range latest.Shards {
 		if shard >= len(p.Shards) || p.Shards[shard].Timeline < place.Timeline || p.Shards[shard].LSN < place.LSN {
 			return errors.New("the archive already has a later point")
+		}
+		if p.Shards[shard].Base.Precedes(place.Base) {
+			return ErrOldBase
 		}
 	}
 	p.Time, p.Previous = p.Time.UTC(), latest.Time

@@ -26,6 +26,7 @@ type store interface {
 	// grow begins a file that only its caller adds to, and that readGrown reads.
 	grow(path string) growing
 	readGrown(path string) ([]byte, error)
+	grownSize(path string) (int64, error)
 
 	// names lists a directory in order.
 	names(dir string) ([]string, error)

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"encoding/binary"
-	"encoding/json"
 	"fmt"
 	"slices"
 	"sync"
@@ -55,32 +54,26 @@ func decodePieces(file []byte) (data []byte) {
 }
 
 // Segment is a WAL segment that is being archived.
-type Segment struct{ file growing }
+type Segment struct {
+	Written
+	file growing
+}
 
-// NewSegment begins a copy of the named segment.
-func (s Shard) NewSegment(name string) *Segment {
-	return &Segment{s.store.grow(s.path(walDir, unique(name)))}
+// NewSegment begins a copy of the segment that starts at a position of a history.
+func (s Shard) NewSegment(history wal.History, start wal.LSN) *Segment {
+	name := unique(history.SegmentName(start))
+	return &Segment{Written{Name: name, Start: start, End: start}, s.store.grow(s.path(walDir, name))}
 }
 
 // Add durably adds the segment's next bytes. After an error it may be called again.
-func (s *Segment) Add(data []byte) error { return s.file.add(encodePiece(data)) }
-
-func historyName(timeline uint64) string { return fmt.Sprintf("%08X.history", timeline) }
-
-// PutHistory stores a timeline's history.
-func (s Shard) PutHistory(history wal.History) error {
-	text, _ := json.Marshal(history)
-	return s.store.replace(s.path(walDir, historyName(history.Timeline)), encodePiece(text))
-}
-
-// History reads a timeline's history.
-func (s Shard) History(timeline uint64) (history wal.History, err error) {
-	path := s.path(walDir, historyName(timeline))
-	file, err := s.store.read(path)
-	if err == nil && (json.Unmarshal(decodePieces(file), &history) != nil || history.Timeline != timeline) {
-		err = fmt.Errorf("%s is damaged", path)
+func (s *Segment) Add(data []byte) error {
+	piece := encodePiece(data)
+	if err := s.file.add(piece); err != nil {
+		return err
 	}
-	return history, err
+	s.End += wal.LSN(len(data))
+	s.Size += int64(len(piece))
+	return nil
 }
 
 // Log reads the WAL that a shard had archived when the Log was made.
@@ -102,14 +95,14 @@ func (l Log) copies(name string) []string {
 	return l.files[first:end]
 }
 
-// Spans reports whether there is a file for each segment of a history that lies wholly before end, from that of start on.
-func (l Log) Spans(history wal.History, start, end wal.LSN) bool {
+// Missing names a segment of a history that has no file, if there is one from that of start to the last that lies wholly before end.
+func (l Log) Missing(history wal.History, start, end wal.LSN) string {
 	for at := start; at/wal.SegmentSize < end/wal.SegmentSize; at += wal.SegmentSize {
-		if len(l.copies(history.SegmentName(at))) == 0 {
-			return false
+		if name := history.SegmentName(at); len(l.copies(name)) == 0 {
+			return name
 		}
 	}
-	return true
+	return ""
 }
 
 // Read returns the first size bytes of a segment, from any copy that has them.

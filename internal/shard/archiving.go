@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"reflect"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -43,17 +44,17 @@ type baseRequest struct {
 
 func (n *node) registerArchiving(mux *link.Mux) {
 	link.HandleCall(mux, methodBase, n.answerBase)
-	link.HandleCall(mux, backup.MethodReady, func(_ context.Context, none struct{}) (struct{}, error) {
+	link.HandleCall(mux, backup.MethodReady, func(_ context.Context, q backup.Inquiry) (none struct{}, err error) {
 		shipper, err := n.currentShipper()
 		if err != nil {
 			return none, err
 		}
-		return none, shipper.Ready()
+		return none, shipper.Ready(q)
 	})
-	link.HandleCall(mux, backup.MethodSecure, func(ctx context.Context, cut primary.Cut) (archive.Place, error) {
+	link.HandleCall(mux, backup.MethodSecure, func(ctx context.Context, cut primary.Cut) (archive.Receipt, error) {
 		shipper, err := n.currentShipper()
 		if err != nil {
-			return archive.Place{}, err
+			return archive.Receipt{}, err
 		}
 		return shipper.Secure(ctx, cut)
 	})
@@ -72,6 +73,13 @@ func (n *node) currentShipper() (*backup.Shipper, error) {
 // startArchiving feeds the archive, if there is one, until the term ends.
 func (n *node) startArchiving(ctx context.Context, history wal.History) {
 	log := n.postgres.Log()
+	memory := archiveMemory{n, history.Timeline}
+	if known := n.record().Archiving; n.Archive == "" && known.Location != "" {
+		// A new archive may then be begun in the old one's place.
+		if err := memory.Remember(ctx, topology.Archiving{Terms: known.Terms}); err != nil {
+			slog.Warn("cannot record that there is no archive", "error", err)
+		}
+	}
 	if n.Archive == "" || log == nil {
 		return
 	}
@@ -81,9 +89,8 @@ func (n *node) startArchiving(ctx context.Context, history wal.History) {
 	if <-settled.Done(); ctx.Err() != nil {
 		return
 	}
-	keep := cmp.Or(n.ArchiveKeep, backup.DefaultKeep)
 	shipper := &backup.Shipper{
-		Dir: n.Archive, Shard: n.Shard, Keep: keep, History: history, Postgres: n.postgres, Log: log,
+		Dir: n.Archive, Shard: n.Shard, Keep: cmp.Or(n.ArchiveKeep, backup.DefaultKeep), History: history, Postgres: n.postgres, Log: log, Memory: memory,
 		Label: archive.Label{Cluster: clusterID(n.Secret), Shards: n.topology.Current().Founded, Replicas: n.size, Postgres: n.postgres.Install.Version},
 		TakeBase: func(ctx context.Context, name string) (archive.Base, error) {
 			return n.orderBase(ctx, baseRequest{history.Timeline, name})
@@ -93,11 +100,37 @@ func (n *node) startArchiving(ctx context.Context, history wal.History) {
 	n.shipper.Store(shipper)
 	context.AfterFunc(ctx, func() { n.shipper.CompareAndSwap(shipper, nil) })
 	if n.Shard == 0 {
-		c := &backup.Cutter{Dir: n.Archive, Keep: keep, Topology: n.topology, Dialer: n.dialer}
-		c.Start(ctx, shipper)
+		c := &backup.Cutter{Own: shipper, Topology: n.topology, Dialer: n.dialer}
+		c.Start(ctx)
 		cutter.Store(c)
 		context.AfterFunc(ctx, func() { cutter.CompareAndSwap(c, nil) })
 	}
+}
+
+// archiveMemory is a backup.Memory in the shard's record.
+type archiveMemory struct {
+	node *node
+	term uint64
+}
+
+func (m archiveMemory) Recall(ctx context.Context) (topology.Archiving, error) {
+	shard, err := m.node.topology.Read(ctx, m.node.Shard)
+	return shard.Archiving, err
+}
+
+func (m archiveMemory) Remember(ctx context.Context, known topology.Archiving) error {
+	shard, err := m.node.topology.Read(ctx, m.node.Shard)
+	if err != nil || reflect.DeepEqual(shard.Archiving, known) {
+		return err
+	}
+	_, err = m.node.update(ctx, shard, func(shard *topology.Shard) error {
+		if shard.Term != m.term {
+			return errTermOver
+		}
+		shard.Archiving = known
+		return nil
+	})
+	return err
 }
 
 // orderBase has a standby take a base backup, and takes it here if none can.
@@ -119,20 +152,35 @@ func (n *node) orderBase(ctx context.Context, request baseRequest) (base archive
 	return n.answerBase(ctx, request)
 }
 
+// answerBase stores a base backup, if this member is fit for that both before and after, and reads it back.
 func (n *node) answerBase(ctx context.Context, request baseRequest) (archive.Base, error) {
-	inTerm := func() error {
-		status, _ := n.current()
-		if n.Archive == "" || status.Term != request.Term || status.Task != election.Follow && !status.Serving {
-			return errors.New("this member has no archive, or is not part of that term")
-		}
-		return nil
-	}
-	if err := inTerm(); err != nil {
+	if err := n.checkForBase(ctx, request.Term); err != nil {
 		return archive.Base{}, err
 	}
-	return n.Archive.Shard(n.Shard).PutBase(request.Name, func(w io.Writer) error {
-		return cmp.Or(n.postgres.WriteBase(ctx, w), inTerm())
+	part := n.Archive.Shard(n.Shard)
+	base, err := part.PutBase(request.Name, func(w io.Writer) error {
+		if err := n.postgres.WriteBase(ctx, w); err != nil {
+			return err
+		}
+		return n.checkForBase(ctx, request.Term)
 	})
+	if err == nil {
+		err = part.CheckBase(base)
+	}
+	base.Checked = err == nil
+	return base, err
+}
+
+// checkForBase looks for damage itself, since the last checkup may be a minute old.
+func (n *node) checkForBase(ctx context.Context, term uint64) error {
+	status, _ := n.current()
+	if n.Archive == "" || status.Term != term || status.Task != election.Follow && !status.Serving {
+		return errors.New("this member has no archive, or is not part of that term")
+	}
+	ctx, cancel := context.WithTimeout(ctx, checkupTime)
+	defer cancel()
+	err := n.postgres.CheckUp(ctx)
+	return cmp.Or(n.postgres.Damage(), err)
 }
 
 // describeArchive adds how archiving goes to a status.

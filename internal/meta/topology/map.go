@@ -37,10 +37,20 @@ type Shard struct {
 	// Served is the last term that had a primary. The shard's data is on that timeline or a later one.
 	Served uint64 `json:"served,omitempty"`
 	// Members are sorted by name. There are fewer than Replicas until all have registered.
-	Members []Member `json:"members"`
-	Origin  Origin   `json:"origin,omitzero"`
+	Members   []Member  `json:"members"`
+	Origin    Origin    `json:"origin,omitzero"`
+	Archiving Archiving `json:"archiving,omitzero"`
 	// Revision identifies this version of the record, for Swap.
 	Revision int64 `json:"revision,omitempty"`
+}
+
+// Archiving is what a shard's primary last knew of its archive.
+type Archiving struct {
+	// Identity is that of the archive which it found at Location.
+	Location string `json:"location,omitempty"`
+	Identity string `json:"identity,omitempty"`
+	// Terms has the random ids of the last few terms that have begun to archive.
+	Terms []string `json:"terms,omitempty"`
 }
 
 // Member is one shard node and its PostgreSQL.

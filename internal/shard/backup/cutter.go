@@ -38,13 +38,22 @@ const (
 // So there is a moment that follows the start of every commit in the point, and precedes every shard's position.
 // All that such a commit rests on was logged by then: its prepares, its home's decision, and whatever it read.
 type Cutter struct {
-	Dir      archive.Dir
-	Keep     time.Duration
+	// Own is shard 0's Shipper, which finds out whose the archive is.
+	Own      *Shipper
 	Topology *topology.Client
 	Dialer   *link.Dialer
 
+	// audits has one for each shard, and belongs to publish.
+	audits []*audit
+
 	mu       sync.Mutex
 	progress Progress
+}
+
+type audit struct {
+	archive.Auditor
+	// failed is set until the shard is told.
+	failed bool
 }
 
 // Progress says how fresh the archive is.
@@ -56,7 +65,7 @@ type Progress struct {
 	// Problem is why the last attempt at a point failed.
 	Problem string `json:"problem,omitempty"`
 
-	began time.Time
+	since time.Time
 }
 
 func (p Progress) String() string {
@@ -75,73 +84,99 @@ func (c *Cutter) Progress() Progress {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	p := c.progress
-	p.Age = time.Since(cmp.Or(p.Latest, p.began)).Seconds()
+	p.Age = time.Since(p.since).Seconds()
 	return p
 }
 
-func (c *Cutter) note(latest time.Time, err error) {
+// note takes the time under which a point is found, and that at which it was taken. They differ after a clock has gone back.
+func (c *Cutter) note(latest, taken time.Time, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.progress.Latest, c.progress.Problem = cmp.Or(latest, c.progress.Latest), ""
-	if err != nil {
+	if !latest.IsZero() {
+		c.progress.Latest, c.progress.since = latest, taken
+	}
+	if c.progress.Problem = ""; err != nil {
 		c.progress.Problem = err.Error()
 	}
 }
 
-// Start begins to publish, until ctx ends. own is shard 0's Shipper, which finds out whose the archive is.
-func (c *Cutter) Start(ctx context.Context, own *Shipper) {
-	c.progress.began = time.Now()
-	span := max(c.Keep/filesPerKeep, interval)
-	go c.publish(ctx, own.Label, span)
+// Start begins to publish, until ctx ends.
+func (c *Cutter) Start(ctx context.Context) {
+	c.progress.since = time.Now()
+	span := max(c.Own.Keep/filesPerKeep, interval)
+	go c.publish(ctx, span)
 	go func() {
 		for alarm.Sleep(ctx, span) {
-			now, _ := own.current()
-			if _, owned := c.latest(own.Label); !owned || now.since == 0 {
+			if _, err := c.identify(); err != nil {
 				continue
 			}
-			if err := c.Dir.Prune(time.Now().Add(-c.Keep)); err != nil {
+			if err := c.Own.Dir.Prune(time.Now().Add(-c.Own.Keep)); err != nil {
 				slog.Warn("cannot remove old backups", "error", err)
 			}
 		}
 	}()
 }
 
-// latest returns the time of the archive's newest point, if the archive is this cluster's.
-func (c *Cutter) latest(own archive.Label) (at time.Time, owned bool) {
-	if label, err := c.Dir.Label(); err != nil || label.Cluster != own.Cluster {
-		return at, false
+// identify returns the archive's identity, if it is still the one that shard 0 has opened.
+func (c *Cutter) identify() (string, error) {
+	now, _ := c.Own.current()
+	err := now.failure
+	if err == nil && now.since == 0 {
+		err = errNoBase
 	}
-	point, _ := c.Dir.Latest() // the first attempt at a point reports any failure
-	return point.Time, true
+	if err == nil {
+		var found string
+		if found, err = c.Own.Dir.Identify(c.Own.Label); err == nil && found != now.identity {
+			err = c.Own.replaced()
+		}
+	}
+	if errors.Is(err, archive.ErrNotBegun) {
+		err = c.Own.replaced()
+	}
+	if err != nil {
+		return "", fmt.Errorf("shard 0: %w", err)
+	}
+	return now.identity, nil
 }
 
-func (c *Cutter) publish(ctx context.Context, own archive.Label, span time.Duration) {
-	latest, _ := c.latest(own)
-	c.note(latest, nil)
-	publisher := archive.Publisher{Dir: c.Dir, Span: span}
+func (c *Cutter) publish(ctx context.Context, span time.Duration) {
+	if _, err := c.Own.Dir.Identify(c.Own.Label); err == nil {
+		point, _ := c.Own.Dir.Latest() // the first attempt at a point reports any failure
+		c.note(point.Time, point.Time, nil)
+	}
+	publisher := archive.Publisher{Dir: c.Own.Dir, Span: span}
 	for pause := retryPause; alarm.Sleep(ctx, pause); {
 		addrs, err := c.ready(ctx)
 		if err != nil {
-			c.note(time.Time{}, err)
+			c.note(time.Time{}, time.Time{}, err)
 			pause = retryPause
 			continue
 		}
 		began := time.Now()
 		point, err := c.take(ctx, addrs)
+		var at time.Time
 		if err == nil {
-			err = publisher.Publish(point)
+			at, err = publisher.Publish(point)
+		}
+		if errors.Is(err, archive.ErrOldBase) {
+			for _, audit := range c.audits {
+				audit.failed = true
+			}
 		}
 		if err != nil {
 			slog.Debug("no point was archived", "error", err)
-			point.Time = time.Time{}
 		}
-		c.note(point.Time, err)
+		c.note(at, point.Time, err)
 		pause = max(interval-time.Since(began), retryPause)
 	}
 }
 
 // ready returns the primaries once all have answered, so that a shard that is down holds up no other.
 func (c *Cutter) ready(ctx context.Context) ([]string, error) {
+	identity, err := c.identify()
+	if err != nil {
+		return nil, err
+	}
 	layout := c.Topology.Current()
 	addrs := make([]string, layout.Settled())
 	for shard := range addrs {
@@ -150,8 +185,13 @@ func (c *Cutter) ready(ctx context.Context) ([]string, error) {
 			return nil, fmt.Errorf("shard %d has no primary", shard)
 		}
 	}
+	for len(c.audits) < len(addrs) {
+		c.audits = append(c.audits, &audit{})
+	}
 	return addrs, onAll(ctx, addrs, interval/2, func(ctx context.Context, shard int) error {
-		return c.Dialer.Call(ctx, addrs[shard], MethodReady, struct{}{}, &struct{}{})
+		inquiry := Inquiry{Identity: identity, Doubt: c.audits[shard].failed}
+		c.audits[shard].failed = false
+		return c.Dialer.Call(ctx, addrs[shard], MethodReady, inquiry, &struct{}{})
 	})
 }
 
@@ -173,12 +213,26 @@ func (c *Cutter) take(ctx context.Context, addrs []string) (archive.Point, error
 		}
 		point.Tick = max(point.Tick, cut.Tick)
 	}
-	return point, onAll(ctx, addrs, secureTime, func(ctx context.Context, shard int) error {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		go c.whileTerm(ctx, shard, cuts[shard].Term, cancel)
-		return c.Dialer.Call(ctx, addrs[shard], MethodSecure, cuts[shard], &point.Shards[shard])
+	return point, onAll(ctx, addrs, secureTime, func(ctx context.Context, shard int) (err error) {
+		point.Shards[shard], err = c.secure(ctx, shard, addrs[shard], cuts[shard])
+		return err
 	})
+}
+
+// secure has a shard archive its part of a point, and then looks for that in the Cutter's own archive.
+func (c *Cutter) secure(ctx context.Context, shard int, addr string, cut primary.Cut) (archive.Place, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go c.whileTerm(ctx, shard, cut.Term, cancel)
+	var receipt archive.Receipt
+	if err := c.Dialer.Call(ctx, addr, MethodSecure, cut, &receipt); err != nil {
+		return archive.Place{}, err
+	}
+	if err := c.audits[shard].Check(c.Own.Dir.Shard(shard), receipt); err != nil {
+		c.audits[shard].failed = true
+		return archive.Place{}, fmt.Errorf("what its primary has archived is not in shard 0's archive: %w", err)
+	}
+	return receipt.Place, nil
 }
 
 // whileTerm calls over when a shard's term has ended, since a paused primary never answers.

@@ -8,11 +8,14 @@ package backup
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/alarm"
@@ -33,6 +36,8 @@ const (
 	interval = time.Second
 	// maxBasePause is the longest wait after base backups that failed.
 	maxBasePause = 5 * time.Minute
+	// receiptFiles is how many files a receipt names. If a point adds more, the shard's whole WAL is listed.
+	receiptFiles = 16
 )
 
 var errNoBase = errors.New("no base backup has been finished yet")
@@ -46,15 +51,20 @@ type Shipper struct {
 	History  wal.History
 	Postgres *postgres.Server
 	Log      *replicate.Stream
+	Memory   Memory
 	// TakeBase has some member store a base backup that begins at the last checkpoint or later.
 	TakeBase func(ctx context.Context, name string) (archive.Base, error)
 
+	term archive.Term
+	// doubted says that the Cutter has not found what this Shipper said that it had stored.
+	doubted atomic.Bool
 	// requests has a value when a point waits for its WAL.
 	requests chan struct{}
 	// These belong to Run.
-	next    wal.LSN
-	reader  *replicate.Reader // at next, or nil
-	segment *archive.Segment
+	identity string
+	next     wal.LSN
+	reader   *replicate.Reader // at next, or nil
+	segment  *archive.Segment
 	// keeping says that PostgreSQL keeps WAL for the archive.
 	keeping bool
 
@@ -66,8 +76,10 @@ type Shipper struct {
 
 // state is what a Shipper has achieved. Its zero value has not opened the archive.
 type state struct {
-	// The archive has all the WAL from since to shipped.
+	identity string
+	// The archive has all the WAL from since to shipped, and the last of it in written.
 	since, shipped wal.LSN
+	written        []archive.Written
 	// base is the newest that this WAL continues, and consistent a position at which its files are.
 	base             archive.Base
 	consistent       wal.LSN
@@ -77,6 +89,7 @@ type state struct {
 // Start begins to archive, until ctx ends. Nobody waits for that, since an archive can hang.
 func (s *Shipper) Start(ctx context.Context) {
 	s.requests, s.changed = make(chan struct{}, 1), make(chan struct{})
+	s.term = archive.Term{History: s.History, ID: rand.Text()[:12]}
 	go s.run(ctx)
 	go s.keepBases(ctx)
 }
@@ -101,10 +114,38 @@ func (s *Shipper) Problem() error {
 	return cmp.Or(now.failure, now.noBases)
 }
 
+// Inquiry is what the Cutter asks of a Shipper before each point.
+type Inquiry struct {
+	// Identity is that of the Cutter's archive.
+	Identity string
+	// Doubt says that the last receipt did not hold.
+	Doubt bool
+}
+
 // Ready returns why the shard cannot be part of a point now, or nil.
-func (s *Shipper) Ready() error {
+func (s *Shipper) Ready(q Inquiry) error {
 	now, _ := s.current()
+	if q.Doubt {
+		s.doubted.Store(true)
+	}
+	if q.Doubt || errors.Is(now.failure, archive.ErrNotBegun) {
+		s.hurry()
+	}
+	if now.failure == nil && now.since != 0 && now.identity != q.Identity {
+		return fmt.Errorf("its primary writes to another archive than that of shard 0, in %s", s.Dir)
+	}
 	return now.ready()
+}
+
+func (s *Shipper) hurry() {
+	select {
+	case s.requests <- struct{}{}:
+	default:
+	}
+}
+
+func (s *Shipper) receipt(now state, at wal.LSN) archive.Receipt {
+	return archive.Receipt{Place: archive.Place{Timeline: s.term.Timeline, LSN: at, Base: now.base}, TermID: s.term.ID, Written: now.written}
 }
 
 func (s state) ready() error {
@@ -115,32 +156,29 @@ func (s state) ready() error {
 }
 
 // Secure returns once the shard can be restored to a cut.
-func (s *Shipper) Secure(ctx context.Context, cut primary.Cut) (archive.Place, error) {
+func (s *Shipper) Secure(ctx context.Context, cut primary.Cut) (archive.Receipt, error) {
 	if cut.Term != s.History.Timeline {
-		return archive.Place{}, replicate.ErrEnded
+		return archive.Receipt{}, replicate.ErrEnded
 	}
 	if err := s.Log.Await(ctx, cut.LSN); err != nil {
-		return archive.Place{}, err
+		return archive.Receipt{}, err
 	}
-	select {
-	case s.requests <- struct{}{}:
-	default:
-	}
+	s.hurry()
 	for {
 		now, changed := s.current()
 		if err := now.ready(); err != nil {
-			return archive.Place{}, err
+			return archive.Receipt{}, err
 		}
 		if cut.LSN < now.consistent {
-			return archive.Place{}, errors.New("a base backup has overtaken the point")
+			return archive.Receipt{}, errors.New("a base backup has overtaken the point")
 		}
 		if cut.LSN <= now.shipped {
-			return archive.Place{Timeline: cut.Term, LSN: cut.LSN, Base: now.base}, nil
+			return s.receipt(now, cut.LSN), nil
 		}
 		select {
 		case <-changed:
 		case <-ctx.Done():
-			return archive.Place{}, context.Cause(ctx)
+			return archive.Receipt{}, context.Cause(ctx)
 		}
 	}
 }
@@ -156,8 +194,8 @@ func (s *Shipper) run(ctx context.Context) {
 		if err != nil && s.keeping && s.Postgres.ReleaseFromArchive(ctx, s.History.Timeline) == nil {
 			s.keeping = false
 		}
-		if errors.Is(err, fs.ErrNotExist) {
-			s.next = 0 // the archive has lost files, so open it again
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, archive.ErrOldBase) || errors.Is(err, archive.ErrDamaged) {
+			s.next = 0 // the archive is not as it was, so open it again
 		}
 		s.update(func(now *state) {
 			if err != nil && now.failure == nil && ctx.Err() == nil {
@@ -177,14 +215,12 @@ func (s *Shipper) run(ctx context.Context) {
 
 func (s *Shipper) round(ctx context.Context) error {
 	if s.next == 0 {
-		if err := s.open(); err != nil {
+		if err := s.open(ctx); err != nil {
 			return err
 		}
 	}
-	if now, _ := s.current(); now.base.Name != "" {
-		if err := s.Dir.Shard(s.Shard).FindBase(now.base); err != nil {
-			return err
-		}
+	if err := s.audit(); err != nil {
+		return err
 	}
 	for end := s.Log.Durable(); s.next < end; {
 		data, err := s.read(end)
@@ -203,55 +239,32 @@ func (s *Shipper) round(ctx context.Context) error {
 	return nil
 }
 
-// open goes on from the archive's latest point, if there is one.
-func (s *Shipper) open() error {
-	part, err := s.Dir.Claim(s.Label, s.Shard)
-	if err != nil {
-		return err
-	}
-	latest, err := s.Dir.Latest()
-	if err != nil && !errors.Is(err, archive.ErrNoPoint) {
-		return err
-	}
-	var place archive.Place
-	if s.Shard < len(latest.Shards) {
-		place = latest.Shards[s.Shard]
-		// A new cluster may have been given an old one's secret, or old copies of its disks.
-		system := s.History.System
-		if old, err := part.History(place.Timeline); err == nil {
-			system = old.System
-		}
-		if !s.History.Contains(wal.Position{System: system, Timeline: place.Timeline, LSN: place.LSN}) {
-			return s.Dir.Foreign()
-		}
-	}
-	if err := part.PutHistory(s.History); err != nil {
-		return err
-	}
-	log, err := part.Log()
-	if err != nil {
-		return err
-	}
-	if place.Base.Name == "" || part.FindBase(place.Base) != nil || !log.Spans(s.History, place.Base.Start, place.LSN) {
-		s.begin(s.Log.Durable(), archive.Base{})
+// audit looks for the base backup, and after a doubt for all that rests on it.
+func (s *Shipper) audit() error {
+	now, _ := s.current()
+	part := s.Dir.Shard(s.Shard)
+	if now.base.Name == "" {
 		return nil
 	}
-	// Earlier terms have gone on archiving while some other shard allowed no points.
-	for {
-		if _, err := log.Read(s.History.SegmentName(place.LSN), wal.SegmentSize); err != nil {
-			break
-		}
-		place.LSN += wal.SegmentSize
+	if !s.doubted.Swap(false) {
+		return part.FindBase(now.base)
 	}
-	s.begin(place.LSN, place.Base)
-	return nil
+	latest, err := s.latestPlace()
+	if err != nil {
+		return err
+	}
+	// The last point of an earlier term may have come after this one had opened the archive.
+	if now.base.Precedes(latest.Base) {
+		return archive.ErrOldBase
+	}
+	return new(archive.Auditor).Check(part, s.receipt(now, now.shipped))
 }
 
 // begin starts to copy with the segment that holds a position. The base backup, if any, has all the WAL up to there.
 func (s *Shipper) begin(at wal.LSN, base archive.Base) {
 	s.closeReader()
 	s.next, s.segment = at-at%wal.SegmentSize, nil
-	s.update(func(now *state) { *now = state{since: s.next, shipped: s.next, base: base} })
+	s.update(func(now *state) { *now = state{identity: s.identity, since: s.next, shipped: s.next, base: base} })
 }
 
 // read returns the verified WAL from next to the last record before end, or to the end of a segment.
@@ -284,15 +297,19 @@ func (s *Shipper) ship(ctx context.Context, data []byte) error {
 		return err
 	}
 	if s.segment == nil {
-		s.segment = s.Dir.Shard(s.Shard).NewSegment(s.History.SegmentName(s.next))
+		s.segment = s.Dir.Shard(s.Shard).NewSegment(s.History, s.next)
 	}
 	if err := s.segment.Add(data); err != nil {
 		return err
 	}
+	file := s.segment.Written
 	if s.next += wal.LSN(len(data)); s.next%wal.SegmentSize == 0 {
 		s.segment = nil
 	}
-	s.update(func(now *state) { now.shipped = s.next })
+	s.update(func(now *state) {
+		earlier := slices.DeleteFunc(slices.Clone(now.written), func(w archive.Written) bool { return w.Name == file.Name })
+		now.shipped, now.written = s.next, append(earlier[max(len(earlier)+1-receiptFiles, 0):], file)
+	})
 	if s.keeping && s.segment != nil {
 		return nil
 	}
@@ -300,11 +317,11 @@ func (s *Shipper) ship(ctx context.Context, data []byte) error {
 	return s.Postgres.KeepForArchive(ctx, s.History.Timeline, s.next)
 }
 
-// keepBases has a base backup taken whenever there is none, or the last is old.
+// keepBases has a base backup taken whenever there is none, or the last is old or was not checked.
 func (s *Shipper) keepBases(ctx context.Context) {
 	for pause := interval; ctx.Err() == nil; {
 		now, changed := s.current()
-		if now.since == 0 || now.failure != nil || time.Since(now.base.Taken) < s.Keep/basesPerKeep {
+		if now.since == 0 || now.failure != nil || now.base.Checked && time.Since(now.base.Taken) < s.Keep/basesPerKeep {
 			select {
 			case <-changed:
 			case <-ctx.Done():

@@ -52,7 +52,7 @@ func (s *shard) close() {
 // recover brings a shard's first member to its place in the point.
 func (j *job) recover(ctx context.Context, number int, s *shard) error {
 	part, place := j.archive.Shard(number), j.point.Shards[number]
-	history, err := part.History(place.Timeline)
+	term, err := part.Term(place.Timeline)
 	if err != nil {
 		return fmt.Errorf("read a timeline's history: %w", err)
 	}
@@ -72,10 +72,10 @@ func (j *job) recover(ctx context.Context, number int, s *shard) error {
 	if err := part.ReadBase(place.Base, s.server.Unpack); err != nil {
 		return err
 	}
-	if err := s.fetchWAL(ctx, part, place, history); err != nil {
+	if err := s.fetchWAL(ctx, part, place, term.History); err != nil {
 		return err
 	}
-	if err := s.server.Revive(ctx, history, place.LSN); err != nil {
+	if err := s.server.Revive(ctx, term.History, place.LSN); err != nil {
 		return err
 	}
 	return s.connect(context.WithoutCancel(ctx))
