@@ -76,9 +76,9 @@ The catalog is now asked only if some field starts as a time would. A weekday or
 
 What stays open:
 
-- If a role may not name a column, and one row has both its default and a written `nextval`, the default draws last. So it does for any role if the other draw is inside a function.
-- A shard reads `now` from its own clock if XML breaks the word up, as in `&#110;ow`; if it follows a digit with no space; or, in a row or a document for `jsonb_populate_record`, after a zone's abbreviation other than the commonest.
-- A guarded `INTO` goes by way of text, so an interval that is negative or has days is refused for a `time`, and one of exactly 24 hours gives `24:00`, not `00:00`. A guarded `FOREACH` fails at a NULL row unless its array is a variable.
+- If a role may not name a column, and one row has both its default and a written `nextval`, the default draws last.
+- A shard reads `now` from its own clock if XML tags break the word up; if it follows a digit with no space; or, in a row or a document for `jsonb_populate_record`, after a zone's abbreviation other than the commonest.
+- A guarded `INTO` goes by way of text, so an interval that is negative or has 24 hours or more is refused for a `time`, and so is the time `24:00`. A guarded `FOREACH` fails at a NULL row unless its array is a variable.
 - Refusals that 388c4e5 did not have: a time argument that may be text, for a cursor that is opened by an alias or with its block's label; an ordered `INSERT ... SELECT` from a distributed table with a time and a `serial` under a `DateStyle` other than ISO; and those that the changelog lists.
 - At `READ COMMITTED` a volatile function that only reads keeps its statement's snapshot, where PostgreSQL takes one for each query.
 - An error about bad input shows the text with the time in place of `now`.

@@ -159,6 +159,29 @@ func (c *Catalog) useDefaults(u *Usage, r *Relation) {
 	}
 }
 
+// strayDefault says why shard 0 cannot give the defaults of the columns that a write to r leaves out, or returns "".
+// Above are the views that led to r, which may form a cycle.
+func (c *Catalog) strayDefault(r *Relation, given []string, above ...*Relation) string {
+	strays := func(code *routine.Code) bool {
+		return slices.ContainsFunc(c.calledBy(code), func(f *Function) bool { return f.Reach >= OneKey })
+	}
+	if !r.Spread() && strays(r.defaults) {
+		for _, column := range r.Columns {
+			if column.Default != "" && !slices.Contains(given, column.Name) && strays(expressions(column.Default)) {
+				return "may leave " + column.Name + " of " + r.Name + " to a default that uses rows of another shard"
+			}
+		}
+	}
+	for _, oid := range r.Reads {
+		if read := c.relationByOID[oid]; read != nil && r.Kind == View && !slices.Contains(above, read) {
+			if why := c.strayDefault(read, nil, append(above, r)...); why != "" {
+				return why
+			}
+		}
+	}
+	return ""
+}
+
 // ReferrerOf returns a distributed table that has a foreign key to parent, if shards other than 0 check that. Otherwise it returns nil.
 func (c *Catalog) ReferrerOf(parent *Relation) *Relation {
 	for _, r := range c.relations {

@@ -273,7 +273,7 @@ func (c *Catalog) checkUnnamedCalls(r *Relation) {
 		}
 		for _, f := range c.unnamedCalls(code) {
 			switch {
-			case f.Reach >= OneKey, r.Spread() && f.Reach == ShardZero && (f.Writes || !f.Builtin()):
+			case f.Reach >= OneKey, r.Spread() && f.Reach == ShardZero && (f.Writes || f.Recalls || !f.Builtin()):
 				refuse("calls " + f.Name + ", which is not right on every shard")
 			case chooses && f.Varies && f.Volatility == Volatile:
 				refuse("calls " + f.Name + ", which might give each copy of the table a different result")

@@ -166,7 +166,7 @@ func (c *Catalog) breaksDeclaration(code *routine.Code) (why string) {
 		}
 	}
 	for _, f := range c.calledBy(code) {
-		if f.Builtin() && f.Reach == ShardZero && f.Writes {
+		if f.Builtin() && f.Reach == ShardZero && (f.Writes || f.Recalls) {
 			return "calls " + f.Name + ", which must run on shard 0"
 		}
 		if f.Reach == Unknown || !f.Builtin() && f.Reach == ShardZero {

@@ -181,6 +181,11 @@ func (c *Catalog) useTable(u *Usage, code *routine.Code, t routine.Table) {
 	how.excludes = t.Excludes
 	for _, r := range c.tablesNamed(t) {
 		c.useRelation(u, how.of(r))
+		if t.Inserted || t.Written && code.SetsDefault {
+			if why := c.strayDefault(r, t.Given); why != "" {
+				u.widen(Unknown, why)
+			}
+		}
 		u.Varies = u.Varies || code.Unordered && r.Kind == Reference // each copy has its own physical order
 		if readsShardZero(code) && r.Kind != Distributed {
 			u.widen(ShardZero, "")

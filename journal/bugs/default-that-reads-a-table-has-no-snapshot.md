@@ -14,7 +14,7 @@ The planner had two accounts of a statement. Its reach covered defaults, and gav
 
 `plan/exempt.go` grants every exemption, from the reach alone: a text is blind if nothing that it sets off may read a row. Each step of a program is analyzed as a statement is. A step can bring one excuse, that it finds its one table's rows by locks. That takes away that table's own read, and leaves those of triggers, cascades, policies and functions.
 
-Siblings that went with it: `INSERT ... SELECT unnest(...)`, the query that computes a `COPY`'s defaults, the last step of a job queue's claim and of an update by primary key, and the step that locks a sorted query's rows.
+Siblings that went with it: `INSERT ... SELECT unnest(...)`, `query_to_xml`, the query that computes a `COPY`'s defaults, the last step of a job queue's claim and of an update by primary key, and the step that locks a sorted query's rows.
 
 A domain's check that reads a table is in every statement's reach, since any may meet the type. Counting it always would have given `SELECT pg_advisory_xact_lock(1)` a snapshot older than its lock, so it counts only where the statement can give a value such a type.
 

@@ -68,7 +68,7 @@ func (g *Guards) insertFirst(at int, text string) {
 const (
 	mayBeClock = `::pg_catalog.text COLLATE pg_catalog."C" ~* 'now|tod|tom|yes|[a-z][\\"]+[a-z]'`
 	// mayBeInterval is true of the intervals that cannot be read as a time of day.
-	mayBeInterval = ` COLLATE pg_catalog."C" ~ '^(-?\d+ (year|mon|day)|(-\d+|24(?!:00:00$)|2[5-9]|[3-9]\d|\d{3,}):\d\d:\d\d)'`
+	mayBeInterval = ` COLLATE pg_catalog."C" ~ '^(-?\d+ (year|mon|day)|(-\d+|2[4-9]|[3-9]\d|\d{3,}):\d\d:\d\d)'`
 )
 
 // choice gives value to a statement such as "v :=" or "RETURN", through a function if the condition holds.

@@ -44,6 +44,8 @@ type Code struct {
 	Writes bool
 	// LocksRows says that it has FOR UPDATE or its kin, and LocksTables that it has LOCK or TRUNCATE.
 	LocksRows, LocksTables bool
+	// SetsDefault says that it has the keyword DEFAULT.
+	SetsDefault bool
 	// Notices says that it sends messages other than errors.
 	Notices bool
 	// SystemColumns says that it uses ctid, xmin or their kin.

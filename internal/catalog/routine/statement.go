@@ -169,6 +169,8 @@ func (c *Code) note(m proto.Message) {
 		}
 	case *pg.SelectStmt:
 		c.Unordered = c.Unordered || n.LimitCount != nil && n.SortClause == nil && n.WhereClause == nil
+	case *pg.SetToDefault:
+		c.SetsDefault = true
 	case *pg.IntoClause:
 		c.DDL, c.Writes = true, true
 	case *pg.LockingClause:

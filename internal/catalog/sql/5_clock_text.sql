@@ -153,7 +153,7 @@ END $$;
 -- timely for a value that has been made into text on its way. Styles other than ISO need not read back as the same time.
 CREATE FUNCTION sluice.relayed(value text, target regtype) RETURNS text LANGUAGE plpgsql STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  IF value ~ '^(-?\d+ (year|mon|day)|(-\d+|24(?!:00:00$)|2[5-9]|[3-9]\d|\d{3,}):\d\d:\d\d)' AND (sluice.base_type(target, -1)).base = 'time'::regtype THEN
+  IF value ~ '^(-?\d+ (year|mon|day)|(-\d+|2[4-9]|[3-9]\d|\d{3,}):\d\d:\d\d)' AND (sluice.base_type(target, -1)).base = 'time'::regtype THEN
     RAISE assert_failure USING SCHEMA = 'sluice', MESSAGE = 'a function passes an interval on as text, which cannot be read as a time of day',
       HINT = 'Cast it to time in the query.';
   END IF;
@@ -190,7 +190,10 @@ CREATE FUNCTION sluice.fills_clock(document text, fields text[]) RETURNS boolean
 
 CREATE FUNCTION sluice.timeless_json(json, sluice.note) RETURNS json LANGUAGE sql STABLE PARALLEL SAFE RETURN sluice.timeless($1, $2);
 CREATE FUNCTION sluice.timeless_jsonb(jsonb, sluice.note) RETURNS jsonb LANGUAGE sql STABLE PARALLEL SAFE RETURN sluice.timeless($1, $2);
-CREATE FUNCTION sluice.timeless_xml(xml, sluice.note) RETURNS xml LANGUAGE sql STABLE PARALLEL SAFE RETURN sluice.timeless($1, $2);
+-- XML can break a word up by a character's number, a comment or CDATA. xpath prints the first as the character.
+CREATE FUNCTION sluice.timeless_xml(xml, sluice.note) RETURNS xml LANGUAGE sql STABLE PARALLEL SAFE
+  RETURN CASE WHEN $1::text COLLATE "C" !~ '&#|<!' OR $1 IS NOT DOCUMENT THEN sluice.timeless($1, $2)
+    WHEN sluice.timeless(regexp_replace((xpath('/*', $1))[1]::text COLLATE "C", '<!--([^-]|-[^-])*-->|<!\[CDATA\[|\]\]>', '', 'g'), $2) IS NOT NULL THEN sluice.timeless($1, $2) END;
 CREATE FUNCTION sluice.timely_text(anyelement, sluice.note) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE
   AS 'SELECT sluice.timely($1::pg_catalog.text, $2::pg_catalog.oid)';
 

@@ -4,6 +4,7 @@
 CREATE FUNCTION sluice.has_rights(rights jsonb) RETURNS boolean LANGUAGE sql STABLE
   RETURN (SELECT bool_and(has_schema_privilege(n.oid, 'USAGE') AND CASE
       WHEN "Column" <> '' THEN has_column_privilege(c.oid, "Column", "Privilege")
+      WHEN "Privilege" = 'ALL ROWS' THEN NOT row_security_active(c.oid)
       WHEN "Privilege" = 'UPDATE' THEN has_any_column_privilege(c.oid, 'UPDATE') ELSE has_table_privilege(c.oid, "Privilege") END)
     FROM jsonb_to_recordset(rights) AS r ("Schema" name, "Relation" name, "Privilege" text, "Column" text)
     JOIN pg_namespace n ON nspname = "Schema" JOIN pg_class c ON (relname, relnamespace) = ("Relation", n.oid));

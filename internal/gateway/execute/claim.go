@@ -47,6 +47,8 @@ type claimer struct {
 	lock   *plan.Step
 	wanted int
 	locked *table
+	// listed is how many bytes the last list has gathered.
+	listed int64
 }
 
 // fromAnyList keeps what it has locked when it needs a new list.
@@ -108,12 +110,14 @@ func (k *claimer) fromOneList() error {
 // list returns the first candidates, and whether there may be more.
 func (k *claimer) list(size int) (rows []candidate, cut bool, err error) {
 	k.tables, k.joined, k.candidates = nil, k.joined && !k.latest, int64(size)
+	before := k.run.gathered - k.listed
+	k.run.release(before)
 	for _, step := range k.steps[:2] {
 		if err := k.gather(step, nil); err != nil {
 			return nil, false, err
 		}
 	}
-	rows = rowsOf(k.tables[1])
+	rows, k.listed = rowsOf(k.tables[1]), k.run.gathered-before
 	return rows, len(rows) == size, nil
 }
 

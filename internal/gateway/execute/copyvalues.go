@@ -95,16 +95,19 @@ func (c *copyIn) evaluate(columns []*catalog.Column, hash string, rows int) (com
 	defer c.run.release(c.run.gathered)
 	isBinary := c.plan.Format.Binary
 	results := pgwire.AppendFormat(nil, false)
-	var inner, outer []string
+	// One default may go by another's draw, and PostgreSQL computes them in the table's order.
+	inner := make([]string, len(c.relation.Columns))
+	var outer []string
 	for i, column := range columns {
 		name := "c" + strconv.Itoa(i)
-		inner = append(inner, fmt.Sprintf("(%s)::%s AS %s", c.defaultOf(column), cmp.Or(uncut[column.Base.OID], column.TypeName), name))
+		inner[c.relation.ColumnIndex(column.Name)] = fmt.Sprintf("(%s)::%s AS %s", c.defaultOf(column), cmp.Or(uncut[column.Base.OID], column.TypeName), name)
 		if isTime(column.Base) && !isBinary {
 			// Under some DateStyles a time zone's abbreviation reads back as another zone.
 			name = "pg_catalog.to_json(" + name + ") #>> '{}'"
 		}
 		outer, results = append(outer, name), pgwire.AppendFormat(results, isBinary)
 	}
+	inner = slices.DeleteFunc(inner, func(item string) bool { return item == "" })
 	// With an xid, shard 0 takes part in the commit, so a failover cannot hand out a sequence's values again.
 	sql := fmt.Sprintf("SELECT %s, %s FROM (SELECT %s FROM pg_catalog.generate_series(1, $1::pg_catalog.int4) OFFSET 0) defaults"+
 		" WHERE (SELECT pg_catalog.pg_current_xact_id() IS NOT NULL)",

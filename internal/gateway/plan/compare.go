@@ -34,7 +34,7 @@ func (b *builder) compare(step *Step, bound *scope.Statement) *pg.Node {
 	if !races && step.Steady == 0 {
 		return node
 	}
-	if row == nil || node.GetMergeStmt() != nil || r.RowSecurity || !b.borrow(r, "SELECT") {
+	if row == nil || node.GetMergeStmt() != nil || !b.borrowRows(r) {
 		if races {
 			step.Steady |= b.roots(r.OID)
 		}

@@ -81,7 +81,7 @@ func (s source) copyIn(c *pg.CopyStmt) (Statement, error) {
 		}
 	}
 	if t := s.traits(c.WhereClause); t.refusal != nil || r.Kind == catalog.Reference && (!t.movable() || tree.Any(c.WhereClause, s.mayReadClock)) ||
-		r.Kind == catalog.Distributed && t.shardZero {
+		r.Kind == catalog.Distributed && t.shardZero || s.catalog.Shards > 1 && !staysWithRow(r, t.keyed) {
 		return nil, sqlerr.Unsupported("Filter the input before sending it.", "the WHERE clause of this COPY could give each shard another result")
 	}
 	if r.Kind == catalog.Distributed {
@@ -107,11 +107,45 @@ func (s source) copyIn(c *pg.CopyStmt) (Statement, error) {
 	return in, nil
 }
 
+// staysWithRow reports whether each call takes the shard key of the row that is being copied.
+func staysWithRow(r *catalog.Relation, calls []keyedCall) bool {
+	return !slices.ContainsFunc(calls, func(call keyedCall) bool {
+		_, name := tree.Name(call.key.GetColumnRef().GetFields())
+		return r.Kind != catalog.Distributed || call.named && (name != r.KeyColumn().Name || !storesUnchanged(r.KeyColumn().Base, call.keyType))
+	})
+}
+
+// checkCopyDefault refuses a default that neither the row's shard nor shard 0 can compute. Shard 0 does so for many rows, before they are stored.
+func (a *analysis) checkCopyDefault(in *CopyIn, r *catalog.Relation, c *catalog.Column) error {
+	expr := defaultExpr(c)
+	t, why := a.traits(expr), ""
+	switch {
+	case a.catalog.Shards == 1:
+		return nil
+	case t.refusal != nil:
+		return t.refusal
+	case t.keyed != nil:
+		why = "uses rows of another shard"
+	case r.Kind == catalog.Reference && a.seesOwnRows(r, expr):
+		why = "reads the rows before it"
+	case r.Kind == catalog.Distributed && c != r.KeyColumn() && !r.DrawsAnywhere(c) && t.shardZero && in.Format.Default != nil:
+		why = "needs shard 0, with the DEFAULT option"
+	default:
+		return nil
+	}
+	return sqlerr.Unsupported("Give the column its values in the input, without the DEFAULT option.", "COPY cannot compute the default of %s, which %s", c.Name, why)
+}
+
 // copyDefault checks a default that COPY may use, and notes it if no shard can compute it alone.
 func (a *analysis) copyDefault(in *CopyIn, r *catalog.Relation, c *catalog.Column) error {
+	if err := a.checkCopyDefault(in, r, c); err != nil {
+		return err
+	}
 	expr, err := a.explicitDefault(r, c)
 	// A DEFAULT marker for the key needs the router's one way to ask for defaults.
 	switch {
+	case in.Format.Default == nil && r.Kind == catalog.Distributed && c != r.KeyColumn() && !r.DrawsAnywhere(c) && expr != nil && a.traits(expr).shardZero:
+		in.Numbered = append(in.Numbered, c.Name)
 	case !r.DrawsAnywhere(c) || in.Format.Default != nil:
 	case expr != nil || !r.ColumnGrants:
 		in.Numbered, expr = append(in.Numbered, c.Name), defaultExpr(c)

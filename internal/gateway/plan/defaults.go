@@ -176,7 +176,7 @@ func (a *analysis) fillDefaults(q *scope.Query, width int) error {
 		return err
 	}
 	// The draws of a lone row have an order too.
-	ordered := hasOrder(q) || len(rows) == 1 && !fillsParts(insert) && (a.numbersFirst || tree.Any(insert.SelectStmt, isDraw))
+	ordered := hasOrder(q) || len(rows) == 1 && !fillsParts(insert) && (a.numbersFirst || a.traits(insert.SelectStmt).effects.Draws)
 	names, values, identity, err := a.spellDefaults(r, given, rows, ordered)
 	if identity {
 		insert.Override = pg.OverridingKind_OVERRIDING_SYSTEM_VALUE

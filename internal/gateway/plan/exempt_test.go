@@ -3,6 +3,7 @@ package plan
 import (
 	"testing"
 
+	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
@@ -33,6 +34,13 @@ func TestOnlyALockPinsARowOrTakesItsTurn(t *testing.T) {
 		if s := statementOf(t, sql); s.Pins() != want || (s.Turn() != 0) != want {
 			t.Errorf("%s: pins %v, with the turn %x", sql, s.Pins(), s.Turn())
 		}
+	}
+}
+
+func TestQueryGivenAsTextNeedsASnapshot(t *testing.T) {
+	p, err := New(catalog.New(1, 1, catalog.Contents{}), testPath, "SELECT query_to_xml('TABLE t', true, true, '')")
+	if err != nil || p.Statement.(*Query).Access.Blind {
+		t.Errorf("it is blind, or failed: %v", err)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
 // tableSet holds OIDs. With each table it has the partitions and heirs.
@@ -184,6 +185,26 @@ func (f *footprint) addCode(set tableSet, code catalog.Footprint) {
 func errTransition(table string) error {
 	return sqlerr.Unsupported("Write the rows of one shard key at a time, without COPY, or use a trigger without REFERENCING.",
 		"a trigger's transition table would hold only one shard's rows of this write to %s", table)
+}
+
+// seesOwnRows reports whether, for each row of an insert into r, a part of it calls a function that would see the rows before that one.
+func (s source) seesOwnRows(r *catalog.Relation, part *pg.Node) bool {
+	f := s.newFootprint()
+	tree.Walk(part, func(n *pg.Node) bool {
+		for _, function := range s.userFunctions(n) {
+			if function.Volatility == catalog.Volatile {
+				f.addCode(f.used, function.Footprint)
+			}
+		}
+		// A function in FROM that takes no column has ended before the first row.
+		return n.GetRangeFunction() == nil || tree.Any(n, func(arg *pg.Node) bool { return arg.GetColumnRef() != nil })
+	})
+	if len(f.used) == 0 {
+		return false
+	}
+	write := s.newFootprint()
+	write.addWrite(r.OID, catalog.Insert, nil)
+	return f.used.meets(write.changed)
 }
 
 // seesAllRows reports whether a write fires a trigger that must see all of its rows together.

@@ -15,6 +15,7 @@ import (
 // the statement would. And it calls borrow, so that a caller who lacks what only the rewrite needs gets another plan.
 
 // Right is a privilege as GRANT names it, on a whole relation unless Column is set. UPDATE is only for locking rows, so that of any column will do.
+// ALL ROWS is that of a role to which the table's policies do not apply.
 type Right struct {
 	Schema, Relation, Privilege string
 	Column                      string `json:",omitempty"`
@@ -52,6 +53,20 @@ func (b *builder) borrow(r *catalog.Relation, privileges ...string) bool {
 		if right := (Right{Schema: r.Schema, Relation: r.Name, Privilege: privilege}); !slices.Contains(b.rights, right) {
 			b.rights = append(b.rights, right)
 		}
+	}
+	return true
+}
+
+// borrowRows is borrow for reading some columns, or with none given all, of every row of a table.
+func (b *builder) borrowRows(r *catalog.Relation, columns ...string) bool {
+	if r.RowSecurity && !b.borrow(r, "ALL ROWS") || b.caller.Restricted {
+		return false
+	}
+	if columns == nil || !r.ColumnGrants {
+		return b.borrow(r, "SELECT")
+	}
+	for _, column := range columns {
+		b.rights = append(b.rights, Right{Schema: r.Schema, Relation: r.Name, Privilege: "SELECT", Column: column})
 	}
 	return true
 }

@@ -85,7 +85,7 @@ func (b *builder) changeByKey(bound *scope.Statement) (fragment, error) {
 		return fragment{}, refusal
 	}
 	// The first step is subject to the policies and rights of SELECT and UPDATE, whatever the statement is.
-	if r.RowSecurity || !b.borrow(r, "SELECT", "UPDATE") {
+	if !b.borrowRows(r, r.Unique[0].Columns...) || !b.borrow(r, "UPDATE") {
 		return fragment{}, sqlerr.Unsupported(refusal.Hint, "%s, which takes the rights to read and lock all its rows", refusal.Message)
 	}
 	if err := b.checkOriginal(); err != nil {

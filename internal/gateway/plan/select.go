@@ -132,7 +132,9 @@ func (b *builder) pushDown(p place, last bool) (fragment, error) {
 	limit, offset, counted := t.widenLimit()
 	locked := slices.ContainsFunc(p.bound.Tables, func(t *scope.Source) bool { return t.Locked })
 	locks, inOrder := locked && limit != nil, locked && s.SortClause != nil && waitsForLocks(s)
-	if (locks || inOrder) && !sets && counted && final.LimitOption != pg.LimitOption_LIMIT_OPTION_WITH_TIES && t.canClaim() {
+	// Once they are locked, a client's rows can stream, where a Claim would have to keep them all.
+	streams := last && !limited && b.traits(s).silent()
+	if (locks || inOrder) && !streams && !sets && counted && final.LimitOption != pg.LimitOption_LIMIT_OPTION_WITH_TIES && t.canClaim() {
 		return t.claim(f, final, &Claim{Limit: limit, Offset: offset, InOrder: inOrder, OneList: limit != nil && s.SortClause != nil && !skipsLocked(s)})
 	}
 	if inOrder && !limited {

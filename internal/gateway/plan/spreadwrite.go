@@ -69,7 +69,13 @@ func (b *builder) insertInPlace(bound *scope.Statement) (fragment, error) {
 	q := bound.Root
 	width, _ := insertWidth(q)
 	from, key := q.Operands[0], slices.Index(insertColumns(q, width), q.Target.Relation.KeyColumn())
-	p, ok := b.choosePartition(bound, slices.DeleteFunc(from.ResultPartitions(), func(p scope.Partition) bool {
+	partitions := from.ResultPartitions()
+	// Such a function needs the order only among the rows of its own shard.
+	if insert, order := q.Write.GetInsertStmt(), from.Select.GetSortClause(); order != nil && insert.ReturningList == nil && b.seesOwnRows(q.Target.Relation, insert.SelectStmt) {
+		from.Select.SortClause = nil
+		partitions, from.Select.SortClause = from.ResultPartitions(), order
+	}
+	p, ok := b.choosePartition(bound, slices.DeleteFunc(partitions, func(p scope.Partition) bool {
 		return key >= len(from.Outputs) || !from.Outputs[key].Holds(func(c *scope.Column) bool { return p.HoldsKey(c) && storesUnchanged(c.Type, q.Target.Key().Type) })
 	}))
 	if !ok || b.shardsNumber(q.Target.Relation) {
@@ -120,6 +126,11 @@ func (b *builder) insertGathered(bound *scope.Statement) (fragment, error) {
 	columns := insertColumns(q, width)
 	if columns == nil || width == 0 || fillsParts(insert) {
 		return fragment{}, errFillsParts
+	}
+	if from := q.Operands[0]; (len(valuesOf(insert)) > 1 || from.Sources != nil || from.Operands != nil || b.returnsSets(from.Select.GetTargetList())) &&
+		b.seesOwnRows(q.Target.Relation, insert.SelectStmt) {
+		return fragment{}, sqlerr.Unsupported("Insert one row, or the rows of one shard key, at a time. If the function need not see them, declare it STABLE.",
+			"across shards, a volatile function in this INSERT would not see the rows before its own")
 	}
 	var err error
 	ofValues := valuesOf(insert) != nil

@@ -59,6 +59,11 @@ func (a *analysis) checkWrite(r *catalog.Relation, kinds catalog.Write, updated 
 		return sqlerr.Unsupported("Write to the table itself, or to a view of one distributed table that shows its shard key.",
 			"cannot write through the view %s, whose rows are on several shards", r.Name)
 	}
+	if r.Kind == catalog.View && kinds&catalog.Insert != 0 {
+		if u := a.catalog.Analyze("INSERT INTO " + r.QualifiedName() + " DEFAULT VALUES"); u.Reach == catalog.Unknown {
+			return sqlerr.Unsupported("Write to the table itself.", "an insert through the view %s %s", r.Name, u.Why)
+		}
+	}
 	return r.CheckWrite(kinds, updated)
 }
 

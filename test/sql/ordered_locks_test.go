@@ -1,0 +1,46 @@
+package sql_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+func TestOrderedLocksOfMoreThanCanBeGathered(t *testing.T) {
+	c := connect(t)
+	c.RunEach("CREATE TABLE heavy (k int PRIMARY KEY, body text); SELECT create_distributed_table('heavy', 'k')",
+		"INSERT INTO heavy SELECT k, repeat('x', 1 << 20) FROM generate_series(1, 70) k")
+	rows, _, err := c.Rows("SELECT * FROM heavy ORDER BY k FOR UPDATE")
+	if testcluster.Check(t, err); len(rows) != 70 {
+		t.Errorf("got %d rows", len(rows))
+	}
+	c.Run("DROP TABLE heavy")
+}
+
+// Each row that has changed makes the gateway list them all again, here with their large sort keys.
+func TestOrderedLocksForgetEarlierLists(t *testing.T) {
+	const rows = 12
+	c, watcher := connect(t), connect(t)
+	c.RunEach("CREATE TABLE relisted (k int PRIMARY KEY, n int, rank text); SELECT create_distributed_table('relisted', 'k')",
+		fmt.Sprintf("INSERT INTO relisted SELECT k, 0, lpad(k::text, 2, '0') || repeat('x', 1 << 20) FROM generate_series(1, %d) k", rows))
+	var holders []client
+	for k := 1; k <= rows; k++ {
+		holders = append(holders, connect(t))
+		holders[k-1].Run("BEGIN; UPDATE relisted SET n = 1 WHERE k = %d", k)
+	}
+	c.Run(readCommitted)
+	id := c.ID()
+	locked := c.Start("SELECT count(*) FROM (SELECT FROM relisted ORDER BY rank FOR UPDATE) l")
+	for _, holder := range holders[:5] {
+		watcher.Await("t", "SELECT count(*) > 0 FROM sluice.lock_waits WHERE transaction_id = '%s' AND blocked_by = '%s'", id, holder.ID())
+		holder.Run("COMMIT")
+	}
+	for _, holder := range holders[5:] {
+		holder.Run("COMMIT")
+	}
+	if got, err := locked(); got != fmt.Sprint(rows) {
+		t.Errorf("got %q, %v", got, err)
+	}
+	c.Run("COMMIT; DROP TABLE relisted")
+}
