@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math"
+	"slices"
 )
 
 // ErrGone is wrapped by the error for WAL that cannot be had, and that its server no longer needs.
@@ -57,7 +58,8 @@ func (l *Log) End(known LSN) LSN {
 
 // GoesOn reports whether a log that was written in order shows traces of a whole record after end, where its replay has stopped.
 // Behind the true end lie zeros or a recycled segment's old pages, and perhaps the first pages of an unfinished record.
-func (l *Log) GoesOn(end LSN) bool {
+// A primary writes its last page while records are still being put there in any order, so if it led, only later pages count.
+func (l *Log) GoesOn(end LSN, led bool) bool {
 	c := cursor{log: l, fetch: l.pages(math.MaxUint64)}
 	_, err := c.seek(end - recordAlignment)
 	for err == nil && c.next() < end {
@@ -72,20 +74,28 @@ func (l *Log) GoesOn(end LSN) bool {
 	from := fault.At
 	if from%PageSize != 0 {
 		from = end
+		if led {
+			from = max(end, fault.At) + 1
+		}
 		// Each record names the start of the one before.
 		rest, _ := c.fetch(end)
-		for i := 0; i+recordAlignment <= len(rest) && end%PageSize != 0; i += recordAlignment {
+		for i := 0; i+recordAlignment <= len(rest) && end%PageSize != 0 && !led; i += recordAlignment {
 			if named := LSN(order.Uint64(rest[i:])); named == previous || named >= end && named < end+LSN(i) {
 				return true
 			}
 		}
 	}
+	// An empty page is none: a fence writes one to end an unfinished record.
 	for start := (from + PageSize - 1) / PageSize * PageSize; start <= from-from%SegmentSize+SegmentSize; start += PageSize {
-		if page, err := c.fetch(start); err == nil && LSN(order.Uint64(page[pageAddress:])) == start {
+		if page, err := c.fetch(start); err == nil && LSN(order.Uint64(page[pageAddress:])) == start && !isEmpty(page, start) {
 			return true
 		}
 	}
 	return false
+}
+
+func isEmpty(page []byte, start LSN) bool {
+	return start%SegmentSize == 0 && order.Uint32(page[pageContinued:]) == 0 && slices.Max(page[segmentHeader:]) == 0
 }
 
 // Reader gives out a log in order, and no byte before its whole record has been verified. It keeps no

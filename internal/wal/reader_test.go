@@ -204,13 +204,13 @@ func TestGoesOnTellsDamageFromTheEnd(t *testing.T) {
 	for seed := range uint64(2000) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		log := randomLog(random)
-		if log.open().GoesOn(log.end()) {
+		if log.open().GoesOn(log.end(), false) {
 			t.Fatalf("seed %d: a sound log goes on", seed)
 		}
 		last := random.IntN(len(log.ends) - 1)
 		end, next := log.ends[last], log.ends[last+1]
 		if cut := (next - 1) / PageSize * PageSize; seed%2 == 0 && cut > end {
-			if log.bytes = log.bytes[:cut-testStart]; log.open().GoesOn(end) {
+			if log.bytes = log.bytes[:cut-testStart]; log.open().GoesOn(end, false) {
 				t.Fatalf("seed %d: a log goes on whose last record is unfinished", seed)
 			}
 			continue
@@ -219,9 +219,24 @@ func TestGoesOnTellsDamageFromTheEnd(t *testing.T) {
 		if log.padding[at] || at%PageSize < segmentHeader || last+2 == len(log.ends) && at-int(end-testStart) < recordHeader {
 			continue
 		}
-		if log.bytes[at] ^= 1 << random.IntN(8); !log.open().GoesOn(end) {
+		if log.bytes[at] ^= 1 << random.IntN(8); !log.open().GoesOn(end, false) {
 			t.Fatalf("seed %d: a log ends at %v, with a flip at %v", seed, end, testStart+LSN(at))
 		}
+	}
+}
+
+func TestAHoleInAPrimarysLastPageIsItsEnd(t *testing.T) {
+	var log testLog
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 3 {
+		log.add(random, 100)
+	}
+	clear(log.bytes[log.ends[0]-testStart : log.ends[1]-testStart])
+	if log.open().GoesOn(log.ends[0], true) {
+		t.Error("the log goes on")
+	}
+	if log.add(random, PageSize); !log.open().GoesOn(log.ends[0], true) {
+		t.Error("a later page did not count")
 	}
 }
 
@@ -245,7 +260,7 @@ func FuzzReader(f *testing.F) {
 			}
 		}
 		end := log.open().End(from)
-		if log.open().GoesOn(end); end < from {
+		if log.open().GoesOn(end, false); end < from {
 			t.Errorf("the log ends at %v", end)
 		}
 	})

@@ -18,8 +18,10 @@ A bound may lie within a record, at a page's end. The verifying reader tells an 
 
 **Wrong turns.** The first plan was that any restart of PostgreSQL ends trust. But every handover restarts the old primary's, so a switch with one member down would have stopped the shard. The second kept that rule for a standby that could not be asked, and was in the main line for a quarter of an hour. It is airtight, and breaks the promise that two sound members serve: an existing test froze both standbys and killed the primary, and nobody was elected. Waking the postmaster to ask it mended that test, and then another met a standby that takes no logins. `sluice verify` kills both receivers with the primary, too. Hence the third row. Passing the stream through the standby's node would give an exact bound, at the price of a further hop in every commit.
 
-**What is left.** If a standby's PostgreSQL crashes, and damage leaves no trace of records that it acknowledged in its last 100 ms while sparing all earlier ones, it still counts. And a primary whose node restarts too has forgotten its bound. It does not count until it has caught up, as before.
+**A sibling**, found by a test that was written for a suspicion. A primary was killed with a flipped bit, and with WAL after it that no standby had. It came back standing before the fork, and followed. The new primary's copy mended the bad record, and replay ran on through the old tail, beyond the fork: the member called itself caught up, on a timeline that it could never leave. Its files may hold changes from that tail as well. So now a standby with traces behind its end discards them before it follows. A former primary with such traces, or that stands before the fork, takes a new copy (`postgres/tail.go`). For a primary only later pages count as traces: it writes its last page while backends are still filling that in any order, so a hole there is ordinary.
+
+**What is left.** If a standby's PostgreSQL crashes, and damage leaves no trace of records that it acknowledged in its last 100 ms while sparing all earlier ones, it still counts. And a primary whose node restarts too has forgotten its bound. It does not count until it has caught up, as before, but if only WAL that no standby has is damaged, it can win an election of all three with files that are ahead of its log. That was not seen.
 
 **Cost.** Up to ten calls a second from each standby while there are writes.
 
-**Tests.** `TestMemberWhoseReplayFallsShortDoesNotCount` in `test/failover`, for both roles, and `TestStandbysWhosePostgreSQLCrashesWithThePrimaryElect`. `TestGoesOnTellsDamageFromTheEnd` in `internal/wal`. The election's simulation now cuts logs under a living node, and finds the old rule as a planted bug within 50 schedules.
+**Tests.** `TestMemberWhoseReplayFallsShortDoesNotCount` in `test/failover`, for both roles, `TestFormerPrimaryWhoseWALWasCutCopiesAnew`, and `TestStandbysWhosePostgreSQLCrashesWithThePrimaryElect`. `TestGoesOnTellsDamageFromTheEnd` in `internal/wal`. The election's simulation now cuts logs under a living node, and finds the old rule as a planted bug within 50 schedules.

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/sluicedb/sluice/internal/tools/health"
 	"github.com/sluicedb/sluice/internal/tools/local"
@@ -26,6 +27,7 @@ func (s *scene) mark() (text string) {
 	s.acknowledged = append(s.acknowledged, id)
 	s.mu.Unlock()
 	s.awaitCommits()
+	time.Sleep(400 * time.Millisecond) // until it has also been sent to the standby that nobody waits for
 	return text
 }
 
@@ -171,4 +173,23 @@ func TestCrashWhileACatalogOfLoginsIsLocked(t *testing.T) {
 			s.check()
 		})
 	}
+}
+
+// A primary sends only what is on its disk. One that comes back with less than the others got may have files that are ahead of its log.
+func TestFormerPrimaryWhoseWALWasCutCopiesAnew(t *testing.T) {
+	s := newScene(t)
+	session := cluster.Session(t, 0)
+	session.Run("DROP TABLE IF EXISTS phantom; CREATE TABLE phantom (v text); INSERT INTO phantom VALUES ('kept')")
+	text := s.mark()
+	s.must(cluster.Kill(s.first.Name, s.second.Name))
+	s.flip(s.primary, text)
+	postgres := directly(t, s.primary)
+	// No standby gets this, and the rows after it push its page out to the disk.
+	postgres.Run(`UPDATE public.phantom SET v = 'lost'`)
+	postgres.Run(`CREATE UNLOGGED TABLE public.ballast AS SELECT 1 n WITH NO DATA;
+		ALTER TABLE public.ballast SET (fillfactor = 10); INSERT INTO public.ballast SELECT generate_series(1, 400000)`)
+	s.killPrimary()
+	s.leadAgain()
+	session.Want("kept", "SELECT v FROM phantom")
+	s.check()
 }

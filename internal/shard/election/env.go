@@ -56,7 +56,7 @@ type Task struct {
 	Target   wal.LSN
 	// Diverged means that the data is sound but lies off the leader's history, so a rewind may do.
 	Diverged bool
-	// Fork is a position up to which such data is known to share that history.
+	// Fork is where that history left the timeline of Position, or zero. Data that has diverged shares it up to there.
 	Fork wal.LSN
 }
 

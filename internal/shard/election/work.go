@@ -85,7 +85,7 @@ func (m *Member) attach() Task {
 		m.join = Join{Number: m.joins, Discard: m.stale || diverged}
 	}
 	task := Task{Leader: m.leader, Target: m.admission.Target, Diverged: diverged}
-	if diverged {
+	if !m.stale && !empty {
 		task.Fork = m.history.ForkFrom(*m.fenced)
 	}
 	switch {

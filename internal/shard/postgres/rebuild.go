@@ -41,6 +41,7 @@ func (s *Server) Discard() error {
 	s.damage.Store(nil)
 	s.condemned.Store(false)
 	s.forgetOwed()
+	s.tail = tail{}
 	crashpoint.Reach("data-discarded")
 	return errors.Join(s.root.RemoveAll(partialDir), s.unmark())
 }

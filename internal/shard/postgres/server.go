@@ -104,6 +104,7 @@ type Server struct {
 	// vouching counts the copies that wait for a look at the files. Their slots are idle meanwhile, and must stay.
 	vouching atomic.Int64
 	owed
+	tail
 
 	proving sync.Mutex
 	proven  proven

@@ -147,6 +147,7 @@ func (s *Server) start(ctx context.Context, settings map[string]string) (*proces
 	if err != nil {
 		return nil, err
 	}
+	s.led = s.led || c["Database cluster state"] == "in production" && !s.exists(labelFile)
 	if err := s.measureBeforeReplay(ctx); err != nil {
 		return nil, err
 	}

@@ -116,7 +116,7 @@ func (l *termLog) Needs(at wal.LSN) bool { return l.server.needsWAL(at) }
 func (l *termLog) Damaged(fault *wal.Fault) {
 	s := l.server
 	if s.Replicated {
-		s.condemn(fault.Error())
+		slog.Warn("stopping, since the WAL cannot be sent", "reason", s.condemn(fault.Error()))
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), cleanStop)

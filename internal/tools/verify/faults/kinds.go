@@ -87,6 +87,8 @@ var single = []Kind{
 	{"damage-member", NeedsReplicas, damage(isMember, memberHarms)},
 	{"damage-primary", NeedsReplicas, loseTable(isPrimary)},
 	{"damage-standby", NeedsReplicas, loseTable(isStandby)},
+	{"damage-primary-wal", NeedsReplicas, damageWAL(isPrimary)},
+	{"damage-standby-wal", NeedsReplicas, damageWAL(isStandby)},
 	{"damage-meta", 0, damage(isMeta, metaHarms)},
 	{"freeze-receiver", NeedsReplicas, freezeReceivers(1, false)},
 	{"freeze-receivers", NeedsReplicas, freezeReceivers(2, false)},

@@ -1,0 +1,30 @@
+package postgres
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+)
+
+func TestStandbyDiscardsWhatLiesBehindADamagedRecord(t *testing.T) {
+	a, b := pair(t, options(t), options(t))
+	check(b.follow(a, 2))
+	a.sql("CREATE TABLE t (v text); INSERT INTO t VALUES (repeat('needle', 2))")
+	a.sql("INSERT INTO t VALUES (repeat('behind', 2))")
+	check(b.follow(a, 2))
+	segment := segmentFile(2, b.fence().LSN)
+	b.Stop(0)
+	content := must(b.root.ReadFile(segment))
+	content[bytes.Index(content, []byte("needle"))]++
+	check(b.write(segment, string(content), false))
+
+	short := b.fence()
+	if err := b.follow(a, 2); !errors.Is(err, errGoesOn) || bytes.Contains(must(b.root.ReadFile(segment)), []byte("behind")) {
+		t.Fatalf("following gave %v", err)
+	}
+	if at := b.fence(); at != short {
+		t.Fatalf("it stood at %v, and stands at %v", short, at)
+	}
+	check(b.follow(a, 2))
+	b.expect("SELECT count(*) FROM t", "2")
+}
