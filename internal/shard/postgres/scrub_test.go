@@ -3,18 +3,25 @@ package postgres
 import (
 	"errors"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 )
 
-// awaitScrub returns once a scrub has saved that all of a file's pages are written.
+// awaitScrub returns once a scrub has saved a file's first chunk as settled. From 16 on, a new table ends with empty pages.
 func (m *member) awaitScrub(file string) {
 	check(poll(m.ctx, func() (bool, error) {
 		check(m.CheckUp(m.ctx))
+		var written uint64
+		for i, page := range slices.Collect(slices.Chunk(must(m.root.ReadFile(file)), pageSize)) {
+			if slices.Max(page) > 0 {
+				written |= 1 << i
+			}
+		}
 		saved := newScrub(m.Server, nil)
 		saved.load()
-		f, pages := saved.files[strings.TrimPrefix(file, dataDir+"/")], must(m.root.Stat(file)).Size()/pageSize
-		return f != nil && f.Pages == uint64(pages) && f.Chunks[0].Settled.Written == 1<<min(pages, chunkPages)-1, nil
+		f := saved.files[strings.TrimPrefix(file, dataDir+"/")]
+		return f != nil && f.Chunks[0].Settled.Written == written, nil
 	}))
 }
 
