@@ -6,7 +6,7 @@ LINTER_VERSION := 2.12.2
 # Tests spend much of their time waiting, so even a small machine runs several packages at once.
 TEST_JOBS ?= $(shell n=$$(nproc); echo $$((n < 4 ? 4 : n)))
 
-.PHONY: build demo test-packages test test-race test-versions lint dist clean
+.PHONY: build demo test-packages test test-long test-race test-versions lint dist clean
 
 build:
 	scripts/install-packages
@@ -30,6 +30,13 @@ test-packages:
 # The end-to-end tests build the program themselves, which Go's test cache cannot see.
 test: test-packages
 	go test -count=1 -vet=off -p $(TEST_JOBS) -timeout 20m ./...
+
+# The tests that "make test" leaves out for their length. Some mount file systems, which needs root.
+test-long:
+	go test -count=1 -vet=off -timeout 30m ./test/failover -all $(if $(filter 0,$(shell id -u)),-mount)
+	go test -count=1 -vet=off ./test/cli ./test/load -long
+	go test -count=1 -vet=off -timeout 30m ./test/simulation -long
+	go test -count=1 -vet=off ./test/verify -long -run 'NoReadSees|Overload'
 
 # These hold the protocols between nodes, and the code that their goroutines share.
 test-race:
