@@ -13,6 +13,8 @@ type Access struct {
 	// Traceless says that the statement leaves nothing on its backend that outlasts the
 	// transaction, except what Draws tells of. NoCode says that it runs no stored function at all.
 	Traceless, NoCode bool
+	// Shallow says that neither its code nor anything else that it sets off uses a table.
+	Shallow bool
 	// Blind says that no snapshot decides the result, nor what anything that it sets off does: INSERT of plain values,
 	// COPY FROM, DDL, LOCK, a call that only takes a lock, a step over gathered or locked rows. It counts without Proved too.
 	Blind bool

@@ -6,7 +6,7 @@
 
 **Cause.** The shard checked the schema's version once for each statement, at its first output, in the belief that it has its locks by then. Code takes locks as it goes, and a notice is output. So is the `NoData` that follows a block's `Bind`.
 
-**Fix.** `Core.stillPlanned` checks again at every output and at the end, for each statement that can come to a table late: one that runs code, cascades, or checks a foreign key. The last two had the same hole. These later checks go by the tables that the statement reaches, so DDL on others does not end a long export that calls a function. A change whose reach is unknown, such as a new body for a function, concerns everything.
+**Fix.** `Core.stillPlanned` checks again at every output and at the end, for each statement that can come to a table late: one that runs code, cascades, or checks a foreign key. The last two had the same hole. These later checks go by the tables that the statement reaches. A change whose reach is unknown concerns everything, and that [turned out to be most kinds](unrelated-ddl-ends-export.md).
 
 **Cost.** Such a statement is retried, or gets 40001, if that kind of change commits after its first output. One that had no early output always did.
 

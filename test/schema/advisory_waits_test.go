@@ -56,6 +56,12 @@ func TestATryOfASessionsOwnAdvisoryLockAtTheOtherLevel(t *testing.T) {
 }
 
 func TestWorkUnderWayDoesNotCommitOnceItsAdvisoryLockIsLost(t *testing.T) {
+	t.Run("alone", func(t *testing.T) { loseLockUnderWork(t, "", "55000") })
+	t.Run("unlock", func(t *testing.T) { loseLockUnderWork(t, "; SELECT pg_advisory_unlock(1)", "55000") })
+	t.Run("unlock all", func(t *testing.T) { loseLockUnderWork(t, "; SELECT pg_advisory_unlock_all()", "55000") })
+}
+
+func loseLockUnderWork(t *testing.T, then, code string) {
 	c := testcluster.Start(t, testcluster.Options{Shards: 2, Replicas: 3, Gateways: 1})
 	holder, blocker, next := c.Session(t, 0), c.Session(t, 0), c.Session(t, 0)
 	key := next.Int("SELECT min(g) FROM generate_series(1, 100) g WHERE sluice.shard_of(g) = 1")
@@ -65,12 +71,12 @@ func TestWorkUnderWayDoesNotCommitOnceItsAdvisoryLockIsLost(t *testing.T) {
 
 	blocker.Run("BEGIN; SELECT FROM runs WHERE k = %d FOR UPDATE", key)
 	id := holder.ID()
-	update := holder.Start("UPDATE runs SET n = 2 WHERE k = %d", key)
+	update := holder.Start("UPDATE runs SET n = 2 WHERE k = %d%s", key, then)
 	next.AwaitBlocked(id)
 	testcluster.Check(t, c.Kill(c.Primary(t, 0).Name))
 	next.Run("SELECT pg_advisory_lock(1)")
 	blocker.Run("ROLLBACK")
 	_, err := update()
-	testcluster.WantError(t, err, "55000")
+	testcluster.WantError(t, err, code)
 	next.Want("1", "SELECT n FROM runs WHERE k = %d", key)
 }

@@ -1,6 +1,10 @@
 package transactions
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
+)
 
 // plain makes @t_plain, a table on shard 0 with the rows (1, 0) to (100, 0).
 func (s *session) plain() {
@@ -75,5 +79,22 @@ func TestNoReaderFindsATableEmptyThatCodeHasRefilled(t *testing.T) {
 				t.Errorf("the read that waited gave %q, %q", rows, code)
 			}
 		})
+	}
+}
+
+func TestDDLElsewhereEndsNoExportWhoseFunctionUsesNoTable(t *testing.T) {
+	s := setUp(t, withTurns)
+	s.do(`INSERT INTO @t SELECT generate_series(1001, 21000), 0;
+		CREATE FUNCTION @t_label(i int) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN repeat('x', 3000) || i; END $$`)
+	rows, err := s.Query(t.Context(), s.names.Replace("SELECT @t_label(id) FROM @t"))
+	testcluster.Check(t, err)
+	rows.Next()
+	s.another(1).do("CREATE VIEW @t_view AS SELECT 1")
+	got := 1
+	for rows.Next() {
+		got++
+	}
+	if got != 20003 || rows.Err() != nil {
+		t.Errorf("%d rows came, and %v", got, rows.Err())
 	}
 }

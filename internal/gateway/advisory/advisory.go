@@ -79,6 +79,8 @@ type Locks struct {
 	// txn is open while locks are held. It is nil if there are none, or they were lost.
 	txn  *txn.Txn
 	held Held
+	// lost says that the session had locks when txn ended, and has not given all of those up since.
+	lost bool
 }
 
 // Held counts how often a session has taken each of its locks. PostgreSQL has each once. One that lingers counts zero.
@@ -113,7 +115,8 @@ func (l *Locks) unlock() {
 	defer l.mu.Unlock()
 	switch {
 	case !l.holdsAny():
-		l.session.Guard(txid.Key{})
+		l.session.Unguard(l.lost)
+		l.lost = false
 	case l.txn != nil:
 		l.session.Guard(l.txn.Attempt().Key)
 	}
@@ -213,6 +216,7 @@ func (l *Locks) UnlockAll(linger bool) {
 	l.mu.Lock()
 	defer l.unlock()
 	if linger {
+		_ = l.confirm() // it notes a loss
 		for lock := range l.held {
 			l.held[lock] = 0
 		}
@@ -271,6 +275,7 @@ func (l *Locks) ask(sql string) ([]string, error) {
 		case err == nil:
 			return row, nil
 		case len(l.held) > 0:
+			l.lost = l.lost || l.holdsAny()
 			l.close()
 			return nil, errLost
 		}

@@ -180,6 +180,7 @@ func (a *analysis) tablesAccess() shardwire.Access {
 		access.Writes |= shardwire.Notifications
 	}
 	access.Lockless = !r.Holds && access.Locks == 0 && !r.AnyTable
+	access.Shallow = access.Proved && !r.further
 	access.Shares = !r.Excludes && !r.AnyTable
 	return access
 }

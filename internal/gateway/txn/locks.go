@@ -14,11 +14,18 @@ var ErrOwnLock = attempt.ErrOwnLock
 // Deadlock returns the error of a deadlock's victim.
 func Deadlock() error { return attempt.Deadlock() }
 
-// Guard makes every later commit that writes depend on the transaction with this key. Zero ends that.
+// Guard makes every later commit that writes depend on the transaction with this key.
 func (t *Txn) Guard(keeper txid.Key) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.core.Guard(keeper)
+}
+
+// Unguard follows the release of the session's last lock. If the locks had been lost, the work under them cannot commit.
+func (t *Txn) Unguard(lost bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.core.Unguard(lost)
 }
 
 // OnProbe has f called with each deadlock probe that one of the branches blocks. It runs under the Txn's lock.

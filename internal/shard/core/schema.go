@@ -60,7 +60,7 @@ func (c *Core) missed(r *shardwire.Request, test func(*commit.Entry) bool) bool 
 // locksLate reports whether s may come to a table after its first output, as code, cascades and checks of foreign keys do.
 func locksLate(s *shardwire.Statement) bool {
 	t := commit.TouchOf(s)
-	return s.Rereads() || bits.OnesCount64(uint64(t.Writes)) > 1 || t.Refers != 0
+	return s.Rereads() && (s.Changes() || !s.Access.Shallow) || bits.OnesCount64(uint64(t.Writes)) > 1 || t.Refers != 0
 }
 
 // stillPlanned reports whether the output of b's Job so far comes from the schema that it was planned for.

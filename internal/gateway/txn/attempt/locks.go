@@ -15,8 +15,15 @@ const lockShard = 0
 var ErrOwnLock = sqlerr.Unsupported("Use one level for each key, or release the lock first.",
 	"a session cannot hold one advisory lock at both the session's level and the transaction's")
 
-// Guard makes every later commit that writes depend on the transaction with this key, which keeps the session's locks. Zero ends that.
+// Guard makes every later commit that writes depend on the transaction with this key, which keeps the session's locks.
 func (a *Attempt) Guard(keeper txid.Key) { a.guard = keeper }
+
+// Unguard follows the release of the session's last lock. If the locks had been lost, the work under them cannot commit.
+func (a *Attempt) Unguard(lost bool) {
+	if a.guard = (txid.Key{}); lost && a.wrote && a.lost == nil {
+		a.lost = Restart("the session's advisory locks were lost")
+	}
+}
 
 func (a *Attempt) guarded() bool { return a.guard != txid.Key{} }
 

@@ -1,0 +1,13 @@
+# DDL on anything ended an export that calls a function
+
+**Found by** a model trying to break [the fix for code that misses DDL](notice-skips-schema-check.md), which caused it. No release had it.
+
+**How it showed.** An export formats its rows with a PL/pgSQL function that reads no table. A `CREATE VIEW`, `GRANT` or `COMMENT` elsewhere gave it 40001 in mid-stream.
+
+**Cause.** The later checks go by tables, and I had believed that most DDL names its tables. Only the common forms of table DDL do. All else concerns everything.
+
+**Fix.** The planner says when a statement's code uses no table (`Access.Shallow`). Such a read is checked only at its first output, as before.
+
+**What is left.** An export whose function does read a table still gets 40001 from such DDL. And if a function that uses no table is replaced in mid-stream by one that does, the rest of the stream runs the new body under the old plan. Telling the shard which functions a change has replaced would mend both.
+
+**Test.** `TestDDLElsewhereEndsNoExportWhoseFunctionUsesNoTable` in `test/transactions`.
