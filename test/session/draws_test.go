@@ -67,3 +67,14 @@ func TestACopyDrawsAfterItHasItsTable(t *testing.T) {
 	w.until("Z")
 	holder.Want("0; 1; 2; 3; 4", "select k from events order by n")
 }
+
+func TestACopyThatDrawsPassesOverOthersDDL(t *testing.T) {
+	distribute(t, "events", "k bigserial, n int")
+	c, w := connect(t, 0), dial(t, cluster.DSNs()[0])
+	w.send("Q begin; select 1", "Q copy events (n) from stdin", "d 1")
+	w.until("G")
+	c.Run("create table unrelated (n int)")
+	defer c.Run("drop table unrelated")
+	w.send("d 2", "c", "Q commit")
+	w.expect("C COPY 2", "Z T", "C COMMIT", "Z I")
+}

@@ -40,7 +40,7 @@ type copyIn struct {
 	finished  bool
 }
 
-func (r *Run) addCopyIn(j *job, p *plan.CopyIn) error {
+func (r *Run) addCopyIn(j *job, p *plan.CopyIn) (err error) {
 	if err := r.checkUnchanged(p.Reached...); err != nil {
 		return err
 	}
@@ -55,11 +55,15 @@ func (r *Run) addCopyIn(j *job, p *plan.CopyIn) error {
 		return withoutPosition(err)
 	}
 	r.env.Txn.Record()
-	j.result, j.continues, j.changed = c, true, true
+	j.result, j.continues = c, true
+	defer func() { j.changed = err == nil }()
 	if c.relation == nil || r.env.Catalog.Shards == 1 && p.Supplied == nil && !slices.ContainsFunc(p.Columns, c.readsClock) {
 		return nil
 	}
-	return c.planRouting(j)
+	if err := c.planRouting(j); err != nil {
+		return err
+	}
+	return c.lockTable()
 }
 
 func (c *copyIn) planRouting(j *job) (err error) {

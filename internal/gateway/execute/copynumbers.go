@@ -32,8 +32,14 @@ var (
 )
 
 // lockTable takes the COPY's lock on shard 0, so that no value is drawn while another transaction keeps writers out.
-// Unlike LOCK, describing an INSERT needs no right on the whole table.
+// Unlike LOCK, describing an INSERT needs no right on the whole table. But any DDL makes a
+// description stale, so this must come before the input, while the statement can still be planned again.
 func (c *copyIn) lockTable() error {
+	if !slices.ContainsFunc(c.defaulted, func(column *catalog.Column) bool {
+		return column.Sequence != 0 && (c.plan.Format.Default != nil || !slices.Contains(c.plan.Columns, column.Name))
+	}) {
+		return nil
+	}
 	r, all := c.run, target{shard: 0, keys: shardwire.Keys{All: true}}
 	access := c.plan.Access
 	access.Blind = true

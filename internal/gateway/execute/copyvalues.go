@@ -45,11 +45,6 @@ func (c *copyIn) Defaults(rows int) ([]copyin.Computed, error) {
 	if !c.copies && c.defaulted[0] == c.relation.KeyColumn() {
 		hash = "sluice.key_hash(" + c.defaulted[0].Base.Hashable("c0::"+c.defaulted[0].TypeName) + ")"
 	}
-	if !c.numbering.allowed && slices.ContainsFunc(c.defaulted, func(column *catalog.Column) bool { return column.Sequence != 0 }) {
-		if err := c.lockTable(); err != nil {
-			return nil, err
-		}
-	}
 	c.numbering.allowed = true // or else this fails the COPY
 	return c.evaluate(c.defaulted, hash, rows)
 }
