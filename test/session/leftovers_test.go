@@ -78,3 +78,21 @@ func TestACopyThatFailsAtOnceAnswersOneSync(t *testing.T) {
 		w.expect("E", "Z I", "C BEGIN", "C ROLLBACK", "Z I")
 	}
 }
+
+// A replay first repeats what the client has had answered. Here that waits, for a table that it must describe again.
+func TestACancelEarlyInAReplayIsReportedAsSuch(t *testing.T) {
+	distribute(t, "contested", "k int primary key, n int")
+	distribute(t, "barred", "k int")
+	other, holder, w := connect(t, 0), connect(t, 0), dial(t, cluster.DSNs()[0])
+	other.RunEach("insert into contested values (1, 0), (2, 0)", "begin; update contested set n = 10 where k = 2")
+	w.send("Q begin; notify unheard", "P s select * from barred", "S")
+	w.expect("C BEGIN", "C NOTIFY", "Z T", "1", "Z T")
+	w.send("Q update contested set n = n + 1 where k = 1; select sum(n) from contested; update contested set n = n + 1 where k = 2")
+	holder.AwaitBlocked(w.id)
+	holder.RunEach("comment on table barred is 'changed'", "begin; lock barred")
+	defer holder.Run("rollback")
+	other.Run("commit")
+	other.Await("select * from barred", "select query from sluice.sessions where pid = %d", w.pid)
+	other.Run("select sluice.cancel_session(%d)", w.pid)
+	w.expect("E 57014", "Z E")
+}

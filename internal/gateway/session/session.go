@@ -231,9 +231,14 @@ func (s *session) recover(cause error) error {
 	if isFatal(cause) {
 		return cause
 	}
-	err := s.result(sqlerr.Append(nil, s.abort(cause)))
+	report := s.abort(cause)
+	err := s.result(sqlerr.Append(nil, report))
 	if errors.Is(err, boundary.ErrDiverged) {
-		err = s.result(sqlerr.Append(nil, s.abandonReplay()))
+		// A cancel or timeout is for the statement that the client is waiting for, however far the replay had got.
+		if restart := s.abandonReplay(); report.Code != sqlerr.CodeCanceled {
+			report = restart
+		}
+		err = s.result(sqlerr.Append(nil, report))
 	}
 	if err != nil {
 		return fatal{sqlerr.From(err)}

@@ -105,7 +105,7 @@ func (r *Reader) Next() (pgwire.Message, error) {
 
 // Keep returns part of the last message in memory that the caller may keep.
 func (r *Reader) Keep(part []byte) []byte {
-	if r.charged > 0 && len(part) > len(r.buf)/2 { // that buffer is never used again
+	if r.charged > 0 && len(part) > len(r.buf)/2 { // that buffer is never pooled or written again, which a link that has borrowed from it relies on
 		return part
 	}
 	return bytes.Clone(part)
