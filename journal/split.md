@@ -40,7 +40,7 @@ At first every scan waited (b7de10a). Now the gateway rewrites most, replacing `
 | Scans wait | 0.41 s | 5.6 s | 5.7 s |
 | Scans skip | 0.33 s | 0.12 s | 5.1 s |
 
-Generated statements were compared with plain PostgreSQL on a cluster that rewrote every scan: 2,000, with no difference. That cluster had no strays, so the filter's completeness rests on the cases in `TestNothingMeetsTheOtherHalfsRows`.
+Generated statements were compared with plain PostgreSQL on a cluster that rewrote every scan: 2,000, with no difference. That cluster had no strays. `TestStatementsAmongStrays` in `test/differential` holds a real split's deletion back: of 8,000 statements under two seeds, 6,636 neither waited nor were refused, and none differed. With keys of several shards let through unfiltered, it failed.
 
 The halves delete [complementary ranges](bugs/enum-cast-loses-rows.md), [without running users' code](bugs/deletion-never-ends.md), until one snapshot of each table finds no stray. The figures in this entry are from before that last pass was added.
 

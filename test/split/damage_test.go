@@ -15,7 +15,7 @@ func TestADeletionOverACutFileDoesNotCount(t *testing.T) {
 	s := c.Session(t, 0)
 	s.RunEach("CREATE TABLE t (id int) WITH (autovacuum_enabled = off)", "SELECT create_distributed_table('t', 'id')", "INSERT INTO t SELECT generate_series(1, 5000)")
 	damaged, parent := c.Primary(t, 0), behind(t, c, 0)
-	finish := splitAndHold(t, c, 0)
+	finish := c.SplitAndHold(t, 0)
 	parent.RunEach("VACUUM FREEZE t", "CHECKPOINT")
 	time.Sleep(3 * time.Second) // the node measures its files each second
 	file := parent.Run("SELECT pg_relation_filepath('t')")

@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -13,33 +11,13 @@ import (
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
-// splitAndHold splits a shard, and keeps both halves from deleting any row until finish is called.
-func splitAndHold(t *testing.T, c *testcluster.Cluster, shard int) (finish func()) {
-	t.Helper()
-	gate, parent := filepath.Join(c.Dir, "gate"), behind(t, c, shard)
-	testcluster.Check(t, os.WriteFile(gate, nil, 0o644))
-	parent.Run(`ALTER FUNCTION sluice.stray_tables RENAME TO gated; CREATE FUNCTION sluice.stray_tables() RETURNS %s LANGUAGE plpgsql AS $$
-		BEGIN WHILE (pg_stat_file('%s', true)).size = 0 LOOP PERFORM pg_sleep(0.01); END LOOP; RETURN QUERY SELECT * FROM sluice.gated(); END $$`,
-		parent.Run("SELECT pg_get_function_result('sluice.stray_tables'::regproc)"), gate)
-	finished := make(chan error, 1)
-	go func() {
-		_, err := trySplit(c, shard)
-		finished <- err
-	}()
-	parent.Await("t", "SELECT strays FROM sluice.layout")
-	return func() {
-		testcluster.Check(t, os.Remove(gate))
-		testcluster.Check(t, <-finished)
-	}
-}
-
 func TestAClaimKeepsAwayFromStrays(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Shards: 1, Splits: 1})
 	s := c.Session(t, 0)
 	s.RunEach("CREATE TABLE jobs (id int PRIMARY KEY, state text)",
 		"SELECT create_distributed_table('jobs', 'id')", "INSERT INTO jobs SELECT g, 'new' FROM generate_series(1, 500) g")
-	finish := splitAndHold(t, c, 0)
+	finish := c.SplitAndHold(t, 0)
 	s.Want("UPDATE 500", "WITH c AS (SELECT id FROM jobs WHERE state = 'new' FOR UPDATE SKIP LOCKED) UPDATE jobs SET state = 'taken' FROM c WHERE jobs.id = c.id")
 	finish()
 	s.Want("500|500", "SELECT count(*), count(DISTINCT id) FROM jobs")
@@ -51,7 +29,7 @@ func TestAnUpdateThatNeedsShardZeroKeepsAwayFromStrays(t *testing.T) {
 	s := c.Session(t, 0)
 	s.RunEach("CREATE SEQUENCE tickets", "CREATE TABLE jobs (id int PRIMARY KEY, due bool, ticket bigint)",
 		"SELECT create_distributed_table('jobs', 'id')", "INSERT INTO jobs SELECT g, true FROM generate_series(1, 500) g")
-	finish := splitAndHold(t, c, 1)
+	finish := c.SplitAndHold(t, 1)
 	s.Want("UPDATE 500", "UPDATE jobs SET ticket = nextval('tickets') WHERE due")
 	finish()
 	s.Want("500|500", "SELECT count(*), count(DISTINCT ticket) FROM jobs")
@@ -63,7 +41,7 @@ func TestCopiesOfPlainTablesAreStraysToo(t *testing.T) {
 	s := c.Session(t, 0)
 	s.RunEach("CREATE TABLE kinds (id int PRIMARY KEY)", "SELECT create_reference_table('kinds')", "INSERT INTO kinds VALUES (1), (2)",
 		"CREATE TABLE notes (kind int REFERENCES kinds ON UPDATE CASCADE)", "INSERT INTO notes VALUES (1), (2)")
-	finish := splitAndHold(t, c, 0)
+	finish := c.SplitAndHold(t, 0)
 	s.RunEach("DELETE FROM notes WHERE kind = 2", "INSERT INTO kinds VALUES (3)", "SET lock_timeout = '200ms'")
 	s.Fails("55P03", "DELETE FROM kinds WHERE id = 2", "UPDATE kinds SET id = 4 WHERE id = 1", "CREATE TABLE later ()")
 	deleted := c.Session(t, 1).Start("DELETE FROM kinds WHERE id = 2")
@@ -79,7 +57,7 @@ func TestTheDeletionGoesOnUntilItFindsNoStray(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{Shards: 1, Splits: 1})
 	s, mover := c.Session(t, 0), behind(t, c, 0)
 	s.RunEach("CREATE TABLE t (id int, pad text)", "SELECT create_distributed_table('t', 'id')", "INSERT INTO t SELECT g, repeat('x', 1000) FROM generate_series(1, 70) g")
-	finish := splitAndHold(t, c, 0)
+	finish := c.SplitAndHold(t, 0)
 	mover.Run("BEGIN; UPDATE t SET pad = pad") // to pages that the table did not have
 	go func() {
 		behind(t, c, 0).Await("t", "SELECT count(*) > 0 FROM pg_locks WHERE NOT granted")
@@ -95,7 +73,7 @@ func TestAStreamKeepsItsRowsAcrossASecondSplit(t *testing.T) {
 	s := c.Session(t, 0)
 	s.RunEach("CREATE TABLE docs (id int, body text)", "SELECT create_distributed_table('docs', 'id')",
 		"INSERT INTO docs SELECT g, repeat('x', 200000) FROM generate_series(1, 600) g")
-	finish := splitAndHold(t, c, 0)
+	finish := c.SplitAndHold(t, 0)
 	s.RunEach("BEGIN", "DECLARE export CURSOR FOR TABLE docs", "FETCH 1 FROM export")
 	finish()
 	split(t, c, 0)
@@ -111,7 +89,7 @@ func TestAnOldSnapshotShowsNoStraysOfAnEarlierSplit(t *testing.T) {
 	s := c.Session(t, 0)
 	s.RunEach("CREATE TABLE t (id int)", "SELECT create_distributed_table('t', 'id')", "INSERT INTO t SELECT generate_series(1, 99)")
 	lowest, highest := s.Int("SELECT min(id) FROM t WHERE sluice.key_hash(id) >> 62 = 0"), keyOn(s, 1)
-	finish := splitAndHold(t, c, 0)
+	finish := c.SplitAndHold(t, 0)
 	s.Want("99", "BEGIN; SELECT count(*) FROM t")
 	finish()
 	split(t, c, 0)
@@ -175,7 +153,7 @@ func TestAnEnumIsHashedByItsLabelWhateverItsCasts(t *testing.T) {
 				}
 			}
 			check()
-			finish := splitAndHold(t, c, 0)
+			finish := c.SplitAndHold(t, 0)
 			s.Want("26; 27", "SELECT count(*) FROM routed; SELECT count(*) FROM moved")
 			finish()
 			check()

@@ -15,7 +15,7 @@ import (
 // application has users' code wherever PostgreSQL takes it. Each call of witness logs its role.
 const application = `
 	CREATE EXTENSION unaccent; CREATE EXTENSION citext; CREATE EXTENSION pg_trgm;
-	CREATE FUNCTION plain(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT unaccent($1)';
+	CREATE FUNCTION plain(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT public.unaccent($1)';
 	CREATE FUNCTION witness(v int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$BEGIN
 		IF current_user <> 'sluice' THEN RAISE LOG 'witness ran as %', current_user; END IF; RETURN v; END$$;
 	CREATE DOMAIN age AS int CHECK (witness(VALUE) >= 0);
@@ -72,6 +72,9 @@ func TestAnApplicationOpensWithCommitsInDoubtBothWays(t *testing.T) {
 		c := begun(t, release)
 		s := c.Session(t, 0)
 		s.Run(application)
+		if s.Int("SHOW server_version_num") < 170000 { // later ones build indexes under a fixed search path
+			s.Run("CREATE OR REPLACE FUNCTION plain(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT unaccent($1)'")
+		}
 		moveToOtherLibraries(t, c, release)
 		var keys [2][2]int
 		for shard := range keys {
