@@ -82,3 +82,21 @@ func TestAFailedReindexLeavesNothingThatOutlastsItsIndex(t *testing.T) {
 		s.RunEach(drop, fmt.Sprintf("INSERT INTO built VALUES (%d), (%[1]d)", s.keyOn(1)), "DELETE FROM built")
 	}
 }
+
+func TestABuildThatLosesAShardIsDroppedOnTheRest(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 3})
+	s, obstacle := session{c.Session(t, 0)}, onShard(t, c, 2)
+	s.RunEach("CREATE TABLE t (k int)", "SELECT create_distributed_table('t', 'k')", "SET sluice.retry_timeout = '1ms'")
+	obstacle.Run("BEGIN; LOCK public.t IN ROW EXCLUSIVE MODE")
+	built := s.Start("CREATE UNIQUE INDEX CONCURRENTLY once ON t (k)")
+	onShard(t, c, 1).Await("1", "SELECT count(*) FROM pg_index WHERE indrelid = 'public.t'::regclass AND indisvalid")
+	testcluster.Check(t, c.Kill("shard-1-a"))
+	obstacle.Run("ROLLBACK")
+	_, err := built()
+	testcluster.WantError(t, err, "40001")
+	for _, shard := range []int{0, 2} {
+		onShard(t, c, shard).Want("", indexesOf, "public.t")
+	}
+	c.Heal(t)
+	onShard(t, c, 1).Await("", indexesOf, "public.t")
+}

@@ -15,6 +15,8 @@
 package ddl
 
 import (
+	"sync/atomic"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
@@ -64,6 +66,8 @@ type Result struct {
 type Runner struct {
 	txns  *txn.Manager
 	locks *advisory.Keeper
+	// unswept says that some shard may have scaffolds that shard 0 does not show.
+	unswept atomic.Bool
 }
 
 // NewRunner returns a Runner.

@@ -180,7 +180,7 @@ func (c *change) dropIndex(s *pg.DropStmt) error {
 	if err := c.conclude(func(own *change) error { return own.apply(single, invalidate, invalidate) }); err != nil {
 		return err
 	}
-	if err = c.dropScaffolds(0, name); err == nil {
+	if err = c.dropScaffolds(c.all(), 0, name); err == nil {
 		err = c.do(c.others(), sql("DROP INDEX CONCURRENTLY IF EXISTS "+name))
 	}
 	if err == nil {

@@ -30,7 +30,9 @@ const (
 
 	// A failed statement waits so long for its scaffolds to be dropped, and leaves the rest to the reaper.
 	clearPatience, cancelledPatience = 30 * time.Second, time.Second
-	// The reaper looks at shard 0 every reapPause, and at all shards every fullReap times and after a split.
+	// A shard that does not answer within awayPatience is left for later.
+	awayPatience = 2 * time.Second
+	// The reaper looks at shard 0 every reapPause, and at all shards every fullReap times, after a split and after missing one.
 	reapPause, fullReap, reapPatience = 5 * time.Second, 12, 10 * time.Minute
 )
 
@@ -69,7 +71,7 @@ func (c *change) awaitScaffolds(owner *advisory.Locks, table *catalog.Relation) 
 		case err != nil:
 			return err
 		case got:
-			return c.dropScaffolds(table.OID, "")
+			return c.dropScaffolds(c.all(), table.OID, "")
 		case c.Options.LockTimeout > 0 && time.Since(began) > c.Options.LockTimeout:
 			return sqlerr.New("55P03", "canceling statement due to lock timeout")
 		}
@@ -92,34 +94,43 @@ func (c *change) clearAfter(failure error, table uint32) {
 }
 
 // clearWithin drops the scaffolds of a table whose lock the caller has or, for table 0, those that REINDEX has left.
+// It passes over shards that are away, and has the reaper look at them.
 func (c *change) clearWithin(ctx context.Context, patience time.Duration, table uint32) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, patience, sqlerr.New("55P03", "an unfinished index is still in use, and could not be dropped"))
 	defer cancel()
-	return c.aside(txn.Options{Level: txn.Bare}, func(own *change) error {
-		defer context.AfterFunc(ctx, func() { own.Txn.Interrupt(context.Cause(ctx)) })()
-		count, err := own.ask(sql("SELECT sluice.shard_count()"))
-		if err != nil {
-			return err
+	bare := func(work func(*change) error) error {
+		return c.aside(txn.Options{Level: txn.Bare, RetryTimeout: awayPatience}, func(own *change) error {
+			defer context.AfterFunc(ctx, func() { own.Txn.Interrupt(context.Cause(ctx)) })()
+			return work(own)
+		})
+	}
+	var count int
+	err := bare(func(own *change) error {
+		r, err := own.ask(sql("SELECT sluice.shard_count()"))
+		if err == nil {
+			count, err = strconv.Atoi(r.value())
 		}
-		shards, err := strconv.Atoi(count.value())
-		if err != nil {
-			return err
-		}
-		own.before = catalog.New(0, shards, catalog.Contents{})
-		return own.dropScaffolds(table, "")
+		return err
 	})
+	// Shard 0's go last, since those show that there is work left.
+	for shard := count - 1; shard >= 0 && (err == nil || passes(err)); shard-- {
+		if err = bare(func(own *change) error { return own.dropScaffolds([]int{shard}, table, "") }); err != nil {
+			c.runner.unswept.Store(true)
+		}
+	}
+	return err
 }
 
-// dropScaffolds drops what sluice.list_scaffolds gives. Shard 0's go last, since those show that there is work left.
-func (c *change) dropScaffolds(table uint32, beside string) error {
-	found, err := c.send(c.all(), privileged("list_scaffolds", fmt.Sprint(table), beside))
+// dropScaffolds drops what sluice.list_scaffolds gives on these shards, from the last to the first.
+func (c *change) dropScaffolds(shards []int, table uint32, beside string) error {
+	found, err := c.send(shards, privileged("list_scaffolds", fmt.Sprint(table), beside))
 	if err != nil {
 		return err
 	}
-	for shard, r := range slices.Backward(found[0]) {
+	for i, r := range slices.Backward(found[0]) {
 		names, err := pgwire.Rows(r.messages)
-		for i := 0; i < len(names) && err == nil; i++ {
-			err = c.do([]int{shard}, sql("DROP INDEX CONCURRENTLY IF EXISTS "+string(names[i][0])))
+		for n := 0; n < len(names) && err == nil; n++ {
+			err = c.do(shards[i:i+1], sql("DROP INDEX CONCURRENTLY IF EXISTS "+string(names[n][0])))
 		}
 		if err != nil {
 			return err
@@ -131,14 +142,13 @@ func (c *change) dropScaffolds(table uint32, beside string) error {
 // Reap drops the scaffolds that nobody owns, until ctx ends.
 func (r *Runner) Reap(ctx context.Context, cluster *shards.Cluster, clock *oracle.Client) {
 	for round, known := 0, 0; ; round++ {
-		count := cluster.Count()
-		looked := count
-		if round%fullReap != 0 && count == known {
-			looked = 1
+		count, looked := cluster.Count(), 1
+		if r.unswept.Swap(false) || round%fullReap == 0 || count != known {
+			looked, known = count, count
 		}
-		known = count
 		for shard := range looked {
-			if err := r.reap(ctx, cluster, clock, shard); err != nil && ctx.Err() == nil {
+			if err := r.reap(ctx, cluster, clock, shard); err != nil {
+				r.unswept.Store(true)
 				slog.Debug("could not drop unfinished indexes", "shard", shard, "error", err)
 			}
 		}
@@ -151,7 +161,7 @@ func (r *Runner) Reap(ctx context.Context, cluster *shards.Cluster, clock *oracl
 // reap clears the tables that have scaffolds on one shard.
 func (r *Runner) reap(ctx context.Context, cluster *shards.Cluster, clock *oracle.Client, shard int) error {
 	query := shardwire.Request{Statements: []shardwire.Statement{sql("SELECT DISTINCT built FROM sluice.scaffolds")}}
-	messages, _, err := cluster.ReadWithin(ctx, time.Second, shard, query)
+	messages, _, err := cluster.ReadWithin(ctx, awayPatience, shard, query)
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -219,6 +220,9 @@ func (s *session) endBatch(ready bool) {
 	s.work.release()
 	s.work = nil
 	s.reader.Settle()
+	if !slices.ContainsFunc(s.portals, func(p *portal) bool { return p.rows.run != nil }) {
+		s.txn.EndStatements()
+	}
 	s.txn.Idle()
 	m := &s.monitor
 	m.mu.Lock()

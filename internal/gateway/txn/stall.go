@@ -69,6 +69,15 @@ func (t *Txn) Idle() {
 	}
 }
 
+// EndStatements says that every statement so far has ended. One that said More may have found no need for a further Batch.
+func (t *Txn) EndStatements() {
+	if t.HasSnapshot() && len(t.active) == 0 {
+		t.mu.Lock()
+		defer t.unlock()
+		t.core.EndStatements()
+	}
+}
+
 // Resume ends what Idle began, if anything.
 func (t *Txn) Resume() {
 	if t.resume != nil {

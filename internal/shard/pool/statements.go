@@ -135,6 +135,9 @@ func (b *Backend) QueueDescribePortal() { b.out = pgwire.Append(b.out, 'D', []by
 // QueueExecute runs the statement just bound.
 func (b *Backend) QueueExecute() { b.out = pgwire.Append(b.out, 'E', []byte{0, 0, 0, 0, 0}) }
 
+// QueueClosePortal lets go of the statement that ran last.
+func (b *Backend) QueueClosePortal() { b.out = pgwire.Append(b.out, 'C', []byte{'P', 0}) }
+
 // QueueDescribe asks for a statement's parameter and result types.
 func (b *Backend) QueueDescribe(sql string, types []uint32) {
 	b.queueParse(nil, sql, types)

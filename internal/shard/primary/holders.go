@@ -1,6 +1,7 @@
 package primary
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -10,8 +11,10 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/shard/core"
 	"github.com/sluicedb/sluice/internal/shard/pool"
 	"github.com/sluicedb/sluice/internal/shard/snapshot"
+	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/timestamp"
 	"github.com/sluicedb/sluice/internal/wal"
 )
@@ -100,7 +103,7 @@ func (t *term) spareMark() (*snapshot.Mark, wal.LSN, error) {
 }
 
 // beginImport gives b the newest holder that has kept what its Job's view needs, and reports
-// whether there is one. It needs t.mu, as do the next two functions.
+// whether there is one. It needs t.mu, as do the next three functions.
 func (t *term) beginImport(b *branch) bool {
 	view := &b.Job.View
 	xmin := view.Xmin()
@@ -125,6 +128,25 @@ func (b *branch) endImport(over bool) {
 		b.holder.users--
 		b.holder = nil
 	}
+}
+
+// keepers returns the branches for whose snapshots the holder with this process id is kept, if there is one.
+func (t *term) keepers(pid int) (keepers []*core.Branch) {
+	i := slices.IndexFunc(t.holders, func(h *holder) bool { return h.backend.PID() == pid })
+	if i < 0 || i == len(t.holders)-1 {
+		return nil // the newest is replaced in any case
+	}
+	for b := t.first; b != nil; b = b.next {
+		var at timestamp.Timestamp
+		// A READ COMMITTED branch outlasts the snapshot that it was given.
+		if r := b.Request; r != nil && r.View.Mode != shardwire.Given {
+			at = cmp.Or(r.View.At, timestamp.Timestamp{Tick: r.View.Pinned})
+		}
+		if b.holder == t.holders[i] || !at.IsZero() && at.Less(t.holders[i+1].from) {
+			keepers = append(keepers, &b.Branch)
+		}
+	}
+	return keepers
 }
 
 // beginBare protects the holders while a statement runs outside a transaction block.

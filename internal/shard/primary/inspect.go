@@ -119,6 +119,8 @@ func (t *term) inspected(seen *inspection) {
 	for _, pid := range seen.pids {
 		if other := t.byPID[pid]; other != nil {
 			seen.Blockers = append(seen.Blockers, &other.Branch)
+		} else {
+			seen.Blockers = append(seen.Blockers, t.keepers(pid)...) // a concurrent build waits for old snapshots
 		}
 		seen.ByPrepared = seen.ByPrepared || pid == 0
 	}

@@ -241,6 +241,11 @@ func (p *pipeline) queueEnd() {
 		p.own(givesXid, pick(job.End == core.Prepare, selectNewXid, selectXid))
 	}
 	switch job.End {
+	case core.Stay:
+		// A portal keeps its snapshot, for which CREATE INDEX CONCURRENTLY would wait as long as the transaction idles.
+		if mode := p.Request.View.Mode; job.Statements != nil && (mode == shardwire.Latest || mode == shardwire.Given) {
+			p.backend.QueueClosePortal()
+		}
 	case core.Rollback:
 		p.own(ends, "ROLLBACK")
 	case core.Undo:

@@ -101,6 +101,9 @@ func (a *Attempt) Pinned() timestamp.Timestamp {
 	return a.view.at
 }
 
+// EndStatements notes that no statement so far will send another Batch. At READ COMMITTED the next one has its own snapshot.
+func (a *Attempt) EndStatements() { a.view.retired = a.view.retired || a.level == ReadCommitted }
+
 // Needed reports what would make Run.Late a mistake: a read on a branch that began with exempt statements, or a row not found.
 func (a *Attempt) Needed() (read, missed bool) { return a.view.read, a.view.missed }
 
@@ -215,8 +218,10 @@ func (a *Attempt) viewFor(c *Call) shardwire.View {
 		return shardwire.View{Mode: shardwire.Given, At: v.at}
 	case a.level == ReadCommitted && c.apart:
 		return shardwire.View{Mode: shardwire.Exact, At: v.at}
-	case a.level == ReadCommitted || w.sight == own || !c.sees && !c.stream.branch:
+	case a.level == ReadCommitted || w.sight == own:
 		return shardwire.View{Mode: shardwire.Latest}
+	case !c.sees && !c.stream.branch:
+		return shardwire.View{Mode: shardwire.Latest, Pinned: v.at.Tick}
 	case w.sight == unneeded:
 		return shardwire.View{Mode: shardwire.Late, Sure: a.sureBeside(c.stream)}
 	}

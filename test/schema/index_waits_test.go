@@ -1,0 +1,40 @@
+package schema_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+func TestABuildPassesIdleReadCommittedTransactions(t *testing.T) {
+	s, idle := begin(t), open(t, 1)
+	s.RunEach("CREATE TABLE built (k int)", "CREATE TABLE counted AS SELECT generate_series(1, 30) k", "SELECT create_distributed_table('counted', 'k')",
+		"SET statement_timeout = '1min'")
+	for _, statement := range []string{"SELECT count(*) FROM counted", "SELECT pg_advisory_xact_lock(26)"} {
+		idle.RunEach("BEGIN ISOLATION LEVEL READ COMMITTED", statement)
+		s.Want("CREATE INDEX", "CREATE INDEX CONCURRENTLY ON built (k)")
+		idle.Want("30", "SELECT count(*) FROM counted")
+		idle.Run("COMMIT")
+	}
+}
+
+// The build waits for the reader's snapshot, ALTER TABLE for the build, and the reader for ALTER TABLE.
+func TestADeadlockThroughABuildsWaitForSnapshotsEnds(t *testing.T) {
+	s, migration, reader := begin(t), open(t, 1), open(t, 1)
+	s.RunEach("CREATE TABLE built (k int)", "CREATE TABLE counted (k int)", "SELECT create_distributed_table('built', 'k'), create_distributed_table('counted', 'k')")
+	table, first := schemaOf(t)+".built", onShard(t, cluster, 0)
+	reader.RunEach("SET statement_timeout = '1min'", "BEGIN", fmt.Sprintf("SELECT * FROM counted WHERE k = %d", s.keyOn(1)))
+	built := s.Start("CREATE INDEX CONCURRENTLY ON built (k)")
+	first.Await("1", waitingBuilds+" AND phase = 'waiting for old snapshots'", table)
+	altered := migration.Start("ALTER TABLE built ADD note text")
+	first.Await("1", "SELECT count(*) FROM pg_locks WHERE relation = '%s'::regclass AND NOT granted", table)
+	if _, err := reader.Try("SELECT count(*) FROM built"); err != nil {
+		testcluster.WantError(t, err, "40001")
+	}
+	reader.Run("ROLLBACK")
+	for _, wait := range []func() (string, error){built, altered} {
+		_, err := wait()
+		testcluster.Check(t, err)
+	}
+}
