@@ -195,3 +195,12 @@ func TestABlocksRoleStatementsReachAllShards(t *testing.T) {
 	lead.RunEach("CREATE TYPE mine AS (a int)", "ALTER TABLE names OWNER TO staff")
 	lead.refuses(inBlock("PERFORM FROM names", "REASSIGN OWNED BY lead TO staff"))
 }
+
+func TestAPartitionsBoundTakesTheTransactionsTime(t *testing.T) {
+	s := begin(t)
+	s.RunEach("CREATE TABLE visits (k int, at timestamptz) PARTITION BY RANGE (at)", "SELECT create_distributed_table('visits', 'k')", "CREATE TABLE earlier (LIKE visits)",
+		"BEGIN", "CREATE TABLE later PARTITION OF visits FOR VALUES FROM (CURRENT_TIMESTAMP) TO (CURRENT_DATE + 2)",
+		"ALTER TABLE visits ATTACH PARTITION earlier FOR VALUES FROM (MINVALUE) TO (CURRENT_TIMESTAMP)",
+		"INSERT INTO visits SELECT k, now() - back * interval '1 microsecond' FROM generate_series(1, 30) k, generate_series(0, 1) back", "COMMIT")
+	s.Want("30|30", "SELECT (SELECT count(*) FROM earlier), (SELECT count(*) FROM later)")
+}

@@ -67,3 +67,12 @@ SELECT 'u' || r.oid AS key, jsonb_strip_nulls(jsonb_build_object(
     WHERE nspname !~ '^pg_' AND NOT has_schema_privilege(r.oid, n.oid, 'USAGE'))
 )) AS description
 FROM pg_authid r WHERE r.oid >= 16384 AND NOT rolsuper AND NOT rolreplication;
+
+-- The node calls this if a transaction that is not DDL has written the catalogs of roles. Neither gateways nor other shards would learn of that.
+CREATE FUNCTION sluice.refuse_role_change() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF sluice.changing() IS NULL THEN
+    PERFORM sluice.refuse('a role cannot be changed by SQL that is only known at run time', 'Let the string after EXECUTE start with ALTER ROLE, GRANT or REVOKE, as a constant.');
+  END IF;
+  RETURN false;
+END $$;

@@ -40,8 +40,9 @@ type change struct {
 	messages, tag []byte
 	// answered says which of the statements that apply runs on shard 0 gives the client's reply.
 	answered int
-	// dropped is for Result.Dropped.
-	dropped []string
+	// dropped and postponed are for the Result.
+	dropped   []string
+	postponed bool
 	// uncopied is the latest of shard 0's descriptions, until the other shards have been sent it.
 	uncopied string
 }

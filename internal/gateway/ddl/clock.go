@@ -74,24 +74,49 @@ func (c *change) checkFrozenClock() error {
 	return sqlerr.Unsupported("Use now(), or give the time itself.", "each shard would fix another time for 'now' in this definition")
 }
 
-// checkBounds refuses a partition's bound that shards would compute differently.
-func (c *change) checkBounds() error {
-	bounds := []*pg.PartitionBoundSpec{c.Tree.GetCreateStmt().GetPartbound()}
-	for _, cmd := range c.Tree.GetAlterTableStmt().GetCmds() {
+// computedBounds returns the expressions in the bounds that a statement gives partitions.
+func computedBounds(statement *pg.Node) (values []*pg.Node) {
+	bounds := []*pg.PartitionBoundSpec{statement.GetCreateStmt().GetPartbound()}
+	for _, cmd := range statement.GetAlterTableStmt().GetCmds() {
 		bounds = append(bounds, cmd.GetAlterTableCmd().GetDef().GetPartitionCmd().GetBound())
 	}
 	for _, bound := range bounds {
-		for _, value := range slices.Concat(bound.GetListdatums(), bound.GetLowerdatums(), bound.GetUpperdatums()) {
-			if value.GetAConst() != nil || value.GetColumnRef() != nil {
-				continue
-			}
-			query, err := selectOf(value)
-			if err != nil {
-				return err
-			}
-			if u := c.before.Analyze(query); u.Varies || u.Reach != catalog.Anywhere {
-				return sqlerr.Unsupported("Give the value itself, or compute it from now().", "shards might compute different bounds for this partition")
-			}
+		values = slices.Concat(values, bound.GetListdatums(), bound.GetLowerdatums(), bound.GetUpperdatums())
+	}
+	return slices.DeleteFunc(values, func(n *pg.Node) bool { return n.GetAConst() != nil || n.GetColumnRef() != nil })
+}
+
+// bindBounds has CURRENT_DATE and its kin in those take the transaction's time. PostgreSQL stores only the result.
+func (c *change) bindBounds() error {
+	isKeyword := func(n *pg.Node) bool { return n.GetSqlvalueFunction() != nil }
+	if !slices.ContainsFunc(computedBounds(c.Tree), func(value *pg.Node) bool { return tree.Any(value, isKeyword) }) {
+		return nil
+	}
+	bound := tree.Clone(c.Tree)
+	tree.WalkAll(computedBounds(bound), func(n *pg.Node) bool {
+		if !isKeyword(n) {
+			return true
+		}
+		keyword, _ := printed(n)
+		// In a select list the keyword would stay, to give the column its name.
+		n.Node = tree.Select(catalog.Rebind("SELECT WHERE "+keyword, "sql")).WhereClause.Node
+		return false
+	})
+	var err error
+	c.Tree = bound
+	c.SQL, err = tree.Deparse(bound)
+	return err
+}
+
+// checkBounds refuses a partition's bound that shards would compute differently.
+func (c *change) checkBounds() error {
+	for _, value := range computedBounds(c.Tree) {
+		query, err := selectOf(value)
+		if err != nil {
+			return err
+		}
+		if u := c.before.Analyze(query); u.Varies || u.Reach != catalog.Anywhere {
+			return sqlerr.Unsupported("Give the value itself, or compute it from now().", "shards might compute different bounds for this partition")
 		}
 	}
 	return nil

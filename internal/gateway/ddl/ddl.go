@@ -58,6 +58,8 @@ type Result struct {
 	Catalog *catalog.Catalog
 	// Dropped are those of Statement.Lapsed that the statement dropped.
 	Dropped []string
+	// Postponed says that the statement is allowed but has not run. The session runs it again, as Alone, just before it commits.
+	Postponed bool
 	// Locks are those that it added on tables. They are set after an error too.
 	Locks []Lock
 }
@@ -95,11 +97,14 @@ func (r *Runner) Run(s Statement) (Result, error) {
 	if err := c.run(); err != nil {
 		return Result{Locks: c.took}, err
 	}
-	return Result{Messages: append(c.messages, c.tag...), Catalog: c.after, Dropped: c.dropped, Locks: c.took}, nil
+	return Result{Messages: append(c.messages, c.tag...), Catalog: c.after, Dropped: c.dropped, Postponed: c.postponed, Locks: c.took}, nil
 }
 
 func (c *change) run() error {
 	if err := c.makeLogged(); err != nil {
+		return err
+	}
+	if err := c.bindBounds(); err != nil {
 		return err
 	}
 	if c.Options.Level == txn.Bare {

@@ -148,8 +148,8 @@ func (c *change) runWithoutRights(k kind) error {
 	if err != nil {
 		return err
 	}
-	// It owns nothing, so there was nothing to drop.
-	if c.Tree.GetDropStmt() != nil {
+	// It owns nothing, so there was nothing to drop. Of a role it can alter only its own password, which nothing reads before the commit.
+	if c.postponed = c.Tree.GetAlterRoleStmt() != nil; c.postponed || c.Tree.GetDropStmt() != nil {
 		c.messages, c.tag = append(c.messages, replies[2][0].messages...), replies[2][0].tag
 		return nil
 	}

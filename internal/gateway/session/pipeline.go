@@ -206,7 +206,7 @@ func (s *session) runSteps(thenCommit bool) (*step, error) {
 func (s *session) runSome(steps []step, alone, thenCommit bool) (done int, err error) {
 	first := &steps[0]
 	// A row that cannot be converted must still be able to fail the transaction.
-	thenCommit = thenCommit && s.settings.Current.Charset == nil
+	thenCommit = thenCommit && s.settings.Current.Charset == nil && s.tx.postponed == nil
 	s.startStatement(first.portal.statement.text, first.number)
 	if err := s.locks.Confirm(); err != nil {
 		return 0, err

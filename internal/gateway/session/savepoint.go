@@ -9,12 +9,13 @@ import (
 )
 
 type savepoint struct {
-	name     string
-	settings settings.State
-	readOnly bool
-	private  *catalog.Catalog
-	serial   int
-	channels []string
+	name      string
+	settings  settings.State
+	readOnly  bool
+	private   *catalog.Catalog
+	serial    int
+	channels  []string
+	postponed []postponed
 }
 
 func (s *session) savepoint(name string) error {
@@ -25,7 +26,7 @@ func (s *session) savepoint(name string) error {
 	if err := s.txn.Savepoint(name); err != nil {
 		return err
 	}
-	s.tx.savepoints = append(s.tx.savepoints, savepoint{name, s.settings, s.tx.readOnly, s.tx.private, s.tx.serial, s.tx.channels})
+	s.tx.savepoints = append(s.tx.savepoints, savepoint{name, s.settings, s.tx.readOnly, s.tx.private, s.tx.serial, s.tx.channels, s.tx.postponed})
 	s.complete("SAVEPOINT")
 	return nil
 }
@@ -69,6 +70,7 @@ func (s *session) rollbackTo(name string) error {
 	s.settings.RollBack(sp.settings)
 	s.tx.readOnly, s.tx.private, s.tx.failed = sp.readOnly, sp.private, false
 	s.tx.savepoints, s.tx.channels = s.tx.savepoints[:i+1:i+1], sp.channels
+	s.tx.postponed = sp.postponed
 	s.adopt()
 	s.complete("ROLLBACK")
 	return nil

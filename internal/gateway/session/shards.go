@@ -170,6 +170,9 @@ func (s *session) runDDL(st *step, d *plan.DDL, alone bool) error {
 		s.adopt()
 		return err
 	}
+	if result.Postponed {
+		s.postpone(p.statement.sql, d)
+	}
 	s.work.trust(statement.Catalog)
 	s.useCatalog(result.Catalog)
 	s.tx.lapsed = slices.DeleteFunc(slices.Clone(s.tx.lapsed), func(name string) bool { return slices.Contains(result.Dropped, name) })

@@ -46,6 +46,8 @@ type transaction struct {
 	// temporary says that a temporary table was made, and lapsed is the session's after a commit.
 	temporary bool
 	lapsed    []string
+	// postponed is DDL that runs at the commit. It is never changed in place.
+	postponed []postponed
 	// serial numbers the portals, in order of creation.
 	serial int
 }
@@ -130,6 +132,9 @@ func (s *session) commit() error {
 	}
 	if err == nil && s.tx.temporary {
 		err = s.dropTemporary()
+	}
+	if err == nil {
+		err = s.runPostponed()
 	}
 	if err == nil && s.inTxn {
 		err = s.txn.Commit()

@@ -16,6 +16,10 @@ const selectLocks = `SELECT mode, pg_catalog.oidsend(classid) OPERATOR(pg_catalo
 	FROM pg_catalog.pg_lock_status() WHERE pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid()
 	AND (locktype OPERATOR(pg_catalog.=) 'advisory' OR relation OPERATOR(pg_catalog.>=) 16384 AND mode OPERATOR(pg_catalog.<>) 'AccessShareLock')`
 
+// selectLocksOutsideDDL also fails if code has written pg_authid or pg_auth_members, for which PostgreSQL fires no event trigger.
+const selectLocksOutsideDDL = selectLocks + ` OR CASE WHEN pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid()
+	AND relation OPERATOR(pg_catalog.=) ANY ('{1260, 1261}') AND mode OPERATOR(pg_catalog.=) 'RowExclusiveLock' THEN sluice.refuse_role_change() END`
+
 // noteLock adds a row of selectLocks on some shard to a Result.
 func noteLock(result *core.Result, row pgwire.Message, shard int) {
 	mode, tag, emptied := threeValues(row)

@@ -61,10 +61,9 @@ TABLE worded
 CREATE TABLE parted (k int, at timestamptz) PARTITION BY RANGE (at)
 sluice: SELECT create_distributed_table('parted', 'k')
 refused: CREATE TABLE part PARTITION OF parted FOR VALUES FROM ('now') TO (MAXVALUE)
-refused: CREATE TABLE part PARTITION OF parted FOR VALUES FROM (CURRENT_TIMESTAMP) TO (MAXVALUE)
 refused: CREATE TABLE part PARTITION OF parted FOR VALUES FROM (to_timestamp(random())) TO (MAXVALUE)
 BEGIN
-CREATE TABLE part PARTITION OF parted FOR VALUES FROM (now()) TO (now() + interval '1 us')
+CREATE TABLE part PARTITION OF parted FOR VALUES FROM (CURRENT_TIMESTAMP) TO (now() + interval '1 us')
 INSERT INTO parted SELECT k, now() FROM t
 COMMIT
 

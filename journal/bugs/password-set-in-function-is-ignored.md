@@ -1,0 +1,25 @@
+# A password that dynamic SQL set was ignored
+
+Found by a model testing rights.
+
+## How it showed
+
+With only plain tables, a function built `ALTER ROLE ... PASSWORD` in a variable and ran it. The call succeeded, but the old password went on working. A `GRANT` of a role likewise reached shard 0 alone.
+
+## Cause
+
+Such code runs on shard 0 as a query, and an event trigger refuses its DDL. PostgreSQL fires none for statements on roles.
+
+## Fix
+
+After code that may take any lock, the node already reads the backend's locks. That query now fails with 0A000 if the catalogs of roles are among them. The gateway cannot make the statement right, since it learns too late that it was DDL. `EXECUTE format('ALTER ROLE ...')` works as before.
+
+## Cost
+
+One more condition in that query.
+
+From reading, these still pass unseen: such a call after other DDL in the same transaction, and dynamic `REASSIGN OWNED` or `ALTER ROLE ... SET`.
+
+## Test
+
+`TestNoFunctionChangesARoleUnseen` in `test/schema`.

@@ -1,0 +1,38 @@
+package schema_test
+
+import (
+	"net/url"
+	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+func TestNoFunctionChangesARoleUnseen(t *testing.T) {
+	// Only a cluster of plain tables lets a function run SQL that the gateway cannot see.
+	own := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1})
+	own.Session(t, 0).RunEach("CREATE FUNCTION run(q text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE q; END $$",
+		"CREATE ROLE staff", "CREATE ROLE member", "CREATE USER lead PASSWORD 'old'", "GRANT staff TO lead WITH ADMIN OPTION", "GRANT CREATE ON SCHEMA public TO lead")
+	s := session{testcluster.Dial(t, dsn(t, own, 0, url.UserPassword("lead", "old")))}
+	s.refuses("SELECT run('ALTER ROLE lead PASSWORD ''new''')", "SELECT run('GRANT staff TO member')")
+	s.RunEach(inBlock("EXECUTE format('ALTER ROLE %I PASSWORD %L', 'lead', 'new')"))
+	testcluster.Dial(t, dsn(t, own, 0, url.UserPassword("lead", "new"))).Want("f", "SELECT pg_has_role('member', 'staff', 'MEMBER')")
+}
+
+func TestARoleWithoutRightsChangesItsPasswordInATransaction(t *testing.T) {
+	own := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1})
+	admin := own.Session(t, 0)
+	admin.RunEach("CREATE USER clerk PASSWORD 'first'", "CREATE TABLE t (k int)", "GRANT INSERT ON t TO clerk", "SET statement_timeout = '1min'")
+	as := func(password string) session {
+		return session{testcluster.Dial(t, dsn(t, own, 0, url.UserPassword("clerk", password)))}
+	}
+	s := as("first")
+	s.RunEach("BEGIN", "ALTER ROLE clerk PASSWORD 'undone'", "ROLLBACK", "BEGIN ISOLATION LEVEL READ COMMITTED")
+	s.Want("ALTER ROLE", "ALTER ROLE clerk PASSWORD 'second'")
+	s.RunEach("SAVEPOINT a", "ALTER ROLE clerk PASSWORD 'undone'", "ROLLBACK TO a")
+	admin.Run("COMMENT ON TABLE t IS 'the schema is not locked'")
+	as("first")
+	s.Run("COMMIT")
+	as("second").Run("BEGIN; ALTER ROLE CURRENT_USER PASSWORD 'third'; INSERT INTO t VALUES (1); COMMIT")
+	as("third").Fails("42501", "BEGIN; ALTER ROLE sluice PASSWORD 'mine'")
+	admin.Want("1", "TABLE t")
+}
