@@ -20,7 +20,7 @@ Two designs lost. Writing shard 0 first leaves a gap where the input has a key t
 
 A hash for each row and copy, only where code reads a reference table or `DO NOTHING` has several rows.
 
-A `COPY`, a `MERGE`, a cascade, a table with row security and a role that may not read the table are not compared. At READ COMMITTED their `DO NOTHING` gets 40001 after any commit on the table. Their code is still trusted not to go by the order of rows, beyond the forms that are refused.
+Writes that cannot return their rows were left out at first, and [came next](uncompared-writes-split-reference-copies.md). For a role that may not read the table, `DO NOTHING` at READ COMMITTED gets 40001 after any commit on it.
 
 ## Test
 

@@ -87,13 +87,9 @@ func TestCopiesAgreeOnWhatAnUpsertPassesOver(t *testing.T) {
 	s.wantEqualCopies("string_agg(p.id::text, ' ' ORDER BY p.id)", "@t_tags")
 }
 
-func TestCopiesDoNotGoByTheirOwnOrder(t *testing.T) {
-	s := setUp(t, withTurns).withRate()
-	s.do("CREATE TABLE @t_prices (id int PRIMARY KEY, rate int); SELECT create_reference_table('@t_prices')")
-	s.trigger("BEFORE INSERT OR UPDATE", "@t_prices", "SELECT rate INTO NEW.rate FROM @t_rates WHERE rate > 0; RETURN NEW")
-	s.do("INSERT INTO @t_rates VALUES (1), (2); ALTER TABLE @t_rates ADD PRIMARY KEY (rate)")
-	s.want("INSERT INTO @t_prices VALUES (1) RETURNING rate", "1", "")
-
+// withSkewedRates gives @t_rates the rows 3 and 4, in another order on shard 1. Its session keeps off their index.
+func (s *session) withSkewedRates() *session {
+	s.withRate().do("UPDATE @t_rates SET rate = 1; ALTER TABLE @t_rates ADD PRIMARY KEY (rate)")
 	// The UPDATE waits on shard 1 alone, so only there its row comes after the INSERT's.
 	holder, other := s.another(1), s.another(1)
 	s.do("CREATE TABLE @t_sales (id int, rate int REFERENCES @t_rates); SELECT create_distributed_table('@t_sales', 'id')")
@@ -101,15 +97,71 @@ func TestCopiesDoNotGoByTheirOwnOrder(t *testing.T) {
 	s.do(readCommitted)
 	id := s.ID()
 	updated := start(func() { s.do("UPDATE @t_rates SET rate = 3 WHERE rate = 1") })
-	other.AwaitBlocked(id)
-	other.do("INSERT INTO @t_rates VALUES (4); DELETE FROM @t_rates WHERE rate = 2")
+	other.Await("1", "SELECT count(*) FROM sluice.lock_waits WHERE transaction_id = '%s' AND shard = 1", id)
+	other.do("INSERT INTO @t_rates VALUES (4)")
 	holder.do("ROLLBACK")
 	updated()
 	s.do("COMMIT; SET enable_indexscan = off; SET enable_bitmapscan = off")
+	return s
+}
 
-	s.want("INSERT INTO @t_prices VALUES (2)", "", "0A000")
-	s.want("UPDATE @t_prices SET rate = 0", "", "0A000")
+const firstRate = "SELECT rate INTO NEW.rate FROM @t_rates WHERE rate > NEW.id; RETURN NEW"
+
+func TestCopiesDoNotGoByTheirOwnOrder(t *testing.T) {
+	s := setUp(t, withTurns).withSkewedRates()
+	s.do(`CREATE TABLE @t_kinds (id int PRIMARY KEY, rate int); CREATE TABLE @t_prices (id int PRIMARY KEY REFERENCES @t_kinds ON UPDATE CASCADE, rate int);
+		SELECT create_reference_table('@t_kinds'), create_reference_table('@t_prices'); INSERT INTO @t_kinds VALUES (1), (3)`)
+	s.do("CREATE TABLE @t_bare (id int PRIMARY KEY, rate int); SELECT create_reference_table('@t_bare'); INSERT INTO @t_bare VALUES (1)")
+	s.trigger("BEFORE INSERT OR UPDATE", "@t_prices", firstRate)
+	s.want("INSERT INTO @t_prices VALUES (3) RETURNING rate", "4", "")
+	const merge = "MERGE INTO @t_prices p USING (SELECT %d AS id) n ON p.id = n.id WHEN MATCHED THEN UPDATE SET rate = 0 WHEN NOT MATCHED THEN INSERT VALUES (n.id)"
+	for _, level := range []string{"BEGIN;", readCommitted, "BEGIN; SAVEPOINT s;"} {
+		s.want(level+fmt.Sprintf(merge, 3)+"; COMMIT", "", "")
+		for _, write := range []string{
+			"INSERT INTO @t_prices VALUES (1)",
+			fmt.Sprintf(merge, 1),
+			"UPDATE @t_kinds SET id = 2 WHERE id = 3",
+			"INSERT INTO @t_bare VALUES (1) ON CONFLICT (id) DO UPDATE SET rate = (SELECT rate FROM @t_rates WHERE rate > excluded.id LIMIT 1)",
+		} {
+			s.want(level+write, "", "0A000")
+			s.do("ROLLBACK")
+		}
+	}
+	_, err := s.PgConn().CopyFrom(t.Context(), strings.NewReader("1\n"), s.names.Replace("COPY @t_prices (id) FROM STDIN"))
+	testcluster.WantError(t, err, "0A000")
+	s.do("ALTER TABLE @t_prices ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY open ON @t_prices USING (true)")
+	s.want("INSERT INTO @t_prices VALUES (1)", "", "0A000")
 	s.wantEqualCopies("sum(p.rate)", "@t_prices")
+}
+
+func TestCopiesThatTheWriterMayNotRead(t *testing.T) {
+	s := setUp(t, withTurns).withSkewedRates()
+	s.do("CREATE TABLE @t_prices (id int, rate int); SELECT create_reference_table('@t_prices')")
+	s.trigger("BEFORE INSERT", "@t_prices", firstRate)
+	s.do("CREATE ROLE @t_clerk; GRANT @t_clerk TO sluice; GRANT INSERT ON @t_prices TO @t_clerk; GRANT SELECT ON @t_rates TO @t_clerk")
+	s.do("SET ROLE @t_clerk; INSERT INTO @t_prices VALUES (3)")
+	s.send("INSERT INTO @t_prices VALUES (1)")
+	s.do("RESET ROLE")
+	const sum = "SELECT sum(rate) FROM @t_prices, @t WHERE @t.id = @"
+	testcluster.KnownBug(t, "unreadable-copies-are-not-compared", s.do(sum+"0") != s.do(sum+"1"))
+}
+
+func TestReferenceWriteWaitsForARowThatItsTriggerMayRead(t *testing.T) {
+	s := setUp(t, withTurns)
+	holder := s.another(1)
+	s.do("CREATE TABLE @t_tree (id int PRIMARY KEY, n int); SELECT create_reference_table('@t_tree'); INSERT INTO @t_tree VALUES (1, 0), (2, 0)")
+	s.trigger("AFTER UPDATE", "@t_tree", "PERFORM FROM @t_tree WHERE id = 1; RETURN NEW")
+	holder.do("BEGIN; UPDATE @t_tree SET n = 1 WHERE id = 2")
+	s.do(readCommitted + "SELECT FROM @t")
+	id := s.ID()
+	written := start(func() {
+		s.want("INSERT INTO @t_tree VALUES (1), (2) ON CONFLICT (id) DO UPDATE SET n = @t_tree.n + 1", "", "")
+	})
+	s.another(1).AwaitBlocked(id)
+	holder.do("COMMIT")
+	written()
+	s.do("COMMIT")
+	s.wantEqualCopies("sum(p.n)", "@t_tree")
 }
 
 func TestCopyIntoAReferenceTableSeesOneState(t *testing.T) {

@@ -222,6 +222,9 @@ func (c *copyIn) Next() ([]byte, error) {
 	if err := cmp.Or(c.copyAll(), c.keepNotices()); err != nil {
 		return nil, err
 	}
+	if err := c.run.compareScans(c.plan.Compared, c.scans(c.plan.Compared, c.plan.Access), true); err != nil {
+		return nil, err
+	}
 	return c.run.env.Host.KeptNotices()
 }
 

@@ -35,8 +35,9 @@ type partSet struct {
 	// copies says that the parts write a reference table. rest are those that wait until shard 0 has finished.
 	copies bool
 	rest   []txn.Statement
-	// compared is plan.Step.Compared.
+	// compared is plan.Step.Compared, and scans are the parts of its Scan.
 	compared *plan.Comparison
+	scans    []txn.Statement
 	// more says that further steps come after rest.
 	more bool
 	oids *oidFixer

@@ -83,7 +83,7 @@ func (e *execution) start() (result, error) {
 		return nil, err
 	}
 	// The other copies of a reference table come in a batch of their own.
-	parts.count, e.job.continues = dealt, parts.rest != nil
+	parts.count, e.job.continues = dealt, parts.rest != nil || parts.scans != nil
 	return e.finish(step, parts)
 }
 
@@ -169,7 +169,7 @@ func (e *execution) addStep(step *plan.Step, results pgwire.Formats) (*partSet, 
 	if step.Deal != nil {
 		return e.addDealt(step, results)
 	}
-	if step.Compared != nil && len(results) > 2 {
+	if step.Compared != nil && step.Compared.Hashes && len(results) > 2 {
 		results = pgwire.AppendFormat(slices.Clone(results), false)
 	}
 	s, err := e.statement(step, e.tables, results)
@@ -199,6 +199,7 @@ func (e *execution) addStep(step *plan.Step, results pgwire.Formats) (*partSet, 
 			e.addPart(parts, s, t)
 		}
 	}
+	parts.scans = e.scans(step.Compared, s.Access)
 	return parts, nil
 }
 

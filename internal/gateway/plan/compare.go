@@ -1,48 +1,58 @@
 package plan
 
 import (
+	"maps"
+	"slices"
+	"strings"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
+	"github.com/sluicedb/sluice/internal/sqltext"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
-// Comparison has each copy of a reference table tell what it wrote. The step's last column is a hash of the row, which the client must not get.
+// Equal counts do not show that the copies of a reference table wrote the same. Whatever reads a table may go by the
+// order of its rows, which is each copy's own. DO NOTHING locks no row that it passes over, and sees past its snapshot.
+
+// Comparison has each copy tell what it wrote.
 type Comparison struct {
-	// Only says that the write returns nothing else.
-	Only bool
+	// Hashes says that the step's last column is a hash of the row, which the client must not get, and Only that it has no other.
+	Hashes, Only bool
+	// Scan, if set, is a query to run afterwards, whose result must be the same on all shards. It needs no snapshot.
+	Scan string
 	// Races says that a concurrent commit can make the copies differ. Otherwise they would differ again in a rerun.
 	Races bool
 }
 
-// compare returns a write to every copy, with a Comparison if equal counts would not show that they wrote the same. Code that reads
-// a table may go by the order of its rows, which is each copy's own. DO NOTHING locks no row that it passes over, and sees past its snapshot.
+// compare returns a write to every copy, and gives its step a Comparison if it needs one.
 func (b *builder) compare(step *Step, bound *scope.Statement) *pg.Node {
 	q, node := bound.Root, bound.Root.Node()
 	if q.Target == nil || b.catalog.Shards == 1 {
 		return node
 	}
-	r, insert := q.Target.Relation, node.GetInsertStmt()
-	races := insert.GetOnConflictClause().GetAction() == pg.OnConflictAction_ONCONFLICT_NOTHING && len(valuesOf(insert)) != 1
-	row := []*pg.Node{tree.Star(q.Target.Name)}
-	if node.GetDeleteStmt() != nil { // rows that differ already must not be there for good
-		row = nil
-		for _, name := range rowName(r) {
-			row = append(row, tree.Ref(q.Target.Name, name))
-		}
-	}
-	if !races && step.Steady == 0 {
+	r, insert, write := q.Target.Relation, node.GetInsertStmt(), b.part(bound, q.Target)
+	c := &Comparison{Races: insert.GetOnConflictClause().GetAction() == pg.OnConflictAction_ONCONFLICT_NOTHING && len(valuesOf(insert)) != 1}
+	if !c.Races && step.Steady == 0 && len(bound.Tables) == 1 {
 		return node
 	}
-	if row == nil || node.GetMergeStmt() != nil || !b.borrowRows(r) {
-		if races {
-			step.Steady |= b.roots(r.OID)
-		}
+	step.Compared = c
+	// Where all rows can be compared, a write may wait for one and go on. Elsewhere no commit on its table must come between.
+	readable := b.borrowRows(r)
+	if own := b.roots(r.OID); readable && step.Steady&own != 0 {
+		step.Steady, c.Races = step.Steady&^own, c.Races || b.caller.ReadsCommitted
+	} else if !readable && c.Races {
+		step.Steady |= own
+	}
+	row := hashedColumns(q)
+	c.Hashes = readable && row != nil
+	c.Scan = write.scanWritten(func(table *catalog.Relation) bool {
+		return table.OID == r.OID && !c.Hashes || table.OID != r.OID && write.reach.Code
+	})
+	if !c.Hashes {
 		return node
 	}
-	values := tree.Expr("ROW()")
-	values.GetRowExpr().Args = row
-	hash := tree.Target("sluice_hash", tree.Expr(`pg_catalog.hashtextextended(pg_catalog.concat($1) COLLATE pg_catalog."C", 0::int8)::text`, values))
 	node = tree.Clone(node)
 	var returning *[]*pg.Node
 	switch n := node.Node.(type) {
@@ -53,7 +63,45 @@ func (b *builder) compare(step *Step, bound *scope.Statement) *pg.Node {
 	default:
 		returning = &node.GetDeleteStmt().ReturningList
 	}
-	step.Compared = &Comparison{Only: len(*returning) == 0, Races: races}
-	*returning = append(*returning, hash)
+	values := tree.Expr("ROW()")
+	values.GetRowExpr().Args, c.Only = row, len(*returning) == 0
+	hash := tree.Expr(`pg_catalog.hashtextextended(pg_catalog.concat($1) COLLATE pg_catalog."C", 0::int8)::text`, values)
+	*returning = append(*returning, tree.Target("sluice_hash", hash))
 	return node
+}
+
+// hashedColumns returns what a write is to return of each row, or nil if it cannot.
+func hashedColumns(q *scope.Query) (row []*pg.Node) {
+	// A row whose copies differ already can be deleted by its key.
+	if q.Write.GetDeleteStmt() != nil {
+		for _, name := range rowName(q.Target.Relation) {
+			row = append(row, tree.Ref(q.Target.Name, name))
+		}
+	}
+	if row == nil && q.Write.GetMergeStmt() == nil {
+		row = []*pg.Node{tree.Star(q.Target.Name)}
+	}
+	return row
+}
+
+// compareCopy is compare for COPY FROM.
+func (a *analysis) compareCopy(r *catalog.Relation) *Comparison {
+	if r.Kind != catalog.Reference || a.steady() == 0 {
+		return nil
+	}
+	return &Comparison{Scan: a.scanWritten(func(table *catalog.Relation) bool { return table == r })}
+}
+
+// scanWritten returns Comparison.Scan for those of the reference tables that the statement may write which pass a test.
+func (a *analysis) scanWritten(wanted func(*catalog.Relation) bool) string {
+	var sums []string
+	for _, oid := range slices.Sorted(maps.Keys(a.reach.footprint)) {
+		if r := a.catalog.RelationByOID(oid); r != nil && r.Kind == catalog.Reference && a.reach.footprint[oid]&catalog.Writes != 0 && wanted(r) {
+			sums = append(sums, "sluice.written("+sqltext.Literal(r.Schema)+", "+sqltext.Literal(r.Name)+")")
+		}
+	}
+	if sums == nil {
+		return ""
+	}
+	return "SELECT " + strings.Join(sums, ", ")
 }

@@ -102,7 +102,7 @@ func (s source) copyIn(c *pg.CopyStmt) (Statement, error) {
 		return nil, sqlerr.Unsupported("Use INSERT.", "COPY cannot fire a trigger that changes a setting")
 	}
 	in.Relation, in.Effect, in.Sets = r.OID, a.effect, a.setsOnCopies
-	in.Access, in.Reached = a.copyAccess(r), a.reached(nil)
+	in.Access, in.Reached, in.Compared = a.copyAccess(r), a.reached(nil), a.compareCopy(r)
 	in.AsksTime = a.asksTime || c.WhereClause != nil
 	return in, nil
 }

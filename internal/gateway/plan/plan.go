@@ -158,6 +158,8 @@ type CopyIn struct {
 	Effect  shardwire.Effect
 	Access  shardwire.Access
 	Format  CopyFormat
+	// Compared is as for a Step.
+	Compared *Comparison `json:",omitempty"`
 	// AsksTime is as for a Query.
 	AsksTime bool
 	// Numbered names the columns that shard 0 fills from their sequences, in the order of the input.

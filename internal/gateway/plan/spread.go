@@ -176,7 +176,7 @@ func (b *builder) finish(copyOut *pg.CopyStmt, want []Column) error {
 		return err
 	}
 	combined := last.Order != nil || last.Limit != nil || last.Offset != nil
-	if !b.rewritten && last.Compared == nil && tree.Equal(f.node, b.node, nil) && (copyOut == nil || !combined) {
+	if !b.rewritten && (last.Compared == nil || !last.Compared.Hashes) && tree.Equal(f.node, b.node, nil) && (copyOut == nil || !combined) {
 		last.SQL, last.Verbatim, last.Args = b.sql, true, nil
 	} else if err := cmp.Or(b.checkShadows(), b.checkColumns(f, want)); err != nil {
 		return err
