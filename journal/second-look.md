@@ -80,5 +80,5 @@ What stays open:
 - A shard reads `now` from its own clock if XML tags break the word up; if it follows a digit with no space; or, in a row or a document for `jsonb_populate_record`, after a zone's abbreviation other than the commonest.
 - A guarded `INTO` goes by way of text, so an interval that is negative or has 24 hours or more is refused for a `time`, and so is the time `24:00`. A guarded `FOREACH` fails at a NULL row unless its array is a variable.
 - Refusals that 388c4e5 did not have: a time argument that may be text, for a cursor that is opened by an alias or with its block's label; an ordered `INSERT ... SELECT` from a distributed table with a time and a `serial` under a `DateStyle` other than ISO; and those that the changelog lists.
-- At `READ COMMITTED` a volatile function that only reads keeps its statement's snapshot, where PostgreSQL takes one for each query.
+- At `READ COMMITTED` a volatile function that only reads keeps the snapshot of a cursor, or of a query of several steps, where PostgreSQL takes one for each query.
 - An error about bad input shows the text with the time in place of `now`.

@@ -35,6 +35,8 @@ type Effects struct {
 	Notices bool
 	// Code says that it runs a stored function.
 	Code bool
+	// Rereads says that this may be a volatile one that uses rows, each of whose queries takes a snapshot at READ COMMITTED.
+	Rereads bool
 	// Folds says that it may call a function that is declared IMMUTABLE and is not, whose result a plan would keep.
 	Folds bool
 }
@@ -56,6 +58,7 @@ func (e *Effects) Add(other Effects) {
 	e.AnyTable = e.AnyTable || other.AnyTable
 	e.Notices = e.Notices || other.Notices
 	e.Code = e.Code || other.Code
+	e.Rereads = e.Rereads || other.Rereads
 	e.Folds = e.Folds || other.Folds
 }
 

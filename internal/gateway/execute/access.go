@@ -24,6 +24,15 @@ func (r *Run) access(q *plan.Query, step *plan.Step) shardwire.Access {
 	return access
 }
 
+// effect returns the Effect to send with a statement's only step. A read imports its snapshot and keeps it, so code that is to see
+// later commits runs as a write does. One that pauses would then keep the transaction's other statements from its shard.
+func (r *Run) effect(j *job, q *plan.Query, step *plan.Step) shardwire.Effect {
+	if q.Rereads && !j.statement.Pauses && r.env.Txn.ReadsCommitted() {
+		return shardwire.Writes
+	}
+	return step.Effect
+}
+
 // accessFor is access with the keys that the step touches on this shard.
 func (t target) accessFor(access shardwire.Access) shardwire.Access {
 	if !access.Keys.All {

@@ -253,6 +253,9 @@ func (e *execution) part(s txn.Statement, t target) txn.Statement {
 func (e *execution) statement(step *plan.Step, tables []*table, results pgwire.Formats) (txn.Statement, error) {
 	s := txn.Statement{Statement: shardwire.Statement{SQL: e.prefix + step.SQL, Effect: step.Effect}}
 	s.Access = e.run.access(e.query, step)
+	if len(e.steps) == 1 {
+		s.Effect = e.run.effect(e.job, e.query, step)
+	}
 	if e.prefix != "" { // a cursor or EXPLAIN does not lock the row now
 		s.Access.Row, s.Access.Pointed = 0, false
 	}

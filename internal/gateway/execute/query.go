@@ -35,7 +35,7 @@ func (r *Run) addQuery(j *job, p *plan.Plan, q *plan.Query, first bool) (added b
 		t, s := targets[0], j.statement
 		r.parts = append(r.parts, txn.Statement{Shard: t.shard, Statement: shardwire.Statement{
 			SQL: q.Whole.SQL, ParamTypes: typesOn(r.env.Catalog, t.shard, s.ParamTypes), Bind: s.Bind,
-			Effect: q.Whole.Effect, Access: t.accessFor(r.access(q, q.Whole)),
+			Effect: r.effect(j, q, q.Whole), Access: t.accessFor(r.access(q, q.Whole)),
 		}})
 		j.rewritten = r.sift(q, &r.parts[len(r.parts)-1], t) || j.rewritten
 		if r.params.searchesMany(q) {

@@ -139,6 +139,7 @@ func (a *analysis) noteDefaults(r *catalog.Relation, applies func(*catalog.Colum
 // noteHidden adds the checks of domains, and draws the conclusions.
 func (a *analysis) noteHidden() {
 	hidden := a.catalog.Hidden
+	hidden.Rereads = false // or every read would need a branch
 	hidden.Stores = a.catalog.DomainsStore && a.mayCheckDomains()
 	a.reach.searches = a.reach.searches || mayRead(a.reach.Effects, a.reach.footprint) || mayRead(hidden, a.catalog.HiddenFootprint) && a.mayCheckDomains()
 	a.reach.Add(hidden)

@@ -103,6 +103,8 @@ type Query struct {
 	Unsettled bool
 	// AsksTime says that code or a stored expression may ask a shard for the transaction's time, and AsksSession for the session's values too.
 	AsksTime, AsksSession bool
+	// Rereads says that it only reads, with code that sees later commits at READ COMMITTED.
+	Rereads bool
 	// WritesInWith says that it is a SELECT that has INSERT, UPDATE, DELETE or MERGE in it.
 	WritesInWith bool
 	// Locking is set for a SELECT that locks the rows which it returns, or calls a writing function for each. It is the most that it can return, or Unlimited.

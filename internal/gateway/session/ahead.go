@@ -36,7 +36,7 @@ type readAhead struct {
 // isKeyedRead reports whether a plan only reads the rows of some keys, and needs nothing of the session's but its settings.
 func isKeyedRead(p *plan.Plan) bool {
 	q, ok := p.Statement.(*plan.Query)
-	return ok && q.Command == "SELECT" && q.Effect == shardwire.Reads && q.Whole.Verbatim &&
+	return ok && q.Command == "SELECT" && q.Effect == shardwire.Reads && !q.Rereads && q.Whole.Verbatim &&
 		len(q.Whole.Route.Keys) > 0 && !q.Whole.Route.First && !q.Access.Keys.All && !p.AsksTime()
 }
 

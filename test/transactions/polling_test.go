@@ -1,0 +1,30 @@
+package transactions
+
+import "testing"
+
+func TestAVolatileFunctionSeesLaterCommitsOnlyAtReadCommitted(t *testing.T) {
+	for _, c := range []struct{ begin, call, want string }{
+		{"BEGIN ISOLATION LEVEL READ COMMITTED", "SELECT @t_await(@1)", "t"},
+		{"BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY", "SELECT @t_stable(@1)", "t"},
+		{"SET default_transaction_isolation = 'read committed'", "SELECT @t_await(@1)", "t"},
+		{"BEGIN; SELECT FROM @t", "SELECT @t_await(@1)", "f"},
+	} {
+		s := setUp(t, withTurns)
+		s.do(`CREATE FUNCTION @t_await(k int) RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
+				FOR i IN 1..200 LOOP
+					IF (SELECT n > 0 FROM @t WHERE id = k) THEN RETURN true; END IF;
+					PERFORM pg_sleep(0.01);
+				END LOOP;
+				RETURN false;
+			END $$;
+			CREATE FUNCTION @t_stable(k int) RETURNS bool STABLE LANGUAGE plpgsql AS 'BEGIN RETURN @t_await(k); END'`)
+		writer := s.another(1)
+		writer.do("BEGIN;" + add(1, 1))
+		s.do(c.begin)
+		wait := start(func() { s.want(c.call, c.want, "") })
+		writer.Run("SELECT pg_sleep(0.5)")
+		writer.do("COMMIT")
+		wait()
+		s.do("ROLLBACK")
+	}
+}
