@@ -1,5 +1,7 @@
 # Failover
 
+Since this was written, a member also [stops counting when its replay falls short](bugs/short-wal-stays-trusted.md) of what it has acknowledged.
+
 *The elections stand. PostgreSQL's senders and its wait for a standby gave way to [the node's own sender](replication.md), and `ignore_invalid_pages` to [another way of recovery](upgrades-and-damage.md#recovery).*
 
 The problem: replace a shard's primary within about a second, on unmodified PostgreSQL, without losing a write or serving a stale read, even when one of the three disks is empty or old. The current figures are in `docs/failover.md`. This entry says what was chosen and why. Only one design was built; the alternatives below were set aside by reasoning, unless a measurement is given.

@@ -70,6 +70,6 @@ Three shards on machines of one core, saturated for 70 s, moved no primary.
 
 We started 280 shards of 3 as processes on three machines of 8 cores, far more than they can carry.
 
-- The first try never came up. Two meta nodes, starved beside 280 runs of `initdb`, took their own etcd for deaf and ended themselves. A knock now counts only if a listener made for the purpose answers promptly.
+- The first try never came up. Two meta nodes, starved beside 280 runs of `initdb`, took their own etcd for deaf and ended themselves. That watch has since [gone](bugs/meta-out-of-descriptors.md).
 - The second was whole and even after six minutes. Every shard is founded by its first member, so one machine made all 280, and then 190 moves at once swamped another: 35 of its primaries stepped down. A machine now takes part in 12 at a time, which was not measured again. Founding by turns was not built.
 - Loading it failed. Each of 24 `COPY` statements starts a backend on every shard, the load average passed 200, and primaries stepped down for want of a standby's answer. So on machines as crowded as these, load alone does cause elections.

@@ -1,5 +1,7 @@
 # Who sends the WAL, and when?
 
+Since this was written, all WAL is [verified before it is sent](bugs/missing-wal-segment.md). The figures here are from before that.
+
 ## The problem
 
 Two things pointed at PostgreSQL's own synchronous replication.

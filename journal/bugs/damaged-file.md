@@ -16,6 +16,8 @@ Most of the work went into not raising false alarms, which could come on all thr
 - Only heaps, sequences and B-trees are judged. We could not convince ourselves that every other kind of index logs each page that it clears.
 - A read beside a write may get a mixture, so a position is learned only from a page that passes its checksum.
 
+A run of `sluice verify` on PostgreSQL 18, with 125 kills, pauses, cuts, old disks and splits and no damage, called no member damaged.
+
 **What is open.**
 
 1. Between the damage and the next reading, statements get wrong answers, and a write that rests on them is replicated. The finder's script reads at once, and so still shows the fault.

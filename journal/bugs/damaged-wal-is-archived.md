@@ -12,4 +12,4 @@ In a shard of one the archiver is the only reader. There the node leaves the bad
 
 **Cost.** A checksum of all archived WAL. In a shard of one, a gap in the points.
 
-**Tests.** `TestDamagedWALOfANewPrimaryIsNotArchived` and `TestShardOfOneLeavesDamagedWALBehind` in `test/backup`.
+**Tests.** `TestDamagedWALOfANewPrimaryIsNotArchived` and `TestShardOfOneLeavesDamagedWALBehind` in `test/backup`. The second at first passed without the fix too: its bit lay in the last page, which PostgreSQL writes again from memory with the next commit.

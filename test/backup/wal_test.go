@@ -43,7 +43,7 @@ func TestDamagedWALOfANewPrimaryIsNotArchived(t *testing.T) {
 	standby := nodes[slices.IndexFunc(nodes, func(n health.Node) bool { return n.Member != nil && !n.Primary })]
 	c.awaitPoint(t)
 	testcluster.Dial(t, c.SocketDSN(standby)).Await("1", "SELECT count(*) FROM notes")
-	c.flipInWAL(t, standby.Name, "needle")
+	c.flipInWAL(t, standby.Name, "needleneedle")
 
 	dialer := link.NewDialer(c.Secret)
 	defer dialer.Close()
@@ -63,8 +63,9 @@ func TestShardOfOneLeavesDamagedWALBehind(t *testing.T) {
 	testcluster.Check(t, os.Rename(c.archive, c.archive+".away"))
 	testcluster.Eventually(t, "archiving to fail", func() bool { return strings.Contains(c.Primary(t, 0).Problem, "archiving fails") })
 	conn.Run("INSERT INTO notes VALUES (repeat('needle', 2))")
-	conn.Run("INSERT INTO notes VALUES ('later')")
-	c.flipInWAL(t, c.Primary(t, 0).Name, "needle")
+	// PostgreSQL writes its last page again with each commit, which would mend it.
+	conn.Run("CREATE TABLE later (n int); INSERT INTO later SELECT generate_series(1, 1000); INSERT INTO notes VALUES ('later')")
+	c.flipInWAL(t, c.Primary(t, 0).Name, "needleneedle")
 	testcluster.Check(t, os.Rename(c.archive+".away", c.archive))
 
 	c.awaitPoint(t)
