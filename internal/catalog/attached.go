@@ -91,7 +91,7 @@ func (c *Catalog) useExpressions(u *Usage, code *routine.Code, view bool) {
 	if code.AsksSession {
 		u.Add(asksSession)
 	}
-	u.Sets = AddSettings(u.Sets, code.Sets)
+	u.Sets, u.RecallsShared = AddSettings(u.Sets, code.Sets), u.RecallsShared || c.recallsShared(code)
 	for _, f := range c.unnamedCalls(code) {
 		if view || !f.Builtin() || f.Reach != ShardZero || f.Writes {
 			u.call(f)
@@ -150,6 +150,7 @@ func (c *Catalog) useDefaults(u *Usage, r *Relation) {
 	if r.defaults.AsksSession {
 		u.Add(asksSession)
 	}
+	u.RecallsShared = u.RecallsShared || c.recallsShared(r.defaults)
 	for _, f := range c.calledBy(r.defaults) {
 		effects := f.Effects
 		effects.Varies = false

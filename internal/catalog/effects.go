@@ -23,6 +23,8 @@ type Effects struct {
 	Session bool
 	// Draws says that it may call nextval or setval, and Recalls currval or lastval.
 	Draws, Recalls bool
+	// RecallsShared says that stored code may do the latter for a sequence that several shards draw from.
+	RecallsShared bool
 	// Holds says that it may take a lock that is on no row, and that lasts only as long as the shard's branch.
 	Holds bool
 	// Excludes says that this may be a lock on a whole table.
@@ -51,6 +53,7 @@ func (e *Effects) Add(other Effects) {
 	e.Session = e.Session || other.Session
 	e.Draws = e.Draws || other.Draws
 	e.Recalls = e.Recalls || other.Recalls
+	e.RecallsShared = e.RecallsShared || other.RecallsShared
 	e.Holds = e.Holds || other.Holds
 	e.Excludes = e.Excludes || other.Excludes
 	e.Traces = e.Traces || other.Traces

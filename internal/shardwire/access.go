@@ -35,6 +35,8 @@ type Access struct {
 	Shares bool
 	// Draws says that the statement may call nextval or setval, and Recalls currval or lastval.
 	Draws, Recalls bool
+	// Forgets says that currval and lastval must know only its own draws, since another shard may have drawn later than this one.
+	Forgets bool
 	// Folds says that a plan may hold a result that can change, so that none may be used again.
 	Folds bool
 

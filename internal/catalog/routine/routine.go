@@ -31,6 +31,7 @@ type Code struct {
 	// Samples are the methods in TABLESAMPLE.
 	Samples []string
 	Sets    []Setting
+	Recalls []Recall
 
 	// Dynamic, if set, completes "the function ..." and says why it may do anything.
 	Dynamic string

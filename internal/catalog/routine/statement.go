@@ -271,6 +271,9 @@ func (c *Code) noteCall(call *pg.FuncCall) {
 	name := nameOf(call.Funcname)
 	c.Calls = add(c.Calls, Call{Name: name, Arguments: len(call.Args)})
 	c.Unordered = c.Unordered || slices.Contains(listingAggregates, name.Name) && call.AggOrder == nil && !call.AggDistinct
+	if name.Name == "currval" || name.Name == "lastval" {
+		c.Recalls = add(c.Recalls, recallOf(call))
+	}
 	if name.Name != "set_config" || name.Schema != "" && name.Schema != "pg_catalog" {
 		return
 	}

@@ -65,7 +65,7 @@ func (c *change) runPlain(u catalog.Usage) error {
 	c.Txn.Record()
 	part := c.part(c.own(), 0, false)
 	// Or the lock rule would turn its errors into restarts whenever anyone writes on shard 0.
-	part.Access.Shares = !u.Excludes && !u.AnyTable
+	part.Access.Shares, part.Access.Forgets = !u.Excludes && !u.AnyTable, u.RecallsShared
 	for _, touch := range u.Footprint {
 		if touch&catalog.Locks != 0 {
 			part.Access.Locks = shardwire.AllTables

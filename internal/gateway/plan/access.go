@@ -180,6 +180,7 @@ func (a *analysis) tablesAccess() shardwire.Access {
 	if r.Notifies {
 		access.Writes |= shardwire.Notifications
 	}
+	access.Forgets = r.RecallsShared
 	access.Lockless = !r.Holds && access.Locks == 0 && !r.AnyTable
 	access.Shallow = access.Proved && !r.further
 	access.Shares = !r.Excludes && !r.AnyTable

@@ -10,6 +10,8 @@ type Conduct struct {
 	NoCode bool
 	// Draws says that it may call nextval, and Recalls that it may call currval or lastval.
 	Draws, Recalls bool
+	// Forgets says that those must not give what earlier statements drew.
+	Forgets bool
 	// Folds says that its plans, or those of its functions, may hold a result that has changed since.
 	Folds bool
 }

@@ -177,6 +177,10 @@ func (b *Backend) Admit(c Conduct) (queued int) {
 	if c.Draws || c.Recalls {
 		queued += b.queueDraws()
 	}
+	if c.Forgets {
+		b.QueueOwn(discardSequences)
+		queued++
+	}
 	b.history.record(l.Demand, l.current, c, declared)
 	l.traced = l.traced || !c.Traceless
 	return queued

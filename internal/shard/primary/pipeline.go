@@ -211,7 +211,7 @@ func (p *pipeline) queueStatement(position int, s *shardwire.Statement) *core.Fa
 func conduct(s *shardwire.Statement) pool.Conduct {
 	a := &s.Access
 	unknown := s.Changes() && !a.Proved && !a.Lockless && !a.NoCode
-	return pool.Conduct{Traceless: a.Traceless, NoCode: a.NoCode, Draws: a.Draws || unknown, Recalls: a.Recalls, Folds: a.Folds}
+	return pool.Conduct{Traceless: a.Traceless, NoCode: a.NoCode, Draws: a.Draws || unknown, Recalls: a.Recalls, Forgets: a.Forgets, Folds: a.Folds}
 }
 
 // queueBind queues a user's statement up to its Execute.

@@ -20,6 +20,25 @@ INSERT INTO orders (k, b) VALUES (3, draw()) RETURNING a, b
 CREATE FUNCTION place(who int) RETURNS bigint LANGUAGE sql AS $$INSERT INTO orders (k) VALUES (who); SELECT currval('orders_a_seq')$$
 sluice: SELECT create_distributed_function('place(int)', 'who')
 refused: SELECT place(1)
+CREATE FUNCTION last_order() RETURNS bigint LANGUAGE sql AS $$SELECT currval(pg_get_serial_sequence('orders', 'a'))$$
+CREATE TABLE notes (id serial, twin bigint)
+CREATE FUNCTION last_note() RETURNS bigint LANGUAGE sql AS $$SELECT currval('notes_id_seq')$$
+CREATE FUNCTION fill_twin() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.twin := lastval(); RETURN NEW; END'
+BEGIN
+INSERT INTO notes DEFAULT VALUES
+INSERT INTO orders (k) VALUES (1)
+SELECT last_note()
+SELECT draw()
+INSERT INTO orders (k) VALUES (2)
+refused: SELECT last_order()
+ROLLBACK
+BEGIN
+SELECT draw()
+INSERT INTO orders (k) VALUES (2)
+refused: DO 'BEGIN INSERT INTO bills (n, coin) VALUES (lastval(), NULL); END'
+ROLLBACK
+CREATE TRIGGER fill_twin BEFORE INSERT ON notes FOR EACH ROW EXECUTE FUNCTION fill_twin()
+INSERT INTO notes DEFAULT VALUES RETURNING *
 -- While a sequence fills such a column, other scripts cannot call lastval.
 DROP TABLE orders
 
