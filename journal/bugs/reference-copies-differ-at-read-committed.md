@@ -16,10 +16,12 @@ The claim lists the reference tables that such code reads, as `Steady`. The stat
 
 The proposal was REPEATABLE READ's test of all that the statement reads. That includes the target, so any wait for a row would have ended in 40001.
 
+When the copies later began to return hashes of their rows, the first rows opened the gate, and beside a steady writer every attempt failed. Only the script's running out of time showed that. Rows now leave the gate closed.
+
 ## Cost
 
 Such a write holds back commits on what it reads for up to a second. If it takes longer, or waits for a row, while that table is written, it is retried or gets 40001.
 
 ## Test
 
-`TestCopiesAgreeAfterOneOfThemWaited` in `test/transactions` stops one copy with a foreign key's lock, which is on one shard only. `TestCopyIntoAReferenceTableSeesOneState` commits in the middle of the input.
+`TestCopiesAgreeAfterOneOfThemWaited` in `test/transactions` stops one copy with a foreign key's lock, which is on one shard only. `TestCopyIntoAReferenceTableSeesOneState` commits in the middle of the input, and `TestReferenceWriteGetsThroughBesideWritersOfWhatItReads` wants a write to succeed.

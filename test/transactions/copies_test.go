@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/sluicedb/sluice/test/testcluster"
@@ -162,6 +163,23 @@ func TestReferenceWriteWaitsForARowThatItsTriggerMayRead(t *testing.T) {
 	written()
 	s.do("COMMIT")
 	s.wantEqualCopies("sum(p.n)", "@t_tree")
+}
+
+func TestReferenceWriteGetsThroughBesideWritersOfWhatItReads(t *testing.T) {
+	s := setUp(t, withTurns).withPrices()
+	s.do("INSERT INTO @t_prices SELECT generate_series(1, 4000)")
+	var done atomic.Bool
+	other := s.another(1)
+	updating := start(func() {
+		for !done.Load() {
+			other.send("UPDATE @t_rates SET rate = rate + 1")
+		}
+	})
+	s.want(readCommitted+"UPDATE @t_prices SET code = id", "", "")
+	s.do("COMMIT")
+	done.Store(true)
+	updating()
+	s.wantEqualCopies("sum(p.rate)", "@t_prices")
 }
 
 func TestCopyIntoAReferenceTableSeesOneState(t *testing.T) {
