@@ -16,6 +16,7 @@ Shard 0 built last, and clients see only its catalog. Only the building gateway 
 - Shard 0 builds first and drops last. Whatever is left anywhere shows in its catalog.
 - Each gateway looks there every 5 s, and at all shards at its start, after a split and every minute. It drops the scaffolds whose lock is free.
 - `REINDEX` names its copies itself, on one shard. Such a copy does no harm while its original exists, so any DDL that locks the table exclusively drops it, and so does `DROP INDEX CONCURRENTLY`.
+- An upgrade makes scaffolds of the indexes that earlier releases left on other shards alone.
 
 Switching the index off in the catalog would need no wait, but a running statement might still read it.
 
@@ -29,4 +30,4 @@ Still open, from reading: `CREATE TABLE ... (LIKE t INCLUDING INDEXES)` during a
 
 ## Test
 
-`TestADeadGatewaysIndexIsDropped` and `TestAFailedReindexLeavesNothingThatOutlastsItsIndex` in `test/schema`, and `TestAFailedBuildLeavesNoIndexOnANewShard` in `test/split`.
+`TestADeadGatewaysIndexIsDropped` and `TestAFailedReindexLeavesNothingThatOutlastsItsIndex` in `test/schema`, `TestAFailedBuildLeavesNoIndexOnANewShard` in `test/split`, and `TestAnUpgradeDropsTheIndexOfAnUnfinishedBuild` in `test/upgrade`.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
 )
 
 func inBlock(statements ...string) string {
@@ -203,4 +205,38 @@ func TestAPartitionsBoundTakesTheTransactionsTime(t *testing.T) {
 		"ALTER TABLE visits ATTACH PARTITION earlier FOR VALUES FROM (MINVALUE) TO (CURRENT_TIMESTAMP)",
 		"INSERT INTO visits SELECT k, now() - back * interval '1 microsecond' FROM generate_series(1, 30) k, generate_series(0, 1) back", "COMMIT")
 	s.Want("30|30", "SELECT (SELECT count(*) FROM earlier), (SELECT count(*) FROM later)")
+}
+
+func TestAllShardsFillFromOneStateOfAReferenceTable(t *testing.T) {
+	eachForm(t, func(s session, form func(...string) string) {
+		s.RunEach("CREATE TABLE gate (n int)", "SELECT create_reference_table('gate')", "ALTER TABLE d ADD v int",
+			"CREATE FUNCTION rate() RETURNS int LANGUAGE plpgsql AS 'BEGIN PERFORM FROM gate; RETURN (SELECT id FROM r); END'")
+		t := s.T.(*testing.T)
+		writer, obstacle, gate := open(t, 1), onShard(t, cluster, 1), schemaOf(t)+".gate"
+		obstacle.Run("BEGIN; LOCK %s", gate)
+		altered := s.Start("%s", form("ALTER TABLE d ALTER v TYPE bigint USING rate()"))
+		onShard(t, cluster, 1).Await("1", "SELECT count(*) FROM pg_locks WHERE relation = '%s'::regclass AND NOT granted", gate)
+		if _, err := writer.Try("SET lock_timeout = '1s'; UPDATE r SET id = 2"); err != nil {
+			testcluster.WantError(t, err, "55P03")
+		}
+		obstacle.Run("ROLLBACK")
+		_, err := altered()
+		testcluster.Check(t, err)
+		s.Want("1", "SELECT count(DISTINCT v) FROM d")
+	})
+}
+
+func TestRepairsRunATablesCodeAsItsOwner(t *testing.T) {
+	s := begin(t)
+	s.Run(`CREATE ROLE tenant; GRANT tenant TO CURRENT_USER; GRANT ALL ON SCHEMA %s TO tenant; CREATE SEQUENCE numbers; SET ROLE tenant;
+		CREATE FUNCTION witness(v int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$
+			BEGIN IF current_user <> 'tenant' THEN RAISE 'run as %%', current_user; END IF; RETURN v; END $$;
+		CREATE TABLE d (k int, note text, n int GENERATED ALWAYS AS IDENTITY, twice int GENERATED ALWAYS AS (2 * k) STORED); CREATE TABLE r (LIKE d INCLUDING ALL);
+		CREATE INDEX ON d (witness(k)) WHERE k > witness(0); CREATE INDEX ON r (witness(k)) WHERE k > witness(0);
+		INSERT INTO d SELECT g, E'a\t"b", (\\' FROM generate_series(1, 3000) g; INSERT INTO r VALUES (1); RESET ROLE`, schemaOf(t))
+	s.RunEach("SELECT create_distributed_table('d', 'k'), create_reference_table('r')",
+		"ALTER TABLE d ADD id serial, ADD other int DEFAULT nextval('numbers')", "ALTER TABLE r ADD u uuid DEFAULT gen_random_uuid()", "SET ROLE tenant")
+	s.placed("d", "k", 3000)
+	s.Want("3000|3000|1", `SELECT count(DISTINCT id), count(DISTINCT other), count(DISTINCT u) FROM d, r
+		WHERE d.note = E'a\t"b", (\\' AND r.note IS NULL AND d.n = d.k AND d.twice = 2 * d.k`)
 }

@@ -45,3 +45,27 @@ BEGIN
   END LOOP;
 END $$;
 REVOKE EXECUTE ON FUNCTION sluice.settle_scaffolds FROM PUBLIC;
+
+-- Earlier releases built under the index's own name, and on shard 0 last. These two let an upgrade find what such a build has left.
+CREATE FUNCTION sluice.index_names(token bytea) RETURNS jsonb LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  RETURN (SELECT coalesce(jsonb_agg(jsonb_build_object('relation', oid::regclass, 'id', oid::bigint,
+    'names', ARRAY(SELECT indexrelid::regclass::text FROM pg_index WHERE indrelid = t.oid))), '[]') FROM sluice.tables t);
+END $$;
+
+-- Makes scaffolds of the indexes that shard 0 lacks. If this shard also lacks one of that table's, they may be one index under two names.
+CREATE FUNCTION sluice.disown_indexes(first jsonb, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+DECLARE
+  extra record;
+BEGIN
+  PERFORM sluice.authorize(token);
+  FOR extra IN SELECT indexrelid::regclass AS index, id FROM jsonb_to_recordset(first) AS f (relation text, id bigint, names text[])
+    JOIN pg_index ON indrelid = to_regclass(relation) JOIN pg_class c ON c.oid = indexrelid
+    WHERE indexrelid::regclass::text <> ALL (names) AND relkind = 'i' AND NOT relispartition AND NOT sluice.is_scaffold(relname)
+      AND NOT EXISTS (SELECT FROM pg_constraint WHERE conindid = indexrelid)
+      AND NOT EXISTS (SELECT FROM unnest(names) name WHERE to_regclass(name) IS NULL)
+  LOOP
+    EXECUTE format('ALTER INDEX %s RENAME TO sluice_building_%s_%s', extra.index, extra.id, lpad(to_hex(extra.index::oid::bigint), 8, '0'));
+  END LOOP;
+END $$;

@@ -36,3 +36,17 @@ BEGIN
   RETURN replaced;
 END $$;
 REVOKE EXECUTE ON FUNCTION sluice.swap_rights FROM PUBLIC;
+
+-- A table for rows on their way to other shards. No other transaction ever sees it.
+CREATE FUNCTION sluice.open_stage(token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  CREATE TABLE sluice.stage (shard integer, line varchar);
+  GRANT SELECT, INSERT ON sluice.stage TO PUBLIC;
+END $$;
+
+CREATE FUNCTION sluice.close_stage(token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  DROP TABLE sluice.stage;
+END $$;

@@ -154,21 +154,21 @@ func (c *change) apply(k kind, onFirst, onOthers []shardwire.Statement) error {
 	if noted {
 		onFirst, ownAt = c.noting(onFirst), ownAt+1
 	}
-	replies, err := c.runFirst(slices.Concat([]shardwire.Statement{begin}, onFirst, end, []shardwire.Statement{c.describe()}))
+	var own reply
+	err := c.runFirst(slices.Concat([]shardwire.Statement{begin}, onFirst, end, []shardwire.Statement{c.describe()}), func(replies [][]reply) (err error) {
+		own = replies[ownAt][0]
+		if noted {
+			if c.notes, err = readNotes(replies[len(onFirst)][0]); err != nil {
+				return err
+			}
+		}
+		return c.learn(replies[len(replies)-1][0])
+	})
 	if err != nil {
 		return err
 	}
 	if len(onFirst) > 0 {
-		own := replies[ownAt][0]
 		c.messages, c.tag = append(c.messages, own.messages...), own.tag
-	}
-	if noted {
-		if c.notes, err = readNotes(replies[len(onFirst)][0]); err != nil {
-			return err
-		}
-	}
-	if err := c.learn(replies[len(replies)-1][0]); err != nil {
-		return err
 	}
 	if err := c.check(); err != nil {
 		return err
@@ -188,7 +188,8 @@ func (c *change) apply(k kind, onFirst, onOthers []shardwire.Statement) error {
 	if rest = slices.Concat(rest, end, c.copies()); types != nil {
 		rest = append(rest, privileged("type_oids", asJSON(typeNames(types))))
 	}
-	if replies, err = c.send(c.others(), rest...); err != nil {
+	replies, err := c.send(c.others(), rest...)
+	if err != nil {
 		return err
 	}
 	if types != nil {

@@ -24,6 +24,8 @@ type fill struct {
 	// converts marks a change of type, which read the columns with the numbers in uses.
 	converts bool
 	uses     []int
+	// opaque says that it called a function that is gone, and is left out of expression.
+	opaque bool
 
 	// number is that of a new column, and column what has become of it, unless it was dropped.
 	number int
@@ -86,7 +88,7 @@ func (c *change) conversion(table filledTable, cmd *pg.AlterTableCmd) fill {
 	tree.Walk(using, func(n *pg.Node) bool {
 		// A block may make a function for this alone, and drop it. The shards check what that one uses.
 		if call := n.GetFuncCall(); call != nil && table.Added == nil && c.isGone(call) {
-			n.Node = &pg.Node_RowExpr{RowExpr: &pg.RowExpr{Args: call.Args, RowFormat: pg.CoercionForm_COERCE_EXPLICIT_CALL}}
+			f.opaque, n.Node = true, &pg.Node_RowExpr{RowExpr: &pg.RowExpr{Args: call.Args, RowFormat: pg.CoercionForm_COERCE_EXPLICIT_CALL}}
 		}
 		for _, name := range tree.Strings(n.GetColumnRef().GetFields()) {
 			f.uses = append(f.uses, 1+slices.Index(table.Names, name))
@@ -203,6 +205,31 @@ func (c *change) onlySequence(name string) *catalog.Relation {
 		return nil
 	}
 	return c.after.Relation(c.Path, named.GetSchemaname(), named.GetRelname())
+}
+
+// fillSources returns the reference tables from which the statement may have computed values for distributed ones.
+func (c *change) fillSources() (sources []*catalog.Relation) {
+	var read catalog.Footprint
+	var anyTable bool
+	for _, old := range c.before.Relations() {
+		if r := c.after.RelationByOID(old.OID); r != nil && old.Kind == catalog.Distributed {
+			for _, f := range c.fills(r) {
+				u := c.after.Analyze(f.expression)
+				read.Add(u.Footprint)
+				anyTable = anyTable || u.AnyTable || f.opaque
+			}
+		}
+	}
+	for _, r := range c.before.Relations() {
+		used := anyTable
+		for above := r; above != nil; above = c.before.RelationByOID(above.Parent) {
+			used = used || read[above.OID] != 0
+		}
+		if used && r.Kind == catalog.Reference {
+			sources = append(sources, r)
+		}
+	}
+	return sources
 }
 
 // differs reports whether the shards of a distributed table have given a new column other values than one server would.

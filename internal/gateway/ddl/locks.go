@@ -37,47 +37,61 @@ func (c *change) mayLockElsewhere() bool {
 }
 
 // runFirst runs a statement's part on shard 0, and returns once the tables that it locked there are locked on all shards.
-func (c *change) runFirst(statements []shardwire.Statement) ([][]reply, error) {
+// It may take two runs, and study gets the replies of each.
+func (c *change) runFirst(statements []shardwire.Statement, study func([][]reply) error) error {
 	held, opening := privileged("strong_locks"), savepoint
 	if !c.mayLockElsewhere() {
 		opening = sql("SELECT")
 	}
 	replies, err := c.lockThen(slices.Concat([]shardwire.Statement{opening, held}, statements, []shardwire.Statement{held})...)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	last := len(replies) - 1
 	locks, err := c.newLocks(replies[1][0], replies[last][0])
-	if err != nil || opening.SQL != savepoint.SQL {
-		return replies[2:last], err
+	if err == nil {
+		err = study(replies[2:last])
 	}
-	if locks == "" {
-		return replies[2:last], c.do(first, release)
+	if err != nil || opening.SQL != savepoint.SQL {
+		return err
+	}
+	// Each shard computes at its own moment, so what they read must not change from before shard 0 begins.
+	sources := c.fillSources()
+	for _, r := range sources {
+		locks, c.took = append(locks, tableLock{Name: r.QualifiedName(), Mode: "ShareLock"}), append(c.took, Lock{OID: r.OID, Mode: "ShareLock"})
+	}
+	if locks == nil {
+		return c.do(first, release)
 	}
 	if err := c.do(c.others(), savepoint); err != nil {
-		return nil, err
+		return err
 	}
-	busy, err := c.tryLocks(c.others(), locks)
-	if err != nil {
-		return nil, err
+	busy := 0
+	if sources == nil {
+		if busy, err = c.tryLocks(c.others(), asJSON(locks)); err != nil {
+			return err
+		}
 	}
 	if busy < 0 {
-		return replies[2:last], c.do(c.all(), release)
+		return c.do(c.all(), release)
 	}
-	if err := c.awaitLocks(busy, locks); err != nil {
-		return nil, err
+	if err := c.awaitLocks(busy, asJSON(locks)); err != nil {
+		return err
 	}
-	return c.send(first, statements...)
+	if replies, err = c.send(first, statements...); err != nil {
+		return err
+	}
+	return study(replies)
 }
 
 // newLocks notes the locks that a statement added. It returns, for sluice.take_locks, those on tables that have rows on other shards.
-func (c *change) newLocks(before, after reply) (string, error) {
+func (c *change) newLocks(before, after reply) ([]tableLock, error) {
 	var had, has []Lock
 	if err := json.Unmarshal([]byte(before.value()), &had); err != nil {
-		return "", err
+		return nil, err
 	}
 	if err := json.Unmarshal([]byte(after.value()), &has); err != nil {
-		return "", err
+		return nil, err
 	}
 	old := make(map[Lock]bool, len(had))
 	for _, l := range had {
@@ -94,10 +108,7 @@ func (c *change) newLocks(before, after reply) (string, error) {
 			added = append(added, tableLock{Name: r.QualifiedName(), Mode: l.Mode})
 		}
 	}
-	if added == nil {
-		return "", nil
-	}
-	return asJSON(added), nil
+	return added, nil
 }
 
 // tryLocks returns a shard that did not give the locks in time, or -1.

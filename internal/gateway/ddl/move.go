@@ -3,6 +3,7 @@ package ddl
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -33,14 +34,22 @@ func (c *change) move(r *catalog.Relation, holders []int) error {
 	if err := c.rewrite(r, holders, "sluice_moving"); err != nil {
 		return err
 	}
-	if err := c.do(holders[1:], sql("DELETE FROM ONLY "+table)); err != nil {
+	staged, err := c.needsOwner(r)
+	if err != nil {
 		return err
 	}
-	if err := c.copyOut(r); err != nil {
+	onTable, copyRows := func(text string) shardwire.Statement { return sql(text) }, c.copyDirectly
+	if staged {
+		onTable, copyRows = func(text string) shardwire.Statement { return asOwner(r, text) }, c.copyAsOwner
+	}
+	if err := c.do(holders[1:], onTable("DELETE FROM ONLY "+table)); err != nil {
+		return err
+	}
+	if err := copyRows(r); err != nil {
 		return err
 	}
 	if r.Kind == catalog.Distributed {
-		if err := c.do(first, sql(fmt.Sprintf("DELETE FROM ONLY %s WHERE %s OPERATOR(pg_catalog.<>) 0", table, shardOf(r)))); err != nil {
+		if err := c.do(first, onTable(fmt.Sprintf("DELETE FROM ONLY %s WHERE %s OPERATOR(pg_catalog.<>) 0", table, shardOf(r)))); err != nil {
 			return err
 		}
 	}
@@ -56,20 +65,63 @@ func (c *change) rewrite(r *catalog.Relation, shards []int, method string) error
 	return c.do(shards, sql("ALTER TABLE ONLY "+r.QualifiedName()+" SET ACCESS METHOD "+method))
 }
 
-// copyOut streams r's rows from shard 0 to the other shards. Each row comes with its shard, or -1 for all.
-func (c *change) copyOut(r *catalog.Relation) error {
+// needsOwner reports whether a statement on r could run a user's function, and the session's role is not r's owner.
+func (c *change) needsOwner(r *catalog.Relation) (bool, error) {
+	if !slices.ContainsFunc(c.after.UserFunctions(), func(f *catalog.Function) bool { return f.Source != "" }) {
+		return false, nil
+	}
+	other, err := c.ask(sql(`SELECT pg_catalog.pg_get_userbyid(relowner) OPERATOR(pg_catalog.<>) current_user
+		FROM pg_catalog.pg_class WHERE oid OPERATOR(pg_catalog.=) $1::pg_catalog.oid`, fmt.Sprint(r.OID)))
+	return other.value() == "t", err
+}
+
+func asOwner(r *catalog.Relation, statement string) shardwire.Statement {
+	return privileged("as_owner", r.QualifiedName(), statement+"; SELECT NULL")
+}
+
+// storedColumns returns the list of r's columns that a row is given, and the SQL for a row's shard, or -1 for all.
+func storedColumns(r *catalog.Relation) (list, target string) {
 	var columns []string
 	for _, column := range r.Columns {
 		if !column.Generated {
 			columns = append(columns, sqltext.Quote(column.Name))
 		}
 	}
-	list, target := strings.Join(columns, ", "), "-1"
-	if r.Kind == catalog.Distributed {
+	if target = "-1"; r.Kind == catalog.Distributed {
 		target = shardOf(r)
 	}
-	parts := []txn.Statement{c.part(sql(fmt.Sprintf("COPY (SELECT %s, %s FROM ONLY %s) TO STDOUT (ENCODING 'UTF8')", target, list, r.QualifiedName())), 0, false)}
-	in := shardwire.Statement{SQL: fmt.Sprintf("COPY %s (%s) FROM STDIN (ENCODING 'UTF8')", r.QualifiedName(), list), Options: shardwire.CopiesIn}
+	return strings.Join(columns, ", "), target
+}
+
+func (c *change) copyDirectly(r *catalog.Relation) error {
+	list, target := storedColumns(r)
+	return c.copyOut(r.QualifiedName(), list, target)
+}
+
+// copyAsOwner takes the rows through a table of their text, since COPY cannot run as another role than the session's.
+func (c *change) copyAsOwner(r *catalog.Relation) error {
+	table := r.QualifiedName()
+	list, target := storedColumns(r)
+	if err := c.do(c.all(), privileged("open_stage")); err != nil {
+		return err
+	}
+	if err := c.do(first, asOwner(r, fmt.Sprintf("INSERT INTO sluice.stage SELECT %s, pg_catalog.format('%%s', moved.*) FROM ONLY %s moved", target, table))); err != nil {
+		return err
+	}
+	if err := c.copyOut("sluice.stage", "line", "shard"); err != nil {
+		return err
+	}
+	if err := c.do(c.others(), asOwner(r, fmt.Sprintf(`INSERT INTO %[1]s (%[2]s) OVERRIDING SYSTEM VALUE
+		SELECT %[2]s FROM (SELECT (parsed).* FROM (SELECT line::%[1]s AS parsed FROM sluice.stage OFFSET 0) lines) moved`, table, list))); err != nil {
+		return err
+	}
+	return c.do(c.all(), privileged("close_stage"))
+}
+
+// copyOut streams the listed columns of a table from shard 0 to the other shards. Target gives each row's shard, or -1 for all.
+func (c *change) copyOut(table, list, target string) error {
+	parts := []txn.Statement{c.part(sql(fmt.Sprintf("COPY (SELECT %s, %s FROM ONLY %s) TO STDOUT (ENCODING 'UTF8')", target, list, table)), 0, false)}
+	in := shardwire.Statement{SQL: fmt.Sprintf("COPY %s (%s) FROM STDIN (ENCODING 'UTF8')", table, list), Options: shardwire.CopiesIn}
 	for _, shard := range c.others() {
 		parts = append(parts, c.part(in, shard, true))
 	}

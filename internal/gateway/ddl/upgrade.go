@@ -70,6 +70,13 @@ func (c *change) upgrade() error {
 			return err
 		}
 	}
+	indexes, err := c.ask(privileged("index_names"))
+	if err != nil {
+		return err
+	}
+	if err := c.do(c.others(), privileged("disown_indexes", indexes.value())); err != nil {
+		return err
+	}
 	crashpoint.Reach("upgrade-half-done")
 	changes, err := c.ask(privileged("describe_changes", "0", "any"))
 	if err != nil {
