@@ -20,7 +20,7 @@ A run of `sluice verify` on PostgreSQL 18, with 125 kills, pauses, cuts, old dis
 
 **What is open.**
 
-1. Between the damage and the next reading, statements get wrong answers, and a write that rests on them is replicated. The finder's script reads at once, and so still shows the fault.
+1. Between the damage and the next reading, statements get wrong answers, and a write that rests on them is replicated. The finder's script reads at once, and so still shows the fault, for zeros and for an older copy. Its second read, 25 s later, is now right in both cases (one run).
 2. A page that is lost between its write and its first reading is never noticed.
 
 | Considered | Why not |
