@@ -26,8 +26,8 @@ The tester's script for splits waits for the final name on shard 0, which no lon
 
 A dead build's unique index goes on rejecting duplicates for some seconds, or for as long as a transaction keeps its table. Gateways poll shard 0.
 
-Still open, from reading: `CREATE TABLE ... (LIKE t INCLUDING INDEXES)` during a build on `t` copies the scaffold only on the shards that have it by then.
+`CREATE TABLE ... (LIKE t INCLUDING INDEXES)` during a build on `t` would copy the scaffold only on the shards that have it, so it is retried and then gets 40001.
 
 ## Test
 
-`TestADeadGatewaysIndexIsDropped` and `TestAFailedReindexLeavesNothingThatOutlastsItsIndex` in `test/schema`, `TestAFailedBuildLeavesNoIndexOnANewShard` in `test/split`, and `TestAnUpgradeDropsTheIndexOfAnUnfinishedBuild` in `test/upgrade`.
+`TestADeadGatewaysIndexIsDropped`, `TestNoTableCopiesAnIndexThatIsBeingBuilt` and `TestAFailedReindexLeavesNothingThatOutlastsItsIndex` in `test/schema`, `TestAFailedBuildLeavesNoIndexOnANewShard` in `test/split`, and `TestAnUpgradeDropsTheIndexOfAnUnfinishedBuild` in `test/upgrade`.

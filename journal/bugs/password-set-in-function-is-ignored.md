@@ -12,13 +12,13 @@ Such code runs on shard 0 as a query, and an event trigger refuses its DDL. Post
 
 ## Fix
 
-After code that may take any lock, the node already reads the backend's locks. That query now fails with 0A000 if the catalogs of roles are among them. The gateway cannot make the statement right, since it learns too late that it was DDL. `EXECUTE format('ALTER ROLE ...')` works as before.
+After code that may take any lock, the node already reads the backend's locks. That query now fails with 0A000 if the catalogs of roles are among them, and differ from what the last DDL left. The first version excused every transaction that had run DDL, and so missed a call after that. The gateway cannot make the statement right, since it learns too late that it was DDL. `EXECUTE format('ALTER ROLE ...')` works as before.
 
 ## Cost
 
-One more condition in that query.
+One more condition in that query, and each DDL statement hashes the roles.
 
-From reading, these still pass unseen: such a call after other DDL in the same transaction, and dynamic `REASSIGN OWNED` or `ALTER ROLE ... SET`.
+From reading, these still pass unseen: dynamic `REASSIGN OWNED` or `ALTER ROLE ... SET`.
 
 ## Test
 

@@ -100,3 +100,20 @@ func TestABuildThatLosesAShardIsDroppedOnTheRest(t *testing.T) {
 	c.Heal(t)
 	onShard(t, c, 1).Await("", indexesOf, "public.t")
 }
+
+func TestNoTableCopiesAnIndexThatIsBeingBuilt(t *testing.T) {
+	s, other := begin(t), open(t, 1)
+	s.RunEach("CREATE TABLE built (k int)", "SELECT create_distributed_table('built', 'k')")
+	table, obstacle := schemaOf(t)+".built", onShard(t, cluster, 0)
+	obstacle.Run("BEGIN; LOCK %s IN ROW EXCLUSIVE MODE", table)
+	built := s.Start("CREATE UNIQUE INDEX CONCURRENTLY ON built (k)")
+	onShard(t, cluster, 0).Await("1", waitingBuilds, table)
+	const like = "CREATE TABLE alike (LIKE built INCLUDING ALL)"
+	other.RunEach("SET sluice.retry_timeout = '1ms'", "CREATE TABLE bare (LIKE built)")
+	other.Fails("40001", like)
+	obstacle.Run("ROLLBACK")
+	_, err := built()
+	testcluster.Check(t, err)
+	other.RunEach("RESET sluice.retry_timeout", like)
+	onShard(t, cluster, 1).Want("alike_k_idx true", indexesOf, schemaOf(t)+".alike")
+}

@@ -14,6 +14,8 @@ func TestNoFunctionChangesARoleUnseen(t *testing.T) {
 		"CREATE ROLE staff", "CREATE ROLE member", "CREATE USER lead PASSWORD 'old'", "GRANT staff TO lead WITH ADMIN OPTION", "GRANT CREATE ON SCHEMA public TO lead")
 	s := session{testcluster.Dial(t, dsn(t, own, 0, url.UserPassword("lead", "old")))}
 	s.refuses("SELECT run('ALTER ROLE lead PASSWORD ''new''')", "SELECT run('GRANT staff TO member')")
+	s.refuses("CREATE TABLE t (); SELECT run('ALTER ROLE lead PASSWORD ''new''')")
+	s.RunEach("ALTER ROLE lead PASSWORD 'next'; SELECT run('SELECT 1')")
 	s.RunEach(inBlock("EXECUTE format('ALTER ROLE %I PASSWORD %L', 'lead', 'new')"))
 	testcluster.Dial(t, dsn(t, own, 0, url.UserPassword("lead", "new"))).Want("f", "SELECT pg_has_role('member', 'staff', 'MEMBER')")
 }

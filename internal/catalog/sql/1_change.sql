@@ -76,7 +76,7 @@ CREATE FUNCTION sluice.end_change(token bytea) RETURNS void LANGUAGE plpgsql :PR
 BEGIN
   PERFORM sluice.authorize(token);
   PERFORM sluice.hide_caches();
-  UPDATE sluice.schema_version SET changing = NULL;
+  UPDATE sluice.schema_version SET changing = NULL, digest = sluice.digest_of_roles();
 END $$;
 
 CREATE FUNCTION sluice.changing() RETURNS text LANGUAGE sql STABLE SECURITY DEFINER

@@ -68,10 +68,15 @@ SELECT 'u' || r.oid AS key, jsonb_strip_nulls(jsonb_build_object(
 )) AS description
 FROM pg_authid r WHERE r.oid >= 16384 AND NOT rolsuper AND NOT rolreplication;
 
--- The node calls this if a transaction that is not DDL has written the catalogs of roles. Neither gateways nor other shards would learn of that.
-CREATE FUNCTION sluice.refuse_role_change() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+CREATE FUNCTION sluice.digest_of_roles() RETURNS numeric LANGUAGE sql AS $$
+  SELECT sum(hashtextextended(line, 0)) FROM (SELECT concat(oid, rolpassword) FROM pg_authid UNION ALL SELECT m::text FROM pg_auth_members m) AS lines (line);
+$$;
+REVOKE EXECUTE ON FUNCTION sluice.digest_of_roles FROM PUBLIC;
+
+-- The node calls this if a transaction has written the catalogs of roles. Unless DDL did that, neither gateways nor other shards would learn of it.
+CREATE FUNCTION sluice.refuse_role_change() RETURNS boolean LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
-  IF sluice.changing() IS NULL THEN
+  IF (SELECT changing IS NULL AND digest IS DISTINCT FROM sluice.digest_of_roles() FROM sluice.schema_version) THEN
     PERFORM sluice.refuse('a role cannot be changed by SQL that is only known at run time', 'Let the string after EXECUTE start with ALTER ROLE, GRANT or REVOKE, as a constant.');
   END IF;
   RETURN false;

@@ -147,5 +147,10 @@ func (c *change) run() error {
 	if concernsLargeObject(c.Tree) {
 		return c.runGuarded(single, c.onFirstAlone)
 	}
-	return c.runGuarded(single, func() error { return c.explainForeignKey(c.everywhere(single)) })
+	return c.runGuarded(single, func() error {
+		if err := c.everywhere(single); err != nil {
+			return c.explainForeignKey(err)
+		}
+		return c.checkCopiedIndexes()
+	})
 }

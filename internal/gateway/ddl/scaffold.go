@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"time"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/advisory"
@@ -18,6 +20,7 @@ import (
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
 // A scaffold is an index that shards are building or have failed to build, outside any transaction; see sluice.scaffolds.
@@ -80,6 +83,24 @@ func (c *change) awaitScaffolds(owner *advisory.Locks, table *catalog.Relation) 
 			return err
 		}
 	}
+}
+
+// likeIndexes is the bit of INCLUDING INDEXES in a LIKE clause's options.
+const likeIndexes = 1 << 6
+
+// checkCopiedIndexes follows a statement that may have copied a table's scaffolds, which only some shards have.
+func (c *change) checkCopiedIndexes() (err error) {
+	tree.Walk(c.Tree, func(n *pg.Node) bool {
+		like := n.GetTableLikeClause()
+		if source := c.relation(like.GetRelation()); err == nil && source != nil && like.Options&likeIndexes != 0 {
+			var found reply
+			if found, err = c.ask(privileged("list_scaffolds", fmt.Sprint(source.OID), "")); found.value() != "" {
+				err = txn.Restart("an index of " + source.Name + " is being built")
+			}
+		}
+		return err == nil
+	})
+	return err
 }
 
 // clearAfter drops the scaffolds of a statement that has failed. Whatever kept it waiting may keep this waiting too.

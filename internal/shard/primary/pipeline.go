@@ -235,7 +235,7 @@ func (p *pipeline) queueEnd() {
 		p.own(ignored, "SET CONSTRAINTS ALL IMMEDIATE")
 	}
 	if job.WantsLocks {
-		p.own(givesLocks, pick(job.ChangesSchema, selectLocks, selectLocksOutsideDDL))
+		p.own(givesLocks, selectLocks)
 	}
 	if job.WantsXid {
 		p.own(givesXid, pick(job.End == core.Prepare, selectNewXid, selectXid))
