@@ -25,3 +25,5 @@ Such inserts wait for commits on what they read, and can get 40001 as other read
 ## Test
 
 `TestSnapshotCoversWhatStatementsReadUnseen`, `TestDefaultKeepsTheLockRule` and `TestUnseenReadsWaitForACommitThatMayBeAcknowledged` in `test/transactions`. The scripts needed hundreds of tries to meet a commit that was acknowledged and not yet applied. The last test holds one in doubt, and wants each statement to wait.
+
+`TestClaimsCoverTheLocksThatPostgreSQLTakes` in `test/sql` runs 28 statements that read a table unseen, and compares each claim with the locks that the backend took. It found no further hole. It covers only those statements, and locks show no keys.
