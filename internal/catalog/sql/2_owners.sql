@@ -1,4 +1,4 @@
--- Two things that dumps and restores leave to a superuser in PostgreSQL.
+-- Three things that dumps and restores leave to a superuser in PostgreSQL.
 
 -- The default role may let another role read past row security.
 CREATE FUNCTION sluice.set_bypass(role name, bypass boolean, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
@@ -8,6 +8,28 @@ BEGIN
     RAISE insufficient_privilege USING MESSAGE = 'only the role sluice may change the BYPASSRLS attribute, and not its own';
   END IF;
   UPDATE pg_authid SET rolbypassrls = bypass WHERE rolname = role AND oid >= 16384 AND NOT rolsuper AND NOT rolreplication;
+END $$;
+
+-- The default role may make a role that is a member of itself. From PostgreSQL 16 on, no role may grant itself, and
+-- the creator's ADMIN option on the new role counts as a circle. That option carries no privileges, and
+-- PostgreSQL's walks of the memberships allow for circles. So it is set aside for the grant.
+CREATE FUNCTION sluice.join_default_role(role name, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+DECLARE
+  superuser CONSTANT oid := 10;
+  creator pg_auth_members;
+BEGIN
+  PERFORM sluice.authorize(token);
+  IF current_setting('server_version_num')::int < 160000 THEN
+    EXECUTE format('GRANT sluice TO %I GRANTED BY %I', role, sluice.actor());
+    RETURN;
+  END IF;
+  IF 'sluice'::text::regrole <> quote_ident(sluice.actor())::regrole THEN
+    RAISE insufficient_privilege USING MESSAGE = 'permission denied to grant role "sluice"', DETAIL = 'Only that role itself may grant it.';
+  END IF;
+  DELETE FROM pg_auth_members WHERE roleid = quote_ident(role)::regrole AND member = 'sluice'::text::regrole AND grantor = superuser
+    RETURNING * INTO STRICT creator;
+  EXECUTE format('GRANT sluice TO %I', role);
+  INSERT INTO pg_auth_members SELECT creator.*;
 END $$;
 
 -- An object's new owner needs CREATE on its schema, which a dump grants last. The schema's owner could grant it

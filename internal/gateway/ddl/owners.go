@@ -19,19 +19,44 @@ func (c *change) withHelp() (statements []shardwire.Statement, own int, err erro
 	create, alter := c.Tree.GetCreateRoleStmt(), c.Tree.GetAlterRoleStmt()
 	options := slices.Concat(create.GetOptions(), alter.GetOptions())
 	role := cmp.Or(create.GetRole(), alter.GetRole().GetRolename())
-	at := slices.IndexFunc(options, func(n *pg.Node) bool { return n.GetDefElem().Defname == "bypassrls" })
-	if at < 0 || role == "" {
+	if role == "" {
 		return []shardwire.Statement{c.own()}, 0, nil
 	}
-	bypass := options[at].GetDefElem().Arg.GetBoolean().GetBoolval()
+	var help []shardwire.Statement
+	if at := slices.IndexFunc(options, func(n *pg.Node) bool { return n.GetDefElem().Defname == "bypassrls" }); at >= 0 {
+		help = append(help, privileged("set_bypass", role, strconv.FormatBool(options[at].GetDefElem().Arg.GetBoolean().GetBoolval())))
+		options = slices.Delete(options, at, at+1)
+	}
+	if others, found := withoutDefaultRole(options); found {
+		help, options = append(help, privileged("join_default_role", role)), others
+	}
+	if help == nil {
+		return []shardwire.Statement{c.own()}, 0, nil
+	}
 	rest, without := tree.Clone(c.Tree), c.own()
-	if options = slices.Delete(options, at, at+1); create != nil {
+	if create != nil {
 		rest.GetCreateRoleStmt().Options = options
 	} else {
 		rest.GetAlterRoleStmt().Options = options
 	}
 	without.SQL, err = tree.Deparse(rest)
-	return []shardwire.Statement{without, privileged("set_bypass", role, strconv.FormatBool(bypass))}, 0, err
+	return append([]shardwire.Statement{without}, help...), 0, err
+}
+
+// withoutDefaultRole returns the options of CREATE ROLE with sluice taken out of IN ROLE, and whether it was there.
+func withoutDefaultRole(options []*pg.Node) (others []*pg.Node, found bool) {
+	isDefault := func(n *pg.Node) bool { return n.GetRoleSpec().GetRolename() == "sluice" }
+	for _, option := range options {
+		if def := option.GetDefElem(); def.Defname == "addroleto" && slices.ContainsFunc(def.Arg.GetList().GetItems(), isDefault) {
+			option, found = tree.Clone(option), true
+			list := option.GetDefElem().Arg.GetList()
+			if list.Items = slices.DeleteFunc(list.Items, isDefault); len(list.Items) == 0 {
+				continue
+			}
+		}
+		others = append(others, option)
+	}
+	return others, found
 }
 
 // newOwner returns the role to which the statement gives an object that lies in a schema.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -157,9 +158,15 @@ func (s *shard) renew(ctx context.Context, key secret.Secret, clock time.Duratio
 	if err := s.outcomes.SetWatermark(uint32(clock / time.Second)); err != nil {
 		return err
 	}
-	_, err := s.db.Exec(ctx, fmt.Sprintf("ALTER ROLE sluice PASSWORD %s; ALTER ROLE postgres PASSWORD %s",
-		sqltext.Literal(key.Password("sluice")), sqltext.Literal(key.Password("replication"))))
+	// The default role may have been renamed. Then it keeps its password, as other roles do.
+	rows, _ := s.db.Query(ctx, `SELECT format('ALTER ROLE %I PASSWORD %L', rolname, password)
+		FROM pg_authid JOIN (VALUES ('sluice', $1), ('postgres', $2)) new (rolname, password) USING (rolname)`,
+		key.Password("sluice"), key.Password("replication"))
+	statements, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	if err != nil {
+		return err
+	}
+	if _, err := s.db.Exec(ctx, strings.Join(statements, ";")); err != nil {
 		return err
 	}
 	s.db.Close()
