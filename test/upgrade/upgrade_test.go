@@ -114,12 +114,12 @@ func opensWhole(t *testing.T, release string) {
 }
 
 // startRelease starts the cluster with a release's own command.
-func startRelease(t *testing.T, c *testcluster.Cluster, release string) {
+func startRelease(t *testing.T, c *testcluster.Cluster, release string, flags ...string) {
 	program := buildRelease(t, release)
 	testcluster.Check(t, os.Remove(filepath.Join(c.Dir, "cluster.json")))
 	up := exec.CommandContext(t.Context(), program, "up", "--dir", c.Dir, "--port", strconv.Itoa(c.Spec.Port),
 		"--shards", strconv.Itoa(c.Spec.Shards), "--replicas", "1", "--gateways", strconv.Itoa(c.Spec.Gateways))
-	up.Env = append(os.Environ(), c.Env...)
+	up.Args, up.Env = append(up.Args, flags...), append(os.Environ(), c.Env...)
 	if out, err := up.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
