@@ -21,7 +21,7 @@ A pause lapses after 200 ms, and then its cut is refused. A round before it asks
 
 ## The WAL
 
-`archive_command` would wait for whole segments, or need one switched each second, keeps WAL without bound while it fails, and would archive WAL that a failover then discards. Packaged tools build on it. The node already knows which bytes are durable, and those are in every later history. So the primary copies exactly those, and a successor goes on from the latest point with the WAL that it kept as a standby. At first no slot held anything, so that a gap cost a base backup and never the disk. But one `count(*)` over 5 GB of fresh rows, whose hint bits are logged, outran the archive and cost a base backup of every shard. So a slot now keeps WAL while the archive works, under the standbys' limit, and is dropped at the first error.
+`archive_command` would wait for whole segments, or need one switched each second, keeps WAL without bound while it fails, and would archive WAL that a failover then discards. Packaged tools build on it. The node already knows which bytes are durable, and those are in every later history. So the primary copies exactly those, and a successor goes on from the latest point with the WAL that it kept as a standby. At first no slot held anything, so that a gap cost a base backup and never the disk. But one `count(*)` over 5 GB of fresh rows, whose hint bits are logged, outran the archive and cost a base backup of every shard. So a slot now keeps WAL while the archive works, under the standbys' limit, and is dropped at the first error, or [once the disk gets tight](bugs/hung-archive-fills-disk.md).
 
 A restore gives PostgreSQL the log up to the point and not a byte more, so it needs no recovery target. It then compares where replay ended with the point.
 

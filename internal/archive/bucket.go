@@ -60,7 +60,9 @@ func completeURL(text string) (string, error) {
 	if region := cmp.Or(options.Get("region"), os.Getenv("AWS_REGION")); region != "" {
 		query += "&region=" + url.QueryEscape(region)
 	}
-	return bucketScheme + location.Host + strings.TrimRight(location.EscapedPath(), "/") + query, nil
+	// MinIO stores a key without its leading slash, and lists nothing under one.
+	root := location.Host + "/" + strings.Trim(location.EscapedPath(), "/")
+	return bucketScheme + strings.TrimSuffix(root, "/") + query, nil
 }
 
 // bucket is the store of an archive in an S3-compatible service.
@@ -91,7 +93,12 @@ func connect(d Dir) (*minio.Client, error) {
 		return nil, err
 	}
 	scheme, host, _ := strings.Cut(location.Query().Get("endpoint"), "://")
+	transport, err := newTransport(scheme == "https", silenceLimit)
+	if err != nil {
+		return nil, err
+	}
 	return minio.New(host, &minio.Options{
+		Transport:  transport,
 		Creds:      credentials.NewStaticV4(id, key, os.Getenv("AWS_SESSION_TOKEN")),
 		Secure:     scheme == "https",
 		Region:     location.Query().Get("region"),

@@ -26,7 +26,7 @@ type Point struct {
 	Time time.Time `json:"time"`
 	// Previous is the Time of the point before, by which a loss is noticed.
 	Previous time.Time `json:"previous,omitzero"`
-	// Tick is no lower than that of any commit in the point.
+	// Tick is no lower than that of any commit in the point, and tells for how long the cluster had run.
 	Tick   uint64  `json:"tick"`
 	Shards []Place `json:"shards"`
 }
@@ -156,6 +156,7 @@ func (d Dir) Find(moment time.Time) (Point, error) {
 }
 
 // pointsAround reads files until it has a point on each side of a moment.
+// A file is named for its first attempt at a point, which may have failed.
 func (d Dir) pointsAround(moment time.Time) (points []Point, err error) {
 	files, err := d.store().names(d.path(pointsDir))
 	if err != nil {
@@ -163,13 +164,13 @@ func (d Dir) pointsAround(moment time.Time) (points []Point, err error) {
 	}
 	later, _ := slices.BinarySearch(files, moment.UTC().Add(1).Format(nameTime))
 	slices.Reverse(files[:later])
-	for _, side := range [][]string{files[:later], files[later:]} {
-		for _, name := range side {
+	for side, names := range [][]string{files[:later], files[later:]} {
+		for _, name := range names {
 			found, err := d.readPoints(name)
 			if err != nil {
 				return nil, err
 			}
-			if points = append(points, found...); len(found) > 0 {
+			if points = append(points, found...); len(found) > 0 && found[0].Time.After(moment) == (side == 1) {
 				break
 			}
 		}

@@ -2,16 +2,17 @@ package archive
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/timestamp"
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
-// Prune removes what no restore to the horizon or later needs. The latest point always stays.
-func (d Dir) Prune(horizon time.Time) error {
+// Prune removes what no restore to the last keep before now needs. The latest point always stays.
+// A clock can jump, so the cluster must also have run for that long since a point that goes.
+func (d Dir) Prune(now time.Time, keep time.Duration) error {
 	latest, err := d.Latest()
 	if errors.Is(err, ErrNoPoint) {
 		return nil
@@ -22,6 +23,7 @@ func (d Dir) Prune(horizon time.Time) error {
 	if err != nil || len(files) == 0 {
 		return err
 	}
+	horizon := now.Add(-keep)
 	later, _ := slices.BinarySearch(files, horizon.UTC().Format(nameTime))
 	first := max(later-1, 0)
 	var oldest []Point
@@ -29,12 +31,12 @@ func (d Dir) Prune(horizon time.Time) error {
 		if oldest, err = d.readPoints(files[first]); err != nil {
 			return err
 		}
-		if len(oldest) > 0 {
+		if len(oldest) > 0 && !oldest[0].Time.After(horizon) && oldest[0].elapsed() <= latest.elapsed()-keep {
 			break
 		}
 	}
 	if first < 0 {
-		return fmt.Errorf("%s is damaged", d.path(pointsDir, files[0]))
+		return nil
 	}
 	// Points go first, so that none is ever listed without its files.
 	if err := removeIn(d.store(), d.path(pointsDir), func(name string) bool { return name < files[first] }); err != nil {
@@ -53,6 +55,8 @@ func (d Dir) Prune(horizon time.Time) error {
 	}
 	return err
 }
+
+func (p Point) elapsed() time.Duration { return timestamp.Timestamp{Tick: p.Tick}.Elapsed() }
 
 // prune removes what precedes a base backup.
 func (s Shard) prune(base Base) error {

@@ -100,7 +100,7 @@ func (n *node) startArchiving(ctx context.Context, history wal.History) {
 	n.shipper.Store(shipper)
 	context.AfterFunc(ctx, func() { n.shipper.CompareAndSwap(shipper, nil) })
 	if n.Shard == 0 {
-		c := &backup.Cutter{Own: shipper, Topology: n.topology, Dialer: n.dialer}
+		c := &backup.Cutter{Own: shipper, Topology: n.topology, Dialer: n.dialer, Clock: n.service.Oracle().Last}
 		c.Start(ctx)
 		cutter.Store(c)
 		context.AfterFunc(ctx, func() { cutter.CompareAndSwap(c, nil) })
@@ -154,33 +154,25 @@ func (n *node) orderBase(ctx context.Context, request baseRequest) (base archive
 
 // answerBase stores a base backup, if this member is fit for that both before and after, and reads it back.
 func (n *node) answerBase(ctx context.Context, request baseRequest) (archive.Base, error) {
-	if err := n.checkForBase(ctx, request.Term); err != nil {
+	fit := func() error {
+		status, _ := n.current()
+		if n.Archive == "" || status.Term != request.Term || status.Task != election.Follow && !status.Serving {
+			return errors.New("this member has no archive, or is not part of that term")
+		}
+		return n.postgres.Damage()
+	}
+	if err := fit(); err != nil {
 		return archive.Base{}, err
 	}
 	part := n.Archive.Shard(n.Shard)
 	base, err := part.PutBase(request.Name, func(w io.Writer) error {
-		if err := n.postgres.WriteBase(ctx, w); err != nil {
-			return err
-		}
-		return n.checkForBase(ctx, request.Term)
+		return cmp.Or(n.postgres.WriteBase(ctx, w), fit())
 	})
 	if err == nil {
 		err = part.CheckBase(base)
 	}
 	base.Checked = err == nil
 	return base, err
-}
-
-// checkForBase looks for damage itself, since the last checkup may be a minute old.
-func (n *node) checkForBase(ctx context.Context, term uint64) error {
-	status, _ := n.current()
-	if n.Archive == "" || status.Term != term || status.Task != election.Follow && !status.Serving {
-		return errors.New("this member has no archive, or is not part of that term")
-	}
-	ctx, cancel := context.WithTimeout(ctx, checkupTime)
-	defer cancel()
-	err := n.postgres.CheckUp(ctx)
-	return cmp.Or(n.postgres.Damage(), err)
 }
 
 // describeArchive adds how archiving goes to a status.

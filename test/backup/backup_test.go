@@ -2,6 +2,7 @@
 package backup
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -60,7 +61,9 @@ func (c archived) tryRestore(t *testing.T, to string, replicas int) (dir, output
 	t.Cleanup(release)
 	dir = t.TempDir()
 	t.Cleanup(func() { _ = exec.Command(c.Program, "down", "--dir", dir).Run() })
-	restore := exec.Command(c.Program, "restore", "--archive", c.archive, "--to", to, "--dir", dir,
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Patience)
+	defer cancel()
+	restore := exec.CommandContext(ctx, c.Program, "restore", "--archive", c.archive, "--to", to, "--dir", dir,
 		fmt.Sprint("--port=", port), fmt.Sprint("--replicas=", replicas), "--gateways=1", "--shared-buffers=32MB")
 	restore.Env = append(os.Environ(), "PGCHANNELBINDING=require") // which is meant for psql
 	out, err := restore.CombinedOutput()

@@ -15,6 +15,7 @@ import (
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/shard/primary"
+	"github.com/sluicedb/sluice/internal/timestamp"
 )
 
 // The calls that reach a Shipper's Ready and Secure.
@@ -42,6 +43,8 @@ type Cutter struct {
 	Own      *Shipper
 	Topology *topology.Client
 	Dialer   *link.Dialer
+	// Clock gives a recent tick, since those of idle shards stand still.
+	Clock func() timestamp.Timestamp
 
 	// audits has one for each shard, and belongs to publish.
 	audits []*audit
@@ -110,7 +113,7 @@ func (c *Cutter) Start(ctx context.Context) {
 			if _, err := c.identify(); err != nil {
 				continue
 			}
-			if err := c.Own.Dir.Prune(time.Now().Add(-c.Own.Keep)); err != nil {
+			if err := c.Own.Dir.Prune(time.Now(), c.Own.Keep); err != nil {
 				slog.Warn("cannot remove old backups", "error", err)
 			}
 		}
@@ -200,7 +203,7 @@ func (c *Cutter) take(ctx context.Context, addrs []string) (archive.Point, error
 	unpaused := onAll(ctx, addrs, primary.PauseLimit, func(ctx context.Context, shard int) error {
 		return c.Dialer.Call(ctx, addrs[shard], primary.MethodPause, id, &struct{}{})
 	})
-	point := archive.Point{Time: time.Now(), Shards: make([]archive.Place, len(addrs))}
+	point := archive.Point{Time: time.Now(), Tick: c.Clock().Tick, Shards: make([]archive.Place, len(addrs))}
 	uncut := onAll(ctx, addrs, interval, func(ctx context.Context, shard int) error {
 		return c.Dialer.Call(ctx, addrs[shard], primary.MethodCut, id, &cuts[shard])
 	})

@@ -2,7 +2,7 @@
 // backups taken. That of shard 0 also has a Cutter, which publishes consistent points of the whole cluster.
 //
 // Only durable WAL is archived, and every later term's history contains that. No commit waits for the archive, and
-// WAL is kept for it only while it works: if the WAL is gone before it was copied, the shard begins again with a base backup.
+// WAL is kept for it only while it works and the disk has room: if the WAL is gone before it was copied, the shard begins again with a base backup.
 package backup
 
 import (
@@ -65,8 +65,6 @@ type Shipper struct {
 	next     wal.LSN
 	reader   *replicate.Reader // at next, or nil
 	segment  *archive.Segment
-	// keeping says that PostgreSQL keeps WAL for the archive.
-	keeping bool
 
 	mu    sync.Mutex
 	state state
@@ -91,6 +89,7 @@ func (s *Shipper) Start(ctx context.Context) {
 	s.requests, s.changed = make(chan struct{}, 1), make(chan struct{})
 	s.term = archive.Term{History: s.History, ID: rand.Text()[:12]}
 	go s.run(ctx)
+	go s.keepSlot(ctx)
 	go s.keepBases(ctx)
 }
 
@@ -191,9 +190,6 @@ func (s *Shipper) run(ctx context.Context) {
 			return
 		}
 		err := s.round(ctx)
-		if err != nil && s.keeping && s.Postgres.ReleaseFromArchive(ctx, s.History.Timeline) == nil {
-			s.keeping = false
-		}
 		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, archive.ErrOldBase) || errors.Is(err, archive.ErrDamaged) {
 			s.next = 0 // the archive is not as it was, so open it again
 		}
@@ -310,11 +306,7 @@ func (s *Shipper) ship(ctx context.Context, data []byte) error {
 		earlier := slices.DeleteFunc(slices.Clone(now.written), func(w archive.Written) bool { return w.Name == file.Name })
 		now.shipped, now.written = s.next, append(earlier[max(len(earlier)+1-receiptFiles, 0):], file)
 	})
-	if s.keeping && s.segment != nil {
-		return nil
-	}
-	s.keeping = true
-	return s.Postgres.KeepForArchive(ctx, s.History.Timeline, s.next)
+	return nil
 }
 
 // keepBases has a base backup taken whenever there is none, or the last is old or was not checked.

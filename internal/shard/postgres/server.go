@@ -222,11 +222,12 @@ func (s *Server) DataDir() string { return filepath.Join(s.Dir, dataDir) }
 // Full reports whether the disk has too little room left to go on writing.
 func (s *Server) Full() bool {
 	const reserve = 32 << 20
-	free, err := s.freeBytes()
+	free, err := s.FreeBytes()
 	return err == nil && free < reserve
 }
 
-func (s *Server) freeBytes() (uint64, error) {
+// FreeBytes returns the room on the disk.
+func (s *Server) FreeBytes() (uint64, error) {
 	var disk unix.Statfs_t
 	err := unix.Fstatfs(int(s.dir.Fd()), &disk)
 	return disk.Bavail * uint64(disk.Bsize), err

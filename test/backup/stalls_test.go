@@ -1,0 +1,115 @@
+package backup
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+// stalling stands before a store. While armed with a method, it lets one base backup's transfer go silent.
+type stalling struct {
+	url   string
+	armed atomic.Value
+}
+
+// silence is a body that never goes on.
+type silence struct{ context.Context }
+
+func (s silence) Read([]byte) (int, error) {
+	<-s.Done()
+	return 0, s.Err()
+}
+
+func stallBefore(t *testing.T, store *objectStore) *stalling {
+	s := &stalling{}
+	strikes := func(r *http.Request, method string) bool {
+		return r.Method == method && strings.Contains(r.URL.Path, "/base/") && s.armed.CompareAndSwap(method, "")
+	}
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: store.addr})
+	proxy.FlushInterval = -1
+	proxy.ModifyResponse = func(r *http.Response) error {
+		if strikes(r.Request, http.MethodGet) {
+			r.Body = struct {
+				io.Reader
+				io.Closer
+			}{io.MultiReader(io.LimitReader(r.Body, r.ContentLength/2), silence{t.Context()}), r.Body}
+		}
+		return nil
+	}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strikes(r, http.MethodPut) {
+			<-t.Context().Done()
+			return
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	t.Cleanup(server.Close)
+	s.url = "s3://" + bucket + "/shop?endpoint=" + server.URL
+	return s
+}
+
+func TestAStalledUploadIsMadeAgain(t *testing.T) {
+	store := stallBefore(t, startObjectStore(t))
+	c := startAt(t, "", 1, 1)
+	// It is more than the sockets' buffers hold.
+	c.Session(t, 0).Run("CREATE TABLE notes AS SELECT gen_random_uuid() a, gen_random_uuid() b FROM generate_series(1, 500000)")
+	store.armed.Store(http.MethodPut)
+	c.moveTo(store.url)
+	c.restart(t, 0)
+	c.wantRestored(t, c.awaitPoint(t), "500000", countNotes)
+	if store.armed.Load() != "" {
+		t.Error("no upload has stalled")
+	}
+}
+
+func TestAStalledDownloadEndsARestore(t *testing.T) {
+	store := stallBefore(t, startObjectStore(t))
+	c := startAt(t, store.url, 1, 1)
+	c.awaitPoint(t)
+	testcluster.Check(t, c.Down())
+	store.armed.Store(http.MethodGet)
+	c.wantRefusal(t, "latest", "/base/")
+}
+
+func TestABucketPathWithTwoSlashesRestores(t *testing.T) {
+	c := startAt(t, "s3://"+bucket+"//shop?endpoint=http://"+startObjectStore(t).addr, 1, 1)
+	c.Session(t, 0).RunEach(createNotes, addNotes)
+	c.wantRestored(t, c.awaitPoint(t), "100", countNotes)
+}
+
+func TestAHungArchiveDoesNotFillASharedDisk(t *testing.T) {
+	disk, err := os.MkdirTemp("", "sluice-disk-")
+	testcluster.Check(t, err)
+	t.Cleanup(func() { _ = os.Remove(disk) })
+	if err := syscall.Mount("disk", disk, "tmpfs", 0, "size=2000m,mode=755"); err != nil {
+		t.Skip("needs to mount a small disk:", err)
+	}
+	t.Cleanup(func() { _ = syscall.Unmount(disk, syscall.MNT_DETACH) })
+	store := startObjectStore(t)
+	t.Setenv("TMPDIR", disk)
+	c := store.archive(4, 1)
+	t.Setenv("TMPDIR", filepath.Dir(disk))
+	conn := c.Session(t, 0)
+	conn.RunEach("CREATE TABLE notes (n int, text text)", "ALTER TABLE notes ALTER text SET STORAGE EXTERNAL", "SELECT create_distributed_table('notes', 'n')",
+		"INSERT INTO notes SELECT n, repeat('x', 100000 + n) FROM generate_series(1, 400) n")
+	c.awaitPoint(t)
+
+	// This logs more than the disk holds.
+	testcluster.Check(t, store.server.Process.Signal(syscall.SIGSTOP))
+	for range 50 {
+		conn.RunEach("UPDATE notes SET text = reverse(text)", "VACUUM notes")
+	}
+	testcluster.Check(t, store.server.Process.Signal(syscall.SIGCONT))
+	c.wantRestored(t, c.awaitPoint(t), "400", countNotes)
+}
