@@ -22,11 +22,11 @@ type Receipt struct {
 	Written []Written
 }
 
-// Written describes a file that holds the log from Start to End in its first Size bytes.
+// Written describes a file that holds the log from Start to End as of Mark.
 type Written struct {
 	Name       string
 	Start, End wal.LSN
-	Size       int64
+	Mark       Mark
 }
 
 // Auditor checks one shard's receipts against the archive that a restore would read.
@@ -53,11 +53,8 @@ func (a *Auditor) Check(s Shard, r Receipt) error {
 		if file.End < max(before.LSN, r.Base.Start+1) {
 			continue
 		}
-		path := s.path(walDir, file.Name)
-		if size, err := s.store.grownSize(path); err != nil {
+		if err := s.store.findGrown(s.path(walDir, file.Name), file.Mark); err != nil {
 			return err
-		} else if size < file.Size {
-			return cutShort(path)
 		}
 	}
 	a.checked = r

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"maps"
 	"net/url"
 	"os"
 	"slices"
@@ -193,32 +192,27 @@ func (b *bucket) find(path string) error {
 	})
 }
 
-func (b *bucket) names(dir string) ([]string, error) {
-	sizes, err := b.entries(dir)
-	return slices.Sorted(maps.Keys(sizes)), err
-}
-
-// entries returns sizes by name. A growing file, which is a folder here, is one entry.
-func (b *bucket) entries(dir string) (sizes map[string]int64, err error) {
+// names lists a growing file, which is a folder here, as one entry.
+func (b *bucket) names(dir string) (names []string, err error) {
 	err = b.do("list", dir, func(ctx context.Context, client *minio.Client, key string) error {
-		sizes, err = b.list(ctx, client, key)
+		names, err = b.list(ctx, client, key)
 		return err
 	})
-	return sizes, err
+	return names, err
 }
 
-func (b *bucket) list(ctx context.Context, client *minio.Client, key string) (map[string]int64, error) {
-	sizes := map[string]int64{}
+func (b *bucket) list(ctx context.Context, client *minio.Client, key string) (names []string, err error) {
 	for object := range client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: key + "/"}) {
 		if object.Err != nil {
 			return nil, object.Err
 		}
 		// Some consoles make an empty object for a folder.
 		if name := strings.Trim(strings.TrimPrefix(object.Key, key), "/"); name != "" {
-			sizes[name] = object.Size
+			names = append(names, name)
 		}
 	}
-	return sizes, ctx.Err() // the listing may end early without an error of its own
+	slices.Sort(names)
+	return names, ctx.Err() // the listing may end early without an error of its own
 }
 
 func (b *bucket) remove(path string) error {

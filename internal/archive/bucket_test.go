@@ -31,6 +31,6 @@ func TestAListingThatRunsOutOfTimeFails(t *testing.T) {
 	defer cancel()
 	b := &bucket{name: "backups"}
 	if names, err := b.list(ctx, client, "shop/points"); !errors.Is(err, context.DeadlineExceeded) {
-		t.Errorf("it gave %v, %v", names, err)
+		t.Errorf("it gave %q, %v", names, err)
 	}
 }

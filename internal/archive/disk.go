@@ -41,14 +41,22 @@ func (disk) grow(path string) growing              { return &growingFile{path: p
 func (disk) readGrown(path string) ([]byte, error) { return os.ReadFile(path) }
 func (disk) remove(path string) error              { return os.RemoveAll(path) }
 
-// grownSize opens the file, since a network file system may answer from its cache otherwise.
-func (disk) grownSize(path string) (int64, error) {
+// findGrown opens the file, since a network file system may answer from its cache otherwise.
+func (disk) findGrown(path string, m Mark) error {
 	file, err := os.Open(path)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer file.Close()
-	return file.Seek(0, io.SeekEnd)
+	return checkSize(file, m.Size)
+}
+
+func checkSize(file *os.File, least int64) error {
+	size, err := file.Seek(0, io.SeekEnd)
+	if err == nil && size < least {
+		return cutShort(file.Name())
+	}
+	return err
 }
 
 func (disk) names(dir string) ([]string, error) {
@@ -92,6 +100,8 @@ type growingFile struct {
 	size int64
 }
 
+func (g *growingFile) mark() Mark { return Mark{Size: g.size} }
+
 // add opens the file anew each time, so that its removal, or an older copy in its place, is noticed.
 func (g *growingFile) add(data []byte) error {
 	flags := os.O_WRONLY
@@ -102,11 +112,7 @@ func (g *growingFile) add(data []byte) error {
 	if err != nil {
 		return err
 	}
-	size, err := file.Seek(0, io.SeekEnd)
-	if err == nil && size < g.size {
-		err = cutShort(g.path)
-	}
-	if err == nil {
+	if err = checkSize(file, g.size); err == nil {
 		_, err = file.WriteAt(data, g.size)
 	}
 	err = errors.Join(err, file.Sync(), file.Close())

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"slices"
 	"strings"
 
@@ -31,15 +30,25 @@ type objects interface {
 func (b *bucket) grow(path string) growing              { return &growingParts{objects: b, dir: path} }
 func (b *bucket) readGrown(path string) ([]byte, error) { return readParts(b, path) }
 
-// grownSize counts up to the first missing part.
-func (b *bucket) grownSize(dir string) (size int64, err error) {
-	sizes, err := b.entries(dir)
-	for _, name := range slices.Sorted(maps.Keys(sizes)) {
-		if offset, ok := partOffset(name); ok && int64(offset) <= size {
-			size = int64(offset) + sizes[name]
+func (b *bucket) findGrown(path string, m Mark) error { return findParts(b, path, m) }
+
+// findParts goes by names, since an object appears whole or not at all. The last part may have a later version by now.
+func findParts(o objects, dir string, m Mark) error {
+	names, err := o.names(dir)
+	if err != nil {
+		return err
+	}
+	last, _ := partOffset(m.Last)
+	found := map[int]bool{}
+	for _, name := range names {
+		if offset, ok := partOffset(name); ok && (offset < last || offset == last && name >= m.Last) {
+			found[offset] = true
 		}
 	}
-	return size, err
+	if len(found) < m.Parts {
+		return cutShort(dir)
+	}
+	return nil
 }
 
 func partOffset(name string) (offset int, ok bool) {
@@ -56,18 +65,24 @@ type growingParts struct {
 	lastPath string
 	offset   int
 	version  int
+	added    Mark
 }
+
+func (g *growingParts) mark() Mark { return g.added }
 
 func (g *growingParts) add(data []byte) error {
 	g.version++
-	path, content := g.dir+"/"+fmt.Sprintf(partName, g.offset, g.version), slices.Concat(g.last, data)
+	name := fmt.Sprintf(partName, g.offset, g.version)
+	path, content := g.dir+"/"+name, slices.Concat(g.last, data)
 	if err := g.objects.replace(path, content); err != nil {
 		return err
 	}
 	if len(g.last) > 0 {
 		_ = g.objects.removeObject(g.lastPath) // or else it goes with its folder
+	} else {
+		g.added.Parts++
 	}
-	g.last, g.lastPath = content, path
+	g.last, g.lastPath, g.added.Last = content, path, name
 	if len(content) >= partSize {
 		g.last = nil
 		g.offset += len(content)

@@ -26,7 +26,8 @@ type store interface {
 	// grow begins a file that only its caller adds to, and that readGrown reads.
 	grow(path string) growing
 	readGrown(path string) ([]byte, error)
-	grownSize(path string) (int64, error)
+	// findGrown fails unless the file has all that it had at a mark.
+	findGrown(path string, m Mark) error
 
 	// names lists a directory in order.
 	names(dir string) ([]string, error)
@@ -36,6 +37,14 @@ type store interface {
 type growing interface {
 	// add appends. What a failure leaves behind is replaced by the next call.
 	add(data []byte) error
+	mark() Mark
+}
+
+// Mark says how far a file has grown: on a disk by its size, and in a bucket by the number of its parts and the last one's name.
+type Mark struct {
+	Size  int64
+	Parts int
+	Last  string
 }
 
 // Dir is an archive's absolute path, or its URL in an object store. It is also a command-line flag.

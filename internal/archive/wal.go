@@ -67,12 +67,11 @@ func (s Shard) NewSegment(history wal.History, start wal.LSN) *Segment {
 
 // Add durably adds the segment's next bytes. After an error it may be called again.
 func (s *Segment) Add(data []byte) error {
-	piece := encodePiece(data)
-	if err := s.file.add(piece); err != nil {
+	if err := s.file.add(encodePiece(data)); err != nil {
 		return err
 	}
 	s.End += wal.LSN(len(data))
-	s.Size += int64(len(piece))
+	s.Mark = s.file.mark()
 	return nil
 }
 

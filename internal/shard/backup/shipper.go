@@ -61,10 +61,12 @@ type Shipper struct {
 	// requests has a value when a point waits for its WAL.
 	requests chan struct{}
 	// These belong to Run.
-	identity string
-	next     wal.LSN
-	reader   *replicate.Reader // at next, or nil
-	segment  *archive.Segment
+	identity   string
+	next       wal.LSN
+	reader     *replicate.Reader // at next, or nil
+	segment    *archive.Segment
+	auditDue   time.Time
+	auditPause time.Duration
 
 	mu    sync.Mutex
 	state state
@@ -242,7 +244,7 @@ func (s *Shipper) audit() error {
 	if now.base.Name == "" {
 		return nil
 	}
-	if !s.doubted.Swap(false) {
+	if time.Now().Before(s.auditDue) || !s.doubted.Swap(false) {
 		return part.FindBase(now.base)
 	}
 	latest, err := s.latestPlace()
@@ -253,7 +255,16 @@ func (s *Shipper) audit() error {
 	if now.base.Precedes(latest.Base) {
 		return archive.ErrOldBase
 	}
-	return new(archive.Auditor).Check(part, s.receipt(now, now.shipped))
+	err = new(archive.Auditor).Check(part, s.receipt(now, now.shipped))
+	if err != nil {
+		// Each failure may cost a base backup, and a store may keep losing files.
+		if time.Since(s.auditDue) > maxBasePause {
+			s.auditPause = 0
+		}
+		s.auditPause = min(2*s.auditPause+interval, maxBasePause)
+		s.auditDue = time.Now().Add(s.auditPause)
+	}
+	return err
 }
 
 // begin starts to copy with the segment that holds a position. The base backup, if any, has all the WAL up to there.
