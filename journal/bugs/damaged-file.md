@@ -13,7 +13,7 @@ Most of the work went into not raising false alarms, which could come on all thr
 - Vacuum truncates a file, which grows again by pages that stay zero on the disk for a while. So zeros are damage only if the WAL has no truncation since the file was last read whole. If that WAL is gone, they are excused.
 - Replay puts older images over newer pages, so a scrub starts only after a fence, and keeps across a restart only the pages from before the redo point.
 - The first design let that saved set only grow. Thinking it through gave a false alarm: a page that is truncated away and written again between two readings keeps its mark, and a loss of power then takes back the unsynced write. The set is now made anew at each reading.
-- Only heaps, sequences and B-trees are judged. We could not convince ourselves that every other kind of index logs each page that it clears.
+- At first only heaps, sequences and B-trees were judged, for fear that another kind of index sets up a page for reuse without logging it. A model testing the fix then zeroed a page of a GIN index, which stayed unnoticed. Such a reused page has a header, so now only a page of nothing but zeros counts as zeroed, in all of PostgreSQL's own kinds (`TestZeroedPageOfAnyKindOfIndexIsDamage`).
 - A read beside a write may get a mixture, so a position is learned only from a page that passes its checksum.
 
 A run of `sluice verify` on PostgreSQL 18, with 125 kills, pauses, cuts, old disks and splits and no damage, called no member damaged.

@@ -15,7 +15,7 @@ import (
 // chunkPages are remembered together, in 48 bytes.
 const chunkPages = 64
 
-// unknown stands for the position of a page that could not be read.
+// unknown stands for the position of a page that could not be read, or has contents and none.
 const unknown = wal.LSN(math.MaxUint64)
 
 // noWitness takes the place of one that is beyond the end of its file.

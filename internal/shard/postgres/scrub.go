@@ -243,6 +243,8 @@ func (c *scrub) readChunk(ctx context.Context, name string, file *os.File, index
 				return err
 			}
 			at = unknown
+		} else if at == 0 && !bytes.Equal(page, zeroPage[:]) {
+			at = unknown // an index may set up a page for reuse, and then not log it
 		}
 		positions = append(positions, at)
 	}

@@ -139,3 +139,25 @@ func TestWhatPostgresClearsIsNoDamage(t *testing.T) {
 		t.Error("no page was empty again, so this test no longer tests anything")
 	}
 }
+
+// Each index is first emptied and filled again, so that it reuses pages under the scrub's eyes.
+func TestZeroedPageOfAnyKindOfIndexIsDamage(t *testing.T) {
+	for kind, key := range map[string]string{"gin": "(ARRAY[v])", "gist": "point(v, v)", "spgist": "point(v, v)", "hash": "v", "brin": "v"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			a := lonePrimary(t)
+			a.sql("CREATE TABLE t (v int) WITH (autovacuum_enabled = off); CREATE INDEX i ON t USING " + kind + " (" + key + ")")
+			for range 3 {
+				for _, sql := range []string{"DELETE FROM t", "VACUUM t", "INSERT INTO t SELECT generate_series(1, 10000)"} {
+					a.sql(sql)
+					a.checkpoint()
+					check(a.Vouch(a.ctx))
+				}
+			}
+			a.overwrite(a.fileOf("i"), 1, make([]byte, pageSize))
+			if err := a.Vouch(a.ctx); !errors.Is(err, ErrDamaged) {
+				t.Errorf("a whole pass gave %v", err)
+			}
+		})
+	}
+}

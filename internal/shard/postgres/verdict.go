@@ -20,8 +20,8 @@ import (
 // judgeTime bounds that search.
 const judgeTime = time.Minute
 
-// selectScrubbedFiles leaves out the kinds of index that may clear a page without logging it.
-const selectScrubbedFiles = selectRelationFiles + ` AND (relkind = 'S' OR relam IN (SELECT oid FROM pg_am WHERE amname IN ('heap', 'btree')))`
+// selectScrubbedFiles leaves out extensions' access methods, which may treat their pages in any way.
+const selectScrubbedFiles = selectRelationFiles + ` AND (relkind = 'S' OR relam IN (SELECT oid FROM pg_am WHERE amname IN ('heap', 'btree', 'hash', 'gin', 'gist', 'spgist', 'brin')))`
 
 // isListed reports whether a file is of a relation that a query lists.
 func (s *Server) isListed(ctx context.Context, selectFiles, name string) (bool, error) {
