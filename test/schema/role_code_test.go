@@ -38,3 +38,13 @@ func TestARoleWithoutRightsChangesItsPasswordInATransaction(t *testing.T) {
 	as("third").Fails("42501", "BEGIN; ALTER ROLE sluice PASSWORD 'mine'")
 	admin.Want("1", "TABLE t")
 }
+
+// The name of a prepared transaction holds its session's secret, from which all that session's later ids follow.
+func TestNoClientSeesAPreparedTransactionsName(t *testing.T) {
+	s, first := begin(t), onShard(t, cluster, 0)
+	first.RunEach("BEGIN", "PREPARE TRANSACTION 'secret'")
+	defer first.Run("ROLLBACK PREPARED 'secret'")
+	first.Want("1", "SELECT count(*) FROM pg_prepared_xacts WHERE gid = 'secret'")
+	s.Want("t|0", "SELECT count(prepared) > 0, count(*) FILTER (WHERE gid ~ 'secret') FROM pg_prepared_xacts")
+	s.Fails("42501", "SELECT pg_prepared_xact()")
+}

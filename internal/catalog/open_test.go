@@ -1,0 +1,69 @@
+package catalog_test
+
+import (
+	"maps"
+	"regexp"
+	"testing"
+)
+
+// openSQL lists what an ordinary role can use in schema sluice, and that could give it more than its own rights.
+// A function in SQL or PL/pgSQL without SECURITY DEFINER cannot, nor one whose first step is to check the node's token.
+const openSQL = `
+	SELECT proname FROM pg_proc p JOIN pg_language l ON l.oid = prolang, coalesce(pg_get_function_sqlbody(p.oid), prosrc) body
+	WHERE pronamespace = 'sluice'::regnamespace AND has_function_privilege('ordinary', p.oid, 'EXECUTE') AND (prosecdef OR lanname NOT IN ('sql', 'plpgsql'))
+		AND substring(body FROM '\mBEGIN\M.*') !~ '^BEGIN( ATOMIC)?\s+(PERFORM|SELECT) sluice\.authorize\((\w+\.)?token\)' IS NOT FALSE
+	UNION SELECT relname FROM pg_class c WHERE relnamespace = 'sluice'::regnamespace AND relkind NOT IN ('i', 'c')
+		AND (has_table_privilege('ordinary', oid, 'SELECT, INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER')
+			OR has_any_column_privilege('ordinary', oid, 'SELECT, INSERT, UPDATE, REFERENCES'))
+	UNION SELECT 'the schema' WHERE has_schema_privilege('ordinary', 'sluice', 'CREATE')`
+
+// reasons says why each of those may be open.
+var reasons = map[string]string{
+	"backend_database_privilege": "it is has_database_privilege",
+	"backend_nextval":            "it is nextval, which checks rights on the sequence",
+	"backend_setval":             "it is setval, likewise",
+	"backend_setting":            "it is current_setting",
+	"backend_receive_id":         "no statement can make its argument",
+	"backend_reg_in":             "these are the input functions of regclass and its kin",
+	"buffer_in":                  "it only fails",
+	"buffer_out":                 "it only fails",
+	"chars_in":                   "it converts a string",
+	"chars_out":                  "it converts a string",
+	"chars_text":                 "it converts a string",
+	"text_chars":                 "it converts a string",
+	"bar_repeat":                 "it can only have the caller's own block refused",
+	"changing":                   "it tells of the caller's own transaction",
+	"refuse_role_change":         "it can only fail the caller's own statement",
+	"commits":                    "it has no rows, and its rule checks the token",
+	"set_clock":                  "it checks the token in the expression that sets the clock",
+	"fetch_value":                "it checks that the caller has drawn from the sequence",
+	"nextval":                    "it checks the caller's rights on the identity's table",
+	"place_function":             "it checks that the caller owns the function",
+	"place_table":                "it checks that the caller owns the table",
+	"restore_increment":          "it checks that the caller owns the sequence",
+	"prepared_xacts":             "it hides the transactions' names",
+	"layout":                     "sluice.shard_of tells as much",
+	"sequence_caches":            "pg_sequences tells as much",
+	"sizes":                      "pg_table_size and its kin tell as much",
+}
+
+var objectInput = regexp.MustCompile(`^backend_reg[a-z]+_in$`)
+
+func TestWhatAnOrdinaryRoleCanUseHasAReason(t *testing.T) {
+	s := installed(t)
+	s.Run("CREATE ROLE ordinary")
+	open, _, err := s.Rows(openSQL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	unused := maps.Clone(reasons)
+	for _, name := range open {
+		if name = objectInput.ReplaceAllString(name, "backend_reg_in"); reasons[name] == "" {
+			t.Errorf("any role can use sluice.%s: close it, or give the reason", name)
+		}
+		delete(unused, name)
+	}
+	for name := range unused {
+		t.Errorf("sluice.%s has a reason, but is not open", name)
+	}
+}
