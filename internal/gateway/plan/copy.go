@@ -32,7 +32,7 @@ func (s source) copy(c *pg.CopyStmt) (Statement, error) {
 		q.Whole.Route = Route{All: true}
 	}
 	q.Whole.SQL, q.Whole.Verbatim, q.Whole.Args, q.Whole.CopyOut = s.sql, true, nil, new(copyFormat(c))
-	q.Describe, q.Command, q.Split = s.sql, "COPY", nil
+	q.Describe, q.Command, q.Split, q.Spreads = s.sql, "COPY", nil, q.Spreads || q.writesIdentity
 	return q, nil
 }
 

@@ -140,6 +140,11 @@ func (b *builder) build(s source) error {
 	if copyOut != nil && b.bound.Root.Target != nil && b.bound.Root.Outputs == nil && !b.bound.Root.Open {
 		return sqlerr.New(sqlerr.CodeUnsupported, "COPY query must have a RETURNING clause")
 	}
+	if copyOut != nil && b.writesIdentity() && !b.foreign {
+		if err := b.analyzeCopied(); err != nil {
+			return err
+		}
+	}
 	want, err := b.describe(node)
 	if err != nil {
 		return err
@@ -150,6 +155,15 @@ func (b *builder) build(s source) error {
 		refusal := *errUnfit
 		refusal.Detail = "Its rewritten form failed: " + sqlerr.From(err).Message
 		return &refusal
+	}
+	return err
+}
+
+// analyzeCopied does for the write in a COPY what NeedsAnalysis asks for. Describing a COPY does not look at its query.
+func (b *builder) analyzeCopied() error {
+	probe, err := b.rightsProbe()
+	if err == nil {
+		_, err = b.describeStep(&Step{SQL: b.unabridge(probe)})
 	}
 	return err
 }
@@ -175,7 +189,7 @@ func (b *builder) finish(copyOut *pg.CopyStmt, want []Column) error {
 	if err != nil {
 		return err
 	}
-	combined := last.Order != nil || last.Limit != nil || last.Offset != nil
+	combined := last.Order != nil || last.Limit != nil || last.Offset != nil || last.Copies
 	if !b.rewritten && (last.Compared == nil || !last.Compared.Hashes) && tree.Equal(f.node, b.node, nil) && (copyOut == nil || !combined) {
 		last.SQL, last.Verbatim, last.Args = b.sql, true, nil
 	} else if err := cmp.Or(b.checkShadows(), b.checkColumns(f, want)); err != nil {

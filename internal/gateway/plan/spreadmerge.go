@@ -53,6 +53,9 @@ func (b *builder) mergeGathered(bound *scope.Statement) (fragment, error) {
 		return fragment{}, err
 	}
 	width := len(in.columns) - 1
+	if err := b.nameScalar(bound, q.Sources[0], in.columns[:width]); err != nil {
+		return fragment{}, err
+	}
 	merge.SourceRelation = tree.Subquery(in.query(width), name)
 	if bound, err = b.bind(q.Write); err != nil {
 		return fragment{}, err
@@ -60,6 +63,26 @@ func (b *builder) mergeGathered(bound *scope.Statement) (fragment, error) {
 	f, err := b.scatter(place{bound: bound, scattered: true}, q.Write)
 	f.step.Deal = &Deal{Step: in.step, Column: width, Type: q.Target.Key().Type}
 	return f, err
+}
+
+// nameScalar names the one column of a function of scalars wherever a write names the function's whole row.
+// That is the value itself, which it would not be for the subquery that takes the function's place.
+func (b *builder) nameScalar(bound *scope.Statement, source *scope.Source, columns []Column) error {
+	if source.Node.GetRangeFunction() == nil || len(columns) != 1 {
+		return nil
+	}
+	row, err := b.describe(tree.Node(tree.Query([]*pg.Node{tree.Target("", tree.Ref(source.Name))}, source.Node)))
+	if err != nil || row[0].Type != columns[0].Type {
+		return err
+	}
+	for ref, c := range bound.Columns {
+		// Where the target is in sight too, a bare name is found in their join.
+		own := c.Source == source || c.Source == bound.Root.From[0]
+		if parts := tree.Strings(ref.Fields); own && (slices.Equal(parts, []string{source.Name}) || slices.Equal(parts, []string{source.Name, ""})) {
+			ref.Fields = tree.Names(source.Name, columns[0].Name)
+		}
+	}
+	return nil
 }
 
 // matchedKey returns the expression over a MERGE's source with which ON equates the target's key, or nil.

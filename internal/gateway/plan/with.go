@@ -91,6 +91,9 @@ func (b *builder) dissolve(bound *scope.Statement, cte *scope.CTE) (*pg.SelectSt
 	if q.Target == nil {
 		locks := slices.ContainsFunc(slices.Concat(cte.Uses, q.Tables()), func(s *scope.Source) bool { return s.Locked })
 		if len(cte.Uses) == 0 || len(cte.Uses) == 1 && !locks && b.traits(q.Node()).movable() {
+			if cte.Definition.Ctematerialized == pg.CTEMaterialize_CTEMaterializeAlways {
+				tree.Fence(q.Select)
+			}
 			return q.Select, nil
 		}
 		for _, use := range cte.Uses {

@@ -25,6 +25,7 @@ func Print(statement *pg.Node) (string, error) {
 		return "", sqlerr.New("54001", "statement would nest too deeply once rewritten for shards")
 	}
 	statement = repeatSources(statement)
+	Walk(statement, spellFence)
 	sql := deparse(statement)
 	if parsesTo(sql, statement) {
 		return sql, nil
@@ -35,6 +36,29 @@ func Print(statement *pg.Node) (string, error) {
 	e := sqlerr.Unsupported("Write the statement more plainly, or confine it to one shard key.", "this statement cannot be rewritten for shards")
 	e.Detail = "It would have become: " + sql
 	return "", e
+}
+
+// Fence makes Print give a query OFFSET 0, which keeps PostgreSQL from flattening it. Until then it has no limit.
+func Fence(s *pg.SelectStmt) {
+	if !IsLimited(s) {
+		s.LimitOption = pg.LimitOption_LIMIT_OPTION_COUNT
+	}
+}
+
+func spellFence(n *pg.Node) bool {
+	var spell func(*pg.SelectStmt)
+	spell = func(s *pg.SelectStmt) {
+		if s == nil {
+			return
+		}
+		if s.LimitOption == pg.LimitOption_LIMIT_OPTION_COUNT && s.LimitCount == nil && s.LimitOffset == nil {
+			s.LimitOffset = Int(0)
+		}
+		spell(s.Larg)
+		spell(s.Rarg)
+	}
+	spell(n.GetSelectStmt())
+	return true
 }
 
 // ShareSources leaves only the first copy of the source in "SET (a, b) = source", which
