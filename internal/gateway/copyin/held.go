@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+
+	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
 // A round that waits for PostgreSQL's help takes at most this many bytes and rows.
@@ -214,8 +216,12 @@ func (r *Router) prepend(b, data []byte, values [][]byte) []byte {
 	return append(b, data...)
 }
 
-// checkWritable refuses a value that would have to be converted to the input's encoding. Text format has escapes for that.
+// checkWritable refuses a value that would have to be converted to the input's encoding. Text format has escapes for that,
+// but none by which an empty value could differ from an empty marker.
 func (r *Router) checkWritable(value []byte) error {
+	if f := &r.config.Format; f.Kind == Text && value != nil && len(value) == 0 && (f.Null == "" || f.Default != nil && *f.Default == "") {
+		return sqlerr.Unsupported("Use CSV format, or a marker that is not empty.", "COPY across shards cannot tell an empty default from an empty NULL or DEFAULT marker")
+	}
 	if r.config.Format.Kind == CSV && r.scanner.charset != utf8 && !isASCII(value) {
 		return unconvertible("a default")
 	}

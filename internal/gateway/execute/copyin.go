@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"strconv"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -104,7 +105,7 @@ func (c *copyIn) planRouting(j *job) (err error) {
 		}
 		for i := range relation.Columns {
 			column := &relation.Columns[i]
-			if at := slices.Index(c.plan.Columns, column.Name); at < 0 && column.Default != "" {
+			if at := slices.Index(c.plan.Columns, column.Name); at < 0 && column.Default != "" && !isEmptyString(column) {
 				c.defaulted, config.Filled = append(c.defaulted, column), append(config.Filled, column.Name)
 			}
 		}
@@ -138,6 +139,11 @@ func (c *copyIn) planRouting(j *job) (err error) {
 	}
 	c.router, err = copyin.NewRouter(config, c)
 	return err
+}
+
+// isEmptyString reports whether a column's default is that constant. Each copy can apply it, and some formats cannot spell it.
+func isEmptyString(column *catalog.Column) bool {
+	return column.Base.Family() == shardkey.String && strings.HasPrefix(column.Default, "''::")
 }
 
 // numberedColumns returns the columns that shard 0 fills from their sequences.
@@ -206,6 +212,11 @@ func withLeadingColumns(sql string, names, own []string) (string, error) {
 	statement.Attlist = nil
 	for _, name := range slices.Concat(names, own) {
 		statement.Attlist = append(statement.Attlist, pg.MakeStrNode(name))
+	}
+	for _, option := range statement.Options {
+		if o := option.GetDefElem(); o.Arg.GetAStar() != nil && (o.Defname == "force_null" || o.Defname == "force_not_null") {
+			o.Arg = pg.MakeListNode(statement.Attlist[len(names):]) // or it would cover the added columns too
+		}
 	}
 	return pg.Deparse(tree)
 }

@@ -99,6 +99,8 @@ func (c *copyIn) evaluate(columns []*catalog.Column, hash string, rows int) (com
 		if isTime(column.Base) && !isBinary {
 			// Under some DateStyles a time zone's abbreviation reads back as another zone.
 			name = "pg_catalog.to_json(" + name + ") #>> '{}'"
+		} else if c.run.env.Catalog.HoldsDates(column.Type) && !isBinary {
+			name = "sluice.spell(" + name + ")"
 		}
 		outer, results = append(outer, name), pgwire.AppendFormat(results, isBinary)
 	}

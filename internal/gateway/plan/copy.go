@@ -142,11 +142,14 @@ func (a *analysis) copyDefault(in *CopyIn, r *catalog.Relation, c *catalog.Colum
 		return err
 	}
 	expr, err := a.explicitDefault(r, c)
-	// A DEFAULT marker for the key needs the router's one way to ask for defaults.
+	// A DEFAULT marker for the key needs the router's one way to ask for defaults, and one for this column is left to its shard.
+	marked := func(c *catalog.Column) bool {
+		return in.Format.Default != nil && c.Default != "" && slices.Contains(in.Columns, c.Name)
+	}
 	switch {
 	case in.Format.Default == nil && r.Kind == catalog.Distributed && c != r.KeyColumn() && !r.DrawsAnywhere(c) && expr != nil && a.traits(expr).shardZero:
 		in.Numbered = append(in.Numbered, c.Name)
-	case !r.DrawsAnywhere(c) || in.Format.Default != nil:
+	case !r.DrawsAnywhere(c) || marked(c) || marked(r.KeyColumn()):
 	case expr != nil || !r.ColumnGrants:
 		in.Numbered, expr = append(in.Numbered, c.Name), defaultExpr(c)
 		a.supply(expr)

@@ -98,6 +98,9 @@ func (a *analysis) checkTables() error {
 			if _, method := tree.Name(sample.Method); !catalog.SamplesEvenly(method) {
 				return sqlerr.Unsupported("Use BERNOULLI or SYSTEM, or ORDER BY random() with LIMIT.", "each shard would take a sample of its own with %s", method)
 			}
+			if t := a.traits(sample); t.shardZero || t.keyed != nil {
+				return sqlerr.Unsupported("Get the value with a SELECT first, and pass it as a parameter.", "the size or seed of this sample uses rows that not every shard has")
+			}
 		}
 		if table.System != nil && tree.Any(a.node, asksTransactionID) {
 			return sqlerr.Unsupported("Store the id in a column.", "the system columns of %s do not hold this transaction id", table.Relation.Name)
