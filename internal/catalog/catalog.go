@@ -144,6 +144,7 @@ func New(version uint64, shards int, contents Contents) *Catalog {
 	for _, given := range contents.Functions {
 		f := new(*given)
 		f.read()
+		f.SetsRole = f.RoleClause
 		c.functions = append(c.functions, f)
 		c.functionNamed[f.Name], c.functionByOID[f.OID] = append(c.functionNamed[f.Name], f), f
 	}

@@ -41,6 +41,8 @@ type Effects struct {
 	Rereads bool
 	// Folds says that it may call a function that is declared IMMUTABLE and is not, whose result a plan would keep.
 	Folds bool
+	// SetsRole says that it may call a function whose SET clause changes the role.
+	SetsRole bool
 }
 
 // Add widens e to cover other too.
@@ -63,6 +65,7 @@ func (e *Effects) Add(other Effects) {
 	e.Code = e.Code || other.Code
 	e.Rereads = e.Rereads || other.Rereads
 	e.Folds = e.Folds || other.Folds
+	e.SetsRole = e.SetsRole || other.SetsRole
 }
 
 // WritesRows reports whether code with these effects and that footprint may change rows.

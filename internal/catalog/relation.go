@@ -46,11 +46,14 @@ type Relation struct {
 	Definition   string
 	Materialized bool
 	Partitioned  bool
-	// Owner is the role whose rights a view reads its tables with, unless it is security_invoker. Barrier is security_barrier.
+	// Owner is the role whose rights a view reads its tables with, unless it is security_invoker. A materialized view has one too.
+	// Barrier is security_barrier.
 	Owner   string
 	Barrier bool
 	// EqualsFrom lists the schemas of the users' "=" operators that a view's query uses.
 	EqualsFrom []string
+	// Equals has those operators' functions.
+	Equals []uint32
 	// Parent is the table that this one is a partition of or inherits from, or zero.
 	// OtherParents are any further ones that it inherits from.
 	Parent       uint32

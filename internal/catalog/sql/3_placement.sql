@@ -204,25 +204,3 @@ BEGIN
   UPDATE pg_attribute SET attmissingval = array_in(value::cstring, atttypid, atttypmod)
   WHERE attrelid = target AND attname = name AND atttypid < 16384 AND atthasmissing;
 END $$;
-
--- While it is open, a materialized view is a table that its owner can fill. Only the transaction itself sees that. This returns the owner.
-CREATE FUNCTION sluice.open_view(target regclass, token bytea) RETURNS name LANGUAGE plpgsql :PRIVILEGED AS $$
-DECLARE
-  view pg_class := (SELECT c FROM pg_class c WHERE oid = target AND relkind = 'm');
-BEGIN
-  PERFORM sluice.authorize(token);
-  IF pg_has_role(sluice.actor(), view.relowner, 'USAGE') IS NOT TRUE THEN
-    RAISE insufficient_privilege USING MESSAGE = 'must be owner of materialized view ' || view.relname;
-  END IF;
-  -- LOCK takes no materialized view. This takes a reader's lock for the rest of the transaction, which keeps DDL away.
-  EXECUTE format('EXPLAIN SELECT FROM %s WHERE false', target);
-  UPDATE pg_class SET relkind = 'r', relhasrules = false, relispopulated = true WHERE oid = target;
-  EXECUTE format('LOCK %s IN EXCLUSIVE MODE', target);
-  RETURN pg_get_userbyid(view.relowner);
-END $$;
-
-CREATE FUNCTION sluice.close_view(target regclass, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
-BEGIN
-  PERFORM sluice.authorize(token);
-  UPDATE pg_class SET relkind = 'm', relhasrules = true WHERE oid = target;
-END $$;

@@ -137,9 +137,11 @@ BEGIN
         'Transition', CASE WHEN coalesce(tgoldtable, tgnewtable) IS NOT NULL THEN true END) ORDER BY tgname)
       FROM pg_trigger WHERE tgrelid = target AND NOT tgisinternal AND tgenabled <> 'D'),
     'Definition', CASE WHEN c.relkind IN ('v', 'm') THEN rtrim(pg_get_viewdef(target), ';') END,
-    'Owner', CASE WHEN c.relkind = 'v' AND sluice.is_on(c.reloptions, 'security_invoker') IS NOT TRUE THEN pg_get_userbyid(c.relowner) END,
+    'Owner', CASE WHEN c.relkind IN ('v', 'm') AND sluice.is_on(c.reloptions, 'security_invoker') IS NOT TRUE THEN pg_get_userbyid(c.relowner) END,
     'Barrier', CASE WHEN c.relkind = 'v' THEN sluice.is_on(c.reloptions, 'security_barrier') END,
-    'EqualsFrom', CASE WHEN c.relkind = 'v' THEN (SELECT array_agg(DISTINCT nspname) FROM pg_depend
+    'Equals', (SELECT array_agg(DISTINCT oprcode::oid::bigint) FROM pg_depend JOIN pg_operator o ON o.oid = refobjid
+      WHERE classid = 'pg_rewrite'::regclass AND objid = ANY (query) AND refclassid = 'pg_operator'::regclass AND oprname = '='),
+    'EqualsFrom', CASE WHEN c.relkind IN ('v', 'm') THEN (SELECT array_agg(DISTINCT nspname) FROM pg_depend
       JOIN pg_operator o ON o.oid = refobjid JOIN pg_namespace n ON n.oid = oprnamespace
       WHERE classid = 'pg_rewrite'::regclass AND objid = ANY (query) AND refclassid = 'pg_operator'::regclass AND oprname = '=') END,
     'Materialized', c.relkind = 'm', 'Partitioned', c.relkind = 'p', 'RowSecurity', c.relrowsecurity,
@@ -181,6 +183,7 @@ BEGIN
     'Types', ARRAY(SELECT unnest(coalesce(proallargtypes, proargtypes::oid[]))::bigint),
     'Cursors', (SELECT array_agg(n - 1) FROM unnest(coalesce(proallargtypes, proargtypes::oid[])) WITH ORDINALITY AS a (t, n) WHERE t = 'refcursor'::regtype),
     'Configures', (SELECT true FROM unnest(proconfig) AS c (setting) WHERE split_part(setting, '=', 1) LIKE '%.%' LIMIT 1),
+    'RoleClause', (SELECT true FROM unnest(proconfig) AS c (setting) WHERE lower(split_part(setting, '=', 1)) IN ('role', 'session_authorization') LIMIT 1),
     'Defaults', pronargdefaults, 'Variadic', provariadic <> 0,
     'Declared', label IS NOT NULL, 'KeyArgument', substring(label FROM '\d+')::int, 'Implicit', sluice.is_implicit(target),
     'Language', lanname, 'BodyLength', octet_length(prosrc), 'Source', CASE
@@ -216,13 +219,14 @@ END $$;
 CREATE FUNCTION sluice.describe_hooks() RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN (WITH calls AS NOT MATERIALIZED (
-    SELECT oid AS function, jsonb_build_object('OID', oid::bigint, 'Name', proname) AS call FROM pg_proc
-    WHERE oid < 16384 OR provolatile = 'v' OR prolang NOT IN (SELECT oid FROM pg_language WHERE lanname IN ('c', 'internal')))
+    SELECT oid AS function, jsonb_build_object('OID', oid::bigint, 'Name', proname) AS call,
+      oid < 16384 OR provolatile = 'v' OR prolang NOT IN (SELECT oid FROM pg_language WHERE lanname IN ('c', 'internal')) AS told FROM pg_proc)
   SELECT jsonb_build_object(
     'Operators', (SELECT jsonb_agg(jsonb_build_object('Schema', nspname, 'Name', oprname, 'Call', call) ORDER BY o.oid)
-      FROM pg_operator o JOIN pg_namespace n ON n.oid = oprnamespace JOIN calls ON function = oprcode WHERE o.oid >= 16384),
+      FROM pg_operator o JOIN pg_namespace n ON n.oid = oprnamespace JOIN calls ON function = oprcode
+      WHERE o.oid >= 16384 AND (told OR NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = ('pg_operator'::regclass, o.oid, 'e')))),
     'Casts', (SELECT jsonb_agg(jsonb_build_object('From', castsource::bigint, 'To', casttarget::bigint, 'Explicit', castcontext = 'e', 'Call', call) ORDER BY oid)
-      FROM pg_cast JOIN calls ON function = castfunc WHERE greatest(castsource, casttarget) >= 16384)));
+      FROM pg_cast JOIN calls ON function = castfunc WHERE told AND greatest(castsource, casttarget) >= 16384)));
 END $$;
 
 -- The relations and types that a statement on tables may have changed. The age of a row that this transaction wrote is at most 0.

@@ -2,10 +2,14 @@ package ddl
 
 import (
 	"slices"
+	"strconv"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	names "github.com/sluicedb/sluice/internal/gateway/plan/scope"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/sqltext"
@@ -13,16 +17,36 @@ import (
 
 // A materialized view's rows are on shard 0. They are replaced like a table's, by DELETE and INSERT. That is no
 // change of schema, readers go on meanwhile, and older snapshots keep the rows that they had.
+//
+// The query runs under SET ROLE, which code can undo to get the rights of the role that logged in. So it must reach no such code.
 
 func (c *change) refresh(s *pg.RefreshMatViewStmt) error {
-	view := c.relation(s.Relation)
-	if view == nil || !view.Materialized || s.SkipData {
-		return c.runGuarded(single, c.onFirstAlone)
+	if view := c.relation(s.Relation); view != nil && view.Owner == c.Options.Role && view.Materialized && !s.SkipData {
+		if _, err := c.storedQuery(view); err == nil {
+			return c.refill(s, view)
+		}
 	}
-	// PostgreSQL has its own ways to keep the owner's code from reaching the caller's rights.
-	if u := c.before.AnalyzeQuery(view); u.Reach <= catalog.ShardZero && (u.Sets != nil || u.Dynamic) {
-		return c.runGuarded(single, c.onFirstAlone)
-	}
+	// Under the lock the catalog is the latest, and no function changes once it has been checked.
+	return c.runGuarded(single, func() error {
+		if err := c.lock(); err != nil {
+			return err
+		}
+		view := c.relation(s.Relation)
+		if view == nil || !view.Materialized || s.SkipData {
+			return c.onFirstAlone()
+		}
+		// PostgreSQL's own REFRESH needs no text, and holds code to the owner's role.
+		if _, err := c.storedQuery(view); err != nil {
+			if sqlerr.From(err).Code != sqlerr.CodeUnsupported || c.before.AnalyzeQuery(view).Reach > catalog.ShardZero {
+				return err
+			}
+			return c.onFirstAlone()
+		}
+		return c.refill(s, view)
+	})
+}
+
+func (c *change) refill(s *pg.RefreshMatViewStmt, view *catalog.Relation) error {
 	if s.Concurrent && !slices.ContainsFunc(view.Unique, func(u catalog.Unique) bool { return u.Exact }) {
 		e := sqlerr.New("55000", "cannot refresh materialized view %q concurrently", view.Schema+"."+view.Name)
 		e.Hint = "Create a unique index with no WHERE clause on one or more columns of the materialized view."
@@ -42,22 +66,68 @@ func (c *change) onFirstAlone() error { return c.apply(single, []shardwire.State
 
 // materialize gives a view the rows of its query. As in PostgreSQL, that runs as the view's owner.
 func (c *change) materialize(view *catalog.Relation) error {
-	query, err := sqltext.Parse(view.Definition)
+	query, err := c.storedQuery(view)
 	if err != nil {
 		return err
-	}
-	if u := c.after.AnalyzeQuery(view); u.Sets != nil {
-		return sqlerr.Unsupported("Use a table, and fill it with INSERT ... SELECT.", "the query of %s changes a setting, and needs several shards", view.Name)
 	}
 	owner, err := c.ask(privileged("open_view", view.QualifiedName()))
 	if err != nil {
 		return err
 	}
+	if owner.value() != view.Owner {
+		return txn.Restart("the materialized view got another owner")
+	}
 	if _, err := c.Query(c.after, owner.value(), "DELETE FROM "+view.QualifiedName()); err != nil {
 		return tidy(err, false)
 	}
-	if err := c.fill(view, owner.value(), query[0].Stmt); err != nil {
+	if err := c.fill(view, owner.value(), query); err != nil {
 		return err
 	}
 	return c.do(first, privileged("close_view", view.QualifiedName()))
+}
+
+// storedQuery returns a view's query as a statement that means the same and stays with its role, or refuses.
+func (c *change) storedQuery(view *catalog.Relation) (*pg.Node, error) {
+	if u := c.after.AnalyzeQuery(view); mayLeaveRole(u.Effects, u.Sets) {
+		return nil, sqlerr.Unsupported("Use a table, and fill it with INSERT ... SELECT.", "the query of %s may change a setting, and needs several shards", view.Name)
+	}
+	if view.Owner != c.Options.Role {
+		if err := c.checkAttached(view); err != nil {
+			return nil, err
+		}
+	}
+	parsed, err := sqltext.Parse(view.Definition)
+	if err != nil {
+		return nil, err
+	}
+	query := parsed[0].Stmt
+	names.KeepBindings(c.after, c.Path, query)
+	return query, names.CheckBindings(c.after, c.Path, view, query)
+}
+
+func mayLeaveRole(e catalog.Effects, sets []catalog.Setting) bool {
+	return e.SetsRole || e.AnyTable || sets != nil
+}
+
+// attachedSQL finds, among some functions, one that PostgreSQL may call where no query names it, as for an index or a type.
+const attachedSQL = `SELECT refobjid::pg_catalog.regproc FROM pg_catalog.pg_depend WHERE refobjid OPERATOR(pg_catalog.=) ANY ($1::pg_catalog.oid[])
+	AND refclassid OPERATOR(pg_catalog.=) 'pg_catalog.pg_proc'::pg_catalog.regclass AND classid OPERATOR(pg_catalog.<>) ALL (
+		'{pg_catalog.pg_trigger, pg_catalog.pg_rewrite, pg_catalog.pg_policy, pg_catalog.pg_attrdef}'::pg_catalog.regclass[]) LIMIT 1`
+
+// checkAttached refuses while code that could change the role may run unnamed.
+func (c *change) checkAttached(view *catalog.Relation) error {
+	var suspects []string
+	for _, f := range c.after.UserFunctions() {
+		if f.Source != "" && !f.Trigger && mayLeaveRole(f.Effects, f.Sets) {
+			suspects = append(suspects, strconv.FormatUint(uint64(f.OID), 10))
+		}
+	}
+	if suspects == nil {
+		return nil
+	}
+	found, err := c.ask(sql(attachedSQL, "{"+strings.Join(suspects, ",")+"}"))
+	if err != nil || found.value() == "" {
+		return err
+	}
+	return sqlerr.Unsupported("Log in as "+view.Owner+" to do so.", "%s cannot be filled for its owner, because the function %s could change the role", view.Name, found.value())
 }

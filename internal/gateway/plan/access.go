@@ -126,7 +126,7 @@ func defaulted(q *scope.Query) func(*catalog.Column) bool {
 func (a *analysis) noteDefaults(r *catalog.Relation, applies func(*catalog.Column) bool) {
 	for i := range r.Columns {
 		if c := &r.Columns[i]; c.Default != "" && applies(c) {
-			t := a.traits(defaultExpr(c))
+			t := a.traits(a.defaultExpr(c))
 			t.effects.Writes, t.effects.Clock = false, false // explicitDefault has dealt with these
 			a.reach.addTraits(t)
 		}

@@ -117,7 +117,7 @@ func staysWithRow(r *catalog.Relation, calls []keyedCall) bool {
 
 // checkCopyDefault refuses a default that neither the row's shard nor shard 0 can compute. Shard 0 does so for many rows, before they are stored.
 func (a *analysis) checkCopyDefault(in *CopyIn, r *catalog.Relation, c *catalog.Column) error {
-	expr := defaultExpr(c)
+	expr := a.defaultExpr(c)
 	t, why := a.traits(expr), ""
 	switch {
 	case a.catalog.Shards == 1:
@@ -151,9 +151,9 @@ func (a *analysis) copyDefault(in *CopyIn, r *catalog.Relation, c *catalog.Colum
 		in.Numbered = append(in.Numbered, c.Name)
 	case !r.DrawsAnywhere(c) || marked(c) || marked(r.KeyColumn()):
 	case expr != nil || !r.ColumnGrants:
-		in.Numbered, expr = append(in.Numbered, c.Name), defaultExpr(c)
+		in.Numbered, expr = append(in.Numbered, c.Name), a.defaultExpr(c)
 		a.supply(expr)
-	case !a.supply(defaultExpr(c)):
+	case !a.supply(a.defaultExpr(c)):
 		in.MayNumber = append(in.MayNumber, c.Name)
 	}
 	if err != nil || !tree.Any(expr, func(n *pg.Node) bool { return n.GetParamRef() != nil }) {

@@ -14,7 +14,11 @@ import (
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
-func defaultExpr(c *catalog.Column) *pg.Node { return tree.Expr(cmp.Or(c.Default, "NULL")) }
+func (s source) defaultExpr(c *catalog.Column) *pg.Node {
+	expr := tree.Expr(cmp.Or(c.Default, "NULL"))
+	scope.KeepBindings(s.catalog, s.path, expr)
+	return expr
+}
 
 // explicitDefault returns a column's default if the statement must spell it out, and nil if each
 // shard can apply it. Once it is spelled out, it is planned like any other expression.
@@ -23,7 +27,7 @@ func (a *analysis) explicitDefault(r *catalog.Relation, c *catalog.Column) (*pg.
 	if c.Default == "" && !isKey || c.Generated {
 		return nil, nil
 	}
-	expr := defaultExpr(c)
+	expr := a.defaultExpr(c)
 	supplied := a.supply(expr)
 	t := a.traits(expr)
 	a.asksTime = a.asksTime || t.clock
@@ -33,7 +37,7 @@ func (a *analysis) explicitDefault(r *catalog.Relation, c *catalog.Column) (*pg.
 		t = a.traits(withoutDraws(expr))
 	}
 	// To spell a default out takes the right to insert into its column. So the shard is told the time instead.
-	copiesAgree := r.Kind != catalog.Reference || r.ColumnGrants && !tree.Any(defaultExpr(c), a.castsClockText)
+	copiesAgree := r.Kind != catalog.Reference || r.ColumnGrants && !tree.Any(a.defaultExpr(c), a.castsClockText)
 	if supplied && (drawn || r.ColumnGrants) && !isKey && copiesAgree && a.onlyTime(expr) {
 		supplied, a.asksTime = false, true
 	}
@@ -132,7 +136,7 @@ func (a *analysis) spellDefaults(r *catalog.Relation, given []*catalog.Column, r
 		}
 		if expr == nil && ordered && numbersRows(r, c) {
 			if a.leavesNumbers = true; a.spreads && a.mayFill(r) {
-				expr, a.effect = defaultExpr(c), shardwire.RunsCode
+				expr, a.effect = a.defaultExpr(c), shardwire.RunsCode
 				a.supply(expr)
 			}
 		}

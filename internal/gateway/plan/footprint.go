@@ -85,7 +85,7 @@ func (f *footprint) addTable(t *scope.Source) {
 	f.addWrite(t.Relation.OID, writeKinds(t.Query.Write), columns)
 	for i := range t.Relation.Columns {
 		if c := &t.Relation.Columns[i]; c.Default != "" && t.Query.Write.GetDeleteStmt() == nil {
-			f.addCalls(defaultExpr(c))
+			f.addCalls(f.defaultExpr(c))
 		}
 	}
 }

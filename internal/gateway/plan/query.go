@@ -263,6 +263,9 @@ func (a *analysis) print(node *pg.Node) (*Step, error) {
 
 // step is print for a tree whose views have been dealt with.
 func (a *analysis) step(node *pg.Node) (*Step, error) {
+	if err := a.checkTemporaryTypes(node); err != nil {
+		return nil, err
+	}
 	sql, err := tree.Print(node)
 	if err != nil {
 		return nil, err

@@ -61,7 +61,7 @@ func (b *builder) newValues(q *scope.Query) (columns []*catalog.Column, values [
 			continue
 		}
 		if set.value.GetSetToDefault() != nil {
-			set.value = defaultExpr(c)
+			set.value = b.defaultExpr(c)
 		}
 		if set.value, err = b.castFor(set.value, c); err != nil {
 			return nil, nil, err

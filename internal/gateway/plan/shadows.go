@@ -3,8 +3,11 @@ package plan
 import (
 	"slices"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
 // Rewrites use some built-ins by their bare names, with arguments of exactly their types. Only a schema that precedes pg_catalog can change what they mean.
@@ -43,4 +46,18 @@ func (s source) checkShadows() error {
 		return sqlerr.Unsupported("Put pg_catalog first in search_path, or leave it out.", "a statement cannot be rewritten for shards while the search path hides built-in names")
 	}
 	return nil
+}
+
+// checkTemporaryTypes refuses a rewritten statement in which a temporary table's row type would be taken for a built-in one.
+func (s source) checkTemporaryTypes(node *pg.Node) (err error) {
+	if len(s.catalog.Temporary) == 0 {
+		return nil
+	}
+	tree.Each(node, func(t *pg.TypeName) {
+		schema, name := tree.Name(t.Names)
+		if _, builtin := builtinOID(name); builtin && schema == "" && s.catalog.IsTemporary("", name) {
+			err = sqlerr.Unsupported("Give the table another name.", "a statement cannot be rewritten for shards while a temporary table hides the type %s", name)
+		}
+	})
+	return err
 }

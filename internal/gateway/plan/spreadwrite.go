@@ -242,7 +242,7 @@ func (b *builder) typeValues(insert *pg.InsertStmt, columns []*catalog.Column) (
 		for _, row := range rows {
 			value := row.Items[i]
 			if value.GetSetToDefault() != nil {
-				value = defaultExpr(columns[i])
+				value = b.defaultExpr(columns[i])
 			}
 			var err error
 			if row.Items[i], err = b.castFor(value, columns[i]); err != nil {

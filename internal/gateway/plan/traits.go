@@ -189,7 +189,7 @@ func (s source) findCasts(bound *scope.Statement) (found casts) {
 		types = append(types, s.catalog.TypesIn([]*catalog.Relation{table.Relation}, nil)...)
 		for i := range table.Relation.Columns {
 			if table == table.Query.Target {
-				nodes = append(nodes, defaultExpr(&table.Relation.Columns[i]))
+				nodes = append(nodes, s.defaultExpr(&table.Relation.Columns[i]))
 			}
 		}
 	}

@@ -107,28 +107,11 @@ func fence(node *pg.Node) {
 // checkViewParts is called once a step reads a part of a view. It refuses if the text of some view may now mean something else.
 func (b *builder) checkViewParts() error {
 	for _, v := range b.views {
-		others := slices.DeleteFunc(append(catalog.Path{}, b.path...), func(schema string) bool { return slices.Contains(v.Relation.EqualsFrom, schema) })
-		if b.isShadowedOperator(others, "=") && tree.Any(v.Definition, impliesEquals) {
-			return sqlerr.Unsupported("Compare with ON and an explicit operator.", "the view %s cannot be taken apart across shards, because \"=\" is overloaded", v.Relation.Name)
-		}
-		for _, schema := range v.Relation.EqualsFrom {
-			if !slices.Contains(b.path, schema) && tree.Any(v.Definition, impliesEquals) {
-				return sqlerr.Unsupported(fmt.Sprintf("Add %s to search_path.", schema),
-					"the view %s cannot be taken apart across shards, because it compares with an operator outside the search path", v.Relation.Name)
-			}
+		if err := scope.CheckBindings(b.catalog, b.path, v.Relation, v.Definition); err != nil {
+			return err
 		}
 	}
 	return b.checkOriginal()
-}
-
-// impliesEquals reports whether a node looks "=" up by name, in a way that a view's definition cannot qualify.
-func impliesEquals(n *pg.Node) bool {
-	switch n.GetAExpr().GetKind() {
-	case pg.A_Expr_Kind_AEXPR_DISTINCT, pg.A_Expr_Kind_AEXPR_NOT_DISTINCT, pg.A_Expr_Kind_AEXPR_NULLIF:
-		return true
-	}
-	in := n.GetSubLink().GetSubLinkType() == pg.SubLinkType_ANY_SUBLINK && n.GetSubLink().OperName == nil
-	return in || n.GetJoinExpr().GetUsingClause() != nil || n.GetCaseExpr().GetArg() != nil
 }
 
 // readBehindView makes a step read a view's table. If the caller may not, a function does so with the rights of the view's owner.
@@ -187,7 +170,8 @@ func (b *builder) readAs(role string, name *pg.RangeVar, r *catalog.Relation, us
 	}
 	query := pg.MakeAConstStrNode("SELECT "+strings.Join(read, ", ")+" FROM "+table, 0)
 	function := fmt.Sprintf("sluice.read_as_%.16x", sha256.Sum256([]byte(role)))
-	rows := tree.Select("SELECT "+strings.Join(shown, ", ")+" FROM "+function+"($1::bytea, $2) AS t ("+strings.Join(types, ", ")+")", b.param(Arg{Source: Token}), query)
+	rows := tree.Select("SELECT "+strings.Join(shown, ", ")+" FROM "+function+"($1::pg_catalog.bytea, $2) AS t ("+strings.Join(types, ", ")+")", b.param(Arg{Source: Token}), query)
+	scope.KeepBindings(b.catalog, b.path, tree.Node(rows))
 	if name.Alias == nil {
 		return tree.Subquery(rows, name.Relname)
 	}

@@ -43,6 +43,28 @@ func walk(v reflect.Value, visit func(*pg.Node) bool) {
 	}
 }
 
+// Each calls visit for each message of one type in m, also where it is no node of its own.
+func Each[M proto.Message](m proto.Message, visit func(M)) { each(reflect.ValueOf(m), visit) }
+
+func each[M proto.Message](v reflect.Value, visit func(M)) {
+	switch {
+	case v.IsNil():
+	case v.Kind() == reflect.Interface:
+		each(v.Elem(), visit)
+	case v.Kind() == reflect.Slice:
+		for i := range v.Len() {
+			each(v.Index(i), visit)
+		}
+	default:
+		if m, ok := v.Interface().(M); ok {
+			visit(m)
+		}
+		for _, i := range branches(v.Type().Elem()) {
+			each(v.Elem().Field(i), visit)
+		}
+	}
+}
+
 // depth returns the length of the longest chain of pointers in a tree.
 func depth(v reflect.Value) (deepest int) {
 	switch {

@@ -103,11 +103,11 @@ func (b *binder) named(f *frame, node *pg.Node, v *pg.RangeVar) *Source {
 	if ViewBehind(v) < 0 {
 		location = int32(firstViewLocation - len(b.Views))
 	}
+	KeepBindings(b.catalog, b.path, definition[0].Stmt)
 	tree.Walk(definition[0].Stmt, func(n *pg.Node) bool {
 		if inner := n.GetRangeVar(); inner != nil {
 			inner.Location = location
 		}
-		b.keepBuiltin(n)
 		return true
 	})
 	node.Node = tree.Subquery(definition[0].Stmt.GetSelectStmt(), alias.Aliasname, names...).Node
@@ -116,32 +116,6 @@ func (b *binder) named(f *frame, node *pg.Node, v *pg.RangeVar) *Source {
 	s := b.source(f, node)
 	b.Views[index].Definition, b.Views[index].source = tree.Clone(node.GetRangeSubselect().Subquery), s
 	return s
-}
-
-// keepBuiltin qualifies a name in a view's definition if a user's function or operator in the search path could take its place.
-// The definition qualifies all names but PostgreSQL's own.
-func (b *binder) keepBuiltin(node *pg.Node) {
-	var operator *[]*pg.Node
-	switch n := node.Node.(type) {
-	case *pg.Node_FuncCall:
-		if name := tree.Strings(n.FuncCall.Funcname); len(name) == 1 && len(b.catalog.Functions(b.path, "", name[0])) > 1 {
-			n.FuncCall.Funcname = tree.Names("pg_catalog", name[0])
-		}
-	case *pg.Node_AExpr:
-		if kind := n.AExpr.Kind; kind == pg.A_Expr_Kind_AEXPR_OP || kind == pg.A_Expr_Kind_AEXPR_OP_ANY || kind == pg.A_Expr_Kind_AEXPR_OP_ALL {
-			operator = &n.AExpr.Name
-		}
-	case *pg.Node_SubLink:
-		operator = &n.SubLink.OperName
-	case *pg.Node_SortBy:
-		operator = &n.SortBy.UseOp
-	}
-	if operator == nil || len(*operator) != 1 {
-		return
-	}
-	if name := tree.Strings(*operator)[0]; slices.ContainsFunc(b.catalog.OperatorFunctions(b.path, "", name), b.catalog.MayShadow) {
-		*operator = tree.Names("pg_catalog", name)
-	}
 }
 
 func (b *binder) input(f *frame, node *pg.Node, v *pg.RangeVar) *Source {

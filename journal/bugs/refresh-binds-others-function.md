@@ -1,0 +1,23 @@
+# REFRESH bound another role's later overload
+
+Found by a model testing rights.
+
+## How it showed
+
+After `CREATE FUNCTION concat(int)`, a view that used the built-in ran the new function as its owner.
+
+## Cause
+
+The printed definition was run as new text under the session's search path.
+
+## Fix
+
+It goes through `scope.KeepBindings`, as views and defaults do. What no qualifying can keep gets PostgreSQL's own REFRESH on shard 0, or is refused.
+
+## Cost
+
+Refused across shards: a view with an implied `=` that is overloaded, or with a polymorphic or variadic function that has a rival in its own schema.
+
+## Test
+
+`TestRefreshKeepsItsFunctions` in `test/schema`.

@@ -1,0 +1,79 @@
+package schema_test
+
+import (
+	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+// withTenant returns the default role's session and another role's, in a schema where both may create. Both may read its tables spread and plain.
+func withTenant(t *testing.T) (admin, tenant session) {
+	admin, role := begin(t), schemaOf(t)
+	admin.RunEach("CREATE USER "+role+" PASSWORD 'p' ROLE sluice", "GRANT ALL ON SCHEMA "+role+" TO "+role)
+	tenant = mustLogin(t, role, "p")
+	tenant.RunEach("SET search_path = "+role, "CREATE TABLE spread (k int)", "SELECT create_distributed_table('spread', 'k')", "CREATE TABLE plain (k int)",
+		"INSERT INTO spread SELECT generate_series(1, 9)", "INSERT INTO plain SELECT generate_series(1, 9)")
+	return admin, tenant
+}
+
+func onlyAs(role string) string {
+	return `CREATE FUNCTION watched() RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN
+		IF current_user <> '` + role + `' THEN RAISE 'ran as %', current_user; END IF; RETURN 0; END $$`
+}
+
+func TestRefreshRunsIndexCodeAsOwner(t *testing.T) {
+	admin, tenant := withTenant(t)
+	tenant.RunEach(onlyAs(schemaOf(t)), "CREATE MATERIALIZED VIEW m AS TABLE spread", "CREATE INDEX ON m (k) WHERE k > watched()", "REFRESH MATERIALIZED VIEW m")
+	admin.RunEach("REFRESH MATERIALIZED VIEW m")
+	tenant.Want("9", "SELECT count(*) FROM m")
+}
+
+func TestRefreshLendsNoRole(t *testing.T) {
+	admin, tenant := withTenant(t)
+	tenant.RunEach(onlyAs(schemaOf(t)), "CREATE FUNCTION outer_call() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN watched(); END'",
+		"CREATE MATERIALIZED VIEW near AS SELECT outer_call() FROM plain", "CREATE MATERIALIZED VIEW far AS SELECT outer_call() FROM spread",
+		"CREATE MATERIALIZED VIEW indexed AS TABLE spread", "CREATE MATERIALIZED VIEW planned AS SELECT k FROM plain WHERE k > 0")
+	admin.RunEach("REFRESH MATERIALIZED VIEW near", "REFRESH MATERIALIZED VIEW far")
+	tenant.RunEach("CREATE INDEX i ON indexed (k) WHERE k > watched()", "CREATE INDEX j ON plain (k) WHERE k > watched()", "ALTER FUNCTION watched SET role = none")
+	defer tenant.RunEach("DROP FUNCTION watched CASCADE")
+	admin.Fails("42501", "REFRESH MATERIALIZED VIEW near", "REFRESH MATERIALIZED VIEW planned")
+	admin.refuses("REFRESH MATERIALIZED VIEW far", "REFRESH MATERIALIZED VIEW indexed")
+	tenant.RunEach("DROP INDEX i, j")
+	admin.RunEach("REFRESH MATERIALIZED VIEW indexed")
+}
+
+func TestRefreshOfAnothersViewKeepsItsCodeAsChecked(t *testing.T) {
+	admin, tenant := withTenant(t)
+	tenant.RunEach(onlyAs(schemaOf(t)), "CREATE MATERIALIZED VIEW m AS SELECT watched() FROM spread")
+	admin.RunEach("BEGIN", "REFRESH MATERIALIZED VIEW m")
+	tenant.RunEach("SET lock_timeout = '100ms'")
+	tenant.Fails("55P03", "ALTER FUNCTION watched SET role = none")
+	admin.RunEach("COMMIT")
+}
+
+func TestRefreshKeepsItsFunctions(t *testing.T) {
+	s := begin(t)
+	s.RunEach("CREATE TABLE spread (k int, v varchar)", "SELECT create_distributed_table('spread', 'k')", "INSERT INTO spread VALUES (1, 'a')",
+		"CREATE TABLE plain AS TABLE spread", "CREATE FUNCTION own(anyelement) RETURNS text LANGUAGE sql AS $$SELECT 'own'$$",
+		"CREATE MATERIALIZED VIEW near AS SELECT concat(k), own(k) FROM plain", "CREATE MATERIALIZED VIEW far AS SELECT concat(k), 'n' || k AS n FROM spread",
+		"CREATE MATERIALIZED VIEW owned AS SELECT own(k) FROM spread",
+		"CREATE FUNCTION concat(int) RETURNS text LANGUAGE sql AS $$SELECT 'other'$$", "CREATE FUNCTION own(int) RETURNS text LANGUAGE sql AS $$SELECT 'other'$$",
+		"CREATE FUNCTION joined(text, int) RETURNS text LANGUAGE sql AS $$SELECT 'other'$$", "CREATE OPERATOR || (FUNCTION = joined, LEFTARG = text, RIGHTARG = int)",
+		"REFRESH MATERIALIZED VIEW near", "REFRESH MATERIALIZED VIEW far")
+	defer s.RunEach("DROP FUNCTION joined CASCADE")
+	s.Want("1|own|1|n1", "SELECT * FROM near, far")
+	s.refuses("REFRESH MATERIALIZED VIEW owned")
+}
+
+func TestRefreshFindsAViewThatItsGatewayLacks(t *testing.T) {
+	s, other := begin(t), open(t, 1)
+	s.RunEach("CREATE TABLE t (k int)", "SELECT create_distributed_table('t', 'k')", "INSERT INTO t SELECT generate_series(1, 50)",
+		"BEGIN", "CREATE MATERIALIZED VIEW m AS SELECT count(*) FROM t WITH NO DATA")
+	id := other.ID()
+	wait := other.Start("REFRESH MATERIALIZED VIEW m")
+	open(t, 1).AwaitBlocked(id)
+	s.RunEach("COMMIT")
+	_, err := wait()
+	testcluster.Check(t, err)
+	s.Want("50", "TABLE m")
+}
