@@ -10,6 +10,6 @@
 
 **Not built.** The plan was to delete under the database's search path, rehearse that before the split commits, and let mending DDL through. But an application may set its path in each session, a function can change between the rehearsal and the commit, and DDL beside strays validates and rewrites them.
 
-**Cost.** The pieces of such a table are deleted one at a time, and each makes backends plan their statements on it again.
+**Cost.** The pieces of such a table are deleted [one at a time](split-sweepers-deadlock.md), and each makes backends plan their statements on it again.
 
 **Test.** `TestTheDeletionRunsNoUsersCode` in `test/split`. The old code failed it at the refusal. `TestTheChildOfShardZeroIsAnOrdinaryShard` used to expect that refusal, and now splits with the trigger in place.

@@ -192,3 +192,21 @@ func TestTheDeletionRunsNoUsersCode(t *testing.T) {
 		behind(t, c, shard).Want(fmt.Sprint(1-min(shard, 1)), "SELECT count(*) FROM plain")
 	}
 }
+
+// Several backends delete from one table, and each changes its row in pg_class for a moment.
+func TestTheDeletersOfOneTableDoNotDeadlock(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Splits: 1})
+	s := c.Session(t, 0)
+	for _, table := range []string{"indexed", "secured"} {
+		s.RunEach("CREATE TABLE "+table+" (id int, pad text) WITH (fillfactor = 10)", "SELECT create_distributed_table('"+table+"', 'id')",
+			"INSERT INTO "+table+" SELECT g, repeat('x', 500) FROM generate_series(1, 4000) g")
+	}
+	s.RunEach("CREATE INDEX ON indexed (id) WHERE id > 0",
+		"ALTER TABLE secured ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY", "CREATE POLICY everyone ON secured USING (true)")
+	c.SplitAndHold(t, 0)()
+	s.Want("4000; 4000", "SELECT count(*) FROM indexed; SELECT count(*) FROM secured")
+	for shard := range 2 {
+		behind(t, c, shard).Want("0", "SELECT sum(deadlocks) FROM pg_stat_database")
+	}
+}

@@ -1,6 +1,13 @@
 -- Sluice's own statements on a user's table. Merely planning one runs users' code, such as an index's predicate, so
 -- none may be planned or run as the superuser. SET ROLE would not do, since that code can undo it.
 
+-- Locks a table's row in pg_class, and returns it. Whoever waits for such a row holds a lock that its holder needs in order
+-- to update it. So callers queue at the table's row type, and the row is locked by an update, for which autovacuum can wait.
+CREATE FUNCTION sluice.seize_class(target regclass) RETURNS pg_class LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+  SELECT FROM pg_type WHERE oid = (SELECT reltype FROM pg_class WHERE oid = target) FOR UPDATE;
+  UPDATE pg_class SET relname = relname WHERE oid = target RETURNING *;
+$$;
+
 -- Runs statements as a relation's owner, and returns the first value of the last one, which must be a query.
 -- They must qualify every name, operators too: the search path is there for the users' code.
 --
@@ -19,7 +26,9 @@ DECLARE
 BEGIN
   SELECT * INTO STRICT relation FROM pg_class WHERE oid = target;
   -- An owner may have given up rights, or be held to the policies. Only this transaction sees that lifted.
-  SELECT * INTO barred FROM pg_class WHERE oid = target AND (relforcerowsecurity OR NOT relacl @> acldefault('r', relowner)) FOR UPDATE;
+  IF relation.relforcerowsecurity OR NOT relation.relacl @> acldefault('r', relation.relowner) THEN
+    barred := sluice.seize_class(target);
+  END IF;
   UPDATE pg_class SET relforcerowsecurity = false, relacl = NULL WHERE oid = barred.oid;
   SELECT * INTO closed FROM pg_namespace WHERE oid = relation.relnamespace AND NOT has_schema_privilege(relation.relowner, oid, 'USAGE') FOR UPDATE;
   UPDATE pg_namespace SET nspacl = nspacl || makeaclitem(relation.relowner, nspowner, 'USAGE', false) WHERE oid = closed.oid;
@@ -44,7 +53,7 @@ BEGIN
       WHERE role IN (0, relowner) AND s ^@ 'search_path=' ORDER BY role DESC, database DESC LIMIT 1), '"$user", public'), relnamespace::regnamespace)
     FROM pg_class WHERE oid = target);
 END $$;
-REVOKE EXECUTE ON FUNCTION sluice.run_as_owner, sluice.usual_path FROM PUBLIC;
+REVOKE EXECUTE ON FUNCTION sluice.seize_class, sluice.run_as_owner, sluice.usual_path FROM PUBLIC;
 
 -- run_as_owner for the gateway, under the session's search path. It has no SET clause in order to read that, so it qualifies its names.
 CREATE FUNCTION sluice.as_owner(target regclass, statements text, token bytea) RETURNS text LANGUAGE plpgsql SECURITY DEFINER AS $$

@@ -95,10 +95,12 @@ DECLARE
   deleted bigint;
 BEGIN
   SET LOCAL synchronous_commit = off; -- end_sweep's commit flushes them all
-  SELECT * INTO dressed FROM pg_class WHERE oid = target AND (relhasrules
+  IF (SELECT relhasrules FROM pg_class WHERE oid = target)
     OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = target AND tgenabled IN ('A', 'R'))
     OR EXISTS (SELECT FROM pg_index WHERE indrelid = target AND (indexprs IS NOT NULL OR indpred IS NOT NULL))
-    OR EXISTS (SELECT FROM pg_statistic_ext WHERE stxrelid = target AND stxexprs IS NOT NULL)) FOR UPDATE;
+    OR EXISTS (SELECT FROM pg_statistic_ext WHERE stxrelid = target AND stxexprs IS NOT NULL) THEN
+    dressed := sluice.seize_class(target);
+  END IF;
   statistics := ARRAY(SELECT oid FROM pg_statistic_ext WHERE stxrelid = dressed.oid);
   UPDATE pg_statistic_ext SET stxrelid = 0 WHERE oid = ANY (statistics);
   UPDATE pg_class SET relkind = 'r', relhasrules = false, relhastriggers = false, relhasindex = false, relispopulated = true WHERE oid = dressed.oid;
