@@ -63,6 +63,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [second-look](second-look.md) | What did a fresh check of the SQL layer find? |
 | | [million](million.md) | What did a million statements with rights, triggers and waits find? |
 | | [conversions](conversions.md) | How do `now` and object ids stay right where no statement shows their type? |
+| | [correctness](correctness.md) | What did new testers find in caab299, and what did the fixes cost? |
 | | [ci](ci.md) | How does CI fit 15 minutes on two cores? |
 
-Designs that were built and lost are kept as [patches](variants/README.md). The [leaderless oracle](oracle) is a program of its own, and so is the [comparison of other SQL](gaps) with Citus and PostgreSQL.
+Each bug that a tester found has a file in [bugs](bugs). Designs that were built and lost are kept as [patches](variants/README.md). The [leaderless oracle](oracle) is a program of its own, and so is the [comparison of other SQL](gaps) with Citus and PostgreSQL.

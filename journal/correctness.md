@@ -1,0 +1,55 @@
+# The round of bug fixes after caab299
+
+Release caab299 passed all of its own checks. Models that had not written it then showed 143 bugs on the real system, each with a script. This entry sums up what was done about them, and about those that later testers found. Each bug has its own file in [bugs](bugs). The README lists [those that are open](../README.md#known-issues).
+
+## Why the checks had passed
+
+They sent simple statements to sound disks. Nearly every find needs a trigger, a default, a function, a view, a migration, damaged WAL or an operator's step. And the simulation wrote its own claims of what a statement reads, so it could not see that the planner's were wrong.
+
+## Kinds, and what closed each
+
+Most bugs were cases of a few kinds. In each, something had been trusted that could have been checked.
+
+| What was trusted | What holds now | Start at |
+| --- | --- | --- |
+| Some twenty places could each exempt a statement from snapshots or locks. | One place derives every exemption, from all that the statement reaches. | [default-that-reads-a-table-has-no-snapshot](bugs/default-that-reads-a-table-has-no-snapshot.md) |
+| A cache of reads relied on those claims. | It is gone. | [read-cache-loses-update](bugs/read-cache-loses-update.md) |
+| Equal counts meant equal copies of a reference table. | The copies' rows are compared. | [do-nothing-splits-reference-copies](bugs/do-nothing-splits-reference-copies.md) |
+| Each of several wait loops knew what could wake it. | There is one, and it always drains. | [large-read-after-lock-hangs](bugs/large-read-after-lock-hangs.md) |
+| WAL on a primary's disk was sound. | No byte leaves before its record is verified. | [missing-wal-segment](bugs/missing-wal-segment.md) |
+| A page with a valid checksum was current. | A scrub remembers what was written. | [damaged-file](bugs/damaged-file.md) |
+| An address led to the node that once had it. | Each link names its far end. | [address-of-another-shard](bugs/address-of-another-shard.md) |
+| The difference of two schemas told what a migration had done. | Event triggers note each command. | [commands](commands.md) |
+| A concurrent index could be cleaned up by its name. | It is built under a name of its own, and commits once. | [concurrent-index-twice](bugs/concurrent-index-twice.md) |
+| Sluice's own statements ran no user's code. | One wrapper runs them as the table's owner. | [deletion-runs-code-as-superuser](bugs/deletion-runs-code-as-superuser.md) |
+| A printed definition meant the same when it was read again. | Its names are pinned, or it is refused. | [with-query-replaces-views-catalog](bugs/with-query-replaces-views-catalog.md) |
+| One pass deleted a split's strays. | It goes on until a snapshot finds none. | [claim-hits-strays](bugs/claim-hits-strays.md) |
+| A shard's word that it had archived was enough for a point. | The point is checked against the archive that a restore would read. | [archive-moved-points-unrestorable](bugs/archive-moved-points-unrestorable.md) |
+| A driver sent each request once. | A noted id covers a silent resend. | [reprepare-pays-twice](bugs/reprepare-pays-twice.md) |
+
+## Fixes made bugs
+
+Each group of fixes went to a new tester, who was to break it. Most could. The worst was a [deadlock among a split's deleters](bugs/split-sweepers-deadlock.md): the fix's tests had tables of one page. Others [ended exports](bugs/unrelated-ddl-ends-export.md) or [failed a plain wait](bugs/reference-trigger-fails-read-committed-wait.md) by being stricter than they had to be, and some had [closed the case and not the kind](bugs/uncompared-writes-split-reference-copies.md).
+
+New testers also kept finding old bugs that need no fault at all, such as [half a commit after a savepoint](bugs/savepoint-commits-half.md) and [a timeout for a commit that happened](bugs/timeout-at-commit-commits.md). So the list of open bugs is a list of what has been seen, and no bound.
+
+## What the fixes cost
+
+Statements a second, in closed loops of `sluice bench` with every answer checked. The machine was an otherwise idle one of 32 AMD EPYC cores, with 8 shards of three members on 10 of them and the client on 4. The two builds took turns, three runs each, and every run is shown.
+
+| Work | caab299 | c001cfb |
+| --- | --- | --- |
+| Point reads, 128 sessions, 8 s | 71,997; 78,959; 80,008 | 76,720; 76,452; 77,696 |
+| Single-shard writes | 21,959; 22,791; 24,769 | 24,882; 23,210; 22,713 |
+| The main job at scale 0.03, 400 sessions, one export, 20 s | 27,225; 27,222; 31,101 | 30,213; 26,929; 26,649 |
+
+The medians are 3% lower, 2% higher and 1% lower. Runs of one build differ by over 10%, so none of that is a measured cost. Commit c001cfb has the verifying reader of WAL, the scrub and the new claims, and no cache of reads. The point reads pick among many keys, so they do not show what a loop on one key loses with the cache.
+
+What costs more lies off that path, and each bug's file states it. The largest are two-phase commits for holders of session-level advisory locks, a second reading of the data for each copy and base backup, and that a primary with one bad WAL record stops serving although its data may be sound.
+
+## Tried and dropped
+
+- **Ending a member's trust at any restart of its PostgreSQL** is airtight, and stops a shard that has two sound members ([short-wal-stays-trusted](bugs/short-wal-stays-trusted.md)).
+- **Rehearsing a split's deletion** proves nothing about a function that changes afterwards. The deletion runs no user's code instead ([deletion-never-ends](bugs/deletion-never-ends.md)).
+- **Checking each read for zeroed pages** has no hook in unmodified PostgreSQL ([damaged-file](bugs/damaged-file.md)).
+- **Telling a local setting from a session's** is possible in PostgreSQL only by ending the transaction ([function-sets-tenant-and-loses-it](bugs/function-sets-tenant-and-loses-it.md)).
