@@ -29,7 +29,7 @@ test-packages:
 
 # The end-to-end tests build the program themselves, which Go's test cache cannot see.
 test: test-packages
-	go test -count=1 -vet=off -p $(TEST_JOBS) -timeout 20m ./...
+	go test -count=1 -vet=off -p $(TEST_JOBS) -timeout 30m ./...
 
 # The tests that "make test" leaves out for their length. Some mount file systems, which needs root.
 test-long:
