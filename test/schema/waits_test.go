@@ -45,11 +45,11 @@ func TestDDLLetsATableHolderGoOnToOtherShards(t *testing.T) {
 }
 
 func TestARoleWithoutRightsCannotHoldUpDDL(t *testing.T) {
-	s := begin(t)
-	s.RunEach("CREATE ROLE bystander LOGIN PASSWORD 'p'", "CREATE TABLE t (k int)", "GRANT USAGE ON SCHEMA "+schemaOf(t)+" TO bystander",
-		"GRANT SELECT ON t TO bystander", "SET statement_timeout = '30s'")
-	other := testcluster.Dial(t, dsn(t, cluster, 1, url.UserPassword("bystander", "p")))
-	other.Run("SET search_path = " + schemaOf(t))
+	// In a shared cluster, whatever another test grants to PUBLIC would be a right of this role too.
+	own := testcluster.Start(t, testcluster.Options{})
+	s := own.Session(t, 0)
+	s.RunEach("CREATE ROLE bystander LOGIN PASSWORD 'p'", "CREATE TABLE t (k int)", "GRANT SELECT ON t TO bystander", "SET statement_timeout = '30s'")
+	other := testcluster.Dial(t, dsn(t, own, 1, url.UserPassword("bystander", "p")))
 	for sql, code := range map[string]string{
 		"DROP TABLE IF EXISTS missing":                                "",
 		"DROP FUNCTION IF EXISTS missing":                             "",
