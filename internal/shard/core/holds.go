@@ -7,6 +7,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/commit"
 	"github.com/sluicedb/sluice/internal/shard/waits"
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
 const (
@@ -130,9 +131,15 @@ func (c *Core) bound(b *Branch) {
 	if !locksLate(s) && c.plannedFor(b.Request) {
 		b.checked = max(b.checked, b.Job.Watched+1)
 	}
-	if !s.Rereads() && commit.TouchOf(s).Writes == 0 {
+	if !s.Rereads() && commit.TouchOf(s).Writes == 0 && !isUtility(s.SQL) {
 		c.openSightGate(b)
 	}
+}
+
+// isUtility reports whether a query is inside a statement that takes its snapshot only when it is run.
+func isUtility(sql string) bool {
+	first := sqltext.Scan(sql, 0)
+	return first.Is(sql, "copy") || first.Is(sql, "explain") || first.Is(sql, "declare")
 }
 
 // inspectGate opens the gate of a running statement, if PostgreSQL's word allows it or waiting is no use.

@@ -21,6 +21,21 @@ func TestFunctionGetsItsLockOnlyAfterTheCommitsBeforeItsHolders(t *testing.T) {
 	holder.run().expect(shardwire.None)
 }
 
+// PostgreSQL gives a query its snapshot when it is bound, and a utility statement only when it is run.
+func TestGateOutlastsTheBindingOfAUtilityStatement(t *testing.T) {
+	for _, sql := range []string{"COPY accounts TO STDOUT", "explain analyze TABLE accounts", "DECLARE c CURSOR FOR TABLE accounts FOR UPDATE"} {
+		r := newRig(t, 16)
+		export := read(accounts, 1)
+		export.SQL = sql
+		reader := r.client().send(shardwire.Request{}, export)
+		held := r.client().send(committing, update(1)).run()
+		reader.event(Bound)
+		held.expectWaiting()
+		r.step(Event{Kind: Inspected, Branch: &reader.Branch, Inspection: &Inspection{WasBound: true, HasSnapshot: true}})
+		held.run().expect(shardwire.None)
+	}
+}
+
 // PostgreSQL's word that a statement waits may overtake the news that it has its plan.
 func TestGateOutlastsWaitForRowThatIsSeenBeforeBound(t *testing.T) {
 	for _, onTable := range []bool{false, true} {
