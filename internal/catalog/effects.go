@@ -13,6 +13,8 @@ type Effects struct {
 	Writes bool
 	// Stores says that it may commit something that is in no table: a notification, or a change of a large object.
 	Stores bool
+	// StoresEarly says that it may call a function that is not VOLATILE and yet leaves something to commit. PostgreSQL may call that while it plans.
+	StoresEarly bool
 	// Notifies says that this may be a notification.
 	Notifies bool
 	// Varies says that shards may give different results for the same arguments, as for random().
@@ -49,6 +51,7 @@ type Effects struct {
 func (e *Effects) Add(other Effects) {
 	e.Writes = e.Writes || other.Writes
 	e.Stores = e.Stores || other.Stores
+	e.StoresEarly = e.StoresEarly || other.StoresEarly
 	e.Notifies = e.Notifies || other.Notifies
 	e.Varies = e.Varies || other.Varies
 	e.Clock = e.Clock || other.Clock

@@ -90,6 +90,7 @@ func (c *Catalog) functionUsage(f *Function) Usage {
 	u := c.usage(f.code, f, c.TypesIn(nil, []*Function{f}))
 	u.Code = u.Code || !f.Aggregate
 	u.Folds = u.Folds || f.Volatility == Immutable && !f.Aggregate && (u.Rows || u.Dynamic || len(u.Footprint) > 0 || u.Varies || u.Clock)
+	u.StoresEarly = u.StoresEarly || f.Volatility != Volatile && !f.Aggregate && (u.Stores || u.WritesRows(u.Footprint))
 	u.Rereads = u.Rereads || f.Volatility == Volatile && !f.Aggregate && (u.Dynamic || len(u.Footprint) > 0)
 	u.Clock = u.Clock || f.guarded
 	u.Traces = u.Traces || f.Configures // a backend never forgets the name of a custom setting

@@ -94,6 +94,6 @@ func (t Type) HashQuery(binary bool) (sql string, element uint32) {
 	if t.Caseless {
 		hashed = `pg_catalog.lower(v COLLATE pg_catalog."default")`
 	}
-	return `SELECT sluice.key_hash(` + hashed + `), pg_catalog.to_json(v) #>> '{}' FROM (SELECT ` + value +
+	return `SELECT sluice.key_hash(` + hashed + `), pg_catalog.to_json(v) OPERATOR(pg_catalog.#>>) '{}' FROM (SELECT ` + value +
 		` AS v FROM pg_catalog.unnest($1::` + array + `[]) input OFFSET 0) keys`, element
 }

@@ -47,3 +47,24 @@ func TestCopyRunsCodeWhereItsRowsAre(t *testing.T) {
 	}
 	c.Run("DROP SCHEMA copied_code CASCADE")
 }
+
+func TestCopyKeepsTheBindingsOfDefaults(t *testing.T) {
+	c := connect(t)
+	c.RunEach("CREATE SCHEMA copied_names; SET search_path = copied_names",
+		"CREATE TABLE keyed (k text DEFAULT quote_literal(1), n int); SELECT create_distributed_table('keyed', 'k')",
+		"CREATE TABLE copies (k text DEFAULT quote_literal(1), n int, day date DEFAULT '2001-02-03'); SELECT create_reference_table('copies')",
+		"CREATE FUNCTION quote_literal(int) RETURNS text LANGUAGE sql AS $$SELECT 'other'$$",
+		"CREATE FUNCTION other_day(json, text[]) RETURNS text LANGUAGE sql AS $$SELECT '1999-01-01'$$",
+		"CREATE OPERATOR #>> (LEFTARG = json, RIGHTARG = text[], FUNCTION = other_day); CREATE DOMAIN text AS varchar(1)",
+		"SET search_path = copied_names, pg_catalog")
+	for _, table := range []string{"keyed", "copies"} {
+		testcluster.Check(t, c.copyKeys("COPY "+table+" (n) FROM STDIN", 1))
+		c.Want("'1'", "SELECT k FROM %s WHERE n = 1", table)
+	}
+	c.Run("CREATE TABLE days (day pg_catalog.date); SELECT create_distributed_table('days', 'day')")
+	_, err := c.PgConn().CopyFrom(t.Context(), strings.NewReader("Feb 3 2001\n"), "COPY days FROM STDIN")
+	testcluster.Check(t, err)
+	c.Want("2001-02-03", "TABLE days")
+	c.Want("2001-02-03", "SELECT day FROM copies WHERE n = 1")
+	c.Run("DROP SCHEMA copied_names CASCADE")
+}

@@ -140,11 +140,23 @@ func TestCopiesThatTheWriterMayNotRead(t *testing.T) {
 	s.do("CREATE TABLE @t_prices (id int, rate int); SELECT create_reference_table('@t_prices')")
 	s.trigger("BEFORE INSERT", "@t_prices", firstRate)
 	s.do("CREATE ROLE @t_clerk; GRANT @t_clerk TO sluice; GRANT INSERT ON @t_prices TO @t_clerk; GRANT SELECT ON @t_rates TO @t_clerk")
-	s.do("SET ROLE @t_clerk; INSERT INTO @t_prices VALUES (3)")
-	s.send("INSERT INTO @t_prices VALUES (1)")
-	s.do("RESET ROLE")
-	const sum = "SELECT sum(rate) FROM @t_prices, @t WHERE @t.id = @"
-	testcluster.KnownBug(t, "unreadable-copies-are-not-compared", s.do(sum+"0") != s.do(sum+"1"))
+	t.Cleanup(func() { s.do("RESET ROLE; DROP OWNED BY @t_clerk; DROP ROLE @t_clerk") })
+	write := func() {
+		s.do("SET ROLE @t_clerk")
+		s.do("INSERT INTO @t_prices VALUES (3)")
+		s.want("INSERT INTO @t_prices VALUES (1)", "", "0A000")
+	}
+	write()
+	s.want("BEGIN; INSERT INTO @t_prices VALUES (3); TABLE @t_prices", "", "42501")
+	s.want("ROLLBACK; SELECT FROM sluice.written('public', '@t_prices', '')", "", "42501")
+	s.do(`RESET ROLE; GRANT SELECT ON @t_prices TO @t_clerk; CREATE POLICY blind ON @t_prices FOR INSERT WITH CHECK (true);
+		ALTER TABLE @t_prices ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY`)
+	write()
+	s.want("INSERT INTO @t_prices VALUES (3); TABLE @t_prices", "", "")
+	s.do("RESET ROLE; ALTER TABLE @t_prices DISABLE ROW LEVEL SECURITY")
+	if sum := s.wantEqualCopies("sum(p.rate)", "@t_prices"); sum != "12" {
+		t.Errorf("the rates add up to %s", sum)
+	}
 }
 
 func TestReferenceWriteWaitsForARowThatItsTriggerMayRead(t *testing.T) {

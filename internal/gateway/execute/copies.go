@@ -91,7 +91,7 @@ func (e *execution) scans(c *plan.Comparison, access shardwire.Access) (parts []
 	}
 	access.Blind, access.NoCode, access.Steady, access.Keys = true, false, 0, shardwire.Keys{All: true}
 	for shard := range e.run.env.Catalog.Shards {
-		s := shardwire.Statement{SQL: c.Scan, Bind: pgwire.TextBind(), Effect: shardwire.Writes, Access: access}
+		s := shardwire.Statement{SQL: c.Scan, Bind: pgwire.TextBind(), Effect: shardwire.Writes, Access: access, Options: shardwire.Privileged}
 		parts = append(parts, txn.Statement{Statement: s, Shard: shard, Joined: true})
 	}
 	return parts

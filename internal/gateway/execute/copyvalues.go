@@ -109,6 +109,9 @@ func (c *copyIn) evaluate(columns []*catalog.Column, hash string, rows int) (com
 	sql := fmt.Sprintf("SELECT %s, %s FROM (SELECT %s FROM pg_catalog.generate_series(1, $1::pg_catalog.int4) OFFSET 0) defaults"+
 		" WHERE (SELECT pg_catalog.pg_current_xact_id() IS NOT NULL)",
 		hash, strings.Join(outer, ", "), strings.Join(inner, ", "))
+	if sql, err = c.plan.KeepBindings(sql); err != nil {
+		return nil, err
+	}
 	var table valueTable
 	table.reset(rows, len(columns))
 	access := c.plan.Access

@@ -112,6 +112,8 @@ func (r *Run) addExplain(j *job, explain *plan.Explain) error {
 	}
 	if explain.Analyze {
 		r.record(query)
+	} else if explain.Stores() {
+		r.env.Txn.Record()
 	}
 	r.params.resultFormats = nil
 	steps, err := e.explain(explain)
@@ -129,6 +131,7 @@ func (r *Run) addExplain(j *job, explain *plan.Explain) error {
 
 // explain asks for each step's plan. With ANALYZE the last runs under EXPLAIN on all its shards. The earlier
 // ones must run plainly, since their rows are needed, so they have actual plans only if they can run twice.
+// The same goes for a write whose copies have to be compared.
 func (e *execution) explain(explain *plan.Explain) ([]explained, error) {
 	if e.hashes != nil {
 		e.prefix = explain.Prefix
@@ -139,7 +142,8 @@ func (e *execution) explain(explain *plan.Explain) ([]explained, error) {
 	var steps []explained
 	for i, step := range e.steps {
 		last := i == len(e.steps)-1
-		executes := explain.Analyze && (last || step.Effect == shardwire.Reads && !step.Afresh)
+		needsRows := !last || e.copiesMayDiffer(step)
+		executes := explain.Analyze && (!needsRows || step.Effect == shardwire.Reads && !step.Afresh)
 		if e.prefix = explain.Prefix; explain.Analyze && !executes {
 			e.prefix = "EXPLAIN (FORMAT " + explain.Format + ") "
 		}
@@ -155,7 +159,7 @@ func (e *execution) explain(explain *plan.Explain) ([]explained, error) {
 		if e.run.later = nil; err != nil {
 			return nil, err
 		}
-		if e.prefix = ""; !explain.Analyze || last {
+		if e.prefix = ""; !explain.Analyze || !needsRows {
 			e.tables = append(e.tables, new(table))
 		} else {
 			start := time.Now()
@@ -167,6 +171,12 @@ func (e *execution) explain(explain *plan.Explain) ([]explained, error) {
 		steps = append(steps, shown)
 	}
 	return steps, nil
+}
+
+// copiesMayDiffer reports whether the rows or counts of a step's copies could differ. ON CONFLICT sees past any snapshot.
+func (e *execution) copiesMayDiffer(step *plan.Step) bool {
+	upserts := e.query.Command == "INSERT" && !step.Blind
+	return step.Copies && e.run.env.Catalog.Shards > 1 && (step.Compared != nil || upserts || e.run.env.Txn.ReadsCommitted())
 }
 
 // show sends the parts that were just added, or only the first unless they execute, and keeps one plan.
@@ -182,8 +192,11 @@ func (e *execution) show(shown explained, parts *partSet, executes bool, err err
 	shown.Shards = slices.Compact(slices.Sorted(slices.Values(shown.Shards)))
 	if !executes {
 		r.parts = r.parts[:1]
-		r.parts[0].Effect, r.parts[0].Access.Row, r.parts[0].Access.Blind = min(r.parts[0].Effect, shardwire.Writes), 0, true
-		r.parts[0].Access.Sifted = true
+		part := &r.parts[0]
+		if !e.query.StoresEarly {
+			part.Effect = min(part.Effect, shardwire.Writes)
+		}
+		part.Access.Row, part.Access.Blind, part.Access.Sifted = 0, true, true
 	}
 	err = r.send(txn.Batch{More: true})
 	plans := make([]shardPlan, len(r.parts))

@@ -20,7 +20,7 @@ import (
 type Comparison struct {
 	// Hashes says that the step's last column is a hash of the row, which the client must not get, and Only that it has no other.
 	Hashes, Only bool
-	// Scan, if set, is a query to run afterwards, whose result must be the same on all shards. It needs no snapshot.
+	// Scan, if set, is a query to run afterwards, whose result must be the same on all shards. It takes the node's token, and needs no snapshot.
 	Scan string
 	// Races says that a concurrent commit can make the copies differ. Otherwise they would differ again in a rerun.
 	Races bool
@@ -97,7 +97,7 @@ func (a *analysis) scanWritten(wanted func(*catalog.Relation) bool) string {
 	var sums []string
 	for _, oid := range slices.Sorted(maps.Keys(a.reach.footprint)) {
 		if r := a.catalog.RelationByOID(oid); r != nil && r.Kind == catalog.Reference && a.reach.footprint[oid]&catalog.Writes != 0 && wanted(r) {
-			sums = append(sums, "sluice.written("+sqltext.Literal(r.Schema)+", "+sqltext.Literal(r.Name)+")")
+			sums = append(sums, "sluice.written("+sqltext.Literal(r.Schema)+", "+sqltext.Literal(r.Name)+", $1)")
 		}
 	}
 	if sums == nil {

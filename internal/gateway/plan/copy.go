@@ -7,8 +7,10 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/sqltext"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
@@ -63,7 +65,7 @@ func (s source) copiedColumns(c *pg.CopyStmt) []string {
 }
 
 func (s source) copyIn(c *pg.CopyStmt) (Statement, error) {
-	in := &CopyIn{Columns: s.copiedColumns(c), Format: copyFormat(c)}
+	in := &CopyIn{Columns: s.copiedColumns(c), Format: copyFormat(c), catalog: s.catalog, path: s.path}
 	a := &analysis{source: s, effect: shardwire.Writes}
 	r := s.catalog.Relation(s.path, c.Relation.Schemaname, c.Relation.Relname)
 	if r == nil {
@@ -105,6 +107,16 @@ func (s source) copyIn(c *pg.CopyStmt) (Statement, error) {
 	in.Access, in.Reached, in.Compared = a.copyAccess(r), a.reached(nil), a.compareCopy(r)
 	in.AsksTime = a.asksTime || c.WhereClause != nil
 	return in, nil
+}
+
+// KeepBindings makes a query that is put together from the table's defaults and types mean the same under the caller's search path.
+func (in *CopyIn) KeepBindings(sql string) (string, error) {
+	statements, err := sqltext.Parse(sql)
+	if err != nil {
+		return "", err
+	}
+	scope.KeepBindings(in.catalog, in.path, statements[0].Stmt)
+	return tree.Print(statements[0].Stmt)
 }
 
 // staysWithRow reports whether each call takes the shard key of the row that is being copied.

@@ -89,6 +89,8 @@ type Query struct {
 	Modifies bool
 	// Stores says that it may leave something to commit: rows, through any code that it sets off, a notification or a large object.
 	Stores bool
+	// StoresEarly says that merely planning it may do so.
+	StoresEarly bool `json:",omitempty"`
 	// NeedsLiterals says that parameters cannot stand in for the statement's quoted literals:
 	// a column of a type like "interval hour" reads '1' as an hour, but as a second from a parameter.
 	NeedsLiterals bool
@@ -170,6 +172,9 @@ type CopyIn struct {
 	MayNumber []string
 	// Supplied has, by column, the defaults that use what only the gateway knows, such as the transaction's time.
 	Supplied map[string]SuppliedDefault
+
+	catalog *catalog.Catalog
+	path    catalog.Path
 }
 
 // SuppliedDefault is a column's default with Args in it.
@@ -203,6 +208,12 @@ type Explain struct {
 	Format string
 	// Plan holds a *Query.
 	Plan *Plan
+}
+
+// Stores reports whether explaining the statement may leave something to commit, even without ANALYZE.
+func (e *Explain) Stores() bool {
+	q, ok := e.Plan.Statement.(*Query)
+	return ok && q.StoresEarly
 }
 
 // DDL is a statement that changes or maintains the schema, or any other that this package leaves to the ddl package.

@@ -55,7 +55,7 @@ func (s *session) planUsesID(p *plan.Plan) bool {
 	case *plan.Query:
 		return st.Modifies || st.Stores || st.Whole != nil && slices.ContainsFunc(st.Whole.Args, isTransactionID)
 	case *plan.Explain:
-		return st.Analyze && s.planUsesID(st.Plan)
+		return st.Analyze && s.planUsesID(st.Plan) || st.Stores()
 	case *plan.Declare:
 		return s.textUsesID(st.SQL)
 	case *plan.Execute:
