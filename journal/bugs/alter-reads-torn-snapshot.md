@@ -20,7 +20,7 @@ A shared snapshot was the other way. It would have had to follow the wait for th
 
 Writes to those reference tables wait until the migration commits, which they do not in PostgreSQL. Shard 0 computes twice.
 
-The tester also saw that a `TRUNCATE` trigger's read takes no snapshot. That is unchanged.
+The tester also saw that a `TRUNCATE` trigger's read takes no snapshot. That [lost rows](truncate-trigger-loses-rows.md), and was fixed apart.
 
 ## Test
 

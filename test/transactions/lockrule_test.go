@@ -111,3 +111,68 @@ func TestMigrationThatBeginsWithAWriteGetsThroughWriters(t *testing.T) {
 	over.Store(true)
 	writers.Wait()
 }
+
+// The check of a foreign key locks the parent, and so takes over from whoever had it FOR UPDATE.
+func TestInsertSeesTheLastHolderOfItsParent(t *testing.T) {
+	s := setUp(t, withTurns)
+	closer := s.another(1)
+	s.do("CREATE TABLE @t_bids (lot int REFERENCES @t); SELECT create_distributed_table('@t_bids', 'lot'); CREATE TABLE @t_closed (lot int)")
+	for _, bid := range []string{"INSERT INTO @t_bids VALUES (@1)", "INSERT INTO @t_bids VALUES (@0), (@1)"} {
+		for _, together := range []bool{false, true} {
+			s.do("DELETE FROM @t_closed")
+			s.do("BEGIN; SELECT FROM @t WHERE id = @2")
+			closer.do("BEGIN; SELECT FROM @t WHERE id = @1 FOR UPDATE; INSERT INTO @t_closed VALUES (@1); COMMIT")
+			count := "SELECT count(*) FROM @t_closed"
+			if together {
+				count = bid + ";" + count
+			} else {
+				s.do(bid)
+			}
+			s.wantOrRestart(count, "1")
+			s.do("ROLLBACK")
+		}
+	}
+}
+
+// The trigger keeps the rows that are about to go, among them one whose writer the TRUNCATE comes after.
+func TestTruncateTriggerSeesTheTablesLastWriter(t *testing.T) {
+	s := setUp(t, withTurns)
+	s.do(`CREATE TABLE @t_inbox (n int); CREATE TABLE @t_kept (n int); CREATE FUNCTION @t_keep() RETURNS trigger LANGUAGE plpgsql
+		AS 'BEGIN INSERT INTO @t_kept TABLE @t_inbox; RETURN NULL; END'; CREATE TRIGGER keep BEFORE TRUNCATE ON @t_inbox EXECUTE FUNCTION @t_keep()`)
+	s.do("BEGIN; UPDATE @t SET n = 1 WHERE id = @0 AND n >= 0 OR false")
+	s.another(1).do("INSERT INTO @t_inbox VALUES (1)")
+	s.send("TRUNCATE @t_inbox")
+	s.do("COMMIT")
+	s.want("TABLE @t_inbox UNION ALL TABLE @t_kept", "1", "")
+	s.do("TRUNCATE @t_inbox")
+	s.want("TABLE @t_kept", "1", "")
+
+	// As a transaction's first statement it waits and goes on, without another attempt.
+	writer := s.another(1)
+	writer.do("BEGIN; INSERT INTO @t_inbox VALUES (2)")
+	s.do("BEGIN")
+	id, retries := s.ID(), s.Stat("silent_retries")
+	truncated := start(func() { s.want("TRUNCATE @t_inbox", "", "") })
+	s.another(1).AwaitBlocked(id)
+	writer.do("COMMIT")
+	truncated()
+	s.want("COMMIT; SELECT sum(n) FROM @t_kept", "3", "")
+	if s.Stat("silent_retries") != retries {
+		t.Error("the TRUNCATE was retried")
+	}
+}
+
+func TestMigrationInAFunctionSeesTheTablesLastWriter(t *testing.T) {
+	for kind, call := range map[string]string{"PROCEDURE @t_move()": "CALL @t_move()", "FUNCTION @t_move() RETURNS void": "SELECT @t_move()"} {
+		s := setUp(t, withTurns)
+		s.do("CREATE TABLE @t_inbox (n int); CREATE TABLE @t_kept (n int); CREATE " + kind + ` LANGUAGE plpgsql
+			AS 'BEGIN ALTER TABLE @t_inbox ADD c int; INSERT INTO @t_kept SELECT n FROM @t_inbox; ALTER TABLE @t_inbox DROP n; END'`)
+		s.do("BEGIN; UPDATE @t SET n = 1 WHERE id = @0 AND n >= 0 OR false")
+		s.another(1).do("INSERT INTO @t_inbox VALUES (1)")
+		_, code := s.send(call)
+		if s.do("COMMIT"); code == "40001" {
+			s.do("BEGIN;" + call + "; COMMIT")
+		}
+		s.want("TABLE @t_kept", "1", "")
+	}
+}

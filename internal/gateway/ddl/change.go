@@ -29,6 +29,8 @@ type change struct {
 	rowless bool
 	// relayed says that only shard 0 may run the block, and that the others repeat its commands.
 	relayed bool
+	// fires says that the statement is a TRUNCATE whose triggers may read rows.
+	fires bool
 	// settings names those that its code may set.
 	settings []string
 	// notes are shard 0's, if the statement is one that takes any.

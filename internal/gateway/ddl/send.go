@@ -75,8 +75,8 @@ func (c *change) part(s shardwire.Statement, shard int, joined bool) txn.Stateme
 
 // runsQuery reports whether the client's statement may read rows, which the transaction's snapshot must then decide.
 func (c *change) runsQuery() bool {
-	return c.Tree.GetDoStmt() != nil && !c.rowless || c.Tree.GetCreateTableAsStmt() != nil || c.Tree.GetRefreshMatViewStmt() != nil ||
-		c.Tree.GetSelectStmt().GetIntoClause() != nil
+	return c.relayed || c.fires || c.Tree.GetDoStmt() != nil && !c.rowless ||
+		c.Tree.GetCreateTableAsStmt() != nil || c.Tree.GetRefreshMatViewStmt() != nil || c.Tree.GetSelectStmt().GetIntoClause() != nil
 }
 
 // start sends a batch. Only a statement's first has its schema version checked, since

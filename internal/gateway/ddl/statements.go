@@ -28,7 +28,12 @@ func (c *change) truncate(s *pg.TruncateStmt) error {
 	if err := c.lock(); err != nil {
 		return err
 	}
-	if c.onlyPlain(s.Relations) && s.Behavior != pg.DropBehavior_DROP_CASCADE {
+	c.fires = c.triggersRead(s)
+	c.narrow = c.narrow && !c.fires
+	switch alone := c.onlyPlain(s.Relations) && s.Behavior != pg.DropBehavior_DROP_CASCADE; {
+	case alone && c.fires:
+		return c.truncateLocked(s)
+	case alone:
 		return c.onFirstAlone()
 	}
 	if err := c.everywhere(single); err != nil {
@@ -41,6 +46,29 @@ func (c *change) truncate(s *pg.TruncateStmt) error {
 		}
 	}
 	return nil
+}
+
+// triggersRead reports whether a TRUNCATE may fire a trigger that uses rows.
+func (c *change) triggersRead(s *pg.TruncateStmt) bool {
+	reads := func(t catalog.Trigger) bool {
+		f := c.before.FunctionByOID(t.Function)
+		return t.On&catalog.Truncate != 0 && (f == nil || f.Unbounded || len(f.Footprint) > 0)
+	}
+	return slices.ContainsFunc(c.before.Relations(), func(r *catalog.Relation) bool {
+		return slices.ContainsFunc(r.Triggers, reads) && (s.Behavior == pg.DropBehavior_DROP_CASCADE || r.Parent != 0 ||
+			slices.ContainsFunc(s.Relations, func(n *pg.Node) bool { return c.relation(n.GetRangeVar()) == r }))
+	})
+}
+
+// truncateLocked waits for the tables first, so that the triggers' snapshot can follow their last writers.
+func (c *change) truncateLocked(s *pg.TruncateStmt) error {
+	const accessExclusive = 8
+	lock, err := tree.Deparse(&pg.Node{Node: &pg.Node_LockStmt{LockStmt: &pg.LockStmt{Relations: s.Relations, Mode: accessExclusive}}})
+	if err != nil {
+		return err
+	}
+	c.answered = 1
+	return c.apply(single, []shardwire.Statement{sql(lock), c.own()}, nil)
 }
 
 // runBlock runs a DO block, which stays on shard 0 if it holds no DDL.

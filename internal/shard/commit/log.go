@@ -20,9 +20,9 @@ type log struct {
 	ring [logSize]*Entry
 	len  uint64
 	// start is above all commits of earlier terms, and forgotten above all that have left the ring.
-	start, forgotten     timestamp.Timestamp
-	writes, locks, moves bounds
-	advisory             timestamp.Timestamp
+	start, forgotten             timestamp.Timestamp
+	writes, locks, refers, moves bounds
+	advisory                     timestamp.Timestamp
 	// emptied has the last commit, remembered or not, that may have emptied each table for older snapshots.
 	emptied [64]timestamp.Timestamp
 }
@@ -55,7 +55,8 @@ func (g *log) forget(e *Entry) {
 	for i := range e.touches {
 		t := &e.touches[i]
 		g.writes.raise(t, t.Writes, e.At)
-		g.locks.raise(t, t.Locks|t.Refers, e.At)
+		g.locks.raise(t, t.Locks, e.At)
+		g.refers.raise(t, t.Refers, e.At)
 		if t.Moves {
 			g.moves.raise(t, t.Writes, e.At)
 		}
@@ -111,7 +112,8 @@ func (g *log) lastHolder(t *Touch, advisory []uint64, from timestamp.Timestamp) 
 		}
 	}
 	if from.Less(g.forgotten) {
-		last = timestamp.Max(last, g.locks.of(t, t.targets()))
+		last = timestamp.Max(last, g.locks.of(t, t.targets()|t.Refers))
+		last = timestamp.Max(last, g.refers.of(t, t.targets()))
 		if t.Exclusive {
 			last = timestamp.Max(last, g.writes.of(t, t.Locks))
 		}

@@ -85,7 +85,7 @@ func (t *Touch) heldLockOf(taker *Touch) bool {
 		taken |= taker.Writes
 	}
 	return t.Locks&taken != 0 && t.sharesRows(taker) ||
-		t.Refers&taker.Locks != 0 && t.sharesKeys(taker) ||
+		(t.Refers&taker.Locks != 0 || t.Locks&taker.Refers != 0) && t.sharesKeys(taker) ||
 		taker.Exclusive && t.Writes&taker.Locks != 0
 }
 
@@ -229,7 +229,7 @@ func (f *Footprint) changesAny(touches []Touch) bool {
 
 // heldLockOf is Touch.heldLockOf for all of f.
 func (f *Footprint) heldLockOf(taker *Touch) bool {
-	if f.locks&taker.targets() == 0 && !taker.Exclusive {
+	if f.locks&(taker.targets()|taker.Refers) == 0 && !taker.Exclusive {
 		return false
 	}
 	for i := range f.touches {
