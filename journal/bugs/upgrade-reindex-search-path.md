@@ -6,7 +6,7 @@
 
 **Cause.** A primary rebuilds the indexes that depend on the C library before it serves. It did so under `search_path = pg_catalog`, in one transaction, and any failure ended its term.
 
-**Fix.** Each index is rebuilt in a transaction of its own, under the search path of its owner's sessions and then its table's schema. One that still fails is marked invalid and named in the log. If it is unique, a hidden trigger refuses inserts and updates until a client has rebuilt or dropped it. A client can do either, since the shard serves.
+**Fix.** Each index is rebuilt in a transaction of its own, under the search path of its owner's sessions and then its table's schema. That guess [later needed a check](upgrade-rebuilds-index-wrongly.md). One that still fails is marked invalid and named in the log. If it is unique, a hidden trigger refuses inserts and updates until a client has rebuilt or dropped it. A client can do either, since the shard serves.
 
 One transaction had a virtue: a member with the old libraries could take over halfway. So the recorded versions now say `mixed` until the last index is done, and any member would rebuild.
 

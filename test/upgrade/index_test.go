@@ -18,3 +18,40 @@ func TestAnUpgradeDropsTheIndexOfAnUnfinishedBuild(t *testing.T) {
 		behind(t, c, 1).Await("kept; once; t_pkey", "SELECT relname FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = 'public.t'::regclass ORDER BY 1")
 	})
 }
+
+// These functions are IMMUTABLE only as long as all sessions have the same settings, which no node can know.
+const bySettings = `
+	CREATE SCHEMA app; CREATE TABLE events (id int, at timestamptz, word text); SELECT create_distributed_table('events', 'id');
+	CREATE FUNCTION day_of(t timestamptz) RETURNS date LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN date(t); END';
+	CREATE FUNCTION utc_day(t timestamptz) RETURNS date LANGUAGE plpgsql IMMUTABLE AS $$BEGIN RETURN date(timezone('UTC', t)); END$$;
+	CREATE FUNCTION public.fold(w text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN upper(w); END';
+	CREATE FUNCTION app.fold(w text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN lower(w); END';
+	CREATE FUNCTION folded(w text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN fold(w); END';
+	CREATE FUNCTION named(w text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN app.fold(w); END';
+	CREATE FUNCTION outer_fold(w text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN public.folded(w); END';
+	CREATE INDEX by_zone ON events (day_of(at)); CREATE INDEX by_path ON events (outer_fold(word));
+	CREATE INDEX by_neither ON events (utc_day(at), named(word))`
+
+func TestNoIndexIsRebuiltUnderGuessedSettings(t *testing.T) {
+	fromEach(t, func(t *testing.T, release string) {
+		c := begun(t, release)
+		const settings = "SET timezone = 'Asia/Tokyo'; SET search_path = app, public; SET enable_seqscan = off"
+		c.Session(t, 0).RunEach(bySettings, settings, "INSERT INTO events SELECT g, '2020-01-02 03:00+09', 'Word' FROM generate_series(1, 100) g")
+		const file = "SELECT pg_relation_filenode('public.by_neither')"
+		before := behind(t, c, 1).Run(file)
+		moveToOtherLibraries(t, c, release)
+		testcluster.Check(t, c.Down())
+		c.Heal(t)
+
+		s := c.Session(t, 0)
+		s.Run(settings)
+		s.Want("100", "SELECT count(*) FROM events WHERE day_of(at) = '2020-01-02'")
+		s.Want("100", "SELECT count(*) FROM events WHERE outer_fold(word) = 'word'")
+		// Only libraries that are known to have changed cost an index.
+		invalid := map[string]string{first: "{}", last: "{by_path,by_zone}"}[release]
+		s.Want(invalid, "SELECT ARRAY(SELECT relname FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE NOT indisvalid ORDER BY 1)")
+		if behind(t, c, 1).Run(file) == before {
+			t.Error("an index that depends on no setting was not rebuilt")
+		}
+	})
+}

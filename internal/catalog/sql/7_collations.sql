@@ -12,15 +12,26 @@ DECLARE
   path CONSTANT text := sluice.usual_path(leaf);
   bounds CONSTANT text := sluice.run_as_owner(leaf, format('SELECT pg_catalog.pg_get_partition_constraintdef(%L::pg_catalog.oid)', leaf::oid), path);
 BEGIN
-  RETURN sluice.run_as_owner(leaf, format('SELECT EXISTS (SELECT FROM %s WHERE NOT (%s))', leaf, coalesce(bounds, 'true')), path);
+  IF NOT sluice.run_as_owner(leaf, format('SELECT EXISTS (SELECT FROM %s WHERE NOT (%s))', leaf, coalesce(bounds, 'true')), path)::boolean THEN
+    RETURN false;
+  END IF;
+  PERFORM sluice.require_same_for_all(leaf, string_agg(partexprs::text, ' '), bounds, 'true')
+    FROM pg_partition_ancestors(leaf) JOIN pg_partitioned_table ON partrelid = relid;
+  RETURN true;
 END $$;
 
 -- REINDEX takes the owner's rights by itself.
 CREATE FUNCTION sluice.rebuild_index(target regclass) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   command CONSTANT text := 'REINDEX INDEX ' || target;
-  unused CONSTANT text := set_config('search_path', sluice.usual_path((SELECT indrelid FROM pg_index WHERE indexrelid = target)), true);
+  index CONSTANT pg_index := (SELECT i FROM pg_index i WHERE indexrelid = target);
+  path CONSTANT text := sluice.usual_path(index.indrelid);
+  printing CONSTANT text := 'SELECT pg_catalog.pg_get_expr(%I, indrelid) FROM pg_catalog.pg_index WHERE indexrelid OPERATOR(pg_catalog.=) %L';
 BEGIN
+  PERFORM sluice.require_same_for_all(index.indrelid, concat(index.indexprs, index.indpred),
+    sluice.run_as_owner(index.indrelid, format(printing, 'indexprs', target::oid), 'pg_catalog'),
+    sluice.run_as_owner(index.indrelid, format(printing, 'indpred', target::oid), 'pg_catalog'));
+  PERFORM set_config('search_path', path, true);
   EXECUTE command;
 END $$;
 

@@ -29,6 +29,8 @@ type adoption struct {
 	conn *pgconn.PgConn
 	// recorded is the digest of the letters as it was found, which is empty if there was none.
 	recorded string
+	// precaution says that no library is known to have changed.
+	precaution bool
 }
 
 // AdoptCollations has a primary rebuild the indexes that other libraries built, and record its own. It needs schema sluice.
@@ -47,6 +49,11 @@ func (s *Server) AdoptCollations(ctx context.Context) error {
 	if a.recorded, err = firstValue(ctx, conn, selectLetters); err != nil {
 		return err
 	}
+	changed, err := firstValue(ctx, conn, selectChanged)
+	if err != nil {
+		return err
+	}
+	a.precaution = a.recorded == "" && changed == ""
 	if err := a.run(letters); err != nil {
 		return fmt.Errorf("its collation libraries differ from those that sorted the data: %w", err)
 	}
@@ -117,11 +124,22 @@ func (a adoption) checkPartition(name string) error {
 
 func (a adoption) rebuild(index string) error {
 	_, err := a.ask("SELECT sluice.rebuild_index($1)", index)
-	if a.isStatements(err) {
+	switch {
+	case !a.isStatements(err):
+	case a.precaution && !violatesConstraint(err):
+		slog.Warn("an index stays as the earlier release built it", "index", index, "reason", err)
+		return nil
+	default:
 		slog.Warn("cannot rebuild an index, which stays invalid until a client runs REINDEX", "index", index, "error", err)
 		_, err = a.ask("SELECT sluice.give_up_index($1)", index)
 	}
 	return err
+}
+
+// violatesConstraint reports whether a rebuild has found rows that the index should have kept out, and so is wrong as it stands.
+func violatesConstraint(err error) bool {
+	e, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && (e.Code == "23505" || e.Code == "23P01")
 }
 
 // isStatements reports whether an error has ended only its statement. No code tells more, since users' functions can raise any.
