@@ -85,6 +85,12 @@ func (s Shard) FindBase(base Base) error {
 	return s.store.find(s.path(baseDir, base.Name))
 }
 
+// FindBaseDir returns an error if the directory for base backups has gone.
+func (s Shard) FindBaseDir() error {
+	_, err := s.store.names(s.path(baseDir))
+	return err
+}
+
 // ReadBase passes a base backup's files to unpack. They are sound only if it returns nil.
 func (s Shard) ReadBase(base Base, unpack func(*tar.Reader) error) error {
 	path := s.path(baseDir, base.Name)

@@ -84,6 +84,8 @@ type Publisher struct {
 
 	file  growing
 	began time.Time
+	// lost says that the file has gone, perhaps with its directory.
+	lost bool
 }
 
 // ErrOldBase is Publish's error for a point whose base backup may be removed at any moment.
@@ -116,13 +118,18 @@ func (w *Publisher) publish(p *Point) error {
 	if !p.Time.After(p.Previous) {
 		p.Time = p.Previous.Add(time.Microsecond)
 	}
+	if w.lost {
+		if err := w.Dir.store().prepare(w.Dir.path(pointsDir)); err != nil {
+			return err
+		}
+		w.lost, w.began = false, time.Time{}
+	}
 	if p.Time.Sub(w.began) >= w.Span {
 		w.file, w.began = w.Dir.store().grow(w.Dir.path(pointsDir, unique(p.Time.Format(nameTime)))), p.Time
 	}
 	if err := w.file.add(p.line()); err != nil {
-		if errors.Is(err, fs.ErrNotExist) {
-			w.began = time.Time{}
-		}
+		// It is mended only for the next point, before which the caller makes sure that this is no bare mount point.
+		w.lost = errors.Is(err, fs.ErrNotExist)
 		return err
 	}
 	return w.Dir.store().replace(w.Dir.path(latestFile), p.line())
@@ -159,7 +166,7 @@ func (d Dir) Find(moment time.Time) (Point, error) {
 // A file is named for its first attempt at a point, which may have failed.
 func (d Dir) pointsAround(moment time.Time) (points []Point, err error) {
 	files, err := d.store().names(d.path(pointsDir))
-	if err != nil {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	later, _ := slices.BinarySearch(files, moment.UTC().Add(1).Format(nameTime))

@@ -99,3 +99,20 @@ func TestNoPointGoesBackToAnOlderBaseBackup(t *testing.T) {
 		t.Errorf("it gave %v, and the point's base backup: %v", err, w.Dir.Shard(0).FindBase(older.Shards[0].Base))
 	}
 }
+
+func TestPointsGoOnAfterTheirFolderIsLost(t *testing.T) {
+	w := prepared(t)
+	publish(t, w, pointAfter(time.Second))
+	publish(t, w, pointAfter(2*time.Second))
+	check(t, os.RemoveAll(w.Dir.path(pointsDir)))
+	wantFound(t, w.Dir, time.Hour, 2*time.Second)
+	if _, err := w.Publish(pointAfter(3 * time.Second)); err == nil {
+		t.Error("a point was added to a file that is gone")
+	}
+	publish(t, w, pointAfter(4*time.Second))
+	publish(t, w, pointAfter(5*time.Second))
+	wantFound(t, w.Dir, 4*time.Second, 4*time.Second)
+	if found, err := w.Dir.Find(noon.Add(time.Second)); err == nil {
+		t.Errorf("a lost point was found at %v", found.Time)
+	}
+}

@@ -174,3 +174,15 @@ func TestPointsRestOnNoFileThatTheArchiveHasLost(t *testing.T) {
 	conn.Run(addNotes)
 	c.wantRestored(t, c.awaitPoint(t), "200", countNotes)
 }
+
+func TestTheArchiveGoesOnAfterLosingAnyFolder(t *testing.T) {
+	c := start(t, 1, 1)
+	conn := c.Session(t, 0)
+	conn.Run(createNotes)
+	for _, folder := range []string{"points", "shard-0/base", "shard-0/wal", "shard-0"} {
+		c.awaitPoint(t)
+		testcluster.Check(t, os.Rename(filepath.Join(c.archive, folder), filepath.Join(t.TempDir(), "lost")))
+		conn.Run(addNotes)
+	}
+	c.wantRestored(t, c.awaitPoint(t), "400", countNotes)
+}

@@ -242,6 +242,9 @@ func (s *Shipper) audit() error {
 	now, _ := s.current()
 	part := s.Dir.Shard(s.Shard)
 	if now.base.Name == "" {
+		if now.noBases != nil {
+			return part.FindBaseDir()
+		}
 		return nil
 	}
 	if time.Now().Before(s.auditDue) || !s.doubted.Swap(false) {
