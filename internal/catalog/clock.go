@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
@@ -208,6 +209,36 @@ func (c *Catalog) CutAtClock(oid uint32, text string) (pieces []Piece, ok bool) 
 		pieces = append(pieces, Piece{Text: `"`})
 	}
 	return append(pieces, Piece{Text: ")"}), true
+}
+
+// An array of rows as PostgreSQL prints it has each row in quotes.
+var (
+	quotedElement = regexp.MustCompile(`(?s)"((?:[^"\\]|\\.)*)"`)
+	arrayOutline  = regexp.MustCompile(`^((\[-?\d+:-?\d+\])+=)?([{},]|NULL)*$`)
+	escapedByte   = regexp.MustCompile(`(?s)\\(.)`)
+)
+
+// MayTakeClock is MentionsClock for the text of a value, of which only the times count if they can be told from the rest.
+func (c *Catalog) MayTakeClock(oid uint32, text string) bool {
+	if !c.ReadsClock(oid) || !MentionsClock(text) {
+		return false
+	}
+	t := c.TypeByOID(c.BaseType(oid))
+	switch {
+	case t == nil || c.OnlyTimes(oid) || !utf8.ValidString(text):
+	case t.Kind == Composite:
+		fields, ok := splitRow(strings.TrimSpace(text))
+		takes := !ok || len(fields) != len(t.Fields)
+		for i := 0; !takes && i < len(fields); i++ {
+			takes = c.MayTakeClock(t.Fields[i], string(fields[i]))
+		}
+		return takes
+	case t.Kind == Array && !strings.Contains(quotedElement.ReplaceAllString(text, `"`), `""`) && arrayOutline.MatchString(quotedElement.ReplaceAllString(text, "")):
+		return slices.ContainsFunc(quotedElement.FindAllStringSubmatch(text, -1), func(element []string) bool {
+			return c.MayTakeClock(t.Element, escapedByte.ReplaceAllString(element[1], "$1"))
+		})
+	}
+	return true
 }
 
 // splitRow reads the text of a row as PostgreSQL does, where quotes may stand anywhere in a field. A field that is NULL is nil.

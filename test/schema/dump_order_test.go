@@ -2,6 +2,7 @@ package schema_test
 
 import (
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/sluicedb/sluice/test/testcluster"
@@ -31,4 +32,24 @@ func TestADumpRestoresCodeThatReadsALaterReferenceTable(t *testing.T) {
 	// A namesake must not stop a table that works.
 	s.Run("CREATE OR REPLACE FUNCTION app.allowed(t text) RETURNS bool LANGUAGE sql STABLE SET search_path = app AS 'SELECT NOT EXISTS (SELECT FROM words WHERE word = t)'")
 	s.Fails("0A000", "CREATE TABLE public.words (word text)")
+}
+
+func TestADumpRestoresProseBesideATime(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1})
+	s := c.Session(t, 0)
+	s.Run(`CREATE SCHEMA app; CREATE TYPE app.note AS (body text, due date); CREATE TYPE app.thread AS (notes app.note[], began time);
+		CREATE TABLE app.calls (id int, note app.note, thread app.thread); SELECT create_distributed_table('app.calls', 'id');
+		INSERT INTO app.calls SELECT g, n, ROW(ARRAY[n, NULL, n], '10:00')::app.thread
+		FROM generate_series(1, 9) g, LATERAL (SELECT ROW('call me "today", or \ now', date '2020-01-01')::app.note AS n) note`)
+	const contents = "TABLE app.calls ORDER BY id"
+	before, dump := s.Run(contents), filepath.Join(t.TempDir(), "dump")
+	tool(t, nil, "pg_dump", "-f", dump, c.DSNs()[0])
+	s.Run("DROP SCHEMA app CASCADE")
+	tool(t, nil, "psql", "-Xq", "-v", "ON_ERROR_STOP=1", "-f", dump, c.DSNs()[0])
+	s.Want(before, contents)
+
+	for _, line := range []string{`1|(a,today)|`, `1|(a,to""day)|`, `1||'("{""(a,today)""}",)'`, `1||'("{(a\\,today)}",)'`, `1||({},now)`} {
+		_, err := s.PgConn().CopyFrom(t.Context(), strings.NewReader(line), "COPY app.calls FROM STDIN (FORMAT csv, DELIMITER '|', QUOTE '''')")
+		testcluster.WantError(t, err, "0A000")
+	}
 }

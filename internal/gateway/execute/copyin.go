@@ -111,12 +111,12 @@ func (c *copyIn) planRouting(j *job) (err error) {
 		}
 	}
 	// A key such as "now" is read once, and replaced.
-	objects := make([]bool, len(c.plan.Columns))
+	objects, types := make([]bool, len(c.plan.Columns)), c.run.env.Catalog
 	config.Check = func(at int, value []byte) error {
 		if objects[at] {
 			return checkObject(value, c.plan.Format.Binary)
 		}
-		return checkClock(value)
+		return checkClock(types, relation.Columns[relation.ColumnIndex(c.plan.Columns[at])].Type, value)
 	}
 	for at, name := range c.plan.Columns {
 		i := relation.ColumnIndex(name)

@@ -29,8 +29,8 @@ func (e *execution) checkDateStyle(step *plan.Step) error {
 }
 
 // checkClock refuses a value that shards would each read from their own clocks.
-func checkClock(value []byte) error {
-	if catalog.MentionsClock(value) {
+func checkClock(c *catalog.Catalog, oid uint32, value []byte) error {
+	if catalog.MentionsClock(value) && c.MayTakeClock(oid, string(value)) {
 		return sqlerr.Unsupported("Use now() or CURRENT_DATE, or give the time itself.", "a shard would read %q from its own clock", value)
 	}
 	return nil
@@ -42,7 +42,7 @@ func (e *execution) checkClockParams(step *plan.Step) error {
 	for i, value := range p.values {
 		used := step.Verbatim || slices.Contains(step.Args, plan.Arg{Source: plan.FromClient, Index: i})
 		if used && !p.valueFormats.Binary(i) && e.run.env.Catalog.ReadsClock(typeAt(p.types, i)) {
-			if err := checkClock(value); err != nil {
+			if err := checkClock(e.run.env.Catalog, typeAt(p.types, i), value); err != nil {
 				return err
 			}
 		}
