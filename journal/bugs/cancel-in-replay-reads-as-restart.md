@@ -20,4 +20,4 @@ None.
 
 ## Test
 
-`TestACancelEarlyInAReplayIsReportedAsSuch` in `test/session` holds a replay at that point.
+`TestACancelEarlyInAReplayIsReportedAsSuch` in `test/session` holds a replay at that point. At first it hung in about one run of three: when its `NOTIFY` chanced on shard 0, the Parse behind it locked the table there, as in PostgreSQL, and the test's own `LOCK` waited for that. The test now has the gateway learn the description beforehand.

@@ -85,6 +85,9 @@ func TestACancelEarlyInAReplayIsReportedAsSuch(t *testing.T) {
 	distribute(t, "barred", "k int")
 	other, holder, w := connect(t, 0), connect(t, 0), dial(t, cluster.DSNs()[0])
 	other.RunEach("insert into contested values (1, 0), (2, 0)", "begin; update contested set n = 10 where k = 2")
+	// The gateway must know the description. Asking for it would lock the table, if the NOTIFY has chanced on the same shard.
+	_, err := holder.PgConn().Prepare(t.Context(), "", "select * from barred", nil)
+	testcluster.Check(t, err)
 	w.send("Q begin; notify unheard", "P s select * from barred", "S")
 	w.expect("C BEGIN", "C NOTIFY", "Z T", "1", "Z T")
 	w.send("Q update contested set n = n + 1 where k = 1; select sum(n) from contested; update contested set n = n + 1 where k = 2")
