@@ -20,7 +20,7 @@ Three rules were weighed.
 | The resent statement goes back to N. | pgx reports the error. Its application notes N+1, and sends the very same messages. |
 | The resent statement commits under both (chosen). | N reads `committed` for an application that saw the error and then repeated the request itself. That request has committed. |
 
-A statement counts as resent if it is outside a block, in the next transaction that uses an id, and has the same text and values. The home then writes an outcome row for N too, with a number that no attempt has. A lookup that has fenced N stops the commit.
+A statement counts as resent if it is outside a block, in the next transaction that uses an id, and [that whole transaction](other-payment-commits-refused-id.md) has the same texts and values. The home then writes an outcome row for N too, with a number that no attempt has. A lookup that has fenced N stops the commit.
 
 ## Cost
 

@@ -2,6 +2,7 @@ package session
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/sluicedb/sluice/test/testcluster"
@@ -74,4 +75,32 @@ func TestALockBesideOwnCursor(t *testing.T) {
 	c.Run("begin; declare c cursor for select * from docs; fetch 1 from c; lock docs")
 	c.Want("MOVE 19999", "move all in c")
 	c.Run("commit")
+}
+
+// A stored value is not checked again, so one that a later check would refuse can still be fetched.
+func TestCursorsDoNotCheckDomains(t *testing.T) {
+	plain := besidePostgres(t)
+	enter := inBoth(t, plain, `create domain day as date; create domain word as text; create domain days as day[];
+		create type stay as (arrived day, gone int, note word, nights days, paid timestamptz); alter type stay drop attribute gone;
+		create table stays (k int, one stay, many stay[], grid day[], words word[]);
+		insert into stays select k, s, array[s, null], '[0:1][2:3]={{2020-01-05,null},{2020-02-06,2020-03-07}}', '{"","null",a,"{b}"}'
+			from generate_series(1, 4) k, cast(row('2020-01-05', e'a "b" \\ (c),\n', '{2020-01-06}', '2020-01-05 10:00Z') as stay) s;
+		insert into stays values (5, row(null, '', '{}', null), '{}', null, '{null}'), (6, null, null, null, null);
+		alter domain day add check (value > '2021-01-01') not valid; alter domain word add check (false) not valid`)
+	const declare = "Q begin isolation level read committed; declare c cursor for select *, stays from stays order by k"
+	all := []string{"P - fetch all from c", "B - -", "E -"} // a description would show the types' OIDs
+	compare(t, plain, append([]string{enter, "Q set datestyle = 'SQL, MDY'; set timezone = 'Asia/Kolkata'", declare}, all...))
+	compare(t, plain, append([]string{enter, declare, "Q move 1 in c; set datestyle = 'German, DMY'; set timezone = 'Asia/Shanghai'"}, all...))
+
+	// Binary values hold their types' OIDs, so they are compared with those of a plain query.
+	w := dial(t, cluster.DSNs()[0])
+	fetch := func(sql string) []string {
+		w.send("P - "+sql, "b - -", "E -", "S")
+		return slices.DeleteFunc(w.until("Z"), func(m string) bool { return m[0] != 'D' && m[0] != 'E' })
+	}
+	w.send(enter + "; " + declare[2:])
+	w.until("Z")
+	if got, want := fetch("fetch all from c"), fetch("select *, stays from stays order by k"); !slices.Equal(got, want) {
+		t.Errorf("got  %q\nwant %q", got, want)
+	}
 }

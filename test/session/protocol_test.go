@@ -100,3 +100,19 @@ func TestProtocolMatchesPostgres(t *testing.T) {
 		t.Run(s.name, func(t *testing.T) { compare(t, plain, s.lines) })
 	}
 }
+
+// inBoth runs statements in a schema of their own, on Sluice and on plain PostgreSQL, where placing does nothing.
+// It returns the line with which a script enters that schema.
+func inBoth(t *testing.T, plain, sql string) (enter string) {
+	const schema = "create schema twin; set search_path = twin; "
+	testcluster.Dial(t, strings.TrimSuffix(plain, " user=sluice")).Run("create schema twin authorization sluice")
+	placing := "set search_path = twin; "
+	for _, name := range []string{"distributed_table(text, text)", "reference_table(text)", "distributed_function(text, text)"} {
+		placing += "create function create_" + name + " returns void language sql as ''; "
+	}
+	testcluster.Dial(t, plain).Run(placing + sql)
+	c := connect(t, 0)
+	c.Run(schema + sql)
+	t.Cleanup(func() { c.Run("drop schema twin cascade") })
+	return "Q set search_path = twin, public"
+}

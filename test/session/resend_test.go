@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"fmt"
 	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"github.com/sluicedb/sluice/test/testcluster"
 )
@@ -58,6 +61,82 @@ func TestTheNotedIDCoversAResentStatement(t *testing.T) {
 			w.until("Z")
 			w.expect("C INSERT 0 1", "Z I")
 		})
+	}
+}
+
+// pgx reports the refusal, and its application goes on to another request, or repeats this one.
+func TestOnlyTheSameRequestCommitsUnderARefusedID(t *testing.T) {
+	const insert = "insert into payments values (1, $1) returning *"
+	for _, test := range []struct {
+		name, from, to string
+		first, next    []any
+		// asks has the session look the id up first. want are the second request's error, and the outcomes of both.
+		asks bool
+		want string
+	}{
+		{"the same number", "int", "bigint", []any{7}, []any{7}, false, " committed committed"},
+		{"another number", "int", "bigint", []any{7}, []any{8}, false, " aborted committed"},
+		{"the same fraction", "real", "numeric", []any{0.123456789}, []any{0.123456789}, false, " committed committed"},
+		{"another fraction", "float8", "numeric", []any{0.25}, []any{0.5}, false, " aborted committed"},
+		{"the same text", "varchar", "text", []any{"a"}, []any{"a"}, false, " committed committed"},
+		{"another text", "varchar", "text", []any{"7"}, []any{"07"}, false, " aborted committed"},
+		{"values that cannot be compared", "date", "timestamptz", []any{time.Unix(0, 0)}, []any{time.Unix(1e6, 0)}, false, "40001 aborted aborted"},
+		{"the same batch", "int", "bigint", []any{7, 8}, []any{7, 8}, false, " committed committed"},
+		{"a batch that ends otherwise", "int", "bigint", []any{7, 8}, []any{7, 9}, false, " aborted committed"},
+		{"a longer batch", "int", "bigint", []any{7}, []any{6, 7}, false, " aborted committed"},
+		{"the same after a lookup", "int", "bigint", []any{7}, []any{7}, true, " aborted committed"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			distribute(t, "payments", "k int, amount "+test.from)
+			c := connect(t, 0)
+			pay := func(amounts ...any) (id string, err error) {
+				batch := new(pgx.Batch)
+				for _, amount := range amounts {
+					batch.Queue(insert, amount)
+				}
+				id = c.ID()
+				return id, c.SendBatch(t.Context(), batch).Close()
+			}
+			_, err := pay(test.first...)
+			testcluster.Check(t, err)
+			c.Run("alter table payments alter amount type " + test.to)
+			refused, err := pay(test.first...)
+			if testcluster.SQLState(err) != "0A000" {
+				t.Fatalf("got %v, want a refusal", err)
+			}
+			if test.asks {
+				c.Outcome(refused)
+			}
+			next, err := pay(test.next...)
+			if got := fmt.Sprint(testcluster.SQLState(err), " ", c.Outcome(refused), " ", c.Outcome(next)); got != test.want {
+				t.Errorf("got %q, want %q", got, test.want)
+			}
+			_, err = pay(test.next...)
+			testcluster.Check(t, err)
+		})
+	}
+}
+
+// The values come in a message that is skipped, and the resent statement has run before its transaction ends.
+func TestAStatementRefusedAtItsDescription(t *testing.T) {
+	distribute(t, "payments", "k int")
+	const insert = "insert into payments select generate_series(1, $1::int) returning *"
+	c := connect(t, 0)
+	for value, want := range map[string]string{"7": "committed", "8": "aborted"} {
+		w := dial(t, cluster.DSNs()[0])
+		w.send("P pay "+insert, "DS pay", "S")
+		w.until("Z")
+		c.Run("alter table payments add column c%s int", value)
+		noted := w.id
+		w.send("DS pay", "B - pay 7", "E -", "S")
+		w.expect("E 0A000", "Z I")
+		w.send("P again "+insert, "B - again "+value, "E -", "H")
+		w.until("C INSERT")
+		w.send("S")
+		w.expect("Z I")
+		if got := c.Outcome(noted); got != want {
+			t.Errorf("after a request with %s, the refused id reads %s", value, got)
+		}
 	}
 }
 

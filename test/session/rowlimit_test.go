@@ -62,3 +62,58 @@ func TestACursorNotifiesOnlyForFetchedRows(t *testing.T) {
 	hear(c, "1")
 	hear(c, "end")
 }
+
+// PostgreSQL runs the statement behind an EXECUTE to its end, and keeps its rows.
+func TestARowLimitDoesNotLimitAnExecute(t *testing.T) {
+	plain := besidePostgres(t)
+	enter := inBoth(t, plain, `create table jobs (k int primary key, done bool); insert into jobs select generate_series(1, 9);
+		create table spread (k int primary key, done bool); select create_distributed_table('spread', 'k'); insert into spread table jobs;
+		create function finish(job int) returns int language sql as 'update jobs set done = true where k = job returning 1';
+		create function finish_spread(job int) returns int language sql as 'update spread set done = true where k = job returning 1';
+		select create_distributed_function('finish_spread(int)', 'job'); create sequence numbers`)
+	for _, sql := range []string{
+		"select finish(k) from jobs where k > $1",
+		"select finish_spread(k) from spread where k > $1",
+		"select nextval('numbers') * 0 from spread where k > $1",
+		"select 0 / (9 - n) from generate_series($1, 9) n",
+	} {
+		for _, call := range []string{"execute p(1)", "execute p(1 + 1)"} {
+			for _, begin := range []string{"Q ", "Q begin"} {
+				t.Run(begin+call+sql, func(t *testing.T) {
+					compare(t, plain, []string{
+						enter, "Q update jobs set done = null; update spread set done = null; select setval('numbers', 1)", "Q prepare p(int) as " + sql,
+						begin, "P - " + call, "B - -", "E - 1", "E - 2", "S", "Q commit",
+						"Q select (select count(done) from jobs), (select count(done) from spread), nextval('numbers')",
+					})
+				})
+			}
+		}
+	}
+}
+
+// PostgreSQL numbers only the rows that are fetched, but sorts and groups all of them first.
+func TestARowLimitAcrossShards(t *testing.T) {
+	plain := besidePostgres(t)
+	enter := inBoth(t, plain, `create table jobs (k int primary key, done bool); select create_distributed_table('jobs', 'k');
+		insert into jobs select generate_series(1, 9); create sequence numbers;
+		create function finish(job int) returns int language sql as 'update jobs set done = true where k = job returning 1';
+		select create_distributed_function('finish(int)', 'job')`)
+	for _, sql := range []string{
+		"select nextval('numbers') from jobs",
+		"select nextval('numbers'), k from jobs where k > 1 order by k desc",
+		"select nextval('numbers') from jobs limit 5",
+		"select finish(k) from jobs order by 1",
+		"select finish(k) as n from jobs order by n",
+		"select distinct finish(k) from jobs",
+		"select sum(finish(k)) from jobs group by k",
+	} {
+		for _, begin := range []string{"Q ", "Q begin isolation level read committed"} {
+			t.Run(begin+sql, func(t *testing.T) {
+				compare(t, plain, []string{
+					enter, "Q update jobs set done = null; select setval('numbers', 1)", begin, "P - " + sql, "B - -", "E - 1", "E - 2", "S", "Q commit",
+					"Q select (select count(done) from jobs), nextval('numbers')",
+				})
+			})
+		}
+	}
+}

@@ -3,6 +3,7 @@ package execute
 import (
 	"crypto/rand"
 	"math"
+	"slices"
 	"strconv"
 
 	"github.com/sluicedb/sluice/internal/gateway/plan"
@@ -33,19 +34,28 @@ var ErrLocksAhead = sqlerr.Unsupported("Fetch all rows at once, add a LIMIT, or 
 // needsCursor reports whether a statement may lock more rows than its first portion has.
 func needsCursor(s *Statement, q *plan.Query) bool { return s.Pauses && q.Locking > s.Portion }
 
-// canDeclare reports whether the shards' rows can be taken one shard after another, and at any later time.
+// canDeclare reports whether the last step's rows can be taken one shard after another, and at any later time.
 func (e *execution) canDeclare() bool {
-	step := e.steps[0]
+	last := len(e.steps) - 1
+	step := e.steps[last]
+	// Earlier steps run to their end, so they may only gather rows for one shard to finish.
+	gathers := !step.Route.All && step.Route.Keys == nil && step.Within == nil && step.Deal == nil && step.Fold == nil &&
+		!slices.ContainsFunc(e.steps[:last], func(s *plan.Step) bool { return s.Effect != shardwire.Reads })
 	// At READ COMMITTED, cursors on several shards share no snapshot, and would pass over a row that moves to another key.
 	oneKey := !step.Route.All && len(step.Route.Keys) <= 1 && (step.Route.Keys == nil || !step.Route.Keys[0].Array)
 	// The session takes settings over only once.
-	return len(e.steps) == 1 && e.query.Sets == nil && step.Order == nil && step.Limit == nil && step.Offset == nil && (oneKey || !e.run.env.Txn.ReadsCommitted())
+	return (last == 0 || gathers) && e.query.Sets == nil && step.Order == nil && step.Limit == nil && step.Offset == nil && (oneKey || !e.run.env.Txn.ReadsCommitted())
 }
 
 func (e *execution) declare() (result, error) {
-	r, c := e.run, &declared{execution: e, name: sqltext.Quote(rand.Text())}
+	r, c, last := e.run, &declared{execution: e, name: sqltext.Quote(rand.Text())}, len(e.steps)-1
+	for i := range last {
+		if err := e.runEarlier(i); err != nil {
+			return nil, err
+		}
+	}
 	e.prefix, e.job.continues = "DECLARE "+c.name+" NO SCROLL CURSOR FOR ", true
-	parts, err := e.addStep(e.steps[0], nil)
+	parts, err := e.addStep(e.steps[last], nil)
 	if err != nil {
 		return nil, err
 	}

@@ -93,7 +93,40 @@ func (a *analysis) writingRows() int64 {
 		!slices.ContainsFunc(append(slices.Clip(s.TargetList), s.WhereClause, s.HavingClause), func(n *pg.Node) bool { return n != nil && a.traits(n).writes }) {
 		return 1
 	}
+	if (s.GroupClause != nil || s.SortClause != nil || s.DistinctClause != nil) && !a.writesAfterSorting(s) {
+		return 1
+	}
 	return max(1, rowLimit(root))
+}
+
+// writesAfterSorting reports whether a query that groups or sorts has a writing call which PostgreSQL may leave until a row is fetched.
+func (a *analysis) writesAfterSorting(s *pg.SelectStmt) bool {
+	if len(s.DistinctClause) == 1 && s.DistinctClause[0].GetNode() == nil { // every column is a key
+		return false
+	}
+	late := append([]*pg.Node{s.WhereClause, s.HavingClause}, s.FromClause...) // an index may give the order
+	for i, target := range s.TargetList {
+		if !slices.ContainsFunc(s.SortClause, func(by *pg.Node) bool {
+			key := by.GetSortBy().Node
+			qualifier, name := tree.Name(key.GetColumnRef().GetFields())
+			return int(key.GetAConst().GetIval().GetIval()) == i+1 || qualifier == "" && name != "" && name == target.GetResTarget().Name
+		}) {
+			late = append(late, target)
+		}
+	}
+	return slices.ContainsFunc(late, func(n *pg.Node) bool {
+		if n == nil {
+			return false
+		}
+		n = tree.Clone(n)
+		tree.Walk(n, func(n *pg.Node) bool {
+			if call := n.GetFuncCall(); call != nil && call.Over == nil && a.isAggregate(n) {
+				n.Node = tree.Expr("NULL").Node
+			}
+			return n.GetSelectStmt() == nil
+		})
+		return a.traits(n).writes
+	})
 }
 
 // returnsSets reports whether a select list may make several rows of one.

@@ -57,6 +57,7 @@ func (s *session) resolve(p *portal, e *plan.Execute) error {
 	if err := s.reuse(target); err != nil {
 		return withoutPosition(err)
 	}
+	p.whole = true
 	if values, ok := constants(e.Args, target.params); ok {
 		p.statement, p.bind = target, textBind(values, p.formats)
 		return nil

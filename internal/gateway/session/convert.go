@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/session/nested"
 	"github.com/sluicedb/sluice/internal/gateway/session/settings"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -39,6 +40,14 @@ type converter struct {
 	from, to pgwire.Formats
 	values   []byte
 	rows     int
+	// nested are the columns that hold domains. They are converted first, and then pass as they are.
+	nested []nestedColumn
+}
+
+type nestedColumn struct {
+	index int
+	oid   uint32
+	from  int16
 }
 
 func sameFormats(p *portal, a, b pgwire.Formats) bool {
@@ -90,15 +99,19 @@ func (s *session) take(p *portal, want int64, to pgwire.Formats, sink func([]byt
 }
 
 func (s *session) newConverter(p *portal, under *settings.Values, from, to pgwire.Formats, sink func([]byte) error) *converter {
-	c := &converter{session: s, under: under, sink: sink, from: from, to: to}
+	c := &converter{session: s, under: under, sink: sink, to: to}
 	if sameFormats(p, from, to) {
 		return c
 	}
 	for i, column := range columns(p.statement.row) {
-		switch {
-		case from.At(i) != to.At(i):
+		format := from.At(i)
+		if format != to.At(i) && nested.HoldsDomain(s.env.Catalog, column.DataTypeOID) {
+			c.nested, format = append(c.nested, nestedColumn{i, column.DataTypeOID, format}), to.At(i)
+		}
+		switch c.from = pgwire.AppendFormat(c.from, format != 0); {
+		case format != to.At(i):
 			c.types = append(c.types, column.DataTypeOID)
-		case from.At(i) == 0: // the other columns pass as they are
+		case format == 0: // the other columns pass as they are
 			c.types = append(c.types, pgtype.TextOID)
 		default:
 			c.types = append(c.types, pgtype.ByteaOID)
@@ -116,17 +129,79 @@ func (c *converter) add(messages []byte) (err error) {
 			err = c.sink(m)
 			continue
 		}
-		c.values = append(c.values, m.Body()[2:]...)
-		if c.rows++; c.rows*len(c.types) >= convertValues || len(c.values) >= convertBytes {
-			err = c.flush()
-		}
+		err = c.addRow(m.Body()[2:])
 	}
 	return err
+}
+
+func (c *converter) addRow(values []byte) error {
+	c.values = append(c.values, values...)
+	if c.rows++; c.rows*len(c.types) >= convertValues || len(c.values) >= convertBytes {
+		return c.flush()
+	}
+	return nil
+}
+
+// convertNested changes the nested columns in c.values.
+func (c *converter) convertNested() error {
+	var values [][]byte
+	for rest := c.values; len(rest) > 0; {
+		var value []byte
+		value, rest, _ = pgwire.CutValue(rest) // a shard has written them
+		values = append(values, value)
+	}
+	for _, column := range c.nested {
+		opener, opened := nested.Opener{Catalog: c.session.env.Catalog}, map[int]*nested.Value{}
+		for i := column.index; i < len(values); i += len(c.types) {
+			var err error
+			if opened[i], err = opener.Open(column.oid, column.from, values[i]); err != nil {
+				return err
+			}
+		}
+		for oid, plain := range opener.Plain {
+			if err := c.convertPlain(oid, column.from != 0, plain); err != nil {
+				return err
+			}
+		}
+		for i, v := range opened {
+			values[i] = v.Close(c.to.At(column.index))
+		}
+	}
+	c.values = nil
+	for _, value := range values {
+		c.values = pgwire.AppendValue(c.values, value)
+	}
+	return nil
+}
+
+// convertPlain gives values of one type the other format.
+func (c *converter) convertPlain(oid uint32, areBinary bool, values []*nested.Value) error {
+	done := 0
+	each := converter{
+		session: c.session, under: c.under, types: []uint32{oid},
+		from: pgwire.AppendFormat(nil, areBinary), to: pgwire.AppendFormat(nil, !areBinary),
+		sink: func(row []byte) error {
+			values[done].Plain = pgwire.FirstValue(row)
+			done++
+			return nil
+		},
+	}
+	for _, v := range values {
+		if err := each.addRow(pgwire.AppendValue(nil, v.Plain)); err != nil {
+			return err
+		}
+	}
+	return each.flush()
 }
 
 func (c *converter) flush() error {
 	if c.rows == 0 {
 		return nil
+	}
+	if c.nested != nil {
+		if err := c.convertNested(); err != nil {
+			return err
+		}
 	}
 	count := c.rows * len(c.types)
 	sql, bind := []byte("VALUES ("), binary.BigEndian.AppendUint16(nil, uint16(count))
@@ -148,7 +223,7 @@ func (c *converter) flush() error {
 	c.values, c.rows = c.values[:0], 0
 
 	statement := shardwire.Statement{SQL: string(sql) + ")", ParamTypes: types, Bind: bind, Options: shardwire.Once}
-	if !slices.ContainsFunc(c.types, func(oid uint32) bool { return oid >= catalog.FirstUserOID }) { // a domain's check may run anything
+	if !slices.ContainsFunc(c.types, func(oid uint32) bool { return oid >= catalog.FirstUserOID }) { // a range's subtype may be a domain, whose check may run anything
 		statement.Access = shardwire.Harmless
 	}
 	messages, err := c.ask(statement)

@@ -75,7 +75,7 @@ func (s *session) bind(body []byte) error {
 		return errFailedBlock
 	}
 	if err := s.reuse(st); err != nil {
-		s.noteRefusal(st, raw, err)
+		s.noteRefusal(err)
 		return st.locate(err)
 	}
 	if n, row := args.ResultFormats.Len(), s.rowOf(st); n > 1 && row != nil && n != columnCount(row) {
@@ -86,7 +86,6 @@ func (s *session) bind(body []byte) error {
 		p.bind = textBind(st.shape.Values, args.ResultFormats)
 	} else {
 		p.bind = s.reader.Keep(raw)
-		p.given = p.bind
 	}
 	p.boundUnder = s.settings.Current
 	p.formats = p.bind[len(p.bind)-len(args.ResultFormats):]
@@ -131,7 +130,7 @@ func (s *session) describeStatement(name []byte) error {
 		return errFailedBlock
 	}
 	if err := s.fixTypes(st); err != nil {
-		s.noteRefusal(st, nil, err)
+		s.noteRefusal(err)
 		return st.locate(err)
 	}
 	s.described(st).rowKnown = true
@@ -160,7 +159,7 @@ func (s *session) execute(body []byte) error {
 		return nil
 	}
 	s.open()
-	s.spent, s.resent = s.spent || s.usesID(p.statement), s.resent || s.resends(p)
+	s.spent = s.spent || s.usesID(p.statement)
 	switch {
 	case s.tx.failed && !endsFailure(p.statement.plan):
 		return errFailedBlock

@@ -336,7 +336,7 @@ func (s *session) failStep(st *step, cause error) {
 		return
 	}
 	w := s.work
-	s.noteRefusal(st.portal.statement, st.portal.given, cause)
+	s.noteRefusal(cause)
 	end := st.held
 	// PostgreSQL would have found these when it bound the portal.
 	if e := sqlerr.From(cause); e.Routine == routineRevalidate || inParameter(e) {

@@ -23,11 +23,11 @@ type portal struct {
 	// bind is the arguments of a Bind message. formats are the result formats among them.
 	bind    []byte
 	formats pgwire.Formats
-	// given is bind as the client sent it, or nil if the statement has no parameters of its own.
-	given   []byte
 	serial  int
 	started bool
 	rows    rows
+	// whole says that it came from an EXECUTE, which runs its statement to the end whatever the row limit.
+	whole bool
 	// hold is WITH HOLD, and held says that the portal has outlived its transaction.
 	hold, held bool
 	// writes and settings are the transaction's when the portal was started.
@@ -181,7 +181,7 @@ func (s *session) start(p *portal, formats pgwire.Formats, portion int, pauses, 
 // stopsWriting reports whether a step's limit keeps a SELECT from doing, for further rows, what would outlast its transaction.
 func (st *step) stopsWriting() bool {
 	q, ok := st.portal.statement.plan.Statement.(*plan.Query)
-	return ok && st.limit > 0 && q.Locking > int64(st.limit) && (q.Modifies || q.Stores || q.Access.Draws)
+	return ok && st.limit > 0 && !st.portal.whole && q.Locking > int64(st.limit) && (q.Modifies || q.Stores || q.Access.Draws)
 }
 
 // runLimited runs the first Execute of a portal, with a row limit.
@@ -190,7 +190,7 @@ func (s *session) runLimited(st *step, thenCommit bool) error {
 	q, isQuery := p.statement.plan.Statement.(*plan.Query)
 	// Whatever the limit, INSERT, UPDATE and their kin run to their end before they show a row.
 	lazy := st.stopsWriting()
-	whole := !isQuery || q.Modifies && !lazy
+	whole := !isQuery || p.whole || q.Modifies && !lazy
 	err := s.start(p, p.formats, st.limit, lazy || !whole && !thenCommit, whole && thenCommit)
 	if err == nil && whole {
 		err = s.store(&p.rows)

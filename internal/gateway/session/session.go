@@ -93,6 +93,7 @@ type state struct {
 	settings settings.State
 	tx       transaction
 	script   script
+	request  request
 	// reported and reportedID are what the client's parameter statuses say.
 	reported   *settings.Values
 	reportedID txid.ID
@@ -146,8 +147,11 @@ func (s *session) handle(m pgwire.Message) error {
 		s.work.arrived, s.work.ended = time.Now(), false
 	}
 	s.handling, s.copied = m.Type(), false
-	if s.handling == kindRefused {
+	switch s.handling {
+	case kindRefused:
 		s.handling = m.Body()[0]
+	case 'B':
+		s.noteBind(m.Body())
 	}
 	if s.skipping && s.handling != 'S' && s.handling != 'H' && s.handling != 'X' {
 		s.noteSkipped(m)
@@ -268,7 +272,9 @@ func isRefusal(err error) bool {
 func (s *session) sync() error {
 	var err error
 	if s.tx.open && !s.tx.block {
-		err = s.commit()
+		if err = s.checkResend(); err == nil {
+			err = s.commit()
+		}
 	} else {
 		err = s.runQueue()
 	}

@@ -104,6 +104,7 @@ func (s *session) preparesWrite(m pgwire.Message) bool {
 func (s *session) noteSkipped(m pgwire.Message) {
 	switch body := m.Body(); m.Type() {
 	case 'P':
+		s.request.cut = true
 		if parse, err := frontend.DecodeParse(body); err == nil {
 			p := s.textPart(string(parse.SQL))
 			p.uses = p.uses || s.checksWrite(parse.Types)

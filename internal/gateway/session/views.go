@@ -62,6 +62,7 @@ func (s *session) outcome(text string) (string, error) {
 	if err != nil {
 		return "", sqlerr.New("22023", "%v", err)
 	}
+	s.refused = nil // no driver asks this, so the application has heard of the refusal
 	ctx := s.env.Context
 	outcome, err := s.server.config.Shards.Outcome(ctx, id)
 	return string(outcome), why(ctx, err)
