@@ -1,7 +1,14 @@
 package postgres
 
 import (
+	"bytes"
+	"encoding/binary"
+	"encoding/gob"
+	"hash/crc32"
 	"math"
+	"os"
+	"path"
+	"path/filepath"
 
 	"golang.org/x/sys/unix"
 
@@ -107,4 +114,28 @@ func (f *pageFile) settle(redo wal.LSN) (changed bool) {
 		}
 	}
 	return changed
+}
+
+func decodePages(saved []byte) map[string]*pageFile {
+	const sumSize = 4
+	files := map[string]*pageFile{}
+	if len(saved) < sumSize || crc32.ChecksumIEEE(saved[sumSize:]) != binary.BigEndian.Uint32(saved) ||
+		gob.NewDecoder(bytes.NewReader(saved[sumSize:])).Decode(&files) != nil {
+		clear(files)
+	}
+	return files
+}
+
+// SettledPages returns, by file, the pages that a node which starts on PostgreSQL's data in dir knows to have been written.
+func SettledPages(dir string) map[string][]int {
+	saved, _ := os.ReadFile(filepath.Join(dir, path.Base(pagesFile)))
+	pages := map[string][]int{}
+	for name, f := range decodePages(saved) {
+		for page := range len(f.Chunks) * chunkPages {
+			if f.Chunks[page/chunkPages].Settled.Written&(1<<(page%chunkPages)) != 0 {
+				pages[name] = append(pages[name], page)
+			}
+		}
+	}
+	return pages
 }

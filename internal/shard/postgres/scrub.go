@@ -266,12 +266,8 @@ func (c *scrub) readChunk(ctx context.Context, name string, file *os.File, index
 
 // load starts from nothing if what was saved is not whole. It is not synced, since it can be learned again.
 func (c *scrub) load() {
-	const sumSize = 4
-	saved, err := c.server.root.ReadFile(pagesFile)
-	if err != nil || len(saved) < sumSize || crc32.ChecksumIEEE(saved[sumSize:]) != binary.BigEndian.Uint32(saved) ||
-		gob.NewDecoder(bytes.NewReader(saved[sumSize:])).Decode(&c.files) != nil {
-		clear(c.files)
-	}
+	saved, _ := c.server.root.ReadFile(pagesFile)
+	c.files = decodePages(saved)
 	for _, f := range c.files {
 		f.restart()
 	}

@@ -49,11 +49,16 @@ func (c *Cluster) PostgresPIDs(name string) (pids []int) {
 
 // Start starts a node unless it is running, and does not wait for it to serve.
 // Flags, each "--name=value", override its usual ones for this run.
-func (c *Cluster) Start(name string, flags ...string) error {
-	n, err := c.node(name)
+func (c *Cluster) Start(name string, flags ...string) error { return c.StartAt(name, name, flags...) }
+
+// StartAt is Start at the addresses of the node named place.
+func (c *Cluster) StartAt(name, place string, flags ...string) error {
+	nodes, err := c.named([]string{name, place})
 	if err != nil || c.process(name).alive {
 		return err
 	}
+	n := nodes[0]
+	n.Addr, n.PeerAddr, n.HTTPAddr = nodes[1].Addr, nodes[1].PeerAddr, nodes[1].HTTPAddr
 	if err := c.clear(n); err != nil {
 		return err
 	}

@@ -132,6 +132,9 @@ func (o *options) chooseKinds() error {
 	if os.Geteuid() != 0 {
 		lacking |= faults.NeedsSandbox
 	}
+	if !faults.CanHangDisks() {
+		lacking |= faults.NeedsImages
+	}
 	var leftOut []string
 	for _, name := range o.faults {
 		before := len(o.kinds)
@@ -145,11 +148,11 @@ func (o *options) chooseKinds() error {
 			}
 		}
 		if len(o.kinds) == before && name != "none" {
-			return fmt.Errorf("there is no fault %q, or it needs root, two shards or three replicas; see --help", name)
+			return fmt.Errorf("there is no fault %q, or it needs root, loop devices, two shards or three replicas; see --help", name)
 		}
 	}
 	if len(leftOut) > 0 && !o.sandboxed {
-		fmt.Fprintln(o.log, "left out, for want of root, two shards or three replicas:", strings.Join(leftOut, ", "))
+		fmt.Fprintln(o.log, "left out, for want of root, loop devices, two shards or three replicas:", strings.Join(leftOut, ", "))
 	}
 	return nil
 }

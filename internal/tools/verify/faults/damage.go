@@ -50,11 +50,4 @@ func damage(sort suits, harms []harm) injection {
 	}
 }
 
-func zeroHead(path string) error {
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(make([]byte, 8<<10))
-	return errors.Join(err, file.Close())
-}
+func zeroHead(path string) error { return zeroAt(path, 0) }

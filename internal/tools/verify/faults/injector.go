@@ -18,6 +18,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/tools/health"
 	"github.com/sluicedb/sluice/internal/tools/local"
@@ -77,10 +79,14 @@ func (j *Injector) Start(ctx context.Context) error {
 		if n.Role == health.Shard && n.Shard == 0 || n.Role == health.Meta {
 			j.smallDisks = append(j.smallDisks, n.Name)
 		}
-		if slices.Contains(j.smallDisks, n.Name) || n.Name == spiller {
-			if err := j.mount(j.Cluster.NodeDir(n.Name)); err != nil {
-				return err
-			}
+		var err error
+		if small := slices.Contains(j.smallDisks, n.Name); small && j.usesImages() {
+			err = j.mountImage(j.Cluster.NodeDir(n.Name))
+		} else if small || n.Name == spiller {
+			err = j.mount(j.Cluster.NodeDir(n.Name))
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return j.recover(ctx)
@@ -225,9 +231,29 @@ func (j *Injector) names(suits func(health.Node) bool) (names []string) {
 	return names
 }
 
-func (j *Injector) start(name string) error {
+func (j *Injector) membersOf(shard int) []string {
+	return j.names(func(n health.Node) bool { return isMember(n) && n.Shard == shard })
+}
+
+// ask runs a statement on a member's own PostgreSQL, and reports whether that has answered.
+func (j *Injector) ask(ctx context.Context, n health.Node, sql string, args ...[]byte) (rows [][][]byte, ok bool) {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	conn, err := pgconn.Connect(ctx, j.Cluster.SocketDSN(n))
+	if err != nil {
+		return nil, false
+	}
+	defer conn.Close(ctx)
+	found := conn.ExecParams(ctx, sql, args, nil, nil, nil).Read()
+	return found.Rows, found.Err == nil
+}
+
+func (j *Injector) start(name string) error { return j.startAt(name, name) }
+
+// startAt starts a node at the addresses of the one named place.
+func (j *Injector) startAt(name, place string) error {
 	if j.Sandbox == nil {
-		return j.Cluster.Start(name)
+		return j.Cluster.StartAt(name, place)
 	}
 	member := slices.ContainsFunc(j.Cluster.Nodes(), func(n local.Node) bool { return n.Name == name && n.Role == health.Shard })
 	if member {
@@ -235,7 +261,7 @@ func (j *Injector) start(name string) error {
 			return err
 		}
 	}
-	return j.Sandbox.within(name, func() error {
+	return j.Sandbox.within(place, func() error {
 		if name == spiller && j.hasKind("full-spill") {
 			return j.Cluster.Start(name, spillerBuffer)
 		}
@@ -244,7 +270,7 @@ func (j *Injector) start(name string) error {
 				return err
 			}
 		}
-		return j.Cluster.Start(name)
+		return j.Cluster.StartAt(name, place)
 	})
 }
 
@@ -258,7 +284,7 @@ func (j *Injector) kill(names ...string) error {
 // Stop stops the cluster, and frees the disks that are in memory.
 func (j *Injector) Stop() error {
 	err := j.Cluster.Down()
-	for _, dir := range j.mounts {
+	for _, dir := range slices.Backward(j.mounts) {
 		err = errors.Join(err, syscall.Unmount(dir, syscall.MNT_DETACH))
 	}
 	return err

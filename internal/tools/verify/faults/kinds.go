@@ -33,6 +33,8 @@ const (
 	NeedsReplicas Needs = 1 << iota
 	NeedsSandbox
 	NeedsTwoShards
+	// NeedsImages stands for loop devices, mkfs.ext4 and fsfreeze.
+	NeedsImages
 	// NeedsMinutes keeps a kind out of "all".
 	NeedsMinutes
 )
@@ -89,7 +91,12 @@ var single = []Kind{
 	{"damage-standby", NeedsReplicas, loseTable(isStandby)},
 	{"damage-primary-wal", NeedsReplicas, damageWAL(isPrimary)},
 	{"damage-standby-wal", NeedsReplicas, damageWAL(isStandby)},
+	{"damage-page", NeedsReplicas, zeroPage},
 	{"damage-meta", 0, damage(isMeta, metaHarms)},
+	{"hang-meta-disk", NeedsSandbox | NeedsImages, hangDisk(isMeta)},
+	{"hang-member-disk", NeedsSandbox | NeedsImages | NeedsReplicas, hangDisk(isMember)},
+	{"hang-successor-disk", NeedsSandbox | NeedsImages | NeedsReplicas, hangSuccessor},
+	{"swap-addresses", NeedsTwoShards, swapAddresses},
 	{"freeze-receiver", NeedsReplicas, freezeReceivers(1, false)},
 	{"freeze-receivers", NeedsReplicas, freezeReceivers(2, false)},
 	{"lag-one-and-kill", NeedsReplicas, freezeReceivers(1, true)},
@@ -157,8 +164,7 @@ func killBackend(ctx context.Context, j *Injector) error {
 }
 
 func killShard(ctx context.Context, j *Injector) error {
-	shard := j.pick(isPrimary).Shard
-	j.fault.Nodes = j.names(func(n health.Node) bool { return isMember(n) && n.Shard == shard })
+	j.fault.Nodes = j.membersOf(j.pick(isPrimary).Shard)
 	defer j.hold(ctx, 0, 1000)
 	return j.kill(j.fault.Nodes...)
 }
@@ -287,6 +293,9 @@ func fullDisk(ctx context.Context, j *Injector) error {
 		return slices.Contains(j.smallDisks, n.Name) && (!leader || isPrimary(n) || isOracle(n))
 	})
 	j.stopped[n.Name] = true // a node that cannot write may give up
+	if j.usesImages() {
+		return j.holdImageFull(ctx, j.Cluster.NodeDir(n.Name))
+	}
 	return j.holdFull(ctx, j.Cluster.NodeDir(n.Name))
 }
 

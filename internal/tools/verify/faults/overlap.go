@@ -17,6 +17,9 @@ var (
 	pauses     = []string{"pause-primary", "pause-primary-node", "pause-postgres", "pause-standby", "pause-gateway", "pause-oracle"}
 	partitions = []string{"isolate-primary", "isolate-gateway", "isolate-oracle", "mute-primary", "deafen-primary", "primary-without-standbys", "split"}
 	lostDisks  = []string{"empty-disk", "empty-meta-disk"}
+	damages    = []string{"damage-primary-wal", "damage-standby-wal", "damage-page"}
+	hangs      = []string{"hang-meta-disk", "hang-member-disk", "hang-successor-disk"}
+	breaks     = slices.Concat(kills, partitions)
 )
 
 // No pair has two lost disks, which nothing survives, or two partitions, which would be mended together.
@@ -24,6 +27,9 @@ var overlapping = []Kind{
 	{"overlap-kill", 0, overlap(kills, slices.Concat(kills, pauses, partitions, lostDisks), false)},
 	{"overlap-pause", 0, overlap(pauses, slices.Concat(kills, pauses, partitions, lostDisks), false)},
 	{"overlap-partition", NeedsSandbox, overlap(partitions, slices.Concat(kills, pauses, lostDisks), false)},
+	{"overlap-damage", NeedsReplicas, overlap(damages, breaks, false)},
+	{"overlap-hang", NeedsSandbox | NeedsImages, overlap(hangs, breaks, false)},
+	{"overlap-swap", NeedsTwoShards, overlap([]string{"swap-addresses"}, slices.Concat([]string{"kill-gateway", "kill-oracle"}, partitions), false)},
 	{"overlap-rejoin", 0, overlap(slices.Concat(kills, lostDisks, lostDisks), slices.Concat(kills, pauses, partitions), true)},
 }
 
@@ -35,7 +41,11 @@ func overlap(firsts, seconds []string, rejoining bool) injection {
 			outer := j.fault
 			j.fault = history.Fault{}
 			err := kind.inject(ctx, j)
-			whole.Parts = append(whole.Parts, fmt.Sprintf("%s of %s", kind.Name, strings.Join(j.fault.Nodes, " and ")))
+			victims := j.fault.Nodes
+			if len(j.fault.Parts) > 0 {
+				victims = j.fault.Parts
+			}
+			whole.Parts = append(whole.Parts, fmt.Sprintf("%s of %s", kind.Name, strings.Join(victims, " and ")))
 			whole.Nodes, whole.Gateways = append(whole.Nodes, j.fault.Nodes...), append(whole.Gateways, j.fault.Gateways...)
 			j.fault = outer
 			return err

@@ -9,8 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgconn"
-
 	"github.com/sluicedb/sluice/internal/tools/health"
 )
 
@@ -36,15 +34,16 @@ func hasContents(file string) bool {
 // isOrphan reports that a member's catalog surely has no such file. A crash leaves
 // behind those of the transactions that it ends, and nothing misses them.
 func (j *Injector) isOrphan(ctx context.Context, n health.Node, file string) bool {
-	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
-	defer cancel()
-	conn, err := pgconn.Connect(ctx, j.Cluster.SocketDSN(n))
-	if err != nil {
-		return false
+	rows, ok := j.ask(ctx, n, "SELECT 1 FROM pg_class WHERE pg_relation_filenode(oid) = $1", []byte(file))
+	return ok && len(rows) == 0
+}
+
+// awaitMending fails the run if a member keeps damage in a file that it needs.
+func (j *Injector) awaitMending(ctx context.Context, n health.Node, file string, mended func() bool) {
+	// The catalog is asked last, since the transaction that made the file may not have ended before.
+	if !j.await(ctx, noticeLimit, mended) && !j.isOrphan(ctx, n, filepath.Base(file)) && ctx.Err() == nil {
+		j.Stuck = append(j.Stuck, fmt.Sprintf("%s has not mended %s after %v", n.Name, file, noticeLimit))
 	}
-	defer conn.Close(ctx)
-	found := conn.ExecParams(ctx, "SELECT 1 FROM pg_class WHERE pg_relation_filenode(oid) = $1", [][]byte{[]byte(file)}, nil, nil, nil).Read()
-	return found.Err == nil && len(found.Rows) == 0
 }
 
 // loseTable removes the file of a table or index under a running member, and waits until it is back or its table is gone.
@@ -59,13 +58,9 @@ func loseTable(sort suits) injection {
 			return err
 		}
 		relative, err := filepath.Rel(j.Cluster.NodeDir(n.Name), file)
-		group := j.names(func(o health.Node) bool { return isMember(o) && o.Shard == n.Shard })
+		group := j.membersOf(n.Shard)
 		has := func(name string) bool { return hasContents(filepath.Join(j.Cluster.NodeDir(name), relative)) }
-		mended := j.await(ctx, noticeLimit, func() bool { return has(n.Name) || !slices.ContainsFunc(group, has) })
-		// The catalog is asked last, since the transaction that made the file may not have ended before.
-		if !mended && !j.isOrphan(ctx, n, filepath.Base(file)) && ctx.Err() == nil {
-			j.Stuck = append(j.Stuck, fmt.Sprintf("%s still lacks %s after %v", n.Name, relative, noticeLimit))
-		}
+		j.awaitMending(ctx, n, relative, func() bool { return has(n.Name) || !slices.ContainsFunc(group, has) })
 		return err
 	}
 }
@@ -75,7 +70,7 @@ func loseTable(sort suits) injection {
 func cutTable(_ context.Context, j *Injector) error {
 	n := j.pick(isMember)
 	if j.Rand.IntN(2) == 0 {
-		j.fault.Nodes = j.names(func(o health.Node) bool { return isMember(o) && o.Shard == n.Shard })
+		j.fault.Nodes = j.membersOf(n.Shard)
 	}
 	if err := j.kill(j.fault.Nodes...); err != nil {
 		return err
@@ -88,7 +83,6 @@ func cutTable(_ context.Context, j *Injector) error {
 	if err != nil {
 		return err
 	}
-	const page = 8 << 10
 	j.fault.Parts = []string{fmt.Sprint(filepath.Base(file), " of ", n.Name)}
-	return os.Truncate(file, j.Rand.Int64N(max(info.Size()/page, 1))*page)
+	return os.Truncate(file, j.Rand.Int64N(max(info.Size()/pageSize, 1))*pageSize)
 }

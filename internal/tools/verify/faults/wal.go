@@ -7,9 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
-	"time"
-
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/sluicedb/sluice/internal/tools/health"
 	"github.com/sluicedb/sluice/internal/tools/local"
@@ -45,7 +42,7 @@ func flipBit(path string, offset int64) error {
 func damageWAL(sort suits) injection {
 	return func(ctx context.Context, j *Injector) error {
 		n, harm := j.pick(sort), walHarms[j.Rand.IntN(len(walHarms))]
-		group := j.names(func(o health.Node) bool { return isMember(o) && o.Shard == n.Shard })
+		group := j.membersOf(n.Shard)
 		end, ok := j.endOfWAL(ctx, n)
 		segments, _ := filepath.Glob(filepath.Join(j.Cluster.NodeDir(n.Name), "postgres/data/pg_wal", wal.SegmentName(n.Term, end-1)))
 		if !ok || len(segments) == 0 {
@@ -70,18 +67,10 @@ func damageWAL(sort suits) injection {
 
 // endOfWAL returns how far a member has flushed or replayed its log.
 func (j *Injector) endOfWAL(ctx context.Context, n health.Node) (wal.LSN, bool) {
-	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
-	defer cancel()
-	conn, err := pgconn.Connect(ctx, j.Cluster.SocketDSN(n))
-	if err != nil {
+	rows, ok := j.ask(ctx, n, "SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END")
+	if !ok {
 		return 0, false
 	}
-	defer conn.Close(ctx)
-	const sql = "SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END"
-	found := conn.ExecParams(ctx, sql, nil, nil, nil, nil).Read()
-	if found.Err != nil {
-		return 0, false
-	}
-	end, err := wal.ParseLSN(string(found.Rows[0][0]))
+	end, err := wal.ParseLSN(string(rows[0][0]))
 	return end, err == nil
 }
