@@ -8,6 +8,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/confirm"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/rollcall"
@@ -76,6 +77,7 @@ func (n *node) mux() *link.Mux {
 	mux.Name = topology.LinkName(n.Shard, n.Name)
 	mux.Relays = n.isMember
 	mux.Handle(kindElection, n.acceptPeer)
+	confirm.Answer(mux, n.upholds)
 	link.HandleCall(mux, methodStatus, n.answerStatus)
 	link.HandleCall(mux, shardwire.MethodServes, n.answerServes)
 	link.HandleCall(mux, methodSwitch, n.takeOver)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/confirm"
 	"github.com/sluicedb/sluice/internal/meta/store"
 )
 
@@ -147,8 +148,8 @@ func (s *Server) askLease(ctx context.Context, node string, request leaseRequest
 func (s *Server) hold(ctx context.Context, t *tenure) {
 	ctx, resign := context.WithCancel(ctx)
 	defer resign()
-	s.setTenure(t)
-	defer s.setTenure(nil)
+	s.setTenure(t, s.startRounds(ctx, t.epoch))
+	defer s.setTenure(nil, nil)
 	epochsTotal.Inc()
 	slog.Info("this node is the oracle", "epoch", t.epoch)
 	defer slog.Info("this node is no longer the oracle", "epoch", t.epoch)
@@ -191,10 +192,40 @@ func (s *Server) release(ctx context.Context, epoch uint64) {
 	releasing.Wait()
 }
 
-func (s *Server) setTenure(t *tenure) {
+func (s *Server) setTenure(t *tenure, rounds *confirm.Asker) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.tenure, s.settled = t, 0
+	if s.tenure, s.rounds, s.settled = t, rounds, 0; t == nil {
+		return
+	}
+	for a := range s.parked {
+		a.round = rounds.Ask()
+	}
+}
+
+// startRounds lets the holder of an epoch have the other nodes confirm it, until ctx ends.
+func (s *Server) startRounds(ctx context.Context, epoch uint64) *confirm.Asker {
+	claim := appendWords(nil, epoch)
+	rounds := confirm.Start(ctx, confirm.Config{
+		Dialer: s.dialer,
+		Peers: func() []string {
+			return slices.DeleteFunc(slices.Clone(s.nodes()), func(node string) bool { return node == s.addr })
+		},
+		Claim: func() []byte { return claim },
+	})
+	rounds.OnConfirmed(func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.serveParked()
+	})
+	return rounds
+}
+
+func (s *Server) upholds(claim []byte) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var epoch uint64
+	return decodeWords(claim, &epoch) && s.grantor.upholds(epoch)
 }
 
 func (s *Server) raiseCeiling(ctx context.Context, t *tenure, resign func()) {

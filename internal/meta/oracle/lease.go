@@ -53,6 +53,9 @@ func (g *grantor) grant(epoch uint64, now time.Duration) bool {
 	return true
 }
 
+// upholds reports that this node has granted no lease to a later epoch.
+func (g *grantor) upholds(epoch uint64) bool { return g.informed && g.promised <= epoch }
+
 // release ends the lease of an epoch that will never hand out another tick.
 func (g *grantor) release(epoch uint64, now time.Duration) {
 	if epoch == g.granted && epoch == g.promised {

@@ -149,6 +149,62 @@ func TestTicksNeverGoBack(t *testing.T) {
 	}
 }
 
+// ask has a holder answer, after another node has upheld its epoch or on its lease alone.
+func (s *simulation) ask(n *simNode, confirms bool, answer func(uint64)) {
+	t := n.tenure
+	serve := func() {
+		if n.tenure != t || confirms && !n.grantor.upholds(t.epoch) {
+			return
+		}
+		if tick, ok := t.tick(s.clock(n)); ok {
+			answer(tick)
+		}
+	}
+	if !confirms {
+		serve()
+	} else if peer := &s.nodes[s.random.IntN(3)]; peer != n {
+		s.later(func() {
+			if peer.grantor.upholds(t.epoch) {
+				s.later(serve)
+			}
+		})
+	}
+}
+
+func TestTicksNeverGoBackThoughClocksStop(t *testing.T) {
+	for _, confirms := range []bool{true, false} {
+		ticks, stale := 0, 0
+		for seed := range uint64(1000) {
+			s := simulation{random: rand.New(rand.NewPCG(seed, 0))}
+			for i := range s.nodes {
+				s.restart(&s.nodes[i])
+			}
+			var highest uint64
+			var stopped *simNode
+			for range 5000 {
+				before := s.now
+				if s.step(); stopped != nil {
+					stopped.boot -= time.Duration(float64(s.now-before) * stopped.speed)
+				}
+				n := &s.nodes[s.random.IntN(3)]
+				if s.random.IntN(500) == 0 {
+					stopped = n
+				}
+				if floor := highest; n.tenure != nil && s.random.IntN(20) == 0 {
+					s.ask(n, confirms, func(tick uint64) {
+						if ticks, highest = ticks+1, max(highest, tick); tick <= floor {
+							stale++
+						}
+					})
+				}
+			}
+		}
+		if t.Logf("confirming %v: %d of %d ticks were stale", confirms, stale, ticks); ticks < 1000 || (stale == 0) != confirms {
+			t.Fail()
+		}
+	}
+}
+
 func FuzzMessages(f *testing.F) {
 	f.Add((&ask{1, 2}).Append(nil))
 	f.Add((&answer{1, 2, 3}).Append(nil))

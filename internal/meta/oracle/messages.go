@@ -2,7 +2,7 @@
 //
 // A tick is greater than every tick that was returned, to anyone, before it
 // was asked for. One meta node at a time, the holder, makes ticks from its own
-// monotonic clock, so a tick costs one round trip and no disk. Two rules keep
+// monotonic clock, so a tick costs two round trips and no disk. Two rules keep
 // ticks in order when the holder changes:
 //
 //   - A holder stays below a ceiling that it has stored in etcd. Its successor
@@ -10,8 +10,8 @@
 //   - A holder answers only under a lease from a majority of the meta nodes.
 //     A node grants none to a new epoch until those of older epochs have run out.
 //
-// Leases assume that monotonic clocks run at about the same rate. Wall clocks
-// play no part.
+// Leases assume that monotonic clocks run at about the same rate. So that one which stops does
+// no harm, each tick also waits for a majority to confirm the epoch after the ask has come. Wall clocks play no part.
 package oracle
 
 import (

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/confirm"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/store"
 )
@@ -35,7 +36,8 @@ type Server struct {
 
 	mu        sync.Mutex
 	grantor   grantor
-	tenure    *tenure // nil unless this node is the holder
+	tenure    *tenure        // nil unless this node is the holder
+	rounds    *confirm.Asker // the tenure's
 	parked    map[*asker]struct{}
 	reporters map[*asker]struct{}
 	settled   time.Duration // when the reports are complete; zero before the tenure's first tick
@@ -54,6 +56,7 @@ func NewServer(addr string, nodes func() []string, records store.Store, dialer *
 		stream.Send(nodeList(nodes()))
 		return &asker{server: s, stream: stream}
 	})
+	confirm.Answer(mux, s.upholds)
 	link.HandleCall(mux, callLease, s.answerLease)
 	link.HandleCall(mux, callAdvance, s.advance)
 	link.HandleCall(mux, callPace, s.answerPace)
@@ -73,6 +76,8 @@ type asker struct {
 	stream *link.Stream
 	ask    ask
 	heard  time.Duration
+	// round is the first that the tenure began after the ask came.
+	round  confirm.Round
 	answer answer
 }
 
@@ -83,7 +88,7 @@ func (a *asker) Receive(kind link.Kind, payload []byte) {
 	}
 }
 
-// park answers an ask, or else keeps it for when this node can and reports true.
+// park answers an ask, or else keeps it for when this node can. It reports true if another node may be the one to ask.
 func (a *asker) park(kind link.Kind, payload []byte) bool {
 	s := a.server
 	s.mu.Lock()
@@ -95,11 +100,14 @@ func (a *asker) park(kind link.Kind, payload []byte) bool {
 	if a.heard = alarm.Now(); a.ask.oldest != 0 {
 		s.reporters[a] = struct{}{}
 	}
+	if s.tenure != nil {
+		a.round = s.rounds.Ask()
+	}
 	if s.serve(a, a.heard) {
 		return false
 	}
 	s.parked[a] = struct{}{}
-	return true
+	return s.tenure == nil || a.heard >= s.tenure.until
 }
 
 // Closed keeps the report, since the gateway may only be reconnecting.
@@ -111,7 +119,7 @@ func (a *asker) Closed(error) {
 
 // serve and the methods below need s.mu.
 func (s *Server) serve(a *asker, now time.Duration) bool {
-	if s.tenure == nil {
+	if s.tenure == nil || a.round > s.rounds.Confirmed() || !s.grantor.upholds(s.tenure.epoch) {
 		return false
 	}
 	tick, ok := s.tenure.tick(now)
@@ -133,10 +141,9 @@ func (s *Server) serve(a *asker, now time.Duration) bool {
 func (s *Server) serveParked() {
 	now := alarm.Now()
 	for a := range s.parked {
-		if !s.serve(a, now) {
-			return
+		if s.serve(a, now) {
+			delete(s.parked, a)
 		}
-		delete(s.parked, a)
 	}
 }
 

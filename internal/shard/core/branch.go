@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/confirm"
 	"github.com/sluicedb/sluice/internal/shard/commit"
 	"github.com/sluicedb/sluice/internal/shard/waits"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -81,6 +82,8 @@ type Branch struct {
 	hungUp   bool
 	// epoch is the one that started its Job, or zero.
 	epoch uint64
+	// round is the one that the latest Request waits for.
+	round confirm.Round
 
 	progress
 	turns turns

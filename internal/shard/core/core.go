@@ -7,7 +7,8 @@
 // Every wait is in one table, and has an alarm.
 //
 // Commits are visible in PostgreSQL before they are durable. So every row, error, vote and resolution leaves
-// through the outbox (outbox.go), once all that it could reveal is durable and while the lease holds.
+// through the outbox (outbox.go), once all that it could reveal is durable, a standby has
+// confirmed the term since the request came, and while the lease holds.
 //
 // A commit is never interrupted. If its result is unknown the term ends.
 package core
@@ -15,6 +16,7 @@ package core
 import (
 	"time"
 
+	"github.com/sluicedb/sluice/internal/confirm"
 	"github.com/sluicedb/sluice/internal/shard/commit"
 	"github.com/sluicedb/sluice/internal/shard/waits"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -56,7 +58,9 @@ type Core struct {
 
 	// durable is how far the WAL is durable.
 	durable wal.LSN
-	epochs  epochs
+	// confirmed is the latest round that has shown the term to last.
+	confirmed confirm.Round
+	epochs    epochs
 	// pausedUntil holds all commits back.
 	pausedUntil time.Duration
 	split       splitting
@@ -89,6 +93,8 @@ func (c *Core) Step(now time.Duration, e *Event, out *Effects) {
 		}
 	case e.Kind == Durable:
 		c.raiseDurable(e.LSN)
+	case e.Kind == Confirmed:
+		c.raiseConfirmed(e.Round)
 	case e.Kind == Paused:
 		c.pause(e.Until)
 	case e.Kind == Swept:
@@ -112,6 +118,7 @@ func (c *Core) Deadline() (time.Duration, bool) { return c.waits.Next() }
 func (c *Core) apply(b *Branch, e *Event) {
 	switch e.Kind {
 	case Requested:
+		b.round = e.Round
 		c.accept(b, e.Request)
 	case Canceled:
 		c.stop(b, false)

@@ -25,6 +25,22 @@ func TestNothingThatRevealsACommitLeavesBeforeItIsDurable(t *testing.T) {
 	reader.expect(shardwire.None)
 }
 
+func TestAnAnswerWaitsForARoundThatBeganAfterItsRequest(t *testing.T) {
+	r := newRig(t, 16)
+	r.round = 1
+	early := r.client().send(releasing, read(accounts, 1))
+	r.round = 2
+	late := r.client().send(releasing, read(accounts, 2))
+	late.finishJob()
+	early.finishJob()
+	early.expectWaiting()
+	r.step(Event{Kind: Confirmed, Round: 1})
+	early.expect(shardwire.None)
+	late.expectWaiting()
+	r.pass(outboxPatience)
+	late.expect(shardwire.NotPrimary)
+}
+
 func TestWaitsForAStandbyOrTheLeaseEnd(t *testing.T) {
 	r := newRig(t, 16)
 	writer := r.client().send(committing, update(1))

@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"github.com/sluicedb/sluice/internal/confirm"
 	"github.com/sluicedb/sluice/internal/shard/commit"
 	"github.com/sluicedb/sluice/internal/shard/waits"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -18,6 +19,7 @@ const (
 var (
 	standbyResource = waits.Resource{Kind: waits.Standby}
 	leaseResource   = waits.Resource{Kind: waits.Lease}
+	roundResource   = waits.Resource{Kind: waits.Lease, ID: 1}
 )
 
 // outbox is what a branch's next message waits for.
@@ -61,6 +63,12 @@ func (c *Core) mayLeave(b *Branch) bool {
 			c.waits.Join(&b.wait, standbyResource, uint64(o.needs), c.now) // in the order in which they come due
 		}
 		c.waits.SetAlarm(&b.wait, deadline)
+	case b.round > c.confirmed && b.state != deciding: // a deposed primary's commit never becomes durable
+		if b.wait.On != roundResource {
+			c.leaveWait(b)
+			c.waits.Join(&b.wait, roundResource, uint64(b.round), c.now)
+		}
+		c.waits.SetAlarm(&b.wait, deadline)
 	case !c.config.Leased():
 		c.join(b, leaseResource)
 		c.recall(b, leasePoll, 20*leasePoll, deadline)
@@ -89,6 +97,16 @@ func (c *Core) raiseDurable(lsn wal.LSN) {
 	c.Ledger.Durable(lsn)
 	for _, w := range c.waits.Queue(standbyResource) {
 		if w.Owner.outbox.needs > lsn {
+			break
+		}
+		c.wake(w.Owner)
+	}
+}
+
+func (c *Core) raiseConfirmed(round confirm.Round) {
+	c.confirmed = max(c.confirmed, round)
+	for _, w := range c.waits.Queue(roundResource) {
+		if w.Owner.round > c.confirmed {
 			break
 		}
 		c.wake(w.Owner)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/confirm"
 	"github.com/sluicedb/sluice/internal/shard/commit"
 	"github.com/sluicedb/sluice/internal/shard/snapshot"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -24,6 +25,8 @@ type rig struct {
 	core   *Core
 	now    time.Duration
 	leased bool
+	// round is the one that requests wait for.
+	round  confirm.Round
 	tick   uint64
 	xid    uint64
 	lsn    wal.LSN
@@ -113,7 +116,7 @@ func (c *client) send(request shardwire.Request, statements ...shardwire.Stateme
 	request.Role, request.Statements = "app", statements
 	request.Clock = timestamp.Timestamp{Tick: c.rig.tick}
 	c.done = nil
-	c.rig.step(Event{Kind: Requested, Branch: &c.Branch, Request: &request})
+	c.rig.step(Event{Kind: Requested, Round: c.rig.round, Branch: &c.Branch, Request: &request})
 	return c
 }
 

@@ -22,5 +22,6 @@
 //   - A member follows only from a position on the leader's history, and through
 //     a replication slot made for this term and this incarnation.
 //   - A member discards its data only once two others hold all that it may have acknowledged.
-//   - The leader answers clients only under a standby's lease.
+//   - The leader answers clients only under a standby's lease, and once a standby
+//     has upheld a Claim that it made after the request came.
 package election

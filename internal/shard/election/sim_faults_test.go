@@ -19,9 +19,10 @@ const (
 	sharedSlots      bug = "a replaced member keeps its slot"
 	discardAnyTime   bug = "a member discards the only other copy"
 	trustAnyRestart  bug = "a member stays trusted when its PostgreSQL restarts on a damaged log"
+	trustClocks      bug = "a leader answers on its lease alone"
 )
 
-var plantedBugs = []bug{trustAnyDisk, forgetPromises, ignoreLeases, leakyFence, attachBeyondFork, skipBarrier, sharedSlots, discardAnyTime, trustAnyRestart}
+var plantedBugs = []bug{trustAnyDisk, forgetPromises, ignoreLeases, leakyFence, attachBeyondFork, skipBarrier, sharedSlots, discardAnyTime, trustAnyRestart, trustClocks}
 
 type faults struct {
 	// spoilt is the node that started on an old, empty or damaged disk. There is one at a time, until the shard is whole again.
@@ -30,6 +31,8 @@ type faults struct {
 	// ambush is a fault that waits for a task of its kind to start, to strike in the middle of it.
 	ambush     func(*world, *node)
 	ambushKind TaskKind
+	// clocksLie says that one has stopped or jumped, after which a lease proves nothing.
+	clocksLie bool
 }
 
 var faultKinds = []func(*world, *node){
@@ -55,6 +58,8 @@ var faultKinds = []func(*world, *node){
 	(*world).cutLog,
 	func(w *world, n *node) { n.diskHangsUntil = w.now + w.upTo(5*time.Second) },
 	(*world).replace,
+	(*world).stopClock,
+	func(w *world, n *node) { w.clocksLie = true; n.offset += w.upTo(5 * time.Second) },
 	func(w *world, _ *node) { // the power fails
 		for _, n := range slices.Clone(w.nodes) {
 			w.kill(n)
@@ -188,4 +193,14 @@ func (w *world) replace(n *node) {
 		w.pause(n, w.upTo(20*time.Second))
 		w.spoilt = w.start(n.id.Index, &disk{})
 	}
+}
+
+// stopClock pauses a node's whole machine, which then goes on from the time that it last saw.
+func (w *world) stopClock(n *node) {
+	if w.now < n.pausedUntil {
+		return
+	}
+	d := w.upTo(5 * time.Second)
+	w.pause(n, d)
+	w.clocksLie, n.offset = true, n.offset-time.Duration(float64(d)*n.rate)
 }

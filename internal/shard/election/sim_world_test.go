@@ -156,7 +156,8 @@ func (w *world) serveClients() {
 		if w.chance(0.7) {
 			n.write()
 		}
-		if n.clock() < n.leasedUntil {
+		w.read(n)
+		if !w.clocksLie && n.clock() < n.leasedUntil {
 			w.figures.Reads++
 			if !isPrefix(w.promised, n.disk.log) {
 				w.fail("member %v answers a read in term %d without a promised write", n.id, n.primaryOf)
@@ -165,6 +166,36 @@ func (w *world) serveClients() {
 		}
 	}
 	w.after(w.upTo(100*time.Millisecond), w.serveClients)
+}
+
+// read sends a node a request, whose answer must show all that had been promised by then.
+func (w *world) read(n *node) {
+	promised, term := w.promised, n.primaryOf
+	answer := func() {
+		if !n.serving || n.primaryOf != term || n.clock() >= n.leasedUntil {
+			return
+		}
+		if w.figures.Reads++; !isPrefix(promised, n.disk.log) {
+			w.fail("member %v answers in term %d without a write that was promised before it was asked", n.id, term)
+		}
+		w.promise(n, n.visible)
+	}
+	n.later(0, func() {
+		if w.size == 1 || w.bug == trustClocks {
+			answer()
+			return
+		}
+		claim := n.member.Claim(term)
+		for _, peer := range w.nodes {
+			if peer.id.Index != n.id.Index && n.reaches(peer) {
+				peer.later(w.delay(time.Millisecond), func() {
+					if peer.member.Upholds(claim) && peer.reaches(n) {
+						n.later(w.delay(time.Millisecond), answer)
+					}
+				})
+			}
+		}
+	})
 }
 
 // promise records that clients know of the first length entries of n's log.

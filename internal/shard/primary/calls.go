@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/confirm"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/notable"
 	"github.com/sluicedb/sluice/internal/shard/core"
@@ -27,7 +28,7 @@ var (
 	forcedResolution = notable.New(slog.LevelInfo, "a prepared transaction was resolved without its gateway")
 )
 
-// handleCall answers a call from the serving term. An answer is current only if the lease still holds after it was read.
+// handleCall answers a call from the serving term. An answer is current only if the term is confirmed, and the lease still holds after it was read.
 func handleCall[Q, A any](s *Service, mux *link.Mux, method string, f func(*term, context.Context, Q) (A, error)) {
 	link.HandleCall(mux, method, func(ctx context.Context, q Q) (A, error) {
 		var none A
@@ -39,18 +40,24 @@ func handleCall[Q, A any](s *Service, mux *link.Mux, method string, f func(*term
 		if t.calls.Add(1) > maxCalls {
 			return none, errors.New("too many calls are waiting on this shard")
 		}
+		round := t.Rounds.Ask()
 		answer, err := f(t, ctx, q)
-		if err == nil && !t.confirm(ctx) {
+		if err == nil && !t.confirm(ctx, round) {
 			return none, errNotPrimary
 		}
 		return answer, err
 	})
 }
 
-// confirm waits for the lease, and reports whether it holds.
-func (t *term) confirm(ctx context.Context) bool {
-	for began := time.Now(); !t.Leased(); {
-		if ctx.Err() != nil || time.Since(began) > callPatience || !alarm.Sleep(t.ctx, leasePoll) {
+// confirm waits for a round and for the lease, and reports whether it has both.
+func (t *term) confirm(ctx context.Context, round confirm.Round) bool {
+	ctx, cancel := context.WithTimeout(ctx, callPatience)
+	defer cancel()
+	if t.Rounds.Await(ctx, round) != nil {
+		return false
+	}
+	for !t.Leased() {
+		if ctx.Err() != nil || !alarm.Sleep(t.ctx, leasePoll) {
 			return false
 		}
 	}

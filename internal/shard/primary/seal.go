@@ -100,7 +100,7 @@ func (s *Service) SplitState(ctx context.Context) (split.State, error) {
 	if err := t.Log.Sync(ctx); err != nil {
 		return state, err
 	}
-	if !t.confirm(ctx) {
+	if !t.confirm(ctx, t.Rounds.Ask()) {
 		return state, errNotPrimary
 	}
 	return state, nil

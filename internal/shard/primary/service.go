@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/sluicedb/sluice/internal/confirm"
 	"github.com/sluicedb/sluice/internal/cores"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/oracle"
@@ -56,8 +57,10 @@ type Term struct {
 	Log *replicate.Stream
 	// Dial reaches the local PostgreSQL, where every role is trusted.
 	Dial func(context.Context) (net.Conn, error)
-	// Leased reports that no later term can have begun. It must be cheap.
+	// Leased reports that no later term can have begun, if clocks run. It must be cheap.
 	Leased func() bool
+	// Rounds proves that none had when a request came.
+	Rounds *confirm.Asker
 	// AwaitBarrier returns once the term's barrier has replicated. Until then its
 	// history may yet be lost, so nothing read from it may leave the node.
 	AwaitBarrier func() error

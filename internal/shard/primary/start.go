@@ -150,6 +150,7 @@ func (t *term) startCore() error {
 		return err
 	}
 	context.AfterFunc(t.ctx, t.timer.Close)
+	t.Rounds.OnConfirmed(func() { t.report(core.Event{Kind: core.Confirmed, Round: t.Rounds.Confirmed()}) })
 	t.Log.OnDurable(func(wal.LSN) {
 		t.mu.Lock()
 		defer t.unlock()

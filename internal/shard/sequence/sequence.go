@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/confirm"
 	"github.com/sluicedb/sluice/internal/draw"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/topology"
@@ -39,8 +40,9 @@ type Term struct {
 	// Dial reaches the local PostgreSQL.
 	Dial func(context.Context) (net.Conn, error)
 	Log  Log
-	// Leased reports that no later term can have begun.
+	// Leased reports that no later term can have begun, if clocks run. Rounds proves that none had when a draw began.
 	Leased func() bool
+	Rounds *confirm.Asker
 }
 
 // Service is one node's part.

@@ -20,6 +20,8 @@ import (
 const (
 	// sourceBackends is how many sequences can be drawn from at one moment.
 	sourceBackends = 4
+	// roundPatience is how long a draw waits for a standby to confirm the term. It is then asked for again.
+	roundPatience = time.Second
 )
 
 // source draws from shard 0's sequences.
@@ -60,6 +62,7 @@ func (s *source) batcher(ctx context.Context, hasty bool) *batcher {
 // draw returns values that, unless hasty, no later primary can give again. Of PostgreSQL's errors, only
 // exhaustion is final: a sequence that is locked or missing may belong to DDL that is committing.
 func (s *source) draw(ctx context.Context, name string, count int, hasty bool) (values []int64, err error) {
+	round := s.Rounds.Ask()
 	var header []byte
 	var batch pgx.Batch
 	batch.Queue(`SELECT sluice.draw_values($1::text::regclass, $2)`, name, count).
@@ -78,7 +81,9 @@ func (s *source) draw(ctx context.Context, name string, count int, hasty bool) (
 	if err != nil {
 		return nil, err
 	}
-	if !s.Leased() {
+	ctx, cancel := context.WithTimeout(ctx, roundPatience)
+	defer cancel()
+	if s.Rounds.Await(ctx, round) != nil || !s.Leased() {
 		return nil, errors.New("shard 0's primary has no lease")
 	}
 	return values, nil
