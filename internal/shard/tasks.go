@@ -85,7 +85,7 @@ func (e *env) Start(task election.Task) {
 			slog.Info(task.Kind.String()+" ended", "term", task.Term, "position", cmp.Or(at, task.Position).String(), "took", time.Since(began))
 		}
 		stale := errors.Is(err, postgres.ErrStranded) || errors.Is(err, postgres.ErrDamaged)
-		n.handle(election.Finished{Position: at, Failed: err != nil, Stale: stale})
+		n.handle(election.Finished{Position: at, Failed: err != nil, Stale: stale, Cleared: task.Kind == election.Fence && n.postgres.Cleared()})
 	}()
 }
 
@@ -154,6 +154,12 @@ func (n *node) perform(ctx context.Context, task election.Task) (at wal.Position
 }
 
 func (n *node) rejoin(ctx context.Context, upstream postgres.Upstream, task election.Task) error {
+	if task.Covered {
+		// A disk that is full or bad may take no mark, and giving up the data is what mends it.
+		if err := n.postgres.MarkCleared(); err != nil {
+			slog.Warn("cannot note that the other members hold this one's data", "error", err)
+		}
+	}
 	if task.Diverged {
 		err := n.postgres.Rewind(ctx, upstream, task.Fork)
 		if err == nil || ctx.Err() != nil || errors.Is(err, postgres.ErrNoUpstream) {

@@ -39,7 +39,7 @@ type vote struct {
 
 // quorum returns the members whose state is ok, if they are enough to elect:
 // two trusted ones, or all. Either way one of them holds each acknowledged commit.
-// A damaged member counts as the one lost disk, if both others have data.
+// A damaged member counts as the one lost disk, if neither other has lost its data.
 func (m *Member) quorum(ok func(State) bool) []vote {
 	var votes []vote
 	trusted, damaged, empty := 0, 0, 0
@@ -55,7 +55,7 @@ func (m *Member) quorum(ok func(State) bool) []vote {
 			if s.Trusted {
 				trusted++
 			}
-			if s.Reported && s.Position.Empty() && m.lastServed > 0 {
+			if s.Reported && s.Position.Empty() && !s.Cleared && m.lastServed > 0 {
 				empty++
 			}
 		} else if s.Damaged {

@@ -56,6 +56,8 @@ type Task struct {
 	Target   wal.LSN
 	// Diverged means that the data is sound but lies off the leader's history, so a rewind may do.
 	Diverged bool
+	// Covered means that both other members hold all that this one has acknowledged. A Rejoin notes that on the disk.
+	Covered bool
 	// Fork is where that history left the timeline of Position, or zero. Data that has diverged shares it up to there.
 	Fork wal.LSN
 }
@@ -87,6 +89,8 @@ type (
 		Failed   bool
 		// Stale means that the data is damaged or too far behind, and only a new copy helps.
 		Stale bool
+		// Cleared means that the member has acknowledged nothing since a Rejoin that was Covered.
+		Cleared bool
 	}
 	// Promoted says that a Lead task's PostgreSQL can take standbys.
 	Promoted struct{ History wal.History }

@@ -103,7 +103,7 @@ func (m *Member) state() State {
 	} else if m.abstains() {
 		s.Unable = true
 	} else if m.fenced != nil && m.now >= m.grant.until && !m.leaving {
-		s.Reported, s.Position = true, *m.fenced
+		s.Reported, s.Position, s.Cleared = true, *m.fenced, m.cleared
 	}
 	s.Damaged = m.damaged && m.now >= m.grant.until
 	return s

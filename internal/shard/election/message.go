@@ -54,6 +54,8 @@ type State struct {
 	Unable bool `json:",omitzero"`
 	// Damaged means that the member has no data to report, and has waited out the lease that it last granted.
 	Damaged bool `json:",omitzero"`
+	// Cleared means that the member gave up its data when both others held it, and has acknowledged nothing since.
+	Cleared bool `json:",omitzero"`
 	// Unfit means that the member has stepped down, and wants another to lead.
 	Unfit bool `json:",omitzero"`
 	// Full means that the member's disk is nearly full.

@@ -104,7 +104,7 @@ func runFaults(seed uint64, planted bug) *world {
 	}
 	w.restartDead()
 	// Beside a member without data, a damaged one may hold the only copy of a write. Only the operator may give that up.
-	if slices.ContainsFunc(w.current[:w.size], func(n *node) bool { return len(n.disk.log) == 0 }) {
+	if slices.ContainsFunc(w.current[:w.size], func(n *node) bool { return len(n.disk.log) == 0 && !n.disk.cleared }) {
 		for _, n := range slices.Clone(w.nodes) {
 			if n.disk.damaged {
 				w.restart(n, &disk{})
@@ -123,7 +123,7 @@ func (w *world) strike(fault func(*world, *node)) {
 		w.restartDead()
 	}
 	n := w.anyNode()
-	w.backups[n.id.Index] = append(w.backups[n.id.Index], disk{log: n.disk.log})
+	w.backups[n.id.Index] = append(w.backups[n.id.Index], disk{log: n.disk.log, cleared: n.disk.cleared})
 	if leader := w.primary(); leader != nil && w.chance(0.3) {
 		n = leader
 	}
@@ -170,7 +170,7 @@ func (w *world) spoilDisk(n *node) {
 	if !w.maySpoil(n) {
 		return
 	}
-	d := disk{log: n.disk.log, damaged: true}
+	d := disk{log: n.disk.log, damaged: true, cleared: n.disk.cleared}
 	if backups := append(w.backups[n.id.Index], disk{}); w.chance(0.9) {
 		d = backups[w.rand.IntN(len(backups))]
 	}

@@ -26,7 +26,8 @@ type disk struct {
 	log               []entry
 	damaged, stranded bool
 	// cut says that the log has lost its end, and that no Fence has looked at it since.
-	cut bool
+	cut     bool
+	cleared bool
 }
 
 func (d *disk) position() wal.Position {
@@ -157,7 +158,7 @@ func (n *node) Start(task Task) {
 				n.finish(Finished{Failed: true})
 				return
 			}
-			n.stream = j
+			n.stream, n.disk.cleared = j, false
 			n.replicate(j)
 		})
 	case Rejoin, Copy:
@@ -180,7 +181,7 @@ func (n *node) fence() {
 	if n.running = true; n.bug != leakyFence {
 		n.stream = nil
 	}
-	n.finish(Finished{Position: n.disk.position()})
+	n.finish(Finished{Position: n.disk.position(), Cleared: n.disk.cleared})
 }
 
 func (n *node) promote(j *job) {
@@ -192,7 +193,7 @@ func (n *node) promote(j *job) {
 		n.fail("timeline %d is made twice", j.Term)
 	}
 	n.promoted[j.Term], n.primaryOf, n.stream = true, j.Term, nil
-	n.disk.log = slices.Clone(n.disk.log)
+	n.disk.log, n.disk.cleared = slices.Clone(n.disk.log), false
 	n.write()
 	n.visible = len(n.disk.log)
 	history := n.disk.history()
@@ -296,7 +297,7 @@ func (n *node) replicate(j *job) {
 func (n *node) rebuild(j *job) {
 	n.stopPostgres()
 	if j.Kind == Rejoin {
-		*n.disk = disk{}
+		*n.disk = disk{cleared: j.Covered || n.disk.cleared}
 		n.figures.Rejoins++
 	} else {
 		n.figures.Copies++
@@ -304,7 +305,7 @@ func (n *node) rebuild(j *job) {
 	n.step(j, time.Second, func() {
 		p := n.upstream(j)
 		if p != nil {
-			*n.disk = disk{log: p.disk.log}
+			*n.disk = disk{log: p.disk.log, cleared: n.disk.cleared}
 		}
 		n.finish(Finished{Failed: p == nil})
 	})

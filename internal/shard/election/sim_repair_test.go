@@ -46,6 +46,24 @@ func TestOneDamagedDiskDoesNotStopARestart(t *testing.T) {
 	})
 }
 
+func TestPrimaryThatIsDamagedDuringARewindIsReplaced(t *testing.T) {
+	searchCalm(t, func(w *world) {
+		old := w.primary()
+		old.side = 1
+		old.write()
+		w.run(3 * time.Second)
+		next := w.primary()
+		for w.reconnect(); len(old.disk.log) > 0; {
+			w.run(time.Millisecond)
+		}
+		next.disk.damaged = true
+		if next.crashPostgres(); w.chance(0.5) {
+			w.restart(old, old.disk)
+		}
+		w.settle()
+	})
+}
+
 func TestTwoBadDisksStopTheShard(t *testing.T) {
 	searchCalm(t, func(w *world) {
 		served := w.record.Served

@@ -18,6 +18,7 @@ type work struct {
 	stale  bool // see Finished
 	// damaged means that the last Fence failed because of the data, which then counts as lost.
 	damaged bool
+	cleared bool // see Finished
 }
 
 // drive cancels a task that is no longer wanted, or starts the next one.
@@ -94,7 +95,7 @@ func (m *Member) attach() Task {
 	case !empty && !m.join.Discard:
 		task.Kind = Follow
 	case empty || m.admission.Covered || m.superseded():
-		task.Kind, m.trusted = Rejoin, false
+		task.Kind, task.Covered, m.trusted = Rejoin, !empty, false
 	default:
 		task.Kind = Copy
 	}
@@ -119,7 +120,7 @@ func (f Finished) apply(m *Member) {
 	m.task, m.join, m.admission, m.attached = Task{}, Join{}, Admission{}, false
 	switch task.Kind {
 	case Fence:
-		m.unable, m.damaged = f.Failed, f.Failed && f.Stale
+		m.unable, m.damaged, m.cleared = f.Failed, f.Failed && f.Stale, f.Cleared
 		if !m.unable {
 			m.fenced = &f.Position
 			// A PostgreSQL that restarted alone may have done so on another disk.

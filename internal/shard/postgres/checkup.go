@@ -12,40 +12,48 @@ import (
 // CheckUp looks for lost files, which then show in Damage. It fails with ErrDamaged if rows are missing that no
 // statement would miss. PostgreSQL must have replayed all the WAL that it had when it started.
 func (s *Server) CheckUp(ctx context.Context) error {
+	_, err := s.checkUp(ctx)
+	return err
+}
+
+// checkUp also returns a file that is missing, if there is one.
+func (s *Server) checkUp(ctx context.Context) (missing string, err error) {
 	p := s.running.Load()
 	if p == nil {
-		return errNotRunning
+		return "", errNotRunning
 	}
-	if name := s.lostPart(); name != "" {
-		p.log.noteDamage("it lacks " + name)
+	lacks := func(name string) {
+		if name != "" {
+			missing = name
+			p.log.noteDamage("it lacks " + name)
+		}
 	}
+	lacks(s.lostPart())
 	conn, err := s.connectTo(ctx, s.Database, "")
 	if lacksDatabase(err) {
-		return nil
+		return missing, nil
 	} else if err != nil {
-		return err
+		return missing, err
 	}
 	defer conn.Close(ctx)
 	now, lost, err := s.findLosses(ctx, conn, *p.inventory.Load())
 	if err != nil {
-		return err
+		return missing, err
 	}
 	if lost.hollow != "" {
 		err = s.markHollow(lost.hollow)
 	} else {
 		lost.hollow, err = s.findCutFile(ctx, conn)
 	}
-	switch {
-	case lost.hollow != "":
+	if lost.hollow != "" {
 		p.log.noteDamage(hollowSign + lost.hollow)
-		return errors.Join(fmt.Errorf("%w: %s", ErrDamaged, hollowSign+lost.hollow), err)
-	case err != nil:
-		return err
-	case lost.missing != "":
-		p.log.noteDamage("it lacks " + lost.missing)
+		return missing, errors.Join(fmt.Errorf("%w: %s", ErrDamaged, hollowSign+lost.hollow), err)
 	}
-	p.inventory.Store(&now)
-	return nil
+	if err == nil {
+		lacks(lost.missing)
+		p.inventory.Store(&now)
+	}
+	return missing, err
 }
 
 var errNotRunning = errors.New("PostgreSQL is not running")

@@ -36,6 +36,12 @@ func (s *Server) readControl(ctx context.Context) (control, error) {
 
 func (c control) checkpoint() string { return c["Latest checkpoint location"] }
 
+// ledLast reports whether the files are those of a primary that has not shut down.
+func (c control) ledLast() bool {
+	state := c["Database cluster state"]
+	return state == "in production" || state == "shutting down"
+}
+
 // recovered returns the position that recovery must reach for the files to be consistent.
 func (c control) recovered() (wal.Position, error) {
 	return parsePosition(c["Database system identifier"], c["Min recovery ending loc's timeline"], c["Minimum recovery ending location"])

@@ -130,17 +130,23 @@ func isRelationFile(name string) bool { return managers[path.Dir(name)] == "" }
 
 func isFirstSegment(name string) bool { return isRelationFile(name) && path.Ext(name) == "" }
 
-func (s *Server) readExtents(wanted func(name string) bool) (map[string]extent, error) {
+func (s *Server) relationDirs() ([]string, error) {
 	databases, err := s.list(dataDir + "/base")
-	if err != nil {
-		return nil, err
-	}
-	dirs := append(slices.Collect(maps.Keys(managers)), "global")
+	dirs := []string{"global"}
 	for _, database := range databases {
 		if measuredDir.MatchString(database.Name()) {
 			dirs = append(dirs, "base/"+database.Name())
 		}
 	}
+	return dirs, err
+}
+
+func (s *Server) readExtents(wanted func(name string) bool) (map[string]extent, error) {
+	dirs, err := s.relationDirs()
+	if err != nil {
+		return nil, err
+	}
+	dirs = slices.AppendSeq(dirs, maps.Keys(managers))
 	found := map[string]extent{}
 	for _, dir := range dirs {
 		names, err := s.names(path.Join(dataDir, dir))

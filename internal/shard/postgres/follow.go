@@ -24,6 +24,9 @@ func (s *Server) Follow(ctx context.Context, upstream Upstream, watch func(conte
 	if s.goesOn {
 		return s.dropTail()
 	}
+	if err := s.endCleared(); err != nil {
+		return err
+	}
 	p := s.running.Load()
 	s.receiving = p
 	if err := s.reload(ctx, p, s.streaming(upstream, standbyName(upstream.Slot.Term))); err != nil {

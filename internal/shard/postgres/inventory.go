@@ -25,8 +25,9 @@ type inventory struct {
 type listedFile struct {
 	inode uint64
 	// birth is needed because the number of a deleted inode is soon used again.
-	birth unix.StatxTimestamp
-	size  uint64
+	birth   unix.StatxTimestamp
+	size    uint64
+	changed unix.StatxTimestamp
 }
 
 func (s *Server) takeInventory(settled uint32) (inventory, error) {
@@ -35,10 +36,10 @@ func (s *Server) takeInventory(settled uint32) (inventory, error) {
 		err := fs.WalkDir(s.root.FS(), path.Join(dataDir, top), func(name string, _ fs.DirEntry, err error) error {
 			var file unix.Statx_t
 			if err == nil {
-				err = unix.Statx(int(s.dir.Fd()), name, 0, unix.STATX_INO|unix.STATX_BTIME|unix.STATX_SIZE, &file)
+				err = unix.Statx(int(s.dir.Fd()), name, 0, unix.STATX_INO|unix.STATX_BTIME|unix.STATX_SIZE|unix.STATX_CTIME, &file)
 			}
 			if err == nil {
-				taken.files[strings.TrimPrefix(name, dataDir+"/")] = listedFile{file.Ino, file.Btime, file.Size}
+				taken.files[strings.TrimPrefix(name, dataDir+"/")] = listedFile{file.Ino, file.Btime, file.Size, file.Ctime}
 			}
 			if errors.Is(err, fs.ErrNotExist) {
 				return nil

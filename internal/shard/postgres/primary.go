@@ -25,7 +25,7 @@ func (s *Server) Promote(ctx context.Context, at wal.Position, term uint64) (wal
 	}
 	p := s.running.Load()
 	p.promoted = true
-	if err := cmp.Or(s.fillHistory(at, term), s.reload(ctx, p, nil)); err != nil {
+	if err := cmp.Or(s.endCleared(), s.fillHistory(at, term), s.reload(ctx, p, nil)); err != nil {
 		return wal.History{}, err
 	}
 	crashpoint.Reach("history-written")

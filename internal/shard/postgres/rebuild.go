@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 
 	"github.com/sluicedb/sluice/internal/crashpoint"
 )
@@ -44,6 +45,23 @@ func (s *Server) Discard() error {
 	s.tail = tail{}
 	crashpoint.Reach("data-discarded")
 	return errors.Join(s.root.RemoveAll(partialDir), s.unmark())
+}
+
+// MarkCleared notes, before the data is given up, that both other members hold all that this one has acknowledged.
+func (s *Server) MarkCleared() error { return s.write(clearedMark, "", true) }
+
+// Cleared reports whether that still holds. Then a member that is empty is no lost disk.
+func (s *Server) Cleared() bool { return s.exists(clearedMark) }
+
+// endCleared comes before anything that the member could acknowledge.
+func (s *Server) endCleared() error {
+	if err := s.root.Remove(clearedMark); err != nil {
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	}
+	return s.sync(".")
 }
 
 func (s *Server) unmark() error {

@@ -21,8 +21,7 @@ import (
 // missing pages before it had read the records that removed them. With no point, it first replays all its WAL.
 func (s *Server) forgetPromotion(c control) error {
 	point, err := c.recovered()
-	state := c["Database cluster state"]
-	if err != nil || point.LSN == 0 || state != "in production" && state != "shutting down" {
+	if err != nil || point.LSN == 0 || !c.ledLast() {
 		return nil
 	}
 	file, err := s.root.ReadFile(controlFile)

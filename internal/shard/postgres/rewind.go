@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -43,7 +45,14 @@ func (s *Server) Rewind(ctx context.Context, upstream Upstream, fork wal.LSN) er
 	}
 	s.tail = tail{}
 	crashpoint.Reach("rewind-marked")
+	before, err := s.takeInventory(0)
+	if err != nil {
+		return err
+	}
 	if err := s.rewindFiles(ctx, upstream.Addr, fork); err != nil {
+		return err
+	}
+	if err := s.vouchForChanges(ctx, upstream, before); err != nil {
 		return err
 	}
 	crashpoint.Reach("rewind-copied")
@@ -83,6 +92,16 @@ func (s *Server) rewindFiles(ctx context.Context, source string, fork wal.LSN) e
 		}
 	}
 	return s.sync(walDir)
+}
+
+// vouchForChanges has the source look at the files that a rewind has written to, since that verifies no page.
+func (s *Server) vouchForChanges(ctx context.Context, upstream Upstream, before inventory) error {
+	after, err := s.takeInventory(0)
+	if err != nil {
+		return err
+	}
+	maps.DeleteFunc(after.files, func(name string, file listedFile) bool { return file == before.files[name] })
+	return s.askVouch(ctx, upstream, slices.Collect(maps.Keys(after.files))...)
 }
 
 // setAside links the segments that lie before the fork's into partialDir, since pg_rewind removes what its source does not list.

@@ -19,7 +19,7 @@ import (
 // is saved after each checkpoint, and that is enough to find what was lost while the node was down.
 
 // measureBeforeReplay compares a stopped server's files with the saved measurement.
-func (s *Server) measureBeforeReplay(ctx context.Context) error {
+func (s *Server) measureBeforeReplay(ctx context.Context, c control) error {
 	e := &s.extents
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -42,6 +42,9 @@ func (s *Server) measureBeforeReplay(ctx context.Context) error {
 	}
 	if err := json.Unmarshal(text, &e.saved); err != nil {
 		return fmt.Errorf("%w: %s: %w", ErrDamaged, extentsFile, err)
+	}
+	if err := s.clearUnborn(c); err != nil {
+		return err
 	}
 	e.Redo, e.Since = e.saved.Redo, e.saved.Since
 	maps.Copy(e.Files, e.saved.Files)
@@ -116,14 +119,20 @@ func (s *Server) saveExtents(p *process) error {
 	redo, files := e.Redo, maps.Clone(e.Files)
 	// A loss of power must not take back what is saved. The checkpoint has left little to write.
 	unsynced := map[string]bool{}
+	added := false
 	for name, now := range files {
-		if now != e.saved.Files[name] {
+		if before, known := e.saved.Files[name]; now != before {
+			added = added || !known
 			unsynced[name] = true
 			unsynced[path.Dir(name)] = true
 		}
 	}
 	e.mu.Unlock()
 	err := s.syncFiles(unsynced)
+	// No file may be saved that the WAL could still lose; see unborn.go.
+	if log := s.log.Load(); err == nil && added && log != nil && s.Replicated {
+		_, err = log.Flush(p.lifetime())
+	}
 	e.mu.Lock()
 	if err != nil || s.running.Load() != p || redo < e.saved.Redo {
 		return err

@@ -48,16 +48,24 @@ type scrub struct {
 	// It may work while the clock is ahead of busyUntil. began is the start of the work that is not counted there yet.
 	busyUntil, began time.Duration
 	buffer           []byte
-	// requests brings those who want a whole pass at full speed, and waiting holds them until one begins.
-	requests chan chan<- error
-	waiting  []chan<- error
+	// requests brings those who want a pass at full speed, and waiting holds them until one begins.
+	requests chan request
+	waiting  []request
 	hurried  bool
+	// only, if not nil, has the files to which that pass keeps.
+	only map[string]bool
+}
+
+// request is for all files if it names none.
+type request struct {
+	files  []string
+	answer chan<- error
 }
 
 func newScrub(s *Server, p *process) *scrub {
 	return &scrub{
 		server: s, process: p, files: map[string]*pageFile{}, readAt: map[string]time.Duration{},
-		busyUntil: alarm.Now(), buffer: make([]byte, chunkPages*pageSize), requests: make(chan chan<- error),
+		busyUntil: alarm.Now(), buffer: make([]byte, chunkPages*pageSize), requests: make(chan request),
 	}
 }
 
@@ -89,21 +97,38 @@ func (c *scrub) run(ctx context.Context, passed chan<- struct{}) {
 		c.busyUntil = max(c.busyUntil, alarm.Now()-scrubBurst*scrubShare)
 		c.rest(ctx, alarm.Pulse())
 		served := c.waiting
-		if c.waiting, c.hurried = nil, len(served) > 0; c.hurried {
-			clear(c.readAt)
-		}
+		c.waiting, c.hurried, c.only = nil, len(served) > 0, filesOf(served)
+		maps.DeleteFunc(c.readAt, func(name string, _ time.Duration) bool { return c.hurried && c.covers(name) })
 		err := c.round(ctx)
-		for _, answer := range served {
-			answer <- err
+		for _, r := range served {
+			r.answer <- err
 		}
 	}
 }
 
-// hurry returns once every file of the latest measurement has been read.
-func (c *scrub) hurry(ctx context.Context) error {
+// filesOf returns nil for all files.
+func filesOf(requests []request) (files map[string]bool) {
+	for _, r := range requests {
+		if len(r.files) == 0 {
+			return nil
+		}
+		if files == nil {
+			files = map[string]bool{}
+		}
+		for _, name := range r.files {
+			files[name] = true
+		}
+	}
+	return files
+}
+
+func (c *scrub) covers(name string) bool { return c.only == nil || c.only[name] }
+
+// hurry returns once the named files, or else all of the latest measurement, have been read.
+func (c *scrub) hurry(ctx context.Context, files []string) error {
 	answer := make(chan error, 1)
 	select {
-	case c.requests <- answer:
+	case c.requests <- request{files, answer}:
 	case <-ctx.Done():
 	}
 	select {
@@ -122,16 +147,16 @@ func (c *scrub) rest(ctx context.Context, until <-chan struct{}) {
 	select {
 	case <-until:
 	case <-ctx.Done():
-	case answer := <-c.requests:
-		c.waiting = append(c.waiting, answer)
+	case r := <-c.requests:
+		c.waiting = append(c.waiting, r)
 	}
 }
 
 // pace counts the work since it last returned, and rests if that has used up the scrub's share.
 func (c *scrub) pace(ctx context.Context) error {
 	select {
-	case answer := <-c.requests:
-		c.waiting = append(c.waiting, answer)
+	case r := <-c.requests:
+		c.waiting = append(c.waiting, r)
 	default:
 	}
 	if !c.hurried && len(c.waiting) == 0 {
@@ -180,7 +205,7 @@ func (c *scrub) due() []string {
 	for name, now := range e.Files {
 		f := c.files[name]
 		switch readAt, read := c.readAt[name]; {
-		case !isRelationFile(name):
+		case !isRelationFile(name) || !c.covers(name):
 		case f == nil || isLater(e.changed[name], f.Changed): // the measurement may be older than the reading
 			changed = append(changed, name)
 		default:

@@ -161,3 +161,19 @@ func TestZeroedPageOfAnyKindOfIndexIsDamage(t *testing.T) {
 		})
 	}
 }
+
+// The node's own statements run there, and without them it cannot lead.
+func TestZeroedPageInTheDatabasePostgresIsDamage(t *testing.T) {
+	o := options(t)
+	o.Replicated, o.Database = false, "sluice"
+	a := open(t, 0, o)
+	check(a.Init(a.ctx))
+	a.promote(2)
+	a.sql("CREATE DATABASE sluice")
+	a.checkpoint()
+	check(a.Vouch(a.ctx))
+	a.overwrite(a.fileOf("pg_description"), 1, make([]byte, pageSize))
+	if err := a.Vouch(a.ctx); !errors.Is(err, ErrDamaged) {
+		t.Errorf("a whole pass gave %v", err)
+	}
+}

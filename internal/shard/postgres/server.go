@@ -40,6 +40,7 @@ const (
 	partialDir  = "data.partial"             // being made or removed
 	completeDir = "data.new"                 // whole, and about to replace dataDir
 	rewindMark  = "rewinding"                // while this exists, dataDir counts as empty
+	clearedMark = "cleared"                  // says that both other members hold all that this one has acknowledged
 	hollowMark  = dataDir + "/sluice_hollow" // says what dataDir has silently lost
 	labelFile   = dataDir + "/backup_label"  // left by a copy or a rewind, until replay begins
 	runDir      = "run"

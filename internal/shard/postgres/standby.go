@@ -148,7 +148,7 @@ func (s *Server) start(ctx context.Context, settings map[string]string) (*proces
 		return nil, err
 	}
 	s.led = s.led || c["Database cluster state"] == "in production" && !s.exists(labelFile)
-	if err := s.measureBeforeReplay(ctx); err != nil {
+	if err := s.measureBeforeReplay(ctx, c); err != nil {
 		return nil, err
 	}
 	if err := s.forgetPromotion(c); err != nil {

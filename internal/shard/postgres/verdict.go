@@ -25,7 +25,11 @@ const selectScrubbedFiles = selectRelationFiles + ` AND (relkind = 'S' OR relam 
 
 // isListed reports whether a file is of a relation that a query lists.
 func (s *Server) isListed(ctx context.Context, selectFiles, name string) (bool, error) {
-	conn, err := s.connectTo(ctx, s.Database, "")
+	database := s.Database
+	if strings.HasPrefix(name, "base/5/") { // its number since 15
+		database = "postgres"
+	}
+	conn, err := s.connectTo(ctx, database, "")
 	if lacksDatabase(err) {
 		return false, nil
 	} else if err != nil {
@@ -58,7 +62,7 @@ func (c *scrub) judgeLoss(ctx context.Context, name string, page int, zeroed boo
 	return s.condemn(fmt.Sprintf("%spage %d of %s", hollowSign, page, name))
 }
 
-// judgeUnreadable notes damage for a page that stays as it was read, unless the WAL has changed it since
+// judgeUnreadable notes and returns damage for a page that stays as it was read, unless the WAL has changed it since
 // the redo point. Such a page may be half written, or torn by a loss of power, and its image is in the WAL.
 func (c *scrub) judgeUnreadable(ctx context.Context, name string, file *os.File, page int, content []byte, redo wal.LSN) error {
 	s := c.server
@@ -67,7 +71,7 @@ func (c *scrub) judgeUnreadable(ctx context.Context, name string, file *os.File,
 		_, err := file.ReadAt(again, int64(page)*pageSize)
 		return err == nil && bytes.Equal(again, content)
 	}
-	if s.Damage() != nil || !stays() {
+	if s.Damage() != nil && !c.hurried || !stays() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, judgeTime)
@@ -77,7 +81,9 @@ func (c *scrub) judgeUnreadable(ctx context.Context, name string, file *os.File,
 	}
 	changed, err := s.isChangedSince(ctx, redo, name, page)
 	if err = cmp.Or(err, ctx.Err()); err == nil && !changed && stays() {
-		c.process.log.noteDamage(fmt.Sprintf("page %d of %s fails its checksum", page, name))
+		sign := fmt.Sprintf("page %d of %s fails its checksum", page, name)
+		c.process.log.noteDamage(sign)
+		return fmt.Errorf("%w: %s", ErrDamaged, sign)
 	}
 	return err
 }

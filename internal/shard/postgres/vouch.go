@@ -1,7 +1,6 @@
 package postgres
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,11 +14,12 @@ import (
 // position, as garbage does. So a copy counts only once its source has looked at all its files afterwards.
 // What was damaged when it was copied is damaged still, or has been written anew, and so is in the copy's WAL.
 
-// vouchQuery begins a member's request for that, which its node answers. The copy's slot follows.
+// vouchQuery begins a member's request for that, which its node answers. The copy's slot follows, and after a rewind its files.
 const vouchQuery = "VOUCH FOR "
 
-// Vouch reads all the data at full speed, and fails if any is damaged.
-func (s *Server) Vouch(ctx context.Context) error {
+// Vouch reads the named files, or else all the data, at full speed, and fails if it finds damage. It does not go by
+// what a statement has met: that may be on every member alike, or in a table that is gone, and no copy would ever count.
+func (s *Server) Vouch(ctx context.Context, files ...string) error {
 	p := s.running.Load()
 	if p == nil || p.scrub.Load() == nil {
 		return errNotRunning
@@ -33,12 +33,17 @@ func (s *Server) Vouch(ctx context.Context) error {
 	const patience = 30 * time.Second
 	began := time.Now()
 	return poll(ctx, func() (bool, error) {
-		err := s.CheckUp(ctx)
-		if err == nil {
-			err = p.scrub.Load().hurry(ctx)
+		missing, err := s.checkUp(ctx)
+		if missing != "" {
+			err = fmt.Errorf("%w: it lacks %s", ErrDamaged, missing)
+		} else if err == nil {
+			err = p.scrub.Load().hurry(ctx, files)
 		}
-		if damage := s.Damage(); damage != nil || time.Since(began) > patience {
-			return true, cmp.Or(damage, err)
+		if s.condemned.Load() {
+			err = s.Damage()
+		}
+		if errors.Is(err, ErrDamaged) || time.Since(began) > patience {
+			return true, err
 		}
 		return err == nil, nil
 	})
@@ -51,13 +56,14 @@ func (s *Server) answerVouch(ctx context.Context, message pgproto3.FrontendMessa
 	if !isQuery || !strings.HasPrefix(query.String, vouchQuery) {
 		return message, nil
 	}
-	slot := strings.ReplaceAll(strings.TrimPrefix(query.String, vouchQuery), "'", "''")
-	return &pgproto3.Query{String: "SELECT 1 FROM pg_replication_slots WHERE slot_name = '" + slot + "'"}, s.Vouch(ctx)
+	slot, files, _ := strings.Cut(strings.TrimPrefix(query.String, vouchQuery), " ")
+	slot = strings.ReplaceAll(slot, "'", "''")
+	return &pgproto3.Query{String: "SELECT 1 FROM pg_replication_slots WHERE slot_name = '" + slot + "'"}, s.Vouch(ctx, strings.Fields(files)...)
 }
 
-// askVouch returns once upstream has vouched for the copy that was just taken. Its error never says that this member is damaged.
-func (s *Server) askVouch(ctx context.Context, upstream Upstream) error {
-	row, err := s.queryOn(ctx, upstream.Addr, vouchQuery+upstream.Slot.String())
+// askVouch returns once upstream has vouched for the copy that was just taken, of these files or of all. Its error never says that this member is damaged.
+func (s *Server) askVouch(ctx context.Context, upstream Upstream, files ...string) error {
+	row, err := s.queryOn(ctx, upstream.Addr, vouchQuery+upstream.Slot.String()+" "+strings.Join(files, " "))
 	if err == nil && row == nil {
 		err = errors.New("it no longer has the copy's slot")
 	}

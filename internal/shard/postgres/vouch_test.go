@@ -33,6 +33,35 @@ func TestNoCopyOfDamagedFilesCounts(t *testing.T) {
 	}
 }
 
+func TestNoRewindFromDamagedFilesCounts(t *testing.T) {
+	a, b := pair(t, options(t), options(t))
+	a.sql("CREATE TABLE t WITH (autovacuum_enabled = off) AS SELECT generate_series(1, 2000) v")
+	a.checkpoint()
+	check(b.follow(a, 2))
+	b.fence()
+	a.sql("DELETE FROM t")
+	history := b.promote(3)
+	b.checkpoint()
+	check(b.Vouch(b.ctx))
+	a.Stop(0)
+	fork := history.ForkFrom(a.fence())
+	upstream, _ := a.admittedBy(b, 3)
+	b.overwrite(b.fileOf("t"), 3, bytes.Repeat([]byte{0x5a}, 512))
+	if err := a.Rewind(a.ctx, upstream, fork); err == nil || !strings.Contains(err.Error(), "is damaged") {
+		t.Errorf("a rewind gave %v", err)
+	}
+}
+
+// Through a fault of PostgreSQL's, an index can name a page beyond its end on every member alike.
+func TestErrorThatTheFilesDoNotBearOutStopsNoCopy(t *testing.T) {
+	a, b := pair(t, options(t), options(t))
+	a.running.Load().log.noteDamage(`ERROR:  could not read block 17 in file "base/5/16384": read only 0 of 8192 bytes`)
+	upstream, _ := b.admittedBy(a, 2)
+	if err := b.Copy(b.ctx, upstream); err != nil || a.Damage() == nil {
+		t.Errorf("a copy gave %v, of a member with %v", err, a.Damage())
+	}
+}
+
 // A loss of power leaves such a page on the disk until the next checkpoint.
 func TestTornPageThatReplayHasMendedIsNoDamage(t *testing.T) {
 	a := lonePrimary(t)
