@@ -38,7 +38,7 @@ If a 0.7 s stall of the whole cluster matters more than CPU, the register is the
 
 ## What is assumed
 
-Leases need monotonic clocks that differ in speed by less than 10%, and that go on while a machine is suspended (`CLOCK_BOOTTIME`). A hypervisor that stops the guest's clock during a pause breaks this. Clients also pass over any tick not above the last one they saw, which narrows that gap without closing it.
+Leases need monotonic clocks that differ in speed by less than 10%, and that go on while a machine is suspended (`CLOCK_BOOTTIME`). A hypervisor that stops the guest's clock during a pause breaks this. So each tick now also waits until another node has confirmed the epoch, which makes it two round trips ([stopped-clock-reads-stale](bugs/stopped-clock-reads-stale.md)). The figures above are from before that, and the leaderless register, which needs no such round, has not been measured again.
 
 ## Checks
 
