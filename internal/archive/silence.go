@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"time"
@@ -45,4 +46,57 @@ func (c watchedConn) Read(p []byte) (int, error) {
 func (c watchedConn) Write(p []byte) (int, error) {
 	_ = c.SetDeadline(time.Now().Add(c.silence))
 	return c.Conn.Write(p)
+}
+
+// Watched returns a Shard that calls stalled if a disk keeps the transfer of a base backup waiting for silenceLimit.
+// Such a call cannot be ended. A bucket's fails by itself.
+func (s Shard) Watched(stalled func()) Shard {
+	if d, ok := s.store.(disk); ok {
+		s.store = watchedDisk{d, stalled}
+	}
+	return s
+}
+
+type watchedDisk struct {
+	disk
+	stalled func()
+}
+
+func (d watchedDisk) watch() *time.Timer { return time.AfterFunc(silenceLimit, d.stalled) }
+
+func (d watchedDisk) write(path string, fill func(io.Writer) error) error {
+	timer := d.watch()
+	defer timer.Stop()
+	return d.disk.write(path, func(file io.Writer) error {
+		timer.Stop() // the source may take its time
+		defer timer.Reset(silenceLimit)
+		return fill(watchedFile{disk: d, writer: file})
+	})
+}
+
+func (d watchedDisk) open(path string) (io.ReadCloser, error) {
+	defer d.watch().Stop()
+	file, err := d.disk.open(path)
+	return watchedFile{disk: d, reader: file}, err
+}
+
+type watchedFile struct {
+	disk   watchedDisk
+	reader io.ReadCloser
+	writer io.Writer
+}
+
+func (f watchedFile) Read(p []byte) (int, error) {
+	defer f.disk.watch().Stop()
+	return f.reader.Read(p)
+}
+
+func (f watchedFile) Write(p []byte) (int, error) {
+	defer f.disk.watch().Stop()
+	return f.writer.Write(p)
+}
+
+func (f watchedFile) Close() error {
+	defer f.disk.watch().Stop()
+	return f.reader.Close()
 }

@@ -43,7 +43,7 @@ type baseRequest struct {
 }
 
 func (n *node) registerArchiving(mux *link.Mux) {
-	link.HandleCall(mux, methodBase, n.answerBase)
+	link.HandleCall(mux, methodBase, (&baseTaker{node: n}).answer)
 	link.HandleCall(mux, backup.MethodReady, func(_ context.Context, q backup.Inquiry) (none struct{}, err error) {
 		shipper, err := n.currentShipper()
 		if err != nil {
@@ -92,8 +92,8 @@ func (n *node) startArchiving(ctx context.Context, history wal.History) {
 	shipper := &backup.Shipper{
 		Dir: n.Archive, Shard: n.Shard, Keep: cmp.Or(n.ArchiveKeep, backup.DefaultKeep), History: history, Postgres: n.postgres, Log: log, Memory: memory,
 		Label: archive.Label{Cluster: clusterID(n.Secret), Shards: n.topology.Current().Founded, Replicas: n.size, Postgres: n.postgres.Install.Version},
-		TakeBase: func(ctx context.Context, name string) (archive.Base, error) {
-			return n.orderBase(ctx, baseRequest{history.Timeline, name})
+		TakeBase: func(ctx context.Context, newName func() string) (archive.Base, error) {
+			return n.orderBase(ctx, history.Timeline, newName)
 		},
 	}
 	shipper.Start(ctx)
@@ -134,11 +134,12 @@ func (m archiveMemory) Remember(ctx context.Context, known topology.Archiving) e
 }
 
 // orderBase has a standby take a base backup, and takes it here if none can.
-func (n *node) orderBase(ctx context.Context, request baseRequest) (base archive.Base, err error) {
+// Each gets a name of its own, since one that was given up may yet finish.
+func (n *node) orderBase(ctx context.Context, term uint64, newName func() string) (base archive.Base, err error) {
 	for step := 1; step < n.size; step++ {
 		member := (n.id.Index + step) % n.size
 		if err = n.awaitReplay(ctx, member); err == nil {
-			err = n.dialer.Call(ctx, n.peer(member).Addr, methodBase, request, &base)
+			err = n.dialer.Call(ctx, n.peer(member).Addr, methodBase, baseRequest{term, newName()}, &base)
 		}
 		if err == nil {
 			// A member may have been given another directory.
@@ -149,11 +150,46 @@ func (n *node) orderBase(ctx context.Context, request baseRequest) (base archive
 		}
 		slog.Info("a standby took no base backup", "member", n.peer(member).Name, "error", err)
 	}
-	return n.answerBase(ctx, request)
+	return n.storeBase(ctx, n.Archive.Shard(n.Shard), baseRequest{term, newName()})
 }
 
-// answerBase stores a base backup, if this member is fit for that both before and after, and reads it back.
-func (n *node) answerBase(ctx context.Context, request baseRequest) (archive.Base, error) {
+var errArchiveHangs = errors.New("the archive's file system does not answer on this member")
+
+// baseTaker takes a standby's base backups. If its own mount of the archive hangs, it lets the primary ask another member.
+type baseTaker struct {
+	node *node
+	// stuck counts the attempts that were given up and have not returned. No other begins meanwhile.
+	stuck atomic.Int32
+}
+
+func (b *baseTaker) answer(ctx context.Context, request baseRequest) (archive.Base, error) {
+	if b.stuck.Load() > 0 {
+		return archive.Base{}, errArchiveHangs
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var base archive.Base
+	stored := make(chan error, 1)
+	go func() {
+		var err error
+		base, err = b.node.storeBase(ctx, b.node.Archive.Shard(b.node.Shard).Watched(func() { cancel(errArchiveHangs) }), request)
+		stored <- err
+	}()
+	select {
+	case err := <-stored:
+		return base, err
+	case <-ctx.Done():
+		b.stuck.Add(1)
+		go func() {
+			<-stored
+			b.stuck.Add(-1)
+		}()
+		return archive.Base{}, context.Cause(ctx)
+	}
+}
+
+// storeBase stores a base backup, if this member is fit for that both before and after, and reads it back.
+func (n *node) storeBase(ctx context.Context, part archive.Shard, request baseRequest) (archive.Base, error) {
 	fit := func() error {
 		status, _ := n.current()
 		if n.Archive == "" || status.Term != request.Term || status.Task != election.Follow && !status.Serving {
@@ -164,7 +200,6 @@ func (n *node) answerBase(ctx context.Context, request baseRequest) (archive.Bas
 	if err := fit(); err != nil {
 		return archive.Base{}, err
 	}
-	part := n.Archive.Shard(n.Shard)
 	base, err := part.PutBase(request.Name, func(w io.Writer) error {
 		return cmp.Or(n.postgres.WriteBase(ctx, w), fit())
 	})

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -9,11 +10,13 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 
+	"github.com/sluicedb/sluice/internal/tools/local"
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
@@ -112,4 +115,31 @@ func TestAHungArchiveDoesNotFillASharedDisk(t *testing.T) {
 	}
 	testcluster.Check(t, store.server.Process.Signal(syscall.SIGCONT))
 	c.wantRestored(t, c.awaitPoint(t), "400", countNotes)
+}
+
+// hang mounts a file system that never answers.
+func hang(t *testing.T, dir string) {
+	device, err := syscall.Open("/dev/fuse", syscall.O_RDWR|syscall.O_CLOEXEC, 0)
+	if err == nil {
+		t.Cleanup(func() { _, _ = syscall.Close(device), syscall.Unmount(dir, syscall.MNT_DETACH) })
+		err = syscall.Mount("hung", dir, "fuse", 0, fmt.Sprintf("fd=%d,rootmode=40000,user_id=0,group_id=0,allow_other", device))
+	}
+	if err != nil {
+		t.Skip("needs to mount a file system:", err)
+	}
+}
+
+func TestAStandbyWhoseArchiveHangsIsPassedOver(t *testing.T) {
+	t.Parallel()
+	c, mount := start(t, 1, 3, "--archive-keep=21s"), t.TempDir()
+	c.Session(t, 0).RunEach(createNotes, addNotes)
+	members := c.Members(0)
+	primary := slices.IndexFunc(members, func(n local.Node) bool { return n.Name == c.Primary(t, 0).Name })
+	testcluster.Check(t, c.Stop(members[(primary+1)%len(members)].Name)) // it is asked first
+	c.Spec.ShardFlags = append(c.Spec.ShardFlags, "--archive="+mount)
+	c.Heal(t)
+	hang(t, mount)
+	c.awaitBase(t)
+	c.awaitBase(t)
+	c.wantRestored(t, c.awaitPoint(t), "100", countNotes)
 }

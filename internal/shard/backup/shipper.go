@@ -53,7 +53,7 @@ type Shipper struct {
 	Log      *replicate.Stream
 	Memory   Memory
 	// TakeBase has some member store a base backup that begins at the last checkpoint or later.
-	TakeBase func(ctx context.Context, name string) (archive.Base, error)
+	TakeBase func(ctx context.Context, newName func() string) (archive.Base, error)
 
 	term archive.Term
 	// doubted says that the Cutter has not found what this Shipper said that it had stored.
@@ -350,7 +350,7 @@ func (s *Shipper) renewBase(ctx context.Context) error {
 	if err := s.Postgres.Checkpoint(ctx); err != nil {
 		return err
 	}
-	base, err := s.TakeBase(ctx, archive.BaseName(s.History.Timeline, s.Log.Durable()))
+	base, err := s.TakeBase(ctx, func() string { return archive.BaseName(s.History.Timeline, s.Log.Durable()) })
 	if err != nil {
 		return err
 	}
