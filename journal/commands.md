@@ -24,7 +24,4 @@ These were weighed by reasoning.
 
 A caught exception undoes notes but not counts. So an index that was built and undone would look like a forbidden read, and the excuse must outlast a rollback too. The first version kept it in a sequence. That showed in `pg_sequences`, which a test of dumps noticed. Now each excused scan is matched by one scan of an empty table.
 
-## Known gaps
-
-- `TRUNCATE`, `CLUSTER` and `REINDEX` scan but fire no event trigger, so scans are excused wherever files changed in the same stretch. A read hidden in that stretch passes, if the block uses no plain table and gives all shards one schema.
-- A function that a block makes, uses in `USING` and drops reads each shard's own `CURRENT_TIMESTAMP`.
+Two gaps of the first design were closed later: [a read beside a rebuild](bugs/block-hides-read-beside-rebuild.md), and [a block's own function that reads the clock](bugs/blocks-function-reads-shards-clock.md).

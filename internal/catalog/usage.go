@@ -71,6 +71,13 @@ func (c *Catalog) Analyze(source string) Usage {
 	return u
 }
 
+// MayQuery reports whether code names any table but the system's, or any function but a known built-in one.
+func (c *Catalog) MayQuery(source string) bool {
+	code := routine.Read(source)
+	return slices.ContainsFunc(code.Tables, func(t routine.Table) bool { return !isSystemTable(t) }) ||
+		slices.ContainsFunc(c.calledBy(code), func(f *Function) bool { return !f.Builtin() || f.Unbounded })
+}
+
 func showsBackend(code *routine.Code) string {
 	return "would get a backend's own value from SHOW " + code.Shows
 }

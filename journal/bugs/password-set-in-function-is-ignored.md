@@ -18,7 +18,7 @@ After code that may take any lock, the node already reads the backend's locks. T
 
 One more condition in that query, and each DDL statement hashes the roles.
 
-From reading, these still pass unseen: dynamic `REASSIGN OWNED` or `ALTER ROLE ... SET`.
+It missed [owners, defaults and rights on the database](dynamic-reassign-reaches-one-shard.md).
 
 ## Test
 

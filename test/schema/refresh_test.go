@@ -77,3 +77,24 @@ func TestRefreshFindsAViewThatItsGatewayLacks(t *testing.T) {
 	testcluster.Check(t, err)
 	s.Want("50", "TABLE m")
 }
+
+func TestRefreshLendsNoRoleThroughSluicesOwnFunctions(t *testing.T) {
+	admin, tenant := withTenant(t)
+	tenant.RunEach(`CREATE FUNCTION who() RETURNS text LANGUAGE plpgsql AS $$ BEGIN PERFORM sluice.swap_settings('{"role": "none"}'); RETURN current_user; END $$`,
+		"CREATE MATERIALIZED VIEW near AS SELECT who() FROM plain WITH NO DATA", "CREATE MATERIALIZED VIEW far AS SELECT who() FROM spread WITH NO DATA")
+	admin.Fails("42501", "REFRESH MATERIALIZED VIEW near", "REFRESH MATERIALIZED VIEW far")
+}
+
+// VACUUM holds the view while it writes the view's row in pg_class, so a refresh must take them in the same order.
+func TestRefreshWaitsForMaintenanceBeforeItTakesAnything(t *testing.T) {
+	s, maintenance := begin(t), onShard(t, cluster, 0)
+	s.RunEach("CREATE MATERIALIZED VIEW m WITH (fillfactor = 70) AS SELECT generate_series(1, 9) k")
+	view := schemaOf(t) + ".m"
+	maintenance.Run("BEGIN; COMMENT ON MATERIALIZED VIEW %s IS 'this takes the lock that VACUUM does'", view)
+	refreshed := s.Start("REFRESH MATERIALIZED VIEW m")
+	onShard(t, cluster, 0).Await("1", "SELECT count(*) FROM pg_locks WHERE relation = '%s'::regclass AND NOT granted", view)
+	maintenance.Run("SELECT FROM pg_class WHERE oid = '%s'::regclass FOR UPDATE NOWAIT; ANALYZE %[1]s; ROLLBACK", view)
+	_, err := refreshed()
+	testcluster.Check(t, err)
+	s.Want("9|{fillfactor=70}", "SELECT count(*), (SELECT reloptions FROM pg_class WHERE oid = 'm'::regclass) FROM m")
+}

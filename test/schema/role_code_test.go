@@ -48,3 +48,29 @@ func TestNoClientSeesAPreparedTransactionsName(t *testing.T) {
 	s.Want("t|0", "SELECT count(prepared) > 0, count(*) FILTER (WHERE gid ~ 'secret') FROM pg_prepared_xacts")
 	s.Fails("42501", "SELECT pg_prepared_xact()")
 }
+
+func TestNoFunctionChangesOwnersOrDefaultsUnseen(t *testing.T) {
+	own := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1})
+	admin := session{own.Session(t, 0)}
+	admin.RunEach("CREATE FUNCTION run(q text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE q; END $$",
+		"CREATE ROLE staff", "CREATE USER lead PASSWORD 'p' IN ROLE staff", "GRANT CREATE ON SCHEMA public TO lead, staff")
+	s := session{testcluster.Dial(t, dsn(t, own, 0, url.UserPassword("lead", "p")))}
+	s.RunEach("CREATE TABLE t (k int)")
+	s.refuses("SELECT run('REASSIGN OWNED BY lead TO staff')", "SELECT run('ALTER ROLE lead SET work_mem = 77')",
+		"CREATE TABLE u (); SELECT run('REASSIGN OWNED BY lead TO staff')")
+	admin.refuses("SELECT run('REVOKE CONNECT ON DATABASE sluice FROM PUBLIC')", "SELECT run('GRANT CREATE ON DATABASE sluice TO lead')")
+	s.RunEach("REASSIGN OWNED BY lead TO staff; SELECT run('SELECT 1')",
+		"BEGIN", "CREATE TEMP TABLE scratch (id serial)", "SELECT lo_create(0), run('SELECT 1')", "COMMIT")
+	admin.RunEach("GRANT CREATE ON DATABASE sluice TO lead; SELECT run('SELECT 1')")
+	onShard(t, own, 1).Want("staff", "SELECT tableowner FROM pg_tables WHERE tablename = 't'")
+}
+
+func TestOnlyTheDefaultRoleMakesTheMonitoringRole(t *testing.T) {
+	own := testcluster.Start(t, testcluster.Options{Shards: 1, Gateways: 1})
+	admin := own.Session(t, 0)
+	admin.Run("CREATE USER lead PASSWORD 'p' CREATEROLE")
+	s := testcluster.Dial(t, dsn(t, own, 0, url.UserPassword("lead", "p")))
+	s.Fails("42501", "CREATE ROLE sluice_monitor ROLE lead", "CREATE ROLE mine ROLE lead; ALTER ROLE mine RENAME TO sluice_monitor")
+	admin.Run("CREATE ROLE sluice_monitor")
+	s.Run("CREATE ROLE mine")
+}

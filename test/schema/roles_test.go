@@ -92,7 +92,8 @@ func TestTheDefaultRoleGainsNoRights(t *testing.T) {
 		}
 	}
 	// PostgreSQL lets a role change its own defaults, even from a function.
-	s.RunEach("SELECT run(1, 'ALTER ROLE sluice SET synchronous_commit = off')")
+	s.refuses("SELECT run(1, 'ALTER ROLE sluice SET synchronous_commit = off')")
+	s.RunEach("ALTER ROLE sluice SET synchronous_commit = off")
 	own.Session(t, 0).Want("on", "SELECT current_setting('synchronous_commit')")
 
 	// A default of the database must reach no backend, and may not be set on one shard alone.

@@ -37,9 +37,9 @@ func (c *Code) Rebind(source, language string) string {
 	done := 0
 	for i := 0; i < len(words); i++ {
 		text, last := r.clock(i)
-		if n := r.startsWith(i, ddl); n > 0 { // what DDL stores is bound when it is stored
-			i += n - 1
-			continue
+		if n := r.startsWith(i, ddl); n > 0 {
+			// What DDL stores is bound after the statement. That is too late for a function, which the same code may call.
+			i, text, last = r.newBody(i, i+n-1)
 		} else if n := r.startsWith(i, notifies); n > 0 {
 			text, last = notifyCall(words[i:i+n], language), i+n-1
 		}
@@ -49,6 +49,35 @@ func (c *Code) Rebind(source, language string) string {
 		}
 	}
 	return out.String() + source[done:]
+}
+
+// newBody looks at the DDL from word first to last. If that creates a function whose body needs rebinding, it returns
+// the body's words and what takes their place. Otherwise it returns the last word and no text.
+func (r rebinder) newBody(first, last int) (from int, text string, to int) {
+	function := Statement(r.source[r.words[first].Start:r.words[last].End]).GetCreateFunctionStmt()
+	var body, language string
+	for _, n := range function.GetOptions() {
+		switch option := n.GetDefElem(); option.Defname {
+		case "as":
+			body = option.Arg.GetList().GetItems()[0].GetString_().GetSval()
+		case "language":
+			language = option.Arg.GetString_().GetSval()
+		}
+	}
+	for i := first; i < last && function != nil; i++ {
+		switch {
+		case r.at(i).Is("return") && function.SqlBody != nil:
+			body = r.source[r.words[i+1].Start:r.words[last].End]
+			if bound := new(Code).Rebind(body, "sql"); bound != body {
+				return i + 1, bound, last
+			}
+		case r.at(i).Is("as") && !r.at(i+1).Name && (language == "sql" || language == "plpgsql"):
+			if bound := Function(Header{}, language, body, "").Rebind(body, language); bound != body {
+				return i + 1, sqltext.Literal(bound), i + 1
+			}
+		}
+	}
+	return last, "", last
 }
 
 func allWords(statements []string) (all [][]Word) {

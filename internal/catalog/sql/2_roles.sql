@@ -68,16 +68,25 @@ SELECT 'u' || r.oid AS key, jsonb_strip_nulls(jsonb_build_object(
 )) AS description
 FROM pg_authid r WHERE r.oid >= 16384 AND NOT rolsuper AND NOT rolreplication;
 
+-- It covers all that a client can change without firing an event trigger. Large objects and temporary tables are on shard 0 alone.
 CREATE FUNCTION sluice.digest_of_roles() RETURNS numeric LANGUAGE sql AS $$
-  SELECT sum(hashtextextended(line, 0)) FROM (SELECT concat(oid, rolpassword) FROM pg_authid UNION ALL SELECT m::text FROM pg_auth_members m) AS lines (line);
+  SELECT sum(hashtextextended(line, 0)) FROM (
+    SELECT concat(oid, rolpassword) FROM pg_authid
+    UNION ALL SELECT m::text FROM pg_auth_members m
+    UNION ALL SELECT s::text FROM pg_db_role_setting s WHERE setrole >= 16384
+    UNION ALL SELECT datacl::text FROM pg_database WHERE datname = current_database()
+    UNION ALL SELECT concat_ws(' ', classid, objid, refobjid) FROM pg_shdepend WHERE deptype = 'o' AND classid <> 'pg_largeobject'::regclass
+      AND NOT EXISTS (SELECT FROM pg_class WHERE (tableoid, oid, relpersistence) = (classid, objid, 't'))
+  ) AS lines (line);
 $$;
 REVOKE EXECUTE ON FUNCTION sluice.digest_of_roles FROM PUBLIC;
 
--- The node calls this if a transaction has written the catalogs of roles. Unless DDL did that, neither gateways nor other shards would learn of it.
+-- The node calls this if a transaction may have written those catalogs. Unless DDL did that, neither gateways nor other shards would learn of it.
 CREATE FUNCTION sluice.refuse_role_change() RETURNS boolean LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
-  IF (SELECT changing IS NULL AND digest IS DISTINCT FROM sluice.digest_of_roles() FROM sluice.schema_version) THEN
-    PERFORM sluice.refuse('a role cannot be changed by SQL that is only known at run time', 'Let the string after EXECUTE start with ALTER ROLE, GRANT or REVOKE, as a constant.');
+  IF (SELECT changing IS NULL AND digest <> sluice.digest_of_roles() FROM sluice.schema_version) THEN
+    PERFORM sluice.refuse('roles, owners and rights cannot be changed by SQL that is only known at run time',
+      'Let the string after EXECUTE start with ALTER ROLE, REASSIGN OWNED, GRANT or REVOKE, as a constant.');
   END IF;
   RETURN false;
 END $$;

@@ -18,8 +18,8 @@ CREATE FUNCTION sluice.with_indexes(tables oid[]) RETURNS oid[] LANGUAGE sql STA
 $$;
 
 -- PostgreSQL's statistics count by OID, so they see through renames, EXECUTE and caught exceptions.
-CREATE FUNCTION sluice.scans(tables oid[], OUT scans bigint, OUT files bigint) LANGUAGE sql AS $$
-  SELECT coalesce(sum(pg_stat_get_xact_numscans(oid)), 0), coalesce(sum(pg_relation_filenode(oid)::bigint), 0)
+CREATE FUNCTION sluice.scans(tables oid[], OUT scans bigint, OUT files bigint[]) LANGUAGE sql AS $$
+  SELECT coalesce(sum(pg_stat_get_xact_numscans(oid)), 0), array_remove(coalesce(array_agg(pg_relation_filenode(oid)::bigint ORDER BY oid), '{}'), NULL)
   FROM unnest(sluice.with_indexes(tables)) oid;
 $$;
 
@@ -52,16 +52,18 @@ END $$;
 CREATE FUNCTION sluice.check_use() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   was jsonb := (SELECT used FROM sluice.progress);
-  scanned boolean := sluice.excuse_use() > 0;
+  scans bigint := sluice.excuse_use();
   now jsonb := (SELECT used FROM sluice.progress);
+  files bigint := (SELECT count(*) FROM (SELECT jsonb_array_elements(now -> 'files') EXCEPT SELECT jsonb_array_elements(was -> 'files')) AS new);
 BEGIN
-  IF now -> 'writes' <> was -> 'writes' OR scanned AND now -> 'files' = was -> 'files' THEN
+  -- A new file takes one scan to fill. A further scan may be a second rebuild, but is taken for a query's if there can be any.
+  IF now -> 'writes' <> was -> 'writes' OR scans > files AND (files = 0 OR (SELECT queries FROM sluice.outset)) THEN
     PERFORM sluice.refuse_code('code that changes the schema may not use the rows of distributed tables or write reference tables, or catch an error that depends on them',
       'Keep DDL apart from statements on distributed and reference tables.') WHERE sluice.shard_count() > 1;
   END IF;
   UPDATE sluice.progress SET used_plain = true
     WHERE now -> 'plain writes' <> was -> 'plain writes' OR now -> 'plain files' = was -> 'plain files' AND now -> 'plain scans' > was -> 'plain scans';
-  UPDATE sluice.progress SET unrepeatable = 'TRUNCATE, CLUSTER or REINDEX' WHERE now -> 'tables' <> was -> 'tables' OR scanned;
+  UPDATE sluice.progress SET unrepeatable = 'TRUNCATE, CLUSTER or REINDEX' WHERE now -> 'tables' <> was -> 'tables' OR scans > 0;
 END $$;
 
 -- Tells the gateway that the present command must not be run again as the session's role.
@@ -178,7 +180,7 @@ CREATE VIEW sluice.memberships AS
 SELECT roleid::regrole::text AS role, member::regrole::text AS member, bool_or(admin_option) AS admin FROM pg_auth_members GROUP BY 1, 2;
 
 -- Custom is a JSON array of the settings that the code names. PostgreSQL lists none that has a dot.
-CREATE FUNCTION sluice.begin_notes(custom jsonb, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+CREATE FUNCTION sluice.begin_notes(custom jsonb, queries boolean, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
   PERFORM sluice.authorize(token);
   PERFORM set_config('track_counts', 'on', true);
@@ -194,7 +196,7 @@ BEGIN
       UNION SELECT 'role' UNION SELECT name FROM (
         SELECT jsonb_array_elements_text(custom) UNION SELECT split_part(unnest(proconfig), '=', 1) FROM pg_proc WHERE oid >= 16384
       ) AS named (name) WHERE strpos(name, '.') > 0) AS names),
-    (SELECT jsonb_agg(m) FROM sluice.memberships m), sluice.digest(), ARRAY(SELECT version FROM sluice.definitions);
+    (SELECT jsonb_agg(m) FROM sluice.memberships m), sluice.digest(), ARRAY(SELECT version FROM sluice.definitions), queries;
   UPDATE sluice.progress SET used = sluice.use_of_rows();
   UPDATE sluice.outset SET unexcused = (used -> 'unexcused')::bigint FROM sluice.progress;
 END $$;
@@ -232,6 +234,10 @@ CREATE FUNCTION sluice.swap_settings(settings jsonb) RETURNS jsonb LANGUAGE plpg
 DECLARE
   replaced pg_catalog.jsonb := (SELECT pg_catalog.jsonb_object_agg(name, sluice.backend_setting(name, true)) FROM pg_catalog.jsonb_object_keys(settings) name);
 BEGIN
+  -- The gateway does not count a call of this as a SET, so elsewhere code could change its role unseen.
+  IF sluice.changing() IS NULL THEN
+    RAISE insufficient_privilege USING MESSAGE = 'permission denied for function swap_settings';
+  END IF;
   PERFORM pg_catalog.set_config(key, value, true) FROM pg_catalog.jsonb_each_text(settings);
   RETURN replaced;
 END $$;

@@ -56,9 +56,9 @@ BEGIN
   IF pg_has_role(sluice.actor(), view.relowner, 'USAGE') IS NOT TRUE THEN
     RAISE insufficient_privilege USING MESSAGE = 'must be owner of materialized view ' || view.relname;
   END IF;
-  -- LOCK takes no materialized view. This takes a reader's lock for the rest of the transaction, which keeps DDL away.
-  -- PostgreSQL does not plan an unused WITH query, and so runs none of the code in the view's indexes.
-  EXECUTE format('WITH unused AS (SELECT FROM %s) SELECT', target);
+  -- LOCK takes no materialized view. This changes nothing, runs no user's code, and keeps DDL and VACUUM away for
+  -- the rest of the transaction. It must come first, since they hold their lock while they write the view's row below.
+  EXECUTE format('ALTER MATERIALIZED VIEW %s RESET (sluice_no_option)', target);
   UPDATE pg_class SET relkind = 'r', relhasrules = false, relispopulated = true WHERE oid = target;
   EXECUTE format('LOCK %s IN EXCLUSIVE MODE', target);
   RETURN pg_get_userbyid(view.relowner);

@@ -27,6 +27,8 @@ type change struct {
 	narrow bool
 	// rowless says that the statement is a DO block with DDL that uses no rows.
 	rowless bool
+	// queries says that its code could read users' tables, under names that it gives them itself.
+	queries bool
 	// relayed says that only shard 0 may run the block, and that the others repeat its commands.
 	relayed bool
 	// fires says that the statement is a TRUNCATE whose triggers may read rows.

@@ -41,12 +41,12 @@ type fill struct {
 
 // fills returns, in order, what the statement's commands have computed for r's rows.
 func (c *change) fills(r *catalog.Relation) (fills []fill) {
-	for _, done := range c.notes.Commands {
+	for at, done := range c.notes.Commands {
 		i := slices.IndexFunc(done.Tables, func(t filledTable) bool { return t.OID == r.OID })
 		if i < 0 {
 			continue
 		}
-		table, cmds := done.Tables[i], c.subcommands(done)
+		table, cmds, earlier := done.Tables[i], c.subcommands(done), len(fills)
 		for _, cmd := range cmds {
 			if table.Rewritten && cmd.Subtype == pg.AlterTableType_AT_AlterColumnType {
 				fills = append(fills, c.conversion(table, cmd))
@@ -60,8 +60,18 @@ func (c *change) fills(r *catalog.Relation) (fills []fill) {
 				fills = append(fills, c.addition(r, done, table.Names[added.Number-1], added))
 			}
 		}
+		if slices.ContainsFunc(c.notes.Commands[:at], leavesClockUnbound) {
+			for i := earlier; i < len(fills); i++ {
+				fills[i].unknown = fills[i].unknown || fills[i].opaque || c.after.Analyze(fills[i].expression).Code
+			}
+		}
 	}
 	return fills
+}
+
+// leavesClockUnbound reports whether a command made a function that reads each shard's own clock until the statement has ended.
+func leavesClockUnbound(done command) bool {
+	return done.Tag == "CREATE FUNCTION" && catalog.Rebind(done.SQL, "sql") != done.SQL
 }
 
 // subcommands returns those of each ALTER TABLE in a command's text.

@@ -3,6 +3,7 @@ package ddl
 import (
 	"encoding/json"
 	"slices"
+	"strconv"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -70,7 +71,7 @@ func (c *change) mayFill() bool {
 
 // noting returns the statements, and last one that gives their notes.
 func (c *change) noting(statements []shardwire.Statement) []shardwire.Statement {
-	begin := privileged("begin_notes", asJSON(append([]string{}, c.settings...)))
+	begin := privileged("begin_notes", asJSON(append([]string{}, c.settings...)), strconv.FormatBool(c.queries))
 	return slices.Concat([]shardwire.Statement{begin}, statements, []shardwire.Statement{privileged("end_notes")})
 }
 

@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
@@ -74,4 +75,18 @@ func (c *change) newOwner() string {
 func concernsLargeObject(n *pg.Node) bool {
 	kinds := []pg.ObjectType{n.GetGrantStmt().GetObjtype(), n.GetAlterOwnerStmt().GetObjectType(), n.GetCommentStmt().GetObjtype()}
 	return slices.Contains(kinds, pg.ObjectType_OBJECT_LARGEOBJECT)
+}
+
+// checkMonitor keeps the name sluice_monitor to the default role. Whoever gives it to a role can see every transaction's id.
+func (c *change) checkMonitor() error {
+	const name = "sluice_monitor"
+	was, is := c.before.Role(name), c.after.Role(name)
+	if is == nil || was != nil && was.OID == is.OID {
+		return nil
+	}
+	allowed, err := c.ask(sql("SELECT pg_catalog.pg_has_role(pg_catalog.to_regrole('sluice'), 'USAGE')"))
+	if err == nil && allowed.value() == "f" {
+		return sqlerr.New("42501", "only a role with the rights of sluice may make the role %s", name)
+	}
+	return err
 }

@@ -11,13 +11,17 @@ import (
 )
 
 // selectLocks lists the backend's advisory locks, and those on users' tables that do more than read. Its tag is null for the latter.
-// It fails if code has changed pg_authid or pg_auth_members, for which PostgreSQL fires no event trigger.
+// It fails if code has changed pg_authid, pg_auth_members, pg_db_role_setting, pg_shdepend or pg_database, for which
+// PostgreSQL fires no event trigger. It keeps no lock on the last two, so their statistics tell when to look.
 const selectLocks = `SELECT mode, pg_catalog.oidsend(classid) OPERATOR(pg_catalog.||) pg_catalog.oidsend(objid) OPERATOR(pg_catalog.||) pg_catalog.int2send(objsubid),
 	sluice.emptied(CASE WHEN mode OPERATOR(pg_catalog.=) 'AccessExclusiveLock' THEN relation END)
 	FROM pg_catalog.pg_lock_status() WHERE pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid()
 	AND (locktype OPERATOR(pg_catalog.=) 'advisory' OR relation OPERATOR(pg_catalog.>=) 16384 AND mode OPERATOR(pg_catalog.<>) 'AccessShareLock')
-	OR CASE WHEN pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid() AND relation OPERATOR(pg_catalog.=) ANY ('{1260, 1261}')
-		AND mode OPERATOR(pg_catalog.=) 'RowExclusiveLock' THEN sluice.refuse_role_change() END`
+	OR CASE WHEN pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid()
+		AND (relation OPERATOR(pg_catalog.=) ANY ('{1260, 1261, 2964}') AND mode OPERATOR(pg_catalog.=) 'RowExclusiveLock'
+			OR locktype OPERATOR(pg_catalog.=) 'virtualxid'
+			AND (pg_catalog.pg_stat_get_xact_tuples_updated(1214) OPERATOR(pg_catalog.+) pg_catalog.pg_stat_get_xact_tuples_updated(1262)) OPERATOR(pg_catalog.>) 0)
+		THEN sluice.refuse_role_change() END`
 
 // noteLock adds a row of selectLocks on some shard to a Result.
 func noteLock(result *core.Result, row pgwire.Message, shard int) {

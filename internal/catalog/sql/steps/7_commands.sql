@@ -7,7 +7,9 @@ CREATE TABLE sluice.commands (n integer PRIMARY KEY, note jsonb NOT NULL);
 CREATE TABLE sluice.outset (
   -- The first two have the tables' indexes too.
   plain oid[], distributed oid[], spread oid[], unexcused bigint,
-  settings jsonb, memberships jsonb, digest numeric, definitions text[]
+  settings jsonb, memberships jsonb, digest numeric, definitions text[],
+  -- Whether the block could read users' tables.
+  queries boolean
 );
 
 -- How they stand now.

@@ -1,0 +1,23 @@
+# A block's own function read each shard's clock
+
+Suspected by a model reading an earlier fix, and reproduced by another.
+
+## How it showed
+
+A block made a function that returns `CURRENT_TIMESTAMP`, and used it in `ALTER COLUMN ... USING` or as a new column's default. The rows got three different times on three shards. The lead said that the block had to drop the function again, but it showed without that too.
+
+## Cause
+
+A function's body is rewritten to use the transaction's time after the statement that made it. A block is one statement, so it called the body as written.
+
+## Fix
+
+Where a block has a `CREATE FUNCTION` written out, the gateway rewrites that body within the block's text, before any shard runs it. A body that is built at run time cannot be reached. The notes of commands show it afterwards, and the block is then refused if it went on to fill a distributed table's rows through any user's function.
+
+## Cost
+
+That refusal. The function still reads shard 0's clock where such a block only uses it on plain or reference tables, so the value differs a little from `now()`.
+
+## Test
+
+`TestABlocksOwnFunctionGetsTheTransactionsTime` and `TestAFunctionFromAStringFillsNoRowsFromAShardsClock` in `test/schema`.
