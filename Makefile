@@ -35,6 +35,7 @@ test: test-packages
 test-long:
 	go test -count=1 -vet=off -timeout 30m ./test/failover -all $(if $(filter 0,$(shell id -u)),-mount)
 	go test -count=1 -vet=off ./test/cli ./test/load -long
+	go test -count=1 -vet=off -timeout 30m ./test/backup -long -run AnnouncedPoints
 	go test -count=1 -vet=off -timeout 30m ./test/simulation -long
 	go test -count=1 -vet=off ./test/verify -long -run 'NoReadSees|Overload'
 

@@ -31,6 +31,8 @@ type bank struct {
 	done    atomic.Bool
 	running sync.WaitGroup
 	commits atomic.Int64
+	// Each transfer holds a share of pause.
+	pause sync.RWMutex
 	// history may be read after stop.
 	history [clients][]transfer
 }
@@ -57,6 +59,8 @@ func openBank(t *testing.T, c *testcluster.Cluster) *bank {
 }
 
 func (b *bank) transfer(conn testcluster.Session, client int, random *rand.Rand) {
+	b.pause.RLock()
+	defer b.pause.RUnlock()
 	from := random.IntN(accounts)
 	to := (from + 1 + random.IntN(accounts-1)) % accounts
 	made := transfer{id: conn.ID(), began: time.Now()}
@@ -73,6 +77,13 @@ func (b *bank) transfer(conn testcluster.Session, client int, random *rand.Rand)
 	}
 	b.history[client] = append(b.history[client], made)
 	time.Sleep(time.Millisecond)
+}
+
+// sofar returns a bank that can audit any point up to now, while this one goes on.
+func (b *bank) sofar() *bank {
+	b.pause.Lock()
+	defer b.pause.Unlock()
+	return &bank{history: b.history}
 }
 
 func (b *bank) stop() {
