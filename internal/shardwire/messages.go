@@ -73,6 +73,8 @@ const (
 	Fenced
 	// Unknown means that the commit or prepare may have happened.
 	Unknown
+	// Swept is SnapshotGone for a snapshot that shows the rows which a split has since deleted. The Request may have waited long for that.
+	Swept
 )
 
 // Ends reports whether a Done with this Failure is the last message on its stream, after a Request that

@@ -210,3 +210,31 @@ func TestTheDeletersOfOneTableDoNotDeadlock(t *testing.T) {
 		behind(t, c, shard).Want("0", "SELECT sum(deadlocks) FROM pg_stat_database")
 	}
 }
+
+func TestTheWaitForTheDeletionUsesUpNoTimeForRetries(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Splits: 1})
+	s := c.Session(t, 0)
+	s.RunEach("CREATE TABLE t (id int)", "SELECT create_distributed_table('t', 'id')", "INSERT INTO t SELECT generate_series(1, 99)", "CREATE VIEW v AS TABLE t",
+		"CREATE TABLE others (id int)", "SELECT create_distributed_table('others', 'id')")
+	finish := c.SplitAndHold(t, 1)
+	obstacle, child := behind(t, c, 1), behind(t, c, 2)
+	obstacle.Run("BEGIN; SELECT FROM public.t FOR SHARE")
+	s.RunEach("SELECT count(*) FROM t", "SET sluice.retry_timeout = '5s'")
+	counted := s.Start("SELECT count(*) FROM v")
+	// A write moves both halves' clocks past the snapshot that waits.
+	writer := c.Session(t, 0)
+	const write = "INSERT INTO others SELECT generate_series(1, 99)"
+	time.Sleep(time.Second)
+	writer.Run(write)
+	go func() {
+		child.Await("f", "SELECT strays FROM sluice.layout")
+		time.Sleep(7 * time.Second)
+		writer.Run(write)
+		obstacle.Run("ROLLBACK")
+	}()
+	finish()
+	if got, err := counted(); got != "99" {
+		t.Errorf("it gave %s, %v", got, err)
+	}
+}

@@ -107,6 +107,10 @@ func (c *Core) showsStrays(r *shardwire.Request, at timestamp.Timestamp) bool {
 	return !c.split.sweptAt.IsZero() && !c.split.sweptAt.Less(at) && meetsStrays(r)
 }
 
+func sweptSince() *Failure {
+	return Restart(shardwire.Swept, "the transaction's snapshot is older than the end of a split")
+}
+
 // meetsStrays is false only for statements that are Sifted, or that search no table. No other claim says where rows are.
 func meetsStrays(r *shardwire.Request) bool {
 	// The gateway's own reads are of Sluice's tables.

@@ -259,7 +259,7 @@ func (c *Core) runStatements(b *Branch) bool {
 func (c *Core) chooseBegin(b *Branch, job *Job) *Failure {
 	r, s, t := b.Request, &b.sight, &b.txn
 	if t.base != nil && c.showsStrays(r, t.base.At) {
-		return SnapshotGone()
+		return sweptSince()
 	}
 	if t.open {
 		if b.next == 0 && c.changing > 0 && !t.work.ChangesSchema && t.base == nil && r.Schema != 0 && !r.Rewinds() {
@@ -282,8 +282,11 @@ func (c *Core) chooseBegin(b *Branch, job *Job) *Failure {
 	case s.Way == commit.Native:
 		job.Begin = BeginNative
 	default:
+		if c.showsStrays(r, s.At) {
+			return sweptSince()
+		}
 		view, base, ok := c.Ledger.Snapshot(s.At)
-		if !ok || c.showsStrays(r, s.At) {
+		if !ok {
 			return SnapshotGone()
 		}
 		c.Counts.Imports++

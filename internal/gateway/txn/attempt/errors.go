@@ -37,6 +37,8 @@ const (
 	Contention
 	// Outage lasts until a shard has a primary again.
 	Outage
+	// Split ends the wait for a split's deletion, so the time for retries begins again. Each half gives it once.
+	Split
 	// Permanent causes would meet any attempt with this id, or have used up its time.
 	Permanent
 )
@@ -129,6 +131,8 @@ func (a *Attempt) explain(c *Call, done *shardwire.Done, ends bool) error {
 		}
 	case shardwire.SnapshotGone:
 		restart.Label = LabelSnapshot
+	case shardwire.Swept:
+		restart.Cause, restart.Label = Split, LabelSnapshot
 	case shardwire.Overloaded:
 		if a.history.tries == 0 {
 			return &Refusal{sqlerr.New(sqlerr.CodeOverloaded, "shard %d is overloaded, and the transaction was not started", c.shard)}

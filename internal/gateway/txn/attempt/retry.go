@@ -244,7 +244,7 @@ func (a *Attempt) Patience() time.Duration {
 // that should first wait for about pause, and must begin within left. Call Again or GiveUp next.
 func (a *Attempt) Backoff(restart *RestartError) (pause, left time.Duration, ok bool) {
 	h, now := &a.history, a.env.Now()
-	if h.until == 0 {
+	if h.until == 0 || restart.Cause == Split {
 		h.until = now + a.retryTimeout()
 	}
 	if restart.Cause == Permanent || a.commit.doubt != nil || !a.env.Replayable() || h.until-now < firstBackoff {
