@@ -35,17 +35,19 @@ New testers also kept finding old bugs that need no fault at all, such as [half 
 
 ## What the fixes cost
 
-Statements a second, in closed loops of `sluice bench` with every answer checked. The machine was an otherwise idle one of 32 AMD EPYC cores, with 8 shards of three members on 10 of them and the client on 4. The two builds took turns, three runs each, and every run is shown.
+The main job runs 16% slower than on caab299, and point reads 31%. [Benchmarks](../docs/benchmarks.md#since-020) has those runs and their method.
+
+An earlier comparison of the same kind tells where that comes from. Commit c001cfb had the verifying reader of WAL, the scrub and the new claims, and no cache of reads. It did not yet [confirm a leader after each request](bugs/stopped-clock-reads-stale.md). These are statements a second, in all three runs of each build.
 
 | Work | caab299 | c001cfb |
 | --- | --- | --- |
-| Point reads, 128 sessions, 8 s | 71,997; 78,959; 80,008 | 76,720; 76,452; 77,696 |
+| Point reads | 71,997; 78,959; 80,008 | 76,720; 76,452; 77,696 |
 | Single-shard writes | 21,959; 22,791; 24,769 | 24,882; 23,210; 22,713 |
-| The main job at scale 0.03, 400 sessions, one export, 20 s | 27,225; 27,222; 31,101 | 30,213; 26,929; 26,649 |
+| The main job | 27,225; 27,222; 31,101 | 30,213; 26,929; 26,649 |
 
-The medians are 3% lower, 2% higher and 1% lower. Runs of one build differ by over 10%, so none of that is a measured cost. Commit c001cfb has the verifying reader of WAL, the scrub and the new claims, and no cache of reads. The point reads pick among many keys, so they do not show what a loop on one key loses with the cache.
+The medians are 3% lower, 2% higher and 1% lower, and runs of one build differ by over 10%. So those fixes have no cost that could be measured, and the confirmation is the likely cause of nearly all of it, although it was not timed alone. It guards only against a clock that stops with its machine. It stays, since the promises are to hold through any pause. The point reads pick among many keys, so they do not show what a loop on one key loses with the cache.
 
-What costs more lies off that path, and each bug's file states it. The largest are two-phase commits for holders of session-level advisory locks, a second reading of the data for each copy and base backup, and that a primary with one bad WAL record stops serving although its data may be sound.
+Other costs lie off that path, and each bug's file states it. The largest are two-phase commits for holders of session-level advisory locks, a second reading of the data for each copy and base backup, and that a primary with one bad WAL record stops serving although its data may be sound.
 
 ## Tried and dropped
 

@@ -24,6 +24,6 @@ We ran both builds in turn, twice, for 5 s on 2 shards of 3 and four cores of a 
 | Transfers, 1 session | 3.66, 3.80 | 3.96, 4.45 | 0.63, 0.74 | 0.80, 0.93 |
 | Transfers, 32 sessions | 5.19, 4.67 | 4.94, 5.83 | 0.34, 0.33 | 0.46, 0.50 |
 
-That is about 15% more processor time in all for point reads, and 10% for transfers.
+That is about 15% more processor time in all for point reads, and 10% for transfers. On an idle machine with saturated cores it turned out to be [about twice that](../correctness.md#what-the-fixes-cost) for point reads.
 
 **Tests.** The election's simulation stops clocks and makes them jump, and finds a leader that answers on its lease alone as a planted bug. `TestTicksNeverGoBackThoughClocksStop` in `internal/meta/oracle` requires stale ticks without the round, and none with it. `TestLeaseAloneAnswersNoRead` in `test/failover` pauses both standbys of a real primary, and `TestAnAnswerWaitsForARoundThatBeganAfterItsRequest` is in `internal/shard/core`.
