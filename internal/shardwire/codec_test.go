@@ -43,7 +43,7 @@ func samples() []decodable {
 		},
 		new(Credit(1 << 20)),
 		&Decision{Committed: true, At: timestamp.Timestamp{Tick: 1, Counter: 2}},
-		&Probe{Origin: attempt, Age: 5, Round: 6, Passed: true, Via: 7},
+		&Probe{Origin: attempt, Age: 5, Round: 6, Passed: true, Via: 7, Kept: 8},
 	}
 }
 

@@ -152,6 +152,8 @@ type Probe struct {
 	Passed bool
 	// Via, unless zero, is a backend's process id. The node then sends the probe on that branch's stream.
 	Via uint32
+	// Kept is the tick of the oldest snapshot that the waiters on its way keep, or zero.
+	Kept uint64
 }
 
 // Through returns p as a waiting transaction passes it on. The youngest in a cycle

@@ -1,6 +1,8 @@
 package shardwire
 
 import (
+	"cmp"
+
 	"time"
 
 	"github.com/sluicedb/sluice/internal/timestamp"
@@ -64,6 +66,14 @@ type View struct {
 	Pinned uint64
 	// Seen is what the attempt has seen on this shard. It counts under Movable, and in a check.
 	Seen []Access
+}
+
+// Kept returns the snapshot for which the attempt keeps old rows on every shard, or zero. A READ COMMITTED attempt outlasts the one that it was given.
+func (v *View) Kept() timestamp.Timestamp {
+	if v.Mode == Given {
+		return timestamp.Timestamp{}
+	}
+	return cmp.Or(v.At, timestamp.Timestamp{Tick: v.Pinned})
 }
 
 // Mode is the kind of a View.

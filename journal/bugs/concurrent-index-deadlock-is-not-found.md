@@ -20,8 +20,12 @@ The first try looked only at branches that had imported a snapshot, and changed 
 
 The one that restarts may be the transaction, with 40001.
 
-From reading, one form is still not found: the old transaction waits on another shard, and has no branch on the one where the build waits.
+## A second form
+
+That fix left a cycle unseen if the old transaction waits on another shard, and has no branch on the one where the build waits. A model suspected this from reading, and a test then hung until its timeout: the reader waited on shard 1 for a row, whose holder's `ALTER TABLE` waited on shard 0 for the build.
+
+The build's node cannot know who keeps its holder, since the oracle tells it only the oldest snapshot's tick. So the knowledge travels the other way. Each probe now carries the oldest snapshot of the waiters that it has passed. If it reaches a build that waits for that snapshot, there is a cycle, and the build restarts. It does so even if it is the oldest in the cycle, because the node has no stream to any other. A time limit on the build's wait was the alternative, and would have failed builds that merely wait for a long report.
 
 ## Test
 
-`TestADeadlockThroughABuildsWaitForSnapshotsEnds` in `test/schema`.
+`TestADeadlockThroughABuildsWaitForSnapshotsEnds` and `TestADeadlockThroughABuildsWaitAndAnotherShardEnds` in `test/schema`.

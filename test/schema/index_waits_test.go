@@ -38,3 +38,26 @@ func TestADeadlockThroughABuildsWaitForSnapshotsEnds(t *testing.T) {
 		testcluster.Check(t, err)
 	}
 }
+
+// The same, but the reader waits for a row on another shard, and never comes to the build's.
+func TestADeadlockThroughABuildsWaitAndAnotherShardEnds(t *testing.T) {
+	s, migration, reader := begin(t), open(t, 1), open(t, 1)
+	s.RunEach("CREATE TABLE built (k int)", "CREATE TABLE counted (k int PRIMARY KEY, n int)",
+		"SELECT create_distributed_table('built', 'k'), create_distributed_table('counted', 'k')", "INSERT INTO counted SELECT generate_series(1, 100), 0")
+	table, first, row := schemaOf(t)+".built", onShard(t, cluster, 0), fmt.Sprint("k = ", s.keyOn(1))
+	reader.RunEach("SET statement_timeout = '1min'", "SELECT FROM counted", "BEGIN", "SELECT * FROM counted WHERE "+row)
+	migration.RunEach("BEGIN ISOLATION LEVEL READ COMMITTED", "UPDATE counted SET n = 1 WHERE "+row)
+	built := s.Start("CREATE INDEX CONCURRENTLY i ON built (k)")
+	first.Await("1", waitingBuilds+" AND phase = 'waiting for old snapshots'", table)
+	altered := migration.Start("ALTER TABLE built ADD note text; COMMIT")
+	first.Await("1", "SELECT count(*) FROM pg_locks WHERE relation = '%s'::regclass AND NOT granted", table)
+	reader.Fails("40001", "UPDATE counted SET n = 2 WHERE "+row)
+	reader.Run("ROLLBACK")
+	_, err := altered()
+	testcluster.Check(t, err)
+	if _, err := built(); err != nil { // it had no time left for a silent retry
+		testcluster.WantError(t, err, "40001")
+		s.Run("CREATE INDEX CONCURRENTLY i ON built (k)")
+	}
+	s.Want("i true", indexesOf, table)
+}

@@ -7,6 +7,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/commit"
 	"github.com/sluicedb/sluice/internal/shard/waits"
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/timestamp"
 )
 
 // Only a new wait can close a cycle, so each starts one search, and repeats it ever less often in case a
@@ -22,6 +23,8 @@ const (
 type search struct {
 	// blockers hold the locks that the backend waited for at the last look.
 	blockers []*Branch
+	// snapshotsBelow is that of the last Inspection.
+	snapshotsBelow timestamp.Timestamp
 	// next is when to search again.
 	next time.Duration
 	last shardwire.Probe
@@ -61,7 +64,7 @@ func (c *Core) inspected(b *Branch, seen *Inspection) {
 	if slices.ContainsFunc(blockers, func(other *Branch) bool { return !slices.Contains(b.search.blockers, other) }) {
 		b.search.next = c.now
 	}
-	b.search.blockers = blockers
+	b.search.blockers, b.search.snapshotsBelow = blockers, seen.SnapshotsBelow
 	if i := slices.IndexFunc(blockers, b.keepsFromTurn); i >= 0 {
 		c.wake(blockers[i]) // it goes on without the turn, and until then a search would find a cycle
 		return
@@ -118,6 +121,16 @@ func (c *Core) forward(b *Branch, p shardwire.Probe) {
 		return
 	}
 	b.search.last = p
+	if p.Kept != 0 && (timestamp.Timestamp{Tick: p.Kept}).Less(b.search.snapshotsBelow) {
+		// One of those that wait for b keeps a snapshot that b waits for. It has no branch here to tell, so b gives way.
+		c.sendProbe(b, shardwire.Probe{Origin: b.Request.Attempt})
+		return
+	}
+	if r := b.Request; r != nil {
+		if kept := r.View.Kept().Tick; kept != 0 && (p.Kept == 0 || kept < p.Kept) {
+			p.Kept = kept
+		}
+	}
 	for _, other := range c.blockers(b) {
 		c.sendProbe(other, p)
 	}

@@ -83,6 +83,8 @@ type Inspection struct {
 	// OnTable says that the lock is on a whole table.
 	OnTable  bool
 	Blockers []*Branch
+	// SnapshotsBelow, unless zero, says that it also waits for every transaction whose snapshot is older than this.
+	SnapshotsBelow timestamp.Timestamp
 }
 
 // EffectKind says what to do.

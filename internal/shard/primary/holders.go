@@ -1,7 +1,6 @@
 package primary
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -14,7 +13,6 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/core"
 	"github.com/sluicedb/sluice/internal/shard/pool"
 	"github.com/sluicedb/sluice/internal/shard/snapshot"
-	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/timestamp"
 	"github.com/sluicedb/sluice/internal/wal"
 )
@@ -131,22 +129,25 @@ func (b *branch) endImport(over bool) {
 }
 
 // keepers returns the branches for whose snapshots the holder with this process id is kept, if there is one.
-func (t *term) keepers(pid int) (keepers []*core.Branch) {
+// If it has none on this shard, it returns the timestamp below which any transaction's snapshot keeps it.
+func (t *term) keepers(pid int) (keepers []*core.Branch, below timestamp.Timestamp) {
 	i := slices.IndexFunc(t.holders, func(h *holder) bool { return h.backend.PID() == pid })
 	if i < 0 || i == len(t.holders)-1 {
-		return nil // the newest is replaced in any case
+		return nil, below // the newest is replaced in any case
 	}
 	for b := t.first; b != nil; b = b.next {
 		var at timestamp.Timestamp
-		// A READ COMMITTED branch outlasts the snapshot that it was given.
-		if r := b.Request; r != nil && r.View.Mode != shardwire.Given {
-			at = cmp.Or(r.View.At, timestamp.Timestamp{Tick: r.View.Pinned})
+		if b.Request != nil {
+			at = b.Request.View.Kept()
 		}
 		if b.holder == t.holders[i] || !at.IsZero() && at.Less(t.holders[i+1].from) {
 			keepers = append(keepers, &b.Branch)
 		}
 	}
-	return keepers
+	if keepers != nil {
+		return keepers, below
+	}
+	return nil, t.holders[i+1].from
 }
 
 // beginBare protects the holders while a statement runs outside a transaction block.

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/sluicedb/sluice/internal/shard/core"
+	"github.com/sluicedb/sluice/internal/timestamp"
 )
 
 // inspector asks PostgreSQL about running Jobs, many in one query. It needs t.mu.
@@ -120,7 +121,8 @@ func (t *term) inspected(seen *inspection) {
 		if other := t.byPID[pid]; other != nil {
 			seen.Blockers = append(seen.Blockers, &other.Branch)
 		} else {
-			seen.Blockers = append(seen.Blockers, t.keepers(pid)...) // a concurrent build waits for old snapshots
+			keepers, below := t.keepers(pid) // a concurrent build waits for old snapshots
+			seen.Blockers, seen.SnapshotsBelow = append(seen.Blockers, keepers...), timestamp.Max(seen.SnapshotsBelow, below)
 		}
 		seen.ByPrepared = seen.ByPrepared || pid == 0
 	}
