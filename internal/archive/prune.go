@@ -11,8 +11,8 @@ import (
 )
 
 // Prune removes what no restore to the last keep before now needs. The latest point always stays.
-// A clock can jump, so the cluster must also have run for that long since a point that goes.
-func (d Dir) Prune(now time.Time, keep time.Duration) error {
+// A clock can jump, so the cluster must also have run for that long since a point that goes. tick is a recent one.
+func (d Dir) Prune(now time.Time, tick timestamp.Timestamp, keep time.Duration) error {
 	latest, err := d.Latest()
 	if errors.Is(err, ErrNoPoint) {
 		return nil
@@ -31,7 +31,7 @@ func (d Dir) Prune(now time.Time, keep time.Duration) error {
 		if oldest, err = d.readPoints(files[first]); err != nil {
 			return err
 		}
-		if len(oldest) > 0 && !oldest[0].Time.After(horizon) && oldest[0].elapsed() <= latest.elapsed()-keep {
+		if len(oldest) > 0 && !oldest[0].Time.After(horizon) && oldest[0].elapsed() <= max(latest.elapsed(), tick.Elapsed())-keep {
 			break
 		}
 	}

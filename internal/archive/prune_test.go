@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/timestamp"
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
@@ -39,7 +40,7 @@ func TestAClockThatJumpsAheadRemovesNoPoint(t *testing.T) {
 	jumped := pointAfter(5*time.Hour + time.Second)
 	jumped.Time = jumped.Time.Add(year)
 	publish(t, w, jumped)
-	check(t, w.Dir.Prune(jumped.Time.Add(year), keep))
+	check(t, w.Dir.Prune(jumped.Time.Add(year), timestamp.Timestamp{Tick: jumped.Tick}, keep))
 	wantFound(t, w.Dir, 2*time.Hour, 2*time.Hour)
 	if _, err := w.Dir.Find(noon.Add(time.Hour)); err == nil {
 		t.Error("a point that is too old has stayed")
@@ -77,7 +78,7 @@ func TestAFileWhoseFirstPointFailedHidesNoEarlierPoint(t *testing.T) {
 	wantFound(t, w.Dir, 70*time.Minute, 0)
 
 	publish(t, w, pointAfter(10*time.Hour))
-	check(t, w.Dir.Prune(noon.Add(3*time.Hour+10*time.Minute), 2*time.Hour))
+	check(t, w.Dir.Prune(noon.Add(3*time.Hour+10*time.Minute), timestamp.Timestamp{}, 2*time.Hour))
 	wantFound(t, w.Dir, 70*time.Minute, 0)
 }
 
@@ -94,7 +95,7 @@ func TestNoPointGoesBackToAnOlderBaseBackup(t *testing.T) {
 	publish(t, w, on(0, 2, 5*wal.SegmentSize))
 	_, err := w.Publish(older)
 	publish(t, w, on(3, 3, 8*wal.SegmentSize))
-	check(t, w.Dir.Prune(noon.Add(3*time.Hour), 2*time.Hour))
+	check(t, w.Dir.Prune(noon.Add(3*time.Hour), timestamp.Timestamp{}, 2*time.Hour))
 	if !errors.Is(err, ErrOldBase) {
 		t.Errorf("it gave %v, and the point's base backup: %v", err, w.Dir.Shard(0).FindBase(older.Shards[0].Base))
 	}

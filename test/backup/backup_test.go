@@ -300,3 +300,28 @@ func TestAnArchiveThatIsOnlySlowLeavesNoGap(t *testing.T) {
 		t.Errorf("base backups %v, want no second", bases)
 	}
 }
+
+func TestAShorterRetentionMakesRoomInAFullArchive(t *testing.T) {
+	t.Parallel()
+	archive := t.TempDir()
+	if err := syscall.Mount("archive", archive, "tmpfs", 0, "size=200m"); err != nil {
+		t.Skip("needs to mount a small disk:", err)
+	}
+	t.Cleanup(func() { _ = syscall.Unmount(archive, syscall.MNT_DETACH) })
+	c := startAt(t, archive, 1, 1, "--archive-keep=21s")
+	c.Session(t, 0).RunEach(createNotes, addNotes)
+	for range 4 {
+		c.awaitBase(t)
+	}
+	testcluster.Check(t, c.Down())
+	if os.WriteFile(filepath.Join(archive, "ballast"), make([]byte, 200<<20), 0o600) == nil {
+		t.Fatal("the disk is not full")
+	}
+	c.Spec.ShardFlags = append(c.Spec.ShardFlags, "--archive-keep=1s")
+	testcluster.Check(t, c.Up(t.Context()))
+	c.Session(t, 0).Run(addNotes)
+	c.awaitPoint(t)
+	testcluster.Check(t, c.Down())
+	conn, _ := c.restore(t, "latest", 1)
+	conn.Want("200", countNotes)
+}

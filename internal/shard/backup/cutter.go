@@ -110,10 +110,10 @@ func (c *Cutter) Start(ctx context.Context) {
 	go c.publish(ctx, span)
 	go func() {
 		for alarm.Sleep(ctx, span) {
-			if _, err := c.identify(); err != nil {
+			if !c.Own.owns() {
 				continue
 			}
-			if err := c.Own.Dir.Prune(time.Now(), c.Own.Keep); err != nil {
+			if err := c.Own.Dir.Prune(time.Now(), c.Clock(), c.Own.Keep); err != nil {
 				slog.Warn("cannot remove old backups", "error", err)
 			}
 		}

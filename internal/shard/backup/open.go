@@ -24,6 +24,7 @@ type Memory interface {
 
 // open goes on from the archive's latest point, if there is one.
 func (s *Shipper) open(ctx context.Context) error {
+	s.owned.Store(nil)
 	known, err := s.Memory.Recall(ctx)
 	if err != nil {
 		return err
@@ -50,6 +51,7 @@ func (s *Shipper) open(ctx context.Context) error {
 		return err
 	}
 	s.identity = identity
+	s.owned.Store(&identity)
 	s.resume(part, log, place)
 	return nil
 }
@@ -68,6 +70,16 @@ func (s *Shipper) identify(known topology.Archiving) (string, error) {
 		return "", s.replaced()
 	}
 	return identity, err
+}
+
+// owns reports whether the archive is still one that this term may go on with, even if that cannot be written.
+func (s *Shipper) owns() bool {
+	owned := s.owned.Load()
+	if owned == nil {
+		return false
+	}
+	found, err := s.Dir.Identify(s.Label)
+	return err == nil && found == *owned
 }
 
 func (s *Shipper) replaced() error {
@@ -113,6 +125,7 @@ func (s *Shipper) enter(ctx context.Context, part archive.Shard, known topology.
 	if err := part.PutTerm(s.term); errors.Is(err, fs.ErrExist) {
 		return log, s.Dir.Foreign()
 	} else if err != nil {
+		s.owned.Store(&known.Identity)
 		return log, err
 	}
 	// Another copy of the cluster may have entered meanwhile.

@@ -58,6 +58,8 @@ type Shipper struct {
 	term archive.Term
 	// doubted says that the Cutter has not found what this Shipper said that it had stored.
 	doubted atomic.Bool
+	// owned is the identity of an archive that has been found to be this cluster's.
+	owned atomic.Pointer[string]
 	// requests has a value when a point waits for its WAL.
 	requests chan struct{}
 	// These belong to Run.
