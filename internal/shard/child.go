@@ -129,7 +129,7 @@ func (n *node) trailTerm(ctx context.Context, server *postgres.Server, origin to
 		})
 		n.youth.Store(&following)
 	}
-	if err != nil && !errors.Is(err, postgres.ErrStranded) && !errors.Is(err, postgres.ErrDamaged) {
+	if err != nil && !postgres.NeedsCopy(err) {
 		return err
 	}
 	n.youth.Store(&youth{state: fmt.Sprint("copying shard ", origin.Parent), attempt: origin.Attempt, server: server})

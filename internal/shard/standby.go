@@ -33,9 +33,6 @@ type standbyQuestion struct {
 
 // watchStandby tells the member when its standby has caught up, and returns if that gets stuck, before or after.
 func (n *node) watchStandby(ctx context.Context, task election.Task, slot postgres.Slot) error {
-	if err := n.postgres.CheckFork(task.Fork); err != nil {
-		return err
-	}
 	question := standbyQuestion{Slot: slot.String(), Target: task.Target}
 	ctx, cancel := context.WithCancel(ctx)
 	var asking sync.WaitGroup

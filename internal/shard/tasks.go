@@ -84,8 +84,7 @@ func (e *env) Start(task election.Task) {
 		} else {
 			slog.Info(task.Kind.String()+" ended", "term", task.Term, "position", cmp.Or(at, task.Position).String(), "took", time.Since(began))
 		}
-		stale := errors.Is(err, postgres.ErrStranded) || errors.Is(err, postgres.ErrDamaged)
-		n.handle(election.Finished{Position: at, Failed: err != nil, Stale: stale, Cleared: task.Kind == election.Fence && n.postgres.Cleared()})
+		n.handle(election.Finished{Position: at, Failed: err != nil, Stale: postgres.NeedsCopy(err), Cleared: task.Kind == election.Fence && n.postgres.Cleared()})
 	}()
 }
 
@@ -144,7 +143,9 @@ func (n *node) perform(ctx context.Context, task election.Task) (at wal.Position
 	case election.Lead:
 		err = n.lead(ctx, task)
 	case election.Follow:
-		err = n.postgres.Follow(ctx, upstream, func(ctx context.Context) error { return n.watchStandby(ctx, task, upstream.Slot) })
+		if err = n.postgres.CheckFork(task.Fork); err == nil {
+			err = n.postgres.Follow(ctx, upstream, func(ctx context.Context) error { return n.watchStandby(ctx, task, upstream.Slot) })
+		}
 	case election.Rejoin:
 		err = n.rejoin(ctx, upstream, task)
 	case election.Copy:
@@ -229,6 +230,9 @@ func (n *node) serve(ctx context.Context, group *errgroup.Group, task election.T
 	}
 	crashpoint.Reach("promoted")
 	n.handle(election.Promoted{History: history})
+	if err := n.postgres.AwaitImages(ctx); err != nil {
+		return err
+	}
 	promoted := time.Since(began)
 	sound, finishCheck := n.checkBeforeServing(ctx)
 	// The service starts while the standbys attach.

@@ -170,6 +170,8 @@ func (s *Server) streaming(upstream Upstream, application string) map[string]str
 		"primary_slot_name": upstream.Slot.String(),
 		// Both standbys would fill each new segment with zeros at the same moment, while commits wait. See journal/epochs.md.
 		"wal_init_zero": "off",
+		// A new primary must first finish its restartpoint, so one should seldom be under way.
+		"checkpoint_completion_target": "0.2",
 	}
 }
 

@@ -24,11 +24,11 @@ func (s *Server) Follow(ctx context.Context, upstream Upstream, watch func(conte
 	if s.goesOn {
 		return s.dropTail()
 	}
-	if err := s.endCleared(); err != nil {
+	if err := cmp.Or(s.endCleared(), s.forgetLed()); err != nil {
 		return err
 	}
 	p := s.running.Load()
-	s.receiving = p
+	s.receiving, p.followed = p, true
 	if err := s.reload(ctx, p, s.streaming(upstream, standbyName(upstream.Slot.Term))); err != nil {
 		return err
 	}

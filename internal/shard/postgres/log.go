@@ -23,8 +23,14 @@ import (
 // The failures that only a new copy of the data mends.
 var (
 	ErrStranded = errors.New("the primary no longer has the WAL that this member needs")
+	ErrUnsure   = errors.New("this former primary may have lost the end of its WAL")
 	ErrDamaged  = errors.New("the data directory is damaged")
 )
+
+// NeedsCopy reports whether an error is one of those.
+func NeedsCopy(err error) bool {
+	return errors.Is(err, ErrStranded) || errors.Is(err, ErrUnsure) || errors.Is(err, ErrDamaged)
+}
 
 // progress is what PostgreSQL's log has said so far. The log is the only place
 // where a server that does not take connections yet tells how far it is.
@@ -41,6 +47,8 @@ type progress struct {
 	marks, waits int
 	// checkpoints counts those that have ended, and restartpoints.
 	checkpoints int
+	// checkpointBegun says that one has, as a primary.
+	checkpointBegun bool
 	// awaited is the end of what recovery lacked at the last of those times.
 	awaited wal.LSN
 	// trouble is why streaming cannot go on as it is configured, since the last mark.
@@ -154,6 +162,9 @@ func (r *logReader) read(line string, relay *relay) {
 
 const waitingForWAL = "LOG:  waiting for WAL to become available"
 
+// crashedReplay matches a fault of the process itself, which the same WAL on the same pages would cause again.
+var crashedReplay = regexp.MustCompile(`^LOG:  startup process \(PID \d+\) was terminated by signal 11:`)
+
 func (p *progress) note(pid int, source, text string) {
 	has := func(part string) bool { return strings.Contains(text, part) }
 	switch source {
@@ -177,6 +188,7 @@ func (p *progress) note(pid int, source, text string) {
 		}
 		return
 	case "checkpointer":
+		p.checkpointBegun = p.checkpointBegun || strings.HasPrefix(text, "LOG:  checkpoint starting:")
 		if has("point complete:") {
 			p.checkpoints++
 		}
@@ -184,6 +196,9 @@ func (p *progress) note(pid int, source, text string) {
 			return
 		}
 	case "postmaster":
+		if p.fatal == "" && crashedReplay.MatchString(text) {
+			p.fatal = "startup: " + text
+		}
 		p.readable = p.readable || has("ready to accept read-only connections")
 		p.closing = p.closing || has("received smart shutdown request")
 		p.writable = p.writable || has("ready to accept connections")

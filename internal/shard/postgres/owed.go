@@ -69,7 +69,11 @@ func (s *Server) checkOwed(at wal.Position) error {
 			return s.condemn(fmt.Sprintf("its WAL ends at %s, and had been written up to %s", at, wrote))
 		}
 	}
-	s.fencedAt, s.goesOn = at, log.GoesOn(at.LSN, s.led)
+	gap, err := s.hasGap(at)
+	if err != nil {
+		return err
+	}
+	s.fencedAt, s.goesOn = at, gap || log.GoesOn(at.LSN, s.led)
 	short, err := endsBefore(log, at.LSN, wal.LSN(s.received.Load()))
 	// A standby that could not be asked may have acknowledged more since it last heard from its primary.
 	if (short || err != nil || s.receiving != nil && s.goesOn) && s.Doubt != nil {

@@ -25,6 +25,10 @@ const chunkPages = 64
 // unknown stands for the position of a page that could not be read, or has contents and none.
 const unknown = wal.LSN(math.MaxUint64)
 
+func pagePosition(page []byte) wal.LSN {
+	return wal.LSN(binary.NativeEndian.Uint32(page))<<32 | wal.LSN(binary.NativeEndian.Uint32(page[4:]))
+}
+
 // noWitness takes the place of one that is beyond the end of its file.
 const noWitness = chunkPages
 

@@ -25,7 +25,7 @@ func (s *Server) Promote(ctx context.Context, at wal.Position, term uint64) (wal
 	}
 	p := s.running.Load()
 	p.promoted = true
-	if err := cmp.Or(s.endCleared(), s.fillHistory(at, term), s.reload(ctx, p, nil)); err != nil {
+	if err := cmp.Or(s.endCleared(), s.forgetLed(), s.fillHistory(at, term), s.reload(ctx, p, nil)); err != nil {
 		return wal.History{}, err
 	}
 	crashpoint.Reach("history-written")
@@ -46,6 +46,17 @@ func (s *Server) Promote(ctx context.Context, at wal.Position, term uint64) (wal
 		return history, err
 	}
 	return history, s.openLog(history)
+}
+
+// AwaitImages returns once a promoted server has begun a checkpoint. Until then it logs a page's image only at the first
+// change since its own last restartpoint. Other members may replay from a later checkpoint, and would lack images.
+func (s *Server) AwaitImages(ctx context.Context) error {
+	const patience = 50 * time.Millisecond
+	p := s.running.Load()
+	// The promotion has asked for one, which waits for any restartpoint. Asking again hurries that.
+	defer time.AfterFunc(patience, func() { _ = s.Checkpoint(ctx) }).Stop()
+	_, err := p.log.await(ctx, func(state progress) bool { return state.checkpointBegun })
+	return err
 }
 
 // Barrier commits a record through a standby. From then on all that this primary

@@ -59,8 +59,10 @@ type process struct {
 	condemned chan error
 	// promoted means that it may no longer be a standby.
 	promoted bool
-	// checked means that a Fence has looked for lost files.
-	checked bool
+	// checked means that a Fence has looked for lost files, and pagesChecked for pages ahead of the log.
+	checked, pagesChecked bool
+	// followed means that it has been given a primary.
+	followed bool
 	// scrub is nil until a Fence has ended.
 	scrub        atomic.Pointer[scrub]
 	hasChecksums bool

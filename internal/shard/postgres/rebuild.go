@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
+	"path"
 
 	"github.com/sluicedb/sluice/internal/crashpoint"
 )
@@ -54,14 +54,13 @@ func (s *Server) MarkCleared() error { return s.write(clearedMark, "", true) }
 func (s *Server) Cleared() bool { return s.exists(clearedMark) }
 
 // endCleared comes before anything that the member could acknowledge.
-func (s *Server) endCleared() error {
-	if err := s.root.Remove(clearedMark); err != nil {
-		if errors.Is(err, fs.ErrNotExist) {
-			return nil
-		}
-		return err
+func (s *Server) endCleared() error { return s.removeMark(clearedMark) }
+
+func (s *Server) removeMark(name string) error {
+	if !s.exists(name) {
+		return nil
 	}
-	return s.sync(".")
+	return cmp.Or(s.root.Remove(name), s.sync(path.Dir(name)))
 }
 
 func (s *Server) unmark() error {

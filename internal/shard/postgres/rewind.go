@@ -44,6 +44,9 @@ func (s *Server) Rewind(ctx context.Context, upstream Upstream, fork wal.LSN) er
 		return err
 	}
 	s.tail = tail{}
+	if err := s.forgetLed(); err != nil {
+		return err
+	}
 	crashpoint.Reach("rewind-marked")
 	before, err := s.takeInventory(0)
 	if err != nil {

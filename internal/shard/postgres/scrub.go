@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"encoding/gob"
 	"errors"
 	"hash/crc32"
@@ -262,14 +261,14 @@ func (c *scrub) readChunk(ctx context.Context, name string, file *os.File, index
 	positions := make([]wal.LSN, 0, chunkPages)
 	for page := range slices.Chunk(c.buffer[:n-n%pageSize], pageSize) {
 		number := first + len(positions)
-		at := wal.LSN(binary.NativeEndian.Uint32(page))<<32 | wal.LSN(binary.NativeEndian.Uint32(page[4:]))
+		at := pagePosition(page)
 		if !isReadable(page, uint32(firstBlock(name)+number), c.process.hasChecksums) {
 			if err := c.judgeUnreadable(ctx, name, file, number, page, redo); err != nil {
 				return err
 			}
 			at = unknown
-		} else if at == 0 && !bytes.Equal(page, zeroPage[:]) {
-			at = unknown // an index may set up a page for reuse, and then not log it
+		} else if at < wal.SegmentSize && !bytes.Equal(page, zeroPage[:]) {
+			at = unknown // no WAL lies there: an index logs its pages at the end of its build, or not one that it sets up for reuse
 		}
 		positions = append(positions, at)
 	}

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"encoding/binary"
 	"errors"
 	"os"
 	"slices"
@@ -175,5 +176,23 @@ func TestZeroedPageInTheDatabasePostgresIsDamage(t *testing.T) {
 	a.overwrite(a.fileOf("pg_description"), 1, make([]byte, pageSize))
 	if err := a.Vouch(a.ctx); !errors.Is(err, ErrDamaged) {
 		t.Errorf("a whole pass gave %v", err)
+	}
+}
+
+// Such a page has a false position, and no checkpoint has synced it, so a loss of power may take it back.
+func TestPageOfAnIndexThatIsBeingBuiltIsNotSettled(t *testing.T) {
+	a := lonePrimary(t)
+	a.sql("CREATE TABLE t AS SELECT generate_series(1, 500) v")
+	a.checkpoint()
+	file := a.fileOf("t")
+	page := must(a.root.ReadFile(file))[:pageSize]
+	copy(page, binary.NativeEndian.AppendUint32(make([]byte, 4), 1))
+	a.overwrite(file, 0, page)
+	c := newScrub(a.Server, a.running.Load())
+	c.process, c.hurried = &process{log: c.process.log}, true // without checksums
+	name := strings.TrimPrefix(file, dataDir+"/")
+	check(c.read(a.ctx, name))
+	if written := c.files[name].Chunks[0].Settled.Written; written&0b11 != 0b10 {
+		t.Errorf("the settled pages are %b", written)
 	}
 }

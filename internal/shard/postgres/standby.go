@@ -87,6 +87,9 @@ func (s *Server) fence(ctx context.Context) (wal.Position, error) {
 	if err := s.checkOwed(at); err != nil {
 		return at, err
 	}
+	if err := s.checkPages(ctx, at); err != nil {
+		return at, err
+	}
 	return at, cmp.Or(s.dropTornRecord(ctx, at), s.fillHistory(at, at.Timeline))
 }
 
@@ -147,7 +150,9 @@ func (s *Server) start(ctx context.Context, settings map[string]string) (*proces
 	if err != nil {
 		return nil, err
 	}
-	s.led = s.led || c["Database cluster state"] == "in production" && !s.exists(labelFile)
+	if err := s.noteLed(c); err != nil {
+		return nil, err
+	}
 	if err := s.measureBeforeReplay(ctx, c); err != nil {
 		return nil, err
 	}

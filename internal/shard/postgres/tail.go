@@ -10,7 +10,8 @@ import (
 
 // Behind a damaged record lies the rest of the log, which replay cannot reach. Once a primary has sent that
 // record again it could, and would run on beyond the fork. A former primary's files may also hold changes
-// from there already, which no rewind would look for.
+// from there already, which no rewind would look for. A loss of power can leave the same traces on a sound one.
+// So it takes a new copy, but is damaged only if a page shows that; see ahead.go.
 
 // tail is what the last Fence found out about the end of the log.
 type tail struct {
@@ -26,7 +27,7 @@ var errGoesOn = errors.New("its WAL goes on behind a damaged record")
 // dropTail stops a standby whose log goes on, and discards that part. Its primary has all that counts.
 func (s *Server) dropTail() error {
 	if s.led {
-		return s.condemn(errGoesOn.Error())
+		return fmt.Errorf("%w: %w", ErrUnsure, errGoesOn)
 	}
 	s.Stop(0)
 	at := s.fencedAt
@@ -53,8 +54,26 @@ func (s *Server) dropTail() error {
 // only what is on its disk, so a former one that stands before that has lost the end of its log.
 func (s *Server) CheckFork(fork wal.LSN) error {
 	if s.led && s.fencedAt.LSN < fork {
-		return s.condemn(fmt.Sprintf("its WAL ends at %s, and it had sent it up to %s", s.fencedAt, fork))
+		return fmt.Errorf("%w: it ends at %s, and had been sent up to %s", ErrUnsure, s.fencedAt, fork)
 	}
-	s.led = false
 	return nil
+}
+
+// hasGap reports whether a segment that has been begun lies behind one that is missing, from a position on.
+func (s *Server) hasGap(at wal.Position) (bool, error) {
+	if s.running.Load().followed {
+		return false, nil // it had none then, and looking takes a failover's time
+	}
+	segments, err := s.segmentsSince(at.LSN)
+	next := at.LSN - at.LSN%wal.SegmentSize
+	for _, segment := range segments {
+		if segment.Timeline != at.Timeline {
+			continue
+		}
+		if segment.LSN != next {
+			return true, nil
+		}
+		next += wal.SegmentSize
+	}
+	return false, err
 }

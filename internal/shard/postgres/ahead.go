@@ -1,0 +1,128 @@
+package postgres
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"path"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/wal"
+)
+
+// A primary writes a page only once the WAL that changed it is on the disk. If damage then cuts that WAL short, its
+// recovery notices nothing, and the page keeps a change whose transaction id will be used again. So a former primary
+// compares its pages with the end of its log. A standby's control file does the same for it.
+
+const (
+	// ledMark is in a former primary's data until it follows or leads again, since its first recovery makes the control file
+	// a standby's. It holds a time before the last checkpoint's end, by the clock of the files.
+	ledMark = dataDir + "/sluice_led"
+	// ledSlack allows for the pages that were written as that checkpoint ended.
+	ledSlack = time.Minute
+)
+
+// A valid index is written as a table is, but for the empty page by which a hash index grows.
+const selectLoggedFiles = selectRelationFiles + ` AND relam <> (SELECT oid FROM pg_am WHERE amname = 'hash')
+	AND c.oid NOT IN (SELECT indexrelid FROM pg_index WHERE NOT indisvalid)`
+
+// noteLed takes a stopped server's control file, before anything writes that.
+func (s *Server) noteLed(c control) error {
+	if s.Replicated && c.ledLast() && !s.exists(labelFile) && !s.exists(ledMark) {
+		file, err := s.root.Stat(controlFile)
+		if err != nil {
+			return err
+		}
+		if err := s.write(ledMark, file.ModTime().Add(-ledSlack).Format(time.RFC3339), true); err != nil {
+			return err
+		}
+	}
+	s.led = s.exists(ledMark)
+	return nil
+}
+
+func (s *Server) forgetLed() error {
+	s.led = false
+	return s.removeMark(ledMark)
+}
+
+// checkPages condemns a fenced former primary if any page lies beyond its position.
+func (s *Server) checkPages(ctx context.Context, at wal.Position) error {
+	p := s.running.Load()
+	if !s.led || p.pagesChecked {
+		return nil
+	}
+	ahead, err := s.filesAhead(ctx, at.LSN, p.hasChecksums)
+	if err != nil {
+		return err
+	}
+	// PostgreSQL fills a new file before it flushes the WAL, so one that no commit has made part of the data says nothing.
+	for _, name := range ahead {
+		asking, cancel := context.WithTimeout(ctx, catalogPatience)
+		listed, err := s.isListed(asking, selectLoggedFiles, name)
+		cancel()
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		// A standby that takes no logins never will, so without the catalog the file counts.
+		if state, _ := p.log.current(); listed || err != nil && (!state.readable || errors.Is(err, context.DeadlineExceeded)) {
+			return s.condemn(fmt.Sprintf("its WAL ends at %s, and %s has later changes", at, name))
+		} else if err != nil {
+			return err
+		}
+	}
+	p.pagesChecked = true
+	return nil
+}
+
+// filesAhead returns the files that have a page from after end.
+func (s *Server) filesAhead(ctx context.Context, end wal.LSN, hasChecksums bool) (ahead []string, err error) {
+	mark, _ := s.root.ReadFile(ledMark)
+	since, _ := time.Parse(time.RFC3339, string(mark)) // without it, all files are read
+	s.extents.mu.Lock()
+	err = s.measure(anyFile)
+	names := slices.Collect(maps.Keys(s.extents.Files))
+	s.extents.mu.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	pages, page := bufio.NewReaderSize(nil, chunkPages*pageSize), make([]byte, pageSize)
+	isAhead := func(name string) (bool, error) {
+		file, err := s.root.Open(path.Join(dataDir, name))
+		if err != nil {
+			return false, err
+		}
+		defer file.Close()
+		if info, err := file.Stat(); err != nil || info.ModTime().Before(since) {
+			return false, err
+		}
+		pages.Reset(file)
+		for block := firstBlock(name); ctx.Err() == nil; block++ {
+			if _, err := io.ReadFull(pages, page); err != nil {
+				return false, err
+			}
+			if pagePosition(page) > end && isReadable(page, uint32(block), hasChecksums) {
+				return true, nil
+			}
+		}
+		return false, ctx.Err()
+	}
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return !isRelationFile(name) }) {
+		switch found, err := isAhead(name); {
+		case found:
+			ahead = append(ahead, name)
+		case err == nil, errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF), errors.Is(err, fs.ErrNotExist):
+		case errors.Is(err, syscall.EIO), errors.Is(err, fs.ErrPermission):
+			return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+		default:
+			return nil, err
+		}
+	}
+	return ahead, nil
+}

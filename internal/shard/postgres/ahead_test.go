@@ -1,0 +1,91 @@
+package postgres
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"github.com/sluicedb/sluice/internal/wal"
+)
+
+// cutWAL zeroes a stopped member's log from a position on.
+func (m *member) cutWAL(timeline uint64, from wal.LSN) {
+	for at := from; m.exists(segmentFile(timeline, at)); at += wal.SegmentSize - at%wal.SegmentSize {
+		file := must(m.root.OpenFile(segmentFile(timeline, at), os.O_WRONLY, 0))
+		check(errors.Join(file.Truncate(int64(at%wal.SegmentSize)), file.Truncate(wal.SegmentSize), file.Close()))
+	}
+}
+
+// restartNode forgets all that is not on the disk.
+func (m *member) restartNode() *member {
+	m.Stop(0)
+	m.Close()
+	return open(m.t, m.index, m.Options)
+}
+
+func TestFormerPrimaryWhosePagesAreAheadOfItsLogIsDamaged(t *testing.T) {
+	for name, c := range map[string]struct{ cut, restarts bool }{
+		"a sound log": {}, "a cut": {cut: true}, "a cut, and a crash during recovery": {true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			o := options(t)
+			o.SharedBuffers, o.MaxWALMB = "1MB", 256
+			a := open(t, 0, o)
+			check(a.Init(a.ctx))
+			a.promote(2)
+			a.sql("CREATE TABLE t WITH (fillfactor = 10, autovacuum_enabled = off) AS SELECT generate_series(1, 10000) v")
+			a.checkpoint()
+			before := must(wal.ParseLSN(a.sql("SELECT pg_current_wal_flush_lsn()")))
+			must(query(a.ctx, a.session(), "BEGIN; DELETE FROM t"))
+			if a = a.restartNode(); c.cut {
+				a.cutWAL(2, before)
+			}
+			if c.restarts {
+				check(a.recover(a.ctx))
+				a = a.restartNode()
+			}
+			if _, err := a.Fence(a.ctx); errors.Is(err, ErrDamaged) != c.cut {
+				t.Errorf("the fence gave %v", err)
+			}
+		})
+	}
+}
+
+// A loss of power may keep a later page of an unfinished write, and not the one before.
+func TestFormerPrimaryWithATornLogIsNotDamaged(t *testing.T) {
+	a, b := pair(t, options(t), options(t))
+	check(b.follow(a, 2))
+	b.fence()
+	torn := must(wal.ParseLSN(a.sql("SELECT pg_logical_emit_message(true, 'torn', repeat('x', 40000)) - 20000")))
+	a.sql("SELECT pg_logical_emit_message(true, 'behind', repeat('x', 20000))")
+	a = a.restartNode()
+	a.overwrite(segmentFile(2, torn), int64(torn%wal.SegmentSize/wal.PageSize), make([]byte, wal.PageSize))
+	a.fence()
+	b.promote(3)
+	if err := a.follow(b, 3); !errors.Is(err, ErrUnsure) || a.Damage() != nil {
+		t.Errorf("following gave %v, with the damage %v", err, a.Damage())
+	}
+}
+
+func TestStandbyDiscardsSegmentsBehindLostOnes(t *testing.T) {
+	a, b := pair(t, options(t), options(t))
+	check(b.follow(a, 2))
+	var segments []string
+	for range 4 {
+		segments = append(segments, walDir+"/"+a.sql("SELECT pg_walfile_name(pg_logical_emit_message(true, 'test', ''))"))
+		a.sql("SELECT pg_switch_wal()")
+	}
+	b.Stop(0)
+	for i, name := range segments {
+		if i == 0 || i == 3 {
+			check(b.write(name, string(must(a.root.ReadFile(name))), false))
+		} else {
+			check(b.root.RemoveAll(name))
+		}
+	}
+	b.fence()
+	if err := b.follow(a, 2); !errors.Is(err, errGoesOn) || b.exists(segments[3]) {
+		t.Fatalf("following gave %v", err)
+	}
+}
