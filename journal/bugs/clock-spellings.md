@@ -16,8 +16,10 @@ The guard also looks at the document with its characters decoded, and without co
 
 ## Cost
 
-The time `24:00` is refused there too. Still open are `10:00today`, a word that XML tags or an XPath expression put together, and `now` after a rare zone's name.
+The time `24:00` is refused there too. Still open are a word that XML tags or an XPath expression put together, and `today` after a rare zone's name inside a row's text. Both give another day only if midnight falls within the transaction.
+
+`10:00today` and `today10:00` were open too, since the patterns took a digit for part of the word and PostgreSQL does not. They now end a word at any other character than a letter.
 
 ## Test
 
-`test/sql/testdata/far_defaults.sql`.
+`test/sql/testdata/far_defaults.sql`. `TestTodayBesideADigitIsTheTransactionsDay` in `test/sql` makes the day change within a transaction, by a zone whose summer time begins then. A zone with an offset in seconds was tried first, and PostgreSQL takes that for leap seconds.

@@ -29,3 +29,20 @@ func TestCopyDefaultsHaveTransactionTime(t *testing.T) {
 		c.Want("DROP TABLE", "COMMIT; DROP TABLE "+name)
 	}
 }
+
+// The zone is one whose clocks jump a day ahead within a second of the transaction's start.
+func TestTodayBesideADigitIsTheTransactionsDay(t *testing.T) {
+	c := connect(t)
+	c.RunEach("CREATE TABLE spelled (k int, word text); SELECT create_distributed_table('spelled', 'k')",
+		"INSERT INTO spelled VALUES (1, '10:00today'), (2, 'today10:00'), (3, 'today_10:00'), (4, '10:00 today')",
+		"CREATE FUNCTION spelled_time(word text) RETURNS timestamp LANGUAGE plpgsql AS 'BEGIN RETURN word; END'")
+	zone := c.Run(`BEGIN; SELECT concat('STD0DST-24,', nth, '/', utc - utc::date + '1s', ',', nth, '/72')
+		FROM date_trunc('second', now() AT TIME ZONE 'UTC') utc, int4(extract(doy FROM utc) - 1) nth`)
+	c.Run("SET LOCAL TIME ZONE '%s'; SELECT pg_sleep(1)", zone)
+	c.Want("t", "SELECT clock_timestamp()::date > current_date")
+	for _, moment := range []string{"word::timestamp", "spelled_time(word)", "timestamp '10:00today'", "('{10:00today}'::timestamp[])[1]"} {
+		c.Want("4", "SELECT count(*) FROM spelled WHERE %s = current_date + time '10:00'", moment)
+	}
+	c.Fails("0A000", `SELECT * FROM spelled, json_to_record(json_build_object('at', word)) AS r (at timestamp) WHERE k = 1`)
+	c.Run("ROLLBACK; DROP TABLE spelled")
+}

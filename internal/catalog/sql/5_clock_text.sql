@@ -18,7 +18,7 @@ CREATE FUNCTION sluice.has_escapes(text) RETURNS boolean LANGUAGE sql IMMUTABLE 
 
 CREATE FUNCTION sluice.starts_clock(text) RETURNS boolean LANGUAGE sql IMMUTABLE PARALLEL SAFE
   RETURN $1 COLLATE "C" ~* ('(^|[[({,">])([\s\d:.+-]|\\+[tnr]?|([ap]m|at|on|allballs|utc|gmt|z|zulu|[ecmp][sd]t|[cew]es?t|[a-z]+/[a-z_/]+|'
-    '(sun|mon|tues?|wed(nes|s)?|thu(rs?)?|fri|sat(ur)?)(day)?)(?![a-z]))*(now|today|tomorrow|yesterday)\M');
+    '(sun|mon|tues?|wed(nes|s)?|thu(rs?)?|fri|sat(ur)?)(day)?)(?![a-z]))*(now|today|tomorrow|yesterday)(?![a-z_])');
 
 -- Whether a field or element in some text starts as a time from the clock would.
 CREATE FUNCTION sluice.mentions_clock(text) RETURNS boolean LANGUAGE sql IMMUTABLE PARALLEL SAFE
@@ -34,7 +34,7 @@ END $$;
 -- Joins those words where an array or range has broken them up. Their quotes move to the end, so that they still pair off.
 CREATE FUNCTION sluice.unbroken(input text) RETURNS text LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  pattern CONSTANT text := '\m(?:' || regexp_replace('now|today|tomorrow|yesterday', '(?<=\w)(?=\w)', '"*\\\\?', 'g') || ')\M';
+  pattern CONSTANT text := '(?<![a-z])(?:' || regexp_replace('now|today|tomorrow|yesterday', '(?<=\w)(?=\w)', '"*\\\\?', 'g') || ')(?![a-z])';
   word text;
 BEGIN
   FOR word IN SELECT DISTINCT m[1] FROM regexp_matches(input COLLATE "C", pattern, 'gi') AS m WHERE input ~ '^\s*[[({]' LOOP
@@ -43,10 +43,11 @@ BEGIN
   RETURN input;
 END $$;
 
--- Spells out those words.
+-- Spells out those words. PostgreSQL needs no space between one and a digit, as in 10:00today, but what replaces it does.
 CREATE FUNCTION sluice.fix_clock(input text, moment timestamptz) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE
   RETURN CASE WHEN input COLLATE "C" !~* 'now|tod|tom|yes|[a-z][\\"]+[a-z]' THEN input ELSE regexp_replace(regexp_replace(regexp_replace(regexp_replace(
-    CASE WHEN sluice.has_escapes(input) THEN sluice.unbroken(input) ELSE input END,
+    regexp_replace(CASE WHEN sluice.has_escapes(input) THEN sluice.unbroken(input) ELSE input END,
+      '(?<=[\d_])(now|today|tomorrow|yesterday)(?![a-z])|(?<![a-z])(now|today|tomorrow|yesterday)(?=[\d_])', ' \& ', 'gi'),
     '\mnow\M', replace(to_json(moment) #>> '{}', 'T', ' '), 'gi'), '\mtoday\M', to_char(moment::date, 'YYYYMMDD'), 'gi'),
     '\mtomorrow\M', to_char(moment::date + 1, 'YYYYMMDD'), 'gi'), '\myesterday\M', to_char(moment::date - 1, 'YYYYMMDD'), 'gi') END;
 
@@ -100,7 +101,7 @@ CREATE FUNCTION sluice.type_named(schema name, type name) RETURNS regtype LANGUA
 -- A target that is NULL may be any type.
 CREATE FUNCTION sluice.timely(value anyelement, target regtype) RETURNS anyelement LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
-  IF (value::pg_catalog.text COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) '\m(now|today|tomorrow|yesterday)\M|[a-z][\\"]+[a-z]') IS NOT TRUE THEN
+  IF (value::pg_catalog.text COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) '(^|[^a-z])(now|today|tomorrow|yesterday)([^a-z]|$)|[a-z][\\"]+[a-z]') IS NOT TRUE THEN
     RETURN value;
   END IF;
   -- Rows often hold prose, and the catalog is slow to ask.
@@ -168,7 +169,7 @@ END $$;
 -- * stands for any field of that name in a table or type, and ** for any value at all.
 CREATE FUNCTION sluice.timeless(document anyelement, fields sluice.note) RETURNS anyelement LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
-  IF document::pg_catalog.text COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) '(\m|\\[tnr])(now|today|tomorrow|yesterday)\M'
+  IF document::pg_catalog.text COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) '(^|[^a-z]|\\[tnr])(now|today|tomorrow|yesterday)([^a-z]|$)'
     AND (fields::pg_catalog.text OPERATOR(pg_catalog.!~) '^\{"?\*"?\}$' OR sluice.mentions_clock(document::pg_catalog.text))
     AND sluice.fills_clock(document::pg_catalog.text, fields::pg_catalog.text[]) AND sluice.refuse_own_clock() THEN
     RETURN NULL;
@@ -185,7 +186,7 @@ CREATE FUNCTION sluice.fills_clock(document text, fields text[]) RETURNS boolean
   RETURN CASE WHEN '**' = ANY (fields) THEN sluice.mentions_clock(document) ELSE EXISTS (
     SELECT FROM regexp_matches(document COLLATE "C", '("(?:[^"\\]|\\.)*")\s*(?::|=>)\s*(\[(?:[][\s,]|null|"(?:[^"\\]|\\.)*"(?!\s*:))*|"(?:[^"\\]|\\.)*)', 'g') AS m,
       LATERAL (SELECT regexp_replace(substr(m[1], 2, length(m[1]) - 2), '\\(.)', '\1', 'g')) AS k (key)
-    WHERE m[2] ~* '(\m|\\[tnr])(now|today|tomorrow|yesterday)\M' AND (key = ANY (fields) OR '*' = ANY (fields) AND sluice.mentions_clock(m[2])
+    WHERE m[2] ~* '(^|[^a-z]|\\[tnr])(now|today|tomorrow|yesterday)([^a-z]|$)' AND (key = ANY (fields) OR '*' = ANY (fields) AND sluice.mentions_clock(m[2])
       AND EXISTS (SELECT FROM pg_attribute WHERE attrelid >= 16384 AND attname = key AND sluice.times_in(atttypid) IS NOT NULL))) END;
 
 CREATE FUNCTION sluice.timeless_json(json, sluice.note) RETURNS json LANGUAGE sql STABLE PARALLEL SAFE RETURN sluice.timeless($1, $2);
