@@ -27,3 +27,5 @@ Such inserts wait for commits on what they read, and can get 40001 as other read
 `TestSnapshotCoversWhatStatementsReadUnseen`, `TestDefaultKeepsTheLockRule` and `TestUnseenReadsWaitForACommitThatMayBeAcknowledged` in `test/transactions`. The scripts needed hundreds of tries to meet a commit that was acknowledged and not yet applied. The last test holds one in doubt, and wants each statement to wait.
 
 `TestClaimsCoverTheLocksThatPostgreSQLTakes` in `test/sql` runs 28 statements that read a table unseen, and compares each claim with the locks that the backend took. It found no further hole. It covers only those statements, and locks show no keys.
+
+That check (`test/claims`) now also runs for every statement of the scripts in `test/sql`, and of the generator with and without its triggers and policies. It watches the plain PostgreSQL that they are compared with, which has all the rows and so takes every path that any shard would. Asking each shard's backends was the other way, but it needs a switch in the product, and tables' numbers differ between shards. It checks whole statements, and not their steps or keys. Its first run found only that `pg_get_viewdef` locks tables whose rows it does not read.

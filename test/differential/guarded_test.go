@@ -146,19 +146,19 @@ func (w *world) round(g *generator, seen *tally) (n int) {
 // compare runs a statement that may write these tables. It reports whether the round can go on.
 func (w *world) compare(g *generator, seen *tally, s statement, writes ...*table) bool {
 	begin := pick(g, "", "", "", "", "", "", "BEGIN ISOLATION LEVEL REPEATABLE READ", "BEGIN ISOLATION LEVEL READ COMMITTED")
-	run := func(conn *pgconn.PgConn) answer {
+	run := func(conn *pgconn.PgConn, send func(statement) answer) answer {
 		if begin != "" {
 			w.must(conn, begin)
 			defer w.must(conn, "COMMIT")
 		}
-		a := w.run(conn, s)
+		a := send(s)
 		a.modifiers = nil // TestStatements compares them
 		return a
 	}
-	got := run(w.sluice)
+	got := run(w.sluice, func(s statement) answer { return w.run(w.sluice, s) })
 	want := got
 	if !got.refused() {
-		want = run(w.plain)
+		want = run(w.plain, w.audited)
 	}
 	if got.err != nil && want.err != nil && !got.equals(want) && w.oneRowRaises(s, got.err) {
 		want = got

@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/test/claims"
 	"github.com/sluicedb/sluice/test/plainpg"
 	"github.com/sluicedb/sluice/test/testcluster"
 )
@@ -48,6 +49,8 @@ type pair struct {
 	sluice, plain *pgconn.PgConn
 	// another opens a further pair in the same schema.
 	another func() *pair
+	// auditor, unless nil, watches the generated statements.
+	auditor *claims.Auditor
 }
 
 // connect opens a pair of sessions in a new schema.
@@ -163,6 +166,15 @@ func (p *pair) run(conn *pgconn.PgConn, s statement) (a answer) {
 	if !s.ordered {
 		slices.Sort(a.rows)
 	}
+	return a
+}
+
+// audited runs a statement on PostgreSQL, and checks the planner's claim for it.
+func (p *pair) audited(s statement) (a answer) {
+	if p.auditor == nil {
+		return p.run(p.plain, s)
+	}
+	p.auditor.Watch(p.plain, s.sql, func() { a = p.run(p.plain, s) })
 	return a
 }
 

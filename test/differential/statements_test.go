@@ -12,6 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"github.com/sluicedb/sluice/test/claims"
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
@@ -46,7 +47,7 @@ func TestStatements(t *testing.T) {
 func onClusters(t *testing.T, prefix string, w workload) {
 	plain := reference.DSN(t)
 	if *existing != "" {
-		compareStatements(t, *existing, plain, prefix, w, 0, *statements)
+		compareStatements(t, nil, *existing, plain, prefix, w, 0, *statements)
 		return
 	}
 	for _, shards := range []int{1, 3, 8} {
@@ -56,7 +57,7 @@ func onClusters(t *testing.T, prefix string, w workload) {
 			if shards != 3 {
 				c = testcluster.Start(t, testcluster.Options{Shards: shards, Gateways: 1})
 			}
-			compareStatements(t, c.DSNs()[0], plain, prefix, w, shards, *statements/3)
+			compareStatements(t, c, c.DSNs()[0], plain, prefix, w, shards, *statements/3)
 		})
 	}
 }
@@ -72,13 +73,16 @@ type tally struct {
 	schema sync.RWMutex
 }
 
-func compareStatements(t *testing.T, sluice, plain, prefix string, w workload, shards, count int) {
+func compareStatements(t *testing.T, c *testcluster.Cluster, sluice, plain, prefix string, w workload, shards, count int) {
 	seen := &tally{refusals: map[string][]string{}}
 	t.Run("sessions", func(t *testing.T) {
 		for worker := range *workers {
 			t.Run(fmt.Sprint(worker), func(t *testing.T) {
 				schema := fmt.Sprintf("%s%d_%d", prefix, shards, worker)
 				p := connect(t, sluice, plain, schema)
+				if c != nil {
+					p.auditor = claims.NewAuditor(t, c, shards)
+				}
 				compare := w(p, schema)
 				t.Parallel()
 				r := rand.New(rand.NewPCG(*seed, uint64(shards<<16|worker)))
@@ -104,7 +108,7 @@ func (p *pair) round(g *generator, seen *tally) (n int) {
 		got := p.run(p.sluice, s)
 		want := got
 		if !got.refused() {
-			want = p.run(p.plain, s)
+			want = p.audited(s)
 		}
 		if got.err == nil && want.err == nil && !slices.Equal(got.modifiers, want.modifiers) {
 			want.modifiers = p.statementModifiers(s)

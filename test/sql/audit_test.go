@@ -1,17 +1,10 @@
 package sql_test
 
 import (
-	"fmt"
-	"net/url"
-	"strconv"
-	"strings"
+	"slices"
 	"testing"
 
-	"github.com/sluicedb/sluice/internal/catalog"
-	"github.com/sluicedb/sluice/internal/gateway/plan"
-	"github.com/sluicedb/sluice/internal/gateway/plan/confine"
-	"github.com/sluicedb/sluice/internal/shardwire"
-	"github.com/sluicedb/sluice/test/testcluster"
+	"github.com/sluicedb/sluice/test/claims"
 )
 
 // unseenReads has, for each way in which a statement can come to call peek, the schema and the statement. Each has a table t of its own.
@@ -52,9 +45,8 @@ var unseenReads = [][2]string{
 // Shards trust a statement's claim. So it must cover each table that PostgreSQL locks for the statement, in the way that the lock shows.
 func TestClaimsCoverTheLocksThatPostgreSQLTakes(t *testing.T) {
 	c := connect(t)
-	user := url.UserPassword("postgres", cluster.Secret.Password("replication"))
-	backend := testcluster.Dial(t, fmt.Sprintf("postgres://%s@%s/sluice?sslmode=disable", user, cluster.Primary(t, 0).PostgresAddr))
-	known := catalog.New(0, 4, catalog.Contents{Prover: confine.Prover{}})
+	auditor := claims.NewAuditor(t, cluster, 4)
+	backend := claims.Backend(t, cluster)
 	for _, test := range unseenReads {
 		schema, sql := test[0], test[1]
 		c.Run(`CREATE SCHEMA audited; SET search_path = audited; CREATE TABLE seen AS SELECT 1 AS n; SELECT create_reference_table('seen');
@@ -62,29 +54,11 @@ func TestClaimsCoverTheLocksThatPostgreSQLTakes(t *testing.T) {
 			CREATE FUNCTION peeking() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM peek(); RETURN NEW; END';
 			CREATE TABLE t (k int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 1)`)
 		c.Run(schema)
-		var err error
-		known, err = known.Apply([]byte(backend.Run("SELECT sluice.changes(%d)", known.Revision())), false)
-		testcluster.Check(t, err)
-		p, err := plan.New(known, catalog.Path{"audited"}, sql)
-		testcluster.Check(t, err)
-		claim := p.Statement.(*plan.Query).Access
-
-		backend.Run("BEGIN; SET LOCAL ROLE sluice; SET LOCAL search_path = audited;" + sql)
-		locks, _, err := backend.Rows(`SELECT coalesce(pg_partition_root(c.oid), c.oid)::oid, relname, mode FROM pg_locks JOIN pg_class c ON c.oid = relation
-			WHERE pid = pg_backend_pid() AND relkind IN ('r', 'p') AND relnamespace = 'audited'::regnamespace`)
-		testcluster.Check(t, err)
+		backend.Run("BEGIN; SET LOCAL ROLE sluice; SET LOCAL search_path = audited")
+		locks := auditor.Watch(backend.PgConn(), sql, func() { backend.Run(sql) })
 		backend.Run("ROLLBACK")
-		if !strings.Contains(strings.Join(locks, " "), "|seen|") {
+		if !slices.ContainsFunc(locks, func(lock claims.Lock) bool { return lock.Table == "seen" }) {
 			t.Errorf("%s\nafter %s\nread nothing unseen", sql, schema)
-		}
-		// A write takes weaker locks on its own table too: to find a row's partition, and to check it after SET DEFAULT.
-		allowed := map[string]shardwire.Tables{"AccessShareLock": claim.Reads, "RowShareLock": claim.Locks | claim.Refers}
-		for _, lock := range locks {
-			fields := strings.Split(lock, "|")
-			oid, _ := strconv.ParseUint(fields[0], 10, 32)
-			if claim.Proved && (allowed[fields[2]]|claim.Writes)&shardwire.Table(uint32(oid)) == 0 || fields[1] == "seen" && (claim.Blind || claim.Pointed) {
-				t.Errorf("%s\nafter %s\nhas %s, and claims %+v", sql, schema, lock, claim)
-			}
 		}
 		c.Run("DROP SCHEMA audited CASCADE")
 	}

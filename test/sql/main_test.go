@@ -25,6 +25,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/sluicedb/sluice/test/claims"
 	"github.com/sluicedb/sluice/test/plainpg"
 	"github.com/sluicedb/sluice/test/testcluster"
 )
@@ -48,7 +49,7 @@ func TestScripts(t *testing.T) {
 				t.Fatal(err)
 			}
 			defer plain.Close(t.Context())
-			p := pair{t, cluster.Connect(t, 0).PgConn(), plain}
+			p := pair{t, cluster.Connect(t, 0).PgConn(), plain, claims.NewAuditor(t, cluster, 4)}
 			for _, line := range append([]string{"CREATE SCHEMA " + name, "SET search_path = " + name}, readScript(t, path)...) {
 				p.check(line)
 			}
@@ -68,6 +69,7 @@ func readScript(t *testing.T, path string) []string {
 type pair struct {
 	t             *testing.T
 	sluice, plain *pgconn.PgConn
+	auditor       *claims.Auditor
 }
 
 var (
@@ -102,7 +104,13 @@ func (p pair) check(line string) {
 			p.t.Errorf("%s\nwas not refused: %s", sql, got)
 		}
 	default:
-		want, plainErr := p.run(p.plain, sql, params, ordered)
+		var want string
+		var plainErr error
+		if run := func() { want, plainErr = p.run(p.plain, sql, params, ordered) }; mode == "error" {
+			run()
+		} else {
+			p.auditor.Watch(p.plain, sql, run)
+		}
 		if got != want || (plainErr != nil) != (mode == "error") {
 			p.t.Errorf("%s\ngot:  %.600s\nwant: %.600s", sql, got, want)
 		}
