@@ -19,6 +19,8 @@ type Effects struct {
 	Notifies bool
 	// Varies says that shards may give different results for the same arguments, as for random().
 	Varies bool
+	// Unordered says that they may for going by the order of a reference table's rows, which is each copy's own.
+	Unordered bool
 	// Clock says that it may ask for the transaction's time, which the shard must then be told.
 	Clock bool
 	// Session says that it may ask for what only the gateway knows of the session. That is told with the Clock.
@@ -54,6 +56,7 @@ func (e *Effects) Add(other Effects) {
 	e.StoresEarly = e.StoresEarly || other.StoresEarly
 	e.Notifies = e.Notifies || other.Notifies
 	e.Varies = e.Varies || other.Varies
+	e.Unordered = e.Unordered || other.Unordered
 	e.Clock = e.Clock || other.Clock
 	e.Session = e.Session || other.Session
 	e.Draws = e.Draws || other.Draws

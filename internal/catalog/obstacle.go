@@ -177,7 +177,7 @@ func misfit(r *Relation, f *Function) string {
 	switch {
 	case f.Reach == Unknown:
 		return f.why
-	case r.Kind == Reference && (f.Reach != Anywhere || f.Varies):
+	case r.Kind == Reference && (f.Reach != Anywhere || f.Varies): // the copies are compared after code that reads a table
 		return "might give each copy of the table a different result"
 	case r.Kind == Distributed && f.Reach == ShardZero:
 		return "uses tables or sequences that are on shard 0 alone"

@@ -124,7 +124,7 @@ func (c *Catalog) inferKey(f *Function) bool {
 // repeatable reports whether running f several times in one statement is the same as running it once, as for
 // a trigger that only notifies or raises an error. Equal notifications count as one.
 func (f *Function) repeatable() bool {
-	return f.code != nil && f.Reach == Anywhere && !f.Varies && !f.Notices && f.Sets == nil && f.code.Tables == nil
+	return f.code != nil && f.Reach == Anywhere && !f.Varies && !f.Unordered && !f.Notices && f.Sets == nil && f.code.Tables == nil
 }
 
 // strays says why f, as a trigger of r, may use another shard's rows, or returns "".

@@ -61,7 +61,7 @@ func (u *Usage) widen(reach Reach, why string) {
 func (c *Catalog) Analyze(source string) Usage {
 	code := routine.Read(source)
 	u := c.usage(code, nil, nil)
-	u.Varies = u.Varies || code.ClockKeywords // only stored code is bound to the transaction's time
+	u.Varies = u.Varies || u.Unordered || code.ClockKeywords // only stored code is bound to the transaction's time
 	if why := cmp.Or(c.readsOwnClock(code, nil), typing{c, code, nil}.convertsBlindly()); why != "" && !code.ColumnsWin {
 		u.widen(Unknown, why)
 	}
@@ -193,7 +193,7 @@ func (c *Catalog) useTable(u *Usage, code *routine.Code, t routine.Table) {
 				u.widen(Unknown, why)
 			}
 		}
-		u.Varies = u.Varies || code.Unordered && r.Kind == Reference // each copy has its own physical order
+		u.Unordered = u.Unordered || code.Unordered && r.Kind == Reference
 		if readsShardZero(code) && r.Kind != Distributed {
 			u.widen(ShardZero, "")
 		}

@@ -16,12 +16,14 @@ The other two were refused on purpose. Copies have their own order of rows, and 
 
 The update asks only for the primary key's columns, and for whether policies apply to this role.
 
-**Open:** `reference-trigger-limit-refused` and `reference-view-lock-refused`. The changelog now lists them. The trigger could be allowed wherever [the copies are compared](do-nothing-splits-reference-copies.md), but some writes are not. The lock needs the rows' keys brought out of the view. Neither was tried.
+The trigger is allowed, now that [every write whose code reads a table is compared](uncompared-writes-split-reference-copies.md). It is refused only when the copies do come out different. A function like it that a statement calls is still evaluated once.
+
+A query that reads only reference tables, and locks them through a view or subquery, now runs whole on every shard, shard 0 first. Bringing the rows' keys out of the view was the other way, but a view need not show them, and its user need not be allowed to read them.
 
 ## Cost
 
-A role to which policies apply is still refused.
+A role to which policies apply is still refused. So is such a lock if the copies could choose different rows, as with `SKIP LOCKED` or a `LIMIT` without a unique key, or if the query also uses other kinds of table.
 
 ## Test
 
-`TestUpdateFromOnAReferenceTableTakesNoFurtherRights` in `test/sql`. `TestReferenceStatementsThatRanOnTheFirstRelease` shows the two that are open.
+`TestUpdateFromOnAReferenceTableTakesNoFurtherRights` and `TestReferenceStatementsThatRanOnTheFirstRelease` in `test/sql`, and `TestCopiesAreComparedAfterALimitWithoutAnOrder` in `test/transactions`.

@@ -1,9 +1,8 @@
 package sql_test
 
 import (
+	"fmt"
 	"testing"
-
-	"github.com/sluicedb/sluice/test/testcluster"
 )
 
 func TestUpdateFromOnAReferenceTableTakesNoFurtherRights(t *testing.T) {
@@ -28,8 +27,24 @@ func TestReferenceStatementsThatRanOnTheFirstRelease(t *testing.T) {
 	c.RunEach("CREATE TABLE tiers (id int PRIMARY KEY); SELECT create_reference_table('tiers'); INSERT INTO tiers VALUES (1)",
 		"CREATE TABLE tiered (k int, tier int REFERENCES tiers); SELECT create_distributed_table('tiered', 'k'); CREATE VIEW all_tiers AS TABLE tiers",
 		"CREATE FUNCTION any_tier() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.id := (SELECT id + 1 FROM tiers LIMIT 1); RETURN NEW; END'")
-	_, err := c.Try("SELECT FROM all_tiers FOR UPDATE")
-	testcluster.KnownBug(t, "reference-view-lock-refused", testcluster.SQLState(err) == "0A000")
-	_, err = c.Try("CREATE TRIGGER any_tier BEFORE INSERT ON tiers FOR EACH ROW EXECUTE FUNCTION any_tier()")
-	testcluster.KnownBug(t, "reference-trigger-limit-refused", testcluster.SQLState(err) == "0A000")
+	c.Run("CREATE TRIGGER any_tier BEFORE INSERT ON tiers FOR EACH ROW EXECUTE FUNCTION any_tier()")
+	c.Want("2", "INSERT INTO tiers VALUES (0) RETURNING id")
+
+	other := connect(t)
+	other.Run("SET lock_timeout = '50ms'")
+	for _, level := range []string{"REPEATABLE READ", "READ COMMITTED"} {
+		for _, lock := range []string{"all_tiers WHERE id < 2", "all_tiers WHERE id = 1 LIMIT 1", "(TABLE tiers) t WHERE id = 1 ORDER BY id"} {
+			c.Want("1", "BEGIN ISOLATION LEVEL %s; SELECT id FROM %s FOR UPDATE", level, lock)
+			for shard := range 4 {
+				key := other.Int("SELECT min(k) FROM generate_series(1, 100) k WHERE sluice.shard_of(k) = %d", shard)
+				other.Fails("55P03", fmt.Sprintf("INSERT INTO tiered VALUES (%d, 1)", key))
+				other.Want("2", "RESET lock_timeout; INSERT INTO tiered VALUES (%d, 2) RETURNING tier; SET lock_timeout = '50ms'", key)
+			}
+			c.Run("COMMIT")
+		}
+	}
+	// Each copy could choose another row, and a cursor would lock ahead.
+	c.Fails("0A000", "SELECT FROM all_tiers LIMIT 1 FOR UPDATE", "SELECT FROM all_tiers FOR UPDATE SKIP LOCKED",
+		"SELECT FROM all_tiers WHERE random() < 0.5 FOR UPDATE", "BEGIN; DECLARE c CURSOR FOR SELECT FROM all_tiers FOR UPDATE; FETCH c")
+	c.Run("ROLLBACK")
 }

@@ -135,6 +135,16 @@ func TestCopiesDoNotGoByTheirOwnOrder(t *testing.T) {
 	s.wantEqualCopies("sum(p.rate)", "@t_prices")
 }
 
+func TestCopiesAreComparedAfterALimitWithoutAnOrder(t *testing.T) {
+	s := setUp(t, withTurns).withSkewedRates()
+	s.do("CREATE TABLE @t_prices (id int, rate int); SELECT create_reference_table('@t_prices')")
+	s.trigger("BEFORE INSERT", "@t_prices", "NEW.rate := (SELECT rate FROM @t_rates LIMIT 1); RETURN NEW")
+	s.want("INSERT INTO @t_prices VALUES (1)", "", "0A000")
+	s.do("DELETE FROM @t_rates WHERE rate = 3")
+	s.want("INSERT INTO @t_prices VALUES (1) RETURNING rate", "4", "")
+	s.wantEqualCopies("sum(p.rate)", "@t_prices")
+}
+
 func TestCopiesThatTheWriterMayNotRead(t *testing.T) {
 	s := setUp(t, withTurns).withSkewedRates()
 	s.do("CREATE TABLE @t_prices (id int, rate int); SELECT create_reference_table('@t_prices')")

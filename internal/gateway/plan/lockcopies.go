@@ -33,21 +33,51 @@ func (s source) locksCopies(t *scope.Source) bool {
 	return s.locksReference(t) && !t.Query.Locked && !t.Query.Dependent && t.Node.GetRangeTableSample() == nil && rowName(t.Relation) != nil
 }
 
-// checkReferenceLocks refuses a lock on shard 0 alone if it should keep out the rows that refer to its row.
-func (a *analysis) checkReferenceLocks() error {
+// unnamedLock returns a reference table whose locked rows lockCopies cannot name, though their locks should keep out the rows of another.
+func (a *analysis) unnamedLock() (locked, referrer *catalog.Relation) {
 	forUpdate := func(n *pg.Node) bool {
 		return n.GetLockingClause().GetStrength() == pg.LockClauseStrength_LCS_FORUPDATE
 	}
 	for _, t := range a.bound.Tables {
-		if !a.locksReference(t) || a.locksCopies(t) || !tree.Any(a.node, forUpdate) {
-			continue
-		}
-		if other := a.catalog.ReferrerOf(t.Relation); other != nil {
-			return sqlerr.Unsupported("Give the table a primary key, and name it in the FROM clause of the query that has FOR UPDATE.",
-				"this lock on %s would not keep out rows of %s that refer to it", t.Relation.Name, other.Name)
+		if a.locksReference(t) && !a.locksCopies(t) && tree.Any(a.node, forUpdate) && a.catalog.ReferrerOf(t.Relation) != nil {
+			return t.Relation, a.catalog.ReferrerOf(t.Relation)
 		}
 	}
-	return nil
+	return nil, nil
+}
+
+// checkReferenceLocks reports whether a query must run on every shard for such a lock, and refuses if it cannot.
+func (a *analysis) checkReferenceLocks() (everywhere bool, err error) {
+	locked, referrer := a.unnamedLock()
+	if locked == nil || a.locksAlike() {
+		return locked != nil, nil
+	}
+	return false, sqlerr.Unsupported("Give the table a primary key, and name it in the FROM clause of the query that has FOR UPDATE.",
+		"this lock on %s would not keep out rows of %s that refer to it", locked.Name, referrer.Name)
+}
+
+// locksAlike reports whether a query locks the same rows on every shard, and does nothing else.
+func (a *analysis) locksAlike() bool {
+	root := a.bound.Root
+	apart := func(t *scope.Source) bool {
+		return t.Relation == nil || t.Relation.Kind != catalog.Reference || t.Node.GetRangeTableSample() != nil ||
+			t.Locked && (t.Query.Dependent || tree.IsLimited(root.Select) && a.uniqueRow(t) == nil)
+	}
+	varies := func(q *scope.Query) bool {
+		return q.Select == nil || skipsLocked(q.Select) || q != root && (revealsOrder(q) || q.Select.LockingClause != nil)
+	}
+	return !slices.ContainsFunc(a.bound.Queries, varies) && !slices.ContainsFunc(a.bound.Tables, apart) && root.Select.LimitOffset == nil &&
+		a.traits(a.node).silent() && !a.reach.Varies && !a.reach.Unordered && !usesSystemColumns(a.node)
+}
+
+// lockEverywhere runs such a query on all shards.
+func (b *builder) lockEverywhere() (fragment, error) {
+	node := tree.Clone(b.node)
+	f := fragment{node: node, scattered: true, step: Step{Route: Route{All: true}, Copies: true, Afresh: b.caller.ReadsCommitted}}
+	if !b.caller.ReadsCommitted {
+		return f, nil
+	}
+	return f, b.queueFor(node.GetSelectStmt())
 }
 
 // copyLock locks the rows of one reference table that an input names.
@@ -163,8 +193,13 @@ func (b *builder) queueFirst(bound *scope.Statement) (bool, error) {
 	}
 	lock := tree.Select("SELECT FOR NO KEY UPDATE")
 	lock.FromClause, lock.WhereClause = []*pg.Node{tree.Table(c.table)}, c.where
+	return true, b.queueFor(lock)
+}
+
+// queueFor adds a step that takes a query's locks on shard 0.
+func (b *builder) queueFor(lock *pg.SelectStmt) error {
 	count := tree.Select("SELECT pg_catalog.count(*)")
 	count.FromClause = []*pg.Node{tree.Subquery(lock, "sluice_rows")}
 	_, err := b.emit(fragment{node: tree.Clone(tree.Node(count))})
-	return true, err
+	return err
 }

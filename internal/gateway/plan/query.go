@@ -164,8 +164,8 @@ func (s source) query(node *pg.Node) (*Query, error) {
 
 // mustSpread reports whether a statement needs a Program even if all its rows are on one shard.
 func (a *analysis) mustSpread() (bool, error) {
-	if err := a.checkReferenceLocks(); err != nil {
-		return false, err
+	if everywhere, err := a.checkReferenceLocks(); everywhere || err != nil {
+		return everywhere, err
 	}
 	return a.filled != nil || slices.ContainsFunc(a.bound.Tables, a.locksCopies) || a.rewritten && a.takesViewsApart(a.node), nil
 }

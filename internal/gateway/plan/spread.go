@@ -180,7 +180,7 @@ func (b *builder) asWritten() *Step {
 // finish plans the statement, and makes its last step give the client what it expects.
 func (b *builder) finish(copyOut *pg.CopyStmt, want []Column) error {
 	claims := b.claims(b.bound)
-	f, err := b.plan(b.node, true)
+	f, err := b.planWhole()
 	if err != nil {
 		return err
 	}
@@ -203,6 +203,13 @@ func (b *builder) finish(copyOut *pg.CopyStmt, want []Column) error {
 		last.Fold = b.fold(f.node, want)
 	}
 	return err
+}
+
+func (b *builder) planWhole() (fragment, error) {
+	if locked, _ := b.unnamedLock(); locked != nil && b.locksAlike() {
+		return b.lockEverywhere()
+	}
+	return b.plan(b.node, true)
 }
 
 // survey looks at the whole statement before it is taken apart.

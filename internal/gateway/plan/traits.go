@@ -151,7 +151,7 @@ func (s source) addUnnamed(t *traits, functions []*catalog.Function) {
 func (s source) addFunction(t *traits, f *catalog.Function) {
 	t.effects.Add(f.Effects)
 	t.footprint.Add(f.Footprint)
-	t.varies = t.varies || f.Varies
+	t.varies = t.varies || f.Varies || f.Unordered
 	t.volatile = t.volatile || f.Acts()
 	t.writes = t.writes || f.Writes
 	t.userCode = t.userCode || !f.Builtin()

@@ -93,8 +93,6 @@ CREATE FUNCTION un_age() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.v := O
 refused: CREATE TRIGGER un_shake BEFORE UPDATE ON un_r FOR EACH ROW EXECUTE FUNCTION un_shake()
 refused: CREATE TRIGGER un_age BEFORE UPDATE ON un_r FOR EACH ROW EXECUTE FUNCTION un_age()
 refused: CREATE TRIGGER un_keep BEFORE UPDATE ON un_r FOR EACH ROW WHEN (random() < 0.5) EXECUTE FUNCTION un_keep()
-CREATE FUNCTION un_first() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.v := (SELECT id FROM un_r LIMIT 1); RETURN NEW; END $$
-refused: CREATE TRIGGER un_first BEFORE UPDATE ON un_r FOR EACH ROW EXECUTE FUNCTION un_first()
 refused: UPDATE pg_settings SET setting = '9MB' WHERE name = 'work_mem'
 refused: CREATE POLICY un_luck ON un_r USING (random() < 0.5)
 refused: ALTER TABLE un_t ADD CHECK (nextval('un_s') > 0)

@@ -81,7 +81,9 @@ type Doubt struct {
 // doubt notes a name that may be a call, if that would matter.
 func (b *binder) doubt(node, fields *pg.Node, name string) {
 	functions := slices.DeleteFunc(slices.Clone(b.catalog.Functions(b.path, "", name)), func(f *catalog.Function) bool { return !f.Takes(1) })
-	acts := slices.ContainsFunc(functions, func(f *catalog.Function) bool { return f.Reach != catalog.Anywhere || f.Writes || f.Varies || f.Clock })
+	acts := slices.ContainsFunc(functions, func(f *catalog.Function) bool {
+		return f.Reach != catalog.Anywhere || f.Writes || f.Varies || f.Unordered || f.Clock
+	})
 	if acts || slices.ContainsFunc(functions, func(f *catalog.Function) bool { return f.Aggregate || f.ReturnsSet }) {
 		b.Doubts = append(b.Doubts, Doubt{node, fields, name, acts})
 	}
