@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/sluicedb/sluice/internal/catalog/routine"
+	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
 // Effects is what code may do besides giving a result. The zero value is a pure function's.
@@ -131,4 +132,16 @@ func (c *Catalog) ChangedSince(old *Catalog, relations []uint32) *Relation {
 		}
 	}
 	return nil
+}
+
+// Roots returns the tables at the top of a relation's tree, by which shards know it. There are several if it inherits from several.
+func (c *Catalog) Roots(oid uint32) (tables shardwire.Tables) {
+	r := c.RelationByOID(oid)
+	if r == nil || r.Parent == 0 {
+		return shardwire.Table(oid)
+	}
+	for _, parent := range r.OtherParents {
+		tables |= c.Roots(parent)
+	}
+	return tables | c.Roots(r.Parent)
 }

@@ -55,6 +55,7 @@ type Access struct {
 	Refers Tables
 	// Steady has those among Reads that must not be seen to change while it runs, at READ COMMITTED too.
 	// The code that a write to a reference table sets off reads them on every copy.
+	// In Blind DDL they are those that its functions have read, in which an imported snapshot must show the last holders of Locks.
 	Steady Tables
 
 	// Row is the one row that it names by a unique key, or zero.

@@ -42,7 +42,9 @@ func (c client) halls(name string) {
 func TestLockOnReferenceRowKeepsOutChildren(t *testing.T) {
 	a, b := connect(t), connect(t)
 	a.halls("hall")
+	a.Run("CREATE VIEW halls AS TABLE hall")
 	for _, lock := range []string{
+		"SELECT FROM halls WHERE id = 1 FOR UPDATE",
 		"SELECT FROM hall WHERE id = 1 FOR UPDATE",
 		"SELECT FROM hall ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED",
 		"SELECT FROM hall_show JOIN hall ON id = hall WHERE k = 2 FOR UPDATE",
@@ -59,8 +61,7 @@ func TestLockOnReferenceRowKeepsOutChildren(t *testing.T) {
 			a.Run("COMMIT")
 		}
 	}
-	a.Run("CREATE VIEW halls AS TABLE hall")
-	a.Fails("0A000", "SELECT FROM halls FOR UPDATE")
+	a.Fails("0A000", "SELECT FROM halls FOR UPDATE SKIP LOCKED")
 }
 
 func TestLockThenUpdateOfReferenceRow(t *testing.T) {

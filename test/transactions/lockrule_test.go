@@ -176,3 +176,25 @@ func TestMigrationInAFunctionSeesTheTablesLastWriter(t *testing.T) {
 		s.want("TABLE @t_kept", "1", "")
 	}
 }
+
+// The writer adds a code with its name, and a row that has that code. The migration converts that row, so it must see the name.
+func TestMigrationLooksUpWhatTheTablesLastWriterCommitted(t *testing.T) {
+	const convert = "ALTER TABLE @t_rows ALTER n TYPE int USING @t_name(n)"
+	for _, place := range []string{"", "SELECT create_reference_table('@t_names'), create_distributed_table('@t_rows', 'k')"} {
+		for _, ddl := range []string{convert, "DO 'BEGIN " + convert + "; END'", "ALTER TABLE @t_rows DROP n, ADD n int DEFAULT @t_name(1)"} {
+			s := setUp(t, withTurns)
+			s.do("CREATE TABLE @t_names (code int, name int); CREATE TABLE @t_rows (k int, n int);" + place)
+			s.do("CREATE FUNCTION @t_name(int) RETURNS int STABLE LANGUAGE sql AS 'SELECT name FROM @t_names WHERE code = $1'")
+			const begin = "BEGIN; UPDATE @t SET n = 1"
+			for run := range 2 {
+				s.do(begin)
+				s.another(1).do(fmt.Sprintf("INSERT INTO @t_names VALUES (%d, 7); INSERT INTO @t_rows VALUES (@0, 1), (@1, 1)", run+1))
+				_, code := s.send(ddl)
+				if s.do("COMMIT"); code != "40001" {
+					break
+				}
+			}
+			s.want("SELECT DISTINCT n FROM @t_rows", "7", "")
+		}
+	}
+}

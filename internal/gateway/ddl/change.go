@@ -201,6 +201,9 @@ func (c *change) apply(k kind, onFirst, onOthers []shardwire.Statement) error {
 			return err
 		}
 	}
+	if err := c.checkLookups(); err != nil {
+		return err
+	}
 	if err := c.declareExtent(); err != nil {
 		return err
 	}

@@ -196,7 +196,7 @@ func (e *execution) show(shown explained, parts *partSet, executes bool, err err
 		if !e.query.StoresEarly {
 			part.Effect = min(part.Effect, shardwire.Writes)
 		}
-		part.Access.Row, part.Access.Blind, part.Access.Sifted = 0, true, true
+		part.Access.Row, part.Access.Steady, part.Access.Blind, part.Access.Sifted = 0, 0, true, true
 	}
 	err = r.send(txn.Batch{More: true})
 	plans := make([]shardPlan, len(r.parts))

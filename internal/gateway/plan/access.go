@@ -173,7 +173,7 @@ func (a *analysis) tablesAccess() shardwire.Access {
 	for oid, touch := range r.footprint {
 		for way, tables := range sets {
 			if touch&way != 0 {
-				*tables |= a.roots(oid)
+				*tables |= a.catalog.Roots(oid)
 			}
 		}
 	}
@@ -185,16 +185,4 @@ func (a *analysis) tablesAccess() shardwire.Access {
 	access.Shallow = access.Proved && !r.further
 	access.Shares = !r.Excludes && !r.AnyTable
 	return access
-}
-
-// roots returns the tables at the top of a relation's tree. There are several if it inherits from several.
-func (s source) roots(oid uint32) (tables shardwire.Tables) {
-	r := s.catalog.RelationByOID(oid)
-	if r == nil || r.Parent == 0 {
-		return shardwire.Table(oid)
-	}
-	for _, parent := range r.OtherParents {
-		tables |= s.roots(parent)
-	}
-	return tables | s.roots(r.Parent)
 }

@@ -40,7 +40,7 @@ func (b *builder) compare(step *Step, bound *scope.Statement) *pg.Node {
 	step.Compared = c
 	// Where all rows can be compared, a write may wait for one and go on. Elsewhere no commit on its table must come between.
 	readable := b.borrowRows(r)
-	if own := b.roots(r.OID); readable && step.Steady&own != 0 {
+	if own := b.catalog.Roots(r.OID); readable && step.Steady&own != 0 {
 		step.Steady, c.Races = step.Steady&^own, c.Races || b.caller.ReadsCommitted
 	} else if !readable && c.Races {
 		step.Steady |= own

@@ -93,7 +93,7 @@ func (a *analysis) steady() (tables shardwire.Tables) {
 	for oid, touch := range a.reach.footprint {
 		r := a.catalog.RelationByOID(oid)
 		if a.reach.Code && a.catalog.Shards > 1 && touch&catalog.Reads != 0 && r != nil && r.Kind == catalog.Reference {
-			tables |= a.roots(oid)
+			tables |= a.catalog.Roots(oid)
 		}
 	}
 	return tables

@@ -44,6 +44,9 @@ func (l *Ledger) Recheck(s *Sight, f Findings) Verdict {
 	}
 	for i := range s.parts {
 		p, missed := &s.parts[i], slices.Contains(f.Empty, i)
+		if p.blind && l.lookedUpTooEarly(s, p) {
+			return s.conflict("a table that the statement's functions read has changed since the transaction's snapshot")
+		}
 		if p.blind {
 			continue
 		}
@@ -59,6 +62,15 @@ func (l *Ledger) Recheck(s *Sight, f Findings) Verdict {
 		return l.applyLockRule(s, f)
 	}
 	return Go
+}
+
+// lookedUpTooEarly reports whether DDL's functions have read an imported snapshot that lacks what the last writers of its tables committed.
+func (l *Ledger) lookedUpTooEarly(s *Sight, p *part) bool {
+	if s.Base == nil || p.steady == 0 {
+		return false
+	}
+	writer := l.log.lastHolder(&p.Touch, nil, s.Base.At)
+	return !l.log.lastChange(&p.Touch, p.steady, s.Base.At, writer).IsZero()
 }
 
 // foundEmptied reports whether the statements may have met a table that code truncated after their snapshot, which then shows
