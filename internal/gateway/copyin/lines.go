@@ -26,6 +26,8 @@ type row struct {
 	newlines, returns int
 	// final says that PostgreSQL would read no further.
 	final bool
+	// draws says that its shard gives it a sequence's value.
+	draws bool
 }
 
 // lines returns by how much r raises PostgreSQL's line number, for a reader that knows this style.

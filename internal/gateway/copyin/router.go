@@ -69,6 +69,11 @@ type Config struct {
 	// Fixed names further columns that the input lacks, which come before those. Every row gets the FixedValues.
 	Fixed       []string
 	FixedValues [][]byte
+	// AllDraw says that each row takes a sequence's value on its shard, and Drawn has the fields whose DEFAULT marker does. For
+	// the values to follow the input, a round then ends wherever the next such row is for another shard. Unordered, if set, refuses that.
+	AllDraw   bool
+	Drawn     []int
+	Unordered error
 	// Check may refuse the value of each field in Checked.
 	Check   func(field int, value []byte) error
 	Checked []int
@@ -97,6 +102,8 @@ type Router struct {
 	widened []byte
 
 	lanes []lane
+	// drawing, unless nil, is the lane whose rows draw in this round.
+	drawing *lane
 	// unsent counts the bytes in all lanes while no round is open.
 	unsent       int
 	open, copied bool
@@ -247,6 +254,10 @@ func (r *Router) route(data []byte, found row) error {
 			return r.reject(err, r.line)
 		}
 	}
+	found.draws = r.config.AllDraw || slices.ContainsFunc(r.config.Drawn, func(n int) bool {
+		f, _ := r.fields.read(data[:found.body], n)
+		return f.isDefault
+	})
 	filled := len(r.config.Filled) > 0
 	if r.config.KeyField < 0 && filled {
 		return r.hold(data, heldRow{row: found, need: needsDefaults, filled: true})
@@ -292,6 +303,11 @@ func (r *Router) send(hash uint64, data []byte, found row, line int64) error {
 	}
 	shard := r.config.Ranges.Shard(hash)
 	l := &r.lanes[shard]
+	if found.draws {
+		if err := r.passTurn(l); err != nil {
+			return err
+		}
+	}
 	if !l.started {
 		r.start(l)
 	}
@@ -311,6 +327,17 @@ func (r *Router) send(hash uint64, data []byte, found row, line int64) error {
 		return nil
 	}
 	return r.flush(shard)
+}
+
+// passTurn lets a lane's rows draw, once those of any other have.
+func (r *Router) passTurn(l *lane) (err error) {
+	if r.drawing != nil && r.drawing != l {
+		if err = r.config.Unordered; err == nil {
+			err = r.endRound()
+		}
+	}
+	r.drawing = l
+	return err
 }
 
 func (r *Router) flush(shard int) error {
@@ -351,7 +378,7 @@ func (r *Router) endRound() error {
 		}
 		r.lanes[i].started = false
 	}
-	r.open = false
+	r.open, r.drawing = false, nil
 	return r.target.Close()
 }
 

@@ -82,18 +82,24 @@ func (c *copyIn) planRouting(j *job) (err error) {
 	} else if f.Binary {
 		config.Format.Kind = copyin.Binary
 	}
+	stable, err := c.stableColumns()
+	if err != nil {
+		return err
+	}
 	switch relation.Kind {
 	case catalog.Distributed:
 		numbered, err := c.numberedColumns()
 		if err != nil {
 			return err
 		}
+		c.planTurns(&config, numbered)
+		numbered = slices.DeleteFunc(slices.Clone(numbered), func(name string) bool { return slices.Contains(stable, name) })
 		key := relation.KeyColumn()
 		c.defaulted, config.KeyHasDefault = []*catalog.Column{key}, key.Default != ""
 		config.Ranges, config.Key, config.KeyField = c.run.env.Catalog.Ranges, key.Base, slices.Index(c.plan.Columns, key.Name)
 		if config.KeyField < 0 {
 			config.Filled = []string{key.Name}
-		} else if numbered != nil {
+		} else if len(numbered) > 0 {
 			c.defaulted = nil
 		}
 		for _, name := range numbered {
@@ -105,7 +111,7 @@ func (c *copyIn) planRouting(j *job) (err error) {
 		}
 		for i := range relation.Columns {
 			column := &relation.Columns[i]
-			if at := slices.Index(c.plan.Columns, column.Name); at < 0 && column.Default != "" && !isEmptyString(column) {
+			if at := slices.Index(c.plan.Columns, column.Name); at < 0 && column.Default != "" && !isEmptyString(column) && !slices.Contains(stable, column.Name) {
 				c.defaulted, config.Filled = append(c.defaulted, column), append(config.Filled, column.Name)
 			}
 		}
@@ -125,7 +131,7 @@ func (c *copyIn) planRouting(j *job) (err error) {
 			config.Checked = append(config.Checked, at)
 		}
 	}
-	if err := c.fixDefaults(&config); err != nil || len(c.defaulted)+len(config.Checked)+len(config.Fixed) == 0 {
+	if err := c.fixDefaults(&config, stable); err != nil || len(c.defaulted)+len(config.Checked)+len(config.Fixed) == 0 {
 		return err
 	}
 	if added := slices.Concat(config.Fixed, config.Filled); len(added) > 0 {

@@ -16,6 +16,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/shardkey"
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
 // numbering lets a long COPY take its serial values from shard 0's node, while the shards go on copying.
@@ -30,6 +31,26 @@ var (
 	onlyDraws    = regexp.MustCompile(`^(sluice\.|pg_catalog\.)?nextval\('([^']|'')*'::regclass\)$`)
 	integerSizes = map[uint32]int{pgtype.Int2OID: 2, pgtype.Int4OID: 4, pgtype.Int8OID: 8}
 )
+
+var errUnordered = sqlerr.Unsupported("Leave the column that has the sequence out of the list, and the DEFAULT option too. The role needs INSERT on that column.",
+	"the rows of this COPY cannot be numbered in their order across shards")
+
+// planTurns tells the Router of the serial columns that shard 0 cannot fill, so that the shards take turns at them.
+func (c *copyIn) planTurns(config *copyin.Config, numbered []string) {
+	for i := range c.relation.Columns {
+		column := &c.relation.Columns[i]
+		switch at := slices.Index(c.plan.Columns, column.Name); {
+		case !c.relation.DrawsAnywhere(column) || slices.Contains(numbered, column.Name):
+		case at < 0:
+			config.AllDraw = true
+		case config.Format.Default != nil:
+			config.Drawn = append(config.Drawn, at)
+		}
+	}
+	if !c.plan.InTurns {
+		config.Unordered = errUnordered
+	}
+}
 
 // lockTable takes the COPY's lock on shard 0, so that no value is drawn while another transaction keeps writers out.
 // Unlike LOCK, describing an INSERT needs no right on the whole table. But any DDL makes a

@@ -49,12 +49,27 @@ func (c *copyIn) Defaults(rows int) ([]copyin.Computed, error) {
 	return c.evaluate(c.defaulted, hash, rows)
 }
 
-// fixDefaults evaluates, once for all rows, the defaults that depend on the transaction's time.
-func (c *copyIn) fixDefaults(config *copyin.Config) error {
+// stableColumns returns those whose defaults must be evaluated only once. Each shard and each batch
+// is a statement of its own, which sees the batches before it and, at READ COMMITTED, later commits.
+func (c *copyIn) stableColumns() ([]string, error) {
+	stable := c.plan.Stable
+	if stable == nil || c.relation.Kind != catalog.Reference && !c.run.env.Txn.ReadsCommitted() {
+		return nil, nil
+	}
+	if c.relation.ColumnGrants {
+		if granted, err := c.run.askRights(c.fillRights(stable)); !granted || err != nil {
+			return nil, err
+		}
+	}
+	return stable, nil
+}
+
+// fixDefaults evaluates, once for all rows, those defaults and the ones that depend on the transaction's time.
+func (c *copyIn) fixDefaults(config *copyin.Config, stable []string) error {
 	var columns []*catalog.Column
 	for i := range c.relation.Columns {
 		column := &c.relation.Columns[i]
-		if _, supplied := c.plan.Supplied[column.Name]; supplied && !slices.Contains(c.defaulted, column) {
+		if _, supplied := c.plan.Supplied[column.Name]; supplied && !slices.Contains(c.defaulted, column) || slices.Contains(stable, column.Name) {
 			columns, config.Fixed = append(columns, column), append(config.Fixed, column.Name)
 		}
 	}

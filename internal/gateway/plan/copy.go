@@ -105,6 +105,7 @@ func (s source) copyIn(c *pg.CopyStmt) (Statement, error) {
 	}
 	in.Relation, in.Effect, in.Sets = r.OID, a.effect, a.setsOnCopies
 	in.Access, in.Reached, in.Compared = a.copyAccess(r), a.reached(nil), a.compareCopy(r)
+	in.InTurns = !s.awaitsLastRow(r)
 	in.AsksTime = a.asksTime || c.WhereClause != nil
 	return in, nil
 }
@@ -152,6 +153,10 @@ func (a *analysis) checkCopyDefault(in *CopyIn, r *catalog.Relation, c *catalog.
 func (a *analysis) copyDefault(in *CopyIn, r *catalog.Relation, c *catalog.Column) error {
 	if err := a.checkCopyDefault(in, r, c); err != nil {
 		return err
+	}
+	if t := a.traits(a.defaultExpr(c)); mayRead(t.effects, t.footprint) && !t.acts() && !t.effects.Varies && !slices.Contains(in.Columns, c.Name) &&
+		!c.Generated && (r.Kind == catalog.Reference || r.Kind == catalog.Distributed && c != r.KeyColumn()) {
+		in.Stable = append(in.Stable, c.Name)
 	}
 	expr, err := a.explicitDefault(r, c)
 	// A DEFAULT marker for the key needs the router's one way to ask for defaults, and one for this column is left to its shard.

@@ -170,6 +170,10 @@ type CopyIn struct {
 	Numbered []string
 	// MayNumber has more of them, for a role that may insert into those columns.
 	MayNumber []string
+	// InTurns says that one COPY after another, each with some of the rows, has the same effect as one with all.
+	InTurns bool `json:",omitempty"`
+	// Stable names the columns that the input lacks, whose defaults read rows and have one value for the whole statement.
+	Stable []string `json:",omitempty"`
 	// Supplied has, by column, the defaults that use what only the gateway knows, such as the transaction's time.
 	Supplied map[string]SuppliedDefault
 

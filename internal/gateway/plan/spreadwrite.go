@@ -215,12 +215,16 @@ func (b *builder) gatherRows(rows *pg.SelectStmt) (input, error) {
 // insertsInRuns reports whether nothing in an INSERT waits for its last row, or could tell that its first rows were another statement's.
 func (b *builder) insertsInRuns(r *catalog.Relation, insert *pg.InsertStmt) bool {
 	reads := func(n *pg.Node) bool { return n.GetSubLink() != nil || b.userFunctions(n) != nil }
-	waits := func(table *catalog.Relation) bool {
-		return b.root(table) == b.root(r) && (slices.ContainsFunc(table.Triggers, func(t catalog.Trigger) bool { return !t.Row || !t.Before }) ||
-			slices.ContainsFunc(table.ForeignKeys, func(k catalog.ForeignKey) bool { return k.Parent == table.OID || k.Parent == b.root(r).OID }))
-	}
-	return insert.OnConflictClause.GetAction() != pg.OnConflictAction_ONCONFLICT_UPDATE && !slices.ContainsFunc(b.catalog.Relations(), waits) &&
+	return insert.OnConflictClause.GetAction() != pg.OnConflictAction_ONCONFLICT_UPDATE && !b.awaitsLastRow(r) &&
 		!slices.ContainsFunc(insert.ReturningList, func(item *pg.Node) bool { return tree.Any(item, reads) })
+}
+
+// awaitsLastRow reports whether a trigger or foreign key of r may go by all the rows that a statement inserts.
+func (s source) awaitsLastRow(r *catalog.Relation) bool {
+	return slices.ContainsFunc(s.catalog.Relations(), func(table *catalog.Relation) bool {
+		return s.root(table) == s.root(r) && (slices.ContainsFunc(table.Triggers, func(t catalog.Trigger) bool { return !t.Row || !t.Before }) ||
+			slices.ContainsFunc(table.ForeignKeys, func(k catalog.ForeignKey) bool { return k.Parent == table.OID || k.Parent == s.root(r).OID }))
+	})
 }
 
 // storedKey is a column with the key as the table will store it, after any rounding.
