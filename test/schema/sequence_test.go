@@ -115,6 +115,25 @@ func TestATransactionDrawsFromTheSequencesThatItHolds(t *testing.T) {
 	}
 }
 
+// No rollback gives a value back, also while the sequence is lent.
+func TestAHeldSequenceRepeatsNoValueAfterARollback(t *testing.T) {
+	s := begin(t)
+	defer s.Run(dropCode)
+	s.RunEach("BEGIN;" + numberedByCode)
+	last := 0
+	for k := range 6 {
+		s.RunEach("SAVEPOINT a")
+		s.Run("SELECT add(%d, 1)", k)
+		if id := s.Int("SELECT max(id) FROM t"); id <= last {
+			t.Errorf("%d came after %d", id, last)
+		} else {
+			last = id
+		}
+		s.RunEach("ROLLBACK TO a")
+	}
+	s.RunEach("COMMIT")
+}
+
 func TestANewColumnIsNumberedOnce(t *testing.T) {
 	s := begin(t)
 	s.RunEach("CREATE TABLE t (k int)", "SELECT create_distributed_table('t', 'k')", "CREATE SEQUENCE old CYCLE",

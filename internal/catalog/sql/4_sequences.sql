@@ -225,25 +225,23 @@ BEGIN
 END $$;
 
 -- From the values that next_values gave on shard 0, shard i of n gives the i-th and every n-th after it.
+-- ALTER SEQUENCE would make a new file, so that a rollback to a savepoint took the draws back with it.
 CREATE FUNCTION sluice.borrow_sequences(next jsonb, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 DECLARE
   s record;
 BEGIN
   PERFORM sluice.authorize(token);
   FOR s IN SELECT *, value::numeric + sluice.own_shard() * seqincrement AS first FROM jsonb_each_text(next) JOIN pg_sequence ON seqrelid = key::regclass LOOP
-    EXECUTE format('ALTER SEQUENCE %s INCREMENT %s %s', s.key, s.seqincrement * sluice.shard_count(), CASE WHEN sluice.own_shard() <> 0 THEN 'NO CYCLE' END);
+    UPDATE pg_sequence SET seqincrement = seqincrement * sluice.shard_count(), seqcycle = seqcycle AND sluice.own_shard() = 0 WHERE seqrelid = s.seqrelid;
     PERFORM setval(s.seqrelid, least(greatest(s.first, s.seqmin), s.seqmax)::bigint, s.first NOT BETWEEN s.seqmin AND s.seqmax);
   END LOOP;
 END $$;
 
 CREATE FUNCTION sluice.return_sequences(names jsonb, token bytea) RETURNS jsonb LANGUAGE plpgsql :PRIVILEGED AS $$
-DECLARE
-  s pg_sequence;
 BEGIN
   PERFORM sluice.authorize(token);
-  FOR s IN SELECT q.* FROM jsonb_array_elements_text(names) name JOIN pg_sequence q ON seqrelid = name::regclass LOOP
-    EXECUTE format('ALTER SEQUENCE %s INCREMENT %s %s', s.seqrelid::regclass, s.seqincrement / sluice.shard_count(), CASE WHEN sluice.own_shard() <> 0 THEN 'CYCLE' END);
-  END LOOP;
+  UPDATE pg_sequence SET seqincrement = seqincrement / sluice.shard_count(), seqcycle = seqcycle OR sluice.own_shard() <> 0
+  WHERE seqrelid = ANY (ARRAY(SELECT jsonb_array_elements_text(names)::regclass));
   RETURN sluice.last_values(names, token);
 END $$;
 

@@ -2,7 +2,7 @@
 //
 // Shards normally get values from shard 0's node, which cannot reach such a sequence. But no other
 // transaction can either. So for one statement the shards take turns in its series, each by itself,
-// and afterwards shard 0 goes on past them all. If the statement fails, the rollback undoes the loan.
+// and afterwards shard 0 goes on past them all. If the statement fails, the rollback ends the loan.
 package loan
 
 import (
