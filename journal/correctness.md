@@ -54,4 +54,4 @@ Other costs lie off that path, and each bug's file states it. The largest are tw
 - **Ending a member's trust at any restart of its PostgreSQL** is airtight, and stops a shard that has two sound members ([short-wal-stays-trusted](bugs/short-wal-stays-trusted.md)).
 - **Rehearsing a split's deletion** proves nothing about a function that changes afterwards. The deletion runs no user's code instead ([deletion-never-ends](bugs/deletion-never-ends.md)).
 - **Checking each read for zeroed pages** has no hook in unmodified PostgreSQL ([damaged-file](bugs/damaged-file.md)).
-- **Telling a local setting from a session's** is possible in PostgreSQL only by ending the transaction ([function-sets-tenant-and-loses-it](bugs/function-sets-tenant-and-loses-it.md)).
+- **Telling a local setting from a session's** is possible in PostgreSQL only by ending the transaction, or by [marking its value](bugs/guarded-function-loses-tenant.md) ([function-sets-tenant-and-loses-it](bugs/function-sets-tenant-and-loses-it.md)).

@@ -18,7 +18,9 @@ So in this one case the gateway reads the code. It takes the value over if the s
 
 A sibling was found by reading. If a shard's refusal had a statement planned again, and only the new plan set anything, nothing was taken over. That now restarts the transaction.
 
-**Still open:** code that sets it under a condition or in a trigger, to the very value that `SET LOCAL` has given. The value then ends with the transaction.
+Custom settings and `search_path` are now [marked on the backend](guarded-function-loses-tenant.md), which needs no reading.
+
+**Still open:** code that sets another setting, or one that a function reads by `SHOW`, under a condition or in a trigger, to the very value that `SET LOCAL` has given. The value then ends with the transaction.
 
 ## Cost
 

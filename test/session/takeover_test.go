@@ -36,10 +36,86 @@ func TestCodeSetsForTheSessionWhatWasSetLocally(t *testing.T) {
 	}
 }
 
+// Whatever statement runs the code, and whether or not that sets anything, every shard then has PostgreSQL's value.
+func TestSettingsMadeByCodeMatchPostgres(t *testing.T) {
+	plain := besidePostgres(t)
+	enter := inBoth(t, plain, `
+		create function enter(really bool) returns int language plpgsql as $$begin
+			if really and current_setting('app.tenant') in ('1', '2') then perform set_config('app.tenant', '2', false); end if;
+			return 1; end$$;
+		create function guarded(really bool) returns int language plpgsql as $$begin
+			set app.tenant = 2; assert really; return 1; exception when assert_failure then return 1; end$$;
+		create function on_write() returns trigger language plpgsql as $$begin perform enter(tg_argv[0]::bool); return new; end$$;
+		create procedure migrate(really bool) language plpgsql as $$begin create table made (); perform enter(really); end$$;
+		create table spread_true (k int); select create_distributed_table('spread_true', 'k'); insert into spread_true values (1);
+		create table spread_false (k int); select create_distributed_table('spread_false', 'k'); insert into spread_false values (1);
+		create table plain_true (k int); create table plain_false (k int);
+		create trigger w before insert on spread_true for each row execute function on_write('true');
+		create trigger w before insert on spread_false for each row execute function on_write('false');
+		create trigger w before insert or truncate on plain_true execute function on_write('true');
+		create trigger w before insert or truncate on plain_false execute function on_write('false')`)
+	const seen = "Q select string_agg(current_setting('app.tenant') || k, ' ' order by k), count(*) from t where current_setting('app.tenant') || k = '2' || k"
+	for _, sql := range []string{
+		"select enter(REALLY)",
+		"select guarded(REALLY)",
+		"do 'begin if REALLY then set app.tenant = 2; end if; end'",
+		"do 'begin create table made (); if REALLY then set app.tenant = 2; end if; end'",
+		"insert into spread_REALLY values (2)",
+		"insert into plain_REALLY values (2)",
+		"truncate plain_REALLY",
+		"call migrate(REALLY)",
+		"create table made as select enter(REALLY)",
+		"select enter(REALLY) into made",
+		"create materialized view made_view as select enter(REALLY)",
+		"alter table spread_REALLY add made int default enter(REALLY)",
+		"alter table spread_REALLY add constraint made check (enter(REALLY) + k > 0)",
+		"prepare p(int) as select $1; execute p(enter(REALLY))",
+		"select set_config('app.other', enter(REALLY)::text, false)",
+		"copy (select enter(REALLY)) to stdout",
+	} {
+		const setLocal = "set local app.tenant = 2"
+		for _, test := range []struct{ really, local string }{{"true", ""}, {"true", setLocal}, {"false", setLocal}} {
+			sql := strings.ReplaceAll(sql, "REALLY", test.really)
+			lines := []string{
+				enter, "Q set client_min_messages = warning; set app.tenant = 1", "Q begin;" + test.local, "Q " + sql,
+				seen, "Q commit", seen, "Q set app.tenant = 1", seen,
+			}
+			if strings.Contains(sql, "made") || strings.Contains(sql, "migrate") {
+				lines = append(lines, "Q drop table if exists made; drop materialized view if exists made_view; "+
+					"alter table spread_"+test.really+" drop if exists made, drop constraint if exists made")
+			}
+			t.Run(test.local+sql, func(t *testing.T) { compare(t, plain, lines) })
+		}
+	}
+}
+
+func TestCodeSetsThePathUnderACondition(t *testing.T) {
+	c := connect(t, 0)
+	c.Run(`create function wander(really bool) returns text language plpgsql as $$begin
+		if really then set search_path = far, public; end if;
+		return current_setting('search_path') || (select setting from pg_settings where name = 'search_path'); end$$`)
+	defer c.Run("drop function wander")
+	for really, want := range map[bool]string{true: "far, public", false: "public"} {
+		c.RunEach("set search_path = public", "begin", "set local search_path = far, public")
+		c.Want("far, publicfar, public", "select wander(%t)", really)
+		c.Want(want, "commit; show search_path")
+	}
+}
+
+// SHOW and FROM CURRENT read a backend's own value, which must therefore not be marked.
+func TestCodeShowsWhatWasSetLocally(t *testing.T) {
+	c := connect(t, 0)
+	c.Run(`create function look() returns text language plpgsql as $$declare seen text; begin
+		show app.tenant into seen; set app.tenant = 2; return seen; end$$`)
+	defer c.Run("drop function look")
+	c.Want("2; 2", "begin; set local app.tenant = 2; select look(); commit; show app.tenant")
+}
+
+// A built-in setting takes no mark.
 func TestCodeSetsUnderAConditionWhatWasSetLocally(t *testing.T) {
 	c := connect(t, 0)
-	c.RunEach("set app.tenant = 1", "begin", "set local app.tenant = 2", "do 'begin if true then set app.tenant = 2; end if; end'", "commit")
-	testcluster.KnownBug(t, "function-sets-tenant-and-loses-it", c.Run("show app.tenant") == "1")
+	c.RunEach("set work_mem = '1MB'", "begin", "set local work_mem = '2MB'", "do 'begin if true then set work_mem = 2048; end if; end'", "commit")
+	testcluster.KnownBug(t, "function-sets-tenant-and-loses-it", c.Run("show work_mem") == "1MB")
 }
 
 func TestSettingsOfAReferenceTablesTriggerAreChecked(t *testing.T) {

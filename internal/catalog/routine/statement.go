@@ -277,14 +277,14 @@ func (c *Code) noteCall(call *pg.FuncCall) {
 	if name.Name != "set_config" || name.Schema != "" && name.Schema != "pg_catalog" {
 		return
 	}
-	var setting Setting
 	if len(call.Args) == 3 {
 		local, known := truth(constantOf(call.Args[2]))
 		if which := constantOf(call.Args[0]).GetSval(); which != nil && known {
-			setting = Setting{strings.ToLower(which.Sval), local}
+			c.addSetting(which.Sval, local)
+			return
 		}
 	}
-	c.Sets = add(c.Sets, setting)
+	c.Sets = add(c.Sets, Setting{})
 }
 
 // constantOf returns the constant that an expression is, perhaps in a cast, or nil.
@@ -307,12 +307,22 @@ func truth(constant *pg.A_Const) (value, known bool) {
 func (c *Code) noteSet(set *pg.VariableSetStmt) {
 	c.Writes = true
 	switch {
-	case set.Kind == pg.VariableSetKind_VAR_SET_MULTI && set.Name == "TRANSACTION": // it ends with the transaction
+	case set.Kind == pg.VariableSetKind_VAR_SET_MULTI && set.Name == "TRANSACTION":
+		if slices.ContainsFunc(set.Args, func(mode *pg.Node) bool { return mode.GetDefElem().GetDefname() == readOnlyMode }) {
+			c.addSetting(readOnlyMode, true)
+		}
 	case set.Kind == pg.VariableSetKind_VAR_SET_MULTI:
 		c.Sets = add(c.Sets, Setting{})
 	default:
-		c.Sets = add(c.Sets, Setting{strings.ToLower(set.Name), set.IsLocal})
+		c.addSetting(set.Name, set.IsLocal)
 	}
+}
+
+const readOnlyMode = "transaction_read_only"
+
+func (c *Code) addSetting(name string, local bool) {
+	name = strings.ToLower(name)
+	c.Sets = add(c.Sets, Setting{name, local || name == readOnlyMode})
 }
 
 var (

@@ -9,11 +9,11 @@ CREATE FUNCTION sluice.set_by_code(setting_name text) RETURNS boolean LANGUAGE s
   RETURN lower(setting_name COLLATE "C") ~ 'timeout$'
     AND EXISTS (SELECT FROM pg_show_all_settings() s WHERE s.name = lower(setting_name COLLATE "C") AND s.source = 'session');
 
--- For a constant name the planner leaves only one branch.
+-- For a constant name the planner leaves only one branch. The gateway marks a value to learn whether code sets it again.
 CREATE FUNCTION sluice.setting(name text, missing_ok boolean) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE
   RETURN CASE WHEN lower(name COLLATE "C") = ANY (:SESSION_SETTINGS::text[]) AND NOT sluice.set_by_code(name)
     THEN coalesce(sluice.session_value(name), sluice.backend_setting(name, missing_ok))
-    ELSE sluice.backend_setting(name, missing_ok) END;
+    ELSE replace(sluice.backend_setting(name, missing_ok), :SETTING_MARK, '') END;
 
 -- A body that used its argument twice would not always be put in place.
 CREATE OR REPLACE FUNCTION pg_catalog.current_setting(text) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE RETURN sluice.setting($1, false);
@@ -26,7 +26,7 @@ CREATE OR REPLACE FUNCTION pg_catalog.inet_server_port() RETURNS integer LANGUAG
 
 -- A setting as pg_settings has it, with a duration in milliseconds.
 CREATE FUNCTION sluice.listed_setting(name text, unit text, backend text) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE
-  RETURN CASE WHEN name <> ALL (:SESSION_SETTINGS::text[]) OR sluice.told(6) IS NULL OR sluice.set_by_code(name) THEN backend
+  RETURN CASE WHEN name <> ALL (:SESSION_SETTINGS::text[]) OR sluice.told(6) IS NULL OR sluice.set_by_code(name) THEN replace(backend, :SETTING_MARK, '')
     WHEN unit = 'ms' THEN (extract(epoch FROM sluice.session_value(name)::interval) * 1000)::bigint::text
     ELSE sluice.session_value(name) END;
 

@@ -54,7 +54,7 @@ func (r *Run) numbering(j *job, p *plan.Plan, q *plan.Query) (*plan.Program, err
 	if known := j.shape.numbering.Load(); known != nil {
 		return known, nil
 	}
-	program, err := q.Spread(r.env.Context, prober{describer{r.x, &r.env, p, j.shape}}, plan.Caller{ParamTypes: j.shape.ParamTypes, NumbersFirst: true})
+	program, err := r.spread(q, prober{describer{r.x, &r.env, p, j.shape}}, plan.Caller{ParamTypes: j.shape.ParamTypes, NumbersFirst: true})
 	if err != nil && !isAboutText(sqlerr.From(err)) {
 		return nil, err
 	}

@@ -38,7 +38,7 @@ func (r *Run) program(j *job, p *plan.Plan, q *plan.Query, method plan.Method, f
 		}
 	}
 	d := prober{describer{r.x, &r.env, p, j.shape}}
-	program, err := q.Spread(r.env.Context, d, caller)
+	program, err := r.spread(q, d, caller)
 	if err != nil {
 		return nil, err
 	}
@@ -54,7 +54,11 @@ func (r *Run) program(j *job, p *plan.Plan, q *plan.Query, method plan.Method, f
 		return program, err
 	}
 	caller.Restricted = true
-	return q.Spread(r.env.Context, d, caller)
+	return r.spread(q, d, caller)
+}
+
+func (r *Run) spread(q *plan.Query, d plan.Describer, caller plan.Caller) (*plan.Program, error) {
+	return plan.InRoom(r.env.Context, q, func() (*plan.Program, error) { return q.Spread(r.env.Context, d, caller) })
 }
 
 // check runs a Program's Check, if it has one.

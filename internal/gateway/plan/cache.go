@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"sync"
@@ -37,15 +38,17 @@ type cached struct {
 	plan    *Plan
 }
 
-// Plan is New through the cache. It keeps no reference to sql. Errors are not cached.
-func (c *Cache) Plan(cat *catalog.Catalog, path catalog.Path, sql string) (*Plan, error) {
+// Plan is New through the cache. It keeps no reference to sql. Errors are not cached. A long text waits for room until ctx ends.
+func (c *Cache) Plan(ctx context.Context, cat *catalog.Catalog, path catalog.Path, sql string) (*Plan, error) {
 	if p := c.young.Load().find(cat, path, sql); p != nil {
 		return p, nil
 	}
 	p := c.old.Load().find(cat, path, sql)
 	if p == nil {
+		turn := &seat{ctx: ctx}
+		defer turn.leave()
 		var err error
-		if p, err = New(cat, path, strings.Clone(sql)); err != nil {
+		if p, err = (source{catalog: cat, path: path, sql: strings.Clone(sql)}).planIn(turn); err != nil {
 			return nil, err
 		}
 	}

@@ -21,15 +21,20 @@ func New(cat *catalog.Catalog, path catalog.Path, sql string) (*Plan, error) {
 	return source{catalog: cat, path: path, sql: sql}.plan()
 }
 
-func (s source) plan() (_ *Plan, err error) {
+func (s source) plan() (*Plan, error) { return s.planIn(nil) }
+
+func (s source) planIn(turn *seat) (_ *Plan, err error) {
 	defer contain(&err)
 	sql := s.sql
 	s.params = sqltext.Params(sql)
 	if s.params > math.MaxUint16 {
 		return nil, sqlerr.New("42P02", "there is no parameter $%d", s.params)
 	}
-	if q := s.abridgedQuery(); q != nil {
+	if q := s.abridgedQuery(turn); q != nil {
 		return s.newPlan(q, bareNames(routine.Statement(s.abridge().sql))), nil
+	}
+	if err := turn.take(sql); err != nil {
+		return nil, err
 	}
 	statements, err := sqltext.Parse(sql)
 	if err != nil {
@@ -91,7 +96,7 @@ func (s source) classify(node *pg.Node) (Statement, error) {
 		return s.query(node)
 	case *pg.Node_CallStmt:
 		if s.holdsDDL(n.CallStmt.Funccall) {
-			return &DDL{Tree: node}, nil
+			return s.ddlWithCode(node), nil
 		}
 		return s.query(node)
 	case *pg.Node_CopyStmt:
@@ -129,8 +134,31 @@ func (s source) classify(node *pg.Node) (Statement, error) {
 		return &Notify{n.NotifyStmt.Conditionname, n.NotifyStmt.Payload}, nil
 	case *pg.Node_DoStmt:
 		return s.block(node, tree.BlockSource(n.DoStmt))
+	case *pg.Node_AlterTableStmt, *pg.Node_AlterDomainStmt, *pg.Node_TruncateStmt:
+		return s.ddlWithCode(node), nil
 	}
 	return &DDL{Tree: node}, nil
+}
+
+// ddlWithCode is for a statement that may call functions or fire triggers. It may also just store a call, so none is refused.
+func (s source) ddlWithCode(node *pg.Node) *DDL {
+	sets := s.catalog.Analyze(s.sql).Sets
+	tree.Walk(node, func(n *pg.Node) bool { // Analyze does not look into definitions
+		if call := n.GetFuncCall(); call != nil {
+			schema, name := tree.Name(call.Funcname)
+			for _, f := range s.catalog.Functions(s.path, schema, name) {
+				sets = catalog.AddSettings(sets, f.Sets)
+			}
+		}
+		return true
+	})
+	ddl := &DDL{Tree: node}
+	for _, set := range sets {
+		if set.Name != "" {
+			ddl.Sets = append(ddl.Sets, set)
+		}
+	}
+	return ddl
 }
 
 func (s source) block(node *pg.Node, code string) (Statement, error) {

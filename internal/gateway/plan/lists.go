@@ -34,7 +34,7 @@ type longList struct {
 }
 
 // abridgedQuery plans a statement from its abridgement. It returns nil if it has none, or cannot be planned.
-func (s source) abridgedQuery() *Query {
+func (s source) abridgedQuery(turn *seat) *Query {
 	if len(s.sql) < 2*minLongList || len(s.sql) > sqltext.MaxStatement || !utf8.ValidString(s.sql) || strings.IndexByte(s.sql, 0) >= 0 {
 		return nil
 	}
@@ -42,7 +42,7 @@ func (s source) abridgedQuery() *Query {
 	if !slices.ContainsFunc([]string{"select", "insert", "update", "delete", "merge", "with"}, func(word string) bool { return s.is(first, word) }) {
 		return nil
 	}
-	if s.abridged = s.abridge(); s.abridged.lists == nil {
+	if s.abridged = s.abridge(); s.abridged.lists == nil || turn.take(s.abridged.sql) != nil {
 		return nil
 	}
 	s.params += len(s.abridged.lists)

@@ -201,7 +201,7 @@ func TestCacheIsKeyedByCatalogAndPath(t *testing.T) {
 	var cache Cache
 	cat := testCatalog(1)
 	plan := func(cat *catalog.Catalog, path catalog.Path) *Plan {
-		p, err := cache.Plan(cat, path, "SELECT * FROM accounts")
+		p, err := cache.Plan(t.Context(), cat, path, "SELECT * FROM accounts")
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -222,17 +222,17 @@ func TestCacheIsKeyedByCatalogAndPath(t *testing.T) {
 func TestCacheIsBoundedAndKeepsWhatIsUsed(t *testing.T) {
 	var cache Cache
 	cat, padding := testCatalog(1), strings.Repeat(" ", maxCachedText-100)
-	used, _ := cache.Plan(cat, testPath, "BEGIN")
-	unused, _ := cache.Plan(cat, testPath, "COMMIT")
+	used, _ := cache.Plan(t.Context(), cat, testPath, "BEGIN")
+	unused, _ := cache.Plan(t.Context(), cat, testPath, "COMMIT")
 	for i := range 3 * generationBytes / (4 * len(padding)) {
-		if _, err := cache.Plan(cat, testPath, fmt.Sprint("SHOW a", i, padding)); err != nil {
+		if _, err := cache.Plan(t.Context(), cat, testPath, fmt.Sprint("SHOW a", i, padding)); err != nil {
 			t.Fatal(err)
 		}
-		if again, _ := cache.Plan(cat, testPath, "BEGIN"); again != used {
+		if again, _ := cache.Plan(t.Context(), cat, testPath, "BEGIN"); again != used {
 			t.Fatal("a plan in use was dropped")
 		}
 	}
-	if again, _ := cache.Plan(cat, testPath, "COMMIT"); again == unused {
+	if again, _ := cache.Plan(t.Context(), cat, testPath, "COMMIT"); again == unused {
 		t.Error("a plan was kept beyond the limit")
 	}
 }
@@ -257,7 +257,10 @@ func BenchmarkPlan(b *testing.B) {
 	const sql = "SELECT id, item FROM orders WHERE account = $1 ORDER BY id DESC LIMIT 10"
 	cat := testCatalog(1)
 	var cache Cache
-	for name, plan := range map[string]func(*catalog.Catalog, catalog.Path, string) (*Plan, error){"new": New, "cached": cache.Plan} {
+	cached := func(cat *catalog.Catalog, path catalog.Path, sql string) (*Plan, error) {
+		return cache.Plan(b.Context(), cat, path, sql)
+	}
+	for name, plan := range map[string]func(*catalog.Catalog, catalog.Path, string) (*Plan, error){"new": New, "cached": cached} {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {

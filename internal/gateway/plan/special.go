@@ -47,7 +47,7 @@ func (s source) specialSelect(node *pg.Node) (Statement, error) {
 	}
 	bare := tree.Equal(node, tree.Node(tree.Query(q.TargetList)), nil) && len(q.TargetList) > 0
 	if first.IntoClause != nil || tree.Any(node, s.changesSchema) {
-		ddl := &DDL{Tree: node}
+		ddl := s.ddlWithCode(node)
 		if bare && len(q.TargetList) == 1 && s.changesSchema(q.TargetList[0].GetResTarget().Val) {
 			ddl.Call = q.TargetList[0].GetResTarget().Val.GetFuncCall()
 		}

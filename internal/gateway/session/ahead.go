@@ -135,7 +135,7 @@ func (s *session) peekRead(input []byte, unnamed **statement) (read execute.Stat
 		if err != nil || len(m.Name) > 0 {
 			return read, nil, false
 		}
-		p, err := s.server.plans.Plan(s.env.Catalog, s.path.schemas, string(m.SQL))
+		p, err := s.plan(string(m.SQL))
 		if err != nil || p.Params == 0 || s.server.executor.Described(&s.env, p, m.Types) == nil {
 			return read, nil, false
 		}

@@ -29,7 +29,7 @@ func (s *session) parse(body []byte) error {
 		}
 		text = parts[0].Text
 	default:
-		if _, err := sqltext.Parse(text); err != nil {
+		if _, err := s.plan(text); err != nil {
 			return err
 		}
 		return sqlerr.New(codeSyntax, "cannot insert multiple commands into a prepared statement")

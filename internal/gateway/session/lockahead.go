@@ -53,7 +53,7 @@ func (s *session) lockTable(sql string) error {
 	if sql == "" {
 		return nil
 	}
-	p, err := s.server.plans.Plan(s.env.Catalog, s.path.schemas, sql)
+	p, err := s.plan(sql)
 	if err != nil {
 		return err
 	}

@@ -138,13 +138,13 @@ func (s *session) checkReadOnly(p *plan.Plan) error {
 			return errReadOnly("DROP INDEX")
 		}
 	}
-	if !s.tx.readOnly || !s.tx.queried || s.begun.ReadOnly {
+	if !s.tx.readOnly || s.begun.ReadOnly {
 		return nil
 	}
 	command := "this statement"
 	switch st := p.Statement.(type) {
 	case *plan.Query:
-		if st.Effect == shardwire.Reads {
+		if st.Effect == shardwire.Reads || storesNothing(st) {
 			return nil
 		}
 		command = st.Command
@@ -157,6 +157,12 @@ func (s *session) checkReadOnly(p *plan.Plan) error {
 		command = "COPY FROM"
 	}
 	return errReadOnly(command)
+}
+
+// storesNothing reports whether a query does no more than take advisory locks and change settings.
+func storesNothing(q *plan.Query) bool {
+	a := &q.Access
+	return q.Command == "SELECT" && !q.WritesInWith && (!q.Modifies || a.Shallow) && !q.Stores && !a.Draws && a.Shares && a.Locks == 0
 }
 
 func errReadOnly(command string) error {

@@ -19,20 +19,11 @@ func (s *session) run(p *portal, limit int, simple bool) error {
 		if err := s.fixNow(p); err != nil {
 			return err
 		}
-		if err := s.enqueue(p, limit, simple); err != nil {
-			return err
-		}
-		return s.takeOver(p.statement)
+		return s.enqueueWatched(p.statement, func() error { return s.enqueue(p, limit, simple) })
 	case *plan.Explain, *plan.CopyIn:
-		if err := s.enqueue(p, limit, simple); err != nil {
-			return err
-		}
-		return s.takeOver(p.statement)
+		return s.enqueueWatched(p.statement, func() error { return s.enqueue(p, limit, simple) })
 	case *plan.DDL:
-		if err := s.enqueueDDL(p, st, simple); err != nil {
-			return err
-		}
-		return s.takeOver(p.statement)
+		return s.enqueueWatched(p.statement, func() error { return s.enqueueDDL(p, st, simple) })
 	case *plan.Execute:
 		if err := s.resolve(p, st); err != nil {
 			return err

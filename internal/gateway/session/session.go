@@ -79,6 +79,8 @@ type session struct {
 	handling byte
 	// skipping drops messages up to the next Sync, after an error in the extended protocol.
 	skipping bool
+	// marked are the settings that backends get with a mark during the running statement.
+	marked []string
 	// copying says that a COPY is reading input, and copied that one has while this message was handled.
 	copying, copied bool
 

@@ -101,19 +101,21 @@ func (s *session) collect(sql string, types []uint32, bind []byte) ([]byte, erro
 		if err != nil {
 			return nil, err
 		}
-		s.join(s.level())
-		if err := s.admit(st); err != nil {
-			return nil, err
-		}
-		run := s.server.executor.Start(&s.env, []execute.Statement{{Plan: st.plan, ParamTypes: types, Bind: bind}}, false)
-		var all, messages []byte
-		for last := false; !last && err == nil; {
-			messages, last, err = run.Next()
-			all = append(all, messages...)
-		}
-		if closeErr := run.Close(); err == nil {
-			err = closeErr
-		}
+		var all []byte
+		err = s.watch(st, func() error {
+			s.join(s.level())
+			err := s.admit(st)
+			if err != nil {
+				return err
+			}
+			run := s.server.executor.Start(&s.env, []execute.Statement{{Plan: st.plan, ParamTypes: types, Bind: bind}}, false)
+			for last := false; !last && err == nil; {
+				var messages []byte
+				messages, last, err = run.Next()
+				all = append(all, messages...)
+			}
+			return cmp.Or(err, run.Close())
+		})
 		if !errors.Is(err, txn.ErrStaleSchema) {
 			return all, err
 		}
@@ -187,7 +189,7 @@ func (s *session) runDDL(st *step, d *plan.DDL, alone bool) error {
 	return err
 }
 
-// actAs changes the current role until the function returned is called.
+// actAs changes the current role until the function returned is called. As in PostgreSQL, that also undoes what code has set meanwhile.
 func (s *session) actAs(role string) (restore func()) {
 	var oid uint32
 	if r := s.env.Catalog.Role(role); r != nil {
@@ -198,14 +200,17 @@ func (s *session) actAs(role string) (restore func()) {
 
 // useSettings changes the current settings until the function returned is called.
 func (s *session) useSettings(other *settings.Values) (restore func()) {
-	was := s.settings.Current
-	use := func(v *settings.Values) {
-		s.settings.Current = v
+	was := s.settings
+	adopt := func() {
 		s.adopt()
-		s.txn.SetSettings(v.Backend)
+		s.txn.SetSettings(s.backendSettings(s.settings.Current))
 	}
-	use(other)
-	return func() { use(was) }
+	s.settings.Current = other
+	adopt()
+	return func() {
+		s.settings.RollBack(was)
+		adopt()
+	}
 }
 
 func (s *session) useCatalog(cat *catalog.Catalog) {

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/sluicedb/sluice/internal/gateway/plan"
@@ -48,8 +49,10 @@ func (s *session) checkSyntax() error {
 	shape := s.work.nextShape()
 	for _, part := range s.script.rest {
 		s.server.shaper.Shape(part.Text, shape)
-		if _, err := s.server.plans.Plan(s.env.Catalog, s.path.schemas, shape.SQL); err == nil {
+		if _, err := s.plan(shape.SQL); err == nil {
 			continue
+		} else if errors.Is(err, plan.ErrNoRoom) || s.env.Context.Err() != nil {
+			return why(s.env.Context, err)
 		}
 		if _, err := sqltext.Parse(part.Text); err != nil && sqlerr.From(err).Code == codeSyntax {
 			return (&statement{before: s.script.text[:part.Offset]}).locate(err)

@@ -42,7 +42,7 @@ func (s *session) statementPart(st *statement) part { return partOf(st.plan, s.u
 
 // textPart is for a statement that has not been planned, and perhaps cannot be.
 func (s *session) textPart(sql string) part {
-	p, err := s.server.plans.Plan(s.env.Catalog, s.path.schemas, sql)
+	p, err := s.plan(sql)
 	if err != nil {
 		return part{uses: sqltext.Changes(sql)}
 	}

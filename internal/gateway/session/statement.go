@@ -224,12 +224,16 @@ func endsFailure(p *plan.Plan) bool {
 	return false
 }
 
+func (s *session) plan(sql string) (*plan.Plan, error) {
+	return s.server.plans.Plan(s.env.Context, s.env.Catalog, s.path.schemas, sql)
+}
+
 func (s *session) planStatement(st *statement) error {
-	p, err := s.server.plans.Plan(s.env.Catalog, s.path.schemas, st.sql)
+	p, err := s.plan(st.sql)
 	if err != nil && s.tx.private == nil && !s.tx.failed && sqlerr.From(err).Code != codeSyntax {
 		// The refusal may rest on an old catalog.
 		if changed, _ := s.refresh(); changed {
-			p, err = s.server.plans.Plan(s.env.Catalog, s.path.schemas, st.sql)
+			p, err = s.plan(st.sql)
 		}
 	}
 	if err == nil {

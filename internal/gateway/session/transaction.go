@@ -80,25 +80,27 @@ func (s *session) started() bool { return s.inTxn && s.txn.Started() }
 // join readies txn for a statement. The level counts only if this is the first.
 func (s *session) join(level txn.Level) {
 	v := s.settings.Current
+	// A mode that was set under a savepoint may end with it, so the gateway enforces it.
+	backend, readOnly := s.backendSettings(v), s.tx.readOnly && (len(s.tx.savepoints) == 0 || s.tx.savepoints[0].readOnly)
 	if s.renewed && s.spent {
 		s.markRenewal()
 	}
 	if !s.inTxn {
 		id, attempt := s.chooseID()
-		s.begun = txn.Options{ID: id, FirstAttempt: attempt, Level: level, ReadOnly: s.tx.readOnly, Role: s.user, Settings: v.Backend}
+		s.begun = txn.Options{ID: id, FirstAttempt: attempt, Level: level, ReadOnly: readOnly, Role: s.user, Settings: backend}
 		s.begun.PrefersReadCommitted = s.level() == txn.ReadCommitted
 		s.txn.Begin(s.begun)
 		s.inTxn = true
 		s.monitor.running.Store(id.Seq)
 	}
 	if !s.txn.Started() {
-		s.begun.Level, s.begun.ReadOnly = level, s.tx.readOnly
-		s.txn.SetMode(level, s.tx.readOnly)
+		s.begun.Level, s.begun.ReadOnly = level, readOnly
+		s.txn.SetMode(level, readOnly)
 	}
-	s.begun.Settings, s.begun.RetryTimeout, s.begun.LockTimeout = v.Backend, v.RetryTimeout, v.LockTimeout
+	s.begun.Settings, s.begun.RetryTimeout, s.begun.LockTimeout = backend, v.RetryTimeout, v.LockTimeout
 	s.begun.Role = s.user
 	s.txn.SetRole(s.user)
-	s.txn.SetSettings(v.Backend)
+	s.txn.SetSettings(backend)
 	s.txn.SetRetryTimeout(v.RetryTimeout)
 	s.txn.SetLockTimeout(v.LockTimeout)
 	if s.resent && s.spent {

@@ -20,7 +20,8 @@ const (
 
 var customName = regexp.MustCompile(`^[a-z_\x{80}-\x{10ffff}][a-z0-9_$\x{80}-\x{10ffff}]*(\.[a-z_\x{80}-\x{10ffff}][a-z0-9_$\x{80}-\x{10ffff}]*)+$`)
 
-func isCustom(name string) bool {
+// IsCustom reports whether a setting is an application's own.
+func IsCustom(name string) bool {
 	return strings.Contains(name, ".") && !strings.HasPrefix(name, "sluice.") && !strings.HasPrefix(name, "plpgsql.") && customName.MatchString(name)
 }
 
@@ -70,7 +71,7 @@ func (c *Checker) Check(change Change, current *Values, backend Backend) (string
 		return "", sqlerr.Unsupported("Draw the numbers in the application.", "the random seed cannot be set, because backends are shared")
 	case name == "application_name":
 		return printable(value), nil
-	case isCustom(name):
+	case IsCustom(name):
 		// Applications keep ids in these, too many to cache and with nothing to check.
 		return value, nil
 	}

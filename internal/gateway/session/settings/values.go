@@ -171,7 +171,7 @@ func (s *State) Reset(name string, local bool) {
 
 // define makes a custom setting exist. As in PostgreSQL, it then never reads as less than the empty string.
 func (s *State) define(name string) {
-	if _, known := s.initial.find(name); known || !isCustom(name) {
+	if _, known := s.initial.find(name); known || !IsCustom(name) {
 		return
 	}
 	same := s.Current == s.session

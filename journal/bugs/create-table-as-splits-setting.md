@@ -1,0 +1,25 @@
+# A setting made within CREATE TABLE AS reached only one shard
+
+Found by a model testing the fixes to sessions. Its script was lost, so the bug was reproduced from its name, by comparing sixteen kinds of statement with PostgreSQL.
+
+## How it showed
+
+After `CREATE TABLE t AS SELECT enter(2)`, a query saw the tenant 2 on one shard and 1 on the others. So it did after `SELECT INTO`, a `TRUNCATE` trigger, a `CALL` with DDL, a new column's default, a new check, and a call in an argument of `EXECUTE` or `set_config`.
+
+## Cause
+
+The session took settings over only after a client's own query or `DO` block. It did not after the queries that it runs for itself, nor after other DDL. And it asked one shard, though DDL runs a table's code on whichever shards have rows.
+
+## Fix
+
+Every statement that the session sends now passes through one function, `watch`. For DDL it asks each shard that the transaction has reached, and takes a value that has changed on any. What a materialized view's query sets is undone, as in PostgreSQL.
+
+A first version asked the analysis of stored code what `ALTER TABLE` may set, and missed defaults and checks, since that analysis does not look into definitions. The planner now adds the calls that the statement names. It still misses a function that only an existing check calls, as under `VALIDATE CONSTRAINT`, and one that names its setting at run time.
+
+## Cost
+
+Two round trips to each shard, for DDL that names code which may set something.
+
+## Test
+
+`TestSettingsMadeByCodeMatchPostgres` in `test/session`.

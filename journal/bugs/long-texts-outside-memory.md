@@ -1,0 +1,27 @@
+# Long statements took any amount of memory together
+
+The journal on [memory](../memory.md) admitted it, and a model measured it.
+
+## How it showed
+
+Eight sessions, each with a statement of 330 kB, made a gateway grow by 603 MiB. Nothing limited the number of such sessions.
+
+## Cause
+
+A statement's trees take about 300 times its text while it is planned. Only the messages were counted.
+
+## Fix
+
+Texts of over 16 KiB take turns, so that a gateway plans at most 1 MiB of them at once. Long lists of constants do not count, since they are not parsed. The same load now takes 243 MiB.
+
+A longer text is planned alone, and so one of 16 MiB can still take gigabytes. Refusing it would have broken statements that work today, and `--max-message-size` lets an operator do so. The wait ends after a minute with 53200, since a statement keeps its turn while a shard describes its steps, which may wait for a lock.
+
+Not counted are the trees that DDL keeps while it runs.
+
+## Cost
+
+Long statements are planned one after another.
+
+## Test
+
+`TestAGatewayKeepsToItsBoundsOnMemory` in `test/session`. It also holds unread cursors, gathered rows and large parameters to the manual's bounds.
