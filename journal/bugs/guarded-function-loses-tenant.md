@@ -26,7 +26,7 @@ Three other ways were weighed.
 
 ## Cost
 
-A search for the mark in each call of `current_setting`. Statements queued before one that may set something now run before it is sent.
+A search for the mark in each call of `current_setting`. Statements queued before one that needs a mark now run before it is sent.
 
 ## Test
 

@@ -28,4 +28,4 @@ One more outcome row for such a statement, and a flag in the Request.
 
 ## Test
 
-`TestTheNotedIDCoversAResentStatement` in `test/session`, and `TestDriversThatResendKeepTheirID` with JDBC and asyncpg.
+`TestTheNotedIDCoversAResentStatement` in `test/session`, and `TestDriversThatResendKeepTheirID` with JDBC and asyncpg. `TestFiveDriversPayExactlyOnce` runs the whole loop with five drivers over TLS, while columns are added, deadlines pass and gateways are killed. With the second outcome row switched off, it shows JDBC and asyncpg paying twice.

@@ -51,8 +51,10 @@ func (s *session) enqueueWatched(st *statement, enqueue func() error) error {
 	if !maySet(st.plan) {
 		return enqueue()
 	}
-	if err := s.runQueue(); err != nil {
-		return err
+	if marks, nests := s.precautions(st); marks != nil || nests { // they are for this statement alone
+		if err := s.runQueue(); err != nil {
+			return err
+		}
 	}
 	return s.watch(st, func() error {
 		if err := enqueue(); err != nil {
@@ -62,21 +64,28 @@ func (s *session) enqueueWatched(st *statement, enqueue func() error) error {
 	})
 }
 
-// watch has run run a statement, and takes over the settings that its code has changed.
-func (s *session) watch(st *statement, run func() error) error {
+// precautions returns the settings to mark for a statement, and whether it needs a savepoint of its own.
+func (s *session) precautions(st *statement) (marks []string, nests bool) {
 	sets, _ := setsOf(st.plan)
 	_, isDDL := st.plan.Statement.(*plan.DDL)
-	outer, nests := s.marked, false
-	defer func() { s.marked = outer }()
 	for _, set := range sets {
 		nests = nests || set.Name == readOnlyMode && !isDDL
 		_, isSet := s.settings.Current.Get(set.Name)
 		// DDL passes the search path on as a backend has it.
 		takesMark := settings.IsCustom(set.Name) || set.Name == "search_path" && !isDDL
 		if !set.Local && isSet && takesMark && s.settings.IsLocal(set.Name) && !s.env.Catalog.MayShow(st.sql, set.Name) {
-			s.marked = append(slices.Clip(s.marked), set.Name)
+			marks = append(marks, set.Name)
 		}
 	}
+	return marks, nests
+}
+
+// watch has run run a statement, and takes over the settings that its code has changed.
+func (s *session) watch(st *statement, run func() error) error {
+	outer := s.marked
+	defer func() { s.marked = outer }()
+	marks, nests := s.precautions(st)
+	s.marked = slices.Concat(outer, marks)
 	// A backend must be able to write the outcome row, and only the end of a subtransaction makes it writable again.
 	if nests {
 		s.join(s.level())
