@@ -10,7 +10,7 @@
 
 **Fix, for the wait.** A [probe](advisory-deadlock.md) that comes straight back from the session's own locks ends the wait with 0A000. It never got an answer before. A lock that was released earlier in the same batch, and only lingers, is still waited for.
 
-**What is left to try.** The transaction-level functions could be replaced on shard 0 by ones that grant a key which the session holds, and the gateway would then keep that lock until the transaction ends. That would give PostgreSQL's answer to waits too. It does not cover the reverse order.
+**What is left to try.** The transaction-level functions could be replaced on shard 0 by ones that grant a key which the session holds, and the gateway would then keep that lock until the transaction ends. That would give PostgreSQL's answer to waits too. It does not cover the reverse order, and a later model found no way to: the lock would have to pass from the transaction's backend to the session's at the commit, and PostgreSQL gives it to whoever has waited longest. Covering the first order alone was left undone, since the kept lock would also have to follow savepoints, replays and the guard of commits.
 
 **Cost.** None.
 

@@ -90,6 +90,7 @@ type Router struct {
 	partial  []byte
 	rescanAt int
 	line     int64
+	sent     int64
 	// header starts each shard's input in every round.
 	header      []byte
 	headerLines int
@@ -163,6 +164,9 @@ func (r *Router) Close() error {
 	}
 	return r.finish()
 }
+
+// Sent returns how many rows the Target has been given.
+func (r *Router) Sent() int64 { return r.sent }
 
 func (r *Router) finish() error {
 	if err := r.release(); err != nil {
@@ -301,6 +305,7 @@ func (r *Router) send(hash uint64, data []byte, found row, line int64) error {
 		r.widened = r.prepend(r.widened[:0], data, r.config.FixedValues)
 		data = r.widened
 	}
+	r.sent++
 	shard := r.config.Ranges.Shard(hash)
 	l := &r.lanes[shard]
 	if found.draws {

@@ -247,7 +247,12 @@ func (c *copyIn) Next() ([]byte, error) {
 
 func (c *copyIn) copyAll() error {
 	if c.router != nil {
-		return c.pump(c.router.Write, c.router.Close)
+		err := c.pump(c.router.Write, c.router.Close)
+		// Each shard has counted only its own.
+		if limit := c.plan.RejectLimit; err == nil && limit > 0 && c.router.Sent()-c.count > limit {
+			err = sqlerr.New("22P02", "skipped more than REJECT_LIMIT (%d) rows due to data type incompatibility", limit)
+		}
+		return err
 	}
 	if err := c.Open([]int{0}); err != nil {
 		return err

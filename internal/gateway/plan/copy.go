@@ -2,6 +2,7 @@ package plan
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -106,6 +107,9 @@ func (s source) copyIn(c *pg.CopyStmt) (Statement, error) {
 	in.Relation, in.Effect, in.Sets = r.OID, a.effect, a.setsOnCopies
 	in.Access, in.Reached, in.Compared = a.copyAccess(r), a.reached(nil), a.compareCopy(r)
 	in.InTurns = !s.awaitsLastRow(r)
+	if limit := copyOption(c, "reject_limit"); limit != nil && c.WhereClause == nil && in.Access.NoCode {
+		in.RejectLimit, _ = strconv.ParseInt(optionText(limit), 10, 64) // or PostgreSQL refuses it
+	}
 	in.AsksTime = a.asksTime || c.WhereClause != nil
 	return in, nil
 }

@@ -166,6 +166,8 @@ type CopyIn struct {
 	Compared *Comparison `json:",omitempty"`
 	// AsksTime is as for a Query.
 	AsksTime bool
+	// RejectLimit is that option, if it is given and nothing else can drop a row.
+	RejectLimit int64 `json:",omitempty"`
 	// Numbered names the columns that shard 0 fills from their sequences, in the order of the input.
 	Numbered []string
 	// MayNumber has more of them, for a role that may insert into those columns.
