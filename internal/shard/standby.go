@@ -24,6 +24,8 @@ const (
 	askPause      = 50 * time.Millisecond
 	// flushPause is how old a standby's knowledge of its own acknowledgements may get.
 	flushPause = 100 * time.Millisecond
+	// stallTime is a gap between two pulses that only a stall of the node explains.
+	stallTime = 3 * alarm.Period
 )
 
 type standbyQuestion struct {
@@ -39,6 +41,7 @@ func (n *node) watchStandby(ctx context.Context, task election.Task, slot postgr
 	defer asking.Wait()
 	defer cancel()
 	asking.Go(func() { n.followFlushes(ctx, task.Leader, slot) })
+	asking.Go(func() { n.noticeStalls(ctx, task.Leader, slot) })
 	var caughtUp atomic.Bool
 	asking.Go(func() {
 		if n.askLeader(ctx, task.Leader, methodReplay, question, &struct{}{}) == nil {
@@ -64,6 +67,23 @@ func (n *node) followFlushes(ctx context.Context, leader election.ID, slot postg
 	for n.askLeader(ctx, leader, methodFlush, question, &question.Target) == nil {
 		n.postgres.Acknowledged(question.Target)
 		alarm.Sleep(ctx, flushPause)
+	}
+}
+
+// noticeStalls asks anew after the node has been stalled, since its PostgreSQL went on acknowledging.
+func (n *node) noticeStalls(ctx context.Context, leader election.ID, slot postgres.Slot) {
+	for last, ended := alarm.Now(), false; !ended; {
+		ended = !rest(ctx, alarm.Period)
+		before := last
+		if last = alarm.Now(); last-before < stallTime {
+			continue
+		}
+		n.postgres.Unheard(true)
+		var flushed wal.LSN
+		if n.askLeader(ctx, leader, methodFlush, standbyQuestion{Slot: slot.String()}, &flushed) == nil {
+			n.postgres.Acknowledged(flushed)
+			n.postgres.Unheard(false)
+		}
 	}
 }
 

@@ -22,10 +22,15 @@ type owed struct {
 	received atomic.Uint64
 	// receiving is the process that may have acknowledged more than received, if any.
 	receiving *process
+	// unheard says that received may be far too low, because the node has been stalled since.
+	unheard atomic.Bool
 }
 
 // Acknowledged tells a standby how much of the log its primary counts on it for.
 func (s *Server) Acknowledged(upTo wal.LSN) { s.received.Store(uint64(upTo)) }
+
+// Unheard tells a standby whether its node may have missed such news for long.
+func (s *Server) Unheard(missed bool) { s.unheard.Store(missed) }
 
 // noteReceived asks a standby that will acknowledge no more how much it has.
 func (s *Server) noteReceived(ctx context.Context, p *process, conn *pgconn.PgConn) error {
@@ -76,7 +81,7 @@ func (s *Server) checkOwed(at wal.Position) error {
 	s.fencedAt, s.goesOn = at, gap || log.GoesOn(at.LSN, s.led)
 	short, err := endsBefore(log, at.LSN, wal.LSN(s.received.Load()))
 	// A standby that could not be asked may have acknowledged more since it last heard from its primary.
-	if (short || err != nil || s.receiving != nil && s.goesOn) && s.Doubt != nil {
+	if (short || err != nil || s.receiving != nil && (s.goesOn || s.unheard.Load())) && s.Doubt != nil {
 		s.Doubt()
 	}
 	s.forgetOwed()
@@ -86,6 +91,7 @@ func (s *Server) checkOwed(at wal.Position) error {
 func (s *Server) forgetOwed() {
 	s.wrote.Store(nil)
 	s.received.Store(0)
+	s.unheard.Store(false)
 	s.receiving = nil
 }
 
