@@ -3,6 +3,7 @@ package shardwire
 import (
 	"cmp"
 
+	"strings"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/timestamp"
@@ -46,6 +47,18 @@ type Request struct {
 
 // Settings is a list of settings as name, NUL, value, NUL, with lower-case names in ascending order.
 type Settings string
+
+// Get returns the value that a session has given a setting, or "".
+func (s Settings) Get(wanted string) string {
+	for rest := string(s); rest != ""; {
+		var name, value string
+		name, rest, _ = strings.Cut(rest, "\x00")
+		if value, rest, _ = strings.Cut(rest, "\x00"); name == wanted {
+			return value
+		}
+	}
+	return ""
+}
 
 // Times says when the transaction began and when the statement arrived, in Unix microseconds.
 type Times struct {

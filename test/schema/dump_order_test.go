@@ -53,3 +53,41 @@ func TestADumpRestoresProseBesideATime(t *testing.T) {
 		testcluster.WantError(t, err, "0A000")
 	}
 }
+
+func TestADumpRestoresReferenceTablesOfOneName(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1})
+	s := c.Session(t, 0)
+	s.Run(`CREATE SCHEMA a; CREATE TABLE a.limits (most int); SELECT create_reference_table('a.limits'); INSERT INTO a.limits VALUES (5);
+		CREATE SCHEMA b; CREATE TABLE b.limits (most int); SELECT create_reference_table('b.limits'); INSERT INTO b.limits VALUES (0);
+		CREATE FUNCTION a.allowed(n int) RETURNS bool LANGUAGE sql STABLE SET search_path = a AS 'SELECT NOT EXISTS (SELECT FROM limits WHERE most < n)';
+		CREATE DOMAIN a.amount AS int CHECK (a.allowed(VALUE));
+		CREATE TABLE a.t (k int CHECK (a.allowed(k)), n a.amount); SELECT create_distributed_table('a.t', 'k'); INSERT INTO a.t VALUES (1, 1), (2, 2)`)
+	dump := filepath.Join(t.TempDir(), "dump")
+	tool(t, nil, "pg_dump", "-f", dump, c.DSNs()[0])
+	s.Run("DROP SCHEMA a, b CASCADE")
+	tool(t, nil, "psql", "-Xq", "-v", "ON_ERROR_STOP=1", "-f", dump, c.DSNs()[0])
+	s.Want("2", "SELECT count(*) FROM a.t, a.limits, b.limits AS other")
+	s.Fails("23514", "INSERT INTO a.t VALUES (6, 1)", "INSERT INTO a.t VALUES (1, 6)")
+
+	// Only the role that restores dumps can so stop a table.
+	s.RunEach("CREATE ROLE tenant", "GRANT tenant TO sluice", "GRANT CREATE ON SCHEMA public TO tenant", "SET check_function_bodies = off", "SET ROLE tenant")
+	s.Fails("0A000", "CREATE TABLE public.limits (most int)")
+}
+
+func TestADumpRestoresAPendingKey(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1})
+	s, dump := c.Session(t, 0), filepath.Join(t.TempDir(), "dump")
+	for placed, waiting := range map[string]string{"child": "parent", "parent": "child"} {
+		s.RunEach("CREATE SCHEMA app; CREATE TABLE app.parent (k int PRIMARY KEY); CREATE TABLE app.child (k int CONSTRAINT known REFERENCES app.parent)",
+			"INSERT INTO app.parent SELECT generate_series(1, 9); INSERT INTO app.child TABLE app.parent")
+		s.Run("SELECT create_distributed_table('app.%s', 'k')", placed)
+		tool(t, nil, "pg_dump", "-f", dump, c.DSNs()[0])
+		s.Run("DROP SCHEMA app CASCADE")
+		tool(t, nil, "psql", "-Xq", "-v", "ON_ERROR_STOP=1", "-f", dump, c.DSNs()[0])
+		s.Want("9", "SELECT count(*) FROM app.child JOIN app.parent USING (k)")
+		s.Fails("0A000", "INSERT INTO app.child VALUES (10)")
+		s.Run("SELECT create_distributed_table('app.%s', 'k')", waiting)
+		s.Fails("23503", "INSERT INTO app.child VALUES (10)", "DELETE FROM app.parent WHERE k = 1")
+		s.RunEach("ALTER TABLE app.child VALIDATE CONSTRAINT known", "DROP SCHEMA app CASCADE")
+	}
+}

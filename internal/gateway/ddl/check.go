@@ -22,7 +22,7 @@ func (c *change) check() error {
 	if err := c.checkFrozenClock(); err != nil {
 		return err
 	}
-	placed := slices.ContainsFunc(c.after.Relations(), c.newlySpread)
+	placed := slices.ContainsFunc(c.after.Relations(), c.newlySpread) || c.restoredPendingKey() != nil
 	awaited, warned := c.makesAwaited(), map[string]bool{}
 	for _, r := range c.after.Relations() {
 		old := c.before.RelationByOID(r.OID)
@@ -54,14 +54,14 @@ func (c *change) check() error {
 }
 
 // makesAwaited reports whether the statement makes an empty table that code has been missing. That code could
-// not run before, so it may as well wait until the table is placed.
+// not run before, so it may as well wait until the table is placed. A dump's next statement places any table.
 func (c *change) makesAwaited() bool {
 	name := c.Tree.GetCreateStmt().GetRelation()
 	if name == nil {
 		return false
 	}
 	r := c.after.Relation(c.Path, name.Schemaname, name.Relname)
-	return r != nil && r.Parent == 0 && c.before.Awaits(r.Schema, r.Name)
+	return r != nil && r.Parent == 0 && (c.restoring() || c.before.Awaits(r.Schema, r.Name))
 }
 
 var overridesUser = regexp.MustCompile(`(?i)\boverriding\s+user\s+value\b`)

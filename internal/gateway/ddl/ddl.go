@@ -104,6 +104,9 @@ func (c *change) run() error {
 	if err := c.makeLogged(); err != nil {
 		return err
 	}
+	if err := c.skipPendingCheck(); err != nil {
+		return err
+	}
 	if err := c.bindBounds(); err != nil {
 		return err
 	}

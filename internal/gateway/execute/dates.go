@@ -51,18 +51,6 @@ func (e *execution) checkClockParams(step *plan.Step) error {
 }
 
 func writesISO(settings shardwire.Settings) bool {
-	style := setting(settings, "datestyle")
+	style := settings.Get("datestyle")
 	return style == "" || strings.Contains(strings.ToUpper(style), "ISO")
-}
-
-// setting returns the value that a session has given a setting, or "".
-func setting(settings shardwire.Settings, wanted string) string {
-	for rest := string(settings); rest != ""; {
-		var name, value string
-		name, rest, _ = strings.Cut(rest, "\x00")
-		if value, rest, _ = strings.Cut(rest, "\x00"); name == wanted {
-			return value
-		}
-	}
-	return ""
 }

@@ -86,7 +86,7 @@ func (r *Run) hasRights(s *shape, program *plan.Program) (bool, error) {
 	if program.Rights == nil {
 		return true, nil
 	}
-	who := grantee{program, r.env.Role, setting(r.env.Settings, "role")}
+	who := grantee{program, r.env.Role, r.env.Settings.Get("role")}
 	if granted, ok := s.granted.Load(who); ok {
 		return granted.(bool), nil
 	}
