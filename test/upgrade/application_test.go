@@ -108,6 +108,7 @@ func TestAnApplicationOpensWithCommitsInDoubtBothWays(t *testing.T) {
 			}
 		}
 
+		crashInUpgrade(t, c, "install-half-done", "index-rebuilt")
 		c.Heal(t)
 		s = c.Session(t, 0)
 		s.Want("100; 100; 100; 1; 5", `SET enable_seqscan = off; SELECT count(*) FROM adults; SELECT count(*) FROM people WHERE plain(name) = 'Zoe';

@@ -73,18 +73,7 @@ func opensWhole(t *testing.T, release string) {
 	testcluster.Eventually(t, "a participant has died with a prepared transaction", crashed)
 	testcluster.Check(t, c.Down())
 
-	for _, point := range []string{"install-half-done", "upgrade-half-done"} {
-		crashed := c.CrashAt(t, point)
-		for _, n := range c.Nodes() {
-			testcluster.Check(t, c.Start(n.Name))
-		}
-		if point == "install-half-done" {
-			testcluster.Eventually(t, "a shard has died at "+point, crashed)
-			testcluster.Check(t, c.Down())
-		} else {
-			testcluster.Eventually(t, "a gateway has died at "+point, crashed)
-		}
-	}
+	crashInUpgrade(t, c, "install-half-done")
 	c.Heal(t)
 
 	s := c.Session(t, 1)
@@ -111,6 +100,22 @@ func opensWhole(t *testing.T, release string) {
 		s.Want("committed", "SELECT sluice.transaction_outcome('%s')", committed)
 		s.Want("4", "SELECT count(DISTINCT sluice.shard_of(id)) FROM customer")
 	})
+}
+
+// crashInUpgrade starts a stopped cluster once for each of these steps, at which a shard dies, and then has a gateway die at its own.
+func crashInUpgrade(t *testing.T, c *testcluster.Cluster, points ...string) {
+	crash := func(point string) {
+		crashed := c.CrashAt(t, point)
+		for _, n := range c.Nodes() {
+			testcluster.Check(t, c.Start(n.Name))
+		}
+		testcluster.Eventually(t, "a node has died at "+point, crashed)
+	}
+	for _, point := range points {
+		crash(point)
+		testcluster.Check(t, c.Down())
+	}
+	crash("upgrade-half-done")
 }
 
 // startRelease starts the cluster with a release's own command.

@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/crashpoint"
 )
 
 const (
@@ -90,6 +91,7 @@ func (a adoption) run(letters string) error {
 		if err := a.rebuild(index); err != nil {
 			return err
 		}
+		crashpoint.Reach("index-rebuilt")
 	}
 	return a.record("pg_collation_actual_version(oid)", letters)
 }
