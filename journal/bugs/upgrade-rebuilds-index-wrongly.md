@@ -24,7 +24,7 @@ What happens to another index depends on why the node rebuilds. The first start 
 
 **Cost.** Such an index's table is read twice more. After a change of libraries, an index may be given up only because a variable has the name of something in two schemas.
 
-**Test.** `TestNoIndexIsRebuiltUnderGuessedSettings` in `test/upgrade`, which got 0 rows for 100 from both releases' clusters.
+**Test.** `TestNoIndexIsRebuiltUnderGuessedSettings` in `test/upgrade`, which got 0 rows for 100 from both releases' clusters. `TestWhatDependsOnTheSessionIsNotComputedInItsPlace` in `internal/shard/postgres` has the other kinds, and the partition.
 
 ## Two leads that came with it
 

@@ -88,3 +88,22 @@ func TestAnUnfinishedRebuildSuitsNoLibraries(t *testing.T) {
 	}
 	a.expect("SELECT collversion, ("+selectLetters+") FROM pg_collation WHERE collname = 'sv-x-icu'", "mixed,mixed")
 }
+
+func TestWhatDependsOnTheSessionIsNotComputedInItsPlace(t *testing.T) {
+	a := primaryWithCatalog(t)
+	check(a.AdoptCollations(a.ctx))
+	a.sql(`CREATE SCHEMA apart; CREATE FUNCTION apart.lower(varchar) RETURNS text IMMUTABLE RETURN 'x';
+		CREATE FUNCTION public.upper(varchar) RETURNS text IMMUTABLE RETURN 'x';
+		CREATE TABLE t (w varchar, at timestamptz); INSERT INTO t VALUES ('a', '2020-01-02 12:00+00')`)
+	for name, value := range map[string]string{
+		"asked": "current_setting('app.tenant', true)", "styled": "(t AT TIME ZONE 'UTC')::date", "zoned": "extract(day FROM t)",
+		"outside": "lower(w)", "overloaded": "upper(w)", "qualified": "apart.lower(w)", "fixed": "extract(day FROM t AT TIME ZONE 'UTC')",
+	} {
+		a.sql("CREATE FUNCTION f_" + name + "(w varchar, t timestamptz) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RETURN " + value + "; END$$;" +
+			"CREATE INDEX " + name + " ON t (f_" + name + "(w, at))")
+	}
+	a.sql(`CREATE TABLE days (at timestamptz) PARTITION BY LIST (f_zoned('', at)); CREATE TABLE second PARTITION OF days FOR VALUES IN ('2');
+		SET LOCAL timezone = 'Asia/Tokyo'; INSERT INTO days VALUES ('2020-01-02 03:00');` + otherLetters)
+	check(a.AdoptCollations(a.ctx))
+	a.expect("SELECT string_agg(indexrelid::regclass::text, ' ' ORDER BY indexrelid::regclass::text) FROM pg_index WHERE indrelid = 'public.t'::regclass AND indisvalid", "fixed qualified")
+}
