@@ -195,12 +195,3 @@ CREATE FUNCTION sluice.end_move(token bytea) RETURNS void LANGUAGE sql SECURITY 
   FROM unnest(ARRAY['datestyle', 'intervalstyle', 'extra_float_digits', 'row_security', 'array_nulls', 'xmloption']) AS name;
   SELECT set_config('session_replication_role', 'origin', true);
 END;
-
--- ADD COLUMN evaluates a default such as CURRENT_DATE once, and keeps the value for the existing rows. This
--- replaces it. Only for built-in types, since reading a value of a user's type can run the user's code.
-CREATE FUNCTION sluice.set_missing_value(target regclass, name text, value text, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
-BEGIN
-  PERFORM sluice.authorize(token);
-  UPDATE pg_attribute SET attmissingval = array_in(value::cstring, atttypid, atttypmod)
-  WHERE attrelid = target AND attname = name AND atttypid < 16384 AND atthasmissing;
-END $$;

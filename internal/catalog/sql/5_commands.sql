@@ -115,7 +115,8 @@ CREATE FUNCTION sluice.check_sources(filled oid[], added boolean) RETURNS void L
     AND (placement = 'shard key' OR placement IS NULL AND sluice.own_shard() <> 0 AND EXISTS (SELECT FROM sluice.shard_keys WHERE relation = ANY (filled)))
     AND (sluice.scans(ARRAY[oid])).scans > (was -> 2)::bigint
     AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = oid AND inhparent = ANY (filled))
-    AND oid NOT IN (SELECT unnest(ARRAY[conrelid, confrelid]) FROM pg_constraint k, sluice.progress WHERE contype = 'f' AND k.ctid <> ALL (keys));
+    AND NOT (oid || ARRAY(SELECT relid::oid FROM pg_partition_ancestors(oid))) && ARRAY(
+      SELECT unnest(ARRAY[conrelid, confrelid]) FROM pg_constraint k, sluice.progress WHERE contype = 'f' AND k.ctid <> ALL (keys));
 $$;
 
 -- The text of the command that a call stack has led to. For an SQL function that is its whole body.

@@ -32,8 +32,8 @@ type fill struct {
 	column *catalog.Column
 	// kept says that the expression is still its default.
 	kept bool
-	// shared says that all of a shard's rows got one value, and once that this is still stored in the catalog.
-	shared, once bool
+	// shared says that all of a shard's rows got one value.
+	shared bool
 	// draws says that the expression takes values from a sequence, which is sequence if that is known and still there.
 	draws    bool
 	sequence *catalog.Relation
@@ -126,7 +126,7 @@ func (c *change) addition(r *catalog.Relation, done command, name string, added 
 	f := fill{typeName: added.TypeName, settings: done.Settings, number: added.Number, shared: added.Once}
 	for _, now := range c.notes.Columns {
 		if now.Table == r.OID && now.Number == added.Number {
-			f.column, f.once, f.kept = &r.Columns[r.ColumnIndex(now.Name)], now.Once, now.Mark == added.Mark
+			f.column, f.kept = &r.Columns[r.ColumnIndex(now.Name)], now.Mark == added.Mark
 		}
 	}
 	var definitions []*pg.ColumnDef

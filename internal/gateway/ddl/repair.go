@@ -23,7 +23,8 @@ func (c *change) repair() error {
 	for _, r := range c.after.Relations() {
 		if old := c.before.RelationByOID(r.OID); old != nil && r.Spread() && !r.Partitioned {
 			if repairs := c.tableRepairs(old, r); repairs != nil {
-				tables = append(tables, func() error { return c.do(c.all(), privileged("quiet_table", r.QualifiedName())) })
+				copies := strconv.FormatBool(!old.Spread() || r.Kind == catalog.Reference)
+				tables = append(tables, func() error { return c.do(c.all(), privileged("quiet_table", r.QualifiedName(), copies)) })
 				tables = append(tables, repairs...)
 			}
 		}
@@ -118,21 +119,32 @@ func (c *change) renumber(r *catalog.Relation, f fill) error {
 
 // shareValue gives all shards' rows one value for a new column.
 func (c *change) shareValue(r *catalog.Relation, f fill) error {
-	if f.once && f.column.Type >= catalog.FirstUserOID {
-		return sqlerr.Unsupported("Add the column without a default, fill it with UPDATE, and then set the default.",
-			"the shards of %s would compute different values for %s", r.Name, f.column.Name)
-	}
 	replies, err := c.under(f.settings, first, sql(fmt.Sprintf(
-		"SELECT sluice.spell(ARRAY[v]), pg_catalog.quote_nullable(sluice.spell(v)) FROM (SELECT (%s)::%s::%s OFFSET 0) AS computed (v)",
+		"SELECT sluice.spell(v), pg_catalog.quote_nullable(sluice.spell(v)) FROM (SELECT (%s)::%s::%s OFFSET 0) AS computed (v)",
 		catalog.Rebind(f.expression, "sql"), f.typeName, f.column.TypeName)))
 	if err != nil {
 		return err
 	}
-	value := replies[0].row()
-	if f.once {
-		return c.do(c.all(), privileged("set_missing_value", r.QualifiedName(), f.column.Name, value[0]))
+	value, literal, unset := replies[0].row()[0], replies[0].row()[1], c.all()
+	if literal != "NULL" {
+		set, err := c.send(unset, privileged("set_missing_value", r.QualifiedName(), f.column.Name, value))
+		if err != nil {
+			return err
+		}
+		unset = slices.DeleteFunc(unset, func(shard int) bool { return set[0][shard].value() == "t" })
 	}
-	return c.do(c.all(), privileged("as_owner", r.QualifiedName(), assign(r, f, value[1])))
+	if err := c.adoptRows(r, unset); err != nil {
+		return err
+	}
+	return c.do(unset, privileged("as_owner", r.QualifiedName(), assign(r, f, literal)))
+}
+
+// adoptRows lets the transaction see the rows of r that were committed after its snapshot.
+func (c *change) adoptRows(r *catalog.Relation, shards []int) error {
+	if err := c.rewrite(r, shards, "sluice_moving"); err != nil {
+		return err
+	}
+	return c.rewrite(r, shards, "heap")
 }
 
 // under runs a statement with the settings that a command had.
@@ -148,10 +160,8 @@ func (c *change) under(settings map[string]*string, shards []int, s shardwire.St
 // verifyPlacement refuses a change of type that gave a row a key of another shard.
 func (c *change) verifyPlacement(r *catalog.Relation, rewritten bool) error {
 	if !rewritten {
-		for _, method := range []string{"sluice_moving", "heap"} {
-			if err := c.rewrite(r, c.all(), method); err != nil {
-				return err
-			}
+		if err := c.adoptRows(r, c.all()); err != nil {
+			return err
 		}
 	}
 	replies, err := c.send(c.all(), privileged("as_owner", r.QualifiedName(),

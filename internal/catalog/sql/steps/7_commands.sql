@@ -27,4 +27,4 @@ CREATE TABLE sluice.progress (
 CREATE TABLE sluice.tally ();
 
 -- What sluice.quiet_table has switched off.
-CREATE TABLE sluice.quieted (relation oid, triggers boolean, rules boolean, forced boolean);
+CREATE TABLE sluice.quieted (relation oid, triggers boolean, rules boolean, forced boolean, checks smallint, rights aclitem[]);
