@@ -58,6 +58,7 @@ type Function struct {
 	Types  []uint32
 	// Configures says that it has a SET clause for a setting that is not PostgreSQL's own.
 	Configures bool
+	Owner      uint32
 	// RoleClause says that it has one for the role.
 	RoleClause bool
 	// Defaults is how many of the last Arguments have a default.

@@ -50,7 +50,7 @@ type Relation struct {
 	// Barrier is security_barrier.
 	Owner   string
 	Barrier bool
-	// EqualsFrom lists the schemas of the users' "=" operators that a view's query uses.
+	// EqualsFrom has the operator's schema for each use of a user's "=" in a view's query.
 	EqualsFrom []string
 	// Equals has those operators' functions.
 	Equals []uint32

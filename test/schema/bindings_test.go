@@ -67,3 +67,27 @@ func TestATemporaryTableReplacesNoTypeInAView(t *testing.T) {
 	reader.refuses("TABLE doubles")
 	reader.Run("ROLLBACK")
 }
+
+func TestAViewMayCallAFunctionThatWasOverloadedBeforeIt(t *testing.T) {
+	s := begin(t)
+	s.spread()
+	s.RunEach("CREATE FUNCTION label(anyelement) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT $1::text'",
+		"CREATE FUNCTION label(boolean) RETURNS text LANGUAGE sql IMMUTABLE RETURN 'yes'", "CREATE VIEW report AS SELECT label(sum(k)), label(true) AS other FROM t",
+		"CREATE VIEW total AS SELECT label(sum(k)) FROM t")
+	s.Want("5050|yes|5050", "SELECT * FROM report, total")
+	s.Run("CREATE FUNCTION label(bigint) RETURNS text LANGUAGE sql IMMUTABLE RETURN 'captured'")
+	s.refuses("TABLE total")
+}
+
+// A dump refreshes under an empty search path.
+func TestRefreshNeedsNoPathToAnOperatorThatIsWrittenOut(t *testing.T) {
+	s := begin(t)
+	s.spread()
+	s.RunEach("CREATE TYPE mood AS ENUM ('glad')", "CREATE FUNCTION same(int, mood) RETURNS bool LANGUAGE sql IMMUTABLE RETURN $1 = 7",
+		"CREATE OPERATOR = (LEFTARG = int, RIGHTARG = mood, FUNCTION = same)",
+		"CREATE MATERIALIZED VIEW written AS SELECT sum(k) FROM t JOIN t u USING (k) WHERE k = 'glad'::mood",
+		"CREATE MATERIALIZED VIEW implied AS SELECT sum(nullif(k, 'glad'::mood)) FROM t WHERE k = 'glad'::mood OR k < 3", "SET search_path = ''")
+	defer s.Run("DROP FUNCTION %s.same CASCADE", schemaOf(t))
+	s.Want("7", "REFRESH MATERIALIZED VIEW %s.written; TABLE %[1]s.written", schemaOf(t))
+	s.refuses("REFRESH MATERIALIZED VIEW " + schemaOf(t) + ".implied")
+}

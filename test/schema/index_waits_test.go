@@ -61,3 +61,16 @@ func TestADeadlockThroughABuildsWaitAndAnotherShardEnds(t *testing.T) {
 	}
 	s.Want("i true", indexesOf, table)
 }
+
+func TestTimeoutsReachABuildThatWaitsForOtherDDL(t *testing.T) {
+	s, other := begin(t), open(t, 1)
+	s.RunEach("CREATE TABLE built (k int)", "SELECT create_distributed_table('built', 'k')", "CREATE INDEX kept ON built (k)")
+	other.RunEach("BEGIN ISOLATION LEVEL READ COMMITTED", "CREATE TABLE unrelated ()")
+	for setting, code := range map[string]string{"statement_timeout": "57014", "lock_timeout": "55P03"} {
+		s.Run("SET %s = '2s'", setting)
+		s.Fails(code, "CREATE INDEX CONCURRENTLY i ON built (k)", "DROP INDEX CONCURRENTLY kept")
+		s.Run("RESET %s", setting)
+	}
+	other.Run("COMMIT")
+	s.Await("kept true", indexesOf, "built")
+}

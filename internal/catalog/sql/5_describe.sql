@@ -141,9 +141,10 @@ BEGIN
     'Barrier', CASE WHEN c.relkind = 'v' THEN sluice.is_on(c.reloptions, 'security_barrier') END,
     'Equals', (SELECT array_agg(DISTINCT oprcode::oid::bigint) FROM pg_depend JOIN pg_operator o ON o.oid = refobjid
       WHERE classid = 'pg_rewrite'::regclass AND objid = ANY (query) AND refclassid = 'pg_operator'::regclass AND oprname = '='),
-    'EqualsFrom', CASE WHEN c.relkind IN ('v', 'm') THEN (SELECT array_agg(DISTINCT nspname) FROM pg_depend
-      JOIN pg_operator o ON o.oid = refobjid JOIN pg_namespace n ON n.oid = oprnamespace
-      WHERE classid = 'pg_rewrite'::regclass AND objid = ANY (query) AND refclassid = 'pg_operator'::regclass AND oprname = '=') END,
+    'EqualsFrom', CASE WHEN c.relkind IN ('v', 'm') THEN (SELECT array_agg(nspname ORDER BY nspname)
+      FROM pg_rewrite w, regexp_matches(ev_action::text, ' :opno (\d{5,10}) ', 'g') AS used (number)
+      JOIN pg_operator o ON o.oid = number[1]::oid JOIN pg_namespace n ON n.oid = oprnamespace
+      WHERE w.oid = ANY (query) AND o.oid >= 16384 AND oprname = '=') END,
     'Materialized', c.relkind = 'm', 'Partitioned', c.relkind = 'p', 'RowSecurity', c.relrowsecurity,
     'Parent', (SELECT inhparent::bigint FROM pg_inherits WHERE inhrelid = target ORDER BY inhseqno LIMIT 1),
     'OtherParents', (SELECT array_agg(inhparent::bigint ORDER BY inhseqno) FROM pg_inherits WHERE inhrelid = target AND inhseqno > 1),
@@ -184,7 +185,7 @@ BEGIN
     'Cursors', (SELECT array_agg(n - 1) FROM unnest(coalesce(proallargtypes, proargtypes::oid[])) WITH ORDINALITY AS a (t, n) WHERE t = 'refcursor'::regtype),
     'Configures', (SELECT true FROM unnest(proconfig) AS c (setting) WHERE split_part(setting, '=', 1) LIKE '%.%' LIMIT 1),
     'RoleClause', (SELECT true FROM unnest(proconfig) AS c (setting) WHERE lower(split_part(setting, '=', 1)) IN ('role', 'session_authorization') LIMIT 1),
-    'Defaults', pronargdefaults, 'Variadic', provariadic <> 0,
+    'Owner', proowner::bigint, 'Defaults', pronargdefaults, 'Variadic', provariadic <> 0,
     'Declared', label IS NOT NULL, 'KeyArgument', substring(label FROM '\d+')::int, 'Implicit', sluice.is_implicit(target),
     'Language', lanname, 'BodyLength', octet_length(prosrc), 'Source', CASE
       WHEN prokind = 'a' THEN (SELECT concat('SELECT ', string_agg(format('%s.%I(%s)', s.pronamespace::regnamespace, s.proname,

@@ -37,13 +37,26 @@ func (c *change) runBare() error {
 
 // aside runs work in a transaction of the gateway's own, which a cancel request does not reach. It gets an id if options have none.
 func (c *change) aside(options txn.Options, work func(*change) error) error {
+	t := c.runner.txns.NewTxn(nil, nil)
+	defer t.Close()
+	return c.runIn(t, options, work)
+}
+
+// onBehalf is aside for work that the client waits for, and that its cancel requests and timeouts end.
+func (c *change) onBehalf(options txn.Options, work func(*change) error) error {
+	t := c.runner.txns.NewTxn(nil, nil)
+	defer t.Close()
+	defer c.Txn.PassInterrupts(t)()
+	options.LockTimeout = c.Options.LockTimeout
+	return c.runIn(t, options, work)
+}
+
+func (c *change) runIn(t *txn.Txn, options txn.Options, work func(*change) error) error {
 	if options.ID.Session == 0 {
 		var session [8]byte
 		_, _ = rand.Read(session[:]) // documented never to fail
 		options.ID.Issued, options.ID.Session = c.Options.ID.Issued, binary.BigEndian.Uint64(session[:])
 	}
-	t := c.runner.txns.NewTxn(nil, nil)
-	defer t.Close()
 	t.Begin(options)
 	for {
 		err := work(&change{Statement: Statement{Tree: c.Tree, Txn: t, Options: options}, before: c.before, after: c.before, unchecked: true})
@@ -68,7 +81,7 @@ func (c *change) concluding() txn.Options {
 
 // conclude commits work under the client's transaction id, which so reads as committed once the statement has succeeded.
 func (c *change) conclude(work func(*change) error) error {
-	return c.aside(c.concluding(), func(own *change) error {
+	return c.onBehalf(c.concluding(), func(own *change) error {
 		own.Txn.Record()
 		return work(own)
 	})

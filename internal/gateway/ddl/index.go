@@ -25,12 +25,23 @@ func (c *change) buildIndex(s *pg.IndexStmt) error {
 	if err := checkUniqueIndex(table, s); err != nil {
 		return err
 	}
+	if err := c.checkOwner(table); err != nil {
+		return err
+	}
+	c.setTag("CREATE INDEX")
+	// Every instance of an application may send this as it starts, so it does not queue behind other builds.
+	if s.IfNotExists {
+		if _, taken, err := c.nameIndex(table, s); err != nil {
+			return err
+		} else if taken {
+			return c.skipIndex(s)
+		}
+	}
 	owner, release := c.runner.newOwner()
 	defer release()
 	if err := c.awaitScaffolds(owner, table); err != nil {
 		return err
 	}
-	c.setTag("CREATE INDEX")
 	for {
 		name, taken, err := c.nameIndex(table, s)
 		if err != nil {
@@ -63,7 +74,7 @@ func (c *change) buildOnUnknown(s *pg.IndexStmt) error {
 	options := c.concluding()
 	options.Role, options.Settings = c.Options.Role, c.Options.Settings
 	c.setTag("CREATE INDEX")
-	return c.aside(options, func(own *change) error {
+	return c.onBehalf(options, func(own *change) error {
 		return own.apply(single, []shardwire.Statement{sql(text)}, []shardwire.Statement{sql(text)})
 	})
 }
@@ -187,7 +198,7 @@ func (c *change) dropIndex(s *pg.DropStmt) error {
 		err = c.runOn(first)
 	}
 	if err == nil {
-		err = c.aside(txn.Options{Level: txn.ReadCommitted}, (*change).raiseVersion)
+		err = c.onBehalf(txn.Options{Level: txn.ReadCommitted}, (*change).raiseVersion)
 	}
 	if _, own := errors.AsType[*sqlerr.Error](err); err != nil && (!own || sqlerr.From(err).Code == sqlerr.CodeRestart) {
 		return sqlerr.New("55000", "the index %s is invalid, and may be left on some shards; drop it again: %v", name, err)

@@ -60,15 +60,16 @@ func (c *change) ownScaffolds(owner *advisory.Locks, table uint32) (bool, error)
 	return owner.Lock(context.Background(), options, advisory.Lock{Key: fmt.Sprintf("%d, %d", scaffoldLocks, int32(table))}, false)
 }
 
-// awaitScaffolds waits for other builds on a table, as PostgreSQL does, and drops what earlier ones have left.
-func (c *change) awaitScaffolds(owner *advisory.Locks, table *catalog.Relation) error {
+func (c *change) checkOwner(table *catalog.Relation) error {
 	owns, err := c.ask(sql("SELECT pg_catalog.pg_has_role(relowner, 'USAGE') FROM pg_catalog.pg_class WHERE oid OPERATOR(pg_catalog.=) $1::pg_catalog.oid", fmt.Sprint(table.OID)))
-	if err != nil {
-		return err
-	}
-	if owns.value() == "f" {
+	if err == nil && owns.value() == "f" {
 		return sqlerr.New("42501", "must be owner of table %s", table.Name)
 	}
+	return err
+}
+
+// awaitScaffolds waits for other builds on a table, as PostgreSQL does, and drops what earlier ones have left.
+func (c *change) awaitScaffolds(owner *advisory.Locks, table *catalog.Relation) error {
 	for began := time.Now(); ; {
 		switch got, err := c.ownScaffolds(owner, table.OID); {
 		case err != nil:

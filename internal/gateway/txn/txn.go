@@ -83,6 +83,7 @@ type Txn struct {
 	replayable bool
 	onProbe    func(shardwire.Probe)
 	stopWait   context.CancelCauseFunc
+	deputy     *Txn
 }
 
 // Begin starts a transaction, with no I/O. Admission and the snapshot come with the first Send.

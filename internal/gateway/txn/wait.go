@@ -17,7 +17,24 @@ func (t *Txn) Interrupt(cause error) {
 	if t.stopWait != nil {
 		t.stopWait(cause)
 	}
+	if t.deputy != nil {
+		t.deputy.Interrupt(cause)
+	}
 	t.signal()
+}
+
+// PassInterrupts has Interrupts, and any that is pending, reach a transaction that works for this one, until stop is called.
+func (t *Txn) PassInterrupts(to *Txn) (stop func()) {
+	pass := func(to *Txn) {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.deputy = to
+	}
+	pass(to)
+	if cause := t.interrupt.Load(); cause != nil {
+		to.Interrupt(*cause)
+	}
+	return func() { pass(nil) }
 }
 
 // ClearInterrupt drops an Interrupt that came too late for its statement.

@@ -107,7 +107,7 @@ func CheckBindings(cat *catalog.Catalog, path catalog.Path, view *catalog.Relati
 		if slices.ContainsFunc(cat.OperatorFunctions(path, "", "="), func(f *catalog.Function) bool { return !slices.Contains(view.Equals, f.OID) }) {
 			return sqlerr.Unsupported("Compare with ON and an explicit operator.", cannot+`"=" is overloaded`, view.Name)
 		}
-		for _, schema := range view.EqualsFrom {
+		for _, schema := range impliedFrom(view, definition) {
 			if !slices.Contains(path, schema) {
 				return sqlerr.Unsupported(fmt.Sprintf("Add %s to search_path.", schema), cannot+"it compares with an operator outside the search path", view.Name)
 			}
@@ -121,13 +121,28 @@ func CheckBindings(cat *catalog.Catalog, path catalog.Path, view *catalog.Relati
 	return nil
 }
 
+// impliedFrom returns the schemas of the users' "=" operators that a definition uses without writing them out.
+func impliedFrom(view *catalog.Relation, definition *pg.Node) []string {
+	schemas := slices.Clone(view.EqualsFrom)
+	tree.Walk(definition, func(n *pg.Node) bool {
+		schema, name := tree.Name(slices.Concat(n.GetAExpr().GetName(), n.GetSubLink().GetOperName()))
+		if i := slices.Index(schemas, schema); name == "=" && i >= 0 {
+			schemas = slices.Delete(schemas, i, i+1)
+		}
+		return true
+	})
+	return schemas
+}
+
 // isOutbid reports whether a call of f could go to an overload in f's own schema. A printed call fits any other function exactly.
+// An overload that is older than the view has lost to f before, unless it had another name then. Only f's owner is trusted with that.
 func isOutbid(cat *catalog.Catalog, view *catalog.Relation, f *catalog.Function) bool {
 	loose := f.Variadic || slices.ContainsFunc(f.Arguments, func(a catalog.Argument) bool {
 		return slices.Contains([]string{"record", `"any"`}, a.TypeName) || a.Type < catalog.FirstUserOID && strings.HasPrefix(a.TypeName, "any")
 	})
 	return loose && slices.ContainsFunc(cat.Functions(nil, f.Schema, f.Name), func(other *catalog.Function) bool {
-		return other.Source != "" && !slices.Contains(view.Calls, other.OID) && (f.Variadic || f.Defaults > 0 || other.Takes(len(f.Arguments)))
+		lost := other.OID < view.OID && other.Owner == f.Owner
+		return other.Source != "" && !lost && !slices.Contains(view.Calls, other.OID) && (f.Variadic || f.Defaults > 0 || other.Takes(len(f.Arguments)))
 	})
 }
 
