@@ -16,7 +16,7 @@ Both count now. Such a view gets PostgreSQL's own REFRESH if it needs only shard
 
 ## Cost
 
-Refreshing another role's view holds up DDL, and is refused beside a temporary table, as DDL is. A tester met both with a view that belongs to a group role. Without the lock its owner could replace a function in mid-run, so the cost was kept. Across shards it is refused while any index, type or constraint has a function that could change a setting.
+Refreshing another role's view holds up DDL, [if it could run any code](refresh-of-others-view-blocks-ddl.md). Across shards it is refused while any index, type or constraint has a function that could change a setting.
 
 ## Test
 

@@ -2,6 +2,7 @@ package schema_test
 
 import (
 	"fmt"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -116,4 +117,17 @@ func TestNoTableCopiesAnIndexThatIsBeingBuilt(t *testing.T) {
 	testcluster.Check(t, err)
 	other.RunEach("RESET sluice.retry_timeout", like)
 	onShard(t, cluster, 1).Want("alike_k_idx true", indexesOf, schemaOf(t)+".alike")
+}
+
+func TestAConcurrentIndexGetsTheNameThatAnyOtherWould(t *testing.T) {
+	s, long := begin(t), strings.Repeat("é", 25)
+	s.RunEach("CREATE TABLE "+long+" (k int, v text, "+long+" int)", "CREATE TABLE t (LIKE "+long+")")
+	const names = "SELECT indexname FROM pg_indexes WHERE schemaname = current_schema ORDER BY 1"
+	definitions := []string{"t (lower(v))", "t (lower(v))", "t ((k + 1), (k + 2), k, k) INCLUDE (v)", "t ((v::int), ((k + 1)::text))", long + " (k, " + long + ")", long + " (k, " + long + ")"}
+	s.Run("BEGIN; CREATE INDEX ON " + strings.Join(definitions, "; CREATE INDEX ON "))
+	want := s.Run(names + "; ROLLBACK")
+	for _, definition := range definitions {
+		s.Run("CREATE INDEX CONCURRENTLY ON " + definition)
+	}
+	s.Want(want, names)
 }

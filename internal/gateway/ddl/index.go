@@ -1,10 +1,8 @@
 package ddl
 
 import (
-	"cmp"
 	"errors"
 	"slices"
-	"strconv"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -145,25 +143,6 @@ func checkUniqueIndex(table *catalog.Relation, s *pg.IndexStmt) error {
 	}
 	return sqlerr.Unsupported("Add "+key+" to the index, or use a reference table.",
 		"the index does not compare the shard key %s for equality, so no shard can enforce it", key)
-}
-
-// maxIdentifier is the length in bytes to which PostgreSQL cuts names.
-const maxIdentifier = 63
-
-// nameIndex returns the index's name, making one up if the statement gives none, and whether shard 0 has that name already.
-func (c *change) nameIndex(table *catalog.Relation, s *pg.IndexStmt) (name string, taken bool, err error) {
-	stem := table.Name
-	for _, column := range slices.Concat(s.IndexParams, s.IndexIncludingParams) {
-		stem += "_" + cmp.Or(column.GetIndexElem().Name, "expr")
-	}
-	for suffix, n := "_idx", 1; ; suffix, n = "_idx"+strconv.Itoa(n), n+1 {
-		made := strings.ToValidUTF8(stem[:min(len(stem), maxIdentifier-len(suffix))], "") + suffix
-		name = cmp.Or(s.Idxname, made)
-		found, err := c.ask(sql("SELECT pg_catalog.to_regclass($1)", catalog.Name{Schema: table.Schema, Name: name}.String()))
-		if taken = found.value() != ""; err != nil || !taken || s.Idxname != "" {
-			return name, taken, err
-		}
-	}
 }
 
 // droppableSQL gives the full name of an index that DROP INDEX CONCURRENTLY would drop.

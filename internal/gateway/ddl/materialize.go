@@ -21,9 +21,13 @@ import (
 // The query runs under SET ROLE, which code can undo to get the rights of the role that logged in. So it must reach no such code.
 
 func (c *change) refresh(s *pg.RefreshMatViewStmt) error {
-	if view := c.relation(s.Relation); view != nil && view.Owner == c.Options.Role && view.Materialized && !s.SkipData {
-		if _, err := c.storedQuery(view); err == nil {
-			return c.refill(s, view)
+	if view := c.relation(s.Relation); view != nil && view.Materialized && !s.SkipData {
+		if harmless, err := c.lendsNothing(view); err != nil {
+			return err
+		} else if harmless {
+			if _, err := c.storedQuery(view); err == nil {
+				return c.refill(s, view)
+			}
 		}
 	}
 	// Under the lock the catalog is the latest, and no function changes once it has been checked.
@@ -44,6 +48,15 @@ func (c *change) refresh(s *pg.RefreshMatViewStmt) error {
 		}
 		return c.refill(s, view)
 	})
+}
+
+// lendsNothing reports whether the view's owner could gain no rights by changing a function during a refresh.
+func (c *change) lendsNothing(view *catalog.Relation) (bool, error) {
+	if own := view.Owner == c.Options.Role; own || c.after.AnalyzeQuery(view).Code {
+		return own, nil
+	}
+	found, err := c.attached(func(*catalog.Function) bool { return true })
+	return found == "", err
 }
 
 func (c *change) refill(s *pg.RefreshMatViewStmt, view *catalog.Relation) error {
@@ -69,6 +82,11 @@ func (c *change) materialize(view *catalog.Relation) error {
 	query, err := c.storedQuery(view)
 	if err != nil {
 		return err
+	}
+	if view.Owner != c.Options.Role && !c.after.Private {
+		// A session never replaces a private catalog. So DDL meanwhile, which may bring code that was not checked, restarts the statement.
+		defer func(shared *catalog.Catalog) { c.after = shared }(c.after)
+		c.after = c.after.WithTemporary(nil)
 	}
 	owner, err := c.ask(privileged("open_view", view.QualifiedName()))
 	if err != nil {
@@ -114,20 +132,26 @@ const attachedSQL = `SELECT refobjid::pg_catalog.regproc FROM pg_catalog.pg_depe
 	AND refclassid OPERATOR(pg_catalog.=) 'pg_catalog.pg_proc'::pg_catalog.regclass AND classid OPERATOR(pg_catalog.<>) ALL (
 		'{pg_catalog.pg_trigger, pg_catalog.pg_rewrite, pg_catalog.pg_policy, pg_catalog.pg_attrdef}'::pg_catalog.regclass[]) LIMIT 1`
 
-// checkAttached refuses while code that could change the role may run unnamed.
-func (c *change) checkAttached(view *catalog.Relation) error {
+// attached returns the name of a user's function that passes a test and may run unnamed, if there is one.
+func (c *change) attached(test func(*catalog.Function) bool) (string, error) {
 	var suspects []string
 	for _, f := range c.after.UserFunctions() {
-		if f.Source != "" && !f.Trigger && mayLeaveRole(f.Effects, f.Sets) {
+		if f.Source != "" && !f.Trigger && test(f) {
 			suspects = append(suspects, strconv.FormatUint(uint64(f.OID), 10))
 		}
 	}
 	if suspects == nil {
-		return nil
+		return "", nil
 	}
 	found, err := c.ask(sql(attachedSQL, "{"+strings.Join(suspects, ",")+"}"))
-	if err != nil || found.value() == "" {
+	return found.value(), err
+}
+
+// checkAttached refuses while code that could change the role may run unnamed.
+func (c *change) checkAttached(view *catalog.Relation) error {
+	found, err := c.attached(func(f *catalog.Function) bool { return mayLeaveRole(f.Effects, f.Sets) })
+	if err != nil || found == "" {
 		return err
 	}
-	return sqlerr.Unsupported("Log in as "+view.Owner+" to do so.", "%s cannot be filled for its owner, because the function %s could change the role", view.Name, found.value())
+	return sqlerr.Unsupported("Log in as "+view.Owner+" to do so.", "%s cannot be filled for its owner, because the function %s could change the role", view.Name, found)
 }
