@@ -5,4 +5,5 @@
 // floats add up exactly, and no error depends on the plan. A long run is
 //
 //	go test ./test/differential -run Statements -statements 1000000 -workers 8 -seed 7 -timeout 0 -v
+//	go test ./test/differential -run Migrations -migrations 10000 -seed 7 -timeout 0 -v
 package differential

@@ -23,6 +23,8 @@ type generator struct {
 	// budget is how many more optional parts the statement may have, and scans how many more relations.
 	budget, scans int
 	aliases       int
+	// wraps says that some writes go inside WITH or COPY, and returns that this one must have RETURNING.
+	wraps, returns bool
 	// with lists the WITH queries in scope.
 	with []*table
 }

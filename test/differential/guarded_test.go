@@ -15,7 +15,7 @@ import (
 // views of other owners. Some call writing functions, and some wait for a second session. Each write is followed
 // by a comparison of all that it could have changed.
 func TestGuardedStatements(t *testing.T) {
-	onClusters(t, "g", func(p *pair, schema string) func(*generator, *tally) int {
+	onClusters(t, "g", *statements, func(p *pair, schema string) func(*generator, *tally) int {
 		w := &world{pair: p, owner: schema + "_owner", author: schema + "_author", clerk: schema + "_clerk"}
 		w.create(schema)
 		return w.round
@@ -121,6 +121,8 @@ func (w *world) round(g *generator, seen *tally) (n int) {
 	}
 	seen.schema.RLock()
 	defer seen.schema.RUnlock()
+	// A wrapped write needs the right to read, so more of them fail. Only long runs have them.
+	g.wraps = w.rounds >= 10
 	w.rounds++
 	w.reload(g.Rand)
 	w.both("DELETE FROM trail; DELETE FROM ledger; SET ROLE " + w.clerk)

@@ -47,6 +47,8 @@ func sluiceDSN() string {
 type pair struct {
 	t             *testing.T
 	sluice, plain *pgconn.PgConn
+	// shards are sessions past the gateway, if the test has started the cluster.
+	shards []*pgconn.PgConn
 	// another opens a further pair in the same schema.
 	another func() *pair
 	// auditor, unless nil, watches the generated statements.
@@ -69,8 +71,12 @@ func open(t *testing.T, sluice, plain, schema string) *pair {
 		}
 		t.Cleanup(func() { _ = (*conn).Conn().Close() })
 	}
-	p.both("SET search_path = " + schema + "; SET TimeZone = 'America/New_York'")
+	p.both(usualSettings(schema))
 	return p
+}
+
+func usualSettings(schema string) string {
+	return "SET search_path = " + schema + "; SET TimeZone = 'America/New_York'"
 }
 
 // must runs a simple query, and returns the rows of its last statement.

@@ -226,7 +226,11 @@ func (g *generator) next() (_ statement, writes *table) {
 	switch {
 	case g.chance(20):
 		writes = pick(g, tables...)
-		g.sql = pick(g, g.insert, g.insert, g.update, g.update, g.delete, g.merge)(writes)
+		if g.wraps && g.chance(25) {
+			g.sql = g.wrappedWrite(writes)
+		} else {
+			g.sql = pick(g, g.insert, g.insert, g.update, g.update, g.delete, g.merge)(writes)
+		}
 	case !g.extended && g.chance(8):
 		g.copyOut()
 	case g.chance(3):

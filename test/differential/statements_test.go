@@ -34,20 +34,27 @@ const (
 type workload func(p *pair, schema string) func(*generator, *tally) int
 
 func TestStatements(t *testing.T) {
-	onClusters(t, "s", func(p *pair, _ string) func(*generator, *tally) int {
+	onClusters(t, "s", *statements, func(p *pair, _ string) func(*generator, *tally) int {
 		p.createSchema()
 		return func(g *generator, seen *tally) int {
 			p.reload(g.Rand)
-			return p.round(g, seen)
+			g.wraps = true
+			n := p.round(g, seen)
+			for _, t := range tables {
+				if d := p.storageDiffers(t); d != "" {
+					seen.differ("after a round of statements, " + d)
+				}
+			}
+			return n
 		}
 	})
 }
 
 // onClusters runs a workload on clusters of several sizes, in schemas whose names start with prefix.
-func onClusters(t *testing.T, prefix string, w workload) {
+func onClusters(t *testing.T, prefix string, count int, w workload) {
 	plain := reference.DSN(t)
 	if *existing != "" {
-		compareStatements(t, nil, *existing, plain, prefix, w, 0, *statements)
+		compareStatements(t, nil, *existing, plain, prefix, w, 0, count)
 		return
 	}
 	for _, shards := range []int{1, 3, 8} {
@@ -57,7 +64,7 @@ func onClusters(t *testing.T, prefix string, w workload) {
 			if shards != 3 {
 				c = testcluster.Start(t, testcluster.Options{Shards: shards, Gateways: 1})
 			}
-			compareStatements(t, c, c.DSNs()[0], plain, prefix, w, shards, *statements/3)
+			compareStatements(t, c, c.DSNs()[0], plain, prefix, w, shards, count/3)
 		})
 	}
 }
@@ -83,6 +90,7 @@ func compareStatements(t *testing.T, c *testcluster.Cluster, sluice, plain, pref
 				if c != nil {
 					p.auditor = claims.NewAuditor(t, c, shards)
 				}
+				p.openShards(c, shards, schema)
 				compare := w(p, schema)
 				t.Parallel()
 				r := rand.New(rand.NewPCG(*seed, uint64(shards<<16|worker)))

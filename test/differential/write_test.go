@@ -7,7 +7,7 @@ import (
 )
 
 func (g *generator) returning(s scope) string {
-	if g.chance(50) {
+	if !g.returns && g.chance(50) {
 		return ""
 	}
 	// A subquery here would add nothing that WHERE does not test.
@@ -112,4 +112,20 @@ func (g *generator) merge(t *table) string {
 	return fmt.Sprintf("MERGE INTO %s USING %s ON %s = s.c1 WHEN MATCHED AND %s THEN DELETE WHEN MATCHED THEN UPDATE SET %s = %s%s",
 		target, source, s[0].name, g.predicate(s), c.name, g.expression(s, c.kind),
 		pick(g, "", " WHEN NOT MATCHED THEN INSERT ("+key.name+") VALUES (s.c1)"))
+}
+
+// wrappedWrite puts a write into WITH, COPY or both. It must take full effect, however much of its result is read.
+func (g *generator) wrappedWrite(t *table) string {
+	g.returns = true
+	sql := pick(g, g.insert, g.update, g.delete)(t)
+	g.returns, g.ordered = false, false
+	copied := !g.extended && g.chance(70)
+	if !strings.HasPrefix(sql, "WITH") && (!copied || g.chance(30)) {
+		sql = "WITH written AS (" + sql + ") " + pick(g, "TABLE written", "TABLE written", "SELECT count(*) FROM written", "SELECT 1", "SELECT 1 FROM written LIMIT 1",
+			"SELECT count(*), (SELECT count(*) FROM written) FROM "+t.name)
+	}
+	if copied {
+		sql = "COPY (" + sql + ") TO STDOUT" + pick(g, "", " (FORMAT csv, HEADER)")
+	}
+	return sql
 }
