@@ -18,7 +18,7 @@ My first form named the tables beforehand, and failed on any change since the sn
 
 Treating the statement as a query, as a `TRUNCATE` with a trigger now is, was the other way. On a branch that has not imported, that holds back the shard's commits for a second and then fails, so no long migration would end under load.
 
-A function in a new `CHECK` still reads the old snapshot, as on one PostgreSQL at that level. It stores nothing.
+A new `CHECK` passed rows that fail it in the same way. So the functions in the checks and indexes of a table whose definition has changed count too.
 
 ## Cost
 
@@ -26,4 +26,4 @@ One restart, for a migration that follows a write in its transaction.
 
 ## Test
 
-`TestMigrationLooksUpWhatTheTablesLastWriterCommitted` in `test/transactions`.
+`TestMigrationLooksUpWhatTheTablesLastWriterCommitted` and `TestNewCheckLooksUpWhatTheTablesLastWriterCommitted` in `test/transactions`.

@@ -8,6 +8,8 @@
 
 **Fix.** The planner says when a statement's code uses no table (`Access.Shallow`). Such a read is checked only at its first output, as before.
 
-**What is left.** An export whose function does read a table still gets 40001 from such DDL. And if a function that uses no table is replaced in mid-stream by one that does, the rest of the stream runs the new body under the old plan. Telling the shard which functions a change has replaced would mend both.
+`COMMENT`, a `GRANT` on tables, and `CREATE VIEW` of a name that no function uses now [declare their tables](../ddl-locks.md#which-tables-ddl-concerns) too, so they end no export whose function does read a table.
 
-**Test.** `TestDDLElsewhereEndsNoExportWhoseFunctionUsesNoTable` in `test/transactions`.
+**What is left.** Such an export still gets 40001 from other DDL, such as `CREATE FUNCTION` or `REVOKE`. And if a function that uses no table is replaced in mid-stream by one that does, the rest of the stream runs the new body under the old plan. Telling the shard which functions a change has replaced would mend both.
+
+**Test.** `TestDDLElsewhereEndsNoExportWhoseFunctionUsesNoTable` and `TestHarmlessDDLEndsNoExportWhoseFunctionReadsATable` in `test/transactions`.

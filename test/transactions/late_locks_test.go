@@ -98,3 +98,23 @@ func TestDDLElsewhereEndsNoExportWhoseFunctionUsesNoTable(t *testing.T) {
 		t.Errorf("%d rows came, and %v", got, rows.Err())
 	}
 }
+
+func TestHarmlessDDLEndsNoExportWhoseFunctionReadsATable(t *testing.T) {
+	s := setUp(t, withTurns).withRate()
+	s.do("INSERT INTO @t SELECT generate_series(1001, 21000), 0")
+	other := s.another(1)
+	t.Cleanup(func() { other.do("DROP VIEW @t_view") })
+	rows, err := s.Query(t.Context(), s.names.Replace("SELECT repeat('x', 3000) || @t_rate() FROM @t"))
+	testcluster.Check(t, err)
+	rows.Next()
+	other.do("CREATE VIEW @t_view AS SELECT id FROM @t")
+	other.do("COMMENT ON VIEW @t_view IS 'new'")
+	other.do("GRANT SELECT ON @t_view TO PUBLIC")
+	got := 1
+	for rows.Next() {
+		got++
+	}
+	if got != 20003 || rows.Err() != nil {
+		t.Errorf("%d rows came, and %v", got, rows.Err())
+	}
+}

@@ -198,3 +198,14 @@ func TestMigrationLooksUpWhatTheTablesLastWriterCommitted(t *testing.T) {
 		}
 	}
 }
+
+func TestNewCheckLooksUpWhatTheTablesLastWriterCommitted(t *testing.T) {
+	s := setUp(t, withTurns).withRate()
+	s.do("CREATE TABLE @t_rows (rate int)")
+	s.do("BEGIN; UPDATE @t SET n = 1")
+	s.another(1).do("UPDATE @t_rates SET rate = 1; INSERT INTO @t_rows VALUES (0)")
+	if _, code := s.send("ALTER TABLE @t_rows ADD CHECK (rate >= @t_rate())"); code != "40001" && code != "23514" {
+		t.Errorf("a check that a row fails gave %q", code)
+	}
+	s.do("ROLLBACK")
+}

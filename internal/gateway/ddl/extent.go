@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
@@ -27,8 +28,15 @@ func standsApart(r *catalog.Relation) bool {
 // mayKeepToTables reports whether the statement is of a kind that changes nothing but tables, and calls no user's function.
 func (c *change) mayKeepToTables() bool {
 	drop := c.Tree.GetDropStmt()
+	if c.Tree.GetViewStmt().GetReplace() && c.relation(c.Tree.GetViewStmt().View) != nil {
+		return false
+	}
 	switch c.Tree.Node.(type) {
-	case *pg.Node_AlterTableStmt, *pg.Node_IndexStmt, *pg.Node_CreateStmt, *pg.Node_TruncateStmt:
+	case *pg.Node_AlterTableStmt, *pg.Node_IndexStmt, *pg.Node_CreateStmt, *pg.Node_TruncateStmt, *pg.Node_CommentStmt, *pg.Node_ViewStmt:
+	case *pg.Node_GrantStmt:
+		if grant := c.Tree.GetGrantStmt(); !grant.IsGrant || grant.Objtype != pg.ObjectType_OBJECT_TABLE {
+			return false
+		}
 	case *pg.Node_RenameStmt:
 		if c.relation(c.Tree.GetRenameStmt().Relation) == nil {
 			return false
@@ -90,12 +98,19 @@ func (c *change) extent() (shardwire.Access, bool) {
 		}
 	}
 	for _, r := range concerned {
-		if !standsApart(r) || c.mayRunCode(r) {
+		if !standsApart(r) && !c.isUnusedView(r) || c.mayRunCode(r) {
 			return shardwire.Access{}, false
 		}
 		writes |= shardwire.Table(r.OID)
 	}
 	return onTables(locks, writes), true
+}
+
+// isUnusedView reports whether r is a view that the statement has made, and that no code can come to use.
+func (c *change) isUnusedView(r *catalog.Relation) bool {
+	return r.Kind == catalog.View && c.before.RelationByOID(r.OID) == nil && !slices.ContainsFunc(c.before.UserFunctions(), func(f *catalog.Function) bool {
+		return f.Body() != nil && slices.ContainsFunc(f.Body().Tables, func(t routine.Table) bool { return t.Name.Name == r.Name })
+	})
 }
 
 // mayRunCode reports whether DDL on r may set off a function that changes anything.

@@ -6,7 +6,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
-// DDL converts and fills a table's latest rows, but the functions that it calls for them read the transaction's
+// DDL converts, fills and checks a table's latest rows, but the functions that it calls for them read the transaction's
 // snapshot. If that lacks what was committed with those rows, a look-up finds nothing, and the result is stored.
 
 // checkLookups follows a statement, and has the shards restart the transaction if that may have happened.
@@ -15,16 +15,25 @@ func (c *change) checkLookups() error {
 		return nil
 	}
 	var filled, read shardwire.Tables
+	note := func(r *catalog.Relation, footprint catalog.Footprint, anyTable bool) {
+		if filled |= c.after.Roots(r.OID); anyTable {
+			read = shardwire.AllTables
+		}
+		for oid, touch := range footprint {
+			if touch&catalog.Reads != 0 {
+				read |= c.after.Roots(oid)
+			}
+		}
+	}
 	for _, r := range c.after.Relations() {
 		for _, f := range append(c.fills(r), c.nullFills(r)...) {
-			filled |= c.after.Roots(r.OID)
 			u := c.after.Analyze(f.expression)
-			if u.AnyTable || f.opaque || f.unknown && !f.constant {
-				read = shardwire.AllTables
-			}
-			for oid, touch := range u.Footprint {
-				if touch&catalog.Reads != 0 {
-					read |= c.after.Roots(oid)
+			note(r, u.Footprint, u.AnyTable || f.opaque || f.unknown && !f.constant)
+		}
+		if old := c.before.RelationByOID(r.OID); old != nil && old.Fingerprint != r.Fingerprint {
+			for _, oid := range r.Computes { // of a check or an index, which may be new
+				if f := c.after.FunctionByOID(oid); f != nil {
+					note(r, f.Footprint, f.AnyTable)
 				}
 			}
 		}
