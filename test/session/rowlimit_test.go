@@ -117,3 +117,10 @@ func TestARowLimitAcrossShards(t *testing.T) {
 		}
 	}
 }
+
+func TestARowLimitOnAQuerySortedByAColumnOfItsStar(t *testing.T) {
+	plain := besidePostgres(t)
+	enter := inBoth(t, plain, `create table jobs (k int, rank int, done bool); insert into jobs select k, -k from generate_series(1, 9) k;
+		create function finish(job int) returns int language sql as 'update jobs set done = true where k = job returning 1'`)
+	compare(t, plain, []string{enter, "P - select *, finish(k) from jobs order by 2", "B - -", "E - 1", "S", "Q select count(done) from jobs"})
+}

@@ -105,11 +105,14 @@ func (a *analysis) writesAfterSorting(s *pg.SelectStmt) bool {
 		return false
 	}
 	late := append([]*pg.Node{s.WhereClause, s.HavingClause}, s.FromClause...) // an index may give the order
+	// Past a star, an item's number is not known.
+	counted := true
 	for i, target := range s.TargetList {
+		counted = counted && !tree.IsStar(target.GetResTarget().Val)
 		if !slices.ContainsFunc(s.SortClause, func(by *pg.Node) bool {
 			key := by.GetSortBy().Node
 			qualifier, name := tree.Name(key.GetColumnRef().GetFields())
-			return int(key.GetAConst().GetIval().GetIval()) == i+1 || qualifier == "" && name != "" && name == target.GetResTarget().Name
+			return counted && int(key.GetAConst().GetIval().GetIval()) == i+1 || qualifier == "" && name != "" && name == target.GetResTarget().Name
 		}) {
 			late = append(late, target)
 		}
