@@ -14,10 +14,12 @@ Shard 0 computes such defaults from their text, in which the catalog leaves Post
 
 The whole query passes through the same `KeepBindings`. The query that reads unusual spellings of keys qualifies its operator.
 
+That refused any computed default of a `char(n)` column, as a model testing the fix found (`copy-with-char-default-refused`): the printer gives `pg_catalog.bpchar` a length. The query now has the bare name, and is printed only if a name in it has to be qualified.
+
 ## Cost
 
 One more parse for each batch of 50,000 rows.
 
 ## Test
 
-`TestCopyKeepsTheBindingsOfDefaults` in `test/sql`.
+`TestCopyKeepsTheBindingsOfDefaults` and `TestCopyComputesDefaultsOfFixedLength` in `test/sql`.

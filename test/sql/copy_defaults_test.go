@@ -69,6 +69,16 @@ func TestCopyKeepsTheBindingsOfDefaults(t *testing.T) {
 	c.Run("DROP SCHEMA copied_names CASCADE")
 }
 
+func TestCopyComputesDefaultsOfFixedLength(t *testing.T) {
+	c := connect(t)
+	c.Run(`CREATE TABLE padded (k int, token uuid DEFAULT gen_random_uuid(), code char(4) DEFAULT 'USD', codes char(3)[] DEFAULT '{EUR}', flags bit(3) DEFAULT '101');
+		SELECT create_reference_table('padded')`)
+	testcluster.Check(t, c.copyKeys("COPY padded (k) FROM STDIN", 1))
+	c.Run("BEGIN; CREATE TEMP TABLE uuid (n int) ON COMMIT DROP") // which has the query's names qualified
+	testcluster.Check(t, c.copyKeys("COPY padded (k) FROM STDIN", 1))
+	c.Want("USD |{EUR}|101|40", "COMMIT; SELECT code, codes, flags, count(DISTINCT token) FROM padded GROUP BY 1, 2, 3")
+}
+
 func TestCopyNumbersRowsInOrderWhereShardsDraw(t *testing.T) {
 	c := connect(t)
 	c.RunEach("CREATE SCHEMA copied_turns; SET search_path = copied_turns",

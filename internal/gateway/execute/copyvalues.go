@@ -95,9 +95,10 @@ func (c *copyIn) defaultOf(column *catalog.Column) string {
 }
 
 // uncut names the types whose length a cast would enforce by cutting a value. COPY rejects such a value, as an assignment would.
+// If bpchar and bit were qualified, they would be printed as types of length 1.
 var uncut = map[uint32]string{
-	pgtype.VarcharOID: "pg_catalog.varchar", pgtype.BPCharOID: "pg_catalog.bpchar", pgtype.BitOID: `pg_catalog."bit"`, pgtype.VarbitOID: "pg_catalog.varbit",
-	pgtype.VarcharArrayOID: "pg_catalog.varchar[]", pgtype.BPCharArrayOID: "pg_catalog.bpchar[]",
+	pgtype.VarcharOID: "pg_catalog.varchar", pgtype.BPCharOID: "bpchar", pgtype.BitOID: `"bit"`, pgtype.VarbitOID: "pg_catalog.varbit",
+	pgtype.VarcharArrayOID: "pg_catalog.varchar[]", pgtype.BPCharArrayOID: "bpchar[]",
 }
 
 // evaluate computes the columns' defaults for so many rows, and an expression over them for each row's hash.

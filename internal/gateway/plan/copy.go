@@ -120,8 +120,11 @@ func (in *CopyIn) KeepBindings(sql string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	scope.KeepBindings(in.catalog, in.path, statements[0].Stmt)
-	return tree.Print(statements[0].Stmt)
+	bound := tree.Clone(statements[0].Stmt)
+	if scope.KeepBindings(in.catalog, in.path, bound); tree.Equal(bound, statements[0].Stmt, nil) {
+		return sql, nil
+	}
+	return tree.Print(bound)
 }
 
 // staysWithRow reports whether each call takes the shard key of the row that is being copied.
