@@ -27,6 +27,8 @@ type Access struct {
 	Probes bool
 	// Skips marks SKIP LOCKED and NOWAIT.
 	Skips bool
+	// Mild says that its Locks are all weaker than FOR UPDATE, and so let the checks of foreign keys through.
+	Mild bool
 	// Exclusive says that Locks are locks on whole tables, as from LOCK TABLE or DDL. Keys is then All.
 	Exclusive bool
 	// Lockless says that it takes no lock but by writing rows and checking foreign keys, and that Draws is right. It counts without Proved too.
@@ -60,6 +62,8 @@ type Access struct {
 
 	// Row is the one row that it names by a unique key, or zero.
 	Row Row
+	// Parents, unless empty, has all the rows that it may lock in Refers.
+	Parents []Row
 }
 
 // Row names a row by its values in one of its table's unique keys.

@@ -82,24 +82,24 @@ func (r *Request) Decode(payload []byte, texts link.Heard) error {
 	return d.finish()
 }
 
-func (a *Access) bits() [18]*bool {
+func (a *Access) bits() [19]*bool {
 	return [...]*bool{
 		&a.Proved, &a.Traceless, &a.NoCode, &a.Blind, &a.Pointed, &a.LocksRow, &a.Probes, &a.Lockless,
-		&a.Keys.All, &a.Skips, &a.Exclusive, &a.Draws, &a.Recalls, &a.Forgets, &a.Folds, &a.Sifted, &a.Shallow, &a.Shares,
+		&a.Keys.All, &a.Skips, &a.Exclusive, &a.Draws, &a.Recalls, &a.Forgets, &a.Folds, &a.Sifted, &a.Shallow, &a.Shares, &a.Mild,
 	}
 }
 
 func appendAccess(b []byte, a *Access) []byte {
 	bits := a.bits()
 	b = appendNumbers(b, pack(bits[:]), uint64(a.Reads), uint64(a.Writes), uint64(a.Locks), uint64(a.Refers), uint64(a.Steady), uint64(a.Row))
-	return appendList(b, a.Keys.Hashes)
+	return appendList(appendList(b, a.Keys.Hashes), a.Parents)
 }
 
 func (d *decoder) access() Access {
 	packed := d.number()
 	a := Access{
 		Reads: Tables(d.number()), Writes: Tables(d.number()), Locks: Tables(d.number()), Refers: Tables(d.number()),
-		Steady: Tables(d.number()), Row: Row(d.number()), Keys: Keys{Hashes: decodeList[uint64](d)},
+		Steady: Tables(d.number()), Row: Row(d.number()), Keys: Keys{Hashes: decodeList[uint64](d)}, Parents: decodeList[Row](d),
 	}
 	bits := a.bits()
 	unpack(bits[:], packed)

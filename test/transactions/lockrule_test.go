@@ -209,3 +209,47 @@ func TestNewCheckLooksUpWhatTheTablesLastWriterCommitted(t *testing.T) {
 	}
 	s.do("ROLLBACK")
 }
+
+func TestInsertTakesOverNoLockThatLetsItsCheckThrough(t *testing.T) {
+	s := setUp(t, withTurns)
+	s.do("CREATE TABLE @t_bids (lot int REFERENCES @t); SELECT create_distributed_table('@t_bids', 'lot')")
+	const count = "SELECT count(*) FROM @t_bids WHERE lot = @1"
+	for bids, mode := range []string{"KEY SHARE", "SHARE", "NO KEY UPDATE"} {
+		s.want("BEGIN;"+count, fmt.Sprint(bids), "")
+		s.another(1).do("BEGIN; SELECT FROM @t WHERE id = @1 FOR " + mode + "; INSERT INTO @t_bids VALUES (@1); COMMIT")
+		s.do("INSERT INTO @t_bids VALUES (@1)")
+		s.want(count, fmt.Sprint(bids+1), "")
+		s.do("ROLLBACK")
+	}
+}
+
+func TestInsertTakesOverOnlyTheLocksOfItsOwnParents(t *testing.T) {
+	s := setUp(t, withTurns)
+	s.do(`CREATE TABLE @t_users (id bigint PRIMARY KEY, name text UNIQUE); INSERT INTO @t_users VALUES (1, 'a'), (2, 'b'), (3, 'c');
+		CREATE TABLE @t_mail (id serial, sender int REFERENCES @t_users, reader int DEFAULT 2 REFERENCES @t_users, copy int REFERENCES @t_users); CREATE TABLE @t_log (n int)`)
+	for _, c := range []struct {
+		locked, insert string
+		follows        bool
+	}{
+		{"id = 3", "(sender, reader) VALUES (1, 2)", false},
+		{"id = 2", "(sender, reader) VALUES (1, NULL)", false},
+		{"id = 1", "(sender, reader) VALUES (1, 2)", true},
+		{"id = 2", "(sender, reader) VALUES (1, '2')", true},
+		{"id = 2", "(sender, reader) VALUES (1, 1.6)", true},
+		{"id = 2", "(sender, reader) VALUES (1, 1 + 1)", true},
+		{"id = 2", "(sender) VALUES (1)", true},
+		{"id = 2", "(sender, reader) VALUES (1, 1), (1, 2)", true},
+		{"name = 'b'", "(sender, reader) VALUES (1, 2)", true},
+	} {
+		s.do("DELETE FROM @t_log")
+		s.do("BEGIN; TABLE @t_log")
+		s.another(1).do("BEGIN; SELECT FROM @t_users WHERE " + c.locked + " FOR UPDATE; INSERT INTO @t_log VALUES (1); COMMIT")
+		s.do("INSERT INTO @t_mail " + c.insert)
+		if look := fmt.Sprintf("/* %v */ TABLE @t_log", c); c.follows {
+			s.wantOrRestart(look, "1")
+		} else {
+			s.want(look, "", "")
+		}
+		s.do("ROLLBACK")
+	}
+}

@@ -21,7 +21,20 @@ func (r *Run) access(q *plan.Query, step *plan.Step) shardwire.Access {
 	} else {
 		access.Pointed = false
 	}
+	access.Parents = r.parents(q)
 	return access
+}
+
+// parents returns Access.Parents for the statement's parameters.
+func (r *Run) parents(q *plan.Query) (rows []shardwire.Row) {
+	for _, parent := range q.Parents {
+		hash := r.turn(parent)
+		if hash == 0 {
+			return nil
+		}
+		rows = append(rows, shardwire.RowOf(parent.Unique, hash))
+	}
+	return rows
 }
 
 // effect returns the Effect to send with a statement's only step. A read imports its snapshot and keeps it, so code that is to see

@@ -34,7 +34,7 @@ func (a *analysis) access() (shardwire.Access, *Turn) {
 			return n.GetLockingClause().WaitPolicy != pg.LockWaitPolicy_LockWaitBlock
 		})
 	}
-	access.Blind = a.blind()
+	access.Blind, access.Mild = a.blind(), access.Locks != 0 && a.locksMildly()
 	if lock := a.advisoryKey(); lock != nil {
 		access.LocksRow = true
 		return access, lock
@@ -46,6 +46,11 @@ func (a *analysis) access() (shardwire.Access, *Turn) {
 		access.Probes = a.probes(row)
 	}
 	return access, row
+}
+
+// locksMildly reports whether the statement takes only the locks that it spells out, and none of them FOR UPDATE.
+func (a *analysis) locksMildly() bool {
+	return !a.modifies && !a.reach.Code && !a.reach.further && !tree.Any(a.node, isForUpdate)
 }
 
 // copyAccess is access for COPY FROM.
@@ -134,10 +139,14 @@ func (a *analysis) namedRow() (*scope.Source, *Turn) {
 
 // uniqueRow returns the row of a table whose whole unique key the conditions give, or nil.
 func (a *analysis) uniqueRow(table *scope.Source) *Turn {
-	known := a.knownColumns(table)
-	for i, unique := range table.Relation.Unique {
+	return rowWith(table.Relation, a.knownColumns(table))
+}
+
+// rowWith returns the row that has these values, if they make up a unique key, or else nil.
+func rowWith(r *catalog.Relation, known map[string]Key) *Turn {
+	for i, unique := range r.Unique {
 		h := fnv.New64a()
-		h.Write(strconv.AppendUint(nil, uint64(table.Relation.OID), 10))
+		h.Write(strconv.AppendUint(nil, uint64(r.OID), 10))
 		row := &Turn{Seed: h.Sum64(), Unique: i}
 		for _, name := range unique.Columns {
 			if key, ok := known[name]; ok {
@@ -149,6 +158,49 @@ func (a *analysis) uniqueRow(table *scope.Source) *Turn {
 		}
 	}
 	return nil
+}
+
+// namedParents returns the rows to which a plain INSERT of one row refers, or nil unless it can name them all.
+func (a *analysis) namedParents() (parents []*Turn) {
+	q := a.bound.Root
+	insert := q.Write.GetInsertStmt()
+	rows := valuesOf(insert)
+	if len(rows) != 1 || insert.OnConflictClause != nil || len(a.bound.Tables) != 1 || a.reach.Code || a.reach.further || fillsParts(insert) {
+		return nil
+	}
+	r, given := q.Target.Relation, rows[0].Items
+	if r == nil || r.Through != nil || r.Parent != 0 || r.HasHeirs() || slices.ContainsFunc(given, tree.IsStar) {
+		return nil
+	}
+	columns := insertColumns(q, len(given))
+	for _, k := range r.ForeignKeys {
+		parent, known, null := a.catalog.RelationByOID(k.Parent), map[string]Key{}, false
+		if parent == nil || parent.Parent != 0 || parent.HasHeirs() {
+			return nil
+		}
+		for i, name := range k.Columns {
+			c := &r.Columns[r.ColumnIndex(name)]
+			at := slices.Index(columns, c)
+			if at < 0 {
+				null = null || c.Default == "" && !c.Generated && c.Identity == ""
+				continue
+			}
+			v, ok := a.value(given[at])
+			null = null || ok && v.Null
+			if to := parent.Columns[parent.ColumnIndex(k.ParentColumns[i])]; ok && c.Base.Family() != shardkey.None && (c.Base == to.Base || isInteger(c.Base.OID) && isInteger(to.Base.OID)) {
+				known[to.Name] = Key{Value: v, Column: c.Base}
+			}
+		}
+		if null { // such a key is not checked
+			continue
+		}
+		row := rowWith(parent, known)
+		if row == nil {
+			return nil
+		}
+		parents = append(parents, row)
+	}
+	return parents
 }
 
 func sharesOrSkips(n *pg.Node) bool {

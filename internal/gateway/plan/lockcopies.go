@@ -33,13 +33,14 @@ func (s source) locksCopies(t *scope.Source) bool {
 	return s.locksReference(t) && !t.Query.Locked && !t.Query.Dependent && t.Node.GetRangeTableSample() == nil && rowName(t.Relation) != nil
 }
 
+func isForUpdate(n *pg.Node) bool {
+	return n.GetLockingClause().GetStrength() == pg.LockClauseStrength_LCS_FORUPDATE
+}
+
 // unnamedLock returns a reference table whose locked rows lockCopies cannot name, though their locks should keep out the rows of another.
 func (a *analysis) unnamedLock() (locked, referrer *catalog.Relation) {
-	forUpdate := func(n *pg.Node) bool {
-		return n.GetLockingClause().GetStrength() == pg.LockClauseStrength_LCS_FORUPDATE
-	}
 	for _, t := range a.bound.Tables {
-		if a.locksReference(t) && !a.locksCopies(t) && tree.Any(a.node, forUpdate) && a.catalog.ReferrerOf(t.Relation) != nil {
+		if a.locksReference(t) && !a.locksCopies(t) && tree.Any(a.node, isForUpdate) && a.catalog.ReferrerOf(t.Relation) != nil {
 			return t.Relation, a.catalog.ReferrerOf(t.Relation)
 		}
 	}

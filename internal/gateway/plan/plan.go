@@ -101,6 +101,8 @@ type Query struct {
 	// Access is what is proved of the whole statement, less the values of its keys. Row, if not nil, names the row of Access.Row.
 	Access shardwire.Access
 	Row    *Turn
+	// Parents, if not nil, names the rows of Access.Parents.
+	Parents []*Turn `json:",omitempty"`
 	// Unsettled says that it has text such as 'now', or a field that may be a call, which only PostgreSQL can tell. Run what Settle returns instead.
 	Unsettled bool
 	// AsksTime says that code or a stored expression may ask a shard for the transaction's time, and AsksSession for the session's values too.

@@ -17,8 +17,12 @@ type Touch struct {
 	Reads, Writes, Locks, Refers shardwire.Tables
 	// Row is set only if no other row is touched.
 	Row shardwire.Row
+	// Parents is as in Access.
+	Parents []shardwire.Row
 	// Inserts says that Writes only adds rows, Exclusive that Locks are whole tables, and Moves that rows leave the shard.
 	Inserts, Exclusive, Moves bool
+	// Mild says that Locks keep out no check of a foreign key.
+	Mild bool
 	// filter, if set, stands in for Keys.
 	filter *KeyFilter
 }
@@ -46,7 +50,7 @@ func touchOf(a *shardwire.Access) Touch {
 	}
 	t := Touch{
 		Keys: a.Keys, Reads: a.Reads, Writes: a.Writes, Locks: a.Locks, Refers: a.Refers,
-		Inserts: a.Blind, Exclusive: a.Exclusive,
+		Inserts: a.Blind, Exclusive: a.Exclusive, Mild: a.Mild, Parents: a.Parents,
 	}
 	if a.Pointed {
 		t.Row = a.Row
@@ -85,8 +89,14 @@ func (t *Touch) heldLockOf(taker *Touch) bool {
 		taken |= taker.Writes
 	}
 	return t.Locks&taken != 0 && t.sharesRows(taker) ||
-		(t.Refers&taker.Locks != 0 || t.Locks&taker.Refers != 0) && t.sharesKeys(taker) ||
+		(t.Refers&taker.Locks != 0 || t.keepsFromParent(taker)) && t.sharesKeys(taker) ||
 		taker.Exclusive && t.Writes&taker.Locks != 0
+}
+
+// keepsFromParent reports whether t may have held a lock that other's foreign keys would wait for, if they share keys.
+func (t *Touch) keepsFromParent(other *Touch) bool {
+	return t.Locks&other.Refers != 0 && !t.Mild &&
+		(other.Parents == nil || slices.ContainsFunc(other.Parents, func(parent shardwire.Row) bool { return !parent.Differs(t.Row) }))
 }
 
 // Locks is what PostgreSQL says a transaction holds, after statements that were not Proved.
