@@ -14,7 +14,7 @@ The session took settings over only after a client's own query or `DO` block. It
 
 Every statement that the session sends now passes through one function, `watch`. For DDL it asks each shard that the transaction has reached, and takes a value that has changed on any. What a materialized view's query sets is undone, as in PostgreSQL.
 
-A first version asked the analysis of stored code what `ALTER TABLE` may set, and missed defaults and checks, since that analysis does not look into definitions. The planner now adds the calls that the statement names. It still misses a function that only an existing check calls, as under `VALIDATE CONSTRAINT`, and one that names its setting at run time.
+A first version asked the analysis of stored code what `ALTER TABLE` may set, and missed defaults and checks, since that analysis does not look into definitions. The planner now adds the calls that the statement names, and the table's checks where those run again. A function that names its setting at run time is still not followed within DDL, though a query that calls one is refused.
 
 ## Cost
 

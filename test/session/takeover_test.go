@@ -69,6 +69,7 @@ func TestSettingsMadeByCodeMatchPostgres(t *testing.T) {
 		"create materialized view made_view as select enter(REALLY)",
 		"alter table spread_REALLY add made int default enter(REALLY)",
 		"alter table spread_REALLY add constraint made check (enter(REALLY) + k > 0)",
+		"alter table spread_REALLY add constraint made check (enter(REALLY) + k > 0) not valid; alter table spread_REALLY validate constraint made",
 		"prepare p(int) as select $1; execute p(enter(REALLY))",
 		"select set_config('app.other', enter(REALLY)::text, false)",
 		"copy (select enter(REALLY)) to stdout",
@@ -164,5 +165,28 @@ func TestASettingOfAFunctionJustReplacedIsTakenOver(t *testing.T) {
 		c.Run("select choose()")
 		other.Run("create or replace function choose() returns text language sql as $$select set_config('app.tenant', '%d', false)$$", tenant)
 		c.Want(fmt.Sprintf("%d; %[1]d", tenant), "begin isolation level read committed; select choose(); show app.tenant; commit")
+	}
+}
+
+// Sluice changes settings on backends for its own steps of DDL. None of that may pass for the code's doing.
+func TestDDLWhoseCodeSetsNothingKeepsTheSettings(t *testing.T) {
+	plain := besidePostgres(t)
+	enter := inBoth(t, plain, `
+		create function idle() returns int language plpgsql as $$begin
+			if false then
+				set search_path = far; set role none; set lock_timeout = 1; set timezone = 'Asia/Tokyo'; set datestyle = german; set jit = on;
+			end if;
+			return 1; end$$;
+		create table spread (k int, n int); select create_distributed_table('spread', 'k'); insert into spread values (1, 1), (2, 2);
+		alter table spread add check (idle() + n > 0);
+		create table copied (k int, n int); select create_reference_table('copied'); insert into copied values (1, 1)`)
+	const seen = "Q show search_path; show role; show lock_timeout; show timezone; show datestyle"
+	for _, sql := range []string{
+		"alter table spread alter n type bigint",
+		"alter table spread add a int default idle(), add b serial, add c timestamptz default now()",
+		"alter table copied add a int default idle(), add b serial",
+		"create table made as select idle()",
+	} {
+		compare(t, plain, []string{enter, "Q set timezone = 'UTC'; begin", "Q " + sql, seen, "Q commit", seen})
 	}
 }

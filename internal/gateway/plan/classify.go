@@ -150,6 +150,12 @@ func (s source) ddlWithCode(node *pg.Node) *DDL {
 				sets = catalog.AddSettings(sets, f.Sets)
 			}
 		}
+		if kind := n.GetAlterTableCmd().GetSubtype(); kind == pg.AlterTableType_AT_ValidateConstraint || kind == pg.AlterTableType_AT_AlterColumnType {
+			name := node.GetAlterTableStmt().GetRelation()
+			if r := s.catalog.Relation(s.path, name.GetSchemaname(), name.GetRelname()); r != nil { // its checks run again
+				sets = catalog.AddSettings(sets, s.catalog.AnalyzeUse(r, catalog.Writes, catalog.Insert).Sets)
+			}
+		}
 		return true
 	})
 	ddl := &DDL{Tree: node}
