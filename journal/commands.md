@@ -2,7 +2,7 @@
 
 ## Problem
 
-DDL runs on every shard, and the gateway repairs what that leaves wrong: it numbers a new serial column, gives `CURRENT_TIMESTAMP` one value, and copies reference tables. It used to [go by the difference](catalog.md#going-by-the-difference) of the schemas, and by a block's text. Both are guesses. A rename looks like a new column, a second default hides the first, and a block builds strings. Seven bugs came of that, and several destroyed rows.
+DDL runs on every shard, and the gateway repairs what that leaves wrong: it gives a stable default one value, and copies reference tables. It also numbered new serial columns, until [the shards did that themselves](#filling-old-rows). It used to [go by the difference](catalog.md#going-by-the-difference) of the schemas, and by a block's text. Both are guesses. A rename looks like a new column, a second default hides the first, and a block builds strings. Seven bugs came of that, and several destroyed rows.
 
 ## What is noted
 
@@ -25,3 +25,25 @@ These were weighed by reasoning.
 A caught exception undoes notes but not counts. So an index that was built and undone would look like a forbidden read, and the excuse must outlast a rollback too. The first version kept it in a sequence. That showed in `pg_sequences`, which a test of dumps noticed. Now each excused scan is matched by one scan of an empty table.
 
 Two gaps of the first design were closed later: [a read beside a rebuild](bugs/block-hides-read-beside-rebuild.md), and [a block's own function that reads the clock](bugs/blocks-function-reads-shards-clock.md).
+
+## Filling old rows
+
+At first each shard filled a new column from its own clock and with dummy numbers, and the gateway replaced those when the statement had ended. By then an index, a check, a generated column or the rest of a block could have used them, and the `UPDATE` that replaced them met checks that old rows need not pass. [Four](bugs/added-time-column-corrupts-index.md) [bugs](bugs/added-column-reads-shards-clocks.md) [came](bugs/added-column-keeps-dummy-numbers.md) [of that](bugs/block-renumbers-after-restart.md). Commit e1974c5 still has that design. Now each shard computes the right value in the first place.
+
+**Times.** PostgreSQL offers no hook between parsing a default and evaluating it, so the text has to change. The gateway writes out the call that shards wrap around `CURRENT_TIMESTAMP` in stored expressions anyway. Afterwards the shards mark it as implicit, so the default prints as it was written. A command that `EXECUTE` or a function runs is out of reach. For that, and for a stable function whose value differs between shards, one repair remains, which now keeps indexes and checks in step.
+
+**Numbers.** Shard 0 draws from the sequence, locks it, and notes where it stands. The other shards then run one after another. An event trigger on `table_rewrite` sets each one's copy to where the last shard stopped. That is the only moment at which a serial's sequence exists and no row has been numbered, and it serves identities too, which call no function. Last, shard 0's sequence is moved past them all. The numbers have no gaps, and `MAXVALUE` and `CYCLE` act as in PostgreSQL. A shard that draws from any other sequence refuses the statement.
+
+The first version locked each copy too. With four clients inserting into another table on the same sequence, one `ALTER TABLE` then took 6 to 12 s: on each shard it waited for inserts that held the copy and were waiting 3 s for shard 0's sequence. Now only shard 0's is locked.
+
+A block may go on to use the sequence on shard 0 before the other shards have run. While it only draws, their starting point moves along. When it sets the sequence, they take the numbers that would have come next, and shard 0 keeps what was set. A draw is told from `setval` by comparing how far the sequence moved with how often its page was read.
+
+| Option | Against |
+| --- | --- |
+| Ask shard 0's node for each value, as triggers do | The node cannot see a serial's sequence, which the open transaction has made, and an identity never asks. |
+| Interleave the shards, as a loan does | All shards could run at once, but the numbers have gaps, so a sequence that is just large enough runs out. |
+| Count the other shards' rows first, and reserve a range | A default may draw any number of values for a row, and shard 0 would have to run a block twice. |
+| Fill with `now()`, and then `SET DEFAULT` as written | Built by another developer at the same time. It served plain statements only. |
+| Rewrite the strings of `EXECUTE` at run time | It takes a second scanner of SQL, written in SQL. |
+
+The others were weighed by reasoning. The cost is time: a table's shards are rewritten in turn, where they used to be rewritten at once and then updated. That was not measured.

@@ -97,9 +97,9 @@ func TestANewColumnGetsOneTime(t *testing.T) {
 		"BEGIN; ALTER TABLE d ADD b timestamptz NOT NULL DEFAULT CURRENT_TIMESTAMP, ADD u uuid DEFAULT gen_random_uuid(); COMMIT",
 		"ALTER TABLE d ADD c checked DEFAULT now()")
 	s.Want("1|1|1|20", "SELECT count(DISTINCT a), count(DISTINCT b), count(DISTINCT c), count(DISTINCT u) FROM d")
-	s.refuses("ALTER TABLE d ALTER b TYPE timestamp USING LOCALTIMESTAMP", "DO $$ BEGIN ALTER TABLE d ALTER b TYPE timestamp USING LOCALTIMESTAMP; END $$")
-	s.RunEach("BEGIN", "ALTER TABLE d ADD e moment DEFAULT CURRENT_TIMESTAMP")
-	s.Want("20", "SELECT count(*) FROM d WHERE e = now()")
+	s.RunEach("BEGIN", "ALTER TABLE d ADD e moment DEFAULT CURRENT_TIMESTAMP",
+		"ALTER TABLE d ALTER a TYPE timestamp USING LOCALTIMESTAMP", "DO $$ BEGIN ALTER TABLE d ALTER b TYPE timestamp USING LOCALTIMESTAMP; END $$")
+	s.Want("20", "SELECT count(*) FROM d WHERE e = now() AND a = now()::timestamp AND b = a")
 	s.Run("COMMIT")
 }
 

@@ -1,9 +1,11 @@
 package schema_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/sluicedb/sluice/internal/sqltext"
+	"github.com/sluicedb/sluice/test/testcluster"
 )
 
 // built returns a statement for a block in which the gateway cannot see the text that will run.
@@ -68,4 +70,95 @@ func TestRowsAfterTheSnapshotGetTheSameTime(t *testing.T) {
 	w.RunEach("INSERT INTO d SELECT generate_series(1, 30)")
 	s.RunEach(inBlock(built("ALTER TABLE d ADD at timestamptz DEFAULT CURRENT_TIMESTAMP"), "CREATE INDEX ON d (at)"), "COMMIT")
 	s.Want("30|1", "SELECT count(*), count(DISTINCT at) FROM d")
+}
+
+func TestOldRowsGetTheTransactionsTime(t *testing.T) {
+	eachForm(t, func(s session, form func(...string) string) {
+		s.RunEach("CREATE TABLE plain AS SELECT 1 k", "CREATE SEQUENCE numbers", "CREATE DOMAIN born timestamptz DEFAULT CURRENT_TIMESTAMP", "BEGIN")
+		for _, table := range []string{"d", "r", "plain"} {
+			alter := "ALTER TABLE " + table
+			s.RunEach(form(alter+` ADD a timestamptz DEFAULT CURRENT_TIMESTAMP CHECK (a >= CURRENT_TIMESTAMP), ADD b timestamp(3) DEFAULT LOCALTIMESTAMP(3),
+					ADD c text DEFAULT CURRENT_TIMESTAMP || '/' || gen_random_uuid(), ADD e text DEFAULT CURRENT_TIMESTAMP || '/' || nextval('numbers'), ADD f born, ADD g int`,
+				alter+" ALTER g TYPE timetz USING CURRENT_TIME"))
+			s.Want("t", `SELECT bool_and(a = now() AND b = LOCALTIMESTAMP(3) AND c ^@ (now() || '/') AND e ^@ (now() || '/') AND f = now() AND g = CURRENT_TIME)
+				FROM `+table)
+			s.Want("CURRENT_TIMESTAMP; LOCALTIMESTAMP(3)", "SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = '%s'::regclass ORDER BY adnum LIMIT 2", table)
+			s.Want("CHECK ((a >= (CURRENT_TIMESTAMP)::timestamp with time zone))", "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = '%s'::regclass AND contype = 'c'", table)
+		}
+		s.Run("COMMIT")
+		s.Want("0", "SELECT count(*) FROM pg_depend JOIN pg_proc p ON p.oid = refobjid AND refclassid = p.tableoid WHERE proname ^@ 'clock '")
+		s.refuses(inBlock(built("ALTER TABLE d ADD i text DEFAULT CURRENT_TIMESTAMP || '/' || gen_random_uuid()")),
+			inBlock(built("ALTER TABLE d ALTER g TYPE timetz USING CURRENT_TIME")))
+	})
+}
+
+func TestABuiltCommandFillsAPlainTableWithTheTransactionsTime(t *testing.T) {
+	s := begin(t)
+	s.RunEach("CREATE TABLE plain AS SELECT 1 k", "BEGIN", inBlock(built("ALTER TABLE plain ADD at timestamptz DEFAULT CURRENT_TIMESTAMP")))
+	same := s.Run("SELECT at = now() FROM plain")
+	s.Run("COMMIT")
+	testcluster.KnownBug(t, "built-command-reads-shard-zeros-clock", same != "t")
+}
+
+func TestOldRowsAreNumberedWithoutGaps(t *testing.T) {
+	eachForm(t, func(s session, form func(...string) string) {
+		s.RunEach("ALTER TABLE d ADD CHECK (k > 20) NOT VALID", "CREATE SEQUENCE a MAXVALUE 30", "CREATE SEQUENCE b INCREMENT -2", "CREATE SEQUENCE ring MAXVALUE 10 CYCLE",
+			"CREATE SEQUENCE replaced", "SELECT setval('replaced', 100)", form(
+				"ALTER TABLE d ADD n serial CHECK (n <= 30), ADD i int GENERATED ALWAYS AS IDENTITY (START 11), ADD pair bigint[] DEFAULT ARRAY[nextval('a'), nextval('b')]",
+				"ALTER TABLE d ADD turn int DEFAULT nextval('ring'), ADD late int DEFAULT nextval('replaced'), ALTER late SET DEFAULT 0",
+				"ALTER TABLE d ADD twice int GENERATED ALWAYS AS (2 * n) STORED", "ALTER TABLE d ALTER twice DROP EXPRESSION"))
+		s.Want("30|1|30", `SELECT count(DISTINCT n), min(n), max(n) FROM d
+			WHERE i = n + 10 AND pair = ARRAY[n, 1 - 2 * n]::bigint[] AND turn = 1 + (n - 1) % 10 AND late = n + 100 AND twice = 2 * n`)
+		s.Want("31|41|-61|1|131", "SELECT nextval('d_n_seq'), nextval('d_i_seq'), nextval('b'), nextval('ring'), nextval('replaced')")
+		s.Fails("2200H", form("CREATE SEQUENCE short MAXVALUE 29", "ALTER TABLE d ADD s int DEFAULT nextval('short')"))
+		s.RunEach("CREATE SEQUENCE hidden", "CREATE FUNCTION draw() RETURNS bigint LANGUAGE sql RETURN nextval('hidden')")
+		s.refuses(form("ALTER TABLE d ADD s text DEFAULT nextval('b') || '-' || draw()"))
+
+		// Afterwards the shards' copies give dummies again.
+		s.Run("ALTER TABLE d DROP pair, DROP CONSTRAINT d_n_check, DROP CONSTRAINT d_k_check")
+		for k := 32; k < 40; k++ {
+			s.Want(fmt.Sprintf("%d|%d", k, k+10), "INSERT INTO d (k) VALUES (%d) RETURNING n, i", k)
+		}
+	})
+}
+
+func TestPartitionsAndTablesShareASeries(t *testing.T) {
+	eachForm(t, func(s session, form func(...string) string) {
+		s.RunEach("CREATE TABLE whole (k int) PARTITION BY RANGE (k)", "CREATE TABLE low PARTITION OF whole FOR VALUES FROM (0) TO (15)", "CREATE TABLE high PARTITION OF whole DEFAULT",
+			"SELECT create_distributed_table('whole', 'k')", "INSERT INTO whole TABLE d", "INSERT INTO history VALUES (1)",
+			form("ALTER TABLE whole ADD n serial", "ALTER SEQUENCE whole_n_seq RENAME TO shared", "ALTER TABLE d ADD n int DEFAULT nextval('shared')",
+				"ALTER TABLE history ADD m int DEFAULT nextval('shared')"))
+		s.Want("61|61", "SELECT count(DISTINCT n), max(n) FROM (SELECT n FROM whole UNION ALL SELECT n FROM d UNION ALL SELECT m FROM history) numbers")
+		s.Want("62", "SELECT nextval('shared')")
+	})
+}
+
+func TestABlockSetsASequenceAfterItsOldRowsAreNumbered(t *testing.T) {
+	s := begin(t)
+	s.RunEach("CREATE TABLE d AS SELECT generate_series(1, 30) k", "SELECT create_distributed_table('d', 'k')")
+	const serial = "ALTER TABLE d ADD n serial"
+	for _, migration := range []string{
+		inBlock(serial, "ALTER SEQUENCE d_n_seq RESTART WITH 10000"), inBlock(serial, "PERFORM setval('d_n_seq', 9999)"),
+		inBlock("ALTER TABLE d ADD n int GENERATED ALWAYS AS IDENTITY", "ALTER TABLE d ALTER n RESTART WITH 10000"),
+		inBlock(serial, "ALTER SEQUENCE d_n_seq RESTART WITH 9970", "ALTER TABLE d ADD m int DEFAULT nextval('d_n_seq')", "ALTER TABLE d ALTER m DROP DEFAULT"),
+	} {
+		s.Run(migration)
+		s.Want("30|30", "SELECT count(DISTINCT n), max(n) FROM d")
+		s.Want("10000", "INSERT INTO d VALUES (0) RETURNING n")
+		s.RunEach("DELETE FROM d WHERE k = 0", "ALTER TABLE d DROP n")
+	}
+	s.refuses(inBlock(serial, "PERFORM nextval('d_n_seq'), setval('d_n_seq', 9999)"), inBlock(serial, "PERFORM setval('d_n_seq', 25)"))
+}
+
+func TestASequenceThatNumberedAColumnGoesOnInTheTransaction(t *testing.T) {
+	eachForm(t, func(s session, form func(...string) string) {
+		s.RunEach("CREATE SEQUENCE shared", "CREATE TABLE e (k int, n int DEFAULT nextval('shared'))", "SELECT create_distributed_table('e', 'k')",
+			"CREATE MATERIALIZED VIEW m AS SELECT 1 one", "BEGIN", "SAVEPOINT undone", form("ALTER TABLE d ADD n int DEFAULT nextval('shared')"), "ROLLBACK TO undone",
+			form("ALTER MATERIALIZED VIEW m SET ACCESS METHOD sluice_moving", "ALTER TABLE d ADD n int DEFAULT nextval('shared')"))
+		for k := 31; k <= 35; k++ {
+			s.Run("INSERT INTO d VALUES (%d); INSERT INTO e VALUES (%[1]d)", k)
+		}
+		s.RunEach("DROP MATERIALIZED VIEW m", "COMMIT", "INSERT INTO e SELECT generate_series(1, 10)")
+		s.Want("50", "SELECT count(DISTINCT n) FROM (SELECT n FROM d UNION ALL SELECT n FROM e) numbers")
+	})
 }

@@ -86,9 +86,11 @@ func TestShardsComputeNoValueFromRowsThatTheyLack(t *testing.T) {
 func TestABlockComputesNothingFromNumbersThatAreNotFinal(t *testing.T) {
 	s := begin(t)
 	s.RunEach("CREATE TABLE d (k int, v int)", "SELECT create_distributed_table('d', 'k')")
-	migration := inBlock("ALTER TABLE d ADD id serial", "ALTER TABLE d ALTER v TYPE int USING id", "ALTER TABLE d DROP id")
-	s.RunEach(migration, "INSERT INTO d SELECT generate_series(1, 30)")
-	s.refuses(migration)
+	numbered := inBlock("ALTER TABLE d ADD id serial", "ALTER TABLE d ALTER v TYPE int USING id", "ALTER TABLE d DROP id")
+	dated := inBlock(built("ALTER TABLE d ADD at timestamptz DEFAULT CURRENT_TIMESTAMP"), "ALTER TABLE d ALTER v TYPE int USING extract(microsecond FROM at)", "ALTER TABLE d DROP at")
+	s.RunEach(numbered, dated, "INSERT INTO d SELECT generate_series(1, 30)", numbered)
+	s.Want("30|30", "SELECT count(DISTINCT v), max(v) FROM d")
+	s.refuses(dated)
 }
 
 func TestDDLRunsUnderTheSettingsOfItsCode(t *testing.T) {

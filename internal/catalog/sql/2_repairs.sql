@@ -31,27 +31,6 @@ BEGIN
   RETURN FOUND;
 END $$;
 
--- Runs statements that draw from a sequence as a table's owner. Whoever added the column could use the sequence, but the owner may not.
--- It has no SET clause in order to read the search path, so it qualifies its names.
-CREATE FUNCTION sluice.draw_as_owner(target regclass, sequence regclass, statements text, token bytea) RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS $$
-DECLARE
-  rights pg_catalog.aclitem[];
-BEGIN
-  PERFORM sluice.authorize(token);
-  rights := sluice.swap_rights(sequence, (SELECT ARRAY[pg_catalog.makeaclitem(relowner, relowner, 'USAGE', false)] FROM pg_catalog.pg_class WHERE oid OPERATOR(pg_catalog.=) target));
-  PERFORM sluice.as_owner(target, statements, token);
-  PERFORM sluice.swap_rights(sequence, rights);
-END $$;
-
-CREATE FUNCTION sluice.swap_rights(target regclass, rights aclitem[]) RETURNS aclitem[] LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-  replaced aclitem[] := (SELECT relacl FROM pg_class WHERE oid = target);
-BEGIN
-  UPDATE pg_class SET relacl = rights WHERE oid = target;
-  RETURN replaced;
-END $$;
-REVOKE EXECUTE ON FUNCTION sluice.swap_rights FROM PUBLIC;
-
 -- A table for rows on their way to other shards. No other transaction ever sees it.
 CREATE FUNCTION sluice.open_stage(token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN

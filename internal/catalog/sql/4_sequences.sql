@@ -39,7 +39,7 @@ BEGIN
   ELSIF pg_current_xact_id_if_assigned() IS NOT NULL THEN
     PERFORM FROM sluice.schema_version WHERE changing IS NOT NULL;
     IF FOUND THEN
-      RETURN dummy; -- the gateway numbers a new column again
+      RETURN dummy; -- DDL sets this copy itself, see sluice.enter_series
     END IF;
   END IF;
   BEGIN

@@ -55,7 +55,8 @@ BEGIN
     -- The bytes are those of a little-endian machine.
     digits := coalesce(' {CONST :consttype 23 :consttypmod -1 :constcollid 0 :constlen 4 :constbyval true :constisnull false :location -1 :constvalue 4 [ '
       || nullif(m[2], '-1') || ' 0 0 0 0 0 0 0 ]}', '');
-    tree := regexp_replace(tree, format('\{%s\(%s(?: \{CONST [^}]*\})?\) :location -1\}|%2$s', call, keyword),
+    -- The gateway writes the call out in a command that fills rows.
+    tree := regexp_replace(tree, format('\{%s\(%s(?: \{CONST [^}]*\})?\) :location -?\d+\}|%2$s', replace(call, 'format 2', 'format [02]'), keyword),
       '{' || call || '(\1\2' || digits || ') :location -1}', 'g');
   END LOOP;
   RETURN sluice.node_tree(textout(sluice.with_guards(tree)));
@@ -85,6 +86,8 @@ BEGIN
   WHERE CASE WHEN expression::text ~ keyword THEN sluice.with_clock(expression)::text <> expression::text END
   LOOP
     EXECUTE format('UPDATE %I SET %I = sluice.with_clock(%2$I) WHERE oid = $1', place.catalog, place.field) USING place.id;
+    DELETE FROM pg_depend WHERE (classid, objid, refclassid) = (place.catalog::regclass, place.id, 'pg_proc'::regclass)
+      AND refobjid IN (SELECT oid FROM pg_proc WHERE pronamespace = 'sluice'::regnamespace AND proname ^@ 'clock ');
     -- This makes the backend read the relation's definition again.
     UPDATE pg_class SET relname = relname WHERE oid = place.owner;
   END LOOP;

@@ -98,17 +98,17 @@ CREATE FUNCTION sluice.filled_tables() RETURNS jsonb LANGUAGE sql SET datestyle 
   FROM filled;
 $$;
 
--- Grows with each value that is drawn from a sequence, other than an identity's.
+-- Grows with each dummy that is drawn from a sequence, other than an identity's.
 CREATE FUNCTION sluice.draws() RETURNS bigint LANGUAGE sql AS $$
-  SELECT sum(pg_stat_get_xact_blocks_fetched(seqrelid)) FROM pg_sequence
-  WHERE NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = ('pg_class'::regclass, seqrelid, 'i'));
+  SELECT coalesce(sum(pg_stat_get_xact_blocks_fetched(seqrelid)), 0) FROM pg_sequence
+  WHERE NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = ('pg_class'::regclass, seqrelid, 'i'))
+    AND seqrelid NOT IN (SELECT copy FROM sluice.present_series);
 $$;
 
--- Refuses values that were computed from a table of which this shard lacks rows. A foreign key's check computes none.
--- The gateway replaces the dummies that a new column has drawn from a sequence, but no others.
-CREATE FUNCTION sluice.check_sources(filled oid[], added boolean) RETURNS void LANGUAGE sql AS $$
-  SELECT sluice.refuse_code('the shards cannot draw from a sequence in USING', 'Add a column, and fill it with UPDATE.') FROM sluice.progress
-  WHERE NOT added AND sluice.own_shard() <> 0 AND EXISTS (SELECT FROM sluice.shard_keys WHERE relation = ANY (filled)) AND sluice.draws() > draws;
+-- Refuses values that were computed from dummies, or from a table of which this shard lacks rows. A foreign key's check computes none.
+CREATE FUNCTION sluice.check_sources(filled oid[], rewritten oid[]) RETURNS void LANGUAGE sql AS $$
+  SELECT sluice.refuse_code('the shards can only draw from a sequence that a new column''s default names', 'Add a column, and fill it with UPDATE.') FROM sluice.progress
+  WHERE sluice.own_shard() <> 0 AND EXISTS (SELECT FROM sluice.shard_keys WHERE relation = ANY (rewritten)) AND sluice.draws() > draws;
   SELECT sluice.refuse_code(format('the shards cannot compute a column''s values from the rows of %s', oid::regclass), 'Add the column without a default, and fill it with UPDATE.')
   FROM sluice.tables JOIN (SELECT key::oid, value FROM sluice.progress, jsonb_each(tables)) AS before (oid, was) USING (oid)
   WHERE filled <> '{}' AND oid <> ALL (filled) AND sluice.shard_count() > 1
@@ -138,15 +138,23 @@ BEGIN
   UPDATE sluice.progress SET depth = depth + CASE WHEN starts THEN 1 ELSE -1 END RETURNING depth, commands INTO p;
   IF NOT FOUND OR p.depth <> starts::integer THEN
     RETURN;
-  ELSIF starts THEN
+  END IF;
+  PERFORM sluice.follow_series(starts) WHERE in_block AND sluice.own_shard() = 0;
+  IF starts THEN
     PERFORM sluice.check_use() WHERE in_block;
-    UPDATE sluice.progress SET draws = sluice.draws(), keys = ARRAY(SELECT ctid FROM pg_constraint WHERE contype = 'f'),
+    UPDATE sluice.progress SET in_series = false, draws = sluice.draws(), keys = ARRAY(SELECT ctid FROM pg_constraint WHERE contype = 'f'),
       tables = (SELECT jsonb_object_agg(oid, ARRAY[relnatts, relfilenode::bigint, (sluice.scans(ARRAY[oid])).scans]) FROM sluice.tables)
     WHERE fills;
     RETURN;
   ELSIF fills THEN
     filled := sluice.filled_tables();
-    PERFORM sluice.check_sources(ARRAY(SELECT (t ->> 'OID')::oid FROM jsonb_array_elements(filled) t), filled @? '$[*].Added[*].Number');
+    PERFORM sluice.check_sources(ARRAY(SELECT (t ->> 'OID')::oid FROM jsonb_array_elements(filled) t),
+      ARRAY(SELECT (t ->> 'OID')::oid FROM jsonb_array_elements(filled) t WHERE (t -> 'Rewritten')::boolean));
+    IF sluice.own_shard() <> 0 THEN
+      PERFORM sluice.leave_series();
+    ELSIF sluice.shard_count() > 1 AND filled @? '$[*] ? (@.Rewritten == true).Added[*].Number' THEN
+      PERFORM sluice.open_series(filled, coalesce(sluice.command_text(stack), current_query()), path);
+    END IF;
   END IF;
   INSERT INTO sluice.commands SELECT p.commands, jsonb_build_object('Tag', tag, 'SQL', sluice.command_text(stack), 'Tables', filled,
     'Settings', (SELECT jsonb_object_agg(key, sluice.backend_setting(key, true)) FROM sluice.outset, jsonb_each_text(settings)
@@ -180,12 +188,13 @@ END $$;
 CREATE VIEW sluice.memberships AS
 SELECT roleid::regrole::text AS role, member::regrole::text AS member, bool_or(admin_option) AS admin FROM pg_auth_members GROUP BY 1, 2;
 
--- Custom is a JSON array of the settings that the code names. PostgreSQL lists none that has a dot.
-CREATE FUNCTION sluice.begin_notes(custom jsonb, queries boolean, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+-- Custom is a JSON array of the settings that the code names. PostgreSQL lists none that has a dot. Series are those of the shard before.
+CREATE FUNCTION sluice.begin_notes(custom jsonb, queries boolean, series jsonb, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
   PERFORM sluice.authorize(token);
   PERFORM set_config('track_counts', 'on', true);
   INSERT INTO sluice.progress DEFAULT VALUES;
+  INSERT INTO sluice.series SELECT * FROM jsonb_populate_recordset(NULL::sluice.series, begin_notes.series);
   IF sluice.changing() <> 'block' THEN
     INSERT INTO sluice.outset (settings) VALUES ('{"TimeZone": null}');
     RETURN;
@@ -208,8 +217,9 @@ DECLARE
   notes jsonb;
 BEGIN
   PERFORM sluice.authorize(token);
+  PERFORM sluice.follow_series(true) WHERE sluice.own_shard() = 0;
   -- A column is known by its number. These tell what has become of each that a command added.
-  SELECT jsonb_build_object('Commands', (SELECT jsonb_agg(note ORDER BY n) FROM sluice.commands),
+  SELECT jsonb_build_object('Commands', (SELECT jsonb_agg(note ORDER BY n) FROM sluice.commands), 'Series', (SELECT jsonb_agg(s)::text FROM sluice.series s),
     'Columns', (SELECT jsonb_agg(jsonb_build_object('Table', attrelid::bigint, 'Number', attnum, 'Name', attname, 'Once', atthasmissing,
         'Mark', sluice.mark_of_default(attrelid, attnum)))
       FROM sluice.commands, jsonb_array_elements(nullif(note -> 'Tables', 'null')) t, jsonb_array_elements(nullif(t -> 'Added', 'null')) added, pg_attribute
@@ -225,6 +235,7 @@ BEGIN
     INTO notes FROM sluice.progress, sluice.outset;
   END IF;
   DELETE FROM sluice.commands;
+  DELETE FROM sluice.series;
   DELETE FROM sluice.outset;
   DELETE FROM sluice.progress;
   RETURN notes;

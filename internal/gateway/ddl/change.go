@@ -156,7 +156,7 @@ func (c *change) apply(k kind, onFirst, onOthers []shardwire.Statement) error {
 	ownAt := 1 + c.answered
 	noted := k == block || c.mayFill()
 	if noted {
-		onFirst, ownAt = c.noting(onFirst), ownAt+1
+		onFirst, ownAt = c.noting(onFirst, ""), ownAt+1
 	}
 	var own reply
 	err := c.runFirst(slices.Concat([]shardwire.Statement{begin}, onFirst, end, []shardwire.Statement{c.describe()}), func(replies [][]reply) (err error) {
@@ -183,8 +183,12 @@ func (c *change) apply(k kind, onFirst, onOthers []shardwire.Statement) error {
 		if err := c.followBlock(begin, onOthers); err != nil {
 			return err
 		}
+	case c.notes.Series != "":
+		if _, err := c.follow(begin, onOthers); err != nil {
+			return err
+		}
 	case noted:
-		rest = append([]shardwire.Statement{begin}, c.noting(onOthers)...)
+		rest = append([]shardwire.Statement{begin}, c.noting(onOthers, "")...)
 	default:
 		rest = append([]shardwire.Statement{begin}, onOthers...)
 	}

@@ -88,20 +88,13 @@ func computedBounds(statement *pg.Node) (values []*pg.Node) {
 
 // bindBounds has CURRENT_DATE and its kin in those take the transaction's time. PostgreSQL stores only the result.
 func (c *change) bindBounds() error {
-	isKeyword := func(n *pg.Node) bool { return n.GetSqlvalueFunction() != nil }
-	if !slices.ContainsFunc(computedBounds(c.Tree), func(value *pg.Node) bool { return tree.Any(value, isKeyword) }) {
+	if !slices.ContainsFunc(computedBounds(c.Tree), readsOwnClock) {
 		return nil
 	}
 	bound := tree.Clone(c.Tree)
-	tree.WalkAll(computedBounds(bound), func(n *pg.Node) bool {
-		if !isKeyword(n) {
-			return true
-		}
-		keyword, _ := printed(n)
-		// In a select list the keyword would stay, to give the column its name.
-		n.Node = tree.Select(catalog.Rebind("SELECT WHERE "+keyword, "sql")).WhereClause.Node
-		return false
-	})
+	for _, value := range computedBounds(bound) {
+		spellClock(value)
+	}
 	var err error
 	c.Tree = bound
 	c.SQL, err = tree.Deparse(bound)

@@ -104,18 +104,11 @@ var errSchemasDiffer = sqlerr.Unsupported("Let the DDL depend on the system cata
 
 // followAlike runs statements on the other shards, after an opening one, and checks that they changed what shard 0's block did.
 func (c *change) followAlike(opening shardwire.Statement, statements []shardwire.Statement) error {
-	replies, err := c.send(c.others(), append([]shardwire.Statement{opening}, c.noting(statements)...)...)
-	if err != nil {
-		return err
+	all, err := c.follow(opening, statements)
+	if slices.ContainsFunc(all, c.notes.differ) {
+		return errSchemasDiffer
 	}
-	for _, r := range replies[len(replies)-1] {
-		if theirs, err := readNotes(r); err != nil {
-			return err
-		} else if theirs.Digest != c.notes.Digest {
-			return errSchemasDiffer
-		}
-	}
-	return nil
+	return err
 }
 
 // repeatCommands runs on the other shards, each under its own settings, the commands that shard 0 noted.

@@ -7,7 +7,7 @@
 //  1. Shard 0 runs it, and describes the schema that results.
 //  2. The gateway compares that with the schema before, and refuses what shards cannot do right.
 //  3. The other shards run it.
-//  4. The gateway repairs what the shards could not do by themselves: it moves rows and numbers new columns.
+//  4. The gateway repairs what the shards could not do by themselves: above all it moves rows.
 //
 // Checks go by the difference, not by the statement's text, which covers DO blocks, CASCADE and partitions
 // alike. Rows are only changed for what shard 0 has noted that a command did (notes.go).
@@ -120,6 +120,9 @@ func (c *change) run() error {
 		return err
 	}
 	c.narrow = c.mayKeepToTables()
+	if err := c.bindFills(); err != nil {
+		return err
+	}
 	switch n := c.Tree.Node.(type) {
 	case *pg.Node_LockStmt:
 		return c.lockTables(n.LockStmt)

@@ -26,6 +26,8 @@ type fill struct {
 	uses     []int
 	// opaque says that it called a function that is gone, and is left out of expression.
 	opaque bool
+	// unbound says that CURRENT_TIMESTAMP or its kin read each shard's own clock, since bindFills never saw them. expression has now() instead.
+	unbound bool
 
 	// number is that of a new column, and column what has become of it, unless it was dropped.
 	number int
@@ -34,9 +36,8 @@ type fill struct {
 	kept bool
 	// shared says that all of a shard's rows got one value.
 	shared bool
-	// draws says that the expression takes values from a sequence, which is sequence if that is known and still there.
-	draws    bool
-	sequence *catalog.Relation
+	// draws says that the expression takes values from a sequence.
+	draws bool
 }
 
 // fills returns, in order, what the statement's commands have computed for r's rows.
@@ -94,7 +95,8 @@ func (c *change) conversion(table filledTable, cmd *pg.AlterTableCmd) fill {
 	if using == nil {
 		return f
 	}
-	using = tree.Clone(using)
+	using, f.unbound = tree.Clone(using), readsOwnClock(using)
+	spellClock(using)
 	tree.Walk(using, func(n *pg.Node) bool {
 		// A block may make a function for this alone, and drop it. The shards check what that one uses.
 		if call := n.GetFuncCall(); call != nil && table.Added == nil && c.isGone(call) {
@@ -149,25 +151,29 @@ func (c *change) addition(r *catalog.Relation, done command, name string, added 
 	for _, other := range definitions[1:] {
 		f.constant = f.constant && isConstant(defaultOf(other), added)
 	}
+	f.unbound = readsOwnClock(given)
 	switch {
 	case f.kept:
-		f.expression, f.sequence = f.column.Default, c.after.RelationByOID(f.column.Sequence)
-		f.draws = f.sequence != nil
+		f.expression, f.draws = f.column.Default, f.column.Sequence != 0
 	case slices.ContainsFunc(definitions, func(d *pg.ColumnDef) bool { return !tree.Equal(defaultOf(d), given, nil) }):
 		f.unknown = true
 	case given != nil:
 		f.expression, f.unknown = printed(given)
 		f.expression = "(" + f.expression + ")::" + f.typeName
-		f.draws, f.sequence = c.drawnBy(given)
+		f.draws = tree.Any(given, func(n *pg.Node) bool { return tree.Builtin(n) == "nextval" })
 	case added.Sequence != 0 && !added.Once:
-		if f.draws, f.sequence = true, c.after.RelationByOID(added.Sequence); f.sequence != nil {
-			f.expression = "pg_catalog.nextval(" + sqltext.Literal(f.sequence.QualifiedName()) + ")"
-		}
+		f.draws = true
 	default:
 		f.expression = added.TypeDefault
 	}
+	if spelled := spelledClock(f.expression); spelled != f.expression {
+		// A domain's default is bound when the statement that set it has ended.
+		f.expression, f.unbound = spelled, f.unbound || given == nil && slices.ContainsFunc(c.notes.Commands, setsDomain)
+	}
 	return f
 }
+
+func setsDomain(done command) bool { return done.Tag == "CREATE DOMAIN" || done.Tag == "ALTER DOMAIN" }
 
 // defaultOf returns the expression after a column's DEFAULT, or nil.
 func defaultOf(definition *pg.ColumnDef) *pg.Node {
@@ -186,35 +192,6 @@ func isConstant(given *pg.Node, added addedColumn) bool {
 	}
 	constant := cmp.Or(given.GetTypeCast().GetArg(), given).GetAConst()
 	return constant != nil && !catalog.MentionsClock(constant.GetSval().GetSval())
-}
-
-// drawnBy reports whether an expression calls nextval, and returns the sequence if it names just one.
-func (c *change) drawnBy(expression *pg.Node) (draws bool, sequence *catalog.Relation) {
-	var named []*catalog.Relation
-	tree.Walk(expression, func(n *pg.Node) bool {
-		if args := n.GetFuncCall().GetArgs(); tree.Builtin(n) == "nextval" && len(args) == 1 {
-			name := cmp.Or(args[0].GetTypeCast().GetArg(), args[0]).GetAConst().GetSval().GetSval()
-			named = append(named, c.onlySequence(name))
-		}
-		return true
-	})
-	if named = slices.Compact(named); len(named) == 1 {
-		sequence = named[0]
-	}
-	return named != nil, sequence
-}
-
-// onlySequence returns the sequence that a name means, as regclass reads it, or nil if that is not sure.
-func (c *change) onlySequence(name string) *catalog.Relation {
-	parsed, err := sqltext.Parse("TABLE " + name)
-	if err != nil || len(parsed) != 1 || len(parsed[0].Stmt.GetSelectStmt().GetFromClause()) != 1 {
-		return nil
-	}
-	named := parsed[0].Stmt.GetSelectStmt().FromClause[0].GetRangeVar()
-	if named.GetSchemaname() == "" && (c.scope != "" || slices.Contains(c.settings, "search_path")) {
-		return nil
-	}
-	return c.after.Relation(c.Path, named.GetSchemaname(), named.GetRelname())
 }
 
 // fillSources returns the reference tables from which the statement may have computed values for distributed ones.
@@ -244,11 +221,8 @@ func (c *change) fillSources() (sources []*catalog.Relation) {
 
 // differs reports whether the shards of a distributed table have given a new column other values than one server would.
 func (c *change) differs(f fill) bool {
-	if f.draws || f.converts {
-		return f.draws
-	}
 	u := c.after.Analyze(f.expression)
-	return !f.constant && u.Varies && (f.shared || !u.Volatile)
+	return !f.draws && !f.converts && !f.constant && (u.Varies || f.unbound) && (f.shared || !u.Volatile)
 }
 
 // checkFills refuses values that the shards of a table cannot have computed rightly, and that no repair would mend.
@@ -277,17 +251,17 @@ func (c *change) misfill(old, r *catalog.Relation) error {
 	for _, f := range c.fills(r) {
 		u := c.after.Analyze(f.expression)
 		switch {
-		case f.sequence == nil && u.Reach > catalog.ShardZero:
+		case !f.draws && u.Reach > catalog.ShardZero:
 			return sqlerr.Unsupported(hint, "the shards of %s cannot compute %s", r.Name, f.expression)
 		case old.Kind != catalog.Distributed:
-		case f.unknown || f.draws && f.sequence == nil && f.column != nil:
+		case f.unknown || f.unbound && !c.differs(f):
 			return sqlerr.Unsupported("Run the ALTER TABLE as a statement of its own.", "the shards of %s might compute different values for its rows", r.Name)
 		case !f.draws && u.Reach == catalog.ShardZero:
 			return sqlerr.Unsupported(hint, "the shards of %s cannot compute %s", r.Name, f.expression)
 		case f.converts && u.Varies && !u.Volatile:
 			return sqlerr.Unsupported("Use now() for the current time.", "the shards of %s would compute different values in USING", r.Name)
 		case slices.ContainsFunc(f.uses, func(number int) bool { return slices.Contains(unrepaired, number) }):
-			return sqlerr.Unsupported("Add the column in a statement of its own.", "USING cannot read a column of %s that the same block has numbered or given a time", r.Name)
+			return sqlerr.Unsupported("Add the column in a statement of its own.", "USING cannot read a column of %s whose value the same block has yet to settle", r.Name)
 		case c.differs(f):
 			unrepaired = append(unrepaired, f.number)
 		}

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 	"strconv"
@@ -19,6 +20,8 @@ type notes struct {
 		Name  string
 		columnState
 	}
+	// Series has the rows of sluice.series as JSON, if there are any, and followed has them as the last shard left them.
+	Series, followed string
 
 	// The rest is for blocks. Digest sums up the changes to the schema.
 	Digest    string
@@ -64,14 +67,19 @@ type addedColumn struct {
 	Sequence uint32
 }
 
+// differ reports whether another shard did something else. A series goes by the numbers of the commands.
+func (n notes) differ(theirs notes) bool {
+	return n.Digest != theirs.Digest || n.Series != "" && !slices.EqualFunc(n.Commands, theirs.Commands, func(a, b command) bool { return a.Tag == b.Tag })
+}
+
 // mayFill reports whether the statement is one that can compute values for a table's rows.
 func (c *change) mayFill() bool {
 	return c.commands(pg.AlterTableType_AT_AddColumn) != nil || c.commands(pg.AlterTableType_AT_AlterColumnType) != nil
 }
 
-// noting returns the statements, and last one that gives their notes.
-func (c *change) noting(statements []shardwire.Statement) []shardwire.Statement {
-	begin := privileged("begin_notes", asJSON(append([]string{}, c.settings...)), strconv.FormatBool(c.queries))
+// noting returns the statements, and last one that gives their notes. Series is that of the shard before, if any.
+func (c *change) noting(statements []shardwire.Statement, series string) []shardwire.Statement {
+	begin := privileged("begin_notes", asJSON(append([]string{}, c.settings...)), strconv.FormatBool(c.queries), cmp.Or(series, "[]"))
 	return slices.Concat([]shardwire.Statement{begin}, statements, []shardwire.Statement{privileged("end_notes")})
 }
 

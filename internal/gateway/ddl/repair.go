@@ -8,7 +8,6 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/sluicedb/sluice/internal/catalog"
-	"github.com/sluicedb/sluice/internal/gateway/loan"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/sqltext"
@@ -16,6 +15,9 @@ import (
 
 // repair does what running the same statement on every shard leaves undone.
 func (c *change) repair() error {
+	if err := c.closeSeries(); err != nil {
+		return err
+	}
 	var steps, tables []func() error
 	if bodies := newBodies(c.after); bodies != nil {
 		steps = append(steps, func() error { return c.do(c.all(), bodies...) })
@@ -76,11 +78,7 @@ func (c *change) tableRepairs(old, r *catalog.Relation) (steps []func() error) {
 		return steps
 	}
 	for _, f := range fills {
-		switch {
-		case f.column == nil || !c.differs(f):
-		case f.sequence != nil:
-			steps = append(steps, func() error { return c.renumber(r, f) })
-		default:
+		if f.column != nil && c.differs(f) {
 			steps = append(steps, func() error { return c.shareValue(r, f) })
 		}
 	}
@@ -91,30 +89,6 @@ func (c *change) tableRepairs(old, r *catalog.Relation) (steps []func() error) {
 		steps = append(steps, func() error { return c.verifyPlacement(r, converted) })
 	}
 	return steps
-}
-
-// assign returns the statements that give all of a shard's rows a value in a new column, for sluice.as_owner.
-func assign(r *catalog.Relation, f fill, value string) string {
-	return fmt.Sprintf("UPDATE ONLY %s SET %s = %s; SELECT NULL", r.QualifiedName(), sqltext.Quote(f.column.Name), value)
-}
-
-// renumber replaces the dummies that the shards other than 0 have put into a new column.
-func (c *change) renumber(r *catalog.Relation, f fill) error {
-	if c.after.Shards == 1 {
-		return nil
-	}
-	lent, err := loan.PastDummies(c.Txn, c.after.Shards, f.sequence.QualifiedName())
-	if err != nil {
-		return err
-	}
-	value := f.expression
-	if f.kept {
-		value = "DEFAULT"
-	}
-	if _, err := c.under(f.settings, c.others(), privileged("draw_as_owner", r.QualifiedName(), f.sequence.QualifiedName(), assign(r, f, value))); err != nil {
-		return err
-	}
-	return lent.Return()
 }
 
 // shareValue gives all shards' rows one value for a new column.
@@ -136,7 +110,7 @@ func (c *change) shareValue(r *catalog.Relation, f fill) error {
 	if err := c.adoptRows(r, unset); err != nil {
 		return err
 	}
-	return c.do(unset, privileged("as_owner", r.QualifiedName(), assign(r, f, literal)))
+	return c.do(unset, asOwner(r, fmt.Sprintf("UPDATE ONLY %s SET %s = %s", r.QualifiedName(), sqltext.Quote(f.column.Name), literal)))
 }
 
 // adoptRows lets the transaction see the rows of r that were committed after its snapshot.

@@ -6,8 +6,6 @@
 package loan
 
 import (
-	"encoding/json"
-
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
@@ -33,16 +31,6 @@ func ForCode(t *txn.Txn, shards int) (*Loan, error) {
 	return l, l.begin()
 }
 
-// PastDummies lends one sequence, from beyond the dummy values that the other shards have drawn from their copies.
-func PastDummies(t *txn.Txn, shards int, sequence string) (*Loan, error) {
-	names, _ := json.Marshal([]string{sequence}) // cannot fail
-	l := &Loan{txn: t, shards: shards, names: string(names)}
-	if err := l.pass("last_values"); err != nil {
-		return nil, err
-	}
-	return l, l.begin()
-}
-
 func (l *Loan) begin() error {
 	next, err := l.call(1, "next_values", l.names)
 	if err == nil {
@@ -51,12 +39,9 @@ func (l *Loan) begin() error {
 	return err
 }
 
-// Return ends the loan.
-func (l *Loan) Return() error { return l.pass("return_sequences") }
-
-// pass moves shard 0's sequences past the values that a function reports on each shard.
-func (l *Loan) pass(function string) error {
-	given, err := l.call(l.shards, function, l.names)
+// Return ends the loan, and moves shard 0's sequences past the values that each shard gave.
+func (l *Loan) Return() error {
+	given, err := l.call(l.shards, "return_sequences", l.names)
 	for shard := 1; shard < l.shards && err == nil; shard++ {
 		_, err = l.call(1, "pass_values", given[shard])
 	}

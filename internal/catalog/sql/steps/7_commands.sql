@@ -20,7 +20,19 @@ CREATE TABLE sluice.progress (
   -- The tables, foreign keys and sequences as the present ALTER TABLE found them, and the use of rows as the last command left it.
   tables jsonb, keys tid[], draws bigint, used jsonb,
   used_plain boolean NOT NULL DEFAULT false,
+  -- Whether the present command has set this shard's copies of sequences from sluice.series.
+  in_series boolean NOT NULL DEFAULT false,
   unrepeatable text
+);
+
+-- Each row is a stretch of a sequence from which new columns are numbered.
+CREATE TABLE sluice.series (
+  -- The sequence on shard 0, and by the number of each command that draws from it, the name that it had then.
+  sequence oid, names jsonb NOT NULL DEFAULT '{}', cycles boolean,
+  -- How far it has got, and how often shard 0 had read the sequence by then.
+  last bigint, called boolean, reads bigint,
+  -- Whether shard 0's sequence still stands there. If not, room may limit how many numbers the other shards take.
+  open boolean NOT NULL DEFAULT true, room numeric
 );
 
 -- It stays empty. It is scanned once for each scan of a distributed table that is excused, since only such a count outlasts a caught exception.
