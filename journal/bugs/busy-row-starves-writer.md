@@ -1,6 +1,6 @@
 # A writer of a busy row without a unique key can starve
 
-**Still open.** It loses nothing and answers nothing wrongly.
+**Still open,** except for migrations. It loses nothing and answers nothing wrongly.
 
 **Found by** the project's own test of migrations, which was then given a primary key so that it passed. The strict form is back.
 
@@ -8,6 +8,8 @@
 
 **Cause.** Each attempt takes its snapshot, waits for the row's holder, and finds the row changed. A named row has a turn, which a retry takes before its snapshot. A retry also takes a turn for the shard key of any other write, but first attempts do not, so they keep coming between.
 
-**Not tried yet.** Newcomers that hold nothing could wait while a retry has their key's turn. The retry would also have to wait for the present holders before it takes its snapshot, and the shard does not know who they are until PostgreSQL is asked.
+**Fix for migrations.** A transaction whose DDL has locked a table already [locks ahead](../ddl-locks.md) when it is retried. Once it has lost three attempts, it also takes `SHARE ROW EXCLUSIVE` on the tables in which it changes rows without naming them. Their writers then wait until it commits. Doing that for every transaction would let a crowd on one row lock bystanders out of the whole table.
 
-**Test.** `TestMigrationThatEndsWithABusyRowWithoutAKey` in `test/transactions`, which is expected to fail.
+**Not tried yet.** A retry could lock the rows first, by the statement's own condition, and take its snapshot afterwards. Newcomers that hold nothing could wait while a retry has their key's turn. The retry would also have to wait for the present holders before it takes its snapshot, and the shard does not know who they are until PostgreSQL is asked.
+
+**Test.** `TestMigrationThatEndsWithABusyRowWithoutAKey` in `test/transactions`. `TestWriterOfABusyRowWithoutAKey` shows what is open.

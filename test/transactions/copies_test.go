@@ -271,3 +271,14 @@ func TestCopyIntoAReferenceTableSeesOneState(t *testing.T) {
 		t.Errorf("the rows have %s rates", rates)
 	}
 }
+
+func TestComparedWriteBesideAnOpenGrant(t *testing.T) {
+	s := setUp(t, withTurns).withPrices()
+	s.do("ALTER TABLE @t_prices ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY open ON @t_prices USING (true)")
+	migration := s.another(1)
+	migration.do("BEGIN; GRANT SELECT ON @t_prices TO PUBLIC")
+	s.do("SET lock_timeout = '100ms'")
+	_, code := s.send("INSERT INTO @t_prices VALUES (1)")
+	migration.do("ROLLBACK")
+	testcluster.KnownBug(t, "reference-write-waits-for-grant", code == "55P03")
+}

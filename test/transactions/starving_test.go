@@ -6,16 +6,29 @@ import (
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
-// Two writers hand the row to each other, so every attempt of the migration waits for one that then changes it.
+const busyRow = "UPDATE @t_busy SET n = n + 1 WHERE k = @1"
+
+// besideBusyRow has writers hand a row to each other, so that whoever waits for it finds it changed.
+func (s *session) besideBusyRow() (stop func()) {
+	s.do("CREATE TABLE @t_busy (k int, n int); SELECT create_distributed_table('@t_busy', 'k'); INSERT INTO @t_busy VALUES (@1, 0)")
+	const holder = "BEGIN ISOLATION LEVEL READ COMMITTED; " + busyRow + "; SELECT pg_sleep(0.2)"
+	stop = s.beside(holder, holder, holder)
+	s.Await("t", s.names.Replace("SELECT n > 0 FROM @t_busy"))
+	return stop
+}
+
 func TestMigrationThatEndsWithABusyRowWithoutAKey(t *testing.T) {
 	s := setUp(t, withTurns)
-	s.do("CREATE TABLE @t_busy (k int, n int); SELECT create_distributed_table('@t_busy', 'k'); INSERT INTO @t_busy VALUES (@1, 0)")
-	const busy = "UPDATE @t_busy SET n = n + 1 WHERE k = @1"
-	const holder = "BEGIN ISOLATION LEVEL READ COMMITTED; " + busy + "; SELECT pg_sleep(0.2)"
-	defer s.beside(holder, holder, holder)()
-	s.Await("t", s.names.Replace("SELECT n > 0 FROM @t_busy"))
+	defer s.besideBusyRow()()
+	s.do("SET sluice.retry_timeout = '30s'") // it takes four attempts
+	s.want("BEGIN; ALTER TABLE @t ADD c int; UPDATE @t SET c = n; "+busyRow+"; COMMIT", "", "")
+}
+
+func TestWriterOfABusyRowWithoutAKey(t *testing.T) {
+	s := setUp(t, withTurns)
+	defer s.besideBusyRow()()
 	s.do("SET sluice.retry_timeout = '2s'")
-	_, code := s.send("BEGIN; ALTER TABLE @t ADD c int; UPDATE @t SET c = n; " + busy + "; COMMIT")
+	_, code := s.send("BEGIN; UPDATE @t SET n = 1; " + busyRow + "; COMMIT")
 	testcluster.KnownBug(t, "busy-row-starves-writer", code == "40001")
 }
 

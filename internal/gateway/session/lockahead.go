@@ -3,6 +3,7 @@ package session
 import (
 	"slices"
 
+	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/ddl"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
@@ -19,10 +20,29 @@ type locksAhead struct {
 	tables []ddl.Lock
 	// needed says that one was taken under a snapshot, and refused that the role may not lock one of them by itself.
 	needed, refused bool
+	// alters says that an attempt has locked a table by DDL, and lost counts the attempts that have been retried since.
+	alters bool
+	lost   int
+}
+
+// patientAttempts is how many attempts of a migration may be lost before it keeps others from the tables that it changes.
+const patientAttempts = 2
+
+// noteWrite adds the tables in which a migration that keeps losing changes rows. Unless a row is named, no turn gets it through their writers.
+func (a *locksAhead) noteWrite(cat *catalog.Catalog, p *plan.Plan) {
+	q, ok := p.Statement.(*plan.Query)
+	if !ok || a.lost < patientAttempts || q.Access.Blind || q.Row != nil {
+		return
+	}
+	for _, oid := range q.Relations {
+		if q.Access.Writes&cat.Roots(oid) != 0 {
+			a.note([]ddl.Lock{{OID: oid, Mode: "ShareRowExclusiveLock"}}, true)
+		}
+	}
 }
 
 func (a *locksAhead) note(locks []ddl.Lock, underSnapshot bool) {
-	a.needed = a.needed || underSnapshot && locks != nil
+	a.needed, a.alters = a.needed || underSnapshot && locks != nil, a.alters || locks != nil
 	for _, l := range locks {
 		if len(a.tables) < maxLocksAhead && !slices.Contains(a.tables, l) {
 			a.tables = append(a.tables, l)

@@ -96,6 +96,9 @@ func (s *session) restore() error {
 		r.furthest.next, r.furthest.handling = r.next, s.handling
 	}
 	s.monitor.retried()
+	if r.ahead.alters {
+		r.ahead.lost++
+	}
 	s.rewindLocks()
 	s.undo(0)
 	for _, p := range s.portals {

@@ -25,6 +25,7 @@ func (s *session) admit(st *statement) error {
 	if err := s.lockAhead(); err != nil {
 		return err
 	}
+	s.replay.ahead.noteWrite(cat, st.plan)
 	if !tx.queried {
 		tx.queried, tx.first = true, cat
 	}
