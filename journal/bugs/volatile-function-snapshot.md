@@ -16,8 +16,8 @@ The catalog notes volatile functions that use rows, and their callers. At READ C
 
 ## Cost
 
-Functions are volatile unless declared otherwise, so many such reads now keep a backend until their transaction ends. A cursor, a portal that is read in portions and a query of several steps still keep one snapshot.
+Functions are volatile unless declared otherwise, so many such reads now keep a backend until their transaction ends. A cursor, a portal that is read in portions and a query of several steps still keep one snapshot (`volatile-function-in-cursor`). That is the statement's snapshot, which is what Sluice promises, but PostgreSQL shows more. A cursor would need a fetch for each portion, behind a gate each time, and that was not tried.
 
 ## Test
 
-`TestAVolatileFunctionSeesLaterCommitsOnlyAtReadCommitted` in `test/transactions`.
+`TestAVolatileFunctionSeesLaterCommitsOnlyAtReadCommitted` in `test/transactions`. `TestAVolatileFunctionInACursorAtReadCommitted` shows what is open.

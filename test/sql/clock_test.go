@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/sluicedb/sluice/test/testcluster"
 )
 
 func TestCopyDefaultsHaveTransactionTime(t *testing.T) {
@@ -45,4 +47,14 @@ func TestTodayBesideADigitIsTheTransactionsDay(t *testing.T) {
 	}
 	c.Fails("0A000", `SELECT * FROM spelled, json_to_record(json_build_object('at', word)) AS r (at timestamp) WHERE k = 1`)
 	c.Run("ROLLBACK; DROP TABLE spelled")
+}
+
+func TestForeachMeetsANullRowThatHoldsATime(t *testing.T) {
+	c := connect(t)
+	c.RunEach("CREATE TYPE visit AS (n int, at timestamptz)",
+		"CREATE FUNCTION all_visits() RETURNS visit[] LANGUAGE sql AS $$ SELECT ARRAY[(1, '2001-01-01')::visit, NULL] $$",
+		"CREATE FUNCTION last_visit() RETURNS int LANGUAGE plpgsql AS 'DECLARE v visit; BEGIN FOREACH v IN ARRAY all_visits() LOOP END LOOP; RETURN v.n; END'")
+	_, err := c.Try("SELECT last_visit()")
+	c.Run("DROP TYPE visit CASCADE; DROP FUNCTION last_visit")
+	testcluster.KnownBug(t, "foreach-fails-at-null-row", testcluster.SQLState(err) == "42804")
 }

@@ -3,6 +3,7 @@ package sql_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/sluicedb/sluice/test/testcluster"
 )
@@ -43,4 +44,25 @@ func TestOrderedLocksForgetEarlierLists(t *testing.T) {
 		t.Errorf("got %q, %v", got, err)
 	}
 	c.Run("COMMIT; DROP TABLE relisted")
+}
+
+// The query waits for its first row, so PostgreSQL has locked no other.
+func TestOrderedLocksOfAQueryThatGathers(t *testing.T) {
+	c, holder, watcher := connect(t), connect(t), connect(t)
+	c.RunEach("CREATE TABLE lined (k int PRIMARY KEY); SELECT create_distributed_table('lined', 'k'); INSERT INTO lined SELECT generate_series(1, 20)",
+		"CREATE TABLE chosen AS SELECT generate_series(1, 20) AS k")
+	holder.Run("BEGIN; SELECT FROM lined WHERE k = 1 FOR UPDATE")
+	c.Run(readCommitted)
+	id := c.ID()
+	locked := c.Start("SELECT k FROM lined WHERE k IN (TABLE chosen) ORDER BY k FOR UPDATE")
+	watcher.AwaitBlocked(id)
+	ahead := false
+	for end := time.Now().Add(20 * time.Second); !ahead && time.Now().Before(end); {
+		ahead = watcher.Int("SELECT count(*) FROM (SELECT FROM lined FOR UPDATE SKIP LOCKED) free") < 19
+	}
+	holder.Run("COMMIT")
+	_, err := locked()
+	testcluster.Check(t, err)
+	c.Run("COMMIT; DROP TABLE lined, chosen")
+	testcluster.KnownBug(t, "gathered-locks-out-of-order", ahead)
 }

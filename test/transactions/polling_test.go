@@ -1,6 +1,10 @@
 package transactions
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
+)
 
 func TestAVolatileFunctionSeesLaterCommitsOnlyAtReadCommitted(t *testing.T) {
 	for _, c := range []struct{ begin, call, want string }{
@@ -27,4 +31,12 @@ func TestAVolatileFunctionSeesLaterCommitsOnlyAtReadCommitted(t *testing.T) {
 		wait()
 		s.do("ROLLBACK")
 	}
+}
+
+func TestAVolatileFunctionInACursorAtReadCommitted(t *testing.T) {
+	s := setUp(t, withTurns)
+	s.do("CREATE FUNCTION @t_now(k int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT n FROM @t WHERE id = k); END'")
+	s.do(readCommitted + "DECLARE c CURSOR FOR SELECT @t_now(@1)")
+	s.another(1).do(add(1, 1))
+	testcluster.KnownBug(t, "volatile-function-in-cursor", s.do("FETCH c; COMMIT") == "0")
 }
