@@ -36,7 +36,7 @@ func (c *Catalog) SurelySets(sql string, setting Setting) bool {
 			named := slices.DeleteFunc(slices.Clone(c.functionNamed[call.Name.Name]), func(f *Function) bool { return call.Schema != "" && f.Schema != call.Schema })
 			return len(named) > 0 && !slices.ContainsFunc(named, func(f *Function) bool {
 				left--
-				return left < 0 || f.code == nil || !sets(f.code.Certain(f.Language))
+				return left < 0 || f.Strict || f.code == nil || !sets(f.code.Certain(f.Language))
 			})
 		})
 	}

@@ -41,6 +41,7 @@ type Function struct {
 	Aggregate    bool
 	Window       bool
 	ReturnsSet   bool
+	Strict       bool
 	Trigger      bool
 	// ReturnsCursor says that a result is a refcursor.
 	ReturnsCursor bool

@@ -78,6 +78,8 @@ func TestOnlyTheSameRequestCommitsUnderARefusedID(t *testing.T) {
 		{"another number", "int", "bigint", []any{7}, []any{8}, false, " aborted committed"},
 		{"the same fraction", "real", "numeric", []any{0.123456789}, []any{0.123456789}, false, " committed committed"},
 		{"another fraction", "float8", "numeric", []any{0.25}, []any{0.5}, false, " aborted committed"},
+		{"a fraction that was cut", "int", "numeric", []any{7}, []any{7.5}, false, "40001 aborted aborted"},
+		{"a fraction that was rounded", "int", "float8", []any{8}, []any{7.5}, false, "40001 aborted aborted"},
 		{"the same text", "varchar", "text", []any{"a"}, []any{"a"}, false, " committed committed"},
 		{"another text", "varchar", "text", []any{"7"}, []any{"07"}, false, " aborted committed"},
 		{"values that cannot be compared", "date", "timestamptz", []any{time.Unix(0, 0)}, []any{time.Unix(1e6, 0)}, false, "40001 aborted aborted"},

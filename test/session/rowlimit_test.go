@@ -118,6 +118,16 @@ func TestARowLimitAcrossShards(t *testing.T) {
 	}
 }
 
+// On one shard, its plan decides whether all groups are made before the first is returned.
+func TestARowLimitOnGroupsInTheOrderOfAnIndex(t *testing.T) {
+	plain := besidePostgres(t)
+	enter := inBoth(t, plain, `create table jobs (k int primary key, done bool); insert into jobs select generate_series(1, 9);
+		create function finish(job int) returns int language sql as 'update jobs set done = true where k = job returning 1'`)
+	compare(t, plain, []string{
+		enter, "Q set enable_hashagg = off", "P - select k, max(finish(k)) from jobs group by k order by k", "B - -", "E - 1", "S", "Q select count(done) from jobs",
+	})
+}
+
 func TestARowLimitOnAQuerySortedByAColumnOfItsStar(t *testing.T) {
 	plain := besidePostgres(t)
 	enter := inBoth(t, plain, `create table jobs (k int, rank int, done bool); insert into jobs select k, -k from generate_series(1, 9) k;

@@ -90,6 +90,20 @@ func TestSettingsMadeByCodeMatchPostgres(t *testing.T) {
 	}
 }
 
+// PostgreSQL does not call a strict function for a NULL, nor work out its other arguments.
+func TestCodeThatIsNotCalledSetsNothing(t *testing.T) {
+	plain := besidePostgres(t)
+	enter := inBoth(t, plain, `
+		create function enter(t text) returns text language sql as $$select set_config('app.tenant', '2', false), set_config('work_mem', '2MB', false); select t$$;
+		create function enter_strictly(t text) returns text strict language sql as 'select enter(t)'`)
+	for _, sql := range []string{"select enter_strictly(null)", "select left(enter('a'), null)", "select enter(null)"} {
+		compare(t, plain, []string{
+			enter, "Q set app.tenant = 1; set work_mem = '1MB'", "Q begin; set local app.tenant = 2; set local work_mem = '2MB'", "Q " + sql,
+			"Q commit; show app.tenant; show work_mem",
+		})
+	}
+}
+
 func TestCodeSetsThePathUnderACondition(t *testing.T) {
 	c := connect(t, 0)
 	c.Run(`create function wander(really bool) returns text language plpgsql as $$begin

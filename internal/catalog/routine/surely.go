@@ -63,9 +63,8 @@ func (c *Code) addCertain(n *pg.Node) {
 	switch s := n.GetSelectStmt(); {
 	case n.GetVariableSetStmt() != nil:
 		c.noteSet(n.GetVariableSetStmt())
-	case n.GetFuncCall() != nil:
+	case n.GetFuncCall() != nil: // not its arguments, which a strict function may drop for a NULL among them
 		c.noteCall(n.GetFuncCall())
-		inner = n.GetFuncCall().Args
 	case n.GetCallStmt() != nil:
 		c.noteCall(n.GetCallStmt().Funccall)
 	case n.GetDoStmt() != nil:

@@ -174,7 +174,7 @@ END $$;
 CREATE FUNCTION sluice.describe_function(target oid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN (SELECT jsonb_strip_nulls(jsonb_build_object(
-    'OID', target::bigint, 'Schema', nspname, 'Name', proname, 'Volatility', strpos('isv', provolatile::text) - 1,
+    'OID', target::bigint, 'Schema', nspname, 'Name', proname, 'Volatility', strpos('isv', provolatile::text) - 1, 'Strict', proisstrict,
     'Aggregate', prokind = 'a', 'Window', prokind = 'w', 'ReturnsSet', proretset, 'Trigger', prorettype = 'trigger'::regtype,
     'Arguments', (SELECT jsonb_agg(jsonb_build_object('Name', name, 'Type', type::bigint, 'TypeName', format_type(type, -1)) ORDER BY n)
       FROM unnest(proargtypes::oid[], sluice.input_names(proargnames, proargmodes)) WITH ORDINALITY AS a (type, name, n)),

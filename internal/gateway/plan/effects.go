@@ -82,7 +82,7 @@ func (a *analysis) writesForEachRow() bool {
 }
 
 // writingRows returns how many of such a query's rows PostgreSQL makes at most before all of its writing is done.
-func (a *analysis) writingRows() int64 {
+func (a *analysis) writingRows(route Route) int64 {
 	root, s := a.bound.Root, a.node.GetSelectStmt()
 	oneRow := s.FromClause == nil && s.ValuesLists == nil && !tree.IsSetOperation(s) || root.Aggregated() && s.GroupClause == nil
 	if oneRow && !a.returnsSets(s.TargetList) {
@@ -93,7 +93,9 @@ func (a *analysis) writingRows() int64 {
 		!slices.ContainsFunc(append(slices.Clip(s.TargetList), s.WhereClause, s.HavingClause), func(n *pg.Node) bool { return n != nil && a.traits(n).writes }) {
 		return 1
 	}
-	if (s.GroupClause != nil || s.SortClause != nil || s.DistinctClause != nil) && !a.writesAfterSorting(s) {
+	// One shard's cursor follows its plan. Across shards the plan is Sluice's, which like PostgreSQL's may sort or group all rows first.
+	several := route.All || len(route.Keys) > 1 || route.Keys != nil && route.Keys[0].Array
+	if several && (s.GroupClause != nil || s.SortClause != nil || s.DistinctClause != nil) && !a.writesAfterSorting(s) {
 		return 1
 	}
 	return max(1, rowLimit(root))

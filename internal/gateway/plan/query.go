@@ -155,7 +155,7 @@ func (s source) query(node *pg.Node) (*Query, error) {
 			q.Locking = 1
 		}
 	} else if a.writesForEachRow() {
-		q.Locking = a.writingRows()
+		q.Locking = a.writingRows(route)
 	}
 	if q.Sets, q.SetsOnCopies = catalog.AddSettings(a.sets, a.setsOnCopies), a.setsOnCopies != nil; q.Sets != nil {
 		q.Split = nil

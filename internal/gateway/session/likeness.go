@@ -33,6 +33,10 @@ var (
 	numberTypes = []uint32{pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.NumericOID, pgtype.Float4OID, pgtype.Float8OID}
 )
 
+func isInteger(oid uint32) bool {
+	return oid == pgtype.Int2OID || oid == pgtype.Int4OID || oid == pgtype.Int8OID
+}
+
 // parameter is a value as a driver has spelled it for a type. It spells it anew if it learns another.
 type parameter struct {
 	oid    uint32
@@ -55,7 +59,10 @@ func (p parameter) compare(q parameter) likeness {
 		return unsure
 	}
 	// The driver has rounded the value to fit each type.
-	switch types := []uint32{p.oid, q.oid}; {
+	switch types, gap := []uint32{p.oid, q.oid}, new(big.Float); {
+	case a.IsInf() || b.IsInf():
+	case a.IsInt() != b.IsInt() && slices.ContainsFunc(types, isInteger) && gap.Abs(gap.Sub(a, b)).Cmp(big.NewFloat(1)) < 0:
+		return unsure
 	case slices.Contains(types, pgtype.Float4OID):
 		a, b = a.SetPrec(24), b.SetPrec(24)
 	case slices.Contains(types, pgtype.Float8OID):
