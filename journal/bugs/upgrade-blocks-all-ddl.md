@@ -8,7 +8,7 @@
 
 **Fix.** A statement is refused only for what it adds: an obstacle to writes, or a function that is unfit to be called by an operator or cast. The upgrade logs what it finds.
 
-**What stays.** Writes that would fire such a trigger are still refused, with a hint, since the copies could come to differ. The script expects that `INSERT` to work, so its first check still fails and its other six hold. Renaming what the refusal names counts as adding one.
+**What stays.** Writes that would fire a trigger which is no longer accepted are refused, with a hint. The finder's own triggers [run again](reference-update-from-now-refused.md), so the test now also has some that go by `ctid`. Renaming what the refusal names counts as adding one.
 
 **Cost.** None.
 

@@ -176,8 +176,8 @@ func TestWhatIsNoLongerAcceptedConcernsOnlyItsTable(t *testing.T) {
 		CREATE TABLE events (id int, at timestamptz CONSTRAINT past CHECK (past(at))); SELECT create_distributed_table('events', 'id');
 		CREATE TABLE offers (until timestamptz); SELECT create_reference_table('offers');
 		ALTER TABLE offers ENABLE ROW LEVEL SECURITY; CREATE POLICY open ON offers USING (until > clock_timestamp())`)
-	for _, table := range []string{"prices", "tolls"} {
-		old.Run(fill, table, "")
+	for table, order := range map[string]string{"prices": "ORDER BY ctid", "tolls": "ORDER BY ctid", "fees": ""} {
+		old.Run(fill, table, order)
 		old.Run(`CREATE TABLE %s (item text, currency text); SELECT create_reference_table('%[1]s');
 			CREATE TRIGGER fill BEFORE INSERT ON %[1]s FOR EACH ROW EXECUTE FUNCTION fill_%[1]s()`, table)
 	}
@@ -191,6 +191,7 @@ func TestWhatIsNoLongerAcceptedConcernsOnlyItsTable(t *testing.T) {
 	s.RunEach("CREATE TABLE unrelated (currency text)", "CREATE ROLE auditor", "ALTER TABLE tolls ADD note text", "SELECT create_reference_table('unrelated')")
 	s.Fails("0A000", "INSERT INTO prices VALUES ('new')", "CREATE TRIGGER fill BEFORE INSERT ON unrelated FOR EACH ROW EXECUTE FUNCTION fill_tolls()",
 		"CREATE OR REPLACE TRIGGER fill BEFORE INSERT OR UPDATE ON tolls FOR EACH ROW EXECUTE FUNCTION fill_tolls()")
+	s.Want("EUR", "INSERT INTO fees VALUES ('new') RETURNING currency")
 	s.Run(fill, "prices", "ORDER BY id")
 	s.Want("EUR", "INSERT INTO prices VALUES ('new') RETURNING currency")
 	s.RunEach("DROP POLICY open ON offers", "ALTER TABLE events DROP CONSTRAINT past", "DROP TRIGGER fill ON tolls",
