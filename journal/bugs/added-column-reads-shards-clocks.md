@@ -14,7 +14,7 @@ Shards bind the keyword to the transaction's time in what a statement has stored
 
 The gateway [binds the keyword in the command's text](../commands.md#filling-old-rows), in plain statements and in blocks. That also lets `USING` take it, which was refused. The same command's checks are bound too, or `DEFAULT CURRENT_TIMESTAMP CHECK (at >= CURRENT_TIMESTAMP)` would have begun to fail.
 
-A command that `EXECUTE` or a function runs cannot be reached. On a distributed table its value is repaired as before if it has only one, and otherwise it is refused. On other tables [the bug is still open](built-command-reads-shard-zeros-clock.md).
+A command that `EXECUTE` or a function runs cannot be reached. On a distributed table its value is repaired as before if it has only one, and otherwise it is refused. So is a block that keeps a generated column's results from before the repair. On other tables [the bug is still open](built-command-reads-shard-zeros-clock.md).
 
 ## Cost
 
@@ -22,4 +22,4 @@ That refusal. The position in an error's text is off if it lies behind such a ke
 
 ## Test
 
-`TestOldRowsGetTheTransactionsTime` in `test/schema`.
+`TestOldRowsGetTheTransactionsTime` and `TestNoColumnKeepsWhatItComputedFromAShardsClock` in `test/schema`.

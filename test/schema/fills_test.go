@@ -162,3 +162,17 @@ func TestASequenceThatNumberedAColumnGoesOnInTheTransaction(t *testing.T) {
 		s.Want("50", "SELECT count(DISTINCT n) FROM (SELECT n FROM d UNION ALL SELECT n FROM e) numbers")
 	})
 }
+
+func TestNoColumnKeepsWhatItComputedFromAShardsClock(t *testing.T) {
+	s := begin(t)
+	s.RunEach("CREATE TABLE d AS SELECT generate_series(1, 30) k, NULL::timestamp v", "SELECT create_distributed_table('d', 'k')")
+	add, derive := built("ALTER TABLE d ADD at timestamp DEFAULT LOCALTIMESTAMP"), "ALTER TABLE d ADD twin timestamp GENERATED ALWAYS AS (at) STORED"
+	s.RunEach("BEGIN", inBlock(add, derive, "ALTER TABLE d ADD n int GENERATED ALWAYS AS (k) STORED", "ALTER TABLE d ALTER n DROP EXPRESSION"))
+	s.Want("30", "SELECT count(*) FROM d WHERE twin = LOCALTIMESTAMP")
+	s.Run("ROLLBACK")
+	for _, use := range []string{"ALTER TABLE d ALTER twin DROP EXPRESSION", "ALTER TABLE d ALTER v TYPE timestamp USING twin"} {
+		s.Run("BEGIN")
+		s.refuses(inBlock(add, derive, use))
+		s.Run("ROLLBACK")
+	}
+}

@@ -21,7 +21,7 @@ type fill struct {
 	settings             map[string]*string
 	// constant says that it surely has one value on all shards, and unknown that the command's text does not tell what it was.
 	constant, unknown bool
-	// converts marks a change of type, which read the columns with the numbers in uses.
+	// converts marks a change of type. That, or a generated column, read the columns with the numbers in uses.
 	converts bool
 	uses     []int
 	// opaque says that it called a function that is gone, and is left out of expression.
@@ -102,13 +102,22 @@ func (c *change) conversion(table filledTable, cmd *pg.AlterTableCmd) fill {
 		if call := n.GetFuncCall(); call != nil && table.Added == nil && c.isGone(call) {
 			f.opaque, n.Node = true, &pg.Node_RowExpr{RowExpr: &pg.RowExpr{Args: call.Args, RowFormat: pg.CoercionForm_COERCE_EXPLICIT_CALL}}
 		}
+		return true
+	})
+	f.uses = table.columnsIn(using)
+	f.expression, f.unknown = printed(using)
+	return f
+}
+
+// columnsIn returns the numbers of the columns that an expression names.
+func (t filledTable) columnsIn(expression *pg.Node) (numbers []int) {
+	tree.Walk(expression, func(n *pg.Node) bool {
 		for _, name := range tree.Strings(n.GetColumnRef().GetFields()) {
-			f.uses = append(f.uses, 1+slices.Index(table.Names, name))
+			numbers = append(numbers, 1+slices.Index(t.Names, name))
 		}
 		return true
 	})
-	f.expression, f.unknown = printed(using)
-	return f
+	return numbers
 }
 
 // isGone reports whether a call is of a function that the statement has dropped.
@@ -152,6 +161,13 @@ func (c *change) addition(r *catalog.Relation, done command, name string, added 
 		f.constant = f.constant && isConstant(defaultOf(other), added)
 	}
 	f.unbound = readsOwnClock(given)
+	for _, table := range done.Tables {
+		for _, n := range definitions[0].Constraints {
+			if constraint := n.GetConstraint(); table.OID == r.OID && constraint.GetContype() == pg.ConstrType_CONSTR_GENERATED {
+				f.uses = table.columnsIn(constraint.RawExpr)
+			}
+		}
+	}
 	switch {
 	case f.kept:
 		f.expression, f.draws = f.column.Default, f.column.Sequence != 0
@@ -250,6 +266,7 @@ func (c *change) misfill(old, r *catalog.Relation) error {
 	var unrepaired []int
 	for _, f := range c.fills(r) {
 		u := c.after.Analyze(f.expression)
+		early := slices.ContainsFunc(f.uses, func(number int) bool { return slices.Contains(unrepaired, number) })
 		switch {
 		case !f.draws && u.Reach > catalog.ShardZero:
 			return sqlerr.Unsupported(hint, "the shards of %s cannot compute %s", r.Name, f.expression)
@@ -260,9 +277,9 @@ func (c *change) misfill(old, r *catalog.Relation) error {
 			return sqlerr.Unsupported(hint, "the shards of %s cannot compute %s", r.Name, f.expression)
 		case f.converts && u.Varies && !u.Volatile:
 			return sqlerr.Unsupported("Use now() for the current time.", "the shards of %s would compute different values in USING", r.Name)
-		case slices.ContainsFunc(f.uses, func(number int) bool { return slices.Contains(unrepaired, number) }):
-			return sqlerr.Unsupported("Add the column in a statement of its own.", "USING cannot read a column of %s whose value the same block has yet to settle", r.Name)
-		case c.differs(f):
+		case early && (f.converts || f.column != nil && !f.column.Generated):
+			return sqlerr.Unsupported("Add the column in a statement of its own.", "no value can be kept from a column of %s that the same block has yet to settle", r.Name)
+		case early || c.differs(f):
 			unrepaired = append(unrepaired, f.number)
 		}
 	}
