@@ -33,14 +33,18 @@ type trouble int
 const (
 	stalled trouble = iota
 	noMeta
+	unreadable
 	troubles
 )
 
 var (
-	reasons = [troubles]string{"commits do not reach a standby", "the meta nodes are out of reach"}
+	reasons = [troubles]string{"commits do not reach a standby", "the meta nodes are out of reach", "its disk does not read"}
 	// strikes are the pulses that each trouble must last.
-	strikes = [troubles]int{4, 3}
+	strikes = [troubles]int{4, 3, 20}
 )
+
+// stalls reports whether the trouble may keep a primary from handing on its log.
+func (t trouble) stalls() bool { return t != noMeta }
 
 // fitness is what a node keeps of this across its terms.
 type fitness struct {
@@ -82,6 +86,8 @@ type examination struct {
 
 	tick      timestamp.Timestamp
 	metaTrial attempt[error]
+
+	read attempt[error]
 }
 
 // examine runs until the term ends or this member steps down.
@@ -96,7 +102,7 @@ func (n *node) examine(ctx context.Context) {
 		}
 		status, _ := n.current()
 		e.serving, e.stats = status.Serving, n.service.Stats()
-		for t, found := range [troubles]bool{e.stalled(ctx), e.lacksMeta(ctx)} {
+		for t, found := range [troubles]bool{e.stalled(ctx), e.lacksMeta(ctx), e.unreadable()} {
 			successor, ok := 0, false
 			if found {
 				successor, ok = n.successor(ctx, trouble(t))
@@ -126,6 +132,18 @@ func (e *examination) stalled(ctx context.Context) bool {
 	waiting := e.commit.result != nil || !e.serving
 	if e.stats.Branches > 0 || !e.serving {
 		e.commit.start(func() error { return log.Sync(ctx) })
+	}
+	return waiting
+}
+
+// unreadable reports that a read has waited since the last pulse. Commits could go on from the cache meanwhile. An idle primary is asked nothing.
+func (e *examination) unreadable() bool {
+	if _, ended := e.read.poll(); ended {
+		return false
+	}
+	waiting := e.read.result != nil
+	if e.stats.Branches > 0 {
+		e.read.start(e.postgres.TryRead)
 	}
 	return waiting
 }
@@ -160,7 +178,7 @@ func (n *node) successor(ctx context.Context, t trouble) (index int, ok bool) {
 	defer cancel()
 	passed := make(chan int, n.size)
 	for i := range n.size {
-		if !n.mayStepDown(election.StepDown{To: i, Stalled: t == stalled}) {
+		if !n.mayStepDown(election.StepDown{To: i, Stalled: t.stalls()}) {
 			continue
 		}
 		go func() {
@@ -191,7 +209,7 @@ func (n *node) doubled() int {
 }
 
 func (n *node) stepDown(to int, t trouble) bool {
-	step := election.StepDown{To: to, Stalled: t == stalled}
+	step := election.StepDown{To: to, Stalled: t.stalls()}
 	if !n.mayStepDown(step) {
 		return false
 	}
@@ -211,6 +229,9 @@ func (n *node) answerTrial(ctx context.Context, t trouble) (none struct{}, err e
 	}
 	if status, _ := n.current(); status.Term == 0 {
 		return none, errors.New("this member's disk is not ready")
+	}
+	if t == unreadable {
+		return none, n.onDisk(ctx, n.postgres.TryRead)
 	}
 	return none, n.tryDisk(ctx)
 }

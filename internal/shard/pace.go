@@ -140,7 +140,9 @@ func (n *node) pace(ctx context.Context) placement.Pace {
 }
 
 // tryDisk returns when ctx ends even if the disk hangs, and then fails until that write has ended.
-func (n *node) tryDisk(ctx context.Context) error {
+func (n *node) tryDisk(ctx context.Context) error { return n.onDisk(ctx, n.postgres.TryDisk) }
+
+func (n *node) onDisk(ctx context.Context, try func() error) error {
 	select {
 	case n.diskTrials <- struct{}{}:
 	case <-ctx.Done():
@@ -148,7 +150,7 @@ func (n *node) tryDisk(ctx context.Context) error {
 	}
 	written := make(chan error, 1)
 	go func() {
-		written <- n.postgres.TryDisk()
+		written <- try()
 		<-n.diskTrials
 	}()
 	select {
