@@ -184,3 +184,23 @@ After those fixes, two runs of 150 faults that damage files or exhaust resources
 ## Splits that hung on other machines
 
 The first long run with splits among all faults failed on each of 24 machines: 22 splits never ended, and twice the checker's clients crashed. The same seeds passed on ours. I guessed that a steady run of DDL kept the schema's lock from the split, and gave the split its place in that queue. That is right in itself, but it was not the cause. Those machines set `arp_ignore`, which the checker's namespaces inherit, so its router never answered a node that it had not yet called. The crashes came from scripts that assumed several cells on every shard, which half a shard may lack. The next run met one more of those.
+
+## Zeroed pages, hung disks and swapped addresses
+
+These faults came late, each also with a kill or a partition in its midst. A file system in memory cannot be frozen, so a run with hung disks puts the small disks on ext4 images. A process of its own thaws the disk, since a run that is killed, or that waits for a frozen node to die, could not. Zeros go only into pages that the member's scrub has seen: the others are an [open bug](bugs/damaged-file.md).
+
+Every run is listed. All had 2 shards and 6 clients, on a machine that was overloaded with other work.
+
+| Seed | PostgreSQL | Faults | Result |
+| --- | --- | --- | --- |
+| 1 | 15 | 16 of the new kinds | A [zeroed page in the database `postgres`](bugs/zeroed-page-in-postgres-database.md) was never mended. |
+| 2 | 15 | 100 of those, of other damage, and of lost tails | held |
+| 3 | 18 | 120 of the same, with kills and overlaps | held |
+| 4 | 15 | 100 kills, pauses, cuts, rewinds and splits, and no damage | held, and no member was called damaged |
+| 705 | 15 | 60 of damage and `in-doubt-rewind` | held |
+
+Two checks that had been loosened are strict again. `in-doubt-rewind` waits for a commit, and not just a primary, since DDL in doubt now holds up only its tables. And a file that is removed or zeroed must always be mended: it is chosen from the member's catalog, so it cannot be an orphan.
+
+The planted bug of an unflushed commit is back, and is caught when the standbys lag. Two new ones take out the check of a link's name and the judging of zeros. "Answers do not wait in the outbox" needed other faults: a primary that is cut off from its standbys now answers nothing at all.
+
+Overload was tried too, with 12 shards of 3 on four cores and three loopback addresses, at a load average of up to 240. 1,500 writers, 800 sessions of 8-shard transfers and 24 of `COPY`, for 40 s each, caused no election. That does not explain the primaries that [moved on many machines](many-machines.md), where a standby could be idle beside a busy primary.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/sluicedb/sluice/test/testcluster"
@@ -61,4 +62,27 @@ func TestPageThatIsZeroedBeforeTheScrubHasSeenIt(t *testing.T) {
 	session.Run("DROP TABLE cold")
 	s.check()
 	testcluster.KnownBug(t, "damaged-file", rows != 5000)
+}
+
+// The sizes are saved after a checkpoint, and replay mends only what came after it.
+func TestFileThatIsCutBeforeItsGrowthWasMeasured(t *testing.T) {
+	s := newScene(t)
+	session, standby := cluster.Session(t, 0), directly(t, s.first)
+	s.must(cluster.Signal(s.first.Name, syscall.SIGSTOP))
+	session.Run(`DROP TABLE IF EXISTS grown; CREATE TABLE grown (v int) WITH (autovacuum_enabled = off);
+		INSERT INTO grown SELECT generate_series(1, 5000)`)
+	primary := directly(t, s.primary)
+	session.Want("5000", "SELECT count(*) FROM grown")
+	file := primary.Run("SELECT pg_relation_filepath('grown')")
+	primary.Run("CHECKPOINT")
+	standby.Await("t", "SELECT pg_last_wal_replay_lsn() >= '%s' FROM pg_wal_replay_resume()", primary.Run("SELECT pg_current_wal_flush_lsn()"))
+	standby.Run("CHECKPOINT")
+	s.must(cluster.Kill(s.first.Name))
+	s.must(os.Truncate(filepath.Join(dataOf(s.first), file), 8192))
+	cluster.Heal(t)
+	s.must(s.switchTo(s.first))
+	rows := session.Int("SELECT count(*) FROM grown")
+	session.Run("DROP TABLE grown")
+	s.check()
+	testcluster.KnownBug(t, "growth-unmeasured", rows != 5000)
 }

@@ -85,7 +85,19 @@ var plantedBugs = []plantedBug{{
 }, {
 	"answers do not wait in the outbox",
 	"internal/shard/core/outbox.go", "case o.needs > c.durable:", "case o.needs > c.durable && b.entry == nil:",
-	"--shards 2 --faults primary-without-standbys --count 2 --seed 1", []history.Check{history.LostWrite},
+	"--shards 2 --faults lag-both-and-kill,kill-all --count 2 --seed 1", []history.Check{history.LostWrite},
+}, {
+	"a commit that was not flushed is taken for one that was",
+	"internal/shard/primary/pipeline.go", "commitUnflushed, commitFlushed)", "commitUnflushed, commitUnflushed)",
+	"--shards 2 --count 4 " + lostTails, []history.Check{history.LostWrite},
+}, {
+	"a node answers to any name",
+	"internal/link/relay.go", `string(route) != Named(m.Name, "")`, `!strings.HasSuffix(string(route), "@")`,
+	"--shards 2 --replicas 1 --faults swap-addresses --count 4 --bulk-mb 0", []history.Check{history.LostWrite},
+}, {
+	"a zeroed page is no damage",
+	"internal/shard/postgres/pages.go", "if at == 0 && s.Written", "if at == 1 && s.Written",
+	"--shards 1 --faults damage-page --count 8 --duration 5m --bulk-mb 0", []history.Check{history.Recovery},
 }, {
 	"a read that draws or notifies is taken for a row lock",
 	"internal/shardwire/request.go", "s.Access.LocksRow && s.Access.Proved", "s.Access.Proved",

@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/shard/postgres"
@@ -26,14 +25,16 @@ func zeroPage(ctx context.Context, j *Injector) error {
 		j.fault.Nodes = group
 	}
 	data := func(name string) string { return filepath.Join(j.Cluster.NodeDir(name), "postgres/data") }
+	j.checkpoint(ctx, n.Shard)
+	listed, err := j.inCatalog(ctx, n)
+	if err != nil {
+		return err
+	}
 	seen := func() map[string][]int {
 		pages := postgres.SettledPages(data(n.Name))
-		maps.DeleteFunc(pages, func(file string, _ []int) bool {
-			return !strings.HasPrefix(file, "base/") || len(filepath.Base(file)) < 5
-		})
+		maps.DeleteFunc(pages, func(file string, _ []int) bool { return !listed(file) })
 		return pages
 	}
-	j.checkpoint(ctx, n.Shard)
 	j.await(ctx, loadLimit, func() bool { return len(seen()) > 0 })
 	if err := j.kill(j.fault.Nodes...); err != nil {
 		return err
@@ -50,7 +51,7 @@ func zeroPage(ctx context.Context, j *Injector) error {
 		return nil // its table has been emptied since
 	}
 	j.fault.Parts = []string{fmt.Sprint("page ", page, " of ", file, " on ", n.Name)}
-	err := zeroAt(filepath.Join(data(n.Name), file), page)
+	err = zeroAt(filepath.Join(data(n.Name), file), page)
 	for _, name := range j.fault.Nodes {
 		err = errors.Join(err, j.start(name))
 	}

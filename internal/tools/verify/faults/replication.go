@@ -110,21 +110,14 @@ func rejoinInDoubt(copied bool) injection {
 	}
 }
 
-// diverge kills a primary that has WAL which its standbys never get, and waits for its successor.
+// diverge kills a primary that has WAL which its standbys never get, and waits until its successor commits.
 func (j *Injector) diverge(ctx context.Context, primary health.Node) error {
 	standbys := j.standbysOf(primary)
 	frozen := j.receivers(standbys...)
 	err := local.Signal(syscall.SIGSTOP, frozen...)
 	j.hold(ctx, 300, 500)
 	err = errors.Join(err, j.kill(primary.Name), j.signalStill(syscall.SIGKILL, frozen, standbys))
-	// A commit would not do as the sign: what is in doubt may be DDL, which holds up the whole shard.
-	replaced := j.await(ctx, rejoinLimit, func() bool {
-		_, ok := j.Cluster.Status(ctx).Primary(primary.Shard)
-		return ok
-	})
-	if !replaced && ctx.Err() == nil {
-		j.Stuck = append(j.Stuck, fmt.Sprintf("%s had no successor after %v", primary.Name, rejoinLimit))
-	}
+	j.awaitService(ctx)
 	return err
 }
 

@@ -15,11 +15,11 @@ import (
 // noticeLimit is how long a member may take to find that a file has gone.
 const noticeLimit = time.Minute
 
-// anyTable picks the file of one of the clients' tables or indexes that has contents.
-func (j *Injector) anyTable(node string) (string, error) {
+// anyTable picks the file of one of the clients' tables or indexes that has contents, and that suits.
+func (j *Injector) anyTable(node string, suits func(file string) bool) (string, error) {
 	// Five digits are those of the clients' database, and of what was made in it.
 	files, err := filepath.Glob(filepath.Join(j.Cluster.NodeDir(node), "postgres/data/base/?????/[0-9][0-9][0-9][0-9][0-9]"))
-	files = slices.DeleteFunc(files, func(file string) bool { return !hasContents(file) })
+	files = slices.DeleteFunc(files, func(file string) bool { return !hasContents(file) || !suits(file) })
 	if len(files) == 0 {
 		return "", errors.Join(fmt.Errorf("%s has no tables", node), err)
 	}
@@ -31,17 +31,24 @@ func hasContents(file string) bool {
 	return err == nil && info.Size() > 0
 }
 
-// isOrphan reports that a member's catalog surely has no such file. A crash leaves
-// behind those of the transactions that it ends, and nothing misses them.
-func (j *Injector) isOrphan(ctx context.Context, n health.Node, file string) bool {
-	rows, ok := j.ask(ctx, n, "SELECT 1 FROM pg_class WHERE pg_relation_filenode(oid) = $1", []byte(file))
-	return ok && len(rows) == 0
+// inCatalog returns a test of whether a file is in a member's catalog now. A crash leaves
+// behind those of the transactions that it ends, and nothing would miss them.
+func (j *Injector) inCatalog(ctx context.Context, n health.Node) (func(file string) bool, error) {
+	var rows [][][]byte
+	if !j.await(ctx, serviceLimit, func() (ok bool) {
+		rows, ok = j.ask(ctx, n, "SELECT relfilenode FROM pg_class WHERE oid >= 16384 AND relpersistence = 'p'")
+		return ok
+	}) {
+		return nil, fmt.Errorf("%s does not list its tables", n.Name)
+	}
+	return func(file string) bool {
+		return slices.ContainsFunc(rows, func(row [][]byte) bool { return string(row[0]) == filepath.Base(file) })
+	}, nil
 }
 
-// awaitMending fails the run if a member keeps damage in a file that it needs.
+// awaitMending fails the run if a member keeps its damage.
 func (j *Injector) awaitMending(ctx context.Context, n health.Node, file string, mended func() bool) {
-	// The catalog is asked last, since the transaction that made the file may not have ended before.
-	if !j.await(ctx, noticeLimit, mended) && !j.isOrphan(ctx, n, filepath.Base(file)) && ctx.Err() == nil {
+	if !j.await(ctx, noticeLimit, mended) && ctx.Err() == nil {
 		j.Stuck = append(j.Stuck, fmt.Sprintf("%s has not mended %s after %v", n.Name, file, noticeLimit))
 	}
 }
@@ -50,7 +57,11 @@ func (j *Injector) awaitMending(ctx context.Context, n health.Node, file string,
 func loseTable(sort suits) injection {
 	return func(ctx context.Context, j *Injector) error {
 		n := j.pick(sort)
-		file, err := j.anyTable(n.Name)
+		listed, err := j.inCatalog(ctx, n)
+		if err != nil {
+			return err
+		}
+		file, err := j.anyTable(n.Name, listed)
 		if err != nil {
 			return err
 		}
@@ -75,7 +86,7 @@ func cutTable(_ context.Context, j *Injector) error {
 	if err := j.kill(j.fault.Nodes...); err != nil {
 		return err
 	}
-	file, err := j.anyTable(n.Name)
+	file, err := j.anyTable(n.Name, hasContents)
 	if err != nil {
 		return err
 	}
