@@ -48,36 +48,50 @@ func (s *Server) noteLed(c control) error {
 }
 
 func (s *Server) forgetLed() error {
-	s.led = false
+	s.led, s.ahead = false, nil
 	return s.removeMark(ledMark)
 }
 
-// checkPages condemns a fenced former primary if any page lies beyond its position.
-func (s *Server) checkPages(ctx context.Context, at wal.Position) error {
+// checkPages condemns a fenced former primary if any page lies beyond its position. PostgreSQL fills a new file before it
+// flushes the WAL, so only the catalog can tell. If a standby takes no logins, that is left to its promotion, or it takes a new copy.
+func (s *Server) checkPages(ctx context.Context, at wal.Position) (err error) {
 	p := s.running.Load()
 	if !s.led || p.pagesChecked {
 		return nil
 	}
-	ahead, err := s.filesAhead(ctx, at.LSN, p.hasChecksums)
-	if err != nil {
+	if s.ahead, err = s.filesAhead(ctx, at.LSN, p.hasChecksums); err != nil {
 		return err
 	}
-	// PostgreSQL fills a new file before it flushes the WAL, so one that no commit has made part of the data says nothing.
-	for _, name := range ahead {
-		asking, cancel := context.WithTimeout(ctx, catalogPatience)
-		listed, err := s.isListed(asking, selectLoggedFiles, name)
-		cancel()
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
-		// A standby that takes no logins never will, so without the catalog the file counts.
-		if state, _ := p.log.current(); listed || err != nil && (!state.readable || errors.Is(err, context.DeadlineExceeded)) {
-			return s.condemn(fmt.Sprintf("its WAL ends at %s, and %s has later changes", at, name))
-		} else if err != nil {
+	if state, _ := p.log.current(); state.readable {
+		asking, cancel := context.WithTimeout(ctx, loginPatience)
+		defer cancel()
+		if err := s.judgeAhead(asking); errors.Is(err, ErrDamaged) {
 			return err
 		}
 	}
-	p.pagesChecked = true
+	p.pagesChecked = ctx.Err() == nil
+	return ctx.Err()
+}
+
+func (s *Server) judgeAhead(ctx context.Context) error {
+	for ; len(s.ahead) > 0; s.ahead = s.ahead[1:] {
+		if listed, err := s.isListed(ctx, selectLoggedFiles, s.ahead[0]); err != nil {
+			return err
+		} else if listed {
+			return s.condemn(fmt.Sprintf("its WAL ends at %s, and %s has later changes", s.fencedAt, s.ahead[0]))
+		}
+	}
+	return nil
+}
+
+// unsure fails for a former primary whose files may hold changes that its WAL has lost.
+func (s *Server) unsure() error {
+	switch {
+	case s.led && s.goesOn:
+		return fmt.Errorf("%w: %w", ErrUnsure, errGoesOn)
+	case s.led && len(s.ahead) > 0:
+		return fmt.Errorf("%w: %s has later changes", ErrUnsure, s.ahead[0])
+	}
 	return nil
 }
 

@@ -1,8 +1,10 @@
 package postgres
 
 import (
+	"encoding/binary"
 	"errors"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/sluicedb/sluice/internal/wal"
@@ -47,6 +49,43 @@ func TestFormerPrimaryWhosePagesAreAheadOfItsLogIsDamaged(t *testing.T) {
 			}
 			if _, err := a.Fence(a.ctx); errors.Is(err, ErrDamaged) != c.cut {
 				t.Errorf("the fence gave %v", err)
+			}
+		})
+	}
+}
+
+// After a checkpoint within a transaction of over 64 subtransactions, a standby takes no logins.
+func TestPagesAheadOfTheLogWaitForTheCatalog(t *testing.T) {
+	for name, isTable := range map[string]bool{"of a table": true, "of an unfinished transaction": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a := open(t, 0, options(t))
+			check(a.Init(a.ctx))
+			a.promote(2)
+			a.sql("CREATE TABLE t AS SELECT 1 v")
+			file := a.fileOf("t")
+			unfinished := must(query(a.ctx, a.session(), "BEGIN; CREATE TABLE u AS SELECT 1 v;"+
+				strings.Repeat("SAVEPOINT s; INSERT INTO u VALUES (1);", 70)+"SELECT pg_relation_filepath('u')"))[0]
+			if !isTable {
+				file = dataDir + "/" + unfinished
+			}
+			a.checkpoint()
+			a.Stop(0)
+			page := must(a.root.ReadFile(file))[:pageSize]
+			page[1] = 1 // of its position's upper half
+			for sum := uint16(1); !isReadable(page, 0, true); sum++ {
+				binary.NativeEndian.PutUint16(page[8:], sum)
+			}
+			a.overwrite(file, 0, page)
+			at := a.fence()
+			if state, _ := a.running.Load().log.current(); state.readable {
+				t.Fatal("it takes logins, so this test no longer tests anything")
+			}
+			if err := a.Follow(a.ctx, Upstream{}, nil); !errors.Is(err, ErrUnsure) {
+				t.Errorf("following gave %v", err)
+			}
+			if _, err := a.Promote(a.ctx, at, 3); errors.Is(err, ErrDamaged) != isTable {
+				t.Errorf("the promotion gave %v", err)
 			}
 		})
 	}

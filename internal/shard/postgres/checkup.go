@@ -65,9 +65,6 @@ func lacksDatabase(err error) bool {
 	return ok && refusal.Code == noSuchDatabase
 }
 
-// catalogPatience is how long a fence waits for a catalog. The WAL may end while that is locked.
-const catalogPatience = 10 * time.Second
-
 const hollowSign = "it has lost the rows in "
 
 // markHollow ends a term, and makes every later Fence fail.
@@ -81,7 +78,7 @@ func (s *Server) checkReplay(ctx context.Context) error {
 		return nil
 	}
 	p.checked = true
-	ctx, cancel := context.WithTimeout(ctx, catalogPatience)
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second) // the WAL may end while a catalog is locked
 	defer cancel()
 	// Other failures show later.
 	if err := s.CheckUp(ctx); errors.Is(err, ErrDamaged) {

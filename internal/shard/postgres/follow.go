@@ -21,6 +21,9 @@ var ErrStuck = errors.New("the standby is stuck")
 // Follow attaches a fenced standby to upstream, and returns when it cannot go on or watch returns.
 // PostgreSQL stays attached until the next Fence. If watch returns ErrStuck, it is stopped.
 func (s *Server) Follow(ctx context.Context, upstream Upstream, watch func(context.Context) error) error {
+	if err := s.unsure(); err != nil {
+		return err
+	}
 	if s.goesOn {
 		return s.dropTail()
 	}

@@ -25,7 +25,7 @@ func (s *Server) Promote(ctx context.Context, at wal.Position, term uint64) (wal
 	}
 	p := s.running.Load()
 	p.promoted = true
-	if err := cmp.Or(s.endCleared(), s.forgetLed(), s.fillHistory(at, term), s.reload(ctx, p, nil)); err != nil {
+	if err := cmp.Or(s.endCleared(), s.fillHistory(at, term), s.reload(ctx, p, nil)); err != nil {
 		return wal.History{}, err
 	}
 	crashpoint.Reach("history-written")
@@ -43,6 +43,12 @@ func (s *Server) Promote(ctx context.Context, at wal.Position, term uint64) (wal
 		err = fmt.Errorf("promotion from %s did not lead to timeline %d", at, term)
 	}
 	if err != nil {
+		return history, err
+	}
+	if err := s.judgeAhead(ctx); err != nil {
+		return history, err
+	}
+	if err := s.forgetLed(); err != nil {
 		return history, err
 	}
 	return history, s.openLog(history)

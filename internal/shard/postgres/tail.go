@@ -20,15 +20,14 @@ type tail struct {
 	goesOn bool
 	// led says that the files were last a primary's.
 	led bool
+	// ahead has those of them with pages from after fencedAt, which are still to be judged.
+	ahead []string
 }
 
 var errGoesOn = errors.New("its WAL goes on behind a damaged record")
 
 // dropTail stops a standby whose log goes on, and discards that part. Its primary has all that counts.
 func (s *Server) dropTail() error {
-	if s.led {
-		return fmt.Errorf("%w: %w", ErrUnsure, errGoesOn)
-	}
 	s.Stop(0)
 	at := s.fencedAt
 	files, err := s.listWAL()
