@@ -70,7 +70,7 @@ func (m *migration) command(t *subject) string {
 	index := fmt.Sprint(strings.TrimSuffix(t.name, "2"), "_i", m.IntN(2))
 	switch roll := m.IntN(100); {
 	case roll < 12:
-		f := &t.fields[m.IntN(len(t.fields))]
+		f := pick(m.generator, &t.fields[m.IntN(len(t.fields))], m.field(t))
 		was := f.name
 		f.name = m.freeName(t)
 		return alter + "RENAME " + was + " TO " + f.name
@@ -155,6 +155,9 @@ func (m *migration) change(t *subject) string {
 		t.fields = append(t.fields, added.field)
 		if m.chance(25) && !t.partitioned {
 			definition += ", ADD UNIQUE (" + added.name + ", " + key + ")"
+		}
+		if later := newDefaults[added.typeName]; later != nil && m.chance(25) {
+			definition += ", ALTER " + added.name + " SET DEFAULT " + pick(m.generator, later...)
 		}
 		return "ADD " + added.name + " " + definition
 	case roll < 47:

@@ -52,12 +52,12 @@ func (s *site) rebuild() {
 		{name: "spread", placement: "distributed"}, {name: "parted", placement: "distributed", partitioned: true},
 		{name: "copied", placement: "reference"}, {name: "single", placement: "plain"},
 	}
-	const columns = "(k int PRIMARY KEY, a int, b text, c date)"
+	const columns = "(k int PRIMARY KEY, a int, b text, c date, d timestamptz DEFAULT CURRENT_TIMESTAMP, e serial)"
 	s.both(fmt.Sprintf(`CREATE TABLE spread %s; CREATE TABLE copied %[1]s; CREATE TABLE single %[1]s; CREATE TABLE parted %[1]s PARTITION BY RANGE (k);
 		CREATE TABLE parted_low PARTITION OF parted FOR VALUES FROM (0) TO (12); CREATE TABLE parted_high PARTITION OF parted FOR VALUES FROM (12) TO (1000)`, columns))
 	s.must(s.sluice, "SELECT create_distributed_table('spread', 'k'), create_distributed_table('parted', 'k'), create_reference_table('copied')")
 	for _, t := range s.subjects {
-		s.both("INSERT INTO " + t.name + " SELECT g, nullif(g % 10, 3), 'b' || g % 4, date '2024-01-02' + g FROM generate_series(1, 24) g")
+		s.both("INSERT INTO " + t.name + " SELECT g, nullif(g % 10, 3), 'b' || g % 4, date '2024-01-02' + g, date '2023-01-02' + g, -g FROM generate_series(1, 24) g")
 		t.oid = string(s.must(s.plain, "SELECT '"+t.name+"'::regclass::oid")[0][0])
 	}
 	s.left, s.past = 12, nil
