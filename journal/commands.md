@@ -47,3 +47,11 @@ A block may go on to use the sequence on shard 0 before the other shards have ru
 | Rewrite the strings of `EXECUTE` at run time | It takes a second scanner of SQL, written in SQL. |
 
 The others were weighed by reasoning. The cost is time: a table's shards are rewritten in turn, where they used to be rewritten at once and then updated. That was not measured.
+
+## Generated migrations
+
+`TestMigrations` in `test/differential` writes one to four commands on a distributed, a partitioned, a reference and a plain table, all with rows. They go as a script, a transaction, a block or a function, through `EXECUTE`, behind conditions, undone by an exception, and under other time zones and date styles. Then it compares each shard's definitions, every row and every copy with PostgreSQL, and looks rows up by key and through indexes.
+
+Two servers do not share a new serial's numbers, a time or a random value. So for such a column it first compares how many values there are, and then gives it equal values on both sides, which later migrations must keep.
+
+The first version reported four differences between copies that were its own fault: it read the shards' PostgreSQLs directly, and a gateway answers before a prepared commit has landed there. It also missed [a corrupt index](bugs/added-time-column-corrupts-index.md) that a tester found, because it read no row through a new index. On the last release it found one difference in 200 migrations. Tables that start with a serial and a time column, and more changes of a new column's default, raised that to three in 150. Writes inside `COPY` showed that release's uneven copies within 6,500 statements.

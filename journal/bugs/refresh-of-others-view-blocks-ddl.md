@@ -20,4 +20,4 @@ With any such function the lock stays. A function can be replaced while one step
 
 ## Test
 
-`TestRefreshOfAGroupsViewWithoutCodeIsNoDDL` in `test/schema`.
+`TestRefreshOfAGroupsViewWithoutCodeIsNoDDL` in `test/schema`. Its second half brings code while a step waits, and passes without the private catalog too. That only guards the moment between two statements of the refresh, in which no test can hold it.

@@ -74,3 +74,19 @@ func TestTimeoutsReachABuildThatWaitsForOtherDDL(t *testing.T) {
 	other.Run("COMMIT")
 	s.Await("kept true", indexesOf, "built")
 }
+
+// An error other than 08007 should mean that nothing changed, and "committed" that the statement took full effect.
+func TestAConcurrentDropThatIsCancelled(t *testing.T) {
+	s, holder := begin(t), open(t, 1)
+	s.RunEach("CREATE TABLE built (k int)", "SELECT create_distributed_table('built', 'k')", "CREATE INDEX i ON built (k)")
+	holder.RunEach("SELECT FROM built", "BEGIN", fmt.Sprintf("INSERT INTO built VALUES (%d)", s.keyOn(1)))
+	id, first := s.ID(), onShard(t, cluster, 0)
+	dropped := s.Start("DROP INDEX CONCURRENTLY i")
+	onShard(t, cluster, 1).Await("1", "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'virtualxid' AND query LIKE 'DROP INDEX%%%s%%'", schemaOf(t))
+	testcluster.Check(t, s.PgConn().CancelRequest(t.Context()))
+	_, err := dropped()
+	holder.Run("ROLLBACK")
+	left := first.Run(indexesOf, schemaOf(t)+".built")
+	testcluster.KnownBug(t, "failed-drop-index-reads-committed", testcluster.SQLState(err) == "57014" && holder.Outcome(id) == "committed" && left == "i false")
+	s.Run("DROP INDEX CONCURRENTLY i")
+}

@@ -104,19 +104,20 @@ func TestRefreshOfAGroupsViewWithoutCodeIsNoDDL(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1})
 	s, other := c.Session(t, 0), c.Session(t, 0)
 	s.RunEach("CREATE ROLE owners ROLE sluice", "GRANT ALL ON SCHEMA public TO owners", "SET ROLE owners", "CREATE TABLE t AS SELECT generate_series(1, 9) k",
-		"SELECT create_distributed_table('t', 'k')", "CREATE MATERIALIZED VIEW m AS SELECT count(*), current_user::text AS who FROM t WITH NO DATA", "RESET ROLE",
+		"CREATE TABLE gate AS TABLE t", "SELECT create_distributed_table('t', 'k'), create_distributed_table('gate', 'k')",
+		"CREATE MATERIALIZED VIEW m AS SELECT count(*), current_user::text AS who FROM gate JOIN t USING (k) WITH NO DATA", "RESET ROLE",
 		"BEGIN", "REFRESH MATERIALIZED VIEW m")
 	other.RunEach("SET lock_timeout = '10s'", "CREATE TABLE unrelated ()")
 	s.Want("9|owners", "TABLE m; COMMIT")
 	s.RunEach("BEGIN", "CREATE TEMP TABLE scratch ()", "REFRESH MATERIALIZED VIEW m", "COMMIT", "DROP TABLE scratch")
 
 	// Code that comes while the refresh waits has not been checked.
-	first := onShard(t, c, 0)
-	first.Run("BEGIN; COMMENT ON MATERIALIZED VIEW public.m IS 'held'")
+	obstacle := onShard(t, c, 1)
+	obstacle.Run("BEGIN; LOCK public.gate")
 	refreshed := s.Start("REFRESH MATERIALIZED VIEW m")
-	onShard(t, c, 0).Await("1", "SELECT count(*) FROM pg_locks WHERE relation = 'public.m'::regclass AND NOT granted")
+	onShard(t, c, 1).Await("1", "SELECT count(*) FROM pg_locks WHERE relation = 'public.gate'::regclass AND NOT granted")
 	other.RunEach("SET ROLE owners", onlyAs("owners"), "CREATE INDEX ON t (k) WHERE k > watched()", "ALTER FUNCTION watched SET role = none")
-	first.Run("ROLLBACK")
+	obstacle.Run("ROLLBACK")
 	if _, err := refreshed(); testcluster.SQLState(err) != "40001" { // if it had no time left for a silent retry
 		testcluster.WantError(t, err, "0A000")
 	}
