@@ -14,7 +14,7 @@ Found by a model testing the core under disk faults, in three forms. All were ho
 
 **Fix.** A former primary now reads the pages of all files that have changed since its last checkpoint, before it reports a position (`postgres/ahead.go`). One from after the end of its log is damage. That also finds a cut that leaves no trace. A file on the disk says that it has led, until it follows or leads again. A standby discards segments behind lost ones too.
 
-PostgreSQL itself writes some pages before their WAL: those of a new file, of an index that is built concurrently, and the last one of a hash index that grows. So only files count that the catalog has, and no invalid or hash index. At first a file counted if the catalog could not be asked. A model testing this fix then stopped a shard of two sound members: a standby takes no logins after a checkpoint within a transaction of 70 savepoints, and that transaction was building an index. Now such a member stands in the election, and asks its catalog right after its promotion. If it is to follow, it takes a new copy (`TestPagesAheadOfTheLogWaitForTheCatalog`).
+PostgreSQL itself writes some pages before their WAL: those of a new file, of an index that is built concurrently, and the last one of a hash index that grows. So only files count that the catalog has, and no invalid index, nor a hash index's unused page. Hash indexes were first left out altogether, and a model testing that lost entries of one (`TestOnlyAHashIndexsUnusedPageMayBeAheadOfTheLog`). At first a file counted if the catalog could not be asked. A model testing this fix then stopped a shard of two sound members: a standby takes no logins after a checkpoint within a transaction of 70 savepoints, and that transaction was building an index. Now such a member stands in the election, and asks its catalog right after its promotion. If it is to follow, it takes a new copy (`TestPagesAheadOfTheLogWaitForTheCatalog`).
 
 **A false alarm that went with it.** A loss of power may keep a later page of an unfinished write to the WAL, and not the one before. That left the same traces on a sound primary, which was then called damaged and counted as the shard's one bad disk. A model reading the fix suspected that. With clean pages, such a member now only takes a new copy.
 

@@ -3,6 +3,7 @@ package postgres
 import (
 	"bufio"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -28,9 +29,15 @@ const (
 	ledSlack = time.Minute
 )
 
-// A valid index is written as a table is, but for the empty page by which a hash index grows.
-const selectLoggedFiles = selectRelationFiles + ` AND relam <> (SELECT oid FROM pg_am WHERE amname = 'hash')
-	AND c.oid NOT IN (SELECT indexrelid FROM pg_index WHERE NOT indisvalid)`
+// An index that is built concurrently is in the catalog while it is written ahead of the WAL.
+const selectLoggedFiles = selectRelationFiles + ` AND c.oid NOT IN (SELECT indexrelid FROM pg_index WHERE NOT indisvalid)`
+
+// isUnusedHashPage tells the one by which a hash index grows, which is also written ahead of the WAL.
+func isUnusedHashPage(page []byte) bool {
+	const specialAt, specialSize, hashPageID = 16, 16, 0xFF80
+	field := func(at int) uint16 { return binary.NativeEndian.Uint16(page[at:]) }
+	return field(specialAt) == pageSize-specialSize && field(pageSize-2) == hashPageID && field(pageSize-4) == 0
+}
 
 // noteLed takes a stopped server's control file, before anything writes that.
 func (s *Server) noteLed(c control) error {
@@ -121,7 +128,7 @@ func (s *Server) filesAhead(ctx context.Context, end wal.LSN, hasChecksums bool)
 			if _, err := io.ReadFull(pages, page); err != nil {
 				return false, err
 			}
-			if pagePosition(page) > end && isReadable(page, uint32(block), hasChecksums) {
+			if pagePosition(page) > end && !isUnusedHashPage(page) && isReadable(page, uint32(block), hasChecksums) {
 				return true, nil
 			}
 		}

@@ -3,6 +3,7 @@ package postgres
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -54,6 +55,42 @@ func TestFormerPrimaryWhosePagesAreAheadOfItsLogIsDamaged(t *testing.T) {
 	}
 }
 
+// putAhead gives a stopped member's page a position beyond its log.
+func (m *member) putAhead(file string, block int) {
+	page := must(m.root.ReadFile(file))[block*pageSize:][:pageSize]
+	page[1] = 1
+	for sum := uint16(1); !isReadable(page, uint32(block), true); sum++ {
+		binary.NativeEndian.PutUint16(page[8:], sum)
+	}
+	m.overwrite(file, int64(block), page)
+}
+
+func TestOnlyAHashIndexsUnusedPageMayBeAheadOfTheLog(t *testing.T) {
+	a := open(t, 0, options(t))
+	check(a.Init(a.ctx))
+	a.promote(2)
+	a.sql("CREATE TABLE t (v int); CREATE INDEX i ON t USING hash (v)")
+	file := a.fileOf("i")
+	// It grows by several buckets at once, and writes the last one's page.
+	for before, v := 0, 0; ; v += 50 {
+		a.sql(fmt.Sprintf("INSERT INTO t SELECT generate_series(%d, %d)", v, v+49))
+		pages := int(must(a.root.Stat(file)).Size() / pageSize)
+		if before > 0 && pages > before+4 {
+			break
+		}
+		before = pages
+	}
+	a.checkpoint()
+	a.Stop(0)
+	a.putAhead(file, int(must(a.root.Stat(file)).Size()/pageSize)-1)
+	a.fence()
+	a.Stop(0)
+	a.putAhead(file, 1)
+	if _, err := a.Fence(a.ctx); !errors.Is(err, ErrDamaged) {
+		t.Errorf("the fence gave %v", err)
+	}
+}
+
 // After a checkpoint within a transaction of over 64 subtransactions, a standby takes no logins.
 func TestPagesAheadOfTheLogWaitForTheCatalog(t *testing.T) {
 	for name, isTable := range map[string]bool{"of a table": true, "of an unfinished transaction": false} {
@@ -71,12 +108,7 @@ func TestPagesAheadOfTheLogWaitForTheCatalog(t *testing.T) {
 			}
 			a.checkpoint()
 			a.Stop(0)
-			page := must(a.root.ReadFile(file))[:pageSize]
-			page[1] = 1 // of its position's upper half
-			for sum := uint16(1); !isReadable(page, 0, true); sum++ {
-				binary.NativeEndian.PutUint16(page[8:], sum)
-			}
-			a.overwrite(file, 0, page)
+			a.putAhead(file, 0)
 			at := a.fence()
 			if state, _ := a.running.Load().log.current(); state.readable {
 				t.Fatal("it takes logins, so this test no longer tests anything")
