@@ -55,3 +55,13 @@ The others were weighed by reasoning. The cost is time: a table's shards are rew
 Two servers do not share a new serial's numbers, a time or a random value. So for such a column it first compares how many values there are, and then gives it equal values on both sides, which later migrations must keep.
 
 The first version reported four differences between copies that were its own fault: it read the shards' PostgreSQLs directly, and a gateway answers before a prepared commit has landed there. It also missed [a corrupt index](bugs/added-time-column-corrupts-index.md) that a tester found, because it read no row through a new index. On the last release it found one difference in 200 migrations. Tables that start with a serial and a time column, and more changes of a new column's default, raised that to three in 150. Writes inside `COPY` showed that release's uneven copies within 6,500 statements.
+
+| Run, all on new seeds | Compared | Different |
+| --- | --- | --- |
+| Plain statements, with wrapped writes, on 1, 3 and 8 shards | 160,114 | 0 |
+| With rights, policies and triggers | 46,056 | 1 |
+| Migrations on 3 shards, after the fixes for new columns | 800 | 0 |
+
+The one difference is PostgreSQL 15.18's own fault, and Sluice's answer was right. For `WHERE id IS NOT NULL AND (id BETWEEN 7 AND 8 OR id = 2)` on a table that is partitioned by range of `id`, it leaves out the default partition, which holds the 7s and 8s. Seven rows on a plain server show it. Sluice had kept the two conditions in different steps.
+
+A long run of migrations can report a block that has two faults: shard 0 may meet the later one before another shard's row meets the first. Both servers then fail, with different codes. The test does not yet take those as equal.
