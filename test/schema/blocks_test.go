@@ -42,3 +42,12 @@ func TestAFunctionFromAStringFillsNoRowsFromAShardsClock(t *testing.T) {
 	s.refuses(inBlock(helper, "ALTER TABLE d ALTER a TYPE timestamptz USING stamp()"), inBlock(helper, "ALTER TABLE d ADD b timestamptz DEFAULT stamp()"))
 	s.Run(inBlock(helper, "ALTER TABLE d ADD b int DEFAULT 1 + 1, ALTER k TYPE bigint"))
 }
+
+func TestAValueThatABlockMakesIsTheSameOnAllShards(t *testing.T) {
+	s := begin(t)
+	s.RunEach("CREATE TABLE d AS SELECT generate_series(1, 30) k, 'same' AS email", "CREATE TABLE r AS SELECT 1 AS id",
+		"SELECT create_distributed_table('d', 'k'), create_reference_table('r')",
+		inBlock("EXECUTE format('ALTER TABLE d ALTER email TYPE text USING md5(email || %L)', gen_random_uuid())"),
+		inBlock("EXECUTE format('ALTER TABLE r ADD batch text DEFAULT %L', gen_random_uuid())", "ALTER TABLE r ALTER batch DROP DEFAULT"))
+	s.Want("1|1", "SELECT count(DISTINCT email), count(DISTINCT batch) FROM d, r")
+}

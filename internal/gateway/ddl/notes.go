@@ -69,7 +69,19 @@ type addedColumn struct {
 
 // differ reports whether another shard did something else. A series goes by the numbers of the commands.
 func (n notes) differ(theirs notes) bool {
-	return n.Digest != theirs.Digest || n.Series != "" && !slices.EqualFunc(n.Commands, theirs.Commands, func(a, b command) bool { return a.Tag == b.Tag })
+	return n.Digest != theirs.Digest || !slices.Equal(n.fillTexts(), theirs.fillTexts()) || n.Series != "" && !slices.EqualFunc(n.Commands, theirs.Commands, func(a, b command) bool { return a.Tag == b.Tag })
+}
+
+// fillTexts returns the commands' texts in sorted order, if any gave rows values. The schema does not show a value that was built into one.
+func (n notes) fillTexts() (texts []string) {
+	if !slices.ContainsFunc(n.Commands, func(done command) bool { return done.Tables != nil }) {
+		return nil
+	}
+	for _, done := range n.Commands {
+		texts = append(texts, done.SQL)
+	}
+	slices.Sort(texts)
+	return texts
 }
 
 // mayFill reports whether the statement is one that can compute values for a table's rows.
