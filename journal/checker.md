@@ -198,6 +198,7 @@ Every run is listed. All had 2 shards and 6 clients, on a machine that was overl
 | 3 | 18 | 120 of the same, with kills and overlaps | held |
 | 4 | 15 | 100 kills, pauses, cuts, rewinds and splits, and no damage | held, and no member was called damaged |
 | 705 | 15 | 60 of damage and `in-doubt-rewind` | held |
+| 6 | 15 | 72 of all kinds | held |
 
 Two checks that had been loosened are strict again. `in-doubt-rewind` waits for a commit, and not just a primary, since DDL in doubt now holds up only its tables. And a file that is removed or zeroed must always be mended: it is chosen from the member's catalog, so it cannot be an orphan.
 

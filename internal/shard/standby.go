@@ -128,3 +128,9 @@ func (n *node) leadingLog() *replicate.Stream {
 	}
 	return n.postgres.Log()
 }
+
+func (n *node) catchesUp(index int) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.member != nil && n.member.CatchesUp(index)
+}

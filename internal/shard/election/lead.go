@@ -53,6 +53,12 @@ func (m *Member) Rejoining() bool {
 	return false
 }
 
+// CatchesUp reports whether the member at index is there, and has yet to catch up. It takes no WAL while it syncs or replays a copy.
+func (m *Member) CatchesUp(index int) bool {
+	p := &m.peers[index]
+	return m.current(p) && !p.Trusted && !p.Unable
+}
+
 func (y Yield) apply(m *Member) {
 	if m.CanYield(y.To) {
 		m.resigning, m.successor = true, ID{y.To, m.roster[y.To]}

@@ -124,3 +124,27 @@ func TestOnePauseDoesNotSlowTheNextFailover(t *testing.T) {
 		}
 	})
 }
+
+func TestMemberCatchesUpFromItsCopyUntilItFollows(t *testing.T) {
+	searchCalm(t, func(w *world) {
+		leader := w.primary()
+		index := (leader.id.Index + 1) % MaxMembers
+		w.kill(w.current[index])
+		if w.run(time.Second); leader.member.CatchesUp(index) {
+			w.fail("a dead member catches up")
+		}
+		n := w.start(index, &disk{})
+		for n.task == nil || n.task.Kind != Rejoin {
+			w.run(time.Millisecond)
+		}
+		for ; !n.member.trusted; w.run(time.Millisecond) {
+			if !leader.member.CatchesUp(index) {
+				w.fail("the member counts as away while it is %v", n.member.task.Kind)
+				return
+			}
+		}
+		if w.settle(); leader.member.CatchesUp(index) {
+			w.fail("it never ends")
+		}
+	})
+}

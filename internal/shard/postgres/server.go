@@ -83,6 +83,8 @@ type Options struct {
 	Settings []string
 	// Doubt, if set, is called by a Fence whose position may lie before WAL that this member has acknowledged.
 	Doubt func()
+	// CatchesUp, if set, reports whether another member's node is at work on that, so that its WAL must be kept.
+	CatchesUp func(member int) bool
 }
 
 // Server is one PostgreSQL and its files.

@@ -100,7 +100,7 @@ func (l *termLog) Release(ctx context.Context, member int, upTo wal.LSN) error {
 
 // Abandon implements replicate.Primary.
 func (l *termLog) Abandon(ctx context.Context, member int, before wal.LSN) error {
-	if l.server.vouching.Load() > 0 {
+	if s := l.server; s.vouching.Load() > 0 || s.CatchesUp != nil && s.CatchesUp(member) {
 		return errors.New("a copy may need that WAL")
 	}
 	_, err := l.tender.position(ctx, l.term, fmt.Sprintf(`SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
