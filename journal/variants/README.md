@@ -25,6 +25,7 @@ Each patch turns Sluice into a design that it was measured against. Check out th
 | [export-write-behind](export-write-behind.patch) | 536090c | [moving-rows](../moving-rows.md) |
 | [one-profile-for-life](one-profile-for-life.patch), [literals-keep-plans](literals-keep-plans.patch), [literals-always-planned](literals-always-planned.patch) | d86e894 | [profiles](../profiles.md) |
 | [bindings-in-the-planner](bindings-in-the-planner.patch) | 7a504bc | None; see [a view's bindings](../bugs/refresh-binds-others-function.md) |
+| [added-columns-repaired](added-columns-repaired.patch), which wrongly refuses a new identity column | 10afeae | None; see [commands](../commands.md) |
 
 [time-input.sql](time-input.sql) is a script and no patch. Its figures are in [conversions](../conversions.md).
 
