@@ -41,12 +41,19 @@ func TestMigrationInOneBatchGetsThroughWritersOfAllThatItTouches(t *testing.T) {
 
 // Its snapshot comes after the lock. The last statement's row is nearly always locked, so only its turn gets it through.
 func TestMigrationThatEndsWithBusyRowsGetsThrough(t *testing.T) {
-	s := setUp(t, withTurns)
-	s.do("CREATE TABLE @t_busy (k int PRIMARY KEY, n int); SELECT create_distributed_table('@t_busy', 'k'); INSERT INTO @t_busy VALUES (@1, 0)")
-	const busy = "UPDATE @t_busy SET n = n + 1 WHERE k = @1"
-	defer s.beside("BEGIN;"+add(0, 1), "BEGIN;"+add(1, 1), "BEGIN;"+busy+"; SELECT pg_sleep(0.01)")()
+	setUp(t, withTurns).migrateBesideBusyRows("PRIMARY KEY", "BEGIN;"+busyRow+"; SELECT pg_sleep(0.01)")
+}
+
+// Without a key the row has no turn, so the snapshot has to move for the last statement.
+func TestMigrationThatEndsWithBusyRowsWithoutAKeyGetsThrough(t *testing.T) {
+	setUp(t, withTurns).migrateBesideBusyRows("", busyRow+"; BEGIN; SELECT pg_sleep(0.01)")
+}
+
+func (s *session) migrateBesideBusyRows(key, writer string) {
+	s.do("CREATE TABLE @t_busy (k int " + key + ", n int); SELECT create_distributed_table('@t_busy', 'k'); INSERT INTO @t_busy VALUES (@1, 0)")
+	defer s.beside("BEGIN;"+add(0, 1), "BEGIN;"+add(1, 1), writer)()
 	for i := range 5 {
-		s.want(fmt.Sprintf("BEGIN; ALTER TABLE @t ADD c%d int; ALTER TABLE @t RENAME c%[1]d TO d%[1]d; UPDATE @t SET d%[1]d = n; %s; COMMIT", i, busy), "", "")
+		s.want(fmt.Sprintf("BEGIN; ALTER TABLE @t ADD c%d int; ALTER TABLE @t RENAME c%[1]d TO d%[1]d; UPDATE @t SET d%[1]d = n; %s; COMMIT", i, busyRow), "", "")
 	}
 }
 

@@ -20,7 +20,6 @@ func (s *session) besideBusyRow() (stop func()) {
 func TestMigrationThatEndsWithABusyRowWithoutAKey(t *testing.T) {
 	s := setUp(t, withTurns)
 	defer s.besideBusyRow()()
-	s.do("SET sluice.retry_timeout = '30s'") // it takes four attempts
 	s.want("BEGIN; ALTER TABLE @t ADD c int; UPDATE @t SET c = n; "+busyRow+"; COMMIT", "", "")
 }
 
