@@ -34,9 +34,9 @@ At first each shard filled a new column from its own clock and with dummy number
 
 **Numbers.** Shard 0 draws from the sequence, locks it, and notes where it stands. The other shards then run one after another. An event trigger on `table_rewrite` sets each one's copy to where the last shard stopped. That is the only moment at which a serial's sequence exists and no row has been numbered, and it serves identities too, which call no function. Last, shard 0's sequence is moved past them all. The numbers have no gaps, and `MAXVALUE` and `CYCLE` act as in PostgreSQL. A shard that draws from any other sequence refuses the statement.
 
-The first version locked each copy too. With four clients inserting into another table on the same sequence, one `ALTER TABLE` then took 6 to 12 s: on each shard it waited for inserts that held the copy and were waiting 3 s for shard 0's sequence. Now only shard 0's is locked.
+The first version locked each copy too. With four clients inserting into another table on the same sequence, one `ALTER TABLE` then took 6 to 12 s: on each shard it waited for inserts that held the copy and were waiting 3 s for shard 0's sequence. Now only shard 0's is locked, and [a loan locks the copies itself](bugs/bystander-makes-lent-numbers-repeat.md).
 
-A block may go on to use the sequence on shard 0 before the other shards have run. While it only draws, their starting point moves along. When it sets the sequence, they take the numbers that would have come next, and shard 0 keeps what was set. A draw is told from `setval` by comparing how far the sequence moved with how often its page was read.
+A block may go on to use the sequence on shard 0 before the other shards have run. While it only draws, their starting point moves along. When it sets the sequence, they take the numbers that would have come next, and shard 0 keeps what was set. A block that [has seen shard 0's count](bugs/block-restarts-sequence-among-old-rows.md) is refused. A draw is told from `setval` by comparing how far the sequence moved with how often its page was read.
 
 | Option | Against |
 | --- | --- |

@@ -150,6 +150,36 @@ func TestABlockSetsASequenceAfterItsOldRowsAreNumbered(t *testing.T) {
 	s.refuses(inBlock(serial, "PERFORM nextval('d_n_seq'), setval('d_n_seq', 9999)"), inBlock(serial, "PERFORM setval('d_n_seq', 25)"))
 }
 
+// Shard 0 runs the whole block before the others have numbered their rows.
+func TestABlockLearnsNothingFromHalfASeries(t *testing.T) {
+	s := begin(t)
+	s.RunEach("CREATE TABLE d AS SELECT generate_series(1, 30) k", "SELECT create_distributed_table('d', 'k')", "CREATE TABLE history (n bigint)")
+	const serial, draw = "ALTER TABLE d ADD n serial", "INSERT INTO history VALUES (nextval('d_n_seq'))"
+	for _, migration := range []string{
+		inBlock(serial, "INSERT INTO history SELECT last_value FROM d_n_seq"), inBlock(serial, "ALTER SEQUENCE d_n_seq RESTART WITH 25"),
+		inBlock(serial, draw, "EXECUTE format('ALTER SEQUENCE d_n_seq RESTART WITH %s', (SELECT n + 1 FROM history))"),
+		inBlock(serial, draw, "DROP SEQUENCE d_n_seq CASCADE", "EXECUTE format('ALTER TABLE d ALTER n ADD GENERATED ALWAYS AS IDENTITY (START %s)', (SELECT n + 1 FROM history))"),
+	} {
+		s.Run("BEGIN")
+		s.refuses(migration)
+		s.Run("ROLLBACK")
+	}
+	s.Run(inBlock(serial, draw, "ALTER SEQUENCE d_n_seq AS bigint", draw))
+	s.Want("32|32", "SELECT count(DISTINCT n), max(n) FROM (SELECT n FROM d UNION ALL TABLE history) numbers")
+}
+
+func TestNoBystanderDrawsFromALentCopy(t *testing.T) {
+	s, bystander := begin(t), onShard(t, cluster, 1)
+	s.RunEach("CREATE SEQUENCE numbers", "CREATE TABLE d AS SELECT generate_series(1, 30) k", "CREATE TABLE lent_events (k int, n bigint DEFAULT nextval('numbers'))",
+		"SELECT create_distributed_table('d', 'k'), create_distributed_table('lent_events', 'k')", "BEGIN",
+		"CREATE FUNCTION log() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO lent_events (k) VALUES (NEW.k); RETURN NEW; END $$",
+		"CREATE TRIGGER log AFTER UPDATE ON d FOR EACH ROW EXECUTE FUNCTION log()", "ALTER TABLE d ADD n bigint DEFAULT nextval('numbers')", "UPDATE d SET n = n")
+	_, err := bystander.Try("SET lock_timeout = '10ms'; SELECT sluice.backend_nextval('" + schemaOf(t) + ".numbers')")
+	testcluster.WantError(t, err, "55P03")
+	s.Want("60", "SELECT count(DISTINCT n) FROM (SELECT n FROM d UNION ALL SELECT n FROM lent_events) numbers")
+	s.Run("ROLLBACK")
+}
+
 func TestASequenceThatNumberedAColumnGoesOnInTheTransaction(t *testing.T) {
 	eachForm(t, func(s session, form func(...string) string) {
 		s.RunEach("CREATE SEQUENCE shared", "CREATE TABLE e (k int, n int DEFAULT nextval('shared'))", "SELECT create_distributed_table('e', 'k')",

@@ -232,6 +232,10 @@ DECLARE
 BEGIN
   PERFORM sluice.authorize(token);
   FOR s IN SELECT *, value::numeric + sluice.own_shard() * seqincrement AS first FROM jsonb_each_text(next) JOIN pg_sequence ON seqrelid = key::regclass LOOP
+    -- This only locks the copy. Another transaction's dummy would move it on to the next shard's values.
+    IF sluice.own_shard() <> 0 THEN
+      EXECUTE format('ALTER SEQUENCE %s OWNER TO %s', s.key, (SELECT relowner::regrole FROM pg_class WHERE oid = s.seqrelid));
+    END IF;
     UPDATE pg_sequence SET seqincrement = seqincrement * sluice.shard_count(), seqcycle = seqcycle AND sluice.own_shard() = 0 WHERE seqrelid = s.seqrelid;
     PERFORM setval(s.seqrelid, least(greatest(s.first, s.seqmin), s.seqmax)::bigint, s.first NOT BETWEEN s.seqmin AND s.seqmax);
   END LOOP;

@@ -69,13 +69,17 @@ BEGIN
     now := sluice.read_sequence(s.sequence);
     given := sluice.values_between(s.last, s.called, now.last, now.called, s.seqincrement);
     IF (now.last, now.called) = (s.last, s.called) OR now.called AND given BETWEEN 1 AND s.uses::numeric * s.seqcache THEN
-      UPDATE sluice.series SET last = now.last, called = now.called, reads = now.reads WHERE sequence = s.sequence AND open;
+      -- Code that has read the sequence has seen a count that lacks the other shards' rows.
+      UPDATE sluice.series SET last = now.last, called = now.called, reads = now.reads, drawn = drawn OR after_code,
+        room = least(room, CASE WHEN after_code AND s.uses > given THEN 0 END) WHERE sequence = s.sequence AND open;
     ELSE
-      -- Code may have drawn before it set the sequence, or have set it by how far shard 0 had got.
-      UPDATE sluice.series SET open = false, room = CASE WHEN NOT after_code THEN NULL WHEN s.uses > 1 THEN 0 WHEN given > 0 THEN given END
+      -- Code may have drawn unseen before it set the sequence, or have set it by how far shard 0 had got.
+      UPDATE sluice.series SET open = false, room = least(room, CASE WHEN after_code AND s.uses > 1 THEN 0 WHEN given >= 0 THEN given END)
       WHERE sequence = s.sequence AND open;
     END IF;
   END LOOP;
+  -- Or it may have started another sequence by that.
+  UPDATE sluice.series SET room = 0 WHERE drawn AND sequence NOT IN (SELECT seqrelid FROM pg_sequence);
 END $$;
 
 -- On another shard, the series that the present command goes on with.
@@ -106,7 +110,7 @@ CREATE FUNCTION sluice.leave_series() RETURNS void LANGUAGE sql AS $$
   FROM sluice.present_series p, sluice.read_sequence(copy) now WHERE series.ctid = id AND (SELECT in_series FROM sluice.progress);
   SELECT sluice.refuse_code('the shards would not number the rows from one sequence', 'Add the column in a statement of its own.')
   FROM sluice.series, sluice.progress WHERE names ? commands::text AND NOT (in_series AND series.ctid IN (SELECT id FROM sluice.present_series));
-  SELECT sluice.refuse_code(format('the block sets sequence %s by numbers that the other shards have yet to take', copy::regclass), 'Add the column in a statement of its own.')
+  SELECT sluice.refuse_code(format('the block uses sequence %s before all shards have numbered their rows', copy::regclass), 'Add the column in a statement of its own.')
   FROM sluice.present_series WHERE room < 0;
 $$;
 

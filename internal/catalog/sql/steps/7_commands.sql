@@ -31,8 +31,8 @@ CREATE TABLE sluice.series (
   sequence oid, names jsonb NOT NULL DEFAULT '{}', cycles boolean,
   -- How far it has got, and how often shard 0 had read the sequence by then.
   last bigint, called boolean, reads bigint,
-  -- Whether shard 0's sequence still stands there. If not, room may limit how many numbers the other shards take.
-  open boolean NOT NULL DEFAULT true, room numeric
+  -- Whether shard 0's sequence still stands there, and whether a block's own code has drawn from it. Room may limit how many numbers the other shards take.
+  open boolean NOT NULL DEFAULT true, drawn boolean NOT NULL DEFAULT false, room numeric
 );
 
 -- It stays empty. It is scanned once for each scan of a distributed table that is excused, since only such a count outlasts a caught exception.
