@@ -1,0 +1,79 @@
+package transactions
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+// firstRow executes a query with a row limit of one, and returns its SQLSTATE.
+func (s *session) firstRow(sql string) (code string) {
+	wire := s.PgConn().Frontend()
+	wire.Send(&pgproto3.Parse{Query: s.names.Replace(sql)})
+	wire.Send(&pgproto3.Bind{})
+	wire.Send(&pgproto3.Execute{MaxRows: 1})
+	wire.Send(&pgproto3.Sync{})
+	if err := wire.Flush(); err != nil {
+		s.T.Fatal(err)
+	}
+	for {
+		m, err := wire.Receive()
+		if err != nil {
+			s.T.Fatal(err)
+		}
+		switch m := m.(type) {
+		case *pgproto3.ErrorResponse:
+			code = m.Code
+		case *pgproto3.ReadyForQuery:
+			return code
+		}
+	}
+}
+
+func TestARowLimitOnASortedFunctionThatMakesASetting(t *testing.T) {
+	s := setUp(t, withTurns)
+	s.do(`CREATE TABLE @t_jobs (id int); CREATE TABLE @t_claims (id int); INSERT INTO @t_jobs VALUES (1), (2), (3);
+		CREATE FUNCTION @t_claim(i int) RETURNS int LANGUAGE plpgsql AS $$BEGIN
+			PERFORM set_config('app.actor', 'worker', true); INSERT INTO @t_claims VALUES (i); RETURN i; END$$`)
+	code := s.firstRow("SELECT @t_claim(id) FROM @t_jobs ORDER BY 1")
+	s.do("DROP FUNCTION @t_claim")
+	testcluster.KnownBug(t, "row-limit-with-setting-refused", code == "0A000")
+	s.want("SELECT count(*) FROM @t_claims", "0", "")
+}
+
+func TestCodeThatWritesNothingOnceABlockHasBecomeReadOnly(t *testing.T) {
+	s := setUp(t, withTurns)
+	for _, sql := range []string{"DO 'BEGIN PERFORM 1; END'", "LOCK TABLE @t IN ACCESS SHARE MODE"} {
+		s.RunEach("BEGIN", "SET TRANSACTION READ ONLY")
+		s.want(sql, "", "")
+		s.RunEach("ROLLBACK", "BEGIN", "SAVEPOINT a", "SET TRANSACTION READ ONLY")
+		_, code := s.send(sql)
+		s.do("ROLLBACK")
+		testcluster.KnownBug(t, "read-only-after-savepoint-refuses-reads", code == "25006")
+	}
+}
+
+func TestCopyWithAStableDefaultThatFailsOrIsEmpty(t *testing.T) {
+	s := setUp(t, withTurns)
+	s.do(`CREATE TABLE @t_config (name text, value text); SELECT create_reference_table('@t_config'); INSERT INTO @t_config VALUES ('empty', '');
+		CREATE FUNCTION @t_config_of(n text) RETURNS text STABLE LANGUAGE plpgsql AS $$DECLARE v text; BEGIN
+			SELECT value INTO STRICT v FROM @t_config WHERE name = n; RETURN v; END$$;
+		CREATE TABLE @t_in (k int, v text); SELECT create_distributed_table('@t_in', 'k')`)
+	defer s.do("DROP FUNCTION @t_config_of CASCADE")
+	for _, c := range []struct{ name, options, input, code string }{{"missing", "", "", "P0002"}, {"empty", "(NULL '')", "1\n2\n", "0A000"}} {
+		s.do("ALTER TABLE @t_in ALTER v SET DEFAULT @t_config_of('" + c.name + "')")
+		copyAt := func(level string) error {
+			s.do("BEGIN ISOLATION LEVEL " + level)
+			defer s.do("ROLLBACK")
+			_, err := s.PgConn().CopyFrom(t.Context(), strings.NewReader(c.input), s.names.Replace("COPY @t_in (k) FROM STDIN "+c.options))
+			return err
+		}
+		if err := copyAt("REPEATABLE READ"); err != nil {
+			t.Fatal(err)
+		}
+		testcluster.KnownBug(t, "copy-stable-default-fails", testcluster.SQLState(copyAt("READ COMMITTED")) == c.code)
+	}
+}
