@@ -134,3 +134,17 @@ func TestARowLimitOnAQuerySortedByAColumnOfItsStar(t *testing.T) {
 		create function finish(job int) returns int language sql as 'update jobs set done = true where k = job returning 1'`)
 	compare(t, plain, []string{enter, "P - select *, finish(k) from jobs order by 2", "B - -", "E - 1", "S", "Q select count(done) from jobs"})
 }
+
+// PostgreSQL plans a portal for all its rows, and so hashes the groups. Only a cursor is planned for a fast start.
+func TestARowLimitDoesNotChangeThePlan(t *testing.T) {
+	plain := besidePostgres(t)
+	enter := inBoth(t, plain, `create table jobs (k int primary key); insert into jobs select generate_series(1, 2000); create table claims (k int);
+		create function claim(job int) returns int language sql as 'insert into claims values (job) returning 1'`)
+	const fraction = "Q select count(*), current_setting('cursor_tuple_fraction') from claims"
+	for _, set := range []string{"Q reset cursor_tuple_fraction", "Q set cursor_tuple_fraction = 0.01"} {
+		compare(t, plain, []string{
+			enter, "Q analyze jobs", set, "Q begin", "P - select max(claim(k)) from jobs group by k", "B - -", "E - 1", "S", fraction, "Q commit", fraction,
+			"Q begin; declare c cursor for select max(claim(k)) from jobs group by k; fetch c; commit", fraction,
+		})
+	}
+}

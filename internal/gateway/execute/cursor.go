@@ -63,13 +63,38 @@ func (e *execution) declare() (result, error) {
 		r.parts[i].Options |= shardwire.Once
 	}
 	c.left = append(c.left, r.parts...)
+	// PostgreSQL plans a cursor for a fast start, but a portal for all its rows. The plan decides which rows' functions run.
+	forPortal := last == 0 && e.job.statement.Portion > 0
+	if forPortal {
+		if err := c.planFor("1"); err != nil {
+			return nil, err
+		}
+	}
 	if err := r.send(txn.Batch{}); err != nil {
 		return nil, err
 	}
 	if err := e.each(parts.rows(false), func([][]byte) {}); err != nil {
 		return nil, err
 	}
-	return c, r.endBatch()
+	if err := r.endBatch(); err != nil || !forPortal {
+		return c, err
+	}
+	return c, c.planFor(r.env.Settings.Get("cursor_tuple_fraction"))
+}
+
+// planFor sets the fraction of their rows for which the cursor's shards plan cursors. An empty one is the default.
+func (c *declared) planFor(fraction string) error {
+	value := "DEFAULT"
+	if fraction != "" {
+		value = sqltext.Literal(fraction)
+	}
+	for _, s := range c.left {
+		s.SQL, s.Bind, s.ParamTypes = "SET LOCAL cursor_tuple_fraction TO "+value, nil, nil
+		if _, err := c.run.env.Ask(s.Shard, s.Statement); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *declared) Next() ([]byte, error) {
