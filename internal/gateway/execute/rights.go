@@ -58,7 +58,7 @@ func (r *Run) program(j *job, p *plan.Plan, q *plan.Query, method plan.Method, f
 }
 
 func (r *Run) spread(q *plan.Query, d plan.Describer, caller plan.Caller) (*plan.Program, error) {
-	return plan.InRoom(r.env.Context, q, func() (*plan.Program, error) { return q.Spread(r.env.Context, d, caller) })
+	return plan.InRoom(r.env.Context, q, d, func(d plan.Describer) (*plan.Program, error) { return q.Spread(r.env.Context, d, caller) })
 }
 
 // check runs a Program's Check, if it has one.

@@ -14,10 +14,13 @@ import (
 const (
 	// roomBytes is how much text a gateway plans at once. A longer one is planned alone.
 	roomBytes = 1 << 20
-	// shortText is the longest that needs no turn.
-	shortText = 16 << 10
-	// roomPatience also ends a deadlock with a statement that keeps its turn while its description waits for a lock.
+	// ShortText is the longest that needs no turn.
+	ShortText = 16 << 10
+	// roomPatience is the longest wait for a turn.
 	roomPatience = time.Minute
+	// shardPatience is how long a statement keeps its turn while it waits for a shard, where it may be behind a lock.
+	// Its trees stay meanwhile, so it does not give way at once.
+	shardPatience = 250 * time.Millisecond
 )
 
 var room = semaphore.NewWeighted(roomBytes)
@@ -37,7 +40,7 @@ func (s *seat) take(sql string) error {
 	if s == nil {
 		return nil
 	}
-	if s.leave(); s.err != nil || len(sql) <= shortText {
+	if s.leave(); s.err != nil || len(sql) <= ShortText {
 		return s.err
 	}
 	ctx, cancel := context.WithTimeoutCause(s.ctx, roomPatience, ErrNoRoom)
@@ -57,12 +60,34 @@ func (s *seat) leave() {
 	}
 }
 
-// InRoom has the statement's turn while it calls work, which may call Spread or Settle.
-func InRoom[T any](ctx context.Context, q *Query, work func() (*T, error)) (*T, error) {
-	s := seat{ctx: ctx}
+// InRoom has the statement's turn while it calls work, which may call Spread or Settle with the Describer that it is given.
+func InRoom[T any](ctx context.Context, q *Query, d Describer, work func(Describer) (*T, error)) (*T, error) {
+	s := &seated{seat{ctx: ctx}, d, cmp.Or(q.spread.source.abridged.sql, q.spread.source.sql)}
 	defer s.leave()
-	if err := s.take(cmp.Or(q.spread.source.abridged.sql, q.spread.source.sql)); err != nil {
+	if err := s.take(s.sql); err != nil {
 		return nil, err
 	}
-	return work()
+	return work(s)
+}
+
+// seated is a Describer that gives up its statement's turn during a long wait, and queues again after it.
+type seated struct {
+	seat
+	describer Describer
+	sql       string
+}
+
+func (s *seated) Describe(ctx context.Context, sql string, paramTypes []uint32) (Description, error) {
+	bytes := s.bytes
+	if bytes == 0 {
+		return s.describer.Describe(ctx, sql, paramTypes)
+	}
+	s.bytes = 0 // the timer has the share, unless it is stopped in time
+	timer := time.AfterFunc(shardPatience, func() { room.Release(bytes) })
+	description, err := s.describer.Describe(ctx, sql, paramTypes)
+	if timer.Stop() {
+		s.bytes = bytes
+		return description, err
+	}
+	return description, cmp.Or(err, s.take(s.sql))
 }

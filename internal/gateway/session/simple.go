@@ -51,7 +51,7 @@ func (s *session) checkSyntax() error {
 		s.server.shaper.Shape(part.Text, shape)
 		if _, err := s.plan(shape.SQL); err == nil {
 			continue
-		} else if errors.Is(err, plan.ErrNoRoom) || s.env.Context.Err() != nil {
+		} else if errors.Is(err, plan.ErrNoRoom) || errors.Is(err, errStatementTimeout) || s.env.Context.Err() != nil {
 			return why(s.env.Context, err)
 		}
 		if _, err := sqltext.Parse(part.Text); err != nil && sqlerr.From(err).Code == codeSyntax {

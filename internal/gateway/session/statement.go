@@ -225,7 +225,14 @@ func endsFailure(p *plan.Plan) bool {
 }
 
 func (s *session) plan(sql string) (*plan.Plan, error) {
-	return s.server.plans.Plan(s.env.Context, s.env.Catalog, s.path.schemas, sql)
+	ctx := s.env.Context
+	// A long text may wait for its turn before the statement's own alarm is set.
+	if timeout := s.settings.Current.StatementTimeout; timeout > 0 && len(sql) > plan.ShortText {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, timeout, errStatementTimeout)
+		defer cancel()
+	}
+	return s.server.plans.Plan(ctx, s.env.Catalog, s.path.schemas, sql)
 }
 
 func (s *session) planStatement(st *statement) error {
