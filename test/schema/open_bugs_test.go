@@ -10,7 +10,7 @@ func TestAMigrationThatReadsNoRowBesideAnOldCheck(t *testing.T) {
 	s, other := begin(t), open(t, 0)
 	s.RunEach("CREATE TABLE kinds (id int PRIMARY KEY)", "SELECT create_reference_table('kinds')",
 		"CREATE FUNCTION known_kind(k int) RETURNS bool STABLE LANGUAGE sql RETURN EXISTS (SELECT FROM kinds WHERE id = k)",
-		"CREATE TABLE t (id int PRIMARY KEY, kind int CHECK (known_kind(kind)), note text)", "SELECT create_distributed_table('t', 'id')",
+		"CREATE TABLE t (k int PRIMARY KEY, kind int CHECK (known_kind(kind)), note text)", "SELECT create_distributed_table('t', 'k')",
 		"BEGIN", "SELECT count(*) FROM kinds")
 	other.RunEach("INSERT INTO kinds VALUES (2)", "INSERT INTO t VALUES (1, 2)")
 	_, err := s.Try("ALTER TABLE t ALTER note SET DEFAULT ''")
@@ -24,7 +24,7 @@ func TestADumpsPendingKeyOfAPartitionedTable(t *testing.T) {
 	if s.Int("SHOW server_version_num") >= 180000 {
 		t.Skip("this PostgreSQL takes such a key as NOT VALID")
 	}
-	s.RunEach("CREATE TABLE p (a int PRIMARY KEY)", "CREATE TABLE t (id int, a int) PARTITION BY RANGE (id)", "SELECT create_distributed_table('t', 'id')",
+	s.RunEach("CREATE TABLE p (a int PRIMARY KEY)", "CREATE TABLE t (k int, a int) PARTITION BY RANGE (k)", "SELECT create_distributed_table('t', 'k')",
 		"SET check_function_bodies = false")
 	_, err := s.Try("ALTER TABLE t ADD CONSTRAINT pending FOREIGN KEY (a) REFERENCES p (a)")
 	s.Run("DROP TABLE t, p")

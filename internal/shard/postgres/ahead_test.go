@@ -142,6 +142,7 @@ func TestFormerPrimaryWithATornLogIsNotDamaged(t *testing.T) {
 func TestStandbyDiscardsSegmentsBehindLostOnes(t *testing.T) {
 	a, b := pair(t, options(t), options(t))
 	check(b.follow(a, 2))
+	a.sql("SELECT pg_create_physical_replication_slot('test', true)") // or a checkpoint may remove the segments before they are read
 	var segments []string
 	for range 4 {
 		segments = append(segments, walDir+"/"+a.sql("SELECT pg_walfile_name(pg_logical_emit_message(true, 'test', ''))"))
