@@ -25,3 +25,5 @@ One more round trip, and shard 0 takes part in the commit.
 ## Test
 
 `TestCopyGivesAllRowsOneValueOfAStableDefault` in `test/transactions`. `TestCopyFiltersAllRowsByOneState` shows what is open.
+
+An [unfinished attempt](../variants/copy-watches-tables.patch) applies to 382a09b. The planner notes the tables that such functions read, each shard takes a timestamp before the `COPY`, and the transaction restarts if those tables have changed by its end. Its tests of one state passed once. But a volatile default then stored one rate where two were expected, and the cause was not found. The watch's claim is not `Proved`, so it probably counts every commit as a change.

@@ -24,6 +24,7 @@ Each patch turns Sluice into a design that it was measured against. Check out th
 | [dispatcher-and-rounds](dispatcher-and-rounds.patch) | 8e91720 | [tail](../tail.md) |
 | [export-write-behind](export-write-behind.patch) | 536090c | [moving-rows](../moving-rows.md) |
 | [one-profile-for-life](one-profile-for-life.patch), [literals-keep-plans](literals-keep-plans.patch), [literals-always-planned](literals-always-planned.patch) | d86e894 | [profiles](../profiles.md) |
+| [copy-watches-tables](copy-watches-tables.patch) | 382a09b | [copy-mixes-snapshots](../bugs/copy-mixes-snapshots.md) |
 | [bindings-in-the-planner](bindings-in-the-planner.patch) | 7a504bc | None; see [a view's bindings](../bugs/refresh-binds-others-function.md) |
 | [added-columns-repaired](added-columns-repaired.patch), which wrongly refuses a new identity column | 10afeae | None; see [commands](../commands.md) |
 
