@@ -121,9 +121,9 @@ func TestNoTableCopiesAnIndexThatIsBeingBuilt(t *testing.T) {
 
 func TestAConcurrentIndexGetsTheNameThatAnyOtherWould(t *testing.T) {
 	s, long := begin(t), strings.Repeat("é", 25)
-	s.RunEach("CREATE TABLE "+long+" (k int, v text, "+long+" int)", "CREATE TABLE t (LIKE "+long+")")
+	s.RunEach("CREATE TABLE "+long+" (k int, v text, "+long+" int)", "CREATE TABLE words (LIKE "+long+")")
 	const names = "SELECT indexname FROM pg_indexes WHERE schemaname = current_schema ORDER BY 1"
-	definitions := []string{"t (lower(v))", "t (lower(v))", "t ((k + 1), (k + 2), k, k) INCLUDE (v)", "t ((v::int), ((k + 1)::text))", long + " (k, " + long + ")", long + " (k, " + long + ")"}
+	definitions := []string{"words (lower(v))", "words (lower(v))", "words ((k + 1), (k + 2), k, k) INCLUDE (v)", "words ((v::int), ((k + 1)::text))", long + " (k, " + long + ")", long + " (k, " + long + ")"}
 	s.Run("BEGIN; CREATE INDEX ON " + strings.Join(definitions, "; CREATE INDEX ON "))
 	want := s.Run(names + "; ROLLBACK")
 	for _, definition := range definitions {

@@ -19,7 +19,7 @@ func TestMain(m *testing.M) { testcluster.Main(m, &cluster, testcluster.Options{
 type session struct{ testcluster.Session }
 
 // schemaOf names the schema that a test has to itself. It stays, and a bare name in a function
-// may mean a table of any schema. So a distributed table t should have the key k.
+// may mean a table of any schema. So a table t should be distributed, by k.
 func schemaOf(t *testing.T) string {
 	return strings.ToLower(strings.NewReplacer("/", "_", "Test", "t_").Replace(t.Name()))
 }
