@@ -205,3 +205,22 @@ Two checks that had been loosened are strict again. `in-doubt-rewind` waits for 
 The planted bug of an unflushed commit is back, and is caught when the standbys lag. Two new ones take out the check of a link's name and the judging of zeros. "Answers do not wait in the outbox" needed other faults: a primary that is cut off from its standbys now answers nothing at all.
 
 Overload was tried too, with 12 shards of 3 on four cores and three loopback addresses, at a load average of up to 240. 1,500 writers, 800 sessions of 8-shard transfers and 24 of `COPY`, for 40 s each, caused no election. That does not explain the primaries that [moved on many machines](many-machines.md), where a standby could be idle beside a busy primary.
+
+## The same faults in the election's simulation
+
+The simulation got a bad record under a running PostgreSQL, zeroed pages, a meta node whose disk hangs, and swapped addresses. For the last, a second shard of real members runs in step with the first. 200,000 schedules with 6.5 million faults of all kinds are clean.
+
+The rules against these faults lie outside the election's code, so the simulation models them. It shows that they are enough beside the real election, and `sluice verify` that the nodes keep them.
+
+| Rule taken out | First seed that fails | By |
+| --- | --- | --- |
+| WAL is verified before it is sent | 1,268 | a lost write |
+| A node that starts judges its pages | 1 | an answer from a zeroed page |
+| A copy counts only after a reading of its source | 933 | the same |
+| A term counts only for the member whose write took it | 117 | one timeline made twice |
+| A link names its far end | 154 | the same |
+| A call leaves a hung meta node | a test of its own | no failover in 4 s |
+
+- "A member starts from a hung meta node's outdated term" was not found in 100,000 schedules, and was dropped. It is a narrow case of forgetting the term, which takes 7,000.
+- Seed 44964 first failed to recover. One member had never had a copy, and another's bad record was found only after the faults had ended. A shard then [waits for its operator](../docs/failover.md#limits), whom the simulation already played for damage that was known. It now does so for hidden damage too.
+- Answers between the zeroing of a page and the scrub's next reading are excused: that is an [open bug](bugs/damaged-file.md).

@@ -20,9 +20,19 @@ const (
 	discardAnyTime   bug = "a member discards the only other copy"
 	trustAnyRestart  bug = "a member stays trusted when its PostgreSQL restarts on a damaged log"
 	trustClocks      bug = "a leader answers on its lease alone"
+	sendUnverified   bug = "a primary sends its log unverified"
+	startUnscrubbed  bug = "a node that starts does not judge its pages"
+	copyUnvouched    bug = "a copy counts without a reading of its source"
+	claimLostWrite   bug = "a member takes a term for its own after a hung meta node gave no answer"
+	answerAnyName    bug = "a node answers to any name"
+	// waitForHungMeta costs only time, so it has a test of its own.
+	waitForHungMeta bug = "a member waits for a hung meta node"
 )
 
-var plantedBugs = []bug{trustAnyDisk, forgetPromises, ignoreLeases, leakyFence, attachBeyondFork, skipBarrier, sharedSlots, discardAnyTime, trustAnyRestart, trustClocks}
+var plantedBugs = []bug{
+	trustAnyDisk, forgetPromises, ignoreLeases, leakyFence, attachBeyondFork, skipBarrier, sharedSlots, discardAnyTime, trustAnyRestart, trustClocks,
+	sendUnverified, startUnscrubbed, copyUnvouched, claimLostWrite, answerAnyName,
+}
 
 type faults struct {
 	// spoilt is the node that started on an old, empty or damaged disk. There is one at a time, until the shard is whole again.
@@ -33,6 +43,10 @@ type faults struct {
 	ambushKind TaskKind
 	// clocksLie says that one has stopped or jumped, after which a lease proves nothing.
 	clocksLie bool
+	hungMeta  hungMeta
+	// other is a second shard, whose members have this one's addresses at the indexes that are swapped.
+	other   *world
+	swapped [MaxMembers]bool
 }
 
 var faultKinds = []func(*world, *node){
@@ -56,6 +70,10 @@ var faultKinds = []func(*world, *node){
 	func(_ *world, n *node) { n.disk.stranded = n.stream != nil },
 	(*world).spoilDisk,
 	(*world).cutLog,
+	(*world).spoilRecord,
+	(*world).zeroPage,
+	(*world).hangMetaDisk,
+	(*world).swapAddresses,
 	func(w *world, n *node) { n.diskHangsUntil = w.now + w.upTo(5*time.Second) },
 	(*world).replace,
 	(*world).stopClock,
@@ -106,7 +124,7 @@ func runFaults(seed uint64, planted bug) *world {
 	// Beside a member without data, a damaged one may hold the only copy of a write. Only the operator may give that up.
 	if slices.ContainsFunc(w.current[:w.size], func(n *node) bool { return len(n.disk.log) == 0 && !n.disk.cleared }) {
 		for _, n := range slices.Clone(w.nodes) {
-			if n.disk.damaged {
+			if n.disk.damaged || n.disk.hidesDamage() {
 				w.restart(n, &disk{})
 			}
 		}
@@ -116,7 +134,7 @@ func runFaults(seed uint64, planted bug) *world {
 }
 
 func (w *world) strike(fault func(*world, *node)) {
-	if w.spoilt != nil && w.healthy() && !w.spoilt.disk.cut {
+	if w.spoilt != nil && w.healthy() && !w.spoilt.disk.cut && !w.spoilt.disk.hidesDamage() {
 		w.spoilt = nil
 	}
 	if len(w.nodes) == 0 {

@@ -15,3 +15,26 @@ func TestSuccessorWhoseDiskHangsIsPassedOver(t *testing.T) {
 		}
 	})
 }
+
+func TestHungMetaNodeDoesNotHoldUpAnElection(t *testing.T) {
+	failOver := func(planted bug) error {
+		_, failure := search(*schedules/10, func(seed uint64) *world {
+			w := newWorld(seed, MaxMembers, planted)
+			w.settle()
+			term := w.record.Term
+			w.hangMeta(w.rand.IntN(metaNodes), time.Hour)
+			w.kill(w.primary())
+			if w.run(4 * time.Second); w.record.Served <= term {
+				w.fail("no term has served after term %d", term)
+			}
+			return w
+		})
+		return failure
+	}
+	if failure := failOver(noBug); failure != nil {
+		t.Error(failure)
+	}
+	if failOver(waitForHungMeta) == nil {
+		t.Errorf("it went unnoticed that %s", waitForHungMeta)
+	}
+}

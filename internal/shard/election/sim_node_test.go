@@ -21,6 +21,9 @@ type node struct {
 	side             int // of a partition; the meta nodes are on side 0
 	pausedUntil      time.Duration
 	diskHangsUntil   time.Duration
+	meta             int // the meta node that it asks first
+	// unscrubbed excuses its answers between the zeroing of a page and its scrub's next reading, which is a known issue.
+	unscrubbed bool
 
 	// Until the next Fence, these are the length of the log when its PostgreSQL stopped as a primary, or as a standby.
 	wrote, received int
@@ -33,12 +36,15 @@ func (w *world) start(index int, d *disk) *node {
 	}
 	n := &node{
 		world: w, id: ID{index, w.record.Roster[index]}, server: server{disk: d},
-		offset: w.upTo(time.Hour), rate: 0.98 + 0.04*w.rand.Float64(),
+		offset: w.upTo(time.Hour), rate: 0.98 + 0.04*w.rand.Float64(), meta: w.rand.IntN(metaNodes),
 	}
 	record := w.record
 	record.Led = record.Term > 0 && record.Served == record.Term && w.published == ID{index, n.id.Incarnation - 1}
 	if w.bug == forgetPromises {
 		record.Term = 0
+	}
+	if w.bug != startUnscrubbed {
+		n.scrub()
 	}
 	n.member = New(n, n.id, w.size, record, n.clock())
 	n.member.trusted = w.bug == trustAnyDisk
@@ -55,6 +61,7 @@ func (w *world) kill(n *node) {
 	}
 	w.log("%v is killed", n.id)
 	n.dead, n.server = true, server{disk: n.disk}
+	n.disk.endAtBadRecord()
 	w.nodes = slices.DeleteFunc(w.nodes, func(other *node) bool { return other == n })
 	for _, other := range w.nodes {
 		if n.reaches(other) && other.id.Index != n.id.Index {
@@ -116,7 +123,7 @@ func (n *node) Send(index int, m Message) {
 	if n.bug == discardAnyTime {
 		m.Admission.Covered = true
 	}
-	for _, to := range n.nodes {
+	for _, to := range n.linked(index) {
 		for again := to.id.Index == index && n.reaches(to); again; again = n.chance(n.lateness) {
 			delay := n.upTo(2 * time.Millisecond)
 			if n.chance(n.lateness) {
@@ -127,24 +134,4 @@ func (n *node) Send(index int, m Message) {
 			}
 		}
 	}
-}
-
-func (n *node) reachesMeta() bool { return !n.metaDown && !n.mute && n.side == 0 }
-
-func (n *node) TakeTerm(from uint64) {
-	n.after(n.delay(10*time.Millisecond), func() {
-		var took TookTerm
-		if n.reachesMeta() {
-			if took.Won = n.record.Term == from; took.Won {
-				n.record.Term++
-				n.figures.Terms++
-				n.announce()
-			}
-			took.Record = n.record
-		}
-		if n.deaf || n.chance(n.loss) {
-			took = TookTerm{}
-		}
-		n.later(n.delay(10*time.Millisecond), func() { n.handle(took) })
-	})
 }

@@ -28,6 +28,10 @@ type disk struct {
 	// cut says that the log has lost its end, and that no Fence has looked at it since.
 	cut     bool
 	cleared bool
+	// bad is the place of a record that cannot be read again, or zero.
+	bad int
+	// zeroed says that a page holds zeros, and seen that the scrub knows that it once did not.
+	zeroed, seen bool
 }
 
 func (d *disk) position() wal.Position {
@@ -68,7 +72,7 @@ type server struct {
 
 type job struct {
 	Task
-	caughtUp bool
+	connected, caughtUp bool
 }
 
 func (n *node) write() {
@@ -84,6 +88,7 @@ func (n *node) stopPostgres() {
 		n.received = len(n.disk.log)
 	}
 	n.server = server{disk: n.disk, task: n.task}
+	n.disk.endAtBadRecord()
 }
 
 func (n *node) crashPostgres() {
@@ -124,7 +129,7 @@ func (n *node) Cancel(gently bool) {
 	}
 	n.step(j, 10*time.Millisecond, func() {
 		for _, standby := range n.nodes {
-			if s := standby.stream; gently && s != nil && standby.upstream(s) == n && isPrefix(standby.disk.log, n.disk.log) {
+			if s := standby.stream; gently && n.disk.bad == 0 && s != nil && standby.upstream(s) == n && isPrefix(standby.disk.log, n.disk.log) {
 				standby.disk.log = n.disk.log
 			}
 		}
@@ -278,11 +283,22 @@ func (n *node) replicate(j *job) {
 		return
 	}
 	if isPrefix(n.disk.log, p.disk.log) {
+		// A receiver that connects asks for its segment from the start, and writes that over its own copy.
+		from := len(n.disk.log)
+		if !j.connected {
+			from, j.connected = from-from%segmentLength, true
+		}
+		if !p.sends(from) {
+			return
+		}
 		length := len(p.disk.log)
 		if n.chance(n.slowness * 4) {
 			length -= n.rand.IntN(length - len(n.disk.log) + 1)
 		}
 		n.disk.log = p.disk.log[:length]
+		if bad := p.disk.bad; bad > 0 && from <= bad && bad < length {
+			n.disk.bad = bad
+		}
 	}
 	if !n.chance(n.loss) {
 		p.slots[n.id.Index].flushed = len(n.disk.log)
@@ -304,10 +320,11 @@ func (n *node) rebuild(j *job) {
 	}
 	n.step(j, time.Second, func() {
 		p := n.upstream(j)
-		if p != nil {
-			*n.disk = disk{log: p.disk.log, cleared: n.disk.cleared}
+		copied := p != nil && p.sends(0) && p.vouches()
+		if copied {
+			*n.disk = disk{log: p.disk.log, cleared: n.disk.cleared, bad: p.disk.bad, zeroed: p.disk.zeroed}
 		}
-		n.finish(Finished{Failed: p == nil})
+		n.finish(Finished{Failed: !copied})
 	})
 }
 

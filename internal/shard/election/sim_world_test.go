@@ -186,13 +186,15 @@ func (w *world) read(n *node) {
 			return
 		}
 		claim := n.member.Claim(term)
-		for _, peer := range w.nodes {
-			if peer.id.Index != n.id.Index && n.reaches(peer) {
-				peer.later(w.delay(time.Millisecond), func() {
-					if peer.member.Upholds(claim) && peer.reaches(n) {
-						n.later(w.delay(time.Millisecond), answer)
-					}
-				})
+		for index := range w.size {
+			for _, peer := range n.linked(index) {
+				if peer.id.Index == index && index != n.id.Index && n.reaches(peer) {
+					peer.later(w.delay(time.Millisecond), func() {
+						if peer.member.Upholds(claim) && peer.reaches(n) {
+							n.later(w.delay(time.Millisecond), answer)
+						}
+					})
+				}
 			}
 		}
 	})
@@ -200,6 +202,9 @@ func (w *world) read(n *node) {
 
 // promise records that clients know of the first length entries of n's log.
 func (w *world) promise(n *node, length int) {
+	if n.disk.zeroed && !n.unscrubbed {
+		w.fail("member %v answers in term %d from a zeroed page", n.id, n.primaryOf)
+	}
 	switch log := n.disk.log[:length]; {
 	case isPrefix(w.promised, log):
 		w.promised = log
@@ -214,7 +219,7 @@ func (w *world) announce() {
 	for _, n := range w.nodes {
 		n.later(w.delay(20*time.Millisecond), func() {
 			if !n.deaf && n.reachesMeta() && !w.chance(w.loss) {
-				n.handle(record)
+				n.handle(n.watched(record))
 			}
 		})
 	}
