@@ -15,6 +15,8 @@ type Usage struct {
 	Why string
 	Effects
 	Footprint Footprint
+	// Kept is the part of Footprint that functions use by the snapshot of the code itself.
+	Kept Footprint
 	// Further says that a use of a relation reaches other rows than those that the statement names.
 	Further bool
 	// Sets are the settings that the code may change.
@@ -242,7 +244,15 @@ func (c *Catalog) unnamedCalls(code *routine.Code) (all []*Function) {
 	return all
 }
 
+// KeepsSnapshot reports whether f may see rows as its caller does. A volatile function that PostgreSQL inlines leaves its own calls to the caller.
+func (f *Function) KeepsSnapshot() bool {
+	return f.Volatility != Volatile || f.Aggregate || f.Language == "sql" && f.code != nil && f.code.Tables == nil
+}
+
 func (u *Usage) call(f *Function) {
+	if f.KeepsSnapshot() {
+		u.Kept.Add(f.Footprint)
+	}
 	u.Add(f.Effects)
 	u.Footprint.Add(f.Footprint)
 	u.Further = u.Further || len(f.Footprint) > 0

@@ -1,13 +1,11 @@
-# COPY fails on a STABLE default that is empty or is not needed
-
-**Still open.** It loses nothing. The last release runs both cases.
+# COPY failed on a STABLE default that was empty or was not needed
 
 **Found by** a model trying to break recent fixes.
 
-**How it shows.** At `READ COMMITTED`, a `COPY` leaves out a column whose default calls a `STABLE` function that reads a table. With no rows in the input, the default is still run, and its error fails the `COPY`. With `NULL ''`, a default that gives the empty string gets 0A000. For a distributed table, `REPEATABLE READ` avoids both.
+**How it showed.** At `READ COMMITTED`, a `COPY` left out a column whose default calls a `STABLE` function that reads a table. With no rows in the input, the default was still run, and its error failed the `COPY`. With `NULL ''`, a default that gave the empty string got 0A000.
 
-**Cause.** To give [all rows one value](copy-mixes-snapshots.md), `fixDefaults` computes such a default before any input has come, and sends it as one more field of each row. In the text format, an empty field cannot be told from that `NULL` marker.
+**Cause.** To give [all rows one value](copy-mixes-snapshots.md), such a default was computed before any input had come, and sent as one more field of each row. In the text format, an empty field cannot be told from that `NULL` marker.
 
-**What to try.** Compute the default when the first row comes, or keep its error until then. For the empty value, give the shards a `NULL` marker of the gateway's own and rewrite the input's. Neither has been tried.
+**Fix.** That special case is gone. Each row's shard computes the default again, on a snapshot that all of them share. A reference table's defaults are computed for the rows that have come.
 
 **Test.** `TestCopyWithAStableDefaultThatFailsOrIsEmpty` in `test/transactions`.

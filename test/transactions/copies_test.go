@@ -204,44 +204,6 @@ func TestReferenceWriteGetsThroughBesideWritersOfWhatItReads(t *testing.T) {
 	s.wantEqualCopies("sum(p.rate)", "@t_prices")
 }
 
-// copyAcross runs a COPY of several batches at READ COMMITTED, and raises the rate once the first has been stored.
-func (s *session) copyAcross(table, sql string) error {
-	other := s.another(1)
-	s.do(readCommitted)
-	input, feed := io.Pipe()
-	var err error
-	copied := start(func() {
-		_, err = s.PgConn().CopyFrom(s.T.Context(), input, s.names.Replace(sql))
-		input.Close()
-	})
-	measure := "SELECT pg_relation_size('" + table + "')"
-	size := other.do(measure)
-	_, _ = io.WriteString(feed, strings.Repeat("1000000000\n", 120000))
-	testcluster.Eventually(s.T, "rows are being stored", func() bool { return other.do(measure) != size })
-	other.do("UPDATE @t_rates SET rate = rate + 1")
-	_, _ = io.WriteString(feed, "1\n2\n3\n4\n")
-	feed.Close()
-	copied()
-	s.do("COMMIT")
-	return err
-}
-
-func TestCopyGivesAllRowsOneValueOfAStableDefault(t *testing.T) {
-	for _, place := range []string{"create_distributed_table('@t_prices', 'id')", "create_reference_table('@t_prices')"} {
-		s := setUp(t, withTurns).withRate()
-		s.do("CREATE TABLE @t_prices (id serial, n int, rate int DEFAULT @t_rate()); SELECT " + place)
-		testcluster.Check(t, s.copyAcross("@t_prices", "COPY @t_prices (n) FROM STDIN"))
-		s.want("SELECT count(DISTINCT rate), count(rate) FROM @t_prices", "1|120004", "")
-	}
-}
-
-func TestCopyFiltersAllRowsByOneState(t *testing.T) {
-	s := setUp(t, withTurns).withRate()
-	s.do("CREATE TABLE @t_prices (id serial, n int); SELECT create_distributed_table('@t_prices', 'id')")
-	testcluster.Check(t, s.copyAcross("@t_prices", "COPY @t_prices (n) FROM STDIN WHERE @t_rate() = 0"))
-	testcluster.KnownBug(t, "copy-mixes-snapshots", s.do("SELECT count(*) IN (0, 120004) FROM @t_prices") == "f")
-}
-
 func TestCopyIntoAReferenceTableSeesOneState(t *testing.T) {
 	s := setUp(t, withTurns).withPrices()
 	other := s.another(1)

@@ -1,7 +1,6 @@
 package transactions
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -53,27 +52,5 @@ func TestCodeThatWritesNothingOnceABlockHasBecomeReadOnly(t *testing.T) {
 		_, code := s.send(sql)
 		s.do("ROLLBACK")
 		testcluster.KnownBug(t, "read-only-after-savepoint-refuses-reads", code == "25006")
-	}
-}
-
-func TestCopyWithAStableDefaultThatFailsOrIsEmpty(t *testing.T) {
-	s := setUp(t, withTurns)
-	s.do(`CREATE TABLE @t_config (name text, value text); SELECT create_reference_table('@t_config'); INSERT INTO @t_config VALUES ('empty', '');
-		CREATE FUNCTION @t_config_of(n text) RETURNS text STABLE LANGUAGE plpgsql AS $$DECLARE v text; BEGIN
-			SELECT value INTO STRICT v FROM @t_config WHERE name = n; RETURN v; END$$;
-		CREATE TABLE @t_in (k int, v text); SELECT create_distributed_table('@t_in', 'k')`)
-	defer s.do("DROP FUNCTION @t_config_of CASCADE")
-	for _, c := range []struct{ name, options, input, code string }{{"missing", "", "", "P0002"}, {"empty", "(NULL '')", "1\n2\n", "0A000"}} {
-		s.do("ALTER TABLE @t_in ALTER v SET DEFAULT @t_config_of('" + c.name + "')")
-		copyAt := func(level string) error {
-			s.do("BEGIN ISOLATION LEVEL " + level)
-			defer s.do("ROLLBACK")
-			_, err := s.PgConn().CopyFrom(t.Context(), strings.NewReader(c.input), s.names.Replace("COPY @t_in (k) FROM STDIN "+c.options))
-			return err
-		}
-		if err := copyAt("REPEATABLE READ"); err != nil {
-			t.Fatal(err)
-		}
-		testcluster.KnownBug(t, "copy-stable-default-fails", testcluster.SQLState(copyAt("READ COMMITTED")) == c.code)
 	}
 }

@@ -171,7 +171,7 @@ func (r *Router) compute(held *heldRows) (computed answers, err error) {
 		}
 	}
 	keys, defaults := needs(held.rows)
-	if r.open && len(keys)+defaults > 0 {
+	if r.open && len(keys)+defaults > 0 && !r.config.OneRound {
 		err = r.endRound()
 	}
 	if err == nil && len(keys) > 0 {

@@ -8,6 +8,7 @@
 // Rows go out in rounds, each one COPY statement on each of its shards. Most
 // input takes one round. A round ends early when PostgreSQL has to compute
 // something, because the transaction's backend cannot do that in mid-COPY.
+// Where that would show, the rows wait in a Stage until all is computed.
 //
 // The package does no I/O. Atomicity comes from the transaction behind the Target.
 package copyin
@@ -40,7 +41,7 @@ type Target interface {
 	// Write must not keep data.
 	Write(shard int, data []byte) error
 	Close() error
-	// Keys reads key fields in the input's format and encoding. It is called only between rounds.
+	// Keys reads key fields in the input's format and encoding. It is called only between rounds, unless there is to be OneRound.
 	Keys(fields [][]byte) ([]Computed, error)
 	// Defaults computes the Filled columns, or else the key's default, for so many rows. It is called only between rounds.
 	Defaults(rows int) ([]Computed, error)
@@ -74,6 +75,9 @@ type Config struct {
 	AllDraw   bool
 	Drawn     []int
 	Unordered error
+	// OneRound says that only those turns may end a round. That takes a Stage if any default may have to be computed.
+	OneRound bool
+	Stage    Stage
 	// Check may refuse the value of each field in Checked.
 	Check   func(field int, value []byte) error
 	Checked []int
@@ -99,8 +103,8 @@ type Router struct {
 
 	// numbered are rows before the held ones, whose defaults are on their way.
 	held, numbered heldRows
-	// widened is the last row with the FixedValues before it.
-	widened []byte
+	// widened is the last row with the FixedValues before it, and records are rows on their way to the Stage.
+	widened, records []byte
 
 	lanes []lane
 	// drawing, unless nil, is the lane whose rows draw in this round.
@@ -170,6 +174,9 @@ func (r *Router) Sent() int64 { return r.sent }
 
 func (r *Router) finish() error {
 	if err := r.release(); err != nil {
+		return err
+	}
+	if err := r.unstage(); err != nil {
 		return err
 	}
 	if !r.open && !r.copied && r.unsent == 0 {
@@ -301,6 +308,9 @@ func (r *Router) start(l *lane) {
 
 // send gives a row, which ends on this line of the input, to the shard of its hash.
 func (r *Router) send(hash uint64, data []byte, found row, line int64) error {
+	if r.config.Stage != nil {
+		return r.stage(hash, data, found, line)
+	}
 	if r.config.Fixed != nil {
 		r.widened = r.prepend(r.widened[:0], data, r.config.FixedValues)
 		data = r.widened

@@ -33,6 +33,7 @@ type copyIn struct {
 	// defaulted are the columns whose defaults the Router may ask for.
 	defaulted []*catalog.Column
 	numbering numbering
+	sight     copySight
 
 	// partOf maps a shard to its part in the open round.
 	partOf    []int
@@ -56,6 +57,7 @@ func (r *Run) addCopyIn(j *job, p *plan.CopyIn) (err error) {
 		return withoutPosition(err)
 	}
 	r.env.Txn.Record()
+	c.sight.copySees = p.Sees || p.Seeing != nil
 	j.result, j.continues = c, true
 	defer func() { j.changed = err == nil }()
 	if c.relation == nil || r.env.Catalog.Shards == 1 && p.Supplied == nil && !slices.ContainsFunc(p.Columns, c.readsClock) {
@@ -82,10 +84,6 @@ func (c *copyIn) planRouting(j *job) (err error) {
 	} else if f.Binary {
 		config.Format.Kind = copyin.Binary
 	}
-	stable, err := c.stableColumns()
-	if err != nil {
-		return err
-	}
 	switch relation.Kind {
 	case catalog.Distributed:
 		numbered, err := c.numberedColumns()
@@ -93,7 +91,6 @@ func (c *copyIn) planRouting(j *job) (err error) {
 			return err
 		}
 		c.planTurns(&config, numbered)
-		numbered = slices.DeleteFunc(slices.Clone(numbered), func(name string) bool { return slices.Contains(stable, name) })
 		key := relation.KeyColumn()
 		c.defaulted, config.KeyHasDefault = []*catalog.Column{key}, key.Default != ""
 		config.Ranges, config.Key, config.KeyField = c.run.env.Catalog.Ranges, key.Base, slices.Index(c.plan.Columns, key.Name)
@@ -111,7 +108,7 @@ func (c *copyIn) planRouting(j *job) (err error) {
 		}
 		for i := range relation.Columns {
 			column := &relation.Columns[i]
-			if at := slices.Index(c.plan.Columns, column.Name); at < 0 && column.Default != "" && !isEmptyString(column) && !slices.Contains(stable, column.Name) {
+			if at := slices.Index(c.plan.Columns, column.Name); at < 0 && column.Default != "" && !isEmptyString(column) {
 				c.defaulted, config.Filled = append(c.defaulted, column), append(config.Filled, column.Name)
 			}
 		}
@@ -131,7 +128,9 @@ func (c *copyIn) planRouting(j *job) (err error) {
 			config.Checked = append(config.Checked, at)
 		}
 	}
-	if err := c.fixDefaults(&config, stable); err != nil || len(c.defaulted)+len(config.Checked)+len(config.Fixed) == 0 {
+	fixed := c.fixedColumns()
+	c.planSight(&config, fixed)
+	if err := c.fixDefaults(&config, fixed); err != nil || len(c.defaulted)+len(config.Checked)+len(config.Fixed) == 0 {
 		return err
 	}
 	if added := slices.Concat(config.Fixed, config.Filled); len(added) > 0 {
@@ -247,7 +246,11 @@ func (c *copyIn) Next() ([]byte, error) {
 
 func (c *copyIn) copyAll() error {
 	if c.router != nil {
+		defer c.sight.dropStage()
 		err := c.pump(c.router.Write, c.router.Close)
+		if err == nil {
+			err = c.endSight()
+		}
 		// Each shard has counted only its own.
 		if limit := c.plan.RejectLimit; err == nil && limit > 0 && c.router.Sent()-c.count > limit {
 			err = sqlerr.New("22P02", "skipped more than REJECT_LIMIT (%d) rows due to data type incompatibility", limit)
@@ -285,15 +288,16 @@ func (c *copyIn) pump(write func([]byte) error, end func() error) error {
 
 func (c *copyIn) appendTag(b []byte) []byte { return appendTag(b, "COPY", c.count) }
 
-// beginRound lets the next parts take a snapshot of their own at READ COMMITTED. Nothing could hold commits back for as long as a COPY may last.
-func (c *copyIn) beginRound() {
-	c.joined = c.joined && (c.plan.Access.Blind || !c.run.env.Txn.ReadsCommitted())
-}
-
 // Open implements copyin.Target.
 func (c *copyIn) Open(shards []int) error {
 	r := c.run
-	c.beginRound()
+	if c.sight.stage != nil {
+		// A shard tells by the backend's xmin that the COPY has its snapshot, and a cursor has one too.
+		if err := c.closeDefaults(); err != nil {
+			return err
+		}
+	}
+	defer c.beginStep(c.sight.turns)()
 	if c.copies {
 		for shard := 1; shard < len(c.partOf); shard++ {
 			shards = append(shards, shard)
@@ -304,7 +308,7 @@ func (c *copyIn) Open(shards []int) error {
 		c.partOf[shard] = i
 		r.parts = append(r.parts, c.part(s, target{shard: shard, keys: shardwire.Keys{All: true}}))
 	}
-	return r.send(txn.Batch{More: true})
+	return r.send(txn.Batch{More: true, CopySees: c.sight.copySees})
 }
 
 // Write implements copyin.Target.

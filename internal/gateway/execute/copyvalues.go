@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardkey"
+	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
@@ -24,7 +26,16 @@ import (
 func (c *copyIn) Keys(fields [][]byte) (computed []copyin.Computed, err error) {
 	defer c.run.release(c.run.gathered)
 	format, key := &c.plan.Format, c.relation.KeyColumn().Base
-	err = c.evaluateKeys(key, fields, format.Binary, cmp.Or(format.Encoding, "UTF8"), func(hash uint64, spelling []byte) {
+	ask := c.askHarmless
+	if c.run.batch != nil {
+		ask = c.askOutside
+	}
+	if isTime(key) && !format.Binary {
+		if err := c.fixClocks(ask, fields); err != nil {
+			return nil, err
+		}
+	}
+	err = evaluateKeys(ask, key, fields, format.Binary, cmp.Or(format.Encoding, "UTF8"), func(hash uint64, spelling []byte) {
 		result := copyin.Computed{Hash: hash}
 		// Another shard would read "now" or "today" at another time.
 		if isTime(key) && !format.Binary && spelling != nil {
@@ -33,6 +44,42 @@ func (c *copyIn) Keys(fields [][]byte) (computed []copyin.Computed, err error) {
 		computed = append(computed, result)
 	})
 	return computed, err
+}
+
+// fixClocks puts the transaction's time in place of words such as "now", which a shard would read from its own clock.
+func (c *copyIn) fixClocks(ask asker, fields [][]byte) error {
+	var texts array
+	var places []int
+	for i, field := range fields {
+		if catalog.MentionsClock(field) && !slices.ContainsFunc(field, func(b byte) bool { return b == 0 || b >= utf8.RuneSelf }) {
+			texts.add(field)
+			places = append(places, i)
+		}
+	}
+	if places == nil {
+		return nil
+	}
+	args := []argument{texts.argument(pgtype.TextOID), timeArgument(c.run.env.Host.TransactionTime())}
+	return ask("SELECT sluice.fix_clock(input, $2::pg_catalog.timestamptz) FROM pg_catalog.unnest($1::pg_catalog.text[]) input", args, func(row [][]byte) {
+		fields[places[0]], places = bytes.Clone(row[0]), places[1:]
+	})
+}
+
+// askOutside is askHarmless for when the transaction's backends are copying.
+func (c *copyIn) askOutside(sql string, args []argument, use func(row [][]byte)) error {
+	env, s := &c.run.env, shardwire.Statement{SQL: sql, Access: shardwire.Harmless}
+	s.Bind, s.ParamTypes = encodeBind(args, nil)
+	request := env.outside(s)
+	request.Schema = 0 // keys are read as built-in types
+	rows, _, err := c.run.x.cluster.ReadWithin(env.Context, env.Patience, 0, request)
+	var row [][]byte
+	for m, rest := pgwire.Cut(rows); m != nil; m, rest = pgwire.Cut(rest) {
+		if m.Type() == dataRow {
+			row, _, _ = pgwire.CutValues(row[:0], m.Body())
+			use(row)
+		}
+	}
+	return withoutPosition(err)
 }
 
 func isTime(t shardkey.Type) bool {
@@ -46,37 +93,29 @@ func (c *copyIn) Defaults(rows int) ([]copyin.Computed, error) {
 		hash = "sluice.key_hash(" + c.defaulted[0].Base.Hashable("c0::"+c.defaulted[0].TypeName) + ")"
 	}
 	c.numbering.allowed = true // or else this fails the COPY
-	return c.evaluate(c.defaulted, hash, rows)
+	return c.evaluate(c.defaulted, hash, rows, c.sight.defaultsSee)
 }
 
-// stableColumns returns those whose defaults must be evaluated only once. Each shard and each batch
-// is a statement of its own, which sees the batches before it and, at READ COMMITTED, later commits.
-func (c *copyIn) stableColumns() ([]string, error) {
-	stable := c.plan.Stable
-	if stable == nil || c.relation.Kind != catalog.Reference && !c.run.env.Txn.ReadsCommitted() {
-		return nil, nil
-	}
-	if c.relation.ColumnGrants {
-		if granted, err := c.run.askRights(c.fillRights(stable)); !granted || err != nil {
-			return nil, err
-		}
-	}
-	return stable, nil
-}
-
-// fixDefaults evaluates, once for all rows, those defaults and the ones that depend on the transaction's time.
-func (c *copyIn) fixDefaults(config *copyin.Config, stable []string) error {
-	var columns []*catalog.Column
+// fixedColumns returns those whose defaults take values from the gateway, and are the same for all rows.
+func (c *copyIn) fixedColumns() (columns []*catalog.Column) {
 	for i := range c.relation.Columns {
 		column := &c.relation.Columns[i]
-		if _, supplied := c.plan.Supplied[column.Name]; supplied && !slices.Contains(c.defaulted, column) || slices.Contains(stable, column.Name) {
-			columns, config.Fixed = append(columns, column), append(config.Fixed, column.Name)
+		if _, supplied := c.plan.Supplied[column.Name]; supplied && !slices.Contains(c.defaulted, column) {
+			columns = append(columns, column)
 		}
 	}
+	return columns
+}
+
+// fixDefaults evaluates them.
+func (c *copyIn) fixDefaults(config *copyin.Config, columns []*catalog.Column) error {
 	if columns == nil {
 		return nil
 	}
-	computed, err := c.evaluate(columns, "0", 1)
+	for _, column := range columns {
+		config.Fixed = append(config.Fixed, column.Name)
+	}
+	computed, err := c.evaluate(columns, "0", 1, false)
 	if err == nil {
 		config.FixedValues = computed[0].Values
 	}
@@ -102,7 +141,8 @@ var uncut = map[uint32]string{
 }
 
 // evaluate computes the columns' defaults for so many rows, and an expression over them for each row's hash.
-func (c *copyIn) evaluate(columns []*catalog.Column, hash string, rows int) (computed []copyin.Computed, err error) {
+// By a cursor, all calls see the snapshot of the first.
+func (c *copyIn) evaluate(columns []*catalog.Column, hash string, rows int, byCursor bool) (computed []copyin.Computed, err error) {
 	defer c.run.release(c.run.gathered)
 	isBinary := c.plan.Format.Binary
 	results := pgwire.AppendFormat(nil, false)
@@ -121,21 +161,24 @@ func (c *copyIn) evaluate(columns []*catalog.Column, hash string, rows int) (com
 		outer, results = append(outer, name), pgwire.AppendFormat(results, isBinary)
 	}
 	inner = slices.DeleteFunc(inner, func(item string) bool { return item == "" })
+	series := "pg_catalog.generate_series(1, $1::pg_catalog.int4)"
+	if byCursor { // in a select list the series is made row by row, and a subquery hides its length from the planner
+		series = "(SELECT pg_catalog.generate_series(1::pg_catalog.int8, (SELECT 9223372036854775807))) series"
+	}
 	// With an xid, shard 0 takes part in the commit, so a failover cannot hand out a sequence's values again.
-	sql := fmt.Sprintf("SELECT %s, %s FROM (SELECT %s FROM pg_catalog.generate_series(1, $1::pg_catalog.int4) OFFSET 0) defaults"+
-		" WHERE (SELECT pg_catalog.pg_current_xact_id() IS NOT NULL)",
-		hash, strings.Join(outer, ", "), strings.Join(inner, ", "))
+	sql := fmt.Sprintf("SELECT %s, %s FROM (SELECT %s FROM %s OFFSET 0) defaults WHERE (SELECT pg_catalog.pg_current_xact_id() IS NOT NULL)",
+		hash, strings.Join(outer, ", "), strings.Join(inner, ", "), series)
 	if sql, err = c.plan.KeepBindings(sql); err != nil {
 		return nil, err
 	}
 	var table valueTable
 	table.reset(rows, len(columns))
-	access := c.plan.Access
-	access.Steady = 0 // the copies all get these values
-	c.beginRound()
-	err = c.ask(sql, []argument{{value: strconv.AppendInt(nil, int64(rows), 10)}}, results, c.plan.Effect, access, func(row [][]byte) {
-		table.add(parseHash(row[0]), row[1:])
-	})
+	use := func(row [][]byte) { table.add(parseHash(row[0]), row[1:]) }
+	if byCursor {
+		err = c.fetchDefaults(sql, rows, results, use)
+	} else {
+		err = c.step(shardwire.Statement{SQL: sql}, []argument{{value: strconv.AppendInt(nil, int64(rows), 10)}}, results, use)
+	}
 	return table.rows, err
 }
 

@@ -24,6 +24,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/boundary"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/shards"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
@@ -92,6 +93,8 @@ type Host interface {
 	// KeepNotices buffers a COPY's notices until its end, and KeptNotices returns the next of them, or nil.
 	KeepNotices(messages []byte) error
 	KeptNotices() ([]byte, error)
+	// Stage returns an empty queue, which counts toward the gateway's budget of memory and disk until the caller empties it.
+	Stage() *boundary.Queue
 	// View returns the rows of one of the gateway's views, as a JSON array of objects.
 	View(name string) ([]byte, error)
 	BackendPID() string

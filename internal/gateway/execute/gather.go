@@ -212,16 +212,24 @@ func (r *Run) release(size int64) {
 }
 
 // ask runs a helping query on shard 0, as part of the statement.
-func (e *execution) ask(sql string, args []argument, results pgwire.Formats, effect shardwire.Effect, access shardwire.Access, use func(row [][]byte)) error {
+func (e *execution) ask(s shardwire.Statement, args []argument, results pgwire.Formats, use func(row [][]byte)) error {
 	parts := e.newParts(nil)
-	s := txn.Statement{Statement: shardwire.Statement{SQL: sql, Effect: effect, Access: access}}
 	s.Bind, s.ParamTypes = encodeBind(args, results)
-	e.addPart(parts, s, target{})
+	e.addPart(parts, txn.Statement{Statement: s}, target{})
 	return withoutPosition(e.drain(parts, use))
 }
 
+// asker runs a query that uses no table.
+type asker func(sql string, args []argument, use func(row [][]byte)) error
+
+func (e *execution) askHarmless(sql string, args []argument, use func(row [][]byte)) error {
+	access := shardwire.Harmless
+	access.Blind = true
+	return e.ask(shardwire.Statement{SQL: sql, Access: access}, args, nil, use)
+}
+
 // evaluateKeys has PostgreSQL read keys. For each it calls use with the hash and a fixed spelling, or nil if it is not valid.
-func (e *execution) evaluateKeys(t shardkey.Type, keys [][]byte, binary bool, encoding string, use func(uint64, []byte)) error {
+func evaluateKeys(ask asker, t shardkey.Type, keys [][]byte, binary bool, encoding string, use func(uint64, []byte)) error {
 	var list array
 	for _, key := range keys {
 		list.add(key)
@@ -231,9 +239,7 @@ func (e *execution) evaluateKeys(t shardkey.Type, keys [][]byte, binary bool, en
 	if !binary {
 		args = append(args, argument{value: []byte(encoding)})
 	}
-	access := shardwire.Harmless
-	access.Blind = true
-	return e.ask(sql, args, nil, shardwire.Reads, access, func(row [][]byte) { use(parseHash(row[0]), row[1]) })
+	return ask(sql, args, func(row [][]byte) { use(parseHash(row[0]), row[1]) })
 }
 
 // parseHash reads what sluice.key_hash returns.
@@ -259,7 +265,7 @@ func (e *execution) hashColumn(column *array, t shardkey.Type) ([]uint64, error)
 	if len(keys) == 0 {
 		return hashes, nil
 	}
-	return hashes, e.evaluateKeys(t, keys, false, "UTF8", func(hash uint64, _ []byte) {
+	return hashes, evaluateKeys(e.askHarmless, t, keys, false, "UTF8", func(hash uint64, _ []byte) {
 		hashes[unread[0]], unread = hash, unread[1:]
 	})
 }

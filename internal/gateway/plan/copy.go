@@ -106,12 +106,35 @@ func (s source) copyIn(c *pg.CopyStmt) (Statement, error) {
 	}
 	in.Relation, in.Effect, in.Sets = r.OID, a.effect, a.setsOnCopies
 	in.Access, in.Reached, in.Compared = a.copyAccess(r), a.reached(nil), a.compareCopy(r)
-	in.InTurns = !s.awaitsLastRow(r)
+	seen := a.noteSeeing(in, r, c.WhereClause)
+	in.InTurns = !s.awaitsLastRow(r) && !seen.meets(reached.changed)
 	if limit := copyOption(c, "reject_limit"); limit != nil && c.WhereClause == nil && in.Access.NoCode {
 		in.RejectLimit, _ = strconv.ParseInt(optionText(limit), 10, 64) // or PostgreSQL refuses it
 	}
 	in.AsksTime = a.asksTime || c.WhereClause != nil
 	return in, nil
+}
+
+// noteSeeing finds the parts of a COPY that read rows by its snapshot, and returns their tables. A volatile function takes snapshots of its own.
+func (a *analysis) noteSeeing(in *CopyIn, r *catalog.Relation, where *pg.Node) tableSet {
+	f := a.newFootprint()
+	sees := func(kept catalog.Footprint) bool {
+		f.addCode(f.used, kept)
+		return mayRead(catalog.Effects{}, kept)
+	}
+	kept := a.traits(where).kept
+	kept.Add(a.catalog.AnalyzeUse(r, catalog.Writes, catalog.Insert).Kept)
+	for i := range r.Columns {
+		c := &r.Columns[i]
+		if t := a.catalog.TypeByOID(c.Type); t != nil && t.Kind != catalog.Enum || where != nil { // a value may be or hold a domain
+			kept.Add(a.catalog.HiddenFootprint)
+		}
+		if (in.Format.Default != nil || !slices.Contains(in.Columns, c.Name)) && sees(a.traits(a.defaultExpr(c)).kept) {
+			in.Seeing = append(in.Seeing, c.Name)
+		}
+	}
+	in.Sees = sees(kept)
+	return f.used
 }
 
 // KeepBindings makes a query that is put together from the table's defaults and types mean the same under the caller's search path.
@@ -160,10 +183,6 @@ func (a *analysis) checkCopyDefault(in *CopyIn, r *catalog.Relation, c *catalog.
 func (a *analysis) copyDefault(in *CopyIn, r *catalog.Relation, c *catalog.Column) error {
 	if err := a.checkCopyDefault(in, r, c); err != nil {
 		return err
-	}
-	if t := a.traits(a.defaultExpr(c)); mayRead(t.effects, t.footprint) && !t.acts() && !t.effects.Varies && !slices.Contains(in.Columns, c.Name) &&
-		!c.Generated && (r.Kind == catalog.Reference || r.Kind == catalog.Distributed && c != r.KeyColumn()) {
-		in.Stable = append(in.Stable, c.Name)
 	}
 	expr, err := a.explicitDefault(r, c)
 	// A DEFAULT marker for the key needs the router's one way to ask for defaults, and one for this column is left to its shard.

@@ -176,8 +176,9 @@ type CopyIn struct {
 	MayNumber []string
 	// InTurns says that one COPY after another, each with some of the rows, has the same effect as one with all.
 	InTurns bool `json:",omitempty"`
-	// Stable names the columns that the input lacks, whose defaults read rows and have one value for the whole statement.
-	Stable []string `json:",omitempty"`
+	// Sees says that the WHERE clause, a check or a trigger reads rows by the statement's snapshot. Seeing names the columns whose defaults do.
+	Sees   bool     `json:",omitempty"`
+	Seeing []string `json:",omitempty"`
 	// Supplied has, by column, the defaults that use what only the gateway knows, such as the transaction's time.
 	Supplied map[string]SuppliedDefault
 

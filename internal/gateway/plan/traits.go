@@ -35,9 +35,10 @@ type traits struct {
 	joinsCommit bool
 	// clock says that a function asks for the transaction's time.
 	clock bool
-	// effects and footprint are those of all its functions.
+	// effects and footprint are those of all its functions, and kept what they use by the statement's snapshot.
 	effects   catalog.Effects
 	footprint catalog.Footprint
+	kept      catalog.Footprint
 	keyed     []keyedCall
 	sets      []catalog.Setting
 	refusal   error
@@ -151,6 +152,9 @@ func (s source) addUnnamed(t *traits, functions []*catalog.Function) {
 func (s source) addFunction(t *traits, f *catalog.Function) {
 	t.effects.Add(f.Effects)
 	t.footprint.Add(f.Footprint)
+	if f.KeepsSnapshot() {
+		t.kept.Add(f.Footprint)
+	}
 	t.varies = t.varies || f.Varies || f.Unordered
 	t.volatile = t.volatile || f.Acts()
 	t.writes = t.writes || f.Writes

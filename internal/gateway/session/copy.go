@@ -75,6 +75,9 @@ func (h host) KeepNotices(messages []byte) error {
 	return notices.store.Append(messages)
 }
 
+// Stage implements execute.Host.
+func (h host) Stage() *boundary.Queue { return new(h.server.config.Budget.NewQueue()) }
+
 // KeptNotices implements execute.Host.
 func (h host) KeptNotices() ([]byte, error) {
 	notices := &h.work.notices

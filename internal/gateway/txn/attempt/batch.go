@@ -61,6 +61,8 @@ type Batch struct {
 	More bool
 	// Later lists the Shard, Access and Effect of each part that is not Blind in those further batches. Only READ COMMITTED needs it.
 	Later []Statement
+	// CopySees says that a COPY reads rows by the statement's own snapshot.
+	CopySees bool
 	// ChecksKeys says that a statement may check a foreign key, and so see what others have committed although it is Blind.
 	ChecksKeys bool
 	// Pauses says that the results may stay open while other batches run, as a cursor's do.

@@ -56,8 +56,10 @@ func (a *Attempt) chooseCommittedSight(r *Run) error {
 	if r.standsAlone(w.from) {
 		return nil
 	}
-	// The triggers of a COPY take a snapshot for each of their statements anyway, unless they run on every copy of a table.
-	seeing := slices.DeleteFunc(slices.Clone(r.statements()), func(s Statement) bool { return s.Blind() || s.copiesIn() && s.Access.Steady == 0 })
+	// The volatile triggers of a COPY take a snapshot for each of their statements anyway, unless they run on every copy of a table.
+	seeing := slices.DeleteFunc(slices.Clone(r.statements()), func(s Statement) bool {
+		return s.Blind() || s.copiesIn() && s.Access.Steady == 0 && !r.CopySees
+	})
 	switch {
 	case len(seeing) == 0:
 		return nil
