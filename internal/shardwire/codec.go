@@ -28,6 +28,7 @@ func (r *Request) AppendWith(b []byte, texts *link.Texts) []byte {
 	b = appendKnown(b, r.Role, texts)
 	b = appendKnown(b, string(r.Settings), texts)
 	b = appendKnown(b, r.Times.Session, nil)
+	b = appendText(b, r.ReadBack)
 	b = appendList(b, r.Turns)
 	b = appendNumbers(b, uint64(len(r.View.Seen)))
 	for i := range r.View.Seen {
@@ -68,6 +69,7 @@ func (r *Request) Decode(payload []byte, texts link.Heard) error {
 	r.Role = d.known(texts)
 	r.Settings = Settings(d.known(texts))
 	r.Times.Session = d.known(texts)
+	r.ReadBack = string(d.bytes())
 	r.Turns = decodeList[Row](&d)
 	for n := d.count(); n > 0 && !d.bad; n-- {
 		r.View.Seen = append(r.View.Seen, d.access())
@@ -118,7 +120,7 @@ func (m *Done) Append(b []byte) []byte {
 	bits := m.bits()
 	b = appendNumbers(b, pack(bits[:]), uint64(m.Failure), uint64(m.Row), m.Schema, uint64(m.Queued), uint64(m.Strain))
 	b = appendTimestamps(b, m.Clock, m.At, m.Floor, m.Commit)
-	return appendText(appendText(b, m.Error), m.Rows)
+	return appendText(appendText(appendText(b, m.ReadBack), m.Error), m.Rows)
 }
 
 // Decode fills m from payload. Rows and Error point into payload.
@@ -128,7 +130,7 @@ func (m *Done) Decode(payload []byte) error {
 	*m = Done{
 		Failure: Failure(d.number()), Row: Row(d.number()), Schema: d.number(), Queued: time.Duration(d.number()),
 		Strain: strain.Level(d.number()), Clock: d.timestamp(), At: d.timestamp(), Floor: d.timestamp(), Commit: d.timestamp(),
-		Error: d.bytes(), Rows: d.bytes(),
+		ReadBack: Settings(d.bytes()), Error: d.bytes(), Rows: d.bytes(),
 	}
 	bits := m.bits()
 	unpack(bits[:], packed)

@@ -119,6 +119,8 @@ type Done struct {
 	Queued time.Duration
 	// Strain says how short of processor time the node is.
 	Strain strain.Level
+	// ReadBack has those of the Request's that could be read.
+	ReadBack Settings
 }
 
 // Credit lets the peer send that many more bytes for the running Request.

@@ -43,6 +43,8 @@ type Request struct {
 	HomeTerm uint64
 	// Guard, unless zero, names a transaction with SessionLocks. Commit fails with Conflict unless that has a live branch here.
 	Guard txid.Key
+	// ReadBack names settings, each followed by NUL, that the node reads once the branch has prepared or committed.
+	ReadBack string
 }
 
 // Settings is a list of settings as name, NUL, value, NUL, with lower-case names in ascending order.
@@ -50,14 +52,20 @@ type Settings string
 
 // Get returns the value that a session has given a setting, or "".
 func (s Settings) Get(wanted string) string {
+	value, _ := s.Lookup(wanted)
+	return value
+}
+
+// Lookup returns a setting's value, and whether it is in the list.
+func (s Settings) Lookup(wanted string) (string, bool) {
 	for rest := string(s); rest != ""; {
 		var name, value string
 		name, rest, _ = strings.Cut(rest, "\x00")
 		if value, rest, _ = strings.Cut(rest, "\x00"); name == wanted {
-			return value
+			return value, true
 		}
 	}
-	return ""
+	return "", false
 }
 
 // Times says when the transaction began and when the statement arrived, in Unix microseconds.

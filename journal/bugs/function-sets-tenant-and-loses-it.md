@@ -12,20 +12,26 @@ The session takes over a value that differs from the one in force. This one did 
 
 ## Fix
 
-Taking over every value that code may have set was considered, and is worse. A trigger that sets a user only where none is set would then turn each `SET LOCAL` into the session's. Nor could a way be found to ask: PostgreSQL shows whether a value is local only by ending the transaction, and `pg_settings` leaves custom settings out.
+Custom settings and `search_path` are [marked on the backend](guarded-function-loses-tenant.md). The role, numbers and Booleans take no mark, and PostgreSQL shows whether a value is local only by ending the transaction. So that is how it is asked.
 
-So in this one case the gateway reads the code. It takes the value over if the statement is sure to have set it: through calls and statements that no condition, handler or early return can pass over.
+Before a statement whose code may make a local value last, each shard's backend gets the session's value, and the local one over it. The branches that ran the code get an xid, so that they commit even if they only read. After `PREPARE TRANSACTION` or `COMMIT`, the node reads the setting and sends it with its answer. It does so in a pipeline of its own, since an error behind a commit would end its term.
+
+If the home's answer is lost, or shards show different values whose order cannot be told, the value is unknown. The session's statements then fail with 55000 until it sets or resets that setting. It never goes on under a guess.
+
+Settings that the gateway enforces need none of this: a backend has a value for one only if code has set it.
 
 A sibling was found by reading. If a shard's refusal had a statement planned again, and only the new plan set anything, nothing was taken over. That now restarts the transaction.
 
-Custom settings and `search_path` are now [marked on the backend](guarded-function-loses-tenant.md), which needs no reading.
-
-**Still open:** code that sets another setting, or one that a function reads by `SHOW`, under a condition or in a trigger, to the very value that `SET LOCAL` has given. The value then ends with the transaction.
+| Tried or weighed | Fault |
+| --- | --- |
+| Take over every value that code may have set. | A trigger that sets a user only where none is set would turn each `SET LOCAL` into the session's. |
+| Read the code, and take the value over if it is sure to be set. | This was the first fix. It could not answer for triggers, strict functions or conditions, and is deleted. |
+| Tell by `pg_settings.source`, or by ending a subtransaction. | The source is `session` either way, and PostgreSQL restores a masked value only at the top level. |
 
 ## Cost
 
-Parsing the functions again, only when a local value meets code that may set the same one.
+A transaction in which such a statement meets a local value that takes no mark needs every shard, and two more round trips for the statement. Each Request and Done has one more byte.
 
 ## Test
 
-`TestCodeSetsForTheSessionWhatWasSetLocally` and `TestASettingOfAFunctionJustReplacedIsTakenOver` in `test/session`. `TestCodeSetsUnderAConditionWhatWasSetLocally` shows what is open.
+`TestCodeSetsUnderAConditionWhatWasSetLocally`, `TestCodeSetsForTheSessionWhatWasSetLocally` and `TestASettingOfAFunctionJustReplacedIsTakenOver` in `test/session`. `TestWhatBackendsShowAfterTheCommitSettlesASetting` in `internal/gateway/session/settings` has the unknown value.

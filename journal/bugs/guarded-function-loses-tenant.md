@@ -14,9 +14,9 @@ The value on the backend is the same whether or not the code has set it. [The fi
 
 For that one statement, backends get the local value with a mark of white space at its end. Sluice already replaces `current_setting` and `pg_settings`, which now leave the mark out. If the mark is gone afterwards, code has set the value, by whatever path. This covers custom settings and `search_path`.
 
-`SHOW` and `SET ... FROM CURRENT` would see the mark. So a setting is not marked if the statement, or any function, has one of those and the setting's name. Nor can a built-in setting such as the role or the time zone take a mark, since PostgreSQL checks or respells it. For both, the code is read as before.
+`SHOW` and `SET ... FROM CURRENT` would see the mark. So a setting is not marked if the statement, or any function, has one of those and the setting's name. Nor can a built-in setting such as the role or the time zone take a mark, since PostgreSQL checks or respells it. For both, the value is read after the commit.
 
-Three other ways were weighed.
+Three other ways were weighed. The first is now used where no mark can be.
 
 | Way | Fault |
 | --- | --- |

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"github.com/sluicedb/sluice/test/testcluster"
 )
 
 // The value does not tell whether code has made a local setting the session's.
@@ -126,13 +124,6 @@ func TestCodeShowsWhatWasSetLocally(t *testing.T) {
 	c.Want("2; 2", "begin; set local app.tenant = 2; select look(); commit; show app.tenant")
 }
 
-// A built-in setting takes no mark.
-func TestCodeSetsUnderAConditionWhatWasSetLocally(t *testing.T) {
-	c := connect(t, 0)
-	c.RunEach("set work_mem = '1MB'", "begin", "set local work_mem = '2MB'", "do 'begin if true then set work_mem = 2048; end if; end'", "commit")
-	testcluster.KnownBug(t, "function-sets-tenant-and-loses-it", c.Run("show work_mem") == "1MB")
-}
-
 func TestSettingsOfAReferenceTablesTriggerAreChecked(t *testing.T) {
 	c := connect(t, 0)
 	c.Run("create table switches (k int); select create_reference_table('switches')")
@@ -202,5 +193,58 @@ func TestDDLWhoseCodeSetsNothingKeepsTheSettings(t *testing.T) {
 		"create table made as select idle()",
 	} {
 		compare(t, plain, []string{enter, "Q set timezone = 'UTC'; begin", "Q " + sql, seen, "Q commit", seen})
+	}
+}
+
+// These take no mark, so the commit tells.
+func TestCodeSetsUnderAConditionWhatWasSetLocally(t *testing.T) {
+	for _, s := range []struct{ name, lasting, local, other string }{
+		{"work_mem", "1MB", "2MB", "3MB"},
+		{"enable_sort", "on", "off", "on"},
+		{"timezone", "Asia/Tokyo", "Europe/Paris", "UTC"},
+		{"role", "none", "sluice", "none"},
+		{"statement_timeout", "1h", "2h", "3h"},
+		{"app.shown", "1", "2", "3"},
+	} {
+		fill := strings.NewReplacer("NAME", s.name, "LASTING", s.lasting, "LOCAL", s.local, "OTHER", s.other).Replace
+		t.Run(s.name, func(t *testing.T) {
+			plain := besidePostgres(t)
+			enter := inBoth(t, plain, fill(`
+				create function enter(really bool) returns int language plpgsql strict as $$begin
+					if really then set NAME = 'LOCAL'; end if; return 1; end$$;
+				create function undone() returns int language plpgsql as $$begin
+					set NAME = 'LOCAL'; assert false; exception when assert_failure then return 1; end$$;
+				create function look() returns text language plpgsql as $$declare seen text; begin show app.shown into seen; return seen; end$$;
+				create function on_write() returns trigger language plpgsql as $$begin
+					if new.really then perform set_config('NAME', 'LOCAL', false); end if; return new; end$$;
+				create table spread (k int, really bool); select create_distributed_table('spread', 'k');
+				create trigger w before insert on spread for each row execute function on_write()`))
+			for _, block := range []string{
+				"select enter(REALLY)",
+				"select undone()",
+				"do 'begin if REALLY then set NAME = ''LOCAL''; end if; end'",
+				"insert into spread values (1, REALLY)",
+				"insert into spread values (1, false); insert into spread values (2, REALLY); insert into spread values (3, false)",
+				"update t set v = v; select enter(REALLY); update t set v = v",
+				"set transaction read only; select enter(REALLY)",
+				"savepoint a; select enter(REALLY); release a",
+				"savepoint a; select enter(true); rollback to a; select enter(REALLY)",
+				"select enter(REALLY); savepoint a; set NAME = 'OTHER'; rollback to a",
+				"select enter(REALLY); set local NAME = 'OTHER'; select enter(false)",
+				"select enter(REALLY); set NAME = 'OTHER'; set local NAME = 'LOCAL'; select enter(false)",
+				"select enter(REALLY); rollback; begin",
+				"create table made as select enter(REALLY); drop table made",
+			} {
+				for _, really := range []string{"true", "false"} {
+					sql := fill(strings.ReplaceAll(block, "REALLY", really))
+					lines := []string{enter, "Q set NAME = 'LASTING'", "Q begin; set local NAME = 'LOCAL'", "Q " + sql, "Q show NAME", "Q commit", "Q show NAME"}
+					lines = append(lines, "Q select distinct current_setting('NAME') from t")
+					for i := range lines {
+						lines[i] = fill(lines[i])
+					}
+					t.Run(sql, func(t *testing.T) { compare(t, plain, lines) })
+				}
+			}
+		})
 	}
 }

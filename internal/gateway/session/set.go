@@ -90,6 +90,9 @@ func onOff(on bool) string {
 }
 
 func (s *session) show(name string) (string, error) {
+	if err := s.settings.Check(); err != nil {
+		return "", err
+	}
 	if value, ok := s.known(s.settings.Current, name); ok && (value != "" || !strings.Contains(name, ".")) {
 		return value, nil
 	}

@@ -16,7 +16,8 @@ import (
 //
 // The value alone does not tell whether code has given the session what it had for this transaction only, and PostgreSQL
 // shows that to nobody before the commit. So for that statement backends get the value with catalog.SettingMark,
-// which current_setting leaves out. Where the mark is gone afterwards, code has set it.
+// which current_setting leaves out. Where the mark is gone afterwards, code has set it. A value that cannot take
+// the mark is laid over the session's on the backends, and they say after their commit which of the two they have.
 
 const (
 	readOnlyMode = "transaction_read_only"
@@ -46,12 +47,20 @@ func maySet(p *plan.Plan) bool {
 	return sets != nil
 }
 
+// precautions are what a statement needs before it runs.
+type precautions struct {
+	// marks and doubts are the local settings that its code may make last, with a mark and without.
+	marks, doubts []string
+	// nests says that it needs a savepoint of its own.
+	nests bool
+}
+
 // enqueueWatched has enqueue queue a statement. If that may change settings, it runs it and takes them over.
 func (s *session) enqueueWatched(st *statement, enqueue func() error) error {
 	if !maySet(st.plan) {
 		return enqueue()
 	}
-	if marks, nests := s.precautions(st); marks != nil || nests { // they are for this statement alone
+	if p := s.precautions(st); p.marks != nil || p.doubts != nil || p.nests { // they are for this statement alone
 		if err := s.runQueue(); err != nil {
 			return err
 		}
@@ -64,30 +73,38 @@ func (s *session) enqueueWatched(st *statement, enqueue func() error) error {
 	})
 }
 
-// precautions returns the settings to mark for a statement, and whether it needs a savepoint of its own.
-func (s *session) precautions(st *statement) (marks []string, nests bool) {
+func (s *session) precautions(st *statement) (p precautions) {
 	sets, _ := setsOf(st.plan)
 	_, isDDL := st.plan.Statement.(*plan.DDL)
 	for _, set := range sets {
-		nests = nests || set.Name == readOnlyMode && !isDDL
+		p.nests = p.nests || set.Name == readOnlyMode && !isDDL
 		_, isSet := s.settings.Current.Get(set.Name)
 		// DDL passes the search path on as a backend has it.
 		takesMark := settings.IsCustom(set.Name) || set.Name == "search_path" && !isDDL
-		if !set.Local && isSet && takesMark && s.settings.IsLocal(set.Name) && !s.env.Catalog.MayShow(st.sql, set.Name) {
-			marks = append(marks, set.Name)
+		switch {
+		case set.Local || settings.IsOwn(set.Name) || !s.settings.IsLocal(set.Name) && !s.settings.InDoubt(set.Name):
+		case isSet && takesMark && !s.env.Catalog.MayShow(st.sql, set.Name):
+			p.marks = append(p.marks, set.Name)
+		default:
+			p.doubts = append(p.doubts, set.Name)
 		}
 	}
-	return marks, nests
+	return p
 }
 
 // watch has run run a statement, and takes over the settings that its code has changed.
 func (s *session) watch(st *statement, run func() error) error {
 	outer := s.marked
 	defer func() { s.marked = outer }()
-	marks, nests := s.precautions(st)
-	s.marked = slices.Concat(outer, marks)
+	p := s.precautions(st)
+	for _, name := range p.doubts {
+		if err := s.underlay(name); err != nil {
+			return err
+		}
+	}
+	s.marked = slices.Concat(outer, p.marks)
 	// A backend must be able to write the outcome row, and only the end of a subtransaction makes it writable again.
-	if nests {
+	if p.nests {
 		s.join(s.level())
 		if err := s.txn.Savepoint(readOnlyPoint); err != nil {
 			return err
@@ -98,15 +115,53 @@ func (s *session) watch(st *statement, run func() error) error {
 	}
 	shards := s.ranOn(st.plan)
 	changed, err := s.takeOver(st, shards)
-	if err == nil && nests {
+	if err == nil && p.nests {
 		err = s.txn.Release(readOnlyPoint)
 	}
-	if err == nil && (changed || nests) {
+	if err == nil && (changed || p.nests) {
 		// The nodes must learn the backends' new values, or they would miss a change back to the old ones.
 		s.marked = outer
 		_, err = s.askEach(shards, "SELECT")
 	}
+	for _, name := range p.doubts {
+		if err == nil && s.settings.InDoubt(name) {
+			err = s.doubt(name, shards)
+		}
+	}
 	return err
+}
+
+// underlay gives every shard's backend the session's value of a setting, under the local one. Which will run code is not known yet.
+func (s *session) underlay(name string) error {
+	if err := s.settings.Check(); err != nil || s.settings.InDoubt(name) {
+		return err
+	}
+	set := func(v *settings.Values, local string) string {
+		value := "NULL"
+		if text, ok := v.Get(name); ok {
+			value = sqltext.Literal(text)
+		}
+		return "pg_catalog.set_config(" + sqltext.Literal(name) + ", " + value + ", " + local + ")"
+	}
+	all := make([]int, s.env.Catalog.Shards)
+	for shard := range all {
+		all[shard] = shard
+	}
+	rows, err := s.askEach(all, "SELECT "+set(s.settings.Lasting(), "false")+", "+set(s.settings.Current, "true"))
+	if err == nil {
+		s.settings.Watch(name, string(rows[0][0]))
+		s.txn.AskBack(name)
+	}
+	return err
+}
+
+// doubt leaves it to the commit whether code has made a setting's value last. An xid has a branch commit even if it only read.
+func (s *session) doubt(name string, shards []int) error {
+	rows, err := s.askEach(shards, "SELECT sluice.backend_setting("+sqltext.Literal(name)+", true), pg_catalog.pg_current_xact_id()")
+	if err != nil {
+		return err
+	}
+	return s.settings.Doubt(name, string(rows[0][0]), shards)
 }
 
 // backendSettings returns what backends are to have of v.
@@ -167,7 +222,7 @@ func (s *session) takeOver(st *statement, shards []int) (changed bool, err error
 			old += catalog.SettingMark
 		}
 		shard := slices.IndexFunc(rows, func(row [][]byte) bool { return row[i] != nil && string(row[i]) != old })
-		if shard < 0 && !marked && (!known || s.makesLasting(st.sql, set)) {
+		if shard < 0 && !marked && (!known || settings.IsOwn(set.Name)) {
 			shard = slices.IndexFunc(rows, func(row [][]byte) bool { return row[i] != nil })
 		}
 		if shard >= 0 {
@@ -194,9 +249,4 @@ func (s *session) readOf(name string) string {
 		return "(SELECT " + read + " FROM pg_catalog.pg_settings WHERE name = " + sqltext.Literal(name) + " AND source = 'session')"
 	}
 	return read
-}
-
-// makesLasting tells by the code, for a setting that could not be marked, whether a statement has set it to its local value.
-func (s *session) makesLasting(sql string, set catalog.Setting) bool {
-	return !set.Local && s.settings.IsLocal(set.Name) && s.env.Catalog.SurelySets(sql, set)
 }

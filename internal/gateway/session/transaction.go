@@ -156,7 +156,7 @@ func (s *session) commit() error {
 	if s.tx.statements > 0 {
 		meter.Committed(s.tx.statements, time.Since(s.tx.began))
 	}
-	s.settings.Commit()
+	s.settings.Commit(s.txn.ReadBack)
 	s.lapsed = s.tx.lapsed
 	s.keepChannels()
 	s.end()

@@ -3,6 +3,7 @@ package txn
 import (
 	"cmp"
 	"errors"
+	"strings"
 
 	"github.com/sluicedb/sluice/internal/gateway/shards"
 	"github.com/sluicedb/sluice/internal/gateway/txn/attempt"
@@ -13,6 +14,20 @@ func (t *Txn) DecideOn(shard int) {
 	t.mu.Lock()
 	defer t.unlock()
 	t.core.DecideOn(shard)
+}
+
+// AskBack has each branch with an xid read a setting once its part of the commit has ended the local values.
+func (t *Txn) AskBack(name string) {
+	if !strings.Contains("\x00"+t.options.ReadBack, "\x00"+name+"\x00") {
+		t.options.ReadBack += name + "\x00"
+	}
+}
+
+// ReadBack returns a shard's answer to AskBack, after Commit. It may have been lost.
+func (t *Txn) ReadBack(shard int, name string) (string, bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.core.ReadBack(shard).Lookup(name)
 }
 
 // Commit ends the transaction. After an error, call Retry or Rollback.

@@ -228,4 +228,6 @@ type Result struct {
 	Outcome *commit.Outcome
 	// Gathered is how many bytes of rows have not been sent.
 	Gathered int
+	// ReadBack is for the Done.
+	ReadBack shardwire.Settings
 }

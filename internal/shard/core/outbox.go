@@ -233,7 +233,7 @@ func (c *Core) fillDone(b *Branch) {
 	if b.failure != nil {
 		*done = b.failure.Done()
 	} else {
-		done.Row = b.turns.contested
+		done.Row, done.ReadBack = b.turns.contested, b.Result.ReadBack
 	}
 	done.Clock, done.Schema, done.Queued = c.Ledger.Clock(), c.version(), c.queued(b)
 	done.Short = b.share.held && c.shares.short()

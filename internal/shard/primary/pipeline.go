@@ -3,6 +3,7 @@ package primary
 import (
 	"fmt"
 	"strconv"
+	"strings"
 
 	"github.com/sluicedb/sluice/internal/crashpoint"
 	"github.com/sluicedb/sluice/internal/shard/core"
@@ -94,10 +95,22 @@ func (b *branch) runPipeline() {
 	case !b.Result.Ended:
 	case b.Job.End == core.Prepare:
 		crashpoint.Reach("participant-after-prepare")
+		b.readBack()
 	case b.Job.End == core.Commit:
 		crashpoint.Reach("home-before-replication")
+		b.readBack()
 	case b.Job.Begin == core.BeginOwn:
 		crashpoint.Reach("participant-after-finish")
+	}
+}
+
+// readBack reads the settings that have outlasted the transaction. It has a pipeline of its own, so that no error can put the commit in doubt.
+func (b *branch) readBack() {
+	for name := range strings.FieldsFuncSeq(b.Request.ReadBack, func(r rune) bool { return r == 0 }) {
+		b.backend.QueueOwn("SELECT sluice.backend_setting($1, true)", []byte(name))
+		if reply, err := b.backend.Run(); err == nil {
+			b.Result.ReadBack += shardwire.Settings(name + "\x00" + string(reply.Value) + "\x00")
+		}
 	}
 }
 

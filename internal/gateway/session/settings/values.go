@@ -140,15 +140,16 @@ type State struct {
 	Current *Values
 	// session is in force after a commit, and initial is what RESET returns to.
 	session, initial *Values
+	doubts           *doubt
 }
 
 // NewState returns the state of a session that logged in with the given values.
-func NewState(initial *Values) State { return State{initial, initial, initial} }
+func NewState(initial *Values) State { return State{Current: initial, session: initial, initial: initial} }
 
 // Set changes a setting, until the end of the transaction if local.
 func (s *State) Set(name, value string, local bool) {
 	s.define(name)
-	s.change(local, func(v *Values) *Values { return v.With(name, value) })
+	s.changeOne(name, local, func(v *Values) *Values { return v.With(name, value) })
 }
 
 // IsLocal reports whether a setting will have another value after the commit.
@@ -160,13 +161,13 @@ func (s *State) IsLocal(name string) bool {
 
 // SetRole is Set for the current role.
 func (s *State) SetRole(name string, oid uint32, local bool) {
-	s.change(local, func(v *Values) *Values { return v.WithRole(name, oid) })
+	s.changeOne("role", local, func(v *Values) *Values { return v.WithRole(name, oid) })
 }
 
 // Reset returns a setting to its value at login.
 func (s *State) Reset(name string, local bool) {
 	s.define(name)
-	s.change(local, func(v *Values) *Values { return v.As(name, s.initial) })
+	s.changeOne(name, local, func(v *Values) *Values { return v.As(name, s.initial) })
 }
 
 // define makes a custom setting exist. As in PostgreSQL, it then never reads as less than the empty string.
@@ -196,6 +197,13 @@ func (s *State) RollBack(to State) {
 // ResetAll resets everything but the role, as RESET ALL does.
 func (s *State) ResetAll() {
 	s.change(false, func(v *Values) *Values { return s.initial.As("role", v) })
+	s.forget(func(name string) bool { return name != "role" })
+}
+
+func (s *State) changeOne(name string, local bool, f func(*Values) *Values) {
+	if s.change(local, f); !local {
+		s.forget(func(other string) bool { return other == name })
+	}
 }
 
 func (s *State) change(local bool, f func(*Values) *Values) {
@@ -210,5 +218,8 @@ func (s *State) change(local bool, f func(*Values) *Values) {
 	}
 }
 
-// Commit ends the transaction's local settings.
-func (s *State) Commit() { s.Current = s.session }
+// Commit ends the transaction's local settings. after gives a setting as a shard's backend showed it once that had committed.
+func (s *State) Commit(after func(shard int, name string) (string, bool)) {
+	s.settle(after)
+	s.Current = s.session
+}

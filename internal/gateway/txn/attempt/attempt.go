@@ -95,6 +95,8 @@ type Options struct {
 	LockTimeout time.Duration
 	// Flags go with every Request. They may hold shardwire.Prompt, Record and Resent.
 	Flags shardwire.Flags
+	// ReadBack goes with the Requests that prepare or commit.
+	ReadBack string
 }
 
 // stage is what the running operation does next, once it waits for nothing. advance has them in order.

@@ -36,6 +36,8 @@ type committer struct {
 	doubt error
 	// asked says that the caller has called Commit.
 	asked bool
+	// readBack has what each shard has answered to Options.ReadBack.
+	readBack map[int]shardwire.Settings
 
 	oneMember [1]*Stream
 }
@@ -221,7 +223,7 @@ func (a *Attempt) askMember(s *Stream, action commit.Action) {
 	}
 	home := m.members[commit.Home]
 	r := &c.request
-	r.Then, r.Clock = action.Then, action.Clock
+	r.Then, r.Clock, r.ReadBack = action.Then, action.Clock, a.options.ReadBack
 	r.Home, r.HomeTerm = uint32(home.Shard), home.term
 	if action.Then == shardwire.Commit {
 		crashpoint.Reach("gateway-commit-all-prepared")
@@ -267,6 +269,12 @@ func (a *Attempt) voted(c *Call, done *shardwire.Done) {
 	if done.Missed && c.Err != nil {
 		a.history.cautious = true
 	}
+	if done.ReadBack != "" {
+		if m.readBack == nil {
+			m.readBack = map[int]shardwire.Settings{}
+		}
+		m.readBack[c.stream.Shard] = done.ReadBack
+	}
 	m.cause = cmp.Or(m.cause, c.Err)
 	if c.request.Then == shardwire.Prepare {
 		crashpoint.Reach("gateway-commit-one-prepared")
@@ -274,6 +282,9 @@ func (a *Attempt) voted(c *Call, done *shardwire.Done) {
 	a.do(m.coordinator.Answered(member, done.Failure, done.Commit))
 	a.noteOutcome()
 }
+
+// ReadBack returns what a shard has answered to Options.ReadBack.
+func (a *Attempt) ReadBack(shard int) shardwire.Settings { return a.commit.readBack[shard] }
 
 // Resolved takes the home's answer about a commit whose Done was lost.
 func (a *Attempt) Resolved(r shardwire.Resolution) {
