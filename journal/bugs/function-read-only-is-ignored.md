@@ -20,7 +20,7 @@ The session reads the backend's own value. The statement runs under a savepoint 
 
 ## Cost
 
-Under a mode that the gateway enforces, a volatile function that reads tables is still refused with 25006, though it may write nothing.
+At first the gateway refused code that might write, even if it did not. [Shards now judge that](read-only-after-savepoint-refuses-reads.md).
 
 ## Test
 

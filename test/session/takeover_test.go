@@ -248,3 +248,30 @@ func TestCodeSetsUnderAConditionWhatWasSetLocally(t *testing.T) {
 		})
 	}
 }
+
+// A cursor's code runs with each fetch, and so may its settings change.
+func TestSettingsAreTakenOverAfterEachFetch(t *testing.T) {
+	plain := besidePostgres(t)
+	enter := inBoth(t, plain, `create table jobs (k int); insert into jobs values (1), (2), (3); create table claims (k int);
+		create function claim(job int) returns int language plpgsql as $$begin
+			insert into claims values (job); perform set_config('app.job', job::text, false), set_config('work_mem', job || 'MB', false); return job; end$$;
+		create function note(job int) returns int language sql as $$select set_config('app.job', job::text, false)::int$$`)
+	const seen = "Q select current_setting('app.job'), current_setting('work_mem'), count(*) from claims, t where t.k = 3 or t.k = 4"
+	for _, query := range []string{
+		"select claim(k) from jobs", "select claim(k) from jobs order by 1", "select distinct claim(k) from jobs order by 1",
+		"select claim(k) from jobs order by k", "select note(k) from jobs for update", "select note(n) from t, generate_series(1, 3) n where k = 5 for update of t",
+	} {
+		for _, local := range []string{"", "set local app.job = 2; set local work_mem = '2MB'"} {
+			for _, steps := range [][]string{
+				{"P - " + query, "B p -", "E p 1", "S", seen, "E p 1", "S", seen},
+				{"P - " + query, "B p -", "E p 1", "E p 1", "E p 5", "S", seen},
+				{"Q declare c cursor for " + query, seen, "Q fetch c", seen, "Q savepoint a; move c; rollback to a", seen, "Q fetch all c", seen},
+				{"Q declare c cursor for " + query, "Q fetch relative 2 c", seen},
+			} {
+				lines := append([]string{enter, "Q set app.job = 0; delete from claims", "Q begin;" + local}, steps...)
+				t.Run(local+steps[0], func(t *testing.T) { compare(t, plain, append(lines, "Q commit", seen)) })
+			}
+		}
+	}
+	compare(t, plain, []string{enter, "Q delete from claims", "Q begin; declare c no scroll cursor with hold for select claim(k) from jobs; fetch c; commit", seen})
+}

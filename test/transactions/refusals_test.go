@@ -39,8 +39,10 @@ func TestARowLimitOnASortedFunctionThatMakesASetting(t *testing.T) {
 			PERFORM set_config('app.actor', 'worker', true); INSERT INTO @t_claims VALUES (i); RETURN i; END$$`)
 	code := s.firstRow("SELECT @t_claim(id) FROM @t_jobs ORDER BY 1")
 	s.do("DROP FUNCTION @t_claim")
-	testcluster.KnownBug(t, "row-limit-with-setting-refused", code == "0A000")
-	s.want("SELECT count(*) FROM @t_claims", "0", "")
+	if code != "" {
+		t.Errorf("got %s", code)
+	}
+	s.want("SELECT count(*), current_setting('app.actor', true) FROM @t_claims", "3|", "")
 }
 
 func TestCodeThatWritesNothingOnceABlockHasBecomeReadOnly(t *testing.T) {
@@ -49,8 +51,7 @@ func TestCodeThatWritesNothingOnceABlockHasBecomeReadOnly(t *testing.T) {
 		s.RunEach("BEGIN", "SET TRANSACTION READ ONLY")
 		s.want(sql, "", "")
 		s.RunEach("ROLLBACK", "BEGIN", "SAVEPOINT a", "SET TRANSACTION READ ONLY")
-		_, code := s.send(sql)
-		s.do("ROLLBACK")
-		testcluster.KnownBug(t, "read-only-after-savepoint-refuses-reads", code == "25006")
+		s.want(sql, "", "")
+		s.do("COMMIT")
 	}
 }

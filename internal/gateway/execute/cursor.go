@@ -43,8 +43,7 @@ func (e *execution) canDeclare() bool {
 		!slices.ContainsFunc(e.steps[:last], func(s *plan.Step) bool { return s.Effect != shardwire.Reads })
 	// At READ COMMITTED, cursors on several shards share no snapshot, and would pass over a row that moves to another key.
 	oneKey := !step.Route.All && len(step.Route.Keys) <= 1 && (step.Route.Keys == nil || !step.Route.Keys[0].Array)
-	// The session takes settings over only once.
-	return (last == 0 || gathers) && e.query.Sets == nil && !step.Copies && step.Order == nil && step.Limit == nil && step.Offset == nil && (oneKey || !e.run.env.Txn.ReadsCommitted())
+	return (last == 0 || gathers) && !step.Copies && step.Order == nil && step.Limit == nil && step.Offset == nil && (oneKey || !e.run.env.Txn.ReadsCommitted())
 }
 
 func (e *execution) declare() (result, error) {

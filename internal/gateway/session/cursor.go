@@ -69,8 +69,10 @@ func (s *session) startCursor(p *portal, formats pgwire.Formats) error {
 		if err := s.revalidate(p.statement); err != nil {
 			return err
 		}
-		s.join(s.level())
-		err := s.start(p, formats, 0, true, false)
+		err := s.watch(p.statement, func() error {
+			s.join(s.level())
+			return s.start(p, formats, 0, true, false)
+		})
 		if !errors.Is(err, txn.ErrStaleSchema) {
 			return err
 		}
@@ -114,10 +116,6 @@ func (s *session) fetch(from *portal, f *plan.Fetch, limit int, simple bool) err
 		return err
 	}
 	discard := func([]byte) error { return nil }
-	if _, err := cursor.rows.take(skip, discard); err != nil {
-		return err
-	}
-
 	tag, sink := "FETCH ", s.result
 	switch {
 	case f.Move:
@@ -129,7 +127,13 @@ func (s *session) fetch(from *portal, f *plan.Fetch, limit int, simple bool) err
 		sink = from.rows.store.Append
 	}
 	s.work.sending = layout{cursor.statement, formats}
-	n, err := s.take(cursor, want, formats, sink)
+	var n int64
+	err = s.watchPortal(cursor, func() (err error) {
+		if _, err = cursor.rows.take(skip, discard); err == nil {
+			n, err = s.take(cursor, want, formats, sink)
+		}
+		return err
+	})
 	if err != nil {
 		return err
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
-	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/sqltext"
 )
@@ -126,47 +125,6 @@ func (s *session) enqueue(p *portal, limit int, describe bool) error {
 		return s.runQueue() // the client may wait for CopyInResponse before it sends anything more
 	}
 	return nil
-}
-
-// checkReadOnly refuses writes where the shards would not: they learn the mode only with a block's first statement.
-func (s *session) checkReadOnly(p *plan.Plan) error {
-	if d, ok := p.Statement.(*plan.DDL); ok && s.tx.readOnly && s.begun.Level == txn.Bare {
-		switch {
-		case d.Tree.GetIndexStmt() != nil:
-			return errReadOnly("CREATE INDEX")
-		case d.Tree.GetDropStmt() != nil:
-			return errReadOnly("DROP INDEX")
-		}
-	}
-	if !s.tx.readOnly || s.begun.ReadOnly {
-		return nil
-	}
-	command := "this statement"
-	switch st := p.Statement.(type) {
-	case *plan.Query:
-		if st.Effect == shardwire.Reads || storesNothing(st) {
-			return nil
-		}
-		command = st.Command
-	case *plan.Explain:
-		if !st.Analyze {
-			return nil
-		}
-		return s.checkReadOnly(st.Plan)
-	case *plan.CopyIn:
-		command = "COPY FROM"
-	}
-	return errReadOnly(command)
-}
-
-// storesNothing reports whether a query does no more than take advisory locks and change settings.
-func storesNothing(q *plan.Query) bool {
-	a := &q.Access
-	return q.Command == "SELECT" && !q.WritesInWith && (!q.Modifies || a.Shallow) && !q.Stores && !a.Draws && a.Shares && a.Locks == 0
-}
-
-func errReadOnly(command string) error {
-	return sqlerr.New("25006", "cannot execute %s in a read-only transaction", command)
 }
 
 // runQueue runs the queued steps and gives their results to the boundary.

@@ -33,6 +33,8 @@ type portal struct {
 	// writes and settings are the transaction's when the portal was started.
 	writes   int
 	settings *settings.Values
+	// shard is where its statement went last.
+	shard int
 	// carried are the formats in which the shards give its rows.
 	carried pgwire.Formats
 	// boundUnder are the settings at its Bind message.
@@ -140,7 +142,7 @@ func (s *session) settlePortals() error {
 		switch {
 		case !p.busy():
 		case p.hold:
-			err = s.store(&p.rows)
+			err = s.watchPortal(p, func() error { return s.store(&p.rows) })
 		default:
 			err = p.rows.close()
 		}
@@ -175,6 +177,7 @@ func (s *session) start(p *portal, formats pgwire.Formats, portion int, pauses, 
 	if err != nil {
 		_ = p.rows.close() // with the same error
 	}
+	p.shard = s.env.Last
 	return err
 }
 
@@ -220,7 +223,11 @@ func (s *session) resume(p *portal, limit int) error {
 		}
 		return s.result(pgwire.AppendTag(nil, tag))
 	}
-	last, err := s.portion(p, limit, s.result)
+	var last []byte
+	err := s.watchPortal(p, func() (err error) {
+		last, err = s.portion(p, limit, s.result)
+		return err
+	})
 	if err != nil {
 		return err
 	}

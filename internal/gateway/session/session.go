@@ -81,6 +81,8 @@ type session struct {
 	skipping bool
 	// marked are the settings that backends get with a mark during the running statement.
 	marked []string
+	// inReadOnlyPoint says that it runs in a read-only savepoint of its own.
+	inReadOnlyPoint bool
 	// copying says that a COPY is reading input, and copied that one has while this message was handled.
 	copying, copied bool
 

@@ -163,6 +163,7 @@ func (s *session) runDDL(st *step, d *plan.DDL, alone bool) error {
 			return s.collect(sql, p.statement.types, args.WithResultFormats(nil))
 		},
 	}
+	statement.Options.ReadOnly = s.tx.readOnly
 	if st.describe {
 		statement.Statement.Options = shardwire.WithRowDescription
 	}

@@ -51,13 +51,15 @@ func maySet(p *plan.Plan) bool {
 type precautions struct {
 	// marks and doubts are the local settings that its code may make last, with a mark and without.
 	marks, doubts []string
-	// nests says that it needs a savepoint of its own.
-	nests bool
+	// nests says that it needs a savepoint of its own, and readOnly that this must be read-only.
+	nests, readOnly bool
 }
 
-// enqueueWatched has enqueue queue a statement. If that may change settings, it runs it and takes them over.
+func (s *session) needsWatching(p *plan.Plan) bool { return maySet(p) || s.needsReadOnlyPoint(p) }
+
+// enqueueWatched has enqueue queue a statement, and runs it at once if it needs watching.
 func (s *session) enqueueWatched(st *statement, enqueue func() error) error {
-	if !maySet(st.plan) {
+	if !s.needsWatching(st.plan) {
 		return enqueue()
 	}
 	if p := s.precautions(st); p.marks != nil || p.doubts != nil || p.nests { // they are for this statement alone
@@ -76,6 +78,8 @@ func (s *session) enqueueWatched(st *statement, enqueue func() error) error {
 func (s *session) precautions(st *statement) (p precautions) {
 	sets, _ := setsOf(st.plan)
 	_, isDDL := st.plan.Statement.(*plan.DDL)
+	p.readOnly = s.needsReadOnlyPoint(st.plan)
+	p.nests = p.readOnly
 	for _, set := range sets {
 		p.nests = p.nests || set.Name == readOnlyMode && !isDDL
 		_, isSet := s.settings.Current.Get(set.Name)
@@ -94,8 +98,8 @@ func (s *session) precautions(st *statement) (p precautions) {
 
 // watch has run run a statement, and takes over the settings that its code has changed.
 func (s *session) watch(st *statement, run func() error) error {
-	outer := s.marked
-	defer func() { s.marked = outer }()
+	outer, inPoint := s.marked, s.inReadOnlyPoint
+	defer func() { s.marked, s.inReadOnlyPoint = outer, inPoint }()
 	p := s.precautions(st)
 	for _, name := range p.doubts {
 		if err := s.underlay(name); err != nil {
@@ -106,11 +110,15 @@ func (s *session) watch(st *statement, run func() error) error {
 	// A backend must be able to write the outcome row, and only the end of a subtransaction makes it writable again.
 	if p.nests {
 		s.join(s.level())
-		if err := s.txn.Savepoint(readOnlyPoint); err != nil {
+		set := s.txn.Savepoint
+		if p.readOnly {
+			set, s.inReadOnlyPoint = s.txn.ReadOnlySavepoint, true
+		}
+		if err := set(readOnlyPoint); err != nil {
 			return err
 		}
 	}
-	if err := run(); err != nil || !maySet(st.plan) { // it may have been planned again
+	if err := run(); err != nil || !p.nests && !maySet(st.plan) { // it may have been planned again
 		return err
 	}
 	shards := s.ranOn(st.plan)
@@ -118,9 +126,12 @@ func (s *session) watch(st *statement, run func() error) error {
 	if err == nil && p.nests {
 		err = s.txn.Release(readOnlyPoint)
 	}
-	if err == nil && (changed || p.nests) {
-		// The nodes must learn the backends' new values, or they would miss a change back to the old ones.
-		s.marked = outer
+	// The nodes must learn the backends' new values, or they would miss a change back to the old ones.
+	// The end of the savepoint, too, reaches a branch only with a statement.
+	switch s.marked = outer; {
+	case err == nil && p.readOnly:
+		_, err = s.askEach(s.reached(), "SELECT")
+	case err == nil && (changed || p.nests):
 		_, err = s.askEach(shards, "SELECT")
 	}
 	for _, name := range p.doubts {
@@ -129,6 +140,19 @@ func (s *session) watch(st *statement, run func() error) error {
 		}
 	}
 	return err
+}
+
+// watchPortal is watch for more rows of a portal, for which a shard's cursor may run code.
+func (s *session) watchPortal(p *portal, run func() error) error {
+	if !p.busy() || !s.needsWatching(p.statement.plan) {
+		return run()
+	}
+	return s.watch(p.statement, func() error {
+		s.join(s.level())
+		err := run()
+		s.env.Last = p.shard
+		return err
+	})
 }
 
 // underlay gives every shard's backend the session's value of a setting, under the local one. Which will run code is not known yet.
@@ -174,10 +198,14 @@ func (s *session) backendSettings(v *settings.Values) shardwire.Settings {
 }
 
 // ranOn returns the shards on which the latest statement may have run code.
-func (s *session) ranOn(p *plan.Plan) (shards []int) {
+func (s *session) ranOn(p *plan.Plan) []int {
 	if _, several := setsOf(p); !several {
 		return []int{s.env.Last}
 	}
+	return s.reached()
+}
+
+func (s *session) reached() (shards []int) {
 	for shard := range s.env.Catalog.Shards {
 		if s.txn.Reached(shard) {
 			shards = append(shards, shard)
@@ -206,6 +234,9 @@ func (s *session) askEach(shards []int, sql string) (all [][][]byte, err error) 
 // takeOver gives the session each setting that a statement has changed on any of these shards.
 func (s *session) takeOver(st *statement, shards []int) (changed bool, err error) {
 	sets, _ := setsOf(st.plan)
+	if sets == nil {
+		return false, nil
+	}
 	var reads, resets []string
 	for _, set := range sets {
 		read := s.readOf(set.Name)

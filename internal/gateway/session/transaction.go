@@ -80,8 +80,7 @@ func (s *session) started() bool { return s.inTxn && s.txn.Started() }
 // join readies txn for a statement. The level counts only if this is the first.
 func (s *session) join(level txn.Level) {
 	v := s.settings.Current
-	// A mode that was set under a savepoint may end with it, so the gateway enforces it.
-	backend, readOnly := s.backendSettings(v), s.tx.readOnly && (len(s.tx.savepoints) == 0 || s.tx.savepoints[0].readOnly)
+	backend, readOnly := s.backendSettings(v), s.readOnlyForGood()
 	if s.renewed && s.spent {
 		s.markRenewal()
 	}

@@ -179,6 +179,11 @@ func (t *Txn) Savepoint(name string) error {
 	return t.do(func() error { return t.core.Savepoint(name) })
 }
 
+// ReadOnlySavepoint is Savepoint, with the mode read-only inside it. A branch cannot commit until a statement has followed its release.
+func (t *Txn) ReadOnlySavepoint(name string) error {
+	return t.do(func() error { return t.core.ReadOnlySavepoint(name) })
+}
+
 // Release forgets a savepoint and all later ones.
 func (t *Txn) Release(name string) error {
 	return t.do(func() error { return t.core.Release(name) })

@@ -27,6 +27,8 @@ type savepoints struct {
 type savepoint struct {
 	name   string
 	serial uint64
+	// readOnly makes a branch read-only until the savepoint has ended there.
+	readOnly bool
 }
 
 func (p *savepoints) depthOf(name string) (int, error) {
@@ -48,8 +50,17 @@ func (a *Attempt) Savepoint(name string) error {
 		return sqlerr.New(sqlerr.CodeLimit, "a transaction may have at most %d savepoints open", MaxSavepoints)
 	}
 	p.lastSerial++
-	p.open = append(p.open, savepoint{name, p.lastSerial})
+	p.open = append(p.open, savepoint{name: name, serial: p.lastSerial})
 	return nil
+}
+
+// ReadOnlySavepoint is Savepoint, with the mode read-only inside it. A branch cannot commit until a statement has followed its release.
+func (a *Attempt) ReadOnlySavepoint(name string) error {
+	err := a.Savepoint(name)
+	if err == nil {
+		a.savepoints.open[len(a.savepoints.open)-1].readOnly = true
+	}
+	return err
 }
 
 // Release forgets a savepoint and all later ones.
@@ -131,8 +142,12 @@ func (a *Attempt) plainView(s *Stream) shardwire.View {
 }
 
 func savepointStatement(verb string, depth int) shardwire.Statement {
+	return controlStatement(verb + " s" + strconv.Itoa(depth))
+}
+
+func controlStatement(sql string) shardwire.Statement {
 	return shardwire.Statement{
-		SQL:    verb + " s" + strconv.Itoa(depth),
+		SQL:    sql,
 		Effect: shardwire.Writes,
 		Access: shardwire.Access{Proved: true, Blind: true, Traceless: true, NoCode: true},
 	}
@@ -149,6 +164,9 @@ func (p *savepoints) catchUp(s *Stream) (statements []shardwire.Statement, seria
 	}
 	for depth := same; depth < len(p.open); depth++ {
 		statements = append(statements, savepointStatement("SAVEPOINT", depth))
+		if p.open[depth].readOnly {
+			statements = append(statements, controlStatement("SET TRANSACTION READ ONLY"))
+		}
 	}
 	if statements == nil {
 		return nil, nil
