@@ -1,13 +1,13 @@
-# FOREACH fails at a NULL row that could hold a time
-
-**Still open.** It loses nothing and answers nothing wrongly.
+# FOREACH failed at a NULL row that could hold a time
 
 **Found by** a model reproducing what the journal had admitted.
 
-**How it shows.** A PL/pgSQL function loops with `FOREACH` over an array of rows that have a time, and the array is not a plain variable. A NULL element after another gives 42804. Assigning the array to a variable first avoids it.
+**How it showed.** A PL/pgSQL function looped with `FOREACH` over a computed array of rows that have a time. A NULL element beside another gave 42804.
 
-**Cause.** The guard against `now` as text puts each element in a `record` before it assigns the real target. A NULL leaves that record without a type, and PL/pgSQL has planned each expression on it for the first one's.
+**Cause.** The guard against `now` as text put each element in a `record` before it assigned the real target. A NULL leaves that record without a type, and PL/pgSQL had planned each expression on it for the first one's.
 
-**Not tried.** The guard could check the whole array before the loop. That needs a function of Sluice's in every such body, also where no clock word ever comes, so a dump of it would not run on plain PostgreSQL.
+**Fix.** The guard looks at the whole array before the loop, which then assigns the real target itself. Sluice's function stays behind an `IF`, so a dump still runs on plain PostgreSQL. Stored functions get the new guard at the next change of the schema.
 
-**Test.** `TestForeachMeetsANullRowThatHoldsATime` in `test/sql`, which is expected to fail.
+**Cost.** A row that would read a shard's clock is refused even if the loop would have left before it.
+
+**Test.** `TestForeachMeetsANullRowThatHoldsATime` in `test/sql`.

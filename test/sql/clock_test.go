@@ -54,7 +54,30 @@ func TestForeachMeetsANullRowThatHoldsATime(t *testing.T) {
 	c.RunEach("CREATE TYPE visit AS (n int, at timestamptz)",
 		"CREATE FUNCTION all_visits() RETURNS visit[] LANGUAGE sql AS $$ SELECT ARRAY[(1, '2001-01-01')::visit, NULL] $$",
 		"CREATE FUNCTION last_visit() RETURNS int LANGUAGE plpgsql AS 'DECLARE v visit; BEGIN FOREACH v IN ARRAY all_visits() LOOP END LOOP; RETURN v.n; END'")
-	_, err := c.Try("SELECT last_visit()")
-	c.Run("DROP TYPE visit CASCADE; DROP FUNCTION last_visit")
-	testcluster.KnownBug(t, "foreach-fails-at-null-row", testcluster.SQLState(err) == "42804")
+	defer c.Run("DROP TYPE visit CASCADE; DROP FUNCTION last_visit")
+	c.Want("t", "SELECT last_visit() IS NULL")
+	c.Run(`CREATE TYPE told AS (n int, at text); CREATE TYPE noted AS (note text, at timestamptz)`)
+	defer c.Run("DROP TYPE told, noted CASCADE; DROP FUNCTION walk")
+	for _, test := range []struct{ target, array, want string }{
+		{"visit", "ARRAY[NULL, (1, '2001-01-01')::visit, NULL, (2, '2002-01-01')::visit]", "- 2001 - 2002"},
+		{"visit", "ARRAY[[NULL, (1, '2001-01-01')::visit], [NULL::visit, NULL]]", "- 2001 - -"},
+		{"visit", "ARRAY[ROW(1, '2001-01-01'::text), NULL]", "2001 -"},
+		{"visit", "array_agg(x) FROM unnest(all_visits()) x WHERE n = 1", "2001"},
+		{"visit", "ARRAY[]::told[]", ""},
+		{"noted", "ARRAY[NULL, ROW('not now'::text, '2001-01-01'::text), NULL]", "- 2001 -"},
+		{"noted", "ARRAY[[NULL, ('no' || 'w', '2001-01-01')::noted]]", "- 2001"},
+		{"visit", "ARRAY[NULL, (1, 'now')::told]", "0A000"},
+		{"visit", "ARRAY[NULL, ROW(1, 'to' || 'day')]", "0A000"},
+		{"visit", "NULL::told[]", "22004"},
+	} {
+		c.Run(`CREATE OR REPLACE FUNCTION walk() RETURNS text LANGUAGE plpgsql AS $$DECLARE v %s; seen text[]; BEGIN
+			<<rows>> FOREACH v IN ARRAY
+				%s LOOP
+				seen := seen || coalesce(to_char(v.at + '1 day', 'YYYY'), '-'); CONTINUE rows WHEN NOT FOUND; RETURN 'FOUND has changed';
+			END LOOP rows; RETURN coalesce(array_to_string(seen, ' '), ''); END$$`, test.target, test.array)
+		got, err := c.Try("SELECT walk()")
+		if got += testcluster.SQLState(err); got != test.want {
+			t.Errorf("%s: got %q (%v), want %q", test.array, got, err, test.want)
+		}
+	}
 }

@@ -33,6 +33,8 @@ type Flow struct {
 
 	// The statement goes from start to end, less its semicolon. Its expression, or a loop's body, starts at inner.
 	start, inner, end int
+	// The array of FOREACH goes from array to arrayEnd.
+	array, arrayEnd int
 	// keyword is RETURN, RETURN NEXT, FOR or FOREACH, and sliced says that FOREACH has SLICE.
 	keyword string
 	sliced  bool
@@ -306,6 +308,7 @@ func (r flowReader) loop(i int) (opens int) {
 	}
 	if f.Source = Statement(r.text(in+1, opens)); f.keyword == "foreach" && len(targets) == 1 {
 		f.Source = Statement("SELECT " + r.text(in+2, opens))
+		f.array, f.arrayEnd = r.at(in+2).Start, r.at(opens-1).End
 	}
 	closes := opens
 	for depth := 1; depth > 0 && closes < len(r.words); {

@@ -127,6 +127,10 @@ func (g *Guards) Cast(f Flow, typeName string) {
 
 // Columns guards some targets of Into or a Loop, by position. Each gets its value by way of text, or of a record if it is the whole row.
 func (g *Guards) Columns(f Flow, positions []int, row bool) {
+	if row && f.array < f.arrayEnd {
+		g.rowsOfArray(f)
+		return
+	}
 	var declarations, assignments string
 	for _, i := range positions {
 		t, value := f.Targets[i], fmt.Sprintf("sluice_value%d", i+1)
@@ -153,6 +157,15 @@ func (g *Guards) Columns(f Flow, positions []int, row bool) {
 		g.insert(f.inner, " "+assignments)
 		g.insert(f.end, "; END")
 	}
+}
+
+// rowsOfArray guards FOREACH over rows, before the loop. A record could not hold them in turn, since NULL leaves it without a type.
+func (g *Guards) rowsOfArray(f Flow) {
+	open, shut := parentheses(f)
+	g.edits = append(g.edits, edit{f.start, f.array, "DECLARE sluice_value record; BEGIN sluice_value := ROW(" + open})
+	g.insert(f.arrayEnd, fmt.Sprintf("%s); IF sluice_value%s THEN sluice_value.f1 := ARRAY(SELECT sluice.timely(pg_catalog.unnest(sluice_value.f1), %s)); END IF; %s sluice_value.f1",
+		shut, mayBeClock, g.typeOf(f.Targets[0]), oneLine(g.code.body[f.start:f.array])))
+	g.insert(f.end, "; END")
 }
 
 // RecordFunction matches the names of json_to_record and its kin, hstore's too.

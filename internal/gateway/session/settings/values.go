@@ -144,7 +144,9 @@ type State struct {
 }
 
 // NewState returns the state of a session that logged in with the given values.
-func NewState(initial *Values) State { return State{Current: initial, session: initial, initial: initial} }
+func NewState(initial *Values) State {
+	return State{Current: initial, session: initial, initial: initial}
+}
 
 // Set changes a setting, until the end of the transaction if local.
 func (s *State) Set(name, value string, local bool) {
