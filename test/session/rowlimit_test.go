@@ -18,18 +18,15 @@ func TestARowLimitLimitsSideEffects(t *testing.T) {
 		insert into jobs select generate_series(1, 50); insert into spread_jobs select generate_series(1, 50)`)
 	defer c.Run("drop table jobs; drop sequence job_numbers; drop function finish, finish_as, finish_spread")
 	const finished = "select (select count(done) from jobs) + (select count(done) from spread_jobs)"
-	for _, test := range []struct {
-		sql, count string
-		refused    bool
-	}{
-		{"select finish(k) from jobs", finished, false},
-		{"select finish(k) from generate_series(1, 50) k", finished, false},
-		{"select finish(generate_series(1, 50))", finished, false},
-		{"select finish(1)", finished, false},
-		{"select finish_spread(k) from spread_jobs", finished, false},
-		{"select nextval('job_numbers') from jobs", "select last_value from job_numbers", false},
-		{"select k from jobs where pg_try_advisory_xact_lock(k)", "select count(*) from pg_locks where locktype = 'advisory' and classid = 0 and objid <= 50", false},
-		{"select finish_as(k) from jobs", finished, true},
+	for _, test := range []struct{ sql, count string }{
+		{"select finish(k) from jobs", finished},
+		{"select finish(k) from generate_series(1, 50) k", finished},
+		{"select finish(generate_series(1, 50))", finished},
+		{"select finish(1)", finished},
+		{"select finish_spread(k) from spread_jobs", finished},
+		{"select nextval('job_numbers') from jobs", "select last_value from job_numbers"},
+		{"select k from jobs where pg_try_advisory_xact_lock(k)", "select count(*) from pg_locks where locktype = 'advisory' and classid = 0 and objid <= 50"},
+		{"select finish_as(k) from jobs", finished},
 	} {
 		for _, begin := range []string{"", "begin"} {
 			if begin == "" && strings.Contains(test.sql, "advisory") {
@@ -40,16 +37,14 @@ func TestARowLimitLimitsSideEffects(t *testing.T) {
 			w.send("Q "+begin, "P - "+test.sql, "B - -", "E - 1", "S")
 			w.until("Z")
 			got := w.until("Z")
-			if refused := slices.ContainsFunc(got, func(m string) bool { return strings.HasPrefix(m, "E 0A000") }); refused != test.refused {
+			if slices.ContainsFunc(got, func(m string) bool { return m[0] == 'E' }) {
 				t.Errorf("%s; %s: got %q", begin, test.sql, got)
 			}
 			w.send("Q "+test.count, "Q rollback")
-			if count := w.until("Z"); !test.refused && count[1] != "D 1" {
+			if count := w.until("Z"); count[1] != "D 1" {
 				t.Errorf("%s; %s: got %q, and then %q", begin, test.sql, got, count)
 			}
-			if w.until("Z"); test.refused {
-				c.Want("0", finished)
-			}
+			w.until("Z")
 		}
 	}
 }
