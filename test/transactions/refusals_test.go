@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
-
-	"github.com/sluicedb/sluice/test/testcluster"
 )
 
 // firstRow executes a query with a row limit of one, and returns its SQLSTATE.
