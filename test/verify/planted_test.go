@@ -37,6 +37,8 @@ const futureStates = "a rewind or a copy loses a prepared transaction"
 // unflushedCommits shows only in epochs, which an idle machine would not have.
 const unflushedCommits = "a commit in an epoch is answered before it is flushed"
 
+const loneInsertsTriggers = "a.node.GetInsertStmt() != nil && len(a.bound.Tables) == 1 && a.bound.Tables[0].Relation != nil && len(a.bound.Tables[0].Relation.Triggers)"
+
 const lostReplies = "--shards 2 --faults lose-links --count 3 --bulk-mb 0"
 
 // The first is planted in every run of the tests, and the others with -long.
@@ -99,13 +101,33 @@ var plantedBugs = []plantedBug{{
 	"internal/shard/postgres/pages.go", "if at == 0 && s.Written", "if at == 1 && s.Written",
 	"--shards 1 --faults damage-page --count 8 --duration 5m --bulk-mb 0", []history.Check{history.Recovery},
 }, {
-	"a read that draws or notifies is taken for a row lock",
-	"internal/shardwire/request.go", "s.Access.LocksRow && s.Access.Proved", "s.Access.Proved",
+	"a read that draws is taken for a row lock",
+	"internal/shardwire/request.go", "s.Access.LocksRow && s.Access.Proved", "(s.Access.LocksRow || s.Access.Draws) && s.Access.Proved",
 	threeShards, []history.Check{history.Snapshot},
 }, {
-	"an insert needs no snapshot, whatever its triggers and defaults read",
-	"internal/gateway/plan/exempt.go", "return !a.reach.searches && (", "return (!a.reach.searches || a.node.GetInsertStmt() != nil && len(a.bound.Tables) == 1) && (",
+	"a read that notifies is taken for a row lock",
+	"internal/shardwire/request.go", "s.Access.LocksRow && s.Access.Proved", "(s.Access.LocksRow || s.Access.Writes&Notifications != 0) && s.Access.Proved",
+	threeShards, []history.Check{history.Snapshot},
+}, {
+	"an insert needs no snapshot, whatever its triggers read",
+	"internal/gateway/plan/exempt.go", "return !a.reach.searches && (", "return (!a.reach.searches || " + loneInsertsTriggers + " > 0) && (",
 	threeShards, []history.Check{history.LockRule},
+}, {
+	"an insert needs no snapshot, whatever its defaults read",
+	"internal/gateway/plan/exempt.go", "return !a.reach.searches && (", "return (!a.reach.searches || " + loneInsertsTriggers + " == 0) && (",
+	threeShards, []history.Check{history.LockRule},
+}, {
+	"a COPY needs no snapshot, whatever it sets off",
+	"internal/gateway/plan/exempt.go", "access.Proved && !a.reach.searches", "access.Proved",
+	threeShards, []history.Check{history.LockRule},
+}, {
+	"a write through a view ignores what the view reads",
+	"internal/gateway/plan/access.go", "a.noteUse(view, catalog.Reads, 0)", "_ = view",
+	threeShards, []history.Check{history.RealTime},
+}, {
+	"a tick does not wake a session whose COPY waited for it",
+	"internal/gateway/txn/stream.go", "defer t.unlock()\n\tt.core.Ticked(serial, tick)", "if t.core.Ticked(serial, tick); t.core.Busy() { t.mu.Unlock() } else { t.unlock() }",
+	threeShards, []history.Check{history.Dropped},
 }, {
 	"a wait for one shard gives the others no credit",
 	"internal/gateway/txn/wait.go", "progress, err := t.drain(); progress {", "progress, err := false, error(nil); progress {",

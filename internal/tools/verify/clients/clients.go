@@ -78,10 +78,14 @@ func Prepare(ctx context.Context, config Config) (*Load, error) {
 	l.generations = max(int64((config.Duration+time.Minute)/generationLife), l.exportGenerations())
 	l.beats = make([][]history.Time, layout.Shards)
 	l.served = make([]atomic.Int64, layout.Shards)
+	// An earlier run's view would keep its table from being dropped.
+	if err := l.env.Exec(ctx, "DROP VIEW IF EXISTS verify_viewed"); err != nil {
+		return nil, err
+	}
 	if err := l.dataset().Prepare(ctx, l.env); err != nil {
 		return nil, err
 	}
-	err = l.env.Exec(ctx, slices.Concat(storedCode, countingCode)...)
+	err = l.env.Exec(ctx, slices.Concat(storedCode, countingCode, l.viewCode())...)
 	l.began = time.Now()
 	return l, err
 }

@@ -10,11 +10,14 @@ import (
 
 // The transactions here look for snapshots that disagree on the order of two commits.
 
+// packedVersion is a cell's version and writer in one number.
+const packedVersion, versionBits = "version + (writer << 20)", 20
+
 var (
 	readPair = client.NewStatement("SELECT " + cellColumns + " FROM verify_cells WHERE id IN ($1, $2)")
-	// writeAndRead also returns the version and the writer of two cells, each packed into one number.
+	// writeAndRead also returns the packed versions of two cells.
 	writeAndRead = client.NewStatement(writeCell.String() +
-		", (SELECT version + (writer << 20) FROM verify_cells WHERE id = $4), (SELECT version + (writer << 20) FROM verify_cells WHERE id = $5)")
+		", (SELECT " + packedVersion + " FROM verify_cells WHERE id = $4), (SELECT " + packedVersion + " FROM verify_cells WHERE id = $5)")
 )
 
 // neighbours returns the cells of one shard, in random order but for one that is being committed, which comes first.
@@ -70,17 +73,16 @@ func (w *worker) readAfterWait() []step {
 func (w *worker) writeThatReads(keys []int64) []step {
 	t := w.newTxn("autocommit write that reads")
 	t.Keys, t.PerStatement = slices.Clone(keys[len(keys)-1:]), true
-	return []step{{txn: t, statement: writeAndRead, args: []int64{t.N, 0, t.Keys[0], keys[0], keys[1]}, ends: true}}
+	return []step{{txn: t, statement: writeAndRead, args: []int64{t.N, 0, t.Keys[0], keys[0], keys[1]}, beside: []int64{keys[0], keys[1]}, ends: true}}
 }
 
-// notePair records what writeAndRead read as a statement of its own, since its write may go on from a later version.
-func notePair(s step, result client.Result, record history.Statement) {
-	const versionBits = 20
+// noteBeside records what a write read beside its cell as a statement of its own, since its write may go on from a later version.
+func noteBeside(s step, result client.Result, record history.Statement) {
 	for _, row := range result.Rows {
-		record.OneShard, record.Rows, record.Expected = true, 2, 2
-		for i := range 2 {
+		record.OneShard, record.Rows, record.Expected = true, int64(len(s.beside)), int64(len(s.beside))
+		for i, key := range s.beside {
 			packed := row.Int(4 + i)
-			cell := history.Cell{Key: s.args[3+i], Version: int32(packed % (1 << versionBits)), Writer: int32(packed >> versionBits)}
+			cell := history.Cell{Key: key, Version: int32(packed % (1 << versionBits)), Writer: int32(packed >> versionBits)}
 			record.Cells = append(record.Cells, cell)
 		}
 		s.txn.Statements = append(s.txn.Statements, record)

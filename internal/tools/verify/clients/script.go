@@ -45,6 +45,8 @@ type step struct {
 	ends bool
 	// undone marks a write that the script takes back with ROLLBACK TO.
 	undone bool
+	// beside lists the cells whose packed versions a write returns after its own cell.
+	beside []int64
 	// rows is how many rows a bulk load or a lock is for.
 	rows int64
 	// note completes the record of a statement that returns no cells.
@@ -164,8 +166,8 @@ func (w *worker) note(s step, result client.Result, sent, answered history.Time)
 		asked = func(key int64) bool { return key == s.args[0] }
 	case readPair:
 		record.OneShard, record.Expected, asked = true, 2, func(key int64) bool { return slices.Contains(s.args, key) }
-	case writeAndRead:
-		notePair(s, result, record)
+	case writeAndRead, writeViewed:
+		noteBeside(s, result, record)
 		fallthrough
 	case writeCell, writePadded:
 		record.Write, asked = true, func(key int64) bool { return key == s.args[2] }

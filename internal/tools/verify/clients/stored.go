@@ -1,12 +1,15 @@
 package clients
 
 import (
+	"context"
+	"fmt"
+
 	"github.com/sluicedb/sluice/internal/tools/bench/drive"
 	"github.com/sluicedb/sluice/internal/tools/client"
 	"github.com/sluicedb/sluice/internal/tools/verify/history"
 )
 
-// The statements here look plainer than they are: a trigger or a default reads a table, or a read also draws or notifies.
+// The statements here look plainer than they are: a trigger, a default or a view reads a table, or a read also draws or notifies.
 
 // A stub's trigger, and a receipt's default, count the earlier sales of its stall.
 var countingCode = []string{
@@ -61,6 +64,34 @@ func (w *worker) sellByCode(t *history.Txn, table countingTable, place int64, no
 		steps = []step{{statement: nameStall, args: []int64{t.Sale.Stall}}}
 	}
 	return append(steps, add, step{statement: table.read, args: []int64{t.Keys[0], place}, note: note}), copies
+}
+
+// copyStub has a COPY that sets off a read as its transaction's first statement, at a stall of its own.
+func (w *worker) copyStub() []step {
+	t := w.newTxn("autocommit COPY, counted by a trigger")
+	t.Keys = []int64{firstUnread + t.N}
+	input := drive.Lines(0, 1, func(b []byte, _ int64) []byte { return drive.AppendInts(b, t.N, t.Keys[0], -t.N, t.N%w.width) })
+	return []step{{txn: t, statement: stubs.copy, input: input, ends: true}}
+}
+
+// viewCode makes a view that shows, beside each cell, the first shared cell of its generation.
+func (l *Load) viewCode() []string {
+	return []string{
+		fmt.Sprintf(`CREATE OR REPLACE FUNCTION verify_shared_beside(cell bigint) RETURNS bigint LANGUAGE sql STABLE
+			AS 'SELECT %s FROM verify_shared WHERE id = %d + cell / %d * %d'`, packedVersion, firstShared, l.width, sharedPerGeneration),
+		`CREATE VIEW verify_viewed AS SELECT *, verify_shared_beside(id) AS shared FROM verify_cells`,
+	}
+}
+
+var writeViewed = client.NewStatement("UPDATE verify_viewed" + newVersion + ", balance = balance + $2 WHERE id = $3 RETURNING " + cellColumns + ", shared")
+
+// writeThroughView writes a shared cell, and at once reads it by way of the view, on a shard that may have yet to apply that commit.
+func (w *worker) writeThroughView(ctx context.Context) {
+	shared := firstShared + w.current*sharedPerGeneration
+	w.submit(ctx, &w.home, w.sharedWriteOf(shared, true))
+	t := w.newTxn("autocommit write through a view")
+	t.Keys, t.PerStatement = w.cells(1), true
+	w.submit(ctx, &w.home, []step{{txn: t, statement: writeViewed, args: []int64{t.N, 0, t.Keys[0]}, beside: []int64{shared}, ends: true}})
 }
 
 // readWithEffect is read, now and then with a call that writes no row. It is for transaction blocks, since it may use up an id.

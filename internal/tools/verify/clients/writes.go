@@ -75,8 +75,12 @@ func (w *worker) wideWrite(pipelined bool) []step {
 
 // sharedWrite writes the reference table, alone or with a distributed cell.
 func (w *worker) sharedWrite(pipelined bool) []step {
+	return w.sharedWriteOf(firstShared+w.current*sharedPerGeneration+w.rand.Int64N(sharedPerGeneration), pipelined)
+}
+
+func (w *worker) sharedWriteOf(key int64, pipelined bool) []step {
 	t := w.newTxn("write to a reference table")
-	t.Keys = []int64{firstShared + w.current*sharedPerGeneration + w.rand.Int64N(sharedPerGeneration)}
+	t.Keys = []int64{key}
 	write := step{txn: t, statement: writeShared, args: []int64{t.N, t.Keys[0]}}
 	if w.rand.IntN(3) == 0 {
 		write.ends, t.PerStatement = true, len(w.byShard) == 1
