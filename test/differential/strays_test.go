@@ -39,8 +39,19 @@ func TestStatementsAmongStrays(t *testing.T) {
 			p.must(p.sluice, "RESET lock_timeout")
 			for _, table := range tables {
 				p.agree(statement{sql: "TABLE " + table.name})
+				p.agreeByKey(table)
 			}
 		})
+	}
+}
+
+// agreeByKey asks for a table's rows one key at a time, so each must lie on its key's shard.
+func (p *pair) agreeByKey(t *table) {
+	key := t.columns[0].name
+	found := p.plain.ExecParams(p.t.Context(), fmt.Sprintf("SELECT DISTINCT quote_nullable(%s) FROM %s", key, t.name), nil, nil, nil, nil).Read()
+	testcluster.Check(p.t, found.Err)
+	for _, row := range found.Rows {
+		p.agree(statement{sql: fmt.Sprintf("SELECT * FROM %s WHERE %s = %s", t.name, key, row[0])})
 	}
 }
 
