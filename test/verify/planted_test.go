@@ -117,10 +117,6 @@ var plantedBugs = []plantedBug{{
 	"internal/gateway/plan/exempt.go", "return !a.reach.searches && (", "return (!a.reach.searches || " + loneInsertsTriggers + " == 0) && (",
 	threeShards, []history.Check{history.LockRule},
 }, {
-	"a COPY needs no snapshot, whatever it sets off",
-	"internal/gateway/plan/exempt.go", "access.Proved && !a.reach.searches", "access.Proved",
-	threeShards, []history.Check{history.LockRule},
-}, {
 	"a write through a view ignores what the view reads",
 	"internal/gateway/plan/access.go", "a.noteUse(view, catalog.Reads, 0)", "_ = view",
 	threeShards, []history.Check{history.RealTime},

@@ -46,8 +46,9 @@ var (
 	stubs, receipts = newCountingTable("trigger", "verify_stubs"), newCountingTable("default", "verify_receipts")
 	nameStall       = client.NewStatement("SELECT set_config('verify.stall', $1::bigint::text, true)")
 
-	readAndDraw   = client.NewStatement("SELECT " + cellColumns + ", nextval('verify_numbered_drawn_seq') FROM verify_cells WHERE id = $1")
-	readAndNotify = client.NewStatement("SELECT " + cellColumns + ", pg_notify('verify_unheard', '') FROM verify_cells WHERE id = $1")
+	readAndDraw     = client.NewStatement("SELECT " + cellColumns + ", nextval('verify_numbered_drawn_seq') FROM verify_cells WHERE id = $1")
+	readAndNotify   = client.NewStatement("SELECT " + cellColumns + ", pg_notify('verify_unheard', '') FROM verify_cells WHERE id = $1")
+	readsWithEffect = []*client.Statement{readAndDraw, readAndNotify}
 	// readSorted gives each shard more than it may send unasked.
 	readSorted = client.NewStatement("SELECT id, repeat('.', 1000) FROM verify_cells WHERE id >= $1 AND id < $2 ORDER BY id")
 )
@@ -98,9 +99,27 @@ func (w *worker) writeThroughView(ctx context.Context) {
 func (w *worker) readWithEffect(key int64) step {
 	s := w.read(key)
 	if s.statement == readCell && w.rand.IntN(4) == 0 {
-		s.statement = []*client.Statement{readAndDraw, readAndNotify}[w.rand.IntN(2)]
+		s.statement = readsWithEffect[w.rand.IntN(len(readsWithEffect))]
 	}
 	return s
+}
+
+// overtake has a read with an effect, a write of its cell by another session, and then the reader's own. Only a lock would let that through.
+func (w *worker) overtake(ctx context.Context) {
+	key := w.cells(1)[0]
+	write := func(t *history.Txn) step {
+		t.Keys = []int64{key}
+		return step{txn: t, statement: writeCell, args: []int64{t.N, 0, key}}
+	}
+	reader := w.newTxn("write after an overtaken read")
+	late := write(reader)
+	late.before = func() {
+		first := write(w.newTxn("autocommit write"))
+		first.ends, first.txn.PerStatement = true, true
+		w.submit(ctx, &w.other, []step{first})
+	}
+	read := step{statement: readsWithEffect[w.rand.IntN(len(readsWithEffect))], args: []int64{key}}
+	w.submit(ctx, &w.home, w.atLevel(reader, false, false, []step{read, late}))
 }
 
 // sortedRead reads the latest generations in order, about half a megabyte from each shard.
