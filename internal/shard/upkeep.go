@@ -25,6 +25,7 @@ const (
 	// restartPatience is how long a restart waits for a standby that is away.
 	restartPatience = time.Minute
 	// Damage that maxCopies copies have not mended within copyPeriod is on every member, and is only reported.
+	// That cannot be so if it condemns the member.
 	maxCopies  = 2
 	copyPeriod = time.Hour
 )
@@ -98,7 +99,7 @@ func (n *node) mayCopy(damage error) bool {
 			delete(n.upkeep.copies, sign)
 		}
 	}
-	return len(n.upkeep.copies[damage.Error()]) < maxCopies
+	return len(n.upkeep.copies[damage.Error()]) < maxCopies || n.postgres.Condemned()
 }
 
 func (n *node) replaceData(ctx context.Context, status election.Status, damage error) {

@@ -68,6 +68,9 @@ func (s *Server) Damage() error {
 	return nil
 }
 
+// Condemned reports whether the damage is this disk's own: it has lost what it once held, which no copy can have brought.
+func (s *Server) Condemned() bool { return s.condemned.Load() }
+
 // condemn takes the member out of service and of all elections, until its data is replaced. It returns the damage.
 func (s *Server) condemn(sign string) error {
 	return errors.Join(fmt.Errorf("%w: %s", ErrDamaged, sign), s.markCondemned(sign))
