@@ -150,13 +150,13 @@ func (c *Catalog) useDefaults(u *Usage, r *Relation) {
 	if r.defaults.AsksSession {
 		u.Add(asksSession)
 	}
-	u.RecallsShared = u.RecallsShared || c.recallsShared(r.defaults)
+	u.Sets, u.RecallsShared = AddSettings(u.Sets, r.defaults.Sets), u.RecallsShared || c.recallsShared(r.defaults)
 	for _, f := range c.calledBy(r.defaults) {
 		effects := f.Effects
 		effects.Varies = false
 		u.Add(effects)
 		u.Footprint.Add(f.Footprint)
-		u.Further = u.Further || len(f.Footprint) > 0
+		u.Further, u.Sets = u.Further || len(f.Footprint) > 0, AddSettings(u.Sets, f.Sets)
 	}
 }
 

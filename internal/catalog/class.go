@@ -31,7 +31,7 @@ type class struct {
 var (
 	changesShardZero = Effects{Writes: true, Varies: true, Unbounded: true}
 	asksSession      = Effects{Clock: true, Session: true}
-	anything         = Effects{Writes: true, Varies: true, Clock: true, Session: true, Draws: true, Recalls: true, Traces: true, Unbounded: true, AnyTable: true, Code: true}
+	anything         = Effects{Writes: true, Varies: true, Clock: true, Session: true, Draws: true, Resets: true, Recalls: true, Traces: true, Unbounded: true, AnyTable: true, Code: true}
 )
 
 var classes = map[string]class{
@@ -45,6 +45,7 @@ var classes = map[string]class{
 	// These answer from one server's catalogs or state. Those among them that change a server need a superuser.
 	"catalog": {reach: ShardZero, Effects: Effects{Varies: true}},
 	"draws":   {reach: ShardZero, Effects: Effects{Writes: true, Varies: true, Draws: true}},
+	"resets":  {reach: ShardZero, Effects: Effects{Writes: true, Varies: true, Draws: true, Resets: true}},
 	"recalls": {reach: ShardZero, Effects: Effects{Varies: true, Recalls: true}},
 	"object":  {reach: ShardZero, Effects: changesShardZero},
 	"stores":  {reach: ShardZero, Effects: Effects{Writes: true, Stores: true, Varies: true, Unbounded: true}},

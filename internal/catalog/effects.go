@@ -28,6 +28,8 @@ type Effects struct {
 	Session bool
 	// Draws says that it may call nextval or setval, and Recalls currval or lastval.
 	Draws, Recalls bool
+	// Resets says that it may call setval.
+	Resets bool
 	// RecallsShared says that stored code may do the latter for a sequence that several shards draw from.
 	RecallsShared bool
 	// Holds says that it may take a lock that is on no row, and that lasts only as long as the shard's branch.
@@ -61,6 +63,7 @@ func (e *Effects) Add(other Effects) {
 	e.Clock = e.Clock || other.Clock
 	e.Session = e.Session || other.Session
 	e.Draws = e.Draws || other.Draws
+	e.Resets = e.Resets || other.Resets
 	e.Recalls = e.Recalls || other.Recalls
 	e.RecallsShared = e.RecallsShared || other.RecallsShared
 	e.Holds = e.Holds || other.Holds

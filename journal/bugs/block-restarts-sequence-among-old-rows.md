@@ -14,7 +14,7 @@ Shard 0 runs the whole block before the others number their rows, so the block s
 
 The statement is refused once another shard takes a number, if the block has read the sequence without drawing, or has drawn from it and then dropped it. A restart among the old rows' numbers is refused as `setval` was. A block that merely draws still works: its values are unique, though lower than some old rows' numbers.
 
-What code does with a drawn value, or with `currval`, cannot be followed in general. If it starts a different sequence from one, that sequence starts too low.
+What code does with a drawn value, or with `currval`, cannot be followed in general. Starting a different sequence from one is [refused too](block-starts-other-sequence-too-low.md).
 
 ## Cost
 

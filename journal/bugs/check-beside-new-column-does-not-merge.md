@@ -1,6 +1,6 @@
 # A check added beside a new column does not merge with a partition's
 
-**Still open.** It loses nothing. The last release runs the statement.
+It loses nothing. The last release runs the statement.
 
 **Found by** a model trying to break recent fixes.
 
@@ -8,6 +8,8 @@
 
 **Cause.** PostgreSQL merges only checks whose expressions are equal. `wrapKeywords` wraps every such keyword of an `ALTER TABLE` that [fills rows by the clock](added-column-reads-shards-clocks.md), so that its checks see the same time. `unbindChecks` meanwhile unwraps the partition's check, to match a new one that it expects to be bare.
 
-**What to try.** When the statement's keywords have been wrapped, leave the old check wrapped, and in the same form. This has not been tried.
+**Fix.** If the statement's keywords are wrapped, the old check's stay so. PostgreSQL's comparison ignores whether a call is written out or implicit.
+
+**Cost.** None.
 
 **Test.** `TestACheckBesideANewColumnMergesWithAPartitions` in `test/schema`.

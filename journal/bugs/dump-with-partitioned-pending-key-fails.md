@@ -1,6 +1,6 @@
 # A dump with a partitioned table's pending key does not restore
 
-Found by a model testing the fixes to schema changes. It is open: it came too late for a fix to be tried.
+Found by a model testing the fixes to schema changes.
 
 ## How it shows
 
@@ -10,6 +10,16 @@ A partitioned, distributed table has a foreign key to a table that is still plai
 
 No shard can check a pending key, so a restore adds it as `NOT VALID`. PostgreSQL before 18 refuses that on a partitioned table.
 
+## Fix
+
+Each partition first gets the key as `NOT VALID`, and is then marked valid, so that the table's own key adopts those without a scan. The gateway checks the rows itself, by one query across shards, before the statement ends. So this key comes back valid.
+
+Marking the table's key `NOT VALID` afterwards was weighed. Such a PostgreSQL would dump that, and fail to restore it.
+
+## Cost
+
+That query, which gathers the plain table's keys.
+
 ## Test
 
-`TestADumpsPendingKeyOfAPartitionedTable` in `test/schema`, marked as a known bug.
+`TestADumpsPendingKeyOfAPartitionedTable` in `test/schema`.

@@ -14,7 +14,7 @@ Such a sequence is [lent to all shards](../sequences.md) for one statement, by m
 
 The loan changes the row in `pg_sequence` directly, as Sluice does for the cache. The rollback then undoes the increment, and leaves the position.
 
-A statement that fails does not return its loan. Values that it drew on other shards than 0 may therefore come again. Its rows are gone by then, so only an error's detail, a notice or rows sent before the error can have shown them.
+A statement that failed [still did not return its loan](failed-statement-repeats-lent-values.md).
 
 ## Cost
 

@@ -91,3 +91,19 @@ func TestADumpRestoresAPendingKey(t *testing.T) {
 		s.RunEach("ALTER TABLE app.child VALIDATE CONSTRAINT known", "DROP SCHEMA app CASCADE")
 	}
 }
+
+// The setting and the keys are a dump's.
+func TestADumpsPendingKeyOfAPartitionedTable(t *testing.T) {
+	s := begin(t)
+	s.RunEach("CREATE TABLE target (a int PRIMARY KEY)", "INSERT INTO target VALUES (1)",
+		"CREATE TABLE keyed (k int, a int) PARTITION BY RANGE (k)", "CREATE TABLE keyed_low PARTITION OF keyed FOR VALUES FROM (0) TO (20)",
+		"CREATE TABLE keyed_rest PARTITION OF keyed DEFAULT PARTITION BY LIST (k)", "CREATE TABLE keyed_leaf PARTITION OF keyed_rest DEFAULT",
+		"SELECT create_distributed_table('keyed', 'k')", "INSERT INTO keyed SELECT g, nullif(g % 2, 0) FROM generate_series(1, 40) g",
+		"INSERT INTO keyed VALUES (41, 2)", "SET check_function_bodies = false")
+	const key = "ALTER TABLE keyed ADD CONSTRAINT pending FOREIGN KEY (a) REFERENCES target (a) ON DELETE CASCADE"
+	s.Fails("23503", key)
+	s.RunEach("DELETE FROM keyed WHERE k = 41", key, "SELECT create_reference_table('target')")
+	s.Want("4|3|t", "SELECT count(*), count(nullif(conparentid, 0)), bool_and(convalidated) FROM pg_constraint WHERE confrelid = 'target'::regclass AND conname = 'pending'")
+	s.Fails("23503", "INSERT INTO keyed VALUES (41, 2)")
+	s.Want("20", "DELETE FROM target; SELECT count(*) FROM keyed")
+}

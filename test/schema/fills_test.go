@@ -2,6 +2,7 @@ package schema_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/sluicedb/sluice/internal/sqltext"
@@ -205,4 +206,41 @@ func TestNoColumnKeepsWhatItComputedFromAShardsClock(t *testing.T) {
 		s.refuses(inBlock(add, derive, use))
 		s.Run("ROLLBACK")
 	}
+}
+
+func TestACheckBesideANewColumnMergesWithAPartitions(t *testing.T) {
+	s := begin(t)
+	s.RunEach("CREATE TABLE t (k int, d date, said text) PARTITION BY RANGE (k)", "CREATE TABLE t1 PARTITION OF t DEFAULT", "SELECT create_distributed_table('t', 'k')")
+	for _, condition := range []string{"d <= CURRENT_DATE", "said::date <= LOCALTIMESTAMP(2)"} {
+		past := "ADD CONSTRAINT past CHECK (" + condition + ")"
+		for _, value := range []string{"'2020-01-01'", "CURRENT_DATE"} {
+			s.RunEach("BEGIN", "ALTER TABLE t1 "+past, "ALTER TABLE t ADD seen date DEFAULT "+value+", "+past)
+			s.Want("2|1", "SELECT count(*), count(DISTINCT pg_get_constraintdef(oid)) FROM pg_constraint WHERE conrelid IN ('t'::regclass, 't1'::regclass)")
+			s.Run("ROLLBACK")
+		}
+	}
+}
+
+func TestANewColumnWithTheTransactionsIDBesideNextval(t *testing.T) {
+	eachForm(t, func(s session, form func(...string) string) {
+		const add = "ALTER TABLE d ADD a text DEFAULT txid_current() || '-' || nextval('q')"
+		s.Run("CREATE SEQUENCE q")
+		s.refuses(form("ALTER TABLE d ADD a text DEFAULT txid_current()"), form(add), form(add+", ALTER a SET DEFAULT NULL"),
+			form("ALTER TABLE d ADD a text DEFAULT nextval('q') || pg_current_xact_id()::text"))
+		s.RunEach(form("ALTER TABLE d ADD a text DEFAULT to_char(now(), 'YY-') || lpad(nextval('q')::text, 6, '0')"), form(strings.Replace(add, " d ", " r ", 1)))
+		s.Want("30|1", "SELECT count(DISTINCT d.a), count(DISTINCT r.a) FROM d, r")
+	})
+}
+
+func TestABlockStartsNoOtherSequenceFromHalfASeries(t *testing.T) {
+	s := begin(t)
+	s.RunEach("CREATE TABLE d AS SELECT generate_series(1, 30) k", "SELECT create_distributed_table('d', 'k')", "CREATE TABLE history (n bigint)", "CREATE SEQUENCE other",
+		"CREATE FUNCTION move_on(n bigint) RETURNS bigint LANGUAGE sql AS $$SELECT setval('other', n)$$")
+	const serial = "ALTER TABLE d ADD n serial"
+	s.refuses(inBlock(serial, "PERFORM setval('other', nextval('d_n_seq'))"), inBlock(serial, "PERFORM move_on(nextval('d_n_seq'))"),
+		inBlock(serial, "EXECUTE 'ALTER SEQUENCE other RESTART ' || nextval('d_n_seq')"),
+		inBlock(serial, "EXECUTE format('CREATE TABLE later (n int GENERATED ALWAYS AS IDENTITY (START WITH %s))', nextval('d_n_seq'))"))
+	s.RunEach("BEGIN", inBlock(serial, "PERFORM setval('other', 7)"), "ROLLBACK",
+		inBlock(serial, "INSERT INTO history VALUES (nextval('d_n_seq'))", "ALTER SEQUENCE other RESTART 5"))
+	s.Want("31|5", "SELECT count(DISTINCT n), nextval('other') FROM (SELECT n FROM d UNION ALL TABLE history) numbers")
 }

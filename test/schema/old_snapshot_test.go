@@ -36,3 +36,32 @@ func TestOldSnapshotThroughStoredCode(t *testing.T) {
 		}
 	}
 }
+
+func TestAMigrationThatReadsNoRowBesideAnOldCheck(t *testing.T) {
+	s, other := begin(t), open(t, 0)
+	s.RunEach("CREATE TABLE kinds (id int PRIMARY KEY)", "SELECT create_reference_table('kinds')",
+		"CREATE FUNCTION known_kind(k int) RETURNS bool STABLE LANGUAGE sql RETURN EXISTS (SELECT FROM kinds WHERE id = k)",
+		"CREATE TABLE t (k int PRIMARY KEY, kind int CHECK (known_kind(kind)), note text)", "SELECT create_distributed_table('t', 'k')",
+		"ALTER TABLE t ADD CONSTRAINT later CHECK (NOT known_kind(k)) NOT VALID")
+	defer s.RunEach("ROLLBACK", "DROP FUNCTION known_kind CASCADE")
+	for migration, passes := range map[string]bool{
+		"ALTER TABLE t ALTER note SET DEFAULT ''":         true,
+		"ALTER TABLE t ADD n int DEFAULT 1 CHECK (n > 0)": true,
+		"ALTER TABLE t RENAME note TO remark":             true,
+		"CREATE UNIQUE INDEX ON t (k, lower(note))":       true,
+		// The rows break these, which only a newer snapshot shows.
+		"ALTER TABLE t VALIDATE CONSTRAINT later":     false,
+		"ALTER TABLE t ADD CHECK (NOT known_kind(k))": false,
+	} {
+		for i, read := range []string{"kinds", "kinds", "kinds, t", "kinds, t"} {
+			form := []string{migration, inBlock(migration)}[i%2]
+			s.RunEach("DELETE FROM t", "DELETE FROM kinds", "BEGIN", "SELECT count(*) FROM "+read)
+			other.RunEach("BEGIN", "INSERT INTO kinds VALUES (0)", "INSERT INTO t SELECT generate_series(1, 30), 0", "INSERT INTO kinds SELECT k FROM t", "COMMIT")
+			_, err := s.Try(form)
+			if code := testcluster.SQLState(err); passes && err != nil || !passes && code != "40001" && code != "23514" {
+				t.Errorf("%s: got %v", form, err)
+			}
+			s.Run("ROLLBACK")
+		}
+	}
+}

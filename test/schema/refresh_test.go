@@ -122,3 +122,27 @@ func TestRefreshOfAGroupsViewWithoutCodeIsNoDDL(t *testing.T) {
 		testcluster.WantError(t, err, "0A000")
 	}
 }
+
+func TestRefreshLendsNoRoleThroughADefault(t *testing.T) {
+	const leave = "DEFAULT set_config('role', 'none', true)"
+	admin, tenant := withTenant(t)
+	for _, table := range []string{
+		"CREATE TABLE noted (s text " + leave + ")",
+		"CREATE DOMAIN leaving text " + leave + "; CREATE TABLE noted (s leaving)",
+		"CREATE TABLE under (s text); CREATE VIEW noted AS TABLE under; ALTER VIEW noted ALTER s SET " + leave,
+		"CREATE FUNCTION leave() RETURNS text LANGUAGE plpgsql AS 'BEGIN SET LOCAL ROLE NONE; RETURN 1; END'; CREATE TABLE noted (s text DEFAULT leave())",
+	} {
+		tenant.RunEach(table, "CREATE FUNCTION note_who() RETURNS text LANGUAGE plpgsql AS 'BEGIN INSERT INTO noted DEFAULT VALUES; RETURN current_user; END'",
+			"CREATE MATERIALIZED VIEW near AS SELECT note_who() FROM plain WITH NO DATA", "CREATE MATERIALIZED VIEW far AS SELECT note_who() FROM spread WITH NO DATA")
+		admin.Fails("42501", "REFRESH MATERIALIZED VIEW near")
+		admin.refuses("REFRESH MATERIALIZED VIEW far")
+		tenant.RunEach("DROP FUNCTION note_who CASCADE", "DROP TABLE IF EXISTS under CASCADE", "DROP TABLE IF EXISTS noted")
+	}
+}
+
+func TestASessionKeepsWhatADefaultSetsInAFunction(t *testing.T) {
+	s := begin(t)
+	s.RunEach("CREATE TABLE marked (s text DEFAULT set_config('app.mark', 'mine', false))",
+		"CREATE FUNCTION add_mark() RETURNS void LANGUAGE plpgsql AS 'BEGIN INSERT INTO marked DEFAULT VALUES; END'", "SELECT add_mark()")
+	s.Want("mine", "SHOW app.mark")
+}

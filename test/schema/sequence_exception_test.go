@@ -1,6 +1,11 @@
 package schema_test
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
+)
 
 func TestAValueDrawnInABlockThatFailsIsNotGivenAgain(t *testing.T) {
 	s := begin(t)
@@ -15,4 +20,33 @@ func TestAValueDrawnInABlockThatFailsIsNotGivenAgain(t *testing.T) {
 	key := s.Int("SELECT min(g) FROM generate_series(1, 100) g WHERE sluice.shard_of(g) = 1")
 	// A run that was fetched in a failing block is lost, so there may be gaps.
 	s.Want("300|300|t", "SELECT count(DISTINCT serial), count(DISTINCT identity), max(serial) < 600 FROM load(%d)", key)
+}
+
+func TestAFailedStatementsDrawsAreNotGivenAgain(t *testing.T) {
+	s := begin(t)
+	defer s.Run(dropCode)
+	s.RunEach(numberedByCode, "ALTER TABLE t ADD CHECK (step > 0)")
+	last := 0
+	// The error's detail shows the row.
+	failedDraw := func(shard int) {
+		_, err := s.Try(fmt.Sprintf("SELECT add(%d, 0)", s.keyOn(shard)))
+		var k, step, id int
+		_, err = fmt.Sscanf(testcluster.WantError(t, err, "23514").Detail, "Failing row contains (%d, %d, %d", &k, &step, &id)
+		if testcluster.Check(t, err); id <= last {
+			t.Errorf("%d came after %d", id, last)
+		}
+		last = id
+	}
+	// This locks the sequence, and keeps its file.
+	const hold = "BEGIN; ALTER SEQUENCE t_id_seq RENAME TO held"
+	for shard := range cluster.Shards() {
+		s.RunEach(hold, "SAVEPOINT a")
+		failedDraw(shard)
+		s.Fails("25P02", "SELECT 1")
+		s.Run("ROLLBACK TO a")
+		failedDraw(shard)
+		s.Want("ROLLBACK", "COMMIT")
+		failedDraw(shard)
+	}
+	s.Want("1", "SELECT seqincrement FROM pg_sequence WHERE seqrelid = 't_id_seq'::regclass")
 }

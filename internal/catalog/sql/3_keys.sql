@@ -27,3 +27,15 @@ REVOKE EXECUTE ON FUNCTION sluice.hash_citext FROM PUBLIC;
 -- An upgrade drops the functions that it has not written, and triggers may call these.
 UPDATE pg_proc SET proname = proname WHERE proname IN ('key_text', 'key_hash', 'shard_of') AND pronamespace = 'sluice'::regnamespace AND proargtypes[0] >= 16384;
 SELECT sluice.hash_citext();
+
+-- Marks a new foreign key as valid, with its parts for the partitions that it refers to. The gateway checks the rows before it commits.
+CREATE FUNCTION sluice.trust_key(target regclass, name name, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  WITH RECURSIVE parts (part) AS (
+    SELECT oid FROM pg_constraint WHERE conrelid = target AND conname = name UNION SELECT oid FROM pg_constraint JOIN parts ON conparentid = part
+  )
+  UPDATE pg_constraint SET convalidated = true WHERE oid IN (TABLE parts);
+  -- This makes the backend read the table's keys again.
+  UPDATE pg_class SET relname = relname WHERE oid = target;
+END $$;

@@ -95,14 +95,15 @@ END $$;
 
 -- PostgreSQL merges a check with an inherited one only if their trees are equal. So this unwraps the checks of one name in a
 -- table and its descendants, just before a statement that may repeat them. bind_expressions follows that statement.
-CREATE FUNCTION sluice.unbind_check(relation text, check_name text, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+-- Keywords says whether CURRENT_TIMESTAMP and its kin are unwrapped too.
+CREATE FUNCTION sluice.unbind_check(relation text, check_name text, keywords boolean, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
   PERFORM sluice.authorize(token);
   WITH RECURSIVE family (member) AS (
     SELECT to_regclass(relation)::oid UNION SELECT inhrelid FROM pg_inherits JOIN family ON inhparent = member
   ), unbound AS (
     UPDATE pg_constraint SET conbin = sluice.node_tree(textout(regexp_replace(sluice.without_guards(conbin::text),
-      '\{FUNCEXPR [^{]*\((\{SQLVALUEFUNCTION :op [0-8] [^}]*\})(?: \{CONST [^}]*\})?\) :location -1\}', '\1', 'g')))
+      '\{FUNCEXPR [^{]*\((\{SQLVALUEFUNCTION :op [0-8] [^}]*\})(?: \{CONST [^}]*\})?\) :location -1\}', CASE WHEN keywords THEN '\1' ELSE '\&' END, 'g')))
     WHERE conrelid IN (TABLE family) AND conname = check_name::name AND contype = 'c' RETURNING conrelid
   )
   UPDATE pg_class SET relname = relname WHERE oid IN (TABLE unbound);

@@ -31,6 +31,8 @@ type change struct {
 	queries bool
 	// relayed says that only shard 0 may run the block, and that the others repeat its commands.
 	relayed bool
+	// resets says that its code may call setval.
+	resets bool
 	// fires says that the statement is a TRUNCATE whose triggers may read rows.
 	fires bool
 	// settings names those that its code may set.

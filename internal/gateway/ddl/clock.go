@@ -3,6 +3,7 @@ package ddl
 import (
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -125,6 +126,7 @@ func (c *change) unbindChecks() error {
 		tables = append(tables, alter.Relation)
 	}
 	var names []string
+	keywords := strconv.FormatBool(!tree.Any(c.Tree, isWrapped)) // bindFills wraps all of a statement's, or none
 	tree.Walk(c.Tree, func(n *pg.Node) bool {
 		if check := n.GetConstraint(); check.GetContype() == pg.ConstrType_CONSTR_CHECK && check.Conname != "" &&
 			tree.Any(check.RawExpr, c.mayBeWrapped) {
@@ -142,7 +144,7 @@ func (c *change) unbindChecks() error {
 	for _, table := range tables {
 		if r := c.before.Relation(c.Path, table.Schemaname, table.Relname); r != nil {
 			for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
-				statements = append(statements, privileged("unbind_check", r.QualifiedName(), name))
+				statements = append(statements, privileged("unbind_check", r.QualifiedName(), name, keywords))
 			}
 		}
 	}

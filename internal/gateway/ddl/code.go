@@ -34,7 +34,7 @@ func (c *change) runCode(source string) error {
 	if u = c.before.Analyze(source); u.CallsDDL || u.Dynamic {
 		c.scope = "any"
 	}
-	c.queries = c.before.MayQuery(source)
+	c.queries, c.resets = c.before.MayQuery(source), u.Resets
 	for _, set := range u.Sets {
 		c.settings = append(c.settings, set.Name)
 	}

@@ -150,6 +150,9 @@ func (c *change) run() error {
 	if c.Tree.GetRenameStmt().GetRenameType() == pg.ObjectType_OBJECT_ROLE || c.Tree.GetCommentStmt().GetObjtype() == pg.ObjectType_OBJECT_ROLE {
 		return c.runGuarded(roles, func() error { return c.everywhere(roles) })
 	}
+	if c.isOfPartitioned(c.restoredPendingKey()) {
+		return c.runGuarded(single, c.addPartitionedPendingKey)
+	}
 	if concernsLargeObject(c.Tree) {
 		return c.runGuarded(single, c.onFirstAlone)
 	}

@@ -273,7 +273,7 @@ func (c *change) misfill(old, r *catalog.Relation) error {
 		case old.Kind != catalog.Distributed:
 		case f.unknown || f.unbound && !c.differs(f):
 			return sqlerr.Unsupported("Run the ALTER TABLE as a statement of its own.", "the shards of %s might compute different values for its rows", r.Name)
-		case !f.draws && u.Reach == catalog.ShardZero:
+		case u.Reach >= catalog.ShardZero && (!f.draws || c.after.Analyze(withoutDraws(f.expression)).Reach >= catalog.ShardZero):
 			return sqlerr.Unsupported(hint, "the shards of %s cannot compute %s", r.Name, f.expression)
 		case f.converts && u.Varies && !u.Volatile:
 			return sqlerr.Unsupported("Use now() for the current time.", "the shards of %s would compute different values in USING", r.Name)
@@ -284,4 +284,17 @@ func (c *change) misfill(old, r *catalog.Relation) error {
 		}
 	}
 	return nil
+}
+
+// withoutDraws returns an expression with a constant for each use of a sequence, in which the shards take turns.
+func withoutDraws(expression string) string {
+	return rewritten(expression, func(root *pg.Node) bool {
+		tree.Walk(root, func(n *pg.Node) bool {
+			if name := tree.Builtin(n); name == "nextval" || name == "currval" {
+				n.Node = tree.Cast(tree.Int(0), "pg_catalog", "int8").Node
+			}
+			return true
+		})
+		return true
+	})
 }

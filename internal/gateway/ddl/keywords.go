@@ -128,12 +128,15 @@ func spellClock(expression *pg.Node) (found bool) {
 }
 
 // spelledClock is spellClock for the text of an expression.
-func spelledClock(expression string) string {
+func spelledClock(expression string) string { return rewritten(expression, spellClock) }
+
+// rewritten returns the text of an expression after an edit, which reports whether it has changed anything.
+func rewritten(expression string, edit func(*pg.Node) bool) string {
 	parsed, err := sqltext.Parse("SELECT WHERE " + expression)
 	if err != nil {
 		return expression
 	}
-	if where := parsed[0].Stmt.GetSelectStmt().WhereClause; spellClock(where) {
+	if where := parsed[0].Stmt.GetSelectStmt().WhereClause; edit(where) {
 		if text, failed := printed(where); !failed {
 			return text
 		}

@@ -1,9 +1,15 @@
 package ddl
 
 import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqltext"
+	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
 // DDL converts, fills and checks a table's latest rows, but the functions that it calls for them read the transaction's
@@ -25,16 +31,20 @@ func (c *change) checkLookups() error {
 			}
 		}
 	}
+	tests := c.rowTests()
 	for _, r := range c.after.Relations() {
 		for _, f := range append(c.fills(r), c.nullFills(r)...) {
 			u := c.after.Analyze(f.expression)
 			note(r, u.Footprint, u.AnyTable || f.opaque || f.unknown && !f.constant)
 		}
-		if old := c.before.RelationByOID(r.OID); old != nil && old.Fingerprint != r.Fingerprint {
-			for _, oid := range r.Computes { // of a check or an index, which may be new
-				if f := c.after.FunctionByOID(oid); f != nil {
-					note(r, f.Footprint, f.AnyTable)
-				}
+		old := c.before.RelationByOID(r.OID)
+		if old == nil || old.Fingerprint == r.Fingerprint && tests.validated&c.after.Roots(r.OID) == 0 {
+			continue
+		}
+		for _, oid := range r.Computes { // of checks and indexes
+			f := c.after.FunctionByOID(oid)
+			if f != nil && (tests.code || tests.expression && f.Implicit || old.Kind != r.Kind || !slices.Contains(old.Computes, oid)) {
+				note(r, f.Footprint, f.AnyTable)
 			}
 		}
 	}
@@ -45,6 +55,49 @@ func (c *change) checkLookups() error {
 	check.Access = onTables(filled, 0)
 	check.Access.Steady = read
 	return c.do(c.all(), check)
+}
+
+// rowTests is what a statement may have computed from old rows, for constraints, indexes and generated columns.
+type rowTests struct {
+	// expression says that it has brought any, and code that they may call any of their table's functions.
+	expression, code bool
+	// validated has the tables whose old constraints it has tested. Their descriptions do not show that.
+	validated shardwire.Tables
+}
+
+func (c *change) rowTests() (tests rowTests) {
+	statements := []*pg.RawStmt{{Stmt: c.Tree}}
+	for _, done := range c.notes.Commands {
+		parsed, err := sqltext.Parse(done.SQL)
+		statements = append(statements, parsed...)
+		unknown := err != nil || done.SQL == "" && c.Tree.GetAlterTableStmt() == nil
+		tests.code = tests.code || unknown || slices.ContainsFunc(done.Tables, func(t filledTable) bool { return t.Rewritten })
+	}
+	for _, s := range statements {
+		expressions := []*pg.Node{s.Stmt.GetIndexStmt().GetWhereClause()}
+		tree.Walk(s.Stmt, func(n *pg.Node) bool {
+			switch n.GetAlterTableCmd().GetSubtype() {
+			case pg.AlterTableType_AT_ValidateConstraint:
+				for _, r := range c.after.Named(s.Stmt.GetAlterTableStmt().GetRelation().GetRelname()) {
+					tests.validated |= c.after.Roots(r.OID)
+				}
+				tests.code = true
+			case pg.AlterTableType_AT_AlterColumnType, pg.AlterTableType_AT_SetExpression, pg.AlterTableType_AT_AttachPartition:
+				tests.code = true
+			}
+			if constraint := n.GetConstraint(); constraint.GetContype() != pg.ConstrType_CONSTR_DEFAULT && !constraint.GetSkipValidation() {
+				expressions = append(expressions, constraint.GetRawExpr(), constraint.GetWhereClause(), n.GetIndexElem().GetExpr())
+			}
+			return true
+		})
+		for _, expression := range expressions {
+			if expression != nil {
+				text, failed := printed(expression)
+				tests.expression, tests.code = true, tests.code || failed || c.after.Analyze(text).Code
+			}
+		}
+	}
+	return tests
 }
 
 // nullFills returns the new columns that fills leaves out, whose defaults may have given NULL for finding nothing.

@@ -2,11 +2,17 @@ package ddl
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/sqltext"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
@@ -33,7 +39,7 @@ func (c *change) restoredPendingKey() *pg.Constraint {
 
 // skipPendingCheck makes such a key NOT VALID, since no shard has the rows to check it.
 func (c *change) skipPendingCheck() (err error) {
-	if key := c.restoredPendingKey(); key == nil || key.SkipValidation {
+	if key := c.restoredPendingKey(); key == nil || key.SkipValidation || c.isOfPartitioned(key) {
 		return nil
 	}
 	c.Tree = tree.Clone(c.Tree)
@@ -42,4 +48,74 @@ func (c *change) skipPendingCheck() (err error) {
 	c.notify("WARNING", "01000", "Place both tables, and then run ALTER TABLE ... VALIDATE CONSTRAINT.", "the pending foreign key %s is added as NOT VALID", key.Conname)
 	c.SQL, err = tree.Deparse(c.Tree)
 	return err
+}
+
+// isOfPartitioned reports whether such a key is a partitioned table's, spelled out as a dump does. Before 18, PostgreSQL has no NOT VALID for those.
+func (c *change) isOfPartitioned(key *pg.Constraint) bool {
+	return key != nil && !key.SkipValidation && key.Conname != "" && len(key.PkAttrs) == len(key.FkAttrs) && c.relation(c.Tree.GetAlterTableStmt().Relation).Partitioned
+}
+
+// addPartitionedPendingKey gives each partition the key unchecked, for the statement to adopt. The gateway then checks the rows itself.
+func (c *change) addPartitionedPendingKey() error {
+	if err := c.lock(); err != nil {
+		return err
+	}
+	key := c.restoredPendingKey()
+	if !c.isOfPartitioned(key) { // other DDL came first
+		return c.everywhere(single)
+	}
+	table := c.relation(c.Tree.GetAlterTableStmt().Relation)
+	var statements []shardwire.Statement
+	for _, r := range c.before.Relations() {
+		if r.Partitioned || !c.descends(r, table) {
+			continue
+		}
+		own := tree.Clone(c.Tree)
+		alter := own.GetAlterTableStmt()
+		alter.Relation.Schemaname, alter.Relation.Relname = r.Schema, r.Name
+		unchecked := alter.Cmds[0].GetAlterTableCmd().Def.GetConstraint()
+		unchecked.SkipValidation, unchecked.InitiallyValid = true, false
+		text, err := tree.Deparse(own)
+		if err != nil {
+			return err
+		}
+		statements = append(statements, sql(text), privileged("trust_key", r.QualifiedName(), key.Conname))
+	}
+	violations := violationsOf(key, table, c.relation(key.Pktable))
+	statements, c.answered = append(statements, c.own()), len(statements)
+	if err := c.apply(single, statements, statements); err != nil {
+		return err
+	}
+	messages, err := c.Query(c.after, "", violations)
+	if rows, _ := pgwire.Rows(messages); err != nil || len(rows) == 0 {
+		return tidy(err, false)
+	}
+	e := sqlerr.New("23503", `insert or update on table "%s" violates foreign key constraint "%s"`, table.Name, key.Conname)
+	e.SchemaName, e.TableName, e.ConstraintName = table.Schema, table.Name, key.Conname
+	return e
+}
+
+func (c *change) descends(r, ancestor *catalog.Relation) bool {
+	for r != nil && r != ancestor {
+		r = c.before.RelationByOID(r.Parent)
+	}
+	return r != nil
+}
+
+// violationsOf returns a query that gives a row if any of the child's breaks the key.
+func violationsOf(key *pg.Constraint, child, parent *catalog.Relation) string {
+	var given, equal []string
+	for i, name := range tree.Strings(key.FkAttrs) {
+		given = append(given, "c."+sqltext.Quote(name))
+		equal = append(equal, fmt.Sprintf("p.%s = %s", sqltext.Quote(key.PkAttrs[i].GetString_().GetSval()), given[i]))
+	}
+	needsParent, only := "pg_catalog.num_nulls(%s) = 0", "ONLY "
+	if key.FkMatchtype == "f" {
+		needsParent = "pg_catalog.num_nonnulls(%s) > 0"
+	}
+	if parent.Partitioned {
+		only = ""
+	}
+	return fmt.Sprintf("SELECT 1 FROM %s c WHERE "+needsParent+" AND NOT EXISTS (SELECT FROM %s%s p WHERE %s) LIMIT 1",
+		child.QualifiedName(), strings.Join(given, ", "), only, parent.QualifiedName(), strings.Join(equal, " AND "))
 }

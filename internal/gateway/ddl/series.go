@@ -1,7 +1,10 @@
 package ddl
 
 import (
+	"encoding/json"
+	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
@@ -12,6 +15,11 @@ func (c *change) follow(opening shardwire.Statement, statements []shardwire.Stat
 	series, atOnce := c.notes.Series, c.before.Shards
 	if series != "" {
 		atOnce = 1
+	}
+	if series != "" && c.mayStartSequence() {
+		if series, err = withoutRoomAfterDraws(series); err != nil {
+			return nil, err
+		}
 	}
 	for shards := range slices.Chunk(c.others(), atOnce) {
 		replies, err := c.send(shards, append([]shardwire.Statement{opening}, c.noting(statements, series)...)...)
@@ -28,6 +36,30 @@ func (c *change) follow(opening shardwire.Statement, statements []shardwire.Stat
 	}
 	c.notes.followed = series
 	return all, nil
+}
+
+var startClause = regexp.MustCompile(`(?i)\b((re)?start(\s+with)?|minvalue|maxvalue)\s*[-+]?\s*\d`)
+
+// mayStartSequence reports whether the statement's code may have started a sequence from a value that it computed.
+func (c *change) mayStartSequence() bool {
+	return c.resets || slices.ContainsFunc(c.notes.Commands, func(done command) bool {
+		return startClause.MatchString(done.SQL) && !strings.Contains(c.SQL, done.SQL)
+	})
+}
+
+// withoutRoomAfterDraws has the other shards refuse to go on with a series from which code has drawn. Its values lie below theirs.
+func withoutRoomAfterDraws(series string) (string, error) {
+	var rows []map[string]json.RawMessage
+	if err := json.Unmarshal([]byte(series), &rows); err != nil {
+		return "", err
+	}
+	for _, row := range rows {
+		if string(row["drawn"]) == "true" {
+			row["room"] = json.RawMessage("0")
+		}
+	}
+	text, err := json.Marshal(rows)
+	return string(text), err
 }
 
 // closeSeries moves shard 0's sequences past the numbers that the other shards took.

@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -368,10 +369,9 @@ func (r *Run) Arrived() bool {
 // Close discards what is unread, and ends the use of r. It returns the error of an unread statement that writes.
 func (r *Run) Close() error {
 	err := r.endBatch()
-	if err == nil {
-		err = r.reclaim()
+	if r.loan != nil {
+		err = cmp.Or(err, r.reclaim(cmp.Or(r.err, err)))
 	}
-	r.loan = nil
 	r.clear()
 	clear(r.params.values[:cap(r.params.values)])
 	r.params = params{values: r.params.values[:0]}

@@ -13,7 +13,7 @@ import (
 // lend ends the last statement's loan of sequences. It makes one for the next, if
 // the transaction has changed the schema and that statement runs stored code.
 func (r *Run) lend() (err error) {
-	if err := r.reclaim(); err != nil || !r.mayNeedLoan(&r.statements[r.unsent]) {
+	if err := r.reclaim(nil); err != nil || !r.mayNeedLoan(&r.statements[r.unsent]) {
 		return err
 	}
 	r.commit = false
@@ -71,11 +71,15 @@ func (r *Run) maySeeSequence(j *job) bool {
 	})
 }
 
-// reclaim ends the loan. After an error the rollback does that.
-func (r *Run) reclaim() error {
+// reclaim ends the loan, after a statement that ended with this error or none.
+func (r *Run) reclaim(failure error) error {
 	lent := r.loan
-	if r.loan = nil; lent == nil || r.err != nil {
-		return nil
+	switch r.loan = nil; {
+	case lent == nil:
+	case failure == nil:
+		return lent.Return()
+	case !txn.IsRestart(failure):
+		_ = lent.Recover() // the client gets the statement's own error, and the rollback ends the loan
 	}
-	return lent.Return()
+	return nil
 }

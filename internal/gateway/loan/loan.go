@@ -2,7 +2,7 @@
 //
 // Shards normally get values from shard 0's node, which cannot reach such a sequence. But no other
 // transaction can either. So for one statement the shards take turns in its series, each by itself,
-// and afterwards shard 0 goes on past them all. If the statement fails, the rollback ends the loan.
+// and afterwards shard 0 goes on past them all. That holds if the statement fails too, since its client may have seen the values.
 package loan
 
 import (
@@ -11,6 +11,9 @@ import (
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
+
+// savepoint keeps the transaction's branches alive if the statement fails. No client can write its name.
+const savepoint = "\x00loan"
 
 // Loan is some sequences, lent to all shards.
 type Loan struct {
@@ -36,11 +39,25 @@ func (l *Loan) begin() error {
 	if err == nil {
 		_, err = l.call(l.shards, "borrow_sequences", next[0])
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return l.txn.Savepoint(savepoint)
+}
+
+// Recover undoes the statement, which has failed, and ends the loan. The caller still has to fail the transaction.
+func (l *Loan) Recover() error {
+	if err := l.txn.RollbackTo(savepoint); err != nil {
+		return err
+	}
+	return l.Return()
 }
 
 // Return ends the loan, and moves shard 0's sequences past the values that each shard gave.
 func (l *Loan) Return() error {
+	if err := l.txn.Release(savepoint); err != nil {
+		return err
+	}
 	given, err := l.call(l.shards, "return_sequences", l.names)
 	for shard := 1; shard < l.shards && err == nil; shard++ {
 		_, err = l.call(1, "pass_values", given[shard])
