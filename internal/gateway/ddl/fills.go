@@ -290,7 +290,7 @@ func (c *change) misfill(old, r *catalog.Relation) error {
 func withoutDraws(expression string) string {
 	return rewritten(expression, func(root *pg.Node) bool {
 		tree.Walk(root, func(n *pg.Node) bool {
-			if name := tree.Builtin(n); name == "nextval" || name == "currval" {
+			if _, name := tree.Name(n.GetFuncCall().GetFuncname()); name == "nextval" || name == "currval" { // an identity has sluice.nextval
 				n.Node = tree.Cast(tree.Int(0), "pg_catalog", "int8").Node
 			}
 			return true
