@@ -1,26 +1,31 @@
-# A failed DROP INDEX CONCURRENTLY reads as committed
+# A failed DROP INDEX CONCURRENTLY read as committed, and could come back on some shards
 
-Found by a model comparing the documents with each other. It is open.
+A model comparing the documents with each other found the first, and a model testing migrations the second.
 
-## How it shows
+## How it showed
 
-`DROP INDEX CONCURRENTLY` is cancelled or times out while it waits for a transaction. The client gets 57014, the index is left invalid, and the statement's id reads `committed`. A client that lost its connection and looks the id up would take the index for gone. Running the statement again ends the job, and no row is affected.
+`DROP INDEX CONCURRENTLY` was cancelled or timed out while it waited for a transaction. The index was left invalid, and the statement's id read `committed`.
+
+By then some shards could have dropped theirs. `REINDEX TABLE`, or a change of a column's type, made the rest valid again, and the unique index then let 8 of 20 keys be stored twice. A restore to a point during the drop left the same state.
 
 ## Cause
 
-As in PostgreSQL, the statement is several transactions. The first marks the index invalid on all shards, and commits under the client's id. Neither `aborted` nor `committed` is true of what follows a failure.
+As in PostgreSQL, the statement was several transactions, and nothing recorded that it had begun on some shards.
 
-## What was weighed
+## Fix
+
+It first waits for the table's present users, which a cancel or timeout ends with nothing changed. One transaction under the client's id then renames the index to a scaffold on all shards. From there on the statement succeeds, and the reaper drops whatever it could not. An upgrade makes scaffolds of the invalid indexes that only some shards have.
 
 | Option | Against |
 | --- | --- |
 | Commit the id last | That was the first design. The id then read `aborted`, although the index had become invalid. |
-| Make the index valid again after a failure | Shards drop at the same time. One that has passed its first wait has stopped maintaining the index. |
-| Rename it to a scaffold in the first transaction, answer success, and let the reaper finish | A unique index would go on rejecting rows after its drop was acknowledged. Clearing its uniqueness at once would mislead the plans that open transactions have cached, which is why PostgreSQL waits. |
-| Keep the error, and let the reaper finish | Running the statement again, as PostgreSQL's manual advises, would then sometimes fail with 42704. |
+| Make the index valid again after a failure | A shard that has passed its first wait has stopped maintaining it. |
+| Stop enforcing uniqueness at the commit | Open transactions may have cached plans that rely on it, which is why PostgreSQL waits. |
 
-These were reasoned about, and none was built.
+## Cost
+
+One more wait. If the statement is cancelled or loses its gateway after the commit, a unique index rejects duplicates until the transactions that had its table then have ended, and for up to 5 s more.
 
 ## Test
 
-`TestAConcurrentDropThatIsCancelled` in `test/schema`, marked as a known bug.
+`TestAConcurrentDropThatIsCancelled` in `test/schema`, and `TestAnUpgradeDropsAHalfDroppedIndex` in `test/upgrade`.

@@ -2,6 +2,7 @@ package schema_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/sluicedb/sluice/test/testcluster"
@@ -77,16 +78,65 @@ func TestTimeoutsReachABuildThatWaitsForOtherDDL(t *testing.T) {
 
 // An error other than 08007 should mean that nothing changed, and "committed" that the statement took full effect.
 func TestAConcurrentDropThatIsCancelled(t *testing.T) {
-	s, holder := begin(t), open(t, 1)
-	s.RunEach("CREATE TABLE built (k int)", "SELECT create_distributed_table('built', 'k')", "CREATE INDEX i ON built (k)")
-	holder.RunEach("SELECT FROM built", "BEGIN", fmt.Sprintf("INSERT INTO built VALUES (%d)", s.keyOn(1)))
+	s, early, late := begin(t), open(t, 1), open(t, 1)
+	s.RunEach("CREATE TABLE built (k int)", "SELECT create_distributed_table('built', 'k')", "CREATE UNIQUE INDEX i ON built (k)")
+	table, insert := schemaOf(t)+".built", fmt.Sprintf("INSERT INTO built VALUES (%d)", s.keyOn(0))
+	everywhere := func(indexes string) {
+		for shard := range cluster.Shards() {
+			onShard(t, cluster, shard).Await(indexes, indexesOf, table)
+		}
+	}
+	early.RunEach("SELECT FROM built", "BEGIN ISOLATION LEVEL READ COMMITTED", insert)
+	for setting, code := range map[string]string{"statement_timeout": "57014", "lock_timeout": "55P03"} {
+		s.Run("SET %s = '1s'", setting)
+		id := s.ID()
+		s.Fails(code, "DROP INDEX CONCURRENTLY i")
+		s.Run("RESET %s", setting)
+		if got := s.Outcome(id); got != "aborted" {
+			t.Errorf("a drop that failed reads as %s", got)
+		}
+		everywhere("i true")
+	}
+	early.Run("ROLLBACK")
+
+	// Other DDL keeps the drop from committing until a transaction has come that it has not waited for.
+	early.RunEach("BEGIN ISOLATION LEVEL READ COMMITTED", "CREATE TABLE unrelated ()")
 	id, first := s.ID(), onShard(t, cluster, 0)
 	dropped := s.Start("DROP INDEX CONCURRENTLY i")
-	onShard(t, cluster, 1).Await("1", "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'virtualxid' AND query LIKE 'DROP INDEX%%%s%%'", schemaOf(t))
+	late.AwaitBlocked(id)
+	late.RunEach("BEGIN ISOLATION LEVEL READ COMMITTED", insert)
+	early.Run("ROLLBACK")
+	first.Await("1", "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'virtualxid' AND query LIKE 'DROP INDEX%%%s%%'", schemaOf(t))
 	testcluster.Check(t, s.PgConn().CancelRequest(t.Context()))
 	_, err := dropped()
-	holder.Run("ROLLBACK")
-	left := first.Run(indexesOf, schemaOf(t)+".built")
-	testcluster.KnownBug(t, "failed-drop-index-reads-committed", testcluster.SQLState(err) == "57014" && holder.Outcome(id) == "committed" && left == "i false")
-	s.Run("DROP INDEX CONCURRENTLY i")
+	if testcluster.Check(t, err); early.Outcome(id) != "committed" {
+		t.Error("a drop that succeeded does not read as committed")
+	}
+	s.Fails("42704", "DROP INDEX CONCURRENTLY i")
+	late.Run("ROLLBACK")
+	s.Run("REINDEX TABLE built")
+	everywhere("")
+	s.RunEach(insert, insert)
+}
+
+func TestADumpHoldsNoIndexThatIsBeingBuilt(t *testing.T) {
+	s, obstacle := begin(t), onShard(t, cluster, 1)
+	s.RunEach("CREATE TABLE built (k int)", "SELECT create_distributed_table('built', 'k')")
+	table := schemaOf(t) + ".built"
+	dump := func() string {
+		return tool(t, nil, "pg_dump", "--schema-only", "--table", table, dsn(t, cluster, 1, nil))
+	}
+	obstacle.Run("BEGIN; LOCK %s IN ROW EXCLUSIVE MODE", table)
+	built := s.Start("CREATE UNIQUE INDEX CONCURRENTLY once ON built (k)")
+	onShard(t, cluster, 1).Await("1", waitingBuilds, table)
+	if early := dump(); strings.Contains(early, "INDEX") {
+		t.Errorf("during the build:\n%s", early)
+	}
+	obstacle.Run("ROLLBACK")
+	_, err := built()
+	testcluster.Check(t, err)
+	if late := dump(); !strings.Contains(late, "UNIQUE INDEX once") {
+		t.Errorf("after the build:\n%s", late)
+	}
+	s.Want("INSERT 0 1", "INSERT INTO built VALUES (%d), (%[1]d) ON CONFLICT (k) DO NOTHING", s.keyOn(0))
 }

@@ -109,10 +109,10 @@ func TestStatementsOutsideTransactionsHaveOutcomes(t *testing.T) {
 	id := s.ID()
 	s.Fails("57014", "DROP INDEX CONCURRENTLY i")
 	holder.Run("ROLLBACK")
-	if got := holder.Outcome(id); got != "committed" {
-		t.Errorf("a drop that has left the index invalid reads as %s", got)
+	if got := holder.Outcome(id); got != "aborted" {
+		t.Errorf("a drop that has changed nothing reads as %s", got)
 	}
-	s.Want("f", "RESET statement_timeout; SELECT indisvalid FROM pg_index WHERE indexrelid = 'i'::regclass")
+	s.Want("t", "RESET statement_timeout; SELECT indisvalid FROM pg_index WHERE indexrelid = 'i'::regclass")
 	s.RunEach("DROP INDEX CONCURRENTLY i", "INSERT INTO t SELECT g FROM generate_series(1, 30) g, generate_series(1, 2)")
 }
 

@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/sluicedb/sluice/test/testcluster"
@@ -54,4 +55,29 @@ func TestNoIndexIsRebuiltUnderGuessedSettings(t *testing.T) {
 			t.Error("an index that depends on no setting was not rebuilt")
 		}
 	})
+}
+
+func TestAnUpgradeDropsAHalfDroppedIndex(t *testing.T) {
+	fromEach(t, func(t *testing.T, release string) {
+		c := begun(t, release)
+		c.Session(t, 0).RunEach("CREATE TABLE t (k int PRIMARY KEY, v int); CREATE UNIQUE INDEX once ON t (k, v)", "SELECT create_distributed_table('t', 'k')")
+		// As a concurrent drop left it, if it timed out on shard 0.
+		behind(t, c, 0).Run("UPDATE pg_index SET indisvalid = false WHERE indexrelid = 'public.once'::regclass")
+		behind(t, c, 1).Run("DROP INDEX public.once")
+		testcluster.Check(t, c.Down())
+		c.Heal(t)
+		c.Session(t, 0).Await("t_pkey", "SELECT indexname FROM pg_indexes WHERE tablename = 't'")
+	})
+}
+
+func TestADumpHoldsAnIndexThatCouldNotBeRebuilt(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1})
+	s := c.Session(t, 0)
+	s.RunEach("CREATE TABLE t (k int); CREATE UNIQUE INDEX lost_first ON t (k); CREATE INDEX lost_elsewhere ON t (k)", "SELECT create_distributed_table('t', 'k')")
+	// A node calls this when a rebuild has failed.
+	behind(t, c, 0).Run("SELECT sluice.give_up_index('public.lost_first')")
+	behind(t, c, 1).Run("SELECT sluice.give_up_index('public.lost_elsewhere')")
+	dumped := strings.Contains(run(t, "", "pg_dump", "--schema-only", c.DSNs()[0]), "lost_first")
+	valid := s.Run("SELECT indisvalid FROM pg_index WHERE indexrelid = 'lost_elsewhere'::regclass") == "t"
+	testcluster.KnownBug(t, "unrebuilt-index-shows-shard-zeros-state", !dumped && valid)
 }

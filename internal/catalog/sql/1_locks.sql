@@ -49,15 +49,6 @@ BEGIN
       AND has_function_privilege(actor, oid, 'EXECUTE'));
 END $$;
 
--- The first step of DROP INDEX CONCURRENTLY, taken on all shards at once. An invalid index promises nothing.
-CREATE FUNCTION sluice.invalidate_index(name text, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
-BEGIN
-  PERFORM sluice.authorize(token);
-  UPDATE pg_index SET indisvalid = false, indisclustered = false, indisreplident = false WHERE indexrelid = to_regclass(name);
-  -- This makes backends read the table's indexes again.
-  UPDATE pg_class SET relname = relname WHERE oid = (SELECT indrelid FROM pg_index WHERE indexrelid = to_regclass(name));
-END $$;
-
 -- If this transaction has given a table a new file, as TRUNCATE does, the OIDs of that table and of its ancestors, four bytes each.
 -- A snapshot from before the transaction finds such a table empty. The node asks under the client's role.
 CREATE FUNCTION sluice.emptied(relation oid) RETURNS bytea LANGUAGE sql STABLE STRICT RETURN (

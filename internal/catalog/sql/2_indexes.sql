@@ -1,5 +1,6 @@
 -- Shards build an index concurrently one by one, outside any transaction. Until one transaction gives it its name on
--- all of them it is a scaffold, named after its table's OID on shard 0. So is what a failed REINDEX CONCURRENTLY leaves.
+-- all of them it is a scaffold, named after its table's OID on shard 0. So is what a failed REINDEX CONCURRENTLY leaves,
+-- and an index that is dropped concurrently, from the one transaction that takes its name.
 
 -- Built is that OID, or 0 for what REINDEX has left. A REINDEX under way keeps its table locked.
 CREATE VIEW sluice.scaffolds AS
@@ -18,6 +19,26 @@ BEGIN
     AND (beside = '' OR name <> beside AND relation = (SELECT indrelid FROM pg_index WHERE indexrelid = to_regclass(nullif(beside, ''))));
 END $$;
 
+CREATE FUNCTION sluice.set_validity(index oid, valid boolean) RETURNS void LANGUAGE sql AS $$
+  UPDATE pg_index SET indisvalid = valid, indisclustered = false, indisreplident = false WHERE indexrelid = index;
+  -- This makes backends read the table's indexes again.
+  UPDATE pg_class SET relname = relname WHERE oid = (SELECT indrelid FROM pg_index WHERE indexrelid = index);
+$$;
+
+-- Follows each command. A dump would hold a valid scaffold, so shard 0's stays invalid when it has been built, and gets a label instead.
+CREATE FUNCTION sluice.hide_scaffold(event text, tag text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  index oid;
+BEGIN
+  IF event = 'ddl_command_end' AND tag = 'CREATE INDEX' AND sluice.own_shard() = 0 AND sluice.changing() IS NULL THEN
+    FOR index IN SELECT oid FROM pg_event_trigger_ddl_commands() JOIN pg_class c ON (c.tableoid, oid) = (classid, objid) WHERE relname ^@ 'sluice_building_' LOOP
+      PERFORM sluice.set_validity(index, false);
+      INSERT INTO pg_seclabel VALUES (index, 'pg_class'::regclass, 0, 'sluice built', '');
+    END LOOP;
+  END IF;
+END $$;
+REVOKE EXECUTE ON FUNCTION sluice.set_validity, sluice.hide_scaffold FROM PUBLIC;
+
 -- Gives a scaffold its name, and returns its definition. That is NULL unless this shard has built it to the end.
 CREATE FUNCTION sluice.publish_index(scaffold text, name name, token bytea) RETURNS text LANGUAGE plpgsql :PRIVILEGED AS $$
 DECLARE
@@ -27,7 +48,32 @@ BEGIN
   IF index IS NOT NULL THEN
     EXECUTE format('ALTER INDEX %s RENAME TO %I', scaffold, name);
   END IF;
+  DELETE FROM pg_seclabel WHERE (objoid, classoid, provider) = (index, 'pg_class'::regclass, 'sluice built');
+  IF FOUND THEN
+    PERFORM sluice.set_validity(index, true);
+  END IF;
   RETURN (SELECT pg_get_indexdef(indexrelid) FROM pg_index WHERE indexrelid = index AND indisvalid);
+END $$;
+
+-- The transactions that have a lock on an index's table, or NULL. If some are given, only those. Autovacuum gives way by itself.
+CREATE FUNCTION sluice.table_users(index text, among text, token bytea) RETURNS text LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  RETURN (SELECT string_agg(DISTINCT virtualtransaction, ' ') FROM pg_locks l JOIN pg_index ON indrelid = relation AND indexrelid = to_regclass(index)
+    WHERE granted AND pid IS DISTINCT FROM pg_backend_pid() AND (among = '' OR virtualtransaction = ANY (string_to_array(among, ' ')))
+      AND NOT EXISTS (SELECT FROM pg_stat_activity a WHERE a.pid = l.pid AND backend_type = 'autovacuum worker'));
+END $$;
+
+-- Makes a scaffold of an index. Writes keep it up to date, since open transactions may still have plans that use it.
+CREATE FUNCTION sluice.retire_index(name text, scaffold name, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+DECLARE
+  index regclass := to_regclass(name);
+BEGIN
+  PERFORM sluice.authorize(token);
+  IF index IS NOT NULL THEN
+    EXECUTE format('ALTER INDEX %s RENAME TO %I', index, scaffold);
+    PERFORM sluice.set_validity(index, false);
+  END IF;
 END $$;
 
 -- Follows each DDL statement. No catalog shows what REINDEX has left on a shard other than 0, so that must not outlast the index that it copies.
@@ -50,8 +96,9 @@ REVOKE EXECUTE ON FUNCTION sluice.settle_scaffolds FROM PUBLIC;
 CREATE FUNCTION sluice.index_names(token bytea) RETURNS jsonb LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
   PERFORM sluice.authorize(token);
-  RETURN (SELECT coalesce(jsonb_agg(jsonb_build_object('relation', oid::regclass, 'id', oid::bigint,
-    'names', ARRAY(SELECT indexrelid::regclass::text FROM pg_index WHERE indrelid = t.oid))), '[]') FROM sluice.tables t);
+  RETURN (SELECT coalesce(jsonb_agg(jsonb_build_object('relation', t.oid::regclass, 'id', t.oid::bigint,
+    'names', ARRAY(SELECT indexrelid::regclass::text FROM pg_index JOIN pg_class i ON i.oid = indexrelid
+      WHERE indrelid = t.oid AND NOT relname ^@ 'sluice_building_'))), '[]') FROM sluice.tables t);
 END $$;
 
 -- Makes scaffolds of the indexes that shard 0 lacks. If this shard also lacks one of that table's, they may be one index under two names.
@@ -68,4 +115,16 @@ BEGIN
   LOOP
     EXECUTE format('ALTER INDEX %s RENAME TO sluice_building_%s_%s', extra.index, extra.id, lpad(to_hex(extra.index::oid::bigint), 8, '0'));
   END LOOP;
+END $$;
+
+-- Earlier releases dropped an index on shard 0 last, and a failure left it there, invalid. A rebuild would make that valid.
+-- This makes scaffolds of shard 0's invalid indexes that another shard lacks, unless that may have them under other names.
+CREATE FUNCTION sluice.disown_half_dropped(other jsonb, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  PERFORM sluice.retire_index(indexrelid::regclass::text, format('sluice_building_%s_%s', indrelid, lpad(to_hex(indexrelid::bigint), 8, '0')), token)
+  FROM jsonb_to_recordset(other) AS o (relation text, names text[]) JOIN pg_index ON indrelid = to_regclass(relation) JOIN pg_class c ON c.oid = indexrelid
+  WHERE NOT indisvalid AND indexrelid::regclass::text <> ALL (names) AND relkind = 'i' AND NOT relispartition AND NOT sluice.is_scaffold(relname)
+    AND NOT EXISTS (SELECT FROM pg_constraint WHERE conindid = indexrelid)
+    AND NOT EXISTS (SELECT FROM unnest(names) name WHERE to_regclass(name) IS NULL AND name !~ '_cc(new|old)\d*$');
 END $$;

@@ -171,6 +171,7 @@ DECLARE
 BEGIN
   GET DIAGNOSTICS stack = PG_CONTEXT;
   PERFORM sluice.note_command(tg_event, tg_tag, stack, sluice.backend_setting('search_path', false)) FROM sluice.outset;
+  PERFORM sluice.hide_scaffold(tg_event, tg_tag);
 END $$;
 
 DO $$

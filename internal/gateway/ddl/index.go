@@ -37,7 +37,7 @@ func (c *change) buildIndex(s *pg.IndexStmt) error {
 	}
 	owner, release := c.runner.newOwner()
 	defer release()
-	if err := c.awaitScaffolds(owner, table); err != nil {
+	if err := c.awaitScaffolds(owner, table.OID); err != nil {
 		return err
 	}
 	for {
@@ -88,7 +88,7 @@ func (c *change) skipIndex(s *pg.IndexStmt) error {
 
 // buildAs builds on shard 0 first. Its scaffold tells clients, and whoever clears up after a dead gateway, that others may exist.
 func (c *change) buildAs(name string, table *catalog.Relation, s *pg.IndexStmt) (err error) {
-	scaffold := catalog.Name{Schema: table.Schema, Name: scaffoldName(table)}
+	scaffold := catalog.Name{Schema: table.Schema, Name: scaffoldName(table.OID)}
 	s = tree.Clone(s)
 	s.Idxname, s.IfNotExists = scaffold.Name, false
 	build := c.own()
@@ -143,44 +143,4 @@ func checkUniqueIndex(table *catalog.Relation, s *pg.IndexStmt) error {
 	}
 	return sqlerr.Unsupported("Add "+key+" to the index, or use a reference table.",
 		"the index does not compare the shard key %s for equality, so no shard can enforce it", key)
-}
-
-// droppableSQL gives the full name of an index that DROP INDEX CONCURRENTLY would drop.
-const droppableSQL = `SELECT pg_catalog.format('%s.%I', relnamespace::pg_catalog.regnamespace, relname) FROM pg_catalog.pg_class c
-	WHERE oid = pg_catalog.to_regclass($1) AND relkind = 'i' AND NOT relispartition AND pg_catalog.pg_has_role(relowner, 'USAGE')
-		AND NOT EXISTS (SELECT FROM pg_catalog.pg_constraint WHERE conindid = c.oid)`
-
-// dropIndex first marks the index invalid on all shards, and drops it on shard 0 last. So after
-// a failure clients see what PostgreSQL would have left, and running the statement again ends the job.
-func (c *change) dropIndex(s *pg.DropStmt) error {
-	found, err := c.ask(sql(droppableSQL, qualified(tree.Strings(s.Objects[0].GetList().GetItems()))))
-	if err != nil {
-		return err
-	}
-	name := found.value()
-	if name == "" || len(s.Objects) > 1 || s.Behavior == pg.DropBehavior_DROP_CASCADE {
-		// With IF EXISTS this removes what an earlier release's build has left on the other shards.
-		if err := c.runOn(c.all()); err != nil {
-			return err
-		}
-		return c.publish()
-	}
-	// From here on something has changed, so the client's id reads as committed and the statement cannot be retried.
-	invalidate := []shardwire.Statement{privileged("invalidate_index", name)}
-	if err := c.conclude(func(own *change) error { return own.apply(single, invalidate, invalidate) }); err != nil {
-		return err
-	}
-	if err = c.dropScaffolds(c.all(), 0, name); err == nil {
-		err = c.do(c.others(), sql("DROP INDEX CONCURRENTLY IF EXISTS "+name))
-	}
-	if err == nil {
-		err = c.runOn(first)
-	}
-	if err == nil {
-		err = c.onBehalf(txn.Options{Level: txn.ReadCommitted}, (*change).raiseVersion)
-	}
-	if _, own := errors.AsType[*sqlerr.Error](err); err != nil && (!own || sqlerr.From(err).Code == sqlerr.CodeRestart) {
-		return sqlerr.New("55000", "the index %s is invalid, and may be left on some shards; drop it again: %v", name, err)
-	}
-	return err
 }

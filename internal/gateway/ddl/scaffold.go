@@ -23,7 +23,7 @@ import (
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
-// A scaffold is an index that shards are building or have failed to build, outside any transaction; see sluice.scaffolds.
+// A scaffold is an index that shards are building, have failed to build or are dropping, outside any transaction; see sluice.scaffolds.
 // A table's scaffolds belong to whoever holds an advisory lock on shard 0, which ends with its gateway. Losing the lock
 // unawares can only fail a build, since publishIndex checks every shard. Even an invalid unique index rejects rows, so none may stay.
 
@@ -39,8 +39,8 @@ const (
 	reapPause, fullReap, reapPatience = 5 * time.Second, 12, 10 * time.Minute
 )
 
-func scaffoldName(table *catalog.Relation) string {
-	return fmt.Sprintf("sluice_building_%d_%08x", table.OID, rand.Uint32())
+func scaffoldName(table uint32) string {
+	return fmt.Sprintf("sluice_building_%d_%08x", table, rand.Uint32())
 }
 
 // newOwner returns a holder of those locks. It is apart from the client's session, whose own locks it must not disturb.
@@ -69,21 +69,26 @@ func (c *change) checkOwner(table *catalog.Relation) error {
 }
 
 // awaitScaffolds waits for other builds on a table, as PostgreSQL does, and drops what earlier ones have left.
-func (c *change) awaitScaffolds(owner *advisory.Locks, table *catalog.Relation) error {
+func (c *change) awaitScaffolds(owner *advisory.Locks, table uint32) error {
 	for began := time.Now(); ; {
-		switch got, err := c.ownScaffolds(owner, table.OID); {
+		switch got, err := c.ownScaffolds(owner, table); {
 		case err != nil:
 			return err
 		case got:
-			return c.dropScaffolds(c.all(), table.OID, "")
-		case c.Options.LockTimeout > 0 && time.Since(began) > c.Options.LockTimeout:
-			return sqlerr.New("55P03", "canceling statement due to lock timeout")
+			return c.dropScaffolds(c.all(), table, "")
 		}
-		// Cancels and timeouts end this wait.
-		if err := c.do(first, sql("SELECT pg_catalog.pg_sleep(0.05)")); err != nil {
+		if err := c.pause(began); err != nil {
 			return err
 		}
 	}
+}
+
+// pause comes between two looks of a wait that began then. Cancels and timeouts end it.
+func (c *change) pause(began time.Time) error {
+	if c.Options.LockTimeout > 0 && time.Since(began) > c.Options.LockTimeout {
+		return sqlerr.New("55P03", "canceling statement due to lock timeout")
+	}
+	return c.do(first, sql("SELECT pg_catalog.pg_sleep(0.05)"))
 }
 
 // likeIndexes is the bit of INCLUDING INDEXES in a LIKE clause's options.

@@ -70,11 +70,7 @@ func (c *change) upgrade() error {
 			return err
 		}
 	}
-	indexes, err := c.ask(privileged("index_names"))
-	if err != nil {
-		return err
-	}
-	if err := c.do(c.others(), privileged("disown_indexes", indexes.value())); err != nil {
+	if err := c.disownIndexes(); err != nil {
 		return err
 	}
 	crashpoint.Reach("upgrade-half-done")
@@ -96,6 +92,24 @@ func (c *change) upgrade() error {
 		}
 	}
 	return c.do(c.others(), privileged("copy_changes", changes.value()))
+}
+
+// disownIndexes leaves to the reaper what earlier releases built or dropped on some shards only.
+func (c *change) disownIndexes() error {
+	theirs, err := c.send(c.others(), privileged("index_names"))
+	if err != nil {
+		return err
+	}
+	for _, names := range theirs[0] {
+		if err := c.do(first, privileged("disown_half_dropped", names.value())); err != nil {
+			return err
+		}
+	}
+	own, err := c.ask(privileged("index_names"))
+	if err != nil {
+		return err
+	}
+	return c.do(c.others(), privileged("disown_indexes", own.value()))
 }
 
 // wholeCatalog reads the changes since version 0.
