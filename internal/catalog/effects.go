@@ -137,6 +137,19 @@ func (c *Catalog) ChangedSince(old *Catalog, relations []uint32) *Relation {
 	return nil
 }
 
+// RunsAlike reports whether a running statement, which was planned with an older catalog and reaches these relations, would still go to the same shards and do no more there.
+func (c *Catalog) RunsAlike(old *Catalog, relations []uint32) bool {
+	moved := func(oid uint32) bool {
+		then, now := old.RelationByOID(oid), c.RelationByOID(oid)
+		return then != nil && now != nil && (then.Kind != now.Kind || then.Kind == Distributed && then.KeyColumn().Name != now.KeyColumn().Name)
+	}
+	widened := func(then *Function) bool {
+		now := c.FunctionByOID(then.OID)
+		return now != nil && (now.Reach != then.Reach || now.KeyArgument != then.KeyArgument || now.Effects != then.Effects || !maps.Equal(now.Footprint, then.Footprint))
+	}
+	return c.Shards == old.Shards && !slices.ContainsFunc(relations, moved) && !slices.ContainsFunc(old.functions, widened)
+}
+
 // Roots returns the tables at the top of a relation's tree, by which shards know it. There are several if it inherits from several.
 func (c *Catalog) Roots(oid uint32) (tables shardwire.Tables) {
 	r := c.RelationByOID(oid)

@@ -33,10 +33,31 @@ func TestAVolatileFunctionSeesLaterCommitsOnlyAtReadCommitted(t *testing.T) {
 	}
 }
 
-func TestAVolatileFunctionInACursorAtReadCommitted(t *testing.T) {
+func TestAVolatileFunctionInAnAggregateSeesLaterCommits(t *testing.T) {
 	s := setUp(t, withTurns)
-	s.do("CREATE FUNCTION @t_now(k int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT n FROM @t WHERE id = k); END'")
-	s.do(readCommitted + "DECLARE c CURSOR FOR SELECT @t_now(@1)")
-	s.another(1).do(add(1, 1))
-	testcluster.KnownBug(t, "volatile-function-in-cursor", s.do("FETCH c; COMMIT") == "0")
+	s.do(`CREATE FUNCTION @t_await(k int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+			FOR i IN 1..200 LOOP
+				IF (SELECT n > 0 FROM @t WHERE id = k) THEN RETURN 1; END IF;
+				PERFORM pg_sleep(0.01);
+			END LOOP;
+			RETURN 0;
+		END $$; CREATE TABLE @t_plain AS SELECT id FROM @t`)
+	await := func(query string) (rows string) {
+		s.do("UPDATE @t SET n = 0")
+		writer := s.another(1)
+		writer.do("BEGIN; UPDATE @t SET n = 1")
+		s.do(readCommitted)
+		wait := start(func() { rows, _ = s.send(query) })
+		writer.Run("SELECT pg_sleep(0.5)")
+		writer.do("COMMIT")
+		wait()
+		s.do("ROLLBACK")
+		return rows
+	}
+	if got := await("SELECT min(@t_await(id)) FROM @t"); got != "1" {
+		t.Errorf("the function gave %q", got)
+	}
+	testcluster.KnownBug(t, "volatile-function-after-gathering", await("SELECT max(@t_await(@t.id)) FROM @t JOIN @t_plain USING (id)") == "0")
+	s.do(readCommitted + "DECLARE c CURSOR FOR SELECT min(@t_await(id)) FROM @t; UPDATE @t SET n = 0")
+	testcluster.KnownBug(t, "volatile-function-after-gathering", s.do("FETCH c; ROLLBACK") == "1")
 }

@@ -253,7 +253,7 @@ func (e *execution) part(s txn.Statement, t target) txn.Statement {
 func (e *execution) statement(step *plan.Step, tables []*table, results pgwire.Formats) (txn.Statement, error) {
 	s := txn.Statement{Statement: shardwire.Statement{SQL: e.prefix + step.SQL, Effect: step.Effect}}
 	s.Access = e.run.access(e.query, step)
-	if len(e.steps) == 1 {
+	if len(e.steps) == 1 || e.aloneReads(step) {
 		s.Effect = e.run.effect(e.job, e.query, step)
 	}
 	if e.prefix != "" { // a cursor or EXPLAIN does not lock the row now
@@ -293,6 +293,12 @@ func (e *execution) statement(step *plan.Step, tables []*table, results pgwire.F
 	}
 	s.Bind, s.ParamTypes = encodeBind(args, results)
 	return s, checkParamCount(len(args))
+}
+
+// aloneReads reports whether a step is the only one that needs a snapshot, and is read to its end before the next runs.
+func (e *execution) aloneReads(step *plan.Step) bool {
+	_, explains := e.job.statement.Plan.Statement.(*plan.Explain) // which runs a step twice
+	return !step.Blind && !explains && !slices.ContainsFunc(e.steps, func(s *plan.Step) bool { return s != step && !s.Blind || s.Pieces })
 }
 
 func (e *execution) argument(arg plan.Arg, tables []*table) (argument, error) {
