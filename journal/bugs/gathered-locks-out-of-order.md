@@ -1,13 +1,15 @@
-# ORDER BY ... FOR UPDATE that gathers rows locks out of order
-
-**Still open.** It loses nothing and answers nothing wrongly.
+# ORDER BY ... FOR UPDATE that gathered rows locked out of order
 
 **Found by** a model comparing the manual's limits with PostgreSQL.
 
-**How it shows.** `SELECT ... WHERE k IN (TABLE plain_table) ORDER BY k FOR UPDATE` waits for its first row, and meanwhile holds later ones on other shards. Transactions that all lock in one order can so deadlock, and one is retried or gets 40001.
+**How it showed.** `SELECT ... WHERE k IN (TABLE plain_table) ORDER BY k FOR UPDATE` waited for its first row, and meanwhile held later ones on other shards. Transactions that all lock in one order could so deadlock, and one was retried or got 40001.
 
-**Cause.** Rows are locked in order by a claim, which must be a statement's first three steps. Here the gathering comes first, so all shards lock at once.
+**Cause.** Rows are locked in order by a claim, which had to be a statement's first three steps. Here the gathering came first, so all shards locked at once.
 
-**Not tried.** A claim could follow the gathering. At `READ COMMITTED` it takes a new snapshot for each list of candidates, so the gathered rows would be from an earlier moment than the rest, unless they were gathered again each time.
+**Fix.** A claim may follow steps that only gather. They run again with each list of candidates and, at `READ COMMITTED`, once more for the query itself, so that the result is that of one moment.
 
-**Test.** `TestOrderedLocksOfAQueryThatGathers` in `test/sql`, which is expected to fail.
+**Cost.** Such a query takes a round trip for each change of shard, and gathers twice at `READ COMMITTED`.
+
+**Still open**, as `some-locks-out-of-order`. A query with `WITH` or a volatile condition, or one that gathers and has a `LIMIT` or a volatile function, still locks on all shards at once. A volatile query cannot be run twice, and the others were not tried.
+
+**Test.** `TestOrderedLocksOfAQueryThatGathers` and `TestOrderedLocksGatherAgainAfterWaiting` in `test/sql`. `TestOrderedLocksOfAQueryWithAVolatileCondition` shows what is open.

@@ -25,3 +25,5 @@ A transaction that inserts a child can get 40001 at a later read, if another has
 ## Test
 
 `TestInsertSeesTheLastHolderOfItsParent`, `TestInsertTakesOverNoLockThatLetsItsCheckThrough` and `TestInsertTakesOverOnlyTheLocksOfItsOwnParents` in `test/transactions`.
+
+By reading, a column that is left to its domain's default seemed to pass for NULL, and so to name no parent. It does not, since the catalog counts that as the column's default, also after `ALTER DOMAIN`. `TestInsertTakesOverTheParentThatADomainsDefaultNames` keeps it so.

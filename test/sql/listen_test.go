@@ -23,6 +23,29 @@ func (c client) hears(want string) {
 	}
 }
 
+// A statement trigger runs on each shard, and may do nothing by which that could be told.
+func TestCopyFiresAStatementTriggerAsInsertDoes(t *testing.T) {
+	c, listener := connect(t), connect(t)
+	c.RunEach("CREATE TABLE announced (k serial, n int); SELECT create_distributed_table('announced', 'k')",
+		"CREATE TABLE announced_copies (k serial, n int); SELECT create_reference_table('announced_copies')",
+		"CREATE FUNCTION announce() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_notify('loads', TG_WHEN); RETURN NULL; END $$",
+		"CREATE FUNCTION announce_aloud() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_notify('loads', count(*)::text) FROM announced_copies; RETURN NULL; END $$",
+		"CREATE TRIGGER before BEFORE INSERT ON announced EXECUTE FUNCTION announce(); CREATE TRIGGER after AFTER INSERT ON announced EXECUTE FUNCTION announce()",
+		"CREATE TRIGGER after AFTER INSERT ON announced_copies EXECUTE FUNCTION announce_aloud()")
+	listener.Run("LISTEN loads")
+	for _, load := range []struct {
+		table string
+		rows  int
+		heard string
+	}{{"announced", 0, "BEFORE AFTER"}, {"announced", 20, "BEFORE AFTER"}, {"announced", 120000, "BEFORE AFTER"}, {"announced_copies", 120000, "120000"}} {
+		_, err := c.PgConn().CopyFrom(t.Context(), strings.NewReader(strings.Repeat("1000000000\n", load.rows)), "COPY "+load.table+" (n) FROM STDIN")
+		testcluster.Check(t, err)
+		c.Run("NOTIFY loads, 'end'")
+		listener.hears(load.heard + " end")
+	}
+	c.Run("DROP TABLE announced, announced_copies")
+}
+
 func TestNotifications(t *testing.T) {
 	c, slow, listener := connect(t), connect(t), connect(t)
 	c.table("noisy", 0)

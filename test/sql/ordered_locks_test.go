@@ -2,6 +2,7 @@ package sql_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -49,20 +50,68 @@ func TestOrderedLocksForgetEarlierLists(t *testing.T) {
 // The query waits for its first row, so PostgreSQL has locked no other.
 func TestOrderedLocksOfAQueryThatGathers(t *testing.T) {
 	c, holder, watcher := connect(t), connect(t), connect(t)
-	c.RunEach("CREATE TABLE lined (k int PRIMARY KEY); SELECT create_distributed_table('lined', 'k'); INSERT INTO lined SELECT generate_series(1, 20)",
-		"CREATE TABLE chosen AS SELECT generate_series(1, 20) AS k")
-	holder.Run("BEGIN; SELECT FROM lined WHERE k = 1 FOR UPDATE")
+	c.RunEach("CREATE TABLE lined (k int PRIMARY KEY, next int); SELECT create_distributed_table('lined', 'k')",
+		"INSERT INTO lined SELECT g, g + 1 FROM generate_series(0, 20) g", "CREATE TABLE chosen AS SELECT generate_series(1, 20) AS k")
+	defer c.Run("DROP TABLE lined, chosen")
+	for _, query := range []string{
+		"SELECT k FROM lined WHERE k IN (TABLE chosen) ORDER BY k FOR UPDATE",
+		"SELECT k FROM lined JOIN chosen USING (k) ORDER BY chosen.k FOR UPDATE OF lined",
+		"SELECT k FROM lined WHERE k IN (SELECT next FROM lined) AND k <= (SELECT max(k) FROM chosen) ORDER BY k FOR UPDATE",
+	} {
+		for _, begin := range []string{readCommitted, "BEGIN"} {
+			holder.Run("BEGIN; SELECT FROM lined WHERE k = 1 FOR KEY SHARE")
+			c.Run("%s", begin)
+			id := c.ID()
+			locked := c.Start("%s", query)
+			watcher.AwaitBlocked(id)
+			for end := time.Now().Add(300 * time.Millisecond); time.Now().Before(end); {
+				if free := watcher.Int("SELECT count(*) FROM (SELECT FROM lined WHERE k > 1 FOR KEY SHARE SKIP LOCKED) free"); free != 19 {
+					t.Fatalf("%s; %s has left %d later rows free", begin, query, free)
+				}
+			}
+			holder.Run("ROLLBACK")
+			rows, err := locked()
+			if testcluster.Check(t, err); len(strings.Fields(rows)) != 20 || !strings.HasPrefix(rows, "1; 2; 3; 4; 5;") {
+				t.Errorf("%s; %s gave %v", begin, query, rows)
+			}
+			c.Run("EXPLAIN ANALYZE %s; EXPLAIN %[1]s; ROLLBACK", query)
+		}
+	}
+}
+
+func TestOrderedLocksOfAQueryWithAVolatileCondition(t *testing.T) {
+	c, holder, watcher := connect(t), connect(t), connect(t)
+	c.Run("CREATE TABLE drawn_lots (k int PRIMARY KEY); SELECT create_distributed_table('drawn_lots', 'k'); INSERT INTO drawn_lots SELECT generate_series(1, 20)")
+	holder.Run("BEGIN; SELECT FROM drawn_lots WHERE k = 1 FOR UPDATE")
 	c.Run(readCommitted)
 	id := c.ID()
-	locked := c.Start("SELECT k FROM lined WHERE k IN (TABLE chosen) ORDER BY k FOR UPDATE")
+	locked := c.Start("SELECT k FROM drawn_lots WHERE random() < 2 ORDER BY k FOR UPDATE")
 	watcher.AwaitBlocked(id)
 	ahead := false
 	for end := time.Now().Add(20 * time.Second); !ahead && time.Now().Before(end); {
-		ahead = watcher.Int("SELECT count(*) FROM (SELECT FROM lined FOR UPDATE SKIP LOCKED) free") < 19
+		ahead = watcher.Int("SELECT count(*) FROM (SELECT FROM drawn_lots FOR UPDATE SKIP LOCKED) free") < 19
 	}
 	holder.Run("COMMIT")
 	_, err := locked()
 	testcluster.Check(t, err)
-	c.Run("COMMIT; DROP TABLE lined, chosen")
-	testcluster.KnownBug(t, "gathered-locks-out-of-order", ahead)
+	c.Run("COMMIT; DROP TABLE drawn_lots")
+	testcluster.KnownBug(t, "some-locks-out-of-order", ahead)
+}
+
+// The result is that of one moment, after the wait.
+func TestOrderedLocksGatherAgainAfterWaiting(t *testing.T) {
+	c, holder, watcher := connect(t), connect(t), connect(t)
+	c.RunEach("CREATE TABLE queued (k int PRIMARY KEY, n int); SELECT create_distributed_table('queued', 'k')",
+		"INSERT INTO queued SELECT generate_series(1, 20), 0", "CREATE TABLE tally AS SELECT 0 AS n")
+	holder.Run("BEGIN; SELECT FROM queued WHERE k = 1 FOR UPDATE")
+	c.Run(readCommitted)
+	id := c.ID()
+	locked := c.Start("SELECT k FROM queued WHERE n = (TABLE tally) ORDER BY k FOR UPDATE")
+	watcher.AwaitBlocked(id)
+	holder.Run("UPDATE queued SET n = 1 WHERE k > 1; UPDATE tally SET n = 1; COMMIT")
+	rows, err := locked()
+	if testcluster.Check(t, err); len(strings.Fields(rows)) != 19 {
+		t.Errorf("it gave %v", rows)
+	}
+	c.Run("COMMIT; DROP TABLE queued, tally")
 }

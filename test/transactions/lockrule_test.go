@@ -2,6 +2,7 @@ package transactions
 
 import (
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -219,6 +220,25 @@ func TestInsertTakesOverNoLockThatLetsItsCheckThrough(t *testing.T) {
 		s.another(1).do("BEGIN; SELECT FROM @t WHERE id = @1 FOR " + mode + "; INSERT INTO @t_bids VALUES (@1); COMMIT")
 		s.do("INSERT INTO @t_bids VALUES (@1)")
 		s.want(count, fmt.Sprint(bids+1), "")
+		s.do("ROLLBACK")
+	}
+}
+
+func TestInsertTakesOverTheParentThatADomainsDefaultNames(t *testing.T) {
+	for _, prepare := range []string{
+		"CREATE DOMAIN @t_user int DEFAULT 2; #",
+		"CREATE DOMAIN @t_base int DEFAULT 2; CREATE DOMAIN @t_user @t_base; #",
+		"CREATE DOMAIN @t_user int; #; INSERT INTO @t_mail (sender) VALUES (1); ALTER DOMAIN @t_user SET DEFAULT 2",
+	} {
+		s := setUp(t, withTurns)
+		s.do("CREATE TABLE @t_users (id int PRIMARY KEY); INSERT INTO @t_users VALUES (1), (2); CREATE TABLE @t_log (n int)")
+		for sql := range strings.SplitSeq(prepare, ";") {
+			s.do(strings.Replace(sql, "#", "CREATE TABLE @t_mail (sender int REFERENCES @t_users, reader @t_user REFERENCES @t_users)", 1))
+		}
+		s.do("BEGIN; TABLE @t_log")
+		s.another(1).do("BEGIN; SELECT FROM @t_users WHERE id = 2 FOR UPDATE; INSERT INTO @t_log VALUES (1); COMMIT")
+		s.do("INSERT INTO @t_mail (sender) VALUES (1)")
+		s.wantOrRestart("TABLE @t_log", "1")
 		s.do("ROLLBACK")
 	}
 }

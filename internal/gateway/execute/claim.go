@@ -22,7 +22,7 @@ func (e *execution) claim(c *plan.Claim) error {
 		return err
 	}
 	const most = math.MaxInt32
-	k := &claimer{execution: e, Claim: c, latest: e.run.env.Txn.ReadsCommitted(), lock: e.steps[2], locked: new(table)}
+	k := &claimer{execution: e, Claim: c, latest: e.run.env.Txn.ReadsCommitted(), lock: e.steps[c.After+2], locked: new(table)}
 	if w.limit != 0 {
 		k.wanted = int(min(w.limit, most) + min(w.skip, most))
 	}
@@ -32,7 +32,27 @@ func (e *execution) claim(c *plan.Claim) error {
 		err = k.fromAnyList()
 	}
 	e.tables, e.joined = append(e.tables, k.locked), !k.latest
+	if err != nil || !k.latest {
+		return err
+	}
+	claimed := slices.Clone(e.tables[c.After:])
+	err = k.gatherFirst(e.steps[c.After+3:])
+	e.tables = append(e.tables, claimed...)
 	return err
+}
+
+// gatherFirst runs the steps before the Claim's own, on the snapshot that some later ones will have.
+func (k *claimer) gatherFirst(later []*plan.Step) error {
+	k.tables = nil
+	for i, step := range k.steps[:k.After] {
+		if err := k.checkDateStyle(step); err != nil {
+			return err
+		}
+		if err := k.gather(step, slices.Concat(k.steps[i+1:k.After], later)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // candidate is a row of a Claim's second step.
@@ -109,15 +129,19 @@ func (k *claimer) fromOneList() error {
 
 // list returns the first candidates, and whether there may be more.
 func (k *claimer) list(size int) (rows []candidate, cut bool, err error) {
-	k.tables, k.joined, k.candidates = nil, k.joined && !k.latest, int64(size)
+	k.joined, k.candidates = k.joined && !k.latest, int64(size)
 	before := k.run.gathered - k.listed
 	k.run.release(before)
-	for _, step := range k.steps[:2] {
+	own := k.steps[k.After : k.After+2]
+	if err := k.gatherFirst(own[:1]); err != nil {
+		return nil, false, err
+	}
+	for _, step := range own {
 		if err := k.gather(step, nil); err != nil {
 			return nil, false, err
 		}
 	}
-	rows, k.listed = rowsOf(k.tables[1]), k.run.gathered-before
+	rows, k.listed = rowsOf(k.tables[k.After+1]), k.run.gathered-before
 	return rows, len(rows) == size, nil
 }
 
@@ -128,9 +152,9 @@ func (k *claimer) lockFirst(rows []candidate) (n int, missed bool, err error) {
 	if k.InOrder {
 		n = k.sameShard(rows[:n], k.lock.Deal)
 	}
-	k.tables[1], k.job.changed = new(table), true
+	k.tables[k.After+1], k.job.changed = new(table), true
 	for _, row := range rows[:n] {
-		k.tables[1].add(row)
+		k.tables[k.After+1].add(row)
 	}
 	k.joined = k.joined && (k.lock.Blind || !k.latest) // the list's snapshot cannot be had on a branch any more
 	parts, err := k.addDealt(k.lock, nil)

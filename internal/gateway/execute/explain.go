@@ -166,6 +166,8 @@ func (e *execution) explain(explain *plan.Explain) ([]explained, error) {
 			if err := e.runEarlier(i); err != nil {
 				return nil, err
 			}
+			// The steps that a claim has run are shown next, and it has not announced them.
+			e.joined = e.joined && (step.Claim == nil || !e.run.env.Txn.ReadsCommitted())
 			shown.Actual = fmt.Sprintf("rows=%d time=%.3f ms", e.tables[i].rows, time.Since(start).Seconds()*1000)
 		}
 		steps = append(steps, shown)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/shardkey"
+	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
@@ -20,6 +21,8 @@ import (
 // The third is repeated on further rows until there are enough, and the first two when those run out.
 type Claim struct {
 	Limit, Offset *Value
+	// After is how many steps come before those three, and gather rows for them. They are repeated with each list.
+	After int `json:",omitempty"`
 	// Skips says that locked rows are skipped.
 	Skips bool
 	// InOrder says that no row may be locked while an earlier one is waited for. Those who lock in one order rely on that not to deadlock.
@@ -44,16 +47,24 @@ func sharesKeysOnly(s *pg.SelectStmt) bool {
 
 // canClaim reports whether the query stands for rows of one table, which can be looked at twice.
 func (t *tail) canClaim() bool {
-	return len(t.bound.Queries) == 1 && len(t.bound.Root.Sources) == 1 && t.canList(t.bound.Root.Sources[0])
+	return len(t.steps) == 0 && len(t.bound.Queries) == 1 && len(t.bound.Root.Sources) == 1 && t.canList(t.bound.Root.Sources[0])
 }
 
 // canList reports whether the rows that the query would lock in a table can be listed first.
 func (t *tail) canList(table *scope.Source) bool {
 	q := t.bound.Root
-	return len(t.steps) == 0 && table.Key() != nil && !q.Open && table.Node.GetRangeTableSample() == nil &&
+	return table.Key() != nil && !q.Open && table.Node.GetRangeTableSample() == nil &&
 		t.traits(q.Select.WhereClause).movable() && !t.traits(q.Select).writes &&
 		!slices.ContainsFunc(q.Select.SortClause, func(n *pg.Node) bool { return q.Expr(n.GetSortBy().Node) == nil }) &&
 		t.borrow(table.Relation, "SELECT", "UPDATE") // it reads system columns, and may never come to lock
+}
+
+// canGatherAgain reports whether the steps so far may run several times.
+func (t *tail) canGatherAgain() bool {
+	if whole := t.traits(t.node); len(t.steps) > 0 && (whole.acts() || whole.varies) {
+		return false
+	}
+	return !slices.ContainsFunc(t.steps, func(s *Step) bool { return s.Effect != shardwire.Reads || s.Afresh })
 }
 
 // lockInOrder takes the locks of a sorted join by a Claim, so that the query itself then waits for none.
@@ -61,7 +72,7 @@ func (t *tail) lockInOrder(f fragment) error {
 	q := t.bound.Root
 	i := slices.IndexFunc(q.Sources, func(table *scope.Source) bool { return table.Locked && table.Key() != nil })
 	locksInside := slices.ContainsFunc(t.bound.Tables, func(table *scope.Source) bool { return table.Locked && table.Query != q })
-	if i < 0 || locksInside || q.Select.WithClause != nil || !t.traits(q.Select).silent() || !t.canList(q.Sources[i]) {
+	if i < 0 || locksInside || q.Select.WithClause != nil || !t.traits(q.Select).silent() || !t.canGatherAgain() || !t.canList(q.Sources[i]) {
 		return nil
 	}
 	lock := tree.Query([]*pg.Node{tree.Target("sluice_locked", tree.Int(1))}, q.Select.FromClause...)
@@ -72,7 +83,7 @@ func (t *tail) lockInOrder(f fragment) error {
 		lock.SortClause = append(lock.SortClause, by)
 	}
 	f.node = tree.Clone(tree.Node(lock))
-	claim := &Claim{InOrder: true}
+	claim := &Claim{InOrder: true, After: len(t.steps)}
 	if err := t.keepCandidates(&f, q.Sources[i], claim); err != nil {
 		return err
 	}

@@ -82,7 +82,7 @@ type Step struct {
 	Pieces bool
 	// Moves says that the step deletes rows which a later one inserts on other shards.
 	Moves bool
-	// Claim, if set, is on a Program's first step, and says how to repeat the first three.
+	// Claim, if set, is on a Program's first step, and says how to repeat the first few.
 	Claim *Claim
 
 	// The remaining fields are set only in a Program's last step.
