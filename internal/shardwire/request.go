@@ -86,6 +86,7 @@ type View struct {
 	// Pinned, under Latest, is the tick of a snapshot that the attempt keeps although this Request does not use it, or zero.
 	Pinned uint64
 	// Seen is what the attempt has seen on this shard. It counts under Movable, and in a check.
+	// With KeepsHold it is, unless empty, all that the hold is still for once the Request has its snapshot.
 	Seen []Access
 }
 

@@ -32,18 +32,34 @@ func TestWriterOfABusyRowWithoutAKey(t *testing.T) {
 }
 
 // The INSERT needs the statement's snapshot for its default alone, yet commits are held back on the table of the DELETE too.
-func TestWriteInWithWaitsForARowThatLaterStepsDoNotRead(t *testing.T) {
-	s := setUp(t, withTurns).withRate()
-	s.do("CREATE TABLE @t_gone (id int, n int, rate int DEFAULT @t_rate()); SELECT create_distributed_table('@t_gone', 'id')")
+// moveBehind moves the rows of @t at READ COMMITTED, and waits meanwhile for a holder that has run some SQL.
+func (s *session) moveBehind(held string) (code string) {
+	s.withRate().do("CREATE TABLE @t_gone (id int, n int, rate int DEFAULT @t_rate()); SELECT create_distributed_table('@t_gone', 'id')")
 	holder := s.another(1)
-	holder.do("BEGIN;" + add(1, 5))
+	holder.do("BEGIN;" + held)
 	s.do(readCommitted + "SELECT FROM @t")
 	id := s.ID()
-	var code string
 	moved := start(func() { _, code = s.send("WITH d AS (DELETE FROM @t RETURNING *) INSERT INTO @t_gone (id, n) TABLE d") })
 	s.another(1).AwaitBlocked(id)
 	holder.do("COMMIT")
 	moved()
+	return code
+}
+
+func TestWriteInWithWaitsForARowThatLaterStepsDoNotRead(t *testing.T) {
+	s := setUp(t, withTurns)
+	if code := s.moveBehind(add(1, 5)); code != "" {
+		t.Fatalf("it got %s", code)
+	}
+	s.want("SELECT count(*), sum(n), sum(rate) FROM @t_gone; COMMIT", "3|5|0", "")
+}
+
+func TestWriteInWithWaitsForAWriterOfWhatLaterStepsRead(t *testing.T) {
+	s := setUp(t, withTurns)
+	code := s.moveBehind(add(1, 5) + "; UPDATE @t_rates SET rate = 1")
+	if code == "" {
+		s.want("SELECT sum(rate) FROM @t_gone", "0", "")
+	}
 	s.do("ROLLBACK")
 	testcluster.KnownBug(t, "step-restarts-for-held-commit", code == "40001")
 }

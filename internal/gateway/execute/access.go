@@ -11,6 +11,9 @@ func (r *Run) access(q *plan.Query, step *plan.Step) shardwire.Access {
 	if step != q.Whole {
 		access.Pointed, access.Blind, access.Steady = false, access.Blind || step.Blind, step.Steady
 		access.Keys.All = access.Keys.All || step.AnyKey
+		if !access.Blind && r.env.Txn.ReadsCommitted() { // commits are held back on what later steps read
+			access.Reads &^= step.Unread
+		}
 		if step.Effect == shardwire.Reads {
 			access.Writes, access.Locks, access.Refers = 0, 0, 0
 		}

@@ -83,7 +83,11 @@ func (a *analysis) blindByLocks(bound *scope.Statement) bool {
 
 // exempt fills in how a step's Access differs from the statement's.
 func (a *analysis) exempt(step *Step, bound *scope.Statement, byLocks bool) {
-	step.Blind = byLocks && a.blindByLocks(bound) || a.part(bound, nil).blind()
+	part := a.part(bound, nil)
+	step.Blind = byLocks && a.blindByLocks(bound) || part.blind()
+	if own, all := part.tablesAccess(), a.tablesAccess(); own.Proved && all.Proved {
+		step.Unread = all.Reads &^ own.Reads
+	}
 	for _, q := range bound.Queries {
 		// The step's Route has the keys that rows had.
 		step.AnyKey = step.AnyKey || q.Target != nil && q.Target.Key() != nil && a.setKeys(bound, q) != nil

@@ -60,6 +60,8 @@ type Step struct {
 	// Blind and Steady are as in shardwire.Access, and AnyKey says that the step may give rows other keys than its Route has.
 	Blind, AnyKey bool
 	Steady        shardwire.Tables
+	// Unread has the tables that only the statement's other steps read.
+	Unread shardwire.Tables `json:"-"`
 
 	// Afresh says that the earlier steps only took locks, so that at READ COMMITTED this one takes a new snapshot.
 	Afresh bool

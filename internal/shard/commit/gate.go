@@ -28,6 +28,14 @@ func (g *Gate) Stops(e *Entry) bool {
 // Admit lets the commits up to s through g, and no later ones from now on.
 func (g *Gate) Admit(s timestamp.Timestamp) { g.upTo = s }
 
+// Narrow makes g stop only the commits on what some later statements read.
+func (g *Gate) Narrow(later []shardwire.Access) {
+	g.touches = nil
+	for i := range later {
+		g.touches = append(g.touches, touchOf(&later[i]))
+	}
+}
+
 // SetAjar lets commits through g one at a time, in the order of their timestamps. Whenever
 // PostgreSQL then takes a snapshot, it equals the one at some timestamp on what the statements read.
 func (g *Gate) SetAjar() { g.ajar = true }

@@ -41,6 +41,14 @@ func (c *Core) continueHold(b *Branch) {
 	}
 }
 
+// narrowHold lets the commits through that only the Request's own statements had to be kept from. One may hold a row that they wait for.
+func (c *Core) narrowHold(b *Branch) {
+	if r := b.Request; b.hold != nil && r.View.Mode == shardwire.Given && len(r.View.Seen) > 0 {
+		b.hold.Narrow(r.View.Seen)
+		c.wakeAll(gateResource)
+	}
+}
+
 func (c *Core) openGate(b *Branch) {
 	if b.hold != nil {
 		c.Ledger.Open(b.hold)

@@ -228,6 +228,8 @@ func (c *Core) runStatements(b *Branch) bool {
 	}
 	if b.end == len(r.Statements) && !r.Flags.Has(shardwire.KeepsHold) {
 		c.openGate(b) // their own is closed by now
+	} else if b.end == len(r.Statements) {
+		c.narrowHold(b)
 	}
 	for i := range job.Statements {
 		job.WantsLocks = t.note(&job.Statements[i], r.Flags) || job.WantsLocks

@@ -58,11 +58,23 @@ func (a *Attempt) passHolds(r *Run) {
 		if keeps(c.stream) {
 			c.request.Flags |= shardwire.KeepsHold
 		}
+		if keeps(c.stream) && !between {
+			c.request.View.Seen = r.laterOn(c.shard)
+		}
 		if holding {
 			c.request.Flags |= shardwire.Holding
 		}
 	}
 	a.releaseHolds(func(s *Stream) bool { return keeps(s) || r.wave.uses(s) })
+}
+
+func (r *Run) laterOn(shard int) (reads []shardwire.Access) {
+	for i := range r.Later {
+		if r.Later[i].Shard == shard {
+			reads = append(reads, r.Later[i].Access)
+		}
+	}
+	return reads
 }
 
 // releaseHolds ends the holds, except those that spare, if set, picks.
