@@ -158,6 +158,7 @@ func gatewayTuning(c *gateway.Config) *pflag.FlagSet {
 	flags.IntVar(&c.MaxSessions, "max-sessions", 0, "the most clients of one gateway (default 50000)")
 	flags.IntVar(&c.Limits.Statements, "max-prepared-statements", 0, "the most prepared statements of one session (default 20000)")
 	flags.IntVar(&c.Limits.Portals, "max-portals", 0, "the most open portals and cursors of one session (default 1000)")
+	flags.IntVar(&c.Limits.StatementTokens, "max-statement-tokens", 0, "the most tokens of one statement, which bounds the memory to plan it (default 1000000)")
 	flags.Var((*byteSize)(&c.Limits.MessageBytes), "max-message-size", "the longest message that a client may send (default 256MiB)")
 	flags.Var((*byteSize)(&c.Limits.KeptInput), "kept-input", "how much of a transaction's input is kept for silent retries (default 16MiB)")
 	flags.DurationVar(&c.Limits.IdleInTransaction, "max-idle-in-transaction", 0, "end a session that is idle in a transaction for this long (default 1h)")

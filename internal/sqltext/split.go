@@ -13,31 +13,54 @@ type Statement struct {
 	Offset int
 }
 
-// Split appends the query's statements to into, leaving out empty ones.
-func Split(into []Statement, query string) []Statement {
+// Script is a query's statements from one of them on, leaving out empty ones. It finds them one at a time, since they may be millions.
+type Script struct {
+	// First has no Text if there are none.
+	First Statement
+	query string
+	// next is where the others start.
+	next int
+}
+
+// Split returns all of a query's statements.
+func Split(query string) Script {
 	if strings.IndexByte(query, ';') < 0 && !strings.Contains(query, "*/") {
-		if start := skipSpace(query, 0); start < len(query) {
-			into = append(into, Statement{query[start:], start})
-		}
-		return into
+		start := min(skipSpace(query, 0), len(query))
+		return Script{First: Statement{query[start:], start}}
 	}
-	for t := Scan(query, 0); t.Kind != End; {
+	return Script{query: query}.Rest()
+}
+
+// Empty reports whether there is no statement.
+func (s Script) Empty() bool { return s.First.Text == "" }
+
+// Rest returns the statements after the first.
+func (s Script) Rest() Script {
+	query := s.query
+	for t := Scan(query, s.next); t.Kind != End; {
 		last, end := endOfStatement(query, t)
 		if end.Start > t.Start {
 			text := query[t.Start:end.Start]
 			if strings.Contains(query[last.End:end.Start], "*/") {
 				text = query[t.Start:last.End]
 			}
-			into = append(into, Statement{text, t.Start})
+			return Script{Statement{text, t.Start}, query, end.End}
 		}
 		t = Scan(query, end.End)
 	}
-	return into
+	return Script{}
+}
+
+// All yields the statements.
+func (s Script) All(yield func(Statement) bool) {
+	for !s.Empty() && yield(s.First) {
+		s = s.Rest()
+	}
 }
 
 // endOfStatement finds the first semicolon outside parentheses (CREATE RULE) and BEGIN ATOMIC, and the token before it.
 func endOfStatement(s string, t Token) (previous, end Token) {
-	creates, atomic, parens := createsRoutine(s, t), false, 0
+	creates, atomic, parens := CreatesRoutine(s, t), false, 0
 	for ; t.Kind != End; previous, t = t, Scan(s, t.End) {
 		switch c := s[t.Start]; {
 		case c == '(':
@@ -56,7 +79,8 @@ func endOfStatement(s string, t Token) (previous, end Token) {
 	return previous, t
 }
 
-func createsRoutine(s string, first Token) bool {
+// CreatesRoutine reports whether the statement that starts with a token makes a function or a procedure.
+func CreatesRoutine(s string, first Token) bool {
 	if !first.Is(s, "create") {
 		return false
 	}

@@ -164,7 +164,7 @@ func FuzzSplit(f *testing.F) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, query string) {
-		parts := Split(nil, query)
+		parts := slices.Collect(Split(query).All)
 		statements, err := Parse(query)
 		if err != nil || !utf8.ValidString(query) {
 			return

@@ -14,9 +14,7 @@ A statement's trees take about 300 times its text while it is planned. Only the 
 
 Texts of over 16 KiB take turns, so that a gateway plans at most 1 MiB of them at once. Long lists of constants do not count, since they are not parsed. The same load now takes 243 MiB.
 
-A longer text is planned alone, and so one of 16 MiB can still take gigabytes. Refusing it would have broken statements that work today, and `--max-message-size` lets an operator do so. The wait ends after a minute with 53200. At first a statement [kept its turn while it waited for a lock](long-statement-waits-for-others-lock.md).
-
-Not counted are the trees that DDL keeps while it runs.
+A longer text is planned alone, [up to a limit](one-statement-takes-gigabytes.md). The wait ends after a minute with 53200. At first a statement [kept its turn while it waited for a lock](long-statement-waits-for-others-lock.md).
 
 ## Cost
 

@@ -9,31 +9,50 @@ import (
 	"testing"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
-// peakMiB returns the most that a process has had resident.
-func peakMiB(t *testing.T, pid int) int {
+// statusMiB returns one of a process's sizes: VmHWM is the most that it has had resident, and VmData what it may write to.
+func statusMiB(t *testing.T, pid int, field string) int {
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
 	testcluster.Check(t, err)
-	kB, err := strconv.Atoi(string(regexp.MustCompile(`VmHWM:\s+(\d+)`).FindSubmatch(status)[1]))
+	kB, err := strconv.Atoi(string(regexp.MustCompile(field + `:\s+(\d+)`).FindSubmatch(status)[1]))
 	testcluster.Check(t, err)
 	return kB >> 10
 }
 
+// capMemory has the kernel refuse a process more than so much beyond what it has, which ends a gateway.
+func capMemory(t *testing.T, pid, moreMiB int) {
+	limit := uint64(statusMiB(t, pid, "VmData")+moreMiB) << 20
+	testcluster.Check(t, unix.Prlimit(pid, unix.RLIMIT_DATA, &unix.Rlimit{Cur: limit, Max: limit}, nil))
+}
+
 // Each load meets a new gateway, which gathers little garbage, and may add only what the manual allows for that load.
+// It runs under a cap of twice that, the manual's share for the collector, and must serve another session afterwards.
 func TestAGatewayKeepsToItsBoundsOnMemory(t *testing.T) {
 	const (
 		bufferMiB = 8
 		// slackMiB is for plans, sessions, links, garbage and the program's own pages.
 		slackMiB = 120
+		// stacksMiB is for new threads, whose stacks count against the cap although they are hardly used.
+		stacksMiB = 16 * 8
+		// tokensMiB is what a statement of maxTokens takes.
+		maxTokens, tokensMiB = 200_000, 120
 	)
-	small := testcluster.Start(t, testcluster.Options{Shards: 4, Gateways: 1, GatewayFlags: []string{fmt.Sprintf("--buffer-size=%dMiB", bufferMiB)}})
+	small := testcluster.Start(t, testcluster.Options{Shards: 4, Gateways: 1, GatewayFlags: []string{
+		fmt.Sprintf("--buffer-size=%dMiB", bufferMiB), fmt.Sprintf("--max-statement-tokens=%d", maxTokens),
+	}})
 	small.Session(t, 0).Run(`create table docs (k int primary key, body text); select create_distributed_table('docs', 'k');
 		insert into docs select k, repeat('a', 1000) from generate_series(1, 120) k;
-		create table incoming as select k, repeat('b', 1000) body from generate_series(1, 24000) k`)
+		create table incoming as select k, repeat('b', 1000) body from generate_series(1, 24000) k;
+		create table loaded (k int); select create_distributed_table('loaded', 'k');
+		create function shout() returns trigger language plpgsql as $$begin raise notice '%', repeat('n', 4000); return null; end$$;
+		create table loud (k int); select create_distributed_table('loud', 'k'); create trigger s before insert on loud for each row execute function shout()`)
 	t.Setenv("GOGC", "20")
+	t.Setenv("GOMAXPROCS", "4")
+	tooLong := tooLongStatements()
 	parameter := strings.Repeat("p", 30<<20)
 	for _, load := range []struct {
 		name                 string
@@ -55,12 +74,37 @@ func TestAGatewayKeepsToItsBoundsOnMemory(t *testing.T) {
 		{"long texts", 8, 300, func(c testcluster.Session, n int) (string, error) {
 			return c.Try("select count(*) from incoming where k = %d or false and (%s)", n+1, repeat(30_000, " or ", "k+1=%d"))
 		}, "1"},
+		{"notices of COPY", 2, 0, func(c testcluster.Session, _ int) (string, error) {
+			tag, err := c.PgConn().CopyFrom(t.Context(), strings.NewReader(repeat(20_000, "\n", "%d")), "copy loud from stdin")
+			return tag.String(), err
+		}, "COPY 0"},
+		// One is planned while two run.
+		{"long blocks", 6, 3 * tokensMiB, func(c testcluster.Session, _ int) (string, error) {
+			return c.Try("do 'begin perform from incoming where false and (%s); end'", repeat(maxTokens/3/7, " or ", "k+1=%d"))
+		}, "DO"},
+		{"long VALUES", 8, 3 * tokensMiB, func(c testcluster.Session, _ int) (string, error) {
+			return c.Try("insert into loaded values %s", repeat(250_000, ",", "(%d)"))
+		}, "INSERT 0 250000"},
+		{"many statements", 4, 2 * 4 * 8, func(c testcluster.Session, _ int) (string, error) {
+			_, err := c.PgConn().Prepare(t.Context(), "", strings.Repeat("x;", 4<<20), nil)
+			return testcluster.SQLState(err), nil
+		}, "54000"},
+		// A text is held as a message, as a statement and by the planner.
+		{"statements that are too long", len(tooLong), 3*len(tooLong)*12 + tokensMiB, func(c testcluster.Session, n int) (string, error) {
+			_, err := c.Try(tooLong[n])
+			if state := testcluster.SQLState(err); state != "54000" || !strings.Contains(err.Error(), "tokens") {
+				return state, err
+			}
+			return c.Try("select 'still here'")
+		}, "still here"},
 	} {
 		t.Run(load.name, func(t *testing.T) {
 			testcluster.Check(t, small.Stop("gateway-0"))
 			small.Heal(t)
 			var sessions errgroup.Group
-			before := peakMiB(t, small.PID("gateway-0"))
+			pid, bystander := small.PID("gateway-0"), small.Session(t, 0)
+			before, allowed := statusMiB(t, pid, "VmHWM"), bufferMiB+slackMiB+load.allowedMiB
+			capMemory(t, pid, 2*allowed+stacksMiB)
 			for n := range load.sessions {
 				c := small.Session(t, 0)
 				sessions.Go(func() error {
@@ -72,12 +116,35 @@ func TestAGatewayKeepsToItsBoundsOnMemory(t *testing.T) {
 				})
 			}
 			testcluster.Check(t, sessions.Wait())
-			grown, allowed := peakMiB(t, small.PID("gateway-0"))-before, bufferMiB+slackMiB+load.allowedMiB
+			bystander.Want("120", "select count(*) from docs")
+			grown := statusMiB(t, pid, "VmHWM") - before
 			if t.Logf("it grew by %d of %d MiB", grown, allowed); grown > allowed {
 				t.Fail()
 			}
 		})
 	}
+}
+
+// tooLongStatements have about 12 MB each, which would take gigabytes to plan.
+func tooLongStatements() []string {
+	conditions := repeat(900_000, " or ", "k+1=%d")
+	return []string{
+		"select 1; select from docs where " + conditions,
+		"do $$begin perform from docs where " + conditions + "; end$$",
+		"create function f() returns int language sql as '" + repeat(900_000, ";", "select %d") + "'",
+		"insert into loaded values (1)" + strings.Repeat(",(1)", 3<<20),
+		"select from docs where false" + repeat(100, "", " or k in (0,%d"+strings.Repeat(",1", 60_000)+")"),
+	}
+}
+
+func TestAStatementThatWouldTakeGigabytesIsRefusedByDefault(t *testing.T) {
+	distribute(t, "docs", "k int")
+	distribute(t, "loaded", "k int")
+	c := connect(t, 0)
+	for _, sql := range tooLongStatements() {
+		c.Fails("54000", sql)
+	}
+	c.Want("0", "select count(*) from docs where k in (%s)", repeat(1_200_000, ",", "%d"))
 }
 
 // repeat joins n copies of format, each with its number.

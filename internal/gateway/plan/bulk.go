@@ -31,10 +31,12 @@ type bulkRows struct {
 	// second is the text of the second row's items. That row lies from start to end, and the last one ends at last.
 	second           []string
 	start, end, last int
+	// tokens is what they count for.
+	tokens int
 }
 
-// bulkRows reads the rows after the keyword VALUES. It reports false if they are few, or not alike.
-func (s source) bulkRows(t sqltext.Token) (rows bulkRows, ok bool) {
+// bulkRows reads the rows after the keyword VALUES. It reports false if they are few, not alike, or count for more tokens than the limit.
+func (s source) bulkRows(t sqltext.Token, limit int) (rows bulkRows, ok bool) {
 	if t = s.next(t); !s.is(t, "(") {
 		return rows, false
 	}
@@ -42,7 +44,7 @@ func (s source) bulkRows(t sqltext.Token) (rows bulkRows, ok bool) {
 	rows.columns = make([][]bulkItem, len(first))
 	n := 1
 	for t = s.next(s.closing(t)); s.is(t, ","); t, n = s.next(t), n+1 {
-		if t = s.next(t); !s.is(t, "(") {
+		if t, rows.tokens = s.next(t), tokensOfRows(n, len(first)); !s.is(t, "(") || rows.tokens > limit {
 			return rows, false
 		}
 		if n == 1 {

@@ -22,6 +22,8 @@ const (
 // Cache holds recent plans. When the young generation is full it replaces the old one, so
 // a plan stays for as long as it is used. The zero value is ready for concurrent use.
 type Cache struct {
+	// MaxTokens, unless zero, is the most that a statement may have.
+	MaxTokens  int
 	young, old atomic.Pointer[generation]
 }
 
@@ -45,7 +47,7 @@ func (c *Cache) Plan(ctx context.Context, cat *catalog.Catalog, path catalog.Pat
 	}
 	p := c.old.Load().find(cat, path, sql)
 	if p == nil {
-		turn := &seat{ctx: ctx}
+		turn := &seat{ctx: ctx, limit: c.MaxTokens}
 		defer turn.leave()
 		var err error
 		if p, err = (source{catalog: cat, path: path, sql: strings.Clone(sql)}).planIn(turn); err != nil {

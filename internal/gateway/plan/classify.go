@@ -31,7 +31,7 @@ func (s source) planIn(turn *seat) (_ *Plan, err error) {
 		return nil, sqlerr.New("42P02", "there is no parameter $%d", s.params)
 	}
 	if q := s.abridgedQuery(turn); q != nil {
-		return s.newPlan(q, bareNames(routine.Statement(s.abridge().sql))), nil
+		return s.newPlan(q, bareNames(routine.Statement(s.abridge(turn.maxTokens()).sql))), nil
 	}
 	if err := turn.take(sql); err != nil {
 		return nil, err

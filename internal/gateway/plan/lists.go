@@ -25,6 +25,8 @@ type abridgement struct {
 	lists []longList
 	// sample is the statement with only the first two rows of its first long VALUES.
 	sample string
+	// cutTokens is what the items that were cut out count for.
+	cutTokens int
 }
 
 // longList is the rest of an IN list or array, or of a column of VALUES, which has no text.
@@ -38,11 +40,10 @@ func (s source) abridgedQuery(turn *seat) *Query {
 	if len(s.sql) < 2*minLongList || len(s.sql) > sqltext.MaxStatement || !utf8.ValidString(s.sql) || strings.IndexByte(s.sql, 0) >= 0 {
 		return nil
 	}
-	first := s.first()
-	if !slices.ContainsFunc([]string{"select", "insert", "update", "delete", "merge", "with"}, func(word string) bool { return s.is(first, word) }) {
+	if !s.isQuery() || turn.takeBytes(len(s.sql)/scanShare) != nil {
 		return nil
 	}
-	if s.abridged = s.abridge(); s.abridged.lists == nil || turn.take(s.abridged.sql) != nil {
+	if s.abridged = s.abridge(turn.maxTokens()); s.abridged.lists == nil || turn.takeBeside(s.abridged.sql, s.abridged.cutTokens) != nil {
 		return nil
 	}
 	s.params += len(s.abridged.lists)
@@ -61,12 +62,19 @@ func (s source) abridgedQuery(turn *seat) *Query {
 	return q
 }
 
-func (s source) abridge() (a abridgement) {
+func (s source) isQuery() bool {
+	first := s.first()
+	return slices.ContainsFunc([]string{"select", "insert", "update", "delete", "merge", "with"}, func(word string) bool { return s.is(first, word) })
+}
+
+// abridge cuts out no more than counts for limit tokens.
+func (s source) abridge(limit int) (a abridgement) {
 	var sql strings.Builder
 	copied := 0
-	for t := s.first(); t.Kind != sqltext.End; t = s.next(t) {
+	for t := s.first(); t.Kind != sqltext.End && a.cutTokens <= limit; t = s.next(t) {
 		if s.is(t, "values") {
-			if rows, ok := s.bulkRows(t); ok {
+			if rows, ok := s.bulkRows(t, limit-a.cutTokens); ok {
+				a.cutTokens += rows.tokens
 				if a.lists == nil {
 					a.sample = s.sql[:rows.end] + s.sql[rows.last:]
 				}
@@ -90,6 +98,7 @@ func (s source) abridge() (a abridgement) {
 		i := slices.IndexFunc(a.lists, func(l longList) bool { return l.text == text })
 		if i < 0 {
 			i, a.lists = len(a.lists), append(a.lists, longList{text, items[1:]})
+			a.cutTokens += len(items) / itemsPerToken
 		}
 		sql.WriteString(s.sql[copied:comma.End] + "$" + strconv.Itoa(s.params+1+i))
 		copied, t = end.Start, end

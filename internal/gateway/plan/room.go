@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"context"
+	"math"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -16,6 +17,8 @@ const (
 	roomBytes = 1 << 20
 	// ShortText is the longest that needs no turn.
 	ShortText = 16 << 10
+	// scanShare says for how much of its size a text counts while its lists are cut out.
+	scanShare = 8
 	// roomPatience is the longest wait for a turn.
 	roomPatience = time.Minute
 	// shardPatience is how long a statement keeps its turn while it waits for a shard, where it may be behind a lock.
@@ -33,19 +36,42 @@ type seat struct {
 	ctx   context.Context
 	bytes int64
 	err   error
+	// limit, unless zero, is the most tokens that the statement may have.
+	limit int
+}
+
+// maxTokens returns the most that the statement may have.
+func (s *seat) maxTokens() int {
+	if s == nil || s.limit == 0 {
+		return math.MaxInt32
+	}
+	return s.limit
 }
 
 // take makes the share fit a text that is about to be parsed, whose trees replace the last one's.
-func (s *seat) take(sql string) error {
+func (s *seat) take(sql string) error { return s.takeBeside(sql, 0) }
+
+// takeBeside is take for a text out of which items have been cut that count for so many tokens.
+func (s *seat) takeBeside(sql string, cutTokens int) error {
 	if s == nil {
 		return nil
 	}
-	if s.leave(); s.err != nil || len(sql) <= ShortText {
+	if cutTokens > s.maxTokens() || len(sql) > ShortText && cutTokens+tokensIn(sql, s.maxTokens()) > s.maxTokens() {
+		return errTooLong(s.limit)
+	}
+	return s.takeBytes(len(sql) + cutTokens)
+}
+
+func (s *seat) takeBytes(size int) error {
+	if s == nil {
+		return nil
+	}
+	if s.leave(); s.err != nil || size <= ShortText {
 		return s.err
 	}
 	ctx, cancel := context.WithTimeoutCause(s.ctx, roomPatience, ErrNoRoom)
 	defer cancel()
-	if bytes := min(int64(len(sql)), roomBytes); room.Acquire(ctx, bytes) == nil {
+	if bytes := min(int64(size), roomBytes); room.Acquire(ctx, bytes) == nil {
 		s.bytes = bytes
 	} else {
 		s.err = context.Cause(ctx)

@@ -216,6 +216,7 @@ func (s *session) shutDown(cause error) {
 	s.replay.input.Reset()
 	s.reader.Release()
 	s.reader.Settle()
+	s.releaseShare()
 	m.cancel(nil)
 	if last := farewell(cause); last != nil && s.out.Result(last) == nil {
 		_ = s.out.Flush()

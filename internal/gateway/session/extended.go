@@ -20,14 +20,14 @@ func (s *session) parse(body []byte) error {
 		s.setStatement("", nil)
 	}
 	text, before := string(m.SQL), ""
-	switch parts := sqltext.Split(s.single[:0], text); len(parts) {
-	case 0:
+	switch parts := sqltext.Split(text); {
+	case parts.Empty():
 		text = ""
-	case 1:
-		if parts[0].Offset > 0 {
-			before = text[:parts[0].Offset]
+	case parts.Rest().Empty():
+		if parts.First.Offset > 0 {
+			before = text[:parts.First.Offset]
 		}
-		text = parts[0].Text
+		text = parts.First.Text
 	default:
 		if _, err := s.plan(text); err != nil {
 			return err

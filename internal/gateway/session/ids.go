@@ -8,7 +8,6 @@ import (
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
-	"github.com/sluicedb/sluice/internal/sqltext"
 	"github.com/sluicedb/sluice/internal/txid"
 )
 
@@ -76,7 +75,12 @@ func (s *session) textUsesID(sql string) bool { return s.textPart(sql).uses }
 
 // scriptUsesID reports whether one of a Query's statements that have not begun uses up an id.
 func (s *session) scriptUsesID() bool {
-	return slices.ContainsFunc(s.script.rest, func(part sqltext.Statement) bool { return s.textUsesID(part.Text) })
+	for part := range s.script.rest.All {
+		if s.textUsesID(part.Text) {
+			return true
+		}
+	}
+	return false
 }
 
 // chooseID returns the id under which a transaction goes to the shards, and the number of its first attempt.

@@ -121,7 +121,7 @@ func (s *session) restore() error {
 			return err
 		}
 	}
-	if len(s.script.rest) == 0 {
+	if s.script.rest.Empty() {
 		return nil
 	}
 	s.handling = 'Q'

@@ -68,6 +68,8 @@ type Limits struct {
 	KeptInput int64
 	// Each session may have 20,000 prepared Statements with 64 MiB of text, and 1,000 Portals, by default.
 	Statements, StatementBytes, Portals int
+	// StatementTokens is the most tokens that one statement may have to plan: a million by default.
+	StatementTokens int
 	// A session ends once it has been IdleInTransaction for an hour, or at a TransactionAge of 12 hours, by default.
 	IdleInTransaction, TransactionAge time.Duration
 }
@@ -76,7 +78,7 @@ func (l Limits) withDefaults() Limits {
 	return Limits{
 		Sessions: cmp.Or(l.Sessions, 50_000), MessageBytes: cmp.Or(l.MessageBytes, 256<<20), KeptInput: cmp.Or(l.KeptInput, boundary.DefaultKeptInput),
 		Statements: cmp.Or(l.Statements, 20_000), StatementBytes: cmp.Or(l.StatementBytes, 64<<20),
-		Portals:           cmp.Or(l.Portals, 1000),
+		Portals: cmp.Or(l.Portals, 1000), StatementTokens: cmp.Or(l.StatementTokens, 1_000_000),
 		IdleInTransaction: cmp.Or(l.IdleInTransaction, time.Hour), TransactionAge: cmp.Or(l.TransactionAge, 12*time.Hour),
 	}
 }
@@ -102,6 +104,7 @@ type Server struct {
 	locks    *advisory.Keeper
 	hub      *notify.Hub
 	plans    plan.Cache
+	holds    *plan.Holds
 	shaper   sqltext.Shaper
 	shapes   meter.Shapes
 	checker  settings.Checker
@@ -132,6 +135,7 @@ func NewServer(ctx context.Context, config Config) (*Server, error) {
 		reading:  frontend.Limits{Message: int(config.Limits.MessageBytes), Total: 4 * config.Limits.MessageBytes},
 		defaults: map[string]string{}, sessions: map[uint32]*session{}, maxConnections: int64(connections),
 	}
+	srv.plans.MaxTokens, srv.holds = config.Limits.StatementTokens, plan.NewHolds(config.Limits.StatementTokens)
 	if _, err := config.Oracle.Tick(ctx); err != nil {
 		return nil, fmt.Errorf("reach the oracle: %w", err)
 	}

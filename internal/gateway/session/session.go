@@ -33,7 +33,6 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
-	"github.com/sluicedb/sluice/internal/sqltext"
 	"github.com/sluicedb/sluice/internal/txid"
 )
 
@@ -88,8 +87,9 @@ type session struct {
 
 	monitor   monitor
 	stopwatch stopwatch
-	single    [1]sqltext.Statement
-	reader    frontend.Reader
+	// share is its part of the server's holds, until the end of the batch.
+	share  int
+	reader frontend.Reader
 }
 
 // state is the part of a session that a checkpoint saves by copying.
@@ -252,7 +252,9 @@ func (s *session) recover(cause error) error {
 		return fatal{sqlerr.From(err)}
 	}
 	s.executed = max(s.executed, s.stopwatch.statement) // a replay may have stopped short
-	s.passAll(s.script.running)
+	if s.script.running != "" {
+		s.pass(s.textPart(s.script.running))
+	}
 	s.passAll(s.script.rest)
 	s.script = script{}
 	switch s.handling {
@@ -301,7 +303,7 @@ func (s *session) ready() error {
 		s.nextID()
 	}
 	s.passed.spent = s.passed.spent && s.passed.block
-	s.script, s.single[0], s.skipped = script{}, sqltext.Statement{}, nil
+	s.script, s.skipped = script{}, nil
 	if status == 'I' && s.listener != nil {
 		if err := cmp.Or(s.emit(), s.deliver()); err != nil {
 			return asFatal(err)

@@ -13,9 +13,10 @@ import (
 // script is the Query message being run.
 type script struct {
 	text string
-	// running has the statement that is being run, if any, and rest those not yet begun.
-	running, rest []sqltext.Statement
-	several       bool
+	// running is the statement that is being run, if any, and rest has those not yet begun.
+	running string
+	rest    sqltext.Script
+	several bool
 }
 
 // query handles a Query message.
@@ -31,9 +32,9 @@ func (s *session) query(body []byte) error {
 		return err
 	}
 	text := string(raw)
-	statements := sqltext.Split(s.single[:0], text)
-	s.script = script{text: text, rest: statements, several: len(statements) > 1}
-	if len(statements) == 0 {
+	statements := sqltext.Split(text)
+	s.script = script{text: text, rest: statements, several: !statements.Rest().Empty()}
+	if statements.Empty() {
 		s.reply('I')
 	}
 	if s.script.several {
@@ -47,12 +48,15 @@ func (s *session) query(body []byte) error {
 // checkSyntax lets no statement run unless all can be parsed.
 func (s *session) checkSyntax() error {
 	shape := s.work.nextShape()
-	for _, part := range s.script.rest {
+	for part := range s.script.rest.All {
 		s.server.shaper.Shape(part.Text, shape)
-		if _, err := s.plan(shape.SQL); err == nil {
+		switch _, err := s.plan(shape.SQL); {
+		case err == nil:
 			continue
-		} else if errors.Is(err, plan.ErrNoRoom) || errors.Is(err, errStatementTimeout) || s.env.Context.Err() != nil {
+		case errors.Is(err, plan.ErrNoRoom) || errors.Is(err, errStatementTimeout) || s.env.Context.Err() != nil:
 			return why(s.env.Context, err)
+		case len(part.Text) > plan.ShortText && sqlerr.From(err).Code != codeSyntax: // its trees would be made outside its turn
+			continue
 		}
 		if _, err := sqltext.Parse(part.Text); err != nil && sqlerr.From(err).Code == codeSyntax {
 			return (&statement{before: s.script.text[:part.Offset]}).locate(err)
@@ -62,14 +66,14 @@ func (s *session) checkSyntax() error {
 }
 
 func (s *session) runScript() error {
-	for len(s.script.rest) > 0 {
+	for !s.script.rest.Empty() {
 		if s.work.mustRun() {
 			if err := s.runQueue(); err != nil {
 				return err
 			}
 		}
-		part := s.script.rest[0]
-		s.script.running, s.script.rest = s.script.rest[:1], s.script.rest[1:]
+		part := s.script.rest.First
+		s.script.running, s.script.rest = part.Text, s.script.rest.Rest()
 		s.open()
 		st, err := s.newShaped(part.Text, s.script.text[:part.Offset], nil, s.work.nextShape())
 		if err != nil {
@@ -86,7 +90,7 @@ func (s *session) runScript() error {
 		if err := s.run(p, 0, true); err != nil {
 			return err
 		}
-		s.script.running = nil
+		s.script.running = ""
 	}
 	return s.sync()
 }

@@ -65,8 +65,8 @@ func (s *session) pass(p part) {
 	later.block = later.block || p.begins
 }
 
-func (s *session) passAll(statements []sqltext.Statement) {
-	for _, st := range statements {
+func (s *session) passAll(statements sqltext.Script) {
+	for st := range statements.All {
 		s.pass(s.textPart(st.Text))
 	}
 }
@@ -128,7 +128,7 @@ func (s *session) noteSkipped(m pgwire.Message) {
 		}
 	case 'Q':
 		if text, err := frontend.DecodeText(body); err == nil {
-			s.passAll(sqltext.Split(nil, string(text)))
+			s.passAll(sqltext.Split(string(text)))
 		}
 	case kindRefused:
 		s.pass(part{uses: body[0] != 'd'}) // what is too long to read most likely carries data

@@ -232,7 +232,18 @@ func (s *session) plan(sql string) (*plan.Plan, error) {
 		ctx, cancel = context.WithTimeoutCause(ctx, timeout, errStatementTimeout)
 		defer cancel()
 	}
+	if len(sql) > plan.ShortText {
+		var err error
+		if s.share, err = s.server.holds.Fit(ctx, s.share, sql); err != nil {
+			return nil, err
+		}
+	}
 	return s.server.plans.Plan(ctx, s.env.Catalog, s.path.schemas, sql)
+}
+
+func (s *session) releaseShare() {
+	s.server.holds.Release(s.share)
+	s.share = 0
 }
 
 func (s *session) planStatement(st *statement) error {

@@ -272,7 +272,7 @@ func (s *session) passCommit() error {
 	if s.emit() != nil {
 		return fatal{}
 	}
-	s.work.ended, s.script.running = true, nil
+	s.work.ended, s.script.running = true, ""
 	s.checkpoint()
 	return nil
 }
