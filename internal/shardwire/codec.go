@@ -20,7 +20,7 @@ func (r *Request) Append(b []byte) []byte { return r.AppendWith(b, nil) }
 // AppendWith implements link.Wordy.
 func (r *Request) AppendWith(b []byte, texts *link.Texts) []byte {
 	b = appendNumbers(b, r.Term, r.Schema, uint64(r.Shards), r.Age, uint64(r.Flags), uint64(r.Then), uint64(r.Home), r.HomeTerm)
-	b = appendNumbers(b, r.Times.Transaction, r.Times.Statement, uint64(r.LockTimeout), uint64(r.View.Mode))
+	b = appendNumbers(b, r.Times.Transaction, r.Times.Statement, r.Times.Batch, uint64(r.LockTimeout), uint64(r.View.Mode))
 	b = appendTimestamps(b, r.Clock, r.View.At, r.View.Floor, r.View.Sure)
 	b = appendNumbers(b, r.View.Pinned)
 	b = appendAttempt(b, r.Attempt)
@@ -55,7 +55,7 @@ func (r *Request) Decode(payload []byte, texts link.Heard) error {
 	d := decoder{rest: payload}
 	*r = Request{
 		Term: d.number(), Schema: d.number(), Shards: int(d.number()), Age: d.number(), Flags: Flags(d.number()), Then: Then(d.number()),
-		Home: uint32(d.number()), HomeTerm: d.number(), Times: Times{Transaction: d.number(), Statement: d.number()},
+		Home: uint32(d.number()), HomeTerm: d.number(), Times: Times{Transaction: d.number(), Statement: d.number(), Batch: d.number()},
 		LockTimeout: time.Duration(d.number()), Statements: r.Statements[:0],
 	}
 	r.View.Mode = Mode(d.number())

@@ -29,8 +29,6 @@ const (
 	Window = 32 << 10
 	// CopyWindow is the same for the gateway's CopyData.
 	CopyWindow = 256 << 10
-	// NotificationsKept is the least time for which a shard keeps a committed notification.
-	NotificationsKept = 5 * time.Minute
 	// MaxStoredRows is the most bytes of Rows that are stored with a commit's outcome.
 	MaxStoredRows = 128
 	// MaxSessionBackends is the most backends that one session may use at once on one shard.

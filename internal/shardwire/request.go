@@ -71,6 +71,8 @@ func (s Settings) Lookup(wanted string) (string, bool) {
 // Times says when the transaction began and when the statement arrived, in Unix microseconds.
 type Times struct {
 	Transaction, Statement uint64
+	// Batch counts the attempt's batches, which puts its notifications from different shards in order.
+	Batch uint64
 	// Session is hexadecimal digits that the node passes on to sluice.session_value, or is empty.
 	Session string
 }

@@ -80,3 +80,12 @@ func loseLockUnderWork(t *testing.T, then, code string) {
 	testcluster.WantError(t, err, code)
 	next.Want("1", "SELECT n FROM runs WHERE k = %d", key)
 }
+
+func TestAFailoverUnderAnAdvisoryLockThatNobodyElseWants(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Replicas: 3, Gateways: 1})
+	holder := c.Session(t, 0)
+	holder.RunEach("CREATE TABLE runs (n int)", "SELECT pg_advisory_lock(1)")
+	testcluster.Check(t, c.Kill(c.Primary(t, 0).Name))
+	_, err := holder.Try("INSERT INTO runs VALUES (1)")
+	testcluster.KnownBug(t, "lost-advisory-lock-ends-retries", testcluster.SQLState(err) == "55000")
+}

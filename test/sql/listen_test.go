@@ -2,6 +2,8 @@ package sql_test
 
 import (
 	"context"
+	"flag"
+	"fmt"
 	"strconv"
 	"strings"
 	"testing"
@@ -75,4 +77,59 @@ func TestNotifications(t *testing.T) {
 	if err != nil || n.Payload != "last" || n.PID != c.PgConn().PID() {
 		t.Errorf("got %+v, %v", n, err)
 	}
+}
+
+func TestATransactionsNotificationsComeInTheOrderOfItsStatements(t *testing.T) {
+	c, listener := connect(t), connect(t)
+	c.RunEach("CREATE TABLE tardy (k int, pause float8, word text)", "SELECT create_distributed_table('tardy', 'k')",
+		`CREATE FUNCTION dawdle() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+			PERFORM pg_sleep(NEW.pause); PERFORM pg_notify('order', NEW.word), pg_notify('order', 'after_' || NEW.word); RETURN NEW; END $$`,
+		"CREATE TRIGGER dawdle BEFORE INSERT ON tardy FOR EACH ROW EXECUTE FUNCTION dawdle()")
+	defer c.Run("DROP TABLE tardy; DROP FUNCTION dawdle")
+	listener.Run(`LISTEN "order"`)
+	for _, begin := range []string{"", "BEGIN ISOLATION LEVEL READ COMMITTED;"} {
+		sql, want := begin, ""
+		for k := range 8 {
+			sql += fmt.Sprintf("INSERT INTO tardy VALUES (%d, %g, '%[1]d');", k, float64(8-k)/100)
+			want += fmt.Sprintf("%d after_%[1]d ", k)
+		}
+		c.Run(sql + `NOTIFY "order", 'last'; COMMIT`)
+		listener.hears(want + "last")
+	}
+}
+
+var outage = flag.Duration("outage", 4*time.Second, "how long a shard is down under a listener")
+
+func TestAListenerOutlastsAnOutageUnlessItsNotificationsArePurged(t *testing.T) {
+	small := testcluster.Start(t, testcluster.Options{Shards: 2, Replicas: 1, Gateways: 1, ShardFlags: []string{"--retention=24s"}})
+	c, listener := small.Session(t, 0), small.Session(t, 0)
+	// during has shard 0 send and purge while no round can be read. It purges each second.
+	during := func(length time.Duration, sql string) {
+		testcluster.Check(t, small.Kill(small.Primary(t, 1).Name))
+		c.Run(sql)
+		time.Sleep(length)
+		small.Heal(t)
+	}
+	hears := func(want string) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		n, err := listener.WaitForNotification(ctx)
+		got := testcluster.SQLState(err)
+		if err == nil {
+			got = n.Payload
+		}
+		if got != want {
+			t.Fatalf("got %q (%v), want %q", got, err, want)
+		}
+	}
+	c.Run("CREATE TABLE anchor AS SELECT 1")
+	const flood = "SELECT count(pg_notify('other', g || repeat('x', 7000))) FROM anchor, generate_series(1, 6000) g"
+	c.Run(flood) // its purge is no loss to a later listener
+	listener.Run("LISTEN news")
+	c.Run("NOTIFY news, 'before'")
+	hears("before")
+	during(*outage, "SELECT pg_notify('news', 'meanwhile') FROM anchor")
+	hears("meanwhile")
+	during(4*time.Second, "SELECT pg_notify('news', 'lost') FROM anchor; "+flood)
+	hears("57P01")
 }

@@ -4,7 +4,7 @@
 -- Any role can change a custom setting, and so could forge the time that an audit trigger records. backtrace_functions
 -- is a string that all may read and only a superuser may set, and a list of numbers in it has no effect. They are the
 -- transaction's and the statement's time in microseconds, the primary's term, and the transaction's session and number.
--- A sixth part, in hexadecimal digits, is for session_value.
+-- A sixth part, in hexadecimal digits, is for session_value, and a seventh counts the transaction's batches.
 CREATE FUNCTION sluice.set_clock(numbers text, token bytea) RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS $$
 BEGIN
   -- An assignment, unlike PERFORM, needs no executor.

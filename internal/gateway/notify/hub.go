@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/gateway/txn"
-	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
@@ -31,7 +30,7 @@ const (
 
 var (
 	errBacklog = sqlerr.New(sqlerr.CodeLimit, "terminating connection because more than %d MiB of notifications are waiting for it", maxBacklog>>20)
-	errMissed  = sqlerr.New("57P01", "terminating connection because a shard was unavailable for so long that notifications may be lost")
+	errMissed  = sqlerr.New("57P01", "terminating connection because notifications were purged before the gateway could read them")
 )
 
 // Notification is what a listener gets.
@@ -68,7 +67,6 @@ func NewHub(txns *txn.Manager, shards int) *Hub {
 
 // Run reads notifications until ctx ends.
 func (h *Hub) Run(ctx context.Context) {
-	lastRead := time.Now()
 	for {
 		h.mu.Lock()
 		channels, requests := slices.Collect(maps.Keys(h.listeners)), slices.Clone(h.waiting)
@@ -76,14 +74,9 @@ func (h *Hub) Run(ctx context.Context) {
 		var pause <-chan time.Time
 		if len(channels)+len(requests) > 0 {
 			if len(channels) == 0 {
-				h.reader.seen, lastRead = nil, time.Now()
+				h.reader.seen = nil
 			}
 			found, flooded, err := h.reader.read(ctx, channels)
-			if time.Since(lastRead) > shardwire.NotificationsKept*4/5 {
-				err = errMissed
-			} else if err == nil {
-				lastRead = time.Now()
-			}
 			h.finishRound(found, flooded, requests, err)
 			pause = time.After(max(minPause, pausePerShard*time.Duration(h.reader.shards)))
 		}

@@ -19,10 +19,14 @@ import (
 // readSQL takes the term and snapshot of the last round, and the channels.
 // A later term may give out again the xids that a snapshot took for finished.
 // A transaction's equal notifications count as one. Where there are too many, the largest channels are left out.
+// A row without a channel stands for purged ones: it has their highest term and xid, and a snapshot that showed them all.
 var readSQL = `WITH new AS (
 		SELECT * FROM sluice.notifications WHERE term > $1::int8
 		UNION ALL SELECT * FROM sluice.notifications WHERE term <= $1::int8
-			AND xid >= pg_snapshot_xmin($2::pg_snapshot) AND NOT pg_visible_in_snapshot(xid, $2::pg_snapshot)
+			AND xid >= pg_snapshot_xmin($2::pg_snapshot) AND (channel = '' OR NOT pg_visible_in_snapshot(xid, $2::pg_snapshot))
+	), missed AS (
+		SELECT FROM new WHERE CASE WHEN channel = '' THEN term > $1::int8 OR NOT pg_visible_in_snapshot(xid, $2::pg_snapshot)
+			OR EXISTS (SELECT FROM pg_snapshot_xip($2::pg_snapshot) running WHERE running < xid AND pg_visible_in_snapshot(running, payload::pg_snapshot)) END
 	), heard AS (
 		SELECT session, seq, min(sent) AS sent, channel, payload FROM new WHERE channel IN (SELECT json_array_elements_text($3::json))
 		GROUP BY session, seq, channel, payload
@@ -31,7 +35,8 @@ var readSQL = `WITH new AS (
 			(SELECT channel, sum(octet_length(payload) + ` + strconv.Itoa(overhead) + `) FROM heard GROUP BY channel) AS sizes (channel, size)) AS sizes (channel, size, total)
 		WHERE size > ` + strconv.Itoa(maxBacklog) + ` OR total > ` + strconv.Itoa(maxRead) + `
 	)
-	SELECT json_build_object('Shards', sluice.shard_count(), 'Term', sluice.told(3), 'Snapshot', pg_current_snapshot(), 'Flooded', ARRAY(TABLE flooded), 'Rows',
+	SELECT json_build_object('Shards', sluice.shard_count(), 'Term', sluice.told(3), 'Snapshot', pg_current_snapshot(),
+		'Missed', EXISTS (TABLE missed), 'Flooded', ARRAY(TABLE flooded), 'Rows',
 		(SELECT json_agg(json_build_object('Session', session, 'Seq', seq, 'Sent', (extract(epoch FROM sent) * 1e6)::int8, 'Channel', channel, 'Payload', payload))
 			FROM heard WHERE channel NOT IN (TABLE flooded)))`
 
@@ -66,7 +71,7 @@ type reader struct {
 	seen []position
 }
 
-// read makes one round, and also returns the channels that had too many to read. If it fails, the next finds the same notifications.
+// read makes one round, and also returns the channels that had too many to read. If it fails, other than with errMissed, the next finds the same notifications.
 func (r *reader) read(ctx context.Context, channels []string) (found []Notification, flooded []string, err error) {
 	t := r.txns.NewTxn(nil, nil)
 	defer t.Close()
@@ -76,6 +81,7 @@ func (r *reader) read(ctx context.Context, channels []string) (found []Notificat
 	answers, err := askAll[struct {
 		position
 		Shards  int
+		Missed  bool
 		Flooded []string
 		Rows    []row
 	}](t, r.shards, readSQL, func(shard int) []byte {
@@ -89,9 +95,10 @@ func (r *reader) read(ctx context.Context, channels []string) (found []Notificat
 	})
 	var rows []row
 	var seen []position
+	missed := false
 	for _, a := range answers {
 		rows, seen, flooded = append(rows, a.Rows...), append(seen, a.position), append(flooded, a.Flooded...)
-		if a.Shards > r.shards {
+		if missed = missed || a.Missed; a.Shards > r.shards {
 			r.shards = a.Shards
 			return nil, nil, errSplit
 		}
@@ -102,7 +109,9 @@ func (r *reader) read(ctx context.Context, channels []string) (found []Notificat
 	if err != nil {
 		return nil, nil, err
 	}
-	r.seen = seen
+	if r.seen = seen; missed {
+		return nil, nil, errMissed
+	}
 	return distinct(rows), flooded, nil
 }
 

@@ -89,6 +89,8 @@ type Query struct {
 	Modifies bool
 	// Stores says that it may leave something to commit: rows, through any code that it sets off, a notification or a large object.
 	Stores bool
+	// Notifies says that this may be a notification.
+	Notifies bool `json:"-"`
 	// StoresEarly says that merely planning it may do so.
 	StoresEarly bool `json:",omitempty"`
 	// NeedsLiterals says that parameters cannot stand in for the statement's quoted literals:

@@ -119,7 +119,7 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	if err != nil {
 		return nil, err
 	}
-	q := &Query{Describe: s.sql, Command: command(node), Effect: a.effect, Modifies: a.modifies, Stores: a.reach.Stores, Relations: a.relations()}
+	q := &Query{Describe: s.sql, Command: command(node), Effect: a.effect, Modifies: a.modifies, Stores: a.reach.Stores, Notifies: a.reach.Notifies, Relations: a.relations()}
 	q.spread.source, q.NeedsLiterals = s, slices.ContainsFunc(a.bound.Tables, storesIntervalFields)
 	q.Locks, q.AsksTime, q.Reached, q.Unsettled = a.locks(), a.asksTime, a.reached(q.Relations), a.unsettled()
 	q.Access, q.Row = a.access()

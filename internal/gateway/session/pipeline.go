@@ -204,10 +204,18 @@ func (s *session) runSome(steps []step, alone, thenCommit bool) (done int, err e
 
 	w := s.work
 	w.batch = w.batch[:0]
+	notifies := false
 	for i := range steps {
 		// A step that must be planned again, or is refused, has its turn after these.
 		if i > 0 && !s.isCurrent(steps[i].portal.statement) {
 			break
+		}
+		// Notifications from different shards are in the order of their batches.
+		if q, ok := steps[i].portal.statement.plan.Statement.(*plan.Query); ok && q.Notifies {
+			if notifies {
+				break
+			}
+			notifies = true
 		}
 		if err := s.admit(steps[i].portal.statement); err != nil {
 			if i == 0 {

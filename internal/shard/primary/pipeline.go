@@ -171,7 +171,7 @@ func (p *pipeline) queueStatements() *core.Failure {
 			recompiled = true
 		}
 		if untimed && s.Options&shardwire.Rewinds == 0 {
-			told := fmt.Appendf(nil, "%d,%d,%d,%d,%d,%s", r.Times.Transaction, r.Times.Statement, r.Term, r.Attempt.Session, r.Attempt.Seq, r.Times.Session)
+			told := fmt.Appendf(nil, "%d,%d,%d,%d,%d,%s,%d", r.Times.Transaction, r.Times.Statement, r.Term, r.Attempt.Session, r.Attempt.Seq, r.Times.Session, r.Times.Batch)
 			backend.QueueOwn("SELECT sluice.set_clock($1, $2)", told, p.t.token)
 			p.skip(1)
 			untimed = false

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/alarm"
-	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
 const (
@@ -49,16 +48,4 @@ func (t *term) expire() error {
 		return err
 	}
 	return t.outcomes.Purge(lowest)
-}
-
-// expireNotifications deletes the notifications that had been committed one period earlier.
-func (t *term) expireNotifications() {
-	var before *string
-	for alarm.Sleep(t.ctx, shardwire.NotificationsKept) {
-		err := t.db.QueryRow(t.ctx, `WITH purged AS (DELETE FROM sluice.notifications WHERE pg_visible_in_snapshot(xid, $1::text::pg_snapshot))
-			SELECT pg_current_snapshot()::text`, before).Scan(&before)
-		if err != nil && t.ctx.Err() == nil {
-			slog.Warn("notifications were not purged", "error", err)
-		}
-	}
 }

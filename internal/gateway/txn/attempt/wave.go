@@ -225,7 +225,7 @@ func (a *Attempt) sendWave() {
 	for _, c := range w.calls {
 		req := &c.request
 		req.Schema, req.Shards, req.Times, req.Flags = r.Schema, r.Shards, r.Times, flags|a.importFlag(c)
-		req.View = a.viewFor(c)
+		req.View, req.Times.Batch = a.viewFor(c), uint64(a.trips)
 		if w.last || !c.stream.branch {
 			req.Flags |= shardwire.Whole
 		}
