@@ -148,7 +148,7 @@ func (c *Catalog) builtins(name string) []*Function {
 	return builtinsAlone()[name]
 }
 
-// Candidates returns the functions that a call may mean. For a name that nothing is known of, that is one which only shard 0 may run.
+// Candidates returns the functions that a call may mean. For a call that no known function takes, that is one which only shard 0 may run.
 func (c *Catalog) Candidates(path Path, schema, name string, arguments int) (found []*Function) {
 	all := c.Functions(path, schema, name)
 	for _, f := range all {
@@ -157,7 +157,7 @@ func (c *Catalog) Candidates(path Path, schema, name string, arguments int) (fou
 		}
 	}
 	// Sluice's own functions are pure, or only its nodes can call them.
-	if all != nil || schema == "sluice" || c.Type(path, schema, name) != nil {
+	if found != nil || schema == "sluice" || c.Type(path, schema, name) != nil {
 		return found
 	}
 	class := unlisted

@@ -117,7 +117,7 @@ func defaulted(q *scope.Query) func(*catalog.Column) bool {
 	all := q.Write.GetMergeStmt() != nil || tree.Any(q.Write, func(n *pg.Node) bool { return n.GetSetToDefault() != nil })
 	if insert := q.Write.GetInsertStmt(); insert == nil {
 		return func(*catalog.Column) bool { return all }
-	} else if width, known := insertWidth(q); known && insert.Override != pg.OverridingKind_OVERRIDING_USER_VALUE {
+	} else if width, known := insertWidth(q); known && !ignoresValues(insert) {
 		given = insertColumns(q, width)
 	}
 	return func(c *catalog.Column) bool { return all || !slices.Contains(given, c) }

@@ -165,6 +165,11 @@ func columnList(columns []*catalog.Column) []*pg.Node {
 	return names
 }
 
+// ignoresValues reports whether an INSERT's identity columns get their defaults, whatever it gives them.
+func ignoresValues(insert *pg.InsertStmt) bool {
+	return insert.Override == pg.OverridingKind_OVERRIDING_USER_VALUE
+}
+
 func checkOverride(r *catalog.Relation, override pg.OverridingKind) error {
 	if override == pg.OverridingKind_OVERRIDING_USER_VALUE && r.Kind != catalog.Plain {
 		return sqlerr.Unsupported("Leave the identity column out of the statement.", "OVERRIDING USER VALUE is not supported for a %s", r.Kind)

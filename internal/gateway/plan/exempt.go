@@ -169,7 +169,7 @@ func (a *analysis) namedParents() (parents []*Turn) {
 	q := a.bound.Root
 	insert := q.Write.GetInsertStmt()
 	rows := valuesOf(insert)
-	if len(rows) != 1 || insert.OnConflictClause != nil || len(a.bound.Tables) != 1 || a.reach.Code || a.reach.further || fillsParts(insert) {
+	if len(rows) != 1 || insert.OnConflictClause != nil || len(a.bound.Tables) != 1 || a.reach.Code || a.reach.further || fillsParts(insert) || ignoresValues(insert) {
 		return nil
 	}
 	r, given := q.Target.Relation, rows[0].Items

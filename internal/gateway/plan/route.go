@@ -172,7 +172,7 @@ func (a *analysis) knownColumns(table *scope.Source) map[string]Key {
 	known := map[string]Key{}
 	if insert := table.Query.Write.GetInsertStmt(); insert != nil {
 		rows := valuesOf(insert)
-		if len(rows) != 1 || insert.OnConflictClause.GetAction() != pg.OnConflictAction_ONCONFLICT_UPDATE {
+		if len(rows) != 1 || insert.OnConflictClause.GetAction() != pg.OnConflictAction_ONCONFLICT_UPDATE || ignoresValues(insert) {
 			return nil
 		}
 		for i, c := range insertColumns(table.Query, len(rows[0].Items)) {

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -197,7 +198,7 @@ func (s *session) newStatement(text, before string, types []uint32, shape *sqlte
 		return nil, errFailedBlock
 	case err != nil:
 		return nil, st.locate(err)
-	case st.shape == nil:
+	case st.shape == nil && st.sql == text:
 		st.text, st.sql = st.plan.SQL, st.plan.SQL // one copy for all sessions
 	}
 	return st, nil
@@ -247,6 +248,7 @@ func (s *session) releaseShare() {
 }
 
 func (s *session) planStatement(st *statement) error {
+	st.sql = plan.WithoutVoids(st.sql, st.types)
 	p, err := s.plan(st.sql)
 	if err != nil && s.tx.private == nil && !s.tx.failed && sqlerr.From(err).Code != codeSyntax {
 		// The refusal may rest on an old catalog.
@@ -281,7 +283,7 @@ func (s *session) describeCurrent(st *statement) (params []uint32, row pgwire.Me
 			}
 		}
 		if params, row, err = s.description(st); !errors.Is(err, txn.ErrStaleSchema) {
-			return params, row, err
+			return params, row, cmp.Or(err, st.plan.CheckVoids(params))
 		}
 		if err := s.catchUp(tries); err != nil {
 			return nil, nil, err
