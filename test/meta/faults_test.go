@@ -208,4 +208,7 @@ func TestRandomFaults(t *testing.T) {
 		c.heal()
 		t.Logf("healed in %v", time.Since(began).Round(time.Millisecond))
 	}
+	if slices.ContainsFunc(all, c.callsItselfDamaged) {
+		t.Error("a node took a sound disk for damaged")
+	}
 }

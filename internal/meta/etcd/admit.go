@@ -42,6 +42,9 @@ func (n *Node) admit(ctx context.Context, r admitRequest) (others []string, err 
 	ctx, cancel := m.untilLeaderChanges(ctx)
 	defer cancel()
 
+	if err := m.vouch(ctx); err != nil {
+		return nil, err
+	}
 	var leaving []*membership.Member
 	for _, peer := range m.Server.Cluster().Members() {
 		addr := linkAddr(peer)

@@ -7,12 +7,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"slices"
 	"strings"
-	"time"
 
-	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/pkg/v3/pbutil"
 	etcddir "go.etcd.io/etcd/server/v3/storage/datadir"
@@ -65,31 +62,11 @@ func readDisk(root string) (dir string, end position, err error) {
 		return "", position{}, err
 	}
 	if dir != "" {
-		if err := checkDatabase(dir); err != nil {
-			return "", position{}, fmt.Errorf("%s %w: %w", dir, errDamaged, err)
+		if err := checkDatabase(dir, end); err != nil {
+			return "", position{}, fmt.Errorf("%s %w: its database: %w", dir, errDamaged, err)
 		}
 	}
 	return dir, end, discardLogs(root, dir)
-}
-
-// checkDatabase reads all of the file that holds what the log has been applied to. etcd would panic over a fault in it.
-func checkDatabase(dir string) (err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true)) // the file is mapped, and may have been cut short
-	defer func() {
-		if fault := recover(); fault != nil {
-			err = fmt.Errorf("its database: %v", fault)
-		}
-	}()
-	db, err := bbolt.Open(etcddir.ToBackendFileName(dir), 0, &bbolt.Options{ReadOnly: true, Timeout: time.Second})
-	if err != nil {
-		return err
-	}
-	defer db.Close()
-	return db.View(func(tx *bbolt.Tx) error {
-		return tx.ForEach(func(_ []byte, bucket *bbolt.Bucket) error {
-			return bucket.ForEach(func(_, _ []byte) error { return nil })
-		})
-	})
 }
 
 // commitLog marks a whole log as committed, as a newly elected leader would.

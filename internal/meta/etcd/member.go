@@ -28,6 +28,7 @@ var errRemoved = errors.New("this member was removed")
 // member is one run of etcd.
 type member struct {
 	*embed.Etcd
+	guard
 	dir      string
 	founder  bool
 	peers    *http.Server
@@ -93,6 +94,7 @@ func (n *Node) startMember(dir string, others []string) (*member, error) {
 		return nil, fmt.Errorf("start etcd: %w", err)
 	}
 	m := &member{Etcd: e, dir: dir, founder: c.ForceNewCluster}
+	m.checks, m.damage = make(chan chan error), make(chan error, 1)
 	m.peers = m.servePeers(listener)
 	m.purge(&m.purging)
 	go m.watchForStalls()

@@ -169,10 +169,14 @@ func (n *Node) supervise(ctx context.Context, m *member) error {
 	caughtUp := make(chan struct{})
 	go func() {
 		for ; ctx.Err() == nil; time.Sleep(pollInterval) {
-			if m.catchUp(ctx, n.addr) == nil {
-				close(caughtUp)
-				return
+			if m.catchUp(ctx, n.addr) != nil {
+				continue
 			}
+			m.Server.GoAttach(m.keepGuard) // etcd keeps its database open until that returns
+			if m.vouch(ctx) == nil {
+				close(caughtUp)
+			}
+			return
 		}
 	}()
 	ticker := time.NewTicker(2 * pollInterval)
@@ -183,6 +187,8 @@ func (n *Node) supervise(ctx context.Context, m *member) error {
 			return ctx.Err()
 		case <-m.Server.StopNotify():
 			return errRemoved
+		case err := <-m.damage:
+			return err
 		case <-ready:
 			ready = nil
 			m.caughtUp.Store(true)

@@ -14,6 +14,9 @@
 //
 // The store serves only once a majority of the nodes vote, and a node
 // keeps its old log until its new member has caught up.
+//
+// Both ways copy one node's database to others, and that has no checksums. So a running
+// member holds it to the writes that it has heard of, and a stopped one to its seal and its log.
 package etcd
 
 import (

@@ -43,8 +43,15 @@ func (n *Node) Get(ctx context.Context, key string) (store.Record, error) {
 func (m *member) get(ctx context.Context, key string) (store.Record, error) {
 	ctx, cancel := m.untilLeaderChanges(ctx)
 	defer cancel()
+	vet := m.vetter()
 	found, err := m.Server.Range(ctx, &pb.RangeRequest{Key: []byte(key)})
-	return only(key, found), err
+	if err == nil {
+		err = vet(only(key, found))
+	}
+	if err != nil {
+		return store.Record{Key: key}, err
+	}
+	return only(key, found), nil
 }
 
 // Swap implements store.Store.
@@ -55,12 +62,8 @@ func (n *Node) Swap(ctx context.Context, next store.Record) (store.Record, bool,
 	}
 	ctx, cancel := m.untilLeaderChanges(ctx)
 	defer cancel()
-	key := []byte(next.Key)
-	result, err := m.Server.Txn(ctx, &pb.TxnRequest{
-		Compare: []*pb.Compare{{Key: key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: next.Revision}}},
-		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: next.Value}}}},
-		Failure: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key}}}},
-	})
+	vet := m.vetter()
+	result, err := m.Server.Txn(ctx, swapRequest(next))
 	switch {
 	case err != nil:
 		return store.Record{}, false, err
@@ -68,7 +71,21 @@ func (n *Node) Swap(ctx context.Context, next store.Record) (store.Record, bool,
 		next.Revision = result.Header.Revision
 		return next, true, nil
 	}
-	return only(next.Key, result.Responses[0].GetResponseRange()), false, nil
+	current := only(next.Key, result.Responses[0].GetResponseRange())
+	if err := vet(current); err != nil {
+		return store.Record{}, false, err
+	}
+	return current, false, nil
+}
+
+// swapRequest is the only kind of write, which contents.replay relies on.
+func swapRequest(next store.Record) *pb.TxnRequest {
+	key := []byte(next.Key)
+	return &pb.TxnRequest{
+		Compare: []*pb.Compare{{Key: key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: next.Revision}}},
+		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: next.Value}}}},
+		Failure: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key}}}},
+	}
 }
 
 // Follow implements store.Store.
@@ -78,6 +95,7 @@ func (n *Node) Follow(ctx context.Context, prefix string, apply func([]store.Rec
 		return err
 	}
 	from, to := []byte(prefix), []byte(clientv3.GetPrefixRangeEnd(prefix))
+	vet := m.vetter()
 	all, err := m.Server.Range(ctx, &pb.RangeRequest{Key: from, RangeEnd: to})
 	if err != nil {
 		return err
@@ -85,6 +103,9 @@ func (n *Node) Follow(ctx context.Context, prefix string, apply func([]store.Rec
 	records := make([]store.Record, len(all.Kvs))
 	for i, kv := range all.Kvs {
 		records[i] = toRecord(kv)
+	}
+	if err := vet(records...); err != nil {
+		return err
 	}
 	apply(records)
 

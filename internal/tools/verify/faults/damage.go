@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,7 @@ var (
 	}
 	metaHarms = []harm{
 		{"etcd-*/member/snap/db", zeroHead},
+		{"etcd-*/member/snap/db", flipCeilings},
 		{"etcd-*/member/wal/*.wal", zeroHead},
 		{"etcd-*/member/wal", os.RemoveAll},
 	}
@@ -51,3 +53,16 @@ func damage(sort suits, harms []harm) injection {
 }
 
 func zeroHead(path string) error { return zeroAt(path, 0) }
+
+// flipCeilings changes a digit of the oracle's record in a meta node's database.
+func flipCeilings(path string) error {
+	const field = `"ceiling":`
+	file, err := os.ReadFile(path)
+	at := 0
+	for _, before := range bytes.SplitAfter(file, []byte(field)) {
+		if at += len(before); err == nil && at < len(file) {
+			err = flipBit(path, int64(at)+1)
+		}
+	}
+	return err
+}
