@@ -126,5 +126,8 @@ func (w *worker) overtake(ctx context.Context) {
 func (w *worker) sortedRead() step {
 	const generations = 16
 	from, to := max(w.current+1-generations, 0)*w.width, (w.current+1)*w.width
-	return step{statement: readSorted, args: []int64{from, to}, note: expectRows(to - from)}
+	return step{statement: readSorted, args: []int64{from, to}, note: func(record *history.Statement, _ client.Result) {
+		const resultBuffer, rowSize = 256 << 10, 1024 // with the message's own bytes
+		record.Expected, record.Large = to-from, record.Rows*rowSize > resultBuffer
+	}}
 }

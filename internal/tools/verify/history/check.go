@@ -329,7 +329,7 @@ func (c *checker) checkRestart(t *Txn) {
 	c.Examined[NeedlessRestart]++
 	exposed := slices.ContainsFunc(t.Statements, func(s Statement) bool {
 		// Within the batch that failed, only the rows of a large result or of a slow reader may leave early.
-		return s.Sent < t.LastSent || !s.Complete && s.Rows > 0 && s.Expected > 1000 || t.End-t.LastSent >= readerFlush && !t.Statements[0].Write
+		return s.Sent < t.LastSent || s.Large || !s.Complete && s.Rows > 0 && s.Expected > 1000 || t.End-t.LastSent >= readerFlush && !t.Statements[0].Write
 	})
 	fenced := slices.ContainsFunc(c.lookups[t.N], func(l Lookup) bool { return l.Asked <= t.End })
 	if !exposed && !fenced && t.End-t.Start < retryTimeout {

@@ -117,3 +117,14 @@ func TestALoneReadShowsWhatAKnownCommitReplaced(t *testing.T) {
 		t.Errorf("broke %v", broken)
 	}
 }
+
+func TestOnlyALargeResultExcusesARestartWithinItsBatch(t *testing.T) {
+	for _, large := range []bool{false, true} {
+		txn := &Txn{N: 1, Start: 10, LastSent: 10, End: 20, Outcome: Aborted, Code: "40001", Error: "restart transaction: failover"}
+		txn.Statements = []Statement{{Sent: 10, Answered: 20, Rows: 1, Expected: 1, Complete: true, Large: large}}
+		h := History{Txns: []*Txn{txn}}
+		if broken := h.Check().Violations; len(broken) > 0 == large {
+			t.Errorf("with Large %v: %v", large, broken)
+		}
+	}
+}

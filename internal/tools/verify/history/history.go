@@ -134,6 +134,8 @@ type Statement struct {
 	Drawn int64 `json:"drawn,omitempty"`
 	// Marks are the transactions whose changes of the schema it shows as the latest, on any shard.
 	Marks []int64 `json:"marks,omitempty"`
+	// Large says that the rows that came are more than a gateway buffers, so they have left it before the batch's end.
+	Large bool `json:"large,omitempty"`
 	// Complete is false if an error cut the result short.
 	Complete bool `json:"complete"`
 }
