@@ -8,23 +8,15 @@ import (
 	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
-// clockTypes has the type of CURRENT_TIMESTAMP and each of its kin.
-var clockTypes = map[string]string{
-	"current_timestamp": "timestamptz", "current_date": "date", "current_time": "timetz", "localtime": "time", "localtimestamp": "timestamp",
-}
-
-// clockConstants has what each constant stands for when it is cast to a date or time.
+// clockConstants has what each constant stands for when it is cast to a date or time. None is a call, after which the column would be named.
 var clockConstants = map[string]string{
-	"'now'": "pg_catalog.now()", "'today'": "pg_catalog.date(pg_catalog.now())",
+	"'now'": "(CASE WHEN true THEN pg_catalog.now() END)", "'today'": "(pg_catalog.date(pg_catalog.now()) + 0)",
 	"'tomorrow'": "(pg_catalog.date(pg_catalog.now()) + 1)", "'yesterday'": "(pg_catalog.date(pg_catalog.now()) - 1)",
 }
 
-// An item of a select list may start after one of these.
-var itemOpeners = []string{"select", "returning", "distinct", "all", ",", "(", ")", "else"}
-
 // NeedsRebinding reports whether Rebind may change the code's text.
 func (c *Code) NeedsRebinding() bool {
-	return c.ClockKeywords || c.notifies != nil || c.ClockTexts != nil
+	return c.ClockKeywords || c.notifies != nil || c.ClockTexts != nil || strings.Contains(c.body, formerNotify)
 }
 
 // Rebind rewrites the parts of the code's text that would get past the functions which shards replace: CURRENT_TIMESTAMP, its kin and
@@ -33,20 +25,37 @@ func (c *Code) Rebind(source, language string) string {
 	words, _ := Words(source)
 	r := rebinder{source: source, words: words}
 	ddl, notifies := allWords(c.ddl), allWords(c.notifies)
-	var out strings.Builder
-	done := 0
-	for i := 0; i < len(words); i++ {
+	var edits []edit
+	var keywords []keyword
+	for i, statement := 0, 0; i < len(words); i++ {
 		text, last := r.clock(i)
 		if n := r.startsWith(i, ddl); n > 0 {
 			// What DDL stores is bound after the statement. That is too late for a function, which the same code may call.
 			i, text, last = r.newBody(i, i+n-1)
 		} else if n := r.startsWith(i, notifies); n > 0 {
 			text, last = notifyCall(words[i:i+n], language), i+n-1
+		} else if r.isFormerNotify(i) {
+			text, last = callNotify(source[words[i+5].Start:words[i+7].End], language), i+8
+		} else if k, ok := r.keyword(i); ok {
+			k.statement = statement
+			keywords = append(keywords, k)
+		} else if words[i].Is(";") {
+			statement++
 		}
 		if text != "" {
-			out.WriteString(source[done:words[i].Start] + text)
-			done, i = words[last].End, last
+			edits, i = append(edits, edit{words[i].Start, words[last].End, text}), last
 		}
+	}
+	return applied(source, append(edits, c.bindKeywords(source, language, keywords)...))
+}
+
+// applied returns the source with edits that do not overlap.
+func applied(source string, edits []edit) string {
+	var out strings.Builder
+	done := 0
+	for _, e := range slices.SortedFunc(slices.Values(edits), func(a, b edit) int { return a.start - b.start }) {
+		out.WriteString(source[done:e.start] + e.text)
+		done = e.end
 	}
 	return out.String() + source[done:]
 }
@@ -108,23 +117,34 @@ func (r rebinder) startsWith(i int, statements [][]Word) int {
 }
 
 func notifyCall(notify []Word, language string) string {
-	verb, payload := "PERFORM", "''"
-	if language == "sql" {
-		verb = "SELECT"
-	}
+	payload := "''"
 	if At(notify, 2).Is(",") {
 		payload = At(notify, 3).Text
 	}
-	return fmt.Sprintf("%s pg_catalog.pg_notify(%s, %s)", verb, sqltext.Literal(At(notify, 1).Text), payload)
+	return callNotify(sqltext.Literal(At(notify, 1).Text)+", "+payload, language)
 }
 
-// clock returns what takes the place of the words from i to last, or "" if they do not read the clock.
+// callNotify returns a statement that, like NOTIFY, has no row and leaves FOUND alone.
+func callNotify(arguments, language string) string {
+	if language == "sql" {
+		return "SELECT WHERE pg_catalog.pg_notify(" + arguments + ") IS NULL"
+	}
+	return "IF true WHERE pg_catalog.pg_notify(" + arguments + ") IS NULL THEN END IF"
+}
+
+// formerNotify starts what earlier releases stored for NOTIFY, which sets FOUND. Two constants follow it.
+const formerNotify = "PERFORM pg_catalog.pg_notify(E'"
+
+func (r rebinder) isFormerNotify(i int) bool {
+	return strings.HasPrefix(r.source[r.words[i].Start:], formerNotify) && r.at(i+6).Is(",") && r.at(i+8).Is(")") && r.at(i+9).Is(";") &&
+		!r.at(i+7).Name && strings.ContainsAny(r.at(i + 7).Text[len(r.at(i+7).Text)-1:], "'$")
+}
+
+// clock returns what takes the place of the words from i to last, or "" if they are no constant that reads the clock.
 func (r rebinder) clock(i int) (text string, last int) {
 	w := r.at(i)
 	switch value := clockConstants[strings.ToLower(w.Text)]; {
 	case !w.Keyword:
-	case clockTypes[w.Text] != "" && !r.at(i-1).Is("as"):
-		return r.keyword(i)
 	case value != "" && r.at(i+1).Is("::") && r.at(i+2).Is("text") && r.at(i+3).Is("::") && r.isTimeType(i+4):
 		return value, i + 2
 	case value != "" && (r.at(i+1).Is("::") || r.at(i+1).Is("as") && r.at(i-2).Is("cast")) && r.isTimeType(i+2):
@@ -137,23 +157,4 @@ func (r rebinder) clock(i int) (text string, last int) {
 
 func (r rebinder) isTimeType(i int) bool {
 	return slices.ContainsFunc([]string{"date", "time", "timetz", "timestamp", "timestamptz"}, r.at(i).Is)
-}
-
-func (r rebinder) keyword(i int) (text string, last int) {
-	text, last, to := "pg_catalog.now()", i, clockTypes[r.at(i).Text]
-	if r.at(i+1).Is("(") && r.at(i+3).Is(")") {
-		last, to = i+3, to+"("+r.at(i+2).Text+")"
-	}
-	if to != "timestamptz" {
-		text = fmt.Sprintf("CAST(%s AS pg_catalog.%s)", text, to)
-	}
-	if !slices.ContainsFunc(itemOpeners, r.at(i-1).Is) {
-		return text, last
-	}
-	// A column takes its name from ELSE.
-	head, keyword := "(CASE WHEN true THEN "+text+" ELSE ", r.source[r.words[i].Start:r.words[last].End]
-	if strings.HasSuffix(r.source[:r.words[i].Start], head) {
-		return keyword, last
-	}
-	return head + keyword + " END)", last
 }

@@ -69,6 +69,8 @@ type Code struct {
 	header Header
 	// body is the text that was read.
 	body string
+	// garbled says that the parsers did not take all of it.
+	garbled bool
 	// passed are the fields among the arguments of CALL.
 	passed []Variable
 	// ddl and notifies have the text of those statements.
@@ -240,6 +242,7 @@ func (c *Code) addStep(step Step) {
 func (c *Code) spoil(targets ...Variable) { c.Steps = append(c.Steps, Step{Targets: targets}) }
 
 func (c *Code) unreadable(err error) {
+	c.garbled = true
 	if c.Dynamic == "" && strings.HasPrefix(err.Error(), "syntax error") {
 		c.Syntax = err.Error()
 	}

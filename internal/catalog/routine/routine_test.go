@@ -72,8 +72,10 @@ func TestTriggersThatChangeAColumn(t *testing.T) {
 
 func TestRebind(t *testing.T) {
 	for body, want := range map[string]string{
-		"own := CURRENT_DATE; NOTIFY ch, 'p'":                                    "own := CAST(pg_catalog.now() AS pg_catalog.date); PERFORM pg_catalog.pg_notify(E'ch', 'p')",
-		"CREATE TABLE t (a date DEFAULT CURRENT_DATE); own := 'now'::text::time": "CREATE TABLE t (a date DEFAULT CURRENT_DATE); own := pg_catalog.now()::time",
+		"own := CURRENT_DATE; NOTIFY ch, 'p'":                                    "own := CAST(pg_catalog.now() AS pg_catalog.date); IF true WHERE pg_catalog.pg_notify(E'ch', 'p') IS NULL THEN END IF",
+		"PERFORM pg_catalog.pg_notify(E'ch', '')":                                "IF true WHERE pg_catalog.pg_notify(E'ch', '') IS NULL THEN END IF",
+		"PERFORM pg_catalog.pg_notify(E'ch', own)":                               "PERFORM pg_catalog.pg_notify(E'ch', own)",
+		"CREATE TABLE t (a date DEFAULT CURRENT_DATE); own := 'now'::text::time": "CREATE TABLE t (a date DEFAULT CURRENT_DATE); own := (CASE WHEN true THEN pg_catalog.now() END)::time",
 		"own := CASE WHEN a THEN notify END || 'now'::text":                      "own := CASE WHEN a THEN notify END || 'now'::text",
 	} {
 		body, want = "BEGIN "+body+"; END", "BEGIN "+want+"; END"
