@@ -30,7 +30,7 @@ Two gaps of the first design were closed later: [a read beside a rebuild](bugs/b
 
 At first each shard filled a new column from its own clock and with dummy numbers, and the gateway replaced those when the statement had ended. By then an index, a check, a generated column or the rest of a block could have used them, and the `UPDATE` that replaced them met checks that old rows need not pass. [Four](bugs/added-time-column-corrupts-index.md) [bugs](bugs/added-column-reads-shards-clocks.md) [came](bugs/added-column-keeps-dummy-numbers.md) [of that](bugs/block-renumbers-after-restart.md). Commit e1974c5 still has that design. Now each shard computes the right value in the first place.
 
-**Times.** PostgreSQL offers no hook between parsing a default and evaluating it, so the text has to change. The gateway writes out the call that shards wrap around `CURRENT_TIMESTAMP` in stored expressions anyway. Afterwards the shards mark it as implicit, so the default prints as it was written. A command that `EXECUTE` or a function runs is out of reach. For that, and for a stable function whose value differs between shards, one repair remains, which now keeps indexes and checks in step.
+**Times.** PostgreSQL offers no hook between parsing a default and evaluating it, so the text has to change. The gateway writes out the call that shards wrap around `CURRENT_TIMESTAMP` in stored expressions anyway. Afterwards the shards mark it as implicit, so the default prints as it was written. A command that `EXECUTE` or a function runs is [wrapped on the shard](bugs/built-command-reads-shard-zeros-clock.md), if its quoting is plain. For the others, and for a stable function whose value differs between shards, one repair remains, which now keeps indexes and checks in step.
 
 **Numbers.** Shard 0 draws from the sequence, locks it, and notes where it stands. The other shards then run one after another. An event trigger on `table_rewrite` sets each one's copy to where the last shard stopped. That is the only moment at which a serial's sequence exists and no row has been numbered, and it serves identities too, which call no function. Last, shard 0's sequence is moved past them all. The numbers have no gaps, and `MAXVALUE` and `CYCLE` act as in PostgreSQL. A shard that draws from any other sequence refuses the statement.
 
@@ -44,7 +44,6 @@ A block may go on to use the sequence on shard 0 before the other shards have ru
 | Interleave the shards, as a loan does | All shards could run at once, but the numbers have gaps, so a sequence that is just large enough runs out. |
 | Count the other shards' rows first, and reserve a range | A default may draw any number of values for a row, and shard 0 would have to run a block twice. |
 | Fill with `now()`, and then `SET DEFAULT` as written | Built by another developer at the same time. It served plain statements only. |
-| Rewrite the strings of `EXECUTE` at run time | It takes a second scanner of SQL, written in SQL. |
 
 The others were weighed by reasoning. The cost is time: a table's shards are rewritten in turn, where they used to be rewritten at once and then updated. That was not measured.
 

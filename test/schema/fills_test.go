@@ -9,8 +9,10 @@ import (
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
-// built returns a statement for a block in which the gateway cannot see the text that will run.
-func built(statement string) string {
+// built returns a statement for a block whose text neither the gateway nor a shard reads before it runs.
+func built(statement string) string { return executed(statement + " /**/") }
+
+func executed(statement string) string {
 	return "EXECUTE 'ALTER TABLE ' || " + sqltext.Literal(statement[len("ALTER TABLE "):])
 }
 
@@ -94,11 +96,26 @@ func TestOldRowsGetTheTransactionsTime(t *testing.T) {
 }
 
 func TestABuiltCommandFillsAPlainTableWithTheTransactionsTime(t *testing.T) {
-	s := begin(t)
-	s.RunEach("CREATE TABLE plain AS SELECT 1 k", "BEGIN", inBlock(built("ALTER TABLE plain ADD at timestamptz DEFAULT CURRENT_TIMESTAMP")))
-	same := s.Run("SELECT at = now() FROM plain")
-	s.Run("COMMIT")
-	testcluster.KnownBug(t, "built-command-reads-shard-zeros-clock", same != "t")
+	eachForm(t, func(s session, form func(...string) string) {
+		const columns = ` ADD a timestamptz DEFAULT current_timestamp, ADD "current_date" text DEFAULT 'it''s current_date', -- it's a note
+			ADD b timestamp DEFAULT LOCALTIMESTAMP (3), ADD c text DEFAULT CURRENT_TIMESTAMP || '/' || gen_random_uuid()`
+		const bodies = "SELECT string_agg(prosrc, '' ORDER BY proname) FROM pg_proc WHERE pronamespace = current_schema::text::regnamespace"
+		s.RunEach("CREATE TABLE plain AS SELECT 1 k", `CREATE FUNCTION add_columns(target text, what text) RETURNS void LANGUAGE plpgsql AS $$
+			BEGIN IF true THEN EXECUTE format('ALTER TABLE %I %s;', target, what) USING 1; END IF; END $$`)
+		for _, table := range []string{"d", "r", "plain"} {
+			s.RunEach("CREATE PROCEDURE add_to_" + table + "() LANGUAGE plpgsql AS $$ BEGIN ALTER TABLE " + table + columns + "; END $$")
+			written, call := s.Run(bodies), "add_columns('"+table+"', "+sqltext.Literal(columns)+")"
+			for _, migration := range []string{inBlock(executed("ALTER TABLE " + table + columns)), "SELECT " + call, inBlock("PERFORM " + call), form("CALL add_to_" + table + "()")} {
+				s.RunEach("BEGIN", migration)
+				s.Want("t", `SELECT bool_and(a = now() AND "current_date" = 'it''s current_date' AND b = LOCALTIMESTAMP(3) AND c ^@ (now() || '/')) FROM `+table)
+				s.Want("CURRENT_TIMESTAMP", "SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = '%s'::regclass ORDER BY adnum LIMIT 1", table)
+				s.Want(written, bodies)
+				s.Run("ROLLBACK")
+			}
+		}
+		s.refuses(inBlock(built("ALTER TABLE plain"+columns)), inBlock(built("ALTER TABLE r"+columns)))
+		s.Run("DROP ROUTINE add_columns, add_to_d, add_to_r, add_to_plain")
+	})
 }
 
 func TestOldRowsAreNumberedWithoutGaps(t *testing.T) {

@@ -134,3 +134,27 @@ BEGIN
   PERFORM sluice.authorize(token);
   UPDATE pg_proc SET prosrc = body WHERE oid >= 16384 AND oid = to_regprocedure(signature);
 END $$;
+
+-- Wraps CURRENT_TIMESTAMP and its kin in an ALTER TABLE that code has built and that may fill rows, as the gateway does in one that it can see.
+-- It leaves alone a text whose quoting takes a real scanner, and the gateway then repairs or refuses what that fills.
+CREATE FUNCTION sluice.wrap_keywords(command text) RETURNS text LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  types CONSTANT jsonb := '{"current_timestamp": 1184, "current_date": 1082, "current_time": 1266, "localtime": 1083, "localtimestamp": 1114}';
+BEGIN
+  IF command COLLATE "C" !~* '^\s*alter\s+table\M.*\m(default|using)\M.*(current_(time|date)|localtime)' OR command COLLATE "C" ~ '[$\\]|/\*|;\s*\S' THEN
+    RETURN command;
+  END IF;
+  RETURN (SELECT string_agg(CASE WHEN type IS NULL THEN token
+      ELSE format('sluice."clock %s %s"(%s%s)', type, coalesce(digits, -1), token, ', ' || digits) END, '' ORDER BY n)
+    FROM regexp_matches(command COLLATE "C", '''[^'']*''|"[^"]*"|--[^\n\r]*|(?:\.\s*)?(?:\w|[^\x01-\x7f])+(?:\s*\(\s*\d{1,4}\s*\))?|.', 'g') WITH ORDINALITY AS m (parts, n),
+      LATERAL (SELECT parts[1] COLLATE "C" AS token) t,
+      LATERAL (SELECT types ->> lower(rtrim(split_part(token, '(', 1), E' \t\n\r')) AS type) k,
+      LATERAL (SELECT CASE WHEN type IS NOT NULL AND token ~ '\d' THEN least(substring(token FROM '\d+')::integer, 6) END AS digits) d);
+END $$;
+
+-- Gives the functions that have one body another, for as long as a statement runs.
+CREATE FUNCTION sluice.swap_body(present text, wanted text, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  UPDATE pg_proc SET prosrc = wanted WHERE oid >= 16384 AND prosrc = present;
+END $$;

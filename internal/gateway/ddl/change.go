@@ -35,6 +35,8 @@ type change struct {
 	resets bool
 	// fires says that the statement is a TRUNCATE whose triggers may read rows.
 	fires bool
+	// ownBodies undo what bindBuilt did to functions.
+	ownBodies []shardwire.Statement
 	// settings names those that its code may set.
 	settings []string
 	// notes are shard 0's, if the statement is one that takes any.
@@ -154,7 +156,7 @@ func (c *change) everywhere(k kind) error {
 // apply changes the schema by running some statements on shard 0 and some on the other shards.
 func (c *change) apply(k kind, onFirst, onOthers []shardwire.Statement) error {
 	begin := privileged("begin_change", string(k), c.tableDefinition())
-	end := []shardwire.Statement{privileged("reconcile"), privileged("end_change")}
+	end := append(slices.Clone(c.ownBodies), privileged("reconcile"), privileged("end_change"))
 	ownAt := 1 + c.answered
 	noted := k == block || c.mayFill()
 	if noted {

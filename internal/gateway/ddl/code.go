@@ -38,6 +38,9 @@ func (c *change) runCode(source string) error {
 	for _, set := range u.Sets {
 		c.settings = append(c.settings, set.Name)
 	}
+	if err := c.bindBuilt(source, u.CallsDDL || u.Dynamic); err != nil {
+		return err
+	}
 	switch {
 	case u.Rows || u.Dynamic:
 		c.rowless, c.relayed = false, true

@@ -63,7 +63,9 @@ func (c *change) fills(r *catalog.Relation) (fills []fill) {
 		}
 		if slices.ContainsFunc(c.notes.Commands[:at], leavesClockUnbound) {
 			for i := earlier; i < len(fills); i++ {
-				fills[i].unknown = fills[i].unknown || fills[i].opaque || c.after.Analyze(fills[i].expression).Code
+				if fills[i].opaque || c.after.Analyze(fills[i].expression).Code {
+					fills[i].unknown, fills[i].unbound = true, true
+				}
 			}
 		}
 	}
@@ -270,6 +272,8 @@ func (c *change) misfill(old, r *catalog.Relation) error {
 		switch {
 		case !f.draws && u.Reach > catalog.ShardZero:
 			return sqlerr.Unsupported(hint, "the shards of %s cannot compute %s", r.Name, f.expression)
+		case old.Kind != catalog.Distributed && f.unbound:
+			return sqlerr.Unsupported("Use now(), or run the ALTER TABLE as a statement of its own.", "the rows of %s would get a shard's time, and not the transaction's", r.Name)
 		case old.Kind != catalog.Distributed:
 		case f.unknown || f.unbound && !c.differs(f):
 			return sqlerr.Unsupported("Run the ALTER TABLE as a statement of its own.", "the shards of %s might compute different values for its rows", r.Name)

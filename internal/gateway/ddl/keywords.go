@@ -2,6 +2,8 @@ package ddl
 
 import (
 	"fmt"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -10,6 +12,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/catalog/routine"
+	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqltext"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
@@ -68,6 +71,65 @@ func wrapKeywords(source string) string {
 		}
 	}
 	return out.String() + source[done:]
+}
+
+// bindBuilt does the same for the commands that a block builds, and for those of the functions that it may call.
+// The functions get their own bodies back before the statement ends.
+func (c *change) bindBuilt(source string, callsDDL bool) error {
+	if bound := wrapExecutes(source); c.Tree.GetDoStmt() != nil && bound != source {
+		c.SQL = "DO " + sqltext.Literal(bound)
+	}
+	var swaps []shardwire.Statement
+	for _, f := range c.before.UserFunctions() {
+		if !callsDDL || !f.ChangesSchema || f.BodyLength == 0 {
+			continue
+		}
+		body := f.Source[:f.BodyLength]
+		if bound := wrapExecutes(wrapKeywords(body)); bound != body {
+			swaps, c.ownBodies = append(swaps, privileged("swap_body", body, bound)), append(c.ownBodies, privileged("swap_body", bound, body))
+		}
+	}
+	return c.do(c.all(), swaps...)
+}
+
+var startsAlter = regexp.MustCompile(`(?i)^(e?'|\$\w*\$)\s*alter\b`)
+
+// wrapExecutes has each EXECUTE that may build an ALTER TABLE pass its text through sluice.wrap_keywords.
+func wrapExecutes(source string) string {
+	words, _ := routine.Words(source) // PostgreSQL will report what cannot be read
+	var out strings.Builder
+	done := 0
+	for i, w := range words {
+		if !w.Is("execute") || !slices.ContainsFunc([]string{";", "begin", "then", "else", "loop"}, routine.At(words, i-1).Is) {
+			continue
+		}
+		text := words[i+1 : i+1+lengthOfText(words[i+1:])]
+		if w.Start >= done && slices.ContainsFunc(text, func(w routine.Word) bool { return startsAlter.MatchString(w.Text) }) {
+			end := text[len(text)-1].End
+			fmt.Fprintf(&out, "%s sluice.wrap_keywords((SELECT %s)::pg_catalog.text)", source[done:w.End], source[w.End:end])
+			done = end
+		}
+	}
+	return out.String() + source[done:]
+}
+
+// lengthOfText returns how many of the words after EXECUTE compute its text, or 0 if they are no such thing.
+func lengthOfText(words []routine.Word) int {
+	depth := 0
+	for i, w := range words {
+		switch {
+		case w.Is("(") || w.Is("["):
+			depth++
+		case w.Is(")") || w.Is("]"):
+			depth--
+		case depth == 0 && (w.Is(";") || w.Is("into") || w.Is("using")):
+			return i
+		}
+		if depth < 0 {
+			break
+		}
+	}
+	return 0
 }
 
 // fillsByClock reports whether the ALTER TABLE that starts with these words has such a keyword in a new column's default, or after USING.
