@@ -16,7 +16,7 @@ The gateway takes such a value apart, has PostgreSQL convert the plain values in
 
 Not converting these columns was considered. It would have brought back the shifted times for them. Naming the base types in place of the domains works for an array, but PostgreSQL cannot read a record without a named type.
 
-A range over a domain, and an array of a domain over `box`, are still read whole, and so checked.
+That first left out ranges over a domain, and arrays of a domain over `box`. Their checks failed a fetch likewise, and ran the domain's functions as the role that fetched. They are now taken apart too.
 
 ## Cost
 

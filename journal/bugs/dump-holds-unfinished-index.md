@@ -1,10 +1,10 @@
 # A dump held an index that was being built
 
-Noted by a model testing backups.
+Found by a model testing dumps.
 
 ## How it showed
 
-A dump that was taken while shard 1 still built a concurrent index had `CREATE UNIQUE INDEX sluice_building_...`. Its restore would fail if shard 1's rows had duplicates.
+A dump that was taken while shard 1 still built a concurrent index had `CREATE UNIQUE INDEX sluice_building_...`. Its restore failed if shard 1's rows had duplicates.
 
 ## Cause
 

@@ -107,3 +107,16 @@ func TestADumpsPendingKeyOfAPartitionedTable(t *testing.T) {
 	s.Fails("23503", "INSERT INTO keyed VALUES (41, 2)")
 	s.Want("20", "DELETE FROM target; SELECT count(*) FROM keyed")
 }
+
+// The setting and the second trigger are a dump's.
+func TestADumpsTriggerMayUseATableThatIsStillPlain(t *testing.T) {
+	s := begin(t)
+	const trigger, insert = "CREATE TRIGGER kept AFTER INSERT ON placed_first FOR EACH ROW EXECUTE FUNCTION keep()", "INSERT INTO placed_first SELECT generate_series(1, 9)"
+	s.RunEach("CREATE TABLE placed_first (k int)", "CREATE TABLE placed_later (k int)", "SELECT create_distributed_table('placed_first', 'k')",
+		"CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO placed_later VALUES (NEW.k); RETURN NULL; END'")
+	s.refuses(trigger)
+	s.RunEach("SET check_function_bodies = false", trigger)
+	s.refuses(insert)
+	s.RunEach("SELECT create_distributed_table('placed_later', 'k')", insert)
+	s.placed("placed_later", "k", 9)
+}

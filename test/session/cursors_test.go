@@ -86,7 +86,12 @@ func TestCursorsDoNotCheckDomains(t *testing.T) {
 		insert into stays select k, s, array[s, null], '[0:1][2:3]={{2020-01-05,null},{2020-02-06,2020-03-07}}', '{"","null",a,"{b}"}'
 			from generate_series(1, 4) k, cast(row('2020-01-05', e'a "b" \\ (c),\n', '{2020-01-06}', '2020-01-05 10:00Z') as stay) s;
 		insert into stays values (5, row(null, '', '{}', null), '{}', null, '{null}'), (6, null, null, null, null);
-		alter domain day add check (value > '2021-01-01') not valid; alter domain word add check (false) not valid`)
+		create type span as range (subtype = day); create type lexical as range (subtype = word); create domain frame as box;
+		alter table stays add during span, add often span_multirange, add letters lexical[], add frames frame[];
+		update stays set during = span('2020-01-05', '2020-02-06', '(]'), often = '{(,2020-01-05],[2020-02-06,2020-03-07),(2020-04-08,)}', frames = '{{(1,2),(0,0);null};{(3,4),(0,0);(5,6),(0,0)}}',
+			letters = array[lexical('', e'a "b" \\ ],[c'), lexical('empty', null), 'empty', '(,)'] where k < 4;
+		update stays set during = 'empty', often = '{}', frames = '{}' where k = 4;
+		alter domain frame add check (false) not valid; alter domain day add check (value > '2021-01-01') not valid; alter domain word add check (false) not valid`)
 	const declare = "Q begin isolation level read committed; declare c cursor for select *, stays from stays order by k"
 	all := []string{"P - fetch all from c", "B - -", "E -"} // a description would show the types' OIDs
 	compare(t, plain, append([]string{enter, "Q set datestyle = 'SQL, MDY'; set timezone = 'Asia/Kolkata'", declare}, all...))

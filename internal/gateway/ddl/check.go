@@ -22,7 +22,7 @@ func (c *change) check() error {
 	if err := c.checkFrozenClock(); err != nil {
 		return err
 	}
-	placed := slices.ContainsFunc(c.after.Relations(), c.newlySpread) || c.restoredPendingKey() != nil
+	placed := slices.ContainsFunc(c.after.Relations(), c.newlySpread) || c.restoredPendingKey() != nil || c.restoresCode()
 	awaited, warned := c.makesAwaited(), map[string]bool{}
 	for _, r := range c.after.Relations() {
 		old := c.before.RelationByOID(r.OID)

@@ -23,6 +23,11 @@ func (c *change) restoring() bool {
 	return cmp.Or(settings.Get("role"), c.Options.Role) == "sluice" && slices.Contains([]string{"off", "false"}, settings.Get("check_function_bodies"))
 }
 
+// restoresCode reports whether a dump adds a trigger or policy, which may use a table that has yet to be placed.
+func (c *change) restoresCode() bool {
+	return (c.Tree.GetCreateTrigStmt() != nil || c.Tree.GetCreatePolicyStmt() != nil) && c.restoring()
+}
+
 // restoredPendingKey returns the foreign key that a dump adds, if that is pending, and else nil.
 func (c *change) restoredPendingKey() *pg.Constraint {
 	alter, added := c.Tree.GetAlterTableStmt(), c.commands(pg.AlterTableType_AT_AddConstraint)

@@ -1,4 +1,4 @@
-// Package nested takes apart the arrays and composite values that hold domains, and puts them together in another format.
+// Package nested takes apart the arrays, ranges and composite values that hold domains, and puts them together in another format.
 //
 // PostgreSQL checks a domain whenever it reads a value, and a stored one need not pass. Its plain parts can be read freely.
 package nested
@@ -27,13 +27,13 @@ var (
 	quoteInRecord = strings.NewReplacer(`"`, `""`, `\`, `\\`)
 )
 
-// HoldsDomain reports whether a type is a domain, or an array or composite type with one in it.
+// HoldsDomain reports whether a type is a domain, or an array, range or composite type with one in it.
 func HoldsDomain(cat *catalog.Catalog, oid uint32) bool {
 	switch t := cat.TypeByOID(oid); {
 	case t == nil:
 		return false
-	case t.Kind == catalog.Array:
-		return HoldsDomain(cat, t.Element) && cat.BaseType(t.Element) != pgtype.BoxOID // boxes have another delimiter
+	case t.Kind == catalog.Array || t.Kind == catalog.Range || t.Kind == catalog.Multirange:
+		return HoldsDomain(cat, t.Element)
 	default:
 		return t.Kind == catalog.Domain || slices.ContainsFunc(t.Fields, func(field uint32) bool { return HoldsDomain(cat, field) })
 	}
@@ -47,6 +47,9 @@ type Value struct {
 	of    *catalog.Type
 	parts []*Value
 	dims  []pgtype.ArrayDimension
+	// boxes marks an array that has semicolons between its elements, and flags are a range's.
+	boxes bool
+	flags byte
 }
 
 // Opener takes apart values that PostgreSQL has written.
@@ -71,6 +74,9 @@ func (o *Opener) Open(oid uint32, format int16, value []byte) (*Value, error) {
 		return v, nil
 	}
 	v := &Value{of: o.Catalog.TypeByOID(oid)}
+	if base := o.Catalog.BaseType(v.of.Element); v.of.Kind == catalog.Array {
+		v.boxes = base == pgtype.BoxOID || base == pgtype.BoxArrayOID
+	}
 	parts, err := v.split(o.types, format, value)
 	for i := 0; i < len(parts) && err == nil; i++ {
 		var part *Value
@@ -81,17 +87,25 @@ func (o *Opener) Open(oid uint32, format int16, value []byte) (*Value, error) {
 }
 
 func (v *Value) partType(i int) uint32 {
-	if v.of.Kind == catalog.Array {
+	if v.of.Kind != catalog.Composite {
 		return v.of.Element
 	}
 	return v.of.Fields[i]
 }
 
 func (v *Value) split(types *pgtype.Map, format int16, value []byte) (parts [][]byte, err error) {
-	if v.of.Kind == catalog.Array {
+	switch {
+	case v.of.Kind == catalog.Range:
+		return v.splitRange(format, value)
+	case v.of.Kind == catalog.Multirange:
+		return splitMultirange(format, value)
+	case v.of.Kind == catalog.Array:
 		var array pgtype.Array[[]byte] // text passes its bytes as they are, in either format
-		err = types.Scan(pgtype.TextArrayOID, format, value, &array)
+		err = types.Scan(pgtype.TextArrayOID, format, v.delimit(format, value), &array)
 		v.dims = array.Dims
+		for i, element := range array.Elements {
+			array.Elements[i] = v.delimit(format, element)
+		}
 		return array.Elements, err
 	}
 	var fields interface {
@@ -111,6 +125,16 @@ func (v *Value) split(types *pgtype.Map, format int16, value []byte) (parts [][]
 	return parts, fields.Err()
 }
 
+var swapDelimiters = strings.NewReplacer(",", ";", ";", ",")
+
+// delimit turns the text of an array of boxes, or of an element, into that of other arrays, and back.
+func (v *Value) delimit(format int16, text []byte) []byte {
+	if !v.boxes || format != 0 || text == nil {
+		return text
+	}
+	return []byte(swapDelimiters.Replace(string(text)))
+}
+
 // Close puts a value together as PostgreSQL would write it. Its plain values must be in that format by now.
 func (v *Value) Close(format int16) []byte {
 	if v.of == nil {
@@ -118,13 +142,17 @@ func (v *Value) Close(format int16) []byte {
 	}
 	parts := make([][]byte, len(v.parts))
 	for i, part := range v.parts {
-		parts[i] = part.Close(format)
+		parts[i] = v.delimit(format, part.Close(format))
 	}
 	switch {
+	case v.of.Kind == catalog.Range:
+		return v.joinRange(format, parts)
+	case v.of.Kind == catalog.Multirange:
+		return joinMultirange(format, parts)
 	case format != 0:
 		return v.binary(parts)
 	case v.of.Kind == catalog.Array:
-		return v.arrayText(parts)
+		return v.delimit(format, v.arrayText(parts))
 	}
 	for i, part := range parts {
 		if part != nil && (len(part) == 0 || bytes.ContainsAny(part, `"\(),`+space)) {
