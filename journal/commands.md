@@ -63,6 +63,4 @@ The first version reported four differences between copies that were its own fau
 
 The one difference is PostgreSQL 15.18's own fault, and Sluice's answer was right. For `WHERE id IS NOT NULL AND (id BETWEEN 7 AND 8 OR id = 2)` on a table that is partitioned by range of `id`, it leaves out the default partition, which holds the 7s and 8s. Seven rows on a plain server show it. Sluice had kept the two conditions in different steps.
 
-A long run of migrations can report a block that has two faults: shard 0 may meet the later one before another shard's row meets the first. Both servers then fail, with different codes. The test does not yet take those as equal.
-
-One difference from PostgreSQL is known and not mended. `go test ./test/differential -run TestMigrations -migrations 400`, with seed 1, makes a block that has two faults, and Sluice reports the later one's error.
+A long run of migrations can report [a block that has two faults](bugs/block-reports-later-error.md).

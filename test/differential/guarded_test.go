@@ -119,8 +119,6 @@ func (w *world) round(g *generator, seen *tally) (n int) {
 			w.furnish(g)
 		}()
 	}
-	seen.schema.RLock()
-	defer seen.schema.RUnlock()
 	// A wrapped write needs the right to read, so more of them fail. Only long runs have them.
 	g.wraps = w.rounds >= 10
 	w.rounds++
@@ -157,12 +155,16 @@ func (w *world) compare(g *generator, seen *tally, s statement, writes ...*table
 		a.modifiers = nil // TestStatements compares them
 		return a
 	}
-	got := run(w.sluice, func(s statement) answer { return w.run(w.sluice, s) })
+	ask := func() answer { return run(w.sluice, func(s statement) answer { return w.run(w.sluice, s) }) }
+	got := ask()
+	if begin != "" {
+		got = seen.despiteDDL(got, ask)
+	}
 	want := got
 	if !got.refused() {
 		want = run(w.plain, w.audited)
 	}
-	if got.err != nil && want.err != nil && !got.equals(want) && w.oneRowRaises(s, got.err) {
+	if got.err != nil && want.err != nil && !got.equals(want) && w.agreesRowByRow(s, got.err) {
 		want = got
 	}
 	seen.count(s, got)
@@ -178,19 +180,24 @@ func (w *world) compare(g *generator, seen *tally, s statement, writes ...*table
 	return got.equals(want) && small
 }
 
-// oneRowRaises reports whether PostgreSQL gives just that error for some row of a MERGE's source. It may take the rows in any order.
-func (w *world) oneRowRaises(s statement, e *pgconn.PgError) bool {
+// agreesRowByRow judges a MERGE that fails on both servers with different errors, since SQL leaves the order of its source's
+// rows open. Each row alone must give the same answer on both, and one of them Sluice's error.
+func (w *world) agreesRowByRow(s statement, e *pgconn.PgError) (found bool) {
 	before, after, isMerge := strings.Cut(s.sql, mergeSourceEnd)
+	alone := func(conn *pgconn.PgConn) answer {
+		w.must(conn, "BEGIN")
+		defer w.must(conn, "ROLLBACK")
+		return w.run(conn, s)
+	}
 	for row := 0; isMerge && row < maxRows; row++ {
 		s.sql = fmt.Sprintf("%s%s ORDER BY c1 LIMIT 1 OFFSET %d%s", before, mergeSourceEnd, row, after)
-		w.must(w.plain, "BEGIN")
-		alone := w.run(w.plain, s)
-		w.must(w.plain, "ROLLBACK")
-		if alone.err != nil && alone.err.Code == e.Code && alone.err.Message == e.Message {
-			return true
+		got, want := alone(w.sluice), alone(w.plain)
+		if !got.equals(want) || got.err != nil && got.err.Code != want.err.Code {
+			return false
 		}
+		found = found || want.err != nil && want.err.Code == e.Code && want.err.Message == e.Message
 	}
-	return false
+	return found
 }
 
 func (w *world) report(begin string, s statement, got, want answer) string {

@@ -77,8 +77,6 @@ func (s *site) learn() {
 }
 
 func (s *site) round(g *generator, seen *tally) int {
-	seen.schema.Lock()
-	defer seen.schema.Unlock()
 	if s.left--; s.left < 0 {
 		s.rebuild()
 	}

@@ -68,17 +68,18 @@ func (w *world) compareWait(g *generator, seen *tally) bool {
 		w.must(rival, "COMMIT")
 		return finish(conn, <-done)
 	}
-	later := func() answer {
-		w.must(w.plain, begin)
-		return finish(w.plain, w.run(w.plain, s))
+	later := func(conn *pgconn.PgConn) answer {
+		w.must(conn, begin)
+		return finish(conn, w.run(conn, s))
 	}
 	polls := 0
 	got := meet(w.sluice, w.rival.sluice, func() bool { polls++; return polls > headStart })
 	want := meet(w.plain, w.rival.plain, func() bool {
 		return string(w.must(w.rival.plain, fmt.Sprintf("SELECT pg_blocking_pids(%d) <> '{}'", w.plain.PID()))[0][0]) == "t"
 	})
+	got = seen.despiteDDL(got, func() answer { return later(w.sluice) })
 	seen.count(s, got)
-	if got.refused() || got.equals(want) || got.equals(later()) {
+	if got.refused() || got.equals(want) || got.equals(later(w.plain)) {
 		return true
 	}
 	seen.differ(w.report("while another held "+hold+":", s, got, want))

@@ -94,12 +94,12 @@ func (v *Value) partType(i int) uint32 {
 }
 
 func (v *Value) split(types *pgtype.Map, format int16, value []byte) (parts [][]byte, err error) {
-	switch {
-	case v.of.Kind == catalog.Range:
+	switch v.of.Kind {
+	case catalog.Range:
 		return v.splitRange(format, value)
-	case v.of.Kind == catalog.Multirange:
+	case catalog.Multirange:
 		return splitMultirange(format, value)
-	case v.of.Kind == catalog.Array:
+	case catalog.Array:
 		var array pgtype.Array[[]byte] // text passes its bytes as they are, in either format
 		err = types.Scan(pgtype.TextArrayOID, format, v.delimit(format, value), &array)
 		v.dims = array.Dims

@@ -1,0 +1,47 @@
+package schema_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+// PostgreSQL calls no domain's check in a query like this.
+func TestGatheredValuesThatHoldADomain(t *testing.T) {
+	admin, tenant := withTenant(t)
+	tenant.RunEach(onlyAs(schemaOf(t)), "CREATE DOMAIN counted int", "CREATE TYPE span AS RANGE (SUBTYPE = counted)", "CREATE TYPE pair AS (a counted)",
+		"ALTER TABLE spread ADD one counted, ADD r span, ADD p pair, ADD many counted[]", "UPDATE spread SET one = k, r = span(k, 10), p = ROW(k), many = ARRAY[k]",
+		"ALTER DOMAIN counted ADD CHECK (VALUE > watched()) NOT VALID")
+	defer tenant.Run("DROP FUNCTION watched CASCADE")
+	admin.Want("9", "SELECT count(DISTINCT one) FROM spread")
+	checked := false
+	for _, column := range []string{"r", "p", "many"} {
+		_, err := admin.Try("SELECT count(DISTINCT " + column + ") FROM spread")
+		checked = checked || testcluster.SQLState(err) == "P0001"
+	}
+	testcluster.KnownBug(t, "gathered-values-recheck-domains", checked)
+}
+
+// PostgreSQL stops at the check, with 23514.
+func TestABlockWithTwoFaults(t *testing.T) {
+	s := begin(t)
+	s.RunEach("CREATE TABLE t (k int)", "SELECT create_distributed_table('t', 'k')", fmt.Sprintf("INSERT INTO t VALUES (%d)", s.keyOn(1)))
+	_, err := s.Try(inBlock("ALTER TABLE t ADD CHECK (k IS NULL)", "ALTER TABLE t DROP missing"))
+	testcluster.KnownBug(t, "block-reports-later-error", testcluster.SQLState(err) == "42703")
+}
+
+func TestUnrelatedDDLBetweenAStatementsSteps(t *testing.T) {
+	s, holder, other := begin(t), open(t, 0), open(t, 1)
+	s.RunEach("CREATE TABLE t (k int PRIMARY KEY, peer int, n int)", "SELECT create_distributed_table('t', 'k')", "INSERT INTO t SELECT g, 31 - g, g FROM generate_series(1, 30) g",
+		"BEGIN ISOLATION LEVEL READ COMMITTED", "SELECT 1")
+	holder.RunEach("BEGIN ISOLATION LEVEL READ COMMITTED", "SELECT FROM t WHERE k = 1 FOR UPDATE")
+	id := s.ID()
+	updated := s.Start("UPDATE t SET n = o.n FROM t o WHERE o.k = t.peer")
+	other.AwaitBlocked(id)
+	other.Run("CREATE FUNCTION unrelated() RETURNS int LANGUAGE sql RETURN 1")
+	holder.Run("COMMIT")
+	_, err := updated()
+	s.Run("ROLLBACK")
+	testcluster.KnownBug(t, "unrelated-ddl-restarts-statement", testcluster.SQLState(err) == "40001")
+}
