@@ -132,7 +132,7 @@ func TestRefreshLendsNoRoleThroughADefault(t *testing.T) {
 		"CREATE TABLE under (s text); CREATE VIEW noted AS TABLE under; ALTER VIEW noted ALTER s SET " + leave,
 		"CREATE FUNCTION leave() RETURNS text LANGUAGE plpgsql AS 'BEGIN SET LOCAL ROLE NONE; RETURN 1; END'; CREATE TABLE noted (s text DEFAULT leave())",
 	} {
-		tenant.RunEach(table, "CREATE FUNCTION note_who() RETURNS text LANGUAGE plpgsql AS 'BEGIN INSERT INTO noted DEFAULT VALUES; RETURN current_user; END'",
+		tenant.RunEach(table, "CREATE FUNCTION note_who() RETURNS text LANGUAGE plpgsql AS 'BEGIN INSERT INTO "+schemaOf(t)+".noted DEFAULT VALUES; RETURN current_user; END'",
 			"CREATE MATERIALIZED VIEW near AS SELECT note_who() FROM plain WITH NO DATA", "CREATE MATERIALIZED VIEW far AS SELECT note_who() FROM spread WITH NO DATA")
 		admin.Fails("42501", "REFRESH MATERIALIZED VIEW near")
 		admin.refuses("REFRESH MATERIALIZED VIEW far")

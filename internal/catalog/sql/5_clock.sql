@@ -139,14 +139,17 @@ END $$;
 -- It leaves alone a text whose quoting takes a real scanner, and the gateway then repairs or refuses what that fills.
 CREATE FUNCTION sluice.wrap_keywords(command text) RETURNS text LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
+  quoted CONSTANT text := '''[^'']*''|"[^"]*"|--[^\n\r]*';
   types CONSTANT jsonb := '{"current_timestamp": 1184, "current_date": 1082, "current_time": 1266, "localtime": 1083, "localtimestamp": 1114}';
 BEGIN
-  IF command COLLATE "C" !~* '^\s*alter\s+table\M.*\m(default|using)\M.*(current_(time|date)|localtime)' OR command COLLATE "C" ~ '[$\\]|/\*|;\s*\S' THEN
+  IF command COLLATE "C" !~* '^\s*alter\s+table\M.*\m(default|using)\M.*(current_(time|date)|localtime)'
+    OR regexp_replace(command, quoted, ' ', 'g') COLLATE "C" ~ '[$]|/\*|;\s*\S' OR strpos(command, chr(92)) > 0 AND command COLLATE "C" ~* '\me'''
+  THEN
     RETURN command;
   END IF;
   RETURN (SELECT string_agg(CASE WHEN type IS NULL THEN token
       ELSE format('sluice."clock %s %s"(%s%s)', type, coalesce(digits, -1), token, ', ' || digits) END, '' ORDER BY n)
-    FROM regexp_matches(command COLLATE "C", '''[^'']*''|"[^"]*"|--[^\n\r]*|(?:\.\s*)?(?:\w|[^\x01-\x7f])+(?:\s*\(\s*\d{1,4}\s*\))?|.', 'g') WITH ORDINALITY AS m (parts, n),
+    FROM regexp_matches(command COLLATE "C", quoted || '|(?:\.\s*)?(?:\w|[^\x01-\x7f])+(?:\s*\(\s*\d{1,4}\s*\))?|.', 'g') WITH ORDINALITY AS m (parts, n),
       LATERAL (SELECT parts[1] COLLATE "C" AS token) t,
       LATERAL (SELECT types ->> lower(rtrim(split_part(token, '(', 1), E' \t\n\r')) AS type) k,
       LATERAL (SELECT CASE WHEN type IS NOT NULL AND token ~ '\d' THEN least(substring(token FROM '\d+')::integer, 6) END AS digits) d);
