@@ -18,7 +18,7 @@ Each party now takes its snapshot once (`execute/copysight.go`).
 
 - The shards run one `COPY` each, and start it behind a common gate. A key that PostgreSQL must read is read outside the transaction meanwhile. If defaults must be computed, the rows are staged at the gateway until the input has ended.
 - Shard 0's defaults come from one cursor over an endless series, which keeps its snapshot and computes only what is fetched.
-- If both read tables, or the shards take turns, they are steps of one statement. That holds commits back, and restarts if the tables change later.
+- If both read tables, or the shards take turns, they are steps of one statement. That holds commits back, and restarts if the tables change later (`long-copy-restarts`, still open).
 
 ## What lost
 

@@ -118,3 +118,39 @@ func TestHarmlessDDLEndsNoExportWhoseFunctionReadsATable(t *testing.T) {
 		t.Errorf("%d rows came, and %v", got, rows.Err())
 	}
 }
+
+func TestANewFunctionBesideAnExportWhoseFunctionReadsATable(t *testing.T) {
+	s := setUp(t, withTurns).withRate()
+	s.do(`INSERT INTO @t SELECT generate_series(1001, 21000), 0;
+		CREATE FUNCTION @t_label(i int) RETURNS text STABLE LANGUAGE plpgsql AS $$ BEGIN RETURN repeat('x', 3000) || i || @t_rate(); END $$`)
+	rows, err := s.Query(t.Context(), s.names.Replace("SELECT @t_label(id) FROM @t"))
+	testcluster.Check(t, err)
+	rows.Next()
+	s.another(1).do("CREATE FUNCTION @t_unrelated() RETURNS int LANGUAGE sql RETURN 1")
+	for rows.Next() {
+	}
+	testcluster.KnownBug(t, "new-function-ends-export", testcluster.SQLState(rows.Err()) == "40001")
+}
+
+func TestAFunctionIsReplacedByOneThatReadsDuringAnExport(t *testing.T) {
+	s := setUp(t, withTurns).withPlainRate()
+	s.do(`INSERT INTO @t SELECT generate_series(1001, 41000), 0;
+		CREATE FUNCTION @t_inner() RETURNS bigint STABLE LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
+		CREATE FUNCTION @t_outer(i int) RETURNS bigint STABLE LANGUAGE plpgsql AS 'BEGIN
+			IF i > 40000 THEN RETURN @t_inner() * cbrt(1); END IF; -- planning this reads the catalog
+			RETURN 1; END'`)
+	rows, err := s.Query(t.Context(), s.names.Replace("SELECT @t_outer(id), repeat('x', 3000) FROM @t"))
+	testcluster.Check(t, err)
+	rows.Next()
+	s.another(1).do("CREATE OR REPLACE FUNCTION @t_inner() RETURNS bigint STABLE LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM @t_plain); END'")
+	wrong := 0
+	for rows.Next() {
+		var n int64
+		if testcluster.Check(t, rows.Scan(&n, nil)); n != 1 {
+			wrong++
+		}
+	}
+	if wrong > 0 {
+		t.Errorf("%d rows counted another shard's empty table, and then %v", wrong, rows.Err())
+	}
+}

@@ -103,6 +103,29 @@ func TestCopyGivesDefaultsAndShardsOneState(t *testing.T) {
 	}
 }
 
+func TestALongCopyWhoseDefaultsAndShardsBothRead(t *testing.T) {
+	s := setUp(t, withTurns).withRate().withPlainRate()
+	other := s.another(1)
+	s.do("CREATE TABLE @t_in (id serial, n int, rate int DEFAULT @t_rate(), plain int DEFAULT @t_plain_rate()); " + distributeLoaded)
+	s.do(readCommitted + "SELECT 1")
+	input, feed := io.Pipe()
+	var err error
+	copied := start(func() {
+		_, err = s.PgConn().CopyFrom(t.Context(), input, s.names.Replace("COPY @t_in (n) FROM STDIN"))
+		input.Close()
+	})
+	_, _ = io.WriteString(feed, strings.Repeat("1000000000\n", 120000))
+	other.Await("t", s.names.Replace("SELECT last_value > 1000 FROM @t_in_id_seq"))
+	other.do("UPDATE @t_rates SET rate = 1")
+	feed.Close()
+	copied()
+	if err == nil {
+		s.want("SELECT max(rate) FROM @t_in", "0", "")
+	}
+	s.do("ROLLBACK")
+	testcluster.KnownBug(t, "long-copy-restarts", testcluster.SQLState(err) == "40001")
+}
+
 // A role that may not insert into the serial column makes the shards take turns.
 func TestCopyInTurnsSeesOneState(t *testing.T) {
 	s := setUp(t, withTurns).withRate().withPlainRate()
