@@ -143,11 +143,15 @@ func (c *Catalog) RunsAlike(old *Catalog, relations []uint32) bool {
 		then, now := old.RelationByOID(oid), c.RelationByOID(oid)
 		return then != nil && now != nil && (then.Kind != now.Kind || then.Kind == Distributed && then.KeyColumn().Name != now.KeyColumn().Name)
 	}
-	widened := func(then *Function) bool {
+	return c.Shards == old.Shards && !slices.ContainsFunc(relations, moved) && !c.ChangesCode(old)
+}
+
+// ChangesCode reports whether a function of an older catalog may now do other things, or has to run elsewhere.
+func (c *Catalog) ChangesCode(old *Catalog) bool {
+	return c != old && slices.ContainsFunc(old.functions, func(then *Function) bool {
 		now := c.FunctionByOID(then.OID)
 		return now != nil && (now.Reach != then.Reach || now.KeyArgument != then.KeyArgument || now.Effects != then.Effects || !maps.Equal(now.Footprint, then.Footprint))
-	}
-	return c.Shards == old.Shards && !slices.ContainsFunc(relations, moved) && !slices.ContainsFunc(old.functions, widened)
+	})
 }
 
 // Roots returns the tables at the top of a relation's tree, by which shards know it. There are several if it inherits from several.

@@ -196,6 +196,8 @@ const (
 	Resent
 	// Pauses says that the rows may wait for a client that is idle. Unless its branch needs a backend anyway, it counts as Bulk does.
 	Pauses
+	// ChangesCode says, with ChangesSchema, that some function may come to do what earlier plans did not allow for.
+	ChangesCode
 )
 
 // Has reports whether any of the given flags is set.

@@ -10,6 +10,6 @@
 
 `COMMENT`, a `GRANT` on tables, and `CREATE VIEW` of a name that no function uses now [declare their tables](../ddl-locks.md#which-tables-ddl-concerns) too, so they end no export whose function does read a table.
 
-**What is left.** Such an export still gets 40001 from other DDL, such as `CREATE FUNCTION` or `REVOKE` (`new-function-ends-export`). And if a function that uses no table is replaced in mid-stream by one that does, the rest of the stream runs the new body under the old plan. Telling the shard which functions a change has replaced would mend both.
+**What is left.** Such an export still gets 40001 from other DDL, such as `CREATE FUNCTION` or `REVOKE` (`new-function-ends-export`).
 
 **Test.** `TestDDLElsewhereEndsNoExportWhoseFunctionUsesNoTable` and `TestHarmlessDDLEndsNoExportWhoseFunctionReadsATable` in `test/transactions`.

@@ -150,7 +150,7 @@ func TestAFunctionIsReplacedByOneThatReadsDuringAnExport(t *testing.T) {
 			wrong++
 		}
 	}
-	if wrong > 0 {
+	if err := rows.Err(); wrong > 0 || err != nil && testcluster.SQLState(err) != "40001" {
 		t.Errorf("%d rows counted another shard's empty table, and then %v", wrong, rows.Err())
 	}
 }

@@ -92,6 +92,9 @@ func (c *change) start(parts []txn.Statement) (*txn.Run, error) {
 	} else if !c.unchecked {
 		batch.Schema, c.unchecked = c.before.Version, true
 	}
+	if c.locked && c.after.ChangesCode(c.before) {
+		batch.Flags |= shardwire.ChangesCode
+	}
 	if batch.Schema == 0 {
 		batch.Shards = c.shards
 	}

@@ -53,7 +53,8 @@ type Work struct {
 	// Xid is zero if only the outcome row is written.
 	Xid uint64
 	Footprint
-	ChangesSchema bool
+	// These are as in shardwire.Flags.
+	ChangesSchema, ChangesCode bool
 }
 
 // Entry is an attempt that has begun to commit. Only the Ledger changes it.
@@ -154,7 +155,7 @@ func (l *Ledger) Recover(gid GID, xid uint64) (*Entry, error) {
 	if gid.Attempt.Issued < l.watermark {
 		return nil, ErrExpired
 	}
-	w := Work{Attempt: gid.Attempt, Xid: xid, Footprint: gid.footprint(), ChangesSchema: gid.ChangesSchema}
+	w := Work{Attempt: gid.Attempt, Xid: xid, Footprint: gid.footprint(), ChangesSchema: gid.ChangesSchema, ChangesCode: gid.ChangesSchema}
 	return l.enter(&Entry{Work: w, Participant: true}), nil
 }
 

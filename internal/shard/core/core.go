@@ -69,6 +69,8 @@ type Core struct {
 	// changes are the latest commits that changed it, and remembered the version before the first of them.
 	changes    []schemaChange
 	remembered uint64
+	// codeChanged is the version that the last commit with ChangesCode gave.
+	codeChanged uint64
 	// changing counts the open branches that change the schema, and landing those whose commit may be visible already.
 	changing, landing int
 	// excluding counts the branches that may have locked a table against readers.

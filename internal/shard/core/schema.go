@@ -17,6 +17,8 @@ type schemaChange struct {
 	version uint64
 }
 
+func (change schemaChange) landsCode() bool { return change.version == 0 && change.entry.ChangesCode }
+
 // version returns the schema version, or zero while a commit that changes it is landing.
 func (c *Core) version() uint64 {
 	if c.landing > 0 {
@@ -37,6 +39,9 @@ func (c *Core) beginChange(e *commit.Entry) {
 func (c *Core) endChange(e *commit.Entry, version uint64) {
 	c.landing--
 	c.schema = max(c.schema, version)
+	if e.ChangesCode {
+		c.codeChanged = c.schema
+	}
 	c.changes[slices.IndexFunc(c.changes, func(change schemaChange) bool { return change.entry == e })].version = c.schema
 }
 
@@ -74,8 +79,10 @@ func (c *Core) stillPlanned(b *Branch) bool {
 		return true
 	case checked < outputs:
 		return c.plannedFor(r)
-	case checked == 0 || !locksLate(&b.Job.Statements[checked-1]):
+	case checked == 0:
 		return true
+	case !locksLate(&b.Job.Statements[checked-1]): // its functions use no table, unless they are replaced
+		return b.Job.Statements[checked-1].Access.NoCode || r.Schema >= c.codeChanged && !slices.ContainsFunc(c.changes, schemaChange.landsCode)
 	}
 	return !c.missed(r, func(e *commit.Entry) bool { return e.Alters(b.Job.Statements[checked-1]) })
 }

@@ -53,7 +53,7 @@ type Batch struct {
 	Schema uint64
 	// Shards is for a statement that must reach all shards, and names no Schema; see shardwire.Request.
 	Shards int
-	// Flags may hold shardwire.Bulk, Large, Deferrable, ChangesSchema and SessionLocks.
+	// Flags may hold shardwire.Bulk, Large, Deferrable, ChangesSchema, ChangesCode and SessionLocks.
 	Flags shardwire.Flags
 	// Times is for statements that may ask a shard for the time.
 	Times shardwire.Times
@@ -198,7 +198,7 @@ func (a *Attempt) Send(r *Run) error {
 		a.wrote = a.wrote || s.Changes()
 		a.history.ask(s)
 	}
-	a.flags |= r.Flags & (shardwire.Deferrable | shardwire.ChangesSchema | shardwire.SessionLocks)
+	a.flags |= r.Flags & (shardwire.Deferrable | shardwire.ChangesSchema | shardwire.ChangesCode | shardwire.SessionLocks)
 	a.commit.tick = timestamp.Timestamp{}
 	if !a.started && r.Runs() {
 		a.open(r)
