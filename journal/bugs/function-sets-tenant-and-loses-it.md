@@ -34,4 +34,4 @@ A transaction in which such a statement meets a local value that takes no mark n
 
 ## Test
 
-`TestCodeSetsUnderAConditionWhatWasSetLocally`, `TestCodeSetsForTheSessionWhatWasSetLocally` and `TestASettingOfAFunctionJustReplacedIsTakenOver` in `test/session`. `TestWhatBackendsShowAfterTheCommitSettlesASetting` in `internal/gateway/session/settings` has the unknown value.
+`TestCodeSetsUnderAConditionWhatWasSetLocally`, `TestCodeSetsForTheSessionWhatWasSetLocally` and `TestASettingOfAFunctionJustReplacedIsTakenOver` in `test/session`. `TestASettingThatWasLostWithACommitsAnswerIsNotGuessed` there, and `TestWhatBackendsShowAfterTheCommitSettlesASetting` in `internal/gateway/session/settings`, have the unknown value.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
 )
 
 // The value does not tell whether code has made a local setting the session's.
@@ -274,4 +276,18 @@ func TestSettingsAreTakenOverAfterEachFetch(t *testing.T) {
 		}
 	}
 	compare(t, plain, []string{enter, "Q delete from claims", "Q begin; declare c no scroll cursor with hold for select claim(k) from jobs; fetch c; commit", seen})
+}
+
+func TestASettingThatWasLostWithACommitsAnswerIsNotGuessed(t *testing.T) {
+	small := testcluster.Start(t, testcluster.Options{Shards: 1, Replicas: 3, Gateways: 1, CrashPoints: true})
+	c := small.Session(t, 0)
+	c.RunEach("create table visits (k int); create role guest; grant guest to sluice", "begin; insert into visits values (1); set local role guest",
+		"do 'begin if true then set role guest; end if; end'")
+	crashed := small.CrashAt(t, "home-after-commit")
+	if c.Run("commit"); !crashed() {
+		t.Fatal("the home has not crashed")
+	}
+	c.Fails("55000", "select current_user", "show role", "table visits")
+	c.Run("reset role")
+	c.Want("1", "table visits")
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -98,17 +99,16 @@ func TestATransactionsNotificationsComeInTheOrderOfItsStatements(t *testing.T) {
 	}
 }
 
-var outage = flag.Duration("outage", 4*time.Second, "how long a shard is down under a listener")
+var outage = flag.Duration("outage", 11*time.Second, "how long a shard is down under a listener")
 
 func TestAListenerOutlastsAnOutageUnlessItsNotificationsArePurged(t *testing.T) {
-	small := testcluster.Start(t, testcluster.Options{Shards: 2, Replicas: 1, Gateways: 1, ShardFlags: []string{"--retention=24s"}})
-	c, listener := small.Session(t, 0), small.Session(t, 0)
-	// during has shard 0 send and purge while no round can be read. It purges each second.
-	during := func(length time.Duration, sql string) {
-		testcluster.Check(t, small.Kill(small.Primary(t, 1).Name))
-		c.Run(sql)
-		time.Sleep(length)
-		small.Heal(t)
+	retention := []string{"--retention=2m"} // shards purge every 5 s
+	small := testcluster.Start(t, testcluster.Options{Shards: 2, Replicas: 1, Gateways: 2, ShardFlags: retention, GatewayFlags: retention})
+	c, listener := small.Session(t, 0), small.Session(t, 1)
+	zero := testcluster.Dial(t, small.SocketDSN(small.Primary(t, 0)))
+	purged := func() {
+		zero.Await("0", "SELECT count(*) FROM sluice.notifications WHERE channel = 'other'")
+		c.Run("UPDATE anchor SET n = 1") // snapshots show the purge only with a later commit
 	}
 	hears := func(want string) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -122,14 +122,26 @@ func TestAListenerOutlastsAnOutageUnlessItsNotificationsArePurged(t *testing.T) 
 			t.Fatalf("got %q (%v), want %q", got, err, want)
 		}
 	}
-	c.Run("CREATE TABLE anchor AS SELECT 1")
+	c.Run("CREATE TABLE anchor AS SELECT 1 AS n")
 	const flood = "SELECT count(pg_notify('other', g || repeat('x', 7000))) FROM anchor, generate_series(1, 6000) g"
 	c.Run(flood) // its purge is no loss to a later listener
 	listener.Run("LISTEN news")
 	c.Run("NOTIFY news, 'before'")
 	hears("before")
-	during(*outage, "SELECT pg_notify('news', 'meanwhile') FROM anchor")
+
+	testcluster.Check(t, small.Kill(small.Primary(t, 1).Name))
+	c.Run("SELECT pg_notify('news', 'meanwhile') FROM anchor")
+	purged()
+	time.Sleep(*outage)
+	small.Heal(t)
 	hears("meanwhile")
-	during(4*time.Second, "SELECT pg_notify('news', 'lost') FROM anchor; "+flood)
+
+	gateway := small.PID("gateway-1")
+	testcluster.Check(t, syscall.Kill(gateway, syscall.SIGSTOP))
+	resume := func() { testcluster.Check(t, syscall.Kill(gateway, syscall.SIGCONT)) }
+	defer resume()
+	c.Run("SELECT pg_notify('news', 'lost') FROM anchor; " + flood)
+	purged()
+	resume()
 	hears("57P01")
 }
