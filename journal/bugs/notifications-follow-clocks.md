@@ -8,6 +8,8 @@
 
 **Fix.** The gateway numbers a transaction's batches, tells shards that number with the time, and puts at most one statement that may notify in a batch. A notification is sorted by it, and then by a count on its backend. Both go into the old column, since adding one would wait for any prepared transaction that has notified.
 
-**Cost.** One more round trip for each further statement of a pipeline that may notify, and a byte in each Request. What one statement sends from several shards at once, or deferred triggers do, is in order only for each shard.
+**Cost.** One more round trip for each further statement of a pipeline that may notify, and a byte in each Request.
 
-**Test.** `TestATransactionsNotificationsComeInTheOrderOfItsStatements` in `test/sql`.
+**Still open.** What one statement sends from several shards at once, or deferred triggers do, is in order only for each shard. A trigger does not know its row's place in the statement, so the rows would have to be written one shard after another. That has not been tried.
+
+**Test.** `TestATransactionsNotificationsComeInTheOrderOfItsStatements` in `test/sql`. `TestOneStatementNotifiesFromSeveralShards` is expected to fail.

@@ -99,6 +99,26 @@ func TestATransactionsNotificationsComeInTheOrderOfItsStatements(t *testing.T) {
 	}
 }
 
+func TestOneStatementNotifiesFromSeveralShards(t *testing.T) {
+	c, listener := connect(t), connect(t)
+	c.RunEach("CREATE TABLE criers (k int)", "SELECT create_distributed_table('criers', 'k')",
+		"CREATE FUNCTION cry() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_notify('cries', NEW.k::text); RETURN NEW; END $$",
+		"CREATE TRIGGER cry AFTER INSERT ON criers FOR EACH ROW EXECUTE FUNCTION cry()")
+	defer c.Run("DROP TABLE criers; DROP FUNCTION cry")
+	listener.Run("LISTEN cries")
+	const rows = 30
+	c.Run("INSERT INTO criers SELECT generate_series(1, %d)", rows)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	disordered := false
+	for k := 1; k <= rows; k++ {
+		n, err := listener.WaitForNotification(ctx)
+		testcluster.Check(t, err)
+		disordered = disordered || n.Payload != strconv.Itoa(k)
+	}
+	testcluster.KnownBug(t, "notifications-follow-clocks", disordered)
+}
+
 var outage = flag.Duration("outage", 11*time.Second, "how long a shard is down under a listener")
 
 func TestAListenerOutlastsAnOutageUnlessItsNotificationsArePurged(t *testing.T) {
