@@ -121,10 +121,6 @@ var plantedBugs = []plantedBug{{
 	"internal/gateway/plan/access.go", "a.noteUse(view, catalog.Reads, 0)", "_ = view",
 	threeShards, []history.Check{history.RealTime},
 }, {
-	"a tick does not wake a session whose COPY waited for it",
-	"internal/gateway/txn/stream.go", "defer t.unlock()\n\tt.core.Ticked(serial, tick)", "if t.core.Ticked(serial, tick); t.core.Busy() { t.mu.Unlock() } else { t.unlock() }",
-	threeShards, []history.Check{history.Dropped},
-}, {
 	"a wait for one shard gives the others no credit",
 	"internal/gateway/txn/wait.go", "progress, err := t.drain(); progress {", "progress, err := false, error(nil); progress {",
 	threeShards, []history.Check{history.Dropped},

@@ -104,22 +104,15 @@ func (w *worker) readWithEffect(key int64) step {
 	return s
 }
 
-// overtake has a read with an effect, a write of its cell by another session, and then the reader's own. Only a lock would let that through.
+// overtake has a read with an effect, and another session's write of that cell and of one that the reader then writes. Its snapshot must not move.
 func (w *worker) overtake(ctx context.Context) {
-	key := w.cells(1)[0]
-	write := func(t *history.Txn) step {
-		t.Keys = []int64{key}
-		return step{txn: t, statement: writeCell, args: []int64{t.N, 0, key}}
-	}
-	reader := w.newTxn("write after an overtaken read")
-	late := write(reader)
-	late.before = func() {
-		first := write(w.newTxn("autocommit write"))
-		first.ends, first.txn.PerStatement = true, true
-		w.submit(ctx, &w.other, []step{first})
-	}
-	read := step{statement: readsWithEffect[w.rand.IntN(len(readsWithEffect))], args: []int64{key}}
-	w.submit(ctx, &w.home, w.atLevel(reader, false, false, []step{read, late}))
+	writer := w.autocommitWrite(false)
+	keys, reader := writer[0].txn.Keys, w.newTxn("write after an overtaken read")
+	reader.Keys = keys[1:2]
+	w.submit(ctx, &w.home, w.atLevel(reader, false, false, []step{
+		{statement: readsWithEffect[w.rand.IntN(len(readsWithEffect))], args: keys[:1]},
+		{statement: writeCell, args: []int64{reader.N, 0, keys[1]}, before: func() { w.submit(ctx, &w.other, writer) }},
+	}))
 }
 
 // sortedRead reads the latest generations in order, about half a megabyte from each shard.
