@@ -14,10 +14,12 @@ Shard 0 learns how far the others got only when the loan is returned, and a fail
 
 The loan sets a savepoint of its own. After an error it rolls back to that, returns the loan, and only then lets the transaction fail. A conflict or a lost shard still ends the loan without that, as a crash may lose uncommitted draws in PostgreSQL.
 
+That at first broke `COPY FREEZE`, which PostgreSQL refuses under a new savepoint. Such a `COPY` now gets none, so the values of one that fails may come again.
+
 ## Cost
 
 A savepoint for each statement that has a loan.
 
 ## Test
 
-`TestAFailedStatementsDrawsAreNotGivenAgain` in `test/schema`.
+`TestAFailedStatementsDrawsAreNotGivenAgain` and `TestACopyFreezesRowsWhileItsSequenceIsLent` in `test/schema`.

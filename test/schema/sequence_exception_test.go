@@ -2,6 +2,7 @@ package schema_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/sluicedb/sluice/test/testcluster"
@@ -49,4 +50,13 @@ func TestAFailedStatementsDrawsAreNotGivenAgain(t *testing.T) {
 		failedDraw(shard)
 	}
 	s.Want("1", "SELECT seqincrement FROM pg_sequence WHERE seqrelid = 't_id_seq'::regclass")
+}
+
+func TestACopyFreezesRowsWhileItsSequenceIsLent(t *testing.T) {
+	s := begin(t)
+	defer s.Run(dropCode)
+	s.RunEach(numberedByCode, "BEGIN", "TRUNCATE t RESTART IDENTITY", "SELECT add(1, 1)")
+	_, err := s.PgConn().CopyFrom(t.Context(), strings.NewReader("2\n3\n4\n"), "COPY t (k) FROM STDIN (FREEZE)")
+	testcluster.Check(t, err)
+	s.Want("4", "COMMIT; SELECT count(DISTINCT id) FROM t")
 }

@@ -17,7 +17,8 @@ func (r *Run) lend() (err error) {
 		return err
 	}
 	r.commit = false
-	r.loan, err = loan.ForCode(r.env.Txn, r.env.Catalog.Shards)
+	in, _ := r.statements[r.unsent].Plan.Statement.(*plan.CopyIn)
+	r.loan, err = loan.ForCode(r.env.Txn, r.env.Catalog.Shards, in == nil || !in.Freezes)
 	return err
 }
 

@@ -21,11 +21,14 @@ type Loan struct {
 	shards int
 	// names is a JSON array.
 	names string
+	// saved says that the savepoint is set.
+	saved bool
 }
 
 // ForCode lends the sequences that the transaction holds and stored code may draw from. It returns nil if there are none.
-func ForCode(t *txn.Txn, shards int) (*Loan, error) {
-	l := &Loan{txn: t, shards: shards}
+// Saves says that the statement can run under a savepoint.
+func ForCode(t *txn.Txn, shards int, saves bool) (*Loan, error) {
+	l := &Loan{txn: t, shards: shards, saved: saves}
 	names, err := l.call(1, "held_sequences")
 	if err != nil || names[0] == "[]" {
 		return nil, err
@@ -39,7 +42,7 @@ func (l *Loan) begin() error {
 	if err == nil {
 		_, err = l.call(l.shards, "borrow_sequences", next[0])
 	}
-	if err != nil {
+	if err != nil || !l.saved {
 		return err
 	}
 	return l.txn.Savepoint(savepoint)
@@ -47,6 +50,9 @@ func (l *Loan) begin() error {
 
 // Recover undoes the statement, which has failed, and ends the loan. The caller still has to fail the transaction.
 func (l *Loan) Recover() error {
+	if !l.saved {
+		return nil
+	}
 	if err := l.txn.RollbackTo(savepoint); err != nil {
 		return err
 	}
@@ -55,8 +61,10 @@ func (l *Loan) Recover() error {
 
 // Return ends the loan, and moves shard 0's sequences past the values that each shard gave.
 func (l *Loan) Return() error {
-	if err := l.txn.Release(savepoint); err != nil {
-		return err
+	if l.saved {
+		if err := l.txn.Release(savepoint); err != nil {
+			return err
+		}
 	}
 	given, err := l.call(l.shards, "return_sequences", l.names)
 	for shard := 1; shard < l.shards && err == nil; shard++ {

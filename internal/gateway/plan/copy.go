@@ -66,7 +66,7 @@ func (s source) copiedColumns(c *pg.CopyStmt) []string {
 }
 
 func (s source) copyIn(c *pg.CopyStmt) (Statement, error) {
-	in := &CopyIn{Columns: s.copiedColumns(c), Format: copyFormat(c), catalog: s.catalog, path: s.path}
+	in := &CopyIn{Columns: s.copiedColumns(c), Format: copyFormat(c), Freezes: copyOption(c, "freeze") != nil, catalog: s.catalog, path: s.path}
 	a := &analysis{source: s, effect: shardwire.Writes}
 	r := s.catalog.Relation(s.path, c.Relation.Schemaname, c.Relation.Relname)
 	if r == nil {

@@ -170,6 +170,8 @@ type CopyIn struct {
 	Compared *Comparison `json:",omitempty"`
 	// AsksTime is as for a Query.
 	AsksTime bool
+	// Freezes says that it has the option FREEZE, which PostgreSQL refuses under a new savepoint.
+	Freezes bool `json:",omitempty"`
 	// RejectLimit is that option, if it is given and nothing else can drop a row.
 	RejectLimit int64 `json:",omitempty"`
 	// Numbered names the columns that shard 0 fills from their sequences, in the order of the input.
