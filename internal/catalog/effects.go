@@ -155,10 +155,14 @@ func (c *Catalog) ChangesCode(old *Catalog) bool {
 }
 
 // Roots returns the tables at the top of a relation's tree, by which shards know it. There are several if it inherits from several.
+// An heir also goes by itself, since its parent can be given another parent while it is being written.
 func (c *Catalog) Roots(oid uint32) (tables shardwire.Tables) {
 	r := c.RelationByOID(oid)
 	if r == nil || r.Parent == 0 {
 		return shardwire.Table(oid)
+	}
+	if parent := c.RelationByOID(r.Parent); parent == nil || !parent.Partitioned {
+		tables = shardwire.Table(oid)
 	}
 	for _, parent := range r.OtherParents {
 		tables |= c.Roots(parent)

@@ -1,6 +1,10 @@
 package shardwire
 
-import "slices"
+import (
+	"hash/crc32"
+	"slices"
+	"strings"
+)
 
 // Access is what the planner has proved about a statement on one shard. The zero value
 // proves nothing: the statement may then read, write and lock anything that its Effect allows.
@@ -69,17 +73,24 @@ type Access struct {
 // Row names a row by its values in one of its table's unique keys.
 type Row uint64
 
-// RowOf names a row. Unique is the key's position among the table's unique keys, and hash covers
-// the table and the values. Values that the key takes as equal must give equal hashes.
-func RowOf(unique int, hash uint64) Row { return Row(hash<<8 | uint64(min(unique+1, unnumbered))) }
+// UniqueKey stands for one of a table's unique keys, in every version of the schema. The zero value is
+// for locks that are no rows, and for keys under which a row can come to have another name.
+type UniqueKey uint32
 
-// unnumbered stands for every unique key past those that fit a byte.
-const unnumbered = 0xff
+const uniqueKeyBits = 24
+
+// UniqueKeyOf returns the key that has these columns.
+func UniqueKeyOf(columns []string) UniqueKey {
+	return UniqueKey(crc32.ChecksumIEEE([]byte(strings.Join(columns, "\x00")))%(1<<uniqueKeyBits-1) + 1)
+}
+
+// RowOf names a row. The hash covers the table and the values. Values that the key takes as equal must give equal hashes.
+func RowOf(key UniqueKey, hash uint64) Row { return Row(hash<<uniqueKeyBits | uint64(key)) }
+
+func (r Row) key() UniqueKey { return UniqueKey(r & (1<<uniqueKeyBits - 1)) }
 
 // Differs reports whether r and other, if they are of one table, are surely two rows.
-func (r Row) Differs(other Row) bool {
-	return r != other && byte(r) == byte(other) && byte(r) != 0 && byte(r) != unnumbered
-}
+func (r Row) Differs(other Row) bool { return r != other && r.key() == other.key() && r.key() != 0 }
 
 // Tables is a set of tables that may seem to hold more than was put in.
 type Tables uint64

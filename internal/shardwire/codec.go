@@ -21,7 +21,7 @@ func (r *Request) Append(b []byte) []byte { return r.AppendWith(b, nil) }
 func (r *Request) AppendWith(b []byte, texts *link.Texts) []byte {
 	b = appendNumbers(b, r.Term, r.Schema, uint64(r.Shards), r.Age, uint64(r.Flags), uint64(r.Then), uint64(r.Home), r.HomeTerm)
 	b = appendNumbers(b, r.Times.Transaction, r.Times.Statement, r.Times.Batch, uint64(r.LockTimeout), uint64(r.View.Mode))
-	b = appendTimestamps(b, r.Clock, r.View.At, r.View.Floor, r.View.Sure)
+	b = appendTimestamps(b, r.Clock, r.View.At, r.View.Floor, r.View.Sure, r.View.Since)
 	b = appendNumbers(b, r.View.Pinned)
 	b = appendAttempt(b, r.Attempt)
 	b = appendNumbers(b, r.Guard.Session, r.Guard.Seq)
@@ -63,6 +63,7 @@ func (r *Request) Decode(payload []byte, texts link.Heard) error {
 	r.View.At = d.timestamp()
 	r.View.Floor = d.timestamp()
 	r.View.Sure = d.timestamp()
+	r.View.Since = d.timestamp()
 	r.View.Pinned = d.number()
 	r.Attempt = d.attempt()
 	r.Guard.Session, r.Guard.Seq = d.number(), d.number()

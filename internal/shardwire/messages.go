@@ -94,7 +94,7 @@ type Done struct {
 	// Clock is the shard's clock, and Schema its schema version, or zero while that is changing.
 	Clock  timestamp.Timestamp
 	Schema uint64
-	// At is the snapshot that the statements saw, under Movable and after a miss under Late.
+	// At is the snapshot that the statements saw, under Movable and Latest, and after a miss under Late.
 	At timestamp.Timestamp
 	// Floor is what the lock rule, or Behind, asks the snapshot to reach, or zero.
 	Floor timestamp.Timestamp

@@ -91,7 +91,7 @@ func (r rowID) hash() uint64 { return mix(r.n<<16+r.key<<4+int(r.table)) >> 8 }
 func (o *op) access() shardwire.Access {
 	a := shardwire.Access{Traceless: true, NoCode: o.verb != callCode, Blind: !o.searches() && o.verb != callCode}
 	if o.pointed() && o.verb != callCode && !o.step {
-		a.Row = shardwire.RowOf(0, o.row.hash())
+		a.Row = shardwire.RowOf(1, o.row.hash())
 	}
 	a.Proved = !o.unproved && o.verb != lockAdvisory && o.verb != lockTable && o.verb != alter
 	a.Pointed = a.Proved && a.Row != 0

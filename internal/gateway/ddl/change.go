@@ -86,7 +86,7 @@ func (c *change) runOn(shards []int) error {
 }
 
 // schemaTurn lets a retry queue for the DDL lock before it takes its snapshot.
-var schemaTurn = shardwire.RowOf(0, 1<<55)
+var schemaTurn = shardwire.RowOf(0, 1<<39)
 
 // lock takes the cluster's DDL lock, which lasts until the transaction ends, and brings c.before up to date.
 func (c *change) lock() error {

@@ -20,7 +20,7 @@ func (r *Run) access(q *plan.Query, step *plan.Step) shardwire.Access {
 		return access
 	}
 	if hash := r.turn(q.Row); hash != 0 {
-		access.Row = shardwire.RowOf(q.Row.Unique, hash)
+		access.Row = shardwire.RowOf(q.Row.Key, hash)
 	} else {
 		access.Pointed = false
 	}
@@ -35,7 +35,7 @@ func (r *Run) parents(q *plan.Query) (rows []shardwire.Row) {
 		if hash == 0 {
 			return nil
 		}
-		rows = append(rows, shardwire.RowOf(parent.Unique, hash))
+		rows = append(rows, shardwire.RowOf(parent.Key, hash))
 	}
 	return rows
 }

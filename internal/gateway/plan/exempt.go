@@ -151,7 +151,7 @@ func rowWith(r *catalog.Relation, known map[string]Key) *Turn {
 	for i, unique := range r.Unique {
 		h := fnv.New64a()
 		h.Write(strconv.AppendUint(nil, uint64(r.OID), 10))
-		row := &Turn{Seed: h.Sum64(), Unique: i}
+		row := &Turn{Seed: h.Sum64(), Unique: i, Key: lastingKey(r, unique.Columns)}
 		for _, name := range unique.Columns {
 			if key, ok := known[name]; ok {
 				row.Values = append(row.Values, key)
@@ -162,6 +162,20 @@ func rowWith(r *catalog.Relation, known map[string]Key) *Turn {
 		}
 	}
 	return nil
+}
+
+// lastingKey names a unique key so that claims can be compared although DDL has come between them, as it
+// can without waiting for a table's writers. An enum's value goes by its label, which such DDL can change.
+func lastingKey(r *catalog.Relation, columns []string) shardwire.UniqueKey {
+	key := shardwire.UniqueKeyOf(columns)
+	isEnum := func(c catalog.Column) bool { return c.Base.Enum && slices.Contains(columns, c.Name) }
+	collides := func(other catalog.Unique) bool {
+		return !slices.Equal(other.Columns, columns) && shardwire.UniqueKeyOf(other.Columns) == key
+	}
+	if slices.ContainsFunc(r.Columns, isEnum) || slices.ContainsFunc(r.Unique, collides) {
+		return 0
+	}
+	return key
 }
 
 // namedParents returns the rows to which a plain INSERT of one row refers, or nil unless it can name them all.

@@ -16,7 +16,7 @@ func statementOf(t *testing.T, sql string) *shardwire.Statement {
 	q := p.Statement.(*Query)
 	s := &shardwire.Statement{Effect: q.Effect, Access: q.Access}
 	if q.Row != nil {
-		s.Access.Row = shardwire.RowOf(q.Row.Unique, 1)
+		s.Access.Row = shardwire.RowOf(q.Row.Key, 1)
 	}
 	return s
 }

@@ -149,8 +149,9 @@ type Turn struct {
 	// Seed stands for the table and the unique key. Hash the values into it.
 	Seed   uint64
 	Values []Key
-	// Unique is the position of the key among the table's.
+	// Unique is the position of the key among the table's, and Key what shards know it by.
 	Unique int
+	Key    shardwire.UniqueKey
 }
 
 // CopyIn is COPY FROM STDIN.

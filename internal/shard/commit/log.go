@@ -24,7 +24,26 @@ type log struct {
 	writes, locks, refers, moves bounds
 	advisory                     timestamp.Timestamp
 	// emptied has the last commit, remembered or not, that may have emptied each table for older snapshots.
-	emptied [64]timestamp.Timestamp
+	emptied byTable
+	// closed has the last commit that held a lock on the whole of each.
+	closed byTable
+}
+
+// byTable has a timestamp for each table.
+type byTable [64]timestamp.Timestamp
+
+func (b *byTable) raise(tables shardwire.Tables, at timestamp.Timestamp) {
+	for rest := uint64(tables); rest != 0; rest &= rest - 1 {
+		table := bits.TrailingZeros64(rest)
+		b[table] = timestamp.Max(b[table], at)
+	}
+}
+
+func (b *byTable) latest(tables shardwire.Tables) (last timestamp.Timestamp) {
+	for rest := uint64(tables); rest != 0; rest &= rest - 1 {
+		last = timestamp.Max(last, b[bits.TrailingZeros64(rest)])
+	}
+	return last
 }
 
 func (g *log) add(e *Entry, clock timestamp.Timestamp) {
@@ -34,21 +53,21 @@ func (g *log) add(e *Entry, clock timestamp.Timestamp) {
 		g.forget(old)
 	}
 	g.ring[g.len%logSize] = e
-	for rest := uint64(e.emptied); rest != 0; rest &= rest - 1 {
-		table := bits.TrailingZeros64(rest)
-		g.emptied[table] = timestamp.Max(g.emptied[table], e.At)
+	g.emptied.raise(e.emptied, e.At)
+	for i := range e.touches {
+		if t := &e.touches[i]; t.Exclusive {
+			g.closed.raise(t.Locks, e.At)
+		}
 	}
 }
 
 // emptiedAfter reports whether the snapshot at s may find one of the tables empty, for a commit that it does not show.
 func (g *log) emptiedAfter(tables shardwire.Tables, s timestamp.Timestamp) bool {
-	for rest := uint64(tables); rest != 0; rest &= rest - 1 {
-		if s.Less(g.emptied[bits.TrailingZeros64(rest)]) {
-			return true
-		}
-	}
-	return false
+	return s.Less(g.emptied.latest(tables))
 }
+
+// lastCloser returns the last commit that held a lock on the whole of a table that t changes or locks.
+func (g *log) lastCloser(t *Touch) timestamp.Timestamp { return g.closed.latest(t.targets()) }
 
 func (g *log) forget(e *Entry) {
 	g.forgotten = timestamp.Max(g.forgotten, e.At)

@@ -44,6 +44,9 @@ func (l *Ledger) Recheck(s *Sight, f Findings) Verdict {
 	}
 	for i := range s.parts {
 		p, missed := &s.parts[i], slices.Contains(f.Empty, i)
+		if !s.Since.IsZero() && s.Since.Less(l.log.lastCloser(&p.Touch)) {
+			return s.conflict("the statement's snapshot lacks what the last holder of a table's lock has committed")
+		}
 		if p.blind && l.lookedUpTooEarly(s, p) {
 			return s.conflict("a table that the statement's functions read has changed since the transaction's snapshot")
 		}
@@ -163,18 +166,19 @@ func (l *Ledger) releasedSince(s *Sight, test func(*Entry) bool) bool {
 }
 
 // applyLockRule raises Floor to the commits of the earlier holders of the locks just taken,
-// and checks the statements that ran after a lock. One that runs code may have read after its own.
+// and checks the statements that ran after a lock. Each reads after it has its tables' locks, and one that runs code perhaps after all its own.
 func (l *Ledger) applyLockRule(s *Sight, f Findings) Verdict {
 	var floor timestamp.Timestamp
 	for i := range s.parts {
-		p, before := &s.parts[i], floor
+		p := &s.parts[i]
+		before := timestamp.Max(floor, l.log.lastCloser(&p.Touch))
 		floor = timestamp.Max(floor, l.log.lastHolder(&p.Touch, nil, s.At))
 		if f.Locks != nil && p.meetsLocks {
 			held := f.Locks.touch()
 			floor = timestamp.Max(floor, l.log.lastHolder(&held, f.Locks.Advisory, s.At))
 		}
 		if p.code && (p.Locks != 0 || f.Locks != nil && f.Locks.Any()) {
-			before = floor
+			before = timestamp.Max(before, floor)
 		}
 		if f.Raised && p.hidden != nil {
 			before = timestamp.Max(floor, l.lastPossibleHolder(p.hidden, s.At))

@@ -174,7 +174,10 @@ func (l *Ledger) Await(s *Sight) Verdict {
 		if (e.Blocks(target) || follows && s.floats()) && s.needs(e) {
 			return s.wait(e)
 		}
-		if follows && slices.ContainsFunc(s.parts, func(p part) bool { return p.meetsLocks && e.MayBlock(&p.Touch) }) {
+		// Rights, defaults and functions count for a statement that reads no row, too.
+		if follows && slices.ContainsFunc(s.parts, func(p part) bool {
+			return p.meetsLocks && e.MayBlock(&p.Touch) || e.ChangesSchema && e.alters(&p.Touch)
+		}) {
 			return s.wait(e)
 		}
 	}

@@ -181,12 +181,12 @@ func (f *Footprint) LocksTables() bool {
 // Altering returns f for a transaction that has changed the schema. If one of its statements was not Proved, that may be any change.
 func (f *Footprint) Altering() Footprint {
 	wide := Footprint{advisory: f.advisory, emptied: f.emptied}
+	for _, t := range f.touches {
+		wide.Add(t)
+	}
 	if f.writes&Everything.Writes == Everything.Writes {
 		wide.Add(Touch{Keys: allKeys, Writes: shardwire.AllTables, Locks: f.locks, Exclusive: f.HoldsLocks()})
 		return wide
-	}
-	for _, t := range f.touches {
-		wide.Add(t)
 	}
 	wide.Add(Touch{Keys: allKeys, Writes: shardwire.Catalogs | shardwire.UnknownTables})
 	return wide
@@ -200,8 +200,12 @@ func (f *Footprint) Concerns(s shardwire.Statement) bool {
 
 // Alters reports whether f, which Altering gave, may have changed one of the tables that a statement reaches, or any code.
 func (f *Footprint) Alters(s shardwire.Statement) bool {
-	a := &s.Access
-	return !a.Proved || f.writes == shardwire.AllTables || f.writes&(a.Reads|a.Writes|a.Locks|a.Refers) != 0
+	t := touchOf(&s.Access)
+	return !s.Access.Proved || f.alters(&t)
+}
+
+func (f *Footprint) alters(t *Touch) bool {
+	return f.writes == shardwire.AllTables || f.writes&(t.Reads|t.targets()|t.Refers) != 0
 }
 
 // WithoutWrites returns f for a transaction that turned out to write nothing.

@@ -48,3 +48,39 @@ func TestAMoveThatBeginsToLandWhileAStatementWaitsOvertakesIt(t *testing.T) {
 	mover.run()
 	waiter.run().expect(shardwire.Conflict)
 }
+
+func TestAMoveInAChangeOfTheSchemaOvertakes(t *testing.T) {
+	r := newRig(t, 16)
+	ddl := shardwire.Statement{Effect: shardwire.Writes, Access: shardwire.Access{Blind: true}}
+	mover := r.client().send(shardwire.Request{Flags: shardwire.ChangesSchema}, ddl, move(1)).run()
+	slow := r.client().send(shardwire.Request{}, updateSome(1))
+	slow.Job.Watched = 0
+	slow.event(Bound)
+	r.step(Event{Kind: Inspected, Branch: &slow.Branch, Inspection: &Inspection{WasBound: true, HasSnapshot: true}})
+	mover.send(committing).run().expect(shardwire.None)
+	slow.run().expect(shardwire.Conflict)
+}
+
+// Its name does not say whether it moved a row.
+func TestAMoveThatAnEarlierTermPreparedOvertakes(t *testing.T) {
+	gid := newRig(t, 16).client().send(preparing, move(1)).Job.GID
+	r := newRig(t, 16)
+	recovered := r.client()
+	r.step(Event{Kind: Recovered, Branch: &recovered.Branch, GID: gid, Xid: 50})
+	slow := r.client().send(shardwire.Request{}, updateSome(1))
+	r.pass(pushAfter)
+	answer := func(fate shardwire.Fate) {
+		r.step(Event{Kind: Answered, Branch: &recovered.Branch, Resolution: &shardwire.Resolution{Fate: fate, At: r.fresh()}})
+	}
+	answer(shardwire.Undecided) // to the question from before the statement
+	r.pass(askRetry)
+	answer(shardwire.Undecided)
+	if !slow.running {
+		t.Fatal("the statement still waits")
+	}
+	r.step(Event{Kind: Inspected, Branch: &slow.Branch, Inspection: &Inspection{WasBound: true, HasSnapshot: true}})
+	r.pass(askRetry)
+	answer(shardwire.Committed)
+	recovered.run()
+	slow.run().expect(shardwire.Conflict)
+}

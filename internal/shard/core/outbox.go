@@ -243,7 +243,7 @@ func (c *Core) fillDone(b *Branch) {
 	if b.entry != nil {
 		done.Commit = b.entry.At
 	}
-	if mode := b.Request.View.Mode; mode == shardwire.Movable || mode == shardwire.Late && b.missed {
+	if mode := b.Request.View.Mode; mode == shardwire.Movable || mode == shardwire.Latest || mode == shardwire.Late && b.missed {
 		done.At = s.At
 	}
 	if b.looked && s.At.Less(s.Floor) {

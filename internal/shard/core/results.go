@@ -183,7 +183,7 @@ func (b *Branch) fought() shardwire.Row {
 			return s.Turn()
 		}
 		if waitsUnnamed(*s) {
-			hash := uint64(s.Access.Locks) * 0x9e3779b97f4a7c15 >> 8
+			hash := uint64(s.Access.Locks) * 0x9e3779b97f4a7c15 >> 24
 			for _, key := range s.Access.Keys.Hashes {
 				hash ^= key
 			}

@@ -180,7 +180,7 @@ func read(tables shardwire.Tables, key uint64) shardwire.Statement {
 // update changes an account by its key.
 func update(key uint64) shardwire.Statement {
 	a := access(accounts, key)
-	a.Pointed, a.LocksRow, a.Row, a.Writes = true, true, shardwire.RowOf(0, key), accounts
+	a.Pointed, a.LocksRow, a.Row, a.Writes = true, true, shardwire.RowOf(1, key), accounts
 	return shardwire.Statement{Effect: shardwire.Writes, Access: a}
 }
 

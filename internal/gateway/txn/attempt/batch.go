@@ -23,11 +23,6 @@ func (s *Statement) copiesIn() bool { return s.Options&shardwire.CopiesIn != 0 }
 // exempt reports whether s is right at any later snapshot, provided that it finds its row.
 func (s *Statement) exempt() bool { return s.Blind() || s.Pins() }
 
-// locks reports whether s may take a lock that the lock rule covers. A plain insert takes only those of its foreign keys.
-func (s *Statement) locks() bool {
-	return s.Changes() && (!s.Access.Blind || !s.Access.Proved && !s.Access.Lockless || s.Access.Exclusive || s.Access.Refers != 0)
-}
-
 // onlyLocks reports whether s is there to take table or advisory locks, as LOCK and DDL are.
 // A transaction that starts with it takes its snapshot only when it first reads.
 func (s *Statement) onlyLocks() bool {

@@ -23,6 +23,9 @@ type view struct {
 	stale bool
 	// unshared says that the current statement has used a shard's own snapshot, which no later step can share.
 	unshared bool
+	// informed says that one of its steps has read tables. If that was unshared, it has seen all commits up to own.
+	informed bool
+	own      timestamp.Timestamp
 	// retired says that no later Request will need the snapshot.
 	retired bool
 	// read says that such a branch went on to a statement that is not exempt, and missed that one found no row.
@@ -236,6 +239,28 @@ func (a *Attempt) viewFor(c *Call) shardwire.View {
 	return view
 }
 
+// since returns View.Since for a call. Its shard cannot check what the statement's other steps read, which at READ COMMITTED includes the later ones.
+func (a *Attempt) since(c *Call) timestamp.Timestamp {
+	v, r := &a.view, c.Run
+	readsLater := a.level == ReadCommitted && r.wave.to == len(r.Statements) && len(r.Later) > 0
+	if !c.changes || !v.informed && !readsLater {
+		return timestamp.Timestamp{}
+	}
+	return timestamp.Max(v.at, v.own)
+}
+
+// noteSteps follows the filling in of a wave's Requests.
+func (a *Attempt) noteSteps(r *Run) {
+	v := &a.view
+	if r.wave.to < len(r.Statements) || !r.More || v.informed {
+		return
+	}
+	v.informed = slices.ContainsFunc(r.Statements[r.Step(len(r.Statements)-1):], func(s Statement) bool { return !s.Blind() })
+	if v.informed && v.unshared {
+		v.own = a.env.Clock()
+	}
+}
+
 // importFlag returns Native for a call that is to begin its branch without an import.
 func (a *Attempt) importFlag(c *Call) shardwire.Flags {
 	s := c.stream
@@ -279,6 +304,9 @@ func (a *Attempt) floats(c *Call) bool {
 // learn takes what an answer says of the view.
 func (a *Attempt) learn(c *Call, done *shardwire.Done) {
 	v := &a.view
+	if v.unshared && v.informed && c.sees && c.Run == a.run {
+		v.own = timestamp.Max(v.own, done.At)
+	}
 	if a.level != RepeatableRead || c.Run == nil || done.Failure == shardwire.Behind {
 		return
 	}
@@ -363,7 +391,10 @@ func (a *Attempt) resendBehind() {
 			}
 			c.stream = s
 		}
-		c.request.View = a.viewFor(c)
+		informed := !c.request.View.Since.IsZero()
+		if c.request.View = a.viewFor(c); informed {
+			c.request.View.Since = a.view.at
+		}
 		c.victim = nil // its Cancel came too late, and a new deadlock needs a new one
 		a.await(c)
 		a.send(c)

@@ -49,9 +49,9 @@ func (r *Run) untilLockMatters(from int) int {
 	locked, counted := none, from
 	for i := from; i < len(r.Statements); i++ {
 		for ; counted < r.parts[i].step; counted++ {
-			if s := &r.Statements[counted]; s.locks() && locked == none {
+			if s := &r.Statements[counted]; s.Changes() && locked == none {
 				locked = s.Shard
-			} else if s.locks() && locked != s.Shard {
+			} else if s.Changes() && locked != s.Shard {
 				locked = several
 			}
 		}
@@ -86,6 +86,7 @@ func (a *Attempt) clearWay() error {
 		return errSettingsBetweenLocks
 	}
 	a.goTo(planning)
+	a.view.informed = a.view.informed && !r.beginsStatement()
 	if a.level == ReadCommitted && r.beginsStatement() {
 		a.view = a.view.emptied()
 		a.releaseHolds(nil)
@@ -226,6 +227,7 @@ func (a *Attempt) sendWave() {
 		req := &c.request
 		req.Schema, req.Shards, req.Times, req.Flags = r.Schema, r.Shards, r.Times, flags|a.importFlag(c)
 		req.View, req.Times.Batch = a.viewFor(c), uint64(a.trips)
+		req.View.Since = a.since(c)
 		if w.last || !c.stream.branch {
 			req.Flags |= shardwire.Whole
 		}
@@ -235,6 +237,7 @@ func (a *Attempt) sendWave() {
 			req.Then = shardwire.Release
 		}
 	}
+	a.noteSteps(r)
 	a.passHolds(r)
 	w.unheard = len(w.calls)
 	if a.fuse(r) {
