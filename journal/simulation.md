@@ -46,7 +46,7 @@ Deferred triggers looked like a hole in the lock rule, since they take their loc
 
 These are known, and the checker lets each pass in one marked place or by a choice of workloads. It once excused three wrong answers as well, which [are now fixed](excuses.md).
 
-- For the lock rule, a statement that found no row holds nothing, and an insert takes nothing. The shards do count [its foreign keys](bugs/insert-misses-parents-last-holder.md).
+- For the lock rule, a statement that found no row holds nothing, and nor does a plain read. The shards do count [one on a branch](bugs/reader-is-no-lock-holder.md), and [an insert's foreign keys](bugs/insert-misses-parents-last-holder.md).
 - A statement of several steps holds commits back. If it waits for a lock whose holder waits for such a commit, only the hold's limit of a second ends that.
 - A transaction that locks a table while it has a cursor open on it deadlocks with itself.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The insert's shard reported the lock's last holder. But the gateway held a search back only behind statements that it counted as takers of locks, and a plain insert was not one. The simulation's checker had the same exemption.
 
-**Fix.** The exemption is gone. A search waits for every earlier write of its batch on another shard.
+**Fix.** The exemption is gone from both. A search waits for every earlier write of its batch on another shard.
 
 **Cost.** One round trip for a batch that inserts on one shard and then searches another.
 

@@ -273,12 +273,12 @@ func (o *order) addLockRule(t *try, tries []*try) {
 	}
 }
 
-// earlierHolders leaves out the weak lock that any statement has on its table, and an insert's on its new row.
+// earlierHolders leaves out the lock that a plain read has on its table, and an insert's on its new row.
 // A plain read holds nothing once it has ended, and nor does a statement that found no row.
 func (o *order) earlierHolders(r *result, tries []*try) (commits []*point) {
 	for _, own := range r.locks {
 		ownRow := slices.ContainsFunc(r.reached, func(w *write) bool { return w.row == own.on && w.by == r.by })
-		if own.mode < exclusive || r.op.verb == insert || ownRow {
+		if own.mode == accessShare || r.op.verb == insert && own.mode == exclusive || ownRow {
 			continue
 		}
 		precedes := func(other grant) bool {
@@ -286,7 +286,9 @@ func (o *order) earlierHolders(r *result, tries []*try) (commits []*point) {
 		}
 		holds := func(other *result) bool {
 			return slices.ContainsFunc(other.flat(), func(part *result) bool {
-				return !part.empty() && slices.ContainsFunc(part.locks, precedes)
+				// A writer may get its table on one shard while a LOCK already has it on another, and waits.
+				meets := own.mode >= exclusive || part.op.shard == r.op.shard
+				return meets && !part.empty() && slices.ContainsFunc(part.locks, precedes)
 			})
 		}
 		for _, other := range tries {

@@ -63,3 +63,18 @@ func TestWriteSeesTheLastHolderOfItsOwnTable(t *testing.T) {
 		}
 	}
 }
+
+// The buyer holds the lock that any read takes, and the seller waits for it.
+func TestLockSeesAHolderThatOnlyReadItsTable(t *testing.T) {
+	s := setUp(t, withTurns).withSale()
+	buyer := s.another(1)
+	s.do("DELETE FROM @t; INSERT INTO @t_sales VALUES (@0, true)")
+	buyer.do("BEGIN; INSERT INTO @t VALUES (@0, 1)")
+	buyer.want("SELECT open FROM @t_sales, @t WHERE @t_sales.id = @0 AND @t.id = @0", "t", "")
+	s.do("BEGIN; SELECT FROM @t_plain")
+	locked := start(func() { s.want("LOCK @t_sales", "", "") })
+	buyer.awaitBlocked()
+	buyer.do("COMMIT")
+	locked()
+	s.wantOrRestart("SELECT count(*) FROM @t", "1")
+}

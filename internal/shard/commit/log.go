@@ -27,6 +27,8 @@ type log struct {
 	emptied byTable
 	// closed has the last commit that held a lock on the whole of each.
 	closed byTable
+	// read has the last forgotten commit that had read each.
+	read byTable
 }
 
 // byTable has a timestamp for each table.
@@ -71,6 +73,7 @@ func (g *log) lastCloser(t *Touch) timestamp.Timestamp { return g.closed.latest(
 
 func (g *log) forget(e *Entry) {
 	g.forgotten = timestamp.Max(g.forgotten, e.At)
+	g.read.raise(e.read, e.At)
 	for i := range e.touches {
 		t := &e.touches[i]
 		g.writes.raise(t, t.Writes, e.At)
@@ -135,6 +138,7 @@ func (g *log) lastHolder(t *Touch, advisory []uint64, from timestamp.Timestamp) 
 		last = timestamp.Max(last, g.refers.of(t, t.targets()))
 		if t.Exclusive {
 			last = timestamp.Max(last, g.writes.of(t, t.Locks))
+			last = timestamp.Max(last, g.read.latest(t.Locks))
 		}
 		if len(advisory) > 0 {
 			last = timestamp.Max(last, g.advisory)

@@ -129,10 +129,13 @@ type Footprint struct {
 	anyAdvisory bool
 	// emptied has the tables that its code may have truncated.
 	emptied shardwire.Tables
+	// read has the tables that it has read, and so has kept from being locked whole.
+	read shardwire.Tables
 }
 
 // Add widens f by a statement's touch.
 func (f *Footprint) Add(t Touch) {
+	f.read |= t.Reads
 	if t.Writes|t.Locks|t.Refers == 0 {
 		return
 	}
@@ -180,7 +183,7 @@ func (f *Footprint) LocksTables() bool {
 
 // Altering returns f for a transaction that has changed the schema. If one of its statements was not Proved, that may be any change.
 func (f *Footprint) Altering() Footprint {
-	wide := Footprint{advisory: f.advisory, emptied: f.emptied}
+	wide := Footprint{advisory: f.advisory, emptied: f.emptied, read: f.read}
 	for _, t := range f.touches {
 		wide.Add(t)
 	}
@@ -210,7 +213,7 @@ func (f *Footprint) alters(t *Touch) bool {
 
 // WithoutWrites returns f for a transaction that turned out to write nothing.
 func (f *Footprint) WithoutWrites() Footprint {
-	locks := Footprint{advisory: f.advisory}
+	locks := Footprint{advisory: f.advisory, read: f.read}
 	for _, t := range f.touches {
 		t.Writes = 0
 		locks.Add(t)
@@ -243,6 +246,9 @@ func (f *Footprint) changesAny(touches []Touch) bool {
 
 // heldLockOf is Touch.heldLockOf for all of f.
 func (f *Footprint) heldLockOf(taker *Touch) bool {
+	if taker.Exclusive && f.read&taker.Locks != 0 {
+		return true
+	}
 	if f.locks&(taker.targets()|taker.Refers) == 0 && !taker.Exclusive {
 		return false
 	}
@@ -266,7 +272,7 @@ func (f *Footprint) heldAdvisory(locks []uint64) bool {
 // MayBlock reports whether a statement that touches t may have to wait for f's locks.
 func (f *Footprint) MayBlock(t *Touch) bool {
 	unknown := t.Reads == shardwire.AllTables
-	// Its plain reads have locked their tables too, and are in no footprint.
+	// Its plain reads have locked their tables too, and the name of a prepared transaction does not say which.
 	return t.Exclusive || f.Changes(t, t.targets()|t.Refers) || f.heldLockOf(t) || f.locks&t.Refers != 0 || unknown && f.HoldsLocks()
 }
 

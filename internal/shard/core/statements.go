@@ -305,11 +305,11 @@ func SnapshotGone() *Failure {
 
 // note records what a statement may do, and reports whether only PostgreSQL can tell which locks it takes.
 func (t *transaction) note(s *shardwire.Statement, flags shardwire.Flags) (unknownLocks bool) {
+	t.work.Add(commit.TouchOf(s))
 	if !s.Changes() {
 		return false
 	}
 	t.changed = true
-	t.work.Add(commit.TouchOf(s))
 	t.drew = t.drew || s.Access.Draws
 	t.ranCode = t.ranCode || s.Effect == shardwire.RunsCode
 	t.unsettled = t.unsettled || s.Effect == shardwire.RunsCode || flags.Has(shardwire.Deferrable)
