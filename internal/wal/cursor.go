@@ -55,6 +55,8 @@ type cursor struct {
 	fetch func(LSN) ([]byte, error)
 	// seen, if set, gets every byte that the cursor passes, never from two pages at once.
 	seen func(LSN, []byte)
+	// contents, if set, gets each record in pieces, before it is verified.
+	contents func([]byte)
 
 	at   LSN
 	rest []byte
@@ -157,6 +159,9 @@ func (c *cursor) record() error {
 	var sum uint32
 	unread := c.header[:]
 	whole, err := c.body(int(length), func(piece []byte) {
+		if c.contents != nil {
+			c.contents(piece)
+		}
 		n := copy(unread, piece)
 		unread, sum = unread[n:], crc32.Update(sum, castagnoli, piece[n:])
 	})

@@ -57,11 +57,8 @@ func TestPageThatIsZeroedBeforeTheScrubHasSeenIt(t *testing.T) {
 	s := newScene(t)
 	s.zeroPage(s.coldTable())
 	s.leadAgain()
-	session := cluster.Session(t, 0)
-	rows := session.Int("SELECT count(*) FROM cold")
-	session.Run("DROP TABLE cold")
+	cluster.Session(t, 0).Want("5000", "SELECT count(*) FROM cold")
 	s.check()
-	testcluster.KnownBug(t, "damaged-file", rows != 5000)
 }
 
 // The sizes are saved after a checkpoint, and replay mends only what came after it.
@@ -81,8 +78,6 @@ func TestFileThatIsCutBeforeItsGrowthWasMeasured(t *testing.T) {
 	s.must(os.Truncate(filepath.Join(dataOf(s.first), file), 8192))
 	cluster.Heal(t)
 	s.must(s.switchTo(s.first))
-	rows := session.Int("SELECT count(*) FROM grown")
-	session.Run("DROP TABLE grown")
+	session.Want("5000", "SELECT count(*) FROM grown")
 	s.check()
-	testcluster.KnownBug(t, "growth-unmeasured", rows != 5000)
 }

@@ -96,7 +96,7 @@ func TestASplitCanBeAbandonedUntilItCommits(t *testing.T) {
 		if _, err := os.Stat(c.NodeDir("shard-2-a")); err == nil || c.Shards() != 2 {
 			t.Fatalf("the new node is left after %s", step)
 		}
-		behind(t, c, 1).Await("0", "SELECT count(*) FROM pg_replication_slots")
+		behind(t, c, 1).Await("0", "SELECT count(*) FROM pg_replication_slots WHERE slot_name <> 'tracker'")
 		b.work()
 	}
 	c.CrashAt(t, "split-committed")

@@ -30,7 +30,7 @@ const (
 )
 
 // An index that is built concurrently is in the catalog while it is written ahead of the WAL.
-const selectLoggedFiles = selectRelationFiles + ` AND c.oid NOT IN (SELECT indexrelid FROM pg_index WHERE NOT indisvalid)`
+const finishedOnly = ` AND c.oid NOT IN (SELECT indexrelid FROM pg_index WHERE NOT indisvalid)`
 
 // isUnusedHashPage tells the one by which a hash index grows, which is also written ahead of the WAL.
 func isUnusedHashPage(page []byte) bool {
@@ -82,7 +82,7 @@ func (s *Server) checkPages(ctx context.Context, at wal.Position) (err error) {
 
 func (s *Server) judgeAhead(ctx context.Context) error {
 	for ; len(s.ahead) > 0; s.ahead = s.ahead[1:] {
-		if listed, err := s.isListed(ctx, selectLoggedFiles, s.ahead[0]); err != nil {
+		if listed, err := s.isListed(ctx, selectRelationFiles+finishedOnly, s.ahead[0]); err != nil {
 			return err
 		} else if listed {
 			return s.condemn(fmt.Sprintf("its WAL ends at %s, and %s has later changes", s.fencedAt, s.ahead[0]))

@@ -50,6 +50,9 @@ func (s *Server) checkUp(ctx context.Context) (missing string, err error) {
 		return missing, errors.Join(fmt.Errorf("%w: %s", ErrDamaged, hollowSign+lost.hollow), err)
 	}
 	if err == nil {
+		err = p.tracker.findShortFiles(ctx, p, conn)
+	}
+	if err == nil {
 		lacks(lost.missing)
 		p.inventory.Store(&now)
 	}

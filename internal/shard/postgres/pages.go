@@ -3,8 +3,6 @@ package postgres
 import (
 	"bytes"
 	"encoding/binary"
-	"encoding/gob"
-	"hash/crc32"
 	"math"
 	"os"
 	"path"
@@ -27,6 +25,33 @@ const unknown = wal.LSN(math.MaxUint64)
 
 func pagePosition(page []byte) wal.LSN {
 	return wal.LSN(binary.NativeEndian.Uint32(page))<<32 | wal.LSN(binary.NativeEndian.Uint32(page[4:]))
+}
+
+// trustedPosition returns unknown for a page that tells nothing. Block is its number in its relation.
+func trustedPosition(page []byte, block int, hasChecksum bool) (at wal.LSN, readable bool) {
+	at, readable = pagePosition(page), isReadable(page, uint32(block), hasChecksum)
+	// No WAL lies that low: an index logs its pages at the end of its build, or not one that it sets up for reuse.
+	if !readable || at < wal.SegmentSize && !bytes.Equal(page, zeroPage[:]) {
+		at = unknown
+	}
+	return at, readable
+}
+
+// holdsRows reports whether a readable page, if it is a table's, has a line pointer that only vacuum can free.
+func holdsRows(page []byte) bool {
+	const lowerAt, first, size, normal, flagsAt, heapOnly = 12, 24, 4, 1, 18, 0x8000
+	order := binary.NativeEndian
+	if order.Uint16([]byte{1, 0}) != 1 {
+		return false // the bits lie otherwise
+	}
+	for at := first; at+size <= int(order.Uint16(page[lowerAt:])); at += size {
+		pointer := order.Uint32(page[at:])
+		state, flags := pointer>>15&3, int(pointer&0x7fff)+flagsAt
+		if state > normal || state == normal && flags+2 <= pageSize && order.Uint16(page[flags:])&heapOnly == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // noWitness takes the place of one that is beyond the end of its file.
@@ -121,10 +146,8 @@ func (f *pageFile) settle(redo wal.LSN) (changed bool) {
 }
 
 func decodePages(saved []byte) map[string]*pageFile {
-	const sumSize = 4
 	files := map[string]*pageFile{}
-	if len(saved) < sumSize || crc32.ChecksumIEEE(saved[sumSize:]) != binary.BigEndian.Uint32(saved) ||
-		gob.NewDecoder(bytes.NewReader(saved[sumSize:])).Decode(&files) != nil {
+	if !unseal(saved, &files) {
 		clear(files)
 	}
 	return files

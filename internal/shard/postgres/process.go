@@ -66,6 +66,7 @@ type process struct {
 	// scrub is nil until a Fence has ended.
 	scrub        atomic.Pointer[scrub]
 	hasChecksums bool
+	tracker      *tracker
 	// limits are the settings that had to be raised for it to start.
 	limits map[string]string
 	// programs are those that it was started from.
@@ -78,7 +79,7 @@ type process struct {
 }
 
 // launch starts the postmaster on the configuration as written.
-func (s *Server) launch(programs proven, files inventory, limits map[string]string) (*process, error) {
+func (s *Server) launch(programs proven, files inventory, tracker *tracker, limits map[string]string) (*process, error) {
 	log, err := newLogReader()
 	if err != nil {
 		return nil, err
@@ -87,7 +88,7 @@ func (s *Server) launch(programs proven, files inventory, limits map[string]stri
 	// With this the postmaster loads the locale itself, so that an upgrade cannot give later backends another.
 	cmd.Env = append(cmd.Env, "LC_ALL=", "LC_CTYPE="+ctypeLocale)
 	cmd.Stderr = log.input
-	p := &process{log: log, exited: make(chan struct{}), freezes: make(chan struct{}), condemned: make(chan error, 1), limits: limits, programs: programs}
+	p := &process{log: log, exited: make(chan struct{}), freezes: make(chan struct{}), condemned: make(chan error, 1), limits: limits, programs: programs, tracker: tracker}
 	p.inventory.Store(&files)
 	started := make(chan error)
 	go func() {

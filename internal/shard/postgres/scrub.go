@@ -1,19 +1,15 @@
 package postgres
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/gob"
 	"errors"
-	"hash/crc32"
 	"io"
 	"io/fs"
 	"maps"
 	"os"
 	"path"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -73,7 +69,7 @@ func (s *Server) startScrub(ctx context.Context, p *process) {
 	if p.scrub.Load() != nil {
 		return
 	}
-	c, first := newScrub(s, p), !s.scrubbed && s.exists(pagesFile)
+	c, first := newScrub(s, p), !s.scrubbed && (s.exists(pagesFile) || s.exists(writesFile))
 	if s.scrubbed = true; first {
 		c.busyUntil -= firstScrub * scrubShare
 	}
@@ -257,21 +253,30 @@ func (c *scrub) read(ctx context.Context, name string) error {
 // readChunk returns io.EOF after it has checked the pages of one that has become shorter.
 func (c *scrub) readChunk(ctx context.Context, name string, file *os.File, index int, redo wal.LSN) error {
 	f, first := c.files[name], index*chunkPages
+	place := placeOf(name, first)
+	logged, _ := c.process.tracker.settled(place)
 	n, short := file.ReadAt(c.buffer[:min(chunkPages, int(f.Pages)-first)*pageSize], int64(first)*pageSize)
 	positions := make([]wal.LSN, 0, chunkPages)
+	var filled uint64
 	for page := range slices.Chunk(c.buffer[:n-n%pageSize], pageSize) {
 		number := first + len(positions)
-		at := pagePosition(page)
-		if !isReadable(page, uint32(firstBlock(name)+number), c.process.hasChecksums) {
+		at, readable := trustedPosition(page, firstBlock(name)+number, c.process.hasChecksums)
+		if !readable {
 			if err := c.judgeUnreadable(ctx, name, file, number, page, redo); err != nil {
 				return err
 			}
-			at = unknown
-		} else if at < wal.SegmentSize && !bytes.Equal(page, zeroPage[:]) {
-			at = unknown // no WAL lies there: an index logs its pages at the end of its build, or not one that it sets up for reuse
+		}
+		if at < redo && holdsRows(page) {
+			filled |= 1 << len(positions)
 		}
 		positions = append(positions, at)
 	}
+	if _, lost := logged.lost(positions); lost {
+		if err := c.process.tracker.judge(ctx, c.process, place); err != nil {
+			return err
+		}
+	}
+	c.process.tracker.noteFilled(place, filled, redo)
 	known := &f.Chunks[index]
 	if page, lost := known.seen.lost(positions); lost {
 		if err := c.judgeLoss(ctx, name, first+page, positions[page] == 0); err != nil {
@@ -297,17 +302,4 @@ func (c *scrub) load() {
 	}
 }
 
-func (c *scrub) save() error {
-	var body strings.Builder
-	sum := crc32.NewIEEE()
-	if err := gob.NewEncoder(io.MultiWriter(&body, sum)).Encode(c.files); err != nil {
-		return err
-	}
-	// The next start holds this lock while it decides whether the file still applies.
-	c.server.extents.mu.Lock()
-	defer c.server.extents.mu.Unlock()
-	if c.server.running.Load() != c.process {
-		return errNotRunning
-	}
-	return c.server.write(pagesFile, string(sum.Sum(nil))+body.String(), false)
-}
+func (c *scrub) save() error { return c.server.saveSealed(c.process, pagesFile, c.files, false) }

@@ -189,7 +189,7 @@ func TestPageOfAnIndexThatIsBeingBuiltIsNotSettled(t *testing.T) {
 	copy(page, binary.NativeEndian.AppendUint32(make([]byte, 4), 1))
 	a.overwrite(file, 0, page)
 	c := newScrub(a.Server, a.running.Load())
-	c.process, c.hurried = &process{log: c.process.log}, true // without checksums
+	c.process, c.hurried = &process{log: c.process.log, tracker: c.process.tracker}, true // without checksums
 	name := strings.TrimPrefix(file, dataDir+"/")
 	check(c.read(a.ctx, name))
 	if written := c.files[name].Chunks[0].Settled.Written; written&0b11 != 0b10 {

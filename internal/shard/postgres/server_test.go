@@ -246,7 +246,7 @@ func TestStrandedDamagedAndEmpty(t *testing.T) {
 	}
 	// The WAL of a member that is away is let go at a pulse.
 	check(poll(a.ctx, func() (bool, error) {
-		return a.sql("SELECT count(*) FROM pg_replication_slots") == "0", nil
+		return a.sql("SELECT count(*) FROM pg_replication_slots WHERE slot_name <> '"+trackerSlot+"'") == "0", nil
 	}))
 	a.sql("CHECKPOINT")
 	if files := must(a.listWAL()); len(files.names[2]) > 2*a.MaxWALMB/segmentMB {

@@ -87,6 +87,9 @@ func (s *Server) fence(ctx context.Context) (wal.Position, error) {
 	if err := s.checkOwed(at); err != nil {
 		return at, err
 	}
+	if s.led {
+		s.running.Load().tracker.catchUp(ctx) // which inspects what it had not sent
+	}
 	if err := s.checkPages(ctx, at); err != nil {
 		return at, err
 	}
@@ -178,12 +181,17 @@ func (s *Server) start(ctx context.Context, settings map[string]string) (*proces
 	if err != nil {
 		return nil, err
 	}
-	p, err := s.launch(programs, files, limits)
+	tracker, err := s.newTracker(c)
+	if err != nil {
+		return nil, err
+	}
+	p, err := s.launch(programs, files, tracker, limits)
 	if err != nil {
 		return nil, err
 	}
 	p.hasChecksums = c["Data page checksum version"] != "0"
 	go s.saveAtCheckpoints(p)
+	go tracker.run(p)
 	go p.hurryShutdown()
 	return p, nil
 }

@@ -18,10 +18,11 @@ import (
 
 // termLog is a primary's WAL during one term: its replicate.Stream, and what that needs of PostgreSQL.
 type termLog struct {
-	term   uint64
-	server *Server
-	stream *replicate.Stream
-	dir    *os.File
+	term    uint64
+	server  *Server
+	stream  *replicate.Stream
+	dir     *os.File
+	tracker *tracker
 	// Flushes have a connection to themselves, since replies wait for them.
 	flusher, tender keptConn
 }
@@ -48,6 +49,8 @@ func (s *Server) openLog(history wal.History) error {
 		return err
 	}
 	log := &termLog{term: history.Timeline, server: s, dir: dir, flusher: keptConn{server: s}, tender: keptConn{server: s}}
+	log.tracker = s.running.Load().tracker
+	log.tracker.lead(history)
 	log.stream, err = replicate.Start(replicate.Config{
 		Primary: log, Dir: dir, History: history, Version: s.Install.Version,
 		Alone: !s.Replicated, KeptBytes: uint64(s.maxWALMB()) << 20,
@@ -65,6 +68,7 @@ func (s *Server) closeLog() {
 		s.wrote.Store(&wal.Position{Timeline: log.term, LSN: log.stream.Written()})
 		log.flusher.close()
 		log.tender.close()
+		log.tracker.closeFiles()
 		_ = log.dir.Close()
 	}
 }
@@ -111,6 +115,9 @@ func (l *termLog) Abandon(ctx context.Context, member int, before wal.LSN) error
 // Needs implements replicate.Primary.
 func (l *termLog) Needs(at wal.LSN) bool { return l.server.needsWAL(at) }
 
+// Inspect implements replicate.Primary.
+func (l *termLog) Inspect(end, flushed wal.LSN) error { return l.tracker.inspect(end, flushed) }
+
 // Damaged implements replicate.Primary. It ends the term, for good, if other members have the log.
 // A member on its own would only replay up to the fault, so it leaves that behind with a checkpoint.
 func (l *termLog) Damaged(fault *wal.Fault) {
@@ -127,9 +134,14 @@ func (l *termLog) Damaged(fault *wal.Fault) {
 
 // KeepForArchive keeps a term's WAL from a position on, within the limit on all slots.
 func (s *Server) KeepForArchive(ctx context.Context, term uint64, from wal.LSN) error {
-	return s.tend(ctx, term, fmt.Sprintf(`SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = 'archive' AND restart_lsn IS NULL;
-		SELECT pg_create_physical_replication_slot('archive', true) WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = 'archive');
-		SELECT pg_replication_slot_advance(slot_name, '%[1]s') FROM pg_replication_slots WHERE slot_name = 'archive' AND restart_lsn < '%[1]s';`, from))
+	return s.tend(ctx, term, keepFrom("archive", from))
+}
+
+// keepFrom returns the statements that move a slot, and make it anew if it is missing or has been given up.
+func keepFrom(slot string, from wal.LSN) string {
+	return fmt.Sprintf(`SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = '%[2]s' AND restart_lsn IS NULL;
+		SELECT pg_create_physical_replication_slot('%[2]s', true) WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = '%[2]s');
+		SELECT pg_replication_slot_advance(slot_name, '%[1]s') FROM pg_replication_slots WHERE slot_name = '%[2]s' AND restart_lsn < '%[1]s';`, from, slot)
 }
 
 // ReleaseFromArchive undoes KeepForArchive.

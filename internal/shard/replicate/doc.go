@@ -6,7 +6,7 @@
 // A standby pays for each message with a flush, so WAL leaves at once only when
 // somebody waits for it, and then only for the standby that answered first.
 //
-//   - Only WAL that is on the primary's disk is sent, and only once its whole record has been verified.
+//   - Only WAL that is on the primary's disk is sent, and only once its whole record has been verified and inspected.
 //   - An acknowledgement counts only up to what was sent on its connection.
 //   - A connection counts only under the slot that was last admitted for its member.
 //   - A Stream belongs to one term, and reads only that term's history.

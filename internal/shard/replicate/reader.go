@@ -41,6 +41,11 @@ func (r *Reader) At() wal.LSN { return r.log.At() }
 // Read is that of a wal.Reader, until the term ends.
 func (r *Reader) Read(p []byte, upTo wal.LSN) (int, error) {
 	n, err := r.log.Read(p, upTo)
+	if n > 0 && r.stream.ctx.Err() == nil {
+		if err := r.stream.config.Primary.Inspect(r.At(), upTo); err != nil {
+			return 0, err
+		}
+	}
 	// After the term the files may be rewound.
 	if r.stream.ctx.Err() != nil {
 		return 0, ErrEnded

@@ -33,6 +33,8 @@ type Primary interface {
 	Needs(wal.LSN) bool
 	// Damaged takes a fault in WAL that it needs.
 	Damaged(*wal.Fault)
+	// Inspect fails if a record that begins before end must not leave. All of them are whole before flushed.
+	Inspect(end, flushed wal.LSN) error
 }
 
 // Config describes one term's Stream.
