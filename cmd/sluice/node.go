@@ -52,6 +52,7 @@ func (n *node) command(cmd *cobra.Command, run func(context.Context) error) *cob
 	require(cmd, "addr", "meta", "secret-file")
 	cmd.Args = cobra.NoArgs
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		defer func() { restartIfStarved(cmd.Context(), err) }()
 		if err := checkAddrs(append([]string{n.addr}, n.metaAddrs...)...); err != nil {
 			return err
 		}

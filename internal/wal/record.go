@@ -8,6 +8,11 @@ func RelationAt(b []byte) Relation {
 	return Relation{order.Uint32(b), order.Uint32(b[4:]), order.Uint32(b[8:])}
 }
 
+// Bytes is the reverse of RelationAt.
+func (r Relation) Bytes() []byte {
+	return order.AppendUint32(order.AppendUint32(order.AppendUint32(nil, r.Space), r.Database), r.Number)
+}
+
 // Block is a page to which a record refers.
 type Block struct {
 	Relation

@@ -52,7 +52,7 @@ func TestPrimaryWithAZeroedPageCopiesAnew(t *testing.T) {
 	s.check()
 }
 
-// PostgreSQL takes zeros for an empty page, and so does a scrub that has never seen the page otherwise.
+// PostgreSQL takes zeros for an empty page, and only the WAL says that this one had rows.
 func TestPageThatIsZeroedBeforeTheScrubHasSeenIt(t *testing.T) {
 	s := newScene(t)
 	s.zeroPage(s.coldTable())
@@ -79,5 +79,18 @@ func TestFileThatIsCutBeforeItsGrowthWasMeasured(t *testing.T) {
 	cluster.Heal(t)
 	s.must(s.switchTo(s.first))
 	session.Want("5000", "SELECT count(*) FROM grown")
+	s.check()
+}
+
+// The row goes where PostgreSQL sees an empty page, and replay would clear that page on the standbys too.
+func TestInsertIntoACutFileIsRetriedOnASoundMember(t *testing.T) {
+	s := newScene(t)
+	file := s.coldTable()
+	s.leadAgain()
+	session := cluster.Session(t, 0)
+	s.must(os.Truncate(filepath.Join(dataOf(s.primary), file), 8192))
+	session.Run("INSERT INTO cold SELECT generate_series(1, 500)")
+	s.awaitFailover()
+	session.Want("5500", "SELECT count(*) FROM cold")
 	s.check()
 }

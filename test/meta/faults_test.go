@@ -212,3 +212,16 @@ func TestRandomFaults(t *testing.T) {
 		t.Error("a node took a sound disk for damaged")
 	}
 }
+
+// No disk is old here, but the node that has restarted cannot know that.
+func TestOneOfTwoNodesThatWereDownReturns(t *testing.T) {
+	c := startTrio(t)
+	c.check(c.Kill("meta-a", "meta-b"))
+	c.start("meta-a")
+	time.Sleep(time.Second) // for the writes that were under way
+	before := c.writes.Load()
+	time.Sleep(5 * time.Second)
+	stopped := c.writes.Load() == before
+	c.heal()
+	testcluster.KnownBug(t, "restart-needs-all-three", stopped)
+}

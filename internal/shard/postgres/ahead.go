@@ -2,6 +2,8 @@ package postgres
 
 import (
 	"bufio"
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -11,6 +13,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -27,6 +30,8 @@ const (
 	ledMark = dataDir + "/sluice_led"
 	// ledSlack allows for the pages that were written as that checkpoint ended.
 	ledSlack = time.Minute
+	// visibilityMap ends the name of a file that can make rows visible to all.
+	visibilityMap = "_vm"
 )
 
 // An index that is built concurrently is in the catalog while it is written ahead of the WAL.
@@ -39,19 +44,32 @@ func isUnusedHashPage(page []byte) bool {
 	return field(specialAt) == pageSize-specialSize && field(pageSize-2) == hashPageID && field(pageSize-4) == 0
 }
 
-// noteLed takes a stopped server's control file, before anything writes that.
+// noteLed takes a stopped server's control file, before anything writes that, and after its files have been measured.
 func (s *Server) noteLed(c control) error {
 	if s.Replicated && c.ledLast() && !s.exists(labelFile) && !s.exists(ledMark) {
 		file, err := s.root.Stat(controlFile)
 		if err != nil {
 			return err
 		}
-		if err := s.write(ledMark, file.ModTime().Add(-ledSlack).Format(time.RFC3339), true); err != nil {
+		if err := s.write(ledMark, s.earliestChange(file.ModTime()).Add(-ledSlack).Format(time.RFC3339), true); err != nil {
 			return err
 		}
 	}
 	s.led = s.exists(ledMark)
 	return nil
+}
+
+// earliestChange allows for a clock that was set back: it also goes by the files that have changed since their sizes were saved.
+func (s *Server) earliestChange(earliest time.Time) time.Time {
+	e := &s.extents
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for name, now := range e.changed {
+		if at := time.Unix(now.Sec, 0); e.saved.Changed != nil && now != e.saved.Changed[name] && at.Before(earliest) {
+			earliest = at
+		}
+	}
+	return earliest
 }
 
 func (s *Server) forgetLed() error {
@@ -69,6 +87,11 @@ func (s *Server) checkPages(ctx context.Context, at wal.Position) (err error) {
 	if s.ahead, err = s.filesAhead(ctx, at.LSN, p.hasChecksums); err != nil {
 		return err
 	}
+	if name, err := s.firstPrepared(at, s.ahead); err != nil {
+		return err
+	} else if name != "" {
+		return s.condemnAhead(name)
+	}
 	if state, _ := p.log.current(); state.readable {
 		asking, cancel := context.WithTimeout(ctx, loginPatience)
 		defer cancel()
@@ -85,10 +108,49 @@ func (s *Server) judgeAhead(ctx context.Context) error {
 		if listed, err := s.isListed(ctx, selectRelationFiles+finishedOnly, s.ahead[0]); err != nil {
 			return err
 		} else if listed {
-			return s.condemn(fmt.Sprintf("its WAL ends at %s, and %s has later changes", s.fencedAt, s.ahead[0]))
+			return s.condemnAhead(s.ahead[0])
 		}
 	}
 	return nil
+}
+
+func (s *Server) condemnAhead(name string) error {
+	return s.condemn(fmt.Sprintf("its WAL ends at %s, and %s has later changes", s.fencedAt, name))
+}
+
+// firstPrepared returns one of the files that a prepared transaction has made or dropped. No catalog has a new one yet,
+// but all its WAL came before the transaction's state, which names it as the log does.
+func (s *Server) firstPrepared(at wal.Position, names []string) (found string, err error) {
+	if len(names) == 0 {
+		return "", nil
+	}
+	search := func(state []byte) {
+		for _, name := range names {
+			if bytes.Contains(state, placeOf(name, 0).Bytes()) {
+				found = name
+			}
+		}
+	}
+	redo, err := s.redo()
+	if err != nil {
+		return "", err
+	}
+	err = s.scanWAL(at, redo, func(r *wal.Record) {
+		const transactionManager, operation, prepare = 1, 0x70, 0x10
+		if r.Manager == transactionManager && r.Info&operation == prepare {
+			search(r.Data)
+		}
+	})
+	if err != nil && !isFault(err) { // a restartpoint has removed that WAL, and written the states
+		return "", err
+	}
+	states, err := s.names(path.Join(dataDir, preparedDir))
+	for _, name := range states {
+		state, readErr := s.root.ReadFile(path.Join(dataDir, preparedDir, name))
+		search(state)
+		err = cmp.Or(err, readErr)
+	}
+	return found, err
 }
 
 // unsure fails for a former primary whose files may hold changes that its WAL has lost.
@@ -134,10 +196,16 @@ func (s *Server) filesAhead(ctx context.Context, end wal.LSN, hasChecksums bool)
 		}
 		return false, ctx.Err()
 	}
-	for _, name := range slices.DeleteFunc(names, func(name string) bool { return !isRelationFile(name) }) {
+	names = slices.DeleteFunc(names, func(name string) bool { return !isRelationFile(name) })
+	for _, name := range names {
+		if isFirstSegment(name) {
+			names = append(names, name+visibilityMap) // its first file covers 32 TB
+		}
+	}
+	for _, name := range names {
 		switch found, err := isAhead(name); {
 		case found:
-			ahead = append(ahead, name)
+			ahead = append(ahead, strings.TrimSuffix(name, visibilityMap))
 		case err == nil, errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF), errors.Is(err, fs.ErrNotExist):
 		case errors.Is(err, syscall.EIO), errors.Is(err, fs.ErrPermission):
 			return nil, fmt.Errorf("%w: %w", ErrDamaged, err)

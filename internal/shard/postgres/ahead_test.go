@@ -7,6 +7,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/sluicedb/sluice/internal/wal"
 )
@@ -159,5 +160,76 @@ func TestStandbyDiscardsSegmentsBehindLostOnes(t *testing.T) {
 	b.fence()
 	if err := b.follow(a, 2); !errors.Is(err, errGoesOn) || b.exists(segments[3]) {
 		t.Fatalf("following gave %v", err)
+	}
+}
+
+func TestPagesAheadOfTheLogAreFoundWherever(t *testing.T) {
+	const prepare = "BEGIN; CREATE TABLE t AS SELECT 1 v; SELECT pg_relation_filepath('t')"
+	for name, setUp := range map[string]func(m *member) (file string){
+		"in a visibility map": func(m *member) string {
+			m.sql("CREATE TABLE t AS SELECT 1 v")
+			m.sql("VACUUM t")
+			m.checkpoint()
+			return m.fileOf("t") + visibilityMap
+		},
+		"after the clock was set back": func(m *member) string {
+			m.sql("CREATE TABLE t AS SELECT 1 v")
+			m.checkpoint()
+			return m.fileOf("t")
+		},
+		"in a table whose making was prepared before a checkpoint": func(m *member) string {
+			conn := m.session()
+			file := must(query(m.ctx, conn, prepare))[0]
+			must(query(m.ctx, conn, "PREPARE TRANSACTION 'p'"))
+			m.checkpoint()
+			return dataDir + "/" + file
+		},
+		"in a table whose making was prepared after a checkpoint": func(m *member) string {
+			conn := m.session()
+			file := must(query(m.ctx, conn, prepare))[0]
+			m.checkpoint()
+			must(query(m.ctx, conn, "PREPARE TRANSACTION 'p'"))
+			return dataDir + "/" + file
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a := open(t, 0, options(t))
+			check(a.Init(a.ctx))
+			a.promote(2)
+			file := setUp(a)
+			a.Stop(0)
+			a.putAhead(file, 0)
+			if strings.Contains(name, "clock") {
+				check(a.root.Chtimes(controlFile, time.Time{}, time.Now().Add(time.Hour)))
+			}
+			if _, err := a.Fence(a.ctx); !errors.Is(err, ErrDamaged) {
+				t.Errorf("the fence gave %v", err)
+			}
+		})
+	}
+}
+
+// The node dies during a checkpoint, which has written the commit log. No page has the position of the commit.
+func TestFormerPrimaryWhoseLogHasLostOnlyACommitIsDamaged(t *testing.T) {
+	a := open(t, 0, options(t))
+	check(a.Init(a.ctx))
+	a.promote(2)
+	a.sql("CREATE TABLE t AS SELECT 1 v")
+	a.checkpoint()
+	conn, control := a.session(), must(a.root.ReadFile(controlFile))
+	before := must(wal.ParseLSN(must(query(a.ctx, conn, "BEGIN; DELETE FROM t; SELECT pg_current_wal_insert_lsn()"))[0]))
+	must(query(a.ctx, conn, "COMMIT"))
+	a.sql("CHECKPOINT")
+	check(poll(a.ctx, func() (bool, error) {
+		var marked wal.Position
+		text, _ := a.root.ReadFile(writtenMark)
+		return unseal(text, &marked) && marked.LSN > before, nil
+	}))
+	a = a.restartNode()
+	check(a.write(controlFile, string(control), false))
+	a.cutWAL(2, before)
+	if _, err := a.Fence(a.ctx); !errors.Is(err, ErrDamaged) {
+		t.Errorf("the fence gave %v", err)
 	}
 }

@@ -51,6 +51,8 @@ type measurement struct {
 	// Shrunk has the pages that were left in files which are still to be judged. They shrank after Since.
 	Shrunk map[string]uint64
 	Since  wal.LSN
+	// Changed has the files' change times, in a saved one.
+	Changed map[string]unix.StatxTimestamp `json:",omitempty"`
 }
 
 // extents is the latest measurement of a Server's files.

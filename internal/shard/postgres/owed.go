@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,30 @@ type owed struct {
 	receiving *process
 	// unheard says that received may be far too low, because the node has been stalled since.
 	unheard atomic.Bool
+}
+
+// writtenMark has how far a primary had flushed its log a moment ago, for a node that starts anew. Not every change leaves its
+// position in a page: the commit log has none, and nor has a row's hint that its transaction committed.
+const writtenMark = dataDir + "/sluice_flushed"
+
+// markWritten need not be durable, since the log is. It takes one caller at a time.
+func (s *Server) markWritten(p *process) {
+	log := s.log.Load()
+	if log == nil {
+		return
+	}
+	if at := (wal.Position{System: p.tracker.system, Timeline: log.term, LSN: log.stream.Written()}); at != p.marked && s.saveSealed(p, writtenMark, at, false) == nil {
+		p.marked = at
+	}
+}
+
+// markedWritten returns zero unless this member last led the timeline of a position.
+func (s *Server) markedWritten(at wal.Position) (marked wal.Position) {
+	text, _ := s.root.ReadFile(writtenMark)
+	if !s.led || !unseal(text, &marked) || marked.System != at.System || marked.Timeline != at.Timeline {
+		return wal.Position{}
+	}
+	return marked
 }
 
 // Acknowledged tells a standby how much of the log its primary counts on it for.
@@ -51,20 +76,12 @@ func (s *Server) noteReceived(ctx context.Context, p *process, conn *pgconn.PgCo
 
 // checkOwed judges the position that a Fence has found.
 func (s *Server) checkOwed(at wal.Position) error {
-	history, err := s.readHistory(at.System, at.Timeline)
+	log, release, err := s.stoppedLog(at)
 	if err != nil {
 		return err
 	}
-	dir, err := s.root.Open(walDir)
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	files := replicate.Segments{Dir: dir, History: history}
-	defer files.Close()
-	log := &wal.Log{History: history, Version: s.Install.Version, ReadAt: files.ReadAt, Needs: s.needsWAL}
-
-	if wrote := s.wrote.Load(); wrote != nil && wrote.LSN > 0 && s.Replicated {
+	defer release()
+	if wrote := cmp.Or(s.wrote.Load(), new(s.markedWritten(at))); wrote.LSN > 0 && s.Replicated {
 		short, err := endsBefore(log, at.LSN, wrote.LSN)
 		if err != nil {
 			return err
@@ -86,6 +103,36 @@ func (s *Server) checkOwed(at wal.Position) error {
 	}
 	s.forgetOwed()
 	return nil
+}
+
+// stoppedLog opens a log that ends at a position.
+func (s *Server) stoppedLog(at wal.Position) (_ *wal.Log, release func(), err error) {
+	history, err := s.readHistory(at.System, at.Timeline)
+	if err != nil {
+		return nil, nil, err
+	}
+	dir, err := s.root.Open(walDir)
+	if err != nil {
+		return nil, nil, err
+	}
+	files := &replicate.Segments{Dir: dir, History: history}
+	return &wal.Log{History: history, Version: s.Install.Version, ReadAt: files.ReadAt, Needs: s.needsWAL}, func() {
+		files.Close()
+		_ = dir.Close()
+	}, nil
+}
+
+// scanWAL visits the records of such a log, from the start of one on.
+func (s *Server) scanWAL(end wal.Position, from wal.LSN, visit func(*wal.Record)) error {
+	log, release, err := s.stoppedLog(end)
+	if err != nil {
+		return err
+	}
+	defer release()
+	return log.Scanner(from).Scan(end.LSN, end.LSN, func(r *wal.Record) error {
+		visit(r)
+		return nil
+	})
 }
 
 func (s *Server) forgetOwed() {

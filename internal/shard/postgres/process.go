@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // command prepares one of PostgreSQL's programs, to run as its user and get the signal if this process dies.
@@ -66,7 +67,9 @@ type process struct {
 	// scrub is nil until a Fence has ended.
 	scrub        atomic.Pointer[scrub]
 	hasChecksums bool
-	tracker      *tracker
+	// marked is in the writtenMark.
+	marked  wal.Position
+	tracker *tracker
 	// limits are the settings that had to be raised for it to start.
 	limits map[string]string
 	// programs are those that it was started from.

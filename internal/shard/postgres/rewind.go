@@ -34,7 +34,8 @@ func (s *Server) Rewind(ctx context.Context, upstream Upstream, fork wal.LSN) er
 		return err
 	}
 	// pg_rewind takes the ends of both logs from control files.
-	if _, err := s.settle(ctx); err != nil {
+	end, err := s.settle(ctx)
+	if err != nil {
 		return err
 	}
 	if err := s.checkpointOn(ctx, upstream.Addr); err != nil {
@@ -48,6 +49,9 @@ func (s *Server) Rewind(ctx context.Context, upstream Upstream, fork wal.LSN) er
 		return err
 	}
 	crashpoint.Reach("rewind-marked")
+	if err := s.removeMadeSince(end, fork); err != nil {
+		return err
+	}
 	before, err := s.takeInventory(0)
 	if err != nil {
 		return err

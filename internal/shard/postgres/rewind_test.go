@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/sluicedb/sluice/internal/wal"
@@ -38,4 +39,35 @@ func TestRewindCopiesOnlyTheLogFromTheForkOn(t *testing.T) {
 	}
 	a.promote(4)
 	a.expect("SELECT string_agg(v, ' ') FROM t", "kept kept kept kept")
+}
+
+// Such a build logs its pages at its end. From 16 on, a table grows by pages that stay zeros, as this one does.
+func TestRewindKeepsNoPageOfAnUnfinishedIndex(t *testing.T) {
+	a, b := pair(t, options(t), options(t))
+	a.sql(`CREATE TABLE t AS SELECT generate_series(1, 5000) v;
+		CREATE FUNCTION slow(v int) RETURNS point IMMUTABLE LANGUAGE sql AS 'SELECT point(v, v) FROM pg_sleep(v / 5000 * 100)'`)
+	// A new primary has reserved no numbers yet.
+	a.Stop(0)
+	a.promote(3)
+	check(b.follow(a, 3))
+	b.fence()
+	a.session().Exec(a.ctx, "CREATE INDEX ON t USING gist (slow(v)) WITH (buffering = on)")
+	check(poll(a.ctx, func() (bool, error) {
+		return a.sql("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'") == "1", nil
+	}))
+	a.checkpoint()
+	a.Stop(0)
+	history := b.promote(4)
+	b.sql("CREATE TABLE later (v int); INSERT INTO later VALUES (1)")
+	file := b.fileOf("later")
+	b.cut(file, 4)
+	fork := history.ForkFrom(a.fence())
+	if pages := must(a.root.ReadFile(file)); len(pages) < 4*pageSize || slices.Max(pages[pageSize:]) == 0 {
+		t.Fatal("the index has no pages there, so this test no longer tests anything")
+	}
+	upstream, _ := a.admittedBy(b, 4)
+	check(a.Rewind(a.ctx, upstream, fork))
+	if slices.Max(must(a.root.ReadFile(file))[pageSize:]) != 0 {
+		t.Error("the table has pages of the index")
+	}
 }

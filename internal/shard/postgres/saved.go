@@ -73,12 +73,12 @@ func (s *Server) saveShrunk() error {
 			delete(e.saved.Files, name)
 		}
 	}
-	return s.writeExtents(e.saved.Redo, e.saved.Files)
+	return s.writeExtents(e.saved.Redo, e.saved.Files, e.saved.Changed)
 }
 
-func (s *Server) writeExtents(redo wal.LSN, files map[string]extent) error {
+func (s *Server) writeExtents(redo wal.LSN, files map[string]extent, changed map[string]unix.StatxTimestamp) error {
 	e := &s.extents
-	saved := measurement{Redo: redo, Files: files, Shrunk: maps.Clone(e.Shrunk), Since: e.Since}
+	saved := measurement{Redo: redo, Files: files, Shrunk: maps.Clone(e.Shrunk), Since: e.Since, Changed: changed}
 	text, err := json.Marshal(saved)
 	if err != nil {
 		return err
@@ -116,7 +116,7 @@ func (s *Server) saveExtents(p *process) error {
 	if err := s.measure(anyFile); err != nil {
 		return err
 	}
-	redo, files := e.Redo, maps.Clone(e.Files)
+	redo, files, changed := e.Redo, maps.Clone(e.Files), maps.Clone(e.changed)
 	// A loss of power must not take back what is saved. The checkpoint has left little to write.
 	unsynced := map[string]bool{}
 	added := false
@@ -137,7 +137,7 @@ func (s *Server) saveExtents(p *process) error {
 	if err != nil || s.running.Load() != p || redo < e.saved.Redo {
 		return err
 	}
-	return s.writeExtents(redo, files)
+	return s.writeExtents(redo, files, changed)
 }
 
 func (s *Server) syncFiles(names map[string]bool) error {

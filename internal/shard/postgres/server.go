@@ -104,6 +104,8 @@ type Server struct {
 	extents   extents
 	// scrubbed means that some process has had a scrub.
 	scrubbed bool
+	// inherited is what the source of the last copy or rewind knew of its pages, until a tracker has taken it.
+	inherited atomic.Pointer[savedWrites]
 	// vouching counts the copies that wait for a look at the files. Their slots are idle meanwhile, and must stay.
 	vouching atomic.Int64
 	owed

@@ -153,10 +153,10 @@ func (s *Server) start(ctx context.Context, settings map[string]string) (*proces
 	if err != nil {
 		return nil, err
 	}
-	if err := s.noteLed(c); err != nil {
+	if err := s.measureBeforeReplay(ctx, c); err != nil {
 		return nil, err
 	}
-	if err := s.measureBeforeReplay(ctx, c); err != nil {
+	if err := s.noteLed(c); err != nil {
 		return nil, err
 	}
 	if err := s.forgetPromotion(c); err != nil {

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math"
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/alarm"
@@ -28,8 +30,12 @@ const (
 type tracker struct {
 	server *Server
 	system uint64
+	// moved wakes the saving.
+	moved chan struct{}
 	// passed is the scanner's position.
 	passed atomic.Uint64
+	// savedRedo is that of the saved writes.
+	savedRedo atomic.Uint64
 
 	mu sync.Mutex
 	writes
@@ -54,7 +60,7 @@ type savedWrites struct {
 
 // newTracker takes a stopped server's control file, and goes on from what was saved if that still applies.
 func (s *Server) newTracker(c control) (*tracker, error) {
-	t := &tracker{server: s, short: map[place]int{}}
+	t := &tracker{server: s, moved: make(chan struct{}, 1), short: map[place]int{}}
 	t.system, _ = strconv.ParseUint(c["Database system identifier"], 10, 64)
 	t.log = wal.Log{Version: s.Install.Version, ReadAt: t.files.ReadAt}
 	if !s.Replicated || s.exists(labelFile) {
@@ -75,19 +81,12 @@ func (s *Server) newTracker(c control) (*tracker, error) {
 	} else if err != nil {
 		return t, nil // recovery will say what is wrong
 	}
-	whole := unseal(text, &saved)
-	if saved.At.LSN = min(saved.At.LSN, redo); !whole || saved.Writes.Redo > redo || !t.log.History.Contains(saved.At) {
-		t.begin(redo)
-		t.own = s.led
-		return t, nil
+	// Replay may soon remove the WAL before redo, and make files longer again.
+	if unseal(text, &saved) {
+		if err := t.resume(saved, redo); isHardship(err) {
+			return nil, err
+		}
 	}
-	t.begin(saved.At.LSN)
-	if saved.Writes.Relations != nil {
-		t.writes = saved.Writes
-	}
-	t.settle(saved.At.LSN)
-	t.forgetFresh()
-	// Replay may soon remove that WAL, and make files longer again.
 	if err := t.reachRedo(redo); err != nil {
 		return nil, err
 	}
@@ -96,7 +95,10 @@ func (s *Server) newTracker(c control) (*tracker, error) {
 	return t, nil
 }
 
-func isHardship(err error) bool { return err != nil && hardship.MatchString(err.Error()) }
+// isHardship tells the errors that say nothing of the files.
+func isHardship(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+}
 
 // closeFiles leaves the tracker usable.
 func (t *tracker) closeFiles() {
@@ -113,6 +115,25 @@ func (t *tracker) begin(at wal.LSN) {
 	t.writes = writes{Relations: map[wal.Relation]*relationWrites{}}
 	t.scanner, t.began = t.log.Scanner(at), at
 	t.passed.Store(uint64(at))
+}
+
+// resume takes on saved writes, if they are of this history and the WAL leads from them to the latest checkpoint's redo point.
+func (t *tracker) resume(saved savedWrites, redo wal.LSN) error {
+	if saved.At.LSN = min(saved.At.LSN, redo); saved.Writes.Redo > redo || !t.log.History.Contains(saved.At) {
+		return nil
+	}
+	writes, scanner, began, passed := t.writes, t.scanner, t.began, t.passed.Load()
+	t.begin(saved.At.LSN)
+	maps.Copy(t.Relations, saved.Writes.Relations)
+	t.settle(saved.At.LSN)
+	t.forgetFresh()
+	err := t.scan(redo, math.MaxUint64)
+	if err != nil {
+		slog.Warn("cannot go on from what was known of the written pages", "error", err)
+		t.writes, t.scanner, t.began = writes, scanner, began
+		t.passed.Store(passed)
+	}
+	return err
 }
 
 // findHistory takes the newest timeline that has any WAL, as recovery does.
@@ -220,6 +241,12 @@ func (t *tracker) renew(lookForTimeline bool) error {
 	if err != nil {
 		return err
 	}
+	// A copy's files hold what its source's did once it has passed the same checkpoint.
+	if source := t.server.inherited.Load(); source != nil && source.Writes.Redo <= redo && t.findHistory() == nil &&
+		source.At.Timeline <= t.log.History.Timeline && t.server.inherited.CompareAndSwap(source, nil) {
+		_ = t.resume(*source, redo)
+		t.savedRedo.Store(0)
+	}
 	return t.reachRedo(redo)
 }
 
@@ -234,8 +261,7 @@ func (t *tracker) run(p *process) {
 	if _, err := p.log.await(ctx, func(state progress) bool { return state.consistent || t.passed.Load() != 0 }); err != nil {
 		return
 	}
-	moved := make(chan struct{}, 1)
-	go t.keep(ctx, p, moved)
+	go t.keep(ctx, p)
 	var nextLook time.Duration
 	for ctx.Err() == nil {
 		look := alarm.Now() >= nextLook
@@ -244,10 +270,7 @@ func (t *tracker) run(p *process) {
 		}
 		t.catchUp(ctx)
 		_ = t.renew(look) // it is tried again
-		select {
-		case moved <- struct{}{}:
-		default:
-		}
+		t.wake()
 		select {
 		case <-alarm.Pulse():
 		case <-ctx.Done():
@@ -256,27 +279,46 @@ func (t *tracker) run(p *process) {
 }
 
 // keep saves the writes after each checkpoint, and before the WAL that PostgreSQL keeps anyway would not be enough.
-func (t *tracker) keep(ctx context.Context, p *process, moved <-chan struct{}) {
+func (t *tracker) keep(ctx context.Context, p *process) {
 	interval := wal.LSN(t.server.maxWALMB()) << 20 / 8
-	var savedAt, savedRedo, keptFrom wal.LSN
+	var savedAt, keptFrom wal.LSN
 	for {
 		select {
-		case <-moved:
+		case <-t.moved:
 		case <-ctx.Done():
 			return
 		}
+		t.server.markWritten(p)
 		var saved savedWrites
 		t.mu.Lock()
-		if t.scanner != nil && (t.Redo != savedRedo || t.scanner.At() >= savedAt+interval) {
+		if t.scanner != nil && (uint64(t.Redo) != t.savedRedo.Load() || t.scanner.At() >= savedAt+interval) {
 			saved = savedWrites{t.clone(), t.position()}
 		}
 		t.mu.Unlock()
 		if !saved.At.Empty() && t.server.saveSealed(p, writesFile, saved, true) == nil {
-			savedAt, savedRedo = saved.At.LSN, saved.Writes.Redo
+			savedAt = saved.At.LSN
+			t.savedRedo.Store(uint64(saved.Writes.Redo))
 		}
 		if state, _ := p.log.current(); keptFrom != savedAt && (state.readable || state.writable) && t.server.keepWAL(ctx, savedAt) == nil {
 			keptFrom = savedAt
 		}
+	}
+}
+
+// awaitSaved returns once the saved writes reach the latest checkpoint, or after a moment.
+func (t *tracker) awaitSaved(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, answerTime)
+	defer cancel()
+	redo, _ := t.server.redo()
+	_ = t.renew(false)
+	t.wake()
+	_ = poll(ctx, func() (bool, error) { return !t.server.Replicated || t.savedRedo.Load() >= uint64(redo), nil })
+}
+
+func (t *tracker) wake() {
+	select {
+	case t.moved <- struct{}{}:
+	default:
 	}
 }
 

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -198,5 +199,19 @@ func TestNothingThatPostgresWritesContradictsTheWAL(t *testing.T) {
 				t.Error("nothing is known of the table, so this test no longer tests anything")
 			}
 		})
+	}
+}
+
+func TestCopyKnowsWhichPagesItsSourceHad(t *testing.T) {
+	a, b := open(t, 0, options(t)), open(t, 1, options(t))
+	check(a.Init(a.ctx))
+	a.promote(2)
+	a.sql("CREATE TABLE t AS SELECT generate_series(1, 5000) v")
+	upstream, _ := b.admittedBy(a, 2)
+	check(b.Copy(b.ctx, upstream))
+	b.overwrite(a.fileOf("t"), 3, make([]byte, pageSize))
+	_, err := b.Fence(b.ctx)
+	if err = cmp.Or(err, b.Vouch(b.ctx)); !errors.Is(err, ErrDamaged) {
+		t.Errorf("it found %v", err)
 	}
 }

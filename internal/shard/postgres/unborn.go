@@ -63,6 +63,33 @@ func (s *Server) clearUnborn(c control) error {
 	return nil
 }
 
+// removeMadeSince removes the relations that a stopped server's log made after a fork, which may be zero. The new primary may give
+// their numbers to others, and pg_rewind would replace only the pages that this log names: not those of an index's unfinished build.
+func (s *Server) removeMadeSince(end wal.Position, fork wal.LSN) error {
+	if fork == 0 {
+		return nil
+	}
+	made := map[string]bool{}
+	err := s.scanWAL(end, fork, func(r *wal.Record) {
+		if relation, _, ok := truncation(r); ok && r.Info == createsFile {
+			name, _ := place{Relation: relation}.file()
+			made[name] = true
+		}
+	})
+	dirs, dirsErr := s.relationDirs()
+	err = cmp.Or(err, dirsErr)
+	for _, dir := range dirs {
+		names, listErr := s.names(path.Join(dataDir, dir))
+		err = cmp.Or(err, listErr)
+		for _, name := range names {
+			if match := relationFile.FindStringSubmatch(name); match != nil && made[dir+"/"+match[1]] {
+				err = cmp.Or(err, s.root.Remove(path.Join(dataDir, dir, name)))
+			}
+		}
+	}
+	return err
+}
+
 // clearFile leaves a file empty, or else removes it.
 func (s *Server) clearFile(name string, keep bool) error {
 	if info, err := s.root.Stat(name); err != nil || info.Size() == 0 {

@@ -2,8 +2,10 @@ package postgres
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
+	"path"
 	"strings"
 	"time"
 
@@ -50,7 +52,7 @@ func (s *Server) Vouch(ctx context.Context, files ...string) error {
 }
 
 // answerVouch leaves any other message as it is. It turns a request into a
-// query for the slot, which is gone if this is no longer the server that was copied.
+// query for the slot, which is gone if this is no longer the server that was copied. The tracker's writes go with it.
 func (s *Server) answerVouch(ctx context.Context, message pgproto3.FrontendMessage) (pgproto3.FrontendMessage, error) {
 	query, isQuery := message.(*pgproto3.Query)
 	if !isQuery || !strings.HasPrefix(query.String, vouchQuery) {
@@ -58,7 +60,13 @@ func (s *Server) answerVouch(ctx context.Context, message pgproto3.FrontendMessa
 	}
 	slot, files, _ := strings.Cut(strings.TrimPrefix(query.String, vouchQuery), " ")
 	slot = strings.ReplaceAll(slot, "'", "''")
-	return &pgproto3.Query{String: "SELECT 1 FROM pg_replication_slots WHERE slot_name = '" + slot + "'"}, s.Vouch(ctx, strings.Fields(files)...)
+	err := s.Vouch(ctx, strings.Fields(files)...)
+	if p := s.running.Load(); p != nil && err == nil {
+		p.tracker.awaitSaved(ctx)
+	}
+	const largest = 256 << 20 // a longer file fails its checksum
+	return &pgproto3.Query{String: fmt.Sprintf(`SELECT 1, encode(pg_read_binary_file('%s', 0, %d, true), 'base64')
+		FROM pg_replication_slots WHERE slot_name = '%s'`, path.Base(writesFile), largest, slot)}, err
 }
 
 // askVouch returns once upstream has vouched for the copy that was just taken, of these files or of all. Its error never says that this member is damaged.
@@ -69,6 +77,11 @@ func (s *Server) askVouch(ctx context.Context, upstream Upstream, files ...strin
 	}
 	if err != nil {
 		return fmt.Errorf("the source does not vouch for the copy: %w", err)
+	}
+	var source savedWrites
+	s.inherited.Store(nil)
+	if text, _ := base64.StdEncoding.DecodeString(row[len(row)-1]); s.Replicated && unseal(text, &source) {
+		s.inherited.Store(&source)
 	}
 	return nil
 }

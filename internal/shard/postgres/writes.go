@@ -129,13 +129,16 @@ func effectOf(r *wal.Record, version int) effect {
 	return touches
 }
 
+// createsFile is a record of the storageManager.
+const createsFile = 0x10
+
 // truncation returns how many pages a record leaves in a relation, if it makes or truncates one.
 func truncation(r *wal.Record) (name wal.Relation, pages uint32, ok bool) {
-	const create, truncate, ofData = 0x10, 0x20, 1
+	const truncate, ofData = 0x20, 1
 	order := binary.NativeEndian
 	switch {
 	case r.Manager != storageManager:
-	case r.Info == create && len(r.Data) >= 16:
+	case r.Info == createsFile && len(r.Data) >= 16:
 		return wal.RelationAt(r.Data), 0, order.Uint32(r.Data[12:]) == 0
 	case r.Info == truncate && len(r.Data) >= 20:
 		return wal.RelationAt(r.Data[4:]), order.Uint32(r.Data), order.Uint32(r.Data[16:])&ofData != 0

@@ -1,0 +1,106 @@
+package failover
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/tools/local"
+	"github.com/sluicedb/sluice/internal/wal"
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+// showsOnce is for a bug that must win a race against the node.
+func showsOnce(attempt func() (shown bool)) bool {
+	for range 8 {
+		if attempt() {
+			return true
+		}
+	}
+	return false
+}
+
+// The statement gets no error and its WAL names no lost page, so every member stores what it has read.
+func TestStatementThatReadsAZeroedPageBeforeTheScrub(t *testing.T) {
+	testcluster.KnownBug(t, "damaged-file", showsOnce(func() bool {
+		s := newScene(t)
+		file := s.coldTable()
+		s.leadAgain()
+		session := cluster.Session(t, 0)
+		session.Run("DROP TABLE IF EXISTS counted; CREATE TABLE counted (n bigint)")
+		s.zeroPage(file)
+		session.Run("INSERT INTO counted SELECT count(*) FROM cold")
+		s.awaitFailover()
+		session.Want("5000", "SELECT count(*) FROM cold")
+		s.check()
+		return session.Int("SELECT n FROM counted") != 5000
+	}))
+}
+
+// The node's pause is too short for it to notice, and stands for the time since it last heard from its primary.
+func TestStandbyLosesTheWALOfItsLastMoment(t *testing.T) {
+	testcluster.KnownBug(t, "last-moment-of-wal", showsOnce(func() bool {
+		s := newScene(t)
+		s.check()
+		session, postgres := cluster.Session(t, 0), directly(t, s.primary)
+		session.Run("DROP TABLE IF EXISTS last; CREATE TABLE last (v int)")
+		processes := [][]int{processes(s.second, "walreceiver"), cluster.PostgresPIDs(s.first.Name), cluster.PostgresPIDs(s.second.Name)}
+		postgres.Run("SELECT pg_switch_wal()")
+		time.Sleep(time.Second) // until both standbys have that
+		s.must(local.Signal(syscall.SIGSTOP, append(processes[0], s.first.PID)...))
+		segment := postgres.Run("SELECT pg_walfile_name(pg_current_wal_insert_lsn())")
+		session.Run("INSERT INTO last VALUES (1)")
+		s.must(local.Signal(syscall.SIGKILL, append(append(processes[1], processes[2]...), s.primary.PID)...))
+		s.must(os.Remove(filepath.Join(dataOf(s.first), "pg_wal", segment)))
+		s.must(local.Signal(syscall.SIGCONT, s.first.PID))
+		time.Sleep(5 * time.Second) // for an election without the primary
+		cluster.Heal(t)
+		return session.Int("SELECT count(*) FROM last") == 0
+	}))
+}
+
+// The node dies during a checkpoint, which has written the commit log. No page has the position of the commit.
+func TestPrimaryLosesTheWALOfItsLastMoment(t *testing.T) {
+	s := newScene(t)
+	s.check()
+	session, postgres := cluster.Session(t, 0), directly(t, s.primary)
+	session.Run("DROP TABLE IF EXISTS last; CREATE TABLE last AS SELECT 1 v")
+	controlFile := filepath.Join(dataOf(s.primary), "global", "pg_control")
+	postgres.Run("CHECKPOINT")
+	control, err := os.ReadFile(controlFile)
+	s.must(err)
+	postgres.Run("BEGIN; DELETE FROM public.last")
+	session.Run("INSERT INTO rows VALUES (%d)", lastID.Add(1))
+	time.Sleep(time.Second) // until both standbys have that
+	s.must(cluster.Signal(s.primary.Name, syscall.SIGSTOP))
+	end, err := wal.ParseLSN(postgres.Run("SELECT pg_current_wal_insert_lsn()"))
+	s.must(err)
+	segment := filepath.Join(dataOf(s.primary), "pg_wal", postgres.Run("SELECT pg_walfile_name('%s')", end))
+	postgres.RunEach("COMMIT", "CHECKPOINT")
+	s.killPrimary()
+	s.must(os.WriteFile(controlFile, control, 0o600))
+	s.must(os.Truncate(segment, int64(end%wal.SegmentSize)))
+	s.must(os.Truncate(segment, wal.SegmentSize))
+	s.awaitFailover()
+	session.Want("1", "SELECT count(*) FROM last")
+	s.leadAgain()
+	rows := session.Int("SELECT count(*) FROM last")
+	// Its commit log would be wrong for later tests.
+	s.empty(s.primary)
+	cluster.Heal(t)
+	testcluster.KnownBug(t, "last-moment-of-wal", rows == 0)
+}
+
+// No disk is old here, but the node that has restarted cannot know that.
+func TestShardWithOneMemberDownAndOneRestarted(t *testing.T) {
+	s := newScene(t)
+	s.check()
+	s.must(cluster.Kill(s.primary.Name, s.first.Name))
+	s.must(cluster.Start(s.first.Name))
+	time.Sleep(5 * time.Second)
+	_, serves := cluster.Status(t.Context()).Primary(0)
+	cluster.Heal(t)
+	testcluster.KnownBug(t, "restart-needs-all-three", !serves)
+}
