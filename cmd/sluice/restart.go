@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"strings"
@@ -9,9 +10,9 @@ import (
 	"time"
 )
 
-// restartIfStarved takes the error with which a node would exit. Not every library wraps its errors.
+// restartIfStarved takes the error with which a node would exit. Libraries flatten that, or blame something else.
 func restartIfStarved(ctx context.Context, err error) {
-	if err == nil || !strings.Contains(err.Error(), syscall.EMFILE.Error()) { // ENFILE's text begins so too
+	if err == nil || !strings.Contains(err.Error(), syscall.EMFILE.Error()) && canOpenFiles() { // ENFILE's text begins so too
 		return
 	}
 	slog.Warn("cannot run", "error", err)
@@ -20,6 +21,18 @@ func restartIfStarved(ctx context.Context, err error) {
 		restartUnless(ctx)
 	case <-ctx.Done():
 	}
+}
+
+func canOpenFiles() bool {
+	const few = 16
+	for range few {
+		file, err := os.Open("/")
+		if err != nil {
+			return !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE)
+		}
+		defer file.Close()
+	}
+	return true
 }
 
 // restart replaces this process by a new run of the same command, as soon as that could open its files. It returns only if that fails.

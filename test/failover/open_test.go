@@ -83,8 +83,7 @@ func TestPrimaryLosesTheWALOfItsLastMoment(t *testing.T) {
 	s.must(os.WriteFile(controlFile, control, 0o600))
 	s.must(os.Truncate(segment, int64(end%wal.SegmentSize)))
 	s.must(os.Truncate(segment, wal.SegmentSize))
-	s.awaitFailover()
-	session.Want("1", "SELECT count(*) FROM last")
+	session.Await("1", "SELECT count(*) FROM last")
 	s.leadAgain()
 	rows := session.Int("SELECT count(*) FROM last")
 	// Its commit log would be wrong for later tests.
