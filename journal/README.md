@@ -19,6 +19,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [failover](failover.md) | How is a primary replaced in a second, with one disk in doubt? |
 | | [replication](replication.md) | Who sends the WAL, and when? |
 | | [upgrades-and-damage](upgrades-and-damage.md) | How does a member cope with other programs, other libraries and lost files? |
+| | [written-pages](written-pages.md) | How does a member know what a page that it has never read must hold? |
 | | [recovery-time](recovery-time.md) | Where does the time go when a primary changes? |
 | | [placement](placement.md) | Who moves primaries, and what keeps them from flapping? |
 | | [split](split.md) | How does a shard become two, with one decision and no wrong scan? |

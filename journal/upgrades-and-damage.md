@@ -56,7 +56,7 @@ A file cut at a page's end is a smaller table to PostgreSQL, and vacuum cuts fil
 
 A dropped relation is excused by the catalog, which is cheap. Anything else needs a record since the measurement's checkpoint, which `pg_waldump` looks for from the newest segment back. The same rule covers two-phase files and the commit log. If that WAL is gone the file is excused, since a false alarm would come on every member. The suspects are saved before replay, which may make a file long again with empty pages.
 
-Left open: a node that dies in the milliseconds between a checkpoint and its measurement has only the one before. Zeroed pages within a file take a scan of all data, which came later: see [damaged-file](bugs/damaged-file.md).
+A node that dies between a checkpoint and its measurement has only the one before, and the [WAL makes up for that](written-pages.md). Zeroed pages within a file take a scan of all data, which came later: see [damaged-file](bugs/damaged-file.md).
 
 ## Rewinding while a member is away
 

@@ -18,18 +18,16 @@ Most of the work went into not raising false alarms, which could come on all thr
 
 A run of `sluice verify` on PostgreSQL 18, with 125 kills, pauses, cuts, old disks and splits and no damage, called no member damaged.
 
-**What is open.**
+A later fix has each member [read its own WAL](../written-pages.md). That finds pages which the scrub had never seen, and keeps an insert into a lost page, a vacuum that cuts it off, and an outdated image from the standbys.
 
-1. Between the damage and the next reading, statements get wrong answers, and a write that rests on them is replicated. The finder's script reads at once, and so still shows the fault, for zeros and for an older copy. Its second read, 25 s later, is now right in both cases (one run).
-2. A page that is lost between its write and its first reading is never noticed.
+**What is open.** Between the damage and the next reading, a statement gets a wrong answer, and what it stores elsewhere is replicated. The test shows why no node can stop that: `INSERT INTO counted SELECT count(*) FROM cold` over a zeroed page gets no error and no warning from PostgreSQL, and its WAL names only `counted`. Nor can PostgreSQL be made to refuse such a page: it extends its own files with zeros, as `TestWhatPostgresClearsIsNoDamage` shows. The finder's script reads at once, and so still shows the fault.
 
 | Considered | Why not |
 | --- | --- |
 | Check each read | The inputs of a statement on a zeroed page are those of a sound, smaller table, and unmodified PostgreSQL has no hook there. It would take a file system of our own, or running each statement on two members. |
 | Watch the files with `inotify` | It would pass the script, whose damage is a write, and find no real fault of a disk. |
-| Learn the written pages from the WAL's block references | That closes 2. Each member would have to parse all its WAL, and could judge a page only after a checkpoint. Not built. |
-| Compare positions between members | That also closes 2, but replay does not give every page the primary's position, and a false alarm there would be on both standbys. |
+| Compare positions between members | Replay does not give every page the primary's position, and a false alarm there would be on both standbys. |
 
 **Cost.** Up to 1% of a processor on each member. A node that starts may take a second longer.
 
-**Tests.** `TestZeroedAndOutdatedPagesAreDamage` and `TestWhatPostgresClearsIsNoDamage` in `internal/shard/postgres`; `TestPrimaryWithAZeroedPageCopiesAnew` in `test/failover`. `TestPageThatIsZeroedBeforeTheScrubHasSeenIt` there shows the second open case.
+**Tests.** `TestZeroedAndOutdatedPagesAreDamage` and `TestWhatPostgresClearsIsNoDamage` in `internal/shard/postgres`; `TestPrimaryWithAZeroedPageCopiesAnew` in `test/failover`. There too are `TestPageThatIsZeroedBeforeTheScrubHasSeenIt`, and `TestStatementThatReadsAZeroedPageBeforeTheScrub` for what is open.

@@ -10,6 +10,8 @@ Found by a model testing elections under disk faults.
 
 The proof does not count toward etcd's own "in quorum". If it did, a slow disk under all three would make them leave and rejoin.
 
+A later reading asked whether a shard node's watch could still go stale, and stall a prepared transaction. No way was found: shard nodes use the same client, and a meta node that is cut off fails the same proof.
+
 **Cost.** Four reads a second on each meta node. While all three take over a second for a read, watchers get their news late.
 
 **Test.** `TestWatcherLeavesANodeWhoseDiskHangs` in `internal/meta/topology`, on a store that hangs as etcd does.

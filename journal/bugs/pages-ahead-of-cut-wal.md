@@ -18,7 +18,7 @@ PostgreSQL itself writes some pages before their WAL: those of a new file, of an
 
 **A false alarm that went with it.** A loss of power may keep a later page of an unfinished write to the WAL, and not the one before. That left the same traces on a sound primary, which was then called damaged and counted as the shard's one bad disk. A model reading the fix suspected that. With clean pages, such a member now only takes a new copy.
 
-**What is left.** The commit log's pages carry no position. A cut that leaves no trace, after which only the commit log is ahead, is not found.
+**What was left** is in [page-check-has-holes](page-check-has-holes.md).
 
 **Cost.** A former primary reads those files once before it rejoins. If all three members restart, the shard waits for that.
 

@@ -361,14 +361,14 @@ func (t *tracker) inspect(end, flushed wal.LSN) error {
 }
 
 // settled returns what a chunk must hold on the disk. That lasts as long as the mark is the same.
-func (t *tracker) settled(at place) (_ sight, mark wal.LSN) {
+func (t *tracker) settled(at place) (_ owedPages, mark wal.LSN) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	r := t.Relations[at.Relation]
 	if t.scanner == nil || r == nil || at.index >= len(r.Chunks) {
-		return sight{}, 0
+		return owedPages{}, 0
 	}
-	return r.Chunks[at.index].Settled, max(r.cut, t.began)
+	return r.Chunks[at.index].owed(), max(r.cut, t.began)
 }
 
 // noteFilled takes what the scrub has read since redo was the latest checkpoint's.

@@ -6,11 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/wal"
+	"github.com/sluicedb/sluice/test/ports"
 )
 
 // tracked returns a primary whose buffers hold little, and its standby.
@@ -103,6 +106,7 @@ func TestLossesThatNoReadingPreceded(t *testing.T) {
 		"a cut":                      func(m *member, file string, _ []byte) { m.cut(file, 1) },
 		"a cut that replay fills up": func(m *member, file string, _ []byte) { m.cut(file, 70) },
 		"zeros":                      func(m *member, file string, _ []byte) { m.overwrite(file, 3, make([]byte, pageSize)) },
+		"one lost write":             func(m *member, file string, older []byte) { m.overwrite(file, 0, older[:pageSize]) },
 		"an older copy":              func(m *member, file string, older []byte) { m.overwrite(file, 0, older) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -122,7 +126,7 @@ func TestLossesThatNoReadingPreceded(t *testing.T) {
 			restartpoint()
 			file := a.fileOf("t")
 			older := must(b.root.ReadFile(file))[:chunkPages*pageSize]
-			a.sql("DELETE FROM t WHERE v = 500")
+			a.sql("DELETE FROM t WHERE v IN (5, 500)")
 			for range 6 {
 				a.sql("SELECT pg_logical_emit_message(true, '', ''), pg_switch_wal()")
 				restartpoint()
@@ -213,5 +217,34 @@ func TestCopyKnowsWhichPagesItsSourceHad(t *testing.T) {
 	_, err := b.Fence(b.ctx)
 	if err = cmp.Or(err, b.Vouch(b.ctx)); !errors.Is(err, ErrDamaged) {
 		t.Errorf("it found %v", err)
+	}
+}
+
+// BenchmarkTracker takes the records of keyed updates, in one call for each commit as a sender does at worst.
+func BenchmarkTracker(b *testing.B) {
+	o := Options{
+		Install: must(Find("")), Dir: b.TempDir(), Listen: ports.Addr(ports.For(b, 1)), Database: "postgres",
+		Replicated: true, Secret: key, MaxConnections: 20,
+	}
+	check(os.Chmod(filepath.Dir(o.Dir), 0o711))
+	a := &member{Server: must(Open(b.Context(), o)), ctx: b.Context()}
+	defer a.Close()
+	check(a.Init(a.ctx))
+	a.promote(2)
+	conn := must(a.connect(a.ctx, ""))
+	must(query(a.ctx, conn, "CREATE TABLE t (k int PRIMARY KEY, v int); INSERT INTO t SELECT generate_series(1, 10000), 0"))
+	var ends []wal.LSN
+	for k := range 10000 {
+		row := must(query(a.ctx, conn, fmt.Sprintf("BEGIN; UPDATE t SET v = 1 WHERE k = %d; COMMIT; SELECT pg_current_wal_flush_lsn()", k)))
+		ends = append(ends, must(wal.ParseLSN(row[0])))
+	}
+	t := &tracker{server: a.Server, own: true, log: a.running.Load().tracker.log}
+	t.files.History, t.log.ReadAt = t.log.History, t.files.ReadAt
+	defer t.closeFiles()
+	for i := 0; b.Loop(); i = (i + 1) % len(ends) {
+		if i == 0 {
+			t.begin(ends[0])
+		}
+		check(t.inspect(ends[i], ends[i]))
 	}
 }

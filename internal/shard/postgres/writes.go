@@ -233,6 +233,31 @@ func (w *writes) contradicted(r *wal.Record, version int) (name wal.Relation, bl
 	return name, 0, false
 }
 
+// owedPages is what a chunk must hold on the disk.
+type owedPages struct {
+	sight
+	least [chunkPages]wal.LSN
+}
+
+func (c *chunkWrites) owed() owedPages {
+	o := owedPages{sight: c.Settled}
+	for settled := c.Exact &^ c.Fresh; settled != 0; settled &= settled - 1 {
+		page := bits.TrailingZeros64(settled)
+		o.least[page] = c.Changed[page]
+	}
+	return o
+}
+
+// lost returns a page that is zeros or outdated, if there is one.
+func (o *owedPages) lost(positions []wal.LSN) (page int, ok bool) {
+	for page, at := range positions {
+		if at < o.least[page] {
+			return page, true
+		}
+	}
+	return o.sight.lost(positions)
+}
+
 // least returns what a page's position is known to have reached.
 func (c *chunkWrites) least(page int) wal.LSN {
 	switch {

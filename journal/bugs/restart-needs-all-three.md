@@ -1,0 +1,16 @@
+# Two of three do not serve if one of them has restarted
+
+**This bug is open.** The manual admitted it.
+
+**How it shows.** Two meta nodes are killed and one returns: nothing is served until the third does. The same holds for a shard whose primary is dead, or has a hung disk, while a standby has restarted and not yet caught up.
+
+**Cause.** The two that are there cannot tell this from another history. In that one, the survivor lagged, the other two acknowledged a write, and the one that returned has an older disk. Serving would lose the write (`TestOldDiskDoesNotCount`, `TestOldDiskAndLaggingNodeFormNoQuorum`). So when both fail at once, no fix keeps the promise about an outdated disk.
+
+Two narrower cases could be told apart. Neither was built, since a mistake there gives two leaders.
+
+| Case | Considered | The trouble |
+| --- | --- | --- |
+| One meta node has long been down when a second restarts | Remove a long absent voter, so that the survivor is known to hold every write and may found anew | A paused node that returns could not vote at once. And a founding by two would race with one by all three. |
+| The primary's disk hangs, and its node lives | Let it report what it has acknowledged, from memory | A new kind of vote in the election. While the other standby is down, it would gain nothing: no commit could reach two disks. |
+
+**Tests.** `TestOneOfTwoNodesThatWereDownReturns` in `test/meta`, and `TestShardWithOneMemberDownAndOneRestarted` in `test/failover`.
