@@ -96,6 +96,8 @@ func Run(ctx context.Context, config Config) error {
 			afresh = time.Now()
 		case errors.Is(err, syscall.EADDRINUSE) && time.Since(afresh) < portPatience && rest(ctx, alarm.Period):
 			slog.Warn("waiting for a port", "error", err)
+		case (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) && rest(ctx, diskInterval):
+			slog.Warn("waiting for room on the disk", "error", err)
 		default:
 			return err
 		}

@@ -8,6 +8,6 @@ Found by a model testing the core, with no fault at all. The vouching for copies
 
 **Fix.** A source now goes by its own look at its files, made after the copy: the checkup and a whole pass of the scrub. The members then copy in turn, at most twice an hour for one error, and the shard is whole in between. A page that fails its checksum stops copies only for as long as its table exists.
 
-**What is left.** The members are still called damaged for that error, and copy needlessly. A read beyond a file's end is also how a cut shows that came before the file's growth was measured, so it cannot simply be ignored.
+**What was left** is in [statement-error-taken-for-damage](statement-error-taken-for-damage.md).
 
 **Test.** `TestErrorThatTheFilesDoNotBearOutStopsNoCopy` in `internal/shard/postgres`.

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/sluicedb/sluice/test/testcluster"
 )
@@ -92,5 +94,25 @@ func TestInsertIntoACutFileIsRetriedOnASoundMember(t *testing.T) {
 	session.Run("INSERT INTO cold SELECT generate_series(1, 500)")
 	s.awaitFailover()
 	session.Want("5500", "SELECT count(*) FROM cold")
+	s.check()
+}
+
+// PostgreSQL keeps pages of such an index in mind through the TRUNCATE, and may read behind the file's end.
+func TestStatementsOwnReadBehindAFilesEndIsNoDamage(t *testing.T) {
+	s := newScene(t)
+	const fill = "TRUNCATE spots; INSERT INTO spots SELECT md5(i::text) FROM generate_series(1, 1000) i;"
+	const work = "BEGIN; CREATE TABLE spots (p text); CREATE INDEX ON spots USING spgist (p);" + fill + fill + "ROLLBACK"
+	alone := directly(t, s.primary)
+	since := s.log(s.primary)
+	_, want := alone.Try("SET search_path = public;" + work)
+	alone.Run("ROLLBACK")
+	if _, got := cluster.Session(t, 0).Try(work); testcluster.SQLState(got) != testcluster.SQLState(want) {
+		t.Errorf("got %v, and PostgreSQL gives %v", got, want)
+	}
+	t.Log("PostgreSQL gives", want)
+	time.Sleep(2 * time.Second) // for the node's upkeep
+	if !s.status(s.primary).Primary || strings.Contains(since(), "is damaged") {
+		t.Errorf("the primary took that for damage:\n%s", since())
+	}
 	s.check()
 }

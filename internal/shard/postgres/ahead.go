@@ -30,8 +30,6 @@ const (
 	ledMark = dataDir + "/sluice_led"
 	// ledSlack allows for the pages that were written as that checkpoint ended.
 	ledSlack = time.Minute
-	// visibilityMap ends the name of a file that can make rows visible to all.
-	visibilityMap = "_vm"
 )
 
 // An index that is built concurrently is in the catalog while it is written ahead of the WAL.
@@ -199,7 +197,7 @@ func (s *Server) filesAhead(ctx context.Context, end wal.LSN, hasChecksums bool)
 	names = slices.DeleteFunc(names, func(name string) bool { return !isRelationFile(name) })
 	for _, name := range names {
 		if isFirstSegment(name) {
-			names = append(names, name+visibilityMap) // its first file covers 32 TB
+			names = append(names, name+visibilityMap)
 		}
 	}
 	for _, name := range names {

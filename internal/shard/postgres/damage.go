@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -29,6 +30,8 @@ var (
 	lostDatabase = regexp.MustCompile(`^(FATAL:  "base/\d+" is not a valid data directory|PANIC:  could not open critical system index)`)
 	// failedRecovery matches the errors with no such code that a server dies of because of its files.
 	failedRecovery = regexp.MustCompile(`^startup: |control file|not a valid data directory|incompatible with server`)
+	// beyondEnd matches a read behind a file's end. Through faults of PostgreSQL's, an index can lead there on every member alike.
+	beyondEnd = regexp.MustCompile(`could not read blocks? (\d+)(?:\.\.\d+)? in file "([^"]+)": read only 0 of`)
 	// hardship matches those among them that lie in the machine or the settings.
 	hardship = regexp.MustCompile(`No space left|quota exceeded|memory|Too many open|Read-only|insufficient parameter|postmaster exit`)
 )
@@ -51,8 +54,24 @@ func (e entry) showsDamage(location string) bool {
 // IsDamage reports whether a backend's error, raised in the given source file, is of a fault in the data's files.
 func IsDamage(code, source, message string) bool {
 	const insufficientPrivilege = "42501" // also a role's lack of rights
-	return slices.Contains(fileCodes, code) && slices.Contains(storage, source) &&
+	return slices.Contains(fileCodes, code) && slices.Contains(storage, source) && !beyondEnd.MatchString(message) &&
 		(code != insufficientPrivilege || strings.HasSuffix(message, "Permission denied"))
+}
+
+// ShowsCut reports whether a backend's error is of a read behind a file's end where the WAL has put a page. It notes that damage.
+func (s *Server) ShowsCut(ctx context.Context, source, message string) bool {
+	match, p := beyondEnd.FindStringSubmatch(message), s.running.Load()
+	if source != "md.c" || match == nil || p == nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, answerTime)
+	defer cancel()
+	block, _ := strconv.Atoi(match[1])
+	if !p.tracker.hasLogged(ctx, match[2], block) {
+		return false
+	}
+	p.log.noteDamage(message)
+	return true
 }
 
 // Damage returns the first sign that the data directory is damaged, from then until it is replaced.

@@ -257,7 +257,7 @@ func (c *scrub) readChunk(ctx context.Context, name string, file *os.File, index
 	logged, _ := c.process.tracker.settled(place)
 	n, short := file.ReadAt(c.buffer[:min(chunkPages, int(f.Pages)-first)*pageSize], int64(first)*pageSize)
 	positions := make([]wal.LSN, 0, chunkPages)
-	var filled uint64
+	var filled, unmarked uint64
 	for page := range slices.Chunk(c.buffer[:n-n%pageSize], pageSize) {
 		number := first + len(positions)
 		at, readable := trustedPosition(page, firstBlock(name)+number, c.process.hasChecksums)
@@ -269,7 +269,13 @@ func (c *scrub) readChunk(ctx context.Context, name string, file *os.File, index
 		if at < redo && holdsRows(page) {
 			filled |= 1 << len(positions)
 		}
+		if at != 0 && at < redo && !isAllVisible(page) {
+			unmarked |= 1 << len(positions)
+		}
 		positions = append(positions, at)
+	}
+	if err := c.judgeMap(ctx, name, first, unmarked, redo); err != nil {
+		return err
 	}
 	if _, lost := logged.lost(positions); lost {
 		if err := c.process.tracker.judge(ctx, c.process, place); err != nil {

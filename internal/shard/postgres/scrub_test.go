@@ -196,3 +196,19 @@ func TestPageOfAnIndexThatIsBeingBuiltIsNotSettled(t *testing.T) {
 		t.Errorf("the settled pages are %b", written)
 	}
 }
+
+func TestOutdatedVisibilityMapIsDamage(t *testing.T) {
+	a := lonePrimary(t)
+	a.sql("CREATE TABLE t WITH (autovacuum_enabled = off) AS SELECT generate_series(1, 5000) v")
+	a.sql("VACUUM t")
+	a.checkpoint()
+	file := a.fileOf("t") + visibilityMap
+	older := must(a.root.ReadFile(file))
+	a.sql("DELETE FROM t WHERE v = 3000")
+	a.checkpoint()
+	check(errors.Join(a.Vouch(a.ctx), a.Damage()))
+	a.overwrite(file, 0, older)
+	if check(a.Vouch(a.ctx)); !errors.Is(a.Damage(), ErrDamaged) {
+		t.Error("a whole pass found nothing")
+	}
+}

@@ -243,7 +243,7 @@ func (t *tracker) renew(lookForTimeline bool) error {
 	}
 	// A copy's files hold what its source's did once it has passed the same checkpoint.
 	if source := t.server.inherited.Load(); source != nil && source.Writes.Redo <= redo && t.findHistory() == nil &&
-		source.At.Timeline <= t.log.History.Timeline && t.server.inherited.CompareAndSwap(source, nil) {
+		t.server.inherited.CompareAndSwap(source, nil) {
 		_ = t.resume(*source, redo)
 		t.savedRedo.Store(0)
 	}
@@ -299,8 +299,12 @@ func (t *tracker) keep(ctx context.Context, p *process) {
 			savedAt = saved.At.LSN
 			t.savedRedo.Store(uint64(saved.Writes.Redo))
 		}
-		if state, _ := p.log.current(); keptFrom != savedAt && (state.readable || state.writable) && t.server.keepWAL(ctx, savedAt) == nil {
-			keptFrom = savedAt
+		needed := savedAt
+		if source := t.server.inherited.Load(); source != nil {
+			needed = min(needed, source.At.LSN)
+		}
+		if state, _ := p.log.current(); keptFrom != needed && (state.readable || state.writable) && t.server.keepWAL(ctx, needed) == nil {
+			keptFrom = needed
 		}
 	}
 }

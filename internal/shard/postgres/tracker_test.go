@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"github.com/sluicedb/sluice/internal/wal"
 	"github.com/sluicedb/sluice/test/ports"
 )
@@ -246,5 +248,21 @@ func BenchmarkTracker(b *testing.B) {
 			t.begin(ends[0])
 		}
 		check(t.inspect(ends[i], ends[i]))
+	}
+}
+
+func TestReadBehindAFilesEndIsDamageOnlyWhereAPageWasLogged(t *testing.T) {
+	a, _ := tracked(t)
+	a.sql("CREATE TABLE t WITH (autovacuum_enabled = off) AS SELECT generate_series(1, 5000) v; CREATE INDEX ON t (v)")
+	file := a.fileOf("t")
+	name := strings.TrimPrefix(file, dataDir+"/")
+	if a.ShowsCut(a.ctx, "md.c", `could not read block 500 in file "`+name+`": read only 0 of 8192 bytes`) {
+		t.Error("a page that never was is missed")
+	}
+	a.evict()
+	a.cut(file, 2)
+	_, err := query(a.ctx, a.session(), "SET enable_seqscan = off; SET enable_bitmapscan = off; SELECT ctid FROM t WHERE v = 4000")
+	if e, _ := errors.AsType[*pgconn.PgError](err); e == nil || !a.ShowsCut(a.ctx, e.File, e.Message) || a.Damage() == nil {
+		t.Errorf("%v gave the damage %v", err, a.Damage())
 	}
 }

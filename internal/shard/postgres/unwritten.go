@@ -149,6 +149,23 @@ func (t *tracker) judge(ctx context.Context, p *process, at place) error {
 	return s.condemn(fmt.Sprintf("%spage %d of %s", hollowSign, first+page, name))
 }
 
+// hasLogged reports whether the whole WAL leaves a file's relation with the given block, or a later one.
+func (t *tracker) hasLogged(ctx context.Context, name string, block int) bool {
+	end, err := t.server.logEnd(ctx)
+	if t.catchUp(ctx); err != nil || wal.LSN(t.passed.Load()) < wal.EndBefore(end) {
+		return false
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	r := t.Relations[placeOf(name, 0).Relation]
+	for i, from := block/chunkPages, block%chunkPages; r != nil && i < len(r.Chunks); i, from = i+1, 0 {
+		if c := &r.Chunks[i]; (c.Fresh|c.Settled.Written)>>from != 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // readPositions returns those of a whole chunk. What lies beyond the file's end counts as zeros.
 func (s *Server) readPositions(name string, first int, hasChecksums bool) (positions []wal.LSN, err error) {
 	pages := make([]byte, chunkPages*pageSize)

@@ -16,6 +16,10 @@ func lostConnection() *core.Failure {
 	return core.Restart(shardwire.Unavailable, "the shard lost its connection to PostgreSQL")
 }
 
+func damaged(e *sqlerr.Error) *core.Failure {
+	return core.Restart(shardwire.Unavailable, "a file on the shard is damaged: "+e.Message)
+}
+
 // classify sorts an error from PostgreSQL or its connection.
 func classify(err error) *core.Failure {
 	if errors.Is(err, pool.ErrTooLarge) {
@@ -31,7 +35,7 @@ func classify(err error) *core.Failure {
 		return core.Restart(shardwire.Unavailable, e.Message)
 	case postgres.IsDamage(e.Code, e.File, e.Message):
 		// The node has read the same error in the log, and hands over.
-		return core.Restart(shardwire.Unavailable, "a file on the shard is damaged: "+e.Message)
+		return damaged(e)
 	}
 	// Dynamic SQL can ask for a statement's parameters to be quoted, and the token may be one. They come last.
 	if at := quotedParameters.FindStringIndex(e.Where); at != nil {

@@ -183,6 +183,9 @@ func (x *relay) ownCompleted(current step, m pgwire.Message) {
 func (x *relay) failed(current step, e *sqlerr.Error) {
 	x.stopped = x.stopped || e.SeverityUnlocalized == "ERROR" || x.at < slices.Index(x.steps, ends)
 	f := classify(e)
+	if x.t.ShowsCut(x.t.ctx, e.File, e.Message) {
+		f = damaged(e)
+	}
 	if current >= 0 {
 		s := &x.Job.Statements[current]
 		if s.Options&shardwire.Privileged != 0 {

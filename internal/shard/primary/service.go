@@ -68,6 +68,8 @@ type Term struct {
 	Sound func() bool
 	// Vouch looks at the data now, and fails if it lacks rows that another member may have.
 	Vouch func(context.Context) error
+	// ShowsCut looks into an error that may be of a file that was cut short, given its source file and message.
+	ShowsCut func(ctx context.Context, source, message string) bool
 	// Ready is called once requests are being served.
 	Ready func()
 }

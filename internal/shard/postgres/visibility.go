@@ -1,0 +1,68 @@
+package postgres
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/bits"
+	"path"
+	"strings"
+
+	"github.com/sluicedb/sluice/internal/wal"
+)
+
+// PostgreSQL believes a visibility map, and clears its bits without giving its page a new position. So an outdated map
+// shows only beside its table: a page whose bit is set also has a flag, and a checkpoint writes both or neither.
+
+// visibilityMap ends the name of that file. Its first gigabyte covers 32 TB.
+const visibilityMap = "_vm"
+
+func isAllVisible(page []byte) bool {
+	const flagsAt, allVisible = 10, 4
+	return binary.NativeEndian.Uint16(page[flagsAt:])&allVisible != 0
+}
+
+// judgeMap takes the pages of a chunk that lack the flag, and had not changed since redo. It notes damage if the map has their bit.
+// The member is not condemned: faults of PostgreSQL's have left such bits, and those would be on all members.
+func (c *scrub) judgeMap(ctx context.Context, name string, first int, unmarked uint64, redo wal.LSN) error {
+	const headerSize, perByte, perPage = 24, 4, (pageSize - 24) * 4
+	if unmarked == 0 {
+		return nil
+	}
+	relation, _, _ := strings.Cut(name, ".")
+	file, err := c.server.root.Open(path.Join(dataDir, relation+visibilityMap))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	page, holds, settled := make([]byte, pageSize), -1, false
+	for ; unmarked != 0; unmarked &= unmarked - 1 {
+		block := firstBlock(name) + first + bits.TrailingZeros64(unmarked)
+		if block/perPage != holds {
+			holds = block / perPage
+			if _, err := file.ReadAt(page, int64(holds)*pageSize); errors.Is(err, io.EOF) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			// Setting a bit does give it a position.
+			at, _ := trustedPosition(page, holds, c.process.hasChecksums)
+			settled = at < redo && c.process.hasChecksums // without them, a read beside a write may pass
+		}
+		if !settled || page[headerSize+block%perPage/perByte]>>(block%perByte*2)&1 == 0 {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(ctx, judgeTime)
+		listed, err := c.server.isListed(ctx, selectScrubbedFiles, name)
+		if cancel(); listed {
+			c.process.log.noteDamage(fmt.Sprintf("%s is outdated for block %d", relation+visibilityMap, block))
+		}
+		return err
+	}
+	return nil
+}
