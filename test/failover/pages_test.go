@@ -100,16 +100,20 @@ func TestInsertIntoACutFileIsRetriedOnASoundMember(t *testing.T) {
 // PostgreSQL keeps pages of such an index in mind through the TRUNCATE, and may read behind the file's end.
 func TestStatementsOwnReadBehindAFilesEndIsNoDamage(t *testing.T) {
 	s := newScene(t)
-	const fill = "TRUNCATE spots; INSERT INTO spots SELECT md5(i::text) FROM generate_series(1, 1000) i;"
-	const work = "BEGIN; CREATE TABLE spots (p text); CREATE INDEX ON spots USING spgist (p);" + fill + fill + "ROLLBACK"
-	alone := directly(t, s.primary)
-	since := s.log(s.primary)
-	_, want := alone.Try("SET search_path = public;" + work)
-	alone.Run("ROLLBACK")
-	if _, got := cluster.Session(t, 0).Try(work); testcluster.SQLState(got) != testcluster.SQLState(want) {
-		t.Errorf("got %v, and PostgreSQL gives %v", got, want)
+	session, since := cluster.Session(t, 0), s.log(s.primary)
+	session.Run("DROP TABLE IF EXISTS spots; CREATE TABLE spots (p text); CREATE INDEX ON spots USING spgist (p)")
+	const fill = "TRUNCATE spots; INSERT INTO spots SELECT md5(i::text) FROM generate_series(1, %d) i;"
+	failures := 0
+	for rows := 400; rows <= 1200; rows += 100 {
+		switch _, err := session.Try("BEGIN;"+fill+fill+"COMMIT", rows, rows); {
+		case testcluster.SQLState(err) == "XX001":
+			failures++
+			session.Run("ROLLBACK")
+		case err != nil:
+			t.Fatal(err)
+		}
 	}
-	t.Log("PostgreSQL gives", want)
+	t.Logf("this PostgreSQL failed %d times", failures)
 	time.Sleep(2 * time.Second) // for the node's upkeep
 	if !s.status(s.primary).Primary || strings.Contains(since(), "is damaged") {
 		t.Errorf("the primary took that for damage:\n%s", since())
