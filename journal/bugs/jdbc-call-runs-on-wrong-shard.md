@@ -2,7 +2,7 @@
 
 **Found by** a model testing drivers.
 
-**How it showed.** `{? = call balance(?)}` gave 0 for half the wallets. After a write, a writing function ran on that write's shard, and the commit succeeded: rows for a plain table were lost, and others were stored where no key finds them.
+**How it showed.** `{? = call balance(?)}` gave 0 for half the wallets. After a write, a writing function ran on that write's shard, and the commit succeeded: rows for a plain table were lost, and others were stored where no key finds them. A function that called `set_config` left its value on a shared backend, where other sessions read by it.
 
 **Cause.** The driver sends `f($1, $2)` with `$1` declared as `void`, and PostgreSQL leaves such arguments out. The planner counted it, found no function of that name with two arguments, and took the call for a pure one. If a default let the function take two, the key was read from the wrong place.
 

@@ -8,6 +8,6 @@
 
 **Cause.** The comparison lifts the restrictions in the table's row of `pg_class`, and that transaction has changed the same row.
 
-**Why it stays.** Not comparing whenever the row is locked would bring back copies that differ for good, which is worse. Lending the role `pg_read_all_data` would let a function in the table's index read every table. Changing `pg_policy` and `pg_attribute` in place of `pg_class` would only move the wait to grants on columns.
+**Why it stays.** Not comparing whenever the row is locked would bring back copies that differ for good, which is worse. Lending the role `pg_read_all_data` would let a function in the table's index read every table. Changing `pg_policy` and `pg_attribute` in place of `pg_class` would only move the wait to grants on columns. Scanning as the superuser, where no index or statistics have an expression, was weighed too. But `CREATE STATISTICS` does not wait for writers, so an owner could add one between that check and the scan, and have its function run as the superuser.
 
 **Test.** `TestComparedWriteBesideAnOpenGrant` in `test/transactions`, which is expected to fail.
