@@ -135,7 +135,7 @@ func (c *Catalog) useWritten(u *Usage, r *Relation, kinds Write) {
 		switch {
 		case other.cascadesFrom(r, kinds):
 			u.Clock, u.Further = u.Clock || other.setsDefaults(), true
-			c.useRelation(u, use{relation: other, touch: Reads | Writes, kinds: Update | Delete})
+			c.useRelation(u, use{relation: other, touch: Reads | Writes | Removes, kinds: Update | Delete})
 		case kinds != Insert && slices.ContainsFunc(other.ForeignKeys, func(k ForeignKey) bool { return k.Parent == r.OID }):
 			u.Footprint.Add(Footprint{other.OID: Refers})
 		}
@@ -191,6 +191,23 @@ func (c *Catalog) ReferrerOf(parent *Relation) *Relation {
 		}
 	}
 	return nil
+}
+
+// KeyTouch returns whether a write Seizes or Removes rows of r.
+func (c *Catalog) KeyTouch(r *Relation, write routine.Table) (touch Touch) {
+	isAssigned := func(name string) bool { return slices.Contains(write.Assigned, name) }
+	// A view has names of its own.
+	rekeys := r.Kind == View && write.Assigned != nil || slices.ContainsFunc(r.Unique, func(u Unique) bool { return slices.ContainsFunc(u.Columns, isAssigned) })
+	refers := func(child *Relation) bool {
+		return slices.ContainsFunc(child.ForeignKeys, func(k ForeignKey) bool { return r.Kind == View || c.Roots(k.Parent) == c.Roots(r.OID) })
+	}
+	if write.Upserted || rekeys && slices.ContainsFunc(c.relations, refers) {
+		touch |= Seizes
+	}
+	if write.Deleted || rekeys {
+		touch |= Removes
+	}
+	return touch
 }
 
 // cascadesFrom reports whether a foreign key's action can carry a write to parent over to r.

@@ -91,12 +91,14 @@ func (e Effects) WritesRows(footprint Footprint) bool {
 // Touch is a set of the ways to use a relation's rows.
 type Touch byte
 
-// The ways to use rows. A check of a foreign key Refers to them.
+// The ways to use rows. A check of a foreign key Refers to them. A write Seizes or Removes them as in shardwire.Access.
 const (
 	Reads Touch = 1 << iota
 	Writes
 	Locks
 	Refers
+	Seizes
+	Removes
 )
 
 // Footprint has the relations that code may use, by OID.

@@ -189,7 +189,9 @@ func (c *Catalog) useTable(u *Usage, code *routine.Code, t routine.Table) {
 	}
 	how.excludes = t.Excludes
 	for _, r := range c.tablesNamed(t) {
-		c.useRelation(u, how.of(r))
+		own := how.of(r)
+		own.touch |= c.KeyTouch(r, t)
+		c.useRelation(u, own)
 		if t.Inserted || t.Written && code.SetsDefault {
 			if why := c.strayDefault(r, t.Given); why != "" {
 				u.widen(Unknown, why)

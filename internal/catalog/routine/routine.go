@@ -109,6 +109,10 @@ type Table struct {
 	Excludes bool
 	// Locked says that it is the target of an upsert with a condition, which locks the rows that it leaves as they are.
 	Locked bool
+	// Upserted says that it is the target of ON CONFLICT DO UPDATE, and Deleted of DELETE or MERGE.
+	Upserted, Deleted bool
+	// Assigned lists the columns that an update sets.
+	Assigned []string
 	// Given lists the columns for which an insert surely has values.
 	Given []string
 }

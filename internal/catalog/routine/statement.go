@@ -153,15 +153,21 @@ func (c *Code) note(m proto.Message) {
 		if n.OnConflictClause == nil {
 			c.unread = n.Relation
 		} else {
-			c.change(n.Relation)
-			c.Tables[len(c.Tables)-1].Locked = n.OnConflictClause.WhereClause != nil
+			t := c.change(n.Relation, n.OnConflictClause.TargetList...)
+			t.Locked, t.Upserted = n.OnConflictClause.WhereClause != nil, n.OnConflictClause.TargetList != nil
 		}
 	case *pg.UpdateStmt:
-		c.change(n.Relation)
+		c.change(n.Relation, n.TargetList...)
 	case *pg.DeleteStmt:
-		c.change(n.Relation)
+		c.change(n.Relation).Deleted = true
 	case *pg.MergeStmt:
-		c.change(n.Relation)
+		var assigned []*pg.Node
+		for _, item := range n.MergeWhenClauses {
+			if when := item.GetMergeWhenClause(); when.CommandType == pg.CmdType_CMD_UPDATE {
+				assigned = append(assigned, when.TargetList...)
+			}
+		}
+		c.change(n.Relation, assigned...).Deleted = true
 		for _, item := range n.MergeWhenClauses {
 			if when := item.GetMergeWhenClause(); when.CommandType == pg.CmdType_CMD_INSERT {
 				c.insert(n.Relation, when.TargetList, item)
@@ -239,9 +245,14 @@ func nameOf(parts []*pg.Node) (name Name) {
 	return name
 }
 
-func (c *Code) change(table *pg.RangeVar) {
+func (c *Code) change(table *pg.RangeVar, assigned ...*pg.Node) *Table {
 	c.Writes = true
-	c.Tables = append(c.Tables, Table{Name: Name{table.Schemaname, table.Relname}, Written: true})
+	t := Table{Name: Name{table.Schemaname, table.Relname}, Written: true}
+	for _, column := range assigned {
+		t.Assigned = append(t.Assigned, column.GetResTarget().GetName())
+	}
+	c.Tables = append(c.Tables, t)
+	return &c.Tables[len(c.Tables)-1]
 }
 
 func (c *Code) insert(table *pg.RangeVar, columns []*pg.Node, values *pg.Node) {

@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
@@ -52,6 +53,9 @@ func (a *analysis) noteCode(t traits) {
 		if table == a.unsearched {
 			touch &^= catalog.Reads
 		}
+		if kinds != 0 {
+			touch |= a.keyTouch(table, kinds)
+		}
 		a.noteUse(table.Relation, touch, kinds)
 		if view := table.Relation.Through; view != nil {
 			a.noteUse(view, catalog.Reads, 0)
@@ -96,6 +100,15 @@ func touchOf(table *scope.Source) (catalog.Touch, catalog.Write) {
 		return catalog.Reads | catalog.Writes | catalog.Locks, writeKinds(q.Write)
 	}
 	return catalog.Reads | catalog.Writes, writeKinds(q.Write)
+}
+
+func (a *analysis) keyTouch(target *scope.Source, kinds catalog.Write) catalog.Touch {
+	write := routine.Table{Deleted: kinds&catalog.Delete != 0}
+	for _, set := range assignments(target.Query.Write) {
+		write.Assigned = append(write.Assigned, set.column)
+	}
+	write.Upserted = write.Assigned != nil && target.Query.Write.GetInsertStmt() != nil
+	return a.catalog.KeyTouch(target.Relation, write)
 }
 
 // noteUse takes in what a relation's triggers, policies and checks may do.
@@ -169,6 +182,7 @@ func (a *analysis) tablesAccess() shardwire.Access {
 	access := shardwire.Access{Proved: !r.Unbounded, Traceless: !r.Traces, NoCode: !r.Code, Draws: r.Draws, Recalls: r.Recalls, Folds: r.Folds}
 	sets := map[catalog.Touch]*shardwire.Tables{
 		catalog.Reads: &access.Reads, catalog.Writes: &access.Writes, catalog.Locks: &access.Locks, catalog.Refers: &access.Refers,
+		catalog.Seizes: &access.Seizes, catalog.Removes: &access.Removes,
 	}
 	for oid, touch := range r.footprint {
 		for way, tables := range sets {

@@ -75,7 +75,7 @@ func (g *GID) footprint() Footprint {
 	if writes&Everything.Writes == Everything.Writes { // as for any code that locks a table
 		f.emptied = writes
 	}
-	f.Add(Touch{filter: &g.Keys, Writes: writes, Locks: g.Tables, Refers: g.Tables, Exclusive: true, Moves: true})
+	f.Add(Touch{filter: &g.Keys, Writes: writes, Locks: g.Tables, Refers: g.Tables, Removes: writes, Exclusive: true, Moves: true})
 	return f
 }
 

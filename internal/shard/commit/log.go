@@ -20,9 +20,9 @@ type log struct {
 	ring [logSize]*Entry
 	len  uint64
 	// start is above all commits of earlier terms, and forgotten above all that have left the ring.
-	start, forgotten             timestamp.Timestamp
-	writes, locks, refers, moves bounds
-	advisory                     timestamp.Timestamp
+	start, forgotten                      timestamp.Timestamp
+	writes, locks, refers, moves, removes bounds
+	advisory                              timestamp.Timestamp
 	// emptied has the last commit, remembered or not, that may have emptied each table for older snapshots.
 	emptied byTable
 	// closed has the last commit that held a lock on the whole of each.
@@ -79,6 +79,7 @@ func (g *log) forget(e *Entry) {
 		g.writes.raise(t, t.Writes, e.At)
 		g.locks.raise(t, t.Locks, e.At)
 		g.refers.raise(t, t.Refers, e.At)
+		g.removes.raise(t, t.Writes&t.Removes, e.At)
 		if t.Moves {
 			g.moves.raise(t, t.Writes, e.At)
 		}
@@ -124,7 +125,7 @@ func (g *log) lastChange(t *Touch, tables shardwire.Tables, from, to timestamp.T
 // lastHolder returns a timestamp no earlier than the commit of any earlier holder of the locks
 // that t takes, and of the advisory ones, or zero if there is none above from.
 func (g *log) lastHolder(t *Touch, advisory []uint64, from timestamp.Timestamp) timestamp.Timestamp {
-	if t.targets() == 0 && len(advisory) == 0 {
+	if t.targets()|t.Refers == 0 && len(advisory) == 0 {
 		return timestamp.Timestamp{}
 	}
 	last := g.start
@@ -136,6 +137,7 @@ func (g *log) lastHolder(t *Touch, advisory []uint64, from timestamp.Timestamp) 
 	if from.Less(g.forgotten) {
 		last = timestamp.Max(last, g.locks.of(t, t.targets()|t.Refers))
 		last = timestamp.Max(last, g.refers.of(t, t.targets()))
+		last = timestamp.Max(last, g.removes.of(t, t.Seizes))
 		if t.Exclusive {
 			last = timestamp.Max(last, g.writes.of(t, t.Locks))
 			last = timestamp.Max(last, g.read.latest(t.Locks))

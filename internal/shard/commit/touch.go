@@ -17,8 +17,9 @@ type Touch struct {
 	Reads, Writes, Locks, Refers shardwire.Tables
 	// Row is set only if no other row is touched.
 	Row shardwire.Row
-	// Parents is as in Access.
-	Parents []shardwire.Row
+	// Parents, Seizes and Removes are as in Access.
+	Parents         []shardwire.Row
+	Seizes, Removes shardwire.Tables
 	// Inserts says that Writes only adds rows, Exclusive that Locks are whole tables, and Moves that rows leave the shard.
 	Inserts, Exclusive, Moves bool
 	// Mild says that Locks keep out no check of a foreign key.
@@ -37,7 +38,7 @@ func TouchOf(s *shardwire.Statement) Touch {
 	}
 	t := touchOf(&s.Access)
 	if !s.Changes() {
-		t.Writes, t.Locks, t.Refers = 0, 0, 0
+		t.Writes, t.Locks, t.Refers, t.Seizes = 0, 0, 0, 0
 	}
 	return t
 }
@@ -45,12 +46,13 @@ func TouchOf(s *shardwire.Statement) Touch {
 func touchOf(a *shardwire.Access) Touch {
 	if !a.Proved {
 		t := Everything
+		t.Seizes, t.Removes = a.Seizes, a.Removes
 		t.Locks = a.Locks // PostgreSQL's list does not show a row that a write has locked and left unchanged
 		return t
 	}
 	t := Touch{
 		Keys: a.Keys, Reads: a.Reads, Writes: a.Writes, Locks: a.Locks, Refers: a.Refers,
-		Inserts: a.Blind, Exclusive: a.Exclusive, Mild: a.Mild, Parents: a.Parents,
+		Inserts: a.Blind, Exclusive: a.Exclusive, Mild: a.Mild, Parents: a.Parents, Seizes: a.Seizes, Removes: a.Removes,
 	}
 	if a.Pointed {
 		t.Row = a.Row
@@ -81,22 +83,25 @@ func (t *Touch) changes(other *Touch, tables shardwire.Tables) bool {
 // a row that is being deleted, but they miss one that is being inserted or given the key.
 func (t *Touch) parents() Touch { return Touch{Keys: t.Keys, Reads: t.Refers} }
 
-// heldLockOf reports whether t may have held a lock that taker takes, without changing the locked row. A
-// changed row needs no such rule: whoever locks it under an older snapshot fails, or moves past the change.
+// heldLockOf reports whether t may have held a lock that taker takes, without changing the locked row. A changed
+// row needs no such rule unless taker Seizes it: whoever else locks it under an older snapshot fails, or moves past the change.
 func (t *Touch) heldLockOf(taker *Touch) bool {
 	taken := taker.Locks
 	if !taker.Inserts || t.Exclusive {
 		taken |= taker.Writes
 	}
-	return t.Locks&taken != 0 && t.sharesRows(taker) ||
-		(t.Refers&taker.Locks != 0 || t.keepsFromParent(taker)) && t.sharesKeys(taker) ||
+	return (t.Locks&taken != 0 || t.Writes&t.Removes&taker.Seizes != 0) && t.sharesRows(taker) ||
+		(t.Refers&taker.Locks != 0 || t.Refers&taker.Seizes != 0 && t.mayReferTo(taker.Row) || t.keepsFromParent(taker)) && t.sharesKeys(taker) ||
 		taker.Exclusive && t.Writes&taker.Locks != 0
 }
 
 // keepsFromParent reports whether t may have held a lock that other's foreign keys would wait for, if they share keys.
 func (t *Touch) keepsFromParent(other *Touch) bool {
-	return t.Locks&other.Refers != 0 && !t.Mild &&
-		(other.Parents == nil || slices.ContainsFunc(other.Parents, func(parent shardwire.Row) bool { return !parent.Differs(t.Row) }))
+	return t.Locks&other.Refers != 0 && !t.Mild && other.mayReferTo(t.Row)
+}
+
+func (t *Touch) mayReferTo(row shardwire.Row) bool {
+	return t.Parents == nil || slices.ContainsFunc(t.Parents, func(parent shardwire.Row) bool { return !parent.Differs(row) })
 }
 
 // Locks is what PostgreSQL says a transaction holds, after statements that were not Proved.
@@ -150,7 +155,7 @@ func (f *Footprint) Add(t Touch) {
 	keys.Add(t.Keys)
 	*last = Touch{
 		Keys: keys, Reads: last.Reads | t.Reads, Writes: last.Writes | t.Writes, Locks: last.Locks | t.Locks, Refers: last.Refers | t.Refers,
-		Exclusive: last.Exclusive || t.Exclusive, Moves: last.Moves || t.Moves,
+		Exclusive: last.Exclusive || t.Exclusive, Moves: last.Moves || t.Moves, Removes: last.Removes | t.Removes,
 	}
 }
 
@@ -249,7 +254,7 @@ func (f *Footprint) heldLockOf(taker *Touch) bool {
 	if taker.Exclusive && f.read&taker.Locks != 0 {
 		return true
 	}
-	if f.locks&(taker.targets()|taker.Refers) == 0 && !taker.Exclusive {
+	if f.locks&(taker.targets()|taker.Refers) == 0 && f.writes&taker.Seizes == 0 && !taker.Exclusive {
 		return false
 	}
 	for i := range f.touches {
