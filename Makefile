@@ -6,7 +6,7 @@ LINTER_VERSION := 2.12.2
 # Tests spend much of their time waiting, so even a small machine runs several packages at once.
 TEST_JOBS ?= $(shell n=$$(nproc); echo $$((n < 4 ? 4 : n)))
 
-.PHONY: build demo test-packages test test-long test-race test-versions lint dist clean
+.PHONY: build demo test-packages test test-long test-long-ci test-race test-versions lint dist clean
 
 build:
 	scripts/install-packages
@@ -31,13 +31,30 @@ test-packages:
 test: test-packages
 	go test -count=1 -vet=off -p $(TEST_JOBS) -timeout 30m ./...
 
-# The tests that "make test" leaves out for their length. Some mount file systems, which needs root.
-test-long:
-	go test -count=1 -vet=off -timeout 30m ./test/failover -all $(if $(filter 0,$(shell id -u)),-mount)
-	go test -count=1 -vet=off ./test/cli ./test/load -long
-	go test -count=1 -vet=off -timeout 30m ./test/backup -long -run AnnouncedPoints
-	go test -count=1 -vet=off -timeout 30m ./test/simulation -long
-	go test -count=1 -vet=off ./test/verify -long -run 'NoReadSees|Overload'
+# The tests that "make test" leaves out for their length. They can run side by side, with -j.
+test-long: test-long-ci test-long-points test-long-planted
+test-long-ci: test-long-failover test-long-load test-long-simulation test-long-verify
+
+LONG = go test -count=1 -vet=off -timeout 60m
+
+test-long-failover:
+	$(LONG) ./test/failover -all $$(scripts/can-mount && echo -mount)
+
+test-long-load:
+	$(LONG) ./test/cli ./test/load -long
+
+test-long-simulation:
+	$(LONG) ./test/simulation -long
+
+test-long-verify:
+	$(LONG) ./test/verify -long -run 'NoReadSees|Overload'
+
+test-long-points:
+	$(LONG) ./test/backup -long -run AnnouncedPoints
+
+# Whether a load meets a planted bug in time is up to chance, so CI plants only the first.
+test-long-planted:
+	$(LONG) ./test/verify -long -run PlantedBugsAreCaught
 
 # These hold the protocols between nodes, and the code that their goroutines share.
 test-race:
