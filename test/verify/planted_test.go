@@ -48,7 +48,7 @@ var plantedBugs = []plantedBug{{
 	eightShards + "--duration 2s", []history.Check{history.TornSum, history.Snapshot},
 }, {
 	"a lookup says aborted without a fence",
-	"internal/gateway/shards/outcome.go", "case t.fenced == shards:", "case t.answered == shards:",
+	"internal/gateway/shards/outcome.go", "outcome, tally, err := c.poll(ctx, id, true)", "outcome, tally, err := Aborted, Tally{}, error(nil)",
 	twoShards, []history.Check{history.WrongLookup},
 }, {
 	"nothing is retried silently",
@@ -111,11 +111,11 @@ var plantedBugs = []plantedBug{{
 }, {
 	"an insert needs no snapshot, whatever its triggers read",
 	"internal/gateway/plan/exempt.go", "return !a.reach.searches && (", "return (!a.reach.searches || " + loneInsertsTriggers + " > 0) && (",
-	threeShards, []history.Check{history.LockRule},
+	threeShards, []history.Check{history.RealTime},
 }, {
 	"an insert needs no snapshot, whatever its defaults read",
 	"internal/gateway/plan/exempt.go", "return !a.reach.searches && (", "return (!a.reach.searches || " + loneInsertsTriggers + " == 0) && (",
-	threeShards, []history.Check{history.LockRule},
+	threeShards, []history.Check{history.RealTime},
 }, {
 	"a write through a view ignores what the view reads",
 	"internal/gateway/plan/access.go", "a.noteUse(view, catalog.Reads, 0)", "_ = view",

@@ -85,7 +85,7 @@ func Prepare(ctx context.Context, config Config) (*Load, error) {
 	if err := l.dataset().Prepare(ctx, l.env); err != nil {
 		return nil, err
 	}
-	err = l.env.Exec(ctx, slices.Concat(storedCode, countingCode, l.viewCode())...)
+	err = l.env.Exec(ctx, slices.Concat(storedCode, countingCode, sharedCode)...)
 	l.began = time.Now()
 	return l, err
 }

@@ -166,7 +166,7 @@ func (w *worker) note(s step, result client.Result, sent, answered history.Time)
 		asked = func(key int64) bool { return key == s.args[0] }
 	case readPair:
 		record.OneShard, record.Expected, asked = true, 2, func(key int64) bool { return slices.Contains(s.args, key) }
-	case writeAndRead, writeViewed:
+	case writeAndRead, writeViewed, insertDefaulted, insertStamped:
 		noteBeside(s, result, record)
 		fallthrough
 	case writeCell, writePadded:

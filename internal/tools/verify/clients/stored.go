@@ -2,7 +2,6 @@ package clients
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/sluicedb/sluice/internal/tools/bench/drive"
 	"github.com/sluicedb/sluice/internal/tools/client"
@@ -75,24 +74,39 @@ func (w *worker) copyStub() []step {
 	return []step{{txn: t, statement: stubs.copy, input: input, ends: true}}
 }
 
-// viewCode makes a view that shows, beside each cell, the first shared cell of its generation.
-func (l *Load) viewCode() []string {
-	return []string{
-		fmt.Sprintf(`CREATE OR REPLACE FUNCTION verify_shared_beside(cell bigint) RETURNS bigint LANGUAGE sql STABLE
-			AS 'SELECT %s FROM verify_shared WHERE id = %d + cell / %d * %d'`, packedVersion, firstShared, l.width, sharedPerGeneration),
-		`CREATE VIEW verify_viewed AS SELECT *, verify_shared_beside(id) AS shared FROM verify_cells`,
-	}
+// sharedCode makes a view, a default and a trigger that each read the shared cell which the session has named.
+var sharedCode = []string{
+	`CREATE OR REPLACE FUNCTION verify_named() RETURNS bigint LANGUAGE sql STABLE
+		AS $$SELECT ` + packedVersion + ` FROM verify_shared WHERE id = current_setting('verify.shared')::bigint$$`,
+	`CREATE VIEW verify_viewed AS SELECT *, verify_named() AS shared FROM verify_cells`,
+	`ALTER TABLE verify_defaulted ALTER shared SET DEFAULT verify_named()`,
+	`CREATE OR REPLACE FUNCTION verify_stamp() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.shared := verify_named(); RETURN NEW; END'`,
+	`CREATE TRIGGER stamp BEFORE INSERT ON verify_stamped FOR EACH ROW EXECUTE FUNCTION verify_stamp()`,
 }
 
-var writeViewed = client.NewStatement("UPDATE verify_viewed" + newVersion + ", balance = balance + $2 WHERE id = $3 RETURNING " + cellColumns + ", shared")
+const insertBeside = " (writer, id) VALUES ($1, $3) RETURNING id, 1, writer, $2::bigint, shared"
 
-// writeThroughView writes a shared cell, and at once reads it by way of the view, on a shard that may have yet to apply that commit.
-func (w *worker) writeThroughView(ctx context.Context) {
-	shared := firstShared + w.current*sharedPerGeneration
-	w.submit(ctx, &w.home, w.sharedWriteOf(shared, true))
-	t := w.newTxn("autocommit write through a view")
-	t.Keys, t.PerStatement = w.cells(1), true
-	w.submit(ctx, &w.home, []step{{txn: t, statement: writeViewed, args: []int64{t.N, 0, t.Keys[0]}, beside: []int64{shared}, ends: true}})
+var (
+	nameShared      = client.NewStatement("SELECT set_config('verify.shared', $1::bigint::text, false)")
+	writeViewed     = client.NewStatement("UPDATE verify_viewed" + newVersion + ", balance = balance + $2 WHERE id = $3 RETURNING " + cellColumns + ", shared")
+	insertDefaulted = client.NewStatement("INSERT INTO verify_defaulted" + insertBeside)
+	insertStamped   = client.NewStatement("INSERT INTO verify_stamped" + insertBeside)
+)
+
+// readSharedByCode writes a shared cell, and at once has such code read it, on a shard that may have yet to apply that commit.
+func (w *worker) readSharedByCode(ctx context.Context) {
+	named, _ := w.home.Conn(ctx) // submit deals with a failure
+	first := w.newTxn("write to a reference table")
+	first.Keys = []int64{w.anyShared()}
+	steps := []step{{statement: nameShared, args: first.Keys}, {statement: writeShared, args: []int64{first.N, first.Keys[0]}}}
+	if !w.submit(ctx, &w.home, w.explicit(first, true, steps)) || named == nil || named.Lost() {
+		return
+	}
+	t, write := w.newTxn("autocommit write whose code reads"), []*client.Statement{writeViewed, insertDefaulted, insertStamped}[w.rand.IntN(3)]
+	if t.Keys, t.PerStatement = w.cells(1), true; write != writeViewed {
+		t.Keys = []int64{firstUnread + t.N}
+	}
+	w.submit(ctx, &w.home, []step{{txn: t, statement: write, args: []int64{t.N, 0, t.Keys[0]}, beside: first.Keys, ends: true}})
 }
 
 // readWithEffect is read, now and then with a call that writes no row. It is for transaction blocks, since it may use up an id.

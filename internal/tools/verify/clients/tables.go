@@ -20,7 +20,7 @@ import (
 //   - verify_entries is distributed and starts empty. Each row with a key is one version of
 //     that cell. No key is unique there, so that a row loaded twice stays to be found;
 //   - verify_rekeyed is like it, but a trigger gives each row its key;
-//   - those from firstUnread on are read only at the end: tickets, stubs, receipts, numbered rows and the inbox.
+//   - those from firstUnread on are read only at the end: tickets, stubs, receipts, numbered, defaulted and stamped rows, and the inbox.
 const (
 	firstShared  = 1 << 40
 	firstEntry   = 1 << 50
@@ -57,6 +57,8 @@ func (l *Load) dataset() *drive.Dataset {
 		{Name: "verify_numbered", Key: "id", Columns: "id bigint NOT NULL, writer bigint NOT NULL, drawn bigserial"},
 		{Name: "verify_tickets", Key: "place", Columns: "place bigint NOT NULL, stall bigint NOT NULL, id bigint NOT NULL, writer bigint NOT NULL"},
 		{Name: "verify_stubs", Key: "place", Columns: "writer bigint NOT NULL, id bigint, stall bigint, place bigint, counted bigint, PRIMARY KEY (place, stall, id)"},
+		{Name: "verify_defaulted", Key: "id", Columns: "id bigint NOT NULL, writer bigint NOT NULL, shared bigint"},
+		{Name: "verify_stamped", Key: "id", Columns: "id bigint NOT NULL, writer bigint NOT NULL, shared bigint"},
 		{Name: "verify_door", Key: "id", Columns: "id bigint"},
 		counters("verify_stalls", "sales"),
 		sharedStalls,
@@ -84,7 +86,8 @@ var storedCode = []string{
 // One statement reads them all, so that a row in two tables counts twice.
 const selectEntries = `SELECT id, writer FROM verify_entries UNION ALL SELECT id, writer FROM verify_rekeyed
 	UNION ALL SELECT id, writer FROM verify_inbox UNION ALL SELECT id, writer FROM verify_numbered UNION ALL SELECT id, writer FROM verify_tickets
-	UNION ALL SELECT id, writer FROM verify_stubs UNION ALL SELECT id, writer FROM verify_receipts`
+	UNION ALL SELECT id, writer FROM verify_stubs UNION ALL SELECT id, writer FROM verify_receipts
+	UNION ALL SELECT id, writer FROM verify_defaulted UNION ALL SELECT id, writer FROM verify_stamped`
 
 // keyOn returns the lowest key that lies on a shard.
 func (l *Load) keyOn(shard int) int64 { return l.keyIn(l.env.Layout, shard) }

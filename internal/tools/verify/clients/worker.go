@@ -83,7 +83,7 @@ func (w *worker) followGeneration() {
 
 func (w *worker) act(ctx context.Context) {
 	first, end := w.current*w.width, (w.current+1)*w.width
-	switch percent := w.rand.IntN(130); {
+	switch percent := w.rand.IntN(133); {
 	case percent < 30:
 		script := w.anyWrite(percent)
 		if w.submit(ctx, &w.home, script) && w.rand.IntN(2) == 0 {
@@ -128,9 +128,9 @@ func (w *worker) act(ctx context.Context) {
 		w.submit(ctx, &w.home, w.post())
 	case percent < 124:
 		w.submit(ctx, &w.home, w.copyStub())
-	case percent < 126:
-		w.writeThroughView(ctx)
-	case percent < 127:
+	case percent < 129:
+		w.readSharedByCode(ctx)
+	case percent < 130:
 		w.overtake(ctx)
 	default:
 		w.submit(ctx, &w.home, w.numbered())

@@ -73,14 +73,14 @@ func (w *worker) wideWrite(pipelined bool) []step {
 	return w.explicit(t, pipelined, steps)
 }
 
-// sharedWrite writes the reference table, alone or with a distributed cell.
-func (w *worker) sharedWrite(pipelined bool) []step {
-	return w.sharedWriteOf(firstShared+w.current*sharedPerGeneration+w.rand.Int64N(sharedPerGeneration), pipelined)
+func (w *worker) anyShared() int64 {
+	return firstShared + w.current*sharedPerGeneration + w.rand.Int64N(sharedPerGeneration)
 }
 
-func (w *worker) sharedWriteOf(key int64, pipelined bool) []step {
+// sharedWrite writes the reference table, alone or with a distributed cell.
+func (w *worker) sharedWrite(pipelined bool) []step {
 	t := w.newTxn("write to a reference table")
-	t.Keys = []int64{key}
+	t.Keys = []int64{w.anyShared()}
 	write := step{txn: t, statement: writeShared, args: []int64{t.N, t.Keys[0]}}
 	if w.rand.IntN(3) == 0 {
 		write.ends, t.PerStatement = true, len(w.byShard) == 1
