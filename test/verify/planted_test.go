@@ -37,6 +37,9 @@ const futureStates = "a rewind or a copy loses a prepared transaction"
 // unflushedCommits shows only in epochs, which an idle machine would not have.
 const unflushedCommits = "a commit in an epoch is answered before it is flushed"
 
+// flushedCommits shows only outside them, which a busy machine would never be.
+const flushedCommits = "a commit that was not flushed is taken for one that was"
+
 const loneInsertsTriggers = "a.node.GetInsertStmt() != nil && len(a.bound.Tables) == 1 && a.bound.Tables[0].Relation != nil && len(a.bound.Tables[0].Relation.Triggers)"
 
 const lostReplies = "--shards 2 --faults lose-links --count 3 --bulk-mb 0"
@@ -89,7 +92,7 @@ var plantedBugs = []plantedBug{{
 	"internal/shard/core/outbox.go", "case o.needs > c.durable:", "case o.needs > c.durable && b.entry == nil:",
 	"--shards 2 --faults lag-both-and-kill,kill-all --count 2 --seed 1", []history.Check{history.LostWrite},
 }, {
-	"a commit that was not flushed is taken for one that was",
+	flushedCommits,
 	"internal/shard/primary/pipeline.go", "commitUnflushed, commitFlushed)", "commitUnflushed, commitUnflushed)",
 	"--shards 2 --count 4 " + lostTails, []history.Check{history.LostWrite},
 }, {
@@ -243,8 +246,8 @@ func (b plantedBug) overlay(t *testing.T) string {
 	dir := t.TempDir()
 	replaced := map[string]string{}
 	b.plant(t, dir, replaced)
-	if b.name == unflushedCommits {
-		plantedBug{file: "internal/shard/primary/pace.go", old: "min(max(share, 0), 1)", new: "min(max(share, 1), 1)"}.plant(t, dir, replaced)
+	if pace, ok := map[string]string{unflushedCommits: "min(max(share, 1), 1)", flushedCommits: "min(max(share, 0), 0)"}[b.name]; ok {
+		plantedBug{file: "internal/shard/primary/pace.go", old: "min(max(share, 0), 1)", new: pace}.plant(t, dir, replaced)
 	}
 	overlay := filepath.Join(dir, "overlay.json")
 	mapping, _ := json.Marshal(map[string]any{"Replace": replaced})
