@@ -1,0 +1,13 @@
+# A file that was cut just as a checkpoint ended passed for truncated
+
+Found by a model running the long tests, when the test of [another fix](third-loss-is-not-mended.md) failed once on a busy machine.
+
+**How it showed.** A standby's table was cut right after a restartpoint. The member never noticed, stayed healthy, and could have led without those rows.
+
+**Cause.** A file that has shrunk is excused if the WAL since the last measurement's redo point is gone, since a truncation could have been in it. The checkpoint had just removed that WAL. Our first guess was a race in the test.
+
+**Fix.** None of its own. The [tracker](damaged-file.md), which came at the same time, keeps that WAL by a slot until the next checkpoint, also while the node is stalled.
+
+**What is left.** By reasoning, a cut is still excused if a second checkpoint removes the WAL after the tracker has moved on, and before the next checkup, which comes within about a second. A shard of one has no tracker.
+
+**Test.** `TestFileThatIsCutAsACheckpointRemovesTheWAL` in `test/failover` forces the order. Before the tracker it waited in vain for a new copy.
