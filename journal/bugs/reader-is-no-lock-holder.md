@@ -8,8 +8,8 @@
 
 **Fix.** A footprint has the tables that its branch read. Whoever locks one of them whole takes that commit for a holder. A claim does not say which mode it takes, so that goes for `SHARE` too.
 
-**What stays.** A read on a stream of its own gives up its lock when it ends, so `LOCK` does not wait for that transaction at all. Keeping such locks would take a backend for each open reader. `FOR SHARE` holds on every path.
+**What stays open** (`lock-passes-reader`). A read on a stream of its own gives up its lock when it ends, so `LOCK` does not wait for that transaction at all. Keeping such locks would take a backend for each open reader. `FOR SHARE` holds on every path.
 
 **Cost.** A transaction that locks a table after its snapshot has more commits to see, and so restarts a little more often.
 
-**Test.** `TestLockSeesAHolderThatOnlyReadItsTable` in `test/transactions`.
+**Test.** `TestLockSeesAHolderThatOnlyReadItsTable` in `test/transactions`. `TestLockBehindAReaderThatWroteOnAnotherShard` shows what stays, and is marked as a known bug.

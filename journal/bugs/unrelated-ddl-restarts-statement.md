@@ -17,7 +17,7 @@ A shard refuses a request that was planned before a change which may concern it.
 | A savepoint before each such statement | Every write across shards at this level would pay for a subtransaction. |
 | Have all DDL say what it concerns | Rights, policies and functions reach statements that do not name them, so a mistake gives a wrong answer. |
 
-Neither was built. The generator now runs DDL beside its statements. It counts these restarts, and repeats such a statement while no DDL runs.
+Neither was built. The generator runs DDL beside every statement that is its transaction's first, keeps it from those that follow a result, and excuses no 40001.
 
 ## Test
 

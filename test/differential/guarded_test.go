@@ -155,11 +155,7 @@ func (w *world) compare(g *generator, seen *tally, s statement, writes ...*table
 		a.modifiers = nil // TestStatements compares them
 		return a
 	}
-	ask := func() answer { return run(w.sluice, func(s statement) answer { return w.run(w.sluice, s) }) }
-	got := ask()
-	if begin != "" {
-		got = seen.despiteDDL(got, ask)
-	}
+	got := run(w.sluice, func(s statement) answer { return w.run(w.sluice, s) })
 	want := got
 	if !got.refused() {
 		want = run(w.plain, w.audited)

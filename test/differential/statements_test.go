@@ -7,13 +7,11 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
-	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/test/claims"
 	"github.com/sluicedb/sluice/test/testcluster"
 )
@@ -78,9 +76,8 @@ type tally struct {
 	// refusals holds the statements refused with each message.
 	refusals    map[string][]string
 	differences []string
-	// schema keeps other sessions' DDL from a statement that it has restarted once, and restarts counts those.
-	schema   sync.RWMutex
-	restarts int
+	// schema keeps other sessions' DDL from a statement that is too late in its transaction for a silent retry.
+	schema sync.RWMutex
 }
 
 func compareStatements(t *testing.T, c *testcluster.Cluster, sluice, plain, prefix string, w workload, shards, count int) {
@@ -161,20 +158,6 @@ func (s *tally) count(statement statement, a answer) {
 	}
 }
 
-// despiteDDL returns a statement's answer. If that is the 40001 of journal/bugs/unrelated-ddl-restarts-statement.md,
-// it is asked again while no DDL runs, and must then be right.
-func (s *tally) despiteDDL(a answer, again func() answer) answer {
-	if a.err == nil || a.err.Code != sqlerr.CodeRestart || !strings.Contains(a.err.Message, "schema") {
-		return a
-	}
-	s.Lock()
-	s.restarts++
-	s.Unlock()
-	s.schema.RLock()
-	defer s.schema.RUnlock()
-	return again()
-}
-
 func (s *tally) differ(report string) {
 	s.Lock()
 	defer s.Unlock()
@@ -191,8 +174,8 @@ func (s *tally) report(t *testing.T) {
 		t.Logf("refused %d times: %s\n%s", len(list), message, slices.MinFunc(list, byLength))
 	}
 	share := func(n int) float64 { return float64(n) / float64(s.total) }
-	t.Logf("seed %d: %d statements, %d different, %d restarted by DDL, %.2f%% refused, %.1f%% failed on both, %.1f%% returned rows",
-		*seed, s.total, len(s.differences), s.restarts, 100*share(refused), 100*share(s.failed), 100*share(s.withRows))
+	t.Logf("seed %d: %d statements, %d different, %.2f%% refused, %.1f%% failed on both, %.1f%% returned rows",
+		*seed, s.total, len(s.differences), 100*share(refused), 100*share(s.failed), 100*share(s.withRows))
 	slices.SortFunc(s.differences, byLength)
 	for _, d := range s.differences[:min(len(s.differences), *shown)] {
 		t.Error(d)

@@ -43,6 +43,8 @@ const headStart = 50
 // compareWait wants what PostgreSQL gives for a statement that waited, or for one that came just after the rival's commit.
 func (w *world) compareWait(g *generator, seen *tally) bool {
 	const begin = "BEGIN ISOLATION LEVEL READ COMMITTED"
+	seen.schema.RLock() // journal/bugs/unrelated-ddl-restarts-statement.md
+	defer seen.schema.RUnlock()
 	hold, s := g.fill(pick(g, holds...)), statement{sql: g.fill(pick(g, waiters...))}
 	// finish takes the statement back, and adds to its answer the contents that it had left.
 	finish := func(conn *pgconn.PgConn, a answer) answer {
@@ -68,18 +70,17 @@ func (w *world) compareWait(g *generator, seen *tally) bool {
 		w.must(rival, "COMMIT")
 		return finish(conn, <-done)
 	}
-	later := func(conn *pgconn.PgConn) answer {
-		w.must(conn, begin)
-		return finish(conn, w.run(conn, s))
+	later := func() answer {
+		w.must(w.plain, begin)
+		return finish(w.plain, w.run(w.plain, s))
 	}
 	polls := 0
 	got := meet(w.sluice, w.rival.sluice, func() bool { polls++; return polls > headStart })
 	want := meet(w.plain, w.rival.plain, func() bool {
 		return string(w.must(w.rival.plain, fmt.Sprintf("SELECT pg_blocking_pids(%d) <> '{}'", w.plain.PID()))[0][0]) == "t"
 	})
-	got = seen.despiteDDL(got, func() answer { return later(w.sluice) })
 	seen.count(s, got)
-	if got.refused() || got.equals(want) || got.equals(later(w.plain)) {
+	if got.refused() || got.equals(want) || got.equals(later()) {
 		return true
 	}
 	seen.differ(w.report("while another held "+hold+":", s, got, want))

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"runtime"
 	"strconv"
 	"strings"
 	"testing"
@@ -36,8 +37,6 @@ func TestAGatewayKeepsToItsBoundsOnMemory(t *testing.T) {
 		bufferMiB = 8
 		// slackMiB is for plans, sessions, links, garbage and the program's own pages.
 		slackMiB = 120
-		// stacksMiB is for new threads, whose stacks count against the cap although they are hardly used.
-		stacksMiB = 16 * 8
 		// tokensMiB is what a statement of maxTokens takes.
 		maxTokens, tokensMiB = 200_000, 120
 	)
@@ -51,7 +50,8 @@ func TestAGatewayKeepsToItsBoundsOnMemory(t *testing.T) {
 		create function shout() returns trigger language plpgsql as $$begin raise notice '%', repeat('n', 4000); return null; end$$;
 		create table loud (k int); select create_distributed_table('loud', 'k'); create trigger s before insert on loud for each row execute function shout()`)
 	t.Setenv("GOGC", "20")
-	t.Setenv("GOMAXPROCS", "4")
+	// stacksMiB is for new threads, whose stacks count against the cap although they are hardly used.
+	stacksMiB := (runtime.NumCPU() + 12) * 8
 	tooLong := tooLongStatements()
 	parameter := strings.Repeat("p", 30<<20)
 	for _, load := range []struct {

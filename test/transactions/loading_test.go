@@ -85,6 +85,30 @@ func TestCopyJudgesAllRowsByOneState(t *testing.T) {
 	}
 }
 
+// The rate changes once, for certain, after the first rows have been numbered and before the last have been sent.
+func TestCopyGivesAllRowsOneValueOfAStableDefault(t *testing.T) {
+	for _, place := range []string{distributeLoaded, copyLoaded} {
+		s := setUp(t, withTurns).withRate()
+		other := s.another(1)
+		s.do("CREATE TABLE @t_in (id serial, n int, rate int DEFAULT @t_rate()); " + place)
+		s.do(readCommitted)
+		input, feed := io.Pipe()
+		var err error
+		copied := start(func() {
+			_, err = s.PgConn().CopyFrom(t.Context(), input, s.names.Replace("COPY @t_in (n) FROM STDIN"))
+			input.Close()
+		})
+		_, _ = io.WriteString(feed, strings.Repeat("1000000000\n", 120000))
+		other.Await("t", s.names.Replace("SELECT last_value > 1000 FROM @t_in_id_seq"))
+		other.do("UPDATE @t_rates SET rate = rate + 1")
+		_, _ = io.WriteString(feed, "1\n2\n3\n4\n")
+		feed.Close()
+		copied()
+		testcluster.Check(t, err)
+		s.want("COMMIT; SELECT count(DISTINCT rate), count(rate) FROM @t_in", "1|120004", "")
+	}
+}
+
 // Shard 0 computes one column and each row's shard the other.
 func TestCopyGivesDefaultsAndShardsOneState(t *testing.T) {
 	s := setUp(t, withTurns).withRate().withPlainRate()
