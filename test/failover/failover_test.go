@@ -131,6 +131,7 @@ func TestMemberFarBehindTakesANewCopy(t *testing.T) {
 	if !strings.Contains(since(), "no longer has the WAL") {
 		t.Errorf("the primary kept more WAL than its limit:\n%s", since())
 	}
+	cluster.Session(t, 0).Run("VACUUM rows") // or autovacuum would write all that WAL in the midst of a later test
 	s.must(s.switchTo(s.first))
 	s.check()
 }

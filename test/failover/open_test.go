@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/tools/health"
 	"github.com/sluicedb/sluice/internal/tools/local"
 	"github.com/sluicedb/sluice/internal/wal"
 	"github.com/sluicedb/sluice/test/testcluster"
@@ -14,12 +15,24 @@ import (
 
 // showsOnce is for a bug that must win a race against the node.
 func showsOnce(attempt func() (shown bool)) bool {
-	for range 8 {
+	for range 12 {
 		if attempt() {
 			return true
 		}
 	}
 	return false
+}
+
+// endOfWAL returns a way to zero all that the primary logs from now on, within its present segment, on any member.
+func (s *scene) endOfWAL(primary testcluster.Session) (cut func(health.Node)) {
+	end, err := wal.ParseLSN(primary.Run("SELECT pg_current_wal_insert_lsn()"))
+	s.must(err)
+	name := primary.Run("SELECT pg_walfile_name('%s')", end)
+	return func(n health.Node) {
+		segment := filepath.Join(dataOf(n), "pg_wal", name)
+		s.must(os.Truncate(segment, int64(wal.EndBefore(end)%wal.SegmentSize)))
+		s.must(os.Truncate(segment, wal.SegmentSize))
+	}
 }
 
 // The statement gets no error and its WAL names no lost page, so every member stores what it has read.
@@ -50,10 +63,10 @@ func TestStandbyLosesTheWALOfItsLastMoment(t *testing.T) {
 		postgres.Run("SELECT pg_switch_wal()")
 		time.Sleep(time.Second) // until both standbys have that
 		s.must(local.Signal(syscall.SIGSTOP, append(processes[0], s.first.PID)...))
-		segment := postgres.Run("SELECT pg_walfile_name(pg_current_wal_insert_lsn())")
+		cut := s.endOfWAL(postgres)
 		session.Run("INSERT INTO last VALUES (1)")
 		s.must(local.Signal(syscall.SIGKILL, append(append(processes[1], processes[2]...), s.primary.PID)...))
-		s.must(os.Remove(filepath.Join(dataOf(s.first), "pg_wal", segment)))
+		cut(s.first)
 		s.must(local.Signal(syscall.SIGCONT, s.first.PID))
 		time.Sleep(5 * time.Second) // for an election without the primary
 		cluster.Heal(t)
@@ -61,35 +74,38 @@ func TestStandbyLosesTheWALOfItsLastMoment(t *testing.T) {
 	}))
 }
 
-// The node dies during a checkpoint, which has written the commit log. No page has the position of the commit.
+// If the node has just logged something that it has not sent, a rewind mends the commit log.
 func TestPrimaryLosesTheWALOfItsLastMoment(t *testing.T) {
+	testcluster.KnownBug(t, "last-moment-of-wal", showsOnce(func() bool { return keepsLostCommit(t) }))
+}
+
+// keepsLostCommit has the node die during a checkpoint, which has written the commit log. No page has the position of the commit.
+func keepsLostCommit(t *testing.T) bool {
 	s := newScene(t)
 	s.check()
 	session, postgres := cluster.Session(t, 0), directly(t, s.primary)
 	session.Run("DROP TABLE IF EXISTS last; CREATE TABLE last AS SELECT 1 v")
 	controlFile := filepath.Join(dataOf(s.primary), "global", "pg_control")
-	postgres.Run("CHECKPOINT")
+	postgres.RunEach("SELECT pg_switch_wal()", "CHECKPOINT")
 	control, err := os.ReadFile(controlFile)
 	s.must(err)
 	postgres.Run("BEGIN; DELETE FROM public.last")
 	session.Run("INSERT INTO rows VALUES (%d)", lastID.Add(1))
 	time.Sleep(time.Second) // until both standbys have that
 	s.must(cluster.Signal(s.primary.Name, syscall.SIGSTOP))
-	end, err := wal.ParseLSN(postgres.Run("SELECT pg_current_wal_insert_lsn()"))
-	s.must(err)
-	segment := filepath.Join(dataOf(s.primary), "pg_wal", postgres.Run("SELECT pg_walfile_name('%s')", end))
+	cut := s.endOfWAL(postgres)
 	postgres.RunEach("COMMIT", "CHECKPOINT")
 	s.killPrimary()
 	s.must(os.WriteFile(controlFile, control, 0o600))
-	s.must(os.Truncate(segment, int64(end%wal.SegmentSize)))
-	s.must(os.Truncate(segment, wal.SegmentSize))
-	session.Await("1", "SELECT count(*) FROM last")
+	cut(s.primary)
+	// A read of the table could log its page's image, which would mend it.
+	session.Await("t", "SELECT count(*) > 0 FROM rows")
 	s.leadAgain()
 	rows := session.Int("SELECT count(*) FROM last")
 	// Its commit log would be wrong for later tests.
 	s.empty(s.primary)
 	cluster.Heal(t)
-	testcluster.KnownBug(t, "last-moment-of-wal", rows == 0)
+	return rows == 0
 }
 
 // No disk is old here, but the node that has restarted cannot know that.
