@@ -63,6 +63,8 @@ func TestStandbyLosesTheWALOfItsLastMoment(t *testing.T) {
 		postgres.Run("SELECT pg_switch_wal()")
 		time.Sleep(time.Second) // until both standbys have that
 		s.must(local.Signal(syscall.SIGSTOP, append(processes[0], s.first.PID)...))
+		session.Run("INSERT INTO rows VALUES (%d)", lastID.Add(1)) // which answers the question that the node had asked
+		time.Sleep(20 * time.Millisecond)
 		cut := s.endOfWAL(postgres)
 		session.Run("INSERT INTO last VALUES (1)")
 		s.must(local.Signal(syscall.SIGKILL, append(append(processes[1], processes[2]...), s.primary.PID)...))
@@ -74,7 +76,6 @@ func TestStandbyLosesTheWALOfItsLastMoment(t *testing.T) {
 	}))
 }
 
-// If the node has just logged something that it has not sent, a rewind mends the commit log.
 func TestPrimaryLosesTheWALOfItsLastMoment(t *testing.T) {
 	testcluster.KnownBug(t, "last-moment-of-wal", showsOnce(func() bool { return keepsLostCommit(t) }))
 }
@@ -91,8 +92,18 @@ func keepsLostCommit(t *testing.T) bool {
 	s.must(err)
 	postgres.Run("BEGIN; DELETE FROM public.last")
 	session.Run("INSERT INTO rows VALUES (%d)", lastID.Add(1))
-	time.Sleep(time.Second) // until both standbys have that
-	s.must(cluster.Signal(s.primary.Name, syscall.SIGSTOP))
+	first, second := directly(t, s.first), directly(t, s.second)
+	testcluster.Eventually(t, "a moment at which both standbys have all the WAL", func() bool {
+		s.must(local.Signal(syscall.SIGSTOP, s.primary.PID))
+		time.Sleep(20 * time.Millisecond)
+		hasAll := "SELECT pg_last_wal_receive_lsn() >= '" + postgres.Run("SELECT pg_current_wal_insert_lsn()") + "'"
+		if first.Run(hasAll) == "t" && second.Run(hasAll) == "t" {
+			return true
+		}
+		s.must(local.Signal(syscall.SIGCONT, s.primary.PID))
+		time.Sleep(130 * time.Millisecond)
+		return false
+	})
 	cut := s.endOfWAL(postgres)
 	postgres.RunEach("COMMIT", "CHECKPOINT")
 	s.killPrimary()
