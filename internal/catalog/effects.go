@@ -139,15 +139,6 @@ func (c *Catalog) ChangedSince(old *Catalog, relations []uint32) *Relation {
 	return nil
 }
 
-// RunsAlike reports whether a running statement, which was planned with an older catalog and reaches these relations, would still go to the same shards and do no more there.
-func (c *Catalog) RunsAlike(old *Catalog, relations []uint32) bool {
-	moved := func(oid uint32) bool {
-		then, now := old.RelationByOID(oid), c.RelationByOID(oid)
-		return then != nil && now != nil && (then.Kind != now.Kind || then.Kind == Distributed && then.KeyColumn().Name != now.KeyColumn().Name)
-	}
-	return c.Shards == old.Shards && !slices.ContainsFunc(relations, moved) && !c.ChangesCode(old)
-}
-
 // ChangesCode reports whether a function of an older catalog may now do other things, or has to run elsewhere.
 func (c *Catalog) ChangesCode(old *Catalog) bool {
 	return c != old && slices.ContainsFunc(old.functions, func(then *Function) bool {

@@ -16,25 +16,17 @@ The catalog notes volatile functions that use rows, and their callers. At READ C
 
 In a query of several steps, so is the one step that reads, if there is only one.
 
-## In a cursor
-
-A cursor read ahead on its imported snapshot, so at either level its functions also missed what the transaction itself wrote between two fetches. Such a query now gets a cursor of PostgreSQL's own on each shard, as one that locks rows has, and each `FETCH` is sent as a statement.
-
-A merge of sorted cursors would have to compute one row on each shard ahead of time. So a second cursor there has the sort keys alone. It is read ahead, and tells how many rows to fetch from each shard. The rows are checked against it. `SCROLL` cursors that step back over unused rows would have been less code, but PostgreSQL may keep their results.
-
-These cursors outlive statements, which the ones that lock rows had not been made to. They now follow later settings, go on after DDL that leaves every function's reach alone, and are closed on their shards.
-
 ## Cost
 
-Functions are volatile unless declared otherwise, so many such reads now keep a backend until their transaction ends. Such a cursor takes a round trip for each `FETCH`, and a sorted one sorts twice. It gets 40001 after a split, or DDL that changes what any function may do. Declaring the function `STABLE` avoids all that.
+Functions are volatile unless declared otherwise, so many such reads now keep a backend until their transaction ends. Declaring the function `STABLE` avoids that.
 
 ## Still open
 
-`volatile-function-after-gathering`: the function sees the statement's snapshot, which is what Sluice promises, but PostgreSQL shows more.
+In both cases the function sees the statement's snapshot, which is what Sluice promises, but PostgreSQL shows more.
 
-- At READ COMMITTED, a query that reads in several steps. A branch shares an earlier step's snapshot only by holding back commits. Every report with such a function would then stall its tables' writers for up to a second, and restart if it took longer.
-- A cursor across shards whose function runs before its rows are combined: under an aggregate, `DISTINCT` or a gathered sort, or in the condition or keys of a sorted query. It runs at `DECLARE`, and in PostgreSQL at the first `FETCH` or later. The same goes for a portal that is bound before a savepoint and first run after it.
+- `volatile-function-after-gathering`: at READ COMMITTED, a query that reads in several steps. A branch shares an earlier step's snapshot only by holding back commits. Every report with such a function would then stall its tables' writers for up to a second, and restart if it took longer.
+- `volatile-function-in-cursor`: a cursor, or a portal with a row limit, reads ahead on its imported snapshot. At either level its functions also miss what the transaction itself writes between two fetches. A cursor of PostgreSQL's own on each shard mended that, but [made five worse bugs](cursor-mixes-settings.md) and was undone.
 
 ## Test
 
-`TestAVolatileFunctionSeesLaterCommitsOnlyAtReadCommitted` in `test/transactions`. `fetching_test.go` there has the cursors. `TestAVolatileFunctionInAnAggregateSeesLaterCommits` also shows what is open.
+`TestAVolatileFunctionSeesLaterCommitsOnlyAtReadCommitted` in `test/transactions`. `TestAVolatileFunctionInAnAggregateSeesLaterCommits` and `TestAVolatileFunctionInACursor` show what is open.

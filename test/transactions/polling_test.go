@@ -58,6 +58,13 @@ func TestAVolatileFunctionInAnAggregateSeesLaterCommits(t *testing.T) {
 		t.Errorf("the function gave %q", got)
 	}
 	testcluster.KnownBug(t, "volatile-function-after-gathering", await("SELECT max(@t_await(@t.id)) FROM @t JOIN @t_plain USING (id)") == "0")
-	s.do(readCommitted + "DECLARE c CURSOR FOR SELECT min(@t_await(id)) FROM @t; UPDATE @t SET n = 0")
-	testcluster.KnownBug(t, "volatile-function-after-gathering", s.do("FETCH c; ROLLBACK") == "1")
+}
+
+func TestAVolatileFunctionInACursor(t *testing.T) {
+	s := setUp(t, withTurns).withCurrent(3)
+	s.do(readCommitted + "DECLARE c CURSOR FOR SELECT @t_now(1)")
+	s.another(1).do("UPDATE @t SET n = 1")
+	testcluster.KnownBug(t, "volatile-function-in-cursor", s.do("FETCH c; COMMIT") == "0")
+	s.do("BEGIN; DECLARE c CURSOR FOR SELECT @t_now(1); UPDATE @t SET n = 2")
+	testcluster.KnownBug(t, "volatile-function-in-cursor", s.do("FETCH c; COMMIT") == "1")
 }

@@ -95,8 +95,6 @@ type Host interface {
 	KeptNotices() ([]byte, error)
 	// Stage returns an empty queue, which counts toward the gateway's budget of memory and disk until the caller empties it.
 	Stage() *boundary.Queue
-	// CatchUp follows txn.ErrStaleSchema, after so many earlier tries, and updates the Env's Catalog.
-	CatchUp(tries int) error
 	// View returns the rows of one of the gateway's views, as a JSON array of objects.
 	View(name string) ([]byte, error)
 	BackendPID() string
@@ -122,8 +120,6 @@ type Statement struct {
 	RowDescription bool
 	// Pauses says that the result may stay open while other statements run, as a cursor's does.
 	Pauses bool
-	// Outlasts says that it would stay open after a rollback to the latest savepoint, which a shard's cursor would not.
-	Outlasts bool
 	// Portion is how many of its rows are read at once, or zero if none may be.
 	Portion int64
 }

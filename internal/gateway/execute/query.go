@@ -30,7 +30,7 @@ func (r *Run) addQuery(j *job, p *plan.Plan, q *plan.Query, first bool) (added b
 		r.flags |= shardwire.Large
 	}
 	numbered := r.mayNumberAhead(j, q)
-	if targets := r.whole(q); targets != nil && !numbered && r.relays(j, q.Whole) && !needsCursor(j.statement, q) && !r.rereadsLater(j.statement, q) {
+	if targets := r.whole(q); targets != nil && !numbered && r.relays(j, q.Whole) && !needsCursor(j.statement, q) {
 		r.record(q)
 		t, s := targets[0], j.statement
 		r.parts = append(r.parts, txn.Statement{Shard: t.shard, Statement: shardwire.Statement{
@@ -60,8 +60,6 @@ func (r *Run) addQuery(j *job, p *plan.Plan, q *plan.Query, first bool) (added b
 		j.result, err = e.declare()
 	case portions && j.statement.Portion == 0:
 		err = ErrLocksAhead
-	case r.rereadsLater(j.statement, q) && e.canWait():
-		j.result, err = e.declareIfFew(p)
 	default:
 		j.locksAhead = portions
 		j.result, err = e.startByAnyMethod(p)

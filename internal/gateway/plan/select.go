@@ -149,9 +149,6 @@ func (b *builder) pushDown(p place, last bool) (fragment, error) {
 	if !locks && last && counted && (!t.distinct || t.sortsByAll()) && final.LimitOption != pg.LimitOption_LIMIT_OPTION_WITH_TIES {
 		if merged, err := t.merge(&f); merged || err != nil {
 			f.step.Limit, f.step.Offset, f.step.Distinct = limit, offset, t.distinct
-			if err == nil && !sets {
-				f.step.Guide, err = t.guide(f)
-			}
 			return f, err
 		}
 	}

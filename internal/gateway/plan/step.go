@@ -91,8 +91,6 @@ type Step struct {
 
 	// Order, if set, merges the shards' sorted rows.
 	Order []SortKey
-	// Guide, if set, gives only the columns of Order, of the same rows, without calling their volatile functions.
-	Guide *Step `json:",omitempty"`
 	// Distinct keeps one of the rows that Order takes for equal.
 	Distinct bool
 	// Hidden is how many columns at the end of each row exist only for

@@ -155,7 +155,7 @@ func (s *session) prepareFetch(cursor *portal, formats pgwire.Formats) error {
 		s.isCurrent(cursor.statement) && cursor.settings == s.settings.Current
 	switch {
 	case again:
-		if err := s.closeRows(cursor); err != nil {
+		if err := cursor.rows.close(); err != nil {
 			return err
 		}
 		return s.startCursor(cursor, formats)

@@ -120,27 +120,8 @@ func (s *session) closePortal(p *portal) error {
 		s.portals = slices.Delete(s.portals, i, i+1)
 		s.work.retire(p)
 	}
-	return s.closeRows(p)
+	return p.rows.close()
 }
-
-// closeRows closes a portal's result in a transaction that goes on.
-func (s *session) closeRows(p *portal) (err error) {
-	if p.rows.run != nil && !s.tx.failed {
-		err = p.rows.run.CloseCursors()
-	}
-	return cmp.Or(err, p.rows.close())
-}
-
-// prepareTake lets a result that shards compute only now have the present settings.
-func (s *session) prepareTake(p *portal) {
-	if p.rows.run != nil && p.rows.run.Want(0) {
-		s.join(s.level())
-		p.settings = s.settings.Current
-	}
-}
-
-// CatchUp implements execute.Host.
-func (h host) CatchUp(tries int) error { return h.catchUp(tries) }
 
 // dropPortals closes the transaction's portals from the given serial on, when their errors no longer matter.
 func (s *session) dropPortals(from int) {
@@ -161,7 +142,6 @@ func (s *session) settlePortals() error {
 		switch {
 		case !p.busy():
 		case p.hold:
-			s.prepareTake(p)
 			err = s.watchPortal(p, func() error { return s.store(&p.rows) })
 		default:
 			err = p.rows.close()
@@ -178,7 +158,6 @@ func (s *session) settlePortals() error {
 func (s *session) start(p *portal, formats pgwire.Formats, portion int, pauses, thenCommit bool) error {
 	work := p.work(false)
 	work.Pauses, work.Portion = pauses, int64(portion)
-	work.Outlasts = slices.ContainsFunc(s.tx.savepoints, func(sp savepoint) bool { return p.serial < sp.serial })
 	if p.carried = formats; !thenCommit && !s.spellsExactly() {
 		p.carried = s.unspelled(p, formats)
 	}

@@ -132,9 +132,6 @@ func (t *Txn) ReadsCommitted() bool {
 	return t.options.Level == ReadCommitted || t.options.Level == Autocommit && t.options.PrefersReadCommitted
 }
 
-// Mode returns the level and the read-only mode that were asked for.
-func (t *Txn) Mode() (level Level, readOnly bool) { return t.options.Level, t.options.ReadOnly }
-
 // SetMode changes the level and read-only mode. It does nothing once Started.
 func (t *Txn) SetMode(level Level, readOnly bool) {
 	if !t.Started() {

@@ -24,9 +24,6 @@ type Source func(i int) ([]byte, error)
 // Stream is a running merge, which holds one chunk of each input.
 // Ties go to the lower shard, so that a result is the same from run to run.
 type Stream struct {
-	// Took, if set, is told the input of each row that is given out.
-	Took func(input int)
-
 	source Source
 	keys   KeyEncoder
 	inputs []input
@@ -98,9 +95,6 @@ func (m *Stream) Next() ([]byte, error) {
 				continue
 			}
 			m.given = append(m.given[:0], winner.key...)
-		}
-		if m.Took != nil {
-			m.Took(winner.part)
 		}
 		start := len(m.out)
 		if m.out = append(m.out, winner.row[:winner.size]...); m.hidden > 0 {
