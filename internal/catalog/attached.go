@@ -135,7 +135,7 @@ func (c *Catalog) useWritten(u *Usage, r *Relation, kinds Write) {
 		switch {
 		case other.cascadesFrom(r, kinds):
 			u.Clock, u.Further = u.Clock || other.setsDefaults(), true
-			c.useRelation(u, use{relation: other, touch: Reads | Writes | Removes, kinds: Update | Delete})
+			c.useRelation(u, use{relation: other, touch: Reads | Writes | Removes | Rekeys, kinds: Update | Delete})
 		case kinds != Insert && slices.ContainsFunc(other.ForeignKeys, func(k ForeignKey) bool { return k.Parent == r.OID }):
 			u.Footprint.Add(Footprint{other.OID: Refers})
 		}
@@ -193,19 +193,22 @@ func (c *Catalog) ReferrerOf(parent *Relation) *Relation {
 	return nil
 }
 
-// KeyTouch returns whether a write Seizes or Removes rows of r.
+// KeyTouch returns whether a write Seizes, Removes or Rekeys rows of r.
 func (c *Catalog) KeyTouch(r *Relation, write routine.Table) (touch Touch) {
-	isAssigned := func(name string) bool { return slices.Contains(write.Assigned, name) }
-	// A view has names of its own.
-	rekeys := r.Kind == View && write.Assigned != nil || slices.ContainsFunc(r.Unique, func(u Unique) bool { return slices.ContainsFunc(u.Columns, isAssigned) })
-	refers := func(child *Relation) bool {
-		return slices.ContainsFunc(child.ForeignKeys, func(k ForeignKey) bool { return r.Kind == View || c.Roots(k.Parent) == c.Roots(r.OID) })
+	if write.Upserted {
+		touch = Seizes
 	}
-	if write.Upserted || rekeys && slices.ContainsFunc(c.relations, refers) {
-		touch |= Seizes
+	changes := func(name string) bool {
+		return slices.Contains(write.Assigned, name) || c.TriggersChange(r, name) ||
+			slices.ContainsFunc(r.Columns, func(column Column) bool { return column.Generated && column.Name == name })
 	}
-	if write.Deleted || rekeys {
-		touch |= Removes
+	switch updates := write.Assigned != nil; {
+	case write.Deleted, updates && r.Kind == View: // a view has names of its own
+		return touch | Removes | Rekeys
+	case updates && slices.ContainsFunc(r.Unique, func(u Unique) bool { return slices.ContainsFunc(u.Columns, changes) }):
+		return touch | Removes | Rekeys
+	case updates && slices.ContainsFunc(r.Unique, func(u Unique) bool { return !u.Exact }): // no foreign key can name such an index
+		return touch | Removes
 	}
 	return touch
 }

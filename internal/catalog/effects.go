@@ -91,7 +91,7 @@ func (e Effects) WritesRows(footprint Footprint) bool {
 // Touch is a set of the ways to use a relation's rows.
 type Touch byte
 
-// The ways to use rows. A check of a foreign key Refers to them. A write Seizes or Removes them as in shardwire.Access.
+// The ways to use rows. A check of a foreign key Refers to them. A write Seizes, Removes or Rekeys them as in shardwire.Access.
 const (
 	Reads Touch = 1 << iota
 	Writes
@@ -99,6 +99,7 @@ const (
 	Refers
 	Seizes
 	Removes
+	Rekeys
 )
 
 // Footprint has the relations that code may use, by OID.

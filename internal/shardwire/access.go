@@ -59,11 +59,10 @@ type Access struct {
 	Locks Tables
 	// Refers has the tables whose rows it may lock to check a foreign key.
 	Refers Tables
-	// Seizes has those among Writes where it may take over a row's lock although the holder has removed the
-	// row, as an upsert does, or has only referred to it, as a change of a key does.
+	// Seizes has those among Writes where it goes on although the row that it waited for was removed, as an upsert does.
 	Seizes Tables
-	// Removes has those among Writes where it may delete a row or change one of its unique keys.
-	Removes Tables
+	// Removes has those where it may free a unique key, and Rekeys those where that waits for whoever refers to the row.
+	Removes, Rekeys Tables
 	// Steady has those among Reads that must not be seen to change while it runs, at READ COMMITTED too.
 	// The code that a write to a reference table sets off reads them on every copy.
 	// In Blind DDL they are those that its functions have read, in which an imported snapshot must show the last holders of Locks.

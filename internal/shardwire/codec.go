@@ -95,7 +95,7 @@ func (a *Access) bits() [19]*bool {
 func appendAccess(b []byte, a *Access) []byte {
 	bits := a.bits()
 	b = appendNumbers(b, pack(bits[:]), uint64(a.Reads), uint64(a.Writes), uint64(a.Locks), uint64(a.Refers), uint64(a.Seizes))
-	b = appendNumbers(b, uint64(a.Removes), uint64(a.Steady), uint64(a.Row))
+	b = appendNumbers(b, uint64(a.Removes), uint64(a.Rekeys), uint64(a.Steady), uint64(a.Row))
 	return appendList(appendList(b, a.Keys.Hashes), a.Parents)
 }
 
@@ -103,7 +103,7 @@ func (d *decoder) access() Access {
 	packed := d.number()
 	a := Access{
 		Reads: Tables(d.number()), Writes: Tables(d.number()), Locks: Tables(d.number()), Refers: Tables(d.number()),
-		Seizes: Tables(d.number()), Removes: Tables(d.number()),
+		Seizes: Tables(d.number()), Removes: Tables(d.number()), Rekeys: Tables(d.number()),
 		Steady: Tables(d.number()), Row: Row(d.number()), Keys: Keys{Hashes: decodeList[uint64](d)}, Parents: decodeList[Row](d),
 	}
 	bits := a.bits()

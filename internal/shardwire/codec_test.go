@@ -23,7 +23,7 @@ func samples() []decodable {
 	attempt := txid.Attempt{ID: txid.ID{Key: txid.Key{Session: 1 << 63, Seq: 2}, Issued: 3}, N: 4}
 	at := func(n uint64) timestamp.Timestamp { return timestamp.Timestamp{Tick: n, Counter: n + 1} }
 	access := Access{
-		Proved: true, NoCode: true, Pointed: true, LocksRow: true, Steady: 5, Seizes: 9, Removes: 10, Mild: true, Parents: []Row{7, 8}, Lockless: true, Recalls: true, Forgets: true,
+		Proved: true, NoCode: true, Pointed: true, LocksRow: true, Steady: 5, Seizes: 9, Removes: 10, Rekeys: 11, Mild: true, Parents: []Row{7, 8}, Lockless: true, Recalls: true, Forgets: true,
 		Keys: Keys{Hashes: []uint64{12}}, Reads: 1, Writes: 2, Locks: 3, Refers: 4, Row: 13,
 	}
 	other := Access{Traceless: true, Blind: true, Probes: true, Skips: true, Exclusive: true, Draws: true, Keys: Keys{All: true}}

@@ -201,6 +201,8 @@ const (
 	Pauses
 	// ChangesCode says, with ChangesSchema, that some function may come to do what earlier plans did not allow for.
 	ChangesCode
+	// OnlyLocks says that the attempt has written no rows on any shard, apart from what DDL rewrites.
+	OnlyLocks
 )
 
 // Has reports whether any of the given flags is set.

@@ -14,6 +14,7 @@
 | Trust no standby whose PostgreSQL has crashed | Sound standbys that crash with their primary would elect nobody, against the promise that two members serve (`TestStandbysWhosePostgreSQLCrashesWithThePrimaryElect`). |
 | Ask the primary after the crash | It is dead in the only case that matters. |
 | Pass the stream through the standby's node | That closes the first form. It adds a process to every commit's path, and was not built. |
+| Count a standby's flush only once its node has been told of it | That closes the first form too, with no process in the stream. It adds a round trip to each group of commits, and has not been tried. |
 | Read the receiver's position from the dead server's shared memory | That needs System V memory and an undocumented layout. |
 | Have each former primary take a new copy | Every crash would cost one. |
 

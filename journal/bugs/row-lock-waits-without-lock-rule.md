@@ -6,12 +6,14 @@
 
 **Cause.** The lock rule left changed rows to PostgreSQL, which fails whoever locks one under an older snapshot. But an upsert that finds its row deleted inserts another. A check of a foreign key counted as a holder only against `FOR UPDATE`. And a statement that only checks keys took nothing.
 
-**Fix.** A claim names the tables in which a write `Seizes` rows, as upserts and changes of a referred key do, and those from which it `Removes` keys. The first must see the second, and those who referred to its row. That covers stored code too. A statement that only checks keys is a taker.
+**Fix.** A claim names the tables in which a write `Seizes` rows, as an upsert does, and that must see whoever `Removes` a key there. One that `Rekeys` or deletes a row must see those who referred to it. That covers stored code too. A statement that only checks keys is a taker.
 
 The first form counted every write as a holder against an upsert. It passed its tests, but an upsert in a function names no row, so a trigger that keeps counters would have restarted transactions all day.
 
+The second form had one mask for both takers, and a tester at once got 40001 for an upsert of a parent after a child's insert (`upsert-restarts-for-child-insert`). The same tester freed keys through expressions, predicates, generated columns and triggers, and deleted a parent (`upsert-misses-holder-of-indirect-key`). Those now count.
+
 **What stays.** Dynamic SQL declares neither kind. A plain `INSERT` that waits for a key to be freed takes no lock under the rule.
 
-**Cost.** Two more numbers in each claim. A transaction restarts a little more often after such a write.
+**Cost.** Three more numbers in each claim. A transaction restarts a little more often after such a write. That includes an ORM's `UPDATE` of all columns beside a child's insert, since a claim cannot know that the unique one keeps its value. That is open, and `TestUpdateThatKeepsItsKeyBesideAChild` shows it.
 
-**Test.** `TestWriteThatTakesOverARowSeesItsHolder` and `TestUpsertInAFunctionTakesOverNothingFromOtherUpserts` in `test/transactions`.
+**Test.** `TestWriteThatTakesOverARowSeesItsHolder`, `TestUpsertOfAParentTakesOverNothingFromItsChildren` and `TestUpsertInAFunctionTakesOverNothingFromOtherUpserts` in `test/transactions`.

@@ -10,6 +10,6 @@
 
 **Weighed and dropped.** Taking the table's lock on every shard before the first step is what PostgreSQL does, and costs each such write a round trip. Having the gateway check the other steps' reads afterwards would be exact, but cannot serve a step that carries the commit.
 
-**Cost.** A write of several steps restarts after `LOCK` or DDL on its table, even if what it read is unchanged. DDL whose tables are not known counts for all. That is silent unless a result has left. Links have version 4.
+**Cost.** A write of several steps restarts after a transaction that locked its table and wrote rows, even if what it read is unchanged. The first form [counted too many](analyze-restarts-unrelated-writes.md). That is silent unless a result has left. Links have version 4.
 
 **Test.** `TestWriteSeesTheLastHolderOfItsOwnTable` in `test/transactions`. Its first form never met the bug, since the lock already stopped the statement's description.

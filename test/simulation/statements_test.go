@@ -284,7 +284,7 @@ func (b *branch) reportLocks() {
 		case l.mode == rowExclusive:
 			b.Result.Drew = true
 		default:
-			locks.Tables = true
+			locks.Tables, locks.Closed = true, shardwire.AllTables
 		}
 	}
 }

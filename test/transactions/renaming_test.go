@@ -56,3 +56,20 @@ func TestUpdateWaitsForARowThatAMigrationMoves(t *testing.T) {
 		s.want("SELECT n FROM @t", "2", "")
 	}
 }
+
+// Only the step that writes concerns the new index, so the gateway learns of it too late for that statement.
+func TestRerunAfterALaterStepMetNewDDL(t *testing.T) {
+	s := setUp(t, withTurns).withSale()
+	s.do("INSERT INTO @t_sales SELECT generate_series(1, 9), true")
+	const write = "INSERT INTO @t SELECT id + 1000, 0 FROM @t_sales"
+	for range 5 {
+		s.another(1).do("CREATE INDEX ON @t (n)")
+		for run := range 2 {
+			s.do("BEGIN; SELECT count(*) FROM @t_sales")
+			if _, code := s.send(write); code != "" && (run > 0 || code != "40001") {
+				t.Errorf("run %d got %s", run, code)
+			}
+			s.do("ROLLBACK")
+		}
+	}
+}

@@ -1,6 +1,10 @@
 package transactions
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
+)
 
 // PostgreSQL makes each taker wait for its holder, and then lets it go on under its old snapshot.
 func TestWriteThatTakesOverARowSeesItsHolder(t *testing.T) {
@@ -17,7 +21,12 @@ func TestWriteThatTakesOverARowSeesItsHolder(t *testing.T) {
 		"the same in a function":   {withKey + "'INSERT INTO @t VALUES (k, 0) ON CONFLICT (id) DO UPDATE SET n = 1'", remove, byCode},
 		"key update after a child": {"", child, rekey},
 		"that in a function":       {withKey + "'UPDATE @t SET n = 7 WHERE id = k'", child, byCode},
-		"deferred key":             {"", "SELECT FROM @t WHERE id = @1 FOR UPDATE", "SET CONSTRAINTS ALL DEFERRED;" + child + "; SELECT; SET CONSTRAINTS ALL IMMEDIATE"},
+		"key freed by an expression": {
+			"DROP INDEX @t_id_n_idx; ALTER TABLE @t DROP CONSTRAINT @t_pkey CASCADE; CREATE UNIQUE INDEX ON @t (id, abs(n))",
+			"UPDATE @t SET n = 2 WHERE id = @1", "INSERT INTO @t VALUES (@1, 0) ON CONFLICT (id, abs(n)) DO UPDATE SET n = 1",
+		},
+		"delete after a child": {"", child + "; DELETE FROM @t_child WHERE id = @1", remove},
+		"deferred key":         {"", "SELECT FROM @t WHERE id = @1 FOR UPDATE", "SET CONSTRAINTS ALL DEFERRED;" + child + "; SELECT; SET CONSTRAINTS ALL IMMEDIATE"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := setUp(t, withTurns)
@@ -47,4 +56,23 @@ func TestUpsertInAFunctionTakesOverNothingFromOtherUpserts(t *testing.T) {
 	s.another(1).do("SELECT @t_count(1); UPDATE @t_counts SET n = 5")
 	s.do("SELECT @t_count(2)")
 	s.want("SELECT count(*) FROM @t_counts", "1", "")
+}
+
+func TestUpsertOfAParentTakesOverNothingFromItsChildren(t *testing.T) {
+	s := setUp(t, withTurns)
+	s.do("CREATE TABLE @t_child (id int REFERENCES @t); SELECT create_distributed_table('@t_child', 'id')")
+	s.want("BEGIN; SELECT count(*) FROM @t_child", "0", "")
+	s.another(1).do("INSERT INTO @t_child VALUES (@1)")
+	s.do("INSERT INTO @t VALUES (@1, 0) ON CONFLICT (id) DO UPDATE SET n = 1")
+	s.want("SELECT count(*) FROM @t_child", "0", "")
+}
+
+func TestUpdateThatKeepsItsKeyBesideAChild(t *testing.T) {
+	s := setUp(t, withTurns)
+	s.do("CREATE UNIQUE INDEX ON @t (id, n); CREATE TABLE @t_child (id int REFERENCES @t); SELECT create_distributed_table('@t_child', 'id')")
+	s.want("BEGIN; SELECT count(*) FROM @t_child", "0", "")
+	s.another(1).do("INSERT INTO @t_child VALUES (@1)")
+	s.do("UPDATE @t SET n = 0 WHERE id = @1")
+	_, code := s.send("SELECT count(*) FROM @t_child")
+	testcluster.KnownBug(t, "unchanged-key-restarts", code == "40001")
 }

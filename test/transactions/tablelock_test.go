@@ -96,3 +96,19 @@ func TestLockBehindAReaderThatWroteOnAnotherShard(t *testing.T) {
 	}
 	testcluster.KnownBug(t, "lock-passes-reader", code == "")
 }
+
+func TestWriteOfSeveralStepsGoesOnAfterMaintenance(t *testing.T) {
+	s := setUp(t, withTurns).withSale()
+	s.do("INSERT INTO @t_sales SELECT generate_series(1, 9), true; CREATE MATERIALIZED VIEW @t_report AS SELECT 1")
+	for _, job := range []string{
+		"ANALYZE @t", "ANALYZE @t_sales", "REFRESH MATERIALIZED VIEW @t_report", "CREATE INDEX ON @t (n)", "BEGIN; LOCK @t; COMMIT",
+		"DO $$BEGIN EXECUTE 'ALTER TABLE @t_plain ADD c int'; END$$",
+	} {
+		s.do("BEGIN; SELECT count(*) FROM @t_sales")
+		s.another(0).do(job) // whose gateway then has the new catalog
+		if _, code := s.send("INSERT INTO @t SELECT id + 1000, 0 FROM @t_sales"); code != "" {
+			t.Errorf("after %s: %s", job, code)
+		}
+		s.do("ROLLBACK")
+	}
+}

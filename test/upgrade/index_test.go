@@ -74,9 +74,11 @@ func TestADumpHoldsAnIndexThatCouldNotBeRebuilt(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1})
 	s := c.Session(t, 0)
 	s.RunEach("CREATE TABLE t (k int); CREATE UNIQUE INDEX lost_first ON t (k); CREATE INDEX lost_elsewhere ON t (k)", "SELECT create_distributed_table('t', 'k')")
+	s.Run("CREATE TABLE later (n int)")
 	// A node calls this when a rebuild has failed.
 	behind(t, c, 0).Run("SELECT sluice.give_up_index('public.lost_first')")
 	behind(t, c, 1).Run("SELECT sluice.give_up_index('public.lost_elsewhere')")
+	s.Run("INSERT INTO later VALUES (1)") // snapshots show a change behind Sluice's back only from the next commit on
 	dumped := strings.Contains(run(t, "", "pg_dump", "--schema-only", c.DSNs()[0]), "lost_first")
 	valid := s.Run("SELECT indisvalid FROM pg_index WHERE indexrelid = 'lost_elsewhere'::regclass") == "t"
 	testcluster.KnownBug(t, "unrebuilt-index-shows-shard-zeros-state", !dumped && valid)

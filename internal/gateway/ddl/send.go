@@ -82,7 +82,7 @@ func (c *change) runsQuery() bool {
 // start sends a batch. Only a statement's first has its schema version checked, since
 // txn.ErrStaleSchema promises that the statement had no effect, and none once the schema is locked.
 func (c *change) start(parts []txn.Statement) (*txn.Run, error) {
-	batch := txn.Batch{Statements: parts}
+	batch := txn.Batch{Statements: parts, OnlyDDL: !c.runsQuery()}
 	batch.LocksTables = c.Tree.GetLockStmt() != nil
 	if !batch.LocksTables && c.Options.Level != txn.Bare {
 		batch.Times = c.Times

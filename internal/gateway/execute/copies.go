@@ -59,7 +59,7 @@ func (c *copies) Next() ([]byte, error) {
 		}
 	}
 	if errors.Is(err, txn.ErrStaleSchema) {
-		return nil, errSchemaChanged()
+		return nil, txn.RestartOutdated()
 	}
 	for i := others.from; err == nil && i < others.to; i++ {
 		if !bytes.Equal(r.batch.Tag(i), p.tag) {
@@ -121,7 +121,7 @@ func (r *Run) compareScans(c *plan.Comparison, scans []txn.Statement, more bool)
 	}
 	switch {
 	case errors.Is(err, txn.ErrStaleSchema):
-		return errSchemaChanged()
+		return txn.RestartOutdated()
 	case err == nil && slices.ContainsFunc(rows, func(row []byte) bool { return !bytes.Equal(row, rows[0]) }):
 		return difference(c.Races)
 	}

@@ -97,7 +97,10 @@ func describedSQL(p *plan.Plan) string {
 
 // describe asks shard 0 or, so that its failure does not stop other shards' statements, a stand-in.
 func (x *Executor) describe(env *Env, sql string, declared []uint32) (Description, error) {
-	shard := x.cluster.FirstOrStandIn(env.anyShard())
+	shard := 0
+	if len(env.Catalog.Temporary) == 0 { // no other shard has those
+		shard = x.cluster.FirstOrStandIn(env.anyShard())
+	}
 	rows, err := x.askDescription(env, shard, shardwire.Statement{
 		SQL: sql, ParamTypes: typesOn(env.Catalog, shard, declared), Options: shardwire.Describe,
 	})

@@ -174,15 +174,13 @@ func (r *Run) read(j *job) (messages []byte, err error) {
 // explain fits an error to the statement that the client sent.
 func (j *job) explain(err error) error {
 	if j.changed && errors.Is(err, txn.ErrStaleSchema) {
-		return errSchemaChanged()
+		return txn.RestartOutdated()
 	}
 	if j.rewritten {
 		return withoutPosition(err)
 	}
 	return err
 }
-
-func errSchemaChanged() error { return txn.Restart("the schema changed during the statement") }
 
 func withoutPosition(err error) error {
 	if e, ok := errors.AsType[*sqlerr.Error](err); ok && e.Position != 0 {

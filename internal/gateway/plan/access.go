@@ -182,7 +182,7 @@ func (a *analysis) tablesAccess() shardwire.Access {
 	access := shardwire.Access{Proved: !r.Unbounded, Traceless: !r.Traces, NoCode: !r.Code, Draws: r.Draws, Recalls: r.Recalls, Folds: r.Folds}
 	sets := map[catalog.Touch]*shardwire.Tables{
 		catalog.Reads: &access.Reads, catalog.Writes: &access.Writes, catalog.Locks: &access.Locks, catalog.Refers: &access.Refers,
-		catalog.Seizes: &access.Seizes, catalog.Removes: &access.Removes,
+		catalog.Seizes: &access.Seizes, catalog.Removes: &access.Removes, catalog.Rekeys: &access.Rekeys,
 	}
 	for oid, touch := range r.footprint {
 		for way, tables := range sets {

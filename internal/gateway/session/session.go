@@ -232,7 +232,11 @@ func (s *session) recover(cause error) error {
 		cause = s.abandonReplay()
 	case s.inTxn:
 		s.keepLocks()
-		if cause = s.txn.Retry(cause); cause == nil {
+		outdated := txn.IsOutdated(cause)
+		if cause = s.txn.Retry(cause); outdated {
+			_ = s.fetchCatalog() // or the next run would fail at the same step
+		}
+		if cause == nil {
 			return s.restore()
 		}
 	}

@@ -161,12 +161,17 @@ func (s *session) adopt() {
 
 // refresh adopts a catalog with all committed DDL, and reports whether that is another one.
 func (s *session) refresh() (changed bool, err error) {
-	ctx, cancel := context.WithTimeoutCause(s.env.Context, s.env.Patience, sqlerr.Restart("no shard is available"))
-	defer cancel()
-	_, err = s.server.config.Schema.Refresh(ctx)
+	err = s.fetchCatalog()
 	old := s.env.Catalog
 	s.adopt()
-	return s.env.Catalog != old, why(ctx, err)
+	return s.env.Catalog != old, err
+}
+
+func (s *session) fetchCatalog() error {
+	ctx, cancel := context.WithTimeoutCause(s.env.Context, s.env.Patience, sqlerr.Restart("no shard is available"))
+	defer cancel()
+	_, err := s.server.config.Schema.Refresh(ctx)
+	return why(ctx, err)
 }
 
 // catchUp is called, for the given time in a row, after a shard has refused the catalog's version.

@@ -14,6 +14,15 @@ var ErrStaleSchema = attempt.ErrStaleSchema
 // Restart returns an error that Retry replays if it can, and else reports as 40001.
 func Restart(reason string) error { return attempt.Restart(reason) }
 
+// RestartOutdated is ErrStaleSchema for a statement that cannot be sent again.
+func RestartOutdated() error { return attempt.RestartOutdated() }
+
+// IsOutdated reports whether the run that follows err needs a later catalog.
+func IsOutdated(err error) bool {
+	restart, ok := errors.AsType[*attempt.RestartError](err)
+	return ok && restart.Outdated || errors.Is(err, ErrStaleSchema)
+}
+
 // IsRestart reports whether err is such an error.
 func IsRestart(err error) bool { return attempt.IsRestart(err) }
 

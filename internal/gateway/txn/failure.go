@@ -42,7 +42,7 @@ func (r *Run) failure(step int) (progress bool, err error) {
 
 // stale returns ErrStaleSchema if the statements from step on can simply be sent again, and else a restart.
 func (r *Run) stale(step int) error {
-	restart := Restart(ErrStaleSchema.Error())
+	restart := RestartOutdated()
 	for i := step; i < len(r.results); i++ {
 		if r.results[i].shown { // a copy of the result would read its inbox, which the links write
 			return restart

@@ -54,7 +54,7 @@ type Work struct {
 	Xid uint64
 	Footprint
 	// These are as in shardwire.Flags.
-	ChangesSchema, ChangesCode bool
+	ChangesSchema, ChangesCode, OnlyLocks bool
 }
 
 // Entry is an attempt that has begun to commit. Only the Ledger changes it.

@@ -25,7 +25,7 @@ type log struct {
 	advisory                              timestamp.Timestamp
 	// emptied has the last commit, remembered or not, that may have emptied each table for older snapshots.
 	emptied byTable
-	// closed has the last commit that held a lock on the whole of each.
+	// closed has the last commit that kept writers from each, and wrote rows.
 	closed byTable
 	// read has the last forgotten commit that had read each.
 	read byTable
@@ -56,10 +56,8 @@ func (g *log) add(e *Entry, clock timestamp.Timestamp) {
 	}
 	g.ring[g.len%logSize] = e
 	g.emptied.raise(e.emptied, e.At)
-	for i := range e.touches {
-		if t := &e.touches[i]; t.Exclusive {
-			g.closed.raise(t.Locks, e.At)
-		}
+	if !e.OnlyLocks {
+		g.closed.raise(e.closed, e.At)
 	}
 }
 

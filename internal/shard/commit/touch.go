@@ -17,9 +17,9 @@ type Touch struct {
 	Reads, Writes, Locks, Refers shardwire.Tables
 	// Row is set only if no other row is touched.
 	Row shardwire.Row
-	// Parents, Seizes and Removes are as in Access.
-	Parents         []shardwire.Row
-	Seizes, Removes shardwire.Tables
+	// Parents and these three are as in Access.
+	Parents                 []shardwire.Row
+	Seizes, Removes, Rekeys shardwire.Tables
 	// Inserts says that Writes only adds rows, Exclusive that Locks are whole tables, and Moves that rows leave the shard.
 	Inserts, Exclusive, Moves bool
 	// Mild says that Locks keep out no check of a foreign key.
@@ -38,7 +38,7 @@ func TouchOf(s *shardwire.Statement) Touch {
 	}
 	t := touchOf(&s.Access)
 	if !s.Changes() {
-		t.Writes, t.Locks, t.Refers, t.Seizes = 0, 0, 0, 0
+		t.Writes, t.Locks, t.Refers, t.Seizes, t.Rekeys = 0, 0, 0, 0, 0
 	}
 	return t
 }
@@ -46,13 +46,13 @@ func TouchOf(s *shardwire.Statement) Touch {
 func touchOf(a *shardwire.Access) Touch {
 	if !a.Proved {
 		t := Everything
-		t.Seizes, t.Removes = a.Seizes, a.Removes
+		t.Seizes, t.Removes, t.Rekeys = a.Seizes, a.Removes, a.Rekeys
 		t.Locks = a.Locks // PostgreSQL's list does not show a row that a write has locked and left unchanged
 		return t
 	}
 	t := Touch{
 		Keys: a.Keys, Reads: a.Reads, Writes: a.Writes, Locks: a.Locks, Refers: a.Refers,
-		Inserts: a.Blind, Exclusive: a.Exclusive, Mild: a.Mild, Parents: a.Parents, Seizes: a.Seizes, Removes: a.Removes,
+		Inserts: a.Blind, Exclusive: a.Exclusive, Mild: a.Mild, Parents: a.Parents, Seizes: a.Seizes, Removes: a.Removes, Rekeys: a.Rekeys,
 	}
 	if a.Pointed {
 		t.Row = a.Row
@@ -91,7 +91,7 @@ func (t *Touch) heldLockOf(taker *Touch) bool {
 		taken |= taker.Writes
 	}
 	return (t.Locks&taken != 0 || t.Writes&t.Removes&taker.Seizes != 0) && t.sharesRows(taker) ||
-		(t.Refers&taker.Locks != 0 || t.Refers&taker.Seizes != 0 && t.mayReferTo(taker.Row) || t.keepsFromParent(taker)) && t.sharesKeys(taker) ||
+		(t.Refers&taker.Locks != 0 || t.Refers&taker.Rekeys != 0 && t.mayReferTo(taker.Row) || t.keepsFromParent(taker)) && t.sharesKeys(taker) ||
 		taker.Exclusive && t.Writes&taker.Locks != 0
 }
 
@@ -110,8 +110,8 @@ type Locks struct {
 	Advisory []uint64
 	// Rows says that it may have locked rows without changing them, and Tables that it has kept writers from a table.
 	Rows, Tables bool
-	// Emptied has the tables that it has truncated.
-	Emptied shardwire.Tables
+	// Emptied has the tables that it has truncated, and Closed those that nobody else can write.
+	Emptied, Closed shardwire.Tables
 }
 
 // Any reports whether anything is held.
@@ -134,12 +134,21 @@ type Footprint struct {
 	anyAdvisory bool
 	// emptied has the tables that its code may have truncated.
 	emptied shardwire.Tables
+	// closed has those that it may have kept all writers from.
+	closed shardwire.Tables
 	// read has the tables that it has read, and so has kept from being locked whole.
 	read shardwire.Tables
 }
 
 // Add widens f by a statement's touch.
 func (f *Footprint) Add(t Touch) {
+	if t.Exclusive {
+		f.closed |= t.Locks
+	}
+	f.add(t)
+}
+
+func (f *Footprint) add(t Touch) {
 	f.read |= t.Reads
 	if t.Writes|t.Locks|t.Refers == 0 {
 		return
@@ -161,7 +170,8 @@ func (f *Footprint) Add(t Touch) {
 
 // AddLocks widens f by all the locks that its transaction holds now.
 func (f *Footprint) AddLocks(l *Locks) {
-	f.Add(l.touch())
+	f.add(l.touch())
+	f.closed |= l.Closed
 	f.advisory = l.Advisory
 	f.emptied |= l.Emptied
 }
@@ -188,15 +198,15 @@ func (f *Footprint) LocksTables() bool {
 
 // Altering returns f for a transaction that has changed the schema. If one of its statements was not Proved, that may be any change.
 func (f *Footprint) Altering() Footprint {
-	wide := Footprint{advisory: f.advisory, emptied: f.emptied, read: f.read}
+	wide := Footprint{advisory: f.advisory, emptied: f.emptied, closed: f.closed, read: f.read}
 	for _, t := range f.touches {
-		wide.Add(t)
+		wide.add(t)
 	}
 	if f.writes&Everything.Writes == Everything.Writes {
-		wide.Add(Touch{Keys: allKeys, Writes: shardwire.AllTables, Locks: f.locks, Exclusive: f.HoldsLocks()})
+		wide.add(Touch{Keys: allKeys, Writes: shardwire.AllTables, Locks: f.locks, Exclusive: f.HoldsLocks()})
 		return wide
 	}
-	wide.Add(Touch{Keys: allKeys, Writes: shardwire.Catalogs | shardwire.UnknownTables})
+	wide.add(Touch{Keys: allKeys, Writes: shardwire.Catalogs | shardwire.UnknownTables})
 	return wide
 }
 
@@ -218,10 +228,10 @@ func (f *Footprint) alters(t *Touch) bool {
 
 // WithoutWrites returns f for a transaction that turned out to write nothing.
 func (f *Footprint) WithoutWrites() Footprint {
-	locks := Footprint{advisory: f.advisory, read: f.read}
+	locks := Footprint{advisory: f.advisory, closed: f.closed, read: f.read}
 	for _, t := range f.touches {
 		t.Writes = 0
-		locks.Add(t)
+		locks.add(t)
 	}
 	return locks
 }

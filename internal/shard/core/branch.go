@@ -177,6 +177,7 @@ func (c *Core) accept(b *Branch, r *shardwire.Request) {
 		b.txn.work.ChangesSchema = true
 		c.changing++
 	}
+	b.txn.work.OnlyLocks = r.Flags.Has(shardwire.OnlyLocks)
 	b.txn.work.ChangesCode = b.txn.work.ChangesCode || r.Flags.Has(shardwire.ChangesCode)
 	switch f := c.refuse(b); {
 	case f != nil:

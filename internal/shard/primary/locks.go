@@ -11,10 +11,13 @@ import (
 )
 
 // selectLocks lists the backend's advisory locks, and those on users' tables that do more than read. Its tag is null for the latter.
+// The last value is the OID of a table that is closed to writers, unless claims know that by a parent.
 // It fails if code has changed pg_authid, pg_auth_members, pg_db_role_setting, pg_shdepend or pg_database, for which
 // PostgreSQL fires no event trigger. It keeps no lock on the last two, so their statistics tell when to look.
 const selectLocks = `SELECT mode, pg_catalog.oidsend(classid) OPERATOR(pg_catalog.||) pg_catalog.oidsend(objid) OPERATOR(pg_catalog.||) pg_catalog.int2send(objsubid),
-	sluice.emptied(CASE WHEN mode OPERATOR(pg_catalog.=) 'AccessExclusiveLock' THEN relation END)
+	sluice.emptied(CASE WHEN mode OPERATOR(pg_catalog.=) 'AccessExclusiveLock' THEN relation END),
+	CASE WHEN mode OPERATOR(pg_catalog.=) ANY ('{ShareLock, ShareRowExclusiveLock, ExclusiveLock, AccessExclusiveLock}') THEN CASE
+		WHEN NOT EXISTS (SELECT FROM pg_catalog.pg_inherits WHERE inhrelid OPERATOR(pg_catalog.=) relation) THEN pg_catalog.oidsend(relation) END END
 	FROM pg_catalog.pg_lock_status() WHERE pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid()
 	AND (locktype OPERATOR(pg_catalog.=) 'advisory' OR relation OPERATOR(pg_catalog.>=) 16384 AND mode OPERATOR(pg_catalog.<>) 'AccessShareLock')
 	OR CASE WHEN pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid()
@@ -25,7 +28,7 @@ const selectLocks = `SELECT mode, pg_catalog.oidsend(classid) OPERATOR(pg_catalo
 
 // noteLock adds a row of selectLocks on some shard to a Result.
 func noteLock(result *core.Result, row pgwire.Message, shard int) {
-	mode, tag, emptied := threeValues(row)
+	mode, tag, emptied, closed := fourValues(row)
 	locks := result.Locks
 	for oid := range slices.Chunk(emptied, 4) {
 		locks.Emptied |= shardwire.Table(binary.BigEndian.Uint32(oid))
@@ -44,15 +47,23 @@ func noteLock(result *core.Result, row pgwire.Message, shard int) {
 		locks.Rows = true
 	case "RowExclusiveLock": // nextval takes it too
 		result.Drew = true
+	case "ShareUpdateExclusiveLock":
+		locks.Tables = true
 	default:
 		locks.Tables = true
+		if closed == nil || shard != 0 {
+			locks.Closed = shardwire.AllTables
+		} else {
+			locks.Closed |= shardwire.Table(binary.BigEndian.Uint32(closed))
+		}
 	}
 }
 
-// threeValues returns the first three values of a DataRow. One that is null or missing is nil.
-func threeValues(row pgwire.Message) (first, second, third []byte) {
+// fourValues returns the first four values of a DataRow. One that is null or missing is nil.
+func fourValues(row pgwire.Message) (first, second, third, fourth []byte) {
 	first, rest, _ := pgwire.CutValue(row.Body()[2:])
 	second, rest, _ = pgwire.CutValue(rest)
-	third, _, _ = pgwire.CutValue(rest)
-	return first, second, third
+	third, rest, _ = pgwire.CutValue(rest)
+	fourth, _, _ = pgwire.CutValue(rest)
+	return first, second, third, fourth
 }

@@ -146,7 +146,7 @@ func (x *relay) bound() {
 
 func (x *relay) ownRow(current step, m pgwire.Message) {
 	result := &x.Result
-	first, second, _ := threeValues(m)
+	first, second, _, _ := fourValues(m)
 	switch {
 	case current == givesLocks:
 		if result.Locks == nil {

@@ -138,9 +138,9 @@ type Attempt struct {
 type try struct {
 	id txid.Attempt
 	// level is Autocommit only until started, and single says that it was.
-	level           Level
-	started, single bool
-	wrote, collided bool
+	level                      Level
+	started, single            bool
+	wrote, wroteRows, collided bool
 	// flags has those that hold for all later Requests, once a batch had them.
 	flags shardwire.Flags
 	// trips counts the Runs.

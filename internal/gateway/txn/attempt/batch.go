@@ -29,6 +29,8 @@ func (s *Statement) onlyLocks() bool {
 	return s.Changes() && s.Access.Blind && (s.Access.Exclusive || !s.Access.Proved && !s.Access.Lockless && s.Access.Writes == 0)
 }
 
+func (s *Statement) mayWrite() bool { return s.Changes() && (!s.Access.Proved || s.Access.Writes != 0) }
+
 // mayLockOut reports whether s may lock the whole of a table that a call reads.
 func (s *Statement) mayLockOut(c *Call) bool {
 	if own := &s.Access; !own.Proved {
@@ -64,6 +66,8 @@ type Batch struct {
 	Pauses bool
 	// LocksTables says that the statements are LOCK TABLE, for which PostgreSQL takes no snapshot.
 	LocksTables bool
+	// OnlyDDL says that they are LOCK or DDL that runs no query.
+	OnlyDDL bool
 	// Commit says that the commit comes next if all statements succeed, so that it may travel with them.
 	Commit bool
 }
@@ -190,7 +194,7 @@ func (a *Attempt) Send(r *Run) error {
 			// A rollback to the savepoint unlocks the row, while its turn would stay.
 			s.Access.Row, s.Access.Pointed = 0, false
 		}
-		a.wrote = a.wrote || s.Changes()
+		a.wrote, a.wroteRows = a.wrote || s.Changes(), a.wroteRows || s.mayWrite() && !r.OnlyDDL
 		a.history.ask(s)
 	}
 	a.flags |= r.Flags & (shardwire.Deferrable | shardwire.ChangesSchema | shardwire.ChangesCode | shardwire.SessionLocks)

@@ -25,6 +25,8 @@ type RestartError struct {
 	// Shard is the one to wait for, after an Outage.
 	Shard int
 	Label Label
+	// Outdated says that the next run needs a later catalog.
+	Outdated bool
 }
 
 // Cause says when another attempt is worth making.
@@ -64,6 +66,11 @@ func (e *RestartError) Unwrap() error { return e.Err }
 // Deadlock returns the error of a deadlock's victim.
 func Deadlock() error {
 	return &RestartError{Err: sqlerr.Restart("deadlock detected"), Cause: Contention, Label: LabelDeadlock}
+}
+
+// RestartOutdated is ErrStaleSchema for a statement that cannot be sent again.
+func RestartOutdated() error {
+	return &RestartError{Err: sqlerr.Restart(ErrStaleSchema.Error()), Outdated: true}
 }
 
 // Restart returns an error that is replayed if it can be, and else reported as 40001.
@@ -114,7 +121,7 @@ func (a *Attempt) explain(c *Call, done *shardwire.Done, ends bool) error {
 		return conflict("the statement could not take one snapshot on all its shards in time")
 	case shardwire.StaleSchema:
 		if ends && c.stream.holds {
-			return Restart(ErrStaleSchema.Error())
+			return RestartOutdated()
 		}
 		return ErrStaleSchema
 	}

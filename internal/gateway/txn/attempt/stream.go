@@ -149,7 +149,10 @@ func (a *Attempt) send(c *Call) {
 	r.Term, r.Attempt, r.Age = s.term, a.id, a.history.age
 	r.Role, r.Settings, r.LockTimeout = o.Role, o.Settings, o.LockTimeout
 	r.Clock = timestamp.Max(r.Clock, a.env.Clock())
-	r.Flags |= a.flags | o.Flags
+	r.Flags = r.Flags&^shardwire.OnlyLocks | a.flags | o.Flags
+	if !a.wroteRows {
+		r.Flags |= shardwire.OnlyLocks
+	}
 	if a.trips >= manyTrips {
 		r.Flags |= shardwire.Pressed
 	}
