@@ -121,7 +121,7 @@ func (m *Done) bits() [7]*bool {
 // Append implements link.Message.
 func (m *Done) Append(b []byte) []byte {
 	bits := m.bits()
-	b = appendNumbers(b, pack(bits[:]), uint64(m.Failure), uint64(m.Row), m.Schema, uint64(m.Queued), uint64(m.Strain))
+	b = appendNumbers(b, pack(bits[:]), uint64(m.Failure), uint64(m.Row), m.Schema, uint64(m.Queued), uint64(m.Strain), uint64(m.Completed))
 	b = appendTimestamps(b, m.Clock, m.At, m.Floor, m.Commit)
 	return appendText(appendText(appendText(b, m.ReadBack), m.Error), m.Rows)
 }
@@ -132,7 +132,7 @@ func (m *Done) Decode(payload []byte) error {
 	packed := d.number()
 	*m = Done{
 		Failure: Failure(d.number()), Row: Row(d.number()), Schema: d.number(), Queued: time.Duration(d.number()),
-		Strain: strain.Level(d.number()), Clock: d.timestamp(), At: d.timestamp(), Floor: d.timestamp(), Commit: d.timestamp(),
+		Strain: strain.Level(d.number()), Completed: int(d.number()), Clock: d.timestamp(), At: d.timestamp(), Floor: d.timestamp(), Commit: d.timestamp(),
 		ReadBack: Settings(d.bytes()), Error: d.bytes(), Rows: d.bytes(),
 	}
 	bits := m.bits()

@@ -40,7 +40,7 @@ func samples() []decodable {
 		&Done{
 			Rows: Rows("rows"), Failure: Conflict, Error: []byte("why"), Row: 1, Clock: at(2), Schema: 4, At: at(5), Floor: at(7),
 			Commit: at(9), Joins: true, HasXid: true, Drew: true, Unsettled: true, Missed: true, Recent: true, Short: true, Queued: 7,
-			ReadBack: "role\x00none\x00",
+			ReadBack: "role\x00none\x00", Completed: 3,
 		},
 		new(Credit(1 << 20)),
 		&Decision{Committed: true, At: timestamp.Timestamp{Tick: 1, Counter: 2}},

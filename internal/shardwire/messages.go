@@ -100,6 +100,8 @@ type Done struct {
 	Floor timestamp.Timestamp
 	// Commit is the proposal after Prepare, and the commit timestamp after Commit.
 	Commit timestamp.Timestamp
+	// Completed is how many of a failed Request's statements had ended well. Their rows may have been dropped.
+	Completed int
 	// Joins says that the branch takes part in the commit: it has an xid, holds a lock, or Drew.
 	Joins bool
 	// HasXid says that it wrote or locked rows, and Drew that it may have advanced a sequence.

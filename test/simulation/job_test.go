@@ -153,6 +153,7 @@ func (b *branch) runStatements() *core.Failure {
 			result.Outputs = i + 1
 			return f
 		}
+		result.Completed = i + 1
 		if b.chance(b.shape.streaming) {
 			b.produce()
 		}

@@ -118,6 +118,8 @@ type progress struct {
 	// began says that this Request began the transaction, savepoint which one can undo it otherwise, and undone how often that was done.
 	began             bool
 	savepoint, undone int
+	// completed counts the statements that have ended well, and have not been undone.
+	completed int
 	// runs counts the Jobs with statements or deferred triggers.
 	runs                        int
 	sentRows, delivered, missed bool

@@ -212,6 +212,8 @@ type Result struct {
 	Again   bool
 	// Outputs is one more than the position of the last statement with output or an error.
 	Outputs int
+	// Completed counts the statements that have ended well.
+	Completed int
 	commit.Findings
 	// Drew says that PostgreSQL's locks show a sequence or table that may have changed without an xid.
 	Drew bool

@@ -232,6 +232,7 @@ func (c *Core) fillDone(b *Branch) {
 	done, t, s := &b.Done, &b.txn, &b.sight
 	if b.failure != nil {
 		*done = b.failure.Done()
+		done.Completed = b.completed
 	} else {
 		done.Row, done.ReadBack = b.turns.contested, b.Result.ReadBack
 	}

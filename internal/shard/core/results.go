@@ -110,6 +110,7 @@ func (c *Core) ranStatements(b *Branch) {
 	if b.Job.Begin == BeginBare && result.Mark != nil {
 		c.Ledger.AddMark(result.Mark) // its commits have bypassed the ledger
 	}
+	b.completed = b.next + result.Completed
 	if r.Rewinds() && b.next == 0 {
 		b.txn.failed = false
 		c.leaveTurns(b) // PostgreSQL has let go of some rows, and which is not known
@@ -250,6 +251,7 @@ func (c *Core) undo(b *Branch, undone, otherwise *Failure) bool {
 }
 
 func (c *Core) undid(b *Branch) {
+	b.completed = 0
 	if b.began && !b.txn.open {
 		b.txn = transaction{work: commit.Work{Attempt: b.Request.Attempt, ChangesSchema: b.txn.work.ChangesSchema}}
 	} else if b.Result.Failure != nil || !b.txn.open {

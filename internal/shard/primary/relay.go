@@ -106,6 +106,7 @@ func (x *relay) users(position int, m pgwire.Message) {
 			x.Result.Empty = append(x.Result.Empty, position)
 		}
 		x.at++
+		x.Result.Completed = position + 1
 	case 'T', 'n':
 		if s.Options&shardwire.Describe != 0 {
 			x.at++

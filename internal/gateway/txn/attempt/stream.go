@@ -274,7 +274,7 @@ func (s *Stream) noteEffects(c *Call, done *shardwire.Done) {
 	}
 	s.noteSure(r, done)
 	s.failure = c.Err
-	if c.savepoints != nil && c.Completed >= c.Prefix {
+	if c.savepoints != nil && max(c.Completed, done.Completed) >= c.Prefix {
 		s.savepoints = c.savepoints
 	}
 	if s.kind == unbegun {

@@ -1,0 +1,11 @@
+# After a cancelled batch, `ROLLBACK TO` gave 40001
+
+Found by a model testing what clients send.
+
+**How it showed.** In a savepoint, a batch with a write and a slow statement was cancelled. `ROLLBACK TO` then often failed with "a statement failed before its savepoint was set".
+
+**Cause.** A savepoint reaches a shard ahead of the next statement, and the gateway took its reply among the rows as the proof. A shard drops the rows of a cancelled Request if they cannot leave at once, as when another's commit is not yet on two disks. The finder's script depends on timing, and did not show the fault on a busier machine.
+
+**Fix.** A failed Request's `Done` says how many of its statements had ended and were not undone, whatever became of their rows. It costs a byte in each answer.
+
+**Test.** `TestASavepointOutlastsTheCancelOfItsBatch` in `test/transactions`, which has another session commit meanwhile.
