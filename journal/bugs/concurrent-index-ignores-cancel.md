@@ -18,7 +18,7 @@ The tester also saw 53300 when 60 sessions sent `IF NOT EXISTS` for an index tha
 
 ## Cost
 
-A `VACUUM FULL` or `REINDEX` that is stopped in that last wait gets 08007, since its work is done.
+A `VACUUM FULL` or `REINDEX` that is stopped in that last wait [fails](vacuum-full-gives-08007-without-id.md), although its work is done.
 
 ## Test
 

@@ -116,6 +116,25 @@ func TestStatementsOutsideTransactionsHaveOutcomes(t *testing.T) {
 	s.RunEach("DROP INDEX CONCURRENTLY i", "INSERT INTO t SELECT g FROM generate_series(1, 30) g, generate_series(1, 2)")
 }
 
+func TestARebuildThatWaitsForOtherDDLFailsPlainly(t *testing.T) {
+	s, holder := begin(t), open(t, 1)
+	s.RunEach("CREATE TABLE t (k int PRIMARY KEY)", "SELECT create_distributed_table('t', 'k')", "INSERT INTO t SELECT generate_series(1, 9)")
+	for setting, code := range map[string]string{"statement_timeout": "57014", "lock_timeout": "55P03"} {
+		for _, sql := range []string{"VACUUM FULL t", "REINDEX TABLE t", "CLUSTER t USING t_pkey"} {
+			holder.RunEach("BEGIN ISOLATION LEVEL READ COMMITTED", "CREATE TABLE unrelated ()")
+			s.Run("SET %s = '500ms'", setting)
+			id := s.ID()
+			s.Fails(code, sql)
+			s.Run("RESET %s", setting)
+			holder.Run("ROLLBACK")
+			if got := holder.Outcome(id); got != "aborted" {
+				t.Errorf("%s has failed, and reads as %s", sql, got)
+			}
+			s.Want("9", "SELECT count(*) FROM t")
+		}
+	}
+}
+
 func TestAttachingMovesRowsBeforeCheckingThem(t *testing.T) {
 	s := begin(t)
 	s.RunEach("CREATE TABLE account (id int PRIMARY KEY)", "CREATE TABLE sale (account int REFERENCES account, month int) PARTITION BY LIST (month)",

@@ -7,7 +7,6 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/gateway/txn"
-	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
 // runBare runs a statement that commits by itself on each shard.
@@ -95,11 +94,5 @@ func (c *change) recordOutcome() error {
 // raiseVersion lets gateways learn of a change that was made outside any transaction.
 func (c *change) raiseVersion() error { return c.apply(single, nil, nil) }
 
-// publish concludes a statement that cannot be undone.
-func (c *change) publish() error {
-	if err := c.conclude((*change).raiseVersion); err != nil {
-		// This must not look like an error after which nothing was changed.
-		return sqlerr.New(sqlerr.CodeUnknown, "the statement ran, but gateways will only learn of it with the next DDL: %v", err)
-	}
-	return nil
-}
+// publish concludes a statement that has only rebuilt or tidied. That changes no data, so a failure here is like one between two shards.
+func (c *change) publish() error { return c.conclude((*change).raiseVersion) }
