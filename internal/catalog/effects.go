@@ -50,6 +50,13 @@ type Effects struct {
 	Folds bool
 	// SetsRole says that it may call a function whose SET clause changes the role.
 	SetsRole bool
+	// SetsConstraints says that it may run SET CONSTRAINTS.
+	SetsConstraints bool
+}
+
+// OnlySetsConstraints reports whether code with these effects and that footprint has SET CONSTRAINTS, and nothing that all shards could not do alike.
+func (e Effects) OnlySetsConstraints(footprint Footprint) bool {
+	return len(footprint) == 0 && e == Effects{SetsConstraints: true, Writes: true, Clock: e.Clock, Notices: e.Notices, Code: e.Code, Folds: e.Folds}
 }
 
 // Add widens e to cover other too.
@@ -76,6 +83,7 @@ func (e *Effects) Add(other Effects) {
 	e.Rereads = e.Rereads || other.Rereads
 	e.Folds = e.Folds || other.Folds
 	e.SetsRole = e.SetsRole || other.SetsRole
+	e.SetsConstraints = e.SetsConstraints || other.SetsConstraints
 }
 
 // WritesRows reports whether code with these effects and that footprint may change rows.

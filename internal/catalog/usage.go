@@ -110,7 +110,7 @@ func (c *Catalog) dynamicReach() Reach {
 func (c *Catalog) usage(code *routine.Code, f *Function, types []uint32) Usage {
 	u := Usage{DDL: code.DDL, Dynamic: code.Dynamic != "", Sets: code.Sets, Syntax: code.Syntax}
 	u.Effects = Effects{
-		Writes: code.Writes, Notices: code.Notices, Holds: code.LocksTables,
+		Writes: code.Writes, Notices: code.Notices, Holds: code.LocksTables, SetsConstraints: code.SetsConstraints,
 		Excludes: code.LocksTables || code.DDL, Unbounded: code.LocksTables || code.DDL,
 		Varies: code.SystemColumns || code.Samples != nil || slices.ContainsFunc(code.ClockTexts, func(t routine.ClockText) bool { return t.Type != "text" }),
 		// A write may use any default.

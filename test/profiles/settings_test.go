@@ -55,7 +55,29 @@ func TestValuesThatSluiceAddsCannotOverflowTheParameters(t *testing.T) {
 	if result.Err != nil || string(result.Rows[0][0]) != "65536" {
 		t.Errorf("got %q and %v", result.Rows, result.Err)
 	}
-	testcluster.WantError(t, s.PgConn().ExecParams(t.Context(), sql+", now()", values, nil, nil, nil).Read().Err, "54000")
+	s.Run(`CREATE TABLE most (id serial PRIMARY KEY, n int, at timestamptz DEFAULT now()); SELECT create_distributed_table('most', 'id');
+		CREATE TABLE most_copied (n int, at timestamptz DEFAULT now()); SELECT create_reference_table('most_copied');
+		CREATE TABLE most_plain (n int, at timestamptz DEFAULT now()); CREATE TABLE most_odd (id int, word text); SELECT create_distributed_table('most_odd', 'id');
+		INSERT INTO most_odd VALUES (1, 'a"b'), (2, 'c\d'), (3, 'NULL'), (4, NULL), (5, ''), (6, ' {e''f, $1} ')`)
+	rows := "(" + strings.ReplaceAll(list.String()[2:], ", ", "), (") + ")"
+	for _, c := range []struct{ sql, want string }{
+		{sql + " || ' ' || (now() = transaction_timestamp())", "65536 true"},
+		{"INSERT INTO most (n) VALUES " + rows, "INSERT 0 65535"},
+		{"INSERT INTO most_copied (n) " + sql, "INSERT 0 1"},
+		{"INSERT INTO most_plain (n) " + sql, "INSERT 0 1"},
+		{"UPDATE most SET at = now() + interval '1 day' FROM (VALUES " + rows + ") v (id) WHERE most.id = v.id", "UPDATE 1"},
+		{"SELECT string_agg(quote_nullable(word), '|' ORDER BY id) || cardinality(ARRAY[0" + list.String() + "]) FROM most_odd", `'a"b'|E'c\\d'|'NULL'|NULL|''|' {e''f, $1} '65536`},
+	} {
+		result := s.PgConn().ExecParams(t.Context(), c.sql, values, nil, nil, nil).Read()
+		got := result.CommandTag.String()
+		if len(result.Rows) > 0 {
+			got = string(result.Rows[0][0])
+		}
+		if result.Err != nil || got != c.want {
+			t.Errorf("%.50s gave %s and %v, want %s", c.sql, got, result.Err, c.want)
+		}
+	}
+	s.Want("65535|2; 1|1", "SELECT count(*), count(DISTINCT at) FROM most; SELECT count(*), count(DISTINCT at) FROM most_copied WHERE at BETWEEN now() - interval '1 hour' AND now()")
 }
 
 func TestMembersDefaultsReachAllShardsAlike(t *testing.T) {

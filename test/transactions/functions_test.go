@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
 )
 
 // sell makes a table of sales on shard 0, and a function that locks it, runs a body, and returns the count that it has seen many times.
@@ -110,4 +112,15 @@ func TestQueriesInsideAFunctionSeeCommitsInOneOrder(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestSetConstraintsInAFunctionThatAlsoUsesATable(t *testing.T) {
+	s := setUp(t, withTurns)
+	s.do("CREATE TABLE @t_child (id int REFERENCES @t DEFERRABLE INITIALLY DEFERRED); SELECT create_distributed_table('@t_child', 'id')")
+	s.do("CREATE PROCEDURE @t_close(k int) LANGUAGE plpgsql AS $$ BEGIN UPDATE @t SET n = 1 WHERE id = k; SET CONSTRAINTS ALL IMMEDIATE; END $$")
+	s.do("DELETE FROM @t WHERE id = @1")
+	s.do("BEGIN; INSERT INTO @t_child VALUES (@1)")
+	_, code := s.send("CALL @t_close(@2)")
+	testcluster.KnownBug(t, "set-constraints-in-code", code == "")
+	s.want("COMMIT", "", "23503")
 }

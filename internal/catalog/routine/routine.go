@@ -45,6 +45,8 @@ type Code struct {
 	Writes bool
 	// LocksRows says that it has FOR UPDATE or its kin, and LocksTables that it has LOCK or TRUNCATE.
 	LocksRows, LocksTables bool
+	// SetsConstraints says that it has SET CONSTRAINTS.
+	SetsConstraints bool
 	// SetsDefault says that it has the keyword DEFAULT.
 	SetsDefault bool
 	// Notices says that it sends messages other than errors.

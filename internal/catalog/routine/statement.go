@@ -26,8 +26,10 @@ func (c *Code) addStatement(node *pg.Node, step Step) {
 		*pg.Node_ExplainStmt:
 	case *pg.Node_VariableShowStmt:
 		c.noteShow(n.VariableShowStmt)
-	case *pg.Node_CallStmt, *pg.Node_ConstraintsSetStmt, *pg.Node_VacuumStmt:
+	case *pg.Node_CallStmt, *pg.Node_VacuumStmt:
 		c.Writes = true
+	case *pg.Node_ConstraintsSetStmt:
+		c.Writes, c.SetsConstraints = true, true
 	case *pg.Node_LockStmt:
 		c.Writes, c.LocksTables = true, true
 	case *pg.Node_TruncateStmt:

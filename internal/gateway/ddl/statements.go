@@ -88,10 +88,27 @@ func (c *change) runBlock(s *pg.DoStmt) error {
 	return c.runPlain(u)
 }
 
-// runPlain runs code on shard 0, where any DDL in it is refused.
+// runPlain runs code on shard 0, where any DDL in it is refused. If it only sets constraints, the other shards follow.
 func (c *change) runPlain(u catalog.Usage) error {
 	c.Txn.Record()
-	part := c.part(c.own(), 0, false)
+	shards := first
+	if u.Reach == catalog.Anywhere && u.Sets == nil && u.OnlySetsConstraints(u.Footprint) {
+		shards = c.all()
+	}
+	for _, shard := range shards {
+		r, err := c.runPlainOn(shard, u)
+		if shard == 0 {
+			c.messages, c.tag = r.messages, r.tag
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *change) runPlainOn(shard int, u catalog.Usage) (reply, error) {
+	part := c.part(c.own(), shard, false)
 	// Or the lock rule would turn its errors into restarts whenever anyone writes on shard 0.
 	part.Access.Shares, part.Access.Forgets = !u.Excludes && !u.AnyTable, u.RecallsShared
 	for _, touch := range u.Footprint {
@@ -101,12 +118,10 @@ func (c *change) runPlain(u catalog.Usage) error {
 	}
 	run, err := c.start([]txn.Statement{part})
 	if err != nil {
-		return err
+		return reply{}, err
 	}
 	defer run.Close()
-	r, err := read(run, 0)
-	c.messages, c.tag = r.messages, r.tag
-	return err
+	return read(run, 0)
 }
 
 // runSelect runs the SELECTs that are DDL: SELECT INTO, and calls of a distribution function.

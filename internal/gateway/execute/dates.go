@@ -40,9 +40,9 @@ func checkClock(c *catalog.Catalog, oid uint32, value []byte) error {
 func (e *execution) checkClockParams(step *plan.Step) error {
 	p := &e.run.params
 	for i, value := range p.values {
-		used := step.Verbatim || slices.Contains(step.Args, plan.Arg{Source: plan.FromClient, Index: i})
-		if used && !p.valueFormats.Binary(i) && e.run.env.Catalog.ReadsClock(typeAt(p.types, i)) {
-			if err := checkClock(e.run.env.Catalog, typeAt(p.types, i), value); err != nil {
+		if !p.valueFormats.Binary(i) && e.run.env.Catalog.ReadsClock(typeAt(p.types, i)) {
+			err := checkClock(e.run.env.Catalog, typeAt(p.types, i), value)
+			if err != nil && (step.Verbatim || slices.Contains(step.Args, plan.Arg{Source: plan.FromClient, Index: i})) {
 				return err
 			}
 		}

@@ -2,14 +2,15 @@ package execute
 
 import (
 	"encoding/binary"
-	"math"
 	"strconv"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
 // params are a statement's parameters. They point into its Bind.
@@ -91,13 +92,6 @@ func encodeBind(args []argument, results pgwire.Formats) (bind []byte, types []u
 	return pgwire.AppendFormats(bind, results), types
 }
 
-func checkParamCount(n int) error {
-	if n > math.MaxUint16 {
-		return sqlerr.New(sqlerr.CodeLimit, "with the values that Sluice adds, the statement has %d parameters, and the protocol allows %d", n, math.MaxUint16)
-	}
-	return nil
-}
-
 // array builds a one-dimensional array in binary format, which needs no escaping.
 type array struct {
 	data  []byte
@@ -117,6 +111,22 @@ func (a *array) add(value []byte) {
 
 // elements returns the values, for pgwire.CutValue.
 func (a *array) elements() []byte { return a.data[min(arrayHeaderSize, len(a.data)):] }
+
+var elementEscapes = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
+
+// literal returns an array of texts as SQL.
+func (a *array) literal() string {
+	var elements []string
+	for rest := a.elements(); len(rest) > 0; {
+		var value []byte
+		if value, rest, _ = pgwire.CutValue(rest); value == nil {
+			elements = append(elements, "NULL")
+		} else {
+			elements = append(elements, `"`+elementEscapes.Replace(string(value))+`"`)
+		}
+	}
+	return sqltext.Literal("{" + strings.Join(elements, ",") + "}")
+}
 
 func (a *array) argument(element uint32) argument {
 	if a.data == nil {

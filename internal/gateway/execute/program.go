@@ -15,6 +15,7 @@ import (
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
 // execution runs a statement that cannot simply be relayed: a split INSERT, or steps.
@@ -251,7 +252,11 @@ func (e *execution) part(s txn.Statement, t target) txn.Statement {
 
 // statement returns a step with its parameters, for any shard.
 func (e *execution) statement(step *plan.Step, tables []*table, results pgwire.Formats) (txn.Statement, error) {
-	s := txn.Statement{Statement: shardwire.Statement{SQL: e.prefix + step.SQL, Effect: step.Effect}}
+	fitted, err := step.Fit(func(arg plan.Arg) (string, error) { return e.literal(arg, tables) })
+	if err != nil {
+		return txn.Statement{}, err
+	}
+	s := txn.Statement{Statement: shardwire.Statement{SQL: e.prefix + fitted.SQL, Effect: step.Effect}}
 	s.Access = e.run.access(e.query, step)
 	if len(e.steps) == 1 || e.aloneReads(step) {
 		s.Effect = e.run.effect(e.job, e.query, step)
@@ -259,7 +264,7 @@ func (e *execution) statement(step *plan.Step, tables []*table, results pgwire.F
 	if e.prefix != "" { // a cursor or EXPLAIN does not lock the row now
 		s.Access.Row, s.Access.Pointed = 0, false
 	}
-	if e.run.params.searchesMany(e.query) {
+	if fitted != step || e.run.params.searchesMany(e.query) {
 		s.Options |= shardwire.Once
 	}
 	if step.Moves {
@@ -272,7 +277,7 @@ func (e *execution) statement(step *plan.Step, tables []*table, results pgwire.F
 			args = append(args, e.run.params.argument(i))
 		}
 	}
-	for _, arg := range step.Args {
+	for _, arg := range fitted.Args {
 		if arg.Source == plan.Token {
 			if e.prefix != "" {
 				// A plan shows its parameters.
@@ -292,7 +297,7 @@ func (e *execution) statement(step *plan.Step, tables []*table, results pgwire.F
 		args = append(args, a)
 	}
 	s.Bind, s.ParamTypes = encodeBind(args, results)
-	return s, checkParamCount(len(args))
+	return s, plan.CheckParamCount(len(args))
 }
 
 // aloneReads reports whether a step is the only one that needs a snapshot, and is read to its end before the next runs.
@@ -324,6 +329,18 @@ func (e *execution) argument(arg plan.Arg, tables []*table) (argument, error) {
 		return argument{value: []byte(env.Host.TransactionID())}, nil
 	}
 	return e.run.params.argument(arg.Index), nil
+}
+
+// literal returns one of the gateway's own values as SQL.
+func (e *execution) literal(arg plan.Arg, tables []*table) (string, error) {
+	if arg.Source == plan.FromStep {
+		return tables[arg.Step].column(arg.Index).literal(), nil
+	}
+	a, err := e.argument(arg, tables)
+	if a.value == nil {
+		return "NULL", err
+	}
+	return sqltext.Literal(string(a.value)), err
 }
 
 func timeArgument(t time.Time) argument {

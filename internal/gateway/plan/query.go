@@ -160,7 +160,19 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	if q.Sets, q.SetsOnCopies = catalog.AddSettings(a.sets, a.setsOnCopies), a.setsOnCopies != nil; q.Sets != nil {
 		q.Split = nil
 	}
+	if a.onlySetsConstraints() {
+		q.setConstraints()
+	}
 	return q, checkSettings(q.Sets)
+}
+
+// onlySetsConstraints reports whether the statement does no more than call code that has SET CONSTRAINTS, and so can run on every shard.
+func (a *analysis) onlySetsConstraints() bool {
+	if !a.reach.OnlySetsConstraints(a.reach.footprint) || len(a.bound.Tables) > 0 || a.sets != nil || a.reach.further || a.catalog.HiddenOnZero {
+		return false
+	}
+	t := a.traits(a.node)
+	return !t.shardZero && !t.oids && !t.varies && t.keyed == nil
 }
 
 // mustSpread reports whether a statement needs a Program even if all its rows are on one shard.

@@ -48,7 +48,10 @@ func (q *Query) Sift(sql string, first, last uint32) (string, bool) {
 	}
 	sifted, known := q.sifted.Load(wanted)
 	if !known {
-		sifted, _ = q.sifted.LoadOrStore(wanted, s.sift(wanted))
+		// A step that has been made to Fit has another text at each run.
+		if sifted = s.sift(wanted); s.params < MaxParams/2 {
+			q.sifted.Store(wanted, sifted)
+		}
 	}
 	return sifted.(string), sifted != ""
 }

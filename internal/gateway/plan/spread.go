@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strconv"
 	"sync/atomic"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -33,7 +34,7 @@ type keptProgram struct {
 
 // Spread returns the Program that runs the statement across shards, or refuses. The Describer is used only until a Program is known for such a Caller.
 func (q *Query) Spread(ctx context.Context, d Describer, caller Caller) (*Program, error) {
-	if q.spread.source.catalog == nil {
+	if q.spread.source.catalog == nil || q.Whole != nil && q.Whole.Copies {
 		return &Program{Steps: []*Step{q.Whole}}, nil
 	}
 	var known []keptProgram
@@ -384,11 +385,44 @@ func (b *builder) describeStep(step *Step) (Description, error) {
 			types[i] = b.caller.ParamTypes[arg.Index]
 		}
 	}
-	description, err := b.describer.Describe(b.ctx, step.SQL, types)
+	description, err := b.describeFitted(step.SQL, types)
 	if e, ok := errors.AsType[*sqlerr.Error](err); ok && e.Position != 0 {
 		elsewhere := *e
 		elsewhere.Position = 0
 		return Description{}, &elsewhere
 	}
 	return description, err
+}
+
+// describeFitted lets parameters of one known type share a number, as far as there are too many. No values are bound.
+func (b *builder) describeFitted(sql string, types []uint32) (Description, error) {
+	excess := len(types) - MaxParams
+	if excess <= 0 {
+		return b.describer.Describe(b.ctx, sql, types)
+	}
+	var kept []uint32
+	numbers, ofType := make([]int, len(types)), map[uint32]int{}
+	for i, oid := range types {
+		if oid != 0 && ofType[oid] != 0 && excess > 0 {
+			excess--
+		} else {
+			kept = append(kept, oid)
+			ofType[oid] = len(kept)
+		}
+		numbers[i] = ofType[oid]
+	}
+	if err := CheckParamCount(len(kept)); err != nil {
+		return Description{}, err
+	}
+	t := newTemplate(sql, func(n int) Arg { return Arg{Index: numbers[n-1]} })
+	found, err := b.describer.Describe(b.ctx, t.fill(func(arg Arg) string { return "$" + strconv.Itoa(arg.Index) }), kept)
+	if err != nil {
+		return Description{}, err
+	}
+	params := make([]uint32, len(types))
+	for i, n := range numbers {
+		params[i] = found.Params[n-1]
+	}
+	found.Params = params
+	return found, nil
 }

@@ -1,9 +1,11 @@
 package plan
 
 import (
+	"math"
 	"strconv"
 	"strings"
 
+	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
@@ -27,13 +29,49 @@ func newTemplate(sql string, arg func(n int) Arg) template {
 	return t
 }
 
+// MaxParams is the most parameters that the protocol allows a statement.
+const MaxParams = math.MaxUint16
+
+// CheckParamCount refuses a statement with more.
+func CheckParamCount(n int) error {
+	if n > MaxParams {
+		return sqlerr.New(sqlerr.CodeLimit, "with the values that Sluice adds, the statement has %d parameters, and the protocol allows %d", n, MaxParams)
+	}
+	return nil
+}
+
+// Fit returns s or, if it has too many parameters, a copy with the gateway's own values written out.
+func (s *Step) Fit(literal func(Arg) (string, error)) (*Step, error) {
+	if len(s.Args) <= MaxParams {
+		return s, nil
+	}
+	fitted, texts := *s, make(map[Arg]string, len(s.Args))
+	fitted.Args = nil
+	for _, arg := range s.Args {
+		var err error
+		if arg.Source == FromClient || arg.Source == Token {
+			fitted.Args = append(fitted.Args, arg)
+			texts[arg] = "$" + strconv.Itoa(len(fitted.Args))
+		} else if texts[arg], err = literal(arg); err != nil {
+			return nil, err
+		}
+	}
+	t := newTemplate(s.SQL, func(n int) Arg { return s.Args[n-1] })
+	fitted.SQL = t.fill(func(arg Arg) string { return texts[arg] })
+	return &fitted, CheckParamCount(len(fitted.Args))
+}
+
+func (t template) fill(text func(Arg) string) string {
+	sql := []byte(t.text[0])
+	for i, arg := range t.params {
+		sql = append(append(sql, text(arg)...), t.text[i+1]...)
+	}
+	return string(sql)
+}
+
 // Expression returns the default as SQL, given each Arg as a literal.
 func (d SuppliedDefault) Expression(literal func(Arg) string) string {
-	sql := d.query.text[0]
-	for i, arg := range d.query.params {
-		sql += literal(arg) + d.query.text[i+1]
-	}
-	return strings.TrimPrefix(sql, "SELECT ")
+	return strings.TrimPrefix(d.query.fill(literal), "SELECT ")
 }
 
 // statementBuilder joins templates, and numbers their parameters in order of first use.
