@@ -89,3 +89,17 @@ func TestAReadWithARowLimitLetsTheSnapshotMove(t *testing.T) {
 	s.do(update)
 	s.want("COMMIT; SELECT n FROM @t_p", "2", "")
 }
+
+func TestDDLOnATableThatItsTransactionsCursorReadsInAFunction(t *testing.T) {
+	s := setUp(t, withTurns)
+	s.do("DELETE FROM @t; INSERT INTO @t SELECT generate_series(1, 30000), 0")
+	s.do("CREATE TABLE @t_r (v int); SELECT create_reference_table('@t_r'); INSERT INTO @t_r VALUES (1)")
+	s.do("CREATE FUNCTION @t_f(k int) RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT v FROM @t_r); END'")
+	for _, ddl := range []string{"ALTER TABLE @t_r ADD z int", "TRUNCATE @t_r"} {
+		s.do("BEGIN; DECLARE c CURSOR FOR SELECT @t_f(id), repeat('x', 1000) FROM @t; FETCH c")
+		s.do(ddl)
+		if rows := s.do("FETCH ALL FROM c; ROLLBACK"); strings.Count(rows, "x ") != 29998 {
+			t.Errorf("rows are missing after %s", ddl)
+		}
+	}
+}

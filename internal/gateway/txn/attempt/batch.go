@@ -36,8 +36,10 @@ func (s *Statement) mayLockOut(c *Call) bool {
 	if own := &s.Access; !own.Proved {
 		return s.Changes() && !own.Shares && !own.Lockless
 	}
+	tables := s.Access.Locks | s.Access.Writes
 	return s.Access.Exclusive && slices.ContainsFunc(c.request.Statements, func(reader shardwire.Statement) bool {
-		return !reader.Access.Proved || reader.Access.Reads&(s.Access.Locks|s.Access.Writes) != 0
+		// DDL names its tables only afterwards. PostgreSQL refuses it on a cursor's own, but not on those that its code reads.
+		return !reader.Access.Proved || reader.Access.Reads&tables != 0 || tables == 0 && !reader.Access.Shallow
 	})
 }
 
