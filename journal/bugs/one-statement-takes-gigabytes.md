@@ -28,7 +28,7 @@ Long statements also take a share of twice that limit before they are planned, a
 
 ## Cost
 
-Statements beyond the limit need `--max-statement-tokens`. Two of the longest that wait for locks hold up other texts of over 16 KiB. A message of several statements is scanned once more.
+Statements beyond the limit need `--max-statement-tokens`. Two of the longest that wait for locks hold up other texts of over 16 KiB, at first [even their lock's holder](long-statements-block-each-other.md). A message of several statements is scanned once more.
 
 Prepared statements and cached plans are outside these shares, and have limits of their own.
 

@@ -3,6 +3,8 @@ package plan
 import (
 	"context"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -18,6 +20,8 @@ const (
 	itemsPerToken = 4
 	// heldStatements is how many of the longest statements may run at once.
 	heldStatements = 2
+	// reservePatience is how long a session that may hold locks waits while no share of the reserve comes back.
+	reservePatience = 5 * time.Second
 )
 
 func errTooLong(limit int) error {
@@ -59,8 +63,16 @@ func tokensOfRows(rows, columns int) int { return rows * (columns + 2) / itemsPe
 
 // keptBy estimates what a statement keeps while it runs, in tokens: the rows and lists of a query, and the trees of anything else.
 func keptBy(sql string, limit int) int {
-	if (source{sql: sql}).isQuery() {
-		return min(limit, (strings.Count(sql, ",")+2*strings.Count(sql, "("))/itemsPerToken)
+	if s := (source{sql: sql}); s.isQuery() {
+		items := 0
+		for t := s.first(); t.Kind != sqltext.End && items/itemsPerToken < limit; t = s.next(t) {
+			if s.is(t, ",") {
+				items++
+			} else if s.is(t, "(") {
+				items += 2
+			}
+		}
+		return items / itemsPerToken
 	}
 	if n := tokensIn(sql, limit); n <= limit {
 		return n
@@ -72,31 +84,73 @@ func keptBy(sql string, limit int) int {
 type Holds struct {
 	limit int
 	free  *semaphore.Weighted
+	// reserve is for sessions that may hold locks. The statements that have the other shares may be waiting for those,
+	// and no search for deadlocks knows of a wait for a share.
+	reserve *semaphore.Weighted
+	// returned counts the shares that have come back to the reserve.
+	returned atomic.Uint64
+}
+
+// Share is a session's part of the Holds. The zero value is none.
+type Share struct {
+	tokens int64
+	of     *semaphore.Weighted
 }
 
 // NewHolds takes the most tokens that one statement may have.
 func NewHolds(limit int) *Holds {
-	return &Holds{limit, semaphore.NewWeighted(heldStatements * int64(limit))}
+	return &Holds{limit: limit, free: semaphore.NewWeighted(heldStatements * int64(limit)), reserve: semaphore.NewWeighted(int64(limit))}
 }
 
-// Fit makes a session's share, which was held, enough for a statement that it is about to plan and run. It returns the share, also with an error.
-func (h *Holds) Fit(ctx context.Context, held int, sql string) (int, error) {
-	wanted := keptBy(sql, h.limit)
-	if wanted <= held {
-		return held, nil
+// Fit makes a session's share enough for a statement that it is about to plan and run.
+func (h *Holds) Fit(ctx context.Context, share *Share, sql string, holdsLocks bool) error {
+	wanted := Share{int64(keptBy(sql, h.limit)), h.free}
+	if wanted.tokens <= share.tokens {
+		return nil
 	}
-	h.Release(held)
+	h.Release(share)
 	ctx, cancel := context.WithTimeoutCause(ctx, roomPatience, ErrNoRoom)
 	defer cancel()
-	if h.free.Acquire(ctx, int64(wanted)) != nil {
-		return 0, context.Cause(ctx)
+	if !h.free.TryAcquire(wanted.tokens) {
+		if holdsLocks {
+			wanted.of, ctx = h.reserve, h.whileReserveMoves(ctx)
+		}
+		if wanted.of.Acquire(ctx, wanted.tokens) != nil {
+			return context.Cause(ctx)
+		}
 	}
-	return wanted, nil
+	*share = wanted
+	return nil
+}
+
+// whileReserveMoves also ends ctx once the reserve's own statements seem to be stuck. The caller must end ctx in any case.
+func (h *Holds) whileReserveMoves(ctx context.Context) context.Context {
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		defer cancel(ErrNoRoom)
+		for {
+			before := h.returned.Load()
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(reservePatience):
+			}
+			if h.returned.Load() == before {
+				return
+			}
+		}
+	}()
+	return ctx
 }
 
 // Release gives a share back.
-func (h *Holds) Release(held int) {
-	if held > 0 {
-		h.free.Release(int64(held))
+func (h *Holds) Release(share *Share) {
+	if share.of == nil {
+		return
 	}
+	if share.of == h.reserve {
+		h.returned.Add(1)
+	}
+	share.of.Release(share.tokens)
+	*share = Share{}
 }

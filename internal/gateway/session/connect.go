@@ -216,7 +216,7 @@ func (s *session) shutDown(cause error) {
 	s.replay.input.Reset()
 	s.reader.Release()
 	s.reader.Settle()
-	s.releaseShare()
+	s.server.holds.Release(&s.share)
 	m.cancel(nil)
 	if last := farewell(cause); last != nil && s.out.Result(last) == nil {
 		_ = s.out.Flush()

@@ -220,7 +220,7 @@ func (s *session) endBatch(ready bool) {
 	s.work.release()
 	s.work = nil
 	s.reader.Settle()
-	s.releaseShare()
+	s.server.holds.Release(&s.share)
 	if !slices.ContainsFunc(s.portals, func(p *portal) bool { return p.rows.run != nil }) {
 		s.txn.EndStatements()
 	}

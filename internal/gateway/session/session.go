@@ -27,6 +27,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
 	"github.com/sluicedb/sluice/internal/gateway/execute"
 	"github.com/sluicedb/sluice/internal/gateway/notify"
+	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
 	"github.com/sluicedb/sluice/internal/gateway/session/login"
 	"github.com/sluicedb/sluice/internal/gateway/session/settings"
@@ -88,7 +89,7 @@ type session struct {
 	monitor   monitor
 	stopwatch stopwatch
 	// share is its part of the server's holds, until the end of the batch.
-	share  int
+	share  plan.Share
 	reader frontend.Reader
 }
 

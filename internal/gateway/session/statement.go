@@ -239,17 +239,12 @@ func (s *session) plan(sql string) (*plan.Plan, error) {
 		defer cancel()
 	}
 	if len(sql) > plan.ShortText {
-		var err error
-		if s.share, err = s.server.holds.Fit(ctx, s.share, sql); err != nil {
+		holdsLocks := s.tx.open && s.txn.Started() || s.locks != nil && len(s.locks.Held()) > 0
+		if err := s.server.holds.Fit(ctx, &s.share, sql, holdsLocks); err != nil {
 			return nil, err
 		}
 	}
 	return s.server.plans.Plan(ctx, s.env.Catalog, s.path.schemas, sql)
-}
-
-func (s *session) releaseShare() {
-	s.server.holds.Release(s.share)
-	s.share = 0
 }
 
 func (s *session) planStatement(st *statement) error {
