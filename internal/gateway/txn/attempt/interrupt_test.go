@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
@@ -45,6 +46,22 @@ func TestAFailedStatementIsStoppedBeforeItsSavepointIsReturnedTo(t *testing.T) {
 	s.now += cancelGrace
 	s.Expire()
 	s.expect("0: Cancel")
+}
+
+func TestASavepointCountsThoughItsReplyWasDropped(t *testing.T) {
+	for completed, want := range []string{sqlerr.CodeRestart, ""} {
+		s := newScript(t, ReadCommitted)
+		s.wantCode("", s.Savepoint("s"))
+		r := s.batch(insert(0))
+		s.answer(0, shardwire.Done{Failure: shardwire.Failed, Completed: completed})
+		s.Fail(errTimeout)
+		s.Drop(r)
+		s.wantCode("", s.RollbackTo("s"))
+		if s.stage == rewinding {
+			s.succeed(0)
+		}
+		s.wantCode(want, s.Result())
+	}
 }
 
 func TestAnAbortThatComesTooLateLeavesTheCommitKnown(t *testing.T) {
