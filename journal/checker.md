@@ -224,3 +224,46 @@ The rules against these faults lie outside the election's code, so the simulatio
 - "A member starts from a hung meta node's outdated term" was not found in 100,000 schedules, and was dropped. It is a narrow case of forgetting the term, which takes 7,000.
 - Seed 44964 first failed to recover. One member had never had a copy, and another's bad record was found only after the faults had ended. A shard then [waits for its operator](../docs/failover.md#limits), whom the simulation already played for damage that was known. It now does so for hidden damage too.
 - Answers between the zeroing of a page and the scrub's next reading are excused: that is an [open bug](bugs/damaged-file.md).
+
+## Runs after the fixes of damage
+
+Every run is listed. All had 2 shards, 8 clients and about two cores, on a machine with a load of 100 to 300. "Damage" stands for damaged WAL, zeroed pages, hung disks and swapped addresses, alone and with a kill or a partition.
+
+| Seed | Commit | PostgreSQL | Faults | Transactions | Result |
+| --- | --- | --- | --- | --- | --- |
+| 3000 | 50c6346 | 15 | 66 of damage | 82,918 | held |
+| 3001 | 50c6346 | 16 | 66 of damage | 67,512 | held |
+| 3002 | c9f047c | 17 | 80 of all kinds | 74,673 | held |
+| 3003 | 111ea8d | 18 | 66 of damage | 69,033 | `needless-restart`, once |
+| 3004 | 4c42e11 | 15 | 66 of damage | 57,656 | held |
+| 3005 | b384840 | 16 | 80 of all kinds | 64,116 | held |
+| 3006 | 911e4eb | 17 | 66 of damage | 66,808 | held |
+| 3007 | c2d6589 | 18 | 50, mostly of damage, meta nodes' too | 34,305 | held |
+
+In 3003 the check was wrong. A pipeline had been sent a whole result of 2 MB before its `COMMIT` got 40001, and the check took only a large result that was cut short for having left the gateway. The client now notes that a result was larger than the buffer, and nothing else is newly excused.
+
+## Every planted bug once more
+
+All 47 that apply to PostgreSQL 15 were run on that machine, for at most 330 s each, and 42 were caught. Of the other five, three are caught now:
+
+- A lookup "without a fence" had stopped being a bug, since the first round's answer is no longer used. It was planted anew.
+- A commit that is not flushed shows only outside epochs, and a busy machine is always in them. That build now has none.
+- Counting under a lock never met a default that reads without a snapshot, and a trigger only in the third run. Views, defaults and triggers now read a reference row right after its commit. Each is caught in 15 s, though by only one to four cycles.
+
+Two are left. "A silent retry leaves out a NOTIFY" was not caught in 46,000 commits. With "a commit is answered before it is durable" the run fails, but without a report, since lost DDL keeps the final lists from being read.
+
+A read that draws or notifies was hardly ever caught being taken for a lock. Having it write the same row afterwards did not help, since PostgreSQL refuses that write itself. It takes another's commit of two rows, of which the reader then writes the second.
+
+Two more bugs were planted, not caught, and taken out. A `COPY` with no snapshot gave no wrong count in 15,000 commits. A session that its `COPY`'s tick does not wake now waits 20 s, and not for ever. A lower limit on waits for runs without faults was tried, and dropped: under overload sound builds wait that long too.
+
+## Checks that had given way
+
+A model that had not written them read these again.
+
+| Change | Now |
+| --- | --- |
+| Migrations were sent in steps, and `in-doubt-rewind` waited only for a primary. | They are pipelined again, and it waits for a commit. The limit of one second on that look went with it. |
+| A meta node could exit under `no-files-oracle`. | That fails the run. |
+| The planted bug of an unflushed commit was replaced. | Both are there, and caught. |
+| Scripts pass over a shard with too few cells. | That stays. It replaced a crash of the clients, and changes only which cells they pick in such a generation. Sums, scans and the final lists cover all. |
+| A witness rolls its `CREATE TABLE` back. | That stays. It would still get 42P07 from the lost commit's table. |

@@ -38,3 +38,18 @@ Reading all tests for the like found these. None had been seen to fail.
 All end-to-end tests then ran on two cores, six packages at a time beside two busy loops, which made them about three times slower. One failed, in one of three such runs: it sent 24 large queries at once to 12 backends, and one was refused as overload. It now starts them one by one.
 
 Tests still rest on the product's own limits, chiefly the 10 s of `sluice.retry_timeout`. Raising it for all tests would hide a stall, so it stays.
+
+## The long tests
+
+CI now has 32 cores, and runs `make test-long-ci` beside the tests of races and versions. These times are from a machine with a load of 100 to 300.
+
+| Part | Runs | Time | In CI |
+| --- | --- | --- | --- |
+| `test/cli`, `test/load` | 2 passed | 2 to 4 min | yes |
+| `test/simulation` | 2 passed | 7 and 16 min | yes |
+| `test/verify`: 100,000 reads, overload | 2 passed | 7 and 14 min | yes |
+| `test/failover -all -mount` | 1 passed, 2 failed | 9 to 15 min | not until it is steady |
+| 50 announced points | 1 failed, and 1 passed after the fix | 16 min | no |
+| The bugs planted for `sluice verify` | see [the checker](checker.md#every-planted-bug-once-more) | over an hour | only the first |
+
+The points found [one bug](bugs/third-loss-is-not-mended.md), and the first failure in `test/failover` [another](bugs/cut-beside-checkpoint-excused.md). In the second, two tests could not find their marked record: 100 MB of WAL within a second had pushed its segment out. The likely writer is their own scan for the row, which logs hints on a new primary. They now ask by key. That cause was not proved.

@@ -16,12 +16,16 @@ import (
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
+// marked has each mark's key. A scan could log hints for all of the table, and so have the mark's segment removed.
+var marked = map[string]int64{}
+
 // mark commits a row whose text can be found in the WAL, early in a segment that recovery needs.
 func (s *scene) mark() (text string) {
 	directly(s.t, s.primary).Run("SELECT pg_switch_wal()")
 	directly(s.t, s.primary).Run("CHECKPOINT")
 	text = rand.Text()
 	id := lastID.Add(1)
+	marked[text] = id
 	cluster.Session(s.t, 0).Run("INSERT INTO rows VALUES (%d, '%s')", id, text)
 	s.mu.Lock()
 	s.acknowledged = append(s.acknowledged, id)
@@ -48,7 +52,7 @@ func findInWAL(n health.Node, text string) (path string, offset int) {
 
 // flip changes one bit of text in WAL that a member has replayed, and returns a way to ask whether another member has got that.
 func (s *scene) flip(n health.Node, text string) (hasSpread func(health.Node) bool) {
-	directly(s.t, n).Await("1", "SELECT count(*) FROM rows WHERE padding = '%s'", text)
+	directly(s.t, n).Await("1", "SELECT count(*) FROM rows WHERE id = %d", marked[text])
 	path, offset := findInWAL(n, text)
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	s.must(err)
