@@ -35,6 +35,8 @@ type Access struct {
 	Mild bool
 	// Exclusive says that Locks are locks on whole tables, as from LOCK TABLE or DDL. Keys is then All.
 	Exclusive bool
+	// LetsRead says that those locks are all weaker than ACCESS EXCLUSIVE.
+	LetsRead bool
 	// Lockless says that it takes no lock but by writing rows and checking foreign keys, and that Draws is right. It counts without Proved too.
 	Lockless bool
 	// Shares says that it keeps nobody from a whole table, and that Locks is complete. It counts without Proved too.

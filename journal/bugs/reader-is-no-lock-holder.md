@@ -6,7 +6,7 @@
 
 **Cause.** A commit's footprint had what it wrote and locked, and nothing of its plain reads.
 
-**Fix.** A footprint has the tables that its branch read. Whoever locks one of them whole takes that commit for a holder. A claim does not say which mode it takes, so that goes for `SHARE` too.
+**Fix.** A footprint has the tables that its branch read. Whoever takes `ACCESS EXCLUSIVE` on one of them takes that commit for a holder. At first every mode did, and a tester got 40001 after `LOCK ... IN SHARE MODE` and `CREATE INDEX` (`share-lock-restarts-for-reader`, and `TestLockThatLetsReadersInTakesNothingOverFromThem`).
 
 **What stays open** (`lock-passes-reader`). A read on a stream of its own gives up its lock when it ends, so `LOCK` does not wait for that transaction at all. Keeping such locks would take a backend for each open reader. `FOR SHARE` holds on every path.
 

@@ -11,12 +11,15 @@ import (
 	"strconv"
 	"syscall"
 	"testing"
+	"time"
 )
 
 const (
 	first     = 26000
 	blocks    = 67
 	blockSize = 100
+	// patience is how long a test waits for others to give a block back.
+	patience = 5 * time.Minute
 )
 
 // Max is the most ports in one range.
@@ -30,6 +33,15 @@ func Reserve(count int) (port int, release func(), err error) {
 	if count > Max {
 		return 0, nil, errors.New("a test may have at most " + strconv.Itoa(Max) + " ports in one range")
 	}
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(time.Second) {
+		if port, release = take(count); release != nil {
+			return port, release, nil
+		}
+	}
+	return 0, nil, errors.New("no free range of test ports")
+}
+
+func take(count int) (port int, release func()) {
 	for _, block := range rand.Perm(blocks) {
 		base := first + block*blockSize
 		guard, err := net.Listen("tcp", Addr(base))
@@ -37,11 +49,11 @@ func Reserve(count int) (port int, release func(), err error) {
 			continue
 		}
 		if free(base+1, count) {
-			return base + 1, func() { _ = guard.Close() }, nil
+			return base + 1, func() { _ = guard.Close() }
 		}
 		_ = guard.Close()
 	}
-	return 0, nil, errors.New("no free range of test ports")
+	return 0, nil
 }
 
 // For reserves count ports until the test ends.

@@ -112,3 +112,15 @@ func TestWriteOfSeveralStepsGoesOnAfterMaintenance(t *testing.T) {
 		s.do("ROLLBACK")
 	}
 }
+
+func TestLockThatLetsReadersInTakesNothingOverFromThem(t *testing.T) {
+	s := setUp(t, withTurns).withSale()
+	s.do("INSERT INTO @t_sales VALUES (@0, true)")
+	for _, lock := range []string{"LOCK @t_sales IN EXCLUSIVE MODE", "CREATE INDEX ON @t_sales (open)"} {
+		s.want("BEGIN; SELECT n FROM @t WHERE id = @0", "0", "")
+		s.another(1).do("BEGIN; UPDATE @t SET n = 1 WHERE id = @0; SELECT FROM @t_sales, @t WHERE @t_sales.id = @0 AND @t.id = @0; COMMIT")
+		s.do(lock)
+		s.want("SELECT n FROM @t WHERE id = @0", "0", "")
+		s.do("ROLLBACK; UPDATE @t SET n = 0")
+	}
+}

@@ -103,7 +103,9 @@ func (c *change) extent() (shardwire.Access, bool) {
 		}
 		writes |= shardwire.Table(r.OID)
 	}
-	return onTables(locks, writes), true
+	access := onTables(locks, writes)
+	access.LetsRead = !slices.ContainsFunc(c.took, func(l Lock) bool { return l.Mode == "AccessExclusiveLock" })
+	return access, true
 }
 
 // isUnusedView reports whether r is a view that the statement has made, and that no code can come to use.

@@ -17,7 +17,7 @@ import (
 )
 
 // PostgreSQL's numbers for the mode that readers take, and for the weakest that keeps writers out.
-const accessShareMode, shareMode = 1, 5
+const accessShareMode, shareMode, accessExclusive = 1, 5, 8
 
 func (c *change) lockTables(s *pg.LockStmt) error {
 	if c.Alone {
@@ -35,7 +35,7 @@ func (c *change) lockTables(s *pg.LockStmt) error {
 // lockAccess returns the Access of LOCK TABLE.
 func (c *change) lockAccess(s *pg.LockStmt) shardwire.Access {
 	access := onTables(0, 0)
-	access.Traceless, access.NoCode = true, true
+	access.Traceless, access.NoCode, access.LetsRead = true, true, s.Mode != accessExclusive
 	for _, name := range s.Relations {
 		switch r := c.relation(name.GetRangeVar()); {
 		case s.Mode == accessShareMode:

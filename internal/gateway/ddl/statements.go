@@ -62,7 +62,6 @@ func (c *change) triggersRead(s *pg.TruncateStmt) bool {
 
 // truncateLocked waits for the tables first, so that the triggers' snapshot can follow their last writers.
 func (c *change) truncateLocked(s *pg.TruncateStmt) error {
-	const accessExclusive = 8
 	lock, err := tree.Deparse(&pg.Node{Node: &pg.Node_LockStmt{LockStmt: &pg.LockStmt{Relations: s.Relations, Mode: accessExclusive}}})
 	if err != nil {
 		return err

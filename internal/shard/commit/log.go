@@ -138,6 +138,8 @@ func (g *log) lastHolder(t *Touch, advisory []uint64, from timestamp.Timestamp) 
 		last = timestamp.Max(last, g.removes.of(t, t.Seizes))
 		if t.Exclusive {
 			last = timestamp.Max(last, g.writes.of(t, t.Locks))
+		}
+		if t.Exclusive && !t.LetsRead {
 			last = timestamp.Max(last, g.read.latest(t.Locks))
 		}
 		if len(advisory) > 0 {

@@ -24,6 +24,8 @@ type Touch struct {
 	Inserts, Exclusive, Moves bool
 	// Mild says that Locks keep out no check of a foreign key.
 	Mild bool
+	// LetsRead is as in Access.
+	LetsRead bool
 	// filter, if set, stands in for Keys.
 	filter *KeyFilter
 }
@@ -52,7 +54,7 @@ func touchOf(a *shardwire.Access) Touch {
 	}
 	t := Touch{
 		Keys: a.Keys, Reads: a.Reads, Writes: a.Writes, Locks: a.Locks, Refers: a.Refers,
-		Inserts: a.Blind, Exclusive: a.Exclusive, Mild: a.Mild, Parents: a.Parents, Seizes: a.Seizes, Removes: a.Removes, Rekeys: a.Rekeys,
+		Inserts: a.Blind, Exclusive: a.Exclusive, LetsRead: a.LetsRead, Mild: a.Mild, Parents: a.Parents, Seizes: a.Seizes, Removes: a.Removes, Rekeys: a.Rekeys,
 	}
 	if a.Pointed {
 		t.Row = a.Row
@@ -109,7 +111,8 @@ type Locks struct {
 	// Advisory has a hash of each advisory lock.
 	Advisory []uint64
 	// Rows says that it may have locked rows without changing them, and Tables that it has kept writers from a table.
-	Rows, Tables bool
+	// Readers says that it has kept readers from one too.
+	Rows, Tables, Readers bool
 	// Emptied has the tables that it has truncated, and Closed those that nobody else can write.
 	Emptied, Closed shardwire.Tables
 }
@@ -121,7 +124,7 @@ func (l *Locks) touch() Touch {
 	if !l.Rows && !l.Tables {
 		return Touch{}
 	}
-	return Touch{Keys: allKeys, Locks: shardwire.AllTables, Exclusive: l.Tables}
+	return Touch{Keys: allKeys, Locks: shardwire.AllTables, Exclusive: l.Tables, LetsRead: !l.Readers}
 }
 
 // Footprint is what a transaction has written and locked on a shard.
@@ -261,7 +264,7 @@ func (f *Footprint) changesAny(touches []Touch) bool {
 
 // heldLockOf is Touch.heldLockOf for all of f.
 func (f *Footprint) heldLockOf(taker *Touch) bool {
-	if taker.Exclusive && f.read&taker.Locks != 0 {
+	if taker.Exclusive && !taker.LetsRead && f.read&taker.Locks != 0 {
 		return true
 	}
 	if f.locks&(taker.targets()|taker.Refers) == 0 && f.writes&taker.Seizes == 0 && !taker.Exclusive {

@@ -50,7 +50,7 @@ func noteLock(result *core.Result, row pgwire.Message, shard int) {
 	case "ShareUpdateExclusiveLock":
 		locks.Tables = true
 	default:
-		locks.Tables = true
+		locks.Tables, locks.Readers = true, locks.Readers || string(mode) == "AccessExclusiveLock"
 		if closed == nil || shard != 0 {
 			locks.Closed = shardwire.AllTables
 		} else {
