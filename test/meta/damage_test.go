@@ -71,7 +71,7 @@ func (c trio) awaitSnapshots() {
 
 func (c trio) callsItselfDamaged(name string) bool {
 	log, _ := os.ReadFile(c.LogFile(name))
-	return bytes.Contains(log, []byte("is damaged"))
+	return bytes.Contains(log, []byte("is damaged:")) // a node that waits for others can say "is damaged or empty"
 }
 
 var ceilingHarms = map[string]func(file []byte, at int){

@@ -83,3 +83,22 @@ func TestADumpHoldsAnIndexThatCouldNotBeRebuilt(t *testing.T) {
 	valid := s.Run("SELECT indisvalid FROM pg_index WHERE indexrelid = 'lost_elsewhere'::regclass") == "t"
 	testcluster.KnownBug(t, "unrebuilt-index-shows-shard-zeros-state", !dumped && valid)
 }
+
+// An interrupted DROP INDEX CONCURRENTLY leaves a scaffold in this state, if its builder has lost its lock.
+func TestAScaffoldThatIsHalfDroppedIsNotPublished(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1})
+	s := c.Session(t, 0)
+	s.RunEach("CREATE TABLE t (k int)", "SELECT create_distributed_table('t', 'k')")
+	first, other := behind(t, c, 0), behind(t, c, 1)
+	other.Run("BEGIN; LOCK public.t IN SHARE UPDATE EXCLUSIVE MODE")
+	built := s.Start("CREATE UNIQUE INDEX CONCURRENTLY u ON t (k)")
+	first.Await("1", "SELECT count(*) FROM pg_seclabel WHERE provider = 'sluice built'")
+	first.Run("UPDATE pg_index SET indisready = false, indislive = false WHERE indrelid = 'public.t'::regclass")
+	other.Run("ROLLBACK")
+	if _, err := built(); err != nil && testcluster.SQLState(err) != "40001" {
+		t.Error(err)
+	}
+	if dead := first.Int("SELECT count(*) FROM pg_index WHERE indisvalid AND NOT indislive"); dead > 0 {
+		t.Error("an index that nothing keeps up is valid")
+	}
+}

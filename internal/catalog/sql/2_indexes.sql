@@ -46,10 +46,11 @@ DECLARE
 BEGIN
   PERFORM sluice.authorize(token);
   IF index IS NOT NULL THEN
-    EXECUTE format('ALTER INDEX %s RENAME TO %I', scaffold, name);
+    EXECUTE format('ALTER INDEX IF EXISTS %s RENAME TO %I', scaffold, name);
   END IF;
   DELETE FROM pg_seclabel WHERE (objoid, classoid, provider) = (index, 'pg_class'::regclass, 'sluice built');
-  IF FOUND THEN
+  -- Another builder or the reaper may have begun to drop it. The renaming has waited for that to end.
+  IF FOUND AND EXISTS (SELECT FROM pg_index WHERE indexrelid = index AND indisready AND indislive) THEN
     PERFORM sluice.set_validity(index, true);
   END IF;
   RETURN (SELECT pg_get_indexdef(indexrelid) FROM pg_index WHERE indexrelid = index AND indisvalid);
