@@ -177,7 +177,7 @@ var plantedBugs = []plantedBug{{
 	twoShards + "--bulk-mb 4", []history.Check{history.Rows},
 }, {
 	"a snapshot may lack the commit of a lock's last holder",
-	"internal/shard/commit/log.go", "if t.targets() == 0 && len(advisory) == 0 {", "if true {",
+	"internal/shard/commit/log.go", "if t.targets()|t.Refers == 0 && len(advisory) == 0 {", "if true {",
 	twoShards, []history.Check{history.LockRule},
 }, {
 	"a snapshot may lack the commit of an advisory lock's last holder",
