@@ -25,11 +25,18 @@ Most bugs were cases of a few kinds. In each, something had been trusted that co
 | A printed definition meant the same when it was read again. | Its names are pinned, or it is refused. | [with-query-replaces-views-catalog](bugs/with-query-replaces-views-catalog.md) |
 | One pass deleted a split's strays. | It goes on until a snapshot finds none. | [claim-hits-strays](bugs/claim-hits-strays.md) |
 | A shard's word that it had archived was enough for a point. | The point is checked against the archive that a restore would read. | [archive-moved-points-unrestorable](bugs/archive-moved-points-unrestorable.md) |
+| A statement that waits for a lock either fails or changes nothing that matters. | Claims say which waits PostgreSQL lets pass, and a write's own reads follow its table's lock. | [row-lock-waits-without-lock-rule](bugs/row-lock-waits-without-lock-rule.md) |
+| A claim meant the same under the next catalog. | It uses only terms that DDL cannot change without waiting for its writer. | [index-rename-breaks-snapshots](bugs/index-rename-breaks-snapshots.md) |
+| A call that matched no known function did nothing. | It is planned as PostgreSQL resolves it, or goes to shard 0. | [jdbc-call-runs-on-wrong-shard](bugs/jdbc-call-runs-on-wrong-shard.md) |
+| A file's saved size, and a scrub, knew all that it must hold. | Each member learns that from its own WAL. | [written-pages](written-pages.md) |
+| etcd's database was as sound as its log. | It is held to the writes that made it. | [meta-bit-flip-spreads](bugs/meta-bit-flip-spreads.md) |
 | A driver sent each request once. | A noted id covers a silent resend. | [reprepare-pays-twice](bugs/reprepare-pays-twice.md) |
 
 ## Fixes made bugs
 
 Each group of fixes went to a new tester, who was to break it. Most could. The worst was a [deadlock among a split's deleters](bugs/split-sweepers-deadlock.md): the fix's tests had tables of one page. Others [ended exports](bugs/unrelated-ddl-ends-export.md) or [failed a plain wait](bugs/reference-trigger-fails-read-committed-wait.md) by being stricter than they had to be, and some had [closed the case and not the kind](bugs/uncompared-writes-split-reference-copies.md).
+
+A later set of fixes went the same way: of 17 finds against them, 13 were their own doing. One [published a dead index](bugs/published-index-is-dead.md), and one [was undone](bugs/cursor-mixes-settings.md). Each widening of the lock rule first [restarted too much](bugs/analyze-restarts-unrelated-writes.md), which no test had asked about.
 
 New testers also kept finding old bugs that need no fault at all, such as [half a commit after a savepoint](bugs/savepoint-commits-half.md) and [a timeout for a commit that happened](bugs/timeout-at-commit-commits.md). So the list of open bugs is a list of what has been seen, and no bound.
 
