@@ -60,3 +60,26 @@ func TestACopyFreezesRowsWhileItsSequenceIsLent(t *testing.T) {
 	testcluster.Check(t, err)
 	s.Want("4", "COMMIT; SELECT count(DISTINCT id) FROM t")
 }
+
+func TestAWriteByKeyWaitsForItsRowWhileASequenceIsLent(t *testing.T) {
+	s, other := begin(t), open(t, 1)
+	defer s.Run(dropCode)
+	s.RunEach(numberedByCode, "CREATE TABLE accounts (k int PRIMARY KEY, n int, at timestamptz)", "SELECT create_distributed_table('accounts', 'k')",
+		"INSERT INTO accounts SELECT generate_series(1, 100), 0",
+		"CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN new.at := now(); RETURN new; END $$",
+		"CREATE TRIGGER touch BEFORE UPDATE ON accounts FOR EACH ROW EXECUTE FUNCTION touch()")
+	defer s.Run("DROP FUNCTION IF EXISTS touch CASCADE")
+	for shard := range cluster.Shards() {
+		update := fmt.Sprintf("UPDATE accounts SET n = n + 1 WHERE k = %d", s.keyOn(shard))
+		id := s.ID()
+		s.RunEach("BEGIN ISOLATION LEVEL REPEATABLE READ", "ALTER SEQUENCE t_id_seq CACHE 1")
+		other.RunEach("BEGIN", update)
+		updated := s.Start(update + " RETURNING n")
+		other.AwaitBlocked(id)
+		other.Run("COMMIT")
+		if n, err := updated(); err != nil || n != "2" {
+			t.Errorf("on shard %d: got %q, %v", shard, n, err)
+		}
+		s.Run("COMMIT")
+	}
+}

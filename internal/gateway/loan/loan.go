@@ -12,8 +12,8 @@ import (
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
-// savepoint keeps the transaction's branches alive if the statement fails. No client can write its name.
-const savepoint = "\x00loan"
+// savepoint keeps the transaction's branches alive if the statement fails.
+const savepoint = txn.CleanupSavepoint
 
 // Loan is some sequences, lent to all shards.
 type Loan struct {

@@ -49,6 +49,7 @@ const (
 
 	DefaultRetryTimeout = attempt.DefaultRetryTimeout
 	MaxSavepoints       = attempt.MaxSavepoints
+	CleanupSavepoint    = attempt.CleanupSavepoint
 )
 
 // Txn is a session's current transaction. Only Interrupt is safe for concurrent use.

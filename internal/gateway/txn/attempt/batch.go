@@ -192,7 +192,7 @@ func (a *Attempt) Send(r *Run) error {
 		if i > 0 && s.Joined {
 			p.step = r.parts[i-1].step
 		}
-		if len(a.savepoints.open) > 0 {
+		if a.savepoints.resumable() {
 			// A rollback to the savepoint unlocks the row, while its turn would stay.
 			s.Access.Row, s.Access.Pointed = 0, false
 		}

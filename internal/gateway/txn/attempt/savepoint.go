@@ -12,6 +12,8 @@ import (
 const (
 	// MaxSavepoints is the most savepoints that may be open at once.
 	MaxSavepoints = 10_000
+	// CleanupSavepoint names a savepoint that is rolled back to only to clear up before the transaction fails. No client can write it.
+	CleanupSavepoint = "\x00failing"
 	// cancelGrace lets a statement on another shard of a failed batch get past its SAVEPOINT
 	// before it is cancelled, since the branch could not be rewound otherwise.
 	cancelGrace = 100 * time.Millisecond
@@ -29,6 +31,11 @@ type savepoint struct {
 	serial uint64
 	// readOnly makes a branch read-only until the savepoint has ended there.
 	readOnly bool
+}
+
+// resumable reports whether the transaction may go on after a rollback to one of them.
+func (p *savepoints) resumable() bool {
+	return len(p.open) > 1 || len(p.open) == 1 && p.open[0].name != CleanupSavepoint
 }
 
 func (p *savepoints) depthOf(name string) (int, error) {
