@@ -261,3 +261,16 @@ func TestABlockStartsNoOtherSequenceFromHalfASeries(t *testing.T) {
 		inBlock(serial, "INSERT INTO history VALUES (nextval('d_n_seq'))", "ALTER SEQUENCE other RESTART 5"))
 	s.Want("31|5", "SELECT count(DISTINCT n), nextval('other') FROM (SELECT n FROM d UNION ALL TABLE history) numbers")
 }
+
+func TestACommandAfterACommentOrAnEscapeGetsTheTransactionsTime(t *testing.T) {
+	s := begin(t)
+	s.Run("CREATE TABLE plain AS SELECT 1 k")
+	for _, body := range []string{
+		"BEGIN EXECUTE '-- it''s a note\n ALTER TABLE plain ADD at timestamptz DEFAULT CURRENT_TIMESTAMP'; END",
+		`BEGIN EXECUTE E'\nALTER TABLE plain ADD at timestamptz DEFAULT CURRENT_TIMESTAMP'; END`,
+	} {
+		s.RunEach("BEGIN", "DO $$ "+body+" $$")
+		s.Want("t", "SELECT at = now() FROM plain")
+		s.Run("ROLLBACK")
+	}
+}

@@ -142,7 +142,7 @@ DECLARE
   quoted CONSTANT text := '''[^'']*''|"[^"]*"|--[^\n\r]*';
   types CONSTANT jsonb := '{"current_timestamp": 1184, "current_date": 1082, "current_time": 1266, "localtime": 1083, "localtimestamp": 1114}';
 BEGIN
-  IF command COLLATE "C" !~* '^\s*alter\s+table\M.*\m(default|using)\M.*(current_(time|date)|localtime)'
+  IF command COLLATE "C" !~* '^(\s|--[^\n\r]*[\n\r])*alter\s+table\M.*\m(default|using)\M.*(current_(time|date)|localtime)'
     OR regexp_replace(command, quoted, ' ', 'g') COLLATE "C" ~ '[$]|/\*|;\s*\S' OR strpos(command, chr(92)) > 0 AND command COLLATE "C" ~* '\me'''
   THEN
     RETURN command;

@@ -92,19 +92,23 @@ func (c *change) bindBuilt(source string, callsDDL bool) error {
 	return c.do(c.all(), swaps...)
 }
 
-var startsAlter = regexp.MustCompile(`(?i)^(e?'|\$\w*\$)\s*alter\b`)
+var startsAlter = regexp.MustCompile(`(?i)^(e?'|\$\w*\$)(\s|\\[nrt]|--[^\n\r]*)*alter\b`)
 
 // wrapExecutes has each EXECUTE that may build an ALTER TABLE pass its text through sluice.wrap_keywords.
 func wrapExecutes(source string) string {
 	words, _ := routine.Words(source) // PostgreSQL will report what cannot be read
 	var out strings.Builder
 	done := 0
+	// A variable may carry such a string to any of them.
+	if !slices.ContainsFunc(words, func(w routine.Word) bool { return startsAlter.MatchString(w.Text) }) {
+		return source
+	}
 	for i, w := range words {
 		if !w.Is("execute") || !slices.ContainsFunc([]string{";", "begin", "then", "else", "loop"}, routine.At(words, i-1).Is) {
 			continue
 		}
 		text := words[i+1 : i+1+lengthOfText(words[i+1:])]
-		if w.Start >= done && slices.ContainsFunc(text, func(w routine.Word) bool { return startsAlter.MatchString(w.Text) }) {
+		if w.Start >= done && len(text) > 0 {
 			end := text[len(text)-1].End
 			fmt.Fprintf(&out, "%s sluice.wrap_keywords((SELECT %s)::pg_catalog.text)", source[done:w.End], source[w.End:end])
 			done = end
