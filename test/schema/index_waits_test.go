@@ -140,3 +140,39 @@ func TestADumpHoldsNoIndexThatIsBeingBuilt(t *testing.T) {
 	}
 	s.Want("INSERT 0 1", "INSERT INTO built VALUES (%d), (%[1]d) ON CONFLICT (k) DO NOTHING", s.keyOn(0))
 }
+
+func TestVacuumFullWaitsForAnIndexToBePublished(t *testing.T) {
+	s, obstacle, first, vacuum := begin(t), onShard(t, cluster, 1), onShard(t, cluster, 0), onShard(t, cluster, 0)
+	s.RunEach("CREATE TABLE built (k int)", "SELECT create_distributed_table('built', 'k')")
+	table := schemaOf(t) + ".built"
+	// An uncommitted holder of the name keeps shard 1 from publishing, while shard 0 has done so.
+	obstacle.Run("BEGIN; SET LOCAL session_replication_role = replica; CREATE SEQUENCE %s.i", schemaOf(t))
+	built := s.Start("CREATE INDEX CONCURRENTLY i ON built (k)")
+	first.Await("t", "SELECT xmax::text <> '0' FROM pg_class WHERE oid = '%s'::regclass", table)
+	onShard(t, cluster, 1).Await("1", "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'transactionid' AND query LIKE '%%publish_index%%'")
+	vacuumed := vacuum.Start("VACUUM FULL " + table)
+	first.Await("1", "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND query = 'VACUUM FULL %s'", table)
+	obstacle.Run("ROLLBACK")
+	for _, wait := range []func() (string, error){built, vacuumed} {
+		_, err := wait()
+		testcluster.Check(t, err)
+	}
+}
+
+// The reader does what pg_dump does, and comes after the drop has looked for the table's users.
+func TestADumpThatBeginsDuringAConcurrentDrop(t *testing.T) {
+	s, other, dump := begin(t), open(t, 1), open(t, 1)
+	s.RunEach("CREATE TABLE built (k int)", "SELECT create_distributed_table('built', 'k')", "CREATE INDEX i ON built (k)")
+	other.RunEach("SELECT FROM built", "BEGIN ISOLATION LEVEL READ COMMITTED", fmt.Sprintf("INSERT INTO built VALUES (%d)", s.keyOn(0)))
+	first := onShard(t, cluster, 0)
+	dropped := s.Start("DROP INDEX CONCURRENTLY i")
+	first.Await("t", "SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND query LIKE '%%pg_sleep(0.05)'")
+	dump.RunEach("BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY", "SELECT count(*) FROM pg_class", "LOCK built IN ACCESS SHARE MODE")
+	other.Run("ROLLBACK")
+	first.Await("0", "SELECT count(*) FROM pg_class WHERE oid = to_regclass('%s.i')", schemaOf(t))
+	definition := dump.Run("SELECT pg_get_indexdef(indexrelid) FROM pg_index WHERE indrelid = 'built'::regclass AND indisvalid")
+	dump.Run("COMMIT")
+	_, err := dropped()
+	testcluster.Check(t, err)
+	testcluster.KnownBug(t, "dump-holds-dropped-index", strings.Contains(definition, "sluice_building_"))
+}

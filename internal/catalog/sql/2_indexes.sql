@@ -37,7 +37,22 @@ BEGIN
     END LOOP;
   END IF;
 END $$;
-REVOKE EXECUTE ON FUNCTION sluice.set_validity, sluice.hide_scaffold FROM PUBLIC;
+
+-- Renames an index before set_validity, and reports whether it still existed. This waits for a concurrent drop of it to end.
+-- VACUUM FULL, CLUSTER and REINDEX fail if they meet another's change of the table's row in pg_class, so the table's lock keeps them out.
+CREATE FUNCTION sluice.rename_index(index text, name name) RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+  relation regclass := (SELECT c.oid FROM pg_index JOIN pg_class c ON c.oid = indrelid WHERE indexrelid = to_regclass(index) AND relkind = 'r');
+BEGIN
+  IF relation IS NOT NULL THEN
+    EXECUTE format('LOCK ONLY %s IN ROW EXCLUSIVE MODE', relation);
+  END IF;
+  EXECUTE format('ALTER INDEX %s RENAME TO %I', index, name);
+  RETURN true;
+EXCEPTION WHEN undefined_table OR invalid_schema_name THEN
+  RETURN false;
+END $$;
+REVOKE EXECUTE ON FUNCTION sluice.set_validity, sluice.hide_scaffold, sluice.rename_index FROM PUBLIC;
 
 -- Gives a scaffold its name, and returns its definition. That is NULL unless this shard has built it to the end.
 CREATE FUNCTION sluice.publish_index(scaffold text, name name, token bytea) RETURNS text LANGUAGE plpgsql :PRIVILEGED AS $$
@@ -45,8 +60,8 @@ DECLARE
   index oid := to_regclass(scaffold);
 BEGIN
   PERFORM sluice.authorize(token);
-  IF index IS NOT NULL THEN
-    EXECUTE format('ALTER INDEX IF EXISTS %s RENAME TO %I', scaffold, name);
+  IF NOT sluice.rename_index(scaffold, name) THEN
+    RETURN NULL;
   END IF;
   DELETE FROM pg_seclabel WHERE (objoid, classoid, provider) = (index, 'pg_class'::regclass, 'sluice built');
   -- Another builder or the reaper may have begun to drop it. The renaming has waited for that to end.
@@ -71,8 +86,7 @@ DECLARE
   index regclass := to_regclass(name);
 BEGIN
   PERFORM sluice.authorize(token);
-  IF index IS NOT NULL THEN
-    EXECUTE format('ALTER INDEX %s RENAME TO %I', index, scaffold);
+  IF sluice.rename_index(name, scaffold) THEN
     PERFORM sluice.set_validity(index, false);
   END IF;
 END $$;
