@@ -36,7 +36,7 @@ Most bugs were cases of a few kinds. In each, something had been trusted that co
 
 Each group of fixes went to a new tester, who was to break it. Most could. The worst was a [deadlock among a split's deleters](bugs/split-sweepers-deadlock.md): the fix's tests had tables of one page. Others [ended exports](bugs/unrelated-ddl-ends-export.md) or [failed a plain wait](bugs/reference-trigger-fails-read-committed-wait.md) by being stricter than they had to be, and some had [closed the case and not the kind](bugs/uncompared-writes-split-reference-copies.md).
 
-A later set of fixes went the same way: of 17 finds against them, 13 were their own doing. One [published a dead index](bugs/published-index-is-dead.md), and one [was undone](bugs/cursor-mixes-settings.md). Each widening of the lock rule first [restarted too much](bugs/analyze-restarts-unrelated-writes.md), which no test had asked about.
+A later set of fixes went the same way: of 19 finds against them, 14 were their own doing. One [published a dead index](bugs/published-index-is-dead.md), and one [was undone](bugs/cursor-mixes-settings.md). Each widening of the lock rule first [restarted too much](bugs/analyze-restarts-unrelated-writes.md), which no test had asked about.
 
 New testers also kept finding old bugs that need no fault at all, such as [half a commit after a savepoint](bugs/savepoint-commits-half.md) and [a timeout for a commit that happened](bugs/timeout-at-commit-commits.md). So the list of open bugs is a list of what has been seen, and no bound.
 
@@ -53,6 +53,14 @@ An earlier comparison of the same kind tells where that comes from. Commit c001c
 | The main job | 27,225; 27,222; 31,101 | 30,213; 26,929; 26,649 |
 
 The medians are 3% lower, 2% higher and 1% lower, and runs of one build differ by over 10%. So those fixes have no cost that could be measured, and the confirmation is the likely cause of nearly all of it, although it was not timed alone. It guards only against a clock that stops with its machine. It stays, since the promises are to hold through any pause. The point reads pick among many keys, so they do not show what a loop on one key loses with the cache.
+
+The later fixes, from 3e3e360 to 64d5f01, have no cost that could be measured. They include each member's reading of its own WAL, and the wider lock rule. The builds took turns by the same method, but these are only the means of each run's first three measured seconds.
+
+| Work | 3e3e360 | 64d5f01 |
+| --- | --- | --- |
+| Point reads | 52,683; 55,225; 53,631 | 57,885; 56,243; 53,671 |
+| Single-shard writes | 18,725; 21,444; 19,697 | 22,274; 20,976; 21,306 |
+| The main job | 21,404; 25,045; 21,986 | 24,593; 24,374; 25,297 |
 
 Other costs lie off that path, and each bug's file states it. The largest are two-phase commits for holders of session-level advisory locks, a second reading of the data for each copy and base backup, and that a primary with one bad WAL record stops serving although its data may be sound.
 
