@@ -21,3 +21,5 @@ None.
 ## Test
 
 `TestACommandAfterACommentOrAnEscapeGetsTheTransactionsTime` in `test/schema`, and `TestAnExecuteOfAVariableMayAlterATable` in `internal/gateway/ddl`.
+
+The test of a command after a comment passed only by itself. Once any table was distributed, the comment hid that the string is DDL, and the block was refused as dynamic SQL. Comments are now passed over there too, and the test has such a table.

@@ -264,7 +264,7 @@ func TestABlockStartsNoOtherSequenceFromHalfASeries(t *testing.T) {
 
 func TestACommandAfterACommentOrAnEscapeGetsTheTransactionsTime(t *testing.T) {
 	s := begin(t)
-	s.Run("CREATE TABLE plain AS SELECT 1 k")
+	s.RunEach("CREATE TABLE plain AS SELECT 1 k", "CREATE TABLE t (k int)", "SELECT create_distributed_table('t', 'k')")
 	for _, body := range []string{
 		"BEGIN EXECUTE '-- it''s a note\n ALTER TABLE plain ADD at timestamptz DEFAULT CURRENT_TIMESTAMP'; END",
 		`BEGIN EXECUTE E'\nALTER TABLE plain ADD at timestamptz DEFAULT CURRENT_TIMESTAMP'; END`,

@@ -340,7 +340,7 @@ func (c *Code) addSetting(name string, local bool) {
 
 var (
 	// ddlText matches the start of one statement of DDL.
-	ddlText    = regexp.MustCompile(`(?i)^\s*(alter|create|drop|grant|revoke|comment)\s[^;]*;?\s*$`)
+	ddlText    = regexp.MustCompile(`(?i)^(\s|--[^\n\r]*[\n\r])*(alter|create|drop|grant|revoke|comment)\s[^;]*;?\s*$`)
 	notifyText = regexp.MustCompile(`(?i)^\s*(notify|listen)\s`)
 )
 
