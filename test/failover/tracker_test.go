@@ -15,20 +15,29 @@ import (
 // The block meets PostgreSQL's fault in SP-GiST, fills the index, and only then lets the error reach the node.
 func TestOwnBadReadOfAnIndexThatHasGrownSince(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{Shards: 1, Replicas: 3, Gateways: 1})
+	c.Heal(t)
 	s, primary := c.Session(t, 0), c.Primary(t, 0)
 	const nulls = "INSERT INTO spots SELECT NULL FROM generate_series(1, 30000)"
-	s.Run("BEGIN; CREATE TABLE spots (p point); CREATE INDEX ON spots USING spgist (p);" + nulls + "; TRUNCATE spots; COMMIT")
-	s.Run("SET sluice.retry_timeout = '1ms'")
-	_, err := s.Try("DO $$BEGIN " + nulls + `; EXCEPTION WHEN data_corrupted THEN
-		INSERT INTO spots SELECT point(random(), random()) FROM generate_series(1, 30000); RAISE; END$$`)
-	if err == nil {
-		t.Skip("this PostgreSQL does not have the fault")
-	}
-	testcluster.KnownBug(t, "bad-read-beside-growth-is-damage", showsOnce(func() bool {
-		time.Sleep(time.Second)
+	// SP-GiST places its pages at random, so not every attempt shows it.
+	faults := 0
+	shown := showsOnce(func() bool {
+		s.Run("DROP TABLE IF EXISTS spots")
+		s.Run("BEGIN; CREATE TABLE spots (p point); CREATE INDEX ON spots USING spgist (p);" + nulls + "; TRUNCATE spots; COMMIT")
+		s.Run("SET sluice.retry_timeout = '1ms'")
+		_, err := s.Try("DO $$BEGIN " + nulls + `; EXCEPTION WHEN data_corrupted THEN
+			INSERT INTO spots SELECT point(random(), random()) FROM generate_series(1, 30000); RAISE; END$$`)
+		if s.Run("RESET sluice.retry_timeout"); err == nil {
+			return false
+		}
+		faults++
+		time.Sleep(2 * time.Second) // for the node's upkeep
 		log, _ := os.ReadFile(c.LogFile(primary.Name))
 		return strings.Contains(string(log), "is damaged")
-	}))
+	})
+	if faults == 0 {
+		t.Skip("this PostgreSQL does not have the fault")
+	}
+	testcluster.KnownBug(t, "bad-read-beside-growth-is-damage", shown)
 }
 
 func TestWALOfAStandbyWhoseNodeIsFrozen(t *testing.T) {
