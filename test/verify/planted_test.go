@@ -128,6 +128,11 @@ var plantedBugs = []plantedBug{{
 	"internal/gateway/txn/wait.go", "progress, err := t.drain(); progress {", "progress, err := false, error(nil); progress {",
 	threeShards, []history.Check{history.Dropped},
 }, {
+	"a tick does not wake a COPY that has input to send",
+	"internal/gateway/txn/stream.go", "defer t.unlock()\n\tt.core.Ticked(serial, tick)",
+	"if t.core.Ticked(serial, tick); !t.core.Busy() { t.unlock(); return }; t.pinned.Store(t.core.Pinned().Tick); t.deadline.Store(int64(t.core.Deadline())); t.mu.Unlock()",
+	twoShards, []history.Check{history.Dropped},
+}, {
 	"a small result is not stored with its commit",
 	"internal/shard/primary/pipeline.go", "job.At, p.rows.bytes)", "job.At, nil)",
 	lostReplies, []history.Check{history.Dropped},
@@ -213,7 +218,9 @@ var plantedBugs = []plantedBug{{
 	"--shards 1 --count 6 " + lostTails, []history.Check{history.Sequence},
 }, {
 	"a commit is answered before it is durable",
-	"internal/shard/core/outbox.go", "o.since, o.needs = c.now, b.Result.LSN", "o.since, o.needs = c.now, 0; c.want(b.Result.LSN)",
+	"internal/shard/core/outbox.go", "o.since, o.needs = c.now, b.Result.LSN",
+	// Lost DDL would keep the final lists from being read, and the run would fail without saying what was lost.
+	"if o.since, o.needs = c.now, b.Result.LSN; !b.txn.work.ChangesSchema && (b.entry == nil || !b.entry.ChangesSchema) { c.want(o.needs); o.needs = 0 }",
 	"--shards 2 --count 3 " + lostTails, []history.Check{history.LostWrite},
 }, {
 	unflushedCommits,

@@ -144,7 +144,8 @@ func (l *Load) Run(ctx context.Context) {
 
 // specialists returns the jobs of the clients that do only one thing.
 func (l *Load) specialists() []func(*worker, context.Context) {
-	jobs := []func(*worker, context.Context){(*worker).migrate, (*worker).drainInbox, (*worker).lockRows, (*worker).stage, (*worker).draw}
+	jobs := []func(*worker, context.Context){(*worker).migrate, (*worker).drainInbox, (*worker).lockRows, (*worker).draw,
+		(*worker).stageHeldCommits, (*worker).stageRetries}
 	for range sellers {
 		jobs = append(jobs, (*worker).sell)
 	}

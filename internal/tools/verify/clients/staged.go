@@ -2,6 +2,7 @@ package clients
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,11 +29,15 @@ var (
 // scene has cells of one shard, and two of another.
 type scene struct {
 	*worker
-	held, free, mine, holders, far, farther int64
+	held, free, mine, holders, far, farther, spare int64
 }
 
+func (w *worker) stageHeldCommits(ctx context.Context) { w.stage(ctx, scene.fork, scene.latePipeline) }
+
+func (w *worker) stageRetries(ctx context.Context) { w.stage(ctx, scene.retriedAnnouncement) }
+
 // stage plays one scene after another, each transaction in a session of its own.
-func (w *worker) stage(ctx context.Context) {
+func (w *worker) stage(ctx context.Context, plots ...func(scene) [][]step) {
 	for round := 0; alarm.Sleep(ctx, sceneEvery); round++ {
 		if w.followGeneration(); len(w.byShard) < 2 || w.current%hotEvery == hotEvery-1 {
 			continue
@@ -42,12 +47,7 @@ func (w *worker) stage(ctx context.Context) {
 		if len(near) < 4 || len(far) < 2 {
 			continue // a half of a split shard can have fewer in one generation
 		}
-		s := scene{w, near[0], near[1], near[2], near[3], far[0], far[1]}
-		scripts := s.latePipeline()
-		if round%2 == 0 {
-			scripts = s.fork()
-		}
-		w.perform(ctx, scripts)
+		w.perform(ctx, plots[round%len(plots)](scene{w, near[0], near[1], near[2], near[3], far[0], far[1], near[len(near)-1]}))
 	}
 }
 
@@ -56,6 +56,7 @@ func (w *worker) perform(ctx context.Context, scripts [][]step) {
 	for i := range actors {
 		actors[i] = w.newWorker(w.rand.Int())
 		actors[i].home = w.session(i)
+		actors[i].home.Literal = slices.ContainsFunc(scripts[i], func(s step) bool { return s.statement == notifyLiterally })
 		defer actors[i].home.Close()
 		_, _ = actors[i].home.Conn(ctx) // logging in takes longer than a cue; submit deals with a failure
 	}
@@ -101,4 +102,16 @@ func (s scene) fork() [][]step {
 		s.holder(), s.writes("held write", false, []int64{s.held}), snapshot, s.writes("write after a held one", false, []int64{s.free}),
 		s.writeThatReads([]int64{s.held, s.free, s.mine}),
 	}
+}
+
+// retriedAnnouncement has a NOTIFY that has been answered, and then a batch that loses a conflict before it has sent a result.
+func (s scene) retriedAnnouncement() [][]step {
+	t := s.newTxn("notifying write that is overtaken")
+	t.Keys, t.Notifies = []int64{s.spare}, true
+	script := s.atLevel(t, false, true, []step{
+		{statement: notifyLiterally, args: []int64{t.N}},
+		{statement: sleepAt, args: t.Keys, note: expectRows(1)}, {statement: writeCell, args: []int64{t.N, 0, s.spare}},
+	})
+	script[1].wait = true
+	return [][]step{script, s.writes("write during a sleep", false, t.Keys)}
 }
