@@ -46,8 +46,12 @@ func begun(t *testing.T, release string) *testcluster.Cluster {
 
 // behind connects to a shard's PostgreSQL, past Sluice.
 func behind(t *testing.T, c *testcluster.Cluster, shard int) testcluster.Session {
+	return testcluster.Dial(t, behindDSN(c, shard))
+}
+
+func behindDSN(c *testcluster.Cluster, shard int) string {
 	n := c.Members(shard)[0]
-	return testcluster.Dial(t, c.SocketDSN(health.Node{Name: n.Name, Member: &health.Member{PostgresAddr: n.PeerAddr}}))
+	return c.SocketDSN(health.Node{Name: n.Name, Member: &health.Member{PostgresAddr: n.PeerAddr}})
 }
 
 // moveToOtherLibraries has the next start rebuild indexes, as that of the first release's cluster does anyway.
@@ -67,6 +71,42 @@ func logs(t *testing.T, c *testcluster.Cluster) string {
 	return all.String()
 }
 
+// crashInDoubtBothWays stops a cluster while each shard has prepared a row of people, with the other as its home.
+func crashInDoubtBothWays(t *testing.T, c *testcluster.Cluster) {
+	s := c.Session(t, 0)
+	var keys [2][2]int
+	for shard := range keys {
+		for i := range keys[shard] {
+			keys[shard][i] = s.Int("SELECT g FROM generate_series(200, 299) g WHERE sluice.shard_of(g) = %d ORDER BY 1 OFFSET %d LIMIT 1", shard, i)
+		}
+	}
+	var writers []testcluster.Session
+	for home := range 2 {
+		w := c.Session(t, 0)
+		w.RunEach("BEGIN", fmt.Sprintf("INSERT INTO people VALUES (%d)", keys[home][home]), fmt.Sprintf("INSERT INTO people VALUES (%d)", keys[1-home][home]))
+		writers = append(writers, w)
+	}
+	for shard := range 2 {
+		behind(t, c, shard).Run("BEGIN; LOCK sluice.outcomes IN SHARE MODE") // no home can decide
+	}
+	var ends []func() (string, error)
+	for _, w := range writers {
+		ends = append(ends, w.Start("COMMIT"))
+	}
+	for shard := range 2 {
+		behind(t, c, shard).Await("1", "SELECT count(*) FROM pg_prepared_xacts")
+	}
+	for _, n := range c.Nodes() {
+		testcluster.Check(t, c.Signal(n.Name, syscall.SIGKILL))
+	}
+	testcluster.Check(t, c.Down())
+	for _, end := range ends {
+		if _, err := end(); err == nil {
+			t.Fatal("a commit was acknowledged")
+		}
+	}
+}
+
 func TestAnApplicationOpensWithCommitsInDoubtBothWays(t *testing.T) {
 	fromEach(t, func(t *testing.T, release string) {
 		c := begun(t, release)
@@ -76,37 +116,7 @@ func TestAnApplicationOpensWithCommitsInDoubtBothWays(t *testing.T) {
 			s.Run("CREATE OR REPLACE FUNCTION plain(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT unaccent($1)'")
 		}
 		moveToOtherLibraries(t, c, release)
-		var keys [2][2]int
-		for shard := range keys {
-			for i := range keys[shard] {
-				keys[shard][i] = s.Int("SELECT g FROM generate_series(200, 299) g WHERE sluice.shard_of(g) = %d ORDER BY 1 OFFSET %d LIMIT 1", shard, i)
-			}
-		}
-		var writers []testcluster.Session
-		for home := range 2 {
-			w := c.Session(t, 0)
-			w.RunEach("BEGIN", fmt.Sprintf("INSERT INTO people VALUES (%d)", keys[home][home]), fmt.Sprintf("INSERT INTO people VALUES (%d)", keys[1-home][home]))
-			writers = append(writers, w)
-		}
-		for shard := range 2 {
-			behind(t, c, shard).Run("BEGIN; LOCK sluice.outcomes IN SHARE MODE") // no home can decide
-		}
-		var ends []func() (string, error)
-		for _, w := range writers {
-			ends = append(ends, w.Start("COMMIT"))
-		}
-		for shard := range 2 {
-			behind(t, c, shard).Await("1", "SELECT count(*) FROM pg_prepared_xacts")
-		}
-		for _, n := range c.Nodes() {
-			testcluster.Check(t, c.Signal(n.Name, syscall.SIGKILL))
-		}
-		testcluster.Check(t, c.Down())
-		for _, end := range ends {
-			if _, err := end(); err == nil {
-				t.Fatal("a commit was acknowledged")
-			}
-		}
+		crashInDoubtBothWays(t, c)
 
 		crashInUpgrade(t, c, "install-half-done", "index-rebuilt")
 		c.Heal(t)
@@ -123,16 +133,20 @@ func TestAnApplicationOpensWithCommitsInDoubtBothWays(t *testing.T) {
 	})
 }
 
+func crashWithAGrantInDoubt(t *testing.T, c *testcluster.Cluster) {
+	s := c.Session(t, 0)
+	s.Run("CREATE ROLE app")
+	behind(t, c, 1).Await("1", "SELECT count(*) FROM pg_roles WHERE rolname = 'app'")
+	crashed := c.CrashAt(t, "participant-before-finish")
+	s.Run("GRANT CREATE ON DATABASE sluice TO app")
+	testcluster.Eventually(t, "a participant has died with a prepared transaction", crashed)
+	testcluster.Check(t, c.Down())
+}
+
 func TestAGrantInDoubtDoesNotStopTheUpgrade(t *testing.T) {
 	fromEach(t, func(t *testing.T, release string) {
 		c := begun(t, release)
-		s := c.Session(t, 0)
-		s.Run("CREATE ROLE app")
-		behind(t, c, 1).Await("1", "SELECT count(*) FROM pg_roles WHERE rolname = 'app'")
-		crashed := c.CrashAt(t, "participant-before-finish")
-		s.Run("GRANT CREATE ON DATABASE sluice TO app")
-		testcluster.Eventually(t, "a participant has died with a prepared transaction", crashed)
-		testcluster.Check(t, c.Down())
+		crashWithAGrantInDoubt(t, c)
 		c.Heal(t)
 		for shard := range 2 {
 			behind(t, c, shard).Want("t", "SELECT has_database_privilege('app', 'sluice', 'CREATE')")
