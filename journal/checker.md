@@ -250,11 +250,13 @@ All 47 that apply to PostgreSQL 15 were run on that machine, for at most 330 s e
 - A commit that is not flushed shows only outside epochs, and a busy machine is always in them. That build now has none.
 - Counting under a lock never met a default that reads without a snapshot, and a trigger only in the third run. Views, defaults and triggers now read a reference row right after its commit. Each is caught in 15 s, though by only one to four cycles.
 
-Two are left. "A silent retry leaves out a NOTIFY" was not caught in 46,000 commits. With "a commit is answered before it is durable" the run fails, but without a report, since lost DDL keeps the final lists from being read.
+The other two took more. "A silent retry leaves out a NOTIFY" was not caught in 46,000 commits: it needs a `NOTIFY` in a batch of its own, and a conflict in the next before any result. A scene now forces that, and a run of 15 s shows about ten. With "a commit is answered before it is durable" the run failed without a report, since lost DDL kept the final lists from being read. The planted bug now spares DDL, and a run loses 29 to 99 writes.
 
 A read that draws or notifies was hardly ever caught being taken for a lock. Having it write the same row afterwards did not help, since PostgreSQL refuses that write itself. It takes another's commit of two rows, of which the reader then writes the second.
 
-Two more bugs were planted, not caught, and taken out. A `COPY` with no snapshot gave no wrong count in 15,000 commits. A session that its `COPY`'s tick does not wake now waits 20 s, and not for ever. A lower limit on waits for runs without faults was tried, and dropped: under overload sound builds wait that long too.
+The [`COPY` that hung](bugs/copy-with-reading-trigger-hangs.md) was first planted wrongly. That build also kept its tick's deadline, whose passing woke the session after 20 s. With only the wake-up taken out, every run of 3 s has some that hang. A lower limit on waits for runs without faults was tried on the way, and dropped: under overload sound builds wait that long too.
+
+A `COPY` with no snapshot gave no wrong count in 15,000 commits, and is not among the planted bugs. A scene that held back the reference row's commit did not make the bugs of views, defaults and triggers show more often, and was dropped.
 
 ## Checks that had given way
 

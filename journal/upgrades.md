@@ -19,4 +19,4 @@ Two parts, each one transaction.
 
 **The first gateway** then runs `sluice.upgrade` as ordinary DDL on all shards, and has every object described again. It waits behind whatever was in doubt, and may lock users' objects, as turning interleaved sequences back does. It does not read the old descriptions, so their format is free to change.
 
-`test/upgrade` builds 388c4e5 and caab299 from the repository's history, and leaves a transaction prepared that holds every kind of lock on Sluice's objects. It kills a node in each part and amid the rebuilding of indexes, and compares the result with a new cluster, definition by definition. 388c4e5 cannot serve on PostgreSQL 15.20, so the test first patches the one line in which it writes snapshot files.
+`test/upgrade` builds 388c4e5 and caab299 from the repository's history, and leaves a transaction prepared that holds every kind of lock on Sluice's objects. It kills a node in each part and amid the rebuilding of indexes, and compares the result with a new cluster, definition by definition. It also lets caab299 get stuck in an upgrade, in each of three ways, before today's program opens the cluster. 388c4e5 cannot serve on PostgreSQL 15.20, so the test first patches the one line in which it writes snapshot files.
