@@ -21,7 +21,7 @@ import (
 )
 
 // Version is the format of everything sent over links. Nodes that differ in it refuse each other.
-const Version = 4
+const Version = 5
 
 const (
 	magic            = "sluice"

@@ -30,6 +30,10 @@ func (r *Request) AppendWith(b []byte, texts *link.Texts) []byte {
 	b = appendKnown(b, r.Times.Session, nil)
 	b = appendText(b, r.ReadBack)
 	b = appendList(b, r.Turns)
+	b = appendNumbers(b, uint64(len(r.Lapsed)))
+	for _, l := range r.Lapsed {
+		b = appendTimestamps(appendNumbers(b, uint64(l.Tables)), l.Since)
+	}
 	b = appendNumbers(b, uint64(len(r.View.Seen)))
 	for i := range r.View.Seen {
 		b = appendAccess(b, &r.View.Seen[i])
@@ -72,6 +76,9 @@ func (r *Request) Decode(payload []byte, texts link.Heard) error {
 	r.Times.Session = d.known(texts)
 	r.ReadBack = string(d.bytes())
 	r.Turns = decodeList[Row](&d)
+	for n := d.count(); n > 0 && !d.bad; n-- {
+		r.Lapsed = append(r.Lapsed, Lapse{Tables: Tables(d.number()), Since: d.timestamp()})
+	}
 	for n := d.count(); n > 0 && !d.bad; n-- {
 		r.View.Seen = append(r.View.Seen, d.access())
 	}

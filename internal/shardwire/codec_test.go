@@ -32,6 +32,7 @@ func samples() []decodable {
 			Term: 1, Schema: 2, Clock: at(3), Attempt: attempt, Age: 5, Role: "app", Settings: "timezone\x00UTC\x00",
 			View:  View{Mode: Movable, At: at(6), Floor: at(16), Sure: at(18), Since: at(21), Pinned: 19, Seen: []Access{other}},
 			Flags: Record | Large, Turns: []Row{8, 9}, Then: Prepare, Home: 10, HomeTerm: 11, Times: Times{14, 15, 3, "7b7d"}, LockTimeout: 17,
+			Lapsed: []Lapse{{Tables: 6, Since: at(23)}},
 			Statements: []Statement{
 				{SQL: "SELECT $1", ParamTypes: []uint32{23}, Bind: []byte{1}, Effect: Writes, Options: Once, Access: access},
 				{SQL: "TABLE t", Access: other},

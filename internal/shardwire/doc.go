@@ -56,6 +56,9 @@
 // and at Floor. The node applies that rule to later statements of the same Request too, and to the
 // statement itself if it runs code. The gateway checks those that ran on other shards meanwhile.
 //
+// A stream that only reads keeps no table's lock, so Prepare and Commit list such tables in Lapsed. They fail with
+// Conflict if another attempt has since locked one against readers, and has read what the branch writes.
+//
 // The node learns from PostgreSQL which locks a statement took that is not Proved. If such a
 // statement, or one that waits for rows without naming one, raises the Floor in a Request that says
 // Fresh, it fails with Conflict: a rerun is cheap then, and later it would not be.

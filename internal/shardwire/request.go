@@ -45,6 +45,15 @@ type Request struct {
 	Guard txid.Key
 	// ReadBack names settings, each followed by NUL, that the node reads once the branch has prepared or committed.
 	ReadBack string
+	// Lapsed, for Prepare and Commit, has what the attempt has read on streams that kept no lock, on any shard.
+	Lapsed []Lapse
+}
+
+// Lapse says that reads have let go of some tables' locks, which PostgreSQL would have kept until the transaction's end.
+type Lapse struct {
+	Tables Tables
+	// Since is below the commit of whoever has locked them afterwards.
+	Since timestamp.Timestamp
 }
 
 // Settings is a list of settings as name, NUL, value, NUL, with lower-case names in ascending order.

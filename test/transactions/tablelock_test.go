@@ -3,8 +3,6 @@ package transactions
 import (
 	"strings"
 	"testing"
-
-	"github.com/sluicedb/sluice/test/testcluster"
 )
 
 // withSale adds a sale for each of the keys, and orders.
@@ -79,22 +77,6 @@ func TestLockSeesAHolderThatOnlyReadItsTable(t *testing.T) {
 	buyer.do("COMMIT")
 	locked()
 	s.wantOrRestart("SELECT count(*) FROM @t", "1")
-}
-
-// PostgreSQL makes the seller wait for the buyer, whose order it then counts.
-func TestLockBehindAReaderThatWroteOnAnotherShard(t *testing.T) {
-	s := setUp(t, withTurns).withSale()
-	buyer := s.another(1)
-	s.do("DELETE FROM @t; INSERT INTO @t_sales VALUES (@0, true)")
-	buyer.do("BEGIN; INSERT INTO @t VALUES (@1, 1)")
-	buyer.want("SELECT open FROM @t_sales WHERE id = @0", "t", "")
-	_, code := s.send("BEGIN; LOCK @t_sales NOWAIT")
-	s.do("ROLLBACK")
-	buyer.do("COMMIT")
-	if code != "" && code != "55P03" {
-		t.Fatalf("it got %s", code)
-	}
-	testcluster.KnownBug(t, "lock-passes-reader", code == "")
 }
 
 func TestWriteOfSeveralStepsGoesOnAfterMaintenance(t *testing.T) {

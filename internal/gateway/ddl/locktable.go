@@ -24,7 +24,7 @@ func (c *change) lockTables(s *pg.LockStmt) error {
 		return sqlerr.New("25P01", "LOCK TABLE can only be used in transaction blocks")
 	}
 	switch timeout := c.Options.LockTimeout; {
-	case c.onlyPlain(s.Relations):
+	case s.Mode != accessExclusive && c.onlyPlain(s.Relations): // the table's readers may write on any shard
 		return c.runOn(first)
 	case s.Nowait || s.Mode < shareMode || c.before.Shards == 1 || timeout > 0 && timeout <= lockPatience:
 		return c.runOn(c.all())

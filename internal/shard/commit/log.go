@@ -29,6 +29,9 @@ type log struct {
 	closed byTable
 	// read has the last forgotten commit that had read each.
 	read byTable
+	// lapsed has the last commit that had read each on no branch.
+	lapsed   byTable
+	passings passings
 }
 
 // byTable has a timestamp for each table.
@@ -56,6 +59,8 @@ func (g *log) add(e *Entry, clock timestamp.Timestamp) {
 	}
 	g.ring[g.len%logSize] = e
 	g.emptied.raise(e.emptied, e.At)
+	g.lapsed.raise(e.lapsed, e.At)
+	g.passings.raise(e.bars, e.At)
 	if !e.OnlyLocks {
 		g.closed.raise(e.closed, e.At)
 	}

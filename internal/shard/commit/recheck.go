@@ -47,6 +47,9 @@ func (l *Ledger) Recheck(s *Sight, f Findings) Verdict {
 		if !s.Since.IsZero() && s.Since.Less(l.log.lastCloser(&p.Touch)) {
 			return s.conflict("the statement's snapshot lacks what the last holder of a table's lock has committed")
 		}
+		if l.missesReader(s, p) {
+			return s.conflict("the statement's snapshot lacks what a reader of a locked table commits")
+		}
 		if p.blind && l.lookedUpTooEarly(s, p) {
 			return s.conflict("a table that the statement's functions read has changed since the transaction's snapshot")
 		}

@@ -46,6 +46,8 @@ type Sight struct {
 	Base *Base
 	// Lasting says that later statements may use the snapshot that these import.
 	Lasting bool
+	// Barred has the tables that the transaction has locked against readers.
+	Barred shardwire.Tables
 	// Owner goes into Gate, which See closes if the statements need one. The caller opens it
 	// once they have their snapshot. If it has to do so sooner, it says Lapsed.
 	// The gate of code at READ COMMITTED is only set ajar, until the code ends. If that cannot last, the caller says Disordered.

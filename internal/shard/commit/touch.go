@@ -141,12 +141,18 @@ type Footprint struct {
 	closed shardwire.Tables
 	// read has the tables that it has read, and so has kept from being locked whole.
 	read shardwire.Tables
+	// lapsed has those among them that it has read on no branch.
+	lapsed shardwire.Tables
+	bars   bars
 }
 
 // Add widens f by a statement's touch.
 func (f *Footprint) Add(t Touch) {
 	if t.Exclusive {
 		f.closed |= t.Locks
+	}
+	if t.Exclusive && !t.LetsRead {
+		f.bars.tables |= t.Locks
 	}
 	f.add(t)
 }
@@ -201,7 +207,7 @@ func (f *Footprint) LocksTables() bool {
 
 // Altering returns f for a transaction that has changed the schema. If one of its statements was not Proved, that may be any change.
 func (f *Footprint) Altering() Footprint {
-	wide := Footprint{advisory: f.advisory, emptied: f.emptied, closed: f.closed, read: f.read}
+	wide := Footprint{advisory: f.advisory, emptied: f.emptied, closed: f.closed, read: f.read, lapsed: f.lapsed, bars: f.bars}
 	for _, t := range f.touches {
 		wide.add(t)
 	}
@@ -231,7 +237,7 @@ func (f *Footprint) alters(t *Touch) bool {
 
 // WithoutWrites returns f for a transaction that turned out to write nothing.
 func (f *Footprint) WithoutWrites() Footprint {
-	locks := Footprint{advisory: f.advisory, closed: f.closed, read: f.read}
+	locks := Footprint{advisory: f.advisory, closed: f.closed, read: f.read, bars: f.bars}
 	for _, t := range f.touches {
 		t.Writes = 0
 		locks.add(t)

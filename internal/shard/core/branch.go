@@ -73,13 +73,12 @@ type Branch struct {
 
 	state state
 	// since is when it entered that state.
-	since    time.Duration
-	wait     waits.Waiter[*Branch]
-	age      uint64
-	woken    bool
-	counted  bool
-	excludes bool
-	hungUp   bool
+	since   time.Duration
+	wait    waits.Waiter[*Branch]
+	age     uint64
+	woken   bool
+	counted bool
+	hungUp  bool
 	// epoch is the one that started its Job, or zero.
 	epoch uint64
 	// round is the one that the latest Request waits for.
@@ -147,6 +146,11 @@ type transaction struct {
 	// defers says that an earlier Job may have left checks for the commit, which PostgreSQL makes on the latest rows.
 	defers     bool
 	savepoints int
+}
+
+// anchors reports whether a Request is there only to take the snapshot that was postponed.
+func (t *transaction) anchors(flags shardwire.Flags) bool {
+	return t.postponed && !flags.Has(shardwire.Postponed)
 }
 
 func (t *transaction) joins() bool {
@@ -219,13 +223,11 @@ func (c *Core) refuse(b *Branch) *Failure {
 
 // exclude notes whether b may have locked a table against readers.
 func (c *Core) exclude(b *Branch, may bool) {
-	switch {
-	case may && !b.excludes:
-		c.excluding++
-	case !may && b.excludes:
-		c.excluding--
+	if may {
+		c.excluding[b] = struct{}{}
+	} else {
+		delete(c.excluding, b)
 	}
-	b.excludes = may
 }
 
 // noteUnlocks comes before anything that may give up a session's advisory locks.

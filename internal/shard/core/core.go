@@ -73,8 +73,8 @@ type Core struct {
 	codeChanged uint64
 	// changing counts the open branches that change the schema, and landing those whose commit may be visible already.
 	changing, landing int
-	// excluding counts the branches that may have locked a table against readers.
-	excluding int
+	// excluding has the branches that may have locked a table against readers.
+	excluding map[*Branch]struct{}
 }
 
 // New returns the Core of a term that starts with the given ledger.
@@ -82,6 +82,7 @@ func New(config Config, ledger *commit.Ledger) *Core {
 	return &Core{
 		Ledger: ledger, config: config, schema: config.Schema, remembered: config.Schema, shares: newShares(config.Backends), split: splitting{Layout: config.Layout},
 		turns: map[shardwire.Row]turn{}, committing: map[*commit.Entry]*Branch{}, keepers: map[txid.Key]*Branch{},
+		excluding: map[*Branch]struct{}{},
 	}
 }
 

@@ -39,7 +39,7 @@ func (c *Core) watch(b *Branch) {
 		c.waits.SetAlarm(&b.wait, c.now+firstSearch)
 	default:
 		c.emit(Slow, b)
-		if c.now-b.since >= slowestInspection || c.excluding+c.changing > 0 || b.Job.Settle || slices.ContainsFunc(b.Job.Statements, likelyToWait) {
+		if c.now-b.since >= slowestInspection || len(c.excluding)+c.changing > 0 || b.Job.Settle || slices.ContainsFunc(b.Job.Statements, likelyToWait) {
 			c.emit(Inspect, b)
 		}
 		c.recall(b, firstSearch, slowestInspection, 0)

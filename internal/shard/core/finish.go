@@ -61,6 +61,7 @@ func (c *Core) addPrepare(b *Branch, job *Job) {
 // work returns what the branch commits.
 func (b *Branch) work() commit.Work {
 	work := b.txn.work
+	work.AddLapsed(b.Request.Lapsed)
 	if work.ChangesSchema {
 		work.Footprint = work.Altering()
 	}
@@ -88,7 +89,12 @@ func (c *Core) ranFinish(b *Branch) {
 }
 
 func (c *Core) vote(b *Branch) {
-	entry, err := c.Ledger.Propose(b.work())
+	work := b.work()
+	if f := c.passed(b, &work); f != nil {
+		c.fail(b, f)
+		return
+	}
+	entry, err := c.Ledger.Propose(work)
 	if err != nil {
 		c.fail(b, refusal(err))
 		return
@@ -96,6 +102,18 @@ func (c *Core) vote(b *Branch) {
 	c.Counts.Prepares++
 	c.track(b, entry)
 	c.conclude(b)
+}
+
+// passed fails work that another transaction has missed, under a lock which would have waited for it on one PostgreSQL.
+func (c *Core) passed(b *Branch, work *commit.Work) *Failure {
+	passed := c.Ledger.Passed(&work.Footprint, b.Request.Lapsed)
+	for other := range c.excluding {
+		passed = passed || other != b && other.txn.work.Passed(&work.Footprint)
+	}
+	if !passed {
+		return nil
+	}
+	return conflict("a table that the transaction has read was locked by one that has not seen its writes", 0)
 }
 
 func (c *Core) track(b *Branch, e *commit.Entry) {
@@ -142,6 +160,9 @@ func (c *Core) decide(b *Branch) bool {
 	work := b.work()
 	if work.Xid == 0 {
 		work.Footprint = work.WithoutWrites()
+	}
+	if f := c.passed(b, &work); f != nil {
+		return c.fail(b, f)
 	}
 	entry, err := c.Ledger.Decide(work)
 	if err != nil {

@@ -209,7 +209,7 @@ func (c *Core) succeeded(b *Branch) {
 			c.returnTurn(b, row)
 		}
 	}
-	if t := &b.txn; t.postponed && !r.Flags.Has(shardwire.Postponed) {
+	if t := &b.txn; t.anchors(r.Flags) {
 		t.base, t.postponed = &commit.Base{At: s.At}, false
 	}
 	rerunIsCheap := r.Flags.Has(shardwire.Fresh) && s.Lasting && s.Base != nil && r.Attempt.N < maxFreshReruns

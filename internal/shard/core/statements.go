@@ -84,6 +84,9 @@ func (c *Core) beginLook(b *Branch) {
 		View: view, Way: b.way(), Base: b.txn.base, Owner: b,
 		Lasting: r.Then == shardwire.Keep && !r.Flags.Has(shardwire.Whole),
 	}
+	if !b.txn.anchors(r.Flags) {
+		b.sight.Barred = b.txn.work.Barred()
+	}
 	c.Ledger.Look(&b.sight, r.Statements[b.next:b.end])
 	b.looked = true
 }
@@ -305,6 +308,9 @@ func SnapshotGone() *Failure {
 
 // note records what a statement may do, and reports whether only PostgreSQL can tell which locks it takes.
 func (t *transaction) note(s *shardwire.Statement, flags shardwire.Flags) (unknownLocks bool) {
+	if !t.anchors(flags) {
+		t.work.AddBarredRead(s)
+	}
 	t.work.Add(commit.TouchOf(s))
 	if !s.Changes() {
 		return false

@@ -151,6 +151,8 @@ type try struct {
 	savepoints savepoints
 	commit     committer
 	searches   map[search]struct{}
+	// lapsed has each table once.
+	lapsed []shardwire.Lapse
 
 	// The running operation. It waits for the awaited calls and, while ticking, for the oracle.
 	stage    stage

@@ -225,6 +225,7 @@ func (a *Attempt) askMember(s *Stream, action commit.Action) {
 	r := &c.request
 	r.Then, r.Clock, r.ReadBack = action.Then, action.Clock, a.options.ReadBack
 	r.Home, r.HomeTerm = uint32(home.Shard), home.term
+	r.Lapsed = a.lapsed
 	if action.Then == shardwire.Commit {
 		crashpoint.Reach("gateway-commit-all-prepared")
 		r.Guard = m.guard

@@ -1,0 +1,28 @@
+package attempt
+
+import "github.com/sluicedb/sluice/internal/shardwire"
+
+// noteLapse follows the end of a call. One that ran off its branch has let go of its tables, so the commit
+// must find out whether anyone has locked them who would have waited on one PostgreSQL.
+func (a *Attempt) noteLapse(c *Call) {
+	if c.Run == nil || c.stream == nil || c.stream.branch || c.failure == shardwire.StaleSchema || c.failure == shardwire.Behind {
+		return
+	}
+	var tables shardwire.Tables
+	for i := range c.request.Statements {
+		switch s := &c.request.Statements[i]; {
+		case s.Blind():
+		case s.Access.Proved:
+			tables |= s.Access.Reads
+		default:
+			tables = shardwire.AllTables
+		}
+	}
+	for _, l := range a.lapsed {
+		tables &^= l.Tables
+	}
+	// A transaction of one batch that only reads is the commonest, and has no commit.
+	if tables != 0 && (a.wrote || !c.Run.wave.last) {
+		a.lapsed = append(a.lapsed, shardwire.Lapse{Tables: tables, Since: a.env.Clock()})
+	}
+}

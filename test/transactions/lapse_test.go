@@ -1,0 +1,95 @@
+package transactions
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+// passReader has a buyer read a table and order on another shard, while a seller locks that table and counts the orders.
+// The buyer commits before the step of the seller that has this number. It reports whether both have committed without the order being counted.
+func (s *session) passReader(begin, read, lock string, before int) bool {
+	buyer := s.another(1)
+	s.do("DELETE FROM @t")
+	buyer.do(begin + read)
+	var counted string
+	failed := false
+	for i, step := range []string{begin + "SELECT FROM @t_other WHERE id = @2", lock, "SELECT FROM @t_other WHERE id = @2", "SELECT count(*) FROM @t", "INSERT INTO @t_other VALUES (@2); COMMIT", ""} {
+		code := ""
+		if i == before {
+			_, code = buyer.send("INSERT INTO @t VALUES (@1, 1); COMMIT")
+		}
+		if code == "" && step != "" && !failed {
+			var rows string
+			if rows, code = s.send(step); i == 3 {
+				counted = rows
+			}
+		}
+		if code != "" && code != "40001" {
+			s.T.Fatalf("%s: %s", step, code)
+		}
+		failed = failed || code != ""
+	}
+	buyer.send("ROLLBACK")
+	s.send("ROLLBACK")
+	return !failed && counted != "1"
+}
+
+func (s *session) withOther() *session {
+	s.do(`CREATE TABLE @t_other (id int); SELECT create_distributed_table('@t_other', 'id'); INSERT INTO @t_sales VALUES (@0, true)`)
+	return s
+}
+
+const readSale = "SELECT open FROM @t_sales WHERE id = @0"
+
+// PostgreSQL makes the seller wait for the buyer, whose order it then counts.
+func TestLockBehindAReaderThatWritesOnAnotherShard(t *testing.T) {
+	s := setUp(t, withTurns).withSale().withOther()
+	for _, begin := range []string{"BEGIN;", readCommitted} {
+		for before := 1; before <= 5; before++ {
+			for _, c := range [][2]string{
+				{readSale, "LOCK @t_sales"},
+				{readSale, fmt.Sprintf("ALTER TABLE @t_sales ADD c%d_%d int", len(begin), before)},
+				{"TABLE @t_plain", "LOCK @t_plain"},
+			} {
+				if s.passReader(begin, c[0], c[1], before) {
+					t.Errorf("%s %s has missed a reader that committed before step %d", begin, c[1], before)
+				}
+			}
+		}
+	}
+}
+
+func TestReaderCommitsBesideALockThatMissesNothing(t *testing.T) {
+	s := setUp(t, withTurns).withSale().withOther()
+	buyer := s.another(1)
+	for _, job := range []string{
+		"ALTER TABLE @t_sales ADD c int",
+		"BEGIN; LOCK @t_sales; SELECT FROM @t_other; INSERT INTO @t_other VALUES (@2); COMMIT",
+		"BEGIN; LOCK @t_other; SELECT FROM @t; INSERT INTO @t_other VALUES (@2); COMMIT",
+		"BEGIN; LOCK @t_sales IN EXCLUSIVE MODE; SELECT FROM @t; INSERT INTO @t_other VALUES (@2); COMMIT",
+	} {
+		buyer.do(readCommitted + readSale)
+		s.do(job)
+		if _, code := buyer.send("UPDATE @t SET n = 1 WHERE id = @1; COMMIT"); code != "" {
+			t.Errorf("after %s: %s", job, code)
+			buyer.do("ROLLBACK")
+		}
+	}
+
+	// This reader waits for the lock, and so comes after it.
+	buyer.do(readSale)
+	s.do("BEGIN; LOCK @t_sales; SELECT FROM @t; INSERT INTO @t_other VALUES (@2)")
+	read := start(func() { buyer.do(readCommitted + readSale) })
+	s.another(0).awaitBlocked()
+	s.do("COMMIT")
+	read()
+	buyer.want("UPDATE @t SET n = 1 WHERE id = @1; COMMIT", "", "")
+}
+
+func TestLockInAFunctionBehindAReader(t *testing.T) {
+	s := setUp(t, withTurns).withSale().withOther()
+	s.do("CREATE FUNCTION @t_close() RETURNS void LANGUAGE plpgsql AS 'BEGIN LOCK @t_plain; END'")
+	testcluster.KnownBug(t, "lock-passes-reader", s.passReader("BEGIN;", "TABLE @t_plain", "SELECT @t_close()", 5))
+}
