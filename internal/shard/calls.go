@@ -77,6 +77,7 @@ func (n *node) mux() *link.Mux {
 	mux.Name = topology.LinkName(n.Shard, n.Name)
 	mux.Relays = n.isMember
 	mux.Handle(kindElection, n.acceptPeer)
+	mux.Handle(kindWitness, n.acceptWitness)
 	confirm.Answer(mux, n.upholds)
 	link.HandleCall(mux, methodStatus, n.answerStatus)
 	link.HandleCall(mux, shardwire.MethodServes, n.answerServes)
@@ -89,7 +90,6 @@ func (n *node) mux() *link.Mux {
 	link.HandleCall(mux, methodPing, func(_ context.Context, none struct{}) (struct{}, error) { return none, nil })
 	link.HandleCall(mux, methodTrial, n.answerTrial)
 	link.HandleCall(mux, methodReplay, n.answerReplay)
-	link.HandleCall(mux, methodFlush, n.answerFlush)
 	link.HandleCall(mux, methodTrouble, n.answerTrouble)
 	n.registerArchiving(mux)
 	n.registerSplit(mux)

@@ -20,12 +20,7 @@ import (
 const (
 	methodReplay  = "member.replay"
 	methodTrouble = "member.trouble"
-	methodFlush   = "member.flush"
 	askPause      = 50 * time.Millisecond
-	// flushPause is how old a standby's knowledge of its own acknowledgements may get.
-	flushPause = 100 * time.Millisecond
-	// stallTime is a gap between two pulses that only a stall of the node explains.
-	stallTime = 3 * alarm.Period
 )
 
 type standbyQuestion struct {
@@ -40,8 +35,7 @@ func (n *node) watchStandby(ctx context.Context, task election.Task, slot postgr
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	defer cancel()
-	asking.Go(func() { n.followFlushes(ctx, task.Leader, slot) })
-	asking.Go(func() { n.noticeStalls(ctx, task.Leader, slot) })
+	asking.Go(func() { n.witnessFlushes(ctx, task.Leader, slot) })
 	var caughtUp atomic.Bool
 	asking.Go(func() {
 		if n.askLeader(ctx, task.Leader, methodReplay, question, &struct{}{}) == nil {
@@ -57,32 +51,6 @@ func (n *node) watchStandby(ctx context.Context, task election.Task, slot postgr
 		// The primary does not hear from a standby that is still replaying an earlier timeline.
 		if caughtUp.Load() || !n.postgres.Replays(ctx) {
 			return fmt.Errorf("%w: %s", postgres.ErrStuck, trouble)
-		}
-	}
-}
-
-// followFlushes learns what this member has acknowledged, which a PostgreSQL that crashes could not tell it.
-func (n *node) followFlushes(ctx context.Context, leader election.ID, slot postgres.Slot) {
-	question := standbyQuestion{Slot: slot.String()}
-	for n.askLeader(ctx, leader, methodFlush, question, &question.Target) == nil {
-		n.postgres.Acknowledged(question.Target)
-		alarm.Sleep(ctx, flushPause)
-	}
-}
-
-// noticeStalls asks anew after the node has been stalled, since its PostgreSQL went on acknowledging.
-func (n *node) noticeStalls(ctx context.Context, leader election.ID, slot postgres.Slot) {
-	for last, ended := alarm.Now(), false; !ended; {
-		ended = !rest(ctx, alarm.Period)
-		before := last
-		if last = alarm.Now(); last-before < stallTime {
-			continue
-		}
-		n.postgres.Unheard(true)
-		var flushed wal.LSN
-		if n.askLeader(ctx, leader, methodFlush, standbyQuestion{Slot: slot.String()}, &flushed) == nil {
-			n.postgres.Acknowledged(flushed)
-			n.postgres.Unheard(false)
 		}
 	}
 }
@@ -103,14 +71,6 @@ func (n *node) answerReplay(ctx context.Context, q standbyQuestion) (none struct
 		return none, replicate.ErrEnded
 	}
 	return none, log.AwaitReplay(ctx, q.Slot, q.Target)
-}
-
-func (n *node) answerFlush(ctx context.Context, q standbyQuestion) (wal.LSN, error) {
-	log := n.leadingLog()
-	if log == nil {
-		return 0, replicate.ErrEnded
-	}
-	return log.AwaitFlush(ctx, q.Slot, q.Target)
 }
 
 func (n *node) answerTrouble(ctx context.Context, q standbyQuestion) (string, error) {

@@ -12,7 +12,7 @@ const (
 	pageFlags, pageTimeline, pageAddress, pageContinued = 2, 4, 8, 16
 	pageSystem, pageSegmentSize, pagePageSize           = 24, 32, 36
 
-	recordPrevious, recordInfo, recordManager, recordChecksum = 8, 16, 17, 20
+	recordXid, recordPrevious, recordInfo, recordManager, recordChecksum = 4, 8, 16, 17, 20
 
 	recordHeader    = 24
 	recordAlignment = 8

@@ -56,6 +56,13 @@ func (l *Log) End(known LSN) LSN {
 	return end
 }
 
+// RecordNear returns the start of a record that begins at a position or before, or else of the first after it.
+func (l *Log) RecordNear(at LSN) (LSN, error) {
+	c := cursor{log: l, fetch: l.pages(math.MaxUint64)}
+	_, err := c.seek(at)
+	return c.at, err
+}
+
 // GoesOn reports whether a log that was written in order shows traces of a whole record after end, where its replay has stopped.
 // Behind the true end lie zeros or a recycled segment's old pages, and perhaps the first pages of an unfinished record.
 // A primary writes its last page while records are still being put there in any order, so if it led, only later pages count.

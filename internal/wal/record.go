@@ -34,8 +34,10 @@ type Block struct {
 type Record struct {
 	Start         LSN
 	Manager, Info uint8
-	Blocks        []Block
-	// Data is what concerns no block. It and the images are nil if they lie beyond the record's first keptBytes.
+	// Xid is the transaction that wrote it, or zero.
+	Xid    uint32
+	Blocks []Block
+	// Data is what concerns no block. It and the images are nil if they lie beyond what the Scanner keeps.
 	Data []byte
 }
 
@@ -60,7 +62,7 @@ func (f *fields) short() int  { return int(order.Uint16(f.take(2))) }
 // decode follows PostgreSQL's DecodeXLogRecord, the same in 15 to 18. Kept is the record's beginning.
 func (r *Record) decode(start LSN, kept []byte) {
 	const shortData, longData, origin, topTransaction = 255, 254, 253, 252
-	*r = Record{Start: start, Manager: kept[recordManager], Info: kept[recordInfo] & 0xf0, Blocks: r.Blocks[:0]}
+	*r = Record{Start: start, Xid: order.Uint32(kept[recordXid:]), Manager: kept[recordManager], Info: kept[recordInfo] & 0xf0, Blocks: r.Blocks[:0]}
 	f, unkept := fields(kept[recordHeader:]), int(order.Uint32(kept))-len(kept)
 	var relation Relation
 	var blockBytes, dataSize int

@@ -4,6 +4,9 @@ import "errors"
 
 // Scanner decodes a log's records in order, while that may still grow.
 type Scanner struct {
+	// Keeps is how many of a record's bytes are decoded.
+	Keeps int
+
 	cursor cursor
 	record Record
 	kept   []byte
@@ -14,8 +17,8 @@ type Scanner struct {
 
 // Scanner returns one that starts at a record.
 func (l *Log) Scanner(from LSN) *Scanner {
-	s := &Scanner{cursor: cursor{log: l, at: from}}
-	s.cursor.contents = func(piece []byte) { s.kept = append(s.kept, piece[:min(len(piece), keptBytes-len(s.kept))]...) }
+	s := &Scanner{Keeps: keptBytes, cursor: cursor{log: l, at: from}}
+	s.cursor.contents = func(piece []byte) { s.kept = append(s.kept, piece[:min(len(piece), s.Keeps-len(s.kept))]...) }
 	return s
 }
 

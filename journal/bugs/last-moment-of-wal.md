@@ -1,21 +1,32 @@
-# WAL that is lost in a member's last moment leaves no trace
+# WAL that was lost in a member's last moment left no trace
 
-**This bug is open.** Two earlier fixes admitted it, and a model fixing storage showed both forms on a cluster.
+Two earlier fixes admitted it, and a model fixing storage showed both forms on a cluster.
 
-**How it shows.**
+**How it showed.**
 
-- Only one standby has a commit. The primary dies, that standby's PostgreSQL crashes, and its disk loses exactly the WAL that came after its node last heard from the primary: 100 ms, or as long as a pause of under 1.5 s or a cut between the nodes. The two standbys elect without the commit.
-- A primary dies within half a second of a commit that it never sent, after PostgreSQL has written the commit log or a hinted row. Its disk loses exactly the WAL from that commit on. When it leads again, it shows the commit.
+- Only one standby had a commit. The primary died, that standby's PostgreSQL crashed, and its disk lost exactly the WAL that came after its node last heard from the primary. The two standbys elected without the commit.
+- A primary died within half a second of a commit that it never sent, after PostgreSQL had written the commit log. Its disk lost exactly the WAL from that commit on. When it led again, it showed the commit.
 
-**Cause.** A node learns how far its PostgreSQL has flushed only afterwards. After the crash, the disk and all that the node knows are the same as if that WAL had never come.
+**Cause.** A node learned how far its PostgreSQL had flushed only afterwards. And the commit log's pages carry no position that could be compared with the WAL's end.
+
+**Fix.**
+
+- A standby's flush counts only once its node knows of it. The primary sends each acknowledged position to that node, which notes it and sends it back (`replicate.Witness`). The node stops answering before it fences, so its report reaches all that was counted, or it does not count. A node that restarts has forgotten, but does not count until it has caught up.
+- A former primary reads its WAL from the last checkpoint on (`postgres/commits.go`). The last list of running transactions there tells which could still have committed. If the commit log calls one of them committed and the WAL does not, the member is damaged.
+
+Hints were thought to be part of the second form, and are not. A page that is written after a checkpoint has an image in the WAL since then. If that has lasted, replay restores it, without the hint. If not, the page's position is beyond the log's end, which was already checked.
+
+**Cost.** A round trip between two nodes for each flush of a standby, after that flush. A standby whose node is paused no longer carries commits. A former primary reads its recent WAL once more before it reports. The link's version rises.
+
+**Not checked.** The commit log is not compared if a commit's record since the checkpoint is over 64 MiB. Nor are subtransactions that began before the last list, if any transaction then had over 64: only their parent is, whose page a crash may have left unwritten.
 
 | Considered | Why not |
 | --- | --- |
-| Trust no standby whose PostgreSQL has crashed | Sound standbys that crash with their primary would elect nobody, against the promise that two members serve (`TestStandbysWhosePostgreSQLCrashesWithThePrimaryElect`). |
-| Ask the primary after the crash | It is dead in the only case that matters. |
-| Pass the stream through the standby's node | That closes the first form. It adds a process to every commit's path, and was not built. |
-| Count a standby's flush only once its node has been told of it | That closes the first form too, with no process in the stream. It adds a round trip to each group of commits, and has not been tried. |
-| Read the receiver's position from the dead server's shared memory | That needs System V memory and an undocumented layout. |
+| Tell the standby's node what is being sent, beside the WAL, as in the round that confirms the term | That needs no further round trip. But the node then knows only a bound, and would distrust a sound standby that crashes with WAL on its way. Two members must serve then (`TestStandbysWhosePostgreSQLCrashesWithThePrimaryElect`). |
+| Trust no standby whose PostgreSQL has crashed | The same, always. |
+| Pass the stream through the standby's node | It adds a process to the path of every byte. |
+| Ask the recovered server which transactions are running | It leaves out those that the commit log calls committed. |
+| Clear the doubtful bits before replay | A backend is listed as running for a moment after its commit. Clearing its bit would lose that commit, where a wrong alarm costs a copy. |
 | Have each former primary take a new copy | Every crash would cost one. |
 
-**Tests.** `TestStandbyLosesTheWALOfItsLastMoment` and `TestPrimaryLosesTheWALOfItsLastMoment` in `test/failover`.
+**Tests.** `TestStandbyLosesTheWALOfItsLastMoment` and `TestPrimaryLosesTheWALOfItsLastMoment` in `test/failover`, and `TestFormerPrimaryWhoseCommitLogIsAheadOfItsLogIsDamaged` in `internal/shard/postgres`.

@@ -6,10 +6,6 @@ Found by a model reading the fix of [short-wal-stays-trusted](short-wal-stays-tr
 
 **Cause.** A standby whose PostgreSQL cannot be asked goes by its primary's last word. That was taken to be at most 100 ms old, and was as old as the pause.
 
-**Fix.** A node that finds it has been stalled for 1.5 s asks its primary again. Until it has the answer, a crash of its PostgreSQL ends its trust.
+**Fix.** At first, a node that found it had been stalled for 1.5 s asked its primary again, and until the answer a crash of its PostgreSQL ended its trust. That left shorter stalls and cuts. Now [a flush counts only once the node knows of it](last-moment-of-wal.md), and the first fix is gone.
 
-**What is left.** The word can still be 100 ms old, or as old as a shorter stall, or as a cut of the nodes' link alone. Damage counts then only if it leaves no trace, spares all earlier records, and comes with a crash of that PostgreSQL and the loss of the primary. A disk cannot well do that to WAL so recent: the node lives, so the kernel still has those pages. An exact bound would need the stream to pass through the standby's node, and was not built ([last-moment-of-wal](last-moment-of-wal.md)).
-
-**Cost.** After a pause, a standby whose PostgreSQL and primary both die before it has asked does not count, and the shard waits for its third member.
-
-**Test.** `TestStandbyWhoseNodeMissedItsAcknowledgementsDoesNotCount` in `test/failover`.
+**Test.** `TestStandbyLosesTheWALOfItsLastMoment` in `test/failover`.

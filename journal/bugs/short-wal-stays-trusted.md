@@ -12,7 +12,7 @@ Found by a model testing commits under disk faults.
 | --- | --- | --- |
 | The primary | How far its stream knew the log to be flushed | It is damaged: its files may be ahead of its log. |
 | A standby whose PostgreSQL still answers | `pg_last_wal_receive_lsn()` | It does not count until it has caught up again. |
-| Any other standby | What its primary last said that it had flushed, at most 100 ms ago | The same. Also if the WAL shows any trace of a whole record after replay's end. |
+| Any other standby | What its primary last said that it had flushed | The same. Also if the WAL shows any trace of a whole record after replay's end. |
 
 A bound may lie within a record, at a page's end. The verifying reader tells an unfinished record from a bad one there.
 
@@ -20,8 +20,6 @@ A bound may lie within a record, at a page's end. The verifying reader tells an 
 
 **A sibling**, found by a test that was written for a suspicion. A primary was killed with a flipped bit, and with WAL after it that no standby had. It came back standing before the fork, and followed. The new primary's copy mended the bad record, and replay ran on through the old tail, beyond the fork: the member called itself caught up, on a timeline that it could never leave. Its files may hold changes from that tail as well. So now a standby with traces behind its end discards them before it follows. A former primary with such traces, or that stands before the fork, takes a new copy (`postgres/tail.go`). For a primary only later pages count as traces: it writes its last page while backends are still filling that in any order, so a hole there is ordinary.
 
-**What is left.** If a standby's PostgreSQL crashes, and damage leaves no trace of records that it acknowledged in its last 100 ms while sparing all earlier ones, it still counts. And a primary whose node restarts too has forgotten its bound. It does not count until it has caught up, as before, but if only WAL that no standby has is damaged, it can win an election of all three with files that are ahead of its log. A tester then showed that, and it is [fixed](pages-ahead-of-cut-wal.md).
-
-**Cost.** Up to ten calls a second from each standby while there are writes.
+**What was left.** That word could be 100 ms old, until [a later fix](last-moment-of-wal.md). And a primary whose node restarts too has forgotten its bound. It does not count until it has caught up, as before, but if only WAL that no standby has is damaged, it can win an election of all three with files that are ahead of its log. A tester then showed that, and it is [fixed](pages-ahead-of-cut-wal.md).
 
 **Tests.** `TestMemberWhoseReplayFallsShortDoesNotCount` in `test/failover`, for both roles, `TestFormerPrimaryWhoseWALWasCutCopiesAnew`, and `TestStandbysWhosePostgreSQLCrashesWithThePrimaryElect`. `TestGoesOnTellsDamageFromTheEnd` in `internal/wal`. The election's simulation now cuts logs under a living node, and finds the old rule as a planted bug within 50 schedules.

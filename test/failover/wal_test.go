@@ -151,28 +151,6 @@ func TestMemberWhoseReplayFallsShortDoesNotCount(t *testing.T) {
 	}
 }
 
-// A standby's PostgreSQL goes on acknowledging while its node is paused, and the cut leaves no trace of that.
-func TestStandbyWhoseNodeMissedItsAcknowledgementsDoesNotCount(t *testing.T) {
-	s := newScene(t)
-	postgres := directly(t, s.primary)
-	s.must(cluster.Signal(s.first.Name, syscall.SIGSTOP))
-	s.must(local.Signal(syscall.SIGSTOP, processes(s.second, "walreceiver")...))
-	time.Sleep(2 * time.Second)
-	postgres.Run("SELECT pg_switch_wal()")
-	id, text := lastID.Add(1), rand.Text()
-	cluster.Session(t, 0).Run("INSERT INTO rows VALUES (%d, '%s')", id, text)
-	s.mu.Lock()
-	s.acknowledged = append(s.acknowledged, id)
-	s.mu.Unlock()
-	s.killPrimary()
-	s.signal(syscall.SIGKILL, s.first, s.second)
-	segment, _ := findInWAL(s.first, text)
-	s.must(os.Remove(segment))
-	s.must(cluster.Signal(s.first.Name, syscall.SIGCONT))
-	s.expectNoPrimary()
-	s.check()
-}
-
 func TestStandbysWhosePostgreSQLCrashesWithThePrimaryElect(t *testing.T) {
 	s := newScene(t)
 	s.must(cluster.Signal(s.primary.Name, syscall.SIGSTOP))

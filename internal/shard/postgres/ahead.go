@@ -90,6 +90,11 @@ func (s *Server) checkPages(ctx context.Context, at wal.Position) (err error) {
 	} else if name != "" {
 		return s.condemnAhead(name)
 	}
+	if xid, err := s.lostCommit(at); err != nil {
+		return err
+	} else if xid != 0 {
+		return s.condemn(fmt.Sprintf("its WAL ends at %s, before the commit of transaction %d", at, xid))
+	}
 	if state, _ := p.log.current(); state.readable {
 		asking, cancel := context.WithTimeout(ctx, loginPatience)
 		defer cancel()

@@ -21,10 +21,8 @@ type owed struct {
 	// wrote is how far this member's last term had flushed its log, if no Fence has found that since.
 	wrote    atomic.Pointer[wal.Position]
 	received atomic.Uint64
-	// receiving is the process that may have acknowledged more than received, if any.
+	// receiving is the process that may have flushed more than received, if any.
 	receiving *process
-	// unheard says that received may be far too low, because the node has been stalled since.
-	unheard atomic.Bool
 }
 
 // writtenMark has how far a primary had flushed its log a moment ago, for a node that starts anew. Not every change leaves its
@@ -51,11 +49,8 @@ func (s *Server) markedWritten(at wal.Position) (marked wal.Position) {
 	return marked
 }
 
-// Acknowledged tells a standby how much of the log its primary counts on it for.
-func (s *Server) Acknowledged(upTo wal.LSN) { s.received.Store(uint64(upTo)) }
-
-// Unheard tells a standby whether its node may have missed such news for long.
-func (s *Server) Unheard(missed bool) { s.unheard.Store(missed) }
+// Acknowledged tells a standby how much of the log its primary may count on it for. It takes one caller at a time, and none during a Fence.
+func (s *Server) Acknowledged(upTo wal.LSN) { s.received.Store(max(s.received.Load(), uint64(upTo))) }
 
 // noteReceived asks a standby that will acknowledge no more how much it has.
 func (s *Server) noteReceived(ctx context.Context, p *process, conn *pgconn.PgConn) error {
@@ -97,8 +92,7 @@ func (s *Server) checkOwed(at wal.Position) error {
 	}
 	s.fencedAt, s.goesOn = at, gap || log.GoesOn(at.LSN, s.led)
 	short, err := endsBefore(log, at.LSN, wal.LSN(s.received.Load()))
-	// A standby that could not be asked may have acknowledged more since it last heard from its primary.
-	if (short || err != nil || s.receiving != nil && (s.goesOn || s.unheard.Load())) && s.Doubt != nil {
+	if (short || err != nil || s.receiving != nil && s.goesOn) && s.Doubt != nil {
 		s.Doubt()
 	}
 	s.forgetOwed()
@@ -129,7 +123,9 @@ func (s *Server) scanWAL(end wal.Position, from wal.LSN, visit func(*wal.Record)
 		return err
 	}
 	defer release()
-	return log.Scanner(from).Scan(end.LSN, end.LSN, func(r *wal.Record) error {
+	scanner := log.Scanner(from)
+	scanner.Keeps = 64 << 20 // the end of a transaction names all that it has made and dropped
+	return scanner.Scan(end.LSN, end.LSN, func(r *wal.Record) error {
 		visit(r)
 		return nil
 	})
@@ -138,7 +134,6 @@ func (s *Server) scanWAL(end wal.Position, from wal.LSN, visit func(*wal.Record)
 func (s *Server) forgetOwed() {
 	s.wrote.Store(nil)
 	s.received.Store(0)
-	s.unheard.Store(false)
 	s.receiving = nil
 }
 

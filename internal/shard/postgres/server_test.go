@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/sluicedb/sluice/internal/secret"
+	"github.com/sluicedb/sluice/internal/shard/replicate"
 	"github.com/sluicedb/sluice/internal/wal"
 	"github.com/sluicedb/sluice/test/ports"
 )
@@ -86,6 +88,12 @@ func (m *member) admittedBy(primary *member, term uint64) (Upstream, wal.LSN) {
 // follow returns once m has caught up, and leaves it attached.
 func (m *member) follow(primary *member, term uint64) error {
 	upstream, target := m.admittedBy(primary, term)
+	// This stands for m's node.
+	var witness func() *replicate.Witness
+	witness = sync.OnceValue(func() *replicate.Witness {
+		return must(primary.Log().Witness(upstream.Slot.String(), func(flushed wal.LSN) { go func() { witness().Knows(flushed) }() }))
+	})
+	witness()
 	caughtUp := errors.New("caught up")
 	err := m.Follow(m.ctx, upstream, func(ctx context.Context) error {
 		return cmp.Or(primary.Log().AwaitReplay(ctx, upstream.Slot.String(), target), caughtUp)

@@ -29,7 +29,7 @@ type schedule struct {
 
 	flushed wal.LSN // on the primary's disk
 	wanted  wal.LSN // somebody waits for it
-	durable wal.LSN // on a standby's disk too
+	durable wal.LSN // on a standby's disk too, as its node knows
 
 	standbys [members]standby
 	eager    int
@@ -65,13 +65,17 @@ func (s *schedule) detach(member int) { s.standbys[member].attached = false }
 
 // acknowledge takes a standby's report. A receiver that has just connected
 // reports where its replay stands, which is more than this connection vouches for.
-func (s *schedule) acknowledge(now time.Duration, member int, report Progress) {
+func (s *schedule) acknowledge(member int, report Progress) {
 	k := &s.standbys[member]
 	vouched := min(k.offered, s.flushed)
 	k.Flushed = max(k.Flushed, min(report.Flushed, vouched))
 	k.Replayed = max(k.Replayed, min(report.Replayed, vouched))
-	if k.Flushed > s.durable {
-		s.durable, s.eager, s.since = k.Flushed, member, now
+}
+
+// witness takes how much of what a standby has acknowledged its node knows of. Only that counts.
+func (s *schedule) witness(now time.Duration, member int, known wal.LSN) {
+	if known = min(known, s.standbys[member].Flushed); known > s.durable {
+		s.durable, s.eager, s.since = known, member, now
 	}
 }
 

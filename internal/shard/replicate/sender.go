@@ -10,7 +10,6 @@ import (
 	"net"
 	"sync/atomic"
 
-	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/wal"
 )
@@ -128,7 +127,6 @@ func (k *sender) send(ctx context.Context) error {
 
 // listen takes the standby's reports.
 func (k *sender) listen() error {
-	s := k.stream
 	in := bufio.NewReaderSize(k.conn, 4*maxReport)
 	var last Progress
 	for {
@@ -156,11 +154,27 @@ func (k *sender) listen() error {
 			continue
 		}
 		last = report
-		s.advance(func() {
-			if s.places[k.member].sender == k {
-				s.schedule.acknowledge(alarm.Now(), k.member, report)
-			}
-		})
+		k.acknowledge(report)
+	}
+}
+
+// acknowledge takes a report, and tells the standby's node of a new flush.
+func (k *sender) acknowledge(report Progress) {
+	s := k.stream
+	var witness *Witness
+	var flushed wal.LSN
+	s.change(func() {
+		if s.places[k.member].sender != k {
+			return
+		}
+		before := s.schedule.standbys[k.member].Flushed
+		s.schedule.acknowledge(k.member, report)
+		if flushed = s.schedule.standbys[k.member].Flushed; flushed > before {
+			witness = s.places[k.member].witness
+		}
+	})
+	if witness != nil {
+		witness.tell(flushed)
 	}
 }
 

@@ -74,9 +74,10 @@ type Stream struct {
 
 // place is what a Stream holds for one member.
 type place struct {
-	slot   string
-	sender *sender // nil unless attached
-	watch  watch
+	slot    string
+	sender  *sender // nil unless attached
+	witness *Witness
+	watch   watch
 	// since is where the log ended when the term began, or the member was admitted. Its slot may hold older WAL.
 	since wal.LSN
 	// leftBehind says that its connection broke when it was far behind. It then has a moment to connect again.
@@ -130,7 +131,7 @@ func (s *Stream) Written() wal.LSN {
 func (s *Stream) Durable() wal.LSN { return wal.LSN(s.durable.Load()) }
 
 // OnDurable has f called whenever a standby's answer or the Stream's own flush
-// raises Durable. It runs on one of the Stream's goroutines with no lock held, and
+// raises Durable. It runs with no lock held, on a goroutine of the Stream or in Knows, and
 // positions may reach it out of order. A caller of Flushed must look at Durable itself.
 func (s *Stream) OnDurable(f func(wal.LSN)) { s.onDurable.Store(&f) }
 
@@ -212,7 +213,7 @@ func (s *Stream) change(f func()) (rose bool) {
 	return s.durable.Swap(uint64(s.schedule.durable)) < uint64(s.schedule.durable)
 }
 
-// advance is change for the Stream's own goroutines.
+// advance is change for the Stream's own goroutines, and its witnesses.
 func (s *Stream) advance(f func()) {
 	if !s.change(f) {
 		return

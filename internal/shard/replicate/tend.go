@@ -93,21 +93,6 @@ func (s *Stream) AwaitReplay(ctx context.Context, slot string, target wal.LSN) e
 	return err
 }
 
-// AwaitFlush returns how far the standby that was admitted under slot has acknowledged the log, once that is beyond known.
-func (s *Stream) AwaitFlush(ctx context.Context, slot string, known wal.LSN) (flushed wal.LSN, err error) {
-	member := -1
-	err = s.await(ctx, func() bool {
-		if member = s.admitted(slot); member >= 0 {
-			flushed = s.schedule.standbys[member].Flushed
-		}
-		return member < 0 || flushed > known
-	})
-	if member < 0 {
-		return 0, errNotAdmitted
-	}
-	return flushed, err
-}
-
 // AwaitTrouble returns once the standby that was admitted under slot is stuck, and says how.
 // Time before the call does not count: a standby that has been cut off made no progress either.
 func (s *Stream) AwaitTrouble(ctx context.Context, slot string) (string, error) {
