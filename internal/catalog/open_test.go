@@ -31,6 +31,8 @@ var reasons = map[string]string{
 	"chars_out":                  "it converts a string",
 	"chars_text":                 "it converts a string",
 	"text_chars":                 "it converts a string",
+	"relabel":                    "its last argument takes the token to make",
+	"make_range":                 "it is any range's constructor",
 	"bar_repeat":                 "it can only have the caller's own block refused",
 	"changing":                   "it tells of the caller's own transaction",
 	"refuse_role_change":         "it can only fail the caller's own statement",

@@ -251,6 +251,8 @@ type Type struct {
 	Checks []string
 	// Clock says that a domain's check asks for the time.
 	Clock bool
+	// Unsettled says that a domain's check may run users' code, or reject a value that has the type already.
+	Unsettled bool
 	// Collated says that the type, or a field of it, has another collation than the default.
 	Collated bool
 	// Labels are an enum's values.

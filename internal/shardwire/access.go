@@ -50,6 +50,8 @@ type Access struct {
 
 	// Sifted says that it keeps away from the rows of other shards' keys, which a split leaves for a while.
 	Sifted bool
+	// Heard says that the client is to get its notices, although it is Privileged.
+	Heard bool
 
 	// Keys are the shard keys of the rows that it touches in distributed tables.
 	Keys Keys

@@ -92,11 +92,11 @@ func (r *Request) Decode(payload []byte, texts link.Heard) error {
 	return d.finish()
 }
 
-func (a *Access) bits() [20]*bool {
+func (a *Access) bits() [21]*bool {
 	return [...]*bool{
 		&a.Proved, &a.Traceless, &a.NoCode, &a.Blind, &a.Pointed, &a.LocksRow, &a.Probes, &a.Lockless,
 		&a.Keys.All, &a.Skips, &a.Exclusive, &a.Draws, &a.Recalls, &a.Forgets, &a.Folds, &a.Sifted, &a.Shallow, &a.Shares, &a.Mild,
-		&a.LetsRead,
+		&a.LetsRead, &a.Heard,
 	}
 }
 

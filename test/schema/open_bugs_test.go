@@ -7,22 +7,6 @@ import (
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
-// PostgreSQL calls no domain's check in a query like this.
-func TestGatheredValuesThatHoldADomain(t *testing.T) {
-	admin, tenant := withTenant(t)
-	tenant.RunEach(onlyAs(schemaOf(t)), "CREATE DOMAIN counted int", "CREATE TYPE span AS RANGE (SUBTYPE = counted)", "CREATE TYPE pair AS (a counted)",
-		"ALTER TABLE spread ADD one counted, ADD r span, ADD p pair, ADD many counted[]", "UPDATE spread SET one = k, r = span(k, 10), p = ROW(k), many = ARRAY[k]",
-		"ALTER DOMAIN counted ADD CHECK (VALUE > watched()) NOT VALID")
-	defer tenant.Run("DROP FUNCTION watched CASCADE")
-	admin.Want("9", "SELECT count(DISTINCT one) FROM spread")
-	checked := false
-	for _, column := range []string{"r", "p", "many"} {
-		_, err := admin.Try("SELECT count(DISTINCT " + column + ") FROM spread")
-		checked = checked || testcluster.SQLState(err) == "P0001"
-	}
-	testcluster.KnownBug(t, "gathered-values-recheck-domains", checked)
-}
-
 // PostgreSQL stops at the check, with 23514.
 func TestABlockWithTwoFaults(t *testing.T) {
 	s := begin(t)

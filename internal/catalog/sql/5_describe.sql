@@ -210,6 +210,10 @@ BEGIN
     'FieldNames', (SELECT array_agg(attname ORDER BY attnum) FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped),
     'Checks', (SELECT array_agg(pg_get_expr(conbin, 0) ORDER BY conname) FROM pg_constraint WHERE contypid = target AND contype = 'c'),
     'Clock', (SELECT true FROM pg_constraint WHERE contypid = target AND sluice.reads_clock(conbin::text) LIMIT 1),
+    'Unsettled', (SELECT true FROM pg_constraint WHERE contypid = target AND contype = 'c' AND (NOT convalidated
+      OR conbin::text ~ '[{](SQLVALUEFUNCTION|COERCETODOMAIN|COERCEVIAIO) ' OR EXISTS (
+        SELECT FROM regexp_matches(conbin::text, ':(?:op)?funcid ([0-9]{1,10}) ', 'g') called JOIN pg_proc p ON p.oid = called[1]::oid JOIN pg_language l ON l.oid = prolang
+        WHERE provolatile <> 'i' OR p.oid >= 16384 AND lanname NOT IN ('c', 'internal'))) LIMIT 1),
     'Collated', typcollation NOT IN (0, 100) OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = typrelid AND attcollation NOT IN (0, 100)),
     'Labels', (SELECT array_agg(enumlabel ORDER BY enumsortorder) FROM pg_enum WHERE enumtypid = target),
     'OIDs', (SELECT description -> 'OIDs' FROM sluice.objects WHERE key = 't' || target)))

@@ -144,7 +144,7 @@ func (e *execution) explain(explain *plan.Explain) ([]explained, error) {
 		last := i == len(e.steps)-1
 		needsRows := !last || e.copiesMayDiffer(step)
 		executes := explain.Analyze && (!needsRows || step.Effect == shardwire.Reads && !step.Afresh)
-		if e.prefix = explain.Prefix; explain.Analyze && !executes {
+		if e.prefix, e.onlyPlans = explain.Prefix, !executes; explain.Analyze && !executes {
 			e.prefix = "EXPLAIN (FORMAT " + explain.Format + ") "
 		}
 		shown := explained{Action: action(step, last)}

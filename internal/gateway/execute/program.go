@@ -31,6 +31,8 @@ type execution struct {
 	steps    []*plan.Step
 	// prefix goes before the SQL of each part, for EXPLAIN.
 	prefix string
+	// onlyPlans says that it is an EXPLAIN that runs nothing.
+	onlyPlans bool
 
 	// tables holds the rows of the steps that have run.
 	tables []*table
@@ -279,11 +281,17 @@ func (e *execution) statement(step *plan.Step, tables []*table, results pgwire.F
 	}
 	for _, arg := range fitted.Args {
 		if arg.Source == plan.Token {
-			if e.prefix != "" {
-				// A plan shows its parameters.
+			switch { // a plan shows its parameters
+			case e.prefix == "":
+				s.Options, s.Access.Heard = s.Options|shardwire.Privileged, true
+			case step.AsOwner:
 				return s, sqlerr.Unsupported("Use a role that may read the view's tables.", "this role cannot explain a view that is taken apart across shards, or fetch its rows in portions")
+			case e.onlyPlans:
+				args = append(args, argument{})
+			default:
+				return s, sqlerr.Unsupported("Leave out ANALYZE, fetch all rows at once, or cast the value to text.",
+					"a statement that gathers values of this domain cannot be timed, or lock rows in portions")
 			}
-			s.Options |= shardwire.Privileged
 			continue
 		}
 		a, err := e.argument(arg, tables)

@@ -63,8 +63,11 @@ func (b *builder) newValues(q *scope.Query) (columns []*catalog.Column, values [
 		if set.value.GetSetToDefault() != nil {
 			set.value = b.defaultExpr(c)
 		}
-		if set.value, err = b.castFor(set.value, c); err != nil {
-			return nil, nil, err
+		// Another column may have c's domain already, and is then not checked. Otherwise storing it converts it.
+		if set.value.GetColumnRef() == nil || r.ColumnIndex(c.Name) == r.Key || c.Type == c.Base.OID || !b.recheckShows(c.Type) {
+			if set.value, err = b.castFor(set.value, c); err != nil {
+				return nil, nil, err
+			}
 		}
 		columns, values = append(columns, c), append(values, set.value)
 	}

@@ -90,6 +90,8 @@ type builder struct {
 	acting map[*Step]bool
 	// rewriting is a reference table whose locked rows a later step writes on every copy.
 	rewriting *catalog.Relation
+	// readsAsOwner says that some step reads a view's table with its owner's rights.
+	readsAsOwner bool
 	// inPieces says that a step for pieces is being planned.
 	inPieces bool
 	// passesOIDs says that some input has a column of type oid.
@@ -338,7 +340,7 @@ func (b *builder) emit(f fragment) (*Step, error) {
 	if err != nil {
 		return nil, err
 	}
-	step.SQL, step.Args = printed.SQL, printed.Args
+	step.SQL, step.Args, step.AsOwner = printed.SQL, printed.Args, b.readsAsOwner
 	b.steps = append(b.steps, step)
 	return step, nil
 }

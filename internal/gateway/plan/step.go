@@ -63,6 +63,9 @@ type Step struct {
 	// Unread has the tables that only the statement's other steps read.
 	Unread shardwire.Tables `json:"-"`
 
+	// AsOwner says that its Token may be for reading a view's tables. Otherwise it is for values that hold domains.
+	AsOwner bool `json:"-"`
+
 	// Afresh says that the earlier steps only took locks, so that at READ COMMITTED this one takes a new snapshot.
 	Afresh bool
 

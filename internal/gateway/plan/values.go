@@ -14,8 +14,24 @@ import (
 
 // Gathered values travel as text, and must come back as the same values of the same types.
 
-// fromText returns an expression that reads a value with its type's input function. Domain, if not nil, is the value's own type.
+// fromText returns an expression that reads a value. Domain, if not nil, is the value's own type.
 func (b *builder) fromText(text *pg.Node, oid uint32, domain *catalog.Type) (*pg.Node, error) {
+	if oid = b.catalog.BaseType(oid); domain != nil {
+		oid = domain.OID
+	}
+	if b.recheckShows(oid) {
+		return b.assemble(text, oid, 0)
+	}
+	value, err := b.readText(text, b.catalog.BaseType(oid))
+	if err == nil && domain != nil {
+		// An outer join can give NULLs that the domain would reject.
+		value = tree.Expr("(SELECT $1 WHERE $2 IS NOT NULL)", tree.Cast(value, domain.Schema, domain.Name), text)
+	}
+	return value, err
+}
+
+// readText reads a value with its type's input function.
+func (b *builder) readText(text *pg.Node, oid uint32) (*pg.Node, error) {
 	value, err := b.castTo(text, oid)
 	if err != nil {
 		return nil, err
@@ -27,10 +43,6 @@ func (b *builder) fromText(text *pg.Node, oid uint32, domain *catalog.Type) (*pg
 		typeName := value.GetTypeCast().TypeName
 		value = tree.Expr("(SELECT v FROM pg_catalog.jsonb_to_record(pg_catalog.jsonb_build_object('v', $1)) AS r (v int))", text)
 		value.GetSubLink().Subselect.GetSelectStmt().FromClause[0].GetRangeFunction().Coldeflist[0].GetColumnDef().TypeName = typeName
-	}
-	if domain != nil {
-		// An outer join can give NULLs that the domain would reject.
-		value = tree.Expr("(SELECT $1 WHERE $2 IS NOT NULL)", tree.Cast(value, domain.Schema, domain.Name), text)
 	}
 	return value, nil
 }
@@ -61,7 +73,7 @@ func (b *builder) domainsMatter() bool {
 // PostgreSQL describes a column by its base type, but an array by its own.
 func (b *builder) domains(node *pg.Node, n int) ([]*catalog.Type, error) {
 	domains := make([]*catalog.Type, n)
-	if n == 0 || !b.keepsDomains {
+	if n == 0 || !b.keepsDomains && !b.storesUnsettled() {
 		return domains, nil
 	}
 	probe := tree.Select("WITH sluice_rows AS (SELECT) SELECT FROM sluice_rows")
@@ -78,7 +90,7 @@ func (b *builder) domains(node *pg.Node, n int) ([]*catalog.Type, error) {
 	for i, column := range columns {
 		// An array of arrays has the type of its parts.
 		if array := b.catalog.TypeByOID(arrays[i].Type); array != nil && array.OID != column.Type {
-			if t := b.catalog.TypeByOID(array.Element); t != nil && t.Kind == catalog.Domain {
+			if t := b.catalog.TypeByOID(array.Element); t != nil && t.Kind == catalog.Domain && (b.keepsDomains || b.recheckShows(t.OID)) {
 				domains[i] = t
 			}
 		}

@@ -169,6 +169,7 @@ func (b *builder) readAs(role string, name *pg.RangeVar, r *catalog.Relation, us
 		table = "ONLY " + table
 	}
 	query := pg.MakeAConstStrNode("SELECT "+strings.Join(read, ", ")+" FROM "+table, 0)
+	b.readsAsOwner = true
 	function := fmt.Sprintf("sluice.read_as_%.16x", sha256.Sum256([]byte(role)))
 	rows := tree.Select("SELECT "+strings.Join(shown, ", ")+" FROM "+function+"($1::pg_catalog.bytea, $2) AS t ("+strings.Join(types, ", ")+")", b.param(Arg{Source: Token}), query)
 	scope.KeepBindings(b.catalog, b.path, tree.Node(rows))

@@ -115,7 +115,13 @@ func (x *relay) users(position int, m pgwire.Message) {
 	case 'N':
 		// Debugging settings could print the token among a statement's parameters.
 		if s.Options&shardwire.Privileged != 0 {
-			return
+			notice := sqlerr.Decode(m.Body())
+			if !s.Access.Heard || !slices.Contains([]string{"INFO", "NOTICE", "WARNING"}, notice.SeverityUnlocalized) {
+				return
+			}
+			notice.Where = ""
+			m = sqlerr.Append(nil, notice)
+			m[0] = 'N'
 		}
 	case 'G':
 		if s.Options&shardwire.CopiesIn == 0 {
