@@ -22,7 +22,7 @@ var ErrObjectNumber = sqlerr.Unsupported("Use the object's name, as in 'orders':
 	"object ids differ between shards, so none can be given or read as a number here")
 
 // readsIDs matches the built-in functions that show the number of an object which they are given.
-var readsIDs = regexp.MustCompile(`^(hashoid(extended)?|oid(send|out|larger|smaller)|reg\w+send|int8|int4)$`)
+var readsIDs = regexp.MustCompile(`^(hashoid(extended)?|oid(send|out|larger|smaller)?|reg\w+send|int8|int4)$`)
 
 // objectParams refuses the conversions that a statement shows. It returns the parameters, from 0, that must not be numbers.
 func (a *analysis) objectParams() (params []int, err error) {
@@ -52,9 +52,9 @@ func (a *analysis) objectParams() (params []int, err error) {
 		switch e, cast := n.GetAExpr(), n.GetTypeCast(); {
 		case cast != nil && NamesObject(a.castType(n)):
 			takesObject(cast.Arg)
-		case cast != nil && isNumberType(a.castType(n)) && a.isObject(cast.Arg):
+		case cast != nil && isNumberType(a.castType(n)) && a.givesObject(cast.Arg):
 			err = ErrObjectNumber
-		case readsIDs.MatchString(tree.Builtin(n)) && slices.ContainsFunc(n.GetFuncCall().Args, a.isObject):
+		case readsIDs.MatchString(tree.Builtin(n)) && slices.ContainsFunc(n.GetFuncCall().Args, a.givesObject):
 			err = ErrObjectNumber
 		case a.mixesObjects(choices(n)):
 			err = ErrObjectNumber
@@ -176,6 +176,50 @@ func (a *analysis) isObject(n *pg.Node) bool {
 	}
 	_, column := tree.Name(n.GetColumnRef().GetFields())
 	return column == "tableoid" || n.GetTypeCast() != nil && NamesObject(a.castType(n)) && !a.readsCatalog(n) || tree.Builtin(n) == "pg_typeof"
+}
+
+// givesObject is isObject for an expression that may also look an object up, or pass one on.
+func (a *analysis) givesObject(n *pg.Node) bool {
+	if n == nil {
+		return false
+	}
+	if a.isObject(n) || a.looksUpObject(n) {
+		return true
+	}
+	operands := append(choices(n), n.GetAIndirection().GetArg())
+	if link := n.GetSubLink(); link.GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK || link.GetSubLinkType() == pg.SubLinkType_ARRAY_SUBLINK {
+		for _, target := range link.Subselect.GetSelectStmt().GetTargetList() {
+			operands = append(operands, target.GetResTarget().Val)
+		}
+	}
+	if c := a.bound.Columns[n.GetColumnRef()]; c != nil && (c.Definition != nil || c.Expr() != nil) {
+		operands = append(operands, c.Expr())
+	} else if n.GetColumnRef() != nil {
+		return slices.ContainsFunc(a.callsNamed(n.GetColumnRef()), func(call *pg.Node) bool {
+			return a.isObject(call) || a.looksUpObject(call) || tree.Builtin(call) == "unnest" && len(choices(call)) > 0 && a.isObject(choices(call)[0])
+		})
+	}
+	return slices.ContainsFunc(operands, a.givesObject)
+}
+
+func (a *analysis) looksUpObject(n *pg.Node) bool {
+	return strings.HasPrefix(tree.Builtin(n), "to_reg") && tree.Builtin(n) != "to_regtypemod" && !a.readsCatalog(n)
+}
+
+// callsNamed returns the calls in FROM whose result a column may be.
+func (a *analysis) callsNamed(column *pg.ColumnRef) (calls []*pg.Node) {
+	_, name := tree.Name(column.Fields)
+	for _, q := range a.bound.Queries {
+		for _, s := range q.Sources {
+			if f := s.Node.GetRangeFunction(); len(f.GetFunctions()) == 1 {
+				names := append(tree.Strings(f.Alias.GetColnames()), s.Name)
+				if call := f.Functions[0].GetList().Items[0]; names[0] == name {
+					calls = append(calls, call)
+				}
+			}
+		}
+	}
+	return calls
 }
 
 // readsCatalog reports whether an expression uses a column of a table on shard 0 alone.

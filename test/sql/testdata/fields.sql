@@ -14,6 +14,14 @@ UPDATE r SET d = '5', luck = random() RETURNING d
 -- No function shows a shard's own id for an object.
 refused: UPDATE r SET luck = hashoid('t'::regclass)
 refused: SELECT oidsend(pg_typeof(t)) FROM t
+refused: SELECT oid(pg_typeof(m)) FROM t
+refused: SELECT kind::oid FROM t, pg_typeof(m) kind
+refused: SELECT ARRAY[pg_typeof(m)]::oid[] FROM t
+refused: SELECT (ARRAY[pg_typeof(m)])[1]::int FROM t
+refused: SELECT kind::oid FROM (SELECT coalesce(pg_typeof(m)) AS kind FROM t) kinds
+refused: SELECT (SELECT pg_typeof(m))::oid FROM t
+refused: SELECT to_regtype('months')::oid FROM t
+SELECT kind::text, count(pg_typeof(m))::int, g::int, to_regtype('months') = kind FROM t, pg_typeof(m) kind, abs(k) g GROUP BY kind, g
 refused: UPDATE r SET luck = coalesce(NULL::oid, 't'::regclass)::bigint
 
 -- A user's string type has no cast to a time.
