@@ -40,6 +40,7 @@ var classes = map[string]class{
 	"clock":  {Effects: Effects{Clock: true}},
 	"told":   {Effects: asksSession},
 	"varies": {Effects: Effects{Varies: true}},
+	"sleeps": {Effects: Effects{Varies: true, Sleeps: true}},
 	// Equal notifications from the copies of a reference table count as one.
 	"notify": {Effects: Effects{Writes: true, Stores: true, Notifies: true, Clock: true}},
 	// These answer from one server's catalogs or state. Those among them that change a server need a superuser.

@@ -46,6 +46,8 @@ type Effects struct {
 	Code bool
 	// Rereads says that this may be a volatile one that uses rows, each of whose queries takes a snapshot at READ COMMITTED.
 	Rereads bool
+	// Sleeps says that it may call pg_sleep or its kin, as code does that waits for a commit.
+	Sleeps bool
 	// Folds says that it may call a function that is declared IMMUTABLE and is not, whose result a plan would keep.
 	Folds bool
 	// SetsRole says that it may call a function whose SET clause changes the role.
@@ -81,6 +83,7 @@ func (e *Effects) Add(other Effects) {
 	e.Notices = e.Notices || other.Notices
 	e.Code = e.Code || other.Code
 	e.Rereads = e.Rereads || other.Rereads
+	e.Sleeps = e.Sleeps || other.Sleeps
 	e.Folds = e.Folds || other.Folds
 	e.SetsRole = e.SetsRole || other.SetsRole
 	e.SetsConstraints = e.SetsConstraints || other.SetsConstraints

@@ -6,10 +6,10 @@
 
 **Cause.** Rows are locked in order by a claim, which had to be a statement's first three steps. Here the gathering came first, so all shards locked at once.
 
-**Fix.** A claim may follow steps that only gather. They run again with each list of candidates and, at `READ COMMITTED`, once more for the query itself, so that the result is that of one moment.
+**Fix.** A claim may follow steps that only gather. They run again with each list of candidates and, at `READ COMMITTED`, once more for the query itself, so that the result is that of one moment. Its steps also keep a recursive `WITH`; other `WITH` queries have become subqueries or inputs by then.
 
 **Cost.** Such a query takes a round trip for each change of shard, and gathers twice at `READ COMMITTED`.
 
-**Still open**, as `some-locks-out-of-order`. A query with `WITH` or a volatile condition, or one that gathers and has a `LIMIT` or a volatile function, still locks on all shards at once. A volatile query cannot be run twice, and the others were not tried.
+**Still open**, as `some-locks-out-of-order`. A query with a volatile condition, or one that gathers and has a `LIMIT` or a volatile function, still locks on all shards at once. A volatile query cannot be run twice. Listing candidates without the volatile condition would list them anew for each row that fails it. The case with `LIMIT` was not tried.
 
 **Test.** `TestOrderedLocksOfAQueryThatGathers` and `TestOrderedLocksGatherAgainAfterWaiting` in `test/sql`. `TestOrderedLocksOfAQueryWithAVolatileCondition` shows what is open.

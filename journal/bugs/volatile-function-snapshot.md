@@ -14,18 +14,18 @@ A statement that only reads imports one snapshot, and so runs at REPEATABLE READ
 
 The catalog notes volatile functions that use rows, and their callers. At READ COMMITTED such a read is sent as a write is. It runs on the transaction's own branch, behind a gate that lets commits through in order.
 
-In a query of several steps, so is the one step that reads, if there is only one.
+In a query of several steps, so is the one step that reads, if there is only one. If there are more, so is a step whose code may call `pg_sleep`. Only code that waits can tell a snapshot that stands still from a query that was very quick, and that is how code waits.
 
 ## Cost
 
-Functions are volatile unless declared otherwise, so many such reads now keep a backend until their transaction ends. Declaring the function `STABLE` avoids that.
+Functions are volatile unless declared otherwise, so many such reads now keep a backend until their transaction ends. Declaring the function `STABLE` avoids that. Before a step that sleeps, commits on what it reads are held back, for up to a second.
 
 ## Still open
 
 In both cases the function sees the statement's snapshot, which is what Sluice promises, but PostgreSQL shows more.
 
-- `volatile-function-after-gathering`: at READ COMMITTED, a query that reads in several steps. A branch shares an earlier step's snapshot only by holding back commits. Every report with such a function would then stall its tables' writers for up to a second, and restart if it took longer.
-- `volatile-function-in-cursor`: a cursor, or a portal with a row limit, reads ahead on its imported snapshot. At either level its functions also miss what the transaction itself writes between two fetches. A cursor of PostgreSQL's own on each shard mended that, but [made five worse bugs](cursor-mixes-settings.md) and was undone.
+- `volatile-function-after-gathering`: at READ COMMITTED, a query that reads in several steps, whose function waits in a busy loop. A branch shares an earlier step's snapshot only by holding back commits. Every report with such a function would then stall its tables' writers for up to a second, and restart if it took longer.
+- `volatile-function-in-cursor`: a cursor, or a portal with a row limit, reads ahead on its imported snapshot. At either level its functions also miss what the transaction itself writes between two fetches. A cursor of PostgreSQL's own on each shard mended that, but [made five worse bugs](cursor-mixes-settings.md) and was undone. Two smaller ways were weighed. Keeping that to `DECLARE` on one shard would bring back two of the five. Refusing a `FETCH` once the transaction has written what the function may read would stop the common loop that fetches a row and updates it, whose answers are nearly always right.
 
 ## Test
 

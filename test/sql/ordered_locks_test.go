@@ -57,6 +57,11 @@ func TestOrderedLocksOfAQueryThatGathers(t *testing.T) {
 		"SELECT k FROM lined WHERE k IN (TABLE chosen) ORDER BY k FOR UPDATE",
 		"SELECT k FROM lined JOIN chosen USING (k) ORDER BY chosen.k FOR UPDATE OF lined",
 		"SELECT k FROM lined WHERE k IN (SELECT next FROM lined) AND k <= (SELECT max(k) FROM chosen) ORDER BY k FOR UPDATE",
+		"WITH picked AS (TABLE chosen) SELECT k FROM lined WHERE k IN (TABLE picked) ORDER BY k FOR UPDATE",
+		"WITH own AS (SELECT k FROM lined WHERE k > 0) SELECT k FROM lined JOIN own USING (k) ORDER BY k FOR UPDATE",
+		"WITH own AS (SELECT k FROM lined WHERE k > 0) SELECT k FROM lined JOIN own USING (k) WHERE k IN (TABLE own) ORDER BY k FOR UPDATE",
+		"WITH RECURSIVE up (k) AS (SELECT 1 UNION SELECT k + 1 FROM up WHERE k < 20) SELECT k FROM lined JOIN up USING (k) ORDER BY k FOR UPDATE",
+		"WITH RECURSIVE up (k) AS (SELECT 1 UNION SELECT next FROM lined JOIN up USING (k)) SELECT k FROM lined WHERE k IN (TABLE up) ORDER BY k FOR UPDATE",
 	} {
 		for _, begin := range []string{readCommitted, "BEGIN"} {
 			holder.Run("BEGIN; SELECT FROM lined WHERE k = 1 FOR KEY SHARE")

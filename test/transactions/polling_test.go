@@ -54,10 +54,23 @@ func TestAVolatileFunctionInAnAggregateSeesLaterCommits(t *testing.T) {
 		s.do("ROLLBACK")
 		return rows
 	}
-	if got := await("SELECT min(@t_await(id)) FROM @t"); got != "1" {
-		t.Errorf("the function gave %q", got)
+	for _, query := range []string{
+		"SELECT min(@t_await(id)) FROM @t",
+		"SELECT min(@t_await(@t.id)) FROM @t JOIN @t_plain USING (id)",
+		"SELECT DISTINCT @t_await(@t.id) FROM @t JOIN @t_plain USING (id)",
+		"SELECT min(id) / min(id) FROM @t_plain WHERE id <> 0 AND 1 = (SELECT min(@t_await(id)) FROM @t)",
+	} {
+		if got := await(query); got != "1" {
+			t.Errorf("%s gave %q", query, got)
+		}
 	}
-	testcluster.KnownBug(t, "volatile-function-after-gathering", await("SELECT max(@t_await(@t.id)) FROM @t JOIN @t_plain USING (id)") == "0")
+	s.do(`CREATE FUNCTION @t_spin(k int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+			WHILE clock_timestamp() < statement_timestamp() + '2 s' LOOP
+				IF (SELECT n > 0 FROM @t WHERE id = k) THEN RETURN 1; END IF;
+			END LOOP;
+			RETURN 0;
+		END $$`)
+	testcluster.KnownBug(t, "volatile-function-after-gathering", await("SELECT max(@t_spin(@t.id)) FROM @t JOIN @t_plain USING (id)") == "0")
 }
 
 func TestAVolatileFunctionInACursor(t *testing.T) {

@@ -40,7 +40,7 @@ func (r *Run) parents(q *plan.Query) (rows []shardwire.Row) {
 	return rows
 }
 
-// effect returns the Effect to send with a statement's only step that reads. A read imports its snapshot and keeps it, so code that is to see
+// effect returns the Effect to send with a step that may run on a branch. A read imports its snapshot and keeps it, so code that is to see
 // later commits runs as a write does. One that pauses would then keep the transaction's other statements from its shard.
 func (r *Run) effect(j *job, q *plan.Query, step *plan.Step) shardwire.Effect {
 	if q.Rereads && !j.statement.Pauses && r.env.Txn.ReadsCommitted() {

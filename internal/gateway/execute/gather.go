@@ -90,10 +90,13 @@ func (e *execution) announce(steps []*plan.Step) (parts []txn.Statement) {
 		if step.Blind || !e.run.env.Txn.ReadsCommitted() {
 			continue
 		}
-		route := step.Route
+		route, effect := step.Route, step.Effect
+		if step.Polls {
+			effect = e.effect(step)
+		}
 		route.All = route.All || step.Deal != nil && !step.Deal.AndRoute
 		for _, t := range e.run.resolve(&route) {
-			parts = append(parts, txn.Statement{Shard: t.shard, Statement: shardwire.Statement{Effect: step.Effect, Access: t.accessFor(e.run.access(e.query, step))}})
+			parts = append(parts, txn.Statement{Shard: t.shard, Statement: shardwire.Statement{Effect: effect, Access: t.accessFor(e.run.access(e.query, step))}})
 		}
 	}
 	return parts

@@ -258,11 +258,8 @@ func (e *execution) statement(step *plan.Step, tables []*table, results pgwire.F
 	if err != nil {
 		return txn.Statement{}, err
 	}
-	s := txn.Statement{Statement: shardwire.Statement{SQL: e.prefix + fitted.SQL, Effect: step.Effect}}
+	s := txn.Statement{Statement: shardwire.Statement{SQL: e.prefix + fitted.SQL, Effect: e.effect(step)}}
 	s.Access = e.run.access(e.query, step)
-	if len(e.steps) == 1 || e.aloneReads(step) {
-		s.Effect = e.run.effect(e.job, e.query, step)
-	}
 	if e.prefix != "" { // a cursor or EXPLAIN does not lock the row now
 		s.Access.Row, s.Access.Pointed = 0, false
 	}
@@ -308,10 +305,15 @@ func (e *execution) statement(step *plan.Step, tables []*table, results pgwire.F
 	return s, plan.CheckParamCount(len(args))
 }
 
-// aloneReads reports whether a step is the only one that needs a snapshot, and is read to its end before the next runs.
-func (e *execution) aloneReads(step *plan.Step) bool {
+// effect returns the Effect to send with a step. A branch shares other steps' snapshot only by holding back commits, which is worth it only for code that polls.
+func (e *execution) effect(step *plan.Step) shardwire.Effect {
 	_, explains := e.job.statement.Plan.Statement.(*plan.Explain) // which runs a step twice
-	return !step.Blind && !explains && !slices.ContainsFunc(e.steps, func(s *plan.Step) bool { return s != step && !s.Blind || s.Pieces })
+	// A step that is read in pieces has not ended when the next runs.
+	bars := func(s *plan.Step) bool { return s.Pieces || s != step && !s.Blind && !step.Polls }
+	if len(e.steps) == 1 || !step.Blind && !explains && !slices.ContainsFunc(e.steps, bars) {
+		return e.run.effect(e.job, e.query, step)
+	}
+	return step.Effect
 }
 
 func (e *execution) argument(arg plan.Arg, tables []*table) (argument, error) {

@@ -72,11 +72,11 @@ func (t *tail) lockInOrder(f fragment) error {
 	q := t.bound.Root
 	i := slices.IndexFunc(q.Sources, func(table *scope.Source) bool { return table.Locked && table.Key() != nil })
 	locksInside := slices.ContainsFunc(t.bound.Tables, func(table *scope.Source) bool { return table.Locked && table.Query != q })
-	if i < 0 || locksInside || q.Select.WithClause != nil || !t.traits(q.Select).silent() || !t.canGatherAgain() || !t.canList(q.Sources[i]) {
+	if i < 0 || locksInside || !t.traits(q.Select).silent() || !t.canGatherAgain() || !t.canList(q.Sources[i]) {
 		return nil
 	}
 	lock := tree.Query([]*pg.Node{tree.Target("sluice_locked", tree.Int(1))}, q.Select.FromClause...)
-	lock.WhereClause, lock.LockingClause = q.Select.WhereClause, q.Select.LockingClause
+	lock.WithClause, lock.WhereClause, lock.LockingClause = q.Select.WithClause, q.Select.WhereClause, q.Select.LockingClause
 	for _, item := range q.Select.SortClause {
 		by := tree.Clone(item)
 		by.GetSortBy().Node = tree.Expr("COALESCE($1)", q.Expr(item.GetSortBy().Node)) // a constant must not pass for a position
@@ -153,7 +153,7 @@ func (t *tail) listCandidates(route Route, columns ...*pg.Node) (input, error) {
 		return tree.Node(s)
 	}
 	list := tree.Query(nil, q.Select.FromClause...)
-	list.WhereClause = q.Select.WhereClause
+	list.WithClause, list.WhereClause = q.Select.WithClause, q.Select.WhereClause
 	for _, c := range columns {
 		list.TargetList = append(list.TargetList, tree.Target("", c))
 	}

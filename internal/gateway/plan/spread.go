@@ -323,7 +323,7 @@ func (b *builder) emit(f fragment) (*Step, error) {
 		return nil, errObjectIDs
 	}
 	b.exempt(step, bound, f.byLocks)
-	b.acting[step] = t.shows()
+	b.acting[step], step.Polls = t.shows(), t.effects.Rereads && t.effects.Sleeps
 	if t.writes || slices.ContainsFunc(bound.Queries, func(q *scope.Query) bool { return q.Target != nil || q.Select.GetLockingClause() != nil }) {
 		step.Effect = max(b.effect, shardwire.Writes)
 	}

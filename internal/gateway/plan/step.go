@@ -63,6 +63,8 @@ type Step struct {
 	// Unread has the tables that only the statement's other steps read.
 	Unread shardwire.Tables `json:"-"`
 
+	// Polls says that it has code which reads again after a pause, and so would notice a snapshot that stands still.
+	Polls bool `json:"-"`
 	// AsOwner says that its Token may be for reading a view's tables. Otherwise it is for values that hold domains.
 	AsOwner bool `json:"-"`
 
