@@ -12,9 +12,8 @@ import (
 // PostgreSQL calls no domain's check in queries like these.
 func TestGatheredValuesThatHoldADomain(t *testing.T) {
 	admin, tenant := withTenant(t)
-	tenant.RunEach(onlyAs(schemaOf(t)), "CREATE DOMAIN counted int", "CREATE TYPE span AS RANGE (SUBTYPE = counted)", "CREATE TYPE pair AS (a counted)",
-		"ALTER TABLE spread ADD one counted, ADD r span, ADD p pair, ADD many counted[]", "UPDATE spread SET one = k, r = span(k, 10), p = ROW(k), many = ARRAY[k]",
-		"ALTER DOMAIN counted ADD CHECK (VALUE > watched())")
+	tenant.RunEach(onlyAs(schemaOf(t)), "CREATE DOMAIN counted int CHECK (VALUE > watched())", "CREATE TYPE span AS RANGE (SUBTYPE = counted)", "CREATE TYPE pair AS (a counted)",
+		"ALTER TABLE spread ADD one counted, ADD r span, ADD p pair, ADD many counted[]", "UPDATE spread SET one = k, r = span(k, 10), p = ROW(k), many = ARRAY[k]")
 	defer tenant.Run("DROP FUNCTION watched CASCADE")
 	for _, column := range []string{"one", "r", "p", "many"} {
 		admin.Want("9", "SELECT count(DISTINCT "+column+") FROM spread")
