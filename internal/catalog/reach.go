@@ -61,7 +61,9 @@ func (c *Catalog) deriveValues(f *Function) {
 	f.numbersObjects, f.TakesIDs = t.numbersObjects(), t.takesIDs()
 	if f.BodyLength > 0 && !f.Aggregate {
 		guards := t.guards()
-		f.wanted, f.guarded, f.blind = guards.Body(), guards.Any(), t.convertsBlindly()
+		f.guarded, f.blind = guards.Any(), t.convertsBlindly()
+		guards.Constraints()
+		f.wanted = guards.Body()
 	} else {
 		f.guarded = slices.ContainsFunc(f.code.Casts, func(cast routine.Cast) bool {
 			return slices.ContainsFunc(c.typesNamed(cast.To), c.ReadsClock) && t.mayGiveText(cast.Operand, nil)

@@ -6,13 +6,18 @@
 
 **Cause.** The statement goes to all shards. In code it counted only as a write, so the call ran on one.
 
-**What is fixed.** `Effects.SetsConstraints` follows it through calls. A `CALL`, `SELECT` or `DO` that uses no table and has no other effect runs on every shard, as the statement does, and the client gets shard 0's answer. That costs such a call a branch on each shard. The first try missed `CALL`, whose route names shard 0 for lack of a key.
+**First fix.** `Effects.SetsConstraints` follows it through calls. A `CALL`, `SELECT` or `DO` that uses no table and has no other effect runs on every shard, as the statement does, and the client gets shard 0's answer. The first try missed `CALL`, whose route names shard 0 for lack of a key.
 
-**What is open.** Code that also uses a table or has another effect must run once, so the mode changes on its shard alone. That is right for its own rows, and wrong for the transaction's on other shards. A handler that catches the check's error acts for its own shard too.
+**Second fix.** Other code must run once. The statement may stand under a condition, and PostgreSQL has no way to ask for the mode. So a guard before it adds a note to a local setting, which a subtransaction rolls back together with the mode. When the statement ends the gateway takes the notes, and the other shards repeat them in order, with names resolved by the code's search path. A shard that took part in the statement leaves out the checks before the last deferral, since its rows may have been written after that. Notes can be forged, so they are followed with the caller's rights alone.
 
-| Considered, and not built | Why not |
-| --- | --- |
-| Refuse such code | The usual function defers, writes one key's rows and returns, and gets right answers. |
-| Send its `SET CONSTRAINTS` to the other shards afterwards | It may stand under a condition, and PostgreSQL has no way to ask for the mode. The body would have to be rewritten to record it. That looks possible, and time ran out. |
+**Cost.** Such a statement runs in a batch of its own, with a round trip to each shard that the transaction has reached. If it did set constraints, one to every other shard follows. A statement that is its whole transaction pays nothing, since its commit checks all.
 
-**Tests.** `constraints.sql` in `test/sql`. `TestSetConstraintsInAFunctionThatAlsoUsesATable` in `test/transactions` shows the rest.
+**What is open.**
+
+- A handler cannot catch another shard's violation, which is found after the code has returned. The statement fails with that error. Before, the code went on as if there were none.
+- A named constraint in a schema that the caller may not use is left out on the other shards. Failing there would break functions with `SECURITY DEFINER` that work today.
+- Within one statement, a trigger's deferral on one shard does not reach the rows that the statement writes on another.
+
+Refusing such code was no choice: the usual function defers, writes one key's rows and returns, and always got right answers.
+
+**Tests.** `constraints.sql` in `test/sql`, and `TestSetConstraintsInAFunctionThatAlsoUsesATable` in `test/transactions`. `TestAHandlerOfAConstraintThatAnotherShardBreaks` is expected to fail.

@@ -120,7 +120,18 @@ func TestSetConstraintsInAFunctionThatAlsoUsesATable(t *testing.T) {
 	s.do("CREATE PROCEDURE @t_close(k int) LANGUAGE plpgsql AS $$ BEGIN UPDATE @t SET n = 1 WHERE id = k; SET CONSTRAINTS ALL IMMEDIATE; END $$")
 	s.do("DELETE FROM @t WHERE id = @1")
 	s.do("BEGIN; INSERT INTO @t_child VALUES (@1)")
-	_, code := s.send("CALL @t_close(@2)")
-	testcluster.KnownBug(t, "set-constraints-in-code", code == "")
-	s.want("COMMIT", "", "23503")
+	s.want("CALL @t_close(@2)", "", "23503")
+	s.do("ROLLBACK")
+}
+
+func TestAHandlerOfAConstraintThatAnotherShardBreaks(t *testing.T) {
+	s := setUp(t, withTurns)
+	s.do("CREATE TABLE @t_child (id int REFERENCES @t DEFERRABLE INITIALLY DEFERRED); SELECT create_distributed_table('@t_child', 'id')")
+	s.do(`CREATE FUNCTION @t_valid() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN SET CONSTRAINTS ALL IMMEDIATE; RETURN true;
+		EXCEPTION WHEN foreign_key_violation THEN RETURN false; END $$`)
+	s.do("DELETE FROM @t WHERE id = @1")
+	s.do("BEGIN; INSERT INTO @t_child VALUES (@1)")
+	_, code := s.send("SELECT @t_valid()")
+	testcluster.KnownBug(t, "set-constraints-in-code", code == "23503")
+	s.do("ROLLBACK")
 }

@@ -70,13 +70,13 @@ type Code struct {
 
 	header Header
 	// body is the text that was read.
-	body string
+	body, language string
 	// garbled says that the parsers did not take all of it.
 	garbled bool
 	// passed are the fields among the arguments of CALL.
 	passed []Variable
-	// ddl and notifies have the text of those statements.
-	ddl, notifies []string
+	// ddl, notifies and constraints have the text of those statements.
+	ddl, notifies, constraints []string
 	// unread is the target of the INSERT that is being walked, if that reads none of its rows.
 	unread *pg.RangeVar
 	// scalars are the names in the current statement's FROM that may stand for one value, and not a row.
@@ -149,7 +149,7 @@ type Header struct {
 
 // Function reads a function's body, and further SQL that a call may run, such as the arguments' defaults.
 func Function(h Header, language, body, further string) *Code {
-	c := &Code{Variables: map[string][]string{}, Labels: []string{h.Name}, ColumnsWin: language != "plpgsql", header: h, body: body}
+	c := &Code{Variables: map[string][]string{}, Labels: []string{h.Name}, ColumnsWin: language != "plpgsql", header: h, body: body, language: language}
 	c.Declared = map[string][]TypeRef{}
 	switch language {
 	case "plpgsql":

@@ -29,7 +29,7 @@ func (c *Code) addStatement(node *pg.Node, step Step) {
 	case *pg.Node_CallStmt, *pg.Node_VacuumStmt:
 		c.Writes = true
 	case *pg.Node_ConstraintsSetStmt:
-		c.Writes, c.SetsConstraints = true, true
+		c.Writes, c.SetsConstraints, c.constraints = true, true, append(c.constraints, step.SQL)
 	case *pg.Node_LockStmt:
 		c.Writes, c.LocksTables = true, true
 	case *pg.Node_TruncateStmt:

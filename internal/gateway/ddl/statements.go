@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -76,6 +77,9 @@ func (c *change) runBlock(s *pg.DoStmt) error {
 	u := c.before.Analyze(catalog.Rebind(source, "plpgsql"))
 	if bound := c.before.GuardBlock(source); bound != source {
 		source, c.SQL = bound, "DO "+sqltext.Literal(bound)
+	}
+	if u.SetsConstraints {
+		c.SQL = "DO " + sqltext.Literal(routine.NoteConstraints(source))
 	}
 	if u.DDL || u.Dynamic && u.Reach <= catalog.ShardZero {
 		return c.runCode(source)

@@ -64,6 +64,8 @@ type Env struct {
 
 	// Last is the shard to which statements were last sent, if that was one.
 	Last int
+	// Sent, unless nil, gets each shard to which statements are sent.
+	Sent map[int]bool
 
 	// near is one more than the shard last used alone, or zero.
 	near int

@@ -251,6 +251,11 @@ func (r *Run) send(b txn.Batch) (err error) {
 	if r.session.near = r.env.near; len(r.parts) > 0 {
 		r.session.Last = r.parts[len(r.parts)-1].Shard
 	}
+	if sent := r.session.Sent; sent != nil {
+		for i := range r.parts {
+			sent[r.parts[i].Shard] = true
+		}
+	}
 	r.batch, err = r.env.Txn.Send(b)
 	return err
 }

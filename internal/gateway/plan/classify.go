@@ -172,15 +172,21 @@ func (s source) block(node *pg.Node, code string) (Statement, error) {
 	if u.Syntax != "" && u.Reach == catalog.Unknown && sqltext.Version() <= 17 { // a later grammar may take it
 		return nil, sqlerr.New("42601", "%s", u.Syntax)
 	}
-	return &DDL{Tree: node, Sets: u.Sets}, checkSettings(u.Sets)
+	return &DDL{Tree: node, Sets: u.Sets, SetsConstraints: u.SetsConstraints}, checkSettings(u.Sets)
 }
 
 func (s source) setConstraints() *Query {
 	step := &Step{SQL: s.sql, Verbatim: true, Effect: shardwire.Writes}
-	access := shardwire.Access{Proved: true, Traceless: true, NoCode: true, Blind: true, Lockless: true}
-	q := &Query{Describe: s.sql, Command: "SET CONSTRAINTS", Effect: shardwire.Writes, Whole: step, Access: access}
+	q := &Query{Describe: s.sql, Command: "SET CONSTRAINTS", Effect: shardwire.Writes, Whole: step, Access: ConstraintsAccess()}
 	q.setConstraints()
 	return q
+}
+
+// ConstraintsAccess returns the Access of SET CONSTRAINTS.
+func ConstraintsAccess() shardwire.Access {
+	access := shardwire.Access{Proved: true, Traceless: true, NoCode: true, Blind: true, Lockless: true, Refers: shardwire.AllTables}
+	access.Keys.All = true
+	return access
 }
 
 // setConstraints has every shard run q whole. That runs the checks that were deferred, which may look at any table.

@@ -118,6 +118,8 @@ type Query struct {
 	// Sets are the settings that its functions may change, on the one shard that runs it or, with SetsOnCopies, on all.
 	Sets         []catalog.Setting
 	SetsOnCopies bool
+	// SetsConstraints says that its code may run SET CONSTRAINTS.
+	SetsConstraints bool `json:",omitempty"`
 	// Locks has the distributed tables in which the statement may search for rows to lock or change.
 	Locks shardwire.Tables
 	// Relations are the OIDs, on shard 0, of the tables and views used.
@@ -158,6 +160,8 @@ type Turn struct {
 type CopyIn struct {
 	// Sets are the settings that a reference table's triggers may change.
 	Sets []catalog.Setting `json:",omitempty"`
+	// SetsConstraints is as for a Query.
+	SetsConstraints bool `json:",omitempty"`
 	// Relation is the table's OID on shard 0, or 0 if the catalog does not list it.
 	Relation uint32
 	// Reached is as for a Query.
@@ -238,6 +242,8 @@ type DDL struct {
 	Call *pg.FuncCall
 	// Sets are the settings that its code may change.
 	Sets []catalog.Setting `json:",omitempty"`
+	// SetsConstraints says that it is a DO block which may run SET CONSTRAINTS.
+	SetsConstraints bool `json:",omitempty"`
 }
 
 func (*Query) statement()   {}

@@ -160,7 +160,7 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	if q.Sets, q.SetsOnCopies = catalog.AddSettings(a.sets, a.setsOnCopies), a.setsOnCopies != nil; q.Sets != nil {
 		q.Split = nil
 	}
-	if a.onlySetsConstraints() {
+	if q.SetsConstraints = a.reach.SetsConstraints; a.onlySetsConstraints() {
 		q.setConstraints()
 	}
 	return q, checkSettings(q.Sets)

@@ -182,6 +182,31 @@ func (s *session) runSome(steps []step, alone, thenCommit bool) (done int, err e
 		s.join(s.level())
 		return 0, txn.Restart("the schema has changed, and the statement now changes a setting")
 	}
+	if alone || !setsConstraints(first.portal.statement.plan) { // a commit checks every shard
+		return s.runTogether(steps, alone, thenCommit)
+	}
+	err = s.withConstraints(first.portal.statement.plan, func() error {
+		_, err := s.runTogether(steps[:1], false, false)
+		return err
+	})
+	if err != nil || len(steps) == 1 {
+		return 0, err
+	}
+	return s.runRest(steps, 1, thenCommit)
+}
+
+// runRest finishes the last of n steps that have run, and runs the others.
+func (s *session) runRest(steps []step, n int, thenCommit bool) (done int, err error) {
+	if err := s.stepResult(&steps[n-1], s.work.tag); err != nil {
+		return n - 1, err
+	}
+	more, err := s.runSome(steps[n:], false, thenCommit)
+	return n + more, err
+}
+
+// runTogether is runSome once the first step is ready. It sends as many steps at once as it can.
+func (s *session) runTogether(steps []step, alone, thenCommit bool) (done int, err error) {
+	first := &steps[0]
 	if d, ok := first.portal.statement.plan.Statement.(*plan.DDL); ok {
 		return 0, s.runDDL(first, d, alone)
 	}
@@ -206,8 +231,8 @@ func (s *session) runSome(steps []step, alone, thenCommit bool) (done int, err e
 	w.batch = w.batch[:0]
 	notifies := false
 	for i := range steps {
-		// A step that must be planned again, or is refused, has its turn after these.
-		if i > 0 && !s.isCurrent(steps[i].portal.statement) {
+		// A step that must be planned again, or is refused, or may set constraints, has its turn after these.
+		if i > 0 && (!s.isCurrent(steps[i].portal.statement) || setsConstraints(steps[i].portal.statement.plan)) {
 			break
 		}
 		// Notifications from different shards are in the order of their batches.
@@ -237,11 +262,7 @@ func (s *session) runSome(steps []step, alone, thenCommit bool) (done int, err e
 	if err != nil || n == len(steps) {
 		return done, err
 	}
-	if err := s.stepResult(&steps[done], w.tag); err != nil {
-		return done, err
-	}
-	more, err := s.runSome(steps[n:], false, thenCommit)
-	return n + more, err
+	return s.runRest(steps, n, thenCommit)
 }
 
 // relay passes on the steps' results, up to the final message of the last.

@@ -1,0 +1,79 @@
+package session
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqltext"
+)
+
+// SET CONSTRAINTS in code acts on the backend that runs it. The code leaves a note there, which the other shards follow when the statement ends.
+
+func setsConstraints(p *plan.Plan) bool {
+	switch st := p.Statement.(type) {
+	case *plan.Query:
+		return st.SetsConstraints
+	case *plan.CopyIn:
+		return st.SetsConstraints
+	case *plan.DDL:
+		return st.SetsConstraints
+	case *plan.Explain:
+		return st.Analyze && setsConstraints(st.Plan)
+	}
+	return false
+}
+
+// withConstraints has run run a statement whose code may set constraints, and has all shards follow.
+func (s *session) withConstraints(p *plan.Plan, run func() error) error {
+	s.env.Sent = map[int]bool{}
+	defer func() { s.env.Sent = nil }()
+	if err := run(); err != nil {
+		return err
+	}
+	err := s.followConstraints(p)
+	if errors.Is(err, txn.ErrStaleSchema) { // the statement has run, so it must not be planned and run again
+		return txn.Restart("the schema has changed while the statement set constraints")
+	}
+	return err
+}
+
+func (s *session) followConstraints(p *plan.Plan) error {
+	s.join(s.level())
+	ask := func(shard int, sql string, access shardwire.Access) ([]byte, error) {
+		return s.env.Ask(shard, shardwire.Statement{SQL: sql, Effect: shardwire.Writes, Access: access, Options: shardwire.Once})
+	}
+	own := map[int]string{}
+	var distinct []string
+	for _, shard := range s.reached() {
+		messages, err := ask(shard, "SELECT sluice.take_constraint_notes()", shardwire.Access{Proved: true, Traceless: true, NoCode: true})
+		if err != nil {
+			return err
+		}
+		rows, err := pgwire.Rows(messages)
+		if err != nil {
+			return err
+		}
+		if own[shard] = string(rows[0][0]); !slices.Contains(distinct, own[shard]) {
+			distinct = append(distinct, own[shard])
+		}
+	}
+	notes := strings.Join(distinct, "")
+	_, copies := p.Statement.(*plan.CopyIn)
+	for shard := range s.env.Catalog.Shards {
+		if own[shard] == notes {
+			continue
+		}
+		tookPart := own[shard] != "" || copies || s.env.Sent[shard]
+		follow := "SELECT sluice.follow_constraints(" + sqltext.Literal(notes) + ", " + strconv.FormatBool(tookPart) + ")"
+		if _, err := ask(shard, follow, plan.ConstraintsAccess()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
