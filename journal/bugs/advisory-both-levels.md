@@ -1,6 +1,6 @@
 # A session waited for its own advisory lock
 
-**Still open in part:** `pg_try_advisory_xact_lock` of a key that the session holds at the session's level gives false, as does the reverse. PostgreSQL gives true.
+**Still open in part:** in a function or a larger statement, `pg_try_advisory_xact_lock` of a key that the session holds gives false. Waits there, and the reverse order, get 0A000. PostgreSQL grants them all.
 
 **Found by** a model reproducing what the manual admitted.
 
@@ -10,7 +10,11 @@
 
 **Fix, for the wait.** A [probe](advisory-deadlock.md) that comes straight back from the session's own locks ends the wait with 0A000. It never got an answer before. A lock that was released earlier in the same batch, and only lingers, is still waited for.
 
-**What is left to try.** The transaction-level functions could be replaced on shard 0 by ones that grant a key which the session holds, and the gateway would then keep that lock until the transaction ends. That would give PostgreSQL's answer to waits too. It does not cover the reverse order, and a later model found no way to: the lock would have to pass from the transaction's backend to the session's at the commit, and PostgreSQL gives it to whoever has waited longest. Covering the first order alone was left undone, since the kept lock would also have to follow savepoints, replays and the guard of commits.
+**Fix, for a `SELECT` of only the transaction-level call.** If the session holds any lock, the gateway computes the key first. If it is one of the session's, the keeper's backend takes it once more, in the mode asked for, and it is lent to the transaction. Unlocks leave it alone. It goes back at the transaction's end or a rollback to an earlier savepoint, and replays and the guard of commits treat it as any session's lock.
+
+**Fix, for a try in the reverse order.** After a try has failed, the transaction's backend is asked whether it alone holds the key. Then the answer is 0A000, since false would be wrong.
+
+**Not built.** For calls elsewhere, shard 0's functions could be replaced by ones that grant a key which the gateway says the session holds. But a cursor would keep that list after an unlock, and grant a lock that a stranger has, which is worse than a false. In the reverse order, the lock would have to pass from the transaction's backend to the session's at the commit, and PostgreSQL gives it to whoever has waited longest.
 
 Three designs for the reverse order were worked out later, and none was built.
 
@@ -20,6 +24,6 @@ Three designs for the reverse order were worked out later, and none was built.
 | The transaction's backend takes the lock, and becomes the keeper. | Every end of a branch, a conflict's too, would have to hand its backend to another. |
 | A session's lock is a second key, which transaction-level calls check after they have the first. | It covers both orders. But it replaces functions that every such call runs, `pg_locks` and the lock rule would see other keys, and a stranger that waits with the first key blocks the holder's own call. |
 
-**Cost.** None.
+**Cost.** A session that holds locks pays a round trip for each such `SELECT`, and a transaction on shard 0 one for each failed try.
 
-**Tests.** `TestASessionDoesNotWaitForItsOwnAdvisoryLock` in `test/schema`. `TestATryOfASessionsOwnAdvisoryLockAtTheOtherLevel` is expected to fail.
+**Tests.** `TestATransactionLocksAKeyThatItsSessionHolds`, `TestAReplayIsLentItsAdvisoryLockAgain` and `TestASessionDoesNotWaitForItsOwnAdvisoryLock` in `test/schema`. `TestATryOfASessionsOwnAdvisoryLockAtTheOtherLevel` is expected to fail.

@@ -44,15 +44,70 @@ func TestADeadlockOfASessionLockAndARowIsFound(t *testing.T) {
 func TestASessionDoesNotWaitForItsOwnAdvisoryLock(t *testing.T) {
 	s := begin(t)
 	s.RunEach("SELECT pg_advisory_lock(204)")
-	s.Fails("0A000", "SELECT pg_advisory_xact_lock(204)")
+	s.Fails("0A000", "SELECT pg_advisory_xact_lock(g) FROM generate_series(204, 204) g")
 	s.RunEach("SELECT pg_advisory_unlock(204); SELECT pg_advisory_xact_lock(204)", "BEGIN", "SELECT pg_advisory_xact_lock(204)")
 	s.Fails("0A000", "SELECT pg_advisory_lock(204)")
+	s.RunEach("ROLLBACK", "BEGIN", "SELECT pg_advisory_xact_lock_shared(204)")
+	open(t, 1).RunEach("SELECT pg_advisory_lock(-204)")
+	s.Want("f", "SELECT pg_try_advisory_lock(-204)")
+	s.Fails("0A000", "SELECT pg_try_advisory_lock(204)")
 }
 
 func TestATryOfASessionsOwnAdvisoryLockAtTheOtherLevel(t *testing.T) {
 	s := begin(t)
 	s.RunEach("SELECT pg_advisory_lock(205)")
-	testcluster.KnownBug(t, "advisory-both-levels", s.Run("SELECT pg_try_advisory_xact_lock(205)") == "f")
+	testcluster.KnownBug(t, "advisory-both-levels", s.Run("SELECT pg_try_advisory_xact_lock(g) FROM generate_series(205, 205) g") == "f")
+}
+
+func TestATransactionLocksAKeyThatItsSessionHolds(t *testing.T) {
+	s, other := begin(t), open(t, 1)
+	const try, tryShared = "SELECT pg_try_advisory_xact_lock(206)", "SELECT pg_try_advisory_xact_lock_shared(206)"
+	for _, level := range []string{"REPEATABLE READ", "READ COMMITTED"} {
+		for _, unlock := range []string{"SELECT pg_advisory_unlock(206)", "SELECT pg_advisory_unlock_all()"} {
+			for _, end := range []string{"COMMIT", "ROLLBACK", "ROLLBACK TO a", "RELEASE a; SELECT 1 / 0"} {
+				s.RunEach("SELECT pg_advisory_lock(206)", "SELECT pg_advisory_xact_lock(200 + 6)", "BEGIN ISOLATION LEVEL "+level, "SAVEPOINT a")
+				s.Want("t", try)
+				var got bool
+				if err := s.QueryRow(t.Context(), "SELECT pg_try_advisory_xact_lock($1)", 206).Scan(&got); !got {
+					t.Errorf("a second try gave false, %v", err)
+				}
+				s.Run(unlock)
+				s.Want("f", "SELECT pg_advisory_unlock(206)")
+				other.Want("f", tryShared)
+				_, _ = s.Try(end)
+				other.Want("t", try)
+				s.Run("ROLLBACK")
+			}
+		}
+	}
+	// Each level keeps its own mode.
+	s.RunEach("SELECT pg_advisory_lock(206)", "BEGIN", "SELECT pg_advisory_xact_lock_shared(206)", "SELECT pg_advisory_unlock(206)")
+	other.Want("f", try)
+	other.Want("t", tryShared)
+	s.RunEach("COMMIT", "SELECT pg_advisory_lock_shared(206)")
+	other.Run("SELECT pg_advisory_lock_shared(206)")
+	s.Want("f", try)
+	other.Run("SELECT pg_advisory_unlock_shared(206)")
+	s.Run("BEGIN")
+	s.Want("t", try)
+	other.Want("f", tryShared)
+	testcluster.Check(t, s.Close(t.Context()))
+	other.Await("t", try)
+}
+
+func TestAReplayIsLentItsAdvisoryLockAgain(t *testing.T) {
+	s, rival := begin(t), open(t, 1)
+	s.RunEach("CREATE TABLE t AS SELECT generate_series(1, 8) k, 0 v", "SELECT create_distributed_table('t', 'k')", "SELECT pg_advisory_lock(207)")
+	rival.RunEach("BEGIN", "UPDATE t SET v = v + 1")
+	id := s.ID()
+	batch := s.Start("BEGIN; SELECT pg_advisory_xact_lock(207); SELECT sum(v) FROM t; SELECT pg_advisory_unlock(207); UPDATE t SET v = v + 1; COMMIT")
+	open(t, 0).AwaitBlocked(id)
+	rival.Want("f", "SELECT pg_try_advisory_xact_lock(207)")
+	rival.Run("COMMIT")
+	_, err := batch()
+	testcluster.Check(t, err)
+	rival.Want("16", "SELECT sum(v) FROM t")
+	rival.Want("t", "SELECT pg_try_advisory_xact_lock(207)")
 }
 
 func TestWorkUnderWayDoesNotCommitOnceItsAdvisoryLockIsLost(t *testing.T) {

@@ -57,7 +57,16 @@ CREATE FUNCTION sluice.emptied(relation oid) RETURNS bytea LANGUAGE sql STABLE S
     UNION SELECT inhparent FROM pg_inherits JOIN tree ON inhrelid = member
   ) SELECT string_agg(oidsend(member), '') FROM tree);
 
--- The other backends that keep this one from an advisory lock, by holding it or by being ahead in its queue. It shows what pg_locks does.
-CREATE FUNCTION sluice.advisory_holders(key bigint[], shared boolean) RETURNS text LANGUAGE sql RETURN (
-  SELECT string_agg(pid::text, ' ') FROM pg_lock_status() WHERE locktype = 'advisory' AND pid <> pg_backend_pid() AND (NOT shared OR mode = 'ExclusiveLock')
-    AND key = CASE objsubid WHEN 1 THEN ARRAY[classid::bigint << 32 | objid::bigint] ELSE ARRAY[classid::integer, objid::integer]::bigint[] END);
+-- The holders of an advisory lock that conflict with a mode, and its waiters. It shows what pg_locks does.
+CREATE FUNCTION sluice.advisory_rivals(key bigint[], shared boolean, OUT pid integer, OUT granted boolean) RETURNS SETOF record LANGUAGE sql BEGIN ATOMIC
+  SELECT l.pid, l.granted FROM pg_lock_status() l WHERE locktype = 'advisory' AND (NOT shared OR mode = 'ExclusiveLock')
+    AND key = CASE objsubid WHEN 1 THEN ARRAY[classid::bigint << 32 | objid::bigint] ELSE ARRAY[classid::integer, objid::integer]::bigint[] END;
+END;
+
+-- The other backends that keep this one from an advisory lock, by holding it or by being ahead in its queue.
+CREATE FUNCTION sluice.advisory_holders(key bigint[], shared boolean) RETURNS text LANGUAGE sql
+  RETURN (SELECT string_agg(pid::text, ' ') FROM sluice.advisory_rivals(key, shared) WHERE pid <> pg_backend_pid());
+
+-- Whether this backend keeps others from an advisory lock, and no other holder does.
+CREATE FUNCTION sluice.holds_alone(key bigint[], shared boolean) RETURNS boolean LANGUAGE sql
+  RETURN (SELECT bool_and(pid IS NOT DISTINCT FROM pg_backend_pid()) FROM sluice.advisory_rivals(key, shared) WHERE granted);

@@ -48,6 +48,8 @@ type Lock struct {
 	// Key is the arguments of PostgreSQL's functions, as SQL: one bigint or two integers.
 	Key    string
 	Shared bool
+	// Lent marks a transaction-level lock on a key that the session holds, which only the same backend can be granted.
+	Lent bool
 }
 
 func (l Lock) call(function string) string {
@@ -91,6 +93,21 @@ func (l *Locks) Held() Held {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return maps.Clone(l.held)
+}
+
+// Holds reports whether the session has any lock whose key is accepted. l may be nil.
+func (l *Locks) Holds(accept func(key string) bool) bool {
+	if l == nil {
+		return false
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for lock, count := range l.held {
+		if count > 0 && accept(lock.Key) {
+			return true
+		}
+	}
+	return false
 }
 
 // ReturnTo undoes the calls since Held gave earlier, once Keep has vouched for those locks.
@@ -208,19 +225,25 @@ func (l *Locks) release(lock Lock) (had bool) {
 	return had
 }
 
-// UnlockAll releases every lock and, without linger, returns once others can take them. l may be nil, here and in Confirm.
+// UnlockAll releases every lock that is not lent and, without linger, returns once others can take them. l may be nil, here and in Confirm.
 func (l *Locks) UnlockAll(linger bool) {
 	if l == nil {
 		return
 	}
 	l.mu.Lock()
 	defer l.unlock()
-	if linger {
+	if linger || slices.ContainsFunc(slices.Collect(maps.Keys(l.held)), func(lock Lock) bool { return lock.Lent }) {
 		_ = l.confirm() // it notes a loss
 		for lock := range l.held {
-			l.held[lock] = 0
+			if !lock.Lent {
+				l.held[lock] = 0
+			}
 		}
-		l.linger()
+		if linger {
+			l.linger()
+		} else {
+			l.letGo()
+		}
 		return
 	}
 	if l.txn != nil {

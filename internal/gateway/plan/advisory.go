@@ -2,6 +2,7 @@ package plan
 
 import (
 	"regexp"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -20,9 +21,29 @@ func (*AdvisoryLock) statement() {}
 
 var advisoryFunction = regexp.MustCompile(`^pg_(?:(try_)?advisory_lock|advisory_(unlock))(_shared)?$`)
 
-// advisoryLock returns nil if the target is no such call.
-func advisoryLock(target *pg.ResTarget) (Statement, error) {
-	name, args := advisoryFunction.FindStringSubmatch(tree.Builtin(target.Val)), target.Val.GetFuncCall().GetArgs()
+// transactionLock describes a SELECT of nothing but a call that takes a transaction-level lock, if its key may be computed twice.
+func (a *analysis) transactionLock() *AdvisoryLock {
+	targets := a.node.GetSelectStmt().GetTargetList()
+	if len(targets) != 1 {
+		return nil
+	}
+	target := targets[0].GetResTarget()
+	before, after, found := strings.Cut(tree.Builtin(target.Val), "_advisory_xact_")
+	if !found || !tree.Equal(a.node, tree.Node(tree.Query(targets)), nil) || tree.Any(a.node, func(n *pg.Node) bool { return n.GetSubLink() != nil }) {
+		return nil
+	}
+	for _, arg := range target.Val.GetFuncCall().Args {
+		if t := a.traits(arg); !t.movable() || t.volatile || t.userCode || t.clock {
+			return nil
+		}
+	}
+	lock, _ := advisoryLock(before+"_advisory_"+after, target) // without it, the statement runs as any other
+	return lock
+}
+
+// advisoryLock reads the target as a call of this function. It returns nil if that is none for session-level locks.
+func advisoryLock(function string, target *pg.ResTarget) (*AdvisoryLock, error) {
+	name, args := advisoryFunction.FindStringSubmatch(function), target.Val.GetFuncCall().GetArgs()
 	if name == nil || len(args) == 0 || len(args) > 2 {
 		return nil, nil
 	}

@@ -120,6 +120,8 @@ type Query struct {
 	SetsOnCopies bool
 	// SetsConstraints says that its code may run SET CONSTRAINTS.
 	SetsConstraints bool `json:",omitempty"`
+	// Advisory is set if it does nothing but take a transaction-level advisory lock.
+	Advisory *AdvisoryLock `json:"-"`
 	// Locks has the distributed tables in which the statement may search for rows to lock or change.
 	Locks shardwire.Tables
 	// Relations are the OIDs, on shard 0, of the tables and views used.

@@ -123,7 +123,7 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	q.spread.source, q.NeedsLiterals = s, slices.ContainsFunc(a.bound.Tables, storesIntervalFields)
 	q.Locks, q.AsksTime, q.Reached, q.Unsettled = a.locks(), a.asksTime, a.reached(q.Relations), a.unsettled()
 	q.Access, q.Row = a.access()
-	q.Parents = a.namedParents()
+	q.Parents, q.Advisory = a.namedParents(), a.transactionLock()
 	q.Rereads, q.StoresEarly = a.reach.Rereads && a.effect == shardwire.Reads, a.reach.StoresEarly
 	q.AsksSession, q.TimeParams = a.reach.Session, a.timeParams()
 	q.WritesInWith = q.Command == "SELECT" && slices.ContainsFunc(a.bound.Queries, func(q *scope.Query) bool { return q.Target != nil })

@@ -69,8 +69,10 @@ func (s source) specialSelect(node *pg.Node) (Statement, error) {
 		return nil, nil
 	}
 	target := q.TargetList[0].GetResTarget()
-	if lock, err := advisoryLock(target); len(q.TargetList) == 1 && (lock != nil || err != nil) {
-		return lock, err
+	if lock, err := advisoryLock(tree.Builtin(target.Val), target); len(q.TargetList) == 1 && err != nil {
+		return nil, err
+	} else if len(q.TargetList) == 1 && lock != nil {
+		return lock, nil
 	}
 	name := gatewayFunction(target.Val)
 	args, ok := argumentValues(target.Val)

@@ -128,26 +128,38 @@ func (s *session) lockKey(p *portal, a *plan.AdvisoryLock) ([]byte, error) {
 	return s.collect(a.Key, types, bind)
 }
 
-func (s *session) advisoryLock(p *portal, a *plan.AdvisoryLock) (any, error) {
+// lockOf returns the lock that a call names. It has no key if an argument is NULL.
+func (s *session) lockOf(p *portal, a *plan.AdvisoryLock) (lock advisory.Lock, err error) {
 	messages, err := s.lockKey(p, a)
 	if err != nil {
-		return nil, err
+		return lock, err
 	}
 	rows, err := pgwire.Rows(messages)
 	if err != nil || len(rows) != 1 {
-		return nil, sqlerr.Unsupported("Lock one key in each statement.", "an advisory lock's key must be a single value")
+		return lock, sqlerr.Unsupported("Lock one key in each statement.", "an advisory lock's key must be a single value")
 	}
 	var keys []string
 	for _, value := range rows[0] {
 		if value == nil {
-			return nil, nil
+			return lock, nil
 		}
 		keys = append(keys, "'"+string(value)+"'")
 	}
+	return advisory.Lock{Key: strings.Join(keys, ", "), Shared: a.Shared}, nil
+}
+
+func (s *session) advisoryLock(p *portal, a *plan.AdvisoryLock) (any, error) {
+	lock, err := s.lockOf(p, a)
+	if err != nil || lock.Key == "" {
+		return nil, err
+	}
 	s.needLocks()
-	lock := advisory.Lock{Key: strings.Join(keys, ", "), Shared: a.Shared}
 	if !a.Unlock {
-		return s.lock(lock, !a.Try)
+		got, err := s.lock(lock, !a.Try)
+		if !got && err == nil {
+			err = s.checkOwnLock(lock)
+		}
+		return got, err
 	}
 	if s.unlock(func(linger bool) bool { return s.locks.Unlock(lock, linger) }) {
 		return true, nil

@@ -210,6 +210,7 @@ func (s *session) shutDown(cause error) {
 		_ = p.rows.close()
 	}
 	s.txn.Close()
+	s.returnLocks(0)
 	s.locks.UnlockAll(false)
 	s.portals = nil
 	s.freeStores()

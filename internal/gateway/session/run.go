@@ -16,6 +16,9 @@ import (
 func (s *session) run(p *portal, limit int, simple bool) error {
 	switch st := p.statement.plan.Statement.(type) {
 	case *plan.Query:
+		if lent, err := s.lendLock(p, st.Advisory, limit, simple); lent || err != nil {
+			return err
+		}
 		if err := s.fixNow(p); err != nil {
 			return err
 		}
@@ -175,15 +178,20 @@ func (s *session) answer(p *portal, limit int, simple bool) error {
 	case *plan.View:
 		values, err = s.viewRows(kind.Name)
 	}
-	var messages []byte
-	if err == nil {
-		messages, err = encodeRows(st.row, p.formats, values)
+	if err != nil {
+		return err
 	}
+	return s.giveRows(p, values, tag, limit, simple)
+}
+
+// giveRows makes these values the result of a portal whose statement has been described.
+func (s *session) giveRows(p *portal, values [][]any, tag string, limit int, simple bool) error {
+	messages, err := encodeRows(p.statement.row, p.formats, values)
 	if err != nil {
 		return err
 	}
 	if simple {
-		s.replyRow(st.row, nil)
+		s.replyRow(p.statement.row, nil)
 	}
 	p.rows = rows{pending: pgwire.AppendTag(messages, tag)}
 	return s.resume(p, limit)

@@ -16,6 +16,7 @@ type savepoint struct {
 	serial    int
 	channels  []string
 	postponed []postponed
+	lent      int
 }
 
 func (s *session) savepoint(name string) error {
@@ -26,7 +27,7 @@ func (s *session) savepoint(name string) error {
 	if err := s.txn.Savepoint(name); err != nil {
 		return err
 	}
-	s.tx.savepoints = append(s.tx.savepoints, savepoint{name, s.settings, s.tx.readOnly, s.tx.private, s.tx.serial, s.tx.channels, s.tx.postponed})
+	s.tx.savepoints = append(s.tx.savepoints, savepoint{name, s.settings, s.tx.readOnly, s.tx.private, s.tx.serial, s.tx.channels, s.tx.postponed, len(s.tx.lent)})
 	s.complete("SAVEPOINT")
 	return nil
 }
@@ -71,6 +72,7 @@ func (s *session) rollbackTo(name string) error {
 	s.tx.readOnly, s.tx.private, s.tx.failed = sp.readOnly, sp.private, false
 	s.tx.savepoints, s.tx.channels = s.tx.savepoints[:i+1:i+1], sp.channels
 	s.tx.postponed = sp.postponed
+	s.returnLocks(sp.lent)
 	s.adopt()
 	s.complete("ROLLBACK")
 	return nil

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/advisory"
 	"github.com/sluicedb/sluice/internal/gateway/meter"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/session/settings"
@@ -48,6 +49,8 @@ type transaction struct {
 	lapsed    []string
 	// postponed is DDL that runs at the commit. It is never changed in place.
 	postponed []postponed
+	// lent are its advisory locks that are kept with the session's. They are never changed in place.
+	lent []advisory.Lock
 	// serial numbers the portals, in order of creation.
 	serial int
 }
@@ -168,6 +171,7 @@ func (s *session) commit() error {
 
 // rollback undoes the whole transaction. It fails only if a commit that was under way may have happened.
 func (s *session) rollback() error {
+	defer s.returnLocks(0)
 	for _, p := range s.portals { // their names last until the block ends
 		if !p.held {
 			_ = p.rows.close()
@@ -184,6 +188,7 @@ func (s *session) rollback() error {
 }
 
 func (s *session) end() {
+	s.returnLocks(0)
 	s.dropPortals(0)
 	s.tx = transaction{}
 	s.adopt()
