@@ -35,7 +35,8 @@ func (b *Branch) mayPark() bool {
 		a := &s.Access
 		return s.Changes() && (!a.Proved || a.Exclusive || a.Draws) || s.Options&shardwire.CopiesIn != 0
 	}
-	return b.purpose == forStatements && b.began && !b.sentRows && job.End != Prepare && job.Begin != BeginBare &&
+	// Rows in the outbox will leave, whatever becomes of the Job.
+	return b.purpose == forStatements && b.began && !b.sentRows && !b.outbox.rows && job.End != Prepare && job.Begin != BeginBare &&
 		!b.Request.Flags.Has(shardwire.Postponed) && !slices.ContainsFunc(b.Request.Statements, keepsPlace)
 }
 

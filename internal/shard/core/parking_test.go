@@ -1,0 +1,26 @@
+package core
+
+import (
+	"testing"
+
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+// Once its rows have left it cannot be undone, so its client would get the cancellation.
+func TestAStatementWhoseRowsWaitInTheOutboxIsNotParked(t *testing.T) {
+	r := newRig(t, 4)
+	alter := r.client().send(shardwire.Request{}, shardwire.Statement{Effect: shardwire.RunsCode, Access: shardwire.Access{Blind: true}}).run()
+	r.round++
+	c := r.client().send(releasing, read(accounts, 1), read(tickets, 1))
+	c.event(Produced)
+	if !c.outbox.rows {
+		t.Fatal("the rows do not wait for their round")
+	}
+	r.step(Event{Kind: Inspected, Branch: &c.Branch, Inspection: &Inspection{Blocked: true, OnTable: true, Blockers: []*Branch{&alter.Branch}}})
+	r.step(Event{Kind: Confirmed, Round: r.round})
+	if c.parking.wanted { // PostgreSQL has been interrupted
+		c.running, c.Result = false, Result{Failure: Cancellation(), Open: true}
+		c.event(Ran)
+	}
+	c.run().expect(shardwire.None)
+}
