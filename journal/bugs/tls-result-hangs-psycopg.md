@@ -20,4 +20,4 @@ Twice as many records, of 22 bytes' overhead each, in large results.
 
 ## Test
 
-`TestTLSRecordsAreNoLargerThanPostgreSQLs` in `test/session` reads the records' headers, and `TestResultsOfManySizesReachPsycopg` uses the driver.
+`TestTLSRecordsAreNoLargerThanPostgreSQLs` in `test/session` reads the records' headers, and `TestResultsOfEverySizeReachPsycopg` uses the driver, on each size up to 100 KiB.

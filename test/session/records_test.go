@@ -3,7 +3,9 @@ package session
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"net"
+	"sync"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -47,9 +49,17 @@ func TestTLSRecordsAreNoLargerThanPostgreSQLs(t *testing.T) {
 	}
 }
 
-func TestResultsOfManySizesReachPsycopg(t *testing.T) {
+func TestResultsOfEverySizeReachPsycopg(t *testing.T) {
 	need(t, "/usr/lib/python3/dist-packages/psycopg")
-	if out, err := command(t, python, drivers+"sizes.py", cluster.DSNs()[0]+"?sslmode=require").CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
+	const shares = 16
+	var readers sync.WaitGroup
+	for share := range shares {
+		readers.Go(func() {
+			reader := command(t, python, drivers+"sizes.py", cluster.DSNs()[0]+"?sslmode=require", fmt.Sprint(share), fmt.Sprint(shares))
+			if out, err := reader.CombinedOutput(); err != nil {
+				t.Errorf("%v\n%s", err, out)
+			}
+		})
 	}
+	readers.Wait()
 }
