@@ -36,9 +36,7 @@ func Parse(s string) ([]*pg.RawStmt, error) {
 	}
 	tree, err := pg.Parse(translated.text)
 	if e, ok := errors.AsType[*parser.Error](err); ok {
-		syntax := sqlerr.New("42601", "%s", e.Message)
-		syntax.Position, syntax.Routine = int32(e.Cursorpos), e.Funcname
-		return nil, translated.explain(s, syntax, version)
+		return nil, translated.explain(s, fromParser(e, version), version)
 	}
 	if err != nil {
 		return nil, sqlerr.New("22021", "statement cannot be read as UTF-8: %v", err)

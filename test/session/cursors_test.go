@@ -77,6 +77,17 @@ func TestALockBesideOwnCursor(t *testing.T) {
 	c.Run("commit")
 }
 
+func TestAShortStatementBesideOwnSlowCursor(t *testing.T) {
+	fill(t, "docs", 8)
+	c := connect(t, 0)
+	c.Run(`begin; update docs set pad = '' where k = 1;
+		declare c cursor for select repeat('x', 4000), pg_sleep(0.01) from docs, generate_series(1, 3000) where k = 1`)
+	c.Run("fetch 1 from c; set local statement_timeout = '2s'")
+	_, err := c.Try("select k from docs where k = 1")
+	testcluster.KnownBug(t, "statement-waits-for-own-cursor", testcluster.SQLState(err) == "57014")
+	c.Run("rollback")
+}
+
 // A stored value is not checked again, so one that a later check would refuse can still be fetched.
 func TestCursorsDoNotCheckDomains(t *testing.T) {
 	plain := besidePostgres(t)

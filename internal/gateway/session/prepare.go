@@ -3,6 +3,8 @@ package session
 import (
 	"cmp"
 	"fmt"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -10,6 +12,9 @@ import (
 	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/sqltext"
 )
+
+// unknownType leaves a parameter's type to be inferred.
+var unknownType = regexp.MustCompile(`^\s*(((?i:pg_catalog)|"pg_catalog")\s*\.\s*)?((?i:unknown)|"unknown")\s*$`)
 
 // prepare runs PREPARE.
 func (s *session) prepare(p *plan.Prepare, source string) error {
@@ -26,7 +31,12 @@ func (s *session) prepare(p *plan.Prepare, source string) error {
 		if err != nil {
 			return withoutPosition(err)
 		}
-		types = probe.params
+		types = slices.Clone(probe.params)
+		for i, name := range p.Types {
+			if unknownType.MatchString(name) { // the probe has made it text
+				types[i] = 0
+			}
+		}
 	}
 	st, err := s.newStatement(p.SQL, "", types, nil)
 	if err == nil {

@@ -55,10 +55,10 @@ func (s *session) checkSyntax() error {
 			continue
 		case errors.Is(err, plan.ErrNoRoom) || errors.Is(err, errStatementTimeout) || s.env.Context.Err() != nil:
 			return why(s.env.Context, err)
-		case len(part.Text) > plan.ShortText && sqlerr.From(err).Code != codeSyntax: // its trees would be made outside its turn
+		case len(part.Text) > plan.ShortText && !sqltext.Unreadable(err): // its trees would be made outside its turn
 			continue
 		}
-		if _, err := sqltext.Parse(part.Text); err != nil && sqlerr.From(err).Code == codeSyntax {
+		if _, err := sqltext.Parse(part.Text); err != nil && sqltext.Unreadable(err) {
 			return (&statement{before: s.script.text[:part.Offset]}).locate(err)
 		}
 	}

@@ -199,7 +199,7 @@ func (s *session) newStatement(text, before string, types []uint32, shape *sqlte
 		return s.newStatement(text, before, types, nil)
 	}
 	switch {
-	case s.tx.failed && (err == nil && !endsFailure(st.plan) || err != nil && sqlerr.From(err).Code != codeSyntax):
+	case s.tx.failed && (err == nil && !endsFailure(st.plan) || err != nil && !sqltext.Unreadable(err)):
 		return nil, errFailedBlock
 	case err != nil:
 		return nil, st.locate(err)
@@ -250,7 +250,7 @@ func (s *session) plan(sql string) (*plan.Plan, error) {
 func (s *session) planStatement(st *statement) error {
 	st.sql = plan.WithoutVoids(st.sql, st.types)
 	p, err := s.plan(st.sql)
-	if err != nil && s.tx.private == nil && !s.tx.failed && sqlerr.From(err).Code != codeSyntax {
+	if err != nil && s.tx.private == nil && !s.tx.failed && !sqltext.Unreadable(err) {
 		// The refusal may rest on an old catalog.
 		if changed, _ := s.refresh(); changed {
 			p, err = s.plan(st.sql)
