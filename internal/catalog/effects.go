@@ -56,11 +56,6 @@ type Effects struct {
 	SetsConstraints bool
 }
 
-// OnlySetsConstraints reports whether code with these effects and that footprint has SET CONSTRAINTS, and nothing that all shards could not do alike.
-func (e Effects) OnlySetsConstraints(footprint Footprint) bool {
-	return len(footprint) == 0 && e == Effects{SetsConstraints: true, Writes: true, Clock: e.Clock, Notices: e.Notices, Code: e.Code, Folds: e.Folds}
-}
-
 // Add widens e to cover other too.
 func (e *Effects) Add(other Effects) {
 	e.Writes = e.Writes || other.Writes

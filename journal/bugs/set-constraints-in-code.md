@@ -6,9 +6,9 @@
 
 **Cause.** The statement goes to all shards. In code it counted only as a write, so the call ran on one.
 
-**First fix.** `Effects.SetsConstraints` follows it through calls. A `CALL`, `SELECT` or `DO` that uses no table and has no other effect runs on every shard, as the statement does, and the client gets shard 0's answer. The first try missed `CALL`, whose route names shard 0 for lack of a key.
+**First fix, since deleted.** A `CALL`, `SELECT` or `DO` that used no table and had no other effect ran on every shard. That proof kept failing. It missed `CALL`, a call beside `clock_timestamp()`, and a block that used a temporary table, which then got 42P01.
 
-**Second fix.** Other code must run once. The statement may stand under a condition, and PostgreSQL has no way to ask for the mode. So a guard before it adds a note to a local setting, which a subtransaction rolls back together with the mode. When the statement ends the gateway takes the notes, and the other shards repeat them in order, with names resolved by the code's search path. A shard that took part in the statement leaves out the checks before the last deferral, since its rows may have been written after that. Notes can be forged, so they are followed with the caller's rights alone.
+**Fix.** The code runs once. The statement may stand under a condition, and PostgreSQL has no way to ask for the mode. So a guard before it adds a note to a local setting, which a subtransaction rolls back together with the mode. When the statement ends the gateway takes the notes, and the other shards repeat them in order, with names resolved by the code's search path. A shard that took part in the statement leaves out the checks before the last deferral, since its rows may have been written after that. Notes can be forged, so they are followed with the caller's rights alone.
 
 **Cost.** Such a statement runs in a batch of its own, with a round trip to each shard that the transaction has reached. If it did set constraints, one to every other shard follows. A statement that is its whole transaction pays nothing, since its commit checks all.
 

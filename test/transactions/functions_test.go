@@ -127,11 +127,11 @@ func TestSetConstraintsInAFunctionThatAlsoUsesATable(t *testing.T) {
 func TestAHandlerOfAConstraintThatAnotherShardBreaks(t *testing.T) {
 	s := setUp(t, withTurns)
 	s.do("CREATE TABLE @t_child (id int REFERENCES @t DEFERRABLE INITIALLY DEFERRED); SELECT create_distributed_table('@t_child', 'id')")
-	s.do(`CREATE FUNCTION @t_valid() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN SET CONSTRAINTS ALL IMMEDIATE; RETURN true;
+	s.do(`CREATE FUNCTION @t_valid(k int) RETURNS bool LANGUAGE plpgsql AS $$ BEGIN PERFORM FROM @t WHERE id = k; SET CONSTRAINTS ALL IMMEDIATE; RETURN true;
 		EXCEPTION WHEN foreign_key_violation THEN RETURN false; END $$`)
 	s.do("DELETE FROM @t WHERE id = @1")
 	s.do("BEGIN; INSERT INTO @t_child VALUES (@1)")
-	_, code := s.send("SELECT @t_valid()")
+	_, code := s.send("SELECT @t_valid(@2)")
 	testcluster.KnownBug(t, "set-constraints-in-code", code == "23503")
 	s.do("ROLLBACK")
 }

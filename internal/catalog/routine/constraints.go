@@ -3,6 +3,7 @@ package routine
 import (
 	"encoding/json"
 	"fmt"
+	"strings"
 
 	"github.com/sluicedb/sluice/internal/sqltext"
 )
@@ -13,6 +14,9 @@ import (
 const constraintsNote = `pg_catalog.set_config('sluice.constraints', pg_catalog.concat(pg_catalog.replace(` +
 	`pg_catalog.current_setting('sluice.constraints', true), sluice_note, ''), sluice_note), true) IS NULL ` +
 	`FROM pg_catalog.concat(pg_catalog.json_build_array(pg_catalog.current_schemas(false), %s::pg_catalog.json, %t), pg_catalog.chr(10)) AS sluice_note`
+
+// NotesCheck reports whether one of these notes is for IMMEDIATE.
+func NotesCheck(notes string) bool { return strings.Contains(notes, "false]\n") }
 
 // Constraints puts a note before each SET CONSTRAINTS. It comes after the other guards.
 func (g *Guards) Constraints() {

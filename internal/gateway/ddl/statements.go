@@ -91,27 +91,10 @@ func (c *change) runBlock(s *pg.DoStmt) error {
 	return c.runPlain(u)
 }
 
-// runPlain runs code on shard 0, where any DDL in it is refused. If it only sets constraints, the other shards follow.
+// runPlain runs code on shard 0, where any DDL in it is refused.
 func (c *change) runPlain(u catalog.Usage) error {
 	c.Txn.Record()
-	shards := first
-	if u.Reach == catalog.Anywhere && u.Sets == nil && u.OnlySetsConstraints(u.Footprint) {
-		shards = c.all()
-	}
-	for _, shard := range shards {
-		r, err := c.runPlainOn(shard, u)
-		if shard == 0 {
-			c.messages, c.tag = r.messages, r.tag
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (c *change) runPlainOn(shard int, u catalog.Usage) (reply, error) {
-	part := c.part(c.own(), shard, false)
+	part := c.part(c.own(), 0, false)
 	// Or the lock rule would turn its errors into restarts whenever anyone writes on shard 0.
 	part.Access.Shares, part.Access.Forgets = !u.Excludes && !u.AnyTable, u.RecallsShared
 	for _, touch := range u.Footprint {
@@ -121,10 +104,12 @@ func (c *change) runPlainOn(shard int, u catalog.Usage) (reply, error) {
 	}
 	run, err := c.start([]txn.Statement{part})
 	if err != nil {
-		return reply{}, err
+		return err
 	}
 	defer run.Close()
-	return read(run, 0)
+	r, err := read(run, 0)
+	c.messages, c.tag = r.messages, r.tag
+	return err
 }
 
 // runSelect runs the SELECTs that are DDL: SELECT INTO, and calls of a distribution function.

@@ -176,23 +176,15 @@ func (s source) block(node *pg.Node, code string) (Statement, error) {
 }
 
 func (s source) setConstraints() *Query {
-	step := &Step{SQL: s.sql, Verbatim: true, Effect: shardwire.Writes}
-	q := &Query{Describe: s.sql, Command: "SET CONSTRAINTS", Effect: shardwire.Writes, Whole: step, Access: ConstraintsAccess()}
-	q.setConstraints()
-	return q
+	step := &Step{SQL: s.sql, Verbatim: true, Effect: shardwire.Writes, Route: Route{All: true}, Copies: true}
+	return &Query{Describe: s.sql, Command: "SET CONSTRAINTS", Effect: shardwire.Writes, Whole: step, Access: ConstraintsAccess()}
 }
 
-// ConstraintsAccess returns the Access of SET CONSTRAINTS.
+// ConstraintsAccess returns the Access of SET CONSTRAINTS. That runs the checks that were deferred, which may look at any table.
 func ConstraintsAccess() shardwire.Access {
 	access := shardwire.Access{Proved: true, Traceless: true, NoCode: true, Blind: true, Lockless: true, Refers: shardwire.AllTables}
 	access.Keys.All = true
 	return access
-}
-
-// setConstraints has every shard run q whole. That runs the checks that were deferred, which may look at any table.
-func (q *Query) setConstraints() {
-	q.Whole.Route, q.Whole.Copies, q.Locking = Route{All: true}, true, 0
-	q.Access.Refers, q.Access.Keys.All = shardwire.AllTables, true
 }
 
 func (s source) explain(e *pg.ExplainStmt) (Statement, error) {

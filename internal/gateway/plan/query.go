@@ -160,19 +160,10 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	if q.Sets, q.SetsOnCopies = catalog.AddSettings(a.sets, a.setsOnCopies), a.setsOnCopies != nil; q.Sets != nil {
 		q.Split = nil
 	}
-	if q.SetsConstraints = a.reach.SetsConstraints; a.onlySetsConstraints() {
-		q.setConstraints()
+	if q.SetsConstraints = a.reach.SetsConstraints; q.SetsConstraints && len(a.reach.footprint) == 0 {
+		q.Access.Refers, q.Access.Keys.All = shardwire.AllTables, true // as for the statement itself
 	}
 	return q, checkSettings(q.Sets)
-}
-
-// onlySetsConstraints reports whether the statement does no more than call code that has SET CONSTRAINTS, and so can run on every shard.
-func (a *analysis) onlySetsConstraints() bool {
-	if !a.reach.OnlySetsConstraints(a.reach.footprint) || len(a.bound.Tables) > 0 || a.sets != nil || a.reach.further || a.catalog.HiddenOnZero {
-		return false
-	}
-	t := a.traits(a.node)
-	return !t.shardZero && !t.oids && !t.varies && t.keyed == nil
 }
 
 // mustSpread reports whether a statement needs a Program even if all its rows are on one shard.

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
@@ -48,10 +49,11 @@ func (s *session) followConstraints(p *plan.Plan) error {
 	ask := func(shard int, sql string, access shardwire.Access) ([]byte, error) {
 		return s.env.Ask(shard, shardwire.Statement{SQL: sql, Effect: shardwire.Writes, Access: access, Options: shardwire.Once})
 	}
+	access := shardwire.Access{Proved: true, Traceless: true, NoCode: true}
 	own := map[int]string{}
 	var distinct []string
 	for _, shard := range s.reached() {
-		messages, err := ask(shard, "SELECT sluice.take_constraint_notes()", shardwire.Access{Proved: true, Traceless: true, NoCode: true})
+		messages, err := ask(shard, "SELECT sluice.take_constraint_notes()", access)
 		if err != nil {
 			return err
 		}
@@ -64,6 +66,9 @@ func (s *session) followConstraints(p *plan.Plan) error {
 		}
 	}
 	notes := strings.Join(distinct, "")
+	if routine.NotesCheck(notes) {
+		access = plan.ConstraintsAccess()
+	}
 	_, copies := p.Statement.(*plan.CopyIn)
 	for shard := range s.env.Catalog.Shards {
 		if own[shard] == notes {
@@ -71,7 +76,7 @@ func (s *session) followConstraints(p *plan.Plan) error {
 		}
 		tookPart := own[shard] != "" || copies || s.env.Sent[shard]
 		follow := "SELECT sluice.follow_constraints(" + sqltext.Literal(notes) + ", " + strconv.FormatBool(tookPart) + ")"
-		if _, err := ask(shard, follow, plan.ConstraintsAccess()); err != nil {
+		if _, err := ask(shard, follow, access); err != nil {
 			return err
 		}
 	}

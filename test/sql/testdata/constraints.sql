@@ -1,4 +1,4 @@
--- SET CONSTRAINTS in code that does nothing else reaches every shard.
+-- SET CONSTRAINTS in code reaches every shard.
 CREATE TABLE parcel (k int, id int, PRIMARY KEY (k, id))
 CREATE TABLE label (k int, parcel int, FOREIGN KEY (k, parcel) REFERENCES parcel DEFERRABLE)
 sluice: SELECT create_distributed_table('parcel', 'k'), create_distributed_table('label', 'k')
@@ -205,4 +205,16 @@ BEGIN
 DO $$ BEGIN SET CONSTRAINTS ALL DEFERRED; CREATE TABLE bin (n int); END $$
 INSERT INTO label SELECT generate_series(1, 9), 8
 error: DO $$ BEGIN INSERT INTO note VALUES (1); SET CONSTRAINTS ALL IMMEDIATE; ALTER TABLE note ADD m int; END $$
+ROLLBACK
+
+-- A temporary table is on one shard, and so is a call beside the clock.
+BEGIN
+CREATE TEMP TABLE staging (n int) ON COMMIT DROP
+DO $$ BEGIN SET CONSTRAINTS ALL DEFERRED; INSERT INTO staging VALUES (1); END $$
+INSERT INTO label SELECT generate_series(1, 9), 8
+error: SELECT checks(), clock_timestamp()
+ROLLBACK
+BEGIN
+COPY (SELECT defers(true)) TO STDOUT
+INSERT INTO label SELECT generate_series(1, 9), 8
 ROLLBACK
