@@ -101,11 +101,11 @@ func (s survey) founder(previous survey) (string, bool) {
 	return newest.Addr, true
 }
 
-// lostTooMuch reports whether a damaged disk may hold a write that no other does.
+// lostTooMuch reports whether a damaged disk may hold a write that no other does. Only a node that waits tells its log.
 func (s survey) lostTooMuch() bool {
 	logs := 0
 	for _, node := range s {
-		if node.Log != (position{}) {
+		if node.Log != (position{}) || node.Phase != waiting {
 			logs++
 		}
 	}
