@@ -44,6 +44,8 @@ type standby struct {
 	offered wal.LSN
 	fedAt   time.Duration
 	Progress
+	// known is how much of Flushed its node knows of.
+	known wal.LSN
 }
 
 // Progress is how much of the log a standby has on its disk, and has replayed.
@@ -58,7 +60,7 @@ func (s *schedule) noteFlushed(upTo wal.LSN) {
 
 // attach begins a connection, on which the standby asks for the log from start on.
 func (s *schedule) attach(member int, start wal.LSN) {
-	s.standbys[member] = standby{attached: true, offered: start, fedAt: -lazyTime}
+	s.standbys[member] = standby{attached: true, offered: start, known: start, fedAt: -lazyTime}
 }
 
 func (s *schedule) detach(member int) { s.standbys[member].attached = false }
@@ -74,7 +76,9 @@ func (s *schedule) acknowledge(member int, report Progress) {
 
 // witness takes how much of what a standby has acknowledged its node knows of. Only that counts.
 func (s *schedule) witness(now time.Duration, member int, known wal.LSN) {
-	if known = min(known, s.standbys[member].Flushed); known > s.durable {
+	k := &s.standbys[member]
+	known = min(known, k.Flushed)
+	if k.known = max(k.known, known); known > s.durable {
 		s.durable, s.eager, s.since = known, member, now
 	}
 }

@@ -70,6 +70,10 @@ func (s *Stream) attach(k *sender, slot string, start wal.LSN) (err error) {
 			err = fmt.Errorf("replication slot %q does not exist", slot)
 			return
 		}
+		if s.unattended(k.member) {
+			err = errUnattended
+			return
+		}
 		place := &s.places[k.member]
 		if place.sender != nil {
 			place.sender.end(errors.New("the standby has connected again"))

@@ -51,8 +51,18 @@ func (s *Stream) examine() {
 			if s.places[i].watch.examine(k) {
 				s.flushesAsked++
 			}
+			if s.unattended(i) && k.attached {
+				s.places[i].sender.end(errUnattended)
+			}
 		}
 	})
+}
+
+var errUnattended = errors.New("the standby's node does not answer")
+
+// unattended needs the lock.
+func (s *Stream) unattended(member int) bool {
+	return s.places[member].watch.unattended(s.schedule.standbys[member], s.config.KeptBytes/2)
 }
 
 // release keeps all the WAL that an attached standby lacks, and gives up on a member that is away and far behind.
