@@ -35,7 +35,7 @@ The knowledge is saved after each checkpoint, and after each eighth of `--max-wa
 | Check on the standbys | Their PostgreSQL acknowledges without the node, and replay clears the page. |
 | A position for every page | 1 GB for each TB, saved again and again. They are kept for 32,768 stretches of 64 pages, beside those changed since the checkpoint. |
 
-A copy or a rewind asks its source for the saved file along with its [vouching](bugs/split-copies-bad-page.md), and uses it once it has passed the same checkpoint. If its node or its PostgreSQL restarts before that, it may know only its own WAL and what its scrub sees.
+A copy or a rewind asks its source for the saved file along with its [vouching](bugs/split-copies-bad-page.md), and uses it once it has passed the same checkpoint. If its node or its PostgreSQL restarts before that, it may know only its own WAL and what its scrub sees. The first restartpoint after a rewind can remove WAL that the node has not read. That loses nothing, since the source's file covers it, and so is no longer logged as a loss.
 
 ## Cost
 

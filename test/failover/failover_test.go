@@ -32,7 +32,7 @@ func TestOutagesShowNoError(t *testing.T) {
 		t.Run(outage.name, func(t *testing.T) {
 			s := newScene(t)
 			outage.fault(s)
-			s.awaitFailover()
+			s.awaitElection()
 			if s.check(); len(s.errors) > 0 {
 				t.Errorf("a client got %v", s.errors[0])
 			}

@@ -180,6 +180,24 @@ func (s *scene) awaitFailover() {
 	s.awaitCommits()
 }
 
+// awaitElection is awaitFailover for standbys that may be slow to report, as when they must restart PostgreSQL.
+// A primary that has stepped down leaves the election to them for 5 s, and may win it after that.
+func (s *scene) awaitElection() {
+	s.t.Helper()
+	const abstention = 5 * time.Second
+	var now health.Node
+	testcluster.Eventually(s.t, "another term", func() (ok bool) {
+		now, ok = cluster.Status(s.t.Context()).Primary(0)
+		return ok && now.Term > s.primary.Term
+	})
+	s.awaitCommits()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if now.Name == s.primary.Name && s.longestGap < abstention {
+		s.t.Errorf("%s leads again after %v", now.Name, s.longestGap)
+	}
+}
+
 // BenchmarkOutage measures the longest time between two commits. Run it with -benchtime=20x.
 func BenchmarkOutage(b *testing.B) {
 	for _, outage := range outages {

@@ -18,9 +18,7 @@ func TestDiskThatHangsOnlyForReads(t *testing.T) {
 	func() {
 		// Each read waits for a permission that is never given, until this is closed.
 		reads, err := unix.FanotifyInit(unix.FAN_CLASS_CONTENT|unix.FAN_CLOEXEC, unix.O_RDONLY)
-		if err != nil {
-			t.Skip("needs fanotify:", err)
-		}
+		s.must(err)
 		defer unix.Close(reads)
 		dirs, _ := filepath.Glob(filepath.Join(dataOf(s.primary), "base", "*"))
 		for _, dir := range append(dirs, dataOf(s.primary)) {

@@ -20,7 +20,7 @@ func TestOwnBadReadOfAnIndexThatHasGrownSince(t *testing.T) {
 	const nulls = "INSERT INTO spots SELECT NULL FROM generate_series(1, 30000)"
 	// SP-GiST places its pages at random, so not every attempt shows it.
 	faults := 0
-	shown := showsOnce(func() bool {
+	damaged := showsOnce(func() bool {
 		s.Run("DROP TABLE IF EXISTS spots")
 		s.Run("BEGIN; CREATE TABLE spots (p point); CREATE INDEX ON spots USING spgist (p);" + nulls + "; TRUNCATE spots; COMMIT")
 		s.Run("SET sluice.retry_timeout = '1ms'")
@@ -37,7 +37,9 @@ func TestOwnBadReadOfAnIndexThatHasGrownSince(t *testing.T) {
 	if faults == 0 {
 		t.Skip("this PostgreSQL does not have the fault")
 	}
-	testcluster.KnownBug(t, "bad-read-beside-growth-is-damage", shown)
+	if damaged {
+		t.Error("the primary calls itself damaged")
+	}
 }
 
 func TestWALOfAStandbyWhoseNodeIsFrozen(t *testing.T) {
@@ -56,9 +58,11 @@ func TestWALOfAStandbyWhoseNodeIsFrozen(t *testing.T) {
 		s.Run("TRUNCATE bulk")
 		time.Sleep(400 * time.Millisecond)
 	}
-	testcluster.KnownBug(t, "frozen-standby-piles-up-wal", showsOnce(func() bool {
-		time.Sleep(time.Second)
-		segments, _ := filepath.Glob(filepath.Join(c.NodeDir(frozen), "postgres", "data", "pg_wal", strings.Repeat("?", 24)))
-		return len(segments)*wal.SegmentSize > bound
-	}))
+	for _, name := range []string{frozen, c.Primary(t, 0).Name} {
+		testcluster.Eventually(t, name+" to hold little WAL", func() bool {
+			segments, _ := filepath.Glob(filepath.Join(c.NodeDir(name), "postgres", "data", "pg_wal", strings.Repeat("?", 24)))
+			return len(segments)*wal.SegmentSize <= bound
+		})
+	}
+	c.Heal(t)
 }

@@ -67,7 +67,7 @@ func (s *Server) ShowsCut(ctx context.Context, source, message string) bool {
 	ctx, cancel := context.WithTimeout(ctx, answerTime)
 	defer cancel()
 	block, _ := strconv.Atoi(match[1])
-	if !p.tracker.hasLogged(ctx, match[2], block) {
+	if !p.tracker.lacksLogged(ctx, match[2], block) {
 		return false
 	}
 	p.log.noteDamage(message)

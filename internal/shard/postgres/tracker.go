@@ -198,10 +198,12 @@ func (t *tracker) reachRedo(redo wal.LSN) error {
 		if err == nil {
 			err = t.scan(redo, math.MaxUint64)
 		}
-		if isFault(err) {
-			slog.Warn("forgetting which pages have been written, since the WAL has a gap", "error", err)
-		} else if err != nil {
+		if err != nil && !isFault(err) {
 			return err
+		}
+		// A rewind's first restartpoint may overtake it, but then its source's knowledge is still to come.
+		if err != nil && t.server.inherited.Load() == nil {
+			slog.Warn("forgetting which pages have been written, since the WAL has a gap", "error", err)
 		}
 		if err != nil || t.scanner == nil {
 			t.begin(redo)

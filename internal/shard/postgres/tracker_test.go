@@ -259,6 +259,15 @@ func TestReadBehindAFilesEndIsDamageOnlyWhereAPageWasLogged(t *testing.T) {
 	if a.ShowsCut(a.ctx, "md.c", `could not read block 500 in file "`+name+`": read only 0 of 8192 bytes`) {
 		t.Error("a page that never was is missed")
 	}
+	if a.ShowsCut(a.ctx, "md.c", `could not read block 5 in file "`+name+`": read only 0 of 8192 bytes`) {
+		t.Error("a page that has come since is missed")
+	}
+	session := a.session()
+	undone := must(query(a.ctx, session, "BEGIN; CREATE TABLE u AS SELECT generate_series(1, 5000); SELECT pg_relation_filepath('u')"))[0]
+	must(query(a.ctx, session, "ROLLBACK"))
+	if a.ShowsCut(a.ctx, "md.c", `could not read block 5 in file "`+undone+`": read only 0 of 8192 bytes`) {
+		t.Error("a page of a table that is gone is missed")
+	}
 	a.evict()
 	a.cut(file, 2)
 	_, err := query(a.ctx, a.session(), "SET enable_seqscan = off; SET enable_bitmapscan = off; SELECT ctid FROM t WHERE v = 4000")

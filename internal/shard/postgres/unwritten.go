@@ -149,21 +149,39 @@ func (t *tracker) judge(ctx context.Context, p *process, at place) error {
 	return s.condemn(fmt.Sprintf("%spage %d of %s", hollowSign, first+page, name))
 }
 
-// hasLogged reports whether the whole WAL leaves a file's relation with the given block, or a later one.
-func (t *tracker) hasLogged(ctx context.Context, name string, block int) bool {
+// lacksLogged reports whether a file ends before a block that the WAL has put there. The WAL may have done that only
+// after somebody missed the block, so the file is looked at last, and must not have been truncated or dropped meanwhile.
+func (t *tracker) lacksLogged(ctx context.Context, name string, block int) bool {
+	logged, cut := t.hasLogged(ctx, name, block)
+	if !logged {
+		return false
+	}
+	file, err := t.server.root.Stat(path.Join(dataDir, name))
+	if err != nil || firstBlock(name)+int(file.Size()/pageSize) > block {
+		return false
+	}
+	if listed, _ := t.server.isListed(ctx, selectRelationFiles, name); !listed {
+		return false
+	}
+	logged, cutNow := t.hasLogged(ctx, name, block)
+	return logged && cutNow == cut
+}
+
+// hasLogged reports whether the whole WAL leaves a file's relation with the given block, or a later one, and where it last truncates it.
+func (t *tracker) hasLogged(ctx context.Context, name string, block int) (_ bool, cut wal.LSN) {
 	end, err := t.server.logEnd(ctx)
 	if t.catchUp(ctx); err != nil || wal.LSN(t.passed.Load()) < wal.EndBefore(end) {
-		return false
+		return false, 0
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	r := t.Relations[placeOf(name, 0).Relation]
 	for i, from := block/chunkPages, block%chunkPages; r != nil && i < len(r.Chunks); i, from = i+1, 0 {
 		if c := &r.Chunks[i]; (c.Fresh|c.Settled.Written)>>from != 0 {
-			return true
+			return true, r.cut
 		}
 	}
-	return false
+	return false, 0
 }
 
 // readPositions returns those of a whole chunk. What lies beyond the file's end counts as zeros.
