@@ -154,6 +154,16 @@ func (c *Catalog) ChangesCode(old *Catalog) bool {
 	})
 }
 
+// Tables returns those that a footprint uses in one of the given ways.
+func (c *Catalog) Tables(f Footprint, ways Touch) (tables shardwire.Tables) {
+	for oid, touch := range f {
+		if touch&ways != 0 {
+			tables |= c.Roots(oid)
+		}
+	}
+	return tables
+}
+
 // Roots returns the tables at the top of a relation's tree, by which shards know it. There are several if it inherits from several.
 // An heir also goes by itself, since its parent can be given another parent while it is being written.
 func (c *Catalog) Roots(oid uint32) (tables shardwire.Tables) {

@@ -95,7 +95,7 @@ type View struct {
 	// Sure, under Late, is the timestamp up to which the attempt's other branches surely keep their rows. It is zero if there are none.
 	Sure timestamp.Timestamp
 	// Since, for a step of a statement whose other steps read tables, is the snapshot that they see. The step fails
-	// if a later commit has held a lock on the whole of a table that it changes or locks.
+	// if a later commit has held a lock on the whole of a table that it changes or locks, or if the primary is newer.
 	Since timestamp.Timestamp
 	// Pinned, under Latest, is the tick of a snapshot that the attempt keeps although this Request does not use it, or zero.
 	Pinned uint64

@@ -48,6 +48,39 @@ func TestWriteThatTakesOverARowSeesItsHolder(t *testing.T) {
 	}
 }
 
+func TestBlockThatTakesOverARowSeesItsHolder(t *testing.T) {
+	const upsert, remove = "INSERT INTO @t_holds VALUES (1) ON CONFLICT (id) DO UPDATE SET id = 1", "DELETE FROM @t_holds"
+	block := func(sql string) string { return "DO $$BEGIN " + sql + "; END$$" }
+	for _, c := range [][2]string{
+		{block(remove), upsert},
+		{remove, block(upsert)},
+		{block(remove + "; COMMENT ON TABLE @t_notes IS 'x'"), upsert},
+		{"INSERT INTO @t_notes VALUES (1); DELETE FROM @t_notes", block(remove)},
+	} {
+		if setUp(t, withTurns).missesHolder(c[0], c[1]) {
+			t.Errorf("%s has missed %s", c[1], c[0])
+		}
+	}
+}
+
+// missesHolder reports whether a statement waits for another's row of a plain table, and then goes on without seeing that one's commit.
+func (s *session) missesHolder(held, taken string) bool {
+	holder := s.another(1)
+	s.do("CREATE TABLE @t_holds (id int PRIMARY KEY); CREATE TABLE @t_notes (id int REFERENCES @t_holds ON DELETE CASCADE); INSERT INTO @t_holds VALUES (1)")
+	holder.do("BEGIN;" + held + "; UPDATE @t SET n = 1 WHERE id = @1")
+	s.do("BEGIN; SELECT FROM @t WHERE id = @2")
+	id := s.ID()
+	var rows, code string
+	done := start(func() { _, code = s.send(taken) })
+	s.another(1).AwaitBlocked(id)
+	holder.do("COMMIT")
+	if done(); code == "" {
+		rows, code = s.send("SELECT n FROM @t WHERE id = @1")
+	}
+	s.do("ROLLBACK")
+	return rows != "1" && code != "40001"
+}
+
 func TestUpsertInAFunctionTakesOverNothingFromOtherUpserts(t *testing.T) {
 	s := setUp(t, withTurns)
 	s.do(`CREATE TABLE @t_counts (id int PRIMARY KEY, n int); CREATE FUNCTION @t_count(k int) RETURNS void LANGUAGE sql

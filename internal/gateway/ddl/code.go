@@ -47,7 +47,7 @@ func (c *change) runCode(source string) error {
 		if err := staysOnShardZero(u); err != nil {
 			return err
 		}
-		if err := c.apply(block, []shardwire.Statement{c.own()}, nil); err != nil {
+		if err := c.apply(block, []shardwire.Statement{c.claiming(u)}, nil); err != nil {
 			return err
 		}
 		// It may have used a partition that it made itself.

@@ -20,6 +20,22 @@ func onTables(locks, writes shardwire.Tables) shardwire.Access {
 	return shardwire.Access{Proved: true, Blind: true, Exclusive: true, Keys: shardwire.Keys{All: true}, Locks: locks, Writes: writes}
 }
 
+// claiming returns the client's code with the claims of row locks that PostgreSQL's list of locks does not show.
+func (c *change) claiming(u catalog.Usage) shardwire.Statement {
+	tables := func(way catalog.Touch) shardwire.Tables {
+		if u.AnyTable {
+			return shardwire.AllTables
+		}
+		return c.before.Tables(u.Footprint, way)
+	}
+	s := c.own()
+	s.Access.Seizes, s.Access.Removes, s.Access.Rekeys = tables(catalog.Seizes), tables(catalog.Removes), tables(catalog.Rekeys)
+	if c.before.Tables(u.Footprint, catalog.Locks) != 0 {
+		s.Access.Locks = shardwire.AllTables
+	}
+	return s
+}
+
 // standsApart reports whether r is a table whose rows no statement reaches under another table's name.
 func standsApart(r *catalog.Relation) bool {
 	return r.Kind != catalog.View && r.Parent == 0 && !r.HasHeirs() && !r.Partitioned

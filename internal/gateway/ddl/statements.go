@@ -94,14 +94,9 @@ func (c *change) runBlock(s *pg.DoStmt) error {
 // runPlain runs code on shard 0, where any DDL in it is refused.
 func (c *change) runPlain(u catalog.Usage) error {
 	c.Txn.Record()
-	part := c.part(c.own(), 0, false)
+	part := c.part(c.claiming(u), 0, false)
 	// Or the lock rule would turn its errors into restarts whenever anyone writes on shard 0.
 	part.Access.Shares, part.Access.Forgets = !u.Excludes && !u.AnyTable, u.RecallsShared
-	for _, touch := range u.Footprint {
-		if touch&catalog.Locks != 0 {
-			part.Access.Locks = shardwire.AllTables
-		}
-	}
 	run, err := c.start([]txn.Statement{part})
 	if err != nil {
 		return err

@@ -184,12 +184,8 @@ func (a *analysis) tablesAccess() shardwire.Access {
 		catalog.Reads: &access.Reads, catalog.Writes: &access.Writes, catalog.Locks: &access.Locks, catalog.Refers: &access.Refers,
 		catalog.Seizes: &access.Seizes, catalog.Removes: &access.Removes, catalog.Rekeys: &access.Rekeys,
 	}
-	for oid, touch := range r.footprint {
-		for way, tables := range sets {
-			if touch&way != 0 {
-				*tables |= a.catalog.Roots(oid)
-			}
-		}
+	for way, tables := range sets {
+		*tables = a.catalog.Tables(r.footprint, way)
 	}
 	if r.Notifies {
 		access.Writes |= shardwire.Notifications

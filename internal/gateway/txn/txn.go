@@ -195,11 +195,7 @@ func (t *Txn) RollbackTo(name string) error {
 	if err := t.do(func() error { return t.core.RollbackTo(name) }); err != nil {
 		return err
 	}
-	err := t.result()
-	if err != nil && !IsRestart(err) {
-		err = Restart("the savepoint could not be restored: " + err.Error())
-	}
-	if err != nil {
+	if err := attempt.Unrestored(t.result()); err != nil {
 		return t.fail(err)
 	}
 	return nil

@@ -153,11 +153,18 @@ func pumpEach(answers []*answer) (progress bool, err error) {
 // wait is the one way to wait for shards, and returns when something may have happened.
 // Meanwhile it drains, and sends a reader's rows that fall due.
 func (t *Txn) wait() error {
+	var grace time.Duration
 	if t.interrupt.Load() != nil {
-		return t.heedInterrupt()
+		if !t.holds(func() bool { grace = t.core.Grace(); return grace > 0 }) {
+			return t.heedInterrupt()
+		}
 	}
 	if progress, err := t.drain(); progress {
 		return err
+	}
+	if grace > 0 {
+		t.nap(grace)
+		return nil
 	}
 	var due time.Time
 	if t.out != nil && !t.core.Wrote() {

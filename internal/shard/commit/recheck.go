@@ -44,7 +44,7 @@ func (l *Ledger) Recheck(s *Sight, f Findings) Verdict {
 	}
 	for i := range s.parts {
 		p, missed := &s.parts[i], slices.Contains(f.Empty, i)
-		if !s.Since.IsZero() && s.Since.Less(l.log.lastCloser(&p.Touch)) {
+		if !s.Since.IsZero() && s.Since.Less(timestamp.Max(l.log.start, l.log.lastCloser(&p.Touch))) {
 			return s.conflict("the statement's snapshot lacks what the last holder of a table's lock has committed")
 		}
 		if l.missesReader(s, p) {

@@ -29,7 +29,7 @@ var errSettingsBetweenLocks = sqlerr.Unsupported("Change settings before the fir
 var readEverything = []shardwire.Statement{{SQL: "SELECT", Access: shardwire.Access{Traceless: true, NoCode: true}}}
 
 func (a *Attempt) holdForAnchor() {
-	a.view.anchor = anchoring
+	a.view.anchor, a.fragileSince = anchoring, a.env.Now()
 	a.goTo(anchorHeld)
 	a.askTick()
 	a.askLockers(shardwire.Request{Statements: readEverything, Flags: shardwire.Hold})

@@ -162,6 +162,8 @@ type try struct {
 	tick     timestamp.Timestamp
 	deadline time.Duration
 	result   error
+	// fragileSince is when an operation that has Grace began.
+	fragileSince time.Duration
 	// unconfirmed is for confirmLocks, when it has to wait for a busy branch and begin again.
 	unconfirmed timestamp.Timestamp
 

@@ -38,6 +38,8 @@ type Call struct {
 	// missed says that a statement found no row at the snapshot at. While behind, at is where it has to move.
 	missed bool
 	at     timestamp.Timestamp
+	// began says that its statements were the first of their stream.
+	began bool
 	// recent is its Done's Recent.
 	recent bool
 	// savepoints are the branch's once the Prefix has run.

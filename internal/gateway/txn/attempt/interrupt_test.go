@@ -51,6 +51,8 @@ func TestAFailedStatementIsStoppedBeforeItsSavepointIsReturnedTo(t *testing.T) {
 func TestASavepointCountsThoughItsReplyWasDropped(t *testing.T) {
 	for completed, want := range []string{sqlerr.CodeRestart, ""} {
 		s := newScript(t, ReadCommitted)
+		s.batch(insert(0)) // or the branch could simply be dropped
+		s.succeed(0)
 		s.wantCode("", s.Savepoint("s"))
 		r := s.batch(insert(0))
 		s.answer(0, shardwire.Done{Failure: shardwire.Failed, Completed: completed})

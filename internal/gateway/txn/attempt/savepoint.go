@@ -17,6 +17,8 @@ const (
 	// cancelGrace lets a statement on another shard of a failed batch get past its SAVEPOINT
 	// before it is cancelled, since the branch could not be rewound otherwise.
 	cancelGrace = 100 * time.Millisecond
+	// interruptGrace is how long a cancel or timeout lets an operation go on that no savepoint could undo.
+	interruptGrace = 2 * time.Second
 )
 
 // savepoints reach a branch only once a statement follows them there.
@@ -89,19 +91,43 @@ func (a *Attempt) RollbackTo(name string) error {
 		return err
 	}
 	if a.doomed {
-		return a.failure
+		return Unrestored(a.failure)
 	}
 	a.savepoints.open = a.savepoints.open[:depth+1]
 	a.result = nil
 	a.goTo(quiescing)
+	a.fragileSince = a.env.Now()
 	for _, s := range a.streams {
-		if s.branch && s.busy() {
+		if s.branch && s.busy() && !s.streamsBefore(a.savepoints.open[depth]) {
 			a.await(s.call)
 			a.deadline = a.env.Now() + cancelGrace
 		}
 	}
 	a.advance()
 	return nil
+}
+
+// Unrestored returns the error of a rollback to a savepoint that something has stopped.
+func Unrestored(cause error) error {
+	if cause == nil || IsRestart(cause) {
+		return cause
+	}
+	return Restart("the savepoint could not be restored: " + cause.Error())
+}
+
+// streamsBefore reports whether a busy branch only has an open result from before a savepoint, which has not reached it.
+func (s *Stream) streamsBefore(p savepoint) bool {
+	c := s.call
+	return c.Run != nil && !c.Run.dropped && !s.held && !slices.Contains(s.savepoints, p.serial) && !slices.Contains(c.savepoints, p.serial)
+}
+
+// Grace returns how much longer the caller should wait before it heeds a cancel or a timeout.
+func (a *Attempt) Grace() time.Duration {
+	anchors := a.view.anchor == anchoring && a.Busy() && a.savepoints.resumable()
+	if !anchors && a.stage != quiescing && a.stage != rewinding {
+		return 0
+	}
+	return a.fragileSince + interruptGrace - a.env.Now()
 }
 
 // cancelDropped stops the statements of a failed batch. Those of an open result are left to be buffered.
@@ -132,6 +158,8 @@ func (a *Attempt) rewindBranches() error {
 			statement := savepointStatement("ROLLBACK TO", depth)
 			statement.Options = shardwire.Rewinds
 			a.errand(s, shardwire.Request{Statements: []shardwire.Statement{statement}, View: a.plainView(s)})
+		case s.failure != nil && s.call.began && slices.Contains(s.call.savepoints, a.savepoints.open[depth].serial):
+			a.close(s) // it has nothing from before the savepoint
 		case s.failure != nil:
 			return Restart("a statement failed before its savepoint was set")
 		}

@@ -278,7 +278,7 @@ func (s *Stream) noteEffects(c *Call, done *shardwire.Done) {
 	if c.savepoints != nil && max(c.Completed, done.Completed) >= c.Prefix {
 		s.savepoints = c.savepoints
 	}
-	if s.kind == unbegun {
+	if c.began = s.kind == unbegun; c.began {
 		s.kind = native
 		if mode := r.View.Mode; (mode == shardwire.Exact || mode == shardwire.Movable) && !r.Flags.Has(shardwire.Native) {
 			s.kind = imported

@@ -228,6 +228,11 @@ func (a *Attempt) sendWave() {
 		req.Schema, req.Shards, req.Times, req.Flags = r.Schema, r.Shards, r.Times, flags|a.importFlag(c)
 		req.View, req.Times.Batch = a.viewFor(c), uint64(a.trips)
 		req.View.Since = a.since(c)
+		if r.More && a.view.unshared {
+			// An idle shard's clock lags, and the later steps would seem to have begun before another shard's failover.
+			last, _ := a.env.Oracle()
+			req.Clock = timestamp.Timestamp{Tick: last}
+		}
 		if w.last || !c.stream.branch {
 			req.Flags |= shardwire.Whole
 		}
