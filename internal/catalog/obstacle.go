@@ -106,8 +106,8 @@ func checkUnique(r *Relation) {
 	}
 }
 
-// placed reports whether every row's parent lies on the row's own shard.
-func placed(child, parent *Relation, k ForeignKey) bool {
+// Colocated reports whether every row's parent lies on the row's own shard.
+func Colocated(child, parent *Relation, k ForeignKey) bool {
 	if parent.Kind == Reference || parent.Kind == Plain && child.Kind == Plain {
 		return true
 	}
@@ -127,7 +127,7 @@ func placed(child, parent *Relation, k ForeignKey) bool {
 func (c *Catalog) hasLooseKey(r *Relation) bool {
 	for _, child := range c.relations {
 		for _, k := range child.ForeignKeys {
-			if parent := c.relationByOID[k.Parent]; parent != nil && (child == r || parent == r) && !placed(child, parent, k) {
+			if parent := c.relationByOID[k.Parent]; parent != nil && (child == r || parent == r) && !Colocated(child, parent, k) {
 				return true
 			}
 		}
@@ -136,7 +136,7 @@ func (c *Catalog) hasLooseKey(r *Relation) bool {
 }
 
 func checkForeignKey(child, parent *Relation, k ForeignKey) {
-	if !placed(child, parent, k) {
+	if !Colocated(child, parent, k) {
 		o := Obstacle{
 			Passing: child.Kind == Plain || parent.Kind == Plain,
 			Reason:  fmt.Sprintf("no shard can check the foreign key %s from the %s %s to the %s %s", k.Name, child.Kind, child.Name, parent.Kind, parent.Name),

@@ -271,3 +271,32 @@ func TestFunctionsAndTriggers(t *testing.T) {
 		"CREATE CONSTRAINT TRIGGER late AFTER INSERT ON account DEFERRABLE FOR EACH ROW EXECUTE FUNCTION log()")
 	s.placed("audit", "k", 10)
 }
+
+// Every row has its parent, so PostgreSQL would report no violation.
+func TestAKeyThatNoShardCanCheckIsNotCalledViolated(t *testing.T) {
+	s := begin(t)
+	s.RunEach("CREATE TABLE target (k int, n int, PRIMARY KEY (k, n))", "CREATE TABLE single (k int PRIMARY KEY)", "CREATE TABLE home (k int PRIMARY KEY)",
+		"CREATE TABLE t (k int, n int)", "CREATE TABLE waiting (k int)", "CREATE TABLE ahead (k int)",
+		"INSERT INTO target SELECT k, n FROM generate_series(1, 30) k, generate_series(1, 30) n", "INSERT INTO t SELECT k, 31 - k FROM generate_series(1, 30) k")
+	for _, table := range []string{"single", "home", "waiting", "ahead"} {
+		s.Run("INSERT INTO %s SELECT generate_series(1, 30)", table)
+	}
+	s.RunEach("ALTER TABLE waiting ADD CONSTRAINT pending FOREIGN KEY (k) REFERENCES single NOT VALID", "ALTER TABLE ahead ADD CONSTRAINT pending FOREIGN KEY (k) REFERENCES home NOT VALID")
+	for _, table := range []string{"target", "single", "t", "ahead"} {
+		s.Run("SELECT create_distributed_table('%s', 'k')", table)
+	}
+	for _, command := range []string{
+		"ALTER TABLE t ADD FOREIGN KEY (n) REFERENCES single",
+		"ALTER TABLE t ADD FOREIGN KEY (n, k) REFERENCES target",
+		"ALTER TABLE t ADD CONSTRAINT crossed FOREIGN KEY (k, n) REFERENCES target (n, k)",
+		fmt.Sprintf("ALTER TABLE t ADD other int DEFAULT %d REFERENCES single", s.keyOn(1)),
+		"ALTER TABLE waiting VALIDATE CONSTRAINT pending",
+		"ALTER TABLE ahead VALIDATE CONSTRAINT pending",
+	} {
+		s.refuses(command, inBlock(command), inBlock("PERFORM FROM home", "EXECUTE '"+command+"'"))
+	}
+	s.Run("INSERT INTO t VALUES (31, 1)")
+	for _, command := range []string{"ALTER TABLE t ADD FOREIGN KEY (k, n) REFERENCES target", "ALTER TABLE t ADD CONSTRAINT paired FOREIGN KEY (k) REFERENCES single"} {
+		s.Fails("23503", command, inBlock(command))
+	}
+}

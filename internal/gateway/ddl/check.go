@@ -176,24 +176,3 @@ func (c *change) commands(kind pg.AlterTableType) (found []*pg.AlterTableCmd) {
 func (c *change) relation(name *pg.RangeVar) *catalog.Relation {
 	return c.before.Relation(c.Path, name.GetSchemaname(), name.GetRelname())
 }
-
-// explainForeignKey replaces the violation that shard 0 reports for a new foreign key whose referenced rows are on other shards.
-func (c *change) explainForeignKey(err error) error {
-	if e, ok := errors.AsType[*sqlerr.Error](err); !ok || e.Code != "23503" {
-		return err
-	}
-	child := c.relation(c.Tree.GetAlterTableStmt().GetRelation())
-	for _, cmd := range c.commands(pg.AlterTableType_AT_AddConstraint) {
-		key := cmd.Def.GetConstraint()
-		if parent := c.relation(key.GetPktable()); child != nil && parent != nil && parent.Kind == catalog.Distributed && !mentionsKey(child, key) {
-			return sqlerr.Unsupported("Distribute both tables by columns that the foreign key pairs, and add it then.",
-				"no shard can check a foreign key from the %s %s to the %s %s", child.Kind, child.Name, parent.Kind, parent.Name)
-		}
-	}
-	return err
-}
-
-func mentionsKey(child *catalog.Relation, key *pg.Constraint) bool {
-	return child.Kind == catalog.Distributed &&
-		slices.ContainsFunc(key.FkAttrs, func(n *pg.Node) bool { return n.GetString_().GetSval() == child.KeyColumn().Name })
-}

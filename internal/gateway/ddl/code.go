@@ -3,7 +3,6 @@ package ddl
 import (
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -48,25 +47,15 @@ func (c *change) runCode(source string) error {
 			return err
 		}
 		if err := c.apply(block, []shardwire.Statement{c.claiming(u)}, nil); err != nil {
-			return err
+			return c.explainForeignKey(err)
 		}
 		// It may have used a partition that it made itself.
 		return staysOnShardZero(c.after.Analyze(source))
 	case c.Tree.GetDoStmt() != nil || u.CallsDDL || tree.Any(c.Tree, func(n *pg.Node) bool { return n.GetRangeVar() != nil }):
-		return c.explainUnmoved(c.everywhere(block))
+		return c.explainUnmoved(c.explainForeignKey(c.everywhere(block)))
 	}
 	return c.everywhere(single)
 }
-
-// explainUnmoved replaces a foreign key's violation in a block that places tables, whose rows move only when it has ended.
-func (c *change) explainUnmoved(err error) error {
-	if e, ok := errors.AsType[*sqlerr.Error](err); !ok || e.Code != "23503" || !placing.MatchString(c.SQL) {
-		return err
-	}
-	return sqlerr.Unsupported("Distribute or attach the table in a statement of its own.", "a foreign key cannot be checked before the rows have moved to their shards")
-}
-
-var placing = regexp.MustCompile(`(?i)create_(distributed|reference)_table|\battach\s+partition\b`)
 
 func staysOnShardZero(u catalog.Usage) error {
 	if u.Reach <= catalog.ShardZero {
