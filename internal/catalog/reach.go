@@ -125,6 +125,9 @@ func (c *Catalog) functionUsage(f *Function) Usage {
 		u.Reach = Unknown
 		return u
 	}
+	if u.misread {
+		return u
+	}
 	if !f.Declared {
 		// A trigger's proof is made for each table that uses it.
 		if u.Reach == Unknown && f.Reach != Unknown && u.pending == "" && c.mayStayWithRow(f) && (f.Trigger || c.inferKey(f)) {

@@ -34,6 +34,8 @@ type Usage struct {
 
 	// pending says why a table that it writes has a trigger that cannot run yet.
 	pending string
+	// misread says that no proof from its text holds.
+	misread bool
 	// named is the relation whose defaults the caller deals with.
 	named *Relation
 	// seen ends the walk through views, policies and foreign keys that refer to each other.
@@ -140,10 +142,20 @@ func (c *Catalog) usage(code *routine.Code, f *Function, types []uint32) Usage {
 		u.call(f)
 	}
 	c.useCasts(&u, code, types)
+	if u.misread = c.misreads(code, f, u.Code); u.misread {
+		u.Add(anything)
+		u.widen(c.dynamicReach(), `turns standard_conforming_strings off, and may run a function that has \' in its body`)
+	}
 	if keepsLock(code) {
 		u.widen(Unknown, keptLock)
 	}
 	return u
+}
+
+// misreads reports whether code may have PostgreSQL end a string elsewhere than routine does, in itself or in a function that it calls.
+func (c *Catalog) misreads(code *routine.Code, f *Function, calls bool) bool {
+	turnsOff := f != nil && f.StringsClause || slices.ContainsFunc(code.Sets, func(s Setting) bool { return s.Name == "standard_conforming_strings" })
+	return turnsOff && slices.ContainsFunc(c.functions, func(g *Function) bool { return (calls || g == f) && strings.Contains(g.Source, `\'`) })
 }
 
 const keptLock = "takes or releases a session-level advisory lock"

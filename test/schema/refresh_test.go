@@ -1,6 +1,7 @@
 package schema_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/sluicedb/sluice/test/testcluster"
@@ -145,4 +146,47 @@ func TestASessionKeepsWhatADefaultSetsInAFunction(t *testing.T) {
 	s.RunEach("CREATE TABLE marked (s text DEFAULT set_config('app.mark', 'mine', false))",
 		"CREATE FUNCTION add_mark() RETURNS void LANGUAGE plpgsql AS 'BEGIN INSERT INTO marked DEFAULT VALUES; END'", "SELECT add_mark()")
 	s.Want("mine", "SHOW app.mark")
+}
+
+func TestRefreshLeavesNoCodeToTheCommit(t *testing.T) {
+	admin, tenant := withTenant(t)
+	tenant.RunEach(strings.Replace(onlyAs(schemaOf(t)), "()", "(int)", 1), "CREATE TABLE deferring (k int, EXCLUDE ((k + watched(k)) WITH =) INITIALLY DEFERRED)",
+		`CREATE FUNCTION clash() RETURNS int LANGUAGE plpgsql AS 'BEGIN INSERT INTO deferring VALUES (1), (1); RETURN 1; END'`,
+		"CREATE MATERIALIZED VIEW near AS SELECT clash() WITH NO DATA", "CREATE MATERIALIZED VIEW far AS SELECT clash() FROM spread WITH NO DATA")
+	admin.Fails("42501", "REFRESH MATERIALIZED VIEW near")
+	admin.refuses("REFRESH MATERIALIZED VIEW far")
+}
+
+// These concern a whole database, and the domain is allowed only while all tables are plain.
+func TestRefreshLendsNoRoleThroughCodeThatIsNotRead(t *testing.T) {
+	s := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1}).Session(t, 0)
+	s.RunEach("CREATE ROLE owners ROLE sluice", "GRANT ALL ON SCHEMA public TO owners")
+	const hidden = `PERFORM 'a\' , ' , set_config($x$role$x$, $x$none$x$, true) --'` + "\n;"
+	for _, code := range []string{
+		`CREATE DOMAIN leaving int CHECK (query_to_xml('SELECT set_config(''role'', ''none'', true)', true, true, '') IS NOT NULL);
+			CREATE FUNCTION who() RETURNS text LANGUAGE plpgsql AS 'DECLARE n public.leaving := 1; BEGIN RETURN current_user; END'`,
+		"CREATE FUNCTION who() RETURNS text LANGUAGE plpgsql SET standard_conforming_strings = off AS $$ BEGIN " + hidden + " RETURN current_user; END $$",
+		"CREATE FUNCTION inner_who() RETURNS text LANGUAGE sql AS $$ SELECT" + hidden[len("PERFORM"):] + " SELECT current_user $$;" +
+			"CREATE FUNCTION who() RETURNS text LANGUAGE sql SET standard_conforming_strings = 0 AS 'SELECT public.inner_who()'",
+	} {
+		s.RunEach("SET ROLE owners", code, "CREATE MATERIALIZED VIEW m AS SELECT who() WITH NO DATA", "RESET ROLE")
+		s.Fails("42501", "REFRESH MATERIALIZED VIEW m")
+		s.RunEach("DROP FUNCTION who CASCADE", "DROP DOMAIN IF EXISTS leaving")
+	}
+	s.RunEach("CREATE TABLE t AS SELECT generate_series(1, 9) k", "SELECT create_distributed_table('t', 'k')",
+		`CREATE FUNCTION counted() RETURNS bigint LANGUAGE sql SET standard_conforming_strings = off AS $$ SELECT length('a\' || ') * 0 + count(*) FROM t --')`+"\n$$")
+	s.Fails("0A000", "SELECT counted()")
+}
+
+func TestRefreshAnswersAsPostgreSQL(t *testing.T) {
+	s := begin(t)
+	s.RunEach("CREATE TABLE t (k int)", "SELECT create_distributed_table('t', 'k')", "INSERT INTO t VALUES (1)",
+		"CREATE FUNCTION loud() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE 'computed'; RETURN 1; END $$",
+		"CREATE MATERIALIZED VIEW m AS SELECT k, loud() FROM t WITH NO DATA", "CREATE UNIQUE INDEX ON m (k)")
+	s.refuses("REFRESH MATERIALIZED VIEW CONCURRENTLY m")
+	for _, statement := range []string{"REFRESH MATERIALIZED VIEW m", "REFRESH MATERIALIZED VIEW CONCURRENTLY m", "CREATE TABLE copied AS SELECT loud() FROM t"} {
+		if out := tool(t, nil, "psql", "-X", dsn(t, cluster, 0, nil), "-c", "SET search_path = "+schemaOf(t), "-c", statement); strings.Count(out, "NOTICE:  computed") != 1 {
+			t.Errorf("%s gave %q", statement, out)
+		}
+	}
 }

@@ -184,6 +184,7 @@ BEGIN
     'Types', ARRAY(SELECT unnest(coalesce(proallargtypes, proargtypes::oid[]))::bigint),
     'Cursors', (SELECT array_agg(n - 1) FROM unnest(coalesce(proallargtypes, proargtypes::oid[])) WITH ORDINALITY AS a (t, n) WHERE t = 'refcursor'::regtype),
     'Configures', (SELECT true FROM unnest(proconfig) AS c (setting) WHERE split_part(setting, '=', 1) LIKE '%.%' LIMIT 1),
+    'StringsClause', (SELECT true FROM unnest(proconfig) AS c (setting) WHERE setting ~* '^standard_conforming_strings=(?!(on|true)$)' LIMIT 1),
     'RoleClause', (SELECT true FROM unnest(proconfig) AS c (setting) WHERE lower(split_part(setting, '=', 1)) IN ('role', 'session_authorization') LIMIT 1),
     'Owner', proowner::bigint, 'Defaults', pronargdefaults, 'Variadic', provariadic <> 0,
     'Declared', label IS NOT NULL, 'KeyArgument', substring(label FROM '\d+')::int, 'Implicit', sluice.is_implicit(target),

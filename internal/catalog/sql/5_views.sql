@@ -48,7 +48,7 @@ END $$;
 REVOKE EXECUTE ON FUNCTION sluice.make_readers FROM PUBLIC;
 
 -- While it is open, a materialized view is a table that its owner can fill. Only the transaction itself sees that. This returns the owner.
-CREATE FUNCTION sluice.open_view(target regclass, token bytea) RETURNS name LANGUAGE plpgsql :PRIVILEGED AS $$
+CREATE FUNCTION sluice.open_view(target regclass, must_have_rows boolean, token bytea) RETURNS name LANGUAGE plpgsql :PRIVILEGED AS $$
 DECLARE
   view pg_class := (SELECT c FROM pg_class c WHERE oid = target AND relkind = 'm');
 BEGIN
@@ -59,6 +59,9 @@ BEGIN
   -- LOCK takes no materialized view. This changes nothing, runs no user's code, and keeps DDL and VACUUM away for
   -- the rest of the transaction. It must come first, since they hold their lock while they write the view's row below.
   EXECUTE format('ALTER MATERIALIZED VIEW %s RESET (sluice_no_option)', target);
+  IF must_have_rows AND NOT (SELECT relispopulated FROM pg_class WHERE oid = target FOR NO KEY UPDATE) THEN
+    RAISE feature_not_supported USING MESSAGE = 'CONCURRENTLY cannot be used when the materialized view is not populated', HINT = 'Refresh it once without.';
+  END IF;
   UPDATE pg_class SET relkind = 'r', relhasrules = false, relispopulated = true WHERE oid = target;
   EXECUTE format('LOCK %s IN EXCLUSIVE MODE', target);
   RETURN pg_get_userbyid(view.relowner);

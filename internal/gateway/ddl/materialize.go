@@ -69,7 +69,7 @@ func (c *change) refill(s *pg.RefreshMatViewStmt, view *catalog.Relation) error 
 		return sqlerr.New("25006", "cannot execute REFRESH MATERIALIZED VIEW in a read-only transaction")
 	}
 	c.Txn.Record()
-	err := c.materialize(view)
+	err := c.materialize(view, s.Concurrent)
 	c.setTag("REFRESH MATERIALIZED VIEW")
 	return err
 }
@@ -78,7 +78,7 @@ func (c *change) refill(s *pg.RefreshMatViewStmt, view *catalog.Relation) error 
 func (c *change) onFirstAlone() error { return c.apply(single, []shardwire.Statement{c.own()}, nil) }
 
 // materialize gives a view the rows of its query. As in PostgreSQL, that runs as the view's owner.
-func (c *change) materialize(view *catalog.Relation) error {
+func (c *change) materialize(view *catalog.Relation, concurrently bool) error {
 	query, err := c.storedQuery(view)
 	if err != nil {
 		return err
@@ -88,7 +88,7 @@ func (c *change) materialize(view *catalog.Relation) error {
 		defer func(shared *catalog.Catalog) { c.after = shared }(c.after)
 		c.after = c.after.WithTemporary(nil)
 	}
-	owner, err := c.ask(privileged("open_view", view.QualifiedName()))
+	owner, err := c.ask(privileged("open_view", view.QualifiedName(), strconv.FormatBool(concurrently)))
 	if err != nil {
 		return err
 	}
@@ -106,11 +106,12 @@ func (c *change) materialize(view *catalog.Relation) error {
 
 // storedQuery returns a view's query as a statement that means the same and stays with its role, or refuses.
 func (c *change) storedQuery(view *catalog.Relation) (*pg.Node, error) {
-	if u := c.after.AnalyzeQuery(view); mayLeaveRole(u.Effects, u.Sets) {
+	u := c.after.AnalyzeQuery(view)
+	if mayLeaveRole(u.Effects, u.Sets) {
 		return nil, sqlerr.Unsupported("Use a table, and fill it with INSERT ... SELECT.", "the query of %s may change a setting, and needs several shards", view.Name)
 	}
 	if view.Owner != c.Options.Role {
-		if err := c.checkAttached(view); err != nil {
+		if err := c.checkUnnamed(view, u.Footprint); err != nil {
 			return nil, err
 		}
 	}
@@ -147,11 +148,30 @@ func (c *change) attached(test func(*catalog.Function) bool) (string, error) {
 	return found.value(), err
 }
 
-// checkAttached refuses while code that could change the role may run unnamed.
-func (c *change) checkAttached(view *catalog.Relation) error {
-	found, err := c.attached(func(f *catalog.Function) bool { return mayLeaveRole(f.Effects, f.Sets) })
+// checkUnnamed refuses while code that no query names could run as another role than the view's owner.
+func (c *change) checkUnnamed(view *catalog.Relation, used catalog.Footprint) error {
+	refuse := func(why string) error {
+		return sqlerr.Unsupported("Log in as "+view.Owner+" to do so.", "%s cannot be filled for its owner, because %s", view.Name, why)
+	}
+	if mayLeaveRole(c.after.Hidden, nil) || c.defers(c.after.HiddenFootprint) {
+		return refuse("the check of a domain could run code as another role")
+	}
+	if c.defers(used) {
+		return refuse("its query writes a table whose constraints may be checked at the commit")
+	}
+	found, err := c.attached(func(f *catalog.Function) bool { return mayLeaveRole(f.Effects, f.Sets) || c.defers(f.Footprint) })
 	if err != nil || found == "" {
 		return err
 	}
-	return sqlerr.Unsupported("Log in as "+view.Owner+" to do so.", "%s cannot be filled for its owner, because the function %s could change the role", view.Name, found)
+	return refuse("the function " + found + " could run code as another role")
+}
+
+// defers reports whether a write may leave a check to the commit, which computes an index's expressions as the session's role.
+func (c *change) defers(used catalog.Footprint) bool {
+	for oid, touch := range used {
+		if r := c.after.RelationByOID(oid); touch&catalog.Writes != 0 && r != nil && r.Deferrable {
+			return true
+		}
+	}
+	return false
 }

@@ -163,7 +163,7 @@ func (c *change) createAs(s *pg.CreateTableAsStmt) error {
 		return nil
 	}
 	if s.Objtype == pg.ObjectType_OBJECT_MATVIEW {
-		return c.materialize(c.after.Relations()[created])
+		return c.materialize(c.after.Relations()[created], false)
 	}
 	return c.fill(c.after.Relations()[created], "", shell.Query)
 }
@@ -185,6 +185,8 @@ func (c *change) fill(table *catalog.Relation, role string, query *pg.Node) erro
 	for m, rest := pgwire.Cut(messages); m != nil; m, rest = pgwire.Cut(rest) {
 		if count, ok := strings.CutPrefix(string(m.Body()), "INSERT 0 "); ok && m.Type() == 'C' {
 			c.setTag("SELECT " + strings.TrimSuffix(count, "\x00"))
+		} else if m.Type() == 'N' {
+			c.messages = append(c.messages, m...)
 		}
 	}
 	return tidy(err, false)
