@@ -10,6 +10,6 @@
 
 `COMMENT`, a `GRANT` on tables, and `CREATE VIEW` of a name that no function uses now [declare their tables](../ddl-locks.md#which-tables-ddl-concerns) too, so they end no export whose function does read a table.
 
-**What is left.** Such an export still gets 40001 from other DDL, such as `CREATE FUNCTION` or `REVOKE` (`new-function-ends-export`).
+**What is left.** Most new functions, triggers, policies, sequences and `REVOKE` on a table [followed](unrelated-ddl-restarts-statement.md#what-was-fixed). Such an export still gets 40001 from other DDL, such as a function's replacement or a new type (`replaced-function-ends-export`).
 
 **Test.** `TestDDLElsewhereEndsNoExportWhoseFunctionUsesNoTable` and `TestHarmlessDDLEndsNoExportWhoseFunctionReadsATable` in `test/transactions`.

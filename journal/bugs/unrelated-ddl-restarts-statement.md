@@ -1,6 +1,6 @@
 # DDL on something else restarts a statement at READ COMMITTED
 
-Found by the SQL generator, which at first kept its sessions' DDL apart from their statements to avoid it. It is open.
+Found by the SQL generator, which at first kept its sessions' DDL apart from their statements to avoid it. It is open for the kinds of DDL that are not listed below.
 
 ## How it shows
 
@@ -9,6 +9,19 @@ In a `READ COMMITTED` transaction that has had a result, a write across shards i
 ## Cause
 
 A shard refuses a request that was planned before a change which may concern it. Only the common forms of table DDL [say what they concern](../ddl-locks.md#which-tables-ddl-concerns). A statement that has had an effect cannot be planned again.
+
+## What was fixed
+
+More kinds of statement now say what they concern.
+
+| Kind | Concerns | Right because |
+| --- | --- | --- |
+| Making, changing or dropping a trigger or policy | Its table | `ENABLE TRIGGER` and `ENABLE ROW LEVEL SECURITY` change as much, and did so already. |
+| `REVOKE` on named tables | Those | A plan rests only on rights to the tables that it lists. Sequences and views are left out. |
+| `CREATE SEQUENCE` | Itself | A table with a `serial` makes one too. |
+| A function whose name no other function or type has | Nothing | A call of a name that means nothing is never proved to stay on some tables, so any DDL concerns it. |
+
+A function that takes one argument is left out: `(x).name` calls it, and a plan that did not know it took that for a field. A replaced function would need a third kind of extent, "all that runs code", in the shard's core, and was not tried. A statement that runs stored code still restarts for any DDL that commits as it begins.
 
 ## What was weighed
 
@@ -21,4 +34,4 @@ Neither was built. The generator runs DDL beside every statement that is its tra
 
 ## Test
 
-`TestUnrelatedDDLBetweenAStatementsSteps` in `test/schema`, marked as a known bug.
+`TestADeploymentBetweenAStatementsSteps` and `TestDDLThatMayConcernAStatementRestartsIt` in `test/schema`. `TestUnrelatedDDLBetweenAStatementsSteps` there is marked as a known bug.

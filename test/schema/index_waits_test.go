@@ -174,5 +174,7 @@ func TestADumpThatBeginsDuringAConcurrentDrop(t *testing.T) {
 	dump.Run("COMMIT")
 	_, err := dropped()
 	testcluster.Check(t, err)
-	testcluster.KnownBug(t, "dump-holds-dropped-index", strings.Contains(definition, "sluice_building_"))
+	if want := "CREATE INDEX i ON " + schemaOf(t) + ".built USING btree (k)"; definition != want {
+		t.Errorf("the dump would have %q, not %q", definition, want)
+	}
 }

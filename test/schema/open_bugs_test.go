@@ -16,17 +16,9 @@ func TestABlockWithTwoFaults(t *testing.T) {
 }
 
 func TestUnrelatedDDLBetweenAStatementsSteps(t *testing.T) {
-	s, holder, other := begin(t), open(t, 0), open(t, 1)
-	s.RunEach("CREATE TABLE t (k int PRIMARY KEY)", "SELECT create_distributed_table('t', 'k')", "INSERT INTO t SELECT generate_series(1, 30)",
-		"BEGIN ISOLATION LEVEL READ COMMITTED", "SELECT 1")
-	holder.RunEach("BEGIN ISOLATION LEVEL READ COMMITTED", "SELECT FROM t WHERE k = 1 FOR UPDATE")
-	id := s.ID()
-	updated := s.Start("UPDATE t SET k = k + 100")
-	other.AwaitBlocked(id)
-	other.Run("CREATE FUNCTION unrelated() RETURNS int LANGUAGE sql RETURN 1")
-	holder.Run("COMMIT")
-	_, err := updated()
-	s.Run("ROLLBACK")
+	s := withRowsToMove(t)
+	s.Run("CREATE FUNCTION unrelated() RETURNS int LANGUAGE sql RETURN 1")
+	err := s.moveRowsAround("CREATE OR REPLACE FUNCTION unrelated() RETURNS int LANGUAGE sql RETURN 2")
 	testcluster.KnownBug(t, "unrelated-ddl-restarts-statement", testcluster.SQLState(err) == "40001")
 }
 

@@ -110,6 +110,7 @@ func TestHarmlessDDLEndsNoExportWhoseFunctionReadsATable(t *testing.T) {
 	other.do("CREATE VIEW @t_view AS SELECT id FROM @t")
 	other.do("COMMENT ON VIEW @t_view IS 'new'")
 	other.do("GRANT SELECT ON @t_view TO PUBLIC")
+	other.do("CREATE FUNCTION @t_unrelated() RETURNS int LANGUAGE sql RETURN 1")
 	got := 1
 	for rows.Next() {
 		got++
@@ -119,17 +120,18 @@ func TestHarmlessDDLEndsNoExportWhoseFunctionReadsATable(t *testing.T) {
 	}
 }
 
-func TestANewFunctionBesideAnExportWhoseFunctionReadsATable(t *testing.T) {
+func TestAReplacedFunctionBesideAnExportWhoseFunctionReadsATable(t *testing.T) {
 	s := setUp(t, withTurns).withRate()
 	s.do(`INSERT INTO @t SELECT generate_series(1001, 21000), 0;
-		CREATE FUNCTION @t_label(i int) RETURNS text STABLE LANGUAGE plpgsql AS $$ BEGIN RETURN repeat('x', 3000) || i || @t_rate(); END $$`)
+		CREATE FUNCTION @t_label(i int) RETURNS text STABLE LANGUAGE plpgsql AS $$ BEGIN RETURN repeat('x', 3000) || i || @t_rate(); END $$;
+		CREATE FUNCTION @t_unrelated() RETURNS int LANGUAGE sql RETURN 0`)
 	rows, err := s.Query(t.Context(), s.names.Replace("SELECT @t_label(id) FROM @t"))
 	testcluster.Check(t, err)
 	rows.Next()
-	s.another(1).do("CREATE FUNCTION @t_unrelated() RETURNS int LANGUAGE sql RETURN 1")
+	s.another(1).do("CREATE OR REPLACE FUNCTION @t_unrelated() RETURNS int LANGUAGE sql RETURN 1")
 	for rows.Next() {
 	}
-	testcluster.KnownBug(t, "new-function-ends-export", testcluster.SQLState(rows.Err()) == "40001")
+	testcluster.KnownBug(t, "replaced-function-ends-export", testcluster.SQLState(rows.Err()) == "40001")
 }
 
 func TestAFunctionIsReplacedByOneThatReadsDuringAnExport(t *testing.T) {

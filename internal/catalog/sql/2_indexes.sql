@@ -91,6 +91,14 @@ BEGIN
   END IF;
 END $$;
 
+-- A dump lists the indexes of its snapshot, but pg_get_indexdef reads the latest catalog, in which one may have been retired since.
+-- So this gives a scaffold the name that the snapshot has for it. As for nextval, the planner puts it in place of the built-in function.
+CREATE FUNCTION sluice.backend_indexdef(oid) RETURNS text LANGUAGE internal STABLE STRICT PARALLEL SAFE AS 'pg_get_indexdef';
+CREATE FUNCTION sluice.index_definition(index oid) RETURNS text LANGUAGE sql STABLE STRICT PARALLEL SAFE
+  RETURN (SELECT coalesce((SELECT parts[1] || quote_ident(relname) || parts[2] FROM pg_class WHERE oid = index AND parts IS NOT NULL), definition)
+    FROM sluice.backend_indexdef(index) definition, regexp_match(definition, '^(CREATE (?:UNIQUE )?INDEX )"?sluice_building_[0-9a-f_]+"?( ON .*)$') parts);
+CREATE OR REPLACE FUNCTION pg_catalog.pg_get_indexdef(oid) RETURNS text LANGUAGE sql STABLE STRICT PARALLEL SAFE RETURN sluice.index_definition($1);
+
 -- Follows each DDL statement. No catalog shows what REINDEX has left on a shard other than 0, so that must not outlast the index that it copies.
 CREATE FUNCTION sluice.settle_scaffolds() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE

@@ -41,16 +41,17 @@ func standsApart(r *catalog.Relation) bool {
 	return r.Kind != catalog.View && r.Parent == 0 && !r.HasHeirs() && !r.Partitioned
 }
 
-// mayKeepToTables reports whether the statement is of a kind that changes nothing but tables, and calls no user's function.
+// mayKeepToTables reports whether the statement is of a kind that changes nothing but tables, or adds a function, and calls no user's function.
 func (c *change) mayKeepToTables() bool {
 	drop := c.Tree.GetDropStmt()
 	if c.Tree.GetViewStmt().GetReplace() && c.relation(c.Tree.GetViewStmt().View) != nil {
 		return false
 	}
 	switch c.Tree.Node.(type) {
-	case *pg.Node_AlterTableStmt, *pg.Node_IndexStmt, *pg.Node_CreateStmt, *pg.Node_TruncateStmt, *pg.Node_CommentStmt, *pg.Node_ViewStmt:
+	case *pg.Node_AlterTableStmt, *pg.Node_IndexStmt, *pg.Node_CreateStmt, *pg.Node_TruncateStmt, *pg.Node_CommentStmt, *pg.Node_ViewStmt,
+		*pg.Node_CreateTrigStmt, *pg.Node_CreatePolicyStmt, *pg.Node_AlterPolicyStmt, *pg.Node_CreateSeqStmt, *pg.Node_CreateFunctionStmt:
 	case *pg.Node_GrantStmt:
-		if grant := c.Tree.GetGrantStmt(); !grant.IsGrant || grant.Objtype != pg.ObjectType_OBJECT_TABLE {
+		if grant := c.Tree.GetGrantStmt(); grant.Objtype != pg.ObjectType_OBJECT_TABLE || !grant.IsGrant && grant.Targtype != pg.GrantTargetType_ACL_TARGET_OBJECT {
 			return false
 		}
 	case *pg.Node_RenameStmt:
@@ -58,7 +59,8 @@ func (c *change) mayKeepToTables() bool {
 			return false
 		}
 	case *pg.Node_DropStmt:
-		if drop.RemoveType != pg.ObjectType_OBJECT_TABLE && drop.RemoveType != pg.ObjectType_OBJECT_INDEX || drop.Behavior == pg.DropBehavior_DROP_CASCADE {
+		kinds := []pg.ObjectType{pg.ObjectType_OBJECT_TABLE, pg.ObjectType_OBJECT_INDEX, pg.ObjectType_OBJECT_TRIGGER, pg.ObjectType_OBJECT_POLICY}
+		if !slices.Contains(kinds, drop.RemoveType) || drop.Behavior == pg.DropBehavior_DROP_CASCADE {
 			return false
 		}
 	default:
@@ -98,6 +100,18 @@ func (c *change) extent() (shardwire.Access, bool) {
 	if named := c.relation(cmp.Or(c.Tree.GetAlterTableStmt().GetRelation(), c.Tree.GetRenameStmt().GetRelation())); named != nil {
 		concerned = append(concerned, named)
 	}
+	if grant := c.Tree.GetGrantStmt(); grant != nil && !grant.IsGrant {
+		for _, name := range grant.Objects {
+			r := c.relation(name.GetRangeVar())
+			if r == nil || r.Kind == catalog.Sequence { // a statement does not list the sequences that it draws from
+				return shardwire.Access{}, false
+			}
+			concerned = append(concerned, r)
+		}
+	}
+	if s := c.Tree.GetCreateFunctionStmt(); s != nil && !c.isUnusedFunction(s) {
+		return shardwire.Access{}, false
+	}
 	for _, r := range c.after.Relations() {
 		old := c.before.RelationByOID(r.OID)
 		newlyNamed := old == nil || old.Name != r.Name || old.Schema != r.Schema
@@ -129,6 +143,16 @@ func (c *change) isUnusedView(r *catalog.Relation) bool {
 	return r.Kind == catalog.View && c.before.RelationByOID(r.OID) == nil && !slices.ContainsFunc(c.before.UserFunctions(), func(f *catalog.Function) bool {
 		return f.Body() != nil && slices.ContainsFunc(f.Body().Tables, func(t routine.Table) bool { return t.Name.Name == r.Name })
 	})
+}
+
+// isUnusedFunction reports whether no plan can have taken the name of a new function for something else. Whatever calls a name
+// that means nothing is not Proved, and so is concerned by any DDL. But a call with one argument can be written as a field.
+func (c *change) isUnusedFunction(s *pg.CreateFunctionStmt) bool {
+	_, name := tree.Name(s.Funcname)
+	path := catalog.Path(append(c.after.SchemasWith(name), "pg_catalog"))
+	made := c.after.Functions(path, "", name)
+	return len(made) == 1 && c.before.FunctionByOID(made[0].OID) == nil && !made[0].Builtin() && !made[0].Takes(1) &&
+		!slices.ContainsFunc(c.after.Types(), func(t *catalog.Type) bool { return t.Name == name }) && !c.after.ChangesCode(c.before)
 }
 
 // mayRunCode reports whether DDL on r may set off a function that changes anything.

@@ -34,7 +34,10 @@ func (c *change) repair() error {
 	if len(steps)+len(tables) == 0 {
 		return nil
 	}
-	c.narrow = false
+	c.narrow = c.narrow && tables == nil && !slices.ContainsFunc(c.after.UserFunctions(), func(f *catalog.Function) bool {
+		_, differs := f.Rebound()
+		return differs && c.before.FunctionByOID(f.OID) != nil
+	})
 	if len(tables) > 0 {
 		steps = append(steps, func() error {
 			return c.do(c.all(), privileged("begin_change", string(single), ""), privileged("begin_move"))
