@@ -242,3 +242,44 @@ func TestRepairsRunATablesCodeAsItsOwner(t *testing.T) {
 	s.Want("3000|3000|1", `SELECT count(DISTINCT id), count(DISTINCT other), count(DISTINCT u) FROM d, r
 		WHERE d.note = E'a\t"b", (\\' AND r.note IS NULL AND d.n = d.k AND d.twice = 2 * d.k`)
 }
+
+func TestACheckOnTheClockMeetsAnOlderOne(t *testing.T) {
+	eachForm(t, func(s session, form func(...string) string) {
+		s.RunEach("CREATE TABLE dated (k int, d date, said text) PARTITION BY LIST (k)", "CREATE TABLE dated0 PARTITION OF dated DEFAULT",
+			"CREATE TABLE elder (d date, said text)", "SELECT create_distributed_table('dated', 'k')")
+		for _, condition := range []string{"d <= CURRENT_DATE", "said::date <= LOCALTIMESTAMP(2)"} {
+			past := "CONSTRAINT past CHECK (" + condition + ")"
+			toPartition, toParent := "ALTER TABLE dated0 ADD "+past, "ALTER TABLE dated ADD "+past
+			for _, steps := range [][]string{
+				{toPartition, form(toParent)},
+				{form(toPartition, toParent)},
+				{"ALTER TABLE elder ADD " + past, "CREATE TABLE heir () INHERITS (elder)", form("ALTER TABLE heir ADD " + past)},
+				{toPartition, form("ALTER TABLE dated ADD seen date DEFAULT CURRENT_DATE, ADD " + past)},
+				{toParent, form("CREATE TABLE dated1 (k int, d date, said text, "+past+")", "ALTER TABLE dated ATTACH PARTITION dated1 FOR VALUES IN (1)")},
+				{form(toParent, "CREATE TABLE dated1 (LIKE dated INCLUDING CONSTRAINTS)", "ALTER TABLE dated ATTACH PARTITION dated1 FOR VALUES IN (1)")},
+				{toParent, form("CREATE TABLE dated1 PARTITION OF dated (" + past + ") FOR VALUES IN (1)")},
+				{"ALTER TABLE elder ADD " + past, form("CREATE TABLE heir (" + past + ") INHERITS (elder)")},
+			} {
+				s.Run("BEGIN")
+				s.RunEach(steps...)
+				s.Want("t|1|t", `SELECT count(*) > 1, count(DISTINCT pg_get_constraintdef(oid)), bool_and(conbin::text ~ 'FUNCEXPR [^{]*\(\{SQLVALUEFUNCTION')
+					FROM pg_constraint WHERE conname = 'past' AND connamespace = current_schema::regnamespace`)
+				s.Run("ROLLBACK")
+			}
+		}
+	})
+}
+
+// PostgreSQL gives 23502 for the row on shard 1.
+func TestABlockThatTriesACommandAndUndoesIt(t *testing.T) {
+	s := begin(t)
+	s.RunEach("CREATE TABLE t (k int, v int)", "SELECT create_distributed_table('t', 'k')", fmt.Sprintf("INSERT INTO t VALUES (%d)", s.keyOn(1)), "CREATE TABLE tried (what text)")
+	undone := func(command string) string {
+		return "BEGIN " + command + "; RAISE 'undo'; EXCEPTION WHEN raise_exception THEN END"
+	}
+	const strict, note = "ALTER TABLE t ALTER v SET NOT NULL", "INSERT INTO tried VALUES ('would work')"
+	s.Fails("23502", inBlock(undone(strict)))
+	s.refuses(inBlock(undone(strict), note), inBlock(note, undone(undone(strict)), "ALTER TABLE t ADD w int"))
+	s.Run(inBlock("ALTER TABLE t ALTER k SET NOT NULL", undone("ALTER TABLE t ADD w int"), undone("ALTER TABLE tried ALTER what SET NOT NULL"), note))
+	s.Want("would work", "TABLE tried")
+}

@@ -21,11 +21,3 @@ func TestUnrelatedDDLBetweenAStatementsSteps(t *testing.T) {
 	err := s.moveRowsAround("CREATE OR REPLACE FUNCTION unrelated() RETURNS int LANGUAGE sql RETURN 2")
 	testcluster.KnownBug(t, "unrelated-ddl-restarts-statement", testcluster.SQLState(err) == "40001")
 }
-
-func TestABlocksCheckOnTheClockMeetsAPartitions(t *testing.T) {
-	s := begin(t)
-	const past = " ADD CONSTRAINT past CHECK (d <= CURRENT_DATE)"
-	s.RunEach("CREATE TABLE t (k int, d date) PARTITION BY RANGE (k)", "CREATE TABLE t1 PARTITION OF t DEFAULT", "SELECT create_distributed_table('t', 'k')", "ALTER TABLE t1"+past)
-	_, err := s.Try(inBlock("ALTER TABLE t" + past))
-	testcluster.KnownBug(t, "block-check-does-not-merge", testcluster.SQLState(err) == "42710")
-}

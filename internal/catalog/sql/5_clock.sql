@@ -65,8 +65,8 @@ END $$;
 CREATE FUNCTION sluice.is_users(schema oid, function name) RETURNS boolean LANGUAGE sql STABLE
   RETURN schema <> 'pg_catalog'::regnamespace AND (schema <> to_regnamespace('sluice') OR function ^@ 'default_');
 
--- Applies with_clock to the expressions that were stored at most so many transactions ago.
-CREATE FUNCTION sluice.bind_expressions(oldest integer) RETURNS void LANGUAGE plpgsql AS $$
+-- Applies with_clock to the expressions that were stored at most so many transactions ago, in one catalog if that is given.
+CREATE FUNCTION sluice.bind_stored(oldest integer, only_in text DEFAULT NULL) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   keyword CONSTANT text := 'SQLVALUEFUNCTION :op [0-8] |' || sluice.conversions_pattern();
   place record;
@@ -83,7 +83,7 @@ BEGIN
     UNION ALL SELECT 'pg_proc', 'proargdefaults', 0, oid, proargdefaults FROM pg_proc WHERE oid >= 16384 AND sluice.is_users(pronamespace, proname) AND age(xmin) <= oldest
     UNION ALL SELECT 'pg_type', 'typdefaultbin', 0, oid, typdefaultbin FROM pg_type WHERE oid >= 16384 AND age(xmin) <= oldest
   ) AS stored (catalog, field, owner, id, expression)
-  WHERE CASE WHEN expression::text ~ keyword THEN sluice.with_clock(expression)::text <> expression::text END
+  WHERE catalog = coalesce(only_in, catalog) AND CASE WHEN expression::text ~ keyword THEN sluice.with_clock(expression)::text <> expression::text END
   LOOP
     EXECUTE format('UPDATE %I SET %I = sluice.with_clock(%2$I) WHERE oid = $1', place.catalog, place.field) USING place.id;
     DELETE FROM pg_depend WHERE (classid, objid, refclassid) = (place.catalog::regclass, place.id, 'pg_proc'::regclass)
@@ -93,21 +93,42 @@ BEGIN
   END LOOP;
 END $$;
 
--- PostgreSQL merges a check with an inherited one only if their trees are equal. So this unwraps the checks of one name in a
--- table and its descendants, just before a statement that may repeat them. bind_expressions follows that statement.
+-- PostgreSQL merges a check with an inherited one only if their trees are equal. So this unwraps the checks of one name in some
+-- tables and their descendants, just before a command that may repeat them. bind_stored follows that command.
 -- Keywords says whether CURRENT_TIMESTAMP and its kin are unwrapped too.
+CREATE FUNCTION sluice.unwrap_checks(tables oid[], check_name name, keywords boolean) RETURNS void LANGUAGE sql AS $$
+  WITH RECURSIVE family (member) AS (
+    SELECT unnest(tables) UNION SELECT inhrelid FROM pg_inherits JOIN family ON inhparent = member
+  ), bare AS MATERIALIZED (
+    SELECT oid AS id, regexp_replace(sluice.without_guards(conbin::text),
+      '\{FUNCEXPR [^{]*\((\{SQLVALUEFUNCTION :op [0-8] [^}]*\})(?: \{CONST [^}]*\})?\) :location -1\}', CASE WHEN keywords THEN '\1' ELSE '\&' END, 'g') AS tree
+    FROM pg_constraint WHERE conrelid IN (TABLE family) AND conname = check_name AND contype = 'c'
+  ), unbound AS (
+    UPDATE pg_constraint SET conbin = sluice.node_tree(textout(tree)) FROM bare WHERE oid = id AND tree <> conbin::text RETURNING conrelid
+  )
+  UPDATE pg_class SET relname = relname WHERE oid IN (TABLE unbound);
+$$;
+
 CREATE FUNCTION sluice.unbind_check(relation text, check_name text, keywords boolean, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
   PERFORM sluice.authorize(token);
-  WITH RECURSIVE family (member) AS (
-    SELECT to_regclass(relation)::oid UNION SELECT inhrelid FROM pg_inherits JOIN family ON inhparent = member
-  ), unbound AS (
-    UPDATE pg_constraint SET conbin = sluice.node_tree(textout(regexp_replace(sluice.without_guards(conbin::text),
-      '\{FUNCEXPR [^{]*\((\{SQLVALUEFUNCTION :op [0-8] [^}]*\})(?: \{CONST [^}]*\})?\) :location -1\}', CASE WHEN keywords THEN '\1' ELSE '\&' END, 'g')))
-    WHERE conrelid IN (TABLE family) AND conname = check_name::name AND contype = 'c' RETURNING conrelid
-  )
-  UPDATE pg_class SET relname = relname WHERE oid IN (TABLE unbound);
+  PERFORM sluice.unwrap_checks(ARRAY[to_regclass(relation)::oid], check_name::name, keywords);
 END $$;
+
+-- Does the same around each command of a block, going by the names in its text. ALTER TABLE merges only in a family.
+CREATE FUNCTION sluice.rebind_checks(starts boolean, tag text, command text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF NOT starts THEN
+    PERFORM sluice.bind_stored(0, 'pg_constraint');
+    RETURN;
+  END IF;
+  PERFORM sluice.unwrap_checks(ARRAY(SELECT c.oid FROM sluice.tables JOIN pg_class c USING (oid)
+      WHERE strpos(lower(command), lower(replace(relname, '"', '""'))) > 0 AND pg_has_role(sluice.actor(), relowner, 'USAGE')
+        AND CASE tag WHEN 'CREATE TABLE' THEN command ~* '\m(inherits|partition\s+of)\M' ELSE EXISTS (SELECT FROM pg_inherits WHERE c.oid IN (inhrelid, inhparent)) END),
+    conname, strpos(command, 'sluice."clock ') = 0)
+  FROM (SELECT DISTINCT conname FROM pg_constraint WHERE contype = 'c' AND conrelid >= 16384 AND strpos(lower(command), lower(replace(conname, '"', '""'))) > 0) named;
+END $$;
+REVOKE EXECUTE ON FUNCTION sluice.unwrap_checks, sluice.rebind_checks FROM PUBLIC;
 
 -- Whether an expression that this transaction has stored holds a constant that PostgreSQL took from this backend's clock.
 -- Its type may have rounded it up.

@@ -31,7 +31,7 @@ CREATE FUNCTION sluice.use_of_rows() RETURNS jsonb LANGUAGE sql AS $$
     SELECT oid IN (TABLE spread) AS spread, relfilenode::bigint AS file,
       pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid) + pg_stat_get_xact_tuples_deleted(oid) AS n FROM sluice.tables
   )
-  SELECT jsonb_build_object('plain scans', p.scans, 'plain files', p.files, 'files', d.files,
+  SELECT jsonb_build_object('plain scans', p.scans, 'plain files', p.files, 'scans', d.scans, 'files', d.files,
     'unexcused', d.scans - pg_stat_get_xact_numscans('sluice.tally'::regclass),
     'plain writes', (SELECT coalesce(sum(n), 0) FROM writes WHERE NOT spread), 'writes', (SELECT coalesce(sum(n), 0) FROM writes WHERE spread),
     'tables', (SELECT coalesce(sum(file), 0) FROM writes WHERE spread))
@@ -64,6 +64,8 @@ BEGIN
   UPDATE sluice.progress SET used_plain = true
     WHERE now -> 'plain writes' <> was -> 'plain writes' OR now -> 'plain files' = was -> 'plain files' AND now -> 'plain scans' > was -> 'plain scans';
   UPDATE sluice.progress SET unrepeatable = 'TRUNCATE, CLUSTER or REINDEX' WHERE now -> 'tables' <> was -> 'tables' OR scans > 0;
+  -- An exception takes back a command's note, but not the excuse of its scans. It might have failed on another shard's rows.
+  UPDATE sluice.progress SET unrepeatable = 'a command that read a distributed table and was undone' WHERE (now -> 'scans')::bigint - (was -> 'scans')::bigint > scans;
 END $$;
 
 -- Tells the gateway that the present command must not be run again as the session's role.
@@ -140,6 +142,9 @@ BEGIN
     RETURN;
   END IF;
   PERFORM sluice.follow_series(starts) WHERE in_block AND sluice.own_shard() = 0;
+  IF in_block AND tag IN ('ALTER TABLE', 'CREATE TABLE') AND sluice.command_text(stack) ~* '\mcheck\M' THEN
+    PERFORM sluice.rebind_checks(starts, tag, sluice.command_text(stack));
+  END IF;
   IF starts THEN
     PERFORM sluice.check_use() WHERE in_block;
     UPDATE sluice.progress SET in_series = false, draws = sluice.draws(), keys = ARRAY(SELECT ctid FROM pg_constraint WHERE contype = 'f'),
