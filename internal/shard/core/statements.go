@@ -245,6 +245,7 @@ func (c *Core) runStatements(b *Branch) bool {
 		job.WantsLocks, job.WantsXid = false, false
 	case b.end < len(r.Statements) || r.Then == shardwire.Keep:
 		t.defers = t.unsettled && t.base == nil && r.Flags.Has(shardwire.Deferrable)
+		job.WantsLSN = b.end == len(r.Statements) && slices.ContainsFunc(r.Statements, drawsForClient)
 	case r.Then == shardwire.Release:
 		if !t.changed {
 			job.End = Rollback
@@ -259,6 +260,12 @@ func (c *Core) runStatements(b *Branch) bool {
 	b.runs++
 	c.run(b, forStatements, job)
 	return false
+}
+
+// drawsForClient reports whether s may give sequence values that it stores nowhere. Another transaction may commit
+// them on another shard, so they must be durable before they are shown.
+func drawsForClient(s shardwire.Statement) bool {
+	return s.Access.Draws && s.Access.Proved && s.Access.Writes == 0 && !s.Access.Exclusive
 }
 
 func (c *Core) chooseBegin(b *Branch, job *Job) *Failure {

@@ -1,0 +1,23 @@
+# A value of nextval that another transaction had committed came again after a failover
+
+A model testing sequences noted that it might, and the test below showed it at the first try.
+
+## How it showed
+
+One transaction runs `SELECT nextval(...)`, and stays open or rolls back. Another stores that value on a shard other than 0, and commits. Shard 0's primary dies, and its successor gives the value again. ORMs that draw one value for a block of ids work this way.
+
+## Cause
+
+A draw on shard 0 became durable only with its own transaction's commit. PostgreSQL promises no more, and at first I took this for the same. But one server has one WAL, so there the second commit saves the draw too.
+
+## Fix
+
+The answer to a statement that draws and writes no table waits until all that shard 0 has logged is on two disks. A value that `INSERT ... RETURNING` shows still counts only once its transaction commits, as does one from a function that writes, or from a result too large for the buffer. Waiting there would add a flush to each insert of a `serial`.
+
+## Cost
+
+`SELECT nextval` inside a transaction block waits for a flush and a standby, unless nothing has been logged since the last one.
+
+## Test
+
+`TestAValueThatAnotherTransactionHasCommittedSurvivesAFailover` in `test/schema`.
