@@ -131,3 +131,83 @@ func TestAConcurrentIndexGetsTheNameThatAnyOtherWould(t *testing.T) {
 	}
 	s.Want(want, names)
 }
+
+func TestAConcurrentDropOfAnIndexThatIsJustBeingMade(t *testing.T) {
+	s, other := begin(t), open(t, 1)
+	s.RunEach("CREATE TABLE built (k int PRIMARY KEY)", "SELECT create_distributed_table('built', 'k')", "BEGIN", "CREATE UNIQUE INDEX once ON built (k)")
+	id := other.ID()
+	dropped := other.Start("DROP INDEX CONCURRENTLY IF EXISTS once")
+	open(t, 1).AwaitBlocked(id)
+	s.Run("COMMIT")
+	_, err := dropped()
+	testcluster.Check(t, err)
+	for shard := range cluster.Shards() {
+		onShard(t, cluster, shard).Want("built_pkey true", indexesOf, schemaOf(t)+".built")
+	}
+	s.RunEach("CREATE TABLE parted (k int) PARTITION BY LIST (k)", "CREATE INDEX whole ON parted (k)", "CREATE INDEX one ON built (k)")
+	s.Want("DROP INDEX", "DROP INDEX CONCURRENTLY IF EXISTS once")
+	s.Fails("42704", "DROP INDEX CONCURRENTLY once")
+	s.Fails("42809", "DROP INDEX CONCURRENTLY built")
+	s.Fails("2BP01", "DROP INDEX CONCURRENTLY built_pkey")
+	for _, names := range []string{"whole", "one CASCADE", "IF EXISTS once, one"} {
+		if _, err := s.Try("DROP INDEX CONCURRENTLY " + names); testcluster.SQLState(err) != "0A000" {
+			t.Errorf("%s: %v", names, err)
+		}
+	}
+}
+
+func TestNoTableCopiesWhatAnotherShardIsRebuilding(t *testing.T) {
+	s, other := begin(t), open(t, 1)
+	s.RunEach("CREATE TABLE built (k int)", "SELECT create_distributed_table('built', 'k')", "CREATE UNIQUE INDEX once ON built (k)")
+	table, obstacle := schemaOf(t)+".built", onShard(t, cluster, 1)
+	obstacle.Run("BEGIN; LOCK %s IN ROW EXCLUSIVE MODE", table)
+	rebuilt := s.Start("REINDEX INDEX CONCURRENTLY once")
+	onShard(t, cluster, 1).Await("1", waitingBuilds, table)
+	const like = "CREATE TABLE alike (LIKE built INCLUDING ALL)"
+	other.Run("SET sluice.retry_timeout = '1ms'")
+	other.Fails("40001", like)
+	obstacle.Run("ROLLBACK")
+	_, err := rebuilt()
+	testcluster.Check(t, err)
+	other.RunEach("RESET sluice.retry_timeout", like)
+	onShard(t, cluster, 1).Want("alike_k_idx true", indexesOf, schemaOf(t)+".alike")
+}
+
+func TestACopyThatARebuildHasMadeValidGoes(t *testing.T) {
+	s := begin(t)
+	s.RunEach("CREATE TABLE built (k int)", "SELECT create_distributed_table('built', 'k')", "CREATE INDEX mine_ccnew ON built (k)")
+	table := schemaOf(t) + ".built"
+	for _, shard := range []int{1, 0} {
+		for _, rebuild := range []string{"REINDEX TABLE built", "TRUNCATE built", "ALTER TABLE built ALTER k TYPE bigint", inBlock("ALTER TABLE built ALTER k TYPE int")} {
+			s.Run("CREATE UNIQUE INDEX once ON built (k)")
+			// As a failed REINDEX CONCURRENTLY leaves it.
+			onShard(t, cluster, shard).Run(`BEGIN; SET LOCAL session_replication_role = replica; CREATE UNIQUE INDEX once_ccnew ON %s (k);
+				SELECT sluice.set_validity('%s.once_ccnew'::regclass, false); COMMIT`, table, schemaOf(t))
+			s.RunEach(rebuild, "DROP INDEX once")
+			if shard == 0 { // its catalog shows the copy until the reaper comes
+				onShard(t, cluster, 0).Await("mine_ccnew true", indexesOf, table)
+			}
+			onShard(t, cluster, shard).Want("mine_ccnew true", indexesOf, table)
+		}
+	}
+}
+
+func TestDDLThatWaitsForAConcurrentBuild(t *testing.T) {
+	s, builder := begin(t), open(t, 1)
+	table, obstacle, first := schemaOf(t)+".built", onShard(t, cluster, 0), onShard(t, cluster, 0)
+	for _, ddl := range []string{"TRUNCATE built", "ALTER TABLE built ALTER v TYPE bigint", "ALTER TABLE built SET (fillfactor = 90)", "ALTER TABLE built ADD w int", "VACUUM FULL built"} {
+		s.RunEach("CREATE TABLE built (k int, v int)", "SELECT create_distributed_table('built', 'k')")
+		obstacle.Run("BEGIN; LOCK %s IN ROW EXCLUSIVE MODE", table)
+		built := builder.Start("CREATE INDEX CONCURRENTLY i ON built (v)")
+		first.Await("1", waitingBuilds, table)
+		changed := s.Start(ddl)
+		first.Await("1", "SELECT count(*) FROM pg_locks WHERE relation = '%s'::regclass AND NOT granted", table)
+		obstacle.Run("ROLLBACK")
+		for _, wait := range []func() (string, error){changed, built} {
+			if _, err := wait(); err != nil && testcluster.SQLState(err) != "40001" { // if it had no time left for a silent retry
+				t.Errorf("%s: %v", ddl, err)
+			}
+		}
+		s.Run("DROP TABLE built")
+	}
+}

@@ -32,7 +32,8 @@ DECLARE
 BEGIN
   IF event = 'ddl_command_end' AND tag = 'CREATE INDEX' AND sluice.own_shard() = 0 AND sluice.changing() IS NULL THEN
     FOR index IN SELECT oid FROM pg_event_trigger_ddl_commands() JOIN pg_class c ON (c.tableoid, oid) = (classid, objid) WHERE relname ^@ 'sluice_building_' LOOP
-      PERFORM sluice.set_validity(index, false);
+      -- The table is no longer locked, so this keeps to the row that the build has just written. Backends read that again anyway.
+      UPDATE pg_index SET indisvalid = false WHERE indexrelid = index;
       INSERT INTO pg_seclabel VALUES (index, 'pg_class'::regclass, 0, 'sluice built', '');
     END LOOP;
   END IF;
@@ -114,6 +115,21 @@ BEGIN
   END LOOP;
 END $$;
 REVOKE EXECUTE ON FUNCTION sluice.settle_scaffolds FROM PUBLIC;
+
+-- Whatever rebuilds a table's indexes makes a copy that REINDEX has left valid. Only other shards can tell that from a user's index.
+CREATE FUNCTION sluice.revived_copies(token bytea) RETURNS SETOF text LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  RETURN QUERY SELECT oid::regclass::text FROM pg_class c JOIN pg_index ON indexrelid = oid
+    WHERE oid >= 16384 AND relkind = 'i' AND relpersistence = 'p' AND relnamespace <> 'pg_toast'::regnamespace AND NOT relispartition AND indisvalid
+      AND sluice.is_scaffold(relname) AND NOT relname ^@ 'sluice_building_' AND NOT EXISTS (SELECT FROM pg_constraint WHERE conindid = c.oid);
+END $$;
+
+CREATE FUNCTION sluice.retire_copy(name text, scaffold name, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.retire_index(name, scaffold, token);
+  PERFORM sluice.settle_scaffolds();
+END $$;
 
 -- Earlier releases built under the index's own name, and on shard 0 last. These two let an upgrade find what such a build has left.
 CREATE FUNCTION sluice.index_names(token bytea) RETURNS jsonb LANGUAGE plpgsql :PRIVILEGED AS $$

@@ -58,7 +58,7 @@ func (c *change) runIn(t *txn.Txn, options txn.Options, work func(*change) error
 	}
 	t.Begin(options)
 	for {
-		err := work(&change{Statement: Statement{Tree: c.Tree, Txn: t, Options: options}, before: c.before, after: c.before, unchecked: true})
+		err := work(&change{Statement: Statement{Tree: c.Tree, Txn: t, Options: options}, runner: c.runner, before: c.before, after: c.before, unchecked: true})
 		if err == nil {
 			err = t.Commit()
 		}

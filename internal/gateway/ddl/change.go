@@ -156,15 +156,15 @@ func (c *change) everywhere(k kind) error {
 // apply changes the schema by running some statements on shard 0 and some on the other shards.
 func (c *change) apply(k kind, onFirst, onOthers []shardwire.Statement) error {
 	begin := privileged("begin_change", string(k), c.tableDefinition())
-	end := append(slices.Clone(c.ownBodies), privileged("reconcile"), privileged("end_change"))
+	end := append(slices.Clone(c.ownBodies), privileged("reconcile"), privileged("end_change"), privileged("revived_copies"))
 	ownAt := 1 + c.answered
 	noted := k == block || c.mayFill()
 	if noted {
 		onFirst, ownAt = c.noting(onFirst, ""), ownAt+1
 	}
-	var own reply
+	var own, revived reply
 	err := c.runFirst(slices.Concat([]shardwire.Statement{begin}, onFirst, end, []shardwire.Statement{c.describe()}), func(replies [][]reply) (err error) {
-		own = replies[ownAt][0]
+		own, revived = replies[ownAt][0], replies[len(replies)-2][0]
 		if noted {
 			if c.notes, err = readNotes(replies[len(onFirst)][0]); err != nil {
 				return err
@@ -196,7 +196,7 @@ func (c *change) apply(k kind, onFirst, onOthers []shardwire.Statement) error {
 	default:
 		rest = append([]shardwire.Statement{begin}, onOthers...)
 	}
-	types := c.newTypes()
+	types, revivedAt := c.newTypes(), len(rest)+len(end)-1
 	if rest = slices.Concat(rest, end, c.copies()); types != nil {
 		rest = append(rest, privileged("type_oids", asJSON(typeNames(types))))
 	}
@@ -208,6 +208,9 @@ func (c *change) apply(k kind, onFirst, onOthers []shardwire.Statement) error {
 		if err := c.learnTypes(types, replies[len(replies)-1]); err != nil {
 			return err
 		}
+	}
+	if err := c.retireRevived(append([]reply{revived}, replies[revivedAt]...)); err != nil {
+		return err
 	}
 	if err := c.checkLookups(); err != nil {
 		return err

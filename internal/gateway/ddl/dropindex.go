@@ -10,6 +10,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
@@ -24,17 +25,17 @@ const droppableSQL = `SELECT pg_catalog.format('%s.%I', relnamespace::pg_catalog
 // dropIndex runs DROP INDEX CONCURRENTLY. One transaction makes the index a scaffold on all shards, and decides the
 // statement: until then nothing has changed, and afterwards the reaper finishes whatever this cannot.
 func (c *change) dropIndex(s *pg.DropStmt) error {
-	found, err := c.ask(sql(droppableSQL, qualified(tree.Strings(s.Objects[0].GetList().GetItems()))))
+	if len(s.Objects) > 1 || s.Behavior == pg.DropBehavior_DROP_CASCADE {
+		return c.runOn(first) // for PostgreSQL's error
+	}
+	given := qualified(tree.Strings(s.Objects[0].GetList().GetItems()))
+	found, err := c.ask(sql(droppableSQL, given))
 	if err != nil {
 		return err
 	}
 	index := found.row()
-	if index == nil || len(s.Objects) > 1 || s.Behavior == pg.DropBehavior_DROP_CASCADE {
-		// With IF EXISTS this removes what an earlier release's build has left on the other shards.
-		if err := c.runOn(c.all()); err != nil {
-			return err
-		}
-		return c.publish()
+	if index == nil {
+		return c.dropUnknown(s, given)
 	}
 	oid, err := strconv.ParseUint(index[2], 10, 32)
 	if err != nil {
@@ -68,6 +69,20 @@ func (c *change) dropIndex(s *pg.DropStmt) error {
 	}
 	c.Txn.ClearInterrupt()
 	return nil
+}
+
+// dropUnknown answers for a name that is no such index. Should one have just been made, all shards drop it at once.
+func (c *change) dropUnknown(s *pg.DropStmt, name string) error {
+	partitioned, err := c.ask(sql("SELECT relname FROM pg_catalog.pg_class WHERE oid = pg_catalog.to_regclass($1) AND relkind = 'I'", name))
+	if err != nil {
+		return err
+	}
+	if partitioned.value() != "" {
+		return sqlerr.Unsupported("Drop it without CONCURRENTLY.", `cannot drop partitioned index "%s" concurrently`, partitioned.value())
+	}
+	plain := tree.Clone(s)
+	plain.Concurrent = false
+	return c.runInstead(&pg.Node{Node: &pg.Node_DropStmt{DropStmt: plain}})
 }
 
 // awaitUsers waits for the transactions that have the index's table now. Shards will wait for such too, but this wait may still fail.

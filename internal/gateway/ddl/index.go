@@ -65,15 +65,21 @@ func (c *change) buildOnUnknown(s *pg.IndexStmt) error {
 	}
 	plain := &pg.Node{Node: &pg.Node_IndexStmt{IndexStmt: tree.Clone(s)}}
 	plain.GetIndexStmt().Concurrent = false
+	return c.runInstead(plain)
+}
+
+// runInstead runs ordinary DDL, under the client's id, in place of its concurrent statement.
+func (c *change) runInstead(plain *pg.Node) error {
 	text, err := tree.Deparse(plain)
 	if err != nil {
 		return err
 	}
 	options := c.concluding()
-	options.Role, options.Settings = c.Options.Role, c.Options.Settings
-	c.setTag("CREATE INDEX")
+	options.Role, options.Settings, options.ReadOnly = c.Options.Role, c.Options.Settings, c.Options.ReadOnly
 	return c.onBehalf(options, func(own *change) error {
-		return own.apply(single, []shardwire.Statement{sql(text)}, []shardwire.Statement{sql(text)})
+		err := own.apply(single, []shardwire.Statement{sql(text)}, []shardwire.Statement{sql(text)})
+		c.messages, c.tag = own.messages, own.tag
+		return err
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -94,19 +95,71 @@ func (c *change) pause(began time.Time) error {
 // likeIndexes is the bit of INCLUDING INDEXES in a LIKE clause's options.
 const likeIndexes = 1 << 6
 
+// indexesSQL names the indexes of a table.
+const indexesSQL = `SELECT pg_catalog.array_agg(indexname ORDER BY indexname) FROM pg_catalog.pg_indexes
+	WHERE schemaname OPERATOR(pg_catalog.=) $1 AND tablename OPERATOR(pg_catalog.=) $2`
+
 // checkCopiedIndexes follows a statement that may have copied a table's scaffolds, which only some shards have.
 func (c *change) checkCopiedIndexes() (err error) {
+	var busy error
 	tree.Walk(c.Tree, func(n *pg.Node) bool {
 		like := n.GetTableLikeClause()
 		if source := c.relation(like.GetRelation()); err == nil && source != nil && like.Options&likeIndexes != 0 {
+			busy = txn.Restart("an index of " + source.Name + " is being built")
 			var found reply
 			if found, err = c.ask(privileged("list_scaffolds", fmt.Sprint(source.OID), "")); found.value() != "" {
-				err = txn.Restart("an index of " + source.Name + " is being built")
+				err = busy
 			}
 		}
 		return err == nil
 	})
-	return err
+	if err != nil || busy == nil {
+		return err
+	}
+	// Shard 0 does not show what REINDEX is doing on another.
+	for _, r := range c.after.Relations() {
+		if c.before.RelationByOID(r.OID) != nil || r.Kind == catalog.Sequence {
+			continue
+		}
+		names, err := c.send(c.all(), sql(indexesSQL, r.Schema, r.Name))
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(names[0], func(theirs reply) bool { return theirs.value() != names[0][0].value() }) {
+			return busy
+		}
+	}
+	return nil
+}
+
+// retireRevived takes each shard's answer to sluice.revived_copies. Those indexes that all shards have are users' own.
+func (c *change) retireRevived(found []reply) error {
+	shardsWith := map[string][]int{}
+	for shard, r := range found {
+		names, err := pgwire.Rows(r.messages)
+		if err != nil {
+			return err
+		}
+		for _, name := range names {
+			shardsWith[string(name[0])] = append(shardsWith[string(name[0])], shard)
+		}
+	}
+	maps.DeleteFunc(shardsWith, func(_ string, shards []int) bool { return len(shards) == len(found) })
+	if len(shardsWith) == 0 {
+		return nil
+	}
+	c.narrow = false
+	c.runner.unswept.Store(true)
+	for _, name := range slices.Sorted(maps.Keys(shardsWith)) {
+		if err := c.do(shardsWith[name], privileged("retire_copy", name, scaffoldName(0))); err != nil {
+			return err
+		}
+	}
+	changes, err := c.ask(c.describe())
+	if err != nil {
+		return err
+	}
+	return c.learn(changes)
 }
 
 // clearAfter drops the scaffolds of a statement that has failed. Whatever kept it waiting may keep this waiting too.

@@ -161,9 +161,13 @@ func read(run *txn.Run, i int) (r reply, err error) {
 	}
 }
 
-// tidy removes from an error what points into text that the client did not send.
+// tidy removes from an error what points into text that the client did not send, and makes a conflict of a clash in a catalog.
 func tidy(err error, own bool) error {
 	if e, ok := errors.AsType[*sqlerr.Error](err); ok {
+		// A concurrent build gives up its table's lock before it commits.
+		if e.Code == "XX000" && (e.Message == "tuple concurrently updated" || e.Message == "tuple concurrently deleted") {
+			return txn.Restart("a concurrent transaction has changed the same object")
+		}
 		if !own {
 			e.Position = 0
 		}
