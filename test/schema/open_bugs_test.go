@@ -21,3 +21,11 @@ func TestUnrelatedDDLBetweenAStatementsSteps(t *testing.T) {
 	err := s.moveRowsAround("CREATE OR REPLACE FUNCTION unrelated() RETURNS int LANGUAGE sql RETURN 2")
 	testcluster.KnownBug(t, "unrelated-ddl-restarts-statement", testcluster.SQLState(err) == "40001")
 }
+
+// PostgreSQL gives 21000 where whole rows are equal.
+func TestAConcurrentRefreshWithEqualRows(t *testing.T) {
+	s := begin(t)
+	s.RunEach("CREATE TABLE t (k int)", "SELECT create_distributed_table('t', 'k')", "CREATE MATERIALIZED VIEW m AS TABLE t", "CREATE UNIQUE INDEX ON m (k)", "INSERT INTO t VALUES (1), (1)")
+	_, err := s.Try("REFRESH MATERIALIZED VIEW CONCURRENTLY m")
+	testcluster.KnownBug(t, "refresh-calls-equal-rows-a-violation", testcluster.SQLState(err) == "23505")
+}
