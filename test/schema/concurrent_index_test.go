@@ -5,6 +5,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/sluicedb/sluice/test/testcluster"
 )
@@ -194,7 +195,7 @@ func TestACopyThatARebuildHasMadeValidGoes(t *testing.T) {
 
 func TestDDLThatWaitsForAConcurrentBuild(t *testing.T) {
 	s, builder := begin(t), open(t, 1)
-	table, obstacle, first := schemaOf(t)+".built", onShard(t, cluster, 0), onShard(t, cluster, 0)
+	table, obstacle, gap, first := schemaOf(t)+".built", onShard(t, cluster, 0), onShard(t, cluster, 0), onShard(t, cluster, 0)
 	for _, ddl := range []string{"TRUNCATE built", "ALTER TABLE built ALTER v TYPE bigint", "ALTER TABLE built SET (fillfactor = 90)", "ALTER TABLE built ADD w int", "VACUUM FULL built"} {
 		s.RunEach("CREATE TABLE built (k int, v int)", "SELECT create_distributed_table('built', 'k')")
 		obstacle.Run("BEGIN; LOCK %s IN ROW EXCLUSIVE MODE", table)
@@ -202,7 +203,12 @@ func TestDDLThatWaitsForAConcurrentBuild(t *testing.T) {
 		first.Await("1", waitingBuilds, table)
 		changed := s.Start(ddl)
 		first.Await("1", "SELECT count(*) FROM pg_locks WHERE relation = '%s'::regclass AND NOT granted", table)
+		// This holds the build between giving up the table and its commit.
+		gap.Run("BEGIN; LOCK pg_seclabel IN SHARE MODE")
 		obstacle.Run("ROLLBACK")
+		first.Await("t", "SELECT count(*) > 0 FROM pg_locks WHERE NOT granted AND relation = 'pg_seclabel'::regclass")
+		time.Sleep(300 * time.Millisecond) // for the DDL to meet what the build has written, if it does
+		gap.Run("ROLLBACK")
 		for _, wait := range []func() (string, error){changed, built} {
 			if _, err := wait(); err != nil && testcluster.SQLState(err) != "40001" { // if it had no time left for a silent retry
 				t.Errorf("%s: %v", ddl, err)
