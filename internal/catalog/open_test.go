@@ -20,6 +20,7 @@ const openSQL = `
 // reasons says why each of those may be open.
 var reasons = map[string]string{
 	"backend_database_privilege": "it is has_database_privilege",
+	"backend_indexdef":           "it is pg_get_indexdef",
 	"backend_nextval":            "it is nextval, which checks rights on the sequence",
 	"backend_setval":             "it is setval, likewise",
 	"backend_setting":            "it is current_setting",

@@ -127,6 +127,7 @@ END $$;
 
 CREATE FUNCTION sluice.retire_copy(name text, scaffold name, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
+  PERFORM sluice.authorize(token);
   PERFORM sluice.retire_index(name, scaffold, token);
   PERFORM sluice.settle_scaffolds();
 END $$;
