@@ -1,6 +1,6 @@
 # A command that a block undid was tried on shard 0 alone
 
-Found by the [generator of migrations](../commands.md#generated-migrations), once in 3,000 on seed 26132.
+Found by the [generator of migrations](../commands.md#generated-migrations), once in 1,500 on seed 26132.
 
 ## How it showed
 
