@@ -198,6 +198,13 @@ func (c *Catalog) KeyTouch(r *Relation, write routine.Table) (touch Touch) {
 	if write.Upserted {
 		touch = Seizes
 	}
+	for _, oid := range r.heirs {
+		heir := c.relationByOID[oid]
+		touch |= c.KeyTouch(heir, write)
+		if r.Partitioned && write.Assigned != nil && c.hasOwnKey(heir, len(r.Unique)) {
+			touch |= Removes | Rekeys // the row may leave for another partition
+		}
+	}
 	changes := func(name string) bool {
 		return slices.Contains(write.Assigned, name) || c.TriggersChange(r, name) ||
 			slices.ContainsFunc(r.Columns, func(column Column) bool { return column.Generated && column.Name == name })
@@ -211,6 +218,11 @@ func (c *Catalog) KeyTouch(r *Relation, write routine.Table) (touch Touch) {
 		return touch | Removes
 	}
 	return touch
+}
+
+// hasOwnKey reports whether a partition, or one of its own, has more unique keys than it inherits.
+func (c *Catalog) hasOwnKey(r *Relation, inherited int) bool {
+	return len(r.Unique) > inherited || slices.ContainsFunc(r.heirs, func(oid uint32) bool { return c.hasOwnKey(c.relationByOID[oid], inherited) })
 }
 
 // cascadesFrom reports whether a foreign key's action can carry a write to parent over to r.

@@ -12,7 +12,7 @@ A cursor is [fetched before a statement that may lock its tables](lock-beside-ow
 
 ## Fix
 
-Before such DDL, every cursor whose code uses a table is fetched into the buffer.
+Before such DDL, every cursor whose code uses a table is fetched into the buffer. Since [a later find](own-cursor-deadlocks-rename.md), all are.
 
 ## Cost
 

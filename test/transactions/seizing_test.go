@@ -81,6 +81,55 @@ func (s *session) missesHolder(held, taken string) bool {
 	return rows != "1" && code != "40001"
 }
 
+func TestUpdateOfAParentFreesItsPartitionsOwnKey(t *testing.T) {
+	const (
+		upsert     = "INSERT INTO @t_seats_1 VALUES (1, 1) ON CONFLICT (seat) DO UPDATE SET day = 1"
+		partitions = `CREATE TABLE @t_seats (seat int, day int) PARTITION BY LIST (day); CREATE TABLE @t_seats_2 PARTITION OF @t_seats DEFAULT;
+			CREATE TABLE @t_seats_1 PARTITION OF @t_seats (UNIQUE (seat)) FOR VALUES IN (1);`
+		heirs = "CREATE TABLE @t_seats (seat int, day int); CREATE TABLE @t_seats_1 (UNIQUE (seat)) INHERITS (@t_seats);"
+	)
+	for _, c := range [][3]string{
+		{partitions, "UPDATE @t_seats SET seat = 3", upsert},
+		{partitions, "UPDATE @t_seats SET day = 2", upsert},
+		{heirs, "UPDATE @t_seats SET seat = 3", upsert},
+		{partitions, "INSERT INTO @t_uses VALUES (1); DELETE FROM @t_uses", "UPDATE @t_seats SET seat = 3"},
+	} {
+		s := setUp(t, withTurns)
+		s.do(c[0] + "CREATE TABLE @t_uses (seat int REFERENCES @t_seats_1 (seat)); INSERT INTO @t_seats_1 VALUES (1, 1)")
+		if s.missesHolder(c[1], c[2]) {
+			t.Errorf("%s has missed %s", c[2], c[1])
+		}
+	}
+}
+
+// On PostgreSQL's default level, code that runs after its statement's wait sees what the row's holder has committed.
+func TestTriggerSeesTheHolderOfItsStatementsRow(t *testing.T) {
+	for _, taker := range []string{"INSERT INTO @t_child VALUES (@1)", "UPDATE @t SET n = 1 WHERE id = @1"} {
+		for _, begin := range []string{"BEGIN", "BEGIN; SELECT FROM @t WHERE id = @2"} {
+			s := setUp(t, withTurns)
+			holder := s.another(1)
+			s.do(`CREATE TABLE @t_child (id int REFERENCES @t); SELECT create_distributed_table('@t_child', 'id');
+				CREATE TABLE @t_sold (id int); SELECT create_distributed_table('@t_sold', 'id');
+				CREATE FUNCTION @t_sell() RETURNS trigger LANGUAGE plpgsql AS
+					'BEGIN IF NOT EXISTS (SELECT FROM @t_sold WHERE id = new.id) THEN INSERT INTO @t_sold VALUES (new.id); END IF; RETURN NULL; END';
+				CREATE TRIGGER sell AFTER INSERT ON @t_child FOR EACH ROW EXECUTE FUNCTION @t_sell();
+				CREATE TRIGGER sell AFTER UPDATE ON @t FOR EACH ROW EXECUTE FUNCTION @t_sell()`)
+			holder.do("BEGIN; SELECT FROM @t WHERE id = @1 FOR UPDATE; INSERT INTO @t_sold VALUES (@1)")
+			s.do(begin)
+			id := s.ID()
+			var code string
+			taken := start(func() { _, code = s.send(taker) })
+			s.another(1).AwaitBlocked(id)
+			holder.do("COMMIT")
+			taken()
+			s.do("COMMIT")
+			if sold := s.int("SELECT count(*) FROM @t_sold"); sold != 1 || code != "" && code != "40001" {
+				t.Errorf("%s; %s: %q, and %d are sold", begin, taker, code, sold)
+			}
+		}
+	}
+}
+
 func TestUpsertInAFunctionTakesOverNothingFromOtherUpserts(t *testing.T) {
 	s := setUp(t, withTurns)
 	s.do(`CREATE TABLE @t_counts (id int PRIMARY KEY, n int); CREATE FUNCTION @t_count(k int) RETURNS void LANGUAGE sql

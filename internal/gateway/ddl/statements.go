@@ -85,6 +85,9 @@ func (c *change) runBlock(s *pg.DoStmt) error {
 		return c.runCode(source)
 	}
 	if u.Reach > catalog.ShardZero {
+		if err := c.do(first, sql("SELECT")); err != nil { // the refusal may rest on an old catalog
+			return err
+		}
 		return sqlerr.Unsupported("Run its statements from the client, or put them in a function declared with create_distributed_function.",
 			"this DO block cannot run on one shard: it %s", u.Why)
 	}

@@ -204,7 +204,8 @@ func (a *analysis) split(whole *Step) *Split {
 		return nil
 	}
 	split := &Split{BlindByLocks: a.blindByLocks(a.bound), Updates: insert.OnConflictClause.GetAction() == pg.OnConflictAction_ONCONFLICT_UPDATE}
-	if split.Skips = conflictSkips(insert); len(insert.ReturningList) > 0 && a.triggerSkips(q.Target.Relation) {
+	split.Skips = conflictSkips(insert)
+	if r := q.Target.Relation; len(insert.ReturningList) > 0 && (a.triggerSkips(r) || split.Skips && a.noticesRuns(r, insert)) {
 		return nil
 	}
 	for _, expr := range insertedKeys(q) {

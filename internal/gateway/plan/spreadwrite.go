@@ -212,11 +212,16 @@ func (b *builder) gatherRows(rows *pg.SelectStmt) (input, error) {
 	return in, nil
 }
 
-// insertsInRuns reports whether nothing in an INSERT waits for its last row, or could tell that its first rows were another statement's.
+// insertsInRuns reports whether a statement for each run of rows does what the whole INSERT would.
 func (b *builder) insertsInRuns(r *catalog.Relation, insert *pg.InsertStmt) bool {
-	reads := func(n *pg.Node) bool { return n.GetSubLink() != nil || b.userFunctions(n) != nil }
-	return insert.OnConflictClause.GetAction() != pg.OnConflictAction_ONCONFLICT_UPDATE && !b.awaitsLastRow(r) &&
-		!slices.ContainsFunc(insert.ReturningList, func(item *pg.Node) bool { return tree.Any(item, reads) })
+	return insert.OnConflictClause.GetAction() != pg.OnConflictAction_ONCONFLICT_UPDATE && !b.noticesRuns(r, insert)
+}
+
+// noticesRuns reports whether anything in an INSERT waits for its last row, or could tell that its first rows were another statement's.
+func (a *analysis) noticesRuns(r *catalog.Relation, insert *pg.InsertStmt) bool {
+	reads := func(n *pg.Node) bool { return n.GetSubLink() != nil || a.userFunctions(n) != nil }
+	return a.awaitsLastRow(r) || r.RowSecurity && len(r.Reads)+len(r.Calls) > 0 ||
+		slices.ContainsFunc(insert.ReturningList, func(item *pg.Node) bool { return tree.Any(item, reads) })
 }
 
 // awaitsLastRow reports whether a trigger or foreign key of r may go by all the rows that a statement inserts.

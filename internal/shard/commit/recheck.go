@@ -180,7 +180,7 @@ func (l *Ledger) applyLockRule(s *Sight, f Findings) Verdict {
 			held := f.Locks.touch()
 			floor = timestamp.Max(floor, l.log.lastHolder(&held, f.Locks.Advisory, s.At))
 		}
-		if p.code && (p.Locks|p.Seizes|p.Rekeys != 0 || f.Locks != nil && f.Locks.Any()) {
+		if p.code {
 			before = timestamp.Max(before, floor)
 		}
 		if f.Raised && p.hidden != nil {

@@ -38,8 +38,7 @@ func (s *Statement) mayLockOut(c *Call) bool {
 	}
 	tables := s.Access.Locks | s.Access.Writes
 	return s.Access.Exclusive && slices.ContainsFunc(c.request.Statements, func(reader shardwire.Statement) bool {
-		// DDL names its tables only afterwards. PostgreSQL refuses it on a cursor's own, but not on those that its code reads.
-		return !reader.Access.Proved || reader.Access.Reads&tables != 0 || tables == 0 && !reader.Access.Shallow
+		return !reader.Access.Proved || reader.Access.Reads&tables != 0 || tables == 0 // DDL names its tables only afterwards
 	})
 }
 
