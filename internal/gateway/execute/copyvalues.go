@@ -137,7 +137,7 @@ func (c *copyIn) defaultOf(column *catalog.Column) string {
 // If bpchar and bit were qualified, they would be printed as types of length 1.
 var uncut = map[uint32]string{
 	pgtype.VarcharOID: "pg_catalog.varchar", pgtype.BPCharOID: "bpchar", pgtype.BitOID: `"bit"`, pgtype.VarbitOID: "pg_catalog.varbit",
-	pgtype.VarcharArrayOID: "pg_catalog.varchar[]", pgtype.BPCharArrayOID: "bpchar[]",
+	pgtype.VarcharArrayOID: "pg_catalog.varchar[]", pgtype.BPCharArrayOID: "bpchar[]", pgtype.BitArrayOID: `"bit"[]`, pgtype.VarbitArrayOID: "pg_catalog.varbit[]",
 }
 
 // evaluate computes the columns' defaults for so many rows, and an expression over them for each row's hash.
@@ -151,7 +151,11 @@ func (c *copyIn) evaluate(columns []*catalog.Column, hash string, rows int, byCu
 	var outer []string
 	for i, column := range columns {
 		name := "c" + strconv.Itoa(i)
-		inner[c.relation.ColumnIndex(column.Name)] = fmt.Sprintf("(%s)::%s AS %s", c.defaultOf(column), cmp.Or(uncut[column.Base.OID], column.TypeName), name)
+		value := c.defaultOf(column)
+		if bare, _ := c.run.env.Catalog.CutsElements(column.Type); bare != 0 { // the type's input function cuts nothing
+			value = fmt.Sprintf("(%s)::%s::pg_catalog.text", value, uncut[bare])
+		}
+		inner[c.relation.ColumnIndex(column.Name)] = fmt.Sprintf("(%s)::%s AS %s", value, cmp.Or(uncut[column.Base.OID], column.TypeName), name)
 		if isTime(column.Base) && !isBinary {
 			// Under some DateStyles a time zone's abbreviation reads back as another zone.
 			name = "pg_catalog.to_json(" + name + ") #>> '{}'"

@@ -161,8 +161,10 @@ func (b *builder) splitAggregates(p place) (fragment, error) {
 		switch constant := n.GetAConst() != nil || n.GetParamRef() != nil; {
 		case constant:
 		case slices.Contains(c.q.Groups, n), slices.ContainsFunc(groups, func(g *pg.Node) bool { return p.bound.Same(n, g) }):
+			c.checkCollate(n)
 			c.move(n, true)
 		case slices.Contains(c.q.Aggregates, n):
+			c.checkCollate(n)
 			c.splitAggregate(n, keyed)
 		case c.own(n) != nil:
 			c.moveColumn(n, c.own(n), true)
@@ -179,6 +181,15 @@ func (b *builder) splitAggregates(p place) (fragment, error) {
 		c.having = tree.Expr("count(*) > 0")
 	}
 	return c.finish()
+}
+
+// checkCollate keeps an operand that has COLLATE from the shards. As an input's column, it would no longer override another's collation.
+func (c *cut) checkCollate(n *pg.Node) {
+	if !c.mixed || tree.Builtin(n) == "count" || slices.Contains(c.q.Groups, n) || !tree.Any(n, func(n *pg.Node) bool { return n.GetCollateClause() != nil }) {
+		return
+	}
+	isItem := func(item *pg.Node) bool { return item.GetResTarget().GetVal() == n || item.GetSortBy().GetNode() == n }
+	c.unfit = c.unfit || !slices.ContainsFunc(slices.Concat(c.q.Select.TargetList, c.q.Select.SortClause), isItem)
 }
 
 // selfCombining aggregates combine their own results.

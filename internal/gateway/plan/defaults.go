@@ -218,7 +218,7 @@ func (a *analysis) fillDefaults(q *scope.Query, width int) error {
 	}
 	outer := tree.Query([]*pg.Node{tree.Target("", tree.Star("sluice_rows"))}, tree.Subquery(from, "sluice_rows"))
 	for i, value := range values {
-		if value, err = a.castTo(value, r.Columns[r.ColumnIndex(names[i].GetResTarget().Name)].Type); err != nil {
+		if value, err = a.castUncut(value, r.Columns[r.ColumnIndex(names[i].GetResTarget().Name)].Type); err != nil {
 			return err
 		}
 		outer.TargetList = append(outer.TargetList, tree.Target("", value))

@@ -63,6 +63,10 @@ func (b *builder) newValues(q *scope.Query) (columns []*catalog.Column, values [
 		if set.value.GetSetToDefault() != nil {
 			set.value = b.defaultExpr(c)
 		}
+		// A subquery's whole row is anonymous.
+		if row := wholeRowSource(q, set.value); row != nil && (row.Subquery != nil || row.CTE != nil) && b.hasCutFields(c.Type) {
+			set.value = tree.Expr("ROW($1)", tree.Star(row.Name))
+		}
 		// Another column may have c's domain already, and is then not checked. Otherwise storing it converts it.
 		if set.value.GetColumnRef() == nil || r.ColumnIndex(c.Name) == r.Key || c.Type == c.Base.OID || !b.recheckShows(c.Type) {
 			if set.value, err = b.castFor(set.value, c); err != nil {
@@ -72,6 +76,23 @@ func (b *builder) newValues(q *scope.Query) (columns []*catalog.Column, values [
 		columns, values = append(columns, c), append(values, set.value)
 	}
 	return columns, values, nil
+}
+
+// wholeRowSource returns the item of q's FROM whose whole row an expression is, or nil.
+func wholeRowSource(q *scope.Query, expr *pg.Node) *scope.Source {
+	fields := expr.GetColumnRef().GetFields()
+	if len(fields) == 0 || len(fields) > 1 && !tree.IsStar(expr) {
+		return nil
+	}
+	name := fields[0].GetString_().GetSval()
+	isColumn := func(s *scope.Source) bool {
+		return s.Open || slices.ContainsFunc(s.Fields, func(f scope.Field) bool { return f.Name == name })
+	}
+	i := slices.IndexFunc(q.Sources, func(s *scope.Source) bool { return s.Name == name })
+	if i < 0 || len(fields) == 1 && (slices.ContainsFunc(q.Sources, isColumn) || isColumn(q.Target)) {
+		return nil
+	}
+	return q.Sources[i]
 }
 
 // changeByKey locks the rows and evaluates their new values once, and then changes them by primary key.

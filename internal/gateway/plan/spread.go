@@ -101,8 +101,8 @@ type builder struct {
 	// received is the latest input, and named has them all.
 	received input
 	named    map[string]input
-	// collated says that some expression may have another collation than the default.
-	collated bool
+	// collated says that some expression may have another collation than the default, and mixed that two such may meet.
+	collated, mixed bool
 	// keepsDomains says that gathered values must get their domains back.
 	keepsDomains bool
 	rendered     *rendering
@@ -230,14 +230,7 @@ func (b *builder) survey() error {
 		return err
 	}
 	b.keepsDomains = b.domainsMatter()
-	// A user's type brings its collations along, be it in a cast, a function's result or a column.
-	b.collated = b.catalog.Collated && b.traits(b.node).userCode || tree.Any(b.node, func(n *pg.Node) bool {
-		if cast := n.GetTypeCast(); cast != nil && b.catalog.Collated {
-			schema, name := tree.Name(cast.TypeName.Names)
-			return b.catalog.Type(b.path, schema, name) != nil
-		}
-		return n.GetCollateClause() != nil
-	})
+	b.surveyCollations()
 	for _, table := range b.bound.Tables {
 		if table.Key() != nil && slices.Contains(table.System, "ctid") {
 			return sqlerr.Unsupported("Name rows by their primary key.", "ctid does not identify a row of %s across shards", table.Relation.Name)
@@ -245,11 +238,6 @@ func (b *builder) survey() error {
 		if table == table.Query.Target && b.seesAllRows(table.Query) {
 			return errTransition(table.Table.Relname)
 		}
-		for _, field := range table.Fields {
-			c := field.Column
-			b.collated = b.collated || c.Used && c.Definition != nil && b.isCollated(c.Definition)
-		}
-		b.collated = b.collated || table.Relation == nil && !b.isTemporary(table.Table)
 	}
 	return nil
 }

@@ -44,35 +44,54 @@ func (s source) castTo(expr *pg.Node, oid uint32) (*pg.Node, error) {
 	return tree.Cast(expr, name.Schema, name.Name), nil
 }
 
-// castFor is castTo for a column's new value. An interval's fields stay, since they say how a literal is read: '3' may be three days.
+// castFor is castUncut for a column's new value. An interval's fields stay, since they say how a literal is read: '3' may be three days.
 func (s source) castFor(expr *pg.Node, c *catalog.Column) (*pg.Node, error) {
 	const allFields = 0x7FFF
-	if expr.GetRowExpr() != nil {
-		return s.castRow(expr, c.Type)
-	}
-	cast, err := s.castTo(expr, c.Type)
+	cast, err := s.castUncut(expr, c.Type)
 	if fields := c.Base.Modifier >> 16; err == nil && c.Base.OID == pgtype.IntervalOID && fields > 0 && fields != allFields {
 		cast.GetTypeCast().TypeName.Typmods = []*pg.Node{pg.MakeAConstIntNode(int64(fields), 0)}
 	}
 	return cast, err
 }
 
-// castRow is castTo for ROW(...). A cast would cut the strings that are too long for their fields, where the type's input function rejects them.
-func (s source) castRow(expr *pg.Node, oid uint32) (*pg.Node, error) {
+// castUncut stands in for an assignment. Where a cast would cut the parts of a value that are too long,
+// it casts to a type without lengths, or else has the type's input function read the value.
+func (s source) castUncut(expr *pg.Node, oid uint32) (*pg.Node, error) {
+	bare, cuts := s.catalog.CutsElements(oid)
+	switch {
+	case bare != 0:
+		return s.castTo(expr, bare)
+	case cuts && !tree.IsUntyped(expr) && expr.GetParamRef() == nil:
+		return s.castByText(expr, oid)
+	case expr.GetRowExpr() == nil || !s.hasCutFields(oid):
+		return s.castTo(expr, oid)
+	}
 	row, t := expr.GetRowExpr(), s.catalog.TypeByOID(s.catalog.BaseType(oid))
-	hasLengths := s.catalog.Holds(oid, pgtype.VarcharOID, pgtype.BPCharOID, pgtype.BitOID, pgtype.VarbitOID, pgtype.VarcharArrayOID, pgtype.BPCharArrayOID)
-	if row == nil || t == nil || !hasLengths || len(row.Args) != len(t.Fields) || slices.ContainsFunc(row.Args, tree.IsStar) {
+	if slices.ContainsFunc(row.Args, tree.IsStar) {
+		return s.castByText(expr, oid)
+	}
+	if len(row.Args) != len(t.Fields) {
 		return s.castTo(expr, oid)
 	}
 	typed := tree.Expr("ROW()")
 	for i, field := range row.Args {
 		if !tree.IsUntyped(field) {
 			var err error
-			if field, err = s.castRow(field, t.Fields[i]); err != nil {
+			if field, err = s.castUncut(field, t.Fields[i]); err != nil {
 				return nil, err
 			}
 		}
 		typed.GetRowExpr().Args = append(typed.GetRowExpr().Args, field)
 	}
-	return s.castTo(tree.Cast(typed, "pg_catalog", "text"), oid)
+	return s.castByText(typed, oid)
+}
+
+// hasCutFields reports whether a cast of an anonymous row to this type may cut a field.
+func (s source) hasCutFields(oid uint32) bool {
+	t := s.catalog.TypeByOID(s.catalog.BaseType(oid))
+	return t != nil && t.Kind == catalog.Composite && s.catalog.HoldsLengths(oid)
+}
+
+func (s source) castByText(expr *pg.Node, oid uint32) (*pg.Node, error) {
+	return s.castTo(tree.Cast(expr, "pg_catalog", "text"), oid)
 }
