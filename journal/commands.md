@@ -62,7 +62,10 @@ The first version reported four differences between copies that were its own fau
 | Migrations on 3 shards, after the fixes for new columns | 800 | 0 |
 | Both kinds of statement on 1, 3 and 8 shards, at 5b6cc5c with seed 26131 | 90,078 | 0 |
 | Migrations there, with seed 26132 | 1,500 | 1, [an undone command](bugs/undone-command-skips-shards.md) |
+| Migrations after that fix, with seed 26133 | 600 | 2: a block with two faults, and the generator's own fault |
 
 The difference with rights is PostgreSQL 15.18's own fault, and Sluice's answer was right. For `WHERE id IS NOT NULL AND (id BETWEEN 7 AND 8 OR id = 2)` on a table that is partitioned by range of `id`, it leaves out the default partition, which holds the 7s and 8s. Seven rows on a plain server show it. Sluice had kept the two conditions in different steps.
+
+The generator took `ADD IF NOT EXISTS e serial, DROP e` to leave no column, and so compared the new one's numbers. PostgreSQL drops first.
 
 A long run of migrations can report [a block that has two faults](bugs/block-reports-later-error.md).

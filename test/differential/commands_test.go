@@ -11,6 +11,8 @@ type migration struct {
 	*generator
 	subjects []*subject
 	inCode   bool
+	// offered has the columns that the present command adds if they do not exist.
+	offered []field
 }
 
 // write returns a few commands as a script, a block or a function's body. All of them take effect, or none.
@@ -96,7 +98,15 @@ func (m *migration) command(t *subject) string {
 		}
 		return fmt.Sprintf("DELETE FROM %s WHERE %s::int %% 11 = %d", t.name, key, m.IntN(11))
 	}
-	return alter + m.list(1, pick(m.generator, 1, 1, 3), func() string { return m.change(t) })
+	m.offered = nil
+	changes := m.list(1, pick(m.generator, 1, 1, 3), func() string { return m.change(t) })
+	// PostgreSQL drops columns first, wherever the command does.
+	for _, offered := range m.offered {
+		if !slices.ContainsFunc(t.fields, func(f field) bool { return f.name == offered.name }) {
+			t.fields = append(t.fields, offered)
+		}
+	}
+	return alter + changes
 }
 
 func (m *migration) field(t *subject) *field {
@@ -149,6 +159,8 @@ func (m *migration) change(t *subject) string {
 		added := pick(m.generator, newColumns...)
 		definition := strings.ReplaceAll(added.definition, "KEY", key)
 		if m.chance(8) {
+			added.name = f.name
+			m.offered = append(m.offered, added.field)
 			return "ADD IF NOT EXISTS " + f.name + " " + definition
 		}
 		added.name = m.freeName(t)
