@@ -102,10 +102,12 @@ func (s *shard) fetchSegment(log archive.Log, place archive.Place, history wal.H
 	if err != nil {
 		return err
 	}
-	// The base backup's checkpoint is looked for under its own timeline, also in the segment where that ended.
-	if own := wal.SegmentName(place.Base.Timeline, at); own < name && history.Contains(wal.Position{System: history.System, Timeline: place.Base.Timeline, LSN: at}) {
-		if err := s.server.AddWAL(own, data); err != nil {
-			return err
+	// The base backup's checkpoint and prepared transactions are looked for under their own timeline, also in the segment where that ended.
+	for _, fork := range history.Forks {
+		if fork.Timeline >= place.Base.Timeline && fork.At/wal.SegmentSize == at/wal.SegmentSize {
+			if err := s.server.AddWAL(wal.SegmentName(fork.Timeline, at), data); err != nil {
+				return err
+			}
 		}
 	}
 	return s.server.AddWAL(name, data)
