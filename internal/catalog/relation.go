@@ -37,6 +37,8 @@ type Relation struct {
 	Columns []Column
 	// Key is the index in Columns of a distributed table's shard key.
 	Key int
+	// KeyNumber is that column's attnum, which no other column of the table ever has.
+	KeyNumber int
 	// Unique lists unique indexes and exclusion constraints, the primary key first.
 	Unique      []Unique
 	ForeignKeys []ForeignKey
@@ -255,8 +257,8 @@ type Type struct {
 	Unsettled bool
 	// Collated says that the type, or a field of it, has another collation than the default.
 	Collated bool
-	// Labels are an enum's values.
-	Labels []string
+	// Values has an enum's labels, each with its value's OID on shard 0.
+	Values map[string]uint32
 	// OIDs holds the type's OID on each shard.
 	OIDs []uint32
 

@@ -18,6 +18,49 @@ BEGIN
   FROM woken WHERE oid = relation;
 END $$;
 
+-- Between these two calls a table's stored generated columns take values, as others do. Computing them again need not give
+-- what is stored, since their functions can be replaced. The first gives their names as a JSON array, for the second.
+CREATE FUNCTION sluice.stop_generating(target regclass, token bytea) RETURNS jsonb LANGUAGE plpgsql :PRIVILEGED AS $$
+DECLARE
+  names jsonb;
+BEGIN
+  PERFORM sluice.authorize(token);
+  WITH stopped AS (UPDATE pg_attribute SET attgenerated = '' WHERE attrelid = target AND attgenerated = 's' AND NOT attisdropped RETURNING attname)
+  SELECT coalesce(jsonb_agg(attname), '[]') INTO names FROM stopped;
+  RETURN names;
+END $$;
+
+CREATE FUNCTION sluice.resume_generating(target regclass, names jsonb, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  UPDATE pg_attribute SET attgenerated = 's' WHERE attrelid = target AND names ? attname::text;
+END $$;
+
+-- A deferred check looks for its rows on the shard that queued it, so none may be waiting while rows leave.
+-- Those of a foreign key wait on either of its tables, and on the right shards if an earlier transaction placed that.
+-- Only DDL shows whether any does, and this takes it back.
+CREATE FUNCTION sluice.require_no_deferred_checks(target regclass, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+DECLARE
+  moving oid[] := target::oid || ARRAY(SELECT relid::oid FROM pg_partition_ancestors(target));
+  written regclass;
+BEGIN
+  PERFORM sluice.authorize(token);
+  FOR written IN SELECT DISTINCT tgrelid FROM pg_trigger WHERE tgdeferrable AND tgrelid IN (SELECT unnest(sluice.locked()))
+    AND (tgrelid = ANY (moving) OR tgconstrrelid = ANY (moving) AND tgrelid NOT IN (
+      SELECT objoid FROM pg_seclabel WHERE provider = 'sluice' AND classoid = 'pg_class'::regclass AND age(xmin) > 0))
+  LOOP
+    BEGIN
+      EXECUTE format('ALTER TABLE ONLY %s RESET (fillfactor)', written);
+      RAISE no_data_found;
+    EXCEPTION
+      WHEN no_data_found THEN NULL;
+      WHEN object_in_use THEN
+        RAISE object_in_use USING MESSAGE = format('cannot distribute %s while %s has deferred checks or an open cursor', target, written),
+          HINT = 'Run SET CONSTRAINTS ALL IMMEDIATE first.';
+    END;
+  END LOOP;
+END $$;
+
 -- ADD COLUMN evaluates a stable default once, and keeps the value for the existing rows in an array of one. This replaces it,
 -- and reports whether it could. It cannot once an index or constraint has seen the value, and reading a user's type can run the user's code.
 CREATE FUNCTION sluice.set_missing_value(target regclass, name text, value text, token bytea) RETURNS boolean LANGUAGE plpgsql :PRIVILEGED AS $$

@@ -249,6 +249,15 @@ BEGIN
   RETURN sluice.last_values(names, token);
 END $$;
 
+-- Takes what last_values gave before a loan. A sequence that shard 0 has not drawn from since gets that last value back.
+CREATE FUNCTION sluice.resume_values(given jsonb, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  PERFORM setval(seqrelid, value::bigint) FROM jsonb_each_text(given) JOIN pg_sequence ON seqrelid = key::regclass
+  WHERE pg_sequence_last_value(seqrelid) IS NULL AND value::bigint BETWEEN seqmin AND seqmax
+    AND (sluice.next_values(jsonb_build_array(key), token) ->> key)::numeric = value::numeric + seqincrement;
+END $$;
+
 -- Release 388c4e5 multiplied some sequences' increments by the number of shards, and labelled them "interleaved STEP x SHARDS".
 CREATE FUNCTION sluice.restore_increment(target regclass, label text, caller sluice.caller DEFAULT current_user) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 DECLARE

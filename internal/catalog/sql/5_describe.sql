@@ -44,7 +44,7 @@ WHERE p.oid >= 16384 AND (pronamespace = ANY (ARRAY(SELECT oid FROM sluice.user_
   OR pronamespace = to_regnamespace('sluice') AND proname ^@ 'default_')
 UNION ALL
 SELECT 't', t.oid, hashtid(t.ctid)::bigint + t.xmin::text::bigint + CASE
-  WHEN typtype = 'e' THEN (SELECT coalesce(sum(hashtext(enumlabel)), 0) FROM pg_enum WHERE enumtypid = t.oid)
+  WHEN typtype = 'e' THEN (SELECT coalesce(sum(hashtext(pg_enum.oid || ' ' || enumlabel)), 0) FROM pg_enum WHERE enumtypid = t.oid)
   WHEN typtype = 'd' THEN (SELECT coalesce(sum(oid::bigint), 0)::bigint FROM pg_constraint WHERE contypid = t.oid)
   WHEN typtype = 'c' THEN (SELECT coalesce(sum((atttypid::bigint + attcollation::bigint + hashtext(attname)) * attnum), 0)::bigint FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0)
   ELSE 0 END
@@ -126,6 +126,7 @@ BEGIN
       WHEN placement.label = 'reference' THEN 2 WHEN placement.label = 'shard key' THEN 1 ELSE 0 END,
     'Columns', sluice.describe_columns(target),
     'Key', (SELECT count(*) FROM pg_attribute WHERE attrelid = target AND attnum BETWEEN 1 AND placement.objsubid - 1 AND NOT attisdropped),
+    'KeyNumber', placement.objsubid,
     'Unique', sluice.describe_unique(target),
     'ForeignKeys', (SELECT jsonb_agg(jsonb_build_object('Name', conname, 'Columns', sluice.column_names(target, conkey),
         'Parent', confrelid::bigint, 'ParentColumns', sluice.column_names(confrelid, confkey), 'OnUpdate', confupdtype,
@@ -216,7 +217,7 @@ BEGIN
         SELECT FROM regexp_matches(conbin::text, ':(?:op)?funcid ([0-9]{1,10}) ', 'g') called JOIN pg_proc p ON p.oid = called[1]::oid JOIN pg_language l ON l.oid = prolang
         WHERE provolatile <> 'i' OR p.oid >= 16384 AND lanname NOT IN ('c', 'internal'))) LIMIT 1),
     'Collated', typcollation NOT IN (0, 100) OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = typrelid AND attcollation NOT IN (0, 100)),
-    'Labels', (SELECT array_agg(enumlabel ORDER BY enumsortorder) FROM pg_enum WHERE enumtypid = target),
+    'Values', (SELECT jsonb_object_agg(enumlabel, pg_enum.oid::bigint) FROM pg_enum WHERE enumtypid = target),
     'OIDs', (SELECT description -> 'OIDs' FROM sluice.objects WHERE key = 't' || target)))
   FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE t.oid = target);
 END $$;

@@ -88,7 +88,7 @@ func (c *change) newlySpread(r *catalog.Relation) bool {
 }
 
 func (c *change) checkPlacement(old, r *catalog.Relation) error {
-	if old != nil && old.Spread() && r.Kind != old.Kind {
+	if old != nil && old.Spread() && (r.Kind != old.Kind || r.KeyNumber != old.KeyNumber) {
 		return sqlerr.Unsupported("Create a new table and copy the rows.", "cannot drop the shard key of %s", r.Name)
 	}
 	for _, oid := range append([]uint32{r.Parent}, r.OtherParents...) {
@@ -111,11 +111,21 @@ func (c *change) checkPlacement(old, r *catalog.Relation) error {
 		return sqlerr.Unsupported("Use a column that statements set.", "column %s cannot be a shard key, because it is generated", key.Name)
 	case key.Base.Enum:
 		was, is := c.before.TypeByOID(key.Base.OID), c.after.TypeByOID(key.Base.OID)
-		if was != nil && is != nil && slices.ContainsFunc(was.Labels, func(l string) bool { return !slices.Contains(is.Labels, l) }) {
+		if was != nil && is != nil && !keepsLabels(was, is) {
 			return sqlerr.Unsupported("Add a new value instead.", "cannot rename a value of %s, because it decides where the rows of %s are", is.Name, r.Name)
 		}
 	}
 	return nil
+}
+
+// keepsLabels reports whether each of an enum's labels still names the same value. One block can rename a value, and use its label again.
+func keepsLabels(was, is *catalog.Type) bool {
+	for label, value := range was.Values {
+		if is.Values[label] != value {
+			return false
+		}
+	}
+	return true
 }
 
 // checkContents covers the rows and values that the statement itself computed.

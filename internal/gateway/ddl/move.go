@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strconv"
@@ -31,6 +32,11 @@ func (c *change) move(r *catalog.Relation, holders []int) error {
 	if err != nil || size.value() == "0" || c.after.Shards == 1 {
 		return err
 	}
+	if r.Kind == catalog.Distributed {
+		if err := c.do(first, privileged("require_no_deferred_checks", table)); err != nil {
+			return err
+		}
+	}
 	if err := c.rewrite(r, holders, "sluice_moving"); err != nil {
 		return err
 	}
@@ -45,7 +51,7 @@ func (c *change) move(r *catalog.Relation, holders []int) error {
 	if err := c.do(holders[1:], onTable("DELETE FROM ONLY "+table)); err != nil {
 		return err
 	}
-	if err := copyRows(r); err != nil {
+	if err := c.withStoredColumns(r, copyRows); err != nil {
 		return err
 	}
 	if r.Kind == catalog.Distributed {
@@ -79,29 +85,40 @@ func asOwner(r *catalog.Relation, statement string) shardwire.Statement {
 	return privileged("as_owner", r.QualifiedName(), statement+"; SELECT NULL")
 }
 
-// storedColumns returns the list of r's columns that a row is given, and the SQL for a row's shard, or -1 for all.
-func storedColumns(r *catalog.Relation) (list, target string) {
-	var columns []string
+// withStoredColumns has copyRows copy every column that r stores, the generated ones too. It passes their list, and the SQL for a row's shard, or -1 for all.
+func (c *change) withStoredColumns(r *catalog.Relation, copyRows func(r *catalog.Relation, list, target string) error) error {
+	var generated, columns []string
+	if slices.ContainsFunc(r.Columns, func(column catalog.Column) bool { return column.Generated }) {
+		replies, err := c.send(c.others(), privileged("stop_generating", r.QualifiedName()))
+		if err != nil {
+			return err
+		}
+		if err := json.Unmarshal([]byte(replies[0][0].value()), &generated); err != nil {
+			return err
+		}
+	}
 	for _, column := range r.Columns {
-		if !column.Generated {
+		if !column.Generated || slices.Contains(generated, column.Name) {
 			columns = append(columns, sqltext.Quote(column.Name))
 		}
 	}
-	if target = "-1"; r.Kind == catalog.Distributed {
+	target := "-1"
+	if r.Kind == catalog.Distributed {
 		target = shardOf(r)
 	}
-	return strings.Join(columns, ", "), target
+	if err := copyRows(r, strings.Join(columns, ", "), target); err != nil || len(generated) == 0 {
+		return err
+	}
+	return c.do(c.others(), privileged("resume_generating", r.QualifiedName(), asJSON(generated)))
 }
 
-func (c *change) copyDirectly(r *catalog.Relation) error {
-	list, target := storedColumns(r)
+func (c *change) copyDirectly(r *catalog.Relation, list, target string) error {
 	return c.copyOut(r.QualifiedName(), list, target)
 }
 
 // copyAsOwner takes the rows through a table of their text, since COPY cannot run as another role than the session's.
-func (c *change) copyAsOwner(r *catalog.Relation) error {
+func (c *change) copyAsOwner(r *catalog.Relation, list, target string) error {
 	table := r.QualifiedName()
-	list, target := storedColumns(r)
 	if err := c.do(c.all(), privileged("open_stage")); err != nil {
 		return err
 	}

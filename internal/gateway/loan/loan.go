@@ -21,6 +21,8 @@ type Loan struct {
 	shards int
 	// names is a JSON array.
 	names string
+	// last has the values that they had last given, as a JSON object.
+	last string
 	// saved says that the savepoint is set.
 	saved bool
 }
@@ -38,6 +40,11 @@ func ForCode(t *txn.Txn, shards int, saves bool) (*Loan, error) {
 }
 
 func (l *Loan) begin() error {
+	last, err := l.call(1, "last_values", l.names)
+	if err != nil {
+		return err
+	}
+	l.last = last[0]
 	next, err := l.call(1, "next_values", l.names)
 	if err == nil {
 		_, err = l.call(l.shards, "borrow_sequences", next[0])
@@ -67,6 +74,9 @@ func (l *Loan) Return() error {
 		}
 	}
 	given, err := l.call(l.shards, "return_sequences", l.names)
+	if err == nil {
+		_, err = l.call(1, "resume_values", l.last)
+	}
 	for shard := 1; shard < l.shards && err == nil; shard++ {
 		_, err = l.call(1, "pass_values", given[shard])
 	}
