@@ -216,7 +216,7 @@ func (c *Code) addParsed(n *pg.Node) {
 	if r := n.GetReturnStmt(); r != nil {
 		n = tree.Node(tree.Query([]*pg.Node{tree.Target("", r.Returnval)}))
 	}
-	sql, err := tree.Deparse(n)
+	sql, err := tree.Print(n)
 	if err != nil {
 		c.unreadable(err)
 		return

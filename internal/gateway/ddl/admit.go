@@ -134,7 +134,7 @@ func scope(statement *pg.Node) string {
 
 // selectOf returns the SELECT of one expression as SQL.
 func selectOf(expression *pg.Node) (string, error) {
-	return tree.Deparse(&pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: &pg.SelectStmt{
+	return tree.Print(&pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: &pg.SelectStmt{
 		TargetList: []*pg.Node{pg.MakeResTargetNodeWithVal(expression, -1)}, Op: pg.SetOperation_SETOP_NONE,
 		LimitOption: pg.LimitOption_LIMIT_OPTION_DEFAULT,
 	}}})

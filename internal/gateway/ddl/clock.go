@@ -98,7 +98,7 @@ func (c *change) bindBounds() error {
 	}
 	var err error
 	c.Tree = bound
-	c.SQL, err = tree.Deparse(bound)
+	c.SQL, err = tree.Print(bound)
 	return err
 }
 

@@ -70,7 +70,7 @@ func (c *change) buildOnUnknown(s *pg.IndexStmt) error {
 
 // runInstead runs ordinary DDL, under the client's id, in place of its concurrent statement.
 func (c *change) runInstead(plain *pg.Node) error {
-	text, err := tree.Deparse(plain)
+	text, err := tree.Print(plain)
 	if err != nil {
 		return err
 	}
@@ -98,7 +98,7 @@ func (c *change) buildAs(name string, table *catalog.Relation, s *pg.IndexStmt) 
 	s = tree.Clone(s)
 	s.Idxname, s.IfNotExists = scaffold.Name, false
 	build := c.own()
-	if build.SQL, err = tree.Deparse(&pg.Node{Node: &pg.Node_IndexStmt{IndexStmt: s}}); err != nil {
+	if build.SQL, err = tree.Print(&pg.Node{Node: &pg.Node_IndexStmt{IndexStmt: s}}); err != nil {
 		return err
 	}
 	if err = c.do(first, build); err == nil {

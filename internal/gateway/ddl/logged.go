@@ -16,7 +16,7 @@ func (c *change) makeLogged() error {
 	c.Tree = logged
 	c.notify("NOTICE", "00000", "Unlogged data would be lost at each failover.", "UNLOGGED is ignored")
 	var err error
-	c.SQL, err = tree.Deparse(c.Tree)
+	c.SQL, err = tree.Print(c.Tree)
 	return err
 }
 

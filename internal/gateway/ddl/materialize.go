@@ -115,6 +115,9 @@ func (c *change) storedQuery(view *catalog.Relation) (*pg.Node, error) {
 			return nil, err
 		}
 	}
+	if c.readsItself(view) {
+		return nil, sqlerr.Unsupported("Use a table, and fill it with INSERT ... SELECT.", "the query of %s reads that view through a function, and needs several shards", view.Name)
+	}
 	parsed, err := sqltext.Parse(view.Definition)
 	if err != nil {
 		return nil, err
@@ -122,6 +125,14 @@ func (c *change) storedQuery(view *catalog.Relation) (*pg.Node, error) {
 	query := parsed[0].Stmt
 	names.KeepBindings(c.after, c.Path, query)
 	return query, names.CheckBindings(c.after, c.Path, view, query)
+}
+
+// readsItself reports whether a view's query calls code that reads the view, and so would find it emptied. Code is
+// taken to use all tables of a name, so a namesake counts only where PostgreSQL's own REFRESH can stand in.
+func (c *change) readsItself(view *catalog.Relation) bool {
+	u := c.after.AnalyzeQuery(view)
+	namesake := func(r *catalog.Relation) bool { return r.Name == view.Name && r.OID != view.OID }
+	return u.Footprint[view.OID] != 0 && (u.Reach <= catalog.ShardZero || !slices.ContainsFunc(c.after.Relations(), namesake))
 }
 
 func mayLeaveRole(e catalog.Effects, sets []catalog.Setting) bool {

@@ -40,7 +40,7 @@ func (c *change) withHelp() (statements []shardwire.Statement, own int, err erro
 	} else {
 		rest.GetAlterRoleStmt().Options = options
 	}
-	without.SQL, err = tree.Deparse(rest)
+	without.SQL, err = tree.Print(rest)
 	return append([]shardwire.Statement{without}, help...), 0, err
 }
 

@@ -51,7 +51,7 @@ func (c *change) skipPendingCheck() (err error) {
 	key := c.restoredPendingKey()
 	key.SkipValidation, key.InitiallyValid = true, false
 	c.notify("WARNING", "01000", "Place both tables, and then run ALTER TABLE ... VALIDATE CONSTRAINT.", "the pending foreign key %s is added as NOT VALID", key.Conname)
-	c.SQL, err = tree.Deparse(c.Tree)
+	c.SQL, err = tree.Print(c.Tree)
 	return err
 }
 
@@ -80,7 +80,7 @@ func (c *change) addPartitionedPendingKey() error {
 		alter.Relation.Schemaname, alter.Relation.Relname = r.Schema, r.Name
 		unchecked := alter.Cmds[0].GetAlterTableCmd().Def.GetConstraint()
 		unchecked.SkipValidation, unchecked.InitiallyValid = true, false
-		text, err := tree.Deparse(own)
+		text, err := tree.Print(own)
 		if err != nil {
 			return err
 		}

@@ -63,7 +63,7 @@ func (c *change) triggersRead(s *pg.TruncateStmt) bool {
 
 // truncateLocked waits for the tables first, so that the triggers' snapshot can follow their last writers.
 func (c *change) truncateLocked(s *pg.TruncateStmt) error {
-	lock, err := tree.Deparse(&pg.Node{Node: &pg.Node_LockStmt{LockStmt: &pg.LockStmt{Relations: s.Relations, Mode: accessExclusive}}})
+	lock, err := tree.Print(&pg.Node{Node: &pg.Node_LockStmt{LockStmt: &pg.LockStmt{Relations: s.Relations, Mode: accessExclusive}}})
 	if err != nil {
 		return err
 	}
@@ -135,10 +135,10 @@ func (c *change) createAs(s *pg.CreateTableAsStmt) error {
 	shell.Into.SkipData = true
 	empty := c.own()
 	var err error
-	if empty.SQL, err = tree.Deparse(&pg.Node{Node: &pg.Node_CreateTableAsStmt{CreateTableAsStmt: shell}}); err != nil {
+	if empty.SQL, err = tree.Print(&pg.Node{Node: &pg.Node_CreateTableAsStmt{CreateTableAsStmt: shell}}); err != nil {
 		return err
 	}
-	query, err := tree.Deparse(s.Query)
+	query, err := tree.Print(s.Query)
 	if err != nil {
 		return err
 	}
@@ -173,18 +173,26 @@ func (c *change) createAs(s *pg.CreateTableAsStmt) error {
 
 // fill inserts a query's rows into an empty table, as role unless that is empty. It changes the query.
 func (c *change) fill(table *catalog.Relation, role string, query *pg.Node) error {
-	tree.Walk(query, func(n *pg.Node) bool {
-		// The new table must not hide one of the same name further along the search path.
-		if name := n.GetRangeVar(); name != nil && name.Relname == table.Name && c.relation(name) != nil {
-			name.Schemaname = c.relation(name).Schema
+	// The new table must not hide one of the same name further along the search path.
+	for _, name := range tree.TablesNamed(query, table.Name) {
+		if r := c.relation(name); r != nil {
+			name.Schemaname = r.Schema
 		}
-		return true
-	})
-	text, err := tree.Print(query)
+	}
+	rows := query.GetSelectStmt()
+	insert := &pg.InsertStmt{
+		Relation:   &pg.RangeVar{Schemaname: table.Schema, Relname: table.Name, Inh: true, Relpersistence: "p"},
+		SelectStmt: query, Override: pg.OverridingKind_OVERRIDING_NOT_SET,
+	}
+	// A write in WITH must be at the top.
+	if slices.ContainsFunc(rows.WithClause.GetCtes(), func(n *pg.Node) bool { return n.GetCommonTableExpr().Ctequery.GetSelectStmt() == nil }) {
+		insert.WithClause, rows.WithClause = rows.WithClause, nil
+	}
+	text, err := tree.Print(&pg.Node{Node: &pg.Node_InsertStmt{InsertStmt: insert}})
 	if err != nil {
 		return err
 	}
-	messages, err := c.Query(c.after, role, "INSERT INTO "+table.QualifiedName()+" "+text)
+	messages, err := c.Query(c.after, role, text)
 	for m, rest := pgwire.Cut(messages); m != nil; m, rest = pgwire.Cut(rest) {
 		if count, ok := strings.CutPrefix(string(m.Body()), "INSERT 0 "); ok && m.Type() == 'C' {
 			c.setTag("SELECT " + strings.TrimSuffix(count, "\x00"))

@@ -9,8 +9,6 @@ import (
 	"strconv"
 	"strings"
 
-	pg "github.com/pganalyze/pg_query_go/v6"
-
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/copyin"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
@@ -138,7 +136,7 @@ func (c *copyIn) planRouting(j *job) (err error) {
 		if err := c.checkFillRights(added); err != nil {
 			return err
 		}
-		if c.sql, err = withLeadingColumns(c.sql, added, c.plan.Columns); err != nil {
+		if c.sql, err = plan.WithLeadingColumns(c.sql, added, c.plan.Columns); err != nil {
 			return err
 		}
 	}
@@ -205,25 +203,6 @@ func (x *Executor) serverVersion(env *Env) (int64, error) {
 	version, err := strconv.ParseInt(string(value), 10, 64)
 	x.version.Store(version)
 	return version, err
-}
-
-// withLeadingColumns puts names at the front of a COPY statement's column list.
-func withLeadingColumns(sql string, names, own []string) (string, error) {
-	tree, err := pg.Parse(sql)
-	if err != nil {
-		return "", err
-	}
-	statement := tree.Stmts[0].Stmt.GetCopyStmt()
-	statement.Attlist = nil
-	for _, name := range slices.Concat(names, own) {
-		statement.Attlist = append(statement.Attlist, pg.MakeStrNode(name))
-	}
-	for _, option := range statement.Options {
-		if o := option.GetDefElem(); o.Arg.GetAStar() != nil && (o.Defname == "force_null" || o.Defname == "force_not_null") {
-			o.Arg = pg.MakeListNode(statement.Attlist[len(names):]) // or it would cover the added columns too
-		}
-	}
-	return pg.Deparse(tree)
 }
 
 func (c *copyIn) Next() ([]byte, error) {

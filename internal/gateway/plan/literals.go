@@ -81,7 +81,7 @@ func (q *Query) Literals(ctx context.Context, d Describer, paramTypes []uint32) 
 		// Fields such as DAY TO HOUR say how a constant is read, but not a parameter.
 		if cast := modified[constant]; cast != nil && oid == pgtype.IntervalOID {
 			l.Type = pgtype.TextOID
-			if l.Query, err = tree.Deparse(tree.Node(tree.Select("SELECT sluice.spell($1)", cast))); err != nil {
+			if l.Query, err = tree.Print(tree.Node(tree.Select("SELECT sluice.spell($1)", cast))); err != nil {
 				return nil, err
 			}
 		}

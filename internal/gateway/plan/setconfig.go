@@ -49,14 +49,14 @@ func setConfig(q *pg.SelectStmt) (*SetConfig, error) {
 		all = append(all, arguments...)
 		if values, given := argumentValues(target.Val); given && bare {
 			call.Name, call.Value, call.Local = values[0], values[1], values[2]
-		} else if call.Query, err = tree.Deparse(selecting(arguments)); err != nil {
+		} else if call.Query, err = tree.Print(selecting(arguments)); err != nil {
 			return nil, err
 		}
 		computed = computed || call.Query != ""
 		statement.Calls = append(statement.Calls, call)
 	}
 	if computed {
-		statement.Arguments, err = tree.Deparse(selecting(all))
+		statement.Arguments, err = tree.Print(selecting(all))
 	}
 	return &statement, err
 }

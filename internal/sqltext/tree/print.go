@@ -86,14 +86,9 @@ func repeatSources(statement *pg.Node) *pg.Node {
 	return statement
 }
 
-// Deparse returns PostgreSQL's text for a statement, without checking that it reads back the same.
-func Deparse(statement *pg.Node) (string, error) {
-	return pg.Deparse(&pg.ParseResult{Version: parserVersion, Stmts: []*pg.RawStmt{{Stmt: statement}}})
-}
-
-// deparse returns "" on failure, which parses to no statement.
+// deparse returns "" on failure, which parses to no statement. Its text may mean something else, so only Print may use it.
 func deparse(statement *pg.Node) string {
-	sql, _ := Deparse(statement)
+	sql, _ := pg.Deparse(&pg.ParseResult{Version: parserVersion, Stmts: []*pg.RawStmt{{Stmt: statement}}})
 	return sql
 }
 

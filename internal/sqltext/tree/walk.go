@@ -3,6 +3,7 @@ package tree
 
 import (
 	"reflect"
+	"strings"
 	"sync"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -139,7 +140,7 @@ func equal(a, b reflect.Value, sameColumn func(a, b *pg.ColumnRef) bool) bool {
 		return same
 	case reflect.Struct:
 		for i := range a.NumField() {
-			if f := a.Type().Field(i); f.IsExported() && f.Name != "Location" && !equal(a.Field(i), b.Field(i), sameColumn) {
+			if f := a.Type().Field(i); f.IsExported() && !strings.HasSuffix(f.Name, "Location") && !equal(a.Field(i), b.Field(i), sameColumn) {
 				return false
 			}
 		}
