@@ -14,7 +14,7 @@ Each shard runs a `COPY` of its own, and counts only its own bad rows.
 
 The gateway compares the rows that it has sent with those that the shards have stored, and fails the statement if more than the limit are missing.
 
-That cannot tell a bad row from one that `WHERE` or a trigger has dropped, so with those the limit still counts for each shard. Adding up the shards' notices was considered, but `LOG_VERBOSITY silent` and `client_min_messages` turn them off.
+That cannot tell a bad row from one that `WHERE` or a trigger has dropped, so with those it adds up the counts in the shards' notices. `LOG_VERBOSITY silent` and `client_min_messages` turn those off, and the statement then gets 0A000 if too many rows are missing.
 
 ## Cost
 

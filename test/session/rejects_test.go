@@ -20,6 +20,12 @@ func TestARejectLimitIsForAllShardsTogether(t *testing.T) {
 		"reject_limit 29, log_verbosity silent)": "22P02 0",
 		"reject_limit 30)":                       " 30",
 		"reject_limit 30) where k < 5":           " 5",
+		"reject_limit 29) where k < 5":           "22P02 0",
+
+		"reject_limit 29, log_verbosity verbose) where k < 5": "22P02 0",
+		"reject_limit 30, log_verbosity verbose) where k < 5": " 5",
+		"reject_limit 29, log_verbosity silent) where k < 5":  "0A000 0",
+		"reject_limit 55, log_verbosity silent) where k < 5":  " 5",
 	} {
 		c.Run("delete from readings")
 		_, err := c.PgConn().CopyFrom(t.Context(), strings.NewReader(input), "copy readings from stdin (header, on_error ignore, "+options)

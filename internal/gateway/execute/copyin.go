@@ -22,6 +22,8 @@ import (
 // copyIn runs COPY FROM STDIN. It is the result of the statement, and the Target of its Router.
 type copyIn struct {
 	execution
+	// rejected is how many bad rows the shards have told of.
+	rejected int64
 	plan     *plan.CopyIn
 	relation *catalog.Relation
 	sql      string
@@ -230,9 +232,8 @@ func (c *copyIn) copyAll() error {
 		if err == nil {
 			err = c.endSight()
 		}
-		// Each shard has counted only its own.
-		if limit := c.plan.RejectLimit; err == nil && limit > 0 && c.router.Sent()-c.count > limit {
-			err = sqlerr.New("22P02", "skipped more than REJECT_LIMIT (%d) rows due to data type incompatibility", limit)
+		if err == nil {
+			err = c.checkRejectLimit()
 		}
 		return err
 	}
@@ -318,6 +319,7 @@ func (c *copyIn) Close() error {
 		for {
 			notices, err := part.read(i)
 			if err == nil && counts {
+				c.countRejected(notices)
 				err = r.env.Host.KeepNotices(notices)
 			}
 			if err != nil {

@@ -108,7 +108,9 @@ func (s source) copyIn(c *pg.CopyStmt) (Statement, error) {
 	in.Access, in.Reached, in.Compared = a.copyAccess(r), a.reached(nil), a.compareCopy(r)
 	seen := a.noteSeeing(in, r, c.WhereClause)
 	in.InTurns = !s.awaitsLastRow(r) && !seen.meets(reached.changed)
-	if limit := copyOption(c, "reject_limit"); limit != nil && c.WhereClause == nil && in.Access.NoCode {
+	if limit := copyOption(c, "reject_limit"); limit != nil {
+		verbosity := copyOption(c, "log_verbosity")
+		in.Drops, in.Silent = c.WhereClause != nil || !in.Access.NoCode, verbosity != nil && strings.EqualFold(optionText(verbosity), "silent")
 		in.RejectLimit, _ = strconv.ParseInt(optionText(limit), 10, 64) // or PostgreSQL refuses it
 	}
 	in.AsksTime = a.asksTime || c.WhereClause != nil

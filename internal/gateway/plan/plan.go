@@ -179,8 +179,9 @@ type CopyIn struct {
 	AsksTime bool
 	// Freezes says that it has the option FREEZE, which PostgreSQL refuses under a new savepoint.
 	Freezes bool `json:",omitempty"`
-	// RejectLimit is that option, if it is given and nothing else can drop a row.
-	RejectLimit int64 `json:",omitempty"`
+	// RejectLimit is that option, if it is given. Drops then says that WHERE or a trigger may drop rows too, and Silent that no notice counts the bad ones.
+	RejectLimit   int64 `json:",omitempty"`
+	Drops, Silent bool  `json:",omitempty"`
 	// Numbered names the columns that shard 0 fills from their sequences, in the order of the input.
 	Numbered []string
 	// MayNumber has more of them, for a role that may insert into those columns.

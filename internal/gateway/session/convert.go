@@ -14,6 +14,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/session/settings"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
 // One conversion takes about this many values or bytes.
@@ -227,6 +228,9 @@ func (c *converter) flush() error {
 		statement.Access = shardwire.Harmless
 	}
 	messages, err := c.ask(statement)
+	if err != nil && sqlerr.From(err).Code == sqlerr.CodeUnsupported && (slices.Contains(c.types, pgtype.RecordOID) || slices.Contains(c.types, pgtype.RecordArrayOID)) {
+		return sqlerr.Unsupported("Declare the cursor BINARY if it is fetched so, or cast the row to a named type.", "an anonymous row cannot be fetched in another format than it was made in")
+	}
 	for m, rest := pgwire.Cut(messages); m != nil && err == nil; m, rest = pgwire.Cut(rest) {
 		if m.Type() == 'D' {
 			err = c.sink(m)
