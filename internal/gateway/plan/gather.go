@@ -216,7 +216,7 @@ func (b *builder) replaceTable(bound *scope.Statement, table *scope.Source) erro
 		return err
 	}
 	contents := in.query(len(in.columns))
-	table.Node.Node = tree.Subquery(contents, table.Name).Node
+	table.Node.Node, b.replaced = tree.Subquery(contents, table.Name).Node, append(b.replaced, table.Name)
 	return nil
 }
 

@@ -60,8 +60,15 @@ func (q *Query) Spread(ctx context.Context, d Describer, caller Caller) (*Progra
 
 func (s source) program(ctx context.Context, d Describer, caller Caller) (_ *Program, err error) {
 	defer contain(&err)
-	b := &builder{ctx: ctx, describer: d, caller: caller, inputs: map[string]*pg.SelectStmt{}, named: map[string]input{}, acting: map[*Step]bool{}}
-	err = b.build(s)
+	begin := func() *builder {
+		return &builder{ctx: ctx, describer: d, caller: caller, inputs: map[string]*pg.SelectStmt{}, named: map[string]input{}, acting: map[*Step]bool{}}
+	}
+	b := begin()
+	if err = b.build(s, nil); (err == nil || isRefusal(err)) && len(b.steps) > 0 && b.lostRows(b) != nil {
+		earlier := b
+		b = begin()
+		err = b.build(s, earlier)
+	}
 	if isRefusal(err) && b.rights != nil {
 		// Describing a step already needs the right to the schemas that it names.
 		caller.Restricted = true
@@ -92,6 +99,8 @@ type builder struct {
 	rewriting *catalog.Relation
 	// readsAsOwner says that some step reads a view's table with its owner's rights.
 	readsAsOwner bool
+	// replaced has the names of the tables in whose place some attempt has put a subquery.
+	replaced []string
 	// inPieces says that a step for pieces is being planned.
 	inPieces bool
 	// passesOIDs says that some input has a column of type oid.
@@ -120,7 +129,8 @@ type fragment struct {
 	step    Step
 }
 
-func (b *builder) build(s source) error {
+// build makes the steps. Earlier, if not nil, has done so before, and lost the types of some rows.
+func (b *builder) build(s source, earlier *builder) error {
 	statements, err := sqltext.Parse(cmp.Or(s.abridged.sql, s.sql))
 	if err != nil {
 		return err
@@ -151,6 +161,10 @@ func (b *builder) build(s source) error {
 	want, err := b.describe(node)
 	if err != nil {
 		return err
+	}
+	if earlier != nil {
+		b.rendered = nil
+		b.castRows(b.lostRows(earlier))
 	}
 	err = b.finish(copyOut, want)
 	if isRefusal(err) && sqlerr.From(err).Code != sqlerr.CodeUnsupported {

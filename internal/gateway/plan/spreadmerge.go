@@ -3,9 +3,11 @@ package plan
 import (
 	"slices"
 
+	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
+	"github.com/sluicedb/sluice/internal/shardkey"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
@@ -48,6 +50,10 @@ func (b *builder) mergeGathered(bound *scope.Statement) (fragment, error) {
 	}
 	name := q.Sources[0].Name
 	rows := tree.Query([]*pg.Node{tree.Target("", tree.Star(name)), storedKey(q.Target.Relation, key)}, merge.SourceRelation)
+	keyType, err := b.widenKey(rows, key, q.Target.Key().Type)
+	if err != nil {
+		return fragment{}, err
+	}
 	in, err := b.gather(tree.Node(rows))
 	if err != nil {
 		return fragment{}, err
@@ -56,13 +62,27 @@ func (b *builder) mergeGathered(bound *scope.Statement) (fragment, error) {
 	if err := b.nameScalar(bound, q.Sources[0], in.columns[:width]); err != nil {
 		return fragment{}, err
 	}
-	merge.SourceRelation = tree.Subquery(in.query(width), name)
+	merge.SourceRelation, b.replaced = tree.Subquery(in.query(width), name), append(b.replaced, name)
 	if bound, err = b.bind(q.Write); err != nil {
 		return fragment{}, err
 	}
 	f, err := b.scatter(place{bound: bound, scattered: true}, q.Write)
-	f.step.Deal = &Deal{Step: in.step, Column: width, Type: q.Target.Key().Type}
+	f.step.Deal = &Deal{Step: in.step, Column: width, Type: keyType}
 	return f, err
+}
+
+// widenKey makes the stored key at the end of some rows a bigint, if it is an integer that comes from a number. That has
+// the same shard, and a value that is too large for its column, or breaks its domain, then fails only if it is stored.
+func (b *builder) widenKey(rows *pg.SelectStmt, key *pg.Node, stored shardkey.Type) (shardkey.Type, error) {
+	if !isInteger(stored.OID) {
+		return stored, nil
+	}
+	given, err := b.describe(tree.Node(tree.Query([]*pg.Node{tree.Target("", key)}, rows.FromClause...)))
+	if err != nil || !isInteger(given[0].Type) && given[0].Type != pgtype.NumericOID {
+		return stored, err
+	}
+	rows.TargetList[len(rows.TargetList)-1].GetResTarget().Val = tree.Cast(key, "pg_catalog", "int8")
+	return shardkey.Type{OID: pgtype.Int8OID, Modifier: -1}, nil
 }
 
 // nameScalar names the one column of a function of scalars wherever a write names the function's whole row.

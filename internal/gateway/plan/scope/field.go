@@ -96,8 +96,16 @@ func RefuseField(name string) error {
 
 // RowKey returns the shard key of the table whose whole row an expression is, or nil.
 func (s *Statement) RowKey(expr *pg.Node) *Column {
+	if source := s.RowOf(expr); source != nil {
+		return source.Key()
+	}
+	return nil
+}
+
+// RowOf returns the source whose whole row an expression is, or nil.
+func (s *Statement) RowOf(expr *pg.Node) *Source {
 	if c := s.Columns[expr.GetColumnRef()]; c != nil && c == c.Source.unlisted[""] {
-		return c.Source.Key()
+		return c.Source
 	}
 	return nil
 }

@@ -62,6 +62,14 @@ func (s *Statement) markUnusedViews() {
 	}
 }
 
+// Is reports whether a source, in any binding of the same tree, is the view.
+func (v View) Is(s *Source) bool { return s.Node == v.source.Node }
+
+// Holds reports whether such a source is inside it.
+func (v View) Holds(s *Source) bool {
+	return tree.Any(v.source.Node.GetRangeSubselect(), func(n *pg.Node) bool { return n == s.Node })
+}
+
 // UsedColumns returns the names of the view's columns that the statement refers to.
 func (v View) UsedColumns() (names []string) {
 	for i, c := range v.Relation.Columns {
