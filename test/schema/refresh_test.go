@@ -151,7 +151,7 @@ func TestASessionKeepsWhatADefaultSetsInAFunction(t *testing.T) {
 func TestRefreshLeavesNoCodeToTheCommit(t *testing.T) {
 	admin, tenant := withTenant(t)
 	tenant.RunEach(strings.Replace(onlyAs(schemaOf(t)), "()", "(int)", 1), "CREATE TABLE deferring (k int, EXCLUDE ((k + watched(k)) WITH =) INITIALLY DEFERRED)",
-		`CREATE FUNCTION clash() RETURNS int LANGUAGE plpgsql AS 'BEGIN INSERT INTO deferring VALUES (1), (1); RETURN 1; END'`,
+		"CREATE FUNCTION clash() RETURNS int LANGUAGE plpgsql AS 'BEGIN INSERT INTO "+schemaOf(t)+".deferring VALUES (1), (1); RETURN 1; END'",
 		"CREATE MATERIALIZED VIEW near AS SELECT clash() WITH NO DATA", "CREATE MATERIALIZED VIEW far AS SELECT clash() FROM spread WITH NO DATA")
 	admin.Fails("42501", "REFRESH MATERIALIZED VIEW near")
 	admin.refuses("REFRESH MATERIALIZED VIEW far")
