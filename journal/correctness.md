@@ -62,6 +62,8 @@ The later fixes, from 3e3e360 to 64d5f01, have no cost that could be measured. T
 | Single-shard writes | 18,725; 21,444; 19,697 | 22,274; 20,976; 21,306 |
 | The main job | 21,404; 25,045; 21,986 | 24,593; 24,374; 25,297 |
 
+A failover takes as long as it did: no median of [seven kinds](../docs/failover.md#how-long-it-takes) rose by more than 40 ms, on a machine with a load under 4. A lost gateway's locks were free as soon, too. An idle shard node takes about 3 ms more of a processor each second: 8.7 against 5.7 on a primary, and 7.4 against 4.4 on a standby, in turns on a machine with a load of 95.
+
 Other costs lie off that path, and each bug's file states it. The largest are two-phase commits for holders of session-level advisory locks, a second reading of the data for each copy and base backup, and that a primary with one bad WAL record stops serving although its data may be sound.
 
 ## Tried and dropped
