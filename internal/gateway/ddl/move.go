@@ -85,9 +85,10 @@ func asOwner(r *catalog.Relation, statement string) shardwire.Statement {
 	return privileged("as_owner", r.QualifiedName(), statement+"; SELECT NULL")
 }
 
-// withStoredColumns has copyRows copy every column that r stores, the generated ones too. It passes their list, and the SQL for a row's shard, or -1 for all.
-func (c *change) withStoredColumns(r *catalog.Relation, copyRows func(r *catalog.Relation, list, target string) error) error {
-	var generated, columns []string
+// withStoredColumns has copyRows copy every column that r stores, the generated ones too. It passes them, and the SQL for a row's shard, or -1 for all.
+func (c *change) withStoredColumns(r *catalog.Relation, copyRows func(r *catalog.Relation, columns []catalog.Column, target string) error) error {
+	var generated []string
+	var columns []catalog.Column
 	if slices.ContainsFunc(r.Columns, func(column catalog.Column) bool { return column.Generated }) {
 		replies, err := c.send(c.others(), privileged("stop_generating", r.QualifiedName()))
 		if err != nil {
@@ -99,33 +100,46 @@ func (c *change) withStoredColumns(r *catalog.Relation, copyRows func(r *catalog
 	}
 	for _, column := range r.Columns {
 		if !column.Generated || slices.Contains(generated, column.Name) {
-			columns = append(columns, sqltext.Quote(column.Name))
+			columns = append(columns, column)
 		}
 	}
 	target := "-1"
 	if r.Kind == catalog.Distributed {
 		target = shardOf(r)
 	}
-	if err := copyRows(r, strings.Join(columns, ", "), target); err != nil || len(generated) == 0 {
+	if err := copyRows(r, columns, target); err != nil || len(generated) == 0 {
 		return err
 	}
 	return c.do(c.others(), privileged("resume_generating", r.QualifiedName(), asJSON(generated)))
 }
 
-func (c *change) copyDirectly(r *catalog.Relation, list, target string) error {
-	return c.copyOut(r.QualifiedName(), list, target)
+// listColumns returns the columns' names, and what to select so that their values read back the same.
+func (c *change) listColumns(columns []catalog.Column) (list, values string) {
+	var names, exact []string
+	for _, column := range columns {
+		name := sqltext.Quote(column.Name)
+		names, exact = append(names, name), append(exact, c.after.Exactly(name, column.Type))
+	}
+	return strings.Join(names, ", "), strings.Join(exact, ", ")
+}
+
+func (c *change) copyDirectly(r *catalog.Relation, columns []catalog.Column, target string) error {
+	list, values := c.listColumns(columns)
+	return c.copyOut(r.QualifiedName(), list, values, target)
 }
 
 // copyAsOwner takes the rows through a table of their text, since COPY cannot run as another role than the session's.
-func (c *change) copyAsOwner(r *catalog.Relation, list, target string) error {
+func (c *change) copyAsOwner(r *catalog.Relation, columns []catalog.Column, target string) error {
 	table := r.QualifiedName()
+	list, _ := c.listColumns(columns)
+	_, row := c.listColumns(r.Columns)
 	if err := c.do(c.all(), privileged("open_stage")); err != nil {
 		return err
 	}
-	if err := c.do(first, asOwner(r, fmt.Sprintf("INSERT INTO sluice.stage SELECT %s, pg_catalog.format('%%s', moved.*) FROM ONLY %s moved", target, table))); err != nil {
+	if err := c.do(first, asOwner(r, fmt.Sprintf("INSERT INTO sluice.stage SELECT %s, pg_catalog.format('%%s', ROW(%s)) FROM ONLY %s moved", target, row, table))); err != nil {
 		return err
 	}
-	if err := c.copyOut("sluice.stage", "line", "shard"); err != nil {
+	if err := c.copyOut("sluice.stage", "line", "line", "shard"); err != nil {
 		return err
 	}
 	if err := c.do(c.others(), asOwner(r, fmt.Sprintf(`INSERT INTO %[1]s (%[2]s) OVERRIDING SYSTEM VALUE
@@ -135,9 +149,9 @@ func (c *change) copyAsOwner(r *catalog.Relation, list, target string) error {
 	return c.do(c.all(), privileged("close_stage"))
 }
 
-// copyOut streams the listed columns of a table from shard 0 to the other shards. Target gives each row's shard, or -1 for all.
-func (c *change) copyOut(table, list, target string) error {
-	parts := []txn.Statement{c.part(sql(fmt.Sprintf("COPY (SELECT %s, %s FROM ONLY %s) TO STDOUT (ENCODING 'UTF8')", target, list, table)), 0, false)}
+// copyOut streams values for the listed columns of a table from shard 0 to the other shards. Target gives each row's shard, or -1 for all.
+func (c *change) copyOut(table, list, values, target string) error {
+	parts := []txn.Statement{c.part(sql(fmt.Sprintf("COPY (SELECT %s, %s FROM ONLY %s) TO STDOUT (ENCODING 'UTF8')", target, values, table)), 0, false)}
 	in := shardwire.Statement{SQL: fmt.Sprintf("COPY %s (%s) FROM STDIN (ENCODING 'UTF8')", table, list), Options: shardwire.CopiesIn}
 	for _, shard := range c.others() {
 		parts = append(parts, c.part(in, shard, true))

@@ -22,6 +22,8 @@ type cut struct {
 	// keys are the positions, from 1, by which the shards group.
 	keys   []*pg.Node
 	having *pg.Node
+	// sums are the indexes in shipped of the query's own calls of sum.
+	sums []int
 	// dependents are added to the final GROUP BY.
 	dependents []*pg.Node
 	// combiners complete the final aggregates, once the shipped values' types are known.
@@ -218,6 +220,7 @@ func (c *cut) splitAggregate(n *pg.Node, keyed bool) {
 		n.Node = tree.Expr("COALESCE(sum($1), 0)::int8", c.in.ref(c.ship(n))).Node
 	case name == "sum":
 		i := c.ship(n)
+		c.sums = append(c.sums, i)
 		c.combine(n, func(columns []Column) (*pg.Node, error) {
 			return c.castTo(tree.Expr("sum($1)", c.in.ref(i)), columns[i].Type)
 		})
@@ -253,7 +256,11 @@ func (c *cut) splitAverage(n *pg.Node) {
 			// The average of reals is summed in double precision.
 			wide := partial("sum")
 			wide.GetFuncCall().Args[0] = tree.Cast(call.Args[0], "pg_catalog", "float8")
-			sum = c.ship(wide)
+			if slices.Contains(c.sums, sum) {
+				sum = c.ship(wide)
+			} else {
+				c.shipped[sum] = wide // the narrow sum could overflow
+			}
 		}
 		return tree.Expr("sum($1) / sum($2)::float8", c.in.ref(sum), c.in.ref(count)), nil
 	})

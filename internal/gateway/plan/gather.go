@@ -104,7 +104,7 @@ func (b *builder) receive(name string, f fragment) (input, error) {
 		union.Larg.FromClause, union.Rarg = []*pg.Node{tree.Subquery(lender, name)}, rows
 		rows = union
 	}
-	b.inputs[name], b.received = rows, in
+	b.inputs[name], b.received, f.gathered = rows, in, columns
 	_, err = b.emit(f)
 	return in, err
 }

@@ -126,7 +126,9 @@ type fragment struct {
 	scattered bool
 	// byLocks says that it is a step such as blindByLocks describes.
 	byLocks bool
-	step    Step
+	// gathered has its columns, if they go to later steps.
+	gathered []Column
+	step     Step
 }
 
 // build makes the steps. Earlier, if not nil, has done so before, and lost the types of some rows.
@@ -332,6 +334,7 @@ func (b *builder) emit(f fragment) (*Step, error) {
 	if !f.scattered && b.joinCommit(f.node) {
 		b.rewritten = true
 	}
+	f.node = b.printExactly(f, bound)
 	if step.Deal != nil && step.Deal.Numbered {
 		f.node = numbered(f.node)
 	}

@@ -47,6 +47,35 @@ func (b *builder) readText(text *pg.Node, oid uint32) (*pg.Node, error) {
 	return value, nil
 }
 
+// printExactly returns a fragment's statement with the columns changed whose output would lose something. It may change the tree of a write.
+func (b *builder) printExactly(f fragment, bound *scope.Statement) *pg.Node {
+	q := bound.Root
+	if !slices.ContainsFunc(f.gathered, func(c Column) bool { return b.catalog.PrintsInexactly(c.Type) }) || q.Select == nil && len(q.Outputs) != len(f.gathered) {
+		return f.node
+	}
+	targets := make([]*pg.Node, len(f.gathered))
+	for i, c := range f.gathered {
+		value := tree.Ref(inputColumn(i))
+		if q.Select == nil {
+			value = q.Outputs[i].Expr
+		}
+		targets[i] = tree.Target("", tree.Expr(b.catalog.Exactly("$1", c.Type), value))
+	}
+	switch n := f.node.Node.(type) {
+	case *pg.Node_SelectStmt:
+		return tree.Node(tree.Query(targets, tree.Subquery(n.SelectStmt, "sluice_rows", inputColumns(len(targets))...)))
+	case *pg.Node_InsertStmt:
+		n.InsertStmt.ReturningList = targets
+	case *pg.Node_UpdateStmt:
+		n.UpdateStmt.ReturningList = targets
+	case *pg.Node_DeleteStmt:
+		n.DeleteStmt.ReturningList = targets
+	case *pg.Node_MergeStmt:
+		n.MergeStmt.ReturningList = targets
+	}
+	return f.node
+}
+
 // mayCastText reports whether a user's code may stand behind some cast from text.
 func (s source) mayCastText() bool {
 	return slices.ContainsFunc(s.catalog.UserFunctions(), func(f *catalog.Function) bool {
