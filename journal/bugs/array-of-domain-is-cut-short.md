@@ -6,8 +6,8 @@
 
 **Cause.** Rows that are computed before they are stored get an explicit cast in place of the assignment, and such a cast cuts. It left out the column's own domain and length, but not its elements'.
 
-**Fix.** `castUncut` is the one stand-in for an assignment: in `VALUES`, `SET`, defaults and the fields of a row. An array of such a domain is cast to the array of its base type, and storing it applies the length. Where there is no such type, the value goes through text to the input function, which rejects. The same closes the siblings: arrays of `bit` in a row, `ROW(s.*)`, a subquery's whole row, an array of a domain over an array, and a default that `COPY` computes.
+**Fix.** `castUncut` is the one stand-in for an assignment: in `VALUES`, `SET`, defaults and the fields of a row. An array of such a domain is cast to the array of its base type, and storing it applies the length. Where there is no such type, [a function assigns the value](row-value-shifts-time.md). The same closes the siblings: arrays of `bit` in a row, `ROW(s.*)`, a subquery's whole row, an array of a domain over an array, and a default that `COPY` computes.
 
-**Cost.** A whole row that goes through text is not converted field by field, so 1.5 for an integer field is an error there, where PostgreSQL rounds. That concerns only types with strings of limited length. A parameter that is declared as an array of one domain over an array, and stored as an array of another, is still cast.
+**Cost.** None. A parameter that is declared as an array of one domain over an array, and stored as an array of another, is still cast.
 
 **Tests.** `lengths.sql` and `TestAnArrayOfADomainIsNotCutAsAParameterOrADefault` in `test/sql`.

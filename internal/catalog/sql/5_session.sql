@@ -49,3 +49,10 @@ END $$;
 -- Spells a value so that it reads the same under any DateStyle, IntervalStyle and TimeZone.
 CREATE FUNCTION sluice.spell(anyelement) RETURNS text LANGUAGE sql STABLE SET datestyle = 'ISO' SET intervalstyle = 'iso_8601'
   AS 'SELECT $1::pg_catalog.text';
+
+-- Converts a value to the target's type as storing it would: field by field, and without cutting what is too long.
+CREATE FUNCTION sluice.assigned(value anycompatible, target anyelement) RETURNS anyelement LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+BEGIN
+  target := value;
+  RETURN target;
+END $$;

@@ -55,26 +55,27 @@ func (s source) castFor(expr *pg.Node, c *catalog.Column) (*pg.Node, error) {
 }
 
 // castUncut stands in for an assignment. Where a cast would cut the parts of a value that are too long,
-// it casts to a type without lengths, or else has the type's input function read the value.
+// it casts to a type without lengths, or else has a function assign the value.
 func (s source) castUncut(expr *pg.Node, oid uint32) (*pg.Node, error) {
 	bare, cuts := s.catalog.CutsElements(oid)
 	switch {
 	case bare != 0:
 		return s.castTo(expr, bare)
 	case cuts && !tree.IsUntyped(expr) && expr.GetParamRef() == nil:
-		return s.castByText(expr, oid)
+		return s.assign(expr, oid)
 	case expr.GetRowExpr() == nil || !s.hasCutFields(oid):
 		return s.castTo(expr, oid)
 	}
 	row, t := expr.GetRowExpr(), s.catalog.TypeByOID(s.catalog.BaseType(oid))
 	if slices.ContainsFunc(row.Args, tree.IsStar) {
-		return s.castByText(expr, oid)
+		return s.assign(expr, oid)
 	}
 	if len(row.Args) != len(t.Fields) {
 		return s.castTo(expr, oid)
 	}
-	typed := tree.Expr("ROW()")
+	typed, spells := tree.Expr("ROW()"), false
 	for i, field := range row.Args {
+		spells = spells || tree.IsUntyped(field) && t.Fields[i] == pgtype.IntervalOID && !field.GetAConst().GetIsnull()
 		if !tree.IsUntyped(field) {
 			var err error
 			if field, err = s.castUncut(field, t.Fields[i]); err != nil {
@@ -83,7 +84,10 @@ func (s source) castUncut(expr *pg.Node, oid uint32) (*pg.Node, error) {
 		}
 		typed.GetRowExpr().Args = append(typed.GetRowExpr().Args, field)
 	}
-	return s.castByText(typed, oid)
+	if spells { // only the input function knows that '3' may be three hours
+		return s.castTo(tree.Expr("sluice.spell($1)", typed), oid)
+	}
+	return s.assign(typed, oid)
 }
 
 // hasCutFields reports whether a cast of an anonymous row to this type may cut a field.
@@ -92,6 +96,11 @@ func (s source) hasCutFields(oid uint32) bool {
 	return t != nil && t.Kind == catalog.Composite && s.catalog.HoldsLengths(oid)
 }
 
-func (s source) castByText(expr *pg.Node, oid uint32) (*pg.Node, error) {
-	return s.castTo(tree.Cast(expr, "pg_catalog", "text"), oid)
+// assign converts a row or array with the rules of an assignment. By way of text, a time could change with the DateStyle.
+func (s source) assign(expr *pg.Node, oid uint32) (*pg.Node, error) {
+	target, err := s.castTo(tree.Expr("NULL"), oid)
+	if err != nil {
+		return nil, err
+	}
+	return s.castTo(tree.Expr("sluice.assigned($1, $2)", expr, target), oid)
 }

@@ -39,3 +39,25 @@ error: UPDATE zone SET l = ROW(s.*) FROM (SELECT n, word FROM source) s WHERE n 
 UPDATE zone SET a = ARRAY[word], l = s FROM (SELECT n, word FROM source) s WHERE n = id AND n = 1 AND random() >= 0
 SELECT * FROM zone
 SELECT count(*) FROM shop
+UPDATE zone SET l = s FROM (SELECT n + 0.5 AS half, word FROM source) s WHERE half = 1.5 AND random() >= 0
+SELECT * FROM zone
+
+-- A row's other fields keep their meaning under any settings.
+CREATE DOMAIN given AS int NOT NULL
+CREATE TYPE stamp AS (who varchar(3), gone int, at timestamptz, note xml, n given, span interval hour, l label)
+ALTER TYPE stamp DROP ATTRIBUTE gone
+CREATE TABLE deed (id serial PRIMARY KEY, made stamp)
+sluice: SELECT create_distributed_table('deed', 'id')
+SET datestyle = 'SQL, DMY'
+SET timezone = 'Asia/Kolkata'
+INSERT INTO deed (made) VALUES (ROW('ann', timestamptz '2020-07-02 03:04+00', NULL, 1, '3', ROW(1, 'AT')))
+INSERT INTO deed (made) VALUES (ROW($1, $2, NULL, $3, NULL, '(2,SE)')), (ROW('bob  ', '02/07/2020 03:04', '<a/>', '2', NULL, NULL)) with cy|2020-07-02T03:04Z|7
+INSERT INTO deed (made) VALUES (ROW('dee', now(), NULL, 1, NULL, NULL)), (ROW('eve', 'now', NULL, 1, NULL, NULL)) RETURNING (made).at = now()
+error: INSERT INTO deed (made) VALUES (ROW('anne'::text, now(), NULL, 1, NULL, NULL))
+error: INSERT INTO deed (made) VALUES (ROW('ann', now(), NULL, 1, NULL, ROW(1, 'AUT'::text)))
+error: INSERT INTO deed (made) VALUES (ROW('ann', now(), NULL, NULL, NULL, NULL))
+error: INSERT INTO deed (made) VALUES (ROW('anne'::text, now(), NULL, 1, '3', NULL))
+RESET datestyle
+SELECT * FROM deed WHERE (made).who < 'dee'
+ALTER TYPE label ADD ATTRIBUTE more int
+INSERT INTO shop (id, l) VALUES ((random() * 0)::int + 500, ROW(1, 'AT', 2)) RETURNING l
