@@ -158,3 +158,19 @@ func TestUpdateThatKeepsItsKeyBesideAChild(t *testing.T) {
 	_, code := s.send("SELECT count(*) FROM @t_child")
 	testcluster.KnownBug(t, "unchanged-key-restarts", code == "40001")
 }
+
+func TestUpsertInDynamicSQLBehindADelete(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Replicas: 1, Gateways: 1})
+	s, holder := c.Session(t, 0), c.Session(t, 0)
+	s.Run(`CREATE TABLE holds (id int PRIMARY KEY); CREATE TABLE sold (id int); INSERT INTO holds VALUES (1);
+		CREATE FUNCTION run(sql text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE sql; END'`)
+	holder.Run("BEGIN; DELETE FROM holds; INSERT INTO sold VALUES (1)")
+	s.Run("BEGIN; SELECT FROM sold")
+	id := s.ID()
+	taken := s.Start("SELECT run('INSERT INTO holds VALUES (1) ON CONFLICT (id) DO UPDATE SET id = 1')")
+	c.Session(t, 0).AwaitBlocked(id)
+	holder.Run("COMMIT")
+	_, err := taken()
+	sold, _ := s.Try("SELECT count(*) FROM sold")
+	testcluster.KnownBug(t, "dynamic-upsert-misses-holder", err == nil && sold == "0")
+}
