@@ -2,12 +2,12 @@
 
 **Found by** a model testing the core.
 
-**How it showed.** One client locked an event `FOR UPDATE` and inserted the last ticket. Another's `INSERT` waited for that row through its foreign key. Its `AFTER` trigger then counted the tickets without the first one, and two of one were sold. An `UPDATE` of the locked row did the same.
+**How it showed.** One client locked an event `FOR UPDATE` and inserted the last ticket. Another's `INSERT` waited for that row through its foreign key. Its `AFTER` trigger then counted the tickets without the first one, and two of one were sold. An `UPDATE` of the locked row did the same, and so did a function that only reads, called after `FOR UPDATE` in one statement (`reading-function-misses-lock-holder`).
 
 **Cause.** The lock rule checked a statement's own reads only if it had asked for a lock by name. Locks that come with a write counted only for later statements.
 
-**Fix.** The reads of a statement that runs code count as following all its locks.
+**Fix.** The reads of a statement that runs code count as following all its locks. The first form covered only code that writes or locks.
 
 **Cost.** At `REPEATABLE READ`, such a statement restarts if its rows' last holder has committed since the snapshot and what it reads has changed.
 
-**Test.** `TestTriggerSeesTheHolderOfItsStatementsRow` in `test/transactions`.
+**Test.** `TestTriggerSeesTheHolderOfItsStatementsRow` and `TestReadingFunctionSeesTheHolderOfItsStatementsRow` in `test/transactions`.

@@ -68,3 +68,19 @@ func TestASavepointOutlastsACancelJustAfterLock(t *testing.T) {
 		s.do("ROLLBACK")
 	}
 }
+
+func TestStatementAfterAReleaseWaitsForAMigration(t *testing.T) {
+	s := setUp(t, withTurns).withSale()
+	migration := s.another(1)
+	const sql = "UPDATE @t_sales SET open = true WHERE id = @1"
+	s.do(sql)
+	s.do(readCommitted + "SAVEPOINT a; UPDATE @t SET n = 1 WHERE id = @1; RELEASE a")
+	migration.do("BEGIN; ALTER TABLE @t_sales ADD c int")
+	id := s.ID()
+	updated := start(func() { s.want(sql, "", "") })
+	s.another(1).AwaitBlocked(id)
+	migration.do("COMMIT")
+	updated()
+	s.do("SAVEPOINT b; UPDATE @t SET n = 2; ROLLBACK TO b; COMMIT")
+	s.want(values, "0 1 0", "")
+}

@@ -130,6 +130,21 @@ func TestTriggerSeesTheHolderOfItsStatementsRow(t *testing.T) {
 	}
 }
 
+func TestReadingFunctionSeesTheHolderOfItsStatementsRow(t *testing.T) {
+	s := setUp(t, withTurns)
+	holder := s.another(1)
+	s.do(`CREATE TABLE @t_sold (id int); SELECT create_distributed_table('@t_sold', 'id');
+		CREATE FUNCTION @t_count(k int) RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM @t_sold WHERE id = k'`)
+	const count = "WITH l AS (SELECT id FROM @t WHERE id = @1 FOR UPDATE) SELECT @t_count(id) FROM l"
+	holder.do("BEGIN;" + count + "; INSERT INTO @t_sold VALUES (@1)")
+	s.do("BEGIN; SELECT FROM @t WHERE id = @2")
+	id := s.ID()
+	counted := start(func() { s.wantOrRestart(count, "1") })
+	s.another(1).AwaitBlocked(id)
+	holder.do("COMMIT")
+	counted()
+}
+
 func TestUpsertInAFunctionTakesOverNothingFromOtherUpserts(t *testing.T) {
 	s := setUp(t, withTurns)
 	s.do(`CREATE TABLE @t_counts (id int PRIMARY KEY, n int); CREATE FUNCTION @t_count(k int) RETURNS void LANGUAGE sql

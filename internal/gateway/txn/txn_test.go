@@ -127,7 +127,7 @@ func TestSavepointsReachBranchesLazily(t *testing.T) {
 	s.want("3B001", s.RollbackTo("b"))
 	s.want("", errors.Join(s.RollbackTo("a"), s.Release("a"), s.Savepoint("c"), s.run(batch(read(1))), s.Commit()))
 	s.saw("latest [write] keep; commit",
-		"latest [SAVEPOINT s0] [write] keep; latest [ROLLBACK TO s0] keep; latest [RELEASE s0] [SAVEPOINT s0] [read] keep")
+		"latest [SAVEPOINT s0] [write] keep; latest [ROLLBACK TO s0] keep; latest [RELEASE s0] keep; latest [SAVEPOINT s0] [read] keep")
 }
 
 func TestStaleSchema(t *testing.T) {

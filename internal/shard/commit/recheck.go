@@ -180,7 +180,7 @@ func (l *Ledger) applyLockRule(s *Sight, f Findings) Verdict {
 			held := f.Locks.touch()
 			floor = timestamp.Max(floor, l.log.lastHolder(&held, f.Locks.Advisory, s.At))
 		}
-		if p.code {
+		if p.rereads {
 			before = timestamp.Max(before, floor)
 		}
 		if f.Raised && p.hidden != nil {

@@ -188,12 +188,32 @@ func controlStatement(sql string) shardwire.Statement {
 	}
 }
 
-// catchUp returns the statements that give a branch the transaction's savepoints, and their serials.
-func (p *savepoints) catchUp(s *Stream) (statements []shardwire.Statement, serials []uint64) {
-	same := 0
+// shared counts the savepoints on a branch that are still open.
+func (p *savepoints) shared(s *Stream) (same int) {
 	for same < len(s.savepoints) && same < len(p.open) && s.savepoints[same] == p.open[same].serial {
 		same++
 	}
+	return same
+}
+
+// sendReleases ends the savepoints that are over, ahead of a wave. In its Requests,
+// RELEASE would also end the one by which a shard takes back statements that have waited for DDL.
+func (a *Attempt) sendReleases(parts []Statement) {
+	for i := range parts {
+		s := a.branchOn(parts[i].Shard)
+		if s == nil || s.busy() || s.held || s.unfit() != nil || a.stage != planning {
+			continue
+		}
+		if same := a.savepoints.shared(s); same < len(s.savepoints) {
+			kept, release := s.savepoints[:same:same], []shardwire.Statement{savepointStatement("RELEASE", same)}
+			a.errand(s, shardwire.Request{Statements: release, View: a.plainView(s)}).savepoints = kept
+		}
+	}
+}
+
+// catchUp returns the statements that give a branch the transaction's savepoints, and their serials.
+func (p *savepoints) catchUp(s *Stream) (statements []shardwire.Statement, serials []uint64) {
+	same := p.shared(s)
 	if same < len(s.savepoints) {
 		statements = append(statements, savepointStatement("RELEASE", same))
 	}

@@ -99,6 +99,9 @@ func (a *Attempt) clearWay() error {
 			a.clearShard(&parts[i])
 		}
 	}
+	if a.level == ReadCommitted && r.beginsStatement() {
+		a.sendReleases(r.statements())
+	}
 	return nil
 }
 
