@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -52,9 +53,13 @@ func findParts(o objects, dir string, m Mark) error {
 }
 
 func partOffset(name string) (offset int, ok bool) {
-	var version int
+	offset, _, ok = parsePart(name)
+	return offset, ok
+}
+
+func parsePart(name string) (offset, version int, ok bool) {
 	_, err := fmt.Sscanf(strings.Replace(name, "-", " ", 1), "%x %x", &offset, &version)
-	return offset, err == nil
+	return offset, version, err == nil
 }
 
 type growingParts struct {
@@ -124,7 +129,7 @@ func appendParts(data []byte, o objects, dir string, names []string) ([]byte, er
 	reads.SetLimit(partsAtOne)
 	for i, offset := range offsets {
 		reads.Go(func() (err error) {
-			contents[i], err = o.read(dir + "/" + newest[offset])
+			contents[i], err = readPart(o, dir, newest[offset])
 			return err
 		})
 	}
@@ -135,4 +140,29 @@ func appendParts(data []byte, o objects, dir string, names []string) ([]byte, er
 		}
 	}
 	return data, err
+}
+
+// readPart reads a listed part, or else the latest of its next versions. From a slow store, each new listing would be as outdated.
+func readPart(o objects, dir, name string) ([]byte, error) {
+	data, err := o.read(dir + "/" + name)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return data, err
+	}
+	offset, version, _ := parsePart(name)
+	var later [partsAtOne][]byte
+	var reads sync.WaitGroup
+	for i := range later {
+		reads.Go(func() {
+			if content, err := o.read(dir + "/" + fmt.Sprintf(partName, offset, version+1+i)); err == nil {
+				later[i] = content
+			}
+		})
+	}
+	reads.Wait()
+	for _, content := range slices.Backward(later[:]) {
+		if content != nil {
+			return content, nil
+		}
+	}
+	return nil, err
 }

@@ -86,3 +86,36 @@ func TestOnlyWholeURLsNameABucket(t *testing.T) {
 		}
 	}
 }
+
+// overtaken is a folder whose file grows after each listing, before anything can be read.
+type overtaken struct {
+	*slowObjects
+	grow func()
+}
+
+func (o overtaken) names(dir string) ([]string, error) {
+	defer o.grow()
+	return o.slowObjects.names(dir)
+}
+
+func TestAFileIsReadThoughItGrowsAfterEachListing(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		o := &slowObjects{stored: map[string][]byte{}}
+		file := growingParts{objects: o, dir: "file"}
+		var added []byte
+		grow := func() {
+			for _, size := range rapid.SliceOfN(rapid.IntRange(1, partSize/4), 1, partsAtOne).Draw(t, "sizes") {
+				data := bytes.Repeat([]byte{byte(size)}, size)
+				if err := file.add(data); err != nil {
+					t.Fatal(err)
+				}
+				added = append(added, data...)
+			}
+		}
+		grow()
+		before := len(added)
+		if got, err := readParts(overtaken{o, grow}, "file"); err != nil || len(got) < before || !bytes.HasPrefix(added, got) {
+			t.Fatalf("read %d bytes and %v, after adding %d", len(got), err, before)
+		}
+	})
+}
