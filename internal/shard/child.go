@@ -29,7 +29,8 @@ type youth struct {
 	state   string
 	attempt uint64
 	// trailed is the parent's term whose log it follows, or zero.
-	trailed uint64
+	trailed  uint64
+	upstream postgres.Upstream
 	// server is set while it copies or follows.
 	server *postgres.Server
 }
@@ -123,7 +124,7 @@ func (n *node) trailTerm(ctx context.Context, server *postgres.Server, origin to
 		following := youth{state: fmt.Sprint("following shard ", origin.Parent), attempt: origin.Attempt}
 		err = server.Trail(ctx, upstream, func() {
 			attached := following
-			attached.trailed, attached.server = history.Timeline, server
+			attached.trailed, attached.upstream, attached.server = history.Timeline, upstream, server
 			n.youth.Store(&attached)
 			crashpoint.Reach("split-trailing")
 		})
@@ -144,7 +145,7 @@ func (n *node) answerChildReplay(ctx context.Context, target split.Target) (none
 	if y == nil || y.server == nil || y.attempt != target.Attempt || y.trailed != target.At.Timeline {
 		return none, fmt.Errorf("%s does not follow the parent's primary", n.Name)
 	}
-	return none, y.server.AwaitOwnReplay(ctx, target.At.LSN)
+	return none, y.server.AwaitOwnReplay(ctx, y.upstream, target.At.LSN)
 }
 
 func (n *node) answerChildServes(ctx context.Context, target split.Target) (none struct{}, err error) {

@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 
@@ -31,8 +32,23 @@ func (s *Server) Trail(ctx context.Context, upstream Upstream, attached func()) 
 	return context.Cause(ctx)
 }
 
-// AwaitOwnReplay returns once this standby has replayed its log up to target.
-func (s *Server) AwaitOwnReplay(ctx context.Context, target wal.LSN) error {
+// AwaitOwnReplay returns once this standby has replayed the log of upstream up to target.
+func (s *Server) AwaitOwnReplay(ctx context.Context, upstream Upstream, target wal.LSN) error {
+	p := s.running.Load()
+	if p == nil {
+		return errNotRunning
+	}
+	// A new standby takes no connections while a transaction has over 64 subtransactions, but its receiver reports.
+	if state, _ := p.log.current(); !state.readable {
+		return poll(ctx, func() (bool, error) {
+			row, err := s.queryOn(ctx, upstream.Addr, fmt.Sprintf(`SELECT replay_lsn >= '%s' FROM pg_stat_replication
+				JOIN pg_replication_slots ON pid = active_pid WHERE slot_name = '%s'`, target, upstream.Slot))
+			if err == nil && row == nil {
+				err = errors.New("it does not stream from the parent")
+			}
+			return err == nil && row[0] == "t", err
+		})
+	}
 	conn, err := s.connect(ctx, "")
 	if err != nil {
 		return err
