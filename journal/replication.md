@@ -24,7 +24,7 @@ The receiver must reach the node's sender somehow. A new port would break firewa
 ## The design
 
 - WAL leaves at once only if a reply waits for it, and only to the *eager* standby. After 10 ms without an answer the other gets it too.
-- The other is fed every 150 to 200 ms, together with the eager one. Whoever first raises the durable position is eager from then on. That race also finds a standby that is steadily slow but never late, which a timeout alone never would.
+- The other is fed every 150 to 200 ms, together with the eager one. A flush counts once [the standby's node knows of it](bugs/last-moment-of-wal.md). Whoever first raises the durable position is eager from then on. That race also finds a standby that is steadily slow but never late, which a timeout alone never would.
 - A busy standby pauses replay for 200 ms at a time. Paused replay sleeps on another latch than the one that the receiver sets.
 - With nobody waiting, the node polls the flush position twice a second, and every 20 ms while it grows fast. Otherwise a bulk load's commit, and everything behind it, would wait for the whole load to be sent.
 

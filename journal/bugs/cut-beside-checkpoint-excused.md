@@ -8,6 +8,8 @@ Found by a model running the long tests, when the test of [another fix](third-lo
 
 **Fix.** None of its own. The [tracker](damaged-file.md), which came at the same time, keeps that WAL by a slot until the next checkpoint, also while the node is stalled.
 
-**What is left.** By reasoning, a cut is still excused if a second checkpoint removes the WAL after the tracker has moved on, and before the next checkup, which comes within about a second. A shard of one has no tracker.
+**Once more.** That test later failed in one run of six. A new copy made the slot only at its tracker's next pulse, and had caught up, been stalled and passed two restartpoints before that. A standby now makes the slot before it first streams, if it takes logins.
 
-**Test.** `TestFileThatIsCutAsACheckpointRemovesTheWAL` in `test/failover` forces the order. Before the tracker it waited in vain for a new copy.
+**What is left.** By reasoning, a cut is still excused if a second checkpoint removes the WAL after the tracker has moved on, and before the next checkup, which comes within about a second. A shard of one has no tracker, and a standby that takes no logins has no slot until it does.
+
+**Test.** `TestFileThatIsCutAsACheckpointRemovesTheWAL` in `test/failover` forces the order. Before the tracker it waited in vain for a new copy. `TestStandbyKeepsItsWALBeforeItStreams` in `internal/shard/postgres` is for the slot.

@@ -31,6 +31,9 @@ func (s *Server) Follow(ctx context.Context, upstream Upstream, watch func(conte
 		return err
 	}
 	p := s.running.Load()
+	if !p.followed {
+		s.reserveWAL(ctx, p)
+	}
 	s.receiving, p.followed = p, true
 	if err := s.reload(ctx, p, s.streaming(upstream, standbyName(upstream.Slot.Term))); err != nil {
 		return err

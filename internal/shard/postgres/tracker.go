@@ -328,6 +328,16 @@ func (t *tracker) wake() {
 	}
 }
 
+// reserveWAL makes the tracker's slot before a standby gets any WAL, whose restartpoints could remove what the node
+// has not read. A login may hang, and a new primary may be waiting, so after a moment that is left to the tracker.
+func (s *Server) reserveWAL(ctx context.Context, p *process) {
+	ctx, cancel := context.WithTimeout(ctx, alarm.Period)
+	defer cancel()
+	if state, _ := p.log.current(); state.readable && s.Replicated {
+		_ = s.keepWAL(ctx, 0)
+	}
+}
+
 // keepWAL moves the tracker's slot, as far as a standby has replayed.
 func (s *Server) keepWAL(ctx context.Context, from wal.LSN) error {
 	ctx, cancel := context.WithTimeout(ctx, answerTime)

@@ -11,7 +11,7 @@ const (
 	// nudgePulses is when the primary writes a record, in case its flushed log ends within one that replay waits for.
 	nudgePulses = 4
 	// silentPulses is how long a standby's node may leave its flushes unanswered, however large.
-	silentPulses = 4
+	silentPulses = 8
 )
 
 // watch judges one standby's progress, a pulse at a time.
