@@ -1,14 +1,14 @@
 -- Triggers, foreign keys and policies see an INSERT whole, also if RETURNING must tell which rows it skipped.
-CREATE TABLE lines (k int, id int, amount int, PRIMARY KEY (k, id))
-CREATE TABLE totals (k int, total bigint)
+CREATE TABLE entries_kept (k int, id int, amount int, PRIMARY KEY (k, id))
+CREATE TABLE sums_kept (k int, total bigint)
 CREATE TABLE tree (k int, id int, parent int, PRIMARY KEY (k, id), FOREIGN KEY (k, parent) REFERENCES tree)
-sluice: SELECT create_distributed_table('lines', 'k')
-sluice: SELECT create_distributed_table('totals', 'k')
+sluice: SELECT create_distributed_table('entries_kept', 'k')
+sluice: SELECT create_distributed_table('sums_kept', 'k')
 sluice: SELECT create_distributed_table('tree', 'k')
-CREATE FUNCTION total() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN INSERT INTO totals SELECT new.k, sum(amount) FROM lines WHERE k = new.k; RETURN NULL; END$$
-CREATE TRIGGER total AFTER INSERT ON lines FOR EACH ROW EXECUTE FUNCTION total()
-INSERT INTO lines VALUES (1, 1, 100), (2, 1, 0), (3, 1, 0), (4, 1, 0), (5, 1, 0), (2, 1, 9), (1, 2, -100) ON CONFLICT DO NOTHING RETURNING k, id
-INSERT INTO lines VALUES (1, 1, 0), (6, 1, 7), (2, 1, 0), (3, 2, 0), (4, 2, 0), (6, 2, -7) ON CONFLICT (k, id) DO UPDATE SET amount = 1 WHERE lines.k = 2 RETURNING k, id
-SELECT * FROM totals
+CREATE FUNCTION total() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN INSERT INTO sums_kept SELECT new.k, sum(amount) FROM entries_kept WHERE k = new.k; RETURN NULL; END$$
+CREATE TRIGGER total AFTER INSERT ON entries_kept FOR EACH ROW EXECUTE FUNCTION total()
+INSERT INTO entries_kept VALUES (1, 1, 100), (2, 1, 0), (3, 1, 0), (4, 1, 0), (5, 1, 0), (2, 1, 9), (1, 2, -100) ON CONFLICT DO NOTHING RETURNING k, id
+INSERT INTO entries_kept VALUES (1, 1, 0), (6, 1, 7), (2, 1, 0), (3, 2, 0), (4, 2, 0), (6, 2, -7) ON CONFLICT (k, id) DO UPDATE SET amount = 1 WHERE entries_kept.k = 2 RETURNING k, id
+SELECT * FROM sums_kept
 INSERT INTO tree VALUES (1, 1, 2), (2, 1, NULL), (3, 1, NULL), (4, 1, NULL), (5, 1, NULL), (1, 2, NULL) ON CONFLICT DO NOTHING RETURNING k, id
 SELECT * FROM tree
