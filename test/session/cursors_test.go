@@ -88,6 +88,15 @@ func TestAShortStatementBesideOwnSlowCursor(t *testing.T) {
 	c.Run("rollback")
 }
 
+func TestACursorsFunctionAfterSetRole(t *testing.T) {
+	c := connect(t, 0)
+	c.Run(`begin; create role fetcher; grant fetcher to sluice;
+		create function fetched_by() returns text stable language plpgsql as 'begin return current_user; end';
+		declare c cursor for select fetched_by() from generate_series(1, 2); set local role fetcher`)
+	testcluster.KnownBug(t, "cursor-keeps-its-role", c.Run("fetch 1 from c") == "sluice")
+	c.Run("rollback")
+}
+
 // A stored value is not checked again, so one that a later check would refuse can still be fetched.
 func TestCursorsDoNotCheckDomains(t *testing.T) {
 	plain := besidePostgres(t)

@@ -143,6 +143,7 @@ func (s *session) enqueueDDL(p *portal, d *plan.DDL, simple bool) error {
 // runDDL runs a step that changes the schema. alone says that it is the whole transaction.
 func (s *session) runDDL(st *step, d *plan.DDL, alone bool) error {
 	p, level := st.portal, s.level()
+	alone = alone && (d.Tree.GetLockStmt() == nil || !s.inBlock())
 	if alone && !s.script.several {
 		level = ddl.Level(d.Tree)
 	}

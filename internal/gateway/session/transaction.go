@@ -237,6 +237,8 @@ func (s *session) finish(commit, chain bool) error {
 	tag, kept := "ROLLBACK", s.tx.modes
 	if commit = commit && !s.tx.failed; commit {
 		tag = "COMMIT"
+	} else if len(s.tx.savepoints) > 0 { // they are rolled back first
+		kept.readOnly = s.tx.savepoints[0].readOnly
 	}
 	if !commit || !s.tx.block {
 		if err := s.runQueue(); err != nil {
