@@ -239,6 +239,7 @@ Every run is listed. All had 2 shards, 8 clients and about two cores, on a machi
 | 3005 | b384840 | 16 | 80 of all kinds | 64,116 | held |
 | 3006 | 911e4eb | 17 | 66 of damage | 66,808 | held |
 | 3007 | c2d6589 | 18 | 50, mostly of damage, meta nodes' too | 34,305 | held |
+| 3100 | abdd8d2 | 15 | 50 of all kinds, and 3 restores | 56,569 | held |
 
 In 3003 the check was wrong. A pipeline had been sent a whole result of 2 MB before its `COMMIT` got 40001, and the check took only a large result that was cut short for having left the gateway. The client now notes that a result was larger than the buffer, and nothing else is newly excused.
 
