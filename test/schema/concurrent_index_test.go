@@ -217,3 +217,22 @@ func TestDDLThatWaitsForAConcurrentBuild(t *testing.T) {
 		s.Run("DROP TABLE built")
 	}
 }
+
+func TestAForeignKeyRestsOnOneIndexEverywhere(t *testing.T) {
+	s := begin(t)
+	s.RunEach("CREATE TABLE twinned (k int)", "SELECT create_distributed_table('twinned', 'k')", "CREATE UNIQUE INDEX elder ON twinned (k)", "CREATE UNIQUE INDEX younger ON twinned (k)",
+		"CREATE TABLE t (k int)", "SELECT create_distributed_table('t', 'k')")
+	// As if the statement had failed on the other shards.
+	onShard(t, cluster, 0).Run("REINDEX INDEX CONCURRENTLY %s.elder", schemaOf(t))
+	const add = "ALTER TABLE t ADD FOREIGN KEY (k) REFERENCES twinned (k)"
+	s.refuses(add, inBlock(add), "CREATE TABLE referring (k int REFERENCES twinned (k))")
+	s.RunEach("REINDEX INDEX CONCURRENTLY elder", add)
+	s.Fails("23503", fmt.Sprintf("INSERT INTO t VALUES (%d)", s.keyOn(1)))
+}
+
+func TestAConcurrentIndexThatFixesTheTime(t *testing.T) {
+	s := begin(t)
+	s.RunEach("CREATE TABLE t (k int, at timestamptz, word text)", "SELECT create_distributed_table('t', 'k')", "CREATE INDEX CONCURRENTLY said ON t (k) WHERE word = 'now'")
+	s.refuses("CREATE INDEX CONCURRENTLY ON t (k) WHERE at < 'now'")
+	onShard(t, cluster, 1).Want("said true", indexesOf, schemaOf(t)+".t")
+}

@@ -212,6 +212,9 @@ func (c *change) apply(k kind, onFirst, onOthers []shardwire.Statement) error {
 	if err := c.retireRevived(append([]reply{revived}, replies[revivedAt]...)); err != nil {
 		return err
 	}
+	if err := c.checkKeyIndexes(); err != nil {
+		return err
+	}
 	if err := c.checkLookups(); err != nil {
 		return err
 	}

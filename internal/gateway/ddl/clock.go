@@ -72,6 +72,10 @@ func (c *change) checkFrozenClock() error {
 	if err != nil || frozen.value() != "t" {
 		return err
 	}
+	return frozenClock()
+}
+
+func frozenClock() error {
 	return sqlerr.Unsupported("Use now(), or give the time itself.", "each shard would fix another time for 'now' in this definition")
 }
 

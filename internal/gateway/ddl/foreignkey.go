@@ -91,3 +91,44 @@ func (c *change) explainUnmoved(err error) error {
 }
 
 var placing = regexp.MustCompile(`(?i)create_(distributed|reference)_table|\battach\s+partition\b`)
+
+// keyIndexesSQL lists the foreign keys that the transaction has written, each with the index on which it rests.
+const keyIndexesSQL = `SELECT pg_catalog.array_agg(line ORDER BY line) FROM pg_catalog.pg_constraint,
+	pg_catalog.concat_ws(' ', conrelid::pg_catalog.regclass, conname, conindid::pg_catalog.regclass) line
+	WHERE CASE WHEN contype OPERATOR(pg_catalog.=) 'f' AND pg_catalog.age(xmin) OPERATOR(pg_catalog.<=) 0 THEN sluice.is_own(xmin) END`
+
+// checkKeyIndexes refuses a key that rests on another index on each shard, since a DROP would then reach it on some only.
+// PostgreSQL takes the oldest that fits, and a REINDEX CONCURRENTLY that has not ended makes that differ.
+func (c *change) checkKeyIndexes() error {
+	var parent *catalog.Relation
+	for _, r := range c.after.Relations() {
+		if old := c.before.RelationByOID(r.OID); old != nil && old.Fingerprint == r.Fingerprint {
+			continue
+		}
+		for _, k := range r.ForeignKeys {
+			if p := c.after.RelationByOID(k.Parent); p != nil && hasChoice(p, k) {
+				parent = p
+			}
+		}
+	}
+	if parent == nil {
+		return nil
+	}
+	found, err := c.send(c.all(), sql(keyIndexesSQL))
+	if err != nil || alike(found[0]) {
+		return err
+	}
+	return sqlerr.Unsupported("Drop the spare index, or rebuild it with REINDEX INDEX CONCURRENTLY.",
+		"%s has several indexes for the foreign key, and the shards would not choose the same", parent.Name)
+}
+
+// hasChoice reports whether several of a table's indexes may serve a key that refers to it.
+func hasChoice(parent *catalog.Relation, k catalog.ForeignKey) bool {
+	fitting := 0
+	for _, u := range parent.Unique {
+		if slices.Equal(slices.Sorted(slices.Values(u.Columns)), slices.Sorted(slices.Values(k.ParentColumns))) {
+			fitting++
+		}
+	}
+	return fitting > 1
+}

@@ -111,7 +111,10 @@ func (c *change) buildAs(name string, table *catalog.Relation, s *pg.IndexStmt) 
 		return nil
 	}
 	c.clearAfter(err, table.OID)
-	if errors.Is(err, errIncomplete) {
+	if errors.Is(err, errUnlike) && nowWord.MatchString(c.SQL) {
+		return frozenClock()
+	}
+	if errors.Is(err, errIncomplete) || errors.Is(err, errUnlike) {
 		return txn.Restart("a split or other DDL has come between the shards' builds of the index")
 	}
 	if e, ok := errors.AsType[*sqlerr.Error](err); ok {
@@ -122,7 +125,10 @@ func (c *change) buildAs(name string, table *catalog.Relation, s *pg.IndexStmt) 
 	return err
 }
 
-var errIncomplete = errors.New("the shards do not all have the same index")
+var (
+	errIncomplete = errors.New("the shards do not all have the index")
+	errUnlike     = errors.New("the shards have built different indexes")
+)
 
 // publishIndex gives a scaffold its name, if all the shards that there are now have built the same.
 func (c *change) publishIndex(scaffold catalog.Name, name string) error {
@@ -133,8 +139,11 @@ func (c *change) publishIndex(scaffold catalog.Name, name string) error {
 	if err != nil {
 		return err
 	}
-	if own := definitions[0][0].value(); own == "" || slices.ContainsFunc(definitions[0], func(r reply) bool { return r.value() != own }) {
+	switch {
+	case slices.ContainsFunc(definitions[0], func(r reply) bool { return r.value() == "" }):
 		return errIncomplete
+	case !alike(definitions[0]):
+		return errUnlike
 	}
 	return c.raiseVersion()
 }

@@ -125,7 +125,7 @@ func (c *change) checkCopiedIndexes() (err error) {
 		if err != nil {
 			return err
 		}
-		if slices.ContainsFunc(names[0], func(theirs reply) bool { return theirs.value() != names[0][0].value() }) {
+		if !alike(names[0]) {
 			return busy
 		}
 	}

@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/sluicedb/sluice/internal/catalog"
@@ -41,6 +42,11 @@ func (r reply) row() []string {
 
 // value returns the first value of the reply's first row, or the empty string.
 func (r reply) value() string { return append(r.row(), "")[0] }
+
+// alike reports whether all shards gave the same value.
+func alike(replies []reply) bool {
+	return !slices.ContainsFunc(replies, func(r reply) bool { return r.value() != replies[0].value() })
+}
 
 // sql is a statement of the gateway's own, which runs with the user's rights.
 func sql(text string, params ...string) shardwire.Statement {
