@@ -23,9 +23,12 @@ SELECT k, doc, one, many FROM t ORDER BY k::text COLLATE "en-x-icu" LIMIT 5
 SELECT doc::text, count(*) OVER () FROM (SELECT * FROM t UNION ALL SELECT * FROM t LIMIT 100) u
 SELECT xmlagg(doc ORDER BY k)::text FROM t
 SELECT k, doc::text FROM (SELECT * FROM t ORDER BY k LIMIT 3 FOR UPDATE) l
-WITH gone AS (DELETE FROM t WHERE k < 105 RETURNING *) SELECT k, doc::text, (one).parts::text[] FROM gone
+CREATE TABLE bare AS SELECT k, doc, docs FROM t
+CREATE TABLE bare_copies AS TABLE bare
+sluice: SELECT create_distributed_table('bare', 'k'), create_reference_table('bare_copies')
+WITH gone AS (DELETE FROM bare WHERE k < 105 RETURNING *) SELECT k, doc::text, docs::text[] FROM gone
 UPDATE r SET luck = random(), docs = ARRAY[doc, doc]
-WITH changed AS (UPDATE r SET luck = 0 RETURNING *) SELECT n, docs::text[] FROM changed
+WITH changed AS (UPDATE bare_copies SET k = -k RETURNING *) SELECT k, docs::text[] FROM changed
 SELECT k, r.doc::text, r.docs::text[], (r.one)."The body"::text FROM t JOIN r USING (n)
 
 -- The average of reals is summed in double precision alone.
@@ -34,3 +37,4 @@ sluice: SELECT create_distributed_table('reals', 'k')
 INSERT INTO reals SELECT k, 2 ^ 127 FROM generate_series(1, 16) k
 SELECT avg(x), avg(x) + 0, avg(x) FILTER (WHERE k > 8) FROM reals
 SELECT avg(k::real), sum(k::real) FROM reals
+DROP SCHEMA documents CASCADE

@@ -98,4 +98,4 @@ error: INSERT INTO goods (k, g) SELECT k + 1, '-1' FROM goods
 error: UPDATE goods SET k = k + 1, g = 0
 error: UPDATE goods SET k = k + 1, g = NULL
 SELECT k, g, gs FROM goods
-DROP TABLE goods
+DROP SCHEMA domains CASCADE

@@ -47,3 +47,4 @@ MERGE INTO merged USING (VALUES (3), (7), (-1), (5000000000), (NULL)) s (k) ON m
 MERGE INTO merged USING (VALUES (3.0), (8.5), (9.5), (10.6), (5e9)) s (k) ON merged.k = s.k WHEN MATCHED THEN UPDATE SET v = 3 WHEN NOT MATCHED AND s.k < 99 THEN INSERT VALUES (s.k, 4)
 error: MERGE INTO merged USING (VALUES (5000000000)) s (k) ON merged.k = s.k WHEN NOT MATCHED THEN INSERT VALUES (s.k, 5)
 SELECT * FROM merged WHERE k IN (3, 7, 9, 10, 11)
+DROP SCHEMA whole_rows CASCADE
