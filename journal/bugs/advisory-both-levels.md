@@ -12,6 +12,8 @@
 
 **Fix, for a `SELECT` of only the transaction-level call.** If the session holds any lock, the gateway computes the key first. If it is one of the session's, the keeper's backend takes it once more, in the mode asked for, and it is lent to the transaction. Unlocks leave it alone. It goes back at the transaction's end or a rollback to an earlier savepoint, and replays and the guard of commits treat it as any session's lock.
 
+That first broke locks on other keys, as a model testing it found: a key from `unnest` was refused, and one from `pg_backend_pid()` lacked its parameter. Such statements now run as before.
+
 **Fix, for a try in the reverse order.** After a try has failed, the transaction's backend is asked whether it alone holds the key. Then the answer is 0A000, since false would be wrong.
 
 **Not built.** For calls elsewhere, shard 0's functions could be replaced by ones that grant a key which the gateway says the session holds. But a cursor would keep that list after an unlock, and grant a lock that a stranger has, which is worse than a false. In the reverse order, the lock would have to pass from the transaction's backend to the session's at the commit, and PostgreSQL gives it to whoever has waited longest.
@@ -26,4 +28,4 @@ Three designs for the reverse order were worked out later, and none was built.
 
 **Cost.** A session that holds locks pays a round trip for each such `SELECT`, and a transaction on shard 0 one for each failed try.
 
-**Tests.** `TestATransactionLocksAKeyThatItsSessionHolds`, `TestAReplayIsLentItsAdvisoryLockAgain` and `TestASessionDoesNotWaitForItsOwnAdvisoryLock` in `test/schema`. `TestATryOfASessionsOwnAdvisoryLockAtTheOtherLevel` is expected to fail.
+**Tests.** `TestATransactionLocksAKeyThatItsSessionHolds`, `TestAReplayIsLentItsAdvisoryLockAgain`, `TestASessionsAdvisoryLockLeavesOtherKeysAlone` and `TestASessionDoesNotWaitForItsOwnAdvisoryLock` in `test/schema`. `TestATryOfASessionsOwnAdvisoryLockAtTheOtherLevel` is expected to fail.

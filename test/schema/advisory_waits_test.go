@@ -95,6 +95,23 @@ func TestATransactionLocksAKeyThatItsSessionHolds(t *testing.T) {
 	other.Await("t", try)
 }
 
+func TestASessionsAdvisoryLockLeavesOtherKeysAlone(t *testing.T) {
+	s := begin(t)
+	s.RunEach("CREATE TABLE keyed (k int)", "CREATE TYPE mood AS ENUM ('ok')", "SELECT pg_advisory_lock(208)")
+	for _, key := range []string{
+		"unnest('{209, 210}'::int8[])", "generate_series(209, 200)", "209, pg_backend_pid()", "hashtext(sluice.transaction_id())",
+		"hashtext('now'::timestamptz::text)", "hashtext(CURRENT_TIMESTAMP::text)", "hashtext((CURRENT_DATE > 'today')::text)", "'keyed'::regclass::oid::int8",
+		"hashtext(current_user)", "hashtext(current_setting('statement_timeout'))", "hashtext('ok'::mood::text)", "count(*) - 300", "row_number() OVER () - 300",
+		"sluice.shard_of(1) - 300", "('x' || md5('a'))::bit(64)::int8", "209, NULL",
+	} {
+		sql := "SELECT pg_advisory_xact_lock(" + key + ")"
+		s.Run("%s", sql)
+		if err := s.PgConn().ExecParams(t.Context(), sql, nil, nil, nil, nil).Read().Err; err != nil {
+			t.Errorf("%s: %v", sql, err)
+		}
+	}
+}
+
 func TestAReplayIsLentItsAdvisoryLockAgain(t *testing.T) {
 	s, rival := begin(t), open(t, 1)
 	s.RunEach("CREATE TABLE t AS SELECT generate_series(1, 8) k, 0 v", "SELECT create_distributed_table('t', 'k')", "SELECT pg_advisory_lock(207)")

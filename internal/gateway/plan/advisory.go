@@ -29,7 +29,7 @@ func (a *analysis) transactionLock() *AdvisoryLock {
 	}
 	target := targets[0].GetResTarget()
 	before, after, found := strings.Cut(tree.Builtin(target.Val), "_advisory_xact_")
-	if !found || !tree.Equal(a.node, tree.Node(tree.Query(targets)), nil) || tree.Any(a.node, func(n *pg.Node) bool { return n.GetSubLink() != nil }) {
+	if !found || !tree.Equal(a.node, tree.Node(tree.Query(targets)), nil) || a.rewritten || a.unsettled() || a.returnsSets(targets) || tree.Any(a.node, a.needsMore) {
 		return nil
 	}
 	for _, arg := range target.Val.GetFuncCall().Args {
@@ -39,6 +39,11 @@ func (a *analysis) transactionLock() *AdvisoryLock {
 	}
 	lock, _ := advisoryLock(before+"_advisory_"+after, target) // without it, the statement runs as any other
 	return lock
+}
+
+// needsMore reports whether a node needs more than the client's parameters.
+func (a *analysis) needsMore(n *pg.Node) bool {
+	return n.GetSubLink() != nil || n.GetParamRef() != nil && a.arg(int(n.GetParamRef().Number)).Source != FromClient
 }
 
 // advisoryLock reads the target as a call of this function. It returns nil if that is none for session-level locks.
