@@ -57,6 +57,8 @@ type Access struct {
 	Keys Keys
 	// Reads has the tables that it searches, the targets of UPDATE, DELETE and FOR UPDATE among them.
 	Reads Tables
+	// Direct has those among Reads that only the statement itself searches, and none of its code.
+	Direct Tables `json:"-"`
 	// Writes has the tables in which it may insert, update or delete.
 	Writes Tables
 	// Locks has the tables in which it may lock rows without changing them: FOR UPDATE, FOR SHARE and their kin.

@@ -103,7 +103,7 @@ func (a *Access) bits() [21]*bool {
 func appendAccess(b []byte, a *Access) []byte {
 	bits := a.bits()
 	b = appendNumbers(b, pack(bits[:]), uint64(a.Reads), uint64(a.Writes), uint64(a.Locks), uint64(a.Refers), uint64(a.Seizes))
-	b = appendNumbers(b, uint64(a.Removes), uint64(a.Rekeys), uint64(a.Steady), uint64(a.Row))
+	b = appendNumbers(b, uint64(a.Removes), uint64(a.Rekeys), uint64(a.Steady), uint64(a.Direct), uint64(a.Row))
 	return appendList(appendList(b, a.Keys.Hashes), a.Parents)
 }
 
@@ -112,7 +112,7 @@ func (d *decoder) access() Access {
 	a := Access{
 		Reads: Tables(d.number()), Writes: Tables(d.number()), Locks: Tables(d.number()), Refers: Tables(d.number()),
 		Seizes: Tables(d.number()), Removes: Tables(d.number()), Rekeys: Tables(d.number()),
-		Steady: Tables(d.number()), Row: Row(d.number()), Keys: Keys{Hashes: decodeList[uint64](d)}, Parents: decodeList[Row](d),
+		Steady: Tables(d.number()), Direct: Tables(d.number()), Row: Row(d.number()), Keys: Keys{Hashes: decodeList[uint64](d)}, Parents: decodeList[Row](d),
 	}
 	bits := a.bits()
 	unpack(bits[:], packed)
@@ -130,7 +130,7 @@ func (m *Done) bits() [7]*bool {
 func (m *Done) Append(b []byte) []byte {
 	bits := m.bits()
 	b = appendNumbers(b, pack(bits[:]), uint64(m.Failure), uint64(m.Row), m.Schema, uint64(m.Queued), uint64(m.Strain), uint64(m.Completed))
-	b = appendTimestamps(b, m.Clock, m.At, m.Floor, m.Commit)
+	b = appendTimestamps(b, m.Clock, m.At, m.Floor, m.Commit, m.Arrival)
 	return appendText(appendText(appendText(b, m.ReadBack), m.Error), m.Rows)
 }
 
@@ -141,6 +141,7 @@ func (m *Done) Decode(payload []byte) error {
 	*m = Done{
 		Failure: Failure(d.number()), Row: Row(d.number()), Schema: d.number(), Queued: time.Duration(d.number()),
 		Strain: strain.Level(d.number()), Completed: int(d.number()), Clock: d.timestamp(), At: d.timestamp(), Floor: d.timestamp(), Commit: d.timestamp(),
+		Arrival:  d.timestamp(),
 		ReadBack: Settings(d.bytes()), Error: d.bytes(), Rows: d.bytes(),
 	}
 	bits := m.bits()

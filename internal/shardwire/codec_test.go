@@ -23,7 +23,7 @@ func samples() []decodable {
 	attempt := txid.Attempt{ID: txid.ID{Key: txid.Key{Session: 1 << 63, Seq: 2}, Issued: 3}, N: 4}
 	at := func(n uint64) timestamp.Timestamp { return timestamp.Timestamp{Tick: n, Counter: n + 1} }
 	access := Access{
-		Proved: true, NoCode: true, Pointed: true, LocksRow: true, Steady: 5, Seizes: 9, Removes: 10, Rekeys: 11, Mild: true, Parents: []Row{7, 8}, Lockless: true, Recalls: true, Forgets: true,
+		Proved: true, NoCode: true, Pointed: true, LocksRow: true, Steady: 5, Direct: 14, Seizes: 9, Removes: 10, Rekeys: 11, Mild: true, Parents: []Row{7, 8}, Lockless: true, Recalls: true, Forgets: true,
 		Keys: Keys{Hashes: []uint64{12}}, Reads: 1, Writes: 2, Locks: 3, Refers: 4, Row: 13,
 	}
 	other := Access{Traceless: true, Blind: true, Probes: true, Skips: true, Exclusive: true, Draws: true, Keys: Keys{All: true}}
@@ -40,7 +40,7 @@ func samples() []decodable {
 		}},
 		&Done{
 			Rows: Rows("rows"), Failure: Conflict, Error: []byte("why"), Row: 1, Clock: at(2), Schema: 4, At: at(5), Floor: at(7),
-			Commit: at(9), Joins: true, HasXid: true, Drew: true, Unsettled: true, Missed: true, Recent: true, Short: true, Queued: 7,
+			Commit: at(9), Arrival: at(11), Joins: true, HasXid: true, Drew: true, Unsettled: true, Missed: true, Recent: true, Short: true, Queued: 7,
 			ReadBack: "role\x00none\x00", Completed: 3,
 		},
 		new(Credit(1 << 20)),

@@ -98,6 +98,8 @@ type Done struct {
 	At timestamp.Timestamp
 	// Floor is what the lock rule, or Behind, asks the snapshot to reach, or zero.
 	Floor timestamp.Timestamp
+	// Arrival, after Release, is the shard's clock before the statements took their tables' locks.
+	Arrival timestamp.Timestamp
 	// Commit is the proposal after Prepare, and the commit timestamp after Commit.
 	Commit timestamp.Timestamp
 	// Completed is how many of a failed Request's statements had ended well. Their rows may have been dropped.

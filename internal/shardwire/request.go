@@ -52,7 +52,7 @@ type Request struct {
 // Lapse says that reads have let go of some tables' locks, which PostgreSQL would have kept until the transaction's end.
 type Lapse struct {
 	Tables Tables
-	// Since is below the commit of whoever has locked them afterwards.
+	// Since is no later than the Arrival of any such read.
 	Since timestamp.Timestamp
 }
 

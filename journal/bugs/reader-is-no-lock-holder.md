@@ -10,7 +10,7 @@
 
 **Reads that keep no lock** (`lock-passes-reader`). A read on a stream of its own gives up its lock when it ends, so `LOCK` does not wait for that transaction at all. Keeping such locks would take a backend for each open reader. Instead the reader's commit names the tables that it has read so, and when. The locker has a branch on every shard, so the two meet wherever the reader writes. The reader gets 40001 if the locker has read those tables by then, and otherwise the locker does when it reads them. `LOCK` of a plain table now goes to all shards for that. A lock under which nothing is read, as in most `ALTER TABLE`, fails nobody.
 
-The first form counted the query that gives a transaction its snapshot after `LOCK` as a read of everything, and so failed every reader.
+The first form counted the query that gives a transaction its snapshot after `LOCK` as a read of everything, and so failed every reader. The second [went by tables alone](lock-fails-unrelated-writers.md).
 
 **What stays open.** Only locks that a claim names count: `LOCK`, and DDL on ordinary tables. Of other locks a shard other than 0 does not know the table, and code takes them on its own shard alone. Counting those as locks on everything would fail all open writers for each `DO` block or temporary table. A new primary knows no locks of earlier terms, which matters to readers that may outlive a failover, as at `READ COMMITTED`. `FOR SHARE` holds on every path.
 

@@ -6,8 +6,8 @@
 
 **Cause.** The lock rule checked a statement's own reads only if it had asked for a lock by name. Locks that come with a write counted only for later statements.
 
-**Fix.** The reads of a statement that runs code count as following all its locks. The first form covered only code that writes or locks.
+**Fix.** What a statement's code reads counts as following all the statement's locks. The first form covered only code that writes or locks, and the second [too much](trigger-restarts-for-other-rows-holder.md).
 
-**Cost.** At `REPEATABLE READ`, such a statement restarts if its rows' last holder has committed since the snapshot and what it reads has changed.
+**Cost.** At `REPEATABLE READ`, such a statement restarts if a possible holder of its rows has committed since the snapshot, and what its code reads has changed.
 
 **Test.** `TestTriggerSeesTheHolderOfItsStatementsRow` and `TestReadingFunctionSeesTheHolderOfItsStatementsRow` in `test/transactions`.

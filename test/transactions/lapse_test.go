@@ -3,6 +3,7 @@ package transactions
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/sluicedb/sluice/test/testcluster"
 )
@@ -86,6 +87,51 @@ func TestReaderCommitsBesideALockThatMissesNothing(t *testing.T) {
 	s.do("COMMIT")
 	read()
 	buyer.want("UPDATE @t SET n = 1 WHERE id = @1; COMMIT", "", "")
+}
+
+// Claims do not tell partitions apart, nor which locks a rollback has freed. A read that has not waited for the lock does.
+func TestReaderThatComesAfterALockDoesNotFailForIt(t *testing.T) {
+	s := setUp(t, withTurns).withSale().withOther()
+	buyer := s.another(0)
+	s.do(`CREATE TABLE @t_days (id int) PARTITION BY LIST (id); CREATE TABLE @t_old PARTITION OF @t_days FOR VALUES IN (1);
+		CREATE TABLE @t_new PARTITION OF @t_days DEFAULT`)
+	for _, begin := range []string{"BEGIN;", readCommitted} {
+		for _, lock := range []string{"LOCK @t_old", "SAVEPOINT a; LOCK @t_sales; ROLLBACK TO a"} {
+			s.do(begin + lock + "; SELECT FROM @t_other")
+			buy := func() {
+				buyer.do(begin + readSale + "; TABLE @t_new")
+				buyer.do("INSERT INTO @t VALUES (@1 + 1000, 0); DELETE FROM @t WHERE id = @1 + 1000; COMMIT")
+			}
+			buy()
+			s.do("SELECT FROM @t")
+			buy()
+			s.do("INSERT INTO @t_other VALUES (@2); COMMIT")
+		}
+	}
+}
+
+// The shard has let go of the table long before the client has the last rows.
+func TestLockBehindAReaderThatIsStillFetching(t *testing.T) {
+	s := setUp(t, withTurns).withSale().withOther()
+	buyer := s.another(0)
+	for _, rows := range []int{600, 1000, 1500} {
+		s.do("DELETE FROM @t")
+		buyer.do(readCommitted + fmt.Sprintf("DECLARE c CURSOR FOR SELECT repeat('x', 200) FROM @t_sales, generate_series(1, %d) WHERE id = @0; MOVE 1 IN c", rows))
+		closed := start(func() { s.do("BEGIN; LOCK @t_sales; SELECT FROM @t; INSERT INTO @t_other VALUES (@2); COMMIT") })
+		done := make(chan struct{})
+		go func() { closed(); close(done) }()
+		for fetching := true; fetching; { // an idle session's cursor would be buffered
+			select {
+			case <-done:
+				fetching = false
+			case <-time.After(10 * time.Millisecond):
+				buyer.do("MOVE 1 IN c")
+			}
+		}
+		buyer.do("MOVE ALL IN c")
+		buyer.want("INSERT INTO @t VALUES (@1, 1); COMMIT", "", "40001")
+		buyer.do("ROLLBACK")
+	}
 }
 
 func TestLockInAFunctionBehindAReader(t *testing.T) {

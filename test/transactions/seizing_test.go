@@ -130,6 +130,19 @@ func TestTriggerSeesTheHolderOfItsStatementsRow(t *testing.T) {
 	}
 }
 
+func TestTriggerThatReadsNothingTakesOverNothing(t *testing.T) {
+	for _, body := range []string{"new.n = 9", "INSERT INTO @t_log VALUES (new.id)"} {
+		s := setUp(t, withTurns)
+		s.do(`CREATE TABLE @t_rows (id int PRIMARY KEY, n int); CREATE TABLE @t_log (id int); INSERT INTO @t_rows SELECT generate_series(1, 3), 0;
+			CREATE FUNCTION @t_note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN ` + body + `; RETURN new; END';
+			CREATE TRIGGER note BEFORE UPDATE ON @t_rows FOR EACH ROW EXECUTE FUNCTION @t_note()`)
+		s.do("BEGIN; SELECT count(*) FROM @t_rows")
+		s.another(1).do("BEGIN; SELECT FROM @t_rows WHERE id = 2 FOR UPDATE; UPDATE @t_rows SET n = 1 WHERE id = 2; COMMIT")
+		s.do("UPDATE @t_rows SET n = 1 WHERE id IN (1, 3)")
+		s.do("COMMIT")
+	}
+}
+
 func TestReadingFunctionSeesTheHolderOfItsStatementsRow(t *testing.T) {
 	s := setUp(t, withTurns)
 	holder := s.another(1)

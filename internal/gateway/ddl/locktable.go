@@ -19,7 +19,17 @@ import (
 // PostgreSQL's numbers for the mode that readers take, and for the weakest that keeps writers out.
 const accessShareMode, shareMode, accessExclusive = 1, 5, 8
 
+const setTimeout = "SET LOCAL lock_timeout = %d"
+
 func (c *change) lockTables(s *pg.LockStmt) error {
+	if err := c.takeLocks(s); err != nil || s.Mode != accessExclusive {
+		return err
+	}
+	// By this second claim the shards know which reads came before the lock. It must take no snapshot.
+	return c.do(c.all(), sql(fmt.Sprintf(setTimeout, c.Options.LockTimeout.Milliseconds())))
+}
+
+func (c *change) takeLocks(s *pg.LockStmt) error {
 	if c.Alone {
 		return sqlerr.New("25P01", "LOCK TABLE can only be used in transaction blocks")
 	}
@@ -54,7 +64,6 @@ func (c *change) lockPolitely() error {
 	if err := c.Txn.Savepoint(name); err != nil {
 		return err
 	}
-	const setTimeout = "SET LOCAL lock_timeout = %d"
 	brief, usual := sql(fmt.Sprintf(setTimeout, lockPatience.Milliseconds())), sql(fmt.Sprintf(setTimeout, c.Options.LockTimeout.Milliseconds()))
 	busy := 0
 	for range 1 + politeRounds {

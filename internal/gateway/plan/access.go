@@ -17,6 +17,8 @@ import (
 type reach struct {
 	catalog.Effects
 	footprint catalog.Footprint
+	// indirect is the footprint without the statement's own searches.
+	indirect catalog.Footprint
 	// further says that code or a cascade uses rows.
 	further bool
 	// searches says that any of it, or the statement itself, may read rows.
@@ -36,6 +38,7 @@ func mayRead(effects catalog.Effects, footprint catalog.Footprint) bool {
 func (r *reach) addTraits(t traits) {
 	r.Add(t.effects)
 	r.footprint.Add(t.footprint)
+	r.indirect.Add(t.footprint)
 	r.further = r.further || len(t.footprint) > 0 || t.catalogs
 	r.searches = r.searches || t.catalogs
 }
@@ -116,6 +119,11 @@ func (a *analysis) noteUse(r *catalog.Relation, touch catalog.Touch, kinds catal
 	u := a.catalog.AnalyzeUse(r, touch, kinds)
 	a.reach.Add(u.Effects)
 	a.reach.footprint.Add(u.Footprint)
+	if u.Further && kinds != 0 {
+		a.reach.indirect.Add(a.catalog.AnalyzeUse(r, touch&^catalog.Reads, kinds).Footprint)
+	} else if u.Further {
+		a.reach.indirect.Add(u.Footprint)
+	}
 	a.reach.further = a.reach.further || u.Further
 	if r.Kind != catalog.Reference || kinds == 0 || slices.ContainsFunc(u.Sets, func(s catalog.Setting) bool { return !s.Local }) {
 		a.sets = catalog.AddSettings(a.sets, u.Sets)
@@ -157,6 +165,7 @@ func (a *analysis) noteHidden() {
 	a.reach.searches = a.reach.searches || mayRead(a.reach.Effects, a.reach.footprint) || mayRead(hidden, a.catalog.HiddenFootprint) && a.mayCheckDomains()
 	a.reach.Add(hidden)
 	a.reach.footprint.Add(a.catalog.HiddenFootprint)
+	a.reach.indirect.Add(a.catalog.HiddenFootprint)
 	a.reach.further = a.reach.further || len(a.catalog.HiddenFootprint) > 0
 	a.asksTime = a.asksTime || a.reach.Clock
 	if a.reach.Writes {
@@ -186,6 +195,9 @@ func (a *analysis) tablesAccess() shardwire.Access {
 	}
 	for way, tables := range sets {
 		*tables = a.catalog.Tables(r.footprint, way)
+	}
+	if !r.AnyTable {
+		access.Direct = access.Reads &^ a.catalog.Tables(r.indirect, catalog.Reads)
 	}
 	if r.Notifies {
 		access.Writes |= shardwire.Notifications

@@ -16,21 +16,27 @@ import (
 type bars struct {
 	// tables are locked so, and reads were read afterwards.
 	tables, reads shardwire.Tables
+	// at is the clock when it last claimed them. The gateway does that once all shards have granted them,
+	// so a read that arrived later has waited, or was of another table that claims do not tell apart.
+	at timestamp.Timestamp
 }
 
-// passings has, by locked table and then by table read, the last commit with such bars.
+// passings has, by locked table and then by table read, the latest bars.at of a commit.
 type passings [64]byTable
 
-func (p *passings) raise(b bars, at timestamp.Timestamp) {
+func (p *passings) raise(b bars) {
 	for rest := uint64(b.tables); rest != 0; rest &= rest - 1 {
-		p[bits.TrailingZeros64(rest)].raise(b.reads, at)
+		p[bits.TrailingZeros64(rest)].raise(b.reads, b.at)
 	}
 }
 
-// AddBarredRead notes what a statement is about to read, under the locks that f has so far.
-func (f *Footprint) AddBarredRead(s *shardwire.Statement) {
+// AddBars notes what a statement that is about to run bars, or reads under earlier bars.
+func (l *Ledger) AddBars(f *Footprint, s *shardwire.Statement) {
 	if f.bars.tables != 0 && !s.Blind() {
 		f.bars.reads |= TouchOf(s).Reads
+	}
+	if a := &s.Access; a.Proved && a.Exclusive && !a.LetsRead && a.Locks != 0 && s.Changes() {
+		f.bars.tables, f.bars.at = f.bars.tables|a.Locks, l.advance()
 	}
 }
 
@@ -40,17 +46,24 @@ func (f *Footprint) Barred() shardwire.Tables { return f.bars.tables }
 // AddLapsed makes f a holder of the tables that its transaction has read elsewhere.
 func (f *Footprint) AddLapsed(lapses []shardwire.Lapse) {
 	for _, l := range lapses {
-		f.lapsed |= l.Tables
+		f.read |= l.Tables
 	}
-	f.read |= f.lapsed
 }
 
-// Passed reports whether f, which has not ended, has read what reader writes under a lock that should have waited for that.
-func (f *Footprint) Passed(reader *Footprint) bool {
-	return f.bars.tables&reader.lapsed != 0 && f.bars.reads&reader.writes != 0
+// Meet reports whether a locker that has not ended has read what f writes, under a lock that should have waited for that.
+// If it has not yet, f is marked so that it cannot do so unnoticed.
+func (f *Footprint) Meet(locker *Footprint, lapses []shardwire.Lapse) (passed bool) {
+	var tables shardwire.Tables
+	for _, l := range lapses {
+		if l.Since.Less(locker.bars.at) {
+			tables |= l.Tables & locker.bars.tables
+		}
+	}
+	f.lapsed |= tables
+	return tables != 0 && locker.bars.reads&f.writes != 0
 }
 
-// Passed is Footprint.Passed for the commits that have followed the reads.
+// Passed is Meet for the lockers that have committed.
 func (l *Ledger) Passed(reader *Footprint, lapses []shardwire.Lapse) bool {
 	return slices.ContainsFunc(lapses, func(lapse shardwire.Lapse) bool {
 		for rest := uint64(lapse.Tables); rest != 0; rest &= rest - 1 {
@@ -64,7 +77,7 @@ func (l *Ledger) Passed(reader *Footprint, lapses []shardwire.Lapse) bool {
 
 // missesReader reports whether p may lack the writes of a reader that its transaction's locks have not waited for.
 func (l *Ledger) missesReader(s *Sight, p *part) bool {
-	return s.Barred != 0 && !p.blind && (l.mayLack(s, p, l.log.lapsed.latest(s.Barred)) ||
+	return s.Barred != 0 && !p.blind && (l.mayLack(s, p, p.Reads, l.log.lapsed.latest(s.Barred)) ||
 		slices.ContainsFunc(l.pending, func(e *Entry) bool {
 			return e.State < Landing && e.lapsed&s.Barred != 0 && e.Changes(&p.Touch, p.Reads)
 		}))

@@ -29,7 +29,7 @@ type log struct {
 	closed byTable
 	// read has the last forgotten commit that had read each.
 	read byTable
-	// lapsed has the last commit that had read each on no branch.
+	// lapsed has the last commit with each in Footprint.lapsed.
 	lapsed   byTable
 	passings passings
 }
@@ -60,7 +60,7 @@ func (g *log) add(e *Entry, clock timestamp.Timestamp) {
 	g.ring[g.len%logSize] = e
 	g.emptied.raise(e.emptied, e.At)
 	g.lapsed.raise(e.lapsed, e.At)
-	g.passings.raise(e.bars, e.At)
+	g.passings.raise(e.bars)
 	if !e.OnlyLocks {
 		g.closed.raise(e.closed, e.At)
 	}

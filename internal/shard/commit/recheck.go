@@ -169,7 +169,7 @@ func (l *Ledger) releasedSince(s *Sight, test func(*Entry) bool) bool {
 }
 
 // applyLockRule raises Floor to the commits of the earlier holders of the locks just taken,
-// and checks the statements that ran after a lock. Each reads after it has its tables' locks, and one that runs code perhaps after all its own.
+// and checks the statements that ran after a lock. Each reads after it has its tables' locks, and its code perhaps after all its own.
 func (l *Ledger) applyLockRule(s *Sight, f Findings) Verdict {
 	var floor timestamp.Timestamp
 	for i := range s.parts {
@@ -180,14 +180,14 @@ func (l *Ledger) applyLockRule(s *Sight, f Findings) Verdict {
 			held := f.Locks.touch()
 			floor = timestamp.Max(floor, l.log.lastHolder(&held, f.Locks.Advisory, s.At))
 		}
-		if p.rereads {
+		if p.code && (p.Locks|p.Seizes|p.Rekeys != 0 || f.Locks != nil && f.Locks.Any()) {
 			before = timestamp.Max(before, floor)
 		}
 		if f.Raised && p.hidden != nil {
 			before = timestamp.Max(floor, l.lastPossibleHolder(p.hidden, s.At))
 		}
 		exempt := p.blind || p.pins && !slices.Contains(f.Empty, i)
-		if !exempt && l.mayLack(s, p, before) {
+		if !exempt && (l.mayLack(s, p, p.Reads, before) || p.rereads && l.mayLack(s, p, p.Reads&^p.direct, floor)) {
 			return s.conflict("the transaction's snapshot lacks what the last holder of a lock has committed")
 		}
 	}
@@ -207,10 +207,10 @@ func (l *Ledger) lastPossibleHolder(a *shardwire.Access, from timestamp.Timestam
 	return l.log.lastHolder(&could, []uint64{everyAdvisory}, from)
 }
 
-// mayLack reports whether what p has read may differ at floor.
-func (l *Ledger) mayLack(s *Sight, p *part, floor timestamp.Timestamp) bool {
-	return s.At.Less(floor) && (!l.log.lastChange(&p.Touch, p.Reads, s.At, floor).IsZero() ||
-		slices.ContainsFunc(l.pending, func(e *Entry) bool { return e.Blocks(floor) && e.Changes(&p.Touch, p.Reads) }))
+// mayLack reports whether what p has read in some tables may differ at floor.
+func (l *Ledger) mayLack(s *Sight, p *part, tables shardwire.Tables, floor timestamp.Timestamp) bool {
+	return s.At.Less(floor) && (!l.log.lastChange(&p.Touch, tables, s.At, floor).IsZero() ||
+		slices.ContainsFunc(l.pending, func(e *Entry) bool { return e.Blocks(floor) && e.Changes(&p.Touch, tables) }))
 }
 
 // Exposure is what an answer may reveal. Commits are visible in PostgreSQL before they are durable.

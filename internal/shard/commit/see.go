@@ -79,9 +79,9 @@ type part struct {
 	blind, pins bool
 	// code may take locks as it goes, and rereads further snapshots.
 	code, rereads bool
-	// steady and probes are as in its Access.
-	steady shardwire.Tables
-	probes bool
+	// steady, direct and probes are as in its Access.
+	steady, direct shardwire.Tables
+	probes         bool
 	// hidden, unless nil, is the Access of a statement whose locks only PostgreSQL can tell.
 	hidden *shardwire.Access
 	// meetsLocks may act on a lock without waiting for it, or name a table that DDL has just made.
@@ -98,7 +98,7 @@ func (l *Ledger) Look(s *Sight, statements []shardwire.Statement) {
 		s.parts = append(s.parts, part{
 			Touch: TouchOf(st), blind: st.Blind(), pins: st.Pins(), code: st.Effect == shardwire.RunsCode, rereads: st.Rereads(),
 			meetsLocks: st.Changes() && (st.Access.Skips || st.Access.Exclusive) || st.HidesLocks(),
-			steady:     st.Access.Steady, probes: st.Access.Probes,
+			steady:     st.Access.Steady, direct: st.Access.Direct, probes: st.Access.Probes,
 		})
 		if st.HidesLocks() {
 			s.parts[i].hidden = &st.Access
@@ -110,6 +110,9 @@ func (l *Ledger) Look(s *Sight, statements []shardwire.Statement) {
 		s.At = s.arrival.at
 	}
 }
+
+// Arrival returns the clock at Look, which is before the statements have taken any lock.
+func (s *Sight) Arrival() timestamp.Timestamp { return s.arrival.at }
 
 // floats reports whether the statements see the shard's latest state, whatever its timestamp.
 func (s *Sight) floats() bool {

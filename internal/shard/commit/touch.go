@@ -141,7 +141,7 @@ type Footprint struct {
 	closed shardwire.Tables
 	// read has the tables that it has read, and so has kept from being locked whole.
 	read shardwire.Tables
-	// lapsed has those among them that it has read on no branch.
+	// lapsed has those among them that it has read on no branch, before another transaction locked them.
 	lapsed shardwire.Tables
 	bars   bars
 }
@@ -150,9 +150,6 @@ type Footprint struct {
 func (f *Footprint) Add(t Touch) {
 	if t.Exclusive {
 		f.closed |= t.Locks
-	}
-	if t.Exclusive && !t.LetsRead {
-		f.bars.tables |= t.Locks
 	}
 	f.add(t)
 }

@@ -108,7 +108,7 @@ func (c *Core) vote(b *Branch) {
 func (c *Core) passed(b *Branch, work *commit.Work) *Failure {
 	passed := c.Ledger.Passed(&work.Footprint, b.Request.Lapsed)
 	for other := range c.excluding {
-		passed = passed || other != b && other.txn.work.Passed(&work.Footprint)
+		passed = passed || other != b && work.Meet(&other.txn.work.Footprint, b.Request.Lapsed)
 	}
 	if !passed {
 		return nil

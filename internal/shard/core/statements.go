@@ -235,6 +235,9 @@ func (c *Core) runStatements(b *Branch) bool {
 		c.narrowHold(b)
 	}
 	for i := range job.Statements {
+		if !t.anchors(r.Flags) {
+			c.Ledger.AddBars(&t.work.Footprint, &job.Statements[i])
+		}
 		job.WantsLocks = t.note(&job.Statements[i], r.Flags) || job.WantsLocks
 	}
 	// A query keeps its snapshot until the next statement, and a branch of session locks must rest without one.
@@ -315,9 +318,6 @@ func SnapshotGone() *Failure {
 
 // note records what a statement may do, and reports whether only PostgreSQL can tell which locks it takes.
 func (t *transaction) note(s *shardwire.Statement, flags shardwire.Flags) (unknownLocks bool) {
-	if !t.anchors(flags) {
-		t.work.AddBarredRead(s)
-	}
 	t.work.Add(commit.TouchOf(s))
 	if !s.Changes() {
 		return false

@@ -1,10 +1,13 @@
 package attempt
 
-import "github.com/sluicedb/sluice/internal/shardwire"
+import (
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/timestamp"
+)
 
 // noteLapse follows the end of a call. One that ran off its branch has let go of its tables, so the commit
 // must find out whether anyone has locked them who would have waited on one PostgreSQL.
-func (a *Attempt) noteLapse(c *Call) {
+func (a *Attempt) noteLapse(c *Call, done *shardwire.Done) {
 	if c.Run == nil || c.stream == nil || c.stream.branch || c.failure == shardwire.StaleSchema || c.failure == shardwire.Behind {
 		return
 	}
@@ -18,11 +21,16 @@ func (a *Attempt) noteLapse(c *Call) {
 			tables = shardwire.AllTables
 		}
 	}
-	for _, l := range a.lapsed {
+	since := timestamp.Max(c.request.Clock, done.Arrival) // a cursor that is closed early has no answer
+	for i := range a.lapsed {
+		l := &a.lapsed[i]
+		if l.Tables&tables != 0 && since.Less(l.Since) {
+			l.Since = since
+		}
 		tables &^= l.Tables
 	}
 	// A transaction of one batch that only reads is the commonest, and has no commit.
 	if tables != 0 && (a.wrote || !c.Run.wave.last) {
-		a.lapsed = append(a.lapsed, shardwire.Lapse{Tables: tables, Since: a.env.Clock()})
+		a.lapsed = append(a.lapsed, shardwire.Lapse{Tables: tables, Since: since})
 	}
 }

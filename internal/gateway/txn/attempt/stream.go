@@ -242,7 +242,7 @@ func (a *Attempt) finish(c *Call, done *shardwire.Done) {
 	c.state, c.failure = finished, done.Failure
 	a.Heard(c)
 	a.learn(c, done)
-	a.noteLapse(c)
+	a.noteLapse(c, done)
 	if c.request.Then >= shardwire.Settle {
 		a.voted(c, done)
 	}
