@@ -16,6 +16,8 @@ If the steps have replaced a table or view whose row the statement uses as a val
 
 Casting in `replaceTable` was weighed, but by then the uses may have moved to another step's tree. Casting every whole row beforehand would hide it from a function that is routed by its row, and take views apart needlessly.
 
+At first the guard for `'now'` took that cast for one of text, so that a row with a time was refused beside a view.
+
 ## Cost
 
 Such a statement is planned twice, and needs `USAGE` on the table's schema.

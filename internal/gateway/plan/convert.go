@@ -28,7 +28,7 @@ func (s source) castOf(n *pg.Node) (operand **pg.Node, oid uint32, array bool) {
 // mayCastToTime reports whether a node may make a time of text that is neither a constant nor a parameter.
 func (a *analysis) mayCastToTime(n *pg.Node) bool {
 	operand, oid, _ := a.castOf(n)
-	if operand == nil || !a.catalog.ReadsClock(oid) {
+	if operand == nil || !a.catalog.ReadsClock(oid) || n.GetTypeCast().GetLocation() == ownRowCast {
 		return false
 	}
 	return (*operand).GetAConst() == nil && (*operand).GetParamRef() == nil && !isOwnCall(*operand, "fix_clock") && a.mayGiveText(*operand)

@@ -16,6 +16,9 @@ import (
 // takeAnyRow are the functions that go by a row's values and its fields' names alone.
 var takeAnyRow = []string{"count", "row_to_json", "to_json", "to_jsonb", "json_agg", "jsonb_agg", "json_build_object", "jsonb_build_object"}
 
+// ownRowCast is the Location of such a cast, which converts no text, and so needs no guard for the clock.
+const ownRowCast = -2
+
 // wholeRows are the places where a statement has the row of one table or view as a value.
 type wholeRows struct {
 	of    *catalog.Relation
@@ -77,7 +80,9 @@ func (b *builder) castRows(lost []*wholeRows) {
 	for _, rows := range lost {
 		b.keepsDomains = true // or the cast would check them
 		for _, n := range rows.nodes {
-			n.Node = tree.Expr("CASE WHEN $1 IS NOT DISTINCT FROM NULL THEN NULL ELSE $2 END", tree.Clone(n), tree.Cast(tree.Clone(n), rows.of.Schema, rows.of.Name)).Node
+			cast := tree.Cast(tree.Clone(n), rows.of.Schema, rows.of.Name)
+			cast.GetTypeCast().Location = ownRowCast
+			n.Node = tree.Expr("CASE WHEN $1 IS NOT DISTINCT FROM NULL THEN NULL ELSE $2 END", tree.Clone(n), cast).Node
 		}
 	}
 }

@@ -33,6 +33,13 @@ SELECT audit(a) FROM audited a
 UPDATE orders o SET note = audit(i) FROM items i WHERE i.id = o.item RETURNING o, i
 MERGE INTO orders o USING items i (id, c) ON o.id = i.id + 5 WHEN MATCHED THEN UPDATE SET note = to_jsonb(i) WHEN NOT MATCHED THEN INSERT VALUES (i.id + 5, 0, pg_typeof(i))
 TABLE orders
+CREATE TYPE visit AS (n stock, at timestamptz)
+CREATE TABLE dated (id int, at timestamptz, last visit, visits visit[])
+sluice: SELECT create_distributed_table('dated', 'id')
+INSERT INTO dated SELECT i, '2020-01-01' FROM generate_series(1, 9) i
+CREATE VIEW recent AS SELECT o.id, at, last, visits, audit(d) FROM orders o JOIN dated d ON d.id = o.item
+SELECT count(DISTINCT at), max(r::text), max(audit(r)) FROM recent r
+SELECT r, d FROM recent r JOIN dated d ON d.id = r.id + 1
 CREATE FUNCTION show(items) RETURNS text IMMUTABLE LANGUAGE sql AS $$SELECT 'item ' || $1.id$$
 CREATE CAST (items AS text) WITH FUNCTION show(items)
 SELECT i::text FROM orders o JOIN items i ON i.id = o.item
