@@ -48,10 +48,10 @@ CI now has 32 cores, and runs `make test-long-ci` beside the tests of races and 
 | `test/cli`, `test/load` | 2 passed | 2 to 4 min | yes |
 | `test/simulation` | 2 passed | 7 and 16 min | yes |
 | `test/verify`: 100,000 reads, overload | 2 passed | 7 and 14 min | yes |
-| `test/failover -all -mount` | 7 passed, 4 failed | 9 to 24 min | not until it is steady |
+| `test/failover -all -mount` | 11 passed, 4 failed | 9 to 24 min | not yet |
 | 50 announced points | 1 failed, and 1 passed after the fix | 16 min | no |
 | The bugs planted for `sluice verify` | see [the checker](checker.md#every-planted-bug-once-more) | over an hour | only the first |
 
 The points found [one bug](bugs/third-loss-is-not-mended.md), and the first failure in `test/failover` [another](bugs/cut-beside-checkpoint-excused.md). In the second, two tests could not find their marked record: 100 MB of WAL within a second had pushed its segment out. The likely writer is their own scan for the row, which logs hints on a new primary. They now ask by key. That cause was not proved.
 
-Of eight later runs of `test/failover`, two failed. One, on a slow disk, had two causes. Both standbys took 7 s to restart, so a primary that had stepped down rightly won again, and the test waited for another. It now allows that after a gap of 5 s. And a test of an open bug did not show it; that bug is fixed. The other run found [a real gap](bugs/cut-beside-checkpoint-excused.md).
+Of eight later runs of `test/failover`, two failed. One, on a slow disk, had two causes. Both standbys took 7 s to restart, so a primary that had stepped down rightly won again, and the test waited for another. It now allows that after a gap of 5 s. And a test of an open bug did not show it; that bug is fixed. The other run found [a real gap](bugs/cut-beside-checkpoint-excused.md). Four runs after those fixes passed, in 12 minutes each.

@@ -25,3 +25,21 @@ func TestAPrimaryThatHandsOverNeedsNoRewind(t *testing.T) {
 	check(a.follow(b, 3))
 	a.expect("SELECT string_agg(v, '') FROM t", "nobody waited for this")
 }
+
+// A term's end stops PostgreSQL at any step of its beginning.
+func TestStepsOfATermFailOnceItsServerHasStopped(t *testing.T) {
+	a := open(t, 0, options(t))
+	check(a.Init(a.ctx))
+	at := a.fence()
+	a.Stop(0)
+	if _, err := a.Promote(a.ctx, at, 2); err == nil {
+		t.Error("a stopped server was promoted")
+	}
+	ctx, cancel := a.Watch(a.ctx)
+	defer cancel(nil)
+	if a.AwaitImages(ctx) == nil {
+		t.Error("a stopped server began a checkpoint")
+	}
+	a.Snapshots()
+	a.promote(3)
+}

@@ -15,7 +15,7 @@ import (
 
 // Watch returns a context that also ends, with the reason as its cause, when the running PostgreSQL exits or freezes, or is found damaged.
 func (s *Server) Watch(ctx context.Context) (context.Context, context.CancelCauseFunc) {
-	return s.running.Load().watch(ctx)
+	return s.latest.Load().watch(ctx)
 }
 
 // Promote makes the standby that is fenced at the given position the primary of a new timeline, numbered term.
@@ -23,7 +23,10 @@ func (s *Server) Promote(ctx context.Context, at wal.Position, term uint64) (wal
 	if term <= at.Timeline {
 		return wal.History{}, fmt.Errorf("term %d is not beyond the data's timeline %d", term, at.Timeline)
 	}
-	p := s.running.Load()
+	p := s.latest.Load()
+	if !p.alive() {
+		return wal.History{}, p.log.exitReason()
+	}
 	p.promoted = true
 	if err := cmp.Or(s.endCleared(), s.fillHistory(at, term), s.reload(ctx, p, nil)); err != nil {
 		return wal.History{}, err
@@ -58,7 +61,7 @@ func (s *Server) Promote(ctx context.Context, at wal.Position, term uint64) (wal
 // change since its own last restartpoint. Other members may replay from a later checkpoint, and would lack images.
 func (s *Server) AwaitImages(ctx context.Context) error {
 	const patience = 50 * time.Millisecond
-	p := s.running.Load()
+	p := s.latest.Load()
 	// The promotion has asked for one, which waits for any restartpoint. Asking again hurries that.
 	defer time.AfterFunc(patience, func() { _ = s.Checkpoint(ctx) }).Stop()
 	_, err := p.log.await(ctx, func(state progress) bool { return state.checkpointBegun })

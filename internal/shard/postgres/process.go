@@ -109,6 +109,7 @@ func (s *Server) launch(programs proven, files inventory, tracker *tracker, limi
 	if err := <-started; err != nil {
 		return nil, err
 	}
+	s.latest.Store(p)
 	s.running.Store(p)
 	return p, nil
 }

@@ -60,7 +60,7 @@ type proven struct {
 }
 
 // Snapshots returns the format of the running PostgreSQL's snapshot files.
-func (s *Server) Snapshots() snapshot.Format { return s.running.Load().programs.Snapshots }
+func (s *Server) Snapshots() snapshot.Format { return s.latest.Load().programs.Snapshots }
 
 // Reasons for a restart.
 var (

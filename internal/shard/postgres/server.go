@@ -90,12 +90,14 @@ type Options struct {
 // Server is one PostgreSQL and its files.
 type Server struct {
 	Options
-	root      *os.Root
-	dir       *os.File
-	owner     *syscall.Credential // nil unless this process is root
-	port      string
-	settings  map[string]string
-	running   atomic.Pointer[process]
+	root     *os.Root
+	dir      *os.File
+	owner    *syscall.Credential // nil unless this process is root
+	port     string
+	settings map[string]string
+	running  atomic.Pointer[process]
+	// latest stays when it has stopped. A term stops its PostgreSQL while its steps are still under way.
+	latest    atomic.Pointer[process]
 	log       atomic.Pointer[termLog] // nil unless promoted
 	closePort func()
 	damage    atomic.Pointer[string]

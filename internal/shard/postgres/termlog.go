@@ -49,7 +49,7 @@ func (s *Server) openLog(history wal.History) error {
 		return err
 	}
 	log := &termLog{term: history.Timeline, server: s, dir: dir, flusher: keptConn{server: s}, tender: keptConn{server: s}}
-	log.tracker = s.running.Load().tracker
+	log.tracker = s.latest.Load().tracker
 	log.tracker.lead(history)
 	log.stream, err = replicate.Start(replicate.Config{
 		Primary: log, Dir: dir, History: history, Version: s.Install.Version,
