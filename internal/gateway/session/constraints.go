@@ -30,10 +30,20 @@ func setsConstraints(p *plan.Plan) bool {
 	return false
 }
 
+// following returns run, within withConstraints if the statement needs that.
+func (s *session) following(p *plan.Plan, run func() error) func() error {
+	if !setsConstraints(p) {
+		return run
+	}
+	return func() error { return s.withConstraints(p, run) }
+}
+
 // withConstraints has run run a statement whose code may set constraints, and has all shards follow.
 func (s *session) withConstraints(p *plan.Plan, run func() error) error {
-	s.env.Sent = map[int]bool{}
-	defer func() { s.env.Sent = nil }()
+	if s.env.Sent == nil { // or it is part of another such statement
+		s.env.Sent = map[int]bool{}
+		defer func() { s.env.Sent = nil }()
+	}
 	if err := run(); err != nil {
 		return err
 	}

@@ -103,7 +103,7 @@ func (s *session) collect(sql string, types []uint32, bind []byte) ([]byte, erro
 			return nil, err
 		}
 		var all []byte
-		err = s.watch(st, func() error {
+		run := func() error {
 			s.join(s.level())
 			err := s.admit(st)
 			if err != nil {
@@ -116,7 +116,8 @@ func (s *session) collect(sql string, types []uint32, bind []byte) ([]byte, erro
 				all = append(all, messages...)
 			}
 			return cmp.Or(err, run.Close())
-		})
+		}
+		err = s.watch(st, s.following(st.plan, run))
 		if !errors.Is(err, txn.ErrStaleSchema) {
 			return all, err
 		}

@@ -144,8 +144,8 @@ func (s *session) watch(st *statement, run func() error) error {
 
 // watchPortal is watch for more rows of a portal, for which a shard's cursor may run code.
 func (s *session) watchPortal(p *portal, run func() error) error {
-	if fetch := run; p.busy() && setsConstraints(p.statement.plan) {
-		run = func() error { return s.withConstraints(p.statement.plan, fetch) }
+	if p.busy() {
+		run = s.following(p.statement.plan, run)
 	}
 	if !p.busy() || !s.needsWatching(p.statement.plan) {
 		return run()

@@ -218,3 +218,27 @@ BEGIN
 COPY (SELECT defers(true)) TO STDOUT
 INSERT INTO label SELECT generate_series(1, 9), 8
 ROLLBACK
+
+-- Queries that other statements run.
+BEGIN
+SELECT set_config('a.b', defers(true), true)
+INSERT INTO label SELECT generate_series(1, 9), 8
+error: SELECT set_config('a.b', checks()::text, true)
+ROLLBACK
+BEGIN
+CREATE TABLE made AS SELECT defers(true)
+INSERT INTO label SELECT generate_series(1, 9), 8
+error: SELECT set_config('a.b', checks()::text, true)
+ROLLBACK
+BEGIN
+CREATE TEMP TABLE made AS SELECT defers(true)
+INSERT INTO label SELECT generate_series(1, 9), 8
+error: SELECT set_config('a.b', checks()::text, true)
+ROLLBACK
+BEGIN
+SELECT defers(true) INTO made
+INSERT INTO label SELECT generate_series(1, 9), 8
+error: SELECT set_config('a.b', checks()::text, true)
+ROLLBACK
+SELECT set_config('a.b', defers(true), true)
+CREATE TABLE made AS SELECT defers(true)
