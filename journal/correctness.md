@@ -30,13 +30,16 @@ Most bugs were cases of a few kinds. In each, something had been trusted that co
 | A call that matched no known function did nothing. | It is planned as PostgreSQL resolves it, or goes to shard 0. | [jdbc-call-runs-on-wrong-shard](bugs/jdbc-call-runs-on-wrong-shard.md) |
 | A file's saved size, and a scrub, knew all that it must hold. | Each member learns that from its own WAL. | [written-pages](written-pages.md) |
 | etcd's database was as sound as its log. | It is held to the writes that made it. | [meta-bit-flip-spreads](bugs/meta-bit-flip-spreads.md) |
+| A standby's flush could be counted before its node knew of it. | The node confirms each position first. | [last-moment-of-wal](bugs/last-moment-of-wal.md) |
+| A printed parse tree meant what the tree did. | Every printed statement is parsed again and compared, and a test forbids the unchecked printer. | [reprinted-statement-loses-parentheses](bugs/reprinted-statement-loses-parentheses.md) |
+| A read that had ended held nothing that mattered. | Its commit is checked against whoever has locked its tables since. | [reader-is-no-lock-holder](bugs/reader-is-no-lock-holder.md) |
 | A driver sent each request once. | A noted id covers a silent resend. | [reprepare-pays-twice](bugs/reprepare-pays-twice.md) |
 
 ## Fixes made bugs
 
 Each group of fixes went to a new tester, who was to break it. Most could. The worst was a [deadlock among a split's deleters](bugs/split-sweepers-deadlock.md): the fix's tests had tables of one page. Others [ended exports](bugs/unrelated-ddl-ends-export.md) or [failed a plain wait](bugs/reference-trigger-fails-read-committed-wait.md) by being stricter than they had to be, and some had [closed the case and not the kind](bugs/uncompared-writes-split-reference-copies.md).
 
-A later set of fixes went the same way: of 19 finds against them, 14 were their own doing. One [published a dead index](bugs/published-index-is-dead.md), and one [was undone](bugs/cursor-mixes-settings.md). Each widening of the lock rule first [restarted too much](bugs/analyze-restarts-unrelated-writes.md), which no test had asked about.
+A later set of fixes went the same way: of 19 finds against them, 14 were their own doing. One [published a dead index](bugs/published-index-is-dead.md), and one [was undone](bugs/cursor-mixes-settings.md). Each widening of the lock rule first [restarted too much](bugs/analyze-restarts-unrelated-writes.md), which no test had asked about. That happened twice more after it was known, for [table locks](bugs/lock-fails-unrelated-writers.md) and [triggers](bugs/trigger-restarts-for-other-rows-holder.md). Both times the new test asked only what must now fail.
 
 New testers also kept finding old bugs that need no fault at all, such as [half a commit after a savepoint](bugs/savepoint-commits-half.md) and [a timeout for a commit that happened](bugs/timeout-at-commit-commits.md). So the list of open bugs is a list of what has been seen, and no bound.
 
