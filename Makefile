@@ -32,8 +32,8 @@ test: test-packages
 	go test -count=1 -vet=off -p $(TEST_JOBS) -timeout 30m ./...
 
 # The tests that "make test" leaves out for their length. They can run side by side, with -j.
-test-long: test-long-ci test-long-failover test-long-points test-long-planted
-test-long-ci: test-long-load test-long-simulation test-long-verify
+test-long: test-long-ci test-long-points test-long-planted
+test-long-ci: test-long-failover test-long-load test-long-simulation test-long-verify
 
 LONG = go test -count=1 -vet=off -timeout 60m
 

@@ -48,7 +48,7 @@ CI now has 32 cores, and runs `make test-long-ci` beside the tests of races and 
 | `test/cli`, `test/load` | 2 passed | 2 to 4 min | yes |
 | `test/simulation` | 2 passed | 7 and 16 min | yes |
 | `test/verify`: 100,000 reads, overload | 2 passed | 7 and 14 min | yes |
-| `test/failover -all -mount` | 11 passed, 4 failed | 9 to 24 min | not yet |
+| `test/failover -all -mount` | 11 passed, 4 failed | 9 to 24 min | yes |
 | 50 announced points | 1 failed, and 1 passed after the fix | 16 min | no |
 | The bugs planted for `sluice verify` | see [the checker](checker.md#every-planted-bug-once-more) | over an hour | only the first |
 
