@@ -97,7 +97,24 @@ func hasOrder(q *scope.Query) bool {
 	if from == nil || len(from.ValuesLists) == 1 {
 		return false
 	}
-	return from.SortClause != nil || !slices.ContainsFunc(q.Operands[0].Tables(), func(t *scope.Source) bool { return t.Key() != nil })
+	return isSorted(q.Operands[0]) || !slices.ContainsFunc(q.Operands[0].Tables(), func(t *scope.Source) bool { return t.Key() != nil })
+}
+
+// isSorted reports whether a query sorts its rows, or passes on those of one that does. A join has no order.
+func isSorted(q *scope.Query) bool {
+	switch {
+	case q == nil:
+		return false
+	case q.Select.GetSortClause() != nil:
+		return true
+	case len(q.Sources) != 1:
+		return slices.ContainsFunc(q.Operands, isSorted)
+	}
+	if cte := q.Sources[0].CTE; cte != nil {
+		// Following each use could take exponential time, or never end.
+		return cte.Query != nil && slices.ContainsFunc(cte.Query.Queries(), func(other *scope.Query) bool { return other.Select.GetSortClause() != nil })
+	}
+	return isSorted(q.Sources[0].Subquery)
 }
 
 // NeedsAnalysis reports whether shard 0 must describe the statement before it runs. The other

@@ -288,7 +288,6 @@ func (b *builder) insertInput(r *catalog.Relation, insert *pg.InsertStmt, column
 	f.step.Deal = &Deal{Step: in.step, Column: len(columns), Type: r.KeyColumn().Base}
 	f.step.Deal.Numbered = len(insert.ReturningList) > 0 && (conflictSkips(insert) || b.triggerSkips(r))
 	f.step.Deal.InPieces = len(insert.ReturningList) == 0 && len(r.Triggers) == 0 &&
-		insert.OnConflictClause.GetAction() != pg.OnConflictAction_ONCONFLICT_UPDATE &&
-		!slices.ContainsFunc(r.ForeignKeys, func(k catalog.ForeignKey) bool { return k.Parent == r.OID })
+		insert.OnConflictClause.GetAction() != pg.OnConflictAction_ONCONFLICT_UPDATE && !b.awaitsLastRow(r)
 	return f, err
 }
