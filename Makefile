@@ -39,6 +39,7 @@ LONG = go test -count=1 -vet=off -timeout 60m
 
 test-long-failover:
 	$(LONG) ./test/failover -all $$(scripts/can-mount && echo -mount)
+	$(LONG) ./test/meta -run FullDisk $$(scripts/can-mount && echo -mount)
 
 test-long-load:
 	$(LONG) ./test/cli ./test/load -long

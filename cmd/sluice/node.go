@@ -52,7 +52,7 @@ func (n *node) command(cmd *cobra.Command, run func(context.Context) error) *cob
 	require(cmd, "addr", "meta", "secret-file")
 	cmd.Args = cobra.NoArgs
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		defer func() { restartIfStarved(cmd.Context(), err) }()
+		defer func() { restartIfStarved(cmd.Context(), err, cmd.Name() == "meta") }()
 		if err := checkAddrs(append([]string{n.addr}, n.metaAddrs...)...); err != nil {
 			return err
 		}

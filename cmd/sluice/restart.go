@@ -10,9 +10,16 @@ import (
 	"time"
 )
 
+var started = time.Now()
+
 // restartIfStarved takes the error with which a node would exit. Libraries flatten that, or blame something else.
-func restartIfStarved(ctx context.Context, err error) {
-	if err == nil || !strings.Contains(err.Error(), syscall.EMFILE.Error()) && canOpenFiles() { // ENFILE's text begins so too
+// isMeta has a full disk count too, which other nodes sit out by themselves.
+func restartIfStarved(ctx context.Context, err error, isMeta bool) {
+	if err == nil {
+		return
+	}
+	names := func(errno syscall.Errno) bool { return strings.Contains(err.Error(), errno.Error()) }
+	if full := isMeta && names(syscall.ENOSPC); !full && !names(syscall.EMFILE) && canOpenFiles() { // ENFILE's text begins as EMFILE's
 		return
 	}
 	slog.Warn("cannot run", "error", err)
@@ -36,12 +43,15 @@ func canOpenFiles() bool {
 }
 
 // restart replaces this process by a new run of the same command, as soon as that could open its files. It returns only if that fails.
-func restart() { restartUnless(context.Background()) }
+func restart() {
+	time.Sleep(time.Until(started.Add(time.Second))) // a full disk may end every run at once
+	restartUnless(context.Background())
+}
 
 // restartUnless also returns if ctx ends.
 func restartUnless(ctx context.Context) {
 	const enough = 64
-	slog.Warn("starting again, since descriptors have run out")
+	slog.Warn("starting again, since descriptors or disk space have run out")
 	for limit := new(syscall.Rlimit); syscall.Getrlimit(syscall.RLIMIT_NOFILE, limit) == nil && limit.Cur < enough; {
 		if time.Sleep(100 * time.Millisecond); ctx.Err() != nil {
 			return

@@ -21,6 +21,8 @@ type slogCore struct {
 // lacksDescriptors reads a text, since etcd does not always wrap errors.
 func lacksDescriptors(failure string) bool { return strings.Contains(failure, syscall.EMFILE.Error()) }
 
+func lacksSpace(failure string) bool { return strings.Contains(failure, syscall.ENOSPC.Error()) }
+
 func slogLevel(level zapcore.Level) slog.Level {
 	if level > zapcore.ErrorLevel {
 		return slog.LevelError
@@ -45,7 +47,10 @@ func (c slogCore) With(fields []zapcore.Field) zapcore.Core {
 
 func (c slogCore) Write(entry zapcore.Entry, fields []zapcore.Field) error {
 	c.logger.Log(context.Background(), slogLevel(entry.Level), "etcd: "+entry.Message, attributes(fields)...)
-	if entry.Level > zapcore.ErrorLevel && c.restart != nil && lacksDescriptors(entry.Message+fmt.Sprint(attributes(fields)...)) {
+	if entry.Level <= zapcore.ErrorLevel || c.restart == nil {
+		return nil
+	}
+	if failure := entry.Message + fmt.Sprint(attributes(fields)...); lacksDescriptors(failure) || lacksSpace(failure) {
 		c.restart()
 	}
 	return nil

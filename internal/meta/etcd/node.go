@@ -36,7 +36,7 @@ type Config struct {
 	Dir             string
 	Secret          secret.Secret
 	Dialer          *link.Dialer
-	// Restart, if set, starts the process again. It is called when etcd is about to end that for want of a descriptor.
+	// Restart, if set, starts the process again. It is called when etcd is about to end that for want of a descriptor or of disk space.
 	Restart func()
 }
 
