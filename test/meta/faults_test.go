@@ -225,3 +225,18 @@ func TestOneOfTwoNodesThatWereDownReturns(t *testing.T) {
 	c.heal()
 	testcluster.KnownBug(t, "restart-needs-all-three", stopped)
 }
+
+// Ids expire by ticks.
+func TestTicksKeepTimeThroughAChangeOfTheOracle(t *testing.T) {
+	c := startTrio(t)
+	ahead := false
+	for try := 0; try < 5 && !ahead; try++ { // a slow change uses up the jump
+		began := time.Now()
+		c.awaitProgress()
+		first := c.tick.Load()
+		c.killOracle()
+		ahead = time.Duration(c.tick.Load()-first)*time.Microsecond > time.Since(began)+time.Second
+		c.heal()
+	}
+	testcluster.KnownBug(t, "oracle-changes-expire-ids-early", ahead)
+}

@@ -84,7 +84,7 @@ func (c *change) materialize(view *catalog.Relation, concurrently bool) error {
 		return err
 	}
 	if view.Owner != c.Options.Role && !c.after.Private {
-		// A session never replaces a private catalog. So DDL meanwhile, which may bring code that was not checked, restarts the statement.
+		// A session replaces no private catalog within DDL. So DDL meanwhile, which may bring code that was not checked, restarts the statement.
 		defer func(shared *catalog.Catalog) { c.after = shared }(c.after)
 		c.after = c.after.WithTemporary(nil)
 	}

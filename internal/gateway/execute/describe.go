@@ -138,9 +138,18 @@ func (x *Executor) askDescription(env *Env, shard int, statement shardwire.State
 }
 
 // Ask runs a statement that reads no table in the transaction, and returns its messages but for the tag.
-func (e *Env) Ask(shard int, statement shardwire.Statement) (rows []byte, err error) {
+func (e *Env) Ask(shard int, statement shardwire.Statement) ([]byte, error) {
+	return e.askUnder(e.Catalog.Version, shard, statement)
+}
+
+// AskUnderAnySchema is Ask for a statement that rests on nothing in the catalog.
+func (e *Env) AskUnderAnySchema(shard int, statement shardwire.Statement) ([]byte, error) {
+	return e.askUnder(0, shard, statement)
+}
+
+func (e *Env) askUnder(schema uint64, shard int, statement shardwire.Statement) (rows []byte, err error) {
 	statement.Access.Blind, statement.Access.Lockless = true, true
-	run, err := e.Txn.Send(txn.Batch{Statements: []txn.Statement{{Statement: statement, Shard: shard}}, Schema: e.Catalog.Version})
+	run, err := e.Txn.Send(txn.Batch{Statements: []txn.Statement{{Statement: statement, Shard: shard}}, Schema: schema})
 	if err != nil {
 		return nil, err
 	}

@@ -247,5 +247,8 @@ func (c *converter) ask(statement shardwire.Statement) ([]byte, error) {
 	}
 	defer s.useSettings(c.under)()
 	s.join(s.level())
+	if statement.Access.NoCode {
+		return s.askOwnBackend(statement)
+	}
 	return s.env.Ask(0, statement)
 }

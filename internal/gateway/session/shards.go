@@ -85,7 +85,7 @@ func (s *session) prepareToAsk() error {
 func (s *session) ask(shard int, v *settings.Values, st shardwire.Statement) ([]byte, error) {
 	if s.tx.private != nil && !s.tx.failed {
 		s.join(s.level())
-		return s.env.Ask(0, st)
+		return s.askOwnBackend(st)
 	}
 	if st.Access.NoCode {
 		st.Access = st.Access.OnlyCatalogs()
@@ -159,6 +159,8 @@ func (s *session) runDDL(st *step, d *plan.DDL, alone bool) error {
 		Alone: alone && !s.script.several, Lapsed: s.tx.lapsed,
 		Query: func(cat *catalog.Catalog, role, sql string) ([]byte, error) {
 			s.useCatalog(cat)
+			s.tx.withinDDL = true
+			defer func() { s.tx.withinDDL = false }()
 			if role != "" {
 				defer s.actAs(role)()
 			}

@@ -176,15 +176,21 @@ func (s *session) fetchCatalog() error {
 
 // catchUp is called, for the given time in a row, after a shard has refused the catalog's version.
 func (s *session) catchUp(tries int) error {
-	if s.tx.private != nil || tries >= maxCatchUps {
-		return txn.Restart("the schema is changing")
+	refresh := s.refresh
+	if s.tx.private != nil {
+		refresh = s.carryTemporary
 	}
-	changed, err := s.refresh()
+	if tries >= maxCatchUps {
+		return schemaChanging()
+	}
+	changed, err := refresh()
 	if err == nil && !changed {
 		time.Sleep(time.Duration(tries) * time.Millisecond)
 	}
 	return err
 }
+
+func schemaChanging() error { return txn.Restart("the schema is changing") }
 
 // newStatement plans a statement. If shape is given, it is used to share the plan with statements that differ in constants.
 func (s *session) newStatement(text, before string, types []uint32, shape *sqltext.Shape) (*statement, error) {
@@ -321,7 +327,7 @@ func (s *session) revalidate(st *statement) error {
 		next.params, next.row = params, row
 		*st = next
 		return nil
-	case st.epoch == s.replay.epoch && s.tx.private == nil && st.catalog != next.catalog:
+	case st.epoch == s.replay.epoch && (s.tx.private == nil && st.catalog != next.catalog || s.onlyTemporary() && st.catalog.Version != next.catalog.Version):
 		// It was parsed just now, with a catalog that was already old. A replay parses it again.
 		s.join(s.level())
 		return txn.Restart("the schema has changed")

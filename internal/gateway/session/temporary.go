@@ -4,14 +4,48 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/ddl"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
+// onlyTemporary reports whether the transaction has a catalog of its own, but not the lock that keeps others from changing the schema.
+func (s *session) onlyTemporary() bool { return s.tx.private != nil && !s.tx.private.Changed }
+
+// carryTemporary is refresh for a private catalog. It puts the temporary tables onto the newest one, if what was checked at their creation still holds.
+func (s *session) carryTemporary() (changed bool, err error) {
+	if !s.onlyTemporary() || s.tx.withinDDL {
+		return false, schemaChanging()
+	}
+	if err := s.fetchCatalog(); err != nil {
+		return false, err
+	}
+	old, newest := s.tx.private, s.server.config.Schema.Current()
+	if newest.Version == old.Version {
+		return false, nil
+	}
+	hides := func(t catalog.TemporaryTable) bool { return newest.Named(t.Name) != nil }
+	// A default or check of theirs runs on shard 0, and its function may now need other shards.
+	if slices.ContainsFunc(old.Temporary, hides) || newest.ChangesCode(old) {
+		return false, schemaChanging()
+	}
+	s.tx.committed = newest
+	s.useCatalog(newest.WithTemporary(old.Temporary))
+	return true, nil
+}
+
+// askOwnBackend runs a statement that others' DDL does not concern, in the transaction on shard 0.
+func (s *session) askOwnBackend(st shardwire.Statement) ([]byte, error) {
+	if s.onlyTemporary() {
+		return s.env.AskUnderAnySchema(0, st)
+	}
+	return s.env.Ask(0, st)
+}
+
 // dropTemporary comes before the commit of a transaction that has made temporary tables. No other session may find them on its backend.
 func (s *session) dropTemporary() error {
-	if _, err := s.env.Ask(0, shardwire.Statement{SQL: "DISCARD TEMP", Effect: shardwire.RunsCode}); err != nil {
+	if _, err := s.askOwnBackend(shardwire.Statement{SQL: "DISCARD TEMP", Effect: shardwire.RunsCode}); err != nil {
 		return err
 	}
 	s.txn.DecideOn(0)

@@ -35,6 +35,8 @@ type transaction struct {
 	before settings.State
 	// private is the catalog with the transaction's own DDL, if it has run any.
 	private *catalog.Catalog
+	// withinDDL says that DDL is running a query, which it has checked against that catalog.
+	withinDDL bool
 	// first is the catalog of the first statement, and committed the latest without its own DDL.
 	first, committed *catalog.Catalog
 	// statements counts those that have succeeded on the shards.
