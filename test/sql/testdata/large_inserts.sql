@@ -12,4 +12,5 @@ CREATE FUNCTION has_last() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
   IF NOT EXISTS (SELECT FROM large_inserts.log WHERE t = NEW.t AND id = 6000) THEN RAISE 'too early'; END IF; RETURN NULL; END $$
 CREATE TRIGGER has_last AFTER INSERT ON log1 FOR EACH ROW WHEN (NEW.id = 1) EXECUTE FUNCTION has_last()
 INSERT INTO log SELECT 1, k, repeat('x', 2000) FROM src ORDER BY k
-DROP TABLE tree, log
+DROP TABLE src, tree, log
+DROP FUNCTION has_last
