@@ -12,6 +12,8 @@
 
 A first design caught up within those questions too. That could have changed the catalog between a statement's plan and its run.
 
+At `REPEATABLE READ`, a transaction that begins with a temporary table reads shard 0's latest state, like one that begins with a write there. So it can still get 40001 for DDL that names no tables, or whose table shares one of 61 bits with a table that it has read. The first version of the test met that by chance in a shared cluster.
+
 **Still open.**
 
 - `changed-code-ends-temporary-table`: the transaction still restarts if the DDL changes what any function may do, or if another table has a temporary one's name. The gateway does not know a temporary table's defaults and checks, whose functions might now need other shards.

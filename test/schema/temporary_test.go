@@ -13,9 +13,12 @@ func withOrders(t *testing.T) (s, other session) {
 	return s, open(t, 1)
 }
 
+// Shards know tables by their OIDs modulo 61. In a cluster of its own, those of t and bystander are neighbours and so differ.
 func TestATemporaryTableOutlastsOthersDDL(t *testing.T) {
-	s, other := withOrders(t)
-	other.Run("CREATE TABLE bystander (n int)")
+	own := testcluster.Start(t, testcluster.Options{Shards: 3, Replicas: 1, Gateways: 2})
+	s, other := own.Session(t, 0), own.Session(t, 1)
+	s.RunEach("CREATE TABLE t (k int PRIMARY KEY, v int)", "CREATE TABLE bystander (n int)",
+		"SELECT create_distributed_table('t', 'k')", "INSERT INTO t SELECT generate_series(1, 20), 0")
 	for level, statements := range map[string][]string{
 		"READ COMMITTED": {
 			"CREATE TEMP TABLE never_staged (k int)", "ROLLBACK TO a", "INSERT INTO staged_keys SELECT k FROM t WHERE k <= 10", "SET LOCAL work_mem = '5432kB'",
@@ -25,7 +28,7 @@ func TestATemporaryTableOutlastsOthersDDL(t *testing.T) {
 	} {
 		s.RunEach("BEGIN ISOLATION LEVEL "+level, "CREATE TEMP TABLE staged_keys (k int) ON COMMIT DROP", "SAVEPOINT a", "UPDATE t SET v = v + 100 WHERE k = 1")
 		for _, sql := range append([]string{"UPDATE t SET v = v + 100 WHERE k = 1"}, statements...) {
-			other.Run("TRUNCATE bystander; CREATE TABLE passer_by (n int); DROP TABLE passer_by")
+			other.Run("TRUNCATE bystander; ALTER TABLE bystander ADD m int; ALTER TABLE bystander DROP m")
 			s.Run("%s", sql)
 		}
 	}
