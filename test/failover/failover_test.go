@@ -32,7 +32,11 @@ func TestOutagesShowNoError(t *testing.T) {
 		t.Run(outage.name, func(t *testing.T) {
 			s := newScene(t)
 			outage.fault(s)
-			s.awaitElection()
+			if outage.name == "replication blocked" { // the only one after which the standbys restart PostgreSQL
+				s.awaitElection()
+			} else {
+				s.awaitFailover()
+			}
 			if s.check(); len(s.errors) > 0 {
 				t.Errorf("a client got %v", s.errors[0])
 			}
@@ -131,8 +135,8 @@ func TestMemberFarBehindTakesANewCopy(t *testing.T) {
 	if !strings.Contains(since(), "no longer has the WAL") {
 		t.Errorf("the primary kept more WAL than its limit:\n%s", since())
 	}
-	cluster.Session(t, 0).Run("VACUUM rows") // or autovacuum would write all that WAL in the midst of a later test
 	s.must(s.switchTo(s.first))
+	cluster.Session(t, 0).Run("VACUUM rows") // or autovacuum would write all that WAL in the midst of a later test
 	s.check()
 }
 

@@ -103,3 +103,36 @@ func TestDDLOnATableThatItsTransactionsCursorReadsInAFunction(t *testing.T) {
 		}
 	}
 }
+
+func TestALongSortedCursorWithAVolatileFunction(t *testing.T) {
+	const rows = 25000
+	s := setUp(t, withTurns).withCurrent(rows)
+	s.do("BEGIN; DECLARE c CURSOR WITH HOLD FOR SELECT id + @t_now(id) FROM @t ORDER BY id / 7, id")
+	got := strings.Fields(s.do("FETCH 1 FROM c; FETCH 1700 FROM c; FETCH 12000 FROM c; COMMIT; FETCH ALL FROM c; CLOSE c"))
+	for i := range rows {
+		if len(got) != rows || got[i] != fmt.Sprint(i+1) {
+			t.Fatalf("row %d of %d is wrong", i, len(got))
+		}
+	}
+}
+
+func TestACursorWithAVolatileFunctionGoesOnBesideOtherWork(t *testing.T) {
+	for _, begin := range []string{readCommitted, "BEGIN;"} {
+		for _, order := range []string{"", " ORDER BY id"} {
+			s := setUp(t, withTurns).withCurrent(12)
+			s.do(begin + "DECLARE c CURSOR FOR SELECT @t_now(id), date '2020-01-02' FROM @t" + order)
+			s.want("FETCH c", "0|2020-01-02", "")
+			if order == "" {
+				s.do("CREATE TABLE @t_own (i int)")
+			} else {
+				s.another(1).do("CREATE TABLE @t_others (i int)")
+			}
+			s.want("FETCH c", "0|2020-01-02", "")
+			s.want("SET LOCAL DateStyle = 'SQL, DMY'; FETCH c; SET LOCAL DateStyle = 'SQL, MDY'; FETCH c; SET LOCAL DateStyle = ISO", "0|02/01/2020 0|01/02/2020", "")
+			s.want("SAVEPOINT s; FETCH c; ROLLBACK TO s; FETCH c", "0|2020-01-02 0|2020-01-02", "")
+			s.want("DECLARE inner_one CURSOR FOR SELECT @t_now(id) FROM @t; FETCH inner_one; SELECT 1 / n FROM @t", "0", "22012")
+			s.want("ROLLBACK TO s; RELEASE s; FETCH c", "0|2020-01-02", "")
+			s.want("CLOSE c; SELECT count(*) FROM pg_cursors WHERE statement ~ '^DECLARE'; COMMIT", "0", "")
+		}
+	}
+}
