@@ -20,7 +20,7 @@ At first the guard for `'now'` took that cast for one of text, so that a row wit
 
 ## Cost
 
-Such a statement is planned twice, and needs `USAGE` on the table's schema.
+Such a statement is planned twice. The cast needs `USAGE` on the table's schema, [which a view's reader may lack](view-over-private-schema-is-refused.md).
 
 ## Test
 

@@ -58,7 +58,7 @@ func (r *Run) numbering(j *job, p *plan.Plan, q *plan.Query) (*plan.Program, err
 	if err != nil && !isAboutText(sqlerr.From(err)) {
 		return nil, err
 	}
-	if err != nil || program.Check != "" || program.Rights != nil || !evaluatesRows(program.Steps) {
+	if err != nil || program.Personal() || !evaluatesRows(program.Steps) {
 		program = new(plan.Program)
 	}
 	j.shape.numbering.Store(program)

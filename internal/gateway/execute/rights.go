@@ -42,7 +42,7 @@ func (r *Run) program(j *job, p *plan.Plan, q *plan.Query, method plan.Method, f
 	if err != nil {
 		return nil, err
 	}
-	if program.Check == "" && program.Rights == nil {
+	if !program.Personal() {
 		known.Store(program)
 		return program, nil
 	}

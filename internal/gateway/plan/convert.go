@@ -52,13 +52,15 @@ func isOwnCall(n *pg.Node, names ...string) bool {
 	return schema == "sluice" && slices.Contains(names, name)
 }
 
-func (a *analysis) mayGiveText(expr *pg.Node) bool {
+func (a *analysis) mayGiveText(expr *pg.Node) bool { return follow(expr, a.mayGiveTextBy) }
+
+func (a *analysis) mayGiveTextBy(expr *pg.Node, mayGiveText func(*pg.Node) bool) bool {
 	return a.catalog.MayGiveText(expr, func(n *pg.Node) bool {
 		switch c := a.bound.Columns[n.GetColumnRef()]; {
 		case c != nil && c.Type.OID != 0:
 			return a.catalog.MayBeText(c.Type.OID)
 		case c != nil && c.Expr() != nil:
-			return a.mayGiveText(c.Expr())
+			return mayGiveText(c.Expr())
 		}
 		return true
 	})

@@ -29,6 +29,20 @@ func (b *builder) storesUnsettled() bool {
 	}) && slices.ContainsFunc(b.catalog.Types(), func(t *catalog.Type) bool { return t.Unsettled })
 }
 
+// mayAssemble reports whether the caller may name the types that assemble would.
+func (b *builder) mayAssemble(oid uint32) bool {
+	t := b.catalog.TypeByOID(oid)
+	switch {
+	case t == nil:
+		return true
+	case !b.mayName(t.Schema, t.Name):
+		return false
+	case t.Kind == catalog.Domain:
+		return b.mayAssemble(b.catalog.BaseType(oid))
+	}
+	return !b.recheckShows(oid) || b.mayAssemble(t.Element) && !slices.ContainsFunc(t.Fields, func(field uint32) bool { return !b.mayAssemble(field) })
+}
+
 // assemble returns an expression that makes a value of exactly this type from its text. Depth is how many values it is inside of.
 func (b *builder) assemble(text *pg.Node, oid uint32, depth int) (*pg.Node, error) {
 	t := b.catalog.TypeByOID(oid)

@@ -92,3 +92,26 @@ func BenchmarkLongStatements(b *testing.B) {
 		})
 	}
 }
+
+// Each link uses the column before it four times.
+func TestPlanningGrowsWithAChainsLength(t *testing.T) {
+	for _, use := range []string{"v::bigint", "v::regclass", "v::timestamptz"} {
+		cost := func(links int) uint64 {
+			sql := "WITH s0 AS (SELECT id AS v FROM accounts WHERE id = 1)"
+			for i := range links {
+				sql += fmt.Sprintf(", s%d AS MATERIALIZED (SELECT CASE WHEN v < 0 THEN coalesce(v) WHEN v > 9 THEN least(v, v) ELSE v END AS v FROM s%d)", i+1, i)
+			}
+			if use == "v::regclass" {
+				sql = strings.Replace(sql, "id AS v", "1 AS v", 1)
+			}
+			return allocated(func() {
+				if _, err := New(testCatalog(1), testPath, fmt.Sprintf("%s SELECT %s FROM s%d, accounts WHERE id = 1", sql, use, links)); err != nil {
+					t.Errorf("%s: %v", use, err)
+				}
+			})
+		}
+		if short, long := cost(5), cost(10); long > 4*short {
+			t.Errorf("%s: 5 links allocate %d bytes, and 10 allocate %d", use, short, long)
+		}
+	}
+}

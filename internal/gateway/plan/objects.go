@@ -179,7 +179,9 @@ func (a *analysis) isObject(n *pg.Node) bool {
 }
 
 // givesObject is isObject for an expression that may also look an object up, or pass one on.
-func (a *analysis) givesObject(n *pg.Node) bool {
+func (a *analysis) givesObject(n *pg.Node) bool { return follow(n, a.givesObjectBy) }
+
+func (a *analysis) givesObjectBy(n *pg.Node, givesObject func(*pg.Node) bool) bool {
 	if n == nil {
 		return false
 	}
@@ -199,7 +201,7 @@ func (a *analysis) givesObject(n *pg.Node) bool {
 			return a.isObject(call) || a.looksUpObject(call) || tree.Builtin(call) == "unnest" && len(choices(call)) > 0 && a.isObject(choices(call)[0])
 		})
 	}
-	return slices.ContainsFunc(operands, a.givesObject)
+	return slices.ContainsFunc(operands, givesObject)
 }
 
 func (a *analysis) looksUpObject(n *pg.Node) bool {
@@ -231,25 +233,27 @@ func (a *analysis) readsCatalog(expr *pg.Node) bool {
 }
 
 // isNumber reports whether an expression is surely a number, other than a built-in object's id or one that stays on shard 0.
-func (a *analysis) isNumber(n *pg.Node) bool {
+func (a *analysis) isNumber(n *pg.Node) bool { return follow(n, a.isNumberBy) }
+
+func (a *analysis) isNumberBy(n *pg.Node, isNumber func(*pg.Node) bool) bool {
 	if constant := n.GetAConst(); constant != nil {
 		return constant.GetIval().GetIval() >= catalog.FirstUserOID || constant.GetFval() != nil || isDigits(constant.GetSval().GetSval())
 	}
 	if c := a.bound.Columns[n.GetColumnRef()]; c != nil && c.Definition != nil {
 		return isNumberType(c.Type.OID) && c.Source.Relation.Spread()
 	} else if c != nil && c.Expr() != nil {
-		return a.isNumber(c.Expr())
+		return isNumber(c.Expr())
 	}
 	if a.readsCatalog(n) {
 		return false
 	}
 	if _, operator := tree.Name(n.GetAExpr().GetName()); slices.Contains([]string{"+", "-", "*", "/", "%"}, operator) {
 		return slices.ContainsFunc([]*pg.Node{n.GetAExpr().Lexpr, n.GetAExpr().Rexpr}, func(operand *pg.Node) bool {
-			return operand.GetAConst().GetIval() != nil || operand != nil && a.isNumber(operand)
+			return operand.GetAConst().GetIval() != nil || operand != nil && isNumber(operand)
 		})
 	}
 	return n.GetTypeCast() != nil && isNumberType(a.castType(n)) || slices.ContainsFunc(choices(n), func(choice *pg.Node) bool {
-		return choice != nil && a.isNumber(choice) && !a.isObject(choice)
+		return choice != nil && isNumber(choice) && !a.isObject(choice)
 	})
 }
 

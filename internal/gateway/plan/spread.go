@@ -32,7 +32,7 @@ type keptProgram struct {
 	program *Program
 }
 
-// Spread returns the Program that runs the statement across shards, or refuses. The Describer is used only until a Program is known for such a Caller.
+// Spread returns the Program that runs the statement across shards, or refuses. Once one is known for such a Caller, the Describer is only asked about rights.
 func (q *Query) Spread(ctx context.Context, d Describer, caller Caller) (*Program, error) {
 	if q.spread.source.catalog == nil || q.Whole != nil && q.Whole.Copies {
 		return &Program{Steps: []*Step{q.Whole}}, nil
@@ -45,7 +45,11 @@ func (q *Query) Spread(ctx context.Context, d Describer, caller Caller) (*Progra
 		if slices.Equal(p.caller.ParamTypes, caller.ParamTypes) && p.caller.ReadsCommitted == caller.ReadsCommitted &&
 			p.caller.Restricted == caller.Restricted && p.caller.Method == caller.Method && p.caller.NumbersFirst == caller.NumbersFirst &&
 			p.caller.SpellsDates == caller.SpellsDates {
-			return p.program, nil
+			if fits, err := p.program.fits(ctx, d); err != nil {
+				return nil, err
+			} else if fits {
+				return p.program, nil
+			}
 		}
 	}
 	caller.ParamTypes = slices.Clone(caller.ParamTypes)
@@ -67,7 +71,11 @@ func (s source) program(ctx context.Context, d Describer, caller Caller) (_ *Pro
 	if err = b.build(s, nil); (err == nil || isRefusal(err)) && len(b.steps) > 0 && b.lostRows(b) != nil {
 		earlier := b
 		b = begin()
+		b.usages, b.usageErr = earlier.usages, earlier.usageErr
 		err = b.build(s, earlier)
+	}
+	if b.usageErr != nil {
+		return nil, b.usageErr
 	}
 	if isRefusal(err) && b.rights != nil {
 		// Describing a step already needs the right to the schemas that it names.
@@ -79,7 +87,7 @@ func (s source) program(ctx context.Context, d Describer, caller Caller) (_ *Pro
 	if err != nil {
 		return nil, err
 	}
-	return &Program{Steps: b.steps, Check: b.check, Rights: b.rights}, nil
+	return &Program{Steps: b.steps, Check: b.check, Rights: b.rights, usages: b.usages}, nil
 }
 
 // builder makes a Program by rewriting a statement. Whatever a part of it needs and cannot find on
@@ -93,6 +101,9 @@ type builder struct {
 	steps  []*Step
 	check  string
 	rights []Right
+	// usages are the answers of mayName, and usageErr is why it got none.
+	usages   []usage
+	usageErr error
 	// acting has the steps that call a writing function.
 	acting map[*Step]bool
 	// rewriting is a reference table whose locked rows a later step writes on every copy.
@@ -114,9 +125,11 @@ type builder struct {
 	collated, mixed bool
 	// keepsDomains says that gathered values must get their domains back.
 	keepsDomains bool
-	rendered     *rendering
-	names        int
-	attempts     int
+	// castsRows says that some whole row is cast, which would check the domains that its fields have lost.
+	castsRows bool
+	rendered  *rendering
+	names     int
+	attempts  int
 }
 
 // fragment is a statement that can run as it stands, and how to run it. It is not a step yet.
@@ -166,7 +179,9 @@ func (b *builder) build(s source, earlier *builder) error {
 	}
 	if earlier != nil {
 		b.rendered = nil
-		b.castRows(b.lostRows(earlier))
+		if err := b.castRows(b.lostRows(earlier)); err != nil {
+			return err
+		}
 	}
 	err = b.finish(copyOut, want)
 	if isRefusal(err) && sqlerr.From(err).Code != sqlerr.CodeUnsupported {

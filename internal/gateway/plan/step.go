@@ -16,6 +16,7 @@ type Program struct {
 	Check string
 	// Rights are what the steps need beyond that. A caller who lacks any must ask for the Restricted Program.
 	Rights []Right
+	usages []usage
 }
 
 // Caller is what a Program depends on, besides its statement.

@@ -19,7 +19,7 @@ func (b *builder) fromText(text *pg.Node, oid uint32, domain *catalog.Type) (*pg
 	if oid = b.catalog.BaseType(oid); domain != nil {
 		oid = domain.OID
 	}
-	if b.recheckShows(oid) {
+	if b.recheckShows(oid) && b.mayAssemble(oid) {
 		return b.assemble(text, oid, 0)
 	}
 	value, err := b.readText(text, b.catalog.BaseType(oid))
@@ -98,11 +98,16 @@ func (b *builder) domainsMatter() bool {
 		})
 }
 
+// needsDomain reports whether a gathered value gets this domain back.
+func (b *builder) needsDomain(t *catalog.Type) bool {
+	return b.keepsDomains || (b.castsRows || b.recheckShows(t.OID)) && b.mayAssemble(t.OID)
+}
+
 // domains returns the domain of each of a statement's n columns, or nil where it has none or that does not matter.
 // PostgreSQL describes a column by its base type, but an array by its own.
 func (b *builder) domains(node *pg.Node, n int) ([]*catalog.Type, error) {
 	domains := make([]*catalog.Type, n)
-	if n == 0 || !b.keepsDomains && !b.storesUnsettled() {
+	if n == 0 || !b.keepsDomains && !b.castsRows && !b.storesUnsettled() {
 		return domains, nil
 	}
 	probe := tree.Select("WITH sluice_rows AS (SELECT) SELECT FROM sluice_rows")
@@ -119,7 +124,7 @@ func (b *builder) domains(node *pg.Node, n int) ([]*catalog.Type, error) {
 	for i, column := range columns {
 		// An array of arrays has the type of its parts.
 		if array := b.catalog.TypeByOID(arrays[i].Type); array != nil && array.OID != column.Type {
-			if t := b.catalog.TypeByOID(array.Element); t != nil && t.Kind == catalog.Domain && (b.keepsDomains || b.recheckShows(t.OID)) {
+			if t := b.catalog.TypeByOID(array.Element); t != nil && t.Kind == catalog.Domain && b.needsDomain(t) {
 				domains[i] = t
 			}
 		}
