@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgtype"
 )
@@ -112,6 +113,12 @@ func TestPlanningGrowsWithAChainsLength(t *testing.T) {
 		}
 		if short, long := cost(5), cost(10); long > 4*short {
 			t.Errorf("%s: 5 links allocate %d bytes, and 10 allocate %d", use, short, long)
+			continue
+		}
+		// A search that allocates nothing shows only in its time.
+		start := time.Now()
+		if cost(15); time.Since(start) > 10*time.Second {
+			t.Errorf("%s: 15 links took %v", use, time.Since(start))
 		}
 	}
 }
