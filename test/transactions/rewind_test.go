@@ -70,11 +70,18 @@ func TestASavepointOutlastsACancelJustAfterLock(t *testing.T) {
 }
 
 func TestStatementAfterAReleaseWaitsForAMigration(t *testing.T) {
-	s := setUp(t, withTurns).withSale()
+	for _, described := range []bool{true, false} {
+		setUp(t, withTurns).withSale().waitAfterRelease(described)
+	}
+}
+
+func (s *session) waitAfterRelease(described bool) {
 	migration := s.another(1)
 	const sql = "UPDATE @t_sales SET open = true WHERE id = @1"
-	s.do(sql)
-	s.do(readCommitted + "SAVEPOINT a; UPDATE @t SET n = 1 WHERE id = @1; RELEASE a")
+	if described {
+		s.do(sql)
+	}
+	s.do(readCommitted + "SAVEPOINT a; UPDATE @t SET n = 1; RELEASE a")
 	migration.do("BEGIN; ALTER TABLE @t_sales ADD c int")
 	id := s.ID()
 	updated := start(func() { s.want(sql, "", "") })
@@ -82,5 +89,5 @@ func TestStatementAfterAReleaseWaitsForAMigration(t *testing.T) {
 	migration.do("COMMIT")
 	updated()
 	s.do("SAVEPOINT b; UPDATE @t SET n = 2; ROLLBACK TO b; COMMIT")
-	s.want(values, "0 1 0", "")
+	s.want(values, "1 1 1", "")
 }

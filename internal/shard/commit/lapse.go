@@ -37,6 +37,9 @@ func (l *Ledger) AddBars(f *Footprint, s *shardwire.Statement) {
 	}
 	if a := &s.Access; a.Proved && a.Exclusive && !a.LetsRead && a.Locks != 0 && s.Changes() {
 		f.bars.tables, f.bars.at = f.bars.tables|a.Locks, l.advance()
+		for _, e := range l.pending { // they will meet no locker any more
+			e.lapsed |= e.read & a.Locks
+		}
 	}
 }
 

@@ -99,7 +99,7 @@ func (a *Attempt) clearWay() error {
 			a.clearShard(&parts[i])
 		}
 	}
-	if a.level == ReadCommitted && r.beginsStatement() {
+	if a.level == ReadCommitted {
 		a.sendReleases(r.statements())
 	}
 	return nil
