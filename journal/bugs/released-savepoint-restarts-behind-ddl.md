@@ -6,7 +6,7 @@
 
 **Cause.** While DDL is under way, a shard sets a savepoint of its own before a Request, so that it can be planned again. The gateway sent `RELEASE` as that Request's first statement, which ended the shard's savepoint too.
 
-**Fix.** At that level `RELEASE` goes in a Request of its own. It still travels with the statement if the branch is busy with a cursor.
+**Fix.** At that level `RELEASE` goes in a Request of its own. It still travels with the statement if the branch is busy with a cursor. The first form missed a statement that must be described first, which only the finder's script showed.
 
 **Cost.** One more round trip for the first statement on a shard after a `RELEASE`, if the savepoint had reached that shard.
 

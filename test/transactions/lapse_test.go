@@ -139,3 +139,30 @@ func TestLockInAFunctionBehindAReader(t *testing.T) {
 	s.do("CREATE FUNCTION @t_close() RETURNS void LANGUAGE plpgsql AS 'BEGIN LOCK @t_plain; END'")
 	testcluster.KnownBug(t, "lock-passes-reader", s.passReader("BEGIN;", "TABLE @t_plain", "SELECT @t_close()", 5))
 }
+
+// The buyer's snapshot is older than the commit that its read has waited for.
+func TestReaderBehindALockSeesItsHolder(t *testing.T) {
+	s := setUp(t, withTurns).withSale().withOther()
+	buyer := s.another(1)
+	const scan = "SELECT bool_and(open) FROM @t_sales"
+	for _, begin := range []string{"BEGIN;", readCommitted} {
+		for _, read := range []string{readSale, scan} {
+			s.do("UPDATE @t_sales SET open = true")
+			buyer.do(read)
+			buyer.do(begin + "SELECT FROM @t_other WHERE id = @2")
+			s.do("BEGIN; LOCK @t_sales; SELECT FROM @t; UPDATE @t_sales SET open = false")
+			var open, code string
+			id := buyer.ID()
+			asked := start(func() { open, code = buyer.send(read) })
+			s.another(0).AwaitBlocked(id)
+			s.do("COMMIT")
+			if asked(); open == "t" {
+				_, code = buyer.send("UPDATE @t SET n = 1 WHERE id = @1; COMMIT")
+			}
+			if open != "f" && code != "40001" {
+				t.Errorf("%s %s: it has bought from a closed sale: %q", begin, read, code)
+			}
+			buyer.do("ROLLBACK")
+		}
+	}
+}

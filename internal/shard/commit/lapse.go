@@ -85,3 +85,8 @@ func (l *Ledger) missesReader(s *Sight, p *part) bool {
 			return e.State < Landing && e.lapsed&s.Barred != 0 && e.Changes(&p.Touch, p.Reads)
 		}))
 }
+
+// missesLocker reports whether p's imported snapshot may lack what the last transaction to bar its tables has changed.
+func (l *Ledger) missesLocker(s *Sight, p *part) bool {
+	return s.Base != nil && !p.blind && l.mayLack(s, p, p.Reads, l.log.barred.latest(p.Reads))
+}

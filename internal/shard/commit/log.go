@@ -32,6 +32,8 @@ type log struct {
 	// lapsed has the last commit with each in Footprint.lapsed.
 	lapsed   byTable
 	passings passings
+	// barred has the last commit that kept readers from each, and wrote rows.
+	barred byTable
 }
 
 // byTable has a timestamp for each table.
@@ -63,6 +65,7 @@ func (g *log) add(e *Entry, clock timestamp.Timestamp) {
 	g.passings.raise(e.bars)
 	if !e.OnlyLocks {
 		g.closed.raise(e.closed, e.At)
+		g.barred.raise(e.bars.tables, e.At)
 	}
 }
 

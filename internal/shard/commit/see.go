@@ -69,6 +69,8 @@ type Sight struct {
 	optional bool
 	// released is the length of the log when the goal was chosen. Later entries may land at any time.
 	released uint64
+	// outdated says that they may have read a table as it was before its last locker.
+	outdated bool
 	onePart  [1]part
 }
 
@@ -112,7 +114,13 @@ func (l *Ledger) Look(s *Sight, statements []shardwire.Statement) {
 }
 
 // Arrival returns the clock at Look, which is before the statements have taken any lock.
-func (s *Sight) Arrival() timestamp.Timestamp { return s.arrival.at }
+// Statements that have missed a locker's commit count as earlier than any lock.
+func (s *Sight) Arrival() timestamp.Timestamp {
+	if s.outdated {
+		return timestamp.Timestamp{}.Next()
+	}
+	return s.arrival.at
+}
 
 // floats reports whether the statements see the shard's latest state, whatever its timestamp.
 func (s *Sight) floats() bool {

@@ -1,8 +1,9 @@
 package attempt
 
 import (
+	"cmp"
+
 	"github.com/sluicedb/sluice/internal/shardwire"
-	"github.com/sluicedb/sluice/internal/timestamp"
 )
 
 // noteLapse follows the end of a call. One that ran off its branch has let go of its tables, so the commit
@@ -21,7 +22,7 @@ func (a *Attempt) noteLapse(c *Call, done *shardwire.Done) {
 			tables = shardwire.AllTables
 		}
 	}
-	since := timestamp.Max(c.request.Clock, done.Arrival) // a cursor that is closed early has no answer
+	since := cmp.Or(done.Arrival, c.request.Clock) // a cursor that is closed early has no answer
 	for i := range a.lapsed {
 		l := &a.lapsed[i]
 		if l.Tables&tables != 0 && since.Less(l.Since) {
