@@ -69,6 +69,10 @@ A failover takes as long as it did: no median of [seven kinds](../docs/failover.
 
 Other costs lie off that path, and each bug's file states it. The largest are two-phase commits for holders of session-level advisory locks, a second reading of the data for each copy and base backup, and that a primary with one bad WAL record stops serving although its data may be sound.
 
+## A difference that was PostgreSQL's
+
+On 6027082 the generator ran 120,218 statements with the new seeds 37701 to 37704, and found one difference, in a `MERGE`. Sluice was right. On a table with range partitions and a default one, PostgreSQL 15.18 skips the default for `id IN (8, 0) AND id IS NOT NULL`, and 15.20 and 18.6 do not. Shards on 15.18 have that fault too.
+
 ## Tried and dropped
 
 - **Ending a member's trust at any restart of its PostgreSQL** is airtight, and stops a shard that has two sound members ([short-wal-stays-trusted](bugs/short-wal-stays-trusted.md)).

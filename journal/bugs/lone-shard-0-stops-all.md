@@ -8,6 +8,8 @@ Found by a model following the manual as a new team would.
 
 Having such a primary close its links was considered. It needs no probe, but would end every open transaction when both standbys pause for 3 s.
 
-**Cost.** A call a second from each gateway to shard 0, and to each shard that runs work which any could. A login in the first 5 s of the fault can still wait for shard 0, and fail.
+**Cost.** A call a second from each gateway to shard 0, and to each shard that runs work which any could. A login or a description in the first 5 s of the fault can still wait for shard 0, and fail. The script waits just that long, and showed it in two of five runs on a crowded machine. With a wait of 1 s it showed both times.
+
+**Still open.** Both should ask another shard after such a failure. A first try covered only logins, and did not work: `ReadWithin` gives a plain 40001, which `IsRestart` does not know. A test that logged in straight after the kill passed without any fix.
 
 **Test.** `TestWorkThatAnyShardCanDoGoesToOneThatServes` in `test/failover`.
