@@ -12,7 +12,7 @@
 
 **Fix, for a `SELECT` of only the transaction-level call.** If the session holds any lock, the gateway computes the key first. If it is one of the session's, the keeper's backend takes it once more, in the mode asked for, and it is lent to the transaction. Unlocks leave it alone. It goes back at the transaction's end or a rollback to an earlier savepoint, and replays and the guard of commits treat it as any session's lock.
 
-That first broke locks on other keys, as a model testing it found: a key from `unnest` was refused, and one from `pg_backend_pid()` lacked its parameter. Such statements now run as before.
+That first broke locks on other keys, as a model testing it found (`session-lock-breaks-other-xact-locks`): a key from `unnest` was refused, and one from `pg_backend_pid()` lacked its parameter. Such statements now run as before.
 
 **Fix, for a try in the reverse order.** After a try has failed, the transaction's backend is asked whether it alone holds the key. Then the answer is 0A000, since false would be wrong.
 

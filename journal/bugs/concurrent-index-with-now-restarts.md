@@ -14,6 +14,10 @@ Each shard fixed its own time. The gateway saw that their definitions differed, 
 
 If all shards have built the index, the definitions differ and the text has that word, it gives the same refusal.
 
+## Cost
+
+Other builds pay nothing. The refusal comes only after every shard has built the index once. A build with that word in its text is also refused, and not retried, if other DDL has really made the definitions differ.
+
 ## Test
 
 `TestAConcurrentIndexThatFixesTheTime` in `test/schema`.

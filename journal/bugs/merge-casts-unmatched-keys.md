@@ -10,4 +10,6 @@
 
 **Left as it was.** A `numeric` beyond `bigint`, and a value that does not fit a key of another type, such as `numeric(4, 2)`, still fail early.
 
+**Cost.** Planning such a `MERGE` on an integer key asks shard 0 for one more description. Running it costs the same.
+
 **Test.** `whole_rows.sql` in `test/sql`.

@@ -10,6 +10,10 @@ The gateway fills a view, or the table of `CREATE TABLE AS`, with an `INSERT` of
 
 The notices are passed on. `sluice.open_view` looks at the view once it has its lock, so a refresh that has waited for the first one goes on.
 
+## Cost
+
+No further round trip. The notices wait at the gateway until the statement ends. A script that began with `REFRESH ... CONCURRENTLY` on a view without data now fails, as on PostgreSQL.
+
 ## Test
 
 `TestRefreshAnswersAsPostgreSQL` in `test/schema`.

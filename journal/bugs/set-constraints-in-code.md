@@ -6,9 +6,9 @@
 
 **Cause.** The statement goes to all shards. In code it counted only as a write, so the call ran on one.
 
-**First fix, since deleted.** A `CALL`, `SELECT` or `DO` that used no table and had no other effect ran on every shard. That proof kept failing. It missed `CALL`, a call beside `clock_timestamp()`, and a block that used a temporary table, which then got 42P01.
+**First fix, since deleted.** A `CALL`, `SELECT` or `DO` that used no table and had no other effect ran on every shard. That proof kept failing. It missed `CALL`, a call beside `clock_timestamp()`, and a block that used a temporary table, which then got 42P01 (`block-with-set-constraints-misses-temp-table`, found by a model testing SQL).
 
-**Fix.** The code runs once. The statement may stand under a condition, and PostgreSQL has no way to ask for the mode. So a guard before it adds a note to a local setting, which a subtransaction rolls back together with the mode. When the statement ends the gateway takes the notes, and the other shards repeat them in order, with names resolved by the code's search path. A shard that took part in the statement leaves out the checks before the last deferral, since its rows may have been written after that. Notes can be forged, so they are followed with the caller's rights alone. This first missed the queries that `set_config` and `CREATE TABLE AS` run, as a model testing it found.
+**Fix.** The code runs once. The statement may stand under a condition, and PostgreSQL has no way to ask for the mode. So a guard before it adds a note to a local setting, which a subtransaction rolls back together with the mode. When the statement ends the gateway takes the notes, and the other shards repeat them in order, with names resolved by the code's search path. A shard that took part in the statement leaves out the checks before the last deferral, since its rows may have been written after that. Notes can be forged, so they are followed with the caller's rights alone. This first missed the queries that `set_config` and `CREATE TABLE AS` run, as a model testing it found (`set-constraints-lost-in-other-statements`): children before their parents got a false 23503. Those are now followed too.
 
 **Cost.** Such a statement runs in a batch of its own, with a round trip to each shard that the transaction has reached. If it did set constraints, one to every other shard follows. A statement that is its whole transaction pays nothing, since its commit checks all.
 

@@ -8,4 +8,6 @@ Found by a model reading a test cluster's logs.
 
 **Fix.** Only nodes that wait count as empty. The decision to found was not affected, since it needs all three to wait.
 
+**Cost.** Where two nodes really are damaged or empty, the advice comes only once both have started and wait.
+
 **Test.** `TestOnlyNodesThatWaitCountAsEmpty` in `internal/meta/etcd`.

@@ -8,4 +8,6 @@ Found by a model trying to break [the fix for a member's last WAL](last-moment-o
 
 **Fix.** They take the process that was started last, which stays the term's until all steps have returned. So they fail, and another election follows.
 
+**Cost.** None in service. Such a shard waits for a second election.
+
 **Test.** `TestStepsOfATermFailOnceItsServerHasStopped` in `internal/shard/postgres`.
