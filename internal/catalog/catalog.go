@@ -105,11 +105,29 @@ type TemporaryTable struct {
 	Name string
 	// Lasting says that PostgreSQL would keep it after the commit.
 	Lasting bool
+	// Plain says that no user's code, and nothing that uses or locks anything but sequences, is in its definition, or in those that it could cascade to.
+	Plain bool
+	// Draws says that those may call nextval.
+	Draws bool
 }
 
 // IsTemporary reports whether a name means one of the transaction's temporary tables.
 func (c *Catalog) IsTemporary(schema, name string) bool {
-	return (schema == "" || schema == "pg_temp") && slices.ContainsFunc(c.Temporary, func(t TemporaryTable) bool { return t.Name == name })
+	return c.TemporaryTable(schema, name) != nil
+}
+
+// TemporaryTable returns the one that a name means, or nil.
+func (c *Catalog) TemporaryTable(schema, name string) *TemporaryTable {
+	i := slices.IndexFunc(c.Temporary, func(t TemporaryTable) bool { return t.Name == name })
+	if i < 0 || schema != "" && schema != "pg_temp" {
+		return nil
+	}
+	return &c.Temporary[i]
+}
+
+// TemporaryRunsCode reports whether some temporary table is not Plain.
+func (c *Catalog) TemporaryRunsCode() bool {
+	return slices.ContainsFunc(c.Temporary, func(t TemporaryTable) bool { return !t.Plain })
 }
 
 // WithTemporary returns a Private catalog that has these temporary tables.

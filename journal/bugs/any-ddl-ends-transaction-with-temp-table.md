@@ -1,6 +1,6 @@
 # Any DDL ended every transaction that had a temporary table
 
-**Two parts of this bug are open.** Neither loses anything or answers wrongly.
+**One part of this bug is open.** It loses nothing, and gives no wrong answer.
 
 **Found by** a model testing what clients send.
 
@@ -12,13 +12,22 @@
 
 A first design caught up within those questions too. That could have changed the catalog between a statement's plan and its run.
 
-At `REPEATABLE READ`, a transaction that begins with a temporary table reads shard 0's latest state, like one that begins with a write there. So it can still get 40001 for DDL that names no tables, or whose table shares one of 61 bits with a table that it has read. The first version of the test met that by chance in a shared cluster.
+## Any commit did the same at `REPEATABLE READ`
 
-**Still open.**
+The first fix's test showed `temporary-table-counts-as-every-table`: the second statement on a temporary table got 40001 if anything had committed on shard 0 since the first.
 
-- `changed-code-ends-temporary-table`: the transaction still restarts if the DDL changes what any function may do, or if another table has a temporary one's name. The gateway does not know a temporary table's defaults and checks, whose functions might now need other shards.
-- `temporary-table-counts-as-every-table`, which the fix's test showed: for the same reason, a statement that uses a temporary table may read anything on shard 0. At `REPEATABLE READ` the second such statement gets 40001 if any write or DDL has committed there since the first. That needs no DDL, and is older than the fix.
+**Cause.** There were three, and the first guess named only the second.
 
-Both need the temporary table's definition in the catalog. That was not tried.
+1. `CREATE TEMP TABLE` looked like DDL that only locks. So its branch took no snapshot, and could only ever read shard 0's latest state.
+2. The gateway did not know the table's defaults and checks, so each statement on it might read and write everything.
+3. The locks on it counted as locks on tables that others use.
+
+**Fix.** A temporary table's definition counts as a write, so the branch imports the snapshot, when PostgreSQL would take it. After each definition the gateway asks PostgreSQL for the tables' expressions, and whether they depend on a user's function, operator or domain. If they only compute or draw from sequences, statements on them are proved as any other, and changed functions no longer concern them. The list of locks leaves temporary tables out.
+
+The first version took any row of `pg_depend` for a user's function, since built-in ones have none. But `nextval` and `now()` are replaced on a shard, so every `serial` column counted as code.
+
+**Cost.** One more catalog query in the round trip of each such definition. A transaction that begins with a temporary table now has its snapshot from then, as in PostgreSQL, where it had it from its first read.
+
+**Still open.** `changed-code-ends-temporary-table`: a table with a user's code in its definition may still read anything. Its transaction restarts if DDL changes what any function may do, and at `REPEATABLE READ` it counts as taking over every row lock on shard 0. Any DDL also restarts a transaction whose temporary table has another table's name.
 
 **Tests.** `test/schema/temporary_test.go`.

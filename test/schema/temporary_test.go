@@ -68,11 +68,54 @@ func TestAFunctionChangesBesideATemporaryTable(t *testing.T) {
 	s.Run("ROLLBACK")
 }
 
-func TestAnUnrelatedCommitBetweenUsesOfATemporaryTable(t *testing.T) {
+// Between any two of its statements, others write and lock rows, use temporary tables of their own, and change the schema.
+func TestOthersCommitsBetweenUsesOfATemporaryTable(t *testing.T) {
+	own := testcluster.Start(t, testcluster.Options{Shards: 3, Replicas: 1, Gateways: 2})
+	s, other := own.Session(t, 0), own.Session(t, 1)
+	s.RunEach("CREATE TABLE t (k int PRIMARY KEY, v int)", "CREATE TABLE busy (k int PRIMARY KEY, v int)", "CREATE TABLE bystander (n int)",
+		"SELECT create_distributed_table('t', 'k')", "INSERT INTO t SELECT generate_series(1, 20), 0",
+		"SELECT create_distributed_table('busy', 'k')", "INSERT INTO busy SELECT generate_series(1, 20), 0")
+	s.Run("BEGIN ISOLATION LEVEL REPEATABLE READ")
+	for _, step := range [][2]string{
+		{"CREATE TEMP TABLE staging (id serial, k int CHECK (k > 0), at timestamptz DEFAULT now()) ON COMMIT DROP"},
+		{"INSERT INTO staging (k) SELECT k FROM busy WHERE v = 0"},
+		{"CREATE INDEX ON staging (k)"},
+		{"ALTER TABLE staging ADD PRIMARY KEY (id)"},
+		{"ANALYZE staging"},
+		{"CREATE TEMP TABLE totals ON COMMIT DROP AS SELECT sum(v) AS n FROM busy"},
+		{"DELETE FROM staging WHERE k > 10"},
+		{"UPDATE t SET v = 1 FROM staging WHERE staging.k = t.k"},
+		{"SELECT count(*), sum(v), (TABLE totals) FROM staging JOIN busy USING (k)", "10|0|0"},
+		{"DROP TABLE totals"},
+		{"SELECT sum(v) FROM busy", "0"},
+		{"COMMIT"},
+	} {
+		if step[1] == "" {
+			s.Run("%s", step[0])
+		} else {
+			s.Want(step[1], "%s", step[0])
+		}
+		other.RunEach("INSERT INTO bystander VALUES (1)", "UPDATE busy SET v = v + 1", "SELECT FROM busy FOR UPDATE", "TRUNCATE bystander",
+			"BEGIN", "CREATE TEMP TABLE staging ON COMMIT DROP AS TABLE busy", "UPDATE busy SET v = busy.v + 1 FROM staging WHERE staging.k = busy.k", "COMMIT")
+	}
+	other.Want("10", "SELECT sum(v) FROM t")
+}
+
+// Such a default must count as a read of its table, or the second value would be of a later state than the first.
+func TestATemporaryTablesDefaultReadsTheSnapshot(t *testing.T) {
 	s, other := withOrders(t)
-	s.RunEach("CREATE TABLE bystander (n int)", "BEGIN ISOLATION LEVEL REPEATABLE READ", "CREATE TEMP TABLE staging (k int) ON COMMIT DROP", "INSERT INTO staging SELECT k FROM t")
-	other.Run("INSERT INTO bystander VALUES (1)")
-	_, err := s.Try("UPDATE t SET v = 1 FROM staging WHERE staging.k = t.k")
-	testcluster.KnownBug(t, "temporary-table-counts-as-every-table", testcluster.SQLState(err) == "40001")
-	s.Run("ROLLBACK")
+	s.RunEach("CREATE TABLE tally (n int)", "INSERT INTO tally VALUES (1)", "CREATE FUNCTION tallied() RETURNS int LANGUAGE sql STABLE RETURN (TABLE tally)",
+		"BEGIN ISOLATION LEVEL REPEATABLE READ", "CREATE TEMP TABLE tallies (n int DEFAULT tallied()) ON COMMIT DROP", "INSERT INTO tallies DEFAULT VALUES")
+	other.Run("UPDATE tally SET n = 2")
+	s.Run("INSERT INTO tallies DEFAULT VALUES")
+	s.Want("2", "SELECT sum(n) FROM tallies")
+	s.Run("COMMIT")
+}
+
+func TestAFunctionChangesBesideATemporaryTableWithoutCode(t *testing.T) {
+	s, other := withOrders(t)
+	s.RunEach("CREATE FUNCTION unused_count() RETURNS bigint LANGUAGE sql STABLE RETURN 0", "BEGIN ISOLATION LEVEL READ COMMITTED", "CREATE TEMP TABLE staged_ids (id serial) ON COMMIT DROP")
+	other.Run("CREATE OR REPLACE FUNCTION unused_count() RETURNS bigint LANGUAGE sql STABLE RETURN (SELECT count(*) FROM t)")
+	s.Want("1", "INSERT INTO staged_ids DEFAULT VALUES RETURNING id")
+	s.Run("COMMIT")
 }

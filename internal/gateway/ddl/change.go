@@ -25,6 +25,8 @@ type change struct {
 	took []Lock
 	// narrow says that the shards are told which tables it concerns, and not left to assume the worst (extent.go).
 	narrow bool
+	// temporary says that it concerns only temporary tables, and gives its statements their own Access.
+	temporary bool
 	// rowless says that the statement is a DO block with DDL that uses no rows.
 	rowless bool
 	// queries says that its code could read users' tables, under names that it gives them itself.

@@ -61,7 +61,7 @@ func (c *change) part(s shardwire.Statement, shard int, joined bool) txn.Stateme
 	s.Effect = shardwire.RunsCode
 	s.Options |= shardwire.Once
 	s.Access.Blind = shard != 0 || s.SQL != c.SQL || !c.runsQuery()
-	if c.runsQuery() {
+	if c.runsQuery() && !c.temporary {
 		s.Access.Writes = shardwire.AllTables // it does more than lock, so the snapshot is not left till later
 	}
 	if lock := c.Tree.GetLockStmt(); lock != nil {

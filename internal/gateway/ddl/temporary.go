@@ -59,6 +59,24 @@ const refuseCollations = `SELECT sluice.refuse('a column of a temporary table ca
 	FROM pg_catalog.pg_class c JOIN pg_catalog.pg_attribute ON attrelid = c.oid
 	WHERE c.oid >= 16384 AND relnamespace = pg_catalog.pg_my_temp_schema() AND relkind = 'r' AND attcollation NOT IN (0, 100)`
 
+// OnTemporary is the Access of a statement that changes only temporary tables, and runs no code. It counts as a write, so
+// that the transaction takes its snapshot as PostgreSQL would, and its branch can go on reading that whatever others commit.
+var OnTemporary = shardwire.Access{Proved: true, Blind: true, Lockless: true, Shares: true, Draws: true, Keys: shardwire.Keys{All: true}, Writes: shardwire.UnknownTables}
+
+// selectTemporaryCode tells whether the temporary tables depend on a user's code, and gives a query of all their expressions.
+// pg_depend leaves out built-in objects, except the functions that Sluice has replaced. A domain may have a default.
+const selectTemporaryCode = `WITH tables AS (SELECT oid FROM pg_catalog.pg_class WHERE oid >= 16384 AND relnamespace = pg_catalog.pg_my_temp_schema()),
+	parts (class, oid, owner, expression) AS (
+		SELECT 'pg_catalog.pg_class'::pg_catalog.regclass, oid, oid, NULL::pg_catalog.pg_node_tree FROM tables
+		UNION ALL SELECT tableoid, oid, adrelid, adbin FROM pg_catalog.pg_attrdef WHERE adrelid IN (TABLE tables)
+		UNION ALL SELECT tableoid, oid, conrelid, conbin FROM pg_catalog.pg_constraint WHERE conrelid IN (TABLE tables))
+	SELECT EXISTS (SELECT FROM parts p JOIN pg_catalog.pg_depend d ON d.classid = p.class AND d.objid = p.oid
+			WHERE d.refclassid IN ('pg_catalog.pg_operator'::pg_catalog.regclass, 'pg_catalog.pg_opclass'::pg_catalog.regclass)
+			OR d.refclassid = 'pg_catalog.pg_proc'::pg_catalog.regclass AND (SELECT pronamespace <> 'pg_catalog'::pg_catalog.regnamespace FROM pg_catalog.pg_proc WHERE oid = d.refobjid)
+			OR d.refclassid = 'pg_catalog.pg_type'::pg_catalog.regclass AND (SELECT typtype = 'd' FROM pg_catalog.pg_type WHERE oid = d.refobjid)),
+		pg_catalog.concat('SELECT ', (SELECT pg_catalog.string_agg(pg_catalog.pg_get_expr(expression, owner), ', ') FROM parts),
+			(SELECT '; SELECT nextval(NULL)' FROM pg_catalog.pg_attribute WHERE attrelid IN (TABLE tables) AND attidentity <> '' LIMIT 1))`
+
 // defineTemporary runs a definition, unless it needs what only the schema's own tables are checked or rewritten for.
 func (c *change) defineTemporary(s shardwire.Statement) error {
 	needsOtherShards := func(sql string) bool { return c.before.Analyze(sql).Reach > catalog.ShardZero }
@@ -74,11 +92,46 @@ func (c *change) defineTemporary(s shardwire.Statement) error {
 	}) {
 		return sqlerr.Unsupported("Use now() for the time, and leave out INHERITS and functions that use distributed tables.", "this definition of a temporary table is not supported")
 	}
-	replies, err := c.send(first, s, sql(refuseCollations))
-	if err == nil {
-		c.messages, c.tag = append(c.messages, replies[0][0].messages...), replies[0][0].tag
+	collations, code := sql(refuseCollations), sql(selectTemporaryCode)
+	s.Access, collations.Access, code.Access = OnTemporary, OnTemporary, OnTemporary
+	if c.mayRunCodeOnRows() {
+		s.Access = shardwire.Access{Writes: OnTemporary.Writes}
 	}
-	return err
+	c.temporary = true
+	replies, err := c.send(first, s, collations, code)
+	if err != nil {
+		return err
+	}
+	c.messages, c.tag = append(c.messages, replies[0][0].messages...), replies[0][0].tag
+	c.noteTemporaryCode(replies[2][0].row())
+	return nil
+}
+
+// mayRunCodeOnRows reports whether a statement on temporary tables may call a user's function.
+func (c *change) mayRunCodeOnRows() bool {
+	switch c.Tree.Node.(type) {
+	case *pg.Node_VacuumStmt:
+		return c.before.TemporaryRunsCode()
+	case *pg.Node_AlterTableStmt, *pg.Node_IndexStmt:
+		return c.before.TemporaryRunsCode() || !c.mayKeepToTables() || tree.Any(c.Tree, func(n *pg.Node) bool {
+			schema, name := tree.Name(slices.Concat(n.GetColumnDef().GetTypeName().GetNames(), n.GetTypeCast().GetTypeName().GetNames()))
+			return c.before.Type(c.Path, schema, name) != nil
+		})
+	}
+	return false
+}
+
+// noteTemporaryCode takes in the row of selectTemporaryCode.
+func (c *change) noteTemporaryCode(row []string) {
+	u := c.before.Analyze(row[1])
+	plain := row[0] == "f" && !u.Code && !u.Unbounded && !u.Holds && !u.Stores && !u.Recalls && !u.Resets && u.Sets == nil
+	tables := slices.Clone(c.after.Temporary)
+	for i := range tables {
+		tables[i].Plain, tables[i].Draws = plain, u.Draws
+	}
+	if c.after != c.before {
+		c.after = c.after.WithTemporary(tables)
+	}
 }
 
 func (c *change) createTemporary(name *pg.RangeVar, onCommit pg.OnCommitAction, s shardwire.Statement) error {

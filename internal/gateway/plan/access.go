@@ -78,7 +78,7 @@ func (a *analysis) mayCheckDomains() bool {
 	}
 	// Such a column gives its type to a parameter or a constant, as in col @> $1, or takes it in json_populate_record.
 	hasUsersType := func(table *scope.Source) bool {
-		return table.Relation != nil && slices.ContainsFunc(table.Relation.Columns, func(c catalog.Column) bool { return a.catalog.TypeByOID(c.Type) != nil })
+		return a.isTemporary(table.Table) || table.Relation != nil && slices.ContainsFunc(table.Relation.Columns, func(c catalog.Column) bool { return a.catalog.TypeByOID(c.Type) != nil })
 	}
 	return a.reach.Code || slices.ContainsFunc(a.bound.Tables, hasUsersType) || tree.Any(a.node, func(n *pg.Node) bool {
 		names := slices.Concat(n.GetTypeCast().GetTypeName().GetNames(), n.GetColumnDef().GetTypeName().GetNames(), n.GetFuncCall().GetFuncname())

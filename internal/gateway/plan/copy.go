@@ -70,6 +70,11 @@ func (s source) copyIn(c *pg.CopyStmt) (Statement, error) {
 	a := &analysis{source: s, effect: shardwire.Writes}
 	r := s.catalog.Relation(s.path, c.Relation.Schemaname, c.Relation.Relname)
 	if r == nil {
+		if t := s.catalog.TemporaryTable(c.Relation.Schemaname, c.Relation.Relname); t != nil {
+			a.reach.addTraits(a.traits(c.WhereClause))
+			a.noteHidden()
+			in.Access = a.temporaryCopyAccess(t)
+		}
 		in.Effect = a.effect
 		return in, nil
 	}

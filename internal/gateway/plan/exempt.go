@@ -23,10 +23,13 @@ func (a *analysis) access() (shardwire.Access, *Turn) {
 	access := a.tablesAccess()
 	access.Keys.All = a.roams() || !access.Proved
 	for _, table := range a.bound.Tables {
-		if table.Relation == nil { // a temporary table may have any default, and a system view any function
+		if table.Relation != nil {
+			continue
+		}
+		if t := a.catalog.TemporaryTable(table.Table.GetSchemaname(), table.Table.GetRelname()); t != nil {
+			useTemporary(&access, t, table == table.Query.Target)
+		} else {
 			access.Reads |= shardwire.UnknownTables
-			access.Traceless = access.Traceless && !a.isTemporary(table.Table)
-			access.Proved = access.Proved && !a.isTemporary(table.Table)
 		}
 	}
 	for _, q := range a.bound.Queries {
@@ -48,6 +51,16 @@ func (a *analysis) access() (shardwire.Access, *Turn) {
 	return access, row
 }
 
+// useTemporary widens an Access by a temporary table. Nobody else can change that, so reading it counts for nothing.
+// The statement still runs on the branch, which gets all statements once it has made the table.
+func useTemporary(access *shardwire.Access, t *catalog.TemporaryTable, writes bool) {
+	access.Keys.All, access.Traceless, access.Proved = true, false, access.Proved && t.Plain
+	if writes {
+		access.Writes |= shardwire.UnknownTables
+		access.Draws = access.Draws || t.Draws
+	}
+}
+
 // locksMildly reports whether the statement takes only the locks that it spells out, and none of them FOR UPDATE.
 func (a *analysis) locksMildly() bool {
 	return !a.modifies && !a.reach.Code && !a.reach.further && !tree.Any(a.node, isForUpdate)
@@ -59,6 +72,15 @@ func (a *analysis) copyAccess(r *catalog.Relation) shardwire.Access {
 	access.Keys.All, access.Blind = true, access.Proved && !a.reach.searches
 	if r.Kind == catalog.Reference {
 		access.Steady = a.steady()
+	}
+	return access
+}
+
+// temporaryCopyAccess is copyAccess for a temporary table.
+func (a *analysis) temporaryCopyAccess(t *catalog.TemporaryTable) shardwire.Access {
+	access := a.tablesAccess()
+	if useTemporary(&access, t, true); !access.Proved {
+		return shardwire.Access{}
 	}
 	return access
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
+var discardTemp = shardwire.Statement{SQL: "DISCARD TEMP", Effect: shardwire.RunsCode, Access: ddl.OnTemporary}
+
 // onlyTemporary reports whether the transaction has a catalog of its own, but not the lock that keeps others from changing the schema.
 func (s *session) onlyTemporary() bool { return s.tx.private != nil && !s.tx.private.Changed }
 
@@ -27,7 +29,7 @@ func (s *session) carryTemporary() (changed bool, err error) {
 	}
 	hides := func(t catalog.TemporaryTable) bool { return newest.Named(t.Name) != nil }
 	// A default or check of theirs runs on shard 0, and its function may now need other shards.
-	if slices.ContainsFunc(old.Temporary, hides) || newest.ChangesCode(old) {
+	if slices.ContainsFunc(old.Temporary, hides) || old.TemporaryRunsCode() && newest.ChangesCode(old) {
 		return false, schemaChanging()
 	}
 	s.tx.committed = newest
@@ -45,7 +47,7 @@ func (s *session) askOwnBackend(st shardwire.Statement) ([]byte, error) {
 
 // dropTemporary comes before the commit of a transaction that has made temporary tables. No other session may find them on its backend.
 func (s *session) dropTemporary() error {
-	if _, err := s.askOwnBackend(shardwire.Statement{SQL: "DISCARD TEMP", Effect: shardwire.RunsCode}); err != nil {
+	if _, err := s.askOwnBackend(discardTemp); err != nil {
 		return err
 	}
 	s.txn.DecideOn(0)
@@ -63,7 +65,7 @@ func (s *session) discardTemporary() error {
 		return nil
 	}
 	s.useCatalog(s.env.Catalog.WithTemporary(nil))
-	_, err := s.ask(0, s.settings.Current, shardwire.Statement{SQL: "DISCARD TEMP", Effect: shardwire.RunsCode})
+	_, err := s.ask(0, s.settings.Current, discardTemp)
 	return err
 }
 

@@ -11,6 +11,7 @@ import (
 )
 
 // selectLocks lists the backend's advisory locks, and those on users' tables that do more than read. Its tag is null for the latter.
+// Temporary tables are left out, since nobody else waits for them.
 // The last value is the OID of a table that is closed to writers, unless claims know that by a parent.
 // It fails if code has changed pg_authid, pg_auth_members, pg_db_role_setting, pg_shdepend or pg_database, for which
 // PostgreSQL fires no event trigger. It keeps no lock on the last two, so their statistics tell when to look.
@@ -19,7 +20,8 @@ const selectLocks = `SELECT mode, pg_catalog.oidsend(classid) OPERATOR(pg_catalo
 	CASE WHEN mode OPERATOR(pg_catalog.=) ANY ('{ShareLock, ShareRowExclusiveLock, ExclusiveLock, AccessExclusiveLock}') THEN CASE
 		WHEN NOT EXISTS (SELECT FROM pg_catalog.pg_inherits WHERE inhrelid OPERATOR(pg_catalog.=) relation) THEN pg_catalog.oidsend(relation) END END
 	FROM pg_catalog.pg_lock_status() WHERE pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid()
-	AND (locktype OPERATOR(pg_catalog.=) 'advisory' OR relation OPERATOR(pg_catalog.>=) 16384 AND mode OPERATOR(pg_catalog.<>) 'AccessShareLock')
+	AND (locktype OPERATOR(pg_catalog.=) 'advisory' OR relation OPERATOR(pg_catalog.>=) 16384 AND mode OPERATOR(pg_catalog.<>) 'AccessShareLock'
+		AND (SELECT relpersistence OPERATOR(pg_catalog.=) 't' FROM pg_catalog.pg_class WHERE oid OPERATOR(pg_catalog.=) relation) IS NOT TRUE)
 	OR CASE WHEN pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid()
 		AND (relation OPERATOR(pg_catalog.=) ANY ('{1260, 1261, 2964}') AND mode OPERATOR(pg_catalog.=) 'RowExclusiveLock'
 			OR locktype OPERATOR(pg_catalog.=) 'virtualxid'
