@@ -127,6 +127,7 @@ func (c *Catalog) usage(code *routine.Code, f *Function, types []uint32) Usage {
 	}
 	if code.Dynamic != "" {
 		u.Add(anything)
+		u.SeizesAny, u.RemovesAny = code.BuildsUpsert, code.BuildsDelete
 		u.widen(c.dynamicReach(), code.Dynamic)
 	}
 	for _, t := range code.Tables {

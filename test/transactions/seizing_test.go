@@ -189,16 +189,32 @@ func TestUpdateThatKeepsItsKeyBesideAChild(t *testing.T) {
 
 func TestUpsertInDynamicSQLBehindADelete(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{Shards: 1, Replicas: 1, Gateways: 1})
-	s, holder := c.Session(t, 0), c.Session(t, 0)
-	s.Run(`CREATE TABLE holds (id int PRIMARY KEY); CREATE TABLE sold (id int); INSERT INTO holds VALUES (1);
-		CREATE FUNCTION run(sql text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE sql; END'`)
-	holder.Run("BEGIN; DELETE FROM holds; INSERT INTO sold VALUES (1)")
-	s.Run("BEGIN; SELECT FROM sold")
-	id := s.ID()
-	taken := s.Start("SELECT run('INSERT INTO holds VALUES (1) ON CONFLICT (id) DO UPDATE SET id = 1')")
-	c.Session(t, 0).AwaitBlocked(id)
-	holder.Run("COMMIT")
-	_, err := taken()
-	sold, _ := s.Try("SELECT count(*) FROM sold")
-	testcluster.KnownBug(t, "dynamic-upsert-misses-holder", err == nil && sold == "0")
+	s, holder, watcher := c.Session(t, 0), c.Session(t, 0), c.Session(t, 0)
+	s.Run("%s", `CREATE TABLE holds (id int PRIMARY KEY); CREATE TABLE sold (id int); INSERT INTO holds VALUES (1);
+		CREATE FUNCTION run(sql text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE sql; END';
+		CREATE FUNCTION hold(name text) RETURNS void LANGUAGE plpgsql AS $$BEGIN EXECUTE format('INSERT INTO %I VALUES (1) ON CONFLICT (id) DO UPDATE SET id = 1', name); END$$;
+		CREATE FUNCTION free(name text) RETURNS void LANGUAGE plpgsql AS $$DECLARE sql text := 'delete from ' || name; BEGIN EXECUTE sql; END$$`)
+	misses := func(remove, upsert string) bool {
+		s.Run("DELETE FROM sold; INSERT INTO holds VALUES (1) ON CONFLICT DO NOTHING")
+		holder.Run("BEGIN; %s; INSERT INTO sold VALUES (1)", remove)
+		s.Run("BEGIN; SELECT FROM sold")
+		id := s.ID()
+		taken := s.Start("%s", upsert)
+		watcher.AwaitBlocked(id)
+		holder.Run("COMMIT")
+		_, err := taken()
+		if err != nil && testcluster.SQLState(err) != "40001" {
+			t.Fatal(err)
+		}
+		sold, _ := s.Try("SELECT count(*) FROM sold")
+		s.Run("ROLLBACK")
+		return err == nil && sold == "0"
+	}
+	const remove, upsert = "DELETE FROM holds", "INSERT INTO holds VALUES (1) ON CONFLICT (id) DO UPDATE SET id = 1"
+	for _, pair := range [][2]string{{remove, "SELECT hold('holds')"}, {"SELECT free('holds')", upsert}, {"SELECT free('holds')", "SELECT hold('holds')"}} {
+		if misses(pair[0], pair[1]) {
+			t.Errorf("%s has missed the commit of %s", pair[1], pair[0])
+		}
+	}
+	testcluster.KnownBug(t, "dynamic-upsert-misses-holder", misses(remove, "SELECT run('"+upsert+"')"))
 }

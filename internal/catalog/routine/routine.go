@@ -35,6 +35,8 @@ type Code struct {
 
 	// Dynamic, if set, completes "the function ..." and says why it may do anything.
 	Dynamic string
+	// BuildsUpsert and BuildsDelete say that it runs SQL which it builds, and that its text has the words of one.
+	BuildsUpsert, BuildsDelete bool
 	// Syntax is the parser's message if the code has a syntax error.
 	Syntax string
 	// Unshared, if set, completes "the function ..." and says why it cannot run on a backend that sessions share.

@@ -342,6 +342,8 @@ var (
 	// ddlText matches the start of one statement of DDL.
 	ddlText    = regexp.MustCompile(`(?i)^(\s|--[^\n\r]*[\n\r])*(alter|create|drop|grant|revoke|comment)\s[^;]*;?\s*$`)
 	notifyText = regexp.MustCompile(`(?i)^\s*(notify|listen)\s`)
+	upsertText = regexp.MustCompile(`(?i)\bdo\s+update\b`)
+	deleteText = regexp.MustCompile(`(?i)\bdelete\s+from\b|\bthen\s+delete\b`)
 )
 
 // addExecute reads EXECUTE, given a SELECT of its string. All that can be told is whether the string starts as DDL does.
@@ -364,5 +366,6 @@ func (c *Code) addExecute(sql string) {
 		c.Unshared = "runs NOTIFY or LISTEN through EXECUTE"
 	default:
 		c.mayDoAnything("runs SQL that is only known at run time")
+		c.BuildsUpsert, c.BuildsDelete = upsertText.MatchString(c.body), deleteText.MatchString(c.body)
 	}
 }

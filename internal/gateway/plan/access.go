@@ -196,6 +196,12 @@ func (a *analysis) tablesAccess() shardwire.Access {
 	for way, tables := range sets {
 		*tables = a.catalog.Tables(r.footprint, way)
 	}
+	if r.SeizesAny {
+		access.Seizes = shardwire.AllTables
+	}
+	if r.RemovesAny {
+		access.Removes, access.Rekeys = shardwire.AllTables, shardwire.AllTables
+	}
 	if !r.AnyTable {
 		access.Direct = access.Reads &^ a.catalog.Tables(r.indirect, catalog.Reads)
 	}
