@@ -8,8 +8,10 @@ Found by a model following the manual as a new team would.
 
 Having such a primary close its links was considered. It needs no probe, but would end every open transaction when both standbys pause for 3 s.
 
-**Cost.** A call a second from each gateway to shard 0, and to each shard that runs work which any could. A login or a description in the first 5 s of the fault can still wait for shard 0, and fail. The script waits just that long, and showed it in two of five runs on a crowded machine. With a wait of 1 s it showed both times.
+**Fix, for the first 5 s.** The primary takes that long to say no, and a question that had gone to it by then stayed there, and failed. Now such a question ends once its shard is found out of service and another serves, and goes to that one. A transaction cannot take a question back, so it first has an empty read answered by the shard that it has not reached yet.
 
-**Still open.** Both should ask another shard after such a failure. A first try covered only logins, and did not work: `ReadWithin` gives a plain 40001, which `IsRestart` does not know. A test that logged in straight after the kill passed without any fix.
+A first try asked again after a failure, and did not work: `ReadWithin` gives a plain 40001, which `IsRestart` does not know. It would also have waited 10 s. Its test passed without any fix, since pgx meets a failed login with a second one without TLS.
 
-**Test.** `TestWorkThatAnyShardCanDoGoesToOneThatServes` in `test/failover`.
+**Cost.** A call a second from each gateway to shard 0, and to each shard that runs work which any could. A login or a description in the first 5 s of the fault waits for their end. A description within a transaction, on a shard that it has not reached, takes one more round trip, unless sessions share it.
+
+**Tests.** `TestWorkThatAnyShardCanDoGoesToOneThatServes` and `TestQuestionsLeaveShardZeroOnceItIsFoundAlone` in `test/failover`.

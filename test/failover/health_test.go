@@ -5,11 +5,14 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/sluicedb/sluice/internal/shard/election"
 	"github.com/sluicedb/sluice/internal/tools/health"
 	"github.com/sluicedb/sluice/internal/tools/local"
 	"github.com/sluicedb/sluice/test/testcluster"
@@ -112,6 +115,47 @@ func TestWorkThatAnyShardCanDoGoesToOneThatServes(t *testing.T) {
 		_, err = conn.Exec(t.Context(), "INSERT INTO seats VALUES ($1)", keys[1])
 		testcluster.Check(t, err)
 	})
+}
+
+// For some seconds after it has lost its standbys, a primary still says that it serves.
+func TestQuestionsLeaveShardZeroOnceItIsFoundAlone(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Replicas: 3, Gateways: 1})
+	idle, open := c.Session(t, 0), c.Session(t, 0)
+	idle.Run("CREATE TABLE seats (id int, sold int); SELECT create_distributed_table('seats', 'id')")
+	key := idle.Int("SELECT min(k) FROM generate_series(1, 100) k WHERE sluice.shard_of(k) = 1")
+	open.Run("BEGIN; INSERT INTO seats VALUES (%d, 0)", key)
+	primary := c.Primary(t, 0).Name
+	testcluster.Check(t, c.Kill(slices.DeleteFunc([]string{"shard-0-a", "shard-0-b", "shard-0-c"}, func(name string) bool { return name == primary })...))
+	time.Sleep(election.LeaseTime)
+
+	var all sync.WaitGroup
+	for name, work := range map[string]func() error{
+		"a login": func() error {
+			// By default pgx meets a failure with a second login, without TLS.
+			conn, err := pgx.Connect(t.Context(), c.DSNs()[0]+"?work_mem=3MB&sslmode=disable")
+			if err != nil {
+				return err
+			}
+			return conn.Close(t.Context())
+		},
+		"a new statement": func() error {
+			_, err := idle.Exec(t.Context(), "INSERT INTO seats VALUES ($1, 1)", key)
+			return err
+		},
+		"a new statement in a transaction": func() error {
+			_, err := open.Exec(t.Context(), "UPDATE seats SET sold = 2 WHERE id = $1", key)
+			return err
+		},
+	} {
+		all.Go(func() {
+			if err := work(); err != nil {
+				t.Errorf("%s gave %v", name, err)
+			}
+		})
+	}
+	all.Wait()
+	open.Run("COMMIT")
+	idle.Want("3", "SELECT sum(sold) FROM seats WHERE id = %d", key)
 }
 
 func TestStandbyThatSticksBeforeItHasCaughtUpIsRestarted(t *testing.T) {

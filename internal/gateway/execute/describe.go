@@ -97,12 +97,8 @@ func describedSQL(p *plan.Plan) string {
 
 // describe asks shard 0 or, so that its failure does not stop other shards' statements, a stand-in.
 func (x *Executor) describe(env *Env, sql string, declared []uint32) (Description, error) {
-	shard := 0
-	if len(env.Catalog.Temporary) == 0 { // no other shard has those
-		shard = x.cluster.FirstOrStandIn(env.anyShard())
-	}
-	rows, err := x.askDescription(env, shard, shardwire.Statement{
-		SQL: sql, ParamTypes: typesOn(env.Catalog, shard, declared), Options: shardwire.Describe,
+	shard, rows, err := x.askFirstOrStandIn(env, func(shard int) shardwire.Statement {
+		return shardwire.Statement{SQL: sql, ParamTypes: typesOn(env.Catalog, shard, declared), Options: shardwire.Describe}
 	})
 	if err != nil {
 		return Description{}, err
@@ -125,6 +121,31 @@ func (d *Description) translate(cat *catalog.Catalog, shard int) {
 		clear(field[:pgwire.FieldType])
 		binary.BigEndian.PutUint32(field[pgwire.FieldType:], d.Columns[i].Type)
 	})
+}
+
+// askFirstOrStandIn is askDescription for a question that any shard can answer. It also returns the one that did.
+func (x *Executor) askFirstOrStandIn(env *Env, question func(shard int) shardwire.Statement) (shard int, rows []byte, err error) {
+	if len(env.Catalog.Temporary) > 0 || env.Catalog.Shards == 1 { // no other shard has temporary tables
+		rows, err = x.askDescription(env, 0, question(0))
+		return 0, rows, err
+	}
+	started := env.Txn.Started()
+	err = x.cluster.AskFirstOrStandIn(env.Context, env.anyShard(), func(ctx context.Context, asked int) (err error) {
+		switch shard = asked; {
+		case !started:
+			rows, _, err = x.cluster.ReadWithin(ctx, env.Patience, shard, env.outside(question(shard)))
+		case !env.Txn.Reached(shard): // a transaction cannot take back a question, so the shard first shows that it answers
+			ctx, cancel := context.WithTimeout(ctx, env.Patience)
+			defer cancel()
+			nothing := shardwire.Statement{SQL: "SELECT", Access: shardwire.Harmless.OnlyCatalogs()}
+			_, _, err = x.cluster.Read(ctx, shard, shardwire.Request{Statements: []shardwire.Statement{nothing}})
+		}
+		return err
+	})
+	if started {
+		rows, err = env.Ask(shard, question(shard))
+	}
+	return shard, rows, err
 }
 
 // askDescription goes through a transaction that has started: it may

@@ -132,9 +132,8 @@ func (s *session) check(name string, value *string) (string, error) {
 				value = []byte(current)
 			}
 		}
-		// Logins check their settings, and must not depend on one shard.
-		shard := s.server.config.Shards.FirstOrStandIn(0)
-		if c.Name == "role" && s.tx.private == nil {
+		shard := anyShard // logins check their settings, and must not depend on one
+		if c.Name == "role" {
 			shard = 0
 		}
 		return s.askValue(shard, v, shardwire.Writes, "SELECT pg_catalog.set_config($1, $2, true)", []byte(c.Name), value)

@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 
@@ -80,9 +81,12 @@ func (s *session) prepareToAsk() error {
 	return nil
 }
 
+// anyShard stands for shard 0 or, while that does not serve, another.
+const anyShard = -1
+
 // ask runs a statement that names no user's table on a shard, outside the transaction, and rolls it back. Once the transaction
 // has changed the schema, only it knows the roles and types, so the statement runs there, with its settings.
-func (s *session) ask(shard int, v *settings.Values, st shardwire.Statement) ([]byte, error) {
+func (s *session) ask(shard int, v *settings.Values, st shardwire.Statement) (messages []byte, err error) {
 	if s.tx.private != nil && !s.tx.failed {
 		s.join(s.level())
 		return s.askOwnBackend(st)
@@ -91,7 +95,16 @@ func (s *session) ask(shard int, v *settings.Values, st shardwire.Statement) ([]
 		st.Access = st.Access.OnlyCatalogs()
 	}
 	request := shardwire.Request{Role: s.user, Settings: v.Backend, LockTimeout: v.LockTimeout, Statements: []shardwire.Statement{st}}
-	messages, _, err := s.server.config.Shards.ReadWithin(s.env.Context, s.env.Patience, shard, request)
+	cluster := s.server.config.Shards
+	read := func(ctx context.Context, shard int) (err error) {
+		messages, _, err = cluster.ReadWithin(ctx, s.env.Patience, shard, request)
+		return err
+	}
+	if shard == anyShard {
+		err = cluster.AskFirstOrStandIn(s.env.Context, 0, read)
+	} else {
+		err = read(s.env.Context, shard)
+	}
 	return messages, why(s.env.Context, err)
 }
 

@@ -66,6 +66,29 @@ func (c *Cluster) FirstOrStandIn(near int) int {
 	return c.ServingFrom(max(near, 1))
 }
 
+// AskFirstOrStandIn calls ask for the shard that FirstOrStandIn picks. A primary takes seconds to find that it cannot
+// serve. If it does so meanwhile, ask's context ends, and it is called again, as often as there are other shards.
+func (c *Cluster) AskFirstOrStandIn(ctx context.Context, near int, ask func(ctx context.Context, shard int) error) error {
+	for range c.Count() - 1 {
+		shard := c.FirstOrStandIn(near)
+		asking, stop := context.WithCancel(ctx)
+		go func() {
+			defer stop()
+			for alarm.Sleep(asking, headStart) {
+				if !c.serves(shard) && c.serves(c.FirstOrStandIn(near)) {
+					return
+				}
+			}
+		}()
+		err := ask(asking, shard)
+		left := asking.Err() != nil && ctx.Err() == nil
+		if stop(); err == nil || !left {
+			return err
+		}
+	}
+	return ask(ctx, c.FirstOrStandIn(near))
+}
+
 // WatchService keeps Unserved current until ctx ends. It asks only the shards up to the first that serves.
 func (c *Cluster) WatchService(ctx context.Context) {
 	for {
