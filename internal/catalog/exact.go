@@ -9,9 +9,12 @@ import (
 	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
-// PrintsInexactly reports whether a type's output may not read back as the same value: that of xml leaves out a declaration.
+const tsqueryOID, tsqueryArrayOID = 3615, 3645
+
+// PrintsInexactly reports whether a type's output may not read back as the same value:
+// that of xml leaves out a declaration, and that of tsquery some parentheses.
 func (c *Catalog) PrintsInexactly(oid uint32) bool {
-	return c.Holds(oid, pgtype.XMLOID, pgtype.XMLArrayOID)
+	return c.Holds(oid, pgtype.XMLOID, pgtype.XMLArrayOID, tsqueryOID, tsqueryArrayOID)
 }
 
 // Exactly returns SQL for a value whose output does read back as that of an expression, which it evaluates once.
@@ -21,10 +24,15 @@ func (c *Catalog) Exactly(expr string, oid uint32) string {
 	}
 	oid = c.BaseType(oid)
 	t := c.TypeByOID(oid)
+	if oid == tsqueryArrayOID {
+		t = &Type{Kind: Array, Element: tsqueryOID}
+	}
 	var parts string
 	switch {
 	case oid == pgtype.XMLOID:
 		return "(" + expr + ")::pg_catalog.text"
+	case oid == tsqueryOID:
+		return "sluice.spell_query(" + expr + ")"
 	case t == nil:
 		return "(" + expr + ")::pg_catalog.text[]"
 	case t.Kind != Array && t.Kind != Composite:
@@ -36,7 +44,7 @@ func (c *Catalog) Exactly(expr string, oid uint32) string {
 		for i := range fields {
 			fields[i] = c.Exactly("(v)."+sqltext.Quote(t.FieldNames[i]), t.Fields[i])
 		}
-		parts = "ROW(" + strings.Join(fields, ", ") + ")::pg_catalog.text"
+		parts = "sluice.spell(ROW(" + strings.Join(fields, ", ") + "))"
 	}
 	return fmt.Sprintf("(SELECT %s FROM (SELECT %s OFFSET 0) AS sluice_value (v) WHERE v IS DISTINCT FROM NULL)", parts, expr)
 }

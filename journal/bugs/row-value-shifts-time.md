@@ -10,6 +10,4 @@
 
 **Cost.** A call of that function for each such value.
 
-**Still open.** Under `xmloption = document`, an XML fragment in such a row gives 2200M. That is not from the cast: gathered rows travel as text, and a composite's input function goes by that setting.
-
-**Tests.** `lengths.sql` in `test/sql`. `TestAnXMLFragmentInARowThatIsComputedFirst` is expected to fail.
+**Tests.** `lengths.sql` in `test/sql`. An [XML fragment in such a row](xml-fragment-in-row.md) failed for another reason.

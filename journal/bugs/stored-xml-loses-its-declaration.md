@@ -16,10 +16,8 @@ Values travel as their type's output, and `xml_out` is not exact. For an average
 
 What holds `xml` is cast to text before it is sent, inside arrays and rows too (`catalog/exact.go`). The receiver reads the same syntax as before. The narrow sum is left out unless the query has it.
 
-## Still open
-
-`gathered-tsquery-is-regrouped`: the output of a `tsquery` leaves out the parentheses of `a & (b & c)`, as it does in a dump. Only the binary form keeps them, and SQL cannot read that from a value.
+[A `tsquery`](gathered-tsquery-is-regrouped.md) had the same fault.
 
 ## Test
 
-`documents.sql` and `TestDistributingKeepsXMLDeclarations` in `test/sql`. `TestAGatheredTextSearchQuery` shows what is open.
+`documents.sql` and `TestDistributingKeepsXMLDeclarations` in `test/sql`.

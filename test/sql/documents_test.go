@@ -1,6 +1,7 @@
 package sql_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/sluicedb/sluice/test/testcluster"
@@ -16,10 +17,14 @@ func TestDistributingKeepsXMLDeclarations(t *testing.T) {
 	c.Run("DROP SCHEMA archives CASCADE")
 }
 
-func TestAGatheredTextSearchQuery(t *testing.T) {
+func TestCopyKeepsTheGroupsOfAComputedDefault(t *testing.T) {
 	c := connect(t)
-	c.RunEach("CREATE TABLE searches (k int, q tsquery); SELECT create_distributed_table('searches', 'k')", "INSERT INTO searches VALUES (1, 'a & (b & c)')")
-	equal := c.Int("SELECT count(*) FROM (SELECT q FROM searches LIMIT 1) gathered WHERE q = 'a & (b & c)'")
-	c.Run("DROP TABLE searches")
-	testcluster.KnownBug(t, "gathered-tsquery-is-regrouped", equal == 0)
+	c.RunEach(`CREATE TABLE searches (k int, joined tsquery DEFAULT CASE WHEN random() < 2 THEN 'a'::tsquery && 'b & c' END,
+		constant tsquery DEFAULT CASE WHEN random() < 2 THEN 'a & (b & c)'::tsquery END)`, "SELECT create_reference_table('searches')")
+	defer c.Run("DROP TABLE searches")
+	if _, err := c.PgConn().CopyFrom(t.Context(), strings.NewReader("1\n"), "COPY searches (k) FROM STDIN"); err != nil {
+		t.Fatal(err)
+	}
+	c.Want("t", "SELECT joined = 'a & (b & c)' FROM searches")
+	testcluster.KnownBug(t, "tsquery-constant-is-regrouped", c.Run("SELECT constant = joined FROM searches") == "f")
 }

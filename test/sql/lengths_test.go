@@ -37,12 +37,3 @@ func TestAnArrayOfADomainIsNotCutAsAParameterOrADefault(t *testing.T) {
 		}
 	}
 }
-
-func TestAnXMLFragmentInARowThatIsComputedFirst(t *testing.T) {
-	s := cluster.Session(t, 0)
-	s.RunEach("CREATE SCHEMA fragment", "SET search_path = fragment", "SET xmloption = document", "CREATE TYPE memo AS (note xml)",
-		"CREATE TABLE deed (id serial, made memo); SELECT create_distributed_table('deed', 'id')")
-	defer s.Run("DROP SCHEMA fragment CASCADE")
-	_, err := s.Try("INSERT INTO deed (made) VALUES (ROW(XMLPARSE(CONTENT 'a<b/>')))")
-	testcluster.KnownBug(t, "xml-fragment-in-row", testcluster.SQLState(err) == "2200M")
-}

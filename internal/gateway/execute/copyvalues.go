@@ -156,6 +156,9 @@ func (c *copyIn) evaluate(columns []*catalog.Column, hash string, rows int, byCu
 			value = fmt.Sprintf("(%s)::%s::pg_catalog.text", value, uncut[bare])
 		}
 		inner[c.relation.ColumnIndex(column.Name)] = fmt.Sprintf("(%s)::%s AS %s", value, cmp.Or(uncut[column.Base.OID], column.TypeName), name)
+		if !isBinary {
+			name = c.run.env.Catalog.Exactly(name, column.Type)
+		}
 		if isTime(column.Base) && !isBinary {
 			// Under some DateStyles a time zone's abbreviation reads back as another zone.
 			name = "pg_catalog.to_json(" + name + ") #>> '{}'"

@@ -191,7 +191,7 @@ func (b *builder) gatherRows(rows *pg.SelectStmt) (input, error) {
 	for i, c := range columns {
 		value := tree.Ref(inputColumn(i))
 		if b.catalog.HoldsDates(c.Type) {
-			value = tree.Expr("sluice.spell($1)", value)
+			value = tree.Expr("sluice.spell("+b.catalog.Exactly("$1", c.Type)+")", value)
 		}
 		targets = append(targets, tree.Target("", value))
 	}

@@ -39,6 +39,9 @@ func (b *builder) readText(text *pg.Node, oid uint32) (*pg.Node, error) {
 	switch {
 	case oid == pgtype.XMLOID:
 		value = tree.Expr("XMLPARSE(CONTENT $1)", text) // a cast goes by xmloption
+	case b.catalog.Holds(oid, pgtype.XMLOID, pgtype.XMLArrayOID):
+		value.GetTypeCast().Arg = tree.Expr("NULL")
+		value = tree.Expr("sluice.read_value($1, $2)", text, value)
 	case oid >= catalog.FirstUserOID && b.mayCastText():
 		typeName := value.GetTypeCast().TypeName
 		value = tree.Expr("(SELECT v FROM pg_catalog.jsonb_to_record(pg_catalog.jsonb_build_object('v', $1)) AS r (v int))", text)

@@ -31,6 +31,16 @@ UPDATE r SET luck = random(), docs = ARRAY[doc, doc]
 WITH changed AS (UPDATE bare_copies SET k = -k RETURNING *) SELECT k, docs::text[] FROM changed
 SELECT k, r.doc::text, r.docs::text[], (r.one)."The body"::text FROM t JOIN r USING (n)
 
+-- A row or an array with a fragment can be read again, whatever xmloption says.
+SET xmloption = document
+CREATE TABLE deed (id serial, made letter, parts xml[], pages page[])
+sluice: SELECT create_distributed_table('deed', 'id')
+INSERT INTO deed (made, parts, pages) VALUES (ROW(1, XMLPARSE(CONTENT 'a<b/>'), NULL, 'v'), ARRAY[XMLPARSE(CONTENT 'c')], ARRAY[XMLPARSE(CONTENT 'd')]), (NULL, NULL, NULL), ('(,,,)', '{}', '{}')
+error: INSERT INTO deed (parts) VALUES ('{c}')
+UPDATE deed SET id = id + 10
+SELECT *, made IS NOT DISTINCT FROM NULL, count(*) OVER () FROM deed
+RESET xmloption
+
 -- The average of reals is summed in double precision alone.
 CREATE TABLE reals (k int, x real)
 sluice: SELECT create_distributed_table('reals', 'k')

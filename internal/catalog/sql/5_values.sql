@@ -1,0 +1,58 @@
+-- What a shard needs to pass values on as text, where their types' own output or input would not do.
+
+-- The output of a tsquery leaves out the parentheses of a & (b & c), and so reads back as another value. This has them.
+CREATE FUNCTION sluice.spell_query(q tsquery) RETURNS text LANGUAGE plpgsql STABLE STRICT PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  sent bytea;
+  at int := 4;
+  size int;
+  flags int;
+  items text[];
+  ranks int[]; -- how tightly each item binds, from 1 for OR to 5 for a word
+  stack text[];
+  stacked int[];
+  top int := 0;
+BEGIN
+  IF numnode(q) < 5 OR q::text::tsquery = q THEN RETURN q::text; END IF;
+  -- In the binary form each operator is followed by its right operand, and then by its left one.
+  sent := tsquerysend(q);
+  FOR i IN 1..numnode(q) LOOP
+    flags := get_byte(sent, at + 1);
+    IF get_byte(sent, at) = 1 THEN
+      size := position(decode('00', 'hex') IN substr(sent, at + 4, 8192)) - 1;
+      items[i] := concat('''', regexp_replace(convert_from(substr(sent, at + 4, size), pg_client_encoding()) COLLATE "C", E'[''\\\\]', E'\\&\\&', 'g'), '''',
+        nullif(concat(':', repeat('*', get_byte(sent, at + 2)), repeat('A', flags >> 3 & 1), repeat('B', flags >> 2 & 1), repeat('C', flags >> 1 & 1), repeat('D', flags & 1)), ':'));
+      ranks[i] := 5;
+      at := at + 4 + size;
+    ELSIF flags = 4 THEN
+      items[i] := format('<%s>', get_byte(sent, at + 2) * 256 + get_byte(sent, at + 3));
+      ranks[i] := 3;
+      at := at + 4;
+    ELSE
+      items[i] := substr('!&|', flags, 1);
+      ranks[i] := (ARRAY[4, 2, 1])[flags];
+      at := at + 2;
+    END IF;
+  END LOOP;
+  FOR i IN REVERSE numnode(q)..1 LOOP
+    IF ranks[i] = 5 THEN
+      top := top + 1;
+      stack[top] := items[i];
+    ELSIF ranks[i] = 4 THEN
+      stack[top] := format(CASE WHEN stacked[top] < 4 THEN '!(%s)' ELSE '!%s' END, stack[top]);
+    ELSE
+      top := top - 1;
+      stack[top] := concat_ws(' ', format(CASE WHEN stacked[top] < ranks[i] THEN '(%s)' ELSE '%s' END, stack[top]), items[i],
+        format(CASE WHEN stacked[top + 1] <= ranks[i] THEN '(%s)' ELSE '%s' END, stack[top + 1]));
+    END IF;
+    stacked[top] := ranks[i];
+  END LOOP;
+  RETURN stack[1];
+END $$;
+
+-- Reads a value of the sample's type with its input function, whatever casts there are from text. XML in it may be a fragment.
+CREATE FUNCTION sluice.read_value(written text, sample anyelement) RETURNS anyelement LANGUAGE plpgsql STABLE PARALLEL SAFE SET xmloption = content AS $$
+BEGIN
+  sample := pg_catalog.textout(written);
+  RETURN sample;
+END $$;
