@@ -1,19 +1,27 @@
-# A domain from a closed schema is checked again when it is gathered
+# A domain from a closed schema was checked again when it was gathered
 
-It is what remains of [gathered-values-recheck-domains](gathered-values-recheck-domains.md), and was found while fixing [a refusal that its fix caused](view-over-private-schema-is-refused.md). It is open.
+It was what remained of [gathered-values-recheck-domains](gathered-values-recheck-domains.md), and was found while fixing [a refusal that its fix caused](view-over-private-schema-is-refused.md).
 
-## How it shows
+## How it showed
 
-A role without `USAGE` on a domain's schema gathers a row type that holds the domain, or stores a gathered value in a column of it. The check runs as that role, and a stored value that breaks a `NOT VALID` check gives 23514. PostgreSQL runs no check.
+A role without `USAGE` on a domain's schema gathered a row type that held the domain, or stored a gathered value in a column of it. The check ran as that role, and a stored value that broke a `NOT VALID` check gave 23514. PostgreSQL runs no check.
+
+Such a role could not gather an enum or a composite value of that schema at all, nor a table's whole row where its type mattered.
 
 ## Cause
 
-To give a value its domain unchecked, a step names the domain. This role may not, so the value is read from its text.
+A step named the type that it wanted, which takes that right.
 
-## What was weighed
+## Fix
 
-Refusing broke statements that work unless a check fails. A parameter that is typed by its id needs no name, and could be the sample for `sluice.relabel`. But steps have no such parameters, and it was not built.
+A parameter gets its type by id, and needs none. A step takes a NULL of the type as a sample, and polymorphic functions go by that: `sluice.relabel` for a domain, `sluice.assigned` for a row and `sluice.read_value` for text (`plan/usage.go`). A type is named only if the statement itself names a table or view in its schema.
+
+So one program serves every role. The planner no longer asks at each run whether the caller may name a type, and the refusal of whole rows is gone.
+
+## Cost
+
+A call of a PL/pgSQL function, in place of a cast, for each gathered value whose type is in another schema than the statement's tables.
 
 ## Test
 
-`TestDomainsOfAClosedSchema` in `test/schema`, marked as a known bug.
+`closed_types_test.go` in `test/schema`.

@@ -20,7 +20,7 @@ At first the guard for `'now'` took that cast for one of text, so that a row wit
 
 ## Cost
 
-Such a statement is planned twice. The cast needs `USAGE` on the table's schema, [which a view's reader may lack](view-over-private-schema-is-refused.md).
+Such a statement is planned twice. Behind a view a function takes the cast's place, since the reader [may lack `USAGE` on the table's schema](view-over-private-schema-is-refused.md).
 
 ## Test
 

@@ -26,7 +26,7 @@ This entry used to say that every way to build such a value checks it. That hold
 
 ## Cost
 
-Only for those domains. Their values are parsed by regular expressions, and a reader without `USAGE` on the schemas of their parts' types [still gets the check](closed-domain-is-checked-again.md). A step that has the token gives errors and notices without their context, and refuses `EXPLAIN ANALYZE` and a cursor that locks rows, since a plan shows its parameters.
+Only for those domains. Their values are parsed by regular expressions. A reader without `USAGE` on their types' schemas [took another fix](closed-domain-is-checked-again.md). A step that has the token gives errors and notices without their context, and refuses `EXPLAIN ANALYZE` and a cursor that locks rows, since a plan shows its parameters.
 
 ## Test
 

@@ -12,15 +12,13 @@ Both fixes name a type in a step. That takes `USAGE` on its schema, which Postgr
 
 ## Fix
 
-The planner first asks whether the caller may name the type (`plan/usage.go`), and otherwise does without. A program keeps the answers that it was made for, and serves only a caller who gets the same.
+Steps [get such a type from a parameter](closed-domain-is-checked-again.md), and do not name it. That entry has the cost.
 
-Without its cast a row is anonymous. A statement that might tell is refused: one with column aliases for the table, `pg_typeof`, `json_populate_record` and its kin, a user's cast of the row, or a user's function that takes any type. A domain that cannot be named [is checked again](closed-domain-is-checked-again.md).
+## What lost
 
-The program for callers who lack borrowed rights would not do. It serves every role, and those with `USAGE` would have lost the types too.
+At first the planner asked at each run whether the caller might name the type, and otherwise did without. A row was then anonymous, a statement that might tell was refused, and a domain was checked again.
 
-## Cost
-
-One more request to a shard for each such schema at each run, unless the statement itself names a table or view in it. The refusal goes by the whole statement, so it also meets a polymorphic function that never sees the row.
+The program for callers who lack borrowed rights would not do either. It serves every role, and those with `USAGE` would have lost the types too.
 
 ## Test
 

@@ -23,12 +23,14 @@ func TestWholeRowsOfAClosedSchema(t *testing.T) {
 		"CREATE VIEW keyed AS SELECT jsonb_object_agg(k, o) -> '1' FROM o",
 		"CREATE VIEW joined AS SELECT a.k, a::text || b::text AS pair FROM o a JOIN o b ON b.k = a.v",
 		"CREATE VIEW typed AS SELECT max(pg_typeof(a)::text) LIKE '%o' AND max(pg_typeof(b)::text) LIKE '%o' FROM o a JOIN o b ON b.k = a.v",
-		"CREATE VIEW renamed AS SELECT max(to_jsonb(a) ->> 'x') || max(to_jsonb(b) ->> 'x') FROM o a (x, y) JOIN o b (x, y) ON b.x = a.y",
+		"CREATE VIEW renamed AS SELECT max(to_jsonb(a) ->> 'k') || max(to_jsonb(b) ->> 'k') FROM o a (x, y) JOIN o b (x, y) ON b.x = a.y",
 		"GRANT SELECT ON listed, keyed, joined, typed, renamed TO "+role)
 	read := func(s session) {
 		s.Want(`[{"k":1,"v":2},{"k":2,"v":3},{"k":3,"v":1}]`, "TABLE listed")
 		s.Want(`{"k": 1, "v": 2}`, "TABLE keyed")
 		s.Want("(1,2)(2,3)", "SELECT min(pair) FROM joined")
+		s.Want("t", "TABLE typed")
+		s.Want("33", "TABLE renamed")
 	}
 	// Neither may get the other's plan.
 	for _, grant := range []string{"SELECT", "GRANT SELECT ON o TO " + role} {
@@ -37,16 +39,13 @@ func TestWholeRowsOfAClosedSchema(t *testing.T) {
 			tenant.Run(begin + "; SET LOCAL work_mem = '5MB'")
 			read(tenant)
 			tenant.Run("COMMIT")
-			tenant.refuses("TABLE typed", "TABLE renamed")
 			admin.Run("SET search_path = " + role)
 			read(admin)
-			admin.Want("t", "TABLE typed")
 			admin.Run("SET search_path = " + role + ", " + closed)
 		}
 	}
 	admin.RunEach("REVOKE SELECT ON o FROM "+role, "GRANT USAGE ON SCHEMA "+closed+" TO "+role)
 	read(tenant)
-	tenant.Want("t", "TABLE typed")
 }
 
 func TestDomainsOfAClosedSchema(t *testing.T) {
@@ -64,7 +63,28 @@ func TestDomainsOfAClosedSchema(t *testing.T) {
 		s.Want("(2,1)(1,2)", "SELECT max(a::text || b::text) FROM n a JOIN n b ON b.k = a.v")
 	}
 	admin.RunEach("ALTER DOMAIN "+closed+".mail ADD CHECK (false) NOT VALID", copied)
-	_, err := tenant.Try(copied)
-	admin.Run(copied)
-	testcluster.KnownBug(t, "closed-domain-is-checked-again", testcluster.SQLState(err) == "23514")
+	tenant.Run(copied)
+	tenant.Want("1", "SELECT count(DISTINCT c) FROM s")
+	if _, err := tenant.Try("INSERT INTO s2 SELECT k + 1, e::text FROM s"); testcluster.SQLState(err) != "23514" {
+		t.Errorf("a new value of the domain: %v", err)
+	}
+}
+
+func TestOtherTypesOfAClosedSchema(t *testing.T) {
+	admin, tenant, closed := withClosedSchema(t)
+	admin.RunEach("BEGIN", "CREATE TYPE "+closed+".mood AS ENUM ('sad', 'glad')", "CREATE DOMAIN "+closed+".required int NOT NULL", "CREATE DOMAIN "+closed+".small int",
+		"CREATE TYPE "+closed+".span AS RANGE (SUBTYPE = small)", "CREATE TYPE "+closed+".pair AS (m mood, s small)",
+		"CREATE TABLE s (k int, m mood, ms mood[], d required, r span, rs span_multirange, p pair)", "SELECT create_distributed_table('s', 'k')",
+		"INSERT INTO s VALUES (1, 'glad', '{sad}', 1, '[1,2]', '{[1,2]}', '(sad,1)'), (2, 'sad', '{}', 2, 'empty', '{}', '(,)'), (3, NULL, NULL, 3, NULL, NULL, NULL)",
+		"ALTER DOMAIN small ADD CHECK (false) NOT VALID", "GRANT ALL ON s TO "+schemaOf(t), "SET search_path = "+schemaOf(t))
+	const all = "SELECT string_agg(concat(m, ms, d, r, rs, p), ' ' ORDER BY m) FROM s"
+	const want = "sad{}2empty{}(,) glad{sad}1[1,2]{[1,2]}(sad,1) 3"
+	admin.Want(want, all)
+	admin.Run("COMMIT")
+	for _, s := range []session{admin, tenant} {
+		s.Want(want, all)
+		s.Want("{1,2,3}", "SELECT array_agg(d ORDER BY d) FROM s")
+		s.Run("UPDATE s SET k = k + 10")
+		s.Want(want, all)
+	}
 }

@@ -29,11 +29,3 @@ func TestAConcurrentRefreshWithEqualRows(t *testing.T) {
 	_, err := s.Try("REFRESH MATERIALIZED VIEW CONCURRENTLY m")
 	testcluster.KnownBug(t, "refresh-calls-equal-rows-a-violation", testcluster.SQLState(err) == "23505")
 }
-
-// PostgreSQL checks no value that has its column's type already.
-func TestAnOuterJoinsNullIsStoredInItsDomain(t *testing.T) {
-	s := begin(t)
-	s.RunEach("CREATE DOMAIN required int NOT NULL", "CREATE TABLE t (k int, d required)", "SELECT create_distributed_table('t', 'k')", "INSERT INTO t VALUES (1, 1)")
-	_, err := s.Try("CREATE TABLE joined AS SELECT b.d FROM t a LEFT JOIN t b ON a.k = b.k AND b.d = 2")
-	testcluster.KnownBug(t, "outer-join-null-fails-domain", testcluster.SQLState(err) == "23502")
-}

@@ -326,6 +326,8 @@ func (e *execution) argument(arg plan.Arg, tables []*table) (argument, error) {
 		return argument{value: rows}, err
 	case plan.Setting:
 		return argument{value: []byte(env.Host.Setting(arg.View))}, nil
+	case plan.Sample:
+		return argument{oid: arg.Type}, nil
 	case plan.Candidates:
 		return argument{value: strconv.AppendInt(nil, e.candidates, 10)}, nil
 	case plan.BackendPID:

@@ -21,26 +21,13 @@ func (s source) recheckShows(oid uint32) bool {
 	return t != nil && (t.Unsettled || s.recheckShows(t.Element) || slices.ContainsFunc(t.Fields, s.recheckShows))
 }
 
-// storesUnsettled reports whether the statement may store a value of such a domain, which is checked unless it has that type already.
-func (b *builder) storesUnsettled() bool {
+// storesDomains reports whether the statement may store a value of a domain, which is checked unless it has that type already.
+// Any check can show, since an outer join gives NULLs of every type.
+func (b *builder) storesDomains() bool {
 	return slices.ContainsFunc(b.bound.Queries, func(q *scope.Query) bool {
 		return q.Target != nil && (q.Target.Relation == nil ||
-			slices.ContainsFunc(q.Target.Relation.Columns, func(c catalog.Column) bool { return b.recheckShows(c.Type) }))
-	}) && slices.ContainsFunc(b.catalog.Types(), func(t *catalog.Type) bool { return t.Unsettled })
-}
-
-// mayAssemble reports whether the caller may name the types that assemble would.
-func (b *builder) mayAssemble(oid uint32) bool {
-	t := b.catalog.TypeByOID(oid)
-	switch {
-	case t == nil:
-		return true
-	case !b.mayName(t.Schema, t.Name):
-		return false
-	case t.Kind == catalog.Domain:
-		return b.mayAssemble(b.catalog.BaseType(oid))
-	}
-	return !b.recheckShows(oid) || b.mayAssemble(t.Element) && !slices.ContainsFunc(t.Fields, func(field uint32) bool { return !b.mayAssemble(field) })
+			slices.ContainsFunc(q.Target.Relation.Columns, func(c catalog.Column) bool { return c.Type != c.Base.OID || b.recheckShows(c.Type) }))
+	})
 }
 
 // assemble returns an expression that makes a value of exactly this type from its text. Depth is how many values it is inside of.
@@ -56,8 +43,8 @@ func (b *builder) assemble(text *pg.Node, oid uint32, depth int) (*pg.Node, erro
 	part := func(sql string, oid uint32) (*pg.Node, error) {
 		return b.assemble(tree.Expr(sql, tree.Ref(name)), oid, depth+1)
 	}
-	typed := func(sql string, args ...*pg.Node) *pg.Node {
-		return tree.Cast(tree.Expr(sql, args...), t.Schema, t.Name)
+	constant := func(text string) *pg.Node {
+		return tree.Expr("sluice.read_value($1, $2)", pg.MakeAConstStrNode(text, 0), b.sample(oid))
 	}
 	switch t.Kind {
 	case catalog.Array:
@@ -76,7 +63,7 @@ func (b *builder) assemble(text *pg.Node, oid uint32, depth int) (*pg.Node, erro
 		if err != nil {
 			return nil, err
 		}
-		return tree.Expr("(SELECT COALESCE(pg_catalog.range_agg($1), $2) FROM sluice.ranges($3) AS "+name+" HAVING $3 IS NOT NULL)", value, typed("'{}'"), text), nil
+		return tree.Expr("(SELECT COALESCE(pg_catalog.range_agg($1), $2) FROM sluice.ranges($3) AS "+name+" HAVING $3 IS NOT NULL)", value, constant("{}"), text), nil
 	}
 	types := t.Fields
 	if t.Kind == catalog.Range {
@@ -89,11 +76,13 @@ func (b *builder) assemble(text *pg.Node, oid uint32, depth int) (*pg.Node, erro
 			return nil, err
 		}
 	}
-	whole := typed("ROW()")
-	whole.GetTypeCast().Arg.GetRowExpr().Args = fields
+	whole := tree.Expr("ROW()")
+	whole.GetRowExpr().Args = fields
 	if t.Kind == catalog.Range {
 		whole = tree.Expr(`CASE WHEN $1 OPERATOR(pg_catalog.=) 'empty' THEN $2
-			ELSE sluice.make_range($3, $4, pg_catalog.concat(pg_catalog.left($1, 1), pg_catalog.right($1, 1)), $2) END`, text, typed("'empty'"), fields[0], fields[1])
+			ELSE sluice.make_range($3, $4, pg_catalog.concat(pg_catalog.left($1, 1), pg_catalog.right($1, 1)), $5) END`, text, constant("empty"), fields[0], fields[1], b.sample(oid))
+	} else {
+		whole = b.typeRow(whole, t)
 	}
 	return tree.Expr("(SELECT $1 FROM sluice.fields($2) AS "+name+" WHERE $2 IS NOT NULL)", whole, text), nil
 }
@@ -103,10 +92,11 @@ func (b *builder) assembleDomain(text *pg.Node, domain *catalog.Type, depth int)
 	if err != nil {
 		return nil, err
 	}
-	// Even a NULL of the domain would be checked, but an empty array of it is not.
-	sample := tree.Cast(tree.Expr("'{}'"), domain.Schema, domain.Name)
-	sample.GetTypeCast().TypeName.ArrayBounds = []*pg.Node{pg.MakeIntNode(-1)}
-	// COALESCE has the base type. Should the name have come to mean another domain, the call fails.
+	sample, err := b.emptyArray(domain)
+	if err != nil {
+		return nil, err
+	}
+	// COALESCE has the base type. Should the value have another, the call fails.
 	return tree.Expr("sluice.relabel(sluice.alike($1, COALESCE(($2)[1], NULL)), $2, (SELECT $3::pg_catalog.bytea::sluice.pass))",
 		value, sample, b.param(Arg{Source: Token})), nil
 }

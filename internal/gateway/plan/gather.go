@@ -60,7 +60,7 @@ func (b *builder) receive(name string, f fragment) (input, error) {
 	if err := b.noteOIDs(f, columns); err != nil {
 		return input{}, err
 	}
-	domains, err := b.domains(f.node, len(columns))
+	domains, err := b.domains(f.node, columns)
 	if err != nil {
 		return input{}, err
 	}

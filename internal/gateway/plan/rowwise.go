@@ -64,11 +64,12 @@ func (b *builder) newValues(q *scope.Query) (columns []*catalog.Column, values [
 			set.value = b.defaultExpr(c)
 		}
 		// A subquery's whole row is anonymous.
-		if row := wholeRowSource(q, set.value); row != nil && (row.Subquery != nil || row.CTE != nil) && b.hasCutFields(c.Type) {
+		row := wholeRowSource(q, set.value)
+		if row != nil && (row.Subquery != nil || row.CTE != nil) && b.hasCutFields(c.Type) {
 			set.value = tree.Expr("ROW($1)", tree.Star(row.Name))
 		}
 		// Another column may have c's domain already, and is then not checked. Otherwise storing it converts it.
-		if set.value.GetColumnRef() == nil || r.ColumnIndex(c.Name) == r.Key || c.Type == c.Base.OID || !b.recheckShows(c.Type) {
+		if set.value.GetColumnRef() == nil || r.ColumnIndex(c.Name) == r.Key || c.Type == c.Base.OID || row != nil && !b.recheckShows(c.Type) {
 			if set.value, err = b.castFor(set.value, c); err != nil {
 				return nil, nil, err
 			}

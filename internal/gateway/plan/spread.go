@@ -32,7 +32,7 @@ type keptProgram struct {
 	program *Program
 }
 
-// Spread returns the Program that runs the statement across shards, or refuses. Once one is known for such a Caller, the Describer is only asked about rights.
+// Spread returns the Program that runs the statement across shards, or refuses. The Describer is used only if none is known for such a Caller.
 func (q *Query) Spread(ctx context.Context, d Describer, caller Caller) (*Program, error) {
 	if q.spread.source.catalog == nil || q.Whole != nil && q.Whole.Copies {
 		return &Program{Steps: []*Step{q.Whole}}, nil
@@ -45,11 +45,7 @@ func (q *Query) Spread(ctx context.Context, d Describer, caller Caller) (*Progra
 		if slices.Equal(p.caller.ParamTypes, caller.ParamTypes) && p.caller.ReadsCommitted == caller.ReadsCommitted &&
 			p.caller.Restricted == caller.Restricted && p.caller.Method == caller.Method && p.caller.NumbersFirst == caller.NumbersFirst &&
 			p.caller.SpellsDates == caller.SpellsDates {
-			if fits, err := p.program.fits(ctx, d); err != nil {
-				return nil, err
-			} else if fits {
-				return p.program, nil
-			}
+			return p.program, nil
 		}
 	}
 	caller.ParamTypes = slices.Clone(caller.ParamTypes)
@@ -71,11 +67,7 @@ func (s source) program(ctx context.Context, d Describer, caller Caller) (_ *Pro
 	if err = b.build(s, nil); (err == nil || isRefusal(err)) && len(b.steps) > 0 && b.lostRows(b) != nil {
 		earlier := b
 		b = begin()
-		b.usages, b.usageErr = earlier.usages, earlier.usageErr
 		err = b.build(s, earlier)
-	}
-	if b.usageErr != nil {
-		return nil, b.usageErr
 	}
 	if isRefusal(err) && b.rights != nil {
 		// Describing a step already needs the right to the schemas that it names.
@@ -87,7 +79,7 @@ func (s source) program(ctx context.Context, d Describer, caller Caller) (_ *Pro
 	if err != nil {
 		return nil, err
 	}
-	return &Program{Steps: b.steps, Check: b.check, Rights: b.rights, usages: b.usages}, nil
+	return &Program{Steps: b.steps, Check: b.check, Rights: b.rights}, nil
 }
 
 // builder makes a Program by rewriting a statement. Whatever a part of it needs and cannot find on
@@ -101,9 +93,6 @@ type builder struct {
 	steps  []*Step
 	check  string
 	rights []Right
-	// usages are the answers of mayName, and usageErr is why it got none.
-	usages   []usage
-	usageErr error
 	// acting has the steps that call a writing function.
 	acting map[*Step]bool
 	// rewriting is a reference table whose locked rows a later step writes on every copy.
@@ -179,9 +168,7 @@ func (b *builder) build(s source, earlier *builder) error {
 	}
 	if earlier != nil {
 		b.rendered = nil
-		if err := b.castRows(b.lostRows(earlier)); err != nil {
-			return err
-		}
+		b.castRows(b.lostRows(earlier))
 	}
 	err = b.finish(copyOut, want)
 	if isRefusal(err) && sqlerr.From(err).Code != sqlerr.CodeUnsupported {
@@ -403,6 +390,7 @@ func (b *builder) describeStep(step *Step) (Description, error) {
 	}
 	types := make([]uint32, len(step.Args))
 	for i, arg := range step.Args {
+		types[i] = arg.Type
 		if arg.Source == FromClient && arg.Index >= 0 && arg.Index < len(b.caller.ParamTypes) {
 			types[i] = b.caller.ParamTypes[arg.Index]
 		}

@@ -16,8 +16,10 @@ type Program struct {
 	Check string
 	// Rights are what the steps need beyond that. A caller who lacks any must ask for the Restricted Program.
 	Rights []Right
-	usages []usage
 }
+
+// Personal reports whether the Program depends on the caller's rights, and so must be asked for at each run.
+func (p *Program) Personal() bool { return p.Check != "" || p.Rights != nil }
 
 // Caller is what a Program depends on, besides its statement.
 type Caller struct {
@@ -189,16 +191,19 @@ const (
 	Setting
 	// Candidates is how many rows a Claim looks at, as a bigint.
 	Candidates
+	// Sample is a NULL of Type.
+	Sample
 	// Token is left to the shard's node, as shardwire.Privileged says. It comes last.
 	Token
 )
 
-// Arg is one parameter of a Step. All but FromClient are cast in the SQL, so their types can be left open.
+// Arg is one parameter of a Step. All but FromClient and Sample are cast in the SQL, so their types can be left open.
 type Arg struct {
 	Source Source
 	Index  int
 	Step   int
 	View   string
+	Type   uint32 `json:",omitempty"`
 }
 
 // Deal sends each row of an earlier step to the shard of its key: there, the Args from

@@ -49,7 +49,7 @@ func (s *Step) Fit(literal func(Arg) (string, error)) (*Step, error) {
 	fitted.Args = nil
 	for _, arg := range s.Args {
 		var err error
-		if arg.Source == FromClient || arg.Source == Token {
+		if arg.Source == FromClient || arg.Source == Sample || arg.Source == Token {
 			fitted.Args = append(fitted.Args, arg)
 			texts[arg] = "$" + strconv.Itoa(len(fitted.Args))
 		} else if texts[arg], err = literal(arg); err != nil {

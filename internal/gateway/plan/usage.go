@@ -1,58 +1,56 @@
 package plan
 
 import (
-	"context"
 	"slices"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
-	"github.com/sluicedb/sluice/internal/sqlerr"
-	"github.com/sluicedb/sluice/internal/sqltext"
+	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
 // Naming a type takes USAGE on its schema, which a statement does not need to pass the type's values on.
-// A rewrite that can do without the name asks first, and its Program serves only callers who get the same answers.
+// A parameter gets its type by id, and needs no right. So a step can show a polymorphic function the type that it means.
 
-// usage is whether a caller may name a type, and so the others in its schema.
-type usage struct {
-	schema, name string
-	granted      bool
-}
-
-func (u usage) ask(ctx context.Context, d Describer) (bool, error) {
-	_, err := d.Describe(ctx, "SELECT NULL::"+sqltext.Quote(u.schema)+"."+sqltext.Quote(u.name), nil)
-	if err != nil && sqlerr.From(err).Code == "42501" {
-		return false, nil
-	}
-	return err == nil, err
-}
-
-// mayName reports whether the caller may name a type. If asking fails, so does the Program.
-func (b *builder) mayName(schema, name string) bool {
-	if slices.ContainsFunc(b.bound.Tables, func(t *scope.Source) bool {
+// mayName reports whether all who may run the statement may name the types of a schema.
+func (b *builder) mayName(schema string) bool {
+	return slices.ContainsFunc(b.bound.Tables, func(t *scope.Source) bool {
 		return t.Relation != nil && t.Relation.Schema == schema && scope.ViewBehind(t.Table) < 0
-	}) || slices.ContainsFunc(b.views, func(v scope.View) bool { return v.Relation.Schema == schema && scope.ViewBehind(v.Name) < 0 }) {
-		return true // the statement needs that itself
-	}
-	if i := slices.IndexFunc(b.usages, func(u usage) bool { return u.schema == schema }); i >= 0 {
-		return b.usages[i].granted
-	}
-	u := usage{schema: schema, name: name}
-	if b.usageErr == nil {
-		u.granted, b.usageErr = u.ask(b.ctx, b.describer)
-	}
-	b.usages = append(b.usages, u)
-	return u.granted
+	}) || slices.ContainsFunc(b.views, func(v scope.View) bool { return v.Relation.Schema == schema && scope.ViewBehind(v.Name) < 0 })
 }
 
-// Personal reports whether the Program depends on the caller's rights, and so must be asked for at each run.
-func (p *Program) Personal() bool { return p.Check != "" || p.Rights != nil || p.usages != nil }
+// sample returns a NULL of a type that is no domain.
+func (b *builder) sample(oid uint32) *pg.Node {
+	return b.param(Arg{Source: Sample, Type: oid})
+}
 
-// fits reports whether the caller may name what the one that the Program was made for could, and no more.
-func (p *Program) fits(ctx context.Context, d Describer) (bool, error) {
-	for _, u := range p.usages {
-		if granted, err := u.ask(ctx, d); err != nil || granted != u.granted {
-			return false, err
-		}
+// emptyArray returns an array of a domain. Even a NULL of the domain would be checked, but this is not.
+func (b *builder) emptyArray(domain *catalog.Type) (*pg.Node, error) {
+	types := b.catalog.Types()
+	i := slices.IndexFunc(types, func(t *catalog.Type) bool { return t.Kind == catalog.Array && t.Element == domain.OID })
+	if i < 0 {
+		return nil, errUnfit
 	}
-	return true, nil
+	return tree.Expr("COALESCE($1, '{}')", b.sample(types[i].OID)), nil
+}
+
+// typeRow gives a row the composite type that has its fields.
+func (b *builder) typeRow(row *pg.Node, t *catalog.Type) *pg.Node {
+	if b.mayName(t.Schema) {
+		return tree.Cast(row, t.Schema, t.Name)
+	}
+	return tree.Expr("sluice.assigned($1, $2)", row, b.sample(t.OID))
+}
+
+// toDomain converts a value of a domain's base type, with its checks.
+func (b *builder) toDomain(value *pg.Node, domain *catalog.Type) (*pg.Node, error) {
+	if b.mayName(domain.Schema) {
+		return tree.Cast(value, domain.Schema, domain.Name), nil
+	}
+	empty, err := b.emptyArray(domain)
+	if err != nil {
+		return nil, err
+	}
+	return tree.Expr("sluice.assigned($1, ($2)[1])", value, empty), nil
 }

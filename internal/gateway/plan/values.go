@@ -19,35 +19,29 @@ func (b *builder) fromText(text *pg.Node, oid uint32, domain *catalog.Type) (*pg
 	if oid = b.catalog.BaseType(oid); domain != nil {
 		oid = domain.OID
 	}
-	if b.recheckShows(oid) && b.mayAssemble(oid) {
+	if b.recheckShows(oid) {
 		return b.assemble(text, oid, 0)
 	}
 	value, err := b.readText(text, b.catalog.BaseType(oid))
-	if err == nil && domain != nil {
-		// An outer join can give NULLs that the domain would reject.
-		value = tree.Expr("(SELECT $1 WHERE $2 IS NOT NULL)", tree.Cast(value, domain.Schema, domain.Name), text)
+	if err != nil || domain == nil {
+		return value, err
 	}
-	return value, err
-}
-
-// readText reads a value with its type's input function.
-func (b *builder) readText(text *pg.Node, oid uint32) (*pg.Node, error) {
-	value, err := b.castTo(text, oid)
-	if err != nil {
+	if value, err = b.toDomain(value, domain); err != nil {
 		return nil, err
 	}
-	switch {
+	// An outer join can give NULLs that the domain would reject.
+	return tree.Expr("(SELECT $1 WHERE $2 IS NOT NULL)", value, text), nil
+}
+
+// readText reads a value of a type that is no domain with its input function.
+func (b *builder) readText(text *pg.Node, oid uint32) (*pg.Node, error) {
+	switch t := b.catalog.TypeByOID(oid); {
 	case oid == pgtype.XMLOID:
-		value = tree.Expr("XMLPARSE(CONTENT $1)", text) // a cast goes by xmloption
-	case b.catalog.Holds(oid, pgtype.XMLOID, pgtype.XMLArrayOID):
-		value.GetTypeCast().Arg = tree.Expr("NULL")
-		value = tree.Expr("sluice.read_value($1, $2)", text, value)
-	case oid >= catalog.FirstUserOID && b.mayCastText():
-		typeName := value.GetTypeCast().TypeName
-		value = tree.Expr("(SELECT v FROM pg_catalog.jsonb_to_record(pg_catalog.jsonb_build_object('v', $1)) AS r (v int))", text)
-		value.GetSubLink().Subselect.GetSelectStmt().FromClause[0].GetRangeFunction().Coldeflist[0].GetColumnDef().TypeName = typeName
+		return tree.Expr("XMLPARSE(CONTENT $1)", text), nil // a cast goes by xmloption
+	case b.catalog.Holds(oid, pgtype.XMLOID, pgtype.XMLArrayOID), t != nil && (!b.mayName(t.Schema) || b.mayCastText()):
+		return tree.Expr("sluice.read_value($1, $2)", text, b.sample(oid)), nil
 	}
-	return value, nil
+	return b.castTo(text, oid)
 }
 
 // printExactly returns a fragment's statement with the columns changed whose output would lose something. It may change the tree of a write.
@@ -92,7 +86,7 @@ func (b *builder) domainsMatter() bool {
 	if !slices.ContainsFunc(b.catalog.Types(), func(t *catalog.Type) bool { return t.Kind == catalog.Domain }) {
 		return false
 	}
-	return b.traits(b.node).userCode ||
+	return b.storesDomains() || b.traits(b.node).userCode ||
 		tree.Any(b.node, func(n *pg.Node) bool {
 			return n.GetAArrayExpr() != nil || slices.Contains([]string{"pg_typeof", "array_agg"}, tree.Builtin(n))
 		}) ||
@@ -101,38 +95,37 @@ func (b *builder) domainsMatter() bool {
 		})
 }
 
-// needsDomain reports whether a gathered value gets this domain back.
-func (b *builder) needsDomain(t *catalog.Type) bool {
-	return b.keepsDomains || (b.castsRows || b.recheckShows(t.OID)) && b.mayAssemble(t.OID)
-}
-
-// domains returns the domain of each of a statement's n columns, or nil where it has none or that does not matter.
+// domains returns the domain of each of a statement's columns, or nil where it has none or that does not matter.
 // PostgreSQL describes a column by its base type, but an array by its own.
-func (b *builder) domains(node *pg.Node, n int) ([]*catalog.Type, error) {
+func (b *builder) domains(node *pg.Node, columns []Column) ([]*catalog.Type, error) {
+	n := len(columns)
 	domains := make([]*catalog.Type, n)
-	if n == 0 || !b.keepsDomains && !b.castsRows && !b.storesUnsettled() {
+	if n == 0 || !b.keepsDomains && !b.castsRows {
 		return domains, nil
 	}
 	probe := tree.Select("WITH sluice_rows AS (SELECT) SELECT FROM sluice_rows")
 	rows := probe.WithClause.Ctes[0].GetCommonTableExpr()
 	rows.Ctequery, rows.Aliascolnames = node, tree.Names(inputColumns(n)...)
-	for i := range n {
-		probe.TargetList = append(probe.TargetList, tree.Target("", tree.Expr("ARRAY[$1]", tree.Ref(inputColumn(i)))))
+	for i, column := range columns {
+		array := tree.Expr("ARRAY[$1]", tree.Ref(inputColumn(i)))
+		if column.Type == voidOID { // it has no array
+			array = tree.Int(0)
+		}
+		probe.TargetList = append(probe.TargetList, tree.Target("", array))
 	}
 	arrays, err := b.describe(tree.Node(probe))
 	if err != nil {
 		return nil, err
 	}
-	columns, err := b.describe(node)
 	for i, column := range columns {
 		// An array of arrays has the type of its parts.
 		if array := b.catalog.TypeByOID(arrays[i].Type); array != nil && array.OID != column.Type {
-			if t := b.catalog.TypeByOID(array.Element); t != nil && t.Kind == catalog.Domain && b.needsDomain(t) {
+			if t := b.catalog.TypeByOID(array.Element); t != nil && t.Kind == catalog.Domain {
 				domains[i] = t
 			}
 		}
 	}
-	return domains, err
+	return domains, nil
 }
 
 var errObjectIDs = sqlerr.Unsupported("Cast the id to regclass or its kin where it is read, so that its name travels.", "object ids differ between shards, and cannot pass between them as numbers")

@@ -60,7 +60,7 @@ func (a *analysis) isBehindView(n *pg.Node) bool {
 func (b *builder) printStep(node *pg.Node) (*Step, error) {
 	b.restoreViews(node)
 	if len(b.views) == 0 {
-		return b.step(node)
+		return b.step(b.unnameRows(node))
 	}
 	b.guardConversions(node)
 	parts := tree.Any(node, b.isBehindView)
@@ -69,7 +69,7 @@ func (b *builder) printStep(node *pg.Node) (*Step, error) {
 		fence(node)
 	}
 	if !parts {
-		return b.step(node)
+		return b.step(b.unnameRows(node))
 	}
 	if err := b.checkViewParts(); err != nil {
 		return nil, err
@@ -91,7 +91,7 @@ func (b *builder) printStep(node *pg.Node) (*Step, error) {
 	if err != nil {
 		return nil, err
 	}
-	return b.step(node)
+	return b.step(b.unnameRows(node))
 }
 
 // fence keeps PostgreSQL from moving conditions into subqueries, where they would see rows that a security barrier hides.

@@ -2,14 +2,11 @@ package plan
 
 import (
 	"slices"
-	"strings"
 
-	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
-	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
@@ -28,8 +25,6 @@ type wholeRows struct {
 	nodes []*pg.Node
 	// typed says that the row's type matters in one of them.
 	typed bool
-	// renamed says that an alias gives the columns other names.
-	renamed bool
 }
 
 // lostRows returns the rows whose type matters, and was lost in an earlier builder's Program.
@@ -63,8 +58,8 @@ func (b *builder) lostRows(earlier *builder) (found []*wholeRows) {
 		if rows.of == nil || !earlier.losesRow(source, rows.of, slices.ContainsFunc(b.views, func(v scope.View) bool { return v.Holds(source) })) {
 			return true
 		}
-		rows.renamed = !slices.EqualFunc(source.Fields, rows.of.Columns, func(f scope.Field, c catalog.Column) bool { return f.Name == c.Name })
-		if rows.nodes = append(rows.nodes, n); !rows.typed && (rows.renamed || !untyped[n] || b.casts.all != nil) {
+		renamed := !slices.EqualFunc(source.Fields, rows.of.Columns, func(f scope.Field, c catalog.Column) bool { return f.Name == c.Name })
+		if rows.nodes = append(rows.nodes, n); !rows.typed && (renamed || !untyped[n] || b.casts.all != nil) {
 			rows.typed, found = true, append(found, rows)
 		}
 		return true
@@ -81,15 +76,8 @@ func (b *builder) losesRow(s *scope.Source, r *catalog.Relation, inView bool) bo
 }
 
 // castRows gives rows their types. A cast alone would make a row of NULLs where an outer join has none.
-func (b *builder) castRows(lost []*wholeRows) error {
+func (b *builder) castRows(lost []*wholeRows) {
 	for _, rows := range lost {
-		if !b.mayCast(rows.of) {
-			if rows.renamed || b.asksRowType(rows.of) {
-				return sqlerr.Unsupported("Grant the role USAGE on the schemas of the table and of its columns' types.",
-					"a row of %s would lose its type on the way between shards, because this role may not name it", rows.of.Name)
-			}
-			continue
-		}
 		b.castsRows = true
 		for _, n := range rows.nodes {
 			cast := tree.Cast(tree.Clone(n), rows.of.Schema, rows.of.Name)
@@ -97,32 +85,25 @@ func (b *builder) castRows(lost []*wholeRows) error {
 			n.Node = tree.Expr("CASE WHEN $1 IS NOT DISTINCT FROM NULL THEN NULL ELSE $2 END", tree.Clone(n), cast).Node
 		}
 	}
-	return nil
 }
 
-// mayCast reports whether the caller may name a row's type, and those of its domains that the cast must not check.
-func (b *builder) mayCast(r *catalog.Relation) bool {
-	return b.mayName(r.Schema, r.Name) && !slices.ContainsFunc(r.Columns, func(c catalog.Column) bool {
-		return c.Type != c.Base.OID && b.recheckShows(c.Type) && !b.mayAssemble(c.Type)
-	})
-}
-
-// openTypes are the parameters that take an anonymous row as it is: record, "any", anyelement, anyarray and their kin.
-var openTypes = []uint32{pgtype.RecordOID, pgtype.RecordArrayOID, 2276, 2277, 2283, 2776, 5077, 5078, 5079}
-
-// asksRowType reports whether anything in the statement could tell a row of r from an anonymous one with the same fields.
-func (b *builder) asksRowType(r *catalog.Relation) bool {
-	takes := func(f *catalog.Function, wanted func(uint32) bool) bool {
-		return slices.ContainsFunc(f.Arguments, func(a catalog.Argument) bool { return wanted(a.Type) })
+// unnameRows changes those casts, in a step that is about to be printed, so that they need no more rights than the statement.
+func (b *builder) unnameRows(node *pg.Node) *pg.Node {
+	if !b.castsRows {
+		return node
 	}
-	isRow := func(oid uint32) bool {
-		t := b.catalog.TypeByOID(oid)
-		return t != nil && t.Schema == r.Schema && t.Name == r.Name
-	}
-	isOpen := func(oid uint32) bool { return slices.Contains(openTypes, oid) }
-	return slices.ContainsFunc(b.casts.all, func(f *catalog.Function) bool { return takes(f, isRow) }) || tree.Any(b.node, func(n *pg.Node) bool {
-		name := tree.Builtin(n)
-		return name == "pg_typeof" || strings.Contains(name, "populate_record") ||
-			slices.ContainsFunc(b.userFunctions(n), func(f *catalog.Function) bool { return takes(f, isOpen) })
+	var casts []*pg.Node
+	tree.Walk(node, func(n *pg.Node) bool {
+		if n.GetTypeCast().GetLocation() == ownRowCast {
+			casts = append(casts, n)
+		}
+		return true
 	})
+	for _, n := range casts {
+		schema, name := tree.Name(n.GetTypeCast().TypeName.Names)
+		if t := b.catalog.Type(nil, schema, name); t != nil && !b.mayName(schema) {
+			n.Node = b.typeRow(n.GetTypeCast().Arg, t).Node
+		}
+	}
+	return node
 }

@@ -98,4 +98,28 @@ error: INSERT INTO goods (k, g) SELECT k + 1, '-1' FROM goods
 error: UPDATE goods SET k = k + 1, g = 0
 error: UPDATE goods SET k = k + 1, g = NULL
 SELECT k, g, gs FROM goods
+
+-- An outer join's NULL has the domain's type already, so storing it checks nothing.
+CREATE DOMAIN wanted int NOT NULL
+CREATE DOMAIN given text CHECK (VALUE IS NOT NULL)
+CREATE TABLE needs (k int PRIMARY KEY, d wanted, g given)
+CREATE TABLE wants (LIKE needs)
+CREATE TABLE shared (LIKE needs INCLUDING ALL, luck float8)
+sluice: SELECT create_distributed_table('needs', 'k'), create_distributed_table('wants', 'k'), create_reference_table('shared')
+INSERT INTO needs SELECT k, k, k FROM generate_series(1, 8) k
+CREATE VIEW sparse AS SELECT a.k, b.d, b.g FROM needs a LEFT JOIN needs b ON a.k = b.k AND b.d < 4
+CREATE TABLE joined AS TABLE sparse
+CREATE MATERIALIZED VIEW frozen AS TABLE sparse
+REFRESH MATERIALIZED VIEW frozen
+INSERT INTO joined TABLE sparse
+INSERT INTO shared TABLE sparse
+INSERT INTO wants SELECT k + 1, d, g FROM sparse
+INSERT INTO wants SELECT k + 20, (SELECT d FROM needs WHERE k = 0), g FROM frozen
+INSERT INTO wants SELECT k + 30, d, g FROM (SELECT *, pg_sleep(0) FROM sparse LIMIT 9) slept
+UPDATE wants SET k = k + 100
+UPDATE shared SET d = s.d, luck = random() FROM sparse s WHERE s.k = shared.k + 1
+error: INSERT INTO wants SELECT k + 1, d + 0, g FROM sparse
+error: INSERT INTO wants SELECT k + 1, d, g::text FROM sparse
+error: UPDATE shared SET d = s.d + 0, luck = random() FROM sparse s WHERE s.k = shared.k
+TABLE joined UNION ALL TABLE frozen UNION ALL TABLE wants UNION ALL SELECT k, d, g FROM shared
 DROP SCHEMA domains CASCADE
