@@ -36,11 +36,23 @@ func (a *analysis) namedCollations() (names []string, types []uint32) {
 	return names, types
 }
 
+func (s source) isCollated(c *catalog.Column) bool {
+	return c.Collation != "" || s.holdsCollation(c.Type)
+}
+
+// holdsCollation reports whether a type, or any part of it, has another collation than the default.
+func (s source) holdsCollation(oid uint32) bool {
+	if !s.catalog.Collated {
+		return false
+	}
+	t := s.catalog.TypeByOID(oid)
+	return t != nil && (t.Collated || s.holdsCollation(t.Element) || slices.ContainsFunc(t.Fields, s.holdsCollation))
+}
+
 // surveyCollations finds out whether the statement's values may have other collations than the default.
 func (b *builder) surveyCollations() {
 	names, types := b.namedCollations()
-	unknown := b.catalog.Collated && (types != nil || b.traits(b.node).userCode ||
-		slices.ContainsFunc(b.caller.ParamTypes, func(oid uint32) bool { t := b.catalog.TypeByOID(oid); return t != nil && t.Collated }))
+	unknown := b.catalog.Collated && (slices.ContainsFunc(slices.Concat(types, b.caller.ParamTypes), b.holdsCollation) || b.traits(b.node).collates)
 	for _, table := range b.bound.Tables {
 		for _, field := range table.Fields {
 			switch c := field.Column; {

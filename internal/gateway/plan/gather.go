@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -94,6 +95,13 @@ func (b *builder) receive(name string, f fragment) (input, error) {
 		}
 	} else if b.collated && original != nil {
 		// Describing does not tell collations, but a branch that never runs lends them.
+		for i, c := range columns {
+			if t := cmp.Or(domains[i], b.catalog.TypeByOID(c.Type)); t != nil && t.Collated && t.Kind != catalog.Composite {
+				// The type's own would compete with the one that is lent.
+				target := rows.TargetList[i].GetResTarget()
+				target.Val = tree.Expr(`(SELECT $1 COLLATE pg_catalog."default")`, target.Val)
+			}
+		}
 		// Without OFFSET, PostgreSQL can flatten this inside a subquery and then not run it again when an outer value changes.
 		union := tree.Select("SELECT * FROM t WHERE false UNION ALL SELECT OFFSET 0")
 		lender := onlyColumns(tree.Clone(original))

@@ -264,16 +264,6 @@ func (s source) isTemporary(v *pg.RangeVar) bool {
 	return s.catalog.IsTemporary(v.GetSchemaname(), v.GetRelname())
 }
 
-func (s source) isCollated(c *catalog.Column) bool {
-	return c.Collation != "" || s.catalog.Collated && s.isComposite(c.Type)
-}
-
-// isComposite reports whether a type, or the one that it is made from, has fields.
-func (s source) isComposite(oid uint32) bool {
-	t := s.catalog.TypeByOID(oid)
-	return t != nil && (t.Kind == catalog.Composite || s.isComposite(t.Element))
-}
-
 var errSetsAcrossShards = sqlerr.Unsupported("Confine the statement to one shard key. Against recursion a trigger can use pg_trigger_depth().",
 	"a function or trigger that changes a setting cannot run on several shards")
 

@@ -39,7 +39,7 @@ func (b *builder) mergeInPlace(bound *scope.Statement) (fragment, error) {
 func (b *builder) mergeGathered(bound *scope.Statement) (fragment, error) {
 	q, merge := bound.Root, bound.Root.Write.GetMergeStmt()
 	key := b.matchedKey(bound)
-	if key == nil || bound.Overloaded(q.Target.Key().Type) || len(q.Sources) != 2 || q.Unsure || b.collated || merge.WithClause != nil ||
+	if key == nil || bound.Overloaded(q.Target.Key().Type) || len(q.Sources) != 2 || q.Unsure || b.matchesLoosely(bound, key) || merge.WithClause != nil ||
 		hasMergeClause(q, pg.MergeMatchKind_MERGE_WHEN_NOT_MATCHED_BY_SOURCE) || !b.keysCalls(bound, scope.Partition{}) ||
 		slices.ContainsFunc(b.assignedKeys(bound, q), func(expr *pg.Node) bool { return !bound.Same(expr, key) }) {
 		return fragment{}, sqlerr.Unsupported("Match on the shard key and insert that same value, or use INSERT ... ON CONFLICT.",
@@ -69,6 +69,15 @@ func (b *builder) mergeGathered(bound *scope.Statement) (fragment, error) {
 	f, err := b.scatter(place{bound: bound, scattered: true}, q.Write)
 	f.step.Deal = &Deal{Step: in.step, Column: width, Type: keyType}
 	return f, err
+}
+
+// matchesLoosely reports whether the key of a MERGE's source may have a collation under which it equals keys on other shards.
+func (b *builder) matchesLoosely(bound *scope.Statement, key *pg.Node) bool {
+	if family := bound.Root.Target.Relation.KeyColumn().Base.Family(); !b.collated || family != shardkey.String && family != shardkey.Caseless {
+		return false
+	}
+	c := bound.Columns[key.GetColumnRef()]
+	return c == nil || c.Source.Relation == nil || c.Definition == nil || c.Definition.Nondeterministic
 }
 
 // widenKey makes the stored key at the end of some rows a bigint, if it is an integer that comes from a number. That has

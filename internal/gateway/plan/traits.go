@@ -30,6 +30,8 @@ type traits struct {
 	catalogs bool
 	// writes says that rows or the backend's state may change, and userCode that a user's function runs.
 	writes, userCode bool
+	// collates says that a function takes or gives a type that brings its own collation.
+	collates bool
 	// joinsCommit says that the result holds only if shard 0 stays up until the commit: a sequence's
 	// value is given again if its advance is lost, and an advisory lock ends with its backend.
 	joinsCommit bool
@@ -159,6 +161,7 @@ func (s source) addFunction(t *traits, f *catalog.Function) {
 	t.volatile = t.volatile || f.Acts()
 	t.writes = t.writes || f.Writes
 	t.userCode = t.userCode || !f.Builtin()
+	t.collates = t.collates || s.holdsCollation(f.Result) || slices.ContainsFunc(f.Types, s.holdsCollation)
 	t.joinsCommit = t.joinsCommit || f.Draws || f.Holds
 	t.clock = t.clock || f.Clock
 	t.oids = t.oids || f.TakesIDs || slices.ContainsFunc(f.Arguments, func(a catalog.Argument) bool { return NamesObject(a.Type) })

@@ -23,12 +23,9 @@ SELECT k, doc, one, many FROM t ORDER BY k::text COLLATE "en-x-icu" LIMIT 5
 SELECT doc::text, count(*) OVER () FROM (SELECT * FROM t UNION ALL SELECT * FROM t LIMIT 100) u
 SELECT xmlagg(doc ORDER BY k)::text FROM t
 SELECT k, doc::text FROM (SELECT * FROM t ORDER BY k LIMIT 3 FOR UPDATE) l
-CREATE TABLE bare AS SELECT k, doc, docs FROM t
-CREATE TABLE bare_copies AS TABLE bare
-sluice: SELECT create_distributed_table('bare', 'k'), create_reference_table('bare_copies')
-WITH gone AS (DELETE FROM bare WHERE k < 105 RETURNING *) SELECT k, doc::text, docs::text[] FROM gone
+WITH gone AS (DELETE FROM t WHERE k < 105 RETURNING *) SELECT k, doc::text, (one).parts::text[] FROM gone
 UPDATE r SET luck = random(), docs = ARRAY[doc, doc]
-WITH changed AS (UPDATE bare_copies SET k = -k RETURNING *) SELECT k, docs::text[] FROM changed
+WITH changed AS (UPDATE r SET luck = 0 RETURNING *) SELECT n, docs::text[] FROM changed
 SELECT k, r.doc::text, r.docs::text[], (r.one)."The body"::text FROM t JOIN r USING (n)
 
 -- A row or an array with a fragment can be read again, whatever xmloption says.

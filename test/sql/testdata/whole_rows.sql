@@ -31,7 +31,7 @@ SELECT o.id, audit(v), v FROM orders o LEFT JOIN totals v ON v.odd = o.id
 TABLE audited
 SELECT audit(a) FROM audited a
 UPDATE orders o SET note = audit(i) FROM items i WHERE i.id = o.item RETURNING o, i
-MERGE INTO orders o USING items i (id, c) ON o.id = i.id + 5 WHEN MATCHED THEN UPDATE SET note = to_jsonb(i) WHEN NOT MATCHED THEN INSERT VALUES (i.id + 5, 0, pg_typeof(i))
+MERGE INTO orders o USING items i (id, c) ON o.id = i.id + 5 WHEN MATCHED THEN UPDATE SET note = to_jsonb(i) WHEN NOT MATCHED THEN INSERT VALUES (i.id + 5, 0, audit(i))
 TABLE orders
 CREATE TYPE visit AS (n stock, at timestamptz)
 CREATE TABLE dated (id int, at timestamptz, last visit, visits visit[])
