@@ -13,6 +13,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
 // dateTypes are date, timestamp and timestamptz, their ranges and multiranges, and the arrays of all those.
@@ -71,7 +72,7 @@ func (c *Catalog) holds(oid uint32, builtins []uint32) bool {
 }
 
 // MentionsClock reports whether text has one of the words that date and time input takes from the clock.
-func MentionsClock[T string | []byte](text T) bool { return routine.MentionsClock(text) }
+func MentionsClock[T string | []byte](text T) bool { return sqltext.MentionsClock(text) }
 
 // readsOwnClock says why code may take a constant such as 'now' for the shard's own time, or returns "". f is nil for a block.
 func (c *Catalog) readsOwnClock(code *routine.Code, f *Function) string {

@@ -163,8 +163,8 @@ func constantType(s string, t Token) (oid uint32, ok bool) {
 	}
 	switch t.Kind {
 	case String:
-		// The planner must see the literals that read the clock.
-		return 0, !IsClockLiteral(s[t.Start+1 : t.End-1])
+		// The planner must see the literals that may read the clock.
+		return 0, !MentionsClock(s[t.Start+1 : t.End-1])
 	case Decimal:
 		return pgtype.NumericOID, true
 	}
@@ -177,6 +177,33 @@ func constantType(s string, t Token) (oid uint32, ok bool) {
 		return pgtype.Int8OID, n != 1<<31
 	}
 	return pgtype.Int4OID, true
+}
+
+// MentionsClock reports whether text has one of the words that date and time input takes from the clock.
+// Quotes and backslashes may split the word, since arrays, ranges and records remove them first.
+func MentionsClock[T string | []byte](text T) bool {
+	var word [len("yesterday") + 1]byte
+	n := 0
+	for i := 0; i <= len(text); i++ {
+		var c byte
+		if i < len(text) {
+			c = text[i]
+		}
+		switch lower := c | 0x20; {
+		case c == '"' || c == '\\':
+		case 'a' <= lower && lower <= 'z':
+			if n < len(word) {
+				word[n], n = lower, n+1
+			}
+		default:
+			switch string(word[:n]) {
+			case "now", "today", "tomorrow", "yesterday":
+				return true
+			}
+			n = 0
+		}
+	}
+	return false
 }
 
 // IsClockLiteral reports whether a string, read as a date or time, depends on the clock.

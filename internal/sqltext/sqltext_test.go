@@ -33,6 +33,7 @@ var shapeCases = []struct{ first, second, want string }{
 	{"SELECT FROM t WHERE 'a' IN (x, y) AND'a'=z OR x BETWEEN-1 AND y", "SELECT FROM t WHERE 'b' IN (x, y) AND'b'=z OR x BETWEEN-2 AND y", ""},
 	{"SELECT FROM t WHERE k = -2147483649", "SELECT FROM t WHERE k = -2147483648", ""},
 	{"INSERT INTO t VALUES ('2020-01-01')", "INSERT INTO t VALUES ('now')", ""},
+	{"UPDATE t SET during = '[2020-01-01,now)'", "UPDATE t SET during = '[2020-01-02,now)'", ""},
 	{"SELECT FROM t WHERE s = 'a'\n'b' AND u = E'\\'1' /* 1 /* */ */ AND v = $x$1$x$", "SELECT FROM t WHERE s = 'c'\n'b' AND u = E'\\'2' /* 1 /* */ */ AND v = $x$2$x$", ""},
 	{"SELECT 'a'::short, ARRAY['a']::short[]", "SELECT 'b'::short, ARRAY['b']::short[]", ""},
 	{"SELECT $1, 1", "SELECT $1, 2", ""},

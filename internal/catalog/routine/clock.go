@@ -7,35 +7,10 @@ import (
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/sqltext"
 	"google.golang.org/protobuf/proto"
 )
-
-// MentionsClock reports whether text has one of the words that date and time input takes from the clock.
-// Quotes and backslashes may split the word, since arrays, ranges and records remove them first.
-func MentionsClock[T string | []byte](text T) bool {
-	var word [len("yesterday") + 1]byte
-	n := 0
-	for i := 0; i <= len(text); i++ {
-		var c byte
-		if i < len(text) {
-			c = text[i]
-		}
-		switch lower := c | 0x20; {
-		case c == '"' || c == '\\':
-		case 'a' <= lower && lower <= 'z':
-			if n < len(word) {
-				word[n], n = lower, n+1
-			}
-		default:
-			switch string(word[:n]) {
-			case "now", "today", "tomorrow", "yesterday":
-				return true
-			}
-			n = 0
-		}
-	}
-	return false
-}
 
 // IsClockWord reports whether text is one of those words and nothing else.
 func IsClockWord(text string) bool {
@@ -47,7 +22,7 @@ var otherWords = regexp.MustCompile(`\pL[\pL/_]*`)
 // MayBeClock is MentionsClock less prose. Beside such a word a time has only digits, AM or PM, and a zone, unless it is in an array, range or row.
 func MayBeClock(text string) bool {
 	const mostWords = 3
-	if !MentionsClock(text) {
+	if !sqltext.MentionsClock(text) {
 		return false
 	}
 	return strings.ContainsAny(strings.TrimSpace(text)[:1], "{[(") || len(otherWords.FindAllStringIndex(text, mostWords+1)) <= mostWords

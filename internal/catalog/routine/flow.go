@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
 // PL/pgSQL converts a value for its variable with the type's input function, if no cast fits. This file finds
@@ -227,7 +229,7 @@ func (r flowReader) open(i int) {
 		}
 		// A constant has no type for a guard.
 		if constant := soleExpression(Statement("SELECT " + r.text(first, last))).GetAConst(); constant != nil {
-			r.OpensBlindly = r.OpensBlindly || MentionsClock(constant.GetSval().GetSval())
+			r.OpensBlindly = r.OpensBlindly || sqltext.MentionsClock(constant.GetSval().GetSval())
 		} else if position >= 0 && position < len(arguments) {
 			r.expression(Flow{Kind: Default, Targets: arguments[position : position+1]}, first, first, last)
 		}

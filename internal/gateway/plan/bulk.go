@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"encoding/json"
 	"slices"
 	"strconv"
 	"strings"
@@ -122,10 +123,11 @@ func (s source) repeatRow(whole *strings.Builder, row string) {
 	}
 }
 
-// looksLikeClock tells '{now}' and 'today 10:00' from prose, which must not keep a long VALUES from being abridged.
+// looksLikeClock tells '{now}' and 'today 10:00' from prose and JSON objects, which must not keep a long VALUES from being abridged.
 func looksLikeClock(text string) bool {
 	const longest = 48
-	return len(text) <= longest && catalog.MentionsClock(text) && (sqltext.IsClockLiteral(text) || strings.ContainsAny(text, ":{[("))
+	return catalog.MentionsClock(text) && (len(text) <= longest && strings.ContainsAny(text, ":{[(") ||
+		routine.MayBeClock(text) && (text[0] != '{' || !json.Valid([]byte(text))))
 }
 
 // hidesClock reports whether checkTextTimes would have to see an item of an abridged row.
