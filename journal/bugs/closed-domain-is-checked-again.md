@@ -22,6 +22,10 @@ So one program serves every role. The planner no longer asks at each run whether
 
 A call of a PL/pgSQL function, in place of a cast, for each gathered value whose type is in another schema than the statement's tables.
 
+## Still open
+
+`closed-type-is-named`: three other places name a type, and give such a role 0A000 or 42501. They are the text of a view or default, the columns that are read with a view's owner's rights, and the cast that types a write's values when they are computed first. A sample cannot stand in a list of column definitions, and was not tried for the others.
+
 ## Test
 
-`closed_types_test.go` in `test/schema`.
+`closed_types_test.go` in `test/schema`. `TestAClosedTypeInAViewOrAnInsert` shows what is open.

@@ -88,3 +88,14 @@ func TestOtherTypesOfAClosedSchema(t *testing.T) {
 		s.Want(want, all)
 	}
 }
+
+func TestAClosedTypeInAViewOrAnInsert(t *testing.T) {
+	admin, tenant, closed := withClosedSchema(t)
+	admin.RunEach("CREATE TYPE "+closed+".mood AS ENUM ('sad')", "CREATE TABLE hidden (k serial, m mood)", "CREATE TABLE s (k serial, m mood)",
+		"SELECT create_distributed_table('hidden', 'k'), create_distributed_table('s', 'k')", "CREATE VIEW v AS SELECT m, count(*) FROM hidden GROUP BY m",
+		"REVOKE ALL ON hidden FROM "+schemaOf(t), "GRANT ALL ON v, s, s_k_seq TO "+schemaOf(t))
+	for _, sql := range []string{"TABLE v", "INSERT INTO s (m) VALUES ('sad')", "INSERT INTO s (m) SELECT 'sad' FROM s"} {
+		_, err := tenant.Try(sql)
+		testcluster.KnownBug(t, "closed-type-is-named", testcluster.SQLState(err) == "0A000" || testcluster.SQLState(err) == "42501")
+	}
+}
