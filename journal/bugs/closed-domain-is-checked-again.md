@@ -16,7 +16,7 @@ A step named the type that it wanted, which takes that right.
 
 A parameter gets its type by id, and needs none. A step takes a NULL of the type as a sample, and polymorphic functions go by that: `sluice.relabel` for a domain, `sluice.assigned` for a row and `sluice.read_value` for text (`plan/usage.go`). A type is named only if the statement itself names a table or view in its schema.
 
-So one program serves every role. The planner no longer asks at each run whether the caller may name a type, and the refusal of whole rows is gone.
+So one program serves every role. The planner no longer asks at each run whether the caller may name a type, or refuses a whole row whose type matters.
 
 ## Cost
 
@@ -24,7 +24,7 @@ A call of a PL/pgSQL function, in place of a cast, for each gathered value whose
 
 ## Still open
 
-`closed-type-is-named`: three other places name a type, and give such a role 0A000 or 42501. They are the text of a view or default, the columns that are read with a view's owner's rights, and the cast that types a write's values when they are computed first. A sample cannot stand in a list of column definitions, and was not tried for the others.
+`closed-type-is-named`: three other places name a type, and give such a role 0A000 or 42501. They are the text of a view or default, in which PostgreSQL casts each constant and each whole row of a select list, the columns that are read with a view's owner's rights, and the cast that types a write's values when they are computed first. A sample cannot stand in a list of column definitions, and was not tried for the others.
 
 ## Test
 

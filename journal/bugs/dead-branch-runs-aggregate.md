@@ -1,6 +1,6 @@
 # An aggregate is computed in a branch that is never taken
 
-Found by a model testing SQL. It is open. The statement fails, and changes nothing.
+The documents listed it as a difference, without a test. It is open. The statement fails, and changes nothing.
 
 ## How it shows
 
