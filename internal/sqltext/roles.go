@@ -80,7 +80,7 @@ func (p places) query(s *pg.SelectStmt) {
 	p.query(s.Rarg)
 	p.each(s.FromClause, false)
 	p.expr(s.WhereClause, false)
-	if s.GroupClause == nil && s.DistinctClause == nil && !slices.ContainsFunc(s.SortClause, sortsByExpression) {
+	if s.GroupClause == nil && s.DistinctClause == nil && !slices.ContainsFunc(s.SortClause, sortsByExpression) && (s.SortClause == nil || !repeatsName(s.TargetList)) {
 		p.each(s.TargetList, false)
 	}
 	p.having(s.HavingClause)
@@ -91,6 +91,17 @@ func (p places) query(s *pg.SelectStmt) {
 func sortsByExpression(item *pg.Node) bool {
 	by := item.GetSortBy().Node
 	return by.GetColumnRef() == nil && by.GetAConst() == nil
+}
+
+// repeatsName reports whether two items of a select list are given one name. ORDER BY can use it only if they are equal.
+func repeatsName(items []*pg.Node) bool {
+	seen := map[string]bool{}
+	return slices.ContainsFunc(items, func(item *pg.Node) bool {
+		name := item.GetResTarget().GetName()
+		repeated := seen[name]
+		seen[name] = name != ""
+		return repeated
+	})
 }
 
 // having visits the constants that an aggregate is compared with, which cannot be part of what is grouped by.

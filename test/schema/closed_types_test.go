@@ -99,3 +99,12 @@ func TestAClosedTypeInAViewOrAnInsert(t *testing.T) {
 		testcluster.KnownBug(t, "closed-type-is-named", testcluster.SQLState(err) == "0A000" || testcluster.SQLState(err) == "42501")
 	}
 }
+
+func TestAnOperatorOnTheRowsOfAClosedSchema(t *testing.T) {
+	admin, tenant, closed := withClosedSchema(t)
+	admin.RunEach("CREATE TABLE "+closed+".o (k int, v int)", "SELECT create_distributed_table('o', 'k')", "INSERT INTO o VALUES (1, 2), (2, 1)",
+		"CREATE FUNCTION tagged(anyelement, int) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN pg_typeof($1); END'",
+		"CREATE OPERATOR ## (LEFTARG = anyelement, RIGHTARG = int, FUNCTION = tagged)",
+		"CREATE VIEW v AS SELECT max((a ## 1) || ' ' || (b ## 1)) FROM o a JOIN o b ON b.k = a.v", "GRANT SELECT ON v TO "+schemaOf(t))
+	tenant.Want(closed+".o "+closed+".o", "TABLE v")
+}

@@ -120,7 +120,7 @@ func (s source) query(node *pg.Node) (*Query, error) {
 		return nil, err
 	}
 	q := &Query{Describe: s.sql, Command: command(node), Effect: a.effect, Modifies: a.modifies, Stores: a.reach.Stores, Notifies: a.reach.Notifies, Relations: a.relations()}
-	q.spread.source, q.NeedsLiterals = s, slices.ContainsFunc(a.bound.Tables, storesIntervalFields)
+	q.spread.source, q.NeedsLiterals = s, slices.ContainsFunc(a.bound.Tables, s.storesLiterals)
 	q.Locks, q.AsksTime, q.Reached, q.Unsettled = a.locks(), a.asksTime, a.reached(q.Relations), a.unsettled()
 	q.Access, q.Row = a.access()
 	q.Parents, q.Advisory = a.namedParents(), a.transactionLock()
@@ -192,9 +192,29 @@ func (a *analysis) locks() (tables shardwire.Tables) {
 	return tables
 }
 
-func storesIntervalFields(table *scope.Source) bool {
-	return table == table.Query.Target && table.Relation != nil &&
-		slices.ContainsFunc(table.Relation.Columns, func(c catalog.Column) bool { return c.Base.OID == pgtype.IntervalOID && c.Base.Modifier >= 0 })
+// storesLiterals reports whether a table is the target of a write that may tell a quoted literal from a parameter.
+func (s source) storesLiterals(table *scope.Source) bool {
+	if table != table.Query.Target {
+		return false
+	}
+	if table.Relation == nil {
+		return true
+	}
+	write := table.Query.Write
+	sets := assignments(write)
+	return slices.ContainsFunc(table.Relation.Columns, func(c catalog.Column) bool {
+		if c.Base.OID == pgtype.IntervalOID && c.Base.Modifier >= 0 {
+			return true
+		}
+		if c.Type < catalog.FirstUserOID && c.Type != pgtype.IntervalArrayOID {
+			return false
+		}
+		// A part of such a column may be an interval or a domain. A domain checks a parameter even if no row gets it.
+		return slices.ContainsFunc(write.GetInsertStmt().GetCols(), func(n *pg.Node) bool { return n.GetResTarget().Name == c.Name && n.GetResTarget().Indirection != nil }) ||
+			slices.ContainsFunc(sets, func(set assignment) bool {
+				return set.column == c.Name && (set.value == nil || c.Type != c.Base.OID && set.value.GetParamRef() != nil)
+			})
+	})
 }
 
 func command(node *pg.Node) string {
