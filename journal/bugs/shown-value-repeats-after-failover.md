@@ -14,11 +14,11 @@ A draw on shard 0 became durable only with its own transaction's commit. Postgre
 
 The answer to a statement that draws and writes no table waits until all that shard 0 has logged is on two disks. A value that `INSERT ... RETURNING` shows still counts only once its transaction commits, as does one from a function that writes, or from a result too large for the buffer. Waiting there would add a flush to each insert of a `serial`.
 
-A later tester saw that the value is shown without that wait if a later statement of its batch fails. Five failovers after that repeated no value.
+A later tester read that an error skips that wait, since the backend that would tell the WAL's position has failed. Its script, with the error in a later statement, repeated no value, and for a while the manual only allowed for it. An error in a later row of the same statement did repeat one, every time. The node now takes the position on a connection of its own, or with the rollback if that follows at once.
 
 ## Cost
 
-`SELECT nextval` inside a transaction block waits for a flush and a standby, unless nothing has been logged since the last one.
+`SELECT nextval` inside a transaction block waits for a flush and a standby, unless nothing has been logged since the last one. So does the error of a request that has such a statement.
 
 ## Test
 

@@ -303,7 +303,8 @@ func (c *Core) conclude(b *Branch) bool {
 	switch {
 	case b.outbox.last && b.txn.open:
 		// The end of the stream says that the locks are gone.
-		c.run(b, forAnswering, Job{End: Rollback, WantsLSN: b.txn.drew && kind == shardwire.None})
+		shows := kind == shardwire.None || kind == shardwire.Failed && slices.ContainsFunc(r.Statements, drawsForClient)
+		c.run(b, forAnswering, Job{End: Rollback, WantsLSN: b.txn.drew && shows})
 		return false
 	case b.outbox.last && b.gid != nil && kind != shardwire.Unknown:
 		c.run(b, forAnswering, Job{Begin: BeginOwn, End: RollbackPrepared, GID: b.gid})

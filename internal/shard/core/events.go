@@ -195,7 +195,8 @@ type Job struct {
 	Watched int
 	// Settle runs deferred triggers, after closing cursors if RanCode.
 	Settle, RanCode bool
-	// WantsLocks, WantsXid and WantsLSN ask for those parts of the Result. That LSN is the end of all that has been logged.
+	// WantsLocks, WantsXid and WantsLSN ask for those parts of the Result. That LSN is the end of all that has been logged,
+	// and comes also if a statement has Failed.
 	WantsLocks, WantsXid, WantsLSN bool
 	End                            End
 	At                             timestamp.Timestamp

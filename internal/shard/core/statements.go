@@ -248,7 +248,7 @@ func (c *Core) runStatements(b *Branch) bool {
 		job.WantsLocks, job.WantsXid = false, false
 	case b.end < len(r.Statements) || r.Then == shardwire.Keep:
 		t.defers = t.unsettled && t.base == nil && r.Flags.Has(shardwire.Deferrable)
-		job.WantsLSN = b.end == len(r.Statements) && slices.ContainsFunc(r.Statements, drawsForClient)
+		job.WantsLSN = r.Then == shardwire.Keep && slices.ContainsFunc(r.Statements[:b.end], drawsForClient)
 	case r.Then == shardwire.Release:
 		if !t.changed {
 			job.End = Rollback

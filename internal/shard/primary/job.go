@@ -197,6 +197,11 @@ func (b *branch) completeResult() {
 	case landed && result.Mark == nil:
 		result.Mark, result.LSN, err = t.spareMark()
 		result.Failure = nil
+	case job.WantsLSN && job.Statements != nil && result.Failure != nil && result.Failure.Kind == shardwire.Failed:
+		var lost error
+		if _, result.LSN, lost = t.spareMark(); lost != nil {
+			result.Failure = lostConnection()
+		}
 	}
 	if landed && job.ChangesSchema && err == nil {
 		result.Schema, err = t.readSchema()
