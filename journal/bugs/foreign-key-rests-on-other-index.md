@@ -12,12 +12,14 @@ PostgreSQL binds a key to the fitting index with the lowest OID, and the rebuild
 
 ## Fix
 
-Where a new key has a choice of indexes, the gateway compares the shards' choices, and refuses if they differ. Binding it anew would mean rewriting three catalogs by hand, and asking every shard at the drop would leave neither index droppable.
+Where a new key has a choice of indexes, the gateway compares the shards' choices. If they differ, the others move the key to shard 0's index, in the three catalogs that `REINDEX CONCURRENTLY` changes for the same purpose.
+
+The first fix refused such a key, which PostgreSQL accepts. Asking every shard at the drop would have left neither index droppable.
 
 ## Cost
 
-Such a key needs the spare index dropped or rebuilt first. A key that an earlier release has made stays as it is; drop it and add it again.
+A round trip for a key that has a choice, and another if it must move. It is still refused if the two indexes differ in an operator class or a collation, since its operators come from the index, or if one is part of a partitioned index. A key that an earlier release has made stays as it is; drop it and add it again.
 
-## Test
+## Tests
 
-`TestAForeignKeyRestsOnOneIndexEverywhere` in `test/schema`.
+`TestAForeignKeyRestsOnOneIndexEverywhere` and `TestAForeignKeyWhoseIndexesCompareDifferently` in `test/schema`.

@@ -18,6 +18,14 @@
 - A named constraint in a schema that the caller may not use is left out on the other shards. Failing there would break functions with `SECURITY DEFINER` that work today.
 - Within one statement, a trigger's deferral on one shard does not reach the rows that the statement writes on another.
 
+Three ways to follow a name in a closed schema were worked out, and none was built.
+
+| Way | Fault |
+| --- | --- |
+| Follow it as the superuser, or as the table's owner | `IMMEDIATE` runs the waiting checks, and before PostgreSQL 18 an exclusion constraint's expressions run as the current role. Leaving those out by name is not safe, since the statement looks names up in a later catalog than the test does. |
+| Follow only `DEFERRED` so, which runs nothing | The usual function defers and then checks. The other shards would stay deferred, where today they end up right. |
+| Check `ALL` in a subtransaction, and keep only that constraint's error | Another's violation can come first and hide it, and the mode would not change. |
+
 Refusing such code was no choice: the usual function defers, writes one key's rows and returns, and always got right answers.
 
 **Tests.** `constraints.sql` in `test/sql`, and `TestSetConstraintsInAFunctionThatAlsoUsesATable` in `test/transactions`. `TestAHandlerOfAConstraintThatAnotherShardBreaks` is expected to fail.

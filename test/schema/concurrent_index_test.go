@@ -159,19 +159,42 @@ func TestAConcurrentDropOfAnIndexThatIsJustBeingMade(t *testing.T) {
 
 func TestNoTableCopiesWhatAnotherShardIsRebuilding(t *testing.T) {
 	s, other := begin(t), open(t, 1)
-	s.RunEach("CREATE TABLE built (k int)", "SELECT create_distributed_table('built', 'k')", "CREATE UNIQUE INDEX once ON built (k)")
-	table, obstacle := schemaOf(t)+".built", onShard(t, cluster, 1)
-	obstacle.Run("BEGIN; LOCK %s IN ROW EXCLUSIVE MODE", table)
-	rebuilt := s.Start("REINDEX INDEX CONCURRENTLY once")
-	onShard(t, cluster, 1).Await("1", waitingBuilds, table)
-	const like = "CREATE TABLE alike (LIKE built INCLUDING ALL)"
+	s.RunEach("CREATE TABLE built (k int PRIMARY KEY, v int)", "SELECT create_distributed_table('built', 'k')", "CREATE UNIQUE INDEX once ON built (k, v)")
+	table := schemaOf(t) + ".built"
 	other.Run("SET sluice.retry_timeout = '1ms'")
-	other.Fails("40001", like)
-	obstacle.Run("ROLLBACK")
-	_, err := rebuilt()
-	testcluster.Check(t, err)
-	other.RunEach("RESET sluice.retry_timeout", like)
-	onShard(t, cluster, 1).Want("alike_k_idx true", indexesOf, schemaOf(t)+".alike")
+	for _, shard := range []int{1, 0} {
+		obstacle := onShard(t, cluster, shard)
+		obstacle.Run("BEGIN; LOCK %s IN ROW EXCLUSIVE MODE", table)
+		rebuilt := onShard(t, cluster, shard).Start("REINDEX TABLE CONCURRENTLY %s", table) // as if the others had finished
+		onShard(t, cluster, shard).Await("1", waitingBuilds, table)
+		for _, partitions := range []string{"", "PARTITION BY HASH (k)"} {
+			other.Run("CREATE TABLE alike (LIKE built INCLUDING ALL) %s; SELECT create_distributed_table('alike', 'k')", partitions)
+			for shard := range cluster.Shards() {
+				onShard(t, cluster, shard).Want("alike_k_v_idx true, alike_pkey true", indexesOf, schemaOf(t)+".alike")
+			}
+			other.Run("DROP TABLE alike")
+		}
+		obstacle.Run("ROLLBACK")
+		_, err := rebuilt()
+		testcluster.Check(t, err)
+	}
+}
+
+func TestCopiedIndexesHaveTheSameNamesEverywhere(t *testing.T) {
+	s := begin(t)
+	s.RunEach("CREATE TABLE built (k int, v int)", "SELECT create_distributed_table('built', 'k')", "CREATE UNIQUE INDEX strict ON built (k, v)", "CREATE INDEX loose ON built (k, v)",
+		"ALTER TABLE built ADD CONSTRAINT elder UNIQUE (k) WITH (fillfactor = 50), ADD CONSTRAINT younger UNIQUE (k) DEFERRABLE")
+	// As if the statements had failed on the other shards.
+	onShard(t, cluster, 0).RunEach("REINDEX INDEX CONCURRENTLY "+schemaOf(t)+".strict", "REINDEX INDEX CONCURRENTLY "+schemaOf(t)+".elder")
+	s.Run("CREATE TABLE alike (LIKE built INCLUDING ALL); SELECT create_distributed_table('alike', 'k')")
+	s.Run("DROP INDEX alike_k_v_idx1; ALTER TABLE alike DROP CONSTRAINT alike_k_key")
+	for shard := range cluster.Shards() {
+		s.Want("INSERT 0 1", "INSERT INTO alike VALUES (%d, 0), (%[1]d, 1) ON CONFLICT (k) DO NOTHING", s.keyOn(shard))
+	}
+	s.Run("ALTER TABLE alike DROP CONSTRAINT alike_k_key1")
+	for shard := range cluster.Shards() {
+		s.Want("INSERT 0 1", "INSERT INTO alike VALUES (%d, 0) ON CONFLICT DO NOTHING", s.keyOn(shard))
+	}
 }
 
 func TestACopyThatARebuildHasMadeValidGoes(t *testing.T) {
@@ -225,9 +248,27 @@ func TestAForeignKeyRestsOnOneIndexEverywhere(t *testing.T) {
 	// As if the statement had failed on the other shards.
 	onShard(t, cluster, 0).Run("REINDEX INDEX CONCURRENTLY %s.elder", schemaOf(t))
 	const add = "ALTER TABLE t ADD FOREIGN KEY (k) REFERENCES twinned (k)"
-	s.refuses(add, inBlock(add), "CREATE TABLE referring (k int REFERENCES twinned (k))")
-	s.RunEach("REINDEX INDEX CONCURRENTLY elder", add)
-	s.Fails("23503", fmt.Sprintf("INSERT INTO t VALUES (%d)", s.keyOn(1)))
+	for _, sql := range []string{add, inBlock(add), "CREATE TABLE referring (k int REFERENCES twinned (k)); SELECT create_distributed_table('referring', 'k')"} {
+		s.Run(sql)
+	}
+	s.Fails("2BP01", "DROP INDEX younger")
+	s.RunEach("DROP INDEX CONCURRENTLY elder", "REINDEX INDEX CONCURRENTLY younger")
+	for shard := range cluster.Shards() {
+		onShard(t, cluster, shard).Want("younger true", indexesOf, schemaOf(t)+".twinned")
+		s.Fails("23503", fmt.Sprintf("INSERT INTO t VALUES (%d)", s.keyOn(shard)), fmt.Sprintf("INSERT INTO referring VALUES (%d)", s.keyOn(shard)))
+	}
+	s.Run("DROP INDEX younger CASCADE")
+	s.Want("INSERT 0 50", "INSERT INTO t SELECT generate_series(1, 50)")
+}
+
+func TestAForeignKeyWhoseIndexesCompareDifferently(t *testing.T) {
+	s := begin(t)
+	s.RunEach("CREATE TABLE twinned (word text)", "SELECT create_reference_table('twinned')", "CREATE UNIQUE INDEX elder ON twinned (word)",
+		"CREATE UNIQUE INDEX younger ON twinned (word text_pattern_ops)")
+	onShard(t, cluster, 0).Run("REINDEX INDEX CONCURRENTLY %s.elder", schemaOf(t))
+	const create = "CREATE TABLE referring (word text REFERENCES twinned (word))"
+	s.refuses(create)
+	s.RunEach("REINDEX INDEX CONCURRENTLY elder", create)
 }
 
 func TestAConcurrentIndexThatFixesTheTime(t *testing.T) {

@@ -132,6 +132,69 @@ BEGIN
   PERFORM sluice.settle_scaffolds();
 END $$;
 
+-- A table's indexes from the oldest on, each with its definition apart from its name.
+CREATE FUNCTION sluice.index_shapes(target regclass, token bytea) RETURNS jsonb LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  RETURN (SELECT coalesce(jsonb_agg(jsonb_build_object('Name', relname,
+      'Definition', replace(pg_get_indexdef(indexrelid), ' INDEX ' || quote_ident(relname) || ' ON ', ' '),
+      'Constraint', (SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conindid = indexrelid AND contype <> 'f')) ORDER BY indexrelid), '[]')
+    FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = target);
+END $$;
+
+-- Takes an object with a new table's indexes. Each gets the name that is its value, or is dropped if that is null.
+CREATE FUNCTION sluice.align_indexes(target regclass, names jsonb, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+DECLARE
+  command text;
+BEGIN
+  PERFORM sluice.authorize(token);
+  -- Two may have to swap their names, so all give up theirs first.
+  FOREACH command IN ARRAY ARRAY(
+    SELECT step FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN jsonb_each_text(names) ON key = relname AND value IS DISTINCT FROM key,
+      concat('sluice_aligning_', indexrelid) spare, unnest(CASE WHEN value IS NULL THEN ARRAY['DROP INDEX ' || indexrelid::regclass]
+        ELSE ARRAY[format('ALTER INDEX %s RENAME TO %I', indexrelid::regclass, spare), format('ALTER INDEX %s.%I RENAME TO %I', relnamespace::regnamespace, spare, value)]
+      END) WITH ORDINALITY AS steps (step, turn)
+    WHERE indrelid = target ORDER BY turn)
+  LOOP
+    EXECUTE command;
+  END LOOP;
+EXCEPTION WHEN dependent_objects_still_exist THEN
+  RAISE serialization_failure USING MESSAGE = format('a key of %s rests on an index that is being rebuilt', target);
+END $$;
+
+-- The foreign keys that the transaction has written, each with the index on which it rests.
+CREATE FUNCTION sluice.key_indexes(token bytea) RETURNS jsonb LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  RETURN (SELECT jsonb_agg(key ORDER BY key) FROM pg_constraint, jsonb_build_object('relation', conrelid::regclass, 'name', conname, 'index', conindid::regclass) key
+    WHERE CASE WHEN contype = 'f' AND age(xmin) <= 0 THEN sluice.is_own(xmin) END);
+END $$;
+
+-- Takes what key_indexes gave on shard 0, and moves the keys to those indexes, as REINDEX CONCURRENTLY moves them to its copy.
+-- A key stays if its index compares otherwise, or belongs to a partitioned one.
+CREATE FUNCTION sluice.move_keys(chosen jsonb, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+DECLARE
+  k record;
+BEGIN
+  PERFORM sluice.authorize(token);
+  FOR k IN SELECT c.oid, conindid AS source, wanted.indexrelid AS target FROM jsonb_to_recordset(chosen) AS f (relation text, name name, index text)
+    JOIN pg_constraint c ON (conrelid, conname, contype) = (to_regclass(f.relation), f.name, 'f') JOIN pg_index own ON own.indexrelid = conindid
+    JOIN pg_index wanted ON wanted.indexrelid = to_regclass(f.index) AND wanted.indexrelid <> conindid AND wanted.indrelid = confrelid
+    WHERE wanted.indisvalid AND wanted.indisunique AND wanted.indimmediate AND wanted.indpred IS NULL
+      AND NOT EXISTS (SELECT FROM pg_class WHERE oid IN (conindid, wanted.indexrelid) AND (relkind <> 'i' OR relispartition))
+      AND sluice.index_keys(own) = sluice.index_keys(wanted)
+  LOOP
+    UPDATE pg_constraint SET conindid = k.target WHERE oid = k.oid;
+    UPDATE pg_trigger SET tgconstrindid = k.target WHERE tgconstraint = k.oid AND tgconstrindid = k.source;
+    UPDATE pg_depend SET refobjid = k.target WHERE (classid, objid, refclassid, refobjid) = ('pg_constraint'::regclass, k.oid, 'pg_class'::regclass, k.source);
+  END LOOP;
+END $$;
+
+-- An index's key columns in the table's order, each with its operator class and collation.
+CREATE FUNCTION sluice.index_keys(i pg_index) RETURNS text[] LANGUAGE sql IMMUTABLE
+  RETURN ARRAY(SELECT format('%s %s %s', (i.indkey)[n], (i.indclass)[n], (i.indcollation)[n]) FROM generate_series(0, i.indnkeyatts - 1) n ORDER BY 1);
+REVOKE EXECUTE ON FUNCTION sluice.index_keys FROM PUBLIC;
+
 -- Earlier releases built under the index's own name, and on shard 0 last. These two let an upgrade find what such a build has left.
 CREATE FUNCTION sluice.index_names(token bytea) RETURNS jsonb LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN

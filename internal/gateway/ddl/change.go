@@ -214,7 +214,10 @@ func (c *change) apply(k kind, onFirst, onOthers []shardwire.Statement) error {
 	if err := c.retireRevived(append([]reply{revived}, replies[revivedAt]...)); err != nil {
 		return err
 	}
-	if err := c.checkKeyIndexes(); err != nil {
+	if err := c.alignCopiedIndexes(); err != nil {
+		return err
+	}
+	if err := c.alignKeyIndexes(); err != nil {
 		return err
 	}
 	if err := c.checkLookups(); err != nil {

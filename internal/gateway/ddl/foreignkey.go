@@ -92,14 +92,9 @@ func (c *change) explainUnmoved(err error) error {
 
 var placing = regexp.MustCompile(`(?i)create_(distributed|reference)_table|\battach\s+partition\b`)
 
-// keyIndexesSQL lists the foreign keys that the transaction has written, each with the index on which it rests.
-const keyIndexesSQL = `SELECT pg_catalog.array_agg(line ORDER BY line) FROM pg_catalog.pg_constraint,
-	pg_catalog.concat_ws(' ', conrelid::pg_catalog.regclass, conname, conindid::pg_catalog.regclass) line
-	WHERE CASE WHEN contype OPERATOR(pg_catalog.=) 'f' AND pg_catalog.age(xmin) OPERATOR(pg_catalog.<=) 0 THEN sluice.is_own(xmin) END`
-
-// checkKeyIndexes refuses a key that rests on another index on each shard, since a DROP would then reach it on some only.
+// alignKeyIndexes has each new key rest on the same index on all shards, or a DROP would reach it on some only.
 // PostgreSQL takes the oldest that fits, and a REINDEX CONCURRENTLY that has not ended makes that differ.
-func (c *change) checkKeyIndexes() error {
+func (c *change) alignKeyIndexes() error {
 	var parent *catalog.Relation
 	for _, r := range c.after.Relations() {
 		if old := c.before.RelationByOID(r.OID); old != nil && old.Fingerprint == r.Fingerprint {
@@ -114,8 +109,13 @@ func (c *change) checkKeyIndexes() error {
 	if parent == nil {
 		return nil
 	}
-	found, err := c.send(c.all(), sql(keyIndexesSQL))
+	found, err := c.send(c.all(), privileged("key_indexes"))
 	if err != nil || alike(found[0]) {
+		return err
+	}
+	chosen := found[0][0]
+	found, err = c.send(c.others(), privileged("move_keys", chosen.value()), privileged("key_indexes"))
+	if err != nil || alike(append(found[1], chosen)) {
 		return err
 	}
 	return sqlerr.Unsupported("Drop the spare index, or rebuild it with REINDEX INDEX CONCURRENTLY.",

@@ -92,44 +92,18 @@ func (c *change) pause(began time.Time) error {
 	return c.do(first, sql("SELECT pg_catalog.pg_sleep(0.05)"))
 }
 
-// likeIndexes is the bit of INCLUDING INDEXES in a LIKE clause's options.
-const likeIndexes = 1 << 6
-
-// indexesSQL names the indexes of a table.
-const indexesSQL = `SELECT pg_catalog.array_agg(indexname ORDER BY indexname) FROM pg_catalog.pg_indexes
-	WHERE schemaname OPERATOR(pg_catalog.=) $1 AND tablename OPERATOR(pg_catalog.=) $2`
-
-// checkCopiedIndexes follows a statement that may have copied a table's scaffolds, which only some shards have.
+// checkCopiedIndexes follows a statement that may have copied an index that is being built or dropped.
 func (c *change) checkCopiedIndexes() (err error) {
-	var busy error
 	tree.Walk(c.Tree, func(n *pg.Node) bool {
-		like := n.GetTableLikeClause()
-		if source := c.relation(like.GetRelation()); err == nil && source != nil && like.Options&likeIndexes != 0 {
-			busy = txn.Restart("an index of " + source.Name + " is being built")
+		if source := c.relation(n.GetTableLikeClause().GetRelation()); err == nil && source != nil && copiesIndexes(n) {
 			var found reply
 			if found, err = c.ask(privileged("list_scaffolds", fmt.Sprint(source.OID), "")); found.value() != "" {
-				err = busy
+				err = txn.Restart("an index of " + source.Name + " is being built")
 			}
 		}
 		return err == nil
 	})
-	if err != nil || busy == nil {
-		return err
-	}
-	// Shard 0 does not show what REINDEX is doing on another.
-	for _, r := range c.after.Relations() {
-		if c.before.RelationByOID(r.OID) != nil || r.Kind == catalog.Sequence {
-			continue
-		}
-		names, err := c.send(c.all(), sql(indexesSQL, r.Schema, r.Name))
-		if err != nil {
-			return err
-		}
-		if !alike(names[0]) {
-			return busy
-		}
-	}
-	return nil
+	return err
 }
 
 // retireRevived takes each shard's answer to sluice.revived_copies. Those indexes that all shards have are users' own.
