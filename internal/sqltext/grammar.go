@@ -18,7 +18,7 @@ import (
 //
 //   - before 17, a word of laterKeywords, which is a plain name there, and \v in an E string, which is a v;
 //   - before 16, a number with a radix or underscores, which is an error;
-//   - in 18, the new syntax of since18, and OLD and NEW in RETURNING, which package plan sees to.
+//   - in 18, the new syntax of since18 and of notnull.go, and OLD and NEW in RETURNING, which package plan sees to.
 //
 // Other new syntax takes no meaning from older text, and an older shard rejects it itself.
 const parserVersion = 17

@@ -31,6 +31,14 @@ func TestParseFollowsTheShardsVersion(t *testing.T) {
 		{18, `CREATE TABLE t (a int CHECK (a > 0) NOT ENFORCED)`, `0A000`},
 		{18, `CREATE TABLE t (PRIMARY KEY (a, b WITHOUT OVERLAPS))`, `0A000`},
 		{18, `DELETE FROM t RETURNING WITH (OLD AS o) o.a`, `0A000`},
+		{18, `CREATE TABLE t (NOT NULL a, CONSTRAINT n not null"B c" NO INHERIT, d int NOT NULL NO INHERIT CHECK (NOT NULL OR d > 0))`,
+			`CREATE TABLE t (NOT NULL (a), CONSTRAINT n NOT NULL ("B c") NO INHERIT, d int NOT NULL NO INHERIT CHECK`},
+		{18, `ALTER TABLE t ADD NOT NULL no, ADD b int CONSTRAINT n NOT NULL NO INHERIT`, `ALTER TABLE t ADD NOT NULL (no), ADD COLUMN b int CONSTRAINT n NOT NULL NO INHERIT`},
+		{18, `ALTER TABLE t ADD NOT NULL a NOT VALID`, `42601`},
+		{18, `ALTER TABLE t ADD NOT NULL a NO INHERIT NOT VALID`, `42601`},
+		{18, `CREATE TABLE t (NOT NULL user)`, `42601`},
+		{18, `SELECT a IS NOT NULL NO INHERIT`, `42601`},
+		{17, `CREATE TABLE t (NOT NULL a)`, `42601`},
 		{18, `SELECT virtual FROM t WHERE`, `42601`},
 	} {
 		got := reading(c.version, c.text)
@@ -46,7 +54,8 @@ func reading(version int, text string) string {
 	if err != nil {
 		return sqlerr.From(err).Code + " " + sqlerr.From(err).Message
 	}
-	printed, err := pg.Deparse(&pg.ParseResult{Stmts: statements})
+	empty, _ := pg.Parse("")
+	printed, err := pg.Deparse(&pg.ParseResult{Version: empty.Version, Stmts: statements})
 	if err != nil {
 		return err.Error()
 	}

@@ -36,6 +36,11 @@ func Parse(s string) ([]*pg.RawStmt, error) {
 	}
 	tree, err := pg.Parse(translated.text)
 	if e, ok := errors.AsType[*parser.Error](err); ok {
+		if version > parserVersion {
+			if tree := parseNotNulls(s); tree != nil {
+				return tree.Stmts, nil
+			}
+		}
 		return nil, translated.explain(s, fromParser(e, version), version)
 	}
 	if err != nil {

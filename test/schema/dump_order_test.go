@@ -1,6 +1,7 @@
 package schema_test
 
 import (
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -119,4 +120,23 @@ func TestADumpsTriggerMayUseATableThatIsStillPlain(t *testing.T) {
 	s.refuses(insert)
 	s.RunEach("SELECT create_distributed_table('placed_later', 'k')", insert)
 	s.placed("placed_later", "k", 9)
+}
+
+// For these, the pg_dump of 18 writes syntax that is new there.
+func TestADumpRestoresNotNullThatIsNotInherited(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1})
+	s := c.Session(t, 0)
+	s.Run(`CREATE SCHEMA app; CREATE TABLE app.events (id int, "A note" text, kind int); SELECT create_distributed_table('app.events', 'id');
+		CREATE TABLE app.recent (PRIMARY KEY (id)) INHERITS (app.events); ALTER TABLE app.recent RENAME TO latest; ALTER TABLE app.latest ALTER "A note" SET NOT NULL;
+		ALTER TABLE ONLY app.events ALTER kind SET NOT NULL; INSERT INTO app.latest SELECT g, 'x', 1 FROM generate_series(1, 20) g`)
+	const constraints = "SELECT conrelid::regclass::text, conname, pg_get_constraintdef(oid) FROM pg_constraint WHERE connamespace = 'app'::regnamespace ORDER BY 1, 2"
+	before, dump := s.Run(constraints), filepath.Join(t.TempDir(), "dump")
+	tool(t, nil, "pg_dump", "-f", dump, c.DSNs()[0])
+	s.Run("DROP SCHEMA app CASCADE")
+	tool(t, nil, "psql", "-Xq", "-v", "ON_ERROR_STOP=1", "-f", dump, c.DSNs()[0])
+	s.Want(before, constraints)
+	s.Want("20", "SELECT count(*) FROM app.events")
+	for id := 21; id < 30; id++ {
+		s.Fails("23502", fmt.Sprintf("INSERT INTO app.latest VALUES (%d, NULL, 1)", id), fmt.Sprintf("INSERT INTO app.events VALUES (%d, 'x', NULL)", id))
+	}
 }
