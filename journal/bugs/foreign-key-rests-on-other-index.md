@@ -16,10 +16,12 @@ Where a new key has a choice of indexes, the gateway compares the shards' choice
 
 The first fix refused such a key, which PostgreSQL accepts. Asking every shard at the drop would have left neither index droppable.
 
+`ATTACH PARTITION` and an index on a partitioned table choose among a partition's equal indexes by the same order. Dropping the partitioned index would then have left each shard another twin. For unique indexes that is now compared too, and refused, since moving an attachment has no model in PostgreSQL. Twins that are not unique change no answer.
+
 ## Cost
 
 A round trip for a key that has a choice, and another if it must move. It is still refused if the two indexes differ in an operator class or a collation, since its operators come from the index, or if one is part of a partitioned index. A key that an earlier release has made stays as it is; drop it and add it again.
 
 ## Tests
 
-`TestAForeignKeyRestsOnOneIndexEverywhere` and `TestAForeignKeyWhoseIndexesCompareDifferently` in `test/schema`.
+`TestAForeignKeyRestsOnOneIndexEverywhere`, `TestAPartitionAttachesOneIndexEverywhere` and `TestAForeignKeyWhoseIndexesCompareDifferently` in `test/schema`.

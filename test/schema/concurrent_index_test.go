@@ -271,6 +271,21 @@ func TestAForeignKeyWhoseIndexesCompareDifferently(t *testing.T) {
 	s.RunEach("REINDEX INDEX CONCURRENTLY elder", create)
 }
 
+func TestAPartitionAttachesOneIndexEverywhere(t *testing.T) {
+	s := begin(t)
+	s.RunEach("CREATE TABLE parted (k int) PARTITION BY LIST (k)", "CREATE TABLE twinned (k int)", "SELECT create_distributed_table('parted', 'k'), create_distributed_table('twinned', 'k')",
+		"CREATE UNIQUE INDEX elder ON twinned (k)", "CREATE UNIQUE INDEX younger ON twinned (k)")
+	const attach, index = "ALTER TABLE parted ATTACH PARTITION twinned DEFAULT", "CREATE UNIQUE INDEX whole ON parted (k)"
+	for _, steps := range [][2]string{{attach, index}, {index, attach}} {
+		// As if the statement had failed on the other shards.
+		onShard(t, cluster, 0).Run("REINDEX INDEX CONCURRENTLY %s.elder", schemaOf(t))
+		s.Run(steps[0])
+		s.refuses(steps[1])
+		s.RunEach("REINDEX INDEX CONCURRENTLY elder", steps[1])
+		s.RunEach("ALTER TABLE parted DETACH PARTITION twinned", "DROP INDEX whole", "REINDEX INDEX CONCURRENTLY younger")
+	}
+}
+
 func TestAConcurrentIndexThatFixesTheTime(t *testing.T) {
 	s := begin(t)
 	s.RunEach("CREATE TABLE t (k int, at timestamptz, word text)", "SELECT create_distributed_table('t', 'k')", "CREATE INDEX CONCURRENTLY said ON t (k) WHERE word = 'now'")

@@ -1,10 +1,13 @@
 package ddl
 
 import (
+	"slices"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
 // placeAttached moves a plain table's rows before it becomes a partition of a distributed
@@ -30,5 +33,30 @@ func (c *change) placeAttached() error {
 		return err
 	}
 	c.before, c.messages = c.after, nil
+	return nil
+}
+
+// attachedIndexesSQL lists the indexes that the transaction has attached to partitioned ones.
+const attachedIndexesSQL = `SELECT pg_catalog.array_agg(line ORDER BY line) FROM pg_catalog.pg_inherits i,
+	pg_catalog.concat_ws(' ', inhrelid::pg_catalog.regclass, inhparent::pg_catalog.regclass) line
+	WHERE CASE WHEN pg_catalog.age(i.xmin) OPERATOR(pg_catalog.<=) 0 THEN sluice.is_own(i.xmin) END`
+
+// checkAttachedIndexes refuses if the shards have attached different ones of a partition's equal unique indexes; see alignKeyIndexes.
+func (c *change) checkAttachedIndexes() error {
+	for _, r := range c.after.Relations() {
+		if r.Parent == 0 || !slices.ContainsFunc(r.Unique, func(u catalog.Unique) bool { return hasChoice(r, u.Columns) }) {
+			continue
+		}
+		for above := r; above != nil; above = c.after.RelationByOID(above.Parent) {
+			if !c.redefined(above) {
+				continue
+			}
+			found, err := c.send(c.all(), sql(attachedIndexesSQL))
+			if err != nil || alike(found[0]) {
+				return err
+			}
+			return sqlerr.Unsupported(spareIndexHint, "%s has several indexes that could be attached, and the shards would not choose the same", r.Name)
+		}
+	}
 	return nil
 }

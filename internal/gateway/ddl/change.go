@@ -217,6 +217,9 @@ func (c *change) apply(k kind, onFirst, onOthers []shardwire.Statement) error {
 	if err := c.alignCopiedIndexes(); err != nil {
 		return err
 	}
+	if err := c.checkAttachedIndexes(); err != nil {
+		return err
+	}
 	if err := c.alignKeyIndexes(); err != nil {
 		return err
 	}

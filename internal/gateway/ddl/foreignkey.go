@@ -97,11 +97,11 @@ var placing = regexp.MustCompile(`(?i)create_(distributed|reference)_table|\batt
 func (c *change) alignKeyIndexes() error {
 	var parent *catalog.Relation
 	for _, r := range c.after.Relations() {
-		if old := c.before.RelationByOID(r.OID); old != nil && old.Fingerprint == r.Fingerprint {
+		if !c.redefined(r) {
 			continue
 		}
 		for _, k := range r.ForeignKeys {
-			if p := c.after.RelationByOID(k.Parent); p != nil && hasChoice(p, k) {
+			if p := c.after.RelationByOID(k.Parent); p != nil && hasChoice(p, k.ParentColumns) {
 				parent = p
 			}
 		}
@@ -118,15 +118,22 @@ func (c *change) alignKeyIndexes() error {
 	if err != nil || alike(append(found[1], chosen)) {
 		return err
 	}
-	return sqlerr.Unsupported("Drop the spare index, or rebuild it with REINDEX INDEX CONCURRENTLY.",
-		"%s has several indexes for the foreign key, and the shards would not choose the same", parent.Name)
+	return sqlerr.Unsupported(spareIndexHint, "%s has several indexes for the foreign key, and the shards would not choose the same", parent.Name)
 }
 
-// hasChoice reports whether several of a table's indexes may serve a key that refers to it.
-func hasChoice(parent *catalog.Relation, k catalog.ForeignKey) bool {
+const spareIndexHint = "Drop the spare index, or rebuild it with REINDEX INDEX CONCURRENTLY."
+
+// redefined reports whether the statement has made or changed a relation.
+func (c *change) redefined(r *catalog.Relation) bool {
+	old := c.before.RelationByOID(r.OID)
+	return old == nil || old.Fingerprint != r.Fingerprint
+}
+
+// hasChoice reports whether several of a table's unique indexes are on these columns.
+func hasChoice(table *catalog.Relation, columns []string) bool {
 	fitting := 0
-	for _, u := range parent.Unique {
-		if slices.Equal(slices.Sorted(slices.Values(u.Columns)), slices.Sorted(slices.Values(k.ParentColumns))) {
+	for _, u := range table.Unique {
+		if slices.Equal(slices.Sorted(slices.Values(u.Columns)), slices.Sorted(slices.Values(columns))) {
 			fitting++
 		}
 	}
