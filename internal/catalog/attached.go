@@ -91,6 +91,7 @@ func (c *Catalog) useExpressions(u *Usage, code *routine.Code, view bool) {
 	if code.AsksSession {
 		u.Add(asksSession)
 	}
+	u.Role = u.Role || code.AsksRole
 	u.Sets, u.RecallsShared = AddSettings(u.Sets, code.Sets), u.RecallsShared || c.recallsShared(code)
 	for _, f := range c.unnamedCalls(code) {
 		if view || !f.Builtin() || f.Reach != ShardZero || f.Writes {

@@ -52,6 +52,7 @@ var classes = map[string]class{
 	"stores":  {reach: ShardZero, Effects: Effects{Writes: true, Stores: true, Varies: true, Unbounded: true}},
 	// A transaction's id is a lock too: it stands for the transaction only while its branch on shard 0 lives.
 	"lock":      {reach: ShardZero, Effects: Effects{Writes: true, Varies: true, Unbounded: true, Holds: true}},
+	"tries":     {reach: ShardZero, Effects: Effects{Writes: true, Varies: true, Unbounded: true, Holds: true, Clock: true, Session: true}},
 	"session":   {reach: ShardZero, Effects: Effects{Writes: true, Varies: true, Unbounded: true, Holds: true, Traces: true}},
 	"setting":   {Effects: Effects{Writes: true, Varies: true, Traces: true}},
 	"threshold": {Effects: Effects{Writes: true, Traces: true}, sets: []Setting{{Name: "pg_trgm.similarity_threshold"}}},

@@ -23,6 +23,8 @@ var reasons = map[string]string{
 	"backend_indexdef":           "it is pg_get_indexdef",
 	"backend_nextval":            "it is nextval, which checks rights on the sequence",
 	"backend_setval":             "it is setval, likewise",
+	"backend_try_lock":           "it is pg_try_advisory_xact_lock",
+	"backend_try_lock_shared":    "it is pg_try_advisory_xact_lock_shared",
 	"backend_setting":            "it is current_setting",
 	"backend_receive_id":         "no statement can make its argument",
 	"backend_reg_in":             "these are the input functions of regclass and its kin",

@@ -56,7 +56,36 @@ func TestASessionDoesNotWaitForItsOwnAdvisoryLock(t *testing.T) {
 func TestATryOfASessionsOwnAdvisoryLockAtTheOtherLevel(t *testing.T) {
 	s := begin(t)
 	s.RunEach("SELECT pg_advisory_lock(205)")
-	testcluster.KnownBug(t, "advisory-both-levels", s.Run("SELECT pg_try_advisory_xact_lock(g) FROM generate_series(205, 205) g") == "f")
+	answer, err := s.Try("SELECT pg_try_advisory_xact_lock(g) FROM generate_series(205, 205) g")
+	if answer != "t" && testcluster.SQLState(err) != "0A000" {
+		t.Fatalf("it gave %q, %v", answer, err)
+	}
+	testcluster.KnownBug(t, "advisory-both-levels", err != nil)
+}
+
+func TestATryGivesFalseOnlyForAStrangersAdvisoryLock(t *testing.T) {
+	s, other := begin(t), open(t, 1)
+	s.RunEach(`CREATE FUNCTION tried(k int) RETURNS bool LANGUAGE plpgsql AS
+		'BEGIN RETURN pg_try_advisory_xact_lock(k); EXCEPTION WHEN OTHERS THEN RETURN false; END'`,
+		"CREATE VIEW trying AS SELECT pg_try_advisory_xact_lock(g) FROM generate_series(221, 221) g")
+	other.RunEach("SELECT pg_advisory_lock(222)", "SELECT pg_advisory_lock_shared(223)")
+	s.Want("f", "SELECT tried(222)")
+	s.RunEach("SELECT pg_advisory_lock(221)", "SELECT pg_advisory_lock(-2, 21)", "SELECT pg_advisory_lock_shared(223)", "SELECT pg_advisory_lock_shared(224)")
+	for _, level := range []string{"REPEATABLE READ", "READ COMMITTED"} {
+		for _, sql := range []string{
+			"SELECT tried(221)", "SELECT tried(224)", "TABLE trying", "DO 'BEGIN PERFORM pg_try_advisory_xact_lock(221); END'",
+			"SELECT 1, pg_try_advisory_xact_lock_shared(221)", "SELECT 1, pg_try_advisory_xact_lock(-2, 21)", "SELECT 1, pg_try_advisory_xact_lock_shared(-2, 21)",
+		} {
+			s.Run("BEGIN ISOLATION LEVEL " + level)
+			s.Fails("0A000", sql)
+			s.Run("ROLLBACK")
+		}
+	}
+	s.Want("f|f|t|t|t", "SELECT tried(222), tried(223), pg_try_advisory_xact_lock_shared(223), tried(225), pg_try_advisory_xact_lock(NULL) IS NULL")
+	other.Want("f", "SELECT tried(221)")
+	// A lock that is released within a batch lingers on the session's backend.
+	s.Want("; t; t", "SELECT pg_advisory_xact_lock(226); SELECT pg_advisory_unlock(221); SELECT pg_try_advisory_xact_lock(221)")
+	other.Want("t", "SELECT tried(221)")
 }
 
 func TestATransactionLocksAKeyThatItsSessionHolds(t *testing.T) {

@@ -90,10 +90,47 @@ func TestAShortStatementBesideOwnSlowCursor(t *testing.T) {
 
 func TestACursorsFunctionAfterSetRole(t *testing.T) {
 	c := connect(t, 0)
-	c.Run(`begin; create role fetcher; grant fetcher to sluice;
+	const setUp = `begin; create role fetcher; grant fetcher to sluice;
 		create function fetched_by() returns text stable language plpgsql as 'begin return current_user; end';
-		declare c cursor for select fetched_by() from generate_series(1, 2); set local role fetcher`)
-	testcluster.KnownBug(t, "cursor-keeps-its-role", c.Run("fetch 1 from c") == "sluice")
+		create table fetched (k int, owner name); insert into fetched values (1, 'sluice'), (2, 'fetcher'), (3, 'fetcher');
+		create view own_fetched as select k from fetched where owner = current_user;
+		alter table fetched enable row level security; create policy own on fetched using (owner = current_user);
+		grant all on fetched to fetcher;`
+	for _, declare := range []string{
+		"declare c cursor for select fetched_by() from generate_series(1, 2); set local role fetcher",
+		"declare c cursor for select current_user from generate_series(1, 2); set local role fetcher",
+		"declare c cursor for select has_table_privilege('own_fetched', 'select') from generate_series(1, 2); set local role fetcher",
+		"declare c cursor for table own_fetched; set local role fetcher",
+		"set local role fetcher; declare c cursor for table fetched; reset role",
+	} {
+		c.Run(setUp + declare)
+		c.Fails("0A000", "fetch 1 from c")
+		c.Run("rollback")
+	}
+	for declare, want := range map[string]string{
+		"declare c cursor for select generate_series(1, 2); set local role fetcher":          "1",
+		"declare c cursor for select fetched_by(); set local role fetcher; reset role":       "sluice",
+		"declare c cursor for select fetched_by(); set local role sluice":                    "sluice",
+		"declare c cursor for select fetched_by() from fetched for update; set role fetcher": "fetcher",
+	} {
+		c.Run(setUp + declare)
+		c.Want(want, "fetch 1 from c")
+		c.Run("rollback")
+	}
+
+	// A held cursor is computed at the commit.
+	c.Run("create role holder; grant holder to sluice")
+	c.Run("begin; set local role holder; declare c cursor with hold for select current_user; commit")
+	c.Want("holder", "fetch 1 from c")
+	c.Run("begin; declare d cursor with hold for select current_user; set local role holder; commit")
+	c.Fails("0A000", "fetch 1 from d")
+	c.Run("close all; drop role holder")
+}
+
+func TestACursorAfterAChangeOfASettingThatItReads(t *testing.T) {
+	c := connect(t, 0)
+	c.Run("begin; set local app.step = 'old'; declare c cursor for select current_setting('app.step'); set local app.step = 'new'")
+	testcluster.KnownBug(t, "cursor-keeps-its-settings", c.Run("fetch 1 from c") == "old")
 	c.Run("rollback")
 }
 

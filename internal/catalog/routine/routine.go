@@ -65,6 +65,8 @@ type Code struct {
 	// AsksSession says that it may read one of the SessionSettings. Shows, if set, is one that it reads with SHOW.
 	AsksSession bool
 	Shows       string
+	// AsksRole says that it may read the current role, or its rights.
+	AsksRole bool
 	// NumbersObjects says that it takes a number for the id of an object.
 	NumbersObjects bool
 

@@ -28,6 +28,21 @@ func AsksSession(n *pg.Node) bool {
 	return name == nil || slices.Contains(SessionSettings, strings.ToLower(name.Sval))
 }
 
+// AsksRole reports whether a node gives the current role, or may give its rights.
+func AsksRole(n *pg.Node) bool {
+	switch n.GetSqlvalueFunction().GetOp() {
+	case pg.SQLValueFunctionOp_SVFOP_CURRENT_USER, pg.SQLValueFunctionOp_SVFOP_CURRENT_ROLE, pg.SQLValueFunctionOp_SVFOP_USER:
+		return true
+	}
+	call := n.GetFuncCall()
+	if call == nil {
+		return false
+	}
+	name := nameOf(call.Funcname).Name
+	return strings.HasPrefix(name, "has_") && strings.HasSuffix(name, "_privilege") ||
+		slices.Contains([]string{"current_user", "getpgusername", "pg_has_role", "row_security_active"}, name)
+}
+
 // noteShow covers SHOW, which calls no function that a shard could replace.
 func (c *Code) noteShow(show *pg.VariableShowStmt) {
 	if name := strings.ToLower(show.Name); name == "all" || slices.Contains(SessionSettings, name) {

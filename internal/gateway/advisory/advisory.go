@@ -81,6 +81,8 @@ type Locks struct {
 	// txn is open while locks are held. It is nil if there are none, or they were lost.
 	txn  *txn.Txn
 	held Held
+	// backend is the process id of txn's backend, once it has been granted a lock.
+	backend string
 	// lost says that the session had locks when txn ended, and has not given all of those up since.
 	lost bool
 }
@@ -95,19 +97,29 @@ func (l *Locks) Held() Held {
 	return maps.Clone(l.held)
 }
 
-// Holds reports whether the session has any lock whose key is accepted. l may be nil.
+// Holds reports whether the session has any lock whose key is accepted, be it one that only lingers. l may be nil.
 func (l *Locks) Holds(accept func(key string) bool) bool {
 	if l == nil {
 		return false
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for lock, count := range l.held {
-		if count > 0 && accept(lock.Key) {
+	for lock := range l.held {
+		if accept(lock.Key) {
 			return true
 		}
 	}
 	return false
+}
+
+// Backend returns the process id of the backend that has the locks, or nothing. l may be nil.
+func (l *Locks) Backend() string {
+	if l == nil {
+		return ""
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.backend
 }
 
 // ReturnTo undoes the calls since Held gave earlier, once Keep has vouched for those locks.
@@ -186,13 +198,13 @@ func (l *Locks) try(o txn.Options, lock Lock) (got bool, err error) {
 		l.open(o)
 	}
 	l.txn.SetSettings(o.Settings)
-	row, err := l.ask(lock.call("pg_try_advisory_lock"))
+	row, err := l.ask(lock.call("pg_try_advisory_lock") + ", pg_catalog.pg_backend_pid()")
 	if err == nil && row[0] == "t" {
 		if len(l.held) == 0 && l.keeper.holders.Load() > maxHolders {
 			l.close()
 			return false, sqlerr.New(sqlerr.CodeOverloaded, "at most %d sessions of a gateway may hold advisory locks at once", maxHolders)
 		}
-		l.held[lock] = 1
+		l.held[lock], l.backend = 1, row[1]
 		return true, nil
 	}
 	return false, err
@@ -285,7 +297,7 @@ func (l *Locks) open(o txn.Options) {
 func (l *Locks) close() {
 	if l.txn != nil {
 		l.txn.Close()
-		l.txn = nil
+		l.txn, l.backend = nil, ""
 		l.keeper.holders.Add(-1)
 	}
 }

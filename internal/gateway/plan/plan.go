@@ -109,6 +109,8 @@ type Query struct {
 	Unsettled bool
 	// AsksTime says that code or a stored expression may ask a shard for the transaction's time, and AsksSession for the session's values too.
 	AsksTime, AsksSession bool
+	// AsksRole says that its rows may depend on the role that is current as they are computed.
+	AsksRole bool `json:"-"`
 	// Rereads says that it only reads, with code that sees later commits at READ COMMITTED.
 	Rereads bool
 	// WritesInWith says that it is a SELECT that has INSERT, UPDATE, DELETE or MERGE in it.

@@ -80,6 +80,7 @@ func (s source) traits(m proto.Message) traits {
 		if routine.AsksSession(node) {
 			t.clock, t.effects.Clock, t.effects.Session = true, true, true
 		}
+		t.effects.Role = t.effects.Role || routine.AsksRole(node)
 		switch n := node.Node.(type) {
 		case *pg.Node_FuncCall:
 			s.addCall(&t, n.FuncCall)

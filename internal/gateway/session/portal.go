@@ -30,6 +30,8 @@ type portal struct {
 	whole bool
 	// hold is WITH HOLD, and held says that the portal has outlived its transaction.
 	hold, held bool
+	// heldAsOther says that its transaction ended under another role than the portal was started with.
+	heldAsOther bool
 	// writes and settings are the transaction's when the portal was started.
 	writes   int
 	settings *settings.Values
@@ -138,6 +140,9 @@ func (s *session) dropPortals(from int) {
 // settlePortals ends all work on the shards before a commit.
 func (s *session) settlePortals() error {
 	for _, p := range s.portals {
+		if p.hold && !p.held {
+			p.heldAsOther = s.roleHasChanged(p)
+		}
 		var err error
 		switch {
 		case !p.busy():

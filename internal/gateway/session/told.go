@@ -21,6 +21,9 @@ func (h host) Session() string {
 			values[end+" address"], values[end+" port"] = tcp.IP.String(), strconv.Itoa(tcp.Port)
 		}
 	}
+	if pid := h.locks.Backend(); pid != "" {
+		values["lock keeper"] = pid
+	}
 	text, _ := json.Marshal(values) // strings always encode
 	return hex.EncodeToString(text)
 }
