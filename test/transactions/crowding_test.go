@@ -2,6 +2,7 @@ package transactions
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/sluicedb/sluice/test/testcluster"
@@ -36,4 +37,38 @@ func TestWaitersForRowsElsewhereLeaveBackendsToOthers(t *testing.T) {
 	bystander.Run("INSERT INTO visits VALUES (1)")
 	holder.Run("COMMIT")
 	waiters.Wait()
+}
+
+// Each waiter keeps one of 12 backends for 100 ms before it is parked, so the crowd needs longer than a new transaction waits.
+func TestBystandersInACrowdThatWaitsForARangeOfRows(t *testing.T) {
+	const crowd, every = 1000, 10
+	small := testcluster.Start(t, testcluster.Options{Shards: 1, Gateways: 1, ShardFlags: []string{"--max-backends=16"}})
+	holder := small.Session(t, 0)
+	holder.Run("CREATE TABLE visits (n int); CREATE TABLE wanted (id int PRIMARY KEY, n int); INSERT INTO wanted SELECT generate_series(1, 10), 0")
+	sessions := make([]testcluster.Session, crowd)
+	for i := range sessions {
+		sessions[i] = small.Session(t, 0)
+	}
+	const add = "UPDATE wanted SET n = n + 1 WHERE id BETWEEN 2 AND 5"
+	holder.Run("BEGIN; " + add)
+	var waiters, bystanders sync.WaitGroup
+	var refused atomic.Bool
+	for i, s := range sessions {
+		if i%every != 0 {
+			waiters.Go(func() { _, _ = s.Try(add) })
+			continue
+		}
+		bystanders.Go(func() {
+			if _, err := s.Try("BEGIN; INSERT INTO visits VALUES (1)"); testcluster.SQLState(err) == "53300" {
+				refused.Store(true)
+			} else if err != nil {
+				t.Error(err)
+			}
+			s.Run("ROLLBACK")
+		})
+	}
+	bystanders.Wait()
+	holder.Run("COMMIT")
+	waiters.Wait()
+	testcluster.KnownBug(t, "range-waiters-crowd-out-others", refused.Load())
 }
