@@ -28,6 +28,6 @@ Three designs for the reverse order were worked out later, and none was built.
 | The transaction's backend takes the lock, and becomes the keeper. | Every end of a branch, a conflict's too, would have to hand its backend to another. |
 | A session's lock is a second key, which transaction-level calls check after they have the first. | It covers both orders. But it replaces functions that every such call runs, `pg_locks` and the lock rule would see other keys, and a stranger that waits with the first key blocks the holder's own call. |
 
-**Cost.** A session that holds locks pays a round trip for each such `SELECT`, and a transaction on shard 0 one for each failed try. A statement that may try a lock is sent the session's values, and each try is a call of an SQL function. One that fails while the session holds locks reads the lock table.
+**Cost.** A session that holds locks pays a round trip for each such `SELECT`, and a transaction on shard 0 one for each failed try. A statement that may try a lock is sent the session's values, and each try is a call of an SQL function. One that fails while the session holds locks reads the lock table. On a crowded machine, 1,000 tries in one query took 20 ms in place of 8, and 129 ms in place of 11 if all failed. With a lock of the session besides, they took 1.4 s.
 
 **Tests.** `TestATransactionLocksAKeyThatItsSessionHolds`, `TestAReplayIsLentItsAdvisoryLockAgain`, `TestASessionsAdvisoryLockLeavesOtherKeysAlone`, `TestATryGivesFalseOnlyForAStrangersAdvisoryLock` and `TestASessionDoesNotWaitForItsOwnAdvisoryLock` in `test/schema`. `TestATryOfASessionsOwnAdvisoryLockAtTheOtherLevel` is expected to fail.
