@@ -42,6 +42,11 @@ func (r *Run) program(j *job, p *plan.Plan, q *plan.Query, method plan.Method, f
 	if err != nil {
 		return nil, err
 	}
+	if encode := program.Steps[len(program.Steps)-1].Encode; encode != nil && encode.Check != "" {
+		if _, err := r.askAside(r.asideShard(), encode.Check, nil, shardwire.Harmless); err != nil {
+			return nil, withoutPosition(err)
+		}
+	}
 	if !program.Personal() {
 		known.Store(program)
 		return program, nil

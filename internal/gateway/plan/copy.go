@@ -267,7 +267,7 @@ func copyFormat(c *pg.CopyStmt) CopyFormat {
 
 // copyEncoding says how the gateway must write the rows of a COPY whose query it had to change.
 func copyEncoding(c *pg.CopyStmt, columns []Column) (*CopyEncoding, error) {
-	e := &CopyEncoding{CopyFormat: copyFormat(c)}
+	e := &CopyEncoding{CopyFormat: copyFormat(c), Check: emptyCopy(c, columns)}
 	if e.Encoding != "" && !strings.EqualFold(strings.ReplaceAll(e.Encoding, "-", ""), "utf8") {
 		return nil, sqlerr.Unsupported("Leave out ENCODING, and convert the output.", "COPY of a query that combines shards can only write UTF8")
 	}

@@ -21,21 +21,37 @@ func WithLeadingColumns(sql string, names, own []string) (string, error) {
 	if sql, err = tree.Print(&pg.Node{Node: &pg.Node_CopyStmt{CopyStmt: head}}); err != nil {
 		return "", err
 	}
-	// The printer mixes the old syntax and the new, which give the same options different trees.
-	var options []string
-	for _, o := range c.Options {
-		options = append(options, spellOption(o.GetDefElem(), own))
-	}
-	if options != nil {
-		sql += " (" + strings.Join(options, ", ") + ")"
-	}
-	if c.WhereClause == nil {
+	if sql += spellOptions(c, own); c.WhereClause == nil {
 		return sql, nil
 	}
 	filter := tree.Query(nil)
 	filter.WhereClause = c.WhereClause
 	where, err := tree.Print(tree.Node(filter))
 	return sql + strings.TrimPrefix(where, "SELECT"), err
+}
+
+// emptyCopy returns a COPY TO of no rows, which PostgreSQL rejects if c's options do not fit each other or these columns. It is empty if there are none.
+func emptyCopy(c *pg.CopyStmt, columns []Column) string {
+	if c.Options == nil {
+		return ""
+	}
+	var names, items []string
+	for _, column := range columns {
+		names, items = append(names, column.Name), append(items, "NULL AS "+sqltext.Quote(column.Name))
+	}
+	return "COPY (SELECT " + strings.Join(items, ", ") + " WHERE false) TO STDOUT" + spellOptions(c, names)
+}
+
+// spellOptions does without the printer, which mixes the old syntax and the new. They give the same options different trees.
+func spellOptions(c *pg.CopyStmt, own []string) string {
+	if c.Options == nil {
+		return ""
+	}
+	var options []string
+	for _, o := range c.Options {
+		options = append(options, spellOption(o.GetDefElem(), own))
+	}
+	return " (" + strings.Join(options, ", ") + ")"
 }
 
 func spellOption(o *pg.DefElem, own []string) string {

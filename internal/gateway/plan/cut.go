@@ -136,6 +136,33 @@ func (c *cut) moveColumn(n *pg.Node, column *scope.Column, group bool) {
 	c.unfit = c.unfit || group && !dependent
 }
 
+// filtersFirst moves to WHERE the conditions of HAVING that need no aggregate, as PostgreSQL does. The aggregates of the groups that they rule out could fail.
+func (b *builder) filtersFirst(s strategy) strategy {
+	return func(bound *scope.Statement) (fragment, error) {
+		q := bound.Root
+		if q.Select.HavingClause == nil || q.Groups == nil || q.GroupingSets || q.Unsure {
+			return s(bound)
+		}
+		needsGroup := func(n *pg.Node) bool {
+			return slices.Contains(q.Aggregates, n) || n.GetSubLink() != nil || n.GetGroupingFunc() != nil
+		}
+		conditions := tree.Conjuncts(q.Select.HavingClause)
+		q.Select.HavingClause = nil
+		for _, condition := range conditions {
+			clause := &q.Select.HavingClause
+			if t := b.traits(condition); t.movable() && !t.acts() && !tree.Any(condition, needsGroup) {
+				clause = &q.Select.WhereClause
+			}
+			*clause = tree.And(*clause, condition)
+		}
+		bound, err := b.bind(q.Node())
+		if err != nil {
+			return fragment{}, err
+		}
+		return s(bound)
+	}
+}
+
 // splitAggregates has each shard aggregate its own rows, and one backend combine their results.
 func (b *builder) splitAggregates(p place) (fragment, error) {
 	if !p.bound.Root.Aggregated() || slices.Contains(p.bound.Root.Groups, nil) {

@@ -156,6 +156,7 @@ func (b *builder) replaceQuery(bound *scope.Statement, q *scope.Query, once bool
 	steps := len(b.steps)
 	if q.Link.GetSubLinkType() == pg.SubLinkType_EXISTS_SUBLINK && !tree.IsLimited(q.Select) {
 		q.Select.LimitCount, q.Select.LimitOption = tree.Int(1), pg.LimitOption_LIMIT_OPTION_COUNT
+		b.skipItems(q)
 	}
 	f, err := b.plan(q.Node(), false)
 	if err != nil {
@@ -181,6 +182,19 @@ func (b *builder) replaceQuery(bound *scope.Statement, q *scope.Query, once bool
 	}
 	tree.Replace(q.Select, contents)
 	return nil
+}
+
+// skipItems keeps the select list of EXISTS from being computed where PostgreSQL would drop it. It still needs its rights.
+func (b *builder) skipItems(q *scope.Query) {
+	s := q.Select
+	if q.Aggregated() || q.Unsure || q.Windows != nil || s.DistinctClause != nil || s.SortClause != nil || s.LockingClause != nil || b.returnsSets(s.TargetList) {
+		return
+	}
+	for _, item := range s.TargetList {
+		if target := item.GetResTarget(); target.Val.GetAConst() == nil && target.Val.GetParamRef() == nil && target.Val.GetColumnRef() == nil && !tree.IsStar(target.Val) {
+			target.Val = tree.Expr("CASE WHEN false THEN $1 END", target.Val)
+		}
+	}
 }
 
 // replaceTable puts in a table's place the rows and columns that the statement needs of it.

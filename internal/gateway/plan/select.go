@@ -86,7 +86,7 @@ func (b *builder) planRows(node *pg.Node, last bool) (fragment, error) {
 	return b.try(node,
 		b.partitioned(func(p place) (fragment, error) { return b.pushDown(p, last) }),
 		func(bound *scope.Statement) (fragment, error) { return b.pushDownUnion(bound, last) },
-		b.partitioned(b.splitAggregates),
+		b.filtersFirst(b.partitioned(b.splitAggregates)),
 		b.partitioned(b.shipColumns),
 		b.onOneBackend)
 }

@@ -120,6 +120,8 @@ type Step struct {
 // CopyEncoding says how to write rows as COPY data.
 type CopyEncoding struct {
 	CopyFormat
+	// Check, if set, is a statement without effect that must have succeeded once. No shard sees the options otherwise.
+	Check string `json:"-"`
 	// Names are the columns' names, and ForceQuote says which are always quoted.
 	Names      []string
 	ForceQuote []bool

@@ -1,0 +1,13 @@
+# Groups that HAVING ruled out raised errors
+
+**Found by** a model testing SQL.
+
+**How it showed.** Across shards, `SELECT attr, sum(val::int) FROM t GROUP BY attr HAVING attr = 1` gave 22P02 for another group's text. So did `EXISTS (SELECT val::int FROM t)`.
+
+**Cause.** PostgreSQL moves such a condition into `WHERE`, and drops the select list of a simple `EXISTS`. The steps kept `HAVING` for the end, and gathered that list.
+
+**Fix.** Before aggregates are split, the conditions without aggregates, subqueries or volatile calls move to `WHERE`, unless there are grouping sets. Each item of such an `EXISTS` goes under `CASE WHEN false`, where it still needs its rights. An `EXISTS` with its own `LIMIT`, `DISTINCT` or `ORDER BY` is evaluated in full, as other gathered subqueries are.
+
+**Cost.** One more pass over a query with `HAVING` when it is planned.
+
+**Test.** `never_computed.sql` in `test/sql`.
