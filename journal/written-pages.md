@@ -8,7 +8,7 @@ Sizes and the scrub can only miss what they have seen before. The WAL names ever
 | A row went into a page, and no vacuum has freed a line pointer there | PostgreSQL will not set that page up anew, nor cut it off | The primary, before the record leaves |
 | A page had a position | A later image of it has at least that | The same |
 
-The scrub adds the pages that it finds with rows, so old data is covered too.
+The scrub adds the pages that it finds with rows, so old data is covered too. The same reading tells which [subtransactions are open](bugs/unlisted-subtransactions.md).
 
 ## No false alarms
 

@@ -41,6 +41,9 @@ type Record struct {
 	Data []byte
 }
 
+// TransactionManager logs the ends of transactions.
+const TransactionManager = 1
+
 const keptBytes = 512 << 10
 
 // fields reads a record's headers. Beyond their end it gives zeros.

@@ -4,7 +4,7 @@ import "errors"
 
 // Scanner decodes a log's records in order, while that may still grow.
 type Scanner struct {
-	// Keeps is how many of a record's bytes are decoded.
+	// Keeps is how many of a record's bytes are decoded. One of the TransactionManager is always decoded whole, as by replay: up to 1 GiB.
 	Keeps int
 
 	cursor cursor
@@ -18,8 +18,15 @@ type Scanner struct {
 // Scanner returns one that starts at a record.
 func (l *Log) Scanner(from LSN) *Scanner {
 	s := &Scanner{Keeps: keptBytes, cursor: cursor{log: l, at: from}}
-	s.cursor.contents = func(piece []byte) { s.kept = append(s.kept, piece[:min(len(piece), s.Keeps-len(s.kept))]...) }
+	s.cursor.contents = s.keep
 	return s
+}
+
+func (s *Scanner) keep(piece []byte) {
+	if len(s.kept) <= recordManager || s.kept[recordManager] != TransactionManager {
+		piece = piece[:min(len(piece), s.Keeps-len(s.kept))]
+	}
+	s.kept = append(s.kept, piece...)
 }
 
 // At returns where the next record begins.
@@ -58,6 +65,9 @@ func (s *Scanner) Scan(until, limit LSN, visit func(*Record) error) error {
 		if err == nil && c.previous != previous { // or else it was abandoned
 			s.record.decode(c.previous, s.kept)
 			err = visit(&s.record)
+		}
+		if len(s.kept) > s.Keeps {
+			s.kept, s.record = nil, Record{} // not to hold so much for good
 		}
 		if err != nil {
 			c.moveTo(start)

@@ -18,7 +18,7 @@ Hints were thought to be part of the second form, and are not. A page that is wr
 
 **Cost.** A round trip between two nodes for each flush of a standby, after that flush. A standby whose node is paused no longer carries commits. A former primary reads its recent WAL once more before it reports. The link's version rises.
 
-**Not checked.** The commit log is not compared if a commit's record since the checkpoint is over 64 MiB. Nor are subtransactions that began before the last list, if any transaction then had over 64: only their parent is, whose page a crash may have left unwritten.
+At first this [left out](unlisted-subtransactions.md) very long commit records and some subtransactions.
 
 | Considered | Why not |
 | --- | --- |

@@ -139,8 +139,8 @@ func (s *Server) firstPrepared(at wal.Position, names []string) (found string, e
 		return "", err
 	}
 	err = s.scanWAL(at, redo, func(r *wal.Record) {
-		const transactionManager, operation, prepare = 1, 0x70, 0x10
-		if r.Manager == transactionManager && r.Info&operation == prepare {
+		const operation, prepare = 0x70, 0x10
+		if r.Manager == wal.TransactionManager && r.Info&operation == prepare {
 			search(r.Data)
 		}
 	})

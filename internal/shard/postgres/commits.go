@@ -1,7 +1,6 @@
 package postgres
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -20,14 +19,10 @@ const xidsPerFile = 32 * pageSize * 4
 
 // endings is what a stretch of WAL says of transactions.
 type endings struct {
-	version int
-	// committed has a bit for each xid.
-	committed map[uint32]uint64
-	// All transactions before next had ended when it was logged, but for running.
-	next    uint32
-	running []uint32
-	// unknown says that a commit was too long to read.
-	unknown bool
+	version          int
+	wrote, committed xids
+	// running is the last list.
+	running
 }
 
 // lostCommit returns a transaction that the commit log calls committed and a fenced server's WAL does not, or zero.
@@ -36,22 +31,22 @@ func (s *Server) lostCommit(at wal.Position) (uint32, error) {
 	if err != nil {
 		return 0, err
 	}
-	e := endings{version: s.Install.Version, committed: map[uint32]uint64{}}
+	e := endings{version: s.Install.Version, wrote: xids{}, committed: xids{}}
 	if err = s.scanWAL(at, redo, e.note); isFault(err) {
 		return 0, nil // a restartpoint has removed that WAL
 	}
-	if err != nil || e.unknown || e.next == 0 {
+	if err != nil || e.next == 0 {
 		return 0, err
 	}
-	suspects, err := s.committedAmong(e.running, e.next)
-	if suspects = slices.DeleteFunc(suspects, e.hasCommitted); err != nil || len(suspects) == 0 {
+	suspects, err := s.committedAmong(append(e.unlisted(s.running.Load().tracker.openAtCheckpoint(redo, at.LSN)), e.listed...), e.next)
+	if suspects = slices.DeleteFunc(suspects, e.committed.has); err != nil || len(suspects) == 0 {
 		return 0, err
 	}
 	// A backend counts as running for a moment after its commit, and a whole checkpoint may fit into that.
 	if err := s.scanWAL(at, s.recordBefore(at, redo), e.note); err != nil && !isFault(err) {
 		return 0, err
 	}
-	if suspects = slices.DeleteFunc(suspects, e.hasCommitted); len(suspects) == 0 || e.unknown {
+	if suspects = slices.DeleteFunc(suspects, e.committed.has); len(suspects) == 0 {
 		return 0, nil
 	}
 	return suspects[0], nil
@@ -100,75 +95,21 @@ func (s *Server) committedAmong(some []uint32, next uint32) (found []uint32, err
 	return found, err
 }
 
-func (e *endings) hasCommitted(xid uint32) bool { return e.committed[xid/64]>>(xid%64)&1 != 0 }
-
-func (e *endings) commit(xid uint32) { e.committed[xid/64] |= 1 << (xid % 64) }
-
 func (e *endings) note(r *wal.Record) {
-	const logManager, shutdown = 0, 0x00
-	const transactionManager, operation, commit, commitPrepared = 1, 0x70, 0x00, 0x30
-	const standbyManager, runningXacts = 8, 0x10
-	w := words(r.Data)
-	switch {
-	case r.Manager == logManager && r.Info == shutdown:
-		w.skip(6)
-		e.next, e.running = w.next(), nil
-	case r.Manager == standbyManager && r.Info == runningXacts:
-		count := w.next() + w.next()
-		w.skip(1)
-		e.next, e.running = w.next(), nil
-		for w.skip(2); count > 0 && len(w) > 0; count-- {
-			e.running = append(e.running, w.next())
-		}
-	case r.Manager == transactionManager && (r.Info&operation == commit || r.Info&operation == commitPrepared):
-		e.unknown = e.unknown || r.Data == nil
-		e.noteCommit(r, w)
+	if r.Xid != 0 {
+		e.wrote.add(r.Xid)
+	}
+	if running, ok := runningAt(r); ok {
+		e.running = running
+	} else if commits(r) {
+		endedBy(r, e.version, e.committed.add)
 	}
 }
 
-// noteCommit follows PostgreSQL's ParseCommitRecord.
-func (e *endings) noteCommit(r *wal.Record, w words) {
-	const hasInfo = 0x80
-	const database, children, files, invalidations, twoPhase, statistics = 1 << 0, 1 << 1, 1 << 2, 1 << 3, 1 << 4, 1 << 8
-	e.commit(r.Xid)
-	if r.Info&hasInfo == 0 {
-		return
+// unlisted returns the transactions that have written and not committed, if the last list may have left out some such.
+func (e *endings) unlisted(beforeCheckpoint xids) []uint32 {
+	if !e.overflowed || !slices.ContainsFunc(e.listed, func(xid uint32) bool { return !e.committed.has(xid) }) {
+		return nil
 	}
-	w.skip(2)
-	parts := w.next()
-	count := func(part uint32) int {
-		if parts&part == 0 {
-			return 0
-		}
-		return int(w.next())
-	}
-	if parts&database != 0 {
-		w.skip(2)
-	}
-	for n := count(children); n > 0 && len(w) > 0; n-- {
-		e.commit(w.next())
-	}
-	w.skip(3 * count(files))
-	if e.version < 18 {
-		w.skip(3 * count(statistics))
-	} else {
-		w.skip(4 * count(statistics))
-	}
-	w.skip(4 * count(invalidations))
-	if parts&twoPhase != 0 {
-		e.commit(w.next())
-	}
-}
-
-// words reads a record's data, four bytes at a time. Beyond its end it gives zeros.
-type words []byte
-
-func (w *words) skip(n int) { *w = (*w)[min(4*n, len(*w)):] }
-
-func (w *words) next() (word uint32) {
-	if len(*w) >= 4 {
-		word = binary.NativeEndian.Uint32(*w)
-	}
-	w.skip(1)
-	return word
+	return append(beforeCheckpoint.without(e.committed), e.wrote.without(e.committed)...)
 }

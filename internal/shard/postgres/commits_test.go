@@ -52,3 +52,64 @@ func TestFormerPrimaryWhoseCommitLogIsAheadOfItsLogIsDamaged(t *testing.T) {
 		}
 	}
 }
+
+// PostgreSQL's list of running transactions has none of these subtransactions, and only their page of the commit log is written.
+func TestCommitLogThatIsAheadOnlyForUnlistedSubtransactions(t *testing.T) {
+	// So many reach that page, and make their commit longer than what is kept of other records.
+	const many = "DO $$BEGIN FOR i IN 1..140000 LOOP BEGIN INSERT INTO t VALUES (i); EXCEPTION WHEN others THEN RAISE; END; END LOOP; END$$"
+	for name, c := range map[string]struct {
+		beforeCheckpoint, after, last string
+		cut                           bool
+	}{
+		"a sound log":                {many, "", "COMMIT", false},
+		"they never commit":          {many, "", "", false},
+		"begun before a checkpoint":  {many, "", "COMMIT", true},
+		"begun before the last list": {"", many, "COMMIT", true},
+		"prepared":                   {many + "; PREPARE TRANSACTION 'p'", "", "COMMIT PREPARED 'p'", true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			o := options(t)
+			o.MaxWALMB = 512
+			a := open(t, 0, o)
+			check(a.Init(a.ctx))
+			a.promote(2)
+			a.sql("CREATE TABLE t (v int) WITH (autovacuum_enabled = off)")
+			session := a.session()
+			must(query(a.ctx, session, "BEGIN; SELECT txid_current();"+c.beforeCheckpoint))
+			// These commit for good, where no WAL is read after the crash.
+			a.sql("BEGIN;" + many + "; PREPARE TRANSACTION 'sound'")
+			a.sql("COMMIT PREPARED 'sound'")
+			for range 3 {
+				a.sql("SELECT pg_logical_emit_message(true, '', ''), pg_switch_wal()")
+			}
+			a.checkpoint()
+			const commitLog = dataDir + "/" + commitDir + "/0000"
+			control, parents := must(a.root.ReadFile(controlFile)), must(a.root.ReadFile(commitLog))[:pageSize]
+			if c.after != "" {
+				must(query(a.ctx, session, c.after))
+				a.sql("CHECKPOINT") // for its list: the control file is put back
+			}
+			end := wal.EndBefore(must(wal.ParseLSN(a.sql("SELECT pg_current_wal_insert_lsn()"))))
+			must(query(a.ctx, session, c.last))
+			tracker := a.running.Load().tracker
+			tracker.catchUp(a.ctx)
+			tracker.savedRedo.Store(0) // so that it saves what it knows after the commit
+			tracker.awaitSaved(a.ctx)
+			writes := must(a.root.ReadFile(writesFile))
+			a.sql("CHECKPOINT")
+			a = a.restartNode()
+			check(errors.Join(a.write(controlFile, string(control), false), a.write(writesFile, string(writes), false)))
+			for _, name := range []string{writtenMark, dataDir + "/sluice_extents", dataDir + "/sluice_pages"} {
+				check(a.root.RemoveAll(name))
+			}
+			a.overwrite(commitLog, 0, parents)
+			if a = a.restartNode(); c.cut || c.last == "" {
+				a.cutWAL(2, end)
+			}
+			if _, err := a.Fence(a.ctx); errors.Is(err, ErrDamaged) != c.cut || err != nil && !strings.Contains(err.Error(), "before the commit") {
+				t.Errorf("the fence gave %v", err)
+			}
+		})
+	}
+}

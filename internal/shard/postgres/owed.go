@@ -124,7 +124,7 @@ func (s *Server) scanWAL(end wal.Position, from wal.LSN, visit func(*wal.Record)
 	}
 	defer release()
 	scanner := log.Scanner(from)
-	scanner.Keeps = 64 << 20 // the end of a transaction names all that it has made and dropped
+	scanner.Keeps = 64 << 20 // enough for any list of running transactions
 	return scanner.Scan(end.LSN, end.LSN, func(r *wal.Record) error {
 		visit(r)
 		return nil

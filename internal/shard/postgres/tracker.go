@@ -125,6 +125,7 @@ func (t *tracker) resume(saved savedWrites, redo wal.LSN) error {
 	writes, scanner, began, passed := t.writes, t.scanner, t.began, t.passed.Load()
 	t.begin(saved.At.LSN)
 	maps.Copy(t.Relations, saved.Writes.Relations)
+	t.Unfinished = saved.Writes.Unfinished.clone()
 	t.settle(saved.At.LSN)
 	t.forgetFresh()
 	err := t.scan(redo, math.MaxUint64)
@@ -385,6 +386,16 @@ func (t *tracker) settled(at place) (_ owedPages, mark wal.LSN) {
 		return owedPages{}, 0
 	}
 	return r.Chunks[at.index].owed(), max(r.cut, t.began)
+}
+
+// openAtCheckpoint returns transactions that had written and not ended at some point of the log between two positions.
+func (t *tracker) openAtCheckpoint(from, to wal.LSN) xids {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if at := t.Unfinished.Checkpoint; t.scanner == nil || at < from || at >= to {
+		return nil
+	}
+	return t.Unfinished.AtCheckpoint
 }
 
 // noteFilled takes what the scrub has read since redo was the latest checkpoint's.

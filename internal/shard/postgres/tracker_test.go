@@ -191,6 +191,18 @@ func TestNothingThatPostgresWritesContradictsTheWAL(t *testing.T) {
 				for _, m := range []*member{a, b} {
 					check(errors.Join(m.Vouch(m.ctx), m.Damage()))
 				}
+				for _, m := range []*member{a, b} {
+					// Autovacuum may have one open. One that stays has had its commit overlooked.
+					check(poll(m.ctx, func() (bool, error) {
+						tracker := m.running.Load().tracker
+						tracker.catchUp(m.ctx)
+						tracker.mu.Lock()
+						open := tracker.Unfinished.Now.without(nil)
+						tracker.mu.Unlock()
+						committed, err := m.committedAmong(open, 1<<31)
+						return len(committed) == 0, err
+					}))
+				}
 				if step%48 == 47 {
 					a.HandOver(0, time.Minute)
 					a.fence()

@@ -83,7 +83,8 @@ func (r *relationWrites) chunk(index int) *chunkWrites {
 type writes struct {
 	Relations map[wal.Relation]*relationWrites
 	// Redo is the position before which all is settled.
-	Redo wal.LSN
+	Redo       wal.LSN
+	Unfinished unfinished
 }
 
 func (w *writes) relation(name wal.Relation) *relationWrites {
@@ -148,6 +149,7 @@ func truncation(r *wal.Record) (name wal.Relation, pages uint32, ok bool) {
 
 // note takes the next record, of the given major version of PostgreSQL.
 func (w *writes) note(r *wal.Record, version int) {
+	w.Unfinished.note(r, version)
 	if name, pages, ok := truncation(r); ok {
 		w.relation(name).truncate(int(pages), r.Start)
 	}
@@ -313,7 +315,7 @@ func (w *writes) noteFilled(at place, filled uint64, redo wal.LSN) {
 }
 
 func (w *writes) clone() writes {
-	copied := writes{Relations: make(map[wal.Relation]*relationWrites, len(w.Relations)), Redo: w.Redo}
+	copied := writes{Relations: make(map[wal.Relation]*relationWrites, len(w.Relations)), Redo: w.Redo, Unfinished: w.Unfinished.clone()}
 	for name, r := range w.Relations {
 		chunks := slices.Clone(r.Chunks)
 		for i := range chunks {
