@@ -6,6 +6,7 @@ Sizes and the scrub can only miss what they have seen before. The WAL names ever
 | --- | --- | --- |
 | A page was changed before the last checkpoint's redo point | It is on the disk, with at least that position | The scrub; for a file's length, each start and checkup |
 | A row went into a page, and no vacuum has freed a line pointer there | PostgreSQL will not set that page up anew, nor cut it off | The primary, before the record leaves |
+| A B-tree has used a page, and has not [given it up](bugs/cut-index-grows-again.md) | No split or new root takes it | The same |
 | A page had a position | A later image of it has at least that | The same |
 
 The scrub adds the pages that it finds with rows, so old data is covered too. The same reading tells which [subtransactions are open](bugs/unlisted-subtransactions.md).

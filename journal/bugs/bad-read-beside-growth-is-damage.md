@@ -8,7 +8,7 @@
 
 **Fix.** The file must also still lack the page, after the WAL has been read, and be neither truncated nor dropped meanwhile. That is damage whenever the page was logged. The last condition closes a sibling: an index that is made, grown and rolled back has logged pages and an empty file.
 
-**Cost.** The error no longer betrays a file that was cut and has grown past that page again before the node looks, usually within a millisecond. A table's new page there contradicts the WAL, which is caught. An index's is not, just as when no read fails in between.
+**Cost.** The error no longer betrays a file that was cut and has grown past that page again before the node looks, usually within a millisecond. A table's or a B-tree's new page there contradicts the WAL, which is caught. Another index's [is not](cut-index-grows-again.md), just as when no read fails in between.
 
 **Not chosen.** Going by the WAL from before the statement needs each page's first position, where only its last is kept.
 

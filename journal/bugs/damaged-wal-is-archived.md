@@ -6,7 +6,7 @@ Found by a model testing the archive.
 
 **Cause.** A new term archives its first segment again from the start, under the new timeline's name, and a restore reads only that name. The archiver checked no record.
 
-**Fix.** It reads through the [verifying reader](missing-wal-segment.md). Such a member now finds its damage when its standbys attach, before it serves, so the switch to it fails and another leads. The finder's script takes a failed switch for "could not run", so it was run with that one demand taken out.
+**Fix.** It reads through the [verifying reader](missing-wal-segment.md). Such a member now finds its damage when its standbys attach, before it serves, so the switch to it fails and another leads. The finder's script takes a failed switch for "could not run", so it was run with that one demand taken out. On PostgreSQL 15 and 18, the restore then has every row.
 
 In a shard of one the archiver is the only reader. There the node leaves the bad record behind with a new segment and a checkpoint, and the archive begins again with a base backup.
 

@@ -59,6 +59,8 @@ type chunkWrites struct {
 	Settled sight
 	// Filled pages have a line pointer that only vacuum frees. Fresh ones have changed since the last checkpoint.
 	Filled, Fresh uint64
+	// Linked pages, if they are a B-tree's, are in use.
+	Linked uint64
 	// Changed, if not nil, has a position within each page's last record. An Exact page's own position is at least that.
 	Changed *[chunkPages]wal.LSN
 	Exact   uint64
@@ -147,6 +149,18 @@ func truncation(r *wal.Record) (name wal.Relation, pages uint32, ok bool) {
 	return name, 0, false
 }
 
+// These are records of the btreeManager. PostgreSQL takes no page that it has used before without logging reusesPage.
+const splitsLeft, splitsRight, unlinksPage, unlinksWithMeta, makesRoot, reusesPage = 0x30, 0x40, 0x80, 0x90, 0xA0, 0xD0
+
+// allocates reports whether a record takes a page for a B-tree as unused. Page 0 is set up anew with every change.
+func allocates(r *wal.Record, b *wal.Block) bool {
+	return r.Manager == btreeManager && (r.Info == splitsLeft || r.Info == splitsRight || r.Info == makesRoot) && b.Anew && b.Number != 0
+}
+
+func unlinks(r *wal.Record, b *wal.Block) bool {
+	return r.Manager == btreeManager && (r.Info == unlinksPage || r.Info == unlinksWithMeta) && b.Anew
+}
+
 // note takes the next record, of the given major version of PostgreSQL.
 func (w *writes) note(r *wal.Record, version int) {
 	w.Unfinished.note(r, version)
@@ -157,6 +171,11 @@ func (w *writes) note(r *wal.Record, version int) {
 		for _, relation := range w.Relations {
 			relation.truncate(0, r.Start)
 		}
+	}
+	// A database's copy has unused pages that no record unlinks.
+	if r.Manager == btreeManager && r.Info == reusesPage && len(r.Data) >= 16 {
+		block := binary.NativeEndian.Uint32(r.Data[12:])
+		w.relation(wal.RelationAt(r.Data)).chunk(int(block / chunkPages)).Linked &^= 1 << (block % chunkPages)
 	}
 	effect := effectOf(r, version)
 	for i := range r.Blocks {
@@ -170,6 +189,11 @@ func (w *writes) note(r *wal.Record, version int) {
 		}
 		bit := uint64(1) << page
 		c.Changed[page], c.Fresh, c.Exact = r.Start+1, c.Fresh|bit, c.Exact|bit
+		if unlinks(r, b) {
+			c.Linked &^= bit
+		} else if r.Manager == btreeManager || r.Manager == logManager { // which logs an index's build
+			c.Linked |= bit
+		}
 		switch effect {
 		case fills:
 			c.Filled |= bit
@@ -201,7 +225,7 @@ func (r *relationWrites) truncate(pages int, at wal.LSN) {
 	r.Chunks = r.Chunks[:whole+1]
 	c, kept := &r.Chunks[whole], uint64(1)<<(pages%chunkPages)-1
 	c.Settled.keep(pages % chunkPages)
-	c.Filled, c.Fresh, c.Exact = c.Filled&kept, c.Fresh&kept, c.Exact&kept
+	c.Filled, c.Linked, c.Fresh, c.Exact = c.Filled&kept, c.Linked&kept, c.Fresh&kept, c.Exact&kept
 }
 
 // contradicted returns a page that the next record shows to have been lost, if there is one.
@@ -223,7 +247,7 @@ func (w *writes) contradicted(r *wal.Record, version int) (name wal.Relation, bl
 			continue
 		}
 		c := &known.Chunks[index]
-		if b.Anew && effect == fills && c.Filled&(1<<page) != 0 {
+		if b.Anew && effect == fills && c.Filled&(1<<page) != 0 || allocates(r, b) && c.Linked&(1<<page) != 0 {
 			return b.Relation, int(b.Number), true
 		}
 		if !b.Anew && b.Restored && len(b.Image) >= 8 {
@@ -301,7 +325,7 @@ func (w *writes) forgetFresh() {
 	for _, r := range w.Relations {
 		for i := range r.Chunks {
 			c := &r.Chunks[i]
-			c.Filled, c.Exact, c.Fresh = c.Filled&^c.Fresh, c.Exact&^c.Fresh, 0
+			c.Filled, c.Linked, c.Exact, c.Fresh = c.Filled&^c.Fresh, c.Linked&^c.Fresh, c.Exact&^c.Fresh, 0
 		}
 	}
 }
