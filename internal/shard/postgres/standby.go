@@ -165,6 +165,10 @@ func (s *Server) start(ctx context.Context, settings map[string]string) (*proces
 	if err := s.dropFutureStates(ctx, c); err != nil {
 		return nil, err
 	}
+	hasChecksums := c["Data page checksum version"] != "0"
+	if err := s.mendMaps(ctx, hasChecksums); err != nil {
+		return nil, err
+	}
 	limits := c.limits(s.base())
 	err = errors.Join(
 		s.write(dataDir+"/standby.signal", "", false),
@@ -189,7 +193,7 @@ func (s *Server) start(ctx context.Context, settings map[string]string) (*proces
 	if err != nil {
 		return nil, err
 	}
-	p.hasChecksums = c["Data page checksum version"] != "0"
+	p.hasChecksums = hasChecksums
 	go s.saveAtCheckpoints(p)
 	go tracker.run(p)
 	go p.hurryShutdown()
