@@ -6,7 +6,7 @@
 
 **Cause.** PostgreSQL clears a map's bits without logging an image, so replay does not mend such a page. It reads it as zeros, with a warning whose code and source are those of a corrupt table.
 
-**Fix.** Before a node first starts PostgreSQL, and after a copy or a rewind, it writes zeros over the pages of visibility and free space maps that fail their checksums (`postgres/maps.go`). That is what PostgreSQL would read there.
+**Fix.** Before a node first starts PostgreSQL, and after a copy or a rewind, it writes zeros over the pages of visibility and free space maps that fail their checksums (`postgres/mend.go`). That is what PostgreSQL would read there.
 
 **Not chosen.** Ignoring the warning leaves the page on the disk, where it fails every base backup and copy until a vacuum writes it. So a map that goes bad under a running node still counts as damage.
 

@@ -13,11 +13,13 @@ var lanes = [32]uint32{
 	0x783125BB, 0x6CA8EAA2, 0xE407EAC6, 0x4B5CFC3E, 0x9FBF8C76, 0x15CA20BE, 0xF2CA9FD3, 0x959BD756,
 }
 
+const checksumAt = 8
+
 var zeroPage [pageSize]byte
 
 // isReadable reports whether PostgreSQL would accept a page as the given block of a relation.
 func isReadable(page []byte, block uint32, hasChecksum bool) bool {
-	const checksumAt, validFlags = 8, 7
+	const validFlags = 7
 	field := func(at int) uint16 { return binary.NativeEndian.Uint16(page[at:]) }
 	flags, lower, upper, special := field(10), field(12), field(14), field(16)
 	if upper == 0 {
@@ -26,9 +28,10 @@ func isReadable(page []byte, block uint32, hasChecksum bool) bool {
 	if flags > validFlags || lower > upper || upper > special || special > pageSize || special%8 != 0 {
 		return false
 	}
-	if !hasChecksum {
-		return true
-	}
+	return !hasChecksum || checksum(page, block) == field(checksumAt)
+}
+
+func checksum(page []byte, block uint32) uint16 {
 	const row = 4 * len(lanes)
 	sums := lanes
 	mix := func(words *[row]byte) {
@@ -50,5 +53,5 @@ func isReadable(page []byte, block uint32, hasChecksum bool) bool {
 	for _, sum := range sums {
 		block ^= sum
 	}
-	return uint16(block%65535+1) == field(checksumAt)
+	return uint16(block%65535 + 1)
 }

@@ -36,6 +36,8 @@ func (s *Server) readControl(ctx context.Context) (control, error) {
 
 func (c control) checkpoint() string { return c["Latest checkpoint location"] }
 
+func (c control) hasChecksums() bool { return c["Data page checksum version"] != "0" }
+
 // ledLast reports whether the files are those of a primary that has not shut down.
 func (c control) ledLast() bool {
 	state := c["Database cluster state"]

@@ -105,8 +105,9 @@ type Server struct {
 	condemned atomic.Bool
 	extents   extents
 	// scrubbed means that some process has had a scrub.
-	scrubbed   bool
-	mapsMended bool
+	scrubbed bool
+	// mended means that it has looked for torn pages.
+	mended bool
 	// inherited is what the source of the last copy or rewind knew of its pages, until a tracker has taken it.
 	inherited atomic.Pointer[savedWrites]
 	// vouching counts the copies that wait for a look at the files. Their slots are idle meanwhile, and must stay.

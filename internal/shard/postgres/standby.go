@@ -165,8 +165,7 @@ func (s *Server) start(ctx context.Context, settings map[string]string) (*proces
 	if err := s.dropFutureStates(ctx, c); err != nil {
 		return nil, err
 	}
-	hasChecksums := c["Data page checksum version"] != "0"
-	if err := s.mendMaps(ctx, hasChecksums); err != nil {
+	if err := s.mendTornPages(ctx, c); err != nil {
 		return nil, err
 	}
 	limits := c.limits(s.base())
@@ -193,7 +192,7 @@ func (s *Server) start(ctx context.Context, settings map[string]string) (*proces
 	if err != nil {
 		return nil, err
 	}
-	p.hasChecksums = hasChecksums
+	p.hasChecksums = c.hasChecksums()
 	go s.saveAtCheckpoints(p)
 	go tracker.run(p)
 	go p.hurryShutdown()

@@ -1,0 +1,143 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"log/slog"
+	"math"
+	"os"
+	"path"
+	"regexp"
+	"strconv"
+
+	"github.com/sluicedb/sluice/internal/wal"
+)
+
+// A loss of power can tear a page, and replay puts an image over it. This file is for the two kinds of page where that fails,
+// as it would on all members at once. Nothing here is synced, since the next loss of power brings the next look.
+
+// mendTornPages takes a stopped server. It looks once in the node's life, and after a copy or a rewind, which read beside writes.
+// What else is wrong with a file, PostgreSQL will say.
+func (s *Server) mendTornPages(ctx context.Context, c control) error {
+	copied := s.exists(labelFile)
+	if !c.hasChecksums() || s.mended && !copied {
+		return nil
+	}
+	if err := s.mendMaps(ctx); err != nil {
+		return err
+	}
+	if !copied {
+		if err := s.mendBuckets(c); isHardship(err) {
+			return err
+		}
+	}
+	s.mended = true
+	return nil
+}
+
+// mendBuckets gives a right checksum to the torn pages of hash indexes that replay will replace. Vacuum's records name a
+// bucket's first page without an image, only to have it locked, and replay would die of reading it before its image comes.
+func (s *Server) mendBuckets(c control) error {
+	const hashManager = 12
+	type block struct {
+		wal.Relation
+		number int
+	}
+	system, _ := strconv.ParseUint(c["Database system identifier"], 10, 64)
+	redo, err := s.redo()
+	files, listErr := s.listWAL()
+	if err = cmp.Or(err, listErr); err != nil {
+		return err
+	}
+	replaced := map[block]bool{}
+	err = s.scanWAL(wal.Position{System: system, Timeline: files.written, LSN: math.MaxUint64}, redo, func(r *wal.Record) {
+		for i := range r.Blocks {
+			b := &r.Blocks[i]
+			at := block{b.Relation, int(b.Number)}
+			if _, read := replaced[at]; read && b.Fork == 0 && (b.Restored || b.Anew) {
+				replaced[at] = true
+			} else if !read && r.Manager == hashManager && b.Space == defaultSpace && !b.Restored && !b.Anew {
+				replaced[at] = false
+			}
+		}
+	})
+	for at, is := range replaced {
+		if is && !isHardship(err) {
+			name, first := place{at.Relation, at.number / chunkPages}.file()
+			err = s.reseal(name, first+at.number%chunkPages)
+		}
+	}
+	return err
+}
+
+func (s *Server) reseal(name string, page int) error {
+	file, err := s.root.OpenFile(path.Join(dataDir, name), os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	content, block := make([]byte, pageSize), uint32(firstBlock(name)+page)
+	if _, err := file.ReadAt(content, int64(page)*pageSize); err != nil || isReadable(content, block, true) {
+		return err
+	}
+	slog.Info("letting replay pass a torn page of a hash index, which it then replaces", "file", name, "page", page)
+	binary.NativeEndian.PutUint16(content[checksumAt:], checksum(content, block))
+	_, err = file.WriteAt(content, int64(page)*pageSize)
+	return err
+}
+
+var mapFile = regexp.MustCompile(`^\d+_(vm|fsm)(\.\d+)?$`)
+
+// mendMaps clears the torn pages of visibility and free space maps, which change without an image. PostgreSQL reads
+// such a page as zeros, which is always right, but leaves it on the disk for each reading and each base backup to call damage.
+func (s *Server) mendMaps(ctx context.Context) error {
+	databases, err := s.names(dataDir + "/base")
+	if isHardship(err) {
+		return err
+	}
+	dirs := []string{dataDir + "/global"}
+	for _, database := range databases {
+		dirs = append(dirs, dataDir+"/base/"+database)
+	}
+	pages := make([]byte, chunkPages*pageSize)
+	for _, dir := range dirs {
+		names, err := s.names(dir)
+		for _, name := range names {
+			if mapFile.MatchString(name) && !isHardship(err) && ctx.Err() == nil {
+				err = s.mendMap(path.Join(dir, name), pages)
+			}
+		}
+		if isHardship(err) {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+func (s *Server) mendMap(name string, buffer []byte) error {
+	file, err := s.root.OpenFile(name, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for page := 0; err == nil; {
+		var n int
+		n, err = file.ReadAt(buffer, int64(page)*pageSize)
+		for rest := buffer[:n]; len(rest) >= pageSize; rest, page = rest[pageSize:], page+1 {
+			if isReadable(rest[:pageSize], uint32(firstBlock(name)+page), true) {
+				continue
+			}
+			slog.Info("clearing a torn page of a map, which vacuum fills again", "file", name, "page", page)
+			if _, err := file.WriteAt(zeroPage[:], int64(page)*pageSize); err != nil {
+				return err
+			}
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}

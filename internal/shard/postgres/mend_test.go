@@ -1,0 +1,72 @@
+package postgres
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"strconv"
+	"testing"
+)
+
+func TestMapsThatALossOfPowerHasTornAreNoDamage(t *testing.T) {
+	a := open(t, 0, options(t))
+	check(a.Init(a.ctx))
+	a.promote(2)
+	a.sql("CREATE TABLE t WITH (autovacuum_enabled = off) AS SELECT generate_series(1, 5000) v; CREATE INDEX ON t (v); CREATE TABLE sound AS TABLE t")
+	a.sql("VACUUM t, sound")
+	a.sql("DELETE FROM t WHERE v = 3000")
+	a.checkpoint()
+	table, sound := a.fileOf("t"), a.fileOf("sound")+visibilityMap
+	before := must(a.root.ReadFile(sound))
+	a = a.restartNode()
+	for name, page := range map[string]int64{table + visibilityMap: 0, table + "_fsm": 2} {
+		torn := must(a.root.ReadFile(name))[page*pageSize:][:pageSize]
+		torn[pageSize-100] ^= 1
+		a.overwrite(name, page, torn)
+	}
+	a.promote(3)
+	a.expect("SET enable_seqscan = off; SET enable_bitmapscan = off; SELECT count(v) FROM t WHERE v > 0", "4999")
+	a.sql("INSERT INTO t SELECT generate_series(1, 500)")
+	check(errors.Join(a.WriteBase(a.ctx, io.Discard), a.running.Load().log.mark(a.ctx), a.Damage()))
+	if !bytes.Equal(must(a.root.ReadFile(sound)), before) {
+		t.Error("a sound map has changed")
+	}
+}
+
+func TestTornBucketOfAHashIndex(t *testing.T) {
+	for name, imageFollows := range map[string]bool{"is replaced by its image": true, "is damage without one": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a := open(t, 0, options(t))
+			check(a.Init(a.ctx))
+			a.promote(2)
+			// The rows are all in one bucket, and the first are on its first page.
+			a.sql("CREATE TABLE t (k int, v int) WITH (autovacuum_enabled = off); CREATE INDEX i ON t USING hash (v)")
+			a.sql("INSERT INTO t SELECT generate_series(1, 2000), 0")
+			a.checkpoint()
+			file := a.fileOf("i")
+			a.sql("CREATE EXTENSION pageinspect")
+			bucket := must(strconv.ParseInt(a.sql(`SELECT n FROM generate_series(1, pg_relation_size('i') / 8192 - 1) n
+				WHERE hash_page_type(get_raw_page('i', n)) = 'bucket' AND (page_header(get_raw_page('i', n))).lower > 24`), 10, 64))
+			a.sql("DELETE FROM t WHERE k BETWEEN 1501 AND 1700")
+			a.sql("VACUUM (INDEX_CLEANUP on) t")
+			if imageFollows {
+				a.sql("DELETE FROM t WHERE k <= 200")
+				a.sql("VACUUM (INDEX_CLEANUP on) t")
+			}
+			a.sql("SELECT pg_logical_emit_message(true, '', '')")
+			a = a.restartNode()
+			torn := must(a.root.ReadFile(file))[bucket*pageSize:][:pageSize]
+			torn[pageSize-100] ^= 1
+			a.overwrite(file, bucket, torn)
+			if _, err := a.Fence(a.ctx); errors.Is(err, ErrDamaged) == imageFollows {
+				t.Fatalf("the fence gave %v", err)
+			}
+			if imageFollows {
+				a.promote(3)
+				a.expect("SET enable_seqscan = off; SELECT count(*) FROM t WHERE v = 0", "1600")
+				check(errors.Join(a.Vouch(a.ctx), a.Damage()))
+			}
+		})
+	}
+}
