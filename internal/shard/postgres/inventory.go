@@ -87,7 +87,7 @@ func (s *Server) findLosses(ctx context.Context, conn *pgconn.PgConn, before inv
 	// pg_relation_filepath would not use the query's snapshot. A new database's rows have the xids of its template's.
 	relations := conn.ExecParams(ctx, `SELECT c.xmin, d.xmin, CASE WHEN relisshared THEN 'global' ELSE 'base/' || d.oid END || '/' || relfilenode
 		FROM pg_class c, pg_database d
-		WHERE datname = current_database() AND relpersistence = 'p' AND relfilenode <> 0 AND (reltablespace = 0 OR relisshared)`,
+		WHERE datname = current_database() AND relpersistence = 'p' AND relfilenode <> 0 AND (reltablespace = 0 OR relisshared)`+storedOnly,
 		nil, nil, nil, nil)
 	for relations.NextRow() {
 		row := relations.Values()

@@ -27,7 +27,10 @@ import (
 const selectRelationFiles = `SELECT CASE WHEN relisshared THEN 'global' ELSE 'base/' || d.oid END || '/' ||
 		coalesce(nullif(relfilenode, 0), pg_relation_filenode(c.oid))
 	FROM pg_class c, pg_database d
-	WHERE datname = current_database() AND relpersistence = 'p' AND (reltablespace = 0 OR relisshared)`
+	WHERE datname = current_database() AND relpersistence = 'p' AND (reltablespace = 0 OR relisshared)` + storedOnly
+
+// storedOnly is needed because a table that a rule has made a view keeps its file's number, in PostgreSQL 15.
+const storedOnly = ` AND relkind IN ('r', 'i', 'S', 't', 'm')`
 
 // findCutFile returns a file that has shrunk although its relation lasts and the WAL gives no reason, if there is one.
 // If it finds one, it marks the data as hollow.
