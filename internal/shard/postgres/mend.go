@@ -107,7 +107,7 @@ func (s *Server) mendMaps(ctx context.Context) error {
 		names, err := s.names(dir)
 		for _, name := range names {
 			if mapFile.MatchString(name) && !isHardship(err) && ctx.Err() == nil {
-				err = s.mendMap(path.Join(dir, name), pages)
+				err = s.clearTorn(ctx, path.Join(dir, name), pages)
 			}
 		}
 		if isHardship(err) {
@@ -117,20 +117,21 @@ func (s *Server) mendMaps(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (s *Server) mendMap(name string, buffer []byte) error {
+// clearTorn writes zeros over the pages that fail their checksums, in a file that nothing else writes.
+func (s *Server) clearTorn(ctx context.Context, name string, buffer []byte) error {
 	file, err := s.root.OpenFile(name, os.O_RDWR, 0)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	for page := 0; err == nil; {
+	for page := 0; err == nil && ctx.Err() == nil; {
 		var n int
 		n, err = file.ReadAt(buffer, int64(page)*pageSize)
 		for rest := buffer[:n]; len(rest) >= pageSize; rest, page = rest[pageSize:], page+1 {
 			if isReadable(rest[:pageSize], uint32(firstBlock(name)+page), true) {
 				continue
 			}
-			slog.Info("clearing a torn page of a map, which vacuum fills again", "file", name, "page", page)
+			slog.Info("clearing a torn page that holds no data", "file", name, "page", page)
 			if _, err := file.WriteAt(zeroPage[:], int64(page)*pageSize); err != nil {
 				return err
 			}

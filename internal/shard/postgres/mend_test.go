@@ -6,6 +6,7 @@ import (
 	"io"
 	"strconv"
 	"testing"
+	"time"
 )
 
 func TestMapsThatALossOfPowerHasTornAreNoDamage(t *testing.T) {
@@ -69,4 +70,33 @@ func TestTornBucketOfAHashIndex(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTornPageOfAFileThatACrashHasLeftBehindStopsNoCopy(t *testing.T) {
+	a := open(t, 0, options(t))
+	check(a.Init(a.ctx))
+	a.promote(2)
+	made := func(table, end string) string {
+		session := a.session()
+		row := must(query(a.ctx, session, "BEGIN; CREATE TABLE "+table+" AS SELECT generate_series(1, 5000); SELECT pg_relation_filepath('"+table+"')"))
+		must(query(a.ctx, session, end))
+		return dataDir + "/" + row[0]
+	}
+	orphan, prepared := made("orphan", ""), made("prepared", "PREPARE TRANSACTION 'p'")
+	a.checkpoint()
+	a = a.restartNode()
+	page := func(name string) []byte { return must(a.root.ReadFile(name))[3*pageSize:][:pageSize] }
+	sound := page(prepared)
+	for _, name := range []string{orphan, prepared} {
+		a.overwrite(name, 3, append(page(name)[:pageSize/2], zeroPage[pageSize/2:]...))
+	}
+	a.promote(3)
+	time.Sleep(time.Second) // for a look that comes too early
+	a.sql("COMMIT PREPARED 'p'")
+	check(poll(a.ctx, func() (bool, error) { return bytes.Equal(page(orphan), zeroPage[:]), nil }))
+	if bytes.Equal(page(prepared), zeroPage[:]) {
+		t.Error("a table's damage has been hidden")
+	}
+	a.overwrite(prepared, 3, sound)
+	check(a.WriteBase(a.ctx, io.Discard))
 }

@@ -1,0 +1,74 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/alarm"
+)
+
+// A crash leaves behind the files of transactions that never commit. Some indexes are built before they are logged, so
+// such a file may keep a torn page, which would fail every copy and base backup.
+
+// mendOrphans clears those pages. It takes a promoted process, and an inventory from before any client could use that.
+func (s *Server) mendOrphans(p *process, before inventory) {
+	if !p.hasChecksums {
+		return
+	}
+	ctx, buffer := p.lifetime(), make([]byte, chunkPages*pageSize)
+	for prepared := ""; alarm.Sleep(ctx, 200*time.Millisecond); {
+		orphans, done, err := s.findOrphans(ctx, before, &prepared)
+		if lacksDatabase(err) {
+			return
+		}
+		if !done {
+			alarm.Sleep(ctx, time.Second)
+			continue
+		}
+		for name := range orphans {
+			if err := s.clearTorn(ctx, path.Join(dataDir, name), buffer); err != nil {
+				slog.Debug("cannot look at a file of no relation", "error", err) // most have just been dropped
+			}
+		}
+		return
+	}
+}
+
+// findOrphans returns the inventory's files that no relation has or will have. It is not done while a transaction
+// remains that was prepared at its first call, since that one's files are in no catalog yet.
+func (s *Server) findOrphans(ctx context.Context, before inventory, prepared *string) (orphans map[string]bool, done bool, err error) {
+	conn, err := s.connectTo(ctx, s.Database, "")
+	if err != nil {
+		return nil, false, err
+	}
+	defer conn.Close(ctx)
+	if *prepared == "" {
+		if *prepared, err = firstValue(ctx, conn, "SELECT ARRAY(SELECT transaction FROM pg_prepared_xact())"); err != nil {
+			return nil, false, err
+		}
+	}
+	database, err := firstValue(ctx, conn, fmt.Sprintf(`SELECT 'base/' || oid FROM pg_database WHERE datname = current_database()
+		AND NOT EXISTS (SELECT FROM pg_prepared_xact() WHERE transaction = ANY ('%s'::xid[]))`, *prepared))
+	if err != nil || database == "" {
+		return nil, false, err
+	}
+	// Unlogged relations count too.
+	result := conn.ExecParams(ctx, "SELECT coalesce(nullif(relfilenode, 0), pg_relation_filenode(oid)) FROM pg_class", nil, nil, nil, nil).Read()
+	if result.Err != nil {
+		return nil, false, result.Err
+	}
+	listed, orphans := map[string]bool{}, map[string]bool{}
+	for _, row := range result.Rows {
+		listed[string(row[0])] = true
+	}
+	for name, file := range before.files {
+		if number, _, _ := strings.Cut(path.Base(name), "."); path.Dir(name) == database && isClientsFile(name) && file.size > 0 && !listed[number] {
+			orphans[name] = true
+		}
+	}
+	return orphans, true, nil
+}

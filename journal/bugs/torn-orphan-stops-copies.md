@@ -1,0 +1,18 @@
+# A torn page in a file of no relation stopped every copy
+
+**Found by** a model testing losses of power.
+
+**How it showed.** The power failed while a shard of one was building a GIN index. The shard served again, but no split ended, and the member called itself damaged.
+
+**Cause.** PostgreSQL leaves the file of an interrupted build behind. Its pages had not been logged yet, so replay did not mend a torn one, and `pg_basebackup` verifies every file.
+
+**Fix.** After a promotion, every earlier transaction has ended or is prepared. Once the prepared ones have ended too, a file from before that the catalog lacks will never be used. The node writes zeros over such a file's bad pages, in the background (`postgres/orphans.go`).
+
+| Considered | Why not |
+| --- | --- |
+| Turn off `pg_basebackup`'s check, and leave it to the source's scrub | The scrub judges only relations in the catalog, so damage in an open transaction's table would be copied. |
+| Remove those files | A mistake would lose a table. |
+
+**Cost.** A query after each promotion, and one reading of such files. A copy that overtakes that reading still fails, and its source reports damage: a member of three then takes a new copy, and a shard of one says so until it restarts.
+
+**Test.** `TestTornPageOfAFileThatACrashHasLeftBehindStopsNoCopy` in `internal/shard/postgres`.
