@@ -99,6 +99,7 @@ type Done struct {
 	// Floor is what the lock rule, or Behind, asks the snapshot to reach, or zero.
 	Floor timestamp.Timestamp
 	// Arrival, after Release, is the shard's clock before the statements took their tables' locks.
+	// If they have missed the commit of such a table's locker, it is earlier than that lock, and is given on a branch too.
 	Arrival timestamp.Timestamp
 	// Commit is the proposal after Prepare, and the commit timestamp after Commit.
 	Commit timestamp.Timestamp

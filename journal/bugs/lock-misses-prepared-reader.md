@@ -10,6 +10,8 @@
 
 **A second part.** The same tester's load then still missed an order in 1 of 416 sales. Reading showed that a read which waits for a lock keeps the snapshot that it had imported, so it finds the sale open, and counts as later than the lock. At `READ COMMITTED` such a read now runs again. Otherwise it counts as earlier than the lock, so that its transaction cannot write what the locker has read. The load then missed nothing in 2,366 sales. A test forces this order only at `REPEATABLE READ`, so it is not proved that it caused that one miss.
 
+That part was [incomplete, and too strict](read-behind-lock-misses-holder.md).
+
 **Cost.** None that shows.
 
 **Tests.** `TestALockMeetsAReaderThatHasVotedAlready` in `internal/shard/core`, and `TestReaderBehindALockSeesItsHolder` in `test/transactions`.

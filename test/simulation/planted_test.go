@@ -84,7 +84,7 @@ var plantedBugs = []struct {
 	{"a foreign key misses a parent that an import lacks", realTime,
 		edit{coreDir + "branch.go", "f.Err.Code == foreignKeyViolation &&", "false &&"}},
 	{"a change of the schema that a statement has waited for goes unnoticed", schemas,
-		edit{coreDir + "schema.go", "return c.plannedFor(r)", "return true"}},
+		edit{coreDir + "schema.go", "return c.outlives(r)", "return true"}},
 	{"a statement of several parts passes over any change of the schema", schemas,
 		edit{coreDir + "schema.go", "return missed &&", "return false && missed &&"}},
 	{"locks that were lost still count as unchanged rows", snapshots,

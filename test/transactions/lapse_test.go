@@ -166,3 +166,55 @@ func TestReaderBehindALockSeesItsHolder(t *testing.T) {
 		}
 	}
 }
+
+// buysBehindLock has a buyer write on every shard, and then read the sale while a seller locks a table,
+// counts the orders and closes the sale. It reports whether the buyer could order all the same.
+func (s *session) buysBehindLock(begin, locked, read string) bool {
+	buyer := s.another(0) // another gateway's clock would lag, and so put the read before the lock
+	s.do("UPDATE @t_sales SET open = true")
+	buyer.do(begin + read + "; ROLLBACK")
+	buyer.do(begin + "INSERT INTO @t_other SELECT generate_series(1, 20)")
+	s.do(readCommitted + "LOCK " + locked + "; SELECT FROM @t; UPDATE @t_sales SET open = false")
+	var open, code string
+	id := buyer.ID()
+	asked := start(func() { open, code = buyer.send(read) })
+	s.another(0).AwaitBlocked(id)
+	s.do("COMMIT")
+	if asked(); open == "t" {
+		_, code = buyer.send("UPDATE @t SET n = 1 WHERE id = @1; COMMIT")
+	}
+	buyer.do("ROLLBACK")
+	return open != "f" && code != "40001"
+}
+
+func TestWriterThatReadsBehindALockMeetsItsHolder(t *testing.T) {
+	s := setUp(t, withTurns).withSale().withOther()
+	s.do("INSERT INTO @t_plain DEFAULT VALUES; INSERT INTO @t_sales VALUES (@2, true)")
+	for _, c := range [][3]string{
+		{readCommitted, "@t_plain", "SELECT open FROM @t_plain, @t_sales WHERE @t_sales.id = @2"},
+		{"BEGIN;", "@t_sales", "SELECT open FROM @t_sales WHERE id = @2"},
+	} {
+		s.do(c[2]) // or the lock would already stop its description
+		if s.buysBehindLock(c[0], c[1], c[2]) {
+			t.Errorf("%s %s: it has bought from a closed sale", c[0], c[2])
+		}
+	}
+}
+
+func TestClosedCursorBehindALock(t *testing.T) {
+	s := setUp(t, withTurns).withSale().withOther()
+	const read = "DECLARE c CURSOR FOR SELECT open FROM @t_sales, generate_series(1, 1000000); FETCH c; CLOSE c"
+	testcluster.KnownBug(t, "closed-cursor-misses-locker", s.buysBehindLock(readCommitted, "@t_sales", read))
+}
+
+// Only the first seller has read the orders, and that was before the buyer began.
+func TestALockThatHasEndedFailsNoLaterReader(t *testing.T) {
+	s := setUp(t, withTurns).withSale().withOther()
+	buyer := s.another(1)
+	s.do("BEGIN; LOCK @t_sales; SELECT FROM @t; UPDATE @t_sales SET open = true; COMMIT")
+	buyer.do(readSale)
+	buyer.do("BEGIN; SELECT FROM @t_other WHERE id = @2")
+	s.do("BEGIN; LOCK @t_sales; UPDATE @t_sales SET open = true; COMMIT")
+	buyer.do(readSale)
+	buyer.do("UPDATE @t SET n = 1 WHERE id = @1; COMMIT")
+}

@@ -78,10 +78,13 @@ func TestStatementAfterAReleaseWaitsForAMigration(t *testing.T) {
 func (s *session) waitAfterRelease(described bool) {
 	migration := s.another(1)
 	const sql = "UPDATE @t_sales SET open = true WHERE id = @1"
-	if described {
+	first, want := "UPDATE @t SET n = 1", "1 1 1"
+	if described { // two branches then begin inside savepoint b
 		s.do(sql)
+		first, want = first+" WHERE id = @1", "0 1 0"
 	}
-	s.do(readCommitted + "SAVEPOINT a; UPDATE @t SET n = 1; RELEASE a")
+	s.do("INSERT INTO @t_sales VALUES (@1, false)")
+	s.do(readCommitted + "SAVEPOINT a;" + first + "; RELEASE a")
 	migration.do("BEGIN; ALTER TABLE @t_sales ADD c int")
 	id := s.ID()
 	updated := start(func() { s.want(sql, "", "") })
@@ -89,5 +92,6 @@ func (s *session) waitAfterRelease(described bool) {
 	migration.do("COMMIT")
 	updated()
 	s.do("SAVEPOINT b; UPDATE @t SET n = 2; ROLLBACK TO b; COMMIT")
-	s.want(values, "1 1 1", "")
+	s.want(values, want, "")
+	s.want("SELECT open FROM @t_sales", "t", "")
 }

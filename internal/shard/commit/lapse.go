@@ -19,6 +19,8 @@ type bars struct {
 	// at is the clock when it last claimed them. The gateway does that once all shards have granted them,
 	// so a read that arrived later has waited, or was of another table that claims do not tell apart.
 	at timestamp.Timestamp
+	// since is the clock at its first statement here, and so earlier than at on every shard.
+	since timestamp.Timestamp
 }
 
 // passings has, by locked table and then by table read, the latest bars.at of a commit.
@@ -32,6 +34,9 @@ func (p *passings) raise(b bars) {
 
 // AddBars notes what a statement that is about to run bars, or reads under earlier bars.
 func (l *Ledger) AddBars(f *Footprint, s *shardwire.Statement) {
+	if f.bars.since.IsZero() {
+		f.bars.since = l.clock
+	}
 	if f.bars.tables != 0 && !s.Blind() {
 		f.bars.reads |= TouchOf(s).Reads
 	}
@@ -86,7 +91,19 @@ func (l *Ledger) missesReader(s *Sight, p *part) bool {
 		}))
 }
 
-// missesLocker reports whether p's imported snapshot may lack what the last transaction to bar its tables has changed.
-func (l *Ledger) missesLocker(s *Sight, p *part) bool {
-	return s.Base != nil && !p.blind && l.mayLack(s, p, p.Reads, l.log.barred.latest(p.Reads))
+// missedLocker returns a time before the locks of the transactions that have barred p's tables and written
+// rows, on whatever shard, and that its snapshot lacks. It returns zero if there are none.
+func (l *Ledger) missedLocker(s *Sight, p *part) (since timestamp.Timestamp) {
+	if s.Base == nil && s.floats() || p.blind || !s.At.Less(l.log.barred.latest(p.Reads)) {
+		return since
+	}
+	if s.At.Less(l.log.forgotten) {
+		return since.Next()
+	}
+	for e := range l.log.after(s.At) {
+		if e.bars.tables&p.Reads != 0 && !e.OnlyLocks && (since.IsZero() || e.bars.since.Less(since)) {
+			since = e.bars.since
+		}
+	}
+	return since
 }

@@ -50,12 +50,14 @@ func (l *Ledger) Recheck(s *Sight, f Findings) Verdict {
 		if l.missesReader(s, p) {
 			return s.conflict("the statement's snapshot lacks what a reader of a locked table commits")
 		}
-		if i >= f.Settled && l.missesLocker(s, p) {
-			if s.floats() && !p.rereads {
+		if since := l.missedLocker(s, p); i >= f.Settled && !since.IsZero() {
+			if s.floats() && !p.rereads && l.mayLack(s, p, p.Reads, l.log.barred.latest(p.Reads)) {
 				s.Reason = "a table was locked and changed while the statement waited for it"
 				return Again
 			}
-			s.outdated = true
+			if s.outdated.IsZero() || since.Less(s.outdated) {
+				s.outdated = since
+			}
 		}
 		if p.blind && l.lookedUpTooEarly(s, p) {
 			return s.conflict("a table that the statement's functions read has changed since the transaction's snapshot")

@@ -69,8 +69,8 @@ type Sight struct {
 	optional bool
 	// released is the length of the log when the goal was chosen. Later entries may land at any time.
 	released uint64
-	// outdated says that they may have read a table as it was before its last locker.
-	outdated bool
+	// outdated, unless zero, is a time before the lock of a transaction whose commit they have missed.
+	outdated timestamp.Timestamp
 	onePart  [1]part
 }
 
@@ -114,13 +114,16 @@ func (l *Ledger) Look(s *Sight, statements []shardwire.Statement) {
 }
 
 // Arrival returns the clock at Look, which is before the statements have taken any lock.
-// Statements that have missed a locker's commit count as earlier than any lock.
+// Statements that have missed a locker's commit count as earlier than its lock.
 func (s *Sight) Arrival() timestamp.Timestamp {
-	if s.outdated {
-		return timestamp.Timestamp{}.Next()
+	if s.Outdated() {
+		return earlier(s.outdated, s.arrival.at)
 	}
 	return s.arrival.at
 }
+
+// Outdated reports whether the statements have read a table after its locker, but under a snapshot without its commit.
+func (s *Sight) Outdated() bool { return !s.outdated.IsZero() }
 
 // floats reports whether the statements see the shard's latest state, whatever its timestamp.
 func (s *Sight) floats() bool {

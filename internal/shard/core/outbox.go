@@ -247,7 +247,7 @@ func (c *Core) fillDone(b *Branch) {
 	if mode := b.Request.View.Mode; mode == shardwire.Movable || mode == shardwire.Latest || mode == shardwire.Late && b.missed {
 		done.At = s.At
 	}
-	if b.looked && b.Request.Then == shardwire.Release {
+	if b.looked && (b.Request.Then == shardwire.Release || s.Outdated()) {
 		done.Arrival = s.Arrival()
 	}
 	if b.looked && s.At.Less(s.Floor) {

@@ -9,7 +9,7 @@ import (
 )
 
 // maxChanges is how many changes of the schema a statement can have missed, and still run.
-const maxChanges = 64
+const maxChanges = 1024
 
 // schemaChange is a commit that may be visible, with the version that it gave, or zero while it is landing.
 type schemaChange struct {
@@ -54,6 +54,15 @@ func (c *Core) plannedFor(r *shardwire.Request) bool {
 	return r.Flags.Has(shardwire.Joint) && !c.missed(r, func(e *commit.Entry) bool { return slices.ContainsFunc(r.Statements, e.Concerns) })
 }
 
+// outlives is plannedFor for a Request that has begun. Running a slow one again for every change would never end.
+func (c *Core) outlives(r *shardwire.Request) bool {
+	return r.Schema == c.version() || !c.missed(r, func(e *commit.Entry) bool {
+		return slices.ContainsFunc(r.Statements, func(s shardwire.Statement) bool {
+			return e.Concerns(s) && (e.ChangesCode || s.Access.Exclusive || s.Options&shardwire.Describe != 0 || e.Alters(s))
+		})
+	})
+}
+
 // missed reports whether a change that r was not planned for passes a test, or may have.
 func (c *Core) missed(r *shardwire.Request, test func(*commit.Entry) bool) bool {
 	return r.Schema > c.schema || r.Schema < c.remembered || slices.ContainsFunc(c.changes, func(change schemaChange) bool {
@@ -78,7 +87,7 @@ func (c *Core) stillPlanned(b *Branch) bool {
 	case r.View.Mode == shardwire.Bare || r.Schema == 0:
 		return true
 	case checked < outputs:
-		return c.plannedFor(r)
+		return c.outlives(r)
 	case checked == 0:
 		return true
 	case !locksLate(&b.Job.Statements[checked-1]): // its functions use no table, unless they are replaced

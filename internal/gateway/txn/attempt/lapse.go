@@ -7,9 +7,9 @@ import (
 )
 
 // noteLapse follows the end of a call. One that ran off its branch has let go of its tables, so the commit
-// must find out whether anyone has locked them who would have waited on one PostgreSQL.
+// must find out whether anyone has locked them who would have waited on one PostgreSQL. So must one that has missed a locker's commit.
 func (a *Attempt) noteLapse(c *Call, done *shardwire.Done) {
-	if c.Run == nil || c.stream == nil || c.stream.branch || c.failure == shardwire.StaleSchema || c.failure == shardwire.Behind {
+	if c.Run == nil || c.stream == nil || c.stream.branch && done.Arrival.IsZero() || c.failure == shardwire.StaleSchema || c.failure == shardwire.Behind {
 		return
 	}
 	var tables shardwire.Tables

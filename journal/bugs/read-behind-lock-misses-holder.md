@@ -1,0 +1,19 @@
+# A read that had waited for LOCK still missed its holder
+
+**One part is open**, as `closed-cursor-misses-locker` in the README.
+
+**Found by** a model trying to break [the first fix for such reads](lock-misses-prepared-reader.md), which was incomplete, and caused `old-lock-fails-later-readers`.
+
+**How it showed.** A seller locks a table, counts the orders and closes the sale. A buyer's read waits for that lock, still finds the sale open, and its order commits uncounted. That took a join of the locked table with a row on another shard, or a buyer that had written on the read's shard. The other way round, a seller that had counted the orders once, long ago, made later buyers get 40001 beside lockers that had read nothing.
+
+**Cause.** A shard called a read outdated only if the locker had changed what it read on that very shard, and said so only for a read off its branch. An outdated read then counted as earlier than every lock there had ever been.
+
+**Fix.** A read is outdated if its snapshot lacks any commit that barred its tables and wrote rows anywhere. It then counts as earlier than those lockers alone: it gets the shard's clock at their first statement. The time of their lock would not do, since the reader's commit compares it on another shard, whose clock may be behind. Reads on a branch report this too.
+
+Across shards such a read still gives the rows from before the locker's commit, at `READ COMMITTED` too. What is prevented is that its transaction writes what the locker has read.
+
+**Still open.** A cursor that is closed before its end gets no final answer from its shard, so its gateway never learns that it was outdated. Counting every such cursor as outdated would bring back the second bug for all of them. Failing it on the shard would end exports that merely follow a migration.
+
+**Cost.** A transaction whose snapshot is older than such a locker's commit, and that reads the locked table and writes what the locker read, gets 40001 even if the locker changed nothing that it saw.
+
+**Tests.** `TestWriterThatReadsBehindALockMeetsItsHolder`, `TestALockThatHasEndedFailsNoLaterReader` and, for what stays, `TestClosedCursorBehindALock` in `test/transactions`. The first passed without the fix until its buyer had written on every shard, and used the seller's gateway.
