@@ -8,12 +8,12 @@
 
 **Cause.** A shard called a read outdated only if the locker had changed what it read on that very shard, and said so only for a read off its branch. An outdated read then counted as earlier than every lock there had ever been.
 
-**Fix.** A read is outdated if its snapshot lacks any commit that barred its tables and wrote rows anywhere. It then counts as earlier than those lockers alone: it gets the shard's clock at their first statement. The time of their lock would not do, since the reader's commit compares it on another shard, whose clock may be behind. Reads on a branch report this too.
+**Fix.** A read of several parts is outdated if its snapshot lacks any commit that barred its tables and wrote rows anywhere. At first that held for a read on one shard too, which an older test caught: there the shard can see that nothing has changed. It then counts as earlier than those lockers alone: it gets the shard's clock at their first statement. The time of their lock would not do, since the reader's commit compares it on another shard, whose clock may be behind. Reads on a branch report this too.
 
 Across shards such a read still gives the rows from before the locker's commit, at `READ COMMITTED` too. What is prevented is that its transaction writes what the locker has read.
 
 **Still open.** A cursor that is closed before its end gets no final answer from its shard, so its gateway never learns that it was outdated. Counting every such cursor as outdated would bring back the second bug for all of them. Failing it on the shard would end exports that merely follow a migration.
 
-**Cost.** A transaction whose snapshot is older than such a locker's commit, and that reads the locked table and writes what the locker read, gets 40001 even if the locker changed nothing that it saw.
+**Cost.** A transaction whose snapshot is older than such a locker's commit, and that reads the locked table across shards and writes what the locker read, gets 40001 even if the locker changed nothing that it saw.
 
 **Tests.** `TestWriterThatReadsBehindALockMeetsItsHolder`, `TestALockThatHasEndedFailsNoLaterReader` and, for what stays, `TestClosedCursorBehindALock` in `test/transactions`. The first passed without the fix until its buyer had written on every shard, and used the seller's gateway.

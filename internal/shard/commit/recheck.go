@@ -51,11 +51,12 @@ func (l *Ledger) Recheck(s *Sight, f Findings) Verdict {
 			return s.conflict("the statement's snapshot lacks what a reader of a locked table commits")
 		}
 		if since := l.missedLocker(s, p); i >= f.Settled && !since.IsZero() {
-			if s.floats() && !p.rereads && l.mayLack(s, p, p.Reads, l.log.barred.latest(p.Reads)) {
+			changed := l.mayLack(s, p, p.Reads, l.log.barred.latest(p.Reads))
+			if changed && s.floats() && !p.rereads {
 				s.Reason = "a table was locked and changed while the statement waited for it"
 				return Again
 			}
-			if s.outdated.IsZero() || since.Less(s.outdated) {
+			if (changed || s.Joint) && (s.outdated.IsZero() || since.Less(s.outdated)) {
 				s.outdated = since
 			}
 		}

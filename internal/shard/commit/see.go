@@ -46,6 +46,8 @@ type Sight struct {
 	Base *Base
 	// Lasting says that later statements may use the snapshot that these import.
 	Lasting bool
+	// Joint says that their SQL statement has other parts, whose tables this shard cannot check.
+	Joint bool
 	// Barred has the tables that the transaction has locked against readers.
 	Barred shardwire.Tables
 	// Owner goes into Gate, which See closes if the statements need one. The caller opens it

@@ -85,7 +85,7 @@ func (c *Core) beginLook(b *Branch) {
 		Lasting: r.Then == shardwire.Keep && !r.Flags.Has(shardwire.Whole),
 	}
 	if !b.txn.anchors(r.Flags) {
-		b.sight.Barred = b.txn.work.Barred()
+		b.sight.Barred, b.sight.Joint = b.txn.work.Barred(), r.Flags.Has(shardwire.Joint)
 	}
 	c.Ledger.Look(&b.sight, r.Statements[b.next:b.end])
 	b.looked = true
