@@ -166,3 +166,27 @@ func TestCursorsDoNotCheckDomains(t *testing.T) {
 		t.Errorf("got  %q\nwant %q", got, want)
 	}
 }
+
+func TestAParameterThatSaysNowIsTheTransactionsTimeInAnyStatement(t *testing.T) {
+	plain := besidePostgres(t)
+	enter := inBoth(t, plain, `create table stamps (k int, at timestamptz); select create_distributed_table('stamps', 'k');
+		insert into stamps select generate_series(1, 8)`)
+	const query = "select $1::timestamptz = now() as same from stamps"
+	for name, lines := range map[string][]string{
+		"cursor":       {"P - declare c cursor for " + query, "B - - now", "E -", "S", "Q fetch all c"},
+		"table":        {"P - create table made as " + query, "B - - now", "E -", "S", "Q select bool_and(same) from made"},
+		"bound portal": {"P s " + query, "B p s now", "S", "Q delete from stamps", "E p", "S"},
+		"fetch":        {"P s " + query, "B p s now", "S", "Q fetch all p"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			compare(t, plain, slices.Concat([]string{enter, "Q begin"}, lines, []string{"Q rollback"}))
+		})
+	}
+	c := connect(t, 0)
+	c.Run("begin; set local search_path = twin")
+	if _, err := c.PgConn().ExecParams(t.Context(), "explain analyze update stamps set at = $1", [][]byte{[]byte("now")}, nil, nil, nil).Close(); err != nil {
+		t.Error(err)
+	}
+	c.Want("t", "select bool_and(at = now()) from stamps")
+	c.Run("rollback")
+}

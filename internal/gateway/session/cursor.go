@@ -69,6 +69,9 @@ func (s *session) startCursor(p *portal, formats pgwire.Formats) error {
 		if err := s.revalidate(p.statement); err != nil {
 			return err
 		}
+		if err := s.fixNow(p); err != nil { // a bound portal may get here without an Execute
+			return err
+		}
 		err := s.watch(p.statement, func() error {
 			s.join(s.level())
 			return s.start(p, formats, 0, true, false)

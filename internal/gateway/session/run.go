@@ -14,12 +14,12 @@ import (
 
 // run executes a portal for the first time. simple says that it came in a Query message.
 func (s *session) run(p *portal, limit int, simple bool) error {
+	if err := s.fixNow(p); err != nil {
+		return err
+	}
 	switch st := p.statement.plan.Statement.(type) {
 	case *plan.Query:
 		if lent, err := s.lendLock(p, st.Advisory, limit, simple); lent || err != nil {
-			return err
-		}
-		if err := s.fixNow(p); err != nil {
 			return err
 		}
 		return s.enqueueWatched(p.statement, func() error { return s.enqueue(p, limit, simple) })
