@@ -79,6 +79,12 @@ func set(v *pg.VariableSetStmt) (Statement, error) {
 		switch {
 		case cast != nil: // SET TIME ZONE INTERVAL '...'
 			value.Text = "INTERVAL '" + cast.Arg.GetAConst().GetSval().GetSval() + "'"
+			if cast.TypeName.Typmods != nil {
+				var err error
+				if s.Interval, err = tree.Print(tree.Node(tree.Select("SELECT sluice.spell($1)", arg))); err != nil {
+					return nil, err
+				}
+			}
 		case value.Param != 0:
 			return nil, sqlerr.New("42601", `syntax error at or near "$%d"`, value.Param)
 		case quoted && value.Type == 0:

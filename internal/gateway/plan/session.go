@@ -41,7 +41,9 @@ type SetTransaction struct {
 type Set struct {
 	// Name is in lower case. Value is what set_config would take.
 	Name, Value string
-	Local       bool
+	// Interval, if set, is a query that spells the one in Value, whose fields say how it is read.
+	Interval string `json:",omitempty"`
+	Local    bool
 	// Default is set for RESET and TO DEFAULT, and Current for FROM CURRENT.
 	Default, Current bool
 	// Tag is "SET" or "RESET".

@@ -226,8 +226,16 @@ func (a *analysis) noticesRuns(r *catalog.Relation, insert *pg.InsertStmt) bool 
 
 // awaitsLastRow reports whether a trigger or foreign key of r may go by all the rows that a statement inserts.
 func (s source) awaitsLastRow(r *catalog.Relation) bool {
+	waits := func(t catalog.Trigger) bool {
+		return t.On&(catalog.Insert|catalog.Update) != 0 && (!t.Row || !t.Before)
+	}
+	// Other partitions than its own and those above it get no rows.
+	line := s.family(r.OID)
+	for above := s.catalog.RelationByOID(r.OID); above != nil; above = s.catalog.RelationByOID(above.Parent) {
+		line[above.OID] = true
+	}
 	return slices.ContainsFunc(s.catalog.Relations(), func(table *catalog.Relation) bool {
-		return s.root(table) == s.root(r) && (slices.ContainsFunc(table.Triggers, func(t catalog.Trigger) bool { return !t.Row || !t.Before }) ||
+		return s.root(table) == s.root(r) && (line[table.OID] && slices.ContainsFunc(table.Triggers, waits) ||
 			slices.ContainsFunc(table.ForeignKeys, func(k catalog.ForeignKey) bool { return k.Parent == table.OID || k.Parent == s.root(r).OID }))
 	})
 }

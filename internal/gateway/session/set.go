@@ -203,6 +203,12 @@ func (s *session) set(set *plan.Set) error {
 			return err
 		}
 		return s.change(set.Name, &value, set.Local)
+	case set.Interval != "":
+		offset, err := s.askValue(anyShard, s.settings.Current, shardwire.Reads, set.Interval)
+		if err != nil {
+			return withoutPosition(err)
+		}
+		return s.change(set.Name, new("INTERVAL '"+offset+"'"), set.Local)
 	}
 	return s.change(set.Name, &set.Value, set.Local)
 }

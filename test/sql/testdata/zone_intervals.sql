@@ -1,0 +1,17 @@
+-- The fields of an interval say how SET TIME ZONE reads it.
+SET TIME ZONE INTERVAL '120' MINUTE
+SELECT current_setting('timezone'), '2024-05-01 12:00'::timestamptz
+SET TIME ZONE INTERVAL '-2' HOUR
+SHOW timezone
+SET TIME ZONE INTERVAL '5:30' HOUR
+SHOW timezone
+SET IntervalStyle = sql_standard
+SET TIME ZONE INTERVAL '-08:30' HOUR TO MINUTE
+SHOW timezone
+error: SET TIME ZONE INTERVAL 'soon' HOUR
+BEGIN
+SET LOCAL TIME ZONE INTERVAL (0) '1 hour'
+SET TRANSACTION ISOLATION LEVEL READ COMMITTED
+SHOW timezone
+COMMIT
+SHOW timezone
