@@ -1,6 +1,9 @@
 package plan
 
 import (
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
@@ -47,7 +50,7 @@ func setConfig(q *pg.SelectStmt) (*SetConfig, error) {
 		call := SetConfigCall{Column: tree.ColumnName(target)}
 		arguments := typedArguments(target.Val.GetFuncCall().Args)
 		all = append(all, arguments...)
-		if values, given := argumentValues(target.Val); given && bare {
+		if values, given := argumentValues(target.Val); given && bare && !slices.ContainsFunc(values, mayRespell) {
 			call.Name, call.Value, call.Local = values[0], values[1], values[2]
 		} else if call.Query, err = tree.Print(selecting(arguments)); err != nil {
 			return nil, err
@@ -60,6 +63,9 @@ func setConfig(q *pg.SelectStmt) (*SetConfig, error) {
 	}
 	return &statement, err
 }
+
+// mayRespell reports whether a cast may make other text of a value: a parameter can have any type, and char loses its blanks.
+func mayRespell(v Value) bool { return v.Cast != 0 || v.Type == pgtype.BPCharOID }
 
 func callsSetConfig(n *pg.Node) bool {
 	if tree.Builtin(n) != "set_config" {

@@ -119,6 +119,8 @@ func (p *portal) argument(v plan.Value) (*string, error) {
 	switch n := len(value); {
 	case value == nil:
 		return nil, nil
+	case oid == pgtype.BPCharOID:
+		return new(strings.TrimRight(string(value), " ")), nil
 	case args.ParamFormats.At(v.Param-1) == 0, oid == pgtype.TextOID, oid == pgtype.VarcharOID, oid == pgtype.NameOID:
 		return new(string(value)), nil
 	case oid == pgtype.BoolOID && n == 1:
