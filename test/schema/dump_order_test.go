@@ -140,3 +140,26 @@ func TestADumpRestoresNotNullThatIsNotInherited(t *testing.T) {
 		s.Fails("23502", fmt.Sprintf("INSERT INTO app.latest VALUES (%d, NULL, 1)", id), fmt.Sprintf("INSERT INTO app.events VALUES (%d, 'x', NULL)", id))
 	}
 }
+
+func TestADumpRestoresARightThatWasPassedOn(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1})
+	s := c.Session(t, 0)
+	s.RunEach("CREATE ROLE lead", "CREATE ROLE intern", "CREATE ROLE stranger", "GRANT lead, intern TO sluice",
+		`CREATE SCHEMA app; GRANT USAGE ON SCHEMA app TO lead, intern; CREATE TABLE app.t (k int); SELECT create_distributed_table('app.t', 'k');
+		INSERT INTO app.t SELECT generate_series(1, 20); GRANT SELECT, UPDATE (k) ON app.t TO lead WITH GRANT OPTION;
+		CREATE MATERIALIZED VIEW app.total AS SELECT count(*) FROM app.t`, "SET ROLE lead; GRANT SELECT, UPDATE (k) ON app.t TO intern; RESET ROLE")
+	const rights = "SELECT relacl, attacl FROM pg_class JOIN pg_attribute ON attrelid = oid WHERE oid = 'app.t'::regclass AND attnum = 1"
+	before, dump, dsn := s.Run(rights), filepath.Join(t.TempDir(), "dump"), c.DSNs()[0]
+	for format, restore := range map[string][]string{"p": {"psql", "-Xq", "-v", "ON_ERROR_STOP=1", "-f", dump, dsn}, "c": {"pg_restore", "-1", "-d", dsn, dump}} {
+		tool(t, nil, "pg_dump", "-F", format, "-f", dump, dsn)
+		s.Run("DROP SCHEMA app CASCADE")
+		tool(t, nil, restore[0], restore[1:]...)
+		s.Want(before, rights)
+		s.Want("20", "TABLE app.total")
+		s.Want("20", "SET ROLE intern; SELECT count(*) FROM app.t; RESET ROLE")
+	}
+	s.Fails("42501", "SET SESSION AUTHORIZATION lead")
+	s.Run("SET check_function_bodies = off")
+	s.Fails("42501", "SET SESSION AUTHORIZATION stranger", "SET SESSION AUTHORIZATION postgres")
+	s.Want("sluice", "SELECT current_user")
+}

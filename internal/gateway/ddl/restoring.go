@@ -20,7 +20,12 @@ import (
 // may then leave tables unwritable for a while, with a warning. No other role gets that far, since those may be anyone's tables.
 func (c *change) restoring() bool {
 	settings := c.Options.Settings
-	return cmp.Or(settings.Get("role"), c.Options.Role) == "sluice" && slices.Contains([]string{"off", "false"}, settings.Get("check_function_bodies"))
+	return Restoring(cmp.Or(settings.Get("role"), c.Options.Role), settings.Get("check_function_bodies"))
+}
+
+// Restoring reports whether a role with that value of check_function_bodies seems to restore a dump.
+func Restoring(role, checksBodies string) bool {
+	return role == "sluice" && slices.Contains([]string{"off", "false"}, checksBodies)
 }
 
 // restoresCode reports whether a dump adds a trigger or policy, which may use a table that has yet to be placed.

@@ -3,6 +3,7 @@ package session
 import (
 	"strings"
 
+	"github.com/sluicedb/sluice/internal/gateway/ddl"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/session/settings"
 	"github.com/sluicedb/sluice/internal/pgwire"
@@ -146,11 +147,13 @@ func (s *session) change(name string, value *string, local bool) error {
 	case "transaction_isolation", "transaction_read_only", "transaction_deferrable":
 		return s.changeMode(name, value)
 	case "session_authorization":
-		if value != nil && *value != s.user {
-			return sqlerr.New("42501", "permission denied to set session authorization")
-		}
-		if name = "role"; value != nil { // a reset brings back the role that the session began with
+		bodies, _ := s.settings.Current.Get("check_function_bodies")
+		switch name = "role"; {
+		case value == nil: // a reset brings back the role that the session began with
+		case *value == s.user:
 			value = new("none")
+		case !ddl.Restoring(s.user, bodies): // a dump names a right's grantor so, for which SET ROLE will do
+			return sqlerr.New("42501", "permission denied to set session authorization")
 		}
 	}
 	canonical, err := s.check(name, value)
