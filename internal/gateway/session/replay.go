@@ -214,6 +214,9 @@ func (s *session) receive() (pgwire.Message, error) {
 			return nil, err
 		}
 		if s.mayRest() {
+			if !s.inTxn && !s.tx.open {
+				s.txn.Forget()
+			}
 			return nil, errRest
 		}
 	}

@@ -98,6 +98,15 @@ func (t *Txn) Begin(o Options) {
 	t.core.Begin(&o)
 }
 
+// Forget frees the last transaction's memory, for a session that has none and will be idle for long. Only Begin or Close may follow.
+func (t *Txn) Forget() {
+	_ = t.Rollback() // as in Begin
+	t.reuse = reuse{}
+	t.mu.Lock()
+	defer t.unlock()
+	t.core.Forget()
+}
+
 // Attempt returns the id of the current or last attempt.
 func (t *Txn) Attempt() txid.Attempt { return t.core.ID() }
 

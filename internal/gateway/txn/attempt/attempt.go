@@ -397,3 +397,9 @@ func (a *Attempt) Expire() {
 	}
 	a.advance()
 }
+
+// Forget frees what a transaction that has ended still refers to. Its id and the history stay.
+func (a *Attempt) Forget() {
+	a.streams, a.awaited, a.view = nil, nil, view{}
+	a.reset(a.id)
+}
