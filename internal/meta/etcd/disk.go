@@ -17,6 +17,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
 
 	"github.com/sluicedb/sluice/internal/datadir"
 )
@@ -25,6 +26,11 @@ import (
 const memberPrefix = "etcd-"
 
 var errDamaged = errors.New("is damaged")
+
+// isDamage leaves out the failures to read a disk that pass by themselves. Opening a log also writes to it.
+func isDamage(err error) bool {
+	return errors.Is(err, errDamaged) && !lacksDescriptors(err.Error()) && !lacksSpace(err.Error())
+}
 
 // newestLog returns the member directory under root whose log is newest; none on an empty disk.
 // It fails with errDamaged if a directory cannot be read.
@@ -99,10 +105,22 @@ func openLog(dir string) (*wal.WAL, *raftpb.HardState, position, error) {
 		}
 		_ = log.Close()
 		// A crash may tear the last record, which was then never acknowledged.
-		if repaired || !errors.Is(err, io.ErrUnexpectedEOF) || !wal.Repair(quiet, walDir) {
+		if repaired || !errors.Is(err, io.ErrUnexpectedEOF) {
 			return nil, nil, position{}, err
 		}
+		if failure := repair(walDir); failure != nil {
+			return nil, nil, position{}, errors.Join(err, failure)
+		}
 	}
+}
+
+// repair takes the reason for a failure from etcd's log, which alone has it.
+func repair(walDir string) error {
+	var said strings.Builder
+	if wal.Repair(zap.New(zapcore.NewCore(zapcore.NewJSONEncoder(zapcore.EncoderConfig{}), zapcore.AddSync(&said), zapcore.WarnLevel)), walDir) {
+		return nil
+	}
+	return fmt.Errorf("it cannot be repaired: %s", strings.TrimSpace(said.String()))
 }
 
 // logEnd counts a learner's log as empty. A learner cannot found a cluster, and

@@ -103,7 +103,7 @@ func (n *Node) awaitStart(ctx context.Context) (*member, error) {
 	for complained := time.Now(); ctx.Err() == nil; time.Sleep(pollInterval) {
 		if n.state.Load().Phase != waiting {
 			newest, end, err := readDisk(n.root)
-			damaged := errors.Is(err, errDamaged) && !lacksDescriptors(err.Error())
+			damaged := isDamage(err)
 			if damaged {
 				slog.Warn("taking the state from the other meta nodes", "reason", err)
 			} else if err != nil {
