@@ -1,6 +1,6 @@
 # Any DDL ended every transaction that had a temporary table
 
-**One part of this bug is open.** It loses nothing, and gives no wrong answer.
+**Two parts of this bug are open.** Neither loses anything or answers wrongly.
 
 **Found by** a model testing what clients send.
 
@@ -22,12 +22,16 @@ The first fix's test showed `temporary-table-counts-as-every-table`: the second 
 2. The gateway did not know the table's defaults and checks, so each statement on it might read and write everything.
 3. The locks on it counted as locks on tables that others use.
 
-**Fix.** A temporary table's definition counts as a write, so the branch imports the snapshot, when PostgreSQL would take it. After each definition the gateway asks PostgreSQL for the tables' expressions, and whether they depend on a user's function, operator or domain. If they only compute or draw from sequences, statements on them are proved as any other, and changed functions no longer concern them. The list of locks leaves temporary tables out.
+**Fix.** After each definition the gateway asks PostgreSQL for the tables' expressions, and whether they depend on a user's function, operator or domain. If they only compute or draw from sequences, statements on them are proved as any other, and changed functions no longer concern them. The list of locks leaves temporary tables out.
 
 The first version took any row of `pg_depend` for a user's function, since built-in ones have none. But `nextval` and `now()` are replaced on a shard, so every `serial` column counted as code.
 
-**Cost.** One more catalog query in the round trip of each such definition. A transaction that begins with a temporary table now has its snapshot from then, as in PostgreSQL, where it had it from its first read.
+The first cause stays. For a while the definition counted as a write, so that its branch imported the snapshot, as PostgreSQL takes it then. A model trying to break that showed `temp-table-first-restarts-lock`: "make a staging table, lock, merge" then failed for any commit since the `CREATE`, where it had worked. That is the commoner use, so it was undone.
 
-**Still open.** `changed-code-ends-temporary-table`: a table with a user's code in its definition may still read anything. Its transaction restarts if DDL changes what any function may do, and at `REPEATABLE READ` it counts as taking over every row lock on shard 0. Any DDL also restarts a transaction whose temporary table has another table's name.
+**Cost.** One more catalog query in the round trip of each such definition.
+
+**Still open.** `temporary-table-first-restarts-reread`: such a branch can only read shard 0's latest state, and all the transaction's reads there run on it. So it restarts if a table that it reads there has changed, and its snapshot cannot move.
+
+`changed-code-ends-temporary-table`: a table with a user's code in its definition may still read anything. Its transaction restarts if DDL changes what any function may do, and at `REPEATABLE READ` it counts as taking over every row lock on shard 0. Any DDL also restarts a transaction whose temporary table has another table's name.
 
 **Tests.** `test/schema/temporary_test.go`.

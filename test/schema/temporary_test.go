@@ -75,7 +75,7 @@ func TestOthersCommitsBetweenUsesOfATemporaryTable(t *testing.T) {
 	s.RunEach("CREATE TABLE t (k int PRIMARY KEY, v int)", "CREATE TABLE busy (k int PRIMARY KEY, v int)", "CREATE TABLE bystander (n int)",
 		"SELECT create_distributed_table('t', 'k')", "INSERT INTO t SELECT generate_series(1, 20), 0",
 		"SELECT create_distributed_table('busy', 'k')", "INSERT INTO busy SELECT generate_series(1, 20), 0")
-	s.Run("BEGIN ISOLATION LEVEL REPEATABLE READ")
+	s.RunEach("BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT FROM t")
 	for _, step := range [][2]string{
 		{"CREATE TEMP TABLE staging (id serial, k int CHECK (k > 0), at timestamptz DEFAULT now()) ON COMMIT DROP"},
 		{"INSERT INTO staging (k) SELECT k FROM busy WHERE v = 0"},
@@ -101,11 +101,39 @@ func TestOthersCommitsBetweenUsesOfATemporaryTable(t *testing.T) {
 	other.Want("10", "SELECT sum(v) FROM t")
 }
 
+// Like any that starts with DDL, the transaction has no snapshot until it reads.
+func TestATransactionThatStartsWithATemporaryTable(t *testing.T) {
+	own := testcluster.Start(t, testcluster.Options{Shards: 3, Replicas: 1, Gateways: 2})
+	s, other := own.Session(t, 0), own.Session(t, 1)
+	s.RunEach("CREATE TABLE t (k int PRIMARY KEY, v int)", "CREATE TABLE stock (n int)", "CREATE TABLE bystander (n int)",
+		"SELECT create_distributed_table('t', 'k')", "INSERT INTO t SELECT generate_series(1, 20), 0", "INSERT INTO stock VALUES (0)")
+	for _, steps := range [][3]string{
+		{"LOCK stock", "UPDATE stock SET n = 1", "TABLE stock"},
+		{"INSERT INTO staging VALUES (1)", "UPDATE stock SET n = 2", "UPDATE stock SET n = n + k FROM staging"},
+		{"INSERT INTO staging SELECT k FROM t", "INSERT INTO bystander VALUES (1)", "UPDATE t SET v = 1 FROM staging WHERE staging.k = t.k"},
+	} {
+		s.RunEach("BEGIN ISOLATION LEVEL REPEATABLE READ", "CREATE TEMP TABLE staging (k int) ON COMMIT DROP")
+		other.Run("%s", steps[1])
+		s.Run("%s", steps[0])
+		if steps[0] != "LOCK stock" {
+			other.Run("%s", steps[1])
+		}
+		s.RunEach(steps[2], "COMMIT")
+	}
+	other.Want("3|20", "SELECT (TABLE stock), sum(v) FROM t")
+
+	s.RunEach("BEGIN ISOLATION LEVEL REPEATABLE READ", "CREATE TEMP TABLE staging (k int) ON COMMIT DROP", "TABLE stock")
+	other.Run("UPDATE stock SET n = 4")
+	_, err := s.Try("TABLE stock")
+	testcluster.KnownBug(t, "temporary-table-first-restarts-reread", testcluster.SQLState(err) == "40001")
+	s.Run("ROLLBACK")
+}
+
 // Such a default must count as a read of its table, or the second value would be of a later state than the first.
 func TestATemporaryTablesDefaultReadsTheSnapshot(t *testing.T) {
 	s, other := withOrders(t)
 	s.RunEach("CREATE TABLE tally (n int)", "INSERT INTO tally VALUES (1)", "CREATE FUNCTION tallied() RETURNS int LANGUAGE sql STABLE RETURN (TABLE tally)",
-		"BEGIN ISOLATION LEVEL REPEATABLE READ", "CREATE TEMP TABLE tallies (n int DEFAULT tallied()) ON COMMIT DROP", "INSERT INTO tallies DEFAULT VALUES")
+		"BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT FROM t", "CREATE TEMP TABLE tallies (n int DEFAULT tallied()) ON COMMIT DROP", "INSERT INTO tallies DEFAULT VALUES")
 	other.Run("UPDATE tally SET n = 2")
 	s.Run("INSERT INTO tallies DEFAULT VALUES")
 	s.Want("2", "SELECT sum(n) FROM tallies")

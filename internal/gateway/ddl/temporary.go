@@ -59,8 +59,7 @@ const refuseCollations = `SELECT sluice.refuse('a column of a temporary table ca
 	FROM pg_catalog.pg_class c JOIN pg_catalog.pg_attribute ON attrelid = c.oid
 	WHERE c.oid >= 16384 AND relnamespace = pg_catalog.pg_my_temp_schema() AND relkind = 'r' AND attcollation NOT IN (0, 100)`
 
-// OnTemporary is the Access of a statement that changes only temporary tables, and runs no code. It counts as a write, so
-// that the transaction takes its snapshot as PostgreSQL would, and its branch can go on reading that whatever others commit.
+// OnTemporary is the Access of a statement that changes only temporary tables, and runs no code.
 var OnTemporary = shardwire.Access{Proved: true, Blind: true, Lockless: true, Shares: true, Draws: true, Keys: shardwire.Keys{All: true}, Writes: shardwire.UnknownTables}
 
 // selectTemporaryCode tells whether the temporary tables depend on a user's code, and gives a query of all their expressions.

@@ -229,7 +229,8 @@ func (a *Attempt) open(r *Run) {
 	}
 	first := &r.Statements[0]
 	habitual := r.Late && (whole || !r.Commit && !a.single)
-	a.view.late = first.onlyLocks() || habitual && first.exempt() && first.Changes()
+	definesTemporary := r.OnlyDDL && first.Access.Writes == shardwire.UnknownTables
+	a.view.late = first.onlyLocks() || definesTemporary || habitual && first.exempt() && first.Changes()
 	if a.view.late && r.LocksTables {
 		a.view.anchor, a.view.settings = locking, a.options.Settings
 	}
