@@ -136,21 +136,19 @@ func (c *cut) moveColumn(n *pg.Node, column *scope.Column, group bool) {
 	c.unfit = c.unfit || group && !dependent
 }
 
-// filtersFirst moves to WHERE the conditions of HAVING that need no aggregate, as PostgreSQL does. The aggregates of the groups that they rule out could fail.
+// filtersFirst moves to WHERE the conditions of HAVING that only compare groups' keys, as PostgreSQL does. The aggregates of the groups that they
+// rule out could fail. Other conditions stay, since they could fail themselves if they overtook one that guards them.
 func (b *builder) filtersFirst(s strategy) strategy {
 	return func(bound *scope.Statement) (fragment, error) {
 		q := bound.Root
 		if q.Select.HavingClause == nil || q.Groups == nil || q.GroupingSets || q.Unsure {
 			return s(bound)
 		}
-		needsGroup := func(n *pg.Node) bool {
-			return slices.Contains(q.Aggregates, n) || n.GetSubLink() != nil || n.GetGroupingFunc() != nil
-		}
 		conditions := tree.Conjuncts(q.Select.HavingClause)
 		q.Select.HavingClause = nil
 		for _, condition := range conditions {
 			clause := &q.Select.HavingClause
-			if t := b.traits(condition); t.movable() && !t.acts() && !tree.Any(condition, needsGroup) {
+			if t := b.traits(condition); t.movable() && !t.acts() && !t.userCode && comparesKeys(bound, condition) {
 				clause = &q.Select.WhereClause
 			}
 			*clause = tree.And(*clause, condition)
@@ -161,6 +159,24 @@ func (b *builder) filtersFirst(s strategy) strategy {
 		}
 		return s(bound)
 	}
+}
+
+// comparesKeys reports whether an expression has nothing but comparisons of constants, columns and what the query groups by.
+func comparesKeys(bound *scope.Statement, expr *pg.Node) bool {
+	only := true
+	tree.Walk(expr, func(n *pg.Node) bool {
+		switch n.Node.(type) {
+		case *pg.Node_BoolExpr, *pg.Node_NullTest, *pg.Node_List, *pg.Node_String_, *pg.Node_ColumnRef, *pg.Node_AConst, *pg.Node_ParamRef:
+			return true
+		}
+		if _, name := tree.Name(n.GetAExpr().GetName()); slices.Contains([]string{"=", "<>", "<", "<=", ">", ">=", "BETWEEN"}, name) {
+			return true
+		}
+		only = only && (n.GetTypeCast().GetArg().GetAConst() != nil || n.GetSubLink() == nil &&
+			slices.ContainsFunc(bound.Root.Groups, func(g *pg.Node) bool { return g != nil && bound.Same(n, g) }))
+		return false
+	})
+	return only
 }
 
 // splitAggregates has each shard aggregate its own rows, and one backend combine their results.

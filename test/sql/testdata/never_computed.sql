@@ -11,8 +11,15 @@ SELECT label, count(*) FROM eav LEFT JOIN attrs a ON a.attr = eav.attr + 2 GROUP
 SELECT attr, count(*) FROM eav GROUP BY ROLLUP (attr) HAVING attr IS NULL
 SELECT count(*) FROM eav GROUP BY () HAVING false
 SELECT count(*) FROM eav HAVING false
+SELECT attr, sum(val::int) FROM eav GROUP BY attr HAVING attr IN (1, '3'::int) AND NOT attr IS NULL
+SELECT val FROM eav GROUP BY val HAVING val <> (SELECT max(val) FROM eav) AND val::int > 9
+SELECT u / 10 FROM eav GROUP BY 1 HAVING u / 10 >= (SELECT min(attr) FROM attrs) AND 100 / (u / 10) > 60 AND count(*) > 1
 error: SELECT attr, sum(val::int) FROM eav GROUP BY attr HAVING min(attr) = 1
 SELECT EXISTS (SELECT val::int FROM eav WHERE attr = 2), EXISTS (SELECT 1 / 0, * FROM eav WHERE attr = 3)
 SELECT attr FROM attrs WHERE NOT EXISTS (SELECT (u, val)::text::int FROM eav WHERE attr = 3)
 SELECT EXISTS (SELECT generate_series(1, -u) FROM eav), EXISTS (SELECT max(u) + 1 FROM eav WHERE false), EXISTS (SELECT rank() OVER () + 1 FROM eav)
+CREATE FUNCTION up_to(int, int) RETURNS SETOF int LANGUAGE sql IMMUTABLE AS 'SELECT generate_series($1, $2)'
+CREATE OPERATOR ### (LEFTARG = int, RIGHTARG = int, FUNCTION = up_to)
+CREATE OPERATOR ##> (LEFTARG = int, RIGHTARG = int, FUNCTION = generate_series)
+SELECT EXISTS (SELECT 1 ### u FROM eav), EXISTS (SELECT 99 ### u FROM eav), EXISTS (SELECT 99 ##> u FROM eav)
 DROP SCHEMA never_computed CASCADE
