@@ -139,8 +139,7 @@ func (s *Server) firstPrepared(at wal.Position, names []string) (found string, e
 		return "", err
 	}
 	err = s.scanWAL(at, redo, func(r *wal.Record) {
-		const operation, prepare = 0x70, 0x10
-		if r.Manager == wal.TransactionManager && r.Info&operation == prepare {
+		if prepares(r) {
 			search(r.Data)
 		}
 	})

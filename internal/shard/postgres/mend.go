@@ -46,14 +46,8 @@ func (s *Server) mendBuckets(c control) error {
 		wal.Relation
 		number int
 	}
-	system, _ := strconv.ParseUint(c["Database system identifier"], 10, 64)
-	redo, err := s.redo()
-	files, listErr := s.listWAL()
-	if err = cmp.Or(err, listErr); err != nil {
-		return err
-	}
 	replaced := map[block]bool{}
-	err = s.scanWAL(wal.Position{System: system, Timeline: files.written, LSN: math.MaxUint64}, redo, func(r *wal.Record) {
+	err := s.scanReplay(c, func(r *wal.Record) {
 		for i := range r.Blocks {
 			b := &r.Blocks[i]
 			at := block{b.Relation, int(b.Number)}
@@ -71,6 +65,17 @@ func (s *Server) mendBuckets(c control) error {
 		}
 	}
 	return err
+}
+
+// scanReplay visits the records that a stopped server will replay from its control file's redo point. Their end is a Fault.
+func (s *Server) scanReplay(c control, visit func(*wal.Record)) error {
+	system, _ := strconv.ParseUint(c["Database system identifier"], 10, 64)
+	redo, err := s.redo()
+	files, listErr := s.listWAL()
+	if err = cmp.Or(err, listErr); err != nil {
+		return err
+	}
+	return s.scanWAL(wal.Position{System: system, Timeline: files.written, LSN: math.MaxUint64}, redo, visit)
 }
 
 func (s *Server) reseal(name string, page int) error {

@@ -14,7 +14,7 @@ import (
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
-// This file mends two faults of PostgreSQL's own recovery, in a stopped server's files.
+// This file mends faults of PostgreSQL's own recovery, in a stopped server's files.
 
 // forgetPromotion clears the recovery point that a promotion leaves in the control file until its first checkpoint.
 // The files are far ahead of that point. A standby would take them for consistent there, and panic over
@@ -68,6 +68,36 @@ func (s *Server) dropFutureStates(ctx context.Context, c control) error {
 		if xid, parseErr := strconv.ParseUint(file.Name(), 16, 64); parseErr == nil && xid >= start.nextXid {
 			err = cmp.Or(err, s.root.Remove(stateDir+"/"+file.Name()))
 		}
+	}
+	return cmp.Or(err, s.sync(stateDir))
+}
+
+// dropUnfinishedStates removes the state files that a checkpoint was writing when it was interrupted, if replay will
+// meet their PREPARE records. PostgreSQL would die of reading them first.
+func (s *Server) dropUnfinishedStates(c control) error {
+	const stateDir, sumSize = dataDir + "/" + preparedDir, 4
+	names, err := s.names(stateDir)
+	unfinished := map[uint32]string{}
+	for _, name := range names {
+		xid, parseErr := strconv.ParseUint(name, 16, 64)
+		state, readErr := s.root.ReadFile(stateDir + "/" + name)
+		if end := len(state) - sumSize; isHardship(readErr) {
+			return readErr
+		} else if parseErr == nil && readErr == nil &&
+			(end <= 0 || crc32.Checksum(state[:end], crc32.MakeTable(crc32.Castagnoli)) != binary.NativeEndian.Uint32(state[end:])) {
+			unfinished[uint32(xid)] = name
+		}
+	}
+	if len(unfinished) == 0 {
+		return err
+	}
+	scanErr := s.scanReplay(c, func(r *wal.Record) {
+		if name, is := unfinished[r.Xid]; is && prepares(r) {
+			err = cmp.Or(err, s.root.Remove(stateDir+"/"+name))
+		}
+	})
+	if isHardship(scanErr) {
+		return scanErr
 	}
 	return cmp.Or(err, s.sync(stateDir))
 }

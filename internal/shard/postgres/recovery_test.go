@@ -45,6 +45,41 @@ func TestPreparedTransactionSurvivesAnUnfinishedCheckpoint(t *testing.T) {
 	a.expect("SELECT current_setting('data_checksums'), current_setting('ignore_invalid_pages')", "on,off")
 }
 
+// The transaction began before the last checkpoint, so PostgreSQL does not discard its file as a future one.
+func TestHalfWrittenStateOfAPreparedTransaction(t *testing.T) {
+	for name, c := range map[string]struct {
+		size     int
+		finished bool
+	}{"empty": {0, false}, "cut": {40, false}, "cut after its checkpoint has ended": {40, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a := lonePrimary(t)
+			a.sql("CREATE TABLE t (v text)")
+			session := a.session()
+			must(query(a.ctx, session, "BEGIN; INSERT INTO t VALUES ('in doubt')"))
+			a.checkpoint()
+			control, extents := must(a.root.ReadFile(controlFile)), must(a.root.ReadFile(extentsFile))
+			must(query(a.ctx, session, "PREPARE TRANSACTION 'p'"))
+			a.sql("SELECT pg_create_physical_replication_slot('keep', true); CHECKPOINT")
+			a = a.restartNode()
+			if !c.finished {
+				check(errors.Join(a.write(controlFile, string(control), false), a.write(extentsFile, string(extents), false), a.root.RemoveAll(pagesFile)))
+			}
+			state := dataDir + "/" + preparedDir + "/" + must(a.names(dataDir + "/" + preparedDir))[0]
+			check(a.write(state, string(must(a.root.ReadFile(state))[:c.size]), false))
+			if _, err := a.Fence(a.ctx); errors.Is(err, ErrDamaged) != c.finished {
+				t.Fatalf("the fence gave %v", err)
+			}
+			if !c.finished {
+				a.promote(3)
+				a.sql("COMMIT PREPARED 'p'")
+				a.expect("TABLE t", "in doubt")
+				check(errors.Join(a.Vouch(a.ctx), a.Damage()))
+			}
+		})
+	}
+}
+
 func lonePrimary(t *testing.T) *member {
 	o := options(t)
 	o.Replicated = false

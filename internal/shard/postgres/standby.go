@@ -165,6 +165,9 @@ func (s *Server) start(ctx context.Context, settings map[string]string) (*proces
 	if err := s.dropFutureStates(ctx, c); err != nil {
 		return nil, err
 	}
+	if err := s.dropUnfinishedStates(c); err != nil {
+		return nil, err
+	}
 	if err := s.mendTornPages(ctx, c); err != nil {
 		return nil, err
 	}

@@ -94,6 +94,11 @@ func runningAt(r *wal.Record) (list running, ok bool) {
 	return list, true
 }
 
+func prepares(r *wal.Record) bool {
+	const operation, prepare = 0x70, 0x10
+	return r.Manager == wal.TransactionManager && r.Info&operation == prepare
+}
+
 func commits(r *wal.Record) bool {
 	const operation, commit, commitPrepared = 0x70, 0x00, 0x30
 	return r.Manager == wal.TransactionManager && (r.Info&operation == commit || r.Info&operation == commitPrepared)
