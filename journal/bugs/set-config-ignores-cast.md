@@ -6,8 +6,10 @@
 
 **Cause.** The gateway reads plain arguments itself. It took a parameter under a cast for one, and used its bytes.
 
-**Fix.** A shard computes such an argument, as it does any other expression. A `char` parameter loses its trailing blanks.
+**Fix.** Unless the cast is from text to text, a shard computes such an argument, outside the transaction. A `char` parameter loses its trailing blanks.
 
-**Cost.** One more round trip for each call with a cast parameter, also if that is text already.
+**What failed.** At first every cast was computed as a query of the transaction. A model testing the fix showed that this fixed the snapshot, so that a lock after it gave 40001. Only a parameter of a user's type goes that way now.
+
+**Cost.** One more round trip for each call that casts a parameter of another type than text.
 
 **Test.** `TestSetConfigCastsItsParameter` in `test/sql`.

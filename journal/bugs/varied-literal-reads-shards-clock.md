@@ -6,8 +6,10 @@
 
 **Cause.** A constant that varies becomes a parameter, which the planner does not see. Only the bare words, such as `'now'`, were kept from that. The code that cuts the rows out of a long `VALUES` had a test of its own too, which passed over text of more than 48 bytes, and over `'today UTC'`.
 
-**Fix.** No constant that mentions such a word becomes a parameter. A long list is not abridged if it has one that the planner would look at, unless that is a long JSON object.
+**Fix.** No constant that mentions such a word becomes a parameter. A long list is not abridged if it has an array, range or row of which such a word is a whole part.
 
-**Cost.** In the simple protocol, a statement whose text has one of those words is planned for each value of that text, also if it is prose. A long `VALUES` with a phrase such as `'buy now'` is planned whole.
+**What failed.** At first any text that the planner would look at kept a list whole. A model testing the fix showed that one `'buy now'` then made a long `INSERT` 20 times slower, or fail with 54000. A day with a zone is told from prose by its spelling, so a rare one such as `'today est'` in a long list still reads the shard's date, which around midnight may not be the transaction's.
+
+**Cost.** In the simple protocol, a statement whose text has one of those words is planned for each value of that text, also if it is prose.
 
 **Test.** `varied_times.sql` in `test/sql`.

@@ -29,6 +29,7 @@ func TestSetConfigCastsItsParameter(t *testing.T) {
 			if err := s.PgConn().ExecParams(t.Context(), sql, [][]byte{[]byte(c.sent)}, []uint32{c.oid}, []int16{c.format}, nil).Read().Err; err != nil {
 				t.Fatalf("%s with %q: %v", sql, c.sent, err)
 			}
+			s.Run("SET TRANSACTION ISOLATION LEVEL READ COMMITTED") // which fails once there is a snapshot
 			s.Want(c.want+".", "SELECT current_setting('app.value') || '.'")
 			s.Run("ROLLBACK")
 		}

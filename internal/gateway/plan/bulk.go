@@ -2,7 +2,7 @@ package plan
 
 import (
 	"cmp"
-	"encoding/json"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -123,11 +123,22 @@ func (s source) repeatRow(whole *strings.Builder, row string) {
 	}
 }
 
-// looksLikeClock tells '{now}' and 'today 10:00' from prose and JSON objects, which must not keep a long VALUES from being abridged.
+// clockPart matches an array, range or row with a part that is one of the clock's words, perhaps with a time of day.
+var clockPart = regexp.MustCompile(`(?is)^\s*[{[(](.*[{[(,])?[\s"\\]*(now|today|tomorrow|yesterday)(\s*\d+:[\w\s:.+/-]*)?[\s"\\]*[,)\]}]`)
+
+// zonedDay matches a day with a time zone, as zones are usually written.
+var zonedDay = regexp.MustCompile(`^\s*(?i:today|tomorrow|yesterday)\s*(\s[A-Z]{1,5}|\s(?i:utc|gmt|allballs)|[+-]\d+|\s\w+/\S+)\s*$`)
+
+// looksLikeClock tells '{now}' and 'today 10:00' from prose, which must not keep a long VALUES from being abridged.
 func looksLikeClock(text string) bool {
 	const longest = 48
-	return catalog.MentionsClock(text) && (len(text) <= longest && strings.ContainsAny(text, ":{[(") ||
-		routine.MayBeClock(text) && (text[0] != '{' || !json.Valid([]byte(text))))
+	if !catalog.MentionsClock(text) {
+		return false
+	}
+	if len(text) > longest {
+		return clockPart.MatchString(text)
+	}
+	return sqltext.IsClockLiteral(text) || strings.ContainsAny(text, ":{[(") || zonedDay.MatchString(text)
 }
 
 // hidesClock reports whether checkTextTimes would have to see an item of an abridged row.

@@ -22,6 +22,8 @@ type SetConfigCall struct {
 	// Query, unless empty, gives the three arguments. It runs after the calls before it, whose effects it may read.
 	Query              string
 	Name, Value, Local Value
+	// Cast, unless empty, is such a query for arguments that are given, but under casts that may change them.
+	Cast string `json:",omitempty"`
 }
 
 // setConfig returns nil unless q is a SetConfig. With FROM or WHERE, it may have only one call.
@@ -50,8 +52,13 @@ func setConfig(q *pg.SelectStmt) (*SetConfig, error) {
 		call := SetConfigCall{Column: tree.ColumnName(target)}
 		arguments := typedArguments(target.Val.GetFuncCall().Args)
 		all = append(all, arguments...)
-		if values, given := argumentValues(target.Val); given && bare && !slices.ContainsFunc(values, mayRespell) {
+		if values, given := argumentValues(target.Val); given && bare {
 			call.Name, call.Value, call.Local = values[0], values[1], values[2]
+			if slices.ContainsFunc(values, mayRespell) {
+				if call.Cast, err = tree.Print(selecting(arguments)); err != nil {
+					return nil, err
+				}
+			}
 		} else if call.Query, err = tree.Print(selecting(arguments)); err != nil {
 			return nil, err
 		}

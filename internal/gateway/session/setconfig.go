@@ -1,16 +1,20 @@
 package session
 
 import (
+	"cmp"
 	"encoding/binary"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
 	"github.com/sluicedb/sluice/internal/gateway/session/settings"
 	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
@@ -37,7 +41,7 @@ func (s *session) setConfig(p *portal, config *plan.SetConfig) ([][]any, error) 
 // configArguments evaluates a call's arguments. It returns nil if its query has no row.
 func (s *session) configArguments(p *portal, call plan.SetConfigCall) (args *configArguments, err error) {
 	args = new(configArguments)
-	if call.Query == "" {
+	if call.Query == "" && !p.needsCast(call) {
 		for i, v := range [...]plan.Value{call.Name, call.Value, call.Local} {
 			if args[i], err = p.argument(v); err != nil {
 				return nil, err
@@ -49,7 +53,14 @@ func (s *session) configArguments(p *portal, call plan.SetConfigCall) (args *con
 	if err != nil {
 		return nil, err
 	}
-	messages, err := s.collect(call.Query, p.statement.params, bound.WithResultFormats(nil))
+	var messages []byte
+	types, bind := p.statement.params, bound.WithResultFormats(nil)
+	if call.Query == "" && !slices.ContainsFunc(types, func(oid uint32) bool { return oid >= catalog.FirstUserOID }) {
+		// Built-in casts read nothing, and must not give the transaction its snapshot.
+		messages, err = s.ask(anyShard, s.settings.Current, shardwire.Statement{SQL: call.Cast, ParamTypes: types, Bind: bind, Effect: shardwire.Reads, Access: shardwire.Harmless})
+	} else {
+		messages, err = s.collect(cmp.Or(call.Query, call.Cast), types, bind)
+	}
 	if err != nil {
 		return nil, withoutPosition(err)
 	}
@@ -66,6 +77,14 @@ func (s *session) configArguments(p *portal, call plan.SetConfigCall) (args *con
 		}
 	}
 	return args, nil
+}
+
+// needsCast reports whether a call's casts do more than turn text into text.
+func (p *portal) needsCast(call plan.SetConfigCall) bool {
+	isText := func(oid uint32) bool { return oid == pgtype.TextOID || oid == pgtype.VarcharOID }
+	return call.Cast != "" && slices.ContainsFunc([]plan.Value{call.Name, call.Value, call.Local}, func(v plan.Value) bool {
+		return v.Type == pgtype.BPCharOID || v.Cast != 0 && (!isText(v.Cast) || !isText(p.statement.params[v.Param-1]))
+	})
 }
 
 // configParams returns the types of a SELECT of set_config's parameters, as far as computed arguments tell.
