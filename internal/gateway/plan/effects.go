@@ -5,7 +5,6 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
@@ -141,11 +140,6 @@ func (s source) returnsSets(targets []*pg.Node) (found bool) {
 		if call := n.GetFuncCall(); call != nil {
 			schema, name := tree.Name(call.Funcname)
 			for _, f := range s.catalog.Functions(s.path, schema, name) {
-				found = found || f.ReturnsSet
-			}
-		}
-		for _, o := range routine.Operators(n) {
-			for _, f := range s.catalog.OperatorFunctions(s.path, o.Schema, o.Name) {
 				found = found || f.ReturnsSet
 			}
 		}

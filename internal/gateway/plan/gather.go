@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
@@ -188,6 +189,12 @@ func (b *builder) replaceQuery(bound *scope.Statement, q *scope.Query, once bool
 func (b *builder) skipItems(q *scope.Query) {
 	s := q.Select
 	if q.Aggregated() || q.Unsure || q.Windows != nil || s.DistinctClause != nil || s.SortClause != nil || s.LockingClause != nil || b.returnsSets(s.TargetList) {
+		return
+	}
+	mayReturnSet := func(o routine.Name) bool {
+		return slices.ContainsFunc(b.catalog.OperatorFunctions(b.path, o.Schema, o.Name), func(f *catalog.Function) bool { return f.ReturnsSet })
+	}
+	if tree.Any(&pg.List{Items: s.TargetList}, func(n *pg.Node) bool { return slices.ContainsFunc(routine.Operators(n), mayReturnSet) }) {
 		return
 	}
 	for _, item := range s.TargetList {
