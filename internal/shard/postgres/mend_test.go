@@ -3,6 +3,7 @@ package postgres
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"strconv"
 	"testing"
@@ -99,4 +100,20 @@ func TestTornPageOfAFileThatACrashHasLeftBehindStopsNoCopy(t *testing.T) {
 	}
 	a.overwrite(prepared, 3, sound)
 	check(a.WriteBase(a.ctx, io.Discard))
+}
+
+// The index stands for one whose concurrent build a loss of power has ended, before its pages were logged.
+func TestTornPageOfAnUnfinishedIndexIsNoDamage(t *testing.T) {
+	a := lonePrimary(t)
+	a.sql("CREATE TABLE t AS SELECT ARRAY[i] v FROM generate_series(1, 5000) i; CREATE INDEX i ON t USING gin (v)")
+	const mark = "UPDATE pg_index SET indisvalid = %[1]t, indisready = %[1]t WHERE indexrelid = 'i'::regclass"
+	a.sql(fmt.Sprintf(mark, false))
+	a.checkpoint()
+	file := a.fileOf("i")
+	a.overwrite(file, 3, append(must(a.root.ReadFile(file))[3*pageSize:][:pageSize/2], zeroPage[pageSize/2:]...))
+	check(errors.Join(a.Vouch(a.ctx), a.Damage()))
+	a.sql(fmt.Sprintf(mark, true))
+	if err := a.Vouch(a.ctx); !errors.Is(err, ErrDamaged) {
+		t.Errorf("in a finished index it found %v", err)
+	}
 }

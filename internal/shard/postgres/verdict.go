@@ -76,7 +76,8 @@ func (c *scrub) judgeUnreadable(ctx context.Context, name string, file *os.File,
 	}
 	ctx, cancel := context.WithTimeout(ctx, judgeTime)
 	defer cancel()
-	if listed, err := s.isListed(ctx, selectRelationFiles, name); err != nil || !listed {
+	// An interrupted build may have left pages torn that it had not logged.
+	if listed, err := s.isListed(ctx, selectRelationFiles+finishedOnly, name); err != nil || !listed {
 		return err
 	}
 	changed, err := s.isChangedSince(ctx, redo, name, page)
