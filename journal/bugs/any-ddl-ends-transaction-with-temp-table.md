@@ -30,7 +30,7 @@ The first cause stays. For a while the definition counted as a write, so that it
 
 **Cost.** One more catalog query in the round trip of each such definition.
 
-**Still open.** `temporary-table-first-restarts-reread`: such a branch can only read shard 0's latest state, and all the transaction's reads there run on it. So it restarts if a table that it reads there has changed, and its snapshot cannot move.
+**Still open.** `temporary-table-first-restarts-reread`: such a branch can only read shard 0's latest state, and all the transaction's reads there run on it. So it restarts if a table that it reads there has changed, and its snapshot cannot move. The same model showed one such order as `temp-insert-pins-snapshot`, which had passed by luck while an insert into the table moved the snapshot.
 
 `changed-code-ends-temporary-table`: a table with a user's code in its definition may still read anything. Its transaction restarts if DDL changes what any function may do, and at `REPEATABLE READ` it counts as taking over every row lock on shard 0. Any DDL also restarts a transaction whose temporary table has another table's name.
 

@@ -8,7 +8,7 @@
 
 **Fix, in part.** A function that runs SQL which it builds, and whose text has `DO UPDATE`, is taken to upsert in every table. With `DELETE FROM` it is taken to delete in every table. Audit triggers have neither.
 
-**Cost.** Such a transaction counts as taking over from every concurrent `DELETE`, or as holding the row of every concurrent upsert, so it or they can get 40001.
+**Cost.** Such a transaction counts as taking over from every concurrent `DELETE`, or as holding the row of every concurrent upsert, so it or they can get 40001, whatever their tables. A model trying to break the fix showed that as `dynamic-delete-restarts-other-upserts`. It stays, since the alternative is a wrong answer.
 
 **Still open** for SQL that comes from an argument or a table. The answer is then that of PostgreSQL's own `REPEATABLE READ`, which lacks Sluice's lock rule.
 

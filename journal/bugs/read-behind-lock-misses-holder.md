@@ -12,8 +12,10 @@
 
 Across shards such a read still gives the rows from before the locker's commit, at `READ COMMITTED` too. What is prevented is that its transaction writes what the locker has read.
 
+A model trying to break that showed `advisory-reader-fails-at-commit`: to its shard, a transaction with an advisory lock may have written anything. The gateway now names no reads for one that has only locked.
+
 **Still open.** A cursor that is closed before its end gets no final answer from its shard, so its gateway never learns that it was outdated. Counting every such cursor as outdated would bring back the second bug for all of them. Failing it on the shard would end exports that merely follow a migration.
 
 **Cost.** A transaction whose snapshot is older than such a locker's commit, and that reads the locked table across shards and writes what the locker read, gets 40001 even if the locker changed nothing that it saw.
 
-**Tests.** `TestWriterThatReadsBehindALockMeetsItsHolder`, `TestALockThatHasEndedFailsNoLaterReader` and, for what stays, `TestClosedCursorBehindALock` in `test/transactions`. The first passed without the fix until its buyer had written on every shard, and used the seller's gateway.
+**Tests.** `TestWriterThatReadsBehindALockMeetsItsHolder`, `TestALockThatHasEndedFailsNoLaterReader`, `TestReaderWithAnAdvisoryLockCommitsAfterALocker` and, for what stays, `TestClosedCursorBehindALock` in `test/transactions`. The first passed without the fix until its buyer had written on every shard, and used the seller's gateway.

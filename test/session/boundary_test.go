@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/sluicedb/sluice/test/testcluster"
 )
@@ -244,4 +245,19 @@ func atTheBuffer(s *stage, statements, over int) {
 		s.t.Fatalf("got %.40q", got)
 	}
 	s.wantCounts(1-over, over)
+}
+
+// Rows that left while a write still gathers would turn its silent retry into a 40001.
+func TestRowsStayWhileAWriteOnlyReads(t *testing.T) {
+	c := connect(t, 0)
+	c.Run(`create table lingering (k int); select create_distributed_table('lingering', 'k'); insert into lingering values (1);
+		create function linger(k int) returns int language plpgsql stable as 'begin perform pg_sleep(2); return k + 1; end'`)
+	defer c.Run("drop table lingering; drop function linger")
+	sent := time.Now()
+	results := c.PgConn().Exec(t.Context(), "select 1; insert into lingering select linger(k) from lingering")
+	results.NextResult()
+	waited := time.Since(sent)
+	if err := results.Close(); err != nil || waited < 2*time.Second {
+		t.Errorf("the first result came after %v, and the batch gave %v", waited, err)
+	}
 }

@@ -218,3 +218,12 @@ func TestALockThatHasEndedFailsNoLaterReader(t *testing.T) {
 	buyer.do(readSale)
 	buyer.do("UPDATE @t SET n = 1 WHERE id = @1; COMMIT")
 }
+
+// An advisory lock's statement may do anything, for all that its shard knows.
+func TestReaderWithAnAdvisoryLockCommitsAfterALocker(t *testing.T) {
+	s := setUp(t, withTurns).withSale().withOther()
+	reader := s.another(1)
+	reader.do("BEGIN; SELECT pg_advisory_xact_lock(hashtext('@t')); SELECT FROM @t_other")
+	s.do("BEGIN; LOCK @t_sales; UPDATE @t SET n = 1; COMMIT")
+	reader.do("SELECT count(*) FROM @t_sales; COMMIT")
+}

@@ -301,6 +301,9 @@ func (r *Run) add(j *job, first bool) (added bool, err error) {
 	default:
 		return false, sqlerr.New(sqlerr.CodeInternal, "%T does not run on shards", statement)
 	}
+	if first && query.Modifies {
+		r.env.Txn.BeginWrite()
+	}
 	if ready, err := r.bind(j, first); !ready || err != nil {
 		return false, err
 	}

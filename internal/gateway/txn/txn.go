@@ -173,6 +173,13 @@ func (t *Txn) SetPrompt(on bool) {
 // any INSERT, UPDATE, DELETE, COPY FROM or DDL, and for sluice.transaction_id().
 func (t *Txn) Record() { t.options.Flags |= shardwire.Record }
 
+// BeginWrite says that the next batches prepare a write, although they may only read. Earlier rows then wait as for the write itself.
+func (t *Txn) BeginWrite() {
+	t.mu.Lock()
+	defer t.unlock()
+	t.core.BeginWrite()
+}
+
 // Resend makes the commit count for the id before the transaction's own too, whose transaction must have been aborted.
 func (t *Txn) Resend() { t.options.Flags |= shardwire.Resent }
 

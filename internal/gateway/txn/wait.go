@@ -167,7 +167,7 @@ func (t *Txn) wait() error {
 		return nil
 	}
 	var due time.Time
-	if t.out != nil && !t.core.Wrote() {
+	if t.out != nil && t.core.OnlyReads() {
 		due = t.out.Due()
 	}
 	if due.IsZero() {

@@ -141,6 +141,8 @@ type try struct {
 	level                      Level
 	started, single            bool
 	wrote, wroteRows, collided bool
+	// writing says that a write has begun, which may not have reached a shard yet.
+	writing bool
 	// flags has those that hold for all later Requests, once a batch had them.
 	flags shardwire.Flags
 	// trips counts the Runs.
@@ -217,6 +219,12 @@ func (a *Attempt) Level() Level { return a.level }
 
 // Wrote reports whether a statement may have written or locked anything.
 func (a *Attempt) Wrote() bool { return a.wrote }
+
+// BeginWrite notes that a write has begun, with questions or steps that only read.
+func (a *Attempt) BeginWrite() { a.writing = true }
+
+// OnlyReads reports whether the attempt has neither written nor begun to.
+func (a *Attempt) OnlyReads() bool { return !a.wrote && !a.writing }
 
 // Doomed reports whether Abort or Commit has been called.
 func (a *Attempt) Doomed() bool { return a.doomed }

@@ -195,7 +195,7 @@ func (a *Attempt) Send(r *Run) error {
 			// A rollback to the savepoint unlocks the row, while its turn would stay.
 			s.Access.Row, s.Access.Pointed = 0, false
 		}
-		a.wrote, a.wroteRows = a.wrote || s.Changes(), a.wroteRows || s.mayWrite() && !r.OnlyDDL
+		a.wrote, a.wroteRows = a.wrote || s.Changes(), a.wroteRows || s.mayWrite() && !r.OnlyDDL && !s.onlyLocks()
 		a.history.ask(s)
 	}
 	a.flags |= r.Flags & (shardwire.Deferrable | shardwire.ChangesSchema | shardwire.ChangesCode | shardwire.SessionLocks)

@@ -225,7 +225,9 @@ func (a *Attempt) askMember(s *Stream, action commit.Action) {
 	r := &c.request
 	r.Then, r.Clock, r.ReadBack = action.Then, action.Clock, a.options.ReadBack
 	r.Home, r.HomeTerm = uint32(home.Shard), home.term
-	r.Lapsed = a.lapsed
+	if a.wroteRows || a.flags.Has(shardwire.ChangesSchema) { // or no locker can have missed anything
+		r.Lapsed = a.lapsed
+	}
 	if action.Then == shardwire.Commit {
 		crashpoint.Reach("gateway-commit-all-prepared")
 		r.Guard = m.guard
