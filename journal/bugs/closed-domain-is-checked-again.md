@@ -6,7 +6,7 @@ It was what remained of [gathered-values-recheck-domains](gathered-values-rechec
 
 A role without `USAGE` on a domain's schema gathered a row type that held the domain, or stored a gathered value in a column of it. The check ran as that role, and a stored value that broke a `NOT VALID` check gave 23514. PostgreSQL runs no check.
 
-Such a role could not gather an enum or a composite value of that schema at all, nor a table's whole row where its type mattered. An operator that could tell got an anonymous row.
+Such a role could not gather an enum or a composite value of that schema at all, nor a table's whole row where its type mattered. An operator that could tell got an anonymous row (`operator-sees-anonymous-row`).
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # current_query() gives the text that the shard got
 
-**Found by** a model testing SQL. It is open.
+**Found by** a model testing SQL (`current-query-shows-rewritten-text`). It is open.
 
 **How it shows.** An audit trigger that stores `current_query()` gets `$1` in place of constants that have varied, one shard's share of an `INSERT`'s rows, or one step of a statement.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Gathered rows go to a shard in pieces of 8 MiB, each a statement, unless something can tell. That test looked for a key to the target itself, and a partition's key names the root. It also missed the `AFTER` triggers of the target's partitions.
 
-**Fix.** It uses the check that other inserts have, which covers the whole tree of partitions. At first it counted every trigger in that tree, and a model testing the fix got 54000 for a `DELETE` trigger of another partition. Now only triggers for inserts or updates count, of the target and of the tables above and below it.
+**Fix.** It uses the check that other inserts have, which covers the whole tree of partitions. At first it counted every trigger in that tree, and a model testing the fix got 54000 for a `DELETE` trigger of another partition (`insert-into-partition-gets-54000`). Now only triggers for inserts or updates count, of the target and of the tables above and below it.
 
 **Cost.** Such an insert is one statement on each shard, as for any table with a trigger.
 

@@ -11,3 +11,5 @@
 **Cost.** One more round trip for the first statement on a shard after a `RELEASE`, if the savepoint had reached that shard.
 
 **Test.** `TestStatementAfterAReleaseWaitsForAMigration` in `test/transactions`.
+
+A model reading that test's change (`widened-test`) showed that no branch began inside its second savepoint any more. One of its two cases has that again, and both check that the waiting `UPDATE` took effect.

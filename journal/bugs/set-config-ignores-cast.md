@@ -8,7 +8,7 @@
 
 **Fix.** Unless the cast is from text to text, a shard computes such an argument, outside the transaction. A `char` parameter loses its trailing blanks.
 
-**What failed.** At first every cast was computed as a query of the transaction. A model testing the fix showed that this fixed the snapshot, so that a lock after it gave 40001. Only a parameter of a user's type goes that way now.
+**What failed.** At first every cast was computed as a query of the transaction. A model testing the fix showed that this fixed the snapshot, so that a lock after it gave 40001 (`set-config-cast-restarts-lock`). Only a parameter of a user's type goes that way now.
 
 **Cost.** One more round trip for each call that casts a parameter of another type than text.
 

@@ -18,6 +18,10 @@ What holds `xml` is cast to text before it is sent, inside arrays and rows too (
 
 [A `tsquery`](gathered-tsquery-is-regrouped.md) had the same fault.
 
+## Cost
+
+A cast for each value that holds `xml` and passes between shards. Arrays and rows that hold it are taken apart for that. It was not measured.
+
 ## Test
 
 `documents.sql` and `TestDistributingKeepsXMLDeclarations` in `test/sql`.

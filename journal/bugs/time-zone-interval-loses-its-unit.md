@@ -10,4 +10,6 @@
 
 **Cost.** One more round trip for such a `SET`.
 
+**Still open.** After `SET LOCAL TIME ZONE INTERVAL '-18:29:44'` an insert gets 0A000. The zone is passed on by its name, and PostgreSQL takes no name whose offset has seconds.
+
 **Test.** `zone_intervals.sql` in `test/sql`.

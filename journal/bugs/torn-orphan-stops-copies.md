@@ -15,6 +15,6 @@
 
 **Cost.** A query after each promotion, and one reading of such files. A copy that overtakes that reading still fails, and its source reports damage: a member of three then takes a new copy, and a shard of one says so until it restarts.
 
-**A sibling**, found by a model trying to break this fix. A concurrent build's index is in the catalog, so the scrub called its torn page damage, and a shard of one stayed unhealthy after that index had been dropped. The scrub now judges the checksums only of valid indexes.
+**A sibling**, found by a model trying to break this fix (`torn-concurrent-index`). A concurrent build's index is in the catalog, so the scrub called its torn page damage, and a shard of one stayed unhealthy after that index had been dropped. The scrub now judges the checksums only of valid indexes.
 
 **Tests.** `TestTornPageOfAFileThatACrashHasLeftBehindStopsNoCopy` and `TestTornPageOfAnUnfinishedIndexIsNoDamage` in `internal/shard/postgres`.

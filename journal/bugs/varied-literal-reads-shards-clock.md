@@ -8,7 +8,9 @@
 
 **Fix.** No constant that mentions such a word becomes a parameter. A long list is not abridged if it has an array, range or row of which such a word is a whole part.
 
-**What failed.** At first any text that the planner would look at kept a list whole. A model testing the fix showed that one `'buy now'` then made a long `INSERT` 20 times slower, or fail with 54000. A day with a zone is told from prose by its spelling, so a rare one such as `'today est'` in a long list still reads the shard's date, which around midnight may not be the transaction's.
+**What failed.** At first any text that the planner would look at kept a list whole. A model testing the fix showed that one `'buy now'` then made a long `INSERT` 20 times slower, or fail with 54000 (`one-now-refuses-long-insert`).
+
+**Still open.** A day with a zone is told from prose by its spelling, so a rare one such as `'today est'` in a long list still reads the shard's date, which around midnight may not be the transaction's.
 
 **Cost.** In the simple protocol, a statement whose text has one of those words is planned for each value of that text, also if it is prose.
 
