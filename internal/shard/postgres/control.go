@@ -44,6 +44,10 @@ func (c control) ledLast() bool {
 	return state == "in production" || state == "shutting down"
 }
 
+func (c control) stoppedAsStandby() bool {
+	return c["Database cluster state"] == "shut down in recovery"
+}
+
 // recovered returns the position that recovery must reach for the files to be consistent.
 func (c control) recovered() (wal.Position, error) {
 	return parsePosition(c["Database system identifier"], c["Min recovery ending loc's timeline"], c["Minimum recovery ending location"])

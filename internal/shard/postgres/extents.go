@@ -179,8 +179,7 @@ func (s *Server) readExtent(name string) (extent, error) {
 	}
 	now := extent{Pages: stat.Size / pageSize}
 	if path.Dir(name) == preparedDir {
-		now.Pages = 1 // it has a checksum
-		return now, nil
+		return s.readStateExtent(name), nil
 	}
 	if known := s.extents.Files[name]; now.Pages == 0 || known.Written && s.extents.changed[name] == stat.Ctime {
 		now.Written = now.Pages > 0
@@ -200,6 +199,17 @@ func (s *Server) readExtent(name string) (extent, error) {
 	now.Written = header != [len(header)]byte{}
 	s.extents.changed[name] = stat.Ctime
 	return now, nil
+}
+
+// readStateExtent counts a two-phase file once it has been whole. A failed checkpoint leaves a part
+// of one, which outlasts its transaction, and which PostgreSQL then removes without a record.
+func (s *Server) readStateExtent(name string) extent {
+	if _, known := s.extents.Files[name]; !known {
+		if state, err := s.root.ReadFile(path.Join(dataDir, name)); err == nil && !isWholeState(state) {
+			return extent{}
+		}
+	}
+	return extent{Pages: 1} // PostgreSQL finds any later harm, by the checksum
 }
 
 // redo reads the control file itself, since it is asked every second.

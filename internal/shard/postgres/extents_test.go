@@ -3,6 +3,7 @@ package postgres
 import (
 	"errors"
 	"os"
+	"path"
 	"testing"
 )
 
@@ -141,6 +142,35 @@ func TestWhatPostgresShrinksIsNoDamage(t *testing.T) {
 				if m.FilesShrank() {
 					t.Error("a file is still to be judged")
 				}
+			}
+		})
+	}
+}
+
+// A checkpoint that fails within a two-phase file leaves it behind, and PostgreSQL removes it at its next start.
+func TestLeftoverOfATwoPhaseFileIsNoLoss(t *testing.T) {
+	for name, size := range map[string]int{"empty": 0, "cut": 40} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a := lonePrimary(t)
+			a.sql("CREATE TABLE t (v text)")
+			a.sql("BEGIN; INSERT INTO t VALUES ('kept'); PREPARE TRANSACTION 'p'")
+			a.checkpoint()
+			file := path.Join(dataDir, preparedDir, must(a.names(path.Join(dataDir, preparedDir)))[0])
+			state := must(a.root.ReadFile(file))
+			a.sql("COMMIT PREPARED 'p'")
+			a.checkpoint()
+			check(a.CheckUp(a.ctx))
+			check(a.write(file, string(state[:size]), false))
+			a.checkpoint()
+			for term := range uint64(2) {
+				a.Stop(cleanStop)
+				a.promote(3 + term)
+				check(a.CheckUp(a.ctx))
+				a.expect("TABLE t", "kept")
+			}
+			if a.exists(file) {
+				t.Error("PostgreSQL has kept the file")
 			}
 		})
 	}

@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"path"
 	"regexp"
 	"strconv"
+	"strings"
 
 	"github.com/sluicedb/sluice/internal/wal"
 )
@@ -75,16 +77,15 @@ func (s *Server) dropFutureStates(ctx context.Context, c control) error {
 // dropUnfinishedStates removes the state files that a checkpoint was writing when it was interrupted, if replay will
 // meet their PREPARE records. PostgreSQL would die of reading them first.
 func (s *Server) dropUnfinishedStates(c control) error {
-	const stateDir, sumSize = dataDir + "/" + preparedDir, 4
+	const stateDir = dataDir + "/" + preparedDir
 	names, err := s.names(stateDir)
 	unfinished := map[uint32]string{}
 	for _, name := range names {
 		xid, parseErr := strconv.ParseUint(name, 16, 64)
 		state, readErr := s.root.ReadFile(stateDir + "/" + name)
-		if end := len(state) - sumSize; isHardship(readErr) {
+		if isHardship(readErr) {
 			return readErr
-		} else if parseErr == nil && readErr == nil &&
-			(end <= 0 || crc32.Checksum(state[:end], crc32.MakeTable(crc32.Castagnoli)) != binary.NativeEndian.Uint32(state[end:])) {
+		} else if parseErr == nil && readErr == nil && !isWholeState(state) {
 			unfinished[uint32(xid)] = name
 		}
 	}
@@ -100,6 +101,35 @@ func (s *Server) dropUnfinishedStates(c control) error {
 		return scanErr
 	}
 	return cmp.Or(err, s.sync(stateDir))
+}
+
+// isWholeState reports whether a state file ends with its checksum.
+func isWholeState(state []byte) bool {
+	end := len(state) - crc32.Size
+	return end > 0 && crc32.Checksum(state[:end], crc32.MakeTable(crc32.Castagnoli)) == binary.NativeEndian.Uint32(state[end:])
+}
+
+// syncMaps syncs the visibility maps of a standby that was shut down, which PostgreSQL may not have done. Replay
+// writes other pages again, but passes over a bit that is clear already, so no later restartpoint would sync it.
+func (s *Server) syncMaps(c control) error {
+	if !c.stoppedAsStandby() {
+		return nil // after a crash, PostgreSQL syncs all files itself
+	}
+	dirs, err := s.relationDirs()
+	for _, dir := range dirs {
+		names, listErr := s.names(path.Join(dataDir, dir))
+		err = cmp.Or(err, listErr)
+		for _, name := range names {
+			if !strings.Contains(name, visibilityMap) {
+				continue
+			}
+			// PostgreSQL reports a file that it may not open.
+			if syncErr := s.sync(path.Join(dataDir, dir, name)); !errors.Is(syncErr, fs.ErrPermission) {
+				err = cmp.Or(err, syncErr)
+			}
+		}
+	}
+	return err
 }
 
 var (

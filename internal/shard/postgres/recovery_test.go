@@ -6,6 +6,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"golang.org/x/sys/unix"
 )
 
 // The rewind brings the transaction's state file, and then replays from a checkpoint before the transaction began.
@@ -209,5 +211,27 @@ func TestCopyOfADamagedPrimaryIsRefused(t *testing.T) {
 	check(b.follow(a, 2))
 	if err := b.CheckUp(b.ctx); !errors.Is(err, ErrDamaged) {
 		t.Errorf("after replay had made the file anew, the checkup gave %v", err)
+	}
+}
+
+func TestStandbyThatWasShutDownSyncsItsMaps(t *testing.T) {
+	a := lonePrimary(t)
+	a.sql("CREATE TABLE t AS SELECT generate_series(1, 1000) v")
+	a.sql("VACUUM t")
+	name := a.fileOf("t") + "_vm"
+	a.Stop(cleanStop)
+	a.fence()
+	a.Stop(cleanStop)
+	file := must(a.root.OpenFile(name, os.O_WRONLY, 0))
+	defer file.Close()
+	must(file.Write(must(a.root.ReadFile(name))))
+	var cached unix.Cachestat_t
+	look := func() error { return unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{}, &cached, 0) }
+	if err := look(); err != nil || cached.Dirty == 0 {
+		t.Skipf("this system does not show unsynced pages (%v)", err)
+	}
+	a.fence()
+	if check(look()); cached.Dirty > 0 {
+		t.Error("the visibility map is still not synced")
 	}
 }

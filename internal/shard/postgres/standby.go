@@ -168,6 +168,9 @@ func (s *Server) start(ctx context.Context, settings map[string]string) (*proces
 	if err := s.dropUnfinishedStates(c); err != nil {
 		return nil, err
 	}
+	if err := s.syncMaps(c); err != nil {
+		return nil, err
+	}
 	if err := s.mendTornPages(ctx, c); err != nil {
 		return nil, err
 	}
@@ -326,8 +329,8 @@ func (s *Server) settle(ctx context.Context) (wal.Position, error) {
 		if err != nil {
 			return wal.Position{}, err
 		}
-		if state := after["Database cluster state"]; state != "shut down in recovery" {
-			return wal.Position{}, fmt.Errorf("PostgreSQL did not shut down cleanly: it is %s", state)
+		if !after.stoppedAsStandby() {
+			return wal.Position{}, fmt.Errorf("PostgreSQL did not shut down cleanly: it is %s", after["Database cluster state"])
 		}
 		if after.checkpoint() == before.checkpoint() {
 			return after.recovered()
