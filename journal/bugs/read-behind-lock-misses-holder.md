@@ -1,6 +1,6 @@
 # A read that had waited for LOCK still missed its holder
 
-**One part is open**, as `closed-cursor-misses-locker` in the README.
+**Two parts are open**, as `closed-cursor-misses-locker` and `two-reads-miss-locker` in the README.
 
 **Found by** a model trying to break [the first fix for such reads](lock-misses-prepared-reader.md), which was incomplete, and caused `old-lock-fails-later-readers`.
 
@@ -14,8 +14,12 @@ Across shards such a read still gives the rows from before the locker's commit, 
 
 A model trying to break that showed `advisory-reader-fails-at-commit`: to its shard, a transaction with an advisory lock may have written anything. The gateway now names no reads for one that has only locked.
 
-**Still open.** A cursor that is closed before its end gets no final answer from its shard, so its gateway never learns that it was outdated. Counting every such cursor as outdated would bring back the second bug for all of them. Failing it on the shard would end exports that merely follow a migration.
+Another model then showed two more. In `write-with-commit-misses-locker` the commit came in the same request as the outdated statement, so the gateway could not name it: the shard now adds it itself. In `long-transaction-meets-ancient-lock`, a snapshot older than the 8,192 remembered commits again counted as earlier than every lock: that now takes a forgotten locker.
+
+**Still open.** A read on one shard is not outdated if the locker changed nothing that it reads, although the transaction's other statements share its snapshot. Calling it outdated fails readers that have missed nothing, since no shard knows what the locker wrote elsewhere. By reading, a commit that comes with its statements also escapes if they wait on one shard and write on another. Both need the locker's writes carried to every shard, and that was not built.
+
+A cursor that is closed before its end gets no final answer from its shard, so its gateway never learns that it was outdated. Counting every such cursor as outdated would bring back the second bug for all of them. Failing it on the shard would end exports that merely follow a migration.
 
 **Cost.** A transaction whose snapshot is older than such a locker's commit, and that reads the locked table across shards and writes what the locker read, gets 40001 even if the locker changed nothing that it saw.
 
-**Tests.** `TestWriterThatReadsBehindALockMeetsItsHolder`, `TestALockThatHasEndedFailsNoLaterReader`, `TestReaderWithAnAdvisoryLockCommitsAfterALocker` and, for what stays, `TestClosedCursorBehindALock` in `test/transactions`. The first passed without the fix until its buyer had written on every shard, and used the seller's gateway.
+**Tests.** `TestWriterThatReadsBehindALockMeetsItsHolder`, `TestALockThatHasEndedFailsNoLaterReader`, `TestReaderWithAnAdvisoryLockCommitsAfterALocker`, `TestWriteThatComesWithItsCommitMeetsALocker`, `TestALongTransactionMeetsNoLockFromBeforeIt` and, for what stays, `TestClosedCursorBehindALock` and `TestLaterStatementBehindALock` in `test/transactions`. The first passed without the fix until its buyer had written on every shard, and used the seller's gateway.

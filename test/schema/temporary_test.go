@@ -147,3 +147,12 @@ func TestAFunctionChangesBesideATemporaryTableWithoutCode(t *testing.T) {
 	s.Want("1", "INSERT INTO staged_ids DEFAULT VALUES RETURNING id")
 	s.Run("COMMIT")
 }
+
+func TestADeferredKeyBetweenTemporaryTables(t *testing.T) {
+	s := begin(t)
+	s.RunEach("BEGIN", "CREATE TEMP TABLE staged_parents (k int PRIMARY KEY) ON COMMIT DROP",
+		"CREATE TEMP TABLE staged_children (k int REFERENCES staged_parents DEFERRABLE INITIALLY DEFERRED) ON COMMIT DROP",
+		"INSERT INTO staged_children VALUES (1)", "INSERT INTO staged_parents VALUES (1)")
+	_, err := s.Try("COMMIT")
+	testcluster.KnownBug(t, "temp-deferred-check-fails-commit", testcluster.SQLState(err) == "55006")
+}

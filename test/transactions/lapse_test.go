@@ -2,6 +2,7 @@ package transactions
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -226,4 +227,59 @@ func TestReaderWithAnAdvisoryLockCommitsAfterALocker(t *testing.T) {
 	reader.do("BEGIN; SELECT pg_advisory_xact_lock(hashtext('@t')); SELECT FROM @t_other")
 	s.do("BEGIN; LOCK @t_sales; UPDATE @t SET n = 1; COMMIT")
 	reader.do("SELECT count(*) FROM @t_sales; COMMIT")
+}
+
+// ordersBehindLock sends batches, of which the first waits for a seller that locks a table,
+// counts the orders and closes the sale. It returns how many orders there are afterwards.
+func (s *session) ordersBehindLock(locked string, batches ...string) string {
+	buyer := s.another(0)
+	s.do("INSERT INTO @t_plain DEFAULT VALUES; INSERT INTO @t_sales VALUES (@1, true)")
+	for _, batch := range batches { // or the lock would already stop its description
+		buyer.do(batch)
+	}
+	s.do("DELETE FROM @t")
+	s.do("BEGIN; LOCK " + locked + "; SELECT FROM @t; UPDATE @t_sales SET open = false")
+	id := buyer.ID()
+	bought := start(func() {
+		for _, batch := range batches {
+			if _, code := buyer.send(batch); code != "" && code != "40001" {
+				s.T.Errorf("%s: %s", batch, code)
+			}
+		}
+	})
+	s.another(0).AwaitBlocked(id)
+	s.do("COMMIT")
+	bought()
+	orders, _ := s.send("SELECT count(*) FROM @t")
+	return orders
+}
+
+const orderIfOpen = "INSERT INTO @t SELECT id, 1 FROM @t_sales WHERE id = @1 AND open; COMMIT"
+
+func TestWriteThatComesWithItsCommitMeetsALocker(t *testing.T) {
+	s := setUp(t, withTurns).withSale().withOther()
+	s.do("DELETE FROM @t")
+	if orders := s.ordersBehindLock("@t_sales", "BEGIN;"+orderIfOpen); orders != "0" {
+		t.Errorf("the closed sale has %s orders", orders)
+	}
+}
+
+func TestLaterStatementBehindALock(t *testing.T) {
+	s := setUp(t, withTurns).withSale().withOther()
+	s.do("DELETE FROM @t")
+	testcluster.KnownBug(t, "two-reads-miss-locker", s.ordersBehindLock("@t_plain", "BEGIN; TABLE @t_plain", orderIfOpen) != "0")
+}
+
+// The shards have forgotten the first commits after the buyer's snapshot, but no locker among them.
+func TestALongTransactionMeetsNoLockFromBeforeIt(t *testing.T) {
+	s := setUp(t, withTurns).withSale().withOther()
+	buyer := s.another(1)
+	s.do("BEGIN; LOCK @t_sales; SELECT FROM @t; INSERT INTO @t_other VALUES (@0); COMMIT")
+	buyer.do("BEGIN; SELECT FROM @t_plain")
+	for range 90 {
+		s.do(strings.Repeat("BEGIN; INSERT INTO @t_other VALUES (@0); COMMIT;", 100))
+	}
+	s.do("BEGIN; LOCK @t_sales; INSERT INTO @t_other VALUES (@0); COMMIT")
+	buyer.do("SELECT count(*) FROM @t_sales")
+	buyer.do("INSERT INTO @t VALUES (@1 + 1000, 0); COMMIT")
 }

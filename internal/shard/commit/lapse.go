@@ -97,7 +97,7 @@ func (l *Ledger) missedLocker(s *Sight, p *part) (since timestamp.Timestamp) {
 	if s.Base == nil && s.floats() || p.blind || !s.At.Less(l.log.barred.latest(p.Reads)) {
 		return since
 	}
-	if s.At.Less(l.log.forgotten) {
+	if s.At.Less(l.log.barredLongAgo.latest(p.Reads)) {
 		return since.Next()
 	}
 	for e := range l.log.after(s.At) {
@@ -106,4 +106,15 @@ func (l *Ledger) missedLocker(s *Sight, p *part) (since timestamp.Timestamp) {
 		}
 	}
 	return since
+}
+
+// Lapse returns what Outdated statements have read, as a gateway would name it.
+func (s *Sight) Lapse() shardwire.Lapse {
+	lapse := shardwire.Lapse{Since: s.Arrival()}
+	for i := range s.parts {
+		if p := &s.parts[i]; !p.blind {
+			lapse.Tables |= p.Reads
+		}
+	}
+	return lapse
 }

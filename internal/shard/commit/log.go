@@ -32,8 +32,8 @@ type log struct {
 	// lapsed has the last commit with each in Footprint.lapsed.
 	lapsed   byTable
 	passings passings
-	// barred has the last commit that kept readers from each, and wrote rows.
-	barred byTable
+	// barred has the last commit that kept readers from each, and wrote rows. barredLongAgo has the last forgotten one.
+	barred, barredLongAgo byTable
 }
 
 // byTable has a timestamp for each table.
@@ -80,6 +80,9 @@ func (g *log) lastCloser(t *Touch) timestamp.Timestamp { return g.closed.latest(
 func (g *log) forget(e *Entry) {
 	g.forgotten = timestamp.Max(g.forgotten, e.At)
 	g.read.raise(e.read, e.At)
+	if !e.OnlyLocks {
+		g.barredLongAgo.raise(e.bars.tables, e.At)
+	}
 	for i := range e.touches {
 		t := &e.touches[i]
 		g.writes.raise(t, t.Writes, e.At)

@@ -2,6 +2,7 @@ package core
 
 import (
 	"errors"
+	"slices"
 	"fmt"
 
 	"github.com/sluicedb/sluice/internal/shard/commit"
@@ -106,9 +107,13 @@ func (c *Core) vote(b *Branch) {
 
 // passed fails work that another transaction has missed, under a lock which would have waited for it on one PostgreSQL.
 func (c *Core) passed(b *Branch, work *commit.Work) *Failure {
-	passed := c.Ledger.Passed(&work.Footprint, b.Request.Lapsed)
+	lapses := b.Request.Lapsed
+	if b.looked && b.sight.Outdated() { // the gateway cannot know that of statements which came with the commit
+		lapses = append(slices.Clip(lapses), b.sight.Lapse())
+	}
+	passed := c.Ledger.Passed(&work.Footprint, lapses)
 	for other := range c.excluding {
-		passed = passed || other != b && work.Meet(&other.txn.work.Footprint, b.Request.Lapsed)
+		passed = passed || other != b && work.Meet(&other.txn.work.Footprint, lapses)
 	}
 	if !passed {
 		return nil
