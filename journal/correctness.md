@@ -41,6 +41,8 @@ Each group of fixes went to a new tester, who was to break it. Most could. The w
 
 A later set of fixes went the same way: of 19 finds against them, 14 were their own doing. One [published a dead index](bugs/published-index-is-dead.md), and one [was undone](bugs/cursor-mixes-settings.md). Each widening of the lock rule first [restarted too much](bugs/analyze-restarts-unrelated-writes.md), which no test had asked about. That happened twice more after it was known, for [table locks](bugs/lock-fails-unrelated-writers.md) and [triggers](bugs/trigger-restarts-for-other-rows-holder.md). Both times the new test asked only what must now fail.
 
+The last set did so once more. Three new testers showed 16 bugs in an hour, and four that were to break fixes showed 21 more, of which 12 were a fix's own doing. None of those 12 lost rows, and one gave a wrong answer. Two were [opposite needless restarts](bugs/any-ddl-ends-transaction-with-temp-table.md) of one design choice. The rule for [readers behind a table's lock](bugs/read-behind-lock-misses-holder.md) was by turns too weak and too strict four times, and still has gaps: each shard judges by what it alone knows of the locker. Losses of power that tear pages had never been tried, and showed [four ways](bugs/torn-hash-bucket.md) to call a sound member damaged, or to keep it from starting.
+
 New testers also kept finding old bugs that need no fault at all, such as [half a commit after a savepoint](bugs/savepoint-commits-half.md) and [a timeout for a commit that happened](bugs/timeout-at-commit-commits.md). So the list of open bugs is a list of what has been seen, and no bound.
 
 ## What the fixes cost
@@ -64,6 +66,8 @@ The later fixes, from 3e3e360 to 64d5f01, have no cost that could be measured. T
 | Point reads | 52,683; 55,225; 53,631 | 57,885; 56,243; 53,671 |
 | Single-shard writes | 18,725; 21,444; 19,697 | 22,274; 20,976; 21,306 |
 | The main job | 21,404; 25,045; 21,986 | 24,593; 24,374; 25,297 |
+
+From 057cdd5 to b9b4dd3 the main job's rate did not change by more than its runs differ: 17,083, 17,877 and 19,491 statements a second before, and 18,238, 19,144 and 20,939 after. The builds took turns for 12 s each, with 128 sessions, 8 shards and 2 gateways on ten cores. That is another load than above.
 
 A failover takes as long as it did: no median of [seven kinds](../docs/failover.md#how-long-it-takes) rose by more than 40 ms, on a machine with a load under 4. A lost gateway's locks were free as soon, too. An idle shard node takes about 3 ms more of a processor each second: 8.7 against 5.7 on a primary, and 7.4 against 4.4 on a standby, in turns on a machine with a load of 95.
 

@@ -10,7 +10,7 @@
 
 **Cost.** Such a transaction counts as taking over from every concurrent `DELETE`, or as holding the row of every concurrent upsert, so it or they can get 40001, whatever their tables. A model trying to break the fix showed that as `dynamic-delete-restarts-other-upserts`. It stays, since the alternative is a wrong answer.
 
-**Still open** for SQL that comes from an argument or a table. The answer is then that of PostgreSQL's own `REPEATABLE READ`, which lacks Sluice's lock rule.
+**Still open** for SQL that comes from an argument or a table, or whose words an escape or a concatenation hides, as `built-upsert-spelled-otherwise` showed. The answer is then that of PostgreSQL's own `REPEATABLE READ`, which lacks Sluice's lock rule.
 
 | Considered | Why not |
 | --- | --- |

@@ -1,6 +1,6 @@
 # The leftover of a prepared transaction's state file kept a sound member from starting
 
-**Found by** a model testing full disks, on PostgreSQL 16 and 18.
+**Found by** a model testing full disks, on PostgreSQL 16 and 18. Its script is `stale-state-file`.
 
 **How it showed.** The disk was full for a few seconds, while a checkpoint wrote a prepared transaction's file. The transaction committed. At a restart some checkpoints later, the member said that it had lost the rows in that file, and a shard of one stayed down.
 
