@@ -20,6 +20,8 @@ Another model then showed two more. In `write-with-commit-misses-locker` the com
 
 A cursor that is closed before its end gets no final answer from its shard, so its gateway never learns that it was outdated. Counting every such cursor as outdated would bring back the second bug for all of them. Failing it on the shard would end exports that merely follow a migration.
 
+That model also saw a `STABLE` SQL function miss the holder at `READ COMMITTED`, once its transaction had written. It left no script, and the cause was not looked for.
+
 **Cost.** A transaction whose snapshot is older than such a locker's commit, and that reads the locked table across shards and writes what the locker read, gets 40001 even if the locker changed nothing that it saw.
 
 **Tests.** `TestWriterThatReadsBehindALockMeetsItsHolder`, `TestALockThatHasEndedFailsNoLaterReader`, `TestReaderWithAnAdvisoryLockCommitsAfterALocker`, `TestWriteThatComesWithItsCommitMeetsALocker`, `TestALongTransactionMeetsNoLockFromBeforeIt` and, for what stays, `TestClosedCursorBehindALock` and `TestLaterStatementBehindALock` in `test/transactions`. The first passed without the fix until its buyer had written on every shard, and used the seller's gateway.

@@ -2,8 +2,8 @@ package core
 
 import (
 	"errors"
-	"slices"
 	"fmt"
+	"slices"
 
 	"github.com/sluicedb/sluice/internal/shard/commit"
 	"github.com/sluicedb/sluice/internal/shardwire"
