@@ -6,8 +6,10 @@
 
 **Cause.** Rows leave after 500 ms if their transaction has only read. The write began by asking a slow shard for the role's rights, so the transaction had sent no write yet. A write that first gathers rows did the same. My first guess was a fault of the checker, which does not record that first statement. A build that logged each such sending showed nine in two minutes, all from the question about rights.
 
-**Fix.** A transaction stops counting as a reader when the executor takes up its write.
+**Fix.** A transaction stops counting as a reader when the executor takes up its write, or when a shard is asked to describe one.
 
-**Cost.** The rows before such a write now wait for it, as they do for any other.
+The first fix had only the former, and `sluice verify` failed in the same way again, once in 618 faults, on a connection's second transaction. Logging showed nothing this time. But a connection prepares each statement at its first use, and a description that waits for a second moves into the transaction, where rows fall due. A test that forces this showed rows leaving. That it caused the second failure is likely, and not proved.
 
-**Test.** `TestRowsStayWhileAWriteOnlyReads` in `test/session`.
+**Cost.** The rows before such a write now wait for it, as they do for any other. So do those of a transaction that prepares a write and never runs it.
+
+**Tests.** `TestRowsStayWhileAWriteOnlyReads` and `TestRowsStayWhileAWriteIsPrepared` in `test/session`.

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -259,5 +260,35 @@ func TestRowsStayWhileAWriteOnlyReads(t *testing.T) {
 	waited := time.Since(sent)
 	if err := results.Close(); err != nil || waited < 2*time.Second {
 		t.Errorf("the first result came after %v, and the batch gave %v", waited, err)
+	}
+}
+
+func TestRowsStayWhileAWriteIsPrepared(t *testing.T) {
+	c, holder := connect(t, 0), connect(t, 1)
+	c.Run("create table undescribed (k int)")
+	defer c.Run("drop table undescribed")
+	for i, first := range []string{"select set_config('app.named', 1::bigint::text, false)", "select set_config('app.named', $1::bigint::text, false)", "select count(*) from pg_class"} {
+		holder.Run("begin; lock undescribed")
+		name, batch := fmt.Sprint("write", i), c.PgConn().StartPipeline(t.Context())
+		var args [][]byte
+		if strings.Contains(first, "$1") {
+			args = [][]byte{[]byte("1")}
+		}
+		batch.SendQueryParams("begin", nil, nil, nil, nil)
+		batch.SendQueryParams(first, args, nil, nil, nil)
+		batch.SendPrepare(name, "insert into undescribed values (1) returning k as "+name, nil)
+		batch.SendQueryPrepared(name, nil, nil, nil)
+		batch.SendQueryParams("commit", nil, nil, nil, nil)
+		sent, released := time.Now(), make(chan error)
+		time.AfterFunc(2*time.Second, func() {
+			_, err := holder.Try("commit")
+			released <- err
+		})
+		synced := batch.Sync()
+		_, read := batch.GetResults()
+		waited := time.Since(sent)
+		if err := errors.Join(synced, read, batch.Close(), <-released); err != nil || waited < 2*time.Second {
+			t.Errorf("%s: the first result came after %v, and the batch gave %v", first, waited, err)
+		}
 	}
 }

@@ -56,6 +56,9 @@ func (s *session) describeOnShard(st *statement) ([]uint32, pgwire.Message, erro
 	if err := s.prepareToAsk(); err != nil {
 		return nil, nil, err
 	}
+	if q, ok := st.plan.Statement.(*plan.Query); ok && q.Modifies {
+		s.txn.BeginWrite()
+	}
 	s.startDescribing(st.text)
 	d, err := s.server.executor.Describe(&s.env, st.plan, st.types)
 	if err != nil {
