@@ -3,10 +3,10 @@ DEMO_PORT ?= 6543
 
 LINTER := $(or $(shell command -v golangci-lint),bin/linter/bin/golangci-lint)
 LINTER_VERSION := 2.12.2
-# Tests spend much of their time waiting, so even a small machine runs several packages at once.
-TEST_JOBS ?= $(shell n=$$(nproc); echo $$((n < 4 ? 4 : n)))
+# test/run/suites.go has the others.
+SUITES ?= standard
 
-.PHONY: build demo test-packages test test-long test-long-ci test-race test-versions lint dist clean
+.PHONY: build demo test-packages test check test-long-points test-long-planted lint dist clean
 
 build:
 	scripts/install-packages
@@ -27,47 +27,22 @@ test-packages:
 	scripts/get-minio >/dev/null || { echo "Without MinIO, the tests of an archive in a bucket cannot run." >&2; [ -z "$$CI" ]; }
 	npm ci --silent --prefix test/session/testdata/drivers
 
-# The end-to-end tests build the program themselves, which Go's test cache cannot see.
 test: test-packages
-	go test -count=1 -vet=off -p $(TEST_JOBS) -timeout 30m ./...
+	go run ./test/run $(SUITES)
 
-# The tests that "make test" leaves out for their length. They can run side by side, with -j.
-test-long: test-long-ci test-long-points test-long-planted
-test-long-ci: test-long-failover test-long-load test-long-simulation test-long-verify
+# For use before a commit: the linters, every test that needs no cluster, and a few that do.
+check: lint
+	go run ./test/run unit smoke
 
-LONG = go test -count=1 -vet=off -timeout 60m
-
-test-long-failover:
-	$(LONG) ./test/failover -all $$(scripts/can-mount && echo -mount)
-	$(LONG) ./test/meta -run FullDisk $$(scripts/can-mount && echo -mount)
-
-test-long-load:
-	$(LONG) ./test/cli ./test/load -long
-
-test-long-simulation:
-	$(LONG) ./test/simulation -long
-
-test-long-verify:
-	$(LONG) ./test/verify -long -run 'NoReadSees|Overload'
+# These two are too long for CI.
+LONG = go test -count=1 -vet=off -timeout 3h
 
 test-long-points:
 	$(LONG) ./test/backup -long -run AnnouncedPoints
 
 # Whether a load meets a planted bug in time is up to chance, so CI plants only the first.
 test-long-planted:
-	$(LONG) ./test/verify -long -run PlantedBugsAreCaught
-
-# These hold the protocols between nodes, and the code that their goroutines share.
-test-race:
-	go test -race -short -vet=off ./internal/link/... ./internal/meta/... ./internal/shard/... ./internal/shardwire/... \
-		./internal/gateway/txn/... ./internal/gateway/shards/... ./internal/gateway/admit/... ./internal/gateway/boundary/... ./test/simulation
-
-test-versions: test-postgres-15 test-postgres-16 test-postgres-17 test-postgres-18
-
-# Recovery, and a short `sluice verify`, on one major version.
-test-postgres-%:
-	bin=$$(scripts/get-postgres $*) && SLUICE_PG_BIN=$$bin go test -count=1 -vet=off ./internal/shard/postgres ./test/verify \
-		-run 'Proof|PreparedTransactionSurvives|Truncated|Damage$$|PromisesHoldWhileNodesFail'
+	$(LONG) ./test/verify -plant-all -run PlantedBugsAreCaught
 
 # The linter's cache holds paths, so one shared with another checkout reports that one's files.
 lint: $(LINTER)

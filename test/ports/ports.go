@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	first     = 26000
-	blocks    = 67
+	first     = 16000
+	blocks    = 167
 	blockSize = 100
 	// patience is how long a test waits for others to give a block back.
 	patience = 5 * time.Minute

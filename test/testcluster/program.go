@@ -1,10 +1,14 @@
 package testcluster
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -33,7 +37,8 @@ func build(tags string) (string, error) {
 		return "", fmt.Errorf("find the checkout: %w", err)
 	}
 	root := filepath.Dir(strings.TrimSpace(string(goMod)))
-	dir := filepath.Join(root, "bin", "test", tags)
+	race := "-race=" + strconv.FormatBool(detectsRaces())
+	dir := filepath.Join(root, "bin", "test", "sluice-"+tags+race)
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return "", err
 	}
@@ -46,10 +51,28 @@ func build(tags string) (string, error) {
 		return "", err
 	}
 	program := filepath.Join(dir, "sluice")
-	cmd := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-tags", tags, "-o", program, "./cmd/sluice")
+	cmd := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", race, "-tags", tags, "-o", program, "./cmd/sluice")
 	cmd.Dir = root
 	if output, err := cmd.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build sluice: %w\n%s", err, output)
 	}
 	return program, nil
+}
+
+// detectsRaces says whether this test was built with -race. Its nodes then are too.
+func detectsRaces() bool {
+	info, _ := debug.ReadBuildInfo()
+	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
+func (c *Cluster) raceLog() string { return filepath.Join(c.Dir, "race") }
+
+// races returns what the nodes' race detectors have reported.
+func (c *Cluster) races() error {
+	logs, err := filepath.Glob(c.raceLog() + ".*")
+	for _, log := range logs {
+		report, unread := os.ReadFile(log)
+		err = errors.Join(err, unread, fmt.Errorf("a node has a data race:\n%s", report))
+	}
+	return err
 }

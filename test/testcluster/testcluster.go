@@ -63,6 +63,9 @@ func Main(m *testing.M, cluster **Cluster, options Options, cleanups ...func()) 
 	if flag.Parse(); testing.Short() {
 		return
 	}
+	if flag.Lookup("test.list").Value.String() != "" {
+		os.Exit(m.Run())
+	}
 	c, err := Prepare(options)
 	if err == nil {
 		*cluster = c
@@ -135,7 +138,7 @@ func Prepare(options Options) (*Cluster, error) {
 	if c.Cluster, err = local.Create(c.Dir, spec); err != nil {
 		return nil, errors.Join(err, os.RemoveAll(c.Dir))
 	}
-	c.Program, c.Env = program, []string{"SLUICE_CRASH_DIR=" + c.crashDir()}
+	c.Program, c.Env = program, []string{"SLUICE_CRASH_DIR=" + c.crashDir(), "GORACE=log_path=" + c.raceLog()}
 
 	// The janitor's input ends when this process does, however it dies.
 	c.janitor = exec.Command("sh", "-c", `read -r _; exec "$0" down --dir "$1"`, program, c.Dir)
@@ -149,7 +152,7 @@ func Prepare(options Options) (*Cluster, error) {
 // Close stops the cluster, and deletes it unless keep is set.
 func (c *Cluster) Close(keep bool) error {
 	defer c.releasePorts()
-	err := errors.Join(c.Down(), c.lifeline.Close(), c.janitor.Wait())
+	err := errors.Join(c.Down(), c.lifeline.Close(), c.janitor.Wait(), c.races())
 	if keep {
 		fmt.Fprintln(os.Stderr, "the cluster's logs and data are in", c.Dir)
 		return err

@@ -3,6 +3,7 @@ package verify_test
 import (
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -300,13 +301,15 @@ func TestEveryPlantedBugStillApplies(t *testing.T) {
 	}
 }
 
+var plantAll = flag.Bool("plant-all", false, "plant every bug, which takes over an hour")
+
 var duration = regexp.MustCompile(`\b\d+s\b`)
 
 func TestPlantedBugsAreCaught(t *testing.T) {
 	for i, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
-			if testing.Short() || i > 0 && !*long {
-				t.Skip("needs -long")
+			if testing.Short() || i > 0 && !*plantAll {
+				t.Skip("needs -plant-all")
 			}
 			if install, err := postgres.Find(""); bug.name == futureStates && err == nil && install.Version < 17 {
 				t.Skip("needs PostgreSQL 17 or later in SLUICE_PG_BIN")

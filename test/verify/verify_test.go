@@ -17,7 +17,7 @@ import (
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
-var long = flag.Bool("long", false, "make 100,000 reads, overload a cluster, and plant every bug")
+var long = flag.Bool("long", false, "make 100,000 reads, and overload a cluster")
 
 // run runs `sluice verify`. Its cluster's directory is kept if the test fails.
 func run(t *testing.T, program, flags string) (report verify.Report, output string) {

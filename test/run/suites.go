@@ -1,0 +1,69 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// suite is a choice of tests, and the way to build and run them.
+type suite struct {
+	name     string
+	packages []string
+	// only, if set, chooses among the packages' tests.
+	only       *regexp.Regexp
+	buildFlags []string
+	// testFlags are for every package, and packageFlags for the one in that directory.
+	testFlags    []string
+	packageFlags map[string][]string
+	env          []string
+}
+
+var errNoSuchSuite = errors.New("name suites among: standard, long, unit, smoke, race, race-cluster, postgres-15 to postgres-18")
+
+var unitPackages = []string{"./cmd/...", "./internal/...", "./test/simulation"}
+
+func findSuite(ctx context.Context, name string) (*suite, error) {
+	s := &suite{name: name, packages: []string{"./..."}}
+	switch major, isVersion := strings.CutPrefix(name, "postgres-"); {
+	case name == "standard":
+	case name == "long": // the standard tests, and those that they leave out or shorten
+		s.packageFlags = map[string][]string{
+			"test/failover": {"-all"}, "test/cli": {"-long"}, "test/load": {"-long"}, "test/simulation": {"-long"}, "test/verify": {"-long"},
+		}
+		if exec.CommandContext(ctx, "scripts/can-mount").Run() == nil {
+			s.packageFlags["test/failover"], s.packageFlags["test/meta"] = []string{"-all", "-mount"}, []string{"-mount"}
+		}
+	case name == "unit": // those that need no cluster
+		s.packages, s.testFlags = unitPackages, []string{"-test.short"}
+	case name == "smoke":
+		s.packages = []string{"./test/audit", "./test/sql", "./test/verify"}
+		s.only = regexp.MustCompile(`^Test(Scripts|PromisesHoldWhileNodesFail|EveryPlantedBugStillApplies|KnownIssues.*)$`)
+	case name == "race-cluster": // the gateway's sessions and its executor, in nodes that are built to detect races too
+		s.packages, s.buildFlags = []string{"./test/session", "./test/sql"}, []string{"-race"}
+	case name == "race":
+		s.packages, s.buildFlags, s.testFlags = unitPackages, []string{"-race"}, []string{"-test.short"}
+	case isVersion: // recovery, and a short "sluice verify"
+		bin, err := output(exec.CommandContext(ctx, "scripts/get-postgres", major))
+		if err != nil {
+			return nil, err
+		}
+		s.packages, s.env = []string{"./internal/shard/postgres", "./test/verify"}, []string{"SLUICE_PG_BIN=" + bin}
+		s.only = regexp.MustCompile(`Proof|PreparedTransactionSurvives|Truncated|Damage$|PromisesHoldWhileNodesFail`)
+	default:
+		return nil, errNoSuchSuite
+	}
+	return s, nil
+}
+
+func (s *suite) flags(dir string) []string { return slices.Concat(s.testFlags, s.packageFlags[dir]) }
+
+// divisible lists the long tests whose subtests do not depend on each other, and so may go into different batches.
+var divisible = map[string][]string{
+	"test/simulation": {"TestPlantedBugsAreCaught"},
+	"test/sql":        {"TestScripts"},
+	"test/verify":     {"TestEveryPlantedBugStillApplies"},
+}
