@@ -10,7 +10,7 @@ import (
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
-func TestTheReadmeListsExactlyTheExpectedFailures(t *testing.T) {
+func TestKnownIssuesListExactlyTheExpectedFailures(t *testing.T) {
 	find := func(pattern string, files ...string) (names []string) {
 		for _, file := range files {
 			text, err := os.ReadFile(file)
@@ -25,8 +25,8 @@ func TestTheReadmeListsExactlyTheExpectedFailures(t *testing.T) {
 	tests, err := filepath.Glob("../*/*_test.go")
 	testcluster.Check(t, err)
 	marked := find(`testcluster\.KnownBug\(t, "([\w-]+)"`, tests...)
-	listed := find(`(?m)^\| \[([\w-]+)\]\(journal/bugs/`, "../../README.md")
+	listed := find(`(?m)^\| \[([\w-]+)\]\(\.\./journal/bugs/`, "../../docs/known-issues.md")
 	if !slices.Equal(marked, listed) {
-		t.Errorf("tests are expected to fail for %v, and the README lists %v", marked, listed)
+		t.Errorf("tests are expected to fail for %v, and the known issues are %v", marked, listed)
 	}
 }
