@@ -2,11 +2,12 @@ package execute
 
 import (
 	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
 // access returns what to tell a shard about one step of q, but for the keys.
-func (r *Run) access(q *plan.Query, step *plan.Step) shardwire.Access {
+func (r *Run) access(q *plan.Query, step *physical.Step) shardwire.Access {
 	access := q.Access
 	if step != q.Whole {
 		access.Pointed, access.Blind, access.Steady = false, access.Blind || step.Blind, step.Steady
@@ -42,7 +43,7 @@ func (r *Run) parents(q *plan.Query) (rows []shardwire.Row) {
 
 // effect returns the Effect to send with a step that may run on a branch. A read imports its snapshot and keeps it, so code that is to see
 // later commits runs as a write does. One that pauses would then keep the transaction's other statements from its shard.
-func (r *Run) effect(j *job, q *plan.Query, step *plan.Step) shardwire.Effect {
+func (r *Run) effect(j *job, q *plan.Query, step *physical.Step) shardwire.Effect {
 	if q.Rereads && !j.statement.Pauses && r.env.Txn.ReadsCommitted() {
 		return shardwire.Writes
 	}

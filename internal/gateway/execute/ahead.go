@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardkey"
@@ -21,7 +21,7 @@ import (
 const minAhead = 3
 
 // evaluatesRows reports whether steps are those of such an INSERT. Neither reads a table.
-func evaluatesRows(steps []*plan.Step) bool {
+func evaluatesRows(steps []*physical.Step) bool {
 	return len(steps) == 2 && steps[0].Blind && steps[1].Blind && steps[1].Deal != nil && steps[1].Deal.OfValues
 }
 
@@ -96,7 +96,7 @@ func (r *Run) evaluateAll(like *execution, statements []Statement) ([]*execution
 }
 
 // readsKeys reports whether the gateway can deal out a table's rows without asking a backend.
-func (t *table) readsKeys(deal *plan.Deal) bool {
+func (t *table) readsKeys(deal *physical.Deal) bool {
 	for rest := t.column(deal.Column).elements(); len(rest) > 0; {
 		var key []byte
 		key, rest, _ = pgwire.CutValue(rest)

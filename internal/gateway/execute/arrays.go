@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardkey"
@@ -19,7 +20,7 @@ const longArray = 1 << 10
 // searchesMany reports whether a statement looks a column up in a long array. A
 // backend's cached plan would assume ten elements, and compare each row with one after another.
 func (p *params) searchesMany(q *plan.Query) bool {
-	return q != nil && q.Whole != nil && slices.ContainsFunc(q.Whole.Route.Arrays, func(k plan.Key) bool { return len(p.values[k.Param-1]) > longArray })
+	return q != nil && q.Whole != nil && slices.ContainsFunc(q.Whole.Route.Arrays, func(k physical.Key) bool { return len(p.values[k.Param-1]) > longArray })
 }
 
 // division is the client's parameters for each shard, where arrays have only the elements that go with its keys.
@@ -32,7 +33,7 @@ type division struct {
 
 // divide deals out the elements of arrays as those of the key's go. It returns nil
 // unless all are plain lists of one length, and every key can be hashed and is not NULL.
-func (p *params) divide(key *plan.Key, arrays []int, ranges *shardkey.Ranges) *division {
+func (p *params) divide(key *physical.Key, arrays []int, ranges *shardkey.Ranges) *division {
 	hashes, ok := p.appendHashes(nil, key)
 	if !ok || len(hashes) == 0 {
 		return nil
@@ -126,7 +127,7 @@ func elementSize(s []byte) int {
 }
 
 // statementWith is statement with other values for the client's parameters.
-func (e *execution) statementWith(step *plan.Step, results pgwire.Formats, values [][]byte) (txn.Statement, error) {
+func (e *execution) statementWith(step *physical.Step, results pgwire.Formats, values [][]byte) (txn.Statement, error) {
 	p := &e.run.params
 	defer func(own [][]byte) { p.values = own }(p.values)
 	p.values = values

@@ -6,7 +6,7 @@ import (
 	"hash/maphash"
 	"slices"
 
-	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -85,7 +85,7 @@ func difference(races bool) error {
 }
 
 // scans returns the parts of a Comparison's Scan, if there is one, given the Access of the write.
-func (e *execution) scans(c *plan.Comparison, access shardwire.Access) (parts []txn.Statement) {
+func (e *execution) scans(c *physical.Comparison, access shardwire.Access) (parts []txn.Statement) {
 	if c == nil || c.Scan == "" {
 		return nil
 	}
@@ -98,7 +98,7 @@ func (e *execution) scans(c *plan.Comparison, access shardwire.Access) (parts []
 }
 
 // compareScans runs those parts in a batch of their own. More says that further steps follow.
-func (r *Run) compareScans(c *plan.Comparison, scans []txn.Statement, more bool) error {
+func (r *Run) compareScans(c *physical.Comparison, scans []txn.Statement, more bool) error {
 	if scans == nil {
 		return nil
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/copyin"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardkey"
@@ -162,7 +163,7 @@ func (c *copyIn) numberedColumns() ([]string, error) {
 	return slices.Concat(c.plan.Numbered, c.plan.MayNumber), nil
 }
 
-func (c *copyIn) fillRights(columns []string) (all []plan.Right) {
+func (c *copyIn) fillRights(columns []string) (all []physical.Right) {
 	for _, name := range columns {
 		all = append(all, plan.FillRight(c.relation, name))
 	}

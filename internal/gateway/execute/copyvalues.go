@@ -13,7 +13,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/copyin"
-	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardkey"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -127,7 +127,7 @@ func (c *copyIn) defaultOf(column *catalog.Column) string {
 	if !ok {
 		return cmp.Or(column.Default, "NULL")
 	}
-	return supplied.Expression(func(arg plan.Arg) string {
+	return supplied.Expression(func(arg physical.Arg) string {
 		a, _ := c.argument(arg, nil) // only a view can fail, and a default holds no query
 		return sqltext.Literal(string(a.value))
 	})

@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
@@ -40,7 +41,7 @@ func (e *execution) canDeclare() bool {
 	step := e.steps[last]
 	// Earlier steps run to their end, so they may only gather rows for one shard to finish.
 	gathers := !step.Route.All && step.Route.Keys == nil && step.Within == nil && step.Deal == nil && step.Fold == nil &&
-		!slices.ContainsFunc(e.steps[:last], func(s *plan.Step) bool { return s.Effect != shardwire.Reads })
+		!slices.ContainsFunc(e.steps[:last], func(s *physical.Step) bool { return s.Effect != shardwire.Reads })
 	// At READ COMMITTED, cursors on several shards share no snapshot, and would pass over a row that moves to another key.
 	oneKey := !step.Route.All && len(step.Route.Keys) <= 1 && (step.Route.Keys == nil || !step.Route.Keys[0].Array)
 	return (last == 0 || gathers) && !step.Copies && step.Order == nil && step.Limit == nil && step.Offset == nil && (oneKey || !e.run.env.Txn.ReadsCommitted())
@@ -135,7 +136,7 @@ func (c *declared) startFetch() error {
 	c.asked, c.wanted = min(max(1, c.wanted), math.MaxInt32), 0
 	parts := c.newParts(nil)
 	c.run.parts, parts.to = append(c.run.parts, c.command("FETCH "+strconv.FormatInt(c.asked, 10)+" FROM ")), 1
-	rows, err := c.finish(&plan.Step{}, parts)
+	rows, err := c.finish(&physical.Step{}, parts)
 	if err != nil {
 		return err
 	}

@@ -6,13 +6,14 @@ import (
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
 // checkDateStyle refuses to gather dates in a style other than ISO. The others need
 // not read back as the same value: India's "IST", for one, is read as Israel's.
-func (e *execution) checkDateStyle(step *plan.Step) error {
+func (e *execution) checkDateStyle(step *physical.Step) error {
 	r := e.run
 	if writesISO(r.env.Settings) {
 		return nil
@@ -37,12 +38,12 @@ func checkClock(c *catalog.Catalog, oid uint32, value []byte) error {
 }
 
 // checkClockParams is checkClock for the client's parameters of a step.
-func (e *execution) checkClockParams(step *plan.Step) error {
+func (e *execution) checkClockParams(step *physical.Step) error {
 	p := &e.run.params
 	for i, value := range p.values {
 		if !p.valueFormats.Binary(i) && e.run.env.Catalog.ReadsClock(typeAt(p.types, i)) {
 			err := checkClock(e.run.env.Catalog, typeAt(p.types, i), value)
-			if err != nil && (step.Verbatim || slices.Contains(step.Args, plan.Arg{Source: plan.FromClient, Index: i})) {
+			if err != nil && (step.Verbatim || slices.Contains(step.Args, physical.Arg{Source: physical.FromClient, Index: i})) {
 				return err
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -176,7 +177,7 @@ func (e *execution) explain(explain *plan.Explain) ([]explained, error) {
 }
 
 // copiesMayDiffer reports whether the rows or counts of a step's copies could differ. ON CONFLICT sees past any snapshot.
-func (e *execution) copiesMayDiffer(step *plan.Step) bool {
+func (e *execution) copiesMayDiffer(step *physical.Step) bool {
 	upserts := e.query.Command == "INSERT" && !step.Blind
 	return step.Copies && e.run.env.Catalog.Shards > 1 && (step.Compared != nil || upserts || e.run.env.Txn.ReadsCommitted())
 }
@@ -213,7 +214,7 @@ func (e *execution) show(shown explained, parts *partSet, executes bool, err err
 	return shown, r.endBatch()
 }
 
-func action(step *plan.Step, last bool) string {
+func action(step *physical.Step, last bool) string {
 	name := "Run"
 	switch {
 	case step.Copies:

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"strconv"
 
-	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardkey"
@@ -61,7 +61,7 @@ func (t *table) divide(owners []int, shards int) []table {
 }
 
 // gather runs a step in a batch of its own, and keeps its rows.
-func (e *execution) gather(step *plan.Step, later []*plan.Step) error {
+func (e *execution) gather(step *physical.Step, later []*physical.Step) error {
 	e.run.later = e.announce(later)
 	defer func() { e.run.later = nil }()
 	gathered := new(table)
@@ -82,7 +82,7 @@ func (e *execution) gather(step *plan.Step, later []*plan.Step) error {
 }
 
 // announce lists the parts of later steps that must share a READ COMMITTED statement's snapshot.
-func (e *execution) announce(steps []*plan.Step) (parts []txn.Statement) {
+func (e *execution) announce(steps []*physical.Step) (parts []txn.Statement) {
 	for _, step := range steps {
 		if step.Afresh {
 			break
@@ -104,7 +104,7 @@ func (e *execution) announce(steps []*plan.Step) (parts []txn.Statement) {
 
 // pour is gather for the source of an INSERT, whose rows need not fit in memory. It inserts
 // all but the last piece, which it leaves as the source's table, and returns how many rows that took.
-func (e *execution) pour(source, insert *plan.Step) (inserted int64, err error) {
+func (e *execution) pour(source, insert *physical.Step) (inserted int64, err error) {
 	if err := e.checkDateStyle(source); err != nil {
 		return 0, err
 	}

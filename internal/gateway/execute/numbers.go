@@ -2,6 +2,7 @@ package execute
 
 import (
 	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
@@ -50,7 +51,7 @@ func (r *Run) chooseNumbered(j *job, p *plan.Plan, q *plan.Query, first bool) (*
 	return e.withRowsAhead(first), nil
 }
 
-func (r *Run) numbering(j *job, p *plan.Plan, q *plan.Query) (*plan.Program, error) {
+func (r *Run) numbering(j *job, p *plan.Plan, q *plan.Query) (*physical.Program, error) {
 	if known := j.shape.numbering.Load(); known != nil {
 		return known, nil
 	}
@@ -59,7 +60,7 @@ func (r *Run) numbering(j *job, p *plan.Plan, q *plan.Query) (*plan.Program, err
 		return nil, err
 	}
 	if err != nil || program.Personal() || !evaluatesRows(program.Steps) {
-		program = new(plan.Program)
+		program = new(physical.Program)
 	}
 	j.shape.numbering.Store(program)
 	return program, nil

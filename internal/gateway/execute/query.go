@@ -6,6 +6,7 @@ import (
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
@@ -88,7 +89,7 @@ func (r *Run) whole(q *plan.Query) []target {
 }
 
 // relays reports whether a step on one shard takes the client's messages, and gives its own, unchanged.
-func (r *Run) relays(j *job, step *plan.Step) bool {
+func (r *Run) relays(j *job, step *physical.Step) bool {
 	return step.Verbatim && (j.shape == nil || !j.shape.embedsOIDs || len(r.params.resultFormats) == 0)
 }
 
@@ -96,7 +97,7 @@ func (r *Run) relays(j *job, step *plan.Step) bool {
 func (r *Run) choose(j *job, p *plan.Plan, q *plan.Query, first bool) (*execution, error) {
 	e := &execution{run: r, job: j, query: q}
 	if r.whole(q) != nil {
-		e.steps = []*plan.Step{q.Whole}
+		e.steps = []*physical.Step{q.Whole}
 		return e, nil
 	}
 	if e.hashes = e.splitHashes(); e.hashes != nil && e.splitKeepsOrder() {

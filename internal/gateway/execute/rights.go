@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
@@ -13,13 +14,13 @@ import (
 
 // grantee is a role that has asked for a Program. What it may do cannot change while the catalog is the same.
 type grantee struct {
-	program       *plan.Program
+	program       *physical.Program
 	login, actsAs string
 }
 
 // program returns the Program that fits the caller, once PostgreSQL has checked the caller's rights if need be.
 // It returns nil if that takes round trips, and the statement is not the first of its batch.
-func (r *Run) program(j *job, p *plan.Plan, q *plan.Query, method plan.Method, first bool) (*plan.Program, error) {
+func (r *Run) program(j *job, p *plan.Plan, q *plan.Query, method plan.Method, first bool) (*physical.Program, error) {
 	caller := plan.Caller{ParamTypes: j.shape.ParamTypes, ReadsCommitted: r.env.Txn.ReadsCommitted(), Method: method}
 	caller.SpellsDates = q.Command == "INSERT" && !writesISO(r.env.Settings)
 	known := &j.shape.program
@@ -27,7 +28,7 @@ func (r *Run) program(j *job, p *plan.Plan, q *plan.Query, method plan.Method, f
 		known = &j.shape.committedProgram
 	}
 	if method != plan.Hopeful || caller.SpellsDates {
-		known = new(atomic.Pointer[plan.Program])
+		known = new(atomic.Pointer[physical.Program])
 	}
 	if program := known.Load(); program != nil || !first {
 		return program, nil
@@ -62,8 +63,8 @@ func (r *Run) program(j *job, p *plan.Plan, q *plan.Query, method plan.Method, f
 	return r.spread(q, d, caller)
 }
 
-func (r *Run) spread(q *plan.Query, d plan.Describer, caller plan.Caller) (*plan.Program, error) {
-	return plan.InRoom(r.env.Context, q, d, func(d plan.Describer) (*plan.Program, error) { return q.Spread(r.env.Context, d, caller) })
+func (r *Run) spread(q *plan.Query, d plan.Describer, caller plan.Caller) (*physical.Program, error) {
+	return plan.InRoom(r.env.Context, q, d, func(d plan.Describer) (*physical.Program, error) { return q.Spread(r.env.Context, d, caller) })
 }
 
 // check runs a Program's Check, if it has one.
@@ -87,7 +88,7 @@ func (r *Run) check(sql string, q *plan.Query) error {
 	return withoutPosition(err)
 }
 
-func (r *Run) hasRights(s *shape, program *plan.Program) (bool, error) {
+func (r *Run) hasRights(s *shape, program *physical.Program) (bool, error) {
 	if program.Rights == nil {
 		return true, nil
 	}
@@ -102,7 +103,7 @@ func (r *Run) hasRights(s *shape, program *plan.Program) (bool, error) {
 	return granted, err
 }
 
-func (r *Run) askRights(wanted []plan.Right) (bool, error) {
+func (r *Run) askRights(wanted []physical.Right) (bool, error) {
 	rights, err := json.Marshal(wanted)
 	if err != nil {
 		return false, err

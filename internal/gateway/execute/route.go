@@ -9,6 +9,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardkey"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -23,7 +24,7 @@ type target struct {
 }
 
 // value returns a constant or parameter, before any cast.
-func (p *params) value(v *plan.Value) shardkey.Value {
+func (p *params) value(v *physical.Value) shardkey.Value {
 	switch {
 	case v.Param > 0:
 		i := v.Param - 1
@@ -71,7 +72,7 @@ func cast(v shardkey.Value, to, column uint32) (_ shardkey.Value, ok bool) {
 }
 
 // appendHashes appends the hash of a key, or of each in an array.
-func (p *params) appendHashes(hashes []uint64, key *plan.Key) (_ []uint64, ok bool) {
+func (p *params) appendHashes(hashes []uint64, key *physical.Key) (_ []uint64, ok bool) {
 	t, v := key.Column, p.value(&key.Value)
 	if key.Array {
 		if v.OID == 0 || v.OID == pgtype.UnknownOID {
@@ -90,7 +91,7 @@ func (p *params) appendHashes(hashes []uint64, key *plan.Key) (_ []uint64, ok bo
 }
 
 // resolve returns the shards of a route in ascending order. They are valid until the next call.
-func (r *Run) resolve(route *plan.Route) []target {
+func (r *Run) resolve(route *physical.Route) []target {
 	ranges, start := r.env.Catalog.Ranges, len(r.hashes)
 	r.targets = r.targets[:0]
 	everywhere := route.All
@@ -172,11 +173,11 @@ func (r *Run) turn(t *plan.Turn) uint64 {
 const fewRows = 8
 
 // targets returns the shards of a step. They are valid until the next call of resolve.
-func (e *execution) targets(step *plan.Step) []target {
+func (e *execution) targets(step *physical.Step) []target {
 	if step.Within == nil {
 		return e.run.resolve(&step.Route)
 	}
-	route := plan.Route{Keys: slices.Clone(step.Within.Keys)}
+	route := physical.Route{Keys: slices.Clone(step.Within.Keys)}
 	for _, keys := range step.Within.Columns {
 		column := e.tables[keys.Step].column(keys.Column)
 		// EXPLAIN without ANALYZE gathers nothing.
@@ -186,7 +187,7 @@ func (e *execution) targets(step *plan.Step) []target {
 		for rest := column.elements(); len(rest) > 0; {
 			var value []byte
 			if value, rest, _ = pgwire.CutValue(rest); value != nil {
-				route.Keys = append(route.Keys, plan.Key{Value: plan.Value{Text: string(value), Type: keys.Type.OID}, Column: keys.Type})
+				route.Keys = append(route.Keys, physical.Key{Value: physical.Value{Text: string(value), Type: keys.Type.OID}, Column: keys.Type})
 			}
 		}
 	}

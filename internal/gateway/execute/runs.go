@@ -1,7 +1,7 @@
 package execute
 
 import (
-	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
@@ -13,7 +13,7 @@ var errUnnumbered = sqlerr.Unsupported("Grant INSERT on the column that has the 
 
 // insertRuns inserts each run of rows that have one shard, but for the last, which it leaves as the step's source.
 // It returns how many rows that took. What they return waits for the client among the notices.
-func (e *execution) insertRuns(step *plan.Step) (inserted int64, err error) {
+func (e *execution) insertRuns(step *physical.Step) (inserted int64, err error) {
 	source := e.tables[step.Deal.Step]
 	hashes, err := e.hashColumn(source.column(step.Deal.Column), step.Deal.Type)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/shards"
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
@@ -22,9 +23,9 @@ type shape struct {
 	// embedsOIDs says that a column's binary form holds OIDs that differ between shards.
 	embedsOIDs bool
 	// program is kept if every role can use it, and committedProgram is the same for READ COMMITTED.
-	program, committedProgram atomic.Pointer[plan.Program]
+	program, committedProgram atomic.Pointer[physical.Program]
 	// numbering is the Program for an INSERT whose serial values are drawn ahead. It has no steps if they cannot be.
-	numbering atomic.Pointer[plan.Program]
+	numbering atomic.Pointer[physical.Program]
 	// granted says of each grantee whether it has the Program's Rights.
 	granted sync.Map
 	// bulky says that the last result passed bulkResult, so the next is likely an export too. large is the same for largeResult.

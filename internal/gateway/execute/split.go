@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardkey"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -63,7 +63,7 @@ func (e *execution) addSplit() (*partSet, error) {
 	if byRuns {
 		parts.owners = nil
 	}
-	step := plan.Step{Effect: e.query.Effect, Blind: byRuns && split.BlindByLocks && r.env.Txn.ReadsCommitted()}
+	step := physical.Step{Effect: e.query.Effect, Blind: byRuns && split.BlindByLocks && r.env.Txn.ReadsCommitted()}
 	for _, rows := range shares {
 		step.SQL, step.Args = split.Statement(rows)
 		s, err := e.statement(&step, nil, r.params.resultFormats)

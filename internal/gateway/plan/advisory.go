@@ -6,6 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
@@ -43,7 +44,7 @@ func (a *analysis) transactionLock() *AdvisoryLock {
 
 // needsMore reports whether a node needs more than the client's parameters.
 func (a *analysis) needsMore(n *pg.Node) bool {
-	return n.GetSubLink() != nil || n.GetParamRef() != nil && a.arg(int(n.GetParamRef().Number)).Source != FromClient
+	return n.GetSubLink() != nil || n.GetParamRef() != nil && a.arg(int(n.GetParamRef().Number)).Source != physical.FromClient
 }
 
 // advisoryLock reads the target as a call of this function. It returns nil if that is none for session-level locks.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/catalog/routine"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/sqltext"
@@ -176,7 +177,7 @@ func (s source) block(node *pg.Node, code string) (Statement, error) {
 }
 
 func (s source) setConstraints() *Query {
-	step := &Step{SQL: s.sql, Verbatim: true, Effect: shardwire.Writes, Route: Route{All: true}, Copies: true}
+	step := &physical.Step{SQL: s.sql, Verbatim: true, Effect: shardwire.Writes, Route: physical.Route{All: true}, Copies: true}
 	return &Query{Describe: s.sql, Command: "SET CONSTRAINTS", Effect: shardwire.Writes, Whole: step, Access: ConstraintsAccess()}
 }
 

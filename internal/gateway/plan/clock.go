@@ -9,6 +9,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
@@ -117,7 +118,7 @@ func (b *builder) readsClock(statement, n *pg.Node) (bool, error) {
 
 // typeOf returns the type that an expression has in a statement, or 0 for a constant that nothing gives a type.
 func (b *builder) typeOf(statement, expr *pg.Node) (uint32, error) {
-	probe := Arg{Source: Setting, View: "probe " + strconv.Itoa(len(b.extra))}
+	probe := physical.Arg{Source: physical.Setting, View: "probe " + strconv.Itoa(len(b.extra))}
 	original := tree.Detach(expr)
 	defer func() { expr.Node = original.Node }()
 	if expr.Node = b.param(probe).Node; original.GetAConst() == nil {

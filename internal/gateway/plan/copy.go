@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
@@ -32,7 +33,7 @@ func (s source) copy(c *pg.CopyStmt) (Statement, error) {
 	}
 	if !q.Whole.Verbatim {
 		// COPY takes no parameters, so only a Program can supply values to it.
-		q.Whole.Route = Route{All: true}
+		q.Whole.Route = physical.Route{All: true}
 	}
 	q.Whole.SQL, q.Whole.Verbatim, q.Whole.Args, q.Whole.CopyOut = s.sql, true, nil, new(copyFormat(c))
 	q.Describe, q.Command, q.Split, q.Spreads = s.sql, "COPY", nil, q.Spreads || q.writesIdentity
@@ -242,7 +243,7 @@ func optionCovers(c *pg.CopyStmt, option, column string) bool {
 }
 
 // copyFormat leaves it to PostgreSQL to reject options that are invalid.
-func copyFormat(c *pg.CopyStmt) CopyFormat {
+func copyFormat(c *pg.CopyStmt) physical.CopyFormat {
 	text := func(name, otherwise string) string {
 		if o := copyOption(c, name); o != nil {
 			return optionText(o)
@@ -251,7 +252,7 @@ func copyFormat(c *pg.CopyStmt) CopyFormat {
 	}
 	character := func(name string, otherwise byte) byte { return append([]byte(text(name, "")), otherwise)[0] }
 	format := text("format", "text")
-	f := CopyFormat{CSV: format == "csv", Binary: format == "binary", Encoding: text("encoding", ""), Quote: character("quote", '"')}
+	f := physical.CopyFormat{CSV: format == "csv", Binary: format == "binary", Encoding: text("encoding", ""), Quote: character("quote", '"')}
 	f.Delimiter, f.Null, f.Escape = character("delimiter", '\t'), text("null", `\N`), character("escape", f.Quote)
 	if f.CSV {
 		f.Delimiter, f.Null = character("delimiter", ','), text("null", "")
@@ -266,8 +267,8 @@ func copyFormat(c *pg.CopyStmt) CopyFormat {
 }
 
 // copyEncoding says how the gateway must write the rows of a COPY whose query it had to change.
-func copyEncoding(c *pg.CopyStmt, columns []Column) (*CopyEncoding, error) {
-	e := &CopyEncoding{CopyFormat: copyFormat(c), Check: emptyCopy(c, columns)}
+func copyEncoding(c *pg.CopyStmt, columns []Column) (*physical.CopyEncoding, error) {
+	e := &physical.CopyEncoding{CopyFormat: copyFormat(c), Check: emptyCopy(c, columns)}
 	if e.Encoding != "" && !strings.EqualFold(strings.ReplaceAll(e.Encoding, "-", ""), "utf8") {
 		return nil, sqlerr.Unsupported("Leave out ENCODING, and convert the output.", "COPY of a query that combines shards can only write UTF8")
 	}

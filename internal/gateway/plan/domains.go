@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
@@ -98,5 +99,5 @@ func (b *builder) assembleDomain(text *pg.Node, domain *catalog.Type, depth int)
 	}
 	// COALESCE has the base type. Should the value have another, the call fails.
 	return tree.Expr("sluice.relabel(sluice.alike($1, COALESCE(($2)[1], NULL)), $2, (SELECT $3::pg_catalog.bytea::sluice.pass))",
-		value, sample, b.param(Arg{Source: Token})), nil
+		value, sample, b.param(physical.Arg{Source: physical.Token})), nil
 }

@@ -5,6 +5,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
@@ -21,7 +22,7 @@ func (t traits) silent() bool { return t.movable() && !t.shows() }
 
 // checkEagerCalls refuses if one of the steps from a given one on, which were made for a subquery, calls a writing function that PostgreSQL might not reach.
 func (b *builder) checkEagerCalls(bound *scope.Statement, q *scope.Query, from int) error {
-	if slices.ContainsFunc(b.steps[from:], func(s *Step) bool { return b.acting[s] }) && !runsToEnd(bound, q) {
+	if slices.ContainsFunc(b.steps[from:], func(s *physical.Step) bool { return b.acting[s] }) && !runsToEnd(bound, q) {
 		return sqlerr.Unsupported("Call the function in a statement of its own.", "across shards, a subquery would call a writing function for rows that the statement may not need")
 	}
 	return nil
@@ -82,7 +83,7 @@ func (a *analysis) writesForEachRow() bool {
 }
 
 // writingRows returns how many of such a query's rows PostgreSQL makes at most before all of its writing is done.
-func (a *analysis) writingRows(route Route) int64 {
+func (a *analysis) writingRows(route physical.Route) int64 {
 	root, s := a.bound.Root, a.node.GetSelectStmt()
 	oneRow := s.FromClause == nil && s.ValuesLists == nil && !tree.IsSetOperation(s) || root.Aggregated() && s.GroupClause == nil
 	if oneRow && !a.returnsSets(s.TargetList) {

@@ -9,6 +9,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/shardkey"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -104,7 +105,7 @@ func (a *analysis) blindByLocks(bound *scope.Statement) bool {
 }
 
 // exempt fills in how a step's Access differs from the statement's.
-func (a *analysis) exempt(step *Step, bound *scope.Statement, byLocks bool) {
+func (a *analysis) exempt(step *physical.Step, bound *scope.Statement, byLocks bool) {
 	part := a.part(bound, nil)
 	step.Blind = byLocks && a.blindByLocks(bound) || part.blind()
 	if own, all := part.tablesAccess(), a.tablesAccess(); own.Proved && all.Proved {
@@ -143,7 +144,7 @@ func (a *analysis) advisoryKey() *Turn {
 		if !known {
 			return nil
 		}
-		lock.Values = append(lock.Values, Key{Value: v, Column: shardkey.Type{OID: pgtype.Int8OID, Modifier: -1}})
+		lock.Values = append(lock.Values, physical.Key{Value: v, Column: shardkey.Type{OID: pgtype.Int8OID, Modifier: -1}})
 	}
 	return lock
 }
@@ -169,7 +170,7 @@ func (a *analysis) uniqueRow(table *scope.Source) *Turn {
 }
 
 // rowWith returns the row that has these values, if they make up a unique key, or else nil.
-func rowWith(r *catalog.Relation, known map[string]Key) *Turn {
+func rowWith(r *catalog.Relation, known map[string]physical.Key) *Turn {
 	for i, unique := range r.Unique {
 		h := fnv.New64a()
 		h.Write(strconv.AppendUint(nil, uint64(r.OID), 10))
@@ -214,7 +215,7 @@ func (a *analysis) namedParents() (parents []*Turn) {
 	}
 	columns := insertColumns(q, len(given))
 	for _, k := range r.ForeignKeys {
-		parent, known, null := a.catalog.RelationByOID(k.Parent), map[string]Key{}, false
+		parent, known, null := a.catalog.RelationByOID(k.Parent), map[string]physical.Key{}, false
 		if parent == nil || parent.Parent != 0 || parent.HasHeirs() {
 			return nil
 		}
@@ -228,7 +229,7 @@ func (a *analysis) namedParents() (parents []*Turn) {
 			v, ok := a.value(given[at])
 			null = null || ok && v.Null
 			if to := parent.Columns[parent.ColumnIndex(k.ParentColumns[i])]; ok && c.Base.Family() != shardkey.None && (c.Base == to.Base || isInteger(c.Base.OID) && isInteger(to.Base.OID)) {
-				known[to.Name] = Key{Value: v, Column: c.Base}
+				known[to.Name] = physical.Key{Value: v, Column: c.Base}
 			}
 		}
 		if null { // such a key is not checked

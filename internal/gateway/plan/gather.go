@@ -9,6 +9,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/catalog/routine"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
@@ -78,7 +79,7 @@ func (b *builder) receive(name string, f fragment) (input, error) {
 	function.Functions, function.Alias.Colnames = nil, tree.Names(inputColumns(max(1, len(columns)))...)
 	rows := tree.Query(nil, arrays)
 	for i := range max(1, len(columns)) {
-		unnest := tree.Expr("pg_catalog.unnest($1::text[])", b.param(Arg{Source: FromStep, Step: in.step, Index: i}))
+		unnest := tree.Expr("pg_catalog.unnest($1::text[])", b.param(physical.Arg{Source: physical.FromStep, Step: in.step, Index: i}))
 		function.Functions = append(function.Functions, pg.MakeListNode([]*pg.Node{unnest, {}}))
 	}
 	for i, c := range columns {
@@ -250,7 +251,7 @@ func (b *builder) replaceTable(bound *scope.Statement, table *scope.Source) erro
 }
 
 // routeTo returns the shards that hold the needed rows of some tables that are not plain.
-func (b *builder) routeTo(bound *scope.Statement, tables ...*scope.Source) Route {
+func (b *builder) routeTo(bound *scope.Statement, tables ...*scope.Source) physical.Route {
 	r := b.newRouter(bound)
 	for _, table := range tables {
 		r.addColumn(table.Key())

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
@@ -145,7 +146,7 @@ func (s source) listAt(sql string, t sqltext.Token) *longList {
 }
 
 // appendKeys appends a key or, if it stands for a list, one for each item. It reports false if some item's value is not known.
-func (s source) appendKeys(keys []Key, key Key) (_ []Key, ok bool) {
+func (s source) appendKeys(keys []physical.Key, key physical.Key) (_ []physical.Key, ok bool) {
 	list := s.listOf(key.Param)
 	if list == nil {
 		return append(keys, key), true

@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
@@ -74,7 +75,7 @@ func (a *analysis) locksAlike() bool {
 // lockEverywhere runs such a query on all shards.
 func (b *builder) lockEverywhere() (fragment, error) {
 	node := tree.Clone(b.node)
-	f := fragment{node: node, scattered: true, step: Step{Route: Route{All: true}, Copies: true, Afresh: b.caller.ReadsCommitted}}
+	f := fragment{node: node, scattered: true, step: physical.Step{Route: physical.Route{All: true}, Copies: true, Afresh: b.caller.ReadsCommitted}}
 	if !b.caller.ReadsCommitted {
 		return f, nil
 	}
@@ -110,7 +111,7 @@ func (b *builder) lockCopies(bound *scope.Statement, last bool) (fragment, error
 		look.LockingClause = nil
 		found, err := b.gather(tree.Node(look))
 		if err == nil {
-			err = b.emitLocks(locks, found, Step{Route: Route{First: true}, Afresh: afresh}, b.caller.ReadsCommitted)
+			err = b.emitLocks(locks, found, physical.Step{Route: physical.Route{First: true}, Afresh: afresh}, b.caller.ReadsCommitted)
 		}
 		if err != nil {
 			return fragment{}, err
@@ -126,7 +127,7 @@ func (b *builder) lockCopies(bound *scope.Statement, last bool) (fragment, error
 		return f, err
 	}
 	b.steps[start].Afresh = b.steps[start].Afresh || afresh
-	err = b.emitLocks(locks, rows, Step{Route: Route{All: true}, Copies: true, Afresh: afresh}, b.caller.ReadsCommitted && !afresh)
+	err = b.emitLocks(locks, rows, physical.Step{Route: physical.Route{All: true}, Copies: true, Afresh: afresh}, b.caller.ReadsCommitted && !afresh)
 	return fragment{node: tree.Node(rows.query(len(rows.columns) - hidden))}, err
 }
 
@@ -163,7 +164,7 @@ func (b *builder) addRowNames(q *scope.Query) (locks []copyLock, added int) {
 }
 
 // emitLocks adds a step like the given one for each table.
-func (b *builder) emitLocks(locks []copyLock, rows input, like Step, byLocks bool) error {
+func (b *builder) emitLocks(locks []copyLock, rows input, like physical.Step, byLocks bool) error {
 	for _, lock := range locks {
 		named := tree.Query(nil, rows.table())
 		s := tree.Query(nil, tree.Table(lock.table))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/catalog/routine"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
@@ -50,7 +51,7 @@ func (a *analysis) fixClockAs(constant *pg.Node, oid uint32) *pg.Node {
 }
 
 func (a *analysis) now() *pg.Node {
-	return tree.Expr("$1::pg_catalog.timestamptz", a.param(Arg{Source: TransactionTime}))
+	return tree.Expr("$1::pg_catalog.timestamptz", a.param(physical.Arg{Source: physical.TransactionTime}))
 }
 
 // clockConstant returns the operand of a cast if it is a constant that mentionsClock, and else nil. Old schemas cast it to text first.
@@ -247,9 +248,9 @@ func (b *builder) askTypes(groups [][]*pg.Node, types map[*pg.A_Const]uint32) er
 func (b *builder) typesOfConstants(groups [][]*pg.Node) ([]uint32, error) {
 	extra := len(b.extra)
 	defer func() { b.extra, b.rendered = b.extra[:extra], nil }()
-	probes := make([]Arg, len(groups))
+	probes := make([]physical.Arg, len(groups))
 	for i, group := range groups {
-		probes[i] = Arg{Source: Setting, View: "probe " + strconv.Itoa(i)}
+		probes[i] = physical.Arg{Source: physical.Setting, View: "probe " + strconv.Itoa(i)}
 		for _, n := range group {
 			original := n.Node
 			defer func() { n.Node = original }()

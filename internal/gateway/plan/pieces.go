@@ -6,6 +6,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/shardkey"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
@@ -45,7 +46,7 @@ func (c *cut) finishInPieces(part fragment, final *pg.SelectStmt, keys []int, wi
 	}
 	sorted := tree.Select("SELECT *, pg_catalog.hash_record_extended($1, 0) ORDER BY $2", row, tree.Int(width+1))
 	sorted.FromClause = []*pg.Node{tree.Subquery(part.node.GetSelectStmt(), "sluice_rows", inputColumns(width)...)}
-	part.node, part.step.Pieces, part.step.Order = tree.Node(sorted), true, []SortKey{{Column: width, Type: pgtype.Int8OID}}
+	part.node, part.step.Pieces, part.step.Order = tree.Node(sorted), true, []physical.SortKey{{Column: width, Type: pgtype.Int8OID}}
 	in, err := c.receive(c.in.name, part)
 	if err != nil {
 		return part, err

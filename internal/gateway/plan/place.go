@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
@@ -182,5 +183,5 @@ func (b *builder) scatter(p place, node *pg.Node) (fragment, error) {
 	if unsteady || b.traits(node).shardZero {
 		return fragment{}, errOnlyShardZero
 	}
-	return fragment{node: node, scattered: true, step: Step{Route: route}}, nil
+	return fragment{node: node, scattered: true, step: physical.Step{Route: route}}, nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/shardkey"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/test/plainpg"
@@ -154,7 +155,7 @@ func showWhole(q *Query) []string {
 	return lines
 }
 
-func showKeys(keys []Key) string {
+func showKeys(keys []physical.Key) string {
 	var values []string
 	for _, k := range keys {
 		if k.Param != 0 {
@@ -168,7 +169,7 @@ func showKeys(keys []Key) string {
 	return "[" + strings.Join(values, " ") + "]"
 }
 
-func showStep(s *Step) string {
+func showStep(s *physical.Step) string {
 	words := []string{[...]string{"reads", "writes", "runs code"}[s.Effect]}
 	note := func(present bool, word string) {
 		if present {

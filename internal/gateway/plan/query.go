@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
@@ -20,13 +21,13 @@ type analysis struct {
 	bound *scope.Statement
 	views []scope.View
 	// extra are the parameters after the client's.
-	extra []Arg
+	extra []physical.Arg
 	// rewritten says that node no longer matches the text, and foreign that shards cannot even describe the text.
 	rewritten, foreign bool
 	// leavesNumbers says that an INSERT of several rows leaves a column to its sequence.
 	leavesNumbers bool
 	// filled are the rights that it takes to spell out defaults, in tables that have grants on columns.
-	filled []Right
+	filled []physical.Right
 	// sets are the settings that its code may change, and setsOnCopies those that a reference table's may, on every shard alike.
 	sets, setsOnCopies []catalog.Setting
 	reach              reach
@@ -106,7 +107,7 @@ func (a *analysis) keepClockViews() {
 func (a *analysis) onlyTime(expr *pg.Node) bool {
 	return !tree.Any(expr, func(n *pg.Node) bool {
 		p := n.GetParamRef()
-		return p != nil && a.arg(int(p.Number)).Source != TransactionTime && a.arg(int(p.Number)).Source != StatementTime
+		return p != nil && a.arg(int(p.Number)).Source != physical.TransactionTime && a.arg(int(p.Number)).Source != physical.StatementTime
 	})
 }
 
@@ -136,7 +137,7 @@ func (s source) query(node *pg.Node) (*Query, error) {
 		}
 	}
 	route := a.route(a.bound)
-	q.Whole = &Step{SQL: s.sql, Verbatim: true}
+	q.Whole = &physical.Step{SQL: s.sql, Verbatim: true}
 	if a.joinCommit(node) || a.rewritten {
 		if q.Whole, err = a.print(node); err != nil {
 			return nil, err
@@ -279,14 +280,14 @@ func (a *analysis) describable() (string, error) {
 }
 
 // print turns a tree into a step with its own parameters.
-func (a *analysis) print(node *pg.Node) (*Step, error) {
+func (a *analysis) print(node *pg.Node) (*physical.Step, error) {
 	node = tree.Clone(node)
 	a.restoreViews(node)
 	return a.step(node)
 }
 
 // step is print for a tree whose views have been dealt with.
-func (a *analysis) step(node *pg.Node) (*Step, error) {
+func (a *analysis) step(node *pg.Node) (*physical.Step, error) {
 	if err := a.checkTemporaryTypes(node); err != nil {
 		return nil, err
 	}
@@ -296,7 +297,7 @@ func (a *analysis) step(node *pg.Node) (*Step, error) {
 	}
 	t := newTemplate(a.unabridge(sql), a.arg)
 	var b statementBuilder
-	if token := (Arg{Source: Token}); slices.Contains(t.params, token) {
+	if token := (physical.Arg{Source: physical.Token}); slices.Contains(t.params, token) {
 		for _, arg := range t.params {
 			if arg != token {
 				b.number(arg)
@@ -304,5 +305,5 @@ func (a *analysis) step(node *pg.Node) (*Step, error) {
 		}
 	}
 	b.add(t)
-	return &Step{SQL: string(b.sql), Args: b.args}, nil
+	return &physical.Step{SQL: string(b.sql), Args: b.args}, nil
 }

@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/sqltext"
@@ -131,7 +132,7 @@ func (b *builder) changeByKey(bound *scope.Statement) (fragment, error) {
 	for _, value := range values {
 		found.TargetList = append(found.TargetList, tree.Target("", value))
 	}
-	route := Route{All: true}
+	route := physical.Route{All: true}
 	if r.Kind == catalog.Distributed {
 		route = b.routeTo(bound, q.Target)
 	}
@@ -157,7 +158,7 @@ func (b *builder) changeByKey(bound *scope.Statement) (fragment, error) {
 	if t := b.traits(node); t.shardZero || t.keyed != nil || t.writes {
 		return fragment{}, errOnlyShardZero
 	}
-	step := Step{Route: route, Copies: r.Kind == catalog.Reference}
+	step := physical.Step{Route: route, Copies: r.Kind == catalog.Reference}
 	// The rows are locked, so any snapshot from now on shows them as they are.
 	// Copies must agree on one. If it can be a new one, the first step waits for locks without holding back their holders' commits.
 	step.Afresh = step.Copies && b.caller.ReadsCommitted && !b.readsLater(q.Target, node)

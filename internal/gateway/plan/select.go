@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/shardkey"
 	"github.com/sluicedb/sluice/internal/sqlerr"
@@ -135,7 +136,7 @@ func (b *builder) pushDown(p place, last bool) (fragment, error) {
 	// Once they are locked, a client's rows can stream, where a Claim would have to keep them all.
 	streams := last && !limited && b.traits(s).silent()
 	if (locks || inOrder) && !streams && !sets && counted && final.LimitOption != pg.LimitOption_LIMIT_OPTION_WITH_TIES && t.canClaim() {
-		return t.claim(f, final, &Claim{Limit: limit, Offset: offset, InOrder: inOrder, OneList: limit != nil && s.SortClause != nil && !skipsLocked(s)})
+		return t.claim(f, final, &physical.Claim{Limit: limit, Offset: offset, InOrder: inOrder, OneList: limit != nil && s.SortClause != nil && !skipsLocked(s)})
 	}
 	if inOrder && !limited {
 		if err := t.lockInOrder(f); err != nil {
@@ -234,10 +235,10 @@ func index(column, visible int) int {
 
 // widenLimit makes each shard return every row that could be among the client's.
 // Counted says that the gateway can read LIMIT and OFFSET itself.
-func (t *tail) widenLimit() (limit, offset *Value, counted bool) {
+func (t *tail) widenLimit() (limit, offset *physical.Value, counted bool) {
 	s := t.bound.Root.Select
 	counted = true
-	read := func(n *pg.Node) *Value {
+	read := func(n *pg.Node) *physical.Value {
 		if n == nil {
 			return nil
 		}
@@ -278,7 +279,7 @@ func (t *tail) merge(f *fragment) (bool, error) {
 		return false, err
 	}
 	visible := len(columns) - t.hidden
-	var keys []SortKey
+	var keys []physical.SortKey
 	for i, item := range q.Select.SortClause {
 		by, column := item.GetSortBy(), t.sorted[i]
 		key := sortKey(by, index(column, visible), columns[index(column, visible)].Type)
@@ -300,8 +301,8 @@ func (t *tail) merge(f *fragment) (bool, error) {
 	return true, nil
 }
 
-func sortKey(by *pg.SortBy, column int, oid uint32) SortKey {
-	key := SortKey{Column: column, Type: oid, Descending: by.SortbyDir == pg.SortByDir_SORTBY_DESC}
+func sortKey(by *pg.SortBy, column int, oid uint32) physical.SortKey {
+	key := physical.SortKey{Column: column, Type: oid, Descending: by.SortbyDir == pg.SortByDir_SORTBY_DESC}
 	key.NullsFirst = by.SortbyNulls == pg.SortByNulls_SORTBY_NULLS_FIRST || by.SortbyNulls == pg.SortByNulls_SORTBY_NULLS_DEFAULT && key.Descending
 	return key
 }

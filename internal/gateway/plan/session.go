@@ -1,5 +1,7 @@
 package plan
 
+import "github.com/sluicedb/sluice/internal/gateway/plan/physical"
+
 // Empty is a statement with no words in it.
 type Empty struct{}
 
@@ -76,7 +78,7 @@ type Execute struct {
 type Expression struct {
 	SQL string
 	// Value is set if the expression is a constant or parameter, without a cast.
-	Value *Value
+	Value *physical.Value
 }
 
 // Deallocate is DEALLOCATE. An empty Name means all.
@@ -123,7 +125,7 @@ type Notify struct{ Channel, Payload string }
 // transaction_outcome, cancel_session or terminate_session. It has as many Args as the function takes.
 type Call struct {
 	Function, Column string
-	Args             []Value
+	Args             []physical.Value
 }
 
 // View is SELECT * FROM one of the gateway's views, such as sluice.stats, and nothing else, so that

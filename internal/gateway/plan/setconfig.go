@@ -6,6 +6,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
@@ -21,7 +22,7 @@ type SetConfigCall struct {
 	Column string
 	// Query, unless empty, gives the three arguments. It runs after the calls before it, whose effects it may read.
 	Query              string
-	Name, Value, Local Value
+	Name, Value, Local physical.Value
 	// Cast, unless empty, is such a query for arguments that are given, but under casts that may change them.
 	Cast string `json:",omitempty"`
 }
@@ -72,7 +73,7 @@ func setConfig(q *pg.SelectStmt) (*SetConfig, error) {
 }
 
 // mayRespell reports whether a cast may make other text of a value: a parameter can have any type, and char loses its blanks.
-func mayRespell(v Value) bool { return v.Cast != 0 || v.Type == pgtype.BPCharOID }
+func mayRespell(v physical.Value) bool { return v.Cast != 0 || v.Type == pgtype.BPCharOID }
 
 func callsSetConfig(n *pg.Node) bool {
 	if tree.Builtin(n) != "set_config" {

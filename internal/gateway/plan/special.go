@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
@@ -100,8 +101,8 @@ func gatewayFunction(n *pg.Node) string {
 	return signalFunctions[tree.Builtin(n)]
 }
 
-func argumentValues(call *pg.Node) ([]Value, bool) {
-	var values []Value
+func argumentValues(call *pg.Node) ([]physical.Value, bool) {
+	var values []physical.Value
 	for _, arg := range call.GetFuncCall().GetArgs() {
 		v, ok := valueOf(arg)
 		if !ok {

@@ -11,6 +11,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
@@ -29,13 +30,13 @@ type spreader struct {
 
 type keptProgram struct {
 	caller  Caller
-	program *Program
+	program *physical.Program
 }
 
 // Spread returns the Program that runs the statement across shards, or refuses. The Describer is used only if none is known for such a Caller.
-func (q *Query) Spread(ctx context.Context, d Describer, caller Caller) (*Program, error) {
+func (q *Query) Spread(ctx context.Context, d Describer, caller Caller) (*physical.Program, error) {
 	if q.spread.source.catalog == nil || q.Whole != nil && q.Whole.Copies {
-		return &Program{Steps: []*Step{q.Whole}}, nil
+		return &physical.Program{Steps: []*physical.Step{q.Whole}}, nil
 	}
 	var known []keptProgram
 	if p := q.spread.programs.Load(); p != nil {
@@ -58,10 +59,10 @@ func (q *Query) Spread(ctx context.Context, d Describer, caller Caller) (*Progra
 	return program, nil
 }
 
-func (s source) program(ctx context.Context, d Describer, caller Caller) (_ *Program, err error) {
+func (s source) program(ctx context.Context, d Describer, caller Caller) (_ *physical.Program, err error) {
 	defer contain(&err)
 	begin := func() *builder {
-		return &builder{ctx: ctx, describer: d, caller: caller, inputs: map[string]*pg.SelectStmt{}, named: map[string]input{}, acting: map[*Step]bool{}}
+		return &builder{ctx: ctx, describer: d, caller: caller, inputs: map[string]*pg.SelectStmt{}, named: map[string]input{}, acting: map[*physical.Step]bool{}}
 	}
 	b := begin()
 	if err = b.build(s, nil); (err == nil || isRefusal(err)) && len(b.steps) > 0 && b.lostRows(b) != nil {
@@ -79,7 +80,7 @@ func (s source) program(ctx context.Context, d Describer, caller Caller) (_ *Pro
 	if err != nil {
 		return nil, err
 	}
-	return &Program{Steps: b.steps, Check: b.check, Rights: b.rights}, nil
+	return &physical.Program{Steps: b.steps, Check: b.check, Rights: b.rights}, nil
 }
 
 // builder makes a Program by rewriting a statement. Whatever a part of it needs and cannot find on
@@ -90,11 +91,11 @@ type builder struct {
 	describer Describer
 	caller    Caller
 
-	steps  []*Step
+	steps  []*physical.Step
 	check  string
-	rights []Right
+	rights []physical.Right
 	// acting has the steps that call a writing function.
-	acting map[*Step]bool
+	acting map[*physical.Step]bool
 	// rewriting is a reference table whose locked rows a later step writes on every copy.
 	rewriting *catalog.Relation
 	// readsAsOwner says that some step reads a view's table with its owner's rights.
@@ -130,7 +131,7 @@ type fragment struct {
 	byLocks bool
 	// gathered has its columns, if they go to later steps.
 	gathered []Column
-	step     Step
+	step     physical.Step
 }
 
 // build makes the steps. Earlier, if not nil, has done so before, and lost the types of some rows.
@@ -184,16 +185,16 @@ func (b *builder) build(s source, earlier *builder) error {
 func (b *builder) analyzeCopied() error {
 	probe, err := b.rightsProbe()
 	if err == nil {
-		_, err = b.describeStep(&Step{SQL: b.unabridge(probe)})
+		_, err = b.describeStep(&physical.Step{SQL: b.unabridge(probe)})
 	}
 	return err
 }
 
 // asWritten returns the client's own text, which saves printing a statement that needs no change.
-func (b *builder) asWritten() *Step {
-	step := &Step{SQL: b.sql}
+func (b *builder) asWritten() *physical.Step {
+	step := &physical.Step{SQL: b.sql}
 	for i := range b.clientParams() {
-		step.Args = append(step.Args, Arg{Source: FromClient, Index: i})
+		step.Args = append(step.Args, physical.Arg{Source: physical.FromClient, Index: i})
 	}
 	return step
 }
@@ -299,7 +300,7 @@ func (b *builder) plan(node *pg.Node, last bool) (fragment, error) {
 }
 
 // emit appends a fragment to the program.
-func (b *builder) emit(f fragment) (*Step, error) {
+func (b *builder) emit(f fragment) (*physical.Step, error) {
 	bound, err := b.bind(f.node)
 	if err != nil {
 		return nil, err
@@ -344,7 +345,7 @@ func (b *builder) emit(f fragment) (*Step, error) {
 
 // rendering is a statement as SQL, with its columns once they are known.
 type rendering struct {
-	*Step
+	*physical.Step
 	node    *pg.Node
 	columns []Column
 }
@@ -374,14 +375,14 @@ func (b *builder) describe(node *pg.Node) ([]Column, error) {
 	return step.columns, err
 }
 
-func (b *builder) describeStep(step *Step) (Description, error) {
+func (b *builder) describeStep(step *physical.Step) (Description, error) {
 	if err := context.Cause(b.ctx); err != nil {
 		return Description{}, err
 	}
 	types := make([]uint32, len(step.Args))
 	for i, arg := range step.Args {
 		types[i] = arg.Type
-		if arg.Source == FromClient && arg.Index >= 0 && arg.Index < len(b.caller.ParamTypes) {
+		if arg.Source == physical.FromClient && arg.Index >= 0 && arg.Index < len(b.caller.ParamTypes) {
 			types[i] = b.caller.ParamTypes[arg.Index]
 		}
 	}
@@ -414,8 +415,8 @@ func (b *builder) describeFitted(sql string, types []uint32) (Description, error
 	if err := CheckParamCount(len(kept)); err != nil {
 		return Description{}, err
 	}
-	t := newTemplate(sql, func(n int) Arg { return Arg{Index: numbers[n-1]} })
-	found, err := b.describer.Describe(b.ctx, t.fill(func(arg Arg) string { return "$" + strconv.Itoa(arg.Index) }), kept)
+	t := newTemplate(sql, func(n int) physical.Arg { return physical.Arg{Index: numbers[n-1]} })
+	found, err := b.describer.Describe(b.ctx, t.fill(func(arg physical.Arg) string { return "$" + strconv.Itoa(arg.Index) }), kept)
 	if err != nil {
 		return Description{}, err
 	}

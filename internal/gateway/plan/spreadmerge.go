@@ -6,6 +6,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/shardkey"
 	"github.com/sluicedb/sluice/internal/sqlerr"
@@ -67,7 +68,7 @@ func (b *builder) mergeGathered(bound *scope.Statement) (fragment, error) {
 		return fragment{}, err
 	}
 	f, err := b.scatter(place{bound: bound, scattered: true}, q.Write)
-	f.step.Deal = &Deal{Step: in.step, Column: width, Type: keyType}
+	f.step.Deal = &physical.Deal{Step: in.step, Column: width, Type: keyType}
 	return f, err
 }
 

@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
@@ -115,7 +116,7 @@ func (b *builder) everywhere(bound *scope.Statement) (fragment, error) {
 	if !b.traits(node).movable() || usesSystemColumns(node) {
 		return fragment{}, errCopiesDiffer
 	}
-	return fragment{node: node, scattered: true, step: Step{Route: Route{All: true}, Copies: true}}, b.checkTextTimes(bound.Root)
+	return fragment{node: node, scattered: true, step: physical.Step{Route: physical.Route{All: true}, Copies: true}}, b.checkTextTimes(bound.Root)
 }
 
 // insertGathered evaluates an INSERT's rows once, and then inserts them where they belong.
@@ -293,7 +294,7 @@ func (b *builder) insertInput(r *catalog.Relation, insert *pg.InsertStmt, column
 		return fragment{}, errKeyedCall
 	}
 	f, err := b.scatter(place{bound: bound, scattered: true}, node)
-	f.step.Deal = &Deal{Step: in.step, Column: len(columns), Type: r.KeyColumn().Base}
+	f.step.Deal = &physical.Deal{Step: in.step, Column: len(columns), Type: r.KeyColumn().Base}
 	f.step.Deal.Numbered = len(insert.ReturningList) > 0 && (conflictSkips(insert) || b.triggerSkips(r))
 	f.step.Deal.InPieces = len(insert.ReturningList) == 0 && len(r.Triggers) == 0 &&
 		insert.OnConflictClause.GetAction() != pg.OnConflictAction_ONCONFLICT_UPDATE && !b.awaitsLastRow(r)

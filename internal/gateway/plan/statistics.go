@@ -6,6 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
@@ -21,6 +22,6 @@ func namesTableStatistics(v *pg.RangeVar) bool {
 // summedStatistics stands for such a view. Its own row type gives the columns, which differ between PostgreSQL's versions.
 func (a *analysis) summedStatistics(v *pg.RangeVar) *pg.Node {
 	a.foreign = true
-	rows := tree.Select("SELECT * FROM pg_catalog.jsonb_populate_recordset(NULL::pg_catalog."+v.Relname+", $1::jsonb)", a.param(Arg{Source: FromView, View: v.Relname}))
+	rows := tree.Select("SELECT * FROM pg_catalog.jsonb_populate_recordset(NULL::pg_catalog."+v.Relname+", $1::jsonb)", a.param(physical.Arg{Source: physical.FromView, View: v.Relname}))
 	return tree.Subquery(rows, cmp.Or(v.Alias.GetAliasname(), v.Relname), tree.Strings(v.Alias.GetColnames())...)
 }

@@ -9,11 +9,12 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog/routine"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
 // param returns a reference to arg. The numbers go on from the client's last.
-func (a *analysis) param(arg Arg) *pg.Node {
+func (a *analysis) param(arg physical.Arg) *pg.Node {
 	i := slices.Index(a.extra, arg)
 	if i < 0 {
 		i, a.extra = len(a.extra), append(a.extra, arg)
@@ -22,9 +23,9 @@ func (a *analysis) param(arg Arg) *pg.Node {
 }
 
 // arg is the inverse of param.
-func (a *analysis) arg(number int) Arg {
+func (a *analysis) arg(number int) physical.Arg {
 	if number <= a.params {
-		return Arg{Source: FromClient, Index: number - 1}
+		return physical.Arg{Source: physical.FromClient, Index: number - 1}
 	}
 	return a.extra[number-a.params-1]
 }
@@ -69,13 +70,13 @@ func (a *analysis) supplyFrom(function *pg.RangeFunction) (found bool) {
 }
 
 func (a *analysis) supplied(node *pg.Node) *pg.Node {
-	at := func(source Source, cast string) *pg.Node {
-		return tree.Expr("$1::pg_catalog.timestamptz"+cast, a.param(Arg{Source: source}))
+	at := func(source physical.Source, cast string) *pg.Node {
+		return tree.Expr("$1::pg_catalog.timestamptz"+cast, a.param(physical.Arg{Source: source}))
 	}
 	switch n := node.Node.(type) {
 	case *pg.Node_SqlvalueFunction:
 		if name := clockType(n.SqlvalueFunction); name != "" {
-			return at(TransactionTime, "::"+name)
+			return at(physical.TransactionTime, "::"+name)
 		}
 	case *pg.Node_TypeCast:
 		constant := clockConstant(n.TypeCast.Arg)
@@ -99,7 +100,7 @@ func (a *analysis) supplied(node *pg.Node) *pg.Node {
 			for _, c := range Views[v.Relname] {
 				columns = append(columns, c.Name+" "+builtinTypes()[c.Type])
 			}
-			rows := tree.Select("SELECT * FROM pg_catalog.jsonb_to_recordset($1::jsonb) AS v ("+strings.Join(columns, ", ")+")", a.param(Arg{Source: FromView, View: v.Relname}))
+			rows := tree.Select("SELECT * FROM pg_catalog.jsonb_to_recordset($1::jsonb) AS v ("+strings.Join(columns, ", ")+")", a.param(physical.Arg{Source: physical.FromView, View: v.Relname}))
 			return tree.Subquery(rows, cmp.Or(v.Alias.GetAliasname(), v.Relname), tree.Strings(v.Alias.GetColnames())...)
 		}
 	case *pg.Node_FuncCall:
@@ -108,22 +109,22 @@ func (a *analysis) supplied(node *pg.Node) *pg.Node {
 		case name == "current_setting" && len(n.FuncCall.Args) > 0:
 			v, _ := valueOf(n.FuncCall.Args[0])
 			if setting := strings.ToLower(v.Text); slices.Contains(routine.SessionSettings, setting) {
-				return tree.Expr("$1::text", a.param(Arg{Source: Setting, View: setting}))
+				return tree.Expr("$1::text", a.param(physical.Arg{Source: physical.Setting, View: setting}))
 			}
 		case a.needsSum(node):
 			return a.summedSize(node)
 		case n.FuncCall.Args != nil || n.FuncCall.AggStar || n.FuncCall.Over != nil:
 		case name == "now", name == "transaction_timestamp":
-			return at(TransactionTime, "")
+			return at(physical.TransactionTime, "")
 		case name == "statement_timestamp":
-			return at(StatementTime, "")
+			return at(physical.StatementTime, "")
 		case name == "pg_client_encoding":
-			return tree.Expr("$1::name", a.param(Arg{Source: Setting, View: "client_encoding"}))
+			return tree.Expr("$1::name", a.param(physical.Arg{Source: physical.Setting, View: "client_encoding"}))
 		case name == "pg_backend_pid" && !a.ownPID:
-			return tree.Expr("$1::int4", a.param(Arg{Source: BackendPID}))
+			return tree.Expr("$1::int4", a.param(physical.Arg{Source: physical.BackendPID}))
 		case gatewayFunction(node) == "transaction_id":
 			a.foreign = true
-			return tree.Expr("$1::text", a.param(Arg{Source: TransactionID}))
+			return tree.Expr("$1::text", a.param(physical.Arg{Source: physical.TransactionID}))
 		}
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
@@ -22,7 +23,7 @@ func (b *builder) mayName(schema string) bool {
 
 // sample returns a NULL of a type that is no domain.
 func (b *builder) sample(oid uint32) *pg.Node {
-	return b.param(Arg{Source: Sample, Type: oid})
+	return b.param(physical.Arg{Source: physical.Sample, Type: oid})
 }
 
 // emptyArray returns an array of a domain. Even a NULL of the domain would be checked, but this is not.

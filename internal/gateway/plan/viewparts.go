@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/sqltext"
@@ -57,7 +58,7 @@ func (a *analysis) isBehindView(n *pg.Node) bool {
 }
 
 // printStep is print for a tree of the builder's own, which may hold parts of views.
-func (b *builder) printStep(node *pg.Node) (*Step, error) {
+func (b *builder) printStep(node *pg.Node) (*physical.Step, error) {
 	b.restoreViews(node)
 	if len(b.views) == 0 {
 		return b.step(b.unnameRows(node))
@@ -171,7 +172,7 @@ func (b *builder) readAs(role string, name *pg.RangeVar, r *catalog.Relation, us
 	query := pg.MakeAConstStrNode("SELECT "+strings.Join(read, ", ")+" FROM "+table, 0)
 	b.readsAsOwner = true
 	function := fmt.Sprintf("sluice.read_as_%.16x", sha256.Sum256([]byte(role)))
-	rows := tree.Select("SELECT "+strings.Join(shown, ", ")+" FROM "+function+"($1::pg_catalog.bytea, $2) AS t ("+strings.Join(types, ", ")+")", b.param(Arg{Source: Token}), query)
+	rows := tree.Select("SELECT "+strings.Join(shown, ", ")+" FROM "+function+"($1::pg_catalog.bytea, $2) AS t ("+strings.Join(types, ", ")+")", b.param(physical.Arg{Source: physical.Token}), query)
 	scope.KeepBindings(b.catalog, b.path, tree.Node(rows))
 	if name.Alias == nil {
 		return tree.Subquery(rows, name.Relname)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
@@ -44,7 +45,7 @@ type layout struct {
 func isASCII(b []byte) bool { return !slices.ContainsFunc(b, func(c byte) bool { return c >= 0x80 }) }
 
 // copyFormat returns a COPY statement's options, or nil.
-func copyFormat(p *plan.Plan) *plan.CopyFormat {
+func copyFormat(p *plan.Plan) *physical.CopyFormat {
 	switch s := p.Statement.(type) {
 	case *plan.CopyIn:
 		return &s.Format

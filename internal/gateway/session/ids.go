@@ -7,6 +7,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/txid"
 )
@@ -68,7 +69,7 @@ func (s *session) planUsesID(p *plan.Plan) bool {
 	return false
 }
 
-func isTransactionID(a plan.Arg) bool { return a.Source == plan.TransactionID }
+func isTransactionID(a physical.Arg) bool { return a.Source == physical.TransactionID }
 
 // textUsesID is usesID for a statement that has not been planned.
 func (s *session) textUsesID(sql string) bool { return s.textPart(sql).uses }

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
@@ -216,7 +217,7 @@ func encodeRows(row pgwire.Message, formats pgwire.Formats, values [][]any) (mes
 // description returns the types of a statement's parameters, and its RowDescription if that is fixed.
 func (s *session) description(st *statement) (params []uint32, row pgwire.Message, err error) {
 	params = slices.Clone(st.types)
-	expect := func(v plan.Value, oid uint32) {
+	expect := func(v physical.Value, oid uint32) {
 		for len(params) < v.Param {
 			params = append(params, 0)
 		}

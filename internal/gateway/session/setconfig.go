@@ -11,6 +11,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
 	"github.com/sluicedb/sluice/internal/gateway/session/settings"
 	"github.com/sluicedb/sluice/internal/pgwire"
@@ -42,7 +43,7 @@ func (s *session) setConfig(p *portal, config *plan.SetConfig) ([][]any, error) 
 func (s *session) configArguments(p *portal, call plan.SetConfigCall) (args *configArguments, err error) {
 	args = new(configArguments)
 	if call.Query == "" && !p.needsCast(call) {
-		for i, v := range [...]plan.Value{call.Name, call.Value, call.Local} {
+		for i, v := range [...]physical.Value{call.Name, call.Value, call.Local} {
 			if args[i], err = p.argument(v); err != nil {
 				return nil, err
 			}
@@ -82,7 +83,7 @@ func (s *session) configArguments(p *portal, call plan.SetConfigCall) (args *con
 // needsCast reports whether a call's casts do more than turn text into text.
 func (p *portal) needsCast(call plan.SetConfigCall) bool {
 	isText := func(oid uint32) bool { return oid == pgtype.TextOID || oid == pgtype.VarcharOID }
-	return call.Cast != "" && slices.ContainsFunc([]plan.Value{call.Name, call.Value, call.Local}, func(v plan.Value) bool {
+	return call.Cast != "" && slices.ContainsFunc([]physical.Value{call.Name, call.Value, call.Local}, func(v physical.Value) bool {
 		return v.Type == pgtype.BPCharOID || v.Cast != 0 && (!isText(v.Cast) || !isText(p.statement.params[v.Param-1]))
 	})
 }
@@ -123,7 +124,7 @@ func (s *session) callSetConfig(args *configArguments) (value string, err error)
 }
 
 // argument returns a constant or parameter as text, or nil for NULL.
-func (p *portal) argument(v plan.Value) (*string, error) {
+func (p *portal) argument(v physical.Value) (*string, error) {
 	if v.Param == 0 {
 		if v.Null {
 			return nil, nil
