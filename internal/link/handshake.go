@@ -21,7 +21,8 @@ import (
 )
 
 // Version is the format of everything sent over links. Nodes that differ in it refuse each other.
-const Version = 5
+// internal/shardwire/testdata has samples of each version.
+const Version = 6
 
 const (
 	magic            = "sluice"
