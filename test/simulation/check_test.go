@@ -35,6 +35,8 @@ const (
 	solitude check = "solitude"
 	// schemas: no statement runs on a table that has changed since it was planned.
 	schemas check = "schemas"
+	// terms: no primary tells of the state at a timestamp that belongs to a later term.
+	terms check = "terms"
 	// protocol: neither machine panics, or gives the other, PostgreSQL or a client what it cannot use.
 	protocol check = "protocol"
 )
@@ -63,7 +65,7 @@ func (w *world) checkHistory() {
 			w.checkRevealed(t, try)
 		}
 	}
-	if len(w.violations) == 0 {
+	if len(w.violations) == 0 || len(w.violations) == 1 && w.violations[terms] != "" {
 		w.checkOrder(t)
 	}
 }

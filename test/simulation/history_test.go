@@ -77,6 +77,8 @@ type result struct {
 type grant struct {
 	lock
 	moment int
+	// term is that of the primary which granted it.
+	term uint64
 }
 
 // empty reports whether its command tag counts no row.
@@ -244,10 +246,12 @@ const (
 	lostRecords
 	replanned
 	heldInCycle
+	answeredDeposed
 	countKinds
 )
 
 var countNames = [countKinds]string{
 	"commits", "errors", "unknown outcomes", "silent retries", "rollbacks to savepoints", "commits settled after a lost answer",
 	"lookups", "snapshots moved by a shard", "faults", "WAL records lost", "batches planned again", "long waits while holding commits back",
+	"messages from a primary whose successor had started",
 }

@@ -288,7 +288,9 @@ func (o *order) earlierHolders(r *result, tries []*try) (commits []*point) {
 			return slices.ContainsFunc(other.flat(), func(part *result) bool {
 				// A writer may get its table on one shard while a LOCK already has it on another, and waits.
 				meets := own.mode >= exclusive || part.op.shard == r.op.shard
-				return meets && !part.empty() && slices.ContainsFunc(part.locks, precedes)
+				return meets && !part.empty() && slices.ContainsFunc(part.locks, func(other grant) bool {
+					return precedes(other) && !o.forfeits(r, own, other)
+				})
 			})
 		}
 		for _, other := range tries {
@@ -298,6 +300,19 @@ func (o *order) earlierHolders(r *result, tries []*try) (commits []*point) {
 		}
 	}
 	return commits
+}
+
+// forfeits reports whether r got a lock from a primary that was deposed before another got it. That primary cannot know of
+// the other, so the restart may come as late as the commit. It must come, unless the COMMIT was sent before the other had the lock.
+func (o *order) forfeits(r *result, own, other grant) bool {
+	t := r.by
+	succeeded := t.committedBy != 0 && t == t.tries[len(t.tries)-1]
+	if succeeded && t.commitSent > other.moment {
+		return false
+	}
+	return slices.ContainsFunc(o.world.former, func(n *node) bool {
+		return n.shard == r.op.shard && n.term == own.term && n.deposedAt < other.moment
+	})
 }
 
 func (o *order) checkOwnWrites(t *try) {

@@ -43,7 +43,29 @@ var plantedBugs = []struct {
 		edit{coreDir + "outbox.go", "case o.needs > c.durable:", "case o.needs > c.durable && b.gid == nil:"}},
 	{"a home tells of a commit before it is durable", atomicity,
 		edit{coreDir + "resolution.go", "c.expose(b, nil)", ""}},
-	{"a deposed primary goes on answering", realTime,
+	{"a primary whose clock has stopped answers on its lease alone", realTime,
+		edit{coreDir + "outbox.go", "case b.round > c.coverage.Confirmed() &&", "case false &&"}},
+	{"a round counts for a request that came after it began", realTime,
+		edit{"confirm/rounds.go", "r.wanted = r.begun + 1", "r.wanted = r.confirmed + 1"}},
+	{"a request waits for no round if its timestamps are covered", realTime,
+		edit{coreDir + "proof.go", "b.round = c.coverage.Next(", "b.round = c.coverage.For("}},
+	{"an answer waits only for the round of its request's arrival", snapshots,
+		edit{coreDir + "outbox.go", "c.proveMessage(b)", ""}},
+	{"an answer's round need not cover its snapshot", snapshots,
+		edit{coreDir + "proof.go", "latest := b.date(new(shardwire.Done))", "var latest timestamp.Timestamp"}},
+	{"an answer's round need not cover the commits that it shows", snapshots,
+		edit{ledgerDir + "shown.go", "if e.Participant &&", "if false &&"}},
+	{"an error's round need not cover the commits that it shows", terms,
+		edit{ledgerDir + "shown.go", "x.sight == nil ||", "x.sight != nil &&"}},
+	{"a round covers ticks that were heard after it began", snapshots,
+		edit{"confirm/coverage.go", "last >= 0 && c.pending[last].round == round:", "last >= 0:"}},
+	{"a failure that waits for no round gives a snapshot", terms,
+		edit{coreDir + "outbox.go", "b.dateUnproved(done)", "b.date(done)"}},
+	{"a failure hides that its branch has moved the snapshot", snapshots,
+		edit{coreDir + "outbox.go", "case b.showsNoData() && !b.givesSnapshot():", "case b.showsNoData():"}},
+	{"a transaction that only locks succeeds without a word from its shards", lockRule,
+		edit{attemptDir + "finish.go", "a.confirm(s, timestamp.Timestamp{})", "_ = s"}},
+	{"a primary that has promised a later term goes on answering", realTime,
 		edit{coreDir + "outbox.go", "case !c.config.Leased():", "case false:"}},
 	{"a shard moves a snapshot unchecked", snapshots,
 		edit{ledgerDir + "see.go", "switch v := l.Check(s, s.goal); {", "switch v := Go; {"}},
@@ -129,7 +151,7 @@ func (e edit) simulate(t *testing.T, flags ...string) (output string, err error)
 	if err := errors.Join(os.WriteFile(overlay, mapping, 0o644), os.WriteFile(changed, []byte(text), 0o644)); err != nil {
 		t.Fatal(err)
 	}
-	args := append([]string{"test", "-overlay", overlay, "-vet=off", "-count=1", ".", "-run", "TestSchedules"}, flags...)
+	args := append([]string{"test", "-overlay", overlay, "-vet=off", "-count=1", ".", "-failfast", "-run", "SchedulesKeep"}, flags...)
 	out, err := exec.Command("go", args...).CombinedOutput()
 	return string(out), err
 }

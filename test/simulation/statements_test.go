@@ -113,7 +113,7 @@ func (b *branch) grant(r *result, l lock) {
 		b.db.assign(x)
 	}
 	x.locks = append(x.locks, l)
-	r.locks = append(r.locks, grant{l, b.moment()})
+	r.locks = append(r.locks, grant{l, b.moment(), b.term})
 }
 
 // execute runs one part of a client's statement. It calls bound when PostgreSQL would send BindComplete.

@@ -81,7 +81,7 @@ type Branch struct {
 	hungUp  bool
 	// epoch is the one that started its Job, or zero.
 	epoch uint64
-	// round is the one that the latest Request waits for.
+	// round is the one that its next message waits for.
 	round confirm.Round
 
 	progress
@@ -175,6 +175,7 @@ func (c *Core) accept(b *Branch, r *shardwire.Request) {
 	b.Done, b.DropsRows = shardwire.Done{}, false
 	b.txn.work.Attempt = r.Attempt
 	c.Ledger.Observe(r.Clock)
+	c.proveRequest(b)
 	c.noteUnlocks(b)
 	if r.Flags.Has(shardwire.SessionLocks) {
 		c.keepers[r.Attempt.Key] = b

@@ -8,7 +8,7 @@
 //
 // Commits are visible in PostgreSQL before they are durable. So every row, error, vote and resolution leaves
 // through the outbox (outbox.go), once all that it could reveal is durable, a standby has
-// confirmed the term since the request came, and while the lease holds.
+// confirmed the term far enough (proof.go), and while the lease holds.
 //
 // A commit is never interrupted. If its result is unknown the term ends.
 package core
@@ -34,6 +34,8 @@ type Config struct {
 	Backends int
 	// Leased reports that no later term can have begun. It must be cheap.
 	Leased func() bool
+	// AskRound returns the first confirming round that begins after the call. It must not block.
+	AskRound func() confirm.Round
 }
 
 // Core is the state of one term. Its caller serialises all calls, and those of its Ledger.
@@ -58,9 +60,9 @@ type Core struct {
 
 	// durable is how far the WAL is durable.
 	durable wal.LSN
-	// confirmed is the latest round that has shown the term to last.
-	confirmed confirm.Round
-	epochs    epochs
+	// coverage says how far the term is known to have lasted.
+	coverage confirm.Coverage
+	epochs   epochs
 	// pausedUntil holds all commits back.
 	pausedUntil time.Duration
 	split       splitting
@@ -80,7 +82,8 @@ type Core struct {
 // New returns the Core of a term that starts with the given ledger.
 func New(config Config, ledger *commit.Ledger) *Core {
 	return &Core{
-		Ledger: ledger, config: config, schema: config.Schema, remembered: config.Schema, shares: newShares(config.Backends), split: splitting{Layout: config.Layout},
+		Ledger: ledger, config: config, coverage: confirm.NewCoverage(config.AskRound),
+		schema: config.Schema, remembered: config.Schema, shares: newShares(config.Backends), split: splitting{Layout: config.Layout},
 		turns: map[shardwire.Row]turn{}, committing: map[*commit.Entry]*Branch{}, keepers: map[txid.Key]*Branch{},
 		excluding: map[*Branch]struct{}{},
 	}
@@ -121,7 +124,6 @@ func (c *Core) Deadline() (time.Duration, bool) { return c.waits.Next() }
 func (c *Core) apply(b *Branch, e *Event) {
 	switch e.Kind {
 	case Requested:
-		b.round = e.Round
 		c.accept(b, e.Request)
 	case Canceled:
 		c.stop(b, false)

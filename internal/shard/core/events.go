@@ -19,14 +19,14 @@ const (
 	Tick EventKind = iota
 	// Durable says that the WAL is durable up to LSN.
 	Durable
-	// Confirmed says that no later term had begun when the requests up to Round came.
+	// Confirmed says that no later term had begun when Round did.
 	Confirmed
 	// Paused says that no commit may become visible before Until. Zero ends a pause.
 	Paused
 	// Swept says that the strays of a Split have been deleted.
 	Swept
 
-	// Requested brings a Request, which must not change afterwards, and its Round. A stream's first comes with a new Branch.
+	// Requested brings a Request, which must not change afterwards. A stream's first comes with a new Branch.
 	Requested
 	// Canceled, Receipted, Decided and Probed bring the gateway's other messages.
 	Canceled

@@ -25,7 +25,7 @@ type rig struct {
 	core   *Core
 	now    time.Duration
 	leased bool
-	// round is the one that requests wait for.
+	// round is the one that begins next.
 	round  confirm.Round
 	tick   uint64
 	xid    uint64
@@ -47,7 +47,7 @@ type client struct {
 
 func newRig(t *testing.T, backends int) *rig {
 	r := &rig{T: t, leased: true, tick: 1, xid: 100, now: time.Second}
-	config := Config{Term: 1, Schema: 1, Backends: backends, Leased: func() bool { return r.leased }}
+	config := Config{Term: 1, Schema: 1, Backends: backends, Leased: func() bool { return r.leased }, AskRound: func() confirm.Round { return r.round }}
 	r.core = New(config, commit.NewLedger(timestamp.Timestamp{Tick: 1}, r.mark(), 0))
 	return r
 }
@@ -116,7 +116,7 @@ func (c *client) send(request shardwire.Request, statements ...shardwire.Stateme
 	request.Role, request.Statements = "app", statements
 	request.Clock = timestamp.Timestamp{Tick: c.rig.tick}
 	c.done = nil
-	c.rig.step(Event{Kind: Requested, Round: c.rig.round, Branch: &c.Branch, Request: &request})
+	c.rig.step(Event{Kind: Requested, Branch: &c.Branch, Request: &request})
 	return c
 }
 

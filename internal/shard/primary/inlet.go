@@ -32,9 +32,6 @@ func (in *inlet) Receive(kind link.Kind, payload []byte) {
 		e.Request = &first.request
 	}
 	err := in.decode(&e, kind, payload)
-	if e.Kind == core.Requested {
-		e.Round = t.Rounds.Ask()
-	}
 	t.mu.Lock()
 	defer t.unlock()
 	switch {

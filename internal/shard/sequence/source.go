@@ -1,6 +1,7 @@
 package sequence
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"github.com/sluicedb/sluice/internal/confirm"
 	"github.com/sluicedb/sluice/internal/draw"
 	"github.com/sluicedb/sluice/internal/socket"
 	"github.com/sluicedb/sluice/internal/sqlerr"
@@ -71,22 +73,30 @@ func (s *source) draw(ctx context.Context, name string, count int, hasty bool) (
 		QueryRow(func(row pgx.Row) error { return row.Scan(&header) })
 	err = s.db.SendBatch(ctx, &batch).Close()
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.Code == draw.CodeExhausted {
-		return nil, sqlerr.New(e.Code, "%s", e.Message)
+		return nil, cmp.Or(s.confirm(ctx, round), error(sqlerr.New(e.Code, "%s", e.Message)))
 	} else if err != nil {
 		return nil, errors.New(err.Error())
 	}
 	if !hasty {
 		err = s.awaitDurable(ctx, header)
 	}
+	if err == nil {
+		err = s.confirm(ctx, round)
+	}
 	if err != nil {
 		return nil, err
 	}
+	return values, nil
+}
+
+// confirm fails unless the term lasted until the round began. A successor may have drawn from the sequence, or restarted it.
+func (s *source) confirm(ctx context.Context, round confirm.Round) error {
 	ctx, cancel := context.WithTimeout(ctx, roundPatience)
 	defer cancel()
 	if s.Rounds.Await(ctx, round) != nil || !s.Leased() {
-		return nil, errors.New("shard 0's primary has no lease")
+		return errors.New("shard 0's primary has no lease")
 	}
-	return values, nil
+	return nil
 }
 
 // awaitDurable waits for the last WAL record of a sequence, given the start of its page. One record covers 32 values.

@@ -1,0 +1,77 @@
+package core
+
+import (
+	"math"
+
+	"github.com/sluicedb/sluice/internal/confirm"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/timestamp"
+)
+
+// A deposed primary whose clock has stopped believes in its lease, and still hears timestamps: in Requests, Decisions,
+// Resolves and Resolutions. It knows nothing of its successor's commits, so it must not tell of the state at any of those.
+// A message therefore waits for a round that began after its Request came, and that covers both its snapshot and
+// each commit that it may show. Done.Clock, Floor and Commit say nothing of the state. See journal/proof-of-a-term.md.
+
+// proveRequest asks for the round that shows the term to have lasted until b's Request came. It covers the Request's own timestamps.
+func (c *Core) proveRequest(b *Branch) {
+	view := &b.Request.View
+	b.round = c.coverage.Next(max(c.Ledger.Clock().Tick, view.At.Tick, view.Floor.Tick))
+}
+
+// proveClock comes before statements run, so that a round which their answer may need runs beside them.
+func (c *Core) proveClock() { c.coverage.For(c.Ledger.Clock().Tick) }
+
+// proveMessage raises b's round to one that covers the message in its outbox.
+func (c *Core) proveMessage(b *Branch) {
+	o := &b.outbox
+	if o.hasRound || b.Request == nil { // a Resolution stays true in any later term
+		return
+	}
+	o.hasRound = true
+	latest := b.date(new(shardwire.Done))
+	if o.exposed {
+		covered := timestamp.Timestamp{Tick: c.coverage.Covered(), Counter: math.MaxUint64}
+		latest = timestamp.Max(latest, c.Ledger.LastShown(o.exposure, covered))
+	}
+	b.round = max(b.round, c.coverage.For(latest.Tick))
+}
+
+// date sets the timestamps at which b's answer says that its statements saw the shard, and returns the latest.
+func (b *Branch) date(done *shardwire.Done) timestamp.Timestamp {
+	r, s := b.Request, &b.sight
+	if mode := r.View.Mode; mode == shardwire.Movable || mode == shardwire.Latest || mode == shardwire.Late && b.missed {
+		done.At = s.At
+	}
+	if b.looked && (r.Then == shardwire.Release || s.Outdated()) {
+		done.Arrival = s.Arrival()
+	}
+	return timestamp.Max(done.At, done.Arrival)
+}
+
+// dateUnproved is date for a failure that waits for no round. It gives only the snapshot of the rows that have left.
+func (b *Branch) dateUnproved(done *shardwire.Done) {
+	if b.sentRows && b.Request.View.Mode == shardwire.Movable {
+		done.At = b.sight.At
+	}
+}
+
+// showsNoData reports whether b's answer is a failure that tells nothing of any row.
+func (b *Branch) showsNoData() bool { return b.DropsRows && !b.outbox.exposed && b.outbox.needs == 0 }
+
+// givesSnapshot reports whether b lives on with a snapshot that its gateway does not know of, so that even a failure must be dated.
+func (b *Branch) givesSnapshot() bool {
+	view := &b.Request.View
+	moved := view.Mode == shardwire.Movable && view.At.Less(b.sight.At)
+	return !b.outbox.last && (moved || view.Mode == shardwire.Late && b.missed)
+}
+
+func (c *Core) raiseConfirmed(round confirm.Round) {
+	c.coverage.Confirm(round)
+	for _, w := range c.waits.Queue(roundResource) {
+		if w.Owner.round > c.coverage.Confirmed() {
+			break
+		}
+		c.wake(w.Owner)
+	}
+}
