@@ -143,7 +143,7 @@ func (e edit) source(t *testing.T) (path, text string) {
 }
 
 // simulate runs schedules with the edit, which the go command sees through an overlay.
-func (e edit) simulate(t *testing.T, flags ...string) (output string, err error) {
+func (e edit) simulate(t *testing.T, tests string, flags ...string) (output string, err error) {
 	path, text := e.source(t)
 	dir := t.TempDir()
 	changed, overlay := filepath.Join(dir, "changed.go"), filepath.Join(dir, "overlay.json")
@@ -151,7 +151,7 @@ func (e edit) simulate(t *testing.T, flags ...string) (output string, err error)
 	if err := errors.Join(os.WriteFile(overlay, mapping, 0o644), os.WriteFile(changed, []byte(text), 0o644)); err != nil {
 		t.Fatal(err)
 	}
-	args := append([]string{"test", "-overlay", overlay, "-vet=off", "-count=1", ".", "-failfast", "-run", "SchedulesKeep"}, flags...)
+	args := append([]string{"test", "-overlay", overlay, "-vet=off", "-count=1", ".", "-run", tests}, flags...)
 	out, err := exec.Command("go", args...).CombinedOutput()
 	return string(out), err
 }
@@ -162,11 +162,14 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			if bug.source(t); testing.Short() || i >= alwaysPlanted && !*long {
 				t.Skip("it still applies, and runs with -long")
 			}
-			output, _ := bug.simulate(t, "-schedules", "50000", "-until", string(bug.caughtBy))
-			for line := range strings.Lines(output) {
-				if strings.Contains(line, " breaks "+string(bug.caughtBy)+":") {
-					t.Log(strings.TrimSpace(line))
-					return
+			var output string
+			for _, tests := range []string{"TestDirectedSchedules", "TestSchedules"} {
+				output, _ = bug.simulate(t, tests, "-schedules", "50000", "-until", string(bug.caughtBy))
+				for line := range strings.Lines(output) {
+					if strings.Contains(line, " breaks "+string(bug.caughtBy)+":") {
+						t.Log(strings.TrimSpace(line))
+						return
+					}
 				}
 			}
 			t.Errorf("the check of %s found nothing:\n%s", bug.caughtBy, output)
@@ -180,7 +183,7 @@ func TestALedgerThatForgetsKeepsEveryPromise(t *testing.T) {
 	if shortLog.source(t); !*long {
 		t.Skip("runs with -long")
 	}
-	if output, err := shortLog.simulate(t, "-schedules", flag.Lookup("schedules").Value.String()); err != nil {
+	if output, err := shortLog.simulate(t, "SchedulesKeep", "-schedules", flag.Lookup("schedules").Value.String()); err != nil {
 		t.Error(output)
 	}
 }
