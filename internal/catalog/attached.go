@@ -121,6 +121,7 @@ func (c *Catalog) useWritten(u *Usage, r *Relation, kinds Write) {
 	for _, t := range r.Triggers {
 		if t.On&kinds != 0 {
 			c.useFunctions(u, []uint32{t.Function})
+			u.setOff(c.freedAtCommit(t))
 		}
 		if f := c.functionByOID[t.Function]; f != nil && r.Spread() && c.usesPlain(f) {
 			u.pending = "writes " + r.Name + ", whose trigger " + t.Name + " uses a table that is on shard 0 alone"
@@ -136,7 +137,9 @@ func (c *Catalog) useWritten(u *Usage, r *Relation, kinds Write) {
 		switch {
 		case other.cascadesFrom(r, kinds):
 			u.Clock, u.Further = u.Clock || other.setsDefaults(), true
-			c.useRelation(u, use{relation: other, touch: Reads | Writes | Removes | Rekeys, kinds: Update | Delete})
+			touch := c.cascadeTouch(other, r, kinds)
+			u.setOff(Footprint{other.OID: touch})
+			c.useRelation(u, use{relation: other, touch: touch, kinds: Update | Delete})
 		case kinds != Insert && slices.ContainsFunc(other.ForeignKeys, func(k ForeignKey) bool { return k.Parent == r.OID }):
 			u.Footprint.Add(Footprint{other.OID: Refers})
 		}
@@ -156,7 +159,7 @@ func (c *Catalog) useDefaults(u *Usage, r *Relation) {
 		effects := f.Effects
 		effects.Varies = false
 		u.Add(effects)
-		u.Footprint.Add(f.Footprint)
+		u.setOff(f.Footprint)
 		u.Further, u.Sets = u.Further || len(f.Footprint) > 0, AddSettings(u.Sets, f.Sets)
 	}
 }
@@ -192,38 +195,6 @@ func (c *Catalog) ReferrerOf(parent *Relation) *Relation {
 		}
 	}
 	return nil
-}
-
-// KeyTouch returns whether a write Seizes, Removes or Rekeys rows of r.
-func (c *Catalog) KeyTouch(r *Relation, write routine.Table) (touch Touch) {
-	if write.Upserted {
-		touch = Seizes
-	}
-	for _, oid := range r.heirs {
-		heir := c.relationByOID[oid]
-		touch |= c.KeyTouch(heir, write)
-		if r.Partitioned && write.Assigned != nil && c.hasOwnKey(heir, len(r.Unique)) {
-			touch |= Removes | Rekeys // the row may leave for another partition
-		}
-	}
-	changes := func(name string) bool {
-		return slices.Contains(write.Assigned, name) || c.TriggersChange(r, name) ||
-			slices.ContainsFunc(r.Columns, func(column Column) bool { return column.Generated && column.Name == name })
-	}
-	switch updates := write.Assigned != nil; {
-	case write.Deleted, updates && r.Kind == View: // a view has names of its own
-		return touch | Removes | Rekeys
-	case updates && slices.ContainsFunc(r.Unique, func(u Unique) bool { return slices.ContainsFunc(u.Columns, changes) }):
-		return touch | Removes | Rekeys
-	case updates && slices.ContainsFunc(r.Unique, func(u Unique) bool { return !u.Exact }): // no foreign key can name such an index
-		return touch | Removes
-	}
-	return touch
-}
-
-// hasOwnKey reports whether a partition, or one of its own, has more unique keys than it inherits.
-func (c *Catalog) hasOwnKey(r *Relation, inherited int) bool {
-	return len(r.Unique) > inherited || slices.ContainsFunc(r.heirs, func(oid uint32) bool { return c.hasOwnKey(c.relationByOID[oid], inherited) })
 }
 
 // cascadesFrom reports whether a foreign key's action can carry a write to parent over to r.

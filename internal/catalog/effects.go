@@ -42,8 +42,6 @@ type Effects struct {
 	Traces bool
 	// Unbounded says that it may use or lock something that no Footprint can list, and AnyTable that this may be any table.
 	Unbounded, AnyTable bool
-	// SeizesAny and RemovesAny say that it may run an upsert, or a DELETE, on a table that is only known at run time.
-	SeizesAny, RemovesAny bool
 	// Notices says that it may send the client messages.
 	Notices bool
 	// Code says that it runs a stored function.
@@ -80,8 +78,6 @@ func (e *Effects) Add(other Effects) {
 	e.Traces = e.Traces || other.Traces
 	e.Unbounded = e.Unbounded || other.Unbounded
 	e.AnyTable = e.AnyTable || other.AnyTable
-	e.SeizesAny = e.SeizesAny || other.SeizesAny
-	e.RemovesAny = e.RemovesAny || other.RemovesAny
 	e.Notices = e.Notices || other.Notices
 	e.Code = e.Code || other.Code
 	e.Rereads = e.Rereads || other.Rereads

@@ -91,6 +91,8 @@ type Relation struct {
 	obstacles []Obstacle
 	// heirs are the OIDs of its partitions, and of the tables that inherit from it.
 	heirs []uint32
+	// freshDefaults are the columns whose defaults are routine.Fresh.
+	freshDefaults []string
 	// selects is the code that a read runs: a view's query, and policies. A write also runs that of checks, defaults and triggers' conditions.
 	selects, checks, defaults *routine.Code
 	conditions                []*routine.Code
@@ -107,8 +109,12 @@ func (r *Relation) read() {
 	}
 	var defaults []string
 	for _, column := range r.Columns {
-		if column.Default != "" {
-			defaults = append(defaults, column.Default)
+		if column.Default == "" {
+			continue
+		}
+		defaults = append(defaults, column.Default)
+		if routine.IsFresh(column.Default) {
+			r.freshDefaults = append(r.freshDefaults, column.Name)
 		}
 	}
 	r.defaults = expressions(defaults...)
@@ -178,6 +184,8 @@ type Unique struct {
 	Name string
 	// Columns are the plain columns that it compares by their type's ordinary equality.
 	Columns []string
+	// Uses, unless nil, has all the columns that decide a row's entry, in expressions and the predicate too.
+	Uses    []string
 	Primary bool
 	// Exact says that equal Columns always mean the same row: it has no predicate,
 	// expression or other operator, and is valid and not deferrable.
@@ -209,6 +217,8 @@ type Trigger struct {
 	Always bool
 	// Transition says that it sees all of a statement's rows, in transition tables.
 	Transition bool
+	// Deferrable says that it may fire at the commit.
+	Deferrable bool
 }
 
 // Write is a set of the ways to change a table. The values are those of pg_trigger.tgtype.

@@ -17,6 +17,8 @@ type Usage struct {
 	Footprint Footprint
 	// Kept is the part of Footprint that functions use by the snapshot of the code itself.
 	Kept Footprint
+	// SetOff is the part that comes from functions and cascades.
+	SetOff Footprint
 	// Further says that a use of a relation reaches other rows than those that the statement names.
 	Further bool
 	// Sets are the settings that the code may change.
@@ -127,7 +129,6 @@ func (c *Catalog) usage(code *routine.Code, f *Function, types []uint32) Usage {
 	}
 	if code.Dynamic != "" {
 		u.Add(anything)
-		u.SeizesAny, u.RemovesAny = code.BuildsUpsert, code.BuildsDelete
 		u.widen(c.dynamicReach(), code.Dynamic)
 	}
 	for _, t := range code.Tables {
@@ -264,12 +265,17 @@ func (f *Function) KeepsSnapshot() bool {
 	return f.Volatility != Volatile || f.Aggregate || f.Language == "sql" && f.code != nil && f.code.Tables == nil
 }
 
+func (u *Usage) setOff(f Footprint) {
+	u.Footprint.Add(f)
+	u.SetOff.Add(f)
+}
+
 func (u *Usage) call(f *Function) {
 	if f.KeepsSnapshot() {
 		u.Kept.Add(f.Footprint)
 	}
 	u.Add(f.Effects)
-	u.Footprint.Add(f.Footprint)
+	u.setOff(f.Footprint)
 	u.Further = u.Further || len(f.Footprint) > 0
 	u.Volatile, u.Sets = u.Volatile || f.Volatility == Volatile, AddSettings(u.Sets, f.Sets)
 	if f.ChangesSchema {

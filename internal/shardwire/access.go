@@ -39,7 +39,7 @@ type Access struct {
 	LetsRead bool
 	// Lockless says that it takes no lock but by writing rows and checking foreign keys, and that Draws is right. It counts without Proved too.
 	Lockless bool
-	// Shares says that it keeps nobody from a whole table, and that Locks is complete. It counts without Proved too.
+	// Shares says that it keeps nobody from a whole table, and that Locks, Seizes and Removes are complete. It counts without Proved too.
 	Shares bool
 	// Draws says that the statement may call nextval or setval, and Recalls currval or lastval.
 	Draws, Recalls bool
@@ -65,10 +65,12 @@ type Access struct {
 	Locks Tables
 	// Refers has the tables whose rows it may lock to check a foreign key.
 	Refers Tables
-	// Seizes has those among Writes where it goes on although the row that it waited for was removed, as an upsert does.
+	// Seizes has those among Writes where it may store a unique key that another row has had, and so wait for its removal.
 	Seizes Tables
 	// Removes has those where it may free a unique key, and Rekeys those where that waits for whoever refers to the row.
 	Removes, Rekeys Tables
+	// Named has those where it frees only keys of Row, unless that is zero, and takes only keys of Seized, unless that is empty.
+	Named Tables `json:"-"`
 	// Steady has those among Reads that must not be seen to change while it runs, at READ COMMITTED too.
 	// The code that a write to a reference table sets off reads them on every copy.
 	// In Blind DDL they are those that its functions have read, in which an imported snapshot must show the last holders of Locks.
@@ -78,6 +80,8 @@ type Access struct {
 	Row Row
 	// Parents, unless empty, has all the rows that it may lock in Refers.
 	Parents []Row
+	// Seized has the rows whose keys it may take over in Named.
+	Seized []Row `json:"-"`
 }
 
 // Row names a row by its values in one of its table's unique keys.

@@ -103,16 +103,17 @@ func (a *Access) bits() [21]*bool {
 func appendAccess(b []byte, a *Access) []byte {
 	bits := a.bits()
 	b = appendNumbers(b, pack(bits[:]), uint64(a.Reads), uint64(a.Writes), uint64(a.Locks), uint64(a.Refers), uint64(a.Seizes))
-	b = appendNumbers(b, uint64(a.Removes), uint64(a.Rekeys), uint64(a.Steady), uint64(a.Direct), uint64(a.Row))
-	return appendList(appendList(b, a.Keys.Hashes), a.Parents)
+	b = appendNumbers(b, uint64(a.Removes), uint64(a.Rekeys), uint64(a.Named), uint64(a.Steady), uint64(a.Direct), uint64(a.Row))
+	return appendList(appendList(appendList(b, a.Keys.Hashes), a.Parents), a.Seized)
 }
 
 func (d *decoder) access() Access {
 	packed := d.number()
 	a := Access{
 		Reads: Tables(d.number()), Writes: Tables(d.number()), Locks: Tables(d.number()), Refers: Tables(d.number()),
-		Seizes: Tables(d.number()), Removes: Tables(d.number()), Rekeys: Tables(d.number()),
-		Steady: Tables(d.number()), Direct: Tables(d.number()), Row: Row(d.number()), Keys: Keys{Hashes: decodeList[uint64](d)}, Parents: decodeList[Row](d),
+		Seizes: Tables(d.number()), Removes: Tables(d.number()), Rekeys: Tables(d.number()), Named: Tables(d.number()),
+		Steady: Tables(d.number()), Direct: Tables(d.number()), Row: Row(d.number()), Keys: Keys{Hashes: decodeList[uint64](d)},
+		Parents: decodeList[Row](d), Seized: decodeList[Row](d),
 	}
 	bits := a.bits()
 	unpack(bits[:], packed)

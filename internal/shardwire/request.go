@@ -283,6 +283,9 @@ func (s *Statement) Rereads() bool { return s.Effect == RunsCode || !s.Access.No
 // HidesLocks reports whether only PostgreSQL can tell which locks s takes.
 func (s *Statement) HidesLocks() bool { return s.Changes() && !s.Access.Proved && !s.Access.Lockless }
 
+// HidesKeys reports whether only PostgreSQL can tell in which tables s stores or frees unique keys.
+func (s *Statement) HidesKeys() bool { return s.HidesLocks() && !s.Access.Shares && !s.Blind() }
+
 // Turn returns the row for which s queues, or zero. A Blind statement that is
 // Exclusive, or not Proved, may name some other lock in place of a row.
 func (s *Statement) Turn() Row {

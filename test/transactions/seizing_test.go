@@ -211,10 +211,13 @@ func TestUpsertInDynamicSQLBehindADelete(t *testing.T) {
 		return err == nil && sold == "0"
 	}
 	const remove, upsert = "DELETE FROM holds", "INSERT INTO holds VALUES (1) ON CONFLICT (id) DO UPDATE SET id = 1"
-	for _, pair := range [][2]string{{remove, "SELECT hold('holds')"}, {"SELECT free('holds')", upsert}, {"SELECT free('holds')", "SELECT hold('holds')"}} {
+	run := func(sql string) string { return "SELECT run('" + sql + "')" }
+	for _, pair := range [][2]string{
+		{remove, "SELECT hold('holds')"}, {"SELECT free('holds')", upsert}, {"SELECT free('holds')", "SELECT hold('holds')"},
+		{remove, run(upsert)}, {run(remove), upsert},
+	} {
 		if misses(pair[0], pair[1]) {
 			t.Errorf("%s has missed the commit of %s", pair[1], pair[0])
 		}
 	}
-	testcluster.KnownBug(t, "dynamic-upsert-misses-holder", misses(remove, "SELECT run('"+upsert+"')"))
 }

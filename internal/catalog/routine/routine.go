@@ -35,8 +35,6 @@ type Code struct {
 
 	// Dynamic, if set, completes "the function ..." and says why it may do anything.
 	Dynamic string
-	// BuildsUpsert and BuildsDelete say that it runs SQL which it builds, and that its text has the words of one.
-	BuildsUpsert, BuildsDelete bool
 	// Syntax is the parser's message if the code has a syntax error.
 	Syntax string
 	// Unshared, if set, completes "the function ..." and says why it cannot run on a backend that sessions share.
@@ -115,12 +113,14 @@ type Table struct {
 	Excludes bool
 	// Locked says that it is the target of an upsert with a condition, which locks the rows that it leaves as they are.
 	Locked bool
-	// Upserted says that it is the target of ON CONFLICT DO UPDATE, and Deleted of DELETE or MERGE.
-	Upserted, Deleted bool
+	// Deleted says that it is the target of DELETE or MERGE.
+	Deleted bool
 	// Assigned lists the columns that an update sets.
 	Assigned []string
 	// Given lists the columns for which an insert surely has values.
 	Given []string
+	// Insertion says where an insert's values come from.
+	Insertion Insertion
 }
 
 // Call is a call of a function.

@@ -151,12 +151,11 @@ func (c *Code) note(m proto.Message) {
 			c.Tables = append(c.Tables, Table{Name: Name{n.Schemaname, n.Relname}})
 		}
 	case *pg.InsertStmt:
-		c.insert(n.Relation, n.Cols, n.SelectStmt)
+		c.insert(n.Relation, n.Cols, n.SelectStmt).Insertion = InsertionOf(n)
 		if n.OnConflictClause == nil {
 			c.unread = n.Relation
 		} else {
-			t := c.change(n.Relation, n.OnConflictClause.TargetList...)
-			t.Locked, t.Upserted = n.OnConflictClause.WhereClause != nil, n.OnConflictClause.TargetList != nil
+			c.change(n.Relation, n.OnConflictClause.TargetList...).Locked = n.OnConflictClause.WhereClause != nil
 		}
 	case *pg.UpdateStmt:
 		c.change(n.Relation, n.TargetList...)
@@ -258,7 +257,7 @@ func (c *Code) change(table *pg.RangeVar, assigned ...*pg.Node) *Table {
 	return &c.Tables[len(c.Tables)-1]
 }
 
-func (c *Code) insert(table *pg.RangeVar, columns []*pg.Node, values *pg.Node) {
+func (c *Code) insert(table *pg.RangeVar, columns []*pg.Node, values *pg.Node) *Table {
 	t := Table{Name: Name{table.Schemaname, table.Relname}, Written: true, Inserted: true}
 	for _, column := range columns {
 		t.Given = append(t.Given, column.GetResTarget().Name)
@@ -269,6 +268,7 @@ func (c *Code) insert(table *pg.RangeVar, columns []*pg.Node, values *pg.Node) {
 		}
 	})
 	c.Writes, c.Tables = true, append(c.Tables, t)
+	return &c.Tables[len(c.Tables)-1]
 }
 
 func (c *Code) noteFields(fields []*pg.Node, ofRow bool) {
@@ -343,8 +343,6 @@ var (
 	// ddlText matches the start of one statement of DDL.
 	ddlText    = regexp.MustCompile(`(?i)^(\s|--[^\n\r]*[\n\r])*(alter|create|drop|grant|revoke|comment)\s[^;]*;?\s*$`)
 	notifyText = regexp.MustCompile(`(?i)^\s*(notify|listen)\s`)
-	upsertText = regexp.MustCompile(`(?i)\bdo\s+update\b`)
-	deleteText = regexp.MustCompile(`(?i)\bdelete\s+from\b|\bthen\s+delete\b`)
 )
 
 // addExecute reads EXECUTE, given a SELECT of its string. All that can be told is whether the string starts as DDL does.
@@ -367,6 +365,5 @@ func (c *Code) addExecute(sql string) {
 		c.Unshared = "runs NOTIFY or LISTEN through EXECUTE"
 	default:
 		c.mayDoAnything("runs SQL that is only known at run time")
-		c.BuildsUpsert, c.BuildsDelete = upsertText.MatchString(c.body), deleteText.MatchString(c.body)
 	}
 }

@@ -87,6 +87,8 @@ END $$;
 CREATE FUNCTION sluice.describe_unique(target oid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN (SELECT jsonb_agg(jsonb_build_object('Name', relname, 'Primary', indisprimary, 'Columns', columns,
+      'Uses', (SELECT array_agg(attname ORDER BY attnum) FROM pg_attribute WHERE attrelid = target AND attnum > 0 AND NOT attisdropped
+        AND (attnum = ANY (indkey[:indnkeyatts - 1]) OR concat(indexprs, indpred) ~ format(':varattno (0|%s) ', attnum))),
       'Exact', NOT indisexclusion AND indisvalid AND indimmediate AND indpred IS NULL AND cardinality(columns) = indnkeyatts)
     ORDER BY NOT indisprimary, relname)
   FROM pg_index JOIN pg_class i ON i.oid = indexrelid, LATERAL (
@@ -135,7 +137,7 @@ BEGIN
     'Triggers', (SELECT jsonb_agg(jsonb_build_object('Name', tgname, 'Function', tgfoid::bigint, 'On', tgtype & 60,
         'Row', tgtype & 1 = 1, 'Before', tgtype & 2 = 2, 'Always', tgenabled <> 'O',
         'Definition', CASE WHEN tgqual IS NOT NULL THEN pg_get_triggerdef(oid) END,
-        'Transition', CASE WHEN coalesce(tgoldtable, tgnewtable) IS NOT NULL THEN true END) ORDER BY tgname)
+        'Deferrable', nullif(tgdeferrable, false), 'Transition', CASE WHEN coalesce(tgoldtable, tgnewtable) IS NOT NULL THEN true END) ORDER BY tgname)
       FROM pg_trigger WHERE tgrelid = target AND NOT tgisinternal AND tgenabled <> 'D'),
     'Definition', CASE WHEN c.relkind IN ('v', 'm') THEN rtrim(pg_get_viewdef(target), ';') END,
     'Owner', CASE WHEN c.relkind IN ('v', 'm') AND sluice.is_on(c.reloptions, 'security_invoker') IS NOT TRUE THEN pg_get_userbyid(c.relowner) END,

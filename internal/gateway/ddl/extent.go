@@ -22,12 +22,7 @@ func onTables(locks, writes shardwire.Tables) shardwire.Access {
 
 // claiming returns the client's code with the claims of row locks that PostgreSQL's list of locks does not show.
 func (c *change) claiming(u catalog.Usage) shardwire.Statement {
-	tables := func(way catalog.Touch) shardwire.Tables {
-		if u.AnyTable {
-			return shardwire.AllTables
-		}
-		return c.before.Tables(u.Footprint, way)
-	}
+	tables := func(way catalog.Touch) shardwire.Tables { return c.before.Tables(u.Footprint, way) }
 	s := c.own()
 	s.Access.Seizes, s.Access.Removes, s.Access.Rekeys = tables(catalog.Seizes), tables(catalog.Removes), tables(catalog.Rekeys)
 	if c.before.Tables(u.Footprint, catalog.Locks) != 0 {

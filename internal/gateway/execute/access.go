@@ -25,18 +25,18 @@ func (r *Run) access(q *plan.Query, step *physical.Step) shardwire.Access {
 	} else {
 		access.Pointed = false
 	}
-	access.Parents = r.parents(q)
+	access.Parents, access.Seized = r.namedRows(q.Parents), r.namedRows(q.Seized)
 	return access
 }
 
-// parents returns Access.Parents for the statement's parameters.
-func (r *Run) parents(q *plan.Query) (rows []shardwire.Row) {
-	for _, parent := range q.Parents {
-		hash := r.turn(parent)
+// namedRows returns rows' names for the statement's parameters, or nil unless it has them all.
+func (r *Run) namedRows(named []*plan.Turn) (rows []shardwire.Row) {
+	for _, row := range named {
+		hash := r.turn(row)
 		if hash == 0 {
 			return nil
 		}
-		rows = append(rows, shardwire.RowOf(parent.Key, hash))
+		rows = append(rows, shardwire.RowOf(row.Key, hash))
 	}
 	return rows
 }

@@ -7,7 +7,6 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
-	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
@@ -19,6 +18,8 @@ type reach struct {
 	footprint catalog.Footprint
 	// indirect is the footprint without the statement's own searches.
 	indirect catalog.Footprint
+	// setOff is the part that comes from functions and cascades.
+	setOff catalog.Footprint
 	// further says that code or a cascade uses rows.
 	further bool
 	// searches says that any of it, or the statement itself, may read rows.
@@ -39,6 +40,7 @@ func (r *reach) addTraits(t traits) {
 	r.Add(t.effects)
 	r.footprint.Add(t.footprint)
 	r.indirect.Add(t.footprint)
+	r.setOff.Add(t.footprint)
 	r.further = r.further || len(t.footprint) > 0 || t.catalogs
 	r.searches = r.searches || t.catalogs
 }
@@ -57,7 +59,7 @@ func (a *analysis) noteCode(t traits) {
 			touch &^= catalog.Reads
 		}
 		if kinds != 0 {
-			touch |= a.keyTouch(table, kinds)
+			touch |= a.catalog.KeyTouch(table.Relation, writeOf(table.Query.Write))
 		}
 		a.noteUse(table.Relation, touch, kinds)
 		if view := table.Relation.Through; view != nil {
@@ -105,20 +107,12 @@ func touchOf(table *scope.Source) (catalog.Touch, catalog.Write) {
 	return catalog.Reads | catalog.Writes, writeKinds(q.Write)
 }
 
-func (a *analysis) keyTouch(target *scope.Source, kinds catalog.Write) catalog.Touch {
-	write := routine.Table{Deleted: kinds&catalog.Delete != 0}
-	for _, set := range assignments(target.Query.Write) {
-		write.Assigned = append(write.Assigned, set.column)
-	}
-	write.Upserted = write.Assigned != nil && target.Query.Write.GetInsertStmt() != nil
-	return a.catalog.KeyTouch(target.Relation, write)
-}
-
 // noteUse takes in what a relation's triggers, policies and checks may do.
 func (a *analysis) noteUse(r *catalog.Relation, touch catalog.Touch, kinds catalog.Write) {
 	u := a.catalog.AnalyzeUse(r, touch, kinds)
 	a.reach.Add(u.Effects)
 	a.reach.footprint.Add(u.Footprint)
+	a.reach.setOff.Add(u.SetOff)
 	if u.Further && kinds != 0 {
 		a.reach.indirect.Add(a.catalog.AnalyzeUse(r, touch&^catalog.Reads, kinds).Footprint)
 	} else if u.Further {
@@ -166,6 +160,7 @@ func (a *analysis) noteHidden() {
 	a.reach.Add(hidden)
 	a.reach.footprint.Add(a.catalog.HiddenFootprint)
 	a.reach.indirect.Add(a.catalog.HiddenFootprint)
+	a.reach.setOff.Add(a.catalog.HiddenFootprint)
 	a.reach.further = a.reach.further || len(a.catalog.HiddenFootprint) > 0
 	a.asksTime = a.asksTime || a.reach.Clock
 	if a.reach.Writes {
@@ -195,12 +190,6 @@ func (a *analysis) tablesAccess() shardwire.Access {
 	}
 	for way, tables := range sets {
 		*tables = a.catalog.Tables(r.footprint, way)
-	}
-	if r.SeizesAny {
-		access.Seizes = shardwire.AllTables
-	}
-	if r.RemovesAny {
-		access.Removes, access.Rekeys = shardwire.AllTables, shardwire.AllTables
 	}
 	if !r.AnyTable {
 		access.Direct = access.Reads &^ a.catalog.Tables(r.indirect, catalog.Reads)

@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -82,6 +83,7 @@ func (s source) copyIn(c *pg.CopyStmt) (Statement, error) {
 	if err := a.checkWrite(r, catalog.Insert, nil); err != nil {
 		return nil, err
 	}
+	keys := a.catalog.KeyTouch(r, routine.Table{Inserted: true, Insertion: routine.Insertion{Columns: in.Columns, Rest: routine.Defaulted}})
 	for i := range r.Columns {
 		if column := &r.Columns[i]; in.Format.Default != nil || !slices.Contains(in.Columns, column.Name) {
 			if err := a.copyDefault(in, r, column); err != nil {
@@ -98,7 +100,7 @@ func (s source) copyIn(c *pg.CopyStmt) (Statement, error) {
 		in.Format.ForceNull, in.Format.ForceNotNull = optionCovers(c, "force_null", key), optionCovers(c, "force_not_null", key)
 	}
 	a.reach.addTraits(a.traits(c.WhereClause))
-	a.noteUse(r, catalog.Writes, catalog.Insert)
+	a.noteUse(r, catalog.Writes|keys, catalog.Insert)
 	a.noteDefaults(r, func(column *catalog.Column) bool {
 		return in.Format.Default != nil || !slices.Contains(in.Columns, column.Name)
 	})

@@ -2,6 +2,7 @@ package primary
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -39,6 +40,7 @@ const (
 	ignored step = -1 - iota
 	givesXid
 	givesLocks
+	givesKeys
 	// givesFlushed and givesLogged give a position in the WAL, and perhaps a mark.
 	givesFlushed
 	givesLogged
@@ -249,6 +251,9 @@ func (p *pipeline) queueEnd() {
 	}
 	if job.WantsLocks {
 		p.own(givesLocks, selectLocks)
+	}
+	if job.WantsLocks && slices.ContainsFunc(job.Statements, func(s shardwire.Statement) bool { return s.HidesKeys() }) {
+		p.own(givesKeys, selectKeys)
 	}
 	if job.WantsXid {
 		p.own(givesXid, pick(job.End == core.Prepare, selectNewXid, selectXid))

@@ -160,6 +160,8 @@ func (x *relay) ownRow(current step, m pgwire.Message) {
 			result.Locks = new(commit.Locks)
 		}
 		noteLock(result, m, x.t.config.Shard)
+	case current == givesKeys:
+		noteKeys(result, m, x.t.config.Shard)
 	case len(first) != 8:
 	case current == givesXid:
 		result.Xid = binary.BigEndian.Uint64(first)

@@ -1,0 +1,93 @@
+package plan
+
+import (
+	"maps"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/catalog/routine"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
+	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
+	"github.com/sluicedb/sluice/internal/shardkey"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqltext/tree"
+)
+
+// A write that takes over a unique key must see the commit that freed it. Naming the keys keeps other commits from counting.
+
+// maxSeizedRows is the most rows of an INSERT whose keys are named.
+const maxSeizedRows = 16
+
+// writeOf returns what a statement does to the keys of its target.
+func writeOf(statement *pg.Node) routine.Table {
+	kinds := writeKinds(statement)
+	write := routine.Table{Inserted: kinds&catalog.Insert != 0, Deleted: kinds&catalog.Delete != 0}
+	for _, set := range assignments(statement) {
+		write.Assigned = append(write.Assigned, set.column)
+	}
+	if insert := statement.GetInsertStmt(); insert != nil {
+		write.Insertion = routine.InsertionOf(insert)
+	}
+	return write
+}
+
+// namedKeys returns Access.Named, and the rows of Access.Seized.
+func (a *analysis) namedKeys() (shardwire.Tables, []*Turn) {
+	q := a.bound.Root
+	if len(a.bound.Tables) != 1 || q.Target == nil || q.Target.Relation == nil || q.Write.GetMergeStmt() != nil {
+		return 0, nil
+	}
+	r, write := q.Target.Relation, writeOf(q.Write)
+	if write.Inserted && a.catalog.KeyTouch(r, write)&catalog.Removes != 0 { // an upsert may change the keys of a row that it does not name
+		return 0, nil
+	}
+	named := a.catalog.Roots(r.OID) &^ a.catalog.Tables(a.reach.setOff, catalog.Seizes|catalog.Removes)
+	var seized []*Turn
+	keys := a.catalog.SeizedKeys(r, write)
+	for _, stored := range a.storedRows(q) {
+		for _, key := range keys {
+			known := maps.Clone(stored)
+			maps.DeleteFunc(known, func(name string, _ physical.Key) bool {
+				return !slices.Contains(key.Columns, name) || a.mayAssign([]string{name})
+			})
+			row := rowWith(r, known)
+			if row == nil {
+				return named, nil
+			}
+			seized = append(seized, row)
+		}
+	}
+	return named, seized
+}
+
+// storedRows returns the known columns of each row that a write stores, as they are before its assignments. It is nil if they cannot be listed.
+func (a *analysis) storedRows(q *scope.Query) (stored []map[string]physical.Key) {
+	insert := q.Write.GetInsertStmt()
+	if insert == nil {
+		return append(stored, a.knownColumns(q.Target))
+	}
+	rows := valuesOf(insert)
+	if len(rows) > maxSeizedRows || fillsParts(insert) || ignoresValues(insert) {
+		return nil
+	}
+	for _, row := range rows {
+		if slices.ContainsFunc(row.Items, tree.IsStar) {
+			return nil
+		}
+		stored = append(stored, a.knownValues(q, row.Items))
+	}
+	return stored
+}
+
+// knownValues returns the columns of a row of VALUES that the gateway can hash.
+func (a *analysis) knownValues(q *scope.Query, row []*pg.Node) map[string]physical.Key {
+	known := map[string]physical.Key{}
+	for i, c := range insertColumns(q, len(row)) {
+		if v, ok := a.value(row[i]); ok && c.Base.Family() != shardkey.None {
+			known[c.Name] = physical.Key{Value: v, Column: c.Base}
+		}
+	}
+	return known
+}
