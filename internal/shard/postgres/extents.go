@@ -53,7 +53,12 @@ type measurement struct {
 	Since  wal.LSN
 	// Changed has the files' change times, in a saved one.
 	Changed map[string]unix.StatxTimestamp `json:",omitempty"`
+	// Empty and Shortened, in a saved one, have the relations that Files lacks: those that held nothing, and those that have shrunk since.
+	Empty, Shortened map[string]bool `json:",omitempty"`
 }
+
+// listsAll reports whether a saved measurement names every relation. Those of 0.3.0 and before have only Files. Some catalog is always empty.
+func (m measurement) listsAll() bool { return len(m.Empty) > 0 }
 
 // extents is the latest measurement of a Server's files.
 type extents struct {

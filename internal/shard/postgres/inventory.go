@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"maps"
 	"path"
 	"strconv"
 	"strings"
@@ -20,6 +21,8 @@ type inventory struct {
 	files map[string]listedFile
 	// settled is an xid before which every transaction had ended, and so had made its files. Zero means unknown.
 	settled uint32
+	// known has files that are known to be older than the inventory, whatever their rows in the catalog say.
+	known map[string]bool
 }
 
 type listedFile struct {
@@ -31,7 +34,7 @@ type listedFile struct {
 }
 
 func (s *Server) takeInventory(settled uint32) (inventory, error) {
-	taken := inventory{files: map[string]listedFile{}, settled: settled}
+	taken := inventory{files: map[string]listedFile{}, settled: settled, known: map[string]bool{}}
 	for _, top := range []string{"base", "global"} {
 		err := fs.WalkDir(s.root.FS(), path.Join(dataDir, top), func(name string, _ fs.DirEntry, err error) error {
 			var file unix.Statx_t
@@ -57,14 +60,26 @@ func (s *Server) takeInventory(settled uint32) (inventory, error) {
 func (s *Server) inventoryBeforeReplay(ctx context.Context, c control) (inventory, error) {
 	// Without the checkpoint, which older releases of pg_rewind leave to be streamed, the inventory covers nothing.
 	start, _ := s.startingCheckpoint(ctx, c)
-	return s.takeInventory(cmp.Or(start.oldestRunning, uint32(start.nextXid)))
+	taken, err := s.takeInventory(cmp.Or(start.oldestRunning, uint32(start.nextXid)))
+	if err != nil {
+		return taken, err
+	}
+	s.extents.mu.Lock()
+	defer s.extents.mu.Unlock()
+	maps.Copy(taken.known, s.extents.saved.Shortened)
+	for name := range s.extents.saved.Files {
+		taken.known[name] = true
+	}
+	return taken, nil
 }
 
-// covers reports whether the files that a transaction made must be in the inventory.
-func (i inventory) covers(xid []byte) bool {
+// covers reports whether the files that a transaction made must be in the inventory. It takes a row's xmin, and the next
+// xid as of reading that. Only those from settled up to next are too young: a frozen row keeps its xmin, which may seem to lie ahead.
+func (i inventory) covers(xid []byte, next uint32) bool {
 	const firstNormalXid = 3
 	number, _ := strconv.ParseUint(string(xid), 10, 32)
-	return i.settled != 0 && (number < firstNormalXid || int32(uint32(number)-i.settled) < 0)
+	young := uint32(max(0, int32(next-i.settled))) // both are recent, and a standby's next can lag
+	return i.settled != 0 && (number < firstNormalXid || uint32(number)-i.settled >= young)
 }
 
 // losses are files of relations, or empty.
@@ -85,16 +100,21 @@ func (s *Server) findLosses(ctx context.Context, conn *pgconn.PgConn, before inv
 		return now, lost, err
 	}
 	// pg_relation_filepath would not use the query's snapshot. A new database's rows have the xids of its template's.
-	relations := conn.ExecParams(ctx, `SELECT c.xmin, d.xmin, CASE WHEN relisshared THEN 'global' ELSE 'base/' || d.oid END || '/' || relfilenode
+	relations := conn.ExecParams(ctx, `SELECT c.xmin, d.xmin, CASE WHEN relisshared THEN 'global' ELSE 'base/' || d.oid END || '/' || relfilenode,
+			(SELECT pg_snapshot_xmax(pg_current_snapshot()))
 		FROM pg_class c, pg_database d
 		WHERE datname = current_database() AND relpersistence = 'p' AND relfilenode <> 0 AND (reltablespace = 0 OR relisshared)`+storedOnly,
 		nil, nil, nil, nil)
 	for relations.NextRow() {
 		row := relations.Values()
 		name := string(row[2])
-		if _, exists := now.files[name]; !exists && now.covers(row[0]) {
+		xmax, _ := strconv.ParseUint(string(row[3]), 10, 64)
+		next := uint32(xmax)
+		_, exists := now.files[name]
+		now.known[name] = exists || before.known[name]
+		if !exists && (before.known[name] || now.covers(row[0], next)) {
 			lost.missing = name
-		} else if before.covers(row[0]) && before.covers(row[1]) {
+		} else if before.known[name] || before.covers(row[0], next) && before.covers(row[1], next) {
 			lost.hollow = cmp.Or(lost.hollow, s.hollowSegment(name, before, now))
 		}
 	}

@@ -5,7 +5,9 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"math"
 	"os"
@@ -22,17 +24,14 @@ import (
 // mendTornPages takes a stopped server. It looks once in the node's life, and after a copy or a rewind, which read beside writes.
 // What else is wrong with a file, PostgreSQL will say.
 func (s *Server) mendTornPages(ctx context.Context, c control) error {
-	copied := s.exists(labelFile)
-	if !c.hasChecksums() || s.mended && !copied {
+	if !c.hasChecksums() || s.mended && !s.exists(labelFile) {
 		return nil
 	}
 	if err := s.mendMaps(ctx); err != nil {
 		return err
 	}
-	if !copied {
-		if err := s.mendBuckets(c); isHardship(err) {
-			return err
-		}
+	if err := s.mendBuckets(c); isHardship(err) {
+		return err
 	}
 	s.mended = true
 	return nil
@@ -67,15 +66,32 @@ func (s *Server) mendBuckets(c control) error {
 	return err
 }
 
-// scanReplay visits the records that a stopped server will replay from its control file's redo point. Their end is a Fault.
+// scanReplay visits the records that a stopped server will replay. Their end is a Fault.
 func (s *Server) scanReplay(c control, visit func(*wal.Record)) error {
 	system, _ := strconv.ParseUint(c["Database system identifier"], 10, 64)
-	redo, err := s.redo()
+	redo, err := s.replayStart()
 	files, listErr := s.listWAL()
 	if err = cmp.Or(err, listErr); err != nil {
 		return err
 	}
 	return s.scanWAL(wal.Position{System: system, Timeline: files.written, LSN: math.MaxUint64}, redo, visit)
+}
+
+var labelledStart = regexp.MustCompile(`^START WAL LOCATION: (\S+)`)
+
+// replayStart returns where a stopped server's replay will begin. After a copy or a rewind, the control file may name a later point.
+func (s *Server) replayStart() (wal.LSN, error) {
+	label, err := s.root.ReadFile(labelFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return s.redo()
+	} else if err != nil {
+		return 0, err
+	}
+	start := labelledStart.FindSubmatch(label)
+	if start == nil {
+		return 0, fmt.Errorf("%w: its backup label names no start", ErrDamaged)
+	}
+	return wal.ParseLSN(string(start[1]))
 }
 
 func (s *Server) reseal(name string, page int) error {

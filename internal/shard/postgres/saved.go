@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,8 +12,6 @@ import (
 	"path"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // Replay restores all that came after the last checkpoint. So one measurement of the files
@@ -68,17 +67,22 @@ func (s *Server) measureBeforeReplay(ctx context.Context, c control) error {
 // saveShrunk saves which files are still to be judged, and forgets the saved extents of those that have shrunk.
 func (s *Server) saveShrunk() error {
 	e := &s.extents
+	shortened := map[string]bool{}
+	maps.Copy(shortened, e.saved.Shortened)
 	for name, saved := range e.saved.Files {
 		if now := e.Files[name]; now.Pages < saved.Pages || saved.Written && !now.Written {
 			delete(e.saved.Files, name)
+			shortened[name] = true
 		}
 	}
-	return s.writeExtents(e.saved.Redo, e.saved.Files, e.saved.Changed)
+	e.saved.Shortened = shortened
+	return s.writeExtents(e.saved)
 }
 
-func (s *Server) writeExtents(redo wal.LSN, files map[string]extent, changed map[string]unix.StatxTimestamp) error {
+// writeExtents adds the files that are still to be judged.
+func (s *Server) writeExtents(saved measurement) error {
 	e := &s.extents
-	saved := measurement{Redo: redo, Files: files, Shrunk: maps.Clone(e.Shrunk), Since: e.Since, Changed: changed}
+	saved.Shrunk, saved.Since = maps.Clone(e.Shrunk), e.Since
 	text, err := json.Marshal(saved)
 	if err != nil {
 		return err
@@ -128,7 +132,13 @@ func (s *Server) saveExtents(p *process) error {
 		}
 	}
 	e.mu.Unlock()
-	err := s.syncFiles(unsynced)
+	empty := map[string]bool{}
+	err := cmp.Or(s.syncFiles(unsynced), s.eachRelationFile(func(relation, _ string) error {
+		if _, measured := files[relation]; !measured {
+			empty[relation] = true
+		}
+		return nil
+	}))
 	// No file may be saved that the WAL could still lose; see unborn.go.
 	if log := s.log.Load(); err == nil && added && log != nil && s.Replicated {
 		_, err = log.Flush(p.lifetime())
@@ -137,7 +147,7 @@ func (s *Server) saveExtents(p *process) error {
 	if err != nil || s.running.Load() != p || redo < e.saved.Redo {
 		return err
 	}
-	return s.writeExtents(redo, files, changed)
+	return s.writeExtents(measurement{Redo: redo, Files: files, Changed: changed, Empty: empty})
 }
 
 func (s *Server) syncFiles(names map[string]bool) error {

@@ -2,11 +2,11 @@ package postgres
 
 import (
 	"cmp"
-	"errors"
 	"os"
 	"path"
 	"regexp"
 	"strconv"
+	"strings"
 
 	"github.com/sluicedb/sluice/internal/wal"
 )
@@ -21,46 +21,101 @@ var relationFile = regexp.MustCompile(`^(\d+)((?:_[a-z]+)?(?:\.\d+)?)$`)
 
 // clearUnborn takes a stopped server's control file. It needs the lock of the extents, with the saved ones read.
 func (s *Server) clearUnborn(c control) error {
-	saved := s.extents.saved
-	if !s.Replicated || !c.ledLast() || s.exists(labelFile) || len(saved.Files) == 0 {
+	if !s.Replicated || !c.ledLast() || s.exists(labelFile) || len(s.extents.saved.Files) == 0 {
 		return nil
 	}
-	next, err := strconv.ParseUint(c["Latest checkpoint's NextOID"], 10, 32)
-	redo, redoErr := wal.ParseLSN(c["Latest checkpoint's REDO location"])
-	dirs, dirsErr := s.relationDirs()
-	if err := errors.Join(err, redoErr, dirsErr); err != nil {
+	births, err := s.readBirths(c)
+	if err != nil {
 		return err
 	}
+	cleared := map[string]bool{}
+	err = s.eachRelationFile(func(relation, part string) error {
+		fate := births.fate(relation, part)
+		if fate == spared {
+			return nil
+		}
+		cleared[path.Dir(relation)] = true
+		return s.clearFile(path.Join(dataDir, relation+part), fate == emptied)
+	})
+	return cmp.Or(err, s.syncFiles(cleared))
+}
+
+// births tells the files that came after a checkpoint from the others. A number alone cannot, since numbers wrap around.
+type births struct {
+	saved measurement
+	// redo and nextOID are the checkpoint's.
+	redo    wal.LSN
+	nextOID uint32
+}
+
+type fate int
+
+const (
+	spared fate = iota
+	emptied
+	removed
+)
+
+// fate takes the name of a relation's first file, and what tells another of its files from that.
+func (b births) fate(relation, part string) fate {
+	if _, measured := b.saved.Files[relation]; measured || b.saved.Shortened[relation] {
+		return spared
+	}
+	wasEmpty, isOtherFork := b.saved.Empty[relation], strings.HasPrefix(part, "_")
+	if b.saved.Redo != b.redo {
+		// The crash came before the checkpoint's measurement. A file that the one before does not list has
+		// been made since. So its number is near the checkpoint's, and their difference gives their order.
+		number, _ := strconv.ParseUint(path.Base(relation), 10, 32)
+		if b.saved.listsAll() && !wasEmpty && int32(uint32(number)-b.nextOID) >= 0 {
+			return removed
+		}
+		return spared
+	}
+	switch {
+	case wasEmpty && isOtherFork:
+		return spared
+	case (wasEmpty || !b.saved.listsAll()) && part == "":
+		return emptied // replay fills it again, but may not make it
+	}
+	return removed
+}
+
+func (s *Server) readBirths(c control) (births, error) {
+	next, err := strconv.ParseUint(c["Latest checkpoint's NextOID"], 10, 32)
+	redo, redoErr := s.redo()
+	b := births{s.extents.saved, redo, uint32(next)}
+	if err = cmp.Or(err, redoErr); err != nil || b.saved.listsAll() {
+		return b, err
+	}
+	b.saved.Shortened = map[string]bool{}
+	for name := range b.saved.Shrunk {
+		b.saved.Shortened[name] = true
+	}
+	err = s.scanReplay(c, func(r *wal.Record) {
+		if relation, _, ok := truncation(r); ok {
+			name, _ := place{Relation: relation}.file()
+			b.saved.Shortened[name] = true
+		}
+	})
+	if isFault(err) {
+		err = nil
+	}
+	return b, err
+}
+
+// eachRelationFile splits names as fate takes them, and stops at the first error.
+func (s *Server) eachRelationFile(visit func(relation, part string) error) error {
+	dirs, err := s.relationDirs()
 	for _, dir := range dirs {
-		names, err := s.names(path.Join(dataDir, dir))
-		if err != nil {
-			return err
-		}
-		cleared := false
+		names, listErr := s.names(path.Join(dataDir, dir))
+		err = cmp.Or(err, listErr)
 		for _, name := range names {
-			match := relationFile.FindStringSubmatch(name)
-			if match == nil {
-				continue
-			}
-			// Once the numbers have wrapped around, an old file can have a later one. The measurement has all that held anything.
-			number, _ := strconv.ParseUint(match[1], 10, 32)
-			if _, measured := saved.Files[dir+"/"+match[1]]; measured || int32(uint32(number-next)) < 0 {
-				continue
-			}
-			// An old file that was empty must stay. But if the measurement is older than the checkpoint, it may
-			// have had rows by then. It is then removed, so that the inventory finds the loss.
-			if err := s.clearFile(path.Join(dataDir, dir, name), match[2] == "" && saved.Redo == redo); err != nil {
-				return err
-			}
-			cleared = true
-		}
-		if cleared {
-			if err := s.sync(path.Join(dataDir, dir)); err != nil {
-				return err
+			if match := relationFile.FindStringSubmatch(name); match != nil && err == nil {
+				err = visit(dir+"/"+match[1], match[2])
 			}
 		}
 	}
-	return nil
+	return err
 }
 
 // removeMadeSince removes the relations that a stopped server's log made after a fork, which may be zero. The new primary may give
@@ -76,18 +131,12 @@ func (s *Server) removeMadeSince(end wal.Position, fork wal.LSN) error {
 			made[name] = true
 		}
 	})
-	dirs, dirsErr := s.relationDirs()
-	err = cmp.Or(err, dirsErr)
-	for _, dir := range dirs {
-		names, listErr := s.names(path.Join(dataDir, dir))
-		err = cmp.Or(err, listErr)
-		for _, name := range names {
-			if match := relationFile.FindStringSubmatch(name); match != nil && made[dir+"/"+match[1]] {
-				err = cmp.Or(err, s.root.Remove(path.Join(dataDir, dir, name)))
-			}
+	return cmp.Or(err, s.eachRelationFile(func(relation, part string) error {
+		if !made[relation] {
+			return nil
 		}
-	}
-	return err
+		return s.root.Remove(path.Join(dataDir, relation+part))
+	}))
 }
 
 // clearFile leaves a file empty, or else removes it.
