@@ -94,7 +94,8 @@ func postgresBinFlag(flags *pflag.FlagSet, bin *string) {
 // shardTuning has the flags that `sluice up` passes on to shard nodes.
 func shardTuning(c *shard.Config) *pflag.FlagSet {
 	flags := pflag.NewFlagSet("shard", pflag.ContinueOnError)
-	flags.StringVar(&c.SharedBuffers, "shared-buffers", "", "PostgreSQL's shared_buffers, a `size` such as 4GB (default 128MB)")
+	flags.StringVar(&c.SharedBuffers, "shared-buffers", "", "PostgreSQL's shared_buffers, a `size` such as 4GB (default: the machine's members share a quarter of its memory)")
+	flags.BoolVar(&c.Unguarded, "no-page-guard", false, "do not check pages as PostgreSQL reads them; for storage with its own checksums")
 	flags.IntVar(&c.MaxWALMB, "max-wal-mb", 0, "PostgreSQL's max_wal_size in MiB, and the most WAL kept for an absent member (default 1024)")
 	flags.StringArrayVar(&c.Settings, "pg-setting", nil, "a further PostgreSQL setting, as `name=value`; may be repeated")
 	flags.IntVar(&c.MaxBackends, "max-backends", 0, "the most PostgreSQL backends that serve clients on a shard (default 128)")

@@ -14,6 +14,7 @@ import (
 	"github.com/sluicedb/sluice/internal/rollcall"
 	"github.com/sluicedb/sluice/internal/shard/backup"
 	"github.com/sluicedb/sluice/internal/shard/election"
+	"github.com/sluicedb/sluice/internal/shard/postgres"
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
@@ -55,6 +56,9 @@ type Status struct {
 	InDoubt int `json:"in_doubt"`
 	// Problem is the last failure that the member has not yet got over.
 	Problem string `json:"problem,omitempty"`
+	// PageGuard says whether PostgreSQL's reads are checked, and PageGuardReason why that is refused. Both are empty at first.
+	PageGuard       postgres.GuardState `json:"page_guard,omitempty"`
+	PageGuardReason string              `json:"page_guard_reason,omitempty"`
 	// Archive is set by the primary of shard 0, if it has one.
 	Archive *backup.Progress `json:"archive,omitempty"`
 }
@@ -121,6 +125,7 @@ func (n *node) answerStatus(context.Context, struct{}) (Status, error) {
 		return status, nil
 	}
 	status.PostgresPID, status.Problem = n.postgres.PID(), n.problem
+	status.PageGuard, status.PageGuardReason = n.postgres.Guard()
 	status.Term, status.State = n.status.Term, n.status.Task.String()
 	status.Primary, status.CaughtUp = n.status.Serving, n.status.CaughtUp
 	if n.collation != "" && status.Problem == "" && !status.Primary {

@@ -32,8 +32,11 @@ type Config struct {
 
 	// PostgresBin is the directory of PostgreSQL's programs. If empty, postgres.Find chooses.
 	PostgresBin string
-	// SharedBuffers is PostgreSQL's shared_buffers, such as "4GB". The default is 128MB.
+	// SharedBuffers is PostgreSQL's shared_buffers, such as "4GB". If empty, it follows the machine's memory.
 	SharedBuffers string
+	// Unguarded spares PostgreSQL the check of each page that it reads. Only storage with checksums
+	// of its own can do without that. journal/page-guard.md has what it costs.
+	Unguarded bool
 	// MaxWALMB is PostgreSQL's max_wal_size in MiB, and also the most WAL that is
 	// kept for a member that is away. The default is 1024.
 	MaxWALMB int

@@ -160,8 +160,8 @@ func (n *node) live(ctx context.Context, install postgres.Install, home *home) (
 	server, err := postgres.Open(ctx, postgres.Options{
 		Install: install, Database: "sluice", Dir: filepath.Join(n.Dir, "postgres"), Secret: n.Secret, Name: topology.LinkName(n.Shard, n.Name),
 		Listen: n.listenAddr(n.PostgresAddr), Encrypt: !postgres.IsLoopback(n.PostgresAddr), Replicated: layout.Replicas > 1, Splittable: true,
-		SharedBuffers: n.SharedBuffers, MaxWALMB: n.MaxWALMB, Archived: n.Archive != "", MaxConnections: n.MaxBackends + ownBackends, Settings: n.Settings,
-		CatchesUp: n.catchesUp,
+		SharedBuffers: n.sharedBuffers(layout), MaxWALMB: n.MaxWALMB, Archived: n.Archive != "", MaxConnections: n.MaxBackends + ownBackends, Settings: n.Settings,
+		Guarded: !n.Unguarded, CatchesUp: n.catchesUp,
 		Doubt: func() {
 			n.handle(election.Doubt{})
 			slog.Warn("this member does not count until it has caught up: it may have acknowledged more than it has replayed")

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"maps"
 	"net"
@@ -236,6 +237,9 @@ func (s *Server) writeAccess() error {
 func (s *Server) checkSettings(ctx context.Context) error {
 	if s.MaxWALMB != 0 && s.MaxWALMB < 8*segmentMB {
 		return fmt.Errorf("the WAL limit must be at least %d MiB", 8*segmentMB)
+	}
+	if state, _ := s.Guard(); state == GuardOn && strings.EqualFold(s.settings["io_method"], "io_uring") {
+		return errors.New("the page guard cannot check reads by io_uring: choose another io_method, or give --no-page-guard")
 	}
 	if err := s.configure(s.settings); err != nil { // with the defaults for sessions too
 		return err

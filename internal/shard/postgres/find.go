@@ -50,10 +50,23 @@ func asOwnerOf(proc string, look func()) {
 	if syscall.Stat(proc, &owner) != nil {
 		return
 	}
+	asUser(owner.Uid, owner.Gid, look)
+}
+
+// asOwner is asOwnerOf for this server's processes.
+func (s *Server) asOwner(look func()) {
+	if s.owner == nil {
+		look()
+	} else {
+		asUser(s.owner.Uid, s.owner.Gid, look)
+	}
+}
+
+func asUser(uid, gid uint32, look func()) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	group, _ := unix.SetfsgidRetGid(int(owner.Gid))
-	user, _ := unix.SetfsuidRetUid(int(owner.Uid))
+	group, _ := unix.SetfsgidRetGid(int(gid))
+	user, _ := unix.SetfsuidRetUid(int(uid))
 	look()
 	_ = unix.Setfsuid(user)
 	_ = unix.Setfsgid(group)

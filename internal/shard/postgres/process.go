@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/shard/guard"
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
@@ -50,8 +51,8 @@ func (s *Server) run(ctx context.Context, program string, args ...string) (strin
 type process struct {
 	*os.Process
 	log *logReader
-	// exited is closed once the postmaster has gone.
-	exited chan struct{}
+	// started is closed once Process is set, and exited once the postmaster has gone.
+	started, exited chan struct{}
 	// succeeded is set before that.
 	succeeded bool
 	// freezes has a value now and then, while the postmaster stays frozen.
@@ -70,6 +71,9 @@ type process struct {
 	// marked is in the writtenMark.
 	marked  wal.Position
 	tracker *tracker
+	// guard is nil if its reads are not checked. guardFailure is why that has ended it.
+	guard        *guard.Guard
+	guardFailure atomic.Pointer[error]
 	// limits are the settings that had to be raised for it to start.
 	limits map[string]string
 	// programs are those that it was started from.
@@ -91,15 +95,15 @@ func (s *Server) launch(programs proven, files inventory, tracker *tracker, limi
 	// With this the postmaster loads the locale itself, so that an upgrade cannot give later backends another.
 	cmd.Env = append(cmd.Env, "LC_ALL=", "LC_CTYPE="+ctypeLocale)
 	cmd.Stderr = log.input
-	p := &process{log: log, exited: make(chan struct{}), freezes: make(chan struct{}), condemned: make(chan error, 1), limits: limits, programs: programs, tracker: tracker}
+	p := &process{log: log, started: make(chan struct{}), exited: make(chan struct{}), freezes: make(chan struct{}), condemned: make(chan error, 1), limits: limits, programs: programs, tracker: tracker}
 	p.inventory.Store(&files)
 	started := make(chan error)
 	go func() {
-		runtime.LockOSThread() // for Pdeathsig
-		defer runtime.UnlockOSThread()
+		runtime.LockOSThread() // for Pdeathsig, and the guard's filter
 		defer log.input.Close()
-		err := cmd.Start()
+		err := s.startGuarded(p, cmd)
 		p.Process = cmd.Process
+		close(p.started)
 		if started <- err; err == nil {
 			p.attend()
 			p.succeeded = cmd.Wait() == nil
@@ -218,6 +222,9 @@ func (s *Server) halt(patience time.Duration) {
 	}
 	s.running.Store(nil)
 	_ = s.endLeftovers(context.Background()) // the next start tries again, and reports
+	if p.guard != nil {
+		p.guard.Close()
+	}
 }
 
 // endLeftovers kills the backends of a postmaster that died without them, or a
@@ -257,7 +264,7 @@ func (p *process) watch(ctx context.Context) (context.Context, context.CancelCau
 		select {
 		case <-ctx.Done():
 		case <-p.exited:
-			cancel(p.log.exitReason())
+			cancel(p.exitReason())
 		case <-p.freezes:
 			cancel(errFrozen)
 		case err := <-p.condemned:

@@ -72,7 +72,9 @@ type Options struct {
 	// Splittable lets the members of a new shard follow, in a shard of one too.
 	Splittable bool
 	// Archived keeps some old WAL for the archive, in a shard of one too.
-	Archived       bool
+	Archived bool
+	// Guarded has each page checked as PostgreSQL reads it.
+	Guarded        bool
 	Secret         secret.Secret
 	SharedBuffers  string
 	MaxWALMB       int
@@ -103,7 +105,9 @@ type Server struct {
 	damage    atomic.Pointer[string]
 	// condemned stands in for the hollowMark, which a bad disk may not take.
 	condemned atomic.Bool
-	extents   extents
+	// guardRefusal is why this machine allows no guard.
+	guardRefusal atomic.Pointer[string]
+	extents      extents
 	// scrubbed means that some process has had a scrub.
 	scrubbed bool
 	// mended means that it has looked for torn pages.

@@ -53,7 +53,7 @@ func options(t *testing.T) Options {
 	check(os.Chmod(closed, 0o700))
 	return Options{
 		Install: must(Find("")), Dir: filepath.Join(closed, strings.Repeat("a long 'name'/", 100)), Listen: ports.Addr(ports.For(t, 1)),
-		Database: "postgres", Replicated: true, Secret: key, SharedBuffers: "16MB", MaxWALMB: 32, MaxConnections: 20,
+		Database: "postgres", Replicated: true, Guarded: true, Secret: key, SharedBuffers: "16MB", MaxWALMB: 32, MaxConnections: 20,
 	}
 }
 

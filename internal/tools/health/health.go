@@ -22,6 +22,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shard"
 	"github.com/sluicedb/sluice/internal/shard/backup"
 	"github.com/sluicedb/sluice/internal/shard/election"
+	"github.com/sluicedb/sluice/internal/shard/postgres"
 )
 
 // Role is a kind of node.
@@ -86,6 +87,9 @@ type Member struct {
 	Unsound bool `json:"unsound,omitempty"`
 	// Forming means that a split has yet to give the member's shard any keys.
 	Forming bool `json:"forming,omitempty"`
+	// PageGuard and PageGuardReason are empty unless the member has said.
+	PageGuard       postgres.GuardState `json:"page_guard,omitempty"`
+	PageGuardReason string              `json:"page_guard_reason,omitempty"`
 
 	archive *backup.Progress
 }
@@ -152,7 +156,7 @@ func (n *Node) Probe(ctx context.Context, dialer *link.Dialer) {
 		var s shard.Status
 		if s, err = shard.AskStatus(ctx, dialer, n.Link()); err == nil {
 			n.PID, n.State, n.Healthy, n.Problem = s.PID, s.State, (s.Primary || s.CaughtUp || s.Forming) && !s.Unsound && !s.Isolated, s.Problem
-			n.Member = &Member{s.Shard, s.Zone, s.Primary, s.CaughtUp, s.Term, s.PostgresPID, n.PostgresAddr, s.InDoubt, s.Unsound, s.Forming, s.Archive}
+			n.Member = &Member{s.Shard, s.Zone, s.Primary, s.CaughtUp, s.Term, s.PostgresPID, n.PostgresAddr, s.InDoubt, s.Unsound, s.Forming, s.PageGuard, s.PageGuardReason, s.Archive}
 		}
 	case Meta:
 		var s meta.Status
@@ -254,6 +258,9 @@ func (r Report) Print(w io.Writer) error {
 	fmt.Fprintln(table)
 	for _, shared := range r.Shared {
 		fmt.Fprintln(table, shared)
+	}
+	for _, line := range r.describeGuards() {
+		fmt.Fprintln(table, line)
 	}
 	if r.Archive != nil {
 		fmt.Fprintln(table, r.Archive)

@@ -1,0 +1,90 @@
+package postgres
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os/exec"
+	"syscall"
+
+	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/shard/bounds"
+	"github.com/sluicedb/sluice/internal/shard/guard"
+)
+
+// GuardState says whether PostgreSQL's reads are checked.
+type GuardState string
+
+const (
+	// GuardOn means that they are.
+	GuardOn GuardState = "on"
+	// GuardOff means that the operator does not want that.
+	GuardOff GuardState = "off"
+	// GuardRefused means that this machine does not allow it.
+	GuardRefused GuardState = "refused"
+)
+
+// Guard also returns the reason for a refusal.
+func (s *Server) Guard() (_ GuardState, reason string) {
+	switch refusal := s.guardRefusal.Load(); {
+	case !s.Guarded:
+		return GuardOff, ""
+	case refusal != nil:
+		return GuardRefused, *refusal
+	}
+	return GuardOn, ""
+}
+
+func (s *Server) noteGuardRefusal(err error) {
+	s.guardRefusal.Store(new(err.Error()))
+	slog.Warn("PostgreSQL runs without the page guard, so a damaged page may be used before it is found", "reason", err)
+}
+
+// startGuarded starts the postmaster. The goroutine must never unlock its thread.
+func (s *Server) startGuarded(p *process, cmd *exec.Cmd) (err error) {
+	if state, _ := s.Guard(); state != GuardOn {
+		return cmd.Start()
+	}
+	p.guard, err = guard.Start(guard.Config{
+		Bounds: p.tracker, Covers: bounds.Covers, DataDir: dataDir, AsOwner: s.asOwner, Pulse: alarm.Pulse,
+		Fail: func(err error) { s.guardFailed(p, err) },
+	})
+	if errors.Is(err, guard.ErrRefused) {
+		s.noteGuardRefusal(err)
+		return cmd.Start()
+	} else if err != nil {
+		return err
+	}
+	cmd.ExtraFiles = append(cmd.ExtraFiles, p.guard.Keepsake())
+	if err = cmd.Start(); err != nil {
+		p.guard.Close()
+	}
+	return err
+}
+
+// guardFailed ends PostgreSQL as a crash would, since one of its processes waits for good.
+func (s *Server) guardFailed(p *process, err error) {
+	switch damage, isDamage := errors.AsType[guard.Damage](err); {
+	case isDamage:
+		slog.Warn("stopping PostgreSQL, which was about to use a damaged file", "reason", s.condemn(string(damage)))
+	case errors.Is(err, guard.ErrRefused):
+		s.noteGuardRefusal(err) // for the next start
+	default:
+		slog.Warn("stopping PostgreSQL, since its reads cannot be checked", "reason", err)
+	}
+	p.guardFailure.Store(&err)
+	<-p.started
+	_ = p.Signal(syscall.SIGQUIT)
+}
+
+// exitReason says why the postmaster has gone.
+func (p *process) exitReason() error {
+	switch failure := p.guardFailure.Load(); {
+	case failure == nil:
+		return p.log.exitReason()
+	case errors.As(*failure, new(guard.Damage)):
+		return fmt.Errorf("%w: %w", ErrDamaged, *failure)
+	default:
+		return fmt.Errorf("the page guard has stopped PostgreSQL: %w", *failure)
+	}
+}
