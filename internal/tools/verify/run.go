@@ -132,6 +132,7 @@ func (o *options) judge(ctx context.Context, dir string, load *clients.Load, inj
 	}
 	if h.OutsideFaults = injector == nil; injector != nil {
 		h.Faults, h.Crashes, h.Stuck = injector.Faults, injector.Crashes, append(h.Stuck, injector.Stuck...)
+		h.FalseAlarms = injector.FalseAlarms
 	}
 	if o.restores > 0 {
 		if err := injector.Cluster.Down(); err != nil {

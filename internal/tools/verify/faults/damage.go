@@ -35,7 +35,7 @@ var (
 
 func damage(sort suits, harms []harm) injection {
 	return func(_ context.Context, j *Injector) error {
-		name, h := j.pick(sort).Name, harms[j.Rand.IntN(len(harms))]
+		name, h := j.harm(sort).Name, harms[j.Rand.IntN(len(harms))]
 		j.fault.Parts = []string{fmt.Sprint(h.pattern, " of ", name)}
 		if err := j.kill(name); err != nil {
 			return err

@@ -55,14 +55,16 @@ type Injector struct {
 	Rand   *rand.Rand
 	Log    io.Writer
 
-	// Faults, Crashes and Stuck are for the history.
-	Faults         []history.Fault
-	Crashes, Stuck []string
+	// Faults, Crashes, Stuck and FalseAlarms are for the history.
+	Faults                      []history.Fault
+	Crashes, Stuck, FalseAlarms []string
 
 	load       Load
 	fault      history.Fault   // the one under way
 	status     health.Report   // from just before it
 	stopped    map[string]bool // nodes that it gave a reason to stop
+	harmed     []string        // nodes whose disks it has damaged
+	alarms     map[string]*alarms
 	smallDisks []string
 	mounts     []string
 	meanwhile  func() // a second fault, for the next hold
@@ -70,7 +72,7 @@ type Injector struct {
 
 // Start starts every node, and waits until all are healthy.
 func (j *Injector) Start(ctx context.Context) error {
-	j.stopped = map[string]bool{}
+	j.stopped, j.alarms = map[string]bool{}, map[string]*alarms{}
 	for _, n := range j.Cluster.Nodes() {
 		j.stopped[n.Name] = true
 		if j.Sandbox == nil {
@@ -137,7 +139,7 @@ func (j *Injector) inject(ctx context.Context, kind Kind) error {
 	j.fault.End = j.load.Now()
 	j.Faults = append(j.Faults, j.fault)
 	fmt.Fprintf(j.Log, "fault %d: %v\n", len(j.Faults), j.fault)
-	return nil
+	return j.findFalseAlarms()
 }
 
 func (j *Injector) awaitHealthy(ctx context.Context) {
@@ -181,6 +183,9 @@ func (j *Injector) whole() bool {
 func (j *Injector) Settle(ctx context.Context) {
 	if len(j.Stuck) == 0 {
 		j.awaitHealthy(ctx)
+	}
+	if err := j.findFalseAlarms(); err != nil {
+		j.Stuck = append(j.Stuck, "cannot read a member's log: "+err.Error())
 	}
 	alarm.Sleep(ctx, 1200*time.Millisecond) // a transaction counts as in doubt after a second
 	for deadline := time.Now().Add(inDoubtLimit); alarm.Sleep(ctx, 100*time.Millisecond); {

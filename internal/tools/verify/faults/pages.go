@@ -19,7 +19,7 @@ const pageSize = 8 << 10
 // zeroPage restarts a member with zeros in a page that its scrub has seen. Half the time its whole shard
 // restarts, so that it could be elected. Replay may mend the page, and otherwise the member must copy anew.
 func zeroPage(ctx context.Context, j *Injector) error {
-	n := j.pick(isMember)
+	n := j.harm(isMember)
 	group := j.membersOf(n.Shard)
 	if j.Rand.IntN(2) == 0 {
 		j.fault.Nodes = group

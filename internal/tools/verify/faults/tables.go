@@ -56,7 +56,7 @@ func (j *Injector) awaitMending(ctx context.Context, n health.Node, file string,
 // loseTable removes the file of a table or index under a running member, and waits until it is back or its table is gone.
 func loseTable(sort suits) injection {
 	return func(ctx context.Context, j *Injector) error {
-		n := j.pick(sort)
+		n := j.harm(sort)
 		listed, err := j.inCatalog(ctx, n)
 		if err != nil {
 			return err
@@ -79,7 +79,7 @@ func loseTable(sort suits) injection {
 // cutTable restarts a member with a table's or index's file cut at a page's end. Half the time its whole shard
 // restarts, so that it could be elected. Replay may mend the file, and otherwise the member must copy anew.
 func cutTable(_ context.Context, j *Injector) error {
-	n := j.pick(isMember)
+	n := j.harm(isMember)
 	if j.Rand.IntN(2) == 0 {
 		j.fault.Nodes = j.membersOf(n.Shard)
 	}

@@ -41,7 +41,7 @@ func flipBit(path string, offset int64) error {
 // something crash. The member restarts in the end, since damage that lay unnoticed could add up to two lost disks.
 func damageWAL(sort suits) injection {
 	return func(ctx context.Context, j *Injector) error {
-		n, harm := j.pick(sort), walHarms[j.Rand.IntN(len(walHarms))]
+		n, harm := j.harm(sort), walHarms[j.Rand.IntN(len(walHarms))]
 		group := j.membersOf(n.Shard)
 		end, ok := j.endOfWAL(ctx, n)
 		segments, _ := filepath.Glob(filepath.Join(j.Cluster.NodeDir(n.Name), "postgres/data/pg_wal", wal.SegmentName(n.Term, end-1)))

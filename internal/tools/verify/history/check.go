@@ -34,6 +34,7 @@ const (
 	Dropped         Check = "connection"
 	StrayError      Check = "errors"
 	Recovery        Check = "recovery"
+	FalseAlarm      Check = "false-alarm"
 )
 
 // Promises says what each check holds the cluster to.
@@ -61,6 +62,7 @@ var Promises = []struct {
 	{Dropped, "trouble elsewhere never drops or hangs a client's connection"},
 	{StrayError, "clients get only the errors that they are told to expect"},
 	{Recovery, "no node stops unasked, and all of it recovers once the faults end"},
+	{FalseAlarm, "no sound member is called damaged"},
 }
 
 // The limits of the retry boundary, at their defaults. The slack covers the gateway starting its clock a little later.
@@ -133,6 +135,10 @@ func (h *History) Check() Verdict {
 	c.Examined[Recovery] = len(h.Faults) + 1
 	for _, problem := range slices.Concat(h.Crashes, h.Stuck) {
 		c.broke(Recovery, nil, "%s", problem)
+	}
+	c.Examined[FalseAlarm] = len(h.Faults)
+	for _, alarm := range h.FalseAlarms {
+		c.broke(FalseAlarm, nil, "%s", alarm)
 	}
 	return c.Verdict
 }

@@ -40,6 +40,7 @@ func TestEachCheckCatchesItsBugs(t *testing.T) {
 		Dropped:         {dropsClient, hangs},
 		StrayError:      {leaksDeadlock, doubtsForNothing, doubtsTooSoon, refusesLate},
 		Recovery:        {leavesPrepared},
+		FalseAlarm:      {criesWolf},
 	}
 	for _, promise := range Promises {
 		if len(bugs[promise.Check]) == 0 && promise.Check != StrictOrder { // which has a test of its own

@@ -49,6 +49,8 @@ type History struct {
 	// Crashes describes nodes that stopped unasked, and Stuck what did not recover after the faults ended.
 	Crashes []string `json:"crashes"`
 	Stuck   []string `json:"stuck"`
+	// FalseAlarms describes members that called themselves damaged, although no fault had harmed them.
+	FalseAlarms []string `json:"false_alarms"`
 }
 
 // Txn is one transaction. Clients never run one again, so it has at most one effect.

@@ -51,6 +51,7 @@ const (
 	notifiesOutOfOrder   bug = "delivers notifications out of order"
 	notifiesOfFailure    bug = "delivers the notification of a transaction that failed"
 	leavesPrepared       bug = "leaves a transaction prepared"
+	criesWolf            bug = "calls a sound member damaged"
 )
 
 const modelCells = 6 // each on a shard of its own
@@ -97,6 +98,9 @@ func runModel(seed uint64, planted bug) *History {
 	next := &Txn{N: holder.N + 1, Relocks: holder.N, Start: m.now, LastSent: m.now, End: m.now}
 	if m.Txns = append(m.Txns, holder, next); planted == keepsLocks {
 		next.Outcome, next.Code = Aborted, "55P03"
+	}
+	if planted == criesWolf {
+		m.FalseAlarms = []string{"shard-0-a is damaged"}
 	}
 	if planted == leavesPrepared {
 		m.Stuck = []string{"1 transaction stayed prepared"}
