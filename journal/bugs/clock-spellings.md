@@ -16,7 +16,7 @@ The guard also looks at the document with its characters decoded, and without co
 
 ## Cost
 
-The time `24:00` is refused there too. Still open are a word that XML tags or an XPath expression put together, and `today` after a rare zone's name inside a row's text. Both give another day only if midnight falls within the transaction.
+The time `24:00` is refused there too. The manual lists two spellings as differences: a word that XML tags or an XPath expression put together, and `today` after a rare zone's name inside a row's text. Both give another day only if midnight falls within the transaction. No look at a document can tell what an XPath expression will make of it. The guard on rows and documents refuses, and sees prose too, so it cannot take every zone's abbreviation: `get` and `cat` are among them.
 
 `10:00today` and `today10:00` were open too, since the patterns took a digit for part of the word and PostgreSQL does not. They now end a word at any other character than a letter.
 

@@ -10,8 +10,8 @@
 
 **What failed.** At first any text that the planner would look at kept a list whole. A model testing the fix showed that one `'buy now'` then made a long `INSERT` 20 times slower, or fail with 54000 (`one-now-refuses-long-insert`).
 
-**Still open.** A day with a zone is told from prose by its spelling, so a rare one such as `'today est'` in a long list still reads the shard's date, which around midnight may not be the transaction's.
+**Zones.** A day with a zone was then told from prose by its spelling, so `'today est'` in a long list still read the shard's date. Taking a clock's word and any one more for a time would have brought `one-now-refuses-long-insert` back, with `'due today'`. It would also have missed `'today at 10:00 pm est'`, as did the planner's own rule of three words at most. Both now use `sqltext.SpellsClock`: text is prose if it has a word that PostgreSQL takes in no time. There are some 340 such words, and a test holds the list to the server's zones. A few prose texts, such as `'eat now'`, pass for times.
 
 **Cost.** In the simple protocol, a statement whose text has one of those words is planned for each value of that text, also if it is prose.
 
-**Test.** `varied_times.sql` in `test/sql`.
+**Test.** `varied_times.sql`, `TestADayWithAZoneInALongListIsTheTransactions` and `TestEveryZoneOfPostgresIsToldFromProse` in `test/sql`.

@@ -1,7 +1,6 @@
 package routine
 
 import (
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,15 +16,9 @@ func IsClockWord(text string) bool {
 	return slices.Contains([]string{"now", "today", "tomorrow", "yesterday"}, strings.ToLower(strings.TrimSpace(text)))
 }
 
-var otherWords = regexp.MustCompile(`\pL[\pL/_]*`)
-
-// MayBeClock is MentionsClock less prose. Beside such a word a time has only digits, AM or PM, and a zone, unless it is in an array, range or row.
+// MayBeClock is MentionsClock less prose. Any array, range, row or document counts.
 func MayBeClock(text string) bool {
-	const mostWords = 3
-	if !sqltext.MentionsClock(text) {
-		return false
-	}
-	return strings.ContainsAny(strings.TrimSpace(text)[:1], "{[(") || len(otherWords.FindAllStringIndex(text, mostWords+1)) <= mostWords
+	return sqltext.MentionsClock(text) && (sqltext.HasParts(text) || sqltext.SpellsClock(text))
 }
 
 // TimeTypes are the built-in types, other than arrays and multiranges, whose input may read the clock.
