@@ -259,8 +259,9 @@ type Type struct {
 	// Fields are the types of a composite's fields, and FieldNames their names.
 	Fields     []uint32
 	FieldNames []string
-	// Checks has the expressions of a domain's checks.
-	Checks []string
+	// Checks has the expressions of a domain's checks, and Default that of its default.
+	Checks  []string
+	Default string
 	// Clock says that a domain's check asks for the time.
 	Clock bool
 	// Unsettled says that a domain's check may run users' code, or reject a value that has the type already.

@@ -14,7 +14,9 @@ The session took settings over only after a client's own query or `DO` block. It
 
 Every statement that the session sends now passes through one function, `watch`. For DDL it asks each shard that the transaction has reached, and takes a value that has changed on any. What a materialized view's query sets is undone, as in PostgreSQL.
 
-A first version asked the analysis of stored code what `ALTER TABLE` may set, and missed defaults and checks, since that analysis does not look into definitions. The planner now adds the calls that the statement names, and the table's checks where those run again. A function that names its setting at run time is still not followed within DDL, though a query that calls one is refused.
+A first version asked the analysis of stored code what `ALTER TABLE` may set, and missed defaults and checks, since that analysis does not look into definitions. The planner now adds the calls that the statement names, and the table's checks where those run again.
+
+A function that names its setting at run time was still passed over, since DDL may only store the call (`ddl-leaves-setting-on-one-shard`). The planner now tells the two apart: `SET DEFAULT` and `NOT VALID` only store, and all else is refused as a query is. Looking for siblings found four. A domain's default, a partition's bound and a bare `set_config` in a default are now followed. An `ALTER TABLE` inside a block is refused: its text may be built, and is known only from shard 0's notes, after the session had to decide what to watch. A function that such a block makes, uses so and drops again is not seen.
 
 ## Cost
 
@@ -22,4 +24,4 @@ Two round trips to each shard, for DDL that names code which may set something.
 
 ## Test
 
-`TestSettingsMadeByCodeMatchPostgres` in `test/session`.
+`TestSettingsMadeByCodeMatchPostgres` in `test/session`, and `TestDDLLeavesNoSettingOnOneShard` in `test/schema`.

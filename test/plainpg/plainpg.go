@@ -13,11 +13,11 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/sluicedb/sluice/internal/shard/postgres"
-	"github.com/sluicedb/sluice/test/testcluster"
 )
 
 // Start starts a server until the test ends, and returns its superuser's connection string. -short skips the test.
@@ -43,19 +43,26 @@ func (s *Server) DSN(t testing.TB) string {
 	}
 	s.starting.Lock()
 	defer s.starting.Unlock()
-	var err error
 	if s.process == nil {
-		s.dir, err = os.MkdirTemp("", "sluice-plain-")
-		testcluster.Check(t, err)
-		s.process, err = start(s.dir)
-		testcluster.Check(t, err)
+		var err error
+		if s.dir, err = os.MkdirTemp("", "sluice-plain-"); err == nil {
+			s.process, err = start(s.dir)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
 	}
 	dsn := "user=postgres dbname=postgres host=" + s.dir
-	testcluster.Eventually(t, "the plain PostgreSQL takes connections", func() bool {
+	// The planner's own tests use this package, so it cannot import testcluster, which imports the planner.
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
 		conn, err := pgconn.Connect(t.Context(), dsn)
-		return err == nil && conn.Close(t.Context()) == nil
-	})
-	return dsn
+		if err == nil && conn.Close(t.Context()) == nil {
+			return dsn
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("the plain PostgreSQL takes no connections: %v", err)
+		}
+	}
 }
 
 // Stop ends the server, if it was started, and deletes its data.

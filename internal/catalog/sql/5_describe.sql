@@ -209,7 +209,7 @@ BEGIN
     'Kind', CASE WHEN typtype = 'b' AND typsubscript = 'array_subscript_handler'::regproc THEN 2 ELSE strpos('e-cdrm', typtype::text) END,
     'Element', CASE typtype WHEN 'd' THEN typbasetype WHEN 'r' THEN (SELECT rngsubtype FROM pg_range WHERE rngtypid = target)
       WHEN 'm' THEN (SELECT rngtypid FROM pg_range WHERE rngmultitypid = target) ELSE typelem END::bigint,
-    'Modifier', nullif(typtypmod, -1),
+    'Modifier', nullif(typtypmod, -1), 'Default', pg_get_expr(typdefaultbin, 0),
     'Fields', (SELECT array_agg(atttypid::bigint ORDER BY attnum) FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped),
     'FieldNames', (SELECT array_agg(attname ORDER BY attnum) FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped),
     'Checks', (SELECT array_agg(pg_get_expr(conbin, 0) ORDER BY conname) FROM pg_constraint WHERE contypid = target AND contype = 'c'),

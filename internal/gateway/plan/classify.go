@@ -10,8 +10,6 @@ import (
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/catalog/routine"
-	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
-	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/sqltext"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
@@ -97,7 +95,7 @@ func (s source) classify(node *pg.Node) (Statement, error) {
 		return s.query(node)
 	case *pg.Node_CallStmt:
 		if s.holdsDDL(n.CallStmt.Funccall) {
-			return s.ddlWithCode(node), nil
+			return s.ddlWithCode(node)
 		}
 		return s.query(node)
 	case *pg.Node_CopyStmt:
@@ -135,37 +133,10 @@ func (s source) classify(node *pg.Node) (Statement, error) {
 		return &Notify{n.NotifyStmt.Conditionname, n.NotifyStmt.Payload}, nil
 	case *pg.Node_DoStmt:
 		return s.block(node, tree.BlockSource(n.DoStmt))
-	case *pg.Node_AlterTableStmt, *pg.Node_AlterDomainStmt, *pg.Node_TruncateStmt:
-		return s.ddlWithCode(node), nil
+	case *pg.Node_AlterTableStmt, *pg.Node_CreateStmt, *pg.Node_TruncateStmt:
+		return s.ddlWithCode(node)
 	}
 	return &DDL{Tree: node}, nil
-}
-
-// ddlWithCode is for a statement that may call functions or fire triggers. It may also just store a call, so none is refused.
-func (s source) ddlWithCode(node *pg.Node) *DDL {
-	sets := s.catalog.Analyze(s.sql).Sets
-	tree.Walk(node, func(n *pg.Node) bool { // Analyze does not look into definitions
-		if call := n.GetFuncCall(); call != nil {
-			schema, name := tree.Name(call.Funcname)
-			for _, f := range s.catalog.Functions(s.path, schema, name) {
-				sets = catalog.AddSettings(sets, f.Sets)
-			}
-		}
-		if kind := n.GetAlterTableCmd().GetSubtype(); kind == pg.AlterTableType_AT_ValidateConstraint || kind == pg.AlterTableType_AT_AlterColumnType {
-			name := node.GetAlterTableStmt().GetRelation()
-			if r := s.catalog.Relation(s.path, name.GetSchemaname(), name.GetRelname()); r != nil { // its checks run again
-				sets = catalog.AddSettings(sets, s.catalog.AnalyzeUse(r, catalog.Writes, catalog.Insert).Sets)
-			}
-		}
-		return true
-	})
-	ddl := &DDL{Tree: node}
-	for _, set := range sets {
-		if set.Name != "" {
-			ddl.Sets = append(ddl.Sets, set)
-		}
-	}
-	return ddl
 }
 
 func (s source) block(node *pg.Node, code string) (Statement, error) {
@@ -174,18 +145,6 @@ func (s source) block(node *pg.Node, code string) (Statement, error) {
 		return nil, sqlerr.New("42601", "%s", u.Syntax)
 	}
 	return &DDL{Tree: node, Sets: u.Sets, SetsConstraints: u.SetsConstraints}, checkSettings(u.Sets)
-}
-
-func (s source) setConstraints() *Query {
-	step := &physical.Step{SQL: s.sql, Verbatim: true, Effect: shardwire.Writes, Route: physical.Route{All: true}, Copies: true}
-	return &Query{Describe: s.sql, Command: "SET CONSTRAINTS", Effect: shardwire.Writes, Whole: step, Access: ConstraintsAccess()}
-}
-
-// ConstraintsAccess returns the Access of SET CONSTRAINTS. That runs the checks that were deferred, which may look at any table.
-func ConstraintsAccess() shardwire.Access {
-	access := shardwire.Access{Proved: true, Traceless: true, NoCode: true, Blind: true, Lockless: true, Refers: shardwire.AllTables}
-	access.Keys.All = true
-	return access
 }
 
 func (s source) explain(e *pg.ExplainStmt) (Statement, error) {

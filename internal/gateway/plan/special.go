@@ -48,11 +48,11 @@ func (s source) specialSelect(node *pg.Node) (Statement, error) {
 	}
 	bare := tree.Equal(node, tree.Node(tree.Query(q.TargetList)), nil) && len(q.TargetList) > 0
 	if first.IntoClause != nil || tree.Any(node, s.changesSchema) {
-		ddl := s.ddlWithCode(node)
+		ddl, err := s.ddlWithCode(node)
 		if bare && len(q.TargetList) == 1 && s.changesSchema(q.TargetList[0].GetResTarget().Val) {
 			ddl.Call = q.TargetList[0].GetResTarget().Val.GetFuncCall()
 		}
-		return ddl, nil
+		return ddl, err
 	}
 	if len(q.FromClause) == 1 {
 		v := q.FromClause[0].GetRangeVar()
