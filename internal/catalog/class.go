@@ -39,6 +39,7 @@ var classes = map[string]class{
 	"pure":   {},
 	"clock":  {Effects: Effects{Clock: true}},
 	"told":   {Effects: asksSession},
+	"query":  {Effects: Effects{Clock: true, Session: true, Query: true}},
 	"varies": {Effects: Effects{Varies: true}},
 	"sleeps": {Effects: Effects{Varies: true, Sleeps: true}},
 	// Equal notifications from the copies of a reference table count as one.

@@ -26,6 +26,8 @@ type Effects struct {
 	Clock bool
 	// Session says that it may ask for what only the gateway knows of the session. That is told with the Clock.
 	Session bool
+	// Query says that this may be the client's text, by a call of current_query.
+	Query bool
 	// Role says that it may read the current role or its rights, other than in a stored function.
 	Role bool
 	// Draws says that it may call nextval or setval, and Recalls currval or lastval.
@@ -68,6 +70,7 @@ func (e *Effects) Add(other Effects) {
 	e.Unordered = e.Unordered || other.Unordered
 	e.Clock = e.Clock || other.Clock
 	e.Session = e.Session || other.Session
+	e.Query = e.Query || other.Query
 	e.Role = e.Role || other.Role
 	e.Draws = e.Draws || other.Draws
 	e.Resets = e.Resets || other.Resets

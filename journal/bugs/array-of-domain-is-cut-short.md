@@ -8,6 +8,8 @@
 
 **Fix.** `castUncut` is the one stand-in for an assignment: in `VALUES`, `SET`, defaults and the fields of a row. An array of such a domain is cast to the array of its base type, and storing it applies the length. Where there is no such type, [a function assigns the value](row-value-shifts-time.md). The same closes the siblings: arrays of `bit` in a row, `ROW(s.*)`, a subquery's whole row, an array of a domain over an array, and a default that `COPY` computes.
 
-**Cost.** None. A parameter that is declared as an array of one domain over an array, and stored as an array of another, is still cast.
+**Parameters.** One that was declared as an array of one domain over an array, and stored as an array of another, was still cast, and `AUT` became `AU` (`parameter-of-nested-domain-is-cut`). It had been left out since the function would make text of a parameter that has no type. The steps of a program have all their types, so there it is assigned too. An `INSERT ... SELECT $1` that needs this now always runs as a program.
 
-**Tests.** `lengths.sql` and `TestAnArrayOfADomainIsNotCutAsAParameterOrADefault` in `test/sql`.
+**Cost.** None.
+
+**Tests.** `lengths.sql`, `TestAParameterOfANestedDomainIsNotCut` and `TestAnArrayOfADomainIsNotCutAsAParameterOrADefault` in `test/sql`.

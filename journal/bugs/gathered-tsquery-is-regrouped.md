@@ -20,10 +20,14 @@ The wrong guess was that the receiver would have to read the binary form, which 
 
 A call of that function for each such value.
 
-## Still open
+## Constants
 
 `tsquery-constant-is-regrouped`: Sluice gets a default or a view's definition from PostgreSQL as text, in which a constant has lost its parentheses already. So it has in a dump. The grouping is only in the stored tree's raw bytes, whose layout is internal, and reading those was not tried.
 
+Such text is printed again in half a dozen places, but all of it passes through `scope.KeepBindings`. That puts a doubtful constant in a call which raises 0A000. So only a statement that would compute the reprinted constant is refused. One that leaves the default or view to its shards is not, nor one that does not select that column.
+
+Refusing every constant with two operators was the first plan. Only a repeated `&` or `|` can be grouped in two ways, and both ways match the same documents, so the others pass, as does an operand of `@@`.
+
 ## Test
 
-`text_search_queries.sql` in `test/sql`. `TestCopyKeepsTheGroupsOfAComputedDefault` also shows what is open.
+`text_search_queries.sql` and `TestAStoredTsqueryConstantIsNeverRegrouped` in `test/sql`.

@@ -12,13 +12,11 @@
 
 **Cost.** Such a statement runs in a batch of its own, with a round trip to each shard that the transaction has reached. If it did set constraints, one to every other shard follows. A statement that is its whole transaction pays nothing, since its commit checks all.
 
-**What is open.**
+**What is open.** A handler cannot catch another shard's violation, which is found after the code has returned. The statement fails with that error.
 
-- A handler cannot catch another shard's violation, which is found after the code has returned. The statement fails with that error. Before, the code went on as if there were none.
-- A named constraint in a schema that the caller may not use is left out on the other shards. Failing there would break functions with `SECURITY DEFINER` that work today.
-- Within one statement, a trigger's deferral on one shard does not reach the rows that the statement writes on another.
+**Within one statement.** A trigger's deferral on one shard did not reach the rows that the statement wrote on another, and its check did not see them. PostgreSQL's answer depends on the order of the rows, which the shards do not share. Such code is now refused in `COPY`, and in a write across shards other than an `INSERT` of one row. `constraints.sql` had a case that passed only because the row that checks came first. It now expects the refusal.
 
-Three ways to follow a name in a closed schema were worked out, and none was built.
+**A closed schema.** A named constraint in a schema that the caller may not use was left out on the other shards. Three ways to follow a name in a closed schema were worked out, and none was built.
 
 | Way | Fault |
 | --- | --- |
@@ -26,6 +24,8 @@ Three ways to follow a name in a closed schema were worked out, and none was bui
 | Follow only `DEFERRED` so, which runs nothing | The usual function defers and then checks. The other shards would stay deferred, where today they end up right. |
 | Check `ALL` in a subtransaction, and keep only that constraint's error | Another's violation can come first and hide it, and the mode would not change. |
 
-Refusing such code was no choice: the usual function defers, writes one key's rows and returns, and always got right answers.
+Refusing such code was no choice: the usual function defers, writes one key's rows and returns, and always got right answers. Refusing a later write on another shard would stop two calls of it in one transaction.
+
+The first way is safe if the test goes by locks and not by names. Deferrable triggers are refused, and a foreign key's check changes to its table's owner. So only an exclusion constraint on an expression can run a user's code. A check of one can be waiting only if this transaction has written its table, and while it holds that lock nobody can add one. `sluice.set_closed_constraints` follows as the superuser, and refuses `IMMEDIATE` in that case alone. It drops the error's detail, since a forged note could otherwise read a key.
 
 **Tests.** `constraints.sql` in `test/sql`, and `TestSetConstraintsInAFunctionThatAlsoUsesATable` in `test/transactions`. `TestAHandlerOfAConstraintThatAnotherShardBreaks` is expected to fail.

@@ -19,12 +19,32 @@ func TestDistributingKeepsXMLDeclarations(t *testing.T) {
 
 func TestCopyKeepsTheGroupsOfAComputedDefault(t *testing.T) {
 	c := connect(t)
-	c.RunEach(`CREATE TABLE searches (k int, joined tsquery DEFAULT CASE WHEN random() < 2 THEN 'a'::tsquery && 'b & c' END,
-		constant tsquery DEFAULT CASE WHEN random() < 2 THEN 'a & (b & c)'::tsquery END)`, "SELECT create_reference_table('searches')")
+	c.RunEach(`CREATE TABLE searches (k int, joined tsquery DEFAULT CASE WHEN random() < 2 THEN 'a'::tsquery && 'b & c' END)`,
+		"SELECT create_reference_table('searches')")
 	defer c.Run("DROP TABLE searches")
 	if _, err := c.PgConn().CopyFrom(t.Context(), strings.NewReader("1\n"), "COPY searches (k) FROM STDIN"); err != nil {
 		t.Fatal(err)
 	}
 	c.Want("t", "SELECT joined = 'a & (b & c)' FROM searches")
-	testcluster.KnownBug(t, "tsquery-constant-is-regrouped", c.Run("SELECT constant = joined FROM searches") == "f")
+}
+
+func TestAStoredTsqueryConstantIsNeverRegrouped(t *testing.T) {
+	c := inSchema(t, "regrouped")
+	c.RunEach("CREATE DOMAIN wish AS tsquery DEFAULT CASE WHEN random() < 2 THEN 'a | (b | c)'::tsquery END",
+		`CREATE TABLE wishes (k int, own tsquery DEFAULT CASE WHEN random() < 2 THEN 'a & (b & c)'::tsquery END, typed wish,
+			many tsquery[] DEFAULT CASE WHEN random() < 2 THEN '{"a & (b & c)"}'::tsquery[] END)`,
+		"CREATE TABLE pages AS SELECT k, 'a b c'::tsvector AS words FROM generate_series(1, 9) k", "ALTER TABLE pages ADD q tsquery DEFAULT 'a & (b & c)'",
+		"SELECT create_reference_table('wishes'), create_distributed_table('pages', 'k')",
+		"CREATE VIEW counted AS SELECT count(*) AS n, 'a & (b & c)'::tsquery AS q FROM pages WHERE words @@ 'a & (b & c)'",
+		"CREATE VIEW equal AS SELECT count(*) FROM pages WHERE q = 'a & (b & c)'",
+		"CREATE VIEW listed AS SELECT k, 'a & (b & c)'::tsquery AS q FROM pages",
+		"CREATE MATERIALIZED VIEW kept AS SELECT 'a & (b & c)'::tsquery AS q", "REFRESH MATERIALIZED VIEW kept", "INSERT INTO pages VALUES (10), (11)")
+	c.Fails("0A000", "SELECT q FROM counted", "TABLE equal", "INSERT INTO wishes (typed, many) VALUES (NULL, NULL)",
+		"INSERT INTO wishes (own, many) VALUES (NULL, NULL)", "INSERT INTO wishes (own, typed) VALUES (NULL, NULL)")
+	_, err := c.PgConn().CopyFrom(t.Context(), strings.NewReader("1\n"), "COPY wishes (k) FROM STDIN")
+	testcluster.WantError(t, err, "0A000")
+	c.Want("9", "SELECT n FROM counted")
+	for _, relation := range []string{"pages", "listed", "kept"} {
+		c.Want("t", "SELECT bool_and(q = 'a & (b & c)') FROM %s", relation)
+	}
 }

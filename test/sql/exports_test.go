@@ -37,12 +37,3 @@ func TestAnExportThatCombinesShardsChecksItsOptions(t *testing.T) {
 	}
 	c.Want("9", "SELECT count(*) FROM exported")
 }
-
-func TestTheCurrentQueryOfASplitInsert(t *testing.T) {
-	c := connect(t)
-	c.Run("CREATE TABLE asked (k int, q text DEFAULT current_query()); SELECT create_distributed_table('asked', 'k')")
-	defer c.Run("DROP TABLE asked")
-	const insert = "INSERT INTO asked (k) VALUES (1), (2), (3), (4), (5), (6)"
-	c.Run(insert)
-	testcluster.KnownBug(t, "current-query-is-rewritten", c.Run("SELECT min(q) FROM asked") != insert)
-}

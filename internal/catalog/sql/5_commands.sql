@@ -158,7 +158,7 @@ BEGIN
     IF sluice.own_shard() <> 0 THEN
       PERFORM sluice.leave_series();
     ELSIF sluice.shard_count() > 1 AND filled @? '$[*] ? (@.Rewritten == true).Added[*].Number' THEN
-      PERFORM sluice.open_series(filled, coalesce(sluice.command_text(stack), current_query()), path);
+      PERFORM sluice.open_series(filled, coalesce(sluice.command_text(stack), sluice.backend_query()), path);
     END IF;
   END IF;
   INSERT INTO sluice.commands SELECT p.commands, jsonb_build_object('Tag', tag, 'SQL', sluice.command_text(stack), 'Tables', filled,

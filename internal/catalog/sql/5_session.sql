@@ -1,4 +1,4 @@
--- What only the gateway knows of a session: the settings that it enforces itself, and the ends of the connection. It sends them
+-- What only the gateway knows of a session: the settings that it enforces itself, the ends of the connection and the client's text. It sends them
 -- with the clock, to statements that may ask. As for nextval, the planner puts these bodies in place of the built-in functions.
 
 CREATE FUNCTION sluice.session_value(name text) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE
@@ -23,6 +23,21 @@ CREATE OR REPLACE FUNCTION pg_catalog.inet_client_addr() RETURNS inet LANGUAGE s
 CREATE OR REPLACE FUNCTION pg_catalog.inet_client_port() RETURNS integer LANGUAGE sql STABLE PARALLEL SAFE RETURN sluice.session_value('client port')::integer;
 CREATE OR REPLACE FUNCTION pg_catalog.inet_server_addr() RETURNS inet LANGUAGE sql STABLE PARALLEL SAFE RETURN sluice.session_value('server address')::inet;
 CREATE OR REPLACE FUNCTION pg_catalog.inet_server_port() RETURNS integer LANGUAGE sql STABLE PARALLEL SAFE RETURN sluice.session_value('server port')::integer;
+
+CREATE FUNCTION sluice.backend_query() RETURNS text LANGUAGE internal PARALLEL RESTRICTED AS 'current_query';
+
+-- A backend that is told nothing is not running a client's statement.
+CREATE FUNCTION sluice.client_query() RETURNS text LANGUAGE plpgsql PARALLEL RESTRICTED AS $$
+DECLARE
+  query pg_catalog.text := sluice.session_value('query');
+BEGIN
+  IF query IS NULL AND sluice.told(6) IS NOT NULL THEN
+    RAISE assert_failure USING SCHEMA = 'sluice', MESSAGE = 'current_query() cannot give a long statement to code that is only known at run time',
+      HINT = 'Call it outside EXECUTE, and pass its value on with USING.';
+  END IF;
+  RETURN coalesce(query, sluice.backend_query());
+END $$;
+CREATE OR REPLACE FUNCTION pg_catalog.current_query() RETURNS text LANGUAGE sql PARALLEL RESTRICTED RETURN sluice.client_query();
 
 -- A setting as pg_settings has it, with a duration in milliseconds.
 CREATE FUNCTION sluice.listed_setting(name text, unit text, backend text) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE

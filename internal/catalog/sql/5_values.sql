@@ -50,6 +50,13 @@ BEGIN
   RETURN stack[1];
 END $$;
 
+-- Stands around a constant of a default or view that may have lost those parentheses on its way through the gateway.
+CREATE FUNCTION sluice.refuse_regrouping(constant anyelement) RETURNS anyelement LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+BEGIN
+  RAISE feature_not_supported USING MESSAGE = pg_catalog.format('across shards, the stored constant %s could be grouped in another way', $1),
+    HINT = 'Build it with to_tsquery, or with the operators && and ||.';
+END $$;
+
 -- Reads a value of the sample's type with its input function, whatever casts there are from text. XML in it may be a fragment.
 CREATE FUNCTION sluice.read_value(written text, sample anyelement) RETURNS anyelement LANGUAGE plpgsql STABLE PARALLEL SAFE SET xmloption = content AS $$
 BEGIN

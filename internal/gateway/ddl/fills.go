@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	names "github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/sqltext"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
@@ -283,6 +284,8 @@ func (c *change) misfill(old, r *catalog.Relation) error {
 			return sqlerr.Unsupported("Use now() for the current time.", "the shards of %s would compute different values in USING", r.Name)
 		case early && (f.converts || f.column != nil && !f.column.Generated):
 			return sqlerr.Unsupported("Add the column in a statement of its own.", "no value can be kept from a column of %s that the same block has yet to settle", r.Name)
+		case c.differs(f) && names.LosesGroups(c.after, tree.Expr(f.expression)): // the repair would compute it from this text
+			return sqlerr.Unsupported("Build it with to_tsquery.", "a tsquery constant in %s could be grouped in another way", f.expression)
 		case early || c.differs(f):
 			unrepaired = append(unrepaired, f.number)
 		}

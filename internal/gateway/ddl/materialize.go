@@ -123,6 +123,9 @@ func (c *change) storedQuery(view *catalog.Relation) (*pg.Node, error) {
 		return nil, err
 	}
 	query := parsed[0].Stmt
+	if names.LosesGroups(c.after, query) {
+		return nil, sqlerr.Unsupported("Build it with to_tsquery.", "the query of %s has a tsquery constant that could be grouped in another way, and needs several shards", view.Name)
+	}
 	names.KeepBindings(c.after, c.Path, query)
 	return query, names.CheckBindings(c.after, c.Path, view, query)
 }

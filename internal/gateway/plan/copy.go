@@ -109,6 +109,9 @@ func (s source) copyIn(c *pg.CopyStmt) (Statement, error) {
 	if reached.addWrite(r.OID, catalog.Insert, nil); reached.transition && s.catalog.Shards > 1 {
 		return nil, errTransition(r.Name)
 	}
+	if a.setsConstraintsMidway() {
+		return nil, errConstraintsAcrossShards
+	}
 	if a.sets != nil {
 		return nil, sqlerr.Unsupported("Use INSERT.", "COPY cannot fire a trigger that changes a setting")
 	}

@@ -256,6 +256,9 @@ var errFillsParts = sqlerr.Unsupported("Give whole columns their values.", "this
 func (a *analysis) typeLiterals(from *scope.Query, columns []*catalog.Column) error {
 	for i, o := range from.Outputs {
 		if i < len(columns) && (tree.IsUntyped(o.Expr) || o.Expr.GetParamRef() != nil) {
+			if bare, cuts := a.catalog.CutsElements(columns[i].Type); cuts && bare == 0 && o.Expr.GetParamRef() != nil {
+				a.assignsParam = true
+			}
 			cast, err := a.castFor(tree.Detach(o.Expr), columns[i])
 			if err != nil {
 				return err

@@ -26,6 +26,8 @@ type analysis struct {
 	rewritten, foreign bool
 	// leavesNumbers says that an INSERT of several rows leaves a column to its sequence.
 	leavesNumbers bool
+	// assignsParam says that a parameter needs an assignment for which no cast can stand in, and so a known type.
+	assignsParam bool
 	// filled are the rights that it takes to spell out defaults, in tables that have grants on columns.
 	filled []physical.Right
 	// sets are the settings that its code may change, and setsOnCopies those that a reference table's may, on every shard alike.
@@ -128,6 +130,7 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	q.Parents, q.Advisory = a.namedParents(), a.transactionLock()
 	q.Rereads, q.StoresEarly = a.reach.Rereads && a.effect == shardwire.Reads, a.reach.StoresEarly
 	q.AsksSession, q.AsksRole, q.TimeParams = a.reach.Session, a.reach.Role || a.reach.Code, a.timeParams()
+	q.textUse = textUse(a.reach.Effects)
 	q.WritesInWith = q.Command == "SELECT" && slices.ContainsFunc(a.bound.Queries, func(q *scope.Query) bool { return q.Target != nil })
 	if q.ObjectParams, err = a.objectParams(); err != nil {
 		return nil, err
@@ -162,6 +165,9 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	if q.Sets, q.SetsOnCopies = catalog.AddSettings(a.sets, a.setsOnCopies), a.setsOnCopies != nil; q.Sets != nil {
 		q.Split = nil
 	}
+	if a.setsConstraintsMidway() {
+		q.Split = nil
+	}
 	if q.SetsConstraints = a.reach.SetsConstraints; q.SetsConstraints && len(a.reach.footprint) == 0 {
 		q.Access.Refers, q.Access.Keys.All = shardwire.AllTables, true // as for the statement itself
 	}
@@ -173,7 +179,7 @@ func (a *analysis) mustSpread() (bool, error) {
 	if everywhere, err := a.checkReferenceLocks(); everywhere || err != nil {
 		return everywhere, err
 	}
-	return a.filled != nil || slices.ContainsFunc(a.bound.Tables, a.locksCopies) || a.rewritten && a.takesViewsApart(a.node), nil
+	return a.filled != nil || a.assignsParam || slices.ContainsFunc(a.bound.Tables, a.locksCopies) || a.rewritten && a.takesViewsApart(a.node), nil
 }
 
 func (a *analysis) roams() bool {

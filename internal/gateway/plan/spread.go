@@ -245,6 +245,9 @@ func (b *builder) survey() error {
 	if b.sets != nil {
 		return errSetsAcrossShards
 	}
+	if b.setsConstraintsMidway() && len(valuesOf(b.node.GetInsertStmt())) != 1 {
+		return errConstraintsAcrossShards
+	}
 	if err := b.borrowFilled(); err != nil {
 		return err
 	}

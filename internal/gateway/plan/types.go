@@ -61,7 +61,7 @@ func (s source) castUncut(expr *pg.Node, oid uint32) (*pg.Node, error) {
 	switch {
 	case bare != 0:
 		return s.castTo(expr, bare)
-	case cuts && !tree.IsUntyped(expr) && expr.GetParamRef() == nil:
+	case cuts && s.hasOwnType(expr):
 		return s.assign(expr, oid)
 	case expr.GetRowExpr() == nil || !s.hasCutFields(oid):
 		return s.castTo(expr, oid)
@@ -88,6 +88,11 @@ func (s source) castUncut(expr *pg.Node, oid uint32) (*pg.Node, error) {
 		return s.castTo(tree.Expr("sluice.spell($1)", typed), oid)
 	}
 	return s.assign(typed, oid)
+}
+
+// hasOwnType reports whether an expression has its type wherever it stands. Only a Program's steps have all their parameters declared.
+func (s source) hasOwnType(expr *pg.Node) bool {
+	return !tree.IsUntyped(expr) && (s.spreads || expr.GetParamRef() == nil)
 }
 
 // hasCutFields reports whether a cast of an anonymous row to this type may cut a field.

@@ -38,7 +38,7 @@ func (s *session) declare(from *portal, d *plan.Declare) error {
 	if err != nil {
 		return err
 	}
-	cursor := &portal{name: d.Name, statement: st, bind: from.bind, hold: d.Hold}
+	cursor := &portal{name: d.Name, statement: st, text: from.text, bind: from.bind, hold: d.Hold}
 	var formats pgwire.Formats
 	if d.Binary {
 		formats = allBinary

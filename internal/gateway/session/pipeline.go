@@ -55,6 +55,7 @@ type workspace struct {
 	lastBound *portal
 	boundAt   int
 
+	told    clientText
 	sending layout
 	// invited says that the running COPY has asked for its input, and notices are those that it has raised.
 	invited bool
@@ -76,7 +77,7 @@ func (w *workspace) release() {
 	if cap(w.held) <= 64<<10 && len(w.shapes) <= 16 {
 		clear(w.parsed)
 		w.lastBound, w.last, w.sending, w.parsed = nil, step{}, layout{}, w.parsed[:0]
-		w.asked, w.confirmed, w.ended = false, false, false
+		w.asked, w.confirmed, w.ended, w.told = false, false, false, clientText{}
 		for _, p := range w.retired {
 			*p = portal{}
 		}
@@ -172,6 +173,7 @@ func (s *session) runSome(steps []step, alone, thenCommit bool) (done int, err e
 	// A row that cannot be converted must still be able to fail the transaction.
 	thenCommit = thenCommit && s.settings.Current.Charset == nil && s.tx.postponed == nil
 	s.startStatement(first.portal.statement.text, first.number)
+	s.work.speakFor(first.portal)
 	if err := s.locks.Confirm(); err != nil {
 		return 0, err
 	}
@@ -231,8 +233,8 @@ func (s *session) runTogether(steps []step, alone, thenCommit bool) (done int, e
 	w.batch = w.batch[:0]
 	notifies := false
 	for i := range steps {
-		// A step that must be planned again, or is refused, or may set constraints, has its turn after these.
-		if i > 0 && (!s.isCurrent(steps[i].portal.statement) || setsConstraints(steps[i].portal.statement.plan)) {
+		// A step that must be planned again, or is refused, or may set constraints or read its text, has its turn after these.
+		if i > 0 && (!s.isCurrent(steps[i].portal.statement) || setsConstraints(steps[i].portal.statement.plan) || s.needsOwnText(steps[i].portal)) {
 			break
 		}
 		// Notifications from different shards are in the order of their batches.

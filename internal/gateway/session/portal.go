@@ -20,6 +20,8 @@ import (
 type portal struct {
 	name      string
 	statement *statement
+	// text is what current_query() gives while it runs.
+	text string
 	// bind is the arguments of a Bind message. formats are the result formats among them.
 	bind    []byte
 	formats pgwire.Formats
@@ -46,11 +48,11 @@ type portal struct {
 func (w *workspace) newPortal(name string, st *statement) *portal {
 	n := len(w.spare)
 	if n == 0 {
-		return &portal{name: name, statement: st}
+		return &portal{name: name, statement: st, text: st.text}
 	}
 	p := w.spare[n-1]
 	w.spare = w.spare[:n-1]
-	p.name, p.statement = name, st
+	p.name, p.statement, p.text = name, st, st.text
 	return p
 }
 
@@ -170,6 +172,7 @@ func (s *session) start(p *portal, formats pgwire.Formats, portion int, pauses, 
 		args, _ := frontend.DecodeArguments(p.bind) // checked when it was bound
 		work.Bind = args.WithResultFormats(p.carried)
 	}
+	s.work.speakFor(p)
 	if err := cmp.Or(s.storeArrived(), s.admit(p.statement)); err != nil {
 		return err
 	}

@@ -50,6 +50,7 @@ func (s *session) run(p *portal, limit int, simple bool) error {
 		}
 	}
 	s.startStatement(p.statement.text, s.executed)
+	s.work.speakFor(p)
 	p.started = true
 	switch st := p.statement.plan.Statement.(type) {
 	case *plan.Fetch:

@@ -31,6 +31,9 @@ func (s *session) admit(st *statement) error {
 		tx.queried, tx.first = true, cat
 	}
 	s.noteDraws(st.plan)
+	if st.plan.TextUse() == plan.UsesText {
+		s.work.told.used = true
+	}
 	if mayWrite(st.plan) {
 		tx.writes++
 	}

@@ -81,6 +81,7 @@ func (s *session) runScript() error {
 		}
 		s.spent = s.spent || s.usesID(st)
 		p := s.work.newPortal("", st)
+		p.text = s.script.text
 		s.work.retire(p)
 		if st.shape != nil {
 			p.bind = textBind(st.shape.Values, nil)

@@ -7,8 +7,29 @@ import (
 	"strconv"
 
 	"github.com/sluicedb/sluice/internal/catalog/routine"
+	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/pgwire"
 )
+
+// shortText is the longest statement that shards are told on the mere chance that its code calls current_query().
+// Each call of now() there copies all that they were told.
+const shortText = 8 << 10
+
+// clientText is what current_query() gives: the whole of a Query message, or the text of a Parse.
+type clientText struct {
+	text string
+	// used says that code is known to ask for it.
+	used bool
+}
+
+// speakFor makes p's text the one that shards are told.
+func (w *workspace) speakFor(p *portal) { w.told = clientText{text: p.text} }
+
+// needsOwnText reports whether p cannot be sent along with the running statement.
+func (s *session) needsOwnText(p *portal) bool {
+	mayUse := p.statement.plan.TextUse() != plan.IgnoresText || len(s.env.Catalog.Temporary) > 0 // whose defaults are not known
+	return mayUse && p.text != s.work.told.text
+}
 
 // Session returns what sluice.session_value reads on a shard.
 func (h host) Session() string {
@@ -23,6 +44,9 @@ func (h host) Session() string {
 	}
 	if pid := h.locks.Backend(); pid != "" {
 		values["lock keeper"] = pid
+	}
+	if told := h.work.told; told.used || len(told.text) <= shortText {
+		values["query"] = told.text
 	}
 	text, _ := json.Marshal(values) // strings always encode
 	return hex.EncodeToString(text)

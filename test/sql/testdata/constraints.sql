@@ -125,7 +125,11 @@ ROLLBACK TO a
 SELECT peeks(1)
 INSERT INTO label SELECT generate_series(2, 9), 2
 ROLLBACK TO a
-INSERT INTO crate SELECT generate_series(1, 9), 3
+refused: INSERT INTO crate SELECT generate_series(1, 9), 3
+ROLLBACK TO a
+refused: INSERT INTO crate VALUES (2, 3), (3, 3), (4, 3), (5, 3), (1, 3)
+ROLLBACK TO a
+INSERT INTO crate VALUES ((random() * 0)::int + 1, 3)
 ROLLBACK TO a
 SELECT closes(1)
 error: INSERT INTO label SELECT generate_series(2, 9), 2
@@ -170,7 +174,11 @@ ROLLBACK TO a
 SELECT peeks(1)
 INSERT INTO label SELECT generate_series(2, 9), 2
 ROLLBACK TO a
-INSERT INTO crate SELECT generate_series(1, 9), 3
+refused: INSERT INTO crate SELECT generate_series(1, 9), 3
+ROLLBACK TO a
+refused: INSERT INTO crate VALUES (2, 3), (3, 3), (4, 3), (5, 3), (1, 3)
+ROLLBACK TO a
+INSERT INTO crate VALUES ((random() * 0)::int + 1, 3)
 ROLLBACK TO a
 SELECT closes(1)
 error: INSERT INTO label SELECT generate_series(2, 9), 2
@@ -199,6 +207,28 @@ BEGIN
 SET LOCAL ROLE constraints_caller
 SELECT links()
 COMMIT
+CREATE TABLE constraints_closed.seat (k int, n int, CONSTRAINT taken UNIQUE (k, n) DEFERRABLE)
+sluice: SELECT create_distributed_table('constraints_closed.seat', 'k')
+CREATE FUNCTION sits(key int) RETURNS void LANGUAGE sql SECURITY DEFINER AS 'INSERT INTO constraints_closed.seat VALUES (key, 1)'
+CREATE FUNCTION relaxes() RETURNS void LANGUAGE sql SECURITY DEFINER SET search_path = constraints_closed AS 'SET CONSTRAINTS taken DEFERRED'
+CREATE FUNCTION insists() RETURNS void LANGUAGE sql SECURITY DEFINER AS 'SET CONSTRAINTS constraints_closed.taken IMMEDIATE'
+BEGIN
+SET LOCAL ROLE constraints_caller
+SELECT relaxes()
+SAVEPOINT seated
+SELECT sits(1), sits(1)
+error: SELECT insists()
+ROLLBACK TO seated
+SELECT sits(2), sits(2)
+error: SELECT insists()
+ROLLBACK TO seated
+SELECT sits(3), sits(3)
+error: SELECT insists()
+ROLLBACK TO seated
+SELECT sits(4), sits(4)
+error: SELECT insists()
+ROLLBACK TO seated
+ROLLBACK
 
 -- Blocks with DDL.
 BEGIN

@@ -15,7 +15,7 @@ import (
 // PostgreSQL stores a view or a default with its names resolved. The catalog has it as text that qualifies
 // all names but PostgreSQL's own, and a shard looks those up anew, among whatever its user has in sight.
 
-// KeepBindings qualifies each name in a stored definition that could now be taken for something else.
+// KeepBindings qualifies each name in a stored definition that could now be taken for something else, and bars the constants that could.
 func KeepBindings(cat *catalog.Catalog, path catalog.Path, definition *pg.Node) {
 	isType := func(name string) bool { return cat.Type(path, "", name) != nil || cat.IsTemporary("", name) }
 	isFunction := func(name string) bool { // a call may also be a cast
@@ -24,6 +24,7 @@ func KeepBindings(cat *catalog.Catalog, path catalog.Path, definition *pg.Node) 
 	isOperator := func(name string) bool { return cat.OperatorFunctions(path, "", name) != nil }
 	// The catalog does not list collations and the like.
 	preceded := slices.Index(path, "pg_catalog") > 0 || len(cat.Temporary) > 0
+	barAmbiguousQueries(cat, definition)
 	qualifyRelations(definition, nil)
 	tree.Each(definition, func(t *pg.TypeName) { qualify(&t.Names, isType) })
 	tree.Each(definition, func(c *pg.CollateClause) { qualify(&c.Collname, func(string) bool { return preceded }) })
