@@ -64,7 +64,7 @@ var plantedBugs = []plantedBug{{
 	twoShards, []history.Check{history.LostWrite},
 }, {
 	"a write to a reference table stops at shard 0",
-	"internal/gateway/execute/program.go", "parts.rest = append(parts.rest, e.part(s, t))", "continue",
+	"internal/gateway/execute/copies.go", "c.rest = append(c.rest, e.part(s, t))", "continue",
 	twoShards, []history.Check{history.Copies},
 }, {
 	"a statement that waited for a table's lock goes on under the new schema",

@@ -1,6 +1,8 @@
 package execute
 
 import (
+	"slices"
+
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -12,7 +14,7 @@ func (r *Run) access(q *plan.Query, step *physical.Step) shardwire.Access {
 	if step != q.Whole {
 		access.Pointed, access.Blind, access.Steady = false, access.Blind || step.Blind, step.Steady
 		access.Keys.All = access.Keys.All || step.AnyKey
-		if !access.Blind && r.env.Txn.ReadsCommitted() { // commits are held back on what later steps read
+		if !access.Blind && r.env.txn.ReadsCommitted() { // commits are held back on what later steps read
 			access.Reads &^= step.Unread
 		}
 		if step.Effect == shardwire.Reads {
@@ -44,7 +46,7 @@ func (r *Run) namedRows(named []*plan.Turn) (rows []shardwire.Row) {
 // effect returns the Effect to send with a step that may run on a branch. A read imports its snapshot and keeps it, so code that is to see
 // later commits runs as a write does. One that pauses would then keep the transaction's other statements from its shard.
 func (r *Run) effect(j *job, q *plan.Query, step *physical.Step) shardwire.Effect {
-	if q.Rereads && !j.statement.Pauses && r.env.Txn.ReadsCommitted() {
+	if q.Rereads && !j.statement.Pauses && r.env.txn.ReadsCommitted() {
 		return shardwire.Writes
 	}
 	return step.Effect
@@ -56,4 +58,14 @@ func (t target) accessFor(access shardwire.Access) shardwire.Access {
 		access.Keys = t.keys
 	}
 	return access
+}
+
+// effect returns the Effect to send with a step. A branch shares other steps' snapshot only by holding back commits, which is worth it only for code that polls.
+func (e *execution) effect(step *physical.Step) shardwire.Effect {
+	_, explains := e.job.statement.Plan.Statement.(*plan.Explain) // which runs a step twice
+	bars := func(s *physical.Step) bool { return s != step && !s.Blind && !step.Polls }
+	if len(e.steps) == 1 || !step.Blind && !explains && !slices.ContainsFunc(e.stages, stage.overlaps) && !slices.ContainsFunc(e.steps, bars) {
+		return e.run.effect(e.job, e.query, step)
+	}
+	return step.Effect
 }

@@ -20,11 +20,6 @@ import (
 // minAhead is the number of statements from which that pays for its savepoint.
 const minAhead = 3
 
-// evaluatesRows reports whether steps are those of such an INSERT. Neither reads a table.
-func evaluatesRows(steps []*physical.Step) bool {
-	return len(steps) == 2 && steps[0].Blind && steps[1].Blind && steps[1].Deal != nil && steps[1].Deal.OfValues
-}
-
 // alike returns the next statement, and those after it that differ only in their parameters.
 func (r *Run) alike() []Statement {
 	rest := r.statements[r.unsent:]
@@ -41,7 +36,7 @@ func (r *Run) alike() []Statement {
 // If any fails, each is left to run alone, so that the error comes in its place.
 func (r *Run) lookAhead(e *execution) error {
 	own := e.job.statement
-	if _, tried := r.ahead[own]; tried || !e.query.Access.NoCode || !evaluatesRows(e.steps) {
+	if _, tried := r.ahead[own]; tried || !e.query.Access.NoCode || e.values == nil {
 		return nil
 	}
 	alike := r.alike()
@@ -49,7 +44,7 @@ func (r *Run) lookAhead(e *execution) error {
 		return nil
 	}
 	const savepoint = "rows ahead"
-	t := r.env.Txn
+	t := r.env.txn
 	if err := t.Savepoint(savepoint); err != nil {
 		return err
 	}
@@ -75,7 +70,8 @@ func (r *Run) lookAhead(e *execution) error {
 func (r *Run) evaluateAll(like *execution, statements []Statement) ([]*execution, error) {
 	all, parts := make([]*execution, len(statements)), make([]*partSet, len(statements))
 	for i := range statements {
-		all[i] = &execution{run: r, job: like.job, query: like.query, steps: like.steps, tables: []*table{new(table)}}
+		all[i] = new(*like)
+		all[i].tables = []*table{new(table)}
 		err := cmp.Or(r.params.parse(statements[i].Bind), all[i].checkDateStyle(like.steps[0]))
 		if err == nil {
 			parts[i], err = all[i].addStep(like.steps[0], nil)
@@ -94,6 +90,19 @@ func (r *Run) evaluateAll(like *execution, statements []Statement) ([]*execution
 	}
 	return all, nil
 }
+
+// resumeAhead returns the execution that lookAhead has begun for a statement.
+// It returns nil if that still takes round trips, and the statement is not the first of its batch.
+func (r *Run) resumeAhead(j *job, first bool) *execution {
+	e := *r.ahead[j.statement] // a statement that turns out not to fit into its batch is started again
+	if e.job, e.joined = j, false; !first && !e.tables[0].readsKeys(e.values) {
+		return nil
+	}
+	return &e
+}
+
+// ranAhead reports whether lookAhead has run the first step.
+func (e *execution) ranAhead() bool { return e.values != nil && len(e.tables) > 0 }
 
 // readsKeys reports whether the gateway can deal out a table's rows without asking a backend.
 func (t *table) readsKeys(deal *physical.Deal) bool {

@@ -133,16 +133,3 @@ func (e *execution) statementWith(step *physical.Step, results pgwire.Formats, v
 	p.values = values
 	return e.statement(step, e.tables, results)
 }
-
-// addDivided appends an INSERT of unnested arrays for each shard that gets rows.
-func (e *execution) addDivided() (*partSet, error) {
-	parts := e.newParts(e.division.owners)
-	for _, t := range e.division.targets {
-		s, err := e.statementWith(e.query.Whole, e.run.params.resultFormats, e.division.values[t.shard])
-		if err != nil {
-			return nil, err
-		}
-		e.addPart(parts, s, t)
-	}
-	return parts, nil
-}

@@ -15,15 +15,59 @@ import (
 
 var rowSeed = maphash.MakeSeed()
 
+// everyCopy runs a step on each shard's copy of a reference table.
+type everyCopy struct{ *physical.Copies }
+
+func (everyCopy) action() string     { return "Write every copy" }
+func (everyCopy) allowsCursor() bool { return false }
+
+func (d everyCopy) add(e *execution, step *physical.Step, results pgwire.Formats) (*partSet, error) {
+	if d.Compared != nil && d.Compared.Hashes {
+		results = withTextColumn(results)
+	}
+	s, err := e.statement(step, e.tables, results)
+	if err == nil {
+		err = e.checkClockParams(step)
+	}
+	if err != nil {
+		return nil, err
+	}
+	parts := e.newParts(nil)
+	c := &copies{parts: parts, compared: d.Compared}
+	for i, t := range e.run.resolve(&step.Route) {
+		// Writers of a reference table queue on shard 0, so that they do not deadlock across shards.
+		// At READ COMMITTED the copies share a snapshot only if they start together.
+		if i > 0 && !e.run.env.txn.ReadsCommitted() {
+			c.rest = append(c.rest, e.part(s, t))
+		} else {
+			e.addPart(parts, s, t)
+		}
+	}
+	parts.copies, c.scans = c, e.scans(d.Compared, s.Access)
+	return parts, nil
+}
+
+// mayDiffer reports whether the copies' rows or counts could differ. ON CONFLICT sees past any snapshot.
+func (d everyCopy) mayDiffer(e *execution, step *physical.Step) bool {
+	upserts := e.query.Command == "INSERT" && !step.Blind
+	return e.run.env.Catalog.Shards > 1 && (d.Compared != nil || upserts || e.run.env.txn.ReadsCommitted())
+}
+
 // copies gives shard 0's rows, and then sees the write through on the other shards.
 type copies struct {
 	parts *partSet
-	ended bool
+	// rest are the parts that wait until shard 0 has finished, and scans are those of the Comparison.
+	rest, scans []txn.Statement
+	compared    *physical.Comparison
+	ended       bool
 	// sum covers the rows that shard 0 wrote, in whatever order.
 	sum    uint64
 	out    []byte
 	values [][]byte
 }
+
+// continues reports whether it sends further batches.
+func (c *copies) continues() bool { return c.rest != nil || c.scans != nil }
 
 func (c *copies) Next() ([]byte, error) {
 	p := c.parts
@@ -45,10 +89,11 @@ func (c *copies) Next() ([]byte, error) {
 	c.ended = true
 	r, others := p.run, partSet{run: p.run, from: p.from + 1, to: p.to}
 	var err error
-	if p.rest != nil {
+	if c.rest != nil {
 		if err = r.endBatch(); err == nil {
-			r.parts, others.from, others.to = append(r.parts, p.rest...), 0, len(p.rest)
-			err = r.send(txn.Batch{More: p.more || p.scans != nil})
+			r.queue(c.rest...)
+			others.from, others.to = 0, len(c.rest)
+			err = r.send(txn.Batch{More: p.more || c.scans != nil})
 		}
 	}
 	sums := make([]uint64, others.to)
@@ -65,13 +110,13 @@ func (c *copies) Next() ([]byte, error) {
 		if !bytes.Equal(r.batch.Tag(i), p.tag) {
 			err = difference(true)
 		} else if sums[i] != c.sum {
-			err = difference(p.compared.Races)
+			err = difference(c.compared.Races)
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	return nil, r.compareScans(p.compared, p.scans, p.more)
+	return nil, r.compareScans(c.compared, c.scans, p.more)
 }
 
 // difference returns the error for copies that differ, which may be for a concurrent commit.
@@ -104,7 +149,7 @@ func (r *Run) compareScans(c *physical.Comparison, scans []txn.Statement, more b
 	}
 	err := r.endBatch()
 	if err == nil {
-		r.parts = append(r.parts, scans...)
+		r.queue(scans...)
 		err = r.send(txn.Batch{More: more})
 	}
 	rows := make([][]byte, len(scans))
@@ -130,7 +175,7 @@ func (r *Run) compareScans(c *physical.Comparison, scans []txn.Statement, more b
 
 // take adds the hashes that end a copy's rows to its sum, and returns the messages without them.
 func (c *copies) take(messages []byte, sum *uint64) []byte {
-	compared := c.parts.compared
+	compared := c.compared
 	if compared == nil || !compared.Hashes {
 		return messages
 	}

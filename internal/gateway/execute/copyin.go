@@ -57,7 +57,7 @@ func (r *Run) addCopyIn(j *job, p *plan.CopyIn) (err error) {
 	if _, err := r.x.describe(&r.env, probe, nil); err != nil {
 		return withoutPosition(err)
 	}
-	r.env.Txn.Record()
+	r.env.txn.Record()
 	c.sight.copySees = p.Sees || p.Seeing != nil
 	j.result, j.continues = c, true
 	defer func() { j.changed = err == nil }()
@@ -287,7 +287,7 @@ func (c *copyIn) Open(shards []int) error {
 	s := txn.Statement{Statement: shardwire.Statement{SQL: c.sql, Effect: c.plan.Effect, Access: c.plan.Access, Options: shardwire.CopiesIn | shardwire.Once}}
 	for i, shard := range shards {
 		c.partOf[shard] = i
-		r.parts = append(r.parts, c.part(s, target{shard: shard, keys: shardwire.Keys{All: true}}))
+		r.queue(c.part(s, target{shard: shard, keys: shardwire.Keys{All: true}}))
 	}
 	return r.send(txn.Batch{More: true, CopySees: c.sight.copySees})
 }

@@ -69,7 +69,7 @@ func (c *copyIn) lockTable() error {
 		{SQL: "SELECT WHERE false"}, // a description alone begins no transaction
 	} {
 		s.Effect, s.Access = shardwire.Writes, access
-		r.parts = append(r.parts, c.part(txn.Statement{Statement: s}, all))
+		r.queue(c.part(txn.Statement{Statement: s}, all))
 	}
 	if err := r.send(txn.Batch{More: true}); err != nil {
 		return err

@@ -46,11 +46,11 @@ func (c *copyIn) planSight(config *copyin.Config, fixed []*catalog.Column) {
 			s.copySees = true
 		}
 	}
-	if env.Txn.ReadsCommitted() {
+	if env.txn.ReadsCommitted() {
 		s.steps = s.copySees && (s.defaultsSee || fixedSee || s.turns) || s.defaultsSee && fixedSee
 		s.copySees = s.copySees || s.steps
 	}
-	config.OneRound = !c.plan.InTurns || s.copySees && env.Txn.ReadsCommitted()
+	config.OneRound = !c.plan.InTurns || s.copySees && env.txn.ReadsCommitted()
 	computes := config.Filled != nil || config.KeyHasDefault && config.Format.Default != nil
 	// In mid-round keys are read outside the transaction, where a role that it has made does not exist.
 	if config.OneRound && (computes || env.Catalog.Private) {
@@ -69,7 +69,7 @@ func (s *copySight) dropStage() {
 func (c *copyIn) beginStep(more bool) (sent func()) {
 	r := c.run
 	if !c.sight.steps {
-		c.joined = c.joined && (c.plan.Access.Blind || !r.env.Txn.ReadsCommitted())
+		c.joined = c.joined && (c.plan.Access.Blind || !r.env.txn.ReadsCommitted())
 	} else if more {
 		for shard := range r.env.Catalog.Shards {
 			r.later = append(r.later, txn.Statement{Shard: shard, Statement: shardwire.Statement{Effect: c.plan.Effect, Access: c.plan.Access}})
@@ -119,7 +119,7 @@ func (c *copyIn) endSight() error {
 		return err
 	}
 	r := c.run
-	r.parts = append(r.parts, c.part(txn.Statement{Statement: onBranch("SELECT WHERE false")}, target{}))
+	r.queue(c.part(txn.Statement{Statement: onBranch("SELECT WHERE false")}, target{}))
 	if err := r.send(txn.Batch{}); err != nil {
 		return err
 	}

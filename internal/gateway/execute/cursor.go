@@ -3,7 +3,6 @@ package execute
 import (
 	"crypto/rand"
 	"math"
-	"slices"
 	"strconv"
 
 	"github.com/sluicedb/sluice/internal/gateway/plan"
@@ -35,27 +34,23 @@ var ErrLocksAhead = sqlerr.Unsupported("Fetch all rows at once, add a LIMIT, or 
 // needsCursor reports whether a statement may lock more rows than its first portion has.
 func needsCursor(s *Statement, q *plan.Query) bool { return s.Pauses && q.Locking > s.Portion }
 
-// canDeclare reports whether the last step's rows can be taken one shard after another, and at any later time.
-func (e *execution) canDeclare() bool {
-	last := len(e.steps) - 1
-	step := e.steps[last]
-	// Earlier steps run to their end, so they may only gather rows for one shard to finish.
-	gathers := !step.Route.All && step.Route.Keys == nil && step.Within == nil && step.Deal == nil && step.Fold == nil &&
-		!slices.ContainsFunc(e.steps[:last], func(s *physical.Step) bool { return s.Effect != shardwire.Reads })
-	// At READ COMMITTED, cursors on several shards share no snapshot, and would pass over a row that moves to another key.
-	oneKey := !step.Route.All && len(step.Route.Keys) <= 1 && (step.Route.Keys == nil || !step.Route.Keys[0].Array)
-	return (last == 0 || gathers) && !step.Copies && step.Order == nil && step.Limit == nil && step.Offset == nil && (oneKey || !e.run.env.Txn.ReadsCommitted())
-}
-
-func (e *execution) declare() (result, error) {
-	r, c, last := e.run, &declared{execution: e, name: sqltext.Quote(rand.Text())}, len(e.steps)-1
-	for i := range last {
-		if err := e.runEarlier(i); err != nil {
-			return nil, err
+// cursorStep returns the step to declare cursors on, or nil if some operation of the statement does not allow that.
+func (e *execution) cursorStep() *physical.Step {
+	for _, s := range e.stages {
+		if !s.allowsCursor() {
+			return nil
 		}
 	}
+	return e.ending.cursorStep(e)
+}
+
+func (e *execution) declare(step *physical.Step) (result, error) {
+	r, c := e.run, &declared{execution: e, name: sqltext.Quote(rand.Text())}
+	if err := e.runStages(); err != nil {
+		return nil, err
+	}
 	e.prefix, e.job.continues = "DECLARE "+c.name+" NO SCROLL CURSOR FOR ", true
-	parts, err := e.addStep(e.steps[last], nil)
+	parts, err := e.addStep(step, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -64,7 +59,7 @@ func (e *execution) declare() (result, error) {
 	}
 	c.left = append(c.left, r.parts...)
 	// PostgreSQL plans a cursor for a fast start, but a portal for all its rows. The plan decides which rows' functions run.
-	forPortal := last == 0 && e.job.statement.Portion > 0
+	forPortal := len(e.stages) == 0 && e.job.statement.Portion > 0
 	if forPortal {
 		if err := c.planFor("1"); err != nil {
 			return nil, err
@@ -135,8 +130,9 @@ func (c *declared) command(sql string) txn.Statement {
 func (c *declared) startFetch() error {
 	c.asked, c.wanted = min(max(1, c.wanted), math.MaxInt32), 0
 	parts := c.newParts(nil)
-	c.run.parts, parts.to = append(c.run.parts, c.command("FETCH "+strconv.FormatInt(c.asked, 10)+" FROM ")), 1
-	rows, err := c.finish(&physical.Step{}, parts)
+	c.run.queue(c.command("FETCH " + strconv.FormatInt(c.asked, 10) + " FROM "))
+	parts.to++
+	rows, err := c.finish(new(physical.Output), parts)
 	if err != nil {
 		return err
 	}

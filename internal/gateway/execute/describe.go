@@ -10,7 +10,6 @@ import (
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
-	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
@@ -129,12 +128,12 @@ func (x *Executor) askFirstOrStandIn(env *Env, question func(shard int) shardwir
 		rows, err = x.askDescription(env, 0, question(0))
 		return 0, rows, err
 	}
-	started := env.Txn.Started()
+	started := env.txn.Started()
 	err = x.cluster.AskFirstOrStandIn(env.Context, env.anyShard(), func(ctx context.Context, asked int) (err error) {
 		switch shard = asked; {
 		case !started:
 			rows, _, err = x.cluster.ReadWithin(ctx, env.Patience, shard, env.outside(question(shard)))
-		case !env.Txn.Reached(shard): // a transaction cannot take back a question, so the shard first shows that it answers
+		case !env.txn.Reached(shard): // a transaction cannot take back a question, so the shard first shows that it answers
 			ctx, cancel := context.WithTimeout(ctx, env.Patience)
 			defer cancel()
 			nothing := shardwire.Statement{SQL: "SELECT", Access: shardwire.Harmless.OnlyCatalogs()}
@@ -151,37 +150,11 @@ func (x *Executor) askFirstOrStandIn(env *Env, question func(shard int) shardwir
 // askDescription goes through a transaction that has started: it may
 // have made the tables, or hold locks that another would wait for.
 func (x *Executor) askDescription(env *Env, shard int, statement shardwire.Statement) (rows []byte, err error) {
-	if !env.Txn.Started() {
+	if !env.txn.Started() {
 		rows, _, err = x.cluster.ReadWithin(env.Context, env.Patience, shard, env.outside(statement))
 		return rows, err
 	}
 	return env.Ask(shard, statement)
-}
-
-// Ask runs a statement that reads no table in the transaction, and returns its messages but for the tag.
-func (e *Env) Ask(shard int, statement shardwire.Statement) ([]byte, error) {
-	return e.askUnder(e.Catalog.Version, shard, statement)
-}
-
-// AskUnderAnySchema is Ask for a statement that rests on nothing in the catalog.
-func (e *Env) AskUnderAnySchema(shard int, statement shardwire.Statement) ([]byte, error) {
-	return e.askUnder(0, shard, statement)
-}
-
-func (e *Env) askUnder(schema uint64, shard int, statement shardwire.Statement) (rows []byte, err error) {
-	statement.Access.Blind, statement.Access.Lockless = true, true
-	run, err := e.Txn.Send(txn.Batch{Statements: []txn.Statement{{Statement: statement, Shard: shard}}, Schema: schema})
-	if err != nil {
-		return nil, err
-	}
-	defer run.Close()
-	for {
-		more, err := run.Next(0)
-		if more == nil || err != nil {
-			return rows, err
-		}
-		rows = append(rows, more...)
-	}
 }
 
 func decodeDescription(rows []byte) (d Description, err error) {

@@ -1,14 +1,15 @@
 // Package execute runs planned statements in a transaction, and yields their results on demand.
 //
 // It binds keys from parameters, sends consecutive statements to their shards
-// together, and combines the shards' rows: concatenated, merged (package merge), or gathered as
+// together, and combines the shards' rows: concatenated, merged (package operator), or gathered as
 // the parameters of a later step. It evaluates no expression itself, and only adds up and compares integers.
 //
 // Rows stay raw PostgreSQL messages throughout, and none costs an allocation.
 // Only gathered rows are kept whole, within MaxGather. Clients see shard 0's OIDs alone.
 //
 // A Run (run.go) cuts statements into batches. Each query is routed (query.go, route.go) or else runs
-// its Program step by step (program.go, gather.go), and its shards' parts become one result (parts.go).
+// its Program, of which each operation is a type (stage.go, dispatch.go). All parts
+// leave by one route (send.go), and the shards' answers become one result (parts.go).
 //
 // An Executor is shared. An Env and its Runs belong to one session's goroutine,
 // which also commits, replays, and plans again after txn.ErrStaleSchema.
@@ -48,7 +49,7 @@ func New(cluster *shards.Cluster) *Executor { return &Executor{cluster: cluster}
 
 // Env is a session as statements see it. Keep one for the session's life, and update its fields.
 type Env struct {
-	Txn *txn.Txn
+	txn transaction
 	// Catalog is the one that the statements were planned with.
 	Catalog *catalog.Catalog
 	// First, if not nil, is the catalog that a REPEATABLE READ transaction began with, or its own
@@ -69,6 +70,11 @@ type Env struct {
 
 	// near is one more than the shard last used alone, or zero.
 	near int
+}
+
+// NewEnv returns the Env of a session whose transactions run in t.
+func NewEnv(t *txn.Txn, role string, host Host) Env {
+	return Env{txn: onShards{t}, Role: role, Host: host}
 }
 
 // anyShard picks a shard for work that any can do: the last one used, where the transaction may already be.

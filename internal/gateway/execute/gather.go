@@ -1,13 +1,9 @@
 package execute
 
 import (
-	"cmp"
-	"strconv"
-
 	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
-	"github.com/sluicedb/sluice/internal/shardkey"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
@@ -23,52 +19,32 @@ const (
 	plannedRows = 500
 )
 
-// table holds gathered rows in text format, as an array for each column.
-type table struct {
-	columns []array
-	rows    int
+// gather runs a physical.Gather.
+type gather struct{ *physical.Gather }
+
+func (g gather) run(e *execution) error {
+	if e.ranAhead() {
+		return nil
+	}
+	if err := e.checkDateStyle(g.Step); err != nil {
+		return err
+	}
+	if e.checksGuesses && g.Guess {
+		e.guessLimit = e.run.gathered + maxGuess
+		defer func() { e.guessLimit = 0 }()
+	}
+	return e.gather(g.Step, e.after(g.Step))
 }
 
-func (t *table) column(i int) *array {
-	for len(t.columns) <= i {
-		t.columns = append(t.columns, array{})
-	}
-	return &t.columns[i]
-}
-
-func (t *table) add(row [][]byte) {
-	for i, value := range row {
-		t.column(i).add(value)
-	}
-	t.rows++
-}
-
-// divide returns each shard's rows, given each row's shard.
-func (t *table) divide(owners []int, shards int) []table {
-	shares := make([]table, shards)
-	for i := range t.columns {
-		rest := t.columns[i].elements()
-		for _, shard := range owners {
-			var value []byte
-			value, rest, _ = pgwire.CutValue(rest)
-			shares[shard].column(i).add(value)
-		}
-	}
-	for _, shard := range owners {
-		shares[shard].rows++
-	}
-	return shares
-}
+func (g gather) explain(x *explainer) error { return x.showGathered(g.Step) }
+func (g gather) allowsCursor() bool         { return g.Step.Effect == shardwire.Reads }
+func (gather) overlaps() bool               { return false }
 
 // gather runs a step in a batch of its own, and keeps its rows.
 func (e *execution) gather(step *physical.Step, later []*physical.Step) error {
 	e.run.later = e.announce(later)
 	defer func() { e.run.later = nil }()
 	gathered := new(table)
-	if e.checksGuesses && step.Guess {
-		e.guessLimit = e.run.gathered + maxGuess
-		defer func() { e.guessLimit = 0 }()
-	}
 	parts, err := e.addStep(step, nil)
 	if err == nil {
 		err = e.drain(parts, gathered.add)
@@ -87,68 +63,21 @@ func (e *execution) announce(steps []*physical.Step) (parts []txn.Statement) {
 		if step.Afresh {
 			break
 		}
-		if step.Blind || !e.run.env.Txn.ReadsCommitted() {
+		if step.Blind || !e.run.env.txn.ReadsCommitted() {
 			continue
 		}
 		route, effect := step.Route, step.Effect
 		if step.Polls {
 			effect = e.effect(step)
 		}
-		route.All = route.All || step.Deal != nil && !step.Deal.AndRoute
+		if d, ok := step.Dispatch.(*physical.Deal); ok && !d.AndRoute {
+			route.All = true // its rows are not known yet
+		}
 		for _, t := range e.run.resolve(&route) {
 			parts = append(parts, txn.Statement{Shard: t.shard, Statement: shardwire.Statement{Effect: effect, Access: t.accessFor(e.run.access(e.query, step))}})
 		}
 	}
 	return parts
-}
-
-// pour is gather for the source of an INSERT, whose rows need not fit in memory. It inserts
-// all but the last piece, which it leaves as the source's table, and returns how many rows that took.
-func (e *execution) pour(source, insert *physical.Step) (inserted int64, err error) {
-	if err := e.checkDateStyle(source); err != nil {
-		return 0, err
-	}
-	r := e.run
-	reader, parts, err := e.open(source, nil)
-	defer func() { err = cmp.Or(err, reader.endBatch()) }()
-	if err != nil {
-		return 0, err
-	}
-	e.tables = append(e.tables, nil)
-	for rows := (&piece{rows: parts.rows(true)}); ; rows.size = 0 {
-		gathered, before := new(table), r.gathered
-		e.tables[len(e.tables)-1] = gathered
-		if err := e.each(rows, gathered.add); err != nil {
-			return 0, err
-		}
-		if e.job.changed = e.job.changed || source.Effect != shardwire.Reads; rows.size < pieceSize {
-			return inserted, nil
-		}
-		e.job.changed = true
-		dealt, err := e.addDealt(insert, nil)
-		if err == nil {
-			err = e.drain(dealt, func([][]byte) {})
-		}
-		if err != nil {
-			return 0, err
-		}
-		inserted += dealt.count
-		r.release(before)
-	}
-}
-
-// piece ends once pieceSize bytes have passed, and goes on when size is reset.
-type piece struct {
-	rows stream
-	size int
-}
-
-func (p *piece) Next() (messages []byte, err error) {
-	if p.size < pieceSize {
-		messages, err = p.rows.Next()
-		p.size += len(messages)
-	}
-	return messages, err
 }
 
 // drain sends parts as a batch of their own, and reads their rows. Taking the
@@ -231,44 +160,14 @@ func (e *execution) askHarmless(sql string, args []argument, use func(row [][]by
 	return e.ask(shardwire.Statement{SQL: sql, Access: access}, args, nil, use)
 }
 
-// evaluateKeys has PostgreSQL read keys. For each it calls use with the hash and a fixed spelling, or nil if it is not valid.
-func evaluateKeys(ask asker, t shardkey.Type, keys [][]byte, binary bool, encoding string, use func(uint64, []byte)) error {
-	var list array
-	for _, key := range keys {
-		list.add(key)
+// open sends a step in a Run of its own, so that its rows can be read while other steps run. The caller must end that Run's batch.
+func (e *execution) open(step *physical.Step, later []*physical.Step) (*Run, *partSet, error) {
+	r := e.run
+	reader := &Run{x: r.x, session: r.session, env: r.env, params: r.params, times: r.times, later: e.announce(later)}
+	e.run = reader
+	parts, err := e.addStep(step, nil)
+	if e.run = r; err == nil {
+		err = reader.send(txn.Batch{More: true, Pauses: true})
 	}
-	sql, element := t.HashQuery(binary)
-	args := []argument{list.argument(element)}
-	if !binary {
-		args = append(args, argument{value: []byte(encoding)})
-	}
-	return ask(sql, args, func(row [][]byte) { use(parseHash(row[0]), row[1]) })
-}
-
-// parseHash reads what sluice.key_hash returns.
-func parseHash(text []byte) uint64 {
-	n, _ := strconv.ParseInt(string(text), 10, 64)
-	return uint64(n)
-}
-
-// hashColumn returns the hash of each gathered key.
-func (e *execution) hashColumn(column *array, t shardkey.Type) ([]uint64, error) {
-	hashes := make([]uint64, column.count)
-	var unread []int
-	var keys [][]byte
-	rest := column.elements()
-	for i := range hashes {
-		var key []byte
-		var ok bool
-		key, rest, _ = pgwire.CutValue(rest)
-		if hashes[i], ok = t.Hash(shardkey.Value{Data: key}); !ok {
-			unread, keys = append(unread, i), append(keys, key)
-		}
-	}
-	if len(keys) == 0 {
-		return hashes, nil
-	}
-	return hashes, evaluateKeys(e.askHarmless, t, keys, false, "UTF8", func(hash uint64, _ []byte) {
-		hashes[unread[0]], unread = hash, unread[1:]
-	})
+	return reader, parts, err
 }

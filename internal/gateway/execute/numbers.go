@@ -31,7 +31,6 @@ func (r *Run) mayNumberAhead(j *job, q *plan.Query) bool {
 
 // chooseNumbered is choose for such a statement.
 func (r *Run) chooseNumbered(j *job, p *plan.Plan, q *plan.Query, first bool) (*execution, error) {
-	e := &execution{run: r, job: j, query: q}
 	if r.ahead[j.statement] == nil {
 		if !first {
 			return nil, nil
@@ -40,15 +39,16 @@ func (r *Run) chooseNumbered(j *job, p *plan.Plan, q *plan.Query, first bool) (*
 		if err != nil {
 			return nil, err
 		}
-		e.steps = program.Steps
-		if err := r.lookAhead(e); err != nil {
-			return nil, err
+		if program.Steps != nil {
+			if err := r.lookAhead(r.newExecution(j, q, program)); err != nil {
+				return nil, err
+			}
 		}
 	}
 	if j.numbered = r.ahead[j.statement] != nil; !j.numbered {
 		return r.choose(j, p, q, first)
 	}
-	return e.withRowsAhead(first), nil
+	return r.resumeAhead(j, first), nil
 }
 
 func (r *Run) numbering(j *job, p *plan.Plan, q *plan.Query) (*physical.Program, error) {
@@ -59,7 +59,7 @@ func (r *Run) numbering(j *job, p *plan.Plan, q *plan.Query) (*physical.Program,
 	if err != nil && !isAboutText(sqlerr.From(err)) {
 		return nil, err
 	}
-	if err != nil || program.Personal() || !evaluatesRows(program.Steps) {
+	if err != nil || program.Personal() || program.Values == nil {
 		program = new(physical.Program)
 	}
 	j.shape.numbering.Store(program)

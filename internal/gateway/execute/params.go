@@ -2,6 +2,7 @@ package execute
 
 import (
 	"encoding/binary"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -136,4 +137,12 @@ func (a *array) argument(element uint32) argument {
 		binary.BigEndian.PutUint32(a.data[4*i:], word)
 	}
 	return argument{value: a.data, binary: true}
+}
+
+// withTextColumn allows for one more result column than the client knows of. A single format already covers all.
+func withTextColumn(results pgwire.Formats) pgwire.Formats {
+	if results.Len() <= 1 {
+		return results
+	}
+	return pgwire.AppendFormat(slices.Clone(results), false)
 }

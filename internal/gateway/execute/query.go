@@ -33,15 +33,7 @@ func (r *Run) addQuery(j *job, p *plan.Plan, q *plan.Query, first bool) (added b
 	numbered := r.mayNumberAhead(j, q)
 	if targets := r.whole(q); targets != nil && !numbered && r.relays(j, q.Whole) && !needsCursor(j.statement, q) {
 		r.record(q)
-		t, s := targets[0], j.statement
-		r.parts = append(r.parts, txn.Statement{Shard: t.shard, Statement: shardwire.Statement{
-			SQL: q.Whole.SQL, ParamTypes: typesOn(r.env.Catalog, t.shard, s.ParamTypes), Bind: s.Bind,
-			Effect: r.effect(j, q, q.Whole), Access: t.accessFor(r.access(q, q.Whole)),
-		}})
-		j.rewritten = r.sift(q, &r.parts[len(r.parts)-1], t) || j.rewritten
-		if r.params.searchesMany(q) {
-			r.parts[len(r.parts)-1].Options |= shardwire.Once
-		}
+		r.addWhole(j, q, targets[0])
 		return true, nil
 	}
 	if ready, err := r.needShape(j, first); !ready || err != nil {
@@ -56,25 +48,30 @@ func (r *Run) addQuery(j *job, p *plan.Plan, q *plan.Query, first bool) (added b
 		return false, err
 	}
 	r.record(q)
-	switch portions := needsCursor(j.statement, q); {
-	case portions && e.canDeclare():
-		j.result, err = e.declare()
-	case portions && j.statement.Portion == 0:
-		err = ErrLocksAhead
-	default:
-		j.locksAhead = portions
-		j.result, err = e.startByAnyMethod(p)
+	if needsCursor(j.statement, q) {
+		if step := e.cursorStep(); step != nil {
+			j.result, err = e.declare(step)
+			return true, err
+		}
+		if j.statement.Portion == 0 {
+			return true, ErrLocksAhead
+		}
+		j.locksAhead = true
 	}
+	j.result, err = e.startByAnyMethod(p)
 	return true, err
 }
 
-func (r *Run) record(q *plan.Query) {
-	if q.Modifies || q.Stores {
-		r.env.Txn.Record()
-		r.checksKeys = r.checksKeys || slices.ContainsFunc(q.Relations, func(oid uint32) bool {
-			table := r.env.Catalog.RelationByOID(oid)
-			return table != nil && len(table.ForeignKeys) > 0
-		})
+// addWhole queues a statement for the one shard that runs it as the client sent it.
+func (r *Run) addWhole(j *job, q *plan.Query, t target) {
+	s := j.statement
+	r.queue(txn.Statement{Statement: shardwire.Statement{
+		SQL: q.Whole.SQL, ParamTypes: s.ParamTypes, Bind: s.Bind, Effect: r.effect(j, q, q.Whole), Access: r.access(q, q.Whole),
+	}})
+	part := &r.parts[len(r.parts)-1]
+	j.rewritten = r.address(q, part, t) || j.rewritten
+	if r.params.searchesMany(q) {
+		part.Options |= shardwire.Once
 	}
 }
 
@@ -95,39 +92,29 @@ func (r *Run) relays(j *job, step *physical.Step) bool {
 
 // choose returns the way to run q. It returns nil if that takes round trips, and the statement is not the first of its batch.
 func (r *Run) choose(j *job, p *plan.Plan, q *plan.Query, first bool) (*execution, error) {
-	e := &execution{run: r, job: j, query: q}
 	if r.whole(q) != nil {
-		e.steps = []*physical.Step{q.Whole}
-		return e, nil
+		return r.newExecution(j, q, q.AsWhole()), nil
 	}
-	if e.hashes = e.splitHashes(); e.hashes != nil && e.splitKeepsOrder() {
-		return e, nil
+	if split := r.split(j, q.Split); split != nil {
+		return &execution{run: r, job: j, query: q, ending: split}, nil
 	}
-	e.hashes = nil
 	program, err := r.program(j, p, q, plan.Hopeful, first)
 	if program == nil || err != nil {
 		return nil, err
 	}
-	if e.steps = program.Steps; first && q.Whole != nil && q.Whole.Route.All {
+	e := r.newExecution(j, q, program)
+	if first && q.Whole != nil && q.Whole.Route.All {
 		if err := r.lookAhead(e); err != nil {
 			return nil, err
 		}
 	}
-	return e.withRowsAhead(first), nil
-}
-
-// withRowsAhead gives e the rows that lookAhead has for it. It returns nil if e still takes round trips, and is not the first of its batch.
-func (e *execution) withRowsAhead(first bool) *execution {
-	if ahead := e.run.ahead[e.job.statement]; ahead != nil {
-		e.steps, e.tables, e.notices = ahead.steps, ahead.tables, ahead.notices
-		if e.tables[0].readsKeys(e.steps[1].Deal) {
-			return e
-		}
+	if r.ahead[j.statement] != nil {
+		return r.resumeAhead(j, first), nil
 	}
-	if !first && (len(e.steps) > 1 || e.steps[0].Copies) {
-		return nil
+	if _, copies := program.Steps[0].Dispatch.(*physical.Copies); !first && (len(program.Steps) > 1 || copies) {
+		return nil, nil
 	}
-	return e
+	return e, nil
 }
 
 // typesOn returns the OIDs that a shard has for shard 0's types.

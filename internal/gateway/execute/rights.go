@@ -21,7 +21,7 @@ type grantee struct {
 // program returns the Program that fits the caller, once PostgreSQL has checked the caller's rights if need be.
 // It returns nil if that takes round trips, and the statement is not the first of its batch.
 func (r *Run) program(j *job, p *plan.Plan, q *plan.Query, method plan.Method, first bool) (*physical.Program, error) {
-	caller := plan.Caller{ParamTypes: j.shape.ParamTypes, ReadsCommitted: r.env.Txn.ReadsCommitted(), Method: method}
+	caller := plan.Caller{ParamTypes: j.shape.ParamTypes, ReadsCommitted: r.env.txn.ReadsCommitted(), Method: method}
 	caller.SpellsDates = q.Command == "INSERT" && !writesISO(r.env.Settings)
 	known := &j.shape.program
 	if caller.ReadsCommitted {
@@ -43,8 +43,8 @@ func (r *Run) program(j *job, p *plan.Plan, q *plan.Query, method plan.Method, f
 	if err != nil {
 		return nil, err
 	}
-	if encode := program.Steps[len(program.Steps)-1].Encode; encode != nil && encode.Check != "" {
-		if _, err := r.askAside(r.asideShard(), encode.Check, nil, shardwire.Harmless); err != nil {
+	if program.CheckOnce != "" {
+		if _, err := r.askAside(r.asideShard(), program.CheckOnce, nil, shardwire.Harmless); err != nil {
 			return nil, withoutPosition(err)
 		}
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
-	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardkey"
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
@@ -167,29 +166,4 @@ func (r *Run) turn(t *plan.Turn) uint64 {
 		turn = turn*0x9e3779b97f4a7c15 + hashes[0]
 	}
 	return cmp.Or(turn, 1)
-}
-
-// fewRows is how many gathered rows for each shard still make it likely that some shard is not needed.
-const fewRows = 8
-
-// targets returns the shards of a step. They are valid until the next call of resolve.
-func (e *execution) targets(step *physical.Step) []target {
-	if step.Within == nil {
-		return e.run.resolve(&step.Route)
-	}
-	route := physical.Route{Keys: slices.Clone(step.Within.Keys)}
-	for _, keys := range step.Within.Columns {
-		column := e.tables[keys.Step].column(keys.Column)
-		// EXPLAIN without ANALYZE gathers nothing.
-		if column.count > fewRows*e.run.env.Catalog.Shards || column.count == 0 && e.prefix != "" {
-			return e.run.resolve(&step.Route)
-		}
-		for rest := column.elements(); len(rest) > 0; {
-			var value []byte
-			if value, rest, _ = pgwire.CutValue(rest); value != nil {
-				route.Keys = append(route.Keys, physical.Key{Value: physical.Value{Text: string(value), Type: keys.Type.OID}, Column: keys.Type})
-			}
-		}
-	}
-	return e.run.resolve(&route)
 }

@@ -36,7 +36,7 @@ type Run struct {
 	unsent int
 	err    error
 
-	batch *txn.Run
+	batch answers
 	parts []txn.Statement
 	flags shardwire.Flags
 	// checksKeys says that a table with a foreign key has been written.
@@ -235,41 +235,6 @@ func (r *Run) nextBatch() error {
 // commitsNext reports whether the commit follows the statements sent so far.
 func (r *Run) commitsNext() bool { return r.commit && r.unsent == len(r.statements) }
 
-// send sends r.parts as a batch with b's options.
-func (r *Run) send(b txn.Batch) (err error) {
-	b.Statements, b.Later, b.Schema, b.Flags, b.ChecksKeys = r.parts, r.later, r.env.Catalog.Version, r.flags, r.checksKeys
-	if len(r.env.Catalog.Temporary) > 0 {
-		// Another transaction's table of that name may have other columns, and this one's defaults are not known.
-		for i := range r.parts {
-			r.parts[i].Options |= shardwire.Once
-		}
-		r.times = r.env.Times(true)
-	}
-	if b.Times = r.times; r.env.Catalog.Deferrable {
-		b.Flags |= shardwire.Deferrable
-	}
-	if r.session.near = r.env.near; len(r.parts) > 0 {
-		r.session.Last = r.parts[len(r.parts)-1].Shard
-	}
-	if sent := r.session.Sent; sent != nil {
-		for i := range r.parts {
-			sent[r.parts[i].Shard] = true
-		}
-	}
-	r.batch, err = r.env.Txn.Send(b)
-	return err
-}
-
-// endBatch closes the batch, which frees r.parts for the next.
-func (r *Run) endBatch() (err error) {
-	if r.batch != nil {
-		err = r.batch.Free()
-	}
-	clear(r.parts)
-	r.batch, r.parts, r.flags = nil, r.parts[:0], 0
-	return err
-}
-
 func (r *Run) clear() {
 	clear(r.jobs)
 	r.jobs, r.current, r.hashes, r.times = r.jobs[:0], 0, r.hashes[:0], shardwire.Times{}
@@ -302,7 +267,7 @@ func (r *Run) add(j *job, first bool) (added bool, err error) {
 		return false, sqlerr.New(sqlerr.CodeInternal, "%T does not run on shards", statement)
 	}
 	if first && query.Modifies {
-		r.env.Txn.BeginWrite()
+		r.env.txn.BeginWrite()
 	}
 	if ready, err := r.bind(j, first); !ready || err != nil {
 		return false, err

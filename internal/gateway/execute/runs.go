@@ -11,15 +11,29 @@ import (
 var errUnnumbered = sqlerr.Unsupported("Grant INSERT on the column that has the sequence, or insert the rows of one shard key at a time.",
 	"this role's rows cannot be numbered in their order across shards")
 
-// insertRuns inserts each run of rows that have one shard, but for the last, which it leaves as the step's source.
+// insertRuns runs a physical.InsertRuns.
+type insertRuns struct{ *physical.InsertRuns }
+
+func (n insertRuns) start(e *execution) (result, error) {
+	inserted, err := n.insertEarlier(e)
+	if err != nil {
+		return nil, err
+	}
+	return e.startLast(n.Insert, new(physical.Output), inserted)
+}
+
+func (n insertRuns) explain(x *explainer) error { return x.showLast(n.Insert, actionOf(n.Insert, "")) }
+
+func (insertRuns) cursorStep(*execution) *physical.Step { return nil }
+
+// insertEarlier inserts each run of rows that have one shard, but for the last, which it leaves as the step's source.
 // It returns how many rows that took. What they return waits for the client among the notices.
-func (e *execution) insertRuns(step *physical.Step) (inserted int64, err error) {
-	source := e.tables[step.Deal.Step]
-	hashes, err := e.hashColumn(source.column(step.Deal.Column), step.Deal.Type)
+func (n insertRuns) insertEarlier(e *execution) (inserted int64, err error) {
+	source := e.tables[n.Deal.Step]
+	owners, _, err := dealt{n.Deal}.owners(e)
 	if err != nil {
 		return 0, err
 	}
-	owners, _ := deal(hashes, e.run.env.Catalog.Ranges)
 	runOf, last := make([]int, len(owners)), 0
 	for i := 1; i < len(owners); i++ {
 		if owners[i] != owners[i-1] {
@@ -29,8 +43,8 @@ func (e *execution) insertRuns(step *physical.Step) (inserted int64, err error) 
 	}
 	runs := source.divide(runOf, last+1)
 	for i := range last {
-		e.tables[step.Deal.Step], e.job.changed = &runs[i], true
-		parts, err := e.addDealt(step, e.resultFormats(step))
+		e.tables[n.Deal.Step], e.job.changed = &runs[i], true
+		parts, err := e.addStep(n.Insert, e.run.params.resultFormats)
 		if err != nil {
 			return 0, err
 		}
@@ -40,6 +54,6 @@ func (e *execution) insertRuns(step *physical.Step) (inserted int64, err error) 
 		}
 		inserted += parts.count
 	}
-	e.tables[step.Deal.Step] = &runs[last]
+	e.tables[n.Deal.Step] = &runs[last]
 	return inserted, nil
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/sluicedb/sluice/internal/catalog"
-	"github.com/sluicedb/sluice/internal/gateway/loan"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -18,7 +17,7 @@ func (r *Run) lend() (err error) {
 	}
 	r.commit = false
 	in, _ := r.statements[r.unsent].Plan.Statement.(*plan.CopyIn)
-	r.loan, err = loan.ForCode(r.env.Txn, r.env.Catalog.Shards, in == nil || !in.Freezes)
+	r.loan, err = r.env.txn.lend(r.env.Catalog.Shards, in == nil || !in.Freezes)
 	return err
 }
 

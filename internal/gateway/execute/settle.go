@@ -29,7 +29,7 @@ func (r *Run) settle(j *job, p *plan.Plan, q *plan.Query, first bool) (*plan.Que
 type prober struct{ describer }
 
 func (p prober) Describe(ctx context.Context, sql string, paramTypes []uint32) (plan.Description, error) {
-	t := p.env.Txn
+	t := p.env.txn
 	if !t.Started() || sql == describedSQL(p.plan) {
 		return p.describer.Describe(ctx, sql, paramTypes)
 	}

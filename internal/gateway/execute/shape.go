@@ -81,7 +81,7 @@ func (x *Executor) shape(env *Env, p *plan.Plan, declared []uint32) (*shape, err
 // gateway's start or any DDL they all do, and one shard cannot answer a whole cluster's sessions.
 // It returns nil if the session must ask for itself, which also gives it its own errors.
 func (x *Executor) sharedShape(env *Env, p *plan.Plan, declared []uint32) *shape {
-	if env.Catalog.Private || env.Txn.Reached(0) || x.cluster.Linked(0, shards.Short) == nil {
+	if env.Catalog.Private || env.txn.Reached(0) || x.cluster.Linked(0, shards.Short) == nil {
 		return nil
 	}
 	cat, declared := env.Catalog, slices.Clone(declared)

@@ -2,13 +2,13 @@ package plan
 
 import (
 	"github.com/sluicedb/sluice/internal/catalog"
-	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
 func (s source) setConstraints() *Query {
-	step := &physical.Step{SQL: s.sql, Verbatim: true, Effect: shardwire.Writes, Route: physical.Route{All: true}, Copies: true}
+	step := new(everyCopy(false))
+	step.SQL, step.Verbatim, step.Effect = s.sql, true, shardwire.Writes
 	return &Query{Describe: s.sql, Command: "SET CONSTRAINTS", Effect: shardwire.Writes, Whole: step, Access: ConstraintsAccess()}
 }
 

@@ -36,7 +36,7 @@ func (s source) copy(c *pg.CopyStmt) (Statement, error) {
 		// COPY takes no parameters, so only a Program can supply values to it.
 		q.Whole.Route = physical.Route{All: true}
 	}
-	q.Whole.SQL, q.Whole.Verbatim, q.Whole.Args, q.Whole.CopyOut = s.sql, true, nil, new(copyFormat(c))
+	q.Whole.SQL, q.Whole.Verbatim, q.Whole.Args, q.CopyOut = s.sql, true, nil, new(copyFormat(c))
 	q.Describe, q.Command, q.Split, q.Spreads = s.sql, "COPY", nil, q.Spreads || q.writesIdentity
 	return q, nil
 }
@@ -273,7 +273,7 @@ func copyFormat(c *pg.CopyStmt) physical.CopyFormat {
 
 // copyEncoding says how the gateway must write the rows of a COPY whose query it had to change.
 func copyEncoding(c *pg.CopyStmt, columns []Column) (*physical.CopyEncoding, error) {
-	e := &physical.CopyEncoding{CopyFormat: copyFormat(c), Check: emptyCopy(c, columns)}
+	e := &physical.CopyEncoding{CopyFormat: copyFormat(c)}
 	if e.Encoding != "" && !strings.EqualFold(strings.ReplaceAll(e.Encoding, "-", ""), "utf8") {
 		return nil, sqlerr.Unsupported("Leave out ENCODING, and convert the output.", "COPY of a query that combines shards can only write UTF8")
 	}

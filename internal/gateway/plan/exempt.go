@@ -115,7 +115,7 @@ func (a *analysis) exempt(step *physical.Step, bound *scope.Statement, byLocks b
 		// The step's Route has the keys that rows had.
 		step.AnyKey = step.AnyKey || q.Target != nil && q.Target.Key() != nil && a.setKeys(bound, q) != nil
 	}
-	if step.Copies && bound.Root.Target != nil {
+	if _, copies := step.Dispatch.(*physical.Copies); copies && bound.Root.Target != nil {
 		step.Steady = a.part(bound, bound.Root.Target).steady()
 	}
 }

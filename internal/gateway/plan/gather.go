@@ -232,14 +232,14 @@ func (b *builder) replaceTable(bound *scope.Statement, table *scope.Source) erro
 	if err != nil {
 		return err
 	}
-	steps := len(b.steps)
+	before := b.draft
 	for _, match := range inner.Root.Children {
 		if err := b.supplySubquery(place{bound: inner, scattered: f.scattered}, match); err != nil {
 			return err
 		}
 	}
-	for _, step := range b.steps[steps:] {
-		step.Guess = step.Guess || guessed
+	if guessed {
+		b.guessFew(before)
 	}
 	in, err := b.receive(b.newName(), f)
 	if err != nil {

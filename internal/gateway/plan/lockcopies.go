@@ -75,7 +75,7 @@ func (a *analysis) locksAlike() bool {
 // lockEverywhere runs such a query on all shards.
 func (b *builder) lockEverywhere() (fragment, error) {
 	node := tree.Clone(b.node)
-	f := fragment{node: node, scattered: true, step: physical.Step{Route: physical.Route{All: true}, Copies: true, Afresh: b.caller.ReadsCommitted}}
+	f := fragment{node: node, scattered: true, step: everyCopy(b.caller.ReadsCommitted)}
 	if !b.caller.ReadsCommitted {
 		return f, nil
 	}
@@ -111,7 +111,7 @@ func (b *builder) lockCopies(bound *scope.Statement, last bool) (fragment, error
 		look.LockingClause = nil
 		found, err := b.gather(tree.Node(look))
 		if err == nil {
-			err = b.emitLocks(locks, found, physical.Step{Route: physical.Route{First: true}, Afresh: afresh}, b.caller.ReadsCommitted)
+			err = b.emitLocks(locks, found, physical.Step{Route: physical.Route{First: true}, Conduct: physical.Conduct{Afresh: afresh}}, b.caller.ReadsCommitted)
 		}
 		if err != nil {
 			return fragment{}, err
@@ -127,7 +127,7 @@ func (b *builder) lockCopies(bound *scope.Statement, last bool) (fragment, error
 		return f, err
 	}
 	b.steps[start].Afresh = b.steps[start].Afresh || afresh
-	err = b.emitLocks(locks, rows, physical.Step{Route: physical.Route{All: true}, Copies: true, Afresh: afresh}, b.caller.ReadsCommitted && !afresh)
+	err = b.emitLocks(locks, rows, everyCopy(afresh), b.caller.ReadsCommitted && !afresh)
 	return fragment{node: tree.Node(rows.query(len(rows.columns) - hidden))}, err
 }
 

@@ -46,7 +46,8 @@ func (c *cut) finishInPieces(part fragment, final *pg.SelectStmt, keys []int, wi
 	}
 	sorted := tree.Select("SELECT *, pg_catalog.hash_record_extended($1, 0) ORDER BY $2", row, tree.Int(width+1))
 	sorted.FromClause = []*pg.Node{tree.Subquery(part.node.GetSelectStmt(), "sluice_rows", inputColumns(width)...)}
-	part.node, part.step.Pieces, part.step.Order = tree.Node(sorted), true, []physical.SortKey{{Column: width, Type: pgtype.Int8OID}}
+	part.node = tree.Node(sorted)
+	before := c.draft
 	in, err := c.receive(c.in.name, part)
 	if err != nil {
 		return part, err
@@ -65,11 +66,15 @@ func (c *cut) finishInPieces(part fragment, final *pg.SelectStmt, keys []int, wi
 		strategies = append(strategies, onPieces(c.splitAggregates))
 	}
 	f, err := c.try(tree.Node(final), strategies...)
-	if err != nil || !f.scattered {
+	if err != nil {
 		return f, err
 	}
-	if in, err = c.receive(c.newName(), f); err != nil {
-		return f, err
+	if f.scattered {
+		if in, err = c.receive(c.newName(), f); err != nil {
+			return f, err
+		}
+		f = fragment{node: tree.Node(in.query(len(in.columns)))}
 	}
-	return fragment{node: tree.Node(in.query(len(in.columns)))}, nil
+	c.makeReduce(before, []physical.SortKey{{Column: width, Type: pgtype.Int8OID}})
+	return f, nil
 }

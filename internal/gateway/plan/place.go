@@ -79,12 +79,12 @@ func (b *builder) supplySubquery(p place, q *scope.Query) error {
 	if differs {
 		return b.replaceQuery(p.bound, q, true)
 	}
-	steps := len(b.steps)
+	before := b.draft
 	if err := b.replaceQuery(p.bound, q, p.scattered); !isRefusal(err) || slices.ContainsFunc(q.Sources, b.locksCopies) {
 		return err
 	}
 	// Its result cannot travel, but its tables may.
-	b.steps = b.steps[:steps]
+	b.draft = before
 	return b.supplyPlace(p, q)
 }
 

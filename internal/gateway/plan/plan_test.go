@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -133,16 +135,20 @@ func showPlan(ctx context.Context, d describer, sql string, spread bool) []strin
 		}
 		var lines []string
 		for _, step := range program.Steps {
-			lines = append(lines, showStep(step))
+			var output physical.Output
+			if last, ok := program.Ending.(*physical.Return); ok && last.Step == step {
+				output = last.Output
+			}
+			lines = append(lines, showStep(step, output))
 		}
-		return lines
+		return append(lines, showOperations(program)...)
 	}
 	fields, _ := json.Marshal(p.Statement)
 	return []string{fmt.Sprintf("%T %s", p.Statement, fields)}
 }
 
 func showWhole(q *Query) []string {
-	lines := []string{showStep(q.Whole)}
+	lines := []string{showStep(q.Whole, physical.Output{})}
 	if q.Turn != nil {
 		lines = append(lines, "turn "+showKeys(q.Turn.Values))
 	}
@@ -169,7 +175,20 @@ func showKeys(keys []physical.Key) string {
 	return "[" + strings.Join(values, " ") + "]"
 }
 
-func showStep(s *physical.Step) string {
+// showOperations names a Program's stages and ending, unless it only gathers and returns.
+func showOperations(p *physical.Program) []string {
+	var names []string
+	for _, stage := range p.Stages {
+		names = append(names, reflect.TypeOf(stage).Elem().Name())
+	}
+	names = append(names, reflect.TypeOf(p.Ending).Elem().Name())
+	if !slices.ContainsFunc(names, func(name string) bool { return name != "Gather" && name != "Return" }) {
+		return nil
+	}
+	return []string{"as " + strings.Join(names, ", ")}
+}
+
+func showStep(s *physical.Step, out physical.Output) string {
 	words := []string{[...]string{"reads", "writes", "runs code"}[s.Effect]}
 	note := func(present bool, word string) {
 		if present {
@@ -179,17 +198,22 @@ func showStep(s *physical.Step) string {
 	note(s.Route.All, "all")
 	note(s.Route.First, "first")
 	note(s.Route.Keys != nil, showKeys(s.Route.Keys))
-	if s.Within != nil {
-		note(true, fmt.Sprint("within ", showKeys(s.Within.Keys), s.Within.Columns))
+	switch d := s.Dispatch.(type) {
+	case *physical.Narrow:
+		if d.Within != nil {
+			note(true, fmt.Sprint("within ", showKeys(d.Within.Keys), d.Within.Columns))
+		}
+		note(d.Divided != nil, "divided")
+	case *physical.Copies:
+		note(true, "copies")
+	case *physical.Deal:
+		note(true, "dealt")
 	}
-	note(s.Divided != nil, "divided")
-	note(s.Copies, "copies")
-	note(s.Deal != nil, "dealt")
 	note(s.Blind, "blind")
-	note(s.Order != nil, fmt.Sprintf("merge %v hiding %d", s.Order, s.Hidden))
-	note(s.Distinct, "distinct")
-	note(s.Limit != nil, "limit")
-	note(s.Encode != nil, "encode")
+	note(out.Order != nil, fmt.Sprintf("merge %v hiding %d", out.Order, out.Hidden))
+	note(out.Distinct, "distinct")
+	note(out.Limit != nil, "limit")
+	note(out.Encode != nil, "encode")
 	if s.Verbatim {
 		return strings.Join(words, " ")
 	}

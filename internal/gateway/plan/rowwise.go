@@ -158,11 +158,13 @@ func (b *builder) changeByKey(bound *scope.Statement) (fragment, error) {
 	if t := b.traits(node); t.shardZero || t.keyed != nil || t.writes {
 		return fragment{}, errOnlyShardZero
 	}
-	step := physical.Step{Route: route, Copies: r.Kind == catalog.Reference}
-	// The rows are locked, so any snapshot from now on shows them as they are.
+	if r.Kind != catalog.Reference {
+		// The rows are locked, so any snapshot from now on shows them as they are.
+		return fragment{node: node, scattered: true, byLocks: true, step: physical.Step{Route: route}}, nil
+	}
 	// Copies must agree on one. If it can be a new one, the first step waits for locks without holding back their holders' commits.
-	step.Afresh = step.Copies && b.caller.ReadsCommitted && !b.readsLater(q.Target, node)
-	return fragment{node: node, scattered: true, byLocks: !step.Copies, step: step}, nil
+	step := everyCopy(b.caller.ReadsCommitted && !b.readsLater(q.Target, node))
+	return fragment{node: node, scattered: true, step: step}, nil
 }
 
 // readsLater reports whether anything may read a table once changeByKey has found its rows: the rest of the statement, or code that the write runs.

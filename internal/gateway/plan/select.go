@@ -38,12 +38,12 @@ type strategy func(bound *scope.Statement) (fragment, error)
 
 // try returns the result of the first strategy that is not refused, by the planner or by PostgreSQL's analysis.
 func (b *builder) try(node *pg.Node, strategies ...strategy) (f fragment, err error) {
-	steps := len(b.steps)
+	before := b.draft
 	for _, s := range strategies {
 		if err := b.attempt(); err != nil {
 			return f, err
 		}
-		b.steps = b.steps[:steps]
+		b.draft = before
 		var bound *scope.Statement
 		if bound, err = b.bind(tree.Clone(node)); err != nil {
 			break
@@ -149,7 +149,7 @@ func (b *builder) pushDown(p place, last bool) (fragment, error) {
 	}
 	if !locks && last && counted && (!t.distinct || t.sortsByAll()) && final.LimitOption != pg.LimitOption_LIMIT_OPTION_WITH_TIES {
 		if merged, err := t.merge(&f); merged || err != nil {
-			f.step.Limit, f.step.Offset, f.step.Distinct = limit, offset, t.distinct
+			f.output.Limit, f.output.Offset, f.output.Distinct = limit, offset, t.distinct
 			return f, err
 		}
 	}
@@ -297,7 +297,7 @@ func (t *tail) merge(f *fragment) (bool, error) {
 		}
 		keys = append(keys, key)
 	}
-	f.step.Order, f.step.Hidden = keys, t.hidden
+	f.output.Order, f.output.Hidden = keys, t.hidden
 	return true, nil
 }
 

@@ -33,10 +33,20 @@ type keptProgram struct {
 	program *physical.Program
 }
 
+// AsWhole returns the Program that runs Whole.
+func (q *Query) AsWhole() *physical.Program {
+	p := q.asWhole.Load()
+	if p == nil {
+		p = &physical.Program{Ending: &physical.Return{Step: q.Whole, Output: physical.Output{CopyOut: q.CopyOut}}, Steps: []*physical.Step{q.Whole}}
+		q.asWhole.Store(p)
+	}
+	return p
+}
+
 // Spread returns the Program that runs the statement across shards, or refuses. The Describer is used only if none is known for such a Caller.
 func (q *Query) Spread(ctx context.Context, d Describer, caller Caller) (*physical.Program, error) {
-	if q.spread.source.catalog == nil || q.Whole != nil && q.Whole.Copies {
-		return &physical.Program{Steps: []*physical.Step{q.Whole}}, nil
+	if q.spread.source.catalog == nil {
+		return q.AsWhole(), nil
 	}
 	var known []keptProgram
 	if p := q.spread.programs.Load(); p != nil {
@@ -65,10 +75,11 @@ func (s source) program(ctx context.Context, d Describer, caller Caller) (_ *phy
 		return &builder{ctx: ctx, describer: d, caller: caller, inputs: map[string]*pg.SelectStmt{}, named: map[string]input{}, acting: map[*physical.Step]bool{}}
 	}
 	b := begin()
-	if err = b.build(s, nil); (err == nil || isRefusal(err)) && len(b.steps) > 0 && b.lostRows(b) != nil {
+	program, err := b.build(s, nil)
+	if (err == nil || isRefusal(err)) && len(b.steps) > 0 && b.lostRows(b) != nil {
 		earlier := b
 		b = begin()
-		err = b.build(s, earlier)
+		program, err = b.build(s, earlier)
 	}
 	if isRefusal(err) && b.rights != nil {
 		// Describing a step already needs the right to the schemas that it names.
@@ -80,7 +91,8 @@ func (s source) program(ctx context.Context, d Describer, caller Caller) (_ *phy
 	if err != nil {
 		return nil, err
 	}
-	return &physical.Program{Steps: b.steps, Check: b.check, Rights: b.rights}, nil
+	program.Check, program.Rights = b.check, b.rights
+	return program, nil
 }
 
 // builder makes a Program by rewriting a statement. Whatever a part of it needs and cannot find on
@@ -91,7 +103,7 @@ type builder struct {
 	describer Describer
 	caller    Caller
 
-	steps  []*physical.Step
+	draft
 	check  string
 	rights []physical.Right
 	// acting has the steps that call a writing function.
@@ -132,13 +144,27 @@ type fragment struct {
 	// gathered has its columns, if they go to later steps.
 	gathered []Column
 	step     physical.Step
+	// output and insert count only if it becomes the last step.
+	output physical.Output
+	insert dealtInsert
 }
 
-// build makes the steps. Earlier, if not nil, has done so before, and lost the types of some rows.
-func (b *builder) build(s source, earlier *builder) error {
+// onCopies reports whether every shard runs f on its own copy.
+func (f fragment) onCopies() bool {
+	_, ok := f.step.Dispatch.(*physical.Copies)
+	return ok
+}
+
+// everyCopy returns such a step, without its text.
+func everyCopy(afresh bool) physical.Step {
+	return physical.Step{Route: physical.Route{All: true}, Dispatch: new(physical.Copies), Conduct: physical.Conduct{Afresh: afresh}}
+}
+
+// build makes the Program. Earlier, if not nil, has done so before, and lost the types of some rows.
+func (b *builder) build(s source, earlier *builder) (*physical.Program, error) {
 	statements, err := sqltext.Parse(cmp.Or(s.abridged.sql, s.sql))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	node := statements[0].Stmt
 	copyOut := node.GetCopyStmt()
@@ -147,38 +173,38 @@ func (b *builder) build(s source, earlier *builder) error {
 	}
 	s.spreads, s.numbersFirst, s.restricted = true, b.caller.NumbersFirst, b.caller.Restricted
 	if b.analysis, err = s.analyze(node); err != nil {
-		return err
+		return nil, err
 	}
 	if err := b.survey(); err != nil {
-		return err
+		return nil, err
 	}
 	if !b.rewritten && copyOut == nil {
 		b.rendered = &rendering{Step: b.asWritten(), node: node}
 	}
 	if copyOut != nil && b.bound.Root.Target != nil && b.bound.Root.Outputs == nil && !b.bound.Root.Open {
-		return sqlerr.New(sqlerr.CodeUnsupported, "COPY query must have a RETURNING clause")
+		return nil, sqlerr.New(sqlerr.CodeUnsupported, "COPY query must have a RETURNING clause")
 	}
 	if copyOut != nil && b.writesIdentity() && !b.foreign {
 		if err := b.analyzeCopied(); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	want, err := b.describe(node)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if earlier != nil {
 		b.rendered = nil
 		b.castRows(b.lostRows(earlier))
 	}
-	err = b.finish(copyOut, want)
+	program, err := b.finish(copyOut, want)
 	if isRefusal(err) && sqlerr.From(err).Code != sqlerr.CodeUnsupported {
 		// PostgreSQL took the client's statement, so the fault is in what it was turned into.
 		refusal := *errUnfit
 		refusal.Detail = "Its rewritten form failed: " + sqlerr.From(err).Message
-		return &refusal
+		return nil, &refusal
 	}
-	return err
+	return program, err
 }
 
 // analyzeCopied does for the write in a COPY what NeedsAnalysis asks for. Describing a COPY does not look at its query.
@@ -200,31 +226,38 @@ func (b *builder) asWritten() *physical.Step {
 }
 
 // finish plans the statement, and makes its last step give the client what it expects.
-func (b *builder) finish(copyOut *pg.CopyStmt, want []Column) error {
+func (b *builder) finish(copyOut *pg.CopyStmt, want []Column) (*physical.Program, error) {
 	claims := b.claims(b.bound)
 	f, err := b.planWhole()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	f.byLocks = f.byLocks || claims // an earlier step took the locks, if the subquery has left this one
 	last, err := b.emit(f)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	combined := last.Order != nil || last.Limit != nil || last.Offset != nil || last.Copies
-	if !b.rewritten && (last.Compared == nil || !last.Compared.Hashes) && tree.Equal(f.node, b.node, nil) && (copyOut == nil || !combined) {
+	copies, _ := last.Dispatch.(*physical.Copies)
+	hashed := copies != nil && copies.Compared != nil && copies.Compared.Hashes
+	combined := f.output.Order != nil || f.output.Limit != nil || f.output.Offset != nil || copies != nil
+	if !b.rewritten && !hashed && tree.Equal(f.node, b.node, nil) && (copyOut == nil || !combined) {
 		last.SQL, last.Verbatim, last.Args = b.sql, true, nil
 	} else if err := cmp.Or(b.checkShadows(), b.checkColumns(f, want)); err != nil {
-		return err
+		return nil, err
 	}
+	var fold *physical.Fold
+	var checkOnce string
 	if copyOut != nil && last.Verbatim {
-		last.CopyOut = new(copyFormat(copyOut))
+		f.output.CopyOut = new(copyFormat(copyOut))
 	} else if copyOut != nil {
-		last.Encode, err = copyEncoding(copyOut, want)
+		f.output.Encode, err = copyEncoding(copyOut, want)
+		checkOnce = emptyCopy(copyOut, want)
 	} else if !f.scattered {
-		last.Fold = b.fold(f.node, want)
+		fold = b.fold(f.node, want)
 	}
-	return err
+	program := b.end(f, fold)
+	program.CheckOnce = checkOnce
+	return program, err
 }
 
 func (b *builder) planWhole() (fragment, error) {
@@ -276,11 +309,11 @@ var errKeyedCall = sqlerr.Unsupported("Give its key as a constant or parameter, 
 
 // checkColumns makes sure that the client gets the columns that it was promised.
 func (b *builder) checkColumns(f fragment, want []Column) error {
-	if f.step.CountOnly {
+	if f.output.CountOnly {
 		return nil
 	}
 	got, err := b.describe(f.node)
-	if err == nil && !slices.EqualFunc(got[:len(got)-f.step.Hidden], want, func(a, b Column) bool { return a.Type == b.Type }) {
+	if err == nil && !slices.EqualFunc(got[:len(got)-f.output.Hidden], want, func(a, b Column) bool { return a.Type == b.Type }) {
 		return sqlerr.Unsupported("Select single columns, or cast the result to text or jsonb.", "a result column would lose its type on the way between shards")
 	}
 	return err
@@ -316,8 +349,8 @@ func (b *builder) emit(f fragment) (*physical.Step, error) {
 			return nil, errKeyedCall
 		}
 		step.Route = b.route(bound)
-	} else {
-		step.Within, step.Divided = b.within(f), b.divisible(bound)
+	} else if step.Dispatch == nil {
+		step.Dispatch = b.narrowed(f, bound)
 	}
 	if f.scattered && b.passesOIDs && b.readsOIDs(bound) {
 		return nil, errObjectIDs
@@ -331,18 +364,20 @@ func (b *builder) emit(f fragment) (*physical.Step, error) {
 		b.rewritten = true
 	}
 	f.node = b.printExactly(f, bound)
-	if step.Deal != nil && step.Deal.Numbered {
-		f.node = numbered(f.node)
-	}
-	if step.Copies {
-		f.node = b.compare(step, bound)
+	switch d := step.Dispatch.(type) {
+	case *physical.Deal:
+		if d.Numbered {
+			f.node = numbered(f.node)
+		}
+	case *physical.Copies:
+		f.node, d.Compared = b.compare(step, bound)
 	}
 	printed, err := b.render(f.node)
 	if err != nil {
 		return nil, err
 	}
 	step.SQL, step.Args, step.AsOwner = printed.SQL, printed.Args, b.readsAsOwner
-	b.steps = append(b.steps, step)
+	b.addGather(step)
 	return step, nil
 }
 

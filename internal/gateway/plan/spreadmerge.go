@@ -68,7 +68,7 @@ func (b *builder) mergeGathered(bound *scope.Statement) (fragment, error) {
 		return fragment{}, err
 	}
 	f, err := b.scatter(place{bound: bound, scattered: true}, q.Write)
-	f.step.Deal = &physical.Deal{Step: in.step, Column: width, Type: keyType}
+	f.step.Dispatch = &physical.Deal{Step: in.step, Column: width, Type: keyType}
 	return f, err
 }
 

@@ -116,7 +116,7 @@ func (b *builder) everywhere(bound *scope.Statement) (fragment, error) {
 	if !b.traits(node).movable() || usesSystemColumns(node) {
 		return fragment{}, errCopiesDiffer
 	}
-	return fragment{node: node, scattered: true, step: physical.Step{Route: physical.Route{All: true}, Copies: true}}, b.checkTextTimes(bound.Root)
+	return fragment{node: node, scattered: true, step: everyCopy(false)}, b.checkTextTimes(bound.Root)
 }
 
 // insertGathered evaluates an INSERT's rows once, and then inserts them where they belong.
@@ -157,10 +157,10 @@ func (b *builder) insertGathered(bound *scope.Statement) (fragment, error) {
 	insert.WithClause = nil
 	r := q.Target.Relation
 	f, err := b.insertInput(r, insert, columns, in)
-	if deal := f.step.Deal; deal != nil {
-		deal.OfValues = ofValues
+	if deal := f.insert.deal; deal != nil {
+		f.insert.ofValues = ofValues
 		if b.shardsNumber(r) {
-			deal.Draws, deal.InRuns, deal.InPieces = true, b.insertsInRuns(r, insert), false
+			deal.Draws, f.insert.inRuns, f.insert.inPieces = true, b.insertsInRuns(r, insert), false
 		}
 	}
 	return f, err
@@ -294,9 +294,10 @@ func (b *builder) insertInput(r *catalog.Relation, insert *pg.InsertStmt, column
 		return fragment{}, errKeyedCall
 	}
 	f, err := b.scatter(place{bound: bound, scattered: true}, node)
-	f.step.Deal = &physical.Deal{Step: in.step, Column: len(columns), Type: r.KeyColumn().Base}
-	f.step.Deal.Numbered = len(insert.ReturningList) > 0 && (conflictSkips(insert) || b.triggerSkips(r))
-	f.step.Deal.InPieces = len(insert.ReturningList) == 0 && len(r.Triggers) == 0 &&
+	deal := &physical.Deal{Step: in.step, Column: len(columns), Type: r.KeyColumn().Base}
+	deal.Numbered = len(insert.ReturningList) > 0 && (conflictSkips(insert) || b.triggerSkips(r))
+	f.step.Dispatch, f.insert.deal = deal, deal
+	f.insert.inPieces = len(insert.ReturningList) == 0 && len(r.Triggers) == 0 &&
 		insert.OnConflictClause.GetAction() != pg.OnConflictAction_ONCONFLICT_UPDATE && !b.awaitsLastRow(r)
 	return f, err
 }

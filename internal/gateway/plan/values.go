@@ -136,7 +136,7 @@ func (b *builder) noteOIDs(f fragment, columns []Column) error {
 		return nil
 	}
 	b.passesOIDs = true
-	if f.scattered && !f.step.Copies && (b.traits(f.node).oids || tree.Any(f.node, func(n *pg.Node) bool {
+	if f.scattered && !f.onCopies() && (b.traits(f.node).oids || tree.Any(f.node, func(n *pg.Node) bool {
 		_, name := tree.Name(n.GetColumnRef().GetFields())
 		return name == "tableoid"
 	})) {

@@ -123,7 +123,7 @@ func (s *session) equip(conn net.Conn) {
 	s.out, s.replay.input = config.Budget.NewOutput(conn), config.Budget.NewInput(config.Limits.KeptInput)
 	s.conn = s.out.Client()
 	s.txn = config.Txns.NewTxn(s.out, s.replay.input)
-	s.env = execute.Env{Txn: s.txn, Role: s.user, Host: host{s}}
+	s.env = execute.NewEnv(s.txn, s.user, host{s})
 	s.env.Context, s.monitor.cancel = context.WithCancelCause(context.Background())
 	s.settings = settings.NewState(settings.Defaults)
 	s.reader.Init(s.conn, &s.server.reading)

@@ -50,7 +50,7 @@ func copyFormat(p *plan.Plan) *physical.CopyFormat {
 	case *plan.CopyIn:
 		return &s.Format
 	case *plan.Query:
-		return s.Whole.CopyOut
+		return s.CopyOut
 	}
 	return nil
 }

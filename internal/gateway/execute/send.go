@@ -1,0 +1,151 @@
+package execute
+
+import (
+	"slices"
+
+	"github.com/sluicedb/sluice/internal/gateway/loan"
+	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+// Whatever a client's statement does on shards takes the one route in this file, be it a whole statement, a split
+// INSERT, a step, a piece or a round of COPY. Each part is addressed to its shard and queued, and send takes the queue
+// to the transaction. So a rule for all writes belongs here. TestOneRouteToShards fails if another route is added.
+
+// transaction is a txn.Txn, as far as statements need it.
+type transaction interface {
+	send(txn.Batch) (answers, error)
+	lend(shards int, saves bool) (*loan.Loan, error)
+
+	Started() bool
+	Reached(shard int) bool
+	ReadsCommitted() bool
+	Record()
+	BeginWrite()
+	Savepoint(name string) error
+	Release(name string) error
+	RollbackTo(name string) error
+}
+
+// answers is a txn.Run.
+type answers interface {
+	Next(i int) ([]byte, error)
+	Tag(i int) []byte
+	Ready(from, to int) (int, error)
+	Arrived() bool
+	Buffer() error
+	CopyData(i int, data []byte) error
+	CopyEnd(i int) error
+	Free() error
+}
+
+type onShards struct{ *txn.Txn }
+
+func (t onShards) send(b txn.Batch) (answers, error) {
+	run, err := t.Send(b)
+	if err != nil {
+		return nil, err
+	}
+	return run, nil
+}
+
+func (t onShards) lend(shards int, saves bool) (*loan.Loan, error) {
+	return loan.ForCode(t.Txn, shards, saves)
+}
+
+// record comes before the parts of a query.
+func (r *Run) record(q *plan.Query) {
+	if q.Modifies || q.Stores {
+		r.env.txn.Record()
+		r.checksKeys = r.checksKeys || slices.ContainsFunc(q.Relations, func(oid uint32) bool {
+			table := r.env.Catalog.RelationByOID(oid)
+			return table != nil && len(table.ForeignKeys) > 0
+		})
+	}
+}
+
+// address fits a part of q to its shard. It reports whether that changed the text. COPY FROM has no q.
+func (r *Run) address(q *plan.Query, s *txn.Statement, t target) (rewritten bool) {
+	s.Shard, s.Access, s.ParamTypes = t.shard, t.accessFor(s.Access), typesOn(r.env.Catalog, t.shard, s.ParamTypes)
+	return r.sift(q, s, t)
+}
+
+// part returns s as the statement's next part, addressed to a shard.
+func (e *execution) part(s txn.Statement, t target) txn.Statement {
+	s.Joined, e.joined = e.joined, true
+	if e.run.address(e.query, &s, t) {
+		e.job.rewritten = true
+	}
+	return s
+}
+
+// addPart queues that as one of a set.
+func (e *execution) addPart(parts *partSet, s txn.Statement, t target) {
+	e.run.queue(e.part(s, t))
+	parts.to++
+}
+
+// queue adds parts to the next batch.
+func (r *Run) queue(parts ...txn.Statement) { r.parts = append(r.parts, parts...) }
+
+// send sends the queued parts as a batch with b's options.
+func (r *Run) send(b txn.Batch) (err error) {
+	b.Statements, b.Later, b.Schema, b.Flags, b.ChecksKeys = r.parts, r.later, r.env.Catalog.Version, r.flags, r.checksKeys
+	if len(r.env.Catalog.Temporary) > 0 {
+		// Another transaction's table of that name may have other columns, and this one's defaults are not known.
+		for i := range r.parts {
+			r.parts[i].Options |= shardwire.Once
+		}
+		r.times = r.env.Times(true)
+	}
+	if b.Times = r.times; r.env.Catalog.Deferrable {
+		b.Flags |= shardwire.Deferrable
+	}
+	if r.session.near = r.env.near; len(r.parts) > 0 {
+		r.session.Last = r.parts[len(r.parts)-1].Shard
+	}
+	if sent := r.session.Sent; sent != nil {
+		for i := range r.parts {
+			sent[r.parts[i].Shard] = true
+		}
+	}
+	r.batch, err = r.env.txn.send(b)
+	return err
+}
+
+// endBatch closes the batch, which frees r.parts for the next.
+func (r *Run) endBatch() (err error) {
+	if r.batch != nil {
+		err = r.batch.Free()
+	}
+	clear(r.parts)
+	r.batch, r.parts, r.flags = nil, r.parts[:0], 0
+	return err
+}
+
+// Ask runs a statement that neither reads nor writes a table in the transaction, and returns its messages but for the tag.
+func (e *Env) Ask(shard int, statement shardwire.Statement) ([]byte, error) {
+	return e.askUnder(e.Catalog.Version, shard, statement)
+}
+
+// AskUnderAnySchema is Ask for a statement that rests on nothing in the catalog.
+func (e *Env) AskUnderAnySchema(shard int, statement shardwire.Statement) ([]byte, error) {
+	return e.askUnder(0, shard, statement)
+}
+
+func (e *Env) askUnder(schema uint64, shard int, statement shardwire.Statement) (rows []byte, err error) {
+	statement.Access.Blind, statement.Access.Lockless = true, true
+	run, err := e.txn.send(txn.Batch{Statements: []txn.Statement{{Statement: statement, Shard: shard}}, Schema: schema})
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = run.Free() }() // reading has given its error
+	for {
+		more, err := run.Next(0)
+		if more == nil || err != nil {
+			return rows, err
+		}
+		rows = append(rows, more...)
+	}
+}

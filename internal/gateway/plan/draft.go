@@ -1,0 +1,85 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
+)
+
+// draft is the part of a Program that is made so far. Each step begins as a Gather, and may then become
+// part of another stage or of the ending. A copy can be put back to undo all that was added since.
+type draft struct {
+	steps  []*physical.Step
+	stages []physical.Stage
+}
+
+func (d *draft) addGather(step *physical.Step) {
+	d.steps, d.stages = append(d.steps, step), append(d.stages, &physical.Gather{Step: step})
+}
+
+// guessFew marks the stages that were added since an earlier draft as good only for few rows.
+func (d *draft) guessFew(since draft) {
+	for _, stage := range d.stages[len(since.stages):] {
+		if g, ok := stage.(*physical.Gather); ok {
+			g.Guess = true
+		}
+	}
+}
+
+// makeReduce joins the first two steps that were added since an earlier draft.
+func (d *draft) makeReduce(since draft, order []physical.SortKey) {
+	steps, at := d.steps[len(since.steps):], len(since.stages)
+	d.stages = slices.Replace(d.stages, at, at+2, physical.Stage(&physical.Reduce{Source: steps[0], Each: steps[1], Order: order}))
+}
+
+// makeClaim gives c all steps so far, of which the last three are its own.
+func (d *draft) makeClaim(c *physical.Claim) {
+	n := len(d.steps) - 3
+	c.Inputs, c.List, c.Sort, c.Lock = d.steps[:n:n], d.steps[n], d.steps[n+1], d.steps[n+2]
+	d.stages = []physical.Stage{c}
+}
+
+func (d *draft) hasClaim() bool {
+	return slices.ContainsFunc(d.stages, func(s physical.Stage) bool {
+		_, ok := s.(*physical.Claim)
+		return ok
+	})
+}
+
+// dealtInsert is what is known of an INSERT that deals out gathered rows.
+type dealtInsert struct {
+	deal *physical.Deal
+	// inPieces says that running it on one share of the rows after another has the same effect.
+	inPieces bool
+	// inRuns says that it must and can take a statement for each run of rows on one shard.
+	inRuns bool
+	// ofValues says that the rows are those of VALUES, and so no more than the client sent.
+	ofValues bool
+}
+
+// end returns the Program whose last step, which has been added, is that of f. Fold may be nil.
+func (d *draft) end(f fragment, fold *physical.Fold) *physical.Program {
+	last, insert := d.steps[len(d.steps)-1], f.insert
+	p := &physical.Program{Stages: d.stages[:len(d.stages)-1], Steps: d.steps}
+	if insert.ofValues && len(d.steps) == 2 && d.steps[0].Blind && last.Blind {
+		p.Values = insert.deal
+	}
+	switch {
+	case fold != nil:
+		fold.Step, p.Ending = last, fold
+	case insert.inPieces && last.Blind && streams(p.Stages[len(p.Stages)-1], d.steps[insert.deal.Step]):
+		p.Stages, p.Ending = p.Stages[:len(p.Stages)-1], &physical.Pour{Source: d.steps[insert.deal.Step], Insert: last}
+	case insert.inRuns && f.output.Encode == nil:
+		p.Ending = &physical.InsertRuns{Insert: last, Deal: insert.deal}
+	default:
+		p.Ending = &physical.Return{Step: last, Output: f.output}
+	}
+	return p
+}
+
+// streams reports whether a stage does nothing but run a step whose rows can be read while others run.
+func streams(stage physical.Stage, step *physical.Step) bool {
+	g, ok := stage.(*physical.Gather)
+	_, narrowed := step.Dispatch.(*physical.Narrow)
+	return ok && g.Step == step && (step.Dispatch == nil || narrowed)
+}

@@ -1,0 +1,29 @@
+package physical
+
+// Ending is a *Return, a *Fold, a *Pour or an *InsertRuns.
+type Ending interface{ ending() }
+
+func (*Return) ending()     {}
+func (*Fold) ending()       {}
+func (*Pour) ending()       {}
+func (*InsertRuns) ending() {}
+
+// Return streams a step's rows to the client.
+type Return struct {
+	Step *Step
+	Output
+}
+
+// Pour is an INSERT ... SELECT whose rows need not fit in memory: Insert deals out
+// one piece of the rows of Source after another. It has no RETURNING.
+type Pour struct {
+	Source, Insert *Step
+}
+
+// InsertRuns is an INSERT whose rows the shards must number in their order. It
+// takes a statement for each run of consecutive rows that have one shard.
+type InsertRuns struct {
+	Insert *Step
+	// Deal is the Dispatch of Insert.
+	Deal *Deal
+}

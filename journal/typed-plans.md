@@ -1,0 +1,29 @@
+# Operations as types
+
+## The problem
+
+A program was a list of steps, and a step had 30 fields, 12 of them booleans. Five places in the executor worked out from those what kind of step they had: three to run it, one for `EXPLAIN` and one for cursors. The last listed what a cursor cannot do, so a new kind would have passed by default. Some operations took several steps, and found each other by position: a claim sat on step 0, and used steps `After` to `After+2`. The executor had 5,324 lines and no test without a cluster. Keys across shards and larger joins both had to land there.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A `Kind` field on the step | It keeps the 30 fields, and an operation of several steps still has no place. |
+| Types in the executor only, chosen from the flags by one function | The planner would know the kind, turn it into flags, and have it guessed again. Nothing would rule out a claim in pieces. |
+| A tree of operators that pull rows, as in Vitess | Rows go between steps as parameters, and one step's may feed several later ones, so it is no tree. At `READ COMMITTED` each step must also announce all later ones, which takes the flat order. |
+| One type for each combination | A claim's lock is dealt, and so may a gathered step or the last be. That multiplies. |
+| **Three small sums: dispatch, stage and ending** | Chosen. Three, three and four types cover every program. |
+
+A step is now its text, its route, its dispatch and its conduct toward snapshots. The flat list stays beside the stages, since arguments and `EXPLAIN` name steps by number.
+
+The planner backtracks. So each step begins as a `Gather` in a `draft`, which is copied before a strategy and put back after a refusal, and is wrapped only once the strategy has its other steps. Before, a refused strategy cut the list back, and would have left its claim on a step 0 that survived. No statement that does so was found.
+
+## For joins
+
+A repartition is a stage that leaves its rows somewhere other than in memory, and a dispatch that hands each shard its share. `Deal` is the same in memory. A join or grouping in Go is a stage or an ending around an operator, as `Fold` is. What is missing is a `table` that spills. It is one type, in `table.go`, but arguments read its columns directly. A stage that runs no SQL also needs a number for its rows, which today is a step's.
+
+## One route
+
+Whole statements, split inserts, steps, pieces and `COPY` each built their own parts. Now `send.go` addresses, queues and sends them. The executor sees the transaction through an interface, which is what lets tests fake the shards. A package of its own would have made the compiler guard that route, but nearly all of a `Run` would have had to be exported. A test reads the gateway's source instead, and lists the files that send.
+
+A statement for one shard still makes no `execution`.
