@@ -91,7 +91,7 @@ func (c *Catalog) useExpressions(u *Usage, code *routine.Code, view bool) {
 	if code.AsksSession {
 		u.Add(asksSession)
 	}
-	u.Role = u.Role || code.AsksRole
+	u.Role, u.Asks = u.Role || code.AsksRole, u.Asks.With(code.Asks)
 	u.Sets, u.RecallsShared = AddSettings(u.Sets, code.Sets), u.RecallsShared || c.recallsShared(code)
 	for _, f := range c.unnamedCalls(code) {
 		if view || !f.Builtin() || f.Reach != ShardZero || f.Writes {
@@ -121,7 +121,6 @@ func (c *Catalog) useWritten(u *Usage, r *Relation, kinds Write) {
 	for _, t := range r.Triggers {
 		if t.On&kinds != 0 {
 			c.useFunctions(u, []uint32{t.Function})
-			u.setOff(c.freedAtCommit(t))
 		}
 		if f := c.functionByOID[t.Function]; f != nil && r.Spread() && c.usesPlain(f) {
 			u.pending = "writes " + r.Name + ", whose trigger " + t.Name + " uses a table that is on shard 0 alone"

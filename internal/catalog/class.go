@@ -5,6 +5,8 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+
+	"github.com/sluicedb/sluice/internal/catalog/routine"
 )
 
 // classList classes every function of PostgreSQL 15 to 18, and every compiled one of their trusted extensions. A line has
@@ -31,7 +33,7 @@ type class struct {
 var (
 	changesShardZero = Effects{Writes: true, Varies: true, Unbounded: true}
 	asksSession      = Effects{Clock: true, Session: true}
-	anything         = Effects{Writes: true, Varies: true, Clock: true, Session: true, Draws: true, Resets: true, Recalls: true, Traces: true, Unbounded: true, AnyTable: true, Code: true}
+	anything         = Effects{Writes: true, Varies: true, Clock: true, Session: true, Draws: true, Resets: true, Recalls: true, Traces: true, Unbounded: true, AnyTable: true, Code: true, Asks: routine.AllSettings}
 )
 
 var classes = map[string]class{

@@ -30,6 +30,8 @@ type Effects struct {
 	Query bool
 	// Role says that it may read the current role or its rights, other than in a stored function.
 	Role bool
+	// Asks are the settings that its result may depend on.
+	Asks routine.SettingNames
 	// Draws says that it may call nextval or setval, and Recalls currval or lastval.
 	Draws, Recalls bool
 	// Resets says that it may call setval.
@@ -72,6 +74,7 @@ func (e *Effects) Add(other Effects) {
 	e.Session = e.Session || other.Session
 	e.Query = e.Query || other.Query
 	e.Role = e.Role || other.Role
+	e.Asks = e.Asks.With(other.Asks)
 	e.Draws = e.Draws || other.Draws
 	e.Resets = e.Resets || other.Resets
 	e.Recalls = e.Recalls || other.Recalls
@@ -101,7 +104,7 @@ func (e Effects) WritesRows(footprint Footprint) bool {
 }
 
 // Touch is a set of the ways to use a relation's rows.
-type Touch byte
+type Touch uint16
 
 // The ways to use rows. A check of a foreign key Refers to them. A write Seizes, Removes or Rekeys them as in shardwire.Access.
 const (
@@ -112,6 +115,8 @@ const (
 	Seizes
 	Removes
 	Rekeys
+	// Revisits marks the Reads of a volatile function, which see what the transaction has written since its statement began.
+	Revisits
 )
 
 // Footprint has the relations that code may use, by OID.

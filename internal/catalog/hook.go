@@ -145,5 +145,9 @@ func (c *Catalog) deriveHidden() {
 		c.Hidden.Add(Effects{Traces: true, Code: true})
 	}
 	c.DomainsStore = c.Hidden.Stores || c.Hidden.WritesRows(c.HiddenFootprint)
-	c.Hidden.Varies = false // a check changes no value
+	// A check changes no value.
+	c.Hidden.Varies, c.Hidden.Asks = false, ""
+	for oid := range c.HiddenFootprint {
+		c.HiddenFootprint[oid] &^= Revisits
+	}
 }

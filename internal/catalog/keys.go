@@ -115,16 +115,3 @@ func (c *Catalog) cascadeTouch(r, parent *Relation, kinds Write) Touch {
 	}
 	return Reads | Writes | c.KeyTouch(r, write)
 }
-
-// freedAtCommit covers a trigger's dynamic SQL, if that may run after PostgreSQL was last asked which keys it has freed.
-func (c *Catalog) freedAtCommit(t Trigger) (freed Footprint) {
-	if f := c.functionByOID[t.Function]; !t.Deferrable || f == nil || !f.AnyTable {
-		return nil
-	}
-	for _, r := range c.relations {
-		if r.Unique != nil {
-			freed.Add(Footprint{r.OID: Removes})
-		}
-	}
-	return freed
-}

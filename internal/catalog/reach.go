@@ -94,6 +94,11 @@ func (c *Catalog) functionUsage(f *Function) Usage {
 	u.Folds = u.Folds || f.Volatility == Immutable && !f.Aggregate && (u.Rows || u.Dynamic || len(u.Footprint) > 0 || u.Varies || u.Clock)
 	u.StoresEarly = u.StoresEarly || f.Volatility != Volatile && !f.Aggregate && (u.Stores || u.WritesRows(u.Footprint))
 	u.Rereads = u.Rereads || f.Volatility == Volatile && !f.Aggregate && (u.Dynamic || len(u.Footprint) > 0)
+	for oid, touch := range u.Footprint {
+		if touch&Reads != 0 && f.Volatility == Volatile && !f.Aggregate {
+			u.Footprint[oid] |= Revisits
+		}
+	}
 	u.Clock = u.Clock || f.guarded
 	u.Traces = u.Traces || f.Configures // a backend never forgets the name of a custom setting
 	if why := c.readsOwnClock(f.code, f); why != "" {

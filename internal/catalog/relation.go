@@ -217,8 +217,6 @@ type Trigger struct {
 	Always bool
 	// Transition says that it sees all of a statement's rows, in transition tables.
 	Transition bool
-	// Deferrable says that it may fire at the commit.
-	Deferrable bool
 }
 
 // Write is a set of the ways to change a table. The values are those of pg_trigger.tgtype.

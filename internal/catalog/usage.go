@@ -119,10 +119,13 @@ func (c *Catalog) usage(code *routine.Code, f *Function, types []uint32) Usage {
 		Varies: code.SystemColumns || code.Samples != nil || slices.ContainsFunc(code.ClockTexts, func(t routine.ClockText) bool { return t.Type != "text" }),
 		// A write may use any default.
 		Clock:  code.Writes || code.ClockKeywords || c.mayCastToTime(code, f),
-		Traces: code.Sets != nil || code.DDL, RecallsShared: c.recallsShared(code),
+		Traces: code.Sets != nil || code.DDL, RecallsShared: c.recallsShared(code), Asks: code.Asks,
 	}
 	if code.AsksSession {
 		u.Add(asksSession)
+	}
+	if c.followsPath(code) {
+		u.Asks = u.Asks.With("search_path")
 	}
 	if code.Unshared != "" {
 		u.widen(Unknown, code.Unshared)
@@ -152,6 +155,15 @@ func (c *Catalog) usage(code *routine.Code, f *Function, types []uint32) Usage {
 		u.widen(Unknown, keptLock)
 	}
 	return u
+}
+
+// followsPath reports whether the search path decides which table or function a name in code means.
+func (c *Catalog) followsPath(code *routine.Code) bool {
+	ambiguous := func(name routine.Name) bool {
+		return name.Schema == "" && len(slices.Compact(c.SchemasWith(name.Name))) > 1
+	}
+	return slices.ContainsFunc(code.Tables, func(t routine.Table) bool { return ambiguous(t.Name) }) ||
+		slices.ContainsFunc(code.Calls, func(call routine.Call) bool { return ambiguous(call.Name) })
 }
 
 // misreads reports whether code may have PostgreSQL end a string elsewhere than routine does, in itself or in a function that it calls.

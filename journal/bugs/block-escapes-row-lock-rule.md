@@ -6,8 +6,6 @@
 
 **Cause.** Blocks get their claims from the DDL runner, which the [fix for such writes](row-lock-waits-without-lock-rule.md) had missed.
 
-**Fix.** A block claims what it seizes, removes and rekeys, from the same footprint as a function. One with dynamic SQL claims that of all tables.
-
-**Cost.** A block with dynamic SQL, late in a `REPEATABLE READ` transaction, restarts more often.
+**Fix.** A block claims what it seizes, removes and rekeys, from the same footprint as a function. One with dynamic SQL claimed that of all tables, until shards [asked PostgreSQL](insert-misses-holder-of-its-key.md).
 
 **Test.** `TestBlockThatTakesOverARowSeesItsHolder` in `test/transactions`.

@@ -1,6 +1,6 @@
 # A cursor's functions ignored a later `SET ROLE`
 
-**Still open in part:** a cursor's query does not see a later change of any other setting, and a change of the role is refused where PostgreSQL follows it.
+The fix has since become [one rule](cursor-gives-outdated-rows.md) for the role, settings and tables.
 
 **Found by** a model testing SQL.
 
@@ -14,4 +14,4 @@
 
 **Cost.** A cursor whose function does not care about the role is refused too.
 
-**Tests.** `TestACursorsFunctionAfterSetRole` in `test/session`. `TestACursorAfterAChangeOfASettingThatItReads` is expected to fail.
+**Tests.** `TestACursorsFunctionAfterSetRole` in `test/session`.

@@ -28,7 +28,7 @@ It was undone, and is kept as [a patch](../variants/cursors-on-branches.patch). 
 
 ## Cost
 
-`volatile-function-in-cursor` is open again.
+`volatile-function-in-cursor` was open again, until such rows were [refused](cursor-gives-outdated-rows.md).
 
 ## Test
 

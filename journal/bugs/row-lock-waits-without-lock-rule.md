@@ -12,7 +12,7 @@ The first form counted every write as a holder against an upsert. It passed its 
 
 The second form had one mask for both takers, and a tester at once got 40001 for an upsert of a parent after a child's insert (`upsert-restarts-for-child-insert`). The same tester freed keys through expressions, predicates, generated columns and triggers, and deleted a parent (`upsert-misses-holder-of-indirect-key`). Those now count.
 
-**What stays.** Dynamic SQL declares neither kind. A plain `INSERT` that waits for a key to be freed takes no lock under the rule.
+**What it missed.** Dynamic SQL, and a [plain `INSERT`](insert-misses-holder-of-its-key.md) that waits for a key to be freed.
 
 **Cost.** Three more numbers in each claim. A transaction restarts a little more often after such a write. That includes an ORM's `UPDATE` of all columns beside a child's insert, since a claim cannot know that the unique one keeps its value. So does an upsert after a `DELETE` that matched nothing, if that names no row. Both are open, and `TestUpdateThatKeepsItsKeyBesideAChild` shows the first.
 

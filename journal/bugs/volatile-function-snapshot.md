@@ -26,7 +26,7 @@ In both cases the function sees the statement's snapshot, which is what Sluice p
 
 - `volatile-function-after-gathering`: at READ COMMITTED, a query that reads in several steps, whose function waits in a busy loop. A branch shares an earlier step's snapshot only by holding back commits. That was tried for every volatile function that reads, and the busy loop then saw the commit. But a report whose first step took 2 s, with a function that only looked up a row, failed with 40001 where it had been right, and a writer beside it took 1,029 ms in place of 18. So it was taken out again. Doing so only for functions with a loop would do the same to those that walk a hierarchy.
   A full fix needs a step whose own scans use an earlier snapshot while its functions take new ones. Unmodified PostgreSQL has no such mode: it imports a snapshot only at `REPEATABLE READ` and above, where functions keep it too.
-- `volatile-function-in-cursor`: a cursor, or a portal with a row limit, reads ahead on its imported snapshot. At either level its functions also miss what the transaction itself writes between two fetches. A cursor of PostgreSQL's own on each shard mended that, but [made five worse bugs](cursor-mixes-settings.md) and was undone. Two smaller ways were weighed. Keeping that to `DECLARE` on one shard would bring back two of the five. Refusing a `FETCH` once the transaction has written what the function may read would stop the common loop that fetches a row and updates it, whose answers are nearly always right.
+- A cursor, or a portal with a row limit, reads ahead on its imported snapshot. At either level its functions also missed what the transaction itself writes between two fetches. A cursor of PostgreSQL's own on each shard mended that, but [made five worse bugs](cursor-mixes-settings.md) and was undone. Two smaller ways were weighed. Keeping that to `DECLARE` on one shard would bring back two of the five. So a `FETCH` is [refused](cursor-gives-outdated-rows.md) once the transaction has written what the function may read.
 
 ## Test
 

@@ -127,13 +127,6 @@ func TestACursorsFunctionAfterSetRole(t *testing.T) {
 	c.Run("close all; drop role holder")
 }
 
-func TestACursorAfterAChangeOfASettingThatItReads(t *testing.T) {
-	c := connect(t, 0)
-	c.Run("begin; set local app.step = 'old'; declare c cursor for select current_setting('app.step'); set local app.step = 'new'")
-	testcluster.KnownBug(t, "cursor-keeps-its-settings", c.Run("fetch 1 from c") == "old")
-	c.Run("rollback")
-}
-
 // A stored value is not checked again, so one that a later check would refuse can still be fetched.
 func TestCursorsDoNotCheckDomains(t *testing.T) {
 	plain := besidePostgres(t)

@@ -46,8 +46,10 @@ func (s *session) openPortal(t *testing.T, query string, limit uint32) {
 func TestACursorTakesASettingOnce(t *testing.T) {
 	s := setUp(t, withTurns).withCurrent(30)
 	for _, condition := range []string{"(SELECT current_setting('app.x')::int)", "current_setting('app.x')::int ORDER BY n, id"} {
-		s.do("BEGIN; SET LOCAL app.x = '10'; DECLARE c CURSOR FOR SELECT @t_now(id) FROM @t WHERE id <= " + condition)
-		if got := strings.Fields(s.do("FETCH c; SET LOCAL app.x = '30'; FETCH ALL FROM c; COMMIT")); len(got) != 10 {
+		raise := "BEGIN; SET LOCAL app.x = '10'; DECLARE c CURSOR FOR SELECT @t_now(id) FROM @t WHERE id <= " + condition + "; FETCH c; SET LOCAL app.x = '30';"
+		s.want(raise+"FETCH ALL FROM c", "0", "0A000")
+		s.do("ROLLBACK")
+		if got := strings.Fields(s.do(raise + "SELECT FROM @t WHERE n < 0; SET LOCAL app.x = '10'; FETCH ALL FROM c; COMMIT")); len(got) != 10 {
 			t.Errorf("%s gave %d rows", condition, len(got))
 		}
 	}

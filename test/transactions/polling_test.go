@@ -77,7 +77,7 @@ func TestAVolatileFunctionInACursor(t *testing.T) {
 	s := setUp(t, withTurns).withCurrent(3)
 	s.do(readCommitted + "DECLARE c CURSOR FOR SELECT @t_now(1)")
 	s.another(1).do("UPDATE @t SET n = 1")
-	testcluster.KnownBug(t, "volatile-function-in-cursor", s.do("FETCH c; COMMIT") == "0")
+	s.want("FETCH c; COMMIT", "0", "") // a statement has one snapshot
 	s.do("BEGIN; DECLARE c CURSOR FOR SELECT @t_now(1); UPDATE @t SET n = 2")
-	testcluster.KnownBug(t, "volatile-function-in-cursor", s.do("FETCH c; COMMIT") == "1")
+	s.want("FETCH c", "", "0A000")
 }

@@ -65,6 +65,8 @@ type Code struct {
 	Shows       string
 	// AsksRole says that it may read the current role, or its rights.
 	AsksRole bool
+	// Asks are the settings that its results may depend on.
+	Asks SettingNames
 	// NumbersObjects says that it takes a number for the id of an object.
 	NumbersObjects bool
 

@@ -191,7 +191,7 @@ func (c *Code) note(m proto.Message) {
 		c.noteFields(n.Indirection, false)
 	case *pg.Node:
 		c.AsksSession = c.AsksSession || AsksSession(n)
-		c.AsksRole = c.AsksRole || AsksRole(n)
+		c.AsksRole, c.Asks = c.AsksRole || AsksRole(n), c.Asks.With(SettingsAsked(n))
 		for _, operator := range Operators(n) {
 			c.Operators = add(c.Operators, operator)
 		}

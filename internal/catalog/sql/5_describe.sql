@@ -137,7 +137,7 @@ BEGIN
     'Triggers', (SELECT jsonb_agg(jsonb_build_object('Name', tgname, 'Function', tgfoid::bigint, 'On', tgtype & 60,
         'Row', tgtype & 1 = 1, 'Before', tgtype & 2 = 2, 'Always', tgenabled <> 'O',
         'Definition', CASE WHEN tgqual IS NOT NULL THEN pg_get_triggerdef(oid) END,
-        'Deferrable', nullif(tgdeferrable, false), 'Transition', CASE WHEN coalesce(tgoldtable, tgnewtable) IS NOT NULL THEN true END) ORDER BY tgname)
+        'Transition', CASE WHEN coalesce(tgoldtable, tgnewtable) IS NOT NULL THEN true END) ORDER BY tgname)
       FROM pg_trigger WHERE tgrelid = target AND NOT tgisinternal AND tgenabled <> 'D'),
     'Definition', CASE WHEN c.relkind IN ('v', 'm') THEN rtrim(pg_get_viewdef(target), ';') END,
     'Owner', CASE WHEN c.relkind IN ('v', 'm') AND sluice.is_on(c.reloptions, 'security_invoker') IS NOT TRUE THEN pg_get_userbyid(c.relowner) END,

@@ -24,6 +24,8 @@ type reach struct {
 	further bool
 	// searches says that any of it, or the statement itself, may read rows.
 	searches bool
+	// revisitsTemporary is as in traits.
+	revisitsTemporary bool
 }
 
 // mayRead reports whether something with these effects and that footprint may read rows.
@@ -43,6 +45,7 @@ func (r *reach) addTraits(t traits) {
 	r.setOff.Add(t.footprint)
 	r.further = r.further || len(t.footprint) > 0 || t.catalogs
 	r.searches = r.searches || t.catalogs
+	r.revisitsTemporary = r.revisitsTemporary || t.revisitsTemporary
 }
 
 // noteCode takes in what the statement's functions and tables may do.

@@ -129,8 +129,8 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	q.Access.Named, q.Seized = a.namedKeys()
 	q.Parents, q.Advisory = a.namedParents(), a.transactionLock()
 	q.Rereads, q.StoresEarly = a.reach.Rereads && a.effect == shardwire.Reads, a.reach.StoresEarly
-	q.AsksSession, q.AsksRole, q.TimeParams = a.reach.Session, a.reach.Role || a.reach.Code, a.timeParams()
 	q.textUse = textUse(a.reach.Effects)
+	q.AsksSession, q.Basis, q.TimeParams = a.reach.Session, a.basis(), a.timeParams()
 	q.WritesInWith = q.Command == "SELECT" && slices.ContainsFunc(a.bound.Queries, func(q *scope.Query) bool { return q.Target != nil })
 	if q.ObjectParams, err = a.objectParams(); err != nil {
 		return nil, err

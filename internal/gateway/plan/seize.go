@@ -40,6 +40,9 @@ func (a *analysis) namedKeys() (shardwire.Tables, []*Turn) {
 		return 0, nil
 	}
 	r, write := q.Target.Relation, writeOf(q.Write)
+	if r.Parent != 0 { // its rows have other names by way of the parent
+		return 0, nil
+	}
 	if write.Inserted && a.catalog.KeyTouch(r, write)&catalog.Removes != 0 { // an upsert may change the keys of a row that it does not name
 		return 0, nil
 	}

@@ -37,6 +37,8 @@ type traits struct {
 	joinsCommit bool
 	// clock says that a function asks for the transaction's time.
 	clock bool
+	// revisitsTemporary says that a volatile function names a temporary table.
+	revisitsTemporary bool
 	// effects and footprint are those of all its functions, and kept what they use by the statement's snapshot.
 	effects   catalog.Effects
 	footprint catalog.Footprint
@@ -80,7 +82,7 @@ func (s source) traits(m proto.Message) traits {
 		if routine.AsksSession(node) {
 			t.clock, t.effects.Clock, t.effects.Session = true, true, true
 		}
-		t.effects.Role = t.effects.Role || routine.AsksRole(node)
+		t.effects.Role, t.effects.Asks = t.effects.Role || routine.AsksRole(node), t.effects.Asks.With(routine.SettingsAsked(node))
 		switch n := node.Node.(type) {
 		case *pg.Node_FuncCall:
 			s.addCall(&t, n.FuncCall)
@@ -167,7 +169,9 @@ func (s source) addFunction(t *traits, f *catalog.Function) {
 	t.clock = t.clock || f.Clock
 	t.oids = t.oids || f.TakesIDs || slices.ContainsFunc(f.Arguments, func(a catalog.Argument) bool { return NamesObject(a.Type) })
 	t.sets = catalog.AddSettings(t.sets, f.Sets)
-	t.shardZero = t.shardZero || s.catalog.NamesTemporary(f)
+	if s.catalog.NamesTemporary(f) {
+		t.shardZero, t.revisitsTemporary = true, t.revisitsTemporary || f.Volatility == catalog.Volatile
+	}
 	if f.ReturnsCursor {
 		t.refusal = sqlerr.Unsupported("Return the rows themselves, or use DECLARE.", "the cursor that %s returns could not be fetched", f.Name)
 	}

@@ -77,7 +77,7 @@ func (s *session) spellsExactly() bool {
 
 // take gives sink up to want of a portal's rows, in the given formats and as the present settings spell them.
 func (s *session) take(p *portal, want int64, to pgwire.Formats, sink func([]byte) error) (int64, error) {
-	if err := s.checkRole(p, want); err != nil {
+	if err := s.checkBasis(p, want); err != nil {
 		return 0, err
 	}
 	now, from := s.settings.Current, p.carried

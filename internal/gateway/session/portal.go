@@ -32,8 +32,10 @@ type portal struct {
 	whole bool
 	// hold is WITH HOLD, and held says that the portal has outlived its transaction.
 	hold, held bool
-	// heldAsOther says that its transaction ended under another role than the portal was started with.
-	heldAsOther bool
+	// heldOutdated is the refusal of rows that were outdated when its transaction ended.
+	heldOutdated error
+	// overwritten, unless zero, is the number of the transaction's first write that has outdated its rows.
+	overwritten int
 	// writes and settings are the transaction's when the portal was started.
 	writes   int
 	settings *settings.Values
@@ -143,7 +145,7 @@ func (s *session) dropPortals(from int) {
 func (s *session) settlePortals() error {
 	for _, p := range s.portals {
 		if p.hold && !p.held {
-			p.heldAsOther = s.roleHasChanged(p)
+			p.heldOutdated = s.outdated(p, math.MaxInt64)
 		}
 		var err error
 		switch {

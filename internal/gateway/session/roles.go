@@ -2,9 +2,7 @@ package session
 
 import (
 	"github.com/sluicedb/sluice/internal/catalog"
-	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/session/settings"
-	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
 // Shards know a session's roles by name, but a name may change, or pass to another role.
@@ -57,19 +55,5 @@ func (s *session) roleHasChanged(p *portal) bool {
 		}
 		return nameOf(s.env.Catalog, v.RoleOID, v.Role)
 	}
-	return p.settings != nil && name(p.settings) != name(s.settings.Current)
-}
-
-// checkRole refuses rows that were computed ahead, if PostgreSQL would compute them as another role: that of the fetch or, for a held cursor, of the commit.
-func (s *session) checkRole(p *portal, want int64) error {
-	q, ok := p.statement.plan.Statement.(*plan.Query)
-	switch {
-	case !ok || !q.AsksRole || q.Command != "SELECT" || q.WritesInWith || p.whole || want == 0 || p.rows.drained:
-		return nil
-	case p.held && !p.heldAsOther, !p.held && !s.roleHasChanged(p):
-		return nil
-	case p.busy() && p.rows.run.Want(want): // a shard computes its rows as they are fetched
-		return nil
-	}
-	return sqlerr.Unsupported("Declare the cursor, fetch from it and commit under one role.", "this cursor's rows were computed as another role, and may depend on it")
+	return name(p.settings) != name(s.settings.Current)
 }

@@ -17,6 +17,7 @@ type savepoint struct {
 	channels  []string
 	postponed []postponed
 	lent      int
+	writes    int
 }
 
 func (s *session) savepoint(name string) error {
@@ -27,7 +28,7 @@ func (s *session) savepoint(name string) error {
 	if err := s.txn.Savepoint(name); err != nil {
 		return err
 	}
-	s.tx.savepoints = append(s.tx.savepoints, savepoint{name, s.settings, s.tx.readOnly, s.tx.private, s.tx.serial, s.tx.channels, s.tx.postponed, len(s.tx.lent)})
+	s.tx.savepoints = append(s.tx.savepoints, savepoint{name, s.settings, s.tx.readOnly, s.tx.private, s.tx.serial, s.tx.channels, s.tx.postponed, len(s.tx.lent), s.tx.writes})
 	s.complete("SAVEPOINT")
 	return nil
 }
@@ -73,6 +74,7 @@ func (s *session) rollbackTo(name string) error {
 	s.tx.savepoints, s.tx.channels = s.tx.savepoints[:i+1:i+1], sp.channels
 	s.tx.postponed = sp.postponed
 	s.returnLocks(sp.lent)
+	s.forgetWrites(sp.writes)
 	s.adopt()
 	s.complete("ROLLBACK")
 	return nil

@@ -35,7 +35,7 @@ func (s *session) admit(st *statement) error {
 		s.work.told.used = true
 	}
 	if mayWrite(st.plan) {
-		tx.writes++
+		s.noteWrite(st.plan)
 	}
 	if !cat.Private {
 		tx.committed = cat
