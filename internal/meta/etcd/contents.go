@@ -103,6 +103,17 @@ func (c contents) vetAll(read contents) error {
 	return nil
 }
 
+// vetCopy judges a database that was copied no later than c was true.
+func (c contents) vetCopy(copied contents) error {
+	c = c.clone()
+	for key, latest := range c.Records {
+		if latest.Revision > copied.Revision { // the log will bring it
+			c.Records[key] = copied.Records[key]
+		}
+	}
+	return c.vetAll(copied)
+}
+
 // vetReplayed judges a database by c and by the entries of the log that have been applied since, which it must hold exactly.
 func (c contents) vetReplayed(entries []*raftpb.Entry, read contents) error {
 	c = c.clone()

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 )
 
@@ -29,9 +28,9 @@ func listenForPeers(addr string, info transport.TLSInfo) (net.Listener, error) {
 }
 
 // servePeers returns a server that runs until it is closed.
-func (m *member) servePeers(listener net.Listener) *http.Server {
+func servePeers(listener net.Listener, handler http.Handler) *http.Server {
 	server := &http.Server{
-		Handler: etcdhttp.NewPeerHandler(m.GetLogger(), m.Server), ReadTimeout: 5 * time.Minute, //nolint:gosec // every read has a limit
+		Handler: handler, ReadTimeout: 5 * time.Minute, //nolint:gosec // every read has a limit
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
 	go server.Serve(listener) //nolint:errcheck // it ends only when it is closed

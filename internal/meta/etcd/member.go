@@ -17,6 +17,7 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.uber.org/zap"
 
@@ -95,7 +96,7 @@ func (n *Node) startMember(dir string, others []string) (*member, error) {
 	}
 	m := &member{Etcd: e, dir: dir, founder: c.ForceNewCluster}
 	m.checks, m.damage = make(chan chan error), make(chan error, 1)
-	m.peers = m.servePeers(listener)
+	m.peers = servePeers(listener, n.vetCopies(etcdhttp.NewPeerHandler(m.GetLogger(), m.Server)))
 	m.purge(&m.purging)
 	go m.watchForStalls()
 	return m, nil

@@ -69,6 +69,7 @@ func NewNode(c Config, mux *link.Mux) (*Node, error) {
 	n.state.Store(&state{Phase: starting})
 	link.HandleCall(mux, callState, n.answerState)
 	link.HandleCall(mux, callAdmit, n.admit)
+	link.HandleCall(mux, callVet, n.answerVet)
 	return n, nil
 }
 

@@ -17,6 +17,7 @@
 //
 // Both ways copy one node's database to others, and that has no checksums. So a running
 // member holds it to the writes that it has heard of, and a stopped one to its seal and its log.
+// Each copy is held to its sender's memory before it is used.
 package etcd
 
 import (
