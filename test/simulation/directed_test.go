@@ -29,11 +29,16 @@ const (
 )
 
 var directions = []direction{
-	{"an update queues for a row, finds none, and is dated by a later clock", []int{1}, func(s *stage) {
-		s.run(0, messengerGateway, attempt.ReadCommitted,
-			s.do(insert, account(0)), s.do(update, account(0)), s.do(read, account(1)), s.do(read, account(0)))
-		s.run(5, readerGateway, attempt.RepeatableRead, s.do(update, account(0)), s.do(read, account(1)))
-		s.run(50, successorGateway, attempt.RepeatableRead, s.do(insert, account(0)), s.do(update, account(1)))
+	{"an update queues for a row, finds none, and is dated by a later clock", []int{1}, queueForNoRow},
+	{"the same, while the round of its arrival is still open", []int{1}, func(s *stage) {
+		s.delayRounds(4, 250)
+		queueForNoRow(s)
+	}},
+	{"a read comes while a round from before the election is open", []int{0}, func(s *stage) {
+		s.delayRounds(4, 250)
+		s.run(5, readerGateway, attempt.ReadCommitted, s.do(read, account(0)))
+		s.run(50, successorGateway, attempt.RepeatableRead, s.do(update, account(0)))
+		s.run(100, readerGateway, attempt.ReadCommitted, s.do(read, account(0)))
 	}},
 	{"an update is delayed, finds no row, and is dated by a later clock", []int{1}, func(s *stage) {
 		s.delay(readerGateway, 0, 300)
@@ -61,6 +66,23 @@ var directions = []direction{
 		s.run(50, successorGateway, attempt.RepeatableRead, s.do(update, account(0)), s.do(update, account(1)))
 		s.at(400, func() { s.cancel(readerGateway) })
 	}},
+	{"before any election, an update moves its snapshot, and is cancelled during its round", []int{0, 1, 2}, func(s *stage) {
+		s.delay(readerGateway, 1, 8)
+		reader := oneByOne(attempt.RepeatableRead,
+			s.do(read, account(0)), s.do(insert, s.newRow(tickets, 1)), s.do(update, account(2)), s.do(read, account(2)), s.do(read, account(1)))
+		reader.trips[2].guarded = true
+		s.begin(0, readerGateway, reader)
+		s.run(1, successorGateway, attempt.RepeatableRead, s.do(update, account(2)), s.do(update, account(1)))
+		s.delayRounds(7, 13)
+		s.at(11, func() { s.cancel(readerGateway) })
+	}},
+}
+
+func queueForNoRow(s *stage) {
+	s.run(0, messengerGateway, attempt.ReadCommitted,
+		s.do(insert, account(0)), s.do(update, account(0)), s.do(read, account(1)), s.do(read, account(0)))
+	s.run(5, readerGateway, attempt.RepeatableRead, s.do(update, account(0)), s.do(read, account(1)))
+	s.run(50, successorGateway, attempt.RepeatableRead, s.do(insert, account(0)), s.do(update, account(1)))
 }
 
 // stage is a world under direction. Its times are milliseconds from the start.
@@ -74,6 +96,12 @@ func (s *stage) at(ms int, f func()) { s.after(&s.outside, time.Duration(ms)*tim
 // delay holds back what a gateway sends to a shard.
 func (s *stage) delay(gateway, shard, ms int) {
 	s.cast[gateway].links[shard].far.due = s.now + time.Duration(ms)*time.Millisecond
+}
+
+// delayRounds holds back the standbys' answers to shard 0's first primary.
+func (s *stage) delayRounds(from, to int) {
+	n, due := s.primaries[0], s.now+time.Duration(to)*time.Millisecond
+	s.at(from, func() { n.repliesDue = due })
 }
 
 func (s *stage) begin(ms, gateway int, what script) {

@@ -210,7 +210,7 @@ func (w *world) noteEnded(t *try, err error) {
 // noteBlocked excuses the one cycle that is left to a timeout. No probe follows a wait for a
 // commit, which the holder of a lock may be in while a statement of several steps holds that commit back.
 func (b *branch) noteBlocked(holder *branch) {
-	if b.Request.Flags.Has(shardwire.Holding) && holder.Request.Then < shardwire.Settle && b.now-b.job.began > stall/2 {
+	if b.Request.Flags.Has(shardwire.Holding) && holder.Request.Then < shardwire.Settle && b.now-b.requested > stall/2 {
 		b.counts[heldInCycle]++
 	}
 }

@@ -14,7 +14,6 @@ import (
 // job is a core.Job under way. It fills in the Result as package primary would.
 type job struct {
 	*task
-	began time.Duration
 	// executing says that its statements may be interrupted and inspected.
 	executing, interrupted bool
 	bound, hasSnapshot     bool

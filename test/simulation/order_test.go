@@ -286,10 +286,9 @@ func (o *order) earlierHolders(r *result, tries []*try) (commits []*point) {
 		}
 		holds := func(other *result) bool {
 			return slices.ContainsFunc(other.flat(), func(part *result) bool {
-				// A writer may get its table on one shard while a LOCK already has it on another, and waits.
-				meets := own.mode >= exclusive || part.op.shard == r.op.shard
-				return meets && !part.empty() && slices.ContainsFunc(part.locks, func(other grant) bool {
-					return precedes(other) && !o.forfeits(r, own, other)
+				// Grants on two shards tell nothing of the order: one may follow a lock that was lost there.
+				return part.op.shard == r.op.shard && !part.empty() && slices.ContainsFunc(part.locks, func(other grant) bool {
+					return precedes(other) && !r.by.forfeits(own, other)
 				})
 			})
 		}
@@ -302,17 +301,11 @@ func (o *order) earlierHolders(r *result, tries []*try) (commits []*point) {
 	return commits
 }
 
-// forfeits reports whether r got a lock from a primary that was deposed before another got it. That primary cannot know of
-// the other, so the restart may come as late as the commit. It must come, unless the COMMIT was sent before the other had the lock.
-func (o *order) forfeits(r *result, own, other grant) bool {
-	t := r.by
+// forfeits reports whether t got a lock from a deposed primary, and another from its successor. The first cannot know of
+// that, so t's restart may come as late as the commit. It must come, unless the COMMIT was sent before the other had the lock.
+func (t *try) forfeits(own, other grant) bool {
 	succeeded := t.committedBy != 0 && t == t.tries[len(t.tries)-1]
-	if succeeded && t.commitSent > other.moment {
-		return false
-	}
-	return slices.ContainsFunc(o.world.former, func(n *node) bool {
-		return n.shard == r.op.shard && n.term == own.term && n.deposedAt < other.moment
-	})
+	return own.term < other.term && (!succeeded || t.commitSent < other.moment)
 }
 
 func (o *order) checkOwnWrites(t *try) {

@@ -35,13 +35,14 @@ type tenure struct {
 	// distance is the usual time of a round's message, and callers wait for rounds.
 	distance time.Duration
 	callers  []*task
+	// repliesDue is the earliest time at which a standby's answer to a round arrives.
+	repliesDue time.Duration
 	// leasedFrom is when a lease that has lapsed comes back.
 	leasedFrom time.Duration
 
-	// deposed says that a later term has been promised, at the moment deposedAt.
-	deposed   bool
-	deposedAt int
-	ousting   ousting
+	// deposed says that a later term has been promised.
+	deposed bool
+	ousting ousting
 	// until, unless zero, is the first tick of a later term. beyond has those whose commits it has since made visible, from that tick on.
 	until  timestamp.Timestamp
 	beyond []*try
@@ -68,7 +69,7 @@ func (n *node) beginRound() {
 	for _, standby := range standbys {
 		n.after(&n.replication, n.about(n.distance), func() {
 			if n.upheldBy(standby) {
-				n.after(&n.process, n.about(n.distance), func() { n.upheld(standby, round) })
+				n.after(&n.process, max(n.about(n.distance), n.repliesDue-n.now), func() { n.upheld(standby, round) })
 			}
 		})
 	}
