@@ -29,9 +29,6 @@ type Question struct {
 	// Name is qualified, and quoted as SQL.
 	Name  string
 	Count int
-	// Hasty says that the values are for a transaction that has an xid on shard 0.
-	// It cannot commit without making them durable, so the answer need not wait for that.
-	Hasty bool
 }
 
 // Kind implements link.Message.
@@ -39,19 +36,15 @@ func (Question) Kind() link.Kind { return kindQuestion }
 
 // Append implements link.Message.
 func (q Question) Append(b []byte) []byte {
-	var hasty byte
-	if q.Hasty {
-		hasty = 1
-	}
 	b = binary.BigEndian.AppendUint32(b, uint32(q.Count))
-	return append(append(b, hasty), q.Name...)
+	return append(b, q.Name...)
 }
 
 func decodeQuestion(b []byte) (Question, error) {
-	if len(b) < 5 || b[4] > 1 {
+	if len(b) < 4 {
 		return Question{}, errGarbled
 	}
-	return Question{Name: string(b[5:]), Count: int(binary.BigEndian.Uint32(b)), Hasty: b[4] == 1}, nil
+	return Question{Name: string(b[4:]), Count: int(binary.BigEndian.Uint32(b))}, nil
 }
 
 // Answer has at least one value, or an error. A *sqlerr.Error says that the sequence is exhausted, and any other may pass.

@@ -286,6 +286,9 @@ func (s *Statement) HidesLocks() bool { return s.Changes() && !s.Access.Proved &
 // HidesKeys reports whether only PostgreSQL can tell in which tables s stores or frees unique keys.
 func (s *Statement) HidesKeys() bool { return s.HidesLocks() && !s.Access.Shares && !s.Blind() }
 
+// MayDraw reports whether s may call nextval or setval.
+func (s *Statement) MayDraw() bool { return s.Access.Draws || s.HidesLocks() && !s.Access.NoCode }
+
 // Turn returns the row for which s queues, or zero. A Blind statement that is
 // Exclusive, or not Proved, may name some other lock in place of a row.
 func (s *Statement) Turn() Row {

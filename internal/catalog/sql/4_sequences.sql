@@ -119,6 +119,15 @@ END $$;
 -- It then reads the position of their WAL record from the sequence's page.
 CREATE FUNCTION sluice.raw_page(text, bigint) RETURNS bytea LANGUAGE c STRICT AS '$libdir/pageinspect', 'get_raw_page_1_9';
 
+-- That position for each sequence from which this transaction has drawn. The node asks under the client's role.
+-- pg_identify_object also knows a sequence that is newer than the snapshot.
+CREATE FUNCTION sluice.drawn_pages() RETURNS SETOF bytea LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  RETURN QUERY SELECT substr(sluice.raw_page(relation::regclass::text, 0), 1, 8) FROM pg_lock_status()
+    WHERE CASE WHEN pid = pg_backend_pid() AND locktype = 'relation' AND mode = 'RowExclusiveLock'
+      THEN (pg_identify_object('pg_class'::regclass, relation, 0)).type = 'sequence' END;
+END $$;
+
 -- Follows each DDL statement. Dummies must never run out.
 CREATE FUNCTION sluice.settle_sequences() RETURNS void LANGUAGE sql AS $$
   SELECT sluice.hide_caches();

@@ -146,7 +146,7 @@ func drawFor(env *Env, cluster *shards.Cluster, column *catalog.Column, count in
 		if l == nil {
 			return nil
 		}
-		got := draw.Ask(env.Context, l.Conn, draw.Question{Name: name, Count: count - len(values), Hasty: true})
+		got := draw.Ask(env.Context, l.Conn, draw.Question{Name: name, Count: count - len(values)})
 		if got.Err != nil {
 			return nil
 		}

@@ -141,6 +141,7 @@ type transaction struct {
 	// changed says that a statement may have left something, and failed that only Rewinds may follow.
 	changed, failed bool
 	drew            bool
+	draws           draws
 	ranCode         bool
 	unsettled       bool
 	// defers says that an earlier Job may have left checks for the commit, which PostgreSQL makes on the latest rows.
@@ -304,8 +305,7 @@ func (c *Core) conclude(b *Branch) bool {
 	switch {
 	case b.outbox.last && b.txn.open:
 		// The end of the stream says that the locks are gone.
-		shows := kind == shardwire.None || kind == shardwire.Failed && slices.ContainsFunc(r.Statements, drawsForClient)
-		c.run(b, forAnswering, Job{End: Rollback, WantsLSN: b.txn.drew && shows})
+		c.run(b, forAnswering, Job{End: Rollback, WantsLSN: b.txn.draws.unlocated && kind <= shardwire.Failed})
 		return false
 	case b.outbox.last && b.gid != nil && kind != shardwire.Unknown:
 		c.run(b, forAnswering, Job{Begin: BeginOwn, End: RollbackPrepared, GID: b.gid})

@@ -30,6 +30,8 @@ type Config struct {
 	// Schema is the schema version at the term's start.
 	Schema uint64
 	Layout Layout
+	// HasSequences says that statements draw from sequences here. Other shards get values that are durable already.
+	HasSequences bool
 	// Backends is how many may run clients' statements.
 	Backends int
 	// Leased reports that no later term can have begun. It must be cheap.

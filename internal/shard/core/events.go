@@ -195,12 +195,13 @@ type Job struct {
 	Watched int
 	// Settle runs deferred triggers, after closing cursors if RanCode.
 	Settle, RanCode bool
-	// WantsLocks, WantsXid and WantsLSN ask for those parts of the Result. That LSN is the end of all that has been logged,
-	// and comes also if a statement has Failed.
+	// WantsLocks, WantsXid and WantsLSN ask for those parts of the Result. That LSN is the end of all that has been logged.
 	WantsLocks, WantsXid, WantsLSN bool
-	End                            End
-	At                             timestamp.Timestamp
-	GID                            *commit.GID
+	// Draws asks for Result.Drawn at each Produced and after an error that is Failed. WantsDrawn asks for it after success too.
+	Draws, WantsDrawn bool
+	End               End
+	At                timestamp.Timestamp
+	GID               *commit.GID
 	// Unflushed says that a Commit need not wait for the local disk.
 	Unflushed bool
 	// ChangesSchema says that a commit needs Result.Schema, and that no statement may stay prepared.
@@ -218,7 +219,9 @@ type Result struct {
 	commit.Findings
 	// Drew says that PostgreSQL's locks show a sequence or table that may have changed without an xid.
 	Drew bool
-	Xid  uint64
+	// Drawn is a position in the WAL that is past the records of all the transaction's sequence values so far.
+	Drawn wal.LSN
+	Xid   uint64
 	// Ended says that End took effect. If that cannot be known, Failure is Unknown.
 	Ended bool
 	// Open says that the backend is in a transaction.

@@ -197,9 +197,8 @@ func (b *branch) completeResult() {
 	case landed && result.Mark == nil:
 		result.Mark, result.LSN, err = t.spareMark()
 		result.Failure = nil
-	case job.WantsLSN && job.Statements != nil && result.Failure != nil && result.Failure.Kind == shardwire.Failed:
-		var lost error
-		if _, result.LSN, lost = t.spareMark(); lost != nil {
+	case job.Draws && result.Failure != nil && result.Failure.Kind == shardwire.Failed:
+		if b.locateDraws() != nil {
 			result.Failure = lostConnection()
 		}
 	}
@@ -211,6 +210,12 @@ func (b *branch) completeResult() {
 		result.Failure = core.Unknown()
 	}
 	result.Gathered = len(b.rows.bytes)
+}
+
+// locateDraws is for a backend that is busy, or has failed, and so cannot tell where its draws are. It takes all that has been logged.
+func (b *branch) locateDraws() (err error) {
+	_, b.Result.Drawn, err = b.t.spareMark()
+	return err
 }
 
 // putBackend gives the backend back unless it is in a transaction, and returns its process id.

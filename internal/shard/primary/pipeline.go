@@ -27,6 +27,7 @@ const (
 	selectXid    = "SELECT pg_catalog.pg_current_xact_id_if_assigned()"
 	selectNewXid = "SELECT pg_catalog.pg_current_xact_id()"
 
+	selectDrawn       = "SELECT sluice.drawn_pages()"
 	selectFlushed     = "SELECT pg_catalog.pg_current_wal_flush_lsn()"
 	selectLogged      = "SELECT pg_catalog.pg_current_wal_insert_lsn()"
 	selectMarkLogged  = selectLogged + ", pg_catalog.pg_current_snapshot()"
@@ -41,6 +42,7 @@ const (
 	givesXid
 	givesLocks
 	givesKeys
+	givesDrawn
 	// givesFlushed and givesLogged give a position in the WAL, and perhaps a mark.
 	givesFlushed
 	givesLogged
@@ -225,8 +227,7 @@ func (p *pipeline) queueStatement(position int, s *shardwire.Statement) *core.Fa
 
 func conduct(s *shardwire.Statement) pool.Conduct {
 	a := &s.Access
-	unknown := s.Changes() && !a.Proved && !a.Lockless && !a.NoCode
-	return pool.Conduct{Traceless: a.Traceless, NoCode: a.NoCode, Draws: a.Draws || unknown, Recalls: a.Recalls, Forgets: a.Forgets, Folds: a.Folds}
+	return pool.Conduct{Traceless: a.Traceless, NoCode: a.NoCode, Draws: s.MayDraw(), Recalls: a.Recalls, Forgets: a.Forgets, Folds: a.Folds}
 }
 
 // queueBind queues a user's statement up to its Execute.
@@ -254,6 +255,9 @@ func (p *pipeline) queueEnd() {
 	}
 	if job.WantsLocks && slices.ContainsFunc(job.Statements, func(s shardwire.Statement) bool { return s.HidesKeys() }) {
 		p.own(givesKeys, selectKeys)
+	}
+	if job.WantsDrawn {
+		p.own(givesDrawn, selectDrawn)
 	}
 	if job.WantsXid {
 		p.own(givesXid, pick(job.End == core.Prepare, selectNewXid, selectXid))

@@ -163,6 +163,8 @@ func (x *relay) ownRow(current step, m pgwire.Message) {
 	case current == givesKeys:
 		noteKeys(result, m, x.t.config.Shard)
 	case len(first) != 8:
+	case current == givesDrawn:
+		result.Drawn = max(result.Drawn, wal.PageLSN(first))
 	case current == givesXid:
 		result.Xid = binary.BigEndian.Uint64(first)
 	case current == givesFlushed || current == givesLogged:
@@ -231,6 +233,10 @@ func (x *relay) failWith(f *core.Failure) {
 // flush sends the gathered rows, once there is credit and the core lets them go. PostgreSQL waits in turn, as its socket fills.
 func (x *relay) flush() {
 	t := x.t
+	if x.Job.Draws && x.locateDraws() != nil {
+		x.failWith(lostConnection())
+		return
+	}
 	t.mu.Lock()
 	if x.Result.Outputs > 0 {
 		x.endImport(false)

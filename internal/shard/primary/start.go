@@ -144,7 +144,10 @@ func (t *term) startCore() error {
 	}
 	h.from = start
 	t.outcomes, t.holders = store, []*holder{h}
-	config := core.Config{Term: t.Number, Schema: schema, Layout: layout, Backends: t.config.MaxBackends, Leased: t.leased, AskRound: t.Rounds.Ask}
+	config := core.Config{
+		Term: t.Number, Schema: schema, Layout: layout, HasSequences: t.config.Shard == 0,
+		Backends: t.config.MaxBackends, Leased: t.leased, AskRound: t.Rounds.Ask,
+	}
 	t.core = core.New(config, commit.NewLedger(start, h.mark, watermark))
 	if t.timer, err = alarm.New(); err != nil {
 		return err

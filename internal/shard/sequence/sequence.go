@@ -51,26 +51,19 @@ type Service struct {
 	Topology *topology.Client
 	Dialer   *link.Dialer
 
-	source atomic.Pointer[sources]
+	source atomic.Pointer[batcher]
 
 	mu     sync.Mutex
 	tenure *topology.Tenure
 }
 
-// sources are shard 0's, for one term.
-type sources struct{ durable, hasty *batcher }
-
 // Register makes mux deliver other nodes' questions to s.
 func (s *Service) Register(mux *link.Mux) {
 	draw.Handle(mux, func(q draw.Question, reply func(draw.Answer)) {
-		source := s.source.Load()
-		switch {
-		case source == nil:
+		if source := s.source.Load(); source != nil {
+			source.ask(q.Name, q.Count, reply)
+		} else {
 			reply(draw.Answer{Err: errors.New("this node is not the primary of shard 0")})
-		case q.Hasty:
-			source.hasty.ask(q.Name, q.Count, reply)
-		default:
-			source.durable.ask(q.Name, q.Count, reply)
 		}
 	})
 }
@@ -84,7 +77,7 @@ func (s *Service) Start(ctx context.Context, term Term) error {
 	if err != nil {
 		return err
 	}
-	b := &sources{durable: source.batcher(ctx, false), hasty: source.batcher(ctx, true)}
+	b := newBatcher(ctx, source.draw)
 	s.source.Store(b)
 	context.AfterFunc(ctx, func() { s.source.CompareAndSwap(b, nil) })
 	return nil

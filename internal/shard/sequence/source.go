@@ -3,7 +3,6 @@ package sequence
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"net"
 	"time"
@@ -54,16 +53,9 @@ func openSource(ctx context.Context, term Term) (*source, error) {
 	return &source{Term: term, db: db}, nil
 }
 
-// batcher returns one that draws for questions of one kind.
-func (s *source) batcher(ctx context.Context, hasty bool) *batcher {
-	return newBatcher(ctx, func(ctx context.Context, name string, count int) ([]int64, error) {
-		return s.draw(ctx, name, count, hasty)
-	})
-}
-
-// draw returns values that, unless hasty, no later primary can give again. Of PostgreSQL's errors, only
+// draw returns values that no later primary can give again. Of PostgreSQL's errors, only
 // exhaustion is final: a sequence that is locked or missing may belong to DDL that is committing.
-func (s *source) draw(ctx context.Context, name string, count int, hasty bool) (values []int64, err error) {
+func (s *source) draw(ctx context.Context, name string, count int) (values []int64, err error) {
 	round := s.Rounds.Ask()
 	var header []byte
 	var batch pgx.Batch
@@ -77,9 +69,7 @@ func (s *source) draw(ctx context.Context, name string, count int, hasty bool) (
 	} else if err != nil {
 		return nil, errors.New(err.Error())
 	}
-	if !hasty {
-		err = s.awaitDurable(ctx, header)
-	}
+	err = s.awaitDurable(ctx, header)
 	if err == nil {
 		err = s.confirm(ctx, round)
 	}
@@ -102,8 +92,7 @@ func (s *source) confirm(ctx context.Context, round confirm.Round) error {
 // awaitDurable waits for the last WAL record of a sequence, given the start of its page. One record covers 32 values.
 // Only the page shows which record that is: after setval has gone back, a new one can look just like a durable one.
 func (s *source) awaitDurable(ctx context.Context, header []byte) error {
-	high, low := binary.NativeEndian.Uint32(header), binary.NativeEndian.Uint32(header[4:])
-	if wal.LSN(high)<<32|wal.LSN(low) <= s.Log.Durable() {
+	if wal.PageLSN(header) <= s.Log.Durable() {
 		return nil
 	}
 	return s.Log.Sync(ctx)

@@ -1,0 +1,68 @@
+package schema_test
+
+import (
+	"regexp"
+	"strconv"
+	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+// Each batch shows a value that it does not commit. Its primary dies at once, before anything else can make the draw durable.
+func TestAValueThatAWriteHasShownSurvivesAFailover(t *testing.T) {
+	const insert = "INSERT INTO orders DEFAULT VALUES"
+	for name, batches := range map[string][]string{
+		"returned":            {"BEGIN; " + insert + " RETURNING id"},
+		"read later":          {"BEGIN; " + insert, "SELECT id FROM orders"},
+		"from dynamic code":   {"BEGIN; SELECT place()"},
+		"in an error":         {insert + " RETURNING ('id ' || id)::int"},
+		"in a commit's error": {"INSERT INTO orders (once) VALUES (1), (1) RETURNING id"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, s := startOrders(t)
+			drawer, primary := c.Session(t, 0), c.Primary(t, 0)
+			var shown string
+			for _, sql := range batches {
+				if rows, _, err := drawer.Rows(sql); len(rows) > 0 {
+					shown = rows[0]
+				} else if err != nil {
+					shown = err.Error()
+				}
+			}
+			testcluster.Check(t, c.Kill(primary.Name))
+			s.wantOrderAfter(t, shown)
+		})
+	}
+}
+
+func TestAValueThatHasLeftEarlySurvivesAFailover(t *testing.T) {
+	c, s := startOrders(t)
+	drawer, primary := c.Session(t, 0), c.Primary(t, 0)
+	// It never ends, since nobody reads on.
+	const endless = "SELECT (SELECT nextval('orders_id_seq')), generate_series(1, 1e12)"
+	result := drawer.PgConn().ExecParams(t.Context(), endless, nil, nil, nil, nil)
+	if !result.NextRow() {
+		t.Fatal(result.Close())
+	}
+	testcluster.Check(t, c.Kill(primary.Name))
+	s.wantOrderAfter(t, string(result.Values()[0]))
+}
+
+func startOrders(t *testing.T) (*testcluster.Cluster, session) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Replicas: 3, Gateways: 1})
+	s := session{c.Session(t, 0)}
+	s.RunEach(`CREATE TABLE orders (id int GENERATED ALWAYS AS IDENTITY (START 700), once int UNIQUE DEFERRABLE INITIALLY DEFERRED)`,
+		`CREATE FUNCTION place(OUT id int) LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'INSERT INTO ' || lower('ORDERS') || ' DEFAULT VALUES RETURNING id' INTO id; END $$`)
+	return c, s
+}
+
+func (s session) wantOrderAfter(t *testing.T, shown string) {
+	t.Helper()
+	value, err := strconv.Atoi(regexp.MustCompile(`\b7\d\d\b`).FindString(shown))
+	if err != nil {
+		t.Fatalf("%q shows no value", shown)
+	}
+	if again := s.Int("SELECT nextval('orders_id_seq')"); again <= value {
+		t.Errorf("%d came after %d", again, value)
+	}
+}
