@@ -197,7 +197,7 @@ func (b *branch) completeResult() {
 	case landed && result.Mark == nil:
 		result.Mark, result.LSN, err = t.spareMark()
 		result.Failure = nil
-	case job.Draws && result.Failure != nil && result.Failure.Kind == shardwire.Failed:
+	case job.Draws && result.Failure != nil && result.Failure.Kind == shardwire.Failed, job.WantsDrawn && job.ChangesSchema:
 		if b.locateDraws() != nil {
 			result.Failure = lostConnection()
 		}
@@ -212,7 +212,7 @@ func (b *branch) completeResult() {
 	result.Gathered = len(b.rows.bytes)
 }
 
-// locateDraws is for a backend that is busy, or has failed, and so cannot tell where its draws are. It takes all that has been logged.
+// locateDraws is for a backend that cannot tell where its draws are, as when it is busy or has failed. It takes all that has been logged.
 func (b *branch) locateDraws() (err error) {
 	_, b.Result.Drawn, err = b.t.spareMark()
 	return err

@@ -256,7 +256,7 @@ func (p *pipeline) queueEnd() {
 	if job.WantsLocks && slices.ContainsFunc(job.Statements, func(s shardwire.Statement) bool { return s.HidesKeys() }) {
 		p.own(givesKeys, selectKeys)
 	}
-	if job.WantsDrawn {
+	if job.WantsDrawn && !job.ChangesSchema { // DDL would take the read of a sequence's page for a draw
 		p.own(givesDrawn, selectDrawn)
 	}
 	if job.WantsXid {
