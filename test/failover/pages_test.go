@@ -66,6 +66,7 @@ func TestPageThatIsZeroedBeforeTheScrubHasSeenIt(t *testing.T) {
 // The sizes are saved after a checkpoint, and replay mends only what came after it.
 func TestFileThatIsCutBeforeItsGrowthWasMeasured(t *testing.T) {
 	s := newScene(t)
+	s.unguardFirst()
 	session, standby := cluster.Session(t, 0), directly(t, s.first)
 	s.must(cluster.Signal(s.first.Name, syscall.SIGSTOP))
 	session.Run(`DROP TABLE IF EXISTS grown; CREATE TABLE grown (v int) WITH (autovacuum_enabled = off);

@@ -45,9 +45,19 @@ func TestStandbyThatKeepsLosingOneFileCopiesEachTime(t *testing.T) {
 	s.check()
 }
 
+// unguardFirst lets that standby's PostgreSQL go on while its node is frozen, until the test ends.
+func (s *scene) unguardFirst() {
+	name := s.first.Name
+	s.must(cluster.Stop(name))
+	s.must(cluster.Start(name, "--no-page-guard=true"))
+	s.t.Cleanup(func() { s.must(cluster.Stop(name)) })
+	cluster.Heal(s.t)
+}
+
 // Without the WAL since the last look at a file, a cut could not be told from a truncation.
 func TestFileThatIsCutAsACheckpointRemovesTheWAL(t *testing.T) {
 	s := newScene(t)
+	s.unguardFirst()
 	table := s.quietTable()
 	s.cutOnStandby(table, atOnce) // the new copy's WAL tells nothing of the table
 	s.cutOnStandby(table, func(cut func()) {
