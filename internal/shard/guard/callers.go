@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -125,14 +126,13 @@ func (p *callers) open(c *call) (f *file, err error) {
 
 func (p *callers) identify(c *call) (*file, error) {
 	link := c.proc("fd/" + strconv.Itoa(int(int32(c.args[0]))))
-	var target [unix.PathMax]byte
-	n, err := unix.Readlink(link, target[:])
+	target, err := os.Readlink(link)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
 		return nil, refusal(err)
 	}
-	path := strings.TrimSuffix(string(target[:n]), " (deleted)")
+	path := strings.TrimSuffix(target, " (deleted)")
 	at := strings.LastIndex(path, p.dataDir)
 	if at < 0 || !p.covers(path[at+len(p.dataDir):]) {
 		return nil, nil

@@ -4,7 +4,7 @@
 // for a smaller table. So a seccomp filter holds up each read of a page, and each question for a file's length,
 // until a Guard has looked at the same file and compared it with its Bounds.
 //
-//   - It never writes, to a file or to a process. It lets a call go on, or does not.
+//   - It never writes, to a file or to a process. So PostgreSQL reads the page anew, a moment after the check.
 //   - It judges only reads into shared memory. PostgreSQL has no newer copy of such a page, and is not writing it.
 //   - A finding counts only if the caller has waited throughout, so a Guard that was paused does no harm.
 //   - A call that meets damage, or that nobody judges, never returns. Stored code could catch an error, and commit.
@@ -115,13 +115,13 @@ func (g *Guard) serve() {
 
 func (g *Guard) answer(c *call) {
 	for {
-		err := g.judge(c)
+		result, err := g.judge(c)
 		unreadable, isUnreadable := errors.AsType[readError](err)
 		switch {
 		case err == nil:
-			g.listener.allow(c)
+			g.listener.send(c, result)
 		case isUnreadable:
-			g.listener.deny(c, unreadable.Errno) // as the disk would have
+			g.listener.send(c, reply{errno: -int32(unreadable.Errno)}) // as the disk would have
 		case !g.listener.waits(c): // it has died, or will call again after a signal
 		case errors.As(err, new(Damage)), errors.Is(err, ErrRefused):
 			g.fail(err)

@@ -33,24 +33,25 @@ func (d Damage) Error() string { return string(d) }
 
 var batches = sync.Pool{New: func() any { return new([batchSize]byte) }}
 
-func (g *Guard) judge(c *call) error {
+// judge returns the reply to a call on a sound file.
+func (g *Guard) judge(c *call) (reply, error) {
 	if c.number == unix.SYS_LSEEK {
 		f, err := g.callers.fileOf(c)
 		if f == nil {
-			return err
+			return goOn, err
 		}
 		return g.judgeLength(f, f.name)
 	}
 	offset, size, err := g.callers.sharedRead(c)
 	if size == 0 {
-		return err
+		return goOn, err
 	}
 	f, err := g.callers.open(c)
 	if f == nil {
-		return err
+		return goOn, err
 	}
 	defer f.close()
-	return g.judgeRead(f, offset, size)
+	return goOn, g.judgeRead(f, offset, size)
 }
 
 func (g *Guard) judgeRead(f *file, offset, size int64) error {
@@ -69,23 +70,25 @@ func (g *Guard) judgeRead(f *file, offset, size int64) error {
 	return nil
 }
 
-// judgeLength takes the name of f, or of a later file of its relation.
-func (g *Guard) judgeLength(f *file, name string) error {
-	var size int64
+// judgeLength takes the name of f, or of a later file of its relation. It replies with the very length that was
+// judged, since the file may be cut a moment later. PostgreSQL never uses the position that lseek would have set.
+func (g *Guard) judgeLength(f *file, name string) (reply, error) {
+	length := goOn
 	var failure error
-	err := g.config.Bounds.JudgeLength(name, func() (int64, error) {
+	err := g.config.Bounds.JudgeLength(name, func() (size int64, _ error) {
 		size, failure = f.size(name)
+		length = reply{value: size}
 		return size, failure
 	})
 	switch {
 	case failure != nil:
-		return failure
+		err = failure
 	case err != nil:
-		return Damage(err.Error())
-	case size >= segmentSize: // PostgreSQL would take a missing file for the relation's end, and ask nothing
-		return g.judgeLength(f, nextSegment(name))
+		err = Damage(err.Error())
+	case length.value >= segmentSize: // PostgreSQL would take a missing file for the relation's end, and ask nothing
+		_, err = g.judgeLength(f, nextSegment(name))
 	}
-	return nil
+	return length, err
 }
 
 func nextSegment(name string) string {

@@ -22,10 +22,13 @@ type call struct {
 // reply is struct seccomp_notif_resp.
 type reply struct {
 	id    uint64
-	_     int64
+	value int64
 	errno int32
 	flags uint32
 }
+
+// goOn has the kernel carry the call out.
+var goOn = reply{flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
 
 // listener gets the calls that a filter has stopped.
 type listener struct {
@@ -105,14 +108,9 @@ func (l *listener) receive() (c call, err error) {
 	return c, err
 }
 
-func (l *listener) allow(c *call) {
-	l.send(reply{id: c.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE})
-}
-
-func (l *listener) deny(c *call, errno unix.Errno) { l.send(reply{id: c.id, errno: -int32(errno)}) }
-
 // send fails only if nobody waits for the reply.
-func (l *listener) send(r reply) {
+func (l *listener) send(c *call, r reply) {
+	r.id = c.id
 	_ = l.raw.Control(func(fd uintptr) { _ = ioctl(fd, unix.SECCOMP_IOCTL_NOTIF_SEND, &r) })
 }
 

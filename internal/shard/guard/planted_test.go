@@ -35,7 +35,7 @@ var plantedBugs = []struct{ name, file, old, new, caughtBy string }{{
 	"judge.go", "defer f.close()", "", "TestNoFileStaysOpen",
 }, {
 	"reads pass once the descriptors have run out",
-	"guard.go", "time.Sleep(retryPause)", "g.listener.allow(c)", "TestReadWaitsWhileNoFileCanBeOpened",
+	"guard.go", "time.Sleep(retryPause)", "g.listener.send(c, goOn)", "TestReadWaitsWhileNoFileCanBeOpened",
 }, {
 	"preadv is not stopped",
 	"filter.go", "unix.SYS_PREADV, stop", "unix.SYS_PREADV, allow", "TestNoReadOfALostPageReturns",

@@ -53,9 +53,16 @@ func asOwnerOf(proc string, look func()) {
 	asUser(owner.Uid, owner.Gid, look)
 }
 
-// asOwner is asOwnerOf for this server's processes.
+// seesAll says that this process may look at any other.
+var seesAll = func() bool {
+	var sets [2]unix.CapUserData
+	err := unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &sets[0])
+	return err == nil && sets[0].Effective&(1<<unix.CAP_SYS_PTRACE) != 0
+}()
+
+// asOwner is asOwnerOf for this server's processes. Changing users would be a fifth of the page guard's work.
 func (s *Server) asOwner(look func()) {
-	if s.owner == nil {
+	if s.owner == nil || seesAll {
 		look()
 	} else {
 		asUser(s.owner.Uid, s.owner.Gid, look)
