@@ -76,6 +76,20 @@ var directions = []direction{
 		s.delayRounds(7, 13)
 		s.at(11, func() { s.cancel(readerGateway) })
 	}},
+	{"before any election, an insert fails while a lock ahead of it is awaited", []int{0, 1}, func(s *stage) {
+		s.delay(messengerGateway, 1, 8)
+		s.run(0, messengerGateway, attempt.ReadCommitted, s.do(lockRows, account(0)), s.do(remove, account(1)))
+		ops := slices.Concat(s.do(update, account(0)), s.do(update, account(1)), s.do(insert, account(1)))
+		s.begin(3, readerGateway, script{trips: []trip{{batches: [][]*op{ops}}}})
+	}},
+	{"both primaries grant one lock, and the old one's holder fails at its commit", []int{1}, func(s *stage) {
+		lock := func() statement { return s.do(lockAdvisory, rowID{advisory, 0, 0}) }
+		holder := oneByOne(attempt.ReadCommitted, lock(), s.do(read, account(1)))
+		holder.rollsBack = true
+		s.begin(0, messengerGateway, holder)
+		s.run(5, readerGateway, attempt.RepeatableRead, s.do(read, account(1)), lock(), s.do(read, account(1)))
+		s.run(50, successorGateway, attempt.RepeatableRead, lock(), s.do(update, account(1)))
+	}},
 }
 
 func queueForNoRow(s *stage) {

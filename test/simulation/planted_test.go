@@ -65,6 +65,8 @@ var plantedBugs = []struct {
 		edit{coreDir + "outbox.go", "case b.showsNoData() && !b.givesSnapshot():", "case b.showsNoData():"}},
 	{"a transaction that only locks succeeds without a word from its shards", lockRule,
 		edit{attemptDir + "finish.go", "a.confirm(s, timestamp.Timestamp{})", "_ = s"}},
+	{"an error that has run ahead of a lock is shown", lockRule,
+		edit{attemptDir + "overtaking.go", "return failed &&", "return false && failed &&"}},
 	{"a primary that has promised a later term goes on answering", realTime,
 		edit{coreDir + "outbox.go", "case !c.config.Leased():", "case false:"}},
 	{"a shard moves a snapshot unchecked", snapshots,

@@ -40,6 +40,8 @@ type Call struct {
 	at     timestamp.Timestamp
 	// began says that its statements were the first of their stream.
 	began bool
+	// metHolder says that it took a lock whose last holder committed after the snapshot.
+	metHolder bool
 	// recent is its Done's Recent.
 	recent bool
 	// savepoints are the branch's once the Prefix has run.

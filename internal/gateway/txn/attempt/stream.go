@@ -195,6 +195,7 @@ func (a *Attempt) Answered(s *Stream, done *shardwire.Done) {
 		c.state, c.at = behind, done.Floor
 	} else {
 		c.Err = a.explain(c, done, ends)
+		c.Err = cmp.Or(a.overtaken(c, done), c.Err)
 		if ends && s.branch && (s.holds || c.changes && IsRestart(c.Err)) {
 			a.lost = cmp.Or(a.lost, c.Err)
 		}

@@ -32,7 +32,7 @@ func (a *Attempt) cutWave(r *Run) (to int) {
 	case a.view.postponed() && r.stepsWhile(from, (*Statement).onlyLocks) > from:
 		return r.stepsWhile(from, (*Statement).onlyLocks)
 	case a.view.postponed() && r.stepsWhile(from, (*Statement).exempt) > from:
-		return r.stepsWhile(from, (*Statement).exempt)
+		return r.untilLoneLock(from, r.stepsWhile(from, (*Statement).exempt))
 	default:
 		to = r.untilLockMatters(from)
 	}
