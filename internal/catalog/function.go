@@ -43,6 +43,8 @@ type Function struct {
 	ReturnsSet   bool
 	Strict       bool
 	Trigger      bool
+	// Born is the schema version that made it; see Precedes.
+	Born uint64
 	// ReturnsCursor says that a result is a refcursor.
 	ReturnsCursor bool
 	// Arguments are the input arguments. They are not known for built-in functions.
@@ -194,3 +196,15 @@ func (f *Function) Signature() string {
 
 // Rebind makes a block, statement or expression use the transaction's time, and Sluice's notifications.
 func Rebind(source, language string) string { return routine.Read(source).Rebind(source, language) }
+
+// Precedes reports whether f was made before a relation. OIDs wrap around, so they order only what one statement has made.
+// For two objects of 0.3.0 or before, nothing else is known.
+func (f *Function) Precedes(r *Relation) bool {
+	switch {
+	case f.Born != r.Born:
+		return f.Born < r.Born
+	case f.Born == 0:
+		return f.OID < r.OID
+	}
+	return int32(f.OID-r.OID) < 0
+}

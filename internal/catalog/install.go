@@ -138,7 +138,8 @@ func (in installer) define(code string) error {
 }
 
 // retireSQL renames the functions of one name that earlier transactions defined.
-const retireSQL = `UPDATE pg_proc SET proname = 'retired ' || oid WHERE pronamespace = $1::text::regnamespace AND proname = $2 AND age(xmin) > 0`
+const retireSQL = `UPDATE pg_proc SET proname = 'retired ' || oid WHERE pronamespace = $1::text::regnamespace AND proname = $2
+	AND ctid = ANY (current_setting('sluice.old_functions')::tid[])`
 
 // replace defines a function. If its result or its parameters' names have changed, PostgreSQL wants a new one.
 func (in installer) replace(function *pg.CreateFunctionStmt, text string) error {

@@ -40,6 +40,7 @@ var reasons = map[string]string{
 	"set_closed_constraints":     "SET CONSTRAINTS ALL does as much, and it runs no user's code",
 	"backend_query":              "it is PostgreSQL's current_query",
 	"changing":                   "it tells of the caller's own transaction",
+	"is_uncommitted":             "it tells only whether a guessed transaction is writing a row in a guessed place",
 	"refuse_role_change":         "it can only fail the caller's own statement",
 	"commits":                    "it has no rows, and its rule checks the token",
 	"set_clock":                  "it checks the token in the expression that sets the clock",

@@ -33,6 +33,8 @@ type Relation struct {
 	OID          uint32
 	Schema, Name string
 	Kind         Kind
+	// Born is the schema version that made it; see Function.Precedes.
+	Born uint64
 	// Columns are those of SELECT *, in order.
 	Columns []Column
 	// Key is the index in Columns of a distributed table's shard key.

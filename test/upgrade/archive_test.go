@@ -16,7 +16,13 @@ import (
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
-func TestAnArchiveOfTheLastReleaseRestoresAndIsContinued(t *testing.T) {
+func TestAnArchiveOfAnEarlierReleaseRestoresAndIsContinued(t *testing.T) {
+	for _, release := range []string{second, last} { // the first kept none
+		t.Run(release, func(t *testing.T) { restoresAndIsContinued(t, release) })
+	}
+}
+
+func restoresAndIsContinued(t *testing.T, release string) {
 	dir := archive.Dir(t.TempDir())
 	flag := "--archive=" + string(dir)
 	c := testcluster.New(t, testcluster.Options{Shards: 2, Gateways: 1, ShardFlags: []string{flag}})
@@ -35,13 +41,13 @@ func TestAnArchiveOfTheLastReleaseRestoresAndIsContinued(t *testing.T) {
 			t.Errorf("the contents were\n%q\nand are\n%q", want, got)
 		}
 	}
-	startRelease(t, c, last, flag)
+	startRelease(t, c, release, flag)
 	c.Session(t, 0).Run(shop)
 	before, old := note(func(archive.Place) bool { return true })
 	testcluster.Check(t, c.Down())
 	wantRestored(before, old)
 
-	// The old base backups were never checked, so new ones are taken.
+	// The second release never checked its base backups, so new ones are taken.
 	c.Heal(t)
 	c.Session(t, 0).Run("INSERT INTO orders (customer) SELECT id FROM customer")
 	after, renewed := note(func(p archive.Place) bool { return p.Base.Checked })

@@ -12,12 +12,12 @@ import (
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
-// The commits whose clusters must open.
-const first, last = "388c4e5bdb", "caab299922"
+// The commits whose clusters must open: 0.1.0, 0.2.0 and 0.3.0.
+const first, second, last = "388c4e5bdb", "caab299922", "55ffa9f35e"
 
 // fromEach runs a test for each of those.
 func fromEach(t *testing.T, test func(t *testing.T, release string)) {
-	for _, release := range []string{first, last} {
+	for _, release := range []string{first, second, last} {
 		t.Run(release, func(t *testing.T) { test(t, release) })
 	}
 }

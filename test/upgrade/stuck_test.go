@@ -9,7 +9,7 @@ import (
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
-// The last release could not finish these upgrades from the first, which then no longer served either.
+// The second release could not finish these upgrades from the first, which then no longer served either.
 func TestAClusterThatAnEarlierUpgradeLeftStuckOpens(t *testing.T) {
 	logged := func(text string) func(*testing.T, *testcluster.Cluster) {
 		return func(t *testing.T, c *testcluster.Cluster) {
@@ -31,7 +31,7 @@ func TestAClusterThatAnEarlierUpgradeLeftStuckOpens(t *testing.T) {
 			way.stop(t, c)
 
 			current := c.Program
-			c.Program = buildRelease(t, last)
+			c.Program = buildRelease(t, second)
 			for _, n := range c.Nodes() {
 				testcluster.Check(t, c.Start(n.Name))
 			}

@@ -53,7 +53,7 @@ END $$;
 -- A snapshot from before the transaction finds such a table empty. The node asks under the client's role.
 CREATE FUNCTION sluice.emptied(relation oid) RETURNS bytea LANGUAGE sql STABLE STRICT RETURN (
   WITH RECURSIVE tree (member) AS (
-    SELECT oid FROM pg_class WHERE oid = relation AND relkind = 'r' AND relpersistence = 'p' AND relfilenode <> oid AND age(xmin) <= 0
+    SELECT oid FROM pg_class WHERE oid = relation AND relkind = 'r' AND relpersistence = 'p' AND relfilenode <> oid AND sluice.is_own(tableoid, ctid, xmin)
     UNION SELECT inhparent FROM pg_inherits JOIN tree ON inhrelid = member
   ) SELECT string_agg(oidsend(member), '') FROM tree);
 

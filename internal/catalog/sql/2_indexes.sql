@@ -167,7 +167,7 @@ CREATE FUNCTION sluice.key_indexes(token bytea) RETURNS jsonb LANGUAGE plpgsql :
 BEGIN
   PERFORM sluice.authorize(token);
   RETURN (SELECT jsonb_agg(key ORDER BY key) FROM pg_constraint, jsonb_build_object('relation', conrelid::regclass, 'name', conname, 'index', conindid::regclass) key
-    WHERE CASE WHEN contype = 'f' AND age(xmin) <= 0 THEN sluice.is_own(xmin) END);
+    WHERE contype = 'f' AND sluice.is_own(tableoid, ctid, xmin));
 END $$;
 
 -- Takes what key_indexes gave on shard 0, and moves the keys to those indexes, as REINDEX CONCURRENTLY moves them to its copy.

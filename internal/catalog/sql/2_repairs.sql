@@ -47,7 +47,7 @@ BEGIN
   PERFORM sluice.authorize(token);
   FOR written IN SELECT DISTINCT tgrelid FROM pg_trigger WHERE tgdeferrable AND tgrelid IN (SELECT unnest(sluice.locked()))
     AND (tgrelid = ANY (moving) OR tgconstrrelid = ANY (moving) AND tgrelid NOT IN (
-      SELECT objoid FROM pg_seclabel WHERE provider = 'sluice' AND classoid = 'pg_class'::regclass AND age(xmin) > 0))
+      SELECT objoid FROM pg_seclabel WHERE provider = 'sluice' AND classoid = 'pg_class'::regclass AND NOT sluice.is_own(tableoid, ctid, xmin)))
   LOOP
     BEGIN
       EXECUTE format('ALTER TABLE ONLY %s RESET (fillfactor)', written);

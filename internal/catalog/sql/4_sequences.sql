@@ -116,10 +116,7 @@ BEGIN
     least(wanted - 1, div(CASE WHEN s.increment > 0 THEN s.maximum_value ELSE s.minimum_value END::numeric - first, s.increment))::integer));
 END $$;
 
--- It then reads the position of their WAL record from the sequence's page.
-CREATE FUNCTION sluice.raw_page(text, bigint) RETURNS bytea LANGUAGE c STRICT AS '$libdir/pageinspect', 'get_raw_page_1_9';
-
--- That position for each sequence from which this transaction has drawn. The node asks under the client's role.
+-- The position of the last WAL record, from the page of each sequence from which this transaction has drawn. The node asks under the client's role.
 -- pg_identify_object also knows a sequence that is newer than the snapshot.
 CREATE FUNCTION sluice.drawn_pages() RETURNS SETOF bytea LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN

@@ -65,23 +65,23 @@ END $$;
 CREATE FUNCTION sluice.is_users(schema oid, function name) RETURNS boolean LANGUAGE sql STABLE
   RETURN schema <> 'pg_catalog'::regnamespace AND (schema <> to_regnamespace('sluice') OR function ^@ 'default_');
 
--- Applies with_clock to the expressions that were stored at most so many transactions ago, in one catalog if that is given.
-CREATE FUNCTION sluice.bind_stored(oldest integer, only_in text DEFAULT NULL) RETURNS void LANGUAGE plpgsql AS $$
+-- Applies with_clock to the expressions that this transaction has stored, or to all, in one catalog if that is given.
+CREATE FUNCTION sluice.bind_stored(old_too boolean, only_in text DEFAULT NULL) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   keyword CONSTANT text := 'SQLVALUEFUNCTION :op [0-8] |' || sluice.conversions_pattern();
   place record;
 BEGIN
   FOR place IN SELECT catalog, field, owner, id FROM (
-    SELECT 'pg_attrdef', 'adbin', adrelid, oid, adbin FROM pg_attrdef WHERE age(xmin) <= oldest
-    UNION ALL SELECT 'pg_constraint', 'conbin', conrelid, oid, conbin FROM pg_constraint WHERE oid >= 16384 AND age(xmin) <= oldest
-    UNION ALL SELECT 'pg_policy', 'polqual', polrelid, oid, polqual FROM pg_policy WHERE age(xmin) <= oldest
-    UNION ALL SELECT 'pg_policy', 'polwithcheck', polrelid, oid, polwithcheck FROM pg_policy WHERE age(xmin) <= oldest
-    UNION ALL SELECT 'pg_trigger', 'tgqual', tgrelid, oid, tgqual FROM pg_trigger WHERE age(xmin) <= oldest
-    UNION ALL SELECT 'pg_rewrite', 'ev_action', ev_class, oid, ev_action FROM pg_rewrite WHERE oid >= 16384 AND age(xmin) <= oldest
-    UNION ALL SELECT 'pg_rewrite', 'ev_qual', ev_class, oid, ev_qual FROM pg_rewrite WHERE oid >= 16384 AND age(xmin) <= oldest
-    UNION ALL SELECT 'pg_proc', 'prosqlbody', 0, oid, prosqlbody FROM pg_proc WHERE oid >= 16384 AND sluice.is_users(pronamespace, proname) AND age(xmin) <= oldest
-    UNION ALL SELECT 'pg_proc', 'proargdefaults', 0, oid, proargdefaults FROM pg_proc WHERE oid >= 16384 AND sluice.is_users(pronamespace, proname) AND age(xmin) <= oldest
-    UNION ALL SELECT 'pg_type', 'typdefaultbin', 0, oid, typdefaultbin FROM pg_type WHERE oid >= 16384 AND age(xmin) <= oldest
+    SELECT 'pg_attrdef', 'adbin', adrelid, oid, adbin FROM pg_attrdef WHERE (old_too OR sluice.is_own(tableoid, ctid, xmin))
+    UNION ALL SELECT 'pg_constraint', 'conbin', conrelid, oid, conbin FROM pg_constraint WHERE oid >= 16384 AND (old_too OR sluice.is_own(tableoid, ctid, xmin))
+    UNION ALL SELECT 'pg_policy', 'polqual', polrelid, oid, polqual FROM pg_policy WHERE (old_too OR sluice.is_own(tableoid, ctid, xmin))
+    UNION ALL SELECT 'pg_policy', 'polwithcheck', polrelid, oid, polwithcheck FROM pg_policy WHERE (old_too OR sluice.is_own(tableoid, ctid, xmin))
+    UNION ALL SELECT 'pg_trigger', 'tgqual', tgrelid, oid, tgqual FROM pg_trigger WHERE (old_too OR sluice.is_own(tableoid, ctid, xmin))
+    UNION ALL SELECT 'pg_rewrite', 'ev_action', ev_class, oid, ev_action FROM pg_rewrite WHERE oid >= 16384 AND (old_too OR sluice.is_own(tableoid, ctid, xmin))
+    UNION ALL SELECT 'pg_rewrite', 'ev_qual', ev_class, oid, ev_qual FROM pg_rewrite WHERE oid >= 16384 AND (old_too OR sluice.is_own(tableoid, ctid, xmin))
+    UNION ALL SELECT 'pg_proc', 'prosqlbody', 0, oid, prosqlbody FROM pg_proc WHERE oid >= 16384 AND sluice.is_users(pronamespace, proname) AND (old_too OR sluice.is_own(tableoid, ctid, xmin))
+    UNION ALL SELECT 'pg_proc', 'proargdefaults', 0, oid, proargdefaults FROM pg_proc WHERE oid >= 16384 AND sluice.is_users(pronamespace, proname) AND (old_too OR sluice.is_own(tableoid, ctid, xmin))
+    UNION ALL SELECT 'pg_type', 'typdefaultbin', 0, oid, typdefaultbin FROM pg_type WHERE oid >= 16384 AND (old_too OR sluice.is_own(tableoid, ctid, xmin))
   ) AS stored (catalog, field, owner, id, expression)
   WHERE catalog = coalesce(only_in, catalog) AND CASE WHEN expression::text ~ keyword THEN sluice.with_clock(expression)::text <> expression::text END
   LOOP
@@ -119,7 +119,7 @@ END $$;
 CREATE FUNCTION sluice.rebind_checks(starts boolean, tag text, command text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   IF NOT starts THEN
-    PERFORM sluice.bind_stored(0, 'pg_constraint');
+    PERFORM sluice.bind_stored(false, 'pg_constraint');
     RETURN;
   END IF;
   PERFORM sluice.unwrap_checks(ARRAY(SELECT c.oid FROM sluice.tables JOIN pg_class c USING (oid)
@@ -136,15 +136,15 @@ CREATE FUNCTION sluice.has_frozen_clock(token bytea) RETURNS boolean LANGUAGE pl
 BEGIN
   PERFORM sluice.authorize(token);
   RETURN EXISTS (SELECT FROM (
-    SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE age(xmin) <= 0
-    UNION ALL SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE oid >= 16384 AND age(xmin) <= 0
-    UNION ALL SELECT pg_get_indexdef(indexrelid) FROM pg_index WHERE indexrelid >= 16384 AND age(xmin) <= 0
-    UNION ALL SELECT concat(pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid)) FROM pg_policy WHERE age(xmin) <= 0
-    UNION ALL SELECT pg_get_triggerdef(oid) FROM pg_trigger WHERE tgqual IS NOT NULL AND age(xmin) <= 0
-    UNION ALL SELECT pg_get_ruledef(oid) FROM pg_rewrite WHERE oid >= 16384 AND age(xmin) <= 0
+    SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE sluice.is_own(tableoid, ctid, xmin)
+    UNION ALL SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE oid >= 16384 AND sluice.is_own(tableoid, ctid, xmin)
+    UNION ALL SELECT pg_get_indexdef(indexrelid) FROM pg_index WHERE indexrelid >= 16384 AND sluice.is_own(tableoid, ctid, xmin)
+    UNION ALL SELECT concat(pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid)) FROM pg_policy WHERE sluice.is_own(tableoid, ctid, xmin)
+    UNION ALL SELECT pg_get_triggerdef(oid) FROM pg_trigger WHERE tgqual IS NOT NULL AND sluice.is_own(tableoid, ctid, xmin)
+    UNION ALL SELECT pg_get_ruledef(oid) FROM pg_rewrite WHERE oid >= 16384 AND sluice.is_own(tableoid, ctid, xmin)
     UNION ALL SELECT concat(pg_get_function_arguments(oid), pg_get_function_sqlbody(oid)) FROM pg_proc
-      WHERE pronamespace IN (SELECT oid FROM sluice.user_schemas) AND age(xmin) <= 0
-    UNION ALL SELECT pg_get_expr(relpartbound, 0) FROM pg_class WHERE relispartition AND age(xmin) <= 0
+      WHERE pronamespace IN (SELECT oid FROM sluice.user_schemas) AND sluice.is_own(tableoid, ctid, xmin)
+    UNION ALL SELECT pg_get_expr(relpartbound, 0) FROM pg_class WHERE relispartition AND sluice.is_own(tableoid, ctid, xmin)
   ) AS stored (definition)
   WHERE strpos(definition, to_char(backend_now(), 'HH24:MI:SS')) > 0 OR strpos(definition, to_char(backend_now() + '0.5 s', 'HH24:MI:SS')) > 0);
 END $$;

@@ -42,6 +42,6 @@ END $$;
 CREATE FUNCTION sluice.recompile(token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
   PERFORM sluice.authorize(token);
-  UPDATE pg_proc SET proname = proname WHERE oid >= 16384 AND age(xmin) > 0
+  UPDATE pg_proc SET proname = proname WHERE oid >= 16384 AND NOT sluice.is_own(tableoid, ctid, xmin)
     AND pronamespace NOT IN ('sluice'::regnamespace, 'pg_catalog'::regnamespace) AND prolang = (SELECT oid FROM pg_language WHERE lanname = 'plpgsql');
 END $$;

@@ -1,15 +1,5 @@
 -- Where a write to a reference table cannot return its rows, the gateway asks each copy afterwards what it holds of them.
 
--- Whether the transaction, or one of its savepoints, wrote a row that it can see. A frozen row's id may seem to lie in the future.
-CREATE FUNCTION sluice.is_own(writer xid) RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-  own CONSTANT bigint := pg_current_xact_id()::text::bigint;
-BEGIN
-  RETURN pg_xact_status((own + ((writer::text::bigint - own) & 4294967295))::text::xid8) = 'in progress';
-EXCEPTION WHEN invalid_parameter_value THEN
-  RETURN false;
-END $$;
-
 -- Lets everyone read all rows of a table, if a role may not. The caller must roll this back.
 CREATE FUNCTION sluice.lay_open(schema name, relation name, reader name, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 DECLARE
@@ -25,13 +15,14 @@ END $$;
 
 -- The sum of the hashes of those rows, whether or not the caller may read them. Planning may call a function in one of the table's
 -- indexes, so the query runs as the caller and under the caller's search path, as the write did. It qualifies its names.
-CREATE FUNCTION sluice.written(schema name, relation name, token bytea) RETURNS text LANGUAGE plpgsql AS $$
+-- COPY FREEZE marks its rows as committed, but takes only a table that has none of another transaction.
+CREATE FUNCTION sluice.written(schema name, relation name, token bytea, frozen boolean DEFAULT false) RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
   total pg_catalog.text;
 BEGIN
   PERFORM sluice.lay_open(schema, relation, current_user, token);
   EXECUTE pg_catalog.format('SELECT pg_catalog.sum(pg_catalog.hashtextextended(pg_catalog.concat(ROW(t.*)) COLLATE pg_catalog."C", 0::pg_catalog.int8)) FROM %I.%I t
-    WHERE CASE WHEN pg_catalog.age(t.xmin) OPERATOR(pg_catalog.<=) 0 THEN sluice.is_own(t.xmin) END', schema, relation) INTO STRICT total;
+    WHERE $1 OR sluice.is_own(t.tableoid, t.ctid, t.xmin)', schema, relation) INTO STRICT total USING frozen;
   total := COALESCE(total, '');
   RAISE SQLSTATE 'SL000';
 EXCEPTION WHEN SQLSTATE 'SL000' THEN

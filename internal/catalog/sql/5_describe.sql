@@ -238,7 +238,7 @@ BEGIN
       FROM pg_cast JOIN calls ON function = castfunc WHERE told AND greatest(castsource, casttarget) >= 16384)));
 END $$;
 
--- The relations and types that a statement on tables may have changed. The age of a row that this transaction wrote is at most 0.
+-- The relations and types that a statement on tables may have changed.
 CREATE FUNCTION sluice.touched() RETURNS oid[] LANGUAGE plpgsql AS $$
 DECLARE
   relations oid[] := sluice.locked();
@@ -246,8 +246,15 @@ BEGIN
   RETURN relations || ARRAY(
     SELECT indrelid FROM pg_index WHERE indexrelid = ANY (relations)
     UNION SELECT reltype FROM pg_class WHERE oid = ANY (relations)
-    UNION SELECT oid FROM pg_type WHERE oid >= 16384 AND age(xmin) <= 0
-    UNION SELECT conrelid FROM pg_constraint WHERE conrelid >= 16384 AND age(xmin) <= 0);
+    UNION SELECT oid FROM pg_type WHERE oid >= 16384 AND sluice.is_own(tableoid, ctid, xmin)
+    UNION SELECT conrelid FROM pg_constraint WHERE conrelid >= 16384 AND sluice.is_own(tableoid, ctid, xmin));
+END $$;
+
+-- The schema version that first described an object, which is 0 if that was in 0.3.0 or before. OIDs wrap around, and so give no order.
+CREATE FUNCTION sluice.birth(object text) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN jsonb_build_object('Born', coalesce((SELECT coalesce((description -> 'Born')::bigint, 0) FROM sluice.objects WHERE key = object),
+    (SELECT version FROM sluice.schema_version)));
 END $$;
 
 -- Describes the objects that changed. scope says where to look: 'tables' only at those touched, and empty at all.
@@ -259,7 +266,7 @@ CREATE FUNCTION sluice.describe(scope text) RETURNS void LANGUAGE plpgsql
   SET enable_seqscan = off SET enable_mergejoin = off AS $$
 DECLARE
   holders oid[];
-  touched oid[] := CASE WHEN scope = 'tables' AND NOT EXISTS (SELECT FROM pg_proc WHERE proname >= 'default_' AND proname < 'default`' AND age(xmin) <= 0)
+  touched oid[] := CASE WHEN scope = 'tables' AND NOT EXISTS (SELECT FROM pg_proc WHERE proname >= 'default_' AND proname < 'default`' AND sluice.is_own(tableoid, ctid, xmin))
     THEN sluice.touched() END;
   keys text[] := ARRAY(SELECT kind || oid FROM unnest(touched) oid, unnest('{r,t}'::text[]) kind);
 BEGIN
@@ -283,8 +290,8 @@ BEGIN
     UPDATE sluice.schema_version SET dropped = version WHERE EXISTS (SELECT FROM differing WHERE kind IS NULL)
   )
   INSERT INTO sluice.objects AS o
-  SELECT key, stamp, (SELECT version FROM sluice.schema_version), CASE kind WHEN 'r' THEN sluice.describe_relation(oid)
-    WHEN 'f' THEN sluice.describe_function(oid) WHEN 't' THEN sluice.describe_type(oid) ELSE description END
+  SELECT key, stamp, (SELECT version FROM sluice.schema_version), CASE kind WHEN 'r' THEN sluice.describe_relation(oid) || sluice.birth(key)
+    WHEN 'f' THEN sluice.describe_function(oid) || sluice.birth(key) WHEN 't' THEN sluice.describe_type(oid) ELSE description END
   FROM differing WHERE kind IS NOT NULL
   ON CONFLICT (key) DO UPDATE SET stamp = excluded.stamp, description = excluded.description,
     version = CASE WHEN o.description = excluded.description THEN o.version ELSE excluded.version END

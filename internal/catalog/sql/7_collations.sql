@@ -3,7 +3,7 @@
 -- A recorded version that is not the library's has the next primary rebuild indexes before it serves, so no role may choose one.
 CREATE FUNCTION sluice.record_collations() RETURNS void LANGUAGE sql AS $$
   UPDATE pg_collation SET collversion = pg_collation_actual_version(oid)
-  WHERE oid >= 16384 AND age(xmin) <= 0 AND collversion IS DISTINCT FROM pg_collation_actual_version(oid);
+  WHERE oid >= 16384 AND sluice.is_own(tableoid, ctid, xmin) AND collversion IS DISTINCT FROM pg_collation_actual_version(oid);
 $$;
 
 -- Even printing a partition's bounds evaluates parts of its key.

@@ -39,7 +39,7 @@ func (c *change) placeAttached() error {
 // attachedIndexesSQL lists the indexes that the transaction has attached to partitioned ones.
 const attachedIndexesSQL = `SELECT pg_catalog.array_agg(line ORDER BY line) FROM pg_catalog.pg_inherits i,
 	pg_catalog.concat_ws(' ', inhrelid::pg_catalog.regclass, inhparent::pg_catalog.regclass) line
-	WHERE CASE WHEN pg_catalog.age(i.xmin) OPERATOR(pg_catalog.<=) 0 THEN sluice.is_own(i.xmin) END`
+	WHERE sluice.is_own(i.tableoid, i.ctid, i.xmin)`
 
 // checkAttachedIndexes refuses if the shards have attached different ones of a partition's equal unique indexes; see alignKeyIndexes.
 func (c *change) checkAttachedIndexes() error {

@@ -9,7 +9,7 @@ BEGIN
     dropped := false;
     FOR o IN SELECT classid, objid, type, identity FROM (
       SELECT tableoid, oid FROM pg_class WHERE relnamespace = 'sluice'::regnamespace AND relname LIKE 'retired %'
-      UNION ALL SELECT tableoid, oid FROM pg_proc WHERE pronamespace = 'sluice'::regnamespace AND age(xmin) > 0
+      UNION ALL SELECT tableoid, oid FROM pg_proc WHERE pronamespace = 'sluice'::regnamespace AND ctid = ANY (current_setting('sluice.old_functions')::tid[])
       UNION ALL SELECT tableoid, oid FROM pg_proc WHERE pronamespace IN ('sluice'::regnamespace, 'pg_catalog'::regnamespace) AND proname LIKE 'retired %'
     ) AS old (classid, objid), pg_identify_object(classid, objid, 0)
     LOOP

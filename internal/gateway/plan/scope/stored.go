@@ -142,7 +142,7 @@ func isOutbid(cat *catalog.Catalog, view *catalog.Relation, f *catalog.Function)
 		return slices.Contains([]string{"record", `"any"`}, a.TypeName) || a.Type < catalog.FirstUserOID && strings.HasPrefix(a.TypeName, "any")
 	})
 	return loose && slices.ContainsFunc(cat.Functions(nil, f.Schema, f.Name), func(other *catalog.Function) bool {
-		lost := other.OID < view.OID && other.Owner == f.Owner
+		lost := other.Precedes(view) && other.Owner == f.Owner
 		return other.Source != "" && !lost && !slices.Contains(view.Calls, other.OID) && (f.Variadic || f.Defaults > 0 || other.Takes(len(f.Arguments)))
 	})
 }
