@@ -4,9 +4,6 @@ package upgrade
 import (
 	"fmt"
 	"net/url"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -116,18 +113,6 @@ func crashInUpgrade(t *testing.T, c *testcluster.Cluster, points ...string) {
 		testcluster.Check(t, c.Down())
 	}
 	crash("upgrade-half-done")
-}
-
-// startRelease starts the cluster with a release's own command.
-func startRelease(t *testing.T, c *testcluster.Cluster, release string, flags ...string) {
-	program := buildRelease(t, release)
-	testcluster.Check(t, os.Remove(filepath.Join(c.Dir, "cluster.json")))
-	up := exec.CommandContext(t.Context(), program, "up", "--dir", c.Dir, "--port", strconv.Itoa(c.Spec.Port),
-		"--shards", strconv.Itoa(c.Spec.Shards), "--replicas", "1", "--gateways", strconv.Itoa(c.Spec.Gateways))
-	up.Args, up.Env = append(up.Args, flags...), append(os.Environ(), c.Env...)
-	if out, err := up.CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
-	}
 }
 
 func answers(s testcluster.Session, queries []string) (all []string) {
