@@ -35,8 +35,6 @@ type Access struct {
 	Mild bool
 	// Exclusive says that Locks are locks on whole tables, as from LOCK TABLE or DDL. Keys is then All.
 	Exclusive bool
-	// LetsRead says that those locks are all weaker than ACCESS EXCLUSIVE.
-	LetsRead bool
 	// Lockless says that it takes no lock but by writing rows and checking foreign keys, and that Draws is right. It counts without Proved too.
 	Lockless bool
 	// Shares says that it keeps nobody from a whole table, and that Locks, Seizes and Removes are complete. It counts without Proved too.
@@ -75,6 +73,9 @@ type Access struct {
 	// The code that a write to a reference table sets off reads them on every copy.
 	// In Blind DDL they are those that its functions have read, in which an imported snapshot must show the last holders of Locks.
 	Steady Tables
+
+	// Uses names its tables exactly, with or without Proved, but for those of dynamic SQL. It is not sent: the gateway keeps it for the commit.
+	Uses []TableUse `json:"-" wire:"-"`
 
 	// Row is the one row that it names by a unique key, or zero.
 	Row Row

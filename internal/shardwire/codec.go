@@ -30,10 +30,7 @@ func (r *Request) AppendWith(b []byte, texts *link.Texts) []byte {
 	b = appendKnown(b, r.Times.Session, nil)
 	b = appendText(b, r.ReadBack)
 	b = appendList(b, r.Turns)
-	b = appendNumbers(b, uint64(len(r.Lapsed)))
-	for _, l := range r.Lapsed {
-		b = appendTimestamps(appendNumbers(b, uint64(l.Tables)), l.Since)
-	}
+	b = appendTableLocks(b, r.TableLocks)
 	b = appendNumbers(b, uint64(len(r.View.Seen)))
 	for i := range r.View.Seen {
 		b = appendAccess(b, &r.View.Seen[i])
@@ -76,9 +73,7 @@ func (r *Request) Decode(payload []byte, texts link.Heard) error {
 	r.Times.Session = d.known(texts)
 	r.ReadBack = string(d.bytes())
 	r.Turns = decodeList[Row](&d)
-	for n := d.count(); n > 0 && !d.bad; n-- {
-		r.Lapsed = append(r.Lapsed, Lapse{Tables: Tables(d.number()), Since: d.timestamp()})
-	}
+	r.TableLocks = d.tableLocks()
 	for n := d.count(); n > 0 && !d.bad; n-- {
 		r.View.Seen = append(r.View.Seen, d.access())
 	}
@@ -92,11 +87,11 @@ func (r *Request) Decode(payload []byte, texts link.Heard) error {
 	return d.finish()
 }
 
-func (a *Access) bits() [21]*bool {
+func (a *Access) bits() [20]*bool {
 	return [...]*bool{
 		&a.Proved, &a.Traceless, &a.NoCode, &a.Blind, &a.Pointed, &a.LocksRow, &a.Probes, &a.Lockless,
 		&a.Keys.All, &a.Skips, &a.Exclusive, &a.Draws, &a.Recalls, &a.Forgets, &a.Folds, &a.Sifted, &a.Shallow, &a.Shares, &a.Mild,
-		&a.LetsRead, &a.Heard,
+		&a.Heard,
 	}
 }
 
@@ -131,7 +126,8 @@ func (m *Done) bits() [7]*bool {
 func (m *Done) Append(b []byte) []byte {
 	bits := m.bits()
 	b = appendNumbers(b, pack(bits[:]), uint64(m.Failure), uint64(m.Row), m.Schema, uint64(m.Queued), uint64(m.Strain), uint64(m.Completed))
-	b = appendTimestamps(b, m.Clock, m.At, m.Floor, m.Commit, m.Arrival)
+	b = appendTimestamps(b, m.Clock, m.At, m.Floor, m.Commit, m.HeldAt)
+	b = appendTableLocks(b, m.TableLocks)
 	return appendText(appendText(appendText(b, m.ReadBack), m.Error), m.Rows)
 }
 
@@ -142,7 +138,7 @@ func (m *Done) Decode(payload []byte) error {
 	*m = Done{
 		Failure: Failure(d.number()), Row: Row(d.number()), Schema: d.number(), Queued: time.Duration(d.number()),
 		Strain: strain.Level(d.number()), Completed: int(d.number()), Clock: d.timestamp(), At: d.timestamp(), Floor: d.timestamp(), Commit: d.timestamp(),
-		Arrival:  d.timestamp(),
+		HeldAt: d.timestamp(), TableLocks: d.tableLocks(),
 		ReadBack: Settings(d.bytes()), Error: d.bytes(), Rows: d.bytes(),
 	}
 	bits := m.bits()

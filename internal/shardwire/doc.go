@@ -56,12 +56,24 @@
 // and at Floor. The node applies that rule to later statements of the same Request too, and to the
 // statement itself if it runs code. The gateway checks those that ran on other shards meanwhile.
 //
-// A stream that only reads keeps no table's lock, so Prepare and Commit list such tables in Lapsed. They fail with
-// Conflict if another attempt has since locked one against readers, and has read what the branch writes.
-//
 // The node learns from PostgreSQL which locks a statement took that is not Proved. If such a
 // statement, or one that waits for rows without naming one, raises the Floor in a Request that says
 // Fresh, it fails with Conflict: a rerun is cheap then, and later it would not be.
+//
+// # Table locks
+//
+// A stream that only reads keeps no lock, and a branch that has matched no row is in no commit. So weak locks do
+// not hold strong ones up as they would on one PostgreSQL. One rule stands in for that: an attempt that writes commits
+// only if nobody else has had a conflicting strong lock since it took its weak one. A read's counts from its snapshot.
+//
+//  1. Once an attempt has strong locks, it Announces them to every shard, with a time later than all that the shards
+//     have told it. Each waits for the holders that are committing already, and gives the last of their commits as Floor.
+//  2. Prepare and Commit list the attempt's weak locks, and fail with Conflict if a strong one has a later time.
+//     They list its ACCESS EXCLUSIVE locks too, which get the time of the commit. Every shard takes part in that.
+//
+// DDL that removes and rewrites no rows is announced only once its transaction uses a table. Code's locks are known
+// only afterwards, from Done.TableLocks, and are then taken on the other shards. While such code runs, the
+// commits on its shard take real locks on what they have read.
 //
 // # One snapshot for a READ COMMITTED statement
 //

@@ -51,6 +51,8 @@ const (
 	// Behind means that the View has to move up to Done.Floor, and that nothing ran.
 	// A branch is unharmed, whatever Then said, and keeps its turns.
 	Behind
+	// Outdated means that a Renewable Request has read a table under a snapshot from before its last lock. No rows were sent, and a branch is unharmed.
+	Outdated
 	// StaleSchema means that the schema version differs, and that nothing ran or all was undone. A branch is unharmed.
 	StaleSchema
 	// SchemaChanged means that the version changed while a statement was starting, and that it could not be undone.
@@ -98,9 +100,10 @@ type Done struct {
 	At timestamp.Timestamp
 	// Floor is what the lock rule, or Behind, asks the snapshot to reach, or zero.
 	Floor timestamp.Timestamp
-	// Arrival, after Release, is the shard's clock before the statements took their tables' locks.
-	// If they have missed the commit of such a table's locker, it is earlier than that lock, and is given on a branch too.
-	Arrival timestamp.Timestamp
+	// HeldAt, unless zero, is a time at which the branch had its statements' weak locks. It follows those tables' earlier lockers.
+	HeldAt timestamp.Timestamp
+	// TableLocks has all those of a branch whose statements MayLockTables, without times.
+	TableLocks []TableLock
 	// Commit is the proposal after Prepare, and the commit timestamp after Commit.
 	Commit timestamp.Timestamp
 	// Completed is how many of a failed Request's statements had ended well. Their rows may have been dropped.

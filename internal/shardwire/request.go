@@ -45,15 +45,9 @@ type Request struct {
 	Guard txid.Key
 	// ReadBack names settings, each followed by NUL, that the node reads once the branch has prepared or committed.
 	ReadBack string
-	// Lapsed, for Prepare and Commit, has what the attempt has read on streams that kept no lock, on any shard.
-	Lapsed []Lapse
-}
-
-// Lapse says that reads have let go of some tables' locks, which PostgreSQL would have kept until the transaction's end.
-type Lapse struct {
-	Tables Tables
-	// Since is no later than the Arrival of any such read.
-	Since timestamp.Timestamp
+	// TableLocks has, for Prepare and Commit, the attempt's on any shard. With Release it announces strong ones, in place of statements.
+	// With Keep it has those that the branch only claims, which fail all their writers while it lasts. Rewinds drops any that it leaves out.
+	TableLocks []TableLock
 }
 
 // Settings is a list of settings as name, NUL, value, NUL, with lower-case names in ascending order.
@@ -212,6 +206,8 @@ const (
 	ChangesCode
 	// OnlyLocks says that the attempt has written no rows on any shard, apart from what DDL rewrites.
 	OnlyLocks
+	// Renewable says that the statements only read, and can be given a later snapshot if this one is Outdated.
+	Renewable
 )
 
 // Has reports whether any of the given flags is set.

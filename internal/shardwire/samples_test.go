@@ -57,7 +57,9 @@ func (f *filler) fill(v reflect.Value) {
 		f.fill(v.Index(1))
 	case v.Kind() == reflect.Struct:
 		for i := range v.NumField() {
-			f.fill(v.Field(i))
+			if v.Type().Field(i).Tag.Get("wire") != "-" {
+				f.fill(v.Field(i))
+			}
 		}
 	default:
 		panic(fmt.Sprint("filler does not know ", v.Type()))

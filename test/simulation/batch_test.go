@@ -26,6 +26,7 @@ func (s *session) runBatches(trip *trip) error {
 	}
 	for i := range trip.batches {
 		if err := s.runBatch(trip, i, sent); err != nil {
+			s.try.unfinished = append(s.try.unfinished, trip.ops()...)
 			return err
 		}
 	}
@@ -45,6 +46,9 @@ func (s *session) runBatch(trip *trip, i, sent int) error {
 			return nil
 		}
 		err := s.read(r)
+		if err == nil {
+			err = s.endBatch(r, trip.batches[i][0])
+		}
 		if errors.Is(err, attempt.ErrStaleSchema) {
 			if err = s.takeBack(r); err == nil {
 				from += r.taken
@@ -61,6 +65,9 @@ func (s *session) send(r *run, ops []*op) error {
 		s.options.Flags |= shardwire.Record
 	}
 	s.awaitPrimaries(ops)
+	if err := s.announce(&r.Batch); err != nil {
+		return err
+	}
 	if !s.core.Started() {
 		if err := s.open(&r.Run); err != nil {
 			return err
@@ -130,6 +137,9 @@ func (s *session) read(run *run) error {
 		var to int
 		var failure error
 		if from > 0 {
+			failure = s.announce(nil)
+		}
+		if from > 0 && failure == nil {
 			failure = s.start(func() { s.core.Continue(&run.Run) })
 		}
 		if failure != nil {

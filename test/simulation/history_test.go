@@ -50,6 +50,8 @@ type try struct {
 	results []*result
 	// undone were rolled back to a savepoint.
 	undone []*op
+	// unfinished are in a batch that has not succeeded, although some of its rows may have left.
+	unfinished []*op
 	// hints are what constraints have found, and their errors have told the client.
 	hints []*result
 	// These are the moments of its start, its latest trip and its COMMIT.

@@ -180,6 +180,8 @@ func (b *branch) runStatement(position int) (f *core.Failure) {
 	case s.SQL == "SELECT":
 		b.takeSnapshot()
 		bound()
+	case s.Options&shardwire.Privileged != 0:
+		f = b.spreadLocks(r, s.SQL)
 	default:
 		f = b.control(s.SQL)
 	}
@@ -233,6 +235,11 @@ func (b *branch) runEnd() *core.Failure {
 		return lostConnection()
 	case be.failed && job.End != core.Rollback && job.End != core.Undo && !b.Request.Flags.Has(shardwire.Confirm):
 		return sqlFailure("25P02", "current transaction is aborted")
+	}
+	if job.Relock != nil || job.WantsTableLocks {
+		if f := b.runTableLocks(); f != nil {
+			return f
+		}
 	}
 	if job.WantsLocks {
 		b.takeSnapshot()

@@ -65,7 +65,7 @@ func (o *op) covers(row rowID) bool {
 	return row.table == o.row.table && (o.row.key == all || o.row.key == row.key) && (o.row.n == all || o.row.n == row.n)
 }
 
-func (t table) set() shardwire.Tables { return shardwire.Table(uint32(t) + 1) }
+func (t table) set() shardwire.Tables { return shardwire.Table(t.oid()) }
 
 func wholeTable(t table) rowID { return rowID{t, all, all} }
 
@@ -121,14 +121,14 @@ func (o *op) access() shardwire.Access {
 			a.Writes = table
 		}
 	}
-	a.Shares = !o.utility()
+	a.Shares, a.Uses = !o.utility() && !o.locksInCode(), o.uses()
 	return a
 }
 
 func (o *op) statement() attempt.Statement {
 	s := shardwire.Statement{SQL: verbs[o.verb], Bind: o.bind(), Effect: shardwire.Writes, Access: o.access()}
 	switch {
-	case o.verb == read, o.verb == callCode && s.Access.Writes|s.Access.Locks == 0:
+	case o.verb == read, o.verb == callCode && s.Access.Writes|s.Access.Locks == 0 && !o.locksInCode():
 		s.Effect = shardwire.Reads
 	case o.verb == callCode, o.utility():
 		s.Effect = shardwire.RunsCode

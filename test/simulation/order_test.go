@@ -250,6 +250,8 @@ func (o *order) addLockRule(t *try, tries []*try) {
 		for _, r := range parts {
 			known := slices.Clip(holders)
 			for _, part := range r.flat() {
+				lockers := o.earlierLockers(part, tries)
+				known, taken = append(known, lockers...), append(taken, lockers...)
 				for _, row := range o.searched(part) {
 					if known == nil || r.fetched {
 						break
@@ -261,8 +263,8 @@ func (o *order) addLockRule(t *try, tries []*try) {
 					}
 				}
 				if !slices.Contains(t.undone, r.op) {
-					earlier := o.earlierHolders(part, tries)
-					known, taken = append(known, earlier...), append(taken, earlier...)
+					now, later := o.earlierHolders(part, r.op, tries)
+					known, taken = append(known, now...), slices.Concat(taken, now, later)
 				}
 			}
 		}
@@ -273,32 +275,40 @@ func (o *order) addLockRule(t *try, tries []*try) {
 	}
 }
 
-// earlierHolders leaves out the lock that a plain read has on its table, and an insert's on its new row.
-// A plain read holds nothing once it has ended, and nor does a statement that found no row.
-func (o *order) earlierHolders(r *result, tries []*try) (commits []*point) {
+// earlierHolders leaves out the lock that r has as a plain read, and an insert's on its new row. Code runs on one
+// shard, so it is later statements that must see a holder which had let go of its lock and has written only elsewhere.
+func (o *order) earlierHolders(r *result, statement *op, tries []*try) (now, later []*point) {
+	inCode, announced := statement != r.op, !r.by.onlyDDL() && !slices.Contains(r.by.unfinished, statement)
 	for _, own := range r.locks {
 		ownRow := slices.ContainsFunc(r.reached, func(w *write) bool { return w.row == own.on && w.by == r.by })
 		if own.mode == accessShare || r.op.verb == insert && own.mode == exclusive || ownRow {
 			continue
 		}
-		precedes := func(other grant) bool {
-			return other.moment < own.moment && other.mode > accessShare && other.conflicts(own.lock)
-		}
-		holds := func(other *result) bool {
-			return slices.ContainsFunc(other.flat(), func(part *result) bool {
-				// Grants on two shards tell nothing of the order: one may follow a lock that was lost there.
-				return part.op.shard == r.op.shard && !part.empty() && slices.ContainsFunc(part.locks, func(other grant) bool {
-					return precedes(other) && !r.by.forfeits(own, other)
+		held := func(by *try, lapsed bool) bool {
+			return slices.ContainsFunc(by.effective(), func(other *result) bool {
+				return slices.ContainsFunc(other.flat(), func(part *result) bool {
+					return slices.ContainsFunc(part.locks, func(g grant) bool {
+						// Grants on two shards tell nothing of the order: one may follow a lock that was lost there. But code's is spread to readers elsewhere.
+						meets := part.op.shard == r.op.shard || inCode && g.mode == accessShare
+						return meets && part.lapses(g) == lapsed && g.moment < own.moment && g.conflicts(own.lock) && !r.by.forfeits(own, g)
+					})
 				})
 			})
 		}
 		for _, other := range tries {
-			if other != r.by && o.commits[other] != nil && slices.ContainsFunc(other.effective(), holds) {
-				commits = append(commits, o.commits[other])
+			switch commit := o.commits[other]; {
+			case other == r.by || commit == nil:
+			case held(other, false):
+				now = append(now, commit)
+			case !announced || !held(other, true):
+			case inCode && !other.wroteOn(r.op.shard, o.world.shape.shards):
+				later = append(later, commit)
+			default:
+				now = append(now, commit)
 			}
 		}
 	}
-	return commits
+	return now, later
 }
 
 // forfeits reports whether t got a lock from a deposed primary, and another from its successor. The first cannot know of

@@ -86,6 +86,9 @@ func (s *session) attempt(txn *transaction) error {
 	if s.try.commitSent == 0 {
 		s.try.commitSent = s.moment()
 	}
+	if err := s.announce(nil); err != nil {
+		return s.abort(err)
+	}
 	if err := cmp.Or(s.operate(s.core.Commit), s.core.Result()); err != nil {
 		return s.abort(err)
 	}

@@ -67,7 +67,7 @@ type workload func(*world) []statement
 
 var workloads = []workload{
 	transfer, transfer, audit, audit, sale, sale, storedSale, storedAudit, lockedUpdate,
-	readThenWrite, openOrClose, adoption, sweep, notify, anything, migration,
+	readThenWrite, openOrClose, adoption, sweep, notify, anything, migration, closing, closing,
 }
 
 func (w *world) key() int { return w.IntN(w.shape.keys) }
@@ -217,8 +217,12 @@ func migration(w *world) []statement {
 	if w.chance(0.5) {
 		return anything(w)
 	}
+	return w.alteration(oneOf(w, accounts, tickets))
+}
+
+func (w *world) alteration(t table) []statement {
 	const schemaLock = 6 // on shard 0, however many there are
-	ddl, unproved := w.do(alter, wholeTable(oneOf(w, accounts, tickets))), w.chance(0.5)
+	ddl, unproved := w.do(alter, wholeTable(t)), w.chance(0.5)
 	for _, o := range ddl {
 		o.unproved = unproved
 	}
@@ -256,7 +260,7 @@ func anyScript(w *world) script {
 		s.trips = append(s.trips, trip{batches: batches, guarded: guarded, undone: guarded && w.chance(0.5)})
 	}
 	// An open cursor has a backend of its own, so its transaction would deadlock with itself over a table's lock.
-	plain := !guards && !slices.ContainsFunc(statements, func(s statement) bool { return s[0].utility() })
+	plain := !guards && !slices.ContainsFunc(statements, func(s statement) bool { return s[0].utility() || s[0].locksInCode() })
 	if first := &s.trips[0]; len(s.trips) > 1 && s.level == attempt.RepeatableRead && plain && first.onlyReads() {
 		first.cursor = w.chance(0.3)
 	}

@@ -5,8 +5,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/sluicedb/sluice/test/testcluster"
 )
 
 // passReader has a buyer read a table and order on another shard, while a seller locks that table and counts the orders.
@@ -63,24 +61,9 @@ func TestLockBehindAReaderThatWritesOnAnotherShard(t *testing.T) {
 	}
 }
 
-func TestReaderCommitsBesideALockThatMissesNothing(t *testing.T) {
+func TestReaderThatHasWaitedForALockCommits(t *testing.T) {
 	s := setUp(t, withTurns).withSale().withOther()
 	buyer := s.another(1)
-	for _, job := range []string{
-		"ALTER TABLE @t_sales ADD c int",
-		"BEGIN; LOCK @t_sales; SELECT FROM @t_other; INSERT INTO @t_other VALUES (@2); COMMIT",
-		"BEGIN; LOCK @t_other; SELECT FROM @t; INSERT INTO @t_other VALUES (@2); COMMIT",
-		"BEGIN; LOCK @t_sales IN EXCLUSIVE MODE; SELECT FROM @t; INSERT INTO @t_other VALUES (@2); COMMIT",
-	} {
-		buyer.do(readCommitted + readSale)
-		s.do(job)
-		if _, code := buyer.send("UPDATE @t SET n = 1 WHERE id = @1; COMMIT"); code != "" {
-			t.Errorf("after %s: %s", job, code)
-			buyer.do("ROLLBACK")
-		}
-	}
-
-	// This reader waits for the lock, and so comes after it.
 	buyer.do(readSale)
 	s.do("BEGIN; LOCK @t_sales; SELECT FROM @t; INSERT INTO @t_other VALUES (@2)")
 	read := start(func() { buyer.do(readCommitted + readSale) })
@@ -138,7 +121,13 @@ func TestLockBehindAReaderThatIsStillFetching(t *testing.T) {
 func TestLockInAFunctionBehindAReader(t *testing.T) {
 	s := setUp(t, withTurns).withSale().withOther()
 	s.do("CREATE FUNCTION @t_close() RETURNS void LANGUAGE plpgsql AS 'BEGIN LOCK @t_plain; END'")
-	testcluster.KnownBug(t, "lock-passes-reader", s.passReader("BEGIN;", "TABLE @t_plain", "SELECT @t_close()", 5))
+	for _, begin := range bothLevels {
+		for before := 1; before <= 5; before++ {
+			if s.passReader(begin, "TABLE @t_plain", "SELECT @t_close()", before) {
+				t.Errorf("%s the function has missed a reader that committed before step %d", begin, before)
+			}
+		}
+	}
 }
 
 // The buyer's snapshot is older than the commit that its read has waited for.
@@ -205,19 +194,30 @@ func TestWriterThatReadsBehindALockMeetsItsHolder(t *testing.T) {
 func TestClosedCursorBehindALock(t *testing.T) {
 	s := setUp(t, withTurns).withSale().withOther()
 	const read = "DECLARE c CURSOR FOR SELECT open FROM @t_sales, generate_series(1, 1000000); FETCH c; CLOSE c"
-	testcluster.KnownBug(t, "closed-cursor-misses-locker", s.buysBehindLock(readCommitted, "@t_sales", read))
+	for _, begin := range bothLevels {
+		if s.buysBehindLock(begin, "@t_sales", read) {
+			t.Errorf("%s it has bought from a closed sale", begin)
+		}
+	}
 }
 
-// Only the first seller has read the orders, and that was before the buyer began.
-func TestALockThatHasEndedFailsNoLaterReader(t *testing.T) {
+// At REPEATABLE READ a read counts from its transaction's snapshot.
+func TestALockFailsOnlyReadersWhoseSnapshotLacksIt(t *testing.T) {
 	s := setUp(t, withTurns).withSale().withOther()
 	buyer := s.another(1)
-	s.do("BEGIN; LOCK @t_sales; SELECT FROM @t; UPDATE @t_sales SET open = true; COMMIT")
-	buyer.do(readSale)
-	buyer.do("BEGIN; SELECT FROM @t_other WHERE id = @2")
-	s.do("BEGIN; LOCK @t_sales; UPDATE @t_sales SET open = true; COMMIT")
-	buyer.do(readSale)
-	buyer.do("UPDATE @t SET n = 1 WHERE id = @1; COMMIT")
+	for _, c := range []struct{ begin, between, code string }{
+		{"BEGIN;", "SELECT", ""},
+		{"BEGIN;", "BEGIN; LOCK @t_sales; UPDATE @t_sales SET open = true; COMMIT", "40001"},
+		{readCommitted, "BEGIN; LOCK @t_sales; UPDATE @t_sales SET open = true; COMMIT", ""},
+	} {
+		s.do("BEGIN; LOCK @t_sales; SELECT FROM @t; UPDATE @t_sales SET open = true; COMMIT")
+		buyer.do(readSale)
+		buyer.do(c.begin + "SELECT FROM @t_other WHERE id = @2")
+		s.do(c.between)
+		buyer.do(readSale)
+		buyer.want("UPDATE @t SET n = 1 WHERE id = @1; COMMIT", "", c.code)
+		buyer.send("ROLLBACK")
+	}
 }
 
 // An advisory lock's statement may do anything, for all that its shard knows.
@@ -267,19 +267,22 @@ func TestWriteThatComesWithItsCommitMeetsALocker(t *testing.T) {
 func TestLaterStatementBehindALock(t *testing.T) {
 	s := setUp(t, withTurns).withSale().withOther()
 	s.do("DELETE FROM @t")
-	testcluster.KnownBug(t, "two-reads-miss-locker", s.ordersBehindLock("@t_plain", "BEGIN; TABLE @t_plain", orderIfOpen) != "0")
+	if orders := s.ordersBehindLock("@t_plain", "BEGIN; TABLE @t_plain", orderIfOpen); orders != "0" {
+		t.Errorf("the closed sale has %s orders", orders)
+	}
 }
 
-// The shards have forgotten the first commits after the buyer's snapshot, but no locker among them.
-func TestALongTransactionMeetsNoLockFromBeforeIt(t *testing.T) {
+// The shards have forgotten the first commits after the buyers' snapshots, and one locker among them.
+func TestALongTransactionMeetsOnlyLocksFromItsOwnTime(t *testing.T) {
 	s := setUp(t, withTurns).withSale().withOther()
-	buyer := s.another(1)
+	spared, passed := s.another(1), s.another(1)
 	s.do("BEGIN; LOCK @t_sales; SELECT FROM @t; INSERT INTO @t_other VALUES (@0); COMMIT")
-	buyer.do("BEGIN; SELECT FROM @t_plain")
+	spared.do("BEGIN; SELECT FROM @t_sales")
+	passed.do("BEGIN; SELECT FROM @t_plain")
+	s.do("BEGIN; LOCK @t_plain; INSERT INTO @t_other VALUES (@0); COMMIT")
 	for range 90 {
 		s.do(strings.Repeat("BEGIN; INSERT INTO @t_other VALUES (@0); COMMIT;", 100))
 	}
-	s.do("BEGIN; LOCK @t_sales; INSERT INTO @t_other VALUES (@0); COMMIT")
-	buyer.do("SELECT count(*) FROM @t_sales")
-	buyer.do("INSERT INTO @t VALUES (@1 + 1000, 0); COMMIT")
+	spared.do("INSERT INTO @t_other VALUES (@0); COMMIT")
+	passed.want("INSERT INTO @t_other VALUES (@0); COMMIT", "", "40001")
 }

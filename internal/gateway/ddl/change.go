@@ -21,8 +21,8 @@ type change struct {
 	locked, unchecked bool
 	// shards is how many the statement set out to reach, until the lock tells. A split could add one meanwhile.
 	shards int
-	// took has the locks that it has added on shard 0.
-	took []Lock
+	// took has the locks that it has added on shard 0, and holds all that the transaction has there.
+	took, holds []Lock
 	// narrow says that the shards are told which tables it concerns, and not left to assume the worst (extent.go).
 	narrow bool
 	// temporary says that it concerns only temporary tables, and gives its statements their own Access.

@@ -41,6 +41,8 @@ type Statement struct {
 	Path    catalog.Path
 	// Alone says that the statement is a transaction by itself.
 	Alone bool
+	// ForDDL says that it is a LOCK which only takes ahead what DDL would.
+	ForDDL bool
 	// Lapsed names the temporary tables that the session would still have in PostgreSQL.
 	Lapsed []string
 	Times  shardwire.Times
@@ -94,7 +96,11 @@ func (r *Runner) Run(s Statement) (Result, error) {
 		return Result{}, err
 	}
 	c := &change{Statement: s, runner: r, before: s.Catalog, after: s.Catalog, shards: s.Catalog.Shards}
-	if err := c.run(); err != nil {
+	err := c.run()
+	if err == nil {
+		err = c.announceDDL()
+	}
+	if err != nil {
 		return Result{Locks: c.took}, err
 	}
 	return Result{Messages: append(c.messages, c.tag...), Catalog: c.after, Dropped: c.dropped, Postponed: c.postponed, Locks: c.took}, nil

@@ -24,6 +24,7 @@ func onTables(locks, writes shardwire.Tables) shardwire.Access {
 func (c *change) claiming(u catalog.Usage) shardwire.Statement {
 	tables := func(way catalog.Touch) shardwire.Tables { return c.before.Tables(u.Footprint, way) }
 	s := c.own()
+	s.Access.Uses = u.Footprint.Uses(0)
 	s.Access.Seizes, s.Access.Removes, s.Access.Rekeys = tables(catalog.Seizes), tables(catalog.Removes), tables(catalog.Rekeys)
 	if c.before.Tables(u.Footprint, catalog.Locks) != 0 {
 		s.Access.Locks = shardwire.AllTables
@@ -128,9 +129,7 @@ func (c *change) extent() (shardwire.Access, bool) {
 		}
 		writes |= shardwire.Table(r.OID)
 	}
-	access := onTables(locks, writes)
-	access.LetsRead = !slices.ContainsFunc(c.took, func(l Lock) bool { return l.Mode == "AccessExclusiveLock" })
-	return access, true
+	return onTables(locks, writes), true
 }
 
 // isUnusedView reports whether r is a view that the statement has made, and that no code can come to use.

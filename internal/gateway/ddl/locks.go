@@ -93,6 +93,7 @@ func (c *change) newLocks(before, after reply) ([]tableLock, error) {
 	if err := json.Unmarshal([]byte(after.value()), &has); err != nil {
 		return nil, err
 	}
+	c.holds = has
 	old := make(map[Lock]bool, len(had))
 	for _, l := range had {
 		old[l] = true

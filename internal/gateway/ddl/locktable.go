@@ -22,11 +22,10 @@ const accessShareMode, shareMode, accessExclusive = 1, 5, 8
 const setTimeout = "SET LOCAL lock_timeout = %d"
 
 func (c *change) lockTables(s *pg.LockStmt) error {
-	if err := c.takeLocks(s); err != nil || s.Mode != accessExclusive {
+	if err := c.takeLocks(s); err != nil {
 		return err
 	}
-	// By this second claim the shards know which reads came before the lock. It must take no snapshot.
-	return c.do(c.all(), sql(fmt.Sprintf(setTimeout, c.Options.LockTimeout.Milliseconds())))
+	return c.announceLock(s)
 }
 
 func (c *change) takeLocks(s *pg.LockStmt) error {
@@ -34,7 +33,7 @@ func (c *change) takeLocks(s *pg.LockStmt) error {
 		return sqlerr.New("25P01", "LOCK TABLE can only be used in transaction blocks")
 	}
 	switch timeout := c.Options.LockTimeout; {
-	case s.Mode != accessExclusive && c.onlyPlain(s.Relations): // the table's readers may write on any shard
+	case s.Mode != accessExclusive && c.onlyPlain(s.Relations): // otherwise every shard must learn of the commit
 		return c.runOn(first)
 	case s.Nowait || s.Mode < shareMode || c.before.Shards == 1 || timeout > 0 && timeout <= lockPatience:
 		return c.runOn(c.all())
@@ -45,7 +44,7 @@ func (c *change) takeLocks(s *pg.LockStmt) error {
 // lockAccess returns the Access of LOCK TABLE.
 func (c *change) lockAccess(s *pg.LockStmt) shardwire.Access {
 	access := onTables(0, 0)
-	access.Traceless, access.NoCode, access.LetsRead = true, true, s.Mode != accessExclusive
+	access.Traceless, access.NoCode = true, true
 	for _, name := range s.Relations {
 		switch r := c.relation(name.GetRangeVar()); {
 		case s.Mode == accessShareMode:

@@ -71,7 +71,10 @@ func (c *change) refill(s *pg.RefreshMatViewStmt, view *catalog.Relation) error 
 	c.Txn.Record()
 	err := c.materialize(view, s.Concurrent)
 	c.setTag("REFRESH MATERIALIZED VIEW")
-	return err
+	if err != nil || s.Concurrent {
+		return err
+	}
+	return c.announceRefresh(view)
 }
 
 // onFirstAlone runs DDL whose object has no contents on the other shards.

@@ -204,5 +204,6 @@ func (a *analysis) tablesAccess() shardwire.Access {
 	access.Lockless = !r.Holds && access.Locks == 0 && !r.AnyTable
 	access.Shallow = access.Proved && !r.further
 	access.Shares = !r.Excludes && !r.AnyTable
+	access.Uses = a.uses()
 	return access
 }

@@ -79,7 +79,7 @@ func (s *session) lockTable(sql string) error {
 	}
 	_, err = s.server.ddl.Run(ddl.Statement{
 		Statement: shardwire.Statement{SQL: sql}, Tree: p.Statement.(*plan.DDL).Tree,
-		Txn: s.txn, Options: s.begun, Catalog: s.env.Catalog, Path: s.path.schemas,
+		Txn: s.txn, Options: s.begun, Catalog: s.env.Catalog, Path: s.path.schemas, ForDDL: true,
 	})
 	return err
 }

@@ -71,6 +71,7 @@ func (r *Run) stale(step int) error {
 	t := r.txn
 	t.mu.Lock()
 	defer t.unlock()
+	t.configure()
 	if !t.core.TakeBack(&r.core, step) {
 		return restart
 	}

@@ -52,6 +52,9 @@ func (t *Txn) commit() error {
 			return err
 		}
 	}
+	if err := t.announce(nil); err != nil {
+		return err
+	}
 	recorder, unlinked := 0, false
 	err := t.start(func() {
 		recorder, unlinked = t.core.Recorder()

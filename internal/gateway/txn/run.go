@@ -131,6 +131,9 @@ func (r *Run) nextWave() error {
 		if err := r.finishWave(); err != nil {
 			return err
 		}
+		if err := t.announce(nil); err != nil {
+			return err
+		}
 		if err := t.start(func() { t.core.Continue(&r.core) }); err != nil {
 			return err
 		}
@@ -218,10 +221,14 @@ func (r *Run) Buffer() error {
 // error is returned. It may be called again, and after the transaction has ended.
 func (r *Run) Close() (err error) {
 	if r.err == nil && !r.allRead() {
-		if err = r.cutShort(); err != nil {
-			r.fail(err)
-			err = r.err
-		}
+		err = r.cutShort()
+	}
+	if err == nil && r.err == nil && !r.core.More {
+		err = r.txn.announce(nil) // before the client hears that its code has a table
+	}
+	if err != nil {
+		r.fail(err)
+		err = r.err
 	}
 	r.stop(attempt.ErrClosed)
 	for i := range r.results {

@@ -28,6 +28,9 @@ func (t *Txn) Send(b Batch) (*Run, error) {
 	}
 	// Each wait comes while the attempt holds the least.
 	err := t.link(&r.core.Batch)
+	if err == nil {
+		err = t.announce(&r.core.Batch)
+	}
 	if err == nil && !t.Started() && r.core.Runs() {
 		err = t.open(r)
 	}

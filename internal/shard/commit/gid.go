@@ -67,7 +67,7 @@ func (g *GID) Cover(f *Footprint) {
 }
 
 func (g *GID) footprint() Footprint {
-	f := Footprint{anyAdvisory: true, read: shardwire.AllTables}
+	f := Footprint{anyAdvisory: true}
 	writes := g.Tables
 	if !g.ChangesSchema {
 		writes &^= shardwire.Catalogs

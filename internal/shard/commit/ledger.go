@@ -53,6 +53,8 @@ type Work struct {
 	// Xid is zero if only the outcome row is written.
 	Xid uint64
 	Footprint
+	// TableLocks are the attempt's, on any shard.
+	TableLocks []shardwire.TableLock
 	// These are as in shardwire.Flags.
 	ChangesSchema, ChangesCode, OnlyLocks bool
 }
@@ -75,6 +77,9 @@ type Entry struct {
 	clock    timestamp.Timestamp
 	// lsn is where a home's commit ends in the WAL.
 	lsn wal.LSN
+	// recovered says that its TableLocks went with an earlier term. Strong ones can only be on the tables in mayHaveLocked.
+	recovered     bool
+	mayHaveLocked shardwire.Tables
 }
 
 // Blocks reports whether e is pending and may belong in the snapshot at s.
@@ -86,6 +91,7 @@ type Ledger struct {
 	serial  uint64
 	pending []*Entry
 	log     log
+	tables  tableLocks
 	gates   []*Gate
 	// unsure has the home's commits that may be visible and are not known to be durable.
 	unsure []*Entry
@@ -105,6 +111,7 @@ func NewLedger(start timestamp.Timestamp, mark *snapshot.Mark, watermark uint32)
 	return &Ledger{
 		clock: start, log: log{start: start}, history: snapshot.NewHistory(start, mark), pins: map[timestamp.Timestamp]pin{},
 		abandoned: map[txid.Key]txid.Attempt{}, watermark: watermark,
+		tables: tableLocks{weak: map[weakLock]*lockTimes{}, forgotten: start},
 	}
 }
 
@@ -156,7 +163,11 @@ func (l *Ledger) Recover(gid GID, xid uint64) (*Entry, error) {
 		return nil, ErrExpired
 	}
 	w := Work{Attempt: gid.Attempt, Xid: xid, Footprint: gid.footprint(), ChangesSchema: gid.ChangesSchema, ChangesCode: gid.ChangesSchema}
-	return l.enter(&Entry{Work: w, Participant: true}), nil
+	e := &Entry{Work: w, Participant: true, recovered: true}
+	if gid.Keys == everyKey {
+		e.mayHaveLocked = gid.Tables
+	}
+	return l.enter(e), nil
 }
 
 // Learn applies what the home said of a Proposed entry. Asked is the Clock that the question carried.
@@ -185,6 +196,7 @@ func (l *Ledger) Release(e *Entry) *Gate {
 	}
 	e.State = Landing
 	l.log.add(e, l.clock)
+	l.tables.noteCommit(e)
 	if !e.Participant {
 		l.unsure = append(l.unsure, e)
 	}

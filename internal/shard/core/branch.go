@@ -8,6 +8,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/commit"
 	"github.com/sluicedb/sluice/internal/shard/waits"
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/timestamp"
 	"github.com/sluicedb/sluice/internal/txid"
 )
 
@@ -30,6 +31,8 @@ const (
 	looking
 	// checking waits for commits before it can tell whether a snapshot may move.
 	checking
+	// announcing waits for the commits that a table's lock would have waited for.
+	announcing
 	// running waits for a Job, after which it goes on as the Job's purpose says.
 	running
 	// parked has undone its statements, and waits for a lock.
@@ -87,6 +90,7 @@ type Branch struct {
 	progress
 	turns turns
 	share share
+	locks lockState
 	// hold is a gate that the gateway has asked for. It only makes it likely that the
 	// statements to come can see their snapshot: each closes a gate of its own as well.
 	hold *commit.Gate
@@ -126,6 +130,8 @@ type progress struct {
 	parking                     parking
 	outbox                      outbox
 	search                      search
+	// heldAt is for the Done.
+	heldAt timestamp.Timestamp
 	// inFile is when its commit first waited at a gate that was ajar, or zero.
 	inFile time.Duration
 }
@@ -147,6 +153,8 @@ type transaction struct {
 	// defers says that an earlier Job may have left checks for the commit, which PostgreSQL makes on the latest rows.
 	defers     bool
 	savepoints int
+	// tableLocks are those that PostgreSQL listed after the last statement that MayLockTables.
+	tableLocks []shardwire.TableLock
 }
 
 // anchors reports whether a Request is there only to take the snapshot that was postponed.
@@ -178,6 +186,7 @@ func (c *Core) accept(b *Branch, r *shardwire.Request) {
 	c.Ledger.Observe(r.Clock)
 	c.proveRequest(b)
 	c.noteUnlocks(b)
+	b.noteNominalLocks()
 	if r.Flags.Has(shardwire.SessionLocks) {
 		c.keepers[r.Attempt.Key] = b
 	}
@@ -190,6 +199,8 @@ func (c *Core) accept(b *Branch, r *shardwire.Request) {
 	switch f := c.refuse(b); {
 	case f != nil:
 		c.fail(b, f)
+	case r.Announces():
+		c.beginAnnouncement(b)
 	case r.Flags.Has(shardwire.Hold):
 		c.closeGate(b)
 		c.conclude(b)
@@ -293,6 +304,7 @@ func (c *Core) conclude(b *Branch) bool {
 	if b.failure != nil {
 		kind = b.failure.Kind
 	}
+	c.setHiding(b, b.txn.keepsReadersOut())
 	c.openSightGate(b)
 	if kind != shardwire.None && kind != shardwire.Behind || !r.Flags.Has(shardwire.Hold|shardwire.KeepsHold) {
 		c.openGate(b)
@@ -322,6 +334,8 @@ func (c *Core) end(b *Branch) {
 	c.leaveTurns(b)
 	c.leaveShare(b)
 	c.exclude(b, false)
+	c.setHiding(b, false)
+	c.setUnlocked(b, false)
 	c.unpark(b)
 	c.unseal(b)
 	if key := b.txn.work.Attempt.Key; c.keepers[key] == b {

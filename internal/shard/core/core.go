@@ -79,6 +79,7 @@ type Core struct {
 	changing, landing int
 	// excluding has the branches that may have locked a table against readers.
 	excluding map[*Branch]struct{}
+	hidden    hiddenLocks
 }
 
 // New returns the Core of a term that starts with the given ledger.
@@ -173,6 +174,8 @@ func (c *Core) step(b *Branch) bool {
 		return c.look(b)
 	case checking:
 		return c.check(b)
+	case announcing:
+		return c.announce(b)
 	case running:
 		c.passRows(b)
 	case parked:

@@ -195,8 +195,10 @@ type Job struct {
 	Watched int
 	// Settle runs deferred triggers, after closing cursors if RanCode.
 	Settle, RanCode bool
-	// WantsLocks, WantsXid and WantsLSN ask for those parts of the Result. That LSN is the end of all that has been logged.
-	WantsLocks, WantsXid, WantsLSN bool
+	// Relock has the tables, by shard 0's OIDs, on which to take ACCESS SHARE. If that takes long, the Job fails with Conflict.
+	Relock []uint32
+	// These ask for parts of the Result. That LSN is the end of all that has been logged.
+	WantsTableLocks, WantsLocks, WantsXid, WantsLSN bool
 	// Draws asks for Result.Drawn at each Produced and after an error that is Failed. WantsDrawn asks for it after success too.
 	Draws, WantsDrawn bool
 	End               End

@@ -43,10 +43,8 @@ func (b *Branch) date(done *shardwire.Done) timestamp.Timestamp {
 	if mode := r.View.Mode; mode == shardwire.Movable || mode == shardwire.Latest || mode == shardwire.Late && b.missed {
 		done.At = s.At
 	}
-	if b.looked && (r.Then == shardwire.Release || s.Outdated()) {
-		done.Arrival = s.Arrival()
-	}
-	return timestamp.Max(done.At, done.Arrival)
+	done.HeldAt = b.heldAt
+	return timestamp.Max(done.At, done.HeldAt)
 }
 
 // dateUnproved is date for a failure that waits for no round. It gives only the snapshot of the rows that have left.

@@ -35,6 +35,7 @@ func (c *Core) recover(b *Branch, gid *commit.GID, xid uint64) {
 	}
 	if entry, err := c.Ledger.Recover(*gid, xid); err == nil {
 		c.track(b, entry)
+		c.setUnlocked(b, true)
 	}
 	c.enter(b, prepared)
 	c.wake(b)

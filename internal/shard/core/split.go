@@ -78,8 +78,8 @@ func (c *Core) swept(mark *snapshot.Mark) {
 func (c *Core) awaitSplit(b *Branch) (held bool, f *Failure) {
 	r, s := b.Request, &c.split
 	switch {
-	case r.Shards != 0 && r.Shards < s.Shards:
-		return false, Restart(shardwire.SchemaChanged, "a shard has been split")
+	case c.missesShard(r):
+		return false, splitSince()
 	case s.sealer != nil && !b.txn.changed && r.Changes() && !r.Flags.Has(shardwire.SessionLocks):
 	case !s.Strays || !c.plannedFor(r) || !meetsStrays(r):
 		return false, nil
@@ -101,6 +101,13 @@ func (c *Core) awaitSplit(b *Branch) (held bool, f *Failure) {
 	c.waits.SetAlarm(&b.wait, deadline)
 	return true, nil
 }
+
+// missesShard reports whether r is meant for every shard, by a gateway that does not know of this one's last split.
+func (c *Core) missesShard(r *shardwire.Request) bool {
+	return r.Shards != 0 && r.Shards < c.split.Shards
+}
+
+func splitSince() *Failure { return Restart(shardwire.SchemaChanged, "a shard has been split") }
 
 // showsStrays reports whether r's statements could meet strays in an imported snapshot, although they have been swept since.
 func (c *Core) showsStrays(r *shardwire.Request, at timestamp.Timestamp) bool {

@@ -52,7 +52,7 @@ func noteLock(result *core.Result, row pgwire.Message, shard int) {
 	case "ShareUpdateExclusiveLock":
 		locks.Tables = true
 	default:
-		locks.Tables, locks.Readers = true, locks.Readers || string(mode) == "AccessExclusiveLock"
+		locks.Tables = true
 		if closed == nil || shard != 0 {
 			locks.Closed = shardwire.AllTables
 		} else {

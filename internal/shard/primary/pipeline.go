@@ -43,6 +43,7 @@ const (
 	givesLocks
 	givesKeys
 	givesDrawn
+	givesTableLocks
 	// givesFlushed and givesLogged give a position in the WAL, and perhaps a mark.
 	givesFlushed
 	givesLogged
@@ -250,6 +251,7 @@ func (p *pipeline) queueEnd() {
 	if job.Settle {
 		p.own(ignored, "SET CONSTRAINTS ALL IMMEDIATE")
 	}
+	p.queueTableLocks()
 	if job.WantsLocks {
 		p.own(givesLocks, selectLocks)
 	}

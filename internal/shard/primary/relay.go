@@ -162,6 +162,8 @@ func (x *relay) ownRow(current step, m pgwire.Message) {
 		noteLock(result, m, x.t.config.Shard)
 	case current == givesKeys:
 		noteKeys(result, m, x.t.config.Shard)
+	case current == givesTableLocks:
+		result.TableLocks = append(result.TableLocks, tableLock(first, second))
 	case len(first) != 8:
 	case current == givesDrawn:
 		result.Drawn = max(result.Drawn, wal.PageLSN(first))
@@ -206,7 +208,7 @@ func (x *relay) failed(current step, e *sqlerr.Error) {
 			f.Row = s.Turn()
 		}
 		x.Result.Outputs = int(current) + 1
-	} else if x.Job.End == core.Commit || x.Job.End == core.Prepare && current == ends {
+	} else if x.Job.End == core.Commit || x.Job.End == core.Prepare && current == ends || x.Job.Relock != nil {
 		f = commitFailure(e, f)
 	}
 	if x.Result.Failure == nil {

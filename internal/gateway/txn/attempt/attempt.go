@@ -1,11 +1,12 @@
 // Package attempt makes every decision in the gateway's half of package shardwire. It has no
 // I/O, clock or goroutine: an Env carries out its effects, and events come back as calls.
 //
-// An Attempt runs one session's transactions, one try at a time. It has four parts: the view
-// (view.go), the streams to the shards (stream.go), the commit (finish.go) and the retry rule (retry.go).
+// An Attempt runs one session's transactions, one try at a time. Its main parts are the view (view.go), the streams
+// to the shards (stream.go), the locks on tables (tablelocks.go), the commit (finish.go) and the retry rule (retry.go).
 // Rows never enter it. The caller serialises all calls, and must:
 //
-//   - start an operation (Queue, Send, Continue, RollbackTo or Commit) only while it is not Busy;
+//   - start an operation (Queue, Send, Continue, Announce, RollbackTo or Commit) only while it is not Busy;
+//   - call Announce before Send, Continue and Commit if the Attempt MustAnnounce;
 //   - give credit to the calls that are Awaited, whether or not anybody reads their rows;
 //   - show a statement's results only once its Run has Released it;
 //   - call Expire once the Deadline has passed.
@@ -116,6 +117,9 @@ const (
 	running
 	moving
 	vouching
+	spreading
+	announcing
+	announced
 	quiescing
 	rewinding
 	ending
@@ -153,8 +157,9 @@ type try struct {
 	savepoints savepoints
 	commit     committer
 	searches   map[search]struct{}
-	// lapsed has each table once.
-	lapsed []shardwire.Lapse
+	tables     tableLocks
+	// renewals counts the Runs in a row that were Outdated.
+	renewals int
 
 	// The running operation. It waits for the awaited calls and, while ticking, for the oracle.
 	stage    stage
@@ -286,6 +291,13 @@ func (a *Attempt) advance() {
 			a.resendBehind()
 		case vouching:
 			a.endWave()
+
+		case spreading:
+			err = a.spreadLocks()
+		case announcing:
+			err = a.announceLocks()
+		case announced:
+			a.endAnnouncement()
 
 		case quiescing:
 			err = a.rewindBranches()

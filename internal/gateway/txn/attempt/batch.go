@@ -120,6 +120,8 @@ type Run struct {
 	// err is a failure that belongs to none of those.
 	err     error
 	dropped bool
+	// outdated says that a call's snapshot was older than the lock that it waited for.
+	outdated bool
 
 	onePart  [1]part
 	oneCall  Call
@@ -199,6 +201,7 @@ func (a *Attempt) Send(r *Run) error {
 		a.history.ask(s)
 	}
 	a.flags |= r.Flags & (shardwire.Deferrable | shardwire.ChangesSchema | shardwire.ChangesCode | shardwire.SessionLocks)
+	a.tables.count = a.tables.count || r.usesTables()
 	a.commit.tick = timestamp.Timestamp{}
 	if !a.started && r.Runs() {
 		a.open(r)
@@ -272,9 +275,13 @@ func (a *Attempt) TakeBack(r *Run, step int) bool {
 			return false
 		}
 	}
+	startsOver := r.opens && step == 0 && !slices.ContainsFunc(a.streams, func(s *Stream) bool { return s.kind != unbegun })
+	if r.outdated && a.level == RepeatableRead && !startsOver && a.mayGamble() {
+		return false // only a new attempt gets a new snapshot
+	}
 	a.Drop(r)
 	a.commit = committer{home: a.commit.home} // it ran nothing, so the next batch may carry the commit
-	if r.opens && step == 0 && !slices.ContainsFunc(a.streams, func(s *Stream) bool { return s.kind != unbegun }) {
+	if startsOver {
 		// The snapshot must follow the next catalog.
 		a.started, a.single = false, false
 		a.view = a.view.emptied()

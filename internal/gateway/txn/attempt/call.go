@@ -78,4 +78,7 @@ func (c *Call) Large() bool { return c.request.Flags.Has(shardwire.Bulk | shardw
 // Port returns where the call's credit and COPY data go.
 func (c *Call) Port() Port { return c.stream.port }
 
+// dropped reports whether a call that an operation has left running is of no more use. An errand that changes anything spreads locks.
+func (c *Call) dropped() bool { return c.Run == nil && c.changes || c.Run != nil && c.Run.dropped }
+
 func (c *Call) copiesIn() bool { return c.Run.Statements[c.Last].copiesIn() }

@@ -94,6 +94,7 @@ func (a *Attempt) RollbackTo(name string) error {
 		return Unrestored(a.failure)
 	}
 	a.savepoints.open = a.savepoints.open[:depth+1]
+	a.tables.rollBack(a.savepoints.open[depth].serial)
 	a.result = nil
 	a.goTo(quiescing)
 	a.fragileSince = a.env.Now()
@@ -133,7 +134,7 @@ func (a *Attempt) Grace() time.Duration {
 // cancelDropped stops the statements of a failed batch. Those of an open result are left to be buffered.
 func (a *Attempt) cancelDropped() {
 	for _, s := range a.streams {
-		if c := s.Running(); c != nil && c.Run != nil && c.Run.dropped {
+		if c := s.Running(); c != nil && c.dropped() {
 			s.port.Send(shardwire.Cancel{})
 		}
 	}
@@ -157,7 +158,7 @@ func (a *Attempt) rewindBranches() error {
 			s.savepoints = s.savepoints[:depth+1]
 			statement := savepointStatement("ROLLBACK TO", depth)
 			statement.Options = shardwire.Rewinds
-			a.errand(s, shardwire.Request{Statements: []shardwire.Statement{statement}, View: a.plainView(s)})
+			a.errand(s, shardwire.Request{Statements: []shardwire.Statement{statement}, View: a.plainView(s), TableLocks: a.tables.nominal()})
 		case s.failure != nil && s.call.began && slices.Contains(s.call.savepoints, a.savepoints.open[depth].serial):
 			a.close(s) // it has nothing from before the savepoint
 		case s.failure != nil:

@@ -41,7 +41,7 @@ type scriptEnv script
 func (e *scriptEnv) Now() time.Duration         { return e.now }
 func (*scriptEnv) Shards() int                  { return 3 }
 func (e *scriptEnv) Clock() timestamp.Timestamp { return e.clock }
-func (e *scriptEnv) Oracle() (uint64, bool)     { return uint64(e.now), e.silent }
+func (e *scriptEnv) Oracle() (uint64, bool)     { return 1, e.silent }
 func (e *scriptEnv) Replayable() bool           { return !e.exposed }
 func (*scriptEnv) Wake(bool)                    {}
 func (*scriptEnv) Committed(int)                {}

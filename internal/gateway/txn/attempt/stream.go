@@ -163,6 +163,9 @@ func (a *Attempt) send(c *Call) {
 	if o.ReadOnly && (len(r.Statements) > 0 || r.Then == shardwire.Keep) {
 		r.Flags |= shardwire.ReadOnly
 	}
+	if c.Commits() {
+		r.TableLocks = a.locksToCommit(c)
+	}
 	s.call, c.state = c, sent
 	c.SentAt = a.env.Now()
 	s.held = r.Flags.Has(shardwire.Hold | shardwire.KeepsHold)
@@ -189,6 +192,12 @@ func (a *Attempt) Answered(s *Stream, done *shardwire.Done) {
 	if ends {
 		a.drop(s)
 		s.port.Close()
+	}
+	if done.Failure == shardwire.Outdated {
+		if a.keepsSnapshot(c) {
+			return
+		}
+		done.Failure = shardwire.StaleSchema
 	}
 	// The input of a COPY is not kept, so it cannot be sent again.
 	if done.Failure == shardwire.Behind && a.stage == running && c.Run == a.run && !c.copiesIn() {
@@ -241,9 +250,9 @@ func (a *Attempt) conclude(c *Call, done *shardwire.Done) {
 // finish is the one way for a call to end. Its Err is set by now.
 func (a *Attempt) finish(c *Call, done *shardwire.Done) {
 	c.state, c.failure = finished, done.Failure
+	a.noteLocks(c, done)
 	a.Heard(c)
 	a.learn(c, done)
-	a.noteLapse(c, done)
 	if c.request.Then >= shardwire.Settle {
 		a.voted(c, done)
 	}
@@ -258,6 +267,9 @@ func (a *Attempt) finish(c *Call, done *shardwire.Done) {
 		}
 		a.env.Wake(true)
 	case c.Last < c.Run.released:
+		if c.sees && !c.Run.outdated && !c.Run.More {
+			a.renewals = 0
+		}
 		a.env.Wake(false)
 	}
 }
@@ -276,7 +288,7 @@ func (s *Stream) noteEffects(c *Call, done *shardwire.Done) {
 	}
 	s.noteSure(r, done)
 	s.failure = c.Err
-	if c.savepoints != nil && max(c.Completed, done.Completed) >= c.Prefix {
+	if ranPrefix := c.Err == nil || max(c.Completed, done.Completed) >= c.Prefix; ranPrefix && c.savepoints != nil {
 		s.savepoints = c.savepoints
 	}
 	if c.began = s.kind == unbegun; c.began {

@@ -307,6 +307,9 @@ func (a *Attempt) learn(c *Call, done *shardwire.Done) {
 	if v.unshared && v.informed && c.sees && c.Run == a.run {
 		v.own = timestamp.Max(v.own, done.At)
 	}
+	if c.Run == nil {
+		a.learnHolders(c, done)
+	}
 	if a.level != RepeatableRead || c.Run == nil || done.Failure == shardwire.Behind {
 		return
 	}

@@ -46,16 +46,18 @@ func (a *Attempt) cutWave(r *Run) (to int) {
 // shard. It must wait to hear who they were. Within one Request, the shard applies the lock rule itself.
 func (r *Run) untilLockMatters(from int) int {
 	const none, several = -1, -2
-	locked, counted := none, from
+	locked, counted, tables := none, from, false
 	for i := from; i < len(r.Statements); i++ {
 		for ; counted < r.parts[i].step; counted++ {
+			tables = tables || r.Statements[counted].MayLockTables()
 			if s := &r.Statements[counted]; s.Changes() && locked == none {
 				locked = s.Shard
 			} else if s.Changes() && locked != s.Shard {
 				locked = several
 			}
 		}
-		if s := &r.Statements[i]; !s.exempt() && locked != none && locked != s.Shard {
+		// A row that is not found is vouched for with its wave, which is too early for an announcement.
+		if s := &r.Statements[i]; (!s.exempt() || tables && s.Pins()) && locked != none && locked != s.Shard {
 			return r.parts[i].step
 		}
 	}
@@ -150,7 +152,7 @@ func (a *Attempt) planWave() error {
 	case len(w.gated) > 0:
 		a.goTo(holding)
 		a.sendSavepoints(w.gated)
-	case a.needsTick(w) || a.wouldLockInVain(r):
+	case a.needsTick(w) || a.wouldLockInVain(r) || a.mayLackDate(r):
 		a.askTick()
 	}
 	return nil
@@ -160,6 +162,16 @@ func (a *Attempt) planWave() error {
 func (a *Attempt) wouldLockInVain(r *Run) bool {
 	_, silent := a.env.Oracle()
 	return silent && r.Changes() && !slices.ContainsFunc(a.streams, func(s *Stream) bool { return s.holds })
+}
+
+// mayLackDate reports whether r may be closed before its shard has told which snapshot it took. A tick is then the best date for its reads.
+func (a *Attempt) mayLackDate(r *Run) bool {
+	return r.pauses() && r.wave.sight == own && !r.wave.last && !a.options.ReadOnly
+}
+
+// pauses reports whether the wave may have more rows than its client takes at once.
+func (r *Run) pauses() bool {
+	return r.Pauses && slices.ContainsFunc(r.statements(), func(s Statement) bool { return !s.Access.Pointed })
 }
 
 // assign adds statement i to its shard's call, or to a second one if it runs apart from the branch.
@@ -220,7 +232,7 @@ func (a *Attempt) sendWave() {
 	r, w := a.run, &a.run.wave
 	a.goTo(running)
 	flags := r.Flags&(shardwire.Bulk|shardwire.Large) | a.waitFlags(r)
-	if r.Pauses && slices.ContainsFunc(r.statements(), func(s Statement) bool { return !s.Access.Pointed }) {
+	if r.pauses() {
 		flags |= shardwire.Pauses
 	}
 	if len(w.calls) > 1 || r.More || r.Statements[w.from].Joined {
@@ -231,13 +243,16 @@ func (a *Attempt) sendWave() {
 		req.Schema, req.Shards, req.Times, req.Flags = r.Schema, r.Shards, r.Times, flags|a.importFlag(c)
 		req.View, req.Times.Batch = a.viewFor(c), uint64(a.trips)
 		req.View.Since = a.since(c)
-		if r.More && a.view.unshared {
-			// An idle shard's clock lags, and the later steps would seem to have begun before another shard's failover.
+		if w.sight != shared && !w.last {
+			// An idle shard's clock lags, and these statements would seem to have run before another shard's failover.
 			last, _ := a.env.Oracle()
 			req.Clock = timestamp.Timestamp{Tick: last}
 		}
 		if w.last || !c.stream.branch {
 			req.Flags |= shardwire.Whole
+		}
+		if a.renewable(c) {
+			req.Flags |= shardwire.Renewable
 		}
 		if c.stream.branch {
 			a.addSavepoints(c)

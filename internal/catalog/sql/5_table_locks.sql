@@ -1,0 +1,47 @@
+-- Gateways and nodes name a locked table by its OID on shard 0. Only its description ties that to another shard's.
+-- Under an old snapshot the descriptions are as old as the names in pg_class, so a later renaming does no harm.
+
+-- Shard 0's OID for one of the users' relations, or null.
+CREATE FUNCTION sluice.common_oid(relation oid) RETURNS oid LANGUAGE sql STABLE STRICT RETURN (
+  SELECT substr(key, 2)::oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+    JOIN sluice.objects ON key LIKE 'r%' AND description ->> 'Name' = relname::text COLLATE "default" AND description ->> 'Schema' = nspname::text COLLATE "default"
+  WHERE c.oid = relation AND relkind IN ('r', 'p', 'v', 'm', 'f'));
+
+-- This backend's locks on users' relations, with PostgreSQL's numbers for their modes. It shows what pg_locks does.
+CREATE FUNCTION sluice.table_locks() RETURNS TABLE (common oid, strength integer) LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  RETURN QUERY SELECT known, array_position('{AccessShare, RowShare, RowExclusive, ShareUpdateExclusive, Share, ShareRowExclusive, Exclusive, AccessExclusive}', left(mode, -4))
+    FROM (SELECT relation, mode FROM pg_lock_status() WHERE pid = pg_backend_pid() AND locktype = 'relation' AND relation >= 16384 OFFSET 0) AS own,
+      sluice.common_oid(relation) AS known WHERE known IS NOT NULL;
+END $$;
+
+-- Locks those of the relations that still exist, and that LOCK takes. A function can lock no others.
+CREATE FUNCTION sluice.lock_common(relations oid[], mode text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  wanted record;
+BEGIN
+  FOR wanted IN SELECT c.oid::regclass::text AS name FROM unnest(relations) AS common JOIN sluice.objects ON key = 'r' || common
+    JOIN pg_namespace n ON nspname = (description ->> 'Schema')::name JOIN pg_class c ON (relname, relnamespace) = ((description ->> 'Name')::name, n.oid)
+    WHERE relkind IN ('r', 'p', 'v')
+  LOOP
+    CONTINUE WHEN wanted.name ~ '^[0-9]+$';
+    EXECUTE format('LOCK ONLY %s IN %s MODE', wanted.name, mode);
+  END LOOP;
+END $$;
+
+-- Takes the locks that code has taken against readers on another shard.
+CREATE FUNCTION sluice.spread_locks(relations oid[], token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  PERFORM sluice.lock_common(relations, 'ACCESS EXCLUSIVE');
+END $$;
+
+-- Takes the locks that a transaction's reads have let go of, before it commits. It does not wait for long,
+-- since the transaction may be prepared on another shard, where the locker then waits for it.
+CREATE FUNCTION sluice.relock(relations text, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED SET lock_timeout = '1s' AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  PERFORM sluice.lock_common(string_to_array(relations, ' ')::oid[], 'ACCESS SHARE');
+EXCEPTION WHEN lock_not_available OR undefined_table THEN
+  RAISE serialization_failure USING MESSAGE = 'a table that the transaction has read is locked by another';
+END $$;

@@ -1,0 +1,158 @@
+package attempt
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/timestamp"
+)
+
+// tableLocks has the locks on whole tables that the attempt would hold on one PostgreSQL: at most one for each
+// relation and mode. See "Table locks" in package shardwire.
+type tableLocks struct {
+	// held is sorted by table and mode.
+	held []heldLock
+	// unannounced says that some strong lock has no time yet.
+	unannounced bool
+	// count says that the attempt is more than DDL that leaves all rows alone. Until then nobody needs to know of its locks.
+	count bool
+}
+
+type heldLock struct {
+	shardwire.TableLock
+	// savepoint is the serial of the last one that was set before the lock.
+	savepoint uint64
+	// local says that code has taken it, on its own shard alone. nominal is as in Locking.
+	local, nominal bool
+}
+
+func (l heldLock) compare(other heldLock) int {
+	return cmp.Or(cmp.Compare(l.Table, other.Table), cmp.Compare(l.Mode, other.Mode))
+}
+
+func (l heldLock) unannounced() bool { return l.Mode.Strong() && l.At.IsZero() }
+
+// add keeps the earliest time of a weak lock that is taken again.
+func (t *tableLocks) add(l heldLock) {
+	i, found := slices.BinarySearchFunc(t.held, l, heldLock.compare)
+	if !found {
+		t.held = slices.Insert(t.held, i, l)
+		t.unannounced = t.unannounced || l.unannounced()
+	} else if old := &t.held[i]; !l.At.IsZero() && (old.At.IsZero() || l.At.Less(old.At)) {
+		old.At = l.At
+	}
+}
+
+// rollBack gives up the locks taken since a savepoint. The client still knows what it has read.
+func (t *tableLocks) rollBack(serial uint64) {
+	t.held = slices.DeleteFunc(t.held, func(l heldLock) bool { return l.savepoint >= serial && l.Mode != shardwire.AccessShare })
+	t.unannounced = slices.ContainsFunc(t.held, heldLock.unannounced)
+}
+
+func (t *tableLocks) list(keep func(heldLock) bool) (locks []shardwire.TableLock) {
+	for _, l := range t.held {
+		if keep(l) {
+			locks = append(locks, l.TableLock)
+		}
+	}
+	return locks
+}
+
+func (t *tableLocks) nominal() []shardwire.TableLock {
+	return t.list(func(l heldLock) bool { return l.nominal })
+}
+
+func (a *Attempt) addLock(table uint32, mode shardwire.LockMode, at timestamp.Timestamp) {
+	a.tables.add(heldLock{TableLock: shardwire.TableLock{Table: table, Mode: mode, At: at}, savepoint: a.savepoints.lastSerial})
+}
+
+// Locking is what a statement other than a query has done to whole tables.
+type Locking struct {
+	// Locks are the strong ones that it has taken.
+	Locks []shardwire.TableLock
+	// OnlyDDL says that it is DDL that has removed and rewritten no rows.
+	OnlyDDL bool
+	// Nominal says that no shard really has them, as for a materialized view that is refreshed beside its readers.
+	Nominal bool
+}
+
+// Locked follows such a statement. Announce may then be due.
+func (a *Attempt) Locked(locking Locking) {
+	for _, l := range locking.Locks {
+		a.tables.add(heldLock{TableLock: l, savepoint: a.savepoints.lastSerial, nominal: locking.Nominal})
+	}
+	a.tables.count = a.tables.count || !locking.OnlyDDL
+}
+
+func (b *Batch) usesTables() bool {
+	return slices.ContainsFunc(b.Statements, func(s Statement) bool { return len(s.Access.Uses) > 0 && !s.describes() || s.MayLockTables() })
+}
+
+// noteLocks follows the end of a call, with or without an answer.
+func (a *Attempt) noteLocks(c *Call, done *shardwire.Done) {
+	hasResults := c.heard || done.Failure == shardwire.None || done.Failure == shardwire.Failed
+	// A transaction of one batch that only reads is the commonest, and has no commit.
+	if c.Run == nil || !hasResults || c.Commits() || !a.wrote && c.Run.wave.last {
+		return
+	}
+	read := a.readAt(c, done)
+	a.noteReads(c, read)
+	// A branch with an xid commits with its locks. One that has matched no row is left out of the commit.
+	leftOut := c.changes && !done.HasXid && done.Failure == shardwire.None
+	for i := 0; leftOut && i < len(c.request.Statements); i++ {
+		s := &c.request.Statements[i]
+		for _, use := range s.Access.Uses {
+			switch {
+			case use.Mode == shardwire.AccessShare || !s.Changes():
+			case use.Unsure:
+				a.addLock(use.Table, use.Mode, timestamp.Timestamp{})
+			default:
+				a.addLock(use.Table, use.Mode, done.HeldAt)
+			}
+		}
+	}
+	for _, l := range done.TableLocks {
+		switch {
+		case l.Mode == shardwire.AccessShare:
+			a.addLock(l.Table, l.Mode, read)
+		case l.Mode.Weak() && leftOut:
+			a.addLock(l.Table, l.Mode, done.HeldAt)
+		case l.Mode.Strong() && !c.Run.Flags.Has(shardwire.ChangesSchema): // DDL calls Locked
+			a.tables.add(heldLock{TableLock: l, savepoint: a.savepoints.lastSerial, local: true})
+		}
+	}
+}
+
+func (a *Attempt) noteReads(c *Call, at timestamp.Timestamp) {
+	for i := range c.request.Statements {
+		s := &c.request.Statements[i]
+		for _, use := range s.Access.Uses {
+			if use.Mode == shardwire.AccessShare && !s.Blind() && !s.Pins() {
+				a.addLock(use.Table, use.Mode, at)
+			}
+		}
+	}
+}
+
+// readAt returns the time up to which a call has seen what the lockers of its tables committed.
+func (a *Attempt) readAt(c *Call, done *shardwire.Done) timestamp.Timestamp {
+	r := &c.request
+	at := timestamp.Max(timestamp.Max(r.View.At, r.View.Floor), done.At)
+	// Such a statement takes its snapshot once it has its locks, or its shard checks that it might as well have.
+	followsLocks := r.View.Mode == shardwire.Latest || r.View.Mode == shardwire.Given && c.changes && r.View.Since.IsZero()
+	if followsLocks {
+		at = timestamp.Max(at, done.HeldAt)
+	}
+	return cmp.Or(at, r.Clock) // a cursor that is closed early has no answer
+}
+
+// locksToCommit returns Request.TableLocks for a call that prepares or commits.
+func (a *Attempt) locksToCommit(c *Call) []shardwire.TableLock {
+	// Its own statements keep their locks until the commit, so only a snapshot from before them can have missed a locker.
+	a.noteReads(c, timestamp.Max(c.request.View.At, c.request.View.Floor))
+	writes := a.wroteRows || a.flags.Has(shardwire.ChangesSchema)
+	return a.tables.list(func(l heldLock) bool {
+		return l.Mode.Weak() && writes || l.Mode == shardwire.AccessExclusive && !l.unannounced()
+	})
+}

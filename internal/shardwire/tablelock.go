@@ -1,0 +1,90 @@
+package shardwire
+
+import (
+	"slices"
+
+	"github.com/sluicedb/sluice/internal/timestamp"
+)
+
+// LockMode is the mode of a lock on a whole table, by PostgreSQL's number for it.
+type LockMode byte
+
+// The first three are weak: statements take them to read, lock and write rows. Those from Share on are strong, and keep weak ones out.
+const (
+	AccessShare LockMode = 1 + iota
+	RowShare
+	RowExclusive
+	ShareUpdateExclusive
+	Share
+	ShareRowExclusive
+	Exclusive
+	AccessExclusive
+)
+
+// Weak reports whether m is one that ordinary statements take.
+func (m LockMode) Weak() bool { return AccessShare <= m && m <= RowExclusive }
+
+// Strong reports whether m keeps some weak mode out.
+func (m LockMode) Strong() bool { return m >= Share }
+
+// KeepsOut reports whether m conflicts with a weak mode.
+func (m LockMode) KeepsOut(weak LockMode) bool {
+	switch weak {
+	case AccessShare:
+		return m == AccessExclusive
+	case RowShare:
+		return m >= Exclusive
+	}
+	return weak == RowExclusive && m.Strong()
+}
+
+// TableLock is a lock that one PostgreSQL would keep until the transaction's end.
+type TableLock struct {
+	// Table is the relation's OID on shard 0.
+	Table uint32
+	Mode  LockMode
+	// At is the time of a strong lock's announcement, or the time since which a weak one must not have been passed.
+	// A weak lock with none is not checked. It only makes its transaction a holder, whom later lockers must see.
+	At timestamp.Timestamp
+}
+
+// KeepsOut reports whether l conflicts with a weak lock.
+func (l TableLock) KeepsOut(weak TableLock) bool {
+	return l.Table == weak.Table && l.Mode.KeepsOut(weak.Mode)
+}
+
+// AnyKeptOut reports whether one of some strong locks conflicts with one of some weak ones.
+func AnyKeptOut(strong, weak []TableLock) bool {
+	return slices.ContainsFunc(strong, func(l TableLock) bool { return slices.ContainsFunc(weak, l.KeepsOut) })
+}
+
+// TableUse is a weak lock that a statement may take.
+type TableUse struct {
+	Table uint32
+	Mode  LockMode
+	// Unsure says that only a trigger, a foreign key or a partition would take it, so that a locker may rightly pass it.
+	Unsure bool
+}
+
+// MayLockTables reports whether s runs code that may take strong locks, of which only PostgreSQL can tell.
+func (s *Statement) MayLockTables() bool {
+	return s.HidesLocks() && !s.Access.Shares && !s.Access.Blind && !s.Access.NoCode
+}
+
+// Announces reports whether r only tells the shard of its attempt's strong locks.
+func (r *Request) Announces() bool { return r.Then == Release && len(r.TableLocks) > 0 }
+
+func appendTableLocks(b []byte, locks []TableLock) []byte {
+	b = appendNumbers(b, uint64(len(locks)))
+	for _, l := range locks {
+		b = appendTimestamps(appendNumbers(b, uint64(l.Table), uint64(l.Mode)), l.At)
+	}
+	return b
+}
+
+func (d *decoder) tableLocks() (locks []TableLock) {
+	for n := d.count(); n > 0 && !d.bad; n-- {
+		locks = append(locks, TableLock{Table: uint32(d.number()), Mode: LockMode(d.number()), At: d.timestamp()})
+	}
+	return locks
+}
