@@ -148,6 +148,8 @@ func TestLockSeesAHolderThatMatchedNoRow(t *testing.T) {
 		{"DELETE FROM @t_plain", "LOCK @t_plain IN SHARE MODE"},
 		{"DELETE FROM @t_plain", "CREATE INDEX ON @t_plain (id)"},
 		{"DELETE FROM @t_plain", "SELECT @t_share()"},
+		{"LOCK @t_plain IN ACCESS SHARE MODE", "LOCK @t_plain"},
+		{"LOCK @t_plain", "LOCK @t_plain IN ACCESS SHARE MODE"},
 	} {
 		s.do("DELETE FROM @t_other")
 		buyer.do("BEGIN;" + c[0] + "; INSERT INTO @t_other VALUES (@1)")

@@ -44,26 +44,34 @@ func (c *change) lostRows(old *catalog.Relation) bool {
 	return r.Storage != old.Storage || detached
 }
 
-// announceLock follows LOCK TABLE. Asking PostgreSQL what that has locked would take a snapshot.
+// announceLock follows LOCK TABLE.
 func (c *change) announceLock(s *pg.LockStmt) error {
 	mode := shardwire.LockMode(s.Mode)
 	if !mode.Strong() {
 		return nil
 	}
 	var locks []shardwire.TableLock
+	for oid := range c.lockedBy(s) {
+		locks = append(locks, shardwire.TableLock{Table: oid, Mode: mode})
+	}
+	return c.Txn.Locked(txn.Locking{Locks: locks, OnlyDDL: c.ForDDL})
+}
+
+// lockedBy returns the relations that LOCK TABLE locks, as if it read them. Asking PostgreSQL would take a snapshot.
+func (c *change) lockedBy(s *pg.LockStmt) catalog.Footprint {
+	locked := catalog.Footprint{}
 	var add func(r *catalog.Relation, withHeirs bool)
 	add = func(r *catalog.Relation, withHeirs bool) {
 		if r == nil || r.Materialized || r.Kind == catalog.Sequence { // a view's lock passes over these
 			return
 		}
-		l := shardwire.TableLock{Table: r.OID, Mode: mode}
 		var further []uint32
-		if r.Kind == catalog.View && !slices.Contains(locks, l) {
+		if r.Kind == catalog.View && locked[r.OID] == 0 {
 			further = r.Reads
 		} else if withHeirs {
 			further = r.Heirs()
 		}
-		locks = append(locks, l)
+		locked[r.OID] = catalog.Reads
 		for _, oid := range further {
 			add(c.before.RelationByOID(oid), true)
 		}
@@ -71,7 +79,7 @@ func (c *change) announceLock(s *pg.LockStmt) error {
 	for _, name := range s.Relations {
 		add(c.relation(name.GetRangeVar()), name.GetRangeVar().Inh)
 	}
-	return c.Txn.Locked(txn.Locking{Locks: locks, OnlyDDL: c.ForDDL})
+	return locked
 }
 
 // announceRefresh claims the lock that PostgreSQL's own refresh would have. Readers do not wait for it, so those that write restart.

@@ -45,12 +45,15 @@ func (c *change) takeLocks(s *pg.LockStmt) error {
 func (c *change) lockAccess(s *pg.LockStmt) shardwire.Access {
 	access := onTables(0, 0)
 	access.Traceless, access.NoCode = true, true
+	if s.Mode == accessShareMode {
+		read := c.lockedBy(s)
+		access.Reads, access.Uses = c.before.Tables(read, catalog.Reads), read.Uses(0)
+		return access
+	}
 	for _, name := range s.Relations {
-		switch r := c.relation(name.GetRangeVar()); {
-		case s.Mode == accessShareMode:
-		case r != nil && standsApart(r):
+		if r := c.relation(name.GetRangeVar()); r != nil && standsApart(r) {
 			access.Locks |= shardwire.Table(r.OID)
-		default:
+		} else {
 			access.Locks = shardwire.AllTables
 		}
 	}

@@ -98,13 +98,31 @@ func (a *Attempt) noteLocks(c *Call, done *shardwire.Done) {
 	}
 	read := a.readAt(c, done)
 	a.noteReads(c, read)
-	// A branch with an xid commits with its locks. One that has matched no row is left out of the commit.
-	leftOut := c.changes && !done.HasXid && done.Failure == shardwire.None
-	for i := 0; leftOut && i < len(c.request.Statements); i++ {
+	if done.Failure == shardwire.None {
+		a.noteBranchLocks(c, done, read)
+	}
+}
+
+func (a *Attempt) noteReads(c *Call, at timestamp.Timestamp) {
+	for i := range c.request.Statements {
+		s := &c.request.Statements[i]
+		for _, use := range s.Access.Uses {
+			if use.Mode == shardwire.AccessShare && !s.Blind() && !s.Pins() {
+				a.addLock(use.Table, use.Mode, at)
+			}
+		}
+	}
+}
+
+// noteBranchLocks adds those that a branch keeps, unless its commit will tell its shard of them. One that has matched no row has no commit.
+func (a *Attempt) noteBranchLocks(c *Call, done *shardwire.Done, read timestamp.Timestamp) {
+	for i := range c.request.Statements {
 		s := &c.request.Statements[i]
 		for _, use := range s.Access.Uses {
 			switch {
-			case use.Mode == shardwire.AccessShare || !s.Changes():
+			case s.Access.Exclusive: // LOCK
+				a.addLock(use.Table, use.Mode, done.HeldAt)
+			case use.Mode == shardwire.AccessShare || !s.Changes() || done.HasXid:
 			case use.Unsure:
 				a.addLock(use.Table, use.Mode, timestamp.Timestamp{})
 			default:
@@ -116,21 +134,10 @@ func (a *Attempt) noteLocks(c *Call, done *shardwire.Done) {
 		switch {
 		case l.Mode == shardwire.AccessShare:
 			a.addLock(l.Table, l.Mode, read)
-		case l.Mode.Weak() && leftOut:
+		case l.Mode.Weak() && !done.HasXid:
 			a.addLock(l.Table, l.Mode, done.HeldAt)
 		case l.Mode.Strong() && !c.Run.Flags.Has(shardwire.ChangesSchema): // DDL calls Locked
 			a.tables.add(heldLock{TableLock: l, savepoint: a.savepoints.lastSerial, local: true})
-		}
-	}
-}
-
-func (a *Attempt) noteReads(c *Call, at timestamp.Timestamp) {
-	for i := range c.request.Statements {
-		s := &c.request.Statements[i]
-		for _, use := range s.Access.Uses {
-			if use.Mode == shardwire.AccessShare && !s.Blind() && !s.Pins() {
-				a.addLock(use.Table, use.Mode, at)
-			}
 		}
 	}
 }
