@@ -58,7 +58,7 @@ func (p *program) build(ctx context.Context) (err error) {
 	}
 	listed, err := output(p.command(ctx, "-test.list=."))
 	for name := range strings.FieldsSeq(listed) {
-		if !strings.HasPrefix(name, "Benchmark") && (p.suite.only == nil || p.suite.only.MatchString(name)) {
+		if !strings.HasPrefix(name, "Benchmark") && p.suite.has(name) {
 			p.tests = append(p.tests, name)
 		}
 	}

@@ -13,9 +13,9 @@ import (
 type suite struct {
 	name     string
 	packages []string
-	// only, if set, chooses among the packages' tests.
-	only       *regexp.Regexp
-	buildFlags []string
+	// only and except, if set, choose among the packages' tests.
+	only, except *regexp.Regexp
+	buildFlags   []string
 	// testFlags are for every package, and packageFlags for the one in that directory.
 	testFlags    []string
 	packageFlags map[string][]string
@@ -44,6 +44,8 @@ func findSuite(ctx context.Context, name string) (*suite, error) {
 		s.only = regexp.MustCompile(`^Test(Scripts|PromisesHoldWhileNodesFail|EveryPlantedBugStillApplies|KnownIssues.*)$`)
 	case name == "race-cluster": // the gateway's sessions and its executor, in nodes that are built to detect races too
 		s.packages, s.buildFlags = []string{"./test/session", "./test/sql"}, []string{"-race"}
+		// The detector multiplies a gateway's memory, and its time for each byte.
+		s.except = regexp.MustCompile(`BoundsOnMemory|IdleSessionsAreSmall|WouldTakeGigabytes|ResultsOfEverySize`)
 	case name == "race":
 		s.packages, s.buildFlags, s.testFlags = unitPackages, []string{"-race"}, []string{"-test.short"}
 	case isVersion: // recovery, and a short "sluice verify"
@@ -57,6 +59,11 @@ func findSuite(ctx context.Context, name string) (*suite, error) {
 		return nil, errNoSuchSuite
 	}
 	return s, nil
+}
+
+func (s *suite) has(test string) bool {
+	excepted := s.except != nil && s.except.MatchString(test)
+	return !excepted && (s.only == nil || s.only.MatchString(test))
 }
 
 func (s *suite) flags(dir string) []string { return slices.Concat(s.testFlags, s.packageFlags[dir]) }
