@@ -48,6 +48,12 @@ type Fault struct {
 
 func (f *Fault) Error() string { return fmt.Sprintf("its WAL at %s %s", f.At, f.What) }
 
+// IsFault reports whether an error is or wraps a Fault.
+func IsFault(err error) bool {
+	_, is := errors.AsType[*Fault](err)
+	return is
+}
+
 // cursor walks over records, and checks all that replay would. No checksum covers a page's header, so each field is compared.
 type cursor struct {
 	log *Log
@@ -101,7 +107,7 @@ func (c *cursor) turn() (continued int, abandons bool, err error) {
 	}
 	// A recycled segment still has the pages of an earlier one.
 	right := order.Uint16(page) == magics[c.log.Version] && flags == wanted && left <= maxRecord &&
-		LSN(order.Uint64(page[pageAddress:])) == c.at && uint64(order.Uint32(page[pageTimeline:])) == c.log.History.timelineAt(c.at)
+		LSN(order.Uint64(page[pageAddress:])) == c.at && uint64(order.Uint32(page[pageTimeline:])) == c.log.History.TimelineAt(c.at)
 	if right && size == segmentHeader {
 		right = order.Uint64(page[pageSystem:]) == c.log.History.System &&
 			order.Uint32(page[pageSegmentSize:]) == SegmentSize && order.Uint32(page[pagePageSize:]) == PageSize

@@ -76,7 +76,7 @@ func (l *testLog) beginPage(continued int) {
 	}
 	order.PutUint16(header, magics[testVersion])
 	order.PutUint16(header[pageFlags:], flags)
-	order.PutUint32(header[pageTimeline:], uint32(testHistory.timelineAt(l.end())))
+	order.PutUint32(header[pageTimeline:], uint32(testHistory.TimelineAt(l.end())))
 	order.PutUint64(header[pageAddress:], uint64(l.end()))
 	order.PutUint32(header[pageContinued:], uint32(continued))
 	for i := pageContinued + 4; i < pageHeader; i++ {

@@ -16,6 +16,8 @@ func (r Relation) Bytes() []byte {
 // Block is a page to which a record refers.
 type Block struct {
 	Relation
+	// ID tells the block's part in the record.
+	ID uint8
 	// Fork is zero for the relation's own data, and not for its maps.
 	Fork   uint8
 	Number uint32
@@ -25,14 +27,17 @@ type Block struct {
 	Restored, Holed bool
 	// Image begins as the page did before the record gave it its position. It is nil if it is compressed.
 	Image []byte
+	// ImageSize is what the image takes in the log.
+	ImageSize int
 
-	imageSize, dataSize int
-	compressed          bool
+	dataSize   int
+	compressed bool
 }
 
 // Record is a verified record.
 type Record struct {
-	Start         LSN
+	// End is the position that the record gives to its pages.
+	Start, End    LSN
 	Manager, Info uint8
 	// Xid is the transaction that wrote it, or zero.
 	Xid    uint32
@@ -41,8 +46,31 @@ type Record struct {
 	Data []byte
 }
 
-// TransactionManager logs the ends of transactions.
-const TransactionManager = 1
+// PostgreSQL's numbers for its resource managers.
+const (
+	LogManager = iota
+	TransactionManager
+	StorageManager
+	CommitLogManager
+	DatabaseManager
+	_
+	MultiXactManager
+	_
+	StandbyManager
+	Heap2Manager
+	HeapManager
+	BTreeManager
+	HashManager
+	GINManager
+	GiSTManager
+	SequenceManager
+	SPGiSTManager
+	BRINManager
+	_
+	_
+	// GenericManager logs the pages of extensions' indexes.
+	GenericManager
+)
 
 const keptBytes = 512 << 10
 
@@ -63,14 +91,14 @@ func (f *fields) byte() uint8 { return f.take(1)[0] }
 func (f *fields) short() int  { return int(order.Uint16(f.take(2))) }
 
 // decode follows PostgreSQL's DecodeXLogRecord, the same in 15 to 18. Kept is the record's beginning.
-func (r *Record) decode(start LSN, kept []byte) {
+func (r *Record) decode(start, end LSN, kept []byte) {
 	const shortData, longData, origin, topTransaction = 255, 254, 253, 252
-	*r = Record{Start: start, Xid: order.Uint32(kept[recordXid:]), Manager: kept[recordManager], Info: kept[recordInfo] & 0xf0, Blocks: r.Blocks[:0]}
+	*r = Record{Start: start, End: end, Xid: order.Uint32(kept[recordXid:]), Manager: kept[recordManager], Info: kept[recordInfo] & 0xf0, Blocks: r.Blocks[:0]}
 	f, unkept := fields(kept[recordHeader:]), int(order.Uint32(kept))-len(kept)
 	var relation Relation
 	var blockBytes, dataSize int
 	for len(f) > 0 && dataSize == 0 && len(f)+unkept > blockBytes {
-		switch f.byte() {
+		switch id := f.byte(); id {
 		case shortData:
 			dataSize = int(f.byte())
 		case longData:
@@ -80,30 +108,30 @@ func (r *Record) decode(start LSN, kept []byte) {
 		case topTransaction:
 			f.take(4)
 		default:
-			b := f.block(relation)
-			relation, blockBytes = b.Relation, blockBytes+b.imageSize+b.dataSize
+			b := f.block(id, relation)
+			relation, blockBytes = b.Relation, blockBytes+b.ImageSize+b.dataSize
 			r.Blocks = append(r.Blocks, b)
 		}
 	}
 	for i := range r.Blocks {
 		b := &r.Blocks[i]
-		if b.imageSize > 0 && !b.compressed && b.imageSize <= len(f) {
-			b.Image = f[:b.imageSize]
+		if b.ImageSize > 0 && !b.compressed && b.ImageSize <= len(f) {
+			b.Image = f[:b.ImageSize]
 		}
-		f = f[min(b.imageSize+b.dataSize, len(f)):]
+		f = f[min(b.ImageSize+b.dataSize, len(f)):]
 	}
 	if unkept == 0 {
 		r.Data = f
 	}
 }
 
-func (f *fields) block(last Relation) Block {
+func (f *fields) block(id uint8, last Relation) Block {
 	const forkMask, hasImage, willInit, sameRelation = 0x0f, 0x10, 0x40, 0x80
 	const hasHole, applies, compressed = 0x01, 0x02, 0x1c
 	flags := f.byte()
-	b := Block{Relation: last, Fork: flags & forkMask, Anew: flags&willInit != 0, dataSize: f.short()}
+	b := Block{Relation: last, ID: id, Fork: flags & forkMask, Anew: flags&willInit != 0, dataSize: f.short()}
 	if flags&hasImage != 0 {
-		b.imageSize = f.short()
+		b.ImageSize = f.short()
 		f.short() // where the hole is
 		info := f.byte()
 		b.Restored, b.Holed, b.compressed = info&applies != 0, info&hasHole != 0, info&compressed != 0

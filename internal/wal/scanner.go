@@ -63,7 +63,7 @@ func (s *Scanner) Scan(until, limit LSN, visit func(*Record) error) error {
 		s.kept = s.kept[:0]
 		err := c.record()
 		if err == nil && c.previous != previous { // or else it was abandoned
-			s.record.decode(c.previous, s.kept)
+			s.record.decode(c.previous, c.at, s.kept)
 			err = visit(&s.record)
 		}
 		if len(s.kept) > s.Keeps {

@@ -77,8 +77,8 @@ func (h *History) ForkFrom(p Position) LSN {
 	return 0
 }
 
-// timelineAt returns the timeline on which the byte at a position was written.
-func (h *History) timelineAt(at LSN) uint64 {
+// TimelineAt returns the timeline on which the byte at a position was written.
+func (h *History) TimelineAt(at LSN) uint64 {
 	for _, f := range h.Forks {
 		if at < f.At {
 			return f.Timeline

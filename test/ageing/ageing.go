@@ -48,7 +48,7 @@ func (d Data) Advance(to Counters) {
 		}
 	}
 	// The node's notes on the files rest on the WAL that pg_resetwal has dropped. It makes them again.
-	for _, name := range []string{"sluice_extents", "sluice_pages", "sluice_writes", "sluice_flushed"} {
+	for _, name := range []string{"sluice_bounds", "sluice_extents", "sluice_pages", "sluice_writes", "sluice_flushed"} {
 		d.check(os.RemoveAll(filepath.Join(d.Dir, name)))
 	}
 }

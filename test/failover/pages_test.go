@@ -1,7 +1,6 @@
 package failover
 
 import (
-	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -13,7 +12,7 @@ import (
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
-// coldTable makes a table of 5,000 rows, and stops the primary once they are on its disk. Its scrub has seen none of them.
+// coldTable makes a table of 5,000 rows, and stops the primary once they are on its disk.
 func (s *scene) coldTable() (file string) {
 	cluster.Session(s.t, 0).Run(`DROP TABLE IF EXISTS cold; CREATE TABLE cold (v int) WITH (autovacuum_enabled = off);
 		INSERT INTO cold SELECT generate_series(1, 5000)`)
@@ -21,7 +20,6 @@ func (s *scene) coldTable() (file string) {
 	s.must(s.switchTo(s.first)) // which writes a checkpoint
 	cluster.Heal(s.t)
 	s.must(cluster.Kill(s.primary.Name))
-	s.remove(s.primary, "sluice_pages")
 	return file
 }
 
@@ -42,10 +40,6 @@ func TestPrimaryWithAZeroedPageCopiesAnew(t *testing.T) {
 	s := newScene(t)
 	file := s.coldTable()
 	s.leadAgain()
-	testcluster.Eventually(t, "the scrub to have seen the table", func() bool {
-		saved, _ := os.ReadFile(filepath.Join(dataOf(s.primary), "sluice_pages"))
-		return bytes.Contains(saved, []byte(file))
-	})
 	s.zeroPage(file)
 	s.awaitFailover()
 	cluster.Session(t, 0).Want("5000", "SELECT count(*) FROM cold")

@@ -87,6 +87,14 @@ func FileOf(name wal.Relation, block uint32) (_ File, page int) {
 	return File{database: name.Database, relation: name.Number, segment: block / filePages}, int(block % filePages)
 }
 
+// Relation returns the name that the WAL has for a relation's file.
+func (f File) Relation() wal.Relation {
+	if f.database == 0 {
+		return wal.Relation{Space: globalSpace, Number: f.relation}
+	}
+	return wal.Relation{Space: defaultSpace, Database: f.database, Number: f.relation}
+}
+
 // String is the reverse of ParseFile.
 func (f File) String() string {
 	if f.kind.isLog() {
@@ -115,3 +123,18 @@ func (k kind) entries() uint32 {
 
 // segments returns how many files a log has before its entries' numbers wrap around.
 func (k kind) segments() uint32 { return (1<<32-1)/k.entries()/logPages + 1 }
+
+// IsLog reports whether the file is of the commit log or one like it, and not of a relation.
+func (f File) IsLog() bool { return f.kind.isLog() }
+
+// First returns the first file of a file's relation.
+func (f File) First() File { return relationOf(f) }
+
+// Next returns the file in which a relation goes on.
+func (f File) Next() File {
+	f.segment++
+	return f
+}
+
+// HasLength reports whether the file has a least length. A map may be short, and a log's missing page fails its read.
+func (f File) HasLength() bool { return f.kind == relationData }

@@ -1,2 +1,206 @@
-// Package bounds knows, from the WAL, the least that each of PostgreSQL's pages must hold. It does no I/O.
+// Package bounds knows the least that each of PostgreSQL's pages must hold, and how long each file must be.
+//
+// A page of zeros, an older copy of a page and a file that was cut all pass PostgreSQL's checksums. But the WAL names
+// every page that is changed, so a Ledger that has taken the records up to some position can tell them from sound ones.
+// A false alarm could come on all members at once, so each rule here follows PostgreSQL's source; see journal/page-bounds.md.
+// The package does no I/O.
 package bounds
+
+import (
+	"maps"
+
+	"github.com/sluicedb/sluice/internal/wal"
+)
+
+// chunkWords make a chunk of 512 bytes.
+const chunkWords = 63
+
+type chunk struct {
+	words [chunkWords]uint64
+	// unsaved has a bit for each word.
+	unsaved uint64
+}
+
+// table is a sparse array of words. A relation has one, under its first file, with a bound for each block. So has each file of a log.
+type table struct {
+	file   File
+	chunks map[int]*chunk
+	// reach is the index after the last word that may be set.
+	reach int
+	// length is how many pages a relation's files surely have. It lags reach where pages are logged before they are written.
+	length int
+	// cut is where the relation was last made, truncated or dropped, if this Ledger has seen that.
+	cut wal.LSN
+}
+
+// word takes a nil table too.
+func (t *table) word(index int) uint64 {
+	if t == nil {
+		return 0
+	}
+	if c := t.chunks[index/chunkWords]; c != nil {
+		return c.words[index%chunkWords]
+	}
+	return 0
+}
+
+func (t *table) bound(block int) bound { return bound(t.word(block)) }
+
+// each visits the words that are not zero, in no order.
+func (t *table) each(visit func(index int, word uint64)) {
+	for number, c := range t.chunks {
+		for i, word := range c.words {
+			if word != 0 {
+				visit(number*chunkWords+i, word)
+			}
+		}
+	}
+}
+
+// Ledger is what an unbroken stretch of the WAL says of the pages. It takes about 9 bytes for each page of a relation,
+// and a bit for each entry of a log. One goroutine at a time may use it.
+type Ledger struct {
+	Server
+	Unfinished Unfinished
+
+	tables map[File]*table
+	// began is the position from which this Ledger itself has seen every record.
+	began wal.LSN
+	inFlight
+	changes
+}
+
+// Server is what a Ledger must know of PostgreSQL.
+type Server struct {
+	// Version is the major one.
+	Version      int
+	HasChecksums bool
+	// DatesVisible says that a table's page gets a new position when it becomes all visible.
+	DatesVisible bool
+}
+
+// New returns a Ledger that knows nothing, and takes records from a position on.
+func New(server Server, from wal.LSN) *Ledger {
+	return &Ledger{Server: server, tables: map[File]*table{}, began: from, inFlight: newInFlight(), changes: newChanges()}
+}
+
+// relationOf returns the key of the table that covers a relation's file or its map.
+func relationOf(f File) File { return File{database: f.database, relation: f.relation} }
+
+// keyOf fails for a relation in a tablespace, since those are not replicated.
+func keyOf(name wal.Relation) (_ File, ok bool) {
+	return File{database: name.Database, relation: name.Number}, name.Space == defaultSpace || name.Space == globalSpace
+}
+
+func (l *Ledger) table(file File) *table {
+	t := l.tables[file]
+	if t == nil {
+		t = &table{file: file, chunks: map[int]*chunk{}}
+		l.tables[file] = t
+	}
+	return t
+}
+
+func (l *Ledger) set(t *table, index int, word uint64) {
+	number, i := index/chunkWords, index%chunkWords
+	c := t.chunks[number]
+	if c == nil && word != 0 {
+		c = new(chunk)
+		t.chunks[number] = c
+	}
+	if c == nil || c.words[i] == word {
+		return
+	}
+	if c.unsaved == 0 {
+		l.unsavedChunks[place{t.file, number}] = struct{}{}
+	}
+	c.words[i], c.unsaved, t.reach = word, c.unsaved|1<<i, max(t.reach, index+1)
+}
+
+func (l *Ledger) lengthen(t *table, pages int) {
+	if pages > t.length {
+		t.length = pages
+		l.noteResized(t.file, keepsAll)
+	}
+}
+
+// truncate forgets all but a table's first words.
+func (l *Ledger) truncate(t *table, kept int) {
+	if kept >= t.reach {
+		return
+	}
+	maps.DeleteFunc(t.chunks, func(number int, _ *chunk) bool { return number*chunkWords >= kept })
+	if c := t.chunks[kept/chunkWords]; c != nil {
+		clear(c.words[kept%chunkWords:])
+	}
+	t.reach, t.length = kept, min(t.length, kept)
+	l.noteResized(t.file, kept)
+}
+
+// Gone takes one of the Files that does not exist, and need not. A log's file may only be made by the next checkpoint.
+func (l *Ledger) Gone(f File, redo wal.LSN) {
+	t := l.tables[f]
+	for page := 0; f.kind.isLog() && page < logPages; page++ {
+		if l.lastChange(f, page) > redo {
+			return
+		}
+	}
+	if t != nil && t.cut < redo {
+		l.truncate(t, 0)
+	}
+}
+
+func (l *Ledger) cut(key File, kept int, at wal.LSN) {
+	t := l.table(key)
+	t.cut = max(t.cut, at)
+	l.truncate(t, kept)
+}
+
+// Files returns each relation's first file, and each log's files, of which anything is remembered.
+func (l *Ledger) Files() []File {
+	files := make([]File, 0, len(l.tables))
+	for f := range l.tables {
+		files = append(files, f)
+	}
+	return files
+}
+
+// Tidy frees the tables that have been empty since before a checkpoint.
+func (l *Ledger) Tidy(redo wal.LSN) {
+	maps.DeleteFunc(l.tables, func(_ File, t *table) bool { return t.reach == 0 && t.cut < redo })
+	l.began = max(l.began, redo) // since their cuts are forgotten
+}
+
+// RollBack makes a loaded Ledger fit to take the records from a finished checkpoint's redo point on. A crash may
+// have taken back any later write. The logs' later entries stay, since Foresee or Abandon can tell which they are.
+func (l *Ledger) RollBack(redo wal.LSN) {
+	l.began = redo
+	for _, t := range l.tables {
+		if t.file.kind == parentLog {
+			l.truncate(t, 0) // PostgreSQL clears that at each start
+		}
+		if t.file.kind.isLog() {
+			continue
+		}
+		settled := 0
+		t.each(func(block int, word uint64) {
+			if bound(word).isSettled(redo) {
+				settled = max(settled, block+1)
+			} else {
+				l.set(t, block, 0)
+			}
+		})
+		l.truncate(t, settled)
+	}
+}
+
+// Inherit makes another member's Ledger fit for a copy of that member, or one that was rewound onto it.
+func (l *Ledger) Inherit() {
+	for _, t := range l.tables {
+		t.each(func(block int, word uint64) {
+			if b := bound(word); !t.file.kind.isLog() && b&grades == learned {
+				l.set(t, block, uint64(b&^grades|written))
+			}
+		})
+	}
+}

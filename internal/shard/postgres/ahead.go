@@ -17,6 +17,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/shard/bounds"
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
@@ -129,7 +130,7 @@ func (s *Server) firstPrepared(at wal.Position, names []string) (found string, e
 	}
 	search := func(state []byte) {
 		for _, name := range names {
-			if bytes.Contains(state, placeOf(name, 0).Bytes()) {
+			if file, _ := bounds.ParseFile(name); bytes.Contains(state, file.Relation().Bytes()) {
 				found = name
 			}
 		}
@@ -139,11 +140,11 @@ func (s *Server) firstPrepared(at wal.Position, names []string) (found string, e
 		return "", err
 	}
 	err = s.scanWAL(at, redo, func(r *wal.Record) {
-		if prepares(r) {
+		if r.Prepares() {
 			search(r.Data)
 		}
 	})
-	if err != nil && !isFault(err) { // a restartpoint has removed that WAL, and written the states
+	if err != nil && !wal.IsFault(err) { // a restartpoint has removed that WAL, and written the states
 		return "", err
 	}
 	states, err := s.names(path.Join(dataDir, preparedDir))
@@ -177,7 +178,7 @@ func (s *Server) filesAhead(ctx context.Context, end wal.LSN, hasChecksums bool)
 	if err != nil {
 		return nil, err
 	}
-	pages, page := bufio.NewReaderSize(nil, chunkPages*pageSize), make([]byte, pageSize)
+	pages, page := bufio.NewReaderSize(nil, chunkPages*pageSize), make(bounds.Page, pageSize)
 	isAhead := func(name string) (bool, error) {
 		file, err := s.root.Open(path.Join(dataDir, name))
 		if err != nil {
@@ -192,7 +193,7 @@ func (s *Server) filesAhead(ctx context.Context, end wal.LSN, hasChecksums bool)
 			if _, err := io.ReadFull(pages, page); err != nil {
 				return false, err
 			}
-			if pagePosition(page) > end && !isUnusedHashPage(page) && isReadable(page, uint32(block), hasChecksums) {
+			if page.Position() > end && !isUnusedHashPage(page) && page.IsReadable(block, hasChecksums) {
 				return true, nil
 			}
 		}

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/shard/bounds"
+	"github.com/sluicedb/sluice/internal/shard/damage"
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
@@ -60,7 +62,7 @@ func TestFormerPrimaryWhosePagesAreAheadOfItsLogIsDamaged(t *testing.T) {
 func (m *member) putAhead(file string, block int) {
 	page := must(m.root.ReadFile(file))[block*pageSize:][:pageSize]
 	page[1] = 1
-	for sum := uint16(1); !isReadable(page, uint32(block), true); sum++ {
+	for sum := uint16(1); !bounds.Page(page).IsReadable(block, true); sum++ {
 		binary.NativeEndian.PutUint16(page[8:], sum)
 	}
 	m.overwrite(file, int64(block), page)
@@ -224,7 +226,7 @@ func TestFormerPrimaryWhoseLogHasLostOnlyACommitIsDamaged(t *testing.T) {
 	check(poll(a.ctx, func() (bool, error) {
 		var marked wal.Position
 		text, _ := a.root.ReadFile(writtenMark)
-		return unseal(text, &marked) && marked.LSN > before, nil
+		return damage.Unseal(text, &marked) && marked.LSN > before, nil
 	}))
 	a = a.restartNode()
 	check(a.write(controlFile, string(control), false))

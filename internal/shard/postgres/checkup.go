@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/sluicedb/sluice/internal/shard/damage"
 )
 
 // CheckUp looks for lost files, which then show in Damage. It fails with ErrDamaged if rows are missing that no
@@ -46,11 +48,14 @@ func (s *Server) checkUp(ctx context.Context) (missing string, err error) {
 		lost.hollow, err = s.findCutFile(ctx, conn)
 	}
 	if lost.hollow != "" {
-		p.log.noteDamage(hollowSign + lost.hollow)
-		return missing, errors.Join(fmt.Errorf("%w: %s", ErrDamaged, hollowSign+lost.hollow), err)
+		p.log.noteDamage(damage.LostSign + lost.hollow)
+		return missing, errors.Join(fmt.Errorf("%w: %s", ErrDamaged, damage.LostSign+lost.hollow), err)
 	}
 	if err == nil {
-		err = p.tracker.findShortFiles(ctx, p, conn)
+		_, err = p.tracker.askReplayed(ctx, conn)
+	}
+	if err == nil {
+		err = p.tracker.CheckLengths(ctx)
 	}
 	if err == nil {
 		lacks(lost.missing)
@@ -68,10 +73,8 @@ func lacksDatabase(err error) bool {
 	return ok && refusal.Code == noSuchDatabase
 }
 
-const hollowSign = "it has lost the rows in "
-
 // markHollow ends a term, and makes every later Fence fail.
-func (s *Server) markHollow(file string) error { return s.markCondemned(hollowSign + file) }
+func (s *Server) markHollow(file string) error { return s.markCondemned(damage.LostSign + file) }
 
 // checkReplay makes a fenced standby's first checkup, since after another restart nothing would show what its replay has made anew.
 // It makes another if a file has shrunk.

@@ -20,9 +20,9 @@ const xidsPerFile = 32 * pageSize * 4
 // endings is what a stretch of WAL says of transactions.
 type endings struct {
 	version          int
-	wrote, committed xids
-	// running is the last list.
-	running
+	wrote, committed wal.Xids
+	// Running is the last list.
+	wal.Running
 }
 
 // lostCommit returns a transaction that the commit log calls committed and a fenced server's WAL does not, or zero.
@@ -31,22 +31,22 @@ func (s *Server) lostCommit(at wal.Position) (uint32, error) {
 	if err != nil {
 		return 0, err
 	}
-	e := endings{version: s.Install.Version, wrote: xids{}, committed: xids{}}
-	if err = s.scanWAL(at, redo, e.note); isFault(err) {
+	e := endings{version: s.Install.Version, wrote: wal.Xids{}, committed: wal.Xids{}}
+	if err = s.scanWAL(at, redo, e.note); wal.IsFault(err) {
 		return 0, nil // a restartpoint has removed that WAL
 	}
-	if err != nil || e.next == 0 {
+	if err != nil || e.Next == 0 {
 		return 0, err
 	}
-	suspects, err := s.committedAmong(append(e.unlisted(s.running.Load().tracker.openAtCheckpoint(redo, at.LSN)), e.listed...), e.next)
-	if suspects = slices.DeleteFunc(suspects, e.committed.has); err != nil || len(suspects) == 0 {
+	suspects, err := s.committedAmong(append(e.unlisted(s.running.Load().tracker.OpenAtCheckpoint(redo, at.LSN)), e.Listed...), e.Next)
+	if suspects = slices.DeleteFunc(suspects, e.committed.Has); err != nil || len(suspects) == 0 {
 		return 0, err
 	}
 	// A backend counts as running for a moment after its commit, and a whole checkpoint may fit into that.
-	if err := s.scanWAL(at, s.recordBefore(at, redo), e.note); err != nil && !isFault(err) {
+	if err := s.scanWAL(at, s.recordBefore(at, redo), e.note); err != nil && !wal.IsFault(err) {
 		return 0, err
 	}
-	if suspects = slices.DeleteFunc(suspects, e.committed.has); len(suspects) == 0 {
+	if suspects = slices.DeleteFunc(suspects, e.committed.Has); len(suspects) == 0 {
 		return 0, nil
 	}
 	return suspects[0], nil
@@ -97,19 +97,19 @@ func (s *Server) committedAmong(some []uint32, next uint32) (found []uint32, err
 
 func (e *endings) note(r *wal.Record) {
 	if r.Xid != 0 {
-		e.wrote.add(r.Xid)
+		e.wrote.Add(r.Xid)
 	}
-	if running, ok := runningAt(r); ok {
-		e.running = running
-	} else if commits(r) {
-		endedBy(r, e.version, e.committed.add)
+	if running, ok := r.Running(); ok {
+		e.Running = running
+	} else if r.Commits() {
+		r.Ending(e.version).EachXid(e.committed.Add)
 	}
 }
 
 // unlisted returns the transactions that have written and not committed, if the last list may have left out some such.
-func (e *endings) unlisted(beforeCheckpoint xids) []uint32 {
-	if !e.overflowed || !slices.ContainsFunc(e.listed, func(xid uint32) bool { return !e.committed.has(xid) }) {
+func (e *endings) unlisted(beforeCheckpoint wal.Xids) []uint32 {
+	if !e.Overflowed || !slices.ContainsFunc(e.Listed, func(xid uint32) bool { return !e.committed.Has(xid) }) {
 		return nil
 	}
-	return append(beforeCheckpoint.without(e.committed), e.wrote.without(e.committed)...)
+	return append(beforeCheckpoint.Without(e.committed), e.wrote.Without(e.committed)...)
 }

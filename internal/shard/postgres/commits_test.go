@@ -39,7 +39,7 @@ func TestFormerPrimaryWhoseCommitLogIsAheadOfItsLogIsDamaged(t *testing.T) {
 				a = a.restartNode()
 				check(a.write(controlFile, string(control), false))
 				// The node has noted nothing since.
-				for _, name := range []string{writtenMark, writesFile, dataDir + "/sluice_extents", dataDir + "/sluice_pages"} {
+				for _, name := range []string{writtenMark, boundsFile, dataDir + "/sluice_extents"} {
 					check(a.root.RemoveAll(name))
 				}
 				if a = a.restartNode(); cut {
@@ -92,15 +92,12 @@ func TestCommitLogThatIsAheadOnlyForUnlistedSubtransactions(t *testing.T) {
 			}
 			end := wal.EndBefore(must(wal.ParseLSN(a.sql("SELECT pg_current_wal_insert_lsn()"))))
 			must(query(a.ctx, session, c.last))
-			tracker := a.running.Load().tracker
-			tracker.catchUp(a.ctx)
-			tracker.savedRedo.Store(0) // so that it saves what it knows after the commit
-			tracker.awaitSaved(a.ctx)
-			writes := must(a.root.ReadFile(writesFile))
+			check(a.tracker.Save()) // what it knows after the commit
+			writes := must(a.root.ReadFile(boundsFile))
 			a.sql("CHECKPOINT")
 			a = a.restartNode()
-			check(errors.Join(a.write(controlFile, string(control), false), a.write(writesFile, string(writes), false)))
-			for _, name := range []string{writtenMark, dataDir + "/sluice_extents", dataDir + "/sluice_pages"} {
+			check(errors.Join(a.write(controlFile, string(control), false), a.write(boundsFile, string(writes), false)))
+			for _, name := range []string{writtenMark, dataDir + "/sluice_extents"} {
 				check(a.root.RemoveAll(name))
 			}
 			a.overwrite(commitLog, 0, parents)

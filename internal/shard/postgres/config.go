@@ -208,11 +208,11 @@ func (s *Server) base() map[string]string {
 	}
 	if s.Replicated || s.Archived {
 		all["wal_keep_size"] = fmt.Sprint(maxWAL/4, "MB")
-		// The term's Stream lets go of what is kept for a member that is away. A standby or
-		// an archive that is only slower than a bulk write may fall behind by half the disk's room.
-		free, _ := s.FreeBytes()
-		all["max_slot_wal_keep_size"] = fmt.Sprint(maxWAL+int(free>>30)<<10/2, "MB")
 	}
+	// The term's Stream lets go of what is kept for a member that is away. A standby, an archive
+	// or a tracker that is only slower than a bulk write may fall behind by half the disk's room.
+	free, _ := s.FreeBytes()
+	all["max_slot_wal_keep_size"] = fmt.Sprint(maxWAL+int(free>>30)<<10/2, "MB")
 	if s.Replicated {
 		all["wal_log_hints"] = "on" // for pg_rewind
 	}

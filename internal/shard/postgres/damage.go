@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 )
 
@@ -31,7 +30,7 @@ var (
 	// failedRecovery matches the errors with no such code that a server dies of because of its files.
 	failedRecovery = regexp.MustCompile(`^startup: |control file|not a valid data directory|incompatible with server`)
 	// beyondEnd matches a read behind a file's end. Through faults of PostgreSQL's, an index can lead there on every member alike.
-	beyondEnd = regexp.MustCompile(`could not read blocks? (\d+)(?:\.\.\d+)? in file "([^"]+)": read only 0 of`)
+	beyondEnd = regexp.MustCompile(`could not read blocks? \d+(?:\.\.\d+)? in file "([^"]+)": read only 0 of`)
 	// hardship matches those among them that lie in the machine or the settings.
 	hardship = regexp.MustCompile(`No space left|quota exceeded|memory|Too many open|Read-only|insufficient parameter|postmaster exit`)
 )
@@ -59,15 +58,12 @@ func IsDamage(code, source, message string) bool {
 }
 
 // ShowsCut reports whether a backend's error is of a read behind a file's end where the WAL has put a page. It notes that damage.
-func (s *Server) ShowsCut(ctx context.Context, source, message string) bool {
+func (s *Server) ShowsCut(_ context.Context, source, message string) bool {
 	match, p := beyondEnd.FindStringSubmatch(message), s.running.Load()
 	if source != "md.c" || match == nil || p == nil {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, answerTime)
-	defer cancel()
-	block, _ := strconv.Atoi(match[1])
-	if !p.tracker.lacksLogged(ctx, match[2], block) {
+	if !p.tracker.IsCut(match[1]) {
 		return false
 	}
 	p.log.noteDamage(message)

@@ -32,7 +32,7 @@ func (s *Server) Follow(ctx context.Context, upstream Upstream, watch func(conte
 	}
 	p := s.running.Load()
 	if !p.followed {
-		s.reserveWAL(ctx, p)
+		p.tracker.reserveWAL(ctx)
 	}
 	s.receiving, p.followed = p, true
 	if err := s.reload(ctx, p, s.streaming(upstream, standbyName(upstream.Slot.Term))); err != nil {
@@ -108,7 +108,7 @@ func (s *Server) batchReplay(ctx context.Context, p *process) (resumed bool) {
 			conn, err = s.connect(ctx, "")
 		}
 		if err == nil {
-			b := batches{conn: conn}
+			b := batches{conn: conn, replayed: p.tracker.Replayed}
 			b.run(ctx)
 			_ = conn.Conn().Close()
 			if b.paused {
@@ -122,6 +122,8 @@ func (s *Server) batchReplay(ctx context.Context, p *process) (resumed bool) {
 // batches pauses and resumes one standby's replay.
 type batches struct {
 	conn *pgconn.PgConn
+	// replayed takes how far that has come.
+	replayed func(wal.LSN)
 	// paused is also set while it is not known whether a pause took effect.
 	paused bool
 }
@@ -130,7 +132,7 @@ type batches struct {
 func (b *batches) run(ctx context.Context) {
 	var before wal.LSN
 	for {
-		sql := "SELECT coalesce(pg_last_wal_receive_lsn(), '0/0')"
+		sql := "SELECT coalesce(pg_last_wal_receive_lsn(), '0/0'), pg_last_wal_replay_lsn()"
 		if b.paused {
 			sql += ", pg_wal_replay_resume()"
 		}
@@ -143,6 +145,8 @@ func (b *batches) run(ctx context.Context) {
 			return
 		}
 		received, _ := wal.ParseLSN(row[0])
+		replayed, _ := wal.ParseLSN(row[1])
+		b.replayed(replayed)
 		// A pause in the first round would hold up the change of timeline that a new primary waits for.
 		busy := before != 0 && received >= before+busyBytes
 		before = received

@@ -19,8 +19,9 @@ const (
 
 // Install is one installation of PostgreSQL's server programs.
 type Install struct {
-	Bin     string
-	Version int
+	Bin string
+	// Version is the major one.
+	Version, Minor int
 }
 
 // Find returns the installation in bin, else in $SLUICE_PG_BIN, else the one on
@@ -46,7 +47,7 @@ func Find(bin string) (Install, error) {
 	return Install{}, errors.New("no PostgreSQL 15 to 18 server found: install one (apt-get install postgresql), or set SLUICE_PG_BIN to the directory of its programs")
 }
 
-var versionLine = regexp.MustCompile(`\(PostgreSQL\) (\d+)`)
+var versionLine = regexp.MustCompile(`\(PostgreSQL\) (\d+)\.?(\d*)`)
 
 func examine(bin string) (Install, error) {
 	bin, err := filepath.Abs(bin)
@@ -62,12 +63,13 @@ func examine(bin string) (Install, error) {
 	if err != nil {
 		return Install{}, fmt.Errorf("running %s/postgres: %w", bin, err)
 	}
-	version := 0
+	version, minor := 0, 0
 	if match := versionLine.FindSubmatch(out); match != nil {
 		version, _ = strconv.Atoi(string(match[1]))
+		minor, _ = strconv.Atoi(string(match[2]))
 	}
 	if version < OldestVersion || version > NewestVersion {
 		return Install{}, fmt.Errorf("%s holds PostgreSQL %d, and Sluice needs %d to %d", bin, version, OldestVersion, NewestVersion)
 	}
-	return Install{Bin: bin, Version: version}, nil
+	return Install{Bin: bin, Version: version, Minor: minor}, nil
 }

@@ -3,7 +3,6 @@ package postgres
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -15,6 +14,8 @@ import (
 	"regexp"
 	"strconv"
 
+	"github.com/sluicedb/sluice/internal/shard/bounds"
+	"github.com/sluicedb/sluice/internal/shard/damage"
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
@@ -30,7 +31,7 @@ func (s *Server) mendTornPages(ctx context.Context, c control) error {
 	if err := s.mendMaps(ctx); err != nil {
 		return err
 	}
-	if err := s.mendBuckets(c); isHardship(err) {
+	if err := s.mendBuckets(c); damage.IsHardship(err) {
 		return err
 	}
 	s.mended = true
@@ -40,7 +41,6 @@ func (s *Server) mendTornPages(ctx context.Context, c control) error {
 // mendBuckets gives a right checksum to the torn pages of hash indexes that replay will replace. Vacuum's records name a
 // bucket's first page without an image, only to have it locked, and replay would die of reading it before its image comes.
 func (s *Server) mendBuckets(c control) error {
-	const hashManager = 12
 	type block struct {
 		wal.Relation
 		number int
@@ -52,15 +52,15 @@ func (s *Server) mendBuckets(c control) error {
 			at := block{b.Relation, int(b.Number)}
 			if _, read := replaced[at]; read && b.Fork == 0 && (b.Restored || b.Anew) {
 				replaced[at] = true
-			} else if !read && r.Manager == hashManager && b.Space == defaultSpace && !b.Restored && !b.Anew {
+			} else if !read && r.Manager == wal.HashManager && !b.Restored && !b.Anew {
 				replaced[at] = false
 			}
 		}
 	})
 	for at, is := range replaced {
-		if is && !isHardship(err) {
-			name, first := place{at.Relation, at.number / chunkPages}.file()
-			err = s.reseal(name, first+at.number%chunkPages)
+		if is && !damage.IsHardship(err) {
+			file, page := bounds.FileOf(at.Relation, uint32(at.number))
+			err = s.reseal(file.String(), page)
 		}
 	}
 	return err
@@ -100,12 +100,12 @@ func (s *Server) reseal(name string, page int) error {
 		return err
 	}
 	defer file.Close()
-	content, block := make([]byte, pageSize), uint32(firstBlock(name)+page)
-	if _, err := file.ReadAt(content, int64(page)*pageSize); err != nil || isReadable(content, block, true) {
+	content, block := make(bounds.Page, pageSize), firstBlock(name)+page
+	if _, err := file.ReadAt(content, int64(page)*pageSize); err != nil || content.IsReadable(block, true) {
 		return err
 	}
 	slog.Info("letting replay pass a torn page of a hash index, which it then replaces", "file", name, "page", page)
-	binary.NativeEndian.PutUint16(content[checksumAt:], checksum(content, block))
+	content.SetChecksum(block)
 	_, err = file.WriteAt(content, int64(page)*pageSize)
 	return err
 }
@@ -116,7 +116,7 @@ var mapFile = regexp.MustCompile(`^\d+_(vm|fsm)(\.\d+)?$`)
 // such a page as zeros, which is always right, but leaves it on the disk for each reading and each base backup to call damage.
 func (s *Server) mendMaps(ctx context.Context) error {
 	databases, err := s.names(dataDir + "/base")
-	if isHardship(err) {
+	if damage.IsHardship(err) {
 		return err
 	}
 	dirs := []string{dataDir + "/global"}
@@ -127,11 +127,11 @@ func (s *Server) mendMaps(ctx context.Context) error {
 	for _, dir := range dirs {
 		names, err := s.names(dir)
 		for _, name := range names {
-			if mapFile.MatchString(name) && !isHardship(err) && ctx.Err() == nil {
+			if mapFile.MatchString(name) && !damage.IsHardship(err) && ctx.Err() == nil {
 				err = s.clearTorn(ctx, path.Join(dir, name), pages)
 			}
 		}
-		if isHardship(err) {
+		if damage.IsHardship(err) {
 			return err
 		}
 	}
@@ -149,11 +149,11 @@ func (s *Server) clearTorn(ctx context.Context, name string, buffer []byte) erro
 		var n int
 		n, err = file.ReadAt(buffer, int64(page)*pageSize)
 		for rest := buffer[:n]; len(rest) >= pageSize; rest, page = rest[pageSize:], page+1 {
-			if isReadable(rest[:pageSize], uint32(firstBlock(name)+page), true) {
+			if bounds.Page(rest[:pageSize]).IsReadable(firstBlock(name)+page, true) {
 				continue
 			}
 			slog.Info("clearing a torn page that holds no data", "file", name, "page", page)
-			if _, err := file.WriteAt(zeroPage[:], int64(page)*pageSize); err != nil {
+			if _, err := file.WriteAt(make([]byte, pageSize), int64(page)*pageSize); err != nil {
 				return err
 			}
 		}

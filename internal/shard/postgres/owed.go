@@ -9,6 +9,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/shard/damage"
 	"github.com/sluicedb/sluice/internal/shard/replicate"
 	"github.com/sluicedb/sluice/internal/wal"
 )
@@ -29,21 +31,29 @@ type owed struct {
 // position in a page: the commit log has none, and nor has a row's hint that its transaction committed.
 const writtenMark = dataDir + "/sluice_flushed"
 
-// markWritten need not be durable, since the log is. It takes one caller at a time.
-func (s *Server) markWritten(p *process) {
-	log := s.log.Load()
-	if log == nil {
-		return
-	}
-	if at := (wal.Position{System: p.tracker.system, Timeline: log.term, LSN: log.stream.Written()}); at != p.marked && s.saveSealed(p, writtenMark, at, false) == nil {
-		p.marked = at
+// keepWrittenMark runs until ctx ends. The mark need not be durable, since the log is.
+func (s *Server) keepWrittenMark(ctx context.Context, p *process) {
+	var marked wal.Position
+	for {
+		select {
+		case <-alarm.Pulse():
+		case <-ctx.Done():
+			return
+		}
+		log := s.log.Load()
+		if log == nil || !s.Replicated {
+			continue
+		}
+		if at := (wal.Position{System: p.tracker.system, Timeline: log.term, LSN: log.stream.Written()}); at != marked && s.saveSealed(p, writtenMark, at) == nil {
+			marked = at
+		}
 	}
 }
 
 // markedWritten returns zero unless this member last led the timeline of a position.
 func (s *Server) markedWritten(at wal.Position) (marked wal.Position) {
 	text, _ := s.root.ReadFile(writtenMark)
-	if !s.led || !unseal(text, &marked) || marked.System != at.System || marked.Timeline != at.Timeline {
+	if !s.led || !damage.Unseal(text, &marked) || marked.System != at.System || marked.Timeline != at.Timeline {
 		return wal.Position{}
 	}
 	return marked

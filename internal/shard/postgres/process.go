@@ -17,7 +17,6 @@ import (
 
 	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/shard/guard"
-	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // command prepares one of PostgreSQL's programs, to run as its user and get the signal if this process dies.
@@ -68,9 +67,7 @@ type process struct {
 	// scrub is nil until a Fence has ended.
 	scrub        atomic.Pointer[scrub]
 	hasChecksums bool
-	// marked is in the writtenMark.
-	marked  wal.Position
-	tracker *tracker
+	tracker      *tracker
 	// guard is nil if its reads are not checked. guardFailure is why that has ended it.
 	guard        *guard.Guard
 	guardFailure atomic.Pointer[error]

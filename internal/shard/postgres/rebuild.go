@@ -31,6 +31,7 @@ func (s *Server) tidy() error {
 // Discard stops PostgreSQL and removes its data.
 func (s *Server) Discard() error {
 	s.Stop(0)
+	s.closeTracker()
 	if err := s.root.RemoveAll(partialDir); err != nil {
 		return err
 	}
@@ -104,7 +105,7 @@ func (s *Server) Init(ctx context.Context) error {
 
 // Copy takes a base backup of upstream. Any present data stays until the copy is complete, and vouched for.
 func (s *Server) Copy(ctx context.Context, upstream Upstream) error {
-	return s.copy(ctx, upstream, func() error { return s.askVouch(ctx, upstream) })
+	return s.copy(ctx, upstream, func() error { return s.askVouch(ctx, upstream, partialDir) })
 }
 
 func (s *Server) copy(ctx context.Context, upstream Upstream, check func() error) error {

@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/sluicedb/sluice/internal/shard/damage"
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
@@ -83,7 +84,7 @@ func (s *Server) dropUnfinishedStates(c control) error {
 	for _, name := range names {
 		xid, parseErr := strconv.ParseUint(name, 16, 64)
 		state, readErr := s.root.ReadFile(stateDir + "/" + name)
-		if isHardship(readErr) {
+		if damage.IsHardship(readErr) {
 			return readErr
 		} else if parseErr == nil && readErr == nil && !isWholeState(state) {
 			unfinished[uint32(xid)] = name
@@ -93,11 +94,11 @@ func (s *Server) dropUnfinishedStates(c control) error {
 		return err
 	}
 	scanErr := s.scanReplay(c, func(r *wal.Record) {
-		if name, is := unfinished[r.Xid]; is && prepares(r) {
+		if name, is := unfinished[r.Xid]; is && r.Prepares() {
 			err = cmp.Or(err, s.root.Remove(stateDir+"/"+name))
 		}
 	})
-	if isHardship(scanErr) {
+	if damage.IsHardship(scanErr) {
 		return scanErr
 	}
 	return cmp.Or(err, s.sync(stateDir))

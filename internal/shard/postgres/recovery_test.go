@@ -65,7 +65,7 @@ func TestHalfWrittenStateOfAPreparedTransaction(t *testing.T) {
 			a.sql("SELECT pg_create_physical_replication_slot('keep', true); CHECKPOINT")
 			a = a.restartNode()
 			if !c.finished {
-				check(errors.Join(a.write(controlFile, string(control), false), a.write(extentsFile, string(extents), false), a.root.RemoveAll(pagesFile)))
+				check(errors.Join(a.write(controlFile, string(control), false), a.write(extentsFile, string(extents), false), a.root.RemoveAll(boundsFile)))
 			}
 			state := dataDir + "/" + preparedDir + "/" + must(a.names(dataDir + "/" + preparedDir))[0]
 			check(a.write(state, string(must(a.root.ReadFile(state))[:c.size]), false))

@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/sluicedb/sluice/internal/crashpoint"
+	"github.com/sluicedb/sluice/internal/shard/damage"
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
@@ -45,6 +46,7 @@ func (s *Server) Rewind(ctx context.Context, upstream Upstream, fork wal.LSN) er
 		return err
 	}
 	s.tail = tail{}
+	s.closeTracker()
 	if err := s.forgetLed(); err != nil {
 		return err
 	}
@@ -108,7 +110,7 @@ func (s *Server) vouchForChanges(ctx context.Context, upstream Upstream, before 
 		return err
 	}
 	maps.DeleteFunc(after.files, func(name string, file listedFile) bool { return file == before.files[name] })
-	return s.askVouch(ctx, upstream, slices.Collect(maps.Keys(after.files))...)
+	return s.askVouch(ctx, upstream, dataDir, slices.Collect(maps.Keys(after.files))...)
 }
 
 // setAside links the segments that lie before the fork's into partialDir, since pg_rewind removes what its source does not list.
@@ -135,7 +137,7 @@ func (s *Server) setAside(fork wal.LSN) (shared []string, err error) {
 // segmentNumber returns the part of a segment's name that follows its timeline.
 func segmentNumber(at wal.LSN) string { return wal.SegmentName(0, at)[8:] }
 
-// hideSegments narrows a rewind's listing of files, and leaves any other message as it is.
+// hideSegments narrows a rewind's listing of files, also by the bounds that come with the vouching. It leaves any other message as it is.
 func hideSegments(message pgproto3.FrontendMessage, application string) pgproto3.FrontendMessage {
 	query, isQuery := message.(*pgproto3.Query)
 	from, isRewind := strings.CutPrefix(application, rewindName)
@@ -143,8 +145,9 @@ func hideSegments(message pgproto3.FrontendMessage, application string) pgproto3
 	if !isQuery || !isRewind || err != nil || !strings.HasPrefix(query.String, listFiles) {
 		return message
 	}
-	return &pgproto3.Query{String: fmt.Sprintf(`SELECT * FROM (%s) listed (path) WHERE path !~ '^pg_wal/[0-9A-F]{24}$'
-		OR right(path, 16) BETWEEN '%s' AND right(pg_walfile_name(pg_current_wal_insert_lsn()), 16)`, query.String, segmentNumber(fork))}
+	return &pgproto3.Query{String: fmt.Sprintf(`SELECT * FROM (%s) listed (path) WHERE path !~ '^(pg_wal/[0-9A-F]{24}|%s.*)$'
+		OR path ~ '^pg_wal/' AND right(path, 16) BETWEEN '%s' AND right(pg_walfile_name(pg_current_wal_insert_lsn()), 16)`,
+		query.String, damage.JournalFile, segmentNumber(fork))}
 }
 
 func (s *Server) checkpointOn(ctx context.Context, addr string) error {
@@ -152,14 +155,19 @@ func (s *Server) checkpointOn(ctx context.Context, addr string) error {
 	return err
 }
 
-// queryOn is query on another member.
-func (s *Server) queryOn(ctx context.Context, addr, sql string) ([]string, error) {
+// connectOn logs in to another member.
+func (s *Server) connectOn(ctx context.Context, addr string) (*pgconn.PgConn, error) {
 	config, err := pgconn.ParseConfig(endpoint(addr))
 	if err != nil {
 		return nil, err
 	}
 	config.Password, config.RuntimeParams = s.password(), nil
-	conn, err := pgconn.ConnectConfig(ctx, config)
+	return pgconn.ConnectConfig(ctx, config)
+}
+
+// queryOn is query on another member.
+func (s *Server) queryOn(ctx context.Context, addr, sql string) ([]string, error) {
+	conn, err := s.connectOn(ctx, addr)
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,8 @@ import (
 	"path"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/sluicedb/sluice/internal/shard/damage"
 )
 
 // Replay restores all that came after the last checkpoint. So one measurement of the files
@@ -25,11 +27,6 @@ func (s *Server) measureBeforeReplay(ctx context.Context, c control) error {
 	e.measurement = measurement{Files: map[string]extent{}, Shrunk: map[string]uint64{}}
 	e.changed = map[string]unix.StatxTimestamp{}
 	e.saved = measurement{}
-	if s.exists(labelFile) || !s.exists(extentsFile) {
-		if err := s.root.RemoveAll(pagesFile); err != nil {
-			return err
-		}
-	}
 	if s.exists(labelFile) {
 		return s.root.RemoveAll(extentsFile) // a copy or a rewind has brought another member's
 	}
@@ -58,7 +55,7 @@ func (s *Server) measureBeforeReplay(ctx context.Context, c control) error {
 		return err
 	}
 	if len(lost) > 0 {
-		return fmt.Errorf("%w: %s", ErrDamaged, hollowSign+firstName(lost))
+		return fmt.Errorf("%w: %s", ErrDamaged, damage.LostSign+firstName(lost))
 	}
 	maps.DeleteFunc(e.Shrunk, func(name string, _ uint64) bool { return !isRelationFile(name) })
 	return s.saveShrunk() // replay may make the files longer again

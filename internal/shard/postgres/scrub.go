@@ -15,13 +15,15 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/sluicedb/sluice/internal/alarm"
-	"github.com/sluicedb/sluice/internal/wal"
+	"github.com/sluicedb/sluice/internal/shard/bounds"
+	"github.com/sluicedb/sluice/internal/shard/damage"
 )
 
-// The scrub reads the relations' files again and again, checks their pages, and compares them with what pages.go remembers.
+// The scrub reads the files of relations and logs again and again, checks their pages, and shows them to the tracker.
 
 const (
-	pagesFile = dataDir + "/sluice_pages"
+	// chunkPages are read together.
+	chunkPages = 64
 
 	// scrubShare is the part of the time that it works, and scrubBurst how much of that it may save up.
 	scrubShare = 100
@@ -36,10 +38,8 @@ const (
 type scrub struct {
 	server  *Server
 	process *process
-	files   map[string]*pageFile
-	readAt  map[string]time.Duration
-	redo    wal.LSN
-	unsaved bool
+	// readings has each file's last.
+	readings map[string]reading
 	// It may work while the clock is ahead of busyUntil. began is the start of the work that is not counted there yet.
 	busyUntil, began time.Duration
 	buffer           []byte
@@ -51,6 +51,12 @@ type scrub struct {
 	only map[string]bool
 }
 
+type reading struct {
+	at time.Duration
+	// changed is the file's change time before that.
+	changed unix.StatxTimestamp
+}
+
 // request is for all files if it names none.
 type request struct {
 	files  []string
@@ -59,7 +65,7 @@ type request struct {
 
 func newScrub(s *Server, p *process) *scrub {
 	return &scrub{
-		server: s, process: p, files: map[string]*pageFile{}, readAt: map[string]time.Duration{},
+		server: s, process: p, readings: map[string]reading{},
 		busyUntil: alarm.Now(), buffer: make([]byte, chunkPages*pageSize), requests: make(chan request),
 	}
 }
@@ -69,7 +75,7 @@ func (s *Server) startScrub(ctx context.Context, p *process) {
 	if p.scrub.Load() != nil {
 		return
 	}
-	c, first := newScrub(s, p), !s.scrubbed && (s.exists(pagesFile) || s.exists(writesFile))
+	c, first := newScrub(s, p), !s.scrubbed && s.exists(path.Join(dataDir, damage.JournalFile))
 	if s.scrubbed = true; first {
 		c.busyUntil -= firstScrub * scrubShare
 	}
@@ -86,14 +92,13 @@ func (s *Server) startScrub(ctx context.Context, p *process) {
 }
 
 func (c *scrub) run(ctx context.Context, passed chan<- struct{}) {
-	c.load()
 	_ = c.round(ctx) // PostgreSQL reports what it cannot read
 	for close(passed); ctx.Err() == nil; {
 		c.busyUntil = max(c.busyUntil, alarm.Now()-scrubBurst*scrubShare)
 		c.rest(ctx, alarm.Pulse())
 		served := c.waiting
 		c.waiting, c.hurried, c.only = nil, len(served) > 0, filesOf(served)
-		maps.DeleteFunc(c.readAt, func(name string, _ time.Duration) bool { return c.hurried && c.covers(name) })
+		maps.DeleteFunc(c.readings, func(name string, _ reading) bool { return c.hurried && c.covers(name) })
 		err := c.round(ctx)
 		for _, r := range served {
 			r.answer <- err
@@ -173,57 +178,35 @@ func (c *scrub) round(ctx context.Context) (failure error) {
 		}
 		if err := c.read(ctx, name); errors.Is(err, ErrDamaged) || ctx.Err() != nil {
 			return err
-		} else if !errors.Is(err, fs.ErrNotExist) {
+		} else if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, damage.ErrUnlisted) {
 			failure = cmp.Or(failure, err)
 		}
-	}
-	if redo, err := c.server.redo(); err == nil && redo != c.redo {
-		for _, f := range c.files {
-			c.unsaved = f.settle(redo) || c.unsaved
-		}
-		c.redo = redo
-	}
-	if c.unsaved {
-		c.unsaved = c.save() != nil
 	}
 	return cmp.Or(failure, c.pace(ctx))
 }
 
-// due goes by the latest measurement. The files that have changed come first.
-func (c *scrub) due() []string {
+// due goes by the latest measurement. The files that have changed last come first.
+func (c *scrub) due() (names []string) {
 	e := &c.server.extents
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	maps.DeleteFunc(c.files, func(name string, _ *pageFile) bool { return e.Files[name].Pages == 0 })
-	maps.DeleteFunc(c.readAt, func(name string, _ time.Duration) bool { return e.Files[name].Pages == 0 })
-	var changed, others []string
-	for name, now := range e.Files {
-		f := c.files[name]
-		switch readAt, read := c.readAt[name]; {
-		case !isRelationFile(name) || !c.covers(name):
-		case f == nil || isLater(e.changed[name], f.Changed): // the measurement may be older than the reading
-			changed = append(changed, name)
-		default:
-			if e.changed[name] == f.Changed && now.Pages == f.Pages {
-				f.Since = max(f.Since, e.Redo)
-			}
-			if !read || c.began > readAt+rescrubTime {
-				others = append(others, name)
-			}
+	maps.DeleteFunc(c.readings, func(name string, _ reading) bool { return e.Files[name].Pages == 0 })
+	for name := range e.Files {
+		last, read := c.readings[name]
+		hasChanged := compareTimes(e.changed[name], last.changed) > 0 // the measurement may be older than the reading
+		if isDue := !read || hasChanged || c.began > last.at+rescrubTime; isDue && c.covers(name) && bounds.Covers(name) {
+			names = append(names, name)
 		}
 	}
-	return append(changed, others...)
+	slices.SortFunc(names, func(a, b string) int { return compareTimes(e.changed[b], e.changed[a]) })
+	return names
 }
 
-func isLater(a, b unix.StatxTimestamp) bool {
-	return cmp.Or(cmp.Compare(a.Sec, b.Sec), cmp.Compare(a.Nsec, b.Nsec)) > 0
+func compareTimes(a, b unix.StatxTimestamp) int {
+	return cmp.Or(cmp.Compare(a.Sec, b.Sec), cmp.Compare(a.Nsec, b.Nsec))
 }
 
 func (c *scrub) read(ctx context.Context, name string) error {
-	redo, err := c.server.redo()
-	if err != nil {
-		return err
-	}
 	file, err := c.server.root.Open(path.Join(dataDir, name))
 	if err != nil {
 		return err
@@ -233,79 +216,45 @@ func (c *scrub) read(ctx context.Context, name string) error {
 	if err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_SIZE|unix.STATX_CTIME, &stat); err != nil {
 		return err
 	}
-	f := cmp.Or(c.files[name], &pageFile{Since: redo})
-	c.files[name], c.readAt[name] = f, alarm.Now()
-	f.resize(stat.Size / pageSize)
-	for i := range f.Chunks {
+	c.readings[name] = reading{alarm.Now(), stat.Ctime}
+	parsed, _ := bounds.ParseFile(name)
+	if isUnlogged := !parsed.IsLog() && c.server.exists(path.Join(dataDir, parsed.First().String()+"_init")); isUnlogged {
+		return nil
+	}
+	for first := 0; first < int(stat.Size/pageSize); first += chunkPages {
 		if err := c.pace(ctx); err != nil {
 			return err
 		}
-		if err := c.readChunk(ctx, name, file, i, redo); errors.Is(err, io.EOF) {
-			return nil // it has just shrunk, so its chunks still need the older Since
-		} else if err != nil {
+		if err := c.readChunk(ctx, parsed, file, first); err != nil {
 			return err
 		}
 	}
-	f.Since, f.Changed = redo, stat.Ctime
 	return nil
 }
 
-// readChunk returns io.EOF after it has checked the pages of one that has become shorter.
-func (c *scrub) readChunk(ctx context.Context, name string, file *os.File, index int, redo wal.LSN) error {
-	f, first := c.files[name], index*chunkPages
-	place := placeOf(name, first)
-	logged, _ := c.process.tracker.settled(place)
-	n, short := file.ReadAt(c.buffer[:min(chunkPages, int(f.Pages)-first)*pageSize], int64(first)*pageSize)
-	positions := make([]wal.LSN, 0, chunkPages)
-	var filled, unmarked uint64
-	for page := range slices.Chunk(c.buffer[:n-n%pageSize], pageSize) {
-		number := first + len(positions)
-		at, readable := trustedPosition(page, firstBlock(name)+number, c.process.hasChecksums)
-		if !readable {
-			if err := c.judgeUnreadable(ctx, name, file, number, page, redo); err != nil {
-				return err
-			}
-		}
-		if at < redo && holdsRows(page) {
-			filled |= 1 << len(positions)
-		}
-		if at != 0 && at < redo && !isAllVisible(page) {
-			unmarked |= 1 << len(positions)
-		}
-		positions = append(positions, at)
-	}
-	if err := c.judgeMap(ctx, name, first, unmarked, redo); err != nil {
+func (c *scrub) readChunk(ctx context.Context, name bounds.File, file *os.File, first int) error {
+	tracker := c.process.tracker
+	checkpoint := tracker.Checkpoint()
+	n, err := file.ReadAt(c.buffer, int64(first)*pageSize)
+	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
-	if _, lost := logged.lost(positions); lost {
-		if err := c.process.tracker.judge(ctx, c.process, place); err != nil {
-			return err
+	pages := make([]bounds.Page, n/pageSize)
+	var unmarked uint64
+	for i := range pages {
+		page := bounds.Page(c.buffer[i*pageSize:][:pageSize])
+		if !name.IsLog() && !page.IsReadable(name.Block(first+i), c.process.hasChecksums) {
+			if err := c.judgeUnreadable(ctx, name.String(), file, first+i, page, checkpoint.Redo); err != nil {
+				return err
+			}
+			continue
+		}
+		if pages[i] = page; !name.IsLog() && page.HasPosition() && page.Position() < checkpoint.Redo && !page.IsAllVisible() {
+			unmarked |= 1 << i
 		}
 	}
-	c.process.tracker.noteFilled(place, filled, redo)
-	known := &f.Chunks[index]
-	if page, lost := known.seen.lost(positions); lost {
-		if err := c.judgeLoss(ctx, name, first+page, positions[page] == 0); err != nil {
-			return err
-		}
-		clear(f.Chunks)
-		c.unsaved = true
+	if err := c.judgeMap(ctx, name.String(), first, unmarked, checkpoint.Redo); err != nil {
+		return err
 	}
-	// A page that has changed since the redo point may also have been truncated away, so it is settled no longer.
-	var settled sight
-	settled.note(positions, redo)
-	known.seen.note(positions, unknown)
-	c.unsaved, known.Settled = c.unsaved || settled != known.Settled, settled
-	return short
+	return tracker.CheckPages(ctx, name, first, pages, checkpoint)
 }
-
-// load starts from nothing if what was saved is not whole. It is not synced, since it can be learned again.
-func (c *scrub) load() {
-	saved, _ := c.server.root.ReadFile(pagesFile)
-	c.files = decodePages(saved)
-	for _, f := range c.files {
-		f.restart()
-	}
-}
-
-func (c *scrub) save() error { return c.server.saveSealed(c.process, pagesFile, c.files, false) }

@@ -1,30 +1,13 @@
 package postgres
 
 import (
-	"encoding/binary"
 	"errors"
 	"os"
-	"slices"
 	"strings"
 	"testing"
 )
 
-// awaitScrub returns once a scrub has saved a file's first chunk as settled. From 16 on, a new table ends with empty pages.
-func (m *member) awaitScrub(file string) {
-	check(poll(m.ctx, func() (bool, error) {
-		check(m.CheckUp(m.ctx))
-		var written uint64
-		for i, page := range slices.Collect(slices.Chunk(must(m.root.ReadFile(file)), pageSize)) {
-			if slices.Max(page) > 0 {
-				written |= 1 << i
-			}
-		}
-		saved := newScrub(m.Server, nil)
-		saved.load()
-		f := saved.files[strings.TrimPrefix(file, dataDir+"/")]
-		return f != nil && f.Chunks[0].Settled.Written == written, nil
-	}))
-}
+var zeroPage [pageSize]byte
 
 func (m *member) overwrite(name string, page int64, content []byte) {
 	file := must(m.root.OpenFile(name, os.O_WRONLY, 0))
@@ -47,11 +30,11 @@ func TestZeroedAndOutdatedPagesAreDamage(t *testing.T) {
 				older := must(a.root.ReadFile(file))
 				a.sql("UPDATE t SET v = 0")
 				a.checkpoint()
-				// A scrub of its own makes sure that the one that is awaited saw the later pages.
+				// Only the scrub can then know the pages.
 				a.Stop(0)
-				check(a.root.RemoveAll(pagesFile))
+				check(a.root.RemoveAll(boundsFile))
 				a.promote(3)
-				a.awaitScrub(file)
+				check(errors.Join(a.Vouch(a.ctx), a.tracker.Save()))
 				if stopped {
 					a.Close()
 					a = open(t, 0, a.Options)
@@ -90,7 +73,7 @@ func TestZeroedMultiXactFileIsDamage(t *testing.T) {
 func (m *member) scrubNow(c *scrub) {
 	check(m.CheckUp(m.ctx))
 	c.process, c.hurried = m.running.Load(), true
-	clear(c.readAt)
+	clear(c.readings)
 	check(c.round(m.ctx))
 	check(m.Damage())
 }
@@ -130,9 +113,6 @@ func TestWhatPostgresClearsIsNoDamage(t *testing.T) {
 		a.promote(term)
 		b.fence()
 		for m, c := range scrubs {
-			for _, f := range c.files {
-				f.restart()
-			}
 			m.scrubNow(c)
 		}
 	}
@@ -176,24 +156,6 @@ func TestZeroedPageInTheDatabasePostgresIsDamage(t *testing.T) {
 	a.overwrite(a.fileOf("pg_description"), 1, make([]byte, pageSize))
 	if err := a.Vouch(a.ctx); !errors.Is(err, ErrDamaged) {
 		t.Errorf("a whole pass gave %v", err)
-	}
-}
-
-// Such a page has a false position, and no checkpoint has synced it, so a loss of power may take it back.
-func TestPageOfAnIndexThatIsBeingBuiltIsNotSettled(t *testing.T) {
-	a := lonePrimary(t)
-	a.sql("CREATE TABLE t AS SELECT generate_series(1, 500) v")
-	a.checkpoint()
-	file := a.fileOf("t")
-	page := must(a.root.ReadFile(file))[:pageSize]
-	copy(page, binary.NativeEndian.AppendUint32(make([]byte, 4), 1))
-	a.overwrite(file, 0, page)
-	c := newScrub(a.Server, a.running.Load())
-	c.process, c.hurried = &process{log: c.process.log, tracker: c.process.tracker}, true // without checksums
-	name := strings.TrimPrefix(file, dataDir+"/")
-	check(c.read(a.ctx, name))
-	if written := c.files[name].Chunks[0].Settled.Written; written&0b11 != 0b10 {
-		t.Errorf("the settled pages are %b", written)
 	}
 }
 

@@ -1,16 +1,14 @@
 package postgres
 
 import (
-	"bytes"
-	"encoding/binary"
 	"encoding/gob"
 	"hash/crc32"
 	"io"
 	"strings"
 )
 
-// saveSealed saves, with a checksum, what is known of the files while p runs.
-func (s *Server) saveSealed(p *process, name string, value any, durable bool) error {
+// saveSealed saves what is known of the files while p runs, for damage.Unseal.
+func (s *Server) saveSealed(p *process, name string, value any) error {
 	var body strings.Builder
 	sum := crc32.NewIEEE()
 	if err := gob.NewEncoder(io.MultiWriter(&body, sum)).Encode(value); err != nil {
@@ -22,12 +20,5 @@ func (s *Server) saveSealed(p *process, name string, value any, durable bool) er
 	if s.running.Load() != p {
 		return errNotRunning
 	}
-	return s.write(name, string(sum.Sum(nil))+body.String(), durable)
-}
-
-// unseal reports whether what saveSealed wrote is whole.
-func unseal(saved []byte, value any) bool {
-	const sumSize = 4
-	return len(saved) >= sumSize && crc32.ChecksumIEEE(saved[sumSize:]) == binary.BigEndian.Uint32(saved) &&
-		gob.NewDecoder(bytes.NewReader(saved[sumSize:])).Decode(value) == nil
+	return s.write(name, string(sum.Sum(nil))+body.String(), false)
 }

@@ -112,8 +112,8 @@ type Server struct {
 	scrubbed bool
 	// mended means that it has looked for torn pages.
 	mended bool
-	// inherited is what the source of the last copy or rewind knew of its pages, until a tracker has taken it.
-	inherited atomic.Pointer[savedWrites]
+	// tracker is the latest, until it is closed.
+	tracker *tracker
 	// vouching counts the copies that wait for a look at the files. Their slots are idle meanwhile, and must stay.
 	vouching atomic.Int64
 	owed
@@ -168,6 +168,7 @@ func Open(ctx context.Context, options Options) (*Server, error) {
 func (s *Server) Close() {
 	s.closePort()
 	s.Stop(0)
+	s.closeTracker()
 	_, _ = s.dir.Close(), s.root.Close()
 }
 

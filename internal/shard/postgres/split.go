@@ -55,8 +55,8 @@ func (s *Server) AwaitOwnReplay(ctx context.Context, upstream Upstream, target w
 	}
 	defer conn.Close(ctx)
 	return poll(ctx, func() (bool, error) {
-		row, err := query(ctx, conn, fmt.Sprintf("SELECT 1 WHERE pg_last_wal_replay_lsn() >= '%s'", target))
-		return row != nil, err
+		replayed, err := p.tracker.askReplayed(ctx, conn)
+		return replayed >= target, err
 	})
 }
 

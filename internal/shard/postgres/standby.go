@@ -87,8 +87,8 @@ func (s *Server) fence(ctx context.Context) (wal.Position, error) {
 	if err := s.checkOwed(at); err != nil {
 		return at, err
 	}
-	if s.led {
-		s.running.Load().tracker.catchUp(ctx) // which inspects what it had not sent
+	if s.tracker.Replayed(at.LSN); s.led {
+		_ = s.tracker.CatchUp() // which inspects what it had not sent
 	}
 	if err := s.checkPages(ctx, at); err != nil {
 		return at, err

@@ -34,8 +34,7 @@ func TestStandbyKeepsItsWALBeforeItStreams(t *testing.T) {
 	p := b.running.Load()
 	must(p.log.await(b.ctx, func(state progress) bool { return state.readable }))
 	// The tracker stands still, as in a node that is stalled.
-	p.tracker.mu.Lock()
-	defer p.tracker.mu.Unlock()
+	defer b.stallTracker()()
 	b.sql("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
 	check(b.follow(a, 2))
 	b.expect("SELECT count(restart_lsn) FROM pg_replication_slots", "1")

@@ -50,7 +50,7 @@ func (s *Server) openLog(history wal.History) error {
 	}
 	log := &termLog{term: history.Timeline, server: s, dir: dir, flusher: keptConn{server: s}, tender: keptConn{server: s}}
 	log.tracker = s.latest.Load().tracker
-	log.tracker.lead(history)
+	log.tracker.Lead(history)
 	log.stream, err = replicate.Start(replicate.Config{
 		Primary: log, Dir: dir, History: history, Version: s.Install.Version,
 		Alone: !s.Replicated, KeptBytes: uint64(s.maxWALMB()) << 20,
@@ -68,7 +68,6 @@ func (s *Server) closeLog() {
 		s.wrote.Store(&wal.Position{Timeline: log.term, LSN: log.stream.Written()})
 		log.flusher.close()
 		log.tender.close()
-		log.tracker.closeFiles()
 		_ = log.dir.Close()
 	}
 }
@@ -85,9 +84,12 @@ func (s *Server) HandOver(patience, sending time.Duration) {
 	}
 }
 
-// Flush implements replicate.Primary. A commit is the only way in which SQL can flush the log.
+// flushLog commits, since that is the only way in which SQL can flush the log.
+const flushLog = "BEGIN; SELECT pg_logical_emit_message(true, 'sluice', ''); COMMIT;"
+
+// Flush implements replicate.Primary.
 func (l *termLog) Flush(ctx context.Context) (wal.LSN, error) {
-	return l.flusher.position(ctx, l.term, "BEGIN; SELECT pg_logical_emit_message(true, 'sluice', ''); COMMIT;")
+	return l.flusher.position(ctx, l.term, flushLog)
 }
 
 // Flushed implements replicate.Primary.
@@ -116,7 +118,7 @@ func (l *termLog) Abandon(ctx context.Context, member int, before wal.LSN) error
 func (l *termLog) Needs(at wal.LSN) bool { return l.server.needsWAL(at) }
 
 // Inspect implements replicate.Primary.
-func (l *termLog) Inspect(end, flushed wal.LSN) error { return l.tracker.inspect(end, flushed) }
+func (l *termLog) Inspect(end, flushed wal.LSN) error { return l.tracker.Inspect(end, flushed) }
 
 // Damaged implements replicate.Primary. It ends the term, for good, if other members have the log.
 // A member on its own would only replay up to the fault, so it leaves that behind with a checkpoint.

@@ -2,348 +2,124 @@ package postgres
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"log/slog"
-	"maps"
-	"math"
+	"path"
 	"strconv"
-	"sync"
+	"strings"
 	"sync/atomic"
-	"syscall"
-	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/sluicedb/sluice/internal/alarm"
-	"github.com/sluicedb/sluice/internal/shard/replicate"
+	"github.com/sluicedb/sluice/internal/shard/bounds"
+	"github.com/sluicedb/sluice/internal/shard/damage"
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
-const (
-	writesFile = dataDir + "/sluice_writes"
-	// trackerSlot keeps the WAL that the saved writes do not cover, also while the node is stalled.
-	trackerSlot = "tracker"
-	// historyTime is how seldom a standby that finds no more WAL looks for another timeline.
-	historyTime = 5 * time.Second
-)
+// trackerSlot keeps the WAL that the saved bounds do not cover, also while the node is stalled.
+const trackerSlot = "tracker"
 
-// tracker reads all the WAL of one run of PostgreSQL, and keeps its writes. In a shard of one it never begins.
+// tracker is the damage.Tracker of one run of PostgreSQL, with what that needs of the server.
 type tracker struct {
+	*damage.Tracker
 	server *Server
 	system uint64
-	// moved wakes the saving.
-	moved chan struct{}
-	// passed is the scanner's position.
-	passed atomic.Uint64
-	// savedRedo is that of the saved writes.
-	savedRedo atomic.Uint64
-
-	mu sync.Mutex
-	writes
-	files replicate.Segments
-	log   wal.Log
-	// scanner is nil while nothing is tracked. It has seen all records since began.
-	scanner *wal.Scanner
-	began   wal.LSN
-	// own says that the history's last timeline is this member's, and leads that no other will follow.
-	own, leads bool
-	// refusal is the damage that the next record has shown.
-	refusal error
-	// short has, for files that were once too short, the chunks in which that was so.
-	short map[place]int
+	// process is nil until that has started.
+	process atomic.Pointer[process]
+	// flushing admits one flush at a time, since its login may meet the same damage and ask for another.
+	flushing chan struct{}
 }
 
-// savedWrites cover the log up to At.
-type savedWrites struct {
-	Writes writes
-	At     wal.Position
-}
-
-// newTracker takes a stopped server's control file, and goes on from what was saved if that still applies.
+// newTracker takes a stopped server's control file.
 func (s *Server) newTracker(c control) (*tracker, error) {
-	t := &tracker{server: s, moved: make(chan struct{}, 1), short: map[place]int{}}
+	s.closeTracker()
+	t := &tracker{server: s, flushing: make(chan struct{}, 1)}
 	t.system, _ = strconv.ParseUint(c["Database system identifier"], 10, 64)
-	t.log = wal.Log{Version: s.Install.Version, ReadAt: t.files.ReadAt}
-	if !s.Replicated || s.exists(labelFile) {
-		return t, s.root.RemoveAll(writesFile) // a copy or a rewind has brought another member's
-	}
-	redo, err := s.redo()
+	data, err := s.root.OpenRoot(dataDir)
 	if err != nil {
 		return nil, err
 	}
-	var saved savedWrites
-	text, err := s.root.ReadFile(writesFile)
-	if isHardship(err) {
+	logsHints, replaysThem := s.Replicated || c.hasChecksums(), s.Install.Version > 15 || s.Install.Minor >= 2
+	t.Tracker, err = damage.Open(t, damage.Options{
+		Server: bounds.Server{Version: s.Install.Version, HasChecksums: c.hasChecksums(), DatesVisible: logsHints && replaysThem},
+		Data:   data, Copied: s.exists(labelFile), Led: s.led,
+		SaveBytes: uint64(s.maxWALMB()) << 20 / 8,
+	})
+	if err != nil {
 		return nil, err
 	}
-	defer t.closeFiles()
-	if err := t.findHistory(); isHardship(err) {
-		return nil, err
-	} else if err != nil {
-		return t, nil // recovery will say what is wrong
-	}
-	// Replay may soon remove the WAL before redo, and make files longer again.
-	if unseal(text, &saved) {
-		if err := t.resume(saved, redo); isHardship(err) {
-			return nil, err
-		}
-	}
-	if err := t.reachRedo(redo); err != nil {
-		return nil, err
-	}
-	t.noteShortFiles()
-	t.own = s.led // its last records may never have been inspected
+	s.tracker = t
 	return t, nil
 }
 
-// isHardship tells the errors that say nothing of the files.
-func isHardship(err error) bool {
-	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
-}
-
-// closeFiles leaves the tracker usable.
-func (t *tracker) closeFiles() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.files.Close(); t.files.Dir != nil {
-		_ = t.files.Dir.Close()
-		t.files.Dir = nil
+// closeTracker takes a stopped server. Its tracker has had to outlast it, to inspect the last of its WAL.
+func (s *Server) closeTracker() {
+	if s.tracker != nil {
+		s.tracker.Close()
+		s.tracker = nil
 	}
-}
-
-// begin forgets everything. It and the methods down to reachRedo need the lock.
-func (t *tracker) begin(at wal.LSN) {
-	t.writes = writes{Relations: map[wal.Relation]*relationWrites{}}
-	t.scanner, t.began = t.log.Scanner(at), at
-	t.passed.Store(uint64(at))
-}
-
-// resume takes on saved writes, if they are of this history and the WAL leads from them to the latest checkpoint's redo point.
-func (t *tracker) resume(saved savedWrites, redo wal.LSN) error {
-	if saved.At.LSN = min(saved.At.LSN, redo); saved.Writes.Redo > redo || !t.log.History.Contains(saved.At) {
-		return nil
-	}
-	writes, scanner, began, passed := t.writes, t.scanner, t.began, t.passed.Load()
-	t.begin(saved.At.LSN)
-	maps.Copy(t.Relations, saved.Writes.Relations)
-	t.Unfinished = saved.Writes.Unfinished.clone()
-	t.settle(saved.At.LSN)
-	t.forgetFresh()
-	err := t.scan(redo, math.MaxUint64)
-	if err != nil {
-		slog.Warn("cannot go on from what was known of the written pages", "error", err)
-		t.writes, t.scanner, t.began = writes, scanner, began
-		t.passed.Store(passed)
-	}
-	return err
-}
-
-// findHistory takes the newest timeline that has any WAL, as recovery does.
-func (t *tracker) findHistory() error {
-	if t.leads {
-		return nil
-	}
-	files, err := t.server.listWAL()
-	if err != nil || files.written == t.log.History.Timeline {
-		return err
-	}
-	history, err := t.server.readHistory(t.system, files.written)
-	if err == nil {
-		t.setHistory(history)
-	}
-	return err
-}
-
-func (t *tracker) setHistory(history wal.History) {
-	if t.scanner != nil && !history.Contains(t.position()) {
-		t.scanner = nil // it has read records that replay has not
-	}
-	t.files.Close()
-	t.log.History, t.files.History, t.own = history, history, false
-}
-
-func (t *tracker) position() wal.Position {
-	return wal.Position{System: t.system, Timeline: t.log.History.Timeline, LSN: t.scanner.At()}
-}
-
-// scan reads on to a position, or to the log's end, which is a Fault.
-func (t *tracker) scan(until, limit wal.LSN) (err error) {
-	if t.scanner == nil || t.refusal != nil {
-		return t.refusal
-	}
-	if t.files.Dir == nil {
-		if t.files.Dir, err = t.server.root.Open(walDir); err != nil {
-			return err
-		}
-	}
-	err = t.scanner.Scan(until, limit, t.visit)
-	t.passed.Store(uint64(t.scanner.At()))
-	return err
-}
-
-func (t *tracker) visit(r *wal.Record) error {
-	if forks := t.log.History.Forks; t.own && len(forks) > 0 && r.Start >= forks[len(forks)-1].At {
-		if name, block, found := t.contradicted(r, t.log.Version); found {
-			file, first := place{name, block / chunkPages}.file()
-			t.refusal = t.server.condemn(fmt.Sprintf("%spage %d of %s, as its write at %s shows", hollowSign, first+block%chunkPages, file, r.Start))
-			return t.refusal
-		}
-	}
-	t.note(r, t.log.Version)
-	return nil
-}
-
-// reachRedo settles all before a checkpoint's redo point. If that WAL cannot be had, it begins anew there.
-func (t *tracker) reachRedo(redo wal.LSN) error {
-	if t.scanner == nil || t.scanner.At() < redo {
-		err := t.findHistory()
-		if err == nil {
-			err = t.scan(redo, math.MaxUint64)
-		}
-		if err != nil && !isFault(err) {
-			return err
-		}
-		// A rewind's first restartpoint may overtake it, but then its source's knowledge is still to come.
-		if err != nil && t.server.inherited.Load() == nil {
-			slog.Warn("forgetting which pages have been written, since the WAL has a gap", "error", err)
-		}
-		if err != nil || t.scanner == nil {
-			t.begin(redo)
-		}
-	}
-	if redo > t.Redo {
-		t.settle(redo)
-	}
-	return nil
-}
-
-func isFault(err error) bool {
-	_, is := errors.AsType[*wal.Fault](err)
-	return is
-}
-
-// catchUp reads all the WAL that there is now, and lets others have the lock meanwhile.
-func (t *tracker) catchUp(ctx context.Context) {
-	const step = 256 << 10
-	for err := error(nil); err == nil && ctx.Err() == nil; {
-		t.mu.Lock()
-		if err = t.scan(wal.LSN(t.passed.Load())+step, math.MaxUint64); t.scanner == nil {
-			err = errNotRunning
-		}
-		t.mu.Unlock()
-	}
-}
-
-// renew goes on to the newest timeline and the latest checkpoint.
-func (t *tracker) renew(lookForTimeline bool) error {
-	redo, err := t.server.redo()
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if err == nil && lookForTimeline {
-		err = t.findHistory()
-	}
-	if err != nil {
-		return err
-	}
-	// A copy's files hold what its source's did once it has passed the same checkpoint.
-	if source := t.server.inherited.Load(); source != nil && source.Writes.Redo <= redo && t.findHistory() == nil &&
-		t.server.inherited.CompareAndSwap(source, nil) {
-		_ = t.resume(*source, redo)
-		t.savedRedo.Store(0)
-	}
-	return t.reachRedo(redo)
 }
 
 // run returns when the process has exited.
 func (t *tracker) run(p *process) {
-	if !t.server.Replicated {
-		return
-	}
+	t.process.Store(p)
 	ctx := p.lifetime()
-	defer t.closeFiles()
-	// Until then the control file of a copy does not say where replay begins.
-	if _, err := p.log.await(ctx, func(state progress) bool { return state.consistent || t.passed.Load() != 0 }); err != nil {
-		return
-	}
-	go t.keep(ctx, p)
-	var nextLook time.Duration
-	for ctx.Err() == nil {
-		look := alarm.Now() >= nextLook
-		if look {
-			nextLook = alarm.Now() + historyTime
-		}
-		t.catchUp(ctx)
-		_ = t.renew(look) // it is tried again
-		t.wake()
-		select {
-		case <-alarm.Pulse():
-		case <-ctx.Done():
-		}
+	if _, err := p.log.await(ctx, func(state progress) bool { return state.consistent }); err == nil {
+		go t.server.keepWrittenMark(ctx, p)
+		t.Run(ctx)
 	}
 }
 
-// keep saves the writes after each checkpoint, and before the WAL that PostgreSQL keeps anyway would not be enough.
-func (t *tracker) keep(ctx context.Context, p *process) {
-	interval := wal.LSN(t.server.maxWALMB()) << 20 / 8
-	var savedAt, keptFrom wal.LSN
-	for {
-		select {
-		case <-t.moved:
-		case <-ctx.Done():
-			return
-		}
-		t.server.markWritten(p)
-		var saved savedWrites
-		t.mu.Lock()
-		if t.scanner != nil && (uint64(t.Redo) != t.savedRedo.Load() || t.scanner.At() >= savedAt+interval) {
-			saved = savedWrites{t.clone(), t.position()}
-		}
-		t.mu.Unlock()
-		if !saved.At.Empty() && t.server.saveSealed(p, writesFile, saved, true) == nil {
-			savedAt = saved.At.LSN
-			t.savedRedo.Store(uint64(saved.Writes.Redo))
-		}
-		needed := savedAt
-		if source := t.server.inherited.Load(); source != nil {
-			needed = min(needed, source.At.LSN)
-		}
-		if state, _ := p.log.current(); keptFrom != needed && (state.readable || state.writable) && t.server.keepWAL(ctx, needed) == nil {
-			keptFrom = needed
-		}
+// askReplayed returns how far a standby has replayed, and lets the tracker follow.
+func (t *tracker) askReplayed(ctx context.Context, conn *pgconn.PgConn) (wal.LSN, error) {
+	text, err := firstValue(ctx, conn, "SELECT coalesce(pg_last_wal_replay_lsn(), '0/0')")
+	if err != nil {
+		return 0, err
 	}
+	replayed, err := wal.ParseLSN(text)
+	t.Replayed(replayed)
+	return replayed, err
 }
 
-// awaitSaved returns once the saved writes reach the latest checkpoint, or after a moment.
-func (t *tracker) awaitSaved(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, answerTime)
-	defer cancel()
-	redo, _ := t.server.redo()
-	_ = t.renew(false)
-	t.wake()
-	_ = poll(ctx, func() (bool, error) { return !t.server.Replicated || t.savedRedo.Load() >= uint64(redo), nil })
+// History implements damage.Server.
+func (t *tracker) History() (wal.History, error) {
+	files, err := t.server.listWAL()
+	if err != nil {
+		return wal.History{}, err
+	}
+	return t.server.readHistory(t.system, files.written)
 }
 
-func (t *tracker) wake() {
+// Flush implements damage.Server. The term's own connection may be the one that waits for the verdict.
+func (t *tracker) Flush(ctx context.Context) wal.LSN {
+	log := t.server.log.Load()
+	if log == nil || log.tracker != t {
+		return 0
+	}
+	flushed := log.stream.Written()
 	select {
-	case t.moved <- struct{}{}:
-	default:
+	case t.flushing <- struct{}{}:
+		defer func() { <-t.flushing }()
+		conn := keptConn{server: t.server}
+		defer conn.close()
+		end, _ := conn.position(ctx, log.term, flushLog)
+		return max(flushed, end)
+	case <-ctx.Done():
+		return flushed
 	}
 }
 
-// reserveWAL makes the tracker's slot before a standby gets any WAL, whose restartpoints could remove what the node
-// has not read. A login may hang, and a new primary may be waiting, so after a moment that is left to the tracker.
-func (s *Server) reserveWAL(ctx context.Context, p *process) {
-	ctx, cancel := context.WithTimeout(ctx, alarm.Period)
-	defer cancel()
-	if state, _ := p.log.current(); state.readable && s.Replicated {
-		_ = s.keepWAL(ctx, 0)
+// KeepWAL implements damage.Server. A standby's slot moves only as far as it has replayed.
+func (t *tracker) KeepWAL(ctx context.Context, from wal.LSN) error {
+	p := t.process.Load()
+	if p == nil {
+		return errNotRunning
 	}
-}
-
-// keepWAL moves the tracker's slot, as far as a standby has replayed.
-func (s *Server) keepWAL(ctx context.Context, from wal.LSN) error {
+	if state, _ := p.log.current(); !state.readable && !state.writable {
+		return errNotRunning
+	}
 	ctx, cancel := context.WithTimeout(ctx, answerTime)
 	defer cancel()
-	conn, err := s.connect(ctx, "")
+	conn, err := t.server.connect(ctx, "")
 	if err != nil {
 		return err
 	}
@@ -352,57 +128,41 @@ func (s *Server) keepWAL(ctx context.Context, from wal.LSN) error {
 	return err
 }
 
-// lead takes the history of a member that has just been promoted.
-func (t *tracker) lead(history wal.History) {
-	if !t.server.Replicated {
-		return
-	}
-	t.mu.Lock()
-	t.setHistory(history)
-	t.own, t.leads = true, true
-	t.mu.Unlock()
-	_ = t.renew(false) // run tries again
+// reserveWAL makes the slot before a standby gets any WAL, whose restartpoints could remove what the node
+// has not read. A login may hang, and a new primary may be waiting, so after a moment that is left to Run.
+func (t *tracker) reserveWAL(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, alarm.Period)
+	defer cancel()
+	_ = t.KeepWAL(ctx, 0)
 }
 
-// inspect is replicate.Primary's Inspect. A Fault is for the caller's own reader to find.
-func (t *tracker) inspect(end, flushed wal.LSN) error {
-	if !t.server.Replicated || uint64(end) <= t.passed.Load() {
-		return nil
+// Listed implements damage.Server.
+func (t *tracker) Listed(ctx context.Context, names ...string) (listed []string, err error) {
+	byDatabase := map[string][]string{}
+	for _, name := range names {
+		database := t.server.databaseOf(name)
+		byDatabase[database] = append(byDatabase[database], name)
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if err := t.scan(end, flushed); !isFault(err) {
-		return err
+	for database, names := range byDatabase {
+		some, err := t.server.listedIn(ctx, database, selectRelationFiles+finishedOnly, names)
+		if err != nil {
+			return nil, err
+		}
+		listed = append(listed, some...)
 	}
-	return nil
+	return listed, nil
 }
 
-// settled returns what a chunk must hold on the disk. That lasts as long as the mark is the same.
-func (t *tracker) settled(at place) (_ owedPages, mark wal.LSN) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	r := t.Relations[at.Relation]
-	if t.scanner == nil || r == nil || at.index >= len(r.Chunks) {
-		return owedPages{}, 0
+// databaseOf returns the one whose catalog may list a file.
+func (s *Server) databaseOf(name string) string {
+	if strings.HasPrefix(name, "base/5/") { // its number since 15
+		return "postgres"
 	}
-	return r.Chunks[at.index].owed(), max(r.cut, t.began)
+	return s.Database
 }
 
-// openAtCheckpoint returns transactions that had written and not ended at some point of the log between two positions.
-func (t *tracker) openAtCheckpoint(from, to wal.LSN) xids {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if at := t.Unfinished.Checkpoint; t.scanner == nil || at < from || at >= to {
-		return nil
-	}
-	return t.Unfinished.AtCheckpoint
-}
+// Condemn implements damage.Server.
+func (t *tracker) Condemn(sign string) error { return t.server.condemn(sign) }
 
-// noteFilled takes what the scrub has read since redo was the latest checkpoint's.
-func (t *tracker) noteFilled(at place, filled uint64, redo wal.LSN) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if filled != 0 && t.scanner != nil && t.began <= redo && redo <= t.Redo {
-		t.writes.noteFilled(at, filled, redo)
-	}
-}
+// Give implements damage.Server.
+func (t *tracker) Give(name string) error { return t.server.give(path.Join(dataDir, name)) }

@@ -1,27 +1,26 @@
 package postgres
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/sluicedb/sluice/internal/wal"
-	"github.com/sluicedb/sluice/test/ports"
+	"github.com/sluicedb/sluice/internal/shard/bounds"
+	"github.com/sluicedb/sluice/internal/shard/damage"
 )
 
-// tracked returns a primary whose buffers hold little, and its standby.
+// tracked returns a primary whose buffers hold little and whose reads are not guarded, and its standby.
 func tracked(t *testing.T) (a, b *member) {
 	o := options(t)
-	o.SharedBuffers, o.MaxWALMB = "1MB", 512
+	o.SharedBuffers, o.MaxWALMB, o.Guarded = "1MB", 512, false
 	a, b = pair(t, o, options(t))
 	check(b.follow(a, 2))
 	return a, b
@@ -33,13 +32,28 @@ func (m *member) evict() {
 	m.sql("INSERT INTO filler SELECT repeat('x', 1000) FROM generate_series(1, 8000)")
 }
 
-func (m *member) awaitTracked() {
-	redo := must(m.redo())
-	check(poll(m.ctx, func() (bool, error) {
-		var saved savedWrites
-		text, _ := m.root.ReadFile(writesFile)
-		return unseal(text, &saved) && saved.Writes.Redo == redo, nil
-	}))
+const boundsFile = dataDir + "/" + damage.JournalFile
+
+// savedBounds returns all that the tracker knows.
+func (m *member) savedBounds() *bounds.Ledger {
+	check(m.tracker.Save())
+	ledger, _, _, err := bounds.Load(bounds.Server{}, bytes.NewReader(must(m.root.ReadFile(boundsFile))))
+	return must(ledger, err)
+}
+
+// stallTracker makes it stand still, as in a node that is stalled.
+func (m *member) stallTracker() (resume func()) {
+	stalled, resumed, tracker := make(chan struct{}), make(chan struct{}), m.tracker
+	check(tracker.CatchUp())
+	go func() {
+		_ = tracker.JudgeLength("base/1/1", func() (int64, error) {
+			close(stalled)
+			<-resumed
+			return 0, nil
+		})
+	}()
+	<-stalled
+	return func() { close(resumed) }
 }
 
 func TestWriteOnALostPageReachesNoStandby(t *testing.T) {
@@ -67,10 +81,10 @@ func TestWriteOnALostPageReachesNoStandby(t *testing.T) {
 				a.sql("DELETE FROM t WHERE v = 1")
 				a.evict()
 				check(b.follow(a, 2))
-				tracker := a.running.Load().tracker
+				var resume func()
 				if crash {
-					a.awaitTracked()
-					tracker.mu.Lock() // as in a node that is stalled
+					check(a.tracker.Save())
+					resume = a.stallTracker()
 				}
 				c.spoil(a, file, older)
 				for _, sql := range c.writes {
@@ -79,10 +93,10 @@ func TestWriteOnALostPageReachesNoStandby(t *testing.T) {
 				if crash {
 					a.sql("SELECT pg_logical_emit_message(true, '', '')")
 					a.halt(0)
-					tracker.scanner = nil
 					a.log.Load().stream.Close()
-					tracker.mu.Unlock()
+					resume()
 					a = a.restartNode()
+					check(a.root.RemoveAll(hollowMark)) // which it may have written as it woke
 					_, _ = a.Fence(a.ctx)
 				} else {
 					ctx, cancel := context.WithTimeout(a.ctx, time.Second)
@@ -116,9 +130,9 @@ func TestLossesThatNoReadingPreceded(t *testing.T) {
 			a, b := pair(t, options(t), options(t))
 			check(b.follow(a, 2))
 			check(poll(b.ctx, func() (bool, error) { return b.sql("SELECT count(*) FROM pg_replication_slots") == "1", nil }))
-			tracker := b.running.Load().tracker
+			check(b.tracker.Save())
 			b.extents.mu.Lock()
-			tracker.mu.Lock()
+			resume := b.stallTracker()
 			restartpoint := func() {
 				a.sql("CHECKPOINT")
 				check(b.follow(a, 2))
@@ -136,7 +150,7 @@ func TestLossesThatNoReadingPreceded(t *testing.T) {
 			a.sql("INSERT INTO t SELECT generate_series(1, 1000)")
 			check(b.follow(a, 2))
 			b.Stop(0)
-			tracker.mu.Unlock()
+			resume()
 			b.extents.mu.Unlock()
 			b = b.restartNode()
 			spoil(b, file, older)
@@ -194,11 +208,7 @@ func TestNothingThatPostgresWritesContradictsTheWAL(t *testing.T) {
 				for _, m := range []*member{a, b} {
 					// Autovacuum may have one open. One that stays has had its commit overlooked.
 					check(poll(m.ctx, func() (bool, error) {
-						tracker := m.running.Load().tracker
-						tracker.catchUp(m.ctx)
-						tracker.mu.Lock()
-						open := tracker.Unfinished.Now.without(nil)
-						tracker.mu.Unlock()
+						open := m.savedBounds().Unfinished.Now.Without(nil)
 						committed, err := m.committedAmong(open, 1<<31)
 						return len(committed) == 0, err
 					}))
@@ -212,8 +222,7 @@ func TestNothingThatPostgresWritesContradictsTheWAL(t *testing.T) {
 					a, b = b, a
 				}
 			}
-			tracker := a.running.Load().tracker
-			if logged, _ := tracker.settled(placeOf(strings.TrimPrefix(a.fileOf("hot"), dataDir+"/"), 0)); logged.Newest < wal.SegmentSize {
+			if a.tracker.JudgeRead(strings.TrimPrefix(a.fileOf("hot"), dataDir+"/"), 0, pageSize, zeroPage[:]) == nil {
 				t.Error("nothing is known of the table, so this test no longer tests anything")
 			}
 		})
@@ -231,35 +240,6 @@ func TestCopyKnowsWhichPagesItsSourceHad(t *testing.T) {
 	_, err := b.Fence(b.ctx)
 	if err = cmp.Or(err, b.Vouch(b.ctx)); !errors.Is(err, ErrDamaged) {
 		t.Errorf("it found %v", err)
-	}
-}
-
-// BenchmarkTracker takes the records of keyed updates, in one call for each commit as a sender does at worst.
-func BenchmarkTracker(b *testing.B) {
-	o := Options{
-		Install: must(Find("")), Dir: b.TempDir(), Listen: ports.Addr(ports.For(b, 1)), Database: "postgres",
-		Replicated: true, Secret: key, MaxConnections: 20,
-	}
-	check(os.Chmod(filepath.Dir(o.Dir), 0o711))
-	a := &member{Server: must(Open(b.Context(), o)), ctx: b.Context()}
-	defer a.Close()
-	check(a.Init(a.ctx))
-	a.promote(2)
-	conn := must(a.connect(a.ctx, ""))
-	must(query(a.ctx, conn, "CREATE TABLE t (k int PRIMARY KEY, v int); INSERT INTO t SELECT generate_series(1, 10000), 0"))
-	var ends []wal.LSN
-	for k := range 10000 {
-		row := must(query(a.ctx, conn, fmt.Sprintf("BEGIN; UPDATE t SET v = 1 WHERE k = %d; COMMIT; SELECT pg_current_wal_flush_lsn()", k)))
-		ends = append(ends, must(wal.ParseLSN(row[0])))
-	}
-	t := &tracker{server: a.Server, own: true, log: a.running.Load().tracker.log}
-	t.files.History, t.log.ReadAt = t.log.History, t.files.ReadAt
-	defer t.closeFiles()
-	for i := 0; b.Loop(); i = (i + 1) % len(ends) {
-		if i == 0 {
-			t.begin(ends[0])
-		}
-		check(t.inspect(ends[i], ends[i]))
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/sluicedb/sluice/internal/shard/bounds"
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
@@ -92,12 +93,16 @@ func (s *Server) readBirths(c control) (births, error) {
 		b.saved.Shortened[name] = true
 	}
 	err = s.scanReplay(c, func(r *wal.Record) {
-		if relation, _, ok := truncation(r); ok {
-			name, _ := place{Relation: relation}.file()
-			b.saved.Shortened[name] = true
+		relation, _, ok := r.Truncation()
+		if !ok {
+			relation, ok = r.Creation()
+		}
+		if ok {
+			file, _ := bounds.FileOf(relation, 0)
+			b.saved.Shortened[file.String()] = true
 		}
 	})
-	if isFault(err) {
+	if wal.IsFault(err) {
 		err = nil
 	}
 	return b, err
@@ -126,9 +131,9 @@ func (s *Server) removeMadeSince(end wal.Position, fork wal.LSN) error {
 	}
 	made := map[string]bool{}
 	err := s.scanWAL(end, fork, func(r *wal.Record) {
-		if relation, _, ok := truncation(r); ok && r.Info == createsFile {
-			name, _ := place{Relation: relation}.file()
-			made[name] = true
+		if relation, ok := r.Creation(); ok {
+			file, _ := bounds.FileOf(relation, 0)
+			made[file.String()] = true
 		}
 	})
 	return cmp.Or(err, s.eachRelationFile(func(relation, part string) error {

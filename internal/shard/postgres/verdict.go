@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"path"
 	"slices"
@@ -20,46 +21,29 @@ import (
 // judgeTime bounds that search.
 const judgeTime = time.Minute
 
-// selectScrubbedFiles leaves out extensions' access methods, which may treat their pages in any way.
-const selectScrubbedFiles = selectRelationFiles + ` AND (relkind = 'S' OR relam IN (SELECT oid FROM pg_am WHERE amname IN ('heap', 'btree', 'hash', 'gin', 'gist', 'spgist', 'brin')))`
-
 // isListed reports whether a file is of a relation that a query lists.
 func (s *Server) isListed(ctx context.Context, selectFiles, name string) (bool, error) {
-	database := s.Database
-	if strings.HasPrefix(name, "base/5/") { // its number since 15
-		database = "postgres"
-	}
-	conn, err := s.connectTo(ctx, database, "")
-	if lacksDatabase(err) {
-		return false, nil
-	} else if err != nil {
-		return false, err
-	}
-	defer conn.Close(ctx)
-	listed, err := amongRelations(ctx, conn, selectFiles, map[string]uint64{name: 0})
+	listed, err := s.listedIn(ctx, s.databaseOf(name), selectFiles, []string{name})
 	return len(listed) > 0, err
 }
 
-// judgeLoss condemns the member for a page that has gone back, unless the catalog or the WAL excuses that.
-func (c *scrub) judgeLoss(ctx context.Context, name string, page int, zeroed bool) error {
-	s := c.server
+// listedIn does the same for some files of one database.
+func (s *Server) listedIn(ctx context.Context, database, selectFiles string, names []string) ([]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, judgeTime)
 	defer cancel()
-	listed, err := s.isListed(ctx, selectScrubbedFiles, name)
-	if err != nil || !listed {
-		return err
+	conn, err := s.connectTo(ctx, database, "")
+	if lacksDatabase(err) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
-	suspects := map[string]uint64{name: uint64(page)}
-	if zeroed {
-		err = s.removeLogged(ctx, suspects, c.files[name].Since)
+	defer conn.Close(ctx)
+	files := map[string]uint64{}
+	for _, name := range names {
+		files[name] = 0
 	}
-	if err = cmp.Or(err, ctx.Err()); err != nil || len(suspects) == 0 {
-		return err
-	}
-	if s.running.Load() != c.process {
-		return errNotRunning // the files may be others by now
-	}
-	return s.condemn(fmt.Sprintf("%spage %d of %s", hollowSign, page, name))
+	listed, err := amongRelations(ctx, conn, selectFiles, files)
+	return slices.Collect(maps.Keys(listed)), err
 }
 
 // judgeUnreadable notes and returns damage for a page that stays as it was read, unless the WAL has changed it since

@@ -2,7 +2,6 @@ package postgres
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +10,7 @@ import (
 	"path"
 	"strings"
 
+	"github.com/sluicedb/sluice/internal/shard/bounds"
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
@@ -20,15 +20,10 @@ import (
 // visibilityMap ends the name of that file. Its first gigabyte covers 32 TB.
 const visibilityMap = "_vm"
 
-func isAllVisible(page []byte) bool {
-	const flagsAt, allVisible = 10, 4
-	return binary.NativeEndian.Uint16(page[flagsAt:])&allVisible != 0
-}
-
 // judgeMap takes the pages of a chunk that lack the flag, and had not changed since redo. It notes damage if the map has their bit.
 // The member is not condemned: faults of PostgreSQL's have left such bits, and those would be on all members.
 func (c *scrub) judgeMap(ctx context.Context, name string, first int, unmarked uint64, redo wal.LSN) error {
-	const headerSize, perByte, perPage = 24, 4, (pageSize - 24) * 4
+	const perPage = bounds.MappedPages
 	if unmarked == 0 {
 		return nil
 	}
@@ -40,7 +35,7 @@ func (c *scrub) judgeMap(ctx context.Context, name string, first int, unmarked u
 		return err
 	}
 	defer file.Close()
-	page, holds, settled := make([]byte, pageSize), -1, false
+	page, holds, settled := make(bounds.Page, pageSize), -1, false
 	for ; unmarked != 0; unmarked &= unmarked - 1 {
 		block := firstBlock(name) + first + bits.TrailingZeros64(unmarked)
 		if block/perPage != holds {
@@ -50,15 +45,14 @@ func (c *scrub) judgeMap(ctx context.Context, name string, first int, unmarked u
 			} else if err != nil {
 				return err
 			}
-			// Setting a bit does give it a position.
-			at, _ := trustedPosition(page, holds, c.process.hasChecksums)
-			settled = at < redo && c.process.hasChecksums // without them, a read beside a write may pass
+			// Setting a bit does give it a position. Without checksums, a read beside a write may pass.
+			settled = page.Position() < redo && c.process.hasChecksums && page.IsReadable(holds, true)
 		}
-		if !settled || page[headerSize+block%perPage/perByte]>>(block%perByte*2)&1 == 0 {
+		if visible, _ := page.MapSays(block); !settled || !visible {
 			continue
 		}
 		ctx, cancel := context.WithTimeout(ctx, judgeTime)
-		listed, err := c.server.isListed(ctx, selectScrubbedFiles, name)
+		listed, err := c.server.isListed(ctx, selectRelationFiles, name)
 		if cancel(); listed {
 			c.process.log.noteDamage(fmt.Sprintf("%s is outdated for block %d", relation+visibilityMap, block))
 		}

@@ -2,14 +2,17 @@ package postgres
 
 import (
 	"context"
-	"encoding/base64"
 	"errors"
 	"fmt"
+	"os"
 	"path"
 	"strings"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/sluicedb/sluice/internal/shard/damage"
 )
 
 // pg_basebackup copies a short file or a zeroed page as it is, and checks no page whose header names a recent
@@ -52,7 +55,7 @@ func (s *Server) Vouch(ctx context.Context, files ...string) error {
 }
 
 // answerVouch leaves any other message as it is. It turns a request into a
-// query for the slot, which is gone if this is no longer the server that was copied. The tracker's writes go with it.
+// query for the slot, which is gone if this is no longer the server that was copied. The bounds are saved for it to fetch.
 func (s *Server) answerVouch(ctx context.Context, message pgproto3.FrontendMessage) (pgproto3.FrontendMessage, error) {
 	query, isQuery := message.(*pgproto3.Query)
 	if !isQuery || !strings.HasPrefix(query.String, vouchQuery) {
@@ -62,26 +65,43 @@ func (s *Server) answerVouch(ctx context.Context, message pgproto3.FrontendMessa
 	slot = strings.ReplaceAll(slot, "'", "''")
 	err := s.Vouch(ctx, strings.Fields(files)...)
 	if p := s.running.Load(); p != nil && err == nil {
-		p.tracker.awaitSaved(ctx)
+		_ = p.tracker.Save() // the copy can do without
 	}
-	const largest = 256 << 20 // a longer file fails its checksum
-	return &pgproto3.Query{String: fmt.Sprintf(`SELECT 1, encode(pg_read_binary_file('%s', 0, %d, true), 'base64')
-		FROM pg_replication_slots WHERE slot_name = '%s'`, path.Base(writesFile), largest, slot)}, err
+	return &pgproto3.Query{String: fmt.Sprintf("SELECT 1 FROM pg_replication_slots WHERE slot_name = '%s'", slot)}, err
 }
 
-// askVouch returns once upstream has vouched for the copy that was just taken, of these files or of all. Its error never says that this member is damaged.
-func (s *Server) askVouch(ctx context.Context, upstream Upstream, files ...string) error {
-	row, err := s.queryOn(ctx, upstream.Addr, vouchQuery+upstream.Slot.String()+" "+strings.Join(files, " "))
+// askVouch returns once upstream has vouched for the copy that was just taken into dir, of these files or of all,
+// and has handed over its bounds. Its error never says that this member is damaged.
+func (s *Server) askVouch(ctx context.Context, upstream Upstream, dir string, files ...string) error {
+	conn, err := s.connectOn(ctx, upstream.Addr)
+	var row []string
+	if err == nil {
+		defer conn.Close(ctx)
+		row, err = query(ctx, conn, vouchQuery+upstream.Slot.String()+" "+strings.Join(files, " "))
+	}
 	if err == nil && row == nil {
 		err = errors.New("it no longer has the copy's slot")
 	}
 	if err != nil {
 		return fmt.Errorf("the source does not vouch for the copy: %w", err)
 	}
-	var source savedWrites
-	s.inherited.Store(nil)
-	if text, _ := base64.StdEncoding.DecodeString(row[len(row)-1]); s.Replicated && unseal(text, &source) {
-		s.inherited.Store(&source)
+	return s.fetchBounds(ctx, conn, path.Join(dir, damage.SourceFile))
+}
+
+// fetchBounds copies the source's journal. If a new one replaces that meanwhile, its checksums end it there.
+func (s *Server) fetchBounds(ctx context.Context, conn *pgconn.PgConn, name string) error {
+	const pieceSize = 8 << 20
+	file, err := s.root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
 	}
-	return nil
+	for offset, more := 0, true; more && err == nil; offset += pieceSize {
+		sql := fmt.Sprintf("SELECT pg_read_binary_file('%s', %d, %d, true)", damage.JournalFile, offset, pieceSize)
+		result := conn.ExecParams(ctx, sql, nil, nil, nil, []int16{pgproto3.BinaryFormat}).Read()
+		if err = result.Err; err == nil {
+			more = len(result.Rows[0][0]) == pieceSize
+			_, err = file.Write(result.Rows[0][0])
+		}
+	}
+	return errors.Join(err, file.Sync(), file.Close(), s.give(name), s.sync(path.Dir(name)))
 }

@@ -5,6 +5,8 @@ import (
 	"io"
 	"strings"
 	"testing"
+
+	"github.com/sluicedb/sluice/internal/shard/bounds"
 )
 
 // pg_basebackup itself takes each of these for sound.
@@ -72,7 +74,7 @@ func TestTornPageThatReplayHasMendedIsNoDamage(t *testing.T) {
 	a.Stop(0)
 	a.overwrite(file, 3, bytes.Repeat([]byte{0x5a}, 512))
 	a.fence()
-	if page := must(a.root.ReadFile(file))[3*pageSize:][:pageSize]; isReadable(page, 3, true) {
+	if page := must(a.root.ReadFile(file))[3*pageSize:][:pageSize]; bounds.Page(page).IsReadable(3, true) {
 		t.Fatal("the page has been written, so this test no longer tests anything")
 	}
 	check(a.Vouch(a.ctx))
@@ -84,7 +86,7 @@ func FuzzPage(f *testing.F) {
 	f.Fuzz(func(t *testing.T, start []byte, block uint32) {
 		page := make([]byte, pageSize)
 		copy(page, start)
-		if isReadable(page, block, true) && !isReadable(page, block, false) {
+		if bounds.Page(page).IsReadable(int(block), true) && !bounds.Page(page).IsReadable(int(block), false) {
 			t.Error("a checksum made up for a wrong header")
 		}
 	})

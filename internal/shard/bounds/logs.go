@@ -1,0 +1,227 @@
+package bounds
+
+import (
+	"math/bits"
+
+	"github.com/sluicedb/sluice/internal/wal"
+)
+
+// The commit log, the multixacts' two and that of subtransactions' parents have neither checksums nor positions. But an entry
+// there is set once, so a zeroed or outdated page lacks one. A log's table has, for each page, a word with the end
+// of the last record that concerned it, and then a bit for each entry that must be set.
+
+// stride returns how many words a page takes.
+func (k kind) stride() int { return 1 + int(k.entries()+63)/64 }
+
+// locate returns the file of a log's page, and the index of the page's first word.
+func (k kind) locate(page uint32) (_ File, first int) {
+	return File{kind: k, segment: page / logPages}, int(page%logPages) * k.stride()
+}
+
+// inFlight has what a primary has logged and may not have done yet. It may have to read the page first.
+type inFlight struct {
+	// ending transactions have their commit records, and no list of the running ones has left them out since.
+	ending wal.Xids
+	// creating has the multixact of each transaction's last record, where that made one.
+	creating map[uint32]multiXact
+}
+
+func newInFlight() inFlight { return inFlight{wal.Xids{}, map[uint32]multiXact{}} }
+
+type multiXact struct{ id, offset, members uint32 }
+
+func createdBy(r *wal.Record) (m multiXact, ok bool) {
+	const create, memberSize = 0x20, 8
+	if r.Manager != wal.MultiXactManager || r.Info != create {
+		return m, false
+	}
+	w := wal.Words(r.Data)
+	m = multiXact{w.Next(), w.Next(), w.Next()}
+	return m, m.offset != 0 && int(m.members) <= len(w)/memberSize
+}
+
+func (m multiXact) eachEntry(visit func(k kind, entry uint32)) {
+	visit(multiOffsets, m.id)
+	for i := range m.members {
+		visit(multiMembers, m.offset+i)
+	}
+}
+
+// require takes an entry that is set by the time of a record.
+func (l *Ledger) require(k kind, entry uint32, r *wal.Record) {
+	file, first := k.locate(entry / k.entries())
+	t, bit := l.table(file), int(entry%k.entries())
+	l.set(t, first, max(t.word(first), uint64(r.End)))
+	l.set(t, first+1+bit/64, t.word(first+1+bit/64)|1<<(bit%64))
+}
+
+func (l *Ledger) waive(k kind, entry uint32) {
+	file, first := k.locate(entry / k.entries())
+	if t, bit := l.tables[file], int(entry%k.entries()); t != nil {
+		l.set(t, first+1+bit/64, t.word(first+1+bit/64)&^(1<<(bit%64)))
+	}
+}
+
+func (l *Ledger) noteEntries(r *wal.Record, replayed bool) {
+	require := func(k kind, entry uint32) { l.require(k, entry, r) }
+	if m, ok := l.creating[r.Xid]; ok {
+		m.eachEntry(require)
+		delete(l.creating, r.Xid)
+	}
+	if m, ok := createdBy(r); ok && r.Xid != 0 { // vacuum's are left to Learn
+		l.creating[r.Xid] = m
+	} else if r.Commits() {
+		e := r.Ending(l.Version)
+		e.EachXid(func(xid uint32) { require(commitLog, xid) })
+		if !replayed {
+			e.EachXid(l.ending.Add)
+			e.EachChild(func(xid uint32) { require(parentLog, xid) })
+		}
+	} else if running, ok := r.Running(); ok {
+		l.land(running)
+	}
+}
+
+// land forgets the transactions that have ended.
+func (f *inFlight) land(running wal.Running) {
+	for xid := range f.creating {
+		if int32(xid-running.Oldest) < 0 {
+			delete(f.creating, xid)
+		}
+	}
+	if running.Overflowed {
+		f.ending.RemoveBefore(running.Oldest)
+		return
+	}
+	var still []uint32
+	for _, xid := range running.Listed {
+		if f.ending.Has(xid) {
+			still = append(still, xid)
+		}
+	}
+	f.ending.RemoveBefore(running.Next)
+	for _, xid := range still {
+		f.ending.Add(xid)
+	}
+}
+
+func (l *Ledger) foreseeEntries(r *wal.Record) {
+	if m, ok := createdBy(r); ok {
+		m.eachEntry(l.waive)
+	} else if r.Commits() {
+		r.Ending(l.Version).EachXid(func(xid uint32) { l.waive(commitLog, xid) })
+	}
+}
+
+// noteZeroing takes the record that begins a log's page. That page's entries had other owners before their numbers wrapped around.
+func (l *Ledger) noteZeroing(r *wal.Record) {
+	const zeroPage, zeroMembersPage = 0x00, 0x10
+	var k kind
+	switch {
+	case r.Manager == wal.CommitLogManager && r.Info == zeroPage:
+		k = commitLog
+	case r.Manager == wal.MultiXactManager && r.Info == zeroPage:
+		k = multiOffsets
+	case r.Manager == wal.MultiXactManager && r.Info == zeroMembersPage:
+		k = multiMembers
+	default:
+		return
+	}
+	page := new(wal.Words(r.Data)).Next()
+	if len(r.Data) >= 8 { // since 17
+		page = uint32(order.Uint64(r.Data))
+	}
+	l.zero(k, page, r.End)
+	if k == commitLog { // the parents' pages begin without a record
+		parentPages := commitLog.entries() / parentLog.entries()
+		for i := range parentPages {
+			l.zero(parentLog, page*parentPages+i, r.End)
+		}
+	}
+}
+
+func (l *Ledger) zero(k kind, page uint32, at wal.LSN) {
+	file, first := k.locate(page)
+	t := l.table(file)
+	l.set(t, first, uint64(at))
+	for i := 1; i < k.stride(); i++ {
+		l.set(t, first+i, 0)
+	}
+}
+
+// Abandon forgets the logs' pages that rest on records after a position, which replay will never meet.
+func (l *Ledger) Abandon(after wal.LSN) {
+	for file, t := range l.tables {
+		for page := 0; file.kind.isLog() && page < logPages; page++ {
+			if wal.LSN(t.word(page*file.kind.stride())) > after {
+				l.zero(file.kind, file.segment*logPages+uint32(page), after)
+			}
+		}
+	}
+}
+
+// present returns a bit for each of 64 entries of a page that is set.
+func (k kind) present(page []byte, word int) (set uint64) {
+	if k == commitLog {
+		for i, statuses := range page[word*16 : word*16+16] {
+			const lowBits = 0x55
+			committed := uint64(statuses &^ (statuses >> 1) & lowBits)
+			committed = (committed | committed>>1) & 0x33
+			set |= (committed | committed>>2) & 0x0f << (4 * i)
+		}
+		return set
+	}
+	for entry := word * 64; entry < min(word*64+64, int(k.entries())); entry++ {
+		at := entry * 4
+		if k == multiMembers { // which come in fours, after four bytes of flags
+			at += entry/4*4 + 4
+		}
+		if order.Uint32(page[at:]) != 0 {
+			set |= 1 << (entry % 64)
+		}
+	}
+	return set
+}
+
+// entry returns the number of the entry that has the lowest bit in one of a page's masks.
+func (f File) entry(page, word int, mask uint64) uint32 {
+	return (f.segment*logPages+uint32(page))*f.kind.entries() + uint32(word*64+bits.TrailingZeros64(mask))
+}
+
+// lastChange returns the end of the last record that concerned a log's page.
+func (l *Ledger) lastChange(f File, page int) wal.LSN {
+	return wal.LSN(l.tables[f].word(page * f.kind.stride()))
+}
+
+func (l *Ledger) judgeEntries(f File, page int, content []byte, redo wal.LSN) *Loss {
+	t, first, changed := l.tables[f], page*f.kind.stride()+1, l.lastChange(f, page)
+	// A checkpoint waits for the commits that were logged before it.
+	mayBeEnding := f.kind == commitLog && changed > redo
+	for word := range f.kind.stride() - 1 {
+		missing := t.word(first + word)
+		if missing == 0 {
+			continue
+		}
+		for missing &^= f.kind.present(content, word); missing != 0; missing &= missing - 1 {
+			if !mayBeEnding || !l.ending.Has(f.entry(page, word, missing)) {
+				return &Loss{File: f, Page: page, RestsOn: changed, how: "lacks an entry"}
+			}
+		}
+	}
+	return nil
+}
+
+// learnEntries leaves out those that were given out after the checkpoint, since a promotion clears them with no record.
+func (l *Ledger) learnEntries(f File, page int, content []byte, c Checkpoint) {
+	next := [...]uint32{commitLog: c.NextXid, multiOffsets: c.NextMultiXact, multiMembers: c.NextMember}[f.kind]
+	t, first := l.table(f), page*f.kind.stride()+1
+	for word := range f.kind.stride() - 1 {
+		known := t.word(first + word)
+		for found := f.kind.present(content, word) &^ known; found != 0; found &= found - 1 {
+			if int32(f.entry(page, word, found)-next) < 0 {
+				known |= found & -found
+			}
+		}
+		l.set(t, first+word, known)
+	}
+}

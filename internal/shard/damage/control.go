@@ -1,0 +1,50 @@
+package damage
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"os"
+
+	"github.com/sluicedb/sluice/internal/shard/bounds"
+	"github.com/sluicedb/sluice/internal/wal"
+)
+
+const controlFile = "global/pg_control"
+
+// control follows PostgreSQL's control file.
+type control struct {
+	file *os.File
+	bounds.Checkpoint
+	// recovered is the minimum recovery point. A standby raises it to the end of the record that
+	// it is replaying before it writes a later page, and so before that page can be read again.
+	recovered wal.Position
+	buffer    [296]byte
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// renew keeps what it had if the file cannot be read, which PostgreSQL reports itself.
+func (c *control) renew() {
+	const tries = 3 // a read beside a write may get a mixture
+	for range tries {
+		if _, err := c.file.ReadAt(c.buffer[:], 0); err != nil || c.decode() {
+			return
+		}
+	}
+}
+
+func (c *control) decode() (whole bool) {
+	// The offsets are those of ControlFileData, the same in 15 to 18 but for the checksum's.
+	const redo, nextXid, nextMulti, nextMember, recovered, timeline, checksum, checksumSince18 = 40, 64, 76, 80, 136, 144, 288, 292
+	order, file := binary.NativeEndian, c.buffer[:]
+	endsAt := func(end int) bool { return crc32.Checksum(file[:end], castagnoli) == order.Uint32(file[end:]) }
+	if !endsAt(checksum) && !endsAt(checksumSince18) {
+		return false
+	}
+	c.Checkpoint = bounds.Checkpoint{
+		Redo: wal.LSN(order.Uint64(file[redo:])), NextXid: uint32(order.Uint64(file[nextXid:])),
+		NextMultiXact: order.Uint32(file[nextMulti:]), NextMember: order.Uint32(file[nextMember:]),
+	}
+	c.recovered = wal.Position{Timeline: uint64(order.Uint32(file[timeline:])), LSN: wal.LSN(order.Uint64(file[recovered:]))}
+	return true
+}

@@ -1,0 +1,107 @@
+package damage
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/shard/bounds"
+	"github.com/sluicedb/sluice/internal/wal"
+)
+
+// LostSign begins the sign of damage that PostgreSQL would take for less data.
+const LostSign = "it has lost the rows in "
+
+func signOf(loss *bounds.Loss) string { return LostSign + loss.String() }
+
+// flushTime is how long a suspected read may wait for a flush, which may need that very page.
+const flushTime = 2 * time.Second
+
+// test applies the ledger to something. It runs under the lock.
+type test func() (*bounds.Loss, error)
+
+// JudgeRead takes what PostgreSQL is reading into its shared memory, before that read returns. It fails with a sign of damage.
+func (t *Tracker) JudgeRead(name string, offset int64, asked int, got []byte) error {
+	file, known := bounds.ParseFile(name)
+	for at := 0; known && offset%bounds.PageSize == 0 && at+bounds.PageSize <= asked; at += bounds.PageSize {
+		page, content := (int(offset)+at)/bounds.PageSize, got[min(at, len(got)):min(at+bounds.PageSize, len(got))]
+		if err := t.judge(func() (*bounds.Loss, error) { return t.ledger.JudgeRead(file, page, content, t.control.Redo), nil }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// JudgeLength takes a way to measure a file. It fails with a sign of damage, or with that one's error.
+func (t *Tracker) JudgeLength(name string, size func() (int64, error)) error {
+	file, known := bounds.ParseFile(name)
+	if !known || !file.HasLength() {
+		return nil
+	}
+	return t.judge(t.testLength(file, size))
+}
+
+func (t *Tracker) testLength(file bounds.File, size func() (int64, error)) test {
+	return func() (*bounds.Loss, error) {
+		bytes, err := size()
+		if err != nil {
+			return nil, err
+		}
+		t.ledger.LearnLength(file, int(bytes/bounds.PageSize))
+		return t.ledger.JudgeLength(file, int(bytes/bounds.PageSize)), nil
+	}
+}
+
+func (t *Tracker) judge(test test) error {
+	loss, err := t.confirm(test)
+	if loss != nil {
+		return errors.New(signOf(loss))
+	}
+	return err
+}
+
+// confirm returns a test's loss unless the rest of the WAL explains that, or cannot be read.
+func (t *Tracker) confirm(test test) (*bounds.Loss, error) {
+	loss, err := t.lookAhead(test, 0)
+	if loss == nil {
+		return nil, err
+	}
+	// Before 15.11, 16.7 and 17.3, a primary may truncate a file before it has flushed the record.
+	ctx, cancel := context.WithTimeout(context.Background(), flushTime)
+	defer cancel()
+	return t.lookAhead(test, t.server.Flush(ctx))
+}
+
+// lookAhead repeats a test, with more and more of the WAL that is not noted yet, until it passes. That WAL should reach flushed.
+func (t *Tracker) lookAhead(test test, flushed wal.LSN) (*bounds.Loss, error) {
+	t.lockCaughtUp()
+	defer t.mu.Unlock()
+	if t.ledger == nil {
+		return nil, nil
+	}
+	loss, err := test()
+	if loss == nil || t.findHistory() != nil || t.ledger == nil {
+		return nil, err
+	}
+	t.control.renew()
+	ahead := t.log.Scanner(t.scanner.At())
+	foresee := func(r *wal.Record) error {
+		t.ledger.Foresee(r, loss)
+		return nil
+	}
+	// The steps grow, so that the many suspicions of a long recovery do not each read its WAL.
+	var stop error
+	for size := wal.LSN(step); loss != nil && stop == nil; size *= 2 {
+		stop = ahead.Scan(ahead.At()+size, math.MaxUint64, foresee)
+		loss, err = test()
+	}
+	if loss == nil {
+		return nil, err
+	}
+	needed := max(flushed, loss.RestsOn, t.control.Redo, t.control.recovered.LSN, wal.LSN(t.replayed.Load()))
+	if isWhole := wal.IsFault(stop) && ahead.At() >= wal.EndBefore(needed); !isWhole {
+		return nil, nil
+	}
+	return loss, nil
+}

@@ -1,0 +1,310 @@
+// Package damage finds what PostgreSQL's checksums miss in one member's files: zeroed and outdated pages, and files that were cut.
+//
+// A Tracker follows the member's WAL into a bounds.Ledger, keeps that across restarts, and judges by it
+// what PostgreSQL reads and what lies on the disk. Files are named from the data directory.
+package damage
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/sluicedb/sluice/internal/shard/bounds"
+	"github.com/sluicedb/sluice/internal/shard/replicate"
+	"github.com/sluicedb/sluice/internal/wal"
+)
+
+// Server is one run of PostgreSQL. Only History and Condemn are called while a read of PostgreSQL's may have to wait for them.
+type Server interface {
+	// History returns that of the newest timeline that has any WAL.
+	History() (wal.History, error)
+	// Flush has a primary flush its WAL, and returns how far that is known to be flushed, also if it fails.
+	Flush(ctx context.Context) wal.LSN
+	// KeepWAL keeps the WAL from a position on.
+	KeepWAL(ctx context.Context, from wal.LSN) error
+	// Listed returns those of some files that belong to a logged and finished relation.
+	Listed(ctx context.Context, names ...string) ([]string, error)
+	// Condemn takes the member out of service, and returns the damage.
+	Condemn(sign string) error
+	// Give hands a new file over to PostgreSQL's user.
+	Give(name string) error
+}
+
+// Options describe a stopped server that is about to start.
+type Options struct {
+	bounds.Server
+	// Data is the data directory, which the Tracker closes.
+	Data *os.Root
+	// Copied says that a copy or a rewind has made the files, and Led that they were last a primary's.
+	Copied, Led bool
+	// SaveBytes is how much WAL may pass between two savings.
+	SaveBytes uint64
+}
+
+// Tracker lasts for one run of PostgreSQL. Its methods are safe for concurrent use.
+type Tracker struct {
+	options Options
+	server  Server
+	// consistent says that no file is ahead of replay any more.
+	consistent atomic.Bool
+	// replayed is a position that replay is known to have passed, and passed is the scanner's.
+	replayed, passed atomic.Uint64
+	journal          journal
+
+	mu      sync.Mutex
+	control control
+	files   replicate.Segments
+	log     wal.Log
+	// The ledger and its scanner are nil while nothing is tracked. They never take a record before PostgreSQL has applied it.
+	ledger  *bounds.Ledger
+	scanner *wal.Scanner
+	// horizon is that of bounds.Marks.
+	horizon wal.Position
+	// own says that the history's last timeline is this member's, and leads that no other will follow.
+	own, leads bool
+	// inherits says that a copy has yet to take its source's ledger.
+	inherits bool
+	// refusal is the damage that the next record has shown.
+	refusal error
+	// short has, for files that were once too short, how many pages they had.
+	short map[bounds.File]int
+}
+
+// step is how much WAL is read before others may have the lock.
+const step = 256 << 10
+
+// Open goes on from what was saved, if that still applies.
+func Open(server Server, options Options) (_ *Tracker, err error) {
+	t := &Tracker{options: options, server: server, inherits: options.Copied, short: map[bounds.File]int{}}
+	t.log = wal.Log{Version: options.Version, ReadAt: t.files.ReadAt}
+	defer func() {
+		if err != nil {
+			t.Close()
+		}
+	}()
+	if t.control.file, err = options.Data.Open(controlFile); err != nil {
+		return nil, err
+	}
+	if t.files.Dir, err = options.Data.Open("pg_wal"); err != nil {
+		return nil, err
+	}
+	if options.Copied { // and so its control file does not say yet where replay begins
+		return t, t.removeSaved()
+	}
+	if err := t.findHistory(); IsHardship(err) {
+		return nil, err
+	} else if err != nil {
+		return t, nil // recovery will say what is wrong
+	}
+	// Replay may soon remove the WAL before the redo point, and make files longer again.
+	t.control.renew()
+	if err := t.resume(); IsHardship(err) {
+		return nil, err
+	}
+	if err := t.reachRedo(); err != nil {
+		return nil, err
+	}
+	t.measure()
+	t.own = options.Led // its last records may never have been inspected
+	return t, nil
+}
+
+// Close returns once the Tracker writes no more.
+func (t *Tracker) Close() {
+	t.journal.close()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.files.Close()
+	_, _, _ = t.files.Dir.Close(), t.control.file.Close(), t.options.Data.Close()
+	t.ledger, t.scanner, t.files.Dir = nil, nil, nil
+}
+
+// IsHardship tells the errors that say nothing of the files.
+func IsHardship(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+}
+
+// begin takes on a ledger. It and the methods down to reachRedo need the lock.
+func (t *Tracker) begin(ledger *bounds.Ledger, at wal.LSN) {
+	t.ledger, t.scanner = ledger, t.log.Scanner(at)
+	t.passed.Store(uint64(at))
+}
+
+// findHistory takes the newest timeline, as recovery does.
+func (t *Tracker) findHistory() error {
+	if t.leads {
+		return nil
+	}
+	history, err := t.server.History()
+	if err == nil && history.Timeline != t.log.History.Timeline {
+		t.setHistory(history)
+	}
+	return err
+}
+
+func (t *Tracker) setHistory(history wal.History) {
+	if t.scanner != nil && !history.Contains(t.position()) {
+		t.ledger, t.scanner = nil, nil
+	}
+	t.files.Close()
+	t.log.History, t.files.History, t.own = history, history, false
+	t.checkHorizon()
+}
+
+// checkHorizon drops what rests on records of an earlier run that the history has left behind.
+func (t *Tracker) checkHorizon() {
+	if t.ledger != nil && !t.horizon.Empty() && !t.log.History.Contains(t.horizon) {
+		t.ledger.Abandon(t.log.History.ForkFrom(t.horizon))
+		t.horizon = wal.Position{}
+	}
+}
+
+func (t *Tracker) position() wal.Position {
+	history, at := &t.log.History, t.scanner.At()
+	return wal.Position{System: history.System, Timeline: history.TimelineAt(at - 1), LSN: at}
+}
+
+// scan notes the records that begin before until and end by limit. The log's end is a Fault.
+func (t *Tracker) scan(until, limit wal.LSN) error {
+	if t.scanner == nil || t.refusal != nil {
+		return t.refusal
+	}
+	err := t.scanner.Scan(until, limit, t.note)
+	t.passed.Store(uint64(t.scanner.At()))
+	return err
+}
+
+func (t *Tracker) note(r *wal.Record) error {
+	forks := t.log.History.Forks
+	isOwn := t.own && len(forks) > 0 && r.Start >= forks[len(forks)-1].At
+	if isOwn {
+		if loss := t.ledger.JudgeRecord(r); loss != nil {
+			t.refusal = t.server.Condemn(signOf(loss))
+			return t.refusal
+		}
+	}
+	t.ledger.Note(r, !isOwn || !t.leads)
+	return nil
+}
+
+// applied returns a position by which a record must end for PostgreSQL to have applied it. A primary
+// keeps a record's pages in its buffers until it has, so none of those is read before.
+func (t *Tracker) applied() wal.LSN {
+	if t.leads {
+		return math.MaxUint64
+	}
+	if !t.consistent.Load() {
+		return 0
+	}
+	if t.control.renew(); t.control.recovered.Timeline > t.log.History.Timeline {
+		_ = t.findHistory() // it is tried again
+	}
+	beforeCurrent := max(t.control.recovered.LSN, 1) - 1
+	return max(beforeCurrent, t.control.Redo, wal.LSN(t.replayed.Load()))
+}
+
+// reachRedo begins anew at the latest checkpoint, if the WAL that leads there cannot be had.
+func (t *Tracker) reachRedo() error {
+	redo := t.control.Redo
+	if t.files.Dir == nil || t.scanner != nil && t.scanner.At() >= wal.EndBefore(redo) {
+		return nil
+	}
+	err := t.findHistory()
+	if err == nil {
+		err = t.scan(redo, redo)
+	}
+	if err != nil && !wal.IsFault(err) {
+		return err
+	}
+	if err != nil {
+		slog.Warn("forgetting which pages have been written, since the WAL has a gap", "error", err)
+	}
+	if err != nil || t.scanner == nil {
+		t.begin(bounds.New(t.options.Server, redo), redo)
+	}
+	return nil
+}
+
+// lockCaughtUp notes all that PostgreSQL has applied, and lets others have the lock meanwhile.
+func (t *Tracker) lockCaughtUp() {
+	for t.mu.Lock(); t.scanner != nil; t.mu.Lock() {
+		until := t.scanner.At() + step
+		if t.scan(until, t.applied()) != nil || t.scanner == nil || t.scanner.At() < until {
+			return
+		}
+		t.mu.Unlock()
+	}
+}
+
+// Consistent tells the Tracker that PostgreSQL has reached a consistent state.
+func (t *Tracker) Consistent() { t.consistent.Store(true) }
+
+// Replayed takes a position that a consistent standby has replayed.
+func (t *Tracker) Replayed(end wal.LSN) {
+	t.Consistent()
+	for known := t.replayed.Load(); known < uint64(end) && !t.replayed.CompareAndSwap(known, uint64(end)); {
+		known = t.replayed.Load()
+	}
+}
+
+// CatchUp goes on to the newest timeline, the latest checkpoint and the last record that is applied.
+func (t *Tracker) CatchUp() error {
+	if !t.consistent.Load() {
+		return nil
+	}
+	t.lockCaughtUp()
+	t.control.renew()
+	var err error
+	if isBehind := t.scanner == nil || t.scanner.At() < wal.LSN(t.replayed.Load()); isBehind {
+		err = t.findHistory()
+	}
+	if err == nil && t.inherits && t.files.Dir != nil {
+		t.inherits = false
+		_ = t.resume() // it has said what it has lost
+	}
+	if err == nil {
+		err = t.reachRedo()
+	}
+	t.mu.Unlock()
+	t.lockCaughtUp()
+	t.mu.Unlock()
+	return err
+}
+
+// Lead takes the history of a member that has just been promoted.
+func (t *Tracker) Lead(history wal.History) {
+	t.mu.Lock()
+	t.setHistory(history)
+	t.own, t.leads = true, true
+	t.mu.Unlock()
+	t.Consistent()
+	_ = t.CatchUp() // Run tries again
+}
+
+// Inspect is replicate.Primary's. A Fault is for the caller's own reader to find.
+func (t *Tracker) Inspect(end, flushed wal.LSN) error {
+	if uint64(end) <= t.passed.Load() {
+		return nil
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if err := t.scan(end, flushed); !wal.IsFault(err) {
+		return err
+	}
+	return nil
+}
+
+// OpenAtCheckpoint returns transactions that had written and not ended at some point of the log between two positions.
+func (t *Tracker) OpenAtCheckpoint(from, to wal.LSN) wal.Xids {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.ledger == nil || t.ledger.Unfinished.Checkpoint < from || t.ledger.Unfinished.Checkpoint >= to {
+		return nil
+	}
+	return t.ledger.Unfinished.AtCheckpoint
+}
