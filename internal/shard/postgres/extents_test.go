@@ -70,6 +70,7 @@ func TestSilentLossesWhileStoppedAreDamage(t *testing.T) {
 
 func TestCutIsRememberedThroughACrashAfterReplay(t *testing.T) {
 	a := lonePrimary(t)
+	a.Guarded = false // or replay would not get so far
 	a.sql("CREATE TABLE t AS SELECT generate_series(1, 1000) v")
 	file := a.fileOf("t")
 	a.Stop(cleanStop)

@@ -159,7 +159,7 @@ func TestLostFilesAreDamage(t *testing.T) {
 
 func TestFileThatReplayMadeAnewIsDamage(t *testing.T) {
 	for _, stopped := range []bool{false, true} {
-		a, b := pair(t, options(t), options(t))
+		a, b := pair(t, options(t), unguarded(t))
 		a.sql("CREATE TABLE t AS SELECT generate_series(1, 1000) v; CREATE TABLE renewed (v int)")
 		a.sql("CHECKPOINT")
 		check(b.follow(a, 2))

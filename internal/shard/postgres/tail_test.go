@@ -30,7 +30,7 @@ func TestStandbyDiscardsWhatLiesBehindADamagedRecord(t *testing.T) {
 }
 
 func TestStandbyKeepsItsWALBeforeItStreams(t *testing.T) {
-	a, b := pair(t, options(t), options(t))
+	a, b := pair(t, options(t), unguarded(t))
 	p := b.running.Load()
 	must(p.log.await(b.ctx, func(state progress) bool { return state.readable }))
 	// The tracker stands still, as in a node that is stalled.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -17,10 +18,17 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/damage"
 )
 
+// unguarded options leave damage to the other checks, and let PostgreSQL read while its node is stalled.
+func unguarded(t *testing.T) Options {
+	o := options(t)
+	o.Guarded = false
+	return o
+}
+
 // tracked returns a primary whose buffers hold little and whose reads are not guarded, and its standby.
 func tracked(t *testing.T) (a, b *member) {
-	o := options(t)
-	o.SharedBuffers, o.MaxWALMB, o.Guarded = "1MB", 512, false
+	o := unguarded(t)
+	o.SharedBuffers, o.MaxWALMB = "1MB", 512
 	a, b = pair(t, o, options(t))
 	check(b.follow(a, 2))
 	return a, b
@@ -127,7 +135,7 @@ func TestLossesThatNoReadingPreceded(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			a, b := pair(t, options(t), options(t))
+			a, b := pair(t, options(t), unguarded(t))
 			check(b.follow(a, 2))
 			check(poll(b.ctx, func() (bool, error) { return b.sql("SELECT count(*) FROM pg_replication_slots") == "1", nil }))
 			check(b.tracker.Save())
@@ -165,6 +173,26 @@ func TestLossesThatNoReadingPreceded(t *testing.T) {
 	}
 }
 
+var seeds = flag.Uint64("seeds", 0, "is added to the seeds of the random writes")
+
+const everyKindOfRelation = `CREATE TABLE t (k serial PRIMARY KEY, v int, pad text); CREATE TABLE bare (v int); CREATE TABLE hot (v int) WITH (fillfactor = 50);
+	CREATE INDEX ON t USING gin ((ARRAY[v])); CREATE INDEX ON t USING gist (point(v, v)); CREATE INDEX ON t USING spgist (point(v, v));
+	CREATE INDEX ON t USING hash (v); CREATE INDEX ON t USING brin (v) WITH (pages_per_range = 1); CREATE UNLOGGED TABLE u (v int);
+	CREATE EXTENSION pg_prewarm; CREATE EXTENSION bloom; CREATE INDEX ON t USING bloom (v); INSERT INTO hot SELECT generate_series(1, 300)`
+
+var everyKindOfWrite = []string{
+	"INSERT INTO t (v) SELECT generate_series(1, 1000); INSERT INTO bare SELECT generate_series(1, 2000); INSERT INTO u TABLE bare",
+	"INSERT INTO t (v, pad) SELECT i, (SELECT string_agg(md5(j::text), '') FROM generate_series(i, i + 200) j) FROM generate_series(1, 10) i",
+	"INSERT INTO bare VALUES (1); INSERT INTO t (k, v) VALUES (-1, 0) ON CONFLICT (k) DO UPDATE SET v = t.v + 1",
+	"DELETE FROM t; DELETE FROM bare", "DELETE FROM t WHERE v > 300; DELETE FROM bare WHERE v < 1500", "UPDATE t SET v = v + 1 WHERE v < 500",
+	"UPDATE hot SET v = v + 1", "BEGIN; UPDATE hot SET v = 0; INSERT INTO bare SELECT generate_series(1, 1000); ROLLBACK",
+	"BEGIN; SELECT FROM t FOR KEY SHARE; SAVEPOINT s; SELECT FROM t FOR UPDATE; COMMIT",
+	"VACUUM t, bare, hot", "VACUUM (TRUNCATE off) t, bare", "VACUUM (FREEZE, ANALYZE) t, bare, hot", "VACUUM FULL bare, pg_class", "TRUNCATE bare",
+	"BEGIN; TRUNCATE bare; COPY bare FROM PROGRAM 'seq 3000' FREEZE; TRUNCATE bare; COPY bare FROM PROGRAM 'seq 900' FREEZE; COMMIT",
+	"REINDEX TABLE t", "REINDEX TABLE CONCURRENTLY t", "ALTER TABLE u SET LOGGED", "ALTER TABLE u SET UNLOGGED",
+	"DROP TABLE IF EXISTS made; CREATE TABLE made AS TABLE bare", "CHECKPOINT", "CHECKPOINT",
+}
+
 // Every record of every kind of relation is inspected and every page compared, through crashes and failovers.
 func TestNothingThatPostgresWritesContradictsTheWAL(t *testing.T) {
 	for seed, setting := range []string{"wal_compression=off", "wal_compression=pglz", "wal_consistency_checking=all"} {
@@ -176,25 +204,10 @@ func TestNothingThatPostgresWritesContradictsTheWAL(t *testing.T) {
 				return o
 			}
 			a, b := pair(t, small(), small())
-			a.sql(`CREATE TABLE t (k serial PRIMARY KEY, v int, pad text); CREATE TABLE bare (v int); CREATE TABLE hot (v int) WITH (fillfactor = 50);
-				CREATE INDEX ON t USING gin ((ARRAY[v])); CREATE INDEX ON t USING gist (point(v, v)); CREATE INDEX ON t USING spgist (point(v, v));
-				CREATE INDEX ON t USING hash (v); CREATE INDEX ON t USING brin (v) WITH (pages_per_range = 1); CREATE UNLOGGED TABLE u (v int);
-				INSERT INTO hot SELECT generate_series(1, 300)`)
-			steps := []string{
-				"INSERT INTO t (v) SELECT generate_series(1, 1000); INSERT INTO bare SELECT generate_series(1, 2000); INSERT INTO u TABLE bare",
-				"INSERT INTO t (v, pad) SELECT i, (SELECT string_agg(md5(j::text), '') FROM generate_series(i, i + 200) j) FROM generate_series(1, 10) i",
-				"INSERT INTO bare VALUES (1); INSERT INTO t (k, v) VALUES (-1, 0) ON CONFLICT (k) DO UPDATE SET v = t.v + 1",
-				"DELETE FROM t; DELETE FROM bare", "DELETE FROM t WHERE v > 300; DELETE FROM bare WHERE v < 1500", "UPDATE t SET v = v + 1 WHERE v < 500",
-				"UPDATE hot SET v = v + 1", "BEGIN; UPDATE hot SET v = 0; INSERT INTO bare SELECT generate_series(1, 1000); ROLLBACK",
-				"BEGIN; SELECT FROM t FOR KEY SHARE; SAVEPOINT s; SELECT FROM t FOR UPDATE; COMMIT",
-				"VACUUM t, bare, hot", "VACUUM (TRUNCATE off) t, bare", "VACUUM (FREEZE, ANALYZE) t, bare, hot", "VACUUM FULL bare, pg_class", "TRUNCATE bare",
-				"BEGIN; TRUNCATE bare; COPY bare FROM PROGRAM 'seq 3000' FREEZE; TRUNCATE bare; COPY bare FROM PROGRAM 'seq 900' FREEZE; COMMIT",
-				"REINDEX TABLE t", "REINDEX TABLE CONCURRENTLY t", "ALTER TABLE u SET LOGGED", "ALTER TABLE u SET UNLOGGED",
-				"DROP TABLE IF EXISTS made; CREATE TABLE made AS TABLE bare", "CHECKPOINT", "CHECKPOINT",
-			}
-			random, term := rand.New(rand.NewPCG(uint64(seed), 1)), uint64(2)
+			a.sql(everyKindOfRelation)
+			random, term := rand.New(rand.NewPCG(uint64(seed)+*seeds, 1)), uint64(2)
 			for step := range 240 {
-				a.sql(steps[random.IntN(len(steps))])
+				a.sql(everyKindOfWrite[random.IntN(len(everyKindOfWrite))])
 				if step%8 != 7 {
 					continue
 				}
@@ -203,7 +216,7 @@ func TestNothingThatPostgresWritesContradictsTheWAL(t *testing.T) {
 					b.sql("CHECKPOINT")
 				}
 				for _, m := range []*member{a, b} {
-					check(errors.Join(m.Vouch(m.ctx), m.Damage()))
+					m.readAll()
 				}
 				for _, m := range []*member{a, b} {
 					// Autovacuum may have one open. One that stays has had its commit overlooked.
@@ -222,7 +235,7 @@ func TestNothingThatPostgresWritesContradictsTheWAL(t *testing.T) {
 					a, b = b, a
 				}
 			}
-			if a.tracker.JudgeRead(strings.TrimPrefix(a.fileOf("hot"), dataDir+"/"), 0, pageSize, zeroPage[:]) == nil {
+			if !a.knows("hot") {
 				t.Error("nothing is known of the table, so this test no longer tests anything")
 			}
 		})

@@ -11,7 +11,7 @@ import (
 	"slices"
 
 	"github.com/sluicedb/sluice/internal/alarm"
-	"github.com/sluicedb/sluice/internal/shard/damage"
+	tracked "github.com/sluicedb/sluice/internal/shard/damage"
 )
 
 const pageSize = 8 << 10
@@ -31,7 +31,7 @@ func zeroPage(ctx context.Context, j *Injector) error {
 		return err
 	}
 	seen := func() map[string][]int {
-		pages := damage.SettledPages(data(n.Name))
+		pages := tracked.SettledPages(data(n.Name))
 		maps.DeleteFunc(pages, func(file string, _ []int) bool { return !listed(file) })
 		return pages
 	}

@@ -1,0 +1,177 @@
+package postgres
+
+import (
+	"errors"
+	"io/fs"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/sluicedb/sluice/internal/shard/bounds"
+)
+
+// These tests show that the bounds call no sound member damaged.
+
+// readAll has PostgreSQL read every page that it does not hold, and then has the scrub do so. It needs pg_prewarm.
+func (m *member) readAll() {
+	m.t.Helper()
+	conn := m.session()
+	defer conn.Close(m.ctx)
+	_, err := query(m.ctx, conn, `SELECT sum(pg_prewarm(oid, 'buffer', fork)) FROM (SELECT oid, fork FROM pg_class, unnest('{main,vm}'::text[]) fork
+		WHERE relpersistence = 'p' AND pg_relation_size(oid, fork) > 0 OFFSET 0) stored`)
+	if err != nil {
+		m.t.Fatalf("reading all pages gave %v, with the damage %v", err, m.Damage())
+	}
+	if err := errors.Join(m.Vouch(m.ctx), m.Damage()); err != nil {
+		m.t.Fatal(err)
+	}
+}
+
+func (m *member) knows(relation string) bool {
+	return m.tracker.JudgeRead(strings.TrimPrefix(m.fileOf(relation), dataDir+"/"), 0, pageSize, zeroPage[:]) != nil
+}
+
+// synced makes a checkpoint, and returns the files with bounds as that has left them.
+func (m *member) synced() map[string][]byte {
+	m.checkpoint()
+	files := map[string][]byte{}
+	check(fs.WalkDir(m.root.FS(), dataDir, func(name string, _ fs.DirEntry, _ error) error {
+		if bounds.Covers(strings.TrimPrefix(name, dataDir+"/")) {
+			files[name], _ = m.root.ReadFile(name) // it may just have been dropped
+		}
+		return nil
+	}))
+	return files
+}
+
+// losePower restarts a node. Each later write of a page, and change of a length, is kept, lost or torn. The latest bounds are kept.
+func (m *member) losePower(synced map[string][]byte, random *rand.Rand) *member {
+	check(m.tracker.Save())
+	m = m.restartNode()
+	check(fs.WalkDir(m.root.FS(), dataDir, func(name string, _ fs.DirEntry, err error) error {
+		if !bounds.Covers(strings.TrimPrefix(name, dataDir+"/")) {
+			return err
+		}
+		versions := [2][]byte{synced[name], must(m.root.ReadFile(name))}
+		left := make([]byte, len(versions[random.IntN(2)]))
+		for at := 0; at < len(left); at += pageSize / 2 {
+			if version := versions[random.IntN(2)]; at < len(version) {
+				copy(left[at:at+pageSize/2], version[at:])
+			}
+		}
+		return m.root.WriteFile(name, left, 0)
+	}))
+	return m
+}
+
+func TestLossOfPowerOnAllMembersRaisesNoAlarm(t *testing.T) {
+	for seed, setting := range []string{"wal_compression=off", "wal_compression=lz4"} {
+		t.Run(setting, func(t *testing.T) {
+			t.Parallel()
+			a, b := pair(t, smallOptions(t, setting), smallOptions(t, setting))
+			a.sql(everyKindOfRelation)
+			random := rand.New(rand.NewPCG(uint64(seed)+*seeds, 2))
+			work := func() {
+				for range 20 {
+					if step := everyKindOfWrite[random.IntN(len(everyKindOfWrite))]; step != "CHECKPOINT" {
+						a.sql(step)
+					}
+				}
+			}
+			for term := uint64(2); term < 6; term++ {
+				check(b.follow(a, term))
+				work()
+				onA := a.synced()
+				check(b.follow(a, term))
+				onB := b.synced()
+				work()
+				a.sql(flushLog)
+				check(b.follow(a, term))
+				a, b = a.losePower(onA, random), b.losePower(onB, random)
+				for _, m := range []*member{a, b} {
+					if _, err := m.Fence(m.ctx); err != nil {
+						t.Fatal(err)
+					}
+					if m.readAll(); !m.knows("hot") {
+						t.Fatal("the bounds are forgotten")
+					}
+				}
+				a.promote(term + 1)
+				check(a.AwaitImages(a.ctx))
+			}
+		})
+	}
+}
+
+func TestRewindTakesItsSourcesBounds(t *testing.T) {
+	a, b := pair(t, smallOptions(t), smallOptions(t))
+	a.sql("CREATE EXTENSION pg_prewarm; CREATE TABLE cold AS SELECT 1; CREATE TABLE t AS SELECT generate_series(1, 3000) v")
+	a.checkpoint()
+	check(b.follow(a, 2))
+	fork := b.fence()
+	a.sql("UPDATE t SET v = 0")
+	a.checkpoint()
+	check(a.tracker.Save())
+	b.promote(3)
+	// The new timeline passes all positions of the lost one.
+	b.sql("CREATE TABLE later AS SELECT generate_series(1, 100000)")
+	a.fence()
+	upstream, _ := a.admittedBy(b, 3)
+	check(a.Rewind(a.ctx, upstream, fork.LSN))
+	for range 2 {
+		if _, err := a.Fence(a.ctx); err != nil {
+			t.Fatal(err)
+		}
+		check(a.follow(b, 3))
+		a.readAll()
+		b.checkpoint()
+		check(a.follow(b, 3))
+		a.checkpoint()
+		a = a.restartNode()
+	}
+}
+
+// The page is zeroed before this member could have seen it, and its WAL is long gone.
+func TestRewoundMemberKnowsItsColdPages(t *testing.T) {
+	a, b := pair(t, smallOptions(t), smallOptions(t))
+	a.sql("CREATE TABLE cold AS SELECT generate_series(1, 3000)")
+	file := a.fileOf("cold")
+	a.checkpoint()
+	check(b.follow(a, 2))
+	fork := b.fence()
+	a.sql("CREATE TABLE lost ()")
+	b.promote(3)
+	a = a.restartNode()
+	a.overwrite(file, 3, zeroPage[:])
+	check(a.root.Remove(boundsFile))
+	a.fence()
+	upstream, _ := a.admittedBy(b, 3)
+	check(a.Rewind(a.ctx, upstream, fork.LSN))
+	a = a.restartNode()
+	if _, err := a.Fence(a.ctx); !errors.Is(err, ErrDamaged) && !errors.Is(a.Vouch(a.ctx), ErrDamaged) {
+		t.Errorf("the fence gave %v, and a whole pass found nothing", err)
+	}
+}
+
+func TestTornBoundsMeanUnknown(t *testing.T) {
+	for name, spoil := range map[string]func(saved []byte) []byte{
+		"empty":   func([]byte) []byte { return nil },
+		"cut":     func(saved []byte) []byte { return saved[:len(saved)-1] },
+		"zeroed":  func(saved []byte) []byte { return make([]byte, len(saved)) },
+		"flipped": func(saved []byte) []byte { saved[len(saved)/2] ^= 0x40; return saved },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a := primaryWith(t, smallOptions(t))
+			a.sql("CREATE EXTENSION pg_prewarm; CREATE TABLE t AS SELECT generate_series(1, 3000) v")
+			a.checkpoint()
+			check(a.tracker.Save())
+			a = a.restartNode()
+			check(a.write(boundsFile, string(spoil(must(a.root.ReadFile(boundsFile)))), false))
+			a.promote(3)
+			if a.readAll(); !a.knows("t") {
+				t.Error("the bounds have not been learned again")
+			}
+		})
+	}
+}

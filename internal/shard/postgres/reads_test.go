@@ -1,0 +1,217 @@
+package postgres
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/sluicedb/sluice/internal/shard/guard"
+)
+
+// These tests show that the bounds stop PostgreSQL's own reads. The scrub may find the same damage, but stops no statement here.
+
+func smallOptions(t *testing.T, settings ...string) Options {
+	o := options(t)
+	o.SharedBuffers, o.MaxWALMB, o.Settings = "1MB", 512, append(settings, "autovacuum=off")
+	return o
+}
+
+func primaryWith(t *testing.T, o Options) *member {
+	a := open(t, 0, o)
+	check(a.Init(a.ctx))
+	a.promote(2)
+	a.needGuard()
+	return a
+}
+
+func (m *member) needGuard() {
+	if state, reason := m.Guard(); state != GuardOn {
+		m.t.Skip("needs the page guard: ", reason)
+	}
+}
+
+// expectStopped takes the outcome of something that has to read a damaged file.
+func (m *member) expectStopped(file string, answer []string, err error) {
+	m.t.Helper()
+	if err == nil {
+		m.t.Fatalf("PostgreSQL has used %s, and answered %q", file, answer)
+	}
+	failure := m.latest.Load().guardFailure.Load()
+	if failure == nil || !errors.As(*failure, new(guard.Damage)) || !strings.Contains((*failure).Error(), strings.TrimPrefix(file, dataDir+"/")) {
+		m.t.Fatalf("the guard has not blamed %s: %v", file, err)
+	}
+}
+
+// putBackOnePage undoes the changes to the first page of a file that has any.
+func (m *member) putBackOnePage(file string, older []byte) {
+	now := must(m.root.ReadFile(file))
+	for page := range len(older) / pageSize {
+		if was := older[page*pageSize:][:pageSize]; !bytes.Equal(was, now[page*pageSize:][:pageSize]) {
+			m.overwrite(file, int64(page), was)
+			return
+		}
+	}
+	m.t.Fatalf("%s has not changed, so this test no longer tests anything", file)
+}
+
+// No checkpoint follows the change, and nobody asks for its WAL. So only the read itself can make the tracker take it.
+func TestOneLostWriteStopsTheNextRead(t *testing.T) {
+	const grow = "INSERT INTO t SELECT generate_series(1, 600)"
+	for name, c := range map[string]struct{ index, fork, prepare, change string }{
+		"a table":                  {change: "DELETE FROM t WHERE v = 5"},
+		"a table's flag":           {change: "VACUUM t", prepare: "SELECT count(*) FROM t"},
+		"a visibility map":         {fork: "vm", prepare: "VACUUM t", change: "DELETE FROM t WHERE v = 5"},
+		"a map's bit for frozen":   {fork: "vm", prepare: "VACUUM FREEZE t", change: "SELECT FROM t WHERE v = 5 FOR UPDATE"},
+		"a B-tree":                 {index: "btree (v)", change: grow},
+		"a hash index":             {index: "hash (v)", change: grow},
+		"a GIN index":              {index: "gin ((ARRAY[v])) WITH (fastupdate = off)", change: grow},
+		"a GiST index":             {index: "gist (point(v, v))", change: grow},
+		"an SP-GiST index":         {index: "spgist (point(v, v))", change: grow},
+		"a BRIN index":             {index: "brin (v)", change: "INSERT INTO t VALUES (-1)"},
+		"an index of an extension": {index: "bloom (v)", change: grow},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a := primaryWith(t, smallOptions(t, "wal_compression=lz4"))
+			a.sql("CREATE EXTENSION bloom; CREATE EXTENSION pg_prewarm; CREATE TABLE t (v int); INSERT INTO t SELECT generate_series(1, 3000)")
+			relation, fork, suffix := "t", "main", ""
+			if c.index != "" {
+				relation = "i"
+				a.sql("CREATE INDEX i ON t USING " + c.index)
+			} else if c.prepare != "" {
+				a.sql(c.prepare)
+			}
+			if c.fork != "" {
+				fork, suffix = c.fork, "_"+c.fork
+			}
+			a.checkpoint()
+			file := a.fileOf(relation) + suffix
+			older := must(a.root.ReadFile(file))
+			a.sql(c.change)
+			a.evict()
+			read := fmt.Sprintf("SELECT pg_prewarm('%s', 'buffer', '%s')", relation, fork)
+			if strings.HasPrefix(c.index, "spgist") { // whose first page has only hints
+				copy(older[:pageSize], must(a.root.ReadFile(file)))
+			}
+			a.putBackOnePage(file, older)
+			row, err := query(a.ctx, a.session(), read)
+			a.expectStopped(file, row, err)
+		})
+	}
+}
+
+// The tracker is asked again and again, so that its own pulse cannot have come first each time.
+func TestPrimaryKnowsAWriteAsSoonAsItIsFlushed(t *testing.T) {
+	a := primaryWith(t, smallOptions(t))
+	session := a.session()
+	for i := range 10 {
+		file := must(query(a.ctx, session, fmt.Sprintf("CREATE TABLE t%d AS SELECT 1; SELECT pg_relation_filepath('t%[1]d')", i)))[0]
+		if a.tracker.JudgeRead(file, 0, pageSize, zeroPage[:]) == nil {
+			t.Fatal("zeros passed for a page with a row")
+		}
+	}
+}
+
+// Replay would give the outdated page a new position, after which nothing could tell.
+func TestStandbyReplaysNothingOntoAnOutdatedPage(t *testing.T) {
+	a, b := pair(t, smallOptions(t), smallOptions(t))
+	b.needGuard()
+	const flood = "INSERT INTO flood SELECT repeat('x', 1000) FROM generate_series(1, 8000)"
+	a.sql("CREATE TABLE t AS SELECT generate_series(1, 100) v; CREATE TABLE flood (v text);" + flood)
+	check(b.follow(a, 2))
+	file := a.fileOf("t")
+	older := must(b.root.ReadFile(file))
+	a.sql("DELETE FROM t WHERE v = 1;" + flood)
+	check(b.follow(a, 2))
+	b.putBackOnePage(file, older)
+	a.sql("DELETE FROM t WHERE v = 2")
+	b.expectStopped(file, nil, b.follow(a, 2))
+}
+
+func TestClusterWithoutChecksumsIsGuarded(t *testing.T) {
+	for name, spoil := range map[string]func(m *member, file string, older []byte){
+		"zeros":            func(m *member, file string, _ []byte) { m.overwrite(file, 3, zeroPage[:]) },
+		"an outdated page": (*member).putBackOnePage,
+		"a cut":            func(m *member, file string, _ []byte) { m.cut(file, 3) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a := open(t, 0, smallOptions(t))
+			check(a.Init(a.ctx))
+			must(a.run(a.ctx, "pg_checksums", "--disable", inherited+dataDir))
+			a.promote(2)
+			a.needGuard()
+			a.sql("CREATE TABLE t AS SELECT generate_series(1, 3000) v")
+			a.checkpoint()
+			file := a.fileOf("t")
+			older := must(a.root.ReadFile(file))
+			a.sql("DELETE FROM t WHERE v = 5")
+			a.evict()
+			spoil(a, file, older)
+			row, err := query(a.ctx, a.session(), "SELECT count(*) FROM t")
+			a.expectStopped(file, row, err)
+		})
+	}
+}
+
+// Each file keeps its length and its first page, which are all that its measurement looks at.
+func TestLostEntriesOfALogStopTheNextRead(t *testing.T) {
+	// Each row is locked, and then updated in a subtransaction, which takes two multixacts of two members.
+	const update = `DO $$DECLARE place tid; BEGIN FOR place IN SELECT ctid FROM t WHERE v BETWEEN %d AND %d FOR KEY SHARE LOOP
+		BEGIN UPDATE t SET v = -v WHERE ctid = place; EXCEPTION WHEN others THEN RAISE; END; END LOOP; END$$`
+	for _, log := range []string{commitDir + "/0000", offsetsDir + "/0001", membersDir + "/0002"} {
+		for name, spoil := range map[string]func(m *member, file string, older []byte){
+			"nothing":          nil,
+			"a zeroed sector":  func(m *member, file string, _ []byte) { m.overwrite(file, 1, zeroPage[:512]) },
+			"an outdated page": (*member).putBackOnePage,
+		} {
+			t.Run(name+" in "+log, func(t *testing.T) {
+				t.Parallel()
+				o := smallOptions(t)
+				o.SharedBuffers = "16MB"
+				a, file := primaryWith(t, o), dataDir+"/"+log
+				a.sql("CREATE TABLE t AS SELECT generate_series(1, 36000) v")
+				a.sql(fmt.Sprintf(update, 1, 35990))
+				a.checkpoint()
+				older := must(a.root.ReadFile(file))
+				a.sql(fmt.Sprintf(update, 35991, 36000))
+				a.checkpoint()
+				if a = a.restartNode(); spoil != nil {
+					spoil(a, file, older)
+				}
+				var row []string
+				at, err := a.Fence(a.ctx)
+				if err == nil {
+					_, err = a.Promote(a.ctx, at, 3)
+				}
+				if err == nil {
+					row, err = query(a.ctx, a.session(), "SELECT count(*), max(v) FROM t")
+				}
+				if spoil == nil && (err != nil || strings.Join(row, ",") != "36000,-1") || spoil != nil && (err == nil || !a.Condemned()) {
+					t.Errorf("it answered %q, %v", row, err)
+				}
+			})
+		}
+	}
+}
+
+// A snapshot that was taken beside many subtransactions asks for each one's parent. Without that it takes it for an ended transaction.
+func TestLostParentsOfSubtransactionsStopTheNextRead(t *testing.T) {
+	o := smallOptions(t)
+	o.SharedBuffers = "16MB"
+	a, file := primaryWith(t, o), dataDir+"/pg_subtrans/0000"
+	a.sql("CREATE TABLE t (v int)")
+	writer, reader := a.session(), a.session()
+	must(query(a.ctx, writer, "BEGIN; DO $$BEGIN FOR i IN 1..100000 LOOP BEGIN INSERT INTO t VALUES (i); EXCEPTION WHEN others THEN RAISE; END; END LOOP; END$$"))
+	a.sql("SELECT txid_current()")
+	must(query(a.ctx, reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT"))
+	must(query(a.ctx, writer, "COMMIT"))
+	if count := must(query(a.ctx, reader, "SELECT count(*) FROM t"))[0]; count != "0" {
+		t.Fatalf("the snapshot shows %s rows", count)
+	}
+	a.overwrite(file, 3, zeroPage[:])
+	row, err := query(a.ctx, reader, "SELECT count(*) FROM t")
+	a.expectStopped(file, row, err)
+}
