@@ -220,3 +220,61 @@ func TestWriterThatReadsDuringARefreshRestarts(t *testing.T) {
 	s.do("ROLLBACK; REFRESH MATERIALIZED VIEW @t_report")
 	order("")
 }
+
+// A lock that is spelled out lasts, so lockers wait for its transaction and cannot restart it.
+func TestLockInAccessShareModeKeepsLockersWaiting(t *testing.T) {
+	s := setUp(t, withTurns).withSale().withOther()
+	buyer := s.another(1)
+	for _, begin := range bothLevels {
+		s.do("BEGIN; LOCK @t_sales; DELETE FROM @t_other; COMMIT")
+		buyer.do(begin + "LOCK @t_sales IN ACCESS SHARE MODE;" + readSale)
+		counted := start(func() { s.want("BEGIN; LOCK @t_sales; SELECT count(*) FROM @t_other", "1", "") })
+		s.another(0).awaitBlocked()
+		buyer.do("INSERT INTO @t_other VALUES (@1); COMMIT")
+		counted()
+		s.do("COMMIT")
+	}
+}
+
+// These reach their shards without the relation that PostgreSQL would lock, or never run the step that would.
+func TestRewrittenStatementsKeepTheirLocks(t *testing.T) {
+	s := setUp(t, withTurns).withSale().withOther().withRelations()
+	buyer := s.another(1)
+	s.do("CREATE VIEW @t_total AS SELECT count(*) FROM @t_sales")
+	// meets runs steps, and reports whether one has had to wait for a lock or was restarted.
+	meets := func(by *session, steps ...string) bool {
+		for _, step := range steps {
+			if _, code := by.send(step); code != "" {
+				return code == "55P03" || code == "40001"
+			}
+		}
+		return false
+	}
+	const brief, order = "SET LOCAL lock_timeout = '200ms';", "INSERT INTO @t_other VALUES (@1); COMMIT"
+	for _, begin := range bothLevels {
+		for _, read := range []string{"TABLE @t_total", "SELECT FROM @t_total, @t_plain", "SELECT FROM @t, @t_total"} {
+			buyer.do(read)
+			s.do(begin + "CREATE OR REPLACE VIEW @t_total AS SELECT count(*) FROM @t_sales; SELECT FROM @t_other")
+			if !meets(buyer, begin+brief+read, order) {
+				t.Errorf("%s %s has passed the view's lock", begin, read)
+			}
+			buyer.send("ROLLBACK")
+			s.do("ROLLBACK")
+		}
+		for _, write := range []string{
+			"INSERT INTO @t_sales SELECT id FROM @t_plain",
+			"UPDATE @t_sales SET open = false WHERE id IN (SELECT n FROM @t WHERE n < 0)",
+			"UPDATE @t_sales SET id = id + 1 WHERE open IS NULL",
+			"DELETE FROM @t_sales WHERE id = ANY ('{}'::int[])",
+			"DELETE FROM @t_sales WHERE id = (SELECT min(id) FROM @t_plain)",
+			"SELECT FROM @t_sales WHERE open IS NULL ORDER BY id LIMIT 1 FOR UPDATE",
+		} {
+			buyer.do(begin + write)
+			if !meets(s, begin+brief+"LOCK @t_sales IN EXCLUSIVE MODE; COMMIT") && !meets(buyer, order) {
+				t.Errorf("%s a lock has passed %s", begin, write)
+			}
+			buyer.send("ROLLBACK")
+			s.send("ROLLBACK")
+		}
+	}
+}

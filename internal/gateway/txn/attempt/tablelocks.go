@@ -107,7 +107,9 @@ func (a *Attempt) noteReads(c *Call, at timestamp.Timestamp) {
 	for i := range c.request.Statements {
 		s := &c.request.Statements[i]
 		for _, use := range s.Access.Uses {
-			if use.Mode == shardwire.AccessShare && !s.Blind() && !s.Pins() {
+			// FOR UPDATE may begin with a step that lists its rows, and end there if it finds none.
+			lists := use.Mode == shardwire.RowShare && !use.Unsure && !s.Changes()
+			if (use.Mode == shardwire.AccessShare || lists) && !s.Blind() && !s.Pins() {
 				a.addLock(use.Table, use.Mode, at)
 			}
 		}
