@@ -66,6 +66,20 @@ func (r *Record) Prepares() bool {
 	return r.Manager == TransactionManager && r.Info&transactionOperation == prepare
 }
 
+// EachPrepared visits a transaction and its subtransactions, given the data of the record that Prepares it, or its state file.
+func EachPrepared(state []byte, visit func(xid uint32)) {
+	const xidAt, childrenAt, nameSizeAt, headerSize = 8, 28, 54, 72
+	if len(state) < headerSize {
+		return
+	}
+	visit(order.Uint32(state[xidAt:]))
+	w := Words(state[headerSize:])
+	w.Skip(aligned(int(order.Uint16(state[nameSizeAt:]))) / 4)
+	for count := order.Uint32(state[childrenAt:]); count > 0 && len(w) > 0; count-- {
+		visit(w.Next())
+	}
+}
+
 // Commits reports whether a record commits a transaction, prepared or not.
 func (r *Record) Commits() bool {
 	const commit, commitPrepared = 0x00, 0x30

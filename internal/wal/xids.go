@@ -13,7 +13,9 @@ func (x Xids) Add(xid uint32) { x[xid/64] |= 1 << (xid % 64) }
 
 // Remove undoes Add.
 func (x Xids) Remove(xid uint32) {
-	if x[xid/64] &^= 1 << (xid % 64); x[xid/64] == 0 {
+	if rest := x[xid/64] &^ (1 << (xid % 64)); rest != 0 {
+		x[xid/64] = rest
+	} else {
 		delete(x, xid/64)
 	}
 }

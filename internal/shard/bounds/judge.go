@@ -17,6 +17,11 @@ type Loss struct {
 
 func (l *Loss) String() string { return fmt.Sprintf("page %d of %s, which %s", l.Page, l.File, l.how) }
 
+func (l *Loss) is(b *wal.Block) bool {
+	file, page := FileOf(b.Relation, b.Number)
+	return l != nil && l.File == file && l.Page == page
+}
+
 // Checkpoint is the latest that PostgreSQL has finished, or on a standby its latest restartpoint.
 type Checkpoint struct {
 	Redo                               wal.LSN
@@ -46,6 +51,8 @@ func (l *Ledger) JudgeRead(f File, page int, content []byte, redo wal.LSN) *Loss
 func (l *Ledger) judgeData(f File, page int, content Page) *Loss {
 	known := l.tables[relationOf(f)].bound(f.Block(page))
 	switch {
+	case known != 0 && l.lacksHalf(content):
+		return &Loss{File: f, Page: page, how: "ends in zeros"}
 	case known.allows(content) || !content.IsReadable(f.Block(page), l.HasChecksums):
 		return nil
 	case content.isNew():
@@ -53,6 +60,9 @@ func (l *Ledger) judgeData(f File, page int, content Page) *Loss {
 	}
 	return &Loss{File: f, Page: page, how: fmt.Sprintf("is from %s and was changed at %s", content.Position(), known.position())}
 }
+
+// lacksHalf stands in for a checksum where there is none, for the one loss of a sector that PostgreSQL would then accept.
+func (l *Ledger) lacksHalf(content Page) bool { return !l.HasChecksums && content.pointsIntoZeros() }
 
 // judgeMap looks for a bit that a record has cleared. Zeros are always right there, and PostgreSQL takes an unreadable page for those.
 func (l *Ledger) judgeMap(f File, page int, content Page) *Loss {
@@ -136,7 +146,7 @@ func (l *Ledger) Learn(f File, page int, content Page, c Checkpoint) {
 	isSettled := content.HasPosition() && content.Position() <= c.Redo && t.cut < c.Redo
 	switch known := t.bound(block); {
 	case !known.isSettled(c.Redo):
-		if content.Position() >= known.position() {
+		if content.Position() >= known.position() && !l.lacksHalf(content) {
 			l.set(t, block, uint64(known|seen))
 		}
 	case isSettled && (known == 0 || known&grades == written):

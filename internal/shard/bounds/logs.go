@@ -1,6 +1,7 @@
 package bounds
 
 import (
+	"maps"
 	"math/bits"
 
 	"github.com/sluicedb/sluice/internal/wal"
@@ -24,9 +25,13 @@ type inFlight struct {
 	ending wal.Xids
 	// creating has the multixact of each transaction's last record, where that made one.
 	creating map[uint32]multiXact
+	// building has, by transaction, how far the pages reach that it logs before it writes them.
+	building map[uint32]map[File]int
 }
 
-func newInFlight() inFlight { return inFlight{wal.Xids{}, map[uint32]multiXact{}} }
+func newInFlight() inFlight {
+	return inFlight{wal.Xids{}, map[uint32]multiXact{}, map[uint32]map[File]int{}}
+}
 
 type multiXact struct{ id, offset, members uint32 }
 
@@ -84,11 +89,9 @@ func (l *Ledger) noteEntries(r *wal.Record, replayed bool) {
 
 // land forgets the transactions that have ended.
 func (f *inFlight) land(running wal.Running) {
-	for xid := range f.creating {
-		if int32(xid-running.Oldest) < 0 {
-			delete(f.creating, xid)
-		}
-	}
+	hasEnded := func(xid uint32) bool { return int32(xid-running.Oldest) < 0 } // it ran at the list before
+	maps.DeleteFunc(f.creating, func(xid uint32, _ multiXact) bool { return hasEnded(xid) })
+	maps.DeleteFunc(f.building, func(xid uint32, _ map[File]int) bool { return hasEnded(xid) })
 	if running.Overflowed {
 		f.ending.RemoveBefore(running.Oldest)
 		return

@@ -93,14 +93,29 @@ func (p Page) checksum(block int) uint16 {
 
 // holdsRows reports whether a readable page is a table's, and has a line pointer that only vacuum can free.
 func (p Page) holdsRows() bool {
-	const size, normal, infoAt, heapOnly = 4, 1, 18, 0x8000
-	if isBigEndian := order.Uint16([]byte{1, 0}) != 1; isBigEndian || p.field(specialAt) != PageSize {
-		return false
-	}
-	for at := headerSize; at+size <= p.field(lowerAt); at += size {
-		pointer := order.Uint32(p[at:])
-		state, info := pointer>>15&3, int(pointer&0x7fff)+infoAt
-		if state > normal || state == normal && info+2 <= PageSize && p.field(info)&heapOnly == 0 {
+	const infoAt, heapOnly = 18, 0x8000
+	return p.field(specialAt) == PageSize && p.hasPointer(func(state, offset int) bool {
+		return state > normalPointer || state == normalPointer && offset+infoAt+2 <= PageSize && p.field(offset+infoAt)&heapOnly == 0
+	})
+}
+
+// pointsIntoZeros reports whether a page's second half is zeros, and yet should hold a row or an index's entry. Each of those has a header.
+func (p Page) pointsIntoZeros() bool {
+	const half = PageSize / 2
+	return bytes.Equal(p[half:], zeroPage[half:]) && p.hasPointer(func(state, offset int) bool {
+		return state == normalPointer && offset >= half && offset < PageSize
+	})
+}
+
+// normalPointer is the state of a line pointer that has contents.
+const normalPointer = 1
+
+// hasPointer finds none on a big-endian machine, where their bits lie otherwise.
+func (p Page) hasPointer(wanted func(state, offset int) bool) bool {
+	const size = 4
+	isLittleEndian := order.Uint16([]byte{1, 0}) == 1
+	for at := headerSize; isLittleEndian && at+size <= min(p.field(lowerAt), PageSize); at += size {
+		if pointer := int(order.Uint32(p[at:])); wanted(pointer>>15&3, pointer&0x7fff) {
 			return true
 		}
 	}

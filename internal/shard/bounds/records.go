@@ -133,17 +133,48 @@ func (l *Ledger) Note(r *wal.Record, replayed bool) {
 			t, block := l.table(key), int(b.Number)
 			after := l.after(r, b, t.bound(block))
 			l.set(t, block, uint64(after))
-			if wasInFile := after&grades == exact || after&grades == reusable; wasInFile {
-				l.lengthen(t, block+1)
-			}
+			l.noteLength(r, t, block+1, gradeOf(r, b), replayed)
 		}
 	}
+	l.noteBuilt(r)
 	// A database's copy has unused pages that no record unlinks.
 	if r.Manager == wal.BTreeManager && r.Info == reusesPage && len(r.Data) >= 16 {
 		key, ok := keyOf(wal.RelationAt(r.Data))
 		if t, block := l.tables[key], int(order.Uint32(r.Data[12:])); ok && t.bound(block) != 0 {
 			l.set(t, block, uint64(boundAt(t.bound(block).position(), written)))
 		}
+	}
+}
+
+func (l *Ledger) noteLength(r *wal.Record, t *table, pages int, grade bound, replayed bool) {
+	switch {
+	case grade == 0 || pages > t.reach:
+	case grade == exact || grade == reusable || replayed:
+		l.lengthen(t, pages)
+	case r.Xid != 0 && pages > t.length:
+		if l.building[r.Xid] == nil {
+			l.building[r.Xid] = map[File]int{}
+		}
+		l.building[r.Xid][t.file] = max(l.building[r.Xid][t.file], pages)
+	}
+}
+
+// noteBuilt takes the end of a transaction. Unless that has failed, it has written all the pages that it has logged.
+func (l *Ledger) noteBuilt(r *wal.Record) {
+	built := func(xid uint32) {
+		for key, pages := range l.building[xid] {
+			if t := l.tables[key]; t != nil && !r.Aborts() {
+				l.lengthen(t, min(pages, t.reach))
+			}
+		}
+		delete(l.building, xid)
+	}
+	switch {
+	case len(l.building) == 0:
+	case r.Prepares():
+		wal.EachPrepared(r.Data, built)
+	case r.Commits() || r.Aborts():
+		r.Ending(l.Version).EachXid(built)
 	}
 }
 
@@ -196,9 +227,9 @@ func (l *Ledger) noteRemovals(r *wal.Record) {
 	l.noteZeroing(r)
 }
 
-// Foresee takes a record that is still to be noted, since a page has failed its bound. After a crash the files
+// Foresee takes a record that is still to be noted, at a start or since a page has failed its bound. After a crash the files
 // may be ahead of replay, and replay is always a little ahead of the Ledger. So it drops what the record may have undone already,
-// what replay has yet to do again, and the bound of the suspected page if the record replaces that.
+// what replay has yet to do again, and the bound of the suspected page if there is one and the record replaces it.
 func (l *Ledger) Foresee(r *wal.Record, suspected *Loss) {
 	l.noteRemovals(r)
 	l.foreseeEntries(r)
@@ -209,7 +240,7 @@ func (l *Ledger) Foresee(r *wal.Record, suspected *Loss) {
 		if !ok || b.Fork != 0 || t == nil {
 			continue
 		}
-		if file, page := FileOf(b.Relation, b.Number); (b.Restored || b.Anew) && file == suspected.File && page == suspected.Page {
+		if (b.Restored || b.Anew) && suspected.is(b) {
 			l.set(t, block, 0)
 		} else if isHeap2(r, heapVisible) {
 			l.set(t, block, uint64(t.bound(block)&^(hidden|thawed)))

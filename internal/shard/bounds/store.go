@@ -272,7 +272,11 @@ func (d *decoder) word() uint32 { return uint32(d.next(math.MaxUint32)) }
 func (d *decoder) position() wal.LSN { return wal.LSN(d.next(math.MaxUint64)) }
 
 func (d *decoder) file() File {
-	return File{kind(d.next(uint64(parentLog))), d.word(), d.word(), d.word()}
+	f := File{kind(d.next(uint64(parentLog))), d.word(), d.word(), d.word()}
+	if isKey := f == relationOf(f) || f.kind.isLog() && f == (File{kind: f.kind, segment: f.segment}); !isKey {
+		d.fail()
+	}
+	return f
 }
 
 func (d *decoder) xids() wal.Xids {

@@ -14,14 +14,21 @@ type Unfinished struct {
 	Checkpoint        wal.LSN
 }
 
-func (u *Unfinished) note(r *wal.Record, version int) {
+// Add takes one that has written.
+func (u *Unfinished) Add(xid uint32) {
 	if u.Now == nil {
 		u.Now = wal.Xids{}
 	}
+	u.Now.Add(xid)
+}
+
+func (u *Unfinished) note(r *wal.Record, version int) {
 	if r.Xid != 0 {
-		u.Now.Add(r.Xid)
+		u.Add(r.Xid)
 	}
-	if r.Commits() || r.Aborts() {
+	if r.Prepares() { // whose subtransactions may have written before the stretch
+		wal.EachPrepared(r.Data, u.Add)
+	} else if r.Commits() || r.Aborts() {
 		r.Ending(version).EachXid(u.Now.Remove)
 	} else if running, ok := r.Running(); ok { // a crash ends transactions without a record
 		u.Now.RemoveBefore(running.Oldest)

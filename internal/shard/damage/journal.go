@@ -219,28 +219,28 @@ func (t *Tracker) resume() error {
 	return err
 }
 
+// load prefers an earlier release's notes, since that release may have copied another member's journal and never kept it up.
 func (t *Tracker) load() (*bounds.Ledger, bounds.Marks, error) {
-	for _, name := range []string{JournalFile, SourceFile} {
-		file, err := t.options.Data.Open(name)
-		if errors.Is(err, fs.ErrNotExist) {
-			continue
-		} else if err != nil {
-			return nil, bounds.Marks{}, err
-		}
-		ledger, marks, size, err := bounds.Load(t.options.Server, file)
-		if err == nil && name == SourceFile {
-			ledger.Inherit()
-		} else if err == nil {
-			t.journal.holds, t.journal.size = ledger, size
-		}
-		return ledger, marks, errors.Join(err, file.Close())
-	}
 	var notes bounds.Notes
-	sealed, err := t.options.Data.ReadFile(notesFile)
-	if err == nil && !Unseal(sealed, &notes) {
-		err = bounds.ErrNoLedger
+	if sealed, err := t.options.Data.ReadFile(notesFile); IsHardship(err) || Unseal(sealed, &notes) {
+		return notes.Ledger(t.options.Server), bounds.Marks{Noted: notes.At}, err
 	}
-	return notes.Ledger(t.options.Server), bounds.Marks{Noted: notes.At}, err
+	file, err := t.options.Data.Open(JournalFile)
+	inherits := errors.Is(err, fs.ErrNotExist)
+	if inherits {
+		file, err = t.options.Data.Open(SourceFile)
+	}
+	if err != nil {
+		return nil, bounds.Marks{}, err
+	}
+	defer file.Close()
+	ledger, marks, size, err := bounds.Load(t.options.Server, file)
+	if err == nil && inherits {
+		ledger.Inherit()
+	} else if err == nil {
+		t.journal.holds, t.journal.size = ledger, size
+	}
+	return ledger, marks, err
 }
 
 // Unseal decodes a gob that follows its checksum, and reports whether it is whole.

@@ -18,10 +18,14 @@ func signOf(loss *bounds.Loss) string { return LostSign + loss.String() }
 // flushTime is how long a suspected read may wait for a flush, which may need that very page.
 const flushTime = 2 * time.Second
 
+// readSteps is how much WAL a standby's read waits for. Only after a recovery is there more, and older bounds hold too.
+const readSteps = 64 << 20 / step
+
 // test applies the ledger to something. It runs under the lock.
 type test func() (*bounds.Loss, error)
 
-// JudgeRead takes what PostgreSQL is reading into its shared memory, before that read returns. It fails with a sign of damage.
+// JudgeRead takes what PostgreSQL is reading into its shared memory, before that read returns. It fails with a sign
+// of damage, or with an error that IsHardship, after which it may be asked again.
 func (t *Tracker) JudgeRead(name string, offset int64, asked int, got []byte) error {
 	file, known := bounds.ParseFile(name)
 	for at := 0; known && offset%bounds.PageSize == 0 && at+bounds.PageSize <= asked; at += bounds.PageSize {
@@ -33,7 +37,7 @@ func (t *Tracker) JudgeRead(name string, offset int64, asked int, got []byte) er
 	return nil
 }
 
-// JudgeLength takes a way to measure a file. It fails with a sign of damage, or with that one's error.
+// JudgeLength takes a way to measure a file. It fails as JudgeRead does, or with that one's error.
 func (t *Tracker) JudgeLength(name string, size func() (int64, error)) error {
 	file, known := bounds.ParseFile(name)
 	if !known || !file.HasLength() {
@@ -73,16 +77,29 @@ func (t *Tracker) confirm(test test) (*bounds.Loss, error) {
 	return t.lookAhead(test, t.server.Flush(ctx))
 }
 
+// foreseeAll takes the WAL that a stopped server will replay, so that no read has to wait for that. It needs the lock.
+func (t *Tracker) foreseeAll() {
+	_ = t.log.Scanner(t.scanner.At()).Scan(math.MaxUint64, math.MaxUint64, func(r *wal.Record) error {
+		t.ledger.Foresee(r, nil)
+		return nil
+	})
+}
+
 // lookAhead repeats a test, with more and more of the WAL that is not noted yet, until it passes. That WAL should reach flushed.
 func (t *Tracker) lookAhead(test test, flushed wal.LSN) (*bounds.Loss, error) {
-	t.lockCaughtUp()
+	t.lockAfter(readSteps)
 	defer t.mu.Unlock()
-	if t.ledger == nil {
-		return nil, nil
+	if t.ledger == nil || t.hardship != nil {
+		return nil, t.hardship
 	}
 	loss, err := test()
-	if loss == nil || t.findHistory() != nil || t.ledger == nil {
+	if loss == nil {
 		return nil, err
+	}
+	if err := t.findHistory(); IsHardship(err) {
+		return nil, err
+	} else if err != nil || t.ledger == nil {
+		return nil, nil
 	}
 	t.control.renew()
 	ahead := t.log.Scanner(t.scanner.At())
@@ -90,7 +107,7 @@ func (t *Tracker) lookAhead(test test, flushed wal.LSN) (*bounds.Loss, error) {
 		t.ledger.Foresee(r, loss)
 		return nil
 	}
-	// The steps grow, so that the many suspicions of a long recovery do not each read its WAL.
+	// The explanation is mostly in the next record.
 	var stop error
 	for size := wal.LSN(step); loss != nil && stop == nil; size *= 2 {
 		stop = ahead.Scan(ahead.At()+size, math.MaxUint64, foresee)
@@ -98,6 +115,9 @@ func (t *Tracker) lookAhead(test test, flushed wal.LSN) (*bounds.Loss, error) {
 	}
 	if loss == nil {
 		return nil, err
+	}
+	if IsHardship(stop) {
+		return nil, stop
 	}
 	needed := max(flushed, loss.RestsOn, t.control.Redo, t.control.recovered.LSN, wal.LSN(t.replayed.Load()))
 	if isWhole := wal.IsFault(stop) && ahead.At() >= wal.EndBefore(needed); !isWhole {

@@ -7,6 +7,7 @@ package damage
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"log/slog"
 	"math"
 	"os"
@@ -42,6 +43,8 @@ type Options struct {
 	Data *os.Root
 	// Copied says that a copy or a rewind has made the files, and Led that they were last a primary's.
 	Copied, Led bool
+	// Guarded says that its reads will be judged.
+	Guarded bool
 	// SaveBytes is how much WAL may pass between two savings.
 	SaveBytes uint64
 }
@@ -71,6 +74,8 @@ type Tracker struct {
 	inherits bool
 	// refusal is the damage that the next record has shown.
 	refusal error
+	// hardship is what has kept the last scan from the WAL, if anything has.
+	hardship error
 	// short has, for files that were once too short, how many pages they had.
 	short map[bounds.File]int
 }
@@ -109,6 +114,9 @@ func Open(server Server, options Options) (_ *Tracker, err error) {
 	if err := t.reachRedo(); err != nil {
 		return nil, err
 	}
+	if options.Guarded {
+		t.foreseeAll()
+	}
 	t.measure()
 	t.own = options.Led // its last records may never have been inspected
 	return t, nil
@@ -129,7 +137,7 @@ func IsHardship(err error) bool {
 	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }
 
-// begin takes on a ledger. It and the methods down to reachRedo need the lock.
+// begin takes on a ledger. It and the methods down to notePrepared need the lock.
 func (t *Tracker) begin(ledger *bounds.Ledger, at wal.LSN) {
 	t.ledger, t.scanner = ledger, t.log.Scanner(at)
 	t.passed.Store(uint64(at))
@@ -176,6 +184,9 @@ func (t *Tracker) scan(until, limit wal.LSN) error {
 	}
 	err := t.scanner.Scan(until, limit, t.note)
 	t.passed.Store(uint64(t.scanner.At()))
+	if t.hardship = nil; err != nil && !wal.IsFault(err) && IsHardship(err) {
+		t.hardship = err
+	}
 	return err
 }
 
@@ -226,13 +237,27 @@ func (t *Tracker) reachRedo() error {
 	}
 	if err != nil || t.scanner == nil {
 		t.begin(bounds.New(t.options.Server, redo), redo)
+		t.notePrepared()
 	}
 	return nil
 }
 
+// notePrepared takes the only transactions that can have written before a ledger began, and yet commit after this member's promotion.
+func (t *Tracker) notePrepared() {
+	states, _ := fs.Glob(t.options.Data.FS(), "pg_twophase/*")
+	for _, name := range states {
+		state, _ := t.options.Data.ReadFile(name) // it may just have ended
+		wal.EachPrepared(state, t.ledger.Unfinished.Add)
+	}
+}
+
 // lockCaughtUp notes all that PostgreSQL has applied, and lets others have the lock meanwhile.
-func (t *Tracker) lockCaughtUp() {
-	for t.mu.Lock(); t.scanner != nil; t.mu.Lock() {
+func (t *Tracker) lockCaughtUp() { t.lockAfter(math.MaxInt) }
+
+// lockAfter does the same, but a standby's Tracker takes only so many steps.
+func (t *Tracker) lockAfter(steps int) {
+	for t.mu.Lock(); t.scanner != nil && (steps > 0 || t.leads); t.mu.Lock() {
+		steps--
 		until := t.scanner.At() + step
 		if t.scan(until, t.applied()) != nil || t.scanner == nil || t.scanner.At() < until {
 			return
@@ -278,6 +303,7 @@ func (t *Tracker) CatchUp() error {
 
 // Lead takes the history of a member that has just been promoted.
 func (t *Tracker) Lead(history wal.History) {
+	_ = t.CatchUp() // so that no read has to wait for a long replay's records
 	t.mu.Lock()
 	t.setHistory(history)
 	t.own, t.leads = true, true

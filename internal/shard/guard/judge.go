@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -64,7 +65,7 @@ func (g *Guard) judgeRead(f *file, offset, size int64) error {
 			return err
 		}
 		if err := g.config.Bounds.JudgeRead(f.name, offset, asked, got); err != nil {
-			return Damage(err.Error())
+			return asDamage(err)
 		}
 	}
 	return nil
@@ -84,11 +85,19 @@ func (g *Guard) judgeLength(f *file, name string) (reply, error) {
 	case failure != nil:
 		err = failure
 	case err != nil:
-		err = Damage(err.Error())
+		err = asDamage(err)
 	case length.value >= segmentSize: // PostgreSQL would take a missing file for the relation's end, and ask nothing
 		_, err = g.judgeLength(f, nextSegment(name))
 	}
 	return length, err
+}
+
+// asDamage takes an error of the Bounds. One of a system call says only that they could not judge.
+func asDamage(err error) error {
+	if errors.As(err, new(unix.Errno)) {
+		return err
+	}
+	return Damage(err.Error())
 }
 
 func nextSegment(name string) string {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/sluicedb/sluice/internal/shard/bounds"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // These tests show that the bounds call no sound member damaged.
@@ -65,10 +66,11 @@ func (m *member) losePower(synced map[string][]byte, random *rand.Rand) *member 
 }
 
 func TestLossOfPowerOnAllMembersRaisesNoAlarm(t *testing.T) {
-	for seed, setting := range []string{"wal_compression=off", "wal_compression=lz4"} {
+	for seed, setting := range []string{"wal_compression=off", compression(t)} {
 		t.Run(setting, func(t *testing.T) {
 			t.Parallel()
 			a, b := pair(t, smallOptions(t, setting), smallOptions(t, setting))
+			a.needGuard()
 			a.sql(everyKindOfRelation)
 			random := rand.New(rand.NewPCG(uint64(seed)+*seeds, 2))
 			work := func() {
@@ -173,5 +175,34 @@ func TestTornBoundsMeanUnknown(t *testing.T) {
 				t.Error("the bounds have not been learned again")
 			}
 		})
+	}
+}
+
+// A standby's control file names the record that it is replaying, which may then read its page as the one before has left it.
+func TestRecordThatIsBeingReplayedGivesNoBound(t *testing.T) {
+	a, b := pair(t, smallOptions(t), smallOptions(t))
+	a.sql("CREATE TABLE t AS SELECT 1 v")
+	a.checkpoint()
+	file := a.fileOf("t")
+	before, session := must(a.root.ReadFile(file)), a.session()
+	check(b.follow(a, 2))
+	b.fence()
+	// The standby gets the insert as its last record, and writes that page.
+	must(query(a.ctx, session, "BEGIN; INSERT INTO t VALUES (2)"))
+	a.sql("CHECKPOINT")
+	end := bounds.Page(must(a.root.ReadFile(file))).Position()
+	b.Stop(cleanStop)
+	for _, at := range []wal.LSN{end - wal.PageSize*2, end} {
+		check(b.write(segmentFile(2, at), string(must(a.root.ReadFile(segmentFile(2, at)))), false))
+	}
+	b.cutWAL(2, end)
+	check(b.recover(b.ctx))
+	b.Stop(cleanStop)
+	if recovered := must(must(b.readControl(b.ctx)).recovered()); recovered.LSN != end {
+		t.Fatalf("the control file has %v and not %v, so this test no longer tests anything", recovered, end)
+	}
+	b.tracker.Consistent()
+	if err := b.tracker.JudgeRead(strings.TrimPrefix(file, dataDir+"/"), 0, pageSize, before); err != nil {
+		t.Error(err)
 	}
 }

@@ -59,13 +59,14 @@ func TestCommitLogThatIsAheadOnlyForUnlistedSubtransactions(t *testing.T) {
 	const many = "DO $$BEGIN FOR i IN 1..140000 LOOP BEGIN INSERT INTO t VALUES (i); EXCEPTION WHEN others THEN RAISE; END; END LOOP; END$$"
 	for name, c := range map[string]struct {
 		beforeCheckpoint, after, last string
-		cut                           bool
+		cut, upgraded                 bool
 	}{
-		"a sound log":                {many, "", "COMMIT", false},
-		"they never commit":          {many, "", "", false},
-		"begun before a checkpoint":  {many, "", "COMMIT", true},
-		"begun before the last list": {"", many, "COMMIT", true},
-		"prepared":                   {many + "; PREPARE TRANSACTION 'p'", "", "COMMIT PREPARED 'p'", true},
+		"a sound log":                               {many, "", "COMMIT", false, false},
+		"they never commit":                         {many, "", "", false, false},
+		"begun before a checkpoint":                 {many, "", "COMMIT", true, false},
+		"begun before the last list":                {"", many, "COMMIT", true, false},
+		"prepared":                                  {many + "; PREPARE TRANSACTION 'p'", "", "COMMIT PREPARED 'p'", true, false},
+		"prepared under a release that read no WAL": {many + "; PREPARE TRANSACTION 'p'", "", "COMMIT PREPARED 'p'", true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -83,7 +84,14 @@ func TestCommitLogThatIsAheadOnlyForUnlistedSubtransactions(t *testing.T) {
 			for range 3 {
 				a.sql("SELECT pg_logical_emit_message(true, '', ''), pg_switch_wal()")
 			}
-			a.checkpoint()
+			if a.checkpoint(); c.upgraded {
+				a = a.restartNode()
+				check(a.root.RemoveAll(boundsFile))
+				a.promote(3)
+				session = a.session()
+				a.checkpoint()
+			}
+			term := a.log.Load().term
 			const commitLog = dataDir + "/" + commitDir + "/0000"
 			control, parents := must(a.root.ReadFile(controlFile)), must(a.root.ReadFile(commitLog))[:pageSize]
 			if c.after != "" {
@@ -102,7 +110,7 @@ func TestCommitLogThatIsAheadOnlyForUnlistedSubtransactions(t *testing.T) {
 			}
 			a.overwrite(commitLog, 0, parents)
 			if a = a.restartNode(); c.cut || c.last == "" {
-				a.cutWAL(2, end)
+				a.cutWAL(term, end)
 			}
 			if _, err := a.Fence(a.ctx); errors.Is(err, ErrDamaged) != c.cut || err != nil && !strings.Contains(err.Error(), "before the commit") {
 				t.Errorf("the fence gave %v", err)

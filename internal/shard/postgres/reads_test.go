@@ -2,12 +2,17 @@ package postgres
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/sluicedb/sluice/internal/shard/bounds"
 	"github.com/sluicedb/sluice/internal/shard/guard"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // These tests show that the bounds stop PostgreSQL's own reads. The scrub may find the same damage, but stops no statement here.
@@ -16,6 +21,14 @@ func smallOptions(t *testing.T, settings ...string) Options {
 	o := options(t)
 	o.SharedBuffers, o.MaxWALMB, o.Settings = "1MB", 512, append(settings, "autovacuum=off")
 	return o
+}
+
+// compression is the one that the manual suggests, if PostgreSQL was built with it.
+func compression(t *testing.T) string {
+	if bytes.Contains(must(os.ReadFile(filepath.Join(options(t).Install.Bin, "postgres"))), []byte("LZ4_compress")) {
+		return "wal_compression=lz4"
+	}
+	return "wal_compression=pglz"
 }
 
 func primaryWith(t *testing.T, o Options) *member {
@@ -74,7 +87,7 @@ func TestOneLostWriteStopsTheNextRead(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			a := primaryWith(t, smallOptions(t, "wal_compression=lz4"))
+			a := primaryWith(t, smallOptions(t, compression(t)))
 			a.sql("CREATE EXTENSION bloom; CREATE EXTENSION pg_prewarm; CREATE TABLE t (v int); INSERT INTO t SELECT generate_series(1, 3000)")
 			relation, fork, suffix := "t", "main", ""
 			if c.index != "" {
@@ -114,6 +127,16 @@ func TestPrimaryKnowsAWriteAsSoonAsItIsFlushed(t *testing.T) {
 	}
 }
 
+// Its pages were logged before they were written, and nobody has measured it since the commit.
+func TestNewIndexMustKeepItsLength(t *testing.T) {
+	a := primaryWith(t, smallOptions(t))
+	file := a.sql("CREATE TABLE t AS SELECT generate_series(1, 1000) v; CREATE INDEX i ON t (v); SELECT pg_relation_filepath('i')")
+	size := must(a.root.Stat(dataDir + "/" + file)).Size()
+	if a.tracker.JudgeLength(file, func() (int64, error) { return size - pageSize, nil }) == nil {
+		t.Error("it may lose its last page")
+	}
+}
+
 // Replay would give the outdated page a new position, after which nothing could tell.
 func TestStandbyReplaysNothingOntoAnOutdatedPage(t *testing.T) {
 	a, b := pair(t, smallOptions(t), smallOptions(t))
@@ -134,7 +157,10 @@ func TestClusterWithoutChecksumsIsGuarded(t *testing.T) {
 	for name, spoil := range map[string]func(m *member, file string, older []byte){
 		"zeros":            func(m *member, file string, _ []byte) { m.overwrite(file, 3, zeroPage[:]) },
 		"an outdated page": (*member).putBackOnePage,
-		"a cut":            func(m *member, file string, _ []byte) { m.cut(file, 3) },
+		"a zeroed sector": func(m *member, file string, older []byte) {
+			m.overwrite(file, 3, append(older[3*pageSize:][:pageSize/2], zeroPage[pageSize/2:]...))
+		},
+		"a cut": func(m *member, file string, _ []byte) { m.cut(file, 3) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -214,4 +240,54 @@ func TestLostParentsOfSubtransactionsStopTheNextRead(t *testing.T) {
 	a.overwrite(file, 3, zeroPage[:])
 	row, err := query(a.ctx, reader, "SELECT count(*) FROM t")
 	a.expectStopped(file, row, err)
+}
+
+// The types are those that release 0.3.0 stored.
+func TestNotesOfTheLastReleaseStillCount(t *testing.T) {
+	type sight struct {
+		Written uint64
+		Newest  wal.LSN
+		Witness int
+	}
+	type chunkWrites struct {
+		Settled               sight
+		Filled, Fresh, Linked uint64
+		Changed               *[64]wal.LSN
+		Exact                 uint64
+	}
+	type relationWrites struct{ Chunks []chunkWrites }
+	var notes struct {
+		Writes struct {
+			Relations  map[wal.Relation]*relationWrites
+			Redo       wal.LSN
+			Unfinished struct{ Now, AtCheckpoint map[uint32]uint64 }
+		}
+		At wal.Position
+	}
+	for name, spoil := range map[string]func(m *member, file string, older []byte){
+		"nothing":          func(*member, string, []byte) {},
+		"zeros":            func(m *member, file string, _ []byte) { m.overwrite(file, 3, zeroPage[:]) },
+		"an outdated page": (*member).putBackOnePage,
+	} {
+		a := primaryWith(t, smallOptions(t))
+		a.sql("CREATE TABLE t AS SELECT generate_series(1, 3000) v")
+		a.checkpoint()
+		file := a.fileOf("t")
+		older, deleted := must(a.root.ReadFile(file)), must(wal.ParseLSN(a.sql("SELECT pg_current_wal_insert_lsn()")))
+		a.sql("DELETE FROM t WHERE v = 1")
+		a.checkpoint()
+		parsed, _ := bounds.ParseFile(strings.TrimPrefix(file, dataDir+"/"))
+		chunk := chunkWrites{Settled: sight{Written: 1<<14 - 1}, Changed: &[64]wal.LSN{deleted + 1}, Exact: 1}
+		notes.Writes.Relations, notes.Writes.Redo = map[wal.Relation]*relationWrites{parsed.Relation(): {[]chunkWrites{chunk}}}, must(a.redo())
+		notes.At = wal.Position{System: a.tracker.system, Timeline: 2, LSN: notes.Writes.Redo}
+		check(a.tracker.Save())
+		check(a.saveSealed(a.running.Load(), dataDir+"/sluice_writes", notes))
+		a = a.restartNode()
+		check(a.root.Remove(boundsFile))
+		spoil(a, file, older)
+		_, err := a.Fence(a.ctx)
+		if err = cmp.Or(err, a.Vouch(a.ctx)); (name == "nothing") != (err == nil) || err != nil && !errors.Is(err, ErrDamaged) {
+			t.Errorf("%s gave %v", name, err)
+		}
+	}
 }

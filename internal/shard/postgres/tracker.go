@@ -38,10 +38,11 @@ func (s *Server) newTracker(c control) (*tracker, error) {
 	if err != nil {
 		return nil, err
 	}
+	guard, _ := s.Guard()
 	logsHints, replaysThem := s.Replicated || c.hasChecksums(), s.Install.Version > 15 || s.Install.Minor >= 2
 	t.Tracker, err = damage.Open(t, damage.Options{
 		Server: bounds.Server{Version: s.Install.Version, HasChecksums: c.hasChecksums(), DatesVisible: logsHints && replaysThem},
-		Data:   data, Copied: s.exists(labelFile), Led: s.led,
+		Data:   data, Copied: s.exists(labelFile), Led: s.led, Guarded: guard == GuardOn,
 		SaveBytes: uint64(s.maxWALMB()) << 20 / 8,
 	})
 	if err != nil {

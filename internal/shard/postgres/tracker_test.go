@@ -231,7 +231,7 @@ func TestNothingThatPostgresWritesContradictsTheWAL(t *testing.T) {
 					a.fence()
 					term++
 					b.promote(term)
-					check(b.AwaitImages(b.ctx))
+					check(errors.Join(b.Reserve(b.ctx, a.index, term), b.AwaitImages(b.ctx)))
 					a, b = b, a
 				}
 			}
@@ -278,5 +278,23 @@ func TestReadBehindAFilesEndIsDamageOnlyWhereAPageWasLogged(t *testing.T) {
 	_, err := query(a.ctx, a.session(), "SET enable_seqscan = off; SET enable_bitmapscan = off; SELECT ctid FROM t WHERE v = 4000")
 	if e, _ := errors.AsType[*pgconn.PgError](err); e == nil || !a.ShowsCut(a.ctx, e.File, e.Message) || a.Damage() == nil {
 		t.Errorf("%v gave the damage %v", err, a.Damage())
+	}
+}
+
+// The measurements excuse a file that has shrunk if the WAL that could say why is gone. The bounds have taken that WAL.
+func TestCutIsFoundAfterItsWALIsGone(t *testing.T) {
+	a := lonePrimary(t)
+	a.sql("CREATE TABLE t WITH (autovacuum_enabled = off) AS SELECT generate_series(1, 5000) v")
+	a.checkpoint()
+	since := must(a.redo())
+	a.extents.mu.Lock()
+	a.cut(a.fileOf("t"), 2)
+	check(poll(a.ctx, func() (bool, error) {
+		a.sql("SELECT pg_logical_emit_message(true, '', ''), pg_switch_wal(); CHECKPOINT")
+		return !a.exists(segmentFile(2, since)), nil
+	}))
+	a.extents.mu.Unlock()
+	if err := a.CheckUp(a.ctx); !errors.Is(err, ErrDamaged) {
+		t.Errorf("the checkup gave %v", err)
 	}
 }
