@@ -102,7 +102,7 @@ var plantedBugs = []plantedBug{{
 	"--shards 2 --replicas 1 --faults swap-addresses --count 4 --bulk-mb 0", []history.Check{history.LostWrite},
 }, {
 	"a zeroed page is no damage",
-	"internal/shard/postgres/pages.go", "if at == 0 && s.Written", "if at == 1 && s.Written",
+	"internal/shard/bounds/bound.go", "case grade == 0:", "case grade == 0 || p.isNew():",
 	"--shards 1 --faults damage-page --count 8 --duration 5m --bulk-mb 0", []history.Check{history.Recovery},
 }, {
 	"a read that draws is taken for a row lock",
