@@ -58,22 +58,21 @@ var directions = []direction{
 	}},
 	{"an update moves its snapshot to such a commit, and is cancelled inside a savepoint", []int{0, 1, 2}, func(s *stage) {
 		s.pipeline(0, messengerGateway, s.do(update, account(1)), s.do(update, account(2)))
-		s.delay(readerGateway, 1, 250)
-		reader := oneByOne(attempt.RepeatableRead,
-			s.do(read, account(0)), s.do(insert, s.newRow(tickets, 1)), s.do(update, account(2)), s.do(read, account(1)))
-		reader.trips[2].guarded = true
+		s.delayAnswers(readerGateway, 0, 250)
+		reader := oneByOne(attempt.RepeatableRead, s.do(read, account(0)), s.do(update, account(2)), s.do(read, account(1)))
+		reader.trips[1].guarded = true
 		s.begin(5, readerGateway, reader)
 		s.run(50, successorGateway, attempt.RepeatableRead, s.do(update, account(0)), s.do(update, account(1)))
 		s.at(400, func() { s.cancel(readerGateway) })
 	}},
 	{"before any election, an update moves its snapshot, and is cancelled during its round", []int{0, 1, 2}, func(s *stage) {
-		s.delay(readerGateway, 1, 8)
-		reader := oneByOne(attempt.RepeatableRead,
-			s.do(read, account(0)), s.do(insert, s.newRow(tickets, 1)), s.do(update, account(2)), s.do(read, account(2)), s.do(read, account(1)))
-		reader.trips[2].guarded = true
+		s.delayAnswers(readerGateway, 0, 8)
+		reader := oneByOne(attempt.RepeatableRead, s.do(read, account(0)), s.do(update, account(2)), s.do(read, account(2)), s.do(read, account(1)))
+		reader.trips[1].guarded = true
 		s.begin(0, readerGateway, reader)
 		s.run(1, successorGateway, attempt.RepeatableRead, s.do(update, account(2)), s.do(update, account(1)))
-		s.delayRounds(7, 13)
+		s.delayRounds(7, 3000)
+		s.election = 4000
 		s.at(11, func() { s.cancel(readerGateway) })
 	}},
 	{"before any election, an insert fails while a lock ahead of it is awaited", []int{0, 1}, func(s *stage) {
@@ -103,6 +102,7 @@ func queueForNoRow(s *stage) {
 type stage struct {
 	*world
 	cast []*gateway
+	election int
 }
 
 func (s *stage) at(ms int, f func()) { s.after(&s.outside, time.Duration(ms)*time.Millisecond, f) }
@@ -110,6 +110,10 @@ func (s *stage) at(ms int, f func()) { s.after(&s.outside, time.Duration(ms)*tim
 // delay holds back what a gateway sends to a shard.
 func (s *stage) delay(gateway, shard, ms int) {
 	s.cast[gateway].links[shard].far.due = s.now + time.Duration(ms)*time.Millisecond
+}
+
+func (s *stage) delayAnswers(gateway, shard, ms int) {
+	s.cast[gateway].links[shard].near.due = s.now + time.Duration(ms)*time.Millisecond
 }
 
 // delayRounds holds back the standbys' answers to shard 0's first primary.
@@ -157,7 +161,7 @@ func (d direction) setUp(w *world) {
 		w.load(shard, func(key int) bool { return slices.Contains(d.accounts, key) })
 	}
 	w.runOut()
-	s := &stage{w, []*gateway{w.newGateway(), w.newGateway(), w.newGateway()}}
+	s := &stage{w, []*gateway{w.newGateway(), w.newGateway(), w.newGateway()}, 20}
 	for _, linked := range []int{readerGateway, messengerGateway} {
 		s.run(0, linked, attempt.ReadCommitted, s.do(read, account(0)), s.do(read, account(1)))
 	}
@@ -165,9 +169,9 @@ func (d direction) setUp(w *world) {
 	old := w.primaries[0]
 	s.delay(messengerGateway, 1, 200)
 	w.primaries[1].callsDue = w.now + 300*time.Millisecond // or the successor would have the home abort what it finds prepared
-	s.at(20, func() { w.depose(old, overslept, int(old.replicated), 0) })
-	s.at(8000, old.die)
 	d.direct(s)
+	s.at(s.election, func() { w.depose(old, overslept, int(old.replicated), 0) })
+	s.at(8000, old.die)
 }
 
 func TestDirectedSchedulesKeepEveryPromise(t *testing.T) {

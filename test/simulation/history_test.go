@@ -9,6 +9,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/gateway/shards"
 	"github.com/sluicedb/sluice/internal/gateway/txn/attempt"
+	"github.com/sluicedb/sluice/internal/shard/commit"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/txid"
@@ -212,7 +213,8 @@ func (w *world) noteEnded(t *try, err error) {
 // noteBlocked excuses the one cycle that is left to a timeout. No probe follows a wait for a
 // commit, which the holder of a lock may be in while a statement of several steps holds that commit back.
 func (b *branch) noteBlocked(holder *branch) {
-	if b.Request.Flags.Has(shardwire.Holding) && holder.Request.Then < shardwire.Settle && b.now-b.requested > stall/2 {
+	committing := slices.ContainsFunc(b.core.Ledger.Pending(), func(e *commit.Entry) bool { return e.Attempt == holder.Request.Attempt })
+	if b.Request.Flags.Has(shardwire.Holding) && !committing && b.now-b.requested > stall/2 {
 		b.counts[heldInCycle]++
 	}
 }
