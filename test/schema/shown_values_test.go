@@ -1,8 +1,10 @@
 package schema_test
 
 import (
+	"fmt"
 	"regexp"
 	"strconv"
+	"syscall"
 	"testing"
 
 	"github.com/sluicedb/sluice/test/testcluster"
@@ -65,4 +67,22 @@ func (s session) wantOrderAfter(t *testing.T, shown string) {
 	if again := s.Int("SELECT nextval('orders_id_seq')"); again <= value {
 		t.Errorf("%d came after %d", again, value)
 	}
+}
+
+// To a deposed primary, standbys whose new primary has restarted the sequence look just like these.
+func TestOnlyAConfirmedPrimaryCallsASequenceExhausted(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Replicas: 3, Gateways: 1})
+	s := session{c.Session(t, 0)}
+	s.RunEach("CREATE SEQUENCE few MAXVALUE 2", "CREATE TABLE t (k int, id int DEFAULT nextval('few'))",
+		"SELECT create_distributed_table('t', 'k')", "SELECT setval('few', 2)")
+	insert, primary := fmt.Sprintf("INSERT INTO t (k) VALUES (%d)", s.keyOn(1)), c.Primary(t, 0)
+	s.Fails("2200H", insert)
+	s.Run("SET sluice.retry_timeout = '1ms'")
+	for _, name := range []string{"shard-0-a", "shard-0-b", "shard-0-c"} {
+		if name != primary.Name {
+			testcluster.Check(t, c.Signal(name, syscall.SIGSTOP))
+			defer func() { testcluster.Check(t, c.Signal(name, syscall.SIGCONT)) }()
+		}
+	}
+	s.Fails("40001", insert)
 }
