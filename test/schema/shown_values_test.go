@@ -50,6 +50,30 @@ func TestAValueThatHasLeftEarlySurvivesAFailover(t *testing.T) {
 	s.wantOrderAfter(t, string(result.Values()[0]))
 }
 
+func TestAValueOfASequenceThatIsNewerThanTheSnapshotSurvivesAFailover(t *testing.T) {
+	c, s := startOrders(t)
+	drawer, primary := c.Session(t, 0), c.Primary(t, 0)
+	drawer.RunEach("BEGIN", "SELECT count(*) FROM orders", "DELETE FROM orders")
+	s.Run("CREATE SEQUENCE newer")
+	shown := drawer.Int("SELECT nextval('newer')")
+	testcluster.Check(t, c.Kill(primary.Name))
+	if again := s.Int("SELECT nextval('newer')"); again <= shown {
+		t.Errorf("%d came after %d", again, shown)
+	}
+}
+
+func TestADrawDoesNotWaitForASequenceThatOnlyAnEarlierTransactionUsed(t *testing.T) {
+	c, s := startOrders(t)
+	dropper := c.Session(t, 0)
+	for range 5 { // a backend forgets its earlier draws once a second
+		s.RunEach("CREATE SEQUENCE earlier", "BEGIN", "SELECT nextval('earlier')", "COMMIT")
+		dropper.RunEach("BEGIN", "DROP SEQUENCE earlier")
+		s.RunEach("BEGIN", "SELECT nextval('orders_id_seq')")
+		dropper.Run("COMMIT")
+		s.RunEach("SELECT nextval('orders_id_seq')", "COMMIT")
+	}
+}
+
 func startOrders(t *testing.T) (*testcluster.Cluster, session) {
 	c := testcluster.Start(t, testcluster.Options{Shards: 1, Replicas: 3, Gateways: 1})
 	s := session{c.Session(t, 0)}

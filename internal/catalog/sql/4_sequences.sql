@@ -117,9 +117,17 @@ BEGIN
 END $$;
 
 -- The position of the last WAL record, from the page of each sequence from which this transaction has drawn. The node asks under the client's role.
--- pg_identify_object also knows a sequence that is newer than the snapshot.
-CREATE FUNCTION sluice.drawn_pages() RETURNS SETOF bytea LANGUAGE plpgsql :PRIVILEGED AS $$
+-- Its locks tell which, but listing those holds up every backend. Statistics are quicker, if the snapshot shows all sequences and they are few.
+CREATE FUNCTION sluice.drawn_pages(sees_all boolean) RETURNS SETOF bytea LANGUAGE plpgsql :PRIVILEGED SET lock_timeout = '1ms' AS $$
 BEGIN
+  IF sees_all AND current_setting('track_counts') = 'on' AND pg_relation_size('pg_sequence') <= 64 * 1024 THEN
+    BEGIN
+      RETURN QUERY SELECT substr(sluice.raw_page(seqrelid::regclass::text, 0), 1, 8) FROM pg_sequence WHERE pg_stat_get_xact_blocks_fetched(seqrelid) > 0;
+      RETURN;
+    EXCEPTION WHEN lock_not_available OR undefined_table OR invalid_schema_name THEN
+      NULL; -- DDL has one that only an earlier transaction drew from.
+    END;
+  END IF;
   RETURN QUERY SELECT substr(sluice.raw_page(relation::regclass::text, 0), 1, 8) FROM pg_lock_status()
     WHERE CASE WHEN pid = pg_backend_pid() AND locktype = 'relation' AND mode = 'RowExclusiveLock'
       THEN (pg_identify_object('pg_class'::regclass, relation, 0)).type = 'sequence' END;

@@ -11,6 +11,8 @@ type draws struct {
 	upTo wal.LSN
 	// unlocated says that it may have drawn more since.
 	unlocated bool
+	// askAgain says that the schema changed while PostgreSQL was being asked.
+	askAgain bool
 }
 
 // noteDraws comes before a Job with statements. One that leads straight to the commit leaves it to that to save its values.
@@ -25,10 +27,19 @@ func (c *Core) noteDraws(b *Branch, job *Job) {
 	job.WantsDrawn = d.unlocated && !commitFollows
 }
 
-// ran follows each Job.
-func (d *draws) ran(job *Job, result *Result) {
-	d.upTo = max(d.upTo, result.Drawn)
-	if f := result.Failure; f == nil && job.WantsDrawn || f != nil && f.Kind == shardwire.Failed {
-		d.unlocated = false
+func (c *Core) lacksSequences(b *Branch) bool {
+	return b.txn.base != nil && c.Ledger.SchemaChangedAfter(b.txn.base.At)
+}
+
+// ranDraws follows each Job.
+func (c *Core) ranDraws(b *Branch) {
+	d, f := &b.txn.draws, b.Result.Failure
+	d.upTo = max(d.upTo, b.Result.Drawn)
+	switch {
+	case f == nil && b.Job.WantsDrawn:
+		d.askAgain = c.lacksSequences(b) && !b.Job.LacksSequences
+		d.unlocated = d.askAgain
+	case f != nil && f.Kind == shardwire.Failed:
+		d.unlocated, d.askAgain = false, false
 	}
 }

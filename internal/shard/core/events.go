@@ -201,9 +201,11 @@ type Job struct {
 	WantsTableLocks, WantsLocks, WantsXid, WantsLSN bool
 	// Draws asks for Result.Drawn at each Produced and after an error that is Failed. WantsDrawn asks for it after success too.
 	Draws, WantsDrawn bool
-	End               End
-	At                timestamp.Timestamp
-	GID               *commit.GID
+	// LacksSequences says that some may be newer than the transaction's snapshot.
+	LacksSequences bool
+	End            End
+	At             timestamp.Timestamp
+	GID            *commit.GID
 	// Unflushed says that a Commit need not wait for the local disk.
 	Unflushed bool
 	// ChangesSchema says that a commit needs Result.Schema, and that no statement may stay prepared.

@@ -27,7 +27,9 @@ const (
 	selectXid    = "SELECT pg_catalog.pg_current_xact_id_if_assigned()"
 	selectNewXid = "SELECT pg_catalog.pg_current_xact_id()"
 
-	selectDrawn       = "SELECT sluice.drawn_pages()"
+	selectDrawn        = "SELECT sluice.drawn_pages(true)"
+	selectDrawnByLocks = "SELECT sluice.drawn_pages(false)"
+
 	selectFlushed     = "SELECT pg_catalog.pg_current_wal_flush_lsn()"
 	selectLogged      = "SELECT pg_catalog.pg_current_wal_insert_lsn()"
 	selectMarkLogged  = selectLogged + ", pg_catalog.pg_current_snapshot()"
@@ -259,7 +261,7 @@ func (p *pipeline) queueEnd() {
 		p.own(givesKeys, selectKeys)
 	}
 	if job.WantsDrawn && !job.ChangesSchema { // DDL would take the read of a sequence's page for a draw
-		p.own(givesDrawn, selectDrawn)
+		p.own(givesDrawn, pick(job.LacksSequences, selectDrawnByLocks, selectDrawn))
 	}
 	if job.WantsXid {
 		p.own(givesXid, pick(job.End == core.Prepare, selectNewXid, selectXid))
