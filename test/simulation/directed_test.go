@@ -89,6 +89,21 @@ var directions = []direction{
 		s.run(5, readerGateway, attempt.RepeatableRead, s.do(read, account(1)), lock(), s.do(read, account(1)))
 		s.run(50, successorGateway, attempt.RepeatableRead, lock(), s.do(update, account(1)))
 	}},
+	{"before any election, a backend dies with a row's lock", []int{0, 1}, func(s *stage) {
+		s.delayAnswers(readerGateway, 0, 15)
+		s.run(0, readerGateway, attempt.RepeatableRead, s.do(update, account(0)), s.do(update, account(1)))
+		s.at(3, func() { s.primaries[0].killBackend(func(*branch) bool { return true }) })
+		s.run(4, successorGateway, attempt.RepeatableRead, s.do(update, wholeTable(accounts)))
+	}},
+	{"before any election, a branch imports its snapshot ahead of a parent row's decision", []int{0}, func(s *stage) {
+		s.delay(messengerGateway, 0, 3)
+		s.delay(messengerGateway, 1, 0)
+		s.at(1, func() { s.delay(messengerGateway, 1, 14) })
+		s.pipeline(0, messengerGateway, s.do(update, account(0)), s.do(insert, account(1)))
+		child := s.do(insert, s.newRow(tickets, 1))
+		child[0].parent = s.do(read, account(1))[0]
+		s.run(6, readerGateway, attempt.RepeatableRead, s.do(read, account(0)), s.do(insert, s.newRow(notifications, 1)), child)
+	}},
 }
 
 func queueForNoRow(s *stage) {
@@ -101,7 +116,7 @@ func queueForNoRow(s *stage) {
 // stage is a world under direction. Its times are milliseconds from the start.
 type stage struct {
 	*world
-	cast []*gateway
+	cast     []*gateway
 	election int
 }
 
