@@ -8,7 +8,7 @@ Found by a model testing the core under kills.
 
 **Fix.** Before a former primary replays, it clears every relation's file that came after its last checkpoint (`postgres/unborn.go`). Replay makes all such files anew, so exactly those come back that the WAL knows. This is done whether the member then follows, is rewound or leads again: a leader would hand the file on to its copies.
 
-A file came after the checkpoint if its number lies beyond the checkpoint's next OID. That alone is wrong once the numbers have wrapped around, so a file must also be absent from the sizes that were saved after the checkpoint. An old file that was empty then is absent too. It is therefore emptied and not removed, which loses nothing. If the saved sizes are older than the checkpoint, the file is removed instead, so that a mistake would show as damage and not as fewer rows. Sizes that name a new file are now saved only after a flush of the WAL.
+A file came after the checkpoint if the sizes that were saved after that do not list it. One that they list as empty is emptied again. Going by its number [was wrong on old shards](ids-wrap-around.md). Sizes that name a new file are saved only after a flush of the WAL.
 
 | Considered | Why not |
 | --- | --- |

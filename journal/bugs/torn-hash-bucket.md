@@ -14,6 +14,8 @@
 | `ignore_checksum_failure` during replay | It would let real damage through, and give it a right checksum. |
 | Mend only after replay has failed | That failure is the sign of damage, and would have to be taken back. |
 
-**Cost.** A node that starts reads its WAL since the last checkpoint once more. A copy or a restore is not mended so, since it begins before its control file's redo point.
+**Cost.** A node that starts reads its WAL since the last checkpoint once more.
 
-**Test.** `TestTornBucketOfAHashIndex` in `internal/shard/postgres`.
+**Copies and restores.** These were left out at first, and one torn bucket stopped a restore for good. A base backup reads beside writes, and its replay begins before its control file's redo point. The search now begins where the backup label says. A rewind may get the image only by streaming. It then fails, and the member is copied anew.
+
+**Tests.** `TestTornBucketOfAHashIndex` and `TestTornBucketInACopy` in `internal/shard/postgres`.

@@ -26,6 +26,12 @@ What happens to another index depends on why the node rebuilds. The first start 
 
 **Test.** `TestNoIndexIsRebuiltUnderGuessedSettings` in `test/upgrade`, which got 0 rows for 100 from both releases' clusters. `TestWhatDependsOnTheSessionIsNotComputedInItsPlace` in `internal/shard/postgres` has the other kinds, and the partition.
 
-## Two leads that came with it
+## The proof was given up
 
-`pg_dump` leaves out an index that was given up on shard 0, and one given up on another shard alone shows as valid. Both follow from the code, and are left so. The first is what `pg_dump` does with any invalid index, and `\d` shows it. In the second case that shard answers without the index, and refuses writes with an error that names it. The manual now says both.
+Those limits were wrong answers: a function that ran `EXECUTE 'SELECT fo' || 'ld($1)'` passed both checks, and its index found none of 100 rows. No reading of text can close that. So a node now rebuilds **no** index that calls a function in SQL or a procedural language. The precaution leaves it as it is, and a change of libraries marks it invalid until a client runs `REINDEX`.
+
+The price is that harmless functions lose their indexes too, and that a unique one refuses writes meanwhile. It is paid only when a member with other libraries has to lead.
+
+`require_same_for_all` remains for partitions. There it stores nothing, and only chooses between refusing to serve and a warning. Without it, either a function that depends on the time zone would keep every member from serving, or rows that really are misplaced would be served.
+
+What clients see of such an index is in [its own entry](unrebuilt-index-shows-shard-zeros-state.md).

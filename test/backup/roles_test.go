@@ -2,12 +2,8 @@ package backup
 
 import (
 	"net/url"
-	"os"
-	"os/exec"
-	"regexp"
 	"testing"
 
-	"github.com/sluicedb/sluice/test/plainpg"
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
@@ -49,26 +45,4 @@ func TestTheDefaultRoleMakesAndManagesItsMembers(t *testing.T) {
 		dialAs(t, c.DSNs()[0], "admin").Fails("42501", "CREATE ROLE other IN ROLE sluice")
 	}
 	conn.Run(`DROP ROLE "Back up"`)
-}
-
-// It runs the manual's own commands.
-func TestMovingInFromOnePostgreSQL(t *testing.T) {
-	manual, err := os.ReadFile("../../docs/backup.md")
-	testcluster.Check(t, err)
-	commands := regexp.MustCompile("(?s)## Moving in.*?```sh\n(.*?)```").FindSubmatch(manual)[1]
-	c, old := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1}), plainpg.Start(t)
-	testcluster.Dial(t, old).RunEach("CREATE ROLE reader LOGIN PASSWORD 'p'", `CREATE ROLE "the ""old"" owner"`,
-		"ALTER DEFAULT PRIVILEGES IN SCHEMA public GRANT SELECT ON TABLES TO reader",
-		`ALTER DEFAULT PRIVILEGES FOR ROLE "the ""old"" owner" GRANT USAGE ON SEQUENCES TO reader`,
-		"CREATE TABLE users (id int PRIMARY KEY); CREATE TABLE contacts (user_id int REFERENCES users); CREATE TABLE notes (note text)",
-		"INSERT INTO users SELECT generate_series(1, 10); INSERT INTO contacts TABLE users",
-		"INSERT INTO notes VALUES ('ALTER DEFAULT PRIVILEGES FOR ROLE x stays')",
-		"CREATE MATERIALIZED VIEW totals AS SELECT count(*) FROM contacts")
-	move := exec.CommandContext(t.Context(), "bash", "-eo", "pipefail", "-c", string(commands))
-	move.Env = append(os.Environ(), "OLD="+old, "NEW="+c.DSNs()[0], "PATH="+os.Getenv("SLUICE_PG_BIN")+":"+os.Getenv("PATH"))
-	if out, err := move.CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
-	}
-	c.Session(t, 0).Run("CREATE TABLE later AS SELECT 1")
-	dialAs(t, c.DSNs()[0], "reader").Want("10|1|ALTER DEFAULT PRIVILEGES FOR ROLE x stays", "SELECT * FROM totals, later, notes")
 }

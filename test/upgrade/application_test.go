@@ -124,8 +124,16 @@ func TestAnApplicationOpensWithCommitsInDoubtBothWays(t *testing.T) {
 		s.Want("100; 100; 100; 1; 5", `SET enable_seqscan = off; SELECT count(*) FROM adults; SELECT count(*) FROM people WHERE plain(name) = 'Zoe';
 			SELECT count(*) FROM visits; SELECT count(*) FROM people WHERE email = 'z@7'; SELECT count(*) FROM days`)
 		s.RunEach("INSERT INTO people VALUES (101)", "ALTER TABLE people ADD note text")
+		// Other libraries cost the indexes that call the application's functions, until a client rebuilds them.
+		invalid := "{days_witness_idx,early_day_idx,late_day_idx,people_plain_idx}"
+		if release == first {
+			invalid = "{}"
+		}
+		const selectInvalid = "SELECT ARRAY(SELECT relname FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE NOT indisvalid ORDER BY 1)"
+		s.Want(invalid, selectInvalid)
+		s.RunEach("REINDEX TABLE people", "REINDEX TABLE visits", "REINDEX TABLE days")
 		for shard := range 2 {
-			behind(t, c, shard).Want("0", "SELECT count(*) FROM pg_index WHERE NOT indisvalid")
+			behind(t, c, shard).Await("{}", selectInvalid)
 		}
 		if text := logs(t, c); strings.Contains(text, "witness ran as postgres") || strings.Contains(text, "cannot check that") {
 			t.Error("users' code ran as the superuser, or a partition was not checked")
@@ -215,9 +223,13 @@ func TestWhatIsNoLongerAcceptedConcernsOnlyItsTable(t *testing.T) {
 func TestUpWaitsWhileAShardIsAtWork(t *testing.T) {
 	c := begun(t, first)
 	const define = "CREATE OR REPLACE FUNCTION slow(v int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$DECLARE began timestamptz := clock_timestamp(); BEGIN %s RETURN v; END$$"
-	c.Session(t, 0).RunEach(fmt.Sprintf(define, ""), "CREATE TABLE t (v int)", "CREATE INDEX ON t (slow(v))", "INSERT INTO t VALUES (1)",
-		fmt.Sprintf(define, "WHILE clock_timestamp() < began + '25 s' LOOP END LOOP;"))
+	c.Session(t, 0).RunEach(fmt.Sprintf(define, ""), "CREATE TABLE t (v int) PARTITION BY LIST (slow(v))", "CREATE TABLE one PARTITION OF t FOR VALUES IN (1)", "INSERT INTO t VALUES (1)",
+		fmt.Sprintf(define, "WHILE clock_timestamp() < began + '12 s' LOOP END LOOP;"))
 	testcluster.Check(t, c.Down())
 	c.Patience = 15 * time.Second
+	began := time.Now()
 	testcluster.Check(t, c.Up(t.Context()))
+	if time.Since(began) < 24*time.Second { // the partition's bounds call the function twice
+		t.Error("the shard was not at work for long, so this test no longer tests anything")
+	}
 }

@@ -24,14 +24,13 @@ func TestAnUpgradeDropsTheIndexOfAnUnfinishedBuild(t *testing.T) {
 const bySettings = `
 	CREATE SCHEMA app; CREATE TABLE events (id int, at timestamptz, word text); SELECT create_distributed_table('events', 'id');
 	CREATE FUNCTION day_of(t timestamptz) RETURNS date LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN date(t); END';
-	CREATE FUNCTION utc_day(t timestamptz) RETURNS date LANGUAGE plpgsql IMMUTABLE AS $$BEGIN RETURN date(timezone('UTC', t)); END$$;
 	CREATE FUNCTION public.fold(w text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN upper(w); END';
 	CREATE FUNCTION app.fold(w text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN lower(w); END';
 	CREATE FUNCTION folded(w text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN fold(w); END';
-	CREATE FUNCTION named(w text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN app.fold(w); END';
+	CREATE FUNCTION built(w text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS $$BEGIN EXECUTE 'SELECT fo' || 'ld($1)' INTO w USING w; RETURN w; END$$;
 	CREATE FUNCTION outer_fold(w text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN public.folded(w); END';
 	CREATE INDEX by_zone ON events (day_of(at)); CREATE INDEX by_path ON events (outer_fold(word));
-	CREATE INDEX by_neither ON events (utc_day(at), named(word))`
+	CREATE INDEX by_built_name ON events (built(word)); CREATE INDEX by_neither ON events (upper(word))`
 
 func TestNoIndexIsRebuiltUnderGuessedSettings(t *testing.T) {
 	fromEach(t, func(t *testing.T, release string) {
@@ -48,8 +47,12 @@ func TestNoIndexIsRebuiltUnderGuessedSettings(t *testing.T) {
 		s.Run(settings)
 		s.Want("100", "SELECT count(*) FROM events WHERE day_of(at) = '2020-01-02'")
 		s.Want("100", "SELECT count(*) FROM events WHERE outer_fold(word) = 'word'")
+		s.Want("100", "SELECT count(*) FROM events WHERE built(word) = 'word'")
 		// Only libraries that are known to have changed cost an index.
-		invalid := map[string]string{first: "{}", last: "{by_path,by_zone}"}[release]
+		invalid := "{by_built_name,by_path,by_zone}"
+		if release == first {
+			invalid = "{}"
+		}
 		s.Want(invalid, "SELECT ARRAY(SELECT relname FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE NOT indisvalid ORDER BY 1)")
 		if behind(t, c, 1).Run(file) == before {
 			t.Error("an index that depends on no setting was not rebuilt")
@@ -79,9 +82,30 @@ func TestADumpHoldsAnIndexThatCouldNotBeRebuilt(t *testing.T) {
 	behind(t, c, 0).Run("SELECT sluice.give_up_index('public.lost_first')")
 	behind(t, c, 1).Run("SELECT sluice.give_up_index('public.lost_elsewhere')")
 	s.Run("INSERT INTO later VALUES (1)") // snapshots show a change behind Sluice's back only from the next commit on
-	dumped := strings.Contains(run(t, "", "pg_dump", "--schema-only", c.DSNs()[0]), "lost_first")
-	valid := s.Run("SELECT indisvalid FROM pg_index WHERE indexrelid = 'lost_elsewhere'::regclass") == "t"
-	testcluster.KnownBug(t, "unrebuilt-index-shows-shard-zeros-state", !dumped && valid)
+	const invalid = "SELECT ARRAY(SELECT indexrelid::regclass::text FROM pg_index WHERE NOT indisvalid ORDER BY 1)"
+	// A gateway looks at all shards when it starts, and then once a minute.
+	look := func() {
+		testcluster.Check(t, c.Stop("gateway-0"))
+		c.Heal(t)
+		s = c.Session(t, 0)
+	}
+	look()
+	s.Await("{lost_elsewhere,lost_first}", invalid)
+	dump := run(t, "", "pg_dump", "--schema-only", c.DSNs()[0])
+	if !strings.Contains(dump, "CREATE UNIQUE INDEX lost_first") || !strings.Contains(dump, "CREATE INDEX lost_elsewhere") || strings.Contains(dump, "mirrored") {
+		t.Errorf("the dump is\n%s", dump)
+	}
+
+	// As if the mark had crossed with a REINDEX.
+	behind(t, c, 1).Run("REINDEX INDEX public.lost_elsewhere")
+	look()
+	s.Await("{lost_first}", invalid)
+
+	behind(t, c, 1).Run("SELECT sluice.give_up_index('public.lost_elsewhere')")
+	look()
+	s.Await("{lost_elsewhere,lost_first}", invalid)
+	s.RunEach("REINDEX TABLE t", "INSERT INTO t SELECT generate_series(1, 20)")
+	s.Want("{}", invalid)
 }
 
 // An interrupted DROP INDEX CONCURRENTLY leaves a scaffold in this state, if its builder has lost its lock.

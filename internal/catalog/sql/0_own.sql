@@ -4,7 +4,7 @@
 CREATE FUNCTION sluice.raw_page(text, bigint) RETURNS bytea LANGUAGE c STRICT AS '$libdir/pageinspect', 'get_raw_page_1_9';
 
 -- Whether there is a row in that place whose writer is the given one, and still running. Anyone may ask, since that shows no values.
-CREATE FUNCTION sluice.is_uncommitted(relation oid, place tid, writer xid) RETURNS boolean LANGUAGE plpgsql STABLE STRICT COST 1000 :PRIVILEGED AS $$
+CREATE FUNCTION sluice.is_uncommitted(relation oid, place tid, writer xid) RETURNS boolean LANGUAGE plpgsql STABLE STRICT COST 20 :PRIVILEGED AS $$
 DECLARE
   own CONSTANT bigint := pg_current_xact_id_if_assigned()::text::bigint;
   number CONSTANT bigint := writer::text::bigint;

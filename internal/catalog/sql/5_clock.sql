@@ -145,6 +145,7 @@ BEGIN
     UNION ALL SELECT concat(pg_get_function_arguments(oid), pg_get_function_sqlbody(oid)) FROM pg_proc
       WHERE pronamespace IN (SELECT oid FROM sluice.user_schemas) AND sluice.is_own(tableoid, ctid, xmin)
     UNION ALL SELECT pg_get_expr(relpartbound, 0) FROM pg_class WHERE relispartition AND sluice.is_own(tableoid, ctid, xmin)
+    OFFSET 0 -- printing locks tables, so it must come last
   ) AS stored (definition)
   WHERE strpos(definition, to_char(backend_now(), 'HH24:MI:SS')) > 0 OR strpos(definition, to_char(backend_now() + '0.5 s', 'HH24:MI:SS')) > 0);
 END $$;

@@ -1,4 +1,4 @@
--- Whether a stored expression gives all sessions the same values. Users' functions are often IMMUTABLE only under the settings
+-- Whether a partition's key gives all sessions the same values. Users' functions are often IMMUTABLE only under the settings
 -- that their application always has. A node does not know those, so it must not compute such values in a session's place.
 
 -- Whether code has a name as a word of its own. One that follows a schema's name counts only if qualified is true.
@@ -35,18 +35,22 @@ CREATE FUNCTION sluice.session_word(functions oid[], schemas name[]) RETURNS tex
   LIMIT 1;
 $$;
 
--- Fails unless a table's rows give all sessions the same list of values, and the same rows that meet a condition. Either may be NULL.
--- Trees has the two as PostgreSQL stores them.
-CREATE FUNCTION sluice.require_same_for_all(target regclass, trees text, list text, condition text) RETURNS void LANGUAGE plpgsql
+-- The functions in SQL or a procedural language that stored expressions call, apart from PostgreSQL's own.
+CREATE FUNCTION sluice.users_functions(trees text) RETURNS oid[] LANGUAGE sql STABLE
+  RETURN ARRAY(SELECT p.oid FROM regexp_matches(trees, 'funcid (\d+)', 'g') id JOIN pg_proc p ON p.oid = id[1]::oid
+    JOIN pg_language l ON l.oid = prolang WHERE p.oid >= 16384 AND lanname NOT IN ('internal', 'c'));
+
+-- Fails unless a table's rows give all sessions the same list of values. Trees has that as PostgreSQL stores it.
+-- This can miss a dependence, so nothing is stored on its word.
+CREATE FUNCTION sluice.require_same_for_all(target regclass, trees text, list text) RETURNS void LANGUAGE plpgsql
   SET search_path = pg_catalog, pg_temp SET constraint_exclusion = off SET enable_indexscan = off SET enable_bitmapscan = off
   SET timezone = '<-13>+13' SET datestyle = 'ISO, MDY' SET intervalstyle = postgres SET bytea_output = hex
   SET default_text_search_config = 'pg_catalog.english' AS $$
 DECLARE
-  functions CONSTANT oid[] := ARRAY(SELECT p.oid FROM regexp_matches(trees, 'funcid (\d+)', 'g') id JOIN pg_proc p ON p.oid = id[1]::oid
-    JOIN pg_language l ON l.oid = prolang WHERE p.oid >= 16384 AND lanname NOT IN ('internal', 'c'));
+  functions CONSTANT oid[] := sluice.users_functions(trees);
   path CONSTANT text := sluice.usual_path(target);
   digest CONSTANT text := format($sql$SELECT pg_catalog.sum(pg_catalog.hashtextextended(pg_catalog.encode(pg_catalog.record_send(
-    ROW(ctid, %s)), 'hex'), 0)) FROM ONLY %s WHERE %s$sql$, coalesce(list, '0'), target, coalesce(condition, 'true'));
+    ROW(ctid, %s)), 'hex'), 0)) FROM ONLY %s$sql$, list, target);
   word text;
   west text;
   east text;
@@ -77,4 +81,4 @@ BEGIN
   END IF;
 END $$;
 
-REVOKE EXECUTE ON FUNCTION sluice.has_word, sluice.session_word, sluice.require_same_for_all FROM PUBLIC;
+REVOKE EXECUTE ON FUNCTION sluice.has_word, sluice.session_word, sluice.users_functions, sluice.require_same_for_all(regclass, text, text) FROM PUBLIC;

@@ -193,7 +193,7 @@ func (c *change) dropScaffolds(shards []int, table uint32, beside string) error 
 	return nil
 }
 
-// Reap drops the scaffolds that nobody owns, until ctx ends.
+// Reap drops the scaffolds that nobody owns, and mirrors the indexes that shards have given up, until ctx ends.
 func (r *Runner) Reap(ctx context.Context, cluster *shards.Cluster, clock *oracle.Client) {
 	for round, known := 0, 0; ; round++ {
 		count, looked := cluster.Count(), 1
@@ -204,6 +204,12 @@ func (r *Runner) Reap(ctx context.Context, cluster *shards.Cluster, clock *oracl
 			if err := r.reap(ctx, cluster, clock, shard); err != nil {
 				r.unswept.Store(true)
 				slog.Debug("could not drop unfinished indexes", "shard", shard, "error", err)
+			}
+		}
+		if looked == count {
+			if err := r.mirrorUnrebuilt(ctx, cluster, clock); err != nil {
+				r.unswept.Store(true)
+				slog.Debug("could not look for indexes that a shard has given up", "error", err)
 			}
 		}
 		if !alarm.Sleep(ctx, reapPause) {
@@ -223,12 +229,10 @@ func (r *Runner) reap(ctx context.Context, cluster *shards.Cluster, clock *oracl
 	if err != nil || len(tables) == 0 {
 		return err
 	}
-	now, err := clock.Tick(ctx)
+	c, err := r.ownChange(ctx, clock)
 	if err != nil {
 		return err
 	}
-	c := &change{runner: r, before: catalog.New(0, 1, catalog.Contents{})}
-	c.Options.ID.Issued = uint32(now.Elapsed() / time.Second)
 	owner, release := r.newOwner()
 	defer release()
 	// One reaper at a time, since each takes backends that nodes keep for their own work.

@@ -87,6 +87,8 @@ func (a *analysis) supplied(node *pg.Node) *pg.Node {
 		if a.catalog.OnlyTimes(a.typeNamed(schema, name)) {
 			return &pg.Node{Node: &pg.Node_TypeCast{TypeCast: &pg.TypeCast{Arg: a.fixClock(constant), TypeName: n.TypeCast.TypeName}}}
 		}
+	case *pg.Node_BoolExpr:
+		return a.dumpedIndexes(node)
 	case *pg.Node_RangeVar:
 		if namesTableStatistics(n.RangeVar) {
 			return a.summedStatistics(n.RangeVar)

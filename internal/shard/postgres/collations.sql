@@ -22,7 +22,8 @@ WITH changes AS (
         UNION ALL
         SELECT indexrelid, true, indcollation, indclass, concat(indexprs, indpred)
         FROM pg_index JOIN pg_class ON pg_class.oid = indexrelid
-        WHERE relkind = 'i' AND relpersistence <> 't' AND indisvalid AND indexrelid >= 16384
+        WHERE relkind = 'i' AND relpersistence <> 't' AND indexrelid >= 16384
+            AND (indisvalid OR indexrelid IN (SELECT index FROM sluice.unrebuilt WHERE mirrored))
     ) AS keys (relation, is_index, collations, own_classes, expressions)
     WHERE collations::oid[] && changed OR own_classes::oid[] && classes OR EXISTS (
         SELECT FROM regexp_matches(expressions, ':(inputcollid|collOid|funcid|opfuncid) (\d+)', 'g') AS field

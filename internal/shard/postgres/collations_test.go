@@ -53,9 +53,13 @@ func TestIndexesThatDependOnLettersAreRebuilt(t *testing.T) {
 		DROP INDEX model`)
 	const find = "SET enable_seqscan = off; SELECT count(*) FROM t WHERE lower(w) = 'word7'"
 	a.expect(find, "0")
-	adopt(otherLetters, "cased folded hidden matched searched trigrams")
+	adopt(otherLetters, "cased folded matched searched trigrams")
 	a.expect(find, "1")
-	adopt("UPDATE pg_collation SET collversion = '0' WHERE collprovider = 'i' AND collversion IS NOT NULL", "hidden")
+	const givenUp = "SELECT string_agg(name, ' ') FROM sluice.unrebuilt"
+	a.expect(givenUp, "public.hidden")
+	a.sql("REINDEX INDEX hidden")
+	adopt("UPDATE pg_collation SET collversion = '0' WHERE collprovider = 'i' AND collversion IS NOT NULL", "")
+	a.expect(givenUp, "public.hidden")
 }
 
 func TestRowsThatOtherLettersWouldMoveAreRefused(t *testing.T) {
@@ -105,5 +109,5 @@ func TestWhatDependsOnTheSessionIsNotComputedInItsPlace(t *testing.T) {
 	a.sql(`CREATE TABLE days (at timestamptz) PARTITION BY LIST (f_zoned('', at)); CREATE TABLE second PARTITION OF days FOR VALUES IN ('2');
 		SET LOCAL timezone = 'Asia/Tokyo'; INSERT INTO days VALUES ('2020-01-02 03:00');` + otherLetters)
 	check(a.AdoptCollations(a.ctx))
-	a.expect("SELECT string_agg(indexrelid::regclass::text, ' ' ORDER BY indexrelid::regclass::text) FROM pg_index WHERE indrelid = 'public.t'::regclass AND indisvalid", "fixed qualified")
+	a.expect("SELECT count(*), bool_or(indisvalid) FROM pg_index WHERE indrelid = 'public.t'::regclass", "7,f")
 }
