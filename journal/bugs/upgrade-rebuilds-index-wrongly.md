@@ -28,7 +28,7 @@ What happens to another index depends on why the node rebuilds. The first start 
 
 ## The proof was given up
 
-Those limits were wrong answers: a function that ran `EXECUTE 'SELECT fo' || 'ld($1)'` passed both checks, and its index found none of 100 rows. No reading of text can close that. So a node now rebuilds **no** index that calls a function in SQL or a procedural language. The precaution leaves it as it is, and a change of libraries marks it invalid until a client runs `REINDEX`.
+Those limits were wrong answers, and not the only ones: a function that asked whether a time was before 4 at night said no in both of the zones that were tried. In Tokyo its index then found none of 100 rows. No list of settings to try can close that. So a node now rebuilds **no** index that calls a function in SQL or a procedural language. The precaution leaves it as it is, and a change of libraries marks it invalid until a client runs `REINDEX`.
 
 The price is that harmless functions lose their indexes too, and that a unique one refuses writes meanwhile. It is paid only when a member with other libraries has to lead.
 

@@ -27,10 +27,10 @@ const bySettings = `
 	CREATE FUNCTION public.fold(w text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN upper(w); END';
 	CREATE FUNCTION app.fold(w text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN lower(w); END';
 	CREATE FUNCTION folded(w text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN fold(w); END';
-	CREATE FUNCTION built(w text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS $$BEGIN EXECUTE 'SELECT fo' || 'ld($1)' INTO w USING w; RETURN w; END$$;
+	CREATE FUNCTION at_night(t timestamptz) RETURNS bool LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN extract(hour FROM t) < 4; END';
 	CREATE FUNCTION outer_fold(w text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN public.folded(w); END';
 	CREATE INDEX by_zone ON events (day_of(at)); CREATE INDEX by_path ON events (outer_fold(word));
-	CREATE INDEX by_built_name ON events (built(word)); CREATE INDEX by_neither ON events (upper(word))`
+	CREATE INDEX by_hour ON events (at_night(at)); CREATE INDEX by_neither ON events (upper(word))`
 
 func TestNoIndexIsRebuiltUnderGuessedSettings(t *testing.T) {
 	fromEach(t, func(t *testing.T, release string) {
@@ -47,9 +47,9 @@ func TestNoIndexIsRebuiltUnderGuessedSettings(t *testing.T) {
 		s.Run(settings)
 		s.Want("100", "SELECT count(*) FROM events WHERE day_of(at) = '2020-01-02'")
 		s.Want("100", "SELECT count(*) FROM events WHERE outer_fold(word) = 'word'")
-		s.Want("100", "SELECT count(*) FROM events WHERE built(word) = 'word'")
+		s.Want("100", "SELECT count(*) FROM events WHERE at_night(at)")
 		// Only libraries that are known to have changed cost an index.
-		invalid := "{by_built_name,by_path,by_zone}"
+		invalid := "{by_hour,by_path,by_zone}"
 		if release == first {
 			invalid = "{}"
 		}

@@ -42,7 +42,7 @@ func TestIndexesThatDependOnLettersAreRebuilt(t *testing.T) {
 			t.Fatalf("after %s the check said %q", change, changed)
 		}
 		check(a.AdoptCollations(a.ctx))
-		a.expect("SELECT string_agg(relname, ' ' ORDER BY relname) FROM pg_class WHERE relfilenode > "+newest, rebuilt)
+		a.expect("SELECT string_agg(relname, ' ' ORDER BY relname) FROM pg_class WHERE relnamespace = 'public'::regnamespace AND relfilenode > "+newest, rebuilt)
 		if changed := must(a.ChangedCollation(a.ctx)); changed != "" {
 			t.Errorf("it still says %q", changed)
 		}
@@ -110,4 +110,15 @@ func TestWhatDependsOnTheSessionIsNotComputedInItsPlace(t *testing.T) {
 		SET LOCAL timezone = 'Asia/Tokyo'; INSERT INTO days VALUES ('2020-01-02 03:00');` + otherLetters)
 	check(a.AdoptCollations(a.ctx))
 	a.expect("SELECT count(*), bool_or(indisvalid) FROM pg_index WHERE indrelid = 'public.t'::regclass", "7,f")
+}
+
+// The data is as the first release left it, with no record of its libraries.
+func TestAPrecautionGivesUpOnlyAnIndexThatHasDuplicates(t *testing.T) {
+	a := primaryWithCatalog(t)
+	a.sql(`CREATE FUNCTION same(w text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN w; END';
+		CREATE TABLE t (w) AS VALUES ('a'), ('A');
+		CREATE UNIQUE INDEX once ON t (reverse(w)); CREATE UNIQUE INDEX called ON t (same(w)); CREATE INDEX model ON t (lower(w));
+		UPDATE pg_index SET indexprs = (SELECT indexprs FROM pg_index WHERE indexrelid = 'model'::regclass) WHERE indexrelid = 'once'::regclass`)
+	check(a.AdoptCollations(a.ctx))
+	a.expect("SELECT string_agg(name, ' ') FROM sluice.unrebuilt", "public.once")
 }
