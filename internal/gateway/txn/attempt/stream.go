@@ -167,6 +167,7 @@ func (a *Attempt) send(c *Call) {
 		r.TableLocks = a.locksToCommit(c)
 	}
 	s.call, c.state = c, sent
+	c.victim = nil // if it is sent again, its Cancel came too late, and a deadlock needs a new one
 	c.SentAt = a.env.Now()
 	s.held = r.Flags.Has(shardwire.Hold | shardwire.KeepsHold)
 	a.searches = nil

@@ -398,7 +398,6 @@ func (a *Attempt) resendBehind() {
 		if c.request.View = a.viewFor(c); informed {
 			c.request.View.Since = a.view.at
 		}
-		c.victim = nil // its Cancel came too late, and a new deadlock needs a new one
 		a.await(c)
 		a.send(c)
 	}
