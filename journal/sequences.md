@@ -71,4 +71,4 @@ Four shards of three on 6 cores of a slow virtual machine, with fsync. Three clu
 
 **A pipeline** was the worst case, and nobody had timed it: each insert waited for the one before, and then for its value. Now the first runs as ever, which takes the table's lock. The rest have their rows evaluated on shard 0 in one trip, as those with a serial key already did. The first version gave only 30 a second, because the rule that ends a batch before a drawing statement still applied. A pipeline that alternates between statements, or has `ON CONFLICT`, is as slow as before.
 
-**COPY** ended its round on all shards for each 50,000 values. Now only its first and last rows are numbered in the transaction, which checks the rights and sets `currval`. The others get values from shard 0's node while the shards go on copying, with no wait for the disk, since the commit has one. On a faster machine, without replicas, 200,000 rows took 392 and 487 ms against 576 and 806, where 388c4e5 took 358 and 321. In the table above it gained only a tenth. Overlapping the draws with the sending gave a tenth of its own (600,000 to 660,000), far less than I expected. `nextval` itself takes 0.4 µs in the one backend that draws, about as long as the gateway takes to route a row.
+**COPY** ended its round on all shards for each 50,000 values. Now only its first and last rows are numbered in the transaction, which checks the rights and sets `currval`. The others get values from shard 0's node while the shards go on copying, at first with no wait for the disk, since the commit has one. ([They wait now](bugs/shown-value-repeats-after-failover.md).) On a faster machine, without replicas, 200,000 rows took 392 and 487 ms against 576 and 806, where 388c4e5 took 358 and 321. In the table above it gained only a tenth. Overlapping the draws with the sending gave a tenth of its own (600,000 to 660,000), far less than I expected. `nextval` itself takes 0.4 µs in the one backend that draws, about as long as the gateway takes to route a row.

@@ -10,8 +10,9 @@ The first simulation had a gateway and a shard of its own, and shared only the l
 
 - **PostgreSQL** has versions of rows, row, table and advisory locks, savepoints, native and imported snapshots, prepared transactions and a WAL. A failover replays any prefix of the WAL that holds what the standby had, and uses the lost xids again. The WAL goes to the standby only as far as the core has asked, so a forgotten `Want` stops everything. There is no deadlock detector, so probes must find every cycle.
 - **Clients and backends are coroutines** (`iter.Pull`) under one queue of events. They read from top to bottom, and a fault can fall between any two steps. A schedule takes about 5 ms of CPU on a busy machine.
+- **Leases are imperfect.** Clocks stop, and primaries run the [real confirming rounds](proof-of-a-term.md#evidence). Directed schedules give the orders that random ones seldom reach.
 - **A seed first picks a shape:** 2 to 5 of the workloads, and the speeds of network, disk, backends and clients. One schedule in five is calm, with no faults and no long delays.
-- **The checker never sees a timestamp.** It builds a graph of what must precede what, among commits, snapshots and moments of real time, and looks for a cycle. A snapshot that has moved needs no rule of its own: it is one point, anywhere between the transaction's start and its last result. Replaying commits in timestamp order would have been shorter, but would take the machines' word for the very thing in doubt.
+- **The checker of histories never sees a timestamp.** It builds a graph of what must precede what, among commits, snapshots and moments of real time, and looks for a cycle. A snapshot that has moved needs no rule of its own: it is one point, anywhere between the transaction's start and its last result. Replaying commits in timestamp order would have been shorter, but would take the machines' word for the very thing in doubt.
 
 ## What it found
 
@@ -25,6 +26,8 @@ No schedule lost or split a commit, or got a wrong lookup. The faults were all i
 | **Others' commits stood still for a second,** in three cycles through a hold: its own statement waited for a row of the commit held back, or for its change of the schema, or as a plain read for its prepared table lock. | 4 in two runs of 20,000 | The hold opens in the first two, and the blocker is known in the third. |
 | **A statement waited a second for a commit that its own hold kept back.** It might take any lock, so it waited for an acknowledged commit, which was later than its snapshot. | 1 of 20,000, once functions read more | The hold opens. |
 | **A deadlock was never broken.** Its victim's Cancel arrived just after the Request had ended as Behind. The call was sent again, still marked as cancelled. | 1 of 100,000 | The mark is cleared. |
+| **An error ran ahead of a lock** on another shard. | 1 of 50,000 | [A restart](bugs/error-runs-ahead-of-lock.md). |
+| **A deadlock was never broken,** again, once a read could be resent after a table's lock. | 3 of 50,000 | Every send clears the mark. |
 | A first Job that lost its transaction without an error was acknowledged, and half a transfer committed. | 22 of 20,000, but by a mistake in the model: the real driver always has an error. | The core now checks that too. |
 
 The first remedy for foreign keys ignored updates of one row by its key, to spare hot parents. But such an update can assign another unique key, so it waits for those too.
@@ -38,6 +41,8 @@ Most early failures were the simulation's own:
 - It let a later step of a statement name its row, which the planner never does. If it did, that step could see a row inserted after the statement's snapshot.
 - It made an insert wait for a row that was only locked. PostgreSQL fails it at once.
 - It let a gateway reload its catalog at once while it still talked to a deposed primary, which gave a busy loop of stale schemas in 1 of 100,000 schedules.
+- It ordered a table lock's holders by their grants on different shards. If the first one's backend dies, the second gets that shard while the first still waits for another, and so seemed the earlier. The first came first on every shard, and got 40001. That broke the lock rule in 1 of 40,000 schedules. Without a lost lock, the order is the same on all shards, so comparing on each is as strict.
+- It knew the cycle through a hold, below, only if the waiter was never parked, and its blocker had not been sent its commit. Each showed once in some 50,000.
 - It limited each transaction's time, and so blamed honest chains of deadlocks. It now looks for a time in which no attempt ends at all.
 
 Deferred triggers looked like a hole in the lock rule, since they take their locks after the last check. They are refused, so there is none. Whoever allows them must check again after Settle.
@@ -47,6 +52,7 @@ Deferred triggers looked like a hole in the lock rule, since they take their loc
 These are known, and the checker lets each pass in one marked place or by a choice of workloads. It once excused three wrong answers as well, which [are now fixed](excuses.md).
 
 - For the lock rule, a statement that found no row holds nothing, and nor does a plain read. The shards do count [one on a branch](bugs/reader-is-no-lock-holder.md), and [an insert's foreign keys](bugs/insert-misses-parents-last-holder.md).
+- A [deposed primary may grant a lock](proof-of-a-term.md#may-a-deposed-primary-grant-a-lock) to a transaction that then fails.
 - A statement of several steps holds commits back. If it waits for a lock whose holder waits for such a commit, only the hold's limit of a second ends that.
 - A transaction that locks a table while it has a cursor open on it deadlocks with itself.
 

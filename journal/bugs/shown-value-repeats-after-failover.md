@@ -12,14 +12,28 @@ A draw on shard 0 became durable only with its own transaction's commit. Postgre
 
 ## Fix
 
-The answer to a statement that draws and writes no table waits until all that shard 0 has logged is on two disks. A value that `INSERT ... RETURNING` shows still counts only once its transaction commits, as does one from a function that writes, or from a result too large for the buffer. Waiting there would add a flush to each insert of a `serial`.
+The first fix covered only statements that draw and write no table. They waited until all that shard 0 had logged was on two disks. Waiting so for every write would have added a flush to each insert of a `serial`. But the value still came again if `INSERT ... RETURNING`, a later read, a function, an error's text or an early row had shown it. Tests then showed each of those at the first try.
 
-A later tester read that an error skips that wait, since the backend that would tell the WAL's position has failed. Its script, with the error in a later statement, repeated no value, and for a while the manual only allowed for it. An error in a later row of the same statement did repeat one, every time. The node now takes the position on a connection of its own, or with the rollback if that follows at once.
+Now no message of a branch leaves before its draws are durable (`core/draws.go`). A sequence's page has the position of its last record, which covers 32 values. The node reads it after the statements, in the same write. It does not matter whose draw wrote that record. Statements that come with their commit skip this, unless their rows must leave first.
+
+The node takes all that has been logged where it cannot ask the backend: after an error, and for rows that leave while the statement runs. It does so in DDL too, which counts the reads of a sequence's page as draws. Three tests of DDL failed before I saw that.
+
+`COPY` used to draw without waiting for the disk, since its commit does. Its error can show a value, so that shortcut is gone.
 
 ## Cost
 
-`SELECT nextval` inside a transaction block waits for a flush and a standby, unless nothing has been logged since the last one. So does the error of a request that has such a statement.
+One client, `INSERT ... RETURNING id` inside a transaction block on shard 0, on a busy machine. Each figure is the median of 1,500, less that of the same insert with no `serial`, taken in turn.
 
-## Test
+| How the sequences are found | Added, µs |
+| --- | --- |
+| Not at all | 8, 14, 15 |
+| By the backend's locks | 241 to 350, in five runs |
+| **By its statistics** | 172, and 175 on PostgreSQL 18 |
 
-`TestAValueThatAnotherTransactionHasCommittedSurvivesAFailover` in `test/schema`.
+`pg_lock_status` was three quarters of the second, and it holds every partition of the lock table. It is still used where the statistics will not do: with more than about 700 sequences, with a snapshot older than the schema, and when DDL has locked a sequence that an earlier transaction used. Reading a page whose name is known takes 6 µs, so the planner could save most of the rest by naming a statement's sequences.
+
+A large result of a statement that may draw on shard 0 waits for a flush with each frame, while others write.
+
+## Tests
+
+`TestAValueThatAnotherTransactionHasCommittedSurvivesAFailover`, and those of `shown_values_test.go`, in `test/schema`.

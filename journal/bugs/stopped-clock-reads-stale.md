@@ -11,6 +11,7 @@ The manual admitted it, by reasoning only. A model fixing elections showed it in
 - The round runs while PostgreSQL does the work. One is under way at a time, and requests that come meanwhile share the next.
 - It goes to the peer that answered first last time, and after 5 to 10 ms to both. Each 64th goes to both at once, to find the nearer.
 - A primary's question names the incarnations that it knows, so a standby that has been replaced cannot uphold it.
+- A round at the request's arrival was [not enough](deposed-primary-dates-answer-late.md).
 - The lease stays. It still ends a wait that began before an election, and it drives the elections.
 
 **Cost.** An answer takes at least a round trip to the nearest standby, and a tick two round trips where it took one. Across zones that is more than a quick read's own time. A primary whose standbys both stall stops answering reads at once, and not after 700 ms.
