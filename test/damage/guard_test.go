@@ -1,0 +1,102 @@
+package damage_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"runtime"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/sluicedb/sluice/internal/tools/local"
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+// storeCount would commit a wrong answer if a read failed.
+const storeCount = `DO $$BEGIN INSERT INTO answers SELECT count(*) FROM things; EXCEPTION WHEN OTHERS THEN INSERT INTO answers VALUES (-1); END$$`
+
+func coldTable(t *testing.T) *scene {
+	s := newScene(t, testcluster.Start(t, oneShard))
+	s.Run("CREATE TABLE things (k int) WITH (autovacuum_enabled = off)")
+	s.Run("INSERT INTO things SELECT generate_series(1, 2000)")
+	s.evict()
+	return s
+}
+
+func TestStoredCodeCannotCatchDamage(t *testing.T) {
+	s := coldTable(t)
+	s.must(zero(s.fileOf("things"), nil))
+	s.Run(storeCount)
+	s.Want("2000", "SELECT n FROM answers")
+}
+
+func TestBackendThatOutlivesItsGuardReadsNothing(t *testing.T) {
+	s := coldTable(t)
+	backend := s.directly()
+	backend.Run(storeCount)
+	s.must(local.Signal(syscall.SIGSTOP, s.victim.PostgresPID)) // or it would end the backend at once
+	s.must(s.cluster.Signal(s.victim.Name, syscall.SIGKILL))
+	wait := backend.Start(storeCount)
+	time.Sleep(500 * time.Millisecond) // in which it must do nothing
+	s.must(local.Signal(syscall.SIGCONT, s.victim.PostgresPID))
+	if _, err := wait(); err == nil {
+		t.Error("the backend has committed without its guard")
+	}
+	if s.cluster.Heal(t); s.noticed() {
+		t.Errorf("the member took that for damage:\n%s", s.log())
+	}
+}
+
+// refuseFilters gives the processes that this thread starts a kernel without seccomp.
+func refuseFilters() error {
+	code := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS},
+		{Code: unix.BPF_JMP | unix.BPF_JEQ, K: unix.SYS_SECCOMP, Jf: 1},
+		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ERRNO | uint32(unix.ENOSYS)},
+		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW},
+	}
+	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
+		return err
+	}
+	program := unix.SockFprog{Len: uint16(len(code)), Filter: &code[0]}
+	if _, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, 0, uintptr(unsafe.Pointer(&program))); errno != 0 {
+		return errno
+	}
+	return nil
+}
+
+func TestStatusSaysWhoIsGuarded(t *testing.T) {
+	c := testcluster.Start(t, oneShard)
+	c.Heal(t)
+	testcluster.Check(t, c.Stop("shard-0-b", "shard-0-c"))
+	testcluster.Check(t, c.Start("shard-0-b", "--no-page-guard=true"))
+	started := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		err := refuseFilters()
+		if err == nil {
+			err = c.Start("shard-0-c")
+		}
+		started <- err
+	}()
+	testcluster.Check(t, <-started)
+	c.Heal(t)
+
+	var output strings.Builder
+	report := c.Status(t.Context())
+	testcluster.Check(t, report.Print(&output))
+	testcluster.Check(t, json.NewEncoder(&output).Encode(report))
+	const reason = "the kernel refuses it: seccomp: function not implemented"
+	for _, want := range []string{
+		"Page guard: on for shard-0-a\n", "Page guard: off for shard-0-b\n", "Page guard: refused (" + reason + ") for shard-0-c\n",
+		`"page_guard":"on"}`, `"page_guard":"off"}`, fmt.Sprintf(`"page_guard":"refused","page_guard_reason":%q`, reason),
+	} {
+		if !strings.Contains(output.String(), want) {
+			t.Errorf("the status lacks %q:\n%s", want, &output)
+		}
+	}
+}
