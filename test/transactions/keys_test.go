@@ -40,6 +40,8 @@ func TestEveryWayToStoreAKeySeesWhoFreedIt(t *testing.T) {
 		"rounded":             {table + row, remove, "INSERT INTO t VALUES (1.4)"},
 		"padded":              {"CREATE TABLE t (id varchar(2) PRIMARY KEY); INSERT INTO t VALUES ('ab')", "DELETE FROM t WHERE id = 'ab'", "INSERT INTO t VALUES ('ab  ')"},
 		"second row":          {table + row, remove, "INSERT INTO t VALUES (2), (1)"},
+		"last of many rows":   {table + row, remove, "INSERT INTO t VALUES (9), (8), (7), (6), (5), (4), (3), (2), (1)"},
+		"today":               {"CREATE TABLE t (id date PRIMARY KEY); INSERT INTO t VALUES (current_date), (current_date + 1)", "DELETE FROM t", "INSERT INTO t VALUES (current_date)"},
 		"constant default":    {"CREATE TABLE t (id int PRIMARY KEY DEFAULT 1);" + row, remove, "INSERT INTO t DEFAULT VALUES"},
 		"remainder of a draw": {"CREATE SEQUENCE s; CREATE TABLE t (id int PRIMARY KEY DEFAULT nextval('s') % 2);" + row, remove, "INSERT INTO t DEFAULT VALUES"},
 		"given identity":      {serial, remove, "INSERT INTO t VALUES (DEFAULT), (1)"},

@@ -18,7 +18,7 @@ import (
 // A write that takes over a unique key must see the commit that freed it. Naming the keys keeps other commits from counting.
 
 // maxSeizedRows is the most rows of an INSERT whose keys are named.
-const maxSeizedRows = 16
+const maxSeizedRows = minBulkRows - 1
 
 // writeOf returns what a statement does to the keys of its target.
 func writeOf(statement *pg.Node) routine.Table {
@@ -84,11 +84,11 @@ func (a *analysis) storedRows(q *scope.Query) (stored []map[string]physical.Key)
 	return stored
 }
 
-// knownValues returns the columns of a row of VALUES that the gateway can hash.
+// knownValues returns the columns of a row of VALUES that the gateway can hash. Those of an abridged row may stand for many values.
 func (a *analysis) knownValues(q *scope.Query, row []*pg.Node) map[string]physical.Key {
 	known := map[string]physical.Key{}
 	for i, c := range insertColumns(q, len(row)) {
-		if v, ok := a.value(row[i]); ok && c.Base.Family() != shardkey.None {
+		if v, ok := a.value(row[i]); ok && a.listOf(v.Param) == nil && c.Base.Family() != shardkey.None {
 			known[c.Name] = physical.Key{Value: v, Column: c.Base}
 		}
 	}
