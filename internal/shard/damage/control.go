@@ -9,7 +9,8 @@ import (
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
-const controlFile = "global/pg_control"
+// The offset of checkPointCopy.redo in that file is the same in 15 to 18.
+const controlFile, redoAt = "global/pg_control", 40
 
 // control follows PostgreSQL's control file.
 type control struct {
@@ -35,14 +36,14 @@ func (c *control) renew() {
 
 func (c *control) decode() (whole bool) {
 	// The offsets are those of ControlFileData, the same in 15 to 18 but for the checksum's.
-	const redo, nextXid, nextMulti, nextMember, recovered, timeline, checksum, checksumSince18 = 40, 64, 76, 80, 136, 144, 288, 292
+	const nextXid, nextMulti, nextMember, recovered, timeline, checksum, checksumSince18 = 64, 76, 80, 136, 144, 288, 292
 	order, file := binary.NativeEndian, c.buffer[:]
 	endsAt := func(end int) bool { return crc32.Checksum(file[:end], castagnoli) == order.Uint32(file[end:]) }
 	if !endsAt(checksum) && !endsAt(checksumSince18) {
 		return false
 	}
 	c.Checkpoint = bounds.Checkpoint{
-		Redo: wal.LSN(order.Uint64(file[redo:])), NextXid: uint32(order.Uint64(file[nextXid:])),
+		Redo: wal.LSN(order.Uint64(file[redoAt:])), NextXid: uint32(order.Uint64(file[nextXid:])),
 		NextMultiXact: order.Uint32(file[nextMulti:]), NextMember: order.Uint32(file[nextMember:]),
 	}
 	c.recovered = wal.Position{Timeline: uint64(order.Uint32(file[timeline:])), LSN: wal.LSN(order.Uint64(file[recovered:]))}

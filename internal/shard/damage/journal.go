@@ -132,13 +132,13 @@ func (t *Tracker) save(interval wal.LSN) (wal.LSN, error) {
 
 // appendFrames writes a ledger's changes after the first bytes of a file. PostgreSQL's reads wait only while a frame is made.
 func (t *Tracker) appendFrames(ledger *bounds.Ledger, name string, size int64) (_ int64, at wal.LSN, err error) {
-	file, err := t.options.Data.OpenFile(name, os.O_WRONLY|os.O_CREATE, 0o600)
+	file, err := t.data.OpenFile(name, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return 0, 0, err
 	}
 	defer file.Close()
 	if info, err := file.Stat(); err != nil || info.Size() < size {
-		return 0, 0, errors.Join(err, errors.New(name+" has been cut"), t.options.Data.Remove(name))
+		return 0, 0, errors.Join(err, errors.New(name+" has been cut"), t.data.Remove(name))
 	}
 	err = file.Truncate(size)
 	var frame []byte
@@ -162,9 +162,9 @@ func (t *Tracker) appendFrames(ledger *bounds.Ledger, name string, size int64) (
 
 // replaceJournal takes the outcome of writing newJournalFile.
 func (t *Tracker) replaceJournal(failure error) error {
-	data := t.options.Data
+	data := t.data
 	if failure == nil {
-		failure = t.server.Give(newJournalFile)
+		failure = t.options.Dir.Give(t.options.Dir.path(newJournalFile))
 	}
 	if failure != nil {
 		return errors.Join(failure, data.RemoveAll(newJournalFile))
@@ -179,12 +179,12 @@ func (t *Tracker) replaceJournal(failure error) error {
 func (t *Tracker) removeSaved() error { return t.remove(JournalFile, notesFile, scrubNotesFile) }
 
 func (t *Tracker) remove(names ...string) error {
-	dir, err := t.options.Data.Open(".")
+	dir, err := t.data.Open(".")
 	if err != nil {
 		return err
 	}
 	for _, name := range names {
-		err = errors.Join(err, t.options.Data.RemoveAll(name))
+		err = errors.Join(err, t.data.RemoveAll(name))
 	}
 	return errors.Join(err, dir.Sync(), dir.Close())
 }
@@ -222,13 +222,13 @@ func (t *Tracker) resume() error {
 // load prefers an earlier release's notes, since that release may have copied another member's journal and never kept it up.
 func (t *Tracker) load() (*bounds.Ledger, bounds.Marks, error) {
 	var notes bounds.Notes
-	if sealed, err := t.options.Data.ReadFile(notesFile); IsHardship(err) || Unseal(sealed, &notes) {
+	if sealed, err := t.data.ReadFile(notesFile); IsHardship(err) || Unseal(sealed, &notes) {
 		return notes.Ledger(t.options.Server), bounds.Marks{Noted: notes.At}, err
 	}
-	file, err := t.options.Data.Open(JournalFile)
+	file, err := t.data.Open(JournalFile)
 	inherits := errors.Is(err, fs.ErrNotExist)
 	if inherits {
-		file, err = t.options.Data.Open(SourceFile)
+		file, err = t.data.Open(SourceFile)
 	}
 	if err != nil {
 		return nil, bounds.Marks{}, err

@@ -20,7 +20,7 @@ var plantedBugs = []struct {
 		{"journal.go", "ledger.RollBack(from.LSN)", "ledger.RollBack(marks.Noted.LSN)"},
 	}},
 	{"bounds are kept through a rewind", "TestRewindTakesItsSourcesBounds", []change{
-		{"../postgres/rewind.go", "	before, err := s.takeInventory(0)", "kept, _ := s.root.ReadFile(dataDir + \"/\" + damage.JournalFile); before, err := s.takeInventory(0)"},
+		{"../postgres/rewind.go", "	before, err := s.data().Inventory()", "kept, _ := s.root.ReadFile(dataDir + \"/\" + damage.JournalFile); before, err := s.data().Inventory()"},
 		{"../postgres/rewind.go", `crashpoint.Reach("rewind-copied")`, `s.write(dataDir+"/"+damage.SourceFile, string(kept), true)`},
 		{"journal.go", "ledger.RollBack(from.LSN)", "ledger.RollBack(marks.Noted.LSN)"},
 	}},

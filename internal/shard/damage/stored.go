@@ -14,20 +14,20 @@ import (
 // This file compares the ledger with what lies on the disk, which PostgreSQL may not read for months. A crash
 // can leave an unfinished relation without pages that it had logged, so the catalog has the last word here.
 
-// Checkpoint returns the latest.
-func (t *Tracker) Checkpoint() bounds.Checkpoint {
+// checkpoint returns the latest.
+func (t *Tracker) checkpoint() bounds.Checkpoint {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.control.renew()
 	return t.control.Checkpoint
 }
 
-// ErrUnlisted means that nothing may be expected of a file.
-var ErrUnlisted = errors.New("the file is of no finished relation")
+// errUnlisted means that nothing may be expected of a file.
+var errUnlisted = errors.New("the file is of no finished relation")
 
-// CheckPages takes the readable pages of a logged relation's or a log's file, with nil for the others,
+// checkPages takes the readable pages of a logged relation's or a log's file, with nil for the others,
 // as they were read after a checkpoint. It learns from them, and condemns the member if one is lost.
-func (t *Tracker) CheckPages(ctx context.Context, file bounds.File, first int, pages []bounds.Page, after bounds.Checkpoint) error {
+func (t *Tracker) checkPages(ctx context.Context, file bounds.File, first int, pages []bounds.Page, after bounds.Checkpoint) error {
 	var suspects []int
 	t.lockCaughtUp()
 	for i, content := range pages {
@@ -50,7 +50,7 @@ func (t *Tracker) CheckPages(ctx context.Context, file bounds.File, first int, p
 
 func (t *Tracker) testStored(file bounds.File, page int) test {
 	return func() (*bounds.Loss, error) {
-		opened, err := t.options.Data.Open(file.String())
+		opened, err := t.data.Open(file.String())
 		if err != nil {
 			return nil, err
 		}
@@ -71,10 +71,10 @@ func (t *Tracker) convict(ctx context.Context, file bounds.File, test test) erro
 		return err
 	}
 	if !file.IsLog() {
-		if listed, err := t.server.Listed(ctx, file.String()); err != nil {
+		if listed, err := Finished(ctx, t.server, file.String()); err != nil {
 			return err
 		} else if len(listed) == 0 {
-			return ErrUnlisted
+			return errUnlisted
 		}
 	}
 	if loss, err = t.confirm(test); loss == nil {
@@ -85,7 +85,7 @@ func (t *Tracker) convict(ctx context.Context, file bounds.File, test test) erro
 
 // size takes a missing file for an empty one, as PostgreSQL does unless it is a relation's first.
 func (t *Tracker) size(file bounds.File) (int64, error) {
-	info, err := t.options.Data.Stat(file.String())
+	info, err := t.data.Stat(file.String())
 	if errors.Is(err, fs.ErrNotExist) && !file.IsLog() && file != file.First() {
 		return 0, nil
 	} else if err != nil {
@@ -129,7 +129,7 @@ func (t *Tracker) CheckLengths(ctx context.Context) error {
 	if err := t.CatchUp(); err != nil {
 		return err
 	}
-	redo := t.Checkpoint().Redo
+	redo := t.checkpoint().Redo
 	missing := t.measure()
 	var short map[bounds.File]int
 	t.withLedger(func() { short = maps.Clone(t.short) })
@@ -137,13 +137,13 @@ func (t *Tracker) CheckLengths(ctx context.Context) error {
 	for _, file := range slices.AppendSeq(slices.Clone(missing), maps.Keys(short)) {
 		names = append(names, file.String())
 	}
-	listed, err := t.server.Listed(ctx, names...)
+	listed, err := Finished(ctx, t.server, names...)
 	if err != nil {
 		return err
 	}
 	for file, had := range short {
 		if slices.Contains(listed, file.String()) {
-			if err := t.checkShort(ctx, file, had); err != nil && !errors.Is(err, ErrUnlisted) && !errors.Is(err, fs.ErrNotExist) {
+			if err := t.checkShort(ctx, file, had); err != nil && !errors.Is(err, errUnlisted) && !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
 		}

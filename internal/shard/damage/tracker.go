@@ -1,11 +1,6 @@
-// Package damage finds what PostgreSQL's checksums miss in one member's files: zeroed and outdated pages, and files that were cut.
-//
-// A Tracker follows the member's WAL into a bounds.Ledger, keeps that across restarts, and judges by it
-// what PostgreSQL reads and what lies on the disk. Files are named from the data directory.
 package damage
 
 import (
-	"context"
 	"errors"
 	"io/fs"
 	"log/slog"
@@ -20,27 +15,10 @@ import (
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
-// Server is one run of PostgreSQL. Only History and Condemn are called while a read of PostgreSQL's may have to wait for them.
-type Server interface {
-	// History returns that of the newest timeline that has any WAL.
-	History() (wal.History, error)
-	// Flush has a primary flush its WAL, and returns how far that is known to be flushed, also if it fails.
-	Flush(ctx context.Context) wal.LSN
-	// KeepWAL keeps the WAL from a position on.
-	KeepWAL(ctx context.Context, from wal.LSN) error
-	// Listed returns those of some files that belong to a logged and finished relation.
-	Listed(ctx context.Context, names ...string) ([]string, error)
-	// Condemn takes the member out of service, and returns the damage.
-	Condemn(sign string) error
-	// Give hands a new file over to PostgreSQL's user.
-	Give(name string) error
-}
-
 // Options describe a stopped server that is about to start.
 type Options struct {
 	bounds.Server
-	// Data is the data directory, which the Tracker closes.
-	Data *os.Root
+	Dir Dir
 	// Copied says that a copy or a rewind has made the files, and Led that they were last a primary's.
 	Copied, Led bool
 	// Guarded says that its reads will be judged.
@@ -53,6 +31,10 @@ type Options struct {
 type Tracker struct {
 	options Options
 	server  Server
+	// data is the directory that the run began with.
+	data *os.Root
+	// resumed says that it was opened on a saved ledger.
+	resumed bool
 	// consistent says that no file is ahead of replay any more.
 	consistent atomic.Bool
 	// replayed is a position that replay is known to have passed, and passed is the scanner's.
@@ -83,19 +65,22 @@ type Tracker struct {
 // step is how much WAL is read before others may have the lock.
 const step = 256 << 10
 
-// Open goes on from what was saved, if that still applies.
-func Open(server Server, options Options) (_ *Tracker, err error) {
+// OpenTracker goes on from what was saved, if that still applies.
+func OpenTracker(server Server, options Options) (_ *Tracker, err error) {
 	t := &Tracker{options: options, server: server, inherits: options.Copied, short: map[bounds.File]int{}}
 	t.log = wal.Log{Version: options.Version, ReadAt: t.files.ReadAt}
+	if t.data, err = options.Dir.Root.OpenRoot(options.Dir.Name); err != nil {
+		return nil, err
+	}
 	defer func() {
 		if err != nil {
 			t.Close()
 		}
 	}()
-	if t.control.file, err = options.Data.Open(controlFile); err != nil {
+	if t.control.file, err = t.data.Open(controlFile); err != nil {
 		return nil, err
 	}
-	if t.files.Dir, err = options.Data.Open("pg_wal"); err != nil {
+	if t.files.Dir, err = t.data.Open("pg_wal"); err != nil {
 		return nil, err
 	}
 	if options.Copied { // and so its control file does not say yet where replay begins
@@ -111,6 +96,7 @@ func Open(server Server, options Options) (_ *Tracker, err error) {
 	if err := t.resume(); IsHardship(err) {
 		return nil, err
 	}
+	t.resumed = t.ledger != nil
 	if err := t.reachRedo(); err != nil {
 		return nil, err
 	}
@@ -128,7 +114,7 @@ func (t *Tracker) Close() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.files.Close()
-	_, _, _ = t.files.Dir.Close(), t.control.file.Close(), t.options.Data.Close()
+	_, _, _ = t.files.Dir.Close(), t.control.file.Close(), t.data.Close()
 	t.ledger, t.scanner, t.files.Dir = nil, nil, nil
 }
 
@@ -244,9 +230,9 @@ func (t *Tracker) reachRedo() error {
 
 // notePrepared takes the only transactions that can have written before a ledger began, and yet commit after this member's promotion.
 func (t *Tracker) notePrepared() {
-	states, _ := fs.Glob(t.options.Data.FS(), "pg_twophase/*")
+	states, _ := fs.Glob(t.data.FS(), "pg_twophase/*")
 	for _, name := range states {
-		state, _ := t.options.Data.ReadFile(name) // it may just have ended
+		state, _ := t.data.ReadFile(name) // it may just have ended
 		wal.EachPrepared(state, t.ledger.Unfinished.Add)
 	}
 }

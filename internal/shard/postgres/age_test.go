@@ -29,11 +29,12 @@ func agedPrimary(t *testing.T, sql string, to func(*member) ageing.Counters) *me
 }
 
 func TestCrashSparesOldFilesWhoseNumbersSeemToLieAhead(t *testing.T) {
+	type measurement map[string]json.RawMessage
 	for name, edit := range map[string]func(now, earlier measurement) measurement{
 		"as saved":                    func(now, _ measurement) measurement { return now },
 		"saved one checkpoint before": func(_, earlier measurement) measurement { return earlier },
 		"as 0.3.0 saved it": func(now, _ measurement) measurement {
-			return measurement{Redo: now.Redo, Files: now.Files, Shrunk: now.Shrunk, Since: now.Since, Changed: now.Changed}
+			return measurement{"Redo": now["Redo"], "Files": now["Files"], "Shrunk": now["Shrunk"], "Since": now["Since"], "Changed": now["Changed"]}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

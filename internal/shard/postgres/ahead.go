@@ -1,23 +1,16 @@
 package postgres
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
-	"maps"
 	"path"
-	"slices"
-	"strings"
-	"syscall"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/shard/bounds"
+	"github.com/sluicedb/sluice/internal/shard/damage"
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
@@ -33,16 +26,6 @@ const (
 	ledSlack = time.Minute
 )
 
-// An index that is built concurrently is in the catalog while it is written ahead of the WAL.
-const finishedOnly = ` AND c.oid NOT IN (SELECT indexrelid FROM pg_index WHERE NOT indisvalid)`
-
-// isUnusedHashPage tells the one by which a hash index grows, which is also written ahead of the WAL.
-func isUnusedHashPage(page []byte) bool {
-	const specialAt, specialSize, hashPageID = 16, 16, 0xFF80
-	field := func(at int) uint16 { return binary.NativeEndian.Uint16(page[at:]) }
-	return field(specialAt) == pageSize-specialSize && field(pageSize-2) == hashPageID && field(pageSize-4) == 0
-}
-
 // noteLed takes a stopped server's control file, before anything writes that, and after its files have been measured.
 func (s *Server) noteLed(c control) error {
 	if s.Replicated && c.ledLast() && !s.exists(labelFile) && !s.exists(ledMark) {
@@ -50,25 +33,12 @@ func (s *Server) noteLed(c control) error {
 		if err != nil {
 			return err
 		}
-		if err := s.write(ledMark, s.earliestChange(file.ModTime()).Add(-ledSlack).Format(time.RFC3339), true); err != nil {
+		if err := s.write(ledMark, s.search.extents.EarliestChange(file.ModTime()).Add(-ledSlack).Format(time.RFC3339), true); err != nil {
 			return err
 		}
 	}
 	s.led = s.exists(ledMark)
 	return nil
-}
-
-// earliestChange allows for a clock that was set back: it also goes by the files that have changed since their sizes were saved.
-func (s *Server) earliestChange(earliest time.Time) time.Time {
-	e := &s.extents
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	for name, now := range e.changed {
-		if at := time.Unix(now.Sec, 0); e.saved.Changed != nil && now != e.saved.Changed[name] && at.Before(earliest) {
-			earliest = at
-		}
-	}
-	return earliest
 }
 
 func (s *Server) forgetLed() error {
@@ -83,7 +53,9 @@ func (s *Server) checkPages(ctx context.Context, at wal.Position) (err error) {
 	if !s.led || p.pagesChecked {
 		return nil
 	}
-	if s.ahead, err = s.filesAhead(ctx, at.LSN, p.hasChecksums); err != nil {
+	mark, _ := s.root.ReadFile(ledMark)
+	since, _ := time.Parse(time.RFC3339, string(mark)) // without it, all files are read
+	if s.ahead, err = p.extents.FilesAhead(ctx, since, at.LSN, p.hasChecksums); err != nil {
 		return err
 	}
 	if name, err := s.firstPrepared(at, s.ahead); err != nil {
@@ -109,9 +81,9 @@ func (s *Server) checkPages(ctx context.Context, at wal.Position) (err error) {
 
 func (s *Server) judgeAhead(ctx context.Context) error {
 	for ; len(s.ahead) > 0; s.ahead = s.ahead[1:] {
-		if listed, err := s.isListed(ctx, selectRelationFiles+finishedOnly, s.ahead[0]); err != nil {
+		if finished, err := damage.Finished(ctx, s.search, s.ahead[0]); err != nil {
 			return err
-		} else if listed {
+		} else if len(finished) > 0 {
 			return s.condemnAhead(s.ahead[0])
 		}
 	}
@@ -165,56 +137,4 @@ func (s *Server) unsure() error {
 		return fmt.Errorf("%w: %s has later changes", ErrUnsure, s.ahead[0])
 	}
 	return nil
-}
-
-// filesAhead returns the files that have a page from after end.
-func (s *Server) filesAhead(ctx context.Context, end wal.LSN, hasChecksums bool) (ahead []string, err error) {
-	mark, _ := s.root.ReadFile(ledMark)
-	since, _ := time.Parse(time.RFC3339, string(mark)) // without it, all files are read
-	s.extents.mu.Lock()
-	err = s.measure(anyFile)
-	names := slices.Collect(maps.Keys(s.extents.Files))
-	s.extents.mu.Unlock()
-	if err != nil {
-		return nil, err
-	}
-	pages, page := bufio.NewReaderSize(nil, chunkPages*pageSize), make(bounds.Page, pageSize)
-	isAhead := func(name string) (bool, error) {
-		file, err := s.root.Open(path.Join(dataDir, name))
-		if err != nil {
-			return false, err
-		}
-		defer file.Close()
-		if info, err := file.Stat(); err != nil || info.ModTime().Before(since) {
-			return false, err
-		}
-		pages.Reset(file)
-		for block := firstBlock(name); ctx.Err() == nil; block++ {
-			if _, err := io.ReadFull(pages, page); err != nil {
-				return false, err
-			}
-			if page.Position() > end && !isUnusedHashPage(page) && page.IsReadable(block, hasChecksums) {
-				return true, nil
-			}
-		}
-		return false, ctx.Err()
-	}
-	names = slices.DeleteFunc(names, func(name string) bool { return !isRelationFile(name) })
-	for _, name := range names {
-		if isFirstSegment(name) {
-			names = append(names, name+visibilityMap)
-		}
-	}
-	for _, name := range names {
-		switch found, err := isAhead(name); {
-		case found:
-			ahead = append(ahead, strings.TrimSuffix(name, visibilityMap))
-		case err == nil, errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF), errors.Is(err, fs.ErrNotExist):
-		case errors.Is(err, syscall.EIO), errors.Is(err, fs.ErrPermission):
-			return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
-		default:
-			return nil, err
-		}
-	}
-	return ahead, nil
 }

@@ -29,7 +29,7 @@ func (m *member) readAll() {
 }
 
 func (m *member) knows(relation string) bool {
-	return m.tracker.JudgeRead(strings.TrimPrefix(m.fileOf(relation), dataDir+"/"), 0, pageSize, zeroPage[:]) != nil
+	return m.search.tracker.JudgeRead(strings.TrimPrefix(m.fileOf(relation), dataDir+"/"), 0, pageSize, zeroPage[:]) != nil
 }
 
 // synced makes a checkpoint, and returns the files with bounds as that has left them.
@@ -47,7 +47,7 @@ func (m *member) synced() map[string][]byte {
 
 // losePower restarts a node. Each later write of a page, and change of a length, is kept, lost or torn. The latest bounds are kept.
 func (m *member) losePower(synced map[string][]byte, random *rand.Rand) *member {
-	check(m.tracker.Save())
+	check(m.search.tracker.Save())
 	m = m.restartNode()
 	check(fs.WalkDir(m.root.FS(), dataDir, func(name string, _ fs.DirEntry, err error) error {
 		if !bounds.Covers(strings.TrimPrefix(name, dataDir+"/")) {
@@ -113,7 +113,7 @@ func TestRewindTakesItsSourcesBounds(t *testing.T) {
 	fork := b.fence()
 	a.sql("UPDATE t SET v = 0")
 	a.checkpoint()
-	check(a.tracker.Save())
+	check(a.search.tracker.Save())
 	b.promote(3)
 	// The new timeline passes all positions of the lost one.
 	b.sql("CREATE TABLE later AS SELECT generate_series(1, 100000)")
@@ -167,7 +167,7 @@ func TestTornBoundsMeanUnknown(t *testing.T) {
 			a := primaryWith(t, smallOptions(t))
 			a.sql("CREATE EXTENSION pg_prewarm; CREATE TABLE t AS SELECT generate_series(1, 3000) v")
 			a.checkpoint()
-			check(a.tracker.Save())
+			check(a.search.tracker.Save())
 			a = a.restartNode()
 			check(a.write(boundsFile, string(spoil(must(a.root.ReadFile(boundsFile)))), false))
 			a.promote(3)
@@ -201,8 +201,8 @@ func TestRecordThatIsBeingReplayedGivesNoBound(t *testing.T) {
 	if recovered := must(must(b.readControl(b.ctx)).recovered()); recovered.LSN != end {
 		t.Fatalf("the control file has %v and not %v, so this test no longer tests anything", recovered, end)
 	}
-	b.tracker.Consistent()
-	if err := b.tracker.JudgeRead(strings.TrimPrefix(file, dataDir+"/"), 0, pageSize, before); err != nil {
+	b.search.tracker.Consistent()
+	if err := b.search.tracker.JudgeRead(strings.TrimPrefix(file, dataDir+"/"), 0, pageSize, before); err != nil {
 		t.Error(err)
 	}
 }

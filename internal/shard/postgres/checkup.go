@@ -1,14 +1,13 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
-
-	"github.com/sluicedb/sluice/internal/shard/damage"
 )
 
 // CheckUp looks for lost files, which then show in Damage. It fails with ErrDamaged if rows are missing that no
@@ -24,44 +23,18 @@ func (s *Server) checkUp(ctx context.Context) (missing string, err error) {
 	if p == nil {
 		return "", errNotRunning
 	}
-	lacks := func(name string) {
-		if name != "" {
-			missing = name
-			p.log.noteDamage("it lacks " + name)
-		}
-	}
-	lacks(s.lostPart())
-	conn, err := s.connectTo(ctx, s.Database, "")
-	if lacksDatabase(err) {
-		return missing, nil
-	} else if err != nil {
-		return missing, err
-	}
-	defer conn.Close(ctx)
-	now, lost, err := s.findLosses(ctx, conn, *p.inventory.Load())
-	if err != nil {
-		return missing, err
-	}
-	if lost.hollow != "" {
-		err = s.markHollow(lost.hollow)
-	} else {
-		lost.hollow, err = s.findCutFile(ctx, conn)
-	}
-	if lost.hollow != "" {
-		p.log.noteDamage(damage.LostSign + lost.hollow)
-		return missing, errors.Join(fmt.Errorf("%w: %s", ErrDamaged, damage.LostSign+lost.hollow), err)
-	}
-	if err == nil {
-		_, err = p.tracker.askReplayed(ctx, conn)
-	}
-	if err == nil {
-		err = p.tracker.CheckLengths(ctx)
-	}
-	if err == nil {
-		lacks(lost.missing)
-		p.inventory.Store(&now)
+	part := s.lostPart()
+	missing, err = p.check(ctx)
+	if missing = cmp.Or(part, missing); missing != "" {
+		p.log.noteDamage("it lacks " + missing)
 	}
 	return missing, err
+}
+
+// FilesShrank looks at the sizes of the clients' files, and reports whether a CheckUp has one to judge.
+func (s *Server) FilesShrank() bool {
+	p := s.running.Load()
+	return p != nil && p.extents.Shrank()
 }
 
 var errNotRunning = errors.New("PostgreSQL is not running")
@@ -72,9 +45,6 @@ func lacksDatabase(err error) bool {
 	refusal, ok := errors.AsType[*pgconn.PgError](err)
 	return ok && refusal.Code == noSuchDatabase
 }
-
-// markHollow ends a term, and makes every later Fence fail.
-func (s *Server) markHollow(file string) error { return s.markCondemned(damage.LostSign + file) }
 
 // checkReplay makes a fenced standby's first checkup, since after another restart nothing would show what its replay has made anew.
 // It makes another if a file has shrunk.

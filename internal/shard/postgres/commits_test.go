@@ -100,7 +100,7 @@ func TestCommitLogThatIsAheadOnlyForUnlistedSubtransactions(t *testing.T) {
 			}
 			end := wal.EndBefore(must(wal.ParseLSN(a.sql("SELECT pg_current_wal_insert_lsn()"))))
 			must(query(a.ctx, session, c.last))
-			check(a.tracker.Save()) // what it knows after the commit
+			check(a.search.tracker.Save()) // what it knows after the commit
 			writes := must(a.root.ReadFile(boundsFile))
 			a.sql("CHECKPOINT")
 			a = a.restartNode()

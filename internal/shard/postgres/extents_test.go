@@ -1,10 +1,13 @@
 package postgres
 
 import (
+	"encoding/json"
 	"errors"
 	"os"
 	"path"
 	"testing"
+
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // checkpoint returns once the node has saved what it measured after one.
@@ -12,11 +15,13 @@ func (m *member) checkpoint() {
 	m.sql("CHECKPOINT")
 	redo := must(m.redo())
 	check(poll(m.ctx, func() (bool, error) {
-		m.extents.mu.Lock()
-		defer m.extents.mu.Unlock()
-		return m.extents.saved.Redo == redo, nil
+		var saved struct{ Redo wal.LSN }
+		text, _ := m.root.ReadFile(extentsFile)
+		return json.Unmarshal(text, &saved) == nil && saved.Redo == redo, nil
 	}))
 }
+
+const extentsFile, offsetsDir, membersDir = dataDir + "/sluice_extents", "pg_multixact/offsets", "pg_multixact/members"
 
 func (m *member) fileOf(relation string) string {
 	return dataDir + "/" + m.sql("SELECT pg_relation_filepath('"+relation+"')")

@@ -32,7 +32,7 @@ func (s *Server) Follow(ctx context.Context, upstream Upstream, watch func(conte
 	}
 	p := s.running.Load()
 	if !p.followed {
-		p.tracker.reserveWAL(ctx)
+		p.reserveWAL(ctx)
 	}
 	s.receiving, p.followed = p, true
 	if err := s.reload(ctx, p, s.streaming(upstream, standbyName(upstream.Slot.Term))); err != nil {

@@ -53,7 +53,7 @@ func TestBTreeThatReusesItsPagesIsNoDamage(t *testing.T) {
 		check(b.follow(a, term))
 		check(errors.Join(a.Vouch(a.ctx), a.Damage()))
 		if round%3 == 1 {
-			check(a.tracker.Save())
+			check(a.search.tracker.Save())
 			a.HandOver(0, time.Minute)
 			a.fence()
 			term++

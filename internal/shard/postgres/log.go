@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/sluicedb/sluice/internal/shard/damage"
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
@@ -24,7 +25,7 @@ import (
 var (
 	ErrStranded = errors.New("the primary no longer has the WAL that this member needs")
 	ErrUnsure   = errors.New("this former primary may have lost the end of its WAL")
-	ErrDamaged  = errors.New("the data directory is damaged")
+	ErrDamaged  = damage.ErrDamaged
 )
 
 // NeedsCopy reports whether an error is one of those.

@@ -13,6 +13,7 @@ import (
 	"path"
 	"regexp"
 	"strconv"
+	"strings"
 
 	"github.com/sluicedb/sluice/internal/shard/bounds"
 	"github.com/sluicedb/sluice/internal/shard/damage"
@@ -110,6 +111,9 @@ func (s *Server) reseal(name string, page int) error {
 	return err
 }
 
+// mendBytes are read at a time.
+const mendBytes = 64 * pageSize
+
 var mapFile = regexp.MustCompile(`^\d+_(vm|fsm)(\.\d+)?$`)
 
 // mendMaps clears the torn pages of visibility and free space maps, which change without an image. PostgreSQL reads
@@ -123,7 +127,7 @@ func (s *Server) mendMaps(ctx context.Context) error {
 	for _, database := range databases {
 		dirs = append(dirs, dataDir+"/base/"+database)
 	}
-	pages := make([]byte, chunkPages*pageSize)
+	pages := make([]byte, mendBytes)
 	for _, dir := range dirs {
 		names, err := s.names(dir)
 		for _, name := range names {
@@ -162,4 +166,10 @@ func (s *Server) clearTorn(ctx context.Context, name string, buffer []byte) erro
 		return nil
 	}
 	return err
+}
+
+// firstBlock returns the number, within its relation, of a file's first page.
+func firstBlock(name string) int {
+	segment, _ := strconv.Atoi(strings.TrimPrefix(path.Ext(name), "."))
+	return segment * (1 << 30 / pageSize)
 }

@@ -9,17 +9,18 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/shard/damage"
 )
 
 // A crash leaves behind the files of transactions that never commit. Some indexes are built before they are logged, so
 // such a file may keep a torn page, which would fail every copy and base backup.
 
 // mendOrphans clears those pages. It takes a promoted process, and an inventory from before any client could use that.
-func (s *Server) mendOrphans(p *process, before inventory) {
+func (s *Server) mendOrphans(p *process, before damage.Inventory) {
 	if !p.hasChecksums {
 		return
 	}
-	ctx, buffer := p.lifetime(), make([]byte, chunkPages*pageSize)
+	ctx, buffer := p.lifetime(), make([]byte, mendBytes)
 	for prepared := ""; alarm.Sleep(ctx, 200*time.Millisecond); {
 		orphans, done, err := s.findOrphans(ctx, before, &prepared)
 		if lacksDatabase(err) {
@@ -40,7 +41,7 @@ func (s *Server) mendOrphans(p *process, before inventory) {
 
 // findOrphans returns the inventory's files that no relation has or will have. It is not done while a transaction
 // remains that was prepared at its first call, since that one's files are in no catalog yet.
-func (s *Server) findOrphans(ctx context.Context, before inventory, prepared *string) (orphans map[string]bool, done bool, err error) {
+func (s *Server) findOrphans(ctx context.Context, before damage.Inventory, prepared *string) (orphans map[string]bool, done bool, err error) {
 	conn, err := s.connectTo(ctx, s.Database, "")
 	if err != nil {
 		return nil, false, err
@@ -65,8 +66,8 @@ func (s *Server) findOrphans(ctx context.Context, before inventory, prepared *st
 	for _, row := range result.Rows {
 		listed[string(row[0])] = true
 	}
-	for name, file := range before.files {
-		if number, _, _ := strings.Cut(path.Base(name), "."); path.Dir(name) == database && isClientsFile(name) && file.size > 0 && !listed[number] {
+	for _, name := range before.ClientsFiles() {
+		if number, _, _ := strings.Cut(path.Base(name), "."); path.Dir(name) == database && !listed[number] {
 			orphans[name] = true
 		}
 	}

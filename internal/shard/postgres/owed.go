@@ -44,7 +44,7 @@ func (s *Server) keepWrittenMark(ctx context.Context, p *process) {
 		if log == nil || !s.Replicated {
 			continue
 		}
-		if at := (wal.Position{System: p.tracker.system, Timeline: log.term, LSN: log.stream.Written()}); at != marked && s.saveSealed(p, writtenMark, at) == nil {
+		if at := (wal.Position{System: p.system, Timeline: log.term, LSN: log.stream.Written()}); at != marked && s.saveSealed(p, writtenMark, at) == nil {
 			marked = at
 		}
 	}

@@ -64,10 +64,9 @@ type process struct {
 	checked, pagesChecked bool
 	// followed means that it has been given a primary.
 	followed bool
-	// scrub is nil until a Fence has ended.
-	scrub        atomic.Pointer[scrub]
+	// search is nil in a scratch server.
+	*search
 	hasChecksums bool
-	tracker      *tracker
 	// guard is nil if its reads are not checked. guardFailure is why that has ended it.
 	guard        *guard.Guard
 	guardFailure atomic.Pointer[error]
@@ -76,14 +75,13 @@ type process struct {
 	// programs are those that it was started from.
 	programs proven
 	// retired means that the next Fence restarts it.
-	retired   atomic.Bool
-	inventory atomic.Pointer[inventory]
+	retired atomic.Bool
 	// letters is what its C library knows of letters, once that has been asked.
 	letters atomic.Pointer[string]
 }
 
 // launch starts the postmaster on the configuration as written.
-func (s *Server) launch(programs proven, files inventory, tracker *tracker, limits map[string]string) (*process, error) {
+func (s *Server) launch(programs proven, search *search, limits map[string]string) (*process, error) {
 	log, err := newLogReader()
 	if err != nil {
 		return nil, err
@@ -92,8 +90,10 @@ func (s *Server) launch(programs proven, files inventory, tracker *tracker, limi
 	// With this the postmaster loads the locale itself, so that an upgrade cannot give later backends another.
 	cmd.Env = append(cmd.Env, "LC_ALL=", "LC_CTYPE="+ctypeLocale)
 	cmd.Stderr = log.input
-	p := &process{log: log, started: make(chan struct{}), exited: make(chan struct{}), freezes: make(chan struct{}), condemned: make(chan error, 1), limits: limits, programs: programs, tracker: tracker}
-	p.inventory.Store(&files)
+	p := &process{log: log, started: make(chan struct{}), exited: make(chan struct{}), freezes: make(chan struct{}), condemned: make(chan error, 1), limits: limits, programs: programs, search: search}
+	if search != nil {
+		search.process.Store(p)
+	}
 	started := make(chan error)
 	go func() {
 		runtime.LockOSThread() // for Pdeathsig, and the guard's filter
@@ -214,8 +214,8 @@ func (s *Server) halt(patience time.Duration) {
 	_ = p.Kill()
 	<-p.exited
 	_ = s.Damage() // which keeps the signs in its log
-	if patience > 0 && p.succeeded {
-		_ = s.saveExtents(p) // the one before still holds
+	if patience > 0 && p.succeeded && p.search != nil {
+		_ = p.extents.Save(p.lifetime()) // the one before still holds
 	}
 	s.running.Store(nil)
 	_ = s.endLeftovers(context.Background()) // the next start tries again, and reports

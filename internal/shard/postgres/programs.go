@@ -215,5 +215,5 @@ func (s *Server) startScratch(ctx context.Context) (*process, error) {
 	if err := errors.Join(s.configure(map[string]string{"fsync": "off", "max_prepared_transactions": "0"}), s.writeAccess()); err != nil {
 		return nil, err
 	}
-	return s.launch(proven{}, inventory{}, nil, nil)
+	return s.launch(proven{}, nil, nil)
 }

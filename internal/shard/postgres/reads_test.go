@@ -121,7 +121,7 @@ func TestPrimaryKnowsAWriteAsSoonAsItIsFlushed(t *testing.T) {
 	session := a.session()
 	for i := range 10 {
 		file := must(query(a.ctx, session, fmt.Sprintf("CREATE TABLE t%d AS SELECT 1; SELECT pg_relation_filepath('t%[1]d')", i)))[0]
-		if a.tracker.JudgeRead(file, 0, pageSize, zeroPage[:]) == nil {
+		if a.search.tracker.JudgeRead(file, 0, pageSize, zeroPage[:]) == nil {
 			t.Fatal("zeros passed for a page with a row")
 		}
 	}
@@ -132,7 +132,7 @@ func TestNewIndexMustKeepItsLength(t *testing.T) {
 	a := primaryWith(t, smallOptions(t))
 	file := a.sql("CREATE TABLE t AS SELECT generate_series(1, 1000) v; CREATE INDEX i ON t (v); SELECT pg_relation_filepath('i')")
 	size := must(a.root.Stat(dataDir + "/" + file)).Size()
-	if a.tracker.JudgeLength(file, func() (int64, error) { return size - pageSize, nil }) == nil {
+	if a.search.tracker.JudgeLength(file, func() (int64, error) { return size - pageSize, nil }) == nil {
 		t.Error("it may lose its last page")
 	}
 }
@@ -279,8 +279,8 @@ func TestNotesOfTheLastReleaseStillCount(t *testing.T) {
 		parsed, _ := bounds.ParseFile(strings.TrimPrefix(file, dataDir+"/"))
 		chunk := chunkWrites{Settled: sight{Written: 1<<14 - 1}, Changed: &[64]wal.LSN{deleted + 1}, Exact: 1}
 		notes.Writes.Relations, notes.Writes.Redo = map[wal.Relation]*relationWrites{parsed.Relation(): {[]chunkWrites{chunk}}}, must(a.redo())
-		notes.At = wal.Position{System: a.tracker.system, Timeline: 2, LSN: notes.Writes.Redo}
-		check(a.tracker.Save())
+		notes.At = wal.Position{System: a.search.system, Timeline: 2, LSN: notes.Writes.Redo}
+		check(a.search.tracker.Save())
 		check(a.saveSealed(a.running.Load(), dataDir+"/sluice_writes", notes))
 		a = a.restartNode()
 		check(a.root.Remove(boundsFile))

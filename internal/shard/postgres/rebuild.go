@@ -31,7 +31,7 @@ func (s *Server) tidy() error {
 // Discard stops PostgreSQL and removes its data.
 func (s *Server) Discard() error {
 	s.Stop(0)
-	s.closeTracker()
+	s.closeSearch()
 	if err := s.root.RemoveAll(partialDir); err != nil {
 		return err
 	}

@@ -86,7 +86,7 @@ func (s *Server) dropUnfinishedStates(c control) error {
 		state, readErr := s.root.ReadFile(stateDir + "/" + name)
 		if damage.IsHardship(readErr) {
 			return readErr
-		} else if parseErr == nil && readErr == nil && !isWholeState(state) {
+		} else if parseErr == nil && readErr == nil && !damage.IsWholeState(state) {
 			unfinished[uint32(xid)] = name
 		}
 	}
@@ -102,12 +102,6 @@ func (s *Server) dropUnfinishedStates(c control) error {
 		return scanErr
 	}
 	return cmp.Or(err, s.sync(stateDir))
-}
-
-// isWholeState reports whether a state file ends with its checksum.
-func isWholeState(state []byte) bool {
-	end := len(state) - crc32.Size
-	return end > 0 && crc32.Checksum(state[:end], crc32.MakeTable(crc32.Castagnoli)) == binary.NativeEndian.Uint32(state[end:])
 }
 
 // syncMaps syncs the visibility maps of a standby that was shut down, which PostgreSQL may not have done. Replay

@@ -1,17 +1,18 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
+	"path"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/sluicedb/sluice/internal/crashpoint"
+	"github.com/sluicedb/sluice/internal/shard/bounds"
 	"github.com/sluicedb/sluice/internal/shard/damage"
 	"github.com/sluicedb/sluice/internal/wal"
 )
@@ -46,7 +47,7 @@ func (s *Server) Rewind(ctx context.Context, upstream Upstream, fork wal.LSN) er
 		return err
 	}
 	s.tail = tail{}
-	s.closeTracker()
+	s.closeSearch()
 	if err := s.forgetLed(); err != nil {
 		return err
 	}
@@ -54,7 +55,7 @@ func (s *Server) Rewind(ctx context.Context, upstream Upstream, fork wal.LSN) er
 	if err := s.removeMadeSince(end, fork); err != nil {
 		return err
 	}
-	before, err := s.takeInventory(0)
+	before, err := s.data().Inventory()
 	if err != nil {
 		return err
 	}
@@ -104,13 +105,12 @@ func (s *Server) rewindFiles(ctx context.Context, source string, fork wal.LSN) e
 }
 
 // vouchForChanges has the source look at the files that a rewind has written to, since that verifies no page.
-func (s *Server) vouchForChanges(ctx context.Context, upstream Upstream, before inventory) error {
-	after, err := s.takeInventory(0)
+func (s *Server) vouchForChanges(ctx context.Context, upstream Upstream, before damage.Inventory) error {
+	after, err := s.data().Inventory()
 	if err != nil {
 		return err
 	}
-	maps.DeleteFunc(after.files, func(name string, file listedFile) bool { return file == before.files[name] })
-	return s.askVouch(ctx, upstream, dataDir, slices.Collect(maps.Keys(after.files))...)
+	return s.askVouch(ctx, upstream, dataDir, after.ChangedSince(before)...)
 }
 
 // setAside links the segments that lie before the fork's into partialDir, since pg_rewind removes what its source does not list.
@@ -173,4 +173,25 @@ func (s *Server) queryOn(ctx context.Context, addr, sql string) ([]string, error
 	}
 	defer conn.Close(ctx)
 	return query(ctx, conn, sql)
+}
+
+// removeMadeSince removes the relations that a stopped server's log made after a fork, which may be zero. The new primary may give
+// their numbers to others, and pg_rewind would replace only the pages that this log names: not those of an index's unfinished build.
+func (s *Server) removeMadeSince(end wal.Position, fork wal.LSN) error {
+	if fork == 0 {
+		return nil
+	}
+	made := map[string]bool{}
+	err := s.scanWAL(end, fork, func(r *wal.Record) {
+		if relation, ok := r.Creation(); ok {
+			file, _ := bounds.FileOf(relation, 0)
+			made[file.String()] = true
+		}
+	})
+	return cmp.Or(err, s.data().EachRelationFile(func(relation, part string) error {
+		if !made[relation] {
+			return nil
+		}
+		return s.root.Remove(path.Join(dataDir, relation+part))
+	}))
 }

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"strings"
@@ -34,7 +35,7 @@ func TestZeroedAndOutdatedPagesAreDamage(t *testing.T) {
 				a.Stop(0)
 				check(a.root.RemoveAll(boundsFile))
 				a.promote(3)
-				check(errors.Join(a.Vouch(a.ctx), a.tracker.Save()))
+				check(errors.Join(a.Vouch(a.ctx), a.search.tracker.Save()))
 				if stopped {
 					a.Close()
 					a = open(t, 0, a.Options)
@@ -69,23 +70,10 @@ func TestZeroedMultiXactFileIsDamage(t *testing.T) {
 	}
 }
 
-// scrubNow makes a whole pass with what a scrub remembers, at full speed.
-func (m *member) scrubNow(c *scrub) {
-	check(m.CheckUp(m.ctx))
-	c.process, c.hurried = m.running.Load(), true
-	clear(c.readings)
-	check(c.round(m.ctx))
-	check(m.Damage())
-}
-
 // Vacuum shortens files that then grow again by empty pages, and replay makes pages and multixact files anew.
 func TestWhatPostgresClearsIsNoDamage(t *testing.T) {
 	a, b := pair(t, options(t), options(t))
 	a.sql("CREATE TABLE t (v int PRIMARY KEY) WITH (autovacuum_enabled = off); CREATE UNLOGGED TABLE u (v point); CREATE INDEX ON u USING gist (v)")
-	scrubs := map[*member]*scrub{}
-	for _, m := range []*member{a, b} {
-		scrubs[m] = newScrub(m.Server, nil)
-	}
 	const fill = `INSERT INTO t SELECT generate_series(101, 20000); INSERT INTO u SELECT point(i, i) FROM generate_series(1, 2000) i;
 		BEGIN; SELECT FROM t FOR KEY SHARE; SAVEPOINT s; SELECT FROM t WHERE v < 200 FOR NO KEY UPDATE; COMMIT`
 	term, zeroed := uint64(2), false
@@ -100,9 +88,9 @@ func TestWhatPostgresClearsIsNoDamage(t *testing.T) {
 			a.checkpoint()
 		}
 		check(b.follow(a, term))
-		zeroed = zeroed || step > 0 && a.lacksPages(strings.TrimPrefix(a.fileOf("t"), dataDir+"/"), 80*pageSize)
-		for m, c := range scrubs {
-			m.scrubNow(c)
+		zeroed = zeroed || step > 0 && bytes.Contains(must(a.root.ReadFile(a.fileOf("t")))[:80*pageSize], zeroPage[:])
+		for _, m := range []*member{a, b} {
+			check(errors.Join(m.Vouch(m.ctx), m.Damage()))
 		}
 		if step%3 != 2 {
 			continue
@@ -112,8 +100,8 @@ func TestWhatPostgresClearsIsNoDamage(t *testing.T) {
 		b.Stop(0)
 		a.promote(term)
 		b.fence()
-		for m, c := range scrubs {
-			m.scrubNow(c)
+		for _, m := range []*member{a, b} {
+			check(errors.Join(m.Vouch(m.ctx), m.Damage()))
 		}
 	}
 	if !zeroed {

@@ -14,9 +14,6 @@ func (s *Server) saveSealed(p *process, name string, value any) error {
 	if err := gob.NewEncoder(io.MultiWriter(&body, sum)).Encode(value); err != nil {
 		return err
 	}
-	// The next start holds this lock while it decides whether the file still applies.
-	s.extents.mu.Lock()
-	defer s.extents.mu.Unlock()
 	if s.running.Load() != p {
 		return errNotRunning
 	}

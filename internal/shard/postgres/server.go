@@ -32,6 +32,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/sluicedb/sluice/internal/secret"
+	"github.com/sluicedb/sluice/internal/shard/bounds"
 )
 
 // Entries of the server's directory.
@@ -51,6 +52,15 @@ const (
 	scratchDir  = "scratch"    // a server on which new programs are proved
 	proofFile   = "proof.json" // what that showed
 )
+
+// These lie in the data directory, or end the name of a relation's file.
+const (
+	commitDir     = "pg_xact"
+	preparedDir   = "pg_twophase"
+	visibilityMap = "_vm"
+)
+
+const pageSize = bounds.PageSize
 
 // inherited is how PostgreSQL's programs name the server's directory, which they
 // get as an open file. The real path may be too long for a socket, or lead
@@ -107,13 +117,12 @@ type Server struct {
 	condemned atomic.Bool
 	// guardRefusal is why this machine allows no guard.
 	guardRefusal atomic.Pointer[string]
-	extents      extents
 	// scrubbed means that some process has had a scrub.
 	scrubbed bool
 	// mended means that it has looked for torn pages.
 	mended bool
-	// tracker is the latest, until it is closed.
-	tracker *tracker
+	// search is the latest, until it is closed.
+	search *search
 	// vouching counts the copies that wait for a look at the files. Their slots are idle meanwhile, and must stay.
 	vouching atomic.Int64
 	owed
@@ -168,7 +177,7 @@ func Open(ctx context.Context, options Options) (*Server, error) {
 func (s *Server) Close() {
 	s.closePort()
 	s.Stop(0)
-	s.closeTracker()
+	s.closeSearch()
 	_, _ = s.dir.Close(), s.root.Close()
 }
 

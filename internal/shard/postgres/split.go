@@ -55,7 +55,7 @@ func (s *Server) AwaitOwnReplay(ctx context.Context, upstream Upstream, target w
 	}
 	defer conn.Close(ctx)
 	return poll(ctx, func() (bool, error) {
-		replayed, err := p.tracker.askReplayed(ctx, conn)
+		replayed, err := p.askReplayed(ctx, conn)
 		return replayed >= target, err
 	})
 }

@@ -25,7 +25,7 @@ const (
 func (s *Server) Fence(ctx context.Context) (wal.Position, error) {
 	at, err := s.fence(ctx)
 	if p := s.running.Load(); err == nil && p != nil {
-		if s.startScrub(ctx, p); s.condemned.Load() {
+		if p.startScrub(ctx, p); s.condemned.Load() {
 			err = s.Damage()
 		}
 	}
@@ -87,8 +87,8 @@ func (s *Server) fence(ctx context.Context) (wal.Position, error) {
 	if err := s.checkOwed(at); err != nil {
 		return at, err
 	}
-	if s.tracker.Replayed(at.LSN); s.led {
-		_ = s.tracker.CatchUp() // which inspects what it had not sent
+	if s.search.tracker.Replayed(at.LSN); s.led {
+		_ = s.search.tracker.CatchUp() // which inspects what it had not sent
 	}
 	if err := s.checkPages(ctx, at); err != nil {
 		return at, err
@@ -153,7 +153,7 @@ func (s *Server) start(ctx context.Context, settings map[string]string) (*proces
 	if err != nil {
 		return nil, err
 	}
-	if err := s.measureBeforeReplay(ctx, c); err != nil {
+	if err := s.openSearch(ctx, c); err != nil {
 		return nil, err
 	}
 	if err := s.noteLed(c); err != nil {
@@ -186,21 +186,16 @@ func (s *Server) start(ctx context.Context, settings map[string]string) (*proces
 	if err != nil {
 		return nil, err
 	}
-	files, err := s.inventoryBeforeReplay(ctx, c)
-	if err != nil {
+	if err := s.search.prepare(ctx, c); err != nil {
 		return nil, err
 	}
-	tracker, err := s.newTracker(c)
-	if err != nil {
-		return nil, err
-	}
-	p, err := s.launch(programs, files, tracker, limits)
+	p, err := s.launch(programs, s.search, limits)
 	if err != nil {
 		return nil, err
 	}
 	p.hasChecksums = c.hasChecksums()
-	go s.saveAtCheckpoints(p)
-	go tracker.run(p)
+	go p.search.run(p)
+	go s.keepWrittenMark(p.lifetime(), p)
 	go p.hurryShutdown()
 	return p, nil
 }

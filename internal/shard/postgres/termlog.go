@@ -12,6 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/sluicedb/sluice/internal/shard/damage"
 	"github.com/sluicedb/sluice/internal/shard/replicate"
 	"github.com/sluicedb/sluice/internal/wal"
 )
@@ -22,7 +23,7 @@ type termLog struct {
 	server  *Server
 	stream  *replicate.Stream
 	dir     *os.File
-	tracker *tracker
+	tracker *damage.Tracker
 	// Flushes have a connection to themselves, since replies wait for them.
 	flusher, tender keptConn
 }

@@ -44,14 +44,14 @@ const boundsFile = dataDir + "/" + damage.JournalFile
 
 // savedBounds returns all that the tracker knows.
 func (m *member) savedBounds() *bounds.Ledger {
-	check(m.tracker.Save())
+	check(m.search.tracker.Save())
 	ledger, _, _, err := bounds.Load(bounds.Server{}, bytes.NewReader(must(m.root.ReadFile(boundsFile))))
 	return must(ledger, err)
 }
 
 // stallTracker makes it stand still, as in a node that is stalled.
 func (m *member) stallTracker() (resume func()) {
-	stalled, resumed, tracker := make(chan struct{}), make(chan struct{}), m.tracker
+	stalled, resumed, tracker := make(chan struct{}), make(chan struct{}), m.search.tracker
 	check(tracker.CatchUp())
 	go func() {
 		_ = tracker.JudgeLength("base/1/1", func() (int64, error) {
@@ -91,7 +91,7 @@ func TestWriteOnALostPageReachesNoStandby(t *testing.T) {
 				check(b.follow(a, 2))
 				var resume func()
 				if crash {
-					check(a.tracker.Save())
+					check(a.search.tracker.Save())
 					resume = a.stallTracker()
 				}
 				c.spoil(a, file, older)
@@ -138,8 +138,8 @@ func TestLossesThatNoReadingPreceded(t *testing.T) {
 			a, b := pair(t, options(t), unguarded(t))
 			check(b.follow(a, 2))
 			check(poll(b.ctx, func() (bool, error) { return b.sql("SELECT count(*) FROM pg_replication_slots") == "1", nil }))
-			check(b.tracker.Save())
-			b.extents.mu.Lock()
+			check(b.search.tracker.Save())
+			b.search.extents.Close()
 			resume := b.stallTracker()
 			restartpoint := func() {
 				a.sql("CHECKPOINT")
@@ -159,7 +159,6 @@ func TestLossesThatNoReadingPreceded(t *testing.T) {
 			check(b.follow(a, 2))
 			b.Stop(0)
 			resume()
-			b.extents.mu.Unlock()
 			b = b.restartNode()
 			spoil(b, file, older)
 			_, err := b.Fence(b.ctx)
@@ -287,13 +286,11 @@ func TestCutIsFoundAfterItsWALIsGone(t *testing.T) {
 	a.sql("CREATE TABLE t WITH (autovacuum_enabled = off) AS SELECT generate_series(1, 5000) v")
 	a.checkpoint()
 	since := must(a.redo())
-	a.extents.mu.Lock()
 	a.cut(a.fileOf("t"), 2)
 	check(poll(a.ctx, func() (bool, error) {
 		a.sql("SELECT pg_logical_emit_message(true, '', ''), pg_switch_wal(); CHECKPOINT")
 		return !a.exists(segmentFile(2, since)), nil
 	}))
-	a.extents.mu.Unlock()
 	if err := a.CheckUp(a.ctx); !errors.Is(err, ErrDamaged) {
 		t.Errorf("the checkup gave %v", err)
 	}

@@ -42,7 +42,7 @@ func (s *Server) Vouch(ctx context.Context, files ...string) error {
 		if missing != "" {
 			err = fmt.Errorf("%w: it lacks %s", ErrDamaged, missing)
 		} else if err == nil {
-			err = p.scrub.Load().hurry(ctx, files)
+			err = p.scrub.Load().Hurry(ctx, files)
 		}
 		if s.condemned.Load() {
 			err = s.Damage()

@@ -1,4 +1,4 @@
-package postgres
+package damage
 
 import (
 	"cmp"
@@ -7,7 +7,6 @@ import (
 	"io"
 	"io/fs"
 	"maps"
-	"path"
 	"strconv"
 	"strings"
 
@@ -15,9 +14,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// inventory lists the databases' files at one moment. Replay silently makes a missing file
+// Inventory lists the databases' files at one moment. Replay silently makes a missing file
 // anew, with empty pages in place of its rows, and only an earlier inventory can show that.
-type inventory struct {
+type Inventory struct {
 	files map[string]listedFile
 	// settled is an xid before which every transaction had ended, and so had made its files. Zero means unknown.
 	settled uint32
@@ -33,16 +32,16 @@ type listedFile struct {
 	changed unix.StatxTimestamp
 }
 
-func (s *Server) takeInventory(settled uint32) (inventory, error) {
-	taken := inventory{files: map[string]listedFile{}, settled: settled, known: map[string]bool{}}
+func (d Dir) takeInventory(settled uint32) (Inventory, error) {
+	taken := Inventory{files: map[string]listedFile{}, settled: settled, known: map[string]bool{}}
 	for _, top := range []string{"base", "global"} {
-		err := fs.WalkDir(s.root.FS(), path.Join(dataDir, top), func(name string, _ fs.DirEntry, err error) error {
+		err := fs.WalkDir(d.Root.FS(), d.path(top), func(name string, _ fs.DirEntry, err error) error {
 			var file unix.Statx_t
-			if err == nil {
-				err = unix.Statx(int(s.dir.Fd()), name, 0, unix.STATX_INO|unix.STATX_BTIME|unix.STATX_SIZE|unix.STATX_CTIME, &file)
+			if name = strings.TrimPrefix(name, d.Name+"/"); err == nil {
+				file, err = d.stat(name)
 			}
 			if err == nil {
-				taken.files[strings.TrimPrefix(name, dataDir+"/")] = listedFile{file.Ino, file.Btime, file.Size, file.Ctime}
+				taken.files[name] = listedFile{file.Ino, file.Btime, file.Size, file.Ctime}
 			}
 			if errors.Is(err, fs.ErrNotExist) {
 				return nil
@@ -50,53 +49,74 @@ func (s *Server) takeInventory(settled uint32) (inventory, error) {
 			return err
 		})
 		if err != nil {
-			return inventory{}, err
+			return Inventory{}, err
 		}
 	}
 	return taken, nil
 }
 
-// inventoryBeforeReplay is that of a stopped server.
-func (s *Server) inventoryBeforeReplay(ctx context.Context, c control) (inventory, error) {
-	// Without the checkpoint, which older releases of pg_rewind leave to be streamed, the inventory covers nothing.
-	start, _ := s.startingCheckpoint(ctx, c)
-	taken, err := s.takeInventory(cmp.Or(start.oldestRunning, uint32(start.nextXid)))
+// Inventory returns one that serves only for ChangedSince.
+func (d Dir) Inventory() (Inventory, error) { return d.takeInventory(0) }
+
+// Inventory takes a stopped server, and an xid before which every transaction had ended where its replay begins, or zero.
+func (e *Extents) Inventory(settled uint32) (Inventory, error) {
+	taken, err := e.dir.takeInventory(settled)
 	if err != nil {
 		return taken, err
 	}
-	s.extents.mu.Lock()
-	defer s.extents.mu.Unlock()
-	maps.Copy(taken.known, s.extents.saved.Shortened)
-	for name := range s.extents.saved.Files {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	maps.Copy(taken.known, e.saved.Shortened)
+	for name := range e.saved.Files {
 		taken.known[name] = true
 	}
 	return taken, nil
 }
 
+// ChangedSince returns the files that are new or have been written to.
+func (i Inventory) ChangedSince(before Inventory) (names []string) {
+	for name, file := range i.files {
+		if file != before.files[name] {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// ClientsFiles returns those that hold the data of a relation that initdb did not make.
+func (i Inventory) ClientsFiles() (names []string) {
+	for name, file := range i.files {
+		if isClientsFile(name) && file.size > 0 {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 // covers reports whether the files that a transaction made must be in the inventory. It takes a row's xmin, and the next
 // xid as of reading that. Only those from settled up to next are too young: a frozen row keeps its xmin, which may seem to lie ahead.
-func (i inventory) covers(xid []byte, next uint32) bool {
+func (i Inventory) covers(xid []byte, next uint32) bool {
 	const firstNormalXid = 3
 	number, _ := strconv.ParseUint(string(xid), 10, 32)
 	young := uint32(max(0, int32(next-i.settled))) // both are recent, and a standby's next can lag
 	return i.settled != 0 && (number < firstNormalXid || uint32(number)-i.settled >= young)
 }
 
-// losses are files of relations, or empty.
-type losses struct {
-	// missing causes errors, and hollow wrong answers.
-	missing, hollow string
+// Losses are files of relations, or empty.
+type Losses struct {
+	// Missing causes errors, and Hollow wrong answers.
+	Missing, Hollow string
 }
 
-// findLosses compares a new inventory with the catalog and with the one before. It takes no locks:
+// FindLosses compares a new inventory with the catalog and with the one before. It takes no locks:
 // a relation that the catalog still has after the inventory has had its files throughout.
-func (s *Server) findLosses(ctx context.Context, conn *pgconn.PgConn, before inventory) (now inventory, lost losses, err error) {
-	xmin, err := firstValue(ctx, conn, "SELECT pg_snapshot_xmin(pg_current_snapshot())")
-	if err != nil {
-		return now, lost, err
+func (d Dir) FindLosses(ctx context.Context, conn *pgconn.PgConn, before Inventory) (now Inventory, lost Losses, err error) {
+	xmin := conn.ExecParams(ctx, "SELECT pg_snapshot_xmin(pg_current_snapshot())", nil, nil, nil, nil).Read()
+	if xmin.Err != nil {
+		return now, lost, xmin.Err
 	}
-	settled, _ := strconv.ParseUint(xmin, 10, 64)
-	if now, err = s.takeInventory(uint32(settled)); err != nil {
+	settled, _ := strconv.ParseUint(string(xmin.Rows[0][0]), 10, 64)
+	if now, err = d.takeInventory(uint32(settled)); err != nil {
 		return now, lost, err
 	}
 	// pg_relation_filepath would not use the query's snapshot. A new database's rows have the xids of its template's.
@@ -113,9 +133,9 @@ func (s *Server) findLosses(ctx context.Context, conn *pgconn.PgConn, before inv
 		_, exists := now.files[name]
 		now.known[name] = exists || before.known[name]
 		if !exists && (before.known[name] || now.covers(row[0], next)) {
-			lost.missing = name
+			lost.Missing = name
 		} else if before.known[name] || before.covers(row[0], next) && before.covers(row[1], next) {
-			lost.hollow = cmp.Or(lost.hollow, s.hollowSegment(name, before, now))
+			lost.Hollow = cmp.Or(lost.Hollow, d.hollowSegment(name, before, now))
 		}
 	}
 	_, err = relations.Close()
@@ -124,7 +144,7 @@ func (s *Server) findLosses(ctx context.Context, conn *pgconn.PgConn, before inv
 
 // hollowSegment returns a file of a relation that has lost its pages, if there is one. PostgreSQL
 // takes a missing segment for the relation's end, and itself removes none while the relation lasts.
-func (s *Server) hollowSegment(relation string, before, now inventory) string {
+func (d Dir) hollowSegment(relation string, before, now Inventory) string {
 	if _, existed := before.files[relation]; !existed {
 		return relation
 	}
@@ -134,15 +154,15 @@ func (s *Server) hollowSegment(relation string, before, now inventory) string {
 			return ""
 		}
 		// Some file systems, such as overlays, give a whole file a new identity.
-		if file := now.files[name]; (file.inode != old.inode || file.birth != old.birth) && s.lacksPages(name, old.size) {
+		if file := now.files[name]; (file.inode != old.inode || file.birth != old.birth) && d.lacksPages(name, old.size) {
 			return name
 		}
 	}
 }
 
 // lacksPages reports whether a file is shorter than size, or has an empty page before that.
-func (s *Server) lacksPages(name string, size uint64) bool {
-	file, err := s.root.Open(path.Join(dataDir, name))
+func (d Dir) lacksPages(name string, size uint64) bool {
+	file, err := d.open(name)
 	if err != nil {
 		return size > 0 && errors.Is(err, fs.ErrNotExist)
 	}

@@ -1,4 +1,4 @@
-package postgres
+package damage
 
 import (
 	"context"
@@ -7,8 +7,6 @@ import (
 	"io"
 	"io/fs"
 	"math/bits"
-	"path"
-	"strings"
 
 	"github.com/sluicedb/sluice/internal/shard/bounds"
 	"github.com/sluicedb/sluice/internal/wal"
@@ -22,13 +20,13 @@ const visibilityMap = "_vm"
 
 // judgeMap takes the pages of a chunk that lack the flag, and had not changed since redo. It notes damage if the map has their bit.
 // The member is not condemned: faults of PostgreSQL's have left such bits, and those would be on all members.
-func (c *scrub) judgeMap(ctx context.Context, name string, first int, unmarked uint64, redo wal.LSN) error {
+func (c *Scrub) judgeMap(ctx context.Context, name bounds.File, first int, unmarked uint64, redo wal.LSN) error {
 	const perPage = bounds.MappedPages
 	if unmarked == 0 {
 		return nil
 	}
-	relation, _, _ := strings.Cut(name, ".")
-	file, err := c.server.root.Open(path.Join(dataDir, relation+visibilityMap))
+	relation := name.First().String()
+	file, err := c.dir.open(relation + visibilityMap)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
@@ -37,7 +35,7 @@ func (c *scrub) judgeMap(ctx context.Context, name string, first int, unmarked u
 	defer file.Close()
 	page, holds, settled := make(bounds.Page, pageSize), -1, false
 	for ; unmarked != 0; unmarked &= unmarked - 1 {
-		block := firstBlock(name) + first + bits.TrailingZeros64(unmarked)
+		block := name.Block(first + bits.TrailingZeros64(unmarked))
 		if block/perPage != holds {
 			holds = block / perPage
 			if _, err := file.ReadAt(page, int64(holds)*pageSize); errors.Is(err, io.EOF) {
@@ -46,15 +44,14 @@ func (c *scrub) judgeMap(ctx context.Context, name string, first int, unmarked u
 				return err
 			}
 			// Setting a bit does give it a position. Without checksums, a read beside a write may pass.
-			settled = page.Position() < redo && c.process.hasChecksums && page.IsReadable(holds, true)
+			settled = page.Position() < redo && c.hasChecksums && page.IsReadable(holds, true)
 		}
 		if visible, _ := page.MapSays(block); !settled || !visible {
 			continue
 		}
-		ctx, cancel := context.WithTimeout(ctx, judgeTime)
-		listed, err := c.server.isListed(ctx, selectRelationFiles, name)
-		if cancel(); listed {
-			c.process.log.noteDamage(fmt.Sprintf("%s is outdated for block %d", relation+visibilityMap, block))
+		lasting, err := listed(ctx, c.server, selectRelationFiles, name.String())
+		if len(lasting) > 0 {
+			c.server.NoteDamage(fmt.Sprintf("%s is outdated for block %d", relation+visibilityMap, block))
 		}
 		return err
 	}

@@ -1,9 +1,9 @@
-package postgres
+package damage
 
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"maps"
@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/sluicedb/sluice/internal/shard/bounds"
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
@@ -24,12 +25,12 @@ import (
 // that has shrunk. PostgreSQL shrinks files too, and shrunk.go tells its doing from damage.
 
 const (
-	extentsFile = dataDir + "/sluice_extents"
+	extentsFile = "sluice_extents"
 	commitDir   = "pg_xact"
 	preparedDir = "pg_twophase"
 	offsetsDir  = "pg_multixact/offsets"
 	membersDir  = "pg_multixact/members"
-	pageSize    = 8 << 10
+	pageSize    = bounds.PageSize
 )
 
 // managers log what happens in the directories that hold no relations.
@@ -60,8 +61,12 @@ type measurement struct {
 // listsAll reports whether a saved measurement names every relation. Those of 0.3.0 and before have only Files. Some catalog is always empty.
 func (m measurement) listsAll() bool { return len(m.Empty) > 0 }
 
-// extents is the latest measurement of a Server's files.
-type extents struct {
+// Extents is the latest measurement of a Server's files. Its methods are safe for concurrent use.
+type Extents struct {
+	server Server
+	dir    Dir
+	start  Start
+
 	mu sync.Mutex
 	measurement
 	// changed has each file's change time, which spares reading it again.
@@ -69,13 +74,11 @@ type extents struct {
 	saved   measurement
 	// vanished says that a file with contents has gone since the last checkup, as PostgreSQL's seldom do.
 	vanished bool
+	closed   bool
 }
 
-// The templates' directories are left out, as are a relation's maps, which PostgreSQL can do without.
-var (
-	measuredDir  = regexp.MustCompile(`^([235-9]|\d\d+)$`)
-	measuredFile = regexp.MustCompile(`^[0-9A-F]+(\.\d+)?$`)
-)
+// measuredFile leaves out a relation's maps, which PostgreSQL can do without.
+var measuredFile = regexp.MustCompile(`^[0-9A-F]+(\.\d+)?$`)
 
 func anyFile(string) bool { return true }
 
@@ -87,24 +90,23 @@ func isClientsFile(name string) bool {
 	return strings.HasPrefix(name, "base/") && number >= firstNormalOID
 }
 
-// FilesShrank looks at the sizes of the clients' files, and reports whether a CheckUp has one to judge.
-func (s *Server) FilesShrank() bool {
-	s.extents.mu.Lock()
-	defer s.extents.mu.Unlock()
-	return s.measure(isClientsFile) == nil && (len(s.extents.Shrunk) > 0 || s.extents.vanished)
+// Shrank looks at the sizes of the clients' files, and reports whether Check has one to judge.
+func (e *Extents) Shrank() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.measure(isClientsFile) == nil && (len(e.Shrunk) > 0 || e.vanished)
 }
 
 // measure renews the extents of the wanted files. The caller holds the lock.
-func (s *Server) measure(wanted func(name string) bool) error {
-	redo, err := s.redo()
+func (e *Extents) measure(wanted func(name string) bool) error {
+	redo, err := e.dir.Redo()
 	if err != nil {
 		return err
 	}
-	now, err := s.readExtents(wanted)
+	now, err := e.readExtents(wanted)
 	if err != nil {
 		return err
 	}
-	e := &s.extents
 	if len(e.Shrunk) == 0 {
 		e.Since = e.Redo
 	}
@@ -116,7 +118,7 @@ func (s *Server) measure(wanted func(name string) bool) error {
 		if before.Written && !after.Written {
 			after.Pages = 0
 		}
-		if !exists && isFirstSegment(name) && !s.exists(path.Join(dataDir, name)) {
+		if !exists && isFirstSegment(name) && !e.dir.exists(name) {
 			e.vanished = true // that gives errors, and the inventory finds it
 		} else if after.Pages < before.Pages {
 			e.Shrunk[name] = after.Pages
@@ -137,26 +139,15 @@ func isRelationFile(name string) bool { return managers[path.Dir(name)] == "" }
 
 func isFirstSegment(name string) bool { return isRelationFile(name) && path.Ext(name) == "" }
 
-func (s *Server) relationDirs() ([]string, error) {
-	databases, err := s.list(dataDir + "/base")
-	dirs := []string{"global"}
-	for _, database := range databases {
-		if measuredDir.MatchString(database.Name()) {
-			dirs = append(dirs, "base/"+database.Name())
-		}
-	}
-	return dirs, err
-}
-
-func (s *Server) readExtents(wanted func(name string) bool) (map[string]extent, error) {
-	dirs, err := s.relationDirs()
+func (e *Extents) readExtents(wanted func(name string) bool) (map[string]extent, error) {
+	dirs, err := e.dir.RelationDirs()
 	if err != nil {
 		return nil, err
 	}
 	dirs = slices.AppendSeq(dirs, maps.Keys(managers))
 	found := map[string]extent{}
 	for _, dir := range dirs {
-		names, err := s.names(path.Join(dataDir, dir))
+		names, err := e.dir.names(dir)
 		if err != nil {
 			return nil, err
 		}
@@ -165,7 +156,7 @@ func (s *Server) readExtents(wanted func(name string) bool) (map[string]extent, 
 			if !wanted(name) || !measuredFile.MatchString(base) {
 				continue
 			}
-			file, err := s.readExtent(name)
+			file, err := e.readExtent(name)
 			if err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return nil, err
 			}
@@ -177,22 +168,22 @@ func (s *Server) readExtents(wanted func(name string) bool) (map[string]extent, 
 	return found, nil
 }
 
-func (s *Server) readExtent(name string) (extent, error) {
-	var stat unix.Statx_t
-	if err := unix.Statx(int(s.dir.Fd()), path.Join(dataDir, name), 0, unix.STATX_SIZE|unix.STATX_CTIME, &stat); err != nil {
+func (e *Extents) readExtent(name string) (extent, error) {
+	stat, err := e.dir.stat(name)
+	if err != nil {
 		return extent{}, err
 	}
 	now := extent{Pages: stat.Size / pageSize}
 	if path.Dir(name) == preparedDir {
-		return s.readStateExtent(name), nil
+		return e.readStateExtent(name), nil
 	}
-	if known := s.extents.Files[name]; now.Pages == 0 || known.Written && s.extents.changed[name] == stat.Ctime {
+	if known := e.Files[name]; now.Pages == 0 || known.Written && e.changed[name] == stat.Ctime {
 		now.Written = now.Pages > 0
 		return now, nil
 	}
-	file, err := s.root.Open(path.Join(dataDir, name))
+	file, err := e.dir.open(name)
 	if errors.Is(err, fs.ErrPermission) {
-		return s.extents.Files[name], nil // PostgreSQL will say so itself
+		return e.Files[name], nil // PostgreSQL will say so itself
 	} else if err != nil {
 		return extent{}, err
 	}
@@ -202,30 +193,23 @@ func (s *Server) readExtent(name string) (extent, error) {
 		return extent{}, err
 	}
 	now.Written = header != [len(header)]byte{}
-	s.extents.changed[name] = stat.Ctime
+	e.changed[name] = stat.Ctime
 	return now, nil
 }
 
 // readStateExtent counts a two-phase file once it has been whole. A failed checkpoint leaves a part
 // of one, which outlasts its transaction, and which PostgreSQL then removes without a record.
-func (s *Server) readStateExtent(name string) extent {
-	if _, known := s.extents.Files[name]; !known {
-		if state, err := s.root.ReadFile(path.Join(dataDir, name)); err == nil && !isWholeState(state) {
+func (e *Extents) readStateExtent(name string) extent {
+	if _, known := e.Files[name]; !known {
+		if state, err := e.dir.read(name); err == nil && !IsWholeState(state) {
 			return extent{}
 		}
 	}
 	return extent{Pages: 1} // PostgreSQL finds any later harm, by the checksum
 }
 
-// redo reads the control file itself, since it is asked every second.
-func (s *Server) redo() (wal.LSN, error) {
-	const offset = 40 // of checkPointCopy.redo, the same in 15 to 18
-	file, err := s.root.ReadFile(controlFile)
-	if err != nil {
-		return 0, err
-	}
-	if len(file) < offset+8 {
-		return 0, fmt.Errorf("%w: its control file is too short", ErrDamaged)
-	}
-	return wal.LSN(binary.NativeEndian.Uint64(file[offset:])), nil
+// IsWholeState reports whether a state file ends with its checksum.
+func IsWholeState(state []byte) bool {
+	end := len(state) - crc32.Size
+	return end > 0 && crc32.Checksum(state[:end], crc32.MakeTable(crc32.Castagnoli)) == binary.NativeEndian.Uint32(state[end:])
 }

@@ -1,4 +1,4 @@
-package postgres
+package damage
 
 import (
 	"cmp"
@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"maps"
 	"os"
-	"path"
 	"slices"
 	"time"
 
@@ -16,7 +15,6 @@ import (
 
 	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/shard/bounds"
-	"github.com/sluicedb/sluice/internal/shard/damage"
 )
 
 // The scrub reads the files of relations and logs again and again, checks their pages, and shows them to the tracker.
@@ -34,10 +32,13 @@ const (
 	rescrubTime = 20 * time.Second
 )
 
-// scrub lasts for one run of PostgreSQL.
-type scrub struct {
-	server  *Server
-	process *process
+// Scrub lasts for one run of PostgreSQL.
+type Scrub struct {
+	server       Server
+	dir          Dir
+	tracker      *Tracker
+	extents      *Extents
+	hasChecksums bool
 	// readings has each file's last.
 	readings map[string]reading
 	// It may work while the clock is ahead of busyUntil. began is the start of the work that is not counted there yet.
@@ -63,35 +64,29 @@ type request struct {
 	answer chan<- error
 }
 
-func newScrub(s *Server, p *process) *scrub {
-	return &scrub{
-		server: s, process: p, readings: map[string]reading{},
-		busyUntil: alarm.Now(), buffer: make([]byte, chunkPages*pageSize), requests: make(chan request),
+// StartScrub takes a fenced standby, since replay may put older images over pages before that. It runs until lifetime ends.
+// If the node has just started on files that it knew, it first looks at those for a moment, or until ctx ends.
+func StartScrub(ctx, lifetime context.Context, tracker *Tracker, extents *Extents, nodeIsNew bool) *Scrub {
+	c := &Scrub{
+		server: tracker.server, dir: extents.dir, tracker: tracker, extents: extents, hasChecksums: tracker.options.HasChecksums,
+		readings: map[string]reading{}, busyUntil: alarm.Now(), buffer: make([]byte, chunkPages*pageSize), requests: make(chan request),
 	}
-}
-
-// startScrub takes a fenced standby. Before that, replay may still put older images over pages.
-func (s *Server) startScrub(ctx context.Context, p *process) {
-	if p.scrub.Load() != nil {
-		return
+	var patience time.Duration
+	if nodeIsNew && tracker.resumed {
+		patience = firstScrub
 	}
-	c, first := newScrub(s, p), !s.scrubbed && s.exists(path.Join(dataDir, damage.JournalFile))
-	if s.scrubbed = true; first {
-		c.busyUntil -= firstScrub * scrubShare
-	}
-	p.scrub.Store(c)
+	c.busyUntil -= patience * scrubShare
 	passed := make(chan struct{})
-	go c.run(p.lifetime(), passed)
-	if first {
-		select {
-		case <-passed:
-		case <-ctx.Done():
-		case <-time.After(firstScrub):
-		}
+	go c.run(lifetime, passed)
+	select {
+	case <-passed:
+	case <-ctx.Done():
+	case <-time.After(patience):
 	}
+	return c
 }
 
-func (c *scrub) run(ctx context.Context, passed chan<- struct{}) {
+func (c *Scrub) run(ctx context.Context, passed chan<- struct{}) {
 	_ = c.round(ctx) // PostgreSQL reports what it cannot read
 	for close(passed); ctx.Err() == nil; {
 		c.busyUntil = max(c.busyUntil, alarm.Now()-scrubBurst*scrubShare)
@@ -122,10 +117,10 @@ func filesOf(requests []request) (files map[string]bool) {
 	return files
 }
 
-func (c *scrub) covers(name string) bool { return c.only == nil || c.only[name] }
+func (c *Scrub) covers(name string) bool { return c.only == nil || c.only[name] }
 
-// hurry returns once the named files, or else all of the latest measurement, have been read.
-func (c *scrub) hurry(ctx context.Context, files []string) error {
+// Hurry returns once the named files, or else all of the latest measurement, have been read.
+func (c *Scrub) Hurry(ctx context.Context, files []string) error {
 	answer := make(chan error, 1)
 	select {
 	case c.requests <- request{files, answer}:
@@ -140,7 +135,7 @@ func (c *scrub) hurry(ctx context.Context, files []string) error {
 }
 
 // rest waits until a channel is closed, unless somebody waits for the scrub.
-func (c *scrub) rest(ctx context.Context, until <-chan struct{}) {
+func (c *Scrub) rest(ctx context.Context, until <-chan struct{}) {
 	if len(c.waiting) > 0 {
 		return
 	}
@@ -153,7 +148,7 @@ func (c *scrub) rest(ctx context.Context, until <-chan struct{}) {
 }
 
 // pace counts the work since it last returned, and rests if that has used up the scrub's share.
-func (c *scrub) pace(ctx context.Context) error {
+func (c *Scrub) pace(ctx context.Context) error {
 	select {
 	case r := <-c.requests:
 		c.waiting = append(c.waiting, r)
@@ -170,7 +165,7 @@ func (c *scrub) pace(ctx context.Context) error {
 }
 
 // round reads each file that is due, and returns the first failure.
-func (c *scrub) round(ctx context.Context) (failure error) {
+func (c *Scrub) round(ctx context.Context) (failure error) {
 	c.began = alarm.Now()
 	for _, name := range c.due() {
 		if !c.hurried && len(c.waiting) > 0 {
@@ -178,7 +173,7 @@ func (c *scrub) round(ctx context.Context) (failure error) {
 		}
 		if err := c.read(ctx, name); errors.Is(err, ErrDamaged) || ctx.Err() != nil {
 			return err
-		} else if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, damage.ErrUnlisted) {
+		} else if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errUnlisted) {
 			failure = cmp.Or(failure, err)
 		}
 	}
@@ -186,8 +181,8 @@ func (c *scrub) round(ctx context.Context) (failure error) {
 }
 
 // due goes by the latest measurement. The files that have changed last come first.
-func (c *scrub) due() (names []string) {
-	e := &c.server.extents
+func (c *Scrub) due() (names []string) {
+	e := c.extents
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	maps.DeleteFunc(c.readings, func(name string, _ reading) bool { return e.Files[name].Pages == 0 })
@@ -206,8 +201,8 @@ func compareTimes(a, b unix.StatxTimestamp) int {
 	return cmp.Or(cmp.Compare(a.Sec, b.Sec), cmp.Compare(a.Nsec, b.Nsec))
 }
 
-func (c *scrub) read(ctx context.Context, name string) error {
-	file, err := c.server.root.Open(path.Join(dataDir, name))
+func (c *Scrub) read(ctx context.Context, name string) error {
+	file, err := c.dir.open(name)
 	if err != nil {
 		return err
 	}
@@ -218,7 +213,7 @@ func (c *scrub) read(ctx context.Context, name string) error {
 	}
 	c.readings[name] = reading{alarm.Now(), stat.Ctime}
 	parsed, _ := bounds.ParseFile(name)
-	if isUnlogged := !parsed.IsLog() && c.server.exists(path.Join(dataDir, parsed.First().String()+"_init")); isUnlogged {
+	if isUnlogged := !parsed.IsLog() && c.dir.exists(parsed.First().String()+"_init"); isUnlogged {
 		return nil
 	}
 	for first := 0; first < int(stat.Size/pageSize); first += chunkPages {
@@ -232,9 +227,8 @@ func (c *scrub) read(ctx context.Context, name string) error {
 	return nil
 }
 
-func (c *scrub) readChunk(ctx context.Context, name bounds.File, file *os.File, first int) error {
-	tracker := c.process.tracker
-	checkpoint := tracker.Checkpoint()
+func (c *Scrub) readChunk(ctx context.Context, name bounds.File, file *os.File, first int) error {
+	checkpoint := c.tracker.checkpoint()
 	n, err := file.ReadAt(c.buffer, int64(first)*pageSize)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
@@ -243,8 +237,8 @@ func (c *scrub) readChunk(ctx context.Context, name bounds.File, file *os.File, 
 	var unmarked uint64
 	for i := range pages {
 		page := bounds.Page(c.buffer[i*pageSize:][:pageSize])
-		if !name.IsLog() && !page.IsReadable(name.Block(first+i), c.process.hasChecksums) {
-			if err := c.judgeUnreadable(ctx, name.String(), file, first+i, page, checkpoint.Redo); err != nil {
+		if !name.IsLog() && !page.IsReadable(name.Block(first+i), c.hasChecksums) {
+			if err := c.judgeUnreadable(ctx, name, file, first+i, page, checkpoint.Redo); err != nil {
 				return err
 			}
 			continue
@@ -253,8 +247,8 @@ func (c *scrub) readChunk(ctx context.Context, name bounds.File, file *os.File, 
 			unmarked |= 1 << i
 		}
 	}
-	if err := c.judgeMap(ctx, name.String(), first, unmarked, checkpoint.Redo); err != nil {
+	if err := c.judgeMap(ctx, name, first, unmarked, checkpoint.Redo); err != nil {
 		return err
 	}
-	return tracker.CheckPages(ctx, name, first, pages, checkpoint)
+	return c.tracker.checkPages(ctx, name, first, pages, checkpoint)
 }
