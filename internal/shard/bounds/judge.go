@@ -12,7 +12,9 @@ type Loss struct {
 	Page int
 	// RestsOn, if not zero, is a position that the rest of the WAL must reach for that.
 	RestsOn wal.LSN
-	how     string
+	// MayBeEnding says that it lacks only commits that may be waiting for this very read. NoteRunning can tell.
+	MayBeEnding bool
+	how         string
 }
 
 func (l *Loss) String() string { return fmt.Sprintf("page %d of %s, which %s", l.Page, l.File, l.how) }

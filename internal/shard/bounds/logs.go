@@ -3,6 +3,7 @@ package bounds
 import (
 	"maps"
 	"math/bits"
+	"slices"
 
 	"github.com/sluicedb/sluice/internal/wal"
 )
@@ -22,7 +23,7 @@ func (k kind) locate(page uint32) (_ File, first int) {
 // inFlight has what a primary has logged and may not have done yet. It may have to read the page first.
 type inFlight struct {
 	// ending transactions have their commit records, and no list of the running ones has left them out since.
-	ending wal.Xids
+	ending, endingChildren wal.Xids
 	// creating has the multixact of each transaction's last record, where that made one.
 	creating map[uint32]multiXact
 	// building has, by transaction, how far the pages reach that it logs before it writes them.
@@ -30,7 +31,7 @@ type inFlight struct {
 }
 
 func newInFlight() inFlight {
-	return inFlight{wal.Xids{}, map[uint32]multiXact{}, map[uint32]map[File]int{}}
+	return inFlight{wal.Xids{}, wal.Xids{}, map[uint32]multiXact{}, map[uint32]map[File]int{}}
 }
 
 type multiXact struct{ id, offset, members uint32 }
@@ -79,7 +80,8 @@ func (l *Ledger) noteEntries(r *wal.Record, replayed bool) {
 		e := r.Ending(l.Version)
 		e.EachXid(func(xid uint32) { require(commitLog, xid) })
 		if !replayed {
-			e.EachXid(l.ending.Add)
+			l.ending.Add(e.Xid)
+			e.EachChild(l.endingChildren.Add)
 			e.EachChild(func(xid uint32) { require(parentLog, xid) })
 		}
 	} else if running, ok := r.Running(); ok {
@@ -92,20 +94,19 @@ func (f *inFlight) land(running wal.Running) {
 	hasEnded := func(xid uint32) bool { return int32(xid-running.Oldest) < 0 } // it ran at the list before
 	maps.DeleteFunc(f.creating, func(xid uint32, _ multiXact) bool { return hasEnded(xid) })
 	maps.DeleteFunc(f.building, func(xid uint32, _ map[File]int) bool { return hasEnded(xid) })
-	if running.Overflowed {
-		f.ending.RemoveBefore(running.Oldest)
-		return
-	}
-	var still []uint32
-	for _, xid := range running.Listed {
-		if f.ending.Has(xid) {
-			still = append(still, xid)
+	f.NoteRunning(running.Next, running.Listed)
+}
+
+// NoteRunning takes the news that all transactions before next have ended, but for some and their subtransactions.
+func (f *inFlight) NoteRunning(next uint32, running []uint32) {
+	still := slices.DeleteFunc(slices.Clone(running), func(xid uint32) bool { return !f.ending.Has(xid) })
+	f.ending.RemoveBefore(next)
+	for _, xid := range still {
+		if f.ending.Add(xid); int32(xid-next) < 0 {
+			next = xid
 		}
 	}
-	f.ending.RemoveBefore(running.Next)
-	for _, xid := range still {
-		f.ending.Add(xid)
-	}
+	f.endingChildren.RemoveBefore(next) // each follows its parent
 }
 
 func (l *Ledger) foreseeEntries(r *wal.Record) {
@@ -196,7 +197,7 @@ func (l *Ledger) lastChange(f File, page int) wal.LSN {
 	return wal.LSN(l.tables[f].word(page * f.kind.stride()))
 }
 
-func (l *Ledger) judgeEntries(f File, page int, content []byte, redo wal.LSN) *Loss {
+func (l *Ledger) judgeEntries(f File, page int, content []byte, redo wal.LSN) (loss *Loss) {
 	t, first, changed := l.tables[f], page*f.kind.stride()+1, l.lastChange(f, page)
 	// A checkpoint waits for the commits that were logged before it.
 	mayBeEnding := f.kind == commitLog && changed > redo
@@ -206,12 +207,16 @@ func (l *Ledger) judgeEntries(f File, page int, content []byte, redo wal.LSN) *L
 			continue
 		}
 		for missing &^= f.kind.present(content, word); missing != 0; missing &= missing - 1 {
-			if !mayBeEnding || !l.ending.Has(f.entry(page, word, missing)) {
-				return &Loss{File: f, Page: page, RestsOn: changed, how: "lacks an entry"}
+			if loss == nil {
+				loss = &Loss{File: f, Page: page, RestsOn: changed, how: "lacks an entry"}
+			}
+			xid := f.entry(page, word, missing)
+			if loss.MayBeEnding = mayBeEnding && (l.ending.Has(xid) || l.endingChildren.Has(xid)); !loss.MayBeEnding {
+				return loss
 			}
 		}
 	}
-	return nil
+	return loss
 }
 
 // learnEntries leaves out those that were given out after the checkpoint, since a promotion clears them with no record.

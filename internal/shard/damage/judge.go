@@ -15,8 +15,8 @@ const LostSign = "it has lost the rows in "
 
 func signOf(loss *bounds.Loss) string { return LostSign + loss.String() }
 
-// flushTime is how long a suspected read may wait for a flush, which may need that very page.
-const flushTime = 2 * time.Second
+// askTime is how long a suspected read may wait for another backend, which may need that very page.
+const askTime = 2 * time.Second
 
 // readSteps is how much WAL a standby's read waits for. Only after a recovery is there more, and older bounds hold too.
 const readSteps = 64 << 20 / step
@@ -71,10 +71,18 @@ func (t *Tracker) confirm(test test) (*bounds.Loss, error) {
 	if loss == nil {
 		return nil, err
 	}
-	// Before 15.11, 16.7 and 17.3, a primary may truncate a file before it has flushed the record.
-	ctx, cancel := context.WithTimeout(context.Background(), flushTime)
+	ctx, cancel := context.WithTimeout(context.Background(), askTime)
 	defer cancel()
-	return t.lookAhead(test, t.server.Flush(ctx))
+	var flushed wal.LSN
+	if !loss.MayBeEnding {
+		flushed = t.server.Flush(ctx) // before 15.11, 16.7 and 17.3, a primary may truncate a file first
+	} else if next, running, err := t.server.Transactions(ctx); err == nil {
+		t.withLedger(func() { t.ledger.NoteRunning(next, running) })
+	}
+	if loss, err = t.lookAhead(test, flushed); loss != nil && loss.MayBeEnding {
+		return nil, nil
+	}
+	return loss, err
 }
 
 // foreseeAll takes the WAL that a stopped server will replay, so that no read has to wait for that. It needs the lock.

@@ -291,3 +291,31 @@ func TestNotesOfTheLastReleaseStillCount(t *testing.T) {
 		}
 	}
 }
+
+// The page has left the buffers, and no checkpoint follows its commits.
+func TestLatestCommitsMustBeThereAtTheNextRead(t *testing.T) {
+	for name, spoiled := range map[string]bool{"a commit reads its own page": false, "zeros": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a, file := primaryWith(t, smallOptions(t)), dataDir+"/"+commitDir+"/0000"
+			a.sql("CREATE TABLE t (v int); CREATE UNLOGGED TABLE u (v int)")
+			// Each row takes an id. The log has 4 buffers, or 16 from PostgreSQL 17 on.
+			const burn = `DO $$BEGIN FOR i IN 1..%d * 32768 LOOP BEGIN INSERT INTO u VALUES (1); EXCEPTION WHEN others THEN RAISE; END;
+				IF i %% 50 = 0 THEN COMMIT; END IF; END LOOP; END$$`
+			a.sql(fmt.Sprintf(burn, 1))
+			open := a.session()
+			must(query(a.ctx, open, "BEGIN; SAVEPOINT s; INSERT INTO t VALUES (1)"))
+			a.sql("INSERT INTO t VALUES (2)")
+			a.sql(fmt.Sprintf(burn, map[bool]int{false: 5, true: 17}[a.Install.Version >= 17]))
+			if spoiled {
+				a.overwrite(file, 1, zeroPage[:])
+			}
+			row, err := query(a.ctx, open, "COMMIT; SELECT count(*) FROM t")
+			if spoiled {
+				a.expectStopped(file, row, err)
+			} else if err != nil || row[0] != "2" {
+				t.Errorf("it answered %q, %v", row, err)
+			}
+		})
+	}
+}

@@ -110,7 +110,7 @@ func (s *Server) syncMaps(c control) error {
 	if !c.stoppedAsStandby() {
 		return nil // after a crash, PostgreSQL syncs all files itself
 	}
-	dirs, err := s.relationDirs()
+	dirs, err := s.data().RelationDirs()
 	for _, dir := range dirs {
 		names, listErr := s.names(path.Join(dataDir, dir))
 		err = cmp.Or(err, listErr)

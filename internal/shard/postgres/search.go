@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"strconv"
+	"strings"
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -29,8 +30,8 @@ type search struct {
 	inventory atomic.Pointer[damage.Inventory]
 	// process is nil until that has started.
 	process atomic.Pointer[process]
-	// flushing admits one flush at a time, since its login may meet the same damage and ask for another.
-	flushing chan struct{}
+	// asking admits one query at a time, since its login may meet the same damage and ask for another.
+	asking chan struct{}
 }
 
 func (s *Server) data() damage.Dir {
@@ -43,7 +44,7 @@ func (s *Server) redo() (wal.LSN, error) { return s.data().Redo() }
 // openSearch takes a stopped server's control file, before anything has changed its files.
 func (s *Server) openSearch(ctx context.Context, c control) error {
 	s.closeSearch()
-	t := &search{server: s, flushing: make(chan struct{}, 1)}
+	t := &search{server: s, asking: make(chan struct{}, 1)}
 	t.system, _ = strconv.ParseUint(c["Database system identifier"], 10, 64)
 	nextOID, err := strconv.ParseUint(c["Latest checkpoint's NextOID"], 10, 32)
 	if err != nil {
@@ -163,23 +164,48 @@ func (t *search) History() (wal.History, error) {
 	return t.server.readHistory(t.system, files.written)
 }
 
-// Flush implements damage.Server. The term's own connection may be the one that waits for the verdict.
+// askAside runs a query for a read that waits. The term's own connections may be among those that do.
+func (t *search) askAside(ctx context.Context, sql string) (string, error) {
+	select {
+	case t.asking <- struct{}{}:
+		defer func() { <-t.asking }()
+	case <-ctx.Done():
+		return "", ctx.Err()
+	}
+	conn, err := t.server.connect(ctx, "")
+	if err != nil {
+		return "", err
+	}
+	defer conn.Close(ctx)
+	if !t.Running() {
+		return "", errNotRunning
+	}
+	return firstValue(ctx, conn, sql)
+}
+
+// Flush implements damage.Server.
 func (t *search) Flush(ctx context.Context) wal.LSN {
 	log := t.server.log.Load()
 	if log == nil || log.tracker != t.tracker {
 		return 0
 	}
-	flushed := log.stream.Written()
-	select {
-	case t.flushing <- struct{}{}:
-		defer func() { <-t.flushing }()
-		conn := keptConn{server: t.server}
-		defer conn.close()
-		end, _ := conn.position(ctx, log.term, flushLog)
-		return max(flushed, end)
-	case <-ctx.Done():
-		return flushed
+	text, _ := t.askAside(ctx, flushLog+"SELECT pg_current_wal_flush_lsn()")
+	flushed, _ := wal.ParseLSN(text)
+	return max(flushed, log.stream.Written())
+}
+
+// Transactions implements damage.Server. A snapshot leaves out vacuum's, which has its lock like any other.
+func (t *search) Transactions(ctx context.Context) (next uint32, running []uint32, err error) {
+	text, err := t.askAside(ctx, `SELECT array_to_string(pg_snapshot_xmax(s)::xid || ARRAY(SELECT pg_snapshot_xip(s)::xid) ||
+		ARRAY(SELECT transactionid FROM pg_lock_status() WHERE mode = 'ExclusiveLock'), ' ') FROM pg_current_snapshot() s`)
+	if err != nil {
+		return 0, nil, err
 	}
+	for field := range strings.FieldsSeq(text) {
+		xid, _ := strconv.ParseUint(field, 10, 32)
+		running = append(running, uint32(xid))
+	}
+	return running[0], running[1:], nil
 }
 
 // SecureWAL implements damage.Server.

@@ -194,7 +194,7 @@ func (s *Server) start(ctx context.Context, settings map[string]string) (*proces
 		return nil, err
 	}
 	p.hasChecksums = c.hasChecksums()
-	go p.search.run(p)
+	go s.search.run(p)
 	go s.keepWrittenMark(p.lifetime(), p)
 	go p.hurryShutdown()
 	return p, nil

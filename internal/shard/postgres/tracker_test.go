@@ -8,6 +8,8 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +18,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/shard/bounds"
 	"github.com/sluicedb/sluice/internal/shard/damage"
+	"github.com/sluicedb/sluice/test/ports"
 )
 
 // unguarded options leave damage to the other checks, and let PostgreSQL read while its node is stalled.
@@ -149,7 +152,7 @@ func TestLossesThatNoReadingPreceded(t *testing.T) {
 			a.sql("CREATE TABLE t WITH (autovacuum_enabled = off) AS SELECT generate_series(1, 30000) v")
 			restartpoint()
 			file := a.fileOf("t")
-			older := must(b.root.ReadFile(file))[:chunkPages*pageSize]
+			older := must(b.root.ReadFile(file))[:64*pageSize]
 			a.sql("DELETE FROM t WHERE v IN (5, 500)")
 			for range 6 {
 				a.sql("SELECT pg_logical_emit_message(true, '', ''), pg_switch_wal()")
@@ -293,5 +296,23 @@ func TestCutIsFoundAfterItsWALIsGone(t *testing.T) {
 	}))
 	if err := a.CheckUp(a.ctx); !errors.Is(err, ErrDamaged) {
 		t.Errorf("the checkup gave %v", err)
+	}
+}
+
+// BenchmarkJudgeRead is a primary's part in the check of one page, with its look for more WAL.
+func BenchmarkJudgeRead(b *testing.B) {
+	o := Options{
+		Install: must(Find("")), Dir: b.TempDir(), Listen: ports.Addr(ports.For(b, 1)), Database: "postgres",
+		Replicated: true, Secret: key, MaxConnections: 20,
+	}
+	check(os.Chmod(filepath.Dir(o.Dir), 0o711))
+	a := &member{Server: must(Open(b.Context(), o)), ctx: b.Context()}
+	defer a.Close()
+	check(a.Init(a.ctx))
+	a.promote(2)
+	file := must(query(a.ctx, must(a.connect(a.ctx, "")), "CREATE TABLE t AS SELECT 1; CHECKPOINT; SELECT pg_relation_filepath('t')"))[0]
+	page := must(a.root.ReadFile(dataDir + "/" + file))[:pageSize]
+	for b.Loop() {
+		check(a.search.tracker.JudgeRead(file, 0, pageSize, page))
 	}
 }
