@@ -1,5 +1,7 @@
 # Knowing the pages from the WAL
 
+This was the design of release 0.3.0. [A bound for every page](page-bounds.md) has replaced it, and keeps its slot and its check of a primary's records.
+
 Sizes and the scrub can only miss what they have seen before. The WAL names every page that is written, so each member of a shard of three reads all of its own (`postgres/tracker.go`), and keeps what follows from it (`writes.go`).
 
 | The WAL says | So | Checked by |

@@ -10,6 +10,6 @@ Found by a model running the long tests, when the test of [another fix](third-lo
 
 **Once more.** That test later failed in one run of six. A new copy made the slot only at its tracker's next pulse, and had caught up, been stalled and passed two restartpoints before that. A standby now makes the slot before it first streams, if it takes logins.
 
-**What is left.** By reasoning, a cut is still excused if a second checkpoint removes the WAL after the tracker has moved on, and before the next checkup, which comes within about a second. A shard of one has no tracker, and a standby that takes no logins has no slot until it does.
+**The rest.** The measurements still excuse a cut once that WAL is gone. But each file now has [a least length](../page-bounds.md) that needs no old WAL, in a shard of one too (`TestCutIsFoundAfterItsWALIsGone`).
 
 **Test.** `TestFileThatIsCutAsACheckpointRemovesTheWAL` in `test/failover` forces the order. Before the tracker it waited in vain for a new copy. `TestStandbyKeepsItsWALBeforeItStreams` in `internal/shard/postgres` is for the slot.

@@ -1,12 +1,12 @@
 # Zeroed pages and an older copy of a file pass for data
 
-**This bug is partly open.** The manual admitted it, and a model that reproduced the known issues showed it.
+The manual admitted it, and a model that reproduced the known issues showed it.
 
 **How it showed.** After 50 pages of a table were zeroed, or its file was put back to an older copy, a healthy primary served missing or old rows for good.
 
 **Cause.** PostgreSQL accepts a page of zeros as empty, and an old page has a valid checksum.
 
-**What is fixed.** A scrub (`postgres/scrub.go`, `pages.go`) reads the pages' headers in the background. On one member's disk a page's position only rises while PostgreSQL runs, and after a restart it never falls below what was there before the last checkpoint's redo point. For each 64 pages the scrub keeps which were written, and the newest with its position. A page that has gone back makes the member stop serving and copy anew.
+**The first fix.** A scrub reads the pages' headers in the background. On one member's disk a page's position only rises while PostgreSQL runs, and after a restart it never falls below what was there before the last checkpoint's redo point. For each 64 pages the scrub keeps which were written, and the newest with its position. A page that has gone back makes the member stop serving and copy anew.
 
 Most of the work went into not raising false alarms, which could come on all three members at once.
 
@@ -20,7 +20,7 @@ A run of `sluice verify` on PostgreSQL 18, with 125 kills, pauses, cuts, old dis
 
 A later fix has each member [read its own WAL](../written-pages.md). That finds pages which the scrub had never seen, and keeps an insert into a lost page, a vacuum that cuts it off, and an outdated image from the standbys.
 
-**What is open.** Between the damage and the next reading, a statement gets a wrong answer, and what it stores elsewhere is replicated. The test shows why no node can stop that: `INSERT INTO counted SELECT count(*) FROM cold` over a zeroed page gets no error and no warning from PostgreSQL, and its WAL names only `counted`. Nor can PostgreSQL be made to refuse such a page: it extends its own files with zeros, as `TestWhatPostgresClearsIsNoDamage` shows. The finder's script reads at once, and so still shows the fault.
+**What that left.** Between the damage and the next reading, a statement gets a wrong answer, and what it stores elsewhere is replicated. We thought that no node could stop that: `INSERT INTO counted SELECT count(*) FROM cold` over a zeroed page gets no error and no warning from PostgreSQL, and its WAL names only `counted`. Nor can PostgreSQL be made to refuse such a page: it extends its own files with zeros, as `TestWhatPostgresClearsIsNoDamage` shows.
 
 | Considered | Why not |
 | --- | --- |
@@ -28,6 +28,8 @@ A later fix has each member [read its own WAL](../written-pages.md). That finds 
 | Watch the files with `inotify` | It would pass the script, whose damage is a write, and find no real fault of a disk. |
 | Compare positions between members | Replay does not give every page the primary's position, and a false alarm there would be on both standbys. |
 
+**The fix.** The first row above was wrong: seccomp shows another process each read, with no hook in PostgreSQL. The page guard does that, and judges by [a bound for every page](../page-bounds.md), which has also replaced the scrub's own memory.
+
 **Cost.** Up to 1% of a processor on each member. A node that starts may take a second longer.
 
-**Tests.** `TestZeroedAndOutdatedPagesAreDamage` and `TestWhatPostgresClearsIsNoDamage` in `internal/shard/postgres`; `TestPrimaryWithAZeroedPageCopiesAnew` in `test/failover`. There too are `TestPageThatIsZeroedBeforeTheScrubHasSeenIt`, and `TestStatementThatReadsAZeroedPageBeforeTheScrub` for what is open.
+**Tests.** `TestZeroedAndOutdatedPagesAreDamage` and `TestWhatPostgresClearsIsNoDamage` in `internal/shard/postgres`; `TestPrimaryWithAZeroedPageCopiesAnew` in `test/failover`. There too are `TestPageThatIsZeroedBeforeTheScrubHasSeenIt`, and `TestStatementThatReadsAZeroedPageBeforeTheScrub`.

@@ -8,4 +8,4 @@ Found by a model testing the core. The scrub had caused it.
 
 **Fix.** No WAL lies in the first segment, so a position there now counts as unknown.
 
-**Test.** `TestPageOfAnIndexThatIsBeingBuiltIsNotSettled` in `internal/shard/postgres`.
+**Test.** `TestWhatIsLearnedFromTheDisk` in `internal/shard/bounds`.

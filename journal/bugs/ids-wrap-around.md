@@ -6,9 +6,9 @@
 
 | Place | What went wrong | Now |
 | --- | --- | --- |
-| `postgres/unborn.go` | After a crash, the node emptied an old table that vacuum had shortened. Once 36 of 15,000 rows were left. It also removed one that had got its first rows just before a checkpoint. | The saved measurement lists every relation. What it lacks is new. |
+| `damage/unborn.go` | After a crash, the node emptied an old table that vacuum had shortened. Once 36 of 15,000 rows were left. It also removed one that had got its first rows just before a checkpoint. | The saved measurement lists every relation. What it lacks is new. |
 | The same | An unlogged file stayed if the checkpoint had reserved its number. Another member gives that out again after 2^32. | It goes, whatever its number. |
-| `postgres/inventory.go` | The loss of an old table's file went unnoticed. | Only ids between the inventory and now are too young, and a file that was seen before always counts. |
+| `damage/inventory.go` | The loss of an old table's file went unnoticed. | Only ids between the inventory and now are too young, and a file that was seen before always counts. |
 | The install | It failed with 42P13, after younger shards had upgraded. No release opened the cluster. | It notes the `ctid` of each function before it begins. |
 | `sluice.recompile` | A migration stored 13.00 for 12.50. | `sluice.is_own` |
 | `bind_stored`, `touched`, `has_frozen_clock` | DDL went through the whole schema, and waited for unrelated tables. | `sluice.is_own`, as in `emptied`, `record_collations` and `require_no_deferred_checks` |

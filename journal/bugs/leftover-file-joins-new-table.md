@@ -6,7 +6,7 @@ Found by a model testing the core under kills.
 
 **Cause.** A rewrite or an index build makes and fills its file before the WAL is flushed, and PostgreSQL does not flush the record that reserves the file's number either. It relies on seeing the file when it next picks a number. Another member cannot see it, and gave the number out again. The old primary's WAL did not pass the fork, so it followed with no rewind, and replay took the file that was there for the new table's.
 
-**Fix.** Before a former primary replays, it clears every relation's file that came after its last checkpoint (`postgres/unborn.go`). Replay makes all such files anew, so exactly those come back that the WAL knows. This is done whether the member then follows, is rewound or leads again: a leader would hand the file on to its copies.
+**Fix.** Before a former primary replays, it clears every relation's file that came after its last checkpoint (`damage/unborn.go`). Replay makes all such files anew, so exactly those come back that the WAL knows. This is done whether the member then follows, is rewound or leads again: a leader would hand the file on to its copies.
 
 A file came after the checkpoint if the sizes that were saved after that do not list it. One that they list as empty is emptied again. Going by its number [was wrong on old shards](ids-wrap-around.md). Sizes that name a new file are saved only after a flush of the WAL.
 

@@ -6,7 +6,7 @@
 
 **Cause.** PostgreSQL does not know of the partial file, so `COMMIT PREPARED` leaves it. The next start removes it without a record in the WAL. The node had measured it, and found no reason why it had gone.
 
-**Fix.** A state file is measured only once it has passed its checksum (`postgres/extents.go`). One that was whole stays measured, so its loss is still damage. A leftover that an earlier build has measured also stays so.
+**Fix.** A state file is measured only once it has passed its checksum (`damage/extents.go`). One that was whole stays measured, so its loss is still damage. A leftover that an earlier build has measured also stays so.
 
 **Cost.** The node reads each new state file once, and a leftover at each measurement.
 

@@ -8,6 +8,6 @@ Found by a model testing the core under disk faults.
 
 **Fix.** The scrub compares each table's pages with the map. A page that lacks its all-visible flag while its bit is set is damage, if neither has changed since the last checkpoint. The member hands over and copies anew. It does not stop at once, since faults of PostgreSQL's have left such bits too, on all members alike.
 
-**What is left.** The time until the scrub comes by ([damaged-file](damaged-file.md)), and clusters without checksums.
+**The rest.** That left the time until the scrub comes by, and clusters without checksums. Now a map is also compared, as it is read, with [the bits that the WAL has cleared](../page-bounds.md) (`TestOneLostWriteStopsTheNextRead`).
 
 **Test.** `TestOutdatedVisibilityMapIsDamage` in `internal/shard/postgres`.

@@ -6,7 +6,7 @@
 
 **Cause.** PostgreSQL's list of running transactions has no subtransactions while any transaction has over 64. And the node decoded only so much of a record.
 
-**Fix.** Each member already [reads all its WAL](../written-pages.md). It now also keeps the transactions that have written there and not ended, and saves that set as it was at the last checkpoint (`postgres/xids.go`). If the last list has overflowed and names a transaction that never commits, the check takes in that set and all that have written since. A record that ends a transaction is decoded whole, as replay does.
+**Fix.** Each member already [reads all its WAL](../written-pages.md). It now also keeps the transactions that have written there and not ended, and saves that set as it was at the last checkpoint (`bounds/unfinished.go`). If the last list has overflowed and names a transaction that never commits, the check takes in that set and all that have written since. A record that ends a transaction is decoded whole, as replay does.
 
 Nothing is condemned on suspicion: the commit log must call a transaction committed whose writes the member has read, and whose commit it has not.
 
@@ -19,6 +19,8 @@ Nothing is condemned on suspicion: the commit log must call a transaction commit
 | `pg_subtrans` | It is not synced, and recovery clears it. |
 | Save only the present set | It may be saved after the commit that is then lost. |
 
-**Cost.** A bit for each open subtransaction, and an entry in a map for each record. While it reads a transaction's last record a node holds all of it, at most 1 GiB. A subtransaction is not known if it wrote only under an earlier release, or before a gap in the WAL that its node has read.
+**Cost.** A bit for each open subtransaction, and an entry in a map for each record. While it reads a transaction's last record a node holds all of it, at most 1 GiB.
+
+**Earlier releases.** At first a subtransaction was not known if it had written before its member began to read the WAL. Only a prepared transaction outlasts that member's next promotion, and its state names its subtransactions. So the set now also takes those, from state files and `PREPARE` records. They are still lost if a running primary's WAL gets a gap, which is a first fault of the same disk.
 
 **Tests.** `TestCommitLogThatIsAheadOnlyForUnlistedSubtransactions` in `internal/shard/postgres`, and `TestScannerDecodesTheEndOfATransactionHoweverLong` in `internal/wal`, on a made-up record of 65 MiB. `TestNothingThatPostgresWritesContradictsTheWAL` now also checks that no commit is overlooked.

@@ -8,6 +8,6 @@ The manual admitted it, and a model fixing [damaged-file](damaged-file.md) showe
 
 **Fix.** The primary compares each record with [what earlier WAL has said](../written-pages.md) of its pages, before it sends it. One that contradicts that ends the term, and the statement is retried on a sound member. A primary that dies first does the same check when it restarts, since it could win the election with that record.
 
-**What is left.** A write to an outdated page that logs no image, or a compressed one, or whose page's position is no longer held. A vacuum that cuts off a whole table, though the zeros at a file's start are found within a second.
+**The rest.** That missed a write to an outdated page that logs no image, or a compressed one. The page guard now stops the read before any such write, by [a bound for every page](../page-bounds.md). `TestOneLostWriteStopsTheNextRead` shows it under `wal_compression=lz4`. The first check stays for members without the guard.
 
 **Tests.** `TestWriteOnALostPageReachesNoStandby` in `internal/shard/postgres`, and `TestInsertIntoACutFileIsRetriedOnASoundMember` in `test/failover`.

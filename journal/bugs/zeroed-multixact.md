@@ -8,7 +8,7 @@ Found by a model testing disk faults.
 
 **Fix.** Both directories are measured as the commit log is. A file that has shrunk, or begins with zeros again, needs a multixact truncation in the WAL, or a record that zeroes its first page.
 
-**What is left.** Zeros further inside such a file. Its pages have no positions for the [scrub](damaged-file.md) to compare.
+**The rest.** Zeros further inside such a file, and an outdated page, went unnoticed until each entry got [a bound](../page-bounds.md). `TestLostEntriesOfALogStopTheNextRead` covers them, and the commit log's.
 
 **Cost.** Two more directories at each checkup.
 

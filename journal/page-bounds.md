@@ -1,0 +1,88 @@
+# A lower bound for every page
+
+The page guard shows the node each page that PostgreSQL reads, and each length that it asks for. This entry is about what the node compares them with: `shard/bounds`, which does no I/O, and the `Tracker` in `shard/damage`.
+
+[What came before](written-pages.md) was made for a scrub. It knew that a page had been written, and the position of one page in 64. It kept more only for tables and B-trees, and for 16 GB of them. On a standby it ran ahead of replay, and each saving wrote all of it. None of that will do for a read.
+
+## The rule
+
+PostgreSQL reads a page only if it does not hold it, so it has written every change that it has applied. The page must be no older than its last applied record.
+
+| File | Bound | Why that one |
+| --- | --- | --- |
+| A relation's | For each page, the end of its last record; the number of pages | |
+| A visibility map | The bits that records say they have cleared | Clearing gives the map's page no position. Bits that a record only *should* have cleared are not asked for, since faults of PostgreSQL's have left those set on all members. |
+| The commit log, multixacts' offsets and members, subtransactions' parents | A bit for each entry that must be set | An entry is set once, so an older page lacks one. |
+| A free space map, an unlogged or temporary relation | None | They are not logged. |
+
+For the logs we first thought of hashes. But the guard sees no writes, and a page's content at its write depends on timing that the WAL does not show. Next we thought of a count of commits for each page. A count cannot take a record twice, as each restart does, nor be joined with what the scrub finds. Bits can.
+
+Not every page takes its record's position. We read each resource manager in 15 and 18.
+
+| Exception | So |
+| --- | --- |
+| An image for a hint leaves the position if the buffer was dirty | No bound. |
+| Vacuum of a hash index names pages only to have them locked | No bound for those. |
+| An index sets up a free page before it logs that; GiST writes a build with position 1 | Such pages may have no position, but not a wrong one, and are not zeros. |
+| Vacuum sets a page's position without dirtying it when it only marks it frozen | A bound only if a row was written there since it was last all visible. |
+| A build logs pages before it writes them | They lengthen the file at the commit, or once the file was seen that long. |
+| An extension's own resource manager | Only "not zeros". Those that log through the generic one, as `bloom` does, get positions. |
+
+No image is decompressed, so `wal_compression` makes no difference.
+
+## What counts as applied
+
+| Member | Applied | Wrong choice, each a planted bug |
+| --- | --- | --- |
+| Primary | All that is in the WAL's files. Each check first reads to their end. | What the sender has inspected. An evicted page's record is flushed, and perhaps never asked for. |
+| Standby | All that ends *before* the control file's minimum recovery point, which PostgreSQL raises before it writes a later page. Positions that the node asks for anyway keep it closer. | All that was received; or up to that point, whose own record may be half done. |
+| In recovery | What the last checkpoint covers | What was saved. |
+
+The files can also be *ahead* of the bounds: truncated, or with a bit set again. So a page that fails is tried again against the rest of the WAL, which can only take bounds away. If that WAL cannot be read as far as it is known to reach, there is no verdict. A start does this for all that it will replay, since a read must not wait for gigabytes.
+
+A commit is logged before it is entered in the commit log, and may have to read that page first. At first we excused each commit until a list of running transactions had left it out. Those come every 15 s, and we guessed that no page would leave the buffers so soon. The guard's own test stored a count of 0 for 2,000 rows. Now a page that lacks only such commits makes the node ask which are still running. None can end while the read waits, so the answer is exact for all but subtransactions.
+
+## Across restarts
+
+`sluice_bounds` is a journal of changes, in frames whose checksums are chained. Any prefix that ends in a mark is a state that was saved, with its position and timeline. A torn end gives an earlier state, and anything worse gives none. It is written anew once it is twice the size of its contents.
+
+| Considered | Why not |
+| --- | --- |
+| Write only bounds that a checkpoint has passed | The slot would have to keep a whole cycle more of WAL. So later bounds are written too, and each start drops them by the control file's checkpoint before it uses any. |
+| A file with 8 bytes at each page's place | A loss of power leaves it in no one state, and a truncation could be lost beside a later bound. |
+| 4 bytes a page, relative to its neighbours | A cold page beside a hot one would lose its position. |
+
+A copy or a rewind drops its own bounds, and fetches its source's journal once that has vouched. It judges nothing until it is consistent, and then takes that journal as a restart would. Positions that the source had only read from its disk become "not zeros", since hints give each member's pages other positions. The scrub fills in whatever is unknown: after a restore, an upgrade or a gap in the WAL. The notes of 0.3.0 are read once and replaced.
+
+## Cost
+
+`go test ./internal/shard/bounds -run Cost -v` gives the sizes. The times are for 100 GB, on four busy cores of a virtual machine.
+
+| | |
+| --- | --- |
+| Memory | 9.3 bytes a page, or 1.2 MB for each GB; 25 MB for 200 million transactions |
+| Saving | 17 bytes for each page that has changed |
+| A new journal | 95 MB, in 0.7 s, in frames between which reads go on |
+| A start | 0.6 s, and one more reading of the WAL since the checkpoint |
+| A check | BENCH (`go test ./internal/shard/postgres -run none -bench JudgeRead`), nearly all of it the look for more WAL |
+
+## What stays beside it
+
+The scrub's own memory is gone. The primary still compares its records with the bounds, in 50 lines, since nothing else protects a member whose kernel refuses the guard. The measurements of files stay too: they cover prepared transactions, lost files, and data that has no bounds yet.
+
+## What cannot be known
+
+The node learns of a change from the WAL, or by seeing it on the disk. If neither has happened, the run in which the change was lost and a run in which it was never made give the node the same WAL and the same pages. It must pass the second, so it passes the first.
+
+- **A sequence's last 32 values.** PostgreSQL logs a sequence once in 32 draws, and the page keeps its position in between. A page that goes back within those gives values again.
+- **A page whose record is not flushed**, if its file is cut just then; and a page that a build has written and not logged yet.
+- **Damage from before a page had a bound.** The scrub takes what it first sees for the truth.
+- **Changed bytes without checksums**, in a cluster from 0.1.0. Whole pages are judged as elsewhere, and a zeroed half is noticed if a line pointer leads there. Turning checksums on member by member is unsafe, since `pg_rewind` would mix pages with and without them.
+
+Trapping writes would close the first two, at 12 to 27 µs for each.
+
+One more is left by choice. If the node cannot log in within 2 s to ask for the running transactions, a page that lacks only commits of the last 15 s passes.
+
+## Tests
+
+In `shard/postgres`, `reads_test.go` loses one write of each kind, and `alarms_test.go` has losses of power, rewinds and torn journals. There each half page since the checkpoint is kept or lost at random, on both members, under the newest journal. `TestNothingThatPostgresWritesContradictsTheWAL` now has PostgreSQL read every page as well. `-seeds N` varies those two. `shard/damage` plants seven bugs.
