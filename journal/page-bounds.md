@@ -26,6 +26,7 @@ Not every page takes its record's position. We read each resource manager in 15 
 | An index sets up a free page before it logs that; GiST writes a build with position 1 | Such pages may have no position, but not a wrong one, and are not zeros. |
 | Vacuum sets a page's position without dirtying it when it only marks it frozen | A bound only if a row was written there since it was last all visible. |
 | A build logs pages before it writes them | They lengthen the file at the commit, or once the file was seen that long. |
+| No checkpoint syncs those | If replay will meet more of them, the file may be short. We missed that at first: a loss of power during a build that spanned a checkpoint would have condemned the primary. |
 | An extension's own resource manager | Only "not zeros". Those that log through the generic one, as `bloom` does, get positions. |
 
 No image is decompressed, so `wal_compression` makes no difference.
@@ -64,7 +65,7 @@ A copy or a rewind drops its own bounds, and fetches its source's journal once t
 | Saving | 17 bytes for each page that has changed |
 | A new journal | 95 MB, in 0.7 s, in frames between which reads go on |
 | A start | 0.6 s, and one more reading of the WAL since the checkpoint |
-| A check | BENCH (`go test ./internal/shard/postgres -run none -bench JudgeRead`), nearly all of it the look for more WAL |
+| A check | a few µs (`go test ./internal/shard/postgres -run none -bench JudgeRead`), nearly all of it the look for more WAL |
 
 ## What stays beside it
 

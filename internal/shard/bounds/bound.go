@@ -36,6 +36,9 @@ const (
 	flags    bound = 1<<flagBits - 1 - grades
 )
 
+// isBuffered tells the grades of pages that were in their file before their record, and that a checkpoint syncs.
+func (b bound) isBuffered() bool { return b&grades == exact || b&grades == reusable }
+
 // boundAt takes a record's end, which is a multiple of 8.
 func boundAt(end wal.LSN, grade bound) bound { return bound(end/8)<<flagBits | grade }
 

@@ -238,3 +238,15 @@ func FuzzNote(f *testing.F) {
 		}
 	})
 }
+
+// No checkpoint syncs what a build writes, and replay measures the file before it adds the build's later pages.
+func TestBuildThatSpansACheckpointMayLoseItsLength(t *testing.T) {
+	w := newWriter()
+	w.note(insert(1, 1))
+	redo := w.note(image(1, 5))
+	w.LearnLength(first, 6)
+	w.RollBack(redo)
+	w.Foresee(w.place(image(1, 6)), nil)
+	expectLoss(t, false, w.JudgeLength(first, 2), "without the build's pages")
+	expectLoss(t, true, w.JudgeLength(first, 1), "without one that went through the buffers")
+}

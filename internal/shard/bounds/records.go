@@ -149,7 +149,7 @@ func (l *Ledger) Note(r *wal.Record, replayed bool) {
 func (l *Ledger) noteLength(r *wal.Record, t *table, pages int, grade bound, replayed bool) {
 	switch {
 	case grade == 0 || pages > t.reach:
-	case grade == exact || grade == reusable || replayed:
+	case grade.isBuffered() || replayed:
 		l.lengthen(t, pages)
 	case r.Xid != 0 && pages > t.length:
 		if l.building[r.Xid] == nil {
@@ -240,11 +240,25 @@ func (l *Ledger) Foresee(r *wal.Record, suspected *Loss) {
 		if !ok || b.Fork != 0 || t == nil {
 			continue
 		}
+		if gradeOf(r, b) == imaged {
+			l.foreseeBuild(t)
+		}
 		if (b.Restored || b.Anew) && suspected.is(b) {
 			l.set(t, block, 0)
 		} else if isHeap2(r, heapVisible) {
 			l.set(t, block, uint64(t.bound(block)&^(hidden|thawed)))
 		}
+	}
+}
+
+// foreseeBuild keeps a relation's length to the pages that went through the buffers. A build syncs the others only at its end.
+func (l *Ledger) foreseeBuild(t *table) {
+	before := t.length
+	for t.length > 0 && !t.bound(t.length-1).isBuffered() {
+		t.length--
+	}
+	if t.length != before {
+		l.noteResized(t.file, keepsAll)
 	}
 }
 
