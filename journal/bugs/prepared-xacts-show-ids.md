@@ -20,7 +20,18 @@ A second test now lists all that an ordinary role can use in the schema `sluice`
 
 Clients cannot call `pg_prepared_xact()`.
 
-Not checked: `pg_stat_activity` may show the `PREPARE TRANSACTION` for an instant to sessions of the same role.
+## pg_stat_activity
+
+It did show `PREPARE TRANSACTION` with the id while that ran, to the same role and its members, and so did the two functions behind it. Monitoring agents sample that text and send it elsewhere. `sluice.sessions` shows ids to the same role on purpose, and is left so.
+
+| Way | Fault |
+| --- | --- |
+| `track_activities = off` | Operators would lose every backend's state and text. |
+| Turning it off before each prepare | One more privileged statement in each commit. |
+| Closing the functions, and wrapping them | Four views call one, and it goes by its caller's role. |
+| Blanks before the name, as many as `track_activity_query_size` | A kilobyte more to send and scan for each prepare, which was not measured. Chosen. |
+
+`COMMIT PREPARED` runs as the superuser, whose text no client can see. `TestNoActivityShowsATransactionsID` in `test/schema` covers the rest.
 
 ## Test
 

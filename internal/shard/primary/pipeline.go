@@ -279,7 +279,7 @@ func (p *pipeline) queueEnd() {
 		p.skip(p.backend.QueueSettings(p.profile, true))
 	case core.Prepare:
 		crashpoint.Reach("participant-before-prepare")
-		p.onGID("PREPARE TRANSACTION '")
+		p.onGID(p.t.prepare)
 		p.own(givesFlushed, selectFlushed)
 	case core.Commit:
 		crashpoint.Reach("home-before-decide")
@@ -311,7 +311,7 @@ func (p *pipeline) queueEnd() {
 }
 
 func (p *pipeline) onGID(command string) {
-	sql := append(make([]byte, 0, 256), command...)
+	sql := append(make([]byte, 0, len(command)+256), command...)
 	p.once(ends, string(append(p.Job.GID.Append(sql), '\'')))
 }
 

@@ -43,6 +43,8 @@ type term struct {
 
 	// maxView is the longest in-progress list that PostgreSQL imports.
 	maxView int
+	// prepare starts PREPARE TRANSACTION. Its blanks push the name, which holds a secret id, past what pg_stat_activity keeps.
+	prepare string
 
 	// reading guards roles, which sums up the roles as they were at the last change of the schema.
 	reading sync.Mutex
