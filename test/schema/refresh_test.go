@@ -1,8 +1,11 @@
 package schema_test
 
 import (
+	"net/url"
 	"strings"
 	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/sluicedb/sluice/test/testcluster"
 )
@@ -37,19 +40,35 @@ func TestRefreshLendsNoRole(t *testing.T) {
 	admin.RunEach("REFRESH MATERIALIZED VIEW near", "REFRESH MATERIALIZED VIEW far")
 	tenant.RunEach("CREATE INDEX i ON indexed (k) WHERE k > watched()", "CREATE INDEX j ON plain (k) WHERE k > watched()", "ALTER FUNCTION watched SET role = none")
 	defer tenant.RunEach("DROP FUNCTION watched CASCADE")
-	admin.Fails("42501", "REFRESH MATERIALIZED VIEW near", "REFRESH MATERIALIZED VIEW planned")
-	admin.refuses("REFRESH MATERIALIZED VIEW far", "REFRESH MATERIALIZED VIEW indexed")
-	tenant.RunEach("DROP INDEX i, j")
-	admin.RunEach("REFRESH MATERIALIZED VIEW indexed")
+	admin.Fails("42501", "REFRESH MATERIALIZED VIEW near", "SELECT; REFRESH MATERIALIZED VIEW planned")
+	admin.refuses("REFRESH MATERIALIZED VIEW far", "SELECT; REFRESH MATERIALIZED VIEW indexed")
+	admin.RunEach("REFRESH MATERIALIZED VIEW planned", "REFRESH MATERIALIZED VIEW indexed")
 }
 
-func TestRefreshOfAnothersViewKeepsItsCodeAsChecked(t *testing.T) {
-	admin, tenant := withTenant(t)
-	tenant.RunEach(onlyAs(schemaOf(t)), "CREATE MATERIALIZED VIEW m AS SELECT watched() FROM spread")
-	admin.RunEach("BEGIN", "REFRESH MATERIALIZED VIEW m")
-	tenant.RunEach("SET lock_timeout = '100ms'")
-	tenant.Fails("55P03", "ALTER FUNCTION watched SET role = none")
-	admin.RunEach("COMMIT")
+// A function in any domain or operator would count, so this has a cluster of its own.
+func TestRefreshRunsCodeOnlyUnderItsOwnersLogin(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 2})
+	s := session{c.Session(t, 0)}
+	c.Session(t, 1).RunEach("CREATE ROLE owners PASSWORD 'p' ROLE sluice; CREATE ROLE staff IN ROLE owners ROLE sluice; CREATE ROLE guests ROLE sluice",
+		"GRANT ALL ON SCHEMA public TO owners", "SET ROLE owners",
+		"CREATE TABLE t AS SELECT generate_series(1, 9) k", "SELECT create_distributed_table('t', 'k')", onlyAs("owners"),
+		"CREATE FUNCTION login() RETURNS name LANGUAGE sql AS 'SELECT usename FROM pg_stat_activity WHERE pid = pg_backend_pid()'",
+		"CREATE MATERIALIZED VIEW far AS SELECT count(*), login() FROM t WITH NO DATA", "CREATE MATERIALIZED VIEW bare AS TABLE t WITH NO DATA",
+		"CREATE MATERIALIZED VIEW near AS SELECT watched(), session_user AS who WITH NO DATA",
+		"CREATE TABLE unrelated (k int); CREATE INDEX ON unrelated (k) WHERE k > watched()")
+	s.RunEach("REFRESH MATERIALIZED VIEW far", "REFRESH MATERIALIZED VIEW near", "SET ROLE staff", "REFRESH MATERIALIZED VIEW far")
+	s.Want("9|owners|0|sluice|sluice|staff", "SELECT *, session_user, current_user FROM far, near")
+	s.Run("SET ROLE guests")
+	s.Fails("42501", "REFRESH MATERIALIZED VIEW bare")
+	s.Run("RESET ROLE")
+	s.refuses("SELECT; REFRESH MATERIALIZED VIEW far")
+	s.Run("BEGIN; REFRESH MATERIALIZED VIEW bare; REFRESH MATERIALIZED VIEW near; COMMIT")
+
+	s.Want("f", "SELECT rolcanlogin FROM pg_roles WHERE rolname = 'owners'")
+	_, err := pgconn.Connect(t.Context(), dsn(t, c, 0, url.UserPassword("owners", "p")))
+	testcluster.WantError(t, err, "28000")
+	s.Run("ALTER ROLE owners LOGIN")
+	testcluster.Dial(t, dsn(t, c, 0, url.UserPassword("owners", "p"))).Run("BEGIN; REFRESH MATERIALIZED VIEW far; COMMIT")
 }
 
 func TestRefreshKeepsItsFunctions(t *testing.T) {
@@ -120,7 +139,7 @@ func TestRefreshOfAGroupsViewWithoutCodeIsNoDDL(t *testing.T) {
 	other.RunEach("SET ROLE owners", onlyAs("owners"), "CREATE INDEX ON t (k) WHERE k > watched()", "ALTER FUNCTION watched SET role = none")
 	obstacle.Run("ROLLBACK")
 	if _, err := refreshed(); testcluster.SQLState(err) != "40001" { // if it had no time left for a silent retry
-		testcluster.WantError(t, err, "0A000")
+		testcluster.Check(t, err)
 	}
 }
 
@@ -153,8 +172,9 @@ func TestRefreshLeavesNoCodeToTheCommit(t *testing.T) {
 	tenant.RunEach(strings.Replace(onlyAs(schemaOf(t)), "()", "(int)", 1), "CREATE TABLE deferring (k int, EXCLUDE ((k + watched(k)) WITH =) INITIALLY DEFERRED)",
 		"CREATE FUNCTION clash() RETURNS int LANGUAGE plpgsql AS 'BEGIN INSERT INTO "+schemaOf(t)+".deferring VALUES (1), (1); RETURN 1; END'",
 		"CREATE MATERIALIZED VIEW near AS SELECT clash() WITH NO DATA", "CREATE MATERIALIZED VIEW far AS SELECT clash() FROM spread WITH NO DATA")
-	admin.Fails("42501", "REFRESH MATERIALIZED VIEW near")
-	admin.refuses("REFRESH MATERIALIZED VIEW far")
+	admin.Fails("42501", "SELECT; REFRESH MATERIALIZED VIEW near")
+	admin.refuses("SELECT; REFRESH MATERIALIZED VIEW far")
+	admin.Fails("23P01", "REFRESH MATERIALIZED VIEW near", "REFRESH MATERIALIZED VIEW far") // so the commit's check ran as the owner
 }
 
 // These concern a whole database, and the domain is allowed only while all tables are plain.
@@ -170,7 +190,10 @@ func TestRefreshLendsNoRoleThroughCodeThatIsNotRead(t *testing.T) {
 			"CREATE FUNCTION who() RETURNS text LANGUAGE sql SET standard_conforming_strings = 0 AS 'SELECT public.inner_who()'",
 	} {
 		s.RunEach("SET ROLE owners", code, "CREATE MATERIALIZED VIEW m AS SELECT who() WITH NO DATA", "RESET ROLE")
-		s.Fails("42501", "REFRESH MATERIALIZED VIEW m")
+		s.Fails("42501", "SELECT; REFRESH MATERIALIZED VIEW m")
+		if _, err := s.Try("REFRESH MATERIALIZED VIEW m"); testcluster.SQLState(err) != "42501" {
+			s.Want("owners", "TABLE m")
+		}
 		s.RunEach("DROP FUNCTION who CASCADE", "DROP DOMAIN IF EXISTS leaving")
 	}
 	s.RunEach("CREATE TABLE t AS SELECT generate_series(1, 9) k", "SELECT create_distributed_table('t', 'k')",

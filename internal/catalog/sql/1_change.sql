@@ -68,7 +68,7 @@ BEGIN
   IF (SELECT changing FROM sluice.schema_version) = 'database' THEN
     PERFORM sluice.collect_database();
   END IF;
-  PERFORM sluice.label_database(), sluice.settle_scaffolds(), sluice.record_collations();
+  PERFORM sluice.admit_owners(), sluice.label_database(), sluice.settle_scaffolds(), sluice.record_collations();
   PERFORM sluice.inherit_placement(), sluice.settle_sequences(), sluice.guard_placement(), sluice.bind_stored(false), sluice.make_stand_ins();
 END $$;
 

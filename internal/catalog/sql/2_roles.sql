@@ -2,6 +2,7 @@
 -- CREATEROLE, because with it any function could change roles on one shard alone, or on PostgreSQL 15 grant itself
 -- access to the server's files. Default settings, because a pooled backend would keep them after they change.
 -- And the loss of LOGIN, because a role's open sessions go on needing new backends. Gateways refuse its logins.
+-- So they do for a relation's owner that never had LOGIN, which gets backends for work that must run with its rights alone.
 
 CREATE FUNCTION sluice.lend_role_rights(createrole boolean) RETURNS void LANGUAGE sql AS $$
   WITH lent AS (DELETE FROM sluice.role_admins WHERE $1 RETURNING role)
@@ -26,6 +27,15 @@ CREATE FUNCTION sluice.collect_role_rights() RETURNS void LANGUAGE sql AS $$
   UPDATE sluice.role_logins SET barred = NOT rolcanlogin FROM pg_authid WHERE oid = role AND barred = rolcanlogin;
   UPDATE pg_authid SET rolcanlogin = true WHERE oid IN (SELECT role FROM sluice.role_logins WHERE barred);
 $$;
+
+CREATE FUNCTION sluice.admit_owners() RETURNS void LANGUAGE sql AS $$
+  WITH admitted AS (
+    UPDATE pg_authid SET rolcanlogin = true
+    WHERE NOT rolcanlogin AND NOT rolsuper AND oid >= 16384 AND oid IN (SELECT relowner FROM pg_class c WHERE c.oid >= 16384 AND relpersistence = 'p') RETURNING oid
+  )
+  INSERT INTO sluice.role_logins SELECT oid, true FROM admitted ON CONFLICT (role) DO UPDATE SET barred = true;
+$$;
+REVOKE EXECUTE ON FUNCTION sluice.admit_owners FROM PUBLIC;
 
 -- The views of roles show LOGIN as it was declared.
 DO $$

@@ -47,6 +47,16 @@ BEGIN
 END $$;
 REVOKE EXECUTE ON FUNCTION sluice.make_readers FROM PUBLIC;
 
+-- One of some functions that PostgreSQL may call, though no query names it, in a statement on these relations.
+CREATE FUNCTION sluice.attached_function(functions oid[], relations oid[]) RETURNS regproc LANGUAGE sql STABLE
+  RETURN (SELECT refobjid FROM pg_depend WHERE refclassid = 'pg_proc'::regclass AND refobjid = ANY (functions)
+    AND classid <> ALL ('{pg_trigger, pg_rewrite, pg_policy, pg_attrdef, pg_proc}'::regclass[])
+    AND (CASE classid -- NULL for what belongs to no relation, such as a type, an operator or a cast
+      WHEN 'pg_class'::regclass THEN coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = objid), objid)
+      WHEN 'pg_constraint'::regclass THEN (SELECT nullif(conrelid, 0) FROM pg_constraint WHERE oid = objid)
+      WHEN 'pg_statistic_ext'::regclass THEN (SELECT stxrelid FROM pg_statistic_ext WHERE oid = objid)
+    END = ANY (relations)) IS NOT FALSE LIMIT 1);
+
 -- While it is open, a materialized view is a table that its owner can fill. Only the transaction itself sees that. This returns the owner.
 CREATE FUNCTION sluice.open_view(target regclass, must_have_rows boolean, token bytea) RETURNS name LANGUAGE plpgsql :PRIVILEGED AS $$
 DECLARE

@@ -1,6 +1,8 @@
 package ddl
 
 import (
+	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,19 +20,39 @@ import (
 // A materialized view's rows are on shard 0. They are replaced like a table's, by DELETE and INSERT. That is no
 // change of schema, readers go on meanwhile, and older snapshots keep the rows that they had.
 //
-// The query runs under SET ROLE, which code can undo to get the rights of the role that logged in. So it must reach no such code.
+// The query runs under SET ROLE, which code can undo to get the rights of the role that logged in. No proof that code does not do
+// so has held. So if any can run, the backends must be logged in as the owner; see Delegate.
+
+// Delegate returns the role as which a statement's backends should log in, or nil if the session's will do.
+// That takes a transaction of its own, and a caller that has the role's rights.
+func Delegate(cat *catalog.Catalog, path catalog.Path, statement *pg.RefreshMatViewStmt) *catalog.Role {
+	view := cat.Relation(path, statement.Relation.Schemaname, statement.Relation.Relname)
+	if view == nil || !view.Materialized || statement.SkipData || callableCode(cat) == nil && !cat.Hidden.Code {
+		return nil
+	}
+	// In PostgreSQL that is still the caller.
+	asksLogin := func(text string) bool { return strings.Contains(strings.ToLower(text), "session_user") }
+	u := cat.AnalyzeQuery(view)
+	for oid := range u.Footprint {
+		if r := cat.RelationByOID(oid); r != nil && (asksLogin(r.Definition) || slices.ContainsFunc(r.Policies, asksLogin)) {
+			return nil
+		}
+	}
+	if asksLogin(view.Definition) || u.Code && slices.ContainsFunc(callableCode(cat), func(f *catalog.Function) bool { return asksLogin(f.Source) }) {
+		return nil
+	}
+	return cat.Role(view.Owner)
+}
 
 func (c *change) refresh(s *pg.RefreshMatViewStmt) error {
 	if view := c.relation(s.Relation); view != nil && view.Materialized && !s.SkipData {
-		if harmless, err := c.lendsNothing(view); err != nil {
+		if _, err := c.storedQuery(view); err == nil {
+			return c.refill(s, view)
+		} else if sqlerr.From(err).Code != sqlerr.CodeUnsupported {
 			return err
-		} else if harmless {
-			if _, err := c.storedQuery(view); err == nil {
-				return c.refill(s, view)
-			}
 		}
 	}
-	// Under the lock the catalog is the latest, and no function changes once it has been checked.
+	// Under the lock the catalog is the latest.
 	return c.runGuarded(single, func() error {
 		if err := c.lock(); err != nil {
 			return err
@@ -48,15 +70,6 @@ func (c *change) refresh(s *pg.RefreshMatViewStmt) error {
 		}
 		return c.refill(s, view)
 	})
-}
-
-// lendsNothing reports whether the view's owner could gain no rights by changing a function during a refresh.
-func (c *change) lendsNothing(view *catalog.Relation) (bool, error) {
-	if own := view.Owner == c.Options.Role; own || c.after.AnalyzeQuery(view).Code {
-		return own, nil
-	}
-	found, err := c.attached(func(*catalog.Function) bool { return true })
-	return found == "", err
 }
 
 func (c *change) refill(s *pg.RefreshMatViewStmt, view *catalog.Relation) error {
@@ -110,11 +123,11 @@ func (c *change) materialize(view *catalog.Relation, concurrently bool) error {
 // storedQuery returns a view's query as a statement that means the same and stays with its role, or refuses.
 func (c *change) storedQuery(view *catalog.Relation) (*pg.Node, error) {
 	u := c.after.AnalyzeQuery(view)
-	if mayLeaveRole(u.Effects, u.Sets) {
+	if u.SetsRole || u.AnyTable || u.Sets != nil {
 		return nil, sqlerr.Unsupported("Use a table, and fill it with INSERT ... SELECT.", "the query of %s may change a setting, and needs several shards", view.Name)
 	}
 	if view.Owner != c.Options.Role {
-		if err := c.checkUnnamed(view, u.Footprint); err != nil {
+		if err := c.checkNoCode(view, u); err != nil {
 			return nil, err
 		}
 	}
@@ -141,54 +154,44 @@ func (c *change) readsItself(view *catalog.Relation) bool {
 	return u.Footprint[view.OID] != 0 && (u.Reach <= catalog.ShardZero || !slices.ContainsFunc(c.after.Relations(), namesake))
 }
 
-func mayLeaveRole(e catalog.Effects, sets []catalog.Setting) bool {
-	return e.SetsRole || e.AnyTable || sets != nil
-}
-
-// attachedSQL finds, among some functions, one that PostgreSQL may call where no query names it, as for an index or a type.
-const attachedSQL = `SELECT refobjid::pg_catalog.regproc FROM pg_catalog.pg_depend WHERE refobjid OPERATOR(pg_catalog.=) ANY ($1::pg_catalog.oid[])
-	AND refclassid OPERATOR(pg_catalog.=) 'pg_catalog.pg_proc'::pg_catalog.regclass AND classid OPERATOR(pg_catalog.<>) ALL (
-		'{pg_catalog.pg_trigger, pg_catalog.pg_rewrite, pg_catalog.pg_policy, pg_catalog.pg_attrdef}'::pg_catalog.regclass[]) LIMIT 1`
-
-// attached returns the name of a user's function that passes a test and may run unnamed, if there is one.
-func (c *change) attached(test func(*catalog.Function) bool) (string, error) {
-	var suspects []string
-	for _, f := range c.after.UserFunctions() {
-		if f.Source != "" && !f.Trigger && test(f) {
-			suspects = append(suspects, strconv.FormatUint(uint64(f.OID), 10))
+// callableCode returns the users' functions in SQL and PL/pgSQL, but for those of triggers.
+func callableCode(cat *catalog.Catalog) (found []*catalog.Function) {
+	for _, f := range cat.UserFunctions() {
+		if f.Source != "" && !f.Trigger {
+			found = append(found, f)
 		}
 	}
-	if suspects == nil {
-		return "", nil
-	}
-	found, err := c.ask(sql(attachedSQL, "{"+strings.Join(suspects, ",")+"}"))
-	return found.value(), err
+	return found
 }
 
-// checkUnnamed refuses while code that no query names could run as another role than the view's owner.
-func (c *change) checkUnnamed(view *catalog.Relation, used catalog.Footprint) error {
-	refuse := func(why string) error {
-		return sqlerr.Unsupported("Log in as "+view.Owner+" to do so.", "%s cannot be filled for its owner, because %s", view.Name, why)
+const attachedSQL = `SELECT sluice.attached_function($1::pg_catalog.oid[], $2::pg_catalog.oid[])`
+
+// checkNoCode refuses to fill another role's view if any user's code could run.
+func (c *change) checkNoCode(view *catalog.Relation, u catalog.Usage) error {
+	refuse := func(code string) error {
+		return sqlerr.Unsupported("Run REFRESH as a transaction of its own, or log in as "+view.Owner+".",
+			"%s cannot be filled for its owner, because %s could run as another role", view.Name, code)
 	}
-	if mayLeaveRole(c.after.Hidden, nil) || c.defers(c.after.HiddenFootprint) {
-		return refuse("the check of a domain could run code as another role")
+	if u.Code {
+		return refuse("the code behind its query")
 	}
-	if c.defers(used) {
-		return refuse("its query writes a table whose constraints may be checked at the commit")
+	if c.after.Hidden.Code {
+		return refuse("the check of a domain")
 	}
-	found, err := c.attached(func(f *catalog.Function) bool { return mayLeaveRole(f.Effects, f.Sets) || c.defers(f.Footprint) })
-	if err != nil || found == "" {
+	var functions []uint32
+	for _, f := range callableCode(c.after) {
+		functions = append(functions, f.OID)
+	}
+	if functions == nil {
+		return nil
+	}
+	found, err := c.ask(sql(attachedSQL, oidArray(functions), oidArray(slices.AppendSeq([]uint32{view.OID}, maps.Keys(u.Footprint)))))
+	if err != nil || found.value() == "" {
 		return err
 	}
-	return refuse("the function " + found + " could run code as another role")
+	return refuse("the function " + found.value())
 }
 
-// defers reports whether a write may leave a check to the commit, which computes an index's expressions as the session's role.
-func (c *change) defers(used catalog.Footprint) bool {
-	for oid, touch := range used {
-		if r := c.after.RelationByOID(oid); touch&catalog.Writes != 0 && r != nil && r.Deferrable {
-			return true
-		}
-	}
-	return false
+func oidArray(oids []uint32) string {
+	return strings.NewReplacer("[", "{", "]", "}", " ", ",").Replace(fmt.Sprint(oids))
 }

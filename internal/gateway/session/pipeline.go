@@ -209,8 +209,10 @@ func (s *session) runRest(steps []step, n int, thenCommit bool) (done int, err e
 // runTogether is runSome once the first step is ready. It sends as many steps at once as it can.
 func (s *session) runTogether(steps []step, alone, thenCommit bool) (done int, err error) {
 	first := &steps[0]
-	if d, ok := first.portal.statement.plan.Statement.(*plan.DDL); ok {
-		return 0, s.runDDL(first, d, alone)
+	if d, ok := first.portal.statement.plan.Statement.(*plan.DDL); ok && alone {
+		return 0, s.runLoneDDL(first, d)
+	} else if ok {
+		return 0, s.runDDL(first, d, false)
 	}
 	if alone && thenCommit {
 		if answered, err := s.answerAhead(first); answered {

@@ -1,6 +1,8 @@
 package session
 
 import (
+	"cmp"
+
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/session/settings"
 )
@@ -10,7 +12,7 @@ import (
 
 // followRoles brings the names of the session's roles in line with cat.
 func (s *session) followRoles(cat *catalog.Catalog) {
-	s.user = nameOf(cat, s.userOID, s.user)
+	s.user = nameOf(cat, cmp.Or(s.delegateOID, s.userOID), s.user)
 	s.env.Role = s.user
 	v := s.settings.Current
 	if name := nameOf(cat, v.RoleOID, v.Role); name != v.Role {

@@ -46,6 +46,8 @@ type session struct {
 	// user is the present name of the role that logged in. Other sessions may read only its OID.
 	user    string
 	userOID uint32
+	// delegateOID, unless zero, takes its place for one statement; see runLoneDDL.
+	delegateOID uint32
 
 	out *boundary.Output
 	txn *txn.Txn
