@@ -16,7 +16,13 @@ Where a block has a `CREATE FUNCTION` written out, the gateway rewrites that bod
 
 ## Cost
 
-That refusal. The function still reads shard 0's clock where such a block only uses it on plain or reference tables, so the value differs a little from `now()`.
+That refusal.
+
+## Plain tables
+
+Such a function still read shard 0's clock where the block used it on plain or reference tables. So did a default, view or `RETURN` body that the block had just made, as in a migration that creates a table and seeds it. Refusing that would stop ordinary migrations. The event trigger now binds what a command has stored as soon as that ends. A body that is kept as text gets the calls written in, with a mark, and has them taken out when the block ends. `TestWhatABlockMakesGetsTheTransactionsTimeAtOnce` covers it.
+
+One case is left. SQL has no scanner, so a built body is passed over if it has a dollar quote, an `E''` escape or a `/* */` comment inside it. Until its block ends, it reads shard 0's clock.
 
 ## Test
 

@@ -157,25 +157,45 @@ BEGIN
   UPDATE pg_proc SET prosrc = body WHERE oid >= 16384 AND oid = to_regprocedure(signature);
 END $$;
 
--- Wraps CURRENT_TIMESTAMP and its kin in an ALTER TABLE that code has built and that may fill rows, as the gateway does in one that it can see.
--- It leaves alone a text whose quoting takes a real scanner, and the gateway then repairs or refuses what that fills.
-CREATE FUNCTION sluice.wrap_keywords(command text) RETURNS text LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $$
+-- Writes those calls out around CURRENT_TIMESTAMP and its kin, with a mark after each part that it adds.
+-- It leaves alone a text whose quoting takes a real scanner.
+CREATE FUNCTION sluice.with_clock_calls(source text, mark text) RETURNS text LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   quoted CONSTANT text := '''[^'']*''|"[^"]*"|--[^\n\r]*';
   types CONSTANT jsonb := '{"current_timestamp": 1184, "current_date": 1082, "current_time": 1266, "localtime": 1083, "localtimestamp": 1114}';
 BEGIN
-  IF command COLLATE "C" !~* '^(\s|--[^\n\r]*[\n\r])*alter\s+table\M.*\m(default|using)\M.*(current_(time|date)|localtime)'
-    OR regexp_replace(command, quoted, ' ', 'g') COLLATE "C" ~ '[$]|/\*|;\s*\S' OR strpos(command, chr(92)) > 0 AND command COLLATE "C" ~* '\me'''
-  THEN
-    RETURN command;
+  IF regexp_replace(source, quoted, ' ', 'g') COLLATE "C" ~ '[$](?!\d)|/\*' OR strpos(source, chr(92)) > 0 AND source COLLATE "C" ~* '\me''' THEN
+    RETURN source;
   END IF;
   RETURN (SELECT string_agg(CASE WHEN type IS NULL THEN token
-      ELSE format('sluice."clock %s %s"(%s%s)', type, coalesce(digits, -1), token, ', ' || digits) END, '' ORDER BY n)
-    FROM regexp_matches(command COLLATE "C", quoted || '|(?:\.\s*)?(?:\w|[^\x01-\x7f])+(?:\s*\(\s*\d{1,4}\s*\))?|.', 'g') WITH ORDINALITY AS m (parts, n),
+      ELSE format('sluice."clock %s %s"(%s%s%s)%3$s', type, coalesce(digits, -1), mark, token, ', ' || digits) END, '' ORDER BY n)
+    FROM regexp_matches(source COLLATE "C", quoted || '|(?:\.\s*|[Aa][Ss]\s+)?(?:\w|[^\x01-\x7f])+(?:\s*\(\s*\d{1,4}\s*\))?|.', 'g') WITH ORDINALITY AS m (parts, n),
       LATERAL (SELECT parts[1] COLLATE "C" AS token) t,
       LATERAL (SELECT types ->> lower(rtrim(split_part(token, '(', 1), E' \t\n\r')) AS type) k,
       LATERAL (SELECT CASE WHEN type IS NOT NULL AND token ~ '\d' THEN least(substring(token FROM '\d+')::integer, 6) END AS digits) d);
 END $$;
+
+-- Does that in an ALTER TABLE that code has built and that may fill rows, as the gateway does in one that it can see.
+-- The gateway repairs or refuses what any other fills.
+CREATE FUNCTION sluice.wrap_keywords(command text) RETURNS text LANGUAGE sql STRICT
+  RETURN CASE WHEN command COLLATE "C" ~* '^(\s|--[^\n\r]*[\n\r])*alter\s+table\M.*\m(default|using)\M.*(current_(time|date)|localtime)'
+      AND regexp_replace(command, '''[^'']*''|"[^"]*"|--[^\n\r]*', ' ', 'g') COLLATE "C" !~ ';\s*\S'
+    THEN sluice.with_clock_calls(command, '') ELSE command END;
+
+-- Follows a command of a block, which may use what that made before the gateway has seen it.
+CREATE FUNCTION sluice.bind_made() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM sluice.bind_stored(false);
+  UPDATE pg_proc SET prosrc = sluice.with_clock_calls(prosrc, '/*made*/')
+  WHERE oid IN (SELECT objid FROM pg_event_trigger_ddl_commands() WHERE command_tag IN ('CREATE FUNCTION', 'CREATE PROCEDURE')) AND prosrc <> '';
+END $$;
+
+-- Gives those functions their own bodies back when the block has ended, for the gateway to rewrite.
+CREATE FUNCTION sluice.unbind_made() RETURNS void LANGUAGE sql AS $$
+  UPDATE pg_proc SET prosrc = regexp_replace(prosrc, 'sluice\."clock [^"]*"\(/\*made\*/|(, \d)?\)/\*made\*/', '', 'g')
+  WHERE oid >= 16384 AND sluice.is_users(pronamespace, proname) AND strpos(prosrc, '"(/*made*/') > 0;
+$$;
+REVOKE EXECUTE ON FUNCTION sluice.bind_made, sluice.unbind_made FROM PUBLIC;
 
 -- Gives the functions that have one body another, for as long as a statement runs.
 CREATE FUNCTION sluice.swap_body(present text, wanted text, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$

@@ -161,6 +161,7 @@ BEGIN
       PERFORM sluice.open_series(filled, coalesce(sluice.command_text(stack), sluice.backend_query()), path);
     END IF;
   END IF;
+  PERFORM sluice.bind_made() WHERE in_block AND sluice.command_text(stack) COLLATE "C" ~* 'current_(time|date)|localtime';
   INSERT INTO sluice.commands SELECT p.commands, jsonb_build_object('Tag', tag, 'SQL', sluice.command_text(stack), 'Tables', filled,
     'Settings', (SELECT jsonb_object_agg(key, sluice.backend_setting(key, true)) FROM sluice.outset, jsonb_each_text(settings)
       WHERE key = 'TimeZone' OR sluice.backend_setting(key, true) IS DISTINCT FROM value) || jsonb_build_object('search_path', path));
@@ -231,7 +232,7 @@ BEGIN
       FROM sluice.commands, jsonb_array_elements(nullif(note -> 'Tables', 'null')) t, jsonb_array_elements(nullif(t -> 'Added', 'null')) added, pg_attribute
       WHERE attrelid = (t ->> 'OID')::oid AND attnum = (added -> 'Number')::smallint AND NOT attisdropped)) INTO notes;
   IF sluice.changing() = 'block' THEN
-    PERFORM sluice.check_use();
+    PERFORM sluice.check_use(), sluice.unbind_made();
     WITH had AS (SELECT m.* FROM sluice.outset, jsonb_to_recordset(memberships) AS m (role text, member text, admin boolean))
     SELECT notes || jsonb_build_object('UsedPlain', used_plain, 'Unrepeatable', unrepeatable,
       'Digest', (sluice.digest() - digest + sluice.digest_of_new(definitions))::text,

@@ -1,0 +1,18 @@
+package schema_test
+
+import "testing"
+
+func TestWhatABlockMakesGetsTheTransactionsTimeAtOnce(t *testing.T) {
+	s := begin(t)
+	s.Run("CREATE TABLE stamps (what text, at timestamptz)")
+	const body = `SELECT CURRENT_TIMESTAMP(6) AS current_date WHERE $1 <> 'localtime' AND localtime = now()::time`
+	s.RunEach("BEGIN", "SELECT pg_sleep(0.01)", inBlock(
+		"EXECUTE format('CREATE FUNCTION built(text) RETURNS timestamptz LANGUAGE sql AS %L', $q$"+body+"$q$)",
+		"EXECUTE 'CREATE FUNCTION parsed() RETURNS timestamptz RETURN CURRENT_' || 'TIMESTAMP'",
+		"CREATE TABLE seeded (at timestamptz DEFAULT CURRENT_TIMESTAMP)", "INSERT INTO seeded DEFAULT VALUES",
+		"CREATE VIEW shown AS SELECT CURRENT_TIMESTAMP AS at",
+		"INSERT INTO stamps VALUES ('built', built('')), ('parsed', parsed()), ('seeded', (TABLE seeded)), ('shown', (TABLE shown))"))
+	s.Want("built parsed seeded shown", "SELECT string_agg(what, ' ' ORDER BY what) FROM stamps WHERE at = now()")
+	s.Want("f", "SELECT prosrc ~ 'sluice' FROM pg_proc WHERE oid = 'built'::regproc")
+	s.Run("ROLLBACK")
+}
