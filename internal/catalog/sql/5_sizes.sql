@@ -28,3 +28,13 @@ CREATE FUNCTION sluice.total_size(name text, shards jsonb[]) RETURNS bigint LANG
 
 CREATE FUNCTION sluice.database_name(database name) RETURNS text LANGUAGE sql IMMUTABLE RETURN database::text;
 CREATE FUNCTION sluice.database_name(database oid) RETURNS text LANGUAGE sql STABLE RETURN (SELECT datname::text FROM pg_database WHERE oid = database);
+
+-- The gateway gathers this from every shard, for a statement that reads these columns of pg_class.
+CREATE FUNCTION sluice.estimates() RETURNS jsonb LANGUAGE sql STABLE AS $$
+  SELECT coalesce(jsonb_object_agg(name, jsonb_build_object('reltuples', reltuples::bigint, 'relpages', relpages, 'relallvisible', relallvisible)), '{}')
+  FROM sluice.spread_storage JOIN pg_class ON oid = part;
+$$ SET search_path = pg_catalog, pg_temp;
+
+-- It is NULL for what is not spread, or has been measured on no shard.
+CREATE FUNCTION sluice.total_estimate(relation oid, field text, sums jsonb) RETURNS bigint LANGUAGE sql STABLE
+  RETURN CASE WHEN relation >= 16384 THEN (sums -> sluice.size_name(relation) -> field)::bigint END;

@@ -64,3 +64,25 @@ func (r tableRow) add(other tableRow, copied bool) {
 		}
 	}
 }
+
+// SumEstimates adds up the shards' JSON objects of numbers by relation and column. A negative one has not been measured.
+func SumEstimates(shards [][]byte) ([]byte, error) {
+	sums := map[string]map[string]int64{}
+	for _, text := range shards {
+		var relations map[string]map[string]int64
+		if err := json.Unmarshal(text, &relations); err != nil {
+			return nil, err
+		}
+		for name, columns := range relations {
+			if sums[name] == nil {
+				sums[name] = map[string]int64{}
+			}
+			for column, n := range columns {
+				if n >= 0 {
+					sums[name][column] += n
+				}
+			}
+		}
+	}
+	return json.Marshal(sums)
+}

@@ -50,6 +50,7 @@ func (s source) analyze(node *pg.Node) (*analysis, error) {
 	tree.ShareSources(node)
 	a.ownPID = tree.Any(node, func(n *pg.Node) bool { return slices.Contains(backendViews, n.GetRangeVar().GetRelname()) })
 	a.rewritten = a.supply(node)
+	a.rewritten = a.sumEstimates(node) || a.rewritten
 	var err error
 	if a.bound, err = a.bind(node); err != nil {
 		return nil, err

@@ -110,6 +110,15 @@ func (s *session) askShards(sql string) ([][]byte, error) {
 	})
 }
 
+// estimates serves plan.Estimates.
+func (s *session) estimates() ([]byte, error) {
+	shards, err := s.askShards("SELECT sluice.estimates()")
+	if err != nil {
+		return nil, err
+	}
+	return meter.SumEstimates(shards)
+}
+
 // tableStatistics returns shard 0's rows of one of PostgreSQL's views, as JSON, with the other shards' counts added.
 func (s *session) tableStatistics(view string) ([]byte, error) {
 	shards, err := s.askShards("SELECT coalesce(pg_catalog.json_agg(v), '[]') FROM pg_catalog." + view + " v")

@@ -175,6 +175,9 @@ func (s *session) viewRows(name string) (values [][]any, err error) {
 type host struct{ *session }
 
 func (h host) View(name string) ([]byte, error) {
+	if name == plan.Estimates {
+		return h.estimates()
+	}
 	if plan.IsTableStatistics(name) {
 		return h.tableStatistics(name)
 	}
