@@ -24,12 +24,13 @@ If the command is interrupted, run it again to finish, or with --abandon.`,
 		Args: cobra.ExactArgs(1),
 	}
 	abandon := cmd.Flags().Bool("abandon", false, "give up a split of this shard that has not committed")
+	force := cmd.Flags().Bool("force", false, "split a cluster of one shard although some of its code or views may then be refused")
 	return withTarget(cmd, func(ctx context.Context, t target, args []string) error {
 		shard, err := strconv.Atoi(args[0])
 		if err != nil {
 			return fmt.Errorf("%q is not the number of a shard", args[0])
 		}
-		options := split.Options{Meta: t.metaAddrs, Secret: t.secret, Shard: shard, Progress: cmd.ErrOrStderr()}
+		options := split.Options{Meta: t.metaAddrs, Secret: t.secret, Shard: shard, Force: *force, Progress: cmd.ErrOrStderr()}
 		run := t.split
 		if *abandon {
 			run = t.abandonSplit
@@ -45,7 +46,7 @@ If the command is interrupted, run it again to finish, or with --abandon.`,
 func (t target) split(ctx context.Context, o split.Options) (outcome string, err error) {
 	var result split.Result
 	if t.local != nil {
-		result, err = t.local.Split(ctx, o.Shard, o.Progress)
+		result, err = t.local.Split(ctx, o.Shard, o.Force, o.Progress)
 	} else {
 		result, err = split.Run(ctx, o)
 	}

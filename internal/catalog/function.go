@@ -62,6 +62,8 @@ type Function struct {
 	// Configures says that it has a SET clause for a setting that is not PostgreSQL's own.
 	Configures bool
 	Owner      uint32
+	// Definer is SECURITY DEFINER.
+	Definer bool
 	// RoleClause says that it has one for the role, and StringsClause one that may turn standard_conforming_strings off.
 	RoleClause, StringsClause bool
 	// Defaults is how many of the last Arguments have a default.

@@ -87,10 +87,12 @@ func (c *Catalog) roams(function uint32) bool {
 // TriggersChange reports whether a trigger may store another value in a column than the statement gave it.
 func (c *Catalog) TriggersChange(r *Relation, column string) bool {
 	return slices.ContainsFunc(r.heirs, func(oid uint32) bool { return c.TriggersChange(c.relationByOID[oid], column) }) ||
-		slices.ContainsFunc(r.Triggers, func(t Trigger) bool {
-			f := c.functionByOID[t.Function]
-			return t.Before && t.Row && t.On&(Insert|Update) != 0 && f != nil && (f.code == nil || f.body.Changes(column))
-		})
+		slices.ContainsFunc(r.Triggers, func(t Trigger) bool { return c.triggerChanges(t, column) })
+}
+
+func (c *Catalog) triggerChanges(t Trigger, column string) bool {
+	f := c.functionByOID[t.Function]
+	return t.Before && t.Row && t.On&(Insert|Update) != 0 && f != nil && (f.code == nil || f.body.Changes(column))
 }
 
 func checkUnique(r *Relation) {

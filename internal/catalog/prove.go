@@ -15,6 +15,8 @@ type Prover interface {
 	// Function covers f when it is called for its key argument or, if row is not nil, as a trigger of that table.
 	// Of a function that is neither declared nor a trigger, it also covers the rows that are inserted.
 	Function(c *Catalog, f *Function, row *Relation) string
+	// Stores is Function that also covers the rows of triggers and declared functions, which shards check at run time.
+	Stores(c *Catalog, f *Function, row *Relation) string
 	// Copies covers f as a trigger of a reference table, whose copies must not each read text as a time.
 	Copies(c *Catalog, f *Function, r *Relation) string
 	// Policy covers the tables and functions that an expression over r's rows uses.

@@ -13,6 +13,7 @@ func function(name, source string) *Function {
 type trusting struct{}
 
 func (trusting) Function(*Catalog, *Function, *Relation) string { return "" }
+func (trusting) Stores(*Catalog, *Function, *Relation) string   { return "" }
 func (trusting) Copies(*Catalog, *Function, *Relation) string   { return "" }
 func (trusting) Policy(*Catalog, *Relation, string) string      { return "" }
 

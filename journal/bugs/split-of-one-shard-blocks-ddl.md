@@ -8,6 +8,6 @@
 
 **Fix.** The first split reads the catalog before and after it changes the ranges, and is refused if a table would gain an obstacle. Its rehearsal does that before anything is copied. DDL [is no longer blocked](upgrade-blocks-all-ddl.md) either way.
 
-**Cost.** One new refusal. A function that no table sets off is not looked at, and its calls may be refused after the split.
+**Cost.** One new refusal. It [missed much else](first-split-breaks-trigger.md).
 
 **Test.** `TestASchemaThatNeedsOneShardIsNotSplit` in `test/split`.

@@ -49,7 +49,7 @@ func TestTheChildOfShardZeroIsAnOrdinaryShard(t *testing.T) {
 	s.Run("NOTIFY news, 'before'")
 	unused := holder.ID()
 	s.Want("aborted", "SELECT sluice.transaction_outcome('%s')", unused)
-	split(t, c, 0)
+	split(t, c, 0, "--force") // the trigger is meant to fail afterwards
 
 	s.Want("999|999|999", "SELECT (SELECT count(*) FROM users), (SELECT count(*) FROM posts), (SELECT count(*) FROM names)")
 	s.Want("0|1", "SELECT sluice.shard_of(%d), sluice.shard_of(%d)", low, high)

@@ -105,8 +105,8 @@ func TestASecondSplitWaitsForTheFirstDeletion(t *testing.T) {
 	ctx, interrupt := context.WithCancel(t.Context())
 	finished := make(chan error, 1)
 	go func() {
-		_, _ = c.Split(ctx, 0, io.Discard) // it is interrupted
-		_, err := c.Split(t.Context(), 1, io.Discard)
+		_, _ = c.Split(ctx, 0, false, io.Discard) // it is interrupted
+		_, err := c.Split(t.Context(), 1, false, io.Discard)
 		finished <- err
 	}()
 	obstacle.Await("t", "SELECT strays FROM sluice.layout")

@@ -21,7 +21,7 @@ func (c *Cluster) SplitAndHold(t *testing.T, shard int) (finish func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	go func() {
 		defer cancel()
-		_, err := c.Split(ctx, shard, io.Discard)
+		_, err := c.Split(ctx, shard, false, io.Discard)
 		finished <- err
 	}()
 	parent.Await("t", "SELECT strays FROM sluice.layout")

@@ -89,7 +89,7 @@ func opensWhole(t *testing.T, release string) {
 		s := c.Session(t, 0)
 		contents := slices.Replace(slices.Clone(contents), 1, 2, "SELECT * FROM customer ORDER BY id") // placed names the shards
 		before := answers(s, contents)
-		_, err := c.Split(t.Context(), 0, t.Output())
+		_, err := c.Split(t.Context(), 0, false, t.Output())
 		testcluster.Check(t, err)
 		if after := answers(s, contents); !slices.Equal(after, before) {
 			t.Errorf("the contents were\n%q\nand are\n%q", before, after)

@@ -129,7 +129,7 @@ func TestCodeInEveryPlaceRunsOnlyAsItsOwner(t *testing.T) {
 		restore(t, c, dir, point.Time).Want("21", "SET ROLE tenant; SELECT count(*) FROM far")
 		w.check("a restore", filepath.Join(filepath.Dir(t.TempDir()), "*", "logs", "*.log"))
 
-		_, err := c.Split(t.Context(), 0, io.Discard)
+		_, err := c.Split(t.Context(), 0, false, io.Discard)
 		testcluster.Check(t, err)
 		c.Session(t, 0).Want("21|20", "SET ROLE tenant; SELECT (SELECT count(*) FROM spread), (SELECT count(*) FROM parted)")
 		testcluster.Check(t, c.Down())

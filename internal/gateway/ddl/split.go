@@ -13,11 +13,14 @@ import (
 	"github.com/sluicedb/sluice/internal/txid"
 )
 
+// Review may refuse the first split, given the catalogs of one shard and of two. No DDL can commit between it and the split.
+type Review func(one, two *catalog.Catalog) error
+
 // Split makes one attempt at the transaction that gives half of a shard's range to child, which must be the
 // next number. It calls fork just before it commits, and the parent decides. See package split.
-func (r *Runner) Split(ctx context.Context, now timestamp.Timestamp, parent, child int, fork func(txid.Key) error) error {
+func (r *Runner) Split(ctx context.Context, now timestamp.Timestamp, parent, child int, review Review, fork func(txid.Key) error) error {
 	statement := privileged("split_shard", strconv.Itoa(parent), strconv.Itoa(child))
-	return r.changeLayout(ctx, now, child, statement, func(t *txn.Txn, key txid.Key) error {
+	return r.changeLayout(ctx, now, child, statement, review, func(t *txn.Txn, key txid.Key) error {
 		t.DecideOn(parent)
 		return fork(key)
 	})
@@ -25,10 +28,10 @@ func (r *Runner) Split(ctx context.Context, now timestamp.Timestamp, parent, chi
 
 // EndSplit makes one attempt to tell gateways that none of so many shards has another's rows.
 func (r *Runner) EndSplit(ctx context.Context, now timestamp.Timestamp, shards int) error {
-	return r.changeLayout(ctx, now, shards, privileged("end_split", strconv.Itoa(shards)), func(*txn.Txn, txid.Key) error { return nil })
+	return r.changeLayout(ctx, now, shards, privileged("end_split", strconv.Itoa(shards)), nil, func(*txn.Txn, txid.Key) error { return nil })
 }
 
-func (r *Runner) changeLayout(ctx context.Context, now timestamp.Timestamp, shards int, s shardwire.Statement, beforeCommit func(*txn.Txn, txid.Key) error) error {
+func (r *Runner) changeLayout(ctx context.Context, now timestamp.Timestamp, shards int, s shardwire.Statement, review Review, beforeCommit func(*txn.Txn, txid.Key) error) error {
 	id := txid.ID{Key: txid.Key{Session: rand.Uint64()}, Issued: uint32(now.Elapsed() / time.Second)}
 	t := r.txns.NewTxn(nil, nil)
 	defer t.Close()
@@ -42,7 +45,7 @@ func (r *Runner) changeLayout(ctx context.Context, now timestamp.Timestamp, shar
 	queued.Access.Row = schemaTurn // or a steady run of DDL, which has that turn, would always get the lock first
 	run := func() error { return c.do(first, queued) }
 	if shards == 1 {
-		run = func() error { return c.leaveOneShard(queued) }
+		run = func() error { return c.leaveOneShard(queued, review) }
 	}
 	if err := run(); err != nil {
 		return err
@@ -57,7 +60,7 @@ func (r *Runner) changeLayout(ctx context.Context, now timestamp.Timestamp, shar
 }
 
 // leaveOneShard runs the first split's statement, between two looks at the catalog.
-func (c *change) leaveOneShard(split shardwire.Statement) error {
+func (c *change) leaveOneShard(split shardwire.Statement, review Review) error {
 	look := privileged("lock_schema", "0")
 	look.Access.Row = schemaTurn
 	replies, err := c.send(first, look, split, look)
@@ -72,5 +75,8 @@ func (c *change) leaveOneShard(split shardwire.Statement) error {
 	if err != nil {
 		return err
 	}
-	return checkSplit(before, after)
+	if err := checkSplit(before, after); err != nil {
+		return err
+	}
+	return review(before, after)
 }

@@ -102,7 +102,7 @@ func (x *Executor) describe(env *Env, sql string, declared []uint32) (Descriptio
 	if err != nil {
 		return Description{}, err
 	}
-	d, err := decodeDescription(rows)
+	d, err := DecodeDescription(rows)
 	if shard != 0 {
 		d.translate(env.Catalog, shard)
 	}
@@ -157,7 +157,8 @@ func (x *Executor) askDescription(env *Env, shard int, statement shardwire.State
 	return env.Ask(shard, statement)
 }
 
-func decodeDescription(rows []byte) (d Description, err error) {
+// DecodeDescription reads a shard's answer to shardwire.Describe.
+func DecodeDescription(rows []byte) (d Description, err error) {
 	for m, rest := pgwire.Cut(rows); m != nil && err == nil; m, rest = pgwire.Cut(rest) {
 		switch m.Type() {
 		case 't':

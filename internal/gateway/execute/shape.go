@@ -93,7 +93,7 @@ func (x *Executor) sharedShape(env *Env, p *plan.Plan, declared []uint32) *shape
 		if err != nil {
 			return nil, err
 		}
-		description, err := decodeDescription(rows)
+		description, err := DecodeDescription(rows)
 		if err != nil {
 			return nil, err
 		}

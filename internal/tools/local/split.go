@@ -37,13 +37,13 @@ func (c *Cluster) Members(shard int) []Node {
 }
 
 // Split splits a shard, and starts the nodes of the new one. Splits take turns.
-func (c *Cluster) Split(ctx context.Context, shard int, progress io.Writer) (split.Result, error) {
+func (c *Cluster) Split(ctx context.Context, shard int, force bool, progress io.Writer) (split.Result, error) {
 	unlock, err := lock(c.SecretFile())
 	if err != nil {
 		return split.Result{}, err
 	}
 	defer unlock()
-	return split.Run(ctx, split.Options{Meta: c.MetaAddrs(), Secret: c.Secret, Shard: shard, Progress: progress, Recruit: c.recruit})
+	return split.Run(ctx, split.Options{Meta: c.MetaAddrs(), Secret: c.Secret, Shard: shard, Force: force, Progress: progress, Recruit: c.recruit})
 }
 
 func (c *Cluster) recruit(shard int) error {

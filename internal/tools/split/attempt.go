@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/crashpoint"
 	"github.com/sluicedb/sluice/internal/gateway/admit"
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
@@ -24,11 +25,14 @@ import (
 
 // transact runs the split's transaction.
 func (j *job) transact(ctx context.Context, fork func(txid.Key) error) error {
-	return j.asGateway(ctx, func(r *ddl.Runner, now timestamp.Timestamp) error { return r.Split(ctx, now, j.Shard, j.Child, fork) })
+	return j.asGateway(ctx, func(r *ddl.Runner, cluster *shards.Cluster, now timestamp.Timestamp) error {
+		review := func(one, two *catalog.Catalog) error { return j.review(ctx, cluster, one, two) }
+		return r.Split(ctx, now, j.Shard, j.Child, review, fork)
+	})
 }
 
 // asGateway runs work for which this process is a gateway with one session.
-func (j *job) asGateway(ctx context.Context, work func(*ddl.Runner, timestamp.Timestamp) error) error {
+func (j *job) asGateway(ctx context.Context, work func(*ddl.Runner, *shards.Cluster, timestamp.Timestamp) error) error {
 	budget, err := boundary.NewBudget(boundary.Config{})
 	if err != nil {
 		return err
@@ -46,7 +50,7 @@ func (j *job) asGateway(ctx context.Context, work func(*ddl.Runner, timestamp.Ti
 	if err != nil {
 		return err
 	}
-	return work(ddl.NewRunner(txns), now)
+	return work(ddl.NewRunner(txns), cluster, now)
 }
 
 // rehearse runs the transaction up to the fork, so that a split that would be refused copies nothing.

@@ -13,6 +13,7 @@ import (
 	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/crashpoint"
 	"github.com/sluicedb/sluice/internal/gateway/ddl"
+	"github.com/sluicedb/sluice/internal/gateway/shards"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/secret"
@@ -39,6 +40,8 @@ type Options struct {
 	Meta   []string
 	Secret secret.Secret
 	Shard  int
+	// Force lets the first split go ahead although stored code or views may then be refused.
+	Force bool
 	// Progress gets a line whenever there is news.
 	Progress io.Writer
 	// Recruit, if set, starts those of the new shard's nodes that are down. Otherwise the operator does.
@@ -205,7 +208,9 @@ func (j *job) finish(ctx context.Context) error {
 		}
 	}
 	crashpoint.Reach("split-swept")
-	end := func(r *ddl.Runner, now timestamp.Timestamp) error { return r.EndSplit(ctx, now, j.Child+1) }
+	end := func(r *ddl.Runner, _ *shards.Cluster, now timestamp.Timestamp) error {
+		return r.EndSplit(ctx, now, j.Child+1)
+	}
 	for err := j.asGateway(ctx, end); err != nil && !refused(err); err = j.asGateway(ctx, end) {
 		if !alarm.Sleep(ctx, lookPause) {
 			return context.Cause(ctx)

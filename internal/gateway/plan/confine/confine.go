@@ -29,6 +29,16 @@ type Prover struct{}
 // Function implements catalog.Prover.
 func (Prover) Function(c *catalog.Catalog, f *catalog.Function, row *catalog.Relation) string {
 	p := newProof(c, f, row)
+	p.keysAreChecked = f.Declared || f.Trigger
+	return p.checkSteps()
+}
+
+// Stores implements catalog.Prover.
+func (Prover) Stores(c *catalog.Catalog, f *catalog.Function, row *catalog.Relation) string {
+	return newProof(c, f, row).checkSteps()
+}
+
+func (p *proof) checkSteps() string {
 	if p.VariablesWin {
 		return "lets variables hide columns"
 	}
@@ -66,6 +76,8 @@ type proof struct {
 	function *catalog.Function
 	// row is the table of which the function is a trigger, or nil.
 	row *catalog.Relation
+	// keysAreChecked says that the keys which it stores are left to the hidden trigger.
+	keysAreChecked bool
 	// assumed are the variables whose proof is under way.
 	assumed map[variable]*assumption
 	// effort counts the assignments looked at.
@@ -174,7 +186,7 @@ func (p *proof) checkTables(bound *scope.Statement) string {
 	pins := bound.Pins(func(n *pg.Node) bool { return bound.Column(n) == nil && p.origins(bound, n).local })
 	for _, table := range bound.Tables {
 		r := table.Relation
-		if r != nil && table == table.Query.Target && !p.function.Declared && !p.function.Trigger && !p.storesLocally(bound, table) {
+		if r != nil && table == table.Query.Target && !p.keysAreChecked && !p.storesLocally(bound, table) {
 			return "may give a row of " + r.Name + " another key"
 		}
 		switch {
@@ -214,7 +226,7 @@ func (p *proof) storesLocally(bound *scope.Statement, table *scope.Source) bool 
 	if insert.Cols != nil {
 		i = slices.IndexFunc(insert.Cols, isKey)
 	}
-	if i < 0 || q.Operands == nil || i >= len(q.Operands[0].Outputs) {
+	if i < 0 || q.Operands == nil {
 		return false
 	}
 	// Storing may round a time or a fraction.
@@ -223,14 +235,39 @@ func (p *proof) storesLocally(bound *scope.Statement, table *scope.Source) bool 
 		return o.fit(key.Type) && (key.Type.Family() == shardkey.String || key.Type.Modifier < 0) &&
 			(o.converted().local || !slices.ContainsFunc(o.types, func(t shardkey.Type) bool { return t.OID != key.Type.OID }))
 	}
-	rows := q.Operands[0].Select.GetValuesLists()
-	if rows == nil {
-		return local(q.Operands[0].Outputs[i].Expr)
+	storesKey := func(items []*pg.Node) bool {
+		items = p.spellRows(items)
+		return i < len(items) && !slices.ContainsFunc(items, tree.IsStar) && local(items[i])
 	}
-	return !slices.ContainsFunc(rows, func(row *pg.Node) bool {
-		items := row.GetList().Items
-		return i >= len(items) || slices.ContainsFunc(items, tree.IsStar) || !local(items[i])
-	})
+	from := q.Operands[0]
+	if rows := from.Select.GetValuesLists(); rows != nil {
+		return !slices.ContainsFunc(rows, func(row *pg.Node) bool { return !storesKey(row.GetList().Items) })
+	}
+	if from.Sources != nil || from.Operands != nil {
+		return i < len(from.Outputs) && local(from.Outputs[i].Expr)
+	}
+	var items []*pg.Node
+	for _, target := range from.Select.GetTargetList() {
+		items = append(items, target.GetResTarget().Val)
+	}
+	return storesKey(items)
+}
+
+// spellRows returns a list of values with the fields of a trigger's row in place of NEW.* and OLD.*.
+func (p *proof) spellRows(items []*pg.Node) (spelled []*pg.Node) {
+	for _, item := range items {
+		name := tree.Strings(cmp.Or(item.GetAIndirection().GetArg(), item).GetColumnRef().GetFields())
+		parts := len(name) + len(item.GetAIndirection().GetIndirection())
+		wholeRow := p.row != nil && tree.IsStar(item) && parts == 2 && len(name) > 0 && (name[0] == "new" || name[0] == "old")
+		if !wholeRow {
+			spelled = append(spelled, item)
+			continue
+		}
+		for _, column := range p.row.Columns {
+			spelled = append(spelled, tree.Ref(name[0], column.Name))
+		}
+	}
+	return spelled
 }
 
 func (p *proof) checkCalls(bound *scope.Statement, path catalog.Path) (why string) {
