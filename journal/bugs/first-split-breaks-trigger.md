@@ -18,6 +18,6 @@
 
 A key can be right without being provable, so `--force` goes ahead. The proof learned `NEW.*`, which most audit triggers insert.
 
-**What stays.** The split cannot know the statements that clients will send, such as an `UPDATE` of a key that others refer to. Gateways keep recent plans only, so a check of those would pass after a restart and fail for a query that somebody tried once. Such a statement gets 0A000 with a hint. `INSTEAD OF` triggers and writes through views are not tried.
+**What stays.** The split cannot know the statements that clients will send, such as an `UPDATE` of a key that others refer to. Gateways keep recent plans only, so a check of those would pass after a restart and fail for a query that somebody tried once. Such a statement gets 0A000 with a hint. Writes through views are not tried.
 
 **Tests.** `TestTheFirstSplitNamesAllThatItWouldStop` in `test/split` has 14 kinds, each of which must work before a forced split and fail after it. `TestTheFirstSplitTakesCodeThatStaysWithItsKey` has what must pass.

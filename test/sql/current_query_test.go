@@ -68,9 +68,12 @@ func TestCurrentQueryInOtherStatements(t *testing.T) {
 		"BEGIN; DO 'BEGIN PERFORM set_config(''echo.q'', current_query(), true); END'; SHOW echo.q",
 		"BEGIN; CREATE TEMP TABLE said (q text DEFAULT current_query()); INSERT INTO said DEFAULT VALUES; TABLE said",
 		"BEGIN; CREATE TABLE said AS TABLE echo; TABLE said",
+		"BEGIN; INSERT INTO echoes VALUES (''); ALTER TABLE echoes ADD again text DEFAULT current_query(); SELECT again FROM echoes",
 	} {
-		s.Want(sql, sql)
-		s.Run("ROLLBACK")
+		for _, text := range []string{sql, sql + " -- " + strings.Repeat("long ", 2000)} {
+			s.Want(text, text)
+			s.Run("ROLLBACK")
+		}
 	}
 }
 

@@ -123,7 +123,7 @@ func (c *change) mayRunCodeOnRows() bool {
 // noteTemporaryCode takes in the row of selectTemporaryCode.
 func (c *change) noteTemporaryCode(row []string) {
 	u := c.before.Analyze(row[1])
-	plain := row[0] == "f" && !u.Code && !u.Unbounded && !u.Holds && !u.Stores && !u.Recalls && !u.Resets && u.Sets == nil
+	plain := row[0] == "f" && !u.Code && !u.Unbounded && !u.Holds && !u.Stores && !u.Recalls && !u.Resets && !u.Query && u.Sets == nil
 	tables := slices.Clone(c.after.Temporary)
 	for i := range tables {
 		tables[i].Plain, tables[i].Draws = plain, u.Draws

@@ -144,7 +144,7 @@ func (s source) block(node *pg.Node, code string) (Statement, error) {
 	if u.Syntax != "" && u.Reach == catalog.Unknown && sqltext.Version() <= 17 { // a later grammar may take it
 		return nil, sqlerr.New("42601", "%s", u.Syntax)
 	}
-	return &DDL{Tree: node, Sets: u.Sets, SetsConstraints: u.SetsConstraints}, checkSettings(u.Sets)
+	return &DDL{Tree: node, Sets: u.Sets, SetsConstraints: u.SetsConstraints, textUse: textUse(u.Effects)}, checkSettings(u.Sets)
 }
 
 func (s source) explain(e *pg.ExplainStmt) (Statement, error) {

@@ -10,11 +10,13 @@ import (
 
 // ddlWithCode is for DDL that may call functions or fire triggers. Like a query, it is refused if the session could not follow their settings.
 func (s source) ddlWithCode(node *pg.Node) (*DDL, error) {
-	sets := DefinitionSets(s.catalog, s.path, node)
+	calls, sets := s.traits(node), DefinitionSets(s.catalog, s.path, node)
 	if node.GetCreateStmt() == nil && node.GetAlterTableStmt() == nil {
-		sets = catalog.AddSettings(s.catalog.Analyze(s.sql).Sets, s.traits(node).sets)
+		u := s.catalog.Analyze(s.sql)
+		sets = catalog.AddSettings(u.Sets, calls.sets)
+		calls.effects.Add(u.Effects)
 	}
-	return &DDL{Tree: node, Sets: sets}, checkSettings(sets)
+	return &DDL{Tree: node, Sets: sets, textUse: textUse(calls.effects)}, checkSettings(sets)
 }
 
 // DefinitionSets returns the settings that CREATE TABLE or ALTER TABLE may change, by the expressions that it computes.

@@ -58,9 +58,10 @@ func (s source) classNames(from []*pg.Node) (names []string) {
 func (a *analysis) sumEstimatesIn(q *pg.SelectStmt, classes []string) (found bool) {
 	var labels []string
 	for _, n := range q.TargetList {
-		if target := n.GetResTarget(); !tree.IsStar(target.Val) {
-			target.Name = tree.ColumnName(target)
-			labels = append(labels, target.Name)
+		label := tree.ColumnName(n.GetResTarget())
+		labels = append(labels, label)
+		if tree.Any(n, func(part *pg.Node) bool { return estimateTypes[columnName(part)] != "" }) {
+			n.GetResTarget().Name = label
 		}
 	}
 	// A bare name there means a column of the result.

@@ -31,7 +31,7 @@ func (s *session) admit(st *statement) error {
 		tx.queried, tx.first = true, cat
 	}
 	s.noteDraws(st.plan)
-	if st.plan.TextUse() == plan.UsesText {
+	if st.plan.TextUse() == plan.UsesText || mayWrite(st.plan) && cat.TemporaryRunsCode() {
 		s.work.told.used = true
 	}
 	if mayWrite(st.plan) {
