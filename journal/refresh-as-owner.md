@@ -24,5 +24,6 @@ What remains of the guard asks only whether a user's function can run, and not w
 - A relation's owner now has `LOGIN` on the shards, which only the node's socket reaches. Gateways and `pg_roles` go by what was declared. Giving it to every role was tried first, but each role statement puts the declared value back for all of them.
 - `session_user` would be the owner, so code that mentions it takes the third way. `current_setting('session_authorization')` is not looked for.
 - Inside a larger transaction, another role's view of distributed tables is refused if it has code, however harmless.
+- `CREATE MATERIALIZED VIEW` after `SET ROLE` was refused in the same way at first, which stopped an ordinary migration in the upgrade's tests. Its caller wrote the query, so it now runs as that `SELECT` would. PostgreSQL is stricter there.
 
 `TestRefreshRunsCodeOnlyUnderItsOwnersLogin` in `test/schema` covers both ways. The tests of the four leaks try each inside a transaction too where the two ways differ.

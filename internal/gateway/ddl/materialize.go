@@ -126,7 +126,8 @@ func (c *change) storedQuery(view *catalog.Relation) (*pg.Node, error) {
 	if u.SetsRole || u.AnyTable || u.Sets != nil {
 		return nil, sqlerr.Unsupported("Use a table, and fill it with INSERT ... SELECT.", "the query of %s may change a setting, and needs several shards", view.Name)
 	}
-	if view.Owner != c.Options.Role {
+	// Whoever creates a view has written its query, and lends no more than by running that.
+	if view.Owner != c.Options.Role && !c.makesShell {
 		if err := c.checkNoCode(view, u); err != nil {
 			return nil, err
 		}
