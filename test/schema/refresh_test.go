@@ -34,7 +34,7 @@ func TestRefreshRunsIndexCodeAsOwner(t *testing.T) {
 
 func TestRefreshLendsNoRole(t *testing.T) {
 	admin, tenant := withTenant(t)
-	tenant.RunEach(onlyAs(schemaOf(t)), "CREATE FUNCTION outer_call() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN watched(); END'",
+	tenant.RunEach(onlyAs(schemaOf(t)), "CREATE FUNCTION outer_call() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN "+schemaOf(t)+".watched(); END'",
 		"CREATE MATERIALIZED VIEW near AS SELECT outer_call() FROM plain", "CREATE MATERIALIZED VIEW far AS SELECT outer_call() FROM spread",
 		"CREATE MATERIALIZED VIEW indexed AS TABLE spread", "CREATE MATERIALIZED VIEW planned AS SELECT k FROM plain WHERE k > 0")
 	admin.RunEach("REFRESH MATERIALIZED VIEW near", "REFRESH MATERIALIZED VIEW far")
