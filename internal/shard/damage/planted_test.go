@@ -38,7 +38,7 @@ var plantedBugs = []struct {
 		{"judge.go", "t.ledger.Foresee(r, loss)", ""},
 	}},
 	{"a rewound member gets no bounds", "TestRewoundMemberKnowsItsColdPages", []change{
-		{"journal.go", "t.options.Data.Open(SourceFile)", "t.options.Data.Open(JournalFile)"},
+		{"journal.go", "t.data.Open(SourceFile)", "t.data.Open(JournalFile)"},
 	}},
 }
 

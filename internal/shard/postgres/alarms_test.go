@@ -13,13 +13,13 @@ import (
 
 // These tests show that the bounds call no sound member damaged.
 
-// readAll has PostgreSQL read every page that it does not hold, and then has the scrub do so. It needs pg_prewarm.
+// readAll has PostgreSQL read the test's relations and the busiest catalogs, and then has the scrub read everything. It needs pg_prewarm.
 func (m *member) readAll() {
 	m.t.Helper()
 	conn := m.session()
 	defer conn.Close(m.ctx)
 	_, err := query(m.ctx, conn, `SELECT sum(pg_prewarm(oid, 'buffer', fork)) FROM (SELECT oid, fork FROM pg_class, unnest('{main,vm}'::text[]) fork
-		WHERE relpersistence = 'p' AND pg_relation_size(oid, fork) > 0 OFFSET 0) stored`)
+		WHERE relpersistence = 'p' AND (oid >= 16384 OR relname ~ '^pg_(class|attribute)') AND pg_relation_size(oid, fork) > 0 OFFSET 0) stored`)
 	if err != nil {
 		m.t.Fatalf("reading all pages gave %v, with the damage %v", err, m.Damage())
 	}
