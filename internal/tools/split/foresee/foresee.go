@@ -6,6 +6,7 @@ package foresee
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
@@ -78,11 +79,13 @@ func try(ctx context.Context, cat *catalog.Catalog, d plan.Describer, sql string
 
 // refusalIn tells a refusal from a failure to find out. A statement that PostgreSQL itself rejects is neither.
 func refusalIn(err error) (refusal *sqlerr.Error, _ error) {
-	if err == nil {
-		return nil, nil
+	e, ok := errors.AsType[*sqlerr.Error](err)
+	if !ok {
+		return nil, err
 	}
-	switch e := sqlerr.From(err); {
-	case e.Code == sqlerr.CodeUnsupported:
+	const limitClass = "54"
+	switch {
+	case e.Code == sqlerr.CodeUnsupported || e.Code == sqlerr.CodeInternal || e.Code[:2] == limitClass:
 		return e, nil
 	case slices.Contains([]string{"22", "23", "42", "P0"}, e.Code[:2]):
 		return nil, nil
